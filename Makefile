@@ -7,7 +7,7 @@ NODE_MODULES := $(SDK)/node_modules/.package-lock.json
 .PHONY: build demo test test-go test-typescript lint explorer release clean
 
 build:
-	$(VECTOR_ENV) go build -trimpath -ldflags "-X petrel.example/petrel/internal/buildinfo.commit=$(COMMIT)" -o bin/petrel ./cmd/petrel
+	$(VECTOR_ENV) go build -trimpath -ldflags "-X petrel.example/petrel/internal/platform/buildinfo.commit=$(COMMIT)" -o bin/petrel ./cmd/petrel
 
 demo: build
 	bin/petrel demo

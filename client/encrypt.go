@@ -6,7 +6,7 @@ import (
 	"errors"
 	"fmt"
 
-	"petrel.example/petrel/internal/parallel"
+	"petrel.example/petrel/internal/platform/parallel"
 	"petrel.example/petrel/protocol"
 )
 

@@ -4,7 +4,7 @@ import (
 	"crypto/ed25519"
 	"os"
 
-	"petrel.example/petrel/internal/api/apitest"
+	"petrel.example/petrel/internal/operator/api/apitest"
 	"petrel.example/petrel/protocol"
 )
 

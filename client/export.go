@@ -13,7 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"petrel.example/petrel/internal/crypto/contenthash"
-	"petrel.example/petrel/internal/durable"
+	"petrel.example/petrel/internal/platform/durable"
 	"petrel.example/petrel/protocol"
 )
 

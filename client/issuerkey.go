@@ -3,7 +3,7 @@ package client
 import (
 	"crypto/ed25519"
 
-	"petrel.example/petrel/internal/keyfile"
+	"petrel.example/petrel/internal/platform/keyfile"
 )
 
 // LoadIssuerKey reads the file that "petrel issuer keygen" wrote to path.

@@ -11,7 +11,7 @@ import (
 	"path/filepath"
 	"slices"
 
-	"petrel.example/petrel/internal/parallel"
+	"petrel.example/petrel/internal/platform/parallel"
 	"petrel.example/petrel/protocol"
 )
 

@@ -14,7 +14,7 @@ import (
 	"github.com/gofrs/flock"
 
 	"petrel.example/petrel/internal/crypto/contenthash"
-	"petrel.example/petrel/internal/durable"
+	"petrel.example/petrel/internal/platform/durable"
 	"petrel.example/petrel/protocol"
 )
 

@@ -15,8 +15,8 @@ import (
 
 	"petrel.example/petrel/client"
 	"petrel.example/petrel/client/wire"
-	"petrel.example/petrel/internal/api/apitest"
-	"petrel.example/petrel/internal/testnet"
+	"petrel.example/petrel/internal/operator/api/apitest"
+	"petrel.example/petrel/internal/testing/testnet"
 	"petrel.example/petrel/protocol"
 )
 

@@ -3,8 +3,8 @@
 A model that wrote none of the code compared it with `docs/spec.md` and the design's fixed rules, at commit 8982b14, and read the
 journal only afterwards. This is no human audit. No paper was opened: the equations were derived again from the specification.
 
-It read `internal/crypto` (the kernel's generator, not its output), `protocol`, `verify`, `internal/ceremony`, `internal/mixer`,
-`internal/bulk` and `internal/cascade`. It found no fault in a proof equation, a challenge or the decryption gate.
+It read `internal/crypto` (the kernel's generator, not its output), `protocol`, `verify`, `internal/operator/ceremony`, `internal/service/mixer`,
+`internal/peer/bulk` and `internal/machine/cascade`. It found no fault in a proof equation, a challenge or the decryption gate.
 
 ## Faults found
 
@@ -50,7 +50,7 @@ prove before, and 69, 68 and 56 µs after.
 | Gate | It requires a decision, a verified chain from the locally hashed input, a quorum of distinct shufflers and the release rule. `KeyShare.CreateShare` accepts any list, but its only caller in an operator takes a `GatedList`, whose zero value is refused. |
 | Key generation | A ceremony ID never recurs in a process, so an honest dealer never signs two commitments for one. Statements and commitments start with different bytes. |
 
-`internal/mixer` had no unit tests. Its new ones failed for each of four mutations: a fixed permutation, fixed re-encryption
+`internal/service/mixer` had no unit tests. Its new ones failed for each of four mutations: a fixed permutation, fixed re-encryption
 factors, a shuffler that is handed out twice, and trust in any proof under the operator's own name.
 
 ## Left as limits

@@ -9,7 +9,7 @@ On nine machines, 0.3 to 2.7 s passed between the vote and the built input set a
 seconds after cutoff showed 4.7 to 5.8 CPU-seconds in Pebble lookups: single submissions make thousands of small batches,
 and each was looked up four times.
 
-`go test ./internal/inputset -run none -bench InputSet`, in CPU milliseconds (and MB allocated):
+`go test ./internal/service/inputset -run none -bench InputSet`, in CPU milliseconds (and MB allocated):
 
 | Rows, batch size | Version | Build | Ciphertexts | Files |
 |---|---|---|---|---|

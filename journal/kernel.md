@@ -91,7 +91,7 @@ core would stream 72 MB for each window).
 
 ## Whole steps
 
-`GOEXPERIMENT=simd go test ./internal/bench -run '^$' -bench Steps -benchtime 1x`, 60,000 rows, core-seconds. "Before" is commit
+`GOEXPERIMENT=simd go test ./internal/tool/bench -run '^$' -bench Steps -benchtime 1x`, 60,000 rows, core-seconds. "Before" is commit
 f365f5b. The portable columns are the median and range of five alternating runs, on eight cores of an otherwise idle virtual
 machine without AVX-512. The AVX-512 columns are of three alternating runs on eight cores under heavy other load.
 

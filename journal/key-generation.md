@@ -8,7 +8,7 @@ What matters is that all finish with the same key or none does, and that a failu
 
 ## Decision
 
-Pedersen's protocol in four steps, over the same pinned TLS as later traffic (`internal/ceremony`, `internal/crypto/dkg`):
+Pedersen's protocol in four steps, over the same pinned TLS as later traffic (`internal/operator/ceremony`, `internal/crypto/dkg`):
 
 | Step | Contribution | What it prevents |
 |---|---|---|

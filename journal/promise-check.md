@@ -47,7 +47,7 @@ round's outputs are, as a multiset, the payloads of its input IDs. Both lists mu
 |---|---|
 | P5: no share is released for any other list, or before the proofs are verified | Shares travel between operators. A client sees only those in transcripts. |
 | P6 itself: secret, uniform permutations, erased afterwards; the release delay; constant-time arithmetic | No response depends on them. |
-| Any promise against lying operators; halting on a fork | The operators are honest binaries. `internal/byzantinetest` covers these. |
+| Any promise against lying operators; halting on a fork | The operators are honest binaries. `internal/testing/byzantinetest` covers these. |
 | P4 when operators become unready without cause | The tool does not know the injected faults. It prints a `NOTE` for a late round without a ready quorum, to be compared with the fault schedule. |
 | No receipt without a quorum that is up | A client sees five signatures, not when they were made. P1 still binds every receipt. |
 | No client address is logged beside a submission | Logs are not served. |

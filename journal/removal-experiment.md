@@ -24,7 +24,7 @@ passed, and the runs of 60 were at commit 55bbf64. Each cell names one test wher
 
 ## The decryption gate
 
-| Removed | Test in `internal/cascade` | Scenario | First failing seed |
+| Removed | Test in `internal/machine/cascade` | Scenario | First failing seed |
 |---|---|---|---|
 | Not halted | `TestGateNeedsEveryCondition` | none | none of 60 |
 | Decided | the same | none | none of 60 |
@@ -38,7 +38,7 @@ passed, and the runs of 60 were at commit 55bbf64. Each cell names one test wher
 | Nine confirmations, not eight | the same | none | none of 60 |
 | Confirmations name this input root | `TestConfirmationOfAnotherRootDoesNotRelease` | none | none of 60 |
 | Shuffles are signed (`acceptRecord`) | `TestPeersCannotRequestDecryption` | none | none of 60 |
-| A pause does not count (`Replica.SetTime`) | `TestPauseDoesNotCountAsUptime`, in `internal/replica` | none | none of 60 |
+| A pause does not count (`Replica.SetTime`) | `TestPauseDoesNotCountAsUptime`, in `internal/machine/replica` | none | none of 60 |
 
 Five conditions are also enforced before the gate, so only a test that calls the gate can notice their removal. A halted cascade plans
 nothing, an undecided round is never released, and the scheduler ignores chains over other inputs, repeated shufflers and shares of short

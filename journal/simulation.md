@@ -14,8 +14,8 @@ No source was opened for this decision. The first two options were only reasoned
 |---|---|
 | A model checker | Exhaustive for small bounds, but it checks a second description of the protocol. |
 | The whole operator in virtual time | Goroutine scheduling is not seeded, so a failure would not replay. |
-| The state machines on one goroutine (`internal/simulation`) | Exact replay. About 0.12 core-seconds for a seed of five rounds. |
-| Real operators in one process (`internal/byzantinetest`) | Real proofs, sockets, disks and evidence. About 3 core-seconds for one round, and no replay. |
+| The state machines on one goroutine (`internal/testing/simulation`) | Exact replay. About 0.12 core-seconds for a seed of five rounds. |
+| Real operators in one process (`internal/testing/byzantinetest`) | Real proofs, sockets, disks and evidence. About 3 core-seconds for one round, and no replay. |
 
 We use the last two.
 

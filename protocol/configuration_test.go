@@ -8,7 +8,7 @@ import (
 
 	"pgregory.net/rapid"
 
-	"petrel.example/petrel/internal/testnet"
+	"petrel.example/petrel/internal/testing/testnet"
 	"petrel.example/petrel/protocol"
 )
 

@@ -6,7 +6,7 @@ import (
 	"encoding/binary"
 	"encoding/hex"
 
-	"petrel.example/petrel/internal/textfile"
+	"petrel.example/petrel/internal/platform/textfile"
 )
 
 // encoder builds a canonical byte string. Every integer takes eight big-endian

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"log"
 
-	"petrel.example/petrel/internal/testnet"
+	"petrel.example/petrel/internal/testing/testnet"
 	"petrel.example/petrel/protocol"
 )
 

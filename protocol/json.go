@@ -6,7 +6,7 @@ import (
 	"errors"
 	"fmt"
 
-	"petrel.example/petrel/internal/textfile"
+	"petrel.example/petrel/internal/platform/textfile"
 )
 
 // decodeVersioned parses a JSON object with a version field. A document of

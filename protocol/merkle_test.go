@@ -12,7 +12,7 @@ import (
 	"github.com/transparency-dev/merkle/testonly"
 
 	"petrel.example/petrel/internal/crypto/cryptotest"
-	"petrel.example/petrel/internal/testnet"
+	"petrel.example/petrel/internal/testing/testnet"
 	"petrel.example/petrel/protocol"
 )
 

@@ -17,8 +17,8 @@ import (
 	"pgregory.net/rapid"
 
 	"petrel.example/petrel/internal/crypto/cryptotest"
-	"petrel.example/petrel/internal/testnet"
-	"petrel.example/petrel/internal/testnet/vectorfile"
+	"petrel.example/petrel/internal/testing/testnet"
+	"petrel.example/petrel/internal/testing/testnet/vectorfile"
 	"petrel.example/petrel/protocol"
 )
 

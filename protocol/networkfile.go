@@ -8,7 +8,7 @@ import (
 	"regexp"
 	"time"
 
-	"petrel.example/petrel/internal/textfile"
+	"petrel.example/petrel/internal/platform/textfile"
 )
 
 // MaxNetworkFileSize is the size in bytes of the largest network file or proposal.

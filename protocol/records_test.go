@@ -8,7 +8,7 @@ import (
 	"testing"
 
 	"petrel.example/petrel/internal/machine"
-	"petrel.example/petrel/internal/testnet"
+	"petrel.example/petrel/internal/testing/testnet"
 	"petrel.example/petrel/protocol"
 )
 

@@ -9,7 +9,7 @@ import (
 	"slices"
 	"sync"
 
-	"petrel.example/petrel/internal/parallel"
+	"petrel.example/petrel/internal/platform/parallel"
 )
 
 // sortParallel sorts items with a merge sort whose halves run concurrently.

@@ -10,7 +10,7 @@ import (
 
 	"petrel.example/petrel/internal/crypto/batchsig"
 	"petrel.example/petrel/internal/crypto/elgamal"
-	"petrel.example/petrel/internal/parallel"
+	"petrel.example/petrel/internal/platform/parallel"
 )
 
 // The verdicts on a submission. Every verdict wraps one of them.

@@ -10,7 +10,7 @@ import (
 	"petrel.example/petrel/internal/crypto/decrypt"
 	"petrel.example/petrel/internal/crypto/prooftest"
 	"petrel.example/petrel/internal/crypto/shuffle"
-	"petrel.example/petrel/internal/testnet"
+	"petrel.example/petrel/internal/testing/testnet"
 	"petrel.example/petrel/protocol"
 	"petrel.example/petrel/verify"
 )

@@ -3,7 +3,7 @@ package verify_test
 import (
 	"slices"
 
-	"petrel.example/petrel/internal/testnet"
+	"petrel.example/petrel/internal/testing/testnet"
 	"petrel.example/petrel/protocol"
 	"petrel.example/petrel/verify"
 )

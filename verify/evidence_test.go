@@ -10,8 +10,8 @@ import (
 	"petrel.example/petrel/internal/crypto/contenthash"
 	"petrel.example/petrel/internal/crypto/cryptotest"
 	"petrel.example/petrel/internal/crypto/elgamal"
-	"petrel.example/petrel/internal/testnet"
-	"petrel.example/petrel/internal/testnet/vectorfile"
+	"petrel.example/petrel/internal/testing/testnet"
+	"petrel.example/petrel/internal/testing/testnet/vectorfile"
 	"petrel.example/petrel/protocol"
 	"petrel.example/petrel/verify"
 )

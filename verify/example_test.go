@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"log"
 
-	"petrel.example/petrel/internal/testnet"
+	"petrel.example/petrel/internal/testing/testnet"
 	"petrel.example/petrel/verify"
 )
 

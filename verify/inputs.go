@@ -8,7 +8,7 @@ import (
 	"sync"
 
 	"petrel.example/petrel/internal/crypto/contenthash"
-	"petrel.example/petrel/internal/parallel"
+	"petrel.example/petrel/internal/platform/parallel"
 	"petrel.example/petrel/protocol"
 )
 

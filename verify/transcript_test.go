@@ -14,7 +14,7 @@ import (
 	"testing/fstest"
 
 	"petrel.example/petrel/internal/crypto/cryptotest"
-	"petrel.example/petrel/internal/testnet"
+	"petrel.example/petrel/internal/testing/testnet"
 	"petrel.example/petrel/protocol"
 	"petrel.example/petrel/verify"
 )

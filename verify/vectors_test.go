@@ -9,8 +9,8 @@ import (
 	"testing"
 	"testing/fstest"
 
-	"petrel.example/petrel/internal/testnet"
-	"petrel.example/petrel/internal/testnet/vectorfile"
+	"petrel.example/petrel/internal/testing/testnet"
+	"petrel.example/petrel/internal/testing/testnet/vectorfile"
 	"petrel.example/petrel/protocol"
 	"petrel.example/petrel/verify"
 )

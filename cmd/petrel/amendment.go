@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"strings"
 
-	"petrel.example/petrel/internal/textfile"
+	"petrel.example/petrel/internal/platform/textfile"
 	"petrel.example/petrel/protocol"
 )
 

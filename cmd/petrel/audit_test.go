@@ -11,8 +11,8 @@ import (
 	"testing"
 
 	"petrel.example/petrel/client/wire"
-	"petrel.example/petrel/internal/api/apitest"
-	"petrel.example/petrel/internal/testnet"
+	"petrel.example/petrel/internal/operator/api/apitest"
+	"petrel.example/petrel/internal/testing/testnet"
 	"petrel.example/petrel/protocol"
 )
 

@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"petrel.example/petrel/internal/bench"
+	"petrel.example/petrel/internal/tool/bench"
 )
 
 func newBenchCommand() *cobra.Command {

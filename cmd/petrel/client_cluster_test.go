@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"petrel.example/petrel/client"
-	"petrel.example/petrel/internal/localcluster"
+	"petrel.example/petrel/internal/tool/localcluster"
 	"petrel.example/petrel/protocol"
 )
 

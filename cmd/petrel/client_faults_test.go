@@ -23,11 +23,11 @@ import (
 
 	"petrel.example/petrel/client"
 	"petrel.example/petrel/client/wire"
-	"petrel.example/petrel/internal/api/apitest"
 	"petrel.example/petrel/internal/crypto/batch"
 	"petrel.example/petrel/internal/crypto/cryptotest"
 	"petrel.example/petrel/internal/crypto/prooftest"
-	"petrel.example/petrel/internal/testnet"
+	"petrel.example/petrel/internal/operator/api/apitest"
+	"petrel.example/petrel/internal/testing/testnet"
 	"petrel.example/petrel/protocol"
 )
 

@@ -9,7 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"petrel.example/petrel/internal/localcluster"
+	"petrel.example/petrel/internal/tool/localcluster"
 	"petrel.example/petrel/protocol"
 )
 

@@ -5,8 +5,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"petrel.example/petrel/internal/demo"
-	"petrel.example/petrel/internal/localcluster"
+	"petrel.example/petrel/internal/tool/demo"
+	"petrel.example/petrel/internal/tool/localcluster"
 )
 
 func newDemoCommand() *cobra.Command {

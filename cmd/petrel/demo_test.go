@@ -11,8 +11,8 @@ import (
 	"testing"
 
 	"petrel.example/petrel/internal/crypto/group"
-	"petrel.example/petrel/internal/demo"
-	"petrel.example/petrel/internal/localcluster"
+	"petrel.example/petrel/internal/tool/demo"
+	"petrel.example/petrel/internal/tool/localcluster"
 	"petrel.example/petrel/protocol"
 )
 

@@ -12,9 +12,9 @@ import (
 	"slices"
 	"testing"
 
-	"petrel.example/petrel/internal/ceremony"
-	"petrel.example/petrel/internal/keyfile"
-	"petrel.example/petrel/internal/localcluster"
+	"petrel.example/petrel/internal/operator/ceremony"
+	"petrel.example/petrel/internal/platform/keyfile"
+	"petrel.example/petrel/internal/tool/localcluster"
 	"petrel.example/petrel/protocol"
 )
 

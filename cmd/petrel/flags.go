@@ -9,7 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"petrel.example/petrel/internal/keyfile"
+	"petrel.example/petrel/internal/platform/keyfile"
 	"petrel.example/petrel/protocol"
 )
 

@@ -6,7 +6,7 @@ import (
 	"strings"
 	"testing"
 
-	"petrel.example/petrel/internal/testnet"
+	"petrel.example/petrel/internal/testing/testnet"
 	"petrel.example/petrel/protocol"
 )
 

@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"petrel.example/petrel/internal/keyfile"
+	"petrel.example/petrel/internal/platform/keyfile"
 )
 
 func newIssuerKeygenCommand() *cobra.Command {

@@ -12,7 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"petrel.example/petrel/internal/loadgen"
+	"petrel.example/petrel/internal/tool/loadgen"
 )
 
 func newLoadgenCommand() *cobra.Command {

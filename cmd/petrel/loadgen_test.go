@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"petrel.example/petrel/internal/loadgen"
+	"petrel.example/petrel/internal/tool/loadgen"
 )
 
 func TestTwoLoadGeneratorsOutliveTheBusyEntries(t *testing.T) {

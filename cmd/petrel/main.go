@@ -8,7 +8,7 @@ import (
 	"os/signal"
 	"syscall"
 
-	"petrel.example/petrel/internal/localcluster"
+	"petrel.example/petrel/internal/tool/localcluster"
 )
 
 func main() {

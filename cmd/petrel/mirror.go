@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"petrel.example/petrel/internal/audit"
+	"petrel.example/petrel/internal/tool/audit"
 	"petrel.example/petrel/protocol"
 	"petrel.example/petrel/verify"
 )

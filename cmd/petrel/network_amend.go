@@ -11,7 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"petrel.example/petrel/internal/ceremony"
+	"petrel.example/petrel/internal/operator/ceremony"
 	"petrel.example/petrel/protocol"
 )
 

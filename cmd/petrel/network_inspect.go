@@ -10,7 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"petrel.example/petrel/internal/textfile"
+	"petrel.example/petrel/internal/platform/textfile"
 	"petrel.example/petrel/protocol"
 )
 

@@ -8,10 +8,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"petrel.example/petrel/internal/ceremony"
 	"petrel.example/petrel/internal/operator"
-	"petrel.example/petrel/internal/operatordir"
-	"petrel.example/petrel/internal/textfile"
+	"petrel.example/petrel/internal/operator/ceremony"
+	"petrel.example/petrel/internal/operator/operatordir"
+	"petrel.example/petrel/internal/platform/textfile"
 	"petrel.example/petrel/protocol"
 )
 

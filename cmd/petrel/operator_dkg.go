@@ -7,8 +7,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"petrel.example/petrel/internal/ceremony"
-	"petrel.example/petrel/internal/operatordir"
+	"petrel.example/petrel/internal/operator/ceremony"
+	"petrel.example/petrel/internal/operator/operatordir"
 	"petrel.example/petrel/protocol"
 )
 

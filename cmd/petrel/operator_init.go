@@ -5,8 +5,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"petrel.example/petrel/internal/keyfile"
-	"petrel.example/petrel/internal/operatordir"
+	"petrel.example/petrel/internal/operator/operatordir"
+	"petrel.example/petrel/internal/platform/keyfile"
 )
 
 func newOperatorInitCommand() *cobra.Command {

@@ -8,8 +8,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"petrel.example/petrel/internal/operator"
-	"petrel.example/petrel/internal/operatordir"
-	"petrel.example/petrel/internal/parallel"
+	"petrel.example/petrel/internal/operator/operatordir"
+	"petrel.example/petrel/internal/platform/parallel"
 )
 
 func newOperatorRunCommand() *cobra.Command {

@@ -11,7 +11,7 @@ import (
 	"testing"
 	"time"
 
-	"petrel.example/petrel/internal/localcluster"
+	"petrel.example/petrel/internal/tool/localcluster"
 )
 
 // runMainVariable makes the test binary act as the petrel binary.

@@ -3,7 +3,7 @@ package main
 import (
 	"github.com/spf13/cobra"
 
-	"petrel.example/petrel/internal/buildinfo"
+	"petrel.example/petrel/internal/platform/buildinfo"
 )
 
 // newRootCommand returns the whole command tree.

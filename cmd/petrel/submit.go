@@ -14,7 +14,7 @@ import (
 
 	"petrel.example/petrel/client"
 	"petrel.example/petrel/client/wire"
-	"petrel.example/petrel/internal/audit"
+	"petrel.example/petrel/internal/tool/audit"
 	"petrel.example/petrel/protocol"
 )
 

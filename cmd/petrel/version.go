@@ -7,9 +7,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"petrel.example/petrel/internal/buildinfo"
 	"petrel.example/petrel/internal/crypto/group"
-	"petrel.example/petrel/internal/transport"
+	"petrel.example/petrel/internal/peer/transport"
+	"petrel.example/petrel/internal/platform/buildinfo"
 	"petrel.example/petrel/protocol"
 )
 

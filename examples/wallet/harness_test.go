@@ -10,7 +10,7 @@ import (
 	"testing"
 	"time"
 
-	"petrel.example/petrel/internal/localcluster"
+	"petrel.example/petrel/internal/tool/localcluster"
 	"petrel.example/petrel/protocol"
 )
 

@@ -10,7 +10,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
-	"petrel.example/petrel/internal/operatordir"
+	"petrel.example/petrel/internal/operator/operatordir"
 )
 
 // adminAddressName is the entry of the data directory that holds the bound

@@ -10,8 +10,8 @@ import (
 	"net/http"
 	"slices"
 
-	"petrel.example/petrel/internal/operatordir"
-	"petrel.example/petrel/internal/replica"
+	"petrel.example/petrel/internal/machine/replica"
+	"petrel.example/petrel/internal/operator/operatordir"
 	"petrel.example/petrel/protocol"
 )
 

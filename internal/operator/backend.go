@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"petrel.example/petrel/client/wire"
-	"petrel.example/petrel/internal/api"
-	"petrel.example/petrel/internal/archive"
+	"petrel.example/petrel/internal/operator/api"
+	"petrel.example/petrel/internal/service/archive"
 	"petrel.example/petrel/protocol"
 )
 

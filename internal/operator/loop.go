@@ -9,11 +9,11 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"petrel.example/petrel/internal/cascade"
 	"petrel.example/petrel/internal/machine"
-	"petrel.example/petrel/internal/replica"
+	"petrel.example/petrel/internal/machine/cascade"
+	"petrel.example/petrel/internal/machine/replica"
+	"petrel.example/petrel/internal/peer/transport"
 	"petrel.example/petrel/internal/store"
-	"petrel.example/petrel/internal/transport"
 )
 
 const (

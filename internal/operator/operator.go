@@ -13,11 +13,11 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"petrel.example/petrel/internal/buildinfo"
 	"petrel.example/petrel/internal/crypto/group"
 	"petrel.example/petrel/internal/machine"
-	"petrel.example/petrel/internal/mixer"
-	"petrel.example/petrel/internal/operatordir"
+	"petrel.example/petrel/internal/operator/operatordir"
+	"petrel.example/petrel/internal/platform/buildinfo"
+	"petrel.example/petrel/internal/service/mixer"
 	"petrel.example/petrel/internal/store"
 	"petrel.example/petrel/protocol"
 )

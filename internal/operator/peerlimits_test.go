@@ -5,11 +5,11 @@ import (
 	"testing"
 	"testing/synctest"
 
-	"petrel.example/petrel/internal/intake"
 	"petrel.example/petrel/internal/machine"
+	"petrel.example/petrel/internal/machine/intake"
 	"petrel.example/petrel/internal/machine/machinetest"
-	"petrel.example/petrel/internal/replica"
-	"petrel.example/petrel/internal/transport"
+	"petrel.example/petrel/internal/machine/replica"
+	"petrel.example/petrel/internal/peer/transport"
 	"petrel.example/petrel/protocol"
 )
 

@@ -12,8 +12,8 @@ import (
 	"sync"
 	"time"
 
-	"petrel.example/petrel/internal/api"
-	"petrel.example/petrel/internal/operatordir"
+	"petrel.example/petrel/internal/operator/api"
+	"petrel.example/petrel/internal/operator/operatordir"
 )
 
 const (

@@ -7,11 +7,11 @@ import (
 	"os"
 	"sync/atomic"
 
-	"petrel.example/petrel/internal/ceremony"
 	"petrel.example/petrel/internal/crypto/decrypt"
-	"petrel.example/petrel/internal/durable"
-	"petrel.example/petrel/internal/operatordir"
-	"petrel.example/petrel/internal/replica"
+	"petrel.example/petrel/internal/machine/replica"
+	"petrel.example/petrel/internal/operator/ceremony"
+	"petrel.example/petrel/internal/operator/operatordir"
+	"petrel.example/petrel/internal/platform/durable"
 	"petrel.example/petrel/protocol"
 )
 

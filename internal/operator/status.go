@@ -4,11 +4,11 @@ import (
 	"slices"
 
 	"petrel.example/petrel/client/wire"
-	"petrel.example/petrel/internal/admission"
-	"petrel.example/petrel/internal/buildinfo"
-	"petrel.example/petrel/internal/cascade"
 	"petrel.example/petrel/internal/crypto/group"
-	"petrel.example/petrel/internal/replica"
+	"petrel.example/petrel/internal/machine/cascade"
+	"petrel.example/petrel/internal/machine/replica"
+	"petrel.example/petrel/internal/platform/buildinfo"
+	"petrel.example/petrel/internal/service/admission"
 	"petrel.example/petrel/internal/store"
 )
 

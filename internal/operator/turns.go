@@ -7,7 +7,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"petrel.example/petrel/client/wire"
-	"petrel.example/petrel/internal/cascade"
+	"petrel.example/petrel/internal/machine/cascade"
 )
 
 // newTurnCounter returns the metric that names operators that are slow, but not slow enough to be skipped.

@@ -10,7 +10,7 @@ import (
 	"os"
 	"path/filepath"
 
-	"petrel.example/petrel/internal/durable"
+	"petrel.example/petrel/internal/platform/durable"
 )
 
 // computeIdentity returns the content that the identity file at path must have:

@@ -23,7 +23,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
 
-	"petrel.example/petrel/internal/durable"
+	"petrel.example/petrel/internal/platform/durable"
 )
 
 // FormatVersion is the version of the data directory's layout and records.

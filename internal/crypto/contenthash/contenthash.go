@@ -12,7 +12,7 @@ import (
 	"io"
 	"slices"
 
-	"petrel.example/petrel/internal/parallel"
+	"petrel.example/petrel/internal/platform/parallel"
 )
 
 // ChunkSize is the size in bytes of every chunk but the last. It holds exactly

@@ -6,7 +6,7 @@ import (
 	"petrel.example/petrel/internal/crypto/batch"
 	"petrel.example/petrel/internal/crypto/fiatshamir"
 	"petrel.example/petrel/internal/crypto/group"
-	"petrel.example/petrel/internal/parallel"
+	"petrel.example/petrel/internal/platform/parallel"
 )
 
 // blockSize is the number of encryptions that one worker creates or checks together.

@@ -9,7 +9,7 @@ import (
 
 	"petrel.example/petrel/internal/crypto/batch"
 	"petrel.example/petrel/internal/crypto/group"
-	"petrel.example/petrel/internal/parallel"
+	"petrel.example/petrel/internal/platform/parallel"
 )
 
 // MaxCachedRowCount is the size of the largest list that is kept decoded, at

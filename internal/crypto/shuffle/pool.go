@@ -8,7 +8,7 @@ import (
 	"petrel.example/petrel/internal/crypto/batch"
 	"petrel.example/petrel/internal/crypto/elgamal"
 	"petrel.example/petrel/internal/crypto/group"
-	"petrel.example/petrel/internal/parallel"
+	"petrel.example/petrel/internal/platform/parallel"
 )
 
 // multiples holds one secret scalar x for each row of a chunk, and the point

@@ -12,7 +12,7 @@ import (
 	"sync/atomic"
 
 	"petrel.example/petrel/internal/crypto/elgamal"
-	"petrel.example/petrel/internal/parallel"
+	"petrel.example/petrel/internal/platform/parallel"
 )
 
 // Errors for a Shuffler that is used out of order.

@@ -4,7 +4,7 @@ import { join } from "node:path";
 import { buildSync } from "esbuild";
 
 const packageDirectory = join(import.meta.dirname, "..");
-const outputDirectory = join(packageDirectory, "../../internal/explorer/static");
+const outputDirectory = join(packageDirectory, "../../internal/operator/explorer/static");
 
 /** Returns the text of each generated file, by absolute path. */
 export function generateFiles() {

@@ -1,4 +1,4 @@
-// The entry point of the explorer page. `npm run explorer` bundles it into internal/explorer/static.
+// The entry point of the explorer page. `npm run explorer` bundles it into internal/operator/explorer/static.
 
 import { fetchSnapshot, type Snapshot } from "./api.js";
 import { getElement } from "./dom.js";

@@ -12,7 +12,7 @@ import { after } from "node:test";
 import { Client, parseIssuerKey, parseNetwork, PAYLOAD_SIZE } from "../../dist/index.js";
 import { repositoryDirectory } from "./cluster.js";
 
-const child = spawn("go", ["run", "./internal/api/apitest/serve"], { cwd: repositoryDirectory, stdio: ["pipe", "pipe", "inherit"] });
+const child = spawn("go", ["run", "./internal/operator/api/apitest/serve"], { cwd: repositoryDirectory, stdio: ["pipe", "pipe", "inherit"] });
 const responses = createInterface({ input: child.stdout })[Symbol.asyncIterator]();
 after(() => child.stdin.end());
 

@@ -1,0 +1,56 @@
+package intake
+
+import (
+	"testing"
+
+	"petrel.example/petrel/internal/machine"
+	"petrel.example/petrel/internal/testing/testnet"
+	"petrel.example/petrel/protocol"
+)
+
+func TestFetchesOfOneLaneDoNotOverlap(t *testing.T) {
+	const batchCount = 40
+	network := testnet.New(3)
+	newMachine := func(self int) *Machine {
+		return New(&machine.Env{Self: self, Network: network.Network, Keys: network.GetKeys(self),
+			Configuration: protocol.NewConfiguration(network.Network), ConfiguredLabel: 3})
+	}
+	lagging, holder, lane := newMachine(1), newMachine(2), NewLane(1, 2, 0)
+	for index := range batchCount {
+		signed := lane.Append(network.GetKeys(2), 1, protocol.Hash{}, protocol.Hash{})
+		holder.HandleResult(BatchVerified{Sender: 2, Batch: signed})
+		if index%5 == 4 {
+			lagging.HandleMessage(2, TipGossip{[]protocol.Tip{signed.Header.Tip()}})
+		}
+	}
+	holder.env.TakeEffects()
+	lagging.env.Uptime = maxFetchDeferral
+	lagging.Tick()
+	for _, envelope := range lagging.env.TakeEffects().Messages {
+		holder.HandleMessage(1, envelope.Message)
+	}
+	sentCount := 0
+	for _, job := range holder.env.TakeEffects().Jobs {
+		sentCount += len(job.(SendBatches).Hashes)
+	}
+	if sentCount != batchCount {
+		t.Errorf("the holder sent %d batches, expected %d", sentCount, batchCount)
+	}
+}
+
+func TestDuplicatesLimitRequestsToEachPeer(t *testing.T) {
+	network := testnet.New(3)
+	lagging := New(&machine.Env{Self: 1, Network: network.Network, Keys: network.GetKeys(1),
+		Configuration: protocol.NewConfiguration(network.Network), ConfiguredLabel: 3})
+	lagging.Fetch(2, []protocol.Tip{{Label: 1, Hash: protocol.Hash{1}}, {Label: 1, Hash: protocol.Hash{2}}})
+	for step, expectedCount := range []int{1, 1, 2} {
+		lagging.env.Uptime += maxCongestionInterval
+		if expectedCount == 1 {
+			lagging.HandleResult(DuplicatesReceived{})
+		}
+		lagging.Tick()
+		if count := len(lagging.env.TakeEffects().Messages); count != expectedCount {
+			t.Errorf("step %d: %d requests, expected %d", step, count, expectedCount)
+		}
+	}
+}

@@ -1,0 +1,33 @@
+package recovery
+
+import (
+	"petrel.example/petrel/internal/machine"
+	"petrel.example/petrel/internal/machine/agreement"
+	"petrel.example/petrel/protocol"
+)
+
+// Query asks a peer what it knows that the sender's disk should hold.
+type Query struct {
+	// Nonce identifies the process, so that a reply to an earlier one is not counted.
+	Nonce uint64
+}
+
+// Reply answers a Query.
+type Reply struct {
+	Nonce uint64
+	// IsIntact is false while the sender is itself recovering from lost data.
+	IsIntact   bool
+	OpenRound  uint64                     // By the sender's clock.
+	Signatures []protocol.SignedStatement // By the recipient.
+	Tips       []protocol.Tip             // Of all labels that can still be published.
+	Agreement  agreement.Report
+}
+
+// MessageKind implements machine.Message.
+func (Query) MessageKind() string { return "recovery/query" }
+
+// MessageKind implements machine.Message.
+func (Reply) MessageKind() string { return "recovery/reply" }
+
+// Messages returns a zero value of each message type.
+func Messages() []machine.Message { return []machine.Message{Query{}, Reply{}} }

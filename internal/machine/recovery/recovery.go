@@ -1,0 +1,318 @@
+// Package recovery decides when an operator may sign after a start. An old disk can
+// look like a current one, so every start compares the disk with what peers saw this
+// operator sign, and adopts their tips, locks and decisions.
+//
+// With intact data, the operator resumes when all peers have answered, 2Δ after a
+// quorum of peers has, or after minorityTimeout if it forms a quorum with those that
+// have. With lost data it needs a quorum of peers with intact data, and then abstains
+// from agreement up to the open round plus two, or until it has caught up with
+// every peer.
+package recovery
+
+import (
+	"slices"
+	"time"
+
+	"petrel.example/petrel/internal/machine"
+	"petrel.example/petrel/internal/machine/agreement"
+	"petrel.example/petrel/protocol"
+)
+
+const (
+	stateKey = "recovery/state"
+
+	queryInterval   = 250 * time.Millisecond
+	minorityTimeout = 30 * time.Second
+	// catchUpTimeout is how long one reply's tips are fetched before they are replaced
+	// by those of a new reply.
+	catchUpTimeout = 3 * time.Second
+	// abstentionMargin covers clock offsets and the round after the open one, whose
+	// seal must list the batches that were acked with the open label.
+	abstentionMargin = 2
+
+	maxReplySignatures = (maxStatementsPerRound + 1) * (agreement.TrackedRoundCount + agreement.RetainedRoundCount)
+)
+
+// Batches is the part of intake that recovery needs.
+type Batches interface {
+	GetTips(label uint64) []protocol.Tip
+	AreHeld(tips []protocol.Tip) bool
+	Fetch(holder int, tips []protocol.Tip)
+	Seal(round uint64) []protocol.Tip
+}
+
+// Agreement is the part of agreement.Machine that recovery needs.
+type Agreement interface {
+	GetReport(peer int) agreement.Report
+	AdoptReport(sender int, report agreement.Report) bool
+}
+
+// state is the record that survives restarts.
+type state struct {
+	// IsLost is set from the discovery of a loss until a quorum of intact peers has answered.
+	IsLost bool
+	// TouchedRound is the last round that a lost disk may have signed for.
+	TouchedRound uint64
+	// IsAbstaining forbids seals, proposals, votes and commits up to TouchedRound.
+	IsAbstaining bool
+}
+
+// peer is the state kept for one peer. Times are values of Env.Uptime.
+type peer struct {
+	nextQueryAt time.Duration
+	openRound   uint64
+	// isReportComplete and tips describe the latest reply.
+	isReportComplete bool
+	tips             []protocol.Tip
+}
+
+// Machine queries peers after a start, and answers their queries.
+type Machine struct {
+	env       *machine.Env
+	witness   *Witness
+	batches   Batches
+	agreement Agreement
+	nonce     uint64
+	replies   machine.ReplyLimiter
+
+	state, storedState state
+	isRecovering       bool
+	// isLossRevocable is set while the only sign of a loss is that the data is a copy.
+	isLossRevocable bool
+
+	peers    []peer // Indexed by roster index.
+	answered machine.OperatorSet
+	intact   machine.OperatorSet
+	caughtUp machine.OperatorSet // The peers whose batches, locks and decisions are adopted.
+	quorumAt time.Duration       // When a quorum of peers had answered.
+}
+
+// Config holds the arguments of New.
+type Config struct {
+	Witness   *Witness
+	Batches   Batches
+	Agreement Agreement
+	// Nonce is a random number that is drawn for each process.
+	Nonce uint64
+	// IsDataLost is set if the data directory is missing, damaged, copied or restored.
+	IsDataLost bool
+	// IsDataCopied says that the loss is only a copy. That is not stored, because every
+	// start finds it again unless the administrator then declares the copy current.
+	IsDataCopied bool
+}
+
+// New returns a machine that is recovering.
+func New(env *machine.Env, config Config) *Machine {
+	return &Machine{
+		env:             env,
+		witness:         config.Witness,
+		batches:         config.Batches,
+		agreement:       config.Agreement,
+		nonce:           config.Nonce,
+		state:           state{IsLost: config.IsDataLost},
+		isRecovering:    true,
+		isLossRevocable: config.IsDataCopied,
+		peers:           make([]peer, env.OperatorCount()+1),
+	}
+}
+
+// IsRecovering reports whether this operator must neither sign nor answer clients.
+// It becomes true again if a late reply shows that data was lost.
+func (m *Machine) IsRecovering() bool { return m.isRecovering }
+
+// IsDataLost reports whether recovery is waiting for a quorum of intact peers.
+func (m *Machine) IsDataLost() bool { return m.state.IsLost }
+
+// GetAbstentionRound returns the last round in which this operator abstains, or 0.
+func (m *Machine) GetAbstentionRound() uint64 {
+	if !m.state.IsAbstaining {
+		return 0
+	}
+	return m.state.TouchedRound
+}
+
+// MaySign reports whether this operator may sign seals, proposals, votes and commits in round.
+func (m *Machine) MaySign(round uint64) bool {
+	return !m.isRecovering && round > m.GetAbstentionRound()
+}
+
+// Restore implements machine.Machine.
+func (m *Machine) Restore(key string, value []byte) error {
+	if key != stateKey {
+		return nil
+	}
+	if err := machine.Decode(value, &m.storedState); err != nil {
+		return err
+	}
+	isLost := m.state.IsLost || m.storedState.IsLost
+	m.state = m.storedState
+	m.state.IsLost = isLost
+	m.isLossRevocable = m.isLossRevocable && !m.storedState.IsLost
+	return nil
+}
+
+// HandleMessage implements machine.Machine.
+func (m *Machine) HandleMessage(sender int, message machine.Message) {
+	switch message := message.(type) {
+	case Query:
+		m.answerQuery(sender, message)
+	case Reply:
+		m.adoptReply(sender, message)
+		m.advance()
+	}
+}
+
+// Tick implements machine.Machine.
+func (m *Machine) Tick() {
+	if !m.isRecovering && !m.state.IsAbstaining && m.isEveryPeer(m.answered) {
+		return
+	}
+	m.advance()
+	for operator := 1; operator < len(m.peers); operator++ {
+		if peer := &m.peers[operator]; m.needsReply(operator) && m.env.Uptime >= peer.nextQueryAt {
+			peer.nextQueryAt = m.env.Uptime + queryInterval
+			m.env.Send(operator, Query{m.nonce})
+		}
+	}
+}
+
+func (m *Machine) isEveryPeer(peers machine.OperatorSet) bool {
+	return peers.Len() == m.env.OperatorCount()-1
+}
+
+func (m *Machine) needsReply(operator int) bool {
+	return operator != m.env.Self && (!m.answered.Contains(operator) ||
+		m.state.IsLost && !m.intact.Contains(operator) ||
+		m.state.IsAbstaining && !m.caughtUp.Contains(operator))
+}
+
+func (m *Machine) answerQuery(sender int, query Query) {
+	if !m.replies.AllowReply(sender, m.env.Uptime, queryInterval) {
+		return
+	}
+	reply := Reply{
+		Nonce:      query.Nonce,
+		IsIntact:   !m.state.IsLost,
+		OpenRound:  m.env.Network.OpenRound(m.env.Wall),
+		Signatures: m.witness.getSignatures(sender),
+		Agreement:  m.agreement.GetReport(sender),
+	}
+	for label := max(m.witness.finishedRound, 1); label <= m.env.ConfiguredLabel; label++ {
+		reply.Tips = append(reply.Tips, m.batches.GetTips(label)...)
+	}
+	m.env.Send(sender, reply)
+}
+
+func (m *Machine) adoptReply(sender int, reply Reply) {
+	if reply.Nonce != m.nonce || !m.needsReply(sender) || len(reply.Signatures) > maxReplySignatures {
+		return
+	}
+	for _, signed := range reply.Signatures {
+		m.adoptSignature(signed)
+	}
+	peer := &m.peers[sender]
+	peer.isReportComplete = m.agreement.AdoptReport(sender, reply.Agreement)
+	peer.openRound, peer.tips = reply.OpenRound, reply.Tips
+	if m.state.IsAbstaining && !m.isRecovering && peer.isReportComplete {
+		peer.nextQueryAt = m.env.Uptime + catchUpTimeout
+		m.batches.Fetch(sender, reply.Tips)
+	}
+	if m.answered.Len() < m.env.Quorum() {
+		m.quorumAt = m.env.Uptime
+	}
+	m.answered.Add(sender)
+	if reply.IsIntact {
+		m.intact.Add(sender)
+	}
+}
+
+// adoptSignature compares a signature that a peer shows with the disk. One that the
+// disk should hold and lacks proves a loss, unless a known loss explains it.
+func (m *Machine) adoptSignature(signed protocol.SignedStatement) {
+	statement := signed.Statement
+	if signed.Signature.Operator != m.env.Self || !m.isMissing(statement) || m.env.Keys.Verify(statement, signed.Signature) != nil {
+		return
+	}
+	if statement.Type == protocol.TypeSeal {
+		m.batches.Seal(statement.Round)
+	}
+	isExplained := statement.Round <= m.state.TouchedRound
+	if statement.Type.IsExclusive() {
+		m.env.RecordSigned(statement)
+		// Once abstention has ended, every statement that a peer knew has been adopted.
+		isExplained = isExplained && (m.state.IsAbstaining || statement.Round <= m.witness.finishedRound)
+	}
+	if !isExplained {
+		m.state.IsLost, m.isRecovering, m.isLossRevocable = true, true, false
+	}
+}
+
+// isMissing reports whether an intact disk would hold a record of statement and this one does not.
+func (m *Machine) isMissing(statement protocol.Statement) bool {
+	if statement.Type == protocol.TypeAck {
+		return statement.Round >= m.witness.finishedRound &&
+			!m.batches.AreHeld([]protocol.Tip{{Label: statement.Round, Hash: statement.Digest}})
+	}
+	digest, ok := m.env.GetSignedDigest(machine.GetSlot(statement))
+	return statement.Type.IsExclusive() && statement.Round > m.witness.getForgottenRound() && (!ok || digest != statement.Digest)
+}
+
+func (m *Machine) advance() {
+	if m.isRecovering && m.canResume() {
+		m.isRecovering = false
+		if m.state.IsLost {
+			touchedRound := max(m.state.TouchedRound, m.estimateOpenRound()+abstentionMargin)
+			m.state, m.caughtUp = state{TouchedRound: touchedRound, IsAbstaining: true}, 0
+		}
+	}
+	if m.state.IsAbstaining && !m.isRecovering {
+		m.updateCaughtUp()
+		m.state.IsAbstaining = !m.isEveryPeer(m.caughtUp) && m.witness.finishedRound < m.state.TouchedRound
+	}
+	record := m.state
+	record.IsLost = record.IsLost && !m.isLossRevocable
+	if record != m.storedState {
+		m.storedState = record
+		m.env.Put(stateKey, record)
+	}
+}
+
+func (m *Machine) canResume() bool {
+	quorum := m.env.Quorum()
+	if m.state.IsLost {
+		return m.intact.Len() >= quorum
+	}
+	return m.isEveryPeer(m.answered) ||
+		m.answered.Len() >= quorum && m.env.Uptime >= m.quorumAt+2*m.env.Network.MaxMessageDelay ||
+		m.answered.Len() >= quorum-1 && m.env.Uptime >= minorityTimeout
+}
+
+// updateCaughtUp marks the peers whose batches this operator holds. A seal signed
+// earlier could omit a batch that the lost disk had acked.
+func (m *Machine) updateCaughtUp() {
+	for operator, peer := range m.peers {
+		if !peer.isReportComplete || m.caughtUp.Contains(operator) {
+			continue
+		}
+		isCaughtUp := true
+		for index, tip := range peer.tips {
+			isCaughtUp = isCaughtUp && (tip.Label < m.witness.finishedRound || m.batches.AreHeld(peer.tips[index:index+1]))
+		}
+		if isCaughtUp {
+			m.caughtUp.Add(operator)
+		}
+	}
+}
+
+// estimateOpenRound returns the open round by the local clock, limited to the range
+// of the peers' reports: at least what a quorum reports, and at most what any does.
+func (m *Machine) estimateOpenRound() uint64 {
+	var reports []uint64
+	for operator, peer := range m.peers {
+		if m.answered.Contains(operator) {
+			reports = append(reports, peer.openRound)
+		}
+	}
+	slices.Sort(reports)
+	return min(max(m.env.Network.OpenRound(m.env.Wall), reports[len(reports)-m.env.Quorum()]), reports[len(reports)-1])
+}

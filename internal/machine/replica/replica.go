@@ -1,0 +1,234 @@
+// Package replica composes an operator's state machines into one: liveness, recovery,
+// intake, agreement, cascade and publish. It moves each round from one to the next,
+// and keeps the configuration. It performs no I/O: package operator and the
+// simulation drive it with the time, peer messages and job results.
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"petrel.example/petrel/internal/machine"
+	"petrel.example/petrel/internal/machine/agreement"
+	"petrel.example/petrel/internal/machine/cascade"
+	"petrel.example/petrel/internal/machine/intake"
+	"petrel.example/petrel/internal/machine/liveness"
+	"petrel.example/petrel/internal/machine/publish"
+	"petrel.example/petrel/internal/machine/recovery"
+	"petrel.example/petrel/protocol"
+)
+
+// maxTimeStep is the most that one call of SetTime adds to the uptime. The rest of
+// a longer interval was a pause, in which this operator did not listen.
+const maxTimeStep = 250 * time.Millisecond
+
+// Config holds the arguments of New.
+type Config struct {
+	Self    int
+	Network *protocol.Network
+	Keys    machine.Keys
+	// IsDataLost is set if the data directory is missing, damaged, copied or restored.
+	// The writes of the first Tick record it, unless IsDataCopied is set.
+	IsDataLost   bool
+	IsDataCopied bool
+	// Nonce is a random number that is drawn for each process.
+	Nonce uint64
+}
+
+// Replica is the protocol state of one operator. It implements machine.Machine and
+// is not safe for concurrent use. Besides the jobs of its machines, it starts a
+// protocol.Evidence as a job for the shell to store; that may repeat after a restart.
+type Replica struct {
+	env        *machine.Env
+	witness    *recovery.Witness
+	detector   *liveness.Detector
+	recovery   *recovery.Machine
+	intake     *intake.Machine
+	agreement  *agreement.Machine
+	cascade    *cascade.Cascade
+	publisher  *publish.Publisher
+	amendments amendmentPool
+
+	progress
+	isHalted bool
+	// isRunning is set while recovery permits intake and cascade to run.
+	isRunning       bool
+	deferredResults []machine.Result
+	monotonic       time.Duration
+}
+
+var _ machine.Machine = (*Replica)(nil)
+
+// New returns a replica with no state. It is recovering until peers have answered.
+func New(config Config) *Replica {
+	env := &machine.Env{
+		Self:            config.Self,
+		Network:         config.Network,
+		Configuration:   protocol.NewConfiguration(config.Network),
+		ConfiguredLabel: protocol.AmendmentDelay,
+	}
+	r := &Replica{env: env, amendments: amendmentPool{env: env}}
+	r.inputCounts = make(map[uint64]int)
+	r.witness = recovery.NewWitness(env, config.Keys)
+	env.Keys = r.witness
+	r.detector = liveness.New(env)
+	r.detector.SetRecovering(true)
+	r.intake = intake.New(env)
+	r.agreement = agreement.New(env, agreementHost{r.detector, r.intake, r})
+	r.cascade = cascade.New(env, r.detector)
+	r.publisher = publish.New(env)
+	r.recovery = recovery.New(env, recovery.Config{
+		Witness:      r.witness,
+		Batches:      r.intake,
+		Agreement:    r.agreement,
+		Nonce:        config.Nonce,
+		IsDataLost:   config.IsDataLost,
+		IsDataCopied: config.IsDataCopied,
+	})
+	return r
+}
+
+// agreementHost implements agreement.Host.
+type agreementHost struct {
+	*liveness.Detector
+	*intake.Machine
+	replica *Replica
+}
+
+func (h agreementHost) MaySign(round uint64) bool { return h.replica.recovery.MaySign(round) }
+
+func (h agreementHost) CloseIntake(round uint64) ([]protocol.Tip, []protocol.Amendment) {
+	return h.Seal(round), h.replica.amendments.listApproved()
+}
+
+// Restore implements machine.Machine.
+func (r *Replica) Restore(key string, value []byte) error {
+	r.isHalted = r.isHalted || key == haltedKey
+	err := errors.Join(
+		r.env.RestoreSigned(key, value),
+		r.witness.Restore(key, value),
+		r.recovery.Restore(key, value),
+		r.intake.Restore(key, value),
+		r.agreement.Restore(key, value),
+		r.cascade.Restore(key, value),
+		r.publisher.Restore(key, value),
+		r.amendments.restore(key, value),
+	)
+	if err != nil {
+		return fmt.Errorf("restore record %q: %w", key, err)
+	}
+	return nil
+}
+
+// SetTime supplies the time of the steps that follow. monotonic is the time since
+// the process started.
+func (r *Replica) SetTime(wall time.Time, monotonic time.Duration) {
+	r.env.Wall = wall
+	r.env.Uptime += min(monotonic-r.monotonic, maxTimeStep)
+	r.monotonic = monotonic
+	// The first step after Restore must already see the restored rounds.
+	r.followPublisher()
+	r.adoptDecisions()
+}
+
+// HandleMessage implements machine.Machine.
+func (r *Replica) HandleMessage(sender int, message machine.Message) {
+	switch message := message.(type) {
+	case liveness.Heartbeat:
+		closedRound := r.detector.GetClosedRound()
+		r.detector.HandleHeartbeat(sender, message)
+		if r.detector.GetClosedRound() == closedRound {
+			return
+		}
+	case Approvals:
+		r.amendments.receive(message.Amendment)
+	}
+	r.recovery.HandleMessage(sender, message)
+	r.agreement.HandleMessage(sender, message)
+	r.publisher.HandleMessage(sender, message)
+	if r.isRunning {
+		r.intake.HandleMessage(sender, message)
+		r.cascade.HandleMessage(sender, message)
+	}
+	r.advance()
+}
+
+// HandleResult implements machine.Machine.
+func (r *Replica) HandleResult(result machine.Result) {
+	r.dispatchResult(result)
+	r.advance()
+}
+
+func (r *Replica) dispatchResult(result machine.Result) {
+	batch, isBatch := result.(intake.BatchVerified)
+	if r.isRunning {
+		r.intake.HandleResult(result)
+		r.cascade.HandleResult(result)
+		r.publisher.HandleResult(result)
+		r.handleInputSet(result)
+		if isBatch {
+			r.agreement.Advance()
+		}
+		return
+	}
+	switch result.(type) {
+	case publish.RoundsPublished, publish.HeadersRead:
+		// Catching up on published rounds signs nothing.
+		r.publisher.HandleResult(result)
+	default:
+		// A peer's batch is dropped, which bounds the queue. Intake fetches it later.
+		if !isBatch || batch.Sender == r.env.Self {
+			r.deferredResults = append(r.deferredResults, result)
+		}
+	}
+}
+
+// Tick implements machine.Machine.
+func (r *Replica) Tick() {
+	r.recovery.Tick()
+	r.detector.Tick()
+	r.witness.Tick()
+	r.agreement.Tick()
+	r.publisher.Tick()
+	r.amendments.tick()
+	r.advance()
+	if r.isRunning {
+		r.intake.Tick()
+		r.cascade.Tick()
+		r.prepareCascade()
+	}
+}
+
+// TakeEffects returns the effects of the steps since the last call.
+func (r *Replica) TakeEffects() machine.Effects { return r.env.TakeEffects() }
+
+// advance passes on whatever the last step has changed in one machine to the others.
+func (r *Replica) advance() {
+	r.followPublisher()
+	r.followRecovery()
+	r.checkForks()
+	r.adoptDecisions()
+	r.updateAgreementWindow()
+	if r.isRunning && !r.isHalted {
+		r.advanceInputSet()
+		r.forwardOutput()
+	}
+}
+
+func (r *Replica) followRecovery() {
+	if r.isRunning != r.recovery.IsRecovering() {
+		return
+	}
+	r.isRunning = !r.isRunning
+	r.detector.SetRecovering(!r.isRunning)
+	if !r.isRunning {
+		return
+	}
+	// The release rule counts from the forwarding of a decision by this process.
+	r.agreement.ForwardDecisions()
+	for _, result := range r.deferredResults {
+		r.dispatchResult(result)
+	}
+	r.deferredResults = nil
+}

@@ -1,0 +1,205 @@
+package replica
+
+import (
+	"maps"
+	"time"
+
+	"petrel.example/petrel/internal/machine"
+	"petrel.example/petrel/internal/machine/intake"
+	"petrel.example/petrel/internal/machine/publish"
+	"petrel.example/petrel/protocol"
+)
+
+const (
+	haltedKey = "replica/halted"
+
+	// concurrentRoundCount is how many overdue rounds are sealed ahead of publication.
+	concurrentRoundCount = 16
+	prepareInterval      = time.Second
+	// maxFinalSealDelay keeps the final round well within the deadline of P4.
+	maxFinalSealDelay = 30 * time.Second
+)
+
+// progress says how far each stage of the pipeline has come. It is rebuilt after a
+// restart. Normally publishedRound <= inputRound <= decidedRound.
+type progress struct {
+	publishedRound uint64
+	// inputRound is the last round whose input set is decided, and inputRoot its root.
+	inputRound uint64
+	inputRoot  protocol.Hash
+	// decidedRound is the last round up to which every decision or header is known.
+	// Env.Configuration includes exactly these rounds.
+	decidedRound uint64
+
+	build          inputSetBuild
+	inputCounts    map[uint64]int // Of the unpublished rounds up to inputRound.
+	fetchedRound   uint64         // The last round whose decided batches were requested.
+	isForkReported bool
+	finalSealAt    time.Duration // When the final round may be sealed; 0 until its cutoff.
+	nextPrepareAt  time.Duration
+}
+
+// inputSetBuild is the latest BuildInputSet job and, once isDone is set, its result.
+type inputSetBuild struct {
+	intake.InputSetBuilt
+	isDone     bool
+	isProposed bool // The cascade has been given the result.
+}
+
+// followPublisher adopts the rounds that were certified or published, with or
+// without this operator, and drops their state.
+func (r *Replica) followPublisher() {
+	if certifiedRound := r.publisher.GetCertifiedRound(); certifiedRound > r.decidedRound {
+		r.setConfiguration(certifiedRound, r.publisher.GetConfiguration())
+	}
+	round := r.publisher.GetPublishedRound()
+	if round == r.publishedRound {
+		return
+	}
+	r.publishedRound = round
+	if round >= r.inputRound {
+		r.inputRound, r.inputRoot = round, r.publisher.GetPublishedHeader().InputRoot
+	}
+	maps.DeleteFunc(r.inputCounts, func(counted uint64, _ int) bool { return counted <= round })
+	r.witness.Finish(round)
+	r.agreement.Finish(round)
+	r.intake.Forget(round)
+	r.cascade.Forget(round)
+}
+
+func (r *Replica) adoptDecisions() {
+	for r.decidedRound < r.getLastRound() {
+		decision, _ := r.agreement.GetDecision(r.decidedRound + 1)
+		if decision == nil {
+			return
+		}
+		r.setConfiguration(decision.Round, r.env.Configuration.AdoptDecision(*decision))
+	}
+}
+
+func (r *Replica) setConfiguration(decidedRound uint64, configuration *protocol.Configuration) {
+	r.decidedRound = decidedRound
+	r.env.Configuration, r.env.ConfiguredLabel = configuration, decidedRound+protocol.AmendmentDelay
+}
+
+// getLastRound returns the network's last round: the empty one after final_round,
+// which makes expiry proofs possible.
+func (r *Replica) getLastRound() uint64 {
+	if finalRound := r.env.Configuration.LatestSettings().FinalRound; finalRound != 0 {
+		return finalRound + 1
+	}
+	return protocol.MaxRound
+}
+
+func (r *Replica) updateAgreementWindow() {
+	closedRound := r.detector.GetClosedRound()
+	if closedRound > r.publishedRound && closedRound <= r.recovery.GetAbstentionRound() {
+		// The lost disk may have sealed this round, so acks stop although no seal is signed.
+		r.intake.Seal(closedRound)
+	}
+	r.agreement.SetWindow(closedRound, min(r.publishedRound+concurrentRoundCount, r.closeFinalLabel(closedRound)))
+}
+
+// closeFinalLabel stops the acks of the final label at its cutoff, and returns the
+// last round that may be sealed now. Any other label has half a round between its
+// last ack and its last seal, in which a batch that only one honest operator acked
+// reaches the others. The final label has no following round, so its seal waits.
+func (r *Replica) closeFinalLabel(closedRound uint64) (lastRound uint64) {
+	finalRound := r.env.Configuration.LatestSettings().FinalRound
+	if r.decidedRound >= finalRound {
+		return r.getLastRound()
+	}
+	if r.finalSealAt == 0 && closedRound >= finalRound {
+		r.intake.Seal(finalRound)
+		r.finalSealAt = r.env.Uptime + min(r.env.Network.RoundDuration/2, maxFinalSealDelay)
+	}
+	if r.finalSealAt == 0 || r.env.Uptime < r.finalSealAt {
+		return finalRound - 1
+	}
+	return r.getLastRound()
+}
+
+// advanceInputSet builds the input set of the round after inputRound, from its
+// decision or else from its proposal, and gives it to the cascade.
+func (r *Replica) advanceInputSet() {
+	round := r.inputRound + 1
+	decision, digest := r.agreement.GetDecision(round)
+	var value *protocol.Value
+	if decision != nil {
+		value = &decision.Value
+	} else {
+		value, digest = r.agreement.GetProposedValue(round)
+	}
+	if value == nil || round > r.getLastRound() {
+		return
+	}
+	if r.build.Round != round || r.build.Digest != digest {
+		r.startBuild(round, digest, value.Tips())
+		return
+	}
+	if !r.build.isDone {
+		return
+	}
+	if decision == nil {
+		if !r.build.isProposed {
+			r.build.isProposed = true
+			r.cascade.Propose(round, r.build.Root, r.build.Count)
+		}
+		return
+	}
+	r.inputRound, r.inputRoot = round, r.build.Root
+	r.inputCounts[round] = r.build.Count
+	r.cascade.Decide(round, r.build.Root, r.build.Count)
+	r.publisher.Decide(round, publish.Inputs{Decision: *decision, Root: r.build.Root, Count: r.build.Count})
+}
+
+func (r *Replica) startBuild(round uint64, digest protocol.Hash, tips []protocol.Tip) {
+	if r.intake.AreHeld(tips) {
+		r.build = inputSetBuild{InputSetBuilt: intake.InputSetBuilt{Round: round, Digest: digest}}
+		r.env.Start(r.intake.NewBuildInputSet(round, digest, r.inputRoot, tips))
+	} else if r.fetchedRound != round {
+		// Agreement offers only held proposals, so these are the tips of the decision.
+		r.fetchedRound = round
+		r.intake.FetchCertified(tips)
+	}
+}
+
+func (r *Replica) handleInputSet(result machine.Result) {
+	if built, ok := result.(intake.InputSetBuilt); ok && built.Round == r.build.Round && built.Digest == r.build.Digest {
+		r.build.InputSetBuilt, r.build.isDone = built, true
+		r.env.Mark(built.Round, "input_set_built", 0)
+	}
+}
+
+// forwardOutput gives the publisher the output of the round that it waits for.
+func (r *Replica) forwardOutput() {
+	if outputRoot, ok := r.cascade.GetOutput(r.publishedRound + 1); ok {
+		r.publisher.SetOutput(r.publishedRound+1, outputRoot)
+	}
+}
+
+// checkForks halts decryption permanently once any machine has seen a fork.
+func (r *Replica) checkForks() {
+	fork := r.agreement.GetFork()
+	if fork != nil && !r.isForkReported {
+		r.isForkReported = true
+		r.env.Start(protocol.NewTwoDecisionsEvidence(fork.First.Certificate(), fork.Second.Certificate()))
+	}
+	if !r.isHalted && (fork != nil || r.publisher.IsForked() || r.cascade.IsHalted()) {
+		r.isHalted = true
+		r.env.Put(haltedKey, true)
+	}
+	if r.isHalted && !r.cascade.IsHalted() {
+		r.cascade.Halt()
+	}
+}
+
+func (r *Replica) prepareCascade() {
+	if r.env.Uptime < r.nextPrepareAt {
+		return
+	}
+	r.nextPrepareAt = r.env.Uptime + prepareInterval
+	// Between cutoff and the input set, the next round to shuffle is not the open one.
+	round := min(r.env.Network.OpenRound(r.env.Wall), r.inputRound+1)
+	r.cascade.Prepare(r.intake.GetSubmissionCount(round))
+}

@@ -1,0 +1,91 @@
+package replica
+
+import (
+	"slices"
+
+	"petrel.example/petrel/internal/machine/liveness"
+	"petrel.example/petrel/protocol"
+)
+
+// The phases of a closed, unpublished round.
+const (
+	PhaseAgreeing   = "agreeing"
+	PhaseDecided    = "decided"
+	PhaseMixing     = "mixing"
+	PhasePublishing = "publishing"
+)
+
+// Status is an immutable snapshot of a replica.
+type Status struct {
+	// IsRecovering is set while the operator must refuse clients.
+	IsRecovering bool
+	// IsDataLost is set while recovery waits for a quorum of peers with intact data.
+	IsDataLost bool
+	HasQuorum  bool
+	// IsHalted is set permanently once a fork has been seen.
+	IsHalted bool
+	// AbstainThroughRound is the last round in which the operator does not vote, or 0.
+	AbstainThroughRound uint64
+
+	ClosedRound    uint64 // The last cutoff that a quorum of clocks has passed; 0 without a quorum.
+	DecidedRound   uint64
+	CertifiedRound uint64
+	PublishedRound uint64
+
+	Configuration     *protocol.Configuration
+	PendingAmendments []protocol.Amendment
+	Peers             []liveness.PeerStatus
+	Rounds            []RoundStatus // The closed, unpublished rounds that are being worked on.
+}
+
+// RoundStatus is the state of a closed, unpublished round.
+type RoundStatus struct {
+	Round uint64
+	Phase string
+	// View and SealCount are set in PhaseAgreeing.
+	View      uint64
+	SealCount int
+	// InputCount is set from PhaseMixing on.
+	InputCount int
+}
+
+// GetStatus returns a snapshot of the replica.
+func (r *Replica) GetStatus() Status {
+	status := Status{
+		IsRecovering:        !r.isRunning || !r.publisher.IsCaughtUp(),
+		IsDataLost:          r.recovery.IsDataLost(),
+		HasQuorum:           r.detector.HasQuorum(),
+		IsHalted:            r.isHalted,
+		AbstainThroughRound: r.recovery.GetAbstentionRound(),
+		ClosedRound:         r.detector.GetClosedRound(),
+		DecidedRound:        r.decidedRound,
+		CertifiedRound:      r.publisher.GetCertifiedRound(),
+		PublishedRound:      r.publisher.GetPublishedRound(),
+		Configuration:       r.env.Configuration,
+		PendingAmendments:   slices.Clone(r.amendments.pending),
+		Peers:               r.detector.GetPeers(),
+	}
+	lastRound := min(max(status.ClosedRound, r.decidedRound), r.publishedRound+concurrentRoundCount, r.getLastRound())
+	for round := r.publishedRound + 1; round <= lastRound; round++ {
+		status.Rounds = append(status.Rounds, r.getRoundStatus(round))
+	}
+	return status
+}
+
+func (r *Replica) getRoundStatus(round uint64) RoundStatus {
+	status := RoundStatus{Round: round, InputCount: r.inputCounts[round]}
+	decision, _ := r.agreement.GetDecision(round)
+	_, hasOutput := r.cascade.GetOutput(round)
+	switch {
+	case hasOutput || round <= r.publisher.GetCertifiedRound():
+		status.Phase = PhasePublishing
+	case round <= r.inputRound:
+		status.Phase = PhaseMixing
+	case decision != nil:
+		status.Phase = PhaseDecided
+	default:
+		status.Phase = PhaseAgreeing
+		status.View, status.SealCount = r.agreement.GetProgress(round)
+	}
+	return status
+}

@@ -1,0 +1,181 @@
+package apitest
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"io/fs"
+	"slices"
+	"time"
+
+	"petrel.example/petrel/client/wire"
+	"petrel.example/petrel/internal/crypto/contenthash"
+	"petrel.example/petrel/internal/operator/api"
+	"petrel.example/petrel/internal/testing/testnet"
+	"petrel.example/petrel/protocol"
+)
+
+// backend is one operator's view of the cluster.
+type backend struct {
+	*Cluster
+	server   *Server
+	operator int
+}
+
+type memoryFile struct{ *bytes.Reader }
+
+func (memoryFile) Close() error { return nil }
+
+func (f memoryFile) GetUncheckedReader() io.ReaderAt { return f }
+
+func (b *backend) Submit(_ context.Context, encoded [][]byte) []wire.SubmitResult {
+	submissions, _ := protocol.SplitSubmissions(slices.Concat(encoded...))
+	results, indexesByLabel := make([]wire.SubmitResult, len(submissions)), map[uint64][]int{}
+	for i, err := range protocol.NewConfiguration(b.Network.Network).VerifySubmissions(submissions) {
+		switch label, refusal := submissions[i].Label(), b.server.faults.Load().Refusal; {
+		case refusal != nil:
+			results[i].Problem = refusal
+		case errors.Is(err, protocol.ErrUnauthorized):
+			results[i].Problem = wire.NewProblem(wire.CodeUnauthorized, "%v", err)
+		case err != nil:
+			results[i].Problem = wire.NewProblem(wire.CodeInvalidSubmission, "%v", err)
+		case label < b.GetLatestRound():
+			results[i].Problem = wire.NewProblem(wire.CodeExpired, "label %d is closed", label)
+		default:
+			indexesByLabel[label] = append(indexesByLabel[label], i)
+		}
+	}
+	for _, indexes := range indexesByLabel {
+		var batch []*protocol.Submission
+		for _, index := range indexes {
+			batch = append(batch, submissions[index])
+		}
+		for i, receipt := range b.AddSubmissions(batch) {
+			results[indexes[i]].Receipt = &receipt
+		}
+	}
+	return results
+}
+
+func (b *backend) IsPending(id protocol.SubmissionID) bool {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return slices.ContainsFunc(b.batches, func(batch testnet.Batch) bool { return slices.Contains(batch.IDs, id) })
+}
+
+func (b *backend) GetStatus() wire.Status {
+	faults := b.server.faults.Load()
+	status := wire.Status{Operator: b.operator, Version: "test", State: cmp.Or(faults.State, wire.StateReady), LatestRound: b.GetLatestRound()}
+	for _, operator := range b.Operators {
+		if operator.Index != b.operator {
+			status.Peers = append(status.Peers, wire.PeerStatus{Operator: operator.Index, IsHeard: true})
+		}
+	}
+	if faults.IsMixing {
+		status.Rounds = []wire.RoundProgress{{Round: status.LatestRound + 1, Phase: wire.PhaseShuffling}}
+	}
+	return status
+}
+
+func (b *backend) listRounds() (rounds []publishedRound, roundAdded <-chan struct{}) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.rounds, b.roundAdded
+}
+
+func (b *backend) GetLatestRound() uint64 {
+	rounds, _ := b.listRounds()
+	return uint64(len(rounds))
+}
+
+func (b *backend) WaitForRound(ctx context.Context, round uint64) error {
+	for {
+		rounds, roundAdded := b.listRounds()
+		if round <= uint64(len(rounds)) {
+			return nil
+		}
+		select {
+		case <-roundAdded:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+func (b *backend) GetRound(number uint64) (*wire.Round, error) {
+	rounds, _ := b.listRounds()
+	transcript := rounds[number-1].transcript
+	round := &wire.Round{SignedHeader: transcript.Header, PublishedAt: time.Now(), Usage: &wire.Usage{}}
+	for _, shuffle := range transcript.Records.Shuffles {
+		round.Shufflers = append(round.Shufflers, shuffle.Stage.Operator)
+		round.Timeline = append(round.Timeline, wire.Event{Name: "shuffled", Operator: shuffle.Stage.Operator, Time: round.PublishedAt})
+	}
+	return round, nil
+}
+
+func (b *backend) OpenInputIDs(round uint64) (api.File, error) {
+	return b.openFile(round, protocol.InputsFile, &Faults{})
+}
+
+func (b *backend) OpenOutputs(round uint64) (api.File, error) {
+	return b.openFile(round, protocol.OutputsFile, &Faults{})
+}
+
+func (b *backend) OpenTranscriptFile(round uint64, name string) (api.File, error) {
+	return b.openFile(round, name, b.server.faults.Load())
+}
+
+func (b *backend) openFile(round uint64, name string, faults *Faults) (api.File, error) {
+	rounds, _ := b.listRounds()
+	files := rounds[round-1].files
+	if faults.Transcript != nil {
+		files = faults.Transcript
+	}
+	if files[name] == nil || faults.TranscriptError != nil {
+		return nil, cmp.Or(faults.TranscriptError, fs.ErrNotExist)
+	}
+	return memoryFile{bytes.NewReader(files[name].Data)}, nil
+}
+
+func (b *backend) GetAmendments() []protocol.AdoptedAmendment {
+	if rounds, _ := b.listRounds(); len(rounds) > 0 {
+		return rounds[len(rounds)-1].transcript.Configuration.Amendments(protocol.MaxRound)
+	}
+	return nil
+}
+
+// AddEvidence makes every operator serve evidence and its files.
+func (c *Cluster) AddEvidence(evidence protocol.Evidence, files ...[]byte) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.evidence = append(c.evidence, evidence)
+	for _, file := range files {
+		c.evidenceFiles[contenthash.Sum(file)] = file
+	}
+}
+
+// AddInvalidBatchEvidence adds and returns valid evidence against operator 2, and its file.
+func (c *Cluster) AddInvalidBatchEvidence() (protocol.Evidence, []byte) {
+	submissions := c.GenerateSubmissions(1, 2)
+	copy(submissions[0].Ciphertext()[32:], submissions[1].Ciphertext()[32:])
+	evidence, body := protocol.NewInvalidBatchEvidence(c.NewBatch(2, submissions).SignedBatchHeader), protocol.JoinSubmissions(submissions)
+	c.AddEvidence(evidence, body)
+	return evidence, body
+}
+
+func (b *backend) GetEvidence() []protocol.Evidence {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.evidence
+}
+
+func (b *backend) OpenEvidenceFile(hash protocol.Hash) (api.File, error) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if file, isHeld := b.evidenceFiles[hash]; isHeld {
+		return memoryFile{bytes.NewReader(file)}, nil
+	}
+	return nil, fs.ErrNotExist
+}

@@ -1,0 +1,64 @@
+// Serve runs package apitest for the tests of the TypeScript client. It answers
+// each JSON request on standard input with one line of JSON, until the input ends.
+package main
+
+import (
+	"encoding/json"
+	"fmt"
+	"log"
+	"os"
+	"testing"
+
+	"petrel.example/petrel/internal/crypto/cryptotest"
+	"petrel.example/petrel/internal/operator/api/apitest"
+	"petrel.example/petrel/protocol"
+)
+
+type request struct {
+	Action        string
+	NetworkID     protocol.Hash
+	OperatorCount int
+	Amendments    []protocol.Amendment
+	Header        protocol.Header
+}
+
+// processScope keeps servers and files until the process exits. The embedded
+// interface is nil: apitest calls its other methods only after an error.
+type processScope struct {
+	testing.TB
+	directory string
+}
+
+func (processScope) Cleanup(func()) {}
+
+func (s processScope) TempDir() string { return cryptotest.Must(os.MkdirTemp(s.directory, "")) }
+
+func main() {
+	scope := processScope{directory: cryptotest.Must(os.MkdirTemp("", "petrel-apitest-"))}
+	defer os.RemoveAll(scope.directory)
+	clusters := map[protocol.Hash]*apitest.Cluster{}
+	addCluster := func(cluster *apitest.Cluster) any {
+		clusters[cluster.ID] = cluster
+		return map[string]any{"file": json.RawMessage(cluster.Encode()), "issuerKeyText": fmt.Sprintf("petrel-issuer-key-v1:%x\n", cluster.IssuerKey.Seed())}
+	}
+	for decoder := json.NewDecoder(os.Stdin); decoder.More(); {
+		var r request
+		if err := decoder.Decode(&r); err != nil {
+			log.Panic(err)
+		}
+		var response any
+		switch cluster := clusters[r.NetworkID]; r.Action {
+		case "startNetwork":
+			response = addCluster(apitest.Start(scope, r.OperatorCount))
+		case "startSuccessor":
+			response = addCluster(cluster.StartSuccessor(scope))
+		case "publishRound":
+			response = cluster.PublishRound(r.Amendments...).Header
+		case "signHeader":
+			response = cluster.SignHeader(r.Header)
+		default:
+			log.Panicf("unknown action %q", r.Action)
+		}
+		json.NewEncoder(os.Stdout).Encode(response)
+	}
+}

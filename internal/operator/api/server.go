@@ -1,0 +1,189 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"log/slog"
+	"net"
+	"net/http"
+	"time"
+
+	"petrel.example/petrel/client/wire"
+	"petrel.example/petrel/internal/operator/explorer"
+	"petrel.example/petrel/protocol"
+)
+
+// The defaults of Config.
+const (
+	DefaultMaxConnections = 16384
+	// DefaultDownloadBytesPerSecond leaves a fifth of a 1 Gbit/s link for intake.
+	DefaultDownloadBytesPerSecond = 100_000_000
+)
+
+// Limits on slow and oversized requests.
+const (
+	readHeaderTimeout = 5 * time.Second
+	readTimeout       = 20 * time.Second
+	writeTimeout      = 20 * time.Second // For a JSON document, or for one chunk of a download.
+	idleTimeout       = 60 * time.Second
+	maxHeaderSize     = 8 << 10
+)
+
+// Config configures a Server. Network and Backend are required.
+type Config struct {
+	Network *protocol.Network
+	Backend Backend
+	// Logger receives backend errors. The default is slog.Default.
+	Logger *slog.Logger
+	// SuccessorPath is a file that, once it exists, is served as the successor's network file.
+	SuccessorPath string
+	// TLS enables HTTPS.
+	TLS *tls.Config
+	// MaxConnections limits open connections, and is reduced to half of the
+	// process's file descriptor limit. At the limit, a new connection evicts another.
+	MaxConnections int
+	// DownloadBytesPerSecond limits all downloads together. Half of it serves
+	// outputs and input IDs, and half serves transcripts and evidence.
+	DownloadBytesPerSecond int
+}
+
+// Server is the public HTTP API of one operator.
+type Server struct {
+	config      Config
+	backend     Backend
+	networkFile []byte
+	explorer    map[string]http.HandlerFunc
+	mux         *http.ServeMux
+	httpServer  *http.Server
+
+	shutdownContext context.Context // Done once Shutdown is called.
+	uploadBudget    *fairBudget
+	resultDownloads *downloadPool
+	auditDownloads  *downloadPool
+	inputIndexes    *indexCache
+}
+
+// New returns a server that is ready for Serve.
+func New(config Config) *Server {
+	config.Logger = cmp.Or(config.Logger, slog.Default())
+	config.MaxConnections = capToDescriptorLimit(cmp.Or(config.MaxConnections, DefaultMaxConnections))
+	poolBytesPerSecond := float64(cmp.Or(config.DownloadBytesPerSecond, DefaultDownloadBytesPerSecond)) / 2
+	shutdownContext, endLongPolls := context.WithCancel(context.Background())
+	s := &Server{
+		config:          config,
+		backend:         config.Backend,
+		networkFile:     config.Network.Encode(),
+		explorer:        explorer.NewHandlers(),
+		mux:             http.NewServeMux(),
+		shutdownContext: shutdownContext,
+		uploadBudget:    newFairBudget(maxBufferedUploadSize),
+		resultDownloads: newDownloadPool(poolBytesPerSecond),
+		auditDownloads:  newDownloadPool(poolBytesPerSecond),
+		inputIndexes:    newIndexCache(config.Backend, indexCacheCapacity),
+	}
+	s.httpServer = &http.Server{
+		Handler:           s,
+		ConnState:         newConnectionTable(config.MaxConnections).updateState,
+		Protocols:         new(http.Protocols),
+		TLSConfig:         config.TLS,
+		ReadHeaderTimeout: readHeaderTimeout,
+		ReadTimeout:       readTimeout,
+		WriteTimeout:      wire.MaxWait + writeTimeout,
+		IdleTimeout:       idleTimeout,
+		MaxHeaderBytes:    maxHeaderSize,
+		// Anonymous clients can cause these messages at will, and they hold client addresses.
+		ErrorLog: slog.NewLogLogger(config.Logger.Handler(), slog.LevelDebug),
+	}
+	// Without HTTP/2 streams, the connection limit also bounds the requests in progress.
+	s.httpServer.Protocols.SetHTTP1(true)
+	s.httpServer.RegisterOnShutdown(endLongPolls)
+	for _, route := range s.listRoutes() {
+		s.addRoute(route)
+	}
+	s.addRoute(route{http.MethodGet, "/", s.serveExplorer})
+	s.mux.HandleFunc("/v1/", func(writer http.ResponseWriter, _ *http.Request) { writeProblem(writer, errNoSuchPath) })
+	return s
+}
+
+// route is one operation of the API. Its handler returns an error only before
+// it has written a response.
+type route struct {
+	method, path string
+	handle       func(http.ResponseWriter, *http.Request) error
+}
+
+func (s *Server) listRoutes() []route {
+	return []route{
+		{http.MethodPost, "/v1/submissions", s.serveSubmission},
+		{http.MethodPost, "/v1/submissions/batch", s.serveBatch},
+		{http.MethodGet, "/v1/submissions/{id}", s.serveLookup},
+		{http.MethodGet, "/v1/rounds/latest", s.serveLatestRound},
+		{http.MethodGet, "/v1/rounds/{round}", s.serveRound},
+		{http.MethodGet, "/v1/rounds/{round}/inputs", s.serveInputIDs},
+		{http.MethodGet, "/v1/rounds/{round}/outputs", s.serveOutputs},
+		{http.MethodGet, "/v1/rounds/{round}/transcript/{file}", s.serveTranscriptFile},
+		{http.MethodGet, "/v1/network", s.serveNetwork},
+		{http.MethodGet, "/v1/successor", s.serveSuccessor},
+		{http.MethodGet, "/v1/amendments", s.serveAmendments},
+		{http.MethodGet, "/v1/status", s.serveStatus},
+		{http.MethodGet, "/v1/evidence", s.serveEvidence},
+		{http.MethodGet, "/v1/evidence/files/{hash}", s.serveEvidenceFile},
+		{http.MethodGet, "/healthz", s.serveHealth},
+		{http.MethodGet, "/readyz", s.serveReadiness},
+	}
+}
+
+// addRoute matches the method itself, because the 405 of http.ServeMux is not a problem document.
+func (s *Server) addRoute(route route) {
+	s.mux.HandleFunc(route.path, func(writer http.ResponseWriter, request *http.Request) {
+		if request.Method != route.method && (request.Method != http.MethodHead || route.method != http.MethodGet) {
+			writer.Header().Set("Allow", route.method)
+			writeProblem(writer, wire.NewProblem(wire.CodeMethodNotAllowed, "expected method %s", route.method))
+		} else if err := route.handle(writer, request); err != nil {
+			writeProblem(writer, s.convertError(route, err))
+		}
+	})
+}
+
+// ServeHTTP implements http.Handler. The API has no cookies or other ambient
+// authority, so it is open to every origin.
+func (s *Server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	header := writer.Header()
+	header.Set("Access-Control-Allow-Origin", "*")
+	header.Set("Access-Control-Expose-Headers", "Retry-After, Content-Range, Accept-Ranges, ETag")
+	header.Set("X-Content-Type-Options", "nosniff")
+	header.Set("Cache-Control", "no-store")
+	if request.Method == http.MethodOptions {
+		header.Set("Access-Control-Allow-Methods", "GET, HEAD, POST")
+		header.Set("Access-Control-Allow-Headers", "Content-Type, Range, If-Range, If-None-Match")
+		header.Set("Access-Control-Max-Age", "86400")
+		writer.WriteHeader(http.StatusNoContent)
+		return
+	}
+	s.mux.ServeHTTP(writer, request)
+}
+
+// Serve accepts connections on listener. It returns nil after Shutdown.
+func (s *Server) Serve(listener net.Listener) error {
+	var err error
+	if s.config.TLS != nil {
+		err = s.httpServer.ServeTLS(listener, "", "")
+	} else {
+		err = s.httpServer.Serve(listener)
+	}
+	if errors.Is(err, http.ErrServerClosed) {
+		return nil
+	}
+	return err
+}
+
+// Shutdown stops accepting, ends long polls, and lets other requests finish
+// until ctx is done. It then closes all connections.
+func (s *Server) Shutdown(ctx context.Context) error {
+	if s.httpServer.Shutdown(ctx) != nil {
+		return s.httpServer.Close()
+	}
+	return nil
+}

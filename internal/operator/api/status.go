@@ -1,0 +1,103 @@
+package api
+
+import (
+	"net/http"
+	"time"
+
+	"petrel.example/petrel/client/wire"
+	"petrel.example/petrel/internal/platform/textfile"
+	"petrel.example/petrel/protocol"
+)
+
+var errRecovering = wire.NewProblem(wire.CodeRecovering, "the operator is catching up")
+
+// checkCaughtUp guards the answers that an old disk would make stale. Signed
+// headers and proofs stay true, so they are served during recovery too.
+func (s *Server) checkCaughtUp() error {
+	if s.backend.GetStatus().State == wire.StateRecovering {
+		return errRecovering
+	}
+	return nil
+}
+
+func (s *Server) serveNetwork(writer http.ResponseWriter, _ *http.Request) error {
+	writeBody(writer, http.StatusOK, jsonContentType, s.networkFile)
+	return nil
+}
+
+// serveSuccessor does not check the file: clients compare its ID with the closing amendment.
+func (s *Server) serveSuccessor(writer http.ResponseWriter, _ *http.Request) error {
+	text, err := textfile.ReadFile(s.config.SuccessorPath, protocol.MaxNetworkFileSize)
+	if err != nil {
+		return err
+	}
+	writeBody(writer, http.StatusOK, jsonContentType, text)
+	return nil
+}
+
+func (s *Server) serveAmendments(writer http.ResponseWriter, _ *http.Request) error {
+	if err := s.checkCaughtUp(); err != nil {
+		return err
+	}
+	latest := s.backend.GetLatestRound()
+	document := wire.Amendments{Amendments: replaceNil(s.getAmendments(latest))}
+	if latest > 0 {
+		round, err := s.backend.GetRound(latest)
+		if err != nil {
+			return err
+		}
+		document.Header = &round.SignedHeader
+	}
+	return writeJSON(writer, document)
+}
+
+// getAmendments returns the amendments that rounds up to lastRound adopted.
+func (s *Server) getAmendments(lastRound uint64) []protocol.AdoptedAmendment {
+	amendments := s.backend.GetAmendments()
+	for len(amendments) > 0 && amendments[len(amendments)-1].Round > lastRound {
+		amendments = amendments[:len(amendments)-1]
+	}
+	return amendments
+}
+
+func (s *Server) serveStatus(writer http.ResponseWriter, _ *http.Request) error {
+	network, status := s.config.Network, s.backend.GetStatus()
+	status.NetworkID, status.Time = network.ID, time.Now().UTC()
+	status.OpenRound = network.OpenRound(status.Time)
+	status.NextCutoff = network.Cutoff(status.OpenRound)
+	status.Peers = replaceNil(status.Peers)
+	status.Rounds = append([]wire.RoundProgress{}, status.Rounds...)
+	for i := range status.Rounds {
+		status.Rounds[i].Timeline = replaceNil(status.Rounds[i].Timeline)
+	}
+	return writeJSON(writer, status)
+}
+
+func (s *Server) serveEvidence(writer http.ResponseWriter, _ *http.Request) error {
+	return writeJSON(writer, wire.EvidenceList{Evidence: replaceNil(s.backend.GetEvidence())})
+}
+
+func (s *Server) serveHealth(writer http.ResponseWriter, _ *http.Request) error {
+	writeBody(writer, http.StatusOK, textContentType, []byte("ok\n"))
+	return nil
+}
+
+func (s *Server) serveReadiness(writer http.ResponseWriter, request *http.Request) error {
+	switch state := s.backend.GetStatus().State; state {
+	case wire.StateReady:
+		return s.serveHealth(writer, request)
+	case wire.StateRecovering:
+		return errRecovering
+	default:
+		return wire.NewProblem(wire.CodeNoQuorum, "the operator's state is %s", state)
+	}
+}
+
+func (s *Server) serveExplorer(writer http.ResponseWriter, request *http.Request) error {
+	handler := s.explorer[request.URL.Path]
+	if handler == nil {
+		return errNoSuchPath
+	}
+	handler(writer, request)
+	return nil
+}

@@ -1,0 +1,137 @@
+package operatordir
+
+import (
+	"cmp"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net"
+	"net/url"
+	"strconv"
+	"strings"
+
+	"github.com/pelletier/go-toml/v2"
+
+	"petrel.example/petrel/internal/platform/durable"
+	"petrel.example/petrel/internal/platform/keyfile"
+	"petrel.example/petrel/protocol"
+)
+
+// ErrInitialized means that a directory already belongs to an operator with other settings.
+var ErrInitialized = errors.New("operator directory is already initialized")
+
+// InitOptions describes a new operator.
+type InitOptions struct {
+	Name, APIURL, PeerAddress string
+	// Config is the content of config.toml. Empty listen addresses are derived
+	// from APIURL and PeerAddress.
+	Config Config
+	// IdentityKey, if set, is kept from a predecessor network instead of generated.
+	IdentityKey ed25519.PrivateKey
+}
+
+// Validate checks the name and all addresses.
+func (o InitOptions) Validate() error {
+	// The identity key may not exist yet. Any key gives the same verdict.
+	publicKey, _, _ := ed25519.GenerateKey(nil)
+	operator := protocol.Operator{Name: o.Name, APIURL: o.APIURL, PeerAddress: o.PeerAddress, IdentityKey: protocol.PublicKey(publicKey)}
+	if err := operator.Validate(); err != nil {
+		return err
+	}
+	return o.deriveConfig().validate()
+}
+
+// deriveConfig fills in the listen addresses from a valid APIURL and PeerAddress.
+func (o InitOptions) deriveConfig() Config {
+	config := o.Config
+	apiURL, _ := url.Parse(o.APIURL)
+	peerHost, peerPortText, _ := net.SplitHostPort(o.PeerAddress)
+	peerPort, _ := strconv.Atoi(peerPortText)
+
+	apiListen := "127.0.0.1:8080" // For a reverse proxy that terminates HTTPS.
+	if apiURL.Scheme == "http" {
+		apiListen = deriveListenAddress(apiURL.Hostname(), cmp.Or(apiURL.Port(), "80"))
+	} else if config.TLSCertificate != "" {
+		apiListen = deriveListenAddress(apiURL.Hostname(), cmp.Or(apiURL.Port(), "443"))
+	}
+	// The admin port ends in the last four digits of the peer port, so that
+	// operators on one machine, such as during a handover, get different ones.
+	adminPort := 10000 + peerPort%10000
+	if adminPort == peerPort {
+		adminPort += 10000
+	}
+	config.APIListen = cmp.Or(config.APIListen, apiListen)
+	config.PeerListen = cmp.Or(config.PeerListen, deriveListenAddress(peerHost, peerPortText))
+	config.AdminListen = cmp.Or(config.AdminListen, fmt.Sprintf("127.0.0.1:%d", adminPort))
+	return config
+}
+
+// deriveListenAddress keeps a loopback host. Any other host may be the address of
+// a NAT gateway, so it becomes every interface.
+func deriveListenAddress(host, port string) string {
+	if !strings.EqualFold(host, "localhost") && !net.ParseIP(host).IsLoopback() {
+		host = ""
+	}
+	return net.JoinHostPort(host, port)
+}
+
+// Init creates the files of an operator directory that are missing, and returns
+// the content of operator.json. It never changes a file, so it can be rerun after
+// an interruption.
+func Init(path string, options InitOptions) (protocol.Operator, error) {
+	if err := options.Validate(); err != nil {
+		return protocol.Operator{}, err
+	}
+	if err := createPrivateFiles(&Directory{Path: path}, options); err != nil {
+		return protocol.Operator{}, err
+	}
+	directory, err := Open(path)
+	if err != nil {
+		return protocol.Operator{}, err
+	}
+	shareKey, err := directory.ReadShareKey()
+	if err != nil {
+		return protocol.Operator{}, err
+	}
+	if options.IdentityKey != nil && !options.IdentityKey.Equal(directory.IdentityKey) {
+		return protocol.Operator{}, fmt.Errorf("%w: %s has another identity key", ErrInitialized, path)
+	}
+	operator := protocol.Operator{
+		Name: options.Name, APIURL: options.APIURL, PeerAddress: options.PeerAddress,
+		IdentityKey: directory.GetPublicKey(), ShareKey: protocol.PublicKey(shareKey.PublicKey().Bytes()),
+	}
+	return operator, createOperatorFile(directory.GetPath(OperatorName), operator)
+}
+
+func createPrivateFiles(d *Directory, options InitOptions) error {
+	// A key that is missing after operator.json was written is lost or destroyed.
+	// A new one in its place would only hide that.
+	if _, err := ReadOperatorFile(d.GetPath(OperatorName)); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if err := durable.MakeDirectory(d.Path, 0o700); err != nil {
+		return err
+	}
+	configText, err := toml.Marshal(options.deriveConfig())
+	if err != nil {
+		return err
+	}
+	if options.IdentityKey == nil {
+		err = keyfile.Generate(d.GetPath(IdentityKeyName), keyfile.Identity)
+	} else {
+		err = keyfile.Create(d.GetPath(IdentityKeyName), keyfile.Identity, options.IdentityKey.Seed())
+	}
+	return cmp.Or(
+		ignoreExisting(err),
+		ignoreExisting(keyfile.Generate(d.GetPath(ShareKeyName), keyfile.Share)),
+		ignoreExisting(durable.CreateFile(d.GetPath(ConfigName), configText, 0o644)),
+	)
+}
+
+func ignoreExisting(err error) error {
+	if errors.Is(err, fs.ErrExist) {
+		return nil
+	}
+	return err
+}

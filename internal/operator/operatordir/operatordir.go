@@ -1,0 +1,103 @@
+// Package operatordir creates and reads an operator's directory: its two keys,
+// config.toml and the public operator.json.
+package operatordir
+
+import (
+	"crypto/ecdh"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+	"slices"
+
+	"petrel.example/petrel/internal/platform/durable"
+	"petrel.example/petrel/internal/platform/keyfile"
+	"petrel.example/petrel/internal/platform/textfile"
+	"petrel.example/petrel/protocol"
+)
+
+// The names in an operator's directory.
+const (
+	ConfigName      = "config.toml"
+	IdentityKeyName = "identity.key"
+	ShareKeyName    = "share.key"
+	OperatorName    = "operator.json"
+	NetworkName     = "network.json"
+	SuccessorName   = "successor.json"
+	DataName        = "data"
+)
+
+// maxFileSize bounds config.toml and operator.json, in bytes.
+const maxFileSize = 64 << 10
+
+// Directory is an initialized operator directory.
+type Directory struct {
+	Path        string
+	Config      Config
+	IdentityKey ed25519.PrivateKey
+}
+
+// Open reads the configuration and the identity key in the directory at path.
+func Open(path string) (*Directory, error) {
+	d := &Directory{Path: path}
+	text, err := textfile.ReadFile(d.GetPath(ConfigName), maxFileSize)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("%w; create an operator directory with \"petrel operator init\"", err)
+	} else if err != nil {
+		return nil, err
+	}
+	if d.Config, err = parseConfig(text); err != nil {
+		return nil, fmt.Errorf("%s: %w", d.GetPath(ConfigName), err)
+	}
+	if d.IdentityKey, err = keyfile.ReadSigningKey(d.GetPath(IdentityKeyName), keyfile.Identity); err != nil {
+		return nil, err
+	}
+	return d, nil
+}
+
+// GetPath resolves name against the directory. An absolute name is returned unchanged.
+func (d *Directory) GetPath(name string) string {
+	if filepath.IsAbs(name) {
+		return name
+	}
+	return filepath.Join(d.Path, name)
+}
+
+// GetPublicKey returns the public half of the identity key.
+func (d *Directory) GetPublicKey() protocol.PublicKey {
+	return protocol.PublicKey(d.IdentityKey.Public().(ed25519.PublicKey))
+}
+
+// ReadShareKey reads share.key. The error is fs.ErrNotExist after a network has
+// ended and the key has been destroyed.
+func (d *Directory) ReadShareKey() (*ecdh.PrivateKey, error) {
+	return keyfile.ReadShareKey(d.GetPath(ShareKeyName))
+}
+
+// GetPeerOverrides returns the overrides of config.toml, with flagEntries
+// (INDEX=HOST:PORT) taking precedence.
+func (d *Directory) GetPeerOverrides(flagEntries []string) (map[int]string, error) {
+	return ParsePeerOverrides(slices.Concat(d.Config.Peers, flagEntries))
+}
+
+// LoadNetwork reads and verifies network.json. The error is fs.ErrNotExist before
+// key generation has finished.
+func (d *Directory) LoadNetwork() (*protocol.Network, error) {
+	network, err := protocol.LoadNetwork(d.GetPath(NetworkName))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("%w; run \"petrel operator dkg\", or copy the file from another operator if the network exists", err)
+	}
+	return network, err
+}
+
+// HasSuccessor reports whether successor.json is the file of the network with the ID id.
+func (d *Directory) HasSuccessor(id protocol.Hash) bool {
+	saved, err := protocol.LoadNetwork(d.GetPath(SuccessorName))
+	return err == nil && saved.ID == id
+}
+
+// SaveSuccessor replaces successor.json, which the operator serves to clients.
+func (d *Directory) SaveSuccessor(successor *protocol.Network) error {
+	return durable.WriteFile(d.GetPath(SuccessorName), successor.Encode(), 0o644)
+}

@@ -1,0 +1,140 @@
+// Package admission is the I/O shell of package intake. It verifies clients'
+// submissions, groups them into batches and answers with receipts or refusals.
+// It also sends batches to peers, and verifies those that peers send.
+package admission
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"petrel.example/petrel/internal/machine"
+	"petrel.example/petrel/internal/machine/intake"
+	"petrel.example/petrel/protocol"
+)
+
+// Store is read access to the records of the intake machine and to their disk.
+type Store interface {
+	intake.Records
+	GetFreeBytes() (uint64, error)
+}
+
+// Health is the operator's ability to obtain receipts.
+type Health struct {
+	IsRecovering bool
+	HasQuorum    bool
+}
+
+// Config connects a Service to its operator. Every field is required, and every
+// function must be safe for concurrent use.
+type Config struct {
+	Self    int
+	Network *protocol.Network
+	Signer  protocol.Signer
+	Store   Store
+	// Deliver passes results to the intake machine, in call order.
+	Deliver func(machine.Result)
+	// SendFrame queues frame for the ReceiveFrame of the peer recipient, without blocking.
+	SendFrame func(recipient int, frame []byte)
+	// GetHealth is called for each request and must not block.
+	GetHealth func() Health
+	// GetClientKey identifies the client of a Submit call, for fair queuing.
+	GetClientKey func(ctx context.Context) string
+	// GetTime returns the wall clock time.
+	GetTime func() time.Time
+	// ReportInvalidBatch receives evidence and the one file that it names, at most
+	// once for each source and label.
+	ReportInvalidBatch func(evidence protocol.Evidence, body []byte)
+}
+
+// Service runs the jobs of the intake machine, except BuildInputSet.
+type Service struct {
+	config  Config
+	ctx     context.Context
+	cancel  context.CancelFunc
+	workers sync.WaitGroup
+
+	// window is nil until the machine has started.
+	window   atomic.Pointer[intake.Window]
+	index    *index
+	refusals refusalCache
+
+	requests *fairQueue[requestClass, *request]
+	// unackedCount is the number of submissions in this process's batches that await acks.
+	unackedCount atomic.Int64
+
+	received *fairQueue[int, receivedBatch]
+	// receiveBudgets[peer] bounds the submissions from peer that await verification.
+	receiveBudgets []*semaphore.Weighted
+	duplicateBytes atomic.Int64
+	// sendQueues is indexed by recipient, with machine.AllPeers at 0.
+	sendQueues []chan intake.SendBatches
+}
+
+// New indexes the stored batches and starts the service.
+func New(config Config) (*Service, error) {
+	s := &Service{
+		config:   config,
+		index:    newIndex(config.Self),
+		requests: newFairQueue[requestClass, *request](),
+		received: newFairQueue[int, receivedBatch](),
+	}
+	if err := s.index.loadBatches(config.Store); err != nil {
+		return nil, err
+	}
+	s.ctx, s.cancel = context.WithCancel(context.Background())
+	for recipient := range config.Network.OperatorCount() + 1 {
+		capacity := maxQueuedReplies
+		if recipient == machine.AllPeers {
+			capacity = maxQueuedBroadcasts
+		}
+		queue := make(chan intake.SendBatches, capacity)
+		s.sendQueues = append(s.sendQueues, queue)
+		s.receiveBudgets = append(s.receiveBudgets, semaphore.NewWeighted(maxUnverifiedPerPeer))
+		s.workers.Go(func() { s.runSender(queue) })
+	}
+	s.workers.Go(s.runBatcher)
+	s.workers.Go(s.runReceiver)
+	return s, nil
+}
+
+// Close stops the service. Running and later Submit calls return refusals.
+func (s *Service) Close() {
+	s.cancel()
+	s.workers.Wait()
+}
+
+// Start runs job without blocking. It returns false if another service must
+// receive job too, or instead.
+func (s *Service) Start(job machine.Job) bool {
+	switch job := job.(type) {
+	case intake.SetWindow:
+		s.window.Store(&job.Window)
+		s.index.deleteLabelsBelow(job.Window.PublishedRound)
+	case intake.IndexBatch:
+		s.index.addStoredBatch(job)
+		return false // Package inputset caches the batch.
+	case intake.IssueReceipts:
+		s.index.setAcks(job.Tip, job.Acks)
+	case intake.SendBatches:
+		select {
+		case s.sendQueues[job.Recipient] <- job:
+		default: // The recipients fetch what they lack.
+		}
+	default:
+		return false
+	}
+	return true
+}
+
+// IsPending reports whether id is in a batch whose label can still be published.
+// The caller first checks that round id.Label did not publish it.
+func (s *Service) IsPending(id protocol.SubmissionID) bool {
+	return s.index.findEntry(id).batch != nil
+}
+
+// CountSubmissions returns the number of distinct IDs that this operator has for label.
+func (s *Service) CountSubmissions(label uint64) int { return s.index.countIDs(label, label) }

@@ -1,0 +1,150 @@
+package admission
+
+import (
+	"maps"
+	"math/rand/v2"
+	"runtime"
+	"slices"
+	"time"
+	"weak"
+
+	"petrel.example/petrel/internal/crypto/contenthash"
+	"petrel.example/petrel/internal/machine/intake"
+	"petrel.example/petrel/protocol"
+)
+
+const (
+	// batchInterval is the shortest time between two passes of the batcher. It bounds
+	// the rate of syncs and signatures. A submission at an idle entry does not wait.
+	batchInterval = 10 * time.Millisecond
+	// passSize is the number of submissions after which a verification pass takes no more.
+	passSize = 2048
+	// maxBatchSize lets peers verify one batch of a pass while the next is in transit.
+	maxBatchSize = 1024
+)
+
+// batcher is the state of the only goroutine that extends this operator's lanes.
+// Because it alone checks for an ID and inserts it, concurrent copies cannot race.
+type batcher struct {
+	*Service
+	// laneID is random, so that it is new also after the loss of the disk.
+	laneID uint64
+	lanes  map[uint64]*intake.Lane
+}
+
+func (s *Service) runBatcher() {
+	b := batcher{s, rand.Uint64(), map[uint64]*intake.Lane{}}
+	for {
+		requests := s.requests.waitForItems(s.ctx, passSize)
+		if requests == nil {
+			return
+		}
+		nextPassTime := time.Now().Add(batchInterval)
+		b.processRequests(requests)
+		for _, processed := range requests {
+			close(processed.isDone)
+		}
+		time.Sleep(time.Until(nextPassTime))
+	}
+}
+
+func (b *batcher) processRequests(requests []*request) {
+	current := b.getConditions()
+	maps.DeleteFunc(b.lanes, func(label uint64, _ *intake.Lane) bool { return label < current.window.SealedRound })
+
+	var unverified []*candidate
+	for _, queued := range requests {
+		if queued.ctx.Err() != nil {
+			refuseAll(queued.candidates, problemTimeout)
+			continue
+		}
+		for _, c := range queued.candidates {
+			if c.problem = current.checkLabel(c.id.Label); c.problem == nil {
+				unverified = append(unverified, c)
+			}
+		}
+	}
+	b.verifyCandidates(current.window.Configuration, unverified)
+
+	// Deduplication follows verification, so that only valid bytes claim an ID.
+	firstByID := make(map[protocol.SubmissionID]*candidate, len(unverified))
+	byLabel := map[uint64][]*candidate{}
+	var repeated []*candidate
+	for _, queued := range requests {
+		for _, c := range queued.candidates {
+			if c.problem != nil {
+				continue
+			}
+			c.entry = b.index.findEntry(c.id)
+			known := c.entry.batch
+			if firstByID[c.id] != nil {
+				repeated = append(repeated, c)
+			} else if known == nil || queued.isRebatch && known.header.Source != b.config.Self && !known.isAcked() {
+				firstByID[c.id] = c
+				byLabel[c.id.Label] = append(byLabel[c.id.Label], c)
+			}
+		}
+	}
+	for label, candidates := range byLabel {
+		for chunk := range slices.Chunk(b.applyCapacity(current, label, candidates), maxBatchSize) {
+			b.appendBatch(label, chunk)
+		}
+	}
+	for _, c := range repeated {
+		c.entry, c.problem = firstByID[c.id].entry, firstByID[c.id].problem
+	}
+}
+
+// applyCapacity returns the candidates to batch, and refuses the other new ones.
+// A copy makes no new promise, so only the quota of this source limits it. Beyond
+// that quota it keeps the entry that it has.
+func (b *batcher) applyCapacity(current conditions, label uint64, candidates []*candidate) (accepted []*candidate) {
+	capacity, problem := b.getCapacity(current, label)
+	var copies []*candidate
+	for _, c := range candidates {
+		switch {
+		case c.entry.batch != nil:
+			copies = append(copies, c)
+		case len(accepted) < capacity:
+			accepted = append(accepted, c)
+		default:
+			c.problem = problem
+		}
+	}
+	quota := current.window.Configuration.Settings(label).MaxRoundSize - b.index.countOwnSubmissions(label) - len(accepted)
+	return append(accepted, copies[:min(len(copies), max(quota, 0))]...)
+}
+
+// appendBatch signs the next batch of label and hands it to the machine.
+func (b *batcher) appendBatch(label uint64, candidates []*candidate) {
+	ids := make([]protocol.SubmissionID, len(candidates))
+	digests := make([]protocol.Hash, len(candidates))
+	body := make([]byte, 0, len(candidates)*protocol.SubmissionSize)
+	for i, c := range candidates {
+		ids[i], digests[i] = c.id, c.digest
+		body = append(body, c.submission[:]...)
+	}
+	if b.lanes[label] == nil {
+		b.lanes[label] = intake.NewLane(label, b.config.Self, b.laneID)
+	}
+	tree := protocol.NewIDTree(ids)
+	signed := b.lanes[label].Append(b.config.Signer, len(ids), tree.Root(), contenthash.Sum(body))
+
+	batch := newIndexedBatch(signed.Header, protocol.EncodeIDs(ids))
+	batch.tree, batch.ackRequestTime = weak.Make(tree), time.Now()
+	b.index.addBatch(batch, digests)
+	for i, c := range candidates {
+		c.entry = entry{batch, i, c.digest}
+	}
+	b.unackedCount.Add(int64(len(ids)))
+	b.workers.Go(func() {
+		select {
+		case <-batch.hasAcks:
+		case <-time.After(intake.AckTimeout):
+		case <-b.ctx.Done():
+		}
+		runtime.KeepAlive(tree)
+		b.unackedCount.Add(-int64(batch.header.Count))
+	})
+	b.config.Deliver(intake.BatchVerified{Sender: b.config.Self, Batch: signed, IDs: batch.encodedIDs, Body: body})
+}

@@ -1,0 +1,218 @@
+package admission
+
+import (
+	"crypto/sha256"
+	"maps"
+	"sync"
+	"time"
+	"weak"
+
+	"petrel.example/petrel/internal/machine/intake"
+	"petrel.example/petrel/protocol"
+)
+
+// indexedBatch is what receipts for the submissions of one batch need.
+type indexedBatch struct {
+	header     protocol.BatchHeader
+	tip        protocol.Tip
+	encodedIDs []byte
+	// hasAcks is closed once acks holds a quorum.
+	hasAcks chan struct{}
+	acks    []protocol.Signature
+	// ackRequestTime is when the machine last began to collect acks. The index's mutex guards it.
+	ackRequestTime time.Time
+
+	treeMutex sync.Mutex
+	// tree is weak because after the first receipts only a copy needs it.
+	tree weak.Pointer[protocol.Tree]
+}
+
+func newIndexedBatch(header protocol.BatchHeader, encodedIDs []byte) *indexedBatch {
+	return &indexedBatch{header: header, tip: header.Tip(), encodedIDs: encodedIDs, hasAcks: make(chan struct{})}
+}
+
+func (b *indexedBatch) decodeIDs() []protocol.SubmissionID {
+	ids, _ := protocol.DecodeIDs(b.encodedIDs) // This package encoded them.
+	return ids
+}
+
+func (b *indexedBatch) getTree() *protocol.Tree {
+	b.treeMutex.Lock()
+	defer b.treeMutex.Unlock()
+	tree := b.tree.Value()
+	if tree == nil {
+		tree = protocol.NewIDTree(b.decodeIDs())
+		b.tree = weak.Make(tree)
+	}
+	return tree
+}
+
+func (b *indexedBatch) isAcked() bool {
+	select {
+	case <-b.hasAcks:
+		return true
+	default:
+		return false
+	}
+}
+
+// entry locates a verified submission. The zero value means "not found".
+type entry struct {
+	batch *indexedBatch
+	index int
+	// digest is the SHA-256 of the verified bytes. It is zero for a batch that was
+	// stored before this process started.
+	digest protocol.Hash
+}
+
+// packedEntry is an entry without a pointer, so that the garbage collector does
+// not scan millions of them.
+type packedEntry struct {
+	batchIndex, index int32 // batchIndex is into labelIndex.batchList.
+	digest            protocol.Hash
+}
+
+type labelIndex struct {
+	entries   map[protocol.Hash]packedEntry
+	batchList []*indexedBatch
+	batches   map[protocol.Hash]*indexedBatch
+	// ownCount is the number of submissions in this operator's lanes.
+	ownCount int
+}
+
+// index maps the IDs of unpublished labels to their batches. It is also the cache
+// of positive verdicts.
+type index struct {
+	self int
+
+	mutex      sync.RWMutex
+	labels     map[uint64]*labelIndex
+	firstLabel uint64
+}
+
+func newIndex(self int) *index { return &index{self: self, labels: map[uint64]*labelIndex{}} }
+
+func (x *index) loadBatches(records intake.Records) error {
+	headers, err := intake.ReadHeaders(records)
+	if err != nil {
+		return err
+	}
+	for _, header := range headers {
+		ids, err := intake.ReadIDs(records, header.Tip())
+		if err != nil {
+			return err
+		}
+		x.addBatch(newIndexedBatch(header, ids), make([]protocol.Hash, header.Count))
+	}
+	return nil
+}
+
+func (x *index) addStoredBatch(job intake.IndexBatch) {
+	if x.findBatch(job.Header.Tip()) != nil {
+		return
+	}
+	digests := make([]protocol.Hash, job.Header.Count)
+	for i := range digests {
+		digests[i] = sha256.Sum256(job.Body[i*protocol.SubmissionSize:][:protocol.SubmissionSize])
+	}
+	x.addBatch(newIndexedBatch(job.Header, job.IDs), digests)
+}
+
+// addBatch indexes the IDs of batch. For a repeated ID, this operator's own batch
+// takes precedence, because peers may refuse that of another source.
+func (x *index) addBatch(batch *indexedBatch, digests []protocol.Hash) {
+	ids := batch.decodeIDs()
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	if batch.tip.Label < x.firstLabel {
+		return
+	}
+	label := x.labels[batch.tip.Label]
+	if label == nil {
+		label = &labelIndex{entries: map[protocol.Hash]packedEntry{}, batches: map[protocol.Hash]*indexedBatch{}}
+		x.labels[batch.tip.Label] = label
+	}
+	label.batches[batch.tip.Hash] = batch
+	label.batchList = append(label.batchList, batch)
+	isOwn := batch.header.Source == x.self
+	if isOwn {
+		label.ownCount += len(ids)
+	}
+	for i, id := range ids {
+		if _, isKnown := label.entries[id.Hash]; isOwn || !isKnown {
+			label.entries[id.Hash] = packedEntry{int32(len(label.batchList) - 1), int32(i), digests[i]}
+		}
+	}
+}
+
+// getLabel returns a shallow copy of the index of label, which is empty if there
+// is none. The caller holds the mutex.
+func (x *index) getLabel(label uint64) labelIndex {
+	if found := x.labels[label]; found != nil {
+		return *found
+	}
+	return labelIndex{}
+}
+
+func (x *index) findEntry(id protocol.SubmissionID) entry {
+	x.mutex.RLock()
+	defer x.mutex.RUnlock()
+	label := x.getLabel(id.Label)
+	packed, isFound := label.entries[id.Hash]
+	if !isFound {
+		return entry{}
+	}
+	return entry{label.batchList[packed.batchIndex], int(packed.index), packed.digest}
+}
+
+func (x *index) findBatch(tip protocol.Tip) *indexedBatch {
+	x.mutex.RLock()
+	defer x.mutex.RUnlock()
+	return x.getLabel(tip.Label).batches[tip.Hash]
+}
+
+func (x *index) countOwnSubmissions(label uint64) int {
+	x.mutex.RLock()
+	defer x.mutex.RUnlock()
+	return x.getLabel(label).ownCount
+}
+
+// countIDs returns the number of distinct IDs with a label from firstLabel to lastLabel.
+func (x *index) countIDs(firstLabel, lastLabel uint64) (count int) {
+	x.mutex.RLock()
+	defer x.mutex.RUnlock()
+	for number, label := range x.labels {
+		if firstLabel <= number && number <= lastLabel {
+			count += len(label.entries)
+		}
+	}
+	return count
+}
+
+func (x *index) setAcks(tip protocol.Tip, acks []protocol.Signature) {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	if batch := x.getLabel(tip.Label).batches[tip.Hash]; batch != nil && !batch.isAcked() {
+		batch.acks = acks
+		close(batch.hasAcks)
+	}
+}
+
+// claimAckRequest reports whether the caller should request the acks of batch.
+// It does so at most once for each interval, however many copies arrive.
+func (x *index) claimAckRequest(batch *indexedBatch, interval time.Duration) bool {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	if time.Since(batch.ackRequestTime) < interval {
+		return false
+	}
+	batch.ackRequestTime = time.Now()
+	return true
+}
+
+func (x *index) deleteLabelsBelow(firstLabel uint64) {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	x.firstLabel = firstLabel
+	maps.DeleteFunc(x.labels, func(label uint64, _ *labelIndex) bool { return label < firstLabel })
+}

@@ -1,0 +1,142 @@
+package admission
+
+import (
+	"errors"
+	"log/slog"
+	"math"
+	"slices"
+	"time"
+
+	"petrel.example/petrel/internal/machine"
+	"petrel.example/petrel/internal/machine/intake"
+	"petrel.example/petrel/protocol"
+)
+
+const (
+	// maxUnverifiedPerPeer is the number of submissions after which ReceiveFrame blocks.
+	maxUnverifiedPerPeer = 2 * protocol.MaxBatchSize
+	maxFrameSize         = protocol.MaxBatchSize*protocol.SubmissionSize + 1024
+
+	// receiveInterval is the shortest time between two verification passes over peers'
+	// batches. A pass has a fixed cost of a dozen submissions, and causes a sync.
+	receiveInterval = 5 * time.Millisecond
+
+	maxQueuedBroadcasts = 4096
+	maxQueuedReplies    = 32
+	duplicateReportSize = 1 << 20
+)
+
+// batchFrame is the only message of the data stream.
+type batchFrame struct {
+	Batch protocol.SignedBatchHeader
+	Body  []byte
+}
+
+// receivedBatch is a batch whose signature and content hash have been checked.
+type receivedBatch struct {
+	verified intake.BatchVerified
+	// candidates is empty if the body contradicts the header.
+	candidates []*candidate
+}
+
+func (s *Service) runSender(queue <-chan intake.SendBatches) {
+	for {
+		select {
+		case job := <-queue:
+			if err := s.sendBatches(job); err != nil {
+				// Usually the label was deleted after its publication.
+				slog.Debug("batches not sent", "recipient", job.Recipient, "error", err)
+			}
+		case <-s.ctx.Done():
+			return
+		}
+	}
+}
+
+func (s *Service) sendBatches(job intake.SendBatches) error {
+	for _, hash := range job.Hashes {
+		tip := protocol.Tip{Label: job.Label, Hash: hash}
+		header, headerErr := intake.ReadHeader(s.config.Store, tip)
+		body, bodyErr := intake.ReadBody(s.config.Store, tip)
+		if err := errors.Join(headerErr, bodyErr); err != nil {
+			return err
+		}
+		frame := machine.Encode(batchFrame{header, body})
+		for peer := 1; peer <= s.config.Network.OperatorCount(); peer++ {
+			if peer == job.Recipient || job.Recipient == machine.AllPeers && peer != s.config.Self {
+				s.config.SendFrame(peer, frame)
+			}
+		}
+	}
+	return nil
+}
+
+// ReceiveFrame processes a data stream frame from the authenticated, untrusted
+// peer sender. It blocks while too many of that peer's submissions await
+// verification. The frames of one sender reach the machine in call order.
+func (s *Service) ReceiveFrame(sender int, encoded []byte) {
+	var frame batchFrame
+	if len(encoded) > maxFrameSize || machine.Decode(encoded, &frame) != nil {
+		return
+	}
+	header := frame.Batch.Header
+	window := s.window.Load()
+	if window == nil || !window.CanStore(header.Label) {
+		return
+	}
+	if s.index.findBatch(header.Tip()) != nil {
+		if s.duplicateBytes.Add(int64(len(encoded))) >= duplicateReportSize {
+			s.duplicateBytes.Store(0)
+			s.config.Deliver(intake.DuplicatesReceived{})
+		}
+		return
+	}
+	if frame.Batch.Verify(s.config.Network) != nil {
+		return
+	}
+	submissions, ids, err := header.ParseBody(s.config.Network.ID, frame.Body)
+	if errors.Is(err, protocol.ErrWrongBody) {
+		return
+	}
+	received := receivedBatch{verified: intake.BatchVerified{Sender: sender, Batch: frame.Batch, IDs: protocol.EncodeIDs(ids), Body: frame.Body}}
+	for i, submission := range submissions {
+		received.candidates = append(received.candidates, newCandidate(submission, ids[i]))
+	}
+	if s.receiveBudgets[sender].Acquire(s.ctx, int64(header.Count)) == nil {
+		s.received.pushItem(sender, received, header.Count, math.MaxInt)
+	}
+}
+
+// runReceiver verifies the batches of all peers together, which makes small
+// batches almost as cheap as large ones.
+func (s *Service) runReceiver() {
+	lastAccusedLabels := map[int]uint64{}
+	for {
+		batches := s.received.waitForItems(s.ctx, passSize)
+		if batches == nil {
+			return
+		}
+		nextPassTime := time.Now().Add(receiveInterval)
+		var candidates []*candidate
+		for _, received := range batches {
+			candidates = append(candidates, received.candidates...)
+		}
+		s.verifyCandidates(s.window.Load().Configuration, candidates)
+		for _, received := range batches {
+			verified := received.verified
+			header := verified.Batch.Header
+			if received.isValid() {
+				s.config.Deliver(verified)
+			} else if header.Label > lastAccusedLabels[header.Source] && header.IsProvablyInvalid(s.config.Network, verified.Body) {
+				lastAccusedLabels[header.Source] = header.Label
+				s.config.ReportInvalidBatch(protocol.NewInvalidBatchEvidence(verified.Batch), verified.Body)
+			}
+			s.receiveBudgets[verified.Sender].Release(int64(header.Count))
+		}
+		time.Sleep(time.Until(nextPassTime))
+	}
+}
+
+func (r receivedBatch) isValid() bool {
+	return len(r.candidates) > 0 && !slices.ContainsFunc(r.candidates, func(c *candidate) bool { return c.problem != nil })
+}

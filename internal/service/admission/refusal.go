@@ -1,0 +1,102 @@
+package admission
+
+import (
+	"time"
+
+	"petrel.example/petrel/client/wire"
+	"petrel.example/petrel/internal/machine/intake"
+	"petrel.example/petrel/protocol"
+)
+
+const (
+	// maxUnackedCount bounds the submissions that this entry has batched and no quorum has acked.
+	maxUnackedCount = 1 << 15
+	// maxPublicationDelay is the deadline of P4. While a round is later than that,
+	// the operator makes no new promises.
+	maxPublicationDelay = 180 * time.Second
+	// maxBacklogLabels limits the sealed, unpublished submissions, in units of max_round_size.
+	maxBacklogLabels = 2
+	// reservedDiskBytes stay free for signing records and the database's own files.
+	reservedDiskBytes = 128 << 20
+	// backlogRetryDelay is the retry hint for conditions that outlast a burst.
+	backlogRetryDelay = 5 * time.Second
+)
+
+var (
+	problemRecovering = wire.NewProblem(wire.CodeRecovering, "the operator is catching up with its peers")
+	problemStopping   = wire.NewProblem(wire.CodeRecovering, "the operator is shutting down")
+	problemNoQuorum   = wire.NewProblem(wire.CodeNoQuorum, "the operator is not connected to a quorum")
+	problemQueueFull  = wire.NewProblem(wire.CodeOverloaded, "the verification queue is full")
+	problemUnacked    = wire.NewProblem(wire.CodeOverloaded, "%d submissions are waiting for acks", maxUnackedCount)
+	problemTimeout    = wire.NewProblem(wire.CodeOverloaded, "the request timed out before a quorum acked the submission")
+	problemBehind     = wire.NewProblem(wire.CodeOverloaded, "publication is behind").WithRetryAfter(backlogRetryDelay)
+	problemDiskFull   = wire.NewProblem(wire.CodeOverloaded, "the disk has no space for a larger transcript").WithRetryAfter(backlogRetryDelay)
+)
+
+// conditions is a snapshot of what decides whether a label is open at this entry.
+type conditions struct {
+	window *intake.Window
+	health Health
+	now    time.Time
+}
+
+func (s *Service) getConditions() conditions {
+	return conditions{s.window.Load(), s.config.GetHealth(), s.config.GetTime()}
+}
+
+// checkLabel returns the refusal for every submission of label, copies included, or nil.
+func (c conditions) checkLabel(label uint64) *wire.Problem {
+	switch {
+	case c.window == nil || c.health.IsRecovering:
+		return problemRecovering
+	case c.window.IsExpired(label, c.now):
+		return wire.NewProblem(wire.CodeExpired, "intake for label %d has closed", label)
+	case c.now.Before(c.window.GetOpenTime(label)):
+		return wire.NewProblem(wire.CodeTooEarly, "intake for label %d has not opened", label).
+			WithRetryAfter(c.window.GetOpenTime(label).Sub(c.now))
+	case !c.health.HasQuorum:
+		return problemNoQuorum
+	case !c.window.CanStore(label):
+		return problemBehind
+	}
+	return nil
+}
+
+// getCapacity returns how many new submissions of label this entry can promise
+// to publish, and the refusal for those beyond that.
+func (s *Service) getCapacity(c conditions, label uint64) (capacity int, problem *wire.Problem) {
+	maxRoundSize := c.window.Configuration.Settings(label).MaxRoundSize
+	// Peers ack at most max_round_size submissions of one source, rebatched copies included.
+	capacity = maxRoundSize - max(s.CountSubmissions(label), s.index.countOwnSubmissions(label))
+	problem = wire.NewProblem(wire.CodeRoundFull, "label %d has reached max_round_size %d", label, maxRoundSize).
+		WithRetryAfter(backlogRetryDelay)
+	applyLimit := func(limit int, refusal *wire.Problem) {
+		if max(limit, 0) < capacity {
+			capacity, problem = limit, refusal
+		}
+	}
+
+	firstUnpublished := c.window.PublishedRound + 1
+	if c.now.Sub(s.config.Network.Cutoff(firstUnpublished)) > maxPublicationDelay ||
+		s.index.countIDs(firstUnpublished, c.window.SealedRound) >= maxBacklogLabels*maxRoundSize {
+		applyLimit(0, problemBehind)
+	}
+	freeBytes, err := s.config.Store.GetFreeBytes()
+	if err != nil {
+		freeBytes = 0
+	}
+	diskRowCount := (int64(freeBytes) - reservedDiskBytes) / estimateDiskBytesPerRow(s.config.Network.OperatorCount())
+	applyLimit(int(diskRowCount)-s.index.countIDs(firstUnpublished, protocol.MaxRound), problemDiskFull)
+	applyLimit(maxUnackedCount-int(s.unackedCount.Load()), problemUnacked)
+	return max(capacity, 0), problem
+}
+
+// estimateDiskBytesPerRow returns the disk space that one submission needs until
+// its round is published: a shuffle and a share by every operator, the output, and
+// the submission and its ID in the transcript and, during a compaction, twice in the store.
+func estimateDiskBytesPerRow(operatorCount int) int64 {
+	// A proof has five elements for each row, and a share one point less than a ciphertext.
+	const proofBytesPerRow, shareBytesPerRow = 5 * 32, protocol.CiphertextSize - 32
+	return int64(operatorCount)*(protocol.CiphertextSize+proofBytesPerRow+shareBytesPerRow) +
+		protocol.PayloadSize + 3*(protocol.SubmissionSize+2*protocol.SubmissionIDSize)
+}

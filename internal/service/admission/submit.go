@@ -1,0 +1,153 @@
+package admission
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"petrel.example/petrel/client/wire"
+	"petrel.example/petrel/internal/machine/intake"
+	"petrel.example/petrel/protocol"
+)
+
+const (
+	// maxQueuedCount is the number of unverified submissions that all clients share.
+	maxQueuedCount = 1 << 15
+	// rebatchDelay is how long a copy waits for the acks of another source's batch.
+	// That source may have crashed while sending it, or exceeded its quota, so this
+	// operator then puts the submission into its own lane.
+	rebatchDelay = 400 * time.Millisecond
+	// minAckRequestInterval limits the ack requests that copies cause for one batch.
+	minAckRequestInterval = time.Second
+)
+
+// requestClass is the unit of fair queuing. Single submissions have their own
+// class, so that batch requests through a shared proxy cannot delay them.
+type requestClass struct {
+	clientKey string
+	isBatch   bool
+}
+
+// request is a Submit call's work for the batcher, which gives each candidate an
+// entry or a problem and then closes isDone.
+type request struct {
+	ctx        context.Context
+	candidates []*candidate
+	// isRebatch puts copies into this operator's lane unless they are there already.
+	isRebatch bool
+	isDone    chan struct{}
+}
+
+// Submit returns a receipt or a refusal for each encoded submission, in order.
+// It keeps no reference to submissions. When ctx is done, it refuses the rest with
+// a retryable code.
+func (s *Service) Submit(ctx context.Context, submissions [][]byte) []wire.SubmitResult {
+	ctx, cancel := context.WithTimeout(ctx, intake.AckTimeout)
+	defer cancel()
+
+	current := s.getConditions()
+	candidates := make([]*candidate, len(submissions))
+	var unverified []*candidate
+	for i, encoded := range submissions {
+		submission, err := protocol.ParseSubmission(encoded)
+		if err != nil {
+			candidates[i] = &candidate{problem: wire.NewProblem(wire.CodeInvalidSubmission, "%v", err)}
+			continue
+		}
+		c := newCandidate(submission, submission.ID(s.config.Network.ID))
+		candidates[i] = c
+		// Copies and known invalid bytes use no queue space.
+		if c.problem = current.checkLabel(c.id.Label); c.problem == nil && !s.applyCachedVerdict(c) {
+			unverified = append(unverified, c)
+		}
+	}
+	s.batchCandidates(ctx, unverified, false)
+	s.waitForAcks(ctx, slices.Clone(candidates))
+
+	results := make([]wire.SubmitResult, len(candidates))
+	for i, c := range candidates {
+		if results[i].Problem = c.problem; c.problem == nil {
+			batch := c.entry.batch
+			results[i].Receipt = new(protocol.NewReceipt(c.id, batch.header, batch.getTree(), c.entry.index, batch.acks))
+		}
+	}
+	return results
+}
+
+// batchCandidates returns once each of candidates has an entry or a problem.
+func (s *Service) batchCandidates(ctx context.Context, candidates []*candidate, isRebatch bool) {
+	if len(candidates) == 0 {
+		return
+	}
+	// The batcher works on copies, because it can outlive this call.
+	queued := &request{ctx: ctx, isRebatch: isRebatch, isDone: make(chan struct{})}
+	for _, c := range candidates {
+		queued.candidates = append(queued.candidates, &candidate{submission: new(*c.submission), id: c.id, digest: c.digest})
+	}
+	class := requestClass{s.config.GetClientKey(ctx), len(candidates) > 1}
+	if !s.requests.pushItem(class, queued, len(candidates), maxQueuedCount) {
+		refuseAll(candidates, problemQueueFull)
+		return
+	}
+	select {
+	case <-queued.isDone:
+		for i, c := range queued.candidates {
+			candidates[i].entry, candidates[i].problem = c.entry, c.problem
+		}
+	case <-ctx.Done():
+		refuseAll(candidates, problemTimeout)
+	case <-s.ctx.Done():
+		refuseAll(candidates, problemStopping)
+	}
+}
+
+// waitForAcks returns once each of waiting has a problem or an acked batch. It
+// overwrites waiting.
+func (s *Service) waitForAcks(ctx context.Context, waiting []*candidate) {
+	ticker := time.NewTicker(rebatchDelay)
+	defer ticker.Stop()
+	for {
+		waiting = slices.DeleteFunc(waiting, func(c *candidate) bool { return c.problem != nil || c.entry.batch.isAcked() })
+		if len(waiting) == 0 {
+			return
+		}
+		var previous *indexedBatch
+		for _, c := range waiting {
+			if batch := c.entry.batch; batch != previous && s.index.claimAckRequest(batch, minAckRequestInterval) {
+				s.config.Deliver(intake.ReceiptRequested{Tip: batch.tip})
+			}
+			previous = c.entry.batch
+		}
+		select {
+		case <-previous.hasAcks:
+		case <-ticker.C:
+			s.retryOverdue(ctx, waiting)
+		case <-ctx.Done():
+			refuseAll(waiting, problemTimeout)
+		case <-s.ctx.Done():
+			refuseAll(waiting, problemStopping)
+		}
+	}
+}
+
+// retryOverdue refuses the unacked candidates whose label has closed meanwhile,
+// and rebatches those that depend on another source.
+func (s *Service) retryOverdue(ctx context.Context, waiting []*candidate) {
+	current := s.getConditions()
+	var copies []*candidate
+	for _, c := range waiting {
+		if c.entry.batch.isAcked() {
+			continue
+		}
+		if c.problem = current.checkLabel(c.id.Label); c.problem == nil && c.entry.batch.header.Source != s.config.Self {
+			copies = append(copies, c)
+		}
+	}
+	s.batchCandidates(ctx, copies, true)
+}
+
+func refuseAll(candidates []*candidate, problem *wire.Problem) {
+	for _, c := range candidates {
+		c.problem = problem
+	}
+}

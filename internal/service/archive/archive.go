@@ -1,0 +1,207 @@
+// Package archive keeps published rounds and evidence on disk. It runs the jobs
+// of package publish, checks every byte that it serves, and in the background
+// fetches from peers whatever is missing or damaged.
+//
+// The package owns these entries of the data directory:
+//
+//	rounds/N/         the transcript files of round N
+//	rounds/N/.record  the header and the hash of each file that the round holds
+//	evidence/         proofs of misbehaviour and the files that they name
+//	incoming/         downloads that are not verified yet
+//
+// A round's record is its commit point: it is replaced atomically, after the
+// files that it lists are synced.
+package archive
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strconv"
+	"sync"
+	"time"
+
+	"petrel.example/petrel/client/wire"
+	"petrel.example/petrel/internal/machine"
+	"petrel.example/petrel/internal/machine/publish"
+	"petrel.example/petrel/internal/platform/durable"
+	"petrel.example/petrel/internal/service/mixer"
+	"petrel.example/petrel/protocol"
+)
+
+const (
+	roundsName   = "rounds"
+	evidenceName = "evidence"
+	incomingName = "incoming"
+
+	directoryMode = 0o755
+	fileMode      = 0o644
+)
+
+var (
+	// ErrUnavailable means that published data is missing or damaged here. The
+	// archive has begun to fetch it from peers.
+	ErrUnavailable = errors.New("data is being fetched from other operators")
+	// ErrPruned means that a transcript is older than Config.Retention.
+	ErrPruned = errors.New("transcript is past retention")
+)
+
+// Config holds the dependencies of an Archive. Every function is required and
+// must be safe for concurrent use.
+type Config struct {
+	Directory string // The data directory.
+	Network   *protocol.Network
+	Signer    protocol.Signer
+	// PublishedRound is the last round that the publish machine has recorded as published.
+	PublishedRound uint64
+	// Retention is how long transcripts are kept. Zero keeps them all.
+	Retention time.Duration
+
+	// WriteInputFiles writes and syncs the files that follow from the decided value with digest.
+	WriteInputFiles func(round uint64, digest protocol.Hash, directory string) ([]protocol.ManifestEntry, error)
+	// LinkCascadeFiles adds the synced lists, proofs, shares and outputs of a non-empty round.
+	LinkCascadeFiles func(round uint64, directory string) (mixer.Transcript, error)
+	// DescribeRound returns the timeline and resource usage to store with round.
+	DescribeRound func(round uint64) ([]wire.Event, *wire.Usage)
+	// ReportRound is called with each round that becomes available, in order.
+	ReportRound func(round *wire.Round)
+
+	// ListPeers returns the peers to download from, in order of preference.
+	ListPeers func() []int
+	// RequestPath sends a GET request to the peer listener of peer.
+	RequestPath func(ctx context.Context, peer int, path string) (*http.Response, error)
+	// IsBusy reports whether a round is in progress. Backfill waits while it is.
+	IsBusy       func() bool
+	GetFreeBytes func() (uint64, error)
+	Deliver      func(machine.Result)
+	Logger       *slog.Logger
+}
+
+// Archive is the shell service for publish jobs. Its methods are safe for concurrent use.
+type Archive struct {
+	config  Config
+	ctx     context.Context
+	cancel  context.CancelFunc
+	workers sync.WaitGroup
+
+	chunkHashes     chunkHashCache
+	listQueue       *repairQueue
+	transcriptQueue *repairQueue
+	// recordMutex serializes changes to the records of published rounds.
+	recordMutex sync.Mutex
+	// prepared and lastPublishedAt belong to the ordered jobs.
+	prepared        preparedFiles
+	lastPublishedAt time.Time
+	// busySince belongs to the worker of transcriptQueue.
+	busySince time.Time
+
+	mutex       sync.Mutex
+	lastJobDone chan struct{}
+	latestRound uint64
+	advanced    chan struct{} // Closed and replaced when latestRound changes.
+	growth      growthEstimate
+
+	evidence evidenceSet
+}
+
+// Open returns the archive in config.Directory and starts its background work.
+func Open(config Config) (*Archive, error) {
+	a := &Archive{
+		config:          config,
+		listQueue:       newRepairQueue(),
+		transcriptQueue: newRepairQueue(),
+		lastJobDone:     make(chan struct{}),
+		latestRound:     config.PublishedRound,
+		advanced:        make(chan struct{}),
+	}
+	close(a.lastJobDone)
+	if err := os.RemoveAll(a.getPath(incomingName)); err != nil {
+		return nil, err
+	}
+	for _, name := range []string{roundsName, evidenceName, incomingName} {
+		if err := durable.MakeDirectory(a.getPath(name), directoryMode); err != nil {
+			return nil, err
+		}
+	}
+	if err := a.loadEvidence(); err != nil {
+		return nil, err
+	}
+	a.ctx, a.cancel = context.WithCancel(context.Background())
+	// Lists have their own worker, so that they never wait for a transcript's verification.
+	a.workers.Go(func() { a.runRepairs(a.listQueue, a.repairLists) })
+	a.workers.Go(func() { a.runRepairs(a.transcriptQueue, a.repairTranscript) })
+	a.workers.Go(a.scanRounds)
+	return a, nil
+}
+
+// Close cancels all jobs and background work and waits for them. Published
+// rounds remain readable.
+func (a *Archive) Close() {
+	a.cancel()
+	a.workers.Wait()
+}
+
+// Start begins job without blocking. It returns false if job belongs to another service.
+func (a *Archive) Start(job machine.Job) bool {
+	switch job := job.(type) {
+	case publish.PrepareTranscript:
+		a.startOrdered(func() {
+			// WriteTranscript repeats a preparation that failed.
+			a.logFailure("cannot write the round's input files", job.Round, a.prepareTranscript(job.Draft))
+		})
+	case publish.WriteTranscript:
+		a.startOrdered(func() {
+			err := a.writeTranscript(job)
+			a.logFailure("cannot write the transcript", job.Round, err)
+			a.config.Deliver(publish.TranscriptWritten{Round: job.Round, Err: err})
+		})
+	case publish.PublishRounds:
+		a.startOrdered(func() {
+			round, err := job.Headers[len(job.Headers)-1].Round, a.publishRounds(job.Headers)
+			a.logFailure("cannot publish the round yet", round, err)
+			a.config.Deliver(publish.RoundsPublished{Round: round, Err: err})
+		})
+	case publish.ReadHeaders:
+		a.workers.Go(func() { a.config.Deliver(a.readHeaders(job)) })
+	case protocol.Evidence:
+		a.workers.Go(func() { a.logFailure("cannot store evidence", job.Round, a.SaveEvidence(job, nil)) })
+	default:
+		return false
+	}
+	return true
+}
+
+// startOrdered calls run in the background, after all earlier ordered jobs.
+func (a *Archive) startOrdered(run func()) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	previousDone, done := a.lastJobDone, make(chan struct{})
+	a.lastJobDone = done
+	a.workers.Go(func() {
+		defer close(done)
+		if <-previousDone; a.ctx.Err() == nil {
+			run()
+		}
+	})
+}
+
+func (a *Archive) logFailure(message string, round uint64, err error) {
+	if err != nil && a.ctx.Err() == nil {
+		a.config.Logger.Warn(message, "round", round, "error", err)
+	}
+}
+
+func (a *Archive) getPath(names ...string) string {
+	return filepath.Join(a.config.Directory, filepath.Join(names...))
+}
+
+func (a *Archive) getRoundDirectory(round uint64) string {
+	return a.getPath(roundsName, strconv.FormatUint(round, 10))
+}
+
+func (a *Archive) getFilePath(round uint64, name string) string {
+	return filepath.Join(a.getRoundDirectory(round), name)
+}

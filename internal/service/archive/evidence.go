@@ -1,0 +1,98 @@
+package archive
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"petrel.example/petrel/internal/platform/durable"
+	"petrel.example/petrel/protocol"
+)
+
+// maxEvidencePerKind bounds the proofs of one kind against one operator. One
+// proof is conclusive, and each can hold two lists.
+const maxEvidencePerKind = 4
+
+type evidenceSet struct {
+	writeMutex sync.Mutex
+	items      atomic.Pointer[[]protocol.Evidence]
+}
+
+// GetEvidence returns the stored evidence. The result must not be modified.
+func (a *Archive) GetEvidence() []protocol.Evidence { return *a.evidence.items.Load() }
+
+func (a *Archive) loadEvidence() error {
+	entries, err := os.ReadDir(a.getPath(evidenceName))
+	var items []protocol.Evidence
+	for _, entry := range entries {
+		if filepath.Ext(entry.Name()) != ".json" {
+			continue
+		}
+		var evidence protocol.Evidence
+		if err := readEnvelope(a.getPath(evidenceName, entry.Name()), &evidence); err != nil {
+			a.config.Logger.Error("stored evidence is damaged and is not served", "error", err)
+			continue
+		}
+		items = append(items, evidence)
+	}
+	a.evidence.items.Store(&items)
+	return err
+}
+
+// SaveEvidence stores evidence. paths locates each of its files on the data
+// directory's file system. Repeated evidence is ignored.
+func (a *Archive) SaveEvidence(evidence protocol.Evidence, paths map[protocol.Hash]string) error {
+	return a.storeEvidence(evidence, func(hash protocol.Hash, path string) error { return linkSynced(paths[hash], path) })
+}
+
+// SaveBatchEvidence is SaveEvidence for an invalid batch, whose only file is body.
+func (a *Archive) SaveBatchEvidence(evidence protocol.Evidence, body []byte) {
+	err := a.storeEvidence(evidence, func(_ protocol.Hash, path string) error { return durable.WriteFile(path, body, fileMode) })
+	a.logFailure("cannot store evidence", evidence.Round, err)
+}
+
+func (a *Archive) storeEvidence(evidence protocol.Evidence, createFile func(hash protocol.Hash, path string) error) error {
+	a.evidence.writeMutex.Lock()
+	defer a.evidence.writeMutex.Unlock()
+	items := a.GetEvidence()
+	var provenRounds []uint64
+	for _, item := range items {
+		if item.Kind == evidence.Kind && item.Operator == evidence.Operator {
+			provenRounds = append(provenRounds, item.Round)
+		}
+	}
+	if len(provenRounds) >= maxEvidencePerKind || slices.Contains(provenRounds, evidence.Round) {
+		return nil
+	}
+	a.config.Logger.Error("found proof of misbehaviour", "kind", evidence.Kind, "accused", evidence.Operator, "round", evidence.Round)
+	for _, hash := range evidence.Files() {
+		if err := createFile(hash, a.getPath(evidenceName, hash.String())); err != nil && !errors.Is(err, fs.ErrExist) {
+			return err
+		}
+	}
+	if err := durable.SyncDirectory(a.getPath(evidenceName)); err != nil {
+		return err
+	}
+	name := fmt.Sprintf("%020d-%s-%d.json", evidence.Round, evidence.Kind, evidence.Operator)
+	if err := writeEnvelope(a.getPath(evidenceName, name), evidence); err != nil {
+		return err
+	}
+	items = append(slices.Clip(items), evidence)
+	a.evidence.items.Store(&items)
+	return nil
+}
+
+// OpenEvidenceFile opens a file that stored evidence names.
+func (a *Archive) OpenEvidenceFile(hash protocol.Hash) (*File, error) {
+	path := a.getPath(evidenceName, hash.String())
+	info, err := os.Stat(path)
+	if err != nil {
+		return nil, err
+	}
+	return a.openFile(path, protocol.ManifestEntry{Size: info.Size(), Hash: hash}, func(err error) error { return err })
+}

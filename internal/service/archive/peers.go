@@ -1,0 +1,197 @@
+package archive
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strconv"
+	"time"
+
+	"petrel.example/petrel/internal/platform/durable"
+	"petrel.example/petrel/protocol"
+)
+
+// PeerPattern is the http.ServeMux pattern of an Archive on the peer listener.
+const PeerPattern = "GET /archive/{round}/{name}"
+
+// A peer must deliver each piece within a timeout. All peers get the short one
+// first, so that a trickling peer costs seconds while a slow link still finishes.
+const (
+	pieceSize         = 1 << 20
+	shortPieceTimeout = 2 * time.Second
+	longPieceTimeout  = 20 * time.Second
+)
+
+var errSlowPeer = errors.New("the peer delivers too slowly")
+
+// ServeHTTP sends a file to a peer, also before this operator has published the
+// round: it may be the only signer of the header that is still running.
+func (a *Archive) ServeHTTP(response http.ResponseWriter, request *http.Request) {
+	round, _ := strconv.ParseUint(request.PathValue("round"), 10, 64)
+	name := request.PathValue("name")
+	stored, err := a.readRecord(round)
+	switch {
+	case err == nil && name == protocol.HeaderFile && stored.isCertified():
+		response.Write(stored.Round.SignedHeader.Encode())
+	case err == nil && stored.hasFile(name):
+		file, err := a.openListedFile(stored, name)
+		if err != nil {
+			http.Error(response, err.Error(), http.StatusServiceUnavailable)
+			return
+		}
+		defer file.Close()
+		http.ServeContent(response, request, name, time.Time{}, file)
+	default:
+		http.NotFound(response, request)
+	}
+}
+
+// source is one attempt to download files of a round from one peer.
+type source struct {
+	archive      *Archive
+	peer         int
+	round        uint64
+	pieceTimeout time.Duration
+}
+
+// tryPeers calls fetch with one peer after another until it succeeds.
+func (a *Archive) tryPeers(round uint64, fetch func(source) error) error {
+	var sources []source
+	for _, peer := range a.config.ListPeers() {
+		sources = append(sources, source{a, peer, round, shortPieceTimeout})
+	}
+	failure := errors.New("no peer supplied it")
+	for i := 0; i < len(sources) && a.ctx.Err() == nil; i++ {
+		err := fetch(sources[i])
+		if err == nil {
+			return nil
+		}
+		if errors.Is(err, errSlowPeer) && sources[i].pieceTimeout == shortPieceTimeout {
+			sources = append(sources, source{a, sources[i].peer, round, longPieceTimeout})
+		}
+		failure = fmt.Errorf("%w; operator %d: %w", failure, sources[i].peer, err)
+	}
+	return failure
+}
+
+// copyFile writes the first maxSize bytes of the peer's file name to destination.
+func (s source) copyFile(destination io.Writer, name string, maxSize int64) (err error) {
+	ctx, cancel := context.WithCancelCause(s.archive.ctx)
+	timer := time.AfterFunc(s.pieceTimeout, func() { cancel(errSlowPeer) })
+	defer func() {
+		if timer.Stop(); err != nil && ctx.Err() != nil {
+			err = context.Cause(ctx)
+		}
+		cancel(nil)
+	}()
+	response, err := s.archive.config.RequestPath(ctx, s.peer, fmt.Sprintf("/archive/%d/%s", s.round, name))
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		return fmt.Errorf("status %d for %s", response.StatusCode, name)
+	}
+	body := io.LimitReader(response.Body, maxSize)
+	for {
+		timer.Reset(s.pieceTimeout)
+		if _, err := io.CopyN(destination, body, pieceSize); err == io.EOF {
+			return nil
+		} else if err != nil {
+			return err
+		}
+	}
+}
+
+func (s source) readFile(name string, maxSize int64) ([]byte, error) {
+	var content bytes.Buffer
+	err := s.copyFile(&content, name, maxSize)
+	return content.Bytes(), err
+}
+
+// saveFile downloads and syncs the file name into directory.
+func (s source) saveFile(directory, name string, maxSize int64) error {
+	file, err := os.Create(filepath.Join(directory, name))
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	if maxSize > 0 {
+		if err := s.copyFile(file, name, maxSize); err != nil {
+			return err
+		}
+	}
+	return file.Sync()
+}
+
+// fetchFile replaces a file of round with the first peer's copy that passes check.
+func (a *Archive) fetchFile(round uint64, name string, size int64, check func(path string) error) error {
+	directory, err := os.MkdirTemp(a.getPath(incomingName), "")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(directory)
+	path := filepath.Join(directory, name)
+	err = a.tryPeers(round, func(s source) error {
+		if err := s.saveFile(directory, name, size); err != nil {
+			return err
+		}
+		return check(path)
+	})
+	if err != nil {
+		return fmt.Errorf("fetch %s: %w", name, err)
+	}
+	if err := durable.MakeDirectory(a.getRoundDirectory(round), directoryMode); err != nil {
+		return err
+	}
+	if err := os.Rename(path, a.getFilePath(round, name)); err != nil {
+		return err
+	}
+	return durable.SyncDirectory(a.getRoundDirectory(round))
+}
+
+// fetchList downloads a list and checks it against its Merkle root in header.
+func (a *Archive) fetchList(header protocol.Header, list list) (protocol.ManifestEntry, error) {
+	entry := protocol.ManifestEntry{Name: list.name, Size: int64(header.InputCount) * int64(list.recordSize)}
+	err := a.fetchFile(header.Round, entry.Name, entry.Size, func(path string) error {
+		file, err := os.Open(path)
+		if err != nil {
+			return err
+		}
+		defer file.Close()
+		if root, err := protocol.ReadRoot(file, list.recordSize, header.InputCount); err != nil {
+			return err
+		} else if root != list.root {
+			return fmt.Errorf("root %s, expected %s", root, list.root)
+		}
+		_, entry.Hash, _, err = hashFile(path)
+		return err
+	})
+	return entry, err
+}
+
+// fetchHeader downloads and verifies the certified header of round.
+func (a *Archive) fetchHeader(round uint64) (header protocol.SignedHeader, err error) {
+	err = a.tryPeers(round, func(s source) error {
+		text, err := s.readFile(protocol.HeaderFile, protocol.MaxHeaderFileSize)
+		if err != nil {
+			return err
+		}
+		if header, err = protocol.ParseSignedHeader(text); err != nil {
+			return err
+		}
+		if header.Round != round {
+			return fmt.Errorf("header of round %d, expected %d", header.Round, round)
+		}
+		return header.Verify(a.config.Network)
+	})
+	if err != nil {
+		err = fmt.Errorf("fetch %s: %w", protocol.HeaderFile, err)
+	}
+	return header, err
+}

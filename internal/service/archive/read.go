@@ -1,0 +1,126 @@
+package archive
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"io/fs"
+
+	"petrel.example/petrel/client/wire"
+	"petrel.example/petrel/internal/machine/publish"
+	"petrel.example/petrel/protocol"
+)
+
+// GetLatestRound returns the last published round, or 0.
+func (a *Archive) GetLatestRound() uint64 {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return a.latestRound
+}
+
+// WaitForRound returns nil once round is published. It returns ErrUnavailable
+// if the archive is closed first.
+func (a *Archive) WaitForRound(ctx context.Context, round uint64) error {
+	for {
+		a.mutex.Lock()
+		latestRound, advanced := a.latestRound, a.advanced
+		a.mutex.Unlock()
+		if latestRound >= round {
+			return nil
+		}
+		select {
+		case <-advanced:
+		case <-a.ctx.Done():
+			return ErrUnavailable
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+// requestRepair queues round for repair, if it is published, and returns the error for its reader.
+func (a *Archive) requestRepair(round uint64) error {
+	if round <= a.GetLatestRound() {
+		a.listQueue.addRound(round)
+	}
+	return fmt.Errorf("round %d: %w", round, ErrUnavailable)
+}
+
+func (a *Archive) readPublishedRecord(round uint64) (*record, error) {
+	if round == 0 || round > a.GetLatestRound() {
+		return nil, fmt.Errorf("round %d is not published: %w", round, fs.ErrNotExist)
+	}
+	stored, err := a.readRecord(round)
+	if err != nil || !stored.isCertified() {
+		return nil, a.requestRepair(round)
+	}
+	return stored, nil
+}
+
+// GetRound returns a published round. Its shufflers are unknown until the
+// transcript is here. The error for an unpublished round is fs.ErrNotExist.
+func (a *Archive) GetRound(round uint64) (*wire.Round, error) {
+	stored, err := a.readPublishedRecord(round)
+	if err != nil {
+		return nil, err
+	}
+	return &stored.Round, nil
+}
+
+// OpenList opens protocol.InputsFile or protocol.OutputsFile of a published round.
+func (a *Archive) OpenList(round uint64, name string) (*File, error) {
+	stored, err := a.readPublishedRecord(round)
+	if err != nil {
+		return nil, err
+	}
+	return a.openListedFile(stored, name)
+}
+
+// OpenTranscriptFile opens a file of a published round's transcript.
+func (a *Archive) OpenTranscriptFile(round uint64, name string) (*File, error) {
+	stored, err := a.readPublishedRecord(round)
+	switch {
+	case err != nil:
+		return nil, err
+	case a.isExpired(round):
+		return nil, fmt.Errorf("round %d: %w", round, ErrPruned)
+	case stored.hasFile(protocol.ManifestFile) && !stored.hasFile(name):
+		return nil, fmt.Errorf("round %d has no file %.60q: %w", round, name, fs.ErrNotExist)
+	}
+	return a.openListedFile(stored, name)
+}
+
+func (a *Archive) openListedFile(stored *record, name string) (*File, error) {
+	round := stored.Round.Round
+	entry, isFound := stored.findFile(name)
+	if !isFound {
+		return nil, a.requestRepair(round)
+	}
+	return a.openFile(a.getFilePath(round, name), entry, func(error) error { return a.requestRepair(round) })
+}
+
+// ReadInputIDs returns the input set of a published round.
+func (a *Archive) ReadInputIDs(round uint64) ([]protocol.SubmissionID, error) {
+	file, err := a.OpenList(round, protocol.InputsFile)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	encoded := make([]byte, file.Size())
+	if _, err := io.ReadFull(file, encoded); err != nil {
+		return nil, err
+	}
+	return protocol.DecodeIDs(encoded)
+}
+
+func (a *Archive) readHeaders(job publish.ReadHeaders) publish.HeadersRead {
+	result := publish.HeadersRead{Peer: job.Peer}
+	for round := job.FirstRound; round <= job.LastRound; round++ {
+		published, err := a.GetRound(round)
+		if err != nil {
+			break
+		}
+		result.Headers = append(result.Headers, published.SignedHeader)
+	}
+	return result
+}

@@ -1,0 +1,140 @@
+package archive
+
+import (
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+
+	"petrel.example/petrel/client/wire"
+	"petrel.example/petrel/internal/platform/durable"
+	"petrel.example/petrel/protocol"
+)
+
+const (
+	// recordName has a leading dot, so that no transcript file can have this name.
+	recordName    = ".record"
+	formatVersion = 1
+)
+
+var errDamaged = errors.New("content does not match its hash")
+
+// record describes what the archive holds of one round. Between the writing of
+// the transcript and publication, its header has no signatures.
+type record struct {
+	Round wire.Round `json:"round"`
+	// Files lists the synced files. It names the manifest once the transcript is complete.
+	Files []protocol.ManifestEntry `json:"files"`
+}
+
+func newRecord(header protocol.Header) *record {
+	return &record{Round: wire.Round{SignedHeader: protocol.NewSignedHeader(header, nil)}}
+}
+
+func (r *record) findFile(name string) (protocol.ManifestEntry, bool) {
+	return protocol.Manifest{Files: r.Files}.FindFile(name)
+}
+
+func (r *record) hasFile(name string) bool {
+	_, isFound := r.findFile(name)
+	return isFound
+}
+
+func (r *record) removeFile(name string) {
+	r.Files = slices.DeleteFunc(r.Files, func(file protocol.ManifestEntry) bool { return file.Name == name })
+}
+
+func (r *record) setFile(entry protocol.ManifestEntry) {
+	r.removeFile(entry.Name)
+	r.Files = append(r.Files, entry)
+}
+
+func (r *record) isCertified() bool { return len(r.Round.Signatures) > 0 }
+
+// list is one of the two files that a header authenticates by itself. They are
+// the same at every operator and are never pruned.
+type list struct {
+	name       string
+	recordSize int
+	root       protocol.Hash
+}
+
+func getLists(header protocol.Header) []list {
+	return []list{
+		{protocol.InputsFile, protocol.SubmissionIDSize, header.InputRoot},
+		{protocol.OutputsFile, protocol.PayloadSize, header.OutputRoot},
+	}
+}
+
+func isList(name string) bool { return name == protocol.InputsFile || name == protocol.OutputsFile }
+
+// keepOnlyLists removes every other entry.
+func (r *record) keepOnlyLists() {
+	r.Files = slices.DeleteFunc(r.Files, func(file protocol.ManifestEntry) bool { return !isList(file.Name) })
+}
+
+// envelope is the stored form of records and evidence.
+type envelope struct {
+	Version  int             `json:"version"`
+	Checksum protocol.Hash   `json:"checksum"` // SHA-256 of Content.
+	Content  json.RawMessage `json:"content"`
+}
+
+func writeEnvelope(path string, value any) error {
+	content, err := json.Marshal(value)
+	if err != nil {
+		return err
+	}
+	text, err := json.Marshal(envelope{formatVersion, sha256.Sum256(content), content})
+	if err != nil {
+		return err
+	}
+	return durable.WriteFile(path, text, fileMode)
+}
+
+func readEnvelope(path string, target any) error {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	var stored envelope
+	if json.Unmarshal(text, &stored) != nil || stored.Checksum != sha256.Sum256(stored.Content) {
+		return fmt.Errorf("%s: %w", path, errDamaged)
+	}
+	if stored.Version != formatVersion {
+		return fmt.Errorf("%s: %w %d", path, protocol.ErrUnsupportedVersion, stored.Version)
+	}
+	return json.Unmarshal(stored.Content, target)
+}
+
+func (a *Archive) readRecord(round uint64) (*record, error) {
+	path := a.getFilePath(round, recordName)
+	var stored record
+	if err := readEnvelope(path, &stored); err != nil {
+		return nil, err
+	}
+	if header := stored.Round.Header; header.Round != round || header.NetworkID != a.config.Network.ID {
+		return nil, fmt.Errorf("%s describes round %d of network %s", path, header.Round, header.NetworkID)
+	}
+	return &stored, nil
+}
+
+func (a *Archive) writeRecord(stored *record) error {
+	return writeEnvelope(a.getFilePath(stored.Round.Round, recordName), stored)
+}
+
+// updateRecord applies change to the record of round and stores the result.
+func (a *Archive) updateRecord(round uint64, change func(*record) error) error {
+	a.recordMutex.Lock()
+	defer a.recordMutex.Unlock()
+	stored, err := a.readRecord(round)
+	if err != nil {
+		return err
+	}
+	if err := change(stored); err != nil {
+		return err
+	}
+	return a.writeRecord(stored)
+}

@@ -1,0 +1,110 @@
+package inputset
+
+import (
+	"context"
+	"maps"
+	"sync"
+	"sync/atomic"
+
+	"petrel.example/petrel/internal/machine/intake"
+	"petrel.example/petrel/internal/platform/parallel"
+	"petrel.example/petrel/protocol"
+)
+
+// maxCachedBodySize holds a label of the default max_round_size. The rest of a
+// larger label is read from the store.
+const maxCachedBodySize = 128 << 20
+
+// batchSource reads stored batches. It caches the IDs of those that arrived while
+// this process ran, and their bodies up to maxCachedBodySize, because a lookup in
+// the store costs more than all other work on a small batch.
+type batchSource struct {
+	records intake.Records
+
+	mutex       sync.RWMutex
+	ids, bodies map[protocol.Tip][]byte
+	bodySize    int
+}
+
+func newBatchSource(records intake.Records) *batchSource {
+	return &batchSource{records: records, ids: map[protocol.Tip][]byte{}, bodies: map[protocol.Tip][]byte{}}
+}
+
+func (s *batchSource) addBatch(job intake.IndexBatch) {
+	tip := job.Header.Tip()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.ids[tip] == nil && s.bodySize+len(job.Body) <= maxCachedBodySize {
+		s.bodies[tip] = job.Body
+		s.bodySize += len(job.Body)
+	}
+	s.ids[tip] = job.IDs
+}
+
+// evictBatches drops the labels below firstLabel, and the bodies of published.
+func (s *batchSource) evictBatches(firstLabel uint64, published []protocol.Tip) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	evictBody := func(tip protocol.Tip) {
+		s.bodySize -= len(s.bodies[tip])
+		delete(s.bodies, tip)
+	}
+	for _, tip := range published {
+		evictBody(tip)
+	}
+	maps.DeleteFunc(s.ids, func(tip protocol.Tip, _ []byte) bool {
+		if tip.Label < firstLabel {
+			evictBody(tip)
+		}
+		return tip.Label < firstLabel
+	})
+}
+
+func (s *batchSource) findCached(tip protocol.Tip) (ids, body []byte) {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.ids[tip], s.bodies[tip]
+}
+
+// getIDs returns the encoded IDs of the batch tip, which the caller must not modify.
+func (s *batchSource) getIDs(tip protocol.Tip) ([]byte, error) {
+	if ids, _ := s.findCached(tip); ids != nil {
+		return ids, nil
+	}
+	return intake.ReadIDs(s.records, tip)
+}
+
+// visitBodies calls visit concurrently with the body of each of tips that is stored.
+// tips holds most batches of mainLabel, so a scan finds those faster than lookups.
+func (s *batchSource) visitBodies(ctx context.Context, tips []protocol.Tip, mainLabel uint64, visit func(protocol.Tip, []byte) error) error {
+	var uncached sync.Map
+	var isShardNeeded [intake.ShardCount]atomic.Bool
+	err := parallel.For(ctx, len(tips), func(_, index int) (err error) {
+		tip := tips[index]
+		_, body := s.findCached(tip)
+		if body == nil && tip.Label == mainLabel {
+			uncached.Store(tip, nil)
+			isShardNeeded[intake.GetShard(tip)].Store(true)
+			return nil
+		} else if body == nil {
+			if body, err = intake.ReadBody(s.records, tip); err != nil {
+				return err
+			}
+		}
+		return visit(tip, body)
+	})
+	if err != nil {
+		return err
+	}
+	return parallel.For(ctx, intake.ShardCount, func(_, shard int) error {
+		if !isShardNeeded[shard].Load() {
+			return nil
+		}
+		return intake.ScanBodies(s.records, mainLabel, shard, func(tip protocol.Tip, body []byte) error {
+			if _, isNeeded := uncached.Load(tip); !isNeeded {
+				return nil
+			}
+			return visit(tip, body)
+		})
+	})
+}

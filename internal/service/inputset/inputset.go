@@ -1,0 +1,201 @@
+// Package inputset computes the input set of a proposed or decided value from the
+// stored batches. It supplies the set's ciphertexts to the cascade and its files
+// to the transcript.
+package inputset
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+	"time"
+
+	"petrel.example/petrel/internal/machine"
+	"petrel.example/petrel/internal/machine/intake"
+	"petrel.example/petrel/protocol"
+)
+
+// A failed build is retried with a delay that doubles between these bounds.
+const (
+	minRetryDelay = 20 * time.Millisecond
+	maxRetryDelay = 2 * time.Second
+)
+
+var (
+	// ErrNotBuilt means that the requested input set has no finished build, or was forgotten.
+	ErrNotBuilt = errors.New("input set is not built")
+
+	errPreviousRoot = errors.New("the previous round's input IDs do not match its input root")
+)
+
+// Config connects a Service to its operator. Every field is required.
+type Config struct {
+	Records intake.Records
+	// ReadInputIDs returns the input set of a published round.
+	ReadInputIDs func(round uint64) ([]protocol.SubmissionID, error)
+	// Deliver receives each intake.InputSetBuilt, from any goroutine.
+	Deliver func(machine.Result)
+}
+
+// Service runs intake.BuildInputSet jobs and keeps their results until Forget.
+type Service struct {
+	config  Config
+	source  *batchSource
+	reserve *reserve
+	ctx     context.Context
+	cancel  context.CancelFunc
+	workers sync.WaitGroup
+	// buildMutex serializes builds, each of which uses all cores, to bound memory.
+	buildMutex sync.Mutex
+
+	mutex          sync.Mutex
+	sets           []*inputSet
+	publishedRound uint64
+}
+
+// New returns a service without input sets.
+func New(config Config) *Service {
+	ctx, cancel := context.WithCancel(context.Background())
+	s := &Service{config: config, source: newBatchSource(config.Records), reserve: newReserve(), ctx: ctx, cancel: cancel}
+	s.workers.Go(func() { s.reserve.growBuffers(ctx) })
+	return s
+}
+
+// Close cancels the running builds and waits for them.
+func (s *Service) Close() {
+	s.cancel()
+	s.workers.Wait()
+}
+
+// Start runs job without blocking. A build is retried until it succeeds or its
+// round is forgotten. It returns false if job belongs to another service.
+func (s *Service) Start(job machine.Job) bool {
+	switch job := job.(type) {
+	case intake.IndexBatch:
+		s.source.addBatch(job)
+		s.reserve.addRows(job.Header.Count)
+	case intake.BuildInputSet:
+		s.workers.Go(func() { s.runJob(job) })
+	default:
+		return false
+	}
+	return true
+}
+
+func (s *Service) runJob(job intake.BuildInputSet) {
+	for delay := minRetryDelay; !s.isPublished(job.Round); delay = min(2*delay, maxRetryDelay) {
+		set, err := s.getOrBuildSet(job)
+		if err == nil {
+			s.config.Deliver(set.InputSetBuilt)
+			return
+		}
+		select {
+		case <-time.After(delay):
+			slog.Warn("input set build failed", "round", job.Round, "error", err)
+		case <-s.ctx.Done():
+			return
+		}
+	}
+}
+
+func (s *Service) getOrBuildSet(job intake.BuildInputSet) (*inputSet, error) {
+	s.buildMutex.Lock()
+	defer s.buildMutex.Unlock()
+	if set, err := s.findByDigest(job.Round, job.Digest); err == nil {
+		return set, nil
+	}
+	previous, err := s.getPreviousSet(job)
+	if err != nil {
+		return nil, err
+	}
+	set, err := s.buildInputSet(job, previous)
+	if err != nil {
+		return nil, err
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.sets = append(s.sets, set)
+	return set, nil
+}
+
+func (s *Service) getPreviousSet(job intake.BuildInputSet) (*inputSet, error) {
+	if job.Round == 1 || job.PreviousRoot == protocol.EmptyRoot() {
+		return &inputSet{}, nil
+	}
+	if set, err := s.findByRoot(job.Round-1, job.PreviousRoot); err == nil {
+		return set, nil
+	}
+	ids, err := s.config.ReadInputIDs(job.Round - 1)
+	if err == nil && protocol.ComputeIDRoot(ids) != job.PreviousRoot {
+		return nil, errPreviousRoot
+	}
+	return &inputSet{ids: ids}, err
+}
+
+// GetCiphertexts returns the first list of the cascade: the ciphertexts of the
+// built input set with round and root, in ID order.
+func (s *Service) GetCiphertexts(round uint64, root protocol.Hash) ([]byte, error) {
+	set, err := s.findByRoot(round, root)
+	if err != nil {
+		return nil, err
+	}
+	list := s.reserve.ciphertexts.takeItems(set.Count * protocol.CiphertextSize)
+	if err := set.gatherRows(s.ctx, list, 0, protocol.CiphertextSize, (*protocol.Submission).Ciphertext); err != nil {
+		return nil, err
+	}
+	return list, nil
+}
+
+// WriteFiles writes and syncs the batches, inputs, previous inputs and submissions
+// files of the built input set of round for the value with digest. It replaces
+// existing files. The caller syncs directory.
+func (s *Service) WriteFiles(round uint64, digest protocol.Hash, directory string) ([]protocol.ManifestEntry, error) {
+	set, err := s.findByDigest(round, digest)
+	if err != nil {
+		return nil, err
+	}
+	return set.writeFiles(s.ctx, directory)
+}
+
+// Forget records that round is published locally, and drops the input sets of
+// earlier rounds. That of round remains for the build of round+1.
+func (s *Service) Forget(round uint64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.publishedRound = max(s.publishedRound, round)
+	s.sets = slices.DeleteFunc(s.sets, func(set *inputSet) bool { return set.Round < round })
+	var published []protocol.Tip
+	for _, set := range s.sets {
+		if set.Round == round {
+			published = set.tips
+		}
+	}
+	s.source.evictBatches(round, published)
+}
+
+func (s *Service) isPublished(round uint64) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return round <= s.publishedRound
+}
+
+func (s *Service) findByRoot(round uint64, root protocol.Hash) (*inputSet, error) {
+	return s.findSet(round, func(set *inputSet) bool { return set.Root == root })
+}
+
+func (s *Service) findByDigest(round uint64, digest protocol.Hash) (*inputSet, error) {
+	return s.findSet(round, func(set *inputSet) bool { return set.Digest == digest })
+}
+
+func (s *Service) findSet(round uint64, isMatch func(*inputSet) bool) (*inputSet, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, set := range s.sets {
+		if set.Round == round && isMatch(set) {
+			return set, nil
+		}
+	}
+	return nil, fmt.Errorf("round %d: %w", round, ErrNotBuilt)
+}

@@ -1,0 +1,255 @@
+package inputset
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io/fs"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"syscall"
+	"testing"
+	"time"
+
+	"petrel.example/petrel/internal/machine"
+	"petrel.example/petrel/internal/machine/intake"
+	"petrel.example/petrel/internal/store"
+	"petrel.example/petrel/internal/testing/testnet"
+	"petrel.example/petrel/protocol"
+	"petrel.example/petrel/verify"
+)
+
+// fixture is an intake machine with a real store.
+type fixture struct {
+	t       testing.TB
+	network *testnet.Network
+	records *store.Store
+	env     *machine.Env
+	intake  *intake.Machine
+	results chan machine.Result
+	// jobs are those that the machine has started and no service has received.
+	jobs []machine.Job
+}
+
+func requireNoError(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func newFixture(t testing.TB) *fixture {
+	network := testnet.New(3, func(proposal *protocol.NetworkProposal) { proposal.MinRoundSize, proposal.MaxRoundSize = 3, 2_000_000 })
+	records, err := store.Open(t.TempDir(), store.Options{})
+	requireNoError(t, err)
+	t.Cleanup(func() { requireNoError(t, records.Close()) })
+	env := &machine.Env{
+		Self: 1, Network: network.Network, Keys: network.GetKeys(1),
+		Configuration: protocol.NewConfiguration(network.Network), ConfiguredLabel: 10,
+	}
+	return &fixture{t, network, records, env, intake.New(env), make(chan machine.Result, 1), nil}
+}
+
+func (f *fixture) storeBatches(batches ...testnet.Batch) (tips []protocol.Tip) {
+	for _, batch := range batches {
+		f.intake.HandleResult(intake.BatchVerified{
+			Sender: 2, Batch: batch.SignedBatchHeader, IDs: protocol.EncodeIDs(batch.IDs), Body: protocol.JoinSubmissions(batch.Submissions),
+		})
+		tips = append(tips, batch.Header.Tip())
+	}
+	effects := f.env.TakeEffects()
+	requireNoError(f.t, f.records.Apply(effects.Writes))
+	f.jobs = append(f.jobs, effects.Jobs...)
+	return tips
+}
+
+func (f *fixture) startService(readInputIDs func(uint64) ([]protocol.SubmissionID, error)) *Service {
+	service := New(Config{Records: f.records, ReadInputIDs: readInputIDs, Deliver: func(result machine.Result) { f.results <- result }})
+	f.t.Cleanup(service.Close)
+	return service
+}
+
+// checkRound builds the round of plan, and has the public verifier check a
+// transcript with the files that service writes.
+func (f *fixture) checkRound(service *Service, plan testnet.RoundPlan, expectedCount int) *testnet.Transcript {
+	f.t.Helper()
+	transcript := f.network.NewTranscript(plan)
+	header, digest := transcript.Header, transcript.Records.Decision.Value.Digest()
+	var previousRoot protocol.Hash
+	if plan.Previous != nil {
+		previousRoot = plan.Previous.Header.InputRoot
+	}
+	tips := f.storeBatches(plan.Batches...)
+	// The first new batch misses the cache, as one from before a restart does.
+	for _, job := range f.jobs[min(1, len(f.jobs)):] {
+		service.Start(job)
+	}
+	f.jobs = nil
+	service.Start(f.intake.NewBuildInputSet(header.Round, digest, previousRoot, tips))
+	expected := intake.InputSetBuilt{Round: header.Round, Digest: digest, Root: header.InputRoot, Count: expectedCount}
+	if result := <-f.results; result != expected {
+		f.t.Fatalf("result %+v, expected %+v", result, expected)
+	}
+
+	var expectedList []byte
+	for _, submission := range transcript.GetInputs() {
+		expectedList = append(expectedList, submission.Ciphertext()...)
+	}
+	if list, err := service.GetCiphertexts(header.Round, header.InputRoot); err != nil || !bytes.Equal(list, expectedList) {
+		f.t.Fatalf("round %d has wrong ciphertexts: %v", header.Round, err)
+	}
+
+	directory := f.t.TempDir()
+	entries, err := service.WriteFiles(header.Round, digest, directory)
+	if err != nil || len(entries) != 4 {
+		f.t.Fatalf("WriteFiles: %v, %v", entries, err)
+	}
+	for _, entry := range entries {
+		transcript.Files[entry.Name], err = os.ReadFile(filepath.Join(directory, entry.Name))
+		if err != nil || entry != protocol.NewManifestEntry(entry.Name, transcript.Files[entry.Name]) {
+			f.t.Fatalf("%s does not match its manifest entry: %v", entry.Name, err)
+		}
+	}
+	_, err = verify.Transcript(f.t.Context(), f.network.Network, transcript.Publish())
+	requireNoError(f.t, err)
+
+	set, _ := service.findByDigest(header.Round, digest)
+	var inPasses bytes.Buffer
+	if err := set.writeSubmissions(f.t.Context(), &inPasses, 3); err != nil || !bytes.Equal(inPasses.Bytes(), transcript.Files[protocol.SubmissionsFile]) {
+		f.t.Fatalf("writing in passes of 3 rows gives another file: %v", err)
+	}
+	service.Forget(header.Round)
+	return transcript
+}
+
+func TestCopiesAndPreviousInputsAreExcluded(t *testing.T) {
+	f := newFixture(t)
+	service := f.startService(nil)
+	first, second := f.network.GenerateSubmissions(1, 10), f.network.GenerateSubmissions(2, 4)
+	early, overlapping := f.network.NewBatch(2, first[:5]), f.network.NewBatch(3, slices.Repeat(first[3:7], 2))
+	late, small := f.network.NewChildBatch(early, first[6:]), f.network.NewBatch(2, f.network.GenerateSubmissions(3, 2))
+	var previous *testnet.Transcript
+	for _, round := range []struct {
+		batches       []testnet.Batch
+		expectedCount int
+	}{
+		{[]testnet.Batch{early, overlapping}, 7},
+		{[]testnet.Batch{early, overlapping, late, f.network.NewBatch(3, second)}, 3 + 4},
+		{[]testnet.Batch{small}, 0}, // Below min_round_size.
+		{[]testnet.Batch{small}, 2},
+		{nil, 0},
+	} {
+		previous = f.checkRound(service, testnet.RoundPlan{Previous: previous, Batches: round.batches}, round.expectedCount)
+	}
+	if _, err := service.GetCiphertexts(3, protocol.EmptyRoot()); !errors.Is(err, ErrNotBuilt) || len(service.sets) != 1 {
+		t.Errorf("after Forget: %v, with %d sets", err, len(service.sets))
+	}
+	if source := service.source; len(source.ids)+len(source.bodies)+source.bodySize != 0 {
+		t.Errorf("after Forget, the cache has %d batches and %d bytes", len(source.ids), source.bodySize)
+	}
+}
+
+func TestSortOrdersIDsWithEqualPrefixes(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	var table idTable
+	var expected []protocol.SubmissionID
+	for range 100 {
+		ids := make([]protocol.SubmissionID, random.IntN(20))
+		for i := range ids {
+			ids[i] = protocol.SubmissionID{Label: 6 + random.Uint64N(2), Hash: protocol.Hash{0: byte(85 * random.IntN(4)), 7: byte(random.IntN(3)), 31: byte(random.IntN(9))}}
+		}
+		table, expected = append(table, protocol.EncodeIDs(ids)), append(expected, ids...)
+	}
+	slices.SortFunc(expected, protocol.SubmissionID.Compare)
+	ids, locations, err := table.sortIDs(t.Context(), 7, newReserve())
+	isLocated := func(location idLocation, id protocol.SubmissionID) bool { return table.getID(location) == id }
+	if err != nil || !slices.Equal(ids, expected) || !slices.EqualFunc(locations, expected, isLocated) {
+		t.Errorf("the IDs or their locations are out of order: %v", err)
+	}
+}
+
+func TestMissingBodyIsAnError(t *testing.T) {
+	f := newFixture(t)
+	service, tips := f.startService(nil), f.storeBatches(f.network.NewBatch(2, f.network.GenerateSubmissions(1, 3)))
+	set, err := service.getOrBuildSet(f.intake.NewBuildInputSet(1, protocol.Hash{}, protocol.Hash{}, tips))
+	requireNoError(t, errors.Join(err, f.records.Apply([]machine.Write{{Key: "intake/body/", IsPrefixDelete: true}})))
+	if _, err := service.GetCiphertexts(1, set.Root); fmt.Sprint(err) != "the store has 0 of 1 batches of round 1" {
+		t.Errorf("unexpected error %v", err)
+	}
+}
+
+func TestPreviousInputsComeFromArchiveAfterRestart(t *testing.T) {
+	f := newFixture(t)
+	early := f.network.NewBatch(2, f.network.GenerateSubmissions(1, 4))
+	late := f.network.NewChildBatch(early, f.network.GenerateSubmissions(1, 1))
+	previous := f.network.NewTranscript(testnet.RoundPlan{Batches: []testnet.Batch{early}})
+	attemptCount := 0
+	service := f.startService(func(round uint64) ([]protocol.SubmissionID, error) {
+		ids, err := protocol.DecodeIDs(previous.Files[protocol.InputsFile])
+		switch attemptCount++; {
+		case attemptCount == 1 || round != 1:
+			return nil, fs.ErrNotExist
+		case attemptCount == 2:
+			return ids[1:], err // A truncated file would publish a submission twice.
+		}
+		return ids, err
+	})
+	f.checkRound(service, testnet.RoundPlan{Previous: previous, Batches: []testnet.Batch{early, late}}, 1)
+}
+
+func getCPUTime() time.Duration {
+	var usage syscall.Rusage
+	syscall.Getrusage(syscall.RUSAGE_SELF, &usage)
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
+
+// The service checks no proofs, so the benchmark's submissions are random bytes.
+func BenchmarkInputSet(b *testing.B) {
+	for _, size := range []struct{ rowCount, batchSize int }{{60_000, 5}, {60_000, 500}, {600_000, 100}, {2_000_000, 100}} {
+		b.Run(fmt.Sprintf("rows=%d/batch=%d", size.rowCount, size.batchSize), func(b *testing.B) {
+			f := newFixture(b)
+			service := f.startService(nil)
+			random := rand.NewChaCha8([32]byte{})
+			next := protocol.BatchHeader{Label: 1, Source: 2}
+			for range size.rowCount / size.batchSize / 20 {
+				batches := make([]testnet.Batch, 20)
+				for i := range batches {
+					body := make([]byte, size.batchSize*protocol.SubmissionSize)
+					random.Read(body)
+					submissions, _ := protocol.SplitSubmissions(body)
+					for _, submission := range submissions {
+						copy(submission[:], []byte{1, 8: 1})
+					}
+					batches[i] = f.network.CompleteBatch(next, submissions)
+					next.Sequence, next.Parent = next.Sequence+1, batches[i].Header.Hash()
+				}
+				f.storeBatches(batches...)
+				for _, job := range f.jobs {
+					service.Start(job)
+				}
+				f.jobs = nil
+			}
+			var set *inputSet
+			runStage := func(name string, run func() error) {
+				b.Run(name, func(b *testing.B) {
+					b.ReportAllocs()
+					start := getCPUTime()
+					for b.Loop() {
+						requireNoError(b, run())
+					}
+					b.ReportMetric(float64((getCPUTime()-start).Milliseconds())/float64(b.N), "cpu-ms/op")
+				})
+			}
+			runStage("build", func() (err error) {
+				service.sets = nil
+				set, err = service.getOrBuildSet(f.intake.NewBuildInputSet(1, protocol.Hash{}, protocol.Hash{}, f.intake.GetTips(1)))
+				return err
+			})
+			runStage("ciphertexts", func() error { _, err := service.GetCiphertexts(1, set.Root); return err })
+			directory := b.TempDir()
+			runStage("files", func() error { _, err := service.WriteFiles(1, set.Digest, directory); return err })
+		})
+	}
+}

@@ -1,0 +1,174 @@
+package byzantinetest
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"os"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"petrel.example/petrel/client"
+	"petrel.example/petrel/client/wire"
+	"petrel.example/petrel/internal/machine"
+	"petrel.example/petrel/internal/machine/cascade"
+	"petrel.example/petrel/internal/operator"
+	"petrel.example/petrel/internal/operator/operatordir"
+	"petrel.example/petrel/internal/platform/keyfile"
+	"petrel.example/petrel/internal/store"
+	"petrel.example/petrel/internal/testing/testnet"
+	"petrel.example/petrel/internal/tool/localcluster"
+	"petrel.example/petrel/protocol"
+)
+
+const (
+	operatorCount = 9
+	// rowCount is the number of submissions that startCluster sends.
+	rowCount = 12
+	// waitTimeout is the deadline of P4.
+	waitTimeout  = 180 * time.Second
+	pollInterval = 50 * time.Millisecond
+)
+
+// The malicious operators lead views 0 to 3 of round 1 and views 0 to 2 of round 2.
+// In round 1 they shuffle after operator 1.
+var malicious, honest = []int{2, 3, 4, 5}, []int{1, 6, 7, 8, 9}
+
+// cluster is nine running operators. They share a clock that only closeRound advances
+// past a cutoff.
+type cluster struct {
+	*testing.T
+	network     *testnet.Network
+	client      *client.Client
+	nodes       [operatorCount + 1]*node // By roster index.
+	clockOffset atomic.Int64
+	// inputs are the submissions of startCluster, and payloads their plaintexts.
+	inputs   []*protocol.Submission
+	payloads []protocol.Payload
+
+	injectedRecords []cascade.Records
+}
+
+// startCluster returns a healthy cluster that has receipts for rowCount submissions with label 1.
+func startCluster(t *testing.T) *cluster {
+	t.Parallel()
+	c := &cluster{T: t}
+	basePort, reservation, err := localcluster.ReservePorts()
+	c.requireNoError(err)
+	t.Cleanup(func() { reservation.Close() })
+	formatAddress := func(offset int) string { return fmt.Sprintf("127.0.0.1:%d", basePort+offset) }
+	c.network = testnet.New(operatorCount, func(proposal *protocol.NetworkProposal) {
+		proposal.RoundDuration, proposal.MaxMessageDelay, proposal.ReleaseDelay = time.Hour, 250*time.Millisecond, 500*time.Millisecond
+		proposal.MaxRoundSize = 1000
+		for i := range proposal.Operators {
+			proposal.Operators[i].APIURL = "http://" + formatAddress(1+i)
+			proposal.Operators[i].PeerAddress = formatAddress(1 + i + operatorCount)
+		}
+	})
+
+	var operators sync.WaitGroup
+	path := t.TempDir()
+	t.Cleanup(operators.Wait)
+	for _, member := range c.network.Operators {
+		directory := &operatordir.Directory{
+			Path:        fmt.Sprintf("%s/%d", path, member.Index),
+			Config:      operatordir.Config{APIListen: formatAddress(member.Index), PeerListen: member.PeerAddress, AdminListen: "127.0.0.1:0"},
+			IdentityKey: c.network.IdentityKeys[member.Index-1],
+		}
+		started := c.createOperator(member.Index, directory)
+		operators.Go(func() {
+			if err := started.Run(t.Context()); err != nil {
+				t.Errorf("operator %d: %v", member.Index, err)
+			}
+		})
+	}
+	c.client = client.New(c.network.Network, client.Options{PreferredEntries: honest})
+	context.AfterFunc(t.Context(), c.client.Close)
+	c.waitForEach(testnet.ListOperators(operatorCount), "healthy connections to all peers", c.isConnected)
+	c.payloads = testnet.GeneratePayloads(rowCount)
+	c.inputs = c.submitPayloads(c.payloads)
+	return c
+}
+
+// createOperator writes the files that key generation leaves in directory.
+func (c *cluster) createOperator(index int, directory *operatordir.Directory) *operator.Operator {
+	c.requireNoError(os.Mkdir(directory.Path, 0o700))
+	c.requireNoError(store.Create(directory.GetPath(operatordir.DataName)))
+	c.requireNoError(keyfile.Create(directory.GetPath(operatordir.ShareKeyName), keyfile.Share, c.network.ShareKeys[index-1].Bytes()))
+	c.requireNoError(os.WriteFile(directory.GetPath(operatordir.NetworkName), c.network.Encode(), 0o644))
+	c.nodes[index] = &node{dataPath: directory.GetPath(operatordir.DataName)}
+	created, err := operator.New(operator.Options{
+		Directory:  directory,
+		Logger:     slog.New(slog.NewTextHandler(c.Output(), &slog.HandlerOptions{Level: slog.LevelWarn})).With("self", index),
+		GetTime:    func() time.Time { return time.Now().Add(time.Duration(c.clockOffset.Load())) },
+		WrapSender: c.nodes[index].wrapSender,
+		WrapFiles:  c.nodes[index].wrapFiles,
+	})
+	c.requireNoError(err)
+	return created
+}
+
+func (c *cluster) requireNoError(err error) {
+	c.Helper()
+	if err != nil {
+		c.Fatal(err)
+	}
+}
+
+// waitUntil fails the test unless isDone returns true within waitTimeout.
+func (c *cluster) waitUntil(description string, isDone func() bool) {
+	c.Helper()
+	for deadline := time.Now().Add(waitTimeout); !isDone(); time.Sleep(pollInterval) {
+		if time.Now().After(deadline) {
+			c.Fatalf("timeout after %v: expected %s; operator %d has status %+v", waitTimeout, description, honest[0], c.getStatus(honest[0]))
+		}
+	}
+}
+
+func (c *cluster) waitForEach(operators []int, description string, isDone func(index int) bool) {
+	c.Helper()
+	for _, index := range operators {
+		c.waitUntil(fmt.Sprintf("%s at operator %d", description, index), func() bool { return isDone(index) })
+	}
+}
+
+// getStatus returns the zero value if the operator does not answer.
+func (c *cluster) getStatus(index int) wire.Status {
+	if status, err := c.client.GetOperator(index).GetStatus(c.Context()); err == nil {
+		return *status
+	}
+	return wire.Status{}
+}
+
+func (c *cluster) isConnected(index int) bool {
+	status := c.getStatus(index)
+	for _, peer := range status.Peers {
+		if !peer.IsHeard || peer.IsSuspected {
+			return false
+		}
+	}
+	return status.State == wire.StateReady
+}
+
+// submitPayloads obtains a receipt with label 1 for each payload.
+func (c *cluster) submitPayloads(payloads []protocol.Payload) []*protocol.Submission {
+	submissions := c.network.EncryptPayloads(1, payloads)
+	for _, result := range c.client.SubmitAll(c.Context(), submissions) {
+		c.requireNoError(result.Err)
+	}
+	return submissions
+}
+
+// closeRound advances every clock to the cutoff of round.
+func (c *cluster) closeRound(round uint64) {
+	c.clockOffset.Store(int64(time.Until(c.network.Cutoff(round))))
+}
+
+// setRewriter passes each later message of operators through rewrite, which may be nil.
+func (c *cluster) setRewriter(operators []int, rewrite func(machine.Message) machine.Message) {
+	for _, index := range operators {
+		c.nodes[index].setBehaviour(behaviour{rewriteMessage: rewrite})
+	}
+}

@@ -1,0 +1,114 @@
+package byzantinetest
+
+import (
+	"bytes"
+	"sync"
+
+	"petrel.example/petrel/internal/machine"
+	"petrel.example/petrel/internal/operator"
+	"petrel.example/petrel/internal/peer/bulk"
+	"petrel.example/petrel/internal/service/mixer"
+)
+
+// node intercepts what one operator sends to its peers and writes to its file store.
+type node struct {
+	// Calls on these two bypass the behaviour.
+	operator.Sender
+	mixer.FileStore
+
+	dataPath string
+
+	mutex     sync.Mutex
+	behaviour behaviour
+	messages  []machine.Message // Before they were rewritten.
+}
+
+// behaviour is a deviation from the protocol. The zero value is honest.
+type behaviour struct {
+	// rewriteMessage returns the message to send instead, or nil. It must not modify
+	// memory that its argument refers to.
+	rewriteMessage func(machine.Message) machine.Message
+	// alterFile modifies a list, proof or share before it is hashed and signed.
+	alterFile    func(data []byte)
+	dropsBatches bool
+}
+
+func (n *node) wrapSender(sender operator.Sender) operator.Sender {
+	n.Sender = sender
+	return n
+}
+
+func (n *node) wrapFiles(files mixer.FileStore) mixer.FileStore {
+	n.FileStore = files
+	return n
+}
+
+func (n *node) setBehaviour(behaviour behaviour) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.behaviour = behaviour
+}
+
+func (n *node) getBehaviour() behaviour {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	return n.behaviour
+}
+
+// SendMessage implements operator.Sender.
+func (n *node) SendMessage(envelope machine.Envelope) {
+	n.mutex.Lock()
+	n.messages = append(n.messages, envelope.Message)
+	n.mutex.Unlock()
+	if rewrite := n.getBehaviour().rewriteMessage; rewrite != nil {
+		envelope.Message = rewrite(envelope.Message)
+	}
+	if envelope.Message != nil {
+		n.Sender.SendMessage(envelope)
+	}
+}
+
+// SendFrame implements operator.Sender.
+func (n *node) SendFrame(recipient int, frame []byte) {
+	if !n.getBehaviour().dropsBatches {
+		n.Sender.SendFrame(recipient, frame)
+	}
+}
+
+// Put implements mixer.FileStore.
+func (n *node) Put(round uint64, data []byte) (*bulk.File, error) {
+	if alter := n.getBehaviour().alterFile; alter != nil {
+		data = bytes.Clone(data)
+		alter(data)
+	}
+	return n.FileStore.Put(round, data)
+}
+
+// injectMessage sends a message that the operator's replica did not produce.
+func (n *node) injectMessage(recipients []int, message machine.Message) {
+	for _, recipient := range recipients {
+		n.Sender.SendMessage(machine.Envelope{Recipient: recipient, Message: message})
+	}
+}
+
+// listMessages returns the messages of type Message that n's replica has produced, in order.
+func listMessages[Message machine.Message](n *node) (messages []Message) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	for _, message := range n.messages {
+		if message, ok := message.(Message); ok {
+			messages = append(messages, message)
+		}
+	}
+	return messages
+}
+
+// newRewriter returns a rewriteMessage function that changes only messages of type Message.
+func newRewriter[Message machine.Message](rewrite func(Message) machine.Message) func(machine.Message) machine.Message {
+	return func(message machine.Message) machine.Message {
+		if message, ok := message.(Message); ok {
+			return rewrite(message)
+		}
+		return message
+	}
+}

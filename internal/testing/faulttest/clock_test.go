@@ -1,0 +1,111 @@
+package faulttest
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"math"
+	"os"
+	"os/exec"
+	"os/signal"
+	"path/filepath"
+	"syscall"
+	"testing"
+	"time"
+
+	"petrel.example/petrel/internal/crypto/cryptotest"
+	"petrel.example/petrel/internal/operator"
+	"petrel.example/petrel/internal/operator/operatordir"
+	"petrel.example/petrel/internal/platform/durable"
+	"petrel.example/petrel/internal/tool/localcluster"
+)
+
+const (
+	// skewedDirectoryVariable makes the test binary run the operator in that directory.
+	// The petrel binary has no way to set its clock.
+	skewedDirectoryVariable = "PETREL_TEST_SKEWED_DIRECTORY"
+	clockOffsetName         = "clock-offset"
+)
+
+// runSkewedOperator runs an operator whose clock adds the duration in its file clockOffsetName.
+func runSkewedOperator(path string) {
+	localcluster.ExitWithParent()
+	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGTERM)
+	defer stop()
+	getTime := func() time.Time {
+		text := cryptotest.Must(os.ReadFile(filepath.Join(path, clockOffsetName)))
+		return time.Now().Add(cryptotest.Must(time.ParseDuration(string(text)))).Round(0)
+	}
+	options := operator.Options{Directory: cryptotest.Must(operatordir.Open(path)), Logger: slog.Default(), GetTime: getTime}
+	if err := cryptotest.Must(operator.New(options)).Run(ctx); err != nil {
+		panic(err)
+	}
+}
+
+func (c *Cluster) setClockOffset(operator int, offset time.Duration) {
+	c.RequireSuccess(durable.WriteFile(filepath.Join(c.GetOperatorDirectory(operator), clockOffsetName), []byte(offset.String()), 0o644))
+}
+
+// startWithClockOffsets starts all operators, those in offsets with an adjustable clock.
+func (c *Cluster) startWithClockOffsets(offsets map[int]time.Duration) {
+	for _, operator := range allOperators {
+		command := c.NewCommand(operator)
+		if offset, isSkewed := offsets[operator]; isSkewed {
+			c.setClockOffset(operator, offset)
+			environment := append(command.Env, skewedDirectoryVariable+"="+c.GetOperatorDirectory(operator))
+			command = exec.Command(cryptotest.Must(os.Executable()))
+			command.Env = environment
+		}
+		c.RequireSuccess(c.StartCommand(operator, command))
+	}
+	c.WaitForReadiness(allOperators...)
+}
+
+// waitForReportedOffset waits until operator 1 reports the clock offset of peer.
+func (c *Cluster) waitForReportedOffset(peer int, expected time.Duration) {
+	c.t.Helper()
+	c.WaitUntil(func() error {
+		if seconds := c.GetStatus(1).Peers[peer-2].ClockOffsetSeconds; math.Abs(seconds-expected.Seconds()) > 0.1 {
+			return fmt.Errorf("operator %d has clock offset %v s, expected %v", peer, seconds, expected)
+		}
+		return nil
+	})
+}
+
+func TestClockSkewAcrossCutoff(t *testing.T) {
+	c := newParallelCluster(t)
+	offsets := map[int]time.Duration{}
+	for i, milliseconds := range []time.Duration{-1500, -700, -400, -150, 150, 400, 700, 1500} {
+		offsets[i+2] = milliseconds * time.Millisecond
+	}
+	c.startWithClockOffsets(offsets)
+	c.waitForReportedOffset(9, offsets[9])
+	workload := NewWorkload()
+	workload.BatchSize, workload.BurstRate = 1, 60
+	load := c.StartLoad(workload)
+	for range 3 {
+		c.waitForFullCascade()
+	}
+	load.Finish()
+}
+
+func TestClockJumpsOneDayAndBack(t *testing.T) {
+	const jumping = 9
+	c := newParallelCluster(t)
+	c.EditConfig(c.GetOperatorDirectory(jumping), func(config *operatordir.Config) { config.Retention.Duration = time.Hour })
+	c.startWithClockOffsets(map[int]time.Duration{jumping: 0})
+	load := c.StartLoad(NewWorkload())
+	firstRound := c.waitForFullCascade().Round
+	for _, offset := range []time.Duration{24 * time.Hour, 0} {
+		c.setClockOffset(jumping, offset)
+		c.waitForReportedOffset(jumping, offset)
+		c.waitForFullCascade()
+		if latestRound := c.GetStatus(jumping).LatestRound; latestRound >= c.Client.GetOpenRound() {
+			t.Errorf("round %d is published before its cutoff", latestRound)
+		}
+		c.VerifyTranscript(jumping, firstRound) // The jump has pruned nothing.
+	}
+	// The operator has sealed no future round: receipts that need its ack still arrive.
+	c.KillOperators(2, 3, 4, 5)
+	load.Finish(recordReceipts(c.obtainReceipt(jumping)))
+}

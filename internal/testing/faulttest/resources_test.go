@@ -1,0 +1,145 @@
+package faulttest
+
+import (
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"petrel.example/petrel/client/wire"
+	"petrel.example/petrel/internal/crypto/cryptotest"
+	"petrel.example/petrel/internal/operator/operatordir"
+	"petrel.example/petrel/internal/tool/loadgen"
+	"petrel.example/petrel/protocol"
+)
+
+const (
+	heapMetric       = "go_memstats_heap_alloc_bytes"
+	descriptorMetric = "process_open_fds"
+)
+
+var liveBytesPattern = regexp.MustCompile(`(?m)^\d+: (\d+) \[`)
+
+// measureResources returns the metrics of operator after garbage collection, and
+// saves its heap profile as an artifact.
+func (c *Cluster) measureResources(operator int, profileName string) map[string]float64 {
+	for range 2 { // The second collection empties each sync.Pool.
+		profile := c.getAdminPath(operator, "/debug/pprof/heap?gc=1")
+		c.RequireSuccess(os.WriteFile(filepath.Join(c.t.ArtifactDir(), profileName), profile, 0o644))
+	}
+	// Work files stay open for slower peers. Their number follows the recent load.
+	workFiles, err := os.ReadDir(c.getDataPath(operator, "work"))
+	c.RequireSuccess(err)
+	metrics := c.readMetrics(operator)
+	// Pebble's memory tables and cache have fixed limits, which small rounds take long to reach.
+	for sample := range strings.SplitSeq(string(c.getAdminPath(operator, "/debug/pprof/heap?debug=1")), "\n\n") {
+		if match := liveBytesPattern.FindStringSubmatch(sample); match != nil && strings.Contains(sample, "cockroachdb/pebble") {
+			metrics[heapMetric] -= cryptotest.Must(strconv.ParseFloat(match[1], 64))
+		}
+	}
+	metrics[descriptorMetric] -= float64(len(workFiles))
+	return metrics
+}
+
+// checkGrowth waits until no metric of operator exceeds before by more than its limit.
+// A round in progress exceeds them briefly, and a leak permanently.
+func (c *Cluster) checkGrowth(operator int, before, limits map[string]float64) {
+	c.t.Helper()
+	var after map[string]float64
+	c.WaitUntil(func() error {
+		after = c.measureResources(operator, "after.pprof")
+		for name, limit := range limits {
+			if before[name] == 0 || after[name] > before[name]+limit {
+				return fmt.Errorf("%s grew from %.0f to %.0f, expected at most %.0f more", name, before[name], after[name], limit)
+			}
+		}
+		return nil
+	})
+	for name := range limits {
+		c.t.Logf("%s went from %.0f to %.0f", name, before[name], after[name])
+	}
+}
+
+func TestResourcesStayLevel(t *testing.T) {
+	t.Parallel()
+	// The warm-up outlasts the 30 s for which the mixer keeps a round's files.
+	const warmUpRoundCount, roundCount = 66, 100
+	parameters := NewParameters()
+	parameters.RoundDuration = 500 * time.Millisecond
+	c := newClusterOfSize(t, 3, parameters)
+	measured := c.NewCommand(1)
+	measured.Env = append(measured.Env, "GODEBUG=memprofilerate=2048")
+	c.RequireSuccess(c.StartCommand(1, measured))
+	c.StartOperators(2, 3)
+	load := c.StartLoad(NewWorkload())
+	firstRound := c.WaitForRound(1, c.Client.GetOpenRound()+warmUpRoundCount).Round
+	before := c.measureResources(1, "before.pprof")
+	for range 4 { // The lowest values are those between two rounds.
+		for name, value := range c.measureResources(1, "before.pprof") {
+			before[name] = min(before[name], value)
+		}
+	}
+	c.WaitForRound(1, firstRound+roundCount)
+	c.checkGrowth(1, before, map[string]float64{"go_goroutines": roundCount / 2, descriptorMetric: roundCount / 2, heapMetric: 1 << 20})
+	load.Finish()
+}
+
+func TestSustainedOverload(t *testing.T) {
+	t.Parallel()
+	parameters := NewParameters()
+	parameters.MaxRoundSize = 100
+	c := NewCluster(t, parameters)
+	c.StartOperators(allOperators...)
+	// Every round is offered ten times its capacity.
+	load := c.StartLoad(loadgen.Workload{BaseRate: 500, BatchSize: 20, BusyEntries: []int{1}, BusyShare: 0.5})
+	firstRound := c.waitForMixedRound(1).Round
+	before := c.measureResources(1, "before.pprof")
+	c.WaitForRound(1, firstRound+5)
+	c.checkGrowth(1, before, map[string]float64{heapMetric: 4 << 20})
+	if outcomes := load.Finish().Outcomes; outcomes[loadgen.OutcomeNoResponse] > 0 ||
+		outcomes[string(wire.CodeRoundFull)]+outcomes[string(wire.CodeExpired)] < outcomes[loadgen.OutcomeReceipt] {
+		t.Errorf("outcomes %v, expected an answer to every submission and mostly refusals", outcomes)
+	}
+}
+
+func TestRetention(t *testing.T) {
+	const pruning, pruningLater, keeping = 1, 2, 3
+	c := newParallelCluster(t)
+	setRetention := func(operator int) {
+		c.EditConfig(c.GetOperatorDirectory(operator), func(config *operatordir.Config) { config.Retention.Duration = 2 * c.Network.RoundDuration })
+	}
+	setRetention(pruning)
+	load := c.startUnderLoad()
+	round := c.waitForFullCascade()
+	c.WaitForRound(pruning, round.Round+2)
+	c.WaitForRound(pruningLater, round.Round+2)
+	c.KillOperators(pruningLater)
+	setRetention(pruningLater)
+	c.StartOperators(pruningLater)
+
+	for _, operator := range []int{pruning, pruningLater} {
+		c.checkRefusal(c.getPath(operator, "/v1/rounds/%d/transcript/%s", round.Round, protocol.ManifestFile), http.StatusGone, wire.CodePruned)
+		c.WaitUntil(func() error {
+			if entries, err := os.ReadDir(c.getDataPath(operator, "rounds", fmt.Sprint(round.Round))); len(entries) != 3 {
+				return fmt.Errorf("operator %d keeps %v (error %v), expected the record, input IDs and outputs", operator, entries, err)
+			}
+			return nil
+		})
+		// The client checks each of these against the signed header.
+		endpoint, header := c.Client.GetOperator(operator), c.WaitForRound(operator, round.Round).Header
+		_, err := endpoint.GetOutputs(t.Context(), header)
+		c.RequireSuccess(err)
+		ids, err := endpoint.GetInputIDs(t.Context(), header)
+		c.RequireSuccess(err)
+		if lookup, err := endpoint.Lookup(t.Context(), ids[0]); err != nil || lookup.Round != round.Round {
+			t.Errorf("the lookup returned round %d and error %v, expected round %d", lookup.Round, err, round.Round)
+		}
+	}
+	c.VerifyTranscript(keeping, round.Round)
+	load.Finish()
+}

@@ -1,0 +1,46 @@
+package faulttest
+
+import (
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"petrel.example/petrel/internal/operator/operatordir"
+	"petrel.example/petrel/internal/peer/transport"
+	"petrel.example/petrel/internal/store"
+	"petrel.example/petrel/internal/tool/localcluster"
+)
+
+func TestTwinsAreRefused(t *testing.T) {
+	const original = 3
+	c := newParallelCluster(t)
+	copied := filepath.Join(t.TempDir(), "copy")
+	c.RequireSuccess(exec.Command("cp", "-Rp", c.GetOperatorDirectory(original), copied).Run())
+	c.EditConfig(copied, func(config *operatordir.Config) {
+		config.APIListen, config.PeerListen, config.AdminListen = "127.0.0.1:0", "127.0.0.1:0", "127.0.0.1:0"
+	})
+	load := c.startUnderLoad()
+	for _, twin := range []struct {
+		flags    []string
+		expected error
+	}{
+		{[]string{"--dir", c.GetOperatorDirectory(original)}, store.ErrLocked},
+		{[]string{"--dir", copied}, transport.ErrTwin},
+		{[]string{"--dir", copied, "--trust-data"}, transport.ErrTwin},
+	} {
+		command := exec.Command(GetExecutable(t), append([]string{"operator", "run"}, twin.flags...)...)
+		process, err := localcluster.StartProcess(command, filepath.Join(t.TempDir(), "twin.log"))
+		c.RequireSuccess(err)
+		t.Cleanup(process.Kill)
+		if err := process.Wait(c.NewContext()); err == nil || !strings.Contains(err.Error(), twin.expected.Error()) {
+			t.Errorf("the twin with %v ended with %v, expected %q", twin.flags, err, twin.expected)
+		}
+	}
+	if c.readMetrics(1)[`petrel_peer_twin_refusals_total{peer="operator-3"}`] == 0 {
+		t.Error("the metrics of operator 1 count no refusal of a twin")
+	}
+	c.waitForFullCascade()
+	load.Finish()
+	c.checkNoLoss(original)
+}

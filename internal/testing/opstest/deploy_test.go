@@ -1,0 +1,140 @@
+package opstest
+
+import (
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+
+	"petrel.example/petrel/protocol"
+)
+
+// fetchText returns the status line and the body of the response, or the error.
+func fetchText(url string) string {
+	response, err := http.Get(url)
+	if err != nil {
+		return err.Error()
+	}
+	defer response.Body.Close()
+	body, _ := io.ReadAll(response.Body)
+	return response.Status + "\n" + string(body)
+}
+
+// installFile copies the repository's file at path to the working directory, with replacements.
+func (s *shell) installFile(path string, oldAndNewTexts ...string) {
+	text, err := os.ReadFile(filepath.Join("../../..", path))
+	s.checkError(err)
+	s.writeFile(filepath.Base(path), strings.NewReplacer(oldAndNewTexts...).Replace(string(text)))
+}
+
+func TestPromtoolAcceptsTheRules(t *testing.T) {
+	t.Parallel()
+	requirePrograms(t, "promtool")
+	s := &shell{T: t, directory: "."}
+	s.runCommand("promtool check config ../../../deploy/prometheus.yml")
+	s.runCommand("promtool test rules testdata/alerts_test.yml")
+}
+
+func TestQuorumAlertFiresWhenFourOperatorsStop(t *testing.T) {
+	t.Parallel()
+	requirePrograms(t, "prometheus", "promtool")
+	n := startNetwork(t)
+	var targets []string
+	for index := 1; index <= 9; index++ {
+		targets = append(targets, n.getAddress(adminOffset+index))
+	}
+	n.installFile("deploy/alerts.yml")
+	n.installFile("deploy/prometheus.yml", "15s", "2s", "127.0.0.1:17200", strings.Join(targets, `", "`))
+	n.startCommand("prometheus.log", "prometheus --config.file=prometheus.yml --storage.tsdb.path=tsdb --web.listen-address=%s", n.getAddress(spareOffset))
+	waitForCount := func(expectedCount int, series string) {
+		t.Helper()
+		query := url.QueryEscape(fmt.Sprintf("count(%s) or vector(0)", series))
+		n.waitForText(fmt.Sprintf(`,"%d"]`, expectedCount), func() string {
+			return fetchText("http://" + n.getAddress(spareOffset) + "/api/v1/query?query=" + query)
+		})
+	}
+	n.submitPayload()
+	waitForCount(1, `sum(petrel_submissions_total{result="receipt"}) > 0`)
+	waitForCount(9, "petrel_disk_remaining_seconds > 0 and petrel_quorum_margin == 4")
+	waitForCount(0, `ALERTS{alertname=~"PetrelQuorum.*"}`)
+
+	for index := 6; index <= 9; index++ {
+		n.stopOperator(index)
+	}
+	n.submitPayload()
+	waitForCount(5, `ALERTS{alertname="PetrelQuorumAtRisk", alertstate="firing"}`)
+	waitForCount(5, `ALERTS{alertname="PetrelShufflesNearMinimum", alertstate="firing"}`)
+	waitForCount(4, `ALERTS{alertname="PetrelOperatorDown"}`)
+	n.waitForOutput("5 of 9 operators are ready, and a quorum is 5: 0 more may fail", "petrel status")
+	n.checkMetricNames(fetchText("http://" + targets[0] + "/metrics"))
+	n.checkError(n.StartOperator(9))
+	waitForCount(0, `ALERTS{alertname=~"PetrelQuorum.*"}`)
+}
+
+// checkMetricNames holds the alert rules and the manual against one scrape.
+func (n *network) checkMetricNames(response string) {
+	lint := n.newCommand("promtool check metrics")
+	lint.Stdin = strings.NewReader(strings.TrimPrefix(response, "200 OK\n"))
+	if output, err := lint.CombinedOutput(); err != nil {
+		n.Errorf("promtool check metrics: %v\n%s", err, output)
+	}
+	n.installFile("docs/operations.md")
+	rules, manual := n.readFile("alerts.yml"), n.readFile("operations.md")
+	for _, name := range regexp.MustCompile(`petrel_\w+`).FindAllString(rules+manual, -1) {
+		if !strings.Contains(response, "# TYPE "+name+" ") && !strings.HasPrefix(name, "petrel_tls_") {
+			n.Errorf("the operator exports no metric %s", name)
+		}
+	}
+	for _, match := range regexp.MustCompile(`(?:# TYPE|alert:) ([Pp]etrel\w+)`).FindAllStringSubmatch(response+rules, -1) {
+		if !strings.Contains(manual, "`"+match[1]+"`") {
+			n.Errorf("docs/operations.md does not describe %s", match[1])
+		}
+	}
+}
+
+func TestNginxServesAMirrorThatVerifies(t *testing.T) {
+	t.Parallel()
+	requirePrograms(t, "nginx")
+	n := newNetwork(t)
+	for range 3 {
+		n.addOperator("")
+	}
+	n.generateKey("")
+	n.startOperators()
+	n.runCommand("petrel mirror --out mirror --to 1")
+	_, round := n.submitPayload()
+	n.runCommand("petrel mirror --out mirror --to %d", round)
+	n.checkError(n.Close())
+
+	// Under root, the workers of nginx run as another user.
+	n.checkError(os.Chmod(filepath.Dir(n.directory), 0o755))
+	n.installFile("deploy/nginx-mirror.conf", "8088", n.getAddress(spareOffset), "/srv/petrel-mirror", "mirror")
+	n.writeFile("nginx.conf", `daemon off; pid nginx.pid; events {}
+		http { access_log off; include nginx-mirror.conf; client_body_temp_path tmp; proxy_temp_path tmp; fastcgi_temp_path tmp; uwsgi_temp_path tmp; scgi_temp_path tmp; }`)
+	n.startCommand("nginx.log", "nginx -e stderr -p %s -c nginx.conf", n.directory)
+	mirrorURL := "http://" + n.getAddress(spareOffset)
+	n.waitForText(n.Network.ID.String(), func() string { return fetchText(mirrorURL+"/network.json") + n.readFile("nginx.log") })
+	n.waitForText("404", func() string { return fetchText(mirrorURL + "/.lock") })
+	n.expectOutput(0, "Receipts honoured: 1 of 1", "petrel verify --mirror %s --from 1 --receipts receipts.jsonl", mirrorURL)
+	n.expectOutput(0, "1 inputs", "petrel verify --transcript %s/rounds/%d/", mirrorURL, round)
+	n.expectOutput(1, "404", "petrel verify --mirror %s --round %d", mirrorURL, round+1)
+
+	name := fmt.Sprintf("mirror/rounds/%d/%s", round, protocol.OutputsFile)
+	n.writeFile(name, strings.Repeat("0", len(n.readFile("%s", name))))
+	n.expectOutput(1, "does not match its hash", "petrel verify --mirror %s --round %d", mirrorURL, round)
+}
+
+func TestShellCompletionListsCommandsAndFlags(t *testing.T) {
+	t.Parallel()
+	s := newShell(t)
+	for _, name := range []string{"bash", "zsh", "fish"} {
+		s.expectOutput(0, "__complete", "petrel completion %s", name)
+	}
+	s.expectOutput(0, "approve\t", "petrel __complete operator a")
+	s.expectOutput(0, "--restored\t", "petrel __complete operator run --r")
+}

@@ -1,0 +1,42 @@
+# Input of "promtool test rules". In each test, only the instance "faulty" may have an alert.
+rule_files: [../../../../deploy/alerts.yml]
+evaluation_interval: 5m
+tests:
+  - interval: 5m
+    input_series:
+      - {series: 'up{job="petrel", instance="faulty"}', values: 0x12}
+      - {series: 'up{job="petrel", instance="healthy"}', values: 1x12}
+      - {series: 'petrel_state{instance="faulty", state="halted"}', values: 1x12}
+      - {series: 'petrel_state{instance="faulty", state="recovering"}', values: 1x12}
+      - {series: 'petrel_state{instance="healthy", state="ready"}', values: 1x12}
+      - {series: 'petrel_unpublished_round_age_seconds{instance="faulty"}', values: 181x12}
+      - {series: 'petrel_unpublished_round_age_seconds{instance="healthy"}', values: 179x12}
+      - {series: 'petrel_quorum_margin{instance="faulty"}', values: -1x12}
+      - {series: 'petrel_quorum_margin{instance="healthy"}', values: 1x12}
+      - {series: 'petrel_disk_remaining_seconds{instance="faulty"}', values: 1200000x12}
+      - {series: 'petrel_disk_remaining_seconds{instance="healthy"}', values: 1300000x12}
+      - {series: 'petrel_disk_free_bytes{instance="faulty"}', values: 4000000000x12}
+      - {series: 'petrel_disk_free_bytes{instance="healthy"}', values: 6000000000x12}
+      - {series: 'petrel_peer_suspected{instance="faulty", peer="a"}', values: 1x12}
+      - {series: 'petrel_peer_clock_offset_seconds{instance="faulty", peer="a"}', values: -3x12}
+      - {series: 'petrel_peer_clock_offset_seconds{instance="healthy", peer="a"}', values: 60x12}
+      - {series: 'petrel_peer_clock_offset_seconds{instance="healthy", peer="b"}', values: 0x12}
+      - {series: 'petrel_peer_clock_offset_seconds{instance="healthy", peer="c"}', values: 0x12}
+      - {series: 'petrel_peer_twin_refusals_total{instance="faulty", peer="a"}', values: 0+1x12}
+      - {series: 'petrel_peer_twin_refusals_total{instance="healthy", peer="a"}', values: 1x12}
+      - {series: 'petrel_tls_certificate_expiry_timestamp_seconds{instance="faulty"}', values: 86400x12}
+      - {series: 'petrel_tls_certificate_expiry_timestamp_seconds{instance="healthy"}', values: 864000x12}
+    promql_expr_test:
+      - expr: &firing count by (instance) (ALERTS{alertstate="firing"})
+        eval_time: 1h
+        exp_samples: [{labels: '{instance="faulty"}', value: 11}]
+
+  # Evidence fires at once, resolves after a day, and fires again with a second item.
+  - interval: 5m
+    input_series:
+      - {series: 'petrel_evidence{instance="faulty"}', values: 1x400 2x10}
+      - {series: 'petrel_evidence{instance="healthy"}', values: 0x410}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 0m, exp_samples: [{labels: '{instance="faulty"}', value: 1}]}
+      - {expr: *firing, eval_time: 25h, exp_samples: []}
+      - {expr: *firing, eval_time: 34h, exp_samples: [{labels: '{instance="faulty"}', value: 1}]}

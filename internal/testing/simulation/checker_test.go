@@ -1,0 +1,252 @@
+package simulation
+
+import (
+	"slices"
+
+	"petrel.example/petrel/internal/machine"
+	"petrel.example/petrel/internal/machine/agreement"
+	"petrel.example/petrel/internal/machine/cascade"
+	"petrel.example/petrel/internal/machine/intake"
+	"petrel.example/petrel/internal/machine/machinetest"
+	"petrel.example/petrel/internal/machine/publish"
+	"petrel.example/petrel/protocol"
+)
+
+var verifier = machinetest.Keys{RosterSize: operatorCount}
+
+// checker checks the invariants against everything that leaves an honest operator.
+// It assumes that malicious operators sign anything: a receipt or a decision counts
+// as soon as they could complete it.
+type checker struct {
+	*world
+	// isForkAllowed is set beyond the fault model, where P1 and P3 are not promised.
+	isForkAllowed bool
+	rolledBack    machine.OperatorSet
+
+	signers         map[protocol.Statement]machine.OperatorSet
+	signedDigests   map[signerSlot]protocol.Hash
+	sealedRounds    [operatorCount + 1]uint64
+	rounds          map[uint64]*roundHistory
+	headers         []protocol.SignedHeader
+	receipts        []protocol.SubmissionID
+	publishedIn     map[protocol.SubmissionID]uint64
+	lossFinders     machine.OperatorSet // The operators that have counted their data as lost.
+	accused         machine.OperatorSet
+	hasForkEvidence bool
+}
+
+type signerSlot struct {
+	signer int
+	machine.StatementSlot
+}
+
+// roundHistory is what has happened in one round, at any operator.
+type roundHistory struct {
+	decidedValues []protocol.Hash
+	lastView      uint64
+	inputValues   map[protocol.Hash][]protocol.Hash // The values that gave each input root.
+	decryptedRoot protocol.Hash
+	shufflers     machine.OperatorSet // Of the last list for which a share was made.
+}
+
+func newChecker(w *world) checker {
+	return checker{
+		world:         w,
+		signers:       map[protocol.Statement]machine.OperatorSet{},
+		signedDigests: map[signerSlot]protocol.Hash{},
+		rounds:        map[uint64]*roundHistory{},
+		publishedIn:   map[protocol.SubmissionID]uint64{},
+	}
+}
+
+func (c *checker) getRound(round uint64) *roundHistory {
+	if c.rounds[round] == nil {
+		c.rounds[round] = &roundHistory{inputValues: map[protocol.Hash][]protocol.Hash{}}
+	}
+	return c.rounds[round]
+}
+
+// getPossibleSigners returns the operators that have signed statement or would do so.
+func (c *checker) getPossibleSigners(statement protocol.Statement) machine.OperatorSet {
+	return c.signers[statement] | c.coalition.members
+}
+
+func (c *checker) observeMessage(sender *node, message machine.Message) {
+	switch message := message.(type) {
+	case agreement.Update:
+		c.observeUpdate(sender.index, message)
+	case agreement.Decided:
+		statement := message.Decision.Statement()
+		for _, commit := range message.Decision.Commits {
+			c.observeSignature(commit.Operator, statement)
+		}
+	case intake.Ack:
+		if message.Tip.Label < c.sealedRounds[sender.index] && !c.rolledBack.Contains(sender.index) {
+			c.failf("operator %d acked label %d after sealing round %d", sender.index, message.Tip.Label, c.sealedRounds[sender.index])
+		}
+		c.observeAck(sender.index, message.Tip)
+	case cascade.Records:
+		for _, confirmation := range message.Confirmations {
+			c.observeSignature(confirmation.Signature.Operator, confirmation.Statement(message.Round))
+		}
+	case publish.Endorsement:
+		c.observeSignature(sender.index, message.Header.Statement())
+	}
+}
+
+func (c *checker) observeUpdate(sender int, update agreement.Update) {
+	state := update.State
+	history := c.getRound(state.Round)
+	history.lastView = max(history.lastView, state.View)
+	for _, seal := range update.Seals {
+		c.observeSignature(sender, seal.Statement())
+		c.sealedRounds[sender] = max(c.sealedRounds[sender], seal.Round)
+	}
+	for _, proposal := range state.Proposals {
+		c.observeSignature(proposal.Signature.Operator, newStatement(protocol.TypeProposal, state.Round, state.View, proposal.Digest))
+	}
+	if state.Vote != nil {
+		c.observeSignature(sender, newStatement(protocol.TypeVote, state.Round, state.View, state.Proposals[0].Digest))
+	}
+	if state.Commit != nil {
+		c.observeSignature(sender, newStatement(protocol.TypeCommit, state.Round, state.Commit.View, state.Commit.Digest))
+	}
+}
+
+func newStatement(statementType protocol.StatementType, round, view uint64, digest protocol.Hash) protocol.Statement {
+	return protocol.Statement{Type: statementType, Round: round, Slot: view, Digest: digest}
+}
+
+// observeSignature checks that an honest signer never signs twice, and that a round has one decision.
+func (c *checker) observeSignature(signer int, statement protocol.Statement) {
+	signers := c.signers[statement]
+	if signers.Contains(signer) || c.coalition.members.Contains(signer) {
+		return
+	}
+	signers.Add(signer)
+	c.signers[statement] = signers
+	slot := signerSlot{signer, machine.GetSlot(statement)}
+	if _, isSigned := c.signedDigests[slot]; isSigned && !c.rolledBack.Contains(signer) {
+		c.failf("operator %d signed two digests for %+v", signer, slot.StatementSlot)
+	}
+	c.signedDigests[slot] = statement.Digest
+
+	history := c.getRound(statement.Round)
+	if statement.Type != protocol.TypeCommit || c.getPossibleSigners(statement).Len() < quorum || slices.Contains(history.decidedValues, statement.Digest) {
+		return
+	}
+	history.decidedValues = append(history.decidedValues, statement.Digest)
+	if len(history.decidedValues) > 1 && !c.isForkAllowed {
+		c.failf("P3: round %d has a second decision in view %d", statement.Round, statement.Slot)
+	}
+}
+
+func (c *checker) observeReceipt(receipt intake.IssueReceipts) {
+	if err := protocol.VerifyQuorum(verifier, receipt.Tip.AckStatement(), receipt.Acks); err != nil {
+		c.failf("receipt: %w", err)
+	}
+	for _, ack := range receipt.Acks {
+		c.observeAck(ack.Operator, receipt.Tip)
+	}
+}
+
+func (c *checker) observeAck(signer int, tip protocol.Tip) {
+	acked := c.batches[tip.Hash]
+	hadReceipt := (acked.ackers | c.coalition.members).Len() >= quorum
+	acked.ackers.Add(signer)
+	if !hadReceipt && (acked.ackers|c.coalition.members).Len() >= quorum {
+		c.receipts = append(c.receipts, acked.ids...)
+		c.checkReceipts(acked.ids)
+	}
+}
+
+func (c *checker) checkReceipts(ids []protocol.SubmissionID) {
+	for _, id := range ids {
+		if id.Label < uint64(len(c.headers)) && c.publishedIn[id] == 0 && !c.isForkAllowed {
+			c.failf("P1: submission %s has a receipt and is in neither round %d nor %d", id, id.Label, id.Label+1)
+		}
+	}
+}
+
+func (c *checker) observeInputSet(job intake.BuildInputSet, root protocol.Hash) {
+	if values := c.getRound(job.Round).inputValues; !slices.Contains(values[root], job.Digest) {
+		values[root] = append(values[root], job.Digest)
+	}
+}
+
+// observeShare checks a use of n's key share on the output list of stage.
+func (c *checker) observeShare(n *node, stage protocol.Stage) {
+	if n.isMalicious() {
+		return
+	}
+	shuffled, history := c.lists[stage.OutputList], c.getRound(stage.Round)
+	isDecided := func(value protocol.Hash) bool { return slices.Contains(history.decidedValues, value) }
+	switch {
+	case shuffled.shufflers.Len() < quorum:
+		c.failf("P5: operator %d decrypts round %d after %d shuffles", n.index, stage.Round, shuffled.shufflers.Len())
+	case !shuffled.verifiers.Contains(n.index):
+		c.failf("P5: operator %d decrypts a chain of round %d that it has not verified", n.index, stage.Round)
+	case !slices.ContainsFunc(history.inputValues[shuffled.plaintexts], isDecided):
+		c.failf("P6: operator %d decrypts an undecided input set of round %d", n.index, stage.Round)
+	case !history.decryptedRoot.IsZero() && history.decryptedRoot != shuffled.plaintexts:
+		c.failf("P6: operator %d decrypts a second input set of round %d", n.index, stage.Round)
+	}
+	history.decryptedRoot, history.shufflers = shuffled.plaintexts, shuffled.shufflers
+}
+
+// observeDataLoss checks that an operator with an intact disk never finds one of its
+// signatures missing there, which holds only if it syncs before it sends.
+func (c *checker) observeDataLoss(n *node) {
+	c.lossFinders.Add(n.index)
+	if !(c.coalition.members | c.rolledBack).Contains(n.index) {
+		c.failf("operator %d has an intact disk and counts its data as lost", n.index)
+	}
+}
+
+func (c *checker) observeEvidence(n *node, evidence protocol.Evidence) {
+	if err := evidence.VerifyRecords(verifier); err != nil {
+		c.failf("operator %d: %w", n.index, err)
+	}
+	if evidence.Kind == protocol.EvidenceTwoDecisions {
+		c.hasForkEvidence = true
+		return
+	}
+	c.accused.Add(evidence.Operator)
+	if !(c.coalition.members | c.rolledBack).Contains(evidence.Operator) {
+		c.failf("operator %d has %s evidence against honest operator %d", n.index, evidence.Kind, evidence.Operator)
+	}
+}
+
+func (c *checker) observePublication(n *node, header protocol.SignedHeader) {
+	if n.isMalicious() {
+		return
+	}
+	c.logf("operator %d publishes round %d with %d inputs", n.index, header.Round, header.InputCount)
+	switch {
+	case header.Round != n.getPublishedRound()+1:
+		c.failf("P3: operator %d publishes round %d after round %d", n.index, header.Round, n.getPublishedRound())
+	case header.OutputRoot != header.InputRoot:
+		c.failf("P2: the output of round %d is not the decryption of its inputs", header.Round)
+	case c.timely.Contains(n.index) && c.now > c.getCutoff(header.Round)+publicationDeadline:
+		c.failf("P4: operator %d publishes round %d %v after cutoff", n.index, header.Round, c.now-c.getCutoff(header.Round))
+	case c.isForkAllowed:
+	case header.Round > uint64(len(c.headers)):
+		c.addHeader(header)
+	case header.HeaderHash != c.headers[header.Round-1].HeaderHash:
+		c.failf("P3: operator %d publishes a second header for round %d", n.index, header.Round)
+	}
+}
+
+func (c *checker) addHeader(header protocol.SignedHeader) {
+	c.headers = append(c.headers, header)
+	for _, id := range c.inputSets[header.InputRoot] {
+		if earlier := c.publishedIn[id]; earlier != 0 {
+			c.failf("P1: submission %s is in rounds %d and %d", id, earlier, header.Round)
+		}
+		if id.Label != header.Round && id.Label+1 != header.Round {
+			c.failf("P1: submission %s is in round %d", id, header.Round)
+		}
+		c.publishedIn[id] = header.Round
+	}
+	c.checkReceipts(c.receipts)
+}

@@ -1,0 +1,186 @@
+package simulation
+
+import (
+	"time"
+
+	"petrel.example/petrel/internal/machine"
+	"petrel.example/petrel/internal/machine/agreement"
+	"petrel.example/petrel/internal/machine/cascade"
+	"petrel.example/petrel/internal/machine/intake"
+	"petrel.example/petrel/internal/machine/liveness"
+	"petrel.example/petrel/internal/machine/machinetest"
+	"petrel.example/petrel/internal/machine/publish"
+	"petrel.example/petrel/internal/machine/recovery"
+	"petrel.example/petrel/protocol"
+)
+
+// coalition is the malicious operators. Each runs a replica whose output the
+// coalition alters. The coalition also sees every honest message when it is sent,
+// signs anything with its members' keys, and delivers its messages without delay.
+type coalition struct {
+	*world
+	members machine.OperatorSet
+	strategy
+	rounds map[uint64]*roundPlan
+	// assistedRoots are the input sets for which the coalition has built a chain.
+	assistedRoots map[protocol.Hash]bool
+}
+
+// strategy says how the coalition misbehaves. The zero value is honest behaviour.
+type strategy struct {
+	// leaderTactics, if not empty, replace the members' part in agreement. One is
+	// drawn for each view that a member leads.
+	leaderTactics []leaderTactic
+	// revealPercent is the probability of showing a decision as soon as one can be completed.
+	revealPercent int
+
+	clockShift          time.Duration
+	badShufflePercent   int
+	missingProofPercent int
+	badSharePercent     int
+	deniedDownloads     machine.OperatorSet
+	// isSilent drops all messages but heartbeats and empty recovery replies.
+	isSilent bool
+	// assistsDecryption confirms, shuffles and decrypts every input set that an honest operator decides.
+	assistsDecryption bool
+}
+
+func newCoalition(w *world) *coalition {
+	return &coalition{world: w, rounds: map[uint64]*roundPlan{}, assistedRoots: map[protocol.Hash]bool{}}
+}
+
+func (c *coalition) drawStrategy() {
+	c.strategy = strategy{
+		revealPercent:       drawItem(c.world, 0, 0, 30, 100),
+		clockShift:          drawItem(c.world, 0, 0, 24*time.Hour, -24*time.Hour),
+		badShufflePercent:   drawItem(c.world, 0, 0, 30, 100),
+		missingProofPercent: drawItem(c.world, 0, 0, 30, 100),
+		badSharePercent:     drawItem(c.world, 0, 30, 100),
+		deniedDownloads:     drawItem(c.world, 0, 0, 0, c.drawSubset(c.getHonest())),
+		isSilent:            c.drawBool(15),
+		assistsDecryption:   c.drawBool(30),
+	}
+	for range c.random.IntN(4) {
+		c.leaderTactics = append(c.leaderTactics, leaderTactic(c.random.IntN(int(leaderTacticCount))))
+	}
+}
+
+func (c *coalition) drawMember() *node { return drawItem(c.world, c.listNodes(c.members)...) }
+
+// deliver hands message from a member to recipients after delay, whatever the state of the links.
+func (c *coalition) deliver(sender *node, recipients machine.OperatorSet, delay time.Duration, message machine.Message) {
+	for _, recipient := range c.listNodes(recipients) {
+		if recipient != sender {
+			c.enqueue(delay, event{process: recipient.process, sender: sender.process, message: message})
+		}
+	}
+}
+
+// rewriteMessage returns what a member sends in place of its replica's message, or nil.
+func (c *coalition) rewriteMessage(message machine.Message) machine.Message {
+	controlsAgreement := len(c.leaderTactics) > 0
+	switch message := message.(type) {
+	case liveness.Heartbeat:
+		message.UnixNanoseconds += int64(c.clockShift)
+		return message
+	case recovery.Reply:
+		return recovery.Reply{Nonce: message.Nonce, IsIntact: true}
+	case recovery.Query:
+		return message
+	case agreement.Update, agreement.Decided, agreement.Fork:
+		if controlsAgreement {
+			return nil
+		}
+	}
+	if c.isSilent {
+		return nil
+	}
+	return message
+}
+
+// observeMessage reacts to a message that the honest operator sender is sending.
+func (c *coalition) observeMessage(sender *node, message machine.Message) {
+	switch message := message.(type) {
+	case agreement.Update:
+		if len(c.leaderTactics) > 0 {
+			c.getRoundPlan(message.State.Round).observeUpdate(sender.index, message)
+		}
+	case cascade.Records:
+		if c.assistsDecryption {
+			c.assistDecryption(sender, message)
+		}
+	case publish.Endorsement:
+		if c.assistsDecryption {
+			for _, member := range c.listNodes(c.members) {
+				message.Signature = machinetest.Sign(member.index, message.Header.Statement())
+				c.deliver(member, machinetest.NewOperatorSet(sender.index), 0, message)
+			}
+		}
+	}
+}
+
+// submitPrivately sends a new batch to recipient only, whose ack completes a receipt.
+func (c *coalition) submitPrivately(recipient *node, label uint64) {
+	source := c.drawMember()
+	lane := intake.NewLane(label, source.index, c.random.Uint64())
+	source.process.sendBatch(recipient, c.appendBatch(lane, source.index, []protocol.SubmissionID{c.newSubmissionID(label)}))
+}
+
+// submitForkedLane creates two batches with one parent, and shows each to some operators.
+func (c *coalition) submitForkedLane(label uint64) {
+	source := c.drawMember()
+	lane := intake.NewLane(label, source.index, c.random.Uint64())
+	parent := c.appendBatch(lane, source.index, []protocol.SubmissionID{c.newSubmissionID(label)})
+	for range 2 {
+		child := c.appendBatch(new(*lane), source.index, []protocol.SubmissionID{c.newSubmissionID(label)})
+		for _, recipient := range c.listNodes(c.drawOperators(c.getHonest(), 1+c.random.IntN(2))) {
+			source.process.sendBatch(recipient, child)
+			if c.drawBool(80) {
+				source.process.sendBatch(recipient, parent)
+			}
+		}
+	}
+}
+
+// assistDecryption gives victim all that the coalition can add to open its gate.
+func (c *coalition) assistDecryption(victim *node, sent cascade.Records) {
+	answer := cascade.Records{Round: sent.Round}
+	for _, confirmation := range sent.Confirmations {
+		if confirmation.Signature.Operator != victim.index || c.assistedRoots[confirmation.InputRoot] {
+			continue
+		}
+		root := confirmation.InputRoot
+		c.assistedRoots[root], c.lists[root] = true, list{plaintexts: root}
+		input := protocol.ChainInput{Round: sent.Round, InputRoot: root, RowCount: len(c.inputSets[root]), List: root}
+		getNextStage := input.FirstStage
+		for _, member := range c.listNodes(c.members) {
+			confirmation.Signature = machinetest.Sign(member.index, confirmation.Statement(sent.Round))
+			stage := getNextStage(member.index)
+			stage.OutputList = c.shuffleList(stage.InputList, member.index, false)
+			member.process.files[stage.OutputList] = true
+			shuffle := protocol.Shuffle{Stage: stage, Proof: member.process.createFile()}
+			shuffle.Signature = machinetest.Sign(member.index, shuffle.Statement())
+			answer.Confirmations = append(answer.Confirmations, confirmation)
+			answer.Lists = append(answer.Lists, cascade.List{Stage: stage, Signature: machinetest.Sign(member.index, stage.ListStatement())})
+			answer.Shuffles = append(answer.Shuffles, shuffle)
+			getNextStage = stage.NextStage
+		}
+		// This asks for the decryption of a chain without an honest shuffle.
+		answer.Shares = c.createShares(answer.Shuffles[len(answer.Shuffles)-1].Stage)
+	}
+	if len(sent.Shuffles) == 1 && len(sent.Lists) == 0 && sent.Shuffles[0].Stage.Operator == victim.index {
+		answer.Shares = append(answer.Shares, c.createShares(sent.Shuffles[0].Stage)...)
+	}
+	if len(answer.Shares) > 0 {
+		c.deliver(c.drawMember(), machinetest.NewOperatorSet(victim.index), 0, answer)
+	}
+}
+
+func (c *coalition) createShares(stage protocol.Stage) (shares []protocol.Share) {
+	for _, member := range c.listNodes(c.members) {
+		share := protocol.NewShare(stage, member.index, member.process.createFile())
+		share.Signature = machinetest.Sign(member.index, share.Statement())
+		shares = append(shares, share)
+	}
+	return shares
+}

@@ -1,0 +1,47 @@
+package simulation
+
+import (
+	"maps"
+	"slices"
+	"testing"
+
+	"petrel.example/petrel/internal/machine"
+	"petrel.example/petrel/internal/machine/replica"
+	"petrel.example/petrel/protocol"
+)
+
+// FuzzPeerMessage decodes a frame and gives it to every operator in mid-round, as
+// from a malicious peer. The round must still publish.
+func FuzzPeerMessage(f *testing.F) {
+	// The seed inputs are the longest message of each kind in a healthy round.
+	frames := map[string][]byte{}
+	recorded := startScenario(f, 1)
+	recorded.filterMessage = func(message machine.Message) bool {
+		if frame := replica.EncodeMessage(message); len(frame) > len(frames[message.MessageKind()]) {
+			frames[message.MessageKind()] = frame
+		}
+		return true
+	}
+	recorded.submitForReceipt(1)
+	recorded.waitForPublication(allOperators, 1)
+	recorded.getNode(2).crash()
+	recorded.getNode(2).start()
+	recorded.approveAmendment(newSet(1), protocol.Amendment{Version: protocol.FormatVersion, ExpiryRound: 9})
+	for _, kind := range slices.Sorted(maps.Keys(frames)) {
+		f.Add(frames[kind])
+	}
+
+	f.Fuzz(func(t *testing.T, frame []byte) {
+		message, err := replica.DecodeMessage(frame)
+		if err != nil {
+			return
+		}
+		w := startScenario(t, 1)
+		w.submitForReceipt(1)
+		w.runUntil(w.getCutoff(1)+delta, nil)
+		w.coalition.deliver(w.getNode(9), allOperators, 0, message)
+		// The cheap signatures can be forged, so the frame may speak for any operator.
+		w.coalition.members = allOperators
+		w.waitForPublication(allOperators, 1)
+	})
+}

@@ -1,0 +1,128 @@
+package simulation
+
+import (
+	"crypto/sha256"
+	"errors"
+	"slices"
+	"time"
+
+	"petrel.example/petrel/internal/machine"
+	"petrel.example/petrel/internal/machine/intake"
+	"petrel.example/petrel/internal/machine/machinetest"
+	"petrel.example/petrel/internal/machine/publish"
+	"petrel.example/petrel/protocol"
+)
+
+const maxJobDuration = 60 * time.Millisecond
+
+var errNoSource = errors.New("no reachable peer has published the round")
+
+// batch is a batch with the IDs that stand for its submissions.
+type batch struct {
+	protocol.SignedBatchHeader
+	ids    []protocol.SubmissionID
+	ackers machine.OperatorSet // The honest operators whose acks have left them.
+}
+
+func (n *node) drawJobDuration() time.Duration {
+	return n.slowdown * (maxJobDuration/2 + n.drawDuration(maxJobDuration/2))
+}
+
+func (w *world) newSubmissionID(label uint64) protocol.SubmissionID {
+	return protocol.SubmissionID{Label: label, Hash: w.newHash()}
+}
+
+func (w *world) appendBatch(lane *intake.Lane, source int, ids []protocol.SubmissionID) *batch {
+	signed := lane.Append(machinetest.Keys{Self: source}, len(ids), w.newHash(), w.newHash())
+	created := &batch{SignedBatchHeader: signed, ids: ids}
+	w.batches[signed.Header.Hash()] = created
+	return created
+}
+
+// acceptsLabel is false where the shell would refuse a submission with a retry hint.
+func (p *process) acceptsLabel(label uint64) bool {
+	return !p.replica.GetStatus().IsRecovering && p.window.Configuration != nil && p.window.CanStore(label)
+}
+
+// submit makes n the entry of a batch of ids, which have one label.
+func (n *node) submit(ids ...protocol.SubmissionID) {
+	p, label := n.process, ids[0].Label
+	p.scheduleStep(0, func() {
+		if !p.acceptsLabel(label) {
+			return
+		}
+		if p.lanes[label] == nil {
+			p.lanes[label] = intake.NewLane(label, n.index, n.random.Uint64())
+		}
+		p.replica.HandleResult(intake.BatchVerified{Sender: n.index, Batch: n.appendBatch(p.lanes[label], n.index, ids).SignedBatchHeader})
+	})
+}
+
+func (p *process) sendBatch(recipient *node, sent *batch) {
+	target := recipient.process.replica
+	p.transmit(recipient, event{action: func() {
+		target.HandleResult(intake.BatchVerified{Sender: p.index, Batch: sent.SignedBatchHeader})
+	}})
+}
+
+// runJob models the shell's services.
+func (p *process) runJob(job machine.Job) {
+	switch job := job.(type) {
+	case intake.IndexBatch, publish.PrepareTranscript:
+	case intake.SetWindow:
+		p.window = job.Window
+	case intake.SendBatches:
+		for _, recipient := range p.listRecipients(job.Recipient) {
+			for _, hash := range job.Hashes {
+				if recipient != p.node {
+					p.sendBatch(recipient, p.batches[hash])
+				}
+			}
+		}
+	case intake.IssueReceipts:
+		p.checker.observeReceipt(job)
+	case intake.BuildInputSet:
+		p.buildInputSet(job)
+	case protocol.Evidence:
+		p.checker.observeEvidence(p.node, job)
+	case publish.WriteTranscript:
+		p.scheduleStep(p.drawJobDuration(), func() {
+			p.disk.transcript = job.Header.Hash()
+			p.replica.HandleResult(publish.TranscriptWritten{Round: job.Round})
+		})
+	case publish.PublishRounds:
+		p.scheduleStep(p.drawJobDuration(), func() { p.publishRounds(job.Headers) })
+	case publish.ReadHeaders:
+		p.scheduleResult(p.drawJobDuration(), publish.HeadersRead{Peer: job.Peer, Headers: p.disk.headers[job.FirstRound-1 : job.LastRound]})
+	default:
+		p.runCascadeJob(job)
+	}
+}
+
+func (p *process) buildInputSet(job intake.BuildInputSet) {
+	var candidates []protocol.SubmissionID
+	for _, header := range job.Batches {
+		candidates = append(candidates, p.batches[header.Hash()].ids...)
+	}
+	ids := job.Configuration.SelectInputSet(job.Round, candidates, p.inputSets[job.PreviousRoot])
+	root := protocol.Hash(sha256.Sum256(protocol.EncodeIDs(ids)))
+	p.inputSets[root] = ids
+	p.checker.observeInputSet(job, root)
+	p.scheduleResult(p.drawJobDuration(), intake.InputSetBuilt{Round: job.Round, Digest: job.Digest, Root: root, Count: len(ids)})
+}
+
+func (p *process) publishRounds(headers []protocol.SignedHeader) {
+	last := headers[len(headers)-1]
+	isSource := func(peer *node) bool { return peer.getPublishedRound() >= last.Round && p.canDownloadFrom(peer) }
+	if p.disk.transcript != last.HeaderHash && p.getPublishedRound() < last.Round && !slices.ContainsFunc(p.nodes, isSource) {
+		p.replica.HandleResult(publish.RoundsPublished{Round: last.Round, Err: errNoSource})
+		return
+	}
+	for _, header := range headers {
+		if header.Round > p.getPublishedRound() {
+			p.checker.observePublication(p.node, header)
+			p.disk.headers = append(p.disk.headers, header)
+		}
+	}
+	p.replica.HandleResult(publish.RoundsPublished{Round: last.Round})
+}

@@ -1,0 +1,168 @@
+package audit
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/gofrs/flock"
+
+	"petrel.example/petrel/client"
+	"petrel.example/petrel/client/wire"
+	"petrel.example/petrel/internal/platform/durable"
+	"petrel.example/petrel/protocol"
+	"petrel.example/petrel/verify"
+)
+
+// The entries of a mirror's directory.
+const (
+	networkFile        = "network.json"
+	latestHeaderFile   = "latest.json"
+	roundsDirectory    = "rounds"    // Holds one complete, verified transcript for each round.
+	successorDirectory = "successor" // Holds the mirror of the successor network.
+	stagingDirectory   = ".staging"
+	lockFile           = ".lock"
+)
+
+// ErrMirrorLocked means that another process is writing the mirror.
+var ErrMirrorLocked = errors.New("another process is writing this mirror")
+
+var errLastRoundMirrored = errors.New("the last round is mirrored")
+
+// FormatRoundLocation returns the location of a round's transcript in the mirror
+// at root, which is a directory or a URL.
+func FormatRoundLocation(root string, round uint64) string {
+	return fmt.Sprintf("%s/%s/%d", strings.TrimRight(root, "/"), roundsDirectory, round)
+}
+
+// Mirror copies verified transcripts into a directory that a static web server
+// can serve. All fields but the round numbers are required.
+type Mirror struct {
+	Client    *client.Client
+	Directory string
+	// FirstRound is where to start. 0 resumes at the latest mirrored round, or round 1.
+	FirstRound uint64
+	// LastRound is where to stop. 0 follows the network and its successors.
+	LastRound uint64
+	// HandleRound receives each round that is added.
+	HandleRound func(*verify.Report) error
+	// HandleRejection receives the failure of each invalid transcript. Another operator's is tried next.
+	HandleRejection func(error)
+}
+
+// CopyRounds runs until LastRound is mirrored, a fork shows, ctx is done or the last network ends.
+func (m Mirror) CopyRounds(ctx context.Context) error {
+	current, directory := m.Client, m.Directory
+	latest, err := openMirrorDirectory(current.Network(), directory)
+	if err != nil {
+		return err
+	}
+	lock := flock.New(filepath.Join(directory, lockFile))
+	if isLocked, err := lock.TryLock(); err != nil {
+		return err
+	} else if !isLocked {
+		return fmt.Errorf("%s: %w", directory, ErrMirrorLocked)
+	}
+	defer lock.Close()
+	if m.FirstRound == 0 {
+		m.FirstRound = latest // Reading it again links the new rounds to the mirrored ones.
+	}
+	err = m.Client.FollowRounds(ctx, m.FirstRound, func(source *client.Client, round *wire.Round) (err error) {
+		if source != current {
+			current, directory = source, filepath.Join(directory, successorDirectory)
+			if latest, err = openMirrorDirectory(source.Network(), directory); err != nil {
+				return err
+			}
+		}
+		if err := m.copyRound(ctx, source, round.SignedHeader, directory); err != nil {
+			return err
+		}
+		if round.Round > latest {
+			err = durable.WriteFile(filepath.Join(directory, latestHeaderFile), round.SignedHeader.Encode(), 0o644)
+		}
+		if err == nil && m.LastRound != 0 && round.Round >= m.LastRound {
+			return errLastRoundMirrored
+		}
+		return err
+	})
+	if errors.Is(err, errLastRoundMirrored) {
+		return nil
+	}
+	return err
+}
+
+// openMirrorDirectory creates or checks the mirror of network and returns its latest round, or 0.
+func openMirrorDirectory(network *protocol.Network, directory string) (latest uint64, err error) {
+	networkPath := filepath.Join(directory, networkFile)
+	if existing, err := protocol.LoadNetwork(networkPath); err == nil && existing.ID != network.ID {
+		return 0, fmt.Errorf("%w: %s mirrors network %s", protocol.ErrWrongNetwork, directory, existing.ID)
+	} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return 0, err
+	}
+	if err := durable.MakeDirectory(filepath.Join(directory, roundsDirectory), 0o755); err != nil {
+		return 0, err
+	}
+	if err := durable.WriteFile(networkPath, network.Encode(), 0o644); err != nil {
+		return 0, err
+	}
+	header, err := readHeader(network, filepath.Join(directory, latestHeaderFile))
+	if errors.Is(err, fs.ErrNotExist) {
+		return 0, nil
+	}
+	return header.Round, err
+}
+
+// copyRound adds the round of header to the mirror in directory with one rename,
+// unless it is there already.
+func (m Mirror) copyRound(ctx context.Context, source *client.Client, header protocol.SignedHeader, directory string) error {
+	destination, staging := FormatRoundLocation(directory, header.Round), filepath.Join(directory, stagingDirectory)
+	if mirrored, err := readHeader(source.Network(), filepath.Join(destination, protocol.HeaderFile)); err == nil {
+		return client.CheckHeadersEqual(mirrored, header)
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if err := os.RemoveAll(staging); err != nil {
+		return err
+	}
+	var report *verify.Report
+	err := source.RetryDuringOutage(ctx, func() (err error) {
+		report, err = m.fetchValidTranscript(ctx, source, header.Round, staging)
+		return err
+	})
+	if err != nil {
+		return fmt.Errorf("round %d: %w", header.Round, err)
+	}
+	if err := client.CheckHeadersEqual(header, report.Header); err != nil {
+		return err
+	}
+	if err := errors.Join(os.Rename(staging, destination), durable.SyncDirectory(filepath.Dir(destination))); err != nil {
+		return err
+	}
+	return m.HandleRound(report)
+}
+
+// fetchValidTranscript takes any operator's transcript, and if that is invalid
+// tries each operator's in turn, so that a Byzantine operator cannot corrupt or stop the mirror.
+func (m Mirror) fetchValidTranscript(ctx context.Context, source *client.Client, round uint64, directory string) (*verify.Report, error) {
+	var exportErr, verifyErr error
+	for operator := 0; operator <= source.Network().OperatorCount(); operator++ {
+		if _, err := source.Export(ctx, round, directory, client.ExportOptions{Operator: operator}); err != nil {
+			if exportErr = err; operator == 0 {
+				break
+			}
+			continue
+		}
+		report, err := verify.Transcript(ctx, source.Network(), os.DirFS(directory))
+		if _, isInvalid := errors.AsType[*verify.Failure](err); !isInvalid {
+			return report, err
+		}
+		verifyErr = err
+		m.HandleRejection(err)
+	}
+	return nil, cmp.Or(exportErr, verifyErr)
+}
