@@ -57,6 +57,14 @@ func (c Code) IsRetryable() bool {
 	return false
 }
 
+// Reason refines a Code. Clients ignore a reason that they do not know.
+type Reason string
+
+// ReasonAwaitingSubmissions refines CodeOverloaded: operators sign no receipt for a
+// label with fewer than min_round_size submissions. The submission is stored and may
+// still be published, once. The client sends the same bytes again for its receipt.
+const ReasonAwaitingSubmissions Reason = "awaiting_submissions"
+
 // ProblemContentType is the media type of a Problem.
 const ProblemContentType = "application/problem+json"
 
@@ -71,6 +79,20 @@ type Problem struct {
 	SubmissionID string `json:"submission_id,omitempty"`
 	// RetryAfterSeconds repeats the Retry-After header. It is at least 1 if Code is retryable.
 	RetryAfterSeconds int `json:"retry_after_seconds,omitempty"`
+	// Reason is set if Code has a more specific cause.
+	Reason Reason `json:"reason,omitempty"`
+	// SubmissionCount is the number of distinct submissions that the label has, and
+	// MinRoundSize the number that it needs. ReasonAwaitingSubmissions sets both.
+	SubmissionCount int `json:"submission_count,omitempty"`
+	MinRoundSize    int `json:"min_round_size,omitempty"`
+}
+
+// NewAwaitingSubmissionsProblem returns the problem with ReasonAwaitingSubmissions.
+func NewAwaitingSubmissionsProblem(label uint64, submissionCount, minRoundSize int) *Problem {
+	problem := NewProblem(CodeOverloaded, "label %d has %d of the %d submissions (min_round_size) that a receipt requires; "+
+		"the submission is stored and may still be published, so send the same bytes again", label, submissionCount, minRoundSize)
+	problem.Reason, problem.SubmissionCount, problem.MinRoundSize = ReasonAwaitingSubmissions, submissionCount, minRoundSize
+	return problem
 }
 
 // NewProblem returns the problem for code with a formatted detail. A retryable
