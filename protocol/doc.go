@@ -8,8 +8,12 @@ package protocol
 
 import "petrel.example/petrel/internal/crypto/elgamal"
 
-// FormatVersion is the version of every format in this package.
+// FormatVersion is the version of every format in this package but the transcript's.
 const FormatVersion = 1
+
+// TranscriptVersion is the version of the manifest and records of new transcripts.
+// Transcripts of every earlier version can be parsed and verified.
+const TranscriptVersion = 2
 
 // Sizes of a payload and of its encryption.
 const (

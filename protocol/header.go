@@ -6,12 +6,14 @@ import (
 	"slices"
 )
 
-// ErrUnsupportedVersion marks a format version other than FormatVersion.
+// ErrUnsupportedVersion marks a format version that this package cannot read.
 var ErrUnsupportedVersion = errors.New("unsupported format version")
 
-func checkVersion(version int) error {
-	if version != FormatVersion {
-		return fmt.Errorf("%w %d, expected %d", ErrUnsupportedVersion, version, FormatVersion)
+func checkVersion(version int) error { return checkVersionRange(version, FormatVersion) }
+
+func checkVersionRange(version, latestVersion int) error {
+	if version < 1 || version > latestVersion {
+		return fmt.Errorf("%w %d, expected %d", ErrUnsupportedVersion, version, latestVersion)
 	}
 	return nil
 }

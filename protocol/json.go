@@ -9,9 +9,9 @@ import (
 	"petrel.example/petrel/internal/platform/textfile"
 )
 
-// decodeVersioned parses a JSON object with a version field. A document of
-// another version is reported as such, whatever else differs in it.
-func decodeVersioned(text []byte, target any) error {
+// decodeVersioned parses a JSON object whose version is from 1 to latestVersion. A
+// document of another version is reported as such, whatever else differs in it.
+func decodeVersioned(text []byte, latestVersion int, target any) error {
 	// A value of three bytes, such as "{},", can decode to hundreds. Every valid
 	// document averages more than minValueSize bytes a value.
 	const minValueSize, smallDocumentValueCount = 12, 256
@@ -22,7 +22,7 @@ func decodeVersioned(text []byte, target any) error {
 		Version int `json:"version"`
 	}
 	if json.Unmarshal(text, &prefix) == nil {
-		if err := checkVersion(prefix.Version); err != nil {
+		if err := checkVersionRange(prefix.Version, latestVersion); err != nil {
 			return err
 		}
 	}
@@ -35,7 +35,7 @@ func decodeVersionedText(text []byte, maxSize int, target any) error {
 	if err != nil {
 		return err
 	}
-	return decodeVersioned(text, target)
+	return decodeVersioned(text, FormatVersion, target)
 }
 
 // encodeCanonical returns the only accepted text of a transcript's JSON file.
@@ -46,12 +46,12 @@ func encodeCanonical(value any) []byte {
 }
 
 // decodeCanonical is the inverse of encodeCanonical. It refuses every other text.
-func decodeCanonical[T any](name string, text []byte, maxSize int) (T, error) {
+func decodeCanonical[T any](name string, text []byte, maxSize, latestVersion int) (T, error) {
 	var value T
 	if len(text) > maxSize {
 		return value, newMalformedError("%s: %d bytes, expected at most %d", name, len(text), maxSize)
 	}
-	err := decodeVersioned(text, &value)
+	err := decodeVersioned(text, latestVersion, &value)
 	if err == nil && !bytes.Equal(text, encodeCanonical(value)) {
 		err = errors.New("the JSON text is not canonical")
 	}

@@ -35,7 +35,7 @@ func NewManifestEntry(name string, content []byte) ManifestEntry {
 
 // Manifest is one operator's signed list of the files in its transcript of a round.
 type Manifest struct {
-	Version   int             `json:"version"`
+	Version   int             `json:"version"` // That of the transcript's records.
 	NetworkID Hash            `json:"network_id"`
 	Round     uint64          `json:"round"`
 	Files     []ManifestEntry `json:"files,omitempty"` // Strictly ascending by name.
@@ -47,12 +47,12 @@ type Manifest struct {
 func NewManifest(networkID Hash, round uint64, files []ManifestEntry) Manifest {
 	files = slices.Clone(files)
 	slices.SortFunc(files, func(a, b ManifestEntry) int { return strings.Compare(a.Name, b.Name) })
-	return Manifest{Version: FormatVersion, NetworkID: networkID, Round: round, Files: files}
+	return Manifest{Version: TranscriptVersion, NetworkID: networkID, Round: round, Files: files}
 }
 
 // Statement returns what the operator signs.
 func (m Manifest) Statement() Statement {
-	e := newEncoder("petrel/v1/manifest").appendInt(len(m.Files))
+	e := newEncoder(fmt.Sprintf("petrel/v%d/manifest", m.Version)).appendInt(len(m.Files))
 	for _, file := range m.Files {
 		e = e.appendString(file.Name).appendUint64(uint64(file.Size)).append32(file.Hash)
 	}
@@ -75,7 +75,7 @@ func (m Manifest) FindFile(name string) (entry ManifestEntry, isFound bool) {
 // Changing any byte of text makes it fail. The names in the result are safe to
 // use as file names and in URLs. The caller checks that Round is the expected one.
 func ParseManifest(network *Network, text []byte) (Manifest, error) {
-	manifest, err := decodeCanonical[Manifest](ManifestFile, text, MaxManifestSize)
+	manifest, err := decodeCanonical[Manifest](ManifestFile, text, MaxManifestSize, TranscriptVersion)
 	if err != nil {
 		return Manifest{}, err
 	}

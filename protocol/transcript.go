@@ -51,7 +51,7 @@ func (s SignedHeader) Encode() []byte { return encodeCanonical(s) }
 
 // ParseSignedHeader parses the content of HeaderFile. The caller verifies the result.
 func ParseSignedHeader(text []byte) (SignedHeader, error) {
-	return decodeCanonical[SignedHeader](HeaderFile, text, MaxHeaderFileSize)
+	return decodeCanonical[SignedHeader](HeaderFile, text, MaxHeaderFileSize, FormatVersion)
 }
 
 // TranscriptRecords are the signed records from which a round's header follows.
@@ -69,7 +69,7 @@ type TranscriptRecords struct {
 func (c *Configuration) NewTranscriptRecords(previousHeader *SignedHeader, decision Decision, shuffles []Shuffle, shares []Share) TranscriptRecords {
 	shares = slices.Clone(shares)
 	slices.SortFunc(shares, func(a, b Share) int { return cmp.Compare(a.Operator, b.Operator) })
-	return TranscriptRecords{FormatVersion, previousHeader, c.Amendments(decision.Round - 1), decision, shuffles, shares}
+	return TranscriptRecords{TranscriptVersion, previousHeader, c.Amendments(decision.Round - 1), decision, shuffles, shares}
 }
 
 // Encode returns the content of RecordsFile.
@@ -77,7 +77,7 @@ func (r TranscriptRecords) Encode() []byte { return encodeCanonical(r) }
 
 // ParseTranscriptRecords parses the content of RecordsFile. The caller verifies the result.
 func ParseTranscriptRecords(text []byte) (TranscriptRecords, error) {
-	return decodeCanonical[TranscriptRecords](RecordsFile, text, MaxRecordsFileSize)
+	return decodeCanonical[TranscriptRecords](RecordsFile, text, MaxRecordsFileSize, TranscriptVersion)
 }
 
 // batchHeaderSize is the size in bytes of an encoded BatchHeader.

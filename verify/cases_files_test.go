@@ -37,7 +37,8 @@ func (c *transcriptCases) addManifestCases() {
 	addTextCase("manifest with a repeated member", `"round":2`, `"round":2,"round":2`, `"round" is repeated`)
 	addTextCase("manifest with an unknown member", `"round":2`, `"round":2,"note":1`, `unknown field "note"`)
 	addTextCase("manifest without its line feed", "\n", "", "not canonical")
-	addTextCase("manifest of version 2", `"version":1`, `"version":2`, "unsupported format version 2")
+	addTextCase("manifest of version 3", `"version":2`, `"version":3`, "unsupported format version 3")
+	addTextCase("manifest relabelled as version 1", `"version":2`, `"version":1`, "invalid signature of operator 1")
 	addTextCase("manifest attributed to another operator", `"operator":1`, `"operator":2`, "invalid signature of operator 2")
 	addSignedCase("manifest with a path as name", expected, "invalid file name", func(m *protocol.Manifest) { m.Files[0].Name = "../batches.bin" })
 	addSignedCase("manifest out of order", expected, "not strictly ascending", func(m *protocol.Manifest) { slices.Reverse(m.Files) })
@@ -68,6 +69,9 @@ func (c *transcriptCases) addFileCases() {
 	})
 	addSignedCase("records with an empty optional list", verify.ClassFormat, "not canonical", func(directory fstest.MapFS) {
 		replaceText(directory, protocol.RecordsFile, `"max_round_size"`, `"addresses":[],"max_round_size"`)
+	})
+	addSignedCase("records of another version than the manifest", verify.ClassFormat, "has version 1, the manifest has 2", func(directory fstest.MapFS) {
+		replaceText(directory, protocol.RecordsFile, `"version":2`, `"version":1`)
 	})
 	c.addDirectoryCase("listed file missing", expectFailure(verify.ClassFileContent), "outputs.bin does not exist", func(directory fstest.MapFS) {
 		delete(directory, protocol.OutputsFile)

@@ -34,6 +34,9 @@ func (c *transcriptCheck) parseDocuments() (err error) {
 		return err
 	}
 	c.records, err = parseDocument(c, protocol.RecordsFile, protocol.MaxRecordsFileSize, protocol.ParseTranscriptRecords)
+	if err == nil && c.records.Version != c.manifest.Version {
+		return c.locateStage(StagePublication).newFailure(ClassFormat, "%s has version %d, the manifest has %d", protocol.RecordsFile, c.records.Version, c.manifest.Version)
+	}
 	return err
 }
 

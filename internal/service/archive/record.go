@@ -27,6 +27,8 @@ type record struct {
 	Round wire.Round `json:"round"`
 	// Files lists the synced files. It names the manifest once the transcript is complete.
 	Files []protocol.ManifestEntry `json:"files"`
+	// TranscriptVersion is the version of the records file. Release 0.1.0 stored none, which means 1.
+	TranscriptVersion int `json:"transcript_version,omitempty"`
 }
 
 func newRecord(header protocol.Header) *record {

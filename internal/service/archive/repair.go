@@ -188,7 +188,7 @@ func (a *Archive) adoptTranscript(s source, stored *record) error {
 		return err
 	}
 	return a.updateRecord(s.round, func(r *record) error {
-		r.Files, r.Round.Shufflers = report.Manifest.Files, report.Shufflers
+		r.Files, r.TranscriptVersion, r.Round.Shufflers = report.Manifest.Files, report.Manifest.Version, report.Shufflers
 		for _, entry := range r.Files {
 			if err := os.Rename(filepath.Join(directory, entry.Name), a.getFilePath(s.round, entry.Name)); err != nil {
 				return err

@@ -96,6 +96,7 @@ func (a *Archive) writeTranscript(job publish.WriteTranscript) error {
 	if err := a.addFile(staged, protocol.RecordsFile, records.Encode()); err != nil {
 		return err
 	}
+	staged.TranscriptVersion = records.Version
 	return a.writeRecord(staged)
 }
 
@@ -123,6 +124,7 @@ func (a *Archive) addManifest(stored *record) error {
 		return err
 	}
 	manifest := protocol.NewManifest(a.config.Network.ID, stored.Round.Round, stored.Files)
+	manifest.Version = max(stored.TranscriptVersion, 1)
 	manifest.Signature = a.config.Signer.Sign(manifest.Statement())
 	return a.addFile(stored, protocol.ManifestFile, manifest.Encode())
 }
