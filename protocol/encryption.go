@@ -7,7 +7,7 @@ import (
 
 	"petrel.example/petrel/internal/crypto/decrypt"
 	"petrel.example/petrel/internal/crypto/elgamal"
-	"petrel.example/petrel/internal/crypto/shuffle"
+	"petrel.example/petrel/internal/crypto/wikstrom"
 )
 
 // DeriveCommittee recomputes the joint public key and every operator's public
@@ -67,8 +67,8 @@ func (e *Encryptor) Encrypt(label uint64, payloads []Payload) []*Submission {
 }
 
 // ProofStatement returns what the stage's shuffle proof binds.
-func (s Stage) ProofStatement(networkID Hash) shuffle.Statement {
-	return shuffle.Statement{NetworkID: networkID, Round: s.Round, InputRoot: s.InputRoot, RowCount: s.RowCount,
+func (s Stage) ProofStatement(networkID Hash) wikstrom.Statement {
+	return wikstrom.Statement{NetworkID: networkID, Round: s.Round, InputRoot: s.InputRoot, RowCount: s.RowCount,
 		Position: s.Position, Prover: s.Operator, InputHash: s.InputList, OutputHash: s.OutputList}
 }
 

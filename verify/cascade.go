@@ -9,7 +9,7 @@ import (
 	"petrel.example/petrel/internal/crypto/contenthash"
 	"petrel.example/petrel/internal/crypto/decrypt"
 	"petrel.example/petrel/internal/crypto/elgamal"
-	"petrel.example/petrel/internal/crypto/shuffle"
+	"petrel.example/petrel/internal/crypto/wikstrom"
 	"petrel.example/petrel/protocol"
 )
 
@@ -110,29 +110,29 @@ func (c *transcriptCheck) checkShareRecords() error {
 
 // checkShuffleSizes checks the sizes of a shuffle's output list and proof.
 func checkShuffleSizes(list, proof *io.SectionReader, rowCount int) error {
-	return cmp.Or(checkSize("the list", list, getListSize(rowCount)), checkSize("the proof", proof, shuffle.GetProofSize(rowCount)))
+	return cmp.Or(checkSize("the list", list, getListSize(rowCount)), checkSize("the proof", proof, wikstrom.GetProofSize(rowCount)))
 }
 
 // checkShuffleProofs verifies the chain that starts at input, and returns its last list.
 func (c *transcriptCheck) checkShuffleProofs(ctx context.Context, input *elgamal.List) (*elgamal.List, error) {
 	rowCount := c.header.InputCount
-	var stages []shuffle.Stage
+	var stages []wikstrom.Stage
 	for _, record := range c.records.Shuffles {
 		position := record.Stage.Position
 		list, proof := c.files.verified[protocol.FormatListFile(position)], c.files.verified[protocol.FormatProofFile(position)]
 		if err := checkShuffleSizes(list, proof, rowCount); err != nil {
 			return nil, c.locateShuffle(position).newFailure(ClassShuffleProof, "%w", err)
 		}
-		stages = append(stages, shuffle.Stage{Statement: record.Stage.ProofStatement(c.network.ID), Output: elgamal.NewList(list, rowCount), Proof: proof})
+		stages = append(stages, wikstrom.Stage{Statement: record.Stage.ProofStatement(c.network.ID), Output: elgamal.NewList(list, rowCount), Proof: proof})
 	}
-	err := verifyChain(ctx, shuffle.NewChain(c.committee.GetPublicKey(), input), stages)
-	if stageError, isInvalid := errors.AsType[*shuffle.InvalidStageError](err); isInvalid {
+	err := verifyChain(ctx, wikstrom.NewChain(c.committee.GetPublicKey(), input), stages)
+	if stageError, isInvalid := errors.AsType[*wikstrom.InvalidStageError](err); isInvalid {
 		err = c.locateShuffle(stageError.Position).newFailure(ClassShuffleProof, "%w", stageError.Cause)
 	}
 	return stages[len(stages)-1].Output, err
 }
 
-func verifyChain(ctx context.Context, chain *shuffle.Chain, stages []shuffle.Stage) (err error) {
+func verifyChain(ctx context.Context, chain *wikstrom.Chain, stages []wikstrom.Stage) (err error) {
 	for _, stage := range stages {
 		if chain, err = chain.Append(ctx, stage); err != nil {
 			return err

@@ -9,7 +9,7 @@ import (
 	"petrel.example/petrel/internal/crypto/cryptotest"
 	"petrel.example/petrel/internal/crypto/decrypt"
 	"petrel.example/petrel/internal/crypto/prooftest"
-	"petrel.example/petrel/internal/crypto/shuffle"
+	"petrel.example/petrel/internal/crypto/wikstrom"
 	"petrel.example/petrel/internal/testing/testnet"
 	"petrel.example/petrel/protocol"
 	"petrel.example/petrel/verify"
@@ -17,7 +17,7 @@ import (
 
 func (c *transcriptCases) addShuffleProofCases() {
 	n, key, last := c.network, c.network.Committee.GetPublicKey(), c.network.OperatorCount()
-	runProver := func(t *testnet.Transcript, position int, prover prooftest.ShuffleProver) (protocol.Stage, shuffle.Result) {
+	runProver := func(t *testnet.Transcript, position int, prover prooftest.ShuffleProver) (protocol.Stage, wikstrom.Result) {
 		t.TruncateChain(position - 1)
 		stage, input := t.GetNextStage(position)
 		return stage, prover.Shuffle(stage.ProofStatement(n.ID), input)
@@ -39,7 +39,7 @@ func (c *transcriptCases) addShuffleProofCases() {
 			completeCascade(t)
 		})
 	}
-	honest, badEncoding := prooftest.ShuffleProver{Key: key}, shuffle.ErrInvalidEncoding.Error()
+	honest, badEncoding := prooftest.ShuffleProver{Key: key}, wikstrom.ErrInvalidEncoding.Error()
 	addProofCase("empty", "the proof has 0 bytes", honest, func([]byte) []byte { return nil })
 	addProofCase("trailing byte", "the proof has 1025 bytes, expected 1024", honest, appendByte)
 	addProofCase("scalar plus the group order", badEncoding, honest, addGroupOrderToLastScalar)

@@ -11,7 +11,7 @@ import (
 	"petrel.example/petrel/internal/crypto/decrypt"
 	"petrel.example/petrel/internal/crypto/elgamal"
 	"petrel.example/petrel/internal/crypto/group"
-	"petrel.example/petrel/internal/crypto/shuffle"
+	"petrel.example/petrel/internal/crypto/wikstrom"
 	"petrel.example/petrel/internal/platform/parallel"
 	"petrel.example/petrel/protocol"
 )
@@ -75,9 +75,9 @@ func confirmBadShuffle(ctx context.Context, network *protocol.Network, stage pro
 	if checkShuffleSizes(output, proof, stage.RowCount) != nil {
 		return nil
 	}
-	return confirmInvalidProof[*shuffle.InvalidStageError](ctx, network, input, stage.RowCount, func(committee *decrypt.Committee, list *elgamal.List) error {
-		return shuffle.Verify(ctx, committee.GetPublicKey(), list,
-			shuffle.Stage{Statement: stage.ProofStatement(network.ID), Output: elgamal.NewList(output, stage.RowCount), Proof: proof})
+	return confirmInvalidProof[*wikstrom.InvalidStageError](ctx, network, input, stage.RowCount, func(committee *decrypt.Committee, list *elgamal.List) error {
+		return wikstrom.Verify(ctx, committee.GetPublicKey(), list,
+			wikstrom.Stage{Statement: stage.ProofStatement(network.ID), Output: elgamal.NewList(output, stage.RowCount), Proof: proof})
 	})
 }
 

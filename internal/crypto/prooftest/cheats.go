@@ -8,7 +8,7 @@ import (
 	"petrel.example/petrel/internal/crypto/cryptotest"
 	"petrel.example/petrel/internal/crypto/elgamal"
 	"petrel.example/petrel/internal/crypto/group"
-	"petrel.example/petrel/internal/crypto/shuffle"
+	"petrel.example/petrel/internal/crypto/wikstrom"
 )
 
 // ShuffleCheat is a cheating prover and the verdicts on it.
@@ -16,7 +16,7 @@ type ShuffleCheat struct {
 	Prover ShuffleProver
 	// Equations is the result of ListFailedEquations, joined by spaces.
 	Equations string
-	// Cause is the expected cause of the shuffle.InvalidStageError.
+	// Cause is the expected cause of the wikstrom.InvalidStageError.
 	Cause error
 }
 
@@ -30,13 +30,13 @@ func ListShuffleCheats(key *elgamal.PublicKey, rowCount int) map[string]ShuffleC
 	scaling := &matrix{two, batch.NewScalar(0), new(group.Scalar).Invert(two)} // Keeps the product.
 	mixing := &matrix{two, new(group.Scalar).Negate(one), one}                 // Keeps the row sums.
 	newOutputCase := func(equations string, alter func(output []byte)) ShuffleCheat {
-		return ShuffleCheat{ShuffleProver{Key: key, AlterOutput: alter}, equations, shuffle.ErrReencryptionEquation}
+		return ShuffleCheat{ShuffleProver{Key: key, AlterOutput: alter}, equations, wikstrom.ErrReencryptionEquation}
 	}
 	cases := map[string]ShuffleCheat{
-		"scales two rows":                 {ShuffleProver{Key: key, committed: scaling, applied: scaling}, "S1", shuffle.ErrCommitmentEquation},
-		"mixes two rows":                  {ShuffleProver{Key: key, committed: mixing, applied: mixing}, "S2", shuffle.ErrProductEquation},
-		"ignores its commitment":          {ShuffleProver{Key: key, applied: scaling}, "S3", shuffle.ErrCommitmentEquation},
-		"mixes rows and forges the chain": {ShuffleProver{Key: key, committed: mixing, applied: mixing, forgesChainEnd: true}, fmt.Sprint("S5/", rowCount-1), shuffle.ErrChainEquation},
+		"scales two rows":                 {ShuffleProver{Key: key, committed: scaling, applied: scaling}, "S1", wikstrom.ErrCommitmentEquation},
+		"mixes two rows":                  {ShuffleProver{Key: key, committed: mixing, applied: mixing}, "S2", wikstrom.ErrProductEquation},
+		"ignores its commitment":          {ShuffleProver{Key: key, applied: scaling}, "S3", wikstrom.ErrCommitmentEquation},
+		"mixes rows and forges the chain": {ShuffleProver{Key: key, committed: mixing, applied: mixing, forgesChainEnd: true}, fmt.Sprint("S5/", rowCount-1), wikstrom.ErrChainEquation},
 
 		"replaces a row": newOutputCase(allColumns, func(output []byte) { clear(GetRow(output, 1)) }),
 		"repeats a row":  newOutputCase(allColumns, func(output []byte) { copy(GetRow(output, 1), GetRow(output, 0)) }),

@@ -14,7 +14,7 @@ import (
 	"petrel.example/petrel/internal/crypto/elgamal"
 	"petrel.example/petrel/internal/crypto/fiatshamir"
 	"petrel.example/petrel/internal/crypto/group"
-	"petrel.example/petrel/internal/crypto/shuffle"
+	"petrel.example/petrel/internal/crypto/wikstrom"
 )
 
 var chainGenerator = batch.HashToPoint("petrel/v1/generator/chain")
@@ -36,7 +36,7 @@ func deriveRowGenerator(index int) *group.Point {
 	return batch.HashToPoint(string(binary.BigEndian.AppendUint64([]byte("petrel/v1/generator/row"), uint64(index))))
 }
 
-func deriveShuffleChallenges(key *elgamal.PublicKey, statement shuffle.Statement, proof []byte) (rowChallenges []group.Scalar, challenge *group.Scalar) {
+func deriveShuffleChallenges(key *elgamal.PublicKey, statement wikstrom.Statement, proof []byte) (rowChallenges []group.Scalar, challenge *group.Scalar) {
 	hashContent := func(data []byte) []byte { hash := contenthash.Sum(data); return hash[:] }
 	encodeInteger := func(value int) []byte { return binary.BigEndian.AppendUint64(nil, uint64(value)) }
 	count, keyPoints := statement.RowCount, key.GetPoints()
@@ -96,8 +96,8 @@ func (p ShuffleProver) buildOutput(input []byte, factors []group.Scalar) []byte 
 	return output
 }
 
-// Shuffle is like shuffle.Pool.Shuffle. Its time is quadratic in the row count.
-func (p ShuffleProver) Shuffle(statement shuffle.Statement, input []byte) shuffle.Result {
+// Shuffle is like wikstrom.Pool.Shuffle. Its time is quadratic in the row count.
+func (p ShuffleProver) Shuffle(statement wikstrom.Statement, input []byte) wikstrom.Result {
 	count := len(input) / elgamal.RowSize
 	factors, blinds, chainBlinds := batch.DrawScalars(count), batch.DrawScalars(count), batch.DrawScalars(count)
 	nonces, chainNonces, rowNonces := batch.DrawScalars(4), batch.DrawScalars(count), batch.DrawScalars(count)
@@ -162,11 +162,11 @@ func (p ShuffleProver) Shuffle(statement shuffle.Statement, input []byte) shuffl
 		appendResponse(&chainNonces[i], &chainBlinds[i])
 		appendResponse(&rowNonces[i], &permuted[i])
 	}
-	return shuffle.Result{Statement: statement, Output: published, Proof: proof}
+	return wikstrom.Result{Statement: statement, Output: published, Proof: proof}
 }
 
 // ListFailedEquations returns the name of each equation that does not hold.
-func ListFailedEquations(key *elgamal.PublicKey, input []byte, result shuffle.Result) (failed []string) {
+func ListFailedEquations(key *elgamal.PublicKey, input []byte, result wikstrom.Result) (failed []string) {
 	count := result.Statement.RowCount
 	points := cryptotest.Must(batch.DecodePoints(result.Proof[:96*count+416]))
 	commitments, chain, noncePoints := points[:count], points[count:3*count], points[3*count:]

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"petrel.example/petrel/internal/crypto/decrypt"
-	"petrel.example/petrel/internal/crypto/shuffle"
+	"petrel.example/petrel/internal/crypto/wikstrom"
 	"petrel.example/petrel/internal/machine"
 	"petrel.example/petrel/internal/machine/cascade"
 	"petrel.example/petrel/internal/peer/bulk"
@@ -54,7 +54,7 @@ type Config struct {
 // Mixer is the shell service for cascade jobs.
 type Mixer struct {
 	config  Config
-	pool    *shuffle.Pool
+	pool    *wikstrom.Pool
 	ctx     context.Context
 	cancel  context.CancelFunc
 	workers sync.WaitGroup
@@ -71,7 +71,7 @@ func New(config Config) *Mixer {
 	ctx, cancel := context.WithCancel(parallel.WithNiceness(context.Background(), criticalNiceness))
 	return &Mixer{
 		config:           config,
-		pool:             shuffle.NewPool(config.Committee.GetPublicKey()),
+		pool:             wikstrom.NewPool(config.Committee.GetPublicKey()),
 		ctx:              ctx,
 		cancel:           cancel,
 		rounds:           map[uint64]*round{},

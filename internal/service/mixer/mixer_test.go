@@ -10,7 +10,7 @@ import (
 	"petrel.example/petrel/internal/crypto/batch"
 	"petrel.example/petrel/internal/crypto/cryptotest"
 	"petrel.example/petrel/internal/crypto/elgamal"
-	"petrel.example/petrel/internal/crypto/shuffle"
+	"petrel.example/petrel/internal/crypto/wikstrom"
 	"petrel.example/petrel/internal/machine"
 	"petrel.example/petrel/internal/machine/cascade"
 	"petrel.example/petrel/internal/peer/bulk"
@@ -88,8 +88,8 @@ func (f *fixture) readList(hash protocol.Hash) []byte {
 }
 
 // shuffleAsPeer stores the files of stage as another operator would send them.
-func (f *fixture) shuffleAsPeer(stage protocol.Stage, alterations ...func(shuffle.Result)) protocol.Shuffle {
-	pool := shuffle.NewPool(keys.Committee.GetPublicKey())
+func (f *fixture) shuffleAsPeer(stage protocol.Stage, alterations ...func(wikstrom.Result)) protocol.Shuffle {
+	pool := wikstrom.NewPool(keys.Committee.GetPublicKey())
 	result := cryptotest.Must(pool.Shuffle(f.Context(), stage.ProofStatement(protocol.Hash{}), f.readList(stage.InputList)))
 	for _, alter := range alterations {
 		alter(result)
@@ -125,7 +125,7 @@ func TestRedoUsesFreshSecrets(t *testing.T) {
 		own := f.shuffleWithMixer(predecessor.Stage.NextStage(self))
 		expectResult[cascade.Done](f, f.absorbChain(predecessor, own))
 		input, output := f.readList(own.Stage.InputList), f.readList(own.Stage.OutputList)
-		for value := range slices.Chunk(slices.Concat(output, f.readFile(own.Proof, shuffle.GetProofSize(rowCount))), 32) {
+		for value := range slices.Chunk(slices.Concat(output, f.readFile(own.Proof, wikstrom.GetProofSize(rowCount))), 32) {
 			checkUnique("value", value)
 		}
 		inputPoints := cryptotest.Must(batch.DecodePoints(input))
@@ -141,7 +141,7 @@ func TestRedoUsesFreshSecrets(t *testing.T) {
 		}
 		checkUnique("permutation", permutation)
 	}
-	f.mixer.Start(cascade.Precompute{RowCount: 2 * shuffle.ChunkRowCount})
+	f.mixer.Start(cascade.Precompute{RowCount: 2 * wikstrom.ChunkRowCount})
 	first := f.shuffleAsPeer(f.input.FirstStage(1))
 	redoAfter(first)
 	redoAfter(f.shuffleAsPeer(f.input.FirstStage(3)))
@@ -152,7 +152,7 @@ func TestRedoUsesFreshSecrets(t *testing.T) {
 
 func TestUndecodableInputReleasesNoList(t *testing.T) {
 	f := newFixture(t)
-	predecessor := f.shuffleAsPeer(f.input.FirstStage(1), func(r shuffle.Result) { cryptotest.SetHighBit(r.Output[len(r.Output)-32:]) })
+	predecessor := f.shuffleAsPeer(f.input.FirstStage(1), func(r wikstrom.Result) { cryptotest.SetHighBit(r.Output[len(r.Output)-32:]) })
 	expectResult[cascade.Rejected](f, cascade.Shuffle{Task: f.newTask(), Stage: predecessor.Stage.NextStage(self)})
 }
 
@@ -160,7 +160,7 @@ func TestUndecodableInputReleasesNoList(t *testing.T) {
 // Only S4 involves s_4, so only the sums over those lists can find this fault.
 func TestOwnStageHidesNoInvalidNeighbor(t *testing.T) {
 	for _, cheater := range []int{1, 3} {
-		alterations := map[int][]func(shuffle.Result){cheater: {func(r shuffle.Result) { r.Proof[96*rowCount+512] ^= 1 }}}
+		alterations := map[int][]func(wikstrom.Result){cheater: {func(r wikstrom.Result) { r.Proof[96*rowCount+512] ^= 1 }}}
 		f := newFixture(t)
 		first := f.shuffleAsPeer(f.input.FirstStage(1), alterations[1]...)
 		own := f.shuffleWithMixer(first.Stage.NextStage(self))
@@ -175,7 +175,7 @@ func TestOwnStageHidesNoInvalidNeighbor(t *testing.T) {
 func TestOwnNameOnAnotherProofIsNotTrusted(t *testing.T) {
 	f := newFixture(t)
 	own := f.shuffleWithMixer(f.input.FirstStage(self))
-	own.Proof = cryptotest.Must(f.files.Put(1, bytes.Repeat([]byte{0xff}, int(shuffle.GetProofSize(rowCount))))).Hash
+	own.Proof = cryptotest.Must(f.files.Put(1, bytes.Repeat([]byte{0xff}, int(wikstrom.GetProofSize(rowCount))))).Hash
 	expectResult[cascade.Rejected](f, cascade.AbsorbProof{Task: f.newTask(), Shuffle: own})
 }
 

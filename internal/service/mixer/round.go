@@ -7,7 +7,7 @@ import (
 
 	"petrel.example/petrel/internal/crypto/decrypt"
 	"petrel.example/petrel/internal/crypto/elgamal"
-	"petrel.example/petrel/internal/crypto/shuffle"
+	"petrel.example/petrel/internal/crypto/wikstrom"
 	"petrel.example/petrel/internal/machine/cascade"
 	"petrel.example/petrel/internal/peer/bulk"
 	"petrel.example/petrel/internal/platform/parallel"
@@ -69,7 +69,7 @@ func getFileName(round uint64, file cascade.File) bulk.Name {
 	size := int64(file.RowCount) * elgamal.RowSize
 	switch file.Kind {
 	case cascade.ProofFile:
-		size = shuffle.GetProofSize(file.RowCount)
+		size = wikstrom.GetProofSize(file.RowCount)
 	case cascade.ShareFile:
 		size = decrypt.GetShareSize(file.RowCount)
 	}

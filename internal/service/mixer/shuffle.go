@@ -7,7 +7,7 @@ import (
 	"petrel.example/petrel/internal/crypto/batch"
 	"petrel.example/petrel/internal/crypto/contenthash"
 	"petrel.example/petrel/internal/crypto/elgamal"
-	"petrel.example/petrel/internal/crypto/shuffle"
+	"petrel.example/petrel/internal/crypto/wikstrom"
 	"petrel.example/petrel/internal/machine/cascade"
 	"petrel.example/petrel/internal/platform/parallel"
 	"petrel.example/petrel/protocol"
@@ -17,7 +17,7 @@ const chunkRowCount = contenthash.ChunkSize / elgamal.RowSize
 
 // preparedShuffler is an unused shuffler that precomputes while it awaits its turn.
 type preparedShuffler struct {
-	shuffler *shuffle.Shuffler
+	shuffler *wikstrom.Shuffler
 	rowCount int
 }
 
@@ -43,7 +43,7 @@ func (r *round) swapShuffler(next preparedShuffler) (previous preparedShuffler) 
 }
 
 // takeShuffler returns a shuffler that has seen no list.
-func (r *round) takeShuffler(rowCount int) (*shuffle.Shuffler, error) {
+func (r *round) takeShuffler(rowCount int) (*wikstrom.Shuffler, error) {
 	prepared := r.swapShuffler(preparedShuffler{})
 	if prepared.rowCount == rowCount {
 		return prepared.shuffler, nil
@@ -92,7 +92,7 @@ func (r *round) shuffleList(ctx context.Context, job cascade.Shuffle) (cascade.D
 }
 
 // shuffleRows shuffles each chunk of the input list as it arrives, and stores the output list.
-func (r *round) shuffleRows(ctx context.Context, shuffler *shuffle.Shuffler, stage protocol.Stage) (protocol.Hash, error) {
+func (r *round) shuffleRows(ctx context.Context, shuffler *wikstrom.Shuffler, stage protocol.Stage) (protocol.Hash, error) {
 	input, err := r.openFile(cascade.ListFile, stage.RowCount, stage.InputList)
 	if err != nil {
 		return protocol.Hash{}, err

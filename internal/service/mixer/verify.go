@@ -5,7 +5,7 @@ import (
 	"errors"
 	"slices"
 
-	"petrel.example/petrel/internal/crypto/shuffle"
+	"petrel.example/petrel/internal/crypto/wikstrom"
 	"petrel.example/petrel/internal/machine/cascade"
 	"petrel.example/petrel/internal/platform/parallel"
 	"petrel.example/petrel/protocol"
@@ -13,7 +13,7 @@ import (
 
 // absorbedChain is the partial verification of a chain, and its signed records.
 type absorbedChain struct {
-	*shuffle.Chain
+	*wikstrom.Chain
 	shuffles []protocol.Shuffle
 }
 
@@ -31,14 +31,14 @@ func (r *round) absorbProof(ctx context.Context, job cascade.AbsorbProof) (casca
 	if err := errors.Join(inputErr, outputErr, proofErr); err != nil {
 		return cascade.Done{}, err
 	}
-	parent := &absorbedChain{Chain: shuffle.NewChain(r.Committee.GetPublicKey(), input.List)}
+	parent := &absorbedChain{Chain: wikstrom.NewChain(r.Committee.GetPublicKey(), input.List)}
 	if stage.Position > 1 {
 		parent = r.getChain(stage.Parent)
 	}
 	shuffles := append(slices.Clip(parent.shuffles), job.Shuffle)
 	input.endPreload()
 	defer r.releaseList(input)
-	chain, err := parent.Append(parallel.WithNiceness(ctx, backgroundNiceness), shuffle.Stage{
+	chain, err := parent.Append(parallel.WithNiceness(ctx, backgroundNiceness), wikstrom.Stage{
 		Statement: stage.ProofStatement(r.NetworkID),
 		Output:    output.List,
 		Proof:     proof.NewReader(r.ctx),
@@ -65,7 +65,7 @@ func (r *round) verifyChain(ctx context.Context, job cascade.VerifyChain) (casca
 
 // blameStage turns an invalid stage into evidence and a rejection, and returns any other error unchanged.
 func (r *round) blameStage(ctx context.Context, err error, shuffles []protocol.Shuffle) error {
-	invalid, ok := errors.AsType[*shuffle.InvalidStageError](err)
+	invalid, ok := errors.AsType[*wikstrom.InvalidStageError](err)
 	if !ok {
 		return err
 	}

@@ -7,7 +7,7 @@ import (
 
 	"petrel.example/petrel/internal/crypto/decrypt"
 	"petrel.example/petrel/internal/crypto/elgamal"
-	"petrel.example/petrel/internal/crypto/shuffle"
+	"petrel.example/petrel/internal/crypto/wikstrom"
 	"petrel.example/petrel/internal/machine"
 	"petrel.example/petrel/internal/machine/cascade"
 	"petrel.example/petrel/protocol"
@@ -57,8 +57,8 @@ func TestBadShufflesAreLeftOut(t *testing.T) {
 	}{
 		"repeated row":        {listSize, repeatRow},
 		"non-canonical list":  {listSize, invalidatePoint},
-		"altered proof":       {shuffle.GetProofSize(rowCount), replacePoint},
-		"non-canonical proof": {shuffle.GetProofSize(rowCount), invalidatePoint},
+		"altered proof":       {wikstrom.GetProofSize(rowCount), replacePoint},
+		"non-canonical proof": {wikstrom.GetProofSize(rowCount), invalidatePoint},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := startCluster(t)

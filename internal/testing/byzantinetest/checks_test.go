@@ -9,7 +9,7 @@ import (
 
 	"petrel.example/petrel/client"
 	"petrel.example/petrel/internal/crypto/elgamal"
-	"petrel.example/petrel/internal/crypto/shuffle"
+	"petrel.example/petrel/internal/crypto/wikstrom"
 	"petrel.example/petrel/internal/machine"
 	"petrel.example/petrel/internal/machine/agreement"
 	"petrel.example/petrel/internal/machine/cascade"
@@ -104,9 +104,9 @@ func (c *cluster) checkChain(share protocol.Share, inputList protocol.Hash) {
 	var shufflers machine.OperatorSet
 	list := share.List
 	for record, ok := shuffles[share.Stage]; ok; record, ok = shuffles[record.Stage.Parent] {
-		stage := shuffle.Stage{Statement: record.Stage.ProofStatement(c.network.ID), Output: openList(list), Proof: openFile(record.Proof, shuffle.GetProofSize(share.RowCount))}
+		stage := wikstrom.Stage{Statement: record.Stage.ProofStatement(c.network.ID), Output: openList(list), Proof: openFile(record.Proof, wikstrom.GetProofSize(share.RowCount))}
 		list = record.Stage.InputList
-		if err := shuffle.Verify(c.Context(), c.network.Committee.GetPublicKey(), openList(list), stage); err != nil {
+		if err := wikstrom.Verify(c.Context(), c.network.Committee.GetPublicKey(), openList(list), stage); err != nil {
 			c.Fatalf("P5: operator %d released a share for an invalid chain: %v", share.Operator, err)
 		}
 		shufflers.Add(record.Stage.Operator)

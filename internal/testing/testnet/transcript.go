@@ -10,7 +10,7 @@ import (
 	"petrel.example/petrel/internal/crypto/cryptotest"
 	"petrel.example/petrel/internal/crypto/decrypt"
 	"petrel.example/petrel/internal/crypto/elgamal"
-	"petrel.example/petrel/internal/crypto/shuffle"
+	"petrel.example/petrel/internal/crypto/wikstrom"
 	"petrel.example/petrel/protocol"
 )
 
@@ -167,7 +167,7 @@ func (t *Transcript) GetNextStage(operator int) (protocol.Stage, []byte) {
 
 // ShuffleList returns an honest shuffle of input for stage, and its proof.
 func (n *Network) ShuffleList(stage protocol.Stage, input []byte) (list, proof []byte) {
-	result := cryptotest.Must(shuffle.NewPool(n.Committee.GetPublicKey()).Shuffle(context.Background(), stage.ProofStatement(n.ID), input))
+	result := cryptotest.Must(wikstrom.NewPool(n.Committee.GetPublicKey()).Shuffle(context.Background(), stage.ProofStatement(n.ID), input))
 	return result.Output, result.Proof
 }
 

@@ -18,7 +18,7 @@ import (
 	"petrel.example/petrel/internal/crypto/decrypt"
 	"petrel.example/petrel/internal/crypto/elgamal"
 	"petrel.example/petrel/internal/crypto/group"
-	"petrel.example/petrel/internal/crypto/shuffle"
+	"petrel.example/petrel/internal/crypto/wikstrom"
 )
 
 // MaxRowCount is the largest supported run. A run holds all its data in memory.
@@ -93,7 +93,7 @@ type round struct {
 	payloads    []elgamal.Payload
 	encryptions []elgamal.Encryption
 	input       []byte
-	shuffled    shuffle.Result
+	shuffled    wikstrom.Result
 	shares      []decrypt.Share
 	outputs     []elgamal.Payload
 }
@@ -112,11 +112,11 @@ func (r *round) verifyEncryptions(context.Context) error {
 
 // shuffleInput includes the generators, all precomputation, both list hashes and the proof.
 func (r *round) shuffleInput(ctx context.Context) (err error) {
-	pool := shuffle.NewPool(r.keys.Committee.GetPublicKey())
+	pool := wikstrom.NewPool(r.keys.Committee.GetPublicKey())
 	if err := pool.Grow(ctx, len(r.payloads)); err != nil {
 		return err
 	}
-	r.shuffled, err = pool.Shuffle(ctx, shuffle.Statement{Position: 1, Prover: 1}, r.input)
+	r.shuffled, err = pool.Shuffle(ctx, wikstrom.Statement{Position: 1, Prover: 1}, r.input)
 	return err
 }
 
@@ -124,8 +124,8 @@ func (r *round) shuffleInput(ctx context.Context) (err error) {
 func (r *round) verifyShuffle(ctx context.Context) error {
 	statement := r.shuffled.Statement
 	statement.InputHash, statement.OutputHash = contenthash.Sum(r.input), contenthash.Sum(r.shuffled.Output)
-	stage := shuffle.Stage{Statement: statement, Output: r.openOutput(), Proof: bytes.NewReader(r.shuffled.Proof)}
-	return shuffle.Verify(ctx, r.keys.Committee.GetPublicKey(), cryptotest.OpenList(r.input), stage)
+	stage := wikstrom.Stage{Statement: statement, Output: r.openOutput(), Proof: bytes.NewReader(r.shuffled.Proof)}
+	return wikstrom.Verify(ctx, r.keys.Committee.GetPublicKey(), cryptotest.OpenList(r.input), stage)
 }
 
 func (r *round) openOutput() *elgamal.List { return cryptotest.OpenList(r.shuffled.Output) }

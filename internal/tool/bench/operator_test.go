@@ -10,7 +10,7 @@ import (
 	"petrel.example/petrel/internal/crypto/cryptotest"
 	"petrel.example/petrel/internal/crypto/elgamal"
 	"petrel.example/petrel/internal/crypto/group"
-	"petrel.example/petrel/internal/crypto/shuffle"
+	"petrel.example/petrel/internal/crypto/wikstrom"
 	"petrel.example/petrel/internal/platform/parallel"
 )
 
@@ -33,25 +33,25 @@ func BenchmarkOperatorSteps(b *testing.B) {
 	runStep("", state.encryptPayloads)
 	runStep("", state.shuffleInput)
 	first, input := state.shuffled, state.openOutput()
-	prefix := cryptotest.Must(shuffle.NewChain(key, cryptotest.OpenList(state.input)).Append(b.Context(),
-		shuffle.Stage{Statement: first.Statement, Output: input, Proof: bytes.NewReader(first.Proof)}))
+	prefix := cryptotest.Must(wikstrom.NewChain(key, cryptotest.OpenList(state.input)).Append(b.Context(),
+		wikstrom.Stage{Statement: first.Statement, Output: input, Proof: bytes.NewReader(first.Proof)}))
 
 	for b.Loop() {
-		var shuffler *shuffle.Shuffler
-		var chain *shuffle.Chain
-		pool, second := shuffle.NewPool(key), &state.shuffled
+		var shuffler *wikstrom.Shuffler
+		var chain *wikstrom.Chain
+		pool, second := wikstrom.NewPool(key), &state.shuffled
 		runStep("precompute", func(ctx context.Context) error { return pool.Grow(ctx, rowCount) })
 		runStep("commit", func(ctx context.Context) error {
 			shuffler = cryptotest.Must(pool.NewShuffler(rowCount))
 			return shuffler.Precompute(ctx)
 		})
 		runStep("hop", func(ctx context.Context) error {
-			return parallel.ForBlocks(ctx, rowCount, shuffle.ChunkRowCount, func(_, start, end int) error {
+			return parallel.ForBlocks(ctx, rowCount, wikstrom.ChunkRowCount, func(_, start, end int) error {
 				return shuffler.AddRows(start, first.Output[start*elgamal.RowSize:end*elgamal.RowSize])
 			})
 		})
 		second.Output = cryptotest.Must(shuffler.Finish())
-		second.Statement = shuffle.Statement{RowCount: rowCount, InputHash: first.Statement.OutputHash, OutputHash: contenthash.Sum(second.Output)}
+		second.Statement = wikstrom.Statement{RowCount: rowCount, InputHash: first.Statement.OutputHash, OutputHash: contenthash.Sum(second.Output)}
 		runStep("prove", func(ctx context.Context) (err error) {
 			second.Proof, err = shuffler.Prove(ctx, second.Statement)
 			return err
@@ -60,7 +60,7 @@ func BenchmarkOperatorSteps(b *testing.B) {
 		runStep("", input.Preload)
 		runStep("preload", output.Preload)
 		runStep("absorb", func(ctx context.Context) (err error) {
-			chain, err = prefix.Append(ctx, shuffle.Stage{Statement: second.Statement, Output: output, Proof: bytes.NewReader(second.Proof)})
+			chain, err = prefix.Append(ctx, wikstrom.Stage{Statement: second.Statement, Output: output, Proof: bytes.NewReader(second.Proof)})
 			return err
 		})
 		runStep("verify", chain.Verify)

@@ -1,4 +1,4 @@
-package shuffle_test
+package wikstrom_test
 
 import (
 	"bytes"
@@ -14,11 +14,11 @@ import (
 	"petrel.example/petrel/internal/crypto/elgamal"
 	"petrel.example/petrel/internal/crypto/group"
 	"petrel.example/petrel/internal/crypto/prooftest"
-	"petrel.example/petrel/internal/crypto/shuffle"
+	"petrel.example/petrel/internal/crypto/wikstrom"
 )
 
 // runCascade shuffles input stageCount times, with cheats at their positions.
-func runCascade(input []byte, stageCount int, cheats map[int]prooftest.ShuffleProver) (results []shuffle.Result) {
+func runCascade(input []byte, stageCount int, cheats map[int]prooftest.ShuffleProver) (results []wikstrom.Result) {
 	for position := 1; position <= stageCount; position++ {
 		if prover, ok := cheats[position]; ok {
 			results = append(results, prover.Shuffle(newStatement(position), input))
@@ -30,8 +30,8 @@ func runCascade(input []byte, stageCount int, cheats map[int]prooftest.ShufflePr
 	return results
 }
 
-func verifyCascade(input []byte, results []shuffle.Result, trustedPositions ...int) (err error) {
-	chain := shuffle.NewChain(publicKey, cryptotest.OpenList(input))
+func verifyCascade(input []byte, results []wikstrom.Result, trustedPositions ...int) (err error) {
+	chain := wikstrom.NewChain(publicKey, cryptotest.OpenList(input))
 	for _, result := range results {
 		stage := openStage(result)
 		if slices.Contains(trustedPositions, result.Statement.Position) {
@@ -51,7 +51,7 @@ func TestChainNamesTheFirstCheatingProver(t *testing.T) {
 	for position := 1; position <= 5; position++ {
 		results := runCascade(input, 5, map[int]prooftest.ShuffleProver{position: alteringProver, position + 2: alteringProver})
 		for _, trustedPosition := range []int{0, position - 1, position + 1} {
-			checkBlame(t, verifyCascade(input, results, trustedPosition), newStatement(position), shuffle.ErrReencryptionEquation)
+			checkBlame(t, verifyCascade(input, results, trustedPosition), newStatement(position), wikstrom.ErrReencryptionEquation)
 		}
 	}
 }
@@ -67,7 +67,7 @@ func TestChainNamesTheProducerOfAnInvalidRow(t *testing.T) {
 
 func TestOppositeErrorsInTwoStagesDoNotCancel(t *testing.T) {
 	input := newRandomList(2)
-	for index, cause := range map[int]error{0: shuffle.ErrCommitmentEquation, 2: shuffle.ErrCommitmentEquation, 4: shuffle.ErrReencryptionEquation} {
+	for index, cause := range map[int]error{0: wikstrom.ErrCommitmentEquation, 2: wikstrom.ErrCommitmentEquation, 4: wikstrom.ErrReencryptionEquation} {
 		addError := func(point *group.Point) prooftest.ShuffleProver {
 			return prooftest.ShuffleProver{Key: publicKey, AlterPoints: func(_, points []byte) { cryptotest.AddToPoint(points[32*index:], point) }}
 		}
@@ -81,22 +81,22 @@ func TestSplicedChainsAreRejected(t *testing.T) {
 	first, second := runCascade(input, 4, nil), runCascade(input, 4, nil)
 	for boundary := 1; boundary < 4; boundary++ {
 		spliced := slices.Concat(first[:boundary], second[boundary:])
-		if err := verifyCascade(input, spliced); err != shuffle.ErrBrokenLink {
+		if err := verifyCascade(input, spliced); err != wikstrom.ErrBrokenLink {
 			t.Errorf("boundary %d: got %v, expected ErrBrokenLink", boundary, err)
 		}
 		spliced[boundary].Statement.InputHash = first[boundary-1].Statement.OutputHash
-		checkBlame(t, verifyCascade(input, spliced), newStatement(boundary+1), shuffle.ErrChainEquation)
+		checkBlame(t, verifyCascade(input, spliced), newStatement(boundary+1), wikstrom.ErrChainEquation)
 	}
 }
 
 func TestPrefixCanBeExtendedTwice(t *testing.T) {
 	input := newRandomList(3)
 	first := shuffleList(1, input)
-	prefix := cryptotest.Must(shuffle.NewChain(publicKey, cryptotest.OpenList(input)).Append(t.Context(), openStage(first)))
+	prefix := cryptotest.Must(wikstrom.NewChain(publicKey, cryptotest.OpenList(input)).Append(t.Context(), openStage(first)))
 	invalid := cryptotest.Must(prefix.Append(t.Context(), openStage(alteringProver.Shuffle(newStatement(2), first.Output))))
-	checkBlame(t, invalid.Verify(t.Context()), newStatement(2), shuffle.ErrReencryptionEquation)
+	checkBlame(t, invalid.Verify(t.Context()), newStatement(2), wikstrom.ErrReencryptionEquation)
 	redone := cryptotest.Must(prefix.Append(t.Context(), openStage(shuffleList(2, first.Output))))
-	for _, chain := range []*shuffle.Chain{redone, prefix, redone} {
+	for _, chain := range []*wikstrom.Chain{redone, prefix, redone} {
 		if err := chain.Verify(t.Context()); err != nil {
 			t.Error(err)
 		}
@@ -124,13 +124,13 @@ func (r countingReader) ReadAt(data []byte, offset int64) (int, error) {
 }
 
 func TestChainReadsEachListOnce(t *testing.T) {
-	const rowCount, stageCount = shuffle.ChunkRowCount + 1, 3
+	const rowCount, stageCount = wikstrom.ChunkRowCount + 1, 3
 	var byteCount atomic.Int64
 	openList := func(data []byte) *elgamal.List {
 		return elgamal.NewList(countingReader{bytes.NewReader(data), &byteCount}, rowCount)
 	}
 	input := make([]byte, rowCount*elgamal.RowSize)
-	chain := shuffle.NewChain(publicKey, openList(input))
+	chain := wikstrom.NewChain(publicKey, openList(input))
 	for _, result := range runCascade(input, stageCount, nil) {
 		stage := openStage(result)
 		stage.Output = openList(result.Output)

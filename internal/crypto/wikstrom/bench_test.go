@@ -1,16 +1,16 @@
-package shuffle_test
+package wikstrom_test
 
 import (
 	"testing"
 
-	"petrel.example/petrel/internal/crypto/shuffle"
+	"petrel.example/petrel/internal/crypto/wikstrom"
 )
 
 const benchmarkRowCount = 60000
 
 func BenchmarkPrecompute(b *testing.B) {
 	for b.Loop() {
-		if err := shuffle.NewPool(publicKey).Grow(b.Context(), benchmarkRowCount); err != nil {
+		if err := wikstrom.NewPool(publicKey).Grow(b.Context(), benchmarkRowCount); err != nil {
 			b.Fatal(err)
 		}
 	}

@@ -1,4 +1,4 @@
-package shuffle_test
+package wikstrom_test
 
 import (
 	"bytes"
@@ -16,7 +16,7 @@ import (
 	"petrel.example/petrel/internal/crypto/cryptotest"
 	"petrel.example/petrel/internal/crypto/elgamal"
 	"petrel.example/petrel/internal/crypto/prooftest"
-	"petrel.example/petrel/internal/crypto/shuffle"
+	"petrel.example/petrel/internal/crypto/wikstrom"
 )
 
 var (
@@ -26,28 +26,28 @@ var (
 )
 
 // newStatement returns a statement whose prover is 10 + position.
-func newStatement(position int) shuffle.Statement {
-	return shuffle.Statement{NetworkID: [32]byte{1}, Round: 2, InputRoot: [32]byte{3}, Position: position, Prover: 10 + position}
+func newStatement(position int) wikstrom.Statement {
+	return wikstrom.Statement{NetworkID: [32]byte{1}, Round: 2, InputRoot: [32]byte{3}, Position: position, Prover: 10 + position}
 }
 
 func newRandomList(rowCount int) []byte { return keys.EncryptList(cryptotest.DrawPayloads(rowCount)) }
 
-func shuffleList(position int, input []byte) shuffle.Result {
-	return cryptotest.Must(shuffle.NewPool(publicKey).Shuffle(context.Background(), newStatement(position), input))
+func shuffleList(position int, input []byte) wikstrom.Result {
+	return cryptotest.Must(wikstrom.NewPool(publicKey).Shuffle(context.Background(), newStatement(position), input))
 }
 
-func openStage(result shuffle.Result) shuffle.Stage {
-	return shuffle.Stage{Statement: result.Statement, Output: cryptotest.OpenList(result.Output), Proof: bytes.NewReader(result.Proof)}
+func openStage(result wikstrom.Result) wikstrom.Stage {
+	return wikstrom.Stage{Statement: result.Statement, Output: cryptotest.OpenList(result.Output), Proof: bytes.NewReader(result.Proof)}
 }
 
-func verifyResult(input []byte, result shuffle.Result) error {
-	return shuffle.Verify(context.Background(), publicKey, cryptotest.OpenList(input), openStage(result))
+func verifyResult(input []byte, result wikstrom.Result) error {
+	return wikstrom.Verify(context.Background(), publicKey, cryptotest.OpenList(input), openStage(result))
 }
 
 // checkBlame checks that err names the prover of statement, for cause.
-func checkBlame(t *testing.T, err error, statement shuffle.Statement, cause error) {
+func checkBlame(t *testing.T, err error, statement wikstrom.Statement, cause error) {
 	t.Helper()
-	if expected := (&shuffle.InvalidStageError{Position: statement.Position, Prover: statement.Prover, Cause: cause}); !reflect.DeepEqual(err, expected) {
+	if expected := (&wikstrom.InvalidStageError{Position: statement.Position, Prover: statement.Prover, Cause: cause}); !reflect.DeepEqual(err, expected) {
 		t.Errorf("got %v, expected %v", err, expected)
 	}
 }
@@ -81,11 +81,11 @@ func TestOppositeErrorsInEquationsDoNotCancel(t *testing.T) {
 	}
 	alterChain := prooftest.ShuffleProver{Key: publicKey, AlterPoints: func(chain, _ []byte) { cryptotest.AddOppositeErrors(chain[32:], chain[96:]) }}
 	for _, test := range []prooftest.ShuffleCheat{
-		{Prover: alterNoncePoints(0, 2), Equations: "S1 S3", Cause: shuffle.ErrCommitmentEquation},
-		{Prover: alterNoncePoints(0, 1), Equations: "S1 S2", Cause: shuffle.ErrProductEquation},
-		{Prover: alterNoncePoints(2, 3), Equations: "S3 S4/0", Cause: shuffle.ErrCommitmentEquation},
-		{Prover: alterNoncePoints(4, 5), Equations: "S4/1 S4/2", Cause: shuffle.ErrReencryptionEquation},
-		{Prover: alterChain, Equations: "S5/0 S5/1", Cause: shuffle.ErrChainEquation},
+		{Prover: alterNoncePoints(0, 2), Equations: "S1 S3", Cause: wikstrom.ErrCommitmentEquation},
+		{Prover: alterNoncePoints(0, 1), Equations: "S1 S2", Cause: wikstrom.ErrProductEquation},
+		{Prover: alterNoncePoints(2, 3), Equations: "S3 S4/0", Cause: wikstrom.ErrCommitmentEquation},
+		{Prover: alterNoncePoints(4, 5), Equations: "S4/1 S4/2", Cause: wikstrom.ErrReencryptionEquation},
+		{Prover: alterChain, Equations: "S5/0 S5/1", Cause: wikstrom.ErrChainEquation},
 	} {
 		checkCheatingProver(t, test)
 	}
@@ -104,13 +104,13 @@ func TestPlainAndFastImplementationsAgree(t *testing.T) {
 func TestChallengesBindEveryField(t *testing.T) {
 	input := newRandomList(3)
 	result := shuffleList(1, input)
-	original := shuffle.DeriveChallenges(publicKey, result.Statement, result.Proof)
+	original := wikstrom.DeriveChallenges(publicKey, result.Statement, result.Proof)
 	checkChanged := func(name string, challenges [2]string, isSeedChanged bool) {
 		if (challenges[0] != original[0]) != isSeedChanged || challenges[1] == original[1] {
 			t.Errorf("the challenges do not bind %s", name)
 		}
 	}
-	for field := range reflect.TypeFor[shuffle.Statement]().Fields() {
+	for field := range reflect.TypeFor[wikstrom.Statement]().Fields() {
 		statement := result.Statement
 		switch value := reflect.ValueOf(&statement).Elem().FieldByIndex(field.Index); {
 		case value.CanInt():
@@ -118,13 +118,13 @@ func TestChallengesBindEveryField(t *testing.T) {
 		default:
 			value.SetZero()
 		}
-		checkChanged(field.Name, shuffle.DeriveChallenges(publicKey, statement, result.Proof), true)
+		checkChanged(field.Name, wikstrom.DeriveChallenges(publicKey, statement, result.Proof), true)
 	}
-	checkChanged("the key", shuffle.DeriveChallenges(cryptotest.DealKeys(1).Committee.GetPublicKey(), result.Statement, result.Proof), true)
+	checkChanged("the key", wikstrom.DeriveChallenges(cryptotest.DealKeys(1).Committee.GetPublicKey(), result.Statement, result.Proof), true)
 	for offset := range 96*3 + 416 {
 		proof := bytes.Clone(result.Proof)
 		proof[offset] ^= 1
-		checkChanged(fmt.Sprint("proof byte ", offset), shuffle.DeriveChallenges(publicKey, result.Statement, proof), offset < 32*3)
+		checkChanged(fmt.Sprint("proof byte ", offset), wikstrom.DeriveChallenges(publicKey, result.Statement, proof), offset < 32*3)
 	}
 }
 
@@ -132,13 +132,13 @@ func TestNonCanonicalEncodingsAreRejected(t *testing.T) {
 	input := newRandomList(3)
 	result := shuffleList(1, input)
 	for offset := 0; offset < len(result.Proof); offset += 32 {
-		altered := shuffle.Result{Statement: result.Statement, Output: result.Output, Proof: bytes.Clone(result.Proof)}
+		altered := wikstrom.Result{Statement: result.Statement, Output: result.Output, Proof: bytes.Clone(result.Proof)}
 		if offset < 96*3+416 {
 			cryptotest.SetHighBit(altered.Proof[offset:])
 		} else {
 			cryptotest.AddGroupOrder(altered.Proof[offset:])
 		}
-		checkBlame(t, verifyResult(input, altered), result.Statement, shuffle.ErrInvalidEncoding)
+		checkBlame(t, verifyResult(input, altered), result.Statement, wikstrom.ErrInvalidEncoding)
 	}
 	cryptotest.SetHighBit(prooftest.GetRow(result.Output, 2))
 	checkBlame(t, verifyResult(input, result), result.Statement, &elgamal.InvalidRowError{Row: 2})
@@ -149,8 +149,8 @@ func TestLocalErrorsBlameNobody(t *testing.T) {
 	result := shuffleList(1, input)
 	checkError := func(ctx context.Context, input, output, proof io.ReaderAt, expected error) {
 		t.Helper()
-		err := shuffle.Verify(ctx, publicKey, elgamal.NewList(input, 3), shuffle.Stage{Statement: result.Statement, Output: elgamal.NewList(output, 3), Proof: proof})
-		if _, isBlamed := errors.AsType[*shuffle.InvalidStageError](err); isBlamed || !errors.Is(err, expected) {
+		err := wikstrom.Verify(ctx, publicKey, elgamal.NewList(input, 3), wikstrom.Stage{Statement: result.Statement, Output: elgamal.NewList(output, 3), Proof: proof})
+		if _, isBlamed := errors.AsType[*wikstrom.InvalidStageError](err); isBlamed || !errors.Is(err, expected) {
 			t.Errorf("got %v, expected %v without blame", err, expected)
 		}
 	}
@@ -195,9 +195,9 @@ func FuzzVerify(f *testing.F) {
 	f.Add(uint(31), []byte{0x80})
 	f.Add(uint(640), []byte{1})
 	f.Fuzz(func(t *testing.T, offset uint, mask []byte) {
-		altered := shuffle.Result{Statement: result.Statement, Output: result.Output, Proof: cryptotest.ApplyMask(result.Proof, offset, mask)}
+		altered := wikstrom.Result{Statement: result.Statement, Output: result.Output, Proof: cryptotest.ApplyMask(result.Proof, offset, mask)}
 		err := verifyResult(input, altered)
-		_, isBlamed := errors.AsType[*shuffle.InvalidStageError](err)
+		_, isBlamed := errors.AsType[*wikstrom.InvalidStageError](err)
 		if isAltered := !bytes.Equal(altered.Proof, result.Proof); isBlamed != isAltered || (err != nil) != isAltered {
 			t.Fatalf("got %v for a proof with isAltered = %t", err, isAltered)
 		}

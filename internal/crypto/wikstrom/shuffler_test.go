@@ -1,4 +1,4 @@
-package shuffle_test
+package wikstrom_test
 
 import (
 	"bytes"
@@ -18,21 +18,21 @@ import (
 	"petrel.example/petrel/internal/crypto/elgamal"
 	"petrel.example/petrel/internal/crypto/field/fieldtest"
 	"petrel.example/petrel/internal/crypto/group"
-	"petrel.example/petrel/internal/crypto/shuffle"
+	"petrel.example/petrel/internal/crypto/wikstrom"
 )
 
-func newShuffler(rowCount int) *shuffle.Shuffler {
-	return cryptotest.Must(shuffle.NewPool(publicKey).NewShuffler(rowCount))
+func newShuffler(rowCount int) *wikstrom.Shuffler {
+	return cryptotest.Must(wikstrom.NewPool(publicKey).NewShuffler(rowCount))
 }
 
 func TestGeneratorsArePinned(t *testing.T) {
-	generators := cryptotest.Must(shuffle.GetRowGenerators(t.Context(), 20000))
+	generators := cryptotest.Must(wikstrom.GetRowGenerators(t.Context(), 20000))
 	var points group.Matrix
 	points.Load([]group.CompactPoint{generators[0], generators[19999]}, 1)
 	const expected = "58ae970cc5e7b70b56309c6723b9e60d972eff3e70b29801b7487a9271534d51" + // H_0
 		"2c32a3db7161244b937ef45859c4728939bfdba8464f715eb5e3aefca6552a60" + // H_19999
 		"2a55d48a070d6b6fefb0e1b172077be2b40b64613607f0bead39f79d54970438" // H
-	if encoding := hex.EncodeToString(batch.EncodePoints(append(points.GetPoints(), shuffle.ChainGenerator)...)); encoding != expected {
+	if encoding := hex.EncodeToString(batch.EncodePoints(append(points.GetPoints(), wikstrom.ChainGenerator)...)); encoding != expected {
 		t.Fatalf("got generators %s, expected %s", encoding, expected)
 	}
 }
@@ -43,7 +43,7 @@ func TestShuffleKeepsThePayloads(t *testing.T) {
 		payloads[0], payloads[rowCount/2] = elgamal.Payload{}, elgamal.Payload(bytes.Repeat([]byte{0xff}, elgamal.PayloadSize))
 		input := keys.EncryptList(payloads)
 		result := shuffleList(1, input)
-		if err := verifyResult(input, result); err != nil || int64(len(result.Proof)) != shuffle.GetProofSize(rowCount) {
+		if err := verifyResult(input, result); err != nil || int64(len(result.Proof)) != wikstrom.GetProofSize(rowCount) {
 			t.Errorf("%d rows: got %v for a proof of %d bytes", rowCount, err, len(result.Proof))
 		}
 		if !slices.Equal(cryptotest.SortPayloads(keys.DecryptList(result.Output)), cryptotest.SortPayloads(payloads)) {
@@ -54,7 +54,7 @@ func TestShuffleKeepsThePayloads(t *testing.T) {
 
 func TestIdentityAndEqualRowsAtChunkBoundaries(t *testing.T) {
 	rows := slices.Concat(make([]byte, elgamal.RowSize), newRandomList(2))
-	for _, rowCount := range []int{1, shuffle.ChunkRowCount - 1, shuffle.ChunkRowCount, shuffle.ChunkRowCount + 1} {
+	for _, rowCount := range []int{1, wikstrom.ChunkRowCount - 1, wikstrom.ChunkRowCount, wikstrom.ChunkRowCount + 1} {
 		input := bytes.Repeat(rows, rowCount)[:rowCount*elgamal.RowSize]
 		if err := verifyResult(input, shuffleList(1, input)); err != nil {
 			t.Errorf("%d rows: %v", rowCount, err)
@@ -63,16 +63,16 @@ func TestIdentityAndEqualRowsAtChunkBoundaries(t *testing.T) {
 }
 
 func TestConcurrentChunksWithPartialPrecomputation(t *testing.T) {
-	const rowCount = 2*shuffle.ChunkRowCount + 5
+	const rowCount = 2*wikstrom.ChunkRowCount + 5
 	input := bytes.Repeat(newRandomList(13), rowCount/13)
-	pool := shuffle.NewPool(publicKey)
+	pool := wikstrom.NewPool(publicKey)
 	if err := pool.Grow(t.Context(), 1); err != nil {
 		t.Fatal(err)
 	}
 	shuffler := cryptotest.Must(pool.NewShuffler(rowCount))
 	var calls errgroup.Group
 	calls.Go(func() error { return shuffler.Precompute(t.Context()) })
-	calls.Go(func() error { return shuffler.AddRows(shuffle.ChunkRowCount, input[contenthash.ChunkSize:]) })
+	calls.Go(func() error { return shuffler.AddRows(wikstrom.ChunkRowCount, input[contenthash.ChunkSize:]) })
 	calls.Go(func() error { return shuffler.AddRows(0, input[:contenthash.ChunkSize]) })
 	if err := calls.Wait(); err != nil {
 		t.Fatal(err)
@@ -85,17 +85,17 @@ func TestConcurrentChunksWithPartialPrecomputation(t *testing.T) {
 	result := finishShuffle(t, shuffler, input)
 	stage := openStage(result)
 	stage.Output = outputList
-	if err := shuffle.Verify(t.Context(), publicKey, inputList, stage); err != nil {
+	if err := wikstrom.Verify(t.Context(), publicKey, inputList, stage); err != nil {
 		t.Errorf("with preloaded lists: %v", err)
 	}
 }
 
 // finishShuffle proves and verifies a shuffle to which all of input was added.
-func finishShuffle(t *testing.T, shuffler *shuffle.Shuffler, input []byte) shuffle.Result {
+func finishShuffle(t *testing.T, shuffler *wikstrom.Shuffler, input []byte) wikstrom.Result {
 	t.Helper()
 	output := cryptotest.Must(shuffler.Finish())
-	statement := shuffle.Statement{RowCount: len(input) / elgamal.RowSize, InputHash: contenthash.Sum(input), OutputHash: contenthash.Sum(output)}
-	result := shuffle.Result{Statement: statement, Output: output, Proof: cryptotest.Must(shuffler.Prove(t.Context(), statement))}
+	statement := wikstrom.Statement{RowCount: len(input) / elgamal.RowSize, InputHash: contenthash.Sum(input), OutputHash: contenthash.Sum(output)}
+	result := wikstrom.Result{Statement: statement, Output: output, Proof: cryptotest.Must(shuffler.Prove(t.Context(), statement))}
 	if err := verifyResult(input, result); err != nil {
 		t.Error(err)
 	}
@@ -103,8 +103,8 @@ func finishShuffle(t *testing.T, shuffler *shuffle.Shuffler, input []byte) shuff
 }
 
 func TestProverWipesItsWorkspaces(t *testing.T) {
-	cryptotest.Must(shuffle.GetRowGenerators(t.Context(), 4)) // Leaves public bytes in a workspace.
-	fieldtest.ExpectWipedPool(t, shuffle.Workspaces)
+	cryptotest.Must(wikstrom.GetRowGenerators(t.Context(), 4)) // Leaves public bytes in a workspace.
+	fieldtest.ExpectWipedPool(t, wikstrom.Workspaces)
 	shuffleList(1, newRandomList(4))
 }
 
@@ -122,7 +122,7 @@ func TestProveConsumesAndWipesTheSecrets(t *testing.T) {
 	_, proveErr := shuffler.Prove(t.Context(), result.Statement)
 	_, finishErr := shuffler.Finish()
 	for i, err := range []error{proveErr, finishErr, shuffler.AddRows(0, input), shuffler.Precompute(t.Context())} {
-		if err != shuffle.ErrConsumed {
+		if err != wikstrom.ErrConsumed {
 			t.Errorf("call %d: got %v, expected ErrConsumed", i, err)
 		}
 	}
@@ -135,15 +135,15 @@ func TestCancelledProofConsumesTheSecrets(t *testing.T) {
 	}
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
-	for _, expected := range []error{context.Canceled, shuffle.ErrConsumed} {
-		if _, err := shuffler.Prove(ctx, shuffle.Statement{RowCount: 1}); err != expected {
+	for _, expected := range []error{context.Canceled, wikstrom.ErrConsumed} {
+		if _, err := shuffler.Prove(ctx, wikstrom.Statement{RowCount: 1}); err != expected {
 			t.Errorf("got %v, expected %v", err, expected)
 		}
 	}
 }
 
 func TestNoOutputUnlessEveryRowWasAddedOnce(t *testing.T) {
-	const rowCount = shuffle.ChunkRowCount + 1
+	const rowCount = wikstrom.ChunkRowCount + 1
 	firstChunk, lastRow := make([]byte, contenthash.ChunkSize), make([]byte, elgamal.RowSize)
 	for _, test := range []struct {
 		firstRow int
@@ -151,23 +151,23 @@ func TestNoOutputUnlessEveryRowWasAddedOnce(t *testing.T) {
 		expected string
 	}{
 		{0, nil, "<nil>"},
-		{shuffle.ChunkRowCount, lastRow, "shuffle: not every input row was added exactly once: row 576 is repeated"},
+		{wikstrom.ChunkRowCount, lastRow, "shuffle: not every input row was added exactly once: row 576 is repeated"},
 		{0, slices.Concat([]byte{1}, firstChunk[1:]), "list row 0 holds a point that is not canonically encoded"},
 		{0, lastRow, "shuffle: 320 bytes at firstRow 0 are not whole chunks of a list of 577 rows"},
 		{0, firstChunk[1:], "shuffle: 184319 bytes at firstRow 0 are not whole chunks of a list of 577 rows"},
 		{1, firstChunk, "shuffle: 184320 bytes at firstRow 1 are not whole chunks of a list of 577 rows"},
-		{shuffle.ChunkRowCount, firstChunk, "shuffle: 184320 bytes at firstRow 576 are not whole chunks of a list of 577 rows"},
-		{-shuffle.ChunkRowCount, firstChunk, "shuffle: 184320 bytes at firstRow -576 are not whole chunks of a list of 577 rows"},
+		{wikstrom.ChunkRowCount, firstChunk, "shuffle: 184320 bytes at firstRow 576 are not whole chunks of a list of 577 rows"},
+		{-wikstrom.ChunkRowCount, firstChunk, "shuffle: 184320 bytes at firstRow -576 are not whole chunks of a list of 577 rows"},
 	} {
 		shuffler := newShuffler(rowCount)
-		if err := errors.Join(shuffler.AddRows(shuffle.ChunkRowCount, lastRow), shuffler.AddRows(test.firstRow, test.rows)); fmt.Sprint(err) != test.expected {
+		if err := errors.Join(shuffler.AddRows(wikstrom.ChunkRowCount, lastRow), shuffler.AddRows(test.firstRow, test.rows)); fmt.Sprint(err) != test.expected {
 			t.Errorf("got %v, expected %s", err, test.expected)
 		}
-		if output, err := shuffler.Finish(); output != nil || err != shuffle.ErrIncomplete {
+		if output, err := shuffler.Finish(); output != nil || err != wikstrom.ErrIncomplete {
 			t.Errorf("after %s: Finish returned %d bytes and %v, expected ErrIncomplete", test.expected, len(output), err)
 		}
 	}
-	if _, err := shuffle.NewPool(publicKey).NewShuffler(0); fmt.Sprint(err) != "shuffle: rowCount is 0, expected at least 1" {
+	if _, err := wikstrom.NewPool(publicKey).NewShuffler(0); fmt.Sprint(err) != "shuffle: rowCount is 0, expected at least 1" {
 		t.Errorf("got %v for 0 rows", err)
 	}
 }
@@ -178,8 +178,8 @@ func TestNoOutputUnlessEveryRowWasAddedOnce(t *testing.T) {
 func TestRedoSharesNoValueOrRowDifference(t *testing.T) {
 	const rowCount = 24
 	payloads := cryptotest.DrawPayloads(rowCount)
-	pool := shuffle.NewPool(publicKey)
-	if err := pool.Grow(t.Context(), 2*shuffle.ChunkRowCount); err != nil {
+	pool := wikstrom.NewPool(publicKey)
+	if err := pool.Grow(t.Context(), 2*wikstrom.ChunkRowCount); err != nil {
 		t.Fatal(err)
 	}
 	seen := map[string]bool{}

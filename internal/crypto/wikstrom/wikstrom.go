@@ -1,4 +1,4 @@
-// Package shuffle re-encrypts and permutes a list of ElGamal rows, with the
+// Package wikstrom re-encrypts and permutes a list of ElGamal rows, with the
 // Terelius-Wikström proof in the form given by Haenni, Locher, Koenig and Dubuis.
 //
 // Input row j becomes output row π(j): E'_π(j) = E_j + ρ_j K, where K is
@@ -12,7 +12,7 @@
 //	(S5) ŝ_i G + s'_i Ĉ_i-1    = T̂_i + c Ĉ_i          for each row i
 //
 // docs/spec.md defines the proof and argues its soundness.
-package shuffle
+package wikstrom
 
 import (
 	"context"
