@@ -3,43 +3,85 @@
 package durable
 
 import (
+	"bytes"
 	"errors"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
+
+	"golang.org/x/sync/errgroup"
 )
 
 // WriteFile atomically creates or replaces the file at path, and syncs it and
 // its directory entry.
 func WriteFile(path string, data []byte, mode fs.FileMode) error {
-	return installFile(path, data, mode, os.Rename)
+	if err := installFile(path, bytes.NewReader(data), mode, renameSynced); err != nil {
+		return err
+	}
+	return SyncDirectory(filepath.Dir(path))
 }
 
 // CreateFile is like WriteFile, but fails with fs.ErrExist if path exists.
 func CreateFile(path string, data []byte, mode fs.FileMode) error {
-	err := installFile(path, data, mode, os.Link)
+	err := installFile(path, bytes.NewReader(data), mode, func(source, target string) error {
+		if err := syncPath(source); err != nil {
+			return err
+		}
+		return os.Link(source, target)
+	})
 	if errors.Is(err, fs.ErrExist) {
 		return &fs.PathError{Op: "create", Path: path, Err: fs.ErrExist}
+	} else if err != nil {
+		return err
 	}
-	return err
+	return SyncDirectory(filepath.Dir(path))
 }
 
-// installFile syncs data to a temporary file and gives it the name path with install.
-func installFile(path string, data []byte, mode fs.FileMode, install func(source, target string) error) error {
-	directory := filepath.Dir(path)
-	file, err := os.CreateTemp(directory, "."+filepath.Base(path)+".tmp-")
-	if err != nil {
-		return &fs.PathError{Op: "create", Path: path, Err: errors.Unwrap(err)}
+// WriteUnsynced creates or replaces the file at path, atomically for readers. Power
+// loss can damage it until the caller has passed path and its directory to SyncPaths.
+func WriteUnsynced(path string, data []byte, mode fs.FileMode) error {
+	return installFile(path, bytes.NewReader(data), mode, os.Rename)
+}
+
+// LinkOrCopy atomically creates or replaces target with the synced content of the
+// file source, which must not change afterwards. It makes a hard link where it can,
+// and otherwise a copy, as across file systems. The caller syncs target's directory.
+func LinkOrCopy(source, target string) error {
+	if os.Link(source, target) == nil {
+		return syncPath(target)
 	}
-	_, err = file.Write(data)
-	if err = errors.Join(err, file.Chmod(mode), file.Sync(), file.Close()); err == nil {
-		err = install(file.Name(), path)
-	}
-	os.Remove(file.Name()) // The name no longer exists after a rename.
+	file, err := os.Open(source)
 	if err != nil {
 		return err
 	}
-	return SyncDirectory(directory)
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil {
+		return err
+	}
+	return installFile(target, file, info.Mode(), renameSynced)
+}
+
+// installFile writes content to a temporary file and gives it the name path with install.
+func installFile(path string, content io.Reader, mode fs.FileMode, install func(source, target string) error) error {
+	file, err := os.CreateTemp(filepath.Dir(path), "."+filepath.Base(path)+".tmp-")
+	if err != nil {
+		return &fs.PathError{Op: "create", Path: path, Err: errors.Unwrap(err)}
+	}
+	defer os.Remove(file.Name()) // The name no longer exists after a rename.
+	_, err = io.Copy(file, content)
+	if err := errors.Join(err, file.Chmod(mode), file.Close()); err != nil {
+		return err
+	}
+	return install(file.Name(), path)
+}
+
+func renameSynced(source, target string) error {
+	if err := syncPath(source); err != nil {
+		return err
+	}
+	return os.Rename(source, target)
 }
 
 // MakeDirectory creates the directory at path with any missing parents, and
@@ -62,10 +104,22 @@ func MakeDirectory(path string, mode fs.FileMode) error {
 }
 
 // SyncDirectory makes the entries of the directory at path durable.
-func SyncDirectory(path string) error {
-	directory, err := os.Open(path)
+func SyncDirectory(path string) error { return syncPath(path) }
+
+// SyncPaths syncs files and directories concurrently, so that they share the file
+// system's journal commits. It implies no order among them.
+func SyncPaths(paths ...string) error {
+	var syncs errgroup.Group
+	for _, path := range paths {
+		syncs.Go(func() error { return syncPath(path) })
+	}
+	return syncs.Wait()
+}
+
+func syncPath(path string) error {
+	file, err := os.Open(path)
 	if err != nil {
 		return err
 	}
-	return errors.Join(directory.Sync(), directory.Close())
+	return errors.Join(file.Sync(), file.Close())
 }

@@ -3,11 +3,11 @@ package mixer
 import (
 	"errors"
 	"fmt"
-	"os"
 	"path/filepath"
 
 	"petrel.example/petrel/internal/machine/cascade"
 	"petrel.example/petrel/internal/peer/bulk"
+	"petrel.example/petrel/internal/platform/durable"
 	"petrel.example/petrel/protocol"
 )
 
@@ -65,7 +65,7 @@ func (m *Mixer) LinkFiles(round uint64, directory string) (Transcript, error) {
 		return Transcript{}, fmt.Errorf("round %d has not been decrypted by this process", round)
 	}
 	for i, file := range result.files {
-		if err := errors.Join(file.Sync(), os.Link(file.Path(), filepath.Join(directory, result.Files[i].Name))); err != nil {
+		if err := errors.Join(file.Sync(), durable.LinkOrCopy(file.Path(), filepath.Join(directory, result.Files[i].Name))); err != nil {
 			return Transcript{}, err
 		}
 	}
