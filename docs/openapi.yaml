@@ -430,6 +430,9 @@ components:
         version: {type: string}
         kernel: {type: string}
         state: {type: string, enum: [ready, recovering, no_quorum, halted]}
+        reason: {type: string, description: "Why the state is not ready: catching_up, data_lost, abstaining, no_quorum, forked, disk_full, storage_failed, job_failed or round_stalled. Later releases may add values."}
+        detail: {type: string, description: "The reason as a sentence for people."}
+        failure_margin: {type: integer, description: "The ready operators that this one knows of, minus the quorum."}
         time: {$ref: "#/components/schemas/Time"}
         open_round: {$ref: "#/components/schemas/RoundNumber"}
         open_round_size: {type: integer}
@@ -440,6 +443,27 @@ components:
         evidence_count: {type: integer}
         disk_free_bytes: {type: integer}
         disk_days_left: {type: number}
+        transcripts: {$ref: "#/components/schemas/TranscriptStatus"}
+    TranscriptStatus:
+      type: object
+      description: Copies, here and at reachable peers, of the transcripts within this operator's retention.
+      required: [missing_count, backfill_count, sole_copy_count, under_replicated_count, under_replicated]
+      properties:
+        missing_count: {type: integer, description: "Missing or damaged here."}
+        backfill_count: {type: integer, description: "The part of missing_count that is being fetched. No reachable peer has the rest."}
+        sole_copy_count: {type: integer, description: "Held only here."}
+        under_replicated_count: {type: integer, description: "With a copy, but fewer than a quorum and fewer than the operators that retain them."}
+        under_replicated:
+          type: array
+          maxItems: 16
+          description: Those rounds and the rounds without a copy, fewest copies first.
+          items:
+            type: object
+            required: [first_round, last_round, copy_count]
+            properties:
+              first_round: {$ref: "#/components/schemas/RoundNumber"}
+              last_round: {$ref: "#/components/schemas/RoundNumber"}
+              copy_count: {type: integer}
     PeerStatus:
       type: object
       required: [operator, is_heard, is_suspected, is_recovering, clock_offset_seconds]
@@ -448,6 +472,7 @@ components:
         is_heard: {type: boolean}
         is_suspected: {type: boolean}
         is_recovering: {type: boolean}
+        is_ready: {type: boolean, description: "Heard, not suspected, and able to vote, mix and sign."}
         clock_offset_seconds: {type: number, description: "The peer's clock minus this operator's."}
     RoundProgress:
       type: object

@@ -9,13 +9,43 @@ import (
 // State says whether an operator is in service.
 type State string
 
-// The states of an operator.
+// The states of an operator. This set is fixed: a new condition gets a Reason.
 const (
-	StateReady      State = "ready"      // Caught up and in a quorum.
-	StateRecovering State = "recovering" // Catching up after a start.
-	StateNoQuorum   State = "no_quorum"  // Caught up, but reaches too few peers.
-	StateHalted     State = "halted"     // Stopped signing after a fork or a write error.
+	StateReady      State = "ready"      // Can vote, mix and sign now.
+	StateRecovering State = "recovering" // Catching up after a start or a loss of data.
+	StateNoQuorum   State = "no_quorum"  // Caught up, but reaches too few ready peers.
+	StateHalted     State = "halted"     // Cannot finish a round.
 )
+
+// UnreadyReason is the machine-readable cause of a State other than StateReady.
+// Later releases may add values.
+type UnreadyReason string
+
+// The reasons why an operator is not ready.
+const (
+	UnreadyCatchingUp    UnreadyReason = "catching_up"    // It is fetching what it missed.
+	UnreadyDataLost      UnreadyReason = "data_lost"      // It waits for a quorum of peers with intact data.
+	UnreadyAbstaining    UnreadyReason = "abstaining"     // It has caught up after a loss, but may not vote yet.
+	UnreadyNoQuorum      UnreadyReason = "no_quorum"      // It reaches too few ready peers.
+	UnreadyForked        UnreadyReason = "forked"         // It has seen two decisions or headers for one round.
+	UnreadyDiskFull      UnreadyReason = "disk_full"      // A disk has no space for the next round.
+	UnreadyStorageFailed UnreadyReason = "storage_failed" // A write fails or hangs.
+	UnreadyJobFailed     UnreadyReason = "job_failed"     // Its last attempt to mix or to store a transcript failed.
+	UnreadyRoundStalled  UnreadyReason = "round_stalled"  // A round has missed its deadline in spite of a quorum.
+)
+
+// State returns the state of an operator with reason r. The empty reason gives StateReady.
+func (r UnreadyReason) State() State {
+	switch r {
+	case "":
+		return StateReady
+	case UnreadyCatchingUp, UnreadyDataLost, UnreadyAbstaining:
+		return StateRecovering
+	case UnreadyNoQuorum:
+		return StateNoQuorum
+	}
+	return StateHalted
+}
 
 // Status is one operator's view of the network, the body of GET /v1/status.
 type Status struct {
@@ -24,6 +54,12 @@ type Status struct {
 	Version   string        `json:"version"`
 	Kernel    string        `json:"kernel"`
 	State     State         `json:"state"`
+	// Reason and Detail are set unless State is StateReady. Detail is untrusted text for people.
+	Reason UnreadyReason `json:"reason,omitempty"`
+	Detail string        `json:"detail,omitempty"`
+	// FailureMargin is the number of ready operators that this one knows of, itself
+	// included, minus the quorum: how many more may fail.
+	FailureMargin int `json:"failure_margin"`
 	// Time is the operator's clock when it answered.
 	Time time.Time `json:"time"`
 
@@ -41,6 +77,36 @@ type Status struct {
 	DiskFreeBytes uint64 `json:"disk_free_bytes"`
 	// DiskDaysLeft is when the disk fills at the recent growth rate, or nil without an estimate.
 	DiskDaysLeft *float64 `json:"disk_days_left,omitempty"`
+	// Transcripts is nil if the operator's release does not count copies.
+	Transcripts *TranscriptStatus `json:"transcripts,omitempty"`
+}
+
+// TranscriptStatus describes the copies of the transcripts within an operator's
+// retention. It counts the operator's own, and those that reachable peers report.
+type TranscriptStatus struct {
+	// MissingCount is the number of transcripts that are missing or damaged at this operator.
+	MissingCount uint64 `json:"missing_count"`
+	// BackfillCount is the part of MissingCount that the operator is fetching. No
+	// reachable peer has the rest.
+	BackfillCount uint64 `json:"backfill_count"`
+	// SoleCopyCount is the number of transcripts that only this operator has.
+	SoleCopyCount uint64 `json:"sole_copy_count"`
+	// UnderReplicatedCount is the number of transcripts that have a copy, but fewer than
+	// a quorum and fewer than the operators whose retention covers them.
+	UnderReplicatedCount uint64 `json:"under_replicated_count"`
+	// UnderReplicated lists those rounds and the rounds without any copy, in ascending
+	// order of copies and then of rounds. It is cut off after MaxUnderReplicatedRanges.
+	UnderReplicated []RoundCopies `json:"under_replicated"`
+}
+
+// MaxUnderReplicatedRanges is the greatest length of TranscriptStatus.UnderReplicated.
+const MaxUnderReplicatedRanges = 16
+
+// RoundCopies says that each transcript from FirstRound to LastRound has CopyCount copies.
+type RoundCopies struct {
+	FirstRound uint64 `json:"first_round"`
+	LastRound  uint64 `json:"last_round"`
+	CopyCount  int    `json:"copy_count"`
 }
 
 // PeerStatus is one operator's view of another.
@@ -49,6 +115,8 @@ type PeerStatus struct {
 	IsHeard      bool `json:"is_heard"`
 	IsSuspected  bool `json:"is_suspected"`
 	IsRecovering bool `json:"is_recovering"`
+	// IsReady says that the peer is heard, is not suspected, and reports that it can vote, mix and sign.
+	IsReady bool `json:"is_ready"`
 	// ClockOffsetSeconds is the peer's clock minus the reporting operator's clock.
 	ClockOffsetSeconds float64 `json:"clock_offset_seconds"`
 }
