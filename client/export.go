@@ -182,7 +182,7 @@ func (c *Client) prepareDirectory(manifest protocol.Manifest, directory string) 
 	}
 	names := []string{protocol.ManifestFile}
 	for index := 1; index <= c.network.OperatorCount(); index++ {
-		names = append(names, protocol.FormatListFile(index), protocol.FormatProofFile(index), protocol.FormatShareFile(index))
+		names = append(names, protocol.FormatListFileV1(index), protocol.FormatProofFileV1(index), protocol.FormatShareFileV1(index))
 	}
 	for _, name := range names {
 		if _, isListed := manifest.FindFile(name); !isListed {

@@ -67,17 +67,17 @@ func (e *Encryptor) Encrypt(label uint64, payloads []Payload) []*Submission {
 }
 
 // ProofStatement returns what the stage's shuffle proof binds.
-func (s Stage) ProofStatement(networkID Hash) wikstrom.Statement {
+func (s StageV1) ProofStatement(networkID Hash) wikstrom.Statement {
 	return wikstrom.Statement{NetworkID: networkID, Round: s.Round, InputRoot: s.InputRoot, RowCount: s.RowCount,
 		Position: s.Position, Prover: s.Operator, InputHash: s.InputList, OutputHash: s.OutputList}
 }
 
 // DecryptionStatement returns what the proofs in a share of the stage's output bind.
-func (s Stage) DecryptionStatement(networkID Hash) decrypt.Statement {
-	return NewShare(s, 0, Hash{}).ProofStatement(networkID)
+func (s StageV1) DecryptionStatement(networkID Hash) decrypt.Statement {
+	return NewShareV1(s, 0, Hash{}).ProofStatement(networkID)
 }
 
 // ProofStatement returns what the proofs in the share file bind.
-func (s Share) ProofStatement(networkID Hash) decrypt.Statement {
+func (s ShareV1) ProofStatement(networkID Hash) decrypt.Statement {
 	return decrypt.Statement{NetworkID: networkID, Round: s.Round, InputRoot: s.InputRoot, RowCount: s.RowCount, ListHash: s.List}
 }

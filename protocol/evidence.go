@@ -17,8 +17,17 @@ const (
 	EvidenceTwoDecisions    EvidenceKind = "two_decisions"
 	EvidenceForkedLane      EvidenceKind = "forked_lane"
 	EvidenceInvalidBatch    EvidenceKind = "invalid_batch"
-	EvidenceBadShuffle      EvidenceKind = "bad_shuffle"
-	EvidenceBadShare        EvidenceKind = "bad_share"
+
+	EvidenceBadList             EvidenceKind = "bad_list"
+	EvidenceBadShuffleProof     EvidenceKind = "bad_shuffle_proof"
+	EvidenceBadInputProjection  EvidenceKind = "bad_input_projection"
+	EvidenceBadOutputProjection EvidenceKind = "bad_output_projection"
+	EvidenceBadSliceShare       EvidenceKind = "bad_slice_share"
+	EvidenceBadCheckShare       EvidenceKind = "bad_check_share"
+
+	// These two concern rounds of transcript format 1.
+	EvidenceBadShuffle EvidenceKind = "bad_shuffle"
+	EvidenceBadShare   EvidenceKind = "bad_share"
 )
 
 // Evidence is a signed proof of misbehaviour. The New…Evidence functions build
@@ -33,8 +42,14 @@ type Evidence struct {
 	Statements   []SignedStatement   `json:"statements,omitempty"`
 	Certificates []Certificate       `json:"certificates,omitempty"`
 	Batches      []SignedBatchHeader `json:"batches,omitempty"`
-	Shuffle      *Shuffle            `json:"shuffle,omitempty"`
-	Share        *Share              `json:"share,omitempty"`
+	Shuffle      *ShuffleV1          `json:"shuffle,omitempty"`
+	Share        *ShareV1            `json:"share,omitempty"`
+	Stage        *SignedStage        `json:"stage,omitempty"`
+	// Stages is the chain that Proof, SliceShare or CheckShare names.
+	Stages     []Stage       `json:"stages,omitempty"`
+	Proof      *ShuffleProof `json:"proof,omitempty"`
+	SliceShare *Share        `json:"slice_share,omitempty"`
+	CheckShare *CheckShare   `json:"check_share,omitempty"`
 }
 
 // NewDoubleSignatureEvidence accuses the signer of two conflicting statements.
@@ -61,21 +76,19 @@ func NewInvalidBatchEvidence(batch SignedBatchHeader) Evidence {
 		Operator: batch.Header.Source, Batches: []SignedBatchHeader{batch}}
 }
 
-// NewBadShuffleEvidence accuses the signer of a shuffle whose proof is invalid.
-func NewBadShuffleEvidence(shuffle Shuffle) Evidence {
+// NewBadShuffleEvidenceV1 accuses the signer of a shuffle whose proof is invalid.
+func NewBadShuffleEvidenceV1(shuffle ShuffleV1) Evidence {
 	return Evidence{Version: FormatVersion, Kind: EvidenceBadShuffle, Round: shuffle.Stage.Round,
 		Operator: shuffle.Stage.Operator, Shuffle: &shuffle}
 }
 
-// NewBadShareEvidence accuses the signer of a share whose proof is invalid.
-func NewBadShareEvidence(share Share) Evidence {
+// NewBadShareEvidenceV1 accuses the signer of a share whose proof is invalid.
+func NewBadShareEvidenceV1(share ShareV1) Evidence {
 	return Evidence{Version: FormatVersion, Kind: EvidenceBadShare, Round: share.Round,
 		Operator: share.Operator, Share: &share}
 }
 
-// Files returns the content hashes of the files that checking e requires: a
-// batch's body; a shuffle's input list, output list and proof; or a share's list
-// and share file.
+// Files returns the content hashes of the files that checking e requires.
 func (e Evidence) Files() []Hash {
 	switch {
 	case e.Kind == EvidenceInvalidBatch && len(e.Batches) == 1:
@@ -85,13 +98,13 @@ func (e Evidence) Files() []Hash {
 	case e.Kind == EvidenceBadShare && e.Share != nil:
 		return []Hash{e.Share.List, e.Share.File}
 	}
-	return nil
+	return e.listMixFiles()
 }
 
 // VerifyRecords checks everything that needs no file. For evidence without
 // Files that is the whole check; package verify checks the rest.
 func (e Evidence) VerifyRecords(verifier Verifier) error {
-	if err := checkVersion(e.Version); err != nil {
+	if err := checkVersionRange(e.Version, TranscriptVersion); err != nil {
 		return err
 	}
 	var derived Evidence
@@ -109,11 +122,14 @@ func (e Evidence) VerifyRecords(verifier Verifier) error {
 	case e.Kind == EvidenceInvalidBatch && len(e.Batches) == 1:
 		derived, err = NewInvalidBatchEvidence(e.Batches[0]), e.Batches[0].Verify(verifier)
 	case e.Kind == EvidenceBadShuffle && e.Shuffle != nil:
-		derived, err = NewBadShuffleEvidence(*e.Shuffle), e.Shuffle.Verify(verifier)
+		derived, err = NewBadShuffleEvidenceV1(*e.Shuffle), e.Shuffle.Verify(verifier)
 	case e.Kind == EvidenceBadShare && e.Share != nil:
-		derived, err = NewBadShareEvidence(*e.Share), e.Share.Verify(verifier)
+		derived, err = NewBadShareEvidenceV1(*e.Share), e.Share.Verify(verifier)
 	default:
-		err = fmt.Errorf("kind %.40q is unknown or lacks its records", e.Kind)
+		derived, err = e.verifyMixRecords(verifier)
+	}
+	if err == nil && e.Version != derived.Version {
+		return fmt.Errorf("%w %d, expected %d", ErrUnsupportedVersion, e.Version, derived.Version)
 	}
 	if err == nil && (e.Round != derived.Round || e.Operator != derived.Operator) {
 		err = fmt.Errorf("the records concern operator %d in round %d", derived.Operator, derived.Round)

@@ -46,7 +46,7 @@ func TestEveryFieldIsSignedAndSurvivesCBOR(t *testing.T) {
 	type signedRecord interface{ Statement() protocol.Statement }
 	for _, record := range []signedRecord{
 		&protocol.BatchHeader{}, &protocol.Seal{}, &protocol.Decision{}, &protocol.Amendment{},
-		&protocol.Shuffle{}, &protocol.Share{}, &protocol.Header{},
+		&protocol.ShuffleV1{}, &protocol.ShareV1{}, &protocol.Header{},
 	} {
 		value, previous := reflect.ValueOf(record).Elem(), record.Statement()
 		visitFieldChanges(value, value.Type().Name(), func(path string) {
@@ -70,9 +70,9 @@ func TestOversizedRecordsAreRefusedBeforeSignatureChecks(t *testing.T) {
 		"seal amendments":  protocol.Seal{Round: 1, Amendments: make([]protocol.Amendment, protocol.MaxSealAmendments+1)},
 		"stale tip":        protocol.Seal{Round: 3, Tips: []protocol.Tip{{Label: 1}}},
 		"view":             protocol.Decision{Round: 1, View: protocol.MaxRound + 1},
-		"shuffle rows":     protocol.Shuffle{Stage: protocol.Stage{RowCount: protocol.MaxRowCount + 1, Position: 1, Operator: 1}},
-		"shuffle position": protocol.Shuffle{Stage: protocol.Stage{RowCount: 1, Position: 4, Operator: 1, Parent: protocol.Hash{1}}},
-		"share rows":       protocol.Share{RowCount: -1},
+		"shuffle rows":     protocol.ShuffleV1{Stage: protocol.StageV1{RowCount: protocol.MaxRowCount + 1, Position: 1, Operator: 1}},
+		"shuffle position": protocol.ShuffleV1{Stage: protocol.StageV1{RowCount: 1, Position: 4, Operator: 1, Parent: protocol.Hash{1}}},
+		"share rows":       protocol.ShareV1{RowCount: -1},
 		"batch count":      protocol.SignedBatchHeader{Header: protocol.BatchHeader{Label: 1, Source: 1, Count: protocol.MaxBatchSize + 1}},
 	} {
 		if err := record.Verify(verifier); !errors.Is(err, protocol.ErrMalformed) || verifier.callCount > 0 {

@@ -25,6 +25,15 @@ const (
 	TypeNetwork
 )
 
+// The statement types of the mix phase of transcript format 2.
+const (
+	TypeAccusation StatementType = iota + 17
+	TypeStage
+	TypeShuffleProof
+	TypeSliceShare
+	TypeCheckShare
+)
+
 // Statement is the message behind every operator signature in a running network.
 type Statement struct {
 	Type   StatementType `json:"type"`

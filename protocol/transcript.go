@@ -37,14 +37,14 @@ const (
 	MaxRecordsFileSize = 128 << 20
 )
 
-// FormatListFile returns the name of the output list of the shuffle at position.
-func FormatListFile(position int) string { return fmt.Sprintf("shuffle-%d-list.bin", position) }
+// FormatListFileV1 returns the name of the output list of the shuffle at position.
+func FormatListFileV1(position int) string { return fmt.Sprintf("shuffle-%d-list.bin", position) }
 
-// FormatProofFile returns the name of the proof of the shuffle at position.
-func FormatProofFile(position int) string { return fmt.Sprintf("shuffle-%d-proof.bin", position) }
+// FormatProofFileV1 returns the name of the proof of the shuffle at position.
+func FormatProofFileV1(position int) string { return fmt.Sprintf("shuffle-%d-proof.bin", position) }
 
-// FormatShareFile returns the name of the decryption share of operator.
-func FormatShareFile(operator int) string { return fmt.Sprintf("share-%d.bin", operator) }
+// FormatShareFileV1 returns the name of the decryption share of operator.
+func FormatShareFileV1(operator int) string { return fmt.Sprintf("share-%d.bin", operator) }
 
 // Encode returns the content of HeaderFile.
 func (s SignedHeader) Encode() []byte { return encodeCanonical(s) }
@@ -60,16 +60,17 @@ type TranscriptRecords struct {
 	PreviousHeader *SignedHeader      `json:"previous_header,omitempty"` // Nil in round 1.
 	Amendments     []AdoptedAmendment `json:"amendments,omitempty"`      // Those of earlier rounds.
 	Decision       Decision           `json:"decision"`
-	Shuffles       []Shuffle          `json:"shuffles,omitempty"` // In chain order; none in an empty round.
-	Shares         []Share            `json:"shares,omitempty"`   // Exactly a quorum, by operator; none in an empty round.
+	Shuffles       []ShuffleV1        `json:"shuffles,omitempty"` // In chain order; none in an empty round.
+	Shares         []ShareV1          `json:"shares,omitempty"`   // Exactly a quorum, by operator; none in an empty round.
+	Mix            Mix                `json:"mix,omitzero"`       // Zero in an empty round and in format 1.
 }
 
 // NewTranscriptRecords returns the records of the round of decision. c must
 // include the amendments of all earlier rounds.
-func (c *Configuration) NewTranscriptRecords(previousHeader *SignedHeader, decision Decision, shuffles []Shuffle, shares []Share) TranscriptRecords {
+func (c *Configuration) NewTranscriptRecords(previousHeader *SignedHeader, decision Decision, shuffles []ShuffleV1, shares []ShareV1) TranscriptRecords {
 	shares = slices.Clone(shares)
-	slices.SortFunc(shares, func(a, b Share) int { return cmp.Compare(a.Operator, b.Operator) })
-	return TranscriptRecords{TranscriptVersion, previousHeader, c.Amendments(decision.Round - 1), decision, shuffles, shares}
+	slices.SortFunc(shares, func(a, b ShareV1) int { return cmp.Compare(a.Operator, b.Operator) })
+	return TranscriptRecords{TranscriptVersion, previousHeader, c.Amendments(decision.Round - 1), decision, shuffles, shares, Mix{}}
 }
 
 // Encode returns the content of RecordsFile.

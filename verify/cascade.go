@@ -52,14 +52,14 @@ func (c *transcriptCheck) checkEmptyCascade() error {
 func getListSize(rowCount int) int64 { return int64(rowCount) * protocol.CiphertextSize }
 
 func (c *transcriptCheck) checkShuffleRecords(ciphertexts io.ReaderAt) error {
-	var stages []protocol.Stage
+	var stages []protocol.StageV1
 	for i, record := range c.records.Shuffles {
 		position := i + 1
 		if err := record.Verify(c.network); err != nil {
 			return c.locateShuffle(position).newFailure(ClassShuffleRecord, "%w", err)
 		}
-		if record.Stage.OutputList != c.getFileHash(protocol.FormatListFile(position)) ||
-			record.Proof != c.getFileHash(protocol.FormatProofFile(position)) {
+		if record.Stage.OutputList != c.getFileHash(protocol.FormatListFileV1(position)) ||
+			record.Proof != c.getFileHash(protocol.FormatProofFileV1(position)) {
 			return c.locateShuffle(position).newFailure(ClassShuffleRecord, "the list or proof is not the one that the operator signed")
 		}
 		stages = append(stages, record.Stage)
@@ -69,7 +69,7 @@ func (c *transcriptCheck) checkShuffleRecords(ciphertexts io.ReaderAt) error {
 		return err
 	}
 	input := protocol.ChainInput{Round: c.header.Round, InputRoot: c.header.InputRoot, RowCount: c.header.InputCount, List: inputList}
-	if err = protocol.CheckChain(input, stages, c.network.Quorum()); err == nil {
+	if err = protocol.CheckChainV1(input, stages, c.network.Quorum()); err == nil {
 		return nil
 	}
 	location := c.locateStage(StageShuffle)
@@ -82,7 +82,7 @@ func (c *transcriptCheck) checkShuffleRecords(ciphertexts io.ReaderAt) error {
 	return location.newFailure(ClassShufflerCount, "%w", err)
 }
 
-func (c *transcriptCheck) getLastStage() protocol.Stage {
+func (c *transcriptCheck) getLastStage() protocol.StageV1 {
 	return c.records.Shuffles[len(c.records.Shuffles)-1].Stage
 }
 
@@ -101,7 +101,7 @@ func (c *transcriptCheck) checkShareRecords() error {
 			return location.newFailure(ClassShareRecord, "the shares are not strictly ascending by operator")
 		case !share.IsForStage(c.getLastStage()):
 			return location.newFailure(ClassShareRecord, "the share is not for the chain's last stage")
-		case share.File != c.getFileHash(protocol.FormatShareFile(share.Operator)):
+		case share.File != c.getFileHash(protocol.FormatShareFileV1(share.Operator)):
 			return location.newFailure(ClassShareRecord, "the share file is not the one that the operator signed")
 		}
 	}
@@ -119,7 +119,7 @@ func (c *transcriptCheck) checkShuffleProofs(ctx context.Context, input *elgamal
 	var stages []wikstrom.Stage
 	for _, record := range c.records.Shuffles {
 		position := record.Stage.Position
-		list, proof := c.files.verified[protocol.FormatListFile(position)], c.files.verified[protocol.FormatProofFile(position)]
+		list, proof := c.files.verified[protocol.FormatListFileV1(position)], c.files.verified[protocol.FormatProofFileV1(position)]
 		if err := checkShuffleSizes(list, proof, rowCount); err != nil {
 			return nil, c.locateShuffle(position).newFailure(ClassShuffleProof, "%w", err)
 		}
@@ -148,7 +148,7 @@ func verifyChain(ctx context.Context, chain *wikstrom.Chain, stages []wikstrom.S
 func (c *transcriptCheck) combineShares(ctx context.Context, list *elgamal.List) ([]protocol.Payload, error) {
 	var shares []decrypt.Share
 	for _, record := range c.records.Shares {
-		file := c.files.verified[protocol.FormatShareFile(record.Operator)]
+		file := c.files.verified[protocol.FormatShareFileV1(record.Operator)]
 		if err := checkSize("the share", file, decrypt.GetShareSize(record.RowCount)); err != nil {
 			return nil, c.locateShare(record.Operator).newFailure(ClassShareProof, "%w", err)
 		}

@@ -30,7 +30,7 @@ func (c *transcriptCases) addChainCases() {
 	c.addCase("shuffle with the signature on its list", badRecord, "invalid signature", func(t *testnet.Transcript) {
 		t.Records.Shuffles[1].Signature = n.GetKeys(2).Sign(t.Records.Shuffles[1].Stage.ListStatement())
 	})
-	for _, name := range []string{protocol.FormatListFile(2), protocol.FormatProofFile(2)} {
+	for _, name := range []string{protocol.FormatListFileV1(2), protocol.FormatProofFileV1(2)} {
 		c.addCase(name+" of another run", badRecord, "not the one that the operator signed", func(t *testnet.Transcript) { t.Files[name] = otherRun.Files[name] })
 	}
 	withShuffle := c.empty.Clone()
@@ -43,13 +43,13 @@ func (c *transcriptCases) addChainCases() {
 			t.TruncateChain(position - 1)
 			for _, record := range otherRun.Records.Shuffles[position-1:] {
 				stage := record.Stage
-				t.AppendShuffle(stage, otherRun.Files[protocol.FormatListFile(stage.Position)], otherRun.Files[protocol.FormatProofFile(stage.Position)])
+				t.AppendShuffle(stage, otherRun.Files[protocol.FormatListFileV1(stage.Position)], otherRun.Files[protocol.FormatProofFileV1(stage.Position)])
 			}
 			completeCascade(t)
 		})
 	}
 	// In each of these chains, every shuffle has a valid proof of what its record says.
-	addLinkCase := func(name string, position int, mutate func(stage *protocol.Stage, input []byte)) {
+	addLinkCase := func(name string, position int, mutate func(stage *protocol.StageV1, input []byte)) {
 		c.addCase(name, expectShuffleFailure(verify.ClassChainLink, position), "broken link", func(t *testnet.Transcript) {
 			t.TruncateChain(position - 1)
 			stage, input := t.GetNextStage(position)
@@ -62,13 +62,13 @@ func (c *transcriptCases) addChainCases() {
 		})
 	}
 	last := n.OperatorCount()
-	repeatRow := func(_ *protocol.Stage, input []byte) { copy(input, input[2*protocol.CiphertextSize:]) }
+	repeatRow := func(_ *protocol.StageV1, input []byte) { copy(input, input[2*protocol.CiphertextSize:]) }
 	addLinkCase("first shuffle of another list", 1, repeatRow)
 	addLinkCase("last shuffle of another list", last, repeatRow)
-	addLinkCase("chain of another round", 1, func(stage *protocol.Stage, _ []byte) { stage.Round++ })
-	addLinkCase("chain of another input root", 1, func(stage *protocol.Stage, _ []byte) { stage.InputRoot[0]++ })
-	addLinkCase("shuffle with another parent", last, func(stage *protocol.Stage, _ []byte) { stage.Parent[0]++ })
-	addLinkCase("shuffle with another position", last, func(stage *protocol.Stage, _ []byte) { stage.Position-- })
+	addLinkCase("chain of another round", 1, func(stage *protocol.StageV1, _ []byte) { stage.Round++ })
+	addLinkCase("chain of another input root", 1, func(stage *protocol.StageV1, _ []byte) { stage.InputRoot[0]++ })
+	addLinkCase("shuffle with another parent", last, func(stage *protocol.StageV1, _ []byte) { stage.Parent[0]++ })
+	addLinkCase("shuffle with another position", last, func(stage *protocol.StageV1, _ []byte) { stage.Position-- })
 
 	c.addCase("one shuffle too few", expectFailure(verify.ClassShufflerCount), "too few shuffles", func(t *testnet.Transcript) {
 		t.TruncateChain(quorum - 1)
@@ -86,7 +86,7 @@ func (c *transcriptCases) addShareRecordCases() {
 	n, quorum := c.network, c.network.Quorum()
 	c.addCase("one share too few", expectFailure(verify.ClassShareRecord), fmt.Sprintf("%d shares", quorum-1), func(t *testnet.Transcript) {
 		t.Records.Shares = t.Records.Shares[1:]
-		delete(t.Files, protocol.FormatShareFile(1))
+		delete(t.Files, protocol.FormatShareFileV1(1))
 	})
 	c.addCase("one share too many", expectFailure(verify.ClassShareRecord), fmt.Sprintf("%d shares", quorum+1), func(t *testnet.Transcript) {
 		t.Records.Shares = append(t.Records.Shares, t.SignShare(quorum+1, nil))
@@ -94,7 +94,7 @@ func (c *transcriptCases) addShareRecordCases() {
 	expected := transcriptResult{Class: verify.ClassShareRecord, Operator: 2}
 	c.addCase("share repeated", expected, "not strictly ascending", func(t *testnet.Transcript) {
 		t.Records.Shares[0] = t.Records.Shares[1]
-		delete(t.Files, protocol.FormatShareFile(1))
+		delete(t.Files, protocol.FormatShareFileV1(1))
 	})
 	c.addCase("share signed by another operator", expected, "wrong signer", func(t *testnet.Transcript) {
 		t.Records.Shares[1].Signature = n.GetKeys(1).Sign(t.Records.Shares[1].Statement())
@@ -105,10 +105,10 @@ func (c *transcriptCases) addShareRecordCases() {
 		share.Signature = n.GetKeys(2).Sign(share.Statement())
 	})
 	c.addCase("share file that the operator did not sign", expected, "not the one that the operator signed", func(t *testnet.Transcript) {
-		t.Files[protocol.FormatShareFile(2)] = t.Files[protocol.FormatShareFile(1)]
+		t.Files[protocol.FormatShareFileV1(2)] = t.Files[protocol.FormatShareFileV1(1)]
 	})
 	withShare := c.empty.Clone()
-	withShare.Records.Shares, withShare.Files[protocol.FormatShareFile(1)] = c.base.Records.Shares[:1], nil
+	withShare.Records.Shares, withShare.Files[protocol.FormatShareFileV1(1)] = c.base.Records.Shares[:1], nil
 	c.addWholeCase("empty round with a share", withShare, expectFailure(verify.ClassShareRecord), "an empty round has shares")
 }
 

@@ -55,7 +55,7 @@ func (c *transcriptCases) addFileCases() {
 			c.network.SignManifest(directory, c.base.Header.Round)
 		})
 	}
-	for _, name := range []string{protocol.HeaderFile, protocol.OutputsFile, protocol.FormatProofFile(2)} {
+	for _, name := range []string{protocol.HeaderFile, protocol.OutputsFile, protocol.FormatProofFileV1(2)} {
 		addSignedCase(name+" not listed", verify.ClassFileSet, "does not list "+name, func(directory fstest.MapFS) { delete(directory, name) })
 	}
 	addSignedCase("unexpected file listed", verify.ClassFileSet, "unexpected file extra.bin", func(directory fstest.MapFS) {
@@ -83,6 +83,6 @@ func (c *transcriptCases) addFileCases() {
 	}
 	addDamageCase(protocol.HeaderFile, expectFailure(verify.ClassFileContent))
 	addDamageCase(protocol.OutputsFile, expectFailure(verify.ClassFileContent))
-	addDamageCase(protocol.FormatListFile(2), expectShuffleFailure(verify.ClassFileContent, 2))
-	addDamageCase(protocol.FormatShareFile(2), transcriptResult{Class: verify.ClassFileContent, Operator: 2})
+	addDamageCase(protocol.FormatListFileV1(2), expectShuffleFailure(verify.ClassFileContent, 2))
+	addDamageCase(protocol.FormatShareFileV1(2), transcriptResult{Class: verify.ClassFileContent, Operator: 2})
 }

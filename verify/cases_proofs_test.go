@@ -17,7 +17,7 @@ import (
 
 func (c *transcriptCases) addShuffleProofCases() {
 	n, key, last := c.network, c.network.Committee.GetPublicKey(), c.network.OperatorCount()
-	runProver := func(t *testnet.Transcript, position int, prover prooftest.ShuffleProver) (protocol.Stage, wikstrom.Result) {
+	runProver := func(t *testnet.Transcript, position int, prover prooftest.ShuffleProver) (protocol.StageV1, wikstrom.Result) {
 		t.TruncateChain(position - 1)
 		stage, input := t.GetNextStage(position)
 		return stage, prover.Shuffle(stage.ProofStatement(n.ID), input)
@@ -67,7 +67,7 @@ func (c *transcriptCases) addShareProofCases() {
 	addShareCase := func(name, message string, prover prooftest.ShareProver, alterShare func([]byte) []byte) {
 		c.addCase("share proof: "+name, transcriptResult{Class: verify.ClassShareProof, Operator: lyingOperator}, message, func(t *testnet.Transcript) {
 			prover.OperatorCount, prover.Operator, prover.Values = n.OperatorCount(), lyingOperator, n.ShareValues[lyingOperator-1]
-			share, _, _ := prover.CreateShare(t.Records.Shares[0].ProofStatement(n.ID), t.Files[protocol.FormatListFile(last)])
+			share, _, _ := prover.CreateShare(t.Records.Shares[0].ProofStatement(n.ID), t.Files[protocol.FormatListFileV1(last)])
 			t.Records.Shares[lyingOperator-1] = t.SignShare(lyingOperator, alterShare(share))
 		})
 	}

@@ -71,7 +71,7 @@ func confirmInvalidBatch(network *protocol.Network, header protocol.BatchHeader,
 }
 
 // confirmBadShuffle returns nil if a list or the proof of stage is invalid.
-func confirmBadShuffle(ctx context.Context, network *protocol.Network, stage protocol.Stage, input, output, proof *io.SectionReader) error {
+func confirmBadShuffle(ctx context.Context, network *protocol.Network, stage protocol.StageV1, input, output, proof *io.SectionReader) error {
 	if checkShuffleSizes(output, proof, stage.RowCount) != nil {
 		return nil
 	}
@@ -82,7 +82,7 @@ func confirmBadShuffle(ctx context.Context, network *protocol.Network, stage pro
 }
 
 // confirmBadShare returns nil if file is not a valid share of input.
-func confirmBadShare(ctx context.Context, network *protocol.Network, share protocol.Share, input, file *io.SectionReader) error {
+func confirmBadShare(ctx context.Context, network *protocol.Network, share protocol.ShareV1, input, file *io.SectionReader) error {
 	if file.Size() != decrypt.GetShareSize(share.RowCount) {
 		return nil
 	}

@@ -162,7 +162,7 @@ func (c evidenceCases) addBatchCases() {
 
 func (c evidenceCases) addCascadeCases() {
 	honest := mixPayloads(c.network, testnet.GeneratePayloads(1))
-	input, list, proof := honest.Files[protocol.FormatListFile(1)], honest.Files[protocol.FormatListFile(2)], honest.Files[protocol.FormatProofFile(2)]
+	input, list, proof := honest.Files[protocol.FormatListFileV1(1)], honest.Files[protocol.FormatListFileV1(2)], honest.Files[protocol.FormatProofFileV1(2)]
 	// replaceList returns the first stage of honest, with another output list.
 	replaceList := func(list []byte) *testnet.Transcript {
 		t := honest.Clone()
@@ -174,7 +174,7 @@ func (c evidenceCases) addCascadeCases() {
 		t := replaceList(input)
 		stage, _ := t.GetNextStage(lyingOperator)
 		t.AppendShuffle(stage, list, proof)
-		c.addCase(name, message, protocol.NewBadShuffleEvidence(t.Records.Shuffles[1]), input, list, proof)
+		c.addCase(name, message, protocol.NewBadShuffleEvidenceV1(t.Records.Shuffles[1]), input, list, proof)
 	}
 	undecodable := slices.Clone(list)
 	cryptotest.SetHighBit(undecodable[len(list)-elgamal.PointSize:])
@@ -189,7 +189,7 @@ func (c evidenceCases) addCascadeCases() {
 		t := replaceList(list)
 		statement := t.Records.Shuffles[0].Stage.DecryptionStatement(c.network.ID)
 		share := alter(cryptotest.Must(c.network.KeyShares[lyingOperator-1].CreateShare(context.Background(), statement, cryptotest.OpenList(list))))
-		c.addCase(name, message, protocol.NewBadShareEvidence(t.SignShare(lyingOperator, share)), list, share)
+		c.addCase(name, message, protocol.NewBadShareEvidenceV1(t.SignShare(lyingOperator, share)), list, share)
 	}
 	addShareCase("valid share", "the proof is valid", list, slices.Clone)
 	addShareCase("share with an invalid proof", "", list, func(share []byte) []byte { return flipBit(share, len(share)-32) })

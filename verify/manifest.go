@@ -73,11 +73,11 @@ func (c *transcriptCheck) checkDataFiles(ctx context.Context) error {
 		protocol.OutputsFile:        c.locateStage(StageOutputs),
 	}
 	for position := 1; position <= len(c.records.Shuffles); position++ {
-		locations[protocol.FormatListFile(position)] = c.locateShuffle(position)
-		locations[protocol.FormatProofFile(position)] = c.locateShuffle(position)
+		locations[protocol.FormatListFileV1(position)] = c.locateShuffle(position)
+		locations[protocol.FormatProofFileV1(position)] = c.locateShuffle(position)
 	}
 	for _, share := range c.records.Shares {
-		locations[protocol.FormatShareFile(share.Operator)] = c.locateShare(share.Operator)
+		locations[protocol.FormatShareFileV1(share.Operator)] = c.locateShare(share.Operator)
 	}
 	for _, name := range slices.Sorted(maps.Keys(locations)) {
 		if _, isListed := c.manifest.FindFile(name); !isListed {

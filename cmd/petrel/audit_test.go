@@ -44,7 +44,7 @@ func TestMirrorKeepsOnlyValidTranscriptsAndServesThem(t *testing.T) {
 	forged := cluster.PublishRound().Clone()
 	forged.TruncateChain(1)
 	stage, input := forged.GetNextStage(3)
-	forged.AppendShuffle(stage, input, forged.Files[protocol.FormatProofFile(1)])
+	forged.AppendShuffle(stage, input, forged.Files[protocol.FormatProofFileV1(1)])
 	forged.DecryptChain([]int{1, 2})
 	cluster.SetFaults(apitest.Faults{Transcript: forged.Publish()})
 	directory := filepath.Join(t.TempDir(), "mirror")

@@ -12,14 +12,14 @@ import (
 // stage is an announced shuffle, and stands for the chain that ends with it. A
 // nil *stage is the chain with no shuffle.
 type stage struct {
-	protocol.Stage
+	protocol.StageV1
 	id            protocol.Hash
 	listSignature protocol.Signature
 	parent        *stage
 	chain         []*stage // From position 1 to this stage.
 	shufflers     machine.OperatorSet
 
-	shuffle   *protocol.Shuffle // Nil until the proof is announced.
+	shuffle   *protocol.ShuffleV1 // Nil until the proof is announced.
 	shuffleID protocol.Hash
 	shares    []*share
 
@@ -41,7 +41,7 @@ const (
 	timely
 )
 
-func (s *stage) getListRecord() List { return List{s.Stage, s.listSignature} }
+func (s *stage) getListRecord() List { return List{s.StageV1, s.listSignature} }
 
 func (s *stage) getListFile() File { return File{ListFile, s.RowCount, s.OutputList} }
 

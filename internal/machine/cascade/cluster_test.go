@@ -170,7 +170,7 @@ func (n *node) startJob(job machine.Job) {
 	case CreateShare:
 		n.deliverResult(duration, Done{Task: job.Task, Hash: newHash("share")})
 	case Combine:
-		if n.combined = job; slices.ContainsFunc(job.Shares, func(s protocol.Share) bool { return s.Operator == c.badSharer }) {
+		if n.combined = job; slices.ContainsFunc(job.Shares, func(s protocol.ShareV1) bool { return s.Operator == c.badSharer }) {
 			n.deliverResult(duration, Rejected{job.Task, c.badSharer})
 		} else {
 			n.finishCombine(job, duration)
@@ -179,7 +179,7 @@ func (n *node) startJob(job machine.Job) {
 }
 
 func (n *node) finishCombine(job Combine, duration time.Duration) {
-	if slices.ContainsFunc(job.Shares, func(s protocol.Share) bool { return !n.rounds[0].isHeld(File{ShareFile, s.RowCount, s.File}) }) {
+	if slices.ContainsFunc(job.Shares, func(s protocol.ShareV1) bool { return !n.rounds[0].isHeld(File{ShareFile, s.RowCount, s.File}) }) {
 		n.scheduleStep(jobDuration, func() { n.finishCombine(job, duration) })
 	} else {
 		n.deliverResult(duration, Done{Task: job.Task, Hash: outputRoot})

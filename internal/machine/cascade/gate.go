@@ -8,7 +8,7 @@ import (
 	"petrel.example/petrel/protocol"
 )
 
-// Reasons for a closed gate, besides those of protocol.CheckChain.
+// Reasons for a closed gate, besides those of protocol.CheckChainV1.
 var (
 	errHalted      = errors.New("two decisions were seen for one round")
 	errUndecided   = errors.New("the input set is not decided")
@@ -18,10 +18,10 @@ var (
 
 // GatedList is a list that this operator may apply its key share to. Only
 // openGate makes one, and the code that holds the key share accepts nothing else.
-type GatedList struct{ stage protocol.Stage }
+type GatedList struct{ stage protocol.StageV1 }
 
 // GetStage returns the stage whose output is the list.
-func (l GatedList) GetStage() protocol.Stage { return l.stage }
+func (l GatedList) GetStage() protocol.StageV1 { return l.stage }
 
 // openGate is the decryption gate, on which P5 and P6 rest.
 func (r *round) openGate(last *stage) (GatedList, error) {
@@ -37,14 +37,14 @@ func (r *round) openGate(last *stage) (GatedList, error) {
 	}
 	// The chain starts at the decided input set, is linked, and has a quorum of
 	// distinct shufflers. addShuffle checked the signature of each.
-	stages := make([]protocol.Stage, len(last.chain))
+	stages := make([]protocol.StageV1, len(last.chain))
 	for i, s := range last.chain {
-		stages[i] = s.Stage
+		stages[i] = s.StageV1
 	}
-	if err := protocol.CheckChain(r.input, stages, r.env.Quorum()); err != nil {
+	if err := protocol.CheckChainV1(r.input, stages, r.env.Quorum()); err != nil {
 		return GatedList{}, err
 	}
-	return GatedList{last.Stage}, nil
+	return GatedList{last.StageV1}, nil
 }
 
 // isReleased is the release rule. With a confirmation from every operator, no

@@ -13,20 +13,20 @@ import (
 // newChainRecords returns signed records of a chain by shufflers over input, with a share by each.
 func newChainRecords(input protocol.ChainInput, shufflers ...int) Records {
 	records := Records{Round: input.Round}
-	var stage protocol.Stage
+	var stage protocol.StageV1
 	for i, operator := range shufflers {
 		if stage = stage.NextStage(operator); i == 0 {
-			stage = input.FirstStage(operator)
+			stage = input.FirstStageV1(operator)
 		}
 		stage.OutputList = protocol.Hash{10, byte(i)}
 		keys := getNetwork().GetKeys(operator)
-		shuffle := protocol.Shuffle{Stage: stage, Proof: protocol.Hash{11, byte(i)}}
+		shuffle := protocol.ShuffleV1{Stage: stage, Proof: protocol.Hash{11, byte(i)}}
 		shuffle.Signature = keys.Sign(shuffle.Statement())
 		records.Lists = append(records.Lists, List{stage, keys.Sign(stage.ListStatement())})
 		records.Shuffles = append(records.Shuffles, shuffle)
 	}
 	for _, operator := range shufflers {
-		share := protocol.NewShare(stage, operator, protocol.Hash{12, byte(operator)})
+		share := protocol.NewShareV1(stage, operator, protocol.Hash{12, byte(operator)})
 		share.Signature = getNetwork().GetKeys(operator).Sign(share.Statement())
 		records.Shares = append(records.Shares, share)
 	}

@@ -53,20 +53,20 @@ type Fetch struct {
 // proof. Rejected means that the input list does not decode.
 type Shuffle struct {
 	Task
-	Stage protocol.Stage // Without OutputList.
+	Stage protocol.StageV1 // Without OutputList.
 }
 
 // AbsorbProof does the part of verification that needs only Shuffle and its
 // ancestors, which have been absorbed. Done is no verdict.
 type AbsorbProof struct {
 	Task
-	Shuffle protocol.Shuffle
+	Shuffle protocol.ShuffleV1
 }
 
 // VerifyChain gives the verdict on every proof of the absorbed chain that ends at Last.
 type VerifyChain struct {
 	Task
-	Last protocol.Shuffle
+	Last protocol.ShuffleV1
 }
 
 // CreateShare applies the key share to a gated list. Done.Hash is the hash of the share.
@@ -79,8 +79,8 @@ type CreateShare struct {
 // while their files arrive. Done.Hash is the output root.
 type Combine struct {
 	Task
-	Chain  []protocol.Shuffle
-	Shares []protocol.Share
+	Chain  []protocol.ShuffleV1
+	Shares []protocol.ShareV1
 }
 
 // Barrier is answered with Done at once. That shows that the shell has released

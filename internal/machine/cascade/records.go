@@ -13,7 +13,7 @@ const maxRecordCount = 256
 
 // List announces the output list of a stage before its proof exists.
 type List struct {
-	Stage     protocol.Stage
+	Stage     protocol.StageV1
 	Signature protocol.Signature
 }
 
@@ -22,8 +22,8 @@ type Records struct {
 	Round         uint64
 	Confirmations []Confirmation
 	Lists         []List
-	Shuffles      []protocol.Shuffle
-	Shares        []protocol.Share
+	Shuffles      []protocol.ShuffleV1
+	Shares        []protocol.ShareV1
 }
 
 // MessageKind implements machine.Message.
@@ -96,9 +96,9 @@ func (r *round) addList(list List) {
 	if list.Stage.Validate(r.env.OperatorCount()) != nil {
 		return
 	}
-	s := &stage{Stage: list.Stage, listSignature: list.Signature, parent: r.stagesByID[list.Stage.Parent]}
+	s := &stage{StageV1: list.Stage, listSignature: list.Signature, parent: r.stagesByID[list.Stage.Parent]}
 	if s.Position > 1 {
-		if s.parent == nil || !s.IsChildOf(s.parent.Stage) || s.parent.shufflers.Contains(s.Operator) {
+		if s.parent == nil || !s.IsChildOf(s.parent.StageV1) || s.parent.shufflers.Contains(s.Operator) {
 			return
 		}
 		s.chain, s.shufflers = slices.Clone(s.parent.chain), s.parent.shufflers
@@ -113,7 +113,7 @@ func (r *round) addList(list List) {
 	r.mark(EventShuffled, s.Operator)
 }
 
-func (r *round) addShuffle(shuffle protocol.Shuffle) {
+func (r *round) addShuffle(shuffle protocol.ShuffleV1) {
 	s, statement := r.stagesByID[shuffle.Stage.ID()], shuffle.Statement()
 	if s == nil || !r.acceptRecord(s.Operator, statement, shuffle.Signature) {
 		return
@@ -127,10 +127,10 @@ func (r *round) addShuffle(shuffle protocol.Shuffle) {
 	r.mark(EventProved, s.Operator)
 }
 
-func (r *round) addShare(record protocol.Share) {
+func (r *round) addShare(record protocol.ShareV1) {
 	s, statement := r.stagesByID[record.Stage], record.Statement()
-	if s != nil && s.Position >= r.env.Quorum() && record.IsForStage(s.Stage) && r.acceptRecord(record.Operator, statement, record.Signature) {
-		s.shares = append(s.shares, &share{Share: record, id: statement.Digest})
+	if s != nil && s.Position >= r.env.Quorum() && record.IsForStage(s.StageV1) && r.acceptRecord(record.Operator, statement, record.Signature) {
+		s.shares = append(s.shares, &share{ShareV1: record, id: statement.Digest})
 		r.mark(EventShared, record.Operator)
 	}
 }
@@ -163,7 +163,7 @@ func (r *round) answerStatus(sender int, status Status) {
 		}
 		for _, share := range s.shares {
 			if !slices.Contains(status.RecordIDs, share.id) {
-				answer.Shares = append(answer.Shares, share.Share)
+				answer.Shares = append(answer.Shares, share.ShareV1)
 			}
 		}
 	}

@@ -36,7 +36,7 @@ func (r *round) handleResult(result taskResult) {
 func (r *round) announceList(t *task, outputList protocol.Hash) {
 	// The ancestors go along, because this message can overtake their announcements.
 	var lists []List
-	own := r.input.FirstStage(r.env.Self)
+	own := r.input.FirstStageV1(r.env.Self)
 	if t.stage != nil {
 		own = t.stage.NextStage(r.env.Self)
 		for _, s := range t.stage.chain {
@@ -68,10 +68,10 @@ func (r *round) completeTask(t *task, done Done) {
 		r.addHeldFile(t.file)
 		r.mark(receivedEvents[t.file.Kind], t.producer)
 	case proveTask:
-		shuffle := protocol.Shuffle{Stage: t.stage.Stage, Proof: done.Hash}
+		shuffle := protocol.ShuffleV1{Stage: t.stage.StageV1, Proof: done.Hash}
 		shuffle.Signature = r.env.Keys.Sign(shuffle.Statement())
 		r.addHeldFile(File{ProofFile, t.stage.RowCount, done.Hash})
-		r.announce(Records{Shuffles: []protocol.Shuffle{shuffle}})
+		r.announce(Records{Shuffles: []protocol.ShuffleV1{shuffle}})
 	case absorbTask:
 		t.stage.isAbsorbed = true
 		r.mark(EventProofAbsorbed, t.stage.Operator)
@@ -81,10 +81,10 @@ func (r *round) completeTask(t *task, done Done) {
 		}
 		r.mark(EventChainVerified, 0)
 	case shareTask:
-		record := protocol.NewShare(t.stage.Stage, r.env.Self, done.Hash)
+		record := protocol.NewShareV1(t.stage.StageV1, r.env.Self, done.Hash)
 		record.Signature = r.env.Keys.Sign(record.Statement())
 		r.addHeldFile(File{ShareFile, t.stage.RowCount, done.Hash})
-		r.announce(Records{Shares: []protocol.Share{record}})
+		r.announce(Records{Shares: []protocol.ShareV1{record}})
 	case combineTask:
 		r.hasOutput, r.outputRoot = true, done.Hash
 		r.mark(EventDecrypted, 0)

@@ -11,7 +11,7 @@ import (
 
 // share is an announced decryption share.
 type share struct {
-	protocol.Share
+	protocol.ShareV1
 	id           protocol.Hash
 	isInvalid    bool
 	timeoutCount int
@@ -98,7 +98,7 @@ func (r *round) planCombination(best *stage) bool {
 			job.Chain = append(job.Chain, *s.shuffle)
 		}
 		for _, s := range current.shares {
-			job.Shares = append(job.Shares, s.Share)
+			job.Shares = append(job.Shares, s.ShareV1)
 		}
 		return job
 	})

@@ -69,7 +69,7 @@ func (r *round) planShuffle(best *stage, isCombining bool) (isFinal bool) {
 		r.planTask(taskKey{kind: shuffleTask, stage: best}, func(t Task) machine.Job {
 			r.mark(EventShuffleStarted, r.env.Self)
 			if best == nil {
-				return Shuffle{t, r.input.FirstStage(r.env.Self)}
+				return Shuffle{t, r.input.FirstStageV1(r.env.Self)}
 			}
 			return Shuffle{t, best.NextStage(r.env.Self)}
 		})

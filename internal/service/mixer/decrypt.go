@@ -44,8 +44,8 @@ func (r *round) combineShares(ctx context.Context, job cascade.Combine) (cascade
 	}
 	payloads, err := r.Committee.Combine(ctx, stage.DecryptionStatement(r.NetworkID), last.List, shares)
 	if invalid, ok := errors.AsType[*decrypt.InvalidShareError](err); ok {
-		record := job.Shares[slices.IndexFunc(job.Shares, func(s protocol.Share) bool { return s.Operator == invalid.Operator })]
-		err = r.accuseOperator(ctx, err, protocol.NewBadShareEvidence(record), record.RowCount, cascade.ListFile, cascade.ShareFile)
+		record := job.Shares[slices.IndexFunc(job.Shares, func(s protocol.ShareV1) bool { return s.Operator == invalid.Operator })]
+		err = r.accuseOperator(ctx, err, protocol.NewBadShareEvidenceV1(record), record.RowCount, cascade.ListFile, cascade.ShareFile)
 	}
 	if err != nil {
 		return cascade.Done{}, err

@@ -88,23 +88,23 @@ func (f *fixture) readList(hash protocol.Hash) []byte {
 }
 
 // shuffleAsPeer stores the files of stage as another operator would send them.
-func (f *fixture) shuffleAsPeer(stage protocol.Stage, alterations ...func(wikstrom.Result)) protocol.Shuffle {
+func (f *fixture) shuffleAsPeer(stage protocol.StageV1, alterations ...func(wikstrom.Result)) protocol.ShuffleV1 {
 	pool := wikstrom.NewPool(keys.Committee.GetPublicKey())
 	result := cryptotest.Must(pool.Shuffle(f.Context(), stage.ProofStatement(protocol.Hash{}), f.readList(stage.InputList)))
 	for _, alter := range alterations {
 		alter(result)
 	}
 	stage.OutputList = cryptotest.Must(f.files.Put(1, result.Output)).Hash
-	return protocol.Shuffle{Stage: stage, Proof: cryptotest.Must(f.files.Put(1, result.Proof)).Hash}
+	return protocol.ShuffleV1{Stage: stage, Proof: cryptotest.Must(f.files.Put(1, result.Proof)).Hash}
 }
 
-func (f *fixture) shuffleWithMixer(stage protocol.Stage) protocol.Shuffle {
+func (f *fixture) shuffleWithMixer(stage protocol.StageV1) protocol.ShuffleV1 {
 	stage.OutputList = expectResult[cascade.ListReady](f, cascade.Shuffle{Task: f.newTask(), Stage: stage}).Hash
-	return protocol.Shuffle{Stage: stage, Proof: expectResult[cascade.Done](f).Hash}
+	return protocol.ShuffleV1{Stage: stage, Proof: expectResult[cascade.Done](f).Hash}
 }
 
 // absorbChain returns the job that gives the verdict on chain.
-func (f *fixture) absorbChain(chain ...protocol.Shuffle) machine.Job {
+func (f *fixture) absorbChain(chain ...protocol.ShuffleV1) machine.Job {
 	for _, record := range chain {
 		expectResult[cascade.Done](f, cascade.AbsorbProof{Task: f.newTask(), Shuffle: record})
 	}
@@ -121,7 +121,7 @@ func TestRedoUsesFreshSecrets(t *testing.T) {
 		}
 		isSeen[string(value)] = true
 	}
-	redoAfter := func(predecessor protocol.Shuffle) {
+	redoAfter := func(predecessor protocol.ShuffleV1) {
 		own := f.shuffleWithMixer(predecessor.Stage.NextStage(self))
 		expectResult[cascade.Done](f, f.absorbChain(predecessor, own))
 		input, output := f.readList(own.Stage.InputList), f.readList(own.Stage.OutputList)
@@ -142,17 +142,17 @@ func TestRedoUsesFreshSecrets(t *testing.T) {
 		checkUnique("permutation", permutation)
 	}
 	f.mixer.Start(cascade.Precompute{RowCount: 2 * wikstrom.ChunkRowCount})
-	first := f.shuffleAsPeer(f.input.FirstStage(1))
+	first := f.shuffleAsPeer(f.input.FirstStageV1(1))
 	redoAfter(first)
-	redoAfter(f.shuffleAsPeer(f.input.FirstStage(3)))
+	redoAfter(f.shuffleAsPeer(f.input.FirstStageV1(3)))
 	redoAfter(first)
 	f.openInput()
-	redoAfter(f.shuffleAsPeer(f.input.FirstStage(1)))
+	redoAfter(f.shuffleAsPeer(f.input.FirstStageV1(1)))
 }
 
 func TestUndecodableInputReleasesNoList(t *testing.T) {
 	f := newFixture(t)
-	predecessor := f.shuffleAsPeer(f.input.FirstStage(1), func(r wikstrom.Result) { cryptotest.SetHighBit(r.Output[len(r.Output)-32:]) })
+	predecessor := f.shuffleAsPeer(f.input.FirstStageV1(1), func(r wikstrom.Result) { cryptotest.SetHighBit(r.Output[len(r.Output)-32:]) })
 	expectResult[cascade.Rejected](f, cascade.Shuffle{Task: f.newTask(), Stage: predecessor.Stage.NextStage(self)})
 }
 
@@ -162,9 +162,9 @@ func TestOwnStageHidesNoInvalidNeighbor(t *testing.T) {
 	for _, cheater := range []int{1, 3} {
 		alterations := map[int][]func(wikstrom.Result){cheater: {func(r wikstrom.Result) { r.Proof[96*rowCount+512] ^= 1 }}}
 		f := newFixture(t)
-		first := f.shuffleAsPeer(f.input.FirstStage(1), alterations[1]...)
+		first := f.shuffleAsPeer(f.input.FirstStageV1(1), alterations[1]...)
 		own := f.shuffleWithMixer(first.Stage.NextStage(self))
-		chain := []protocol.Shuffle{first, own, f.shuffleAsPeer(own.Stage.NextStage(3), alterations[3]...)}
+		chain := []protocol.ShuffleV1{first, own, f.shuffleAsPeer(own.Stage.NextStage(3), alterations[3]...)}
 		rejected := expectResult[cascade.Rejected](f, f.absorbChain(chain...))
 		if rejected.Operator != cheater || len(f.evidence) != 1 || *f.evidence[0].Shuffle != chain[cheater-1] {
 			t.Errorf("operator %d was rejected with evidence %+v, expected operator %d", rejected.Operator, f.evidence, cheater)
@@ -174,7 +174,7 @@ func TestOwnStageHidesNoInvalidNeighbor(t *testing.T) {
 
 func TestOwnNameOnAnotherProofIsNotTrusted(t *testing.T) {
 	f := newFixture(t)
-	own := f.shuffleWithMixer(f.input.FirstStage(self))
+	own := f.shuffleWithMixer(f.input.FirstStageV1(self))
 	own.Proof = cryptotest.Must(f.files.Put(1, bytes.Repeat([]byte{0xff}, int(wikstrom.GetProofSize(rowCount))))).Hash
 	expectResult[cascade.Rejected](f, cascade.AbsorbProof{Task: f.newTask(), Shuffle: own})
 }

@@ -118,7 +118,7 @@ func (r *round) releaseList(l *list) {
 }
 
 // putOwnFile stores a proof or a share for stage, which this process need not verify.
-func (r *round) putOwnFile(stage protocol.Stage, data []byte) (cascade.Done, error) {
+func (r *round) putOwnFile(stage protocol.StageV1, data []byte) (cascade.Done, error) {
 	file, err := r.Files.Put(r.number, data)
 	if err != nil {
 		return cascade.Done{}, err

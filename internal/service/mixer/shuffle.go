@@ -92,7 +92,7 @@ func (r *round) shuffleList(ctx context.Context, job cascade.Shuffle) (cascade.D
 }
 
 // shuffleRows shuffles each chunk of the input list as it arrives, and stores the output list.
-func (r *round) shuffleRows(ctx context.Context, shuffler *wikstrom.Shuffler, stage protocol.Stage) (protocol.Hash, error) {
+func (r *round) shuffleRows(ctx context.Context, shuffler *wikstrom.Shuffler, stage protocol.StageV1) (protocol.Hash, error) {
 	input, err := r.openFile(cascade.ListFile, stage.RowCount, stage.InputList)
 	if err != nil {
 		return protocol.Hash{}, err

@@ -13,8 +13,8 @@ import (
 
 // Transcript is the mixer's part of a round's transcript.
 type Transcript struct {
-	Shuffles []protocol.Shuffle
-	Shares   []protocol.Share // In ascending order of operator.
+	Shuffles []protocol.ShuffleV1
+	Shares   []protocol.ShareV1 // In ascending order of operator.
 	Files    []protocol.ManifestEntry
 }
 
@@ -42,11 +42,11 @@ func (r *round) saveTranscript(job cascade.Combine, outputs []byte) error {
 		}
 	}
 	for _, record := range job.Chain {
-		addFile(protocol.FormatListFile(record.Stage.Position), cascade.ListFile, record.Stage.OutputList)
-		addFile(protocol.FormatProofFile(record.Stage.Position), cascade.ProofFile, record.Proof)
+		addFile(protocol.FormatListFileV1(record.Stage.Position), cascade.ListFile, record.Stage.OutputList)
+		addFile(protocol.FormatProofFileV1(record.Stage.Position), cascade.ProofFile, record.Proof)
 	}
 	for _, record := range job.Shares {
-		addFile(protocol.FormatShareFile(record.Operator), cascade.ShareFile, record.File)
+		addFile(protocol.FormatShareFileV1(record.Operator), cascade.ShareFile, record.File)
 	}
 	if err != nil {
 		return err

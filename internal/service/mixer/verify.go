@@ -14,7 +14,7 @@ import (
 // absorbedChain is the partial verification of a chain, and its signed records.
 type absorbedChain struct {
 	*wikstrom.Chain
-	shuffles []protocol.Shuffle
+	shuffles []protocol.ShuffleV1
 }
 
 func (r *round) getChain(lastStageID protocol.Hash) *absorbedChain {
@@ -64,13 +64,13 @@ func (r *round) verifyChain(ctx context.Context, job cascade.VerifyChain) (casca
 }
 
 // blameStage turns an invalid stage into evidence and a rejection, and returns any other error unchanged.
-func (r *round) blameStage(ctx context.Context, err error, shuffles []protocol.Shuffle) error {
+func (r *round) blameStage(ctx context.Context, err error, shuffles []protocol.ShuffleV1) error {
 	invalid, ok := errors.AsType[*wikstrom.InvalidStageError](err)
 	if !ok {
 		return err
 	}
 	record := shuffles[invalid.Position-1]
-	return r.accuseOperator(ctx, err, protocol.NewBadShuffleEvidence(record), record.Stage.RowCount,
+	return r.accuseOperator(ctx, err, protocol.NewBadShuffleEvidenceV1(record), record.Stage.RowCount,
 		cascade.ListFile, cascade.ListFile, cascade.ProofFile)
 }
 

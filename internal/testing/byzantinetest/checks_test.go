@@ -46,11 +46,11 @@ func (c *cluster) expectOutputs(round uint64, payloads []protocol.Payload) *veri
 }
 
 // listOwnShares returns the shares in records that operator signed.
-func listOwnShares(records cascade.Records, operator int) []protocol.Share {
-	return slices.DeleteFunc(slices.Clone(records.Shares), func(share protocol.Share) bool { return share.Operator != operator })
+func listOwnShares(records cascade.Records, operator int) []protocol.ShareV1 {
+	return slices.DeleteFunc(slices.Clone(records.Shares), func(share protocol.ShareV1) bool { return share.Operator != operator })
 }
 
-func (c *cluster) listReleasedShares(index int) (shares []protocol.Share) {
+func (c *cluster) listReleasedShares(index int) (shares []protocol.ShareV1) {
 	for _, records := range listMessages[cascade.Records](c.nodes[index]) {
 		shares = append(shares, listOwnShares(records, index)...)
 	}
@@ -83,9 +83,9 @@ func (c *cluster) checkShares(index int, report *verify.Report) {
 }
 
 // checkChain verifies each shuffle from the list of share back to inputList. It does not
-// use protocol.CheckChain, which is part of the gate under test.
-func (c *cluster) checkChain(share protocol.Share, inputList protocol.Hash) {
-	shuffles := map[protocol.Hash]protocol.Shuffle{}
+// use protocol.CheckChainV1, which is part of the gate under test.
+func (c *cluster) checkChain(share protocol.ShareV1, inputList protocol.Hash) {
+	shuffles := map[protocol.Hash]protocol.ShuffleV1{}
 	for _, n := range c.nodes[1:] {
 		for _, records := range append(listMessages[cascade.Records](n), c.injectedRecords...) {
 			for _, record := range records.Shuffles {

@@ -19,7 +19,7 @@ import (
 
 // requestShares announces the shuffles of chain and the malicious operators' valid
 // shares of list, the output of last. The malicious operators serve all files.
-func (c *cluster) requestShares(chain *testnet.Transcript, last protocol.Stage, list []byte) {
+func (c *cluster) requestShares(chain *testnet.Transcript, last protocol.StageV1, list []byte) {
 	records := cascade.Records{Round: 1, Shuffles: chain.Records.Shuffles}
 	for _, record := range records.Shuffles {
 		records.Lists = append(records.Lists, cascade.List{Stage: record.Stage, Signature: c.network.GetKeys(record.Stage.Operator).Sign(record.Stage.ListStatement())})
@@ -35,7 +35,7 @@ func (c *cluster) requestShares(chain *testnet.Transcript, last protocol.Stage, 
 		}
 		data, err := c.network.KeyShares[index-1].CreateShare(c.Context(), last.DecryptionStatement(c.network.ID), elgamal.NewList(bytes.NewReader(list), last.RowCount))
 		c.requireNoError(err)
-		share := protocol.NewShare(last, index, putFile(data))
+		share := protocol.NewShareV1(last, index, putFile(data))
 		share.Signature = c.network.GetKeys(index).Sign(share.Statement())
 		records.Shares = append(records.Shares, share)
 	}
@@ -105,7 +105,7 @@ func TestOnlyGatedChainGetsShares(t *testing.T) {
 				last = shuffles[len(shuffles)-1].Stage
 			}
 			hasSharedList := func(index int) bool {
-				return slices.ContainsFunc(c.listReleasedShares(index), func(share protocol.Share) bool { return share.List == last.OutputList })
+				return slices.ContainsFunc(c.listReleasedShares(index), func(share protocol.ShareV1) bool { return share.List == last.OutputList })
 			}
 			defer func() {
 				if isShared := slices.ContainsFunc(honest, hasSharedList); isShared != test.isGated {

@@ -175,7 +175,7 @@ func (c *checker) observeInputSet(job intake.BuildInputSet, root protocol.Hash) 
 }
 
 // observeShare checks a use of n's key share on the output list of stage.
-func (c *checker) observeShare(n *node, stage protocol.Stage) {
+func (c *checker) observeShare(n *node, stage protocol.StageV1) {
 	if n.isMalicious() {
 		return
 	}

@@ -152,13 +152,13 @@ func (c *coalition) assistDecryption(victim *node, sent cascade.Records) {
 		root := confirmation.InputRoot
 		c.assistedRoots[root], c.lists[root] = true, list{plaintexts: root}
 		input := protocol.ChainInput{Round: sent.Round, InputRoot: root, RowCount: len(c.inputSets[root]), List: root}
-		getNextStage := input.FirstStage
+		getNextStage := input.FirstStageV1
 		for _, member := range c.listNodes(c.members) {
 			confirmation.Signature = machinetest.Sign(member.index, confirmation.Statement(sent.Round))
 			stage := getNextStage(member.index)
 			stage.OutputList = c.shuffleList(stage.InputList, member.index, false)
 			member.process.files[stage.OutputList] = true
-			shuffle := protocol.Shuffle{Stage: stage, Proof: member.process.createFile()}
+			shuffle := protocol.ShuffleV1{Stage: stage, Proof: member.process.createFile()}
 			shuffle.Signature = machinetest.Sign(member.index, shuffle.Statement())
 			answer.Confirmations = append(answer.Confirmations, confirmation)
 			answer.Lists = append(answer.Lists, cascade.List{Stage: stage, Signature: machinetest.Sign(member.index, stage.ListStatement())})
@@ -176,9 +176,9 @@ func (c *coalition) assistDecryption(victim *node, sent cascade.Records) {
 	}
 }
 
-func (c *coalition) createShares(stage protocol.Stage) (shares []protocol.Share) {
+func (c *coalition) createShares(stage protocol.StageV1) (shares []protocol.ShareV1) {
 	for _, member := range c.listNodes(c.members) {
-		share := protocol.NewShare(stage, member.index, member.process.createFile())
+		share := protocol.NewShareV1(stage, member.index, member.process.createFile())
 		share.Signature = machinetest.Sign(member.index, share.Statement())
 		shares = append(shares, share)
 	}

@@ -143,30 +143,30 @@ func (t *Transcript) RunCascade(shufflers []int) {
 // TruncateChain keeps the first length shuffles, and removes all shares.
 func (t *Transcript) TruncateChain(length int) {
 	for position := length + 1; position <= len(t.Records.Shuffles); position++ {
-		delete(t.Files, protocol.FormatListFile(position))
-		delete(t.Files, protocol.FormatProofFile(position))
+		delete(t.Files, protocol.FormatListFileV1(position))
+		delete(t.Files, protocol.FormatProofFileV1(position))
 	}
 	for _, share := range t.Records.Shares {
-		delete(t.Files, protocol.FormatShareFile(share.Operator))
+		delete(t.Files, protocol.FormatShareFileV1(share.Operator))
 	}
 	t.Records.Shuffles, t.Records.Shares = t.Records.Shuffles[:length:length], nil
 }
 
 // GetNextStage returns the stage in which operator would extend the chain, and its input list.
-func (t *Transcript) GetNextStage(operator int) (protocol.Stage, []byte) {
+func (t *Transcript) GetNextStage(operator int) (protocol.StageV1, []byte) {
 	if length := len(t.Records.Shuffles); length > 0 {
-		return t.Records.Shuffles[length-1].Stage.NextStage(operator), t.Files[protocol.FormatListFile(length)]
+		return t.Records.Shuffles[length-1].Stage.NextStage(operator), t.Files[protocol.FormatListFileV1(length)]
 	}
 	var list []byte
 	for _, submission := range t.GetInputs() {
 		list = append(list, submission.Ciphertext()...)
 	}
 	input := protocol.ChainInput{Round: t.Header.Round, InputRoot: t.Header.InputRoot, RowCount: t.Header.InputCount, List: contenthash.Sum(list)}
-	return input.FirstStage(operator), list
+	return input.FirstStageV1(operator), list
 }
 
 // ShuffleList returns an honest shuffle of input for stage, and its proof.
-func (n *Network) ShuffleList(stage protocol.Stage, input []byte) (list, proof []byte) {
+func (n *Network) ShuffleList(stage protocol.StageV1, input []byte) (list, proof []byte) {
 	result := cryptotest.Must(wikstrom.NewPool(n.Committee.GetPublicKey()).Shuffle(context.Background(), stage.ProofStatement(n.ID), input))
 	return result.Output, result.Proof
 }
@@ -179,13 +179,13 @@ func (t *Transcript) AppendHonestShuffle(operator int) {
 }
 
 // AppendShuffle extends the chain by stage, whose operator signs list and proof.
-func (t *Transcript) AppendShuffle(stage protocol.Stage, list, proof []byte) {
+func (t *Transcript) AppendShuffle(stage protocol.StageV1, list, proof []byte) {
 	stage.OutputList = contenthash.Sum(list)
-	record := protocol.Shuffle{Stage: stage, Proof: contenthash.Sum(proof)}
+	record := protocol.ShuffleV1{Stage: stage, Proof: contenthash.Sum(proof)}
 	record.Signature = t.Network.GetKeys(stage.Operator).Sign(record.Statement())
 	t.Records.Shuffles = append(t.Records.Shuffles, record)
 	position := len(t.Records.Shuffles)
-	t.Files[protocol.FormatListFile(position)], t.Files[protocol.FormatProofFile(position)] = list, proof
+	t.Files[protocol.FormatListFileV1(position)], t.Files[protocol.FormatProofFileV1(position)] = list, proof
 }
 
 // DecryptChain replaces the shares with those of operators, combines them and signs the header.
@@ -193,7 +193,7 @@ func (t *Transcript) DecryptChain(operators []int) {
 	length := len(t.Records.Shuffles)
 	t.TruncateChain(length)
 	statement := t.Records.Shuffles[length-1].Stage.DecryptionStatement(t.Network.ID)
-	list := elgamal.NewList(bytes.NewReader(t.Files[protocol.FormatListFile(length)]), statement.RowCount)
+	list := elgamal.NewList(bytes.NewReader(t.Files[protocol.FormatListFileV1(length)]), statement.RowCount)
 	var shares []decrypt.Share
 	for _, operator := range operators {
 		file := cryptotest.Must(t.Network.KeyShares[operator-1].CreateShare(context.Background(), statement, list))
@@ -205,9 +205,9 @@ func (t *Transcript) DecryptChain(operators []int) {
 }
 
 // SignShare stores file as operator's share of the last list, and returns its signed record.
-func (t *Transcript) SignShare(operator int, file []byte) protocol.Share {
-	t.Files[protocol.FormatShareFile(operator)] = file
-	record := protocol.NewShare(t.Records.Shuffles[len(t.Records.Shuffles)-1].Stage, operator, contenthash.Sum(file))
+func (t *Transcript) SignShare(operator int, file []byte) protocol.ShareV1 {
+	t.Files[protocol.FormatShareFileV1(operator)] = file
+	record := protocol.NewShareV1(t.Records.Shuffles[len(t.Records.Shuffles)-1].Stage, operator, contenthash.Sum(file))
 	record.Signature = t.Network.GetKeys(operator).Sign(record.Statement())
 	return record
 }

@@ -1,0 +1,122 @@
+package protocol
+
+// StageV1 describes one shuffle in a chain of transcript format 1. Lists are named by content hash.
+type StageV1 struct {
+	Round      uint64 `json:"round"`
+	InputRoot  Hash   `json:"input_root"`
+	RowCount   int    `json:"row_count"`
+	Position   int    `json:"position"` // From 1.
+	Operator   int    `json:"operator"`
+	Parent     Hash   `json:"parent"` // The ID of the previous stage; zero at position 1.
+	InputList  Hash   `json:"input_list"`
+	OutputList Hash   `json:"output_list"`
+}
+
+// ID returns the hash of the stage, which through Parent covers its whole chain.
+func (s StageV1) ID() Hash {
+	return newEncoder("petrel/v1/stage").appendUint64(s.Round).append32(s.InputRoot).appendInt(s.RowCount).
+		appendInt(s.Position).appendInt(s.Operator).append32(s.Parent).append32(s.InputList).append32(s.OutputList).sum()
+}
+
+// ListStatement returns what the operator signs to announce its output list
+// before the proof exists.
+func (s StageV1) ListStatement() Statement {
+	return Statement{Type: TypeShuffleList, Round: s.Round, Slot: uint64(s.Position), Digest: s.ID()}
+}
+
+// Validate checks the ranges of the fields for a roster of operatorCount.
+func (s StageV1) Validate(operatorCount int) error {
+	return Stage{RowCount: s.RowCount, Position: s.Position, Operator: s.Operator, Parent: s.Parent}.Validate(operatorCount)
+}
+
+// NextStage returns the stage in which operator shuffles the output of s. The
+// caller fills in OutputList.
+func (s StageV1) NextStage(operator int) StageV1 {
+	return StageV1{Round: s.Round, InputRoot: s.InputRoot, RowCount: s.RowCount,
+		Position: s.Position + 1, Operator: operator, Parent: s.ID(), InputList: s.OutputList}
+}
+
+// IsChildOf reports whether s directly follows parent in one chain.
+func (s StageV1) IsChildOf(parent StageV1) bool {
+	s.OutputList = Hash{}
+	return s == parent.NextStage(s.Operator)
+}
+
+// ShuffleV1 is a stage with the content hash of its proof, signed by its operator.
+type ShuffleV1 struct {
+	Stage     StageV1   `json:"stage"`
+	Proof     Hash      `json:"proof"`
+	Signature Signature `json:"signature"`
+}
+
+// Statement returns what the operator signs.
+func (s ShuffleV1) Statement() Statement {
+	digest := newEncoder("petrel/v1/shuffle-record").append32(s.Stage.ID()).append32(s.Proof).sum()
+	return Statement{Type: TypeShuffle, Round: s.Stage.Round, Slot: uint64(s.Stage.Position), Digest: digest}
+}
+
+// Verify checks the record's fields and signature. It does not check the proof.
+func (s ShuffleV1) Verify(verifier Verifier) error {
+	if err := s.Stage.Validate(verifier.OperatorCount()); err != nil {
+		return err
+	}
+	return verifyAuthor(verifier, s.Stage.Operator, s.Statement(), s.Signature)
+}
+
+// ShareV1 is the signed record of one operator's decryption share of a list.
+type ShareV1 struct {
+	Round     uint64    `json:"round"`
+	InputRoot Hash      `json:"input_root"`
+	RowCount  int       `json:"row_count"`
+	Operator  int       `json:"operator"`
+	Stage     Hash      `json:"stage"` // The ID of the chain's last stage.
+	List      Hash      `json:"list"`  // That stage's output list.
+	File      Hash      `json:"file"`  // The content hash of the share file.
+	Signature Signature `json:"signature"`
+}
+
+// NewShareV1 returns the unsigned record of operator's share file for the output of stage.
+func NewShareV1(stage StageV1, operator int, file Hash) ShareV1 {
+	return ShareV1{Round: stage.Round, InputRoot: stage.InputRoot, RowCount: stage.RowCount,
+		Operator: operator, Stage: stage.ID(), List: stage.OutputList, File: file}
+}
+
+// IsForStage reports whether s is a share of the output of stage.
+func (s ShareV1) IsForStage(stage StageV1) bool {
+	s.Signature = Signature{}
+	return s == NewShareV1(stage, s.Operator, s.File)
+}
+
+// Statement returns what the operator signs.
+func (s ShareV1) Statement() Statement {
+	digest := newEncoder("petrel/v1/share-record").appendUint64(s.Round).append32(s.InputRoot).appendInt(s.RowCount).
+		appendInt(s.Operator).append32(s.Stage).append32(s.List).append32(s.File).sum()
+	return Statement{Type: TypeShare, Round: s.Round, Digest: digest}
+}
+
+// Verify checks the record's fields and signature. It does not check the proofs.
+func (s ShareV1) Verify(verifier Verifier) error {
+	if s.RowCount < 1 || s.RowCount > MaxRowCount {
+		return newMalformedError("share: row count %d, expected 1 to %d", s.RowCount, MaxRowCount)
+	}
+	return verifyAuthor(verifier, s.Operator, s.Statement(), s.Signature)
+}
+
+// FirstStageV1 returns the stage in which operator shuffles the input set. The
+// caller fills in OutputList.
+func (c ChainInput) FirstStageV1(operator int) StageV1 {
+	return StageV1{Round: c.Round, InputRoot: c.InputRoot, RowCount: c.RowCount,
+		Position: 1, Operator: operator, InputList: c.List}
+}
+
+// CheckChainV1 is CheckChain for transcript format 1.
+func CheckChainV1(input ChainInput, stages []StageV1, quorum int) error {
+	return checkLinks(len(stages), quorum, func(index int) (operator int, isLinked bool) {
+		stage := stages[index]
+		if index > 0 {
+			return stage.Operator, stage.IsChildOf(stages[index-1])
+		}
+		stage.OutputList = Hash{}
+		return stage.Operator, stage == input.FirstStageV1(stage.Operator)
+	})
+}

@@ -1,0 +1,72 @@
+package protocol
+
+import "errors"
+
+// Errors of CheckProofLinks.
+var (
+	ErrWrongStage         = errors.New("the proof record is not for this stage of this chain")
+	ErrProjectionMismatch = errors.New("the input projection is not the predecessor's output projection")
+)
+
+// Projection names the two columns of a projected list by content hash. It is
+// zero for the projections of a chain's first and last lists, which are not files.
+type Projection struct {
+	A Hash `json:"a"`
+	B Hash `json:"b"`
+}
+
+// ShuffleProof is the signed record of the proof for one stage of one chain.
+type ShuffleProof struct {
+	Round     uint64     `json:"round"`
+	Chain     Hash       `json:"chain"` // The ID of the chain's last stage.
+	Position  int        `json:"position"`
+	Operator  int        `json:"operator"`
+	Input     Projection `json:"input"`
+	Output    Projection `json:"output"`
+	Proof     Hash       `json:"proof"` // The content hash of the proof file.
+	Signature Signature  `json:"signature"`
+}
+
+// Statement returns what the operator signs.
+func (p ShuffleProof) Statement() Statement {
+	digest := newEncoder("petrel/v2/shuffle-record").appendUint64(p.Round).append32(p.Chain).appendInt(p.Position).appendInt(p.Operator).
+		append32(p.Input.A).append32(p.Input.B).append32(p.Output.A).append32(p.Output.B).append32(p.Proof).sum()
+	return Statement{Type: TypeShuffleProof, Round: p.Round, Slot: uint64(p.Position), Digest: digest}
+}
+
+// Verify checks the record's fields and signature. It does not check the proof.
+func (p ShuffleProof) Verify(verifier Verifier) error {
+	if p.Position < 1 || p.Position > verifier.OperatorCount() {
+		return newMalformedError("proof record: position %d, expected 1 to %d", p.Position, verifier.OperatorCount())
+	}
+	return verifyAuthor(verifier, p.Operator, p.Statement(), p.Signature)
+}
+
+// IsForChain reports whether p names the chain stages and the operator at its
+// position, and has a zero projection exactly where it touches an end of the chain.
+func (p ShuffleProof) IsForChain(stages []Stage) bool {
+	if p.Position < 1 || p.Position > len(stages) {
+		return false
+	}
+	last := stages[len(stages)-1]
+	return p.Round == last.Round && p.Chain == last.ID() && p.Operator == stages[p.Position-1].Operator &&
+		(p.Position == 1) == (p.Input == Projection{}) && (p.Position == len(stages)) == (p.Output == Projection{})
+}
+
+// CheckProofLinks checks that proofs holds one record for each of stages, in
+// order, and that each starts at the projection at which its predecessor ends.
+// stages must have passed CheckChain. The caller checks each signature and proof.
+func CheckProofLinks(stages []Stage, proofs []ShuffleProof) error {
+	if len(proofs) != len(stages) {
+		return newMalformedError("chain: %d proof records for %d stages", len(proofs), len(stages))
+	}
+	for i, proof := range proofs {
+		if proof.Position != i+1 || !proof.IsForChain(stages) {
+			return &ChainError{i + 1, stages[i].Operator, ErrWrongStage}
+		}
+		if i > 0 && proof.Input != proofs[i-1].Output {
+			return &ChainError{i + 1, stages[i].Operator, ErrProjectionMismatch}
+		}
+	}
+	return nil
+}
