@@ -40,8 +40,11 @@ func (o Operator) Validate() error {
 // Under ZIP-215, anyone can sign for a key of small order.
 func ValidateSigningKey(key PublicKey) error {
 	point, err := new(edwards25519.Point).SetBytes(key[:])
-	if err != nil || point.MultByCofactor(point).Equal(edwards25519.NewIdentityPoint()) == 1 {
+	if err != nil {
 		return fmt.Errorf("%s is not an Ed25519 public key", key)
+	}
+	if point.MultByCofactor(point).Equal(edwards25519.NewIdentityPoint()) == 1 {
+		return fmt.Errorf("%s is not an Ed25519 public key: it has small order, so anyone could sign for it", key)
 	}
 	return nil
 }

@@ -4,26 +4,8 @@ import (
 	"fmt"
 	"strings"
 
-	"petrel.example/petrel/internal/platform/textfile"
 	"petrel.example/petrel/protocol"
 )
-
-// parseAmendment parses and validates a draft for a roster of operatorCount.
-func parseAmendment(text []byte, operatorCount int) (amendment protocol.Amendment, err error) {
-	if err := textfile.DecodeJSON(text, &amendment); err != nil {
-		return amendment, err
-	}
-	// Adoption checks only the characters of an address, so an edited draft is checked here.
-	for _, change := range amendment.Addresses {
-		if err := protocol.ValidateAPIURL(change.APIURL); change.APIURL != "" && err != nil {
-			return amendment, err
-		}
-		if err := protocol.ValidatePeerAddress(change.PeerAddress); change.PeerAddress != "" && err != nil {
-			return amendment, err
-		}
-	}
-	return amendment, amendment.Validate(operatorCount)
-}
 
 // describeChanges returns an indented line for each change in a valid amendment.
 func describeChanges(amendment protocol.Amendment) string {

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"maps"
@@ -66,11 +67,16 @@ of the operators has run "petrel operator approve" on the same draft.`,
 				command.PrintErrf("Warning: issuer %s is not in the network file. Unless an amendment added it, revoking it has no effect.\n", issuer)
 			}
 		}
-		command.PrintErrf("Amendment %s needs \"petrel operator approve\" by %d operators before round %d closes at %s:\n%s",
-			amendment.Digest(), network.Quorum(), amendment.ExpiryRound, network.Cutoff(amendment.ExpiryRound).Format(time.RFC3339), describeChanges(amendment))
+		genesis := protocol.NewConfiguration(network)
+		if err := cmp.Or(ceremony.CheckAmendedSettings(genesis.LatestSettings(), amendment), genesis.CheckAmendment(amendment.ExpiryRound, amendment)); err != nil {
+			command.PrintErrf("Warning: unless an earlier amendment has changed the network file's settings, the operators will refuse this one: %v.\n", err)
+		}
+		draft := ceremony.Draft{Version: protocol.FormatVersion, NetworkID: network.ID, Amendment: amendment}
+		command.PrintErrf("Amendment %s needs \"petrel operator approve\" by %d operators of network %s before round %d closes at %s:\n%s",
+			draft.Digest(), network.Quorum(), network.ID, amendment.ExpiryRound, network.Cutoff(amendment.ExpiryRound).Format(time.RFC3339), describeChanges(amendment))
 		encoder := json.NewEncoder(command.OutOrStdout())
 		encoder.SetIndent("", "  ")
-		return encoder.Encode(amendment)
+		return encoder.Encode(draft)
 	}
 	return command
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"petrel.example/petrel/internal/operator/ceremony"
 	"petrel.example/petrel/internal/platform/textfile"
 	"petrel.example/petrel/protocol"
 )
@@ -29,12 +30,15 @@ func newNetworkInspectCommand() *cobra.Command {
 		var members map[string]json.RawMessage
 		if err := textfile.DecodeJSON(text, &members); err != nil {
 			return newUsageError("%s: %w", arguments[0], err)
-		} else if members["expiry_round"] != nil {
+		} else if members["amendment"] != nil || members["expiry_round"] != nil {
 			return inspectAmendment(command, arguments[0], text, *isJSON)
 		}
 		proposal, network, err := parseProposalOrNetwork(arguments[0], text)
 		if err != nil {
 			return err
+		}
+		if network == nil {
+			printWarnings(command, ceremony.ListProposalWarnings(proposal, time.Now()))
 		}
 		if !*isJSON {
 			return printProposal(command.OutOrStdout(), proposal, network)
@@ -52,15 +56,15 @@ func newNetworkInspectCommand() *cobra.Command {
 }
 
 func inspectAmendment(command *cobra.Command, path string, text []byte, isJSON bool) error {
-	amendment, err := parseAmendment(text, protocol.MaxOperatorCount)
+	draft, err := ceremony.ParseDraft(text)
 	if err != nil {
 		return newUsageError("%s: %w", path, err)
 	}
 	if isJSON {
-		return printJSON(command, map[string]any{"kind": "amendment", "digest": amendment.Digest(), "amendment": amendment})
+		return printJSON(command, map[string]any{"kind": "amendment", "digest": draft.Digest(), "network_id": draft.NetworkID, "amendment": draft.Amendment})
 	}
-	_, err = fmt.Fprintf(command.OutOrStdout(), "Digest:        %s\nKind:          amendment\nExpiry round:  %d\nChanges:\n%s",
-		amendment.Digest(), amendment.ExpiryRound, describeChanges(amendment))
+	_, err = fmt.Fprintf(command.OutOrStdout(), "Digest:        %s\nKind:          amendment\nNetwork ID:    %s\nExpiry round:  %d\nChanges:\n%s",
+		draft.Digest(), draft.NetworkID, draft.Amendment.ExpiryRound, describeChanges(draft.Amendment))
 	return err
 }
 

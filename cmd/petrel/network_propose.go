@@ -35,9 +35,13 @@ that opens at the predecessor's final cutoff.`,
 			parameters.GenesisTime = time.Now().Truncate(time.Second)
 		}
 		proposal, err := buildProposal(parameters, paths, *predecessorPath, *finalRound)
+		if err == nil {
+			err = ceremony.CheckGenesisTime(proposal.Parameters, time.Now())
+		}
 		if err != nil {
 			return markUsageError(err)
 		}
+		printWarnings(command, ceremony.ListProposalWarnings(proposal, time.Now()))
 		if _, err := command.OutOrStdout().Write(proposal.Encode()); err != nil {
 			return err
 		}

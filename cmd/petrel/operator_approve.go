@@ -31,7 +31,7 @@ To read a draft without approving it, run "petrel network inspect AMENDMENT".`,
 		Args: cobra.ExactArgs(1),
 	}
 	path := addRequiredFlag(command, "dir", "the operator's `DIR`")
-	expectedDigest := command.Flags().String("expect", "", "approve only if the amendment has this `DIGEST`")
+	expectedDigest := command.Flags().String("expect", "", "approve only if the draft has this `DIGEST`, which covers the network ID and the amendment")
 	successorPath := command.Flags().String("successor", "", "network `FILE` of the successor that the amendment names, to serve to clients")
 	isJSON := addJSONFlag(command)
 	command.RunE = func(_ *cobra.Command, arguments []string) error {
@@ -47,22 +47,25 @@ To read a draft without approving it, run "petrel network inspect AMENDMENT".`,
 		if err != nil {
 			return markUsageError(err)
 		}
-		amendment, err := parseAmendment(text, network.OperatorCount())
+		draft, err := ceremony.ParseDraft(text)
+		if err == nil {
+			err = draft.CheckNetwork(network)
+		}
 		if err != nil {
 			return newUsageError("amendment %s: %w", arguments[0], err)
 		}
 		if command.Flags().Changed("expect") {
-			if err := checkExpectedHash("amendment", "digest", amendment.Digest(), *expectedDigest); err != nil {
+			if err := checkExpectedHash("amendment", "digest", draft.Digest(), *expectedDigest); err != nil {
 				return err
 			}
 		}
-		successor, err := loadSuccessor(*successorPath, network, amendment)
+		successor, err := loadSuccessor(*successorPath, network, draft.Amendment)
 		if err != nil {
 			return markUsageError(err)
 		}
 		ctx, cancel := context.WithTimeout(command.Context(), approvalTimeout)
 		defer cancel()
-		approval, err := operator.Approve(ctx, directory, network, amendment)
+		approval, err := operator.Approve(ctx, directory, network, draft)
 		if err == nil && successor != nil {
 			err = directory.SaveSuccessor(successor)
 		}
@@ -75,7 +78,7 @@ To read a draft without approving it, run "petrel network inspect AMENDMENT".`,
 			return printJSON(command, approval)
 		}
 		_, err = fmt.Fprintf(command.OutOrStdout(), "amendment %s\n%sapproved by operators %v\n%s\n",
-			approval.Digest, describeChanges(amendment), approval.Approvers, describeAdoption(network, approval))
+			approval.Digest, describeChanges(draft.Amendment), approval.Approvers, describeAdoption(network, approval))
 		return err
 	}
 	return command

@@ -44,3 +44,10 @@ func (l *publicKeyList) Set(text string) error {
 	*l = append(*l, key)
 	return protocol.ValidateSigningKey(key)
 }
+
+// printWarnings writes one line for each warning to standard error.
+func printWarnings(command *cobra.Command, warnings []string) {
+	for _, warning := range warnings {
+		command.PrintErrf("Warning: %s.\n", warning)
+	}
+}

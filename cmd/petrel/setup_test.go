@@ -1,13 +1,14 @@
 package main
 
 import (
-	"encoding/json"
+	"cmp"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
 
+	"petrel.example/petrel/internal/operator/ceremony"
 	"petrel.example/petrel/protocol"
 )
 
@@ -62,10 +63,11 @@ func TestDraftAmendmentsAndSuccessor(t *testing.T) {
 	}
 
 	amend := []string{"network", "amend", "--network", first.getPath(1, "network.json")}
-	draftAmendment := func(flags ...string) (amendment protocol.Amendment) {
+	draftAmendment := func(flags ...string) protocol.Amendment {
 		output, _ := runProcess(t, 0, slices.Concat(amend, flags)...)
-		json.Unmarshal([]byte(output), &amendment)
-		if err := protocol.NewConfiguration(network).CheckAmendment(amendment.ExpiryRound, amendment); err != nil {
+		draft, err := ceremony.ParseDraft([]byte(output))
+		amendment := draft.Amendment
+		if err := cmp.Or(err, draft.CheckNetwork(network), protocol.NewConfiguration(network).CheckAmendment(amendment.ExpiryRound, amendment)); err != nil {
 			t.Errorf("draft %s cannot be adopted: %v", output, err)
 		}
 		return amendment
@@ -85,6 +87,9 @@ func TestDraftAmendmentsAndSuccessor(t *testing.T) {
 		"the amendment changes nothing":             nil,
 		"final round 2 is too early":                {"--final-round", "2"},
 		"operator 4, expected 1 to 3":               {"--api-url", "4=http://d.example"},
+		"anyone could sign for it":                  {"--add-issuer", protocol.PublicKey{1}.String()},
+		"which nobody can dial":                     {"--peer-address", "2=0.0.0.0:7200"},
+		"min_round_size 9 exceeds max_round_size 8": {"--min-round-size", "9", "--max-round-size", "8"},
 		"expected INDEX=ADDRESS":                    {"--peer-address", "d.example:1"},
 		"successor has predecessor 0000":            {"--successor", first.getPath(1, "network.json")},
 		"successor opens at the cutoff of round 50": {"--successor", second.getPath(1, "network.json"), "--final-round", "49"},

@@ -11,6 +11,7 @@ import (
 	"slices"
 
 	"petrel.example/petrel/internal/machine/replica"
+	"petrel.example/petrel/internal/operator/ceremony"
 	"petrel.example/petrel/internal/operator/operatordir"
 	"petrel.example/petrel/protocol"
 )
@@ -23,21 +24,22 @@ const (
 
 // Approval is the state of an amendment after this operator has approved it.
 type Approval struct {
-	Digest    protocol.Hash `json:"digest"`
+	Digest    protocol.Hash `json:"digest"`    // Of the draft.
 	Approvers []int         `json:"approvers"` // As far as this operator knows.
 	Quorum    int           `json:"quorum"`
 	// AdoptedRound is the round that adopted the amendment, or 0.
 	AdoptedRound uint64 `json:"adopted_round"`
 }
 
-// Approve signs amendment with the identity key in directory, and passes the
+// Approve signs a draft for network with the identity key in directory, and passes the
 // approval to the operator that runs there. The signature is what authorizes the
 // request, since the admin listener has no authentication.
-func Approve(ctx context.Context, directory *operatordir.Directory, network *protocol.Network, amendment protocol.Amendment) (approval Approval, err error) {
+func Approve(ctx context.Context, directory *operatordir.Directory, network *protocol.Network, draft ceremony.Draft) (approval Approval, err error) {
 	keys, err := protocol.NewKeys(network, directory.IdentityKey)
 	if err != nil {
 		return approval, err
 	}
+	amendment := draft.Amendment
 	amendment.Approvals = []protocol.Signature{keys.Sign(amendment.Statement())}
 	body, err := json.Marshal(amendment)
 	if err != nil {
@@ -61,9 +63,10 @@ func Approve(ctx context.Context, directory *operatordir.Directory, network *pro
 		return approval, err
 	}
 	if response.StatusCode != http.StatusOK {
-		return approval, fmt.Errorf("the operator refused the approval: %.200q", bytes.TrimSpace(body))
+		return approval, fmt.Errorf("the operator refused the approval: %.400q", bytes.TrimSpace(body))
 	}
 	err = json.Unmarshal(body, &approval)
+	approval.Digest = draft.Digest()
 	return approval, err
 }
 
@@ -93,7 +96,13 @@ func (n *node) approveAmendment(amendment protocol.Amendment) (replica.Status, e
 	var err error
 	synced := make(chan struct{})
 	n.queueInput(func() {
-		err = n.replica.ApproveAmendment(amendment)
+		configuration := n.replica.GetStatus().Configuration
+		if !errors.Is(configuration.CheckAmendment(amendment.ExpiryRound, amendment), protocol.ErrAmendmentAdopted) {
+			err = ceremony.CheckAmendedSettings(configuration.LatestSettings(), amendment)
+		}
+		if err == nil {
+			err = n.replica.ApproveAmendment(amendment)
+		}
 		status = n.replica.GetStatus()
 		n.syncWaiters = append(n.syncWaiters, synced)
 	})
@@ -110,7 +119,7 @@ func describeApproval(status replica.Status, digest protocol.Hash) Approval {
 	for _, pending := range status.PendingAmendments {
 		known = append(known, protocol.AdoptedAmendment{Amendment: pending})
 	}
-	approval := Approval{Digest: digest, Quorum: status.Configuration.Network().Quorum()}
+	approval := Approval{Quorum: status.Configuration.Network().Quorum()}
 	if i := slices.IndexFunc(known, func(a protocol.AdoptedAmendment) bool { return a.Amendment.Digest() == digest }); i >= 0 {
 		approval.AdoptedRound = known[i].Round
 		for _, signature := range known[i].Amendment.Approvals {

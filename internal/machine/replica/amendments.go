@@ -71,9 +71,13 @@ func (p *amendmentPool) restore(key string, value []byte) error {
 	return nil
 }
 
-// checkAdoptable returns nil if the next undecided round could adopt amendment.
+// checkAdoptable returns nil if the next undecided round could adopt amendment,
+// and it keeps the rules of the network file.
 func (p *amendmentPool) checkAdoptable(amendment protocol.Amendment) error {
-	return p.env.Configuration.CheckAmendment(p.env.ConfiguredLabel-protocol.AmendmentDelay+1, amendment)
+	if err := p.env.Configuration.CheckAmendment(p.env.ConfiguredLabel-protocol.AmendmentDelay+1, amendment); err != nil {
+		return err
+	}
+	return p.env.Configuration.LatestSettings().CheckNewAmendment(amendment)
 }
 
 func (p *amendmentPool) find(digest protocol.Hash) int {

@@ -41,7 +41,25 @@ func DraftAmendment(network *protocol.Network, changes protocol.Amendment, succe
 	if amendment.Digest() == (protocol.Amendment{Version: amendment.Version, ExpiryRound: amendment.ExpiryRound}).Digest() {
 		return amendment, errors.New("the amendment changes nothing")
 	}
-	return amendment, amendment.Validate(network.OperatorCount())
+	if err := amendment.Validate(network.OperatorCount()); err != nil {
+		return amendment, err
+	}
+	if amendment.MaxRoundSize != 0 && amendment.MinRoundSize > amendment.MaxRoundSize {
+		return amendment, fmt.Errorf("min_round_size %d exceeds max_round_size %d", amendment.MinRoundSize, amendment.MaxRoundSize)
+	}
+	// An earlier amendment may have moved the other operator of a conflict.
+	if err := checkAddressChanges(network.Operators, amendment.Addresses); !errors.Is(err, errConflict) {
+		return amendment, err
+	}
+	return amendment, nil
+}
+
+// CheckAmendedSettings applies every check of a proposal to what amendment changes in settings.
+func CheckAmendedSettings(settings protocol.Settings, amendment protocol.Amendment) error {
+	if err := settings.CheckNewAmendment(amendment); err != nil {
+		return err
+	}
+	return checkAddressChanges(settings.Operators, amendment.Addresses)
 }
 
 // CheckSuccessor returns nil if amendment ends network at the time when successor opens, and names it.

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"time"
 
+	"petrel.example/petrel/internal/operator/operatordir"
 	"petrel.example/petrel/protocol"
 )
 
@@ -18,12 +19,8 @@ func NewProposal(parameters protocol.Parameters, operators []protocol.Operator) 
 	if err := proposal.Validate(); err != nil {
 		return nil, err
 	}
-	for offset, operator := range proposal.Operators {
-		for _, earlier := range proposal.Operators[:offset] {
-			if field := findConflict(earlier, operator); field != "" {
-				return nil, fmt.Errorf("%s and %s have the same %s", describeOperator(earlier), describeOperator(operator), field)
-			}
-		}
+	if err := CheckRoster(proposal.Operators); err != nil {
+		return nil, err
 	}
 	return proposal, nil
 }
@@ -61,16 +58,46 @@ func checkFinalRound(network *protocol.Network, finalRound uint64, now time.Time
 	return nil
 }
 
-// findConflict names a field that two running operators cannot share and that is
-// equal in a and b, or returns "".
-func findConflict(a, b protocol.Operator) string {
-	switch {
-	case a.ShareKey == b.ShareKey:
-		return "share_key"
-	case strings.EqualFold(a.PeerAddress, b.PeerAddress):
-		return "peer_address"
-	case strings.EqualFold(a.APIURL, b.APIURL):
-		return "api_url"
+// Operators publish every missed round before they accept a submission, so a
+// genesis time beyond either of these limits is taken to be a mistake.
+const (
+	maxMissedRoundCount = 1000
+	maxGenesisDistance  = 30 * 24 * time.Hour
+)
+
+// countMissedRounds returns the number of rounds that have closed at now.
+func countMissedRounds(parameters protocol.Parameters, now time.Time) int64 {
+	return max(0, int64(now.Sub(parameters.GenesisTime)/parameters.RoundDuration))
+}
+
+// CheckGenesisTime refuses valid parameters whose genesis time is long before now.
+func CheckGenesisTime(parameters protocol.Parameters, now time.Time) error {
+	if missedCount := countMissedRounds(parameters, now); missedCount > maxMissedRoundCount || now.Sub(parameters.GenesisTime) > maxGenesisDistance {
+		return fmt.Errorf("genesis_time %s is too far in the past: the operators would have to publish %d empty rounds before they accept a submission; "+
+			"expected the planned start, or no --genesis-time for now (%s)", parameters.GenesisTime.Format(time.RFC3339), missedCount, now.UTC().Format(time.RFC3339))
 	}
-	return ""
+	return nil
+}
+
+// ListProposalWarnings describes what is unlikely to be intended in a valid proposal.
+func ListProposalWarnings(proposal *protocol.NetworkProposal, now time.Time) (warnings []string) {
+	addWarning := func(isUnlikely bool, format string, arguments ...any) {
+		if isUnlikely {
+			warnings = append(warnings, fmt.Sprintf(format, arguments...))
+		}
+	}
+	genesisText, age := proposal.GenesisTime.Format(time.RFC3339), now.Sub(proposal.GenesisTime)
+	missedCount := countMissedRounds(proposal.Parameters, now)
+	addWarning(age > time.Hour || missedCount > maxMissedRoundCount, "genesis_time %s is in the past: the operators will first publish %d empty rounds", genesisText, missedCount)
+	addWarning(age < -maxGenesisDistance, "genesis_time %s is %.0f days in the future, and no submission is accepted before it", genesisText, -age.Hours()/24)
+	addWarning(proposal.OperatorCount()%2 == 0, "%d operators tolerate no more faults than %d", proposal.OperatorCount(), proposal.OperatorCount()-1)
+	addWarning(proposal.RoundDuration < 2*proposal.ReleaseDelay, "round_duration %v is less than twice release_delay %v, so publication can lag by a whole round when operators are down",
+		proposal.RoundDuration, proposal.ReleaseDelay)
+	addWarning(proposal.MinRoundSize == 1, "min_round_size 1 lets a lone submission be published, which links it to its sender")
+	for _, operator := range proposal.Operators {
+		for _, warning := range operatordir.ListAddressWarnings(operator) {
+			addWarning(true, "%s: %s", describeOperator(operator), warning)
+		}
+	}
+	return warnings
 }

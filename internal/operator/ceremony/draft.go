@@ -1,0 +1,56 @@
+package ceremony
+
+import (
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+
+	"petrel.example/petrel/internal/platform/textfile"
+	"petrel.example/petrel/protocol"
+)
+
+// ErrNoNetworkID marks a draft that does not name its network.
+var ErrNoNetworkID = errors.New(`the draft has no network_id, so it could be meant for any network; draft it again with "petrel network amend"`)
+
+// Draft is the file that operators exchange and approve. An amendment does not
+// name its network, so without NetworkID the operators of another could approve it.
+type Draft struct {
+	Version   int                `json:"version"`
+	NetworkID protocol.Hash      `json:"network_id"`
+	Amendment protocol.Amendment `json:"amendment"`
+}
+
+// Digest returns the hash that operators compare out of band. It covers the
+// network ID and the amendment's digest.
+func (d Draft) Digest() protocol.Hash {
+	amendmentDigest := d.Amendment.Digest()
+	return sha256.Sum256(slices.Concat([]byte("petrel/v1/draft"), d.NetworkID[:], amendmentDigest[:]))
+}
+
+// ParseDraft parses a draft, and applies the checks that need no network file.
+func ParseDraft(text []byte) (draft Draft, err error) {
+	var members map[string]json.RawMessage
+	if json.Unmarshal(text, &members) == nil && members["network_id"] == nil {
+		return draft, ErrNoNetworkID
+	}
+	switch err := textfile.DecodeJSON(text, &draft); {
+	case err != nil:
+		return draft, err
+	case draft.Version != protocol.FormatVersion:
+		return draft, fmt.Errorf("%w %d", protocol.ErrUnsupportedVersion, draft.Version)
+	case draft.NetworkID.IsZero():
+		return draft, ErrNoNetworkID
+	}
+	mostPermissive := protocol.Settings{Operators: make([]protocol.Operator, protocol.MaxOperatorCount), OpenAdmission: true}
+	return draft, mostPermissive.CheckNewAmendment(draft.Amendment)
+}
+
+// CheckNetwork returns nil if d is a draft for network.
+func (d Draft) CheckNetwork(network *protocol.Network) error {
+	if d.NetworkID != network.ID {
+		return fmt.Errorf("%w: the draft is for network %s, but this operator belongs to network %s", protocol.ErrWrongNetwork, d.NetworkID, network.ID)
+	}
+	return d.Amendment.Validate(network.OperatorCount())
+}

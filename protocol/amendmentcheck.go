@@ -1,0 +1,35 @@
+package protocol
+
+import "fmt"
+
+// CheckNewAmendment applies the rules of the network file to whatever amendment
+// changes in s. An operator approves only an amendment that passes. What amendment
+// leaves unchanged is not checked, so that it can repair one setting at a time.
+func (s Settings) CheckNewAmendment(amendment Amendment) error {
+	if err := amendment.Validate(len(s.Operators)); err != nil {
+		return err
+	}
+	for _, change := range amendment.Addresses {
+		if err := ValidateAPIURL(change.APIURL); change.APIURL != "" && err != nil {
+			return newMalformedError("amendment: operator %d: %w", change.Operator, err)
+		}
+		if err := ValidatePeerAddress(change.PeerAddress); change.PeerAddress != "" && err != nil {
+			return newMalformedError("amendment: operator %d: %w", change.Operator, err)
+		}
+	}
+	return s.checkIssuerChanges(amendment)
+}
+
+// checkIssuerChanges checks that a well-formed amendment adds only valid keys, and
+// does not revoke the last issuer of a network that needs one.
+func (s Settings) checkIssuerChanges(amendment Amendment) error {
+	for _, issuer := range amendment.AddIssuers {
+		if err := ValidateSigningKey(issuer); err != nil {
+			return fmt.Errorf("%w: issuer %w", ErrAmendmentInapplicable, err)
+		}
+	}
+	if len(amendment.RevokeIssuers) > 0 && !s.OpenAdmission && len(s.applyAmendment(amendment).Issuers) == 0 {
+		return fmt.Errorf("%w: it revokes the last issuer of a network without open_admission; add another issuer in the same amendment", ErrAmendmentInapplicable)
+	}
+	return nil
+}

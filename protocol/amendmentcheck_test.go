@@ -1,0 +1,37 @@
+package protocol_test
+
+import (
+	"strings"
+	"testing"
+
+	"petrel.example/petrel/internal/testing/testnet"
+	"petrel.example/petrel/protocol"
+)
+
+// smallOrderKey encodes the identity point.
+var smallOrderKey = protocol.PublicKey{1}
+
+func TestNewAmendmentGetsTheChecksOfTheNetworkFile(t *testing.T) {
+	network := testnet.New(3)
+	settings := protocol.NewConfiguration(network.Network).LatestSettings()
+	issuer, _ := testnet.GenerateSigningKey()
+	for _, test := range []struct {
+		amendment protocol.Amendment
+		expected  string
+	}{
+		{protocol.Amendment{AddIssuers: []protocol.PublicKey{issuer, smallOrderKey}}, "has small order"},
+		{protocol.Amendment{AddIssuers: []protocol.PublicKey{{}}}, "has small order"},
+		{protocol.Amendment{AddIssuers: []protocol.PublicKey{{2}}}, "is not an Ed25519 public key"},
+		{protocol.Amendment{RevokeIssuers: network.Issuers}, "revokes the last issuer"},
+		{protocol.Amendment{Addresses: []protocol.AddressChange{{Operator: 1, APIURL: "a.example"}}}, "expected http://HOST"},
+		{protocol.Amendment{Addresses: []protocol.AddressChange{{Operator: 1, PeerAddress: "a.example:0"}}}, "expected HOST:PORT"},
+		{protocol.Amendment{Addresses: []protocol.AddressChange{{Operator: 4, PeerAddress: "a.example:1"}}}, "operator 4, expected 1 to 3"},
+		{protocol.Amendment{AddIssuers: []protocol.PublicKey{issuer}, RevokeIssuers: network.Issuers}, ""},
+		{protocol.Amendment{RevokeIssuers: []protocol.PublicKey{smallOrderKey}}, ""},
+	} {
+		err := settings.CheckNewAmendment(network.ApproveAmendment(test.amendment))
+		if (err == nil) != (test.expected == "") || (err != nil && !strings.Contains(err.Error(), test.expected)) {
+			t.Errorf("%+v: error %v, expected %q", test.amendment, err, test.expected)
+		}
+	}
+}
