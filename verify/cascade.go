@@ -149,7 +149,7 @@ func (c *transcriptCheck) combineShares(ctx context.Context, list *elgamal.List)
 	var shares []decrypt.Share
 	for _, record := range c.records.Shares {
 		file := c.files.verified[protocol.FormatShareFileV1(record.Operator)]
-		if err := checkSize("the share", file, decrypt.GetShareSize(record.RowCount)); err != nil {
+		if err := checkSize("the share", file, decrypt.GetShareSizeV1(record.RowCount)); err != nil {
 			return nil, c.locateShare(record.Operator).newFailure(ClassShareProof, "%w", err)
 		}
 		shares = append(shares, decrypt.Share{Operator: record.Operator, Data: file})

@@ -83,7 +83,7 @@ func confirmBadShuffle(ctx context.Context, network *protocol.Network, stage pro
 
 // confirmBadShare returns nil if file is not a valid share of input.
 func confirmBadShare(ctx context.Context, network *protocol.Network, share protocol.ShareV1, input, file *io.SectionReader) error {
-	if file.Size() != decrypt.GetShareSize(share.RowCount) {
+	if file.Size() != decrypt.GetShareSizeV1(share.RowCount) {
 		return nil
 	}
 	return confirmInvalidProof[*decrypt.InvalidShareError](ctx, network, input, share.RowCount, func(committee *decrypt.Committee, list *elgamal.List) error {

@@ -3,37 +3,47 @@ package decrypt
 import (
 	"context"
 	"fmt"
+	"io"
 	"math/big"
 	"slices"
 
+	"petrel.example/petrel/internal/crypto/batch"
 	"petrel.example/petrel/internal/crypto/elgamal"
 	"petrel.example/petrel/internal/crypto/group"
+	"petrel.example/petrel/internal/platform/parallel"
 )
 
-// Combine verifies exactly threshold shares by distinct operators, and returns
-// the payloads in list order. It works through the segments in ascending order
-// on all cores, and decodes each point once.
-func (c *Committee) Combine(ctx context.Context, statement Statement, list *elgamal.List, shares []Share) ([]elgamal.Payload, error) {
+// PlaintextRowSize is the size in bytes of M_1 to M_9, one row of a plaintext file.
+const PlaintextRowSize = shareRowSize
+
+// CombineSlice verifies exactly threshold shares of slice by distinct operators,
+// and writes its plaintext file to output in order, while the shares arrive.
+func (c *Committee) CombineSlice(ctx context.Context, slice Slice, list *elgamal.Columns, shares []Share, output io.Writer) error {
+	if err := slice.checkList(list); err != nil {
+		return err
+	}
+	return c.combineSegments(ctx, slice.newLayout(list), shares, output)
+}
+
+// combineSegments makes one call of output.Write for each segment.
+func (c *Committee) combineSegments(ctx context.Context, rows *layout, shares []Share, output io.Writer) error {
 	operators, err := c.listOperators(shares)
 	if err != nil {
-		return nil, err
-	}
-	if err := list.CheckRowCount(statement.RowCount); err != nil {
-		return nil, fmt.Errorf("decrypt: %w", err)
+		return err
 	}
 	commonFactor, coefficients := computeCoefficients(c.countOperators(), operators)
-	payloads := make([]elgamal.Payload, statement.RowCount)
-	err = forEachSegment(ctx, &statement, list, len(shares), func(segment *segment) error {
-		if err := list.ReadRows(&segment.rows, &segment.buffer, segment.start, segment.end); err != nil {
-			return err
+	return rows.writeSegments(ctx, output, func(segment *segment) ([]byte, error) {
+		if err := rows.readRows(&segment.rows, &segment.buffer, segment.start, segment.end, elgamal.ColumnCount); err != nil {
+			return nil, err
 		}
 		segment.firstColumn.SetColumns(&segment.rows, 0, 1)
 		segment.result.SetColumns(&segment.rows, 1, elgamal.ColumnCount)
+		segment.elements = slices.Grow(segment.elements[:0], len(shares))[:len(shares)]
 		terms := make([]*group.Matrix, len(shares))
 		for k, share := range shares {
 			terms[k] = &segment.elements[k]
 			if err := c.readElements(terms[k], segment, share); err != nil {
-				return err
+				return nil, err
 			}
 		}
 		// M_ij = B_ij - commonFactor Σ_k coefficients[k] D_kij
@@ -42,18 +52,34 @@ func (c *Committee) Combine(ctx context.Context, statement Statement, list *elga
 		sum.VarTimeCombine([]*big.Int{commonFactor}, []*group.Matrix{sum})
 		segment.result.Subtract(&segment.result, sum)
 
-		_, size := segment.locateBytes()
-		encodings := segment.buffer.Resize(size)
+		encodings := segment.buffer.Resize(segment.getElementsSize())
 		segment.result.Encode(encodings)
-		for i := range segment.end - segment.start {
-			payloads[segment.start+i] = elgamal.ExtractPayload(encodings[i*shareRowSize:])
+		return encodings, nil
+	})
+}
+
+// ExtractPayloads sets payloads from the first len(payloads) rows of a plaintext
+// file. The file must have passed VerifyCheckRow before anybody acts on them.
+func ExtractPayloads(ctx context.Context, plaintexts io.ReaderAt, payloads []elgamal.Payload) error {
+	buffers := make([]batch.Buffer, parallel.CountWorkers(len(payloads)))
+	return parallel.ForBlocks(ctx, len(payloads), blockRowCount, func(worker, start, end int) error {
+		encodings, err := readPlaintexts(&buffers[worker], plaintexts, start, end)
+		if err != nil {
+			return err
+		}
+		for i := range end - start {
+			payloads[start+i] = elgamal.ExtractPayload(encodings[i*PlaintextRowSize:])
 		}
 		return nil
 	})
+}
+
+func readPlaintexts(buffer *batch.Buffer, plaintexts io.ReaderAt, start, end int) ([]byte, error) {
+	encodings, err := buffer.Read(plaintexts, int64(start)*PlaintextRowSize, (end-start)*PlaintextRowSize)
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("decrypt: plaintexts: %w", err)
 	}
-	return payloads, nil
+	return encodings, nil
 }
 
 // listOperators returns the operators of shares, which must be a quorum.

@@ -4,6 +4,9 @@
 // decrypts with these values divided by k!(n-k)!, written x_j with X_j = x_j G,
 // so that shares combine with small integer coefficients. Its share of the row
 // (A, B_1, ..., B_9) is D_j = x_j A.
+//
+// A list is decrypted in slices. One operator combines the shares of a slice, and
+// everybody else checks its result by decrypting a single CheckRow.
 package decrypt
 
 import (

@@ -9,6 +9,7 @@ import (
 	"math/bits"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 
 	"petrel.example/petrel/internal/crypto/batch"
@@ -19,12 +20,12 @@ import (
 	"petrel.example/petrel/internal/crypto/group"
 )
 
-// fixture is a list with its statement and plaintexts.
+// fixture is a list with a slice, which starts as all of it, and its plaintexts.
 type fixture struct {
 	*cryptotest.Keys
-	statement decrypt.Statement
-	list      []byte
-	payloads  []elgamal.Payload
+	slice    decrypt.Slice
+	list     []byte
+	payloads []elgamal.Payload
 }
 
 // newFixture repeats five rows: a random payload, identity points, arbitrary
@@ -36,17 +37,23 @@ func newFixture(operatorCount, rowCount int) *fixture {
 		rows = append(rows, batch.HashToPoint(fmt.Sprint(column)).Bytes()...)
 	}
 	rows = append(rows, keys.EncryptList([]elgamal.Payload{{}, elgamal.Payload(bytes.Repeat([]byte{0xff}, elgamal.PayloadSize))})...)
-	list := bytes.Repeat(rows, rowCount/5+1)[:rowCount*elgamal.RowSize]
+	list := cryptotest.ConvertToColumns(bytes.Repeat(rows, rowCount/5+1)[:rowCount*elgamal.RowSize])
 	return &fixture{
-		Keys:      keys,
-		statement: decrypt.Statement{NetworkID: [32]byte{1}, Round: 2, InputRoot: [32]byte{3}, RowCount: rowCount, ListHash: contenthash.Sum(list)},
-		list:      list,
-		payloads:  slices.Repeat(keys.DecryptList(rows), rowCount/5+1)[:rowCount],
+		Keys:     keys,
+		slice:    decrypt.Slice{NetworkID: [32]byte{1}, Round: 2, InputRoot: [32]byte{3}, RowCount: rowCount, ListHash: contenthash.Sum(list), End: rowCount},
+		list:     list,
+		payloads: slices.Repeat(keys.DecryptList(rows), rowCount/5+1)[:rowCount],
 	}
 }
 
 func (f *fixture) createShareData(operator int) []byte {
-	return cryptotest.Must(f.Shares[operator-1].CreateShare(context.Background(), f.statement, cryptotest.OpenList(f.list)))
+	return f.completeShare(operator, nil)
+}
+
+func (f *fixture) completeShare(operator int, prepared *decrypt.PreparedShare) []byte {
+	var share bytes.Buffer
+	err := f.Shares[operator-1].WriteShare(context.Background(), f.slice, cryptotest.OpenColumns(f.list), prepared, &share)
+	return cryptotest.Must(share.Bytes(), err)
 }
 
 func (f *fixture) createShares(operators ...int) (shares []decrypt.Share) {
@@ -57,13 +64,18 @@ func (f *fixture) createShares(operators ...int) (shares []decrypt.Share) {
 }
 
 func (f *fixture) verifyShare(operator int, data []byte) error {
-	return f.Committee.VerifyShare(context.Background(), f.statement, cryptotest.OpenList(f.list), decrypt.Share{Operator: operator, Data: bytes.NewReader(data)})
+	return f.Committee.VerifySliceShare(context.Background(), f.slice, cryptotest.OpenColumns(f.list), decrypt.Share{Operator: operator, Data: bytes.NewReader(data)})
 }
 
-// combineShares also fails if the result is not f.payloads.
+// combineShares also fails if the result is not the slice of f.payloads.
 func (f *fixture) combineShares(ctx context.Context, shares []decrypt.Share) error {
-	payloads, err := f.Committee.Combine(ctx, f.statement, cryptotest.OpenList(f.list), shares)
-	if err == nil && !slices.Equal(payloads, f.payloads) {
+	var plaintexts bytes.Buffer
+	if err := f.Committee.CombineSlice(ctx, f.slice, cryptotest.OpenColumns(f.list), shares, &plaintexts); err != nil {
+		return err
+	}
+	payloads := make([]elgamal.Payload, plaintexts.Len()/decrypt.PlaintextRowSize)
+	err := decrypt.ExtractPayloads(ctx, bytes.NewReader(plaintexts.Bytes()), payloads)
+	if err == nil && !slices.Equal(payloads, f.payloads[f.slice.Start:f.slice.End]) {
 		return errors.New("the shares combine to other payloads")
 	}
 	return err
@@ -104,15 +116,24 @@ func TestOtherOperatorCountsDecrypt(t *testing.T) {
 	}
 }
 
-func TestRowCountsAroundSegmentBoundaries(t *testing.T) {
-	for _, rowCount := range []int{1, 2, 7, 9, 31, 33, decrypt.SegmentRowCount, decrypt.SegmentRowCount + 1} {
-		f := newFixture(1, rowCount)
+func TestSegmentRowCounts(t *testing.T) {
+	for rowCount, expected := range map[int]int{1: 64, 512: 64, 513: 72, 6667: 840, 10240: 1280, 10241: 648, 222223: 1264} {
+		if actual := decrypt.GetSegmentRowCount(rowCount); actual != expected {
+			t.Errorf("%d rows: segments of %d rows, expected %d", rowCount, actual, expected)
+		}
+	}
+}
+
+func TestSlicesAroundSegmentBoundaries(t *testing.T) {
+	f := newFixture(1, 520)
+	for rowCount, segmentCount := range map[int]int{1: 1, 2: 1, 7: 1, 9: 1, 64: 1, 65: 2, 257: 5, 512: 8, 517: 8} {
+		f.slice.Start, f.slice.End = 3, 3+rowCount
 		data := f.createShareData(1)
-		if expected := 288*rowCount + 96*((rowCount+1279)/1280); len(data) != expected {
+		if expected := 288*rowCount + 96*segmentCount; len(data) != expected || decrypt.GetShareSize(rowCount) != int64(expected) {
 			t.Errorf("%d rows: the share has %d bytes, expected %d", rowCount, len(data), expected)
 		}
 		trusted := []decrypt.Share{{Operator: 1, Data: bytes.NewReader(data), IsTrusted: true}}
-		if err := errors.Join(f.verifyShare(1, data), f.combineShares(t.Context(), trusted)); err != nil {
+		if err := errors.Join(f.verifyShare(1, data), f.combineShares(t.Context(), trusted), f.checkPlaintexts(f.decryptSlice(1), 1)); err != nil {
 			t.Errorf("%d rows: %v", rowCount, err)
 		}
 	}
@@ -137,13 +158,20 @@ func TestInvalidQuorumsAreRefused(t *testing.T) {
 	checkMessage(t, f.verifyShare(0, nil), "decrypt: operator is 0, expected 1 to 3")
 }
 
-func TestWrongRowCountsAreRefused(t *testing.T) {
+func TestSlicesOutsideTheListAreRefused(t *testing.T) {
 	f := newFixture(1, 3)
-	shares := f.createShares(1)
-	for _, f.statement.RowCount = range []int{-1, 0, 2, 4, 1 << 40} {
-		_, createErr := f.Shares[0].CreateShare(t.Context(), f.statement, cryptotest.OpenList(f.list))
-		for _, err := range []error{createErr, f.verifyShare(1, nil), f.combineShares(t.Context(), shares)} {
-			checkMessage(t, err, fmt.Sprintf("decrypt: row count %d must be positive and equal the list's row count 3", f.statement.RowCount))
+	shares, list := f.createShares(1), cryptotest.OpenColumns(f.list)
+	for _, f.slice = range []decrypt.Slice{
+		{}, {RowCount: 2, End: 2}, {RowCount: 1 << 40, End: 1 << 40},
+		{RowCount: 3, Start: -1, End: 2}, {RowCount: 3, Start: 2, End: 2}, {RowCount: 3, End: 1 << 40},
+	} {
+		_, checkShareErr := f.Shares[0].CreateCheckShare(t.Context(), f.slice, list, [32]byte{})
+		_, checkRowErr := decrypt.ComputeCheckRow(t.Context(), f.slice, list, nil, [32]byte{})
+		writeErr := f.Shares[0].WriteShare(t.Context(), f.slice, list, nil, io.Discard)
+		for _, err := range []error{checkShareErr, checkRowErr, writeErr, f.verifyShare(1, nil), f.combineShares(t.Context(), shares)} {
+			if message := fmt.Sprint(err); !strings.Contains(message, "list has 3 rows") && !strings.Contains(message, "range of 3 rows") {
+				t.Errorf("%+v: got %v, expected a refusal of the range", f.slice, err)
+			}
 		}
 	}
 }
@@ -183,7 +211,7 @@ func TestLocalErrorsBlameNobody(t *testing.T) {
 	}
 	for cause, reader := range map[error]io.ReaderAt{
 		cryptotest.ErrRead: cryptotest.FailingReader{},
-		io.EOF:             io.NewSectionReader(shares[1].Data, 0, decrypt.GetShareSize(2)-1),
+		io.EOF:             io.NewSectionReader(shares[1].Data, 0, decrypt.GetShareSizeV1(2)-1),
 	} {
 		shares[1].Data = reader
 		err := f.combineShares(t.Context(), shares)
@@ -191,7 +219,7 @@ func TestLocalErrorsBlameNobody(t *testing.T) {
 			t.Errorf("got %v, expected a ShareReadError of operator 3 for %v", err, cause)
 		}
 	}
-	cryptotest.SetHighBit(f.list[elgamal.RowSize:])
+	cryptotest.SetHighBit(f.list[elgamal.PointSize:])
 	for _, err := range []error{f.combineShares(t.Context(), shares), f.verifyShare(1, nil)} {
 		checkMessage(t, err, "list row 1 holds a point that is not canonically encoded")
 	}

@@ -2,7 +2,10 @@ package decrypt
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"io"
+	"sync"
 
 	"petrel.example/petrel/internal/crypto/batch"
 	"petrel.example/petrel/internal/crypto/elgamal"
@@ -11,34 +14,34 @@ import (
 	"petrel.example/petrel/internal/platform/parallel"
 )
 
-// Statement identifies the list to decrypt.
-type Statement struct {
-	NetworkID [32]byte
-	Round     uint64
-	InputRoot [32]byte
-	RowCount  int      // At least 1.
-	ListHash  [32]byte // Content hash of the list, checked by the caller.
-}
-
-// SegmentRowCount is the number of rows in every segment of a share but the last.
-const SegmentRowCount = 1280
-
-// A segment is D_1 to D_9 for each row, and then the proof (T_1, T_2, s).
+// A share is a sequence of segments, each with its own proof, so that creation,
+// transfer and verification overlap. A segment is D_1 to D_9 for each of its
+// rows, and then the proof (T_1, T_2, s).
 const (
 	shareRowSize    = elgamal.KeyCount * group.PointSize
 	noncePointsSize = 2 * group.PointSize
 	proofSize       = noncePointsSize + group.ScalarSize
+
+	maxSegmentRowCount = 1280
 )
 
-// GetShareSize returns the exact size of a share. Callers refuse a file of any other size.
-func GetShareSize(rowCount int) int64 {
-	return int64(rowCount)*shareRowSize + int64(parallel.CountBlocks(rowCount, SegmentRowCount))*proofSize
+func computeShareSize(rowCount, segmentRowCount int) int64 {
+	return int64(rowCount)*shareRowSize + int64(parallel.CountBlocks(rowCount, segmentRowCount))*proofSize
+}
+
+// layout divides the rows [start, end) of a list into the segments of a share.
+type layout struct {
+	start, end, segmentRowCount int
+	// newState returns the Fiat-Shamir state that identifies the segment [start, end).
+	newState func(start, end int) *fiatshamir.State
+	// readRows reads the first columnCount columns, which is 1 or all, of the rows [start, end).
+	readRows func(rows *group.Matrix, buffer *batch.Buffer, start, end, columnCount int) error
 }
 
 // segment is the range of rows that a worker processes, with its reusable memory.
 type segment struct {
-	statement  *Statement
-	start, end int
+	layout            *layout
+	index, start, end int
 
 	buffer      batch.Buffer
 	firstColumn group.Matrix   // A_i
@@ -47,25 +50,61 @@ type segment struct {
 	result      group.Matrix
 }
 
+var segmentPool = sync.Pool{New: func() any { return new(segment) }}
+
 // forEachSegment calls run for each segment on all cores, in ascending order of start.
-func forEachSegment(ctx context.Context, statement *Statement, list *elgamal.List, shareCount int, run func(*segment) error) error {
-	if err := list.CheckRowCount(statement.RowCount); err != nil {
-		return fmt.Errorf("decrypt: %w", err)
-	}
-	segments := make([]segment, parallel.CountWorkers(statement.RowCount))
-	for i := range segments {
-		segments[i].statement, segments[i].elements = statement, make([]group.Matrix, shareCount)
-	}
-	return parallel.ForBlocks(ctx, statement.RowCount, SegmentRowCount, func(worker, start, end int) error {
-		segments[worker].start, segments[worker].end = start, end
-		return run(&segments[worker])
+func (l *layout) forEachSegment(ctx context.Context, run func(*segment) error) error {
+	return parallel.ForBlocks(ctx, l.end-l.start, l.segmentRowCount, func(_, start, end int) error {
+		s := segmentPool.Get().(*segment)
+		defer func() { s.layout = nil; segmentPool.Put(s) }()
+		s.layout, s.index, s.start, s.end = l, start/l.segmentRowCount, l.start+start, l.start+end
+		return run(s)
 	})
 }
 
-// locateBytes returns the segment's offset in a share, and the size of its elements.
-func (s *segment) locateBytes() (offset int64, elementsSize int) {
-	return GetShareSize(s.start), (s.end - s.start) * shareRowSize
+// errEarlierSegment is never returned: forEachSegment reports the earlier segment's error.
+var errEarlierSegment = errors.New("decrypt: an earlier segment failed")
+
+// writeSegments calls encode for each segment on all cores, and writes the
+// results to output in order. It writes nothing from the first failure on.
+func (l *layout) writeSegments(ctx context.Context, output io.Writer, encode func(*segment) ([]byte, error)) error {
+	// canWrite[i] receives whether all segments before i have been written.
+	canWrite := make([]chan bool, parallel.CountBlocks(l.end-l.start, l.segmentRowCount)+1)
+	for i := range canWrite {
+		canWrite[i] = make(chan bool, 1)
+	}
+	canWrite[0] <- true
+	// A segment that cancellation skipped would never signal its successor.
+	return l.forEachSegment(context.WithoutCancel(ctx), func(s *segment) (err error) {
+		defer func() { canWrite[s.index+1] <- err == nil }()
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+		data, err := encode(s)
+		if err != nil {
+			return err
+		}
+		if !<-canWrite[s.index] {
+			return errEarlierSegment
+		}
+		if _, err := output.Write(data); err != nil {
+			return fmt.Errorf("decrypt: write segment %d: %w", s.index, err)
+		}
+		return nil
+	})
 }
+
+func (s *segment) readFirstColumn() error {
+	return s.layout.readRows(&s.firstColumn, &s.buffer, s.start, s.end, 1)
+}
+
+// getOffset returns the segment's offset in a share.
+func (s *segment) getOffset() int64 {
+	return computeShareSize(s.start-s.layout.start, s.layout.segmentRowCount)
+}
+
+// getElementsSize returns the size in bytes of nine points for each row.
+func (s *segment) getElementsSize() int { return (s.end - s.start) * shareRowSize }
 
 // challenger holds the weights of one segment of one share. Element (i, j) has weight e_i f_j.
 type challenger struct {
@@ -75,11 +114,8 @@ type challenger struct {
 }
 
 func (s *segment) newChallenger(operator int, publicShares []*group.Point, elements []byte) challenger {
-	state := fiatshamir.New("petrel/v1/proof/decryption")
-	state.AppendBytes(s.statement.NetworkID[:])
-	state.AppendUint64(s.statement.Round)
-	state.AppendBytes(s.statement.InputRoot[:], s.statement.ListHash[:])
-	state.AppendUint64(uint64(s.statement.RowCount), uint64(s.start), uint64(s.end), uint64(operator))
+	state := s.layout.newState(s.start, s.end)
+	state.AppendUint64(uint64(operator))
 	state.AppendBytes(batch.EncodePoints(publicShares...), elements)
 	rowSeed := state.DeriveSeed("rows")
 	columnSeed := state.DeriveSeed("columns")

@@ -56,24 +56,31 @@ func (e *ShareReadError) Error() string {
 
 func (e *ShareReadError) Unwrap() error { return e.Cause }
 
-// VerifyShare checks one share.
-func (c *Committee) VerifyShare(ctx context.Context, statement Statement, list *elgamal.List, share Share) error {
+// VerifySliceShare checks one share of slice.
+func (c *Committee) VerifySliceShare(ctx context.Context, slice Slice, list *elgamal.Columns, share Share) error {
+	if err := slice.checkList(list); err != nil {
+		return err
+	}
+	return c.verifySegments(ctx, slice.newLayout(list), share)
+}
+
+func (c *Committee) verifySegments(ctx context.Context, rows *layout, share Share) error {
 	if err := c.checkOperator(share.Operator); err != nil {
 		return err
 	}
-	return forEachSegment(ctx, &statement, list, 1, func(segment *segment) error {
-		if err := list.ReadFirstColumn(&segment.firstColumn, &segment.buffer, segment.start, segment.end); err != nil {
+	return rows.forEachSegment(ctx, func(segment *segment) error {
+		if err := segment.readFirstColumn(); err != nil {
 			return err
 		}
-		return c.readElements(&segment.elements[0], segment, share)
+		return c.readElements(&segment.result, segment, share)
 	})
 }
 
 // readElements sets elements to the verified D_ij of one segment of share. It
 // requires segment.firstColumn.
 func (c *Committee) readElements(elements *group.Matrix, segment *segment, share Share) error {
-	offset, elementsSize := segment.locateBytes()
-	data, err := segment.buffer.Read(share.Data, offset, elementsSize+proofSize)
+	elementsSize := segment.getElementsSize()
+	data, err := segment.buffer.Read(share.Data, segment.getOffset(), elementsSize+proofSize)
 	if err != nil {
 		return &ShareReadError{Operator: share.Operator, Cause: err}
 	}
@@ -83,7 +90,7 @@ func (c *Committee) readElements(elements *group.Matrix, segment *segment, share
 		err = c.checkProof(segment, share.Operator, elements, data[:elementsSize], data[elementsSize:])
 	}
 	if err != nil {
-		return &InvalidShareError{Operator: share.Operator, Segment: segment.start / SegmentRowCount, Cause: err}
+		return &InvalidShareError{Operator: share.Operator, Segment: segment.index, Cause: err}
 	}
 	return nil
 }

@@ -25,7 +25,7 @@ func TestEachEquationCatchesItsCheatingProver(t *testing.T) {
 	f := newFixture(5, 4)
 	shares := f.createShares(5, 2, 3)
 	prover := prooftest.ShareProver{OperatorCount: 5, Operator: 2, Values: f.Values[2]}
-	honest, rowWeights, columnWeights := prover.CreateShare(f.statement, f.list)
+	honest, rowWeights, columnWeights := prover.CreateSliceShare(f.slice, f.list)
 	shares[1].Data = bytes.NewReader(honest)
 	if err := f.combineShares(t.Context(), shares); err != nil {
 		t.Fatalf("the honest plain prover is rejected: %v", err)
@@ -33,7 +33,7 @@ func TestEachEquationCatchesItsCheatingProver(t *testing.T) {
 	checkRejected := func(name string, values [elgamal.KeyCount]*group.Scalar, cause error, alter func(elements []byte)) {
 		t.Run(name, func(t *testing.T) {
 			prover.SubstituteValues, prover.AlterElements = values, alter
-			data, _, _ := prover.CreateShare(f.statement, f.list)
+			data, _, _ := prover.CreateSliceShare(f.slice, f.list)
 			shares[1].Data = bytes.NewReader(data)
 			checkBlame(t, f.verifyShare(2, data), 2, 0, cause)
 			checkBlame(t, f.combineShares(t.Context(), shares), 2, 0, cause)
@@ -70,24 +70,36 @@ func TestProofBindsEveryField(t *testing.T) {
 	f := newFixture(3, 2)
 	data := f.createShareData(1)
 	checkBlame(t, f.verifyShare(2, data), 2, 0, decrypt.ErrKeyEquation)
-	for _, alter := range []func(*decrypt.Statement){
-		func(s *decrypt.Statement) { s.NetworkID[31]++ },
-		func(s *decrypt.Statement) { s.Round++ },
-		func(s *decrypt.Statement) { s.InputRoot[31]++ },
-		func(s *decrypt.Statement) { s.ListHash[31]++ },
+	for _, alter := range []func(*decrypt.Slice){
+		func(s *decrypt.Slice) { s.NetworkID[31]++ },
+		func(s *decrypt.Slice) { s.Round++ },
+		func(s *decrypt.Slice) { s.InputRoot[31]++ },
+		func(s *decrypt.Slice) { s.ListHash[31]++ },
 	} {
 		altered := *f
-		alter(&altered.statement)
+		alter(&altered.slice)
 		checkBlame(t, altered.verifyShare(1, data), 1, 0, decrypt.ErrKeyEquation)
 	}
 }
 
 func TestSegmentIsBoundToItsRange(t *testing.T) {
-	// Both segments of this list hold the same rows.
-	f := newFixture(1, 2*decrypt.SegmentRowCount)
+	// Segments 0 and 5 of this list hold the same rows.
+	f := newFixture(1, 6*64)
 	data := f.createShareData(1)
-	copy(data[len(data)/2:], data)
-	checkBlame(t, f.verifyShare(1, data), 1, 1, decrypt.ErrKeyEquation)
+	copy(data[len(data)/6*5:], data)
+	checkBlame(t, f.verifyShare(1, data), 1, 5, decrypt.ErrKeyEquation)
+}
+
+func TestNoPlaintextIsWrittenFromAnInvalidSegmentOn(t *testing.T) {
+	f := newFixture(1, 8*64)
+	data := f.createShareData(1)
+	cryptotest.AddToPoint(data[len(data)/8*3:], f.Commitments[0][0])
+	var plaintexts bytes.Buffer
+	shares := []decrypt.Share{{Operator: 1, Data: bytes.NewReader(data)}}
+	checkBlame(t, f.Committee.CombineSlice(t.Context(), f.slice, cryptotest.OpenColumns(f.list), shares, &plaintexts), 1, 3, decrypt.ErrKeyEquation)
+	if !bytes.Equal(plaintexts.Bytes(), f.decryptSlice(1)[:3*64*decrypt.PlaintextRowSize]) {
+		t.Errorf("%d bytes were written, expected the first three segments", plaintexts.Len())
+	}
 }
 
 func TestNonCanonicalEncodingsAreRejected(t *testing.T) {

@@ -26,37 +26,75 @@ type ShareProver struct {
 	AlterElements func(elements []byte)
 }
 
-// CreateShare returns the share of list, and the weights e_i and f_j of its proof.
-func (p ShareProver) CreateShare(statement decrypt.Statement, list []byte) (share []byte, rowWeights, columnWeights []group.Scalar) {
+func newSliceState(domain string, slice decrypt.Slice, extraFields ...[]byte) *fiatshamir.State {
+	state := fiatshamir.New(domain)
+	state.AppendBytes(slice.NetworkID[:], binary.BigEndian.AppendUint64(nil, slice.Round), slice.InputRoot[:], slice.ListHash[:])
+	state.AppendUint64(uint64(slice.RowCount), uint64(slice.Start), uint64(slice.End))
+	state.AppendBytes(extraFields...)
+	return state
+}
+
+func decodeFirstColumn(slice decrypt.Slice, list []byte) []*group.Point {
+	return cryptotest.Must(batch.DecodePoints(list[slice.Start*group.PointSize : slice.End*group.PointSize]))
+}
+
+func sumWeightedPoints(weights []group.Scalar, points []*group.Point) *group.Point {
+	sum := batch.AddPoints()
+	for i, point := range points {
+		sum.Add(sum, batch.MultiplyPoint(&weights[i], point))
+	}
+	return sum
+}
+
+// DeriveCheckWeights returns the weights r_i of the check row of slice and plaintextHash.
+func DeriveCheckWeights(slice decrypt.Slice, plaintextHash [32]byte) []group.Scalar {
+	seed := newSliceState("petrel/v2/check-row", slice, plaintextHash[:]).DeriveSeed("rows")
+	return seed.DeriveWeights(slice.End - slice.Start)
+}
+
+// CreateSliceShare returns the share of slice of the column-major list, and the
+// weights e_i and f_j of its proof.
+func (p ShareProver) CreateSliceShare(slice decrypt.Slice, list []byte) (share []byte, rowWeights, columnWeights []group.Scalar) {
+	return p.createSegment(newSliceState("petrel/v2/proof/decryption", slice), decodeFirstColumn(slice, list))
+}
+
+// CreateCheckShare returns the share of the check row of slice and plaintextHash.
+func (p ShareProver) CreateCheckShare(slice decrypt.Slice, list []byte, plaintextHash [32]byte) []byte {
+	point := sumWeightedPoints(DeriveCheckWeights(slice, plaintextHash), decodeFirstColumn(slice, list))
+	share, _, _ := p.createSegment(newSliceState("petrel/v2/proof/check-share", slice, plaintextHash[:]), []*group.Point{point})
+	return share
+}
+
+// CreateShare is CreateSliceShare for transcript format 1.
+func (p ShareProver) CreateShare(s decrypt.Statement, list []byte) (share []byte, rowWeights, columnWeights []group.Scalar) {
+	slice := decrypt.Slice{NetworkID: s.NetworkID, Round: s.Round, InputRoot: s.InputRoot, RowCount: s.RowCount, ListHash: s.ListHash, End: s.RowCount}
+	return p.createSegment(newSliceState("petrel/v1/proof/decryption", slice), decodeFirstColumn(slice, cryptotest.ConvertToColumns(list)))
+}
+
+func (p ShareProver) createSegment(state *fiatshamir.State, firstColumn []*group.Point) (share []byte, rowWeights, columnWeights []group.Scalar) {
 	divisor := new(big.Int).MulRange(1, int64(p.Operator)).Uint64() * new(big.Int).MulRange(1, int64(p.OperatorCount-p.Operator)).Uint64()
 	scale := new(group.Scalar).Invert(batch.NewScalar(divisor))
 	var secrets [elgamal.KeyCount]group.Scalar
-	var publicShares, firstColumn []*group.Point
+	var publicShares []*group.Point
 	for j := range secrets {
 		secrets[j].Multiply(scale, cmp.Or(p.SubstituteValues[j], p.Values[j]))
 		publicShares = append(publicShares, batch.MultiplyPoint(scale, batch.MultiplyGenerator(p.Values[j])))
 	}
-	for row := range slices.Chunk(cryptotest.Must(batch.DecodePoints(list)), elgamal.ColumnCount) {
-		firstColumn = append(firstColumn, row[0])
+	for _, point := range firstColumn {
 		for j := range secrets {
-			share = append(share, batch.MultiplyPoint(&secrets[j], row[0]).Bytes()...)
+			share = append(share, batch.MultiplyPoint(&secrets[j], point).Bytes()...)
 		}
 	}
 	if p.AlterElements != nil {
 		p.AlterElements(share)
 	}
 
-	state, rowCount := fiatshamir.New("petrel/v1/proof/decryption"), uint64(len(firstColumn))
-	state.AppendBytes(statement.NetworkID[:], binary.BigEndian.AppendUint64(nil, statement.Round), statement.InputRoot[:], statement.ListHash[:])
-	state.AppendUint64(rowCount, 0, rowCount, uint64(p.Operator))
+	state.AppendUint64(uint64(p.Operator))
 	state.AppendBytes(batch.EncodePoints(publicShares...), share)
 	rowSeed, columnSeed := state.DeriveSeed("rows"), state.DeriveSeed("columns")
 	rowWeights, columnWeights = rowSeed.DeriveWeights(len(firstColumn)), columnSeed.DeriveWeights(elgamal.KeyCount)
 
-	base, response, nonce := batch.AddPoints(), batch.NewScalar(0), &batch.DrawScalars(1)[0]
-	for i, point := range firstColumn {
-		base.Add(base, batch.MultiplyPoint(&rowWeights[i], point))
-	}
+	base, response, nonce := sumWeightedPoints(rowWeights, firstColumn), batch.NewScalar(0), &batch.DrawScalars(1)[0]
 	for j := range secrets {
 		response.Add(response, new(group.Scalar).Multiply(&columnWeights[j], &secrets[j]))
 	}

@@ -71,7 +71,7 @@ func getFileName(round uint64, file cascade.File) bulk.Name {
 	case cascade.ProofFile:
 		size = wikstrom.GetProofSize(file.RowCount)
 	case cascade.ShareFile:
-		size = decrypt.GetShareSize(file.RowCount)
+		size = decrypt.GetShareSizeV1(file.RowCount)
 	}
 	return bulk.Name{Round: round, Hash: file.Hash, Size: size}
 }

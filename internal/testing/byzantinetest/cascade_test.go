@@ -83,7 +83,7 @@ func TestBadSharesAreReplaced(t *testing.T) {
 	for name, alter := range map[string]func([]byte){"altered point": replacePoint, "non-canonical point": invalidatePoint} {
 		t.Run(name, func(t *testing.T) {
 			c := startCluster(t)
-			c.alterFiles(decrypt.GetShareSize(rowCount), alter)
+			c.alterFiles(decrypt.GetShareSizeV1(rowCount), alter)
 			// The bad shares arrive first, so that every honest operator tries them.
 			c.setRewriter(honest, dropShares)
 			c.closeRound(1)
