@@ -66,11 +66,10 @@ type commandResult struct {
 func (s *userSession) runCommand(input, commandLine string, extraArguments ...string) commandResult {
 	var stdout, stderr strings.Builder
 	root := newRootCommand()
-	root.SetArgs(s.listArguments(commandLine, extraArguments...))
 	root.SetIn(strings.NewReader(input))
 	root.SetOut(&stdout)
 	root.SetErr(&stderr)
-	code := executeCommand(s.t.Context(), root)
+	code := executeCommand(s.t.Context(), root, s.listArguments(commandLine, extraArguments...))
 	return commandResult{s.t, commandLine, code, stdout.String(), stderr.String()}
 }
 
@@ -116,7 +115,7 @@ func TestUserCommandsRefuseBadInputBeforeSending(t *testing.T) {
 		{"", "submit --random 1 --prefer 4 KEY STATE", "--prefer 4"},
 		{"{\n", "receipt verify", "line 1"},
 		{`{"code":"no_quorum"}`, "receipt verify", "not a receipt"},
-		{"", "lookup 1-00", "1-00"},
+		{"", "lookup 1-00", "argument 1: not a submission ID"},
 		{"", "outputs --round 0", "expected a round number"},
 		{"", "outputs --after 1", "ROUND:INDEX"},
 		{"", "verify --from 2 --to 1", "before --from"},

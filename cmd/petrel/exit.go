@@ -55,8 +55,8 @@ func isInterrupt(ctx context.Context, err error) bool {
 	return ctx.Err() != nil && errors.Is(err, context.Canceled)
 }
 
-// executeCommand runs root, prints any error and returns the exit code.
-func executeCommand(ctx context.Context, root *cobra.Command) int {
+// executeCommand runs root with arguments, prints any error and returns the exit code.
+func executeCommand(ctx context.Context, root *cobra.Command, arguments []string) int {
 	// Cobra's own errors have no type. They all occur before this hook returns.
 	isUsageValid := false
 	root.PersistentPreRunE = func(command *cobra.Command, _ []string) error {
@@ -66,7 +66,7 @@ func executeCommand(ctx context.Context, root *cobra.Command) int {
 		}
 		return err
 	}
-	command, err := root.ExecuteContextC(ctx)
+	command, err := executeGuarded(ctx, root, arguments)
 	if err == nil {
 		return 0
 	}
@@ -74,7 +74,7 @@ func executeCommand(ctx context.Context, root *cobra.Command) int {
 		err = errors.New("interrupted")
 	}
 	root.PrintErrln("petrel:", err)
-	if !isUsageValid {
+	if _, hasExitCode := errors.AsType[*exitError](err); !isUsageValid && !hasExitCode {
 		if !command.HasSubCommands() {
 			root.PrintErrln("Usage:", command.UseLine())
 		}

@@ -2,6 +2,8 @@ package main
 
 import (
 	"fmt"
+	"strings"
+	"unicode/utf8"
 
 	"github.com/spf13/cobra"
 
@@ -50,20 +52,22 @@ Without arguments, reads one ID a line from standard input.`,
 }
 
 func readSubmissionIDs(command *cobra.Command, arguments []string) (ids []protocol.SubmissionID, err error) {
-	for _, argument := range arguments {
-		id, err := protocol.ParseSubmissionID(argument)
+	// The error does not quote text, which can be a key or a payload.
+	appendID := func(_ int, text []byte) error {
+		id, err := protocol.ParseSubmissionID(strings.Trim(string(text), `"`)) // jq quotes a string.
 		if err != nil {
-			return nil, markUsageError(err)
+			return fmt.Errorf("not a submission ID: %d characters, expected a round number, \"-\" and 64 hex digits", utf8.RuneCount(text))
 		}
 		ids = append(ids, id)
+		return nil
 	}
-	if len(arguments) > 0 {
-		return ids, nil
+	for index, argument := range arguments {
+		if err := appendID(0, []byte(argument)); err != nil {
+			return nil, newUsageError("argument %d: %w", index+1, err)
+		}
 	}
-	err = selectInput(command, nil).readLines("submission IDs", func(_ int, line []byte) error {
-		id, err := protocol.ParseSubmissionID(string(line))
-		ids = append(ids, id)
-		return err
-	})
+	if len(arguments) == 0 {
+		err = selectInput(command, nil).readLines("submission IDs", appendID)
+	}
 	return ids, err
 }

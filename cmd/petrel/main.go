@@ -16,5 +16,5 @@ func main() {
 	ctx, restoreSignals := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	// The first signal asks the command to stop, and a second one ends the process.
 	context.AfterFunc(ctx, restoreSignals)
-	os.Exit(executeCommand(ctx, newRootCommand()))
+	os.Exit(executeCommand(ctx, newRootCommand(), os.Args[1:]))
 }

@@ -15,6 +15,8 @@ import (
 
 	unicodeencoding "golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
+
+	"petrel.example/petrel/internal/platform/secret"
 )
 
 // NewReader returns source as UTF-8 without a byte order mark.
@@ -38,11 +40,11 @@ func ReadAll(source io.Reader, maxSize int) ([]byte, error) {
 	return append(newlines, trimSpace(text)...), checkText(text)
 }
 
-// ReadFile is ReadAll for the file at path. Its errors name the path.
+// ReadFile is ReadAll for the file at path. Its errors name the path, unless that is key material.
 func ReadFile(path string, maxSize int) ([]byte, error) {
 	file, err := os.Open(path)
 	if err != nil {
-		return nil, err
+		return nil, secret.RedactError(err, path)
 	}
 	defer file.Close()
 	text, err := ReadAll(file, maxSize)
