@@ -32,7 +32,7 @@ passed, and the runs of 60 were at commit 55bbf64. Each cell names one test wher
 | Linked to the decided inputs | the same | none | none of 60 |
 | Distinct shufflers | the same | none | none of 60 |
 | Five shuffles | the same | none | none of 60 |
-| The release rule | the same | `TestForkWithSlowMessagesHaltsBeforeDecryption` | none of 600 |
+| The release rule | the same | `TestForkWithSlowMessagesHaltsBeforeSecondDecryption` | none of 600 |
 | Its delay | the same | the same | none of 60 |
 | The delay starts once the decision is forwarded | `TestReleaseDelayStartsWhenDecisionHasLeft` | none | none of 60 |
 | Nine confirmations, not eight | the same | none | none of 60 |

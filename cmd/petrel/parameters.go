@@ -18,7 +18,7 @@ func addParameterFlags(command *cobra.Command, parameters *protocol.Parameters) 
 	flags.IntVar(&parameters.MinRoundSize, "min-round-size", parameters.MinRoundSize, "a round with fewer inputs passes them on to the next round, once")
 	flags.IntVar(&parameters.MaxRoundSize, "max-round-size", parameters.MaxRoundSize, "number of submissions with one label after which more are refused")
 	flags.DurationVar(&parameters.MaxMessageDelay, "max-message-delay", parameters.MaxMessageDelay, "assumed bound on the delay of a control message between honest operators")
-	flags.DurationVar(&parameters.ReleaseDelay, "release-delay", parameters.ReleaseDelay, "wait before decrypting a round that not every operator has confirmed")
+	flags.DurationVar(&parameters.ReleaseDelay, "release-delay", parameters.ReleaseDelay, "half the wait before decrypting a round that too few operators have confirmed (under seven of nine)")
 	flags.BoolVar(&parameters.OpenAdmission, "open-admission", false, "admit submissions without an issuer signature, which lets anyone flood a round")
 	flags.Var((*publicKeyList)(&parameters.Issuers), "issuer", "public key of an issuer (repeatable)")
 }

@@ -87,6 +87,9 @@ type Env struct {
 	Wall time.Time
 	// Uptime is how long this process has run, pauses not counted. All timers use it.
 	Uptime time.Duration
+	// Monotonic is the raw monotonic time since this process started, pauses included.
+	// Limits that other operators rely on use it.
+	Monotonic time.Duration
 	// Configuration is Network with the amendments adopted so far. It is final for
 	// labels up to ConfiguredLabel. The replica replaces both as rounds are decided.
 	Configuration   *protocol.Configuration

@@ -11,6 +11,7 @@ import (
 
 	"petrel.example/petrel/internal/machine"
 	"petrel.example/petrel/internal/machine/cascade"
+	"petrel.example/petrel/internal/machine/release"
 	"petrel.example/petrel/internal/machine/replica"
 	"petrel.example/petrel/internal/peer/transport"
 	"petrel.example/petrel/internal/store"
@@ -164,6 +165,10 @@ func (n *node) releaseStep(synced step) {
 }
 
 func (n *node) startJob(job machine.Job) {
+	if barrier, ok := job.(release.Barrier); ok {
+		n.results.addResult(barrier)
+		return
+	}
 	if _, needsKey := job.(cascade.CreateShare); needsKey && n.shareKey.isDestroyed.Load() {
 		return
 	}

@@ -66,11 +66,24 @@ func (c *Cascade) Propose(number uint64, root protocol.Hash, rowCount int) {
 	}
 }
 
-// Decide fixes a round's input set. The caller has queued the decision for all peers.
+// Decide fixes a round's input set.
 func (c *Cascade) Decide(number uint64, root protocol.Hash, rowCount int) {
 	c.Propose(number, root, rowCount)
 	if r := c.findRound(number); r != nil && !r.isDecided {
-		r.confirmInput()
+		r.isDecided = true
+		if rowCount == 0 {
+			// Nothing is decrypted, and both trees are empty.
+			r.hasOutput, r.outputRoot = true, root
+		}
+		c.plan()
+	}
+}
+
+// Release reports that the release rule holds for a round that was passed to Decide.
+// Repeated calls have no effect.
+func (c *Cascade) Release(number uint64) {
+	if r := c.findRound(number); r != nil && !r.isReleased {
+		r.isReleased = true
 		c.plan()
 	}
 }

@@ -76,7 +76,7 @@ func (c *cluster) stopOperator(operator int) {
 
 func (c *cluster) decideInput() {
 	for _, n := range c.nodes {
-		n.scheduleStep(0, func() { n.Decide(testRound, inputRoot, testRowCount) })
+		n.scheduleStep(0, func() { n.Decide(testRound, inputRoot, testRowCount); n.Release(testRound) })
 	}
 }
 
@@ -147,8 +147,6 @@ func (n *node) startJob(job machine.Job) {
 	duration := c.getDuration(n.env.Self, job)
 	newHash := func(kind string) protocol.Hash { return sha256.Sum256(fmt.Append(nil, n.env.Self, kind, len(n.jobs))) }
 	switch job := job.(type) {
-	case Barrier:
-		n.deliverResult(duration, Done{Task: job.Task})
 	case OpenInput:
 		n.deliverResult(0, Done{job.Task, inputList, duration})
 	case Cancel:

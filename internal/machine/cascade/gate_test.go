@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"petrel.example/petrel/internal/machine"
 	"petrel.example/petrel/protocol"
 )
 
@@ -44,8 +43,7 @@ func TestGateNeedsEveryCondition(t *testing.T) {
 		"halted":      {func(r *round) { r.isHalted = true }, errHalted},
 		"undecided":   {func(r *round) { r.isDecided = false }, errUndecided},
 		"unverified":  {func(r *round) { r.stages[4].isVerified = false }, errUnverified},
-		"unforwarded": {func(r *round) { r.isForwarded = false }, errNotReleased},
-		"too early":   {func(r *round) { r.env.Uptime-- }, errNotReleased},
+		"unreleased":  {func(r *round) { r.isReleased = false }, errNotReleased},
 		"other root":  {func(r *round) { r.input.InputRoot[0]++ }, protocol.ErrBrokenLink},
 		"other list":  {func(r *round) { r.input.List[0]++ }, protocol.ErrBrokenLink},
 		"short chain": {func(r *round) { r.stages = r.stages[:4] }, protocol.ErrTooFewShuffles},
@@ -55,7 +53,7 @@ func TestGateNeedsEveryCondition(t *testing.T) {
 		n.Decide(testRound, inputRoot, testRowCount)
 		n.HandleMessage(2, newChainRecords(decidedInput, 2, 3, 4, 5, 6))
 		r := n.rounds[0]
-		r.input, r.isForwarded, n.env.Uptime = decidedInput, true, getNetwork().ReleaseDelay
+		r.input, r.isReleased = decidedInput, true
 		for _, s := range r.stages {
 			s.isVerified = true
 		}
@@ -98,39 +96,11 @@ func TestPeersCannotRequestDecryption(t *testing.T) {
 		if n.Propose(testRound, inputRoot, testRowCount); !test.isUndecided {
 			n.Decide(testRound, inputRoot, testRowCount)
 		}
+		n.Release(testRound)
 		c.runUntil(never, func() bool { return c.now > time.Minute })
 		if actual := countJobs[CreateShare](n); actual != test.expectedCount {
 			t.Errorf("%s: %d shares, expected %d", name, actual, test.expectedCount)
 		}
-	}
-}
-
-func TestReleaseDelayStartsWhenDecisionHasLeft(t *testing.T) {
-	const diskDelay = 20 * time.Second
-	c := newCluster(t)
-	c.stopOperator(9)
-	c.getDuration = func(_ int, job machine.Job) time.Duration {
-		if _, ok := job.(Barrier); ok {
-			return diskDelay
-		}
-		return jobDuration
-	}
-	c.decideInput()
-	c.runUntil(time.Minute, func() bool {
-		return slices.ContainsFunc(c.nodes, func(n *node) bool { return countJobs[CreateShare](n) > 0 })
-	})
-	if expected := diskDelay + getNetwork().ReleaseDelay; c.now < expected {
-		t.Errorf("a share was created after %v, expected at least %v", c.now, expected)
-	}
-}
-
-func TestConfirmationOfAnotherRootDoesNotRelease(t *testing.T) {
-	c := newCluster(t)
-	c.nodes[8].Decide(testRound, protocol.Hash{99}, testRowCount)
-	c.decideInput()
-	c.runUntil(time.Minute, func() bool { return countJobs[CreateShare](c.nodes[0]) > 0 })
-	if c.now < getNetwork().ReleaseDelay {
-		t.Errorf("a share was created after %v, before the release delay", c.now)
 	}
 }
 

@@ -83,10 +83,6 @@ type Combine struct {
 	Shares []protocol.ShareV1
 }
 
-// Barrier is answered with Done at once. That shows that the shell has released
-// every earlier message.
-type Barrier struct{ Task }
-
 // Cancel stops a job.
 type Cancel struct{ Task }
 

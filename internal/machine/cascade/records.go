@@ -19,11 +19,10 @@ type List struct {
 
 // Records carries signed records of a round, from their signer or from a relay.
 type Records struct {
-	Round         uint64
-	Confirmations []Confirmation
-	Lists         []List
-	Shuffles      []protocol.ShuffleV1
-	Shares        []protocol.ShareV1
+	Round    uint64
+	Lists    []List
+	Shuffles []protocol.ShuffleV1
+	Shares   []protocol.ShareV1
 }
 
 // MessageKind implements machine.Message.
@@ -31,10 +30,9 @@ func (Records) MessageKind() string { return "cascade/records" }
 
 // Status says what the sender has of a round. A peer answers with the records that it lacks.
 type Status struct {
-	Round      uint64
-	Confirmers machine.OperatorSet
-	RecordIDs  []protocol.Hash // The digests of the records' statements.
-	Files      []File
+	Round     uint64
+	RecordIDs []protocol.Hash // The digests of the records' statements.
+	Files     []File
 }
 
 // MessageKind implements machine.Message.
@@ -53,13 +51,10 @@ func (r *round) announce(records Records) {
 // addRecords keeps the valid records. One whose stage or parent is unknown is
 // dropped, and comes again in answer to a Status.
 func (r *round) addRecords(records Records) {
-	if len(records.Confirmations)+len(records.Lists)+len(records.Shuffles)+len(records.Shares) > r.getRecordLimit() {
+	if len(records.Lists)+len(records.Shuffles)+len(records.Shares) > r.getRecordLimit() {
 		return
 	}
 	r.hasForgery = false
-	for _, confirmation := range records.Confirmations {
-		r.addConfirmation(confirmation)
-	}
 	for _, list := range records.Lists {
 		r.addList(list)
 	}
@@ -136,11 +131,7 @@ func (r *round) addShare(record protocol.ShareV1) {
 }
 
 func (r *round) newStatus() Status {
-	status := Status{Round: r.number, RecordIDs: slices.Clip(r.recordIDs), Files: slices.Clip(r.heldFiles)}
-	for _, confirmation := range r.confirmations {
-		status.Confirmers.Add(confirmation.Signature.Operator)
-	}
-	return status
+	return Status{Round: r.number, RecordIDs: slices.Clip(r.recordIDs), Files: slices.Clip(r.heldFiles)}
 }
 
 func (r *round) answerStatus(sender int, status Status) {
@@ -149,11 +140,6 @@ func (r *round) answerStatus(sender int, status Status) {
 	}
 	r.peerFiles[sender] = status.Files
 	answer := Records{Round: r.number}
-	for _, confirmation := range r.confirmations {
-		if !status.Confirmers.Contains(confirmation.Signature.Operator) {
-			answer.Confirmations = append(answer.Confirmations, confirmation)
-		}
-	}
 	for _, s := range r.stages {
 		if !slices.Contains(status.RecordIDs, s.id) {
 			answer.Lists = append(answer.Lists, s.getListRecord())
@@ -167,7 +153,7 @@ func (r *round) answerStatus(sender int, status Status) {
 			}
 		}
 	}
-	if len(answer.Confirmations)+len(answer.Lists)+len(answer.Shuffles)+len(answer.Shares) > 0 &&
+	if len(answer.Lists)+len(answer.Shuffles)+len(answer.Shares) > 0 &&
 		r.statusReplies.AllowReply(sender, r.env.Uptime, statusInterval) {
 		r.env.Send(sender, answer)
 	}

@@ -59,8 +59,6 @@ func (r *round) completeTask(t *task, done Done) {
 		r.pace.longestJob = max(r.pace.longestJob, r.env.Uptime-t.startedAt)
 	}
 	switch t.kind {
-	case barrierTask:
-		r.isForwarded, r.forwardedAt = true, r.env.Uptime
 	case openTask:
 		r.input.List, r.openedAt = done.Hash, r.env.Uptime
 		r.mark(EventInputOpened, 0)

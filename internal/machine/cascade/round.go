@@ -13,10 +13,8 @@ type round struct {
 	*Cascade
 	number uint64
 
-	isDecided     bool
-	isForwarded   bool // The decision has left this process.
-	forwardedAt   time.Duration
-	confirmations []Confirmation
+	isDecided  bool
+	isReleased bool
 
 	stages        []*stage // Parents precede their children.
 	stagesByID    map[protocol.Hash]*stage

@@ -10,8 +10,7 @@ import (
 type taskKind int
 
 const (
-	barrierTask taskKind = iota
-	openTask
+	openTask taskKind = iota
 	fetchTask
 	shuffleTask // Its stage is the parent.
 	proveTask   // A shuffleTask after ListReady. Its stage is the new one.
@@ -93,7 +92,7 @@ func (r *round) startTask(key taskKey, newJob func(Task) machine.Job) *task {
 
 func (r *round) cancelUnplannedTasks() {
 	r.tasks = slices.DeleteFunc(r.tasks, func(t *task) bool {
-		isUnplanned := !t.isPlanned && t.kind != barrierTask
+		isUnplanned := !t.isPlanned
 		if isUnplanned {
 			r.env.Start(Cancel{t.Task})
 		}

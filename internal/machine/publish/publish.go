@@ -196,11 +196,8 @@ func (p *Publisher) Tick() {
 // advance starts the jobs that the round after the published one is ready for.
 func (p *Publisher) advance() {
 	p.updateCaughtUp()
+	p.isForked = p.isForked || p.contradictsCertifiedHeader()
 	local := p.rounds[p.published.Round+1]
-	if local != nil && len(p.certified) > 0 {
-		header := &p.certified[0]
-		p.isForked = p.isForked || header.InputRoot != local.inputs.Root || (local.hasOutput && header.OutputRoot != local.outputRoot)
-	}
 	if p.isForked || p.isPublishing {
 		return
 	}
@@ -211,6 +208,18 @@ func (p *Publisher) advance() {
 		p.isPublishing = true
 		p.env.Start(PublishRounds{slices.Clone(p.certified)})
 	}
+}
+
+// contradictsCertifiedHeader reports whether this operator's own result for any
+// unpublished round differs from that round's certified header.
+func (p *Publisher) contradictsCertifiedHeader() bool {
+	for round, local := range p.rounds {
+		header := p.findHeader(round)
+		if header != nil && (header.InputRoot != local.inputs.Root || local.hasOutput && header.OutputRoot != local.outputRoot) {
+			return true
+		}
+	}
+	return false
 }
 
 func (p *Publisher) isInGracePeriod(local *localRound) bool {

@@ -1,6 +1,6 @@
 // Package replica composes an operator's state machines into one: liveness, recovery,
-// intake, agreement, cascade and publish. It moves each round from one to the next,
-// and keeps the configuration. It performs no I/O: package operator and the
+// intake, agreement, release, cascade and publish. It moves each round from one to the
+// next, and keeps the configuration. It performs no I/O: package operator and the
 // simulation drive it with the time, peer messages and job results.
 package replica
 
@@ -16,6 +16,7 @@ import (
 	"petrel.example/petrel/internal/machine/liveness"
 	"petrel.example/petrel/internal/machine/publish"
 	"petrel.example/petrel/internal/machine/recovery"
+	"petrel.example/petrel/internal/machine/release"
 	"petrel.example/petrel/protocol"
 )
 
@@ -46,6 +47,7 @@ type Replica struct {
 	recovery   *recovery.Machine
 	intake     *intake.Machine
 	agreement  *agreement.Machine
+	release    *release.Machine
 	cascade    *cascade.Cascade
 	publisher  *publish.Publisher
 	amendments amendmentPool
@@ -55,7 +57,6 @@ type Replica struct {
 	// isRunning is set while recovery permits intake and cascade to run.
 	isRunning       bool
 	deferredResults []machine.Result
-	monotonic       time.Duration
 }
 
 var _ machine.Machine = (*Replica)(nil)
@@ -76,6 +77,7 @@ func New(config Config) *Replica {
 	r.detector.SetRecovering(true)
 	r.intake = intake.New(env)
 	r.agreement = agreement.New(env, agreementHost{r.detector, r.intake, r})
+	r.release = release.New(env)
 	r.cascade = cascade.New(env, r.detector)
 	r.publisher = publish.New(env)
 	r.recovery = recovery.New(env, recovery.Config{
@@ -125,8 +127,8 @@ func (r *Replica) Restore(key string, value []byte) error {
 // the process started.
 func (r *Replica) SetTime(wall time.Time, monotonic time.Duration) {
 	r.env.Wall = wall
-	r.env.Uptime += min(monotonic-r.monotonic, maxTimeStep)
-	r.monotonic = monotonic
+	r.env.Uptime += min(monotonic-r.env.Monotonic, maxTimeStep)
+	r.env.Monotonic = monotonic
 	// The first step after Restore must already see the restored rounds.
 	r.followPublisher()
 	r.adoptDecisions()
@@ -146,6 +148,7 @@ func (r *Replica) HandleMessage(sender int, message machine.Message) {
 	}
 	r.recovery.HandleMessage(sender, message)
 	r.agreement.HandleMessage(sender, message)
+	r.release.HandleMessage(sender, message)
 	r.publisher.HandleMessage(sender, message)
 	if r.isRunning {
 		r.intake.HandleMessage(sender, message)
@@ -164,6 +167,7 @@ func (r *Replica) dispatchResult(result machine.Result) {
 	batch, isBatch := result.(intake.BatchVerified)
 	if r.isRunning {
 		r.intake.HandleResult(result)
+		r.release.HandleResult(result)
 		r.cascade.HandleResult(result)
 		r.publisher.HandleResult(result)
 		r.handleInputSet(result)
@@ -195,6 +199,7 @@ func (r *Replica) Tick() {
 	r.advance()
 	if r.isRunning {
 		r.intake.Tick()
+		r.release.Tick()
 		r.cascade.Tick()
 		r.prepareCascade()
 	}
@@ -212,6 +217,10 @@ func (r *Replica) advance() {
 	r.updateAgreementWindow()
 	if r.isRunning && !r.isHalted {
 		r.advanceInputSet()
+		r.checkForks()
+	}
+	if r.isRunning && !r.isHalted {
+		r.releaseRounds()
 		r.forwardOutput()
 	}
 }

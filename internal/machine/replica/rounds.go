@@ -21,9 +21,11 @@ const (
 )
 
 // progress says how far each stage of the pipeline has come. It is rebuilt after a
-// restart. Normally publishedRound <= inputRound <= decidedRound.
+// restart. Normally publishedRound <= releasedRound <= inputRound <= decidedRound.
 type progress struct {
 	publishedRound uint64
+	// releasedRound is the last round that may be decrypted and whose header may be signed.
+	releasedRound uint64
 	// inputRound is the last round whose input set is decided, and inputRoot its root.
 	inputRound uint64
 	inputRoot  protocol.Hash
@@ -56,7 +58,7 @@ func (r *Replica) followPublisher() {
 	if round == r.publishedRound {
 		return
 	}
-	r.publishedRound = round
+	r.publishedRound, r.releasedRound = round, max(r.releasedRound, round)
 	if round >= r.inputRound {
 		r.inputRound, r.inputRoot = round, r.publisher.GetPublishedHeader().InputRoot
 	}
@@ -64,6 +66,7 @@ func (r *Replica) followPublisher() {
 	r.witness.Finish(round)
 	r.agreement.Finish(round)
 	r.intake.Forget(round)
+	r.release.Forget(round)
 	r.cascade.Forget(round)
 }
 
@@ -149,6 +152,7 @@ func (r *Replica) advanceInputSet() {
 	}
 	r.inputRound, r.inputRoot = round, r.build.Root
 	r.inputCounts[round] = r.build.Count
+	r.release.Decide(round, r.build.Root)
 	r.cascade.Decide(round, r.build.Root, r.build.Count)
 	r.publisher.Decide(round, publish.Inputs{Decision: *decision, Root: r.build.Root, Count: r.build.Count})
 }
@@ -171,9 +175,25 @@ func (r *Replica) handleInputSet(result machine.Result) {
 	}
 }
 
-// forwardOutput gives the publisher the output of the round that it waits for.
+// releaseRounds opens the decryption gate for the decided input sets that may be decrypted.
+func (r *Replica) releaseRounds() {
+	for r.releasedRound < r.inputRound && r.mayRelease(r.releasedRound+1) {
+		r.releasedRound++
+		r.env.Mark(r.releasedRound, "released", 0)
+		r.cascade.Release(r.releasedRound)
+	}
+}
+
+// mayRelease reports whether the decided input set of round may be decrypted. That of a
+// certified round is public already: a header with another root has halted this operator.
+func (r *Replica) mayRelease(round uint64) bool {
+	return round <= r.publisher.GetCertifiedRound() || r.release.IsReleased(round)
+}
+
+// forwardOutput gives the publisher the output of the round that it waits for. An empty
+// round waits for the release rule too, because two empty headers prove a label expired.
 func (r *Replica) forwardOutput() {
-	if outputRoot, ok := r.cascade.GetOutput(r.publishedRound + 1); ok {
+	if outputRoot, ok := r.cascade.GetOutput(r.publishedRound + 1); ok && r.releasedRound > r.publishedRound {
 		r.publisher.SetOutput(r.publishedRound+1, outputRoot)
 	}
 }
@@ -185,7 +205,7 @@ func (r *Replica) checkForks() {
 		r.isForkReported = true
 		r.env.Start(protocol.NewTwoDecisionsEvidence(fork.First.Certificate(), fork.Second.Certificate()))
 	}
-	if !r.isHalted && (fork != nil || r.publisher.IsForked() || r.cascade.IsHalted()) {
+	if !r.isHalted && (fork != nil || r.publisher.IsForked() || r.release.IsForked()) {
 		r.isHalted = true
 		r.env.Put(haltedKey, true)
 	}

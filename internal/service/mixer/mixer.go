@@ -107,8 +107,6 @@ func (m *Mixer) Start(job machine.Job) bool {
 		startTask(m, job.Task, job.List, (*round).createShare)
 	case cascade.Combine:
 		startTask(m, job.Task, job, (*round).combineShares)
-	case cascade.Barrier:
-		m.workers.Go(func() { m.config.Deliver(cascade.Done{Task: job.Task}) })
 	case cascade.Cancel:
 		m.removeTask(job.Task)
 	case cascade.Precompute:

@@ -3,6 +3,8 @@ package simulation
 import (
 	"testing"
 	"time"
+
+	"petrel.example/petrel/protocol"
 )
 
 // startAttack returns a network in which the first four leaders of round 1 follow
@@ -48,7 +50,7 @@ func TestEquivocationBecomesEvidence(t *testing.T) {
 	w.expect(w.checker.accused == firstLeaders, "operators %09b are accused, expected %09b", w.checker.accused, firstLeaders)
 }
 
-func TestForkWithSlowMessagesHaltsBeforeDecryption(t *testing.T) {
+func TestForkWithSlowMessagesHaltsBeforeSecondDecryption(t *testing.T) {
 	attack := strategy{leaderTactics: []leaderTactic{proposeTwoValues}, revealPercent: 100, assistsDecryption: true, isSilent: true}
 	forkCount := 0
 	for seed := range uint64(16) {
@@ -59,7 +61,9 @@ func TestForkWithSlowMessagesHaltsBeforeDecryption(t *testing.T) {
 		if history := w.checker.getRound(1); len(history.decidedValues) > 1 {
 			w.expect(w.checker.hasForkEvidence, "no operator has evidence of two decisions")
 			w.checkHalted(w.getHonest())
-			w.expect(history.decryptedRoot.IsZero(), "an input set of the forked round was decrypted")
+			// The checker fails the run if a second input set is decrypted.
+			confirmers := w.checker.getPossibleSigners(newStatement(protocol.TypeConfirmation, 1, 0, history.decryptedRoot))
+			w.expect(history.decryptedRoot.IsZero() || confirmers.Len() >= 7, "an input set of the forked round was decrypted with confirmations by %09b", confirmers)
 			forkCount += len(history.inputValues) - 1
 		}
 	}

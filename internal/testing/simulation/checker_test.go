@@ -5,10 +5,10 @@ import (
 
 	"petrel.example/petrel/internal/machine"
 	"petrel.example/petrel/internal/machine/agreement"
-	"petrel.example/petrel/internal/machine/cascade"
 	"petrel.example/petrel/internal/machine/intake"
 	"petrel.example/petrel/internal/machine/machinetest"
 	"petrel.example/petrel/internal/machine/publish"
+	"petrel.example/petrel/internal/machine/release"
 	"petrel.example/petrel/protocol"
 )
 
@@ -85,9 +85,9 @@ func (c *checker) observeMessage(sender *node, message machine.Message) {
 			c.failf("operator %d acked label %d after sealing round %d", sender.index, message.Tip.Label, c.sealedRounds[sender.index])
 		}
 		c.observeAck(sender.index, message.Tip)
-	case cascade.Records:
-		for _, confirmation := range message.Confirmations {
-			c.observeSignature(confirmation.Signature.Operator, confirmation.Statement(message.Round))
+	case release.Confirmations:
+		for _, signature := range message.Signatures {
+			c.observeSignature(signature.Operator, message.Statement())
 		}
 	case publish.Endorsement:
 		c.observeSignature(sender.index, message.Header.Statement())

@@ -5,12 +5,12 @@ import (
 
 	"petrel.example/petrel/internal/machine"
 	"petrel.example/petrel/internal/machine/agreement"
-	"petrel.example/petrel/internal/machine/cascade"
 	"petrel.example/petrel/internal/machine/intake"
 	"petrel.example/petrel/internal/machine/liveness"
 	"petrel.example/petrel/internal/machine/machinetest"
 	"petrel.example/petrel/internal/machine/publish"
 	"petrel.example/petrel/internal/machine/recovery"
+	"petrel.example/petrel/internal/machine/release"
 	"petrel.example/petrel/protocol"
 )
 
@@ -100,14 +100,18 @@ func (c *coalition) rewriteMessage(message machine.Message) machine.Message {
 
 // observeMessage reacts to a message that the honest operator sender is sending.
 func (c *coalition) observeMessage(sender *node, message machine.Message) {
+	if c.assistsDecryption {
+		c.assistDecryption(sender, message)
+	}
 	switch message := message.(type) {
 	case agreement.Update:
 		if len(c.leaderTactics) > 0 {
 			c.getRoundPlan(message.State.Round).observeUpdate(sender.index, message)
 		}
-	case cascade.Records:
+	case release.Confirmations:
 		if c.assistsDecryption {
-			c.assistDecryption(sender, message)
+			message.Signatures = machinetest.SignAll(c.members, message.Statement())
+			c.deliver(c.drawMember(), machinetest.NewOperatorSet(sender.index), 0, message)
 		}
 	case publish.Endorsement:
 		if c.assistsDecryption {
@@ -140,47 +144,4 @@ func (c *coalition) submitForkedLane(label uint64) {
 			}
 		}
 	}
-}
-
-// assistDecryption gives victim all that the coalition can add to open its gate.
-func (c *coalition) assistDecryption(victim *node, sent cascade.Records) {
-	answer := cascade.Records{Round: sent.Round}
-	for _, confirmation := range sent.Confirmations {
-		if confirmation.Signature.Operator != victim.index || c.assistedRoots[confirmation.InputRoot] {
-			continue
-		}
-		root := confirmation.InputRoot
-		c.assistedRoots[root], c.lists[root] = true, list{plaintexts: root}
-		input := protocol.ChainInput{Round: sent.Round, InputRoot: root, RowCount: len(c.inputSets[root]), List: root}
-		getNextStage := input.FirstStageV1
-		for _, member := range c.listNodes(c.members) {
-			confirmation.Signature = machinetest.Sign(member.index, confirmation.Statement(sent.Round))
-			stage := getNextStage(member.index)
-			stage.OutputList = c.shuffleList(stage.InputList, member.index, false)
-			member.process.files[stage.OutputList] = true
-			shuffle := protocol.ShuffleV1{Stage: stage, Proof: member.process.createFile()}
-			shuffle.Signature = machinetest.Sign(member.index, shuffle.Statement())
-			answer.Confirmations = append(answer.Confirmations, confirmation)
-			answer.Lists = append(answer.Lists, cascade.List{Stage: stage, Signature: machinetest.Sign(member.index, stage.ListStatement())})
-			answer.Shuffles = append(answer.Shuffles, shuffle)
-			getNextStage = stage.NextStage
-		}
-		// This asks for the decryption of a chain without an honest shuffle.
-		answer.Shares = c.createShares(answer.Shuffles[len(answer.Shuffles)-1].Stage)
-	}
-	if len(sent.Shuffles) == 1 && len(sent.Lists) == 0 && sent.Shuffles[0].Stage.Operator == victim.index {
-		answer.Shares = append(answer.Shares, c.createShares(sent.Shuffles[0].Stage)...)
-	}
-	if len(answer.Shares) > 0 {
-		c.deliver(c.drawMember(), machinetest.NewOperatorSet(victim.index), 0, answer)
-	}
-}
-
-func (c *coalition) createShares(stage protocol.StageV1) (shares []protocol.ShareV1) {
-	for _, member := range c.listNodes(c.members) {
-		share := protocol.NewShareV1(stage, member.index, member.process.createFile())
-		share.Signature = machinetest.Sign(member.index, share.Statement())
-		shares = append(shares, share)
-	}
-	return shares
 }

@@ -10,6 +10,7 @@ import (
 	"petrel.example/petrel/internal/machine/intake"
 	"petrel.example/petrel/internal/machine/machinetest"
 	"petrel.example/petrel/internal/machine/publish"
+	"petrel.example/petrel/internal/machine/release"
 	"petrel.example/petrel/protocol"
 )
 
@@ -83,6 +84,8 @@ func (p *process) runJob(job machine.Job) {
 		p.checker.observeReceipt(job)
 	case intake.BuildInputSet:
 		p.buildInputSet(job)
+	case release.Barrier:
+		p.scheduleResult(0, job)
 	case protocol.Evidence:
 		p.checker.observeEvidence(p.node, job)
 	case publish.WriteTranscript:

@@ -5,6 +5,8 @@ import (
 
 	"petrel.example/petrel/internal/machine"
 	"petrel.example/petrel/internal/machine/cascade"
+	"petrel.example/petrel/internal/machine/machinetest"
+	"petrel.example/petrel/internal/machine/release"
 	"petrel.example/petrel/protocol"
 )
 
@@ -70,8 +72,6 @@ func (p *process) runCascadeJob(job machine.Job) {
 	case cascade.Precompute, cascade.WarmUp, cascade.Discard:
 	case cascade.Cancel:
 		delete(p.tasks, job.Task)
-	case cascade.Barrier:
-		p.scheduleResult(0, cascade.Done{Task: job.Task})
 	case cascade.OpenInput:
 		p.lists[job.Root] = list{plaintexts: job.Root}
 		p.finishTask(job.Task, func() machine.Result {
@@ -155,4 +155,52 @@ func (p *process) combineShares(job cascade.Combine) {
 		}
 	}
 	p.finishTask(job.Task, func() machine.Result { return result })
+}
+
+// assistDecryption answers the message that victim is sending with every shuffle and
+// share that the coalition can add to open victim's gate.
+func (c *coalition) assistDecryption(victim *node, sent machine.Message) {
+	var answer cascade.Records
+	switch sent := sent.(type) {
+	case release.Confirmations:
+		if root := sent.InputRoot; !c.assistedRoots[root] && len(c.inputSets[root]) > 0 {
+			c.assistedRoots[root] = true
+			answer = c.createChain(sent.Round, root)
+		}
+	case cascade.Records:
+		if len(sent.Shuffles) == 1 && len(sent.Lists) == 0 && sent.Shuffles[0].Stage.Operator == victim.index {
+			answer = cascade.Records{Round: sent.Round, Shares: c.createShares(sent.Shuffles[0].Stage)}
+		}
+	}
+	if len(answer.Shares) > 0 {
+		c.deliver(c.drawMember(), machinetest.NewOperatorSet(victim.index), 0, answer)
+	}
+}
+
+// createChain returns a chain by the members alone, with shares that ask for its decryption.
+func (c *coalition) createChain(round uint64, root protocol.Hash) cascade.Records {
+	chain := cascade.Records{Round: round}
+	c.lists[root] = list{plaintexts: root}
+	getNextStage := protocol.ChainInput{Round: round, InputRoot: root, RowCount: len(c.inputSets[root]), List: root}.FirstStageV1
+	for _, member := range c.listNodes(c.members) {
+		stage := getNextStage(member.index)
+		stage.OutputList = c.shuffleList(stage.InputList, member.index, false)
+		member.process.files[stage.OutputList] = true
+		shuffle := protocol.ShuffleV1{Stage: stage, Proof: member.process.createFile()}
+		shuffle.Signature = machinetest.Sign(member.index, shuffle.Statement())
+		chain.Lists = append(chain.Lists, cascade.List{Stage: stage, Signature: machinetest.Sign(member.index, stage.ListStatement())})
+		chain.Shuffles = append(chain.Shuffles, shuffle)
+		getNextStage = stage.NextStage
+	}
+	chain.Shares = c.createShares(chain.Shuffles[len(chain.Shuffles)-1].Stage)
+	return chain
+}
+
+func (c *coalition) createShares(stage protocol.StageV1) (shares []protocol.ShareV1) {
+	for _, member := range c.listNodes(c.members) {
+		share := protocol.NewShareV1(stage, member.index, member.process.createFile())
+		share.Signature = machinetest.Sign(member.index, share.Statement())
+		shares = append(shares, share)
+	}
+	return shares
 }

@@ -88,7 +88,7 @@ func TestFourDeadLeadersCostNoViewTimeout(t *testing.T) {
 	w := startScenario(t, 1)
 	w.submitForReceipt(2)
 	w.applyToNodes(firstLeaders, (*node).crash)
-	w.expectPublicationWithin(allOperators&^firstLeaders, 1, 2*delta+releaseDelay+1500*time.Millisecond)
+	w.expectPublicationWithin(allOperators&^firstLeaders, 1, 2*delta+2*releaseDelay+1500*time.Millisecond)
 	w.expectShufflers(1, allOperators&^firstLeaders)
 }
 
