@@ -192,7 +192,7 @@ components:
     Wait:
       name: wait
       in: query
-      description: Long-poll until the round is published, for a duration such as `30s`. More than `60s` counts as `60s`.
+      description: Long-poll until the round is published, for a duration such as `30s`. More than `50s` counts as `50s`.
       schema: {type: string}
   responses:
     OK:
@@ -204,9 +204,13 @@ components:
       content:
         application/json: {schema: {$ref: "#/components/schemas/Network"}}
     Download:
-      description: Immutable content. Downloads share a rate limit, which is lower while a round mixes.
+      description: A file, whose `ETag` changes with its content. Downloads share a rate limit, which is lower while a round mixes.
       headers:
-        Cache-Control: {required: true, schema: {type: string, pattern: immutable}}
+        Cache-Control:
+          required: true
+          description: Immutable only if the URL contains the content hash.
+          schema: {type: string, pattern: "no-cache|immutable"}
+        ETag: {required: true, schema: {type: string}}
         Accept-Ranges: {required: true, schema: {type: string, enum: [bytes]}}
       content:
         application/octet-stream: {}

@@ -7,7 +7,8 @@ import (
 )
 
 // MaxWait is the longest long poll. A larger wait parameter is reduced to it.
-const MaxWait = time.Minute
+// It is below the 60 s after which common reverse proxies answer 504 by default.
+const MaxWait = 50 * time.Second
 
 // Round is a published round, the body of GET /v1/rounds/{n}. Only the
 // embedded header is signed; the other fields are the serving operator's own.

@@ -20,6 +20,8 @@ type File interface {
 	io.ReadSeekCloser
 	io.ReaderAt
 	Size() int64
+	// GetHash returns the file's content hash.
+	GetHash() protocol.Hash
 	// GetUncheckedReader returns a reader that omits the check for damage.
 	GetUncheckedReader() io.ReaderAt
 }

@@ -4,30 +4,42 @@ import (
 	"context"
 	"net/http"
 	"net/netip"
+	"slices"
 	"strings"
 )
 
 type clientKeyContextKey struct{}
 
-// GetClientKey identifies the client of a Backend.Submit call, for fair queuing.
+// GetClientKey identifies the client of a request or a Backend.Submit call, for fair queuing.
 // The key is a network address, so it must never be logged or stored.
 func GetClientKey(ctx context.Context) string {
 	key, _ := ctx.Value(clientKeyContextKey{}).(string)
 	return key
 }
 
-func newClientContext(request *http.Request) context.Context {
-	return context.WithValue(request.Context(), clientKeyContextKey{}, identifyClient(request))
+func withClientKey(ctx context.Context, clientKey string) context.Context {
+	return context.WithValue(ctx, clientKeyContextKey{}, clientKey)
 }
 
-// identifyClient returns the client key of request. A peer on loopback is trusted
-// as a reverse proxy, which appends its client's address to X-Forwarded-For.
-func identifyClient(request *http.Request) string {
+// identifyClient returns the client key of request. Each reverse proxy appends its
+// own client's address to X-Forwarded-For, so the list is read from its end for as
+// long as the address that vouches for the next is in trustedProxies. A TCP peer on
+// loopback is always trusted.
+func identifyClient(request *http.Request, trustedProxies []netip.Prefix) string {
 	address := parseRemoteAddress(request.RemoteAddr)
-	if address.IsLoopback() {
-		list := strings.Join(request.Header.Values("X-Forwarded-For"), ",")
-		if forwarded, err := netip.ParseAddr(strings.TrimSpace(list[strings.LastIndex(list, ",")+1:])); err == nil {
-			address = forwarded
+	isTrusted := func() bool {
+		return slices.ContainsFunc(trustedProxies, func(proxies netip.Prefix) bool { return proxies.Contains(address.Unmap()) })
+	}
+	if !address.IsLoopback() && !isTrusted() {
+		return formatClientKey(address)
+	}
+	for _, text := range slices.Backward(strings.Split(strings.Join(request.Header.Values("X-Forwarded-For"), ","), ",")) {
+		forwarded, err := netip.ParseAddr(strings.TrimSpace(text))
+		if err != nil {
+			break
+		}
+		if address = forwarded; !isTrusted() {
+			break
 		}
 	}
 	return formatClientKey(address)

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"context"
 	"crypto/tls"
 	"net"
 	"net/http"
@@ -39,12 +40,37 @@ func newConnectionTable(capacity int) *connectionTable {
 	return &connectionTable{capacity: capacity, entries: map[net.Conn]connectionEntry{}, clientCounts: map[string]int{}}
 }
 
+// getRawConnection removes TLS. Closing a tls.Conn writes an alert, which could block the accept loop.
+func getRawConnection(connection net.Conn) net.Conn {
+	if encrypted, isEncrypted := connection.(*tls.Conn); isEncrypted {
+		return encrypted.NetConn()
+	}
+	return connection
+}
+
+type connectionContextKey struct{}
+
+// withConnection is the http.Server.ConnContext hook.
+func withConnection(ctx context.Context, connection net.Conn) context.Context {
+	return context.WithValue(ctx, connectionContextKey{}, getRawConnection(connection))
+}
+
+// assignClient counts the connection of ctx for the client of ctx. Behind a
+// reverse proxy, that is not the TCP peer.
+func (t *connectionTable) assignClient(ctx context.Context) {
+	connection, _ := ctx.Value(connectionContextKey{}).(net.Conn)
+	clientKey := GetClientKey(ctx)
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if entry, isOpen := t.entries[connection]; isOpen && entry.clientKey != clientKey {
+		t.removeEntry(connection)
+		t.addEntry(connection, clientKey)
+	}
+}
+
 // updateState is the http.Server.ConnState hook.
 func (t *connectionTable) updateState(connection net.Conn, state http.ConnState) {
-	// Closing a tls.Conn writes an alert, which could block the accept loop.
-	if encrypted, isEncrypted := connection.(*tls.Conn); isEncrypted {
-		connection = encrypted.NetConn()
-	}
+	connection = getRawConnection(connection)
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	switch entry, isOpen := t.entries[connection]; {
@@ -54,9 +80,7 @@ func (t *connectionTable) updateState(connection net.Conn, state http.ConnState)
 			t.removeEntry(evicted)
 			evicted.Close()
 		}
-		clientKey := formatClientKey(parseRemoteAddress(connection.RemoteAddr().String()))
-		t.entries[connection] = connectionEntry{clientKey: clientKey}
-		t.clientCounts[clientKey]++
+		t.addEntry(connection, formatClientKey(parseRemoteAddress(connection.RemoteAddr().String())))
 	case !isOpen:
 	case state == http.StateClosed:
 		t.removeEntry(connection)
@@ -82,6 +106,11 @@ func (t *connectionTable) selectEviction() (selected net.Conn) {
 		}
 	}
 	return selected
+}
+
+func (t *connectionTable) addEntry(connection net.Conn, clientKey string) {
+	t.entries[connection] = connectionEntry{clientKey: clientKey}
+	t.clientCounts[clientKey]++
 }
 
 func (t *connectionTable) removeEntry(connection net.Conn) {

@@ -6,7 +6,6 @@ import (
 	"io"
 	"sync"
 
-	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"petrel.example/petrel/protocol"
@@ -22,11 +21,11 @@ const (
 // indexCache holds the input indexes of published rounds. Only the first lookup
 // in a round hashes its input IDs. One index and one proof are built at a time,
 // which bounds the CPU time that lookups take from a round, and a lookup in a
-// cached round never waits for an index.
+// cached round never waits for an index. Both locks serve clients in round-robin order.
 type indexCache struct {
 	backend      Backend
-	proofLock    *semaphore.Weighted
-	buildLock    *semaphore.Weighted
+	proofLock    *fairLock
+	buildLock    *fairLock
 	buildLimiter *rate.Limiter
 
 	mutex    sync.Mutex
@@ -48,8 +47,8 @@ func (e *indexEntry) estimateSize() int { return 2048 + e.header.InputCount/4 }
 func newIndexCache(backend Backend, capacity int) *indexCache {
 	return &indexCache{
 		backend:      backend,
-		proofLock:    semaphore.NewWeighted(1),
-		buildLock:    semaphore.NewWeighted(1),
+		proofLock:    newFairLock(),
+		buildLock:    newFairLock(),
 		buildLimiter: rate.NewLimiter(indexedInputsPerSecond, indexedInputsPerSecond),
 		entries:      map[uint64]*indexEntry{},
 		freeSize:     capacity,
@@ -62,10 +61,11 @@ func (c *indexCache) proveMembership(ctx context.Context, round uint64, id proto
 	if err != nil {
 		return proof, false, err
 	}
-	if err := c.proofLock.Acquire(ctx, 1); err != nil {
+	release, err := c.proofLock.acquire(ctx)
+	if err != nil {
 		return proof, false, err
 	}
-	defer c.proofLock.Release(1)
+	defer release()
 	file, err := c.backend.OpenInputIDs(round)
 	if err != nil {
 		return proof, false, err
@@ -89,10 +89,11 @@ func (c *indexCache) loadEntry(ctx context.Context, round uint64) (*indexEntry, 
 	if entry := c.findEntry(round); entry != nil {
 		return entry, nil
 	}
-	if err := c.buildLock.Acquire(ctx, 1); err != nil {
+	release, err := c.buildLock.acquire(ctx)
+	if err != nil {
 		return nil, err
 	}
-	defer c.buildLock.Release(1)
+	defer release()
 	if entry := c.findEntry(round); entry != nil {
 		return entry, nil
 	}

@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"net/netip"
 	"slices"
 	"strings"
 	"testing"
@@ -69,7 +70,7 @@ func TestUploadBudgetChargesOnlyReceivedBytes(t *testing.T) {
 	}
 }
 
-func TestIdentifyClientTrustsOnlyLoopbackProxy(t *testing.T) {
+func TestIdentifyClientTrustsOnlyLoopbackAndListedProxies(t *testing.T) {
 	for _, test := range []struct{ remoteAddress, forwardedFor, expected string }{
 		{"192.0.2.1:1000", "", "192.0.2.1"},
 		{"[::ffff:192.0.2.1]:2000", "", "192.0.2.1"},
@@ -77,10 +78,12 @@ func TestIdentifyClientTrustsOnlyLoopbackProxy(t *testing.T) {
 		{"192.0.2.1:1000", "192.0.2.2", "192.0.2.1"},
 		{"127.0.0.1:1000", "192.0.2.2, 192.0.2.3", "192.0.2.3"},
 		{"[::1]:1000", "2001:db8::7", "2001:db8::/64"},
+		{"10.0.0.1:1000", "192.0.2.2, 192.0.2.3", "192.0.2.3"},
+		{"127.0.0.1:1000", "192.0.2.2, 192.0.2.3, 10.0.0.2", "192.0.2.3"},
 		{"127.0.0.1:1000", "invalid", "127.0.0.1"},
 	} {
 		request := &http.Request{RemoteAddr: test.remoteAddress, Header: http.Header{"X-Forwarded-For": {test.forwardedFor}}}
-		if key := GetClientKey(newClientContext(request)); key != test.expected {
+		if key := identifyClient(request, []netip.Prefix{netip.MustParsePrefix("10.0.0.0/8")}); key != test.expected {
 			t.Errorf("%+v: key %s", test, key)
 		}
 	}

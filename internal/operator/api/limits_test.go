@@ -196,11 +196,11 @@ func TestStalledAuditorsBlockNoOutputsAndAreDropped(t *testing.T) {
 func TestLongPollIsCappedAndEndsAtShutdown(t *testing.T) {
 	runInVirtualTime(t, api.Config{}, false, func(t *testing.T, server *pipeServer) {
 		start := time.Now()
-		server.startRequest(t, "/v1/rounds/2?wait=1h", http.StatusNotFound)
-		expectElapsed(t, start, time.Minute, time.Minute)
+		server.startRequest(t, "/v1/rounds/2?wait=60s", http.StatusNotFound)
+		expectElapsed(t, start, 50*time.Second, 50*time.Second)
 		time.AfterFunc(time.Second, func() { server.Shutdown(t.Context()) })
 		server.startRequest(t, "/v1/rounds/2?wait=30s", http.StatusNotFound)
-		expectElapsed(t, start, 61*time.Second, 61*time.Second)
+		expectElapsed(t, start, 51*time.Second, 51*time.Second)
 	})
 }
 

@@ -5,9 +5,13 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"fmt"
 	"log/slog"
 	"net"
 	"net/http"
+	"net/netip"
+	"slices"
+	"strings"
 	"time"
 
 	"petrel.example/petrel/client/wire"
@@ -39,6 +43,8 @@ type Config struct {
 	Logger *slog.Logger
 	// SuccessorPath is a file that, once it exists, is served as the successor's network file.
 	SuccessorPath string
+	// TrustedProxies are the reverse proxies whose X-Forwarded-For names the client, besides loopback.
+	TrustedProxies []netip.Prefix
 	// TLS enables HTTPS.
 	TLS *tls.Config
 	// MaxConnections limits open connections, and is reduced to half of the
@@ -59,6 +65,7 @@ type Server struct {
 	httpServer  *http.Server
 
 	shutdownContext context.Context // Done once Shutdown is called.
+	connections     *connectionTable
 	uploadBudget    *fairBudget
 	resultDownloads *downloadPool
 	auditDownloads  *downloadPool
@@ -78,6 +85,7 @@ func New(config Config) *Server {
 		explorer:        explorer.NewHandlers(),
 		mux:             http.NewServeMux(),
 		shutdownContext: shutdownContext,
+		connections:     newConnectionTable(config.MaxConnections),
 		uploadBudget:    newFairBudget(maxBufferedUploadSize),
 		resultDownloads: newDownloadPool(poolBytesPerSecond),
 		auditDownloads:  newDownloadPool(poolBytesPerSecond),
@@ -85,7 +93,8 @@ func New(config Config) *Server {
 	}
 	s.httpServer = &http.Server{
 		Handler:           s,
-		ConnState:         newConnectionTable(config.MaxConnections).updateState,
+		ConnState:         s.connections.updateState,
+		ConnContext:       withConnection,
 		Protocols:         new(http.Protocols),
 		TLSConfig:         config.TLS,
 		ReadHeaderTimeout: readHeaderTimeout,
@@ -137,9 +146,13 @@ func (s *Server) listRoutes() []route {
 
 // addRoute matches the method itself, because the 405 of http.ServeMux is not a problem document.
 func (s *Server) addRoute(route route) {
+	allowedMethods := []string{route.method, http.MethodOptions}
+	if route.method == http.MethodGet {
+		allowedMethods = slices.Insert(allowedMethods, 1, http.MethodHead)
+	}
 	s.mux.HandleFunc(route.path, func(writer http.ResponseWriter, request *http.Request) {
-		if request.Method != route.method && (request.Method != http.MethodHead || route.method != http.MethodGet) {
-			writer.Header().Set("Allow", route.method)
+		if !slices.Contains(allowedMethods, request.Method) {
+			writer.Header().Set("Allow", strings.Join(allowedMethods, ", "))
 			writeProblem(writer, wire.NewProblem(wire.CodeMethodNotAllowed, "expected method %s", route.method))
 		} else if err := route.handle(writer, request); err != nil {
 			writeProblem(writer, s.convertError(route, err))
@@ -154,7 +167,12 @@ func (s *Server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	header.Set("Access-Control-Allow-Origin", "*")
 	header.Set("Access-Control-Expose-Headers", "Retry-After, Content-Range, Accept-Ranges, ETag")
 	header.Set("X-Content-Type-Options", "nosniff")
-	header.Set("Cache-Control", "no-store")
+	header.Set("Cache-Control", cacheNever)
+	if measureHeaderSize(request) > maxHeaderSize {
+		header.Set("Connection", "close")
+		http.Error(writer, fmt.Sprintf("the request line and headers exceed %d bytes", maxHeaderSize), http.StatusRequestHeaderFieldsTooLarge)
+		return
+	}
 	if request.Method == http.MethodOptions {
 		header.Set("Access-Control-Allow-Methods", "GET, HEAD, POST")
 		header.Set("Access-Control-Allow-Headers", "Content-Type, Range, If-Range, If-None-Match")
@@ -162,7 +180,10 @@ func (s *Server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 		writer.WriteHeader(http.StatusNoContent)
 		return
 	}
-	s.mux.ServeHTTP(writer, request)
+	normalizeRange(request.Header)
+	ctx := withClientKey(request.Context(), identifyClient(request, s.config.TrustedProxies))
+	s.connections.assignClient(ctx)
+	s.mux.ServeHTTP(uncachedErrorWriter{writer}, request.WithContext(ctx))
 }
 
 // Serve accepts connections on listener. It returns nil after Shutdown.

@@ -34,7 +34,7 @@ func (s *Server) serveSubmission(writer http.ResponseWriter, request *http.Reque
 }
 
 func (s *Server) serveBatch(writer http.ResponseWriter, request *http.Request) error {
-	source := &budgetReader{source: request.Body, budget: s.uploadBudget, clientKey: identifyClient(request)}
+	source := &budgetReader{source: request.Body, budget: s.uploadBudget, clientKey: GetClientKey(request.Context())}
 	defer source.releaseBudget()
 	body, err := readBody(request, source, wire.MaxBatchBodySize)
 	if err != nil {
@@ -62,7 +62,7 @@ func (s *Server) submitAll(request *http.Request, submissions [][]byte) []wire.S
 	if len(parsed) == 0 {
 		return results
 	}
-	ctx, cancel := context.WithTimeout(newClientContext(request), submitTimeout)
+	ctx, cancel := context.WithTimeout(request.Context(), submitTimeout)
 	defer cancel()
 	for i, result := range s.backend.Submit(ctx, parsed) {
 		if result.Problem != nil {

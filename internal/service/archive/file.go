@@ -17,7 +17,11 @@ type File struct {
 	*io.SectionReader
 	io.Closer
 	unchecked io.ReaderAt
+	hash      protocol.Hash
 }
+
+// GetHash returns the file's content hash.
+func (f *File) GetHash() protocol.Hash { return f.hash }
 
 // GetUncheckedReader returns the bytes on disk without the check, for a caller
 // that verifies small reads itself.
@@ -35,7 +39,7 @@ func (a *Archive) openFile(path string, entry protocol.ManifestEntry, handleDama
 		return nil, handleDamage(err)
 	}
 	reader := &checkedReader{file: file, size: entry.Size, chunkHashes: chunkHashes, handleDamage: handleDamage, chunkIndex: -1}
-	return &File{io.NewSectionReader(reader, 0, entry.Size), file, file}, nil
+	return &File{io.NewSectionReader(reader, 0, entry.Size), file, file, entry.Hash}, nil
 }
 
 // checkedReader reads whole chunks and compares each with its hash.

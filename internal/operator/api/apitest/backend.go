@@ -24,7 +24,16 @@ type backend struct {
 	operator int
 }
 
-type memoryFile struct{ *bytes.Reader }
+type memoryFile struct {
+	*bytes.Reader
+	hash protocol.Hash
+}
+
+func newMemoryFile(data []byte) memoryFile {
+	return memoryFile{bytes.NewReader(data), contenthash.Sum(data)}
+}
+
+func (f memoryFile) GetHash() protocol.Hash { return f.hash }
 
 func (memoryFile) Close() error { return nil }
 
@@ -136,7 +145,7 @@ func (b *backend) openFile(round uint64, name string, faults *Faults) (api.File,
 	if files[name] == nil || faults.TranscriptError != nil {
 		return nil, cmp.Or(faults.TranscriptError, fs.ErrNotExist)
 	}
-	return memoryFile{bytes.NewReader(files[name].Data)}, nil
+	return newMemoryFile(files[name].Data), nil
 }
 
 func (b *backend) GetAmendments() []protocol.AdoptedAmendment {
@@ -175,7 +184,7 @@ func (b *backend) OpenEvidenceFile(hash protocol.Hash) (api.File, error) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	if file, isHeld := b.evidenceFiles[hash]; isHeld {
-		return memoryFile{bytes.NewReader(file)}, nil
+		return newMemoryFile(file), nil
 	}
 	return nil, fs.ErrNotExist
 }
