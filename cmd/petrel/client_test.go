@@ -33,7 +33,7 @@ func startMockNetwork(t *testing.T, options ...func(*protocol.NetworkProposal)) 
 	cluster, directory := apitest.Start(t, 3, options...), t.TempDir()
 	s := &userSession{t: t, issuerKeyPath: filepath.Join(directory, "issuer.key"), statePath: filepath.Join(directory, "state")}
 	s.networkPath = s.writeFile(string(cluster.Encode()))
-	if err := keyfile.Create(s.issuerKeyPath, keyfile.Issuer, cluster.IssuerKey.Seed()); err != nil {
+	if err := keyfile.Create(s.issuerKeyPath, keyfile.Issuer, cluster.IssuerKey.Seed(), ""); err != nil {
 		t.Fatal(err)
 	}
 	return cluster, s

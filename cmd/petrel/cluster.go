@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"petrel.example/petrel/internal/operator/ceremony"
 	"petrel.example/petrel/internal/tool/localcluster"
 	"petrel.example/petrel/protocol"
 )
@@ -37,6 +38,8 @@ func openCluster(command *cobra.Command, options localcluster.Options) (*localcl
 	options.Directory = directory
 	if localcluster.IsInitialized(options.Directory) {
 		command.PrintErrf("Using the existing network in %s, with its ports and parameters.\n", options.Directory)
+	} else if err := ceremony.CheckGenesisTime(options.Parameters, time.Now()); err != nil && !options.Parameters.GenesisTime.IsZero() {
+		return nil, markUsageError(err)
 	} else {
 		command.PrintErrf("Running key generation among %d processes.\n", options.OperatorCount)
 	}

@@ -10,6 +10,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"petrel.example/petrel/internal/operator/ceremony"
@@ -169,5 +170,35 @@ func TestNetworkFileCompletesAnUnfinishedOperator(t *testing.T) {
 		if _, err := os.Stat(c.getPath(3, name)); err != nil {
 			t.Error(err)
 		}
+	}
+}
+
+// moveAPIListener makes operator listen on the API port of the operator with index portOwner.
+func (c *testCeremony) moveAPIListener(operator, portOwner int) {
+	path := c.getPath(operator, "config.toml")
+	text, _ := os.ReadFile(path)
+	os.WriteFile(path, bytes.Replace(text, fmt.Append(nil, c.basePort+10+operator), fmt.Append(nil, c.basePort+10+portOwner), 1), 0o644)
+}
+
+func TestKeyGenerationWarnsOfAnUnreachableAPIURL(t *testing.T) {
+	t.Parallel()
+	c := prepareCeremony(t, nil)
+	c.moveAPIListener(3, 4)
+	first := c.startOperator(1)
+	c.finishCeremony(first)
+	if log := first.readLog(); !strings.Contains(log, "Warning: clients cannot reach operator 3 (mix3)") || strings.Count(log, "Warning") != 1 {
+		t.Errorf("expected a warning only about operator 3:\n%s", log)
+	}
+}
+
+func TestKeyGenerationRefusesSwappedAPIURLs(t *testing.T) {
+	t.Parallel()
+	c := prepareCeremony(t, nil)
+	c.moveAPIListener(1, 2)
+	c.moveAPIListener(2, 1)
+	first, second := c.startOperator(1), c.startOperator(2)
+	first.waitUntil("the first refusal", func() bool { return first.HasExited() || second.HasExited() })
+	if logs := first.readLog() + second.readLog(); !strings.Contains(logs, "wrong api_url") || !strings.Contains(logs, ") leads to operator") {
+		t.Errorf("expected a refusal that names both operators:\n%s", logs)
 	}
 }

@@ -37,6 +37,7 @@ func addIssuerKeyFlag(command *cobra.Command) (loadIssuerKey func(isRequired boo
 		} else if path == "" {
 			return nil, nil
 		}
+		printWarnings(command, keyfile.ListModeWarnings(keyfile.OwnerOnly, path))
 		key, err := keyfile.ReadSigningKey(path, keyfile.Issuer)
 		return key, markUsageError(err)
 	}

@@ -17,8 +17,13 @@ func newIssuerKeygenCommand() *cobra.Command {
 		Args:  cobra.NoArgs,
 	}
 	path := addRequiredFlag(command, "out", "private key `FILE` to create")
+	getPassphrase := addEncryptFlag(command)
 	command.RunE = func(*cobra.Command, []string) error {
-		generateErr := keyfile.Generate(*path, keyfile.Issuer)
+		passphrase, err := getPassphrase()
+		if err != nil {
+			return markUsageError(err)
+		}
+		generateErr := keyfile.Generate(*path, keyfile.Issuer, passphrase)
 		key, err := keyfile.ReadSigningKey(*path, keyfile.Issuer)
 		switch {
 		case errors.Is(generateErr, fs.ErrExist) && err == nil:

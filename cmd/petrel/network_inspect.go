@@ -60,6 +60,9 @@ func inspectAmendment(command *cobra.Command, path string, text []byte, isJSON b
 	if err != nil {
 		return newUsageError("%s: %w", path, err)
 	}
+	if draft.NetworkID.IsZero() {
+		printWarnings(command, []string{"no operator will approve this file: " + ceremony.ErrNoNetworkID.Error()})
+	}
 	if isJSON {
 		return printJSON(command, map[string]any{"kind": "amendment", "digest": draft.Digest(), "network_id": draft.NetworkID, "amendment": draft.Amendment})
 	}

@@ -39,6 +39,7 @@ To read a draft without approving it, run "petrel network inspect AMENDMENT".`,
 		if err != nil {
 			return markUsageError(err)
 		}
+		printWarnings(command, directory.ListWarnings())
 		network, err := directory.LoadNetwork()
 		if err != nil {
 			return markUsageError(err)

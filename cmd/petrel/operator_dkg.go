@@ -18,7 +18,8 @@ func newOperatorDKGCommand() *cobra.Command {
 		Short: "Run key generation with the other operators and write network.json",
 		Long: `Runs key generation with the other operators, writes DIR/network.json and prints
 the network ID. All operators must run this command at the same time. It can be
-interrupted and rerun at any step.
+interrupted and rerun at any step. Meanwhile it listens on the API port, and checks
+the api_url of every other operator.
 
 If the others have finished without this operator, pass the network.json of one
 of them as PROPOSAL.`,
@@ -45,8 +46,11 @@ of them as PROPOSAL.`,
 		if err := checkExpectedHash("proposal", "fingerprint", proposal.Fingerprint(), *fingerprint); err != nil {
 			return err
 		}
+		printWarnings(command, directory.ListWarnings())
 		if network != nil {
 			err = ceremony.Complete(directory, network)
+		} else if err = ceremony.CheckRoster(proposal.Operators); err != nil {
+			return markUsageError(err)
 		} else {
 			ctx, cancel := context.WithTimeoutCause(command.Context(), *timeout,
 				&exitError{fmt.Errorf("timeout after %v", *timeout), exitUnreachable})

@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -28,23 +29,30 @@ No existing file is changed, so the command can be rerun.`,
 	flags.StringVar(&config.TLSCertificate, "tls-certificate", "", "PEM certificate chain `FILE` for HTTPS, absolute or relative to DIR")
 	flags.StringVar(&config.TLSKey, "tls-key", "", "PEM private key `FILE` for HTTPS, absolute or relative to DIR")
 	identityPath := flags.String("identity-key", "", "keep the identity key in `FILE`, for a successor network; share.key is always new")
+	getPassphrase := addEncryptFlag(command)
 
 	command.RunE = func(*cobra.Command, []string) error {
 		options := operatordir.InitOptions{Name: *name, APIURL: *apiURL, PeerAddress: *peerAddress, Config: config}
 		err := options.Validate()
 		if err == nil && *identityPath != "" {
 			options.IdentityKey, err = keyfile.ReadSigningKey(*identityPath, keyfile.Identity)
+			printWarnings(command, keyfile.ListModeWarnings(keyfile.OwnerOnly, *identityPath))
+		}
+		if err == nil {
+			options.Passphrase, err = getPassphrase()
 		}
 		if err != nil {
 			return markUsageError(err)
 		}
-		if _, err := operatordir.Init(*path, options); err != nil {
+		operator, err := operatordir.Init(*path, options)
+		if err != nil {
 			return err
 		}
 		directory, err := operatordir.Open(*path)
 		if err != nil {
 			return err
 		}
+		printWarnings(command, slices.Concat(operatordir.ListAddressWarnings(operator), directory.ListListenerWarnings(*apiURL, *peerAddress), directory.ListWarnings()))
 		command.PrintErrf(`Operator %q listens on %s (API), %s (peers) and %s (metrics), as set in %s.
 
 Back up these secret files now. They cannot be replaced:

@@ -40,6 +40,7 @@ Exit codes: 0 success, 1 a check failed or a request was refused,
 			newOperatorInitCommand(), newOperatorDKGCommand(), newOperatorRunCommand(), newOperatorApproveCommand()),
 		newGroupCommand("network", "Propose, inspect and amend a network",
 			newNetworkProposeCommand(), newNetworkInspectCommand(), newNetworkAmendCommand()),
+		newKeyCommand(),
 		newStatusCommand(),
 	)
 	root.AddCommand(newVersionCommand())

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"petrel.example/petrel/internal/operator/ceremony"
 	"petrel.example/petrel/protocol"
@@ -95,5 +96,22 @@ func TestDraftAmendmentsAndSuccessor(t *testing.T) {
 		"successor opens at the cutoff of round 50": {"--successor", second.getPath(1, "network.json"), "--final-round", "49"},
 	} {
 		expectProcessFailure(t, exitUsage, expected, slices.Concat(amend, flags)...)
+	}
+}
+
+func TestProposeChecksTheGenesisTime(t *testing.T) {
+	t.Parallel()
+	c := prepareCeremony(t, nil)
+	getArguments := func(genesisTime time.Time) []string {
+		return []string{"network", "propose", "--issuer", c.issuer, "--genesis-time", genesisTime.Format(time.RFC3339),
+			c.getPath(1, "operator.json"), c.getPath(2, "operator.json"), c.getPath(3, "operator.json")}
+	}
+	lastYear := time.Now().AddDate(-1, 0, 0)
+	expectProcessFailure(t, exitUsage, "is too far in the past", getArguments(lastYear)...)
+	expectProcessFailure(t, exitUsage, "is too far in the past", "cluster", "init", "--dir", t.TempDir(), "--base-port", "0", "--genesis-time", lastYear.Format(time.RFC3339))
+	for offset, expected := range map[time.Duration]string{-2 * time.Hour: "will first publish 12 empty rounds", 365 * 24 * time.Hour: "is 365 days in the future"} {
+		if _, stderr := runProcess(t, 0, getArguments(time.Now().Add(offset))...); !strings.Contains(stderr, expected) || !strings.Contains(stderr, "a loopback address") {
+			t.Errorf("warnings %q, expected %q and one about loopback", stderr, expected)
+		}
 	}
 }

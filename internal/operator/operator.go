@@ -17,6 +17,7 @@ import (
 	"petrel.example/petrel/internal/machine"
 	"petrel.example/petrel/internal/operator/operatordir"
 	"petrel.example/petrel/internal/platform/buildinfo"
+	"petrel.example/petrel/internal/service/archive"
 	"petrel.example/petrel/internal/service/mixer"
 	"petrel.example/petrel/internal/store"
 	"petrel.example/petrel/protocol"
@@ -71,6 +72,9 @@ func New(options Options) (_ *Operator, err error) {
 	if o.keys, err = protocol.NewKeys(o.network, options.Directory.IdentityKey); err != nil {
 		return nil, err
 	}
+	if err := archive.CheckNetwork(options.Directory.GetPath(operatordir.DataName), o.network.ID); err != nil {
+		return nil, err
+	}
 	for index := range options.PeerOverrides {
 		if index > o.network.OperatorCount() {
 			return nil, fmt.Errorf("peer override for operator %d, expected an index from 1 to %d", index, o.network.OperatorCount())
@@ -94,6 +98,9 @@ func (o *Operator) Run(ctx context.Context) error {
 	current, err := o.openNode(o.options.Store)
 	if err != nil {
 		return err
+	}
+	if err := archive.RecordNetwork(o.options.Directory.GetPath(operatordir.DataName), o.network.ID); err != nil {
+		o.logger.Warn("cannot record the network ID in the data directory", "error", err)
 	}
 	// The node outlives ctx, so that requests in flight still get their receipts.
 	nodeContext, stopNode := context.WithCancelCause(context.WithoutCancel(ctx))
@@ -125,6 +132,9 @@ func (o *Operator) logStart() {
 	self := o.network.Operators[o.keys.Operator()-1]
 	o.logger.Info("starting", "operator", self.Index, "name", self.Name, "network_id", o.network.ID,
 		"version", buildinfo.GetVersion(), "kernel", group.GetKernelName())
+	for _, warning := range o.options.Directory.ListWarnings() {
+		o.logger.Warn(warning)
+	}
 	if buildinfo.IsVectorKernelMissing() {
 		o.logger.Warn("this CPU has AVX-512, but the vector kernel is not in use: build with GOEXPERIMENT=simd (make build) for faster rounds")
 	}

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"net"
 	"net/http"
 	"os"
 	"sync"
@@ -25,19 +24,22 @@ const (
 // either stops by itself. The returned function can be called more than once.
 func (o *Operator) startServers(fail func(error)) (stopServers func(), err error) {
 	directory := o.options.Directory
-	apiListener, err := net.Listen("tcp", directory.Config.APIListen)
+	apiListener, err := operatordir.Listen("api_listen", directory.Config.APIListen)
 	if err != nil {
-		return nil, fmt.Errorf("api_listen: %w", err)
+		return nil, err
 	}
-	adminListener, err := net.Listen("tcp", directory.Config.AdminListen)
+	adminListener, err := operatordir.Listen("admin_listen", directory.Config.AdminListen)
 	if err != nil {
-		return nil, errors.Join(fmt.Errorf("admin_listen: %w", err), apiListener.Close())
+		return nil, errors.Join(err, apiListener.Close())
 	}
 	if err := os.WriteFile(getAdminAddressPath(directory), []byte(adminListener.Addr().String()), 0o600); err != nil {
 		return nil, errors.Join(err, apiListener.Close(), adminListener.Close())
 	}
 
 	config := api.Config{Network: o.network, Backend: backend{o}, Logger: o.logger, SuccessorPath: directory.GetPath(operatordir.SuccessorName)}
+	for _, proxies := range directory.Config.TrustedProxies {
+		config.TrustedProxies = append(config.TrustedProxies, proxies.Prefix)
+	}
 	if o.tls != nil {
 		config.TLS = &tls.Config{GetCertificate: o.tls.getCertificate}
 	}
@@ -87,12 +89,11 @@ func newCertificateLoader(directory *operatordir.Directory, logger *slog.Logger)
 
 func (l *certificateLoader) loadCertificate() error {
 	l.loadedAt = time.Now()
-	config := l.directory.Config
-	certificate, err := tls.LoadX509KeyPair(l.directory.GetPath(config.TLSCertificate), l.directory.GetPath(config.TLSKey))
+	certificate, err := l.directory.LoadCertificate()
 	if err != nil {
-		return fmt.Errorf("tls_certificate and tls_key: %w", err)
+		return err
 	}
-	l.certificate = &certificate
+	l.certificate = certificate
 	return nil
 }
 

@@ -12,6 +12,7 @@ import (
 	"petrel.example/petrel/internal/operator/ceremony"
 	"petrel.example/petrel/internal/operator/operatordir"
 	"petrel.example/petrel/internal/platform/durable"
+	"petrel.example/petrel/internal/platform/keyfile"
 	"petrel.example/petrel/protocol"
 )
 
@@ -59,6 +60,10 @@ func (k *shareKey) destroyFile(logger *slog.Logger) {
 		return
 	}
 	k.isRemoved = true
+	if keyfile.FindCredential(operatordir.ShareKeyName) != "" {
+		logger.Error("the network has ended, but share.key is a systemd credential, which the operator cannot destroy: delete it and its backups, and restart")
+		return
+	}
 	logger.Warn("the network has ended and share.key is destroyed: delete its backups, and restart to clear it from memory")
 }
 
@@ -71,7 +76,9 @@ func (k *shareKey) eraseFile() error {
 		return nil
 	}
 	path := k.directory.GetPath(operatordir.ShareKeyName)
-	if err := os.Chmod(path, 0o600); err != nil {
+	if err := os.Chmod(path, 0o600); errors.Is(err, fs.ErrNotExist) {
+		return nil // The key is a systemd credential.
+	} else if err != nil {
 		return err
 	}
 	file, err := os.OpenFile(path, os.O_WRONLY, 0)

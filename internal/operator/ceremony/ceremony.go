@@ -10,6 +10,7 @@ package ceremony
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"time"
@@ -59,6 +60,23 @@ func Run(ctx context.Context, config Config) (*protocol.Network, error) {
 		case <-ctx.Done():
 		}
 	}
+	// A peer serves its api_url until it has finished, which needs this operator to
+	// handle its frames. So each check comes before the first frame of its peer.
+	apiChecks := newAPIChecks(ctx, config.Proposal.Operators, func(peer int, err error) { postEvent(event{peer: peer, apiError: err}) })
+	isUnfinished := p.network == nil
+	if isUnfinished {
+		if responder, err := startAPIResponder(config.Directory); err != nil {
+			fmt.Fprintf(config.Progress, "Warning: this operator cannot serve its API yet: %v.\n", err)
+		} else {
+			defer responder.Close()
+		}
+	}
+	receiveFrame := func(sender int, _ transport.Stream, frame []byte) {
+		if isUnfinished {
+			apiChecks[sender-1]()
+		}
+		postEvent(event{peer: sender, frame: frame})
+	}
 	r.transport, err = transport.Listen(transport.Config{
 		Self:          p.self,
 		PrivateKey:    p.identityKey,
@@ -66,7 +84,7 @@ func Run(ctx context.Context, config Config) (*protocol.Network, error) {
 		Scope:         config.Proposal.Fingerprint(),
 		ListenAddress: config.Directory.Config.PeerListen,
 		Overrides:     config.Overrides,
-		Receive:       func(sender int, _ transport.Stream, frame []byte) { postEvent(event{sender, frame}) },
+		Receive:       receiveFrame,
 		OnConnect:     func(peer int) { postEvent(event{peer: peer}) },
 	})
 	if err != nil && p.network != nil {
@@ -84,7 +102,9 @@ func Run(ctx context.Context, config Config) (*protocol.Network, error) {
 	if p.network == nil {
 		p.reportStep = r.reportStep
 		r.reportStep()
-		if err := r.runUntil(ctx, p.hasOutcome); err != nil {
+		if err := r.runUntil(ctx, p.hasOutcome); errors.Is(err, ErrWrongAPIURL) {
+			return nil, err
+		} else if err != nil {
 			return nil, fmt.Errorf("%w in %s%s", err, p.describeStep(), p.describeWaiting(r.transport.GetPeerStatuses()))
 		}
 		if err = p.failure; err == nil {
@@ -115,10 +135,11 @@ func Complete(directory *operatordir.Directory, network *protocol.Network) error
 	return installNetwork(directory, network)
 }
 
-// event is a frame from peer or, if frame is nil, a new connection to it.
+// event is a frame from peer, a failed check of its api_url, or else a new connection to it.
 type event struct {
-	peer  int
-	frame []byte
+	peer     int
+	frame    []byte
+	apiError error
 }
 
 // runner connects a participant to the network and the clock.
@@ -141,9 +162,15 @@ func (r *runner) runUntil(ctx context.Context, isDone func() bool) error {
 		r.reportWaiting()
 		select {
 		case e := <-r.events:
-			if e.frame == nil {
+			switch {
+			case errors.Is(e.apiError, ErrWrongAPIURL):
+				return e.apiError
+			case e.apiError != nil:
+				peer := r.participant.proposal.Operators[e.peer-1]
+				fmt.Fprintf(r.progress, "Warning: clients cannot reach %s at its api_url %s yet: %.300q.\n", describeOperator(peer), peer.APIURL, e.apiError)
+			case e.frame == nil:
 				r.transport.Send(e.peer, transport.Control, r.participant.encodeState(time.Now()))
-			} else {
+			default:
 				r.participant.handleFrame(e.peer, e.frame, time.Now())
 			}
 		case <-poll:

@@ -10,6 +10,7 @@ import (
 	"petrel.example/petrel/internal/operator/operatordir"
 	"petrel.example/petrel/internal/platform/durable"
 	"petrel.example/petrel/internal/platform/textfile"
+	"petrel.example/petrel/internal/service/archive"
 	"petrel.example/petrel/internal/store"
 	"petrel.example/petrel/protocol"
 )
@@ -86,7 +87,14 @@ func writeSignedID(path string, id protocol.Hash) error {
 // the operator has signed nothing in the network, which holds only while
 // network.json is absent, so a finished directory never gets here again.
 func installNetwork(directory *operatordir.Directory, network *protocol.Network) error {
-	if err := store.Create(directory.GetPath(operatordir.DataName)); err != nil {
+	dataPath := directory.GetPath(operatordir.DataName)
+	if err := archive.CheckNetwork(dataPath, network.ID); err != nil {
+		return err
+	}
+	if err := store.Create(dataPath); err != nil {
+		return err
+	}
+	if err := archive.RecordNetwork(dataPath, network.ID); err != nil {
 		return err
 	}
 	if err := durable.CreateFile(directory.GetPath(operatordir.NetworkName), network.Encode(), 0o644); err != nil {

@@ -29,19 +29,19 @@ func (d Draft) Digest() protocol.Hash {
 	return sha256.Sum256(slices.Concat([]byte("petrel/v1/draft"), d.NetworkID[:], amendmentDigest[:]))
 }
 
-// ParseDraft parses a draft, and applies the checks that need no network file.
+// ParseDraft parses a draft, and applies the checks that need no network file. A
+// bare amendment gives a draft without a network ID, which can be shown but not approved.
 func ParseDraft(text []byte) (draft Draft, err error) {
 	var members map[string]json.RawMessage
-	if json.Unmarshal(text, &members) == nil && members["network_id"] == nil {
-		return draft, ErrNoNetworkID
+	var target any = &draft
+	if json.Unmarshal(text, &members) == nil && members["expiry_round"] != nil {
+		draft.Version, target = protocol.FormatVersion, &draft.Amendment
 	}
-	switch err := textfile.DecodeJSON(text, &draft); {
+	switch err := textfile.DecodeJSON(text, target); {
 	case err != nil:
 		return draft, err
 	case draft.Version != protocol.FormatVersion:
 		return draft, fmt.Errorf("%w %d", protocol.ErrUnsupportedVersion, draft.Version)
-	case draft.NetworkID.IsZero():
-		return draft, ErrNoNetworkID
 	}
 	mostPermissive := protocol.Settings{Operators: make([]protocol.Operator, protocol.MaxOperatorCount), OpenAdmission: true}
 	return draft, mostPermissive.CheckNewAmendment(draft.Amendment)
@@ -49,6 +49,9 @@ func ParseDraft(text []byte) (draft Draft, err error) {
 
 // CheckNetwork returns nil if d is a draft for network.
 func (d Draft) CheckNetwork(network *protocol.Network) error {
+	if d.NetworkID.IsZero() {
+		return ErrNoNetworkID
+	}
 	if d.NetworkID != network.ID {
 		return fmt.Errorf("%w: the draft is for network %s, but this operator belongs to network %s", protocol.ErrWrongNetwork, d.NetworkID, network.ID)
 	}

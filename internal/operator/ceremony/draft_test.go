@@ -1,6 +1,7 @@
 package ceremony
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"testing"
@@ -23,7 +24,8 @@ func TestDraftNamesItsNetwork(t *testing.T) {
 	}
 	for _, document := range []any{unnamed, testDraft.Amendment} {
 		text, _ := json.Marshal(document)
-		if _, err := ParseDraft(text); !errors.Is(err, ErrNoNetworkID) {
+		draft, err := ParseDraft(text)
+		if err = cmp.Or(err, draft.CheckNetwork(&protocol.Network{ID: testDraft.NetworkID})); !errors.Is(err, ErrNoNetworkID) {
 			t.Errorf("%s: error %v, expected ErrNoNetworkID", text, err)
 		}
 	}

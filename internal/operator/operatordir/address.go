@@ -2,7 +2,9 @@ package operatordir
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
+	"io/fs"
 	"net"
 	"net/netip"
 	"net/url"
@@ -110,4 +112,15 @@ func ListAddressWarnings(operator protocol.Operator) (warnings []string) {
 		warnings = append(warnings, fmt.Sprintf("api_url %s has a path: clients will request %s/v1/status, so a proxy must remove %[2]s", operator.APIURL, path))
 	}
 	return warnings
+}
+
+// Listen binds address, the value of the key configKey in config.toml.
+func Listen(configKey, address string) (net.Listener, error) {
+	listener, err := net.Listen("tcp", address)
+	if errors.Is(err, fs.ErrPermission) {
+		return nil, fmt.Errorf("%s: %w; a port below 1024 needs CAP_NET_BIND_SERVICE, as in the operator's shell of docs/operations.md", configKey, err)
+	} else if err != nil {
+		return nil, fmt.Errorf("%s: %w", configKey, err)
+	}
+	return listener, nil
 }

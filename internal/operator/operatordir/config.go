@@ -7,6 +7,7 @@ import (
 	"io"
 	"log/slog"
 	"net"
+	"net/netip"
 	"strconv"
 	"strings"
 	"time"
@@ -20,16 +21,30 @@ const configVersion = 1
 
 // Config is config.toml: the settings that are local to one operator.
 type Config struct {
-	Version        int        `toml:"version"`
-	APIListen      string     `toml:"api_listen" comment:"HOST:PORT on which to serve the public API. An empty HOST means every interface."`
-	PeerListen     string     `toml:"peer_listen" comment:"HOST:PORT on which to accept the other operators."`
-	AdminListen    string     `toml:"admin_listen" comment:"HOST:PORT for metrics and pprof. It has no authentication: keep it private."`
-	TLSCertificate string     `toml:"tls_certificate" comment:"PEM files for serving the public API over HTTPS, relative to this directory.\nLeave both empty for plain HTTP, such as behind a reverse proxy."`
-	TLSKey         string     `toml:"tls_key"`
-	Retention      Retention  `toml:"retention" comment:"How long to keep transcripts, such as '720h'. '0s' keeps them all.\nHeaders, input IDs and outputs are always kept."`
-	LogLevel       slog.Level `toml:"log_level" comment:"DEBUG, INFO, WARN or ERROR."`
-	LogFormat      string     `toml:"log_format" comment:"'text' for key=value lines, or 'json'."`
-	Peers          []string   `toml:"peers" comment:"Addresses to dial instead of the roster's, such as ['3=10.0.0.3:7200']."`
+	Version        int            `toml:"version"`
+	APIListen      string         `toml:"api_listen" comment:"HOST:PORT on which to serve the public API. An empty HOST means every interface."`
+	PeerListen     string         `toml:"peer_listen" comment:"HOST:PORT on which to accept the other operators."`
+	AdminListen    string         `toml:"admin_listen" comment:"HOST:PORT for metrics and pprof. It has no authentication: keep it private."`
+	TLSCertificate string         `toml:"tls_certificate" comment:"PEM files for serving the public API over HTTPS, relative to this directory.\nLeave both empty for plain HTTP, such as behind a reverse proxy."`
+	TLSKey         string         `toml:"tls_key"`
+	TrustedProxies []AddressRange `toml:"trusted_proxies" comment:"Reverse proxies on other hosts whose X-Forwarded-For names the client, such as ['10.0.0.0/24'].\nOne on loopback is always trusted."`
+	Retention      Retention      `toml:"retention" comment:"How long to keep transcripts, such as '720h'. '0s' keeps them all.\nHeaders, input IDs and outputs are always kept."`
+	LogLevel       slog.Level     `toml:"log_level" comment:"DEBUG, INFO, WARN or ERROR."`
+	LogFormat      string         `toml:"log_format" comment:"'text' for key=value lines, or 'json'."`
+	Peers          []string       `toml:"peers" comment:"Addresses to dial instead of the roster's, such as ['3=10.0.0.3:7200']."`
+}
+
+// AddressRange is an IP prefix that may also be written as a single address.
+type AddressRange struct{ netip.Prefix }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (r *AddressRange) UnmarshalText(text []byte) (err error) {
+	if address, err := netip.ParseAddr(string(text)); err == nil {
+		r.Prefix = netip.PrefixFrom(address, address.BitLen())
+	} else if r.Prefix, err = netip.ParsePrefix(string(text)); err != nil {
+		return fmt.Errorf("%q: expected an IP address or a prefix such as '10.0.0.0/24'", text)
+	}
+	return nil
 }
 
 // Retention is a time.Duration that is written as text, such as "720h".
@@ -83,12 +98,22 @@ func (c Config) validate() error {
 		return fmt.Errorf("log_format %q: expected 'text' or 'json'", c.LogFormat)
 	}
 	_, peersErr := ParsePeerOverrides(c.Peers)
-	return errors.Join(
-		validateListenAddress("api_listen", c.APIListen),
-		validateListenAddress("peer_listen", c.PeerListen),
-		validateListenAddress("admin_listen", c.AdminListen),
-		peersErr,
-	)
+	return errors.Join(c.validateListeners(), peersErr)
+}
+
+func (c Config) validateListeners() error {
+	listeners := []struct{ key, address string }{{"api_listen", c.APIListen}, {"peer_listen", c.PeerListen}, {"admin_listen", c.AdminListen}}
+	for i, listener := range listeners {
+		if err := validateListenAddress(listener.key, listener.address); err != nil {
+			return err
+		}
+		for _, earlier := range listeners[:i] {
+			if ParseEndpoint(earlier.address).conflictsWith(ParseEndpoint(listener.address)) {
+				return fmt.Errorf("%s %q and %s %q have the same port; each needs its own port", earlier.key, earlier.address, listener.key, listener.address)
+			}
+		}
+	}
+	return nil
 }
 
 // NewLogger returns a logger with the configured level and format.

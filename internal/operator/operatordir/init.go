@@ -29,6 +29,8 @@ type InitOptions struct {
 	Config Config
 	// IdentityKey, if set, is kept from a predecessor network instead of generated.
 	IdentityKey ed25519.PrivateKey
+	// Passphrase, if set, encrypts the new key files.
+	Passphrase string
 }
 
 // Validate checks the name and all addresses.
@@ -38,6 +40,12 @@ func (o InitOptions) Validate() error {
 	operator := protocol.Operator{Name: o.Name, APIURL: o.APIURL, PeerAddress: o.PeerAddress, IdentityKey: protocol.PublicKey(publicKey)}
 	if err := operator.Validate(); err != nil {
 		return err
+	}
+	if err := CheckAddresses(operator); err != nil {
+		return err
+	}
+	if apiURL, _ := url.Parse(o.APIURL); apiURL.Scheme == "http" && o.Config.TLSCertificate != "" {
+		return fmt.Errorf("api_url %q is plain HTTP, but with tls_certificate the operator serves only HTTPS", o.APIURL)
 	}
 	return o.deriveConfig().validate()
 }
@@ -55,14 +63,14 @@ func (o InitOptions) deriveConfig() Config {
 	} else if config.TLSCertificate != "" {
 		apiListen = deriveListenAddress(apiURL.Hostname(), cmp.Or(apiURL.Port(), "443"))
 	}
+	config.APIListen = cmp.Or(config.APIListen, apiListen)
+	config.PeerListen = cmp.Or(config.PeerListen, deriveListenAddress(peerHost, peerPortText))
 	// The admin port ends in the last four digits of the peer port, so that
 	// operators on one machine, such as during a handover, get different ones.
 	adminPort := 10000 + peerPort%10000
-	if adminPort == peerPort {
+	for adminPort == ParseEndpoint(config.PeerListen).Port || adminPort == ParseEndpoint(config.APIListen).Port {
 		adminPort += 10000
 	}
-	config.APIListen = cmp.Or(config.APIListen, apiListen)
-	config.PeerListen = cmp.Or(config.PeerListen, deriveListenAddress(peerHost, peerPortText))
 	config.AdminListen = cmp.Or(config.AdminListen, fmt.Sprintf("127.0.0.1:%d", adminPort))
 	return config
 }
@@ -118,13 +126,13 @@ func createPrivateFiles(d *Directory, options InitOptions) error {
 		return err
 	}
 	if options.IdentityKey == nil {
-		err = keyfile.Generate(d.GetPath(IdentityKeyName), keyfile.Identity)
+		err = keyfile.Generate(d.GetPath(IdentityKeyName), keyfile.Identity, options.Passphrase)
 	} else {
-		err = keyfile.Create(d.GetPath(IdentityKeyName), keyfile.Identity, options.IdentityKey.Seed())
+		err = keyfile.Create(d.GetPath(IdentityKeyName), keyfile.Identity, options.IdentityKey.Seed(), options.Passphrase)
 	}
 	return cmp.Or(
 		ignoreExisting(err),
-		ignoreExisting(keyfile.Generate(d.GetPath(ShareKeyName), keyfile.Share)),
+		ignoreExisting(keyfile.Generate(d.GetPath(ShareKeyName), keyfile.Share, options.Passphrase)),
 		ignoreExisting(durable.CreateFile(d.GetPath(ConfigName), configText, 0o644)),
 	)
 }

@@ -3,11 +3,13 @@
 package operatordir
 
 import (
+	"cmp"
 	"crypto/ecdh"
 	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"io/fs"
+	"os"
 	"path/filepath"
 	"slices"
 
@@ -50,7 +52,7 @@ func Open(path string) (*Directory, error) {
 	if d.Config, err = parseConfig(text); err != nil {
 		return nil, fmt.Errorf("%s: %w", d.GetPath(ConfigName), err)
 	}
-	if d.IdentityKey, err = keyfile.ReadSigningKey(d.GetPath(IdentityKeyName), keyfile.Identity); err != nil {
+	if d.IdentityKey, err = keyfile.ReadSigningKey(d.GetSecretPath(IdentityKeyName), keyfile.Identity); err != nil {
 		return nil, err
 	}
 	return d, nil
@@ -64,6 +66,15 @@ func (d *Directory) GetPath(name string) string {
 	return filepath.Join(d.Path, name)
 }
 
+// GetSecretPath is GetPath, except that a file that the directory lacks can be the
+// systemd credential of that name.
+func (d *Directory) GetSecretPath(name string) string {
+	if _, err := os.Stat(d.GetPath(name)); errors.Is(err, fs.ErrNotExist) {
+		return cmp.Or(keyfile.FindCredential(name), d.GetPath(name))
+	}
+	return d.GetPath(name)
+}
+
 // GetPublicKey returns the public half of the identity key.
 func (d *Directory) GetPublicKey() protocol.PublicKey {
 	return protocol.PublicKey(d.IdentityKey.Public().(ed25519.PublicKey))
@@ -72,7 +83,7 @@ func (d *Directory) GetPublicKey() protocol.PublicKey {
 // ReadShareKey reads share.key. The error is fs.ErrNotExist after a network has
 // ended and the key has been destroyed.
 func (d *Directory) ReadShareKey() (*ecdh.PrivateKey, error) {
-	return keyfile.ReadShareKey(d.GetPath(ShareKeyName))
+	return keyfile.ReadShareKey(d.GetSecretPath(ShareKeyName))
 }
 
 // GetPeerOverrides returns the overrides of config.toml, with flagEntries

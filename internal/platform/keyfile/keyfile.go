@@ -4,6 +4,8 @@
 //
 // where HEX is 32 bytes: an Ed25519 seed or an X25519 private key. The kind keeps
 // a key from being used in another role, or mistaken for a public key.
+//
+// An encrypted key file is that line in an ASCII-armored age file with a passphrase.
 package keyfile
 
 import (
@@ -12,7 +14,11 @@ import (
 	"crypto/ed25519"
 	"crypto/rand"
 	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
 	"regexp"
+	"syscall"
 
 	"petrel.example/petrel/internal/platform/durable"
 	"petrel.example/petrel/internal/platform/textfile"
@@ -35,17 +41,78 @@ const (
 
 var prefixPattern = regexp.MustCompile(`^petrel-([a-z]{1,16})-key-v([0-9]{1,4}):`)
 
-// Generate writes a new random key to path with mode 0600. It fails with
-// fs.ErrExist if path exists.
-func Generate(path string, kind Kind) error {
+// Generate writes a new random key to path with mode 0600, encrypted unless
+// passphrase is empty. It fails with fs.ErrExist if path exists.
+func Generate(path string, kind Kind, passphrase string) error {
 	key := make([]byte, keySize)
 	rand.Read(key)
-	return Create(path, kind, key)
+	return Create(path, kind, key, passphrase)
 }
 
 // Create is like Generate for an existing 32-byte key.
-func Create(path string, kind Kind, key []byte) error {
-	return durable.CreateFile(path, fmt.Appendf(nil, "petrel-%s-key-v1:%x\n", kind, key), 0o600)
+func Create(path string, kind Kind, key []byte, passphrase string) error {
+	text, err := encodeKey(kind, key, passphrase)
+	if err != nil {
+		return err
+	}
+	return durable.CreateFile(path, text, 0o600)
+}
+
+// Rewrite atomically replaces the key file at path, of any kind, by one that is
+// encrypted with passphrase, or not encrypted if that is empty.
+func Rewrite(path, passphrase string) error {
+	text, err := readText(path)
+	if err != nil {
+		return err
+	}
+	kind := Kind("KIND")
+	if match := prefixPattern.FindSubmatch(bytes.ToLower(bytes.TrimSpace(text))); match != nil {
+		kind = Kind(match[1])
+	}
+	key, err := parseKey(text, kind)
+	if err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	if text, err = encodeKey(kind, key, passphrase); err != nil {
+		return err
+	}
+	// Replacing a link would leave the unencrypted key at its target.
+	if path, err = filepath.EvalSymlinks(path); err != nil {
+		return err
+	}
+	var status syscall.Stat_t
+	if err := syscall.Stat(path, &status); err != nil {
+		return err
+	}
+	if err := durable.WriteFile(path, text, 0o600); err != nil {
+		return err
+	}
+	return os.Chown(path, int(status.Uid), -1) // The service's user must still read it after root has run this.
+}
+
+func encodeKey(kind Kind, key []byte, passphrase string) ([]byte, error) {
+	text := fmt.Appendf(nil, "petrel-%s-key-v1:%x\n", kind, key)
+	if passphrase == "" {
+		return text, nil
+	}
+	return encryptText(text, passphrase)
+}
+
+// The permission bits that a secret file may have.
+const (
+	OwnerOnly     fs.FileMode = 0o700
+	OwnerAndGroup fs.FileMode = 0o770
+)
+
+// ListModeWarnings describes each regular file in paths that has a permission beyond allowedMode.
+func ListModeWarnings(allowedMode fs.FileMode, paths ...string) (warnings []string) {
+	for _, path := range paths {
+		// systemd grants a credential through an ACL, whose mask shows as the group's bits.
+		if info, err := os.Stat(path); err == nil && info.Mode().IsRegular() && info.Mode().Perm()&^allowedMode != 0 && path != FindCredential(filepath.Base(path)) {
+			warnings = append(warnings, fmt.Sprintf("the private key %s has mode %04o, so other users can access it; restrict it with chmod 600", path, info.Mode().Perm()))
+		}
+	}
+	return warnings
 }
 
 // ReadSigningKey reads an Identity or Issuer key.
@@ -66,8 +133,20 @@ func ReadShareKey(path string) (*ecdh.PrivateKey, error) {
 	return ecdh.X25519().NewPrivateKey(key)
 }
 
-func readKey(path string, kind Kind) ([]byte, error) {
+// readText returns the content of the key file at path, decrypted if necessary.
+func readText(path string) ([]byte, error) {
 	text, err := textfile.ReadFile(path, maxFileSize)
+	if err != nil || !isEncrypted(text) {
+		return text, err
+	}
+	if text, err = decryptText(text); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return text, nil
+}
+
+func readKey(path string, kind Kind) ([]byte, error) {
+	text, err := readText(path)
 	if err != nil {
 		return nil, err
 	}

@@ -15,11 +15,11 @@ var testKeyHex = strings.Repeat("ab", keySize)
 
 func TestGenerateIsPrivateAndNeverOverwrites(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "share.key")
-	if err := Generate(path, Share); err != nil {
+	if err := Generate(path, Share, ""); err != nil {
 		t.Fatal(err)
 	}
 	first, _ := ReadShareKey(path)
-	if err := Generate(path, Share); !errors.Is(err, fs.ErrExist) {
+	if err := Generate(path, Share, ""); !errors.Is(err, fs.ErrExist) {
 		t.Errorf("error %v, expected %v", err, fs.ErrExist)
 	}
 	if second, err := ReadShareKey(path); err != nil || !second.Equal(first) {
@@ -60,4 +60,37 @@ func FuzzParseKey(f *testing.F) {
 			t.Errorf("key %x is not in the input", key)
 		}
 	})
+}
+
+func TestEncryptedKeyNeedsItsPassphrase(t *testing.T) {
+	directory := t.TempDir()
+	path, passphrasePath := filepath.Join(directory, "issuer.key"), filepath.Join(directory, "passphrase")
+	plainText := "petrel-issuer-key-v1:" + testKeyHex + "\n"
+	os.WriteFile(path, []byte(plainText), 0o644)
+	if err := Rewrite(path, "correct horse"); err != nil {
+		t.Fatal(err)
+	}
+	encrypted, _ := os.ReadFile(path)
+	if bytes.Contains(encrypted, []byte("abab")) || len(ListModeWarnings(OwnerOnly, path)) > 0 {
+		t.Fatalf("the key is not protected: %s", encrypted)
+	}
+	os.WriteFile(path, bytes.ReplaceAll(encrypted, []byte("\n"), []byte(" \r\n  ")), 0o600)
+
+	t.Setenv(PassphraseVariable, "correct horse")
+	if _, err := ReadSigningKey(path, Issuer); err == nil || errors.Is(err, fs.ErrNotExist) || strings.Contains(err.Error(), "horse") {
+		t.Errorf("error %v, expected one that neither quotes the variable nor reports a missing key", err)
+	}
+	t.Setenv(PassphraseVariable, passphrasePath)
+	os.WriteFile(passphrasePath, []byte("wrong"), 0o600)
+	if _, err := ReadSigningKey(path, Issuer); !errors.Is(err, ErrWrongPassphrase) {
+		t.Errorf("error %v, expected ErrWrongPassphrase", err)
+	}
+
+	t.Setenv(PassphraseVariable, "")
+	t.Setenv("CREDENTIALS_DIRECTORY", directory)
+	os.WriteFile(passphrasePath, []byte("\ufeffcorrect horse\r\n"), 0o600)
+	err := Rewrite(path, "")
+	if decrypted, _ := os.ReadFile(path); err != nil || string(decrypted) != plainText {
+		t.Errorf("decryption changed the key; error %v", err)
+	}
 }

@@ -96,7 +96,7 @@ func startCluster(t *testing.T) *cluster {
 func (c *cluster) createOperator(index int, directory *operatordir.Directory) *operator.Operator {
 	c.requireNoError(os.Mkdir(directory.Path, 0o700))
 	c.requireNoError(store.Create(directory.GetPath(operatordir.DataName)))
-	c.requireNoError(keyfile.Create(directory.GetPath(operatordir.ShareKeyName), keyfile.Share, c.network.ShareKeys[index-1].Bytes()))
+	c.requireNoError(keyfile.Create(directory.GetPath(operatordir.ShareKeyName), keyfile.Share, c.network.ShareKeys[index-1].Bytes(), ""))
 	c.requireNoError(os.WriteFile(directory.GetPath(operatordir.NetworkName), c.network.Encode(), 0o644))
 	c.nodes[index] = &node{dataPath: directory.GetPath(operatordir.DataName)}
 	created, err := operator.New(operator.Options{

@@ -52,9 +52,11 @@ func newNetwork(t *testing.T) *network {
 }
 
 // startNetwork returns nine ready operators.
-func startNetwork(t *testing.T) *network {
+func startNetwork(t *testing.T) *network { return startNetworkOfSize(t, 9) }
+
+func startNetworkOfSize(t *testing.T, operatorCount int) *network {
 	n := newNetwork(t)
-	for range 9 {
+	for range operatorCount {
 		n.addOperator("")
 	}
 	n.generateKey("")

@@ -143,7 +143,7 @@ func (c *Cluster) createOperators(ctx context.Context, options Options) (_ *prot
 	if err := durable.MakeDirectory(c.Directory, 0o755); err != nil {
 		return nil, err
 	}
-	if err := keyfile.Generate(c.GetIssuerKeyPath(), keyfile.Issuer); err != nil && !errors.Is(err, fs.ErrExist) {
+	if err := keyfile.Generate(c.GetIssuerKeyPath(), keyfile.Issuer, ""); err != nil && !errors.Is(err, fs.ErrExist) {
 		return nil, err
 	}
 	issuerKey, err := keyfile.ReadSigningKey(c.GetIssuerKeyPath(), keyfile.Issuer)
