@@ -34,19 +34,6 @@ const (
 	UnreadyRoundStalled  UnreadyReason = "round_stalled"  // A round has missed its deadline in spite of a quorum.
 )
 
-// State returns the state of an operator with reason r. The empty reason gives StateReady.
-func (r UnreadyReason) State() State {
-	switch r {
-	case "":
-		return StateReady
-	case UnreadyCatchingUp, UnreadyDataLost, UnreadyAbstaining:
-		return StateRecovering
-	case UnreadyNoQuorum:
-		return StateNoQuorum
-	}
-	return StateHalted
-}
-
 // Status is one operator's view of the network, the body of GET /v1/status.
 type Status struct {
 	NetworkID protocol.Hash `json:"network_id"`

@@ -27,9 +27,10 @@ type networkStatus struct {
 	Quorum     int           `json:"quorum"`
 	ReadyCount int           `json:"ready_count"`
 	// FailureMargin is how many more operators may fail. It is negative without a quorum.
-	FailureMargin int                         `json:"failure_margin"`
-	Operators     []operatorStatus            `json:"operators"`
-	Amendments    []protocol.AdoptedAmendment `json:"amendments,omitempty"`
+	FailureMargin   int                         `json:"failure_margin"`
+	DiskReplacement diskReplacement             `json:"disk_replacement"`
+	Operators       []operatorStatus            `json:"operators"`
+	Amendments      []protocol.AdoptedAmendment `json:"amendments,omitempty"`
 }
 
 type operatorStatus struct {
@@ -46,8 +47,10 @@ func newStatusCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "status",
 		Short: "Show each operator's state, and how many more may fail",
-		Long:  "Shows what each operator reports about itself. The exit code is 1 if fewer than\na quorum are ready, and 3 if none answers.",
-		Args:  cobra.NoArgs,
+		Long: `Shows what each operator reports about itself, how many more may fail, and
+whether the next disk may be replaced. The exit code is 1 if fewer than a quorum
+are ready and connected, and 3 if none answers.`,
+		Args: cobra.NoArgs,
 	}
 	loadNetwork, isJSON := addNetworkFlag(command), addJSONFlag(command)
 	command.RunE = func(command *cobra.Command, _ []string) error {
@@ -90,10 +93,13 @@ func summarizeStatus(source *client.Client, answers []client.OperatorStatus) (ne
 		}
 		status.Operators = append(status.Operators, operator)
 	}
-	if status.FailureMargin = status.ReadyCount - status.Quorum; answerCount == 0 {
+	connectedCount := countConnected(status.Operators)
+	status.FailureMargin = connectedCount - status.Quorum
+	status.DiskReplacement = assessDiskReplacement(status.Operators, status.FailureMargin)
+	if answerCount == 0 {
 		return status, fmt.Errorf("all operators are %w", client.ErrUnreachable)
 	} else if status.FailureMargin < 0 {
-		return status, fmt.Errorf("no quorum: %d operators are ready, expected at least %d", status.ReadyCount, status.Quorum)
+		return status, fmt.Errorf("no quorum: %d operators are ready and connected, expected at least %d", connectedCount, status.Quorum)
 	}
 	return status, nil
 }
@@ -107,7 +113,7 @@ func (s networkStatus) printTable(output io.Writer, network *protocol.Network) e
 			fmt.Fprintf(table, "-\t-\t-\t-\t%s\n", escapeText(operator.Error))
 		} else {
 			fmt.Fprintf(table, "%s\t%+.3f s\t%d\t%d\t%s\n", escapeText(status.Version), operator.ClockOffsetSeconds,
-				status.LatestRound, status.OpenRoundSize, escapeText(formatNotes(status)))
+				status.LatestRound, status.OpenRoundSize, formatNotes(status))
 		}
 	}
 	margin := fmt.Sprintf("%d more may fail", s.FailureMargin)
@@ -115,6 +121,10 @@ func (s networkStatus) printTable(output io.Writer, network *protocol.Network) e
 		margin = fmt.Sprintf("%d more must be ready", -s.FailureMargin)
 	}
 	fmt.Fprintf(table, "\n%d of %d operators are ready, and a quorum is %d: %s.\n", s.ReadyCount, len(s.Operators), s.Quorum, margin)
+	if connectedCount := s.Quorum + s.FailureMargin; connectedCount < s.ReadyCount {
+		fmt.Fprintf(table, "The margin counts only %d of them, because some suspect each other.\n", connectedCount)
+	}
+	s.DiskReplacement.printAdvice(table)
 	if s.FinalRound == 0 || s.OpenRound <= s.FinalRound {
 		fmt.Fprintf(table, "Round %d closes at %s.\n", s.OpenRound, formatClockTime(s.NextCutoff))
 	}
@@ -129,16 +139,16 @@ func (s networkStatus) printTable(output io.Writer, network *protocol.Network) e
 
 func formatNotes(status *wire.Status) string {
 	var notes []string
+	if status.Reason != "" {
+		notes = append(notes, fmt.Sprintf("%s: %s", status.Reason, status.Detail))
+	}
+	if status.Transcripts != nil && status.Transcripts.BackfillCount > 0 {
+		notes = append(notes, fmt.Sprintf("fetching %d transcripts", status.Transcripts.BackfillCount))
+	}
 	if status.EvidenceCount > 0 {
 		notes = append(notes, fmt.Sprintf("%d items of evidence", status.EvidenceCount))
 	}
-	var suspected []int
-	for _, peer := range status.Peers {
-		if peer.IsSuspected {
-			suspected = append(suspected, peer.Operator)
-		}
-	}
-	if len(suspected) > 0 {
+	if suspected := listSuspected(status); len(suspected) > 0 {
 		notes = append(notes, fmt.Sprintf("suspects %v", suspected))
 	}
 	if len(status.Rounds) > 0 {
@@ -146,6 +156,9 @@ func formatNotes(status *wire.Status) string {
 	}
 	if status.DiskDaysLeft != nil {
 		notes = append(notes, fmt.Sprintf("%.1f days of disk left", *status.DiskDaysLeft))
+	}
+	for i, note := range notes {
+		notes[i] = escapeText(note)
 	}
 	return strings.Join(notes, ", ")
 }

@@ -72,6 +72,8 @@ func convertError(err error) error {
 	switch {
 	case errors.Is(err, archive.ErrUnavailable):
 		return wire.NewProblem(wire.CodeRecovering, "%v", err)
+	case errors.Is(err, archive.ErrUnobtainable):
+		return wire.NewProblem(wire.CodePruned, "%v; try a mirror", err)
 	case errors.Is(err, archive.ErrPruned):
 		return api.ErrPruned
 	}

@@ -139,19 +139,12 @@ func (m *metrics) Collect(samples chan<- prometheus.Metric) {
 		sampleWriter{samples, prometheus.Labels{"state": string(state)}}.
 			writeFlag("petrel_state", status.State == state, "1 for this operator's current state.")
 	}
+	sampleWriter{samples, prometheus.Labels{"reason": string(status.Reason)}}.
+		writeFlag("petrel_unready", status.State != wire.StateReady, "1, with the reason as a label, unless this operator can vote, mix and sign.")
 
 	var overdueTime time.Duration
 	if !hasNetworkEnded(internal) {
 		overdueTime = max(0, n.options.GetTime().Sub(n.network.Cutoff(status.LatestRound+1)))
-	}
-	responsiveCount := 0
-	if status.State == wire.StateReady || status.State == wire.StateNoQuorum {
-		responsiveCount++
-	}
-	for _, peer := range status.Peers {
-		if peer.IsHeard && !peer.IsSuspected {
-			responsiveCount++
-		}
 	}
 	w := sampleWriter{samples, nil}
 	w.writeGauge("petrel_published_round", float64(status.LatestRound), "The last round that this operator serves.")
@@ -159,15 +152,18 @@ func (m *metrics) Collect(samples chan<- prometheus.Metric) {
 	w.writeGauge("petrel_open_round_submissions", float64(status.OpenRoundSize), "Distinct submissions with the open round's label.")
 	w.writeGauge("petrel_operators", float64(n.network.OperatorCount()), "Size of the roster.")
 	w.writeGauge("petrel_quorum", float64(n.network.Quorum()), "Operators needed for a receipt or a round, and the minimum of shuffles.")
-	w.writeGauge("petrel_quorum_margin", float64(responsiveCount-n.network.Quorum()), "How many more operators may fail. It is negative without a quorum.")
+	w.writeGauge("petrel_quorum_margin", float64(status.FailureMargin), "How many more operators may fail. It is negative without a quorum.")
 	w.writeGauge("petrel_evidence", float64(status.EvidenceCount), "Stored proofs of misbehaviour.")
 	w.writeGauge("petrel_pending_amendments", float64(len(internal.PendingAmendments)), "Amendments with an approval that no round has adopted.")
 	w.writeGauge("petrel_archive_pending_repairs", float64(n.archive.CountPendingRepairs()), "Queued checks and downloads of published rounds.")
-	w.writeGauge("petrel_disk_free_bytes", float64(status.DiskFreeBytes), "Free space on the data directory's file system.")
+	w.writeGauge("petrel_transcripts_missing", float64(status.Transcripts.MissingCount), "Retained transcripts that are missing or damaged here.")
+	w.writeGauge("petrel_transcripts_backfilling", float64(status.Transcripts.BackfillCount), "Missing transcripts that are being fetched from peers.")
+	w.writeGauge("petrel_transcripts_under_replicated", float64(status.Transcripts.UnderReplicatedCount), "Retained transcripts with a reachable copy, but fewer than they should have.")
+	w.writeGauge("petrel_disk_free_bytes", float64(status.DiskFreeBytes), "Free space on the fullest file system of the data directory.")
 	if status.DiskDaysLeft != nil {
 		w.writeGauge("petrel_disk_remaining_seconds", *status.DiskDaysLeft*24*3600, "Time until rounds of the recent mean size fill the disk.")
 	}
-	w.writeFlag("petrel_abstaining", internal.AbstainThroughRound > internal.DecidedRound, "1 while this operator casts no votes after a loss of data.")
+	w.writeFlag("petrel_abstaining", internal.AbstainThroughRound > 0, "1 while this operator casts no votes after a loss of data.")
 	if n.tls != nil {
 		certificate, _ := n.tls.getCertificate(nil)
 		w.writeGauge("petrel_tls_certificate_expiry_timestamp_seconds", float64(certificate.Leaf.NotAfter.Unix()), "When the HTTPS certificate expires.")
@@ -179,6 +175,7 @@ func collectPeers(n *node, peers []wire.PeerStatus, samples chan<- prometheus.Me
 	for _, peer := range peers {
 		w := sampleWriter{samples, prometheus.Labels{"peer": n.getOperatorName(peer.Operator)}}
 		w.writeFlag("petrel_peer_suspected", peer.IsSuspected, "1 if the peer is silent, recovering or poorly connected.")
+		w.writeFlag("petrel_peer_ready", peer.IsReady, "1 if the peer counts toward the margin.")
 		w.writeGauge("petrel_peer_clock_offset_seconds", peer.ClockOffsetSeconds, "The peer's clock minus this operator's.")
 	}
 	for _, peer := range n.transport.GetPeerStatuses() {

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http"
-	"path/filepath"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -14,7 +13,6 @@ import (
 	"petrel.example/petrel/internal/machine"
 	"petrel.example/petrel/internal/machine/replica"
 	"petrel.example/petrel/internal/operator/api"
-	"petrel.example/petrel/internal/operator/operatordir"
 	"petrel.example/petrel/internal/peer/bulk"
 	"petrel.example/petrel/internal/peer/transport"
 	"petrel.example/petrel/internal/service/admission"
@@ -51,10 +49,15 @@ type node struct {
 	// syncWaiters belongs to the event loop, which moves it into the current step.
 	syncWaiters []chan struct{}
 
-	timelines *timelines
-	status    atomic.Pointer[replica.Status]
-	disk      atomic.Pointer[diskStatus]
-	syncStart atomic.Pointer[time.Time] // Nil unless a write is being synced.
+	timelines  *timelines
+	status     atomic.Pointer[replica.Status]
+	disk       atomic.Pointer[diskStatus]
+	syncStart  atomic.Pointer[time.Time] // Nil unless a write is being synced.
+	probeStart atomic.Pointer[time.Time] // Nil unless measureDisk is running.
+	// progressTime is the last time at which a round was published or none could be.
+	progressTime    atomic.Pointer[time.Time]
+	jobFaults       jobFaults
+	loggedReadiness readiness // Used only by the event loop.
 }
 
 // openNode opens the data directory and makes the result the current node.
@@ -68,9 +71,9 @@ func (o *Operator) openNode(options store.Options) (_ *node, err error) {
 		peerLimits: newPeerLimits(o.network.OperatorCount()),
 		timelines:  newTimelines(),
 	}
+	n.disk.Store(&diskStatus{})
 	n.ctx, n.cancel = context.WithCancel(context.Background())
-	dataPath := o.options.Directory.GetPath(operatordir.DataName)
-	if n.store, err = store.Open(dataPath, options); err != nil {
+	if n.store, err = store.Open(o.getDataPath(), options); err != nil {
 		return nil, err
 	}
 	for _, open := range []func() error{n.restoreReplica, n.listenForPeers, n.startServices} {
@@ -130,7 +133,6 @@ func (n *node) listenForPeers() (err error) {
 }
 
 func (n *node) startServices() (err error) {
-	dataPath := n.options.Directory.GetPath(operatordir.DataName)
 	n.inputSets = inputset.New(inputset.Config{
 		Records:      n.store,
 		ReadInputIDs: func(round uint64) ([]protocol.SubmissionID, error) { return n.archive.ReadInputIDs(round) },
@@ -139,7 +141,7 @@ func (n *node) startServices() (err error) {
 	n.closers = append(n.closers, n.inputSets.Close)
 
 	n.archive, err = archive.Open(archive.Config{
-		Directory:        dataPath,
+		Directory:        n.getDataPath(),
 		Network:          n.network,
 		Signer:           n.keys,
 		PublishedRound:   n.status.Load().PublishedRound,
@@ -148,10 +150,11 @@ func (n *node) startServices() (err error) {
 		LinkCascadeFiles: func(round uint64, path string) (mixer.Transcript, error) { return n.mixer.LinkFiles(round, path) },
 		DescribeRound:    n.describeRound,
 		ReportRound:      n.reportRound,
+		ReportResult:     n.jobFaults.reportResult,
 		ListPeers:        n.listPeers,
 		RequestPath:      n.requestPath,
-		IsBusy:           func() bool { return len(n.status.Load().Rounds) > 0 },
-		GetFreeBytes:     n.store.GetFreeBytes,
+		IsBusy:           func() bool { return len(n.status.Load().Rounds) > 0 && n.status.Load().HasQuorum },
+		GetFreeBytes:     n.getBackfillBytes,
 		Deliver:          n.results.addResult,
 		Logger:           n.logger,
 	})
@@ -161,7 +164,7 @@ func (n *node) startServices() (err error) {
 	n.closers = append(n.closers, n.archive.Close)
 	n.transport.Handle(archive.PeerPattern, n.archive)
 
-	if err := n.startMixer(filepath.Join(dataPath, workName)); err != nil {
+	if err := n.startMixer(n.getDataPath(workName)); err != nil {
 		return err
 	}
 
@@ -169,7 +172,7 @@ func (n *node) startServices() (err error) {
 		Self:               n.keys.Operator(),
 		Network:            n.network,
 		Signer:             n.keys,
-		Store:              n.store,
+		Store:              admissionStore{n.store, n.Operator},
 		Deliver:            n.results.addResult,
 		SendFrame:          n.sender.SendFrame,
 		GetHealth:          n.getHealth,
@@ -201,6 +204,7 @@ func (n *node) startMixer(workPath string) error {
 		Fetcher:        bulk.NewFetcher(n.requestPath),
 		GetCiphertexts: n.inputSets.GetCiphertexts,
 		SaveEvidence:   n.archive.SaveEvidence,
+		ReportFailure:  func(err error) { n.jobFaults.reportResult("mix a round", err) },
 		Deliver:        n.results.addResult,
 		Logger:         n.logger,
 	}

@@ -1,44 +1,26 @@
 package operator
 
 import (
+	"log/slog"
 	"slices"
+	"time"
 
 	"petrel.example/petrel/client/wire"
 	"petrel.example/petrel/internal/crypto/group"
 	"petrel.example/petrel/internal/machine/cascade"
 	"petrel.example/petrel/internal/machine/replica"
 	"petrel.example/petrel/internal/platform/buildinfo"
-	"petrel.example/petrel/internal/service/admission"
 	"petrel.example/petrel/internal/store"
 )
 
-type diskStatus struct {
-	freeBytes uint64
-	daysLeft  *float64 // Nil without an estimate.
-}
-
-// measureDisk updates the disk status and returns the free bytes, which are 0
-// if the file system does not answer.
-func (n *node) measureDisk() uint64 {
-	freeBytes, _ := n.store.GetFreeBytes()
-	disk := diskStatus{freeBytes: freeBytes}
-	if days, isKnown := n.archive.EstimateDaysLeft(freeBytes); isKnown {
-		disk.daysLeft = &days
-	}
-	n.disk.Store(&disk)
-	return freeBytes
-}
-
 // updateStatus takes a snapshot of the replica for other goroutines, and logs changes of state.
 func (n *node) updateStatus() *replica.Status {
-	previousState := n.getState()
 	status := new(n.replica.GetStatus())
 	previous := n.status.Swap(status)
-	if state := n.getState(); state == wire.StateHalted && previousState != state {
-		n.logger.Error("halted: the network has forked, see /v1/evidence")
-	} else if state != previousState {
-		n.logger.Info("state changed", "state", state, "published_round", status.PublishedRound, "abstain_through_round", status.AbstainThroughRound)
+	if health := n.getHealth(); len(status.Rounds) == 0 || status.PublishedRound != previous.PublishedRound || health.IsRecovering || !health.HasQuorum {
+		n.progressTime.Store(new(time.Now()))
 	}
+	n.logReadiness(status)
 	if hasLoss(status) && !hasLoss(previous) {
 		n.logLoss(lossRollback)
 	}
@@ -51,39 +33,39 @@ func (n *node) updateStatus() *replica.Status {
 	return status
 }
 
+func (n *node) logReadiness(status *replica.Status) {
+	current := n.getReadiness()
+	if current.state == n.loggedReadiness.state && current.reason == n.loggedReadiness.reason {
+		return
+	}
+	n.loggedReadiness = current
+	level, attributes := slog.LevelInfo, []any{"state", current.state, "published_round", status.PublishedRound}
+	if current.state == wire.StateHalted {
+		level = slog.LevelError
+	}
+	if current.state != wire.StateReady {
+		attributes = append(attributes, "reason", current.reason, "detail", current.detail)
+	}
+	n.logger.Log(n.ctx, level, "state changed", attributes...)
+}
+
 // lossRollback is the loss that a peer proves with a signature that the disk lacks.
 const lossRollback store.Loss = "rollback"
 
 func hasLoss(status *replica.Status) bool { return status.IsDataLost || status.AbstainThroughRound > 0 }
 
-func (n *node) isStopped() bool { return n.ctx.Err() != nil }
-
-func (n *node) getState() wire.State {
-	switch status := n.status.Load(); {
-	case status.IsHalted || n.isStopped():
-		return wire.StateHalted
-	case status.IsRecovering:
-		return wire.StateRecovering
-	case !status.HasQuorum:
-		return wire.StateNoQuorum
-	}
-	return wire.StateReady
-}
-
-func (n *node) getHealth() admission.Health {
-	state := n.getState()
-	return admission.Health{IsRecovering: state == wire.StateRecovering, HasQuorum: state == wire.StateReady}
-}
-
 func (o *Operator) getOperatorName(index int) string { return o.network.Operators[index-1].Name }
 
 func (n *node) getPublicStatus() wire.Status {
-	status, disk := n.status.Load(), n.disk.Load()
+	status, disk, readiness := n.status.Load(), n.disk.Load(), n.getReadiness()
 	public := wire.Status{
 		Operator:      n.keys.Operator(),
 		Version:       buildinfo.GetVersion(),
 		Kernel:        group.GetKernelName(),
-		State:         n.getState(),
+		State:         readiness.state,
+		Reason:        readiness.reason,
+		Detail:        readiness.detail,
+		FailureMargin: readiness.failureMargin,
 		OpenRoundSize: n.admission.CountSubmissions(n.network.OpenRound(n.options.GetTime())),
 		LatestRound:   n.archive.GetLatestRound(),
 		Rounds:        []wire.RoundProgress{},
@@ -91,6 +73,7 @@ func (n *node) getPublicStatus() wire.Status {
 		EvidenceCount: len(n.archive.GetEvidence()),
 		DiskFreeBytes: disk.freeBytes,
 		DiskDaysLeft:  disk.daysLeft,
+		Transcripts:   new(n.archive.GetTranscriptStatus()),
 	}
 	for _, round := range status.Rounds {
 		if round.Round > public.LatestRound {
@@ -106,6 +89,7 @@ func (n *node) getPublicStatus() wire.Status {
 			IsHeard:            peer.IsHeard && !n.isStopped(),
 			IsSuspected:        peer.IsSuspected,
 			IsRecovering:       peer.IsRecovering,
+			IsReady:            isPeerReady(peer) && !n.isStopped(),
 			ClockOffsetSeconds: peer.ClockOffset.Seconds(),
 		}
 	}

@@ -187,9 +187,9 @@ func (s *Store) MarkRecovered() error {
 	return durable.SyncDirectory(s.directory)
 }
 
-// GetFreeBytes returns the space available on the data directory's file system.
-func (s *Store) GetFreeBytes() (uint64, error) {
-	usage, err := vfs.Default.GetDiskUsage(s.directory)
+// GetFreeBytes returns the space available on the file system of path.
+func GetFreeBytes(path string) (uint64, error) {
+	usage, err := vfs.Default.GetDiskUsage(path)
 	return usage.AvailBytes, err
 }
 

@@ -88,7 +88,7 @@ func TestWritesApplyInOrder(t *testing.T) {
 	if _, err := store.Get("a/1"); !errors.Is(err, ErrNotFound) {
 		t.Errorf("Get of a deleted key: %v", err)
 	}
-	if freeBytes, err := store.GetFreeBytes(); err != nil || freeBytes == 0 {
+	if freeBytes, err := GetFreeBytes(store.directory); err != nil || freeBytes == 0 {
 		t.Errorf("GetFreeBytes: %d, %v", freeBytes, err)
 	}
 	requireNoError(t, store.Close())

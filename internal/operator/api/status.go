@@ -14,7 +14,7 @@ var errRecovering = wire.NewProblem(wire.CodeRecovering, "the operator is catchi
 // checkCaughtUp guards the answers that an old disk would make stale. Signed
 // headers and proofs stay true, so they are served during recovery too.
 func (s *Server) checkCaughtUp() error {
-	if s.backend.GetStatus().State == wire.StateRecovering {
+	if status := s.backend.GetStatus(); status.State == wire.StateRecovering && status.Reason != wire.UnreadyAbstaining {
 		return errRecovering
 	}
 	return nil
@@ -83,14 +83,16 @@ func (s *Server) serveHealth(writer http.ResponseWriter, _ *http.Request) error 
 }
 
 func (s *Server) serveReadiness(writer http.ResponseWriter, request *http.Request) error {
-	switch state := s.backend.GetStatus().State; state {
+	status, code := s.backend.GetStatus(), wire.CodeNoQuorum
+	switch status.State {
 	case wire.StateReady:
 		return s.serveHealth(writer, request)
 	case wire.StateRecovering:
-		return errRecovering
-	default:
-		return wire.NewProblem(wire.CodeNoQuorum, "the operator's state is %s", state)
+		code = wire.CodeRecovering
 	}
+	problem := wire.NewProblem(code, "the operator's state is %s: %s", status.State, status.Detail)
+	problem.Reason = wire.Reason(status.Reason)
+	return problem
 }
 
 func (s *Server) serveExplorer(writer http.ResponseWriter, request *http.Request) error {

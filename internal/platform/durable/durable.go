@@ -9,9 +9,15 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"syscall"
 
 	"golang.org/x/sync/errgroup"
 )
+
+// IsDiskFull reports whether err means that a file system or a quota has no space left.
+func IsDiskFull(err error) bool {
+	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
+}
 
 // WriteFile atomically creates or replaces the file at path, and syncs it and
 // its directory entry.

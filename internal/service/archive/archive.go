@@ -6,11 +6,11 @@
 //
 //	rounds/N/         the transcript files of round N
 //	rounds/N/.record  the header and the hash of each file that the round holds
+//	rounds/.incoming/ downloads that are not verified yet
 //	evidence/         proofs of misbehaviour and the files that they name
-//	incoming/         downloads that are not verified yet
 //
-// A round's record is its commit point: it is replaced atomically, after the
-// files that it lists are synced.
+// rounds/ may be on a file system of its own. A published round's record is its
+// commit point: it is replaced atomically, after the files that it lists are synced.
 package archive
 
 import (
@@ -22,7 +22,10 @@ import (
 	"path/filepath"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/semaphore"
 
 	"petrel.example/petrel/client/wire"
 	"petrel.example/petrel/internal/machine"
@@ -33,9 +36,10 @@ import (
 )
 
 const (
-	roundsName   = "rounds"
+	// RoundsName is the entry of the data directory that holds the transcripts.
+	RoundsName   = "rounds"
 	evidenceName = "evidence"
-	incomingName = "incoming"
+	incomingName = RoundsName + "/.incoming"
 
 	directoryMode = 0o755
 	fileMode      = 0o644
@@ -47,6 +51,8 @@ var (
 	ErrUnavailable = errors.New("data is being fetched from other operators")
 	// ErrPruned means that a transcript is older than Config.Retention.
 	ErrPruned = errors.New("transcript is past retention")
+	// ErrUnobtainable means that a transcript is missing here, and that the peers have pruned or lost it.
+	ErrUnobtainable = errors.New("no reachable operator has the transcript any longer")
 )
 
 // Config holds the dependencies of an Archive. Every function is required and
@@ -68,13 +74,17 @@ type Config struct {
 	DescribeRound func(round uint64) ([]wire.Event, *wire.Usage)
 	// ReportRound is called with each round that becomes available, in order.
 	ReportRound func(round *wire.Round)
+	// ReportResult is called with the kind and the error, or nil, of each job that a
+	// header waits for.
+	ReportResult func(job string, err error)
 
 	// ListPeers returns the peers to download from, in order of preference.
 	ListPeers func() []int
 	// RequestPath sends a GET request to the peer listener of peer.
 	RequestPath func(ctx context.Context, peer int, path string) (*http.Response, error)
 	// IsBusy reports whether a round is in progress. Backfill waits while it is.
-	IsBusy       func() bool
+	IsBusy func() bool
+	// GetFreeBytes returns the space on the file system of rounds/ that backfill may use.
 	GetFreeBytes func() (uint64, error)
 	Deliver      func(machine.Result)
 	Logger       *slog.Logger
@@ -90,19 +100,26 @@ type Archive struct {
 	chunkHashes     chunkHashCache
 	listQueue       *repairQueue
 	transcriptQueue *repairQueue
-	// recordMutex serializes changes to the records of published rounds.
-	recordMutex sync.Mutex
-	// prepared and lastPublishedAt belong to the ordered jobs.
+	backfill        backfillLimits
+	recordMutexes   [2 * maxConcurrentRecords]sync.Mutex
+	// pendingRecord is the record of the latest round while it is served but not yet synced.
+	pendingRecord atomic.Pointer[record]
+
+	// These fields belong to the ordered jobs.
 	prepared        preparedFiles
 	lastPublishedAt time.Time
-	// busySince belongs to the worker of transcriptQueue.
-	busySince time.Time
 
 	mutex       sync.Mutex
 	lastJobDone chan struct{}
 	latestRound uint64
 	advanced    chan struct{} // Closed and replaced when latestRound changes.
 	growth      growthEstimate
+	// missingRounds holds the published rounds whose transcript is missing or damaged.
+	// The rounds up to unscannedRound have not been looked at yet, and count as missing.
+	missingRounds  map[uint64]bool
+	unscannedRound uint64
+	survey         survey
+	census         *census // Nil after a change of what it derives from.
 
 	evidence evidenceSet
 }
@@ -116,12 +133,15 @@ func Open(config Config) (*Archive, error) {
 		lastJobDone:     make(chan struct{}),
 		latestRound:     config.PublishedRound,
 		advanced:        make(chan struct{}),
+		backfill:        backfillLimits{transfers: semaphore.NewWeighted(maxBackfillBytes)},
+		missingRounds:   make(map[uint64]bool),
+		unscannedRound:  config.PublishedRound,
 	}
 	close(a.lastJobDone)
 	if err := os.RemoveAll(a.getPath(incomingName)); err != nil {
 		return nil, err
 	}
-	for _, name := range []string{roundsName, evidenceName, incomingName} {
+	for _, name := range []string{RoundsName, evidenceName} {
 		if err := durable.MakeDirectory(a.getPath(name), directoryMode); err != nil {
 			return nil, err
 		}
@@ -130,10 +150,12 @@ func Open(config Config) (*Archive, error) {
 		return nil, err
 	}
 	a.ctx, a.cancel = context.WithCancel(context.Background())
-	// Lists have their own worker, so that they never wait for a transcript's verification.
+	// Lists have their own queue, so that they never wait for a transcript's verification.
 	a.workers.Go(func() { a.runRepairs(a.listQueue, a.repairLists) })
 	a.workers.Go(func() { a.runRepairs(a.transcriptQueue, a.repairTranscript) })
 	a.workers.Go(a.scanRounds)
+	a.workers.Go(a.scrubRounds)
+	a.workers.Go(a.runSurveys)
 	return a, nil
 }
 
@@ -156,12 +178,17 @@ func (a *Archive) Start(job machine.Job) bool {
 		a.startOrdered(func() {
 			err := a.writeTranscript(job)
 			a.logFailure("cannot write the transcript", job.Round, err)
+			// An empty round has no cascade files, so its success says nothing about those.
+			if a.config.ReportResult("store a transcript", err); job.Count > 0 {
+				a.config.ReportResult("store a transcript with shuffles", err)
+			}
 			a.config.Deliver(publish.TranscriptWritten{Round: job.Round, Err: err})
 		})
 	case publish.PublishRounds:
 		a.startOrdered(func() {
 			round, err := job.Headers[len(job.Headers)-1].Round, a.publishRounds(job.Headers)
 			a.logFailure("cannot publish the round yet", round, err)
+			a.config.ReportResult("publish a round", err)
 			a.config.Deliver(publish.RoundsPublished{Round: round, Err: err})
 		})
 	case publish.ReadHeaders:
@@ -194,12 +221,30 @@ func (a *Archive) logFailure(message string, round uint64, err error) {
 	}
 }
 
+// sleep waits for duration. It returns false as soon as the archive is closed.
+func (a *Archive) sleep(duration time.Duration) bool {
+	select {
+	case <-a.ctx.Done():
+		return false
+	case <-time.After(duration):
+		return true
+	}
+}
+
+// makeIncomingDirectory returns a new directory from which files can be renamed into a round's.
+func (a *Archive) makeIncomingDirectory() (string, error) {
+	if err := os.MkdirAll(a.getPath(incomingName), directoryMode); err != nil {
+		return "", err
+	}
+	return os.MkdirTemp(a.getPath(incomingName), "")
+}
+
 func (a *Archive) getPath(names ...string) string {
 	return filepath.Join(a.config.Directory, filepath.Join(names...))
 }
 
 func (a *Archive) getRoundDirectory(round uint64) string {
-	return a.getPath(roundsName, strconv.FormatUint(round, 10))
+	return a.getPath(RoundsName, strconv.FormatUint(round, 10))
 }
 
 func (a *Archive) getFilePath(round uint64, name string) string {

@@ -1,9 +1,7 @@
 package archive
 
 import (
-	"errors"
 	"fmt"
-	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
@@ -44,10 +42,9 @@ func (a *Archive) loadEvidence() error {
 	return err
 }
 
-// SaveEvidence stores evidence. paths locates each of its files on the data
-// directory's file system. Repeated evidence is ignored.
+// SaveEvidence stores evidence. paths locates each of its files. Repeated evidence is ignored.
 func (a *Archive) SaveEvidence(evidence protocol.Evidence, paths map[protocol.Hash]string) error {
-	return a.storeEvidence(evidence, func(hash protocol.Hash, path string) error { return linkSynced(paths[hash], path) })
+	return a.storeEvidence(evidence, func(hash protocol.Hash, path string) error { return durable.LinkOrCopy(paths[hash], path) })
 }
 
 // SaveBatchEvidence is SaveEvidence for an invalid batch, whose only file is body.
@@ -71,7 +68,7 @@ func (a *Archive) storeEvidence(evidence protocol.Evidence, createFile func(hash
 	}
 	a.config.Logger.Error("found proof of misbehaviour", "kind", evidence.Kind, "accused", evidence.Operator, "round", evidence.Round)
 	for _, hash := range evidence.Files() {
-		if err := createFile(hash, a.getPath(evidenceName, hash.String())); err != nil && !errors.Is(err, fs.ErrExist) {
+		if err := createFile(hash, a.getPath(evidenceName, hash.String())); err != nil {
 			return err
 		}
 	}
@@ -79,7 +76,7 @@ func (a *Archive) storeEvidence(evidence protocol.Evidence, createFile func(hash
 		return err
 	}
 	name := fmt.Sprintf("%020d-%s-%d.json", evidence.Round, evidence.Kind, evidence.Operator)
-	if err := writeEnvelope(a.getPath(evidenceName, name), evidence); err != nil {
+	if err := writeEnvelope(a.getPath(evidenceName, name), evidence, durable.WriteFile); err != nil {
 		return err
 	}
 	items = append(slices.Clip(items), evidence)

@@ -60,6 +60,7 @@ func newFixture(t *testing.T, peers ...http.Handler) *fixture {
 		},
 		DescribeRound: func(uint64) ([]wire.Event, *wire.Usage) { return nil, nil },
 		ReportRound:   func(*wire.Round) {},
+		ReportResult:  func(string, error) {},
 		ListPeers:     func() []int { return testnet.ListOperators(len(peers)) },
 		RequestPath: func(ctx context.Context, peer int, path string) (*http.Response, error) {
 			return requestPath(ctx, peers[peer-1], path), ctx.Err()

@@ -10,7 +10,7 @@ import (
 func FuzzReadEnvelope(f *testing.F) {
 	const expected = "content"
 	path := filepath.Join(f.TempDir(), "envelope.json")
-	writeErr := writeEnvelope(path, expected)
+	writeErr := writeEnvelope(path, expected, os.WriteFile)
 	valid, readErr := os.ReadFile(path)
 	if err := errors.Join(writeErr, readErr); err != nil {
 		f.Fatal(err)

@@ -29,9 +29,13 @@ const (
 
 var errSlowPeer = errors.New("the peer delivers too slowly")
 
-// ServeHTTP sends a file to a peer, also before this operator has published the
-// round: it may be the only signer of the header that is still running.
+// ServeHTTP sends the inventory or a file to a peer. It sends a file also before this
+// operator has published the round: it may be the only signer of the header that is still running.
 func (a *Archive) ServeHTTP(response http.ResponseWriter, request *http.Request) {
+	if request.URL.Path == inventoryPath {
+		a.writeInventory(response)
+		return
+	}
 	round, _ := strconv.ParseUint(request.PathValue("round"), 10, 64)
 	name := request.PathValue("name")
 	stored, err := a.readRecord(round)
@@ -59,12 +63,21 @@ type source struct {
 	pieceTimeout time.Duration
 }
 
-// tryPeers calls fetch with one peer after another until it succeeds.
+// tryPeers calls fetch with one peer after another until it succeeds. The peers
+// that are known to have the transcript of round come first.
 func (a *Archive) tryPeers(round uint64, fetch func(source) error) error {
-	var sources []source
+	var sources, others []source
+	a.mutex.Lock()
+	inventories := a.survey.inventories
+	a.mutex.Unlock()
 	for _, peer := range a.config.ListPeers() {
-		sources = append(sources, source{a, peer, round, shortPieceTimeout})
+		if next := (source{a, peer, round, shortPieceTimeout}); inventories[peer].hasRound(round) {
+			sources = append(sources, next)
+		} else {
+			others = append(others, next)
+		}
 	}
+	sources = append(sources, others...)
 	failure := errors.New("no peer supplied it")
 	for i := 0; i < len(sources) && a.ctx.Err() == nil; i++ {
 		err := fetch(sources[i])
@@ -79,6 +92,19 @@ func (a *Archive) tryPeers(round uint64, fetch func(source) error) error {
 	return failure
 }
 
+// openPeerPath returns the body of peer's successful answer to a GET request for path.
+func (a *Archive) openPeerPath(ctx context.Context, peer int, path string) (io.ReadCloser, error) {
+	response, err := a.config.RequestPath(ctx, peer, path)
+	if err != nil {
+		return nil, err
+	}
+	if response.StatusCode != http.StatusOK {
+		response.Body.Close()
+		return nil, fmt.Errorf("status %d for %s", response.StatusCode, path)
+	}
+	return response.Body, nil
+}
+
 // copyFile writes the first maxSize bytes of the peer's file name to destination.
 func (s source) copyFile(destination io.Writer, name string, maxSize int64) (err error) {
 	ctx, cancel := context.WithCancelCause(s.archive.ctx)
@@ -89,15 +115,12 @@ func (s source) copyFile(destination io.Writer, name string, maxSize int64) (err
 		}
 		cancel(nil)
 	}()
-	response, err := s.archive.config.RequestPath(ctx, s.peer, fmt.Sprintf("/archive/%d/%s", s.round, name))
+	content, err := s.archive.openPeerPath(ctx, s.peer, fmt.Sprintf("/archive/%d/%s", s.round, name))
 	if err != nil {
 		return err
 	}
-	defer response.Body.Close()
-	if response.StatusCode != http.StatusOK {
-		return fmt.Errorf("status %d for %s", response.StatusCode, name)
-	}
-	body := io.LimitReader(response.Body, maxSize)
+	defer content.Close()
+	body := io.LimitReader(content, maxSize)
 	for {
 		timer.Reset(s.pieceTimeout)
 		if _, err := io.CopyN(destination, body, pieceSize); err == io.EOF {
@@ -114,15 +137,17 @@ func (s source) readFile(name string, maxSize int64) ([]byte, error) {
 	return content.Bytes(), err
 }
 
-// saveFile downloads and syncs the file name into directory.
-func (s source) saveFile(directory, name string, maxSize int64) error {
-	file, err := os.Create(filepath.Join(directory, name))
+// downloadFile saves the peer's file entry.Name at path and syncs it. Every list and
+// transcript file arrives through this function. The caller checks the content, and
+// entry.Hash is zero for a list of which only the Merkle root is known.
+func (s source) downloadFile(entry protocol.ManifestEntry, path string) error {
+	file, err := os.Create(path)
 	if err != nil {
 		return err
 	}
 	defer file.Close()
-	if maxSize > 0 {
-		if err := s.copyFile(file, name, maxSize); err != nil {
+	if entry.Size > 0 {
+		if err := s.copyFile(file, entry.Name, entry.Size); err != nil {
 			return err
 		}
 	}
@@ -130,26 +155,26 @@ func (s source) saveFile(directory, name string, maxSize int64) error {
 }
 
 // fetchFile replaces a file of round with the first peer's copy that passes check.
-func (a *Archive) fetchFile(round uint64, name string, size int64, check func(path string) error) error {
-	directory, err := os.MkdirTemp(a.getPath(incomingName), "")
+func (a *Archive) fetchFile(round uint64, entry protocol.ManifestEntry, check func(path string) error) error {
+	directory, err := a.makeIncomingDirectory()
 	if err != nil {
 		return err
 	}
 	defer os.RemoveAll(directory)
-	path := filepath.Join(directory, name)
+	path := filepath.Join(directory, entry.Name)
 	err = a.tryPeers(round, func(s source) error {
-		if err := s.saveFile(directory, name, size); err != nil {
+		if err := s.downloadFile(entry, path); err != nil {
 			return err
 		}
 		return check(path)
 	})
 	if err != nil {
-		return fmt.Errorf("fetch %s: %w", name, err)
+		return fmt.Errorf("fetch %s: %w", entry.Name, err)
 	}
 	if err := durable.MakeDirectory(a.getRoundDirectory(round), directoryMode); err != nil {
 		return err
 	}
-	if err := os.Rename(path, a.getFilePath(round, name)); err != nil {
+	if err := os.Rename(path, a.getFilePath(round, entry.Name)); err != nil {
 		return err
 	}
 	return durable.SyncDirectory(a.getRoundDirectory(round))
@@ -158,7 +183,7 @@ func (a *Archive) fetchFile(round uint64, name string, size int64, check func(pa
 // fetchList downloads a list and checks it against its Merkle root in header.
 func (a *Archive) fetchList(header protocol.Header, list list) (protocol.ManifestEntry, error) {
 	entry := protocol.ManifestEntry{Name: list.name, Size: int64(header.InputCount) * int64(list.recordSize)}
-	err := a.fetchFile(header.Round, entry.Name, entry.Size, func(path string) error {
+	err := a.fetchFile(header.Round, entry, func(path string) error {
 		file, err := os.Open(path)
 		if err != nil {
 			return err

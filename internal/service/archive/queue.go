@@ -1,33 +1,47 @@
 package archive
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"petrel.example/petrel/internal/machine"
 )
 
 const (
 	minRetryDelay = time.Second
 	maxRetryDelay = 30 * time.Minute
+	// maxConcurrentRepairs overlaps the round trips, transfers, syncs and
+	// verification of different rounds.
+	maxConcurrentRepairs = 8
+	// sortInterval is how long a queue follows one order before it sorts its rounds again.
+	sortInterval = time.Second / 2
 )
 
 // repairQueue is a set of rounds that need background work, with a retry time for each.
 type repairQueue struct {
 	added chan struct{}
 	mutex sync.Mutex
-	// rounds also holds the round that is being repaired, until the repair succeeds.
-	rounds map[uint64]repairState
+	// rounds also holds the rounds that are being repaired, until their repair succeeds.
+	rounds map[uint64]*repairState
 }
 
 type repairState struct {
-	retryAt    time.Time
-	retryDelay time.Duration
+	isRunning bool
 	// isRequested is cleared when a repair starts, so that a request during it is not lost.
 	isRequested bool
+	// The other fields describe the last attempt.
+	hasFailed  bool
+	endedAt    time.Time
+	retryDelay time.Duration
+	holders    machine.OperatorSet
 }
 
 func newRepairQueue() *repairQueue {
-	return &repairQueue{added: make(chan struct{}, 1), rounds: make(map[uint64]repairState)}
+	return &repairQueue{added: make(chan struct{}, 1), rounds: make(map[uint64]*repairState)}
 }
 
 // addRound requests a repair of round. After a failed repair it shortens the
@@ -35,18 +49,14 @@ func newRepairQueue() *repairQueue {
 func (q *repairQueue) addRound(round uint64) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	state, isQueued := q.rounds[round]
-	if state.retryDelay > minRetryDelay {
-		state.retryAt, state.retryDelay = state.retryAt.Add(minRetryDelay-state.retryDelay), minRetryDelay
-	}
-	state.isRequested = true
-	q.rounds[round] = state
-	if !isQueued {
+	if q.rounds[round] == nil {
+		q.rounds[round] = &repairState{}
 		select {
 		case q.added <- struct{}{}:
 		default:
 		}
 	}
+	q.rounds[round].isRequested, q.rounds[round].retryDelay = true, 0
 }
 
 func (q *repairQueue) countRounds() int {
@@ -55,58 +65,76 @@ func (q *repairQueue) countRounds() int {
 	return len(q.rounds)
 }
 
-// listDueRounds returns the rounds whose retry time has passed, newest first.
-func (q *repairQueue) listDueRounds() (rounds []uint64) {
+// hasFailed reports whether the last attempt to repair round has failed.
+func (q *repairQueue) hasFailed(round uint64) bool {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	now := time.Now()
+	return q.rounds[round] != nil && q.rounds[round].hasFailed
+}
+
+// listDueRounds returns the rounds whose backoff has ended or that another peer has
+// begun to offer. latestRound comes first, because the next round needs its input
+// IDs. The others follow with the fewest holders first, and among equals the newest.
+func (q *repairQueue) listDueRounds(copies *census, latestRound uint64) (rounds []uint64) {
+	ranks, now := make(map[uint64]int), time.Now()
+	q.mutex.Lock()
 	for round, state := range q.rounds {
-		if !state.retryAt.After(now) {
-			rounds = append(rounds, round)
+		holders := copies.findSegment(round).holders
+		if !state.isRunning && (now.Sub(state.endedAt) >= max(state.retryDelay, minRetryDelay) || holders&^state.holders != 0) {
+			rounds, ranks[round] = append(rounds, round), holders.Len()
 		}
 	}
-	slices.Sort(rounds)
-	slices.Reverse(rounds)
+	q.mutex.Unlock()
+	ranks[latestRound] = -1
+	slices.SortFunc(rounds, func(a, b uint64) int { return cmp.Or(cmp.Compare(ranks[a], ranks[b]), cmp.Compare(b, a)) })
 	return rounds
 }
 
-// runRepair calls repair for round, and removes the round or schedules its retry.
-func (q *repairQueue) runRepair(round uint64, repair func(round uint64) error) error {
-	q.mutex.Lock()
-	retryDelay := q.rounds[round].retryDelay
-	q.rounds[round] = repairState{}
-	q.mutex.Unlock()
-
-	err := repair(round)
-
+func (q *repairQueue) startRepair(round uint64, holders machine.OperatorSet) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if err == nil && !q.rounds[round].isRequested {
+	state := q.rounds[round]
+	state.isRunning, state.isRequested, state.holders = true, false, holders
+}
+
+// finishRepair removes round or schedules its next attempt.
+func (q *repairQueue) finishRepair(round uint64, err error) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	state := q.rounds[round]
+	if err == nil && !state.isRequested {
 		delete(q.rounds, round)
-		return nil
+		return
 	}
-	if q.rounds[round].isRequested {
-		retryDelay = 0
-	}
-	retryDelay = min(max(2*retryDelay, minRetryDelay), maxRetryDelay)
-	q.rounds[round] = repairState{retryAt: time.Now().Add(retryDelay), retryDelay: retryDelay}
-	return err
+	state.isRunning, state.hasFailed, state.endedAt = false, err != nil, time.Now()
+	state.retryDelay = min(max(2*state.retryDelay, minRetryDelay), maxRetryDelay)
 }
 
 // runRepairs works through queue until the archive is closed.
 func (a *Archive) runRepairs(queue *repairQueue, repair func(round uint64) error) {
-	for {
+	var repairs errgroup.Group
+	repairs.SetLimit(maxConcurrentRepairs)
+	defer repairs.Wait()
+	for a.ctx.Err() == nil {
+		copies := a.getCensus()
+		rounds := queue.listDueRounds(copies, a.GetLatestRound())
+		sortAt := time.Now().Add(sortInterval)
+		for _, round := range rounds {
+			if a.ctx.Err() != nil || time.Now().After(sortAt) {
+				break
+			}
+			queue.startRepair(round, copies.findSegment(round).holders)
+			repairs.Go(func() error {
+				err := repair(round)
+				a.logFailure("cannot complete the archived round yet", round, err)
+				queue.finishRepair(round, err)
+				return nil
+			})
+		}
 		select {
 		case <-a.ctx.Done():
-			return
 		case <-queue.added:
-		case <-time.After(minRetryDelay / 2):
-		}
-		for _, round := range queue.listDueRounds() {
-			a.logFailure("cannot complete the archived round yet", round, queue.runRepair(round, repair))
-			if a.ctx.Err() != nil || len(queue.added) > 0 {
-				break // A newer round may be waiting.
-			}
+		case <-time.After(time.Until(sortAt)):
 		}
 	}
 }

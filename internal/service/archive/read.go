@@ -41,6 +41,7 @@ func (a *Archive) WaitForRound(ctx context.Context, round uint64) error {
 // requestRepair queues round for repair, if it is published, and returns the error for its reader.
 func (a *Archive) requestRepair(round uint64) error {
 	if round <= a.GetLatestRound() {
+		a.setMissing(round, true)
 		a.listQueue.addRound(round)
 	}
 	return fmt.Errorf("round %d: %w", round, ErrUnavailable)
@@ -87,7 +88,11 @@ func (a *Archive) OpenTranscriptFile(round uint64, name string) (*File, error) {
 	case stored.hasFile(protocol.ManifestFile) && !stored.hasFile(name):
 		return nil, fmt.Errorf("round %d has no file %.60q: %w", round, name, fs.ErrNotExist)
 	}
-	return a.openListedFile(stored, name)
+	file, err := a.openListedFile(stored, name)
+	if err != nil && a.transcriptQueue.hasFailed(round) && a.getCensus().isUnobtainable(round, a.config.Network.OperatorCount()) {
+		return nil, fmt.Errorf("round %d: %w", round, ErrUnobtainable)
+	}
+	return file, err
 }
 
 func (a *Archive) openListedFile(stored *record, name string) (*File, error) {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"sync"
 
 	"petrel.example/petrel/client/wire"
 	"petrel.example/petrel/internal/platform/durable"
@@ -29,10 +30,20 @@ type record struct {
 	Files []protocol.ManifestEntry `json:"files"`
 	// TranscriptVersion is the version of the records file. Release 0.1.0 stored none, which means 1.
 	TranscriptVersion int `json:"transcript_version,omitempty"`
+
+	// unsyncedPaths are the files of addFile that the next write of the record syncs.
+	unsyncedPaths []string
 }
 
 func newRecord(header protocol.Header) *record {
 	return &record{Round: wire.Round{SignedHeader: protocol.NewSignedHeader(header, nil)}}
+}
+
+// clone returns a copy whose lists of files can be changed.
+func (r *record) clone() *record {
+	copied := *r
+	copied.Files, copied.unsyncedPaths = slices.Clone(r.Files), slices.Clone(r.unsyncedPaths)
+	return &copied
 }
 
 func (r *record) findFile(name string) (protocol.ManifestEntry, bool) {
@@ -84,7 +95,8 @@ type envelope struct {
 	Content  json.RawMessage `json:"content"`
 }
 
-func writeEnvelope(path string, value any) error {
+// writeEnvelope stores value with writeFile, a function of package durable.
+func writeEnvelope(path string, value any, writeFile func(string, []byte, os.FileMode) error) error {
 	content, err := json.Marshal(value)
 	if err != nil {
 		return err
@@ -93,7 +105,7 @@ func writeEnvelope(path string, value any) error {
 	if err != nil {
 		return err
 	}
-	return durable.WriteFile(path, text, fileMode)
+	return writeFile(path, text, fileMode)
 }
 
 func readEnvelope(path string, target any) error {
@@ -112,6 +124,9 @@ func readEnvelope(path string, target any) error {
 }
 
 func (a *Archive) readRecord(round uint64) (*record, error) {
+	if pending := a.pendingRecord.Load(); pending != nil && pending.Round.Round == round {
+		return pending.clone(), nil
+	}
 	path := a.getFilePath(round, recordName)
 	var stored record
 	if err := readEnvelope(path, &stored); err != nil {
@@ -123,14 +138,34 @@ func (a *Archive) readRecord(round uint64) (*record, error) {
 	return &stored, nil
 }
 
+// lockRecord serializes the changes to the record of a certified round. The caller unlocks the result.
+func (a *Archive) lockRecord(round uint64) *sync.Mutex {
+	mutex := &a.recordMutexes[round%uint64(len(a.recordMutexes))]
+	mutex.Lock()
+	return mutex
+}
+
+// writeRecord syncs the files that were added to stored, and then replaces the record.
+// The caller holds the lock of lockRecord.
 func (a *Archive) writeRecord(stored *record) error {
-	return writeEnvelope(a.getFilePath(stored.Round.Round, recordName), stored)
+	round := stored.Round.Round
+	if len(stored.unsyncedPaths) > 0 {
+		if err := durable.SyncPaths(append(stored.unsyncedPaths, a.getRoundDirectory(round))...); err != nil {
+			return err
+		}
+	}
+	if err := writeEnvelope(a.getFilePath(round, recordName), stored, durable.WriteFile); err != nil {
+		return err
+	}
+	if pending := a.pendingRecord.Load(); pending != nil && pending.Round.Round == round {
+		a.pendingRecord.CompareAndSwap(pending, nil)
+	}
+	return nil
 }
 
 // updateRecord applies change to the record of round and stores the result.
 func (a *Archive) updateRecord(round uint64, change func(*record) error) error {
-	a.recordMutex.Lock()
-	defer a.recordMutex.Unlock()
+	defer a.lockRecord(round).Unlock()
 	stored, err := a.readRecord(round)
 	if err != nil {
 		return err

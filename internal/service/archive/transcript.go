@@ -5,18 +5,12 @@ import (
 	"fmt"
 	"os"
 	"slices"
-	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"petrel.example/petrel/internal/machine/publish"
 	"petrel.example/petrel/internal/platform/durable"
 	"petrel.example/petrel/internal/service/mixer"
 	"petrel.example/petrel/protocol"
 )
-
-// maxConcurrentRecords is the number of headers that are synced at once during catch-up.
-const maxConcurrentRecords = 32
 
 // preparedFiles are the synced input files of the round that is being mixed.
 type preparedFiles struct {
@@ -27,9 +21,10 @@ type preparedFiles struct {
 // prepareTranscript writes the input files. It leaves a transcript from before
 // a restart as it is, because a header signature may rest on it.
 func (a *Archive) prepareTranscript(draft publish.Draft) error {
-	if a.prepared.round == draft.Round || a.findTranscript(draft.Round) != nil {
+	if a.prepared.round == draft.Round && a.areFilesPresent(draft.Round, a.prepared.files) || a.findTranscript(draft.Round) != nil {
 		return nil
 	}
+	a.prepared = preparedFiles{}
 	directory := a.getRoundDirectory(draft.Round)
 	if err := durable.MakeDirectory(directory, directoryMode); err != nil {
 		return err
@@ -41,12 +36,25 @@ func (a *Archive) prepareTranscript(draft publish.Draft) error {
 	return err
 }
 
-// findTranscript returns the record of round if it lists a transcript, and otherwise nil.
+// findTranscript returns the record of round if the disk has the transcript that
+// it lists, and otherwise nil. It finds out whether syncTranscript was interrupted.
 func (a *Archive) findTranscript(round uint64) *record {
-	if stored, err := a.readRecord(round); err == nil && stored.hasFile(protocol.RecordsFile) {
-		return stored
+	stored, err := a.readRecord(round)
+	if err != nil || !a.areFilesPresent(round, stored.Files) {
+		return nil
 	}
-	return nil
+	entry, _ := stored.findFile(protocol.RecordsFile)
+	if _, err := checkFile(a.getFilePath(round, protocol.RecordsFile), entry); err != nil {
+		return nil
+	}
+	return stored
+}
+
+// syncTranscript syncs the records file, the record and all directory entries at
+// once. The other files are synced by whoever wrote them. Nothing is signed before
+// it returns, so a crash may keep any subset.
+func (a *Archive) syncTranscript(round uint64) error {
+	return durable.SyncPaths(a.getFilePath(round, protocol.RecordsFile), a.getFilePath(round, recordName), a.getRoundDirectory(round))
 }
 
 func checkSameHeader(stored *record, header protocol.Header) error {
@@ -58,7 +66,7 @@ func checkSameHeader(stored *record, header protocol.Header) error {
 
 func (a *Archive) writeTranscript(job publish.WriteTranscript) error {
 	if stored := a.findTranscript(job.Round); stored != nil {
-		return checkSameHeader(stored, job.Header)
+		return errors.Join(checkSameHeader(stored, job.Header), a.syncTranscript(job.Round))
 	}
 	if err := a.prepareTranscript(job.Draft); err != nil {
 		return err
@@ -91,19 +99,30 @@ func (a *Archive) writeTranscript(job publish.WriteTranscript) error {
 	if job.Round > 1 {
 		previous = &job.Previous
 	}
-	// addFile syncs the directory, and with it the entries of all files above.
 	records := configuration.NewTranscriptRecords(previous, job.Decision, mixed.Shuffles, mixed.Shares)
 	if err := a.addFile(staged, protocol.RecordsFile, records.Encode()); err != nil {
 		return err
 	}
 	staged.TranscriptVersion = records.Version
-	return a.writeRecord(staged)
+	recordPath := a.getFilePath(job.Round, recordName)
+	if err := writeEnvelope(recordPath, staged, durable.WriteUnsynced); err != nil {
+		return err
+	}
+	if err := a.syncTranscript(job.Round); err != nil {
+		// A second sync can succeed although the data is gone, so the retry must write again.
+		return errors.Join(err, os.Remove(recordPath))
+	}
+	return nil
 }
 
-// addFile syncs a file and its directory, and lists the file in stored.
+// addFile writes a file without syncing it, and lists it in stored.
 func (a *Archive) addFile(stored *record, name string, content []byte) error {
+	path := a.getFilePath(stored.Round.Round, name)
 	stored.setFile(protocol.NewManifestEntry(name, content))
-	return durable.WriteFile(a.getFilePath(stored.Round.Round, name), content, fileMode)
+	if !slices.Contains(stored.unsyncedPaths, path) {
+		stored.unsyncedPaths = append(stored.unsyncedPaths, path)
+	}
+	return durable.WriteUnsynced(path, content, fileMode)
 }
 
 // removeUnlistedFiles deletes the files of the round that stored does not list.
@@ -127,94 +146,4 @@ func (a *Archive) addManifest(stored *record) error {
 	manifest.Version = max(stored.TranscriptVersion, 1)
 	manifest.Signature = a.config.Signer.Sign(manifest.Statement())
 	return a.addFile(stored, protocol.ManifestFile, manifest.Encode())
-}
-
-// publishRounds stores headers and starts to serve them. Only the last round's
-// lists are needed to take part in the next round, so the lists of earlier
-// rounds, and all missing transcripts, are left to the background.
-func (a *Archive) publishRounds(headers []protocol.SignedHeader) error {
-	records := make([]*record, len(headers))
-	for i, header := range headers {
-		var err error
-		if records[i], err = a.readRecord(header.Round); err != nil {
-			records[i] = newRecord(header.Header)
-		} else if err := checkSameHeader(records[i], header.Header); err != nil {
-			return err
-		}
-	}
-	if err := a.addMissingLists(records[len(records)-1]); err != nil {
-		return err
-	}
-	var writers errgroup.Group
-	writers.SetLimit(maxConcurrentRecords)
-	for i, stored := range records {
-		a.setPublicationTime(stored)
-		writers.Go(func() error { return a.storeHeader(stored, headers[i]) })
-	}
-	if err := writers.Wait(); err != nil {
-		return err
-	}
-	for _, stored := range records {
-		a.serveRound(stored)
-	}
-	return nil
-}
-
-func (a *Archive) addMissingLists(stored *record) error {
-	for _, list := range getLists(stored.Round.Header) {
-		if !stored.hasFile(list.name) {
-			entry, err := a.fetchList(stored.Round.Header, list)
-			if err != nil {
-				return err
-			}
-			stored.setFile(entry)
-		}
-	}
-	return nil
-}
-
-// setPublicationTime keeps a time from before a restart unless it is out of round order.
-func (a *Archive) setPublicationTime(stored *record) {
-	publishedAt := stored.Round.PublishedAt
-	if publishedAt.IsZero() {
-		publishedAt = time.Now().UTC()
-	}
-	if publishedAt.After(a.lastPublishedAt) {
-		a.lastPublishedAt = publishedAt
-	}
-	stored.Round.PublishedAt = a.lastPublishedAt
-}
-
-// storeHeader writes stored with its certified header, and completes this
-// operator's own transcript if there is one. It can be repeated after a crash.
-func (a *Archive) storeHeader(stored *record, header protocol.SignedHeader) error {
-	if err := durable.MakeDirectory(a.getRoundDirectory(header.Round), directoryMode); err != nil {
-		return err
-	}
-	if !stored.isCertified() {
-		stored.Round.SignedHeader = header
-		if stored.hasFile(protocol.RecordsFile) {
-			if err := a.addManifest(stored); err != nil {
-				return err
-			}
-		}
-		stored.Round.Timeline, stored.Round.Usage = a.config.DescribeRound(header.Round)
-	}
-	return a.writeRecord(stored)
-}
-
-// serveRound makes the round of stored the latest one.
-func (a *Archive) serveRound(stored *record) {
-	round := stored.Round.Round
-	a.mutex.Lock()
-	a.latestRound = round
-	close(a.advanced)
-	a.advanced = make(chan struct{})
-	a.mutex.Unlock()
-
-	a.inspectRound(stored)
-	if count := a.countRetainedRounds(); round > count {
-		a.listQueue.addRound(round - count)
-	}
-	a.config.ReportRound(&stored.Round)
 }

@@ -46,6 +46,8 @@ type Config struct {
 	GetCiphertexts func(round uint64, root protocol.Hash) ([]byte, error)
 	// SaveEvidence stores evidence. paths locates its files during the call.
 	SaveEvidence func(evidence protocol.Evidence, paths map[protocol.Hash]string) error
+	// ReportFailure is called with the error of a job that fails locally, and with nil when one succeeds.
+	ReportFailure func(error)
 	// Deliver receives each job result, from any goroutine.
 	Deliver func(machine.Result)
 	Logger  *slog.Logger
@@ -143,9 +145,11 @@ func startTask[Job any](m *Mixer, task cascade.Task, job Job, run func(*round, c
 			m.config.Logger.Warn("invalid file from a peer", "round", task.Round, "error", err)
 			m.config.Deliver(cascade.Rejected{Task: task, Operator: rejected.operator})
 		} else if err == nil {
+			m.config.ReportFailure(nil)
 			m.config.Deliver(done)
 		} else if ctx.Err() == nil {
 			m.config.Logger.Error("cascade job failed", "round", task.Round, "error", err)
+			m.config.ReportFailure(err)
 			m.config.Deliver(cascade.Failed{Task: task})
 		}
 		m.mutex.Lock()

@@ -45,8 +45,9 @@ func newFixture(t *testing.T) *fixture {
 			f.evidence = append(f.evidence, evidence)
 			return nil
 		},
-		Deliver: func(result machine.Result) { f.results <- result },
-		Logger:  slog.New(slog.NewTextHandler(t.Output(), nil)),
+		ReportFailure: func(error) {},
+		Deliver:       func(result machine.Result) { f.results <- result },
+		Logger:        slog.New(slog.NewTextHandler(t.Output(), nil)),
 	})
 	t.Cleanup(f.mixer.Close)
 	f.openInput()

@@ -1,0 +1,102 @@
+package main
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"slices"
+
+	"petrel.example/petrel/client/wire"
+)
+
+// countConnected returns the size of a set of ready operators in which none suspects
+// another. Any quorum within that set publishes, so it bounds the margin from below.
+func countConnected(operators []operatorStatus) int {
+	ready := slices.DeleteFunc(slices.Clone(operators), func(operator operatorStatus) bool { return operator.State != wire.StateReady })
+	for {
+		brokenLinkCounts := make([]int, len(ready))
+		for i, operator := range ready {
+			suspected := listSuspected(operator.Status)
+			for j, peer := range ready {
+				if slices.Contains(suspected, peer.Index) {
+					brokenLinkCounts[i]++
+					brokenLinkCounts[j]++
+				}
+			}
+		}
+		if len(ready) == 0 || slices.Max(brokenLinkCounts) == 0 {
+			return len(ready)
+		}
+		worst := slices.Index(brokenLinkCounts, slices.Max(brokenLinkCounts))
+		ready = slices.Delete(ready, worst, worst+1)
+	}
+}
+
+func listSuspected(status *wire.Status) (suspected []int) {
+	for _, peer := range status.Peers {
+		if peer.IsSuspected {
+			suspected = append(suspected, peer.Operator)
+		}
+	}
+	return suspected
+}
+
+// diskReplacement says whether one more operator may give up its data.
+type diskReplacement struct {
+	IsSafe bool `json:"is_safe"`
+	// Obstacle says what to wait for, unless IsSafe is set.
+	Obstacle string `json:"obstacle,omitempty"`
+	// SoleHolders have transcripts that no other operator has. IsSafe does not cover them.
+	SoleHolders     []int              `json:"sole_holders,omitempty"`
+	UnderReplicated []wire.RoundCopies `json:"under_replicated,omitempty"`
+}
+
+func assessDiskReplacement(operators []operatorStatus, failureMargin int) (result diskReplacement) {
+	var incomplete []int
+	var underReplicatedCount uint64
+	for _, operator := range operators {
+		if operator.Status == nil {
+			continue
+		}
+		transcripts := operator.Status.Transcripts
+		if transcripts == nil {
+			result.Obstacle = fmt.Sprintf("the release of operator %d does not count copies", operator.Index)
+			continue
+		}
+		if transcripts.BackfillCount > 0 || operator.State == wire.StateRecovering {
+			incomplete = append(incomplete, operator.Index)
+		}
+		if transcripts.SoleCopyCount > 0 {
+			result.SoleHolders = append(result.SoleHolders, operator.Index)
+		}
+		// The operator with the longest retention reports the most rounds.
+		listed := transcripts.UnderReplicated[:min(len(transcripts.UnderReplicated), wire.MaxUnderReplicatedRanges)]
+		if cmp.Or(cmp.Compare(transcripts.UnderReplicatedCount, underReplicatedCount), len(listed)-len(result.UnderReplicated)) > 0 {
+			underReplicatedCount, result.UnderReplicated = transcripts.UnderReplicatedCount, listed
+		}
+	}
+	switch {
+	case len(incomplete) > 0:
+		result.Obstacle = fmt.Sprintf("operators %v are still recovering or fetching transcripts", incomplete)
+	case underReplicatedCount > 0:
+		result.Obstacle = fmt.Sprintf("%d transcripts have too few copies", underReplicatedCount)
+	case failureMargin < 1:
+		result.Obstacle = "no quorum would be left to restore it from"
+	}
+	result.IsSafe = result.Obstacle == ""
+	return result
+}
+
+func (r diskReplacement) printAdvice(output io.Writer) {
+	switch {
+	case !r.IsSafe:
+		fmt.Fprintf(output, "Do not replace another disk yet: %s.\n", r.Obstacle)
+	case len(r.SoleHolders) > 0:
+		fmt.Fprintf(output, "The next disk may be replaced, except at operators %v, which have the only copy of some transcripts.\n", r.SoleHolders)
+	default:
+		fmt.Fprintln(output, "The next disk may be replaced.")
+	}
+	for _, rounds := range r.UnderReplicated {
+		fmt.Fprintf(output, "Reachable copies of the transcripts of rounds %d to %d: %d.\n", rounds.FirstRound, rounds.LastRound, rounds.CopyCount)
+	}
+}

@@ -1,0 +1,57 @@
+package main
+
+import (
+	"strings"
+	"testing"
+
+	"petrel.example/petrel/client/wire"
+)
+
+func newReadyOperators() (operators []operatorStatus) {
+	for index := 1; index <= 9; index++ {
+		operators = append(operators, operatorStatus{Index: index, State: wire.StateReady, Status: &wire.Status{Transcripts: &wire.TranscriptStatus{}}})
+	}
+	return operators
+}
+
+func TestBrokenLinksReduceTheMargin(t *testing.T) {
+	for expected, links := range map[int][][2]int{
+		9: nil,
+		8: {{1, 2}, {2, 1}, {3, 2}, {2, 4}}, // All links end at operator 2.
+		7: {{1, 2}, {3, 4}},
+	} {
+		operators := newReadyOperators()
+		for _, link := range links {
+			status := operators[link[0]-1].Status
+			status.Peers = append(status.Peers, wire.PeerStatus{Operator: link[1], IsSuspected: true})
+		}
+		if count := countConnected(operators); count != expected {
+			t.Errorf("%d operators are connected without links %v, expected %d", count, links, expected)
+		}
+	}
+}
+
+func TestDiskReplacementAdvice(t *testing.T) {
+	for _, test := range []struct {
+		transcripts   *wire.TranscriptStatus
+		failureMargin int
+		expected      string
+	}{
+		{&wire.TranscriptStatus{}, 1, "The next disk may be replaced.\n"},
+		{&wire.TranscriptStatus{}, 0, "yet: no quorum would be left"},
+		{nil, 4, "yet: the release of operator 3"},
+		{&wire.TranscriptStatus{BackfillCount: 1}, 4, "yet: operators [3] are still"},
+		{&wire.TranscriptStatus{SoleCopyCount: 1}, 4, "except at operators [3]"},
+		{&wire.TranscriptStatus{UnderReplicatedCount: 2, UnderReplicated: []wire.RoundCopies{{FirstRound: 5, LastRound: 6, CopyCount: 2}}}, 4,
+			"yet: 2 transcripts have too few copies.\nReachable copies of the transcripts of rounds 5 to 6: 2."},
+		{&wire.TranscriptStatus{MissingCount: 1, UnderReplicated: []wire.RoundCopies{{FirstRound: 1, LastRound: 1}}}, 4,
+			"may be replaced.\nReachable copies of the transcripts of rounds 1 to 1: 0."},
+	} {
+		operators := newReadyOperators()
+		operators[2].Status.Transcripts = test.transcripts
+		var advice strings.Builder
+		if assessDiskReplacement(operators, test.failureMargin).printAdvice(&advice); !strings.Contains(advice.String(), test.expected) {
+			t.Errorf("advice %q, expected %q", advice.String(), test.expected)
+		}
+	}
+}

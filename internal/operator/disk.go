@@ -1,0 +1,108 @@
+package operator
+
+import (
+	"cmp"
+	"errors"
+	"io/fs"
+	"math"
+	"os"
+	"path/filepath"
+	"time"
+
+	"petrel.example/petrel/client/wire"
+	"petrel.example/petrel/internal/operator/operatordir"
+	"petrel.example/petrel/internal/service/archive"
+	"petrel.example/petrel/internal/store"
+	"petrel.example/petrel/protocol"
+)
+
+const (
+	// minReadyBytes is the free space that a ready operator has on each file system,
+	// besides the space for the open round. Admission refuses everything below it.
+	minReadyBytes = 128 << 20
+	// maxProbeTime is how long a small unsynced write may take before the disk counts as hung.
+	maxProbeTime = 30 * time.Second
+	probeName    = ".probe"
+)
+
+// probedNames are the entries of the data directory that a round writes to. Each
+// may be on a file system of its own.
+var probedNames = []string{".", workName, archive.RoundsName}
+
+type diskStatus struct {
+	freeBytes uint64   // On the fullest file system.
+	daysLeft  *float64 // On the file system of the transcripts. Nil without an estimate.
+	fault     fault
+}
+
+func (o *Operator) getDataPath(names ...string) string {
+	return filepath.Join(o.options.Directory.GetPath(operatordir.DataName), filepath.Join(names...))
+}
+
+// measureDisk updates the disk status and returns the free bytes, which are 0
+// if a file system does not answer.
+func (n *node) measureDisk() uint64 {
+	n.probeStart.Store(new(time.Now()))
+	defer n.probeStart.Store(nil)
+	// No transcript is smaller than the lists of a quorum. An upper bound would take
+	// operators out of service whose disks admission has filled exactly to its limit.
+	rowCount := n.admission.CountSubmissions(n.network.OpenRound(n.options.GetTime()))
+	requiredBytes := uint64(minReadyBytes + rowCount*n.network.Quorum()*protocol.CiphertextSize)
+	disk := diskStatus{freeBytes: math.MaxUint64}
+	for _, name := range probedNames {
+		path, publicPath := n.getDataPath(name), filepath.Join(operatordir.DataName, name)
+		probeErr := probeDirectory(path)
+		freeBytes, err := store.GetFreeBytes(path)
+		if err == nil && freeBytes < requiredBytes {
+			disk.fault = cmp.Or(disk.fault, newFault(wire.UnreadyDiskFull,
+				"the disk of %s has %d MiB free, expected at least %d MiB", publicPath, freeBytes>>20, requiredBytes>>20))
+		}
+		disk.fault = cmp.Or(disk.fault, convertToFault(wire.UnreadyStorageFailed, "write to "+publicPath, cmp.Or(probeErr, err)))
+		disk.freeBytes = min(disk.freeBytes, freeBytes)
+		if days, isKnown := n.archive.EstimateDaysLeft(freeBytes); isKnown && name == archive.RoundsName {
+			disk.daysLeft = &days
+		}
+	}
+	previous := n.disk.Swap(&disk)
+	// A failed job normally counts until one of its kind succeeds, but an idle network runs
+	// none. So it is forgotten when the repair of a disk explains it, and when the network
+	// would otherwise refuse the submissions that lead to the next attempt.
+	isRepaired := previous != nil && previous.fault != fault{} && disk.fault == fault{}
+	if status := n.status.Load(); isRepaired || len(status.Rounds) == 0 && countReadyPeers(status) < n.network.Quorum() {
+		n.jobFaults.clearFaults()
+	}
+	return disk.freeBytes
+}
+
+// probeDirectory creates the directory at path if it was deleted, and writes and removes a file in it.
+func probeDirectory(path string) error {
+	if err := os.Mkdir(path, 0o755); err != nil && !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	path = filepath.Join(path, probeName)
+	return cmp.Or(os.WriteFile(path, make([]byte, 4096), 0o600), os.Remove(path))
+}
+
+// getBackfillBytes returns the space that old transcripts may use without making the operator unready.
+func (o *Operator) getBackfillBytes() (uint64, error) {
+	freeBytes, err := store.GetFreeBytes(o.getDataPath(archive.RoundsName))
+	return max(freeBytes, minFreeBytes) - minFreeBytes, err
+}
+
+// admissionStore reports the free space of the fullest file system to admission.
+type admissionStore struct {
+	*store.Store
+	operator *Operator
+}
+
+func (s admissionStore) GetFreeBytes() (uint64, error) {
+	leastBytes := uint64(math.MaxUint64)
+	for _, name := range probedNames {
+		freeBytes, err := store.GetFreeBytes(s.operator.getDataPath(name))
+		if err != nil {
+			return 0, err
+		}
+		leastBytes = min(leastBytes, freeBytes)
+	}
+	return leastBytes, nil
+}

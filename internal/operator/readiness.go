@@ -1,0 +1,104 @@
+package operator
+
+import (
+	"cmp"
+	"sync/atomic"
+	"time"
+
+	"petrel.example/petrel/client/wire"
+	"petrel.example/petrel/internal/machine/liveness"
+	"petrel.example/petrel/internal/machine/replica"
+	"petrel.example/petrel/internal/service/admission"
+)
+
+// maxRoundTime is the deadline for publishing a round while a quorum is up.
+const maxRoundTime = 180 * time.Second
+
+// readiness is the one verdict behind /readyz, the status, the metrics and the log.
+type readiness struct {
+	state wire.State
+	fault
+	// failureMargin is the number of ready operators, this one included, minus the quorum.
+	failureMargin int
+}
+
+func (n *node) isStopped() bool { return n.ctx.Err() != nil }
+
+func hasExceeded(start *atomic.Pointer[time.Time], timeout time.Duration) bool {
+	startTime := start.Load()
+	return startTime != nil && time.Since(*startTime) > timeout
+}
+
+// getLocalFault returns what on this machine prevents finishing a round.
+func (n *node) getLocalFault() fault {
+	switch diskFault := n.disk.Load().fault; {
+	case diskFault != fault{}:
+		return diskFault
+	case n.isStopped():
+		return newFault(wire.UnreadyStorageFailed, "signing has stopped after a failure of the database")
+	case hasExceeded(&n.syncStart, maxSyncTime) || hasExceeded(&n.probeStart, maxProbeTime):
+		return newFault(wire.UnreadyStorageFailed, "a write to the disk does not return")
+	}
+	return n.jobFaults.getFault()
+}
+
+func (n *node) getReadiness() readiness {
+	status, local := n.status.Load(), n.getLocalFault()
+	if n.isStopped() {
+		status = &replica.Status{} // The snapshot is stale, and no peer is heard.
+	}
+	// This covers every cause that no other check knows.
+	if hasExceeded(&n.progressTime, maxRoundTime) {
+		local = cmp.Or(local, newFault(wire.UnreadyRoundStalled, "round %d is unpublished after %v with a quorum", status.PublishedRound+1, maxRoundTime))
+	}
+	return assessReadiness(status, local, n.network.Quorum())
+}
+
+// assessReadiness combines the replica's state with the local fault, if any.
+func assessReadiness(status *replica.Status, local fault, quorum int) readiness {
+	peerCount := countReadyPeers(status)
+	result := readiness{state: wire.StateHalted, fault: local, failureMargin: peerCount - quorum}
+	switch {
+	case status.IsHalted:
+		result.fault = newFault(wire.UnreadyForked, "the network has forked; see /v1/evidence")
+	// The API withholds stale answers by the state, so a local fault changes only the reason here.
+	case status.IsRecovering && status.IsDataLost:
+		result.state = wire.StateRecovering
+		result.fault = cmp.Or(local, newFault(wire.UnreadyDataLost, "the data is lost; waiting for %d peers with intact data", quorum))
+	case status.IsRecovering:
+		result.state, result.fault = wire.StateRecovering, cmp.Or(local, newFault(wire.UnreadyCatchingUp, "the operator is catching up"))
+	case local != fault{}:
+	case status.AbstainThroughRound > 0:
+		result.state, result.fault = wire.StateRecovering, newFault(wire.UnreadyAbstaining, "the operator may not vote yet after a loss of data")
+	case peerCount+1 < quorum || !status.HasQuorum:
+		result.state, result.failureMargin = wire.StateNoQuorum, min(result.failureMargin+1, -1)
+		result.fault = newFault(wire.UnreadyNoQuorum, "%d connected operators can finish a round, expected at least %d", quorum+result.failureMargin, quorum)
+	default:
+		result.state = wire.StateReady
+		result.failureMargin++
+	}
+	return result
+}
+
+func isPeerReady(peer liveness.PeerStatus) bool {
+	return peer.IsHeard && !peer.IsSuspected && !peer.IsRecovering
+}
+
+func countReadyPeers(status *replica.Status) (count int) {
+	for _, peer := range status.Peers {
+		if isPeerReady(peer) {
+			count++
+		}
+	}
+	return count
+}
+
+// getHealth lets the operator act as an entry whenever a quorum can finish a round, with or without it.
+func (n *node) getHealth() admission.Health {
+	status := n.status.Load()
+	if n.isStopped() || status.IsHalted {
+		return admission.Health{}
+	}
+	failureMargin := assessReadiness(status, n.getLocalFault(), n.network.Quorum()).failureMargin
+	return admission.Health{IsRecovering: status.IsRecovering, HasQuorum: status.HasQuorum && failureMargin >= 0}
+}

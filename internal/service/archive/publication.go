@@ -1,0 +1,134 @@
+package archive
+
+import (
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"petrel.example/petrel/internal/platform/durable"
+	"petrel.example/petrel/protocol"
+)
+
+// maxConcurrentRecords is the number of headers that are synced at once during catch-up.
+const maxConcurrentRecords = 32
+
+// publishRounds stores headers and starts to serve them. Only the last round's
+// lists are needed to take part in the next round, so the lists of earlier
+// rounds, and all missing transcripts, are left to the background.
+//
+// The last round is served before its record is synced. The publish machine has
+// synced headers already, and repeats this job after a crash.
+func (a *Archive) publishRounds(headers []protocol.SignedHeader) error {
+	records, last := make([]*record, len(headers)), len(headers)-1
+	for i, header := range headers {
+		var err error
+		if records[i], err = a.readRecord(header.Round); err != nil {
+			records[i] = newRecord(header.Header)
+		} else if err := checkSameHeader(records[i], header.Header); err != nil {
+			return err
+		}
+	}
+	if err := a.addMissingLists(records[last]); err != nil {
+		return err
+	}
+	for _, stored := range records {
+		a.setPublicationTime(stored)
+	}
+	storeRecord := func(i int) error {
+		defer a.lockRecord(headers[i].Round).Unlock()
+		if err := a.addHeader(records[i], headers[i]); err != nil {
+			return err
+		}
+		if i == last {
+			a.pendingRecord.Store(records[last].clone())
+			for _, stored := range records {
+				a.serveRound(stored)
+			}
+		}
+		return a.writeRecord(records[i])
+	}
+	var writers errgroup.Group
+	writers.SetLimit(maxConcurrentRecords)
+	for i := range last {
+		writers.Go(func() error { return storeRecord(i) })
+	}
+	if err := writers.Wait(); err != nil {
+		return err
+	}
+	return storeRecord(last)
+}
+
+func (a *Archive) addMissingLists(stored *record) error {
+	lists := getLists(stored.Round.Header)
+	entries := make([]protocol.ManifestEntry, len(lists))
+	var downloads errgroup.Group
+	for i, list := range lists {
+		var isListed bool
+		if entries[i], isListed = stored.findFile(list.name); !isListed {
+			downloads.Go(func() (err error) {
+				entries[i], err = a.fetchList(stored.Round.Header, list)
+				return err
+			})
+		}
+	}
+	if err := downloads.Wait(); err != nil {
+		return err
+	}
+	for _, entry := range entries {
+		stored.setFile(entry)
+	}
+	return nil
+}
+
+// setPublicationTime keeps a time from before a restart unless it is out of round order.
+func (a *Archive) setPublicationTime(stored *record) {
+	publishedAt := stored.Round.PublishedAt
+	if publishedAt.IsZero() {
+		publishedAt = time.Now().UTC()
+	}
+	if publishedAt.After(a.lastPublishedAt) {
+		a.lastPublishedAt = publishedAt
+	}
+	stored.Round.PublishedAt = a.lastPublishedAt
+}
+
+// addHeader gives stored its certified header, and completes this operator's own
+// transcript if there is one. It can be repeated after a crash or a failed sync.
+func (a *Archive) addHeader(stored *record, header protocol.SignedHeader) error {
+	if err := durable.MakeDirectory(a.getRoundDirectory(header.Round), directoryMode); err != nil {
+		return err
+	}
+	if !stored.isCertified() {
+		stored.Round.SignedHeader = header
+		stored.Round.Timeline, stored.Round.Usage = a.config.DescribeRound(header.Round)
+	}
+	if !stored.hasFile(protocol.RecordsFile) {
+		return nil
+	}
+	return a.addManifest(stored)
+}
+
+// serveRound makes the round of stored the latest one, unless it is served already.
+func (a *Archive) serveRound(stored *record) {
+	round, hasTranscript := stored.Round.Round, stored.hasFile(protocol.ManifestFile)
+	if round <= a.GetLatestRound() {
+		return
+	}
+	a.mutex.Lock()
+	if a.latestRound, a.census = round, nil; !hasTranscript {
+		a.missingRounds[round] = true
+	}
+	close(a.advanced)
+	a.advanced = make(chan struct{})
+	a.mutex.Unlock()
+
+	if hasTranscript {
+		a.recordGrowth(stored)
+	} else {
+		a.listQueue.addRound(round)
+	}
+	if count := a.countRetainedRounds(); round > count {
+		a.listQueue.addRound(round - count)
+	}
+	a.config.ReportRound(&stored.Round)
+}
