@@ -11,16 +11,20 @@ groups:
 
       - alert: PetrelOperatorHalted
         expr: petrel_state{state="halted"} == 1
+        for: 15s
         labels: {severity: critical}
         annotations:
-          summary: The operator has stopped signing after a fork or a write error.
+          summary: The operator cannot finish a round.
+          # An annotation and not a label, so that a change of the reason does not restart the alert.
+          reason: &reason '{{ range printf "petrel_unready{instance=%q}" $labels.instance | query }}{{ .Labels.reason }}{{ end }}'
 
       - alert: PetrelRecoveryStalled
         expr: petrel_state{state="recovering"} == 1
         for: 5m
         labels: {severity: critical}
         annotations:
-          summary: The operator has not caught up with its peers.
+          summary: The operator has not caught up with its peers, or may not vote yet.
+          reason: *reason
 
       - alert: PetrelRoundLate
         expr: petrel_unpublished_round_age_seconds > 180
@@ -54,6 +58,20 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: The operator holds new signed evidence of misbehaviour.
+
+      - alert: PetrelTranscriptsUnderReplicated
+        expr: petrel_transcripts_under_replicated > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} transcripts have too few copies. Replace no disk."
+
+      - alert: PetrelBackfillIncomplete
+        expr: petrel_transcripts_backfilling > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} transcripts are still being fetched. Replace no other disk."
 
       - alert: PetrelDiskRunningOut
         expr: petrel_disk_remaining_seconds < 14 * 86400

@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 
+	"petrel.example/petrel/internal/platform/durable"
 	"petrel.example/petrel/protocol"
 )
 
@@ -18,10 +19,10 @@ func readNetworkID(directory string) (id protocol.Hash) {
 		return id
 	}
 	// The entry is damaged, or release 0.1.0 wrote none. Each round's header has the ID too.
-	rounds, _ := os.ReadDir(filepath.Join(directory, roundsName))
+	rounds, _ := os.ReadDir(filepath.Join(directory, RoundsName))
 	for _, round := range rounds {
 		var stored record
-		if readEnvelope(filepath.Join(directory, roundsName, round.Name(), recordName), &stored) == nil {
+		if readEnvelope(filepath.Join(directory, RoundsName, round.Name(), recordName), &stored) == nil {
 			return stored.Round.NetworkID
 		}
 	}
@@ -43,5 +44,5 @@ func RecordNetwork(directory string, networkID protocol.Hash) error {
 	if readEnvelope(filepath.Join(directory, networkName), &id) == nil {
 		return CheckNetwork(directory, networkID)
 	}
-	return writeEnvelope(filepath.Join(directory, networkName), networkID)
+	return writeEnvelope(filepath.Join(directory, networkName), networkID, durable.WriteFile)
 }

@@ -40,3 +40,30 @@ tests:
       - {expr: *firing, eval_time: 0m, exp_samples: [{labels: '{instance="faulty"}', value: 1}]}
       - {expr: *firing, eval_time: 25h, exp_samples: []}
       - {expr: *firing, eval_time: 34h, exp_samples: [{labels: '{instance="faulty"}', value: 1}]}
+
+  # Alerts name the reason of their own instance, and say when to replace no disk.
+  - interval: 5m
+    input_series:
+      - {series: 'petrel_state{instance="faulty", state="halted"}', values: 1x3}
+      - {series: 'petrel_unready{instance="faulty", reason="disk_full"}', values: 1x3}
+      - {series: 'petrel_unready{instance="healthy", reason="catching_up"}', values: 1x3}
+      - {series: 'petrel_transcripts_under_replicated{instance="faulty"}', values: 17x3}
+      - {series: 'petrel_transcripts_under_replicated{instance="healthy"}', values: 0x3}
+      - {series: 'petrel_transcripts_backfilling{instance="faulty"}', values: 20x3}
+      - {series: 'petrel_transcripts_backfilling{instance="healthy"}', values: 0 0 1 0}
+    alert_rule_test:
+      - alertname: PetrelOperatorHalted
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: {instance: faulty, state: halted, severity: critical}
+            exp_annotations: {summary: The operator cannot finish a round., reason: disk_full}
+      - alertname: PetrelTranscriptsUnderReplicated
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: {instance: faulty, severity: critical}
+            exp_annotations: {summary: 17 transcripts have too few copies. Replace no disk.}
+      - alertname: PetrelBackfillIncomplete
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: {instance: faulty, severity: warning}
+            exp_annotations: {summary: 20 transcripts are still being fetched. Replace no other disk.}
