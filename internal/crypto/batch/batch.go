@@ -37,19 +37,33 @@ func (b *Buffer) Read(source io.ReaderAt, offset int64, length int) ([]byte, err
 	return data, nil
 }
 
-// DrawScalars returns count uniform scalars from the system CSPRNG.
-func DrawScalars(count int) []group.Scalar {
-	scalars := make([]group.Scalar, count)
+// FillRandom sets every scalar of vectors to a uniform one from the system CSPRNG.
+func FillRandom(vectors ...[]group.Scalar) {
 	var buffer [16 * group.UniformSize]byte
-	for block := range slices.Chunk(scalars, len(buffer)/group.UniformSize) {
-		rand.Read(buffer[:len(block)*group.UniformSize])
-		for i := range block {
-			// SetUniformBytes fails only on a length other than UniformSize.
-			_, _ = block[i].SetUniformBytes(buffer[i*group.UniformSize:][:group.UniformSize])
+	for _, scalars := range vectors {
+		for block := range slices.Chunk(scalars, len(buffer)/group.UniformSize) {
+			rand.Read(buffer[:len(block)*group.UniformSize])
+			for i := range block {
+				// SetUniformBytes fails only on a length other than UniformSize.
+				_, _ = block[i].SetUniformBytes(buffer[i*group.UniformSize:][:group.UniformSize])
+			}
 		}
 	}
 	clear(buffer[:])
+}
+
+// DrawScalars returns count uniform scalars from the system CSPRNG.
+func DrawScalars(count int) []group.Scalar {
+	scalars := make([]group.Scalar, count)
+	FillRandom(scalars)
 	return scalars
+}
+
+// DrawScalar returns a uniform scalar from the system CSPRNG.
+func DrawScalar() group.Scalar {
+	var scalars [1]group.Scalar
+	FillRandom(scalars[:])
+	return scalars[0]
 }
 
 // DecodeScalars sets scalars from consecutive encodings in data.

@@ -124,6 +124,14 @@ func (w *workspace) transposeColumns(rows []affineAddend, m *Matrix, firstRow, f
 
 func (a *Accumulator) flushBatch(w *workspace) {
 	w.addProducts(&a.sums, a.batch, a.scalarBits, a.IsPublic)
+	a.Discard()
+}
+
+// Discard drops the buffered rows, and wipes them unless IsPublic is set.
+func (a *Accumulator) Discard() {
+	if a.batch == nil {
+		return
+	}
 	resizeBuffer(&a.batch.scalars, 0)
 	if !a.IsPublic {
 		clear(a.batch.addends)

@@ -72,3 +72,6 @@ func (m *Matrix) LoadEach(rowCount, columnCount int, getPoint func(index int) *C
 		m.packs[i].completeAffine()
 	}
 }
+
+// CompactIdentity is the identity. It must not be modified.
+var CompactIdentity = &CompactPoint{y: [32]byte{1}}

@@ -32,15 +32,16 @@ func MeasureCPU(b *testing.B, name string, itemCount int, run func()) {
 	b.Run(name, func(b *testing.B) {
 		run() // Fills the pools and buffers.
 		b.ReportAllocs()
-		start := getCPUNanoseconds(b)
+		start := GetCPUNanoseconds(b)
 		for b.Loop() {
 			run()
 		}
-		b.ReportMetric(float64(getCPUNanoseconds(b)-start)/float64(b.N*itemCount), "cpu-ns/item")
+		b.ReportMetric(float64(GetCPUNanoseconds(b)-start)/float64(b.N*itemCount), "cpu-ns/item")
 	})
 }
 
-func getCPUNanoseconds(b *testing.B) int64 {
+// GetCPUNanoseconds returns the CPU time that the process has used.
+func GetCPUNanoseconds(b *testing.B) int64 {
 	var usage syscall.Rusage
 	if err := syscall.Getrusage(syscall.RUSAGE_SELF, &usage); err != nil {
 		b.Fatal(err)

@@ -1,0 +1,131 @@
+package bayergroth
+
+import (
+	"context"
+	"math/big"
+	"slices"
+	"sync"
+
+	"petrel.example/petrel/internal/crypto/batch"
+	"petrel.example/petrel/internal/crypto/group"
+	"petrel.example/petrel/internal/crypto/msm"
+)
+
+// The diagonals D_k of algorithm 8.17 are the 2m coefficients of the polynomial
+//
+//	D(X) = <exponents(X), rows(X)>,  where rows(X) = Σ X^(m-1-i)·C'_i.
+//
+// Term by term, they take m·(m+1) sums of n ciphertexts. This file uses the
+// Toom-Cook method: it evaluates D at 2m nodes, with one such sum each, and
+// interpolates. The nodes are ±2^e for small e, so that rows(X) takes few doublings.
+
+// nodePair is the two nodes ±2^numeratorLog / 2^denominatorLog.
+type nodePair struct{ numeratorLog, denominatorLog int }
+
+// getNodePair returns one of the m pairs, the most expensive first: ±16, ±1/8, ±8, ..., ±2, ±1.
+func getNodePair(index int) nodePair {
+	if rank := m - index; rank%2 == 0 {
+		return nodePair{numeratorLog: rank / 2}
+	}
+	return nodePair{denominatorLog: (m - index) / 2}
+}
+
+var two, half = batch.NewScalar(2), group.HalveScalar(new(group.Scalar), one)
+
+// getNode returns the positive node t.
+func (pair nodePair) getNode() *group.Scalar {
+	return multiply(computePower(two, pair.numeratorLog), computePower(half, pair.denominatorLog))
+}
+
+// evaluateRows sets positive and negative to entries [start, end) of rows(t) and
+// rows(-t), both multiplied by denominator^(m-1) to make the coefficients integers.
+func (pair nodePair) evaluateRows(space *batch.Workspace, output [ColumnCount][]group.CompactPoint, n, start, end int) (positive, negative *group.Matrix) {
+	terms, even, odd := space.GetMatrices(m/2), &space.Points, &space.Operand
+	coefficients := make([]*big.Int, m/2)
+	for parity, part := range []*group.Matrix{even, odd} {
+		for k, term := range terms {
+			degree := 2*k + parity
+			coefficients[k] = big.NewInt(1 << (pair.numeratorLog*degree + pair.denominatorLog*(m-1-degree)))
+			firstRow := (m-1-degree)*n + start
+			term.LoadEach(end-start, ColumnCount, func(index int) *group.CompactPoint {
+				if row := firstRow + index/ColumnCount; row < len(output[0]) {
+					return &output[index%ColumnCount][row]
+				}
+				return group.CompactIdentity
+			})
+		}
+		part.VarTimeCombine(coefficients, terms)
+	}
+	positive, negative = terms[0], terms[1]
+	positive.Add(even, odd)
+	negative.Subtract(even, odd)
+	return positive, negative
+}
+
+// evaluateDiagonalPolynomial returns denominator^(m-1)·D(node) for each node, in one row each.
+func (p *Prover) evaluateDiagonalPolynomial(ctx context.Context, output [ColumnCount][]group.CompactPoint) (*group.Matrix, error) {
+	shape := msm.Shape{ColumnCount: ColumnCount, ScalarBits: group.FullScalarBits}
+	sums, err := msm.VarTimeAccumulate(ctx, m, p.n, []msm.Shape{shape, shape},
+		func(space *batch.Workspace, accumulators []*group.Accumulator, job, start, end int) error {
+			pair := getNodePair(job)
+			var positiveExponents, negativeExponents [group.BlockPointCount]group.Scalar
+			defer clear(positiveExponents[:])
+			defer clear(negativeExponents[:])
+			p.evaluateExponents(positiveExponents[:end-start], negativeExponents[:end-start], pair.getNode(), start)
+			positiveRows, negativeRows := pair.evaluateRows(space, output, p.n, start, end)
+			accumulators[0].VarTimeAdd(positiveRows, positiveExponents[:end-start])
+			accumulators[1].VarTimeAdd(negativeRows, negativeExponents[:end-start])
+			return nil
+		})
+	if err != nil {
+		return nil, err
+	}
+	values := new(group.Matrix)
+	values.SetPoints(slices.Concat(sums...), ColumnCount)
+	return values, nil
+}
+
+// evaluateExponents sets the entries of exponents(node) and exponents(-node) from start on.
+func (p *Prover) evaluateExponents(positive, negative []group.Scalar, node *group.Scalar, start int) {
+	square := multiply(node, node)
+	for j := range positive {
+		coefficients := p.getExponentCoefficients(start + j)
+		// Horner's rule in node², for the even and the odd degrees in turn.
+		for degree := m; degree >= 2; degree-- {
+			term := &coefficients[degree]
+			coefficients[degree-2].Add(&coefficients[degree-2], term.Multiply(term, square))
+		}
+		even, odd := &coefficients[0], coefficients[1].Multiply(&coefficients[1], node)
+		positive[j].Add(even, odd)
+		negative[j].Subtract(even, odd)
+	}
+}
+
+// getInterpolationMatrix returns the matrix whose row k turns the result of
+// evaluateDiagonalPolynomial into D_k. Column i holds the coefficients of the
+// Lagrange polynomial of node i, divided by its denominator^(m-1).
+var getInterpolationMatrix = sync.OnceValue(func() *[2 * m][2 * m]group.Scalar {
+	var nodes []*group.Scalar
+	for index := range m {
+		node := getNodePair(index).getNode()
+		nodes = append(nodes, node, negate(node))
+	}
+	var matrix [2 * m][2 * m]group.Scalar
+	for i, node := range nodes {
+		polynomial := [2 * m]group.Scalar{*one}
+		for _, root := range slices.Concat(nodes[:i], nodes[i+1:]) {
+			// Multiply by X - root.
+			var lower group.Scalar
+			for k, coefficient := range polynomial {
+				polynomial[k].Subtract(&lower, multiply(&coefficient, root))
+				lower = coefficient
+			}
+		}
+		value := evaluatePolynomial(polynomial[:], node)
+		scale := multiply(value.Invert(&value), computePower(half, getNodePair(i/2).denominatorLog*(m-1)))
+		for k := range polynomial {
+			matrix[k][i].Multiply(&polynomial[k], scale)
+		}
+	}
+	return &matrix
+})

@@ -1,0 +1,75 @@
+package shuffle_test
+
+import (
+	"flag"
+	"testing"
+	"time"
+
+	"petrel.example/petrel/internal/crypto/cryptotest"
+	"petrel.example/petrel/internal/crypto/elgamal"
+	"petrel.example/petrel/internal/crypto/field/fieldtest"
+	"petrel.example/petrel/internal/crypto/shuffle"
+)
+
+var benchmarkRowCount = flag.Int("rows", 60000, "row count of BenchmarkCascade")
+
+// BenchmarkCascade reports the steps of the middle operator of nine.
+func BenchmarkCascade(b *testing.B) {
+	const length, position = 9, 5
+	rowCount := *benchmarkRowCount
+	c := runCascade(b, drawList(rowCount), length)
+	chain, stages := newChain(c.lists), c.proveStages()
+	stages[position-1].IsTrusted = true
+	for k, shuffler := range c.shufflers {
+		if k != position-1 {
+			shuffler.Discard()
+		}
+	}
+
+	totals := map[string]float64{}
+	measure := func(step string, run func() error) {
+		startTime, startCPU := time.Now(), fieldtest.GetCPUNanoseconds(b)
+		if err := run(); err != nil {
+			b.Fatal(err)
+		}
+		totals[step+"-ms"] += 1e3 * time.Since(startTime).Seconds()
+		totals[step+"-cpu-µs/row"] += float64(fieldtest.GetCPUNanoseconds(b)-startCPU) / 1e3 / float64(rowCount)
+	}
+	for b.Loop() {
+		pool := shuffle.NewPool(publicKey)
+		measure("1-grow", func() error { return pool.Grow(b.Context(), rowCount) })
+		shuffler := newShuffler(b, pool, rowCount)
+		measure("2-hop", func() error { shuffleList(shuffler, c.lists[0]); return nil })
+		shuffler.Discard()
+
+		shuffler = c.shufflers[position-1]
+		measure("3-precompute", func() error { return shuffler.Precompute(b.Context()) })
+		measure("4-prove", func() error { proveStage(shuffler, c.lists[position], chain, position); return nil })
+
+		// The lists and projections arrive before the proofs, and are decoded meanwhile.
+		files := []*elgamal.Columns{cryptotest.OpenColumns(c.lists[0]), cryptotest.OpenColumns(c.lists[length])}
+		for _, stage := range stages[:length-1] {
+			files = append(files, stage.A, stage.B)
+		}
+		measure("5-preload", func() error {
+			for _, file := range files {
+				if err := file.Preload(b.Context()); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+		measure("6-verify-all", func() error { return verifyStages(shuffle.NewVerifier(publicKey, chain, files[0], files[1]), stages) })
+		verifier := shuffle.NewVerifier(publicKey, chain, files[0], files[1])
+		measure("7-verify-end", func() error {
+			return verifier.VerifyStage(b.Context(), stages[length-1], stages[length-2].A, stages[length-2].B)
+		})
+		measure("8-verify-middle", func() error { return verifier.VerifyStage(b.Context(), stages[1], stages[0].A, stages[0].B) })
+		for _, file := range files {
+			file.Release()
+		}
+	}
+	for unit, total := range totals {
+		b.ReportMetric(total/float64(b.N), unit)
+	}
+}

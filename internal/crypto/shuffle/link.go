@@ -1,0 +1,111 @@
+package shuffle
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"sync"
+
+	"petrel.example/petrel/internal/crypto/batch"
+	"petrel.example/petrel/internal/crypto/bayergroth"
+	"petrel.example/petrel/internal/crypto/elgamal"
+	"petrel.example/petrel/internal/crypto/group"
+	"petrel.example/petrel/internal/crypto/msm"
+)
+
+// listFiles is either one file with a whole list, or two with the columns of its projection.
+type listFiles []*elgamal.Columns
+
+func (f listFiles) isProjected() bool { return len(f) == bayergroth.ColumnCount }
+
+// listColumns returns a reader for each column of f.
+func (f listFiles) listColumns(rowCount int) (columns []msm.ColumnReader, err error) {
+	columnCount := elgamal.ColumnCount
+	if f.isProjected() {
+		columnCount = 1
+	}
+	for _, file := range f {
+		if err := file.CheckShape(rowCount, columnCount); err != nil {
+			return nil, err
+		}
+		for j := range columnCount {
+			columns = append(columns, func(points *group.Matrix, buffer *batch.Buffer, start, end int) error {
+				return file.ReadRows(points, buffer, start, end, j, j+1)
+			})
+		}
+	}
+	return columns, nil
+}
+
+// link is one list with the stages that make claims on it. Either stage may be nil.
+type link struct {
+	files              listFiles
+	producer, consumer *openedStage
+}
+
+// checkLinks checks links concurrently, because one may be waiting for its bytes.
+// It returns the error of the first that fails.
+func (c *projectedChain) checkLinks(ctx context.Context, links []link) error {
+	failures := make([]error, len(links))
+	var checks sync.WaitGroup
+	for i, link := range links {
+		checks.Go(func() { failures[i] = c.checkLink(ctx, link) })
+	}
+	checks.Wait()
+	return cmp.Or(failures...)
+}
+
+// checkLink checks the producer's output claim and the consumer's input claim, with
+// one pass over the list if both hold.
+func (c *projectedChain) checkLink(ctx context.Context, l link) error {
+	hasOutputClaim, hasInputClaim := l.producer != nil && !l.producer.IsTrusted, l.consumer != nil && !l.consumer.IsTrusted
+	if hasOutputClaim && hasInputClaim {
+		isValid, err := c.evaluateClaim(ctx, l, bayergroth.MergeClaims(l.producer.outputClaim, l.consumer.inputClaim))
+		if err != nil || isValid {
+			return err
+		}
+	}
+	if hasOutputClaim {
+		if isValid, err := c.evaluateClaim(ctx, l, l.producer.outputClaim); !isValid {
+			return cmp.Or(err, l.producer.blame(bayergroth.ErrOutputClaim))
+		}
+	}
+	if hasInputClaim {
+		if isValid, err := c.evaluateClaim(ctx, l, l.consumer.inputClaim); !isValid {
+			return cmp.Or(err, l.consumer.blame(bayergroth.ErrInputClaim))
+		}
+	}
+	return nil
+}
+
+// evaluateClaim reports whether claim holds on the projection of the list of l. The
+// projection is linear, so for a whole list it projects the sums of the ten columns.
+func (c *projectedChain) evaluateClaim(ctx context.Context, l link, claim *bayergroth.Claim) (bool, error) {
+	columns, err := l.files.listColumns(c.RowCount)
+	if err != nil {
+		return false, err
+	}
+	sums, err := msm.VarTimeSumColumns(ctx, columns, c.RowCount, claim.GetWeights)
+	if err != nil {
+		return false, l.attributeError(err)
+	}
+	if l.files.isProjected() {
+		return claim.IsSatisfiedBy(bayergroth.Ciphertext(sums)), nil
+	}
+	return claim.IsSatisfiedBy(c.weights.projectRow(sums)), nil
+}
+
+// attributeError blames a point that does not decode on the producer. Without one, it
+// blames the consumer of a projection, who hashes encodings of its own making if it is
+// honest. The first list of a chain is no shuffler's fault.
+func (l link) attributeError(err error) error {
+	if _, isInvalid := errors.AsType[*elgamal.InvalidRowError](err); isInvalid {
+		if l.producer != nil && !l.producer.IsTrusted {
+			return l.producer.blame(err)
+		}
+		if l.producer == nil && l.files.isProjected() {
+			return l.consumer.blame(err)
+		}
+	}
+	return err
+}

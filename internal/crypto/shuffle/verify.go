@@ -1,0 +1,188 @@
+package shuffle
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"sync"
+
+	"petrel.example/petrel/internal/crypto/batch"
+	"petrel.example/petrel/internal/crypto/bayergroth"
+	"petrel.example/petrel/internal/crypto/elgamal"
+)
+
+var (
+	// ErrBrokenLink reports two neighbours that name different projections. It blames
+	// neither: Project on the list between them shows which is wrong.
+	ErrBrokenLink = errors.New("shuffle: a stage's input projection is not its predecessor's output projection")
+	// ErrIncomplete reports a verdict requested before AddStage has succeeded for every position.
+	ErrIncomplete = errors.New("shuffle: not every stage of the chain is verified")
+	// ErrEndProjection is the Cause for a stage that names a projection of the first or last list.
+	ErrEndProjection = errors.New("the projection hashes at an end of the chain are not zero")
+)
+
+// InvalidStageError reports a stage that its operator cannot have produced honestly.
+type InvalidStageError struct {
+	Position, Operator int
+	// Cause is a bayergroth.EquationError, batch.ErrInvalidEncoding for the proof, an
+	// *elgamal.InvalidRowError for a list or projection, or ErrEndProjection.
+	Cause error
+}
+
+func (e *InvalidStageError) Error() string {
+	return fmt.Sprintf("shuffle %d by operator %d is invalid: %v", e.Position, e.Operator, e.Cause)
+}
+
+func (e *InvalidStageError) Unwrap() error { return e.Cause }
+
+// Stage is one shuffler's proof, with its output projection. The caller checks the
+// sizes and content hashes of the files, and that Operator signed those hashes.
+type Stage struct {
+	Position, Operator int
+	Input, Output      Projection
+	// A and B are the columns of Output. They are unused at the last position.
+	A, B  *elgamal.Columns
+	Proof io.ReaderAt
+	// IsTrusted skips the proof, but not the links. Set it only if this process made
+	// the stage, for this chain.
+	IsTrusted bool
+}
+
+func (s Stage) blame(cause error) error {
+	return &InvalidStageError{Position: s.Position, Operator: s.Operator, Cause: cause}
+}
+
+// openedStage is a stage whose proof is valid if its two claims hold. They are nil if it is trusted.
+type openedStage struct {
+	Stage
+	inputClaim, outputClaim *bayergroth.Claim
+}
+
+// Verifier verifies the stages of one chain. It is safe for concurrent use. An error
+// that is not an *InvalidStageError blames nobody.
+type Verifier struct {
+	chain       *projectedChain
+	first, last *elgamal.Columns
+
+	mutex  sync.Mutex
+	stages map[int]*openedStage // By position.
+	// checkedCount is the number of lists on which all claims hold, out of chain.Length+1.
+	checkedCount int
+	failure      error // The first error of AddStage.
+}
+
+// NewVerifier returns a verifier for chain. first and last must be the lists whose
+// content hashes chain.ID binds.
+func NewVerifier(key *elgamal.PublicKey, chain Chain, first, last *elgamal.Columns) *Verifier {
+	return &Verifier{chain: newProjectedChain(key, chain), first: first, last: last, stages: map[int]*openedStage{}}
+}
+
+// AddStage verifies as much as stage makes possible. Calls may be concurrent and in
+// any order. A projection is checked when the stages on both of its sides are present,
+// so the error may name a neighbour, and success says nothing until Finish agrees.
+// After any error, Finish fails.
+func (v *Verifier) AddStage(ctx context.Context, stage Stage) error {
+	checkedCount, err := v.checkStage(ctx, stage)
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	if err == nil {
+		v.checkedCount += checkedCount
+	} else if v.failure == nil {
+		v.failure = err
+	}
+	return err
+}
+
+// checkStage returns the number of lists that it checked.
+func (v *Verifier) checkStage(ctx context.Context, stage Stage) (int, error) {
+	opened, err := v.openStage(ctx, stage)
+	if err != nil {
+		return 0, err
+	}
+	links, err := v.registerStage(opened)
+	if err != nil {
+		return 0, err
+	}
+	return len(links), v.chain.checkLinks(ctx, links)
+}
+
+// Finish returns nil if every stage of the chain was added and is valid.
+func (v *Verifier) Finish(context.Context) error {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	if v.failure == nil && (v.checkedCount == 0 || v.checkedCount != v.chain.Length+1) {
+		return ErrIncomplete
+	}
+	return v.failure
+}
+
+// VerifyStage verifies one stage alone, as evidence against its operator. It does not
+// count toward Finish. inputA and inputB are the columns of stage.Input, and are unused
+// at position 1. The verifier needs its first list only at that position, and its last
+// list only at the last.
+func (v *Verifier) VerifyStage(ctx context.Context, stage Stage, inputA, inputB *elgamal.Columns) error {
+	opened, err := v.openStage(ctx, stage)
+	if err != nil {
+		return err
+	}
+	return v.chain.checkLinks(ctx, []link{
+		{files: v.selectFiles(stage.Position-1, inputA, inputB), consumer: opened},
+		{files: v.selectFiles(stage.Position, stage.A, stage.B), producer: opened},
+	})
+}
+
+// openStage checks all of a stage that involves neither of its lists.
+func (v *Verifier) openStage(ctx context.Context, stage Stage) (*openedStage, error) {
+	if err := v.chain.checkPosition(stage.Position); err != nil {
+		return nil, err
+	}
+	if (stage.Position == 1 && stage.Input != Projection{}) || (stage.Position == v.chain.Length && stage.Output != Projection{}) {
+		return nil, stage.blame(ErrEndProjection)
+	}
+	if stage.IsTrusted {
+		return &openedStage{Stage: stage}, nil
+	}
+	input, output, err := bayergroth.Verify(ctx, v.chain.newStatement(stage.Position, stage.Operator, stage.Input, stage.Output), stage.Proof)
+	if _, isFalse := errors.AsType[bayergroth.EquationError](err); isFalse || errors.Is(err, batch.ErrInvalidEncoding) {
+		return nil, stage.blame(err)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return &openedStage{Stage: stage, inputClaim: input, outputClaim: output}, nil
+}
+
+// registerStage records stage, and returns the links that it completes.
+func (v *Verifier) registerStage(stage *openedStage) (links []link, err error) {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	if v.stages[stage.Position] != nil {
+		return nil, fmt.Errorf("shuffle: position %d was added twice", stage.Position)
+	}
+	v.stages[stage.Position] = stage
+	for _, index := range []int{stage.Position - 1, stage.Position} {
+		switch producer, consumer := v.stages[index], v.stages[index+1]; {
+		case index == 0 || index == v.chain.Length:
+			links = append(links, link{v.selectFiles(index, nil, nil), producer, consumer})
+		case producer == nil || consumer == nil:
+		case producer.Output != consumer.Input:
+			return nil, fmt.Errorf("%w: positions %d and %d", ErrBrokenLink, index, index+1)
+		default:
+			links = append(links, link{v.selectFiles(index, producer.A, producer.B), producer, consumer})
+		}
+	}
+	return links, nil
+}
+
+// selectFiles returns what a verifier holds of L_index: the list itself at either end
+// of the chain, and otherwise the given columns of its projection.
+func (v *Verifier) selectFiles(index int, columnA, columnB *elgamal.Columns) listFiles {
+	switch index {
+	case 0:
+		return listFiles{v.first}
+	case v.chain.Length:
+		return listFiles{v.last}
+	}
+	return listFiles{columnA, columnB}
+}
