@@ -97,6 +97,9 @@ type Settings struct {
 	MaxRoundSize  int
 	FinalRound    uint64 // 0 while the network has no end.
 	Successor     Hash
+	// IsMinSizeEnforced says that a submission with this label is never decrypted in a
+	// list below the minimum size, and has no receipt before its label has MinRoundSize.
+	IsMinSizeEnforced bool
 }
 
 // IsAfterFinalRound reports whether the network has ended before label.
@@ -125,5 +128,6 @@ func (s Settings) applyAmendment(amendment Amendment) Settings {
 	s.MaxRoundSize = cmp.Or(amendment.MaxRoundSize, s.MaxRoundSize)
 	s.FinalRound = cmp.Or(amendment.FinalRound, s.FinalRound)
 	s.Successor = cmp.Or(amendment.Successor, s.Successor)
+	s.IsMinSizeEnforced = s.IsMinSizeEnforced || amendment.IsUpgrade()
 	return s
 }

@@ -38,6 +38,8 @@ func NewConfiguration(network *Network) *Configuration {
 		OpenAdmission: network.OpenAdmission,
 		MinRoundSize:  network.MinRoundSize,
 		MaxRoundSize:  network.MaxRoundSize,
+
+		IsMinSizeEnforced: network.isMinSizeEnforcedAtGenesis(),
 	}}}
 }
 

@@ -6,8 +6,6 @@ import (
 	"slices"
 	"testing"
 
-	"pgregory.net/rapid"
-
 	"petrel.example/petrel/internal/testing/testnet"
 	"petrel.example/petrel/protocol"
 )
@@ -26,7 +24,7 @@ func TestAmendmentAppliesThreeLabelsLater(t *testing.T) {
 		Addresses: []protocol.AddressChange{{Operator: 2, PeerAddress: "moved.invalid:1"}},
 	}))
 	expected := protocol.Settings{Operators: slices.Clone(network.Operators), Issuers: []protocol.PublicKey{issuer},
-		MinRoundSize: 1, MaxRoundSize: 7, FinalRound: 8, Successor: protocol.Hash{1}}
+		MinRoundSize: 1, MaxRoundSize: 7, FinalRound: 8, Successor: protocol.Hash{1}, IsMinSizeEnforced: true}
 	expected.Operators[1].PeerAddress = "moved.invalid:1"
 	if !reflect.DeepEqual(amended.Settings(8), expected) {
 		t.Errorf("settings at label 8 are %+v, expected %+v", amended.Settings(8), expected)
@@ -106,39 +104,4 @@ func TestVerifyConfigurationDetectsChangedList(t *testing.T) {
 			t.Errorf("%s: error %v, expected ErrConfigurationMismatch", name, err)
 		}
 	}
-}
-
-// A receipt guarantees only that a submission is under the decided tips of the
-// round after its label, or of its own round if that is the final one.
-func TestReceiptedSubmissionIsSelectedExactlyOnce(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
-		network := &protocol.Network{}
-		network.MinRoundSize, network.MaxRoundSize = rapid.IntRange(1, 6).Draw(t, "min_round_size"), 100
-		finalRound := rapid.Uint64Range(4, 6).Draw(t, "final_round")
-		configuration := adoptAmendments(protocol.NewConfiguration(network), 1, protocol.Amendment{Version: 1, ExpiryRound: 1, FinalRound: finalRound})
-		candidates, selectionCounts := map[uint64][]protocol.SubmissionID{}, map[protocol.SubmissionID]int{}
-		for range rapid.IntRange(0, 30).Draw(t, "submission count") {
-			id := newID(rapid.Uint64Range(1, finalRound).Draw(t, "label"), rapid.IntRange(0, 8).Draw(t, "number"))
-			if id.Label == finalRound || rapid.Bool().Draw(t, "is sealed in its own round") {
-				candidates[id.Label] = append(candidates[id.Label], id)
-			}
-			candidates[id.Label+1], selectionCounts[id] = append(candidates[id.Label+1], id), 0
-		}
-		var inputs []protocol.SubmissionID
-		for round := uint64(1); round <= finalRound+1; round++ {
-			inputs = configuration.SelectInputSet(round, candidates[round], inputs)
-			for _, id := range inputs {
-				selectionCounts[id]++
-			}
-			isForced := round == finalRound || slices.ContainsFunc(inputs, func(id protocol.SubmissionID) bool { return id.Label < round })
-			if !slices.IsSortedFunc(inputs, protocol.SubmissionID.Compare) || (len(inputs) > 0 && len(inputs) < network.MinRoundSize && !isForced) {
-				t.Errorf("round %d has the inputs %v", round, inputs)
-			}
-		}
-		for id, count := range selectionCounts {
-			if count != 1 {
-				t.Errorf("%s was selected %d times", id, count)
-			}
-		}
-	})
 }

@@ -1,36 +1,120 @@
 package protocol
 
-import "slices"
+import (
+	"context"
+	"slices"
+
+	"petrel.example/petrel/internal/platform/parallel"
+)
+
+// NeedsPreviousDecision reports whether the input set of round depends on the decision of round-1.
+func (c *Configuration) NeedsPreviousDecision(round uint64) bool {
+	return round > 1 && c.Settings(round).IsMinSizeEnforced
+}
+
+// CandidateTips returns the sorted tips of the batches from which the round that decides
+// v selects its inputs. previous is the decision of the round before, or nil unless
+// NeedsPreviousDecision. Its tips of its own label carry over the IDs that it held back,
+// which the seals of v could omit.
+func (v Value) CandidateTips(previous *Decision) []Tip {
+	if previous == nil {
+		return v.Tips()
+	}
+	carried := slices.DeleteFunc(previous.Value.Tips(), func(tip Tip) bool { return tip.Label != previous.Round })
+	return Value{append(slices.Clip(v.Seals), Seal{Tips: carried})}.Tips()
+}
+
+// MinInputCount returns the size of the smallest list that round may decrypt, if the
+// lowest label in the list is firstLabel.
+func (c *Configuration) MinInputCount(round, firstLabel uint64) int {
+	if !c.Settings(firstLabel).IsMinSizeEnforced {
+		return 1
+	}
+	return min(c.Settings(round-1).MinRoundSize, c.Settings(round).MinRoundSize)
+}
 
 // SelectInputSet applies the input-set rule to round. candidates are the IDs
-// under the decided tips, in any order and with repeats; previous is the input
+// under Value.CandidateTips, in any order and with repeats; previous is the input
 // set of round-1. It overwrites candidates, and the sorted result shares their memory.
 //
-// The input set is the candidates minus previous. If it is smaller than
-// min_round_size and all of it can wait for the next round, it is empty instead.
-// A round after the final one is always empty.
+// The input set is the candidates minus previous and minus the reserve, which is
+// min_round_size IDs of label round. The reserve hides the late submissions of that
+// label in round+1. A set below MinInputCount is empty instead, and so is a round after
+// the final one.
 func (c *Configuration) SelectInputSet(round uint64, candidates, previous []SubmissionID) []SubmissionID {
 	settings := c.Settings(round)
 	if settings.IsAfterFinalRound(round) {
 		return nil
 	}
 	sortParallel(candidates, SubmissionID.Compare)
-	inputs := candidates[:0]
-	for _, id := range slices.Compact(candidates) {
-		for len(previous) > 0 && previous[0].Compare(id) < 0 {
-			previous = previous[1:]
+	inputs := subtractIDs(slices.Compact(candidates), previous)
+	previousLabelCount, _ := slices.BinarySearchFunc(inputs, SubmissionID{Label: round}, SubmissionID.Compare)
+	isFinal := round == settings.FinalRound
+
+	if !settings.IsMinSizeEnforced {
+		// The rule of release 0.1.0: a small set is deferred only if all of it can wait.
+		if len(inputs) < settings.MinRoundSize && previousLabelCount == 0 && !isFinal {
+			return nil
 		}
-		if len(previous) == 0 || previous[0] != id {
-			inputs = append(inputs, id)
+		return inputs
+	}
+	if settings.MinRoundSize > 1 && !isFinal {
+		inputs = subtractIDs(inputs, selectReserve(ComputeIDRoot(inputs), inputs[previousLabelCount:], settings.MinRoundSize))
+	}
+	switch {
+	case len(inputs) >= c.MinInputCount(round, round):
+		return inputs
+	case !c.Settings(round - 1).IsMinSizeEnforced:
+		// These may have receipts from before the enforcement, and cannot wait.
+		return inputs[:previousLabelCount]
+	}
+	return nil
+}
+
+// subtractIDs removes excluded from ids, in place. Both are sorted.
+func subtractIDs(ids, excluded []SubmissionID) []SubmissionID {
+	return slices.DeleteFunc(ids, func(id SubmissionID) bool {
+		for len(excluded) > 0 && excluded[0].Compare(id) < 0 {
+			excluded = excluded[1:]
 		}
+		return len(excluded) > 0 && excluded[0] == id
+	})
+}
+
+// selectReserve returns, sorted, the count members of ids with the lowest rank
+// Hash("reserve", seed, ID). seed covers all candidates, so that nobody can choose
+// IDs or arrival times that fill the reserve with one victim and known submissions.
+func selectReserve(seed Hash, ids []SubmissionID, count int) (reserve []SubmissionID) {
+	type rankedID struct {
+		rank Hash
+		id   SubmissionID
 	}
-	if len(inputs) == 0 {
+	keepLowest := func(ranked []rankedID) []rankedID {
+		slices.SortFunc(ranked, func(a, b rankedID) int { return a.rank.Compare(b.rank) })
+		return ranked[:min(len(ranked), count)]
+	}
+	blockSize := max(4096, parallel.CountBlocks(len(ids), parallel.CountWorkers(len(ids))))
+	lowestByBlock := make([][]rankedID, parallel.CountBlocks(len(ids), blockSize))
+	// Neither the context nor the callback can fail.
+	_ = parallel.ForBlocks(context.Background(), len(ids), blockSize, func(_, start, end int) error {
+		prefix := newEncoder("petrel/v1/reserve").append32(seed)
+		var lowest []rankedID
+		var maxRank *Hash // Set once count IDs are known to rank at or below it.
+		for _, id := range ids[start:end] {
+			if rank := prefix.appendID(id).sum(); maxRank == nil || rank.Compare(*maxRank) < 0 {
+				lowest = append(lowest, rankedID{rank, id})
+			}
+			if len(lowest) == 2*count {
+				lowest = keepLowest(lowest)
+				maxRank = new(lowest[count-1].rank)
+			}
+		}
+		lowestByBlock[start/blockSize] = lowest
 		return nil
+	})
+	for _, ranked := range keepLowest(slices.Concat(lowestByBlock...)) {
+		reserve = append(reserve, ranked.id)
 	}
-	// Labels sort first, so inputs[0] has label round-1 if any input has.
-	canDefer := inputs[0].Label == round && round != settings.FinalRound
-	if canDefer && len(inputs) < settings.MinRoundSize {
-		return nil
-	}
-	return inputs
+	slices.SortFunc(reserve, SubmissionID.Compare)
+	return reserve
 }

@@ -18,8 +18,8 @@ const (
 	HeaderFile = "header.json"
 	// RecordsFile holds TranscriptRecords.Encode.
 	RecordsFile = "records.json"
-	// BatchesFile holds one AppendBatchRecord for each batch under the decided
-	// tips, in any order.
+	// BatchesFile holds one AppendBatchRecord for each batch under
+	// Value.CandidateTips, in any order.
 	BatchesFile = "batches.bin"
 	// PreviousInputsFile is the InputsFile of the previous round; empty in round 1.
 	PreviousInputsFile = "previous-inputs.bin"
@@ -56,21 +56,23 @@ func ParseSignedHeader(text []byte) (SignedHeader, error) {
 
 // TranscriptRecords are the signed records from which a round's header follows.
 type TranscriptRecords struct {
-	Version        int                `json:"version"`
-	PreviousHeader *SignedHeader      `json:"previous_header,omitempty"` // Nil in round 1.
-	Amendments     []AdoptedAmendment `json:"amendments,omitempty"`      // Those of earlier rounds.
-	Decision       Decision           `json:"decision"`
-	Shuffles       []ShuffleV1        `json:"shuffles,omitempty"` // In chain order; none in an empty round.
-	Shares         []ShareV1          `json:"shares,omitempty"`   // Exactly a quorum, by operator; none in an empty round.
-	Mix            Mix                `json:"mix,omitzero"`       // Zero in an empty round and in format 1.
+	Version        int           `json:"version"`
+	PreviousHeader *SignedHeader `json:"previous_header,omitempty"` // Nil in round 1.
+	// PreviousDecision is nil unless Configuration.NeedsPreviousDecision.
+	PreviousDecision *Decision          `json:"previous_decision,omitempty"`
+	Amendments       []AdoptedAmendment `json:"amendments,omitempty"` // Those of earlier rounds.
+	Decision         Decision           `json:"decision"`
+	Shuffles         []ShuffleV1        `json:"shuffles,omitempty"` // In chain order; none in an empty round.
+	Shares           []ShareV1          `json:"shares,omitempty"`   // Exactly a quorum, by operator; none in an empty round.
+	Mix              Mix                `json:"mix,omitzero"`       // Zero in an empty round and in format 1.
 }
 
 // NewTranscriptRecords returns the records of the round of decision. c must
 // include the amendments of all earlier rounds.
-func (c *Configuration) NewTranscriptRecords(previousHeader *SignedHeader, decision Decision, shuffles []ShuffleV1, shares []ShareV1) TranscriptRecords {
+func (c *Configuration) NewTranscriptRecords(previousHeader *SignedHeader, previousDecision *Decision, decision Decision, shuffles []ShuffleV1, shares []ShareV1) TranscriptRecords {
 	shares = slices.Clone(shares)
 	slices.SortFunc(shares, func(a, b ShareV1) int { return cmp.Compare(a.Operator, b.Operator) })
-	return TranscriptRecords{TranscriptVersion, previousHeader, c.Amendments(decision.Round - 1), decision, shuffles, shares, Mix{}}
+	return TranscriptRecords{TranscriptVersion, previousHeader, previousDecision, c.Amendments(decision.Round - 1), decision, shuffles, shares, Mix{}}
 }
 
 // Encode returns the content of RecordsFile.

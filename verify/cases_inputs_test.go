@@ -1,6 +1,7 @@
 package verify_test
 
 import (
+	"fmt"
 	"slices"
 
 	"petrel.example/petrel/internal/testing/testnet"
@@ -121,9 +122,11 @@ func (c *transcriptCases) addAmendedCases() {
 	runRound := func(previous *testnet.Transcript, batches ...testnet.Batch) *testnet.Transcript {
 		return n.NewTranscript(testnet.RoundPlan{Previous: previous, Batches: batches, Shufflers: testnet.ListOperators(n.Quorum())})
 	}
-	createBatch := func(label uint64) testnet.Batch {
-		submissions := n.GenerateSubmissions(label, 1)
-		submissions[0].Authorize(n.ID, issuerKey)
+	createBatch := func(label uint64, count int) testnet.Batch {
+		submissions := n.GenerateSubmissions(label, count)
+		for _, submission := range submissions {
+			submission.Authorize(n.ID, issuerKey)
+		}
 		return n.NewBatch(1, submissions)
 	}
 	unknownIssuer, wrongInputSet := expectFailure(verify.ClassSubmissionIssuer), expectFailure(verify.ClassInputSet)
@@ -132,22 +135,51 @@ func (c *transcriptCases) addAmendedCases() {
 	c.addValidCase("one amendment adopted and one skipped", round1)
 	round2 := n.NewTranscript(testnet.RoundPlan{Previous: round1, Amendments: []protocol.Amendment{amendment}})
 	c.addValidCase("replayed amendment skipped", round2)
-	c.addWholeCase("added issuer before its first label", runRound(round2, createBatch(3)), unknownIssuer, "unknown or revoked")
+	c.addWholeCase("added issuer before its first label", runRound(round2, createBatch(3, 1)), unknownIssuer, "unknown or revoked")
 	round3 := runRound(round2)
-	c.addValidCase("each issuer at its own label", runRound(round3, n.NewBatch(1, n.GenerateSubmissions(3, 1)), createBatch(4)))
-	c.addWholeCase("revoked issuer", runRound(round3, n.NewBatch(1, n.GenerateSubmissions(4, 2))), unknownIssuer, "unknown or revoked")
+	c.addValidCase("each issuer at its own label", runRound(round3, n.NewBatch(1, n.GenerateSubmissions(3, 1)), createBatch(4, 3)))
+	c.addWholeCase("revoked issuer", runRound(round3, n.NewBatch(1, n.GenerateSubmissions(4, 3))), unknownIssuer, "unknown or revoked")
 
-	deferred := createBatch(4)
-	round4 := runRound(round3, deferred)
-	c.addValidCase("input deferred below min_round_size", round4)
-	c.addWholeCase("input published below min_round_size", replaceInputs(round4.Clone(), deferred.Submissions), wrongInputSet, "the decision gives 0")
-	round5 := runRound(round4, deferred)
-	c.addValidCase("deferred input published", round5)
-	c.addWholeCase("input deferred twice", replaceInputs(round5.Clone(), nil), wrongInputSet, "the decision gives 1")
-	round6 := runRound(round5, createBatch(6))
-	c.addValidCase("final round below min_round_size", round6)
-	late := createBatch(6)
+	label4 := createBatch(4, 4)
+	round4 := runRound(round3, label4)
+	c.addSizedCase("reserve held back", round4, 2)
+	c.addWholeCase("reserve not held back", replaceInputs(round4.Clone(), c.sortSubmissions(label4.Submissions)), wrongInputSet, "the decision gives 2")
+	round5 := runRound(round4, createBatch(5, 1))
+	c.addWholeCase("another reserve held back", replaceInputs(round4.Clone(), round5.GetInputs()), wrongInputSet, "input root is not that of the decided inputs")
+	c.addSizedCase("reserve carried by the previous decision alone", round5, 2)
+	c.addPreviousDecisionCases(round5)
+	round6 := runRound(round5)
+	c.addSizedCase("input expired below min_round_size", round6, 0)
+	c.addWholeCase("input published below min_round_size", replaceInputs(round6.Clone(), round6.Batches[0].Submissions), wrongInputSet, "the decision gives 0")
+	c.addSizedCase("final round without a reserve", runRound(round5, createBatch(6, 1)), 2)
+	late := createBatch(6, 2)
 	round7 := runRound(round6, late)
-	c.addValidCase("empty round after the final round", round7)
-	c.addWholeCase("input published after the final round", replaceInputs(round7.Clone(), late.Submissions), wrongInputSet, "the decision gives 0")
+	c.addSizedCase("empty round after the final round", round7, 0)
+	c.addWholeCase("input published after the final round", replaceInputs(round7.Clone(), c.sortSubmissions(late.Submissions)), wrongInputSet, "the decision gives 0")
+}
+
+// addSizedCase adds a valid case. The fixture selects its inputs with the rule under
+// test, so this panics unless it has inputCount.
+func (c *transcriptCases) addSizedCase(name string, transcript *testnet.Transcript, inputCount int) {
+	if transcript.Header.InputCount != inputCount {
+		panic(fmt.Sprintf("%s: %d inputs, expected %d", name, transcript.Header.InputCount, inputCount))
+	}
+	c.addValidCase(name, transcript)
+}
+
+// addPreviousDecisionCases alters valid, whose last batch is only under the previous decision.
+func (c *transcriptCases) addPreviousDecisionCases(valid *testnet.Transcript) {
+	addCase := func(name string, class verify.Class, message string, mutate func(*testnet.Transcript)) {
+		transcript := valid.Clone()
+		mutate(transcript)
+		c.addWholeCase(name, transcript, expectFailure(class), message)
+	}
+	addCase("previous decision missing", verify.ClassDecision, "the previous decision is missing", func(t *testnet.Transcript) { t.Records.PreviousDecision = nil })
+	addCase("previous decision of another round", verify.ClassDecision, "the previous decision is for round 5", func(t *testnet.Transcript) {
+		t.Records.PreviousDecision = &t.Records.Decision
+	})
+	addCase("previous decision without a quorum", verify.ClassDecision, "previous decision: commits", func(t *testnet.Transcript) {
+		t.Records.PreviousDecision.Commits = t.Records.PreviousDecision.Commits[1:]
+	})
+	addCase("batch of the previous decision missing", verify.ClassBatches, "missing batch", func(t *testnet.Transcript) { t.SetBatches(t.Batches[:len(t.Batches)-1]) })
 }

@@ -15,8 +15,34 @@ import (
 // submissionBlockSize is the number of submissions that are read and checked together.
 const submissionBlockSize = 4096
 
-// checkInputSet recomputes the input set from the decision.
+// checkPreviousDecision checks that the records hold a valid decision of the previous
+// round exactly if the input-set rule needs it.
+func (c *transcriptCheck) checkPreviousDecision() error {
+	location, round, previous := c.locateStage(StageAgreement), c.header.Round, c.records.PreviousDecision
+	isNeeded := c.configuration.NeedsPreviousDecision(round)
+	switch {
+	case c.records.Version == 1 && c.configuration.Settings(round).IsMinSizeEnforced:
+		return location.newFailure(ClassFormat, "transcript version 1 in a round that enforces min_round_size")
+	case previous == nil && isNeeded:
+		return location.newFailure(ClassDecision, "the previous decision is missing")
+	case previous == nil:
+		return nil
+	case !isNeeded:
+		return location.newFailure(ClassDecision, "the records have an unexpected previous decision")
+	case previous.Round != round-1:
+		return location.newFailure(ClassDecision, "the previous decision is for round %d", previous.Round)
+	}
+	if err := previous.Verify(c.network); err != nil {
+		return location.newFailure(ClassDecision, "previous decision: %w", err)
+	}
+	return nil
+}
+
+// checkInputSet recomputes the input set from the decisions.
 func (c *transcriptCheck) checkInputSet() error {
+	if err := c.checkPreviousDecision(); err != nil {
+		return err
+	}
 	candidates, err := c.readDecidedIDs()
 	if err != nil {
 		return err
@@ -39,7 +65,7 @@ func (c *transcriptCheck) checkInputSet() error {
 	return nil
 }
 
-// readDecidedIDs checks that the batches file holds exactly the decided tips and
+// readDecidedIDs checks that the batches file holds exactly the candidate tips and
 // their ancestors, and returns the IDs in them.
 func (c *transcriptCheck) readDecidedIDs() ([]protocol.SubmissionID, error) {
 	location := c.locateStage(StageInputs)
@@ -69,7 +95,7 @@ func (c *transcriptCheck) readDecidedIDs() ([]protocol.SubmissionID, error) {
 func (c *transcriptCheck) checkLanes(headers map[protocol.Tip]protocol.BatchHeader) error {
 	location := c.locateStage(StageInputs)
 	isReached := map[protocol.Tip]bool{}
-	for _, tip := range c.records.Decision.Value.Tips() {
+	for _, tip := range c.records.Decision.Value.CandidateTips(c.records.PreviousDecision) {
 		for !isReached[tip] {
 			header, isPresent := headers[tip]
 			if !isPresent {

@@ -33,21 +33,23 @@ type transcriptResult struct {
 type transcriptVectors = vectorfile.File[transcriptInput, transcriptResult]
 
 func TestTranscriptVectors(t *testing.T) {
-	vectorfile.RunCases(t, "transcripts.json", addTranscriptCases, func(file *transcriptVectors, input transcriptInput) (transcriptResult, error) {
-		directory := fstest.MapFS{}
-		if input.Base != "" {
-			directory = newDirectory(file.GetInput(input.Base).Files)
-		}
-		maps.DeleteFunc(directory, func(name string, _ *fstest.MapFile) bool { return slices.Contains(input.Removed, name) })
-		maps.Copy(directory, newDirectory(input.Files))
-		report, err := verify.Transcript(context.Background(), file.Network, directory)
-		if failure, isFailure := errors.AsType[*verify.Failure](err); isFailure {
-			return transcriptResult{Class: failure.Class, Position: failure.Position, Operator: failure.Operator}, err
-		} else if err != nil {
-			return transcriptResult{}, err
-		}
-		return transcriptResult{HeaderHash: report.Header.HeaderHash}, nil
-	})
+	vectorfile.RunCases(t, "transcripts.json", addTranscriptCases, evaluateTranscript)
+}
+
+func evaluateTranscript(file *transcriptVectors, input transcriptInput) (transcriptResult, error) {
+	directory := fstest.MapFS{}
+	if input.Base != "" {
+		directory = newDirectory(file.GetInput(input.Base).Files)
+	}
+	maps.DeleteFunc(directory, func(name string, _ *fstest.MapFile) bool { return slices.Contains(input.Removed, name) })
+	maps.Copy(directory, newDirectory(input.Files))
+	report, err := verify.Transcript(context.Background(), file.Network, directory)
+	if failure, isFailure := errors.AsType[*verify.Failure](err); isFailure {
+		return transcriptResult{Class: failure.Class, Position: failure.Position, Operator: failure.Operator}, err
+	} else if err != nil {
+		return transcriptResult{}, err
+	}
+	return transcriptResult{HeaderHash: report.Header.HeaderHash}, nil
 }
 
 func newDirectory(files map[string][]byte) fstest.MapFS {

@@ -15,6 +15,7 @@ func describeChanges(amendment protocol.Amendment) string {
 			fmt.Fprintf(&text, "  "+format+"\n", arguments...)
 		}
 	}
+	addLine(amendment.IsUpgrade(), "never decrypt fewer than min_round_size inputs (upgrade from release 0.1.0)")
 	for _, issuer := range amendment.AddIssuers {
 		addLine(true, "add issuer %s", issuer)
 	}

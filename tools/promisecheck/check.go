@@ -82,8 +82,8 @@ func (r *record) checkContent(number int) {
 	if !c.isSorted {
 		r.addViolation("P6", "the outputs of round %d are not sorted", number)
 	}
-	if count := len(c.inputs); count > 0 && count < r.network.MinRoundSize && c.inputs[0].getLabel() == number {
-		r.addViolation("P6", "round %d has %d inputs, below min_round_size, and did not defer them", number, count)
+	if count := len(c.inputs); count > 0 && count < r.network.MinRoundSize {
+		r.addViolation("P6", "round %d has %d inputs, below min_round_size", number, count)
 	}
 }
 

@@ -105,7 +105,7 @@ func TestBrokenRecordNamesItsPromise(t *testing.T) {
 			r.rounds[1].attempts = []attempt{{operator: 1, status: statusTimeout, start: cutoff, end: cutoff.Add(requestTimeout)}}
 		}},
 		{"unsorted outputs", "P6", func(r *record) { r.rounds[1].content.isSorted = false }},
-		{"small round not deferred", "P6", func(r *record) { r.network.MinRoundSize = 2 }},
+		{"small round", "P6", func(r *record) { r.network.MinRoundSize = 2 }},
 		{"published before the cutoff", "P6", func(r *record) { r.rounds[2].headerTimes[1] = cutoff }},
 		{"expired but published", "lookup", func(r *record) { r.lookups = []lookup{{1, 0, carriedID, "expired"}} }},
 		{"published in another round", "lookup", func(r *record) { r.lookups = []lookup{{1, 1, carriedID, "published"}} }},

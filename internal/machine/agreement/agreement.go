@@ -112,6 +112,9 @@ func (m *Machine) Finish(round uint64) {
 	}
 	m.finishedRound = round
 	m.env.Put(finishedKey, round)
+	if _, isDecided := m.findDecision(round); !isDecided {
+		m.nextSummaryAt = 0 // Peers answer with the decision.
+	}
 	for len(m.instances) > 0 && m.instances[0].Round <= round {
 		m.closeInstance(m.instances[0].Round)
 	}

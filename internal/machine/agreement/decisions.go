@@ -93,7 +93,8 @@ func (m *Machine) findDecision(round uint64) (int, bool) {
 
 func (m *Machine) receiveDecision(decision *protocol.Decision) {
 	known, knownDigest := m.GetDecision(decision.Round)
-	if known == nil && !m.isTracked(decision.Round) || known != nil && m.fork != nil {
+	// The input set of the round after the finished one depends on the finished round's decision.
+	if known == nil && !m.isTracked(decision.Round) && decision.Round != m.finishedRound || known != nil && m.fork != nil {
 		return
 	}
 	digest := decision.Value.Digest()
@@ -150,7 +151,7 @@ func (m *Machine) answerSummary(sender int, summary Summary) {
 	}
 	for _, decision := range m.decisions {
 		index := slices.IndexFunc(summary.Decisions, func(d DecidedDigest) bool { return d.Round == decision.Round })
-		isMissing := index < 0 && decision.Round > max(summary.FinishedRound, m.finishedRound)
+		isMissing := index < 0 && decision.Round >= max(summary.FinishedRound, m.finishedRound)
 		isDifferent := index >= 0 && summary.Decisions[index].Digest != decision.digest
 		if isMissing || isDifferent {
 			m.env.Send(sender, Decided{*decision.Decision})

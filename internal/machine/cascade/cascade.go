@@ -66,11 +66,11 @@ func (c *Cascade) Propose(number uint64, root protocol.Hash, rowCount int) {
 	}
 }
 
-// Decide fixes a round's input set.
-func (c *Cascade) Decide(number uint64, root protocol.Hash, rowCount int) {
+// Decide fixes a round's input set. The gate stays closed if rowCount is below minRowCount.
+func (c *Cascade) Decide(number uint64, root protocol.Hash, rowCount, minRowCount int) {
 	c.Propose(number, root, rowCount)
 	if r := c.findRound(number); r != nil && !r.isDecided {
-		r.isDecided = true
+		r.isDecided, r.minRowCount = true, minRowCount
 		if rowCount == 0 {
 			// Nothing is decrypted, and both trees are empty.
 			r.hasOutput, r.outputRoot = true, root

@@ -76,7 +76,7 @@ func (c *cluster) stopOperator(operator int) {
 
 func (c *cluster) decideInput() {
 	for _, n := range c.nodes {
-		n.scheduleStep(0, func() { n.Decide(testRound, inputRoot, testRowCount); n.Release(testRound) })
+		n.scheduleStep(0, func() { n.Decide(testRound, inputRoot, testRowCount, 1); n.Release(testRound) })
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 var (
 	errHalted      = errors.New("two decisions were seen for one round")
 	errUndecided   = errors.New("the input set is not decided")
+	errTooSmall    = errors.New("the input set is smaller than min_round_size")
 	errUnverified  = errors.New("this operator has not verified the chain")
 	errNotReleased = errors.New("the release rule does not hold yet")
 )
@@ -28,6 +29,8 @@ func (r *round) openGate(last *stage) (GatedList, error) {
 		return GatedList{}, errHalted
 	case !r.isDecided:
 		return GatedList{}, errUndecided
+	case r.input.RowCount < r.minRowCount:
+		return GatedList{}, errTooSmall
 	case !last.isVerified:
 		return GatedList{}, errUnverified
 	case !r.isReleased:

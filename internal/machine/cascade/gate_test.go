@@ -42,6 +42,7 @@ func TestGateNeedsEveryCondition(t *testing.T) {
 		"open":        {func(*round) {}, nil},
 		"halted":      {func(r *round) { r.isHalted = true }, errHalted},
 		"undecided":   {func(r *round) { r.isDecided = false }, errUndecided},
+		"too small":   {func(r *round) { r.minRowCount = testRowCount + 1 }, errTooSmall},
 		"unverified":  {func(r *round) { r.stages[4].isVerified = false }, errUnverified},
 		"unreleased":  {func(r *round) { r.isReleased = false }, errNotReleased},
 		"other root":  {func(r *round) { r.input.InputRoot[0]++ }, protocol.ErrBrokenLink},
@@ -50,7 +51,7 @@ func TestGateNeedsEveryCondition(t *testing.T) {
 		"repeated":    {func(r *round) { r.stages[4].Operator = 2 }, protocol.ErrRepeatedShuffler},
 	} {
 		n := newCluster(t).nodes[0]
-		n.Decide(testRound, inputRoot, testRowCount)
+		n.Decide(testRound, inputRoot, testRowCount, 1)
 		n.HandleMessage(2, newChainRecords(decidedInput, 2, 3, 4, 5, 6))
 		r := n.rounds[0]
 		r.input, r.isReleased = decidedInput, true
@@ -94,7 +95,7 @@ func TestPeersCannotRequestDecryption(t *testing.T) {
 		}
 		n.HandleMessage(2, test.records)
 		if n.Propose(testRound, inputRoot, testRowCount); !test.isUndecided {
-			n.Decide(testRound, inputRoot, testRowCount)
+			n.Decide(testRound, inputRoot, testRowCount, 1)
 		}
 		n.Release(testRound)
 		c.runUntil(never, func() bool { return c.now > time.Minute })

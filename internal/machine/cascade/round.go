@@ -13,8 +13,9 @@ type round struct {
 	*Cascade
 	number uint64
 
-	isDecided  bool
-	isReleased bool
+	minRowCount int
+	isDecided   bool
+	isReleased  bool
 
 	stages        []*stage // Parents precede their children.
 	stagesByID    map[protocol.Hash]*stage

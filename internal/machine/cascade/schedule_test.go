@@ -114,7 +114,7 @@ func TestInvalidShareIsReplaced(t *testing.T) {
 func TestOnlyOldestRoundRuns(t *testing.T) {
 	n := newCluster(t).nodes[0]
 	for number := range uint64(50) {
-		n.Decide(number+1, inputRoot, testRowCount)
+		n.Decide(number+1, inputRoot, testRowCount, 1)
 	}
 	n.jobs = n.env.TakeEffects().Jobs
 	if actual := countJobs[OpenInput](n); actual != 1 {

@@ -68,10 +68,10 @@ func (m *Machine) handleAckRequest(sender int, request AckRequest) {
 	}
 }
 
-// sendAck acks held to recipient, which may be this operator, if the quota and
-// the window allow it. It is the only function that signs an ack.
+// sendAck acks held to recipient, which may be this operator, if the quota, the
+// window and the minimum allow it. It is the only function that signs an ack.
 func (m *Machine) sendAck(recipient int, held *batch) {
-	if held.Endorser != m.env.Self || !m.getWindow().CanAck(held.tip.Label, m.env.Wall) {
+	if held.Endorser != m.env.Self || !m.getWindow().CanAck(held.tip.Label, m.env.Wall) || !m.hasMinimum(held.tip.Label) {
 		return
 	}
 	if held.ack == nil {

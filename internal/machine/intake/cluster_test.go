@@ -144,10 +144,12 @@ func (c *cluster) applyEffects(n *node, effects machine.Effects) {
 		case SendBatches:
 			for _, hash := range job.Hashes {
 				var record headerRecord
-				if err := machine.Decode(n.disk[formatKey(headerPrefix, protocol.Tip{Label: job.Label, Hash: hash})], &record); err != nil {
+				tip := protocol.Tip{Label: job.Label, Hash: hash}
+				if err := machine.Decode(n.disk[formatKey(headerPrefix, tip)], &record); err != nil {
 					c.t.Fatalf("operator %d sends a batch that is not on its disk: %v", n.env.Self, err)
 				}
-				c.sendContent(n.env.Self, job.Recipient, BatchVerified{Sender: n.env.Self, Batch: record.Batch})
+				ids := stripHead(n.disk[formatKey(idsPrefix, tip)], protocol.SubmissionIDSize)
+				c.sendContent(n.env.Self, job.Recipient, BatchVerified{Sender: n.env.Self, Batch: record.Batch, IDs: ids})
 			}
 		}
 	}

@@ -66,6 +66,9 @@ func (m *Machine) HandleResult(result machine.Result) {
 // Tick implements machine.Machine.
 func (m *Machine) Tick() {
 	m.reportWindow()
+	for label := range m.labels {
+		m.hasMinimum(label) // Releases the IDs that Restore has loaded.
+	}
 	if m.env.Uptime >= m.nextGossipTime {
 		m.gossipTips()
 	}
@@ -104,6 +107,7 @@ func (m *Machine) storeBatch(verified BatchVerified) {
 	}
 	m.env.Start(IndexBatch{Header: header, IDs: verified.IDs, Body: verified.Body})
 
+	label.minimum.addStored(tip.Hash, verified.IDs)
 	stored := &batch{headerRecord: headerRecord{Batch: verified.Batch, StorageAccount: account}, tip: tip}
 	for _, held := range label.insertBatch(stored) {
 		isParentAckable := held.parent == nil || held.parent.Endorser == m.env.Self
@@ -113,9 +117,15 @@ func (m *Machine) storeBatch(verified BatchVerified) {
 		if held != stored {
 			m.storeHeader(held)
 		}
-		m.sendAck(held.Batch.Header.Source, held)
+		label.unacked = append(label.unacked, held)
 	}
 	m.storeHeader(stored)
+	if m.hasMinimum(tip.Label) {
+		for _, held := range label.unacked {
+			m.sendAck(held.Batch.Header.Source, held)
+		}
+		label.unacked = nil
+	}
 	m.continueFetch(label, stored, verified.Sender)
 }
 

@@ -59,7 +59,7 @@ type BuildInputSet struct {
 	Digest protocol.Hash // The digest of the value.
 	// PreviousRoot is the decided input root of Round-1. Round 1 ignores it.
 	PreviousRoot protocol.Hash
-	// Batches holds each batch under the value's tips once.
+	// Batches holds each batch under the value's candidate tips once.
 	Batches       []protocol.BatchHeader
 	Configuration *protocol.Configuration
 }
@@ -70,6 +70,17 @@ type InputSetBuilt struct {
 	Digest protocol.Hash
 	Root   protocol.Hash
 	Count  int
+	// FirstLabel is the lowest label in the set, or Round if the set is empty.
+	FirstLabel uint64
+}
+
+// NewResult returns the result for the sorted input set ids with root.
+func (j BuildInputSet) NewResult(ids []protocol.SubmissionID, root protocol.Hash) InputSetBuilt {
+	built := InputSetBuilt{Round: j.Round, Digest: j.Digest, Root: root, Count: len(ids), FirstLabel: j.Round}
+	if len(ids) > 0 {
+		built.FirstLabel = ids[0].Label
+	}
+	return built
 }
 
 // Lane is the hash chain of the batches that one process creates for one label.

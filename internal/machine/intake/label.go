@@ -55,6 +55,10 @@ type labelState struct {
 	endorsedTips tipSet
 	ackableTips  tipSet
 
+	minimum minimumState
+	// unacked lists the ackable batches whose first ack waits for the minimum.
+	unacked []*batch
+
 	storedCounts   map[quotaKey]int
 	endorsedCounts map[quotaKey]endorsedCount
 	// isExceeded marks the peers that gossiped more of a source than an honest one acks.
@@ -78,6 +82,7 @@ func newLabelState() *labelState {
 		storedTips:     tipSet{},
 		endorsedTips:   tipSet{},
 		ackableTips:    tipSet{},
+		minimum:        newMinimumState(),
 		storedCounts:   map[quotaKey]int{},
 		endorsedCounts: map[quotaKey]endorsedCount{},
 		isExceeded:     map[quotaKey]bool{},

@@ -126,5 +126,6 @@ func (l *labelState) addEndorsed(held *batch, self int) {
 	l.endorsedTips.extend(held)
 	if held.Endorser == self {
 		l.ackableTips.extend(held)
+		l.minimum.addAckable(held.tip.Hash)
 	}
 }

@@ -1,6 +1,8 @@
 package intake
 
 import (
+	"bytes"
+	"encoding/binary"
 	"fmt"
 	"strings"
 
@@ -40,6 +42,9 @@ func (m *Machine) Restore(key string, value []byte) error {
 	if key == progressKey {
 		return machine.Decode(value, &m.progress)
 	}
+	if strings.HasPrefix(key, idsPrefix) {
+		return m.restoreIDs(key, value)
+	}
 	if !strings.HasPrefix(key, headerPrefix) {
 		return nil
 	}
@@ -56,6 +61,25 @@ func (m *Machine) Restore(key string, value []byte) error {
 	}
 	return nil
 }
+
+func (m *Machine) restoreIDs(key string, value []byte) error {
+	hash, err := parseKeyHash(key)
+	if ids := stripHead(value, protocol.SubmissionIDSize); err == nil && len(ids) > 0 {
+		label := binary.BigEndian.Uint64(ids)
+		m.getOrCreateLabel(label).minimum.addStored(hash, bytes.Clone(ids))
+	}
+	return err
+}
+
+// parseKeyHash returns the batch hash in a result of formatKey.
+func parseKeyHash(key string) (hash protocol.Hash, err error) {
+	err = hash.UnmarshalText([]byte(key[strings.LastIndexByte(key, '/')+1:]))
+	return hash, err
+}
+
+// stripHead returns the content of a CBOR byte string of whole records, whose head is
+// shorter than recordSize. It saves the copy that decoding makes.
+func stripHead(value []byte, recordSize int) []byte { return value[len(value)%recordSize:] }
 
 // Records is read access to the store that holds the machine's writes.
 type Records interface {
@@ -99,15 +123,12 @@ func GetShard(tip protocol.Tip) int { return int(tip.Hash[0] >> 4) }
 // ScanBodies calls visit for each stored batch of label in shard. body is valid
 // only during the call.
 func ScanBodies(records Records, label uint64, shard int, visit func(tip protocol.Tip, body []byte) error) error {
-	labelPrefix := machine.FormatRoundKey(bodyPrefix, label)
-	return records.Scan(fmt.Sprintf("%s%x", labelPrefix, shard), func(key string, value []byte) error {
-		tip := protocol.Tip{Label: label}
-		if err := tip.Hash.UnmarshalText([]byte(key[len(labelPrefix):])); err != nil {
+	return records.Scan(fmt.Sprintf("%s%x", machine.FormatRoundKey(bodyPrefix, label), shard), func(key string, value []byte) error {
+		hash, err := parseKeyHash(key)
+		if err != nil {
 			return err
 		}
-		// value is a CBOR byte string, whose head is shorter than a submission.
-		// Skipping the head saves the copy that decoding makes.
-		return visit(tip, value[len(value)%protocol.SubmissionSize:])
+		return visit(protocol.Tip{Label: label, Hash: hash}, stripHead(value, protocol.SubmissionSize))
 	})
 }
 

@@ -51,6 +51,14 @@ func (w Window) CanAck(label uint64, now time.Time) bool {
 	return w.CanStore(label) && !w.IsExpired(label, now) && !now.Before(w.GetOpenTime(label))
 }
 
+// GetMinAckCount returns the number of distinct IDs that label needs before it is acked.
+func (w Window) GetMinAckCount(label uint64) int {
+	if settings := w.Configuration.Settings(label); settings.IsMinSizeEnforced {
+		return settings.MinRoundSize
+	}
+	return 1
+}
+
 // getFirstRetainedLabel keeps both labels of publishedRound, which slower peers may still fetch.
 func getFirstRetainedLabel(publishedRound uint64) uint64 {
 	return max(publishedRound, 2) - 1

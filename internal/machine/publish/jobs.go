@@ -4,9 +4,10 @@ import "petrel.example/petrel/protocol"
 
 // Inputs is a round's decided input set.
 type Inputs struct {
-	Decision protocol.Decision
-	Root     protocol.Hash
-	Count    int
+	Decision         protocol.Decision
+	PreviousDecision *protocol.Decision // Nil unless the input set depends on it.
+	Root             protocol.Hash
+	Count            int
 }
 
 // Draft is the part of a transcript that is known before the cascade ends.

@@ -195,6 +195,7 @@ func (r *Replica) Tick() {
 	r.witness.Tick()
 	r.agreement.Tick()
 	r.publisher.Tick()
+	r.approveUpgrade()
 	r.amendments.tick()
 	r.advance()
 	if r.isRunning {

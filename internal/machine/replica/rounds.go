@@ -126,6 +126,10 @@ func (r *Replica) closeFinalLabel(closedRound uint64) (lastRound uint64) {
 // decision or else from its proposal, and gives it to the cascade.
 func (r *Replica) advanceInputSet() {
 	round := r.inputRound + 1
+	previous, isKnown := r.getPreviousDecision(round)
+	if !isKnown {
+		return
+	}
 	decision, digest := r.agreement.GetDecision(round)
 	var value *protocol.Value
 	if decision != nil {
@@ -137,7 +141,7 @@ func (r *Replica) advanceInputSet() {
 		return
 	}
 	if r.build.Round != round || r.build.Digest != digest {
-		r.startBuild(round, digest, value.Tips())
+		r.startBuild(round, digest, value.CandidateTips(previous), decision != nil)
 		return
 	}
 	if !r.build.isDone {
@@ -153,16 +157,30 @@ func (r *Replica) advanceInputSet() {
 	r.inputRound, r.inputRoot = round, r.build.Root
 	r.inputCounts[round] = r.build.Count
 	r.release.Decide(round, r.build.Root)
-	r.cascade.Decide(round, r.build.Root, r.build.Count)
-	r.publisher.Decide(round, publish.Inputs{Decision: *decision, Root: r.build.Root, Count: r.build.Count})
+	r.cascade.Decide(round, r.build.Root, r.build.Count, r.env.Configuration.MinInputCount(round, r.build.FirstLabel))
+	r.publisher.Decide(round, publish.Inputs{Decision: *decision, PreviousDecision: previous, Root: r.build.Root, Count: r.build.Count})
 }
 
-func (r *Replica) startBuild(round uint64, digest protocol.Hash, tips []protocol.Tip) {
+// getPreviousDecision returns the decision of round-1, or nil if the input set of round
+// does not depend on it. An operator that has caught up by headers gets that decision
+// from a peer's agreement machine, and fetches its batches here.
+func (r *Replica) getPreviousDecision(round uint64) (previous *protocol.Decision, isKnown bool) {
+	if !r.env.Configuration.NeedsPreviousDecision(round) {
+		return nil, true
+	}
+	previous, _ = r.agreement.GetDecision(round - 1)
+	if previous != nil && r.fetchedRound < previous.Round {
+		r.fetchedRound = previous.Round
+		r.intake.FetchCertified(protocol.Value{}.CandidateTips(previous))
+	}
+	return previous, previous != nil
+}
+
+func (r *Replica) startBuild(round uint64, digest protocol.Hash, tips []protocol.Tip, isDecided bool) {
 	if r.intake.AreHeld(tips) {
 		r.build = inputSetBuild{InputSetBuilt: intake.InputSetBuilt{Round: round, Digest: digest}}
 		r.env.Start(r.intake.NewBuildInputSet(round, digest, r.inputRoot, tips))
-	} else if r.fetchedRound != round {
-		// Agreement offers only held proposals, so these are the tips of the decision.
+	} else if isDecided && r.fetchedRound != round {
 		r.fetchedRound = round
 		r.intake.FetchCertified(tips)
 	}

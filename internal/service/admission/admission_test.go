@@ -160,6 +160,18 @@ func TestRefusalsStoreNothing(t *testing.T) {
 	}
 }
 
+func TestSmallLabelIsRefusedUntilItReachesMinimum(t *testing.T) {
+	c := newCluster(t, 3, func(proposal *protocol.NetworkProposal) { proposal.MinRoundSize = 3 })
+	submissions := c.network.GenerateSubmissions(1, 3)
+	for _, result := range c.getNode(1).Submit(t.Context(), encodeAll(slices.Repeat(submissions[:2], 2))) {
+		if expected := wire.NewAwaitingSubmissionsProblem(1, 2, 3); result.Problem == nil || *result.Problem != *expected {
+			t.Fatalf("refusal %#v, expected %#v", result.Problem, expected)
+		}
+	}
+	c.checkSubmit(2, codeReceipt, submissions[2])
+	c.checkSubmit(3, codeReceipt, submissions...)
+}
+
 func TestWaitingRequestEndsWithQuorumLoss(t *testing.T) {
 	c := newCluster(t, 3)
 	c.getNode(2).stop()

@@ -87,7 +87,8 @@ func (s *Service) getCapacity(c conditions, label uint64) (capacity int, problem
 	}
 	diskRowCount := (int64(freeBytes) - reservedDiskBytes) / estimateDiskBytesPerRow(s.config.Network.OperatorCount())
 	applyLimit(int(diskRowCount)-s.index.countIDs(firstUnpublished, protocol.MaxRound), problemDiskFull)
-	applyLimit(maxUnackedCount-int(s.unackedCount.Load()), problemUnacked)
+	// No submission is acked before its label reaches the minimum.
+	applyLimit(max(maxUnackedCount, c.window.GetMinAckCount(label))-int(s.unackedCount.Load()), problemUnacked)
 	return max(capacity, 0), problem
 }
 

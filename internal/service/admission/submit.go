@@ -17,6 +17,8 @@ const (
 	// That source may have crashed while sending it, or exceeded its quota, so this
 	// operator then puts the submission into its own lane.
 	rebatchDelay = 400 * time.Millisecond
+	// awaitingTimeout is how long a request waits for its label to reach min_round_size.
+	awaitingTimeout = 2 * time.Second
 	// minAckRequestInterval limits the ack requests that copies cause for one batch.
 	minAckRequestInterval = time.Second
 )
@@ -104,7 +106,7 @@ func (s *Service) batchCandidates(ctx context.Context, candidates []*candidate, 
 // waitForAcks returns once each of waiting has a problem or an acked batch. It
 // overwrites waiting.
 func (s *Service) waitForAcks(ctx context.Context, waiting []*candidate) {
-	ticker := time.NewTicker(rebatchDelay)
+	startTime, ticker := time.Now(), time.NewTicker(rebatchDelay)
 	defer ticker.Stop()
 	for {
 		waiting = slices.DeleteFunc(waiting, func(c *candidate) bool { return c.problem != nil || c.entry.batch.isAcked() })
@@ -121,7 +123,7 @@ func (s *Service) waitForAcks(ctx context.Context, waiting []*candidate) {
 		select {
 		case <-previous.hasAcks:
 		case <-ticker.C:
-			s.retryOverdue(ctx, waiting)
+			s.retryOverdue(ctx, waiting, time.Since(startTime))
 		case <-ctx.Done():
 			refuseAll(waiting, problemTimeout)
 		case <-s.ctx.Done():
@@ -130,16 +132,22 @@ func (s *Service) waitForAcks(ctx context.Context, waiting []*candidate) {
 	}
 }
 
-// retryOverdue refuses the unacked candidates whose label has closed meanwhile,
-// and rebatches those that depend on another source.
-func (s *Service) retryOverdue(ctx context.Context, waiting []*candidate) {
+// retryOverdue refuses the unacked candidates whose label has closed meanwhile or
+// stays below its minimum, and rebatches those that depend on another source.
+func (s *Service) retryOverdue(ctx context.Context, waiting []*candidate, elapsed time.Duration) {
 	current := s.getConditions()
 	var copies []*candidate
 	for _, c := range waiting {
 		if c.entry.batch.isAcked() {
 			continue
 		}
-		if c.problem = current.checkLabel(c.id.Label); c.problem == nil && c.entry.batch.header.Source != s.config.Self {
+		if c.problem = current.checkLabel(c.id.Label); c.problem != nil {
+			continue
+		}
+		count, minCount := s.CountSubmissions(c.id.Label), current.window.GetMinAckCount(c.id.Label)
+		if count < minCount && elapsed >= awaitingTimeout {
+			c.problem = wire.NewAwaitingSubmissionsProblem(c.id.Label, count, minCount)
+		} else if count >= minCount && c.entry.batch.header.Source != s.config.Self {
 			copies = append(copies, c)
 		}
 	}

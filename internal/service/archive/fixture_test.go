@@ -111,7 +111,8 @@ func (f *fixture) reopenArchive(edit func(*Config)) {
 
 func (f *fixture) runWriteJob(round *testnet.Transcript) error {
 	header := round.Header.Header
-	draft := publish.Draft{Round: header.Round, Inputs: publish.Inputs{Decision: round.Records.Decision, Root: header.InputRoot, Count: header.InputCount}}
+	draft := publish.Draft{Round: header.Round, Inputs: publish.Inputs{Decision: round.Records.Decision, PreviousDecision: round.Records.PreviousDecision,
+		Root: header.InputRoot, Count: header.InputCount}}
 	if header.Round > 1 {
 		draft.Previous = getRounds()[header.Round-2].Header
 	}

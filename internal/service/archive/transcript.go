@@ -99,7 +99,7 @@ func (a *Archive) writeTranscript(job publish.WriteTranscript) error {
 	if job.Round > 1 {
 		previous = &job.Previous
 	}
-	records := configuration.NewTranscriptRecords(previous, job.Decision, mixed.Shuffles, mixed.Shares)
+	records := configuration.NewTranscriptRecords(previous, job.PreviousDecision, job.Decision, mixed.Shuffles, mixed.Shares)
 	if err := a.addFile(staged, protocol.RecordsFile, records.Encode()); err != nil {
 		return err
 	}

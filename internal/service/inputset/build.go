@@ -24,6 +24,8 @@ type inputSet struct {
 	tips        []protocol.Tip // Of batches.
 	// rows[b][i] is the index in ids of submission i of batches[b], or noRow.
 	rows [][]int32
+	// isCovered[b] is set only if no ID of batches[b] is left for the next round.
+	isCovered []bool
 }
 
 // buildInputSet needs the ids of previous. Its tips, if known, save reading the
@@ -31,8 +33,8 @@ type inputSet struct {
 func (s *Service) buildInputSet(job intake.BuildInputSet, previous *inputSet) (*inputSet, error) {
 	s.reserve.rowCount.Store(0)
 	isPublished := make(map[protocol.Tip]bool, len(previous.tips))
-	for _, tip := range previous.tips {
-		isPublished[tip] = previous.Count > 0 // A round below min_round_size publishes none.
+	for index, tip := range previous.tips {
+		isPublished[tip] = previous.isCovered[index]
 	}
 	tips, batchIDs, rows := make([]protocol.Tip, len(job.Batches)), make(idTable, len(job.Batches)), make([][]int32, len(job.Batches))
 	err := parallel.For(s.ctx, len(job.Batches), func(_, index int) (err error) {
@@ -54,18 +56,20 @@ func (s *Service) buildInputSet(job intake.BuildInputSet, previous *inputSet) (*
 
 	// ids is a subsequence of the sorted candidates. Submissions with one ID have one
 	// ciphertext and are all valid, so the first fills the row.
-	row := 0
+	row, isCovered := 0, slices.Repeat([]bool{true}, len(tips))
 	for _, location := range locations {
-		if row < len(ids) && batchIDs.getID(location) == ids[row] {
+		if id := batchIDs.getID(location); row < len(ids) && id == ids[row] {
 			rows[location.batch][location.index] = int32(row)
 			row++
+		} else if row == 0 || id != ids[row-1] {
+			isCovered[location.batch] = false
 		}
 	}
 	if row != len(ids) {
 		return nil, fmt.Errorf("located %d of the %d inputs of round %d", row, len(ids), job.Round)
 	}
-	built := intake.InputSetBuilt{Round: job.Round, Digest: job.Digest, Root: protocol.ComputeIDRoot(ids), Count: len(ids)}
-	return &inputSet{built, s.source, ids, previous.ids, job.Batches, tips, rows}, nil
+	built := job.NewResult(ids, protocol.ComputeIDRoot(ids))
+	return &inputSet{built, s.source, ids, previous.ids, job.Batches, tips, rows, isCovered}, nil
 }
 
 // gatherRows fills destination with consecutive rows from firstRow on. getRow

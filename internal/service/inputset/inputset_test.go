@@ -81,14 +81,18 @@ func (f *fixture) checkRound(service *Service, plan testnet.RoundPlan, expectedC
 	if plan.Previous != nil {
 		previousRoot = plan.Previous.Header.InputRoot
 	}
-	tips := f.storeBatches(plan.Batches...)
+	f.storeBatches(plan.Batches...)
+	tips := transcript.Records.Decision.Value.CandidateTips(transcript.Records.PreviousDecision)
 	// The first new batch misses the cache, as one from before a restart does.
 	for _, job := range f.jobs[min(1, len(f.jobs)):] {
 		service.Start(job)
 	}
 	f.jobs = nil
 	service.Start(f.intake.NewBuildInputSet(header.Round, digest, previousRoot, tips))
-	expected := intake.InputSetBuilt{Round: header.Round, Digest: digest, Root: header.InputRoot, Count: expectedCount}
+	expected := intake.InputSetBuilt{Round: header.Round, Digest: digest, Root: header.InputRoot, Count: expectedCount, FirstLabel: header.Round}
+	if expectedCount > 0 {
+		expected.FirstLabel = transcript.GetInputs()[0].Label()
+	}
 	if result := <-f.results; result != expected {
 		f.t.Fatalf("result %+v, expected %+v", result, expected)
 	}
@@ -135,10 +139,10 @@ func TestCopiesAndPreviousInputsAreExcluded(t *testing.T) {
 		batches       []testnet.Batch
 		expectedCount int
 	}{
-		{[]testnet.Batch{early, overlapping}, 7},
-		{[]testnet.Batch{early, overlapping, late, f.network.NewBatch(3, second)}, 3 + 4},
+		{[]testnet.Batch{early, overlapping}, 7 - 3}, // The reserve is 3.
+		{[]testnet.Batch{early, overlapping, late, f.network.NewBatch(3, second)}, 3 + 3 + 4 - 3},
+		{[]testnet.Batch{small}, 3}, // Only the previous decision has the reserve.
 		{[]testnet.Batch{small}, 0}, // Below min_round_size.
-		{[]testnet.Batch{small}, 2},
 		{nil, 0},
 	} {
 		previous = f.checkRound(service, testnet.RoundPlan{Previous: previous, Batches: round.batches}, round.expectedCount)
@@ -172,7 +176,7 @@ func TestSortOrdersIDsWithEqualPrefixes(t *testing.T) {
 
 func TestMissingBodyIsAnError(t *testing.T) {
 	f := newFixture(t)
-	service, tips := f.startService(nil), f.storeBatches(f.network.NewBatch(2, f.network.GenerateSubmissions(1, 3)))
+	service, tips := f.startService(nil), f.storeBatches(f.network.NewBatch(2, f.network.GenerateSubmissions(1, 6)))
 	set, err := service.getOrBuildSet(f.intake.NewBuildInputSet(1, protocol.Hash{}, protocol.Hash{}, tips))
 	requireNoError(t, errors.Join(err, f.records.Apply([]machine.Write{{Key: "intake/body/", IsPrefixDelete: true}})))
 	if _, err := service.GetCiphertexts(1, set.Root); fmt.Sprint(err) != "the store has 0 of 1 batches of round 1" {
@@ -182,7 +186,7 @@ func TestMissingBodyIsAnError(t *testing.T) {
 
 func TestPreviousInputsComeFromArchiveAfterRestart(t *testing.T) {
 	f := newFixture(t)
-	early := f.network.NewBatch(2, f.network.GenerateSubmissions(1, 4))
+	early := f.network.NewBatch(2, f.network.GenerateSubmissions(1, 7))
 	late := f.network.NewChildBatch(early, f.network.GenerateSubmissions(1, 1))
 	previous := f.network.NewTranscript(testnet.RoundPlan{Batches: []testnet.Batch{early}})
 	attemptCount := 0
@@ -196,7 +200,7 @@ func TestPreviousInputsComeFromArchiveAfterRestart(t *testing.T) {
 		}
 		return ids, err
 	})
-	f.checkRound(service, testnet.RoundPlan{Previous: previous, Batches: []testnet.Batch{early, late}}, 1)
+	f.checkRound(service, testnet.RoundPlan{Previous: previous, Batches: []testnet.Batch{early, late}}, 3+1)
 }
 
 func getCPUTime() time.Duration {

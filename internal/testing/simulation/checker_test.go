@@ -188,6 +188,8 @@ func (c *checker) observeShare(n *node, stage protocol.StageV1) {
 		c.failf("P5: operator %d decrypts a chain of round %d that it has not verified", n.index, stage.Round)
 	case !slices.ContainsFunc(history.inputValues[shuffled.plaintexts], isDecided):
 		c.failf("P6: operator %d decrypts an undecided input set of round %d", n.index, stage.Round)
+	case c.isBelowMinimum(n, stage.Round, c.inputSets[shuffled.plaintexts]):
+		c.failf("P6: operator %d decrypts only %d inputs in round %d", n.index, len(c.inputSets[shuffled.plaintexts]), stage.Round)
 	case !history.decryptedRoot.IsZero() && history.decryptedRoot != shuffled.plaintexts:
 		c.failf("P6: operator %d decrypts a second input set of round %d", n.index, stage.Round)
 	}

@@ -55,14 +55,14 @@ func (n *node) submit(ids ...protocol.SubmissionID) {
 		if p.lanes[label] == nil {
 			p.lanes[label] = intake.NewLane(label, n.index, n.random.Uint64())
 		}
-		p.replica.HandleResult(intake.BatchVerified{Sender: n.index, Batch: n.appendBatch(p.lanes[label], n.index, ids).SignedBatchHeader})
+		p.replica.HandleResult(intake.BatchVerified{Sender: n.index, Batch: n.appendBatch(p.lanes[label], n.index, ids).SignedBatchHeader, IDs: protocol.EncodeIDs(ids)})
 	})
 }
 
 func (p *process) sendBatch(recipient *node, sent *batch) {
 	target := recipient.process.replica
 	p.transmit(recipient, event{action: func() {
-		target.HandleResult(intake.BatchVerified{Sender: p.index, Batch: sent.SignedBatchHeader})
+		target.HandleResult(intake.BatchVerified{Sender: p.index, Batch: sent.SignedBatchHeader, IDs: protocol.EncodeIDs(sent.ids)})
 	}})
 }
 
@@ -111,7 +111,7 @@ func (p *process) buildInputSet(job intake.BuildInputSet) {
 	root := protocol.Hash(sha256.Sum256(protocol.EncodeIDs(ids)))
 	p.inputSets[root] = ids
 	p.checker.observeInputSet(job, root)
-	p.scheduleResult(p.drawJobDuration(), intake.InputSetBuilt{Round: job.Round, Digest: job.Digest, Root: root, Count: len(ids)})
+	p.scheduleResult(p.drawJobDuration(), job.NewResult(ids, root))
 }
 
 func (p *process) publishRounds(headers []protocol.SignedHeader) {

@@ -19,8 +19,11 @@ var firstLeaders = newSet(2, 3, 4, 5)
 
 // startScenario returns a healthy network in which every operator has recovered.
 // The test fails if the run violates an invariant.
-func startScenario(t testing.TB, seed uint64) *world {
+func startScenario(t testing.TB, seed uint64, options ...func(*protocol.Network)) *world {
 	w := newWorld(seed)
+	for _, applyOption := range options {
+		applyOption(w.network)
+	}
 	t.Cleanup(func() {
 		if w.err != nil {
 			t.Errorf("seed %d: %v", seed, w.err)
@@ -277,7 +280,7 @@ func TestAmendmentNeedsFiveApprovalsAndReachesAbsentOperator(t *testing.T) {
 func TestFinalRoundHonoursLastReceiptsAndEndsNetwork(t *testing.T) {
 	const finalRound = 4
 	w := startScenario(t, 1)
-	w.approveAmendment(allOperators, protocol.Amendment{Version: protocol.FormatVersion, ExpiryRound: 1, FinalRound: finalRound, MinRoundSize: 100})
+	w.approveAmendment(allOperators, protocol.Amendment{Version: protocol.FormatVersion, ExpiryRound: 1, FinalRound: finalRound})
 	w.runUntil(w.getCutoff(finalRound)-100*time.Millisecond, nil)
 	// Each honest operator acks its own batch just before cutoff, and the leader
 	// proposes only one honest seal.

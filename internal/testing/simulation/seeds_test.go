@@ -58,7 +58,7 @@ func runSeed(seed uint64) (w *world) {
 			w.failf("panic: %v\n%s", cause, debug.Stack())
 		}
 	}()
-	w.network.MinRoundSize = drawItem(w, 1, 1, 8)
+	w.drawMinRoundSize()
 	w.configureFaults(getFaultModel(seed))
 	w.logf("malicious %09b, timely %09b, %+v", w.coalition.members, w.timely, w.coalition.strategy)
 	w.startNodes()

@@ -39,7 +39,22 @@ func GenerateSigningKey() (protocol.PublicKey, ed25519.PrivateKey) {
 // rounds of 30 seconds and min_round_size 1. Each option can change the proposal
 // before key generation. The default addresses do not resolve.
 func New(operatorCount int, options ...func(*protocol.NetworkProposal)) *Network {
-	n := &Network{Network: &protocol.Network{}}
+	return newNetwork(protocol.NewCeremonyID(drawHash()), operatorCount, options)
+}
+
+// NewLegacy is New for a network that release 0.1.0 created. It does not enforce
+// min_round_size until it adopts protocol.NewUpgradeAmendment.
+func NewLegacy(operatorCount int, options ...func(*protocol.NetworkProposal)) *Network {
+	return newNetwork(drawHash(), operatorCount, options)
+}
+
+func drawHash() (hash protocol.Hash) {
+	rand.Read(hash[:])
+	return hash
+}
+
+func newNetwork(ceremonyID protocol.Hash, operatorCount int, options []func(*protocol.NetworkProposal)) *Network {
+	n := &Network{Network: &protocol.Network{CeremonyID: ceremonyID}}
 	issuer, issuerKey := GenerateSigningKey()
 	n.Parameters = protocol.NewDefaultParameters()
 	n.GenesisTime, n.RoundDuration, n.MinRoundSize = time.Now().UTC().Truncate(time.Millisecond), 30*time.Second, 1
@@ -63,7 +78,6 @@ func New(operatorCount int, options ...func(*protocol.NetworkProposal)) *Network
 
 // generateJointKey runs every operator's part of key generation.
 func (n *Network) generateJointKey() {
-	rand.Read(n.CeremonyID[:])
 	ceremony := dkg.Ceremony{ID: n.CeremonyID, Roster: n.RosterHash(), Threshold: n.Quorum()}
 	for _, operator := range n.Operators {
 		ceremony.ShareKeys = append(ceremony.ShareKeys, operator.ShareKey)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"maps"
+	"slices"
 	"testing/fstest"
 
 	"petrel.example/petrel/internal/crypto/contenthash"
@@ -43,14 +44,19 @@ func (n *Network) NewTranscript(plan RoundPlan) *Transcript {
 	round, configuration := uint64(1), protocol.NewConfiguration(n.Network)
 	var previousHeader *protocol.SignedHeader
 	var previousInputs []byte
+	var previousDecision *protocol.Decision
+	batches := slices.Clip(plan.Batches)
 	if previous := plan.Previous; previous != nil {
 		round, configuration = previous.Header.Round+1, previous.Configuration
 		previousHeader, previousInputs = &previous.Header, previous.Files[protocol.InputsFile]
+		if configuration.NeedsPreviousDecision(round) {
+			previousDecision, batches = &previous.Records.Decision, previous.appendCarriedBatches(batches)
+		}
 	}
 	decision := n.NewDecision(round, findTips(plan.Batches), plan.Amendments...)
 	t := &Transcript{
 		Network:       n,
-		Records:       configuration.NewTranscriptRecords(previousHeader, decision, nil, nil),
+		Records:       configuration.NewTranscriptRecords(previousHeader, previousDecision, decision, nil, nil),
 		Configuration: configuration.AdoptDecision(decision),
 		Files:         map[string][]byte{protocol.PreviousInputsFile: previousInputs},
 	}
@@ -58,13 +64,23 @@ func (n *Network) NewTranscript(plan RoundPlan) *Transcript {
 	if previousHeader != nil {
 		t.Header.Previous = previousHeader.HeaderHash
 	}
-	t.SetBatches(plan.Batches)
+	t.SetBatches(batches)
 	t.SetInputs(t.selectInputs())
 	if plan.Shufflers == nil {
 		plan.Shufflers = ListOperators(n.OperatorCount())
 	}
 	t.RunCascade(plan.Shufflers)
 	return t
+}
+
+// appendCarriedBatches appends the batches with the label of t's round that batches lacks.
+func (t *Transcript) appendCarriedBatches(batches []Batch) []Batch {
+	for _, batch := range t.Batches {
+		if batch.Header.Label == t.Header.Round && !slices.ContainsFunc(batches, func(b Batch) bool { return b.Header == batch.Header }) {
+			batches = append(batches, batch)
+		}
+	}
+	return batches
 }
 
 func findTips(batches []Batch) (tips []protocol.Tip) {

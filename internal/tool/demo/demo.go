@@ -14,7 +14,6 @@ import (
 	"time"
 
 	"petrel.example/petrel/client"
-	"petrel.example/petrel/client/wire"
 	"petrel.example/petrel/internal/crypto/group"
 	"petrel.example/petrel/internal/tool/localcluster"
 	"petrel.example/petrel/protocol"
@@ -30,6 +29,8 @@ const (
 	// become slower since it was measured.
 	maxAttemptCount = 3
 )
+
+var errCutoffPassed = errors.New("round 1 closed before all submissions had receipts")
 
 // Options describes a demo.
 type Options struct {
@@ -78,11 +79,11 @@ func Run(ctx context.Context, options Options) error {
 	for attempt := 1; ; attempt++ {
 		d := &demo{progressLog: log, report: Report{SubmissionCount: options.SubmissionCount, Kernel: group.GetKernelName()}}
 		err := d.runCluster(ctx, options, roundDuration)
-		if client.GetProblemCode(err) != wire.CodeExpired || attempt == maxAttemptCount {
+		if !errors.Is(err, errCutoffPassed) || attempt == maxAttemptCount {
 			return err
 		}
 		roundDuration *= 3
-		log.printEvent("intake closed before all submissions were sent; starting again with rounds of %v", roundDuration)
+		log.printEvent("%v; starting again with rounds of %v", errCutoffPassed, roundDuration)
 	}
 }
 
@@ -148,7 +149,13 @@ func (d *demo) submitPayloads(ctx context.Context) error {
 	}
 	d.printEvent("encrypted %d random payloads of %d bytes; the first is %x...", len(submissions), protocol.PayloadSize, d.payloads[0][:8])
 	start := time.Now()
-	for index, result := range d.client.SubmitAll(ctx, submissions) {
+	ctx, cancel := context.WithDeadlineCause(ctx, d.cluster.Network.Cutoff(1), errCutoffPassed)
+	defer cancel()
+	results := d.client.SubmitAll(ctx, submissions)
+	if ctx.Err() != nil {
+		return context.Cause(ctx)
+	}
+	for index, result := range results {
 		if result.Err != nil {
 			return fmt.Errorf("submission %d: %w", index+1, result.Err)
 		}

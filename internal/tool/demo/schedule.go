@@ -19,13 +19,12 @@ const (
 	intakeMargin = 2
 )
 
-// newParameters returns parameters under which submissionCount submissions with
-// label 1 are never split between rounds. With min_round_size equal to their
-// number, round 1 takes either all of them or none, and then round 2 takes all.
+// newParameters returns parameters under which round 1 publishes all of submissionCount
+// submissions that have receipts by its cutoff. With min_round_size 1 it holds back no reserve.
 func newParameters(submissionCount int, roundDuration time.Duration) protocol.Parameters {
 	parameters := protocol.NewDefaultParameters()
 	parameters.RoundDuration = roundDuration
-	parameters.MinRoundSize = submissionCount
+	parameters.MinRoundSize = 1
 	parameters.MaxRoundSize = max(parameters.MaxRoundSize, 2*submissionCount)
 	return parameters
 }

@@ -29,21 +29,13 @@ func (l *progressLog) printEvent(format string, arguments ...any) {
 // watchRound reports the round that publishes the submissions.
 func (d *demo) watchRound(ctx context.Context) error {
 	d.printHeading("\n3. Mix and decrypt")
-	for d.report.Round = 1; d.report.Round <= 2; d.report.Round++ {
-		if remaining := time.Until(d.cluster.Network.Cutoff(d.report.Round)); remaining > 0 {
-			d.printEvent("round %d closes in %.1fs", d.report.Round, remaining.Seconds())
-		}
-		round, err := d.followTimeline(ctx, d.report.Round)
-		if err != nil {
-			return err
-		}
-		if round.InputCount > 0 {
-			d.printEvent("round %d is published under a header that %d operators signed", round.Round, len(round.Signatures))
-			return nil
-		}
-		d.printEvent("round %d closed before the last submission arrived, so all of them enter the next one", round.Round)
+	d.report.Round = 1
+	d.printEvent("round 1 closes in %.1fs", max(time.Until(d.cluster.Network.Cutoff(1)), 0).Seconds())
+	round, err := d.followTimeline(ctx, 1)
+	if err == nil {
+		d.printEvent("round 1 is published under a header that %d operators signed", len(round.Signatures))
 	}
-	return fmt.Errorf("rounds 1 and 2 are empty, although %d submissions have receipts", d.report.SubmissionCount)
+	return err
 }
 
 // followTimeline prints the events that operator 1 records for a round, until it

@@ -8,10 +8,11 @@ import { join } from "node:path";
 import { after, before, test } from "node:test";
 import { promisify } from "node:util";
 import { ed25519 } from "@noble/curves/ed25519.js";
-import { AMENDMENT_DELAY, encodeMessage, hashMessage, list, parseNetwork, str, u64 } from "../dist/protocol/index.js";
+import { AMENDMENT_DELAY, encodeMessage, parseNetwork, u64 } from "../dist/protocol/index.js";
 import { decryptList, decryptSegment } from "../dist/verify/decryption.js";
 import { findFile, hashFile } from "../dist/verify/files.js";
 import { verifyTranscript } from "../dist/verify/index.js";
+import { computeManifestDigest } from "../dist/verify/manifest.js";
 import { petrelPath, startCluster } from "./support/cluster.js";
 import { runVerifier } from "./support/transcripts.js";
 
@@ -39,6 +40,15 @@ async function exportRound(round) {
   assert.equal(response.status, 200, await response.text());
   await runPetrel(`export --operator 1 --round ${round} --out round-${round}`);
   return join(cluster.directory, `round-${round}`);
+}
+
+/** Waits until the network has adopted the amendment at `index`, and returns it with its round. */
+async function waitForAmendment(index) {
+  for (;;) {
+    const { header, amendments } = await (await fetch(`${cluster.apiUrls[0]}/v1/amendments`)).json();
+    if (amendments?.[index]) return amendments[index];
+    await (await fetch(`${cluster.apiUrls[0]}/v1/rounds/${header.round + 1}?wait=60s`)).text();
+  }
 }
 
 /** Runs the ceremony of a three-operator successor, and returns the path of its network file. */
@@ -79,7 +89,7 @@ function republishFile(name, editContent) {
   const manifest = readJson(directory, "manifest.json");
   const file = findFile(directory, name);
   Object.assign(manifest.files.find((entry) => entry.name === name), { size: file.size, hash: hashFile(file) });
-  const digest = hashMessage("manifest", list(manifest.files.map((entry) => [str(entry.name), u64(entry.size), entry.hash])));
+  const digest = computeManifestDigest(manifest);
   const message = encodeMessage("statement", network.network_id, u64(1), u64(13), u64(manifest.round), u64(0), digest);
   const privateKey = Buffer.from(readFileSync(join(cluster.directory, "operator-1/identity.key"), "utf8").trim().slice(-64), "hex");
   manifest.signature.signature = Buffer.from(ed25519.sign(message, privateKey)).toString("hex");
@@ -99,8 +109,7 @@ test("accepts a fresh round, an empty round and a round after an amendment", { t
   const [issuer] = (await runPetrel("issuer keygen --out added.key")).match(/[0-9a-f]{64}/);
   const successorPath = await createSuccessor(1000, issuer);
   const successor = parseNetwork(readFileSync(successorPath, "utf8")).network_id;
-  // min_round_size keeps the next test's submissions in one round, even if some arrive after the cutoff.
-  const amendment = await runPetrel(`network amend --add-issuer ${issuer} --min-round-size ${LARGE_ROUND_SIZE} --successor next-1/network.json`);
+  const amendment = await runPetrel(`network amend --add-issuer ${issuer} --max-round-size 100000 --successor next-1/network.json`);
   writeFileSync(join(cluster.directory, "amendment.json"), amendment);
   await Promise.all([1, 2, 3, 4, 5].map((operator) =>
     runPetrel(`operator approve --dir operator-${operator} --successor next-1/network.json amendment.json`),
@@ -109,8 +118,7 @@ test("accepts a fresh round, an empty round and a round after an amendment", { t
   const first = await verifyWithBoth(firstTranscript);
   assert.equal(first.input_count, 5);
 
-  let adopted;
-  for (let round = first.round + 1; !adopted; round++) adopted = readJson(await exportRound(round), "records.json").amendments?.[0];
+  const adopted = await waitForAmendment(0);
   // Once this round is published, the amendment applies to the open round.
   const emptyTranscript = await exportRound(adopted.round + AMENDMENT_DELAY - 1);
   const [empty, amendedRound] = await Promise.all([verifyWithBoth(emptyTranscript), publishPayloads(1, "added.key")]);
@@ -121,6 +129,10 @@ test("accepts a fresh round, an empty round and a round after an amendment", { t
 });
 
 test("decrypts the second segment of the shares", { timeout: 300_000 }, async () => {
+  // With this min_round_size all submissions are the reserve, so they share a round even if some arrive after the cutoff.
+  writeFileSync(join(cluster.directory, "minimum.json"), await runPetrel(`network amend --min-round-size ${LARGE_ROUND_SIZE}`));
+  await Promise.all([1, 2, 3, 4, 5].map((operator) => runPetrel(`operator approve --dir operator-${operator} minimum.json`)));
+  await exportRound((await waitForAmendment(1)).round + AMENDMENT_DELAY - 1);
   const directory = await exportRound(await publishPayloads(LARGE_ROUND_SIZE, "issuer.key"));
   const files = Object.fromEntries(readdirSync(directory).map((name) => [name, findFile(directory, name)]));
   const cascade = { network, header: readJson(directory, "header.json"), ...readJson(directory, "records.json"), files };

@@ -7,9 +7,9 @@ import { readVectors } from "./support/vectors.js";
 
 const network = parseNetwork(transcriptVectors.network);
 
-async function getVerdict(directory, options) {
+async function getVerdict(directory, options, trustedNetwork = network) {
   try {
-    return { header_hash: (await verifyTranscript(network, directory, options)).header.header_hash };
+    return { header_hash: (await verifyTranscript(trustedNetwork, directory, options)).header.header_hash };
   } catch (error) {
     if (error instanceof TranscriptError) return error.failure;
     throw error;
@@ -19,6 +19,14 @@ async function getVerdict(directory, options) {
 for (const { name, expected } of transcriptVectors.cases) {
   test(`vectors/transcripts.json: ${name}`, async (context) => {
     assert.deepEqual(await getVerdict(writeTranscript(context, name), { threadCount: 1 }), expected);
+  });
+}
+
+const activationVectors = readVectors("activation");
+
+for (const { name, input, expected } of activationVectors.cases) {
+  test(`vectors/activation.json: ${name}`, async (context) => {
+    assert.deepEqual(await getVerdict(writeFiles(context, input.files), { threadCount: 1 }, parseNetwork(activationVectors.network)), expected);
   });
 }
 

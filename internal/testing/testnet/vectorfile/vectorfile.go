@@ -54,8 +54,14 @@ func (f *File[Input, Result]) GetInput(name string) Input {
 // published file fileName. The test's package must be a sibling of the vectors directory.
 func RunCases[Input, Result any](t *testing.T, fileName string,
 	addCases func(*testnet.Network, *File[Input, Result]), evaluate func(*File[Input, Result], Input) (Result, error)) {
+	RunCasesInNetwork(t, fileName, testnet.New, addCases, evaluate)
+}
+
+// RunCasesInNetwork is RunCases with networks that newNetwork creates.
+func RunCasesInNetwork[Input, Result any](t *testing.T, fileName string, newNetwork func(int, ...func(*protocol.NetworkProposal)) *testnet.Network,
+	addCases func(*testnet.Network, *File[Input, Result]), evaluate func(*File[Input, Result], Input) (Result, error)) {
 	generateFile := func(t *testing.T, operatorCount int) []byte {
-		network := testnet.New(operatorCount)
+		network := newNetwork(operatorCount)
 		file := &File[Input, Result]{Version: protocol.FormatVersion, NetworkFile: network.Encode()}
 		addCases(network, file)
 		text, err := json.MarshalIndent(file, "", " ")

@@ -1,6 +1,6 @@
 // "Configuration" in docs/spec.md: the adopted amendments and the settings that follow from them.
 
-import { type AdoptedAmendment, adoptedAmendmentsSchema, type Amendment, checkAmendment, computeAmendmentDigest } from "./amendment.js";
+import { type AdoptedAmendment, adoptedAmendmentsSchema, type Amendment, amendmentSchema, checkAmendment, computeAmendmentDigest } from "./amendment.js";
 import { hashMessage, type Hex, list, MAX_INTEGER, u64, ZERO_HASH } from "./bytes.js";
 import { check, checkEqual, checkRange } from "./errors.js";
 import type { Header } from "./header.js";
@@ -14,6 +14,15 @@ export interface Settings extends Pick<Network, "issuers" | "operators" | "min_r
   final_round: number;
   /** The ID of the network that follows, or ZERO_HASH for none. */
   successor: Hex;
+  /** Whether a round never decrypts fewer than `min_round_size` inputs. */
+  is_min_size_enforced: boolean;
+}
+
+/** "petrel/2" in hexadecimal, which starts the `ceremony_id` of a network that enforces the minimum from label 1. */
+const CEREMONY_ID_PREFIX = "70657472656c2f32";
+
+function isUpgrade(amendment: Amendment): boolean {
+  return computeAmendmentDigest(amendment) === computeAmendmentDigest(amendmentSchema.parse({ version: 1, expiry_round: MAX_INTEGER }, "upgrade"));
 }
 
 function applyAmendment(settings: Settings, amendment: Amendment): Settings {
@@ -30,6 +39,7 @@ function applyAmendment(settings: Settings, amendment: Amendment): Settings {
     max_round_size: amendment.max_round_size || settings.max_round_size,
     final_round: amendment.final_round || settings.final_round,
     successor: amendment.successor === ZERO_HASH ? settings.successor : amendment.successor,
+    is_min_size_enforced: settings.is_min_size_enforced || isUpgrade(amendment),
   };
 }
 
@@ -70,7 +80,8 @@ export class Configuration {
   getSettings(label: number): Settings {
     const { issuers, operators, min_round_size, max_round_size } = this.#network;
     const entry = this.#entries.findLast(({ round }) => round <= label - AMENDMENT_DELAY);
-    return entry?.settings ?? { issuers, operators, min_round_size, max_round_size, final_round: 0, successor: ZERO_HASH };
+    const is_min_size_enforced = this.#network.ceremony_id.startsWith(CEREMONY_ID_PREFIX);
+    return entry?.settings ?? { issuers, operators, min_round_size, max_round_size, final_round: 0, successor: ZERO_HASH, is_min_size_enforced };
   }
 
   /** Returns the configuration hash of `round`. */

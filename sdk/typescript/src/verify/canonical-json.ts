@@ -1,11 +1,13 @@
-import { check, checkEqual, checkRange } from "../protocol/index.js";
+import { check, checkRange } from "../protocol/index.js";
 import * as json from "../protocol/json.js";
 import { readBytes, type TranscriptFile } from "./files.js";
 
 const [OPEN_BRACE, OPEN_BRACKET, COMMA] = Buffer.from("{[,");
 
-/** Parses a file of version 1 in the "Canonical JSON" of docs/spec.md. */
-export function readCanonicalJson<T extends { version: number }>(file: TranscriptFile, schema: json.Schema<T>, maxSize: number): T {
+/** Parses a file of a version up to `latestVersion` in the "Canonical JSON" of docs/spec.md. */
+export function readCanonicalJson<T extends { version: number }>(
+  file: TranscriptFile, schema: json.Schema<T>, maxSize: number, latestVersion: number,
+): T {
   checkRange(`the size of ${file.name}`, file.size, 0, maxSize);
   const bytes = readBytes(file, 0, file.size);
   // Without this limit, JSON.parse could allocate an object for every byte.
@@ -13,7 +15,7 @@ export function readCanonicalJson<T extends { version: number }>(file: Transcrip
   const value = schema.parse(json.parseText(bytes.toString(), file.name), file.name.replace(".json", ""));
   const canonicalBytes = Buffer.from(`${JSON.stringify(schema.serialize(value))}\n`);
   check(canonicalBytes.equals(bytes) && !bytes.includes("\\"), `${file.name} is not in canonical form`);
-  checkEqual(`the version of ${file.name}`, value.version, 1);
+  checkRange(`the version of ${file.name}`, value.version, 1, latestVersion);
   return value;
 }
 

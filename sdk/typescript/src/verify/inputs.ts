@@ -1,7 +1,7 @@
 // From the decided batches to the input set: checks 11 to 13. An ID is its 40 bytes in hexadecimal.
 
 import {
-  type Batch, check, checkBatchHeader, checkEqual, computeBatchHash, computeMerkleRoot, type Header, type Hex, type Network, type Settings,
+  type Batch, check, checkBatchHeader, checkEqual, computeBatchHash, computeMerkleRoot, type Configuration, hashMessage, type Header, type Hex, type Network,
   splitBytes, SUBMISSION_ID_SIZE,
 } from "../protocol/index.js";
 import type { Decision } from "./decision.js";
@@ -54,9 +54,10 @@ function isContinuation(child: Batch, parent: Batch): boolean {
 }
 
 /** Check 11. Returns the IDs in the decided batches. */
-export function readDecidedIds(network: Network, decision: Decision, file: TranscriptFile): Hex[] {
+export function readDecidedIds(network: Network, decision: Decision, previous: Decision | undefined, file: TranscriptFile): Hex[] {
   const batches = readBatches(network, file);
-  const tips = decision.value.seals.flatMap((seal) => seal.tips);
+  const carriedTips = previous?.value.seals.flatMap((seal) => seal.tips.filter(({ label }) => label === previous.round)) ?? [];
+  const tips = [...decision.value.seals.flatMap((seal) => seal.tips), ...carriedTips];
   for (const { label, hash } of tips) check(batches.get(hash)?.label === label, `the decided batch ${hash} with label ${label} is missing`);
   const referencedHashes = new Set(tips.map(({ hash }) => hash));
   for (const [hash, batch] of batches) {
@@ -79,15 +80,24 @@ export function readInputIds(file: TranscriptFile, header: Header | undefined): 
   return ids;
 }
 
-/** "Input set" in docs/spec.md. `settings` are those at label `round`. */
-export function computeInputSet(round: number, settings: Settings, decidedIds: readonly Hex[], previousIds: readonly Hex[]): Hex[] {
+/** "Input set" in docs/spec.md. */
+export function computeInputSet(round: number, configuration: Configuration, decidedIds: readonly Hex[], previousIds: readonly Hex[]): Hex[] {
+  const [previousSettings, settings] = [round - 1, round].map((label) => configuration.getSettings(label));
   if (settings.final_round !== 0 && round > settings.final_round) return [];
-  const remainingIds = new Set(decidedIds);
+  const remainingIds = new Set([...decidedIds].sort());
   for (const id of previousIds) remainingIds.delete(id);
-  const ids = [...remainingIds].sort();
-  const isDeferred =
-    ids.length < settings.min_round_size && round !== settings.final_round && !ids.some((id) => decodeLabel(id) === round - 1);
-  return isDeferred ? [] : ids;
+  const ids = [...remainingIds];
+  const previousLabelIds = ids.filter((id) => decodeLabel(id) === round - 1);
+  const isFinal = round === settings.final_round;
+  if (!settings.is_min_size_enforced) return ids.length < settings.min_round_size && !isFinal && previousLabelIds.length === 0 ? [] : ids;
+  if (settings.min_round_size > 1 && !isFinal) {
+    const seed = computeMerkleRoot(ids);
+    const ranked = ids.slice(previousLabelIds.length).map((id) => ({ id, rank: hashMessage("reserve", seed, id) }));
+    ranked.sort((left, right) => (left.rank < right.rank ? -1 : 1));
+    for (const { id } of ranked.slice(0, settings.min_round_size)) remainingIds.delete(id);
+  }
+  if (remainingIds.size >= Math.min(previousSettings.min_round_size, settings.min_round_size)) return [...remainingIds];
+  return previousSettings.is_min_size_enforced ? [] : previousLabelIds;
 }
 
 /** Check 13. */

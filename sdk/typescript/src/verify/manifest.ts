@@ -1,7 +1,8 @@
 // The manifest and the files that it lists: checks 1 to 4, 9 and 10.
 
+import { createHash } from "node:crypto";
 import {
-  check, checkEqual, checkRange, hashMessage, type Hex, isStrictlyAscending, list, MAX_INTEGER, type Network, signatureSchema, str, u64,
+  check, checkEqual, checkRange, encodeField, type Hex, isStrictlyAscending, list, MAX_INTEGER, type Network, signatureSchema, str, u64,
   verifySignature,
 } from "../protocol/index.js";
 import * as json from "../protocol/json.js";
@@ -29,15 +30,20 @@ export type FileAuthors = Map<string, Omit<Failure, "class">>;
 export async function readManifest(network: Network, directory: string): Promise<Manifest> {
   const manifest = await runCheck({ class: "manifest" }, () => parseManifest(directory));
   await runCheck({ class: "wrong_network" }, () => checkEqual("the transcript's network_id", manifest.network_id, network.network_id));
-  const digest = hashMessage("manifest", list(manifest.files.map(({ name, size, hash }) => [str(name), u64(size), hash])));
+  const digest = computeManifestDigest(manifest);
   await runCheck({ class: "manifest" }, () =>
     verifySignature(network, { type: "manifest", round: manifest.round, slot: 0, digest }, manifest.signature),
   );
   return manifest;
 }
 
+export function computeManifestDigest({ version, files }: Manifest): Hex {
+  const entries = list(files.map(({ name, size, hash }) => [str(name), u64(size), hash]));
+  return createHash("sha256").update(encodeField([str(`petrel/v${version}/manifest`), entries])).digest("hex");
+}
+
 function parseManifest(directory: string): Manifest {
-  const manifest = readCanonicalJson(findFile(directory, "manifest.json"), manifestSchema, 65_536);
+  const manifest = readCanonicalJson(findFile(directory, "manifest.json"), manifestSchema, 65_536, 2);
   checkRange("the manifest's round", manifest.round, 1, MAX_INTEGER);
   for (const { name, size } of manifest.files) {
     check(/^[a-z][a-z0-9-]{0,31}\.[a-z]{1,8}$/.test(name) && name !== "manifest.json", `${json.quoteText(name)} is not a valid file name`);
@@ -67,7 +73,12 @@ export async function readListedJson<T extends { version: number }>(
   const { operator } = manifest.signature;
   const entry = await runCheck({ class: "file_set", operator }, () => findEntry(manifest, name));
   const file = await runCheck({ class: "file_content", operator }, () => verifyContent(directory, entry));
-  return runCheck({ class: "format", operator }, () => readCanonicalJson(file, schema, maxSize));
+  return runCheck({ class: "format", operator }, () => {
+    const version = name === "header.json" ? 1 : manifest.version;
+    const value = readCanonicalJson(file, schema, maxSize, version);
+    checkEqual(`the version of ${name}`, value.version, version);
+    return value;
+  });
 }
 
 /** Checks 9 and 10. */

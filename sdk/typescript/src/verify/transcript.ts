@@ -21,6 +21,7 @@ const SUBMISSIONS_PER_TASK = 64;
 const recordsSchema = json.object({
   version: json.int,
   previous_header: json.optional(headerSchema, undefined),
+  previous_decision: json.optional(decisionSchema, undefined),
   amendments: adoptedAmendmentsSchema,
   decision: decisionSchema,
   shuffles: json.optionalArray(shuffleSchema),
@@ -54,7 +55,7 @@ export async function verifyTranscript(network: Network, directory: string, opti
   const manifest = await readManifest(network, directory);
   const header = await readListedJson(directory, manifest, "header.json", headerSchema, 65_536);
   const records = await readListedJson(directory, manifest, "records.json", recordsSchema, 2 ** 27);
-  const { previous_header: previousHeader, decision, shuffles, shares } = records;
+  const { previous_header: previousHeader, previous_decision: previousDecision, decision, shuffles, shares } = records;
   const { round, signature: { operator: publisher } } = manifest;
   const checkPublisher = <T>(failureClass: Failure["class"], action: () => T): Promise<T> =>
     runCheck({ class: failureClass, operator: publisher }, action);
@@ -72,9 +73,15 @@ export async function verifyTranscript(network: Network, directory: string, opti
   const files = await verifyFiles(directory, manifest, listFileAuthors(records, publisher));
 
   // Checks 11 to 14.
-  const decidedIds = await checkPublisher("batches", () => readDecidedIds(network, decision, files["batches.bin"]));
+  const isEnforced = configuration.getSettings(round).is_min_size_enforced;
+  await checkPublisher("format", () => check(records.version > 1 || !isEnforced, "transcript version 1 in a round that enforces min_round_size"));
+  await checkPublisher("decision", () => {
+    check((previousDecision !== undefined) === (isEnforced && round > 1), "previous_decision is missing or unexpected");
+    if (previousDecision !== undefined) verifyDecision(network, round - 1, previousDecision);
+  });
+  const decidedIds = await checkPublisher("batches", () => readDecidedIds(network, decision, previousDecision, files["batches.bin"]));
   const previousIds = await checkPublisher("previous_inputs", () => readInputIds(files["previous-inputs.bin"], previousHeader));
-  const inputSet = computeInputSet(round, configuration.getSettings(round), decidedIds, previousIds);
+  const inputSet = computeInputSet(round, configuration, decidedIds, previousIds);
   await checkPublisher("input_set", () => verifyInputSet(header, inputSet, files["inputs.bin"]));
   await checkPublisher("submission_list", () => checkFileSize(files["submissions.bin"], SUBMISSION_SIZE * header.input_count));
 

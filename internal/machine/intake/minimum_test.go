@@ -1,0 +1,75 @@
+package intake
+
+import (
+	"testing"
+	"time"
+
+	"petrel.example/petrel/protocol"
+)
+
+// newMinimumCluster returns a cluster with min_round_size 3.
+func newMinimumCluster(t *testing.T) *cluster {
+	c := newCluster(t)
+	c.network = new(*c.network)
+	c.network.Network = new(*c.network.Network)
+	c.network.MinRoundSize = 3
+	c.restartAll()
+	return c
+}
+
+func (c *cluster) restartAll() {
+	for operator := 1; operator <= testOperatorCount; operator++ {
+		c.restartNode(operator)
+	}
+}
+
+// pushIDs delivers to recipient a batch with an ID for each of numbers.
+func (c *cluster) pushIDs(lane *Lane, recipient int, numbers ...byte) protocol.Tip {
+	var ids []protocol.SubmissionID
+	for _, number := range numbers {
+		ids = append(ids, protocol.SubmissionID{Label: lane.next.Label, Hash: protocol.Hash{number}})
+	}
+	signed := c.signBatch(lane, len(ids))
+	c.nodes[recipient].HandleResult(BatchVerified{Sender: signed.Header.Source, Batch: signed, IDs: protocol.EncodeIDs(ids)})
+	return signed.Header.Tip()
+}
+
+func TestAcksWaitForDistinctIDs(t *testing.T) {
+	c := newMinimumCluster(t)
+	first, copies := c.pushIDs(NewLane(1, 1, 1), 1, 1, 2), c.pushIDs(NewLane(1, 2, 1), 2, 1, 2, 2)
+	c.pushIDs(NewLane(2, 3, 1), 3, 3, 4, 5)
+	c.runFor(time.Second)
+	c.checkReceipt(1, first, false)
+
+	last := c.pushIDs(NewLane(1, 3, 1), 3, 3)
+	c.runFor(3 * stepDuration) // The batch, the acks, and the job.
+	c.checkReceipt(1, first, true)
+	c.checkReceipt(2, copies, true)
+	c.checkReceipt(3, last, true)
+}
+
+func TestDistinctIDCountSurvivesRestart(t *testing.T) {
+	c := newMinimumCluster(t)
+	for index, number := range []byte{1, 2, 1, 3, 1} {
+		tip := c.pushIDs(NewLane(1, 1, uint64(index)), 1, number)
+		c.runFor(time.Second)
+		c.checkReceipt(1, tip, index >= 3)
+		c.restartAll()
+	}
+}
+
+// Operator 2 alone seals what only the gossip of operator 1 endorses, and a decision may omit its seal.
+func TestIDsThatOnlyPeerEndorsesDoNotCount(t *testing.T) {
+	c := newMinimumCluster(t)
+	c.isolateNodes(1)
+	var tip protocol.Tip
+	for laneID := range uint64(maxTipsPerSource) {
+		tip = c.pushIDs(NewLane(1, 1, laneID), 2, 1)
+	}
+	c.nodes[2].HandleMessage(1, TipGossip{[]protocol.Tip{c.pushIDs(NewLane(1, 1, maxTipsPerSource), 2, 2, 3)}})
+	c.nodes[3].HandleResult(ReceiptRequested{Tip: tip})
+	c.runFor(2 * time.Second)
+	if c.nodes[2].findHeld(tip).ack != nil || c.nodes[3].GetSubmissionCount(1) != maxTipsPerSource {
+		t.Error("operator 2 acked a label of which the other honest seals have one ID")
+	}
+}

@@ -1,0 +1,86 @@
+package protocol_test
+
+import (
+	"crypto/sha256"
+	"slices"
+	"testing"
+
+	"pgregory.net/rapid"
+
+	"petrel.example/petrel/protocol"
+)
+
+func newSizeConfiguration(minRoundSize int, ceremonyID protocol.Hash) *protocol.Configuration {
+	network := &protocol.Network{CeremonyID: ceremonyID}
+	network.MinRoundSize, network.MaxRoundSize = minRoundSize, protocol.MaxRoundSizeLimit
+	return protocol.NewConfiguration(network)
+}
+
+// A receipt guarantees only that the submission, and min_round_size of its label where
+// that is enforced, are under the decided tips of the last round that can publish it.
+func TestReceiptsAreHonouredWithoutSmallRounds(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		sizes := rapid.IntRange(1, 5)
+		ceremonyID := rapid.SampledFrom([]protocol.Hash{{}, protocol.NewCeremonyID(protocol.Hash{})}).Draw(t, "ceremony_id")
+		finalRound := rapid.Uint64Range(5, 7).Draw(t, "final_round")
+		configuration := adoptAmendments(newSizeConfiguration(sizes.Draw(t, "min_round_size"), ceremonyID), 1, protocol.NewUpgradeAmendment())
+		configuration = adoptAmendments(configuration, 2,
+			protocol.Amendment{Version: 1, ExpiryRound: 2, FinalRound: finalRound, MinRoundSize: sizes.Draw(t, "amended min_round_size")})
+		drawIDs := func(label uint64) (ids []protocol.SubmissionID) {
+			for _, number := range rapid.SliceOfNDistinct(rapid.IntRange(0, 15), 0, 12, rapid.ID).Draw(t, "IDs") {
+				ids = append(ids, newID(label, number))
+			}
+			return ids
+		}
+		var receipts []protocol.SubmissionID
+		candidates := map[uint64][]protocol.SubmissionID{}
+		for label := uint64(1); label <= finalRound; label++ {
+			own, last := drawIDs(label), drawIDs(label)
+			if label == finalRound {
+				last = own
+			}
+			candidates[label], candidates[label+1] = append(candidates[label], own...), slices.Concat(own, last)
+			if settings := configuration.Settings(label); len(last) >= settings.MinRoundSize || !settings.IsMinSizeEnforced {
+				receipts = append(receipts, last...)
+			}
+		}
+		var inputs []protocol.SubmissionID
+		selectionCounts := map[protocol.SubmissionID]int{}
+		for round := uint64(1); round <= finalRound+1; round++ {
+			inputs = configuration.SelectInputSet(round, candidates[round], inputs)
+			minCount := min(configuration.Settings(round-1).MinRoundSize, configuration.Settings(round).MinRoundSize)
+			for _, id := range inputs {
+				selectionCounts[id]++
+				isExposed := len(inputs) < minCount && configuration.Settings(id.Label).IsMinSizeEnforced
+				if isExposed || selectionCounts[id] > 1 || len(inputs) < configuration.MinInputCount(round, inputs[0].Label) ||
+					!slices.IsSortedFunc(inputs, protocol.SubmissionID.Compare) {
+					t.Fatalf("round %d has the inputs %v", round, inputs)
+				}
+			}
+		}
+		for _, id := range receipts {
+			if selectionCounts[id] != 1 {
+				t.Errorf("%s was selected %d times", id, selectionCounts[id])
+			}
+		}
+	})
+}
+
+func TestReserveHasLowestRanks(t *testing.T) {
+	var ids []protocol.SubmissionID
+	for number := range 10_000 {
+		ids = append(ids, newID(1, number))
+	}
+	slices.SortFunc(ids, protocol.SubmissionID.Compare)
+	seed, ranks := protocol.ComputeIDRoot(ids), map[protocol.SubmissionID]protocol.Hash{}
+	for i, id := range ids {
+		ranks[id] = sha256.Sum256(slices.Concat([]byte{7: 17}, []byte("petrel/v1/reserve"), seed[:], protocol.EncodeIDs(ids[i:i+1])))
+	}
+	slices.SortFunc(ids, func(a, b protocol.SubmissionID) int { return ranks[a].Compare(ranks[b]) })
+	for _, minRoundSize := range []int{2, 100, 5000} {
+		inputs := newSizeConfiguration(minRoundSize, protocol.NewCeremonyID(protocol.Hash{})).SelectInputSet(1, slices.Clone(ids), nil)
+		if !slices.Equal(inputs, slices.SortedFunc(slices.Values(ids[minRoundSize:]), protocol.SubmissionID.Compare)) {
+			t.Errorf("min_round_size %d: the %d inputs are not those with the highest ranks", minRoundSize, len(inputs))
+		}
+	}
+}
