@@ -106,6 +106,7 @@ func (c *cluster) runFor(duration time.Duration) {
 		var effects []machine.Effects
 		for _, n := range c.nodes[1:] {
 			n.env.Uptime += stepDuration
+			n.env.Monotonic += stepDuration
 			n.env.Wall = c.network.GenesisTime.Add(c.elapsed)
 			n.Tick()
 			effects = append(effects, n.env.TakeEffects())

@@ -59,7 +59,7 @@ func (m *Machine) HandleResult(result machine.Result) {
 	case DuplicatesReceived:
 		m.congestionEndTime = m.env.Uptime + m.getCongestionInterval()
 	case ReceiptRequested:
-		m.requestAcks(result.Tip)
+		m.broadcastAckRequest(m.openCollection(result.Tip, result.Nonce))
 	}
 }
 
@@ -103,7 +103,7 @@ func (m *Machine) storeBatch(verified BatchVerified) {
 	m.env.Put(formatKey(bodyPrefix, tip), verified.Body)
 	if verified.Sender == m.env.Self {
 		m.env.Start(SendBatches{Recipient: machine.AllPeers, Label: tip.Label, Hashes: []protocol.Hash{tip.Hash}})
-		m.startCollection(tip)
+		m.openCollection(tip, firstNonce)
 	}
 	m.env.Start(IndexBatch{Header: header, IDs: verified.IDs, Body: verified.Body})
 
@@ -122,7 +122,7 @@ func (m *Machine) storeBatch(verified BatchVerified) {
 	m.storeHeader(stored)
 	if m.hasMinimum(tip.Label) {
 		for _, held := range label.unacked {
-			m.sendAck(held.Batch.Header.Source, held)
+			m.sendAck(held.Batch.Header.Source, held, firstNonce)
 		}
 		label.unacked = nil
 	}

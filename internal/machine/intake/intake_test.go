@@ -30,15 +30,48 @@ func TestReceiptNeedsQuorumOfValidAcks(t *testing.T) {
 	c.isolateNodes(5, 6, 7, 8, 9)
 	tip := c.submitBatch(NewLane(1, 1, 1), 1)
 	c.runFor(time.Second)
-	c.nodes[1].HandleMessage(2, Ack{tip, c.network.GetKeys(2).Sign(tip.AckStatement())})
-	c.nodes[1].HandleMessage(5, Ack{tip, c.network.GetKeys(2).Sign(tip.AckStatement())})
-	c.nodes[1].HandleMessage(5, Ack{tip, c.network.GetKeys(5).Sign(protocol.Tip{Label: 2, Hash: tip.Hash}.AckStatement())})
+	c.nodes[1].HandleMessage(2, Ack{tip, c.network.GetKeys(2).Sign(tip.AckStatement()), firstNonce})
+	c.nodes[1].HandleMessage(5, Ack{tip, c.network.GetKeys(2).Sign(tip.AckStatement()), firstNonce})
+	c.nodes[1].HandleMessage(5, Ack{tip, c.network.GetKeys(5).Sign(protocol.Tip{Label: 2, Hash: tip.Hash}.AckStatement()), firstNonce})
 	c.runFor(time.Second)
 	c.checkReceipt(1, tip, false)
 
 	c.isolateNodes(6, 7, 8, 9)
 	c.runFor(time.Second)
 	c.checkReceipt(1, tip, true)
+}
+
+// Operators 2 to 5 ack and lose their disks. Their acks must not complete a receipt
+// once they could have sealed without the batch.
+func TestForgottenAcksCannotCompleteReceipt(t *testing.T) {
+	for name, waitForTimeout := range map[string]func(*cluster, protocol.Tip){
+		"paused entry": func(c *cluster, _ protocol.Tip) { c.nodes[1].env.Monotonic += AckTimeout },
+		"retrying client": func(c *cluster, tip protocol.Tip) {
+			for attempt := range uint64(AckTimeout/time.Second + 1) {
+				c.nodes[1].HandleResult(ReceiptRequested{tip, 1 + attempt})
+				c.runFor(time.Second)
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t)
+			c.isolateNodes(5, 6, 7, 8, 9)
+			tip := c.submitBatch(NewLane(1, 1, 1), 1)
+			c.runFor(3 * stepDuration)
+			c.isolateNodes(1)
+			waitForTimeout(c, tip)
+			for operator := 2; operator <= 5; operator++ {
+				c.nodes[1].HandleMessage(operator, Ack{tip, c.network.GetKeys(operator).Sign(tip.AckStatement()), firstNonce})
+			}
+			c.runFor(stepDuration)
+			c.checkReceipt(1, tip, false)
+
+			c.healNetwork()
+			c.nodes[1].HandleResult(ReceiptRequested{tip, 100})
+			c.runFor(2 * time.Second)
+			c.checkReceipt(1, tip, true)
+		})
+	}
 }
 
 func TestAckWindow(t *testing.T) {
@@ -100,7 +133,7 @@ func TestAnyHolderIssuesReceiptAfterRestart(t *testing.T) {
 		c.checkTips(operator, 1, second)
 	}
 	c.isolateNodes(1, 2, 3, 4)
-	c.nodes[7].HandleResult(ReceiptRequested{first})
+	c.nodes[7].HandleResult(ReceiptRequested{Tip: first})
 	c.runFor(3 * stepDuration)
 	c.checkReceipt(7, first, true)
 }
@@ -208,7 +241,7 @@ func TestFloodingSourceIsRefusedAlone(t *testing.T) {
 		for laneID := range uint64(2 * maxTipsPerSource) {
 			flood = c.pushBatch(c.signBatch(NewLane(1, 1, laneID), test.batchSize), 2, 3, 4, 5, 6, 7, 8, 9)
 		}
-		c.nodes[2].HandleResult(ReceiptRequested{flood})
+		c.nodes[2].HandleResult(ReceiptRequested{Tip: flood})
 		honest := c.submitBatch(NewLane(1, 2, 1), 1)
 		c.runFor(2 * time.Second)
 		c.checkReceipt(2, flood, false)
@@ -315,12 +348,13 @@ func FuzzHandleMessage(f *testing.F) {
 	signed := newCluster(f).signBatch(NewLane(1, 2, 1), 1)
 	tips := []protocol.Tip{signed.Header.Tip(), {}, {Label: 2}, {Label: 1<<64 - 1}}
 	f.Add(machine.Encode(TipGossip{tips}))
-	f.Add(machine.Encode(Ack{tips[0], protocol.Signature{Operator: 3}}))
+	f.Add(machine.Encode(AckRequest{[]CollectionID{{tips[0], 1}}}))
+	f.Add(machine.Encode(Ack{tips[0], protocol.Signature{Operator: 3}, 1}))
 	f.Add(machine.Encode(FetchRequest{tips[0], []protocol.Hash{{1}}}))
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		c := newCluster(t)
 		c.isolateNodes(1)
-		c.nodes[1].HandleResult(ReceiptRequested{c.pushBatch(signed, 1)})
+		c.nodes[1].HandleResult(ReceiptRequested{Tip: c.pushBatch(signed, 1)})
 		handleEncoded[Ack](c.nodes[1], encoded)
 		handleEncoded[AckRequest](c.nodes[1], encoded)
 		handleEncoded[TipGossip](c.nodes[1], encoded)

@@ -23,6 +23,8 @@ type BatchVerified struct {
 // A batch that this operator has just created needs no request.
 type ReceiptRequested struct {
 	Tip protocol.Tip
+	// Nonce is a fresh random number. It identifies the collection if none is running.
+	Nonce uint64
 }
 
 // SendBatches is the job that sends stored batches with their bodies, in order.

@@ -9,11 +9,20 @@ import (
 type Ack struct {
 	Tip       protocol.Tip
 	Signature protocol.Signature
+	// Nonce echoes the collection that the ack answers, which shows that it was sent
+	// after the collection started.
+	Nonce uint64
+}
+
+// CollectionID names one attempt of an entry to collect the acks of a batch.
+type CollectionID struct {
+	Tip   protocol.Tip
+	Nonce uint64
 }
 
 // AckRequest asks for the acks of batches, again or for the receipt of a copy.
 type AckRequest struct {
-	Tips []protocol.Tip
+	Collections []CollectionID
 }
 
 // TipGossip lists the tips of the batches that the sender is willing to ack.

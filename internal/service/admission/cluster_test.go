@@ -123,6 +123,7 @@ func (c *cluster) runMachine(n *node, env *machine.Env, m *intake.Machine) {
 			return
 		}
 		env.Wall, env.Uptime = c.getTime(), time.Since(start)
+		env.Monotonic = env.Uptime
 		step(m)
 		m.Tick()
 		effects := env.TakeEffects()

@@ -2,6 +2,7 @@ package admission
 
 import (
 	"context"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -116,7 +117,7 @@ func (s *Service) waitForAcks(ctx context.Context, waiting []*candidate) {
 		var previous *indexedBatch
 		for _, c := range waiting {
 			if batch := c.entry.batch; batch != previous && s.index.claimAckRequest(batch, minAckRequestInterval) {
-				s.config.Deliver(intake.ReceiptRequested{Tip: batch.tip})
+				s.config.Deliver(intake.ReceiptRequested{Tip: batch.tip, Nonce: rand.Uint64()})
 			}
 			previous = c.entry.batch
 		}
