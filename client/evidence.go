@@ -31,14 +31,8 @@ func (c *Client) ExportEvidence(ctx context.Context, url, directory string) ([]p
 		if evidence.VerifyRecords(c.verifier) != nil {
 			continue // It fails verification whatever its files hold.
 		}
-		rowCount := protocol.MaxBatchSize
-		if evidence.Shuffle != nil {
-			rowCount += evidence.Shuffle.Stage.RowCount
-		} else if evidence.Share != nil {
-			rowCount += evidence.Share.RowCount
-		}
 		for _, hash := range evidence.Files() {
-			file := protocol.ManifestEntry{Name: hash.String(), Size: int64(rowCount) * protocol.MaxTranscriptRowSize, Hash: hash}
+			file := protocol.ManifestEntry{Name: hash.String(), Size: evidence.GetMaxFileSize(), Hash: hash}
 			if err := c.downloadFile(ctx, url+"/files", file, directory); err != nil {
 				return nil, err
 			}

@@ -180,10 +180,7 @@ func (c *Client) prepareDirectory(manifest protocol.Manifest, directory string) 
 			return fmt.Errorf("%s holds a %s that is not for round %d of this network: %w", directory, protocol.ManifestFile, manifest.Round, fs.ErrExist)
 		}
 	}
-	names := []string{protocol.ManifestFile}
-	for index := 1; index <= c.network.OperatorCount(); index++ {
-		names = append(names, protocol.FormatListFileV1(index), protocol.FormatProofFileV1(index), protocol.FormatShareFileV1(index))
-	}
+	names := append([]string{protocol.ManifestFile}, protocol.ListMixFileNames(c.network.OperatorCount())...)
 	for _, name := range names {
 		if _, isListed := manifest.FindFile(name); !isListed {
 			if err := os.Remove(filepath.Join(directory, name)); err != nil && !errors.Is(err, fs.ErrNotExist) {

@@ -101,6 +101,23 @@ func (e Evidence) Files() []Hash {
 	return e.listMixFiles()
 }
 
+// GetMaxFileSize returns a bound on the size in bytes of each of Files that is worth
+// downloading. e must have passed VerifyRecords.
+func (e Evidence) GetMaxFileSize() int64 {
+	rowCount := 0
+	switch e.Kind {
+	case EvidenceBadShuffle:
+		rowCount = e.Shuffle.Stage.RowCount
+	case EvidenceBadShare:
+		rowCount = e.Share.RowCount
+	case EvidenceBadList:
+		rowCount = e.Stage.Stage.RowCount
+	case EvidenceBadShuffleProof, EvidenceBadInputProjection, EvidenceBadOutputProjection, EvidenceBadSliceShare, EvidenceBadCheckShare:
+		rowCount = e.Stages[0].RowCount
+	}
+	return int64(MaxBatchSize+rowCount) * MaxTranscriptRowSize
+}
+
 // VerifyRecords checks everything that needs no file. For evidence without
 // Files that is the whole check; package verify checks the rest.
 func (e Evidence) VerifyRecords(verifier Verifier) error {

@@ -1,6 +1,13 @@
 package protocol
 
-import "fmt"
+import (
+	"fmt"
+	"slices"
+
+	"petrel.example/petrel/internal/crypto/decrypt"
+	"petrel.example/petrel/internal/crypto/elgamal"
+	"petrel.example/petrel/internal/crypto/shuffle"
+)
 
 // Mix holds the records of a round's shuffles and decryption.
 type Mix struct {
@@ -21,6 +28,11 @@ func (m Mix) ListStages() []Stage {
 	return stages
 }
 
+// GetChain returns what the shuffle proofs bind of the chain whose last stage is s.
+func (s Stage) GetChain(networkID Hash) shuffle.Chain {
+	return shuffle.Chain{NetworkID: networkID, Round: s.Round, InputRoot: s.InputRoot, RowCount: s.RowCount, Length: s.Position, ID: s.ID()}
+}
+
 // ListFile holds the output list of a chain's last stage.
 const ListFile = "list.bin"
 
@@ -34,3 +46,64 @@ func FormatProofFile(position int) string { return fmt.Sprintf("proof-%d.bin", p
 
 // FormatPlaintextsFile returns the name of the plaintexts of the slice with number, from 1.
 func FormatPlaintextsFile(number int) string { return fmt.Sprintf("plaintexts-%d.bin", number) }
+
+// ListFiles returns the name, size and content hash of each file that the
+// records name. The sizes are meaningful once the records have been checked.
+func (m Mix) ListFiles() []ManifestEntry {
+	if len(m.Stages) == 0 {
+		return nil
+	}
+	last := m.Stages[len(m.Stages)-1].Stage
+	columnSize := int64(last.RowCount) * elgamal.PointSize
+	files := []ManifestEntry{{ListFile, elgamal.ColumnCount * columnSize, last.OutputList}}
+	for i, proof := range m.Proofs {
+		files = append(files, ManifestEntry{FormatProofFile(i + 1), shuffle.GetProofSize(last.RowCount), proof.Proof})
+		if i+1 < len(m.Proofs) {
+			a, b := FormatProjectionFiles(i + 1)
+			files = append(files, ManifestEntry{a, columnSize, proof.Output.A}, ManifestEntry{b, columnSize, proof.Output.B})
+		}
+	}
+	for i, entry := range m.Slices {
+		files = append(files, ManifestEntry{FormatPlaintextsFile(i + 1), int64(entry.Slice.CountRows()) * decrypt.PlaintextRowSize, entry.Plaintexts})
+	}
+	return files
+}
+
+// ListMixFileNames returns every name that a mix file of any transcript format
+// can have in a network of operatorCount operators.
+func ListMixFileNames(operatorCount int) []string {
+	names := []string{ListFile}
+	for number := 1; number <= operatorCount; number++ {
+		a, b := FormatProjectionFiles(number)
+		names = append(names, a, b, FormatProofFile(number), FormatPlaintextsFile(number),
+			FormatListFileV1(number), FormatProofFileV1(number), FormatShareFileV1(number))
+	}
+	return names
+}
+
+// ListShufflers returns the operators of the round's chain, in order.
+func (r TranscriptRecords) ListShufflers() []int {
+	operators := []int{}
+	for _, record := range r.Shuffles {
+		operators = append(operators, record.Stage.Operator)
+	}
+	for _, record := range r.Mix.Stages {
+		operators = append(operators, record.Stage.Operator)
+	}
+	return operators
+}
+
+// ListDecrypters returns the operators that have a share in the records, in ascending order.
+func (r TranscriptRecords) ListDecrypters() []int {
+	operators := []int{}
+	for _, share := range r.Shares {
+		operators = append(operators, share.Operator)
+	}
+	for _, entry := range r.Mix.Slices {
+		for _, share := range entry.Shares {
+			operators = append(operators, share.Operator)
+		}
+	}
+	slices.Sort(operators)
+	return slices.Compact(operators)
+}

@@ -86,6 +86,9 @@ func (e Evidence) verifyMixRecords(verifier Verifier) (Evidence, error) {
 	switch {
 	case e.Kind == EvidenceBadList && e.Stage != nil:
 		return NewBadListEvidence(*e.Stage), e.Stage.Verify(verifier)
+	case e.Kind == EvidenceBadInputProjection && e.Proof != nil && e.Proof.Position == 1,
+		e.Kind == EvidenceBadOutputProjection && e.Proof != nil && e.Proof.Position == len(e.Stages):
+		return Evidence{}, errors.New("a record names no projection at an end of the chain")
 	case isProofKind && e.Proof != nil:
 		return newProofEvidence(e.Kind, e.Stages, *e.Proof), cmp.Or(e.Proof.Verify(verifier), e.checkStages(verifier, e.Proof.IsForChain(e.Stages)))
 	case e.Kind == EvidenceBadSliceShare && e.SliceShare != nil:

@@ -7,12 +7,6 @@ import (
 	"io"
 	"io/fs"
 
-	"petrel.example/petrel/internal/crypto/batch"
-	"petrel.example/petrel/internal/crypto/decrypt"
-	"petrel.example/petrel/internal/crypto/elgamal"
-	"petrel.example/petrel/internal/crypto/group"
-	"petrel.example/petrel/internal/crypto/wikstrom"
-	"petrel.example/petrel/internal/platform/parallel"
 	"petrel.example/petrel/protocol"
 )
 
@@ -47,13 +41,16 @@ func checkEvidence(ctx context.Context, network *protocol.Network, evidence prot
 		}
 		files = append(files, file)
 	}
+	if evidence.Version == protocol.TranscriptVersion {
+		return confirmMixEvidence(ctx, network, evidence, set.verified)
+	}
 	switch evidence.Kind {
 	case protocol.EvidenceInvalidBatch:
 		return confirmInvalidBatch(network, evidence.Batches[0].Header, files[0])
 	case protocol.EvidenceBadShuffle:
-		return confirmBadShuffle(ctx, network, evidence.Shuffle.Stage, files[0], files[1], files[2])
+		return confirmBadShuffleV1(ctx, network, evidence.Shuffle.Stage, files[0], files[1], files[2])
 	case protocol.EvidenceBadShare:
-		return confirmBadShare(ctx, network, *evidence.Share, files[0], files[1])
+		return confirmBadShareV1(ctx, network, *evidence.Share, files[0], files[1])
 	}
 	return nil
 }
@@ -70,51 +67,13 @@ func confirmInvalidBatch(network *protocol.Network, header protocol.BatchHeader,
 	return fmt.Errorf("%w: the batch is valid", protocol.ErrInvalidEvidence)
 }
 
-// confirmBadShuffle returns nil if a list or the proof of stage is invalid.
-func confirmBadShuffle(ctx context.Context, network *protocol.Network, stage protocol.StageV1, input, output, proof *io.SectionReader) error {
-	if checkShuffleSizes(output, proof, stage.RowCount) != nil {
-		return nil
-	}
-	return confirmInvalidProof[*wikstrom.InvalidStageError](ctx, network, input, stage.RowCount, func(committee *decrypt.Committee, list *elgamal.List) error {
-		return wikstrom.Verify(ctx, committee.GetPublicKey(), list,
-			wikstrom.Stage{Statement: stage.ProofStatement(network.ID), Output: elgamal.NewList(output, stage.RowCount), Proof: proof})
-	})
-}
-
-// confirmBadShare returns nil if file is not a valid share of input.
-func confirmBadShare(ctx context.Context, network *protocol.Network, share protocol.ShareV1, input, file *io.SectionReader) error {
-	if file.Size() != decrypt.GetShareSizeV1(share.RowCount) {
-		return nil
-	}
-	return confirmInvalidProof[*decrypt.InvalidShareError](ctx, network, input, share.RowCount, func(committee *decrypt.Committee, list *elgamal.List) error {
-		return committee.VerifyShare(ctx, share.ProofStatement(network.ID), list, decrypt.Share{Operator: share.Operator, Data: file})
-	})
-}
-
-// confirmInvalidProof returns nil if verifyProof fails with a ProverError on the list
-// in input, or if that list is invalid: an honest operator decodes it before it signs.
-func confirmInvalidProof[ProverError error](ctx context.Context, network *protocol.Network, input *io.SectionReader, rowCount int, verifyProof func(*decrypt.Committee, *elgamal.List) error) error {
-	if input.Size() != getListSize(rowCount) {
-		return nil
-	}
-	list := elgamal.NewList(input, rowCount)
-	err := parallel.ForBlocks(ctx, rowCount, elgamal.BlockRowCount, func(_, start, end int) error {
-		return list.ReadRows(new(group.Matrix), new(batch.Buffer), start, end)
-	})
-	if _, isInputInvalid := errors.AsType[*elgamal.InvalidRowError](err); isInputInvalid {
-		return nil
-	} else if err != nil {
-		return err
-	}
-	committee, err := network.DeriveCommittee()
-	if err != nil {
-		return err
-	}
-	err = verifyProof(committee, list)
+// confirmError returns nil if err, the result of a check, is a Verdict against the
+// accused. If the check passed, the evidence fails with successMessage.
+func confirmError[Verdict error](err error, successMessage string) error {
 	if err == nil {
-		return fmt.Errorf("%w: the proof is valid", protocol.ErrInvalidEvidence)
+		return fmt.Errorf("%w: %s", protocol.ErrInvalidEvidence, successMessage)
 	}
-	if _, isProverAtFault := errors.AsType[ProverError](err); isProverAtFault {
+	if _, isVerdict := errors.AsType[Verdict](err); isVerdict {
 		return nil
 	}
 	return err

@@ -26,8 +26,13 @@ const (
 	ClassShuffleRecord    Class = "shuffle_record"
 	ClassChainLink        Class = "chain_link"
 	ClassShufflerCount    Class = "shuffler_count"
+	ClassProofRecord      Class = "proof_record"
+	ClassProjectionLink   Class = "projection_link"
+	ClassTiling           Class = "tiling"
 	ClassShareRecord      Class = "share_record"
+	ClassMixFile          Class = "mix_file"
 	ClassShuffleProof     Class = "shuffle_proof"
+	ClassPlaintexts       Class = "plaintexts"
 	ClassShareProof       Class = "share_proof"
 	ClassOutputs          Class = "outputs"
 )

@@ -37,6 +37,9 @@ func (c *transcriptCheck) parseDocuments() (err error) {
 	if err == nil && c.records.Version != c.manifest.Version {
 		return c.locateStage(StagePublication).newFailure(ClassFormat, "%s has version %d, the manifest has %d", protocol.RecordsFile, c.records.Version, c.manifest.Version)
 	}
+	if c.hasCascadeV1() && !c.records.Mix.IsZero() {
+		return c.locateStage(StagePublication).newFailure(ClassFormat, "%s of version %d has a member of another version", protocol.RecordsFile, c.records.Version)
+	}
 	return err
 }
 
@@ -79,6 +82,7 @@ func (c *transcriptCheck) checkDataFiles(ctx context.Context) error {
 	for _, share := range c.records.Shares {
 		locations[protocol.FormatShareFileV1(share.Operator)] = c.locateShare(share.Operator)
 	}
+	c.locateMixFiles(locations)
 	for _, name := range slices.Sorted(maps.Keys(locations)) {
 		if _, isListed := c.manifest.FindFile(name); !isListed {
 			return publication.newFailure(ClassFileSet, "the manifest does not list %s", name)

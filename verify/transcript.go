@@ -4,6 +4,7 @@
 package verify
 
 import (
+	"cmp"
 	"context"
 	"io/fs"
 
@@ -18,7 +19,7 @@ type Report struct {
 	Publisher int `json:"publisher"`
 	// Shufflers are the operators of the chain, in order.
 	Shufflers []int `json:"shufflers"`
-	// Decrypters are the operators whose shares decrypted the last list.
+	// Decrypters are the operators whose decryption shares are in the transcript.
 	Decrypters []int `json:"decrypters"`
 	// ByteCount is the total size of the files that the manifest lists.
 	ByteCount int64 `json:"byte_count"`
@@ -64,9 +65,7 @@ func Transcript(ctx context.Context, network *protocol.Network, directory fs.FS)
 		c.checkDecision,
 		c.checkConfiguration,
 		func() error { return c.checkDataFiles(ctx) },
-		c.checkInputSet,
-		func() error { return c.checkSubmissions(ctx) },
-		func() error { return c.checkCascade(ctx) },
+		func() error { return c.checkContents(ctx) },
 	} {
 		if err := runStep(); err != nil {
 			return nil, err
@@ -75,13 +74,52 @@ func Transcript(ctx context.Context, network *protocol.Network, directory fs.FS)
 	return c.buildReport(), nil
 }
 
+// checkContents makes the checks that read the data files. None needs the result of another.
+func (c *transcriptCheck) checkContents(ctx context.Context) error {
+	checkMix := c.checkMix
+	if c.hasCascadeV1() {
+		checkMix = c.checkCascadeV1
+	}
+	checks := []func(context.Context) error{func(context.Context) error { return c.checkInputSet() }, c.checkSubmissions}
+	// checkSubmissions refuses any other size, so the mix never allocates for rows that do not exist.
+	if c.files.verified[protocol.SubmissionsFile].Size() == int64(c.header.InputCount)*protocol.SubmissionSize {
+		checks = append(checks, checkMix)
+	}
+	return runConcurrently(ctx, checks...)
+}
+
+func (c *transcriptCheck) hasCascadeV1() bool {
+	return c.records.Version == 1 || len(c.records.Shuffles)+len(c.records.Shares) > 0
+}
+
+// runConcurrently returns what running checks in order would: the error of the first
+// that fails. Its failure cancels the later ones, which must tolerate any input meanwhile.
+func runConcurrently(ctx context.Context, checks ...func(context.Context) error) error {
+	if len(checks) == 0 {
+		return nil
+	}
+	laterCtx, cancelLater := context.WithCancel(ctx)
+	defer cancelLater()
+	laterResult := make(chan error, 1)
+	go func() { laterResult <- runConcurrently(laterCtx, checks[1:]...) }()
+	err := checks[0](ctx)
+	if err != nil {
+		cancelLater()
+	}
+	return cmp.Or(err, <-laterResult)
+}
+
 // locateStage returns the location of data that the transcript's publisher assembled.
 func (c *transcriptCheck) locateStage(stage Stage) Location {
 	return Location{Round: c.manifest.Round, Stage: stage, Operator: c.manifest.Signature.Operator}
 }
 
 func (c *transcriptCheck) locateShuffle(position int) Location {
-	return Location{c.manifest.Round, StageShuffle, position, c.records.Shuffles[position-1].Stage.Operator}
+	return Location{c.manifest.Round, StageShuffle, position, c.records.ListShufflers()[position-1]}
+}
+
+func (c *transcriptCheck) locateProof(position int) Location {
+	return Location{c.manifest.Round, StageShuffle, position, c.records.Mix.Proofs[position-1].Operator}
 }
 
 func (c *transcriptCheck) locateShare(operator int) Location {
@@ -89,13 +127,7 @@ func (c *transcriptCheck) locateShare(operator int) Location {
 }
 
 func (c *transcriptCheck) buildReport() *Report {
-	report := &Report{Header: c.header, Publisher: c.manifest.Signature.Operator, Shufflers: []int{}, Decrypters: []int{},
+	return &Report{Header: c.header, Publisher: c.manifest.Signature.Operator,
+		Shufflers: c.records.ListShufflers(), Decrypters: c.records.ListDecrypters(),
 		ByteCount: c.manifest.SumFileSizes(), Manifest: c.manifest, Records: c.records, Configuration: c.configuration}
-	for _, shuffle := range c.records.Shuffles {
-		report.Shufflers = append(report.Shufflers, shuffle.Stage.Operator)
-	}
-	for _, share := range c.records.Shares {
-		report.Decrypters = append(report.Decrypters, share.Operator)
-	}
-	return report
 }

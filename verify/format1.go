@@ -6,52 +6,54 @@ import (
 	"errors"
 	"io"
 
+	"petrel.example/petrel/internal/crypto/batch"
 	"petrel.example/petrel/internal/crypto/contenthash"
 	"petrel.example/petrel/internal/crypto/decrypt"
 	"petrel.example/petrel/internal/crypto/elgamal"
+	"petrel.example/petrel/internal/crypto/group"
 	"petrel.example/petrel/internal/crypto/wikstrom"
+	"petrel.example/petrel/internal/platform/parallel"
 	"petrel.example/petrel/protocol"
 )
 
-// checkCascade checks that the outputs are the decryption of the inputs (P2)
-// after shuffles by a quorum of distinct operators (P5).
-func (c *transcriptCheck) checkCascade(ctx context.Context) error {
+// checkCascadeV1 is checkMix for transcript format 1, which docs/spec-format-1.md defines.
+func (c *transcriptCheck) checkCascadeV1(ctx context.Context) error {
 	rowCount := c.header.InputCount
 	if rowCount == 0 {
-		return c.checkEmptyCascade()
+		return c.checkEmptyCascadeV1(ctx)
 	}
 	ciphertexts := ciphertextReader{c.files.verified[protocol.SubmissionsFile]}
-	if err := c.checkShuffleRecords(ciphertexts); err != nil {
+	if err := c.checkShuffleRecordsV1(ciphertexts); err != nil {
 		return err
 	}
-	if err := c.checkShareRecords(); err != nil {
+	if err := c.checkShareRecordsV1(); err != nil {
 		return err
 	}
-	lastList, err := c.checkShuffleProofs(ctx, elgamal.NewList(ciphertexts, rowCount))
+	lastList, err := c.checkShuffleProofsV1(ctx, elgamal.NewList(ciphertexts, rowCount))
 	if err != nil {
 		return err
 	}
-	payloads, err := c.combineShares(ctx, lastList)
+	payloads, err := c.combineSharesV1(ctx, lastList)
 	lastList.Release()
 	if err != nil {
 		return err
 	}
-	return c.checkOutputs(payloads)
+	decrypted := newMultisetHash()
+	decrypted.addPayloads(payloads)
+	return c.checkOutputs(ctx, decrypted)
 }
 
-func (c *transcriptCheck) checkEmptyCascade() error {
+func (c *transcriptCheck) checkEmptyCascadeV1(ctx context.Context) error {
 	if len(c.records.Shuffles) > 0 {
 		return c.locateStage(StageShuffle).newFailure(ClassShuffleRecord, "an empty round has shuffles")
 	}
 	if len(c.records.Shares) > 0 {
 		return c.locateStage(StageDecryption).newFailure(ClassShareRecord, "an empty round has shares")
 	}
-	return c.checkOutputs(nil)
+	return c.checkOutputs(ctx, newMultisetHash())
 }
 
-func getListSize(rowCount int) int64 { return int64(rowCount) * protocol.CiphertextSize }
-
-func (c *transcriptCheck) checkShuffleRecords(ciphertexts io.ReaderAt) error {
+func (c *transcriptCheck) checkShuffleRecordsV1(ciphertexts io.ReaderAt) error {
 	var stages []protocol.StageV1
 	for i, record := range c.records.Shuffles {
 		position := i + 1
@@ -69,24 +71,14 @@ func (c *transcriptCheck) checkShuffleRecords(ciphertexts io.ReaderAt) error {
 		return err
 	}
 	input := protocol.ChainInput{Round: c.header.Round, InputRoot: c.header.InputRoot, RowCount: c.header.InputCount, List: inputList}
-	if err = protocol.CheckChainV1(input, stages, c.network.Quorum()); err == nil {
-		return nil
-	}
-	location := c.locateStage(StageShuffle)
-	if chainError, isAtStage := errors.AsType[*protocol.ChainError](err); isAtStage {
-		location = c.locateShuffle(chainError.Position)
-	}
-	if errors.Is(err, protocol.ErrBrokenLink) {
-		return location.newFailure(ClassChainLink, "%w", err)
-	}
-	return location.newFailure(ClassShufflerCount, "%w", err)
+	return c.classifyChainError(protocol.CheckChainV1(input, stages, c.network.Quorum()))
 }
 
-func (c *transcriptCheck) getLastStage() protocol.StageV1 {
+func (c *transcriptCheck) getLastStageV1() protocol.StageV1 {
 	return c.records.Shuffles[len(c.records.Shuffles)-1].Stage
 }
 
-func (c *transcriptCheck) checkShareRecords() error {
+func (c *transcriptCheck) checkShareRecordsV1() error {
 	shares := c.records.Shares
 	if len(shares) != c.network.Quorum() {
 		return c.locateStage(StageDecryption).newFailure(ClassShareRecord, "%d shares, expected %d", len(shares), c.network.Quorum())
@@ -99,7 +91,7 @@ func (c *transcriptCheck) checkShareRecords() error {
 		switch {
 		case i > 0 && share.Operator <= shares[i-1].Operator:
 			return location.newFailure(ClassShareRecord, "the shares are not strictly ascending by operator")
-		case !share.IsForStage(c.getLastStage()):
+		case !share.IsForStage(c.getLastStageV1()):
 			return location.newFailure(ClassShareRecord, "the share is not for the chain's last stage")
 		case share.File != c.getFileHash(protocol.FormatShareFileV1(share.Operator)):
 			return location.newFailure(ClassShareRecord, "the share file is not the one that the operator signed")
@@ -108,31 +100,31 @@ func (c *transcriptCheck) checkShareRecords() error {
 	return nil
 }
 
-// checkShuffleSizes checks the sizes of a shuffle's output list and proof.
-func checkShuffleSizes(list, proof *io.SectionReader, rowCount int) error {
+// checkShuffleSizesV1 checks the sizes of a shuffle's output list and proof.
+func checkShuffleSizesV1(list, proof *io.SectionReader, rowCount int) error {
 	return cmp.Or(checkSize("the list", list, getListSize(rowCount)), checkSize("the proof", proof, wikstrom.GetProofSize(rowCount)))
 }
 
-// checkShuffleProofs verifies the chain that starts at input, and returns its last list.
-func (c *transcriptCheck) checkShuffleProofs(ctx context.Context, input *elgamal.List) (*elgamal.List, error) {
+// checkShuffleProofsV1 verifies the chain that starts at input, and returns its last list.
+func (c *transcriptCheck) checkShuffleProofsV1(ctx context.Context, input *elgamal.List) (*elgamal.List, error) {
 	rowCount := c.header.InputCount
 	var stages []wikstrom.Stage
 	for _, record := range c.records.Shuffles {
 		position := record.Stage.Position
 		list, proof := c.files.verified[protocol.FormatListFileV1(position)], c.files.verified[protocol.FormatProofFileV1(position)]
-		if err := checkShuffleSizes(list, proof, rowCount); err != nil {
+		if err := checkShuffleSizesV1(list, proof, rowCount); err != nil {
 			return nil, c.locateShuffle(position).newFailure(ClassShuffleProof, "%w", err)
 		}
 		stages = append(stages, wikstrom.Stage{Statement: record.Stage.ProofStatement(c.network.ID), Output: elgamal.NewList(list, rowCount), Proof: proof})
 	}
-	err := verifyChain(ctx, wikstrom.NewChain(c.committee.GetPublicKey(), input), stages)
+	err := verifyChainV1(ctx, wikstrom.NewChain(c.committee.GetPublicKey(), input), stages)
 	if stageError, isInvalid := errors.AsType[*wikstrom.InvalidStageError](err); isInvalid {
 		err = c.locateShuffle(stageError.Position).newFailure(ClassShuffleProof, "%w", stageError.Cause)
 	}
 	return stages[len(stages)-1].Output, err
 }
 
-func verifyChain(ctx context.Context, chain *wikstrom.Chain, stages []wikstrom.Stage) (err error) {
+func verifyChainV1(ctx context.Context, chain *wikstrom.Chain, stages []wikstrom.Stage) (err error) {
 	for _, stage := range stages {
 		if chain, err = chain.Append(ctx, stage); err != nil {
 			return err
@@ -144,8 +136,8 @@ func verifyChain(ctx context.Context, chain *wikstrom.Chain, stages []wikstrom.S
 	return chain.Verify(ctx)
 }
 
-// combineShares verifies the shares of list, and returns its plaintexts.
-func (c *transcriptCheck) combineShares(ctx context.Context, list *elgamal.List) ([]protocol.Payload, error) {
+// combineSharesV1 verifies the shares of list, and returns its plaintexts.
+func (c *transcriptCheck) combineSharesV1(ctx context.Context, list *elgamal.List) ([]protocol.Payload, error) {
 	var shares []decrypt.Share
 	for _, record := range c.records.Shares {
 		file := c.files.verified[protocol.FormatShareFileV1(record.Operator)]
@@ -154,21 +146,52 @@ func (c *transcriptCheck) combineShares(ctx context.Context, list *elgamal.List)
 		}
 		shares = append(shares, decrypt.Share{Operator: record.Operator, Data: file})
 	}
-	payloads, err := c.committee.Combine(ctx, c.getLastStage().DecryptionStatement(c.network.ID), list, shares)
+	payloads, err := c.committee.Combine(ctx, c.getLastStageV1().DecryptionStatement(c.network.ID), list, shares)
 	if shareError, isInvalid := errors.AsType[*decrypt.InvalidShareError](err); isInvalid {
 		return nil, c.locateShare(shareError.Operator).newFailure(ClassShareProof, "segment %d: %w", shareError.Segment, shareError.Cause)
 	}
 	return payloads, err
 }
 
-func (c *transcriptCheck) checkOutputs(payloads []protocol.Payload) error {
-	location := c.locateStage(StageOutputs)
-	outputs, root := protocol.SortOutputs(payloads)
-	if contenthash.Sum(outputs) != c.getFileHash(protocol.OutputsFile) {
-		return location.newFailure(ClassOutputs, "%s is not the sorted decryption of the last list", protocol.OutputsFile)
+// confirmBadShuffleV1 returns nil if a list or the proof of stage is invalid.
+func confirmBadShuffleV1(ctx context.Context, network *protocol.Network, stage protocol.StageV1, input, output, proof *io.SectionReader) error {
+	if checkShuffleSizesV1(output, proof, stage.RowCount) != nil {
+		return nil
 	}
-	if root != c.header.OutputRoot {
-		return location.newFailure(ClassOutputs, "the header's output root is not that of the outputs")
+	return confirmInvalidProofV1[*wikstrom.InvalidStageError](ctx, network, input, stage.RowCount, func(committee *decrypt.Committee, list *elgamal.List) error {
+		return wikstrom.Verify(ctx, committee.GetPublicKey(), list,
+			wikstrom.Stage{Statement: stage.ProofStatement(network.ID), Output: elgamal.NewList(output, stage.RowCount), Proof: proof})
+	})
+}
+
+// confirmBadShareV1 returns nil if file is not a valid share of input.
+func confirmBadShareV1(ctx context.Context, network *protocol.Network, share protocol.ShareV1, input, file *io.SectionReader) error {
+	if file.Size() != decrypt.GetShareSizeV1(share.RowCount) {
+		return nil
 	}
-	return nil
+	return confirmInvalidProofV1[*decrypt.InvalidShareError](ctx, network, input, share.RowCount, func(committee *decrypt.Committee, list *elgamal.List) error {
+		return committee.VerifyShare(ctx, share.ProofStatement(network.ID), list, decrypt.Share{Operator: share.Operator, Data: file})
+	})
+}
+
+// confirmInvalidProofV1 returns nil if verifyProof fails with a ProverError on the list
+// in input, or if that list is invalid: an honest operator decodes it before it signs.
+func confirmInvalidProofV1[ProverError error](ctx context.Context, network *protocol.Network, input *io.SectionReader, rowCount int, verifyProof func(*decrypt.Committee, *elgamal.List) error) error {
+	if input.Size() != getListSize(rowCount) {
+		return nil
+	}
+	list := elgamal.NewList(input, rowCount)
+	err := parallel.ForBlocks(ctx, rowCount, elgamal.BlockRowCount, func(_, start, end int) error {
+		return list.ReadRows(new(group.Matrix), new(batch.Buffer), start, end)
+	})
+	if _, isInputInvalid := errors.AsType[*elgamal.InvalidRowError](err); isInputInvalid {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	committee, err := network.DeriveCommittee()
+	if err != nil {
+		return err
+	}
+	return confirmError[ProverError](verifyProof(committee, list), "the proof is valid")
 }
