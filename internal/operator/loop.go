@@ -178,7 +178,7 @@ func (n *node) startJob(job machine.Job) {
 }
 
 // runHousekeeping watches the disk, applies adopted amendments to the process,
-// and returns transport.ErrTwin if peers refuse it.
+// and returns transport.ErrDuplicateInstance if peers refuse it.
 func (n *node) runHousekeeping(ctx context.Context) error {
 	for {
 		select {
@@ -210,7 +210,9 @@ func (n *node) receiveFrame(sender int, stream transport.Stream, frame []byte) {
 	message, err := replica.DecodeMessage(frame)
 	if err != nil {
 		release()
-		n.metrics.malformedMessages.WithLabelValues(n.getOperatorName(sender)).Inc()
+		if !errors.Is(err, replica.ErrUnknownMessage) { // A later release may send other kinds.
+			n.metrics.malformedMessages.WithLabelValues(n.getOperatorName(sender)).Inc()
+		}
 		return
 	}
 	n.queueInput(func() {

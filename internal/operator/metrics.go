@@ -184,6 +184,6 @@ func collectPeers(n *node, peers []wire.PeerStatus, samples chan<- prometheus.Me
 		w.writeCounter("petrel_peer_sent_bytes_total", peer.BytesSent, "Bytes sent to the peer.")
 		w.writeCounter("petrel_peer_received_bytes_total", peer.BytesReceived, "Bytes received from the peer.")
 		w.writeCounter("petrel_peer_dropped_frames_total", peer.DroppedFrames, "Frames for the peer that were dropped unsent.")
-		w.writeCounter("petrel_peer_twin_refusals_total", peer.TwinRefusals, "Refused connections from a second process with the peer's key.")
+		w.writeCounter("petrel_peer_twin_refusals_total", peer.DuplicateRefusals, "Refused connections from a second process with the peer's key.")
 	}
 }

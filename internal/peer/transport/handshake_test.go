@@ -108,7 +108,7 @@ func TestWrongOperatorAtAddressIsNamed(t *testing.T) {
 }
 
 // dialScriptedPeer returns a node whose peer 2 answers each hello with reply.
-func dialScriptedPeer(t *testing.T, reply hello) *node {
+func dialScriptedPeer(t *testing.T, reply any) *node {
 	configs := newConfigs(2)
 	dialler, responder := listenNode(t, configs[0]), listenNode(t, configs[1])
 	listener := tls.NewListener(responder.listener, responder.newTLSConfig(streamProtocols[:]...))
@@ -128,10 +128,15 @@ func dialScriptedPeer(t *testing.T, reply hello) *node {
 	return dialler
 }
 
-func TestOtherProtocolVersionIsRefused(t *testing.T) {
+func TestProtocolVersionIsNegotiated(t *testing.T) {
 	t.Parallel()
-	dialScriptedPeer(t, hello{ProtocolVersion: 2, Release: "9.0.0"}).
-		waitForStatus(t, 2, hasError(`peer runs release "9.0.0" with protocol version 2, expected version 1`))
+	dialScriptedPeer(t, hello{ProtocolVersion: 1, Release: "0.1.0"}).
+		waitForStatus(t, 2, hasError(`release "0.1.0" with protocol versions 1 to 1, expected one from 2 to 2: the peer must upgrade`))
+	dialScriptedPeer(t, hello{MinProtocolVersion: 3, ProtocolVersion: 4, Release: "9.0.0"}).
+		waitForStatus(t, 2, hasError("versions 3 to 4, expected one from 2 to 2: this operator must upgrade"))
+	// A later release speaks versions 2 and 3, and has a field that this one does not know.
+	dialScriptedPeer(t, map[int]any{1: 3, 2: "0.3.0", 5: 2, 99: strings.Repeat("x", 1000)}).
+		waitForStatus(t, 2, func(status PeerStatus) bool { return status.ProtocolVersion == 2 })
 }
 
 func TestTwinIsRefusedAndToldToExit(t *testing.T) {
@@ -145,14 +150,14 @@ func TestTwinIsRefusedAndToldToExit(t *testing.T) {
 	twin := listenNode(t, configs[0])
 	twin.Broadcast(Control, []byte("twin"))
 	twin.start(nodes[1:]...)
-	if err := receiveValue(t, twin.GetFailure()); !errors.Is(err, ErrTwin) {
-		t.Errorf("failure %v, expected %v", err, ErrTwin)
+	if err := receiveValue(t, twin.GetFailure()); !errors.Is(err, ErrDuplicateInstance) {
+		t.Errorf("failure %v, expected %v", err, ErrDuplicateInstance)
 	}
 	if _, err := twin.fetchPeerIndex(2); err == nil {
 		t.Error("bulk request of the twin was served")
 	}
 	for _, n := range nodes[1:] {
-		if refusals := n.GetPeerStatuses()[0].TwinRefusals; refusals == 0 || len(n.deliveries) > 0 {
+		if refusals := n.GetPeerStatuses()[0].DuplicateRefusals; refusals == 0 || len(n.deliveries) > 0 {
 			t.Errorf("%d refusals and %d deliveries, expected only refusals", refusals, len(n.deliveries))
 		}
 		expectDelivery(t, nodes[0], n, "original")
@@ -165,8 +170,8 @@ func TestTwinIsRefusedAndToldToExit(t *testing.T) {
 func TestMinorityCannotDeclareATwin(t *testing.T) {
 	n := listenNode(t, newConfigs(9)[0])
 	for refusalCount := 1; refusalCount <= 5; refusalCount++ {
-		n.peers[refusalCount+1].status.refusedAsTwinSince = time.Now().Add(-time.Hour)
-		if n.detectTwin(); (len(n.GetFailure()) > 0) != (refusalCount == 5) {
+		n.peers[refusalCount+1].status.refusedAsDuplicateSince = time.Now().Add(-time.Hour)
+		if n.detectDuplicateInstance(); (len(n.GetFailure()) > 0) != (refusalCount == 5) {
 			t.Errorf("%d failures after refusals by %d of 9 operators", len(n.GetFailure()), refusalCount)
 		}
 	}

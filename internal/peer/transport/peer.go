@@ -14,8 +14,8 @@ import (
 // maxPeerConnections bounds the connections with one peer, in both directions together.
 const maxPeerConnections = 4 * maxBulkConnections
 
-// ErrTwin means that two processes use one identity key.
-var ErrTwin = errors.New("another process with the same identity key is running")
+// ErrDuplicateInstance means that two processes use one identity key.
+var ErrDuplicateInstance = errors.New("another process with the same identity key is running")
 
 // PeerStatus is this operator's view of its connections with one peer.
 type PeerStatus struct {
@@ -25,14 +25,16 @@ type PeerStatus struct {
 	IsConnected bool
 	// Error is why it is not. It is nil before the first attempt ends.
 	Error error
+	// ProtocolVersion is the version that the last control stream negotiated, or 0.
+	ProtocolVersion int
 	// BytesSent and BytesReceived count TLS records on all three protocols.
 	BytesSent     uint64
 	BytesReceived uint64
 	DroppedFrames uint64
-	// TwinRefusals counts refused connections from a second process with the peer's key.
-	TwinRefusals uint64
+	// DuplicateRefusals counts refused connections from a second process with the peer's key.
+	DuplicateRefusals uint64
 
-	refusedAsTwinSince time.Time
+	refusedAsDuplicateSince time.Time
 }
 
 // peer is the state kept for one other operator.
@@ -83,8 +85,8 @@ func (p *peer) admitSocket(s *socket, instance instanceID, isDialled bool) error
 	}
 	if instance != p.instance {
 		if !isDialled && len(p.sockets) > 0 && time.Since(p.lastHeard) < instanceTimeout {
-			p.status.TwinRefusals++
-			return ErrTwin
+			p.status.DuplicateRefusals++
+			return ErrDuplicateInstance
 		}
 		p.closeSockets()
 		p.instance = instance

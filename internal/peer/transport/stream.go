@@ -61,13 +61,13 @@ func (t *Transport) waitForRetry(wake signal) bool {
 
 func (t *Transport) recordDisconnect(p *peer, cause error) {
 	previous := p.getStatus()
-	isTwin := errors.Is(cause, ErrTwin)
+	isDuplicate := errors.Is(cause, ErrDuplicateInstance)
 	p.updateStatus(func(status *PeerStatus) {
 		status.IsConnected, status.Error = false, cause
-		if !isTwin {
-			status.refusedAsTwinSince = time.Time{}
-		} else if status.refusedAsTwinSince.IsZero() {
-			status.refusedAsTwinSince = time.Now()
+		if !isDuplicate {
+			status.refusedAsDuplicateSince = time.Time{}
+		} else if status.refusedAsDuplicateSince.IsZero() {
+			status.refusedAsDuplicateSince = time.Now()
 		}
 	})
 	// The text of a socket error holds an ephemeral port, so it differs on each attempt.
@@ -77,8 +77,8 @@ func (t *Transport) recordDisconnect(p *peer, cause error) {
 		p.loggedError = cause
 		t.config.Logger.Warn("peer is unreachable", "peer", p.index, "address", previous.Address, "error", cause)
 	}
-	if isTwin {
-		t.detectTwin()
+	if isDuplicate {
+		t.detectDuplicateInstance()
 	}
 }
 
@@ -88,19 +88,20 @@ func (t *Transport) sendStream(p *peer, stream Stream, connection *tls.Conn) err
 	if err := writeHello(connection, false); err != nil {
 		return err
 	}
-	reply, err := readHello(connection)
+	reply, version, err := readHello(connection)
 	if err != nil {
 		return err
 	}
-	if reply.IsTwinRefusal {
-		return ErrTwin
+	if reply.IsDuplicateRefusal {
+		return ErrDuplicateInstance
 	}
 	if stream == Control {
 		p.updateStatus(func(status *PeerStatus) {
-			status.IsConnected, status.Error, status.refusedAsTwinSince = true, nil, time.Time{}
+			status.IsConnected, status.Error, status.refusedAsDuplicateSince = true, nil, time.Time{}
+			status.ProtocolVersion = version
 		})
 		p.loggedError = nil
-		t.config.Logger.Info("peer is connected", "peer", p.index, "version", reply.Release)
+		t.config.Logger.Info("peer is connected", "peer", p.index, "version", reply.Release, "protocol_version", version)
 		if t.config.OnConnect != nil {
 			t.config.OnConnect(p.index)
 		}
@@ -112,18 +113,18 @@ func (t *Transport) sendStream(p *peer, stream Stream, connection *tls.Conn) err
 // its frames until it fails or p opens a replacement.
 func (t *Transport) receiveStream(p *peer, instance instanceID, stream Stream, connection *tls.Conn, s *socket) error {
 	admissionErr := p.admitSocket(s, instance, false)
-	isTwin := errors.Is(admissionErr, ErrTwin)
-	if admissionErr != nil && !isTwin {
+	isDuplicate := errors.Is(admissionErr, ErrDuplicateInstance)
+	if admissionErr != nil && !isDuplicate {
 		return admissionErr
 	}
-	// A twin redials several times a second, so the log thins out exponentially.
-	if count := p.getStatus().TwinRefusals; isTwin && bits.OnesCount64(count) == 1 {
+	// A duplicate instance redials several times a second, so the log thins out exponentially.
+	if count := p.getStatus().DuplicateRefusals; isDuplicate && bits.OnesCount64(count) == 1 {
 		t.config.Logger.Warn("refused a second process with a peer's identity key",
 			"peer", p.index, "address", s.RemoteAddr(), "refusal_count", count)
 	}
 	// The reply goes out even after an error, so that the dialler can name the cause.
-	_, helloErr := readHello(connection)
-	if err := errors.Join(admissionErr, helloErr, writeHello(connection, isTwin)); err != nil {
+	_, _, helloErr := readHello(connection)
+	if err := errors.Join(admissionErr, helloErr, writeHello(connection, isDuplicate)); err != nil {
 		return err
 	}
 	if previous := p.inbound[stream].Swap(s); previous != nil {

@@ -137,8 +137,8 @@ func FuzzReadFrame(f *testing.F) {
 		f.Add(seed)
 	}
 	f.Fuzz(func(t *testing.T, input []byte) {
-		if greeting, err := readHello(bytes.NewReader(input)); err == nil && greeting.ProtocolVersion != ProtocolVersion {
-			t.Errorf("accepted protocol version %d", greeting.ProtocolVersion)
+		if _, version, err := readHello(bytes.NewReader(input)); err == nil && (version < MinProtocolVersion || version > ProtocolVersion) {
+			t.Errorf("accepted protocol version %d", version)
 		}
 		frame, err := readFrame(bytes.NewReader(input), maxHelloSize)
 		if err != nil {

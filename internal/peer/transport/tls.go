@@ -10,7 +10,6 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
-	"net"
 	"time"
 )
 
@@ -71,8 +70,7 @@ func (t *Transport) newTLSConfig(protocols ...string) *tls.Config {
 
 // dialPeer opens an authenticated connection to p for one ALPN protocol.
 func (t *Transport) dialPeer(ctx context.Context, p *peer, protocol string) (_ *tls.Conn, err error) {
-	dialer := net.Dialer{Timeout: dialTimeout}
-	tcp, err := dialer.DialContext(ctx, "tcp", p.getStatus().Address)
+	tcp, err := t.dialer.dialAddress(ctx, p.getStatus().Address)
 	if err != nil {
 		return nil, err
 	}

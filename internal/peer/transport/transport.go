@@ -21,16 +21,13 @@ import (
 	"petrel.example/petrel/protocol"
 )
 
-// ProtocolVersion is the version of the peer protocol.
-const ProtocolVersion = 1
-
 const (
 	// keepaliveInterval is how often both ends of a stream send an empty frame.
 	keepaliveInterval = 500 * time.Millisecond
 	// idleTimeout closes a stream on which no byte has arrived, so that it does not
 	// stay in TCP's exponential backoff after a partition ends.
 	idleTimeout = 4 * time.Second
-	// dialTimeout covers name resolution and two SYN packets, one second apart.
+	// dialTimeout covers two SYN packets, one second apart.
 	dialTimeout = 2500 * time.Millisecond
 	// handshakeTimeout covers the TLS handshake and the exchange of hello frames.
 	handshakeTimeout = 5 * time.Second
@@ -89,6 +86,7 @@ type Transport struct {
 	config      Config
 	certificate tls.Certificate
 	listener    net.Listener
+	dialer      *hostDialer
 	peers       map[int]*peer
 	mux         *http.ServeMux
 	bulk        *bulkListener
@@ -126,6 +124,7 @@ func Listen(config Config) (*Transport, error) {
 		config:      config,
 		certificate: certificate,
 		listener:    listener,
+		dialer:      newHostDialer(),
 		peers:       map[int]*peer{},
 		mux:         http.NewServeMux(),
 		failure:     make(chan error, 1),
@@ -215,23 +214,23 @@ func (t *Transport) GetPeerStatuses() []PeerStatus {
 	return statuses
 }
 
-// GetFailure returns a channel that receives ErrTwin once a majority of the
+// GetFailure returns a channel that receives ErrDuplicateInstance once a majority of the
 // roster persistently refuses this process in favour of another one with its
 // key. The process should then exit. A minority cannot cause this.
 func (t *Transport) GetFailure() <-chan error { return t.failure }
 
-// detectTwin reports ErrTwin if a majority has refused this process for longer
+// detectDuplicateInstance reports ErrDuplicateInstance if a majority has refused this process for longer
 // than a dead predecessor could explain.
-func (t *Transport) detectTwin() {
+func (t *Transport) detectDuplicateInstance() {
 	refusalCount := 0
 	for _, p := range t.peers {
-		if since := p.getStatus().refusedAsTwinSince; !since.IsZero() && time.Since(since) > 2*instanceTimeout {
+		if since := p.getStatus().refusedAsDuplicateSince; !since.IsZero() && time.Since(since) > 2*instanceTimeout {
 			refusalCount++
 		}
 	}
 	if refusalCount > len(t.config.Roster)/2 {
 		select {
-		case t.failure <- fmt.Errorf("refused by %d peers: %w", refusalCount, ErrTwin):
+		case t.failure <- fmt.Errorf("refused by %d peers: %w", refusalCount, ErrDuplicateInstance):
 		default:
 		}
 	}

@@ -26,8 +26,8 @@ func TestTwinsAreRefused(t *testing.T) {
 		expected error
 	}{
 		{[]string{"--dir", c.GetOperatorDirectory(original)}, store.ErrLocked},
-		{[]string{"--dir", copied}, transport.ErrTwin},
-		{[]string{"--dir", copied, "--trust-data"}, transport.ErrTwin},
+		{[]string{"--dir", copied}, transport.ErrDuplicateInstance},
+		{[]string{"--dir", copied, "--trust-data"}, transport.ErrDuplicateInstance},
 	} {
 		command := exec.Command(GetExecutable(t), append([]string{"operator", "run"}, twin.flags...)...)
 		process, err := localcluster.StartProcess(command, filepath.Join(t.TempDir(), "twin.log"))
