@@ -4,6 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
+	"slices"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -17,6 +20,12 @@ const (
 	exitUnreachable = 3 // The network is unreachable, or a timeout expired.
 )
 
+// systemFailures are the errors that say nothing about the arguments or the configuration.
+var systemFailures = []syscall.Errno{
+	syscall.EIO, syscall.ENOSPC, syscall.EDQUOT, syscall.ENOMEM, syscall.EMFILE, syscall.ENFILE,
+	syscall.EAGAIN, syscall.ESTALE, syscall.ETIMEDOUT, syscall.ENOTCONN,
+}
+
 // exitError is an error that selects its exit code.
 type exitError struct {
 	error
@@ -26,10 +35,11 @@ type exitError struct {
 func (e *exitError) Unwrap() error { return e.error }
 
 // markUsageError gives err the exit code for bad usage or a bad input file. It
-// returns nil if err is nil.
+// leaves nil as it is, and also a failure of the system, which a retry can overcome.
 func markUsageError(err error) error {
-	if err == nil {
-		return nil
+	errno, _ := errors.AsType[syscall.Errno](err)
+	if err == nil || slices.Contains(systemFailures, errno) {
+		return err
 	}
 	return &exitError{err, exitUsage}
 }
@@ -72,6 +82,9 @@ func executeCommand(ctx context.Context, root *cobra.Command, arguments []string
 	}
 	if isInterrupt(ctx, err) {
 		err = errors.New("interrupted")
+	}
+	if failure, ok := errors.AsType[*os.PathError](err); ok && failure.Path == os.Stdout.Name() && failure.Err == syscall.EPIPE {
+		return exitFailure // A reader such as head has had enough, which needs no message.
 	}
 	root.PrintErrln("petrel:", err)
 	if _, hasExitCode := errors.AsType[*exitError](err); !isUsageValid && !hasExitCode {

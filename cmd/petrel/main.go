@@ -3,18 +3,12 @@
 package main
 
 import (
-	"context"
 	"os"
-	"os/signal"
-	"syscall"
 
 	"petrel.example/petrel/internal/tool/localcluster"
 )
 
 func main() {
 	localcluster.ExitWithParent()
-	ctx, restoreSignals := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	// The first signal asks the command to stop, and a second one ends the process.
-	context.AfterFunc(ctx, restoreSignals)
-	os.Exit(executeCommand(ctx, newRootCommand(), os.Args[1:]))
+	os.Exit(executeCommand(configureProcess(), newRootCommand(), os.Args[1:]))
 }

@@ -3,7 +3,10 @@ package main
 import (
 	"log/slog"
 	"os"
+	"os/signal"
+	"runtime"
 	"runtime/debug"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -29,6 +32,7 @@ If data/ is missing, damaged or a copy, it recovers from them by itself.`,
 	command.Flags().BoolVar(&options.Store.IsRestored, "restored", false, "data/ was rolled back to a snapshot, so recover as if it were lost")
 	command.MarkFlagsMutuallyExclusive("trust-data", "restored")
 	command.RunE = func(*cobra.Command, []string) (err error) {
+		signal.Ignore(syscall.SIGHUP) // An operator outlives its terminal.
 		if options.Directory, err = operatordir.Open(*path); err != nil {
 			return markUsageError(err)
 		}
@@ -52,7 +56,11 @@ If data/ is missing, damaged or a copy, it recovers from them by itself.`,
 const gcPercent = 30
 
 func tuneRuntime() {
-	parallel.AddProcessors()
+	// Under a cgroup's CPU limit, more threads would spend each period's quota early,
+	// and the kernel would then stop all of them, also those that serve I/O.
+	if hasCPULimit := os.Getenv("GOMAXPROCS") == "" && runtime.GOMAXPROCS(0) < runtime.NumCPU(); !hasCPULimit {
+		parallel.AddProcessors()
+	}
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(gcPercent)
 	}

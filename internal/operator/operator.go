@@ -8,6 +8,8 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"runtime"
+	"runtime/debug"
 	"sync/atomic"
 	"time"
 
@@ -131,7 +133,8 @@ func (o *Operator) Run(ctx context.Context) error {
 func (o *Operator) logStart() {
 	self := o.network.Operators[o.keys.Operator()-1]
 	o.logger.Info("starting", "operator", self.Index, "name", self.Name, "network_id", o.network.ID,
-		"version", buildinfo.GetVersion(), "kernel", group.GetKernelName())
+		"version", buildinfo.GetVersion(), "kernel", group.GetKernelName(),
+		"gomaxprocs", runtime.GOMAXPROCS(0), "gomemlimit", debug.SetMemoryLimit(-1))
 	for _, warning := range o.options.Directory.ListWarnings() {
 		o.logger.Warn(warning)
 	}

@@ -74,9 +74,14 @@ func openDatabase(filesystem vfs.FS, path string, canCreate bool) (_ *database, 
 // the environment, such as a full disk or a missing permission.
 func isDamage(err error) bool {
 	if errno, ok := errors.AsType[syscall.Errno](err); ok {
-		return errno == syscall.ENOENT
+		return errno == syscall.ENOENT || isUnreadable(err)
 	}
 	return err != nil
+}
+
+// isUnreadable reports a bad sector, or a failed checksum of the file system.
+func isUnreadable(err error) bool {
+	return errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EBADMSG)
 }
 
 // verifyRecords reads every record, which makes Pebble verify its checksum, and
@@ -206,7 +211,10 @@ func (d *database) runIfUsable(operation func() error) (err error) {
 		return *failure
 	}
 	defer d.recoverFatalError(&err)
-	return operation()
+	if err = operation(); isUnreadable(err) {
+		return d.recordFailure(err)
+	}
+	return err
 }
 
 // recordFailure makes the first failure permanent and returns it.

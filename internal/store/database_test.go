@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"math/rand/v2"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -125,5 +126,32 @@ func TestEnvironmentErrorIsNotDamage(t *testing.T) {
 		if !errors.Is(err, errno) || isDamage(err) {
 			t.Errorf("open with %v: error %v, damage %t", errno, err, isDamage(err))
 		}
+	}
+}
+
+func TestReadErrorIsDamage(t *testing.T) {
+	for _, name := range []string{".sst", ".log", "MANIFEST", "OPTIONS", counterName} {
+		t.Run(name, func(t *testing.T) {
+			var isFailing atomic.Bool
+			filesystem := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+				isRead := operation.Kind == errorfs.OpFileRead || operation.Kind == errorfs.OpFileReadAt
+				if isFailing.Load() && isRead && strings.Contains(operation.Path, name) {
+					return syscall.EIO
+				}
+				return nil
+			}))
+			d, err := openDatabase(filesystem, "state", true)
+			requireNoError(t, err)
+			requireNoError(t, errors.Join(d.Apply([]machine.Write{newRecord(0)}), d.pebble.Flush(), d.Apply([]machine.Write{newRecord(1)})))
+			isFailing.Store(true)
+			// A running operator must restart and recover, not repeat the read for ever.
+			if _, err := d.Get(newRecord(0).Key); errors.Is(err, ErrFailed) != (name == ".sst") {
+				t.Errorf("Get of a flushed record: %v", err)
+			}
+			requireNoError(t, d.pebble.Close())
+			if _, err := openDatabase(filesystem, "state", false); !isDamage(err) {
+				t.Errorf("open: %v, expected damage", err)
+			}
+		})
 	}
 }

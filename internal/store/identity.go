@@ -57,6 +57,8 @@ func checkIdentity(directory string) (Loss, error) {
 	recorded, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return LossMissing, nil
+	} else if isUnreadable(err) {
+		return LossDamaged, nil
 	} else if err != nil {
 		return LossNone, err
 	}

@@ -12,6 +12,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -21,7 +22,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"golang.org/x/sys/unix"
+	"github.com/gofrs/flock"
 
 	"petrel.example/petrel/internal/platform/durable"
 )
@@ -67,7 +68,7 @@ type Options struct {
 type Store struct {
 	*database
 	directory string
-	lock      *os.File
+	lock      *flock.Flock
 	loss      Loss
 }
 
@@ -112,6 +113,9 @@ func Open(directory string, options Options) (*Store, error) {
 }
 
 func (s *Store) openData(options Options) (err error) {
+	if err := checkFreeSpace(s.directory); err != nil {
+		return err
+	}
 	if s.loss, err = checkIdentity(s.directory); err != nil {
 		return err
 	}
@@ -126,7 +130,7 @@ func (s *Store) openData(options Options) (err error) {
 			return err
 		}
 	}
-	if recorded, err := os.ReadFile(filepath.Join(s.directory, lossName)); err == nil {
+	if recorded, err := os.ReadFile(filepath.Join(s.directory, lossName)); err == nil || isUnreadable(err) {
 		s.loss = parseLoss(recorded)
 	} else if !errors.Is(err, fs.ErrNotExist) {
 		return err
@@ -187,33 +191,20 @@ func (s *Store) MarkRecovered() error {
 	return durable.SyncDirectory(s.directory)
 }
 
-// GetFreeBytes returns the space available on the file system of path.
-func GetFreeBytes(path string) (uint64, error) {
-	usage, err := vfs.Default.GetDiskUsage(path)
-	return usage.AvailBytes, err
-}
-
 // Close waits for running calls, closes the database and unlocks the directory.
 func (s *Store) Close() error {
 	return errors.Join(s.close(), s.lock.Close())
 }
 
 // lockDirectory creates directory if necessary and takes its exclusive lock,
-// which lasts until the returned file is closed or the process exits.
-func lockDirectory(directory string) (*os.File, error) {
+// which lasts until the result is closed or the process exits.
+func lockDirectory(directory string) (*flock.Flock, error) {
 	if err := durable.MakeDirectory(directory, 0o700); err != nil {
 		return nil, err
 	}
-	lock, err := os.OpenFile(filepath.Join(directory, lockName), os.O_RDWR|os.O_CREATE, 0o600)
-	if err != nil {
-		return nil, err
-	}
-	if err := unix.Flock(int(lock.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
-		lock.Close()
-		if errors.Is(err, unix.EWOULDBLOCK) {
-			err = ErrLocked
-		}
-		return nil, fmt.Errorf("lock %s: %w", directory, err)
+	lock := flock.New(filepath.Join(directory, lockName), flock.SetFlag(os.O_RDWR|os.O_CREATE))
+	if isLocked, err := lock.TryLock(); !isLocked {
+		return nil, fmt.Errorf("lock %s: %w", directory, cmp.Or(err, ErrLocked))
 	}
 	return lock, nil
 }
