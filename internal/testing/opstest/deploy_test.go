@@ -40,16 +40,17 @@ func TestPromtoolAcceptsTheRules(t *testing.T) {
 	s.runCommand("promtool test rules testdata/alerts_test.yml")
 }
 
-func TestQuorumAlertFiresWhenFourOperatorsStop(t *testing.T) {
+func TestQuorumAlertIsDeliveredWhenFourOperatorsStop(t *testing.T) {
 	t.Parallel()
-	requirePrograms(t, "prometheus", "promtool")
+	requirePrograms(t, "prometheus", "promtool", "prometheus-alertmanager")
 	n := startNetwork(t)
 	var targets []string
 	for index := 1; index <= 9; index++ {
 		targets = append(targets, n.getAddress(adminOffset+index))
 	}
 	n.installFile("deploy/alerts.yml")
-	n.installFile("deploy/prometheus.yml", "15s", "2s", "127.0.0.1:17200", strings.Join(targets, `", "`))
+	n.installFile("deploy/prometheus.yml", "15s", "2s", "127.0.0.1:9093", n.getAddress(spareOffset+1), "127.0.0.1:17200", strings.Join(targets, `", "`))
+	getDeliveries := n.startAlertmanager(n.getAddress(spareOffset + 1))
 	n.startCommand("prometheus.log", "prometheus --config.file=prometheus.yml --storage.tsdb.path=tsdb --web.listen-address=%s", n.getAddress(spareOffset))
 	waitForCount := func(expectedCount int, series string) {
 		t.Helper()
@@ -66,14 +67,18 @@ func TestQuorumAlertFiresWhenFourOperatorsStop(t *testing.T) {
 	for index := 6; index <= 9; index++ {
 		n.stopOperator(index)
 	}
+	n.requireReceipts()
 	n.submitPayload()
 	waitForCount(5, `ALERTS{alertname="PetrelQuorumAtRisk", alertstate="firing"}`)
 	waitForCount(5, `ALERTS{alertname="PetrelShufflesNearMinimum", alertstate="firing"}`)
 	waitForCount(4, `ALERTS{alertname="PetrelOperatorDown"}`)
 	n.waitForOutput("5 of 9 operators are ready, and a quorum is 5: 0 more may fail", "petrel status")
 	n.checkMetricNames(fetchText("http://" + targets[0] + "/metrics"))
+	n.checkDashboard("http://"+n.getAddress(spareOffset), targets[0])
+	n.waitForText("PetrelQuorumAtRisk firing", getDeliveries)
 	n.checkError(n.StartOperator(9))
 	waitForCount(0, `ALERTS{alertname=~"PetrelQuorum.*"}`)
+	n.waitForText("PetrelQuorumAtRisk resolved", getDeliveries)
 }
 
 // checkMetricNames holds the alert rules and the manual against one scrape.
@@ -100,29 +105,26 @@ func (n *network) checkMetricNames(response string) {
 func TestNginxServesAMirrorThatVerifies(t *testing.T) {
 	t.Parallel()
 	requirePrograms(t, "nginx")
-	n := newNetwork(t)
-	for range 3 {
-		n.addOperator("")
-	}
-	n.generateKey("")
-	n.startOperators()
+	n := startNetworkOfSize(t, 3)
 	n.runCommand("petrel mirror --out mirror --to 1")
 	_, round := n.submitPayload()
 	n.runCommand("petrel mirror --out mirror --to %d", round)
 	n.checkError(n.Close())
 
-	// Under root, the workers of nginx run as another user.
-	n.checkError(os.Chmod(filepath.Dir(n.directory), 0o755))
 	n.installFile("deploy/nginx-mirror.conf", "8088", n.getAddress(spareOffset), "/srv/petrel-mirror", "mirror")
-	n.writeFile("nginx.conf", `daemon off; pid nginx.pid; events {}
-		http { access_log off; include nginx-mirror.conf; client_body_temp_path tmp; proxy_temp_path tmp; fastcgi_temp_path tmp; uwsgi_temp_path tmp; scgi_temp_path tmp; }`)
-	n.startCommand("nginx.log", "nginx -e stderr -p %s -c nginx.conf", n.directory)
+	n.startNginx("include nginx-mirror.conf;")
 	mirrorURL := "http://" + n.getAddress(spareOffset)
 	n.waitForText(n.Network.ID.String(), func() string { return fetchText(mirrorURL+"/network.json") + n.readFile("nginx.log") })
 	n.waitForText("404", func() string { return fetchText(mirrorURL + "/.lock") })
 	n.expectOutput(0, "Receipts honoured: 1 of 1", "petrel verify --mirror %s --from 1 --receipts receipts.jsonl", mirrorURL)
 	n.expectOutput(0, "1 inputs", "petrel verify --transcript %s/rounds/%d/", mirrorURL, round)
 	n.expectOutput(1, "404", "petrel verify --mirror %s --round %d", mirrorURL, round+1)
+
+	for path, expected := range map[string]string{"/rounds/1/manifest.json": "no-cache", "/rounds/1/absent": "no-store"} {
+		if response, err := http.Head(mirrorURL + path); err != nil || response.Header.Get("Cache-Control") != expected {
+			t.Errorf("%s: response %v and error %v, expected Cache-Control %s", path, response, err, expected)
+		}
+	}
 
 	name := fmt.Sprintf("mirror/rounds/%d/%s", round, protocol.OutputsFile)
 	n.writeFile(name, strings.Repeat("0", len(n.readFile("%s", name))))

@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"encoding/pem"
 	"net"
+	"os"
 	"runtime"
 	"strings"
 	"testing"
@@ -23,6 +24,7 @@ func (s *shell) writeCertificate() {
 	s.checkError(err)
 	s.writeFile("certificate.pem", string(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate})))
 	s.writeFile("key.pem", string(pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key})))
+	s.checkError(os.Chmod(s.getPath("key.pem"), 0o600))
 }
 
 func TestHTTPSWithHostNamesAndIPv6(t *testing.T) {
