@@ -7,7 +7,7 @@
 // multi-exponentiation arguments all commit before any of them is challenged.
 //
 // Both lists are padded with identity rows to m·n rows, where m is 8. Row n·i + j
-// is entry j of vector i. Com(v; r) is r·H + Σ v_j·H_j. docs/spec.md defines the
+// is entry j of vector i. Com(v; r) is r·H + Σ v_j·H_j. docs/spec-shuffle.md defines the
 // proof, in the notation that the comments here use.
 package bayergroth
 

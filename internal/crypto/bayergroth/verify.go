@@ -10,15 +10,15 @@ import (
 	"petrel.example/petrel/internal/crypto/group"
 )
 
-// EquationError names the equation of docs/spec.md that a proof fails.
+// EquationError names the equation of docs/spec-shuffle.md that a proof fails.
 type EquationError string
 
 func (e EquationError) Error() string { return "shuffle proof fails equation " + string(e) }
 
 // The errors for the two claims that Verify returns.
 const (
-	ErrInputClaim  EquationError = "E2"
-	ErrOutputClaim EquationError = "E5"
+	ErrInputClaim  EquationError = "M2"
+	ErrOutputClaim EquationError = "M5"
 )
 
 // verifier holds a decoded proof and its challenges.
@@ -192,23 +192,23 @@ func (v verifier) computeExpectedProduct(ctx context.Context) (*group.Scalar, er
 func (v verifier) checkMultiExponentiationArgument(context.Context) ([]commitmentEquation, error) {
 	powers := listPowers(v.exponentX, 2*m)
 
-	// (E1) cM_m = O
+	// (M1) cM_m = O
 	if !batch.IsIdentity(v.getPoint(pointMasks + m)) {
-		return nil, EquationError("E1")
+		return nil, EquationError("M1")
 	}
 
-	// (E3) cN + Σ xE^(i+1)·cB_i = Com(vE; rE)
-	exponents := commitmentEquation{name: "E3", values: v.vectors[vectorExponents], blind: v.scalars[scalarExponentBlind]}
+	// (M3) cN + Σ xE^(i+1)·cB_i = Com(vE; rE)
+	exponents := commitmentEquation{name: "M3", values: v.vectors[vectorExponents], blind: v.scalars[scalarExponentBlind]}
 	exponents.addPoints(pointExponentNonce, *one)
 	exponents.addPoints(pointPowers, powers[1:m+1]...)
 
-	// (E4) Σ xE^k·cM_k = Com(β; rM)
-	masks := commitmentEquation{name: "E4", values: []group.Scalar{v.scalars[scalarMask]}, blind: v.scalars[scalarMaskBlind]}
+	// (M4) Σ xE^k·cM_k = Com(β; rM)
+	masks := commitmentEquation{name: "M4", values: []group.Scalar{v.scalars[scalarMask]}, blind: v.scalars[scalarMaskBlind]}
 	masks.addPoints(pointMasks, powers...)
 	return []commitmentEquation{exponents, masks}, nil
 }
 
-// getInputClaim returns (E2) Σ x^row·C_row = E_m.
+// getInputClaim returns (M2) Σ x^row·C_row = E_m.
 func (v verifier) getInputClaim(ctx context.Context) (*Claim, error) {
 	weights := outerProduct{entryFactors: make([]group.Scalar, v.n)}
 	fillPowers(weights.vectorFactors[:], computePower(v.x, v.n), 0)
@@ -217,7 +217,7 @@ func (v verifier) getInputClaim(ctx context.Context) (*Claim, error) {
 	return &Claim{terms: []outerProduct{weights}, sum: Ciphertext{v.getPoint(diagonal), v.getPoint(diagonal + 1)}}, err
 }
 
-// getOutputClaim returns (E5) Σ xE^(m-1-i)·vE_j·C'_(n·i+j) = Σ xE^k·E_k - (τ·G, β·G + τ·Y).
+// getOutputClaim returns (M5) Σ xE^(m-1-i)·vE_j·C'_(n·i+j) = Σ xE^k·E_k - (τ·G, β·G + τ·Y).
 func (v verifier) getOutputClaim(key *group.Point) *Claim {
 	powers := listPowers(v.exponentX, 2*m)
 	weights := outerProduct{vectorFactors: [m]group.Scalar(powers), entryFactors: v.vectors[vectorExponents]}

@@ -17,24 +17,8 @@ import (
 	"petrel.example/petrel/internal/crypto/wikstrom"
 )
 
-var chainGenerator = batch.HashToPoint("petrel/v1/generator/chain")
-
-func multiplyScalars(left, right *group.Scalar) *group.Scalar {
-	return new(group.Scalar).Multiply(left, right)
-}
-
-func addProduct(sum, left, right *group.Scalar) { sum.Add(sum, multiplyScalars(left, right)) }
-
 // GetRow returns the bytes of row index of list.
 func GetRow(list []byte, index int) []byte { return list[index*elgamal.RowSize:][:elgamal.RowSize] }
-
-func addMultiple(sum *group.Point, scalar *group.Scalar, point *group.Point) *group.Point {
-	return batch.AddPoints(sum, batch.MultiplyPoint(scalar, point))
-}
-
-func deriveRowGenerator(index int) *group.Point {
-	return batch.HashToPoint(string(binary.BigEndian.AppendUint64([]byte("petrel/v1/generator/row"), uint64(index))))
-}
 
 func deriveShuffleChallenges(key *elgamal.PublicKey, statement wikstrom.Statement, proof []byte) (rowChallenges []group.Scalar, challenge *group.Scalar) {
 	hashContent := func(data []byte) []byte { hash := contenthash.Sum(data); return hash[:] }

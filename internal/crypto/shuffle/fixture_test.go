@@ -113,3 +113,17 @@ func verifyStages(verifier *shuffle.Verifier, stages []shuffle.Stage) error {
 	}
 	return verdict
 }
+
+func decryptSorted(list []byte) []elgamal.Payload {
+	return cryptotest.SortPayloads(keys.DecryptList(cryptotest.ConvertToRows(list)))
+}
+
+// chainChanges has a change for each field of a chain.
+var chainChanges = map[string]func(*shuffle.Chain){
+	"network ID": func(c *shuffle.Chain) { c.NetworkID[31]++ },
+	"round":      func(c *shuffle.Chain) { c.Round++ },
+	"input root": func(c *shuffle.Chain) { c.InputRoot[31]++ },
+	"row count":  func(c *shuffle.Chain) { c.RowCount++ },
+	"length":     func(c *shuffle.Chain) { c.Length++ },
+	"chain ID":   func(c *shuffle.Chain) { c.ID[31]++ },
+}

@@ -11,7 +11,7 @@
 // and each shuffler proves with package bayergroth that P_k is a shuffle of P_(k-1).
 // A verifier needs the first and last list and the projections between them.
 //
-// docs/spec.md defines the hashes and argues integrity and privacy.
+// docs/spec-shuffle.md defines the hashes and argues integrity and privacy.
 package shuffle
 
 import (
