@@ -90,6 +90,9 @@ type Env struct {
 	// Monotonic is the raw monotonic time since this process started, pauses included.
 	// Limits that other operators rely on use it.
 	Monotonic time.Duration
+	// StartTime is the local clock when this process started. Adding Monotonic gives
+	// steady time, which later steps of the clock do not move.
+	StartTime time.Time
 	// Configuration is Network with the amendments adopted so far. It is final for
 	// labels up to ConfiguredLabel. The replica replaces both as rounds are decided.
 	Configuration   *protocol.Configuration
@@ -104,6 +107,9 @@ func (e *Env) OperatorCount() int { return e.Keys.OperatorCount() }
 
 // Quorum returns the number of operators in a majority.
 func (e *Env) Quorum() int { return e.OperatorCount()/2 + 1 }
+
+// GetDecidedRound returns the last round up to which every decision or header is known.
+func (e *Env) GetDecidedRound() uint64 { return e.ConfiguredLabel - protocol.AmendmentDelay }
 
 // Send queues message for the peer recipient.
 func (e *Env) Send(recipient int, message Message) {

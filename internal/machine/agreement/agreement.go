@@ -53,7 +53,7 @@ const (
 type Host interface {
 	// IsSuspected reports whether the failure detector suspects operator.
 	IsSuspected(operator int) bool
-	// MaySign reports whether recovery permits seals, proposals, votes and commits in round.
+	// MaySign reports whether seals, proposals, votes and both kinds of commit are permitted in round.
 	MaySign(round uint64) bool
 	// CloseIntake stops acks for label round-1 and returns the contents of the seal of round.
 	CloseIntake(round uint64) ([]protocol.Tip, []protocol.Amendment)

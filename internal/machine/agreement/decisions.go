@@ -26,6 +26,19 @@ type Report struct {
 	IsTruncated   bool // Decisions lacks those beyond maxReportTips.
 }
 
+// GetSealedRound returns the last round for which the report has a seal or a decision, or 0.
+func (r Report) GetSealedRound() (round uint64) {
+	for _, decision := range r.Decisions {
+		round = max(round, decision.Round)
+	}
+	for _, update := range r.Updates {
+		if len(update.Seals) > 0 {
+			round = max(round, update.State.Round)
+		}
+	}
+	return round
+}
+
 // GetDecision returns the decision of round and the digest of its value, or nil.
 func (m *Machine) GetDecision(round uint64) (*protocol.Decision, protocol.Hash) {
 	if index, ok := m.findDecision(round); ok {

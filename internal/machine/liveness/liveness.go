@@ -1,6 +1,6 @@
-// Package liveness is the failure detector. From heartbeats it derives which
-// peers are suspected, whether this operator is in a quorum, and the last cutoff
-// that a quorum of clocks has passed.
+// Package liveness is the failure detector. From heartbeats it derives which peers are
+// suspected, which operators can finish a round, and the last cutoff that a quorum of
+// clocks has passed.
 package liveness
 
 import (
@@ -30,7 +30,7 @@ const (
 type Heartbeat struct {
 	UnixNanoseconds int64
 	Heard           machine.OperatorSet // The peers that the sender hears.
-	IsRecovering    bool
+	Cause           Cause               // Why the sender cannot finish a round, or empty.
 }
 
 // MessageKind implements machine.Message.
@@ -41,25 +41,30 @@ func Messages() []machine.Message { return []machine.Message{Heartbeat{}} }
 
 // peer is the state kept for one peer. Times are values of Env.Uptime.
 type peer struct {
-	hasReported  bool
-	isRecovering bool
-	wasHealthy   bool
-	heardAt      time.Duration
-	healthyAt    time.Duration
-	peakGap      time.Duration
-	clockOffset  time.Duration
-	closedRound  uint64
+	hasReported bool
+	reportedAt  time.Duration // When the latest heartbeat arrived.
+	heardAt     time.Duration // When the latest heartbeat or bulk data arrived.
+	peakGap     time.Duration
+
+	wasHealthy bool // At any time since the start.
+	healthyAt  time.Duration
+
+	// From the latest heartbeat.
+	isHealthy   bool
+	cause       Cause
+	clock       time.Time
+	clockOffset time.Duration
 }
 
 // Detector is the failure detector of one operator.
 type Detector struct {
-	env          *machine.Env
-	peers        []peer // Indexed by roster index. Entries 0 and env.Self are unused.
-	timeout      time.Duration
-	isRecovering bool
-	nextSendAt   time.Duration
-	ownRound     uint64 // The last round whose cutoff the local clock has passed.
-	closedRound  uint64
+	env         *machine.Env
+	peers       []peer // Indexed by roster index. Entries 0 and env.Self are unused.
+	timeout     time.Duration
+	cause       Cause
+	nextSendAt  time.Duration
+	ownRound    uint64 // The last round whose cutoff the local clock has passed.
+	closedRound uint64
 }
 
 // New returns a detector that suspects no peer yet.
@@ -69,14 +74,6 @@ func New(env *machine.Env) *Detector {
 		peers[index].healthyAt = startupGrace
 	}
 	return &Detector{env: env, peers: peers, timeout: minTimeout}
-}
-
-// SetRecovering sets the flag that tells peers not to wait for this operator.
-func (d *Detector) SetRecovering(isRecovering bool) {
-	if d.isRecovering != isRecovering {
-		d.isRecovering = isRecovering
-		d.nextSendAt = 0
-	}
 }
 
 // Tick sends a heartbeat when one is due or the local clock has passed a cutoff.
@@ -89,7 +86,7 @@ func (d *Detector) Tick() {
 	d.nextSendAt = d.env.Uptime + heartbeatInterval
 	d.updateTimeout()
 	d.updateClosedRound()
-	heartbeat := Heartbeat{UnixNanoseconds: d.env.Wall.UnixNano(), IsRecovering: d.isRecovering}
+	heartbeat := Heartbeat{UnixNanoseconds: d.env.Wall.UnixNano(), Cause: d.cause}
 	for operator := range d.peers {
 		if d.isHeard(operator) {
 			heartbeat.Heard.Add(operator)
@@ -106,19 +103,27 @@ func (d *Detector) HandleHeartbeat(sender int, heartbeat Heartbeat) {
 	}
 	state.peakGap -= state.peakGap / gapDecay
 	// A gap above maxTimeout is an outage, which says nothing about load.
-	if gap := now - state.heardAt; state.hasReported && gap < maxTimeout {
+	if gap := now - state.reportedAt; state.hasReported && gap < maxTimeout {
 		state.peakGap = max(state.peakGap, gap)
 	}
-	clock := time.Unix(0, heartbeat.UnixNanoseconds)
-	state.hasReported, state.heardAt = true, now
-	state.isRecovering = heartbeat.IsRecovering
-	state.clockOffset = clock.Sub(d.env.Wall)
-	if !heartbeat.IsRecovering && heartbeat.Heard.Contains(d.env.Self) && heartbeat.Heard.Len() >= d.env.Quorum()-1 {
-		state.wasHealthy, state.healthyAt = true, now
-	}
-	state.closedRound = d.getClosedRoundAt(clock)
-	if state.closedRound != d.closedRound {
+	state.hasReported, state.reportedAt = true, now
+	state.cause = heartbeat.Cause.sanitize()
+	state.clock = time.Unix(0, heartbeat.UnixNanoseconds)
+	state.clockOffset = state.clock.Sub(d.env.Wall)
+	state.isHealthy = state.cause != CauseRecovering && heartbeat.Heard.Contains(d.env.Self) && heartbeat.Heard.Len() >= d.env.Quorum()-1
+	d.ObserveActivity(sender)
+	if d.estimateClosedRound(sender) != d.closedRound {
 		d.updateClosedRound()
+	}
+}
+
+// ObserveActivity records that data has arrived from the peer sender. That extends the
+// validity of its latest heartbeat, whose successors can be queued behind the data.
+func (d *Detector) ObserveActivity(sender int) {
+	state := &d.peers[sender]
+	state.heardAt = d.env.Uptime
+	if state.isHealthy {
+		state.wasHealthy, state.healthyAt = true, d.env.Uptime
 	}
 }
 
@@ -128,63 +133,15 @@ func (d *Detector) IsSuspected(operator int) bool {
 	return operator != d.env.Self && d.env.Uptime-d.peers[operator].healthyAt > d.timeout
 }
 
-// HasQuorum reports whether this operator and its healthy peers form a quorum.
-func (d *Detector) HasQuorum() bool {
-	healthyCount := 1
-	for operator := range d.peers {
-		if d.peers[operator].wasHealthy && !d.IsSuspected(operator) {
-			healthyCount++
-		}
-	}
-	return healthyCount >= d.env.Quorum()
-}
-
-// GetClosedRound returns the last round whose cutoff has passed on a quorum of
-// clocks. Only current reports count, so clocks that jump ahead at different times
-// never add up to a quorum. The result is 0 while fewer than a quorum are heard.
-func (d *Detector) GetClosedRound() uint64 { return d.closedRound }
-
-// PeerStatus is this operator's view of one peer.
-type PeerStatus struct {
-	Operator     int
-	IsHeard      bool
-	IsSuspected  bool
-	IsRecovering bool
-	// ClockOffset is the peer's clock minus the local clock, less the message delay.
-	ClockOffset time.Duration
-}
-
-// GetPeers returns the status of every peer, in roster order.
-func (d *Detector) GetPeers() []PeerStatus {
-	statuses := make([]PeerStatus, 0, len(d.peers))
-	for operator, state := range d.peers {
-		if operator == 0 || operator == d.env.Self {
-			continue
-		}
-		statuses = append(statuses, PeerStatus{
-			Operator:     operator,
-			IsHeard:      d.isHeard(operator),
-			IsSuspected:  d.IsSuspected(operator),
-			IsRecovering: state.isRecovering,
-			ClockOffset:  state.clockOffset,
-		})
-	}
-	return statuses
-}
-
 func (d *Detector) isHeard(operator int) bool {
 	state := &d.peers[operator]
 	return state.hasReported && d.env.Uptime-state.heardAt <= d.timeout
 }
 
-func (d *Detector) getClosedRoundAt(clock time.Time) uint64 {
-	return max(d.env.Network.OpenRound(clock), 1) - 1
-}
-
 func (d *Detector) updateTimeout() {
 	gaps := make([]time.Duration, 0, 64)
 	for operator := range d.peers {
-		if state := &d.peers[operator]; state.hasReported && d.env.Uptime-state.heardAt < maxTimeout {
+		if state := &d.peers[operator]; state.hasReported && d.env.Uptime-state.reportedAt < maxTimeout {
 			gaps = append(gaps, state.peakGap)
 		}
 	}
@@ -192,19 +149,5 @@ func (d *Detector) updateTimeout() {
 	if len(gaps) > 0 {
 		slices.Sort(gaps)
 		d.timeout = min(max(gapFactor*gaps[(len(gaps)-1)/2], minTimeout), maxTimeout)
-	}
-}
-
-func (d *Detector) updateClosedRound() {
-	rounds := append(make([]uint64, 0, 64), d.ownRound)
-	for operator := range d.peers {
-		if d.isHeard(operator) {
-			rounds = append(rounds, d.peers[operator].closedRound)
-		}
-	}
-	d.closedRound = 0
-	if len(rounds) >= d.env.Quorum() {
-		slices.Sort(rounds)
-		d.closedRound = rounds[len(rounds)-d.env.Quorum()]
 	}
 }

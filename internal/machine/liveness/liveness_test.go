@@ -35,6 +35,7 @@ func newFixture() *fixture {
 func (f *fixture) runFor(duration time.Duration) (suspected machine.OperatorSet) {
 	for range duration / tickInterval {
 		f.env.Uptime += tickInterval
+		f.env.Monotonic += tickInterval
 		f.env.Wall = f.env.Wall.Add(tickInterval)
 		f.Tick()
 		for peer := 2; peer <= 9; peer++ {
@@ -55,7 +56,7 @@ func (f *fixture) runFor(duration time.Duration) (suspected machine.OperatorSet)
 func TestUnhealthyPeerIsSuspectedAfterTimeout(t *testing.T) {
 	for name, edit := range map[string]func(*fixture, *Heartbeat){
 		"silent":           func(f *fixture, _ *Heartbeat) { f.nextHeartbeatAt[2] = time.Hour },
-		"recovering":       func(_ *fixture, h *Heartbeat) { h.IsRecovering = true },
+		"recovering":       func(_ *fixture, h *Heartbeat) { h.Cause = CauseRecovering },
 		"does not hear us": func(_ *fixture, h *Heartbeat) { h.Heard = machinetest.NewOperatorSet(3, 4, 5, 6, 7) },
 		"hears only three": func(_ *fixture, h *Heartbeat) { h.Heard = machinetest.NewOperatorSet(1, 3, 4) },
 	} {
@@ -142,7 +143,7 @@ func TestFourSlowPeersDoNotExtendTimeout(t *testing.T) {
 	}
 }
 
-func TestClosedRoundFollowsFifthFastestClock(t *testing.T) {
+func TestClocksAheadOfSteadyTimeNeedSixCurrentReports(t *testing.T) {
 	f := newFixture()
 	for _, step := range []struct {
 		ahead    machine.OperatorSet
@@ -151,7 +152,8 @@ func TestClosedRoundFollowsFifthFastestClock(t *testing.T) {
 		{machinetest.NewOperatorSet(2, 3, 4, 5), 0},
 		{0, 0},
 		{machinetest.NewOperatorSet(6, 7, 8, 9), 0},
-		{machinetest.NewOperatorSet(5, 6, 7, 8, 9), 144},
+		{machinetest.NewOperatorSet(5, 6, 7, 8, 9), 0},
+		{machinetest.NewOperatorSet(4, 5, 6, 7, 8, 9), 144},
 	} {
 		f.editHeartbeat = func(peer int, heartbeat *Heartbeat) {
 			if step.ahead.Contains(peer) {
@@ -176,5 +178,96 @@ func TestCutoffIsReportedWithoutWaitingForInterval(t *testing.T) {
 	f.Tick()
 	if heartbeats := f.env.TakeEffects().Heartbeats; len(heartbeats) != 1 {
 		t.Errorf("%d heartbeats at cutoff, expected 1", len(heartbeats))
+	}
+}
+
+// shiftClocks adds shift to the clock reports of peers.
+func (f *fixture) shiftClocks(shift time.Duration, peers ...int) {
+	f.editHeartbeat = func(peer int, heartbeat *Heartbeat) {
+		if machinetest.NewOperatorSet(peers...).Contains(peer) {
+			heartbeat.UnixNanoseconds += int64(shift)
+		}
+	}
+}
+
+func TestFiveReportsCloseRoundWithSteadyTime(t *testing.T) {
+	f := newFixture()
+	f.shiftClocks(-time.Hour, 2, 3, 4, 5)
+	if f.runFor(f.env.Network.RoundDuration); f.GetClosedRound() != 1 {
+		t.Errorf("closed round %d with four clocks behind, expected 1", f.GetClosedRound())
+	}
+}
+
+func TestStepOfFiveClocksIsFollowedOnlyWithPeerDown(t *testing.T) {
+	f := newFixture()
+	f.env.Wall = f.env.Wall.Add(time.Hour)
+	f.shiftClocks(-time.Hour, 6, 7, 8, 9)
+	f.nextHeartbeatAt[9] = 2 * time.Second
+	for range 5 {
+		if f.runFor(time.Second); f.GetClosedRound() != 0 {
+			t.Fatalf("closed round %d after %v, expected 0", f.GetClosedRound(), f.env.Uptime)
+		}
+	}
+	f.nextHeartbeatAt[9] = time.Hour
+	if f.runFor(2 * time.Second); f.GetClosedRound() != 6 {
+		t.Errorf("closed round %d with a peer down, expected 6", f.GetClosedRound())
+	}
+}
+
+func TestRoundClosesAtCutoffOnlyIfPeerClocksAreWithinTolerance(t *testing.T) {
+	for lag, expected := range map[time.Duration]uint64{maxClockTolerance: 1, maxClockTolerance + tickInterval: 0} {
+		f := newFixture()
+		f.shiftClocks(-lag, 2, 3, 4, 5, 6, 7, 8, 9)
+		if f.runFor(f.env.Network.RoundDuration - tickInterval); f.GetClosedRound() != 0 {
+			t.Errorf("lag %v: a round closed before its cutoff", lag)
+		}
+		if f.runFor(tickInterval); f.GetClosedRound() != expected {
+			t.Errorf("lag %v: closed round %d at the cutoff, expected %d", lag, f.GetClosedRound(), expected)
+		}
+	}
+}
+
+func TestActivityExtendsOnlyHealthyHeartbeat(t *testing.T) {
+	f := newFixture()
+	f.editHeartbeat = func(peer int, heartbeat *Heartbeat) {
+		if peer == 3 {
+			heartbeat.Cause = CauseRecovering
+		}
+	}
+	f.runFor(5 * time.Second)
+	f.nextHeartbeatAt[2], f.nextHeartbeatAt[3] = time.Hour, time.Hour
+	for range 20 {
+		f.ObserveActivity(2)
+		f.ObserveActivity(3)
+		if suspected := f.runFor(time.Second); suspected != machinetest.NewOperatorSet(3) {
+			t.Fatalf("suspected %09b, expected only operator 3", suspected)
+		}
+	}
+	heartbeats := f.env.TakeEffects().Heartbeats
+	if !heartbeats[len(heartbeats)-1].Message.(Heartbeat).Heard.Contains(2) {
+		t.Error("the heartbeat omits a peer whose data arrives")
+	}
+	if !f.runFor(minTimeout).Contains(2) {
+		t.Error("operator 2 is not suspected after its data ended")
+	}
+}
+
+func TestOperatorWithCauseIsExcludedWhileQuorumRemains(t *testing.T) {
+	f := newFixture()
+	f.editHeartbeat = func(peer int, heartbeat *Heartbeat) {
+		heartbeat.Cause = map[int]Cause{2: CauseAbstaining, 3: "disk_full", 4: "<script>\n"}[peer]
+	}
+	f.SetCause(CauseCatchingUp)
+	if suspected := f.runFor(5 * time.Second); suspected != 0 || !f.HasQuorum() || !f.IsExcluded(1) || !f.IsExcluded(2) || f.IsExcluded(5) {
+		t.Errorf("five available operators: HasQuorum %t, peers %+v", f.HasQuorum(), f.GetPeers())
+	}
+	for index, expected := range []Cause{CauseAbstaining, "disk_full", CauseUnknown, ""} {
+		if peer := f.GetPeers()[index]; peer.Cause != expected || peer.IsAvailable != (expected == "") {
+			t.Errorf("peer %+v, expected cause %q", peer, expected)
+		}
+	}
+	f.nextHeartbeatAt[9] = time.Hour
+	if f.runFor(2 * time.Second); f.HasQuorum() || f.IsExcluded(1) || f.IsExcluded(2) || !f.IsExcluded(9) {
+		t.Errorf("four available operators: HasQuorum %t, peers %+v", f.HasQuorum(), f.GetPeers())
 	}
 }

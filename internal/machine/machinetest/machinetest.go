@@ -32,6 +32,7 @@ func NewEnv(self, operatorCount int) *machine.Env {
 		Network:         network,
 		Keys:            Keys{self, operatorCount},
 		Wall:            network.GenesisTime,
+		StartTime:       network.GenesisTime,
 		Configuration:   protocol.NewConfiguration(network),
 		ConfiguredLabel: protocol.AmendmentDelay,
 	}

@@ -25,7 +25,7 @@ func (p *Publisher) SendStatus(recipient int) {
 func (p *Publisher) IsCaughtUp() bool { return p.isCaughtUp }
 
 func (p *Publisher) updateCaughtUp() {
-	if p.isCaughtUp || len(p.certified) > 0 {
+	if p.isCaughtUp || p.published.Round < p.GetHighestRound() {
 		return
 	}
 	operatorCount := 1
@@ -114,6 +114,8 @@ func (p *Publisher) adoptAmendments(header protocol.Header, amendments []protoco
 // findHeader returns the header of round if it is in memory, and otherwise nil.
 func (p *Publisher) findHeader(round uint64) *protocol.SignedHeader {
 	switch {
+	case round > p.GetCertifiedRound() && round == p.highest.Round:
+		return &p.highest
 	case round == 0 || round < p.published.Round || round > p.GetCertifiedRound():
 		return nil
 	case round == p.published.Round:
@@ -131,20 +133,33 @@ func (p *Publisher) handleStatus(sender int, status Status) {
 		p.sendHeaders(sender, []protocol.SignedHeader{*own})
 		return
 	}
-	if status.Round >= p.GetCertifiedRound() || p.isReading[sender] {
+	p.SendHeadersFrom(sender, status.Round+1)
+}
+
+// SendLatestHeader tells the peer recipient, in one message, which rounds it must not sign for any more.
+func (p *Publisher) SendLatestHeader(recipient int) {
+	if latest := p.getLatestHeader(); latest.Round > 0 {
+		p.sendHeaders(recipient, []protocol.SignedHeader{*latest})
+	}
+}
+
+// SendHeadersFrom sends the peer recipient the certified headers from firstRound, as many as fit a message.
+func (p *Publisher) SendHeadersFrom(recipient int, firstRound uint64) {
+	if firstRound == 0 || firstRound > p.GetCertifiedRound() || p.isReading[recipient] {
 		return
 	}
-	firstRound, lastRound := status.Round+1, min(status.Round+maxHeadersPerMessage, p.GetCertifiedRound())
+	lastRound := min(firstRound+maxHeadersPerMessage-1, p.GetCertifiedRound())
 	if firstRound < p.published.Round {
-		p.isReading[sender] = true
-		p.env.Start(ReadHeaders{sender, firstRound, min(lastRound, p.published.Round)})
+		p.SendLatestHeader(recipient)
+		p.isReading[recipient] = true
+		p.env.Start(ReadHeaders{recipient, firstRound, min(lastRound, p.published.Round)})
 		return
 	}
 	var headers []protocol.SignedHeader
 	for round := firstRound; round <= lastRound; round++ {
 		headers = append(headers, *p.findHeader(round))
 	}
-	p.sendHeaders(sender, headers)
+	p.sendHeaders(recipient, headers)
 }
 
 func (p *Publisher) sendHeaders(recipient int, headers []protocol.SignedHeader) {
@@ -161,11 +176,16 @@ func (p *Publisher) handleHeaders(sender int, message Headers) {
 	for _, header := range message.Headers {
 		own := p.findHeader(header.Round)
 		isConflicting := own != nil && own.HeaderHash != header.HeaderHash
-		if !isConflicting && header.Round != p.GetCertifiedRound()+1 {
+		isAhead := header.Round > max(p.GetCertifiedRound()+1, p.highest.Round)
+		if !isConflicting && !isAhead && header.Round != p.GetCertifiedRound()+1 {
 			continue
 		}
 		if header.Verify(p.env.Keys) != nil {
 			break
+		}
+		if isAhead {
+			p.highest = protocol.NewSignedHeader(header.Header, header.Signatures)
+			continue
 		}
 		p.isForked = isConflicting
 		if !p.appendHeader(protocol.NewSignedHeader(header.Header, header.Signatures), message.Amendments) {

@@ -62,6 +62,7 @@ type Publisher struct {
 	env           *machine.Env
 	published     protocol.SignedHeader   // Zero before round 1.
 	certified     []protocol.SignedHeader // The consecutive headers after published.
+	highest       protocol.SignedHeader   // The highest header that arrived before its predecessors.
 	configuration *protocol.Configuration // As of the latest certified header.
 	rounds        map[uint64]*localRound
 	// endorsements holds each operator's latest, by roster index. One is enough:
@@ -96,8 +97,15 @@ func (p *Publisher) GetPublishedRound() uint64 { return p.published.Round }
 // GetPublishedHeader returns the header of GetPublishedRound, or zero.
 func (p *Publisher) GetPublishedHeader() protocol.SignedHeader { return p.published }
 
-// GetCertifiedRound returns the last round whose header a quorum is known to have signed.
+// GetCertifiedRound returns the last round up to which this operator has every certified header.
 func (p *Publisher) GetCertifiedRound() uint64 { return p.published.Round + uint64(len(p.certified)) }
+
+// GetHighestRound returns the highest round that is known to be certified. It is above
+// GetCertifiedRound while the headers between the two are being fetched.
+func (p *Publisher) GetHighestRound() uint64 { return max(p.GetCertifiedRound(), p.highest.Round) }
+
+// HasHeader reports whether this operator has the certified header of the unpublished round.
+func (p *Publisher) HasHeader(round uint64) bool { return p.findHeader(round) != nil }
 
 // GetConfiguration returns the configuration as of GetCertifiedRound.
 func (p *Publisher) GetConfiguration() *protocol.Configuration { return p.configuration }

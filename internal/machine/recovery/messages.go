@@ -1,6 +1,8 @@
 package recovery
 
 import (
+	"time"
+
 	"petrel.example/petrel/internal/machine"
 	"petrel.example/petrel/internal/machine/agreement"
 	"petrel.example/petrel/protocol"
@@ -9,13 +11,15 @@ import (
 // Query asks a peer what it knows that the sender's disk should hold.
 type Query struct {
 	// Nonce identifies the process, so that a reply to an earlier one is not counted.
-	Nonce uint64
+	Nonce  uint64
+	SentAt time.Duration // The sender's Env.Monotonic.
 }
 
 // Reply answers a Query.
 type Reply struct {
-	Nonce uint64
-	// IsIntact is false while the sender is itself recovering from lost data.
+	Nonce       uint64
+	QuerySentAt time.Duration // Query.SentAt.
+	// IsIntact is false from a loss of the sender's data until the end of its abstention.
 	IsIntact   bool
 	OpenRound  uint64                     // By the sender's clock.
 	Signatures []protocol.SignedStatement // By the recipient.

@@ -5,12 +5,10 @@
 // With intact data, the operator resumes when all peers have answered, 2Δ after a
 // quorum of peers has, or after minorityTimeout if it forms a quorum with those that
 // have. With lost data it needs a quorum of peers with intact data, and then abstains
-// from agreement up to the open round plus two, or until it has caught up with
-// every peer.
+// from agreement until it cannot contradict anything that the lost disk signed.
 package recovery
 
 import (
-	"slices"
 	"time"
 
 	"petrel.example/petrel/internal/machine"
@@ -23,12 +21,6 @@ const (
 
 	queryInterval   = 250 * time.Millisecond
 	minorityTimeout = 30 * time.Second
-	// catchUpTimeout is how long one reply's tips are fetched before they are replaced
-	// by those of a new reply.
-	catchUpTimeout = 3 * time.Second
-	// abstentionMargin covers clock offsets and the round after the open one, whose
-	// seal must list the batches that were acked with the open label.
-	abstentionMargin = 2
 
 	maxReplySignatures = (maxStatementsPerRound + 1) * (agreement.TrackedRoundCount + agreement.RetainedRoundCount)
 )
@@ -61,8 +53,10 @@ type state struct {
 type peer struct {
 	nextQueryAt time.Duration
 	openRound   uint64
-	// isReportComplete and tips describe the latest reply.
+	// From the latest reply.
 	isReportComplete bool
+	isFinal          bool   // The peer is intact, and the query was sent after settleDelay.
+	sealedRound      uint64 // The last round for which it showed a seal.
 	tips             []protocol.Tip
 }
 
@@ -84,6 +78,7 @@ type Machine struct {
 	answered machine.OperatorSet
 	intact   machine.OperatorSet
 	caughtUp machine.OperatorSet // The peers whose batches, locks and decisions are adopted.
+	settled  machine.OperatorSet // Those whose final reply is adopted, with its sealed rounds decided.
 	quorumAt time.Duration       // When a quorum of peers had answered.
 }
 
@@ -171,7 +166,7 @@ func (m *Machine) Tick() {
 	for operator := 1; operator < len(m.peers); operator++ {
 		if peer := &m.peers[operator]; m.needsReply(operator) && m.env.Uptime >= peer.nextQueryAt {
 			peer.nextQueryAt = m.env.Uptime + queryInterval
-			m.env.Send(operator, Query{m.nonce})
+			m.env.Send(operator, Query{m.nonce, m.env.Monotonic})
 		}
 	}
 }
@@ -183,7 +178,7 @@ func (m *Machine) isEveryPeer(peers machine.OperatorSet) bool {
 func (m *Machine) needsReply(operator int) bool {
 	return operator != m.env.Self && (!m.answered.Contains(operator) ||
 		m.state.IsLost && !m.intact.Contains(operator) ||
-		m.state.IsAbstaining && !m.caughtUp.Contains(operator))
+		m.state.IsAbstaining && (!m.caughtUp.Contains(operator) || m.env.Monotonic >= settleDelay && !m.settled.Contains(operator)))
 }
 
 func (m *Machine) answerQuery(sender int, query Query) {
@@ -191,11 +186,12 @@ func (m *Machine) answerQuery(sender int, query Query) {
 		return
 	}
 	reply := Reply{
-		Nonce:      query.Nonce,
-		IsIntact:   !m.state.IsLost,
-		OpenRound:  m.env.Network.OpenRound(m.env.Wall),
-		Signatures: m.witness.getSignatures(sender),
-		Agreement:  m.agreement.GetReport(sender),
+		Nonce:       query.Nonce,
+		QuerySentAt: query.SentAt,
+		IsIntact:    !m.state.IsLost && !m.state.IsAbstaining,
+		OpenRound:   m.env.Network.OpenRound(m.env.Wall),
+		Signatures:  m.witness.getSignatures(sender),
+		Agreement:   m.agreement.GetReport(sender),
 	}
 	for label := max(m.witness.finishedRound, 1); label <= m.env.ConfiguredLabel; label++ {
 		reply.Tips = append(reply.Tips, m.batches.GetTips(label)...)
@@ -212,7 +208,8 @@ func (m *Machine) adoptReply(sender int, reply Reply) {
 	}
 	peer := &m.peers[sender]
 	peer.isReportComplete = m.agreement.AdoptReport(sender, reply.Agreement)
-	peer.openRound, peer.tips = reply.OpenRound, reply.Tips
+	peer.isFinal = reply.IsIntact && reply.QuerySentAt >= settleDelay
+	peer.openRound, peer.sealedRound, peer.tips = reply.OpenRound, reply.Agreement.GetSealedRound(), reply.Tips
 	if m.state.IsAbstaining && !m.isRecovering && peer.isReportComplete {
 		peer.nextQueryAt = m.env.Uptime + catchUpTimeout
 		m.batches.Fetch(sender, reply.Tips)
@@ -261,13 +258,11 @@ func (m *Machine) advance() {
 	if m.isRecovering && m.canResume() {
 		m.isRecovering = false
 		if m.state.IsLost {
-			touchedRound := max(m.state.TouchedRound, m.estimateOpenRound()+abstentionMargin)
-			m.state, m.caughtUp = state{TouchedRound: touchedRound, IsAbstaining: true}, 0
+			m.startAbstention()
 		}
 	}
 	if m.state.IsAbstaining && !m.isRecovering {
-		m.updateCaughtUp()
-		m.state.IsAbstaining = !m.isEveryPeer(m.caughtUp) && m.witness.finishedRound < m.state.TouchedRound
+		m.updateAbstention()
 	}
 	record := m.state
 	record.IsLost = record.IsLost && !m.isLossRevocable
@@ -285,34 +280,4 @@ func (m *Machine) canResume() bool {
 	return m.isEveryPeer(m.answered) ||
 		m.answered.Len() >= quorum && m.env.Uptime >= m.quorumAt+2*m.env.Network.MaxMessageDelay ||
 		m.answered.Len() >= quorum-1 && m.env.Uptime >= minorityTimeout
-}
-
-// updateCaughtUp marks the peers whose batches this operator holds. A seal signed
-// earlier could omit a batch that the lost disk had acked.
-func (m *Machine) updateCaughtUp() {
-	for operator, peer := range m.peers {
-		if !peer.isReportComplete || m.caughtUp.Contains(operator) {
-			continue
-		}
-		isCaughtUp := true
-		for index, tip := range peer.tips {
-			isCaughtUp = isCaughtUp && (tip.Label < m.witness.finishedRound || m.batches.AreHeld(peer.tips[index:index+1]))
-		}
-		if isCaughtUp {
-			m.caughtUp.Add(operator)
-		}
-	}
-}
-
-// estimateOpenRound returns the open round by the local clock, limited to the range
-// of the peers' reports: at least what a quorum reports, and at most what any does.
-func (m *Machine) estimateOpenRound() uint64 {
-	var reports []uint64
-	for operator, peer := range m.peers {
-		if m.answered.Contains(operator) {
-			reports = append(reports, peer.openRound)
-		}
-	}
-	slices.Sort(reports)
-	return min(max(m.env.Network.OpenRound(m.env.Wall), reports[len(reports)-m.env.Quorum()]), reports[len(reports)-1])
 }

@@ -58,6 +58,7 @@ func startFixtureWithConfig(t *testing.T, disk machinetest.Store, config Config)
 
 func (f *fixture) advanceTime(duration time.Duration) machine.Effects {
 	f.env.Uptime += duration
+	f.env.Monotonic += duration
 	f.Tick()
 	f.witness.Tick()
 	effects := f.env.TakeEffects()
@@ -146,6 +147,39 @@ func TestAbstentionEndsOnlyWhenCaughtUpWithEveryPeer(t *testing.T) {
 	}
 	if f.deliverReplies(newReply(), 9); !f.MaySign(1) {
 		t.Error("abstention continues although every peer's state is adopted")
+	}
+}
+
+func TestAbstentionEndsWithFiveSettledPeers(t *testing.T) {
+	showSeal := func(reply *Reply) {
+		reply.Agreement.Updates = []agreement.Update{{State: agreement.State{Round: 1}, Seals: make([]protocol.Seal, 1)}}
+	}
+	for name, test := range map[string]struct {
+		editFifthReply func(*Reply)
+		decidedRound   uint64
+		expectsEnd     bool
+	}{
+		"settled":           {func(*Reply) {}, 0, true},
+		"early query":       {func(r *Reply) { r.QuerySentAt-- }, 0, false},
+		"abstaining peer":   {func(r *Reply) { r.IsIntact = false }, 0, false},
+		"missing batch":     {func(r *Reply) { r.Tips = []protocol.Tip{missingTip} }, 0, false},
+		"incomplete report": {func(r *Reply) { r.Agreement.FinishedRound = 1 }, 0, false},
+		"undecided seal":    {showSeal, 0, false},
+		"decided seal":      {showSeal, 1, true},
+	} {
+		f, reply := startFixture(t, machinetest.Store{}, true), newReply()
+		f.env.ConfiguredLabel += test.decidedRound
+		f.deliverReplies(reply, 2, 3, 4, 5, 6)
+		reply.QuerySentAt = f.advanceTime(settleDelay).Messages[0].Message.(Query).SentAt
+		f.deliverReplies(reply, 2, 3, 4, 5)
+		test.editFifthReply(&reply)
+		if f.deliverReplies(reply, 6); f.MaySign(2) != test.expectsEnd {
+			t.Errorf("%s: may sign: %t, expected %t", name, f.MaySign(2), test.expectsEnd)
+		}
+		f.HandleMessage(7, Query{})
+		if isIntact := f.env.TakeEffects().Messages[0].Message.(Reply).IsIntact; isIntact != test.expectsEnd {
+			t.Errorf("%s: reports intact data: %t, expected %t", name, isIntact, test.expectsEnd)
+		}
 	}
 }
 

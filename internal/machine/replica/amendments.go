@@ -74,7 +74,7 @@ func (p *amendmentPool) restore(key string, value []byte) error {
 // checkAdoptable returns nil if the next undecided round could adopt amendment,
 // and it keeps the rules of the network file.
 func (p *amendmentPool) checkAdoptable(amendment protocol.Amendment) error {
-	if err := p.env.Configuration.CheckAmendment(p.env.ConfiguredLabel-protocol.AmendmentDelay+1, amendment); err != nil {
+	if err := p.env.Configuration.CheckAmendment(p.env.GetDecidedRound()+1, amendment); err != nil {
 		return err
 	}
 	return p.env.Configuration.LatestSettings().CheckNewAmendment(amendment)

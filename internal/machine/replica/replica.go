@@ -57,6 +57,9 @@ type Replica struct {
 	// isRunning is set while recovery permits intake and cascade to run.
 	isRunning       bool
 	deferredResults []machine.Result
+
+	impairment liveness.Cause
+	upToDateAt time.Duration // When this operator last kept up with the certified rounds.
 }
 
 var _ machine.Machine = (*Replica)(nil)
@@ -74,11 +77,11 @@ func New(config Config) *Replica {
 	r.witness = recovery.NewWitness(env, config.Keys)
 	env.Keys = r.witness
 	r.detector = liveness.New(env)
-	r.detector.SetRecovering(true)
+	r.detector.SetCause(liveness.CauseRecovering)
 	r.intake = intake.New(env)
 	r.agreement = agreement.New(env, agreementHost{r.detector, r.intake, r})
 	r.release = release.New(env)
-	r.cascade = cascade.New(env, r.detector)
+	r.cascade = cascade.New(env, cascadePeers{r.detector})
 	r.publisher = publish.New(env)
 	r.recovery = recovery.New(env, recovery.Config{
 		Witness:      r.witness,
@@ -98,7 +101,11 @@ type agreementHost struct {
 	replica *Replica
 }
 
-func (h agreementHost) MaySign(round uint64) bool { return h.replica.recovery.MaySign(round) }
+// MaySign excludes certified rounds. Peers forget their decisions, so an operator that
+// returns among malicious ones could otherwise decide such a round again, unnoticed.
+func (h agreementHost) MaySign(round uint64) bool {
+	return h.replica.recovery.MaySign(round) && round > h.replica.publisher.GetHighestRound()
+}
 
 func (h agreementHost) CloseIntake(round uint64) ([]protocol.Tip, []protocol.Amendment) {
 	return h.Seal(round), h.replica.amendments.listApproved()
@@ -126,6 +133,9 @@ func (r *Replica) Restore(key string, value []byte) error {
 // SetTime supplies the time of the steps that follow. monotonic is the time since
 // the process started.
 func (r *Replica) SetTime(wall time.Time, monotonic time.Duration) {
+	if r.env.StartTime.IsZero() {
+		r.env.StartTime = wall.Add(-monotonic)
+	}
 	r.env.Wall = wall
 	r.env.Uptime += min(monotonic-r.env.Monotonic, maxTimeStep)
 	r.env.Monotonic = monotonic
@@ -143,6 +153,9 @@ func (r *Replica) HandleMessage(sender int, message machine.Message) {
 		if r.detector.GetClosedRound() == closedRound {
 			return
 		}
+	case recovery.Query:
+		// The header precedes the reply, so the sender has it before it resumes.
+		r.publisher.SendLatestHeader(sender)
 	case Approvals:
 		r.amendments.receive(message.Amendment)
 	}
@@ -150,6 +163,7 @@ func (r *Replica) HandleMessage(sender int, message machine.Message) {
 	r.agreement.HandleMessage(sender, message)
 	r.release.HandleMessage(sender, message)
 	r.publisher.HandleMessage(sender, message)
+	r.answerForgottenRound(sender, message)
 	if r.isRunning {
 		r.intake.HandleMessage(sender, message)
 		r.cascade.HandleMessage(sender, message)
@@ -224,6 +238,7 @@ func (r *Replica) advance() {
 		r.releaseRounds()
 		r.forwardOutput()
 	}
+	r.reportCause()
 }
 
 func (r *Replica) followRecovery() {
@@ -231,7 +246,6 @@ func (r *Replica) followRecovery() {
 		return
 	}
 	r.isRunning = !r.isRunning
-	r.detector.SetRecovering(!r.isRunning)
 	if !r.isRunning {
 		return
 	}

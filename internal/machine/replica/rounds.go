@@ -5,8 +5,10 @@ import (
 	"time"
 
 	"petrel.example/petrel/internal/machine"
+	"petrel.example/petrel/internal/machine/agreement"
 	"petrel.example/petrel/internal/machine/intake"
 	"petrel.example/petrel/internal/machine/publish"
+	"petrel.example/petrel/internal/machine/release"
 	"petrel.example/petrel/protocol"
 )
 
@@ -33,12 +35,13 @@ type progress struct {
 	// Env.Configuration includes exactly these rounds.
 	decidedRound uint64
 
-	build          inputSetBuild
-	inputCounts    map[uint64]int // Of the unpublished rounds up to inputRound.
-	fetchedRound   uint64         // The last round whose decided batches were requested.
-	isForkReported bool
-	finalSealAt    time.Duration // When the final round may be sealed; 0 until its cutoff.
-	nextPrepareAt  time.Duration
+	build              inputSetBuild
+	inputCounts        map[uint64]int // Of the unpublished rounds up to inputRound.
+	fetchedRound       uint64         // The last round whose decided batches were requested.
+	certifiedSealRound uint64         // The last certified round for which acks were stopped.
+	isForkReported     bool
+	finalSealAt        time.Duration // When the final round may be sealed; 0 until its cutoff.
+	nextPrepareAt      time.Duration
 }
 
 // inputSetBuild is the latest BuildInputSet job and, once isDone is set, its result.
@@ -70,6 +73,25 @@ func (r *Replica) followPublisher() {
 	r.cascade.Forget(round)
 }
 
+// answerForgottenRound answers a message about a published round whose decision is no
+// longer kept with that round's header, which halts a sender that has decided otherwise.
+func (r *Replica) answerForgottenRound(sender int, message machine.Message) {
+	var round uint64
+	switch message := message.(type) {
+	case agreement.Update:
+		round = message.State.Round
+	case agreement.Decided:
+		round = message.Decision.Round
+	case release.Confirmations:
+		round = message.Round
+	default:
+		return
+	}
+	if decision, _ := r.agreement.GetDecision(round); decision == nil && round <= r.publishedRound {
+		r.publisher.SendHeadersFrom(sender, round)
+	}
+}
+
 func (r *Replica) adoptDecisions() {
 	for r.decidedRound < r.getLastRound() {
 		decision, _ := r.agreement.GetDecision(r.decidedRound + 1)
@@ -99,6 +121,11 @@ func (r *Replica) updateAgreementWindow() {
 	if closedRound > r.publishedRound && closedRound <= r.recovery.GetAbstentionRound() {
 		// The lost disk may have sealed this round, so acks stop although no seal is signed.
 		r.intake.Seal(closedRound)
+	}
+	if highestRound := r.publisher.GetHighestRound(); highestRound > r.certifiedSealRound {
+		// A certified round gets no seal either.
+		r.certifiedSealRound = highestRound
+		r.intake.Seal(highestRound)
 	}
 	r.agreement.SetWindow(closedRound, min(r.publishedRound+concurrentRoundCount, r.closeFinalLabel(closedRound)))
 }
@@ -205,7 +232,10 @@ func (r *Replica) releaseRounds() {
 // mayRelease reports whether the decided input set of round may be decrypted. That of a
 // certified round is public already: a header with another root has halted this operator.
 func (r *Replica) mayRelease(round uint64) bool {
-	return round <= r.publisher.GetCertifiedRound() || r.release.IsReleased(round)
+	if round <= r.publisher.GetHighestRound() {
+		return r.publisher.HasHeader(round)
+	}
+	return r.release.IsReleased(round)
 }
 
 // forwardOutput gives the publisher the output of the round that it waits for. An empty

@@ -21,7 +21,10 @@ type Status struct {
 	IsRecovering bool
 	// IsDataLost is set while recovery waits for a quorum of peers with intact data.
 	IsDataLost bool
-	HasQuorum  bool
+	// Cause says why this operator cannot finish a round. It is empty if it can.
+	Cause liveness.Cause
+	// HasQuorum is set while a quorum of operators can vote, mix and sign.
+	HasQuorum bool
 	// IsHalted is set permanently once a fork has been seen.
 	IsHalted bool
 	// AbstainThroughRound is the last round in which the operator does not vote, or 0.
@@ -54,6 +57,7 @@ func (r *Replica) GetStatus() Status {
 	status := Status{
 		IsRecovering:        !r.isRunning || !r.publisher.IsCaughtUp(),
 		IsDataLost:          r.recovery.IsDataLost(),
+		Cause:               r.getCause(),
 		HasQuorum:           r.detector.HasQuorum(),
 		IsHalted:            r.isHalted,
 		AbstainThroughRound: r.recovery.GetAbstentionRound(),

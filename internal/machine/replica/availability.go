@@ -1,0 +1,52 @@
+package replica
+
+import (
+	"time"
+
+	"petrel.example/petrel/internal/machine/liveness"
+)
+
+// maxLag is how long an operator may be behind the certified rounds before it counts as
+// down. Any operator can be the last to finish a round by a moment.
+const maxLag = 2 * time.Second
+
+// SetImpairment reports a local fault, such as a full disk, that keeps this operator from
+// finishing a round. An empty cause clears it. Peers then count the operator as down and
+// give it no turn in a cascade. It still acks, votes and runs every other job.
+func (r *Replica) SetImpairment(cause liveness.Cause) {
+	r.impairment = cause
+	r.reportCause()
+}
+
+// ObserveActivity reports that bulk data has arrived from the authenticated peer sender.
+// The peer is then not suspected while its heartbeats wait behind that data.
+func (r *Replica) ObserveActivity(sender int) { r.detector.ObserveActivity(sender) }
+
+func (r *Replica) reportCause() {
+	// The next round needs the input set of the highest one, and its header needs all earlier rounds published.
+	if highestRound := r.publisher.GetHighestRound(); r.inputRound >= highestRound && r.publishedRound+1 >= highestRound {
+		r.upToDateAt = r.env.Uptime
+	}
+	r.detector.SetCause(r.getCause())
+}
+
+func (r *Replica) getCause() liveness.Cause {
+	switch {
+	case !r.isRunning:
+		return liveness.CauseRecovering
+	case r.isHalted:
+		return liveness.CauseHalted
+	case r.recovery.GetAbstentionRound() > 0:
+		return liveness.CauseAbstaining
+	case r.impairment != "":
+		return r.impairment
+	case !r.publisher.IsCaughtUp() || r.env.Uptime-r.upToDateAt > maxLag:
+		return liveness.CauseCatchingUp
+	}
+	return ""
+}
+
+// cascadePeers implements cascade.Peers.
+type cascadePeers struct{ detector *liveness.Detector }
+
+func (p cascadePeers) IsSuspected(operator int) bool { return p.detector.IsExcluded(operator) }
