@@ -126,26 +126,34 @@ func (v Value) Verify(verifier Verifier, round uint64) error {
 	return nil
 }
 
-// Decision is a value with a quorum of commits from one view.
+// Decision is a value with, from one view, either commits by a quorum or early commits
+// by every operator.
 type Decision struct {
-	Round   uint64      `json:"round"`
-	View    uint64      `json:"view"`
-	Value   Value       `json:"value"`
-	Commits []Signature `json:"commits,omitempty"`
+	Round        uint64      `json:"round"`
+	View         uint64      `json:"view"`
+	Value        Value       `json:"value"`
+	Commits      []Signature `json:"commits,omitempty"`
+	EarlyCommits []Signature `json:"early_commits,omitempty"`
 }
 
-// Statement returns what each commit signs.
-func (d Decision) Statement() Statement {
-	return Statement{Type: TypeCommit, Round: d.Round, Slot: d.View, Digest: d.Value.Digest()}
-}
+// Statement returns what each commit signs, or each early commit if d has any.
+func (d Decision) Statement() Statement { return d.Certificate().Statement }
 
-// Certificate returns the commits without the value.
-func (d Decision) Certificate() Certificate { return Certificate{d.Statement(), d.Commits} }
+// Certificate returns the commits or early commits without the value.
+func (d Decision) Certificate() Certificate {
+	if len(d.EarlyCommits) > 0 {
+		return Certificate{Statement{TypeEarlyCommit, d.Round, d.View, d.Value.Digest()}, d.EarlyCommits}
+	}
+	return Certificate{Statement{TypeCommit, d.Round, d.View, d.Value.Digest()}, d.Commits}
+}
 
 // Verify checks the value and the commits.
 func (d Decision) Verify(verifier Verifier) error {
 	if d.View > MaxRound {
 		return newMalformedError("decision: view %d is out of range", d.View)
+	}
+	if len(d.Commits) > 0 && len(d.EarlyCommits) > 0 {
+		return newMalformedError("decision: has both commits and early_commits")
 	}
 	if err := d.Value.Verify(verifier, d.Round); err != nil {
 		return err

@@ -166,7 +166,8 @@ func verifyDoubleSignature(verifier Verifier, first, second SignedStatement) err
 
 func verifyTwoDecisions(verifier Verifier, first, second Certificate) error {
 	a, b := first.Statement, second.Statement
-	if a.Type != TypeCommit || b.Type != TypeCommit || a.Round != b.Round || a.Digest == b.Digest {
+	isCommit := func(s Statement) bool { return s.Type == TypeCommit || s.Type == TypeEarlyCommit }
+	if !isCommit(a) || !isCommit(b) || a.Round != b.Round || a.Digest == b.Digest {
 		return errors.New("the certificates do not commit two values in one round")
 	}
 	return errors.Join(first.Verify(verifier), second.Verify(verifier))

@@ -121,7 +121,7 @@ func VerifyQuorum(verifier Verifier, statement Statement, signatures []Signature
 	return nil
 }
 
-// Certificate is a statement that a quorum signed.
+// Certificate is a statement that a quorum signed or, for an early commit, every operator.
 type Certificate struct {
 	Statement  Statement   `json:"statement"`
 	Signatures []Signature `json:"signatures,omitempty"`
@@ -129,6 +129,9 @@ type Certificate struct {
 
 // Verify checks the signatures. The caller checks that Statement is the expected one.
 func (c Certificate) Verify(verifier Verifier) error {
+	if c.Statement.Type == TypeEarlyCommit && len(c.Signatures) < verifier.OperatorCount() {
+		return fmt.Errorf("%w: %d early commits, expected %d", ErrNoQuorum, len(c.Signatures), verifier.OperatorCount())
+	}
 	return VerifyQuorum(verifier, c.Statement, c.Signatures)
 }
 

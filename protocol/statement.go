@@ -25,6 +25,10 @@ const (
 	TypeNetwork
 )
 
+// TypeEarlyCommit is signed on a vote certificate, without the wait of a commit. It
+// decides a round only if every operator signs it, and never counts as a commit.
+const TypeEarlyCommit StatementType = 16
+
 // The statement types of the mix phase of transcript format 2.
 const (
 	TypeAccusation StatementType = iota + 17
@@ -46,7 +50,7 @@ type Statement struct {
 // this type for each round and slot.
 func (t StatementType) IsExclusive() bool {
 	switch t {
-	case TypeSeal, TypeProposal, TypeVote, TypeCommit, TypeConfirmation, TypeHeader:
+	case TypeSeal, TypeProposal, TypeVote, TypeCommit, TypeEarlyCommit, TypeConfirmation, TypeHeader:
 		return true
 	}
 	return false

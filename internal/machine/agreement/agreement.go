@@ -7,7 +7,8 @@
 //     no conflict, and the lock with which it entered the view permits the value.
 //  3. A quorum of votes is a certificate. An operator locks and forwards it, and
 //     commits 2Δ later if it is still in the view and has seen no conflict.
-//  4. A quorum of commits from one view is the decision.
+//     On the same conditions, it signs an early commit at once.
+//  4. From one view, a quorum of commits or every operator's early commit is the decision.
 //  5. On a timeout, a conflict or a suspected leader, an operator requests a later
 //     view. On a quorum of requests it forwards them and enters that view.
 //
@@ -16,6 +17,10 @@
 // operators are within Δ of each other: one of these signed a commit, so each of
 // them received the certificate before leaving its view, and none voted for
 // another value in it.
+//
+// Early commits are safe at any timing. They show that every honest operator locked the
+// value before leaving the view, and voted for no other in it. With even one missing, that
+// operator and the malicious ones could be a quorum for another value.
 package agreement
 
 import (

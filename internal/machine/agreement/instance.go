@@ -24,11 +24,12 @@ type instance struct {
 	values       map[protocol.Hash]*value
 	valueReplies machine.ReplyLimiter
 
-	votes      []*protocol.Signature // For Proposals[0].
-	commits    []*Commit
-	requests   []*Request
-	inView     machine.OperatorSet // The operators that have sent their lock in this view.
-	abstainers []bool
+	votes        []*protocol.Signature // For Proposals[0].
+	commits      commitTally
+	earlyCommits commitTally
+	requests     []*Request
+	inView       machine.OperatorSet // The operators that have sent their lock in this view.
+	abstainers   []bool
 
 	isActive     bool // The round is closed and in the window.
 	isSealed     bool // Host.CloseIntake has been called.
@@ -64,14 +65,15 @@ type instanceRecord struct {
 func newInstance(m *Machine, round uint64) *instance {
 	size := m.env.OperatorCount() + 1
 	return &instance{
-		Machine:    m,
-		State:      State{Round: round},
-		seals:      make([]*protocol.Seal, size),
-		values:     make(map[protocol.Hash]*value),
-		votes:      make([]*protocol.Signature, size),
-		commits:    make([]*Commit, size),
-		requests:   make([]*Request, size),
-		abstainers: make([]bool, size),
+		Machine:      m,
+		State:        State{Round: round},
+		seals:        make([]*protocol.Seal, size),
+		values:       make(map[protocol.Hash]*value),
+		votes:        make([]*protocol.Signature, size),
+		commits:      commitTally{protocol.TypeCommit, m.env.Quorum(), make([]*Commit, size)},
+		earlyCommits: commitTally{protocol.TypeEarlyCommit, m.env.OperatorCount(), make([]*Commit, size)},
+		requests:     make([]*Request, size),
+		abstainers:   make([]bool, size),
 	}
 }
 
@@ -79,7 +81,8 @@ func (i *instance) restore(stored instanceRecord) {
 	switch self := i.env.Self; {
 	case stored.State != nil:
 		i.State, i.entryLock = *stored.State, stored.EntryLock
-		i.votes[self], i.commits[self], i.requests[self] = i.Vote, i.Commit, i.Request
+		i.votes[self], i.requests[self] = i.Vote, i.Request
+		i.commits.latest[self], i.earlyCommits.latest[self] = i.Commit, i.EarlyCommit
 	case stored.Seal != nil:
 		i.addSeal(stored.Seal)
 	case stored.Value != nil:
@@ -165,8 +168,8 @@ func (i *instance) flush() {
 // decide, vote or propose, or nil.
 func (i *instance) findMissingValue() *protocol.Hash {
 	var digest protocol.Hash
-	if commit, _ := i.findCommitQuorum(); commit != nil {
-		digest = commit.Digest
+	if decision, decided := i.findDecidingCommits(); decision != nil {
+		digest = decided
 	} else if len(i.Proposals) == 1 {
 		digest = i.Proposals[0].Digest
 	} else if i.Lock != nil {

@@ -19,7 +19,7 @@ type Certificate struct {
 	Votes    []protocol.Signature
 }
 
-// Commit is one operator's commit.
+// Commit is one operator's commit or early commit.
 type Commit struct {
 	View      uint64
 	Digest    protocol.Hash
@@ -46,6 +46,7 @@ type State struct {
 	Vote          *protocol.Signature // The sender's vote for Proposals[0].
 	Lock          *Certificate        // The highest certificate seen.
 	Commit        *Commit             // The sender's latest commit, from any view.
+	EarlyCommit   *Commit             // The sender's latest early commit, from any view.
 	Request       *Request            // The sender's highest request.
 }
 

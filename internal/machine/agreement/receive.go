@@ -35,7 +35,8 @@ func (i *instance) receive(sender int, update *Update) {
 	}
 	i.receiveCertificate(state.Justification)
 	i.receiveCertificate(state.Lock)
-	i.receiveCommit(sender, state.Commit)
+	i.receiveCommit(i.commits, sender, state.Commit)
+	i.receiveCommit(i.earlyCommits, sender, state.EarlyCommit)
 	i.receiveRequest(sender, state.Request)
 	i.receiveValue(update.Value)
 	if update.MissingValue != nil && i.values[*update.MissingValue] != nil && i.valueReplies.AllowReply(sender, i.env.Uptime, resendInterval) {
@@ -144,15 +145,6 @@ func (i *instance) adoptCertificate(certificate *Certificate) {
 		i.Lock, i.lockedAt = certificate, i.env.Uptime
 		i.isChanged = true
 		i.env.Mark(i.Round, "locked", 0)
-	}
-}
-
-func (i *instance) receiveCommit(sender int, commit *Commit) {
-	if commit == nil || i.commits[sender] != nil && i.commits[sender].View >= commit.View {
-		return
-	}
-	if i.isSignedBy(sender, i.getStatement(protocol.TypeCommit, commit.View, commit.Digest), commit.Signature) {
-		i.commits[sender] = commit
 	}
 }
 

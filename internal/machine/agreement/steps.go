@@ -37,8 +37,9 @@ func (i *instance) advance() {
 		i.commit()
 		i.requestView()
 	}
-	if commit, signatures := i.findCommitQuorum(); commit != nil && i.values[commit.Digest] != nil {
-		i.decide(&protocol.Decision{Round: i.Round, View: commit.View, Value: *i.values[commit.Digest].Value, Commits: signatures}, commit.Digest)
+	if decision, digest := i.findDecidingCommits(); decision != nil && i.values[digest] != nil {
+		decision.Value = *i.values[digest].Value
+		i.decide(decision, digest)
 		return
 	}
 	i.flush()
@@ -157,45 +158,6 @@ func (i *instance) certify() {
 		}
 	}
 	i.adoptCertificate(certificate)
-}
-
-func (i *instance) commit() {
-	if !i.isLockedInView() || i.hasConflict() || i.Commit != nil && i.Commit.View == i.View {
-		return
-	}
-	// The forwarded lock reaches every timely peer within Δ. A conflicting proposal or
-	// a view change that any of them saw before then arrives within another Δ.
-	if i.env.Uptime < i.lockedAt+2*i.delta {
-		return
-	}
-	digest := i.Lock.Proposal.Digest
-	signature, ok := i.env.SignExclusive(i.getStatement(protocol.TypeCommit, i.View, digest))
-	if !ok {
-		return
-	}
-	i.Commit = &Commit{i.View, digest, signature}
-	i.commits[i.env.Self] = i.Commit
-	i.env.Mark(i.Round, "committed", i.env.Self)
-	i.isChanged = true
-}
-
-// findCommitQuorum returns a commit that a quorum has signed, and their signatures.
-func (i *instance) findCommitQuorum() (*Commit, []protocol.Signature) {
-	if countPresent(i.commits) < i.env.Quorum() {
-		return nil, nil
-	}
-	for _, candidate := range i.commits {
-		var signatures []protocol.Signature
-		for _, commit := range i.commits {
-			if candidate != nil && commit != nil && commit.View == candidate.View && commit.Digest == candidate.Digest {
-				signatures = append(signatures, commit.Signature)
-			}
-		}
-		if len(signatures) >= i.env.Quorum() {
-			return candidate, signatures
-		}
-	}
-	return nil, nil
 }
 
 func (i *instance) requestView() {

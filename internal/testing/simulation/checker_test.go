@@ -45,6 +45,7 @@ type roundHistory struct {
 	decidedValues []protocol.Hash
 	lastView      uint64
 	inputValues   map[protocol.Hash][]protocol.Hash // The values that gave each input root.
+	releasers     machine.OperatorSet               // The operators at which the release rule has held.
 	decryptedRoot protocol.Hash
 	shufflers     machine.OperatorSet // Of the last list for which a share was made.
 }
@@ -71,13 +72,19 @@ func (c *checker) getPossibleSigners(statement protocol.Statement) machine.Opera
 	return c.signers[statement] | c.coalition.members
 }
 
+// canDecide reports whether statement is a commit or an early commit with enough possible signers for a decision.
+func (c *checker) canDecide(statement protocol.Statement) bool {
+	signers := c.getPossibleSigners(statement)
+	return statement.Type == protocol.TypeCommit && signers.Len() >= quorum || statement.Type == protocol.TypeEarlyCommit && signers == allOperators
+}
+
 func (c *checker) observeMessage(sender *node, message machine.Message) {
 	switch message := message.(type) {
 	case agreement.Update:
 		c.observeUpdate(sender.index, message)
 	case agreement.Decided:
 		statement := message.Decision.Statement()
-		for _, commit := range message.Decision.Commits {
+		for _, commit := range message.Decision.Certificate().Signatures {
 			c.observeSignature(commit.Operator, statement)
 		}
 	case intake.Ack:
@@ -111,6 +118,9 @@ func (c *checker) observeUpdate(sender int, update agreement.Update) {
 	if state.Commit != nil {
 		c.observeSignature(sender, newStatement(protocol.TypeCommit, state.Round, state.Commit.View, state.Commit.Digest))
 	}
+	if state.EarlyCommit != nil {
+		c.observeSignature(sender, newStatement(protocol.TypeEarlyCommit, state.Round, state.EarlyCommit.View, state.EarlyCommit.Digest))
+	}
 }
 
 func newStatement(statementType protocol.StatementType, round, view uint64, digest protocol.Hash) protocol.Statement {
@@ -132,7 +142,7 @@ func (c *checker) observeSignature(signer int, statement protocol.Statement) {
 	c.signedDigests[slot] = statement.Digest
 
 	history := c.getRound(statement.Round)
-	if statement.Type != protocol.TypeCommit || c.getPossibleSigners(statement).Len() < quorum || slices.Contains(history.decidedValues, statement.Digest) {
+	if !c.canDecide(statement) || slices.Contains(history.decidedValues, statement.Digest) {
 		return
 	}
 	history.decidedValues = append(history.decidedValues, statement.Digest)

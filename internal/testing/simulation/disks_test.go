@@ -95,7 +95,7 @@ func TestAbstentionSurvivesRestartAndEndsWithLastPeer(t *testing.T) {
 	victim.start()
 	w.submitForReceipt(1)
 	w.waitForPublication(newSet(victimIndex), 1)
-	w.expectShufflers(1, allOperators&^newSet(9))
+	w.expectShufflers(1, allOperators&^newSet(victimIndex, 9))
 	abstentionRound := victim.getStatus().AbstainThroughRound
 	w.expect(abstentionRound == 3 && w.checker.sealedRounds[victimIndex] == 0, "the victim sealed, or abstains through round %d, expected 3", abstentionRound)
 

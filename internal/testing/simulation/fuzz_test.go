@@ -6,12 +6,13 @@ import (
 	"testing"
 
 	"petrel.example/petrel/internal/machine"
+	"petrel.example/petrel/internal/machine/publish"
 	"petrel.example/petrel/internal/machine/replica"
 	"petrel.example/petrel/protocol"
 )
 
-// FuzzPeerMessage decodes a frame and gives it to every operator in mid-round, as
-// from a malicious peer. The round must still publish.
+// FuzzPeerMessage decodes a frame and gives it to every operator during agreement and during
+// the cascade, as from a malicious peer. The round must still publish.
 func FuzzPeerMessage(f *testing.F) {
 	// The seed inputs are the longest message of each kind in a healthy round.
 	frames := map[string][]byte{}
@@ -38,10 +39,15 @@ func FuzzPeerMessage(f *testing.F) {
 		}
 		w := startScenario(t, 1)
 		w.submitForReceipt(1)
-		w.runUntil(w.getCutoff(1)+delta, nil)
-		w.coalition.deliver(w.getNode(9), allOperators, 0, message)
 		// The cheap signatures can be forged, so the frame may speak for any operator.
 		w.coalition.members = allOperators
+		// No real quorum certifies a round before its decision, and nobody would vote in it.
+		if _, isHeaders := message.(publish.Headers); !isHeaders {
+			w.runUntil(w.getCutoff(1)+delta/5, nil)
+			w.coalition.deliver(w.getNode(9), allOperators, 0, message)
+		}
+		w.runUntil(w.getCutoff(1)+delta, nil)
+		w.coalition.deliver(w.getNode(9), allOperators, 0, message)
 		w.waitForPublication(allOperators, 1)
 	})
 }

@@ -127,6 +127,9 @@ func (r *roundPlan) observeUpdate(sender int, update agreement.Update) {
 			r.requestView(view, r.drawSubset(r.getHonest()), r.drawTimerEdge())
 		}
 	}
+	if early := state.EarlyCommit; early != nil && r.isFirstObservation(sender, protocol.TypeEarlyCommit, early.View) {
+		r.observeEarlyCommit(sender, newStatement(protocol.TypeEarlyCommit, r.round, early.View, early.Digest))
+	}
 	if state.Commit != nil && state.Commit.View == state.View && r.isFirstObservation(sender, protocol.TypeCommit, state.View) {
 		r.observeCommit(view, sender, state.Commit.Digest)
 	}
@@ -236,12 +239,33 @@ func (r *roundPlan) observeCommit(view *viewPlan, signer int, digest protocol.Ha
 	if view.tactic == certifyAtViewChange {
 		r.requestView(view, r.getHonest(), 0)
 	}
-	statement := newStatement(protocol.TypeCommit, r.round, view.View, digest)
-	signers := r.checker.getPossibleSigners(statement)
-	if signers.Len() >= quorum && r.values[digest] != nil && r.drawBool(r.revealPercent) {
-		decision := protocol.Decision{Round: r.round, View: view.View, Value: *r.values[digest], Commits: machinetest.SignAll(signers, statement)}
-		r.deliver(r.drawMember(), machinetest.NewOperatorSet(signer), 0, agreement.Decided{Decision: decision})
+	r.revealDecision(signer, newStatement(protocol.TypeCommit, r.round, view.View, digest))
+}
+
+// observeEarlyCommit may give signer the members' early commits, or the decision that they complete.
+func (r *roundPlan) observeEarlyCommit(signer int, statement protocol.Statement) {
+	r.revealDecision(signer, statement)
+	if !r.drawBool(r.revealPercent) {
+		return
 	}
+	for _, member := range r.listNodes(r.members) {
+		early := &agreement.Commit{View: statement.Slot, Digest: statement.Digest, Signature: machinetest.Sign(member.index, statement)}
+		r.deliver(member, machinetest.NewOperatorSet(signer), 0, agreement.Update{State: agreement.State{Round: r.round, EarlyCommit: early}})
+	}
+}
+
+// revealDecision may show recipient the decision on statement, if the coalition can complete it.
+func (r *roundPlan) revealDecision(recipient int, statement protocol.Statement) {
+	if !r.checker.canDecide(statement) || r.values[statement.Digest] == nil || !r.drawBool(r.revealPercent) {
+		return
+	}
+	decision := protocol.Decision{Round: r.round, View: statement.Slot, Value: *r.values[statement.Digest]}
+	if signatures := machinetest.SignAll(r.checker.getPossibleSigners(statement), statement); statement.Type == protocol.TypeCommit {
+		decision.Commits = signatures
+	} else {
+		decision.EarlyCommits = signatures
+	}
+	r.deliver(r.drawMember(), machinetest.NewOperatorSet(recipient), 0, agreement.Decided{Decision: decision})
 }
 
 // requestView sends every member's request for a later view.

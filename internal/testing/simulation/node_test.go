@@ -170,6 +170,9 @@ func (p *process) handleEvent(e event) {
 		if p.printsEvents {
 			p.logf("operator %d round %d: %s %d", p.index, mark.Round, mark.Name, mark.Operator)
 		}
+		if mark.Name == "released" {
+			p.checker.getRound(mark.Round).releasers.Add(p.index)
+		}
 		p.faults.observeStep(p.node, mark.Name)
 	}
 }

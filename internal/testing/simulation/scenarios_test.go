@@ -87,6 +87,30 @@ func TestHealthyRoundsUseOneViewAndNineShuffles(t *testing.T) {
 	}
 }
 
+func TestReleaseLatencyWithOperatorsDown(t *testing.T) {
+	// One step of the protocol takes a sync and a message.
+	const linkDelay = 40 * time.Millisecond
+	const step = linkDelay + maxJitter + maxSyncDuration
+	for name, test := range map[string]struct {
+		down     machine.OperatorSet
+		expected time.Duration
+	}{
+		"none":        {0, 5 * step},
+		"two":         {newSet(8, 9), 2*delta + tickInterval + 5*step},
+		"two leaders": {newSet(2, 3), 2*delta + tickInterval + 6*step},
+		"three":       {newSet(7, 8, 9), 2*delta + 2*releaseDelay + 2*tickInterval + 5*step},
+	} {
+		w := startScenario(t, 1)
+		w.updateLinks(allOperators, allOperators, func(l *link) { l.delay = linkDelay })
+		w.submitForReceipt(1)
+		w.applyToNodes(test.down, (*node).crash)
+		w.waitUntil("the release", time.Minute, func() bool { return w.checker.getRound(1).releasers == allOperators&^test.down })
+		latency := w.now - w.getCutoff(1)
+		t.Logf("%s down: released everywhere %v after cutoff", name, latency)
+		w.expect(latency <= tickInterval+test.expected, "%s down: released %v after cutoff, expected at most %v", name, latency, tickInterval+test.expected)
+	}
+}
+
 func TestFourDeadLeadersCostNoViewTimeout(t *testing.T) {
 	w := startScenario(t, 1)
 	w.submitForReceipt(2)
@@ -231,7 +255,7 @@ func TestPartialConnectivity(t *testing.T) {
 func TestThreeWaySplitDecidesNothingUntilHealed(t *testing.T) {
 	w := startScenario(t, 1)
 	w.submitForReceipt(1)
-	w.runUntil(w.getCutoff(1)+delta, nil)
+	w.runUntil(w.getCutoff(1)+delta/5, nil)
 	repairFirst, repairSecond := w.partition(newSet(1, 2, 3)), w.partition(newSet(4, 5, 6))
 	w.runFor(3 * roundDuration)
 	for _, n := range w.nodes {
