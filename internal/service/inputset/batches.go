@@ -4,7 +4,6 @@ import (
 	"context"
 	"maps"
 	"sync"
-	"sync/atomic"
 
 	"petrel.example/petrel/internal/machine/intake"
 	"petrel.example/petrel/internal/platform/parallel"
@@ -14,6 +13,10 @@ import (
 // maxCachedBodySize holds a label of the default max_round_size. The rest of a
 // larger label is read from the store.
 const maxCachedBodySize = 128 << 20
+
+// maxLookupCount is the number of uncached batches of a label above which a scan of the
+// whole label replaces lookups.
+const maxLookupCount = 256
 
 // batchSource reads stored batches. It caches the IDs of those that arrived while
 // this process ran, and their bodies up to maxCachedBodySize, because a lookup in
@@ -75,36 +78,38 @@ func (s *batchSource) getIDs(tip protocol.Tip) ([]byte, error) {
 }
 
 // visitBodies calls visit concurrently with the body of each of tips that is stored.
-// tips holds most batches of mainLabel, so a scan finds those faster than lookups.
-func (s *batchSource) visitBodies(ctx context.Context, tips []protocol.Tip, mainLabel uint64, visit func(protocol.Tip, []byte) error) error {
-	var uncached sync.Map
-	var isShardNeeded [intake.ShardCount]atomic.Bool
-	err := parallel.For(ctx, len(tips), func(_, index int) (err error) {
-		tip := tips[index]
-		_, body := s.findCached(tip)
-		if body == nil && tip.Label == mainLabel {
-			uncached.Store(tip, nil)
-			isShardNeeded[intake.GetShard(tip)].Store(true)
-			return nil
-		} else if body == nil {
-			if body, err = intake.ReadBody(s.records, tip); err != nil {
-				return err
-			}
+func (s *batchSource) visitBodies(ctx context.Context, tips []protocol.Tip, visit func(protocol.Tip, []byte) error) error {
+	bodies, isUncached, uncachedCounts := make([][]byte, len(tips)), map[protocol.Tip]bool{}, map[uint64]int{}
+	for index, tip := range tips {
+		if _, bodies[index] = s.findCached(tip); bodies[index] == nil {
+			isUncached[tip] = true
+			uncachedCounts[tip.Label]++
+		}
+	}
+	for label, count := range uncachedCounts {
+		if count <= maxLookupCount {
+			continue
+		}
+		err := parallel.For(ctx, intake.ShardCount, func(_, shard int) error {
+			return intake.ScanBodies(s.records, label, shard, func(tip protocol.Tip, body []byte) error {
+				if !isUncached[tip] {
+					return nil
+				}
+				return visit(tip, body)
+			})
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return parallel.For(ctx, len(tips), func(_, index int) (err error) {
+		tip, body := tips[index], bodies[index]
+		if body == nil && uncachedCounts[tip.Label] <= maxLookupCount {
+			body, err = intake.ReadBody(s.records, tip)
+		}
+		if body == nil {
+			return err
 		}
 		return visit(tip, body)
-	})
-	if err != nil {
-		return err
-	}
-	return parallel.For(ctx, intake.ShardCount, func(_, shard int) error {
-		if !isShardNeeded[shard].Load() {
-			return nil
-		}
-		return intake.ScanBodies(s.records, mainLabel, shard, func(tip protocol.Tip, body []byte) error {
-			if _, isNeeded := uncached.Load(tip); !isNeeded {
-				return nil
-			}
-			return visit(tip, body)
-		})
 	})
 }

@@ -14,6 +14,8 @@ import (
 // noRow marks a submission that the input set excludes or takes from another batch.
 const noRow = -1
 
+const locationBlockSize = 4096
+
 // inputSet is an immutable input set. The submissions' bytes stay in its source.
 type inputSet struct {
 	intake.InputSetBuilt
@@ -24,17 +26,17 @@ type inputSet struct {
 	tips        []protocol.Tip // Of batches.
 	// rows[b][i] is the index in ids of submission i of batches[b], or noRow.
 	rows [][]int32
-	// isCovered[b] is set only if no ID of batches[b] is left for the next round.
-	isCovered []bool
+	// hasRemainder[b] is set if batches[b] may have an ID for the next round.
+	hasRemainder []atomic.Bool
 }
 
 // buildInputSet needs the ids of previous. Its tips, if known, save reading the
 // batches that it has published in full.
 func (s *Service) buildInputSet(job intake.BuildInputSet, previous *inputSet) (*inputSet, error) {
-	s.reserve.rowCount.Store(0)
+	s.buffers.rowCount.Store(0)
 	isPublished := make(map[protocol.Tip]bool, len(previous.tips))
 	for index, tip := range previous.tips {
-		isPublished[tip] = previous.isCovered[index]
+		isPublished[tip] = !previous.hasRemainder[index].Load()
 	}
 	tips, batchIDs, rows := make([]protocol.Tip, len(job.Batches)), make(idTable, len(job.Batches)), make([][]int32, len(job.Batches))
 	err := parallel.For(s.ctx, len(job.Batches), func(_, index int) (err error) {
@@ -48,52 +50,64 @@ func (s *Service) buildInputSet(job intake.BuildInputSet, previous *inputSet) (*
 	if err != nil {
 		return nil, err
 	}
-	candidates, locations, err := batchIDs.sortIDs(s.ctx, job.Round, s.reserve)
+	candidates, locations, err := batchIDs.sortIDs(s.ctx, job.Round, s.buffers)
 	if err != nil {
 		return nil, err
 	}
 	ids := job.Configuration.SelectInputSet(job.Round, candidates, previous.ids)
 
-	// ids is a subsequence of the sorted candidates. Submissions with one ID have one
-	// ciphertext and are all valid, so the first fills the row.
-	row, isCovered := 0, slices.Repeat([]bool{true}, len(tips))
-	for _, location := range locations {
-		if id := batchIDs.getID(location); row < len(ids) && id == ids[row] {
-			rows[location.batch][location.index] = int32(row)
-			row++
-		} else if row == 0 || id != ids[row-1] {
-			isCovered[location.batch] = false
+	// Submissions with one ID have one ciphertext and are all valid, so the first fills the row.
+	hasRemainder := make([]atomic.Bool, len(tips))
+	err = parallel.ForBlocks(s.ctx, len(locations), locationBlockSize, func(_, start, end int) error {
+		var previousID protocol.SubmissionID
+		if start > 0 {
+			previousID = batchIDs.getID(locations[start-1])
 		}
-	}
-	if row != len(ids) {
-		return nil, fmt.Errorf("located %d of the %d inputs of round %d", row, len(ids), job.Round)
+		row, _ := slices.BinarySearchFunc(ids, previousID, protocol.SubmissionID.Compare)
+		for _, location := range locations[start:end] {
+			// ids is a subsequence of the sorted candidates, so row advances by at most one.
+			id := batchIDs.getID(location)
+			if id != previousID && row < len(ids) && ids[row] == previousID {
+				row++
+			}
+			if row == len(ids) || ids[row] != id {
+				hasRemainder[location.batch].Store(true)
+			} else if id != previousID {
+				rows[location.batch][location.index] = int32(row)
+			}
+			previousID = id
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
 	}
 	built := job.NewResult(ids, protocol.ComputeIDRoot(ids))
-	return &inputSet{built, s.source, ids, previous.ids, job.Batches, tips, rows, isCovered}, nil
+	return &inputSet{built, s.source, ids, previous.ids, job.Batches, tips, rows, hasRemainder}, nil
 }
 
-// gatherRows fills destination with consecutive rows from firstRow on. getRow
-// selects rowSize bytes of a submission.
-func (s *inputSet) gatherRows(ctx context.Context, destination []byte, firstRow, rowSize int, getRow func(*protocol.Submission) []byte) error {
-	endRow := firstRow + len(destination)/rowSize
-	isInRange := func(row int32) bool { return firstRow <= int(row) && int(row) < endRow }
+// visitRows calls visit, concurrently and in no order, with each row of the set.
+// submission is valid only during the call.
+func (s *inputSet) visitRows(ctx context.Context, visit func(row int, submission *protocol.Submission) error) error {
 	var tips []protocol.Tip
 	rowsByTip := make(map[protocol.Tip][]int32, len(s.tips))
 	for index, tip := range s.tips {
-		if slices.ContainsFunc(s.rows[index], isInRange) {
+		if slices.ContainsFunc(s.rows[index], func(row int32) bool { return row != noRow }) {
 			tips, rowsByTip[tip] = append(tips, tip), s.rows[index]
 		}
 	}
 	var foundCount atomic.Int64
-	err := s.source.visitBodies(ctx, tips, s.Round, func(tip protocol.Tip, body []byte) error {
+	err := s.source.visitBodies(ctx, tips, func(tip protocol.Tip, body []byte) error {
 		rows := rowsByTip[tip]
 		if len(body) != len(rows)*protocol.SubmissionSize {
 			return fmt.Errorf("batch %s has %d bytes for %d IDs", tip.Hash, len(body), len(rows))
 		}
 		for i, row := range rows {
-			if isInRange(row) {
-				submission := (*protocol.Submission)(body[i*protocol.SubmissionSize:])
-				copy(destination[(int(row)-firstRow)*rowSize:], getRow(submission))
+			if row == noRow {
+				continue
+			}
+			if err := visit(int(row), (*protocol.Submission)(body[i*protocol.SubmissionSize:])); err != nil {
+				return err
 			}
 		}
 		foundCount.Add(1)

@@ -12,28 +12,20 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"petrel.example/petrel/internal/crypto/contenthash"
-	"petrel.example/petrel/internal/platform/parallel"
 	"petrel.example/petrel/protocol"
 )
 
-const (
-	// Submissions are put into ID order in passCount parts, which bounds the buffer.
-	// Each pass reads every batch once.
-	passCount       = 6
-	writeBufferSize = 1 << 20
-)
+const writeBufferSize = 1 << 20
 
 func (s *inputSet) writeFiles(ctx context.Context, directory string) ([]protocol.ManifestEntry, error) {
 	files := []struct {
 		name         string
-		writeContent func(io.Writer) error
+		writeContent func(*os.File) error
 	}{
 		{protocol.BatchesFile, s.writeBatches},
-		{protocol.InputsFile, func(output io.Writer) error { return writeIDs(output, s.ids) }},
-		{protocol.PreviousInputsFile, func(output io.Writer) error { return writeIDs(output, s.previousIDs) }},
-		{protocol.SubmissionsFile, func(output io.Writer) error {
-			return s.writeSubmissions(ctx, output, parallel.CountBlocks(s.Count, passCount))
-		}},
+		{protocol.InputsFile, func(file *os.File) error { return writeIDs(file, s.ids) }},
+		{protocol.PreviousInputsFile, func(file *os.File) error { return writeIDs(file, s.previousIDs) }},
+		{protocol.SubmissionsFile, func(file *os.File) error { return s.writeSubmissions(ctx, file) }},
 	}
 	entries := make([]protocol.ManifestEntry, len(files))
 	var writers errgroup.Group
@@ -49,18 +41,17 @@ func (s *inputSet) writeFiles(ctx context.Context, directory string) ([]protocol
 	return entries, nil
 }
 
-func writeFile(directory, name string, writeContent func(io.Writer) error) (entry protocol.ManifestEntry, err error) {
+func writeFile(directory, name string, writeContent func(*os.File) error) (entry protocol.ManifestEntry, err error) {
 	file, err := os.Create(filepath.Join(directory, name))
 	if err != nil {
 		return entry, err
 	}
 	defer func() { err = errors.Join(err, file.Close()) }()
-	output := bufio.NewWriterSize(file, writeBufferSize)
-	if err := errors.Join(writeContent(output), output.Flush(), file.Sync()); err != nil {
+	if err := errors.Join(writeContent(file), file.Sync()); err != nil {
 		return entry, err
 	}
 	entry.Name = name
-	if entry.Size, err = file.Seek(0, io.SeekCurrent); err != nil {
+	if entry.Size, err = file.Seek(0, io.SeekEnd); err != nil {
 		return entry, err
 	}
 	entry.Hash, err = contenthash.SumReader(file, entry.Size)
@@ -76,7 +67,8 @@ func writeIDs(output io.Writer, ids []protocol.SubmissionID) error {
 	return nil
 }
 
-func (s *inputSet) writeBatches(output io.Writer) error {
+func (s *inputSet) writeBatches(file *os.File) error {
+	output := bufio.NewWriterSize(file, writeBufferSize)
 	var record []byte
 	for index, header := range s.batches {
 		encoded, readErr := s.source.getIDs(s.tips[index])
@@ -89,20 +81,5 @@ func (s *inputSet) writeBatches(output io.Writer) error {
 			return err
 		}
 	}
-	return nil
-}
-
-func (s *inputSet) writeSubmissions(ctx context.Context, output io.Writer, passRowCount int) error {
-	buffer := make([]byte, min(s.Count, passRowCount)*protocol.SubmissionSize)
-	getRow := func(submission *protocol.Submission) []byte { return submission[:] }
-	for firstRow := 0; firstRow < s.Count; firstRow += passRowCount {
-		rows := buffer[:min(s.Count-firstRow, passRowCount)*protocol.SubmissionSize]
-		if err := s.gatherRows(ctx, rows, firstRow, protocol.SubmissionSize, getRow); err != nil {
-			return err
-		}
-		if _, err := output.Write(rows); err != nil {
-			return err
-		}
-	}
-	return nil
+	return output.Flush()
 }

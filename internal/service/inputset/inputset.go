@@ -23,6 +23,11 @@ const (
 	maxRetryDelay = 2 * time.Second
 )
 
+const (
+	pointSize   = len(protocol.Point{})
+	columnCount = protocol.CiphertextSize / pointSize
+)
+
 var (
 	// ErrNotBuilt means that the requested input set has no finished build, or was forgotten.
 	ErrNotBuilt = errors.New("input set is not built")
@@ -43,7 +48,7 @@ type Config struct {
 type Service struct {
 	config  Config
 	source  *batchSource
-	reserve *reserve
+	buffers *preallocation
 	ctx     context.Context
 	cancel  context.CancelFunc
 	workers sync.WaitGroup
@@ -58,8 +63,8 @@ type Service struct {
 // New returns a service without input sets.
 func New(config Config) *Service {
 	ctx, cancel := context.WithCancel(context.Background())
-	s := &Service{config: config, source: newBatchSource(config.Records), reserve: newReserve(), ctx: ctx, cancel: cancel}
-	s.workers.Go(func() { s.reserve.growBuffers(ctx) })
+	s := &Service{config: config, source: newBatchSource(config.Records), buffers: newPreallocation(), ctx: ctx, cancel: cancel}
+	s.workers.Go(func() { s.buffers.growBuffers(ctx) })
 	return s
 }
 
@@ -75,7 +80,7 @@ func (s *Service) Start(job machine.Job) bool {
 	switch job := job.(type) {
 	case intake.IndexBatch:
 		s.source.addBatch(job)
-		s.reserve.addRows(job.Header.Count)
+		s.buffers.addRows(job.Header.Count)
 	case intake.BuildInputSet:
 		s.workers.Go(func() { s.runJob(job) })
 	default:
@@ -141,11 +146,31 @@ func (s *Service) GetCiphertexts(round uint64, root protocol.Hash) ([]byte, erro
 	if err != nil {
 		return nil, err
 	}
-	list := s.reserve.ciphertexts.takeItems(set.Count * protocol.CiphertextSize)
-	if err := set.gatherRows(s.ctx, list, 0, protocol.CiphertextSize, (*protocol.Submission).Ciphertext); err != nil {
-		return nil, err
+	list := s.buffers.ciphertexts.takeItems(set.Count * protocol.CiphertextSize)
+	return list, set.visitRows(s.ctx, func(row int, submission *protocol.Submission) error {
+		copy(list[row*protocol.CiphertextSize:], submission.Ciphertext())
+		return nil
+	})
+}
+
+// ReadColumns returns the first list of the cascade, for the built input set with round and
+// root. Column j holds point j of each ciphertext, in ID order. The caller owns the result.
+func (s *Service) ReadColumns(round uint64, root protocol.Hash) (columns [columnCount][]byte, err error) {
+	set, err := s.findByRoot(round, root)
+	if err != nil {
+		return columns, err
 	}
-	return list, nil
+	list, columnSize := s.buffers.ciphertexts.takeItems(set.Count*protocol.CiphertextSize), set.Count*pointSize
+	for j := range columns {
+		columns[j] = list[j*columnSize:][:columnSize:columnSize]
+	}
+	return columns, set.visitRows(s.ctx, func(row int, submission *protocol.Submission) error {
+		ciphertext := submission.Ciphertext()
+		for j := range columns {
+			*(*protocol.Point)(columns[j][row*pointSize:]) = protocol.Point(ciphertext[j*pointSize:])
+		}
+		return nil
+	})
 }
 
 // WriteFiles writes and syncs the batches, inputs, previous inputs and submissions

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -97,13 +98,7 @@ func (f *fixture) checkRound(service *Service, plan testnet.RoundPlan, expectedC
 		f.t.Fatalf("result %+v, expected %+v", result, expected)
 	}
 
-	var expectedList []byte
-	for _, submission := range transcript.GetInputs() {
-		expectedList = append(expectedList, submission.Ciphertext()...)
-	}
-	if list, err := service.GetCiphertexts(header.Round, header.InputRoot); err != nil || !bytes.Equal(list, expectedList) {
-		f.t.Fatalf("round %d has wrong ciphertexts: %v", header.Round, err)
-	}
+	f.checkColumns(service, header.Round, header.InputRoot, transcript.GetInputs())
 
 	directory := f.t.TempDir()
 	entries, err := service.WriteFiles(header.Round, digest, directory)
@@ -119,13 +114,62 @@ func (f *fixture) checkRound(service *Service, plan testnet.RoundPlan, expectedC
 	_, err = verify.Transcript(f.t.Context(), f.network.Network, transcript.Publish())
 	requireNoError(f.t, err)
 
-	set, _ := service.findByDigest(header.Round, digest)
-	var inPasses bytes.Buffer
-	if err := set.writeSubmissions(f.t.Context(), &inPasses, 3); err != nil || !bytes.Equal(inPasses.Bytes(), transcript.Files[protocol.SubmissionsFile]) {
-		f.t.Fatalf("writing in passes of 3 rows gives another file: %v", err)
-	}
 	service.Forget(header.Round)
 	return transcript
+}
+
+func (f *fixture) checkColumns(service *Service, round uint64, root protocol.Hash, inputs []*protocol.Submission) {
+	f.t.Helper()
+	columns, err := service.ReadColumns(round, root)
+	requireNoError(f.t, err)
+	for j, column := range columns {
+		var expected []byte
+		for _, submission := range inputs {
+			expected = append(expected, submission.Ciphertext()[j*pointSize:][:pointSize]...)
+		}
+		if !bytes.Equal(column, expected) {
+			f.t.Fatalf("round %d has a wrong column %d", round, j)
+		}
+	}
+}
+
+// drawSubmissions returns random bytes with label 1. The service checks no proofs.
+func drawSubmissions(random *rand.ChaCha8, count int) []*protocol.Submission {
+	body := make([]byte, count*protocol.SubmissionSize)
+	random.Read(body)
+	submissions, _ := protocol.SplitSubmissions(body)
+	for _, submission := range submissions {
+		copy(submission[:], []byte{1, 8: 1})
+	}
+	return submissions
+}
+
+// The set spans several blocks and regions, with copies across their bounds, and is read by a scan.
+func TestLargeUncachedSetIsInIDOrder(t *testing.T) {
+	f := newFixture(t)
+	submissions := drawSubmissions(rand.NewChaCha8([32]byte{}), regionRowCount+1000)
+	batches := []testnet.Batch{f.network.NewBatch(2, submissions[:1])}
+	for chunk := range slices.Chunk(slices.Repeat(submissions, 3), 20) {
+		batches = append(batches, f.network.NewChildBatch(batches[len(batches)-1], chunk))
+	}
+	service := f.startService(nil)
+	set, err := service.getOrBuildSet(f.intake.NewBuildInputSet(1, protocol.Hash{}, protocol.Hash{}, f.storeBatches(batches...)))
+	requireNoError(t, err)
+	directory := t.TempDir()
+	_, err = service.WriteFiles(1, set.Digest, directory)
+	content, readErr := os.ReadFile(filepath.Join(directory, protocol.SubmissionsFile))
+	inputs, splitErr := protocol.SplitSubmissions(content)
+	requireNoError(t, errors.Join(err, readErr, splitErr))
+	expected := f.env.Configuration.SelectInputSet(1, protocol.ComputeIDs(f.network.ID, submissions), nil)
+	if !slices.Equal(protocol.ComputeIDs(f.network.ID, inputs), expected) {
+		t.Errorf("the file's %d submissions are not the %d inputs", len(inputs), len(expected))
+	}
+	f.checkColumns(service, 1, set.Root, inputs)
+
+	requireNoError(t, f.records.Apply([]machine.Write{{Key: "intake/body/", IsPrefixDelete: true}}))
+	if _, err := service.ReadColumns(1, set.Root); !strings.HasPrefix(fmt.Sprint(err), "the store has 0 of") {
+		t.Errorf("a scan without bodies returned the error %v", err)
+	}
 }
 
 func TestCopiesAndPreviousInputsAreExcluded(t *testing.T) {
@@ -147,7 +191,7 @@ func TestCopiesAndPreviousInputsAreExcluded(t *testing.T) {
 	} {
 		previous = f.checkRound(service, testnet.RoundPlan{Previous: previous, Batches: round.batches}, round.expectedCount)
 	}
-	if _, err := service.GetCiphertexts(3, protocol.EmptyRoot()); !errors.Is(err, ErrNotBuilt) || len(service.sets) != 1 {
+	if _, err := service.ReadColumns(3, protocol.EmptyRoot()); !errors.Is(err, ErrNotBuilt) || len(service.sets) != 1 {
 		t.Errorf("after Forget: %v, with %d sets", err, len(service.sets))
 	}
 	if source := service.source; len(source.ids)+len(source.bodies)+source.bodySize != 0 {
@@ -167,7 +211,7 @@ func TestSortOrdersIDsWithEqualPrefixes(t *testing.T) {
 		table, expected = append(table, protocol.EncodeIDs(ids)), append(expected, ids...)
 	}
 	slices.SortFunc(expected, protocol.SubmissionID.Compare)
-	ids, locations, err := table.sortIDs(t.Context(), 7, newReserve())
+	ids, locations, err := table.sortIDs(t.Context(), 7, newPreallocation())
 	isLocated := func(location idLocation, id protocol.SubmissionID) bool { return table.getID(location) == id }
 	if err != nil || !slices.Equal(ids, expected) || !slices.EqualFunc(locations, expected, isLocated) {
 		t.Errorf("the IDs or their locations are out of order: %v", err)
@@ -179,7 +223,7 @@ func TestMissingBodyIsAnError(t *testing.T) {
 	service, tips := f.startService(nil), f.storeBatches(f.network.NewBatch(2, f.network.GenerateSubmissions(1, 6)))
 	set, err := service.getOrBuildSet(f.intake.NewBuildInputSet(1, protocol.Hash{}, protocol.Hash{}, tips))
 	requireNoError(t, errors.Join(err, f.records.Apply([]machine.Write{{Key: "intake/body/", IsPrefixDelete: true}})))
-	if _, err := service.GetCiphertexts(1, set.Root); fmt.Sprint(err) != "the store has 0 of 1 batches of round 1" {
+	if _, err := service.ReadColumns(1, set.Root); !errors.Is(err, store.ErrNotFound) {
 		t.Errorf("unexpected error %v", err)
 	}
 }
@@ -220,13 +264,7 @@ func BenchmarkInputSet(b *testing.B) {
 			for range size.rowCount / size.batchSize / 20 {
 				batches := make([]testnet.Batch, 20)
 				for i := range batches {
-					body := make([]byte, size.batchSize*protocol.SubmissionSize)
-					random.Read(body)
-					submissions, _ := protocol.SplitSubmissions(body)
-					for _, submission := range submissions {
-						copy(submission[:], []byte{1, 8: 1})
-					}
-					batches[i] = f.network.CompleteBatch(next, submissions)
+					batches[i] = f.network.CompleteBatch(next, drawSubmissions(random, size.batchSize))
 					next.Sequence, next.Parent = next.Sequence+1, batches[i].Header.Hash()
 				}
 				f.storeBatches(batches...)
@@ -251,7 +289,7 @@ func BenchmarkInputSet(b *testing.B) {
 				set, err = service.getOrBuildSet(f.intake.NewBuildInputSet(1, protocol.Hash{}, protocol.Hash{}, f.intake.GetTips(1)))
 				return err
 			})
-			runStage("ciphertexts", func() error { _, err := service.GetCiphertexts(1, set.Root); return err })
+			runStage("columns", func() error { _, err := service.ReadColumns(1, set.Root); return err })
 			directory := b.TempDir()
 			runStage("files", func() error { _, err := service.WriteFiles(1, set.Digest, directory); return err })
 		})

@@ -42,7 +42,7 @@ func (t idTable) visitLocations(round uint64, visit func(bucket uint64, location
 // sortIDs returns the IDs, which have label round-1 or round, in order with their
 // locations. Hashes are uniform, so a counting sort on the first bits leaves small
 // buckets. Skewed IDs only cost parallelism.
-func (t idTable) sortIDs(ctx context.Context, round uint64, buffers *reserve) ([]protocol.SubmissionID, []idLocation, error) {
+func (t idTable) sortIDs(ctx context.Context, round uint64, buffers *preallocation) ([]protocol.SubmissionID, []idLocation, error) {
 	const bucketCount = 1 << bucketBits
 	starts := make([]int, bucketCount+1)
 	t.visitLocations(round, func(bucket uint64, _ idLocation) { starts[bucket+1]++ })
