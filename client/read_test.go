@@ -304,9 +304,9 @@ func TestExportAvoidsFaultyOperatorsAndResumes(t *testing.T) {
 	transcript := publishSubmissions(cluster, 1, 3)
 	cluster.PublishRound()
 	withheld := transcript.Publish()
-	withheld[protocol.FormatShareFileV1(5)] = &fstest.MapFile{Data: []byte("listed but never served")}
+	withheld[protocol.FormatPlaintextsFile(5)] = &fstest.MapFile{Data: []byte("listed but never served")}
 	cluster.SignManifest(withheld, 1)
-	delete(withheld, protocol.FormatShareFileV1(5))
+	delete(withheld, protocol.FormatPlaintextsFile(5))
 	cluster.SetFaults(apitest.Faults{Transcript: withheld}, 1)
 	cluster.SetFaults(apitest.Faults{Intercept: apitest.RewriteBody("/v1/rounds/1/transcript/*.bin", flipLastBit)}, 2)
 	cluster.SetFaults(apitest.Faults{TranscriptError: api.ErrPruned}, 3)

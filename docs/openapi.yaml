@@ -496,7 +496,10 @@ components:
       required: [version, kind, round, operator]
       properties:
         version: {type: integer}
-        kind: {type: string, enum: [double_signature, two_decisions, forked_lane, invalid_batch, bad_shuffle, bad_share]}
+        kind:
+          type: string
+          enum: [double_signature, two_decisions, forked_lane, invalid_batch, bad_list, bad_shuffle_proof, bad_input_projection,
+            bad_output_projection, bad_slice_share, bad_check_share, bad_shuffle, bad_share]
         round: {$ref: "#/components/schemas/RoundNumber"}
         operator: {type: integer, description: "The accused. 0 for two_decisions."}
         statements: {type: array, items: {$ref: "#/components/schemas/SignedStatement"}}
@@ -504,6 +507,11 @@ components:
         batches: {type: array, items: {$ref: "#/components/schemas/SignedBatchHeader"}}
         shuffle: {$ref: "#/components/schemas/Shuffle"}
         share: {$ref: "#/components/schemas/Share"}
+        stage: {$ref: "#/components/schemas/SignedStage"}
+        stages: {type: array, items: {$ref: "#/components/schemas/Stage"}}
+        proof: {$ref: "#/components/schemas/ProofRecord"}
+        slice_share: {$ref: "#/components/schemas/SliceShare"}
+        check_share: {$ref: "#/components/schemas/CheckShare"}
     Statement:
       type: object
       required: [type, round, slot, digest]
@@ -532,6 +540,70 @@ components:
         signature: {$ref: "#/components/schemas/Signature"}
     Stage:
       type: object
+      required: [round, input_root, row_count, epoch, position, operator, parent, input_list, output_list]
+      properties:
+        round: {$ref: "#/components/schemas/RoundNumber"}
+        input_root: {$ref: "#/components/schemas/Bytes32"}
+        row_count: {type: integer}
+        epoch: {type: integer}
+        position: {type: integer}
+        operator: {$ref: "#/components/schemas/OperatorIndex"}
+        parent: {$ref: "#/components/schemas/Bytes32"}
+        input_list: {$ref: "#/components/schemas/Bytes32"}
+        output_list: {$ref: "#/components/schemas/Bytes32"}
+    SignedStage:
+      type: object
+      required: [stage, signature]
+      properties:
+        stage: {$ref: "#/components/schemas/Stage"}
+        signature: {$ref: "#/components/schemas/Signature"}
+    Projection:
+      type: object
+      required: [a, b]
+      properties:
+        a: {$ref: "#/components/schemas/Bytes32"}
+        b: {$ref: "#/components/schemas/Bytes32"}
+    ProofRecord:
+      type: object
+      required: [round, chain, position, operator, input, output, proof, signature]
+      properties:
+        round: {$ref: "#/components/schemas/RoundNumber"}
+        chain: {$ref: "#/components/schemas/Bytes32"}
+        position: {type: integer}
+        operator: {$ref: "#/components/schemas/OperatorIndex"}
+        input: {$ref: "#/components/schemas/Projection"}
+        output: {$ref: "#/components/schemas/Projection"}
+        proof: {$ref: "#/components/schemas/Bytes32"}
+        signature: {$ref: "#/components/schemas/Signature"}
+    Slice:
+      type: object
+      required: [start, end]
+      properties:
+        start: {type: integer}
+        end: {type: integer}
+    SliceShare:
+      type: object
+      required: [round, chain, slice, operator, file, signature]
+      properties:
+        round: {$ref: "#/components/schemas/RoundNumber"}
+        chain: {$ref: "#/components/schemas/Bytes32"}
+        slice: {$ref: "#/components/schemas/Slice"}
+        operator: {$ref: "#/components/schemas/OperatorIndex"}
+        file: {$ref: "#/components/schemas/Bytes32"}
+        signature: {$ref: "#/components/schemas/Signature"}
+    CheckShare:
+      type: object
+      required: [round, chain, slice, plaintexts, operator, data, signature]
+      properties:
+        round: {$ref: "#/components/schemas/RoundNumber"}
+        chain: {$ref: "#/components/schemas/Bytes32"}
+        slice: {$ref: "#/components/schemas/Slice"}
+        plaintexts: {$ref: "#/components/schemas/Bytes32"}
+        operator: {$ref: "#/components/schemas/OperatorIndex"}
+        data: {type: string, pattern: "^[0-9a-f]{768}$"}
+        signature: {$ref: "#/components/schemas/Signature"}
+    StageV1:
+      type: object
       required: [round, input_root, row_count, position, operator, parent, input_list, output_list]
       properties:
         round: {$ref: "#/components/schemas/RoundNumber"}
@@ -546,7 +618,7 @@ components:
       type: object
       required: [stage, proof, signature]
       properties:
-        stage: {$ref: "#/components/schemas/Stage"}
+        stage: {$ref: "#/components/schemas/StageV1"}
         proof: {$ref: "#/components/schemas/Bytes32"}
         signature: {$ref: "#/components/schemas/Signature"}
     Share:

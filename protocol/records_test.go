@@ -47,6 +47,7 @@ func TestEveryFieldIsSignedAndSurvivesCBOR(t *testing.T) {
 	for _, record := range []signedRecord{
 		&protocol.BatchHeader{}, &protocol.Seal{}, &protocol.Decision{}, &protocol.Amendment{},
 		&protocol.ShuffleV1{}, &protocol.ShareV1{}, &protocol.Header{},
+		&protocol.Stage{}, &protocol.ShuffleProof{}, &protocol.Share{}, &protocol.CheckShare{},
 	} {
 		value, previous := reflect.ValueOf(record).Elem(), record.Statement()
 		visitFieldChanges(value, value.Type().Name(), func(path string) {
@@ -73,6 +74,10 @@ func TestOversizedRecordsAreRefusedBeforeSignatureChecks(t *testing.T) {
 		"shuffle rows":     protocol.ShuffleV1{Stage: protocol.StageV1{RowCount: protocol.MaxRowCount + 1, Position: 1, Operator: 1}},
 		"shuffle position": protocol.ShuffleV1{Stage: protocol.StageV1{RowCount: 1, Position: 4, Operator: 1, Parent: protocol.Hash{1}}},
 		"share rows":       protocol.ShareV1{RowCount: -1},
+		"stage epoch":      protocol.SignedStage{Stage: protocol.Stage{RowCount: 1, Epoch: protocol.MaxRound + 1, Position: 1, Operator: 1}},
+		"proof position":   protocol.ShuffleProof{Position: 4},
+		"share slice":      protocol.Share{Slice: protocol.Slice{End: protocol.MaxRowCount + 1}},
+		"check share data": protocol.CheckShare{Slice: protocol.Slice{End: 1}, Data: make([]byte, 1<<20)},
 		"batch count":      protocol.SignedBatchHeader{Header: protocol.BatchHeader{Label: 1, Source: 1, Count: protocol.MaxBatchSize + 1}},
 	} {
 		if err := record.Verify(verifier); !errors.Is(err, protocol.ErrMalformed) || verifier.callCount > 0 {

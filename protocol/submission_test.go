@@ -91,8 +91,7 @@ func addSubmissionCases(network *testnet.Network, file *submissionVectors) {
 		copy(s.Ciphertext()[32:], slices.Concat(s.Ciphertext()[64:96], s.Ciphertext()[32:64]))
 	})
 	addCopyCase("re-randomized by a shuffle", badProof, func(s *protocol.Submission) {
-		row, _ := network.ShuffleList(protocol.StageV1{Position: 1, Operator: 1}, s.Ciphertext())
-		copy(s.Ciphertext(), row)
+		copy(s.Ciphertext(), network.ShuffleList(s.Ciphertext()).List)
 	})
 	addCopyCase("response plus the group order", badEncoding, func(s *protocol.Submission) { cryptotest.AddGroupOrder(s[responseOffset:]) })
 

@@ -55,7 +55,7 @@ func (c *transcriptCases) addFileCases() {
 			c.network.SignManifest(directory, c.base.Header.Round)
 		})
 	}
-	for _, name := range []string{protocol.HeaderFile, protocol.OutputsFile, protocol.FormatProofFileV1(2)} {
+	for _, name := range []string{protocol.HeaderFile, protocol.OutputsFile, protocol.FormatProofFile(2)} {
 		addSignedCase(name+" not listed", verify.ClassFileSet, "does not list "+name, func(directory fstest.MapFS) { delete(directory, name) })
 	}
 	addSignedCase("unexpected file listed", verify.ClassFileSet, "unexpected file extra.bin", func(directory fstest.MapFS) {
@@ -83,6 +83,31 @@ func (c *transcriptCases) addFileCases() {
 	}
 	addDamageCase(protocol.HeaderFile, expectFailure(verify.ClassFileContent))
 	addDamageCase(protocol.OutputsFile, expectFailure(verify.ClassFileContent))
-	addDamageCase(protocol.FormatListFileV1(2), expectShuffleFailure(verify.ClassFileContent, 2))
-	addDamageCase(protocol.FormatShareFileV1(2), transcriptResult{Class: verify.ClassFileContent, Operator: 2})
+	for _, file := range c.listMixFiles(verify.ClassFileContent) {
+		addDamageCase(file.name, file.expected)
+	}
+	addSignedCase("records with an empty mix", verify.ClassFormat, "not canonical", func(directory fstest.MapFS) {
+		text := directory[protocol.RecordsFile].Data
+		directory[protocol.RecordsFile].Data = append(text[:bytes.Index(text, []byte(`"mix"`))], "\"mix\":{}}\n"...)
+	})
+	c.addCase("records with a member of version 1", expectFailure(verify.ClassFormat), "a member of another version", func(t *testnet.Transcript) {
+		t.Records.Shares = []protocol.ShareV1{{}}
+	})
+}
+
+type mixFileCase struct {
+	name     string
+	expected transcriptResult
+}
+
+// listMixFiles returns one mix file of each kind, with the failure of class that names its author.
+func (c *transcriptCases) listMixFiles(class verify.Class) []mixFileCase {
+	a, b := protocol.FormatProjectionFiles(2)
+	return []mixFileCase{
+		{protocol.ListFile, expectShuffleFailure(class, c.network.OperatorCount())},
+		{a, expectShuffleFailure(class, 2)},
+		{b, expectShuffleFailure(class, 2)},
+		{protocol.FormatProofFile(2), expectShuffleFailure(class, 2)},
+		{protocol.FormatPlaintextsFile(2), expectFailure(class)},
+	}
 }

@@ -6,84 +6,89 @@ import (
 
 	"github.com/gtank/ristretto255"
 
+	"petrel.example/petrel/internal/crypto/batch"
 	"petrel.example/petrel/internal/crypto/cryptotest"
-	"petrel.example/petrel/internal/crypto/decrypt"
+	"petrel.example/petrel/internal/crypto/group"
 	"petrel.example/petrel/internal/crypto/prooftest"
-	"petrel.example/petrel/internal/crypto/wikstrom"
+	"petrel.example/petrel/internal/crypto/shuffle"
 	"petrel.example/petrel/internal/testing/testnet"
 	"petrel.example/petrel/protocol"
 	"petrel.example/petrel/verify"
 )
 
+// getLastValue returns the last point or scalar of data, in its memory.
+func getLastValue(data []byte) []byte { return data[len(data)-32:] }
+
+func tagLastPoint(data []byte) {
+	cryptotest.AddToPoint(getLastValue(data), ristretto255.NewGeneratorElement())
+}
+
+func deriveProjectionWeights(t *testnet.Transcript) []*group.Scalar {
+	last, _ := t.GetLastStage()
+	return prooftest.DeriveProjectionWeights(last.GetChain(t.Network.ID))
+}
+
+// runStageProver replaces the chain from position on, with prover at that position.
+func runStageProver(t *testnet.Transcript, position int, prover prooftest.StageProver) {
+	t.TruncateChain(position - 1)
+	stage, input := t.GetNextStage(position)
+	prover.Key = t.Network.Committee.GetPublicKey()
+	shuffled := prover.Shuffle(input)
+	t.AppendShuffle(stage, testnet.Shuffle{List: shuffled.Output, Prove: func(chain shuffle.Chain, position, operator int) testnet.StageProof {
+		proved := shuffled.Prove(chain, position, operator)
+		proof := testnet.StageProof{Input: protocol.Projection{A: proved.Input.A, B: proved.Input.B}, Proof: proved.Proof}
+		if position < chain.Length {
+			proof.A, proof.B = proved.ColumnA, proved.ColumnB
+		}
+		return proof
+	}})
+	completeCascade(t)
+}
+
 func (c *transcriptCases) addShuffleProofCases() {
-	n, key, last := c.network, c.network.Committee.GetPublicKey(), c.network.OperatorCount()
-	runProver := func(t *testnet.Transcript, position int, prover prooftest.ShuffleProver) (protocol.StageV1, wikstrom.Result) {
-		t.TruncateChain(position - 1)
-		stage, input := t.GetNextStage(position)
-		return stage, prover.Shuffle(stage.ProofStatement(n.ID), input)
-	}
-	cheats := prooftest.ListShuffleCheats(key, c.base.Header.InputCount)
+	// The cheating provers need four rows.
+	c = &transcriptCases{network: c.network, file: c.file, baseName: "four inputs", base: mixPayloads(c.network, testnet.GeneratePayloads(4))}
+	setPlaintexts(c.base, func([]byte) {})
+	c.addValidCase(c.baseName, c.base)
+	c.addCheatingShufflerCases()
+	c.addShuffleEncodingCases()
+}
+
+func (c *transcriptCases) addCheatingShufflerCases() {
+	last := c.network.OperatorCount()
+	cheats := prooftest.ListStageCheats(c.network.Committee.GetPublicKey(), c.base.Header.InputCount)
 	for i, name := range slices.Sorted(maps.Keys(cheats)) {
 		position := 1 + i%last
 		c.addCase("shuffle proof: "+name, expectShuffleFailure(verify.ClassShuffleProof, position), cheats[name].Cause.Error(), func(t *testnet.Transcript) {
-			stage, result := runProver(t, position, cheats[name].Prover)
-			t.AppendShuffle(stage, result.Output, result.Proof)
-			completeCascade(t)
+			runStageProver(t, position, cheats[name].Prover)
 		})
 	}
-
-	addProofCase := func(name, message string, prover prooftest.ShuffleProver, alterProof func([]byte) []byte) {
-		c.addCase("shuffle proof: "+name, expectShuffleFailure(verify.ClassShuffleProof, last), message, func(t *testnet.Transcript) {
-			stage, result := runProver(t, last, prover)
-			t.AppendShuffle(stage, result.Output, alterProof(result.Proof))
-			completeCascade(t)
-		})
-	}
-	honest, badEncoding := prooftest.ShuffleProver{Key: key}, wikstrom.ErrInvalidEncoding.Error()
-	addProofCase("empty", "the proof has 0 bytes", honest, func([]byte) []byte { return nil })
-	addProofCase("trailing byte", "the proof has 1025 bytes, expected 1024", honest, appendByte)
-	addProofCase("scalar plus the group order", badEncoding, honest, addGroupOrderToLastScalar)
-	addProofCase("point with its high bit set", badEncoding,
-		prooftest.ShuffleProver{Key: key, AlterPoints: func(chain, _ []byte) { cryptotest.SetHighBit(chain) }}, slices.Clone)
-	c.addCase("shuffle list with a high bit set", expectShuffleFailure(verify.ClassShuffleProof, last), "not canonically encoded", func(t *testnet.Transcript) {
-		stage, result := runProver(t, last, prooftest.ShuffleProver{Key: key, AlterEncoding: cryptotest.SetHighBit})
-		t.AppendShuffle(stage, result.Output, result.Proof)
-		// No valid share of this list exists.
-		for _, operator := range testnet.ListOperators(n.Quorum()) {
-			t.Records.Shares = append(t.Records.Shares, t.SignShare(operator, nil))
-		}
+	// This would pass if the weights did not depend on the last list.
+	const name = "shuffle proof: errors that cancel under the weights for another last list"
+	c.addCase(name, expectShuffleFailure(verify.ClassShuffleProof, last), "fails equation", func(t *testnet.Transcript) {
+		weights := deriveProjectionWeights(t)
+		runStageProver(t, last, prooftest.StageProver{AlterOutput: func(list []byte) {
+			addCancellingErrors(prooftest.GetPoint(list, 0, 1), weights[0], prooftest.GetPoint(list, 0, 2), weights[1])
+		}})
 	})
 }
 
-func appendByte(data []byte) []byte { return append(data, 0) }
-
-func addGroupOrderToLastScalar(data []byte) []byte {
-	cryptotest.AddGroupOrder(data[len(data)-32:])
-	return data
-}
-
-func (c *transcriptCases) addShareProofCases() {
-	n, last := c.network, c.network.OperatorCount()
-	addShareCase := func(name, message string, prover prooftest.ShareProver, alterShare func([]byte) []byte) {
-		c.addCase("share proof: "+name, transcriptResult{Class: verify.ClassShareProof, Operator: lyingOperator}, message, func(t *testnet.Transcript) {
-			prover.OperatorCount, prover.Operator, prover.Values = n.OperatorCount(), lyingOperator, n.ShareValues[lyingOperator-1]
-			share, _, _ := prover.CreateShare(t.Records.Shares[0].ProofStatement(n.ID), t.Files[protocol.FormatListFileV1(last)])
-			t.Records.Shares[lyingOperator-1] = t.SignShare(lyingOperator, alterShare(share))
+func (c *transcriptCases) addShuffleEncodingCases() {
+	last := c.network.OperatorCount()
+	expected := expectShuffleFailure(verify.ClassShuffleProof, last)
+	addProofCase := func(name string, alter func(proof []byte)) {
+		c.addCase("shuffle proof: "+name, expected, batch.ErrInvalidEncoding.Error(), func(t *testnet.Transcript) {
+			alterProof(t, last, func(p *testnet.StageProof) { alter(p.Proof) })
 		})
 	}
-	addElementsCase := func(name string, cause error, alterElements func([]byte)) {
-		addShareCase(name, cause.Error(), prooftest.ShareProver{AlterElements: alterElements}, slices.Clone)
-	}
-	const rowSize = 32 * protocol.KeyCount
-	var honest, otherKey prooftest.ShareProver
-	otherKey.SubstituteValues[8] = n.ShareValues[0][8]
-	addShareCase("another key (D1)", decrypt.ErrKeyEquation.Error(), otherKey, slices.Clone)
-	addElementsCase("last element altered (D2)", decrypt.ErrShareEquation, func(elements []byte) {
-		cryptotest.AddToPoint(elements[len(elements)-32:], ristretto255.NewGeneratorElement())
+	addProofCase("scalar plus the group order", func(proof []byte) { cryptotest.AddGroupOrder(getLastValue(proof)) })
+	addProofCase("point with its high bit set", cryptotest.SetHighBit)
+	c.addCase("last list with a high bit set", expected, "not canonically encoded", func(t *testnet.Transcript) {
+		stage, result, entry := t.Records.Mix.Stages[last-1].Stage, t.Shuffles[last-1], t.Records.Mix.Slices[0]
+		result.List = corruptList(slices.Clone(result.List))
+		t.TruncateChain(last - 1)
+		t.AppendShuffle(stage, result)
+		t.ProveChain()
+		t.SetSlices([]protocol.DecryptedSlice{checkPlaintexts(t, entry.Slice, t.GetFile(entry.Plaintexts))})
 	})
-	addElementsCase("opposite errors in two columns", decrypt.ErrShareEquation, func(elements []byte) { cryptotest.AddOppositeErrors(elements, elements[32:]) })
-	addElementsCase("opposite errors in two rows", decrypt.ErrShareEquation, func(elements []byte) { cryptotest.AddOppositeErrors(elements, elements[rowSize:]) })
-	addElementsCase("element with its high bit set", decrypt.ErrInvalidEncoding, cryptotest.SetHighBit)
-	addShareCase("scalar plus the group order", decrypt.ErrInvalidEncoding.Error(), honest, addGroupOrderToLastScalar)
-	addShareCase("trailing byte", "the share has 961 bytes, expected 960", honest, appendByte)
 }

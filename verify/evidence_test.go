@@ -9,7 +9,6 @@ import (
 
 	"petrel.example/petrel/internal/crypto/contenthash"
 	"petrel.example/petrel/internal/crypto/cryptotest"
-	"petrel.example/petrel/internal/crypto/elgamal"
 	"petrel.example/petrel/internal/testing/testnet"
 	"petrel.example/petrel/internal/testing/testnet/vectorfile"
 	"petrel.example/petrel/protocol"
@@ -24,10 +23,12 @@ type evidenceInput struct {
 type evidenceVectors = vectorfile.File[evidenceInput, bool]
 
 func TestEvidenceVectors(t *testing.T) {
-	vectorfile.RunCases(t, "evidence.json", addEvidenceCases, func(file *evidenceVectors, input evidenceInput) (bool, error) {
-		err := verify.Evidence(context.Background(), file.Network, input.Evidence, newDirectory(input.Files))
-		return getFailureClass(err) != verify.ClassEvidence, err
-	})
+	vectorfile.RunCases(t, "evidence.json", addEvidenceCases, evaluateEvidence)
+}
+
+func evaluateEvidence(file *evidenceVectors, input evidenceInput) (bool, error) {
+	err := verify.Evidence(context.Background(), file.Network, input.Evidence, newDirectory(input.Files))
+	return getFailureClass(err) != verify.ClassEvidence, err
 }
 
 func TestEvidenceWithoutItsDirectoryIsAnError(t *testing.T) {
@@ -73,7 +74,12 @@ func addEvidenceCases(network *testnet.Network, file *evidenceVectors) {
 	c := evidenceCases{network, file}
 	c.addSignatureCases()
 	c.addBatchCases()
-	c.addCascadeCases()
+	honest := mixPayloads(network, testnet.GeneratePayloads(2))
+	c.addListCases(honest)
+	c.addShuffleProofCases(honest)
+	c.addChainCases(honest)
+	c.addProjectionCases(honest)
+	c.addShareCases(honest)
 }
 
 // addCase adds evidence that holds exactly if message is empty.
@@ -158,41 +164,4 @@ func (c evidenceCases) addBatchCases() {
 	accusation := protocol.NewInvalidBatchEvidence(parent.SignedBatchHeader)
 	c.addCase("batch body missing", "does not exist", accusation)
 	c.file.AddCase("batch body replaced", evidenceInput{accusation, map[string][]byte{parent.Header.Body.String(): {1}}}, false, "has content hash")
-}
-
-func (c evidenceCases) addCascadeCases() {
-	honest := mixPayloads(c.network, testnet.GeneratePayloads(1))
-	input, list, proof := honest.Files[protocol.FormatListFileV1(1)], honest.Files[protocol.FormatListFileV1(2)], honest.Files[protocol.FormatProofFileV1(2)]
-	// replaceList returns the first stage of honest, with another output list.
-	replaceList := func(list []byte) *testnet.Transcript {
-		t := honest.Clone()
-		t.TruncateChain(0)
-		t.AppendShuffle(honest.Records.Shuffles[0].Stage, list, nil)
-		return t
-	}
-	addShuffleCase := func(name, message string, input, list, proof []byte) {
-		t := replaceList(input)
-		stage, _ := t.GetNextStage(lyingOperator)
-		t.AppendShuffle(stage, list, proof)
-		c.addCase(name, message, protocol.NewBadShuffleEvidenceV1(t.Records.Shuffles[1]), input, list, proof)
-	}
-	undecodable := slices.Clone(list)
-	cryptotest.SetHighBit(undecodable[len(list)-elgamal.PointSize:])
-	addShuffleCase("valid shuffle", "the proof is valid", input, list, proof)
-	addShuffleCase("shuffle with an invalid proof", "", input, list, flipBit(proof, len(proof)-32))
-	addShuffleCase("shuffle with a short proof", "", input, list, proof[1:])
-	addShuffleCase("shuffle with an undecodable list", "", input, undecodable, proof)
-	addShuffleCase("shuffle of an undecodable list", "", undecodable, list, proof)
-	addShuffleCase("undecodable shuffle of a short list", "", input[1:], undecodable, proof)
-
-	addShareCase := func(name, message string, list []byte, alter func(share []byte) []byte) {
-		t := replaceList(list)
-		statement := t.Records.Shuffles[0].Stage.DecryptionStatement(c.network.ID)
-		share := alter(cryptotest.Must(c.network.KeyShares[lyingOperator-1].CreateShare(context.Background(), statement, cryptotest.OpenList(list))))
-		c.addCase(name, message, protocol.NewBadShareEvidenceV1(t.SignShare(lyingOperator, share)), list, share)
-	}
-	addShareCase("valid share", "the proof is valid", list, slices.Clone)
-	addShareCase("share with an invalid proof", "", list, func(share []byte) []byte { return flipBit(share, len(share)-32) })
-	addShareCase("short share", "", list, func(share []byte) []byte { return share[1:] })
-	addShareCase("share of a list with an undecodable last column", "", undecodable, slices.Clone)
 }

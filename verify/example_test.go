@@ -23,7 +23,7 @@ func ExampleTranscript() {
 	fmt.Printf("round %d: %d inputs, shuffled by %v\n", report.Header.Round, report.Header.InputCount, report.Shufflers)
 
 	// A *Failure is a verdict. Any other error means that the check could not run.
-	directory["shuffle-2-list.bin"].Data[0] ^= 1
+	directory["proof-2.bin"].Data[0] ^= 1
 	_, err = verify.Transcript(context.Background(), network, directory)
 	if failure, isInvalid := errors.AsType[*verify.Failure](err); isInvalid {
 		fmt.Println(failure.Class, "at", failure.Stage, failure.Position)

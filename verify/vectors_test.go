@@ -36,6 +36,12 @@ func TestTranscriptVectors(t *testing.T) {
 	vectorfile.RunCases(t, "transcripts.json", addTranscriptCases, evaluateTranscript)
 }
 
+// Release 0.1.0 wrote these. Nothing can produce that format any more.
+func TestFormat1Vectors(t *testing.T) {
+	vectorfile.RunStoredCases(t, "format-1/transcripts.json", evaluateTranscript)
+	vectorfile.RunStoredCases(t, "format-1/evidence.json", evaluateEvidence)
+}
+
 func evaluateTranscript(file *transcriptVectors, input transcriptInput) (transcriptResult, error) {
 	directory := fstest.MapFS{}
 	if input.Base != "" {
@@ -60,8 +66,6 @@ func newDirectory(files map[string][]byte) fstest.MapFS {
 	return directory
 }
 
-const baseCaseName = "two labels, a replayed input and an earlier amendment"
-
 // transcriptCases builds invalid transcripts from a valid one. It holds every
 // key, so a case can break one rule and keep all signatures and hashes valid.
 type transcriptCases struct {
@@ -69,10 +73,12 @@ type transcriptCases struct {
 	file    *transcriptVectors
 	// base is round 2, with three inputs. previous is round 1, and empty round 3.
 	previous, base, empty *testnet.Transcript
+	baseName              string
+	otherRun              *testnet.Transcript // base with other shuffles.
 }
 
 func addTranscriptCases(network *testnet.Network, file *transcriptVectors) {
-	c := &transcriptCases{network: network, file: file}
+	c := &transcriptCases{network: network, file: file, baseName: "two labels, a replayed input and an earlier amendment"}
 	c.addValidCases()
 	c.addManifestCases()
 	c.addFileCases()
@@ -84,9 +90,13 @@ func addTranscriptCases(network *testnet.Network, file *transcriptVectors) {
 	c.addSubmissionCases()
 	c.addAmendedCases()
 	c.addChainCases()
+	c.addProofRecordCases()
+	c.addTilingCases()
 	c.addShareRecordCases()
+	c.addMixFileCases()
 	c.addShuffleProofCases()
-	c.addShareProofCases()
+	c.addCheckShareCases()
+	c.addPlaintextCases()
 	c.addOutputCases()
 }
 
@@ -100,8 +110,10 @@ func (c *transcriptCases) addValidCases() {
 	c.base = n.NewTranscript(testnet.RoundPlan{Previous: c.previous,
 		Batches: []testnet.Batch{late, published, n.NewBatch(2, current), n.NewBatch(3, current[:1])}})
 	c.empty = n.NewTranscript(testnet.RoundPlan{Previous: c.base})
+	c.otherRun = c.base.Clone()
+	c.otherRun.RunCascade(testnet.ListOperators(n.OperatorCount()))
 	c.addValidCase("first round", c.previous)
-	c.addValidCase(baseCaseName, c.base)
+	c.addValidCase(c.baseName, c.base)
 	c.addValidCase("empty round", c.empty)
 
 	valid := transcriptResult{HeaderHash: c.base.Header.HeaderHash}
@@ -110,6 +122,14 @@ func (c *transcriptCases) addValidCases() {
 		t.RunCascade(lastOperators)
 		t.DecryptChain(lastOperators)
 	})
+	c.addCase("a later epoch and one slice", valid, "", func(t *testnet.Transcript) {
+		t.TruncateChain(0)
+		stage, input := t.GetNextStage(1)
+		stage.Epoch = 7
+		t.AppendShuffle(stage, n.ShuffleList(input))
+		completeCascade(t)
+	})
+	c.addValidCase("more rows than the smallest proof has", mixPayloads(n, testnet.GeneratePayloads(27)))
 	c.addDirectoryCase("unlisted file", valid, "", func(directory fstest.MapFS) {
 		directory["index.html"] = &fstest.MapFile{Data: []byte("mirror")}
 	})
@@ -138,7 +158,7 @@ func (c *transcriptCases) addDirectoryCase(name string, expected transcriptResul
 	directory := c.base.Publish()
 	mutate(directory)
 	input := subtractDirectory(directory, c.base.Publish())
-	input.Base = baseCaseName
+	input.Base = c.baseName
 	c.file.AddCase(name, input, expected, message)
 }
 

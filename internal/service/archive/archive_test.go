@@ -95,7 +95,7 @@ func TestBackfillSkipsFaultyPeers(t *testing.T) {
 	}
 	silent := http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) { <-request.Context().Done() })
 	runInBubble(t, func(t *testing.T) {
-		faulty := []http.Handler{silent, serveAltered(protocol.OutputsFile), serveAltered(protocol.FormatProofFileV1(2))}
+		faulty := []http.Handler{silent, serveAltered(protocol.OutputsFile), serveAltered(protocol.FormatProofFile(2))}
 		if f := newFixture(t, faulty[:2]...); f.runPublishJob(getRounds()[0]) == nil || f.GetLatestRound() != 0 {
 			t.Error("round 1 is published without valid outputs")
 		}

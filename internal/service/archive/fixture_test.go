@@ -56,7 +56,7 @@ func newFixture(t *testing.T, peers ...http.Handler) *fixture {
 		LinkCascadeFiles: func(round uint64, directory string) (mixer.Transcript, error) {
 			files, err := writeFiles(round, directory, false)
 			records := getRounds()[round-1].Records
-			return mixer.Transcript{Shuffles: records.Shuffles, Shares: records.Shares, Files: files}, err
+			return mixer.Transcript{Mix: records.Mix, Files: files}, err
 		},
 		DescribeRound: func(uint64) ([]wire.Event, *wire.Usage) { return nil, nil },
 		ReportRound:   func(*wire.Round) {},

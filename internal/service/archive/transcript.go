@@ -88,9 +88,6 @@ func (a *Archive) writeTranscript(job publish.WriteTranscript) error {
 		return err
 	}
 	staged.Files = append(staged.Files, mixed.Files...)
-	for _, shuffle := range mixed.Shuffles {
-		staged.Round.Shufflers = append(staged.Round.Shufflers, shuffle.Stage.Operator)
-	}
 	configuration, err := protocol.RestoreConfiguration(a.config.Network, job.Amendments)
 	if err != nil {
 		return err
@@ -100,6 +97,8 @@ func (a *Archive) writeTranscript(job publish.WriteTranscript) error {
 		previous = &job.Previous
 	}
 	records := configuration.NewTranscriptRecords(previous, job.PreviousDecision, job.Decision, mixed.Shuffles, mixed.Shares)
+	records.Mix = mixed.Mix
+	staged.Round.Shufflers = append(staged.Round.Shufflers, records.ListShufflers()...)
 	if err := a.addFile(staged, protocol.RecordsFile, records.Encode()); err != nil {
 		return err
 	}

@@ -15,6 +15,7 @@ import (
 type Transcript struct {
 	Shuffles []protocol.ShuffleV1
 	Shares   []protocol.ShareV1 // In ascending order of operator.
+	Mix      protocol.Mix
 	Files    []protocol.ManifestEntry
 }
 

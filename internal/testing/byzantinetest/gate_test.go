@@ -59,7 +59,7 @@ func (c *cluster) waitForStatuses() {
 
 func appendShuffles(chain *testnet.Transcript, shufflers ...int) {
 	for _, index := range shufflers {
-		chain.AppendHonestShuffle(index)
+		chain.AppendHonestShuffleV1(index)
 	}
 }
 
@@ -75,11 +75,11 @@ func TestOnlyGatedChainGetsShares(t *testing.T) {
 		"short chain":                     {func(chain *testnet.Transcript) { appendShuffles(chain, 2, 3, 4, 5) }, false},
 		"five shuffles by four operators": {func(chain *testnet.Transcript) { appendShuffles(chain, 2, 3, 4, 5, 2) }, false},
 		"raw inputs as the fifth list": {func(chain *testnet.Transcript) {
-			_, inputs := chain.GetNextStage(2)
+			_, inputs := chain.GetNextStageV1(2)
 			appendShuffles(chain, 2, 3, 4, 1)
-			stage, list := chain.GetNextStage(5)
-			_, proof := chain.Network.ShuffleList(stage, list)
-			chain.AppendShuffle(stage, inputs, proof)
+			stage, list := chain.GetNextStageV1(5)
+			_, proof := chain.Network.ShuffleListV1(stage, list)
+			chain.AppendShuffleV1(stage, inputs, proof)
 		}, false},
 		"subset": {func(chain *testnet.Transcript) {
 			chain.SetInputs(chain.GetInputs()[1:])
@@ -99,7 +99,7 @@ func TestOnlyGatedChainGetsShares(t *testing.T) {
 				return a.ID(c.network.ID).Compare(b.ID(c.network.ID))
 			}))
 			test.buildChain(chain)
-			last, list := chain.GetNextStage(2)
+			last, list := chain.GetNextStageV1(2)
 			last.Position, last.OutputList = 0, last.InputList
 			if shuffles := chain.Records.Shuffles; len(shuffles) > 0 {
 				last = shuffles[len(shuffles)-1].Stage

@@ -2,16 +2,11 @@ package testnet
 
 import (
 	"bytes"
-	"context"
 	"maps"
 	"slices"
 	"testing/fstest"
 
-	"petrel.example/petrel/internal/crypto/contenthash"
 	"petrel.example/petrel/internal/crypto/cryptotest"
-	"petrel.example/petrel/internal/crypto/decrypt"
-	"petrel.example/petrel/internal/crypto/elgamal"
-	"petrel.example/petrel/internal/crypto/wikstrom"
 	"petrel.example/petrel/protocol"
 )
 
@@ -36,7 +31,10 @@ type Transcript struct {
 	Configuration *protocol.Configuration // Includes this round's decision.
 	Batches       []Batch
 	// Files holds the binary files. Replace an entry; do not modify it in place.
-	Files map[string][]byte
+	Files    map[string][]byte
+	Shuffles []Shuffle // One for each stage of Records.Mix.
+
+	contents map[protocol.Hash][]byte // The files given to StoreFile.
 }
 
 // NewTranscript runs a round honestly.
@@ -118,6 +116,7 @@ func (t *Transcript) Clone() *Transcript {
 	clone.Header = cryptotest.Must(protocol.ParseSignedHeader(t.Header.Encode()))
 	clone.Records = cryptotest.Must(protocol.ParseTranscriptRecords(t.Records.Encode()))
 	clone.Files = maps.Clone(t.Files)
+	clone.Shuffles, clone.contents = slices.Clone(t.Shuffles), maps.Clone(t.contents)
 	return &clone
 }
 
@@ -141,91 +140,6 @@ func (t *Transcript) SetInputs(submissions []*protocol.Submission) {
 	ids := protocol.ComputeIDs(t.Network.ID, submissions)
 	t.Files[protocol.InputsFile], t.Files[protocol.SubmissionsFile] = protocol.EncodeIDs(ids), protocol.JoinSubmissions(submissions)
 	t.Header.InputCount, t.Header.InputRoot = len(ids), protocol.ComputeIDRoot(ids)
-}
-
-// RunCascade replaces the chain with one by shufflers, decrypts it and signs the header.
-func (t *Transcript) RunCascade(shufflers []int) {
-	t.TruncateChain(0)
-	if t.Header.InputCount == 0 {
-		t.SetOutputs(nil)
-		return
-	}
-	for _, operator := range shufflers {
-		t.AppendHonestShuffle(operator)
-	}
-	t.DecryptChain(ListOperators(t.Network.Quorum()))
-}
-
-// TruncateChain keeps the first length shuffles, and removes all shares.
-func (t *Transcript) TruncateChain(length int) {
-	for position := length + 1; position <= len(t.Records.Shuffles); position++ {
-		delete(t.Files, protocol.FormatListFileV1(position))
-		delete(t.Files, protocol.FormatProofFileV1(position))
-	}
-	for _, share := range t.Records.Shares {
-		delete(t.Files, protocol.FormatShareFileV1(share.Operator))
-	}
-	t.Records.Shuffles, t.Records.Shares = t.Records.Shuffles[:length:length], nil
-}
-
-// GetNextStage returns the stage in which operator would extend the chain, and its input list.
-func (t *Transcript) GetNextStage(operator int) (protocol.StageV1, []byte) {
-	if length := len(t.Records.Shuffles); length > 0 {
-		return t.Records.Shuffles[length-1].Stage.NextStage(operator), t.Files[protocol.FormatListFileV1(length)]
-	}
-	var list []byte
-	for _, submission := range t.GetInputs() {
-		list = append(list, submission.Ciphertext()...)
-	}
-	input := protocol.ChainInput{Round: t.Header.Round, InputRoot: t.Header.InputRoot, RowCount: t.Header.InputCount, List: contenthash.Sum(list)}
-	return input.FirstStageV1(operator), list
-}
-
-// ShuffleList returns an honest shuffle of input for stage, and its proof.
-func (n *Network) ShuffleList(stage protocol.StageV1, input []byte) (list, proof []byte) {
-	result := cryptotest.Must(wikstrom.NewPool(n.Committee.GetPublicKey()).Shuffle(context.Background(), stage.ProofStatement(n.ID), input))
-	return result.Output, result.Proof
-}
-
-// AppendHonestShuffle extends the chain by a valid shuffle.
-func (t *Transcript) AppendHonestShuffle(operator int) {
-	stage, input := t.GetNextStage(operator)
-	list, proof := t.Network.ShuffleList(stage, input)
-	t.AppendShuffle(stage, list, proof)
-}
-
-// AppendShuffle extends the chain by stage, whose operator signs list and proof.
-func (t *Transcript) AppendShuffle(stage protocol.StageV1, list, proof []byte) {
-	stage.OutputList = contenthash.Sum(list)
-	record := protocol.ShuffleV1{Stage: stage, Proof: contenthash.Sum(proof)}
-	record.Signature = t.Network.GetKeys(stage.Operator).Sign(record.Statement())
-	t.Records.Shuffles = append(t.Records.Shuffles, record)
-	position := len(t.Records.Shuffles)
-	t.Files[protocol.FormatListFileV1(position)], t.Files[protocol.FormatProofFileV1(position)] = list, proof
-}
-
-// DecryptChain replaces the shares with those of operators, combines them and signs the header.
-func (t *Transcript) DecryptChain(operators []int) {
-	length := len(t.Records.Shuffles)
-	t.TruncateChain(length)
-	statement := t.Records.Shuffles[length-1].Stage.DecryptionStatement(t.Network.ID)
-	list := elgamal.NewList(bytes.NewReader(t.Files[protocol.FormatListFileV1(length)]), statement.RowCount)
-	var shares []decrypt.Share
-	for _, operator := range operators {
-		file := cryptotest.Must(t.Network.KeyShares[operator-1].CreateShare(context.Background(), statement, list))
-		t.Records.Shares = append(t.Records.Shares, t.SignShare(operator, file))
-		shares = append(shares, decrypt.Share{Operator: operator, Data: bytes.NewReader(file), IsTrusted: true})
-	}
-	outputs, _ := protocol.SortOutputs(cryptotest.Must(t.Network.Committee.Combine(context.Background(), statement, list, shares)))
-	t.SetOutputs(outputs)
-}
-
-// SignShare stores file as operator's share of the last list, and returns its signed record.
-func (t *Transcript) SignShare(operator int, file []byte) protocol.ShareV1 {
-	t.Files[protocol.FormatShareFileV1(operator)] = file
-	record := protocol.NewShareV1(t.Records.Shuffles[len(t.Records.Shuffles)-1].Stage, operator, contenthash.Sum(file))
-	record.Signature = t.Network.GetKeys(operator).Sign(record.Statement())
-	return record
 }
 
 // SetOutputs replaces the outputs file and the header's output root, and signs the header.

@@ -17,15 +17,15 @@ async function getVerdict(directory, options, trustedNetwork = network) {
 }
 
 for (const { name, expected } of transcriptVectors.cases) {
-  test(`vectors/transcripts.json: ${name}`, async (context) => {
+  test(`vectors/format-1/transcripts.json: ${name}`, async (context) => {
     assert.deepEqual(await getVerdict(writeTranscript(context, name), { threadCount: 1 }), expected);
   });
 }
 
-const activationVectors = readVectors("activation");
+const activationVectors = readVectors("format-1/activation");
 
 for (const { name, input, expected } of activationVectors.cases) {
-  test(`vectors/activation.json: ${name}`, async (context) => {
+  test(`vectors/format-1/activation.json: ${name}`, async (context) => {
     assert.deepEqual(await getVerdict(writeFiles(context, input.files), { threadCount: 1 }, parseNetwork(activationVectors.network)), expected);
   });
 }
@@ -39,11 +39,11 @@ for (const failureClass of [undefined, "submission_issuer", "shuffle_proof", "sh
   });
 }
 
-const evidenceVectors = readVectors("evidence");
+const evidenceVectors = readVectors("format-1/evidence");
 const evidenceNetwork = parseNetwork(evidenceVectors.network);
 
 for (const { name, input, expected } of evidenceVectors.cases) {
-  test(`vectors/evidence.json: ${name}`, async (context) => {
+  test(`vectors/format-1/evidence.json: ${name}`, async (context) => {
     const verdict = verifyEvidence(evidenceNetwork, input.evidence, writeFiles(context, input.files ?? {}));
     await (expected ? assert.doesNotReject(verdict) : assert.rejects(verdict, VerificationError));
   });

@@ -117,9 +117,9 @@ func (b *backend) GetRound(number uint64) (*wire.Round, error) {
 	rounds, _ := b.listRounds()
 	transcript := rounds[number-1].transcript
 	round := &wire.Round{SignedHeader: transcript.Header, PublishedAt: time.Now(), Usage: &wire.Usage{}}
-	for _, shuffle := range transcript.Records.Shuffles {
-		round.Shufflers = append(round.Shufflers, shuffle.Stage.Operator)
-		round.Timeline = append(round.Timeline, wire.Event{Name: "shuffled", Operator: shuffle.Stage.Operator, Time: round.PublishedAt})
+	for _, operator := range transcript.Records.ListShufflers() {
+		round.Shufflers = append(round.Shufflers, operator)
+		round.Timeline = append(round.Timeline, wire.Event{Name: "shuffled", Operator: operator, Time: round.PublishedAt})
 	}
 	return round, nil
 }

@@ -72,19 +72,25 @@ func RunCasesInNetwork[Input, Result any](t *testing.T, fileName string, newNetw
 	}
 	t.Run("fresh", func(t *testing.T) { checkFile(t, generateFile(t, 9), evaluate) })
 	t.Run("published", func(t *testing.T) {
-		path := filepath.Join("..", "vectors", fileName)
 		if *shouldUpdate {
-			if err := os.WriteFile(path, generateFile(t, publishedOperatorCount), 0o644); err != nil {
+			if err := os.WriteFile(getPath(fileName), generateFile(t, publishedOperatorCount), 0o644); err != nil {
 				t.Fatal(err)
 			}
 		}
-		text, err := os.ReadFile(path)
-		if err != nil {
-			t.Fatal(err)
-		}
-		checkFile(t, text, evaluate)
+		RunStoredCases(t, fileName, evaluate)
 	})
 }
+
+// RunStoredCases checks evaluate against the published file fileName, and never rewrites it.
+func RunStoredCases[Input, Result any](t *testing.T, fileName string, evaluate func(*File[Input, Result], Input) (Result, error)) {
+	text, err := os.ReadFile(getPath(fileName))
+	if err != nil {
+		t.Fatal(err)
+	}
+	checkFile(t, text, evaluate)
+}
+
+func getPath(fileName string) string { return filepath.Join("..", "vectors", fileName) }
 
 func checkFile[Input, Result any](t *testing.T, text []byte, evaluate func(*File[Input, Result], Input) (Result, error)) {
 	var file File[Input, Result]

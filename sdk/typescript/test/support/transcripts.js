@@ -5,7 +5,7 @@ import { join } from "node:path";
 import { fileURLToPath } from "node:url";
 import { readVectors } from "./vectors.js";
 
-export const transcriptVectors = readVectors("transcripts");
+export const transcriptVectors = readVectors("format-1/transcripts");
 
 export function collectFiles(caseName) {
   const { base, removed, files } = transcriptVectors.cases.find(({ name }) => name === caseName).input;
