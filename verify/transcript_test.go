@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"flag"
 	"fmt"
 	"io/fs"
 	"maps"
@@ -21,11 +20,18 @@ import (
 
 // mixPayloads returns round 1 with payloads as its inputs.
 func mixPayloads(network *testnet.Network, payloads []protocol.Payload) *testnet.Transcript {
-	var plan testnet.RoundPlan
-	for submissions := range slices.Chunk(network.EncryptPayloads(1, payloads), 50) {
-		plan.Batches = append(plan.Batches, network.NewBatch(1, submissions))
+	return network.NewTranscript(testnet.RoundPlan{Batches: createBatches(network, 1, payloads)})
+}
+
+func createBatches(network *testnet.Network, label uint64, payloads []protocol.Payload) (batches []testnet.Batch) {
+	for submissions := range slices.Chunk(network.EncryptPayloads(label, payloads), 50) {
+		if len(batches) == 0 {
+			batches = append(batches, network.NewBatch(1, submissions))
+		} else {
+			batches = append(batches, network.NewChildBatch(batches[len(batches)-1], submissions))
+		}
 	}
-	return network.NewTranscript(plan)
+	return batches
 }
 
 func writeDirectory(t testing.TB, directory fs.FS) fs.FS {
@@ -152,17 +158,4 @@ func FuzzTranscript(f *testing.F) {
 			t.Errorf("file unchanged: %v, error: %v", isUnchanged, err)
 		}
 	})
-}
-
-var benchmarkRowCount = flag.Int("rows", 60_000, "number of inputs in BenchmarkTranscript")
-
-// BenchmarkTranscript verifies a round with nine shuffles from files.
-func BenchmarkTranscript(b *testing.B) {
-	network := testnet.New(9)
-	directory := writeDirectory(b, mixPayloads(network, testnet.GeneratePayloads(*benchmarkRowCount)).Publish())
-	for b.Loop() {
-		if _, err := verify.Transcript(b.Context(), network.Network, directory); err != nil {
-			b.Fatal(err)
-		}
-	}
 }
