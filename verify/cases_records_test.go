@@ -41,6 +41,14 @@ func (c *transcriptCases) addHeaderCases() {
 	c.addWholeCase("round 1 with a previous header hash", first, expectFailure(class), "round 1 has a previous header")
 }
 
+// commitEarly returns decision with every operator's early commit in place of its commits.
+func commitEarly(network *testnet.Network, decision protocol.Decision) protocol.Decision {
+	statement := decision.Statement()
+	statement.Type = protocol.TypeEarlyCommit
+	decision.Commits, decision.EarlyCommits = nil, network.SignAs(testnet.ListOperators(network.OperatorCount()), statement)
+	return decision
+}
+
 func (c *transcriptCases) addDecisionCases() {
 	n, expected := c.network, expectFailure(verify.ClassDecision)
 	c.addCase("decision without a quorum of commits", expected, "commits: too few signers", func(t *testnet.Transcript) {
@@ -54,6 +62,17 @@ func (c *transcriptCases) addDecisionCases() {
 	c.addCase("decision of another round", expected, "the decision is for round 3", func(t *testnet.Transcript) {
 		t.Records.Decision = c.empty.Records.Decision
 	})
+	early := commitEarly(n, c.base.Records.Decision)
+	addEarlyCase := func(name string, expected transcriptResult, message string, commits, earlyCommits []protocol.Signature) {
+		c.addCase("decision with "+name, expected, message, func(t *testnet.Transcript) {
+			t.Records.Decision.Commits, t.Records.Decision.EarlyCommits = commits, earlyCommits
+		})
+	}
+	addEarlyCase("early commits", transcriptResult{HeaderHash: c.base.Header.HeaderHash}, "", nil, early.EarlyCommits)
+	addEarlyCase("one early commit missing", expected, "early commits, expected", nil, early.EarlyCommits[1:])
+	addEarlyCase("one early commit repeated", expected, "repeated signer", nil, slices.Concat(early.EarlyCommits[1:], early.EarlyCommits[1:2]))
+	addEarlyCase("both kinds of commits", expected, "has both", c.base.Records.Decision.Commits, early.EarlyCommits)
+	addEarlyCase("early commits as commits", expected, "commits: invalid signature", early.EarlyCommits, nil)
 	addValueCase := func(name, message string, mutate func(*protocol.Value)) {
 		c.addCase(name, expected, message, func(t *testnet.Transcript) {
 			mutate(&t.Records.Decision.Value)

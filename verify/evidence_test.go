@@ -125,6 +125,9 @@ func (c evidenceCases) addSignatureCases() {
 	const noFork = "do not commit two values"
 	second := newCertificate(protocol.TypeCommit, 5, 1, 2)
 	addDecisionsCase("two decisions", "", second)
+	early := commitEarly(n, protocol.Decision{Round: 5}).Certificate()
+	addDecisionsCase("two decisions, one by early commits", "", early)
+	addDecisionsCase("second decision with one early commit missing", "early commits, expected", protocol.Certificate{Statement: early.Statement, Signatures: early.Signatures[1:]})
 	addDecisionsCase("one value decided in two views", noFork, newCertificate(protocol.TypeCommit, 5, 2, 1))
 	addDecisionsCase("decisions of two rounds", noFork, newCertificate(protocol.TypeCommit, 6, 0, 2))
 	addDecisionsCase("a decision and a vote certificate", noFork, newCertificate(protocol.TypeVote, 5, 1, 2))

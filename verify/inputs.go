@@ -8,12 +8,11 @@ import (
 	"sync"
 
 	"petrel.example/petrel/internal/crypto/contenthash"
-	"petrel.example/petrel/internal/platform/parallel"
 	"petrel.example/petrel/protocol"
 )
 
 // submissionBlockSize is the number of submissions that are read and checked together.
-const submissionBlockSize = 4096
+const submissionBlockSize = 16384
 
 // checkPreviousDecision checks that the records hold a valid decision of the previous
 // round exactly if the input-set rule needs it.
@@ -71,7 +70,8 @@ func (c *transcriptCheck) readDecidedIDs() ([]protocol.SubmissionID, error) {
 	location := c.locateStage(StageInputs)
 	source := bufio.NewReaderSize(c.files.verified[protocol.BatchesFile], 256<<10)
 	headers := map[protocol.Tip]protocol.BatchHeader{}
-	var ids []protocol.SubmissionID
+	// The candidates are usually the inputs of this round and of the previous one.
+	ids := make([]protocol.SubmissionID, 0, min(c.files.verified[protocol.BatchesFile].Size()/protocol.SubmissionIDSize, 3*int64(c.header.InputCount)))
 	for {
 		header, batchIDs, err := protocol.ReadBatchRecord(source, c.network.OperatorCount())
 		switch {
@@ -143,9 +143,12 @@ func (c *transcriptCheck) checkSubmissions(ctx context.Context) error {
 	if err := checkSize(protocol.SubmissionsFile, file, int64(c.header.InputCount)*protocol.SubmissionSize); err != nil {
 		return c.locateStage(StageInputs).newFailure(ClassSubmissionList, "%w", err)
 	}
-	return parallel.ForBlocks(ctx, c.header.InputCount, submissionBlockSize, func(_, start, end int) error {
-		return c.checkSubmissionBlock(start, end-start)
-	})
+	for start := 0; start < c.header.InputCount && ctx.Err() == nil; start += submissionBlockSize {
+		if err := c.checkSubmissionBlock(start, min(submissionBlockSize, c.header.InputCount-start)); err != nil {
+			return err
+		}
+	}
+	return ctx.Err()
 }
 
 func (c *transcriptCheck) checkSubmissionBlock(start, count int) error {

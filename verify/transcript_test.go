@@ -8,11 +8,13 @@ import (
 	"io/fs"
 	"maps"
 	"os"
+	"runtime"
 	"slices"
 	"testing"
 	"testing/fstest"
 
 	"petrel.example/petrel/internal/crypto/cryptotest"
+	"petrel.example/petrel/internal/crypto/shuffle"
 	"petrel.example/petrel/internal/testing/testnet"
 	"petrel.example/petrel/protocol"
 	"petrel.example/petrel/verify"
@@ -158,4 +160,60 @@ func FuzzTranscript(f *testing.F) {
 			t.Errorf("file unchanged: %v, error: %v", isUnchanged, err)
 		}
 	})
+}
+
+func TestOutputsOutOfOrderAcrossBlocksFail(t *testing.T) {
+	network := testnet.New(3)
+	transcript := mixPayloads(network, testnet.GeneratePayloads(513))
+	outputs := transcript.Files[protocol.OutputsFile]
+	transcript.SetOutputs(slices.Concat(outputs[protocol.PayloadSize:], outputs[:protocol.PayloadSize]))
+	if _, err := verify.Transcript(t.Context(), network.Network, transcript.Publish()); getFailureClass(err) != verify.ClassOutputs {
+		t.Errorf("error %v, expected class outputs", err)
+	}
+}
+
+// Every operator signs records for 2^28 rows, whose files hold two.
+func TestHugeSignedRowCountCausesNoLargeAllocation(t *testing.T) {
+	network := testnet.New(3)
+	honest := mixPayloads(network, testnet.GeneratePayloads(2))
+	huge := honest.Clone()
+	huge.Header.InputCount = protocol.MaxRowCount
+	huge.Header = network.SignHeader(huge.Header.Header)
+	huge.TruncateChain(0)
+	for i, result := range honest.Shuffles {
+		stage, _ := huge.GetNextStage(i + 1)
+		huge.AppendShuffle(stage, testnet.Shuffle{List: result.List, Prove: func(shuffle.Chain, int, int) testnet.StageProof { return honest.ProveStage(i + 1) }})
+	}
+	huge.ProveChain()
+	checkAllocation := func(name string, expected verify.Class, run func() error) {
+		const maxByteCount = 8 << 20
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		err := run()
+		runtime.ReadMemStats(&after)
+		if byteCount := after.TotalAlloc - before.TotalAlloc; byteCount > maxByteCount || getFailureClass(err) != expected || (err == nil) != (expected == "") {
+			t.Errorf("%s: error %v after allocating %d bytes, expected class %q", name, err, byteCount, expected)
+		}
+	}
+	hugeStages := huge.Clone()
+	hugeStages.Header = honest.Header
+	for expected, directory := range map[verify.Class]fs.FS{verify.ClassInputSet: huge.Publish(), verify.ClassChainLink: hugeStages.Publish()} {
+		checkAllocation("transcript", expected, func() error {
+			_, err := verify.Transcript(t.Context(), network.Network, directory)
+			return err
+		})
+	}
+	mix, stages := huge.Records.Mix, huge.Records.Mix.ListStages()
+	for _, evidence := range []protocol.Evidence{
+		protocol.NewBadListEvidence(mix.Stages[1]),
+		protocol.NewBadShuffleProofEvidence(stages, mix.Proofs[1]),
+		protocol.NewBadInputProjectionEvidence(stages, mix.Proofs[1]),
+		protocol.NewBadSliceShareEvidence(stages, huge.SignShare(2, protocol.Slice{End: protocol.MaxRowCount}, nil)),
+	} {
+		directory := fstest.MapFS{}
+		for _, hash := range evidence.Files() {
+			directory[hash.String()] = &fstest.MapFile{Data: huge.GetFile(hash)}
+		}
+		checkAllocation(string(evidence.Kind), "", func() error { return verify.Evidence(t.Context(), network.Network, evidence, directory) })
+	}
 }

@@ -36,9 +36,10 @@ func TestTranscriptVectors(t *testing.T) {
 	vectorfile.RunCases(t, "transcripts.json", addTranscriptCases, evaluateTranscript)
 }
 
-// Release 0.1.0 wrote these. Nothing can produce that format any more.
+// No prover for format 1 exists any more, so these files are only read.
 func TestFormat1Vectors(t *testing.T) {
 	vectorfile.RunStoredCases(t, "format-1/transcripts.json", evaluateTranscript)
+	vectorfile.RunStoredCases(t, "format-1/upgrade.json", evaluateTranscript)
 	vectorfile.RunStoredCases(t, "format-1/evidence.json", evaluateEvidence)
 }
 

@@ -42,8 +42,7 @@ func varTimeCheckBatch(publicKey [32]byte, entries []Entry) bool {
 		return false
 	}
 	var keyScalar, baseScalar, s, k edwards25519.Scalar
-	scalars := append(make([]*edwards25519.Scalar, 0, len(entries)+2), &keyScalar, &baseScalar)
-	points := append(make([]*edwards25519.Point, 0, len(entries)+2), A, edwards25519.NewGeneratorPoint())
+	weights, points := make([]*edwards25519.Scalar, 0, len(entries)), make([]*edwards25519.Point, 0, len(entries))
 	var hashInput []byte
 	for _, entry := range entries {
 		R, err := new(edwards25519.Point).SetBytes(entry.Signature[:32])
@@ -61,10 +60,11 @@ func varTimeCheckBatch(publicKey [32]byte, entries []Entry) bool {
 
 		keyScalar.MultiplyAdd(z, &k, &keyScalar)
 		baseScalar.MultiplyAdd(z, &s, &baseScalar)
-		scalars, points = append(scalars, z), append(points, R)
+		weights, points = append(weights, z), append(points, R)
 	}
 	baseScalar.Negate(&baseScalar)
-	sum := edwards25519.NewIdentityPoint().VarTimeMultiScalarMult(scalars, points)
+	sum := edwards25519.NewIdentityPoint().VarTimeDoubleScalarBaseMult(&keyScalar, A, &baseScalar)
+	sum.Add(sum, varTimeSumWeighted(weights, points))
 	return sum.MultByCofactor(sum).Equal(edwards25519.NewIdentityPoint()) == 1
 }
 

@@ -93,3 +93,17 @@ func BenchmarkVerify1000(b *testing.B) {
 		}
 	})
 }
+
+func TestBatchEquationAtEachWindowWidth(t *testing.T) {
+	publicKey, entries := signEntries(1024)
+	for _, count := range []int{127, 128, 256, 512, 1024} {
+		batch := slices.Clone(entries[:count])
+		if !varTimeCheckBatch(publicKey, batch) {
+			t.Errorf("%d valid entries fail", count)
+		}
+		batch[count-1].Message = nil
+		if varTimeCheckBatch(publicKey, batch) {
+			t.Errorf("%d entries pass with an invalid last one", count)
+		}
+	}
+}
