@@ -3,6 +3,8 @@ package protocol
 import (
 	"cmp"
 	"slices"
+
+	"petrel.example/petrel/internal/platform/canonical"
 )
 
 // AmendmentDelay is the number of labels after which an amendment applies: one
@@ -36,12 +38,12 @@ type Amendment struct {
 
 // Digest returns the hash of everything but the approvals.
 func (a Amendment) Digest() Hash {
-	e := newEncoder("petrel/v1/amendment").appendInt(a.Version).appendUint64(a.ExpiryRound).
-		appendKeys(a.AddIssuers).appendKeys(a.RevokeIssuers).appendInt(len(a.Addresses))
+	e := canonical.NewEncoder("petrel/v1/amendment").AppendInt(a.Version).AppendUint64(a.ExpiryRound)
+	e = appendKeys(appendKeys(e, a.AddIssuers), a.RevokeIssuers).AppendInt(len(a.Addresses))
 	for _, change := range a.Addresses {
-		e = e.appendInt(change.Operator).appendString(change.APIURL).appendString(change.PeerAddress)
+		e = e.AppendInt(change.Operator).AppendString(change.APIURL).AppendString(change.PeerAddress)
 	}
-	return e.appendInt(a.MinRoundSize).appendInt(a.MaxRoundSize).appendUint64(a.FinalRound).append32(a.Successor).sum()
+	return e.AppendInt(a.MinRoundSize).AppendInt(a.MaxRoundSize).AppendUint64(a.FinalRound).Append32(a.Successor).Sum()
 }
 
 // Statement returns what an operator signs to approve the amendment.
@@ -55,25 +57,25 @@ func (a Amendment) Validate(operatorCount int) error {
 		return err
 	}
 	switch {
-	case !isValidRound(a.ExpiryRound):
-		return newMalformedError("amendment: expiry_round %d is out of range", a.ExpiryRound)
+	case !IsValidRound(a.ExpiryRound):
+		return canonical.NewMalformedError("amendment: expiry_round %d is out of range", a.ExpiryRound)
 	case a.FinalRound > MaxRound:
-		return newMalformedError("amendment: final_round %d is out of range", a.FinalRound)
+		return canonical.NewMalformedError("amendment: final_round %d is out of range", a.FinalRound)
 	case a.FinalRound == 0 && !a.Successor.IsZero():
-		return newMalformedError("amendment: successor requires final_round")
+		return canonical.NewMalformedError("amendment: successor requires final_round")
 	case max(len(a.AddIssuers), len(a.RevokeIssuers)) > MaxIssuerCount:
-		return newMalformedError("amendment: more than %d issuers", MaxIssuerCount)
+		return canonical.NewMalformedError("amendment: more than %d issuers", MaxIssuerCount)
 	case len(a.Addresses) > operatorCount:
-		return newMalformedError("amendment: %d address changes for %d operators", len(a.Addresses), operatorCount)
+		return canonical.NewMalformedError("amendment: %d address changes for %d operators", len(a.Addresses), operatorCount)
 	case min(a.MinRoundSize, a.MaxRoundSize) < 0 || max(a.MinRoundSize, a.MaxRoundSize) > MaxRoundSizeLimit:
-		return newMalformedError("amendment: round size limits must be from 1 to %d", MaxRoundSizeLimit)
+		return canonical.NewMalformedError("amendment: round size limits must be from 1 to %d", MaxRoundSizeLimit)
 	}
 	for _, change := range a.Addresses {
 		if change.Operator < 1 || change.Operator > operatorCount {
-			return newMalformedError("amendment: operator %d, expected 1 to %d", change.Operator, operatorCount)
+			return canonical.NewMalformedError("amendment: operator %d, expected 1 to %d", change.Operator, operatorCount)
 		}
 		if !isAddressText(change.APIURL) || !isAddressText(change.PeerAddress) {
-			return newMalformedError("amendment: addresses of operator %d: %w", change.Operator, errAddressText)
+			return canonical.NewMalformedError("amendment: addresses of operator %d: %w", change.Operator, errAddressText)
 		}
 	}
 	return nil

@@ -1,6 +1,10 @@
 package protocol
 
-import "fmt"
+import (
+	"fmt"
+
+	"petrel.example/petrel/internal/platform/canonical"
+)
 
 // CheckNewAmendment applies the rules of the network file to whatever amendment
 // changes in s. An operator approves only an amendment that passes. What amendment
@@ -11,10 +15,10 @@ func (s Settings) CheckNewAmendment(amendment Amendment) error {
 	}
 	for _, change := range amendment.Addresses {
 		if err := ValidateAPIURL(change.APIURL); change.APIURL != "" && err != nil {
-			return newMalformedError("amendment: operator %d: %w", change.Operator, err)
+			return canonical.NewMalformedError("amendment: operator %d: %w", change.Operator, err)
 		}
 		if err := ValidatePeerAddress(change.PeerAddress); change.PeerAddress != "" && err != nil {
-			return newMalformedError("amendment: operator %d: %w", change.Operator, err)
+			return canonical.NewMalformedError("amendment: operator %d: %w", change.Operator, err)
 		}
 	}
 	return s.checkIssuerChanges(amendment)

@@ -2,8 +2,11 @@ package protocol
 
 import (
 	"cmp"
+	"crypto/sha256"
 	"errors"
 	"fmt"
+
+	"petrel.example/petrel/internal/platform/canonical"
 )
 
 // ErrWrongSigner marks a record that is signed by an operator other than its author.
@@ -24,13 +27,16 @@ type BatchHeader struct {
 	Body     Hash   `json:"body"`            // The content hash of the concatenated submissions.
 }
 
-func (e encoder) appendBatchHeader(h BatchHeader) encoder {
-	return e.appendUint64(h.Label).appendInt(h.Source).appendUint64(h.Lane).appendUint64(h.Sequence).
-		append32(h.Parent).appendInt(h.Count).append32(h.Root).append32(h.Body)
+// AppendTo appends the binary encoding of h.
+func (h BatchHeader) AppendTo(destination []byte) []byte {
+	return canonical.Encoder(destination).AppendUint64(h.Label).AppendInt(h.Source).AppendUint64(h.Lane).AppendUint64(h.Sequence).
+		Append32(h.Parent).AppendInt(h.Count).Append32(h.Root).Append32(h.Body)
 }
 
 // Hash returns the batch hash.
-func (h BatchHeader) Hash() Hash { return newEncoder("petrel/v1/batch").appendBatchHeader(h).sum() }
+func (h BatchHeader) Hash() Hash {
+	return sha256.Sum256(h.AppendTo(canonical.NewEncoder("petrel/v1/batch")))
+}
 
 // Tip returns the reference to this batch that a seal would list.
 func (h BatchHeader) Tip() Tip { return Tip{h.Label, h.Hash()} }
@@ -41,19 +47,21 @@ func (h BatchHeader) Statement() Statement {
 }
 
 // AckStatement returns what an operator signs once it holds the batch.
-func (h BatchHeader) AckStatement() Statement { return h.Tip().AckStatement() }
+func (h BatchHeader) AckStatement() Statement {
+	return Statement{Type: TypeAck, Round: h.Label, Digest: h.Hash()}
+}
 
 // Validate checks the ranges of the fields for a roster of operatorCount.
 func (h BatchHeader) Validate(operatorCount int) error {
 	switch {
-	case !isValidRound(h.Label):
-		return newMalformedError("batch header: label %d is out of range", h.Label)
+	case !IsValidRound(h.Label):
+		return canonical.NewMalformedError("batch header: label %d is out of range", h.Label)
 	case h.Source < 1 || h.Source > operatorCount:
-		return newMalformedError("batch header: source %d, expected 1 to %d", h.Source, operatorCount)
+		return canonical.NewMalformedError("batch header: source %d, expected 1 to %d", h.Source, operatorCount)
 	case h.Count < 1 || h.Count > MaxBatchSize:
-		return newMalformedError("batch header: count %d, expected 1 to %d", h.Count, MaxBatchSize)
+		return canonical.NewMalformedError("batch header: count %d, expected 1 to %d", h.Count, MaxBatchSize)
 	case (h.Sequence == 0) != h.Parent.IsZero():
-		return newMalformedError("batch header: sequence %d with parent %s", h.Sequence, h.Parent)
+		return canonical.NewMalformedError("batch header: sequence %d with parent %s", h.Sequence, h.Parent)
 	}
 	return nil
 }

@@ -1,5 +1,7 @@
 package protocol
 
+import "petrel.example/petrel/internal/platform/canonical"
+
 // StageV1 describes one shuffle in a chain of transcript format 1. Lists are named by content hash.
 type StageV1 struct {
 	Round      uint64 `json:"round"`
@@ -14,8 +16,8 @@ type StageV1 struct {
 
 // ID returns the hash of the stage, which through Parent covers its whole chain.
 func (s StageV1) ID() Hash {
-	return newEncoder("petrel/v1/stage").appendUint64(s.Round).append32(s.InputRoot).appendInt(s.RowCount).
-		appendInt(s.Position).appendInt(s.Operator).append32(s.Parent).append32(s.InputList).append32(s.OutputList).sum()
+	return canonical.NewEncoder("petrel/v1/stage").AppendUint64(s.Round).Append32(s.InputRoot).AppendInt(s.RowCount).
+		AppendInt(s.Position).AppendInt(s.Operator).Append32(s.Parent).Append32(s.InputList).Append32(s.OutputList).Sum()
 }
 
 // ListStatement returns what the operator signs to announce its output list
@@ -51,7 +53,7 @@ type ShuffleV1 struct {
 
 // Statement returns what the operator signs.
 func (s ShuffleV1) Statement() Statement {
-	digest := newEncoder("petrel/v1/shuffle-record").append32(s.Stage.ID()).append32(s.Proof).sum()
+	digest := canonical.NewEncoder("petrel/v1/shuffle-record").Append32(s.Stage.ID()).Append32(s.Proof).Sum()
 	return Statement{Type: TypeShuffle, Round: s.Stage.Round, Slot: uint64(s.Stage.Position), Digest: digest}
 }
 
@@ -89,15 +91,15 @@ func (s ShareV1) IsForStage(stage StageV1) bool {
 
 // Statement returns what the operator signs.
 func (s ShareV1) Statement() Statement {
-	digest := newEncoder("petrel/v1/share-record").appendUint64(s.Round).append32(s.InputRoot).appendInt(s.RowCount).
-		appendInt(s.Operator).append32(s.Stage).append32(s.List).append32(s.File).sum()
+	digest := canonical.NewEncoder("petrel/v1/share-record").AppendUint64(s.Round).Append32(s.InputRoot).AppendInt(s.RowCount).
+		AppendInt(s.Operator).Append32(s.Stage).Append32(s.List).Append32(s.File).Sum()
 	return Statement{Type: TypeShare, Round: s.Round, Digest: digest}
 }
 
 // Verify checks the record's fields and signature. It does not check the proofs.
 func (s ShareV1) Verify(verifier Verifier) error {
 	if s.RowCount < 1 || s.RowCount > MaxRowCount {
-		return newMalformedError("share: row count %d, expected 1 to %d", s.RowCount, MaxRowCount)
+		return canonical.NewMalformedError("share: row count %d, expected 1 to %d", s.RowCount, MaxRowCount)
 	}
 	return verifyAuthor(verifier, s.Operator, s.Statement(), s.Signature)
 }

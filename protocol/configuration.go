@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"slices"
 	"sort"
+
+	"petrel.example/petrel/internal/platform/canonical"
 )
 
 // Errors of amendment adoption.
@@ -50,7 +52,7 @@ func RestoreConfiguration(network *Network, amendments []AdoptedAmendment) (*Con
 	c := NewConfiguration(network)
 	for i, adopted := range amendments {
 		if adopted.Round == 0 || (i > 0 && adopted.Round < amendments[i-1].Round) {
-			return nil, newMalformedError("amendment list: round %d at index %d is out of order", adopted.Round, i)
+			return nil, canonical.NewMalformedError("amendment list: round %d at index %d is out of order", adopted.Round, i)
 		}
 		if err := c.CheckAmendment(adopted.Round, adopted.Amendment); err != nil {
 			return nil, fmt.Errorf("amendment at index %d: %w", i, err)
@@ -74,11 +76,11 @@ func VerifyConfiguration(network *Network, amendments []AdoptedAmendment, header
 }
 
 func hashConfiguration(networkID Hash, amendments []AdoptedAmendment) Hash {
-	e := newEncoder("petrel/v1/configuration").append32(networkID).appendInt(len(amendments))
+	e := canonical.NewEncoder("petrel/v1/configuration").Append32(networkID).AppendInt(len(amendments))
 	for _, adopted := range amendments {
-		e = e.appendUint64(adopted.Round).append32(adopted.Amendment.Digest())
+		e = e.AppendUint64(adopted.Round).Append32(adopted.Amendment.Digest())
 	}
-	return e.sum()
+	return e.Sum()
 }
 
 // Network returns the network file.

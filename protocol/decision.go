@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+
+	"petrel.example/petrel/internal/platform/canonical"
 )
 
 // Seal lists the tips with label Round-1 or Round that one operator held when
@@ -28,33 +30,33 @@ func NewSeal(signer Signer, round uint64, tips []Tip, amendments []Amendment) Se
 
 // Statement returns what the operator signs.
 func (s Seal) Statement() Statement {
-	e := newEncoder("petrel/v1/seal").appendUint64(s.Round).appendInt(len(s.Tips))
+	e := canonical.NewEncoder("petrel/v1/seal").AppendUint64(s.Round).AppendInt(len(s.Tips))
 	for _, tip := range s.Tips {
-		e = e.appendUint64(tip.Label).append32(tip.Hash)
+		e = e.AppendUint64(tip.Label).Append32(tip.Hash)
 	}
-	e = e.appendInt(len(s.Amendments))
+	e = e.AppendInt(len(s.Amendments))
 	for _, amendment := range s.Amendments {
-		e = e.append32(amendment.Digest())
+		e = e.Append32(amendment.Digest())
 	}
-	return Statement{Type: TypeSeal, Round: s.Round, Digest: e.sum()}
+	return Statement{Type: TypeSeal, Round: s.Round, Digest: e.Sum()}
 }
 
 // Verify checks the seal's form, its signature and its amendments' approvals.
 func (s Seal) Verify(verifier Verifier) error {
 	switch {
-	case !isValidRound(s.Round):
-		return newMalformedError("seal: round %d is out of range", s.Round)
+	case !IsValidRound(s.Round):
+		return canonical.NewMalformedError("seal: round %d is out of range", s.Round)
 	case len(s.Tips) > MaxSealTips:
-		return newMalformedError("seal: %d tips, expected at most %d", len(s.Tips), MaxSealTips)
+		return canonical.NewMalformedError("seal: %d tips, expected at most %d", len(s.Tips), MaxSealTips)
 	case len(s.Amendments) > MaxSealAmendments:
-		return newMalformedError("seal: %d amendments, expected at most %d", len(s.Amendments), MaxSealAmendments)
+		return canonical.NewMalformedError("seal: %d amendments, expected at most %d", len(s.Amendments), MaxSealAmendments)
 	}
 	for i, tip := range s.Tips {
 		if tip.Label == 0 || (tip.Label != s.Round && tip.Label != s.Round-1) {
-			return newMalformedError("seal: tip with label %d in round %d", tip.Label, s.Round)
+			return canonical.NewMalformedError("seal: tip with label %d in round %d", tip.Label, s.Round)
 		}
 		if i > 0 && s.Tips[i-1].Compare(tip) >= 0 {
-			return newMalformedError("seal: tips are not strictly ascending at index %d", i)
+			return canonical.NewMalformedError("seal: tips are not strictly ascending at index %d", i)
 		}
 	}
 	if err := verifier.Verify(s.Statement(), s.Signature); err != nil {
@@ -86,11 +88,11 @@ func compareSealSigners(a, b Seal) int {
 
 // Digest returns the digest in proposals, votes and commits for v.
 func (v Value) Digest() Hash {
-	e := newEncoder("petrel/v1/value").appendInt(len(v.Seals))
+	e := canonical.NewEncoder("petrel/v1/value").AppendInt(len(v.Seals))
 	for _, seal := range v.Seals {
-		e = e.appendInt(seal.Signature.Operator).append32(seal.Statement().Digest)
+		e = e.AppendInt(seal.Signature.Operator).Append32(seal.Statement().Digest)
 	}
-	return e.sum()
+	return e.Sum()
 }
 
 // Tips returns the sorted union of the seals' tips.
@@ -105,19 +107,19 @@ func (v Value) Tips() []Tip {
 
 // Verify checks that v holds valid seals for round by a quorum of distinct operators.
 func (v Value) Verify(verifier Verifier, round uint64) error {
-	if err := checkSignerCount(verifier, len(v.Seals)); err != nil {
+	signatures := make([]Signature, len(v.Seals))
+	for i, seal := range v.Seals {
+		signatures[i] = seal.Signature
+	}
+	if err := CheckSigners(verifier.OperatorCount(), signatures); err != nil {
 		return fmt.Errorf("seals: %w", err)
 	}
 	if !slices.IsSortedFunc(v.Seals, compareSealSigners) {
-		return newMalformedError("value: seals are not sorted by operator")
+		return canonical.NewMalformedError("value: seals are not sorted by operator")
 	}
-	var signers operatorSet
 	for _, seal := range v.Seals {
-		if err := signers.addOperator(verifier, seal.Signature.Operator); err != nil {
-			return fmt.Errorf("seals: %w", err)
-		}
 		if seal.Round != round {
-			return newMalformedError("value: seal for round %d, expected %d", seal.Round, round)
+			return canonical.NewMalformedError("value: seal for round %d, expected %d", seal.Round, round)
 		}
 		if err := seal.Verify(verifier); err != nil {
 			return fmt.Errorf("seal of operator %d: %w", seal.Signature.Operator, err)
@@ -142,18 +144,18 @@ func (d Decision) Statement() Statement { return d.Certificate().Statement }
 // Certificate returns the commits or early commits without the value.
 func (d Decision) Certificate() Certificate {
 	if len(d.EarlyCommits) > 0 {
-		return Certificate{Statement{TypeEarlyCommit, d.Round, d.View, d.Value.Digest()}, d.EarlyCommits}
+		return Certificate{Statement{Type: TypeEarlyCommit, Round: d.Round, Slot: d.View, Digest: d.Value.Digest()}, d.EarlyCommits}
 	}
-	return Certificate{Statement{TypeCommit, d.Round, d.View, d.Value.Digest()}, d.Commits}
+	return Certificate{Statement{Type: TypeCommit, Round: d.Round, Slot: d.View, Digest: d.Value.Digest()}, d.Commits}
 }
 
 // Verify checks the value and the commits.
 func (d Decision) Verify(verifier Verifier) error {
 	if d.View > MaxRound {
-		return newMalformedError("decision: view %d is out of range", d.View)
+		return canonical.NewMalformedError("decision: view %d is out of range", d.View)
 	}
 	if len(d.Commits) > 0 && len(d.EarlyCommits) > 0 {
-		return newMalformedError("decision: has both commits and early_commits")
+		return canonical.NewMalformedError("decision: has both commits and early_commits")
 	}
 	if err := d.Value.Verify(verifier, d.Round); err != nil {
 		return err

@@ -2,43 +2,19 @@ package protocol
 
 import (
 	"bytes"
-	"crypto/sha256"
-	"encoding/binary"
 	"encoding/hex"
 
+	"petrel.example/petrel/internal/platform/canonical"
 	"petrel.example/petrel/internal/platform/textfile"
 )
 
-// encoder builds a canonical byte string. Every integer takes eight big-endian
-// bytes, and every field of variable size starts with its length.
-type encoder []byte
-
-// newEncoder starts a hash input or signed message with its domain separator.
-func newEncoder(domain string) encoder {
-	return make(encoder, 0, 256).appendString(domain)
-}
-
-func (e encoder) appendUint64(value uint64) encoder { return binary.BigEndian.AppendUint64(e, value) }
-func (e encoder) appendInt(value int) encoder       { return e.appendUint64(uint64(value)) }
-func (e encoder) append32(value [32]byte) encoder   { return append(e, value[:]...) }
-func (e encoder) appendString(value string) encoder { return append(e.appendInt(len(value)), value...) }
-
-func (e encoder) appendBool(value bool) encoder {
-	if value {
-		return e.appendInt(1)
-	}
-	return e.appendInt(0)
-}
-
-func (e encoder) appendKeys(keys []PublicKey) encoder {
-	e = e.appendInt(len(keys))
+func appendKeys(e canonical.Encoder, keys []PublicKey) canonical.Encoder {
+	e = e.AppendInt(len(keys))
 	for _, key := range keys {
-		e = e.append32(key)
+		e = e.Append32(key)
 	}
 	return e
 }
-
-func (e encoder) sum() Hash { return sha256.Sum256(e) }
 
 // PublicKey is an Ed25519 or X25519 public key.
 type PublicKey [32]byte

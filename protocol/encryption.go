@@ -3,11 +3,10 @@ package protocol
 import (
 	"encoding/binary"
 
-	"github.com/gtank/ristretto255"
-
 	"petrel.example/petrel/internal/crypto/decrypt"
 	"petrel.example/petrel/internal/crypto/elgamal"
 	"petrel.example/petrel/internal/crypto/wikstrom"
+	"petrel.example/petrel/internal/platform/canonical"
 )
 
 // DeriveCommittee recomputes the joint public key and every operator's public
@@ -16,24 +15,9 @@ func (n *Network) DeriveCommittee() (*decrypt.Committee, error) {
 	if err := n.validateDealings(); err != nil {
 		return nil, err
 	}
-	var sums [KeyCount][]*ristretto255.Element
-	for j := range sums {
-		for k := range n.Quorum() {
-			// C_jk = Σ_d C_djk, over the dealers d.
-			sum := ristretto255.NewIdentityElement()
-			for d, dealing := range n.Dealings {
-				commitment, err := new(ristretto255.Element).SetCanonicalBytes(dealing.Commitments[j][k][:])
-				if err != nil {
-					return nil, newMalformedError("dealing of operator %d: commitment %d of key %d is not a canonical point", d+1, k, j+1)
-				}
-				sum.Add(sum, commitment)
-			}
-			sums[j] = append(sums[j], sum)
-		}
-	}
-	committee, err := decrypt.NewCommittee(n.OperatorCount(), sums)
+	committee, err := decrypt.DeriveCommittee(len(n.Dealings), n.Quorum(), func(index int) [][]Point { return n.Dealings[index].Commitments })
 	if err != nil {
-		return nil, newMalformedError("dealings: %w", err)
+		return nil, canonical.NewMalformedError("dealings: %w", err)
 	}
 	return committee, nil
 }

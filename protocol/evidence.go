@@ -3,6 +3,8 @@ package protocol
 import (
 	"errors"
 	"fmt"
+
+	"petrel.example/petrel/internal/platform/canonical"
 )
 
 // ErrInvalidEvidence marks evidence that does not prove what it claims.
@@ -121,7 +123,7 @@ func (e Evidence) GetMaxFileSize() int64 {
 // VerifyRecords checks everything that needs no file. For evidence without
 // Files that is the whole check; package verify checks the rest.
 func (e Evidence) VerifyRecords(verifier Verifier) error {
-	if err := checkVersionRange(e.Version, TranscriptVersion); err != nil {
+	if err := canonical.CheckVersion(e.Version, TranscriptVersion); err != nil {
 		return err
 	}
 	var derived Evidence

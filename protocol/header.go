@@ -1,22 +1,15 @@
 package protocol
 
 import (
-	"errors"
-	"fmt"
 	"slices"
+
+	"petrel.example/petrel/internal/platform/canonical"
 )
 
 // ErrUnsupportedVersion marks a format version that this package cannot read.
-var ErrUnsupportedVersion = errors.New("unsupported format version")
+var ErrUnsupportedVersion = canonical.ErrUnsupportedVersion
 
-func checkVersion(version int) error { return checkVersionRange(version, FormatVersion) }
-
-func checkVersionRange(version, latestVersion int) error {
-	if version < 1 || version > latestVersion {
-		return fmt.Errorf("%w %d, expected %d", ErrUnsupportedVersion, version, latestVersion)
-	}
-	return nil
-}
+func checkVersion(version int) error { return canonical.CheckVersion(version, FormatVersion) }
 
 // Header is the result of a round. It is the same at every honest operator.
 // Configuration.NewHeader builds one.
@@ -33,9 +26,9 @@ type Header struct {
 
 // Hash returns the header hash.
 func (h Header) Hash() Hash {
-	return newEncoder("petrel/v1/header").appendInt(h.Version).append32(h.NetworkID).appendUint64(h.Round).
-		append32(h.Previous).append32(h.Configuration).appendInt(h.InputCount).
-		append32(h.InputRoot).append32(h.OutputRoot).sum()
+	return canonical.NewEncoder("petrel/v1/header").AppendInt(h.Version).Append32(h.NetworkID).AppendUint64(h.Round).
+		Append32(h.Previous).Append32(h.Configuration).AppendInt(h.InputCount).
+		Append32(h.InputRoot).Append32(h.OutputRoot).Sum()
 }
 
 // Statement returns what an operator signs to publish the round.
@@ -65,12 +58,12 @@ func (s SignedHeader) Verify(verifier Verifier) error {
 	}
 	statement := s.Statement()
 	switch {
-	case !isValidRound(s.Round):
-		return newMalformedError("header: round %d is out of range", s.Round)
+	case !IsValidRound(s.Round):
+		return canonical.NewMalformedError("header: round %d is out of range", s.Round)
 	case s.InputCount < 0 || s.InputCount > MaxRowCount:
-		return newMalformedError("header: input count %d, expected 0 to %d", s.InputCount, MaxRowCount)
+		return canonical.NewMalformedError("header: input count %d, expected 0 to %d", s.InputCount, MaxRowCount)
 	case s.HeaderHash != statement.Digest:
-		return newMalformedError("header: header_hash is %s, but the fields hash to %s", s.HeaderHash, statement.Digest)
+		return canonical.NewMalformedError("header: header_hash is %s, but the fields hash to %s", s.HeaderHash, statement.Digest)
 	}
 	return VerifyQuorum(verifier, statement, s.Signatures)
 }

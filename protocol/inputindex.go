@@ -73,5 +73,6 @@ func (x *InputIndex) readLeaf(index int) (InputLeaf, error) {
 		return InputLeaf{}, err
 	}
 	path := append(subtree.Path(index%subtreeSize), x.upper.Path(index/subtreeSize)...)
-	return InputLeaf{index, id, path}, verifyIDPath(id, index, x.file.recordCount, path, x.Root())
+	leaf := InputLeaf{Index: index, SubmissionID: id, Path: path}
+	return leaf, leaf.VerifyPath(x.file.recordCount, x.Root())
 }

@@ -2,8 +2,10 @@ package protocol
 
 import (
 	"context"
+	"crypto/sha256"
 	"slices"
 
+	"petrel.example/petrel/internal/platform/canonical"
 	"petrel.example/petrel/internal/platform/parallel"
 )
 
@@ -97,11 +99,11 @@ func selectReserve(seed Hash, ids []SubmissionID, count int) (reserve []Submissi
 	lowestByBlock := make([][]rankedID, parallel.CountBlocks(len(ids), blockSize))
 	// Neither the context nor the callback can fail.
 	_ = parallel.ForBlocks(context.Background(), len(ids), blockSize, func(_, start, end int) error {
-		prefix := newEncoder("petrel/v1/reserve").append32(seed)
+		prefix := canonical.NewEncoder("petrel/v1/reserve").Append32(seed)
 		var lowest []rankedID
 		var maxRank *Hash // Set once count IDs are known to rank at or below it.
 		for _, id := range ids[start:end] {
-			if rank := prefix.appendID(id).sum(); maxRank == nil || rank.Compare(*maxRank) < 0 {
+			if rank := Hash(sha256.Sum256(id.AppendTo(prefix))); maxRank == nil || rank.Compare(*maxRank) < 0 {
 				lowest = append(lowest, rankedID{rank, id})
 			}
 			if len(lowest) == 2*count {

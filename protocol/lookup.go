@@ -8,13 +8,6 @@ import (
 // ErrInvalidLookup marks a lookup proof that does not prove what it claims.
 var ErrInvalidLookup = errors.New("invalid lookup proof")
 
-// InputLeaf is one input ID with its audit path in a round's input tree.
-type InputLeaf struct {
-	Index        int          `json:"index"`
-	SubmissionID SubmissionID `json:"submission_id"`
-	Path         []Hash       `json:"path"`
-}
-
 // RoundProof proves that an ID is, or is not, an input of one published round.
 type RoundProof struct {
 	Header SignedHeader `json:"header"`
@@ -33,7 +26,7 @@ func (p RoundProof) Verify(verifier Verifier, id SubmissionID) (isIncluded bool,
 	// adjacent. Indexes -1 and InputCount stand for the ends of the list.
 	below, above := -1, p.Header.InputCount
 	for _, leaf := range p.Leaves {
-		if err := verifyIDPath(leaf.SubmissionID, leaf.Index, p.Header.InputCount, leaf.Path, p.Header.InputRoot); err != nil {
+		if err := leaf.VerifyPath(p.Header.InputCount, p.Header.InputRoot); err != nil {
 			return false, err
 		}
 		switch order := leaf.SubmissionID.Compare(id); {

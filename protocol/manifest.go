@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"petrel.example/petrel/internal/crypto/contenthash"
+	"petrel.example/petrel/internal/platform/canonical"
 )
 
 // MaxManifestSize is the size in bytes of the largest manifest.
@@ -52,15 +53,15 @@ func NewManifest(networkID Hash, round uint64, files []ManifestEntry) Manifest {
 
 // Statement returns what the operator signs.
 func (m Manifest) Statement() Statement {
-	e := newEncoder(fmt.Sprintf("petrel/v%d/manifest", m.Version)).appendInt(len(m.Files))
+	e := canonical.NewEncoder(fmt.Sprintf("petrel/v%d/manifest", m.Version)).AppendInt(len(m.Files))
 	for _, file := range m.Files {
-		e = e.appendString(file.Name).appendUint64(uint64(file.Size)).append32(file.Hash)
+		e = e.AppendString(file.Name).AppendUint64(uint64(file.Size)).Append32(file.Hash)
 	}
-	return Statement{Type: TypeManifest, Round: m.Round, Digest: e.sum()}
+	return Statement{Type: TypeManifest, Round: m.Round, Digest: e.Sum()}
 }
 
 // Encode returns the content of ManifestFile.
-func (m Manifest) Encode() []byte { return encodeCanonical(m) }
+func (m Manifest) Encode() []byte { return canonical.EncodeJSON(m) }
 
 // FindFile returns the entry of the file name.
 func (m Manifest) FindFile(name string) (entry ManifestEntry, isFound bool) {
@@ -75,7 +76,7 @@ func (m Manifest) FindFile(name string) (entry ManifestEntry, isFound bool) {
 // Changing any byte of text makes it fail. The names in the result are safe to
 // use as file names and in URLs. The caller checks that Round is the expected one.
 func ParseManifest(network *Network, text []byte) (Manifest, error) {
-	manifest, err := decodeCanonical[Manifest](ManifestFile, text, MaxManifestSize, TranscriptVersion)
+	manifest, err := canonical.DecodeJSON[Manifest](ManifestFile, text, MaxManifestSize, TranscriptVersion)
 	if err != nil {
 		return Manifest{}, err
 	}
@@ -86,17 +87,17 @@ func ParseManifest(network *Network, text []byte) (Manifest, error) {
 }
 
 func (m Manifest) verify(network *Network) error {
-	if !isValidRound(m.Round) {
-		return newMalformedError("%s: round %d is out of range", ManifestFile, m.Round)
+	if !IsValidRound(m.Round) {
+		return canonical.NewMalformedError("%s: round %d is out of range", ManifestFile, m.Round)
 	}
 	for i, file := range m.Files {
 		switch {
 		case !fileNamePattern.MatchString(file.Name) || file.Name == ManifestFile:
-			return newMalformedError("%s: invalid file name %.60q", ManifestFile, file.Name)
+			return canonical.NewMalformedError("%s: invalid file name %.60q", ManifestFile, file.Name)
 		case i > 0 && m.Files[i-1].Name >= file.Name:
-			return newMalformedError("%s: names are not strictly ascending at %s", ManifestFile, file.Name)
+			return canonical.NewMalformedError("%s: names are not strictly ascending at %s", ManifestFile, file.Name)
 		case file.Size < 0 || file.Size > maxFileSize:
-			return newMalformedError("%s: size %d of %s is out of range", ManifestFile, file.Size, file.Name)
+			return canonical.NewMalformedError("%s: size %d of %s is out of range", ManifestFile, file.Size, file.Name)
 		}
 	}
 	if m.NetworkID != network.ID {

@@ -3,19 +3,13 @@ package protocol
 import (
 	"context"
 	"crypto/sha256"
-	"errors"
 	"fmt"
 	"io"
 	"slices"
 
-	"github.com/transparency-dev/merkle/proof"
-	"github.com/transparency-dev/merkle/rfc6962"
-
+	"petrel.example/petrel/internal/platform/canonical"
 	"petrel.example/petrel/internal/platform/parallel"
 )
-
-// ErrInvalidPath marks a Merkle path that does not lead to the expected root.
-var ErrInvalidPath = errors.New("invalid Merkle path")
 
 // subtreeSize is the number of leaves in a unit of parallel hashing. As a power
 // of two, it aligns each unit with a node of the RFC 6962 tree.
@@ -31,7 +25,7 @@ func hashLeaf(leaf []byte) Hash {
 
 // hashChildren returns SHA-256(0x01 || left || right).
 func hashChildren(left, right Hash) Hash {
-	return append(make(encoder, 0, 65), 1).append32(left).append32(right).sum()
+	return append(make(canonical.Encoder, 0, 65), 1).Append32(left).Append32(right).Sum()
 }
 
 // Tree is an RFC 6962 Merkle tree that holds all of its nodes in memory.
@@ -87,22 +81,6 @@ func (t *Tree) Path(index int) []Hash {
 		index /= 2
 	}
 	return path
-}
-
-// verifyIDPath checks that id is leaf index of the tree with leafCount leaves and root.
-func verifyIDPath(id SubmissionID, index, leafCount int, path []Hash, root Hash) error {
-	const maxPathLength = 64
-	if index >= 0 && len(path) <= maxPathLength {
-		nodes := make([][]byte, len(path))
-		for i := range path {
-			nodes[i] = path[i][:]
-		}
-		leafHash := hashLeaf(encoder(nil).appendID(id))
-		if proof.VerifyInclusion(rfc6962.DefaultHasher, uint64(index), uint64(leafCount), leafHash[:], nodes, root[:]) == nil {
-			return nil
-		}
-	}
-	return fmt.Errorf("%w for leaf %d of %d", ErrInvalidPath, index, leafCount)
 }
 
 // recordFile is a sequence of fixed-size records, each one leaf of a tree.
@@ -175,5 +153,5 @@ func ComputeRoot(records []byte, recordSize int) Hash {
 
 // ComputeIDRoot returns the Merkle root of ids: an input root or a batch's root.
 func ComputeIDRoot(ids []SubmissionID) Hash {
-	return computeRoot(len(ids), func(index int) Hash { return hashLeaf(make(encoder, 0, SubmissionIDSize).appendID(ids[index])) })
+	return computeRoot(len(ids), func(index int) Hash { return hashLeaf(ids[index].AppendTo(make([]byte, 0, SubmissionIDSize))) })
 }

@@ -55,16 +55,19 @@ func (m Mix) ListFiles() []ManifestEntry {
 	}
 	last := m.Stages[len(m.Stages)-1].Stage
 	columnSize := int64(last.RowCount) * elgamal.PointSize
-	files := []ManifestEntry{{ListFile, elgamal.ColumnCount * columnSize, last.OutputList}}
+	files := []ManifestEntry{{Name: ListFile, Size: elgamal.ColumnCount * columnSize, Hash: last.OutputList}}
 	for i, proof := range m.Proofs {
-		files = append(files, ManifestEntry{FormatProofFile(i + 1), shuffle.GetProofSize(last.RowCount), proof.Proof})
+		files = append(files, ManifestEntry{Name: FormatProofFile(i + 1), Size: shuffle.GetProofSize(last.RowCount), Hash: proof.Proof})
 		if i+1 < len(m.Proofs) {
 			a, b := FormatProjectionFiles(i + 1)
-			files = append(files, ManifestEntry{a, columnSize, proof.Output.A}, ManifestEntry{b, columnSize, proof.Output.B})
+			files = append(files,
+				ManifestEntry{Name: a, Size: columnSize, Hash: proof.Output.A},
+				ManifestEntry{Name: b, Size: columnSize, Hash: proof.Output.B})
 		}
 	}
 	for i, entry := range m.Slices {
-		files = append(files, ManifestEntry{FormatPlaintextsFile(i + 1), int64(entry.Slice.CountRows()) * decrypt.PlaintextRowSize, entry.Plaintexts})
+		size := int64(entry.Slice.CountRows()) * decrypt.PlaintextRowSize
+		files = append(files, ManifestEntry{Name: FormatPlaintextsFile(i + 1), Size: size, Hash: entry.Plaintexts})
 	}
 	return files
 }

@@ -4,6 +4,8 @@ import (
 	"math"
 	"slices"
 	"time"
+
+	"petrel.example/petrel/internal/platform/canonical"
 )
 
 // Operator is one roster entry. In a public operator.json, Index is 0.
@@ -82,26 +84,26 @@ func (p *NetworkProposal) FindOperator(identityKey PublicKey) (index int, isFoun
 // Addresses only route traffic that the roster's keys authenticate, so a user
 // can edit them in a local copy of the network file.
 func (p *NetworkProposal) RosterHash() Hash {
-	e := newEncoder("petrel/v1/roster").appendUint64(uint64(p.GenesisTime.UnixMilli()))
+	e := canonical.NewEncoder("petrel/v1/roster").AppendUint64(uint64(p.GenesisTime.UnixMilli()))
 	for _, duration := range []time.Duration{p.RoundDuration, p.MaxMessageDelay, p.ReleaseDelay} {
-		e = e.appendUint64(uint64(duration.Milliseconds()))
+		e = e.AppendUint64(uint64(duration.Milliseconds()))
 	}
-	e = e.appendInt(p.MinRoundSize).appendInt(p.MaxRoundSize).appendKeys(p.Issuers).
-		appendBool(p.OpenAdmission).append32(p.Predecessor).appendInt(len(p.Operators))
+	e = appendKeys(e.AppendInt(p.MinRoundSize).AppendInt(p.MaxRoundSize), p.Issuers)
+	e = e.AppendBool(p.OpenAdmission).Append32(p.Predecessor).AppendInt(len(p.Operators))
 	for _, operator := range p.Operators {
-		e = e.appendString(operator.Name).append32(operator.IdentityKey).append32(operator.ShareKey)
+		e = e.AppendString(operator.Name).Append32(operator.IdentityKey).Append32(operator.ShareKey)
 	}
-	return e.sum()
+	return e.Sum()
 }
 
 // Fingerprint returns the hash of the whole proposal, addresses included, which
 // operators compare out of band before key generation.
 func (p *NetworkProposal) Fingerprint() Hash {
-	e := newEncoder("petrel/v1/proposal").append32(p.RosterHash())
+	e := canonical.NewEncoder("petrel/v1/proposal").Append32(p.RosterHash())
 	for _, operator := range p.Operators {
-		e = e.appendString(operator.APIURL).appendString(operator.PeerAddress)
+		e = e.AppendString(operator.APIURL).AppendString(operator.PeerAddress)
 	}
-	return e.sum()
+	return e.Sum()
 }
 
 // Dealing is one dealer's public contribution to the joint key.
@@ -143,16 +145,16 @@ type Network struct {
 
 // ComputeID returns the hash of RosterHash and the result of key generation.
 func (n *Network) ComputeID() Hash {
-	e := newEncoder("petrel/v1/network").append32(n.RosterHash()).append32(n.CeremonyID)
+	e := canonical.NewEncoder("petrel/v1/network").Append32(n.RosterHash()).Append32(n.CeremonyID)
 	for _, dealing := range n.Dealings {
 		for _, commitment := range slices.Concat(dealing.Commitments...) {
-			e = e.append32(commitment)
+			e = e.Append32(commitment)
 		}
 		for _, share := range dealing.EncryptedShares {
-			e = e.appendString(string(share))
+			e = e.AppendString(string(share))
 		}
 	}
-	return e.sum()
+	return e.Sum()
 }
 
 // Statement returns what every operator signs to complete key generation.

@@ -9,6 +9,8 @@ import (
 	"unicode/utf8"
 
 	"filippo.io/edwards25519"
+
+	"petrel.example/petrel/internal/platform/canonical"
 )
 
 // ErrNetworkIDMismatch marks a network file whose content does not hash to its network ID.
@@ -60,23 +62,23 @@ func (p *Parameters) Validate() error {
 		{"release_delay", p.ReleaseDelay, time.Millisecond},
 	} {
 		if limit.value < limit.minimum || limit.value > maxDuration || limit.value%time.Millisecond != 0 {
-			return newMalformedError("parameters: %s %v, expected whole milliseconds from %v to %v", limit.name, limit.value, limit.minimum, maxDuration)
+			return canonical.NewMalformedError("parameters: %s %v, expected whole milliseconds from %v to %v", limit.name, limit.value, limit.minimum, maxDuration)
 		}
 	}
 	switch year := p.GenesisTime.UTC().Year(); {
 	case year < 1970 || year > 9999:
-		return newMalformedError("parameters: genesis_time in year %d, expected 1970 to 9999", year)
+		return canonical.NewMalformedError("parameters: genesis_time in year %d, expected 1970 to 9999", year)
 	case p.MinRoundSize < 1 || p.MinRoundSize > p.MaxRoundSize || p.MaxRoundSize > MaxRoundSizeLimit:
-		return newMalformedError("parameters: min_round_size %d and max_round_size %d, expected 1 <= min_round_size <= max_round_size <= %d",
+		return canonical.NewMalformedError("parameters: min_round_size %d and max_round_size %d, expected 1 <= min_round_size <= max_round_size <= %d",
 			p.MinRoundSize, p.MaxRoundSize, MaxRoundSizeLimit)
 	case len(p.Issuers) == 0 && !p.OpenAdmission:
-		return newMalformedError("parameters: a network without issuers requires open_admission")
+		return canonical.NewMalformedError("parameters: a network without issuers requires open_admission")
 	case len(p.Issuers) > MaxIssuerCount:
-		return newMalformedError("parameters: %d issuers, expected at most %d", len(p.Issuers), MaxIssuerCount)
+		return canonical.NewMalformedError("parameters: %d issuers, expected at most %d", len(p.Issuers), MaxIssuerCount)
 	}
 	for _, issuer := range p.Issuers {
 		if err := ValidateSigningKey(issuer); err != nil {
-			return newMalformedError("parameters: issuer %w", err)
+			return canonical.NewMalformedError("parameters: issuer %w", err)
 		}
 	}
 	return nil
@@ -88,18 +90,18 @@ func (p *NetworkProposal) Validate() error {
 		return err
 	}
 	if len(p.Operators) < MinOperatorCount || len(p.Operators) > MaxOperatorCount {
-		return newMalformedError("roster: %d operators, expected %d to %d", len(p.Operators), MinOperatorCount, MaxOperatorCount)
+		return canonical.NewMalformedError("roster: %d operators, expected %d to %d", len(p.Operators), MinOperatorCount, MaxOperatorCount)
 	}
 	for i, operator := range p.Operators {
 		if operator.Index != i+1 {
-			return newMalformedError("roster: entry %d has index %d", i+1, operator.Index)
+			return canonical.NewMalformedError("roster: entry %d has index %d", i+1, operator.Index)
 		}
 		if err := operator.Validate(); err != nil {
-			return newMalformedError("roster: operator %d: %w", i+1, err)
+			return canonical.NewMalformedError("roster: operator %d: %w", i+1, err)
 		}
 		for _, earlier := range p.Operators[:i] {
 			if field := findSharedField(earlier, operator); field != "" {
-				return newMalformedError("roster: operators %d and %d have the same %s", earlier.Index, operator.Index, field)
+				return canonical.NewMalformedError("roster: operators %d and %d have the same %s", earlier.Index, operator.Index, field)
 			}
 		}
 	}
@@ -121,21 +123,21 @@ func findSharedField(a, b Operator) string {
 
 func (n *Network) validateDealings() error {
 	if len(n.Dealings) != len(n.Operators) {
-		return newMalformedError("network file: %d dealings, expected %d", len(n.Dealings), len(n.Operators))
+		return canonical.NewMalformedError("network file: %d dealings, expected %d", len(n.Dealings), len(n.Operators))
 	}
 	for i, dealing := range n.Dealings {
 		if len(dealing.Commitments) != KeyCount || len(dealing.EncryptedShares) != len(n.Operators) {
-			return newMalformedError("dealing of operator %d: %d polynomials and %d encrypted shares, expected %d and %d",
+			return canonical.NewMalformedError("dealing of operator %d: %d polynomials and %d encrypted shares, expected %d and %d",
 				i+1, len(dealing.Commitments), len(dealing.EncryptedShares), KeyCount, len(n.Operators))
 		}
 		for _, commitments := range dealing.Commitments {
 			if len(commitments) != n.Quorum() {
-				return newMalformedError("dealing of operator %d: %d commitments to a polynomial, expected %d", i+1, len(commitments), n.Quorum())
+				return canonical.NewMalformedError("dealing of operator %d: %d commitments to a polynomial, expected %d", i+1, len(commitments), n.Quorum())
 			}
 		}
 		for _, share := range dealing.EncryptedShares {
 			if len(share) > maxEncryptedShareSize {
-				return newMalformedError("dealing of operator %d: encrypted share of %d bytes", i+1, len(share))
+				return canonical.NewMalformedError("dealing of operator %d: encrypted share of %d bytes", i+1, len(share))
 			}
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"regexp"
 	"time"
 
+	"petrel.example/petrel/internal/platform/canonical"
 	"petrel.example/petrel/internal/platform/textfile"
 )
 
@@ -45,7 +46,7 @@ type networkDocument struct {
 // Encode returns the network file as indented JSON.
 func (n *Network) Encode() []byte {
 	toSeconds := func(duration time.Duration) float64 { return float64(duration.Milliseconds()) / 1000 }
-	// No field has an encoder that can fail.
+	// No field has an canonical.Encoder that can fail.
 	text, _ := json.MarshalIndent(networkDocument{
 		Version:         FormatVersion,
 		NetworkID:       n.ID,
@@ -77,17 +78,17 @@ var genesisTimePattern = regexp.MustCompile(`T\d\d:\d\d:\d\d(\.\d{1,3}0*)?(Z|[+-
 // decodeNetwork parses either kind of file and validates the proposal in it.
 func decodeNetwork(text []byte) (*Network, error) {
 	var document networkDocument
-	if err := decodeVersionedText(text, MaxNetworkFileSize, &document); err != nil {
-		return nil, newMalformedError("network file: %w", err)
+	if err := canonical.DecodeSavedJSON(text, MaxNetworkFileSize, FormatVersion, &document); err != nil {
+		return nil, canonical.NewMalformedError("network file: %w", err)
 	}
 	genesisTime, err := time.Parse(time.RFC3339, document.GenesisTime)
 	if err != nil || !genesisTimePattern.MatchString(document.GenesisTime) {
-		return nil, newMalformedError("network file: genesis_time %.60q, expected an RFC 3339 time in whole milliseconds", document.GenesisTime)
+		return nil, canonical.NewMalformedError("network file: genesis_time %.60q, expected an RFC 3339 time in whole milliseconds", document.GenesisTime)
 	}
 	toDuration := func(name string, seconds float64) time.Duration {
 		milliseconds := math.Round(seconds * 1000)
 		if milliseconds/1000 != seconds || math.Abs(seconds) > maxDuration.Seconds() {
-			err = newMalformedError("network file: %s %v, expected whole milliseconds up to %v", name, seconds, maxDuration)
+			err = canonical.NewMalformedError("network file: %s %v, expected whole milliseconds up to %v", name, seconds, maxDuration)
 		}
 		return time.Duration(milliseconds) * time.Millisecond
 	}
@@ -111,7 +112,7 @@ func decodeNetwork(text []byte) (*Network, error) {
 		return nil, err
 	}
 	if document.PayloadSize != PayloadSize || document.Threshold != network.Quorum() {
-		return nil, newMalformedError("network file: payload_size %d and threshold %d, expected %d and %d",
+		return nil, canonical.NewMalformedError("network file: payload_size %d and threshold %d, expected %d and %d",
 			document.PayloadSize, document.Threshold, PayloadSize, network.Quorum())
 	}
 	return network, nil

@@ -1,5 +1,7 @@
 package protocol
 
+import "petrel.example/petrel/internal/platform/canonical"
+
 // Receipt proves that a quorum holds a submission, so that it is published in
 // round Round or Round+1 (P1).
 type Receipt struct {
@@ -15,7 +17,7 @@ type Receipt struct {
 // NewReceipt returns the receipt of id, which is leaf index of tree, the tree of
 // batch. The receipt shares the slice acks.
 func NewReceipt(id SubmissionID, batch BatchHeader, tree *Tree, index int, acks []Signature) Receipt {
-	return Receipt{FormatVersion, id, id.Label, batch, index, tree.Path(index), acks}
+	return Receipt{Version: FormatVersion, SubmissionID: id, Round: id.Label, Batch: batch, Index: index, Path: tree.Path(index), Signatures: acks}
 }
 
 // Verify checks the path and the acks. The caller checks that SubmissionID is
@@ -25,12 +27,12 @@ func (r Receipt) Verify(verifier Verifier) error {
 		return err
 	}
 	if r.Round != r.SubmissionID.Label || r.Round != r.Batch.Label {
-		return newMalformedError("receipt: round %d, submission label %d and batch label %d differ", r.Round, r.SubmissionID.Label, r.Batch.Label)
+		return canonical.NewMalformedError("receipt: round %d, submission label %d and batch label %d differ", r.Round, r.SubmissionID.Label, r.Batch.Label)
 	}
 	if err := r.Batch.Validate(verifier.OperatorCount()); err != nil {
 		return err
 	}
-	if err := verifyIDPath(r.SubmissionID, r.Index, r.Batch.Count, r.Path, r.Batch.Root); err != nil {
+	if err := (InputLeaf{r.Index, r.SubmissionID, r.Path}).VerifyPath(r.Batch.Count, r.Batch.Root); err != nil {
 		return err
 	}
 	return VerifyQuorum(verifier, r.Batch.AckStatement(), r.Signatures)

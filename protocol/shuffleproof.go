@@ -1,6 +1,10 @@
 package protocol
 
-import "errors"
+import (
+	"errors"
+
+	"petrel.example/petrel/internal/platform/canonical"
+)
 
 // Errors of CheckProofLinks.
 var (
@@ -29,15 +33,15 @@ type ShuffleProof struct {
 
 // Statement returns what the operator signs.
 func (p ShuffleProof) Statement() Statement {
-	digest := newEncoder("petrel/v2/shuffle-record").appendUint64(p.Round).append32(p.Chain).appendInt(p.Position).appendInt(p.Operator).
-		append32(p.Input.A).append32(p.Input.B).append32(p.Output.A).append32(p.Output.B).append32(p.Proof).sum()
+	digest := canonical.NewEncoder("petrel/v2/shuffle-record").AppendUint64(p.Round).Append32(p.Chain).AppendInt(p.Position).AppendInt(p.Operator).
+		Append32(p.Input.A).Append32(p.Input.B).Append32(p.Output.A).Append32(p.Output.B).Append32(p.Proof).Sum()
 	return Statement{Type: TypeShuffleProof, Round: p.Round, Slot: uint64(p.Position), Digest: digest}
 }
 
 // Verify checks the record's fields and signature. It does not check the proof.
 func (p ShuffleProof) Verify(verifier Verifier) error {
 	if p.Position < 1 || p.Position > verifier.OperatorCount() {
-		return newMalformedError("proof record: position %d, expected 1 to %d", p.Position, verifier.OperatorCount())
+		return canonical.NewMalformedError("proof record: position %d, expected 1 to %d", p.Position, verifier.OperatorCount())
 	}
 	return verifyAuthor(verifier, p.Operator, p.Statement(), p.Signature)
 }
@@ -58,7 +62,7 @@ func (p ShuffleProof) IsForChain(stages []Stage) bool {
 // stages must have passed CheckChain. The caller checks each signature and proof.
 func CheckProofLinks(stages []Stage, proofs []ShuffleProof) error {
 	if len(proofs) != len(stages) {
-		return newMalformedError("chain: %d proof records for %d stages", len(proofs), len(stages))
+		return canonical.NewMalformedError("chain: %d proof records for %d stages", len(proofs), len(stages))
 	}
 	for i, proof := range proofs {
 		if proof.Position != i+1 || !proof.IsForChain(stages) {

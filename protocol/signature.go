@@ -9,6 +9,8 @@ import (
 	"sync"
 
 	"github.com/hdevalence/ed25519consensus"
+
+	"petrel.example/petrel/internal/platform/canonical"
 )
 
 // Errors of signature checks.
@@ -20,21 +22,16 @@ var (
 )
 
 // ErrMalformed marks a value that breaks a rule of its format.
-var ErrMalformed = errors.New("malformed")
-
-// newMalformedError returns an ErrMalformed whose message continues with format.
-func newMalformedError(format string, arguments ...any) error {
-	return fmt.Errorf("%w %w", ErrMalformed, fmt.Errorf(format, arguments...))
-}
+var ErrMalformed = canonical.ErrMalformed
 
 // ComputeQuorum returns the size of a majority of operatorCount operators. It
 // is also the decryption threshold and the minimum number of shuffles.
 func ComputeQuorum(operatorCount int) int { return operatorCount/2 + 1 }
 
-// encodeMessage returns the bytes that operator signs for s.
-func (s Statement) encodeMessage(networkID Hash, operator int) []byte {
-	return newEncoder("petrel/v1/statement").append32(networkID).appendInt(operator).
-		appendInt(int(s.Type)).appendUint64(s.Round).appendUint64(s.Slot).append32(s.Digest)
+// EncodeMessage returns the bytes that operator signs for s.
+func (s Statement) EncodeMessage(networkID Hash, operator int) []byte {
+	return canonical.NewEncoder("petrel/v1/statement").Append32(networkID).AppendInt(operator).
+		AppendInt(int(s.Type)).AppendUint64(s.Round).AppendUint64(s.Slot).Append32(s.Digest)
 }
 
 // Verify implements Verifier with Ed25519 under the rules of ZIP-215.
@@ -43,7 +40,7 @@ func (n *Network) Verify(statement Statement, signature Signature) error {
 		return fmt.Errorf("%w: index %d", ErrUnknownOperator, signature.Operator)
 	}
 	key := n.Operators[signature.Operator-1].IdentityKey
-	if !ed25519consensus.Verify(key[:], statement.encodeMessage(n.ID, signature.Operator), signature.Bytes[:]) {
+	if !ed25519consensus.Verify(key[:], statement.EncodeMessage(n.ID, signature.Operator), signature.Bytes[:]) {
 		return fmt.Errorf("%w of operator %d", ErrInvalidSignature, signature.Operator)
 	}
 	return nil
@@ -72,8 +69,8 @@ func (k *Keys) Operator() int { return k.operator }
 
 // Sign implements Signer.
 func (k *Keys) Sign(statement Statement) Signature {
-	message := statement.encodeMessage(k.networkID, k.operator)
-	return Signature{k.operator, SignatureBytes(ed25519.Sign(k.identityKey, message))}
+	message := statement.EncodeMessage(k.networkID, k.operator)
+	return Signature{Operator: k.operator, Bytes: SignatureBytes(ed25519.Sign(k.identityKey, message))}
 }
 
 // SortSignatures sorts signatures by operator, in place.
@@ -81,24 +78,21 @@ func SortSignatures(signatures []Signature) {
 	slices.SortFunc(signatures, func(a, b Signature) int { return cmp.Compare(a.Operator, b.Operator) })
 }
 
-// operatorSet is a set of roster indexes.
-type operatorSet uint64
-
-// addOperator inserts operator. It fails for an outsider or a repeated index.
-func (s *operatorSet) addOperator(verifier Verifier, operator int) error {
-	if operator < 1 || operator > verifier.OperatorCount() {
-		return fmt.Errorf("%w: index %d", ErrUnknownOperator, operator)
+// CheckSigners checks that signatures names a quorum or more of distinct operators
+// of a roster of operatorCount. It verifies none of them.
+func CheckSigners(operatorCount int, signatures []Signature) error {
+	if quorum := ComputeQuorum(operatorCount); len(signatures) < quorum {
+		return fmt.Errorf("%w: %d, expected at least %d", ErrNoQuorum, len(signatures), quorum)
 	}
-	if *s&(1<<operator) != 0 {
-		return fmt.Errorf("%w: operator %d", ErrRepeatedSigner, operator)
-	}
-	*s |= 1 << operator
-	return nil
-}
-
-func checkSignerCount(verifier Verifier, signerCount int) error {
-	if quorum := ComputeQuorum(verifier.OperatorCount()); signerCount < quorum {
-		return fmt.Errorf("%w: %d, expected at least %d", ErrNoQuorum, signerCount, quorum)
+	var signerMask uint64
+	for _, signature := range signatures {
+		if signature.Operator < 1 || signature.Operator > operatorCount {
+			return fmt.Errorf("%w: index %d", ErrUnknownOperator, signature.Operator)
+		}
+		if signerMask&(1<<signature.Operator) != 0 {
+			return fmt.Errorf("%w: operator %d", ErrRepeatedSigner, signature.Operator)
+		}
+		signerMask |= 1 << signature.Operator
 	}
 	return nil
 }
@@ -106,14 +100,10 @@ func checkSignerCount(verifier Verifier, signerCount int) error {
 // VerifyQuorum checks that signatures, in any order, are by a quorum or more of
 // distinct operators and that every one of them is valid for statement.
 func VerifyQuorum(verifier Verifier, statement Statement, signatures []Signature) error {
-	if err := checkSignerCount(verifier, len(signatures)); err != nil {
+	if err := CheckSigners(verifier.OperatorCount(), signatures); err != nil {
 		return err
 	}
-	var signers operatorSet
 	for _, signature := range signatures {
-		if err := signers.addOperator(verifier, signature.Operator); err != nil {
-			return err
-		}
 		if err := verifier.Verify(statement, signature); err != nil {
 			return err
 		}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"petrel.example/petrel/internal/crypto/decrypt"
+	"petrel.example/petrel/internal/platform/canonical"
 )
 
 // Slice is the range [Start, End) of the rows of a chain's last list.
@@ -19,7 +20,7 @@ func (s Slice) CountRows() int { return s.End - s.Start }
 // Validate checks that s is a non-empty range of a list of rowCount rows.
 func (s Slice) Validate(rowCount int) error {
 	if s.Start < 0 || s.End <= s.Start || s.End > rowCount {
-		return newMalformedError("slice: [%d, %d) is not a non-empty range of %d rows", s.Start, s.End, rowCount)
+		return canonical.NewMalformedError("slice: [%d, %d) is not a non-empty range of %d rows", s.Start, s.End, rowCount)
 	}
 	return nil
 }
@@ -48,8 +49,8 @@ type Share struct {
 
 // Statement returns what the operator signs.
 func (s Share) Statement() Statement {
-	digest := newEncoder("petrel/v2/share-record").appendUint64(s.Round).append32(s.Chain).appendInt(s.Slice.Start).appendInt(s.Slice.End).
-		appendInt(s.Operator).append32(s.File).sum()
+	digest := canonical.NewEncoder("petrel/v2/share-record").AppendUint64(s.Round).Append32(s.Chain).AppendInt(s.Slice.Start).AppendInt(s.Slice.End).
+		AppendInt(s.Operator).Append32(s.File).Sum()
 	return Statement{Type: TypeSliceShare, Round: s.Round, Digest: digest}
 }
 
@@ -78,8 +79,8 @@ type CheckShare struct {
 
 // Statement returns what the operator signs.
 func (s CheckShare) Statement() Statement {
-	digest := newEncoder("petrel/v2/check-share-record").appendUint64(s.Round).append32(s.Chain).appendInt(s.Slice.Start).appendInt(s.Slice.End).
-		append32(s.Plaintexts).appendInt(s.Operator).appendString(string(s.Data)).sum()
+	digest := canonical.NewEncoder("petrel/v2/check-share-record").AppendUint64(s.Round).Append32(s.Chain).AppendInt(s.Slice.Start).AppendInt(s.Slice.End).
+		Append32(s.Plaintexts).AppendInt(s.Operator).AppendString(string(s.Data)).Sum()
 	return Statement{Type: TypeCheckShare, Round: s.Round, Digest: digest}
 }
 
@@ -89,7 +90,7 @@ func (s CheckShare) Verify(verifier Verifier) error {
 		return err
 	}
 	if len(s.Data) != decrypt.CheckShareSize {
-		return newMalformedError("check share: data has %d bytes, expected %d", len(s.Data), decrypt.CheckShareSize)
+		return canonical.NewMalformedError("check share: data has %d bytes, expected %d", len(s.Data), decrypt.CheckShareSize)
 	}
 	return verifyAuthor(verifier, s.Operator, s.Statement(), s.Signature)
 }

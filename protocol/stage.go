@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+
+	"petrel.example/petrel/internal/platform/canonical"
 )
 
 // Errors of the chain checks.
@@ -29,8 +31,8 @@ type Stage struct {
 // ID returns the hash of the stage, which through Parent covers all earlier
 // stages. The ID of a chain is that of its last stage.
 func (s Stage) ID() Hash {
-	return newEncoder("petrel/v2/stage").appendUint64(s.Round).append32(s.InputRoot).appendInt(s.RowCount).appendUint64(s.Epoch).
-		appendInt(s.Position).appendInt(s.Operator).append32(s.Parent).append32(s.InputList).append32(s.OutputList).sum()
+	return canonical.NewEncoder("petrel/v2/stage").AppendUint64(s.Round).Append32(s.InputRoot).AppendInt(s.RowCount).AppendUint64(s.Epoch).
+		AppendInt(s.Position).AppendInt(s.Operator).Append32(s.Parent).Append32(s.InputList).Append32(s.OutputList).Sum()
 }
 
 // Statement returns what the operator signs once its output list is complete.
@@ -42,15 +44,15 @@ func (s Stage) Statement() Statement {
 func (s Stage) Validate(operatorCount int) error {
 	switch {
 	case s.RowCount < 1 || s.RowCount > MaxRowCount:
-		return newMalformedError("stage: row count %d, expected 1 to %d", s.RowCount, MaxRowCount)
+		return canonical.NewMalformedError("stage: row count %d, expected 1 to %d", s.RowCount, MaxRowCount)
 	case s.Epoch > MaxRound:
-		return newMalformedError("stage: epoch %d, expected at most %d", s.Epoch, uint64(MaxRound))
+		return canonical.NewMalformedError("stage: epoch %d, expected at most %d", s.Epoch, uint64(MaxRound))
 	case s.Position < 1 || s.Position > operatorCount:
-		return newMalformedError("stage: position %d, expected 1 to %d", s.Position, operatorCount)
+		return canonical.NewMalformedError("stage: position %d, expected 1 to %d", s.Position, operatorCount)
 	case s.Operator < 1 || s.Operator > operatorCount:
-		return newMalformedError("stage: operator %d, expected 1 to %d", s.Operator, operatorCount)
+		return canonical.NewMalformedError("stage: operator %d, expected 1 to %d", s.Operator, operatorCount)
 	case (s.Position == 1) != s.Parent.IsZero():
-		return newMalformedError("stage: position %d with parent %s", s.Position, s.Parent)
+		return canonical.NewMalformedError("stage: position %d with parent %s", s.Position, s.Parent)
 	}
 	return nil
 }

@@ -10,6 +10,7 @@ import (
 
 	"petrel.example/petrel/internal/crypto/batchsig"
 	"petrel.example/petrel/internal/crypto/elgamal"
+	"petrel.example/petrel/internal/platform/canonical"
 	"petrel.example/petrel/internal/platform/parallel"
 )
 
@@ -88,7 +89,7 @@ func (s *Submission) checkFormat() error {
 	if err := checkVersion(int(s[0])); err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalidSubmission, err)
 	}
-	if !isValidRound(s.Label()) {
+	if !IsValidRound(s.Label()) {
 		return fmt.Errorf("%w: label %d is out of range", ErrInvalidSubmission, s.Label())
 	}
 	return nil
@@ -102,8 +103,8 @@ func (s *Submission) Ciphertext() []byte { return s[ciphertextOffset:proofOffset
 
 // ID returns the submission's ID in the network networkID. It checks nothing.
 func (s *Submission) ID(networkID Hash) SubmissionID {
-	e := make(encoder, 0, 2*CiphertextSize).appendString("petrel/v1/submission-id").append32(networkID)
-	return SubmissionID{s.Label(), append(e, s[labelOffset:proofOffset]...).sum()}
+	e := make(canonical.Encoder, 0, 2*CiphertextSize).AppendString("petrel/v1/submission-id").Append32(networkID)
+	return SubmissionID{s.Label(), append(e, s[labelOffset:proofOffset]...).Sum()}
 }
 
 // IsSigned reports whether the issuer fields are filled in.
@@ -122,11 +123,11 @@ func (s *Submission) Authorize(networkID Hash, issuerKey ed25519.PrivateKey) {
 
 // encodeAuthorization returns the message that the issuer signs.
 func (s *Submission) encodeAuthorization(networkID Hash) []byte {
-	return newEncoder("petrel/v1/authorization").append32(networkID).appendID(s.ID(networkID))
+	return s.ID(networkID).AppendTo(canonical.NewEncoder("petrel/v1/authorization").Append32(networkID))
 }
 
 func computeIssuerID(issuer PublicKey) [issuerIDSize]byte {
-	hash := newEncoder("petrel/v1/issuer-id").append32(issuer).sum()
+	hash := canonical.NewEncoder("petrel/v1/issuer-id").Append32(issuer).Sum()
 	return [issuerIDSize]byte(hash[:])
 }
 

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+
+	"petrel.example/petrel/internal/platform/canonical"
 )
 
 // SubmissionIDSize is the size in bytes of an encoded SubmissionID.
@@ -22,17 +24,18 @@ type SubmissionID struct {
 func ParseSubmissionID(text string) (SubmissionID, error) {
 	labelText, hashText, hasSeparator := strings.Cut(strings.TrimSpace(text), "-")
 	label, err := strconv.ParseUint(labelText, 10, 64)
-	if !hasSeparator || err != nil || !isValidRound(label) {
-		return SubmissionID{}, newMalformedError("submission ID %.90q: expected LABEL-HEX with a round number from 1 as LABEL", text)
+	if !hasSeparator || err != nil || !IsValidRound(label) {
+		return SubmissionID{}, canonical.NewMalformedError("submission ID %.90q: expected LABEL-HEX with a round number from 1 as LABEL", text)
 	}
 	id := SubmissionID{Label: label}
 	if err := id.Hash.UnmarshalText([]byte(hashText)); err != nil {
-		return SubmissionID{}, newMalformedError("submission ID %.90q: %w", text, err)
+		return SubmissionID{}, canonical.NewMalformedError("submission ID %.90q: %w", text, err)
 	}
 	return id, nil
 }
 
-func isValidRound(round uint64) bool { return round >= 1 && round <= MaxRound }
+// IsValidRound reports whether round can be a round number or a label.
+func IsValidRound(round uint64) bool { return round >= 1 && round <= MaxRound }
 
 // Compare orders IDs by label and then by hash, which is the bytewise order of their encodings.
 func (id SubmissionID) Compare(other SubmissionID) int {
@@ -56,17 +59,20 @@ func (id *SubmissionID) UnmarshalText(text []byte) (err error) {
 	return err
 }
 
-func (e encoder) appendID(id SubmissionID) encoder { return e.appendUint64(id.Label).append32(id.Hash) }
+// AppendTo appends the SubmissionIDSize bytes of id, which are its Merkle leaf.
+func (id SubmissionID) AppendTo(destination []byte) []byte {
+	return canonical.Encoder(destination).AppendUint64(id.Label).Append32(id.Hash)
+}
 
 func decodeID(encoded []byte) SubmissionID {
-	return SubmissionID{binary.BigEndian.Uint64(encoded), Hash(encoded[8:SubmissionIDSize])}
+	return SubmissionID{Label: binary.BigEndian.Uint64(encoded), Hash: Hash(encoded[8:SubmissionIDSize])}
 }
 
 // EncodeIDs concatenates the encodings of ids, as in a transcript's input ID files.
 func EncodeIDs(ids []SubmissionID) []byte {
-	e := make(encoder, 0, len(ids)*SubmissionIDSize)
+	e := make(canonical.Encoder, 0, len(ids)*SubmissionIDSize)
 	for _, id := range ids {
-		e = e.appendID(id)
+		e = id.AppendTo(e)
 	}
 	return e
 }
@@ -74,7 +80,7 @@ func EncodeIDs(ids []SubmissionID) []byte {
 // DecodeIDs is the inverse of EncodeIDs.
 func DecodeIDs(encoded []byte) ([]SubmissionID, error) {
 	if len(encoded)%SubmissionIDSize != 0 {
-		return nil, newMalformedError("ID list: %d bytes, expected a multiple of %d", len(encoded), SubmissionIDSize)
+		return nil, canonical.NewMalformedError("ID list: %d bytes, expected a multiple of %d", len(encoded), SubmissionIDSize)
 	}
 	ids := make([]SubmissionID, 0, len(encoded)/SubmissionIDSize)
 	for record := range slices.Chunk(encoded, SubmissionIDSize) {

@@ -8,6 +8,8 @@ import (
 	"io"
 	"math"
 	"slices"
+
+	"petrel.example/petrel/internal/platform/canonical"
 )
 
 // The files of every transcript, also that of an empty round.
@@ -47,11 +49,11 @@ func FormatProofFileV1(position int) string { return fmt.Sprintf("shuffle-%d-pro
 func FormatShareFileV1(operator int) string { return fmt.Sprintf("share-%d.bin", operator) }
 
 // Encode returns the content of HeaderFile.
-func (s SignedHeader) Encode() []byte { return encodeCanonical(s) }
+func (s SignedHeader) Encode() []byte { return canonical.EncodeJSON(s) }
 
 // ParseSignedHeader parses the content of HeaderFile. The caller verifies the result.
 func ParseSignedHeader(text []byte) (SignedHeader, error) {
-	return decodeCanonical[SignedHeader](HeaderFile, text, MaxHeaderFileSize, FormatVersion)
+	return canonical.DecodeJSON[SignedHeader](HeaderFile, text, MaxHeaderFileSize, FormatVersion)
 }
 
 // TranscriptRecords are the signed records from which a round's header follows.
@@ -76,11 +78,11 @@ func (c *Configuration) NewTranscriptRecords(previousHeader *SignedHeader, previ
 }
 
 // Encode returns the content of RecordsFile.
-func (r TranscriptRecords) Encode() []byte { return encodeCanonical(r) }
+func (r TranscriptRecords) Encode() []byte { return canonical.EncodeJSON(r) }
 
 // ParseTranscriptRecords parses the content of RecordsFile. The caller verifies the result.
 func ParseTranscriptRecords(text []byte) (TranscriptRecords, error) {
-	return decodeCanonical[TranscriptRecords](RecordsFile, text, MaxRecordsFileSize, TranscriptVersion)
+	return canonical.DecodeJSON[TranscriptRecords](RecordsFile, text, MaxRecordsFileSize, TranscriptVersion)
 }
 
 // batchHeaderSize is the size in bytes of an encoded BatchHeader.
@@ -89,11 +91,11 @@ const batchHeaderSize = 5*8 + 3*32
 // AppendBatchRecord appends one entry of BatchesFile to destination: header and
 // the IDs of its submissions in body order.
 func AppendBatchRecord(destination []byte, header BatchHeader, ids []SubmissionID) []byte {
-	e := encoder(destination).appendBatchHeader(header)
+	destination = header.AppendTo(destination)
 	for _, id := range ids {
-		e = e.appendID(id)
+		destination = id.AppendTo(destination)
 	}
-	return e
+	return destination
 }
 
 // ReadBatchRecord reads the next entry of BatchesFile, validates its header for
@@ -102,7 +104,7 @@ func AppendBatchRecord(destination []byte, header BatchHeader, ids []SubmissionI
 func ReadBatchRecord(source io.Reader, operatorCount int) (BatchHeader, []SubmissionID, error) {
 	var encoded [batchHeaderSize]byte
 	if _, err := io.ReadFull(source, encoded[:]); errors.Is(err, io.ErrUnexpectedEOF) {
-		return BatchHeader{}, nil, newMalformedError("batch record: truncated header")
+		return BatchHeader{}, nil, canonical.NewMalformedError("batch record: truncated header")
 	} else if err != nil {
 		return BatchHeader{}, nil, err
 	}
@@ -121,7 +123,7 @@ func ReadBatchRecord(source io.Reader, operatorCount int) (BatchHeader, []Submis
 	}
 	encodedIDs := make([]byte, header.Count*SubmissionIDSize)
 	if _, err := io.ReadFull(source, encodedIDs); errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
-		return BatchHeader{}, nil, newMalformedError("batch record: fewer than %d IDs", header.Count)
+		return BatchHeader{}, nil, canonical.NewMalformedError("batch record: fewer than %d IDs", header.Count)
 	} else if err != nil {
 		return BatchHeader{}, nil, err
 	}

@@ -1,4 +1,4 @@
-package protocol
+package canonical
 
 import (
 	"bytes"
@@ -22,41 +22,41 @@ func decodeVersioned(text []byte, latestVersion int, target any) error {
 		Version int `json:"version"`
 	}
 	if json.Unmarshal(text, &prefix) == nil {
-		if err := checkVersionRange(prefix.Version, latestVersion); err != nil {
+		if err := CheckVersion(prefix.Version, latestVersion); err != nil {
 			return err
 		}
 	}
 	return textfile.DecodeJSON(text, target)
 }
 
-// decodeVersionedText is decodeVersioned for a file that a person may have saved.
-func decodeVersionedText(text []byte, maxSize int, target any) error {
+// DecodeSavedJSON parses a versioned JSON object from a file that a person may have saved.
+func DecodeSavedJSON(text []byte, maxSize, latestVersion int, target any) error {
 	text, err := textfile.ReadAll(bytes.NewReader(text), maxSize)
 	if err != nil {
 		return err
 	}
-	return decodeVersioned(text, FormatVersion, target)
+	return decodeVersioned(text, latestVersion, target)
 }
 
-// encodeCanonical returns the only accepted text of a transcript's JSON file.
-func encodeCanonical(value any) []byte {
+// EncodeJSON returns the only accepted text of a transcript's JSON file.
+func EncodeJSON(value any) []byte {
 	// No type in this package has an encoder that can fail.
 	text, _ := json.Marshal(value)
 	return append(text, '\n')
 }
 
-// decodeCanonical is the inverse of encodeCanonical. It refuses every other text.
-func decodeCanonical[T any](name string, text []byte, maxSize, latestVersion int) (T, error) {
+// DecodeJSON is the inverse of EncodeJSON. It refuses every other text.
+func DecodeJSON[T any](name string, text []byte, maxSize, latestVersion int) (T, error) {
 	var value T
 	if len(text) > maxSize {
-		return value, newMalformedError("%s: %d bytes, expected at most %d", name, len(text), maxSize)
+		return value, NewMalformedError("%s: %d bytes, expected at most %d", name, len(text), maxSize)
 	}
 	err := decodeVersioned(text, latestVersion, &value)
-	if err == nil && !bytes.Equal(text, encodeCanonical(value)) {
+	if err == nil && !bytes.Equal(text, EncodeJSON(value)) {
 		err = errors.New("the JSON text is not canonical")
 	}
 	if err != nil {
-		return *new(T), newMalformedError("%s: %w", name, err)
+		return *new(T), NewMalformedError("%s: %w", name, err)
 	}
 	return value, nil
 }
