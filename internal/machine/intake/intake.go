@@ -90,8 +90,8 @@ func (m *Machine) storeBatch(verified BatchVerified) {
 	if label.batches[tip.Hash] != nil {
 		return
 	}
-	account, hasRoom := m.chooseStorageAccount(label, header, label.fetches[tip.Hash])
-	if !hasRoom {
+	account, hasCapacity := m.chooseStorageAccount(label, header, label.fetches[tip.Hash])
+	if !hasCapacity {
 		return
 	}
 	if other := label.slots[getLaneSlot(header)]; other != nil && !label.forkedSources.Contains(header.Source) {
@@ -111,7 +111,7 @@ func (m *Machine) storeBatch(verified BatchVerified) {
 	stored := &batch{headerRecord: headerRecord{Batch: verified.Batch, StorageAccount: account}, tip: tip}
 	for _, held := range label.insertBatch(stored) {
 		isParentAckable := held.parent == nil || held.parent.Endorser == m.env.Self
-		if !isParentAckable || !m.endorseBatch(label, held, m.env.Self) {
+		if !isParentAckable || m.isFlooding(tip.Label, header.Source) || !m.endorseBatch(label, held, m.env.Self) {
 			continue
 		}
 		if held != stored {

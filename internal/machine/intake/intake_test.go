@@ -253,7 +253,7 @@ func TestFloodingSourceIsRefusedAlone(t *testing.T) {
 }
 
 func TestQuotaNeverBlocksCertifiedValue(t *testing.T) {
-	const batchCount = 10*(testOperatorCount+1) + 1 // One more than the source's and one peer's quota.
+	const batchCount = 10*(testOperatorCount+2) + 1 // One more than the source's two accounts and one peer's hold.
 	c := newCluster(t)
 	lane := NewLane(1, 1, 1)
 	var batches []protocol.SignedBatchHeader
@@ -266,7 +266,8 @@ func TestQuotaNeverBlocksCertifiedValue(t *testing.T) {
 			c.pushBatch(signed, 2)
 		}
 	}
-	c.nodes[2].Fetch(1, tips)
+	c.nodes[2].Seal(1)
+	c.nodes[2].Fetch(3, tips)
 	pushAll()
 	if c.nodes[2].AreHeld(tips) {
 		t.Fatal("one peer exceeded its storage quota")

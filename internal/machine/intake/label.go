@@ -59,7 +59,8 @@ type labelState struct {
 	// unacked lists the ackable batches whose first ack waits for the minimum.
 	unacked []*batch
 
-	storedCounts   map[quotaKey]int
+	storedUsage    map[quotaKey]usage
+	sourceUsage    map[int]usage // The sum over all accounts.
 	endorsedCounts map[quotaKey]endorsedCount
 	// isExceeded marks the peers that gossiped more of a source than an honest one acks.
 	isExceeded map[quotaKey]bool
@@ -83,7 +84,8 @@ func newLabelState() *labelState {
 		endorsedTips:   tipSet{},
 		ackableTips:    tipSet{},
 		minimum:        newMinimumState(),
-		storedCounts:   map[quotaKey]int{},
+		storedUsage:    map[quotaKey]usage{},
+		sourceUsage:    map[int]usage{},
 		endorsedCounts: map[quotaKey]endorsedCount{},
 		isExceeded:     map[quotaKey]bool{},
 		fetches:        map[protocol.Hash]*fetch{},
@@ -101,7 +103,8 @@ func (l *labelState) insertBatch(inserted *batch) (held []*batch) {
 	inserted.searchFrom = header.Parent
 	l.batches[inserted.tip.Hash] = inserted
 	l.slots[getLaneSlot(header)] = inserted
-	l.storedCounts[quotaKey{inserted.StorageAccount, header.Source}] += header.Count
+	key := quotaKey{inserted.StorageAccount, header.Source}
+	l.storedUsage[key], l.sourceUsage[header.Source] = l.storedUsage[key].addBatch(header), l.sourceUsage[header.Source].addBatch(header)
 	l.storedTips.extend(inserted)
 	if len(l.orphans[inserted.tip.Hash]) > 0 {
 		delete(l.storedTips, inserted.tip)

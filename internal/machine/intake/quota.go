@@ -7,18 +7,21 @@ import (
 )
 
 // Quotas bound what a flooding source costs, and each applies to one source and
-// label, so that no other source is refused. With C = max_round_size and n operators:
+// label, so that no other source is refused. One quota is what an honest source can
+// create: max_round_size submissions in Window.GetMaxBatchCount batches. With n operators:
 //
-//   - An operator acks at most C submissions and getMaxTipCount tips of a source.
-//     It endorses these batches itself, and gossips their tips.
-//   - P1 requires that a batch which one honest operator acks enters every honest
+//   - An operator acks one quota and getMaxTipCount tips of a source. It endorses
+//     these batches itself, and gossips their tips.
+//   - A receipt may have a single honest ack, so that batch must enter every honest
 //     seal, even where the source has filled the quota with other batches. So each
-//     peer's gossip stores and endorses up to the same amount again, and nothing
-//     else counts against that. A seal lists the endorsed batches: at most n×C
-//     submissions of a source.
-//   - A leader or voter must be able to hold any honest seal. So each peer may have
-//     n×C submissions of a source fetched, beyond the C that are stored unasked.
+//     peer's gossip stores and endorses one more quota, and nothing else counts against
+//     that. A seal lists the endorsed batches: at most n quotas of a source.
+//   - A leader or voter must be able to hold any honest seal. So from a round's cutoff to
+//     its publication, each peer may have n quotas of a source fetched.
 //   - The batches of a certified or decided value are always stored.
+//   - A source of which more than one quota is stored has proved that it is flooding.
+//     It gets no more acks, and loses its accounts, on which no receipt depends. So four
+//     operators cannot each both sign a flood and vouch for the floods of the others.
 
 // sourceAccount is the storage account of the batches that are stored unasked.
 const sourceAccount = 0
@@ -35,9 +38,26 @@ type quotaKey struct {
 	source  int
 }
 
+// usage is an amount of batches.
+type usage struct{ submissionCount, batchCount int }
+
+func (u usage) addBatch(header protocol.BatchHeader) usage {
+	return usage{u.submissionCount + header.Count, u.batchCount + 1}
+}
+
 type endorsedCount struct {
-	submissionCount int
-	tipCount        int
+	usage
+	tipCount int
+}
+
+// fitsQuotas reports whether used is at most quotaCount quotas of label.
+func (m *Machine) fitsQuotas(label uint64, used usage, quotaCount int) bool {
+	return used.submissionCount <= quotaCount*m.env.Configuration.Settings(label).MaxRoundSize &&
+		used.batchCount <= quotaCount*m.getWindow().GetMaxBatchCount(label)
+}
+
+func (m *Machine) isFlooding(label uint64, source int) bool {
+	return !m.fitsQuotas(label, m.labels[label].sourceUsage[source], 1)
 }
 
 // getMaxTipCount returns the tip quota of one endorser, source and label. All
@@ -47,34 +67,49 @@ func (m *Machine) getMaxTipCount() int {
 	return min(maxTipsPerSource, protocol.MaxSealTips/(2*operatorCount*operatorCount))
 }
 
-// chooseStorageAccount returns an account with room for header. pending is the
+// getQuotaCount returns how many quotas of the label and source of header account may store.
+func (m *Machine) getQuotaCount(account int, header protocol.BatchHeader) int {
+	isAgreeing := max(header.Label, m.progress.PublishedRound+1) <= min(header.Label+1, m.progress.SealedRound)
+	switch {
+	case account == sourceAccount, account == header.Source:
+		// An honest source that lost its disk can exceed its quota, and its seal may be needed.
+		return 1
+	case m.isFlooding(header.Label, max(account, -account)):
+		return 0
+	case account < 0:
+		return 1
+	case isAgreeing:
+		return m.env.OperatorCount()
+	}
+	return 0
+}
+
+// chooseStorageAccount returns an account with capacity for header. pending is the
 // fetch that asks for the batch, or nil.
 func (m *Machine) chooseStorageAccount(label *labelState, header protocol.BatchHeader, pending *fetch) (account int, isFound bool) {
-	maxRoundSize := m.env.Configuration.Settings(header.Label).MaxRoundSize
-	hasRoom := func(account, limit int) bool {
-		return label.storedCounts[quotaKey{account, header.Source}]+header.Count <= limit
+	hasCapacity := func(account int) bool {
+		used := label.storedUsage[quotaKey{account, header.Source}].addBatch(header)
+		return m.fitsQuotas(header.Label, used, m.getQuotaCount(account, header))
 	}
 	switch {
-	case hasRoom(sourceAccount, maxRoundSize):
+	case hasCapacity(sourceAccount):
 		return sourceAccount, true
 	case pending == nil:
 		return 0, false
 	case pending.isCertified:
 		return m.env.Self, true
 	}
-	for _, account := range pending.accounts {
-		if hasRoom(account, maxRoundSize) || account > 0 && hasRoom(account, m.env.OperatorCount()*maxRoundSize) {
-			return account, true
-		}
+	if index := slices.IndexFunc(pending.accounts, hasCapacity); index >= 0 {
+		return pending.accounts[index], true
 	}
 	return 0, false
 }
 
 // endorseBatch puts held into this operator's seals if the quota of endorser has
-// room. The parent of held must be endorsed, and the caller stores the record.
+// capacity. The parent of held must be endorsed, and the caller stores the record.
 func (m *Machine) endorseBatch(label *labelState, held *batch, endorser int) bool {
 	count := label.countWithBatch(held, endorser)
-	if count.tipCount > m.getMaxTipCount() || count.submissionCount > m.env.Configuration.Settings(held.tip.Label).MaxRoundSize {
+	if count.tipCount > m.getMaxTipCount() || !m.fitsQuotas(held.tip.Label, count.usage, 1) {
 		return false
 	}
 	held.Endorser = endorser
@@ -85,7 +120,7 @@ func (m *Machine) endorseBatch(label *labelState, held *batch, endorser int) boo
 // endorseChain endorses tip and its ancestors, oldest first, within the quota of peer.
 func (m *Machine) endorseChain(label *labelState, tip *batch, peer int) {
 	key := quotaKey{peer, tip.Batch.Header.Source}
-	if label.isExceeded[key] {
+	if label.isExceeded[key] || m.isFlooding(tip.tip.Label, peer) {
 		return
 	}
 	var chain []*batch
@@ -106,7 +141,7 @@ func (m *Machine) endorseChain(label *labelState, tip *batch, peer int) {
 // them. A sibling that another operator endorsed must not use up its quota.
 func (l *labelState) countWithBatch(held *batch, endorser int) endorsedCount {
 	count := l.endorsedCounts[quotaKey{endorser, held.Batch.Header.Source}]
-	count.submissionCount += held.Batch.Header.Count
+	count.usage = count.addBatch(held.Batch.Header)
 	for ancestor := held.parent; ancestor != nil && !ancestor.descendantEndorsers.Contains(endorser); ancestor = ancestor.parent {
 		if ancestor.Endorser == endorser {
 			return count // held replaces ancestor as a tip.

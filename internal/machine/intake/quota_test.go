@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"petrel.example/petrel/internal/machine/machinetest"
 	"petrel.example/petrel/protocol"
 )
 
@@ -46,6 +47,7 @@ func TestProposalDoesNotExhaustQuotaForAcksOfLeader(t *testing.T) {
 	c := newCluster(t)
 	c.isolateNodes(1, 2, 4, 5, 6, 7, 8, 9)
 	tip := c.pushBatch(c.signBatch(NewLane(1, 1, 0), 1), 2)
+	c.nodes[3].Seal(1)
 	for laneID := range uint64(10 * (testOperatorCount + 1)) {
 		signed := c.signBatch(NewLane(1, 1, 1+laneID), testMaxRoundSize/10)
 		c.nodes[3].Fetch(2, []protocol.Tip{signed.Header.Tip()})
@@ -55,6 +57,44 @@ func TestProposalDoesNotExhaustQuotaForAcksOfLeader(t *testing.T) {
 	c.isolateNodes(1, 4, 5, 6, 7, 8, 9)
 	c.runFor(3 * maxGossipInterval)
 	c.checkSealed(3, tip)
+}
+
+// Four operators flood one after another, which keeps their accounts open longest, and
+// all four name each batch in a seal or in gossip.
+func TestFloodOfFourOperatorsIsBounded(t *testing.T) {
+	const maliciousCount, batchesPerQuota = 4, 10
+	// Each source has two accounts, and 3 + 2 + 1 accomplices have not flooded yet.
+	for sealedRound, expectedQuotaCount := range []int{2*maliciousCount + 6, 2*maliciousCount + 6*(1+testOperatorCount)} {
+		c := newCluster(t)
+		victim := c.nodes[9]
+		victim.Seal(uint64(sealedRound))
+		for source := 1; source <= maliciousCount; source++ {
+			for index := range 2 * maliciousCount * batchesPerQuota * (testOperatorCount + 1) {
+				signed, peer := c.signBatch(NewLane(1, source, uint64(index)), testMaxRoundSize/batchesPerQuota), 1+index/2%maliciousCount
+				clear(victim.getOrCreateLabel(1).fetchCounts) // A flood in long lanes needs few fetches.
+				if tips := []protocol.Tip{signed.Header.Tip()}; index%2 == 0 {
+					victim.Fetch(peer, tips)
+				} else {
+					victim.HandleMessage(peer, TipGossip{tips})
+				}
+				c.pushBatch(signed, 9)
+			}
+		}
+		if count := len(victim.labels[1].batches); count != expectedQuotaCount*batchesPerQuota {
+			t.Errorf("sealed round %d: %d batches are stored, expected %d", sealedRound, count, expectedQuotaCount*batchesPerQuota)
+		}
+	}
+}
+
+func TestSmallBatchesExhaustQuota(t *testing.T) {
+	n := newCluster(t).nodes[2]
+	lane, maxBatchCount := NewLane(2, 1, 1), n.getWindow().GetMaxBatchCount(2)
+	for range maxBatchCount + 1 {
+		n.HandleResult(BatchVerified{Sender: 3, Batch: lane.Append(machinetest.Keys{Self: 1}, 1, protocol.Hash{}, protocol.Hash{})})
+	}
+	if count := len(n.labels[2].batches); count != maxBatchCount || count >= testMaxRoundSize {
+		t.Errorf("%d batches are stored, expected %d", count, maxBatchCount)
+	}
 }
 
 func newUnknownTips(label uint64, count int) (tips []protocol.Tip) {

@@ -34,7 +34,6 @@ func (w Window) GetOpenTime(label uint64) time.Time {
 
 // IsExpired reports whether the time for acking label has ended.
 func (w Window) IsExpired(label uint64, now time.Time) bool {
-	network := w.Configuration.Network()
 	settings := w.Configuration.Settings(label)
 	// lastRound is the last round that can publish label. P1 requires that every
 	// ack precedes its signer's seal of that round.
@@ -43,7 +42,7 @@ func (w Window) IsExpired(label uint64, now time.Time) bool {
 		lastRound = label
 	}
 	return label == 0 || w.SealedRound >= lastRound || settings.IsAfterFinalRound(label) ||
-		!now.Before(network.Cutoff(label).Add(network.RoundDuration/2))
+		!now.Before(w.getExpiryTime(label))
 }
 
 // CanAck reports whether a held batch of label may be acked at now.
@@ -57,6 +56,25 @@ func (w Window) GetMinAckCount(label uint64) int {
 		return settings.MinRoundSize
 	}
 	return 1
+}
+
+// GetMaxBatchCount returns the number of batches that one source may create for label.
+// A batch costs every operator about as much memory as ten submissions.
+func (w Window) GetMaxBatchCount(label uint64) int {
+	return max(1<<15, w.Configuration.Settings(label).MaxRoundSize/8)
+}
+
+// GetPacedBatchCount returns the part of GetMaxBatchCount that an honest source uses until
+// now: half at once, and the rest evenly until label expires, so that it never runs out.
+func (w Window) GetPacedBatchCount(label uint64, now time.Time) int {
+	openTime := w.GetOpenTime(label)
+	elapsedFraction := min(1, now.Sub(openTime).Seconds()/w.getExpiryTime(label).Sub(openTime).Seconds())
+	return int(float64(w.GetMaxBatchCount(label)) * (1 + elapsedFraction) / 2)
+}
+
+func (w Window) getExpiryTime(label uint64) time.Time {
+	network := w.Configuration.Network()
+	return network.Cutoff(label).Add(network.RoundDuration / 2)
 }
 
 // getFirstRetainedLabel keeps both labels of publishedRound, which slower peers may still fetch.

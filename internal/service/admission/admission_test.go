@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -40,8 +41,9 @@ func TestConcurrentCopiesAtAllEntries(t *testing.T) {
 	}
 	clients.Wait()
 	for operator := 1; operator <= 9; operator++ {
-		if n := c.getNode(operator); n.CountSubmissions(1) != 20 || n.index.countOwnSubmissions(1) > 20 {
-			t.Errorf("operator %d has %d IDs and batched %d", operator, n.CountSubmissions(1), n.index.countOwnSubmissions(1))
+		n := c.getNode(operator)
+		if ownCount, _ := n.index.countOwn(1); n.CountSubmissions(1) != 20 || ownCount > 20 {
+			t.Errorf("operator %d has %d IDs and batched %d", operator, n.CountSubmissions(1), ownCount)
 		}
 	}
 }
@@ -170,6 +172,45 @@ func TestSmallLabelIsRefusedUntilItReachesMinimum(t *testing.T) {
 	}
 	c.checkSubmit(2, codeReceipt, submissions[2])
 	c.checkSubmit(3, codeReceipt, submissions...)
+}
+
+func TestSimultaneousEntriesStayWithinTwiceMaxRoundSize(t *testing.T) {
+	const maxRoundSize = 200
+	for _, minRoundSize := range []int{1, 100} {
+		c := newCluster(t, 9, func(proposal *protocol.NetworkProposal) {
+			proposal.MinRoundSize, proposal.MaxRoundSize = minRoundSize, maxRoundSize
+		})
+		submissions := c.network.GenerateSubmissions(1, 9*maxRoundSize)
+		var clients sync.WaitGroup
+		var receiptCount atomic.Int64
+		for index := range 9 {
+			clients.Go(func() {
+				receiptCount.Add(int64(c.submitAll(t.Context(), 1+index, submissions[index*maxRoundSize:][:maxRoundSize])[codeReceipt]))
+			})
+		}
+		clients.Wait()
+		t.Logf("min_round_size %d: %d receipts", minRoundSize, receiptCount.Load())
+		if count := receiptCount.Load(); count < maxRoundSize || count > 2*maxRoundSize {
+			t.Errorf("%d receipts, expected %d to %d", count, maxRoundSize, 2*maxRoundSize)
+		}
+	}
+}
+
+func TestEntryWaitsForItsBatchBudget(t *testing.T) {
+	c := newCluster(t, 3)
+	n := c.getNode(1)
+	c.checkSubmit(1, codeReceipt, c.network.GenerateSubmissions(1, 1)...)
+	n.index.mutex.Lock()
+	n.index.labels[1].ownBatchCount = n.window.Load().GetPacedBatchCount(1, c.getTime())
+	n.index.mutex.Unlock()
+	ctx, cancel := context.WithTimeout(t.Context(), 20*batchInterval)
+	defer cancel()
+	submissions := c.network.GenerateSubmissions(1, 1)
+	if counts := c.submitAll(ctx, 1, submissions); counts[wire.CodeOverloaded] != 1 || n.CountSubmissions(1) != 1 {
+		t.Errorf("beyond the budget: results %v and %d IDs", counts, n.CountSubmissions(1))
+	}
+	c.elapsed.Add(int64(time.Second))
+	c.checkSubmit(1, codeReceipt, submissions...)
 }
 
 func TestWaitingRequestEndsWithQuorumLoss(t *testing.T) {

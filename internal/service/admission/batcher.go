@@ -3,8 +3,6 @@ package admission
 import (
 	"maps"
 	"math/rand/v2"
-	"runtime"
-	"slices"
 	"time"
 	"weak"
 
@@ -29,11 +27,11 @@ type batcher struct {
 	*Service
 	// laneID is random, so that it is new also after the loss of the disk.
 	laneID uint64
-	lanes  map[uint64]*intake.Lane
+	lanes  map[uint64]*pacedLane
 }
 
 func (s *Service) runBatcher() {
-	b := batcher{s, rand.Uint64(), map[uint64]*intake.Lane{}}
+	b := batcher{s, rand.Uint64(), map[uint64]*pacedLane{}}
 	for {
 		requests := s.requests.waitForItems(s.ctx, passSize)
 		if requests == nil {
@@ -50,7 +48,7 @@ func (s *Service) runBatcher() {
 
 func (b *batcher) processRequests(requests []*request) {
 	current := b.getConditions()
-	maps.DeleteFunc(b.lanes, func(label uint64, _ *intake.Lane) bool { return label < current.window.SealedRound })
+	maps.DeleteFunc(b.lanes, func(label uint64, _ *pacedLane) bool { return label < current.window.SealedRound })
 
 	var unverified []*candidate
 	for _, queued := range requests {
@@ -59,7 +57,7 @@ func (b *batcher) processRequests(requests []*request) {
 			continue
 		}
 		for _, c := range queued.candidates {
-			if c.problem = current.checkLabel(c.id.Label); c.problem == nil {
+			if c.problem = current.checkLabel(c.id.Label); c.problem == nil && !queued.isVerified {
 				unverified = append(unverified, c)
 			}
 		}
@@ -86,9 +84,13 @@ func (b *batcher) processRequests(requests []*request) {
 		}
 	}
 	for label, candidates := range byLabel {
-		for chunk := range slices.Chunk(b.applyCapacity(current, label, candidates), maxBatchSize) {
-			b.appendBatch(label, chunk)
+		accepted := b.applyCapacity(current, label, candidates)
+		for len(accepted) > 0 && b.getTransitCapacity(current, label) > 0 {
+			count := min(len(accepted), maxBatchSize, b.getTransitCapacity(current, label))
+			b.appendBatch(current, label, accepted[:count])
+			accepted = accepted[count:]
 		}
+		refuseAll(accepted, problemPaced)
 	}
 	for _, c := range repeated {
 		c.entry, c.problem = firstByID[c.id].entry, firstByID[c.id].problem
@@ -111,12 +113,13 @@ func (b *batcher) applyCapacity(current conditions, label uint64, candidates []*
 			c.problem = problem
 		}
 	}
-	quota := current.window.Configuration.Settings(label).MaxRoundSize - b.index.countOwnSubmissions(label) - len(accepted)
+	ownCount, _ := b.index.countOwn(label)
+	quota := current.window.Configuration.Settings(label).MaxRoundSize - ownCount - len(accepted)
 	return append(accepted, copies[:min(len(copies), max(quota, 0))]...)
 }
 
 // appendBatch signs the next batch of label and hands it to the machine.
-func (b *batcher) appendBatch(label uint64, candidates []*candidate) {
+func (b *batcher) appendBatch(current conditions, label uint64, candidates []*candidate) {
 	ids := make([]protocol.SubmissionID, len(candidates))
 	digests := make([]protocol.Hash, len(candidates))
 	body := make([]byte, 0, len(candidates)*protocol.SubmissionSize)
@@ -124,11 +127,8 @@ func (b *batcher) appendBatch(label uint64, candidates []*candidate) {
 		ids[i], digests[i] = c.id, c.digest
 		body = append(body, c.submission[:]...)
 	}
-	if b.lanes[label] == nil {
-		b.lanes[label] = intake.NewLane(label, b.config.Self, b.laneID)
-	}
 	tree := protocol.NewIDTree(ids)
-	signed := b.lanes[label].Append(b.config.Signer, len(ids), tree.Root(), contenthash.Sum(body))
+	signed := b.openLane(label).Append(b.config.Signer, len(ids), tree.Root(), contenthash.Sum(body))
 
 	batch := newIndexedBatch(signed.Header, protocol.EncodeIDs(ids))
 	batch.tree, batch.ackRequestTime = weak.Make(tree), time.Now()
@@ -136,15 +136,6 @@ func (b *batcher) appendBatch(label uint64, candidates []*candidate) {
 	for i, c := range candidates {
 		c.entry = entry{batch, i, c.digest}
 	}
-	b.unackedCount.Add(int64(len(ids)))
-	b.workers.Go(func() {
-		select {
-		case <-batch.hasAcks:
-		case <-time.After(intake.AckTimeout):
-		case <-b.ctx.Done():
-		}
-		runtime.KeepAlive(tree)
-		b.unackedCount.Add(-int64(batch.header.Count))
-	})
+	b.trackAcks(current, batch, tree)
 	b.config.Deliver(intake.BatchVerified{Sender: b.config.Self, Batch: signed, IDs: batch.encodedIDs, Body: body})
 }

@@ -76,8 +76,8 @@ type labelIndex struct {
 	entries   map[protocol.Hash]packedEntry
 	batchList []*indexedBatch
 	batches   map[protocol.Hash]*indexedBatch
-	// ownCount is the number of submissions in this operator's lanes.
-	ownCount int
+	// ownCount and ownBatchCount are the submissions and batches in this operator's lanes.
+	ownCount, ownBatchCount int
 }
 
 // index maps the IDs of unpublished labels to their batches. It is also the cache
@@ -137,6 +137,7 @@ func (x *index) addBatch(batch *indexedBatch, digests []protocol.Hash) {
 	isOwn := batch.header.Source == x.self
 	if isOwn {
 		label.ownCount += len(ids)
+		label.ownBatchCount++
 	}
 	for i, id := range ids {
 		if _, isKnown := label.entries[id.Hash]; isOwn || !isKnown {
@@ -171,10 +172,10 @@ func (x *index) findBatch(tip protocol.Tip) *indexedBatch {
 	return x.getLabel(tip.Label).batches[tip.Hash]
 }
 
-func (x *index) countOwnSubmissions(label uint64) int {
+func (x *index) countOwn(label uint64) (submissionCount, batchCount int) {
 	x.mutex.RLock()
 	defer x.mutex.RUnlock()
-	return x.getLabel(label).ownCount
+	return x.getLabel(label).ownCount, x.getLabel(label).ownBatchCount
 }
 
 // countIDs returns the number of distinct IDs with a label from firstLabel to lastLabel.

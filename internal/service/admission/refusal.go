@@ -28,6 +28,7 @@ var (
 	problemNoQuorum   = wire.NewProblem(wire.CodeNoQuorum, "the operator is not connected to a quorum")
 	problemQueueFull  = wire.NewProblem(wire.CodeOverloaded, "the verification queue is full")
 	problemUnacked    = wire.NewProblem(wire.CodeOverloaded, "%d submissions are waiting for acks", maxUnackedCount)
+	problemPaced      = wire.NewProblem(wire.CodeOverloaded, "earlier batches of this operator are still in transit")
 	problemTimeout    = wire.NewProblem(wire.CodeOverloaded, "the request timed out before a quorum acked the submission")
 	problemBehind     = wire.NewProblem(wire.CodeOverloaded, "publication is behind").WithRetryAfter(backlogRetryDelay)
 	problemDiskFull   = wire.NewProblem(wire.CodeOverloaded, "the disk has no space for a larger transcript").WithRetryAfter(backlogRetryDelay)
@@ -67,7 +68,8 @@ func (c conditions) checkLabel(label uint64) *wire.Problem {
 func (s *Service) getCapacity(c conditions, label uint64) (capacity int, problem *wire.Problem) {
 	maxRoundSize := c.window.Configuration.Settings(label).MaxRoundSize
 	// Peers ack at most max_round_size submissions of one source, rebatched copies included.
-	capacity = maxRoundSize - max(s.CountSubmissions(label), s.index.countOwnSubmissions(label))
+	ownCount, _ := s.index.countOwn(label)
+	capacity = maxRoundSize - max(s.CountSubmissions(label), ownCount)
 	problem = wire.NewProblem(wire.CodeRoundFull, "label %d has reached max_round_size %d", label, maxRoundSize).
 		WithRetryAfter(backlogRetryDelay)
 	applyLimit := func(limit int, refusal *wire.Problem) {

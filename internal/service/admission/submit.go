@@ -38,7 +38,9 @@ type request struct {
 	candidates []*candidate
 	// isRebatch puts copies into this operator's lane unless they are there already.
 	isRebatch bool
-	isDone    chan struct{}
+	// isVerified says that an earlier request has verified the candidates.
+	isVerified bool
+	isDone     chan struct{}
 }
 
 // Submit returns a receipt or a refusal for each encoded submission, in order.
@@ -77,13 +79,19 @@ func (s *Service) Submit(ctx context.Context, submissions [][]byte) []wire.Submi
 	return results
 }
 
-// batchCandidates returns once each of candidates has an entry or a problem.
+// batchCandidates returns once each of candidates has an entry or a problem. It overwrites candidates.
 func (s *Service) batchCandidates(ctx context.Context, candidates []*candidate, isRebatch bool) {
-	if len(candidates) == 0 {
-		return
+	for isVerified := isRebatch; len(candidates) > 0; isVerified = true {
+		s.runRequest(ctx, candidates, isRebatch, isVerified)
+		// The batcher's interval separates the attempts.
+		candidates = slices.DeleteFunc(candidates, func(c *candidate) bool { return c.problem != problemPaced })
 	}
+}
+
+// runRequest passes candidates to the batcher once.
+func (s *Service) runRequest(ctx context.Context, candidates []*candidate, isRebatch, isVerified bool) {
 	// The batcher works on copies, because it can outlive this call.
-	queued := &request{ctx: ctx, isRebatch: isRebatch, isDone: make(chan struct{})}
+	queued := &request{ctx: ctx, isRebatch: isRebatch, isVerified: isVerified, isDone: make(chan struct{})}
 	for _, c := range candidates {
 		queued.candidates = append(queued.candidates, &candidate{submission: new(*c.submission), id: c.id, digest: c.digest})
 	}
