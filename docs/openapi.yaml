@@ -498,13 +498,15 @@ components:
         version: {type: integer}
         kind:
           type: string
-          enum: [double_signature, two_decisions, forked_lane, invalid_batch, bad_list, bad_shuffle_proof, bad_input_projection,
+          enum: [double_signature, two_decisions, forked_lane, invalid_batch, lost_receipt, bad_list, bad_shuffle_proof, bad_input_projection,
             bad_output_projection, bad_slice_share, bad_check_share, bad_shuffle, bad_share]
         round: {$ref: "#/components/schemas/RoundNumber"}
-        operator: {type: integer, description: "The accused. 0 for two_decisions."}
+        operator: {type: integer, description: "The accused. 0 for two_decisions and lost_receipt."}
         statements: {type: array, items: {$ref: "#/components/schemas/SignedStatement"}}
         certificates: {type: array, items: {$ref: "#/components/schemas/Certificate"}}
         batches: {type: array, items: {$ref: "#/components/schemas/SignedBatchHeader"}}
+        receipt: {$ref: "#/components/schemas/Receipt"}
+        expiry: {$ref: "#/components/schemas/LookupProof"}
         shuffle: {$ref: "#/components/schemas/Shuffle"}
         share: {$ref: "#/components/schemas/Share"}
         stage: {$ref: "#/components/schemas/SignedStage"}

@@ -19,6 +19,7 @@ const (
 	EvidenceTwoDecisions    EvidenceKind = "two_decisions"
 	EvidenceForkedLane      EvidenceKind = "forked_lane"
 	EvidenceInvalidBatch    EvidenceKind = "invalid_batch"
+	EvidenceLostReceipt     EvidenceKind = "lost_receipt"
 
 	EvidenceBadList             EvidenceKind = "bad_list"
 	EvidenceBadShuffleProof     EvidenceKind = "bad_shuffle_proof"
@@ -38,8 +39,8 @@ type Evidence struct {
 	Version int          `json:"version"`
 	Kind    EvidenceKind `json:"kind"`
 	Round   uint64       `json:"round"`
-	// Operator is the accused. It is 0 for two decisions, which prove a fork but
-	// not who caused it.
+	// Operator is the accused. It is 0 for two decisions and a lost receipt, which
+	// prove a fault but not who caused it.
 	Operator     int                 `json:"operator"`
 	Statements   []SignedStatement   `json:"statements,omitempty"`
 	Certificates []Certificate       `json:"certificates,omitempty"`
@@ -52,6 +53,8 @@ type Evidence struct {
 	Proof      *ShuffleProof `json:"proof,omitempty"`
 	SliceShare *Share        `json:"slice_share,omitempty"`
 	CheckShare *CheckShare   `json:"check_share,omitempty"`
+	Receipt    *Receipt      `json:"receipt,omitempty"`
+	Expiry     *LookupProof  `json:"expiry,omitempty"`
 }
 
 // NewDoubleSignatureEvidence accuses the signer of two conflicting statements.
@@ -140,6 +143,8 @@ func (e Evidence) VerifyRecords(verifier Verifier) error {
 		err = verifyForkedLane(verifier, e.Batches[0], e.Batches[1])
 	case e.Kind == EvidenceInvalidBatch && len(e.Batches) == 1:
 		derived, err = NewInvalidBatchEvidence(e.Batches[0]), e.Batches[0].Verify(verifier)
+	case e.Kind == EvidenceLostReceipt && e.Receipt != nil && e.Expiry != nil:
+		derived, err = NewLostReceiptEvidence(*e.Receipt, *e.Expiry), verifyLostReceipt(verifier, *e.Receipt, *e.Expiry)
 	case e.Kind == EvidenceBadShuffle && e.Shuffle != nil:
 		derived, err = NewBadShuffleEvidenceV1(*e.Shuffle), e.Shuffle.Verify(verifier)
 	case e.Kind == EvidenceBadShare && e.Share != nil:

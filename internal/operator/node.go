@@ -169,21 +169,32 @@ func (n *node) startServices() (err error) {
 	}
 
 	n.admission, err = admission.New(admission.Config{
-		Self:               n.keys.Operator(),
-		Network:            n.network,
-		Signer:             n.keys,
-		Store:              admissionStore{n.store, n.Operator},
-		Deliver:            n.results.addResult,
-		SendFrame:          n.sender.SendFrame,
-		GetHealth:          n.getHealth,
-		GetClientKey:       api.GetClientKey,
-		GetTime:            n.options.GetTime,
-		ReportInvalidBatch: n.archive.SaveBatchEvidence,
+		Self:           n.keys.Operator(),
+		Network:        n.network,
+		Signer:         n.keys,
+		Store:          admissionStore{n.store, n.Operator},
+		Deliver:        n.results.addResult,
+		SendFrame:      n.sender.SendFrame,
+		GetHealth:      n.getHealth,
+		GetClientKey:   api.GetClientKey,
+		GetTime:        n.options.GetTime,
+		ReportEvidence: n.archive.SaveBatchEvidence,
+		ReadRound:      n.readPublishedRound,
+		Logger:         n.logger,
 	})
 	if err == nil {
 		n.closers = append(n.closers, n.admission.Close)
 	}
 	return err
+}
+
+func (n *node) readPublishedRound(round uint64) (admission.PublishedRound, error) {
+	published, err := n.archive.GetRound(round)
+	if err != nil {
+		return admission.PublishedRound{}, err
+	}
+	ids, err := n.archive.ReadInputIDs(round)
+	return admission.PublishedRound{Header: published.SignedHeader, IDs: ids}, err
 }
 
 func (n *node) startMixer(workPath string) error {

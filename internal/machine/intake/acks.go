@@ -84,6 +84,7 @@ func (m *Machine) sendAck(recipient int, held *batch, nonce uint64) {
 	}
 	if held.ack == nil {
 		held.ack = new(m.env.Keys.Sign(held.tip.AckStatement()))
+		held.IsAcked, m.unstoredAudits = true, append(m.unstoredAudits, held)
 	}
 	if ack := (Ack{held.tip, *held.ack, nonce}); recipient == m.env.Self {
 		m.handleAck(recipient, ack)
@@ -107,5 +108,8 @@ func (m *Machine) handleAck(sender int, ack Ack) {
 		delete(m.collections, ack.Tip)
 		protocol.SortSignatures(collection.acks)
 		m.env.Start(IssueReceipts{ack.Tip, collection.acks})
+		if held := m.findHeld(ack.Tip); held != nil && held.Acks == nil {
+			held.Acks, m.unstoredAudits = collection.acks, append(m.unstoredAudits, held)
+		}
 	}
 }

@@ -24,6 +24,7 @@ type Machine struct {
 	// collections holds the batches for which acks are being collected.
 	collections    map[protocol.Tip]*ackCollection
 	reportedWindow Window
+	unstoredAudits []*batch
 
 	nextGossipTime     time.Duration
 	nextAckRequestTime time.Duration
@@ -71,6 +72,7 @@ func (m *Machine) Tick() {
 	}
 	if m.env.Uptime >= m.nextGossipTime {
 		m.gossipTips()
+		m.storeAuditRecords()
 	}
 	if m.env.Uptime >= m.nextAckRequestTime {
 		m.repeatAckRequests()
@@ -189,9 +191,13 @@ func (m *Machine) Forget(round uint64) {
 	if round <= m.progress.PublishedRound {
 		return
 	}
+	firstUnaudited := m.progress.PublishedRound
 	m.progress = progressRecord{SealedRound: max(m.progress.SealedRound, round), PublishedRound: round}
 	m.env.Put(progressKey, m.progress)
 	for _, label := range m.listLabels() {
+		if firstUnaudited <= label && label < round {
+			m.startAudit(label)
+		}
 		if label < getFirstRetainedLabel(round) {
 			delete(m.labels, label)
 			for _, prefix := range []string{headerPrefix, idsPrefix, bodyPrefix} {

@@ -279,6 +279,27 @@ func TestQuotaNeverBlocksCertifiedValue(t *testing.T) {
 	}
 }
 
+func TestAuditListsPromisesFromBeforeRestart(t *testing.T) {
+	c := newCluster(t)
+	acked := c.submitBatch(NewLane(1, 1, 1), 1)
+	c.runFor(time.Second)
+	c.setClock(2 * testRoundDuration)
+	c.submitBatch(NewLane(1, 1, 2), 1) // Too late for an ack.
+	c.runFor(time.Second)
+	c.restartAll()
+	for operator, expectedAckCount := range map[int]int{1: c.network.Quorum(), 2: 0} {
+		n := c.nodes[operator]
+		for round := range uint64(4) {
+			n.Forget(round)
+		}
+		jobs := n.env.TakeEffects().Jobs
+		audit := jobs[0].(AuditLabel)
+		if acks, isListed := audit.Acks[acked.Hash]; len(jobs) != 1 || len(audit.Acks) != 1 || !isListed || len(acks) != expectedAckCount {
+			t.Errorf("operator %d started the jobs %+v", operator, jobs)
+		}
+	}
+}
+
 func TestForgetDeletesOldLabels(t *testing.T) {
 	c := newCluster(t)
 	old := c.signBatch(NewLane(1, 2, 1), 1)

@@ -31,6 +31,9 @@ type headerRecord struct {
 	StorageAccount int
 	// Endorser is the operator for whose ack the batch enters this operator's seals, or 0.
 	Endorser int
+	// IsAcked says that this operator has signed an ack, and Acks is the quorum in its receipts.
+	IsAcked bool                 `cbor:",omitempty"`
+	Acks    []protocol.Signature `cbor:",omitempty"`
 }
 
 func formatKey(prefix string, tip protocol.Tip) string {

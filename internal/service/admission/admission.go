@@ -5,6 +5,7 @@ package admission
 
 import (
 	"context"
+	"log/slog"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -45,9 +46,11 @@ type Config struct {
 	GetClientKey func(ctx context.Context) string
 	// GetTime returns the wall clock time.
 	GetTime func() time.Time
-	// ReportInvalidBatch receives evidence and the one file that it names, at most
-	// once for each source and label.
-	ReportInvalidBatch func(evidence protocol.Evidence, body []byte)
+	// ReportEvidence receives evidence and the file that it names, if any, at most once
+	// for each kind, source and label.
+	ReportEvidence func(evidence protocol.Evidence, body []byte)
+	ReadRound      func(round uint64) (PublishedRound, error)
+	Logger         *slog.Logger
 }
 
 // Service runs the jobs of the intake machine, except BuildInputSet.
@@ -117,6 +120,8 @@ func (s *Service) Start(job machine.Job) bool {
 	case intake.IndexBatch:
 		s.index.addStoredBatch(job)
 		return false // Package inputset caches the batch.
+	case intake.AuditLabel:
+		s.startAudit(job)
 	case intake.IssueReceipts:
 		s.index.setAcks(job.Tip, job.Acks)
 	case intake.SendBatches:

@@ -2,6 +2,8 @@ package admission
 
 import (
 	"context"
+	"io/fs"
+	"log/slog"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -96,9 +98,11 @@ func (c *cluster) startNode(self int) {
 				peer.ReceiveFrame(self, frame)
 			}
 		},
-		GetHealth:          func() Health { return *n.health.Load() },
-		GetClientKey:       func(context.Context) string { return "" },
-		ReportInvalidBatch: func(evidence protocol.Evidence, _ []byte) { n.evidence <- evidence },
+		GetHealth:      func() Health { return *n.health.Load() },
+		GetClientKey:   func(context.Context) string { return "" },
+		Logger:         slog.New(slog.DiscardHandler),
+		ReadRound:      func(uint64) (PublishedRound, error) { return PublishedRound{}, fs.ErrNotExist },
+		ReportEvidence: func(evidence protocol.Evidence, _ []byte) { n.evidence <- evidence },
 	})
 	c.requireNoError(err)
 	n.workers.Go(func() { c.runMachine(n, env, m) })

@@ -2,7 +2,6 @@ package admission
 
 import (
 	"errors"
-	"log/slog"
 	"math"
 	"slices"
 	"time"
@@ -45,7 +44,7 @@ func (s *Service) runSender(queue <-chan intake.SendBatches) {
 		case job := <-queue:
 			if err := s.sendBatches(job); err != nil {
 				// Usually the label was deleted after its publication.
-				slog.Debug("batches not sent", "recipient", job.Recipient, "error", err)
+				s.config.Logger.Debug("batches not sent", "recipient", job.Recipient, "error", err)
 			}
 		case <-s.ctx.Done():
 			return
@@ -129,7 +128,7 @@ func (s *Service) runReceiver() {
 				s.config.Deliver(verified)
 			} else if header.Label > lastAccusedLabels[header.Source] && header.IsProvablyInvalid(s.config.Network, verified.Body) {
 				lastAccusedLabels[header.Source] = header.Label
-				s.config.ReportInvalidBatch(protocol.NewInvalidBatchEvidence(verified.Batch), verified.Body)
+				s.config.ReportEvidence(protocol.NewInvalidBatchEvidence(verified.Batch), verified.Body)
 			}
 			s.receiveBudgets[verified.Sender].Release(int64(header.Count))
 		}

@@ -47,7 +47,7 @@ func (a *Archive) SaveEvidence(evidence protocol.Evidence, paths map[protocol.Ha
 	return a.storeEvidence(evidence, func(hash protocol.Hash, path string) error { return durable.LinkOrCopy(paths[hash], path) })
 }
 
-// SaveBatchEvidence is SaveEvidence for an invalid batch, whose only file is body.
+// SaveBatchEvidence is SaveEvidence for intake, whose evidence has no file or only body.
 func (a *Archive) SaveBatchEvidence(evidence protocol.Evidence, body []byte) {
 	err := a.storeEvidence(evidence, func(_ protocol.Hash, path string) error { return durable.WriteFile(path, body, fileMode) })
 	a.logFailure("cannot store evidence", evidence.Round, err)
@@ -63,7 +63,8 @@ func (a *Archive) storeEvidence(evidence protocol.Evidence, createFile func(hash
 			provenRounds = append(provenRounds, item.Round)
 		}
 	}
-	if len(provenRounds) >= maxEvidencePerKind || slices.Contains(provenRounds, evidence.Round) {
+	// Each lost receipt is a new loss, and its evidence is small.
+	if len(provenRounds) >= maxEvidencePerKind && evidence.Kind != protocol.EvidenceLostReceipt || slices.Contains(provenRounds, evidence.Round) {
 		return nil
 	}
 	a.config.Logger.Error("found proof of misbehaviour", "kind", evidence.Kind, "accused", evidence.Operator, "round", evidence.Round)
