@@ -126,8 +126,11 @@ func (e *Env) BroadcastHeartbeat(message Message) {
 
 // Put stores the encoding of record under key, which starts with the machine's
 // package name and a slash.
-func (e *Env) Put(key string, record any) {
-	e.effects.Writes = append(e.effects.Writes, Write{Key: key, Value: Encode(record)})
+func (e *Env) Put(key string, record any) { e.PutEncoded(key, Encode(record)) }
+
+// PutEncoded is Put for a large record that the shell has encoded.
+func (e *Env) PutEncoded(key string, encoded []byte) {
+	e.effects.Writes = append(e.effects.Writes, Write{Key: key, Value: encoded})
 }
 
 // DeletePrefix removes every record whose key starts with prefix.

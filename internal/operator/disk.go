@@ -33,6 +33,8 @@ type diskStatus struct {
 	freeBytes uint64   // On the fullest file system.
 	daysLeft  *float64 // On the file system of the transcripts. Nil without an estimate.
 	fault     fault
+	// unpublishedBytes is the result of measureUnpublishedFiles.
+	unpublishedBytes map[string]uint64
 }
 
 func (o *Operator) getDataPath(names ...string) string {
@@ -48,7 +50,7 @@ func (n *node) measureDisk() uint64 {
 	// operators out of service whose disks admission has filled exactly to its limit.
 	rowCount := n.admission.CountSubmissions(n.network.OpenRound(n.options.GetTime()))
 	requiredBytes := uint64(minReadyBytes + rowCount*n.network.Quorum()*protocol.CiphertextSize)
-	disk := diskStatus{freeBytes: math.MaxUint64}
+	disk := diskStatus{freeBytes: math.MaxUint64, unpublishedBytes: measureUnpublishedFiles(n.getDataPath(), n.archive.GetLatestRound()+1)}
 	for _, name := range probedNames {
 		path, publicPath := n.getDataPath(name), filepath.Join(operatordir.DataName, name)
 		probeErr := probeDirectory(path)
@@ -92,17 +94,17 @@ func (o *Operator) getBackfillBytes() (uint64, error) {
 // admissionStore reports the free space of the fullest file system to admission.
 type admissionStore struct {
 	*store.Store
-	operator *Operator
+	node *node
 }
 
-func (s admissionStore) GetFreeBytes() (uint64, error) {
+func (s admissionStore) GetFreeBytes(reservedBytes uint64) (uint64, error) {
 	leastBytes := uint64(math.MaxUint64)
 	for _, name := range probedNames {
-		freeBytes, err := store.GetFreeBytes(s.operator.getDataPath(name))
+		freeBytes, err := store.GetFreeBytes(s.node.getDataPath(name))
 		if err != nil {
 			return 0, err
 		}
-		leastBytes = min(leastBytes, freeBytes)
+		leastBytes = min(leastBytes, freeBytes+min(s.node.disk.Load().unpublishedBytes[name], reservedBytes))
 	}
 	return leastBytes, nil
 }

@@ -172,7 +172,7 @@ func (n *node) startServices() (err error) {
 		Self:           n.keys.Operator(),
 		Network:        n.network,
 		Signer:         n.keys,
-		Store:          admissionStore{n.store, n.Operator},
+		Store:          admissionStore{n.store, n},
 		Deliver:        n.results.addResult,
 		SendFrame:      n.sender.SendFrame,
 		GetHealth:      n.getHealth,

@@ -102,12 +102,12 @@ func (m *Machine) storeBatch(verified BatchVerified) {
 	}
 
 	m.env.Put(formatKey(idsPrefix, tip), verified.IDs)
-	m.env.Put(formatKey(bodyPrefix, tip), verified.Body)
+	m.env.PutEncoded(formatKey(bodyPrefix, tip), verified.BodyRecord)
 	if verified.Sender == m.env.Self {
-		m.env.Start(SendBatches{Recipient: machine.AllPeers, Label: tip.Label, Hashes: []protocol.Hash{tip.Hash}})
+		m.env.Start(SendBatches{Recipient: machine.AllPeers, Label: tip.Label, Hashes: []protocol.Hash{tip.Hash}, Frame: verified.Frame})
 		m.openCollection(tip, firstNonce)
 	}
-	m.env.Start(IndexBatch{Header: header, IDs: verified.IDs, Body: verified.Body})
+	m.env.Start(IndexBatch{header, verified.IDs, stripHead(verified.BodyRecord, protocol.SubmissionSize), verified.Digests})
 
 	label.minimum.addStored(tip.Hash, verified.IDs)
 	stored := &batch{headerRecord: headerRecord{Batch: verified.Batch, StorageAccount: account}, tip: tip}

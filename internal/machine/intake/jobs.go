@@ -13,10 +13,13 @@ type BatchVerified struct {
 	// Lane.Append has just created.
 	Sender int
 	Batch  protocol.SignedBatchHeader
-	// IDs and Body are the encoded IDs and the concatenated submissions. The machine
-	// does not read them. It stores them in the same commit as the header.
-	IDs  []byte
-	Body []byte
+	// IDs holds the encoded IDs, and BodyRecord the machine.Encode of the concatenated
+	// submissions. The machine stores both in the same commit as the header.
+	IDs        []byte
+	BodyRecord []byte
+	// Digests is passed on in IndexBatch, and Frame in the SendBatches of a new batch.
+	Digests []protocol.Hash
+	Frame   []byte
 }
 
 // ReceiptRequested is the result that asks for IssueReceipts for a held batch.
@@ -33,13 +36,15 @@ type SendBatches struct {
 	Recipient int // A peer, or machine.AllPeers for a new batch.
 	Label     uint64
 	Hashes    []protocol.Hash
+	Frame     []byte // The encoding of a new batch, which saves reading it from the store.
 }
 
 // IndexBatch is the job that tells the shell of a newly stored batch. It has no result.
 type IndexBatch struct {
-	Header protocol.BatchHeader
-	IDs    []byte
-	Body   []byte
+	Header  protocol.BatchHeader
+	IDs     []byte
+	Body    []byte
+	Digests []protocol.Hash
 }
 
 // IssueReceipts is the job that delivers a quorum of verified acks. It has no result.

@@ -20,7 +20,9 @@ import (
 // Store is read access to the records of the intake machine and to their disk.
 type Store interface {
 	intake.Records
-	GetFreeBytes() (uint64, error)
+	// GetFreeBytes returns the free space. Up to reservedBytes of the files of unpublished
+	// rounds count as free, because the caller subtracts that much for them.
+	GetFreeBytes(reservedBytes uint64) (uint64, error)
 }
 
 // Health is the operator's ability to obtain receipts.
@@ -115,7 +117,11 @@ func (s *Service) Close() {
 func (s *Service) Start(job machine.Job) bool {
 	switch job := job.(type) {
 	case intake.SetWindow:
-		s.window.Store(&job.Window)
+		var previousRound uint64
+		if previous := s.window.Swap(&job.Window); previous != nil {
+			previousRound = previous.SealedRound
+		}
+		s.index.recordCutoffs(previousRound, job.Window.SealedRound)
 		s.index.deleteLabelsBelow(job.Window.PublishedRound)
 	case intake.IndexBatch:
 		s.index.addStoredBatch(job)

@@ -196,6 +196,26 @@ func TestSimultaneousEntriesStayWithinTwiceMaxRoundSize(t *testing.T) {
 	}
 }
 
+func TestDiskReservationCountsEachRowOnce(t *testing.T) {
+	c := newCluster(t, 3)
+	n, rowSize := c.getNode(1), uint64(estimateDiskBytesPerRow(3))
+	c.checkSubmit(1, codeReceipt, c.network.GenerateSubmissions(1, 10)...)
+	c.elapsed.Store(int64(c.network.RoundDuration))
+	n.runStep(func(m *intake.Machine) { m.Seal(1) })
+	n.writtenBytes.Store(20 * rowSize)
+	n.freeBytes.Store(reservedDiskBytes + 2*rowSize)
+	c.checkSubmit(1, codeReceipt, c.network.GenerateSubmissions(2, 2)...)
+	c.checkSubmit(1, wire.CodeOverloaded, c.network.GenerateSubmissions(2, 1)...)
+
+	// A late submission keeps its reservation when round 1 is published without it.
+	n.freeBytes.Add(2 * rowSize)
+	c.checkSubmit(1, codeReceipt, c.network.GenerateSubmissions(1, 1)...)
+	n.writtenBytes.Store(0)
+	n.runStep(func(m *intake.Machine) { m.Forget(1) })
+	c.checkSubmit(1, codeReceipt, c.network.GenerateSubmissions(2, 1)...)
+	c.checkSubmit(1, wire.CodeOverloaded, c.network.GenerateSubmissions(2, 1)...)
+}
+
 func TestEntryWaitsForItsBatchBudget(t *testing.T) {
 	c := newCluster(t, 3)
 	n := c.getNode(1)

@@ -7,6 +7,7 @@ import (
 	"weak"
 
 	"petrel.example/petrel/internal/crypto/contenthash"
+	"petrel.example/petrel/internal/machine"
 	"petrel.example/petrel/internal/machine/intake"
 	"petrel.example/petrel/protocol"
 )
@@ -130,12 +131,15 @@ func (b *batcher) appendBatch(current conditions, label uint64, candidates []*ca
 	tree := protocol.NewIDTree(ids)
 	signed := b.openLane(label).Append(b.config.Signer, len(ids), tree.Root(), contenthash.Sum(body))
 
-	batch := newIndexedBatch(signed.Header, protocol.EncodeIDs(ids))
+	batch := newIndexedBatch(signed.Header, protocol.EncodeIDs(ids), digests)
 	batch.tree, batch.ackRequestTime = weak.Make(tree), time.Now()
-	b.index.addBatch(batch, digests)
+	b.index.addBatch(batch)
 	for i, c := range candidates {
-		c.entry = entry{batch, i, c.digest}
+		c.entry = entry{batch, i}
 	}
 	b.trackAcks(current, batch, tree)
-	b.config.Deliver(intake.BatchVerified{Sender: b.config.Self, Batch: signed, IDs: batch.encodedIDs, Body: body})
+	b.config.Deliver(intake.BatchVerified{
+		Sender: b.config.Self, Batch: signed, IDs: batch.encodedIDs,
+		BodyRecord: machine.Encode(body), Digests: digests, Frame: machine.Encode(batchFrame{signed, body}),
+	})
 }

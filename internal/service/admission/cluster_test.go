@@ -25,15 +25,18 @@ const codeReceipt wire.Code = ""
 type node struct {
 	*Service
 	*store.Store
-	freeBytes atomic.Uint64
-	health    atomic.Pointer[Health]
-	evidence  chan protocol.Evidence
+	freeBytes    atomic.Uint64
+	writtenBytes atomic.Uint64 // In the files of unpublished rounds.
+	health       atomic.Pointer[Health]
+	evidence     chan protocol.Evidence
 	// steps run on the machine's goroutine.
 	steps chan func(*intake.Machine)
 	stop  func()
 }
 
-func (n *node) GetFreeBytes() (uint64, error) { return n.freeBytes.Load(), nil }
+func (n *node) GetFreeBytes(reservedBytes uint64) (uint64, error) {
+	return n.freeBytes.Load() + min(n.writtenBytes.Load(), reservedBytes), nil
+}
 
 // runStep calls step on the machine's goroutine and waits for its effects.
 func (n *node) runStep(step func(*intake.Machine)) {

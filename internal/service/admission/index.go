@@ -1,7 +1,7 @@
 package admission
 
 import (
-	"crypto/sha256"
+	"hash/maphash"
 	"maps"
 	"sync"
 	"time"
@@ -16,6 +16,9 @@ type indexedBatch struct {
 	header     protocol.BatchHeader
 	tip        protocol.Tip
 	encodedIDs []byte
+	// digests holds the SHA-256 of each verified submission, unless the batch was stored
+	// before this process started.
+	digests []protocol.Hash
 	// hasAcks is closed once acks holds a quorum.
 	hasAcks chan struct{}
 	acks    []protocol.Signature
@@ -27,13 +30,18 @@ type indexedBatch struct {
 	tree weak.Pointer[protocol.Tree]
 }
 
-func newIndexedBatch(header protocol.BatchHeader, encodedIDs []byte) *indexedBatch {
-	return &indexedBatch{header: header, tip: header.Tip(), encodedIDs: encodedIDs, hasAcks: make(chan struct{})}
+func newIndexedBatch(header protocol.BatchHeader, encodedIDs []byte, digests []protocol.Hash) *indexedBatch {
+	return &indexedBatch{header: header, tip: header.Tip(), encodedIDs: encodedIDs, digests: digests, hasAcks: make(chan struct{})}
 }
 
 func (b *indexedBatch) decodeIDs() []protocol.SubmissionID {
 	ids, _ := protocol.DecodeIDs(b.encodedIDs) // This package encoded them.
 	return ids
+}
+
+// getIDHash returns the ID at index without its label.
+func (b *indexedBatch) getIDHash(index int) protocol.Hash {
+	return protocol.Hash(b.encodedIDs[(index+1)*protocol.SubmissionIDSize-len(protocol.Hash{}):])
 }
 
 func (b *indexedBatch) getTree() *protocol.Tree {
@@ -60,37 +68,44 @@ func (b *indexedBatch) isAcked() bool {
 type entry struct {
 	batch *indexedBatch
 	index int
-	// digest is the SHA-256 of the verified bytes. It is zero for a batch that was
-	// stored before this process started.
-	digest protocol.Hash
 }
 
-// packedEntry is an entry without a pointer, so that the garbage collector does
+func (e entry) hasDigest(digest protocol.Hash) bool {
+	return e.batch != nil && e.batch.digests != nil && e.batch.digests[e.index] == digest
+}
+
+// idLocation is an entry without a pointer, so that the garbage collector does
 // not scan millions of them.
-type packedEntry struct {
+type idLocation struct {
 	batchIndex, index int32 // batchIndex is into labelIndex.batchList.
-	digest            protocol.Hash
 }
 
 type labelIndex struct {
-	entries   map[protocol.Hash]packedEntry
+	// entries has a keyed 64-bit hash of each ID as its key. A collision, which no sender can
+	// cause, hides one ID, so that a copy of it is batched again.
+	entries   map[uint64]idLocation
 	batchList []*indexedBatch
 	batches   map[protocol.Hash]*indexedBatch
 	// ownCount and ownBatchCount are the submissions and batches in this operator's lanes.
 	ownCount, ownBatchCount int
+	// sealedCount is the number of entries at the cutoff of the label's round.
+	sealedCount int
 }
 
 // index maps the IDs of unpublished labels to their batches. It is also the cache
 // of positive verdicts.
 type index struct {
 	self int
+	seed maphash.Seed
 
 	mutex      sync.RWMutex
 	labels     map[uint64]*labelIndex
 	firstLabel uint64
 }
 
-func newIndex(self int) *index { return &index{self: self, labels: map[uint64]*labelIndex{}} }
+func newIndex(self int) *index {
+	return &index{self: self, seed: maphash.MakeSeed(), labels: map[uint64]*labelIndex{}}
+}
 
 func (x *index) loadBatches(records intake.Records) error {
 	headers, err := intake.ReadHeaders(records)
@@ -102,26 +117,20 @@ func (x *index) loadBatches(records intake.Records) error {
 		if err != nil {
 			return err
 		}
-		x.addBatch(newIndexedBatch(header, ids), make([]protocol.Hash, header.Count))
+		x.addBatch(newIndexedBatch(header, ids, nil))
 	}
 	return nil
 }
 
 func (x *index) addStoredBatch(job intake.IndexBatch) {
-	if x.findBatch(job.Header.Tip()) != nil {
-		return
+	if x.findBatch(job.Header.Tip()) == nil {
+		x.addBatch(newIndexedBatch(job.Header, job.IDs, job.Digests))
 	}
-	digests := make([]protocol.Hash, job.Header.Count)
-	for i := range digests {
-		digests[i] = sha256.Sum256(job.Body[i*protocol.SubmissionSize:][:protocol.SubmissionSize])
-	}
-	x.addBatch(newIndexedBatch(job.Header, job.IDs), digests)
 }
 
 // addBatch indexes the IDs of batch. For a repeated ID, this operator's own batch
 // takes precedence, because peers may refuse that of another source.
-func (x *index) addBatch(batch *indexedBatch, digests []protocol.Hash) {
-	ids := batch.decodeIDs()
+func (x *index) addBatch(batch *indexedBatch) {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
 	if batch.tip.Label < x.firstLabel {
@@ -129,19 +138,20 @@ func (x *index) addBatch(batch *indexedBatch, digests []protocol.Hash) {
 	}
 	label := x.labels[batch.tip.Label]
 	if label == nil {
-		label = &labelIndex{entries: map[protocol.Hash]packedEntry{}, batches: map[protocol.Hash]*indexedBatch{}}
+		label = &labelIndex{entries: map[uint64]idLocation{}, batches: map[protocol.Hash]*indexedBatch{}}
 		x.labels[batch.tip.Label] = label
 	}
 	label.batches[batch.tip.Hash] = batch
 	label.batchList = append(label.batchList, batch)
 	isOwn := batch.header.Source == x.self
 	if isOwn {
-		label.ownCount += len(ids)
+		label.ownCount += batch.header.Count
 		label.ownBatchCount++
 	}
-	for i, id := range ids {
-		if _, isKnown := label.entries[id.Hash]; isOwn || !isKnown {
-			label.entries[id.Hash] = packedEntry{int32(len(label.batchList) - 1), int32(i), digests[i]}
+	for i := range batch.header.Count {
+		key := maphash.Comparable(x.seed, batch.getIDHash(i))
+		if _, isKnown := label.entries[key]; isOwn || !isKnown {
+			label.entries[key] = idLocation{int32(len(label.batchList) - 1), int32(i)}
 		}
 	}
 }
@@ -159,11 +169,11 @@ func (x *index) findEntry(id protocol.SubmissionID) entry {
 	x.mutex.RLock()
 	defer x.mutex.RUnlock()
 	label := x.getLabel(id.Label)
-	packed, isFound := label.entries[id.Hash]
-	if !isFound {
+	location, isFound := label.entries[maphash.Comparable(x.seed, id.Hash)]
+	if !isFound || label.batchList[location.batchIndex].getIDHash(int(location.index)) != id.Hash {
 		return entry{}
 	}
-	return entry{label.batchList[packed.batchIndex], int(packed.index), packed.digest}
+	return entry{label.batchList[location.batchIndex], int(location.index)}
 }
 
 func (x *index) findBatch(tip protocol.Tip) *indexedBatch {
@@ -188,6 +198,24 @@ func (x *index) countIDs(firstLabel, lastLabel uint64) (count int) {
 		}
 	}
 	return count
+}
+
+// recordCutoffs sets sealedCount for the labels after previousRound, up to sealedRound.
+func (x *index) recordCutoffs(previousRound, sealedRound uint64) {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	for number, label := range x.labels {
+		if previousRound < number && number <= sealedRound {
+			label.sealedCount = len(label.entries)
+		}
+	}
+}
+
+// countLateIDs returns the number of distinct IDs of label that arrived after its cutoff.
+func (x *index) countLateIDs(label uint64) int {
+	x.mutex.RLock()
+	defer x.mutex.RUnlock()
+	return len(x.getLabel(label).entries) - x.getLabel(label).sealedCount
 }
 
 func (x *index) setAcks(tip protocol.Tip, acks []protocol.Signature) {

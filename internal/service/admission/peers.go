@@ -34,6 +34,7 @@ type batchFrame struct {
 // receivedBatch is a batch whose signature and content hash have been checked.
 type receivedBatch struct {
 	verified intake.BatchVerified
+	body     []byte
 	// candidates is empty if the body contradicts the header.
 	candidates []*candidate
 }
@@ -53,6 +54,17 @@ func (s *Service) runSender(queue <-chan intake.SendBatches) {
 }
 
 func (s *Service) sendBatches(job intake.SendBatches) error {
+	sendFrame := func(frame []byte) {
+		for peer := 1; peer <= s.config.Network.OperatorCount(); peer++ {
+			if peer == job.Recipient || job.Recipient == machine.AllPeers && peer != s.config.Self {
+				s.config.SendFrame(peer, frame)
+			}
+		}
+	}
+	if job.Frame != nil {
+		sendFrame(job.Frame)
+		return nil
+	}
 	for _, hash := range job.Hashes {
 		tip := protocol.Tip{Label: job.Label, Hash: hash}
 		header, headerErr := intake.ReadHeader(s.config.Store, tip)
@@ -60,12 +72,7 @@ func (s *Service) sendBatches(job intake.SendBatches) error {
 		if err := errors.Join(headerErr, bodyErr); err != nil {
 			return err
 		}
-		frame := machine.Encode(batchFrame{header, body})
-		for peer := 1; peer <= s.config.Network.OperatorCount(); peer++ {
-			if peer == job.Recipient || job.Recipient == machine.AllPeers && peer != s.config.Self {
-				s.config.SendFrame(peer, frame)
-			}
-		}
+		sendFrame(machine.Encode(batchFrame{header, body}))
 	}
 	return nil
 }
@@ -97,9 +104,11 @@ func (s *Service) ReceiveFrame(sender int, encoded []byte) {
 	if errors.Is(err, protocol.ErrWrongBody) {
 		return
 	}
-	received := receivedBatch{verified: intake.BatchVerified{Sender: sender, Batch: frame.Batch, IDs: protocol.EncodeIDs(ids), Body: frame.Body}}
+	received := receivedBatch{verified: intake.BatchVerified{Sender: sender, Batch: frame.Batch, IDs: protocol.EncodeIDs(ids), BodyRecord: machine.Encode(frame.Body)}, body: frame.Body}
+	received.verified.Digests = make([]protocol.Hash, len(ids))
 	for i, submission := range submissions {
 		received.candidates = append(received.candidates, newCandidate(submission, ids[i]))
+		received.verified.Digests[i] = received.candidates[i].digest
 	}
 	if s.receiveBudgets[sender].Acquire(s.ctx, int64(header.Count)) == nil {
 		s.received.pushItem(sender, received, header.Count, math.MaxInt)
@@ -126,9 +135,9 @@ func (s *Service) runReceiver() {
 			header := verified.Batch.Header
 			if received.isValid() {
 				s.config.Deliver(verified)
-			} else if header.Label > lastAccusedLabels[header.Source] && header.IsProvablyInvalid(s.config.Network, verified.Body) {
+			} else if header.Label > lastAccusedLabels[header.Source] && header.IsProvablyInvalid(s.config.Network, received.body) {
 				lastAccusedLabels[header.Source] = header.Label
-				s.config.ReportEvidence(protocol.NewInvalidBatchEvidence(verified.Batch), verified.Body)
+				s.config.ReportEvidence(protocol.NewInvalidBatchEvidence(verified.Batch), received.body)
 			}
 			s.receiveBudgets[verified.Sender].Release(int64(header.Count))
 		}

@@ -79,27 +79,31 @@ func (s *Service) getCapacity(c conditions, label uint64) (capacity int, problem
 	}
 
 	firstUnpublished := c.window.PublishedRound + 1
-	if c.now.Sub(s.config.Network.Cutoff(firstUnpublished)) > maxPublicationDelay ||
-		s.index.countIDs(firstUnpublished, c.window.SealedRound) >= maxBacklogLabels*maxRoundSize {
+	sealedCount := s.index.countIDs(firstUnpublished, c.window.SealedRound)
+	if c.now.Sub(s.config.Network.Cutoff(firstUnpublished)) > maxPublicationDelay || sealedCount >= maxBacklogLabels*maxRoundSize {
 		applyLimit(0, problemBehind)
 	}
-	freeBytes, err := s.config.Store.GetFreeBytes()
+	rowSize, lateCount := estimateDiskBytesPerRow(s.config.Network.OperatorCount()), s.index.countLateIDs(c.window.PublishedRound)
+	freeBytes, err := s.config.Store.GetFreeBytes(uint64(int64(sealedCount+lateCount) * rowSize))
 	if err != nil {
 		freeBytes = 0
 	}
-	diskRowCount := (int64(freeBytes) - reservedDiskBytes) / estimateDiskBytesPerRow(s.config.Network.OperatorCount())
-	applyLimit(int(diskRowCount)-s.index.countIDs(firstUnpublished, protocol.MaxRound), problemDiskFull)
+	diskRowCount := int((int64(freeBytes) - reservedDiskBytes) / rowSize)
+	applyLimit(diskRowCount-lateCount-s.index.countIDs(firstUnpublished, protocol.MaxRound), problemDiskFull)
 	// No submission is acked before its label reaches the minimum.
 	applyLimit(max(maxUnackedCount, c.window.GetMinAckCount(label))-int(s.unackedCount.Load()), problemUnacked)
 	return max(capacity, 0), problem
 }
 
-// estimateDiskBytesPerRow returns the disk space that one submission needs until
-// its round is published: a shuffle and a share by every operator, the output, and
-// the submission and its ID in the transcript and, during a compaction, twice in the store.
+// estimateDiskBytesPerRow returns the disk space that one stored submission needs until
+// its round is published.
 func estimateDiskBytesPerRow(operatorCount int) int64 {
-	// A proof has five elements for each row, and a share one point less than a ciphertext.
-	const proofBytesPerRow, shareBytesPerRow = 5 * 32, protocol.CiphertextSize - 32
-	return int64(operatorCount)*(protocol.CiphertextSize+proofBytesPerRow+shareBytesPerRow) +
-		protocol.PayloadSize + 3*(protocol.SubmissionSize+2*protocol.SubmissionIDSize)
+	const (
+		// The transcript holds the submission, its ID in three files, the last list, its decryption and the output.
+		transcriptBytes = protocol.SubmissionSize + 3*protocol.SubmissionIDSize + 2*protocol.CiphertextSize - 32 + protocol.PayloadSize
+		// Each shuffler adds a projection of two points, and its proof.
+		shufflerBytes = 2*32 + 20
+		workFileBytes = 3 * protocol.CiphertextSize
+	)
+	return transcriptBytes + int64(operatorCount)*shufflerBytes + workFileBytes
 }

@@ -52,7 +52,7 @@ func (c *refusalCache) addProblem(digest protocol.Hash, problem *wire.Problem) {
 // applyCachedVerdict sets the entry or the problem of c if its exact bytes have
 // been verified before, and reports whether they have.
 func (s *Service) applyCachedVerdict(c *candidate) bool {
-	if found := s.index.findEntry(c.id); found.digest == c.digest {
+	if found := s.index.findEntry(c.id); found.hasDigest(c.digest) {
 		c.entry = found
 		return true
 	}

@@ -56,7 +56,7 @@ func newFixture(t testing.TB) *fixture {
 func (f *fixture) storeBatches(batches ...testnet.Batch) (tips []protocol.Tip) {
 	for _, batch := range batches {
 		f.intake.HandleResult(intake.BatchVerified{
-			Sender: 2, Batch: batch.SignedBatchHeader, IDs: protocol.EncodeIDs(batch.IDs), Body: protocol.JoinSubmissions(batch.Submissions),
+			Sender: 2, Batch: batch.SignedBatchHeader, IDs: protocol.EncodeIDs(batch.IDs), BodyRecord: machine.Encode(protocol.JoinSubmissions(batch.Submissions)),
 		})
 		tips = append(tips, batch.Header.Tip())
 	}

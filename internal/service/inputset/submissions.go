@@ -32,6 +32,7 @@ type region struct {
 func (s *inputSet) writeSubmissions(ctx context.Context, file *os.File) error {
 	regions := make([]region, parallel.CountBlocks(s.Count, regionRowCount))
 	getOffset := func(index int) int64 { return int64(index) * regionRowCount * protocol.SubmissionSize }
+	var fileMutex sync.Mutex // Concurrent writes would spin on the kernel's lock of the file.
 	err := s.visitRows(ctx, func(row int, submission *protocol.Submission) (err error) {
 		r := &regions[row/regionRowCount]
 		r.mutex.Lock()
@@ -39,6 +40,8 @@ func (s *inputSet) writeSubmissions(ctx context.Context, file *os.File) error {
 		r.rows = append(r.rows, int32(row%regionRowCount))
 		r.buffer = append(slices.Grow(r.buffer, regionBufferSize-len(r.buffer)), submission[:]...)
 		if len(r.buffer) == regionBufferSize {
+			fileMutex.Lock()
+			defer fileMutex.Unlock()
 			_, err = file.WriteAt(r.buffer, getOffset(row/regionRowCount)+int64(r.writtenSize))
 			r.buffer, r.writtenSize = r.buffer[:0], r.writtenSize+regionBufferSize
 		}
