@@ -18,8 +18,8 @@ import (
 //	u32be(version) || inode and birth time of the directory and of the file || SHA-256 of all that
 //
 // Copying changes both pairs. Replacing only the directory's entries changes the second.
-func computeIdentity(path string) ([]byte, error) {
-	identity := binary.BigEndian.AppendUint32(nil, FormatVersion)
+func computeIdentity(path string, version uint32) ([]byte, error) {
+	identity := binary.BigEndian.AppendUint32(nil, version)
 	for _, name := range []string{filepath.Dir(path), path} {
 		inode, birthNanoseconds, err := statOrigin(name)
 		if err != nil {
@@ -39,7 +39,7 @@ func writeIdentity(directory string) error {
 	if err != nil {
 		return err
 	}
-	identity, err := computeIdentity(file.Name())
+	identity, err := computeIdentity(file.Name(), FormatVersion)
 	if err == nil {
 		_, err = file.Write(identity)
 	}
@@ -52,6 +52,7 @@ func writeIdentity(directory string) error {
 	return durable.SyncDirectory(directory)
 }
 
+// checkIdentity compares directory with its identity file, and raises the version of a matching one.
 func checkIdentity(directory string) (Loss, error) {
 	path := filepath.Join(directory, identityName)
 	recorded, err := os.ReadFile(path)
@@ -66,14 +67,19 @@ func checkIdentity(directory string) (Loss, error) {
 	if !ok || len(content) < 4 {
 		return LossDamaged, nil
 	}
-	if version := binary.BigEndian.Uint32(content); version != FormatVersion {
-		return LossNone, fmt.Errorf("%w %d, expected %d", ErrFormatVersion, version, FormatVersion)
+	version := binary.BigEndian.Uint32(content)
+	if version < 1 || version > FormatVersion {
+		return LossNone, fmt.Errorf("%w %d, expected 1 to %d", ErrFormatVersion, version, FormatVersion)
 	}
-	expected, err := computeIdentity(path)
-	if err != nil || bytes.Equal(recorded, expected) {
+	switch expected, err := computeIdentity(path, version); {
+	case err != nil:
 		return LossNone, err
+	case !bytes.Equal(recorded, expected):
+		return LossCopied, nil
+	case version < FormatVersion:
+		return LossNone, writeIdentity(directory)
 	}
-	return LossCopied, nil
+	return LossNone, nil
 }
 
 func appendChecksum(content []byte) []byte {

@@ -27,8 +27,9 @@ import (
 	"petrel.example/petrel/internal/platform/durable"
 )
 
-// FormatVersion is the version of the data directory's layout and records.
-const FormatVersion = 1
+// FormatVersion is the version of the data directory's layout and records. Open
+// raises version 1 to it, so that a release that lacks today's rules refuses the data.
+const FormatVersion = 2
 
 const (
 	lockName     = "lock"

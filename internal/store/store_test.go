@@ -200,3 +200,19 @@ func FuzzCheckIdentity(f *testing.F) {
 		}
 	})
 }
+
+func TestVersion1OpensIntactAndIsRaised(t *testing.T) {
+	directory := t.TempDir()
+	requireNoError(t, Create(directory))
+	path := filepath.Join(directory, identityName)
+	identity, err := computeIdentity(path, 1)
+	requireNoError(t, errors.Join(err, os.WriteFile(path, identity, 0)))
+	for range 2 {
+		store, err := Open(directory, Options{})
+		requireNoError(t, err)
+		requireNoError(t, store.Close())
+		if recorded, _ := os.ReadFile(path); store.GetLoss() != LossNone || recorded[3] != FormatVersion {
+			t.Errorf("loss %q and identity %x, expected no loss and version %d", store.GetLoss(), recorded, FormatVersion)
+		}
+	}
+}
