@@ -74,6 +74,7 @@ func (c *Cluster) waitForReportedOffset(peer int, expected time.Duration) {
 
 func TestClockSkewAcrossCutoff(t *testing.T) {
 	c := newParallelCluster(t)
+	defer c.checkFailureMargin()
 	offsets := map[int]time.Duration{}
 	for i, milliseconds := range []time.Duration{-1500, -700, -400, -150, 150, 400, 700, 1500} {
 		offsets[i+2] = milliseconds * time.Millisecond
@@ -92,6 +93,7 @@ func TestClockSkewAcrossCutoff(t *testing.T) {
 func TestClockJumpsOneDayAndBack(t *testing.T) {
 	const jumping = 9
 	c := newParallelCluster(t)
+	defer c.checkFailureMargin()
 	c.EditConfig(c.GetOperatorDirectory(jumping), func(config *operatordir.Config) { config.Retention.Duration = time.Hour })
 	c.startWithClockOffsets(map[int]time.Duration{jumping: 0})
 	load := c.StartLoad(NewWorkload())

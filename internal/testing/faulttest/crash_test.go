@@ -34,6 +34,7 @@ func TestFourKilled(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := newParallelCluster(t)
+			defer c.checkFailureMargin()
 			links := c.startProxies()
 			load := c.startUnderLoad()
 			submission := c.obtainReceipt(1)
@@ -55,6 +56,7 @@ func TestFourKilled(t *testing.T) {
 
 func TestFiveKilled(t *testing.T) {
 	c := newParallelCluster(t)
+	defer c.checkFailureMargin()
 	load := c.startUnderLoad()
 	submission := c.obtainReceipt(9)
 	c.KillOperators(5, 6, 7, 8, 9)
@@ -71,6 +73,7 @@ func TestFiveKilled(t *testing.T) {
 
 func TestRestartsAtRandomInstants(t *testing.T) {
 	c := newParallelCluster(t)
+	defer c.checkFailureMargin()
 	load := c.startUnderLoad()
 	random := rand.New(rand.NewPCG(1, 1))
 	// No restart waits for readiness, so some kills interrupt a recovery.
@@ -91,6 +94,7 @@ func TestRestartsAtRandomInstants(t *testing.T) {
 
 func TestAllRestartTogether(t *testing.T) {
 	c := newParallelCluster(t)
+	defer c.checkFailureMargin()
 	load := c.startUnderLoad()
 	var submissions []trackedSubmission
 	for _, event := range []string{"", cascade.EventInputOpened, cascade.EventGateOpened, publish.EventHeaderCertified} {
@@ -109,6 +113,7 @@ func TestAllRestartTogether(t *testing.T) {
 
 func TestBacklogDrainsInOrder(t *testing.T) {
 	c := newParallelCluster(t)
+	defer c.checkFailureMargin()
 	links := c.startProxies()
 	load := c.startUnderLoad()
 	// Intake and agreement go on, while no list can reach another operator.

@@ -27,6 +27,7 @@ func (c *Cluster) flipBit(path string, fraction float64) {
 
 func TestDamagedRecords(t *testing.T) {
 	c := newParallelCluster(t)
+	defer c.checkFailureMargin()
 	load := c.startUnderLoad()
 	round := c.waitForFullCascade().Round
 	submission := c.obtainReceipt(2)
@@ -48,6 +49,7 @@ func TestDamagedRecords(t *testing.T) {
 
 func TestDamagedTranscripts(t *testing.T) {
 	c := newParallelCluster(t)
+	defer c.checkFailureMargin()
 	load := c.startUnderLoad()
 	round := c.waitForFullCascade().Round
 	names := []string{

@@ -55,6 +55,7 @@ func (c *Cluster) checkCatchUp(operator int, expectedRound uint64, flags ...stri
 func TestReplacedDataDirectories(t *testing.T) {
 	const emptied, copiedBack, restored, rolledBack, moved = 2, 3, 4, 5, 6
 	c := newParallelCluster(t)
+	defer c.checkFailureMargin()
 	load := c.startUnderLoad()
 	firstRound := c.waitForFullCascade().Round
 	c.KillOperators(copiedBack, restored, rolledBack, moved)
@@ -95,6 +96,7 @@ func TestReplacedDataDirectories(t *testing.T) {
 
 func TestEmptyDiskDoesNotJoinUninformedOperators(t *testing.T) {
 	c := newParallelCluster(t)
+	defer c.checkFailureMargin()
 	load := c.startUnderLoad()
 	c.KillOperators(6, 7, 8, 9)
 	submission := c.obtainReceipt(5)

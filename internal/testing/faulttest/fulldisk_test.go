@@ -19,14 +19,19 @@ const mountScript = `mv "$0" "$0.old" && mkdir "$0" && mount -t tmpfs -o size=22
 
 // wrapWithSmallDisk runs command in a mount namespace in which directory has its own file system.
 func wrapWithSmallDisk(directory string, command *exec.Cmd) *exec.Cmd {
-	wrapped := exec.Command("unshare", append([]string{"--map-root-user", "--mount", "sh", "-c", mountScript, directory}, command.Args...)...)
+	return wrapWithMounts(mountScript, directory, command)
+}
+
+// wrapWithMounts runs script in a new mount namespace, with directory as $0 and command as its arguments.
+func wrapWithMounts(script, directory string, command *exec.Cmd) *exec.Cmd {
+	wrapped := exec.Command("unshare", append([]string{"--map-root-user", "--mount", "sh", "-c", script, directory}, command.Args...)...)
 	wrapped.Env = command.Env
 	return wrapped
 }
 
-// fillDisk uses up the file system of operator's data, and returns the path of the file that does.
-func (c *Cluster) fillDisk(operator int) string {
-	path := fmt.Sprintf("/proc/%d/root%s", c.GetProcess(operator).GetPID(), c.getDataPath(operator, "filler"))
+// fillDisk uses up the file system of a directory in operator's data, and returns the path of the file that does.
+func (c *Cluster) fillDisk(operator int, names ...string) string {
+	path := fmt.Sprintf("/proc/%d/root%s", c.GetProcess(operator).GetPID(), c.getDataPath(operator, append(names, "filler")...))
 	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	c.RequireSuccess(err)
 	defer file.Close()
@@ -56,11 +61,16 @@ func (c *Cluster) submitBurst(operator int) (receipted []trackedSubmission) {
 	return receipted
 }
 
-func TestFullDisksDuringBurst(t *testing.T) {
+func requireNamespaces(t *testing.T) {
 	if output, err := wrapWithSmallDisk(t.TempDir(), exec.Command("true")).CombinedOutput(); err != nil {
 		t.Skipf("needs Linux user and mount namespaces: %v: %s", err, output)
 	}
+}
+
+func TestFullDisksDuringBurst(t *testing.T) {
+	requireNamespaces(t)
 	c := newParallelCluster(t)
+	defer c.checkFailureMargin()
 	// A quorum is affected, so every receipt rests on a full disk.
 	affected := []int{1, 2, 3, 4, 5}
 	for _, operator := range affected {

@@ -41,6 +41,12 @@ func newParallelCluster(t *testing.T) *Cluster {
 	return NewCluster(t, NewParameters())
 }
 
+// newSmallCluster is newParallelCluster with three operators.
+func newSmallCluster(t *testing.T) *Cluster {
+	t.Parallel()
+	return newClusterOfSize(t, 3, NewParameters())
+}
+
 // startUnderLoad starts all operators and the default load.
 func (c *Cluster) startUnderLoad() *Load {
 	c.t.Helper()

@@ -69,6 +69,7 @@ func TestFourStragglers(t *testing.T) {
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			c := newParallelCluster(t)
+			defer c.checkFailureMargin()
 			links := c.startProxies()
 			load := c.startUnderLoad()
 			endFault := links.healLinks
@@ -112,6 +113,7 @@ func (c *Cluster) waitUntilMetricNamesStragglers(name string) {
 
 func TestThreeWaySplit(t *testing.T) {
 	c := newParallelCluster(t)
+	defer c.checkFailureMargin()
 	links := c.startProxies()
 	load := c.startUnderLoad()
 	submission := c.obtainReceipt(1)

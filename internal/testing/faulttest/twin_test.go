@@ -15,6 +15,7 @@ import (
 func TestTwinsAreRefused(t *testing.T) {
 	const original = 3
 	c := newParallelCluster(t)
+	defer c.checkFailureMargin()
 	copied := filepath.Join(t.TempDir(), "copy")
 	c.RequireSuccess(exec.Command("cp", "-Rp", c.GetOperatorDirectory(original), copied).Run())
 	c.EditConfig(copied, func(config *operatordir.Config) {
