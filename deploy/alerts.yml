@@ -88,11 +88,11 @@ groups:
           summary: The disk has {{ $value | humanize }}B free.
 
       - alert: PetrelPeerSuspected
-        expr: petrel_peer_suspected == 1
+        expr: petrel_peer_suspected == 1 or petrel_peer_ready == 0
         for: 15m
         labels: {severity: warning}
         annotations:
-          summary: Peer {{ $labels.peer }} is silent, recovering or poorly connected.
+          summary: Peer {{ $labels.peer }} is silent, poorly connected or not ready.
 
       - alert: PetrelClockOffset
         expr: abs(quantile without (peer) (0.5, petrel_peer_clock_offset_seconds)) > 2

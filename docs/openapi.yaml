@@ -477,6 +477,7 @@ components:
         is_suspected: {type: boolean}
         is_recovering: {type: boolean}
         is_ready: {type: boolean, description: "Heard, not suspected, and able to vote, mix and sign."}
+        reason: {type: string, description: "The reason that the peer last gave for not being ready."}
         clock_offset_seconds: {type: number, description: "The peer's clock minus this operator's."}
     RoundProgress:
       type: object

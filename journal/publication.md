@@ -15,7 +15,7 @@ operators include only one signer for certain.
 after the files are synced. Transcripts are hard links to the mixer's files, so publication copies nothing.
 
 **Catch-up takes headers first.** Taking part in the next round needs only the header chain and the last round's lists. Older lists and all
-transcripts follow in the background, newest first. A header authenticates the input IDs and outputs, but not the shuffles, so a peer's
+transcripts follow in the background ([backfill.md](backfill.md) has the later changes). A header authenticates the input IDs and outputs, but not the shuffles, so a peer's
 transcript passes the whole verifier before the operator signs a manifest for it. Fetching everything before rejoining was only reasoned
 about: the outage would grow with the archive.
 

@@ -25,6 +25,14 @@ cannot accept connections, or cannot open them, is skipped entirely.
 **One process for each key.** The process that answers at the peer's address wins. Another one that dials in is refused while the first is
 heard, and exits once a majority has refused it for 3 s. A minority cannot cause that exit.
 
+**Protocol 2 negotiates a range.** Field 1 of the hello holds the highest version, so 0.1.0 refuses it with its own clear message, as was
+checked with both binaries. A new field holds the lowest. Versioned ALPN names were rejected: the handshake would fail with "no application
+protocol", which names no release.
+
+**Name resolution has its own timeout and a cache.** A resolver waits 5 s for a dead name server, and the 2.5 s dial timeout included that.
+A longer dial timeout would slow the healing of partitions, and separate timeouts alone would still add 5 s to every connection. So the last
+answer is used while a lookup runs in the background. A changed record costs one more failed dial.
+
 ## What the tests found
 
 The fault tests put a TCP proxy on each of the 72 directed links. It tells file transfers from streams by the ALPN name in the

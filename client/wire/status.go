@@ -104,6 +104,8 @@ type PeerStatus struct {
 	IsRecovering bool `json:"is_recovering"`
 	// IsReady says that the peer is heard, is not suspected, and reports that it can vote, mix and sign.
 	IsReady bool `json:"is_ready"`
+	// Reason is the cause that the peer last gave for not being ready, if any.
+	Reason UnreadyReason `json:"reason,omitempty"`
 	// ClockOffsetSeconds is the peer's clock minus the reporting operator's clock.
 	ClockOffsetSeconds float64 `json:"clock_offset_seconds"`
 }

@@ -67,12 +67,17 @@ func assessReadiness(status *replica.Status, local fault, quorum int) readiness 
 		result.fault = cmp.Or(local, newFault(wire.UnreadyDataLost, "the data is lost; waiting for %d peers with intact data", quorum))
 	case status.IsRecovering:
 		result.state, result.fault = wire.StateRecovering, cmp.Or(local, newFault(wire.UnreadyCatchingUp, "the operator is catching up"))
+	case local.reason == wire.UnreadyRoundStalled && status.Cause == "":
+		// No peer is ahead, so the peers cannot finish the round either.
+		result.failureMargin = min(result.failureMargin, -1)
 	case local != fault{}:
-	case status.AbstainThroughRound > 0:
+	case status.Cause == liveness.CauseAbstaining:
 		result.state, result.fault = wire.StateRecovering, newFault(wire.UnreadyAbstaining, "the operator may not vote yet after a loss of data")
-	case peerCount+1 < quorum || !status.HasQuorum:
-		result.state, result.failureMargin = wire.StateNoQuorum, min(result.failureMargin+1, -1)
-		result.fault = newFault(wire.UnreadyNoQuorum, "%d connected operators can finish a round, expected at least %d", quorum+result.failureMargin, quorum)
+	case status.Cause == liveness.CauseCatchingUp:
+		result.state, result.fault = wire.StateRecovering, newFault(wire.UnreadyCatchingUp, "the operator has fallen behind its peers")
+	case peerCount+1 < quorum:
+		result.state, result.fault = wire.StateNoQuorum, newFault(wire.UnreadyNoQuorum, "%d connected operators can finish a round, expected at least %d", peerCount+1, quorum)
+		result.failureMargin++
 	default:
 		result.state = wire.StateReady
 		result.failureMargin++
@@ -80,13 +85,9 @@ func assessReadiness(status *replica.Status, local fault, quorum int) readiness 
 	return result
 }
 
-func isPeerReady(peer liveness.PeerStatus) bool {
-	return peer.IsHeard && !peer.IsSuspected && !peer.IsRecovering
-}
-
 func countReadyPeers(status *replica.Status) (count int) {
 	for _, peer := range status.Peers {
-		if isPeerReady(peer) {
+		if peer.IsAvailable {
 			count++
 		}
 	}
@@ -96,9 +97,6 @@ func countReadyPeers(status *replica.Status) (count int) {
 // getHealth lets the operator act as an entry whenever a quorum can finish a round, with or without it.
 func (n *node) getHealth() admission.Health {
 	status := n.status.Load()
-	if n.isStopped() || status.IsHalted {
-		return admission.Health{}
-	}
-	failureMargin := assessReadiness(status, n.getLocalFault(), n.network.Quorum()).failureMargin
-	return admission.Health{IsRecovering: status.IsRecovering, HasQuorum: status.HasQuorum && failureMargin >= 0}
+	isRunning := !n.isStopped() && !status.IsHalted
+	return admission.Health{IsRecovering: isRunning && status.IsRecovering, HasQuorum: isRunning && status.HasQuorum}
 }

@@ -8,16 +8,19 @@ import (
 	"petrel.example/petrel/client/wire"
 	"petrel.example/petrel/internal/crypto/group"
 	"petrel.example/petrel/internal/machine/cascade"
+	"petrel.example/petrel/internal/machine/liveness"
 	"petrel.example/petrel/internal/machine/replica"
 	"petrel.example/petrel/internal/platform/buildinfo"
 	"petrel.example/petrel/internal/store"
 )
 
-// updateStatus takes a snapshot of the replica for other goroutines, and logs changes of state.
+// updateStatus tells the replica of a local fault, takes a snapshot of it for other
+// goroutines, and logs changes of state.
 func (n *node) updateStatus() *replica.Status {
+	n.replica.SetImpairment(liveness.Cause(n.getLocalFault().reason))
 	status := new(n.replica.GetStatus())
 	previous := n.status.Swap(status)
-	if health := n.getHealth(); len(status.Rounds) == 0 || status.PublishedRound != previous.PublishedRound || health.IsRecovering || !health.HasQuorum {
+	if len(status.Rounds) == 0 || status.PublishedRound != previous.PublishedRound || status.IsRecovering || !status.HasQuorum {
 		n.progressTime.Store(new(time.Now()))
 	}
 	n.logReadiness(status)
@@ -89,11 +92,22 @@ func (n *node) getPublicStatus() wire.Status {
 			IsHeard:            peer.IsHeard && !n.isStopped(),
 			IsSuspected:        peer.IsSuspected,
 			IsRecovering:       peer.IsRecovering,
-			IsReady:            isPeerReady(peer) && !n.isStopped(),
+			IsReady:            peer.IsAvailable && !n.isStopped(),
+			Reason:             convertCause(peer.Cause),
 			ClockOffsetSeconds: peer.ClockOffset.Seconds(),
 		}
 	}
 	return public
+}
+
+func convertCause(cause liveness.Cause) wire.UnreadyReason {
+	switch cause {
+	case liveness.CauseRecovering:
+		return wire.UnreadyCatchingUp
+	case liveness.CauseHalted:
+		return wire.UnreadyForked
+	}
+	return wire.UnreadyReason(cause)
 }
 
 // getPhase returns the latest phase that has begun: shuffling starts before agreement ends.

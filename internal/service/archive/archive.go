@@ -108,6 +108,7 @@ type Archive struct {
 	// These fields belong to the ordered jobs.
 	prepared        preparedFiles
 	lastPublishedAt time.Time
+	loggedAt        map[string]time.Time // By message of logRetriedFailure.
 
 	mutex       sync.Mutex
 	lastJobDone chan struct{}
@@ -134,6 +135,7 @@ func Open(config Config) (*Archive, error) {
 		latestRound:     config.PublishedRound,
 		advanced:        make(chan struct{}),
 		backfill:        backfillLimits{transfers: semaphore.NewWeighted(maxBackfillBytes)},
+		loggedAt:        make(map[string]time.Time),
 		missingRounds:   make(map[uint64]bool),
 		unscannedRound:  config.PublishedRound,
 	}
@@ -177,7 +179,7 @@ func (a *Archive) Start(job machine.Job) bool {
 	case publish.WriteTranscript:
 		a.startOrdered(func() {
 			err := a.writeTranscript(job)
-			a.logFailure("cannot write the transcript", job.Round, err)
+			a.logRetriedFailure("cannot write the transcript", job.Round, err)
 			// An empty round has no cascade files, so its success says nothing about those.
 			if a.config.ReportResult("store a transcript", err); job.Count > 0 {
 				a.config.ReportResult("store a transcript with shuffles", err)
@@ -187,7 +189,7 @@ func (a *Archive) Start(job machine.Job) bool {
 	case publish.PublishRounds:
 		a.startOrdered(func() {
 			round, err := job.Headers[len(job.Headers)-1].Round, a.publishRounds(job.Headers)
-			a.logFailure("cannot publish the round yet", round, err)
+			a.logRetriedFailure("cannot publish the round yet", round, err)
 			a.config.ReportResult("publish a round", err)
 			a.config.Deliver(publish.RoundsPublished{Round: round, Err: err})
 		})
@@ -218,6 +220,15 @@ func (a *Archive) startOrdered(run func()) {
 func (a *Archive) logFailure(message string, round uint64, err error) {
 	if err != nil && a.ctx.Err() == nil {
 		a.config.Logger.Warn(message, "round", round, "error", err)
+	}
+}
+
+// logRetriedFailure is logFailure for an ordered job that is retried several times a second.
+func (a *Archive) logRetriedFailure(message string, round uint64, err error) {
+	const logInterval = 10 * time.Second
+	if err != nil && time.Since(a.loggedAt[message]) >= logInterval {
+		a.loggedAt[message] = time.Now()
+		a.logFailure(message, round, err)
 	}
 }
 

@@ -81,8 +81,8 @@ func (a *Archive) tryPeers(round uint64, fetch func(source) error) error {
 	failure := errors.New("no peer supplied it")
 	for i := 0; i < len(sources) && a.ctx.Err() == nil; i++ {
 		err := fetch(sources[i])
-		if err == nil {
-			return nil
+		if err == nil || durable.IsDiskFull(err) {
+			return err
 		}
 		if errors.Is(err, errSlowPeer) && sources[i].pieceTimeout == shortPieceTimeout {
 			sources = append(sources, source{a, sources[i].peer, round, longPieceTimeout})

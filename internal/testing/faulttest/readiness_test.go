@@ -73,7 +73,7 @@ func TestOperatorsThatCannotFinishARoundAreNotCounted(t *testing.T) {
 	// A fifth failure loses the quorum, and that is reported too.
 	c.KillOperators(9)
 	c.checkNoQuorum(8)
-	c.waitForMargin(8, -1)
+	c.waitForNetworkStatus(func(status networkStatus) bool { return status.FailureMargin < 0 && c.GetStatus(8).FailureMargin == -1 })
 
 	for _, path := range obstacles {
 		c.RequireSuccess(os.Remove(path))

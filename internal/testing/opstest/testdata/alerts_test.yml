@@ -51,7 +51,14 @@ tests:
       - {series: 'petrel_transcripts_under_replicated{instance="healthy"}', values: 0x3}
       - {series: 'petrel_transcripts_backfilling{instance="faulty"}', values: 20x3}
       - {series: 'petrel_transcripts_backfilling{instance="healthy"}', values: 0 0 1 0}
+      - {series: 'petrel_peer_ready{instance="faulty", peer="a"}', values: 0x3}
+      - {series: 'petrel_peer_ready{instance="healthy", peer="a"}', values: 1x3}
     alert_rule_test:
+      - alertname: PetrelPeerSuspected
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {instance: faulty, peer: a, severity: warning}
+            exp_annotations: {summary: "Peer a is silent, poorly connected or not ready."}
       - alertname: PetrelOperatorHalted
         eval_time: 10m
         exp_alerts:

@@ -1,0 +1,55 @@
+package operator
+
+import (
+	"errors"
+	"io/fs"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"petrel.example/petrel/client/wire"
+	"petrel.example/petrel/internal/machine/liveness"
+	"petrel.example/petrel/internal/machine/replica"
+	"petrel.example/petrel/internal/testing/testnet"
+)
+
+func TestEachConditionHasItsReasonAndLeavesTheMargin(t *testing.T) {
+	operator, anHourAgo := &Operator{network: testnet.New(3).Network}, time.Now().Add(-time.Hour)
+	noSpace := &fs.PathError{Op: "write", Path: "/private/path", Err: syscall.ENOSPC}
+	for _, test := range []struct {
+		state  wire.State
+		reason wire.UnreadyReason
+		margin int
+		apply  func(*node, *replica.Status)
+	}{
+		{wire.StateReady, "", 1, func(*node, *replica.Status) {}},
+		{wire.StateReady, "", 0, func(_ *node, s *replica.Status) { s.Peers[0].IsAvailable = false }},
+		{wire.StateNoQuorum, wire.UnreadyNoQuorum, -1, func(_ *node, s *replica.Status) { s.Peers, s.HasQuorum = nil, false }},
+		{wire.StateRecovering, wire.UnreadyCatchingUp, 0, func(_ *node, s *replica.Status) { s.Cause = liveness.CauseCatchingUp }},
+		{wire.StateRecovering, wire.UnreadyAbstaining, 0, func(_ *node, s *replica.Status) { s.Cause = liveness.CauseAbstaining }},
+		{wire.StateRecovering, wire.UnreadyDataLost, 0, func(_ *node, s *replica.Status) { s.IsRecovering, s.IsDataLost = true, true }},
+		{wire.StateRecovering, wire.UnreadyDiskFull, 0, func(n *node, s *replica.Status) {
+			s.IsRecovering = true
+			n.jobFaults.reportResult("publish a round", noSpace)
+		}},
+		{wire.StateHalted, wire.UnreadyForked, 0, func(_ *node, s *replica.Status) { s.IsHalted = true }},
+		{wire.StateHalted, wire.UnreadyStorageFailed, 0, func(n *node, _ *replica.Status) { n.syncStart.Store(&anHourAgo) }},
+		{wire.StateHalted, wire.UnreadyStorageFailed, 0, func(n *node, _ *replica.Status) { n.probeStart.Store(&anHourAgo) }},
+		{wire.StateHalted, wire.UnreadyRoundStalled, -1, func(n *node, _ *replica.Status) { n.progressTime.Store(&anHourAgo) }},
+		{wire.StateHalted, wire.UnreadyJobFailed, 0, func(n *node, _ *replica.Status) {
+			n.jobFaults.reportResult("mix a round", errors.New("/private/path"))
+			n.jobFaults.reportResult("publish a round", nil)
+		}},
+	} {
+		peer := liveness.PeerStatus{IsHeard: true, IsAvailable: true}
+		n, status := &node{Operator: operator, ctx: t.Context()}, &replica.Status{HasQuorum: true, Peers: []liveness.PeerStatus{peer, peer}}
+		n.status.Store(status)
+		n.disk.Store(&diskStatus{})
+		test.apply(n, status)
+		actual := n.getReadiness()
+		if actual.state != test.state || actual.reason != test.reason || actual.failureMargin != test.margin || strings.Contains(actual.detail, "private") {
+			t.Errorf("readiness %+v, expected %s with reason %q, margin %d and no path", actual, test.state, test.reason, test.margin)
+		}
+	}
+}
