@@ -1,11 +1,14 @@
 package faulttest
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
 	"testing"
 	"time"
+
+	"petrel.example/petrel/protocol"
 )
 
 func TestFaultsAddUpWithOneOperatorGone(t *testing.T) {
@@ -65,6 +68,12 @@ func TestTranscriptsSurviveTheRestoresThatStatusAllows(t *testing.T) {
 		c.WaitForReadiness(operators...)
 		c.waitForNetworkStatus(isSafe)
 		t.Logf("operators %v restored %d rounds in %v", operators, lastRound, time.Since(start))
+		for _, operator := range operators {
+			for round := range lastRound {
+				_, err := os.Stat(c.getDataPath(operator, "rounds", fmt.Sprint(round+1), protocol.ManifestFile))
+				c.RequireSuccess(err)
+			}
+		}
 	}
 	for round := uint64(1); round <= lastRound; round++ {
 		c.VerifyTranscript(int(round)%OperatorCount+1, round)
