@@ -13,9 +13,9 @@ export default defineConfig(
     rules: { "@typescript-eslint/explicit-function-return-type": ["error", { allowExpressions: true }] },
   },
   {
-    // Everything except the verifier also runs in browsers.
+    // Everything except the verifier and src/node also runs in browsers.
     files: ["src/**/*.ts"],
-    ignores: ["src/verify/**"],
+    ignores: ["src/node/**", "src/verify/**"],
     rules: {
       "no-restricted-imports": ["error", { patterns: ["node:*"] }],
       "no-restricted-globals": ["error", "Buffer", "process"],

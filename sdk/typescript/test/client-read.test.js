@@ -1,7 +1,9 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { FileStore } from "../dist/client/filestore.js";
-import { createTemporaryDirectory, decodePayload, dropConnection, encodePayload, limitToPaths, startNetwork } from "./support/network.js";
+import { setTimeout as waitForDelay } from "node:timers/promises";
+import { FileStore } from "../dist/node/index.js";
+import { computeMerkleRoot } from "../dist/protocol/index.js";
+import { advanceClock, createTemporaryDirectory, decodePayload, dropConnection, encodePayload, holdRequest, limitToPaths, startNetwork } from "./support/network.js";
 
 /** Returns the next `count` outputs as "ROUND:INDEX TEXT". */
 async function readOutputs(outputs, count) {
@@ -11,11 +13,6 @@ async function readOutputs(outputs, count) {
     lines.push(`${value.round}:${value.index} ${decodePayload(value)}`);
   }
   return lines;
-}
-
-function advanceClock(t, network, roundCount) {
-  const now = Date.now() + roundCount * network.round_duration_seconds * 1000;
-  t.mock.method(Date, "now", () => now);
 }
 
 test("lookup reports only what a proof shows", async (t) => {
@@ -44,6 +41,56 @@ test("lookup reports only what a proof shows", async (t) => {
   assert.equal((await net.createClient().lookup({ networkId, id: ` ${sent.id.toUpperCase()}\n` })).status, "published");
   await assert.rejects(client.lookup({ networkId, id: "1-../status" }), /the submission ID must be/);
   await assert.rejects(client.lookup(unsent.id), /networkId is missing/);
+});
+
+test("an expiry that conflicts with any operator's header is a fork", async (t) => {
+  const net = await startNetwork(t, 9);
+  const client = net.createClient();
+  const sent = { networkId: net.network.network_id, id: (await client.submit(net.createSubmission("a"))).submission_id };
+  const published = await net.publishRound();
+  const emptyRoot = computeMerkleRoot([]);
+  const first = await net.signHeader({ ...published, input_count: 0, input_root: emptyRoot, output_root: emptyRoot });
+  const second = await net.signHeader({ ...first, round: 2, previous_header_hash: first.header_hash });
+  const expiry = { status: "expired", proof: { rounds: [{ header: first }, { header: second }] } };
+  const serveFork = ({ path }) => Response.json({ "/v1/rounds/1": first, "/v1/rounds/2": second }[path] ?? expiry);
+
+  // The only holder of the true header has failed before, answers long after a quorum, and has no round 2.
+  net.setFault(dropConnection, [9]);
+  await client.refreshConfiguration();
+  net.setFault(serveFork);
+  net.setFault(({ forward }) => waitForDelay(800).then(() => forward()), [9]);
+  const assertFork = (method) => assert.rejects(client[method](sent), { name: "ForkError", first, second: published });
+  await Promise.all(["lookup", "waitForPublication"].map(assertFork));
+
+  // Neither a header without a quorum's signatures nor a frozen operator blocks a refund.
+  net.setFault(() => Response.json({ ...published, signatures: published.signatures.slice(0, 4) }), [9]);
+  await assertFork("lookup"); // The first client remembers the fork.
+  net.setFault(holdRequest, [8]);
+  assert.deepEqual((await net.createClient().lookup(sent, { signal: AbortSignal.timeout(15_000) })).headers, [first, second]);
+});
+
+test("followRounds yields every header, and links the first one to its cursor", async (t) => {
+  const net = await startNetwork(t, 3);
+  const headers = [await net.publishRound(["a"], [{ final_round: 4 }])];
+  while (headers.length < 5) headers.push(await net.publishRound());
+  const listRounds = async (options) => {
+    const rounds = [];
+    for await (const { header, outputs } of net.createClient().followRounds(options)) rounds.push([header.round, ...outputs.map(decodePayload)]);
+    return rounds;
+  };
+  assert.deepEqual(await listRounds(), [[1, "a"], [2], [3], [4], [5]]);
+  assert.deepEqual(await listRounds({ after: headers[3] }), [[5]]);
+  await assert.rejects(listRounds({ after: await net.signHeader({ ...headers[1], output_root: "ab".repeat(32) }) }), { name: "ForkError" });
+});
+
+test("getInputIds returns the IDs that the header commits to", async (t) => {
+  const net = await startNetwork(t, 3);
+  const client = net.createClient();
+  const receipts = await Promise.all(["a", "b"].map((text) => client.submit(net.createSubmission(text))));
+  const header = await net.publishRound();
+  assert.deepEqual(await client.getInputIds(header), receipts.map((receipt) => receipt.submission_id).sort());
+  net.setFault(() => new Response(new Uint8Array(80)));
+  await assert.rejects(client.getInputIds(header), { code: "invalid_response", message: /root of the inputs/ });
 });
 
 test("altered outputs and the header of another round are refused", async (t) => {
@@ -107,10 +154,10 @@ test("an amended address applies three rounds after its adoption", async (t) => 
   await outputs.next();
 
   net.setFault(dropConnection);
-  advanceClock(t, net.network, 3);
+  advanceClock(t, net, 3);
   await assert.rejects(client.getRound(1), { code: "unreachable" });
   t.mock.reset();
-  advanceClock(t, net.network, 4);
+  advanceClock(t, net, 4);
   assert.equal((await client.getRound(1)).round, 1);
 });
 
@@ -122,7 +169,7 @@ test("a network without a successor ends", async (t) => {
   assert.deepEqual(await readOutputs(outputs, 1), ["4:0 last"]);
   assert.equal((await outputs.next()).done, true);
   assert.equal((await net.createClient().waitForPublication({ networkId: net.network.network_id, id: `9-${"ab".repeat(32)}` })).status, "expired");
-  advanceClock(t, net.network, 4);
+  advanceClock(t, net, 4);
   await assert.rejects(net.createClient().findOpenNetwork(), { code: "no_successor" });
 });
 
@@ -140,7 +187,7 @@ test("following and submitting continue on a successor network", async (t) => {
   const store = new FileStore(await createTemporaryDirectory(t));
   const getNetworkId = async (key, options) => (await net.createClient(options).encryptOnce(store, key, encodePayload("a"))).networkId;
   assert.equal(await getNetworkId("before"), net.network.network_id);
-  advanceClock(t, net.network, 5);
+  advanceClock(t, net, 5);
   assert.equal(await getNetworkId("before"), net.network.network_id);
   assert.equal(await getNetworkId("after"), successorId);
 

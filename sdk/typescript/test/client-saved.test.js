@@ -4,12 +4,12 @@ import { once } from "node:events";
 import { readdir, stat, truncate } from "node:fs/promises";
 import { join } from "node:path";
 import { test } from "node:test";
-import { FileStore } from "../dist/client/filestore.js";
+import { FileStore } from "../dist/node/index.js";
 import { createTemporaryDirectory, decodePayload, dropConnection, encodePayload, limitToPaths, startNetwork } from "./support/network.js";
 
 const deviceProgram = `
   import { Client, parseIssuerKey, parseNetwork } from "${new URL("../dist/index.js", import.meta.url)}";
-  import { FileStore } from "${new URL("../dist/client/filestore.js", import.meta.url)}";
+  import { FileStore } from "${new URL("../dist/node/index.js", import.meta.url)}";
   const [networkText, issuerKeyText, directory] = process.argv.slice(1);
   const client = new Client(parseNetwork(networkText));
   const saved = await client.encryptOnce(new FileStore(directory), "key", new Uint8Array(256));
@@ -31,10 +31,10 @@ test("encryptOnce makes one submission for each key", async (t) => {
   const net = await startNetwork(t, 3);
   const client = net.createClient();
   const directory = join(await createTemporaryDirectory(t), "new", "store");
-  const encryptText = (key, text = "a") => client.encryptOnce(new FileStore(directory), key, encodePayload(text));
+  const encryptText = (key, text = "a") => client.encryptOnce(new FileStore(directory), key, encodePayload(text), { label: 1 });
   const authorize = (unsigned) => client.authorize(unsigned, net.issuerKey);
 
-  net.setFault(dropConnection); // It works offline.
+  net.setFault(dropConnection); // With a label, it works offline.
   const saved = await Promise.all(["../first", "../first", "../first", "second"].map((key) => encryptText(key)));
   net.setFault(undefined);
   await assert.rejects(saved[0].submit({ authorize: () => net.createSubmission("substituted") }), /the ID of the authorized submission is/);

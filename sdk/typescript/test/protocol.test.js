@@ -1,6 +1,8 @@
 import assert from "node:assert/strict";
 import { describe, test } from "node:test";
+import { SODIUM_GROUP } from "../dist/node/sodium-group.js";
 import * as protocol from "../dist/protocol/index.js";
+import { splitReceiptText } from "../dist/protocol/receipt-text.js";
 import { readVectors } from "./support/vectors.js";
 
 /** Reports whether `verify` succeeds. Any error except a VerificationError fails the test. */
@@ -19,7 +21,9 @@ const evaluators = {
   receipts: (network, input) => isAccepted(() => protocol.verifyReceipt(network, input)),
   submissions(network, input) {
     const bytes = Buffer.from(input ?? "", "base64");
-    if (!isAccepted(() => protocol.verifySubmissionProof(network, protocol.splitSubmission(bytes)))) return { code: "invalid_submission" };
+    const isProofValid = (group) => isAccepted(() => protocol.verifySubmissionProof(network, protocol.splitSubmission(bytes), group));
+    assert.equal(isProofValid(SODIUM_GROUP), isProofValid());
+    if (!isProofValid()) return { code: "invalid_submission" };
     const submission = protocol.splitSubmission(bytes);
     if (!isAccepted(() => protocol.verifySubmissionIssuer(network, network.issuers, submission))) return { code: "unauthorized" };
     return { submission_id: protocol.computeSubmissionId(network, submission) };
@@ -38,3 +42,43 @@ for (const [fileName, evaluate] of Object.entries(evaluators)) {
     for (const { name, input, expected } of vectors.cases) test(name, () => assert.deepEqual(evaluate(network, input), expected));
   });
 }
+
+test("libsodium and the portable group accept the same encodings, and agree on the identity", () => {
+  const fieldOrder = Buffer.from(`ed${"ff".repeat(30)}7f`, "hex");
+  for (const base of [protocol.G.toBytes(), new Uint8Array(32), fieldOrder]) {
+    for (let bit = 0; bit <= 256; bit++) {
+      const encoding = Uint8Array.from(base, (byte, index) => (index === bit >> 3 ? byte ^ (1 << bit % 8) : byte));
+      assert.equal(isAccepted(() => SODIUM_GROUP.decodePoints(encoding)), isAccepted(() => protocol.decodePoints(encoding)), `bit ${bit}`);
+    }
+  }
+  const [identity] = SODIUM_GROUP.decodePoints(new Uint8Array(32));
+  assert.ok(SODIUM_GROUP.G.multiplyUnsafe(0n).equals(identity.add(identity.multiplyUnsafe(5n))));
+});
+
+describe("splitReceiptText", () => {
+  const receipt = readVectors("receipts").cases.find(({ expected }) => expected).input;
+  const [line, indented] = [0, 2].map((indent) => JSON.stringify(receipt, null, indent));
+  const listKinds = (text) => Array.from(splitReceiptText(text), ({ kind }) => kind).join(" ");
+
+  test("finds the items of each form", () => {
+    for (const [text, expected] of [
+      [`\ufeff ${receipt.submission_id.toUpperCase()}\r\n\r\n"${receipt.submission_id}", receipt for ${receipt.submission_id}.`, "id id id"],
+      [`${line}${line}\r\n${indented},\n${indented}\n`, "receipt receipt receipt receipt"],
+      [`[\n${line},\n${line}\n]\n${line}`, "receipt receipt receipt"],
+      [`[${line},${line.slice(0, 99)}`, "receipt incomplete"],
+      [JSON.stringify({ results: [{ receipt }, { problem: { code: "expired" } }] }), "receipt problem"],
+      [`{"results":[{"receipt":${line}},{"rec`, "receipt incomplete"],
+      [`hello\n${receipt.submission_id.slice(0, -1)}\n{}\n${line}`, "unrecognized unrecognized unrecognized receipt"],
+      ["[".repeat(1_000_000), "incomplete"],
+      [" \n", ""],
+    ]) {
+      assert.equal(listKinds(text), expected, text.slice(0, 200));
+    }
+  });
+
+  test("keeps the receipt after one that is truncated at any index", () => {
+    for (const text of [line, indented]) {
+      for (let length = 1; length < text.length; length++) assert.equal(listKinds(`${text.slice(0, length)}\n${text}`), "incomplete receipt");
+    }
+  });
+});

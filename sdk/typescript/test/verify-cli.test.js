@@ -51,7 +51,10 @@ test("gives each use of the flags its exit code", async (context) => {
     [["--transcript", directory, "--json"], 0, /^\{"valid":true,.*"input_count":0/],
     [["--transcript", directory, "--json", "--successor", networkPath], 1, /^\{"valid":false,"class":"wrong_network".*name none/],
     [[], 2, /--transcript are required/],
-    [["--round", "1"], 2, /Unknown option '--round'/],
+    [["--rounds", "1", "--json"], 2, /^\{"valid":false,"class":"usage","message":"Unknown option '--rounds'/],
+    [["--round", "1", "--transcript", directory], 2, /--round and --transcript exclude each other/],
+    [["--from", "3", "--to", "2"], 2, /--to 2 is before --from 3/],
+    [["--round", "0"], 2, /--round is 0, expected 1 to/],
     [["--transcript", networkPath], 2, /not a directory/],
     [["--transcript", directory, "--threads", "0"], 2, /--threads is 0/],
   ]) {

@@ -1,11 +1,10 @@
 // The concurrent attempts of one request.
-import { OperatorError, RequestError } from "./errors.js";
+import { throwIfAborted, waitForTimeout } from "./abort.js";
+import { type OperatorError, RequestError, toOperatorError } from "./errors.js";
 import type { OperatorHealth } from "./health.js";
 
 /** Caps a retry hint, which is only one operator's claim. */
 const MAX_RETRY_AFTER_SECONDS = 5;
-/** setTimeout fires at once for a longer delay. */
-const MAX_TIMER_MS = 2 ** 31 - 1;
 
 /** Sends a request to one operator and verifies the answer. Any error but an OperatorError marks an invalid response. */
 export type SendAttempt<T> = (operator: number, signal: AbortSignal) => Promise<T>;
@@ -33,7 +32,7 @@ export class AttemptGroup<T> {
     private readonly sendAttempt: SendAttempt<T>,
     private readonly signal: AbortSignal | undefined,
   ) {
-    signal?.throwIfAborted();
+    throwIfAborted(signal);
     this.attempts = operators.map((health) => ({ health, controller: undefined, error: undefined, startedAt: 0, retryAt: 0 }));
   }
 
@@ -53,7 +52,7 @@ export class AttemptGroup<T> {
         addResult({ attempt, error: undefined, value });
       },
       (cause: unknown) => {
-        addResult({ attempt, error: cause instanceof OperatorError ? cause : new OperatorError("invalid_response", String(cause), { cause }) });
+        addResult({ attempt, error: toOperatorError(cause) });
       },
     );
   }
@@ -90,24 +89,6 @@ function recordResult(attempt: Attempt, error: OperatorError | undefined): void 
   attempt.error = error;
   // The jitter keeps clients that were refused together from returning together.
   attempt.retryAt = performance.now() + retryDelayMs * (1 + Math.random() / 4);
-  attempt.health.isHealthy = !error?.isOperatorFault && !error?.isRetryable;
-}
-
-/**
- * Waits for `delayMs`, or until the function that `receiveEndWait` gets is called.
- * Throws the reason of an aborted signal.
- */
-export async function waitForTimeout(delayMs: number, signal: AbortSignal | undefined, receiveEndWait?: (endWait: () => void) => void): Promise<void> {
-  signal?.throwIfAborted();
-  await new Promise<void>((resolve) => {
-    const endWait = (): void => {
-      clearTimeout(timer);
-      signal?.removeEventListener("abort", endWait);
-      resolve();
-    };
-    const timer = setTimeout(endWait, Math.min(Math.max(delayMs, 0), MAX_TIMER_MS));
-    signal?.addEventListener("abort", endWait);
-    receiveEndWait?.(endWait);
-  });
-  signal?.throwIfAborted();
+  // A label with too few submissions is the same at every operator, so it is no reason to avoid this one.
+  attempt.health.isHealthy = error?.shortfall !== undefined || !(error?.isOperatorFault || error?.isRetryable);
 }

@@ -1,16 +1,6 @@
 // The issuer's step of "Submissions" in docs/spec.md.
-import { ed25519 } from "@noble/curves/ed25519.js";
-import { hexToBytes } from "@noble/hashes/utils.js";
-import {
-  check,
-  checkRange,
-  computeIssuerId,
-  computeSubmissionId,
-  encodeAuthorization,
-  type Network,
-  splitSubmission,
-  verifySubmissionProof,
-} from "../protocol/index.js";
+import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
+import { check, checkRange, computeIssuerId, type Configuration, splitSubmission, VerificationError } from "../protocol/index.js";
 import { normalizeHex } from "../protocol/json.js";
 
 /** Returns the Ed25519 seed in the text of a file from `petrel issuer keygen`. Its error never quotes the text. */
@@ -20,14 +10,24 @@ export function parseIssuerKey(text: string): Uint8Array {
   return hexToBytes(digits);
 }
 
-/** Returns a signed copy of `submission`. Throws a VerificationError. */
-export function authorizeSubmission(network: Network, round: number, submission: Uint8Array, issuerKey: Uint8Array): Uint8Array<ArrayBuffer> {
-  const signed = new Uint8Array(submission);
-  const fields = splitSubmission(signed);
-  // A wider range would let a user collect authorizations and fill one later round with them.
-  checkRange("the submission label", fields.label, round - 1, round + 1);
-  verifySubmissionProof(network, fields);
-  fields.issuerId.set(hexToBytes(computeIssuerId(ed25519.getPublicKey(issuerKey))));
-  fields.issuerSignature.set(ed25519.sign(encodeAuthorization(network, computeSubmissionId(network, fields)), issuerKey));
-  return signed;
+/** Requires a label within one of `round`. A wider range would let a user collect authorizations and fill one later round with them. */
+export function checkLabel(label: number, round: number): void {
+  checkRange("the submission label", label, round - 1, round + 1);
+}
+
+/** Requires a label that the network accepts, and one of its issuers. The back end would otherwise charge for a submission that cannot be published. */
+export function checkIssuer(configuration: Configuration, label: number, publicKey: Uint8Array): void {
+  checkRange("the submission label", label, 1, configuration.getSettings(Infinity).final_round || Infinity);
+  if (configuration.getSettings(label).issuers.includes(bytesToHex(publicKey))) return;
+  throw new VerificationError(
+    `the key with issuer ID ${computeIssuerId(publicKey)} is not an issuer of this network at label ${label}: it is the wrong key, ` +
+      "was revoked, or is added by an amendment that does not apply yet or that refreshConfiguration has not fetched",
+  );
+}
+
+/** Writes the issuer's ID and signature into `submission`. */
+export function setAuthorization(submission: Uint8Array, publicKey: Uint8Array, signature: Uint8Array): void {
+  const { issuerId, issuerSignature } = splitSubmission(submission);
+  issuerId.set(hexToBytes(computeIssuerId(publicKey)));
+  issuerSignature.set(signature);
 }

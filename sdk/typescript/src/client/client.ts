@@ -1,32 +1,22 @@
+import { ed25519 } from "@noble/curves/ed25519.js";
+import { bytesToHex } from "@noble/hashes/utils.js";
 import {
-  checkRange,
-  computeFingerprint,
-  computeSubmissionId,
-  type Configuration,
-  getCutoffTime,
-  getLabel,
-  getOpenRound,
-  type Header,
-  type Hex,
-  MAX_INTEGER,
-  type Network,
-  parseSubmissionId,
-  type ProvenStatus,
-  type Receipt,
-  splitSubmission,
-  type SubmissionId,
-  verifyReceipt,
-  ZERO_HASH,
+  checkRange, computeFingerprint, computeSubmissionId, type Configuration, decodeSubmissionId, encodeAuthorization, getCutoffTime, getLabel,
+  getOpenRound, type Header, type Hex, MAX_INTEGER, type Network, parseSubmissionId, PAYLOAD_SIZE, type ProvenStatus, type Receipt,
+  splitSubmission, SUBMISSION_ID_SIZE, type SubmissionId, verifyReceipt, verifySubmissionProof, ZERO_HASH,
 } from "../protocol/index.js";
 import { hex32, int } from "../protocol/json.js";
-import { type SendAttempt, waitForTimeout } from "./attempts.js";
-import { authorizeSubmission } from "./authorize.js";
+import { type RequestOptions, waitForPromise, waitForTimeout } from "./abort.js";
+import type { SendAttempt } from "./attempts.js";
+import { checkIssuer, checkLabel, setAuthorization } from "./authorize.js";
+import { Batcher } from "./batcher.js";
+import { fetchNetworkTime } from "./clock.js";
 import { encryptPayload } from "./encrypt.js";
-import { Endpoints, fetchNetwork } from "./endpoints.js";
+import { Endpoints, fetchNetwork, type RoundList } from "./endpoints.js";
 import { ForkError, RequestError, SuccessorError } from "./errors.js";
 import { Failover, type FailoverPlan } from "./failover.js";
-import { followOutputs, type FollowOptions, type Output } from "./follow.js";
-import { encryptOnce, type SavedSubmission } from "./saved.js";
+import { type FollowOptions, followOutputs, followRounds, type Output, type PublishedRound } from "./follow.js";
+import { type Destination, encryptOnce, type SavedSubmission } from "./saved.js";
 import type { SubmissionStore } from "./store.js";
 
 const OUTAGE_RETRY_DELAY_MS = 1000;
@@ -44,9 +34,9 @@ export interface ClientOptions {
   onRetry?: (error: Error) => void;
 }
 
-export interface RequestOptions {
-  /** Ends the call, which then throws the signal's reason. */
-  signal?: AbortSignal;
+export interface EncryptOptions extends RequestOptions {
+  /** The open round of this client's network, from a source that you trust, such as your back end. The default is to ask the operators. */
+  label?: number;
 }
 
 /**
@@ -69,10 +59,16 @@ export class Client {
   readonly #options: ClientOptions;
   readonly #endpoints: Endpoints;
   readonly #failover: Failover;
+  /** `#batchers[i]` sends to operator i + 1. */
+  readonly #batchers: Batcher[];
   readonly #hedgeDelayMs: number;
   /** An exponential moving average of successful attempts. */
   #submitLatencyMs = 0;
   #successor: Client | undefined;
+  /** Kept, so that a retry does not succeed merely because the holder of the other header is then down. */
+  #fork: ForkError | undefined;
+  /** The latest request for amendments, which callers share during `round` and until `expiryTime`, a time of performance.now. */
+  #refresh = { result: Promise.resolve(), round: 0, expiryTime: 0 };
 
   /** `network` is a result of parseNetwork or fetchNetwork. Nothing is sent. */
   constructor(
@@ -83,6 +79,7 @@ export class Client {
     this.#options = options;
     this.#endpoints = new Endpoints(network);
     this.#failover = new Failover(network.operators.length, network.threshold, preferredEntries, retryTimeoutMs);
+    this.#batchers = network.operators.map(({ index }) => new Batcher((signal, batch) => this.#endpoints.postSubmissions(index, signal, batch)));
     this.#hedgeDelayMs = hedgeDelayMs;
   }
 
@@ -91,9 +88,18 @@ export class Client {
     return this.#endpoints.configuration;
   }
 
-  /** Returns the label for a submission that is encrypted now, by the local clock. */
-  getOpenRound(): number {
-    return Math.max(getOpenRound(this.network, Date.now()), 1);
+  /** Returns the round that is open at `time`, by default by the local clock. On a user's device, prefer fetchOpenRound. */
+  getOpenRound(time = Date.now()): number {
+    return Math.max(getOpenRound(this.network, time), 1);
+  }
+
+  /** Returns the open round by the operators' clocks. Throws a ClockError if too few agree. */
+  async fetchOpenRound({ signal }: RequestOptions = {}): Promise<number> {
+    return this.getOpenRound(await this.#fetchTime(signal));
+  }
+
+  #fetchTime(signal: AbortSignal | undefined): Promise<number> {
+    return fetchNetworkTime(this.#failover, this.#endpoints, this.network.threshold, signal);
   }
 
   /**
@@ -107,15 +113,32 @@ export class Client {
   /**
    * Returns the submission that `store` holds under `key`. If there is none, it encrypts `payload`
    * for the open round of the open network and saves the result first. So each key is published
-   * at most once, however often the caller crashes or retries.
+   * at most once, however often the caller crashes or retries. The device's clock alone never selects
+   * the round, so a new submission needs either the operators or `label`.
    */
-  encryptOnce(store: SubmissionStore, key: string, payload: Uint8Array, options: RequestOptions = {}): Promise<SavedSubmission> {
-    return encryptOnce(this, store, key, payload, options);
+  encryptOnce(store: SubmissionStore, key: string, payload: Uint8Array, { label, signal }: EncryptOptions = {}): Promise<SavedSubmission> {
+    const findDestination = async (): Promise<Destination> => {
+      if (label !== undefined) return { client: this, label: int.parse(label, "label") };
+      const time = await this.#fetchTime(signal);
+      const client = await this.#findOpenNetwork(time, { signal });
+      return { client, label: client.getOpenRound(time) };
+    };
+    return encryptOnce(this, store, key, payload, findDestination, { signal });
   }
 
-  /** Checks the proof of `submission` and that its label is within one of `round`, and returns a signed copy. Offline. */
+  /**
+   * Returns a signed copy of `submission`, after checking its proof, that its label is within one of `round`, and that
+   * `issuerKey` is an issuer by the amendments known so far. Offline. An Issuer is asynchronous, and fetches amendments itself.
+   */
   authorize(submission: Uint8Array, issuerKey: Uint8Array, round = this.getOpenRound()): Uint8Array<ArrayBuffer> {
-    return authorizeSubmission(this.network, round, submission, issuerKey);
+    const signed = new Uint8Array(submission);
+    const fields = splitSubmission(signed);
+    const publicKey = ed25519.getPublicKey(issuerKey);
+    checkLabel(fields.label, int.parse(round, "round"));
+    verifySubmissionProof(this.network, fields);
+    checkIssuer(this.configuration, fields.label, publicKey);
+    setAuthorization(signed, publicKey, ed25519.sign(encodeAuthorization(this.network, this.getSubmissionId(signed)), issuerKey));
+    return signed;
   }
 
   /** The ID is the same before and after authorization. */
@@ -123,14 +146,17 @@ export class Client {
     return computeSubmissionId(this.network, splitSubmission(submission));
   }
 
-  /** Sends a signed submission until an operator returns a valid receipt. After an error it can still be published. */
+  /**
+   * Sends a signed submission until an operator returns a valid receipt. After an error it can still
+   * be published. Concurrent calls share batch requests, and each gets its own receipt or error.
+   */
   async submit(submission: Uint8Array, { signal }: RequestOptions = {}): Promise<Receipt> {
-    const id = this.getSubmissionId(submission);
+    const signed = { id: this.getSubmissionId(submission), bytes: new Uint8Array(submission) };
     // Well above the usual latency, so that hedging does not double the load on a network that is slow everywhere.
     const hedgeDelayMs = Math.max(this.#hedgeDelayMs, 3 * this.#submitLatencyMs);
     return this.#askAny({ hedgeDelayMs, signal }, async (operator, signal) => {
       const start = performance.now();
-      const receipt = await this.#endpoints.postSubmission(operator, signal, id, submission);
+      const receipt = await this.#batchers[operator - 1].sendSubmission(signed, signal);
       this.#submitLatencyMs += (performance.now() - start - this.#submitLatencyMs) / 8;
       return receipt;
     });
@@ -141,25 +167,40 @@ export class Client {
     return verifyReceipt(this.network, receipt);
   }
 
-  /** Returns published or expired, each with a verified proof, and otherwise pending. An ID that was never sent also expires. */
+  /**
+   * Returns published or expired, each with a verified proof, and otherwise pending. An ID that was never sent also expires.
+   * Before it reports an expiry it asks every operator, and throws a ForkError if one holds a conflicting header.
+   */
   async lookup({ networkId, id }: SubmissionReference, { signal }: RequestOptions = {}): Promise<Lookup> {
-    return (await this.findNetwork(networkId, { signal })).#fetchLookup(parseSubmissionId(id), { signal });
+    return (await this.#resolveNetwork(networkId, { signal })).#fetchLookup(parseSubmissionId(id), { signal });
   }
 
   async #fetchLookup(id: SubmissionId, plan: Partial<FailoverPlan>): Promise<Lookup> {
+    let proven: ProvenStatus;
     try {
-      return await this.#askAny(plan, (operator, signal) => this.#endpoints.fetchProvenStatus(operator, signal, id));
+      proven = await this.#askAny(plan, (operator, signal) => this.#endpoints.fetchProvenStatus(operator, signal, id));
     } catch (error) {
       if (error instanceof RequestError && error.code === "not_found") return { status: "pending" };
       throw error;
     }
+    // An expiry leads to a refund, and the other side of a fork may have published the submission.
+    if (proven.status === "expired") await Promise.all(proven.headers.map((header) => this.#compareHeader(header, plan.signal, () => false)));
+    return proven;
+  }
+
+  /** Throws a ForkError if an operator serves another quorum-signed header for the round of `header`. */
+  async #compareHeader(header: Header, signal: AbortSignal | undefined, isSufficient?: () => boolean): Promise<void> {
+    const fetchHeader: SendAttempt<Header> = (operator, signal) => this.#endpoints.fetchHeader(operator, signal, header.round, 0, header);
+    const conflicting = (await this.#failover.askAll(signal, fetchHeader, isSufficient)).find((other) => other.header_hash !== header.header_hash);
+    if (conflicting) this.#fork ??= new ForkError(header, conflicting);
+    if (this.#fork) throw this.#fork;
   }
 
   /** Like lookup, but waits, also through outages, until `id` is published or expired. */
   async waitForPublication({ networkId, id }: SubmissionReference, { signal }: RequestOptions = {}): Promise<ProvenStatus> {
     id = parseSubmissionId(id);
     const label = getLabel(id);
-    const source = await this.retryDuringOutage(() => this.findNetwork(networkId, { signal }), { signal });
+    const source = await this.retryDuringOutage(() => this.#resolveNetwork(networkId, { signal }), { signal });
     for (let round = label; ; round++) {
       // Just after a round is published, only one operator may have the proof.
       const lookup = await this.retryDuringOutage(() => source.#fetchLookup(id, { signal, isExhaustive: round > label }), { signal });
@@ -175,39 +216,62 @@ export class Client {
     return this.#askAny({ signal }, (operator, signal) => this.#endpoints.fetchHeader(operator, signal, round));
   }
 
+  /** Like getRound, for the highest round that any responsive operator has published. */
+  async getLatestRound({ signal }: RequestOptions = {}): Promise<Header> {
+    const headers = await this.#failover.askAll(signal, (operator, signal) => this.#endpoints.fetchLatestHeader(operator, signal));
+    return headers.reduce((latest, header) => (header.round > latest.round ? header : latest));
+  }
+
   /**
    * Like getRound, but waits until `round` is published. It also adopts the round's
    * amendments, and throws a ForkError if operators serve different headers.
    */
   async waitForRound(round: number, { signal }: RequestOptions = {}): Promise<Header> {
     checkRound(round);
-    const longPollUntil = getCutoffTime(this.network, round);
+    // The cap keeps a slow device clock from leaving the request with one silent operator.
+    const longPollUntil = Math.min(getCutoffTime(this.network, round), Date.now() + 1000 * this.network.round_duration_seconds);
     const header = await this.#askAny({ signal, longPollUntil }, (operator, signal) => this.#endpoints.waitForHeader(operator, signal, round));
-    const others = await this.#failover.askAll(signal, (operator, signal) => this.#endpoints.fetchHeader(operator, signal, round, 0, header));
-    const conflicting = others.find((other) => other.header_hash !== header.header_hash);
-    if (conflicting) throw new ForkError(header, conflicting);
+    await this.#compareHeader(header, signal);
     if (this.configuration.computeHash(round) !== header.configuration_hash) {
       await this.#askAny({ signal }, (operator, signal) => this.#endpoints.adoptAmendments(operator, signal, header));
     }
     return header;
   }
 
-  /** Returns the sorted outputs of a round, checked against `header`, a result of getRound or waitForRound. */
-  async getOutputs(header: Header, { signal }: RequestOptions = {}): Promise<Output[]> {
-    const hedgeDelayMs = this.#hedgeDelayMs + header.input_count / 8; // The download time at 2 MB/s.
-    const plan = { signal, hedgeDelayMs, isExhaustive: true };
-    const payloads = await this.#askAny(plan, (operator, signal) => this.#endpoints.fetchPayloads(operator, signal, header));
-    return payloads.map((payload, index) => ({ id: `${header.network_id}:${header.round}:${index}`, round: header.round, index, payload }));
+  /** Returns the sorted outputs of a round, checked against `header`, a result of getRound or waitForRound. It checks no proof. */
+  async getOutputs({ network_id, round, input_count, output_root }: Header, { signal }: RequestOptions = {}): Promise<Output[]> {
+    const payloads = await this.#fetchList({ round, name: "outputs", count: input_count, rowSize: PAYLOAD_SIZE, root: output_root }, signal);
+    return payloads.map((payload, index) => ({ id: `${network_id}:${round}:${index}`, round, index, payload }));
+  }
+
+  /** Like getOutputs, for the sorted IDs of the round's submissions. */
+  async getInputIds({ round, input_count, input_root }: Header, { signal }: RequestOptions = {}): Promise<SubmissionId[]> {
+    const encodings = await this.#fetchList({ round, name: "inputs", count: input_count, rowSize: SUBMISSION_ID_SIZE, root: input_root }, signal);
+    return encodings.map((encoding) => decodeSubmissionId(bytesToHex(encoding)));
+  }
+
+  #fetchList(list: RoundList, signal: AbortSignal | undefined): Promise<Uint8Array[]> {
+    const hedgeDelayMs = this.#hedgeDelayMs + (list.count * list.rowSize) / 2000; // The download time at 2 MB/s.
+    return this.#askAny({ signal, hedgeDelayMs, isExhaustive: true }, (operator, signal) => this.#endpoints.fetchList(operator, signal, list));
   }
 
   /**
-   * Yields verified outputs in order as they are published. It waits out operator failures, follows
+   * Yields outputs in order as they are published. It waits out operator failures, follows
    * amendments and successor networks, and throws a ForkError on a fork. It ends after the last round
    * of a network without a successor. To pay each output exactly once, store its `id` in the same
-   * transaction as the payment, and after a restart pass the last stored one as `after`.
+   * transaction as the payment, and after a restart pass the last stored one as `after`. It checks
+   * the proofs only if `verifyRound` is set.
    */
   followOutputs(options: FollowOptions = {}): AsyncGenerator<Output, void> {
     return followOutputs(this, options);
+  }
+
+  /**
+   * Like followOutputs, but yields whole rounds, the empty ones too, each with its header. Store the headers,
+   * and refund a submission only if the `headers` of its expiry are among them.
+   */
+  followRounds(options: FollowOptions<Header> = {}): AsyncGenerator<PublishedRound, void> {
+    return followRounds(this, options);
   }
 
   /** Repeats `sendRequest` for as long as it fails because of the operators. */
@@ -228,22 +292,43 @@ export class Client {
     await this.#failover.askAll(signal, (operator, signal) => this.#endpoints.adoptAmendments(operator, signal));
   }
 
-  /**
-   * Returns the client of the network that takes submissions now: this one, or after its final
-   * cutoff a successor's. If no operator answers, it relies on the amendments known so far.
-   */
-  async findOpenNetwork(options: RequestOptions = {}): Promise<Client> {
-    if (!this.#successor) await this.refreshConfiguration(options).catch(ignoreRequestError);
-    const { final_round } = this.configuration.getSettings(Infinity);
-    if (final_round === 0 || this.getOpenRound() <= final_round) return this;
-    return (await this.#openSuccessor(options)).findOpenNetwork(options);
+  /** Refreshes the amendments twice a round, so that each is known before it applies. If no operator answers, the known ones stay. */
+  #refreshIfStale({ signal }: RequestOptions): Promise<void> {
+    const round = this.getOpenRound();
+    if (round !== this.#refresh.round || performance.now() >= this.#refresh.expiryTime) {
+      const expireAfter = (delayMs: number) => () => void (this.#refresh.expiryTime = performance.now() + delayMs);
+      const result = this.refreshConfiguration().then(expireAfter(500 * this.network.round_duration_seconds), expireAfter(0));
+      this.#refresh = { result, round, expiryTime: Infinity };
+    }
+    return waitForPromise(this.#refresh.result, signal);
   }
 
-  /** Returns the client of network `networkId`, which is this network or one in its chain of successors. */
+  /**
+   * Returns the client of the network that takes submissions now, by the local clock: this one, or after
+   * its final cutoff a successor's. If no operator answers, it relies on the amendments known so far.
+   */
+  findOpenNetwork(options: RequestOptions = {}): Promise<Client> {
+    return this.#findOpenNetwork(Date.now(), options);
+  }
+
+  async #findOpenNetwork(time: number, options: RequestOptions): Promise<Client> {
+    if (!this.#successor) await this.refreshConfiguration(options).catch(ignoreRequestError);
+    const { final_round } = this.configuration.getSettings(Infinity);
+    if (final_round === 0 || this.getOpenRound(time) <= final_round) return this;
+    return (await this.#openSuccessor(options)).#findOpenNetwork(time, options);
+  }
+
+  /** Returns the client of network `networkId`, which is this network or one in its chain of successors, with its current amendments. */
   async findNetwork(networkId: Hex, options: RequestOptions = {}): Promise<Client> {
+    const client = await this.#resolveNetwork(networkId, options);
+    await client.#refreshIfStale(options);
+    return client;
+  }
+
+  async #resolveNetwork(networkId: Hex, options: RequestOptions): Promise<Client> {
     if (hex32.parse(networkId, "networkId") === this.network.network_id) return this;
     if (this.configuration.getSettings(Infinity).final_round === 0) await this.refreshConfiguration(options);
-    return (await this.#openSuccessor(options)).findNetwork(networkId, options);
+    return (await this.#openSuccessor(options)).#resolveNetwork(networkId, options);
   }
 
   async #openSuccessor({ signal }: RequestOptions): Promise<Client> {

@@ -18,13 +18,14 @@ import {
   SUBMISSION_SIZE,
   u64,
 } from "../protocol/index.js";
+import { int } from "../protocol/json.js";
 
 const BLOCK_SIZE = 29;
 
 /** Returns an unsigned submission, with fresh randomness on every call. */
 export function encryptPayload(network: Network, label: number, payload: Uint8Array): Uint8Array<ArrayBuffer> {
   abytes(payload, PAYLOAD_SIZE, "payload");
-  checkRange("label", label, 1, MAX_INTEGER);
+  checkRange("label", int.parse(label, "label"), 1, MAX_INTEGER);
   const r = drawScalar();
   const w = drawScalar();
   // A = rG,  B_j = M_j + r Y_j

@@ -1,5 +1,7 @@
 // The requests of docs/http-api.md, each sent once to one operator and verified.
+import { utf8ToBytes } from "@noble/hashes/utils.js";
 import {
+  check,
   checkEqual,
   computeMerkleRoot,
   Configuration,
@@ -9,7 +11,6 @@ import {
   matchConfiguration,
   type Network,
   parseNetwork,
-  PAYLOAD_SIZE,
   type ProvenStatus,
   type Receipt,
   splitBytes,
@@ -18,9 +19,9 @@ import {
   verifyLookupProof,
   verifyReceipt,
 } from "../protocol/index.js";
-import { hex32, parseText } from "../protocol/json.js";
-import { waitForTimeout } from "./attempts.js";
-import { OperatorError } from "./errors.js";
+import { hex32, parseText, redactKeys } from "../protocol/json.js";
+import { waitForTimeout } from "./abort.js";
+import { OperatorError, parseProblem } from "./errors.js";
 import { fetchBody, fetchText, type HttpRequest } from "./http.js";
 
 const LONG_POLL_SECONDS = 30;
@@ -32,9 +33,31 @@ const MIN_POLL_INTERVAL_MS = 1000;
  * cover addresses: a false address can deny service, but forge nothing.
  */
 export async function fetchNetwork(url: string, expectedId: Hex, { signal = new AbortController().signal } = {}): Promise<Network> {
+  // The error of fetch would repeat the URL, and a hash cannot be told from a key, so neither argument is echoed.
+  check(String(url).includes("/") || redactKeys(url) === url, "url looks like a private key, expected the URL of a network file");
   const network = parseNetwork(await fetchText(url, { signal }));
-  checkEqual("network_id", network.network_id, hex32.parse(expectedId, "expectedId"));
+  check(network.network_id === hex32.parse(expectedId, "expectedId"), `network_id is ${network.network_id}, which differs from expectedId`);
   return network;
+}
+
+/** Returns the URL of `path` in the API of `operator`, at the address that the amendments give it now. */
+export function formatApiUrl({ network, configuration }: { network: Network; configuration: Configuration }, operator: number, path: string): string {
+  const { operators } = configuration.getSettings(getOpenRound(network, Date.now()));
+  return `${operators[operator - 1].api_url.replace(/\/$/, "")}/v1/${path}`;
+}
+
+export interface SignedSubmission {
+  id: SubmissionId;
+  bytes: Uint8Array;
+}
+
+/** One of the two lists to which a round's header commits. */
+export interface RoundList {
+  round: number;
+  name: "inputs" | "outputs";
+  count: number;
+  rowSize: number;
+  root: Hex;
 }
 
 export class Endpoints {
@@ -43,23 +66,46 @@ export class Endpoints {
   /** The round of the header that authenticates `configuration`. */
   #configurationRound = 0;
 
-  constructor(private readonly network: Network) {
+  constructor(readonly network: Network) {
     this.configuration = new Configuration(network);
   }
 
   formatUrl(operator: number, path: string): string {
-    const { operators } = this.configuration.getSettings(getOpenRound(this.network, Date.now()));
-    return `${operators[operator - 1].api_url.replace(/\/$/, "")}/v1/${path}`;
+    return formatApiUrl(this, operator, path);
   }
 
   async #fetchDocument(operator: number, path: string, request: HttpRequest): Promise<Record<string, unknown>> {
     return Object(parseText(await fetchText(this.formatUrl(operator, path), request), "the response"));
   }
 
-  async postSubmission(operator: number, signal: AbortSignal, id: SubmissionId, body: Uint8Array): Promise<Receipt> {
-    const receipt = verifyReceipt(this.network, await this.#fetchDocument(operator, "submissions", { signal, body }));
+  /** Returns a receipt or a refusal for each submission, in order. One invalid result makes the whole response invalid. */
+  async postSubmissions(operator: number, signal: AbortSignal, submissions: readonly SignedSubmission[]): Promise<(Receipt | OperatorError)[]> {
+    if (submissions.length === 1) {
+      const [{ id, bytes }] = submissions;
+      return [this.#verifyReceipt(id, await this.#fetchDocument(operator, "submissions", { signal, body: bytes }))];
+    }
+    const body = utf8ToBytes(submissions.map(({ bytes }) => btoa(Reflect.apply(String.fromCharCode, undefined, bytes))).join("\n"));
+    const { results } = await this.#fetchDocument(operator, "submissions/batch", { signal, body });
+    check(Array.isArray(results), "results must be a list");
+    checkEqual("the number of results", results.length, submissions.length);
+    return submissions.map(({ id }, index) => {
+      const { receipt, problem } = results[index];
+      return (problem ? parseProblem(problem, problem.status, problem.retry_after_seconds) : undefined) ?? this.#verifyReceipt(id, receipt);
+    });
+  }
+
+  #verifyReceipt(id: SubmissionId, document: unknown): Receipt {
+    const receipt = verifyReceipt(this.network, document);
     checkEqual("the receipt's submission_id", receipt.submission_id, id);
     return receipt;
+  }
+
+  /** Returns the operator's clock minus this device's, in milliseconds. It is an unsigned claim. */
+  async fetchClockOffset(operator: number, signal: AbortSignal): Promise<number> {
+    const { network_id, time } = await this.#fetchDocument(operator, "status", { signal });
+    const offset = Date.parse(String(time)) - Date.now();
+    check(network_id === this.network.network_id && Number.isFinite(offset), "the status has no time, or is of another network");
+    return offset;
   }
 
   /** The result follows from the proof alone. An operator that has no proof yet counts as refusing with `not_found`. */
@@ -79,6 +125,10 @@ export class Endpoints {
     return header;
   }
 
+  async fetchLatestHeader(operator: number, signal: AbortSignal): Promise<Header> {
+    return verifyHeader(this.network, await this.#fetchDocument(operator, "rounds/latest", { signal }));
+  }
+
   async waitForHeader(operator: number, signal: AbortSignal, round: number): Promise<Header> {
     for (;;) {
       const nextPollAt = performance.now() + MIN_POLL_INTERVAL_MS;
@@ -91,13 +141,15 @@ export class Endpoints {
     }
   }
 
-  async fetchPayloads(operator: number, signal: AbortSignal, header: Header): Promise<Uint8Array[]> {
-    const maxSize = header.input_count * PAYLOAD_SIZE;
-    const body = await fetchBody(this.formatUrl(operator, `rounds/${header.round}/outputs?encoding=binary`), { signal, maxSize });
-    checkEqual("the size of the outputs", body.length, maxSize);
-    const payloads = splitBytes(body, PAYLOAD_SIZE);
-    checkEqual("the root of the outputs", computeMerkleRoot(payloads), header.output_root);
-    return payloads;
+  /** Downloads a list of `count` rows of `rowSize` bytes whose Merkle root is `root`. */
+  async fetchList(operator: number, signal: AbortSignal, { round, name, count, rowSize, root }: RoundList): Promise<Uint8Array[]> {
+    const maxSize = count * rowSize;
+    const path = `rounds/${round}/${name === "outputs" ? "outputs?encoding=binary" : name}`;
+    const body = await fetchBody(this.formatUrl(operator, path), { signal, maxSize });
+    checkEqual(`the size of the ${name}`, body.length, maxSize);
+    const rows = splitBytes(body, rowSize);
+    checkEqual(`the root of the ${name}`, computeMerkleRoot(rows), root);
+    return rows;
   }
 
   /** Adopts the operator's amendments if they match `header`, which defaults to the operator's latest. */

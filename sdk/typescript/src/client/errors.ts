@@ -1,4 +1,5 @@
 import type { Header } from "../protocol/index.js";
+import { quoteText } from "../protocol/json.js";
 
 const HTTP_STATUSES = {
   invalid_submission: 400,
@@ -26,22 +27,30 @@ export type ProblemCode = keyof typeof HTTP_STATUSES;
  */
 export type ErrorCode = ProblemCode | "unreachable" | "invalid_response";
 
-export function isProblemCode(code: unknown, httpStatus: number): code is ProblemCode {
+function isProblemCode(code: unknown, httpStatus: number): code is ProblemCode {
   return typeof code === "string" && HTTP_STATUSES[code as ProblemCode] === httpStatus;
+}
+
+/** The counts of an `awaiting_submissions` refusal: a label gets receipts only once it has `minRoundSize` submissions. */
+export interface Shortfall {
+  submissionCount: number;
+  minRoundSize: number;
 }
 
 /** One operator's failure to give a valid answer. */
 export class OperatorError extends Error {
   override name = "OperatorError";
   readonly retryAfterSeconds: number;
+  readonly shortfall: Shortfall | undefined;
 
   constructor(
     readonly code: ErrorCode,
     detail: string,
-    options: { cause?: unknown; retryAfterSeconds?: number } = {},
+    options: { cause?: unknown; retryAfterSeconds?: number; shortfall?: Shortfall } = {},
   ) {
     super(`${code}: ${detail}`, options);
     this.retryAfterSeconds = options.retryAfterSeconds ?? 0;
+    this.shortfall = options.shortfall;
   }
 
   /** The operator is down or malicious. */
@@ -60,6 +69,24 @@ export class OperatorError extends Error {
   }
 }
 
+/** Any other error of an attempt means that the response failed verification. */
+export function toOperatorError(cause: unknown): OperatorError {
+  return cause instanceof OperatorError ? cause : new OperatorError("invalid_response", String(cause), { cause });
+}
+
+/** Returns the refusal in a problem document, or undefined if the document is not a valid one. */
+export function parseProblem(document: Record<string, unknown>, httpStatus: unknown, retryAfter: unknown): OperatorError | undefined {
+  const { code, detail, reason, submission_count, min_round_size } = document;
+  if (!isProblemCode(code, Number(httpStatus))) return undefined;
+  const retryAfterSeconds = Number(retryAfter) || 0;
+  if (code !== "overloaded" || reason !== "awaiting_submissions") return new OperatorError(code, quoteText(String(detail), 200), { retryAfterSeconds });
+  const shortfall = { submissionCount: Number(submission_count ?? 0), minRoundSize: Number(min_round_size) };
+  const explanation =
+    `awaiting_submissions: the round has ${shortfall.submissionCount} of the ${shortfall.minRoundSize} submissions that it needs to hide their senders. ` +
+    "Send the same bytes again later: they can still be published, once";
+  return new OperatorError(code, explanation, { retryAfterSeconds, shortfall });
+}
+
 /** The last error of one operator for a request. */
 export interface Failure {
   operator: number;
@@ -71,6 +98,10 @@ export class RequestError extends Error {
   override name = "RequestError";
   /** The most frequent refusal, otherwise `invalid_response`, otherwise `unreachable`. */
   readonly code: ErrorCode;
+  /** Set, with both counts, if `code` is `overloaded` because the label has fewer than `min_round_size` submissions. */
+  readonly reason?: "awaiting_submissions";
+  readonly submissionCount?: number;
+  readonly minRoundSize?: number;
   /** In roster order. */
   readonly failures: Failure[];
 
@@ -80,14 +111,22 @@ export class RequestError extends Error {
     readonly isTimeout: boolean,
   ) {
     const sorted = [...failures].sort((a, b) => a.operator - b.operator);
-    const listOperators = (code: ErrorCode): number[] => sorted.filter(({ error }) => error.code === code).map(({ operator }) => operator);
-    const getScore = ({ error }: Failure): number => (error.isOperatorFault ? Number(error.isFinal) : 1 + listOperators(error.code).length);
+    const getCause = ({ error }: Failure): string => (error.shortfall ? "awaiting_submissions" : error.code);
+    const listOperators = (cause: string): number[] => sorted.filter((failure) => getCause(failure) === cause).map(({ operator }) => operator);
+    const getScore = (failure: Failure): number =>
+      failure.error.isOperatorFault ? Number(failure.error.isFinal) : 1 + listOperators(getCause(failure)).length;
     const selected = sorted.reduce((best, failure) => (getScore(failure) > getScore(best) ? failure : best));
-    const summary = [...new Set(sorted.map(({ error }) => error.code))].map((code) => `${code} at operators ${listOperators(code).join()}`);
+    const summary = [...new Set(sorted.map(getCause))].map((cause) => `${cause} at operators ${listOperators(cause).join()}`);
     super([...(isTimeout ? ["retry timeout"] : []), `operator ${selected.operator}: ${selected.error.message}`, ...summary].join("; "));
     this.code = selected.error.code;
     this.failures = sorted;
+    if (selected.error.shortfall) Object.assign(this, { reason: "awaiting_submissions" }, selected.error.shortfall);
   }
+}
+
+/** The operators that answered agree on the time neither with each other nor with this device. */
+export class ClockError extends Error {
+  override name = "ClockError";
 }
 
 /**

@@ -7,6 +7,8 @@ import { OperatorHealth, orderByHealth } from "./health.js";
 const FIRST_ANSWER_GRACE_PERIOD_MS = 3000;
 const QUORUM_GRACE_PERIOD_MS = 500;
 const MAX_HEDGE_DOUBLING_COUNT = 3;
+/** The hedge budget. When this machine or the whole network is slow, hedging every request would multiply the load. */
+const MAX_HEDGED_REQUEST_COUNT = 4;
 
 export interface FailoverPlan {
   /** How long an attempt runs alone. It doubles with each attempt in progress. */
@@ -24,6 +26,8 @@ export interface FailoverPlan {
 export class Failover {
   /** In order of preference. */
   readonly #operators: OperatorHealth[];
+  /** The requests that are charged to the hedge budget. */
+  readonly #hedgedRequests = new Set<object>();
 
   constructor(
     operatorCount: number,
@@ -46,27 +50,41 @@ export class Failover {
     const isLongPoll = plan.longPollUntil !== undefined;
     const retryDeadline = isLongPoll ? Infinity : performance.now() + this.retryTimeoutMs;
     try {
-      for (let newest: Attempt | undefined; ; ) {
+      for (let newest: Attempt | undefined, budgetRetryTime = 0; ; ) {
         const runningCount = group.listRunning().length;
+        if (runningCount < 2) this.#hedgedRequests.delete(group);
         const [next] = group.attempts
           .filter((attempt) => !attempt.controller && !attempt.error?.isFinal && attempt.retryAt < retryDeadline)
           .sort((a, b) => a.retryAt - b.retryAt);
         if (!next && runningCount === 0) throw group.createError(true);
 
-        const result = await group.waitForResult(Math.max(next?.retryAt ?? Infinity, getHedgeTime(plan, newest, runningCount)));
+        const hedgeTime = newest?.controller ? Math.max(getHedgeTime(plan, newest, runningCount), budgetRetryTime) : 0;
+        const result = await group.waitForResult(Math.max(next?.retryAt ?? Infinity, hedgeTime));
         if (result && !result.error) {
           if (!isLongPoll) group.markSlowOperators(result.attempt.startedAt);
           return result.value;
         }
         if (result && this.#isExhausted(group.attempts, plan)) throw group.createError(false);
-        if (!result && next) {
+        if (result || !next) continue;
+        if (!newest?.controller || isLongPoll || this.#claimHedge(group)) {
           group.startAttempt(next);
           newest = next;
+        } else {
+          budgetRetryTime = performance.now() + plan.hedgeDelayMs;
         }
       }
     } finally {
+      this.#hedgedRequests.delete(group);
       group.abortAttempts();
     }
+  }
+
+  /** Reports whether `group` may start another attempt beside its running ones. */
+  #claimHedge<T>(group: AttemptGroup<T>): boolean {
+    // Leaving operators that other requests have proved slow is free, or a frozen one would hold all but a few requests.
+    if (group.listRunning().every(({ health }) => !health.isHealthy) && this.#operators.some(({ isHealthy }) => isHealthy)) return true;
+    if (this.#hedgedRequests.size < MAX_HEDGED_REQUEST_COUNT) this.#hedgedRequests.add(group);
+    return this.#hedgedRequests.has(group);
   }
 
   /** A quorum, and thus an honest operator, refused the request permanently, or all failed without a retry hint. */
@@ -76,17 +94,19 @@ export class Failover {
   }
 
   /**
-   * Asks every operator once and returns the valid answers in order of arrival. It waits
-   * a grace period for slow operators, and after a quorum of answers not at all for those
-   * that failed before. Without any valid answer it throws a RequestError.
+   * Asks every operator once and returns the valid answers in order of arrival. It waits a grace period
+   * for slow operators. After a quorum of answers that period is short, and omits those that failed before,
+   * unless `isSufficient` is given: then only its verdict on the answers ends the wait early.
+   * Without any valid answer it throws a RequestError.
    */
-  async askAll<T>(signal: AbortSignal | undefined, sendAttempt: SendAttempt<T>): Promise<T[]> {
+  async askAll<T>(signal: AbortSignal | undefined, sendAttempt: SendAttempt<T>, isSufficient?: (answers: T[]) => boolean): Promise<T[]> {
     const group = new AttemptGroup(this.#operators, sendAttempt, signal);
     const answers: T[] = [];
+    const sufficientCount = isSufficient ? Infinity : this.quorum;
     let deadline = Infinity;
     try {
       for (const attempt of group.attempts) group.startAttempt(attempt);
-      while (group.listRunning().some(({ health }) => answers.length < this.quorum || health.isHealthy)) {
+      while (!isSufficient?.(answers) && group.listRunning().some(({ health }) => answers.length < sufficientCount || health.isHealthy)) {
         const result = await group.waitForResult(deadline);
         if (!result) {
           group.markSlowOperators(Infinity);
@@ -95,7 +115,7 @@ export class Failover {
         if (result.error) continue;
         answers.push(result.value);
         if (answers.length === 1) deadline = performance.now() + FIRST_ANSWER_GRACE_PERIOD_MS;
-        if (answers.length === this.quorum) deadline = performance.now() + QUORUM_GRACE_PERIOD_MS;
+        if (answers.length === sufficientCount) deadline = performance.now() + QUORUM_GRACE_PERIOD_MS;
       }
       if (answers.length === 0) throw group.createError(false);
       return answers;
@@ -106,8 +126,7 @@ export class Failover {
 }
 
 /** Returns the earliest time for another attempt beside `newest`. */
-function getHedgeTime(plan: FailoverPlan, newest: Attempt | undefined, runningCount: number): number {
-  if (!newest?.controller) return 0;
+function getHedgeTime(plan: FailoverPlan, newest: Attempt, runningCount: number): number {
   if (plan.longPollUntil === undefined) return newest.startedAt + plan.hedgeDelayMs * 2 ** Math.min(runningCount - 1, MAX_HEDGE_DOUBLING_COUNT);
   return Math.max(newest.startedAt + plan.hedgeDelayMs, performance.now() + plan.longPollUntil - Date.now());
 }

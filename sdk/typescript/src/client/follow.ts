@@ -1,7 +1,7 @@
-// Follows outputs across rounds and successor networks.
-import { check, type Header, ZERO_HASH } from "../protocol/index.js";
+// Follows headers and outputs across rounds and successor networks.
+import { check, type Configuration, type Header, headerSchema, type Hex, type Network, verifyHeader, ZERO_HASH } from "../protocol/index.js";
 import { int, quoteText } from "../protocol/json.js";
-import type { Client, RequestOptions } from "./client.js";
+import type { RequestOptions } from "./abort.js";
 import { ForkError } from "./errors.js";
 
 /** One published payload. Equal payloads are separate outputs. */
@@ -14,40 +14,97 @@ export interface Output {
   payload: Uint8Array;
 }
 
-export interface FollowOptions extends RequestOptions {
-  /** The `id` of the last output that was handled. It names the network, because round numbers restart in a successor. */
-  after?: string;
-  /** The round to start with if `after` is undefined. Default 1. */
-  firstRound?: number;
+export interface PublishedRound {
+  header: Header;
+  outputs: Output[];
 }
 
-export async function* followOutputs(client: Client, { after, firstRound = 1, signal }: FollowOptions): AsyncGenerator<Output, void> {
-  let start = after === undefined ? { networkId: client.network.network_id, round: int.parse(firstRound, "firstRound"), index: 0 } : parseCursor(after);
-  do {
-    client = await client.retryDuringOutage(() => client.findNetwork(start.networkId, { signal }), { signal });
-    yield* followNetwork(client, start.round, start.index, { signal });
-    start = { networkId: client.configuration.getSettings(Infinity).successor, round: 1, index: 0 };
-  } while (start.networkId !== ZERO_HASH);
+/** The methods of Client that following uses. */
+export interface RoundSource {
+  readonly network: Network;
+  readonly configuration: Configuration;
+  findNetwork(networkId: Hex, options: RequestOptions): Promise<RoundSource>;
+  refreshConfiguration(options: RequestOptions): Promise<void>;
+  waitForRound(round: number, options: RequestOptions): Promise<Header>;
+  getOutputs(header: Header, options: RequestOptions): Promise<Output[]>;
+  retryDuringOutage<T>(sendRequest: () => Promise<T>, options: RequestOptions): Promise<T>;
+}
+
+/** Resolves once the transcript of `header` is verified. After a RequestError it is called again. Any other error ends the iteration. */
+export type RoundVerifier = (source: Pick<RoundSource, "network" | "configuration">, header: Header, options: RequestOptions) => Promise<unknown>;
+
+export interface FollowOptions<Cursor = string> extends RequestOptions {
+  /**
+   * The last item that was handled: an output's `id` for followOutputs, and a header for followRounds.
+   * Both name the network, because round numbers restart in a successor.
+   */
+  after?: Cursor;
+  /** The round to start with if `after` is undefined. Default 1. */
+  firstRound?: number;
+  /**
+   * Checks each round's proofs before anything of it is yielded: pass `createRoundVerifier()` of "petrel-sdk/verify".
+   * Without it only the header's signatures vouch for the outputs, so a quorum of stolen identity keys can invent some.
+   */
+  verifyRound?: RoundVerifier;
+}
+
+interface FollowPlan extends FollowOptions<unknown> {
+  /** 1 includes the empty round after a network's final round, whose header the expiry proofs of the last label contain. */
+  extraRoundCount: 0 | 1;
+}
+
+/** The first output to yield. `previous` is the header of the round before, if it is known. */
+interface Position {
+  networkId: Hex;
+  round: number;
+  index: number;
+  previous?: Header;
+}
+
+export async function* followOutputs(source: RoundSource, options: FollowOptions): AsyncGenerator<Output, void> {
+  const start = options.after === undefined ? undefined : parseCursor(options.after);
+  for await (const { outputs } of followNetworks(source, start, { ...options, extraRoundCount: 0 })) yield* outputs;
+}
+
+export async function* followRounds(source: RoundSource, options: FollowOptions<Header>): AsyncGenerator<PublishedRound, void> {
+  const previous = options.after === undefined ? undefined : headerSchema.parse(options.after, "after");
+  const start = previous && { networkId: previous.network_id, round: previous.round + 1, index: 0, previous };
+  yield* followNetworks(source, start, { ...options, extraRoundCount: 1 });
 }
 
 /** Returns the position that follows the output `after`. */
-function parseCursor(after: string): { networkId: string; round: number; index: number } {
+function parseCursor(after: string): Position {
   const match = /^([0-9a-f]{64}):([1-9]\d{0,14}):(\d{1,9})$/i.exec(after.trim());
   check(match !== null, `after is ${quoteText(after)}, expected an output's id: NETWORK_ID:ROUND:INDEX`);
   return { networkId: match[1], round: Number(match[2]), index: Number(match[3]) + 1 };
 }
 
-async function* followNetwork(client: Client, firstRound: number, firstIndex: number, options: RequestOptions): AsyncGenerator<Output, void> {
-  // The network may have ended before firstRound, which would then never be published.
-  await client.retryDuringOutage(() => client.refreshConfiguration(options), options);
-  let previous: Header | undefined;
-  for (let round = firstRound; round <= (client.configuration.getSettings(Infinity).final_round || Infinity); round++) {
-    const header = await client.retryDuringOutage(() => client.waitForRound(round, options), options);
-    if (previous && header.previous_header_hash !== previous.header_hash) throw new ForkError(previous, header);
-    const startIndex = round === firstRound ? firstIndex : 0;
-    if (startIndex < header.input_count) {
-      yield* (await client.retryDuringOutage(() => client.getOutputs(header, options), options)).slice(startIndex);
-    }
+async function* followNetworks(source: RoundSource, cursor: Position | undefined, options: FollowPlan): AsyncGenerator<PublishedRound, void> {
+  let start = cursor ?? { networkId: source.network.network_id, round: int.parse(options.firstRound ?? 1, "firstRound"), index: 0 };
+  do {
+    source = await source.retryDuringOutage(() => source.findNetwork(start.networkId, options), options);
+    yield* followNetwork(source, start, options);
+    start = { networkId: source.configuration.getSettings(Infinity).successor, round: 1, index: 0 };
+  } while (start.networkId !== ZERO_HASH);
+}
+
+async function* followNetwork(source: RoundSource, start: Position, { verifyRound, signal, extraRoundCount }: FollowPlan): AsyncGenerator<PublishedRound, void> {
+  const retryRequest = <T>(sendRequest: () => Promise<T>): Promise<T> => source.retryDuringOutage(sendRequest, { signal });
+  // The network may have ended before start.round, which would then never be published.
+  await retryRequest(() => source.refreshConfiguration({ signal }));
+  let previous = start.previous && verifyHeader(source.network, start.previous);
+  for (let round = start.round; round <= (source.configuration.getSettings(Infinity).final_round || Infinity) + extraRoundCount; round++) {
+    const header = await retryRequest(() => source.waitForRound(round, { signal }));
+    checkHeaderLink(previous, header);
+    const startIndex = round === start.round ? start.index : 0;
+    const hasOutputs = startIndex < header.input_count;
+    if (verifyRound && (hasOutputs || startIndex === 0)) await retryRequest(() => verifyRound(source, header, { signal }));
+    yield { header, outputs: hasOutputs ? (await retryRequest(() => source.getOutputs(header, { signal }))).slice(startIndex) : [] };
     previous = header;
   }
+}
+
+/** Throws a ForkError unless `header` continues the chain of `previous`, the header of the round before. */
+export function checkHeaderLink(previous: Header | undefined, header: Header): void {
+  if (previous && header.previous_header_hash !== previous.header_hash) throw new ForkError(previous, header);
 }

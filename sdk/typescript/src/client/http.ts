@@ -1,7 +1,7 @@
 // One HTTP request to an operator, with limits on the response's size and rate.
 import { encodeField } from "../protocol/index.js";
-import { quoteText } from "../protocol/json.js";
-import { OperatorError, isProblemCode } from "./errors.js";
+import { throwIfAborted } from "./abort.js";
+import { OperatorError, parseProblem } from "./errors.js";
 
 /** A request that receives no byte for this long fails. */
 const STALL_TIMEOUT_MS = 20_000;
@@ -18,6 +18,8 @@ export interface HttpRequest {
   waitMs?: number;
   /** The size limit of the response body in bytes. */
   maxSize?: number;
+  /** Receives the body in chunks, which are then neither kept nor returned. */
+  writeChunk?: (chunk: Uint8Array) => void;
 }
 
 /** Returns the body of a 200 response. Throws an OperatorError. */
@@ -31,7 +33,7 @@ export async function fetchBody(url: string, request: HttpRequest): Promise<Uint
     clearTimeout(stallTimer);
     stallTimer = setTimeout(abortRequest, Math.max(STALL_TIMEOUT_MS + extraMs, 0));
   };
-  request.signal.throwIfAborted();
+  throwIfAborted(request.signal);
   request.signal.addEventListener("abort", abortRequest);
   resetStallTimer(request.waitMs ?? 0);
   try {
@@ -40,15 +42,16 @@ export async function fetchBody(url: string, request: HttpRequest): Promise<Uint
       ...(request.body && { method: "POST", body: new Uint8Array(request.body) }),
       signal: controller.signal,
       redirect: "manual", // A redirect would let one operator direct requests to any host.
+      cache: "no-cache", // Round numbers restart when a successor network takes over an address.
       credentials: "omit",
       referrerPolicy: "no-referrer",
     });
     if (response.status === 200 && getMediaType(response) !== "text/html") {
-      return await readBody(response, request.maxSize ?? MAX_DOCUMENT_SIZE, resetStallTimer);
+      return await readBody(response, request.maxSize ?? MAX_DOCUMENT_SIZE, resetStallTimer, request.writeChunk);
     }
     throw (await readProblem(response, resetStallTimer)) ?? classifyStatus(response);
   } catch (error) {
-    request.signal.throwIfAborted();
+    throwIfAborted(request.signal);
     if (error instanceof OperatorError) throw error;
     throw new OperatorError("unreachable", controller.signal.aborted ? "the response stalled" : "the connection failed", { cause: error });
   } finally {
@@ -66,17 +69,22 @@ function getMediaType(response: Response): string | undefined {
   return response.headers.get("Content-Type")?.split(";")[0]?.trim().toLowerCase();
 }
 
-async function readBody(response: Response, maxSize: number, resetStallTimer: (extraMs: number) => void): Promise<Uint8Array> {
-  const reader = response.body?.getReader();
+async function readBody(
+  response: Response, maxSize: number, resetStallTimer: (extraMs: number) => void, writeChunk?: (chunk: Uint8Array) => void,
+): Promise<Uint8Array> {
   const start = performance.now();
   const chunks: Uint8Array[] = [];
   let size = 0;
-  for (let chunk; (chunk = (await reader?.read())?.value); ) {
-    chunks.push(chunk);
+  const addChunk = (chunk: Uint8Array): void => {
     size += chunk.length;
     if (size > maxSize) throw new OperatorError("invalid_response", `the body exceeds ${maxSize} bytes`);
+    if (writeChunk) writeChunk(chunk);
+    else chunks.push(chunk);
     resetStallTimer(Math.min((1000 * size) / MIN_BYTES_PER_SECOND - (performance.now() - start), 0));
-  }
+  };
+  const reader = response.body?.getReader();
+  if (reader) for (let chunk; (chunk = (await reader.read()).value); ) addChunk(chunk);
+  else addChunk(new Uint8Array(await response.arrayBuffer())); // The fetch of React Native has no streams.
   return encodeField(chunks);
 }
 
@@ -85,9 +93,7 @@ async function readProblem(response: Response, resetStallTimer: (extraMs: number
   if (getMediaType(response) !== "application/problem+json") return undefined;
   try {
     const text = new TextDecoder().decode(await readBody(response, MAX_PROBLEM_SIZE, resetStallTimer));
-    const { code, detail } = JSON.parse(text) as Record<string, unknown>;
-    if (!isProblemCode(code, response.status)) return undefined;
-    return new OperatorError(code, quoteText(String(detail)), { retryAfterSeconds: Number(response.headers.get("Retry-After")) || 0 });
+    return parseProblem(JSON.parse(text), response.status, response.headers.get("Retry-After"));
   } catch {
     return undefined;
   }

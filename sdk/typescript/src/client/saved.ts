@@ -1,9 +1,25 @@
 // Submissions that are saved before they are sent, so that a retry never encrypts again.
 import { abytes, bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
-import { check, checkEqual, hashMessage, type Hex, PAYLOAD_SIZE, type Receipt, type SubmissionId } from "../protocol/index.js";
+import { check, checkEqual, hashMessage, type Hex, type Network, PAYLOAD_SIZE, type Receipt, type SubmissionId } from "../protocol/index.js";
 import * as json from "../protocol/json.js";
-import type { Client, RequestOptions } from "./client.js";
+import type { RequestOptions } from "./abort.js";
 import type { SubmissionStore } from "./store.js";
+
+/** The methods of Client that a saved submission uses. */
+export interface SubmissionClient {
+  readonly network: Network;
+  findNetwork(networkId: Hex, options: RequestOptions): Promise<SubmissionClient>;
+  encrypt(payload: Uint8Array, label: number): Uint8Array;
+  getSubmissionId(submission: Uint8Array): SubmissionId;
+  submit(submission: Uint8Array, options: RequestOptions): Promise<Receipt>;
+  verifyReceipt(receipt: unknown): Receipt;
+}
+
+/** The network and the label for a new submission. */
+export interface Destination {
+  client: SubmissionClient;
+  label: number;
+}
 
 const recordSchema = json.object({ version: json.int, network_id: json.hex32, submission: json.hex, checksum: json.hex32 });
 
@@ -12,14 +28,16 @@ function computeChecksum(networkId: Hex, submission: Hex, payload: Uint8Array): 
   return hashMessage("saved-submission", networkId, payload, submission);
 }
 
-export async function encryptOnce(client: Client, store: SubmissionStore, key: string, payload: Uint8Array, options: RequestOptions): Promise<SavedSubmission> {
+export async function encryptOnce(
+  client: SubmissionClient, store: SubmissionStore, key: string, payload: Uint8Array, findDestination: () => Promise<Destination>, options: RequestOptions,
+): Promise<SavedSubmission> {
   check(typeof key === "string" && key !== "", "key must be a non-empty string");
   payload = new Uint8Array(abytes(payload, PAYLOAD_SIZE, "payload")); // The caller may reuse its buffer while this waits.
   let text = await store.getRecord(`submission/${key}`);
   if (text === undefined) {
-    const openClient = await client.findOpenNetwork(options);
+    const { client: openClient, label } = await findDestination();
     const { network_id } = openClient.network;
-    const submission = bytesToHex(openClient.encrypt(payload));
+    const submission = bytesToHex(openClient.encrypt(payload, label));
     const checksum = computeChecksum(network_id, submission, payload);
     text = await store.addRecord(`submission/${key}`, JSON.stringify({ version: 1, network_id, submission, checksum }));
   }
@@ -43,7 +61,7 @@ export class SavedSubmission {
   readonly id: SubmissionId;
 
   constructor(
-    private readonly client: Client,
+    private readonly client: SubmissionClient,
     private readonly unsigned: Uint8Array,
     private readonly store: SubmissionStore,
     private readonly key: string,

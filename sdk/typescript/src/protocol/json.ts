@@ -92,9 +92,17 @@ export function object<T>(members: { [K in keyof T]: Schema<T[K]> }, { rejectUnk
   };
 }
 
-/** Quotes the start of untrusted `text` for an error message, without control characters. */
-export function quoteText(text: string): string {
-  return JSON.stringify(text.slice(0, 80).replace(/\p{C}/gu, "\ufffd"));
+/** The text of a Petrel key file, a PEM private key, or a bare key of at least 32 bytes in hexadecimal. */
+const KEY_MATERIAL = /petrel-[a-z]+-key-v\d+:\s*\w*|-----BEGIN[^-]*PRIVATE KEY[^]*|[0-9a-f]{64,}/gi;
+
+/** Removes whatever can be a private key from text that a caller supplied, so that an error message can show the rest. */
+export function redactKeys(text: string): string {
+  return text.replace(KEY_MATERIAL, "[redacted]");
+}
+
+/** Quotes the start of untrusted `text` for an error message, without control characters and key material. */
+export function quoteText(text: string, maxLength = 80): string {
+  return JSON.stringify(redactKeys(text.slice(0, maxLength + 64)).slice(0, maxLength).replace(/\p{C}/gu, "\ufffd"));
 }
 
 /** JSON.parse for a file, which may start with a byte order mark. `name` identifies it in errors. */
@@ -102,6 +110,7 @@ export function parseText(text: string, name: string): unknown {
   try {
     return JSON.parse(text.replace(/^\ufeff/, ""));
   } catch (error) {
-    throw new VerificationError(`${name} is not JSON: ${quoteText((error as Error).message)}`, { cause: error });
+    // The SyntaxError quotes the text, which can be a key file that was passed by mistake. Only its position is kept.
+    throw new VerificationError(`${name} is not JSON${/ at position \d+/.exec((error as Error).message)?.[0] ?? ""}`);
   }
 }

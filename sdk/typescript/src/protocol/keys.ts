@@ -2,7 +2,7 @@
 
 import { hexToBytes } from "@noble/hashes/utils.js";
 import { decodePoint, KEY_COUNT, type Point, sumPoints } from "./group.js";
-import type { Network } from "./network.js";
+import type { Network } from "./network-schema.js";
 
 const jointCommitments = new WeakMap<Network["dealings"], Point[][]>();
 

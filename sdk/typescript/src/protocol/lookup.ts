@@ -20,7 +20,8 @@ export type LookupProof = json.Parsed<typeof lookupProofSchema>;
 /** What a valid lookup proof shows. */
 export type ProvenStatus =
   | { status: "published"; round: number; header: Header; proof: LookupProof }
-  | { status: "expired"; proof: LookupProof };
+  /** `headers` are those of the rounds that omit the submission. */
+  | { status: "expired"; headers: Header[]; proof: LookupProof };
 
 function verifyRoundProof(network: Network, id: SubmissionId, { header, leaves }: LookupProof["rounds"][number]): "inclusion" | "absence" {
   verifyHeader(network, header);
@@ -60,5 +61,5 @@ export function verifyLookupProof(network: Network, submissionId: string, value:
     const { final_round } = matchConfiguration(network, first, proof.amendments).getSettings(Infinity);
     check(final_round !== 0 && final_round < label, `absence from one round needs a final_round below the label ${label}`);
   }
-  return { status: "expired", proof };
+  return { status: "expired", headers: proof.rounds.map(({ header }) => header), proof };
 }

@@ -7,7 +7,10 @@ import { check, checkEqual, checkRange } from "./errors.js";
 import { KEY_COUNT } from "./group.js";
 import * as json from "./json.js";
 import { getPublicKey } from "./keys.js";
+import { type Network, networkSchema, type Operator } from "./network-schema.js";
 import { verifyQuorum } from "./signatures.js";
+
+export type { Network, Operator };
 
 export const PAYLOAD_SIZE = 256;
 export const MAX_ISSUER_COUNT = 256;
@@ -15,43 +18,6 @@ export const MAX_ROUND_SIZE = 2 ** 24;
 const MAX_DURATION_SECONDS = 30 * 24 * 3600;
 const API_URL = /^https?:\/\/([\w.~-]+|\[[^[\]/]*:[^[\]/]*\])(:(?<port>\d+)?)?(\/([^%]|%[0-9a-f]{2})*)?$/i;
 const PEER_ADDRESS = /^([\w.-]+|\[[^[\]/]+\]):(?<port>\d+)$/;
-
-const operatorSchema = json.object(
-  { index: json.int, name: json.string, api_url: json.string, peer_address: json.string, identity_key: json.hex32, share_key: json.hex32 },
-  { rejectUnknown: true },
-);
-export type Operator = json.Parsed<typeof operatorSchema>;
-
-const dealingSchema = json.object(
-  { commitments: json.array(json.array(json.hex32)), encrypted_shares: json.array(json.hex) },
-  { rejectUnknown: true },
-);
-
-const networkSchema = json.object(
-  {
-    version: json.int,
-    network_id: json.hex32,
-    predecessor: json.optional(json.hex32, ZERO_HASH),
-    genesis_time: json.string,
-    round_duration_seconds: json.number,
-    max_message_delay_seconds: json.number,
-    release_delay_seconds: json.number,
-    min_round_size: json.int,
-    max_round_size: json.int,
-    payload_size: json.int,
-    threshold: json.int,
-    open_admission: json.boolean,
-    issuers: json.array(json.hex32),
-    operators: json.array(operatorSchema),
-    ceremony_id: json.hex32,
-    dealings: json.array(dealingSchema),
-    signatures: json.array(json.object({ operator: json.int, signature: json.hex64 }, { rejectUnknown: true })),
-  },
-  { rejectUnknown: true },
-);
-
-/** A network file that parseNetwork has validated. */
-export type Network = json.Parsed<typeof networkSchema>;
 
 /** Validates a network file, given as its text or as the result of JSON.parse. Throws a VerificationError. */
 export function parseNetwork(file: unknown): Network {

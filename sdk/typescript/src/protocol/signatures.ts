@@ -1,11 +1,10 @@
 // "Signatures" in docs/spec.md.
 
 import { ed25519 } from "@noble/curves/ed25519.js";
-import { bytesToHex } from "@noble/hashes/utils.js";
 import { encodeField, encodeMessage, type Field, type Hex, u64 } from "./bytes.js";
 import { check, checkRange } from "./errors.js";
 import * as json from "./json.js";
-import type { Network } from "./network.js";
+import type { Network } from "./network-schema.js";
 
 export const signatureSchema = json.object({ operator: json.int, signature: json.hex64 });
 export type Signature = json.Parsed<typeof signatureSchema>;
@@ -28,27 +27,28 @@ export function isValidEd25519(publicKey: Field, message: Uint8Array, signature:
   return ed25519.verify(encodeField(signature), message, encodeField(publicKey), { zip215: true });
 }
 
-/** Recent valid signatures. The receipts of one batch share theirs, and so do the lookup proofs of one round. */
-const validSignatures = new Set<string>();
-const MAX_CACHED_SIGNATURE_COUNT = 4096;
-
 export function verifySignature(network: Network, statement: Statement, { operator, signature }: Signature): void {
   const { type, round, slot, digest } = statement;
   checkRange(`the operator of a ${type} signature`, operator, 1, network.operators.length);
   const typeNumber = STATEMENT_TYPES.indexOf(type) + 1;
   const message = encodeMessage("statement", network.network_id, u64(operator), u64(typeNumber), u64(round), u64(slot), digest);
   const publicKey = network.operators[operator - 1].identity_key;
-  const cacheKey = `${publicKey} ${bytesToHex(message)} ${signature}`;
-  if (validSignatures.has(cacheKey)) return;
   check(isValidEd25519(publicKey, message, signature), `the ${type} signature of operator ${operator} is invalid`);
-  if (validSignatures.size === MAX_CACHED_SIGNATURE_COUNT) validSignatures.clear();
-  validSignatures.add(cacheKey);
 }
+
+/** Recent valid quorums. The receipts of one batch share theirs, and so do the lookup proofs of one round. */
+const validQuorums = new Set<string>();
+const MAX_CACHED_QUORUM_COUNT = 1024;
 
 /** Requires at least `threshold` signatures of distinct operators, all valid. */
 export function verifyQuorum(network: Network, statement: Statement, signatures: readonly Signature[]): void {
+  // The network ID is a hash of the operators' keys, so it stands for them.
+  const cacheKey = JSON.stringify([network.network_id, statement, signatures]);
+  if (validQuorums.has(cacheKey)) return;
   checkRange(`the number of ${statement.type} signatures`, signatures.length, network.threshold, network.operators.length);
   const signers = new Set(signatures.map(({ operator }) => operator));
   check(signers.size === signatures.length, `the ${statement.type} signatures repeat an operator`);
   for (const signature of signatures) verifySignature(network, statement, signature);
+  if (validQuorums.size === MAX_CACHED_QUORUM_COUNT) validQuorums.clear();
+  validQuorums.add(cacheKey);
 }

@@ -28,3 +28,8 @@ export function getLabel(id: SubmissionId): number {
 export function encodeSubmissionId(id: SubmissionId): Hex {
   return getLabel(id).toString(16).padStart(16, "0") + id.slice(-64);
 }
+
+/** The inverse of encodeSubmissionId. */
+export function decodeSubmissionId(encoding: Hex): SubmissionId {
+  return `${Number.parseInt(encoding.slice(0, 16), 16)}-${encoding.slice(16)}`;
+}

@@ -54,12 +54,29 @@ export function encodeAuthorization(network: Network, id: SubmissionId): Uint8Ar
 }
 
 /** Returns the challenge `c` of an encryption proof. `commitments` is `A' || W || W'`. */
-export function deriveEncryptionChallenge(network: Network, label: number, ciphertext: Uint8Array, commitments: Uint8Array): bigint {
+export function deriveEncryptionChallenge(network: Pick<Network, "network_id">, label: number, ciphertext: Uint8Array, commitments: Uint8Array): bigint {
   return new ChallengeState("petrel/v1/proof/encryption").append(network.network_id, u64(label), ciphertext, commitments).deriveChallenge();
 }
 
+/** The operations on ristretto255 that the encryption proof needs. They get only public values, so they may take variable time. */
+export interface ProofPoint {
+  add(other: ProofPoint): ProofPoint;
+  multiplyUnsafe(scalar: bigint): ProofPoint;
+  equals(other: ProofPoint): boolean;
+}
+
+/** An implementation of ristretto255. `decodePoints` throws a VerificationError for an invalid encoding. */
+export interface ProofGroup {
+  G: ProofPoint;
+  GPrime: ProofPoint;
+  decodePoints: (bytes: Uint8Array) => ProofPoint[];
+}
+
+const PORTABLE_GROUP: ProofGroup = { G, GPrime: ENCRYPTION_GENERATOR, decodePoints };
+
 /** Check 1, `invalid_submission`: the version, the label and the encryption proof. */
-export function verifySubmissionProof(network: Network, submission: SubmissionFields): void {
+export function verifySubmissionProof(network: Pick<Network, "network_id">, submission: SubmissionFields, group = PORTABLE_GROUP): void {
+  const { G, GPrime, decodePoints } = group;
   const { version, label, ciphertext, commitments, response } = submission;
   checkEqual("the submission version", version, 1);
   checkRange("the submission label", label, 1, MAX_INTEGER);
@@ -70,7 +87,7 @@ export function verifySubmissionProof(network: Network, submission: SubmissionFi
   // (E1)  sG = W + cA
   check(G.multiplyUnsafe(s).equals(W.add(A.multiplyUnsafe(c))), "equation E1 of the encryption proof is false");
   // (E2)  sG' = W' + cA'
-  check(ENCRYPTION_GENERATOR.multiplyUnsafe(s).equals(WPrime.add(APrime.multiplyUnsafe(c))), "equation E2 of the encryption proof is false");
+  check(GPrime.multiplyUnsafe(s).equals(WPrime.add(APrime.multiplyUnsafe(c))), "equation E2 of the encryption proof is false");
 }
 
 export function isUnsigned({ issuerId, issuerSignature }: SubmissionFields): boolean {

@@ -9,7 +9,7 @@ import { runCheck } from "./failure.js";
 import { checkFileSize, iterateRows, type Range, readBytes, splitRange, type TranscriptFile } from "./files.js";
 import { readColumn } from "./lists.js";
 import { deriveWeights, sumProducts } from "./sums.js";
-import type { WorkerPool } from "./worker-pool.js";
+import type { TaskRunner } from "./task-runner.js";
 
 export const SEGMENT_ROW_COUNT = 1280;
 const SHARE_ROW_SIZE = 288;
@@ -23,7 +23,9 @@ interface ShareSource {
 }
 
 /** Check 23. Returns the payloads in the order of the last list. */
-export async function decryptList({ network, header, shuffles, shares, files }: Cascade, pool: WorkerPool): Promise<Uint8Array[]> {
+export async function decryptList(
+  { network, header, shuffles, shares, files }: Cascade, pool: TaskRunner<{ decryptSegment: typeof decryptSegment }>,
+): Promise<Uint8Array[]> {
   const sources: ShareSource[] = [];
   for (const record of shares) {
     const { operator } = record;

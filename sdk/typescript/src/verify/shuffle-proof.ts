@@ -11,7 +11,7 @@ import { type Failure, runCheck } from "./failure.js";
 import { checkFileSize, hashFile, type Range, readBytes, readRows, splitRange, type TranscriptFile } from "./files.js";
 import { readColumn } from "./lists.js";
 import { deriveWeights, sumProducts } from "./sums.js";
-import type { WorkerPool } from "./worker-pool.js";
+import type { TaskRunner } from "./task-runner.js";
 
 const H = deriveGenerator("chain");
 
@@ -32,7 +32,8 @@ export interface StageFiles {
 
 /** Verifies a non-empty chain in which each stage shuffles the output list of the one before, and the first `inputList`. */
 export async function verifyShuffleProofs(
-  network: Network, inputList: TranscriptFile, chain: readonly StageFiles[], pool: WorkerPool, rowsPerTask = 8192,
+  network: Network, inputList: TranscriptFile, chain: readonly StageFiles[],
+  pool: TaskRunner<{ sumColumn: typeof sumColumn; sumCommitments: typeof sumCommitments }>, rowsPerTask = 8192,
 ): Promise<void> {
   const proofs = await Promise.all(chain.map((element) => openProof(network, element)));
   const lists = [inputList, ...chain.map(({ outputList }) => outputList)];

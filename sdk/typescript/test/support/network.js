@@ -55,19 +55,45 @@ export function refuseWith(status, code, retryAfterSeconds = 1) {
   return () => new Response(JSON.stringify({ code, detail: "line\n\u001b[2J" }), { status, headers });
 }
 
+/** Returns a fault that lets `editDocument` change the honest JSON answer. */
+export function editResponse(editDocument) {
+  return async ({ forward }) => {
+    const document = await (await forward()).json();
+    editDocument(document);
+    return Response.json(document);
+  };
+}
+
+/** Moves the clocks of this process and of the operators forward by whole rounds, until test `t` ends. */
+export function advanceClock(t, net, roundCount) {
+  const offsetMs = roundCount * net.network.round_duration_seconds * 1000;
+  net.setClockOffset(offsetMs);
+  shiftDeviceClock(t, offsetMs);
+}
+
+export function shiftDeviceClock(t, offsetMs) {
+  Date.now.mock?.restore();
+  t.mock.method(Date, "now", () => new Date().getTime() + offsetMs);
+}
+
 /** Returns a fault that applies `fault` to the paths that match `pattern`. */
 export function limitToPaths(pattern, fault) {
   return (request) => (pattern.test(request.path) ? fault(request) : request.forward());
 }
 
 async function startProxy(t, targetUrl) {
-  const proxy = { fault: undefined, requests: [] };
+  const proxy = { fault: undefined, clockOffsetMs: 0, requests: [] };
   proxy.url = await startServer(t, async (request, response) => {
     try {
       const { method, url: path, headers } = request;
       const body = method === "POST" ? await buffer(request) : undefined;
       proxy.requests.push({ method, path, body, headers, time: performance.now() });
-      const forward = (newPath = path, newBody = body) => fetch(targetUrl + newPath, { method, body: newBody });
+      const forward = async (newPath = path, newBody = body) => {
+        const answer = await fetch(targetUrl + newPath, { method, body: newBody });
+        if (newPath !== "/v1/status") return answer;
+        const status = await answer.json();
+        return Response.json({ ...status, time: new Date(Date.parse(status.time) + proxy.clockOffsetMs) });
+      };
       const answer = await (proxy.fault?.({ path, body, forward }) ?? forward());
       const answerHeaders = [...answer.headers].filter(([name]) => name !== "content-length");
       response.writeHead(answer.status, { "access-control-allow-origin": "*", ...Object.fromEntries(answerHeaders) });
@@ -110,6 +136,12 @@ async function openNetwork(t, { file, issuerKeyText }) {
       nextRound++;
       return sendCommand({ action: "publishRound", networkId, amendments });
     },
+    /** Makes the status of `operators` show a clock that differs from this machine's by `offsetMs`. */
+    setClockOffset(offsetMs, operators = indexes) {
+      for (const operator of operators) proxies[operator - 1].clockOffsetMs = offsetMs;
+    },
+    /** Returns a valid receipt for a submission that no round will publish. */
+    signReceipt: (submission) => sendCommand({ action: "signReceipt", networkId, submission: Buffer.from(submission).toString("base64") }),
     signHeader: (header) => sendCommand({ action: "signHeader", networkId, header }),
     /** Publishes a closing amendment and all remaining rounds, and returns the successor. */
     startSuccessor: async () => openNetwork(t, await sendCommand({ action: "startSuccessor", networkId })),

@@ -28,7 +28,7 @@ export function writeFiles(context, files) {
 /** Runs petrel-verify in a child process. */
 export function runVerifier(commandArguments, environment = {}) {
   const script = fileURLToPath(new URL("../../dist/verify/cli.js", import.meta.url));
-  const options = { env: { ...process.env, PETREL_NETWORK: "", ...environment } };
+  const options = { timeout: 300_000, env: { ...process.env, PETREL_NETWORK: "", ...environment } };
   return new Promise((resolve) => {
     execFile(process.execPath, [script, ...commandArguments], options, (error, stdout, stderr) =>
       resolve({ exitCode: error ? error.code : 0, stdout, stderr }),

@@ -20,6 +20,7 @@ type request struct {
 	OperatorCount int
 	Amendments    []protocol.Amendment
 	Header        protocol.Header
+	Submission    []byte
 }
 
 // processScope keeps servers and files until the process exits. The embedded
@@ -56,6 +57,8 @@ func main() {
 			response = cluster.PublishRound(r.Amendments...).Header
 		case "signHeader":
 			response = cluster.SignHeader(r.Header)
+		case "signReceipt":
+			response = cluster.NewReceipts(cluster.NewBatch(1, []*protocol.Submission{(*protocol.Submission)(r.Submission)}))[0]
 		default:
 			log.Panicf("unknown action %q", r.Action)
 		}

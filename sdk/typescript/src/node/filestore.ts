@@ -1,9 +1,7 @@
-// The only client module that needs Node.js. It is exported as "petrel-sdk/node".
-/* eslint-disable no-restricted-imports */
 import { createHash, randomUUID } from "node:crypto";
-import { link, mkdir, open, readFile, rm, writeFile } from "node:fs/promises";
+import { link, mkdir, open, rm, writeFile } from "node:fs/promises";
 import { dirname, join, resolve } from "node:path";
-import type { SubmissionStore } from "./store.js";
+import type { SubmissionStore } from "../client/store.js";
 
 /** The store for Node.js: one file with mode 0600 for each key. Processes can share the directory. */
 export class FileStore implements SubmissionStore {
@@ -34,9 +32,15 @@ export class FileStore implements SubmissionStore {
   }
 
   async #readRecord(key: string): Promise<string> {
-    const record = await readFile(this.#getPath(key), "utf8");
-    await syncDirectory(this.#directory); // The writer may not have synced the entry yet.
-    return record;
+    // The writer may not have synced the new link yet. On NTFS, syncing the file commits its links, and needs write access.
+    const file = await open(this.#getPath(key), "r+");
+    try {
+      await file.sync();
+      await syncDirectory(this.#directory);
+      return await file.readFile("utf8");
+    } finally {
+      await file.close();
+    }
   }
 
   #getPath(key: string): string {
@@ -51,6 +55,7 @@ function ignoreErrorCode(code: string): (error: unknown) => undefined {
 }
 
 async function syncDirectory(path: string): Promise<void> {
+  if (process.platform === "win32") return; // Windows refuses to sync a directory handle.
   const directory = await open(path);
   await directory.sync().finally(() => directory.close());
 }

@@ -1,0 +1,3 @@
+// "petrel-sdk/node": the parts of the client that need Node.js.
+export { FileStore } from "./filestore.js";
+export { ThreadedIssuer } from "./threaded-issuer.js";

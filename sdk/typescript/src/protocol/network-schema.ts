@@ -1,0 +1,41 @@
+// The members of "Network file" in docs/spec.md. network.ts validates their values.
+
+import { ZERO_HASH } from "./bytes.js";
+import * as json from "./json.js";
+
+const operatorSchema = json.object(
+  { index: json.int, name: json.string, api_url: json.string, peer_address: json.string, identity_key: json.hex32, share_key: json.hex32 },
+  { rejectUnknown: true },
+);
+export type Operator = json.Parsed<typeof operatorSchema>;
+
+const dealingSchema = json.object(
+  { commitments: json.array(json.array(json.hex32)), encrypted_shares: json.array(json.hex) },
+  { rejectUnknown: true },
+);
+
+export const networkSchema = json.object(
+  {
+    version: json.int,
+    network_id: json.hex32,
+    predecessor: json.optional(json.hex32, ZERO_HASH),
+    genesis_time: json.string,
+    round_duration_seconds: json.number,
+    max_message_delay_seconds: json.number,
+    release_delay_seconds: json.number,
+    min_round_size: json.int,
+    max_round_size: json.int,
+    payload_size: json.int,
+    threshold: json.int,
+    open_admission: json.boolean,
+    issuers: json.array(json.hex32),
+    operators: json.array(operatorSchema),
+    ceremony_id: json.hex32,
+    dealings: json.array(dealingSchema),
+    signatures: json.array(json.object({ operator: json.int, signature: json.hex64 }, { rejectUnknown: true })),
+  },
+  { rejectUnknown: true },
+);
+
+/** A network file that parseNetwork has validated. */
+export type Network = json.Parsed<typeof networkSchema>;

@@ -1,0 +1,66 @@
+// Reads documents and transcripts from a URL or a path. A download is only limited in size here; verifyTranscript checks its content.
+
+import { appendFileSync, createReadStream, mkdtempSync, rmSync, writeFileSync } from "node:fs";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { buffer } from "node:stream/consumers";
+import { fetchBody } from "../client/http.js";
+import { check, checkRange, type Header, type Network, verifyHeader } from "../protocol/index.js";
+import { parseText } from "../protocol/json.js";
+import { readManifest } from "./manifest.js";
+
+const MAX_DOCUMENT_SIZE = 65_536;
+/** A transcript has at most this many bytes for each input and operator, plus MAX_OVERHEAD_SIZE. */
+const MAX_ROW_SIZE = 2 ** 10;
+const MAX_OVERHEAD_SIZE = 2 ** 31;
+
+export function isUrl(location: string): boolean {
+  return /^https?:\/\//i.test(location);
+}
+
+export function joinLocation(location: string, path: string): string {
+  return `${location.replace(/\/+$/, "")}/${path}`;
+}
+
+/** Returns the bytes at a URL or a path. */
+export async function readContent(location: string, maxSize: number, signal: AbortSignal): Promise<Uint8Array> {
+  const bytes = isUrl(location) ? await fetchBody(location, { signal, maxSize }) : await buffer(createReadStream(location, { end: maxSize }));
+  check(bytes.length <= maxSize, `the size is above the limit of ${maxSize} bytes`);
+  return bytes;
+}
+
+export async function readText(location: string, maxSize: number, signal: AbortSignal): Promise<string> {
+  return new TextDecoder("utf-8", { fatal: true }).decode(await readContent(location, maxSize, signal));
+}
+
+export async function readHeader(network: Network, location: string, signal: AbortSignal): Promise<Header> {
+  return verifyHeader(network, parseText(await readText(location, MAX_DOCUMENT_SIZE, signal), "the header"));
+}
+
+/** Copies the transcript under `url` into a new subdirectory of `parentDirectory`, and returns that subdirectory. */
+export async function downloadTranscript(network: Network, url: string, inputCount: number, parentDirectory: string, signal: AbortSignal): Promise<string> {
+  const directory = mkdtempSync(join(parentDirectory, "transcript-"));
+  const downloadFile = async (name: string, maxSize: number): Promise<void> => {
+    const path = join(directory, name);
+    writeFileSync(path, "");
+    await fetchBody(joinLocation(url, name), { signal, maxSize, writeChunk: (chunk) => appendFileSync(path, chunk) });
+  };
+  await downloadFile("manifest.json", MAX_DOCUMENT_SIZE);
+  const { files } = await readManifest(network, directory); // It refuses a file name that could leave the directory.
+  const maxSize = inputCount * (network.operators.length + 1) * MAX_ROW_SIZE + MAX_OVERHEAD_SIZE;
+  checkRange("the size of the transcript", files.reduce((sum, { size }) => sum + size, 0), 0, maxSize);
+  for (const { name, size } of files) await downloadFile(name, size);
+  return directory;
+}
+
+export async function useTemporaryDirectory<T>(useDirectory: (directory: string) => Promise<T>): Promise<T> {
+  const directory = mkdtempSync(join(tmpdir(), "petrel-verify-"));
+  const removeDirectory = (): void => rmSync(directory, { recursive: true, force: true });
+  process.once("exit", removeDirectory);
+  try {
+    return await useDirectory(directory);
+  } finally {
+    process.off("exit", removeDirectory);
+    removeDirectory();
+  }
+}

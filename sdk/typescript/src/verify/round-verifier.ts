@@ -1,0 +1,111 @@
+// Verifies a round whose transcript is at the operators, in a mirror or under a URL.
+
+import { existsSync } from "node:fs";
+import { throwIfAborted } from "../client/abort.js";
+import { formatApiUrl } from "../client/endpoints.js";
+import { ForkError, OperatorError, RequestError } from "../client/errors.js";
+import { Failover } from "../client/failover.js";
+import type { RoundVerifier } from "../client/follow.js";
+import type { Header, Network } from "../protocol/index.js";
+import { AuditError } from "./audit-error.js";
+import { downloadTranscript, isUrl, joinLocation, readHeader, useTemporaryDirectory } from "./download.js";
+import { runCheck, TranscriptError } from "./failure.js";
+import { type VerifiedRound, type VerifyOptions, verifyTranscript } from "./transcript.js";
+
+/** A second download starts after this delay, plus HEDGE_DELAY_PER_INPUT_MS for each input. */
+const HEDGE_DELAY_MS = 3000;
+const HEDGE_DELAY_PER_INPUT_MS = 1;
+const RETRY_TIMEOUT_MS = 60_000;
+
+export interface RoundVerifierOptions extends VerifyOptions {
+  /** The URL or directory of a mirror to try first. If it has no valid transcript of a round, the operators are asked. */
+  mirror?: string;
+}
+
+/** Returns the `verifyRound` option of Client.followOutputs and Client.followRounds. Downloads go to a temporary directory. */
+export function createRoundVerifier({ mirror, ...options }: RoundVerifierOptions = {}): RoundVerifier {
+  return async (source, header, { signal = new AbortController().signal }) => {
+    if (mirror !== undefined) {
+      const mirrored = await verifyMirroredRound(source.network, mirror, header.round, options, signal).catch((error: unknown) => {
+        throwIfAborted(signal);
+        options.onProgress?.(`the mirror has no valid transcript of round ${header.round}, so the operators are asked: ${String(error)}`);
+      });
+      if (mirrored) return checkSameHeader(header, mirrored);
+    }
+    return verifyPublishedRound(source, header, options, signal);
+  };
+}
+
+function checkSameHeader(header: Header, verified: VerifiedRound): VerifiedRound {
+  if (verified.header.header_hash !== header.header_hash) throw new ForkError(header, verified.header);
+  return verified;
+}
+
+function checkRound(round: number, verified: VerifiedRound): VerifiedRound {
+  if (verified.header.round !== round) throw new AuditError("wrong_round", `the transcript is of round ${verified.header.round}, expected round ${round}`);
+  return verified;
+}
+
+/** Verifies the transcript in a directory or under a URL. It contacts no operator. */
+export async function verifyLocation(network: Network, location: string, options: VerifyOptions, signal: AbortSignal): Promise<VerifiedRound> {
+  if (!isUrl(location)) {
+    if (!existsSync(location)) throw new OperatorError("not_found", "the directory of the transcript does not exist");
+    return verifyTranscript(network, location, options);
+  }
+  const { input_count } = await runCheck({ class: "header" }, () => readHeader(network, joinLocation(location, "header.json"), signal));
+  return useTemporaryDirectory(async (parentDirectory) => {
+    const directory = await runCheck({ class: "manifest" }, () => downloadTranscript(network, location, input_count, parentDirectory, signal));
+    return verifyTranscript(network, directory, options);
+  });
+}
+
+export async function verifyMirroredRound(network: Network, mirror: string, round: number, options: VerifyOptions, signal: AbortSignal): Promise<VerifiedRound> {
+  return checkRound(round, await verifyLocation(network, joinLocation(mirror, `rounds/${round}`), options, signal));
+}
+
+/**
+ * Verifies any operator's transcript of `header`. After an invalid one it tries another operator, so that a minority cannot stop the
+ * caller. It throws a TranscriptError once a quorum has served invalid ones, and a RequestError if too few serve any.
+ */
+export async function verifyPublishedRound(
+  source: Parameters<RoundVerifier>[0], header: Header, options: VerifyOptions, signal: AbortSignal,
+): Promise<VerifiedRound> {
+  const { network } = source;
+  const failover = new Failover(network.operators.length, network.threshold, [], RETRY_TIMEOUT_MS);
+  const plan = { signal, hedgeDelayMs: HEDGE_DELAY_MS + HEDGE_DELAY_PER_INPUT_MS * header.input_count, isExhaustive: true };
+  const rejections = new Map<number, Error>();
+
+  async function verifyNextTranscript(parentDirectory: string): Promise<VerifiedRound | undefined> {
+    const { operator, directory } = await failover
+      .askAny(plan, async (operator, signal) => {
+        if (rejections.has(operator)) throw rejections.get(operator);
+        const url = formatApiUrl(source, operator, `rounds/${header.round}/transcript`);
+        return { operator, directory: await downloadTranscript(network, url, header.input_count, parentDirectory, signal) };
+      })
+      .catch((error: unknown) => {
+        throw error instanceof RequestError ? findPermanentCause(network, header, error) : error;
+      });
+    try {
+      return checkRound(header.round, await verifyTranscript(network, directory, options));
+    } catch (error) {
+      if (!(error instanceof TranscriptError || error instanceof AuditError) || rejections.set(operator, error).size >= network.threshold) throw error;
+      options.onProgress?.(`operator ${operator} served an invalid transcript of round ${header.round}: ${error.message}`);
+      return undefined;
+    }
+  }
+
+  for (;;) {
+    const verified = await useTemporaryDirectory(verifyNextTranscript);
+    if (verified) return checkSameHeader(header, verified);
+  }
+}
+
+/** Returns the cause of a failed download if no retry can remove it, and otherwise `error`. */
+function findPermanentCause({ threshold }: Network, { round }: Header, error: RequestError): unknown {
+  const errors = error.failures.map((failure) => failure.error);
+  if (errors.filter(({ code }) => code === "pruned").length >= threshold && errors.every(({ isFinal }) => isFinal)) {
+    return new AuditError("pruned", `the operators have pruned the transcript of round ${round}: read it from a mirror`);
+  }
+  // An error of the local disk, such as ENOSPC, is no operator's fault.
+  return errors.find(({ cause }) => cause instanceof Error && "syscall" in cause)?.cause ?? error;
+}

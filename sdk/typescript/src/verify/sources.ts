@@ -1,0 +1,99 @@
+// The sources of petrel-verify. Each yields verified rounds in ascending order, linked by their headers.
+
+import { bytesToHex } from "@noble/hashes/utils.js";
+import type { Client } from "../client/client.js";
+import { RequestError } from "../client/errors.js";
+import { checkHeaderLink } from "../client/follow.js";
+import {
+  checkEqual, computeMerkleRoot, decodeSubmissionId, getCutoffTime, type Header, type Network, splitBytes, SUBMISSION_ID_SIZE, type SubmissionId,
+} from "../protocol/index.js";
+import { AuditError } from "./audit-error.js";
+import { joinLocation, readContent, readHeader } from "./download.js";
+import { runCheck } from "./failure.js";
+import { verifyLocation, verifyMirroredRound, verifyPublishedRound } from "./round-verifier.js";
+import type { VerifiedRound, VerifyOptions } from "./transcript.js";
+
+export interface AuditedRound extends VerifiedRound {
+  readInputIds: () => Promise<SubmissionId[]>;
+}
+
+/** An undefined `last` stands for the latest round. */
+export interface RoundRange {
+  first: number;
+  last: number | undefined;
+}
+
+const { signal } = new AbortController();
+
+function addInputReader(location: string, verified: VerifiedRound): AuditedRound {
+  const { input_count, input_root } = verified.header;
+  const readInputIds = async (): Promise<SubmissionId[]> => {
+    const encodings = splitBytes(await readContent(joinLocation(location, "inputs.bin"), input_count * SUBMISSION_ID_SIZE, signal), SUBMISSION_ID_SIZE);
+    checkEqual("the root of inputs.bin", computeMerkleRoot(encodings), input_root);
+    return encodings.map((encoding) => decodeSubmissionId(bytesToHex(encoding)));
+  };
+  return { ...verified, readInputIds: () => runCheck({ class: "input_set" }, readInputIds) };
+}
+
+export async function* auditTranscript(network: Network, location: string, options: VerifyOptions): AsyncGenerator<AuditedRound> {
+  yield addInputReader(location, await verifyLocation(network, location, options, signal));
+}
+
+/** A mirror is stale if it lacks a round that closed this long ago: one round, plus the time to publish and copy it. */
+function getMaxMirrorLagMs({ round_duration_seconds, release_delay_seconds }: Network): number {
+  return 1000 * (round_duration_seconds + Math.min(300, 5 * round_duration_seconds + 2 * release_delay_seconds));
+}
+
+export async function* auditMirror(network: Network, mirror: string, { first, last }: RoundRange, options: VerifyOptions): AsyncGenerator<AuditedRound> {
+  const readTime = Date.now();
+  const latestRound = last ?? (await runCheck({ class: "header" }, () => readHeader(network, joinLocation(mirror, "latest.json"), signal))).round;
+  let previous: VerifiedRound | undefined;
+  for (let round = first; round <= latestRound; round++) {
+    const verified = await verifyMirroredRound(network, mirror, round, options, signal);
+    checkHeaderLink(previous?.header, verified.header);
+    yield addInputReader(joinLocation(mirror, `rounds/${round}`), verified);
+    previous = verified;
+  }
+  if (last !== undefined || latestRound > (previous?.configuration.getSettings(Infinity).final_round || Infinity)) return;
+  const missingCutoff = getCutoffTime(network, latestRound + 1);
+  if (readTime > missingCutoff + getMaxMirrorLagMs(network)) {
+    const closure = `round ${latestRound + 1} closed at ${new Date(missingCutoff).toISOString()}`;
+    throw new AuditError("stale_mirror", `the mirror is stale: it ends at round ${latestRound}, but ${closure}. Pass --to ${latestRound} to accept that`);
+  }
+  if (first > latestRound) throw new AuditError("wrong_round", `the mirror ends at round ${latestRound}, before round ${first}`);
+}
+
+export async function* auditOperators(client: Client, { first, last }: RoundRange, options: VerifyOptions): AsyncGenerator<AuditedRound> {
+  await client.refreshConfiguration(); // Operators that have moved are compared too.
+  const lastRound = last ?? Math.max(first, (await client.getLatestRound()).round);
+  let previous: Header | undefined;
+  for (let round = first; round <= lastRound; round++) {
+    await client.getRound(round); // It fails for an unpublished round, for which waitForRound would wait.
+    const header = await client.waitForRound(round);
+    checkHeaderLink(previous, header);
+    yield { ...(await verifyPublishedRound(client, header, options, signal)), readInputIds: () => client.getInputIds(header) };
+    previous = header;
+  }
+}
+
+/** Continues through outages and into successor networks. `first` defaults to the latest round. */
+export async function* followOperators(client: Client, first: number | undefined, options: VerifyOptions): AsyncGenerator<AuditedRound> {
+  const firstRound = first ?? (await client.retryDuringOutage(() => findLatestRound(client)));
+  const verifiedRounds: VerifiedRound[] = [];
+  const rounds = client.followRounds({
+    firstRound,
+    verifyRound: async (source, header) => verifiedRounds.push(await verifyPublishedRound(source, header, options, signal)),
+  });
+  for await (const { header } of rounds) {
+    yield* verifiedRounds.splice(0).map((verified) => ({ ...verified, readInputIds: () => client.getInputIds(header) }));
+  }
+}
+
+async function findLatestRound(client: Client): Promise<number> {
+  try {
+    return (await client.getLatestRound()).round;
+  } catch (error) {
+    if (error instanceof RequestError && error.code === "not_found") return 1;
+    throw error;
+  }
+}
