@@ -1,6 +1,6 @@
 // The documents that the page reads from its operator. docs/openapi.yaml has their schemas.
 
-import { type Network, parseNetwork } from "../src/protocol/index.js";
+import { adoptedAmendmentsSchema, Configuration, type Network, parseNetwork } from "../src/protocol/index.js";
 
 export interface TimelineEvent {
   name: string;
@@ -22,6 +22,8 @@ export interface PublishedRound {
   shufflers: number[];
   skipped: number[];
   published_at: string;
+  /** Absent if the operator did not run from the cutoff to the publication. */
+  usage?: unknown;
   timeline: TimelineEvent[];
 }
 
@@ -32,12 +34,16 @@ export interface Status {
   operator: number;
   version: string;
   state: string;
+  reason?: string;
+  detail?: string;
+  failure_margin: number;
   time: string;
   open_round: number;
   open_round_size: number;
   latest_round: number;
   rounds: RoundProgress[];
-  peers: { operator: number; is_heard: boolean; is_suspected: boolean; is_recovering: boolean }[];
+  peers: { operator: number; is_heard: boolean; is_suspected: boolean; is_recovering: boolean; is_ready: boolean }[];
+  transcripts?: { backfill_count: number; under_replicated_count: number };
   evidence_count: number;
 }
 
@@ -45,6 +51,9 @@ export interface Status {
 export interface Snapshot {
   network: Network;
   status: Status;
+  /** The operator has stopped answering, so `status` is its last one. */
+  isStale: boolean;
+  configuration: Configuration;
   /** The last round that accepts submissions, or Infinity. */
   finalRound: number;
   /** The operator's clock minus this device's clock, in milliseconds. */
@@ -53,19 +62,29 @@ export interface Snapshot {
 
 const REQUEST_TIMEOUT_MILLISECONDS = 10_000;
 
+/** A problem document of the operator. */
+export class ProblemError extends Error {
+  readonly code: string;
+
+  constructor({ code, detail }: { code: string; detail: string }) {
+    super(detail);
+    this.code = code;
+  }
+}
+
 /** Fetches a path relative to the page. It rejects with a message for the user. */
 export async function fetchJson<Document>(path: string): Promise<Document> {
-  const response = await fetch(path, { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MILLISECONDS) }).catch((cause: unknown) => {
+  const response = await fetch(path, { cache: "no-cache", signal: AbortSignal.timeout(REQUEST_TIMEOUT_MILLISECONDS) }).catch((cause: unknown) => {
     throw new Error("the operator does not answer", { cause });
   });
   if (response.ok) return (await response.json()) as Document;
   const isProblem = response.headers.get("Content-Type") === "application/problem+json";
-  throw new Error(isProblem ? ((await response.json()) as { detail: string }).detail : `HTTP status ${response.status}`);
+  throw isProblem ? new ProblemError(await response.json()) : new Error(`HTTP status ${response.status}`);
 }
 
-async function fetchFinalRound(): Promise<number> {
-  const { amendments } = await fetchJson<{ amendments: { amendment: { final_round?: number } }[] }>("v1/amendments");
-  return amendments.map(({ amendment }) => amendment.final_round).find(Boolean) ?? Infinity;
+async function fetchConfiguration(network: Network): Promise<Configuration> {
+  const { amendments } = await fetchJson<{ amendments: unknown }>("v1/amendments");
+  return new Configuration(network, adoptedAmendmentsSchema.parse(amendments, "amendments"));
 }
 
 /** Fetches the status, and whatever else has changed since `previous`. */
@@ -75,8 +94,13 @@ export async function fetchSnapshot(previous: Snapshot | undefined): Promise<Sna
   const known = previous?.network.network_id === status.network_id ? previous : undefined;
   const network = known?.network ?? parseNetwork(await fetchJson("v1/network"));
   const isUnchanged = known?.status.latest_round === status.latest_round && known.status.state === status.state;
-  const finalRound = isUnchanged || status.state === "recovering" ? (known?.finalRound ?? Infinity) : await fetchFinalRound();
-  return { network, status, finalRound, clockOffset };
+  const configuration = isUnchanged || status.state === "recovering" ? (known?.configuration ?? new Configuration(network)) : await fetchConfiguration(network);
+  return { network, status, isStale: false, configuration, finalRound: configuration.getSettings(Infinity).final_round || Infinity, clockOffset };
+}
+
+/** Returns the Unix time in milliseconds by the operator's clock, because the device's may be wrong. */
+export function getTime({ clockOffset }: Snapshot): number {
+  return Date.now() + clockOffset;
 }
 
 export function getOperatorName(network: Network, index: number): string {

@@ -16,12 +16,15 @@ export function getElement(id: string): HTMLElement {
   return element;
 }
 
-/** Replaces the children of element `id` if they differ, so that a refresh keeps the selection and the focus. */
+const renderedMarkup = new Map<string, string>();
+
+/** Replaces the children of element `id` if they differ from the last call's, so that a refresh keeps the selection, the focus and feedback such as "Copied". */
 export function setContent(id: string, ...children: Content[]): void {
   const element = getElement(id);
   const replacement = element.cloneNode() as HTMLElement;
   replacement.append(...children);
-  if (replacement.isEqualNode(element)) return;
+  if (renderedMarkup.get(id) === replacement.innerHTML) return;
+  renderedMarkup.set(id, replacement.innerHTML);
   const focused = element.querySelector(":focus");
   element.replaceChildren(...replacement.childNodes);
   if (focused) (document.getElementById(focused.id) ?? element).focus({ preventScroll: true });
@@ -39,9 +42,10 @@ export function createPlaceholder(text: string): HTMLElement {
   return createElement("p", { class: "placeholder" }, text);
 }
 
-/** The bdi element keeps a right-to-left name from reordering the text around it. */
-export function createName(name: string): HTMLElement {
-  return createElement("bdi", { class: "name", title: name }, name);
+/** An operator's name follows its roster `index`. The bdi element keeps a right-to-left name from reordering the text around it. */
+export function createName(name: string, index?: number): HTMLElement {
+  const prefix = index === undefined ? "" : createElement("span", { class: "index" }, `${index} `);
+  return createElement("span", { class: "name" }, prefix, createElement("bdi", {}, name));
 }
 
 export function createDescriptionList(values: Record<string, Content>): HTMLElement {

@@ -18,12 +18,17 @@ export function formatCountdown(milliseconds: number): string {
 
 /** Formats Unix milliseconds in the device's time zone. */
 export function formatTime(time: number): string {
-  return new Date(time).toLocaleString("en-GB", { day: "numeric", month: "short", hour: "2-digit", minute: "2-digit", second: "2-digit" });
+  return new Date(time).toLocaleString("en-GB", { day: "numeric", month: "short", year: "numeric", hour: "2-digit", minute: "2-digit", second: "2-digit" });
 }
 
 /** Turns an API constant such as no_quorum into "No quorum". */
 export function formatConstant(constant: string): string {
   return constant.charAt(0).toUpperCase() + constant.slice(1).replaceAll("_", " ");
+}
+
+/** Capitalizes an error message or an operator's detail, and ends it with one full stop. */
+export function formatSentence(text: string): string {
+  return `${text.charAt(0).toUpperCase()}${text.slice(1).replace(/\.$/, "")}.`;
 }
 
 export function formatError(error: unknown): string {

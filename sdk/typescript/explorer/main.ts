@@ -3,9 +3,9 @@
 import { fetchSnapshot, type Snapshot } from "./api.js";
 import { getElement } from "./dom.js";
 import { renderOpenRound, renderOverview, renderUnreachable } from "./overview.js";
-import { attachReceiptForm } from "./receipt.js";
+import { attachReceiptForm, updateVerdicts } from "./receipt.js";
 import { renderRoundDetail } from "./round-detail.js";
-import { renderRoundList } from "./round-list.js";
+import { attachJumpForms, renderRoundList } from "./round-list.js";
 import { parseRoute, RoundCache, selectRounds } from "./rounds.js";
 
 const POLL_INTERVAL_MILLISECONDS = 2000;
@@ -15,19 +15,20 @@ const PLACEHOLDER_DELAY_MILLISECONDS = 300;
 
 const cache = new RoundCache();
 let snapshot: Snapshot | undefined;
-let linkedRound: number | undefined;
+let linkedRound: number | string | undefined;
 
 function renderRounds(): void {
   if (!snapshot) return;
   const selection = selectRounds(snapshot, parseRoute(location.hash), cache);
   renderRoundList(snapshot, selection, cache);
-  renderRoundDetail(snapshot, selection.selectedRound, cache.getRound(snapshot, selection.selectedRound));
+  renderRoundDetail(snapshot, selection, cache);
   // A link to a round behaves like a link to an anchor, because on a phone the detail is off screen.
-  if (selection.route.round && selection.route.round !== linkedRound) {
+  const round = selection.route.invalidValue ?? selection.route.round;
+  if (round !== undefined && round !== linkedRound) {
     getElement("round").focus({ preventScroll: true });
     getElement("round").scrollIntoView({ block: "nearest" });
   }
-  linkedRound = selection.route.round;
+  linkedRound = round;
 }
 
 async function updateRounds(): Promise<void> {
@@ -43,10 +44,12 @@ async function pollOperator(): Promise<void> {
     try {
       snapshot = await fetchSnapshot(snapshot);
       renderOverview(snapshot);
-      void updateRounds();
     } catch (error) {
+      snapshot &&= { ...snapshot, isStale: true };
       renderUnreachable(snapshot, error);
     }
+    void updateRounds();
+    updateVerdicts(snapshot);
   }
   setTimeout(() => void pollOperator(), POLL_INTERVAL_MILLISECONDS);
 }
@@ -55,5 +58,6 @@ addEventListener("hashchange", () => void updateRounds());
 setInterval(() => {
   if (snapshot) renderOpenRound(snapshot);
 }, COUNTDOWN_INTERVAL_MILLISECONDS);
-attachReceiptForm(() => snapshot?.network);
+attachReceiptForm();
+attachJumpForms(() => snapshot);
 void pollOperator();

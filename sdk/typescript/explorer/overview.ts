@@ -1,65 +1,81 @@
 // The header, the alerts, the countdown and the roster.
 
 import { getCutoffTime, getOpenRound } from "../src/protocol/index.js";
-import { getOperatorName, type Snapshot, type Status } from "./api.js";
+import { getOperatorName, getTime, type Snapshot } from "./api.js";
 import { createBadge, createDescriptionList, createElement, createName, createNotice, createPlaceholder, getElement, setContent, type Tone } from "./dom.js";
-import { formatConstant, formatCount, formatCountdown, formatError, formatTime } from "./format.js";
+import { formatConstant, formatCount, formatCountdown, formatError, formatSentence, formatTime } from "./format.js";
 
-function getOperatorState(status: Status, index: number): { tone: Tone; text: string } {
+function getOperatorState({ status, isStale }: Snapshot, index: number): { tone: Tone | "unknown"; text: string } {
+  if (isStale) return index === status.operator ? { tone: "bad", text: "Unreachable" } : { tone: "unknown", text: "Unknown" };
   const peer = status.peers.find(({ operator }) => operator === index);
   if (index === status.operator) {
     if (status.state === "halted") return { tone: "bad", text: "Halted" };
     if (status.state === "recovering") return { tone: "warning", text: "Recovering" };
   } else if (!peer?.is_heard) return { tone: "bad", text: "Down" };
-  else if (peer.is_recovering) return { tone: "warning", text: "Recovering" };
+  else if (peer.is_recovering) return { tone: "warning", text: "Not ready" }; // It is catching up, or cannot finish a round.
   // Without a quorum every peer is suspected, because it hears too few others.
-  else if (peer.is_suspected && status.state === "ready") return { tone: "warning", text: "Suspected" };
+  if (status.state === "no_quorum") return { tone: "warning", text: "No quorum" };
+  if (peer && !peer.is_ready) return { tone: "warning", text: peer.is_suspected ? "Suspected" : "Not ready" };
   return { tone: "good", text: "Up" };
 }
 
-function createMarginBadge({ network, status }: Snapshot, upCount: number): HTMLElement {
-  const margin = upCount - network.threshold;
+/** Shows the margin that `petrel status` and the metrics show. */
+function createMarginBadge({ status: { state, failure_margin: margin } }: Snapshot): HTMLElement {
   if (margin < 0) return createBadge("bad", `No quorum: ${-margin} more needed`);
-  if (status.state === "no_quorum") return createBadge("bad", "No quorum");
+  if (state === "no_quorum") return createBadge("bad", "No quorum");
   if (margin === 0) return createBadge("warning", "No more may fail");
   return createBadge("good", `${margin} more may fail`);
 }
 
+/** Links the name of another operator to its explorer. */
+function createOperatorLink({ network, status, configuration }: Snapshot, index: number): HTMLElement {
+  const name = createName(getOperatorName(network, index), index);
+  const { api_url } = configuration.getSettings(status.open_round).operators[index - 1];
+  if (index === status.operator || !/^https?:/i.test(api_url)) return name;
+  return createElement("a", { id: `operator-${index}`, href: api_url.replace(/\/?$/, "/") + location.hash }, name);
+}
+
 function renderOperators(snapshot: Snapshot): void {
-  const operators = snapshot.network.operators.map(({ index, name }) => ({ name, ...getOperatorState(snapshot.status, index) }));
-  const upCount = operators.filter(({ tone }) => tone === "good").length;
-  const headline = createElement("span", { class: "headline" }, `${upCount} of ${operators.length} up`);
-  const items = operators.map(({ name, tone, text }) =>
-    createElement("li", { class: tone }, createName(name), createElement("span", { class: "state" }, text)),
+  const operators = snapshot.network.operators.map(({ index }) => ({ index, ...getOperatorState(snapshot, index) }));
+  const readyCount = snapshot.status.failure_margin + snapshot.network.threshold;
+  const headline = createElement("span", { class: "headline" }, snapshot.isStale ? "State unknown" : `${readyCount} of ${operators.length} ready`);
+  const items = operators.map(({ index, tone, text }) =>
+    createElement("li", { class: tone }, createOperatorLink(snapshot, index), createElement("span", { class: "state" }, text)),
   );
   setContent(
     "operators",
-    createElement("p", { class: "summary" }, headline, createMarginBadge(snapshot, upCount)),
+    createElement("p", { class: "summary" }, headline, snapshot.isStale ? "" : createMarginBadge(snapshot)),
     createElement("ul", { class: "roster" }, ...items),
   );
 }
 
 function* createAlerts({ network, status, finalRound }: Snapshot): Generator<HTMLElement> {
+  const cause = status.detail ? ` It reports: ${formatSentence(status.detail)}` : "";
   if (status.state === "no_quorum") {
-    const cause = `This operator is not connected to a group of ${network.threshold}.`;
-    yield createNotice("bad", "No quorum.", `${cause} Until it is, it refuses submissions and its rounds are delayed. Existing receipts stay valid.`);
+    const effect = "Until it does, it refuses submissions and its rounds are delayed. Existing receipts stay valid.";
+    yield createNotice("bad", "No quorum.", `This operator does not reach a group of ${network.threshold} ready operators. ${effect}`);
   } else if (status.state === "recovering") {
-    yield createNotice("warning", "This operator is catching up.", "Its list of rounds may be incomplete.");
+    yield createNotice("warning", "This operator is catching up.", `Its list of rounds may be incomplete.${cause}`);
   } else if (status.state === "halted") {
-    yield createNotice("bad", "This operator has halted.", "It stopped signing after a fork or a write error.");
+    yield createNotice("bad", "This operator cannot finish rounds.", `The other operators may still be publishing.${cause}`);
+  }
+  const { backfill_count = 0, under_replicated_count = 0 } = status.transcripts ?? {};
+  if (backfill_count + under_replicated_count > 0) {
+    const counts = `${formatCount(under_replicated_count)} have few copies, and this operator is fetching ${formatCount(backfill_count)}.`;
+    yield createNotice("warning", "Transcripts are being copied.", `${counts} Withdrawals are not affected. Operators should replace no disk yet.`);
   }
   if (status.evidence_count > 0) {
-    const link = createElement("a", { href: "v1/evidence" }, "the evidence");
+    const link = createElement("a", { href: "v1/evidence", download: "evidence.json" }, "the evidence");
     yield createNotice("warning", "This operator reports misbehaviour.", "Check ", link, " with ", createElement("code", {}, "petrel verify --evidence"), ".");
   }
-  if (finalRound !== Infinity) yield createNotice("warning", `Round ${finalRound} is this network's final round.`);
+  if (finalRound !== Infinity) yield createNotice("warning", `Round ${finalRound} is this network's final round.`, `It takes no submission after ${formatTime(getCutoffTime(network, finalRound))}.`);
 }
 
 export function renderOverview(snapshot: Snapshot): void {
   const { network, status } = snapshot;
   const tone = status.state === "ready" ? "good" : status.state === "recovering" ? "warning" : "bad";
   document.body.classList.remove("stale");
-  setContent("source", "Served by ", createName(getOperatorName(network, status.operator)), createBadge(tone, formatConstant(status.state)));
+  setContent("source", "Served by ", createName(getOperatorName(network, status.operator), status.operator), createBadge(tone, formatConstant(status.state)));
   setContent("identity", "Network ", createElement("code", {}, network.network_id), ` · Petrel ${status.version}`);
   setContent("alerts", ...createAlerts(snapshot));
   renderOperators(snapshot);
@@ -67,17 +83,19 @@ export function renderOverview(snapshot: Snapshot): void {
 }
 
 export function renderUnreachable(lastSnapshot: Snapshot | undefined, error: unknown): void {
-  const age = lastSnapshot ? ` The figures below are from ${formatTime(Date.parse(lastSnapshot.status.time))}.` : "";
+  const advice = lastSnapshot
+    ? ` To open another operator's page, select its name below. The figures below are from ${formatTime(Date.parse(lastSnapshot.status.time))}.`
+    : "";
   document.body.classList.add("stale");
   setContent("source", createBadge("bad", "Unreachable"));
-  setContent("alerts", createNotice("bad", `No current status: ${formatError(error)}.`, `The other operators may still be running.${age} Retrying…`));
-  if (lastSnapshot) return;
-  for (const id of ["open-round", "operators", "rounds", "round-detail"]) setContent(id, createPlaceholder("Unavailable"));
+  setContent("alerts", createNotice("bad", `No current status: ${formatError(error)}.`, `The other operators may still be running.${advice} Retrying…`));
+  if (lastSnapshot) renderOperators(lastSnapshot);
+  else for (const id of ["open-round", "operators", "rounds", "round-detail"]) setContent(id, createPlaceholder("Unavailable"));
 }
 
-/** Counts down by the operator's clock, because the device's may be wrong. */
-export function renderOpenRound({ network, status, finalRound, clockOffset }: Snapshot): void {
-  const now = Date.now() + clockOffset;
+export function renderOpenRound(snapshot: Snapshot): void {
+  const { network, status, finalRound } = snapshot;
+  const now = getTime(snapshot);
   const duration = network.round_duration_seconds * 1000;
   const round = Math.max(1, getOpenRound(network, now));
   const cutoff = getCutoffTime(network, Math.min(round, finalRound));

@@ -1,70 +1,57 @@
-// The receipt form. Every verdict comes from the checks of src/protocol, not from the operator's claim.
+// The form that finds withdrawals. It keeps each verdict current until it is final.
 
-import { type Network, type Receipt, verifyLookupProof, verifyReceipt } from "../src/protocol/index.js";
-import { parseText } from "../src/protocol/json.js";
-import { fetchJson } from "./api.js";
-import { createElement, createNotice, getElement, setContent } from "./dom.js";
-import { formatError } from "./format.js";
-import { formatRoute } from "./rounds.js";
+import { splitReceiptText } from "../src/protocol/receipt-text.js";
+import type { Snapshot } from "./api.js";
+import { createNotice, getElement, setContent } from "./dom.js";
+import { createVerdict, type Verdict } from "./verdict.js";
 
-const MAX_RECEIPT_COUNT = 20;
+const MAX_ITEM_COUNT = 20;
 
-/** Splits JSON Lines or concatenated indented objects. Inside an object a comma separates "}" from "{". */
-function splitReceipts(text: string): string[] {
-  return text.trim().split(/(?<=\})\s*(?=\{)/);
-}
+let snapshot: Snapshot | undefined;
+let submittedText: string | undefined;
+let verdicts: Verdict[] | undefined;
 
-async function checkPublication(network: Network, { submission_id, round: label }: Receipt): Promise<HTMLElement> {
-  let proof: unknown;
-  try {
-    ({ proof } = await fetchJson<{ proof?: unknown }>(`v1/submissions/${submission_id}`));
-  } catch (error) {
-    return createNotice("warning", "Publication not checked:", `${formatError(error)}.`);
-  }
-  if (proof === undefined) {
-    return createNotice("warning", "Not published yet,", `according to this operator. It is due in round ${label} or ${label + 1}.`);
-  }
-  try {
-    const proven = verifyLookupProof(network, submission_id, proof);
-    if (proven.status === "expired") {
-      return createNotice("bad", "Not honoured.", "Signed headers prove that it was never published. Keep the receipt: it proves a broken promise.");
+function createVerdicts({ network }: Snapshot, text: string): Verdict[] {
+  const created: Verdict[] = [];
+  for (const item of splitReceiptText(text)) {
+    if (created.length === MAX_ITEM_COUNT) {
+      return [{ createElement: () => createNotice("warning", `Only the first ${MAX_ITEM_COUNT} items are checked.`, "Paste the others separately.") }, ...created];
     }
-    const link = createElement("a", { href: formatRoute({ round: proven.round }) }, `round ${proven.round}`);
-    return createNotice("good", "Published.", "Its inclusion proof matches the signed header of ", link, ".");
-  } catch (error) {
-    return createNotice("bad", "This operator sent an invalid proof:", `${formatError(error)}. Ask another operator.`);
+    created.push(createVerdict(network, item));
   }
+  return created.length > 0 ? created : [createVerdict(network, { kind: "unrecognized" })];
 }
 
-function checkReceipt(network: Network, text: string): HTMLElement[] {
-  let receipt: Receipt;
-  try {
-    receipt = verifyReceipt(network, parseText(text, "the text"));
-  } catch (error) {
-    return [createNotice("bad", "Not a valid receipt for this network:", `${formatError(error)}.`)];
-  }
-  const signers = `${receipt.signatures.length} of ${network.operators.length} operators signed for submission `;
-  const publication = createElement("p", { class: "notice" }, "Checking publication…");
-  void checkPublication(network, receipt).then((verdict) => publication.replaceWith(verdict));
-  return [createNotice("good", "Valid receipt.", signers, createElement("code", {}, receipt.submission_id)), publication];
+function renderVerdicts(): void {
+  const current = snapshot;
+  if (current) setContent("receipt-result", ...(verdicts ?? []).map((verdict) => verdict.createElement(current)));
+  else setContent("receipt-result", ...(submittedText === undefined ? [] : [createNotice("warning", "Not checked yet.", "The network file has not loaded.")]));
 }
 
-function checkReceipts(network: Network | undefined, text: string): HTMLElement[] {
-  const receipts = splitReceipts(text);
-  if (!network) return [createNotice("warning", "Not checked:", "the network file has not loaded.")];
-  if (receipts.length > MAX_RECEIPT_COUNT) {
-    return [createNotice("warning", "Not checked:", `the text has ${receipts.length} receipts, and the limit is ${MAX_RECEIPT_COUNT}.`)];
+export function updateVerdicts(current: Snapshot | undefined): void {
+  if (current?.network !== snapshot?.network) verdicts = undefined;
+  snapshot = current;
+  if (current && submittedText !== undefined) {
+    verdicts ??= createVerdicts(current, submittedText);
+    for (const verdict of verdicts) void verdict.refresh?.(current).then(renderVerdicts);
   }
-  return receipts.flatMap((receipt) => checkReceipt(network, receipt));
+  renderVerdicts();
 }
 
-export function attachReceiptForm(getNetwork: () => Network | undefined): void {
+function setSubmittedText(text: string | undefined): void {
+  submittedText = text;
+  verdicts = undefined;
+  updateVerdicts(snapshot);
+}
+
+export function attachReceiptForm(): void {
   const input = getElement("receipt-text") as HTMLTextAreaElement;
   getElement("receipt-shortcut").addEventListener("click", () => input.focus());
   // A verdict must not stay beside text that it does not describe.
-  input.addEventListener("input", () => setContent("receipt-result"));
+  input.addEventListener("input", () => setSubmittedText(undefined));
   getElement("receipt-form").addEventListener("submit", (event) => {
     event.preventDefault();
-    getElement("receipt-result").replaceChildren(...checkReceipts(getNetwork(), input.value));
+    setSubmittedText(input.value);
+    getElement("receipt-result").firstElementChild?.scrollIntoView({ block: "center" });
   });
 }

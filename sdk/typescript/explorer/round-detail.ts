@@ -1,9 +1,10 @@
 import { getCutoffTime } from "../src/protocol/index.js";
 import { type PublishedRound, type Round, type Snapshot } from "./api.js";
 import { createTimelineRows } from "./cascade.js";
-import { createBadge, createDescriptionList, createElement, createPlaceholder, setContent } from "./dom.js";
-import { formatConstant, formatCount, formatDuration, formatTime } from "./format.js";
-import type { RoundResult } from "./rounds.js";
+import { createDescriptionList, createElement, createNotice, createPlaceholder, setContent } from "./dom.js";
+import { formatCount, formatTime } from "./format.js";
+import { createPhaseBadge, describeDelay, formatPublicationDelay, isOverdue, wasPresent } from "./progress.js";
+import type { RoundCache, Selection } from "./rounds.js";
 import { createTimeline } from "./timeline.js";
 
 function createDetail(snapshot: Snapshot, round: Round): HTMLElement[] {
@@ -15,10 +16,15 @@ function createDetail(snapshot: Snapshot, round: Round): HTMLElement[] {
     Shuffles: shuffleCount === 0 ? "–" : `${shuffleCount} of ${snapshot.network.operators.length}`,
     Cutoff: formatTime(cutoff),
     ...("phase" in round
-      ? { "In progress": createBadge("warning", formatConstant(round.phase)) }
-      : { "Published in": formatDuration(Date.parse(round.published_at) - cutoff) }),
+      ? { State: createPhaseBadge(snapshot, round) }
+      : { "Published in": formatPublicationDelay(snapshot, round) }),
   });
-  if ("phase" in round || shuffleCount > 0) return [summary, ...createTimeline(rows)];
+  if ("phase" in round) {
+    const delay = isOverdue(snapshot, round.round) ? [createNotice("warning", "Overdue.", describeDelay(snapshot))] : [];
+    return [summary, ...delay, ...(round.timeline.length > 0 ? createTimeline(rows) : [])];
+  }
+  if (!wasPresent(round)) return [summary, createPlaceholder("This operator was down or cut off, and received the round later. Another operator's page has its times.")];
+  if (shuffleCount > 0) return [summary, ...createTimeline(rows)];
   const reason = round.input_count === 0 ? "This round is empty, so there was nothing to shuffle." : "This operator does not hold this round's cascade.";
   return [summary, createPlaceholder(reason)];
 }
@@ -38,26 +44,38 @@ function createCommand(command: string): HTMLElement {
   return createElement("p", { class: "command" }, code, button);
 }
 
-function createAudit({ round, header_hash }: PublishedRound): HTMLElement[] {
-  const links = Object.entries({ Header: "", Outputs: "/outputs", Manifest: "/transcript/manifest.json" }).map(([text, suffix]) =>
-    createElement("a", { id: `file-${text}`, href: `v1/rounds/${round}${suffix}` }, text),
+function createAudit({ round, header_hash }: PublishedRound, transcriptRefusal: string | undefined): HTMLElement[] {
+  const files = [["Header", "", "header.json"], ["Outputs", "/outputs", "outputs.txt"]];
+  if (!transcriptRefusal) files.push(["Manifest", "/transcript/manifest.json", "manifest.json"]);
+  const links = files.map(([text, suffix, name]) =>
+    createElement("a", { id: `file-${text}`, href: `v1/rounds/${round}${suffix}`, download: `round-${round}-${name}` }, text),
   );
+  const isPruned = transcriptRefusal === "pruned";
+  const absence = isPruned
+    ? createNotice("warning", "Pruned.", "This operator keeps only the header, input IDs and outputs of this round. The proofs are on mirrors.")
+    : createNotice("warning", "No proofs here.", "This operator does not hold this round's transcript. The command asks the other operators.");
   return [
     createElement("div", { class: "summary" }, createElement("h3", {}, "Verify this round yourself"), createElement("nav", { "aria-label": "Round files" }, ...links)),
-    createCommand(`petrel verify --network network.json --round ${round}`),
+    ...(transcriptRefusal ? [absence] : []),
+    createCommand(`petrel verify --network network.json --round ${round}${isPruned ? " --mirror URL" : ""}`),
     createElement("p", { class: "muted" }, "Header hash ", createElement("code", {}, header_hash)),
   ];
 }
 
-function describeAbsence({ status }: Snapshot, number: number, error: Error | undefined): string {
+function describeAbsence({ network, status, finalRound }: Snapshot, { route, selectedRound: number }: Selection, error: Error | undefined): string {
+  if (route.invalidValue !== undefined) return `“${route.invalidValue.slice(0, 20)}” is not a round number. Rounds are numbered from 1.`;
   if (error) return `Cannot load round ${number}: ${error.message}. Retrying…`;
   if (number === 0) return "The first round's cascade appears here after its cutoff.";
-  return number > status.latest_round ? `Round ${number} is not published yet.` : "Loading…";
+  if (number <= status.latest_round) return "Loading…";
+  if (number > finalRound + 1) return `There is no round ${number}: this network's final round is ${finalRound}.`;
+  return `Round ${number} is not published yet. It closes on ${formatTime(getCutoffTime(network, number))}.`;
 }
 
-export function renderRoundDetail(snapshot: Snapshot, number: number, round: RoundResult): void {
+export function renderRoundDetail(snapshot: Snapshot, selection: Selection, cache: RoundCache): void {
+  const number = selection.selectedRound;
+  const round = cache.getRound(snapshot, number);
   const isAbsent = !round || round instanceof Error;
-  setContent("round-title", `Round ${Math.max(number, 1)}`);
-  setContent("round-detail", ...(isAbsent ? [createPlaceholder(describeAbsence(snapshot, number, round))] : createDetail(snapshot, round)));
-  setContent("round-audit", ...(isAbsent || "phase" in round ? [] : createAudit(round)));
+  setContent("round-title", selection.route.invalidValue === undefined ? `Round ${Math.max(number, 1)}` : "No such round");
+  setContent("round-detail", ...(isAbsent ? [createPlaceholder(describeAbsence(snapshot, selection, round))] : createDetail(snapshot, round)));
+  setContent("round-audit", ...(isAbsent || "phase" in round ? [] : createAudit(round, cache.getTranscriptRefusal(number))));
 }

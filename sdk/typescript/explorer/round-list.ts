@@ -1,14 +1,15 @@
-import { getCutoffTime } from "../src/protocol/index.js";
+import { getOpenRound } from "../src/protocol/index.js";
 import type { Snapshot } from "./api.js";
-import { type Content, createBadge, createElement, createPlaceholder, setContent } from "./dom.js";
-import { formatConstant, formatCount, formatDuration } from "./format.js";
+import { type Content, createElement, createPlaceholder, getElement, setContent } from "./dom.js";
+import { formatCount } from "./format.js";
+import { createPhaseBadge, formatPublicationDelay } from "./progress.js";
 import { formatRoute, PAGE_SIZE, type RoundCache, type RoundResult, type Route, type Selection } from "./rounds.js";
 
-function describeRound({ network }: Snapshot, round: RoundResult): [size: string, publication: Content] {
+function describeRound(snapshot: Snapshot, round: RoundResult): [size: string, publication: Content] {
   if (!round) return ["–", "Loading…"];
   if (round instanceof Error) return ["–", "Unavailable"];
-  if ("phase" in round) return [round.input_count > 0 ? formatCount(round.input_count) : "–", createBadge("warning", formatConstant(round.phase))];
-  return [formatCount(round.input_count), formatDuration(Date.parse(round.published_at) - getCutoffTime(network, round.round))];
+  if ("phase" in round) return [round.input_count > 0 ? formatCount(round.input_count) : "–", createPhaseBadge(snapshot, round)];
+  return [formatCount(round.input_count), formatPublicationDelay(snapshot, round)];
 }
 
 function createPageLink(text: string, route: Route | undefined): HTMLElement {
@@ -43,4 +44,16 @@ export function renderRoundList(snapshot: Snapshot, selection: Selection, cache:
   const headings = ["Round", "Size", "Published in"].map((text) => createElement("th", { scope: "col" }, text));
   const table = createElement("table", {}, createElement("thead", {}, createElement("tr", {}, ...headings)), createElement("tbody", {}, ...rows));
   setContent("rounds", table, selection.listedRounds.length < selection.newestRound ? createPagination(selection, from) : "");
+}
+
+export function attachJumpForms(getSnapshot: () => Snapshot | undefined): void {
+  function attachForm(name: string, selectRound: (value: string, snapshot: Snapshot) => string | number): void {
+    getElement(`${name}-form`).addEventListener("submit", (event) => {
+      event.preventDefault();
+      const snapshot = getSnapshot();
+      if (snapshot) location.hash = `round=${encodeURIComponent(selectRound((getElement(name) as HTMLInputElement).value, snapshot))}`;
+    });
+  }
+  attachForm("jump-round", (text) => text);
+  attachForm("jump-date", (localTime, { network }) => Math.max(1, getOpenRound(network, Date.parse(localTime))));
 }

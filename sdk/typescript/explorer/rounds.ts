@@ -1,6 +1,7 @@
 // Which rounds the URL selects, and their documents.
 
-import { fetchJson, type PublishedRound, type Round, type Snapshot } from "./api.js";
+import { fetchJson, ProblemError, type PublishedRound, type Round, type Snapshot } from "./api.js";
+import { getLastClosedRound } from "./progress.js";
 
 export const PAGE_SIZE = 12;
 
@@ -10,6 +11,8 @@ export interface Route {
   round?: number | undefined;
   /** The first, and highest, round of the list. The default is the newest. */
   from?: number | undefined;
+  /** A value of `round` or `from` that is not a round number. */
+  invalidValue?: string | undefined;
 }
 
 export interface Selection {
@@ -17,7 +20,7 @@ export interface Selection {
   /** The newest round that is published or in progress, or 0. */
   newestRound: number;
   listedRounds: number[];
-  /** The round whose detail is shown, or 0 before the first cutoff. */
+  /** The round whose detail is shown, or 0 before the first cutoff and for an invalid route. */
   selectedRound: number;
 }
 
@@ -25,12 +28,15 @@ export interface Selection {
 export type RoundResult = Round | Error | undefined;
 
 export function parseRoute(fragment: string): Route {
-  const parameters = new URLSearchParams(fragment.slice(1));
-  const [round, from] = ["round", "from"].map((name) => {
-    const number = Number(parameters.get(name));
-    return Number.isSafeInteger(number) && number > 0 ? number : undefined;
-  });
-  return { round, from };
+  const route: Route = {};
+  for (const [name, value] of new URLSearchParams(fragment.slice(1))) {
+    if (name !== "round" && name !== "from") continue;
+    // A link that was copied from a sentence can end with its punctuation. The page itself writes counts as 1,234.
+    const digits = /^\s*#?(\d{1,15}|\d{1,3}(?:,\d{3}){1,4})[\s.,;:!?)\]]*$/.exec(value)?.[1];
+    route[name] = Number(digits?.replaceAll(",", "")) || undefined;
+    if (!route[name]) route.invalidValue = value;
+  }
+  return route;
 }
 
 export function formatRoute({ round, from }: Route): string {
@@ -38,29 +44,51 @@ export function formatRoute({ round, from }: Route): string {
 }
 
 export function selectRounds(snapshot: Snapshot, route: Route, cache: RoundCache): Selection {
-  const newestRound = snapshot.status.rounds.at(-1)?.round ?? snapshot.status.latest_round;
+  const newestRound = getLastClosedRound(snapshot);
   const from = Math.min(newestRound, route.from ?? (route.round && route.round <= newestRound - PAGE_SIZE ? route.round : newestRound));
   const listedRounds = Array.from({ length: Math.min(PAGE_SIZE, from) }, (_, index) => from - index);
   const nonEmptyRound = listedRounds.find((number) => {
     const round = cache.getRound(snapshot, number);
     return round && "input_count" in round && round.input_count > 0;
   });
-  return { route, newestRound, listedRounds, selectedRound: route.round ?? nonEmptyRound ?? from };
+  return { route, newestRound, listedRounds, selectedRound: route.invalidValue === undefined ? (route.round ?? nonEmptyRound ?? from) : 0 };
 }
 
 /** Holds the published rounds of the current selection. */
 export class RoundCache {
   readonly #entries = new Map<number, { result: RoundResult; isLoading: boolean }>();
 
-  getRound({ status }: Snapshot, number: number): RoundResult {
-    return status.rounds.find(({ round }) => round === number) ?? this.#entries.get(number)?.result;
+  /** The selected round, and the `code` with which the operator refuses its transcript, if it does. */
+  #transcript: { round: number; refusal?: string } = { round: 0 };
+
+  getRound(snapshot: Snapshot, number: number): RoundResult {
+    const { rounds, latest_round } = snapshot.status;
+    if (number <= latest_round || number > getLastClosedRound(snapshot)) return this.#entries.get(number)?.result;
+    // The status omits a round that has passed its cutoff but cannot start.
+    return rounds.find(({ round }) => round === number) ?? { round: number, phase: "starting", input_count: 0, timeline: [] };
+  }
+
+  getTranscriptRefusal(number: number): string | undefined {
+    return this.#transcript.round === number ? this.#transcript.refusal : undefined;
   }
 
   /** Evicts the rounds outside `selection`, and fetches those that are missing or have failed. */
   async loadRounds({ status }: Snapshot, selection: Selection): Promise<void> {
     const numbers = [...selection.listedRounds, selection.selectedRound].filter((number) => number >= 1 && number <= status.latest_round);
     for (const number of this.#entries.keys()) if (!numbers.includes(number)) this.#entries.delete(number);
-    await Promise.all(numbers.map((number) => this.#loadRound(number)));
+    const loads = numbers.map((number) => this.#loadRound(number));
+    await Promise.all([...loads, numbers.includes(selection.selectedRound) && this.#probeTranscript(selection.selectedRound)]);
+  }
+
+  /** A transcript that is `not_found` can arrive later, so it is probed again. */
+  async #probeTranscript(round: number): Promise<void> {
+    if (this.#transcript.round === round && this.#transcript.refusal !== "not_found") return;
+    try {
+      await fetchJson(`v1/rounds/${round}/transcript/manifest.json`);
+      this.#transcript = { round };
+    } catch (error) {
+      if (error instanceof ProblemError && ["pruned", "not_found"].includes(error.code)) this.#transcript = { round, refusal: error.code };
+    }
   }
 
   async #loadRound(number: number): Promise<void> {

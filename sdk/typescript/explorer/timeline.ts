@@ -17,7 +17,7 @@ function createBar(kind: string): HTMLElement {
 }
 
 function createLegend(caption: string): HTMLElement {
-  const keys = ["shuffle", "proof", "skipped"].map((kind) => createElement("span", {}, createBar(kind), formatConstant(kind)));
+  const keys = ["shuffle", "proof", "decryption", "skipped"].map((kind) => createElement("span", {}, createBar(kind), formatConstant(kind)));
   return createElement("p", { class: "legend" }, ...keys, createElement("span", {}, caption));
 }
 
@@ -44,7 +44,7 @@ export function createTimeline(rows: TimelineRow[]): HTMLElement[] {
     }
     const total = row.spans.reduce((sum, span) => sum + span.end - span.start, 0);
     const summary = createElement("span", { class: "duration" }, row.spans.length > 0 ? formatDuration(total) : formatConstant(row.state));
-    return createElement("li", { class: row.state === "skipped" ? "skipped bad" : row.state }, createName(row.name), track, summary);
+    return createElement("li", { class: row.state === "skipped" ? "skipped bad" : row.state }, createName(row.name, row.operator), track, summary);
   });
 
   const heading = createElement("li", { class: "axis", "aria-hidden": "true" }, createElement("div", {}), axis);

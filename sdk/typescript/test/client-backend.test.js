@@ -110,9 +110,6 @@ test("hedging has a budget when all operators are slow, and still leaves a froze
   const net = await startNetwork(t, 9);
   const submission = net.createSubmission("a");
   const submitCopies = (client) => Promise.all(Array.from({ length: 600 }, () => client.submit(submission, { signal: AbortSignal.timeout(19_000) })));
-  net.setFault(holdRequest, [1]);
-  await submitCopies(net.createClient({ hedgeDelayMs: 50 })); // The timeout is below the stall timeout.
-
   // No operator answers for 40 hedge delays.
   let sentCount = 0;
   const sentBeforeAnswers = waitForDelay(2000).then(() => sentCount);
@@ -122,6 +119,10 @@ test("hedging has a budget when all operators are slow, and still leaves a froze
   });
   await submitCopies(net.createClient({ hedgeDelayMs: 50 }));
   assert.ok((await sentBeforeAnswers) <= 600 + 4 * 8, `${await sentBeforeAnswers} submissions were sent`);
+
+  net.setFault(undefined);
+  net.setFault(holdRequest, [1]);
+  await submitCopies(net.createClient({ hedgeDelayMs: 50 })); // The timeout is below the stall timeout.
 });
 
 test("awaiting_submissions is explained with both counts, alone and in a batch", async (t) => {

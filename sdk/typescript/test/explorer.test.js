@@ -7,8 +7,8 @@ import { promisify } from "node:util";
 import { generateFiles } from "../explorer/bundle.js";
 import { browserSkipReason, launchBrowser } from "./support/browser.js";
 import { petrelPath, startCluster } from "./support/cluster.js";
+import { createExplorerPage } from "./support/explorer.js";
 
-const TIMEOUT_MILLISECONDS = 120_000;
 const MARKUP = '<img src=x onerror="alert(1)">';
 
 test("the committed explorer bundle is up to date", async () => {
@@ -18,27 +18,12 @@ test("the committed explorer bundle is up to date", async () => {
 });
 
 describe("the explorer of a real cluster", { skip: browserSkipReason }, () => {
-  let browser, cluster, page, receipt, violations;
-
-  const openPage = (fragment = "") => page.goto(`${cluster.apiUrls[0]}/${fragment}`);
-  const waitForText = (selector, text) => page.locator(selector, { hasText: text }).first().waitFor();
+  let browser, cluster, page, receipt, closePage, openPage, overrideResponse, submitReceipt, waitForText;
 
   async function publishSubmissions(count) {
     const flags = ["--network", cluster.networkPath, "--issuer-key", cluster.issuerKeyPath, "--state", join(cluster.directory, `state-${count}`)];
     const { stdout } = await promisify(execFile)(petrelPath, ["submit", ...flags, "--wait", "--random", String(count)]);
     return JSON.parse(stdout.split("\n")[0]);
-  }
-
-  /** Serves the page the current document at `path` after `modifyDocument` has changed it. */
-  async function overrideResponse(path, modifyDocument) {
-    const json = await (await fetch(cluster.apiUrls[0] + path)).json();
-    modifyDocument(json);
-    await page.route(`**${path}`, (route) => route.fulfill({ json }));
-  }
-
-  async function submitReceipt(text) {
-    await page.getByLabel("Receipt JSON").fill(text);
-    await page.getByRole("button", { name: "Check receipt" }).click();
   }
 
   before(async () => {
@@ -51,23 +36,15 @@ describe("the explorer of a real cluster", { skip: browserSkipReason }, () => {
     await cluster?.stop();
   });
   beforeEach(async () => {
-    page = await browser.newPage({ permissions: ["clipboard-read", "clipboard-write"] });
-    page.setDefaultTimeout(TIMEOUT_MILLISECONDS);
-    violations = [];
-    page.on("pageerror", (error) => violations.push(error.message));
-    page.on("console", (message) => /Content Security Policy|Trusted/.test(message.text()) && violations.push(message.text()));
-    page.on("request", (request) => request.url().startsWith(`${cluster.apiUrls[0]}/`) || violations.push(request.url()));
+    ({ page, closePage, openPage, overrideResponse, submitReceipt, waitForText } = await createExplorerPage(browser, cluster.apiUrls[0]));
   });
-  afterEach(async () => {
-    await page.close();
-    assert.deepEqual(violations, []);
-  });
+  afterEach((t) => closePage(t));
 
   test("counts down by the operator's clock and shows the failure margin", async () => {
     await page.clock.install({ time: new Date("2001-01-01") });
     await openPage();
     await waitForText("main", "no substitute for your own verifier");
-    await waitForText("#operators", /9 of 9 up\s*4 more may fail/);
+    await waitForText("#operators", /9 of 9 ready\s*4 more may fail/);
     const openRound = Number((await page.textContent("#open-round-title")).match(/\d+/));
     assert.ok(openRound > receipt.round);
     assert.match(await page.textContent("#countdown"), /^0:0[1-5]$/);
@@ -89,16 +66,17 @@ describe("the explorer of a real cluster", { skip: browserSkipReason }, () => {
     await page.waitForSelector("#round:focus");
     await waitForText("#round", new RegExp(`Round ${round}\\s*Submissions3Shuffles`));
     const { shufflers } = await (await fetch(`${cluster.apiUrls[0]}/v1/rounds/${round}`)).json();
-    assert.deepEqual(await page.locator(".timeline li:has(.bar.proof) .name").allTextContents(), shufflers.map((index) => `operator-${index}`));
+    assert.deepEqual(await page.locator(".timeline li:has(.bar.proof) bdi").allTextContents(), shufflers.map((index) => `operator-${index}`));
     await activateByKeyboard("copy-command");
     assert.equal(await page.evaluate(() => navigator.clipboard.readText()), `petrel verify --network network.json --round ${round}`);
-    await waitForText("#copy-command:focus", /^Copy$/); // The refresh that resets the label keeps the focus.
+    for (let pollCount = 0; pollCount < 2; pollCount++) await page.waitForResponse("**/v1/status");
+    assert.equal(await page.textContent("#copy-command:focus"), "Copied");
 
     await activateByKeyboard("receipt-shortcut");
     await page.keyboard.insertText(JSON.stringify(receipt));
     await page.keyboard.press("Tab");
     await page.keyboard.press("Enter");
-    await waitForText("#receipt-result", new RegExp(`^Valid receipt.*${receipt.submission_id}Published.*round ${round}\\.$`));
+    await waitForText("#receipt-result", new RegExp(`^Published. It is in round ${round},.*Valid receipt.*${receipt.submission_id}$`));
   });
 
   test("gives each pasted text its verdict", async () => {
@@ -106,15 +84,20 @@ describe("the explorer of a real cluster", { skip: browserSkipReason }, () => {
     await openPage();
     await waitForText("#source", "Served by operator-1");
     for (const [text, expected] of [
-      [`\ufeff ${JSON.stringify(receipt, null, 2).replaceAll("\n", "\r\n")}\n\n`, /^Valid receipt/],
-      [encodeReceipt({ signatures: receipt.signatures.slice(0, 4) }), /^Not a valid receipt/],
-      [encodeReceipt({ submission_id: `${receipt.round}-${"0".repeat(64)}` }), /^Not a valid receipt/],
-      [`${encodeReceipt()}\n${encodeReceipt({ batch: { ...receipt.batch, lane: "1" } })}`, /^Valid receipt.*Not a valid receipt/],
-      [MARKUP, /is not JSON/],
-      ["{}\n".repeat(21), /the limit is 20/],
+      [`\ufeff ${JSON.stringify(receipt, null, 2).replaceAll("\n", "\r\n")}\n\n`, ["Published."]],
+      [` ${receipt.submission_id.toUpperCase()}\n`, ["Published."]],
+      [JSON.stringify([receipt, receipt]), ["Published.", "Published."]],
+      [JSON.stringify({ results: [{ receipt }, { problem: { code: "expired", detail: MARKUP } }] }), ["Published.", "A refusal, not a receipt."]],
+      [encodeReceipt({ signatures: receipt.signatures.slice(0, 4) }), ["Not signed by this network."]],
+      [encodeReceipt({ submission_id: `${receipt.round}-${"0".repeat(64)}` }), ["Damaged receipt."]],
+      [`${encodeReceipt()}\n${encodeReceipt({ batch: { ...receipt.batch, lane: "1" } })}`, ["Published.", "Not signed by this network."]],
+      [MARKUP, ["Not a submission ID or a receipt."]],
+      ["{}\n".repeat(21), ["Only the first 20 items are checked.", ...Array(20).fill("Not a submission ID or a receipt.")]],
+      [`${encodeReceipt().slice(0, 200)}\n${encodeReceipt()}`, ["Incomplete receipt.", "Published."]],
     ]) {
       await submitReceipt(text);
-      assert.match(await page.textContent("#receipt-result"), expected);
+      await page.locator("#receipt-result", { hasNotText: "Checking" }).waitFor();
+      assert.deepEqual(await page.locator("#receipt-result strong").allTextContents(), expected);
     }
   });
 
@@ -122,7 +105,7 @@ describe("the explorer of a real cluster", { skip: browserSkipReason }, () => {
     await openPage();
     await waitForText("#source", "Served by operator-1");
     for (const [modifyLookup, expected] of [
-      [(lookup) => delete lookup.proof, "Not published yet"],
+      [(lookup) => delete lookup.proof, /Not published yet|No proof yet/],
       [(lookup) => (lookup.proof.rounds[0].header.signatures.length = 4), "sent an invalid proof"],
     ]) {
       await overrideResponse(`/v1/submissions/${receipt.submission_id}`, modifyLookup);
@@ -170,13 +153,14 @@ describe("the explorer of a real cluster", { skip: browserSkipReason }, () => {
     await page.route("**/v1/status", (route) => route.abort());
     await openPage();
     await waitForText("#rounds", "Unavailable");
-    await overrideResponse("/v1/status", (status) => Object.assign(status, { state: "ready", latest_round: 0, rounds: [] }));
+    await overrideResponse("/v1/status", (status) => Object.assign(status, { state: "ready", open_round: 1, latest_round: 0, rounds: [] }));
     await waitForText("#rounds", "No round has been published yet");
     assert.equal(await page.textContent("#alerts"), "");
-    await overrideResponse("/v1/amendments", ({ amendments }) => amendments.push({ amendment: { final_round: 1 } }));
+    await overrideResponse("/v1/amendments", ({ amendments }) => amendments.push({ round: 1, amendment: { version: 1, expiry_round: 9, final_round: 4 } }));
     await overrideResponse("/v1/status", (status) => {
-      const timeline = [{ name: "shuffled", operator: 2, time: status.time }];
-      Object.assign(status, { latest_round: 1, rounds: [{ round: 2, phase: "shuffling", input_count: 1234, timeline }] });
+      const time = new Date(Date.parse(JSON.parse(cluster.networkText).genesis_time) + 60_000);
+      const timeline = [{ name: "shuffled", operator: 2, time }];
+      Object.assign(status, { time, open_round: 3, latest_round: 1, rounds: [{ round: 2, phase: "shuffling", input_count: 1234, timeline }] });
     });
     await waitForText("#round", /Round 2\s*Submissions1,234Shuffles1 of 9.*Shuffling.*operator-3Waiting/);
     await waitForText("#countdown", "Closed");
@@ -186,18 +170,21 @@ describe("the explorer of a real cluster", { skip: browserSkipReason }, () => {
   test("shows skipped operators, then the loss of the quorum and of its own operator", async () => {
     await openPage();
     [5, 8].forEach(cluster.killOperator);
-    await waitForText("#operators", /7 of 9 up\s*2 more may fail.*operator-5Down.*operator-8Down/);
+    await waitForText("#operators", /7 of 9 ready\s*2 more may fail.*operator-5Down.*operator-8Down/);
     await openPage(`#round=${(await publishSubmissions(2)).published_round}`);
     await waitForText("#round", /Submissions2Shuffles.*Published in/);
     for (const name of ["operator-5", "operator-8"]) await waitForText(".timeline li", `${name}Skipped`);
     [2, 3].forEach(cluster.killOperator);
-    await waitForText("#operators", /5 of 9 up\s*No more may fail/);
+    await waitForText("#operators", /5 of 9 ready\s*No more may fail/);
     cluster.killOperator(4);
     await waitForText("#alerts", "No quorum");
-    await waitForText("#operators", /4 of 9 up\s*No quorum: 1 more needed/);
+    await waitForText("#operators", /No quorum: \d more needed.*operator-4Down/);
+    await waitForText("#rounds", "Overdue");
     cluster.killOperator(1);
     await waitForText("#alerts", /the operator does not answer.*The figures below are from/);
     await submitReceipt(JSON.stringify(receipt));
-    await waitForText("#receipt-result", /^Valid receipt.*Publication not checked/);
+    await waitForText("#receipt-result", /^Status not checked.*Valid receipt/);
+    await waitForText("#operators", /^State unknown1 operator-1Unreachable2 operator-2Unknown/);
+    assert.ok((await page.getAttribute("#operator-6", "href")).startsWith(`${cluster.apiUrls[5]}/#round=`));
   });
 });

@@ -77,9 +77,10 @@ func (b *backend) IsPending(id protocol.SubmissionID) bool {
 func (b *backend) GetStatus() wire.Status {
 	faults := b.server.faults.Load()
 	status := wire.Status{Operator: b.operator, Version: "test", State: cmp.Or(faults.State, wire.StateReady), LatestRound: b.GetLatestRound()}
+	status.FailureMargin = len(b.Operators) - b.Quorum()
 	for _, operator := range b.Operators {
 		if operator.Index != b.operator {
-			status.Peers = append(status.Peers, wire.PeerStatus{Operator: operator.Index, IsHeard: true})
+			status.Peers = append(status.Peers, wire.PeerStatus{Operator: operator.Index, IsHeard: true, IsReady: true})
 		}
 	}
 	if faults.IsMixing {

@@ -54,7 +54,7 @@ export async function* auditMirror(network: Network, mirror: string, { first, la
     yield addInputReader(joinLocation(mirror, `rounds/${round}`), verified);
     previous = verified;
   }
-  if (last !== undefined || latestRound > (previous?.configuration.getSettings(Infinity).final_round || Infinity)) return;
+  if (last !== undefined || latestRound >= (previous?.configuration.getSettings(Infinity).final_round || Infinity)) return;
   const missingCutoff = getCutoffTime(network, latestRound + 1);
   if (readTime > missingCutoff + getMaxMirrorLagMs(network)) {
     const closure = `round ${latestRound + 1} closed at ${new Date(missingCutoff).toISOString()}`;

@@ -149,6 +149,6 @@ async function openNetwork(t, { file, issuerKeyText }) {
 }
 
 /** Starts a network whose round 1 stays open for an hour. */
-export async function startNetwork(t, operatorCount = 5) {
-  return openNetwork(t, await sendCommand({ action: "startNetwork", operatorCount }));
+export async function startNetwork(t, operatorCount = 5, operatorNames = []) {
+  return openNetwork(t, await sendCommand({ action: "startNetwork", operatorCount, operatorNames }));
 }

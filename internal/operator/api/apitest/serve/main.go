@@ -18,9 +18,16 @@ type request struct {
 	Action        string
 	NetworkID     protocol.Hash
 	OperatorCount int
+	OperatorNames []string
 	Amendments    []protocol.Amendment
 	Header        protocol.Header
 	Submission    []byte
+}
+
+func (r request) setOperatorNames(proposal *protocol.NetworkProposal) {
+	for i, name := range r.OperatorNames {
+		proposal.Operators[i].Name = name
+	}
 }
 
 // processScope keeps servers and files until the process exits. The embedded
@@ -50,7 +57,7 @@ func main() {
 		var response any
 		switch cluster := clusters[r.NetworkID]; r.Action {
 		case "startNetwork":
-			response = addCluster(apitest.Start(scope, r.OperatorCount))
+			response = addCluster(apitest.Start(scope, r.OperatorCount, r.setOperatorNames))
 		case "startSuccessor":
 			response = addCluster(cluster.StartSuccessor(scope))
 		case "publishRound":

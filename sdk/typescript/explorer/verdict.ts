@@ -1,0 +1,134 @@
+// The verdict on one pasted item. Every final verdict comes from the checks of src/protocol, not from the operator's claim.
+
+import { getCutoffTime, getLabel, type Network, type ProvenStatus, type Receipt, type SubmissionId, verifyLookupProof, verifyReceipt } from "../src/protocol/index.js";
+import type { TextItem } from "../src/protocol/receipt-text.js";
+import { fetchJson, getTime, type Snapshot } from "./api.js";
+import { type Content, createElement, createNotice, type Tone } from "./dom.js";
+import { formatError, formatSentence, formatTime } from "./format.js";
+import { describeDelay, getPublicationDeadline, isOverdue } from "./progress.js";
+import { formatRoute } from "./rounds.js";
+
+export interface Verdict {
+  createElement(snapshot: Snapshot): HTMLElement;
+  /** Asks the operator again if its answer can have changed. */
+  refresh?(snapshot: Snapshot): Promise<void>;
+}
+
+type Lookup = ProvenStatus | { status: "loading" | "pending" | "unknown" } | { status: "failed" | "invalid_proof"; error: unknown };
+type Message = [tone: Tone, title: string, ...detail: Content[]];
+
+export function createVerdict(network: Network, item: TextItem): Verdict {
+  switch (item.kind) {
+    case "id":
+      return new SubmissionVerdict(item.id, undefined);
+    case "receipt":
+      try {
+        const receipt = verifyReceipt(network, item.value);
+        return new SubmissionVerdict(receipt.submission_id, receipt);
+      } catch (error) {
+        return describeInvalidReceipt(formatError(error));
+      }
+    case "problem":
+      return createFixedVerdict(
+        ["warning", "A refusal, not a receipt.", "The submission can still be published if an operator stored it. Check its ID to find out."],
+        [item.value.code, item.value.detail, item.value.submission_id].filter((value) => typeof value === "string").join(": "),
+      );
+    case "incomplete":
+      return createFixedVerdict(["bad", "Incomplete receipt.", "Part of it is missing or damaged. Copy it again, from the first { to the last }."]);
+    case "unrecognized":
+      return createFixedVerdict(["bad", "Not a submission ID or a receipt.", "An ID is a round number, a hyphen and 64 hexadecimal digits."]);
+  }
+}
+
+function createFixedVerdict(message: Message, technicalDetail?: string): Verdict {
+  return { createElement: () => createNotice(...message, technicalDetail ? createElement("small", {}, technicalDetail) : "") };
+}
+
+/** A receipt does not name its network, so another network's fails only the checks that depend on the roster. */
+function describeInvalidReceipt(cause: string): Verdict {
+  const message: Message = /ack signature|batch source/.test(cause)
+    ? ["bad", "Not signed by this network.", "The receipt belongs to another network, or was altered. Ask your wallet which network it uses."]
+    : ["bad", "Damaged receipt.", "Its parts do not match each other. Copy it again from your wallet."];
+  return createFixedVerdict(message, formatSentence(cause));
+}
+
+class SubmissionVerdict implements Verdict {
+  #lookup: Lookup = { status: "loading" };
+  /** The operator's latest round when `#lookup` was requested. */
+  #checkedRound = 0;
+  #isLoading = false;
+
+  constructor(
+    private readonly id: SubmissionId,
+    private readonly receipt: Receipt | undefined,
+  ) {}
+
+  async refresh({ network, status: { latest_round } }: Snapshot): Promise<void> {
+    const isCurrent = "proof" in this.#lookup || (this.#lookup.status === "pending" && this.#checkedRound === latest_round);
+    if (isCurrent || this.#isLoading) return;
+    this.#isLoading = true;
+    this.#lookup = await fetchLookup(network, this.id);
+    this.#checkedRound = latest_round;
+    this.#isLoading = false;
+  }
+
+  createElement(snapshot: Snapshot): HTMLElement {
+    const signers = this.receipt && `Valid receipt: ${this.receipt.signatures.length} of ${snapshot.network.operators.length} operators signed for submission `;
+    return createNotice(...this.#describeLookup(snapshot), createElement("small", {}, signers ?? "Submission ", createElement("code", {}, this.id)));
+  }
+
+  #describeLookup(snapshot: Snapshot): Message {
+    const lookup = this.#lookup;
+    switch (lookup.status) {
+      case "loading":
+        return ["warning", "Checking…"];
+      case "failed":
+        return ["warning", "Status not checked.", `${formatSentence(formatError(lookup.error))} Retrying…`];
+      case "invalid_proof":
+        return ["bad", "This operator sent an invalid proof.", `Ask another operator. ${formatSentence(formatError(lookup.error))}`];
+      case "published": {
+        const link = createElement("a", { href: formatRoute({ round: lookup.round }) }, `round ${lookup.round}`);
+        const cutoff = formatTime(getCutoffTime(snapshot.network, lookup.round));
+        return ["good", "Published.", "It is in ", link, `, which closed on ${cutoff}. Your browser checked the proof. The payout is now up to your wallet's provider.`];
+      }
+      case "expired":
+        if (this.receipt) return ["bad", "Not honoured.", "Signed headers prove that it was never published. Keep the receipt: it proves a broken promise."];
+        return ["bad", "Expired.", "Signed headers prove that this network did not publish it, and never will. If the ID is right, ask your wallet's provider to refund or repeat it."];
+      default:
+        return this.#describeWait(snapshot);
+    }
+  }
+
+  #describeWait(snapshot: Snapshot): Message {
+    const { network, status, finalRound, isStale } = snapshot;
+    if (isStale) return ["warning", "Status unknown.", "It was not published when this operator last answered. Ask another operator."];
+    const label = getLabel(this.id);
+    const nextRound = Math.max(label, this.#checkedRound + 1);
+    const lastRound = Math.min(label + 1, finalRound);
+    if (nextRound > lastRound) return ["warning", "No proof yet.", "Its rounds are over, but this operator shows no proof of the outcome. Ask another operator."];
+    const cutoff = getCutoffTime(network, nextRound);
+    const closure = `round ${nextRound}, which ${getTime(snapshot) < cutoff ? "closes" : "closed"} on ${formatTime(cutoff)}`;
+    const update = "This page updates by itself.";
+    if (status.state !== "ready" || isOverdue(snapshot, status.latest_round + 1)) {
+      const title = isOverdue(snapshot, nextRound) ? "Delayed." : "It may be delayed.";
+      return ["warning", title, `It waits for ${closure}. ${describeDelay(snapshot)} ${this.receipt ? "The receipt stays valid. " : ""}${update}`];
+    }
+    if (this.#lookup.status === "unknown" && !this.receipt) {
+      return ["warning", "Not received.", `This operator does not hold it. If your wallet is still sending it, it can be in ${closure}. ${update}`];
+    }
+    const limit = `${formatTime(getPublicationDeadline(snapshot, lastRound))} (round ${lastRound})`;
+    const promise = this.receipt ? `and at the latest by ${limit}` : `and its outcome is certain by ${limit}`;
+    return ["warning", "Not published yet.", `It is expected with ${closure}, ${promise}. ${update}`];
+  }
+}
+
+async function fetchLookup(network: Network, id: SubmissionId): Promise<Lookup> {
+  let proof: unknown;
+  try {
+    const document = await fetchJson<{ status: string; proof?: unknown }>(`v1/submissions/${id}`);
+    proof = document.proof;
+    return proof === undefined ? { status: document.status === "unknown" ? "unknown" : "pending" } : verifyLookupProof(network, id, proof);
+  } catch (error) {
+    return { status: proof === undefined ? "failed" : "invalid_proof", error };
+  }
+}
