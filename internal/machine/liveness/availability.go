@@ -3,6 +3,8 @@ package liveness
 import (
 	"regexp"
 	"time"
+
+	"petrel.example/petrel/internal/machine"
 )
 
 // Cause says why an operator cannot finish a round. It is empty if the operator can, and
@@ -11,11 +13,13 @@ type Cause string
 
 // The causes that the state machines detect.
 const (
-	CauseRecovering Cause = "recovering"  // It is comparing its disk with its peers.
-	CauseHalted     Cause = "halted"      // It has seen a fork.
-	CauseAbstaining Cause = "abstaining"  // It lost its data and casts no votes yet.
-	CauseCatchingUp Cause = "catching_up" // It lacks rounds that a quorum has certified.
-	CauseUnknown    Cause = "unknown"     // It reported a malformed cause.
+	CauseRecovering      Cause = "recovering"       // It is comparing its disk with its peers.
+	CauseHalted          Cause = "halted"           // It has seen a fork.
+	CauseAbstaining      Cause = "abstaining"       // It lost its data and casts no votes yet.
+	CauseCatchingUp      Cause = "catching_up"      // It lacks rounds that a quorum has certified.
+	CauseWrongClock      Cause = "wrong_clock"      // Its clock is far from those of most peers.
+	CausePartlyConnected Cause = "partly_connected" // It lacks a link to another available operator.
+	CauseUnknown         Cause = "unknown"          // It reported a malformed cause.
 )
 
 var causePattern = regexp.MustCompile(`^[a-z_]{1,32}$`)
@@ -61,7 +65,7 @@ type PeerStatus struct {
 	IsRecovering bool
 	// IsAvailable is set if the peer can vote, mix and sign now.
 	IsAvailable bool
-	// Cause is what the peer reports. It is empty while the peer is not heard.
+	// Cause says why the peer cannot finish a round. It is empty while the peer is not heard.
 	Cause Cause
 	// ClockOffset is the peer's clock minus the local clock, less the message delay.
 	ClockOffset time.Duration
@@ -69,22 +73,57 @@ type PeerStatus struct {
 
 // GetPeers returns the status of every peer, in roster order.
 func (d *Detector) GetPeers() []PeerStatus {
-	statuses := make([]PeerStatus, 0, len(d.peers))
+	statuses, connected := make([]PeerStatus, 0, len(d.peers)), d.findConnectedPeers()
 	for operator, state := range d.peers {
 		if operator == 0 || operator == d.env.Self {
 			continue
+		}
+		cause := d.getCause(operator)
+		if d.isAvailable(operator) && !connected.Contains(operator) {
+			cause = CausePartlyConnected
 		}
 		statuses = append(statuses, PeerStatus{
 			Operator:     operator,
 			IsHeard:      d.isHeard(operator),
 			IsSuspected:  d.IsSuspected(operator),
 			IsRecovering: state.cause == CauseRecovering,
-			IsAvailable:  d.isAvailable(operator),
-			Cause:        d.getCause(operator),
+			IsAvailable:  connected.Contains(operator),
+			Cause:        cause,
 			ClockOffset:  state.clockOffset,
 		})
 	}
 	return statuses
+}
+
+// findConnectedPeers returns available peers that all hear each other, so that any quorum
+// of them could go on alone. It drops the peer with the most broken links until none is left.
+func (d *Detector) findConnectedPeers() (connected machine.OperatorSet) {
+	for operator := range d.peers {
+		if operator != d.env.Self && d.isAvailable(operator) {
+			connected.Add(operator)
+		}
+	}
+	for {
+		worst, worstCount := 0, 0
+		for operator := range d.peers {
+			if count := d.countBrokenLinks(operator, connected); connected.Contains(operator) && count > worstCount {
+				worst, worstCount = operator, count
+			}
+		}
+		if worst == 0 {
+			return connected
+		}
+		connected.Remove(worst)
+	}
+}
+
+func (d *Detector) countBrokenLinks(operator int, others machine.OperatorSet) (count int) {
+	for other := range d.peers {
+		if other != operator && others.Contains(other) && !(d.peers[operator].heard.Contains(other) && d.peers[other].heard.Contains(operator)) {
+			count++
+		}
+	}
+	return count
 }
 
 func (d *Detector) isAvailable(operator int) bool {

@@ -7,8 +7,27 @@ import (
 	"petrel.example/petrel/protocol"
 )
 
-// maxClockTolerance covers the one-way delay of a heartbeat between continents.
-const maxClockTolerance = 200 * time.Millisecond
+const (
+	// maxClockTolerance covers the one-way delay of a heartbeat between continents.
+	maxClockTolerance = 200 * time.Millisecond
+	// maxClockOffset is a third of the time that a round may take. In a bare quorum,
+	// the slowest clock delays every round by its offset.
+	maxClockOffset = time.Minute
+)
+
+// IsClockWrong reports whether the local clock is far from those of most peers that are heard.
+func (d *Detector) IsClockWrong() bool {
+	heardCount, distantCount := 0, 0
+	for operator := range d.peers {
+		if d.isHeard(operator) {
+			heardCount++
+			if d.peers[operator].clockOffset.Abs() > maxClockOffset {
+				distantCount++
+			}
+		}
+	}
+	return 2*distantCount > heardCount
+}
 
 // GetClosedRound returns the last round whose cutoff has passed on a quorum of
 // clocks. Only current reports count, so clocks that jump ahead at different times

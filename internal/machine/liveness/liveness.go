@@ -51,6 +51,7 @@ type peer struct {
 
 	// From the latest heartbeat.
 	isHealthy   bool
+	heard       machine.OperatorSet
 	cause       Cause
 	clock       time.Time
 	clockOffset time.Duration
@@ -107,7 +108,7 @@ func (d *Detector) HandleHeartbeat(sender int, heartbeat Heartbeat) {
 		state.peakGap = max(state.peakGap, gap)
 	}
 	state.hasReported, state.reportedAt = true, now
-	state.cause = heartbeat.Cause.sanitize()
+	state.heard, state.cause = heartbeat.Heard, heartbeat.Cause.sanitize()
 	state.clock = time.Unix(0, heartbeat.UnixNanoseconds)
 	state.clockOffset = state.clock.Sub(d.env.Wall)
 	state.isHealthy = state.cause != CauseRecovering && heartbeat.Heard.Contains(d.env.Self) && heartbeat.Heard.Len() >= d.env.Quorum()-1

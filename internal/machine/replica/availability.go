@@ -23,8 +23,10 @@ func (r *Replica) SetImpairment(cause liveness.Cause) {
 func (r *Replica) ObserveActivity(sender int) { r.detector.ObserveActivity(sender) }
 
 func (r *Replica) reportCause() {
-	// The next round needs the input set of the highest one, and its header needs all earlier rounds published.
-	if highestRound := r.publisher.GetHighestRound(); r.inputRound >= highestRound && r.publishedRound+1 >= highestRound {
+	// The next round needs the input set and the decision of the highest one, and its
+	// header needs all earlier rounds published.
+	_, hasPreviousDecision := r.getPreviousDecision(r.inputRound + 1)
+	if highestRound := r.publisher.GetHighestRound(); hasPreviousDecision && r.inputRound >= highestRound && r.publishedRound+1 >= highestRound {
 		r.upToDateAt = r.env.Uptime
 	}
 	r.detector.SetCause(r.getCause())
@@ -40,6 +42,8 @@ func (r *Replica) getCause() liveness.Cause {
 		return liveness.CauseAbstaining
 	case r.impairment != "":
 		return r.impairment
+	case r.detector.IsClockWrong():
+		return liveness.CauseWrongClock
 	case !r.publisher.IsCaughtUp() || r.env.Uptime-r.upToDateAt > maxLag:
 		return liveness.CauseCatchingUp
 	}

@@ -138,7 +138,7 @@ func TestUndecidedSetGetsNoShare(t *testing.T) {
 	all := testnet.ListOperators(operatorCount)
 	// Commits are delayed, so the cascade runs to its end on the proposed input set.
 	c.setRewriter(all, newRewriter(func(update agreement.Update) machine.Message {
-		update.State.Commit = nil
+		update.State.Commit, update.State.EarlyCommit = nil, nil
 		return update
 	}))
 	c.closeRound(1)

@@ -21,18 +21,24 @@ type checker struct {
 	*world
 	// isForkAllowed is set beyond the fault model, where P1 and P3 are not promised.
 	isForkAllowed bool
-	rolledBack    machine.OperatorSet
+	// isSecondHeaderAllowed is set if the two sides of a fork stay apart for longer than the release rule waits.
+	isSecondHeaderAllowed bool
+	// ignoresUnusedAcks counts a receipt only once an entry issues it. That suits runs with lost
+	// disks and no timely quorum, whose safety relies on entries discarding old acks.
+	ignoresUnusedAcks bool
+	rolledBack        machine.OperatorSet
 
-	signers         map[protocol.Statement]machine.OperatorSet
-	signedDigests   map[signerSlot]protocol.Hash
-	sealedRounds    [operatorCount + 1]uint64
-	rounds          map[uint64]*roundHistory
-	headers         []protocol.SignedHeader
-	receipts        []protocol.SubmissionID
-	publishedIn     map[protocol.SubmissionID]uint64
-	lossFinders     machine.OperatorSet // The operators that have counted their data as lost.
-	accused         machine.OperatorSet
-	hasForkEvidence bool
+	signers          map[protocol.Statement]machine.OperatorSet
+	signedDigests    map[signerSlot]protocol.Hash
+	sealedRounds     [operatorCount + 1]uint64
+	rounds           map[uint64]*roundHistory
+	headers          []protocol.SignedHeader
+	receipts         []protocol.SubmissionID
+	publishedIn      map[protocol.SubmissionID]uint64
+	lossFinders      machine.OperatorSet // The operators that have counted their data as lost.
+	accused          machine.OperatorSet
+	hasForkEvidence  bool
+	marginCheckCount int
 }
 
 type signerSlot struct {
@@ -43,6 +49,8 @@ type signerSlot struct {
 // roundHistory is what has happened in one round, at any operator.
 type roundHistory struct {
 	decidedValues []protocol.Hash
+	decision      *protocol.Decision // The first one that was sent.
+	headerHash    protocol.Hash      // Of the first header that could be certified.
 	lastView      uint64
 	inputValues   map[protocol.Hash][]protocol.Hash // The values that gave each input root.
 	releasers     machine.OperatorSet               // The operators at which the release rule has held.
@@ -83,6 +91,9 @@ func (c *checker) observeMessage(sender *node, message machine.Message) {
 	case agreement.Update:
 		c.observeUpdate(sender.index, message)
 	case agreement.Decided:
+		if history := c.getRound(message.Decision.Round); history.decision == nil {
+			history.decision = &message.Decision
+		}
 		statement := message.Decision.Statement()
 		for _, commit := range message.Decision.Certificate().Signatures {
 			c.observeSignature(commit.Operator, statement)
@@ -91,13 +102,15 @@ func (c *checker) observeMessage(sender *node, message machine.Message) {
 		if message.Tip.Label < c.sealedRounds[sender.index] && !c.rolledBack.Contains(sender.index) {
 			c.failf("operator %d acked label %d after sealing round %d", sender.index, message.Tip.Label, c.sealedRounds[sender.index])
 		}
-		c.observeAck(sender.index, message.Tip)
+		if !c.ignoresUnusedAcks {
+			c.observeAck(sender.index, message.Tip)
+		}
 	case release.Confirmations:
 		for _, signature := range message.Signatures {
 			c.observeSignature(signature.Operator, message.Statement())
 		}
 	case publish.Endorsement:
-		c.observeSignature(sender.index, message.Header.Statement())
+		c.observeEndorsement(sender.index, message.Header.Statement())
 	}
 }
 
@@ -107,6 +120,9 @@ func (c *checker) observeUpdate(sender int, update agreement.Update) {
 	history.lastView = max(history.lastView, state.View)
 	for _, seal := range update.Seals {
 		c.observeSignature(sender, seal.Statement())
+		if lead := c.getCutoff(seal.Round) - c.now; lead > delta && c.timely.Contains(sender) {
+			c.failf("operator %d sealed round %d %v before its cutoff", sender, seal.Round, lead)
+		}
 		c.sealedRounds[sender] = max(c.sealedRounds[sender], seal.Round)
 	}
 	for _, proposal := range state.Proposals {
@@ -149,6 +165,20 @@ func (c *checker) observeSignature(signer int, statement protocol.Statement) {
 	if len(history.decidedValues) > 1 && !c.isForkAllowed {
 		c.failf("P3: round %d has a second decision in view %d", statement.Round, statement.Slot)
 	}
+}
+
+// observeEndorsement checks that a round has one certified header, even after a fork.
+// With two, a client could be shown both the publication and the expiry of one ID.
+func (c *checker) observeEndorsement(signer int, statement protocol.Statement) {
+	c.observeSignature(signer, statement)
+	if c.getPossibleSigners(statement).Len() < quorum || c.isSecondHeaderAllowed {
+		return
+	}
+	history := c.getRound(statement.Round)
+	if !history.headerHash.IsZero() && history.headerHash != statement.Digest {
+		c.failf("operator %d completes a second certified header for round %d", signer, statement.Round)
+	}
+	history.headerHash = statement.Digest
 }
 
 func (c *checker) observeReceipt(receipt intake.IssueReceipts) {

@@ -21,7 +21,8 @@ type coalition struct {
 	*world
 	members machine.OperatorSet
 	strategy
-	rounds map[uint64]*roundPlan
+	rounds          map[uint64]*roundPlan
+	rewrittenRounds map[uint64]bool
 	// assistedRoots are the input sets for which the coalition has built a chain.
 	assistedRoots map[protocol.Hash]bool
 }
@@ -39,6 +40,11 @@ type strategy struct {
 	missingProofPercent int
 	badSharePercent     int
 	deniedDownloads     machine.OperatorSet
+	// confirmsClockTo are the operators to which the members report the clock of steppedOperator.
+	confirmsClockTo machine.OperatorSet
+	steppedOperator int
+	// rewritesHistoryFor are the operators to which the members offer published rounds anew.
+	rewritesHistoryFor machine.OperatorSet
 	// isSilent drops all messages but heartbeats and empty recovery replies.
 	isSilent bool
 	// assistsDecryption confirms, shuffles and decrypts every input set that an honest operator decides.
@@ -46,7 +52,7 @@ type strategy struct {
 }
 
 func newCoalition(w *world) *coalition {
-	return &coalition{world: w, rounds: map[uint64]*roundPlan{}, assistedRoots: map[protocol.Hash]bool{}}
+	return &coalition{world: w, rounds: map[uint64]*roundPlan{}, rewrittenRounds: map[uint64]bool{}, assistedRoots: map[protocol.Hash]bool{}}
 }
 
 func (c *coalition) drawStrategy() {
@@ -76,12 +82,18 @@ func (c *coalition) deliver(sender *node, recipients machine.OperatorSet, delay 
 	}
 }
 
-// rewriteMessage returns what a member sends in place of its replica's message, or nil.
-func (c *coalition) rewriteMessage(message machine.Message) machine.Message {
+// rewriteMessage returns what a member sends recipient in place of its replica's message, or nil.
+func (c *coalition) rewriteMessage(recipient *node, message machine.Message) machine.Message {
+	if c.rewritesHistoryFor.Contains(recipient.index) {
+		message = hideHistory(message)
+	}
 	controlsAgreement := len(c.leaderTactics) > 0
 	switch message := message.(type) {
 	case liveness.Heartbeat:
 		message.UnixNanoseconds += int64(c.clockShift)
+		if c.confirmsClockTo.Contains(recipient.index) {
+			message.UnixNanoseconds = c.getNode(c.steppedOperator).getClock().UnixNano()
+		}
 		return message
 	case recovery.Reply:
 		return recovery.Reply{Nonce: message.Nonce, IsIntact: true}
@@ -105,6 +117,9 @@ func (c *coalition) observeMessage(sender *node, message machine.Message) {
 	}
 	switch message := message.(type) {
 	case agreement.Update:
+		if c.rewritesHistoryFor.Contains(sender.index) {
+			c.rewriteRound(sender, message)
+		}
 		if len(c.leaderTactics) > 0 {
 			c.getRoundPlan(message.State.Round).observeUpdate(sender.index, message)
 		}

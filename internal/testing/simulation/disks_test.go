@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"petrel.example/petrel/internal/machine"
+	"petrel.example/petrel/internal/machine/agreement"
 	"petrel.example/petrel/internal/machine/intake"
 )
 
@@ -66,7 +67,7 @@ func TestInformedPeerRevealsUndeclaredRollback(t *testing.T) {
 
 func TestUndetectedRollbackEndsInEvidenceAndHalt(t *testing.T) {
 	w := startScenario(t, 1)
-	w.checker.isForkAllowed = true
+	w.checker.isForkAllowed, w.checker.isSecondHeaderAllowed = true, true
 	victim, snapshot := w.decideWithoutUninformed()
 	repair := w.partition(informed)
 	victim.replaceDisk(snapshot, false)
@@ -126,4 +127,48 @@ func TestWipedOperatorSealsOnlyWithBatchesThatItHadAcked(t *testing.T) {
 	w.filterMessage = nil
 	repair()
 	w.waitForPublication(allOperators, 4)
+}
+
+// The entry holds its own ack and the victim's, and is paused until the victim votes again.
+// Three more acks would then complete a receipt that no seal of the other side covers.
+func TestForgottenAckCompletesNoReceipt(t *testing.T) {
+	w := startScenario(t, 1, setLongRounds)
+	w.checker.ignoresUnusedAcks = true
+	entry := w.getNode(1)
+	repair := w.partition(newSet(entry.index, victimIndex))
+	entry.submit(w.newSubmissionID(1))
+	w.runFor(delta / 2)
+	entry.pause()
+	w.getNode(victimIndex).crash()
+	repair()
+	w.restoreDisk(w.getNode(victimIndex), newEmptyDisk())
+	w.partition(informed)
+	entry.resume()
+	w.waitForPublication(uninformed, 2)
+	w.expectReceiptCount(0)
+}
+
+// The victim and the informed operators commit in round 1, and their commits are delayed.
+// The victim then hears five intact peers, which show their seals and no decision.
+func TestWipedOperatorCastsNoVoteInSealedRound(t *testing.T) {
+	w := startScenario(t, 1, setLongRounds)
+	w.runUntil(w.getCutoff(1)-4*time.Second, nil)
+	repair := w.partition(uninformed)
+	victim := w.getNode(victimIndex)
+	w.waitUntil("the victim's seal", time.Minute, func() bool { return w.checker.sealedRounds[victimIndex] == 1 })
+	w.filterLink = func(sender, _ int, message machine.Message) bool {
+		update, isUpdate := message.(agreement.Update)
+		return !isUpdate || update.State.Commit == nil && (update.State.EarlyCommit == nil || !uninformed.Contains(sender))
+	}
+	w.waitUntil("five commits", time.Minute, func() bool { return len(w.checker.getRound(1).decidedValues) > 0 })
+	victim.crash()
+	victim.wipeDisk()
+	repair()
+	w.partition(newSet(2, 3, 4))
+	victim.start()
+	w.runFor(2 * restoreTimeout)
+	status := victim.getStatus()
+	w.expect(!status.IsRecovering && status.DecidedRound == 0 && status.AbstainThroughRound > 0, "status while round 1 is undecided: %+v", status)
+	w.filterLink = nil
+	w.waitUntilReady(victim)
 }

@@ -105,7 +105,7 @@ func (f *faultInjector) injectFault(victims machine.OperatorSet) {
 	case 4:
 		f.scheduleRepair(f.degradeLinks(victims, drawItem(f.world, 0, 1, 20, 60), drawItem(f.world, 0, delta, 6*delta)))
 	default:
-		inject := drawItem(f.world, f.crashNode, f.crashNode, f.crashNode, f.pauseNode, f.shiftClock, f.slowDownNode)
+		inject := drawItem(f.world, f.crashNode, f.crashNode, f.crashNode, f.pauseNode, f.shiftClock, f.slowDownNode, f.stallCatchUp)
 		for _, n := range f.listNodes(victims) {
 			f.scheduleRepair(inject(n))
 		}
@@ -161,4 +161,11 @@ func (f *faultInjector) slowDownNode(n *node) (repair func()) {
 	n.slowdown, n.extraSyncDelay = drawItem[time.Duration](f.world, 1, 10, 100), drawItem(f.world, 0, delta, 4*delta)
 	f.logf("operator %d is %d times slower and syncs in up to %v", n.index, n.slowdown, n.extraSyncDelay)
 	return func() { n.slowdown, n.extraSyncDelay = 1, 0 }
+}
+
+// stallCatchUp crashes n, and delays its downloads of the rounds that it then misses.
+func (f *faultInjector) stallCatchUp(n *node) (repair func()) {
+	n.catchUpDelay = f.drawDuration(3 * roundDuration)
+	f.schedule(4*roundDuration, func() { n.catchUpDelay = 0 })
+	return f.crashNode(n)
 }

@@ -94,7 +94,11 @@ func (p *process) runJob(job machine.Job) {
 			p.replica.HandleResult(publish.TranscriptWritten{Round: job.Round})
 		})
 	case publish.PublishRounds:
-		p.scheduleStep(p.drawJobDuration(), func() { p.publishRounds(job.Headers) })
+		duration := p.drawJobDuration()
+		if p.disk.transcript != job.Headers[len(job.Headers)-1].HeaderHash {
+			duration += p.catchUpDelay
+		}
+		p.scheduleStep(duration, func() { p.publishRounds(job.Headers) })
 	case publish.ReadHeaders:
 		p.scheduleResult(p.drawJobDuration(), publish.HeadersRead{Peer: job.Peer, Headers: p.disk.headers[job.FirstRound-1 : job.LastRound]})
 	default:

@@ -53,17 +53,18 @@ func (p *process) send(envelope machine.Envelope) {
 			return
 		}
 	}
-	if p.isMalicious() {
-		if message = p.coalition.rewriteMessage(message); message == nil {
-			return
-		}
-	} else {
+	if !p.isMalicious() {
 		p.checker.observeMessage(p.node, message)
 		p.coalition.observeMessage(p.node, message)
 	}
 	for _, recipient := range p.listRecipients(envelope.Recipient) {
-		if recipient != p.node && (p.filterMessage == nil || p.filterMessage(message)) {
-			p.transmit(recipient, event{message: message})
+		sent := message
+		if p.isMalicious() {
+			sent = p.coalition.rewriteMessage(recipient, message)
+		}
+		if sent != nil && recipient != p.node && (p.filterMessage == nil || p.filterMessage(sent)) &&
+			(p.filterLink == nil || p.filterLink(p.index, recipient.index, sent)) {
+			p.transmit(recipient, event{message: sent})
 		}
 	}
 }

@@ -28,6 +28,8 @@ type disk struct {
 	isLost bool
 }
 
+func newEmptyDisk() disk { return disk{store: machinetest.Store{}} }
+
 func (d disk) clone() disk {
 	d.store, d.headers = maps.Clone(d.store), slices.Clone(d.headers)
 	return d
@@ -43,11 +45,12 @@ type node struct {
 	clockOffset    time.Duration
 	extraSyncDelay time.Duration
 	slowdown       time.Duration // A factor on the duration of jobs and uploads.
+	catchUpDelay   time.Duration // How long the download of a missed round stalls.
 	pauseCount     int
 }
 
 func newNode(w *world, index int) *node {
-	return &node{world: w, index: index, disk: disk{store: machinetest.Store{}}, slowdown: 1}
+	return &node{world: w, index: index, disk: newEmptyDisk(), slowdown: 1}
 }
 
 func (n *node) getPublishedRound() uint64 { return uint64(len(n.disk.headers)) }
@@ -118,7 +121,7 @@ func (n *node) replaceDisk(replacement disk, isDeclared bool) {
 	n.logf("operator %d gets a disk with %d records, declared: %t", n.index, len(n.disk.store), isDeclared)
 }
 
-func (n *node) wipeDisk() { n.replaceDisk(disk{store: machinetest.Store{}}, true) }
+func (n *node) wipeDisk() { n.replaceDisk(newEmptyDisk(), true) }
 
 func (n *node) pause() { n.pauseCount++ }
 

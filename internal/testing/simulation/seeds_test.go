@@ -41,11 +41,16 @@ const (
 	// maliciousWithDelays is beyond the fault model: four malicious operators, and honest
 	// messages that take several times Δ. A fork must end in a halt, not in a leak.
 	maliciousWithDelays faultModel = "malicious minority with delays"
+	// longAbsence brings operators back after 1 to 1,000 rounds, with slow or hostile catch-up.
+	longAbsence faultModel = "long absence"
+	// successiveLosses removes operators for good, and then replaces disks one at a time.
+	successiveLosses faultModel = "successive losses"
 )
 
 var faultModels = []faultModel{
 	crashFaults, maliciousMinority, lostDisks, maliciousMinority, crashFaults,
 	maliciousMinority, faultyMinority, maliciousMinority, lostDisks, maliciousWithDelays,
+	longAbsence, successiveLosses,
 }
 
 func getFaultModel(seed uint64) faultModel { return faultModels[seed%uint64(len(faultModels))] }
@@ -62,24 +67,45 @@ func runSeed(seed uint64) (w *world) {
 	w.configureFaults(getFaultModel(seed))
 	w.logf("malicious %09b, timely %09b, %+v", w.coalition.members, w.timely, w.coalition.strategy)
 	w.startNodes()
+	w.scheduleSubmissions(1 + w.random.IntN(28))
+	switch getFaultModel(seed) {
+	case longAbsence:
+		w.runLongAbsence(w.drawAbsence())
+	case successiveLosses:
+		w.runSuccessiveLosses()
+	default:
+		w.runRandomFaults()
+	}
+	return w
+}
+
+func (w *world) runRandomFaults() {
+	if w.timely != 0 && w.coalition.members != 0 && w.drawBool(30) {
+		w.scheduleClockStep()
+	}
 	if w.timely != 0 && w.drawBool(15) {
 		// Every timely operator is then needed for each step.
 		w.faults.repairs = append(w.faults.repairs, w.partition(w.faults.targets))
 	}
-	w.scheduleSubmissions(5 + w.random.IntN(20))
-	if w.drawBool(20) {
+	isAmended := w.drawBool(20)
+	if isAmended {
 		w.scheduleApprovals(drawItem(w, protocol.Amendment{FinalRound: lastLabel}, protocol.Amendment{MinRoundSize: 3}))
 	}
 	w.faults.scheduleFaults(w.random.IntN(12), lastLabel)
 	w.runUntil(w.getCutoff(lastLabel)+roundDuration/2, nil)
 	w.waitForPublication(w.timely, lastLabel+1)
+	// Status cannot know of liars or undetected rollbacks, and an amendment may end the network.
+	if w.coalition.members == 0 && !w.faults.hidesRollbacks && !isAmended && w.faults.permanentPercent > 0 {
+		w.faults.targets = 0
+		w.runFor(statusSettleTime)
+		w.checkMargin()
+	}
 	w.faults.stop()
 	w.waitForPublication(w.getHonest(), lastLabel+1)
 	if w.checker.hasForkEvidence {
 		w.runUntil(w.now+3*releaseDelay, nil)
 		w.checkHalted(w.getHonest())
 	}
-	return w
 }
 
 func (w *world) checkHalted(operators machine.OperatorSet) {
@@ -101,8 +127,14 @@ func (w *world) configureFaults(model faultModel) {
 	switch model {
 	case crashFaults:
 		w.faults.targets = allOperators
+		w.faults.permanentPercent = drawItem(w, 0, 0, 30)
 	case lostDisks:
 		w.faults.targets, w.faults.diskTargets = allOperators, minority
+		w.faults.permanentPercent, w.checker.ignoresUnusedAcks = drawItem(w, 0, 0, 30), true
+	case longAbsence:
+		w.coalition.members = drawItem(w, 0, minority, minority)
+	case successiveLosses:
+		w.network.RoundDuration, w.checker.ignoresUnusedAcks = drawItem(w, roundDuration, roundDuration, 4*roundDuration), true
 	case maliciousMinority:
 		w.coalition.members = drawItem(w, minority, w.drawSubset(minority))
 		w.coalition.drawStrategy()
@@ -126,10 +158,14 @@ func (w *world) configureFaults(model faultModel) {
 }
 
 // scheduleSubmissions sends count batches, many of them at the edges of their
-// label's window, and some of them twice.
+// label's window, and some of them twice. Some labels get few or none.
 func (w *world) scheduleSubmissions(count int) {
+	labels := make([]uint64, 2*lastLabel)
+	for index := range labels {
+		labels[index] = 1 + w.random.Uint64N(lastLabel)
+	}
 	for range count {
-		label := 1 + w.random.Uint64N(lastLabel)
+		label := drawItem(w, labels...)
 		drawTime := func() time.Duration {
 			edge := drawItem(w, -w.drawDuration(roundDuration), 0, 0, roundDuration/2, roundDuration)
 			return w.getCutoff(label) + edge - delta + w.drawDuration(3*delta/2)
@@ -158,11 +194,12 @@ func (w *world) scheduleApprovals(amendment protocol.Amendment) {
 
 // coverage counts what the seeds exercised, so that a change which makes them vacuous is noticed.
 type coverage struct {
-	seeds, receipts, rounds, viewChanges, accusations, forks, lostDisks int
+	seeds, receipts, rounds, viewChanges, accusations, forks, lostDisks, marginChecks int
 }
 
 func (c *coverage) addRun(w *world) {
 	c.seeds++
+	c.marginChecks += w.checker.marginCheckCount
 	c.receipts += len(w.checker.receipts)
 	c.rounds += len(w.checker.headers)
 	c.accusations += w.checker.accused.Len()
@@ -206,7 +243,7 @@ func TestSeeds(t *testing.T) {
 	}
 	workers.Wait()
 	t.Logf("%+v", total)
-	if !t.Failed() && count >= 100 && min(total.receipts, total.rounds, total.viewChanges, total.accusations, total.forks, total.lostDisks) == 0 {
+	if !t.Failed() && count >= 100 && min(total.receipts, total.rounds, total.viewChanges, total.accusations, total.forks, total.lostDisks, total.marginChecks) == 0 {
 		t.Errorf("a count in the coverage of the seeds is 0: %+v", total)
 	}
 }

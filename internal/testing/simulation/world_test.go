@@ -60,6 +60,8 @@ type world struct {
 
 	// filterMessage, if set, sees each message and may drop it.
 	filterMessage func(message machine.Message) (isDelivered bool)
+	// filterLink is filterMessage for a test that needs the sender and the recipient.
+	filterLink func(sender, recipient int, message machine.Message) (isDelivered bool)
 	// usesCodec passes every message through the wire encoding.
 	usesCodec    bool
 	printsEvents bool
@@ -163,7 +165,7 @@ func (w *world) getCutoff(round uint64) time.Duration {
 	return time.Duration(round) * w.network.RoundDuration
 }
 
-func (w *world) getOpenRound() uint64 { return uint64(w.now/roundDuration) + 1 }
+func (w *world) getOpenRound() uint64 { return uint64(w.now/w.network.RoundDuration) + 1 }
 
 func (w *world) failf(format string, arguments ...any) {
 	if w.err == nil {
