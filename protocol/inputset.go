@@ -48,7 +48,7 @@ func (c *Configuration) SelectInputSet(round uint64, candidates, previous []Subm
 	if settings.IsAfterFinalRound(round) {
 		return nil
 	}
-	sortParallel(candidates, SubmissionID.Compare)
+	parallel.Sort(candidates, SubmissionID.Compare)
 	inputs := subtractIDs(slices.Compact(candidates), previous)
 	previousLabelCount, _ := slices.BinarySearchFunc(inputs, SubmissionID{Label: round}, SubmissionID.Compare)
 	isFinal := round == settings.FinalRound

@@ -1,9 +1,11 @@
 package parallel
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -52,5 +54,19 @@ func TestForStartsNothingAfterCancellation(t *testing.T) {
 	err := For(ctx, 100, func(_, _ int) error { return errors.New("a task ran") })
 	if !errors.Is(err, context.Canceled) {
 		t.Fatalf("got %v, expected context.Canceled", err)
+	}
+}
+
+func TestSortMatchesTheStandardSort(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	for _, itemCount := range []int{0, 1, 4096, 4097, 50_001} {
+		items := make([]int, itemCount)
+		for i := range items {
+			items[i] = random.IntN(1000)
+		}
+		expected := slices.Sorted(slices.Values(items))
+		if Sort(items, cmp.Compare); !slices.Equal(items, expected) {
+			t.Errorf("%d items are out of order", itemCount)
+		}
 	}
 }

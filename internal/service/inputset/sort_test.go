@@ -21,7 +21,7 @@ func BenchmarkSortIDs(b *testing.B) {
 		}
 		b.Run(fmt.Sprint(idCount), func(b *testing.B) {
 			for b.Loop() {
-				table.sortIDs(b.Context(), 7, newReserve())
+				table.sortIDs(b.Context(), 7, newPreallocation())
 			}
 		})
 	}
