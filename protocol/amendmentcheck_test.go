@@ -35,3 +35,25 @@ func TestNewAmendmentGetsTheChecksOfTheNetworkFile(t *testing.T) {
 		}
 	}
 }
+
+func TestInvalidIssuerChangeIsAdoptedOnlyBeforeTheUpgrade(t *testing.T) {
+	network := testnet.New(3)
+	network.CeremonyID = protocol.Hash{} // As from release 0.1.0.
+	addSmallOrderKey := func(expiryRound uint64) protocol.Amendment {
+		return protocol.Amendment{Version: 1, ExpiryRound: expiryRound, AddIssuers: []protocol.PublicKey{smallOrderKey}}
+	}
+	upgrade := protocol.Amendment{Version: 1, ExpiryRound: protocol.MaxRound}
+	upgraded, err := protocol.RestoreConfiguration(network.Network, []protocol.AdoptedAmendment{{Round: 1, Amendment: addSmallOrderKey(1)}, {Round: 2, Amendment: upgrade}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if adoptAmendments(upgraded, 5, addSmallOrderKey(5)) != upgraded {
+		t.Error("round 5 adopted a small-order issuer")
+	}
+	// Each revocation is valid alone, so a quorum can approve both.
+	revoked := adoptAmendments(upgraded, 5, protocol.Amendment{Version: 1, ExpiryRound: 5, RevokeIssuers: network.Issuers},
+		protocol.Amendment{Version: 1, ExpiryRound: 5, RevokeIssuers: []protocol.PublicKey{smallOrderKey}})
+	if issuers := revoked.LatestSettings().Issuers; len(issuers) != 1 {
+		t.Errorf("issuers %v, expected one", issuers)
+	}
+}

@@ -133,6 +133,8 @@ func (c *Configuration) CheckAmendment(round uint64, amendment Amendment) error 
 		return fmt.Errorf("%w: min_round_size %d exceeds max_round_size %d", ErrAmendmentInapplicable, next.MinRoundSize, next.MaxRoundSize)
 	case len(next.Issuers) > MaxIssuerCount:
 		return fmt.Errorf("%w: %d issuers, expected at most %d", ErrAmendmentInapplicable, len(next.Issuers), MaxIssuerCount)
+	case c.Settings(round).IsMinSizeEnforced: // Earlier rounds, of release 0.1.0, adopted without this check.
+		return current.checkIssuerChanges(amendment)
 	}
 	return nil
 }

@@ -39,7 +39,8 @@ func TestAmendmentAppliesThreeLabelsLater(t *testing.T) {
 
 func TestRefusedAmendmentsAreSkipped(t *testing.T) {
 	network := testnet.New(3)
-	addition := protocol.Amendment{AddIssuers: []protocol.PublicKey{{1}}}
+	issuer, _ := testnet.GenerateSigningKey()
+	addition := protocol.Amendment{AddIssuers: []protocol.PublicKey{issuer}}
 	configuration := adoptAmendments(protocol.NewConfiguration(network.Network), 1, network.ApproveAmendment(addition))
 	configuration = adoptAmendments(configuration, 2, network.ApproveAmendment(protocol.Amendment{RevokeIssuers: addition.AddIssuers}))
 	closing := adoptAmendments(configuration, 3, network.ApproveAmendment(protocol.Amendment{FinalRound: 50}))

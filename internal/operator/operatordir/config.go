@@ -11,6 +11,7 @@ import (
 	"strconv"
 	"strings"
 	"time"
+	"unicode/utf8"
 
 	"github.com/pelletier/go-toml/v2"
 
@@ -78,7 +79,13 @@ func parseConfig(text []byte) (Config, error) {
 		if key := invalid.Key(); len(key) > 0 {
 			err = fmt.Errorf("key %q: %w", strings.Join(key, "."), err)
 		}
-		line, _ := invalid.Position()
+		line, column := invalid.Position()
+		// The parser names only the first byte of a character outside ASCII.
+		if lines := bytes.Split(text, []byte("\n")); len(invalid.Key()) == 0 && line <= len(lines) && column <= len(lines[line-1]) {
+			if character, size := utf8.DecodeRune(lines[line-1][column-1:]); size > 1 {
+				err = fmt.Errorf("unexpected character %#U", character)
+			}
+		}
 		return Config{}, fmt.Errorf("line %d: %w", line, err)
 	}
 	if err != nil {

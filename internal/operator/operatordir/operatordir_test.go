@@ -3,6 +3,7 @@ package operatordir
 import (
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io/fs"
 	"log/slog"
 	"maps"
@@ -64,13 +65,14 @@ func TestListenAddressesAreDerived(t *testing.T) {
 func TestOpenReadsAnEditedConfig(t *testing.T) {
 	path := t.TempDir()
 	Init(path, newTestOptions())
-	text := "\ufeff\n" + minimalConfig + "\n  LOG_LEVEL = 'debug' \nretention = \"48H\"\npeers = ['2=a:1', '3 = b:2']\n"
+	text := "\ufeff\n" + minimalConfig + "\n  LOG_LEVEL = 'debug' \nretention = \"48H\"\ntrusted_proxies = ['10.0.0.1', 'fd00::/8']\npeers = ['2=a:1', '3 = b:2']\n"
 	os.WriteFile(filepath.Join(path, ConfigName), []byte(strings.ReplaceAll(text, "\n", "\r\n")), 0o644)
 	directory, err := Open(path)
 	if err != nil {
 		t.Fatal(err)
 	}
-	if c := directory.Config; c.LogLevel != slog.LevelDebug || c.Retention.Duration != 48*time.Hour || c.AdminListen != "127.0.0.1:0" {
+	if c := directory.Config; c.LogLevel != slog.LevelDebug || c.Retention.Duration != 48*time.Hour || c.AdminListen != "127.0.0.1:0" ||
+		fmt.Sprint(c.TrustedProxies) != "[10.0.0.1/32 fd00::/8]" {
 		t.Errorf("config %+v", c)
 	}
 	if overrides, err := directory.GetPeerOverrides([]string{"3=[::1]:3"}); !maps.Equal(overrides, map[int]string{2: "a:1", 3: "[::1]:3"}) {
@@ -79,20 +81,23 @@ func TestOpenReadsAnEditedConfig(t *testing.T) {
 }
 
 var invalidConfigs = map[string]string{
-	minimalConfig + "retension = '1h'":      `line 3: unknown key "retension"`,
-	minimalConfig + "[tls]\nkey = 'a'":      `line 3: unknown key "tls"`,
-	minimalConfig + "retention = '30 days'": `line 3: key "retention"`,
-	minimalConfig + "retention = 30":        `retention "30": expected a number and a unit`,
-	minimalConfig + "retention = '-1h'":     `line 3: key "retention"`,
-	minimalConfig + "log_level = 'loud'":    `line 3: key "log_level"`,
-	minimalConfig + "admin_listen = 9100":   `line 3: key "admin_listen"`,
-	minimalConfig + "admin_listen = '9100'": `admin_listen "9100": expected [HOST]:PORT`,
-	minimalConfig + "tls_key = 'key.pem'":   "tls_certificate and tls_key must be set together",
-	minimalConfig + "peers = ['0=a:1']":     `peer override "0=a:1"`,
-	"\r\n\n" + minimalConfig + "x = 1":      `line 5: unknown key "x"`,
-	minimalConfig + "log_format = 'xml'":    `log_format "xml"`,
-	minimalConfig + "version = 2":           "version 2, expected 1",
-	"":                                      `api_listen "": expected [HOST]:PORT`,
+	minimalConfig + "retension = '1h'":        `line 3: unknown key "retension"`,
+	minimalConfig + "[tls]\nkey = 'a'":        `line 3: unknown key "tls"`,
+	minimalConfig + "retention = '30 days'":   `line 3: key "retention"`,
+	minimalConfig + "retention = 30":          `retention "30": expected a number and a unit`,
+	minimalConfig + "retention = '-1h'":       `line 3: key "retention"`,
+	minimalConfig + "log_level = 'loud'":      `line 3: key "log_level"`,
+	minimalConfig + "admin_listen = 9100":     `line 3: key "admin_listen"`,
+	minimalConfig + "admin_listen = '9100'":   `admin_listen "9100": expected [HOST]:PORT`,
+	minimalConfig + "tls_key = 'key.pem'":     "tls_certificate and tls_key must be set together",
+	minimalConfig + "peers = ['0=a:1']":       `peer override "0=a:1"`,
+	"\r\n\n" + minimalConfig + "x = 1":        `line 5: unknown key "x"`,
+	minimalConfig + "log_format = 'xml'":      `log_format "xml"`,
+	minimalConfig + "version =\u00a01":        "line 3: unexpected character U+00A0",
+	minimalConfig + "log_format = “json”":     "line 3: unexpected character U+201C",
+	minimalConfig + "trusted_proxies = ['a']": "expected an IP address or a prefix",
+	minimalConfig + "version = 2":             "version 2, expected 1",
+	"":                                        `api_listen "": expected [HOST]:PORT`,
 }
 
 func TestInvalidConfigNamesTheKey(t *testing.T) {

@@ -82,3 +82,12 @@ describe("splitReceiptText", () => {
     }
   });
 });
+
+test("an amendment invalidates the issuers only in a network of release 0.1.0", () => {
+  const network = protocol.parseNetwork(readVectors("networks").network);
+  for (const change of [{ add_issuers: ["01".padEnd(64, "0")] }, { revoke_issuers: network.issuers }]) {
+    const amendment = protocol.amendmentSchema.parse({ version: 1, expiry_round: 9, ...change }, "amendment");
+    const isAdopted = (prefix) => new protocol.Configuration({ ...network, ceremony_id: prefix.padEnd(64, "0") }).tryAdopt(1, amendment);
+    assert.deepEqual([isAdopted(""), isAdopted(Buffer.from("petrel/2").toString("hex"))], [true, false]);
+  }
+});

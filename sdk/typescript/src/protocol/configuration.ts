@@ -4,7 +4,7 @@ import { type AdoptedAmendment, adoptedAmendmentsSchema, type Amendment, amendme
 import { hashMessage, type Hex, list, MAX_INTEGER, u64, ZERO_HASH } from "./bytes.js";
 import { check, checkEqual, checkRange } from "./errors.js";
 import type { Header } from "./header.js";
-import { MAX_ISSUER_COUNT, type Network } from "./network.js";
+import { isSigningKey, MAX_ISSUER_COUNT, type Network } from "./network.js";
 
 /** An amendment adopted in round r applies from label `r + AMENDMENT_DELAY`. */
 export const AMENDMENT_DELAY = 3;
@@ -71,6 +71,8 @@ export class Configuration {
     if (this.#digests.has(digest) || round > amendment.expiry_round) return false;
     if (amendment.final_round !== 0 && (previous.final_round !== 0 || amendment.final_round - round < AMENDMENT_DELAY)) return false;
     if (settings.min_round_size > settings.max_round_size || settings.issuers.length > MAX_ISSUER_COUNT) return false;
+    const isLastIssuerRevoked = amendment.revoke_issuers.length > 0 && settings.issuers.length === 0 && !this.#network.open_admission;
+    if (this.getSettings(round).is_min_size_enforced && (isLastIssuerRevoked || !amendment.add_issuers.every(isSigningKey))) return false;
     this.#entries.push({ round, digest, settings });
     this.#digests.add(digest);
     return true;

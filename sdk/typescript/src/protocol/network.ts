@@ -106,7 +106,7 @@ function checkParameters(network: Network): void {
   }
 }
 
-function isSigningKey(key: Hex): boolean {
+export function isSigningKey(key: Hex): boolean {
   try {
     return !ed25519.Point.fromBytes(hexToBytes(key), true).isSmallOrder();
   } catch {
