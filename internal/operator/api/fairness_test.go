@@ -9,6 +9,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"petrel.example/petrel/client/wire"
 	"petrel.example/petrel/internal/operator/api"
 	"petrel.example/petrel/protocol"
 )
@@ -23,20 +24,29 @@ func (b idleBackend) OpenInputIDs(round uint64) (api.File, error) {
 	return b.Backend.OpenInputIDs(round)
 }
 
+// GetRound is as slow, and serves one call at a time.
+func (b idleBackend) GetRound(round uint64) (*wire.Round, error) {
+	b.disk <- struct{}{}
+	defer func() { <-b.disk }()
+	time.Sleep(lookupDuration)
+	return b.Backend.GetRound(round)
+}
+
 const lookupDuration = 10 * time.Millisecond
 
-func TestLookupFloodDelaysAnotherClientByOneLookup(t *testing.T) {
-	path := "/v1/submissions/" + protocol.SubmissionID{Label: 1}.String()
-	runInVirtualTime(t, api.Config{}, false, func(t *testing.T, server *pipeServer) {
-		server.startRequest(t, path, http.StatusOK)
-		for range 900 {
-			server.sendText(formatRequest(path))
-		}
-		synctest.Wait()
-		server.clientHost++
-		defer expectElapsed(t, time.Now(), lookupDuration, 2*lookupDuration)
-		server.startRequest(t, path, http.StatusOK)
-	})
+func TestRequestFloodDelaysAnotherClientByOneRequest(t *testing.T) {
+	for _, path := range []string{"/v1/submissions/" + protocol.SubmissionID{Label: 1}.String(), "/v1/rounds/1", "/v1/amendments"} {
+		runInVirtualTime(t, api.Config{}, false, func(t *testing.T, server *pipeServer) {
+			server.startRequest(t, path, http.StatusOK)
+			for range 900 {
+				server.sendText(formatRequest(path))
+			}
+			synctest.Wait()
+			server.clientHost++
+			defer expectElapsed(t, time.Now(), lookupDuration, 2*lookupDuration)
+			server.startRequest(t, path, http.StatusOK)
+		})
+	}
 }
 
 func TestManyDownloadsLeaveAnotherClientHalfOfTheRate(t *testing.T) {

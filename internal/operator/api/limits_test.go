@@ -73,7 +73,10 @@ func (s *pipeServer) startRequest(t *testing.T, path string, expectedStatus int)
 }
 
 // idleBackend never publishes another round, and waits on no channel from outside virtual time.
-type idleBackend struct{ api.Backend }
+type idleBackend struct {
+	api.Backend
+	disk chan struct{} // Held during GetRound.
+}
 
 func (idleBackend) WaitForRound(ctx context.Context, _ uint64) error {
 	<-ctx.Done()
@@ -86,8 +89,8 @@ func runInVirtualTime(t *testing.T, config api.Config, isMixing bool, test func(
 	cluster.AddSubmissions(cluster.GenerateSubmissions(1, 1))
 	cluster.PublishRound()
 	cluster.SetFaults(apitest.Faults{IsMixing: isMixing, Transcript: fstest.MapFS{"large.bin": {Data: make([]byte, largeFileSize)}}})
-	config.Network, config.Backend = cluster.Network.Network, idleBackend{cluster.Servers[0].Config.Backend}
 	synctest.Test(t, func(t *testing.T) {
+		config.Network, config.Backend = cluster.Network.Network, idleBackend{cluster.Servers[0].Config.Backend, make(chan struct{}, 1)}
 		server := &pipeServer{Server: api.New(config), connections: make(chan net.Conn)}
 		server.closed, server.markClosed = context.WithCancel(context.Background())
 		go server.Serve(server)

@@ -55,6 +55,24 @@ func writeJSON(writer http.ResponseWriter, document any) error {
 	return nil
 }
 
+// writeStoredDocument writes the result of load, which may read the disk. Each client
+// loads one document at a time, so its requests occupy at most one core.
+func (s *Server) writeStoredDocument(writer http.ResponseWriter, request *http.Request, load func() ([]byte, error)) error {
+	body, err := func() ([]byte, error) {
+		release, err := s.documentLocks.acquire(request.Context())
+		if err != nil {
+			return nil, err
+		}
+		defer release() // Before the write, for which a slow reader can take long.
+		return load()
+	}()
+	if err != nil {
+		return err
+	}
+	writeBody(writer, http.StatusOK, jsonContentType, append(body, '\n'))
+	return nil
+}
+
 func writeBody(writer http.ResponseWriter, status int, contentType string, body []byte) {
 	resetWriteDeadline(writer)
 	writer.Header().Set("Content-Type", contentType)

@@ -3,6 +3,7 @@ package api
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"net/http"
 	"slices"
 	"strconv"
@@ -17,20 +18,20 @@ func (s *Server) serveRound(writer http.ResponseWriter, request *http.Request) e
 	if err != nil {
 		return err
 	}
-	return s.writeRound(writer, number)
+	return s.writeStoredDocument(writer, request, func() ([]byte, error) { return s.encodeRound(number) })
 }
 
 func (s *Server) serveLatestRound(writer http.ResponseWriter, request *http.Request) error {
 	if err := cmp.Or(s.waitForRound(request, 1), s.checkCaughtUp()); err != nil {
 		return err
 	}
-	return s.writeRound(writer, s.backend.GetLatestRound())
+	return s.writeStoredDocument(writer, request, func() ([]byte, error) { return s.encodeRound(s.backend.GetLatestRound()) })
 }
 
-func (s *Server) writeRound(writer http.ResponseWriter, number uint64) error {
+func (s *Server) encodeRound(number uint64) ([]byte, error) {
 	stored, err := s.backend.GetRound(number)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	round := *stored
 	round.Cutoff = s.config.Network.Cutoff(number)
@@ -40,7 +41,7 @@ func (s *Server) writeRound(writer http.ResponseWriter, number uint64) error {
 			round.Skipped = append(round.Skipped, operator.Index)
 		}
 	}
-	return writeJSON(writer, round)
+	return json.Marshal(round)
 }
 
 // resolveRound returns the number in the request's path once that round is published.

@@ -66,6 +66,7 @@ type Server struct {
 
 	shutdownContext context.Context // Done once Shutdown is called.
 	connections     *connectionTable
+	documentLocks   clientLocks
 	uploadBudget    *fairBudget
 	resultDownloads *downloadPool
 	auditDownloads  *downloadPool

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"encoding/json"
 	"net/http"
 	"time"
 
@@ -26,29 +27,30 @@ func (s *Server) serveNetwork(writer http.ResponseWriter, _ *http.Request) error
 }
 
 // serveSuccessor does not check the file: clients compare its ID with the closing amendment.
-func (s *Server) serveSuccessor(writer http.ResponseWriter, _ *http.Request) error {
-	text, err := textfile.ReadFile(s.config.SuccessorPath, protocol.MaxNetworkFileSize)
-	if err != nil {
-		return err
-	}
-	writeBody(writer, http.StatusOK, jsonContentType, text)
-	return nil
+func (s *Server) serveSuccessor(writer http.ResponseWriter, request *http.Request) error {
+	return s.writeStoredDocument(writer, request, func() ([]byte, error) {
+		return textfile.ReadFile(s.config.SuccessorPath, protocol.MaxNetworkFileSize)
+	})
 }
 
-func (s *Server) serveAmendments(writer http.ResponseWriter, _ *http.Request) error {
+func (s *Server) serveAmendments(writer http.ResponseWriter, request *http.Request) error {
 	if err := s.checkCaughtUp(); err != nil {
 		return err
 	}
+	return s.writeStoredDocument(writer, request, s.encodeAmendments)
+}
+
+func (s *Server) encodeAmendments() ([]byte, error) {
 	latest := s.backend.GetLatestRound()
 	document := wire.Amendments{Amendments: replaceNil(s.getAmendments(latest))}
 	if latest > 0 {
 		round, err := s.backend.GetRound(latest)
 		if err != nil {
-			return err
+			return nil, err
 		}
 		document.Header = &round.SignedHeader
 	}
-	return writeJSON(writer, document)
+	return json.Marshal(document)
 }
 
 // getAmendments returns the amendments that rounds up to lastRound adopted.
