@@ -11,10 +11,13 @@ import (
 
 	"petrel.example/petrel/internal/machine"
 	"petrel.example/petrel/internal/machine/cascade"
+	"petrel.example/petrel/internal/machine/intake"
+	"petrel.example/petrel/internal/machine/publish"
 	"petrel.example/petrel/internal/machine/release"
 	"petrel.example/petrel/internal/machine/replica"
 	"petrel.example/petrel/internal/peer/transport"
 	"petrel.example/petrel/internal/store"
+	"petrel.example/petrel/protocol"
 )
 
 const (
@@ -164,15 +167,27 @@ func (n *node) releaseStep(synced step) {
 	}
 }
 
+// startJob routes each job to the service that runs it.
 func (n *node) startJob(job machine.Job) {
-	if barrier, ok := job.(release.Barrier); ok {
-		n.results.addResult(barrier)
-		return
-	}
-	if _, needsKey := job.(cascade.CreateShare); needsKey && n.shareKey.isDestroyed.Load() {
-		return
-	}
-	if !n.admission.Start(job) && !n.mixer.Start(job) && !n.inputSets.Start(job) && !n.archive.Start(job) {
+	switch job := job.(type) {
+	case release.Barrier:
+		n.results.addResult(job)
+	case intake.IndexBatch:
+		n.admission.Start(job)
+		n.inputSets.Start(job)
+	case intake.SetWindow, intake.IssueReceipts, intake.SendBatches:
+		n.admission.Start(job)
+	case intake.BuildInputSet:
+		n.inputSets.Start(job)
+	case cascade.PrepareShare, cascade.CreateShare, cascade.CreateCheckShare:
+		if !n.shareKey.isDestroyed.Load() {
+			n.mixer.Start(job.(cascade.Job))
+		}
+	case cascade.Job:
+		n.mixer.Start(job)
+	case publish.PrepareTranscript, publish.WriteTranscript, publish.PublishRounds, publish.ReadHeaders, protocol.Evidence:
+		n.archive.Start(job)
+	default:
 		panic(fmt.Sprintf("operator: no service runs jobs of type %T", job))
 	}
 }

@@ -13,7 +13,6 @@ import (
 	"petrel.example/petrel/internal/machine"
 	"petrel.example/petrel/internal/machine/replica"
 	"petrel.example/petrel/internal/operator/api"
-	"petrel.example/petrel/internal/peer/bulk"
 	"petrel.example/petrel/internal/peer/transport"
 	"petrel.example/petrel/internal/service/admission"
 	"petrel.example/petrel/internal/service/archive"
@@ -197,42 +196,6 @@ func (n *node) readPublishedRound(round uint64) (admission.PublishedRound, error
 	return admission.PublishedRound{Header: published.SignedHeader, IDs: ids}, err
 }
 
-func (n *node) startMixer(workPath string) error {
-	committee, err := n.network.DeriveCommittee()
-	if err != nil {
-		return err
-	}
-	files, err := bulk.NewStore(workPath)
-	if err != nil {
-		return err
-	}
-	n.transport.Handle(bulk.PathPrefix, files)
-	config := mixer.Config{
-		NetworkID:      n.network.ID,
-		Committee:      committee,
-		KeyShare:       n.shareKey.keyShare,
-		Files:          files,
-		Fetcher:        bulk.NewFetcher(n.requestPath),
-		GetCiphertexts: n.inputSets.GetCiphertexts,
-		SaveEvidence:   n.archive.SaveEvidence,
-		ReportFailure:  func(err error) { n.jobFaults.reportResult("mix a round", err) },
-		Deliver:        n.results.addResult,
-		Logger:         n.logger,
-	}
-	if n.options.WrapFiles != nil {
-		config.Files = n.options.WrapFiles(files)
-	}
-	n.mixer = mixer.New(config)
-	n.closers = append(n.closers, func() {
-		n.mixer.Close()
-		// These files can be recomputed, and they may be what has filled the disk.
-		if err := files.RemoveThrough(protocol.MaxRound); err != nil {
-			n.logger.Warn("cannot remove the files of unpublished rounds", "error", err)
-		}
-	})
-	return nil
-}
-
 // close stops the services and releases the data directory. The event loop must not be running.
 func (n *node) close() error {
 	n.cancel()
@@ -264,12 +227,12 @@ func (n *node) listPeers() []int {
 	return append(responsive, suspected...)
 }
 
-func (n *node) requestPath(ctx context.Context, peer int, path string) (*http.Response, error) {
+func (n *node) requestPath(ctx context.Context, peer, connection int, path string) (*http.Response, error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, transport.BaseURL+path, nil)
 	if err != nil {
 		return nil, err
 	}
-	return n.transport.GetHTTPClient(peer).Do(request)
+	return n.transport.GetHTTPClient(peer, connection).Do(request)
 }
 
 // transportSender implements Sender.

@@ -7,7 +7,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
+	"net/http"
 	"runtime"
 	"runtime/debug"
 	"sync/atomic"
@@ -17,10 +19,11 @@ import (
 
 	"petrel.example/petrel/internal/crypto/group"
 	"petrel.example/petrel/internal/machine"
+	"petrel.example/petrel/internal/machine/cascade"
 	"petrel.example/petrel/internal/operator/operatordir"
+	"petrel.example/petrel/internal/peer/bulk"
 	"petrel.example/petrel/internal/platform/buildinfo"
 	"petrel.example/petrel/internal/service/archive"
-	"petrel.example/petrel/internal/service/mixer"
 	"petrel.example/petrel/internal/store"
 	"petrel.example/petrel/protocol"
 )
@@ -36,8 +39,10 @@ type Options struct {
 	GetTime func() time.Time
 	// WrapSender, if set, intercepts everything that goes to peers on the frame streams.
 	WrapSender func(Sender) Sender
-	// WrapFiles, if set, intercepts the mixer's access to lists, proofs and shares.
-	WrapFiles func(mixer.FileStore) mixer.FileStore
+	// WrapOutput, if set, intercepts what the mixer writes to its files.
+	WrapOutput func(cascade.File, io.Writer) io.Writer
+	// WrapFileServer, if set, intercepts the peers' requests for those files.
+	WrapFileServer func(*bulk.Store) http.Handler
 }
 
 // Sender queues traffic for peers. Its methods never block and are called concurrently.

@@ -1,10 +1,12 @@
 // Package cascade is the state machine that takes a round from its input set to
-// its output: who shuffles next, who is skipped, which files to fetch from whom,
-// and when a decryption share may be released. It handles only hashes and signed
-// records. Package mixer runs its jobs.
+// its output: who shuffles, which files to fetch from whom, and when a decryption
+// share may be released. It handles only hashes and signed records. Package mixer
+// runs its jobs.
 //
-// Operators need not agree on a chain, because every valid chain decrypts to the
-// same sorted output. Each follows the highest-ranked chain that it can obtain.
+// An attempt is the ring of operators without the excluded ones. Exclusion follows
+// from signed records that every operator relays, so operators converge on one
+// attempt without running an agreement. Each planning pass lists the jobs that
+// should be running, and cancels the rest.
 package cascade
 
 import (
@@ -17,15 +19,9 @@ import (
 )
 
 const (
-	// planInterval is how often timers and suspicions are checked. Messages and
+	// planInterval is how often the timeout and suspicions are checked. Messages and
 	// results take effect at once.
-	planInterval = 100 * time.Millisecond
-	// statusInterval is how often an unpublished round's Status is sent.
-	statusInterval = 500 * time.Millisecond
-	// warmUpLead is how long before cutoff the bulk connections are warmed up.
-	warmUpLead = 3 * time.Second
-	// Above maxWarmedRowCount, slow start is negligible, and padding would delay receipts.
-	maxWarmedRowCount = 200_000
+	planInterval = 50 * time.Millisecond
 	// futureRoundCount is how far past the newest local round a peer's records are kept.
 	futureRoundCount = 2
 )
@@ -46,10 +42,11 @@ type Cascade struct {
 	newestRound    uint64
 	isHalted       bool
 	lastTaskID     uint64
-	nextPlanAt     time.Duration
+	lastTickAt     time.Duration
+	// Until graceEndsAt, slower peers may still be finishing the previous round.
+	graceEndsAt time.Duration
 
-	preparedRowCount int
-	warmedRound      uint64
+	preparation
 }
 
 // New returns a cascade with no rounds.
@@ -57,32 +54,29 @@ func New(env *machine.Env, peers Peers) *Cascade {
 	return &Cascade{env: env, peers: peers}
 }
 
-// Propose starts shuffling an input set that is not decided yet.
+// Propose starts shuffling an input set that is not decided yet. Only a round's
+// first proposal counts, so that leaders cannot use up the shuffle secrets.
 func (c *Cascade) Propose(number uint64, root protocol.Hash, rowCount int) {
 	c.newestRound = max(c.newestRound, number)
-	if r := c.openRound(number); r != nil && !r.isDecided {
+	if r := c.openRound(number); r != nil && r.input.InputRoot.IsZero() {
 		r.setInput(root, rowCount)
 		c.plan()
 	}
 }
 
-// Decide fixes a round's input set. The gate stays closed if rowCount is below minRowCount.
+// Decide fixes a round's input set. Its gate stays closed below minRowCount rows.
 func (c *Cascade) Decide(number uint64, root protocol.Hash, rowCount, minRowCount int) {
-	c.Propose(number, root, rowCount)
-	if r := c.findRound(number); r != nil && !r.isDecided {
+	c.newestRound = max(c.newestRound, number)
+	if r := c.openRound(number); r != nil && !r.isDecided {
+		r.setInput(root, rowCount)
 		r.isDecided, r.minRowCount = true, minRowCount
-		if rowCount == 0 {
-			// Nothing is decrypted, and both trees are empty.
-			r.hasOutput, r.outputRoot = true, root
-		}
 		c.plan()
 	}
 }
 
-// Release reports that the release rule holds for a round that was passed to Decide.
-// Repeated calls have no effect.
+// Release reports that the release rule permits decrypting a decided round.
 func (c *Cascade) Release(number uint64) {
-	if r := c.findRound(number); r != nil && !r.isReleased {
+	if r := c.findRound(number); r != nil && r.isDecided && !r.isReleased {
 		r.isReleased = true
 		c.plan()
 	}
@@ -90,10 +84,14 @@ func (c *Cascade) Release(number uint64) {
 
 // GetOutput returns the output root of a round that has been decrypted.
 func (c *Cascade) GetOutput(number uint64) (protocol.Hash, bool) {
-	if r := c.findRound(number); r != nil && r.hasOutput {
-		return r.outputRoot, true
+	r := c.findRound(number)
+	switch {
+	case r == nil || c.isHalted:
+		return protocol.Hash{}, false
+	case r.input.RowCount == 0:
+		return r.input.InputRoot, r.isReleased // Both trees are empty.
 	}
-	return protocol.Hash{}, false
+	return r.outputRoot, r.hasOutput
 }
 
 // Forget drops all rounds up to lastRound, which have been published.
@@ -101,43 +99,25 @@ func (c *Cascade) Forget(lastRound uint64) {
 	if lastRound <= c.forgottenRound {
 		return
 	}
-	c.forgottenRound, c.newestRound = lastRound, max(c.newestRound, lastRound)
-	for len(c.rounds) > 0 && c.rounds[0].number <= lastRound {
-		c.rounds[0].cancelAllTasks()
-		c.rounds = slices.Delete(c.rounds, 0, 1)
+	if r := c.findActiveRound(); r != nil && r.number <= lastRound {
+		c.graceEndsAt = c.env.Uptime + r.getTimeout()
 	}
+	c.forgottenRound, c.newestRound = lastRound, max(c.newestRound, lastRound)
+	c.rounds = slices.DeleteFunc(c.rounds, func(r *round) bool { return r.number <= lastRound })
 	c.env.Start(Discard{lastRound})
 	c.plan()
 }
 
-// Halt closes the decryption gate permanently. The caller has seen two decisions for one round.
+// Halt closes the decryption gate permanently. The caller has seen a fork.
 func (c *Cascade) Halt() {
 	c.isHalted = true
-	c.plan()
+	for _, r := range c.rounds {
+		r.cancelUnplannedTasks()
+	}
 }
 
 // IsHalted reports whether the decryption gate is closed permanently.
 func (c *Cascade) IsHalted() bool { return c.isHalted }
-
-// Prepare uses idle time before cutoff. rowCount is the open round's size so far.
-func (c *Cascade) Prepare(rowCount int) {
-	if rowCount == 0 || c.findActiveRound() != nil {
-		c.preparedRowCount = 0
-		return
-	}
-	if growth := rowCount - c.preparedRowCount; growth != 0 {
-		// The margin covers the submissions that arrive before the next call.
-		c.env.Start(Precompute{rowCount + min(2*max(growth, 0), rowCount/8)})
-		c.preparedRowCount = rowCount
-	}
-	open := c.env.Network.OpenRound(c.env.Wall)
-	needsWarmUp := rowCount >= minRelayedRowCount && rowCount <= maxWarmedRowCount
-	if needsWarmUp && open != c.warmedRound && c.env.Network.Cutoff(open).Sub(c.env.Wall) < warmUpLead {
-		c.warmedRound = open
-		peers := slices.DeleteFunc(c.listPredecessors(), c.peers.IsSuspected)
-		c.env.Start(WarmUp{peers[:min(len(peers), c.env.Quorum()-1)]})
-	}
-}
 
 // Restore implements machine.Machine. The cascade has no records.
 func (c *Cascade) Restore(string, []byte) error { return nil }
@@ -146,13 +126,12 @@ func (c *Cascade) Restore(string, []byte) error { return nil }
 func (c *Cascade) HandleMessage(sender int, message machine.Message) {
 	switch message := message.(type) {
 	case Records:
-		if r := c.openRound(message.Round); r != nil {
-			r.addRecords(message)
+		if r := c.openRound(message.Round); r != nil && r.addRecords(message.Records) {
 			c.plan()
 		}
 	case Status:
-		if r := c.findRound(message.Round); r != nil {
-			r.answerStatus(sender, message)
+		if r := c.findRound(message.Round); r != nil && r.handleStatus(sender, message) {
+			c.plan()
 		}
 	}
 }
@@ -160,7 +139,7 @@ func (c *Cascade) HandleMessage(sender int, message machine.Message) {
 // HandleResult implements machine.Machine.
 func (c *Cascade) HandleResult(result machine.Result) {
 	if result, ok := result.(taskResult); ok {
-		if r := c.findRound(result.getTask().Round); r != nil {
+		if r := c.findRound(result.GetTask().Round); r != nil {
 			r.handleResult(result)
 			c.plan()
 		}
@@ -169,34 +148,29 @@ func (c *Cascade) HandleResult(result machine.Result) {
 
 // Tick implements machine.Machine.
 func (c *Cascade) Tick() {
-	if c.env.Uptime < c.nextPlanAt {
+	elapsed := c.env.Uptime - c.lastTickAt
+	if elapsed < planInterval {
 		return
 	}
-	c.nextPlanAt = c.env.Uptime + planInterval
-	for _, r := range c.rounds {
-		if r.input.RowCount > 0 && c.env.Uptime >= r.nextStatusAt {
-			r.nextStatusAt = c.env.Uptime + statusInterval
-			c.env.Broadcast(r.newStatus())
-		}
+	c.lastTickAt = c.env.Uptime
+	if r := c.findActiveRound(); r != nil {
+		r.advanceClock(elapsed)
 	}
 	c.plan()
 }
 
-// plan works on the oldest round without an output, and on no other, which
-// bounds memory however many rounds are overdue.
 func (c *Cascade) plan() {
-	active := c.findActiveRound()
-	for _, r := range c.rounds {
-		if r == active && !c.isHalted {
-			r.planTasks()
-		}
-		r.cancelUnplannedTasks()
+	if r := c.findActiveRound(); r != nil && !c.isHalted {
+		r.planRound()
 	}
 }
 
+// findActiveRound returns the oldest unpublished round with rows. No other is
+// worked on, which bounds memory however many rounds are overdue. It stays active
+// after its output is known, because peers may still need this operator.
 func (c *Cascade) findActiveRound() *round {
 	for _, r := range c.rounds {
-		if r.input.RowCount > 0 && !r.hasOutput {
+		if r.input.RowCount > 0 {
 			return r
 		}
 	}
@@ -226,17 +200,10 @@ func (c *Cascade) openRound(number uint64) *round {
 	return c.rounds[index]
 }
 
-// getNeighbor returns the operator that is offset steps after operator on the ring.
+// getNeighbor returns the operator that is offset steps after operator in the roster.
 func (c *Cascade) getNeighbor(operator, offset int) int {
 	count := c.env.OperatorCount()
 	return (operator-1+offset+count)%count + 1
 }
 
-// listPredecessors returns all peers, nearest first, going backward on the ring.
-func (c *Cascade) listPredecessors() []int {
-	peers := make([]int, c.env.OperatorCount()-1)
-	for i := range peers {
-		peers[i] = c.getNeighbor(c.env.Self, -1-i)
-	}
-	return peers
-}
+func (c *Cascade) getMaxFaultCount() int { return c.env.OperatorCount() - c.env.Quorum() }

@@ -1,128 +1,197 @@
 package cascade
 
 import (
-	"bytes"
-	"cmp"
 	"slices"
 
 	"petrel.example/petrel/internal/machine"
 	"petrel.example/petrel/protocol"
 )
 
-// stage is an announced shuffle, and stands for the chain that ends with it. A
-// nil *stage is the chain with no shuffle.
-type stage struct {
-	protocol.StageV1
-	id            protocol.Hash
-	listSignature protocol.Signature
-	parent        *stage
-	chain         []*stage // From position 1 to this stage.
-	shufflers     machine.OperatorSet
+// chain is a sequence of at least a quorum of signed stages. It embeds the last one.
+type chain struct {
+	*stage
+	order  []int
+	proofs []*protocol.ShuffleProof // By position, from 0. Nil until announced.
+	slices []*slice
 
-	shuffle   *protocol.ShuffleV1 // Nil until the proof is announced.
-	shuffleID protocol.Hash
-	shares    []*share
-
-	isAbsorbed bool
 	isVerified bool
-	isInvalid  bool
-	isLate     bool // Its operator timed out on a file while this stage was incomplete.
+	isRejected bool
 
-	// Set by rankChains, for the whole chain.
-	availability availability
+	sinceSigned, sinceGated stopwatch
+	sinceDisputed           []stopwatch // Parallel to proofs.
 }
 
-// availability says how likely the missing files of a chain are to arrive.
-type availability int
-
-const (
-	unavailable availability = iota // A stage is invalid, or a file has no source.
-	overdue                         // A file has timed out, or its producer is skipped.
-	timely
-)
-
-func (s *stage) getListRecord() List { return List{s.StageV1, s.listSignature} }
-
-func (s *stage) getListFile() File { return File{ListFile, s.RowCount, s.OutputList} }
-
-// getProofFile returns the proof's name, with a zero hash until it is announced.
-func (s *stage) getProofFile() File {
-	if s.shuffle == nil {
-		return File{Kind: ProofFile}
+func newChain(last *stage) *chain {
+	c := &chain{stage: last, proofs: make([]*protocol.ShuffleProof, last.Position), sinceDisputed: make([]stopwatch, last.Position)}
+	for _, s := range last.lineage {
+		c.order = append(c.order, s.Operator)
 	}
-	return File{ProofFile, s.RowCount, s.shuffle.Proof}
+	for index, rows := range ListSlices(last.RowCount, last.Position) {
+		c.slices = append(c.slices, &slice{Slice: rows, chain: c, index: index})
+	}
+	return c
 }
 
-func (r *round) isComplete(s *stage) bool {
-	return r.isHeld(s.getListFile()) && r.isHeld(s.getProofFile())
+func (c *chain) getChainFile(kind FileKind, operator int) File {
+	return File{Kind: kind, RowCount: c.RowCount, Scope: c.id, Operator: operator}
 }
 
-// isDisputed reports whether s is unverified, and another stage shuffles its input list.
-func (r *round) isDisputed(s *stage) bool {
-	return !s.isVerified && slices.ContainsFunc(r.stages, func(other *stage) bool { return other != s && other.InputList == s.InputList })
+func (c *chain) listStages() (stages []protocol.Stage) {
+	for _, s := range c.lineage {
+		stages = append(stages, s.Stage)
+	}
+	return stages
 }
 
-// rankChains returns, for each availability, the highest-ranked chain that has at
-// least that availability. This operator follows the timely one.
-func (r *round) rankChains() (highest [timely + 1]*stage) {
-	for _, s := range r.stages {
-		s.availability = r.getAvailability(s)
-		if s.parent != nil {
-			s.availability = min(s.availability, s.parent.availability)
+func (c *chain) listSignedStages() (stages []protocol.SignedStage) {
+	for _, s := range c.lineage {
+		stages = append(stages, s.record)
+	}
+	return stages
+}
+
+// listProofs returns the proofs that have been announced.
+func (c *chain) listProofs() (proofs []protocol.ShuffleProof) {
+	for _, proof := range c.proofs {
+		if proof != nil {
+			proofs = append(proofs, *proof)
 		}
-		for level := overdue; level <= s.availability; level++ {
-			if r.outranks(s, highest[level]) {
-				highest[level] = s
+	}
+	return proofs
+}
+
+// listProofFiles returns the proof at index and, except at the last position, the
+// columns B and A of its output projection.
+func (c *chain) listProofFiles(index int) []download {
+	s, proof := c.lineage[index], c.proofs[index]
+	if proof == nil {
+		proof = new(protocol.ShuffleProof)
+	}
+	files := []download{
+		{file: c.getChainFile(ProofFile, s.Operator), hash: proof.Proof, origin: s.Operator},
+		{file: c.getChainFile(ColumnBFile, s.Operator), hash: proof.Output.B, origin: s.Operator},
+		{file: s.getFile(ColumnAFile), hash: proof.Output.A, origin: s.Operator},
+	}
+	if s == c.stage {
+		return files[:1]
+	}
+	return files
+}
+
+// isLinked reports whether the proof at index starts where its predecessor's ends.
+func (c *chain) isLinked(index int) bool {
+	return c.proofs[index] != nil && (index == 0 || c.proofs[index-1] != nil && c.proofs[index-1].Output == c.proofs[index].Input)
+}
+
+func (c *chain) isDisputed(index int) bool {
+	return index > 0 && c.proofs[index] != nil && c.proofs[index-1] != nil && !c.isLinked(index)
+}
+
+// isViable reports whether c starts at the round's input, and has linked proofs
+// from all its shufflers that are not known to be invalid.
+func (r *round) isViable(c *chain) bool {
+	for index := range c.proofs {
+		if !c.isLinked(index) {
+			return false
+		}
+	}
+	return !c.isRejected && c.InputRoot == r.input.InputRoot && c.RowCount == r.input.RowCount && c.lineage[0].InputList == r.input.List
+}
+
+// holdsChain reports whether c is viable, and this operator has all its files.
+func (r *round) holdsChain(c *chain) bool {
+	if !r.isViable(c) || r.getHash(c.getFile(ListFile)) != c.OutputList {
+		return false
+	}
+	for index := range c.proofs {
+		if slices.ContainsFunc(c.listProofFiles(index), func(d download) bool { return r.getHash(d.file) != d.hash }) {
+			return false
+		}
+	}
+	return true
+}
+
+// planOwnProof proves the stage own, whose secrets the mixer holds, for the chain c.
+func (r *round) planOwnProof(c *chain, own *stage) {
+	files := c.listProofFiles(own.Position - 1)
+	key := taskKey{kind: proveTask, file: files[0].file}
+	if c.proofs[own.Position-1] != nil {
+		if !r.taskByKey[key].isDone() {
+			r.accuseOperator(r.env.Self) // A file is damaged, and a second proof would be an equivocation.
+		}
+		return
+	}
+	proved := r.planTask(key, func(t *task) Job {
+		job := Prove{Task: t.Task, Last: c.Stage, Position: own.Position, Proof: key.file}
+		t.inputs, t.outputs = []File{own.getFile(ListFile)}, []File{job.Proof}
+		if own != c.stage {
+			job.ColumnB = files[1].file
+			t.outputs = append(t.outputs, job.ColumnB)
+		}
+		return job
+	})
+	if proved.isDone() {
+		proof := protocol.ShuffleProof{Round: r.number, Chain: c.id, Position: own.Position, Operator: r.env.Self,
+			Input: proved.Input, Output: proved.Output, Proof: proved.Hashes[0]}
+		proof.Signature = r.env.Keys.Sign(proof.Statement())
+		r.announceRecord(Record{Proof: &proof}, c.stage)
+	}
+}
+
+// planChain fetches and verifies c, and decrypts it once its gate is open.
+func (r *round) planChain(c *chain) {
+	list := c.getFile(ListFile)
+	isListHeld := r.planFetch(download{list, c.OutputList, c.Operator, r.findRelay(c.Operator, 0)})
+	var heldProvers machine.OperatorSet
+	for index, s := range c.lineage {
+		isHeld := true
+		for _, d := range c.listProofFiles(index) {
+			isHeld = r.planFetch(d) && isHeld
+			if d.file.Kind == ColumnBFile {
+				r.planPreload(d.file)
 			}
 		}
-	}
-	return highest
-}
-
-// getAvailability rates s without its ancestors.
-func (r *round) getAvailability(s *stage) availability {
-	first := s.chain[0]
-	switch {
-	case s.isInvalid || first.InputRoot != r.input.InputRoot || first.RowCount != r.input.RowCount || first.InputList != r.input.List:
-		return unavailable
-	case s.isAbsorbed || r.isComplete(s) || r.isProving(s):
-		return timely
-	case !r.isObtainable(s.getListFile(), s.Operator) || !r.isObtainable(s.getProofFile(), s.Operator):
-		return unavailable
-	case s.isLate || r.skipped.Contains(s.Operator):
-		return overdue
-	}
-	return timely
-}
-
-// outranks is the total order by which operators converge: the longer chain, then
-// the one whose last shuffler has the earlier turn, then the lower ID.
-func (r *round) outranks(a, b *stage) bool {
-	return b == nil || cmp.Or(
-		cmp.Compare(b.Position, a.Position),
-		cmp.Compare(r.getTurnIndex(a.Operator), r.getTurnIndex(b.Operator)),
-		bytes.Compare(a.id[:], b.id[:]),
-	) < 0
-}
-
-// listSharedChains returns, for each operator, the highest-ranked available chain
-// for which it announced a share. Every honest operator joins all of them, so the
-// highest chain with an honest share gets a quorum.
-func (r *round) listSharedChains() []*stage {
-	chains := make([]*stage, r.env.OperatorCount()+1)
-	for _, s := range r.stages {
-		for _, share := range s.shares {
-			if s.availability > unavailable && !share.isInvalid && r.outranks(s, chains[share.Operator]) {
-				chains[share.Operator] = s
-			}
+		if isHeld {
+			heldProvers.Add(s.Operator)
+			r.recordEvent(EventProofReceived, s.Operator, c.id)
 		}
 	}
-	return slices.Compact(slices.DeleteFunc(chains, func(s *stage) bool { return s == nil }))
+	if !isListHeld {
+		return
+	}
+	r.recordEvent(EventListReceived, c.Operator, c.id)
+	if !c.isVerified && !c.isRejected {
+		r.planVerification(c, heldProvers)
+	}
+	if gated, err := r.openGate(c); err == nil {
+		r.planDecryption(c, gated)
+	} else if !c.isRejected {
+		r.requestSliceFiles(c)
+	}
 }
 
-// rejectStage excludes every chain through s, and its operator from further turns.
-func (r *round) rejectStage(s *stage) {
-	s.isInvalid = true
-	r.cheaters.Add(s.Operator)
-	r.skip(s.Operator)
+// planVerification gives the verifier each linked proof whose files are held.
+func (r *round) planVerification(c *chain, heldProvers machine.OperatorSet) {
+	t := r.planTask(taskKey{kind: verifyTask, file: c.getChainFile(ProofFile, 0)}, func(t *task) Job {
+		t.inputs = []File{r.getInputFile(), c.getFile(ListFile)}
+		return VerifyChain{t.Task, c.Stage, t.inputs[0], t.inputs[1]}
+	})
+	c.isVerified, c.isRejected = t.isDone(), t.isRejected()
+	if c.isVerified {
+		r.recordEvent(EventChainVerified, 0, c.id)
+	}
+	for index, s := range c.lineage {
+		isReady := heldProvers.Contains(s.Operator) && c.isLinked(index)
+		if t == nil || t.state != taskRunning || !isReady || t.addedProvers.Contains(s.Operator) {
+			continue
+		}
+		t.addedProvers.Add(s.Operator)
+		job := AddProof{Task: t.Task, Record: *c.proofs[index]}
+		for i, d := range c.listProofFiles(index) {
+			*[]*File{&job.Proof, &job.ColumnB, &job.ColumnA}[i] = d.file
+			t.inputs = append(t.inputs, d.file)
+		}
+		job.IsOwn = r.taskByKey[taskKey{kind: proveTask, file: job.Proof}].isDone()
+		r.env.Start(job)
+	}
 }

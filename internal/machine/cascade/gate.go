@@ -1,49 +1,56 @@
 package cascade
 
 import (
+	"cmp"
 	"errors"
 
 	"petrel.example/petrel/protocol"
 )
 
-// Reasons for a closed gate, besides those of protocol.CheckChainV1.
+// Reasons for a closed gate, besides those of protocol.CheckChain.
 var (
-	errHalted      = errors.New("two decisions were seen for one round")
+	errHalted      = errors.New("this operator has seen a fork")
 	errUndecided   = errors.New("the input set is not decided")
-	errTooSmall    = errors.New("the input set is smaller than min_round_size")
+	errTooFewRows  = errors.New("the input set is smaller than min_round_size")
 	errUnverified  = errors.New("this operator has not verified the chain")
-	errNotReleased = errors.New("the release rule does not hold yet")
+	errNotReleased = errors.New("the release rule does not permit decryption yet")
 )
 
-// GatedList is a list that this operator may apply its key share to. Only
-// openGate makes one, and the code that holds the key share accepts nothing else.
-type GatedList struct{ stage protocol.StageV1 }
+// GatedList is a list for which this operator may release shares. Only openGate
+// makes one, and the jobs that release a share accept nothing else.
+type GatedList struct {
+	stage protocol.Stage
+	file  File
+}
 
 // GetStage returns the stage whose output is the list.
-func (l GatedList) GetStage() protocol.StageV1 { return l.stage }
+func (l GatedList) GetStage() protocol.Stage { return l.stage }
 
-// openGate is the decryption gate, on which P5 and P6 rest.
-func (r *round) openGate(last *stage) (GatedList, error) {
+// GetFile returns the name of the list.
+func (l GatedList) GetFile() File { return l.file }
+
+// openGate is the decryption gate. It admits only the last list of a verified chain
+// from the decided input set, shuffled by a quorum and so by an honest operator.
+// Decrypting any other list could link an output to its sender.
+func (r *round) openGate(c *chain) (GatedList, error) {
+	list := c.getFile(ListFile)
 	switch {
 	case r.isHalted:
 		return GatedList{}, errHalted
 	case !r.isDecided:
 		return GatedList{}, errUndecided
 	case r.input.RowCount < r.minRowCount:
-		return GatedList{}, errTooSmall
-	case !last.isVerified:
+		return GatedList{}, errTooFewRows
+	case !c.isVerified || r.getHash(list) != c.OutputList:
 		return GatedList{}, errUnverified
 	case !r.isReleased:
 		return GatedList{}, errNotReleased
 	}
 	// The chain starts at the decided input set, is linked, and has a quorum of
-	// distinct shufflers. addShuffle checked the signature of each.
-	stages := make([]protocol.StageV1, len(last.chain))
-	for i, s := range last.chain {
-		stages[i] = s.StageV1
-	}
-	if err := protocol.CheckChainV1(r.input, stages, r.env.Quorum()); err != nil {
+	// distinct shufflers. acceptRecord checked each signature.
+	stages := c.listStages()
+	if err := cmp.Or(protocol.CheckChain(r.input, stages, r.env.Quorum()), protocol.CheckProofLinks(stages, c.listProofs())); err != nil {
 		return GatedList{}, err
 	}
-	return GatedList{last.StageV1}, nil
+	return GatedList{c.Stage, list}, nil
 }

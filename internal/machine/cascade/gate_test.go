@@ -4,126 +4,202 @@ import (
 	"errors"
 	"slices"
 	"testing"
-	"time"
 
+	"petrel.example/petrel/internal/crypto/decrypt"
+	"petrel.example/petrel/internal/machine"
+	"petrel.example/petrel/internal/machine/machinetest"
 	"petrel.example/petrel/protocol"
 )
 
-// newChainRecords returns signed records of a chain by shufflers over input, with a share by each.
+const (
+	testRound    = 1
+	testRowCount = 100
+)
+
+var decidedInput = protocol.ChainInput{Round: testRound, InputRoot: protocol.Hash{1}, RowCount: testRowCount, List: protocol.Hash{2}}
+
+// fixture is operator 1, whose peers serve the files of every announced chain with valid proofs.
+type fixture struct {
+	*Cascade
+	jobs []machine.Job
+}
+
+func (*fixture) IsSuspected(int) bool { return false }
+
+func newFixture() *fixture {
+	f := new(fixture)
+	f.Cascade = New(machinetest.NewEnv(1, 9), f)
+	return f
+}
+
+func getTestHash(kind FileKind, operator int) protocol.Hash {
+	return protocol.Hash{10, byte(kind), byte(operator)}
+}
+
+// runJobs finishes the jobs that lead to the gate.
+func (f *fixture) runJobs() {
+	for jobs := f.env.TakeEffects().Jobs; len(jobs) > 0; jobs = f.env.TakeEffects().Jobs {
+		f.jobs = append(f.jobs, jobs...)
+		for _, job := range jobs {
+			switch job := job.(type) {
+			case OpenInput:
+				f.HandleResult(Done{Task: job.Task, Hashes: []protocol.Hash{decidedInput.List}})
+			case Fetch:
+				f.HandleResult(Done{Task: job.Task, Hashes: []protocol.Hash{getTestHash(job.File.Kind, job.File.Operator)}})
+			case AddProof:
+				if t := f.rounds[0].taskByKey[taskKey{kind: verifyTask, file: f.rounds[0].findChain(job.Record.Chain).getChainFile(ProofFile, 0)}]; t.addedProvers.Len() >= 5 {
+					f.HandleResult(Done{Task: job.Task})
+				}
+			}
+		}
+	}
+}
+
+func countJobs[Job any](f *fixture) (count int) {
+	for _, job := range f.jobs {
+		if _, ok := job.(Job); ok {
+			count++
+		}
+	}
+	return count
+}
+
+// newChainRecords returns the signed stages of a chain by shufflers over input, and then their proofs.
 func newChainRecords(input protocol.ChainInput, shufflers ...int) Records {
 	records := Records{Round: input.Round}
-	var stage protocol.StageV1
+	var stage protocol.Stage
 	for i, operator := range shufflers {
 		if stage = stage.NextStage(operator); i == 0 {
-			stage = input.FirstStageV1(operator)
+			stage = input.FirstStage(0, operator)
 		}
-		stage.OutputList = protocol.Hash{10, byte(i)}
-		keys := getNetwork().GetKeys(operator)
-		shuffle := protocol.ShuffleV1{Stage: stage, Proof: protocol.Hash{11, byte(i)}}
-		shuffle.Signature = keys.Sign(shuffle.Statement())
-		records.Lists = append(records.Lists, List{stage, keys.Sign(stage.ListStatement())})
-		records.Shuffles = append(records.Shuffles, shuffle)
+		stage.OutputList = getTestHash(ListFile, operator)
+		records.Records = append(records.Records, Record{Stage: &protocol.SignedStage{Stage: stage, Signature: machinetest.Sign(operator, stage.Statement())}})
 	}
-	for _, operator := range shufflers {
-		share := protocol.NewShareV1(stage, operator, protocol.Hash{12, byte(operator)})
-		share.Signature = getNetwork().GetKeys(operator).Sign(share.Statement())
-		records.Shares = append(records.Shares, share)
+	var previous protocol.Projection
+	for i, operator := range shufflers {
+		proof := protocol.ShuffleProof{Round: input.Round, Chain: stage.ID(), Position: i + 1, Operator: operator, Input: previous, Proof: getTestHash(ProofFile, operator)}
+		if proof.Position < len(shufflers) {
+			proof.Output = protocol.Projection{A: getTestHash(ColumnAFile, operator), B: getTestHash(ColumnBFile, operator)}
+		}
+		proof.Signature, previous = machinetest.Sign(operator, proof.Statement()), proof.Output
+		records.Records = append(records.Records, Record{Proof: &proof})
 	}
 	return records
 }
 
-var decidedInput = protocol.ChainInput{Round: testRound, InputRoot: inputRoot, RowCount: testRowCount, List: inputList}
-
 func TestGateNeedsEveryCondition(t *testing.T) {
 	for name, test := range map[string]struct {
-		breakCondition func(r *round)
+		breakCondition func(r *round, c *chain)
 		expected       error
 	}{
-		"open":        {func(*round) {}, nil},
-		"halted":      {func(r *round) { r.isHalted = true }, errHalted},
-		"undecided":   {func(r *round) { r.isDecided = false }, errUndecided},
-		"too small":   {func(r *round) { r.minRowCount = testRowCount + 1 }, errTooSmall},
-		"unverified":  {func(r *round) { r.stages[4].isVerified = false }, errUnverified},
-		"unreleased":  {func(r *round) { r.isReleased = false }, errNotReleased},
-		"other root":  {func(r *round) { r.input.InputRoot[0]++ }, protocol.ErrBrokenLink},
-		"other list":  {func(r *round) { r.input.List[0]++ }, protocol.ErrBrokenLink},
-		"short chain": {func(r *round) { r.stages = r.stages[:4] }, protocol.ErrTooFewShuffles},
-		"repeated":    {func(r *round) { r.stages[4].Operator = 2 }, protocol.ErrRepeatedShuffler},
+		"open":             {func(*round, *chain) {}, nil},
+		"halted":           {func(r *round, _ *chain) { r.isHalted = true }, errHalted},
+		"undecided":        {func(r *round, _ *chain) { r.isDecided = false }, errUndecided},
+		"too few rows":     {func(r *round, _ *chain) { r.minRowCount++ }, errTooFewRows},
+		"unverified":       {func(_ *round, c *chain) { c.isVerified = false }, errUnverified},
+		"replaced list":    {func(r *round, c *chain) { r.openFile(c.getFile(ListFile)).hash[0]++ }, errUnverified},
+		"unreleased":       {func(r *round, _ *chain) { r.isReleased = false }, errNotReleased},
+		"other root":       {func(r *round, _ *chain) { r.input.InputRoot[0]++ }, protocol.ErrBrokenLink},
+		"other list":       {func(r *round, _ *chain) { r.input.List[0]++ }, protocol.ErrBrokenLink},
+		"other projection": {func(_ *round, c *chain) { c.proofs[2].Input.B[0]++ }, protocol.ErrProjectionMismatch},
+		"short chain":      {func(_ *round, c *chain) { c.lineage = c.lineage[:4] }, protocol.ErrTooFewShuffles},
 	} {
-		n := newCluster(t).nodes[0]
-		n.Decide(testRound, inputRoot, testRowCount, 1)
-		n.HandleMessage(2, newChainRecords(decidedInput, 2, 3, 4, 5, 6))
-		r := n.rounds[0]
-		r.input, r.isReleased = decidedInput, true
-		for _, s := range r.stages {
-			s.isVerified = true
-		}
-		test.breakCondition(r)
-		if _, err := r.openGate(r.stages[len(r.stages)-1]); !errors.Is(err, test.expected) {
+		f := newFixture()
+		f.Decide(testRound, decidedInput.InputRoot, testRowCount, testRowCount)
+		f.Release(testRound)
+		f.HandleMessage(2, newChainRecords(decidedInput, 2, 3, 4, 5, 6))
+		f.runJobs()
+		r := f.rounds[0]
+		test.breakCondition(r, r.chains[0])
+		if _, err := r.openGate(r.chains[0]); !errors.Is(err, test.expected) {
 			t.Errorf("%s: error %v, expected %v", name, err, test.expected)
 		}
 	}
 }
 
-// Peers ask for a share by announcing their own for a chain.
 func TestPeersCannotRequestDecryption(t *testing.T) {
 	subset, otherList := decidedInput, decidedInput
 	subset.RowCount--
 	otherList.List[0]++
-	unsigned := newChainRecords(decidedInput, 2, 3, 4, 5, 6)
-	unsigned.Shuffles[2].Signature.Bytes[0]++
+	valid, unsigned := newChainRecords(decidedInput, 2, 3, 4, 5, 6), newChainRecords(decidedInput, 2, 3, 4, 5, 6)
+	unsigned.Records[7].Proof.Signature.Bytes[0]++
 	for name, test := range map[string]struct {
-		records       Records
-		isUndecided   bool
-		expectedCount int
+		records                        Records
+		isUndecided, isHalted, isGated bool
 	}{
-		"valid chain":    {records: newChainRecords(decidedInput, 2, 3, 4, 5, 6), expectedCount: 1},
-		"undecided set":  {records: newChainRecords(decidedInput, 2, 3, 4, 5, 6), isUndecided: true},
+		"valid chain":    {records: valid, isGated: true},
+		"undecided set":  {records: valid, isUndecided: true},
+		"after a fork":   {records: valid, isHalted: true},
 		"subset":         {records: newChainRecords(subset, 2, 3, 4, 5, 6)},
 		"other rows":     {records: newChainRecords(otherList, 2, 3, 4, 5, 6)},
-		"short chain":    {records: newChainRecords(decidedInput, 2, 3, 4)},
-		"four operators": {records: newChainRecords(decidedInput, 2, 3, 4, 1, 2)},
+		"short chain":    {records: newChainRecords(decidedInput, 2, 3, 4, 5)},
+		"four operators": {records: newChainRecords(decidedInput, 2, 3, 4, 5, 2)},
 		"unsigned proof": {records: unsigned},
 	} {
-		c := newCluster(t)
-		n := c.nodes[0]
-		for _, peer := range c.nodes[1:] {
-			for i := range byte(10) {
-				r := peer.openRound(testRound)
-				r.heldFiles = append(r.heldFiles, File{ListFile, testRowCount, protocol.Hash{10, i}}, File{ProofFile, testRowCount, protocol.Hash{11, i}})
-			}
+		f := newFixture()
+		if f.Propose(testRound, decidedInput.InputRoot, testRowCount); !test.isUndecided {
+			f.Decide(testRound, decidedInput.InputRoot, testRowCount, 1)
 		}
-		n.HandleMessage(2, test.records)
-		if n.Propose(testRound, inputRoot, testRowCount); !test.isUndecided {
-			n.Decide(testRound, inputRoot, testRowCount, 1)
+		if f.Release(testRound); test.isHalted {
+			f.Halt()
 		}
-		n.Release(testRound)
-		c.runUntil(never, func() bool { return c.now > time.Minute })
-		if actual := countJobs[CreateShare](n); actual != test.expectedCount {
-			t.Errorf("%s: %d shares, expected %d", name, actual, test.expectedCount)
+		f.HandleMessage(2, test.records)
+		chainID := test.records.Records[len(test.records.Records)-1].Proof.Chain
+		f.HandleMessage(2, Status{Round: testRound, Requests: []ShareRequest{{chainID, 0, machinetest.NewOperatorSet(1)}}})
+		f.runJobs()
+		if shareCount, checkCount := countJobs[CreateShare](f), countJobs[CreateCheckShare](f); (shareCount > 0) != test.isGated || (checkCount > 0) != test.isGated {
+			t.Errorf("%s: %d shares and %d check shares, expected some: %t", name, shareCount, checkCount, test.isGated)
 		}
 	}
 }
 
-func TestHaltWithholdsShareInProgress(t *testing.T) {
-	c := newCluster(t)
-	n := c.nodes[0]
-	c.decideInput()
-	c.runUntil(time.Minute, func() bool { return countJobs[CreateShare](n) > 0 })
-	n.Halt()
-	c.runUntil(never, func() bool { return c.now > time.Minute })
-	if _, hasOutput := n.GetOutput(testRound); hasOutput || slices.ContainsFunc(n.rounds[0].stages, n.rounds[0].holdsOwnShare) {
-		t.Error("a halted operator announced a share or decrypted")
+func TestHaltWithholdsSharesInProgress(t *testing.T) {
+	f := newFixture()
+	f.Decide(testRound, decidedInput.InputRoot, testRowCount, 1)
+	f.Release(testRound)
+	f.HandleMessage(2, newChainRecords(decidedInput, 2, 3, 4, 5, 6))
+	f.runJobs()
+	f.Halt()
+	job := f.jobs[slices.IndexFunc(f.jobs, func(job machine.Job) bool { _, ok := job.(CreateCheckShare); return ok })].(CreateCheckShare)
+	f.HandleResult(Done{Task: job.Task, CheckShare: make([]byte, decrypt.CheckShareSize)})
+	if effects := f.env.TakeEffects(); len(effects.Messages) > 0 || !slices.Contains(effects.Jobs, machine.Job(Cancel{job.Task})) {
+		t.Errorf("effects %+v, expected a cancellation and no message", effects)
+	}
+}
+
+func TestStageIsSignedOnlyForTheSignedInput(t *testing.T) {
+	f := newFixture()
+	f.env.Self, f.env.Keys = 3, machinetest.Keys{Self: 3, RosterSize: 9}
+	f.Decide(testRound, decidedInput.InputRoot, testRowCount, 1)
+	f.runJobs()
+	shuffle := f.jobs[slices.IndexFunc(f.jobs, func(job machine.Job) bool { _, ok := job.(Shuffle); return ok })].(Shuffle)
+	f.HandleResult(Done{Task: shuffle.Task, Hashes: []protocol.Hash{{20}, {21}}})
+	stage := decidedInput.FirstStage(0, 2)
+	stage.OutputList = protocol.Hash{99}
+	f.HandleMessage(2, Records{testRound, []Record{{Stage: &protocol.SignedStage{Stage: stage, Signature: machinetest.Sign(2, stage.Statement())}}}})
+	f.jobs = f.env.TakeEffects().Jobs
+	if count := f.rounds[0].recordCounts[3]; count != 0 || countJobs[Shuffle](f) != 1 {
+		t.Errorf("%d own records and %d new shuffles, expected 0 and 1", count, countJobs[Shuffle](f))
+	}
+}
+
+func TestOnlyOldestRoundRuns(t *testing.T) {
+	f := newFixture()
+	for number := range uint64(50) {
+		f.Decide(number+1, decidedInput.InputRoot, testRowCount, 1)
+	}
+	if f.runJobs(); countJobs[OpenInput](f) != 1 {
+		t.Errorf("%d of 50 overdue rounds were opened, expected 1", countJobs[OpenInput](f))
 	}
 }
 
 func TestRecordsOfOneSignerAreBounded(t *testing.T) {
-	n := newCluster(t).nodes[0]
-	for i := range 2 * maxRecordCount {
-		n.HandleMessage(2, newChainRecords(protocol.ChainInput{Round: testRound, RowCount: i + 1}, 2))
-		n.HandleMessage(2, Records{Round: uint64(i)})
+	f := newFixture()
+	for i := range 1000 {
+		f.HandleMessage(2, newChainRecords(protocol.ChainInput{Round: testRound, RowCount: i + 1}, 2))
+		f.HandleMessage(2, Records{Round: uint64(i)})
 	}
-	if len(n.rounds) != futureRoundCount || len(n.rounds[0].recordIDs) != maxRecordCount {
-		t.Errorf("kept %d rounds and %d records, expected %d and %d", len(n.rounds), len(n.rounds[0].recordIDs), futureRoundCount, maxRecordCount)
+	if r := f.rounds[0]; len(f.rounds) != futureRoundCount || len(r.records) != r.getRecordLimit() {
+		t.Errorf("kept %d rounds and %d records, expected %d and %d", len(f.rounds), len(r.records), futureRoundCount, r.getRecordLimit())
 	}
 }

@@ -6,120 +6,216 @@ import (
 	"petrel.example/petrel/protocol"
 )
 
+// Job is a job that package mixer runs.
+type Job interface{ isCascadeJob() }
+
 // Task identifies a running job. The job ends with Done, Rejected or Failed,
-// unless it is cancelled first.
+// unless it is cancelled first. A job reads its input files while they arrive, and
+// peers read its output files while they are written.
 type Task struct {
 	Round uint64
 	ID    uint64
 }
 
-// OpenInput stores the ciphertexts of an input set as a list file. Done.Hash is
-// the hash of that file.
-type OpenInput struct {
-	Task
-	Root     protocol.Hash
-	RowCount int
-}
+// GetTask returns the task of the job or result that embeds t.
+func (t Task) GetTask() Task { return t }
 
 // FileKind determines the size of a file from its row count.
 type FileKind uint8
 
 // The kinds of files that operators exchange.
 const (
-	ListFile FileKind = iota
-	ProofFile
-	ShareFile
+	ListFile      FileKind = iota + 1 // Ten columns: L_k.
+	ColumnAFile                       // The first column of L_k, and so of its projection.
+	ColumnBFile                       // The second column of the projection of L_k.
+	ProofFile                         // A proof of shuffle.
+	ShareFile                         // A decryption share of one slice.
+	PlaintextFile                     // The plaintext points of one slice.
 )
 
-// File names a list, a proof or a share.
+// File names a file before its content is known, so that a request for it can be
+// waiting at its producer. Its hash is checked once a signed record gives it.
 type File struct {
 	Kind     FileKind
 	RowCount int
-	Hash     protocol.Hash
+	// Scope is the shufflers' path for a list or its column A, and otherwise the chain ID.
+	Scope    protocol.Hash
+	Operator int // The producer, or 0 for the input list.
+	Slice    int // The index of the slice.
 }
 
-// Fetch downloads a file, and keeps trying until it is cancelled. A second Fetch
-// with the same Task replaces Sources.
+// OpenInput writes the ciphertexts of the input set with root Output.Scope.
+type OpenInput struct {
+	Task
+	Output File
+}
+
+// Fetch downloads what is missing of File. Rejected means that Source failed.
 type Fetch struct {
 	Task
-	File File
-	// Sources are the peers to ask, in order of preference. The first ones may
-	// still be downloading the file themselves.
-	Sources []int
+	File   File
+	Source int
 }
 
-// Shuffle shuffles Stage.InputList with fresh secrets while that file arrives,
-// reports ListReady, and then proves the shuffle. Done.Hash is the hash of the
-// proof. Rejected means that the input list does not decode.
+// Preload decodes a list or a column in the background, ahead of its use.
+type Preload struct {
+	Task
+	File File
+}
+
+// Shuffle replaces the round's shuffle secrets by fresh ones, and shuffles Input
+// column by column. Rejected means that Input does not decode.
 type Shuffle struct {
 	Task
-	Stage protocol.StageV1 // Without OutputList.
+	Input, Output, ColumnA File
 }
 
-// AbsorbProof does the part of verification that needs only Shuffle and its
-// ancestors, which have been absorbed. Done is no verdict.
-type AbsorbProof struct {
+// Prove proves the latest Shuffle as position Position of the chain that ends at
+// Last. ColumnB is zero at the last position.
+type Prove struct {
 	Task
-	Shuffle protocol.ShuffleV1
+	Last           protocol.Stage
+	Position       int
+	Proof, ColumnB File
 }
 
-// VerifyChain gives the verdict on every proof of the absorbed chain that ends at Last.
+// VerifyChain verifies the proofs that AddProof supplies, and ends after the last one.
 type VerifyChain struct {
 	Task
-	Last protocol.ShuffleV1
+	Last                protocol.Stage
+	FirstList, LastList File
 }
 
-// CreateShare applies the key share to a gated list. Done.Hash is the hash of the share.
+// AddProof gives a running VerifyChain one proof. It has no result.
+type AddProof struct {
+	Task
+	Record                  protocol.ShuffleProof
+	Proof, ColumnA, ColumnB File // The columns are zero at the last position.
+	IsOwn                   bool // This process computed the proof.
+}
+
+// CheckEvidence stores Evidence and reports Rejected if it holds.
+type CheckEvidence struct {
+	Task
+	Evidence protocol.Evidence
+	Files    []File // Parallel to Evidence.Files().
+}
+
+// CheckFiles looks for damaged files, which it reports with Failed.
+type CheckFiles struct{ Task }
+
+// PrepareShare computes most of a later CreateShare, and keeps it in memory.
+type PrepareShare struct {
+	Task
+	List  File
+	Slice protocol.Slice
+}
+
+// CreateShare writes this operator's share of a slice.
 type CreateShare struct {
 	Task
-	List GatedList
+	List   GatedList
+	Slice  protocol.Slice
+	Output File
 }
 
-// Combine verifies and combines a quorum of shares of the last list of Chain
-// while their files arrive. Done.Hash is the output root.
-type Combine struct {
+// CombineSlice verifies a quorum of shares and writes the plaintexts of a slice.
+type CombineSlice struct {
 	Task
-	Chain  []protocol.ShuffleV1
-	Shares []protocol.ShareV1
+	List   GatedList
+	Slice  protocol.Slice
+	Shares []File
+	Output File
+}
+
+// Plaintexts is a claimed decryption of a slice.
+type Plaintexts struct {
+	List  GatedList
+	Slice protocol.Slice
+	File  File
+	Hash  protocol.Hash
+}
+
+// CreateCheckShare computes this operator's share of a check row, as Done.CheckShare.
+type CreateCheckShare struct {
+	Task
+	Plaintexts
+}
+
+// CheckSlice verifies that a quorum of Shares decrypts the check row to the
+// identity. Without Shares, it only computes that row for a later CheckSlice.
+// Rejected names the operator of an invalid share, or none for wrong plaintexts.
+type CheckSlice struct {
+	Task
+	Plaintexts
+	Shares []protocol.CheckShare
+}
+
+// SortOutputs computes the outputs of Plaintexts, and their root as Done.OutputRoot.
+// They stay private until SetMix.
+type SortOutputs struct {
+	Task
+	Plaintexts []File
+}
+
+// SetMix fixes the round's transcript. It has no result.
+type SetMix struct {
+	Round      uint64
+	Mix        protocol.Mix
+	Files      []File // Parallel to Mix.ListFiles().
+	OutputRoot protocol.Hash
 }
 
 // Cancel stops a job.
 type Cancel struct{ Task }
 
+// DropFile deletes a file. A later job that names it starts with an empty one.
+type DropFile struct {
+	Round uint64
+	File  File
+}
+
 // Precompute prepares shuffle secrets for RowCount rows. It has no result.
 type Precompute struct{ RowCount int }
 
-// WarmUp prepares connections for a large round. Lists and proofs will come from
-// Peers[0], and one share from each peer. It has no result.
+// WarmUp prepares connections for a round. Lists will come from Peers[0], and
+// smaller files from all. It has no result.
 type WarmUp struct{ Peers []int }
 
-// Discard releases the files of all rounds up to LastRound. It has no result.
+// Discard cancels the jobs and releases the files of all rounds up to LastRound.
 type Discard struct{ LastRound uint64 }
+
+func (Task) isCascadeJob()       {}
+func (SetMix) isCascadeJob()     {}
+func (DropFile) isCascadeJob()   {}
+func (Precompute) isCascadeJob() {}
+func (WarmUp) isCascadeJob()     {}
+func (Discard) isCascadeJob()    {}
 
 // Done reports that a job succeeded.
 type Done struct {
 	Task
-	Hash protocol.Hash
-	// HopEstimate, if positive, is how long this machine and its link would need
-	// to receive and shuffle one list of the round.
-	HopEstimate time.Duration
+	// Hashes are the content hashes of the job's output files, in the order of its fields.
+	Hashes []protocol.Hash
+	// DecodeTime, from OpenInput, is how long this machine needs to decode one list.
+	DecodeTime time.Duration
+	// Input and Output, from Prove, are the hashes of the two projections.
+	Input, Output protocol.Projection
+	CheckShare    []byte
+	OutputRoot    protocol.Hash
 }
 
-// ListReady reports the output list of a Shuffle, which goes on to its proof.
-type ListReady struct {
-	Task
-	Hash protocol.Hash
-}
-
-// Rejected reports that the stage or share of Operator, among those that the job
-// was given, is invalid. A Shuffle leaves Operator unset.
+// Rejected reports that a peer's data is invalid. Operator is its author, if known.
 type Rejected struct {
 	Task
 	Operator int
 }
 
 // Failed reports a local error, such as a full disk. The job is tried again later.
-type Failed struct{ Task }
+type Failed struct {
+	Task
+	DamagedFiles []File // They no longer have the hash that was reported.
+}
 
 // Names of the timeline events. Each concerns the operator that made the file.
 const (
@@ -129,11 +225,12 @@ const (
 	EventListReceived   = "list_received"
 	EventProved         = "proved"
 	EventProofReceived  = "proof_received"
-	EventProofAbsorbed  = "proof_absorbed"
 	EventChainVerified  = "chain_verified"
 	EventSkipped        = "skipped"
 	EventGateOpened     = "gate_opened"
 	EventShared         = "shared"
-	EventShareReceived  = "share_received"
+	EventSliceCombined  = "slice_combined"
+	EventSliceReceived  = "slice_received"
+	EventSlicesChecked  = "slices_checked"
 	EventDecrypted      = "decrypted"
 )

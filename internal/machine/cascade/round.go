@@ -12,137 +12,125 @@ import (
 type round struct {
 	*Cascade
 	number uint64
+	ring   []int // All operators, in the order in which they would shuffle.
 
+	input       protocol.ChainInput // List is zero until OpenInput is done.
 	minRowCount int
 	isDecided   bool
 	isReleased  bool
 
-	stages        []*stage // Parents precede their children.
-	stagesByID    map[protocol.Hash]*stage
-	recordCounts  []int           // By signer.
-	recordIDs     []protocol.Hash // Only appended to, so messages can share it.
-	heldFiles     []File          // Only appended to, so messages can share it.
-	peerFiles     [][]File        // What each peer says it holds.
-	nextStatusAt  time.Duration
-	statusReplies machine.ReplyLimiter
-	// hasForgery is set for the rest of a Records message after an invalid signature.
-	hasForgery bool
+	recordLog
+	statusExchange
+	exclusions
+	progressClock
 
-	tasks   []*task
-	retryAt time.Duration
-	schedule
+	attempt   attempt
+	tasks     []*task // Running and finished ones, in the order of their start.
+	taskByKey map[taskKey]*task
+	retryAt   time.Duration
+	files     []*fileState
+	fileByKey map[File]*fileState
+	passCount int // Of planning passes.
+	events    map[eventKey]bool
 
 	hasOutput  bool
 	outputRoot protocol.Hash
 }
 
-// schedule is the part of a round that starts again when its input set changes.
-type schedule struct {
-	input      protocol.ChainInput // List is zero until OpenInput is done.
-	openedAt   time.Duration
-	pace       pace
-	skipped    machine.OperatorSet
-	cheaters   machine.OperatorSet // Skipped for an invalid stage, and never asked again.
-	penalties  map[int]int         // By operator: the weight of its timeouts.
-	hasStalled bool                // The best chain has run out of shufflers below a quorum.
-	turn       turn
-	fileTimer  timer[File]
-
-	combination combination
-	quorumTimer timer[*stage]
-}
-
 func newRound(c *Cascade, number uint64) *round {
 	return &round{
-		Cascade:      c,
-		number:       number,
-		stagesByID:   map[protocol.Hash]*stage{},
-		recordCounts: make([]int, c.env.OperatorCount()+1),
-		peerFiles:    make([][]File, c.env.OperatorCount()+1),
+		Cascade:        c,
+		number:         number,
+		ring:           c.listRing(number),
+		recordLog:      newRecordLog(c.env.OperatorCount()),
+		statusExchange: statusExchange{peerStatuses: make([]Status, c.env.OperatorCount()+1)},
+		exclusions:     exclusions{accusers: map[exclusionKey]machine.OperatorSet{}},
+		taskByKey:      map[taskKey]*task{},
+		fileByKey:      map[File]*fileState{},
+		events:         map[eventKey]bool{},
 	}
 }
 
 func (r *round) setInput(root protocol.Hash, rowCount int) {
 	if r.input.InputRoot != root || r.input.RowCount != rowCount {
-		r.cancelAllTasks()
-		r.schedule = schedule{input: protocol.ChainInput{Round: r.number, InputRoot: root, RowCount: rowCount}, penalties: map[int]int{}}
+		r.cancelUnplannedTasks()
+		r.dropFilesExcept(nil)
+		r.input, r.attempt = protocol.ChainInput{Round: r.number, InputRoot: root, RowCount: rowCount}, attempt{}
 	}
+}
+
+func (r *round) getInputFile() File {
+	return File{Kind: ListFile, RowCount: r.input.RowCount, Scope: r.input.InputRoot}
+}
+
+// planRound repeats the planning pass until it signs no further record, since
+// each record can enable more jobs.
+func (r *round) planRound() {
+	for recordCount := -1; recordCount != len(r.records); {
+		recordCount = len(r.records)
+		r.passCount++
+		r.planTasks()
+		r.cancelUnplannedTasks()
+	}
+	r.sendStatus()
 }
 
 // planTasks marks every job that should be running now, and starts the new ones.
 func (r *round) planTasks() {
-	if r.input.List.IsZero() {
-		r.planTask(taskKey{kind: openTask}, func(t Task) machine.Job { return OpenInput{t, r.input.InputRoot, r.input.RowCount} })
+	r.requests = nil
+	r.updateAttempt()
+	r.accuseFailedOperators()
+	if !r.planInput() {
 		return
 	}
-	r.skipLateStage()
-	highest := r.rankChains()
-	best := highest[timely]
-	isCombining := r.planCombination(best)
-	isFinal := r.planShuffle(best, isCombining)
-	r.planChain(best, isFinal)
-	if isCombining {
-		r.planChain(r.combination.last, true)
-		return
+	r.attempt.last = r.findLastStage()
+	r.planOwnStage()
+	r.planPrefetch()
+	current := r.attempt.getChain()
+	if current != nil {
+		r.planChain(current)
+		r.monitorProofs(current)
+	} else {
+		r.monitorStages()
 	}
-	// A chain that was given up is taken again if its files arrive after all.
-	r.planFetches(highest[overdue])
-	// Once no chain reaches a quorum, that one's files may never come.
-	// It must not hide the stages of an honest operator that was skipped by mistake.
-	for _, s := range r.stages {
-		if r.hasStalled && s.availability > unavailable && r.outranks(s, best) {
-			r.planFetches(s)
+	// A chain with all its proofs may have passed a peer's gate, whoever was excluded since.
+	for _, c := range r.chains {
+		if c != current && r.isViable(c) {
+			r.planChain(c)
 		}
 	}
-	for _, last := range r.listSharedChains() {
-		r.planChain(last, true)
+	r.planFileCheck()
+}
+
+// planInput reports whether the input list is held.
+func (r *round) planInput() bool {
+	file := r.getInputFile()
+	opened := r.planTask(taskKey{kind: openTask, file: file}, func(t *task) Job {
+		t.outputs = []File{file}
+		return OpenInput{t.Task, file}
+	})
+	if opened.isDone() {
+		r.input.List, r.decodeTime = opened.Hashes[0], opened.DecodeTime
+		r.recordEvent(EventInputOpened, 0, file.Scope)
+	}
+	return opened.isDone()
+}
+
+type eventKey struct {
+	name     string
+	operator int
+	scope    protocol.Hash
+}
+
+// recordEvent adds an event to the timeline, once for each scope.
+func (r *round) recordEvent(name string, operator int, scope protocol.Hash) {
+	if key := (eventKey{name, operator, scope}); !r.events[key] {
+		r.events[key] = true
+		r.env.Mark(r.number, name, operator)
 	}
 }
 
-// planChain fetches and verifies the chain that ends at last. If isFinal is set,
-// it goes on to this operator's share.
-func (r *round) planChain(last *stage, isFinal bool) {
-	if last == nil {
-		return
-	}
-	r.planFetches(last)
-	if index := slices.IndexFunc(last.chain, func(s *stage) bool { return !s.isAbsorbed }); index >= 0 {
-		if next := last.chain[index]; r.isComplete(next) {
-			r.planTask(taskKey{kind: absorbTask, stage: next}, func(t Task) machine.Job { return AbsorbProof{t, *next.shuffle} })
-		}
-		return
-	}
-	// An operator that has rejected a stage shuffles another list instead. The others must
-	// reach the same verdict, or they wait for it on a chain that never becomes final.
-	if !last.isVerified && (isFinal || r.hasStalled || slices.ContainsFunc(last.chain, r.isDisputed)) {
-		r.planTask(taskKey{kind: verifyTask, stage: last}, func(t Task) machine.Job { return VerifyChain{t, *last.shuffle} })
-	}
-	if !isFinal || r.holdsOwnShare(last) {
-		return
-	}
-	if list, err := r.openGate(last); err == nil {
-		r.planTask(taskKey{kind: shareTask, stage: last}, func(t Task) machine.Job {
-			r.mark(EventGateOpened, 0)
-			return CreateShare{t, list}
-		})
-	}
+// hasQuorum reports whether enough operators are unsuspected to finish the round.
+func (r *round) hasQuorum() bool {
+	return len(slices.DeleteFunc(slices.Clone(r.ring), r.peers.IsSuspected)) >= r.env.Quorum()
 }
-
-func (r *round) isSuspected(operator int) bool {
-	return operator != r.env.Self && r.peers.IsSuspected(operator)
-}
-
-// isResponsive reports whether operator is still expected to take part in the round.
-func (r *round) isResponsive(operator int) bool {
-	return !r.skipped.Contains(operator) && !r.isSuspected(operator)
-}
-
-func (r *round) skip(operator int) {
-	if !r.skipped.Contains(operator) {
-		r.skipped.Add(operator)
-		r.penalties[operator]++
-		r.mark(EventSkipped, operator)
-	}
-}
-
-func (r *round) mark(event string, operator int) { r.env.Mark(r.number, event, operator) }

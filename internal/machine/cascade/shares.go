@@ -9,158 +9,156 @@ import (
 	"petrel.example/petrel/protocol"
 )
 
-// share is an announced decryption share.
-type share struct {
-	protocol.ShareV1
-	id           protocol.Hash
-	isInvalid    bool
-	timeoutCount int
-}
-
-func (s *share) getFile() File { return File{ShareFile, s.RowCount, s.File} }
-
-// combination is the quorum of shares that is being combined.
+// combination is this operator's choice of shares for a slice that it combines.
 type combination struct {
-	last      *stage
-	shares    []*share
-	startedAt time.Duration
-	serial    int // Distinguishes the Combine tasks of a round.
+	sharers    machine.OperatorSet // Empty, or a quorum.
+	selectedAt time.Duration       // On the progress clock.
+	penalties  map[int]int         // By operator: how often its share was late or invalid.
+	// rejectedSharers sent an invalid share. It may be a splice of two valid ones
+	// from before and after a restart, so they are asked again as a last resort.
+	rejectedSharers machine.OperatorSet
 }
 
-func (r *round) holdsOwnShare(last *stage) bool {
-	return slices.ContainsFunc(last.shares, func(s *share) bool { return s.Operator == r.env.Self && r.isHeld(s.getFile()) })
+// isDefaultSharer reports whether operator is among the quorum of shufflers that ends
+// with the combiner of the slice at index. So all shufflers send equally many shares.
+func (r *round) isDefaultSharer(order []int, index, operator int) bool {
+	position := slices.Index(order, operator)
+	return position >= 0 && (index-position+len(order))%len(order) < r.env.Quorum()
 }
 
-func (r *round) isUnusable(s *share) bool {
-	return s.isInvalid || !r.isObtainable(s.getFile(), s.Operator)
-}
-
-// selectShares returns up to a quorum of shares by distinct operators: those that
-// are held, then those that timed out least, then those of the nearest
-// predecessors, so that in a healthy round every operator sends equally many.
-func (r *round) selectShares(last *stage) []*share {
-	getCost := func(s *share) int {
-		if r.isHeld(s.getFile()) {
-			return -1
-		}
-		return s.timeoutCount
+func (r *round) isShareNeeded(s *slice) bool {
+	isRequest := func(request ShareRequest) bool {
+		return request.Slice == s.index && request.Sharers.Contains(r.env.Self) && request.Chain == s.chain.id
 	}
-	getDistance := func(s *share) int { return r.getNeighbor(r.env.Self, 1-s.Operator) }
-	shares := slices.DeleteFunc(slices.Clone(last.shares), r.isUnusable)
-	slices.SortStableFunc(shares, func(a, b *share) int {
-		return cmp.Or(cmp.Compare(getCost(a), getCost(b)), cmp.Compare(getDistance(a), getDistance(b)))
+	// A share that has been started is finished, so that requests cannot repeat the work.
+	return r.isDefaultSharer(s.chain.order, s.index, r.env.Self) || r.fileByKey[s.getFile(ShareFile, r.env.Self)] != nil ||
+		slices.ContainsFunc(r.peerStatuses, func(status Status) bool { return slices.ContainsFunc(status.Requests, isRequest) })
+}
+
+func (r *round) planShare(s *slice, list GatedList) {
+	file := s.getFile(ShareFile, r.env.Self)
+	created := r.planTask(taskKey{kind: shareTask, file: file}, func(t *task) Job {
+		t.inputs, t.outputs = []File{list.file}, []File{file}
+		return CreateShare{t.Task, list, s.Slice, file}
 	})
-	var operators machine.OperatorSet
-	return slices.DeleteFunc(shares, func(s *share) bool {
-		isExtra := operators.Contains(s.Operator) || operators.Len() >= r.env.Quorum()
-		operators.Add(s.Operator)
-		return isExtra
-	})
+	if created.isDone() && r.findShareRecord(s, r.env.Self) == nil {
+		share := protocol.Share{Round: r.number, Chain: s.chain.id, Slice: s.Slice, Operator: r.env.Self, File: created.Hashes[0]}
+		share.Signature = r.env.Keys.Sign(share.Statement())
+		r.announceRecord(Record{Share: &share}, nil)
+		r.recordEvent(EventShared, r.env.Self, s.chain.id)
+	}
 }
 
-// listPreferredShares returns the announced shares of this operator and of its
-// nearest responsive predecessors, a quorum of operators in all.
-func (r *round) listPreferredShares(last *stage) []*share {
-	var shares []*share
-	for offset, count := 0, 0; offset < r.env.OperatorCount() && count < r.env.Quorum(); offset++ {
-		operator := r.getNeighbor(r.env.Self, -offset)
-		if offset > 0 && !r.isResponsive(operator) {
-			continue
-		}
-		count++
-		isPreferred := func(s *share) bool { return s.Operator == operator && s.timeoutCount == 0 && !r.isUnusable(s) }
-		if index := slices.IndexFunc(last.shares, isPreferred); index >= 0 {
-			shares = append(shares, last.shares[index])
+// findShareRecord returns the signed record of the share of operator that is held, or nil.
+func (r *round) findShareRecord(s *slice, operator int) *protocol.Share {
+	hash := r.getHash(s.getFile(ShareFile, operator))
+	for i := range s.shares {
+		if s.shares[i].Operator == operator && s.shares[i].File == hash && !hash.IsZero() {
+			return &s.shares[i]
 		}
 	}
-	return shares
+	return nil
 }
 
-// planCombination combines shares of a gated chain, and reports whether that is
-// expected to finish the round.
-func (r *round) planCombination(best *stage) bool {
-	r.reviewCombination()
-	current := r.combination
-	if current.last == nil && best != nil {
-		current.shares = r.listPreferredShares(best)
-	}
-	isTimely := true
-	for _, s := range current.shares {
-		r.planFetch(s.getFile(), s.Operator)
-		isTimely = isTimely && (s.timeoutCount == 0 || r.isHeld(s.getFile()))
-	}
-	if current.last == nil {
-		return false
-	}
-	r.planTask(taskKey{kind: combineTask, serial: current.serial}, func(t Task) machine.Job {
-		job := Combine{Task: t}
-		for _, s := range current.last.chain {
-			job.Chain = append(job.Chain, *s.shuffle)
-		}
-		for _, s := range current.shares {
-			job.Shares = append(job.Shares, s.ShareV1)
-		}
-		return job
-	})
-	return isTimely
-}
-
-// reviewCombination replaces shares that are invalid, lost or late, or starts a
-// combination once a gated chain has enough shares.
-func (r *round) reviewCombination() {
-	if current := r.combination; current.last != nil {
-		isLate := r.env.Uptime-current.startedAt > r.getTimeout()
-		if isLate {
-			r.combination.startedAt, isLate = r.env.Uptime, false
-			for _, s := range current.shares {
-				if !r.isHeld(s.getFile()) {
-					s.timeoutCount++
-					isLate = true
-				}
-			}
-		}
-		if isLate || slices.ContainsFunc(current.shares, r.isUnusable) {
-			r.setCombination(current.last, r.selectShares(current.last))
-		}
-		if !isLate {
-			return
-		}
-	}
-	// A chain whose shares keep timing out must not hide one whose shares arrive.
-	var last *stage
-	var shares []*share
-	for _, s := range r.stages {
-		if len(s.shares) < r.env.Quorum() {
-			continue
-		}
-		selected := r.selectShares(s)
-		if _, err := r.openGate(s); err == nil && len(selected) == r.env.Quorum() && (last == nil || countTimeouts(selected) < countTimeouts(shares)) {
-			last, shares = s, selected
-		}
-	}
-	if last == nil {
+// planCombination combines s into the file output, and replaces shares that are lost, late or invalid.
+func (r *round) planCombination(s *slice, list GatedList, output File) {
+	r.planShareEvidence(s)
+	if r.isHeld(output) {
 		return
 	}
-	if preferred := r.listPreferredShares(last); len(preferred) == r.env.Quorum() {
-		r.setCombination(last, preferred)
-	} else if r.input.RowCount < minRelayedRowCount || r.quorumTimer.measure(last, r.env.Uptime) > r.getStepDuration() {
-		r.setCombination(last, shares)
+	key := taskKey{kind: combineTask, file: output}
+	if r.hasFailedSharer(s, r.taskByKey[key]) || s.sharers == 0 {
+		previous := s.sharers
+		if r.selectSharers(s); s.sharers != previous {
+			r.removeTask(r.taskByKey[key])
+		}
+	}
+	if s.sharers == 0 {
+		return
+	}
+	var shares []File
+	isRequestNeeded := false
+	for _, operator := range r.ring {
+		if s.sharers.Contains(operator) {
+			shares = append(shares, s.getFile(ShareFile, operator))
+			r.fetchFromProducer(s.getFile(ShareFile, operator))
+			isRequestNeeded = isRequestNeeded || !r.isDefaultSharer(s.chain.order, s.index, operator)
+		}
+	}
+	if isRequestNeeded {
+		r.requests = append(r.requests, ShareRequest{s.chain.id, s.index, s.sharers})
+	}
+	r.planShare(s, list)
+	r.planTask(key, func(t *task) Job {
+		t.inputs, t.outputs = append(slices.Clone(shares), list.file), []File{output}
+		return CombineSlice{t.Task, list, s.Slice, shares, output}
+	})
+}
+
+// hasFailedSharer penalizes the selected sharers that have failed, and reports whether there is one.
+func (r *round) hasFailedSharer(s *slice, combining *task) (hasFailed bool) {
+	if s.penalties == nil {
+		s.penalties = map[int]int{}
+	}
+	if combining.isRejected() {
+		s.rejectedSharers.Add(combining.rejectedOperator)
+		r.removeTask(combining)
+	}
+	isLate := r.hasWaited(s.selectedAt, recordTimeoutCount)
+	for _, operator := range r.ring {
+		if !s.sharers.Contains(operator) {
+			continue
+		}
+		isMissing := operator != r.env.Self && !r.isHeld(s.getFile(ShareFile, operator))
+		if s.rejectedSharers.Contains(operator) || isMissing && (isLate || r.peers.IsSuspected(operator)) {
+			s.penalties[operator]++
+			hasFailed = true
+		}
+	}
+	return hasFailed
+}
+
+// selectSharers chooses a quorum: this operator, the shares that are held, and then
+// the operators with the fewest penalties, default sharers and shufflers first.
+func (r *round) selectSharers(s *slice) {
+	isUsable := func(operator int) bool {
+		return r.isHeld(s.getFile(ShareFile, operator)) && !s.rejectedSharers.Contains(operator)
+	}
+	getCost := func(operator int) int {
+		switch {
+		case isUsable(operator):
+			return -1
+		case r.isDefaultSharer(s.chain.order, s.index, operator):
+			return 3 * s.penalties[operator]
+		case !r.excluded.Contains(operator):
+			return 3*s.penalties[operator] + 1
+		}
+		return 3*s.penalties[operator] + 2
+	}
+	peers := slices.DeleteFunc(r.listPredecessors(r.ring), func(peer int) bool { return r.peers.IsSuspected(peer) && !isUsable(peer) })
+	slices.SortStableFunc(peers, func(a, b int) int { return cmp.Compare(getCost(a), getCost(b)) })
+	s.sharers, s.selectedAt = 0, r.clock
+	if len(peers) < r.env.Quorum()-1 {
+		return
+	}
+	for _, operator := range append(peers[:r.env.Quorum()-1], r.env.Self) {
+		s.sharers.Add(operator)
+		if file := s.getFile(ShareFile, operator); s.rejectedSharers.Contains(operator) {
+			s.rejectedSharers.Remove(operator)
+			r.dropFile(file)
+			r.openFile(file).retryAt = r.env.Uptime + retryDelay
+		}
 	}
 }
 
-func countTimeouts(shares []*share) (count int) {
-	for _, s := range shares {
-		count += s.timeoutCount
-	}
-	return count
-}
-
-func (r *round) setCombination(last *stage, shares []*share) {
-	slices.SortFunc(shares, func(a, b *share) int { return cmp.Compare(a.Operator, b.Operator) })
-	if len(shares) < r.env.Quorum() {
-		last, shares = nil, nil
-	}
-	if !slices.Equal(shares, r.combination.shares) {
-		r.combination = combination{last, shares, r.env.Uptime, r.combination.serial + 1}
+// planShareEvidence completes the download of each invalid share, to keep it as evidence.
+func (r *round) planShareEvidence(s *slice) {
+	for _, operator := range r.ring {
+		if file := s.getFile(ShareFile, operator); s.rejectedSharers.Contains(operator) {
+			r.fetchFromProducer(file)
+			if share := r.findShareRecord(s, operator); share != nil {
+				r.planEvidence(file, operator, func() protocol.Evidence { return protocol.NewBadSliceShareEvidence(s.chain.listStages(), *share) })
+			}
+		}
 	}
 }

@@ -7,103 +7,153 @@ import (
 	"petrel.example/petrel/internal/machine"
 )
 
-type taskKind int
+// retryDelay is how long no job starts after one has failed locally.
+const retryDelay = time.Second
+
+type taskKind uint8
 
 const (
 	openTask taskKind = iota
 	fetchTask
-	shuffleTask // Its stage is the parent.
-	proveTask   // A shuffleTask after ListReady. Its stage is the new one.
-	absorbTask
+	preloadTask
+	shuffleTask
+	proveTask
 	verifyTask
+	evidenceTask
+	fileCheckTask
+	prepareShareTask
 	shareTask
 	combineTask
+	checkShareTask
+	checkSliceTask
+	sortTask
 )
 
-// taskKey says what a job is for. At most one job runs for a key.
+// taskKey says what a job is for. At most one job exists for a key.
 type taskKey struct {
-	kind   taskKind
-	stage  *stage
-	file   File
-	serial int
+	kind    taskKind
+	file    File
+	variant uint64
 }
 
-// task is a running job. Each planning pass marks the tasks that it still needs,
-// and the rest are cancelled.
+type taskState uint8
+
+const (
+	taskRunning taskState = iota
+	taskDone
+	taskRejected
+)
+
+// task is a job. A running task is cancelled by the first pass that does not plan
+// it. A finished one keeps its result until one of its files is dropped.
 type task struct {
-	Task
-	taskKey
-	startedAt time.Duration
-	isPlanned bool
-	sources   []int // Of a fetchTask.
-	producer  int   // Of a fetchTask.
+	Done            // Only its Task is set while the job runs.
+	key             taskKey
+	state           taskState
+	inputs, outputs []File
+	startedAt       time.Duration
+	isPlanned       bool
+	// rejectedOperator is Rejected.Operator.
+	rejectedOperator int
+	// addedProvers are the operators whose proofs a verifyTask has been given.
+	addedProvers machine.OperatorSet
 }
 
-// isComputeOnly reports whether no peer can influence the job's duration.
-func (t *task) isComputeOnly() bool {
-	return t.kind == proveTask || t.kind == absorbTask || t.kind == shareTask
-}
+func (t *task) isDone() bool     { return t != nil && t.state == taskDone }
+func (t *task) isRejected() bool { return t != nil && t.state == taskRejected }
 
 // taskResult is a result that belongs to the cascade.
-type taskResult interface{ getTask() Task }
+type taskResult interface{ GetTask() Task }
 
-func (t Task) getTask() Task { return t }
-
-func (r *round) findTaskFunc(matches func(*task) bool) *task {
-	if index := slices.IndexFunc(r.tasks, matches); index >= 0 {
-		return r.tasks[index]
-	}
-	return nil
-}
-
-func (r *round) findTask(key taskKey) *task {
-	return r.findTaskFunc(func(t *task) bool { return t.taskKey == key })
-}
-
-func (r *round) findProvingTask() *task {
-	return r.findTaskFunc(func(t *task) bool { return t.kind == proveTask })
-}
-
-func (r *round) isProving(s *stage) bool {
-	return r.findTask(taskKey{kind: proveTask, stage: s}) != nil
-}
-
-// planTask keeps the task for key, or starts it. It returns nil if a recent
-// failure delays the start.
-func (r *round) planTask(key taskKey, newJob func(Task) machine.Job) *task {
-	t := r.findTask(key)
+// planTask keeps the task for key, or starts it with the job of newJob, which also
+// sets the task's files. It returns nil if a recent failure delays the start.
+func (r *round) planTask(key taskKey, newJob func(*task) Job) *task {
+	t := r.taskByKey[key]
 	if t == nil {
 		if r.env.Uptime < r.retryAt {
 			return nil
 		}
-		t = r.startTask(key, newJob)
+		r.lastTaskID++
+		t = &task{Done: Done{Task: Task{r.number, r.lastTaskID}}, key: key, startedAt: r.env.Uptime}
+		job := newJob(t)
+		r.dropOutputs(t)
+		r.tasks, r.taskByKey[key] = append(r.tasks, t), t
+		for _, file := range t.outputs {
+			r.openFile(file).writer = t
+		}
+		r.env.Start(job)
 	}
 	t.isPlanned = true
 	return t
 }
 
-func (r *round) startTask(key taskKey, newJob func(Task) machine.Job) *task {
-	r.lastTaskID++
-	t := &task{Task: Task{r.number, r.lastTaskID}, taskKey: key, startedAt: r.env.Uptime}
-	r.tasks = append(r.tasks, t)
-	r.env.Start(newJob(t.Task))
-	return t
+// removeTask forgets t, and cancels it if it is running.
+func (r *round) removeTask(t *task) {
+	if t == nil || r.taskByKey[t.key] != t {
+		return
+	}
+	delete(r.taskByKey, t.key)
+	r.tasks = slices.DeleteFunc(slices.Clone(r.tasks), func(other *task) bool { return other == t }) // Callers iterate over the old slice.
+	if t.state == taskRunning {
+		r.env.Start(Cancel{t.Task})
+		r.releaseOutputs(t)
+		r.dropOutputs(t)
+	}
+}
+
+func (r *round) releaseOutputs(t *task) {
+	for _, file := range t.outputs {
+		if state := r.fileByKey[file]; state != nil {
+			state.writer = nil
+		}
+	}
+}
+
+// dropOutputs deletes the output files of t. A partial download stays, to be resumed.
+func (r *round) dropOutputs(t *task) {
+	if t.key.kind != fetchTask {
+		for _, file := range t.outputs {
+			r.dropFile(file)
+		}
+	}
 }
 
 func (r *round) cancelUnplannedTasks() {
-	r.tasks = slices.DeleteFunc(r.tasks, func(t *task) bool {
-		isUnplanned := !t.isPlanned
-		if isUnplanned {
-			r.env.Start(Cancel{t.Task})
+	for _, t := range r.tasks {
+		if t.state == taskRunning && !t.isPlanned {
+			r.removeTask(t)
 		}
 		t.isPlanned = false
-		return isUnplanned
-	})
+	}
 }
 
-func (r *round) cancelAllTasks() {
-	for _, t := range r.tasks {
-		r.env.Start(Cancel{t.Task})
+// handleResult stores a result for the next pass. That of a cancelled task is dropped.
+func (r *round) handleResult(result taskResult) {
+	id := result.GetTask()
+	index := slices.IndexFunc(r.tasks, func(t *task) bool { return t.Task == id })
+	if index < 0 {
+		return
 	}
-	r.tasks = nil
+	t := r.tasks[index]
+	switch result := result.(type) {
+	case Done:
+		r.observeJobDuration(t)
+		t.state, t.Done = taskDone, result
+		r.releaseOutputs(t)
+		for i, file := range t.outputs {
+			r.openFile(file).hash = result.Hashes[i]
+		}
+	case Rejected:
+		t.state, t.rejectedOperator = taskRejected, result.Operator
+		r.releaseOutputs(t)
+		partial := *t
+		t.outputs = nil
+		r.dropOutputs(&partial)
+	case Failed:
+		r.retryAt = r.env.Uptime + retryDelay
+		r.removeTask(t)
+		for _, file := range result.DamagedFiles {
+			r.dropFile(file)
+		}
+	}
 }

@@ -3,181 +3,139 @@ package bulk
 import (
 	"bytes"
 	"context"
+	"crypto/rand"
 	"errors"
-	"io"
-	"math/rand/v2"
+	"math"
 	"net/http"
 	"net/http/httptest"
 	"os"
+	"path/filepath"
 	"slices"
+	"strings"
+	"sync/atomic"
 	"testing"
-	"time"
 
-	"petrel.example/petrel/internal/crypto/contenthash"
+	"golang.org/x/sync/errgroup"
+
+	"petrel.example/petrel/internal/crypto/cryptotest"
 )
 
-func newTestStore(t *testing.T) *Store {
-	store, err := NewStore(t.TempDir())
-	if err != nil {
-		t.Fatal(err)
-	}
+var testName = Name{1, "list"}
+
+func newStore(t *testing.T) *Store {
+	store := cryptotest.Must(NewStore(filepath.Join(t.TempDir(), "work")))
+	t.Cleanup(func() { store.RemoveThrough(math.MaxUint64) })
 	return store
 }
 
-func putRandomFile(t *testing.T, size int) (*Store, *File, []byte) {
-	store, data := newTestStore(t), make([]byte, size)
-	rand.NewChaCha8([32]byte{}).Read(data)
-	file, err := store.Put(1, data)
-	if err != nil {
-		t.Fatal(err)
-	}
-	return store, file, data
+func newSource(t *testing.T, handler http.Handler, connectionCount int) Source {
+	mux := http.NewServeMux()
+	mux.Handle(Pattern, handler)
+	server := httptest.NewServer(mux)
+	t.Cleanup(server.Close)
+	return Source{Peer: 7, Path: testName.FormatPath(), ConnectionCount: connectionCount,
+		Get: func(ctx context.Context, _, _ int, path string) (*http.Response, error) {
+			return server.Client().Do(cryptotest.Must(http.NewRequestWithContext(ctx, http.MethodGet, server.URL+path, nil)))
+		}}
 }
 
-// startDownload fetches name into store from one server for each handler, in that order.
-func startDownload(t *testing.T, store *Store, name Name, handlers ...http.Handler) (*File, *Fetcher) {
-	var urls []string
-	var peers []int
-	for i, handler := range handlers {
-		server := httptest.NewServer(handler)
-		t.Cleanup(server.Close)
-		urls, peers = append(urls, server.URL), append(peers, i+1)
-	}
-	fetcher := NewFetcher(func(ctx context.Context, peer int, path string) (*http.Response, error) {
-		request, _ := http.NewRequestWithContext(ctx, http.MethodGet, urls[peer-1]+path, nil)
-		return http.DefaultClient.Do(request)
-	})
-	file, err := store.Open(name)
-	if err != nil {
-		t.Fatal(err)
-	}
-	go fetcher.NewDownload(4, peers).Run(t.Context(), file)
-	return file, fetcher
+func drawBytes(size int) []byte {
+	data := make([]byte, size)
+	rand.Read(data)
+	return data
 }
 
-func expectContent(t *testing.T, file *File, expected []byte) {
+func expectPrefix(t *testing.T, file *File, expected []byte) {
 	t.Helper()
-	actual, err := io.ReadAll(io.NewSectionReader(file.NewReader(t.Context()), 0, int64(len(expected))))
-	if err != nil || !bytes.Equal(actual, expected) {
-		t.Fatalf("read %d bytes that differ from the expected %d, error %v", len(actual), len(expected), err)
+	actual := make([]byte, len(expected))
+	if _, err := file.NewReader(t.Context()).ReadAt(actual, 0); err != nil || !bytes.Equal(actual, expected) {
+		t.Fatalf("the first %d bytes differ, or cannot be read: %v", len(expected), err)
 	}
 }
 
-// rewriteResponses passes each response of store through write.
-func rewriteResponses(store *Store, write func(http.ResponseWriter, *http.Request, []byte)) http.HandlerFunc {
-	return func(response http.ResponseWriter, request *http.Request) {
-		recorder := httptest.NewRecorder()
-		store.ServeHTTP(recorder, request)
-		if recorder.Code == http.StatusOK {
-			response.Header().Set("Content-Length", recorder.Header().Get("Content-Length"))
-			write(response, request, recorder.Body.Bytes())
-		}
-	}
-}
-
-func TestDownloadTransfersEachByteOnce(t *testing.T) {
-	for _, size := range []int{1, contenthash.ChunkSize, 20*contenthash.ChunkSize + 1} {
-		producer, original, data := putRandomFile(t, size)
-		if original.Hash != contenthash.Sum(data) {
-			t.Fatalf("size %d: the name is not the content hash", size)
-		}
-		file, fetcher := startDownload(t, newTestStore(t), original.Name, producer)
-		expectContent(t, file, data)
-		if actual, expected := fetcher.receivedBytes.Load(), size+file.getPieceSize(indexPiece); actual != int64(expected) {
-			t.Errorf("received %d bytes, expected %d", actual, expected)
-		}
-	}
-}
-
-func TestRelayForwardsChunksBeforeFileIsComplete(t *testing.T) {
-	producer, original, data := putRandomFile(t, 3*contenthash.ChunkSize)
-	release := make(chan struct{})
-	relay := newTestStore(t)
-	startDownload(t, relay, original.Name, rewriteResponses(producer, func(response http.ResponseWriter, request *http.Request, body []byte) {
-		if _, pieces, _ := parsePiecesPath(request.URL.Path); pieces[0] == 3 {
-			<-release
-		}
-		response.Write(body)
-	}))
-	file, _ := startDownload(t, newTestStore(t), original.Name, relay)
-	expectContent(t, file, data[:2*contenthash.ChunkSize])
-	close(release)
-	expectContent(t, file, data)
-}
-
-func TestDownloadLeavesFaultySource(t *testing.T) {
-	for name, write := range map[string]func(http.ResponseWriter, *http.Request, []byte){
-		"error": func(response http.ResponseWriter, _ *http.Request, _ []byte) {
-			response.WriteHeader(http.StatusNotFound)
-		},
-		"silent": func(_ http.ResponseWriter, request *http.Request, _ []byte) { <-request.Context().Done() },
-		"trickle": func(response http.ResponseWriter, request *http.Request, body []byte) {
-			response.Write(body[:10])
-			http.NewResponseController(response).Flush()
-			<-request.Context().Done()
-		},
-		"wrong index": func(response http.ResponseWriter, request *http.Request, body []byte) {
-			if _, pieces, _ := parsePiecesPath(request.URL.Path); pieces[0] == indexPiece {
-				body[0]++
+func TestDownloadResumesAtAnyOffset(t *testing.T) {
+	for _, size := range []int{1, pieceSize - 1, pieceSize, 7*pieceSize + 1} {
+		for _, connectionCount := range []int{1, 2, 6} {
+			for _, prefixSize := range []int{0, size / 3, size} {
+				data, origin := drawBytes(size), newStore(t)
+				origin.Open(testName, int64(size)).Write(data)
+				file := newStore(t).Open(testName, int64(size))
+				file.Write(data[:prefixSize])
+				var receivedSize atomic.Int64
+				source := newSource(t, origin, connectionCount)
+				source.ReportProgress = func(size int64) { receivedSize.Add(size) }
+				if err := file.Download(t.Context(), source); err != nil || receivedSize.Load() != int64(size-prefixSize) {
+					t.Fatalf("received %d bytes with error %v, expected %d", receivedSize.Load(), err, size-prefixSize)
+				}
+				expectPrefix(t, file, data)
 			}
-			response.Write(body)
-		},
-		"wrong chunks": func(response http.ResponseWriter, _ *http.Request, body []byte) {
-			body[len(body)-1]++
-			response.Write(body)
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			producer, original, data := putRandomFile(t, 20*contenthash.ChunkSize)
-			faulty := rewriteResponses(producer, write)
-			file, _ := startDownload(t, newTestStore(t), original.Name, faulty, faulty, producer)
-			expectContent(t, file, data)
-		})
+		}
 	}
 }
 
-func TestDownloadLeavesIdleSourceWhileLinkIsBusy(t *testing.T) {
-	producer, original, data := putRandomFile(t, 20*contenthash.ChunkSize)
-	hanging := rewriteResponses(producer, func(response http.ResponseWriter, request *http.Request, body []byte) {
-		if _, pieces, _ := parsePiecesPath(request.URL.Path); pieces[0] == 1 {
-			<-request.Context().Done()
-		}
-		response.Write(body)
-	})
-	file, fetcher := startDownload(t, newTestStore(t), original.Name, hanging, producer)
-	go func() {
-		for ticks := time.Tick(pollInterval); t.Context().Err() == nil; <-ticks {
-			fetcher.receivedBytes.Add(maximumLinkRate)
-		}
-	}()
-	expectContent(t, file, data)
-}
-
-func TestRemovalEndsBlockedReads(t *testing.T) {
-	store := newTestStore(t)
-	file, _ := store.Open(Name{Round: 1, Size: 10})
-	later, _ := store.Open(Name{Round: 2, Size: 10})
-	if err := store.RemoveThrough(1); err != nil {
-		t.Fatal(err)
+func TestPrefixIsRelayedBeforeTheRestExists(t *testing.T) {
+	data, origin, relay := drawBytes(10*pieceSize), newStore(t), newStore(t)
+	fromOrigin, fromRelay := newSource(t, origin, 3), newSource(t, relay, 2)
+	file := newStore(t).Open(testName, 10*pieceSize)
+	var downloads errgroup.Group
+	downloads.Go(func() error { return file.Download(t.Context(), fromRelay) })
+	downloads.Go(func() error { return relay.Open(testName, file.Size).Download(t.Context(), fromOrigin) })
+	// A column rarely ends with a piece.
+	size := 0
+	for column := range slices.Chunk(data, 2*pieceSize+32) {
+		origin.Open(testName, file.Size).Write(column)
+		size += len(column)
+		expectPrefix(t, file, data[:size])
 	}
-	if _, err := file.NewReader(t.Context()).ReadAt(make([]byte, 1), 0); !errors.Is(err, ErrRemoved) {
-		t.Errorf("error %v, expected %v", err, ErrRemoved)
-	}
-	if _, err := os.Stat(file.Path()); !errors.Is(err, os.ErrNotExist) {
-		t.Errorf("round 1's file still exists: %v", err)
-	}
-	if _, err := os.Stat(later.Path()); err != nil {
-		t.Errorf("round 2's file was removed: %v", err)
+	if err := downloads.Wait(); err != nil {
+		t.Error(err)
 	}
 }
 
-func FuzzParsePiecesPath(f *testing.F) {
-	f.Add(formatPiecesPath(Name{Round: 7, Size: 320}, []int{0, 1}))
-	f.Add("/bulk/1/00/320/-1")
-	f.Fuzz(func(t *testing.T, path string) {
-		if name, pieces, ok := parsePiecesPath(path); ok && (slices.Min(pieces) < 0 || len(pieces) > maxRequestPieceCount) {
-			t.Errorf("%q parsed as %v, pieces %d", path, name, pieces)
+func TestRemovedFileFailsItsReadersAndDownloads(t *testing.T) {
+	origin, file := newStore(t), newStore(t).Open(testName, 100)
+	served := origin.Open(testName, 100)
+	served.Write([]byte{1})
+	var download errgroup.Group
+	source := newSource(t, origin, 2)
+	download.Go(func() error { return file.Download(t.Context(), source) })
+	expectPrefix(t, file, []byte{1})
+	origin.RemoveThrough(1)
+	for _, err := range []error{download.Wait(), file.Download(t.Context(), source)} {
+		if !errors.Is(err, ErrSourceFailed) || !strings.Contains(err.Error(), "operator 7") {
+			t.Errorf("error %v, expected ErrSourceFailed with the source", err)
 		}
-	})
+	}
+	if err := served.WaitForSize(t.Context(), 2); !errors.Is(err, ErrRemoved) {
+		t.Errorf("error %v, expected ErrRemoved", err)
+	}
+}
+
+func TestSourceCannotExceedTheSize(t *testing.T) {
+	file := newStore(t).Open(testName, 10)
+	err := file.Download(t.Context(), newSource(t, http.HandlerFunc(func(response http.ResponseWriter, _ *http.Request) { response.Write(getPadding()) }), 1))
+	if size := cryptotest.Must(file.handle.Stat()).Size(); err != nil || size != 10 {
+		t.Errorf("stored %d bytes with error %v, expected 10", size, err)
+	}
+}
+
+func TestMalformedStripesAreRefused(t *testing.T) {
+	for _, s := range []stripe{{-1, 0, 1}, {101, 0, 1}, {0, -1, 1}, {0, 1, 1}, {0, 0, 0}, {0, 0, maxStripeCount + 1}} {
+		if _, ok := parseStripe(s.formatQuery(), 100); ok {
+			t.Errorf("%+v was accepted", s)
+		}
+	}
+}
+
+func TestDeletedFileIsStillExported(t *testing.T) {
+	store, data, path := newStore(t), drawBytes(100), filepath.Join(t.TempDir(), "copy")
+	file := store.Open(testName, 100)
+	file.Write(data)
+	os.RemoveAll(store.directory)
+	if err := file.Export(path); err != nil || !bytes.Equal(cryptotest.Must(os.ReadFile(path)), data) {
+		t.Errorf("the export differs, or failed: %v", err)
+	}
+	if _, err := store.Open(Name{1, "other"}, 1).Write([]byte{1}); err != nil {
+		t.Errorf("write after the directory was deleted: %v", err)
+	}
 }

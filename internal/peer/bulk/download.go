@@ -3,106 +3,94 @@ package bulk
 import (
 	"context"
 	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
 	"slices"
-	"sync/atomic"
-	"time"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
 )
 
-const (
-	// A source is reviewed after each interval. Each change of source lengthens the
-	// interval, so that a download also finishes if the local link is what is slow.
-	minReviewInterval = 1500 * time.Millisecond
-	maxReviewInterval = 10 * time.Second
-	// A source is slow if an interval brings less than 1/quotaDivisor of what the
-	// link carries in a second. That is lenient, because a change of source closes
-	// warm connections.
-	quotaDivisor = 16
-	// pollInterval is the delay after a failed source, and between checks of the sources.
-	pollInterval = 50 * time.Millisecond
-)
+// ErrSourceFailed marks the errors of a download that another source may avoid.
+var ErrSourceFailed = errors.New("the source failed")
 
-var errSourceLeft = errors.New("bulk: the source is slow or no longer listed")
+// GetFunc sends an HTTP GET request for path to a peer, on its connection with the given index.
+type GetFunc func(ctx context.Context, peer, connection int, path string) (*http.Response, error)
 
-// Download fetches one file from one source at a time, so that no piece crosses
-// the link twice. It moves on when the source fails or is slow.
-type Download struct {
-	fetcher         *Fetcher
-	connectionCount int
-	sources         atomic.Pointer[[]int]
+// Source is one peer's copy of a file.
+type Source struct {
+	Get             GetFunc
+	Peer            int
+	Path            string
+	ConnectionCount int
+	// ReportProgress, if set, is called concurrently with the size of each received piece.
+	ReportProgress func(size int64)
 }
 
-// NewDownload prepares a download on at most connectionCount connections.
-func (f *Fetcher) NewDownload(connectionCount int, sources []int) *Download {
-	download := &Download{fetcher: f, connectionCount: connectionCount}
-	download.SetSources(sources)
-	return download
-}
-
-// SetSources replaces the peers to ask, in order of preference.
-func (d *Download) SetSources(peers []int) { d.sources.Store(&peers) }
-
-// Run returns once file is complete or removed, the local disk fails or ctx is done.
-func (d *Download) Run(ctx context.Context, file *File) error {
-	startedAt, startBytes := time.Now(), d.fetcher.receivedBytes.Load()
-	interval, attemptCounts := minReviewInterval, map[int]int{}
-	for {
-		err := errSourceLeft
-		if sources := *d.sources.Load(); len(sources) > 0 {
-			peer := slices.MinFunc(sources, func(a, b int) int { return attemptCounts[a] - attemptCounts[b] })
-			attemptCounts[peer]++
-			if err = d.trySource(ctx, file, peer, interval); errors.Is(err, errSourceLeft) {
-				interval = min(interval*5/4, maxReviewInterval)
-			}
-		}
-		if errors.As(err, new(storageError)) {
-			return err
-		}
-		select {
-		case <-file.complete:
-			d.fetcher.updateLinkRate(file.Size, d.fetcher.receivedBytes.Load()-startBytes, time.Since(startedAt))
-			return nil
-		case <-file.removed:
-			return ErrRemoved
-		case <-ctx.Done():
-			return ctx.Err()
-		case <-time.After(pollInterval):
+// Download completes the file from source, after the prefix that is available. It
+// does not check the content.
+func (f *File) Download(ctx context.Context, source Source) error {
+	f.downloadMutex.Lock()
+	defer f.downloadMutex.Unlock()
+	var mutex sync.Mutex
+	start, offsets := f.getAvailableSize(), make([]int64, source.ConnectionCount)
+	setOffset := func(cursor stripe) {
+		mutex.Lock()
+		defer mutex.Unlock()
+		offsets[cursor.index] = cursor.offset
+		f.extendAvailableSize(min(slices.Min(offsets), f.Size))
+	}
+	requests, ctx := errgroup.WithContext(ctx)
+	for index := range offsets {
+		cursor := newStripe(start, int64(index), int64(len(offsets)))
+		if setOffset(cursor); cursor.offset < f.Size {
+			requests.Go(func() error { return f.downloadStripe(ctx, source, cursor, setOffset) })
 		}
 	}
+	return requests.Wait()
 }
 
-// trySource fetches the missing pieces from peer, unless it is slow or leaves the sources.
-func (d *Download) trySource(ctx context.Context, file *File, peer int, interval time.Duration) error {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	// One connection can hang in retransmission while the others keep the link busy.
-	idleTimeout := time.NewTimer(interval)
-	reportBytes := func(count int) {
-		d.fetcher.receivedBytes.Add(int64(count))
-		if count > 0 && file.hasPiece(indexPiece) {
-			idleTimeout.Reset(interval / 2)
+func (f *File) downloadStripe(ctx context.Context, source Source, cursor stripe, setOffset func(stripe)) error {
+	response, err := source.Get(ctx, source.Peer, int(cursor.index), source.Path+"?"+cursor.formatQuery())
+	if err != nil {
+		return fmt.Errorf("%w: operator %d: %w", ErrSourceFailed, source.Peer, err)
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		return fmt.Errorf("%w: operator %d answered status %d", ErrSourceFailed, source.Peer, response.StatusCode)
+	}
+	buffer := pieceBuffers.Get().(*[pieceSize]byte)
+	defer pieceBuffers.Put(buffer)
+	for cursor.offset < f.Size {
+		// The rest of a piece may not exist yet, so whatever has arrived is stored.
+		size, err := io.ReadAtLeast(response.Body, buffer[:cursor.getRunSize(f.Size)], 1)
+		if err != nil {
+			return fmt.Errorf("%w: operator %d at offset %d of %d: %w", ErrSourceFailed, source.Peer, cursor.offset, f.Size, err)
+		}
+		if err := f.writeAt(buffer[:size], cursor.offset); err != nil {
+			return err
+		}
+		cursor.advance(int64(size))
+		setOffset(cursor)
+		if source.ReportProgress != nil {
+			source.ReportProgress(int64(size))
 		}
 	}
-	reviewedBytes := d.fetcher.receivedBytes.Load()
-	result := make(chan error, 1)
-	go func() { result <- d.fetcher.fetchMissingPieces(ctx, peer, file, d.connectionCount, reportBytes) }()
-	polls, review := time.Tick(pollInterval), time.After(interval)
-	for {
-		select {
-		case err := <-result:
-			return err
-		case <-idleTimeout.C:
-			return errSourceLeft
-		case <-polls:
-			if !slices.Contains(*d.sources.Load(), peer) {
-				return errSourceLeft
-			}
-		case <-review:
-			// Other downloads count toward the quota, because they share the link.
-			receivedBytes := d.fetcher.receivedBytes.Load()
-			if receivedBytes-reviewedBytes < d.fetcher.GetLinkRate()/quotaDivisor {
-				return errSourceLeft
-			}
-			reviewedBytes, review = receivedBytes, time.After(interval)
-		}
+	return nil
+}
+
+// DownloadInto writes the size bytes of source to target.
+func DownloadInto(ctx context.Context, target *os.File, size int64, source Source) error {
+	return newFile(size, func() (*os.File, error) { return target, nil }).Download(ctx, source)
+}
+
+// WarmUp receives padding on one connection to peer, so that a later download needs
+// neither a handshake nor TCP's slow start. After a failure, that download has both.
+func WarmUp(ctx context.Context, get GetFunc, peer, connection int) {
+	if response, err := get(ctx, peer, connection, paddingName.FormatPath()); err == nil {
+		io.CopyN(io.Discard, response.Body, paddingSize)
+		response.Body.Close()
 	}
 }

@@ -1,98 +1,83 @@
 package bulk
 
 import (
-	"context"
+	"errors"
 	"fmt"
+	"io"
 	"net/http"
-	"slices"
 	"strconv"
-	"strings"
-	"time"
-
-	"petrel.example/petrel/internal/crypto/contenthash"
-	"petrel.example/petrel/protocol"
+	"sync"
 )
 
-const (
-	// PathPrefix is where a Store is mounted on the peer listener.
-	PathPrefix = "/bulk/"
+// Pattern is the http.ServeMux pattern of a Store on the peer listener.
+const Pattern = "GET /work/{round}/{key}"
 
-	piecesPathFormat = PathPrefix + "%d/%x/%d/%s" // Round, hash, size, comma-separated pieces.
-	// maxRequestPieceCount makes a response last many round trips.
-	maxRequestPieceCount = 96
+// paddingName is a file of zeros that every store serves, for WarmUp.
+var paddingName = Name{Key: "padding"}
 
-	warmUpPath       = PathPrefix + "warm-up"
-	warmUpChunkCount = 10
+const paddingSize = 2 << 20
 
-	// announcementTimeout bounds the wait for a file that the requester heard of first.
-	announcementTimeout = time.Second
-	// pieceTimeout bounds the time from the wait for a piece to its last byte.
-	pieceTimeout = time.Minute
-)
+// FormatPath returns the path at which a peer's store serves the named file.
+func (n Name) FormatPath() string { return fmt.Sprintf("/work/%d/%s", n.Round, n.Key) }
 
-func formatPiecesPath(name Name, pieces []int) string {
-	numbers := make([]string, len(pieces))
-	for i, piece := range pieces {
-		numbers[i] = strconv.Itoa(piece)
-	}
-	return fmt.Sprintf(piecesPathFormat, name.Round, name.Hash[:], name.Size, strings.Join(numbers, ","))
-}
-
-func parsePiecesPath(path string) (name Name, pieces []int, ok bool) {
-	var hash []byte
-	var numbers string
-	if _, err := fmt.Sscanf(path, piecesPathFormat, &name.Round, &hash, &name.Size, &numbers); err != nil || len(hash) != len(name.Hash) {
-		return Name{}, nil, false
-	}
-	name.Hash = protocol.Hash(hash)
-	for _, number := range strings.SplitN(numbers, ",", maxRequestPieceCount) {
-		piece, err := strconv.ParseUint(number, 10, 31)
-		if err != nil {
-			return Name{}, nil, false
-		}
-		pieces = append(pieces, int(piece))
-	}
-	return name, pieces, path == formatPiecesPath(name, pieces)
-}
-
-var zeroChunk [contenthash.ChunkSize]byte
-
-// ServeHTTP sends pieces of a file to a peer, each as soon as this store has it.
+// ServeHTTP sends a stripe of a file to a peer, each byte as soon as this store has
+// it. The request may come before the file is opened.
 func (s *Store) ServeHTTP(response http.ResponseWriter, request *http.Request) {
-	response.Header().Set("Content-Type", "application/octet-stream")
-	if request.URL.Path == warmUpPath {
-		for i := 0; i < warmUpChunkCount && sendPiece(response, zeroChunk[:]) == nil; i++ {
+	round, _ := strconv.ParseUint(request.PathValue("round"), 10, 64) // No file has round 0.
+	name, ctx := Name{round, request.PathValue("key")}, request.Context()
+	if name == paddingName {
+		response.Write(getPadding())
+		return
+	}
+	for {
+		file, err := s.waitForFile(ctx, name)
+		if err != nil {
+			response.WriteHeader(http.StatusGone)
+			return
 		}
-		return
-	}
-	name, pieces, ok := parsePiecesPath(request.URL.Path)
-	if !ok {
-		response.WriteHeader(http.StatusBadRequest)
-		return
-	}
-	announcementCtx, cancel := context.WithTimeout(request.Context(), announcementTimeout)
-	defer cancel()
-	file, err := s.waitForFile(announcementCtx, name)
-	if err != nil || slices.Max(pieces) >= len(file.present) {
-		response.WriteHeader(http.StatusNotFound)
-		return
-	}
-	response.Header().Set("Content-Length", strconv.FormatInt(file.sumPieceSizes(pieces), 10))
-	buffer := chunkBuffers.Get().(*[contenthash.ChunkSize]byte)
-	defer chunkBuffers.Put(buffer)
-	for _, piece := range pieces {
-		// A short body tells the peer to ask again.
-		if data, err := file.readPiece(request.Context(), piece, buffer[:]); err != nil || sendPiece(response, data) != nil {
+		// A file that is replaced before its first byte has cost the peer nothing.
+		if !errors.Is(file.WaitForSize(ctx, 1), ErrRemoved) {
+			serveStripe(response, request, file.NewReader(ctx), file.Size, file.getAvailableSize)
 			return
 		}
 	}
 }
 
-func sendPiece(response http.ResponseWriter, data []byte) error {
-	controller := http.NewResponseController(response)
-	controller.SetWriteDeadline(time.Now().Add(pieceTimeout))
-	if _, err := response.Write(data); err != nil {
+var getPadding = sync.OnceValue(func() []byte { return make([]byte, paddingSize) })
+
+// ServeContent answers a request of Download for the size bytes of content.
+func ServeContent(response http.ResponseWriter, request *http.Request, content io.ReaderAt, size int64) {
+	serveStripe(response, request, content, size, func() int64 { return size })
+}
+
+func serveStripe(response http.ResponseWriter, request *http.Request, content io.ReaderAt, size int64, getAvailableSize func() int64) {
+	cursor, ok := parseStripe(request.URL.RawQuery, size)
+	if !ok {
+		response.WriteHeader(http.StatusBadRequest)
+		return
+	}
+	response.Header().Set("Content-Type", "application/octet-stream")
+	for cursor.offset < size {
+		// The empty read waits for one byte, so that a waiting request holds no buffer.
+		if _, err := content.ReadAt(nil, cursor.offset+1); err != nil && err != io.EOF {
+			return
+		}
+		runSize := cursor.getRunSize(getAvailableSize())
+		if sendRun(response, content, cursor.offset, runSize) != nil {
+			return // The peer sees a short body.
+		}
+		cursor.advance(runSize)
+	}
+}
+
+func sendRun(response http.ResponseWriter, content io.ReaderAt, offset, size int64) error {
+	buffer := pieceBuffers.Get().(*[pieceSize]byte)
+	defer pieceBuffers.Put(buffer)
+	if count, err := content.ReadAt(buffer[:size], offset); int64(count) < size {
 		return err
 	}
-	return controller.Flush()
+	if _, err := response.Write(buffer[:size]); err != nil {
+		return err
+	}
+	return http.NewResponseController(response).Flush()
 }

@@ -1,68 +1,76 @@
-// Package bulk stores a round's large files by content hash and moves them
-// between operators. A file travels in chunks that are checked one by one, so an
-// operator can use and relay the start of a file while the rest is arriving.
+// Package bulk stores a round's large files and moves them between operators. A file
+// can be read, and relayed, while it is still being written or downloaded. The
+// package has no timeouts and chooses no sources: its callers do both.
 package bulk
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"sync"
-
-	"petrel.example/petrel/internal/crypto/contenthash"
 )
+
+// Name identifies a file.
+type Name struct {
+	Round uint64
+	Key   string // Safe as part of a file name and a URL path.
+}
 
 // Store holds the files of unpublished rounds. They can be recomputed or fetched
 // again, so none outlives the process.
 type Store struct {
 	directory string
 
-	mutex  sync.Mutex
-	files  map[Name]*File
-	opened chan struct{} // Closed and replaced whenever a file is added.
+	mutex        sync.Mutex
+	files        map[Name]*File
+	removedRound uint64
+	changed      chan struct{} // Closed and replaced whenever files or removedRound changes.
 }
 
 // NewStore returns a store in directory, which it empties.
 func NewStore(directory string) (*Store, error) {
-	if err := errors.Join(os.RemoveAll(directory), os.MkdirAll(directory, 0o700)); err != nil {
-		return nil, err
+	leftovers, _ := filepath.Glob(filepath.Join(directory, "*")) // The directory may be a mount point.
+	for _, path := range leftovers {
+		if err := os.RemoveAll(path); err != nil {
+			return nil, err
+		}
 	}
-	return &Store{directory: directory, files: map[Name]*File{}, opened: make(chan struct{})}, nil
+	return &Store{directory: directory, files: map[Name]*File{}, changed: make(chan struct{})}, nil
 }
 
-// Open returns the file with the given name, adding an empty one if needed.
-func (s *Store) Open(name Name) (*File, error) {
+func (s *Store) signalChange() {
+	close(s.changed)
+	s.changed = make(chan struct{})
+}
+
+// Open returns the named file, adding an empty one for size bytes if needed. It does no I/O.
+func (s *Store) Open(name Name, size int64) *File {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if file, ok := s.files[name]; ok {
-		return file, nil
+	if s.files[name] == nil {
+		s.files[name] = newFile(size, func() (*os.File, error) {
+			if err := os.MkdirAll(s.directory, 0o700); err != nil {
+				return nil, err
+			}
+			return os.OpenFile(filepath.Join(s.directory, fmt.Sprintf("%d-%s-%.8s", name.Round, name.Key, rand.Text())), os.O_RDWR|os.O_CREATE|os.O_EXCL, 0o666)
+		})
+		s.signalChange()
 	}
-	handle, err := os.Create(filepath.Join(s.directory, fmt.Sprintf("%d-%x-%d", name.Round, name.Hash[:], name.Size)))
-	if err != nil {
-		return nil, err
-	}
-	s.files[name] = newFile(name, handle)
-	close(s.opened)
-	s.opened = make(chan struct{})
-	return s.files[name], nil
+	return s.files[name]
 }
 
-// Put stores data as a complete file of round. The caller must not modify data afterward.
-func (s *Store) Put(round uint64, data []byte) (*File, error) {
-	size, index := int64(len(data)), contenthash.HashChunks(data)
-	file, err := s.Open(Name{round, contenthash.CombineChunks(size, index), size})
-	if err != nil {
-		return nil, err
-	}
-	file.setContent(index, data)
-	return file, nil
+// Detach takes the named file out of the store. The caller then calls its Remove.
+func (s *Store) Detach(name Name) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	delete(s.files, name)
 }
 
-// RemoveThrough deletes the files of all rounds up to lastRound. Hard links to
-// them stay valid.
-func (s *Store) RemoveThrough(lastRound uint64) error {
+// RemoveThrough deletes the files of all rounds up to lastRound. Hard links to them stay valid.
+func (s *Store) RemoveThrough(lastRound uint64) (err error) {
 	var removed []*File
 	s.mutex.Lock()
 	for name, file := range s.files {
@@ -71,11 +79,11 @@ func (s *Store) RemoveThrough(lastRound uint64) error {
 			delete(s.files, name)
 		}
 	}
+	s.removedRound = max(s.removedRound, lastRound)
+	s.signalChange()
 	s.mutex.Unlock()
-	var err error
 	for _, file := range removed {
-		close(file.removed)
-		err = errors.Join(err, os.Remove(file.Path()), file.handle.Close())
+		err = errors.Join(err, file.Remove())
 	}
 	return err
 }
@@ -84,15 +92,23 @@ func (s *Store) RemoveThrough(lastRound uint64) error {
 func (s *Store) waitForFile(ctx context.Context, name Name) (*File, error) {
 	for {
 		s.mutex.Lock()
-		file, opened := s.files[name], s.opened
+		file, changed, isRemoved := s.files[name], s.changed, name.Round <= s.removedRound
 		s.mutex.Unlock()
 		if file != nil {
 			return file, nil
+		} else if isRemoved {
+			return nil, ErrRemoved
 		}
 		select {
-		case <-opened:
+		case <-changed:
 		case <-ctx.Done():
 			return nil, ctx.Err()
 		}
 	}
+}
+
+// CreateTemporaryDirectory returns a new directory into which files can be linked. The caller removes it.
+func (s *Store) CreateTemporaryDirectory() (string, error) {
+	path := filepath.Join(s.directory, rand.Text())
+	return path, os.MkdirAll(path, 0o700)
 }

@@ -13,21 +13,39 @@ import (
 const BaseURL = "http://peer"
 
 const (
-	bulkProtocol       = "petrel-bulk"
-	maxBulkConnections = 256 // To one peer.
-	// bulkIdleTimeout is longer than a default round, so that connections stay open between rounds.
-	bulkIdleTimeout = 30 * time.Minute
-	maxHeaderSize   = 16 << 10
+	bulkProtocol = "petrel-bulk"
+	// BulkConnectionCount is the number of connections to each peer that a request can choose from.
+	BulkConnectionCount = 8
+	maxHeaderSize       = 16 << 10
 )
+
+// Bulk requests are HTTP/2 streams. A waiting request then occupies no connection,
+// and cancelling one keeps the connection's congestion window. To net/http the
+// connections are unencrypted, because this package adds TLS below it.
+var bulkProtocols = func() *http.Protocols {
+	protocols := new(http.Protocols)
+	protocols.SetUnencryptedHTTP2(true)
+	return protocols
+}()
+
+var bulkConfig = &http.HTTP2Config{
+	MaxConcurrentStreams:      512,
+	MaxReadFrameSize:          64 << 10,
+	MaxReceiveBufferPerStream: 8 << 20,
+	// These close a connection that a partition has left in TCP's exponential backoff.
+	SendPingTimeout:  idleTimeout,
+	PingTimeout:      2 * idleTimeout,
+	WriteByteTimeout: time.Minute,
+}
 
 // Handle registers handler for bulk requests that match an http.ServeMux pattern.
 func (t *Transport) Handle(pattern string, handler http.Handler) { t.mux.Handle(pattern, handler) }
 
-// GetHTTPClient returns the client for bulk requests to the peer index, or nil
-// if index is not a peer. It has no timeout: bound each request with its context.
-func (t *Transport) GetHTTPClient(index int) *http.Client {
+// GetHTTPClient returns the client for bulk requests on one connection to the peer
+// index, or nil if index is not a peer. It has no timeout: bound each request with its context.
+func (t *Transport) GetHTTPClient(index, connection int) *http.Client {
 	if p := t.peers[index]; p != nil {
-		return p.client
+		return p.clients[connection]
 	}
 	return nil
 }
@@ -45,9 +63,9 @@ func (t *Transport) newHTTPClient(p *peer) *http.Client {
 				connection.SetDeadline(time.Time{})
 				return connection, nil
 			},
-			MaxConnsPerHost:        maxBulkConnections,
-			MaxIdleConnsPerHost:    maxBulkConnections,
-			IdleConnTimeout:        bulkIdleTimeout,
+			Protocols:              bulkProtocols,
+			HTTP2:                  bulkConfig,
+			MaxConnsPerHost:        1,
 			MaxResponseHeaderBytes: maxHeaderSize,
 			DisableCompression:     true,
 		},
@@ -57,11 +75,13 @@ func (t *Transport) newHTTPClient(p *peer) *http.Client {
 // serveBulk serves HTTP on authenticated connections, until Close.
 func (t *Transport) serveBulk() {
 	server := http.Server{
-		Handler:        t.mux,
-		IdleTimeout:    2 * bulkIdleTimeout,
-		MaxHeaderBytes: maxHeaderSize,
-		ErrorLog:       slog.NewLogLogger(t.config.Logger.Handler(), slog.LevelWarn),
-		BaseContext:    func(net.Listener) context.Context { return t.context },
+		Handler:           t.mux,
+		Protocols:         bulkProtocols,
+		HTTP2:             bulkConfig,
+		ReadHeaderTimeout: handshakeTimeout,
+		MaxHeaderBytes:    maxHeaderSize,
+		ErrorLog:          slog.NewLogLogger(t.config.Logger.Handler(), slog.LevelWarn),
+		BaseContext:       func(net.Listener) context.Context { return t.context },
 	}
 	server.Serve(t.bulk) // Returns net.ErrClosed after Close.
 }

@@ -24,7 +24,7 @@ func (n *node) serveOwnIndex() {
 }
 
 func (n *node) fetchPeerIndex(peer int) (string, error) {
-	response, err := n.GetHTTPClient(peer).Get(BaseURL + "/index")
+	response, err := n.GetHTTPClient(peer, 0).Get(BaseURL + "/index")
 	if err != nil {
 		return "", err
 	}

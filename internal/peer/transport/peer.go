@@ -12,7 +12,7 @@ import (
 )
 
 // maxPeerConnections bounds the connections with one peer, in both directions together.
-const maxPeerConnections = 4 * maxBulkConnections
+const maxPeerConnections = 16 * BulkConnectionCount
 
 // ErrDuplicateInstance means that two processes use one identity key.
 var ErrDuplicateInstance = errors.New("another process with the same identity key is running")
@@ -41,7 +41,7 @@ type PeerStatus struct {
 type peer struct {
 	index     int
 	publicKey ed25519.PublicKey
-	client    *http.Client
+	clients   [BulkConnectionCount]*http.Client
 	queues    [streamCount]*frameQueue
 	redial    [streamCount]signal
 	// receiveLocks keep a stream from being read before its predecessor has ended.

@@ -2,7 +2,7 @@
 // pinned to their identity keys.
 //
 // One port serves three protocols, selected by ALPN: two streams of
-// length-prefixed frames, and HTTP/1.1 for bulk data. Each operator dials every
+// length-prefixed frames, and HTTP/2 for bulk data. Each operator dials every
 // peer and sends only on the connections that it dialled. Delivery is best
 // effort: frames are dropped when a peer is unreachable or too slow.
 package transport
@@ -134,7 +134,9 @@ func Listen(config Config) (*Transport, error) {
 	for offset, member := range config.Roster {
 		if index := offset + 1; index != config.Self {
 			p := newPeer(index, member.PublicKey)
-			p.client = t.newHTTPClient(p)
+			for connection := range p.clients {
+				p.clients[connection] = t.newHTTPClient(p)
+			}
 			t.peers[index] = p
 			t.SetAddress(index, member.Address)
 		}

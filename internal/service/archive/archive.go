@@ -17,7 +17,6 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"net/http"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -30,6 +29,7 @@ import (
 	"petrel.example/petrel/client/wire"
 	"petrel.example/petrel/internal/machine"
 	"petrel.example/petrel/internal/machine/publish"
+	"petrel.example/petrel/internal/peer/bulk"
 	"petrel.example/petrel/internal/platform/durable"
 	"petrel.example/petrel/internal/service/mixer"
 	"petrel.example/petrel/protocol"
@@ -81,7 +81,7 @@ type Config struct {
 	// ListPeers returns the peers to download from, in order of preference.
 	ListPeers func() []int
 	// RequestPath sends a GET request to the peer listener of peer.
-	RequestPath func(ctx context.Context, peer int, path string) (*http.Response, error)
+	RequestPath bulk.GetFunc
 	// IsBusy reports whether a round is in progress. Backfill waits while it is.
 	IsBusy func() bool
 	// GetFreeBytes returns the space on the file system of rounds/ that backfill may use.
@@ -196,7 +196,7 @@ func (a *Archive) Start(job machine.Job) bool {
 	case publish.ReadHeaders:
 		a.workers.Go(func() { a.config.Deliver(a.readHeaders(job)) })
 	case protocol.Evidence:
-		a.workers.Go(func() { a.logFailure("cannot store evidence", job.Round, a.SaveEvidence(job, nil)) })
+		a.workers.Go(func() { a.logFailure("cannot store evidence", job.Round, a.SaveEvidence(job, "")) })
 	default:
 		return false
 	}

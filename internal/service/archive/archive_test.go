@@ -155,7 +155,7 @@ func TestEvidenceIsBoundedAndSurvivesRestart(t *testing.T) {
 		second := first
 		second.Digest[0]++
 		evidence := protocol.NewDoubleSignatureEvidence(protocol.SignedStatement{Statement: first, Signature: keys.Sign(first)}, protocol.SignedStatement{Statement: second, Signature: keys.Sign(second)})
-		f.requireError(f.SaveEvidence(evidence, nil), nil)
+		f.requireError(f.SaveEvidence(evidence, ""), nil)
 	}
 	f.reopenArchive(func(*Config) {})
 	if stored := f.GetEvidence(); len(stored) != maxEvidencePerKind || stored[len(stored)-1].Round != maxEvidencePerKind {

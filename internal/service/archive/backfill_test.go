@@ -30,9 +30,9 @@ func TestBackfillOverlapsRoundTrips(t *testing.T) {
 		f := newFixture(t, newCompleteFixture(t))
 		f.reopenArchive(func(config *Config) {
 			requestPath := config.RequestPath
-			config.RequestPath = func(ctx context.Context, peer int, path string) (*http.Response, error) {
+			config.RequestPath = func(ctx context.Context, peer, connection int, path string) (*http.Response, error) {
 				time.Sleep(roundTrip)
-				return requestPath(ctx, peer, path)
+				return requestPath(ctx, peer, connection, path)
 			}
 		})
 		f.requireError(f.runPublishJob(getRounds()...), nil)

@@ -42,9 +42,11 @@ func (a *Archive) loadEvidence() error {
 	return err
 }
 
-// SaveEvidence stores evidence. paths locates each of its files. Repeated evidence is ignored.
-func (a *Archive) SaveEvidence(evidence protocol.Evidence, paths map[protocol.Hash]string) error {
-	return a.storeEvidence(evidence, func(hash protocol.Hash, path string) error { return durable.LinkOrCopy(paths[hash], path) })
+// SaveEvidence stores evidence, whose files are in directory under their hashes. Repeated evidence is ignored.
+func (a *Archive) SaveEvidence(evidence protocol.Evidence, directory string) error {
+	return a.storeEvidence(evidence, func(hash protocol.Hash, path string) error {
+		return durable.LinkOrCopy(filepath.Join(directory, hash.String()), path)
+	})
 }
 
 // SaveBatchEvidence is SaveEvidence for intake, whose evidence has no file or only body.

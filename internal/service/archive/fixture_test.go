@@ -62,7 +62,7 @@ func newFixture(t *testing.T, peers ...http.Handler) *fixture {
 		ReportRound:   func(*wire.Round) {},
 		ReportResult:  func(string, error) {},
 		ListPeers:     func() []int { return testnet.ListOperators(len(peers)) },
-		RequestPath: func(ctx context.Context, peer int, path string) (*http.Response, error) {
+		RequestPath: func(ctx context.Context, peer, connection int, path string) (*http.Response, error) {
 			return requestPath(ctx, peers[peer-1], path), ctx.Err()
 		},
 		IsBusy:       func() bool { return false },

@@ -1,7 +1,6 @@
 package archive
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -10,8 +9,10 @@ import (
 	"os"
 	"path/filepath"
 	"strconv"
+	"sync/atomic"
 	"time"
 
+	"petrel.example/petrel/internal/peer/bulk"
 	"petrel.example/petrel/internal/platform/durable"
 	"petrel.example/petrel/protocol"
 )
@@ -26,6 +27,9 @@ const (
 	shortPieceTimeout = 2 * time.Second
 	longPieceTimeout  = 20 * time.Second
 )
+
+// connectionCount fills 1 Gbit/s over an 80 ms round trip.
+const connectionCount = 4
 
 var errSlowPeer = errors.New("the peer delivers too slowly")
 
@@ -49,7 +53,11 @@ func (a *Archive) ServeHTTP(response http.ResponseWriter, request *http.Request)
 			return
 		}
 		defer file.Close()
-		http.ServeContent(response, request, name, time.Time{}, file)
+		if request.URL.RawQuery == "" {
+			io.Copy(response, file) // A short body fails the peer's check.
+		} else {
+			bulk.ServeContent(response, request, file, file.Size())
+		}
 	default:
 		http.NotFound(response, request)
 	}
@@ -94,7 +102,7 @@ func (a *Archive) tryPeers(round uint64, fetch func(source) error) error {
 
 // openPeerPath returns the body of peer's successful answer to a GET request for path.
 func (a *Archive) openPeerPath(ctx context.Context, peer int, path string) (io.ReadCloser, error) {
-	response, err := a.config.RequestPath(ctx, peer, path)
+	response, err := a.config.RequestPath(ctx, peer, 0, path)
 	if err != nil {
 		return nil, err
 	}
@@ -105,36 +113,38 @@ func (a *Archive) openPeerPath(ctx context.Context, peer int, path string) (io.R
 	return response.Body, nil
 }
 
-// copyFile writes the first maxSize bytes of the peer's file name to destination.
-func (s source) copyFile(destination io.Writer, name string, maxSize int64) (err error) {
+// runTransfer cancels transfer unless it reports each pieceSize bytes within the source's timeout.
+func (s source) runTransfer(transfer func(ctx context.Context, reportProgress func(size int64)) error) error {
 	ctx, cancel := context.WithCancelCause(s.archive.ctx)
+	defer cancel(nil)
 	timer := time.AfterFunc(s.pieceTimeout, func() { cancel(errSlowPeer) })
-	defer func() {
-		if timer.Stop(); err != nil && ctx.Err() != nil {
-			err = context.Cause(ctx)
+	defer timer.Stop()
+	var receivedSize atomic.Int64
+	err := transfer(ctx, func(size int64) {
+		if receivedSize.Add(size)%pieceSize < size {
+			timer.Reset(s.pieceTimeout)
 		}
-		cancel(nil)
-	}()
-	content, err := s.archive.openPeerPath(ctx, s.peer, fmt.Sprintf("/archive/%d/%s", s.round, name))
-	if err != nil {
-		return err
+	})
+	if err != nil && ctx.Err() != nil {
+		return context.Cause(ctx)
 	}
-	defer content.Close()
-	body := io.LimitReader(content, maxSize)
-	for {
-		timer.Reset(s.pieceTimeout)
-		if _, err := io.CopyN(destination, body, pieceSize); err == io.EOF {
-			return nil
-		} else if err != nil {
-			return err
-		}
-	}
+	return err
 }
 
-func (s source) readFile(name string, maxSize int64) ([]byte, error) {
-	var content bytes.Buffer
-	err := s.copyFile(&content, name, maxSize)
-	return content.Bytes(), err
+func (s source) formatPath(name string) string { return fmt.Sprintf("/archive/%d/%s", s.round, name) }
+
+// readFile returns the first maxSize bytes of a small file of unknown size.
+func (s source) readFile(name string, maxSize int64) (content []byte, err error) {
+	err = s.runTransfer(func(ctx context.Context, _ func(int64)) error {
+		body, err := s.archive.openPeerPath(ctx, s.peer, s.formatPath(name))
+		if err != nil {
+			return err
+		}
+		defer body.Close()
+		content, err = io.ReadAll(io.LimitReader(body, maxSize))
+		return err
+	})
+	return content, err
 }
 
 // downloadFile saves the peer's file entry.Name at path and syncs it. Every list and
@@ -146,10 +156,13 @@ func (s source) downloadFile(entry protocol.ManifestEntry, path string) error {
 		return err
 	}
 	defer file.Close()
-	if entry.Size > 0 {
-		if err := s.copyFile(file, entry.Name, entry.Size); err != nil {
-			return err
-		}
+	err = s.runTransfer(func(ctx context.Context, reportProgress func(int64)) error {
+		return bulk.DownloadInto(ctx, file, entry.Size, bulk.Source{
+			Get: s.archive.config.RequestPath, Peer: s.peer, Path: s.formatPath(entry.Name), ConnectionCount: connectionCount, ReportProgress: reportProgress,
+		})
+	})
+	if err != nil {
+		return err
 	}
 	return file.Sync()
 }

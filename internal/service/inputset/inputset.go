@@ -139,20 +139,6 @@ func (s *Service) getPreviousSet(job intake.BuildInputSet) (*inputSet, error) {
 	return &inputSet{ids: ids}, err
 }
 
-// GetCiphertexts returns the first list of the cascade: the ciphertexts of the
-// built input set with round and root, in ID order.
-func (s *Service) GetCiphertexts(round uint64, root protocol.Hash) ([]byte, error) {
-	set, err := s.findByRoot(round, root)
-	if err != nil {
-		return nil, err
-	}
-	list := s.buffers.ciphertexts.takeItems(set.Count * protocol.CiphertextSize)
-	return list, set.visitRows(s.ctx, func(row int, submission *protocol.Submission) error {
-		copy(list[row*protocol.CiphertextSize:], submission.Ciphertext())
-		return nil
-	})
-}
-
 // ReadColumns returns the first list of the cascade, for the built input set with round and
 // root. Column j holds point j of each ciphertext, in ID order. The caller owns the result.
 func (s *Service) ReadColumns(round uint64, root protocol.Hash) (columns [columnCount][]byte, err error) {

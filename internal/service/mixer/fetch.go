@@ -2,50 +2,53 @@ package mixer
 
 import (
 	"context"
+	"time"
 
 	"petrel.example/petrel/internal/machine/cascade"
+	"petrel.example/petrel/internal/peer/bulk"
 )
 
 // Connections for one file from one peer. With Linux's 4 MiB send buffer, each
-// carries about 250 Mbit/s over an 80 ms round trip. More are slower: see
-// journal/bulk-transfer.md. Shares come from several peers at once.
+// carries about 250 Mbit/s over an 80 ms round trip. A list comes from one peer,
+// and the other files from several at once. See journal/bulk-transfer.md.
 const (
-	stageConnectionCount = 6
-	shareConnectionCount = 3
+	listConnectionCount  = 6
+	otherConnectionCount = 2
 )
 
-func (m *Mixer) startFetch(job cascade.Fetch) {
-	if download := m.downloads[job.Task]; download != nil {
-		download.SetSources(job.Sources)
-		return
+// warmUpTimeout ends a warm-up on a slow link, which needs none, before the cutoff.
+const warmUpTimeout = 1500 * time.Millisecond
+
+func (r *round) fetchFile(job cascade.Fetch) work {
+	file := r.openFile(job.File)
+	source := bulk.Source{
+		Get:             r.Get,
+		Peer:            job.Source,
+		Path:            GetFileName(r.number, job.File).FormatPath(),
+		ConnectionCount: otherConnectionCount,
+		ReportProgress:  func(int64) { r.ReportTraffic(job.Source) },
 	}
-	connectionCount := stageConnectionCount
-	if job.File.Kind == cascade.ShareFile {
-		connectionCount = shareConnectionCount
+	if job.File.Kind == cascade.ListFile {
+		source.ConnectionCount = listConnectionCount
 	}
-	download := m.config.Fetcher.NewDownload(connectionCount, job.Sources)
-	m.downloads[job.Task] = download
-	startTask(m, job.Task, job.File, func(r *round, ctx context.Context, name cascade.File) (cascade.Done, error) {
-		file, err := r.Files.Open(getFileName(r.number, name))
-		if err == nil {
-			err = download.Run(ctx, file)
+	return func(ctx context.Context) (cascade.Done, error) {
+		if err := file.Download(ctx, source); err != nil {
+			return cascade.Done{}, err
 		}
-		if err == nil && name.Kind == cascade.ListFile {
-			var l *list
-			if l, err = r.openList(name.RowCount, name.Hash); err == nil {
-				r.startPreload(l)
-			}
-		}
-		return cascade.Done{HopEstimate: r.estimateHop()}, err
-	})
+		return r.finishFiles(ctx, file)
+	}
 }
 
-func (m *Mixer) startWarmUp(job cascade.WarmUp) {
-	for i, peer := range job.Peers {
-		connectionCount := shareConnectionCount
-		if i == 0 {
-			connectionCount = 2 * stageConnectionCount // A list and a proof overlap.
+func (m *Mixer) startWarmUp(peers []int) {
+	connectionCount := listConnectionCount
+	for _, peer := range peers {
+		for connection := range connectionCount {
+			m.workers.Go(func() {
+				ctx, cancel := context.WithTimeout(m.ctx, warmUpTimeout)
+				defer cancel()
+				bulk.WarmUp(ctx, m.Get, peer, connection)
+			})
 		}
-		m.workers.Go(func() { m.config.Fetcher.WarmUp(m.ctx, peer, connectionCount) })
+		connectionCount = otherConnectionCount
 	}
 }

@@ -12,59 +12,38 @@ import (
 )
 
 const (
-	calibrationRowCount    = 32
+	calibrationPointCount  = 320
 	calibrationSampleCount = 4
-	// decodesPerHop is the cost of a hop in decodings of its list: decode, re-encrypt, encode.
-	decodesPerHop = 3
 )
 
-// calibration is the local cost of one hop.
-type calibration struct {
-	listSize    int64
-	computeTime time.Duration
+func (r *round) openInput(job cascade.OpenInput) work {
+	output := r.openFile(job.Output)
+	return func(ctx context.Context) (cascade.Done, error) {
+		columns, err := r.ReadColumns(r.number, job.Output.Scope)
+		for i := 0; err == nil && i < len(columns); i++ {
+			_, err = output.Write(columns[i])
+		}
+		if err != nil {
+			return cascade.Done{}, err
+		}
+		done, err := r.finishFiles(ctx, output)
+		done.DecodeTime = elgamal.ColumnCount * estimateDecodeTime(columns[0])
+		return done, err
+	}
 }
 
-func (r *round) openInput(ctx context.Context, job cascade.OpenInput) (cascade.Done, error) {
-	ciphertexts, err := r.GetCiphertexts(r.number, job.Root)
-	if err != nil {
-		return cascade.Done{}, err
-	}
-	file, err := r.Files.Put(r.number, ciphertexts)
-	if err != nil {
-		return cascade.Done{}, err
-	}
-	if err := r.calibrateHop(ciphertexts); err != nil {
-		return cascade.Done{}, err
-	}
-	return cascade.Done{Hash: file.Hash, HopEstimate: r.estimateHop()}, r.prepareShuffler(job.RowCount)
-}
-
-// calibrateHop times the decoding of a few rows, so that timeouts fit this
-// machine before any hop has been observed. It keeps the fastest sample, because
-// the burst of submissions may still be loading the machine.
-func (r *round) calibrateHop(ciphertexts []byte) error {
-	rowCount := len(ciphertexts) / elgamal.RowSize
-	sampleRowCount := min(rowCount, calibrationRowCount)
-	var rows group.Matrix
+// estimateDecodeTime times the decoding of a few points of column, so that the
+// round's timeout fits this machine. It keeps the fastest sample, because the burst
+// of submissions may still be loading the machine.
+func estimateDecodeTime(column []byte) time.Duration {
+	pointCount := len(column) / group.PointSize
+	sampleCount := min(pointCount, calibrationPointCount)
+	var points group.Matrix
 	var durations [calibrationSampleCount]time.Duration
 	for i := range durations {
 		startedAt := time.Now()
-		if err := elgamal.DecodeRows(&rows, 0, ciphertexts[:sampleRowCount*elgamal.RowSize]); err != nil {
-			return err
-		}
+		points.Decode(column[:sampleCount*group.PointSize], 1) // Intake has verified the encodings.
 		durations[i] = time.Since(startedAt)
 	}
-	perRow := slices.Min(durations[:]) / time.Duration(sampleRowCount*parallel.CountWorkers(rowCount))
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	r.calibration = calibration{int64(len(ciphertexts)), decodesPerHop * perRow * time.Duration(rowCount)}
-	return nil
-}
-
-// estimateHop returns the longer of transfer and computation, which overlap.
-func (r *round) estimateHop() time.Duration {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	transferTime := time.Duration(r.calibration.listSize*1000/r.Fetcher.GetLinkRate()) * time.Millisecond
-	return max(transferTime, r.calibration.computeTime)
+	return slices.Min(durations[:]) * time.Duration(pointCount) / time.Duration(sampleCount*parallel.CountWorkers(pointCount))
 }

@@ -4,13 +4,15 @@ package mixer
 
 import (
 	"context"
-	"errors"
+	"fmt"
+	"io"
 	"log/slog"
 	"sync"
 	"time"
 
 	"petrel.example/petrel/internal/crypto/decrypt"
-	"petrel.example/petrel/internal/crypto/wikstrom"
+	"petrel.example/petrel/internal/crypto/elgamal"
+	"petrel.example/petrel/internal/crypto/shuffle"
 	"petrel.example/petrel/internal/machine"
 	"petrel.example/petrel/internal/machine/cascade"
 	"petrel.example/petrel/internal/peer/bulk"
@@ -21,50 +23,49 @@ import (
 // fileRetention is how long a published round's files are still served to slower peers.
 const fileRetention = 30 * time.Second
 
-// Arithmetic yields to receipts and transfers. Work that no peer is waiting for
-// also yields to this operator's hop, proof and share.
+// Arithmetic yields to receipts and transfers. Work that is done ahead of its use
+// also yields to the work that peers are waiting for.
 const (
 	criticalNiceness   = 3
-	backgroundNiceness = 9
+	backgroundNiceness = 12
 )
 
-// FileStore is the part of *bulk.Store that the mixer uses.
-type FileStore interface {
-	Open(name bulk.Name) (*bulk.File, error)
-	Put(round uint64, data []byte) (*bulk.File, error)
-	RemoveThrough(lastRound uint64) error
-}
-
-// Config holds the dependencies of a Mixer. All fields are required.
+// Config holds the dependencies of a Mixer. All fields but WrapOutput are required.
 type Config struct {
 	NetworkID protocol.Hash
 	Committee *decrypt.Committee
 	KeyShare  *decrypt.KeyShare
-	Files     FileStore
-	Fetcher   *bulk.Fetcher
-	// GetCiphertexts returns the rows of the input set with the given root, in ID order.
-	GetCiphertexts func(round uint64, root protocol.Hash) ([]byte, error)
-	// SaveEvidence stores evidence. paths locates its files during the call.
-	SaveEvidence func(evidence protocol.Evidence, paths map[protocol.Hash]string) error
-	// ReportFailure is called with the error of a job that fails locally, and with nil when one succeeds.
-	ReportFailure func(error)
+	Files     *bulk.Store
+	Get       bulk.GetFunc
+	// ReadColumns returns the columns of the input set with the given root, in ID order.
+	ReadColumns func(round uint64, root protocol.Hash) ([elgamal.ColumnCount][]byte, error)
+	// CheckEvidence reports whether evidence holds, and then stores it. During the
+	// call, directory has its files under their hashes.
+	CheckEvidence func(ctx context.Context, evidence protocol.Evidence, directory string) (bool, error)
 	// Deliver receives each job result, from any goroutine.
 	Deliver func(machine.Result)
-	Logger  *slog.Logger
+	// ReportFailure receives each local error of a job, and nil once a job has written a file.
+	ReportFailure func(error)
+	// ReportTraffic is called while a peer's bytes arrive.
+	ReportTraffic func(peer int)
+	// WrapOutput, if set, intercepts what a job writes to one of its output files.
+	WrapOutput func(cascade.File, io.Writer) io.Writer
+	Logger     *slog.Logger
 }
 
 // Mixer is the shell service for cascade jobs.
 type Mixer struct {
-	config  Config
-	pool    *wikstrom.Pool
+	Config
+	pool    *shuffle.Pool
 	ctx     context.Context
 	cancel  context.CancelFunc
 	workers sync.WaitGroup
+	// backgroundMutex runs short background jobs in turn. Together, their threads
+	// would outweigh those of a critical job.
+	backgroundMutex sync.Mutex
 
 	mutex            sync.Mutex
 	rounds           map[uint64]*round
-	cancelByTask     map[cascade.Task]context.CancelFunc
-	downloads        map[cascade.Task]*bulk.Download
 	cancelPrecompute context.CancelFunc
 }
 
@@ -72,13 +73,11 @@ type Mixer struct {
 func New(config Config) *Mixer {
 	ctx, cancel := context.WithCancel(parallel.WithNiceness(context.Background(), criticalNiceness))
 	return &Mixer{
-		config:           config,
-		pool:             wikstrom.NewPool(config.Committee.GetPublicKey()),
+		Config:           config,
+		pool:             shuffle.NewPool(config.Committee.GetPublicKey()),
 		ctx:              ctx,
 		cancel:           cancel,
 		rounds:           map[uint64]*round{},
-		cancelByTask:     map[cascade.Task]context.CancelFunc{},
-		downloads:        map[cascade.Task]*bulk.Download{},
 		cancelPrecompute: func() {},
 	}
 }
@@ -89,81 +88,64 @@ func (m *Mixer) Close() {
 	m.workers.Wait()
 }
 
-// Start begins job without blocking. It returns false if job is not a cascade job.
-func (m *Mixer) Start(job machine.Job) bool {
+// Start begins job without blocking.
+func (m *Mixer) Start(job cascade.Job) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	switch job := job.(type) {
 	case cascade.OpenInput:
 		m.cancelPrecompute()
-		startTask(m, job.Task, job, (*round).openInput)
+		startTask(m, job, (*round).openInput)
 	case cascade.Fetch:
-		m.startFetch(job)
+		startTask(m, job, (*round).fetchFile)
+	case cascade.Preload:
+		startTask(m, job, (*round).preloadFile)
 	case cascade.Shuffle:
-		startTask(m, job.Task, job, (*round).shuffleList)
-	case cascade.AbsorbProof:
-		startTask(m, job.Task, job, (*round).absorbProof)
+		startTask(m, job, (*round).shuffleList)
+	case cascade.Prove:
+		startTask(m, job, (*round).proveShuffle)
 	case cascade.VerifyChain:
-		startTask(m, job.Task, job, (*round).verifyChain)
+		startTask(m, job, (*round).verifyChain)
+	case cascade.AddProof:
+		m.openRound(job.Round).addProof(job)
+	case cascade.CheckEvidence:
+		startTask(m, job, (*round).checkEvidence)
+	case cascade.CheckFiles:
+		startTask(m, job, (*round).checkFiles)
+	case cascade.PrepareShare:
+		startTask(m, job, (*round).prepareShare)
 	case cascade.CreateShare:
-		startTask(m, job.Task, job.List, (*round).createShare)
-	case cascade.Combine:
-		startTask(m, job.Task, job, (*round).combineShares)
+		startTask(m, job, (*round).createShare)
+	case cascade.CombineSlice:
+		startTask(m, job, (*round).combineSlice)
+	case cascade.CreateCheckShare:
+		startTask(m, job, (*round).createCheckShare)
+	case cascade.CheckSlice:
+		startTask(m, job, (*round).checkSlice)
+	case cascade.SortOutputs:
+		startTask(m, job, (*round).sortOutputs)
+	case cascade.SetMix:
+		m.openRound(job.Round).setMix(job)
 	case cascade.Cancel:
-		m.removeTask(job.Task)
+		m.openRound(job.Round).removeTask(job.Task)
+	case cascade.DropFile:
+		m.openRound(job.Round).dropFile(job.File)
 	case cascade.Precompute:
 		m.startPrecompute(job.RowCount)
 	case cascade.WarmUp:
-		m.startWarmUp(job)
+		m.startWarmUp(job.Peers)
 	case cascade.Discard:
 		m.discardRounds(job.LastRound)
 	default:
-		return false
+		panic(fmt.Sprintf("mixer: unknown job type %T", job))
 	}
-	return true
 }
 
-// rejection is the error of a job that found an operator's file invalid.
-type rejection struct {
-	error
-	operator int
-}
-
-// startTask runs one job on its own goroutine and delivers its result.
-func startTask[Job any](m *Mixer, task cascade.Task, job Job, run func(*round, context.Context, Job) (cascade.Done, error)) {
-	r := m.rounds[task.Round]
-	if r == nil {
-		r = newRound(m, task.Round)
-		m.rounds[task.Round] = r
+func (m *Mixer) openRound(number uint64) *round {
+	if m.rounds[number] == nil {
+		m.rounds[number] = newRound(m, number)
 	}
-	ctx, cancel := context.WithCancel(r.ctx)
-	m.cancelByTask[task] = cancel
-	m.workers.Go(func() {
-		done, err := run(r, ctx, job)
-		done.Task = task
-		if rejected, ok := errors.AsType[rejection](err); ok {
-			m.config.Logger.Warn("invalid file from a peer", "round", task.Round, "error", err)
-			m.config.Deliver(cascade.Rejected{Task: task, Operator: rejected.operator})
-		} else if err == nil {
-			m.config.ReportFailure(nil)
-			m.config.Deliver(done)
-		} else if ctx.Err() == nil {
-			m.config.Logger.Error("cascade job failed", "round", task.Round, "error", err)
-			m.config.ReportFailure(err)
-			m.config.Deliver(cascade.Failed{Task: task})
-		}
-		m.mutex.Lock()
-		defer m.mutex.Unlock()
-		m.removeTask(task)
-	})
-}
-
-func (m *Mixer) removeTask(task cascade.Task) {
-	if cancel, ok := m.cancelByTask[task]; ok {
-		cancel()
-	}
-	delete(m.cancelByTask, task)
-	delete(m.downloads, task)
+	return m.rounds[number]
 }
 
 func (m *Mixer) discardRounds(lastRound uint64) {
@@ -178,8 +160,8 @@ func (m *Mixer) discardRounds(lastRound uint64) {
 		case <-time.After(fileRetention):
 		case <-m.ctx.Done():
 		}
-		if err := m.config.Files.RemoveThrough(lastRound); err != nil {
-			m.config.Logger.Error("cannot remove work files", "round", lastRound, "error", err)
+		if err := m.Files.RemoveThrough(lastRound); err != nil {
+			m.Logger.Error("cannot remove work files", "round", lastRound, "error", err)
 		}
 	})
 }

@@ -2,135 +2,127 @@ package mixer
 
 import (
 	"context"
-	"slices"
+	"errors"
 	"sync"
 
-	"petrel.example/petrel/internal/crypto/decrypt"
-	"petrel.example/petrel/internal/crypto/elgamal"
-	"petrel.example/petrel/internal/crypto/wikstrom"
+	"petrel.example/petrel/internal/crypto/shuffle"
+	"petrel.example/petrel/internal/machine"
 	"petrel.example/petrel/internal/machine/cascade"
 	"petrel.example/petrel/internal/peer/bulk"
 	"petrel.example/petrel/internal/platform/parallel"
 	"petrel.example/petrel/protocol"
 )
 
-// maxDecodedListCount bounds the lists that are decoded ahead of their use, so
-// that memory does not depend on the number of stages.
-const maxDecodedListCount = 3
-
 // round holds what the jobs of one round share.
 type round struct {
-	Config
-	mixer  *Mixer
+	*Mixer
 	number uint64
 	ctx    context.Context
 	cancel context.CancelFunc
 
-	mutex        sync.Mutex
-	lists        map[*bulk.File]*list
-	decodedLists []*list
-	chains       map[protocol.Hash]*absorbedChain // By the ID of the last stage.
-	ownFiles     map[ownFile]bool
-	prepared     preparedShuffler
-	calibration  calibration
+	// Mixer.mutex guards these.
+	cancelByTask map[cascade.Task]context.CancelFunc
+	proofQueues  map[cascade.Task]chan shuffle.Stage // For each VerifyChain.
+	files        map[cascade.File]*workFile
+	outputs      map[protocol.Hash]*workFile // By output root.
 	transcript   *transcript
-}
 
-// ownFile is a proof or a share that this process computed for a stage.
-type ownFile struct {
-	stageID  protocol.Hash
-	operator int
-	hash     protocol.Hash
-}
-
-// list is a complete list file.
-type list struct {
-	*elgamal.List
-	preloadOnce sync.Once
+	// shufflerMutex is held by the one job that uses the shuffle secrets.
+	shufflerMutex sync.Mutex
+	shuffler      *shuffle.Shuffler
 }
 
 func newRound(m *Mixer, number uint64) *round {
-	ctx, cancel := context.WithCancel(m.ctx)
 	r := &round{
-		Config:   m.config,
-		mixer:    m,
-		number:   number,
-		ctx:      ctx,
-		cancel:   cancel,
-		lists:    map[*bulk.File]*list{},
-		chains:   map[protocol.Hash]*absorbedChain{},
-		ownFiles: map[ownFile]bool{},
+		Mixer:        m,
+		number:       number,
+		cancelByTask: map[cascade.Task]context.CancelFunc{},
+		proofQueues:  map[cascade.Task]chan shuffle.Stage{},
+		files:        map[cascade.File]*workFile{},
+		outputs:      map[protocol.Hash]*workFile{},
 	}
-	context.AfterFunc(ctx, func() { r.swapShuffler(preparedShuffler{}).discard() })
+	r.ctx, r.cancel = context.WithCancel(m.ctx)
+	m.workers.Go(func() {
+		<-r.ctx.Done()
+		r.releaseMemory()
+	})
 	return r
 }
 
-func getFileName(round uint64, file cascade.File) bulk.Name {
-	size := int64(file.RowCount) * elgamal.RowSize
-	switch file.Kind {
-	case cascade.ProofFile:
-		size = wikstrom.GetProofSize(file.RowCount)
-	case cascade.ShareFile:
-		size = decrypt.GetShareSizeV1(file.RowCount)
+func (r *round) releaseMemory() {
+	for _, file := range r.listFiles() {
+		file.releaseColumns()
 	}
-	return bulk.Name{Round: round, Hash: file.Hash, Size: size}
+	r.shufflerMutex.Lock()
+	defer r.shufflerMutex.Unlock()
+	r.discardShuffler()
 }
 
-func (r *round) openFile(kind cascade.FileKind, rowCount int, hash protocol.Hash) (*bulk.File, error) {
-	return r.Files.Open(getFileName(r.number, cascade.File{Kind: kind, RowCount: rowCount, Hash: hash}))
+// work is the part of a job that runs on its own goroutine. The function that
+// returns it runs inside Mixer.Start and opens the job's files, so that they are
+// those of that moment in the order of jobs.
+type work func(ctx context.Context) (cascade.Done, error)
+
+// rejection is the error of a job that found a peer's data invalid. operator is 0 if the job cannot tell its author.
+type rejection struct {
+	error
+	operator int
 }
 
-func (r *round) openList(rowCount int, hash protocol.Hash) (*list, error) {
-	file, err := r.openFile(cascade.ListFile, rowCount, hash)
-	if err != nil {
-		return nil, err
+func startTask[Job interface{ GetTask() cascade.Task }](m *Mixer, job Job, begin func(*round, Job) work) {
+	task := job.GetTask()
+	r := m.openRound(task.Round)
+	ctx, cancel := context.WithCancel(r.ctx)
+	r.cancelByTask[task] = cancel
+	run := begin(r, job)
+	m.workers.Go(func() {
+		done, err := run(ctx)
+		if done.Task = task; ctx.Err() == nil {
+			m.Deliver(r.buildResult(done, err))
+		}
+		m.mutex.Lock()
+		defer m.mutex.Unlock()
+		r.removeTask(task)
+	})
+}
+
+func (r *round) buildResult(done cascade.Done, err error) machine.Result {
+	if err == nil {
+		if len(done.Hashes) > 0 {
+			r.ReportFailure(nil)
+		}
+		return done
 	}
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	if r.lists[file] == nil {
-		r.lists[file] = &list{List: elgamal.NewList(file.NewReader(r.ctx), rowCount)}
+	if errors.Is(err, bulk.ErrSourceFailed) {
+		r.Logger.Debug("download failed", "round", r.number, "error", err)
+		return cascade.Rejected{Task: done.Task}
 	}
-	return r.lists[file], nil
-}
-
-// preload decodes the list once. Verification reads the list again after an
-// error, and classifies it.
-func (l *list) preload(ctx context.Context) { l.preloadOnce.Do(func() { l.Preload(ctx) }) }
-
-// endPreload waits for a running preload, and prevents a later one.
-func (l *list) endPreload() { l.preloadOnce.Do(func() {}) }
-
-// startPreload decodes a list while its proof is still being computed.
-func (r *round) startPreload(l *list) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	if len(r.decodedLists) < maxDecodedListCount {
-		r.decodedLists = append(r.decodedLists, l)
-		r.mixer.workers.Go(func() { l.preload(parallel.WithNiceness(r.ctx, backgroundNiceness)) })
+	// No peer is blamed for what the local disk has changed.
+	damagedFiles := r.listDamagedFiles()
+	if rejected, ok := errors.AsType[rejection](err); ok && len(damagedFiles) == 0 {
+		r.Logger.Warn("invalid data from a peer", "round", r.number, "error", err)
+		return cascade.Rejected{Task: done.Task, Operator: rejected.operator}
 	}
+	r.Logger.Error("cascade job failed", "round", r.number, "damaged_file_count", len(damagedFiles), "error", err)
+	r.ReportFailure(err)
+	return cascade.Failed{Task: done.Task, DamagedFiles: damagedFiles}
 }
 
-func (r *round) releaseList(l *list) {
-	l.Release()
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	r.decodedLists = slices.DeleteFunc(r.decodedLists, func(other *list) bool { return other == l })
-}
-
-// putOwnFile stores a proof or a share for stage, which this process need not verify.
-func (r *round) putOwnFile(stage protocol.StageV1, data []byte) (cascade.Done, error) {
-	file, err := r.Files.Put(r.number, data)
-	if err != nil {
-		return cascade.Done{}, err
+func (r *round) removeTask(task cascade.Task) {
+	if cancel, ok := r.cancelByTask[task]; ok {
+		cancel()
 	}
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	r.ownFiles[ownFile{stage.ID(), r.KeyShare.GetOperator(), file.Hash}] = true
-	return cascade.Done{Hash: file.Hash}, nil
+	delete(r.cancelByTask, task)
+	delete(r.proofQueues, task)
 }
 
-func (r *round) isOwnFile(file ownFile) bool {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	return r.ownFiles[file]
+// runInBackground runs compute at low priority, once the first size bytes of input have arrived.
+func (r *round) runInBackground(ctx context.Context, input *workFile, size int64, compute func(context.Context)) error {
+	if err := input.WaitForSize(ctx, size); err != nil {
+		return err
+	}
+	r.backgroundMutex.Lock()
+	defer r.backgroundMutex.Unlock()
+	compute(parallel.WithNiceness(ctx, backgroundNiceness))
+	return nil
 }

@@ -3,29 +3,19 @@ package mixer
 import (
 	"context"
 	"errors"
+	"fmt"
+	"io"
 
-	"petrel.example/petrel/internal/crypto/batch"
-	"petrel.example/petrel/internal/crypto/contenthash"
+	"golang.org/x/sync/errgroup"
+
 	"petrel.example/petrel/internal/crypto/elgamal"
-	"petrel.example/petrel/internal/crypto/wikstrom"
+	"petrel.example/petrel/internal/crypto/shuffle"
 	"petrel.example/petrel/internal/machine/cascade"
 	"petrel.example/petrel/internal/platform/parallel"
 	"petrel.example/petrel/protocol"
 )
 
-const chunkRowCount = contenthash.ChunkSize / elgamal.RowSize
-
-// preparedShuffler is an unused shuffler that precomputes while it awaits its turn.
-type preparedShuffler struct {
-	shuffler *wikstrom.Shuffler
-	rowCount int
-}
-
-func (p preparedShuffler) discard() {
-	if p.shuffler != nil {
-		p.shuffler.Discard()
-	}
-}
+var errNoShuffle = errors.New("the secrets of the shuffle have been discarded")
 
 func (m *Mixer) startPrecompute(rowCount int) {
 	m.cancelPrecompute()
@@ -35,89 +25,94 @@ func (m *Mixer) startPrecompute(rowCount int) {
 	m.workers.Go(func() { m.pool.Grow(ctx, rowCount) })
 }
 
-func (r *round) swapShuffler(next preparedShuffler) (previous preparedShuffler) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	previous, r.prepared = r.prepared, next
-	return previous
-}
-
-// takeShuffler returns a shuffler that has seen no list.
-func (r *round) takeShuffler(rowCount int) (*wikstrom.Shuffler, error) {
-	prepared := r.swapShuffler(preparedShuffler{})
-	if prepared.rowCount == rowCount {
-		return prepared.shuffler, nil
+// discardShuffler requires r.shufflerMutex.
+func (r *round) discardShuffler() {
+	if r.shuffler != nil {
+		r.shuffler.Discard()
+		r.shuffler = nil
 	}
-	prepared.discard()
-	return r.mixer.pool.NewShuffler(rowCount)
 }
 
-func (r *round) prepareShuffler(rowCount int) error {
-	shuffler, err := r.takeShuffler(rowCount)
-	if err != nil {
+func (r *round) shuffleList(job cascade.Shuffle) work {
+	input, output, columnA := r.openFile(job.Input), r.openFile(job.Output), r.openFile(job.ColumnA)
+	return func(ctx context.Context) (done cascade.Done, err error) {
+		r.shufflerMutex.Lock()
+		defer r.shufflerMutex.Unlock()
+		if ctx.Err() != nil { // A later Shuffle may own the secrets already.
+			return done, ctx.Err()
+		}
+		// Each job takes fresh secrets, so no pad or permutation serves two inputs.
+		r.discardShuffler()
+		if r.shuffler, err = r.pool.NewShuffler(job.Input.RowCount); err != nil {
+			return done, err
+		}
+		columns := input.columns
+		if job.Input.Operator != 0 {
+			// No other job decodes a predecessor's list, and its reads must end with this one.
+			columns = elgamal.NewColumns(input.NewReader(ctx), job.Input.RowCount, elgamal.ColumnCount)
+		}
+		if err := shuffleColumns(ctx, r.shuffler, columns, output.writer, columnA.writer); err != nil {
+			r.discardShuffler()
+			if invalid, ok := errors.AsType[*elgamal.InvalidRowError](err); ok && job.Input.Operator != 0 {
+				err = rejection{fmt.Errorf("list from operator %d: %w", job.Input.Operator, invalid), job.Input.Operator}
+			}
+			return done, err
+		}
+		// This prepares the proof while the later shufflers work.
+		shuffler := r.shuffler
+		r.workers.Go(func() { shuffler.Precompute(r.ctx) })
+		return r.finishFiles(ctx, output, columnA)
+	}
+}
+
+// shuffleColumns writes each output column once it is complete. Any earlier, the
+// order of its bytes would show the permutation.
+func shuffleColumns(ctx context.Context, shuffler *shuffle.Shuffler, input *elgamal.Columns, output, columnA io.Writer) error {
+	steps, ctx := errgroup.WithContext(ctx)
+	steps.Go(func() error {
+		shuffler.Precompute(ctx) // Optional work.
+		return nil
+	})
+	steps.Go(func() error {
+		for index := range elgamal.ColumnCount {
+			column, err := shuffler.ShuffleColumn(ctx, index, input)
+			if err == nil {
+				_, err = output.Write(column)
+			}
+			if err == nil && index == 0 {
+				_, err = columnA.Write(column)
+			}
+			if err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	return steps.Wait()
+}
+
+func (r *round) proveShuffle(job cascade.Prove) work {
+	proofFile, columnB := r.openFile(job.Proof), r.openFile(job.ColumnB)
+	writeColumnB := func(column []byte) error {
+		_, err := columnB.writer.Write(column)
 		return err
 	}
-	r.swapShuffler(preparedShuffler{shuffler, rowCount}).discard()
-	r.mixer.workers.Go(func() { shuffler.Precompute(r.ctx) }) // Optional work.
-	return nil
-}
-
-func (r *round) shuffleList(ctx context.Context, job cascade.Shuffle) (cascade.Done, error) {
-	stage := job.Stage
-	shuffler, err := r.takeShuffler(stage.RowCount)
-	if err != nil {
-		return cascade.Done{}, err
-	}
-	defer shuffler.Discard()
-	input, err := r.openList(stage.RowCount, stage.InputList)
-	if err != nil {
-		return cascade.Done{}, err
-	}
-	input.endPreload() // The shuffler decodes it.
-	if stage.OutputList, err = r.shuffleRows(ctx, shuffler, stage); err != nil {
-		return cascade.Done{}, err
-	}
-	r.Deliver(cascade.ListReady{Task: job.Task, Hash: stage.OutputList})
-
-	output, err := r.openList(stage.RowCount, stage.OutputList)
-	if err != nil {
-		return cascade.Done{}, err
-	}
-	shuffler.PreloadLists(input.List, output.List)
-	proof, err := shuffler.Prove(ctx, stage.ProofStatement(r.NetworkID))
-	if err != nil {
-		return cascade.Done{}, err
-	}
-	return r.putOwnFile(stage, proof)
-}
-
-// shuffleRows shuffles each chunk of the input list as it arrives, and stores the output list.
-func (r *round) shuffleRows(ctx context.Context, shuffler *wikstrom.Shuffler, stage protocol.StageV1) (protocol.Hash, error) {
-	input, err := r.openFile(cascade.ListFile, stage.RowCount, stage.InputList)
-	if err != nil {
-		return protocol.Hash{}, err
-	}
-	buffers := make([]batch.Buffer, parallel.CountWorkers(stage.RowCount))
-	err = parallel.ForBlocks(ctx, stage.RowCount, chunkRowCount, func(worker, start, end int) error {
-		rows, err := buffers[worker].Read(input.NewReader(ctx), int64(start)*elgamal.RowSize, (end-start)*elgamal.RowSize)
-		if err != nil {
-			return err
+	return func(ctx context.Context) (done cascade.Done, err error) {
+		r.shufflerMutex.Lock()
+		defer r.shufflerMutex.Unlock()
+		if r.shuffler == nil || ctx.Err() != nil {
+			return done, errNoShuffle
 		}
-		return shuffler.AddRows(start, rows)
-	})
-	if invalid, ok := errors.AsType[*elgamal.InvalidRowError](err); ok {
-		err = rejection{error: invalid}
+		input, output, proof, err := r.shuffler.Prove(ctx, job.Last.GetChain(r.NetworkID), job.Position, job.Proof.Operator, writeColumnB)
+		if err == nil {
+			_, err = proofFile.writer.Write(proof)
+		}
+		if err != nil {
+			return done, err
+		}
+		done, err = r.finishFiles(ctx, proofFile, columnB)
+		done.Input = protocol.Projection{A: input.A, B: input.B}
+		done.Output = protocol.Projection{A: output.A, B: output.B}
+		return done, err
 	}
-	if err != nil {
-		return protocol.Hash{}, err
-	}
-	rows, err := shuffler.Finish()
-	if err != nil {
-		return protocol.Hash{}, err
-	}
-	output, err := r.Files.Put(r.number, rows)
-	if err != nil {
-		return protocol.Hash{}, err
-	}
-	return output.Hash, nil
 }

@@ -3,93 +3,92 @@ package mixer
 import (
 	"context"
 	"errors"
-	"slices"
+	"fmt"
+	"os"
+	"path/filepath"
 
-	"petrel.example/petrel/internal/crypto/wikstrom"
+	"golang.org/x/sync/errgroup"
+
+	"petrel.example/petrel/internal/crypto/shuffle"
 	"petrel.example/petrel/internal/machine/cascade"
-	"petrel.example/petrel/internal/platform/parallel"
 	"petrel.example/petrel/protocol"
 )
 
-// absorbedChain is the partial verification of a chain, and its signed records.
-type absorbedChain struct {
-	*wikstrom.Chain
-	shuffles []protocol.ShuffleV1
-}
-
-func (r *round) getChain(lastStageID protocol.Hash) *absorbedChain {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	return r.chains[lastStageID]
-}
-
-func (r *round) absorbProof(ctx context.Context, job cascade.AbsorbProof) (cascade.Done, error) {
-	stage := job.Shuffle.Stage
-	input, inputErr := r.openList(stage.RowCount, stage.InputList)
-	output, outputErr := r.openList(stage.RowCount, stage.OutputList)
-	proof, proofErr := r.openFile(cascade.ProofFile, stage.RowCount, job.Shuffle.Proof)
-	if err := errors.Join(inputErr, outputErr, proofErr); err != nil {
+func (r *round) verifyChain(job cascade.VerifyChain) work {
+	first, last := r.openFile(job.FirstList), r.openFile(job.LastList)
+	queue := make(chan shuffle.Stage, job.Last.Position)
+	r.proofQueues[job.Task] = queue
+	r.startSync(last)
+	return func(ctx context.Context) (cascade.Done, error) {
+		verifier := shuffle.NewVerifier(r.Committee.GetPublicKey(), job.Last.GetChain(r.NetworkID), first.columns, last.columns)
+		stages, stagesCtx := errgroup.WithContext(ctx)
+		for range job.Last.Position {
+			stages.Go(func() error {
+				select {
+				case stage := <-queue:
+					return verifier.AddStage(stagesCtx, stage)
+				case <-stagesCtx.Done():
+					return stagesCtx.Err()
+				}
+			})
+		}
+		err := stages.Wait()
+		if err == nil {
+			err = verifier.Finish(ctx)
+		}
+		if invalid, ok := errors.AsType[*shuffle.InvalidStageError](err); ok {
+			err = rejection{err, invalid.Operator}
+		}
 		return cascade.Done{}, err
 	}
-	parent := &absorbedChain{Chain: wikstrom.NewChain(r.Committee.GetPublicKey(), input.List)}
-	if stage.Position > 1 {
-		parent = r.getChain(stage.Parent)
-	}
-	shuffles := append(slices.Clip(parent.shuffles), job.Shuffle)
-	input.endPreload()
-	defer r.releaseList(input)
-	chain, err := parent.Append(parallel.WithNiceness(ctx, backgroundNiceness), wikstrom.Stage{
-		Statement: stage.ProofStatement(r.NetworkID),
-		Output:    output.List,
-		Proof:     proof.NewReader(r.ctx),
-		IsTrusted: r.isOwnFile(ownFile{stage.ID(), stage.Operator, proof.Hash}),
-	})
-	if err != nil {
-		return cascade.Done{}, r.blameStage(ctx, err, shuffles)
-	}
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	r.chains[stage.ID()] = &absorbedChain{chain, shuffles}
-	return cascade.Done{}, nil
 }
 
-func (r *round) verifyChain(ctx context.Context, job cascade.VerifyChain) (cascade.Done, error) {
-	last, err := r.openList(job.Last.Stage.RowCount, job.Last.Stage.OutputList)
-	if err != nil {
-		return cascade.Done{}, err
+func (r *round) addProof(job cascade.AddProof) {
+	queue := r.proofQueues[job.Task]
+	if queue == nil {
+		return // The verification has failed already.
 	}
-	last.preload(r.ctx) // Combining the shares reads it again.
-	chain := r.getChain(job.Last.Stage.ID())
-	return cascade.Done{}, r.blameStage(ctx, chain.Verify(ctx), chain.shuffles)
+	record := job.Record
+	stage := shuffle.Stage{
+		Position:  record.Position,
+		Operator:  record.Operator,
+		Input:     shuffle.Projection{A: record.Input.A, B: record.Input.B},
+		Output:    shuffle.Projection{A: record.Output.A, B: record.Output.B},
+		Proof:     r.openFile(job.Proof).NewReader(r.ctx),
+		IsTrusted: job.IsOwn,
+	}
+	if columnA := r.openFile(job.ColumnA); columnA != nil {
+		stage.A, stage.B = columnA.columns, r.openFile(job.ColumnB).columns
+	}
+	queue <- stage
 }
 
-// blameStage turns an invalid stage into evidence and a rejection, and returns any other error unchanged.
-func (r *round) blameStage(ctx context.Context, err error, shuffles []protocol.ShuffleV1) error {
-	invalid, ok := errors.AsType[*wikstrom.InvalidStageError](err)
-	if !ok {
-		return err
+func (r *round) checkEvidence(job cascade.CheckEvidence) work {
+	files := map[protocol.Hash]*workFile{}
+	for i, hash := range job.Evidence.Files() {
+		files[hash] = r.openFile(job.Files[i])
 	}
-	record := shuffles[invalid.Position-1]
-	return r.accuseOperator(ctx, err, protocol.NewBadShuffleEvidenceV1(record), record.Stage.RowCount,
-		cascade.ListFile, cascade.ListFile, cascade.ProofFile)
-}
-
-// accuseOperator saves evidence, whose files have the given kinds, and returns the job's rejection.
-func (r *round) accuseOperator(ctx context.Context, cause error, evidence protocol.Evidence, rowCount int, kinds ...cascade.FileKind) error {
-	paths := map[protocol.Hash]string{}
-	for i, hash := range evidence.Files() {
-		file, err := r.openFile(kinds[i], rowCount, hash)
-		if err == nil {
-			err = file.WaitUntilComplete(ctx) // A share can fail before its end arrives.
-		}
-		if err == nil {
-			err = file.Sync()
-		}
+	return func(ctx context.Context) (done cascade.Done, err error) {
+		directory, err := r.Files.CreateTemporaryDirectory()
 		if err != nil {
-			return err
+			return done, err
 		}
-		paths[hash] = file.Path()
+		defer os.RemoveAll(directory)
+		for hash, file := range files {
+			// A damaged file would refute the evidence.
+			if !file.isIntact(ctx) {
+				return done, errDamagedFiles
+			}
+			if err := file.Export(filepath.Join(directory, hash.String())); err != nil {
+				return done, err
+			}
+		}
+		holds, err := r.CheckEvidence(ctx, job.Evidence, directory)
+		if holds {
+			// The round goes on without the operator, even if the evidence could not be stored.
+			operator := job.Evidence.Operator
+			err = rejection{errors.Join(fmt.Errorf("evidence of kind %s against operator %d", job.Evidence.Kind, operator), err), operator}
+		}
+		return done, err
 	}
-	// The round goes on without the operator, even if the evidence cannot be saved.
-	return rejection{errors.Join(cause, r.SaveEvidence(evidence, paths)), evidence.Operator}
 }

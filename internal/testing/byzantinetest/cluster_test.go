@@ -104,7 +104,6 @@ func (c *cluster) createOperator(index int, directory *operatordir.Directory) *o
 		Logger:     slog.New(slog.NewTextHandler(c.Output(), &slog.HandlerOptions{Level: slog.LevelWarn})).With("self", index),
 		GetTime:    func() time.Time { return time.Now().Add(time.Duration(c.clockOffset.Load())) },
 		WrapSender: c.nodes[index].wrapSender,
-		WrapFiles:  c.nodes[index].wrapFiles,
 	})
 	c.requireNoError(err)
 	return created

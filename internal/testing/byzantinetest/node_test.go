@@ -1,20 +1,16 @@
 package byzantinetest
 
 import (
-	"bytes"
 	"sync"
 
 	"petrel.example/petrel/internal/machine"
 	"petrel.example/petrel/internal/operator"
-	"petrel.example/petrel/internal/peer/bulk"
-	"petrel.example/petrel/internal/service/mixer"
 )
 
 // node intercepts what one operator sends to its peers and writes to its file store.
 type node struct {
 	// Calls on these two bypass the behaviour.
 	operator.Sender
-	mixer.FileStore
 
 	dataPath string
 
@@ -35,11 +31,6 @@ type behaviour struct {
 
 func (n *node) wrapSender(sender operator.Sender) operator.Sender {
 	n.Sender = sender
-	return n
-}
-
-func (n *node) wrapFiles(files mixer.FileStore) mixer.FileStore {
-	n.FileStore = files
 	return n
 }
 
@@ -73,15 +64,6 @@ func (n *node) SendFrame(recipient int, frame []byte) {
 	if !n.getBehaviour().dropsBatches {
 		n.Sender.SendFrame(recipient, frame)
 	}
-}
-
-// Put implements mixer.FileStore.
-func (n *node) Put(round uint64, data []byte) (*bulk.File, error) {
-	if alter := n.getBehaviour().alterFile; alter != nil {
-		data = bytes.Clone(data)
-		alter(data)
-	}
-	return n.FileStore.Put(round, data)
 }
 
 // injectMessage sends a message that the operator's replica did not produce.

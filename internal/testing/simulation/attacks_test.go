@@ -71,21 +71,3 @@ func TestForkWithSlowMessagesHaltsBeforeSecondDecryption(t *testing.T) {
 		t.Error("no seed made honest operators decide two different input sets")
 	}
 }
-
-func TestCascadeFinishesAgainstFourMaliciousOperators(t *testing.T) {
-	for name, attack := range map[string]strategy{
-		"bad shuffles":                 {badShufflePercent: 100},
-		"lists without proofs":         {missingProofPercent: 100},
-		"bad shares":                   {badSharePercent: 100},
-		"withheld files":               {deniedDownloads: allOperators},
-		"only heartbeats":              {isSilent: true},
-		"shares of four shuffles only": {assistsDecryption: true, isSilent: true},
-	} {
-		t.Run(name, func(t *testing.T) {
-			w := startAttack(t, 1, attack, 0, delta/10)
-			w.expectPublicationWithin(w.getHonest(), 1, time.Minute)
-			shufflers := w.checker.getRound(1).shufflers
-			w.expect(shufflers&w.getHonest() != 0, "round 1 was shuffled only by %09b", shufflers)
-		})
-	}
-}

@@ -215,11 +215,11 @@ func (c *checker) observeInputSet(job intake.BuildInputSet, root protocol.Hash) 
 }
 
 // observeShare checks a use of n's key share on the output list of stage.
-func (c *checker) observeShare(n *node, stage protocol.StageV1) {
+func (c *checker) observeShare(n *node, stage protocol.Stage) {
 	if n.isMalicious() {
 		return
 	}
-	shuffled, history := c.lists[stage.OutputList], c.getRound(stage.Round)
+	shuffled, history := c.contents[stage.OutputList], c.getRound(stage.Round)
 	isDecided := func(value protocol.Hash) bool { return slices.Contains(history.decidedValues, value) }
 	switch {
 	case shuffled.shufflers.Len() < quorum:

@@ -23,8 +23,7 @@ type coalition struct {
 	strategy
 	rounds          map[uint64]*roundPlan
 	rewrittenRounds map[uint64]bool
-	// assistedRoots are the input sets for which the coalition has built a chain.
-	assistedRoots map[protocol.Hash]bool
+	assistance
 }
 
 // strategy says how the coalition misbehaves. The zero value is honest behaviour.
@@ -35,11 +34,9 @@ type strategy struct {
 	// revealPercent is the probability of showing a decision as soon as one can be completed.
 	revealPercent int
 
-	clockShift          time.Duration
-	badShufflePercent   int
-	missingProofPercent int
-	badSharePercent     int
-	deniedDownloads     machine.OperatorSet
+	clockShift      time.Duration
+	mixPercents     [mixTacticCount]int // The probability of each tactic, at each opportunity.
+	deniedDownloads machine.OperatorSet
 	// confirmsClockTo are the operators to which the members report the clock of steppedOperator.
 	confirmsClockTo machine.OperatorSet
 	steppedOperator int
@@ -52,19 +49,17 @@ type strategy struct {
 }
 
 func newCoalition(w *world) *coalition {
-	return &coalition{world: w, rounds: map[uint64]*roundPlan{}, rewrittenRounds: map[uint64]bool{}, assistedRoots: map[protocol.Hash]bool{}}
+	return &coalition{world: w, rounds: map[uint64]*roundPlan{}, rewrittenRounds: map[uint64]bool{}, assistance: newAssistance()}
 }
 
 func (c *coalition) drawStrategy() {
 	c.strategy = strategy{
-		revealPercent:       drawItem(c.world, 0, 0, 30, 100),
-		clockShift:          drawItem(c.world, 0, 0, 24*time.Hour, -24*time.Hour),
-		badShufflePercent:   drawItem(c.world, 0, 0, 30, 100),
-		missingProofPercent: drawItem(c.world, 0, 0, 30, 100),
-		badSharePercent:     drawItem(c.world, 0, 30, 100),
-		deniedDownloads:     drawItem(c.world, 0, 0, 0, c.drawSubset(c.getHonest())),
-		isSilent:            c.drawBool(15),
-		assistsDecryption:   c.drawBool(30),
+		revealPercent:     drawItem(c.world, 0, 0, 30, 100),
+		clockShift:        drawItem(c.world, 0, 0, 24*time.Hour, -24*time.Hour),
+		mixPercents:       c.drawMixPercents(),
+		deniedDownloads:   drawItem(c.world, 0, 0, 0, c.drawSubset(c.getHonest())),
+		isSilent:          c.drawBool(15),
+		assistsDecryption: c.drawBool(30),
 	}
 	for range c.random.IntN(4) {
 		c.leaderTactics = append(c.leaderTactics, leaderTactic(c.random.IntN(int(leaderTacticCount))))
@@ -107,14 +102,12 @@ func (c *coalition) rewriteMessage(recipient *node, message machine.Message) mac
 	if c.isSilent {
 		return nil
 	}
-	return message
+	return c.rewriteCascadeMessage(message)
 }
 
 // observeMessage reacts to a message that the honest operator sender is sending.
 func (c *coalition) observeMessage(sender *node, message machine.Message) {
-	if c.assistsDecryption {
-		c.assistDecryption(sender, message)
-	}
+	c.observeCascadeMessage(sender, message)
 	switch message := message.(type) {
 	case agreement.Update:
 		if c.rewritesHistoryFor.Contains(sender.index) {

@@ -81,7 +81,8 @@ func (f *faultInjector) scheduleFaults(count int, lastRound uint64) {
 // observeStep may inject a fault at n, which has just added name to a round's timeline.
 func (f *faultInjector) observeStep(n *node, name string) {
 	switch name {
-	case "sealed", "proposed", "voted", "locked", "committed", "decided", "view_changed", "header_signed":
+	case "sealed", "proposed", "voted", "locked", "committed", "decided", "view_changed", "header_signed",
+		"shuffle_started", "list_received", "gate_opened", "decrypted":
 		if f.targets.Contains(n.index) && f.drawBool(f.stepPercent) {
 			var victim machine.OperatorSet
 			victim.Add(n.index)

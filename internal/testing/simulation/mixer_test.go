@@ -1,206 +1,358 @@
 package simulation
 
 import (
+	"crypto/sha256"
+	"maps"
 	"time"
 
+	"petrel.example/petrel/internal/crypto/decrypt"
 	"petrel.example/petrel/internal/machine"
 	"petrel.example/petrel/internal/machine/cascade"
-	"petrel.example/petrel/internal/machine/machinetest"
-	"petrel.example/petrel/internal/machine/release"
 	"petrel.example/petrel/protocol"
 )
 
+// This file models package mixer. A file is only a hash, and world.contents holds
+// the truth about it, which the replicas cannot see.
+
 const downloadRetryInterval = 100 * time.Millisecond
 
-// list is the true history of a list file, which the replicas cannot see. An input
-// list has the hash of its input root, and so has a correct output.
-type list struct {
-	plaintexts protocol.Hash // The input root, unless a shuffle has altered rows.
+// content describes a file or a check share. An input list has the hash of its input
+// root, and so has a correct output.
+type content struct {
+	isInvalid  bool          // A list does not decode, or a proof does not hold.
+	plaintexts protocol.Hash // Of a list or a slice: the input root, unless rows were altered.
 	shufflers  machine.OperatorSet
-	cheater    int                 // The first operator that altered rows, or 0.
-	verifiers  machine.OperatorSet // The operators that have verified its chain.
-	parent     protocol.Hash
+	verifiers  machine.OperatorSet // The operators that have verified a chain to this list.
+	parent     protocol.Hash       // The list that was really shuffled.
+}
+
+// mixerState is the part of a process that runs cascade jobs.
+type mixerState struct {
+	tasks        map[cascade.Task]*task
+	files        map[cascade.File]*workFile
+	shuffledList protocol.Hash // The output of the shuffle whose secrets are held.
+
+	// What an all-knowing coalition reads of the process's attempt.
+	inputList cascade.File
+	excluded  map[uint64]machine.OperatorSet // By round.
+}
+
+func newMixerState() mixerState {
+	return mixerState{tasks: map[cascade.Task]*task{}, files: map[cascade.File]*workFile{}, excluded: map[uint64]machine.OperatorSet{}}
+}
+
+func (p *process) observeCascadeEvent(event machine.Event) {
+	if event.Name == cascade.EventSkipped {
+		p.excluded[event.Round] |= newSet(event.Operator)
+	}
+	if p.observeEvent != nil {
+		p.observeEvent(p.node, event)
+	}
 }
 
 // task is a cascade job that has not ended or been cancelled.
 type task struct {
-	sources []int // Of a Fetch.
+	last       protocol.Stage // Of a VerifyChain.
+	proofCount int
 }
 
-// shuffleList returns the hash of a shuffle of input by operator.
-func (w *world) shuffleList(input protocol.Hash, operator int, altersRows bool) protocol.Hash {
-	shuffled, output := w.lists[input], w.newHash()
-	shuffled.shufflers.Add(operator)
-	shuffled.parent, shuffled.verifiers = input, 0
-	if altersRows && shuffled.cheater == 0 {
-		shuffled.plaintexts, shuffled.cheater = w.newHash(), operator
-	}
-	w.lists[output] = shuffled
-	return output
+type workFile struct {
+	hash    protocol.Hash // Zero until complete.
+	waiters []func()
 }
 
-// createFile returns the hash of a new proof or share that p holds.
-func (p *process) createFile() protocol.Hash {
-	hash := p.newHash()
-	p.files[hash] = true
+func deriveHash(domain byte, first, second protocol.Hash) protocol.Hash {
+	return sha256.Sum256(append(append(first[:], second[:]...), domain))
+}
+
+func projectList(list protocol.Hash, last protocol.Stage) protocol.Projection {
+	return protocol.Projection{A: deriveHash('A', list, list), B: deriveHash('B', list, last.OutputList)}
+}
+
+// decryptSlice returns the hash of the right plaintexts.
+func (w *world) decryptSlice(list protocol.Hash, slice protocol.Slice) protocol.Hash {
+	hash := deriveHash('M', list, protocol.Hash{byte(slice.Start), byte(slice.Start >> 8)})
+	w.contents[hash] = content{plaintexts: w.contents[list].plaintexts, parent: list}
 	return hash
 }
 
-// continueTask runs step after delay unless the task is cancelled first.
-func (p *process) continueTask(id cascade.Task, delay time.Duration, step func()) {
-	if p.tasks[id] == nil {
-		p.tasks[id] = &task{}
+func (w *world) createContent(c content) protocol.Hash {
+	hash := w.newHash()
+	if c != (content{}) {
+		w.contents[hash] = c
 	}
-	p.scheduleStep(delay, func() {
-		if p.tasks[id] != nil {
-			step()
+	return hash
+}
+
+// shuffleList returns the hash of a shuffle of input by operator.
+func (w *world) shuffleList(input protocol.Hash, operator int, altersRows, isInvalid bool) protocol.Hash {
+	shuffled := content{isInvalid: isInvalid, plaintexts: w.contents[input].plaintexts, shufflers: w.contents[input].shufflers, parent: input}
+	shuffled.shufflers.Add(operator)
+	if altersRows {
+		shuffled.plaintexts = w.newHash()
+	}
+	return w.createContent(shuffled)
+}
+
+// drawCheat reports whether p is malicious and uses tactic this time.
+func (p *process) drawCheat(tactic mixTactic) bool {
+	return p.isMalicious() && p.drawBool(p.coalition.mixPercents[tactic])
+}
+
+func (p *process) openFile(name cascade.File) *workFile {
+	if p.files[name] == nil {
+		p.files[name] = new(workFile)
+	}
+	return p.files[name]
+}
+
+func (p *process) writeFile(name cascade.File, hash protocol.Hash) protocol.Hash {
+	file := p.openFile(name)
+	waiters := file.waiters
+	file.hash, file.waiters = hash, nil
+	for _, resume := range waiters {
+		resume()
+	}
+	return hash
+}
+
+func (p *process) waitForFiles(names []cascade.File, resume func()) {
+	for _, name := range names {
+		if file := p.openFile(name); file.hash.IsZero() {
+			file.waiters = append(file.waiters, func() { p.waitForFiles(names, resume) })
+			return
 		}
-	})
+	}
+	resume()
 }
 
-// finishTask delivers the result of compute after one job's duration.
-func (p *process) finishTask(id cascade.Task, compute func() machine.Result) {
-	p.continueTask(id, p.drawJobDuration(), func() {
-		delete(p.tasks, id)
-		p.replica.HandleResult(compute())
-	})
+// continueTask runs step after delay unless the task has been cancelled.
+func (p *process) continueTask(id cascade.Task, delay time.Duration, step func()) {
+	if p.tasks[id] != nil {
+		p.scheduleStep(delay, func() {
+			if p.tasks[id] != nil {
+				step()
+			}
+		})
+	}
 }
 
-// runCascadeJob models package mixer.
+func (p *process) endTask(id cascade.Task, result machine.Result) {
+	delete(p.tasks, id)
+	p.replica.HandleResult(result)
+}
+
+// runTask delivers the result of compute one job's duration after inputs are complete.
+func (p *process) runTask(id cascade.Task, compute func() machine.Result, inputs ...cascade.File) {
+	p.tasks[id] = new(task)
+	p.waitForFiles(inputs, func() { p.continueTask(id, p.drawJobDuration()/2, func() { p.endTask(id, compute()) }) })
+}
+
+func newDone(id cascade.Task, hashes ...protocol.Hash) cascade.Done {
+	return cascade.Done{Task: id, Hashes: hashes}
+}
+
 func (p *process) runCascadeJob(job machine.Job) {
+	if p.isMalicious() && p.coalition.assistsDecryption {
+		return
+	}
 	switch job := job.(type) {
-	case cascade.Precompute, cascade.WarmUp, cascade.Discard:
+	case cascade.Precompute, cascade.WarmUp, cascade.SetMix, cascade.PrepareShare:
+	case cascade.Preload:
+		if job.File.Operator == 0 {
+			p.runTask(job.Task, func() machine.Result { return newDone(job.Task) })
+		}
+	case cascade.CheckFiles:
+		p.runTask(job.Task, func() machine.Result { return newDone(job.Task) })
+	case cascade.Discard:
+		maps.DeleteFunc(p.tasks, func(id cascade.Task, _ *task) bool { return id.Round <= job.LastRound })
 	case cascade.Cancel:
 		delete(p.tasks, job.Task)
+	case cascade.DropFile:
+		p.openFile(job.File).hash = protocol.Hash{}
 	case cascade.OpenInput:
-		p.lists[job.Root] = list{plaintexts: job.Root}
-		p.finishTask(job.Task, func() machine.Result {
-			p.files[job.Root] = true
-			return cascade.Done{Task: job.Task, Hash: job.Root, HopEstimate: p.drawJobDuration()}
-		})
+		root := job.Output.Scope
+		p.inputList = job.Output
+		p.contents[root] = content{plaintexts: root}
+		p.runTask(job.Task, func() machine.Result { return newDone(job.Task, p.writeFile(job.Output, root)) })
 	case cascade.Fetch:
-		if p.tasks[job.Task] == nil {
-			p.continueTask(job.Task, 0, func() { p.downloadFile(job) })
-		}
-		p.tasks[job.Task].sources = job.Sources
+		p.tasks[job.Task] = new(task)
+		p.downloadFile(job)
 	case cascade.Shuffle:
-		p.continueTask(job.Task, p.drawJobDuration(), func() { p.shuffle(job) })
-	case cascade.AbsorbProof:
-		p.finishTask(job.Task, func() machine.Result { return cascade.Done{Task: job.Task} })
+		p.shuffledList = protocol.Hash{}
+		if !p.drawCheat(withholdStage) {
+			p.runTask(job.Task, func() machine.Result { return p.shuffleInput(job) }, job.Input)
+		}
+	case cascade.Prove:
+		if !p.drawCheat(withholdProof) {
+			p.runTask(job.Task, func() machine.Result { return p.proveShuffle(job) })
+		}
 	case cascade.VerifyChain:
-		p.finishTask(job.Task, func() machine.Result { return p.verifyChain(job) })
+		p.tasks[job.Task] = &task{last: job.Last}
+		p.expectFile(job.LastList, job.Last.OutputList)
+	case cascade.AddProof:
+		p.continueTask(job.Task, p.drawJobDuration()/2, func() { p.verifyProof(job) })
+	case cascade.CheckEvidence:
+		p.runTask(job.Task, func() machine.Result { return p.checkEvidence(job) })
 	case cascade.CreateShare:
 		p.checker.observeShare(p.node, job.List.GetStage())
-		p.finishTask(job.Task, func() machine.Result {
-			hash := p.createFile()
-			p.badShares[hash] = p.isMalicious() && p.drawBool(p.coalition.badSharePercent)
-			return cascade.Done{Task: job.Task, Hash: hash}
+		p.runTask(job.Task, func() machine.Result {
+			return newDone(job.Task, p.writeFile(job.Output, p.createContent(content{isInvalid: p.drawCheat(sendInvalidShare)})))
 		})
-	case cascade.Combine:
-		p.continueTask(job.Task, 0, func() { p.combineShares(job) })
+	case cascade.CombineSlice:
+		p.runTask(job.Task, func() machine.Result { return p.combineSlice(job) }, job.Shares...)
+	case cascade.CreateCheckShare:
+		p.checker.observeShare(p.node, job.List.GetStage())
+		p.runTask(job.Task, func() machine.Result {
+			return cascade.Done{Task: job.Task, CheckShare: p.createCheckShare(p.drawCheat(sendInvalidShare))}
+		})
+	case cascade.CheckSlice:
+		p.runTask(job.Task, func() machine.Result { return p.checkSlice(job) })
+	case cascade.SortOutputs:
+		p.runTask(job.Task, func() machine.Result { return p.sortOutputs(job) })
 	default:
 		p.failf("operator %d started a job of type %T, which has no model", p.index, job)
 	}
 }
 
-func (p *process) downloadFile(job cascade.Fetch) {
-	for _, source := range p.tasks[job.Task].sources {
-		if peer := p.getNode(source); p.canDownloadFrom(peer) && peer.process.files[job.File.Hash] {
-			p.continueTask(job.Task, p.links[source][p.index].delay+peer.drawJobDuration(), func() {
-				p.files[job.File.Hash] = true
-				delete(p.tasks, job.Task)
-				p.replica.HandleResult(cascade.Done{Task: job.Task})
-			})
-			return
-		}
+func (p *process) expectFile(name cascade.File, hash protocol.Hash) {
+	if p.openFile(name).hash != hash {
+		p.failf("operator %d uses %+v without the signed hash", p.index, name)
 	}
-	p.continueTask(job.Task, downloadRetryInterval, func() { p.downloadFile(job) })
 }
 
-func (p *process) shuffle(job cascade.Shuffle) {
-	if !p.files[job.Stage.InputList] {
-		p.continueTask(job.Task, maxJobDuration, func() { p.shuffle(job) })
+func (p *process) downloadFile(job cascade.Fetch) {
+	peer := p.getNode(job.Source)
+	source, isAnswered := peer.process, false
+	if !p.canDownloadFrom(peer) {
+		p.continueTask(job.Task, downloadRetryInterval, func() { p.downloadFile(job) })
 		return
 	}
-	output := p.shuffleList(job.Stage.InputList, p.index, p.isMalicious() && p.drawBool(p.coalition.badShufflePercent))
-	p.files[output] = true
-	if !p.isMalicious() || !p.drawBool(p.coalition.missingProofPercent) {
-		p.finishTask(job.Task, func() machine.Result { return cascade.Done{Task: job.Task, Hash: p.createFile()} })
+	source.waitForFiles([]cascade.File{job.File}, func() {
+		isAnswered = true
+		hash := source.files[job.File].hash
+		if source.drawCheat(serveOtherBytes) {
+			altered := p.contents[hash]
+			altered.plaintexts, altered.isInvalid = p.newHash(), job.File.Kind != cascade.ListFile
+			hash = p.createContent(altered)
+		}
+		p.continueTask(job.Task, p.links[job.Source][p.index].delay+peer.drawJobDuration()/2, func() {
+			if peer.process == source && p.canDownloadFrom(peer) {
+				p.endTask(job.Task, newDone(job.Task, p.writeFile(job.File, hash)))
+			} else {
+				p.downloadFile(job)
+			}
+		})
+	})
+	var watchConnection func()
+	watchConnection = func() {
+		if !isAnswered && source.hasCrashed {
+			p.endTask(job.Task, cascade.Rejected{Task: job.Task})
+		} else if !isAnswered {
+			p.continueTask(job.Task, time.Second, watchConnection)
+		}
 	}
-	p.replica.HandleResult(cascade.ListReady{Task: job.Task, Hash: output})
+	watchConnection()
 }
 
-func (p *process) verifyChain(job cascade.VerifyChain) machine.Result {
-	hash := job.Last.Stage.OutputList
-	if cheater := p.lists[hash].cheater; cheater != 0 {
-		return cascade.Rejected{Task: job.Task, Operator: cheater}
+func (p *process) shuffleInput(job cascade.Shuffle) machine.Result {
+	input := p.files[job.Input].hash
+	if p.contents[input].isInvalid {
+		return cascade.Rejected{Task: job.Task}
 	}
-	for !hash.IsZero() {
-		verified := p.lists[hash]
+	p.shuffledList = p.shuffleList(input, p.index, p.drawCheat(tagColumn), p.drawCheat(signUndecodableList))
+	return newDone(job.Task, p.writeFile(job.Output, p.shuffledList), p.writeFile(job.ColumnA, projectList(p.shuffledList, protocol.Stage{}).A))
+}
+
+func (p *process) proveShuffle(job cascade.Prove) machine.Result {
+	list, done := p.contents[p.shuffledList], newDone(job.Task)
+	isInvalid := list.plaintexts != p.contents[list.parent].plaintexts || list.isInvalid
+	// A proof about a false projection can hold although rows were altered.
+	if job.Position > 1 {
+		if done.Input = projectList(list.parent, job.Last); !list.isInvalid && p.drawCheat(claimFalseInput) {
+			done.Input.B, isInvalid = p.newHash(), false
+		}
+	}
+	if job.Position < job.Last.Position {
+		if done.Output = projectList(p.shuffledList, job.Last); p.drawCheat(claimFalseOutput) {
+			done.Output.B, isInvalid = p.newHash(), false
+		}
+		p.writeFile(job.ColumnB, done.Output.B)
+	}
+	done.Hashes = []protocol.Hash{p.writeFile(job.Proof, p.createContent(content{isInvalid: isInvalid})), done.Output.B}
+	return done
+}
+
+func (p *process) verifyProof(job cascade.AddProof) {
+	p.expectFile(job.Proof, job.Record.Proof)
+	p.expectFile(job.ColumnA, job.Record.Output.A)
+	p.expectFile(job.ColumnB, job.Record.Output.B)
+	t := p.tasks[job.Task]
+	if t.proofCount++; p.contents[job.Record.Proof].isInvalid && !job.IsOwn {
+		p.endTask(job.Task, cascade.Rejected{Task: job.Task, Operator: job.Record.Operator})
+	} else if t.proofCount == t.last.Position {
+		verified := p.contents[t.last.OutputList]
 		verified.verifiers.Add(p.index)
-		p.lists[hash], hash = verified, verified.parent
+		p.contents[t.last.OutputList] = verified
+		p.endTask(job.Task, newDone(job.Task))
 	}
-	return cascade.Done{Task: job.Task}
 }
 
-func (p *process) combineShares(job cascade.Combine) {
-	var result machine.Result = cascade.Done{Task: job.Task, Hash: p.lists[job.Shares[0].List].plaintexts}
+func (p *process) checkEvidence(job cascade.CheckEvidence) machine.Result {
+	e, hashes := job.Evidence, job.Evidence.Files()
+	holds := p.contents[hashes[len(hashes)-1]].isInvalid
+	switch e.Kind {
+	case protocol.EvidenceBadInputProjection:
+		holds = e.Proof.Input != projectList(hashes[0], e.Stages[len(e.Stages)-1])
+	case protocol.EvidenceBadOutputProjection:
+		holds = e.Proof.Output != projectList(hashes[0], e.Stages[len(e.Stages)-1])
+	case protocol.EvidenceBadCheckShare:
+		holds = p.contents[protocol.Hash(e.CheckShare.Data)].isInvalid
+	}
+	if !holds {
+		return newDone(job.Task)
+	}
+	p.checker.observeEvidence(p.node, e)
+	return cascade.Rejected{Task: job.Task, Operator: e.Operator}
+}
+
+func (p *process) combineSlice(job cascade.CombineSlice) machine.Result {
 	for _, share := range job.Shares {
-		if !p.files[share.File] {
-			p.continueTask(job.Task, maxJobDuration, func() { p.combineShares(job) })
-			return
-		}
-		if p.badShares[share.File] {
-			result = cascade.Rejected{Task: job.Task, Operator: share.Operator}
+		if p.contents[p.files[share].hash].isInvalid && share.Operator != p.index {
+			return cascade.Rejected{Task: job.Task, Operator: share.Operator}
 		}
 	}
-	p.finishTask(job.Task, func() machine.Result { return result })
+	hash := p.decryptSlice(job.List.GetStage().OutputList, job.Slice)
+	if p.drawCheat(sendWrongPlaintexts) {
+		hash = p.newHash()
+	}
+	return newDone(job.Task, p.writeFile(job.Output, hash))
 }
 
-// assistDecryption answers the message that victim is sending with every shuffle and
-// share that the coalition can add to open victim's gate.
-func (c *coalition) assistDecryption(victim *node, sent machine.Message) {
-	var answer cascade.Records
-	switch sent := sent.(type) {
-	case release.Confirmations:
-		if root := sent.InputRoot; !c.assistedRoots[root] && len(c.inputSets[root]) > 0 {
-			c.assistedRoots[root] = true
-			answer = c.createChain(sent.Round, root)
-		}
-	case cascade.Records:
-		if len(sent.Shuffles) == 1 && len(sent.Lists) == 0 && sent.Shuffles[0].Stage.Operator == victim.index {
-			answer = cascade.Records{Round: sent.Round, Shares: c.createShares(sent.Shuffles[0].Stage)}
-		}
-	}
-	if len(answer.Shares) > 0 {
-		c.deliver(c.drawMember(), machinetest.NewOperatorSet(victim.index), 0, answer)
-	}
+func (w *world) createCheckShare(isInvalid bool) []byte {
+	hash := w.createContent(content{isInvalid: isInvalid})
+	return append(hash[:], make([]byte, decrypt.CheckShareSize-len(hash))...)
 }
 
-// createChain returns a chain by the members alone, with shares that ask for its decryption.
-func (c *coalition) createChain(round uint64, root protocol.Hash) cascade.Records {
-	chain := cascade.Records{Round: round}
-	c.lists[root] = list{plaintexts: root}
-	getNextStage := protocol.ChainInput{Round: round, InputRoot: root, RowCount: len(c.inputSets[root]), List: root}.FirstStageV1
-	for _, member := range c.listNodes(c.members) {
-		stage := getNextStage(member.index)
-		stage.OutputList = c.shuffleList(stage.InputList, member.index, false)
-		member.process.files[stage.OutputList] = true
-		shuffle := protocol.ShuffleV1{Stage: stage, Proof: member.process.createFile()}
-		shuffle.Signature = machinetest.Sign(member.index, shuffle.Statement())
-		chain.Lists = append(chain.Lists, cascade.List{Stage: stage, Signature: machinetest.Sign(member.index, stage.ListStatement())})
-		chain.Shuffles = append(chain.Shuffles, shuffle)
-		getNextStage = stage.NextStage
+func (p *process) checkSlice(job cascade.CheckSlice) machine.Result {
+	for _, share := range job.Shares {
+		if p.contents[protocol.Hash(share.Data)].isInvalid || share.Plaintexts != job.Hash {
+			return cascade.Rejected{Task: job.Task, Operator: share.Operator}
+		}
 	}
-	chain.Shares = c.createShares(chain.Shuffles[len(chain.Shuffles)-1].Stage)
-	return chain
+	if len(job.Shares) > 0 && p.files[job.File].hash != p.decryptSlice(job.List.GetStage().OutputList, job.Slice) {
+		return cascade.Rejected{Task: job.Task}
+	}
+	return newDone(job.Task)
 }
 
-func (c *coalition) createShares(stage protocol.StageV1) (shares []protocol.ShareV1) {
-	for _, member := range c.listNodes(c.members) {
-		share := protocol.NewShareV1(stage, member.index, member.process.createFile())
-		share.Signature = machinetest.Sign(member.index, share.Statement())
-		shares = append(shares, share)
+// sortOutputs gives the right root only for right slices of one list.
+func (p *process) sortOutputs(job cascade.SortOutputs) machine.Result {
+	first := p.contents[p.files[job.Plaintexts[0]].hash]
+	for _, name := range job.Plaintexts {
+		if p.contents[p.files[name].hash] != first {
+			return cascade.Done{Task: job.Task, OutputRoot: p.newHash()}
+		}
 	}
-	return shares
+	return cascade.Done{Task: job.Task, OutputRoot: first.plaintexts}
 }

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"petrel.example/petrel/internal/machine"
-	"petrel.example/petrel/internal/machine/cascade"
 	"petrel.example/petrel/internal/machine/intake"
 	"petrel.example/petrel/internal/machine/machinetest"
 	"petrel.example/petrel/internal/machine/replica"
@@ -76,12 +75,11 @@ type process struct {
 
 	window intake.Window
 	lanes  map[uint64]*intake.Lane
-	tasks  map[cascade.Task]*task
-	files  map[protocol.Hash]bool
+	mixerState
 }
 
 func (n *node) start() {
-	p := &process{node: n, startedAt: n.now, lanes: map[uint64]*intake.Lane{}, tasks: map[cascade.Task]*task{}, files: map[protocol.Hash]bool{}}
+	p := &process{node: n, startedAt: n.now, lanes: map[uint64]*intake.Lane{}, mixerState: newMixerState()}
 	p.replica = replica.New(replica.Config{
 		Self:       n.index,
 		Network:    n.network,
@@ -177,6 +175,7 @@ func (p *process) handleEvent(e event) {
 			p.checker.getRound(mark.Round).releasers.Add(p.index)
 		}
 		p.faults.observeStep(p.node, mark.Name)
+		p.observeCascadeEvent(mark)
 	}
 }
 

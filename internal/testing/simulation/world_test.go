@@ -55,13 +55,14 @@ type world struct {
 
 	batches   map[protocol.Hash]*batch
 	inputSets map[protocol.Hash][]protocol.SubmissionID // By root.
-	lists     map[protocol.Hash]list
-	badShares map[protocol.Hash]bool
+	contents  map[protocol.Hash]content
 
 	// filterMessage, if set, sees each message and may drop it.
 	filterMessage func(message machine.Message) (isDelivered bool)
 	// filterLink is filterMessage for a test that needs the sender and the recipient.
 	filterLink func(sender, recipient int, message machine.Message) (isDelivered bool)
+	// observeEvent, if set, sees each timeline event.
+	observeEvent func(*node, machine.Event)
 	// usesCodec passes every message through the wire encoding.
 	usesCodec    bool
 	printsEvents bool
@@ -76,8 +77,7 @@ func newWorld(seed uint64) *world {
 		network:   machinetest.NewNetwork(operatorCount),
 		batches:   map[protocol.Hash]*batch{},
 		inputSets: map[protocol.Hash][]protocol.SubmissionID{},
-		lists:     map[protocol.Hash]list{},
-		badShares: map[protocol.Hash]bool{},
+		contents:  map[protocol.Hash]content{},
 
 		printsEvents: *printEvents,
 	}

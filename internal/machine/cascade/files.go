@@ -1,0 +1,201 @@
+package cascade
+
+import (
+	"slices"
+	"time"
+
+	"petrel.example/petrel/internal/machine"
+	"petrel.example/petrel/protocol"
+)
+
+// fetchRetryDelay separates two downloads of a file after a source has failed.
+const fetchRetryDelay = 100 * time.Millisecond
+
+// fileState is what this operator has of a file.
+type fileState struct {
+	File
+	hash   protocol.Hash // Zero until the file is complete.
+	writer *task         // The running job that produces or downloads it.
+
+	// expectedHash comes from a signed record. The file has been due since dueAt, on the progress clock.
+	expectedHash protocol.Hash
+	dueAt        time.Duration
+	plannedPass  int
+
+	source          int
+	sourceStartedAt time.Duration // On the progress clock.
+	triedSources    machine.OperatorSet
+	hasFailed       bool // A source has failed, timed out or sent other bytes since the record was signed.
+	// isSourceLiable is set if source supplies every byte, after the record was signed.
+	isSourceLiable bool
+	retryAt        time.Duration
+}
+
+// download says where a file can be had.
+type download struct {
+	file File
+	hash protocol.Hash // Zero until a signed record gives it.
+	// origin is the operator that must serve the file. relay, if not 0, is asked
+	// first, and may still be receiving the file itself.
+	origin, relay int
+}
+
+func (r *round) openFile(file File) *fileState {
+	state := r.fileByKey[file]
+	if state == nil {
+		state = &fileState{File: file}
+		r.files, r.fileByKey[file] = append(r.files, state), state
+	}
+	return state
+}
+
+// getHash returns the hash of a complete file, and otherwise zero.
+func (r *round) getHash(file File) protocol.Hash {
+	if state := r.fileByKey[file]; state != nil {
+		return state.hash
+	}
+	return protocol.Hash{}
+}
+
+func (r *round) isHeld(file File) bool { return !r.getHash(file).IsZero() }
+
+// findFiles returns a held file for each of hashes, or nil if one is missing.
+func (r *round) findFiles(hashes []protocol.Hash) (files []File) {
+	for _, hash := range hashes {
+		index := slices.IndexFunc(r.files, func(state *fileState) bool { return state.hash == hash })
+		if index < 0 || hash.IsZero() {
+			return nil
+		}
+		files = append(files, r.files[index].File)
+	}
+	return files
+}
+
+// dropFile deletes the content of a file, and removes the tasks that read or write it.
+func (r *round) dropFile(file File) {
+	state := r.fileByKey[file]
+	if state == nil {
+		return
+	}
+	state.hash, state.source = protocol.Hash{}, 0
+	for _, t := range r.tasks {
+		if slices.Contains(t.inputs, file) || slices.Contains(t.outputs, file) {
+			r.removeTask(t)
+		}
+	}
+	r.env.Start(DropFile{r.number, file})
+}
+
+// dropFilesExcept forgets all files outside scopes.
+func (r *round) dropFilesExcept(scopes []protocol.Hash) {
+	r.files = slices.DeleteFunc(r.files, func(state *fileState) bool {
+		isUnused := !slices.Contains(scopes, state.Scope)
+		if isUnused {
+			r.dropFile(state.File)
+			delete(r.fileByKey, state.File)
+		}
+		return isUnused
+	})
+}
+
+// planFetch downloads a file unless it is held or being produced here. It reports
+// whether the file is held with the signed hash.
+func (r *round) planFetch(d download) bool {
+	state := r.openFile(d.file)
+	// If an operator has signed two contents for one name, the pass's first one counts.
+	if !d.hash.IsZero() && state.plannedPass != r.passCount {
+		state.plannedPass = r.passCount
+		if state.expectedHash != d.hash {
+			state.expectedHash, state.dueAt, state.sourceStartedAt = d.hash, r.clock, r.clock
+		}
+		if !state.hash.IsZero() && state.hash != d.hash {
+			if state.isSourceLiable {
+				r.abandonSource(state)
+			}
+			r.dropFile(d.file)
+		}
+	}
+	if state.hash.IsZero() && (state.writer == nil || state.writer.key.kind == fetchTask) {
+		r.continueDownload(state, d)
+	}
+	return !d.hash.IsZero() && state.hash == d.hash
+}
+
+func (r *round) continueDownload(state *fileState, d download) {
+	key := taskKey{kind: fetchTask, file: d.file}
+	if t := r.taskByKey[key]; t != nil {
+		isLate := !state.expectedHash.IsZero() && r.hasWaited(state.sourceStartedAt, 1)
+		if !t.isRejected() && !isLate && !r.peers.IsSuspected(state.source) {
+			t.isPlanned = true
+			return
+		}
+		r.abandonSource(state)
+		r.removeTask(t)
+	}
+	if r.env.Uptime < state.retryAt {
+		return
+	}
+	if source := r.chooseSource(state, d); source != 0 {
+		r.planTask(key, func(t *task) Job {
+			t.outputs = []File{d.file}
+			state.isSourceLiable = state.source == 0 && !state.expectedHash.IsZero()
+			state.source, state.sourceStartedAt = source, r.clock
+			return Fetch{t.Task, d.file, source}
+		})
+	}
+}
+
+func (r *round) abandonSource(state *fileState) {
+	state.triedSources.Add(state.source)
+	state.hasFailed, state.retryAt = !state.expectedHash.IsZero(), r.env.Uptime+fetchRetryDelay
+}
+
+// chooseSource cycles through the relay, the origin and the peers that say they
+// hold the file. It returns 0 if all of them are suspected.
+func (r *round) chooseSource(state *fileState, d download) int {
+	sources := []int{d.relay, d.origin}
+	for _, peer := range r.listPredecessors(r.ring) {
+		if !state.expectedHash.IsZero() && slices.Contains(r.peerStatuses[peer].Files, state.expectedHash) {
+			sources = append(sources, peer)
+		}
+	}
+	sources = slices.DeleteFunc(sources, func(peer int) bool { return peer == 0 || peer == r.env.Self || r.peers.IsSuspected(peer) })
+	if len(sources) == 0 {
+		return 0
+	}
+	index := slices.IndexFunc(sources, func(peer int) bool { return !state.triedSources.Contains(peer) })
+	if index < 0 {
+		state.triedSources, index = 0, 0
+	}
+	return sources[index]
+}
+
+// findRelay returns the nearest usable predecessor on the ring other than avoided.
+// A list that every operator takes from its relay crosses each link once.
+func (r *round) findRelay(origin, avoided int) int {
+	for _, peer := range r.listPredecessors(r.ring) {
+		if !r.peers.IsSuspected(peer) && (peer == origin || peer != avoided && !r.excluded.Contains(peer)) {
+			return peer
+		}
+	}
+	return 0
+}
+
+func (r *round) planPreload(file File) {
+	r.planTask(taskKey{kind: preloadTask, file: file}, func(t *task) Job {
+		t.inputs = []File{file}
+		return Preload{t.Task, file}
+	})
+}
+
+// planFileCheck rehashes the files of a round that is late. A damaged copy would
+// otherwise fail at every peer that fetches it, and never here.
+func (r *round) planFileCheck() {
+	if !r.hasWaited(r.filesCheckedAt, fileTimeoutCount) {
+		return
+	}
+	if t := r.planTask(taskKey{kind: fileCheckTask}, func(t *task) Job { return CheckFiles{t.Task} }); t.isDone() {
+		r.filesCheckedAt = r.clock
+		r.removeTask(t)
+	}
+}

@@ -1,0 +1,103 @@
+package cascade
+
+import "petrel.example/petrel/protocol"
+
+// stageWait is the wait for the stage after parent.
+type stageWait struct {
+	parent      *stage
+	sinceSigned stopwatch
+	// isPublished is set once everybody should fetch parent's list.
+	isPublished bool
+	sinceHeld   stopwatch
+}
+
+// monitorStages finds out why the attempt's next stage is missing. Nobody else sees
+// the link between its shuffler, the receiver, and the sender before it. So after a
+// complaint or a timeout, everybody fetches the sender's list. The sender is accused
+// if the list cannot be had, and otherwise the receiver's time starts then.
+func (r *round) monitorStages() {
+	sender, wait := r.attempt.last, &r.attempt.wait
+	if wait.parent != sender {
+		*wait = stageWait{parent: sender}
+	}
+	receiver := r.attempt.order[len(sender.getLineage())]
+	isLate := r.hasWaited(wait.sinceSigned.getStart(r.clock), recordTimeoutCount)
+	if sender == nil {
+		if isLate {
+			r.accuseLateOperator(receiver)
+		}
+		return
+	}
+	hasComplained := r.peerStatuses[receiver].Complaint == sender.id
+	if wait.isPublished = wait.isPublished || isLate || hasComplained; !wait.isPublished {
+		return
+	}
+	list := sender.getFile(ListFile)
+	if !r.planFetch(download{list, sender.OutputList, sender.Operator, r.findRelay(sender.Operator, receiver)}) {
+		r.accuseIfOverdue(list, sender.Operator, listTimeoutCount)
+		return
+	}
+	if !r.planEvidence(list, sender.Operator, func() protocol.Evidence { return protocol.NewBadListEvidence(sender.record) }) {
+		return
+	}
+	timeoutCount := recordTimeoutCount
+	if hasComplained {
+		timeoutCount += r.getMaxFaultCount() // The receiver may try every faulty holder first.
+	}
+	if r.hasWaited(wait.sinceHeld.getStart(r.clock), timeoutCount) {
+		r.accuseLateOperator(receiver)
+	}
+}
+
+// accuseIfOverdue accuses operator if a file with a signed hash is still missing after timeoutCount timeouts.
+func (r *round) accuseIfOverdue(file File, operator, timeoutCount int) {
+	if state := r.openFile(file); !state.expectedHash.IsZero() && state.hash.IsZero() && r.hasWaited(state.dueAt, timeoutCount) {
+		r.accuseLateOperator(operator)
+	}
+}
+
+// monitorProofs accuses the shufflers of the current chain whose proofs are late or invalid.
+func (r *round) monitorProofs(c *chain) {
+	isLate := r.hasWaited(c.sinceSigned.getStart(r.clock), recordTimeoutCount)
+	r.accuseIfOverdue(c.getFile(ListFile), c.Operator, listTimeoutCount)
+	for index, s := range c.lineage {
+		if c.proofs[index] == nil {
+			if isLate {
+				r.accuseLateOperator(s.Operator)
+			}
+			continue
+		}
+		for _, d := range c.listProofFiles(index) {
+			r.accuseIfOverdue(d.file, s.Operator, fileTimeoutCount)
+		}
+		if c.isDisputed(index) {
+			r.resolveDispute(c, index)
+		} else if c.isRejected && c.isLinked(index) {
+			// Each proof is checked alone, so that all operators accuse the same provers.
+			r.planEvidence(c.getChainFile(ProofFile, s.Operator), s.Operator, func() protocol.Evidence {
+				return protocol.NewBadShuffleProofEvidence(c.listStages(), *c.proofs[index])
+			})
+		}
+	}
+}
+
+// resolveDispute handles two neighbors that give different projections of the list
+// between them. The receiver must serve the list that the sender signed, and
+// projecting it shows which of them lied.
+func (r *round) resolveDispute(c *chain, index int) {
+	sender, receiver := c.lineage[index-1], c.lineage[index].Operator
+	list := sender.getFile(ListFile)
+	if !r.planFetch(download{list, sender.OutputList, receiver, r.findRelay(receiver, sender.Operator)}) {
+		if r.hasWaited(c.sinceDisputed[index].getStart(r.clock), listTimeoutCount) {
+			r.accuseLateOperator(receiver)
+		}
+		return
+	}
+	projection := c.getChainFile(ColumnBFile, sender.Operator)
+	r.planEvidence(projection, sender.Operator, func() protocol.Evidence {
+		return protocol.NewBadOutputProjectionEvidence(c.listStages(), *c.proofs[index-1])
+	})
+	r.planEvidence(projection, receiver, func() protocol.Evidence {
+		return protocol.NewBadInputProjectionEvidence(c.listStages(), *c.proofs[index])
+	})
+}

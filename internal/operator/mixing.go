@@ -1,0 +1,79 @@
+package operator
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"os"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"petrel.example/petrel/internal/peer/bulk"
+	"petrel.example/petrel/internal/service/mixer"
+	"petrel.example/petrel/protocol"
+	"petrel.example/petrel/verify"
+)
+
+// trafficReportInterval limits how often a peer's bulk bytes reach the failure detector.
+const trafficReportInterval = 100 * time.Millisecond
+
+func (n *node) startMixer(workPath string) error {
+	committee, err := n.network.DeriveCommittee()
+	if err != nil {
+		return err
+	}
+	files, err := bulk.NewStore(workPath)
+	if err != nil {
+		return err
+	}
+	var fileServer http.Handler = files
+	if n.options.WrapFileServer != nil {
+		fileServer = n.options.WrapFileServer(files)
+	}
+	n.transport.Handle(bulk.Pattern, fileServer)
+	n.mixer = mixer.New(mixer.Config{
+		NetworkID:     n.network.ID,
+		Committee:     committee,
+		KeyShare:      n.shareKey.keyShare,
+		Files:         files,
+		Get:           n.requestPath,
+		ReadColumns:   n.inputSets.ReadColumns,
+		CheckEvidence: n.checkEvidence,
+		Deliver:       n.results.addResult,
+		ReportFailure: func(err error) { n.jobFaults.reportResult("mix a round", err) },
+		ReportTraffic: n.newTrafficReporter(),
+		WrapOutput:    n.options.WrapOutput,
+		Logger:        n.logger,
+	})
+	n.closers = append(n.closers, func() {
+		n.mixer.Close()
+		// These files can be recomputed, and they may be what has filled the disk.
+		if err := files.RemoveThrough(protocol.MaxRound); err != nil {
+			n.logger.Warn("cannot remove the files of unpublished rounds", "error", err)
+		}
+	})
+	return nil
+}
+
+// checkEvidence runs the auditors' check on evidence, and stores it if it holds.
+func (n *node) checkEvidence(ctx context.Context, evidence protocol.Evidence, directory string) (bool, error) {
+	err := verify.Evidence(ctx, n.network, evidence, os.DirFS(directory))
+	if err == nil {
+		return true, n.archive.SaveEvidence(evidence, directory)
+	} else if _, isRefuted := errors.AsType[*verify.Failure](err); isRefuted {
+		return false, nil
+	}
+	return false, err
+}
+
+// newTrafficReporter counts bulk bytes as a sign of life, because on a full link they delay the heartbeats.
+func (n *node) newTrafficReporter() func(peer int) {
+	limiters := make([]rate.Sometimes, n.network.OperatorCount()+1)
+	for peer := range limiters {
+		limiters[peer].Interval = trafficReportInterval
+	}
+	return func(peer int) {
+		limiters[peer].Do(func() { n.queueInput(func() { n.replica.ObserveActivity(peer) }) })
+	}
+}

@@ -1,0 +1,181 @@
+package mixer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"sync/atomic"
+
+	"petrel.example/petrel/internal/crypto/contenthash"
+	"petrel.example/petrel/internal/crypto/decrypt"
+	"petrel.example/petrel/internal/crypto/elgamal"
+	"petrel.example/petrel/internal/crypto/group"
+	"petrel.example/petrel/internal/crypto/shuffle"
+	"petrel.example/petrel/internal/machine/cascade"
+	"petrel.example/petrel/internal/peer/bulk"
+	"petrel.example/petrel/internal/platform/parallel"
+	"petrel.example/petrel/protocol"
+)
+
+var errDamagedFiles = errors.New("work files have changed on disk")
+
+// workFile is a file of the round, with what jobs have computed from it.
+type workFile struct {
+	*bulk.File
+	writer      io.Writer
+	isPublished bool
+	columns     *elgamal.Columns // Of a list or a column; otherwise nil.
+	// hash is the content hash that was reported to the cascade.
+	hash atomic.Pointer[protocol.Hash]
+
+	preparedShares map[protocol.Slice]*preparedShare // Of the last list. Mixer.mutex guards the map.
+	checkRow       atomic.Pointer[decrypt.CheckRow]  // Of a slice's plaintexts.
+}
+
+func getColumnsSize(columnCount int) func(int) int64 {
+	return func(rowCount int) int64 { return int64(rowCount) * int64(columnCount) * group.PointSize }
+}
+
+var fileKinds = map[cascade.FileKind]struct {
+	name        string
+	getSize     func(rowCount int) int64
+	columnCount int // Positive for the files that elgamal.Columns reads.
+	// isPublished is set if files of this kind normally enter the transcript.
+	isPublished bool
+}{
+	cascade.ListFile:      {"list", getColumnsSize(elgamal.ColumnCount), elgamal.ColumnCount, false},
+	cascade.ColumnAFile:   {"column-a", getColumnsSize(1), 1, true},
+	cascade.ColumnBFile:   {"column-b", getColumnsSize(1), 1, true},
+	cascade.ProofFile:     {"proof", shuffle.GetProofSize, 0, true},
+	cascade.ShareFile:     {"share", decrypt.GetShareSize, 0, false},
+	cascade.PlaintextFile: {"plaintexts", getColumnsSize(elgamal.KeyCount), 0, true},
+}
+
+// GetFileName returns the name of a file of round in every operator's store.
+func GetFileName(round uint64, file cascade.File) bulk.Name {
+	return bulk.Name{Round: round, Key: fmt.Sprintf("%s-%d-%d-%s", fileKinds[file.Kind].name, file.Operator, file.Slice, file.Scope)}
+}
+
+// openFile returns nil for the zero name. The caller holds Mixer.mutex.
+func (r *round) openFile(name cascade.File) *workFile {
+	if name == (cascade.File{}) || r.files[name] != nil {
+		return r.files[name]
+	}
+	kind := fileKinds[name.Kind]
+	file := &workFile{File: r.Files.Open(GetFileName(r.number, name), kind.getSize(name.RowCount)), isPublished: kind.isPublished, preparedShares: map[protocol.Slice]*preparedShare{}}
+	if file.writer = file.File; r.WrapOutput != nil {
+		file.writer = r.WrapOutput(name, file.File)
+	}
+	if kind.columnCount > 0 {
+		file.columns = elgamal.NewColumns(file.NewReader(r.ctx), name.RowCount, kind.columnCount)
+	}
+	r.files[name] = file
+	return file
+}
+
+func (r *round) openFiles(names []cascade.File) (files []*workFile) {
+	for _, name := range names {
+		files = append(files, r.openFile(name))
+	}
+	return files
+}
+
+func (r *round) dropFile(name cascade.File) {
+	file := r.files[name]
+	if file == nil {
+		return
+	}
+	delete(r.files, name)
+	r.Files.Detach(GetFileName(r.number, name))
+	r.workers.Go(func() {
+		if err := file.Remove(); err != nil {
+			r.Logger.Warn("cannot remove a work file", "round", r.number, "error", err)
+		}
+		file.releaseColumns()
+	})
+}
+
+func (f *workFile) releaseColumns() {
+	if f.columns != nil {
+		f.columns.Release()
+	}
+}
+
+func (f *workFile) computeHash(ctx context.Context) (protocol.Hash, error) {
+	return contenthash.SumReader(f.NewReader(ctx), f.Size)
+}
+
+// finishFiles hashes a job's complete output files, skipping nil ones.
+func (r *round) finishFiles(ctx context.Context, files ...*workFile) (done cascade.Done, err error) {
+	for _, file := range files {
+		if file == nil {
+			continue
+		}
+		if file.isPublished {
+			r.startSync(file)
+		}
+		hash, err := file.computeHash(ctx)
+		if err != nil {
+			return done, err
+		}
+		file.hash.Store(&hash)
+		done.Hashes = append(done.Hashes, hash)
+	}
+	return done, nil
+}
+
+// startSync takes the sync of a complete file off the path to publication, which reads its result.
+func (r *round) startSync(file *workFile) { r.workers.Go(func() { file.Sync() }) }
+
+func (r *round) listFiles() map[cascade.File]*workFile {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return maps.Clone(r.files)
+}
+
+func (r *round) listDamagedFiles() (damaged []cascade.File) {
+	for name, file := range r.listFiles() {
+		if !file.isIntact(r.ctx) {
+			damaged = append(damaged, name)
+		}
+	}
+	return damaged
+}
+
+// isIntact reports whether f can be read and, if it is complete, still has its hash.
+func (f *workFile) isIntact(ctx context.Context) bool {
+	expected := f.hash.Load()
+	if expected == nil {
+		return f.IsReadable()
+	}
+	actual, err := f.computeHash(ctx)
+	return actual == *expected || errors.Is(err, bulk.ErrRemoved)
+}
+
+func (r *round) checkFiles(cascade.CheckFiles) work {
+	return func(context.Context) (cascade.Done, error) {
+		if len(r.listDamagedFiles()) > 0 {
+			return cascade.Done{}, errDamagedFiles
+		}
+		return cascade.Done{}, nil
+	}
+}
+
+// preloadFile reports no decoding error: the job that uses the file finds it again, and names its author.
+func (r *round) preloadFile(job cascade.Preload) work {
+	file := r.openFile(job.File)
+	preload := func(ctx context.Context) { file.columns.Preload(ctx) }
+	return func(ctx context.Context) (cascade.Done, error) {
+		if job.File.Kind != cascade.ListFile {
+			return cascade.Done{}, r.runInBackground(ctx, file, file.Size, preload)
+		}
+		// A list is decoded while it arrives.
+		err := file.WaitForSize(ctx, 1)
+		if err == nil {
+			preload(parallel.WithNiceness(ctx, backgroundNiceness))
+		}
+		return cascade.Done{}, err
+	}
+}

@@ -1,0 +1,118 @@
+package simulation
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"petrel.example/petrel/internal/machine"
+	"petrel.example/petrel/internal/machine/cascade"
+)
+
+func newMixStrategy(tactics ...mixTactic) (attack strategy) {
+	for _, tactic := range append(tactics, complainFalsely) {
+		attack.mixPercents[tactic] = 100
+	}
+	return attack
+}
+
+// The checker also fails a run with evidence against an honest operator.
+func TestFourLiarsGetNoHonestOperatorSkipped(t *testing.T) {
+	for name, test := range map[string]struct {
+		attack      strategy
+		hasEvidence bool
+	}{
+		"tagged column":                      {newMixStrategy(tagColumn), true},
+		"tag behind a false input":           {newMixStrategy(tagColumn, claimFalseInput), true},
+		"tag behind a false output":          {newMixStrategy(tagColumn, claimFalseOutput), true},
+		"undecodable list":                   {newMixStrategy(signUndecodableList), true},
+		"invalid shares":                     {newMixStrategy(sendInvalidShare), true},
+		"wrong plaintexts":                   {newMixStrategy(sendWrongPlaintexts), false},
+		"other bytes than the signed ones":   {newMixStrategy(serveOtherBytes), false},
+		"false complaints":                   {newMixStrategy(), false},
+		"false complaints, and then no list": {newMixStrategy(withholdStage), false},
+		"withheld proof":                     {newMixStrategy(withholdProof), false},
+		"two stages":                         {newMixStrategy(signTwoRecords), false},
+		"withheld files":                     {strategy{deniedDownloads: allOperators}, false},
+		"files withheld from most":           {strategy{deniedDownloads: allOperators &^ newSet(7)}, false},
+		"only heartbeats":                    {strategy{isSilent: true}, false},
+		"early shares":                       {strategy{assistsDecryption: true, isSilent: true}, false},
+	} {
+		for _, members := range []machine.OperatorSet{firstLeaders, newSet(3, 5, 8, 1), newSet(2, 6, 9, 1)} {
+			t.Run(fmt.Sprintf("%s by %09b", name, members), func(t *testing.T) {
+				w := startScenario(t, 1)
+				for range 12 {
+					w.submitForReceipt(7)
+				}
+				w.coalition.members, w.coalition.strategy = members, test.attack
+				w.expectPublicationWithin(w.getHonest(), 1, time.Minute)
+				t.Log("published after", w.now-w.getCutoff(1))
+				for _, n := range w.listNodes(w.getHonest()) {
+					w.expect(n.process.excluded[1]&^members == 0, "operator %d skipped %09b", n.index, n.process.excluded[1])
+				}
+				w.expect(!test.hasEvidence || w.checker.accused != 0, "no operator has evidence")
+			})
+		}
+	}
+}
+
+// TestFailureAtEachPhaseAndPosition logs the worst time of each kind of failure.
+func TestFailureAtEachPhaseAndPosition(t *testing.T) {
+	for name, injectFault := range map[string]func(*node){
+		"kill":                     (*node).crash,
+		"freeze":                   (*node).pause,
+		"outbound cut":             func(n *node) { n.blockLinks(newSet(n.index), allOperators) },
+		"inbound cut":              func(n *node) { n.blockLinks(allOperators, newSet(n.index)) },
+		"cut to the next shuffler": func(n *node) { n.blockLinks(newSet(n.index), newSet(n.index%operatorCount+1)) },
+	} {
+		var worstTime time.Duration
+		var worstCase string
+		for _, phase := range []string{cascade.EventInputOpened, cascade.EventShuffled, cascade.EventProved, cascade.EventChainVerified,
+			cascade.EventShared, cascade.EventSliceCombined, cascade.EventDecrypted} {
+			for victim := 1; victim <= operatorCount; victim++ {
+				w, hasFailed := startScenario(t, uint64(victim)), false
+				for range operatorCount {
+					w.submitForReceipt(1)
+				}
+				w.observeEvent = func(n *node, event machine.Event) {
+					if !hasFailed && n.index == victim && event.Name == phase && (event.Operator == 0 || event.Operator == victim) {
+						hasFailed = true
+						w.schedule(0, func() { injectFault(n) })
+					}
+				}
+				w.expectPublicationWithin(allOperators&^newSet(victim), 1, 7*time.Second)
+				shufflers := w.checker.getRound(1).shufflers
+				w.expect(hasFailed && shufflers|newSet(victim) == allOperators, "%s of operator %d at %s: shufflers %09b", name, victim, phase, shufflers)
+				if elapsed := w.now - w.getCutoff(1); elapsed > worstTime {
+					worstTime, worstCase = elapsed, fmt.Sprintf("operator %d at %s", victim, phase)
+				}
+			}
+		}
+		t.Logf("%s: %v, for %s", name, worstTime, worstCase)
+	}
+}
+
+func TestEvenlyOverloadedNetworkSkipsNobody(t *testing.T) {
+	w := startScenario(t, 1)
+	w.submitForReceipt(1)
+	w.applyToNodes(allOperators, func(n *node) { n.slowdown = 200 })
+	w.waitForPublication(allOperators, 1)
+	w.expectShufflers(1, allOperators)
+}
+
+func TestExcludedOperatorReturnsWhenTheQuorumNeedsIt(t *testing.T) {
+	w := startScenario(t, 1)
+	w.submitForReceipt(1)
+	w.runUntil(w.getCutoff(1), nil)
+	slow, survivors := w.getNode(3), newSet(1, 3, 5, 7, 9)
+	w.observeEvent = func(n *node, event machine.Event) {
+		if n == slow && event.Name == cascade.EventInputOpened {
+			slow.slowdown = 10_000
+		}
+	}
+	w.waitUntil("the exclusion", time.Minute, func() bool { return w.getNode(1).process.excluded[1].Contains(slow.index) })
+	slow.slowdown = 1
+	w.applyToNodes(allOperators&^survivors, (*node).crash)
+	w.expectPublicationWithin(survivors, 1, 30*time.Second)
+	w.expectShufflers(1, survivors)
+}

@@ -1,0 +1,189 @@
+package simulation
+
+import (
+	"petrel.example/petrel/internal/machine"
+	"petrel.example/petrel/internal/machine/agreement"
+	"petrel.example/petrel/internal/machine/cascade"
+	"petrel.example/petrel/internal/machine/machinetest"
+	"petrel.example/petrel/protocol"
+)
+
+// mixTactic is a way in which a malicious operator deviates in the cascade.
+type mixTactic int
+
+const (
+	tagColumn mixTactic = iota
+	signUndecodableList
+	withholdStage
+	withholdProof
+	claimFalseInput
+	claimFalseOutput
+	// serveOtherBytes gives each request its own bytes: a list that is not the signed
+	// one, different plaintexts for different peers, or a corrupted relay.
+	serveOtherBytes
+	sendInvalidShare
+	sendWrongPlaintexts
+	// complainFalsely also accuses every honest operator.
+	complainFalsely
+	signTwoRecords
+	mixTacticCount
+)
+
+func (c *coalition) drawMixPercents() (percents [mixTacticCount]int) {
+	for range c.random.IntN(5) {
+		percents[c.random.IntN(len(percents))] = drawItem(c.world, 30, 100)
+	}
+	return percents
+}
+
+// accuseHonestOperators returns the accusations of all members against all honest operators.
+func (c *coalition) accuseHonestOperators(round, epoch uint64) (records []cascade.Record) {
+	for _, accused := range c.listNodes(c.getHonest()) {
+		accusation := cascade.Accusation{Epoch: epoch, Accused: accused.index}
+		for _, accusation.Signature = range machinetest.SignAll(c.members, accusation.Statement(round)) {
+			records = append(records, cascade.Record{Accusation: new(accusation)})
+		}
+	}
+	return records
+}
+
+func signStage(stage protocol.Stage) cascade.Record {
+	return cascade.Record{Stage: &protocol.SignedStage{Stage: stage, Signature: machinetest.Sign(stage.Operator, stage.Statement())}}
+}
+
+func signProof(proof protocol.ShuffleProof) cascade.Record {
+	proof.Signature = machinetest.Sign(proof.Operator, proof.Statement())
+	return cascade.Record{Proof: &proof}
+}
+
+// rewriteCascadeMessage returns what a member sends in place of message.
+func (c *coalition) rewriteCascadeMessage(message machine.Message) machine.Message {
+	switch sent := message.(type) {
+	case cascade.Status:
+		if c.drawBool(c.mixPercents[complainFalsely]) {
+			sent.Complaint = c.lastHonestStage.ID()
+			if c.accusedStage != c.lastHonestStage {
+				c.accusedStage = c.lastHonestStage
+				c.deliver(c.drawMember(), c.getHonest(), 0, cascade.Records{Round: sent.Round, Records: c.accuseHonestOperators(sent.Round, c.lastHonestStage.Epoch)})
+			}
+		}
+		return sent
+	case cascade.Records:
+		var other cascade.Record
+		switch last := sent.Records[len(sent.Records)-1]; {
+		case !c.drawBool(c.mixPercents[signTwoRecords]):
+			return message
+		case last.Stage != nil && c.members.Contains(last.Stage.Stage.Operator):
+			stage := last.Stage.Stage
+			stage.OutputList = c.newHash()
+			other = signStage(stage)
+		case last.Proof != nil && c.members.Contains(last.Proof.Operator):
+			proof := *last.Proof
+			proof.Proof = c.newHash()
+			other = signProof(proof)
+		}
+		c.deliver(c.drawMember(), c.drawSubset(c.getHonest()), 0, cascade.Records{Round: sent.Round, Records: []cascade.Record{other}})
+	}
+	return message
+}
+
+// assistance is what the coalition knows and has signed of the cascades.
+type assistance struct {
+	stageBySlot                   map[protocol.Stage]protocol.Stage // The key has no OutputList.
+	chainRecords                  map[protocol.Hash][]cascade.Record
+	lastHonestStage, accusedStage protocol.Stage
+}
+
+func newAssistance() assistance {
+	return assistance{stageBySlot: map[protocol.Stage]protocol.Stage{}, chainRecords: map[protocol.Hash][]cascade.Record{}}
+}
+
+func (c *coalition) observeCascadeMessage(sender *node, message machine.Message) {
+	switch sent := message.(type) {
+	case cascade.Records:
+		if own := sent.Records[len(sent.Records)-1].Stage; own != nil && own.Stage.Operator == sender.index {
+			slot := own.Stage
+			slot.OutputList = protocol.Hash{}
+			c.stageBySlot[slot], c.lastHonestStage = own.Stage, own.Stage
+			c.assistDecryption(sender, sent.Round)
+		}
+	case cascade.Status:
+		c.assistDecryption(sender, sent.Round)
+	}
+}
+
+// assistDecryption does all that the members can do to open victim's gate, whichever
+// input set it has. They help to exclude the honest operators that victim does not
+// reach, and shuffle, prove and decrypt in the attempt that remains.
+func (c *coalition) assistDecryption(victim *node, round uint64) {
+	if !c.assistsDecryption || victim.process.inputList.RowCount == 0 {
+		return
+	}
+	var order []int
+	for view := range uint64(operatorCount) {
+		if operator := agreement.GetLeader(round, view, operatorCount); !victim.process.excluded[round].Contains(operator) {
+			order = append(order, operator)
+		}
+	}
+	lists := cascade.NameLists(victim.process.inputList, 0, order)
+	input := protocol.ChainInput{Round: round, InputRoot: lists[0].Scope, RowCount: lists[0].RowCount, List: lists[0].Scope}
+	records := c.accuseHonestOperators(round, 0)
+	var stages []protocol.Stage
+	for index, operator := range order {
+		slot := input.FirstStage(0, operator)
+		if index > 0 {
+			slot = stages[index-1].NextStage(operator)
+		}
+		stage, isSigned := c.stageBySlot[slot]
+		if !isSigned && !c.members.Contains(operator) {
+			break
+		} else if !isSigned {
+			stage = slot
+			stage.OutputList = c.getNode(operator).process.writeFile(lists[index+1], c.shuffleList(slot.InputList, operator, false, false))
+			c.stageBySlot[slot] = stage
+		}
+		stages, records = append(stages, stage), append(records, signStage(stage))
+	}
+	if len(stages) == len(order) && len(order) > 0 {
+		id := stages[len(order)-1].ID()
+		if c.chainRecords[id] == nil {
+			c.chainRecords[id] = c.finishChain(stages, lists)
+		}
+		records = append(records, c.chainRecords[id]...)
+	}
+	c.deliver(c.drawMember(), newSet(victim.index), 0, cascade.Records{Round: round, Records: records})
+}
+
+// finishChain creates the members' proofs, shares and plaintexts for a signed chain.
+func (c *coalition) finishChain(stages []protocol.Stage, lists []cascade.File) (records []cascade.Record) {
+	last := stages[len(stages)-1]
+	for _, stage := range stages {
+		if !c.members.Contains(stage.Operator) {
+			continue
+		}
+		member := c.getNode(stage.Operator).process
+		member.writeFile(lists[last.Position], last.OutputList)
+		writeFile := func(kind cascade.FileKind, rowCount, slice int, hash protocol.Hash) protocol.Hash {
+			return member.writeFile(cascade.File{Kind: kind, RowCount: rowCount, Scope: last.ID(), Operator: member.index, Slice: slice}, hash)
+		}
+		proof := protocol.ShuffleProof{Round: last.Round, Chain: last.ID(), Position: stage.Position, Operator: member.index}
+		proof.Proof = writeFile(cascade.ProofFile, last.RowCount, 0, c.newHash())
+		if stage.Position > 1 {
+			proof.Input = projectList(stage.InputList, last)
+		}
+		if columnA := lists[stage.Position]; stage != last {
+			proof.Output, columnA.Kind = projectList(stage.OutputList, last), cascade.ColumnAFile
+			member.writeFile(columnA, proof.Output.A)
+			writeFile(cascade.ColumnBFile, last.RowCount, 0, proof.Output.B)
+		}
+		records = append(records, signProof(proof))
+		for index, rows := range cascade.ListSlices(last.RowCount, last.Position) {
+			share := protocol.CheckShare{Round: last.Round, Chain: last.ID(), Slice: rows, Operator: member.index, Data: c.createCheckShare(false)}
+			writeFile(cascade.ShareFile, rows.End-rows.Start, index, c.newHash())
+			share.Plaintexts = writeFile(cascade.PlaintextFile, rows.End-rows.Start, index, c.decryptSlice(last.OutputList, rows))
+			share.Signature = machinetest.Sign(member.index, share.Statement())
+			records = append(records, cascade.Record{CheckShare: &share})
+		}
+	}
+	return records
+}
