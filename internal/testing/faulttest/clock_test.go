@@ -17,6 +17,7 @@ import (
 	"petrel.example/petrel/internal/operator"
 	"petrel.example/petrel/internal/operator/operatordir"
 	"petrel.example/petrel/internal/platform/durable"
+	"petrel.example/petrel/internal/testing/clustertest"
 	"petrel.example/petrel/internal/tool/localcluster"
 )
 
@@ -63,7 +64,7 @@ func (c *Cluster) startWithClockOffsets(offsets map[int]time.Duration) {
 
 // waitForReportedOffset waits until operator 1 reports the clock offset of peer.
 func (c *Cluster) waitForReportedOffset(peer int, expected time.Duration) {
-	c.t.Helper()
+	c.T.Helper()
 	c.WaitUntil(func() error {
 		if seconds := c.GetStatus(1).Peers[peer-2].ClockOffsetSeconds; math.Abs(seconds-expected.Seconds()) > 0.1 {
 			return fmt.Errorf("operator %d has clock offset %v s, expected %v", peer, seconds, expected)
@@ -81,7 +82,7 @@ func TestClockSkewAcrossCutoff(t *testing.T) {
 	}
 	c.startWithClockOffsets(offsets)
 	c.waitForReportedOffset(9, offsets[9])
-	workload := NewWorkload()
+	workload := clustertest.NewWorkload()
 	workload.BatchSize, workload.BurstRate = 1, 60
 	load := c.StartLoad(workload)
 	for range 3 {
@@ -96,7 +97,7 @@ func TestClockJumpsOneDayAndBack(t *testing.T) {
 	defer c.checkFailureMargin()
 	c.EditConfig(c.GetOperatorDirectory(jumping), func(config *operatordir.Config) { config.Retention.Duration = time.Hour })
 	c.startWithClockOffsets(map[int]time.Duration{jumping: 0})
-	load := c.StartLoad(NewWorkload())
+	load := c.StartLoad(clustertest.NewWorkload())
 	firstRound := c.waitForFullCascade().Round
 	for _, offset := range []time.Duration{24 * time.Hour, 0} {
 		c.setClockOffset(jumping, offset)

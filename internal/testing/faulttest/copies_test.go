@@ -10,17 +10,18 @@ import (
 
 	"petrel.example/petrel/client"
 	"petrel.example/petrel/client/wire"
+	"petrel.example/petrel/internal/testing/clustertest"
 )
 
 // submitToAll sends submission to all operators at once, and follows retry hints.
 // Each must return a valid receipt, unless the label expires first.
 func (c *Cluster) submitToAll(submission trackedSubmission) (hasExpired bool) {
-	c.t.Helper()
+	c.T.Helper()
 	var requests errgroup.Group
 	ctx := c.NewContext()
 	for _, operator := range allOperators {
 		requests.Go(func() error {
-			for ; ; time.Sleep(10 * pollInterval) {
+			for ; ; time.Sleep(10 * clustertest.PollInterval) {
 				if _, err := c.Client.GetOperator(operator).Submit(ctx, submission.Submission); !client.GetProblemCode(err).IsRetryable() {
 					return err
 				}
@@ -37,11 +38,11 @@ func (c *Cluster) submitToAll(submission trackedSubmission) (hasExpired bool) {
 
 func TestExactCopiesGiveOneOutput(t *testing.T) {
 	t.Parallel()
-	parameters := NewParameters()
+	parameters := clustertest.NewParameters()
 	parameters.RoundDuration = 8 * time.Second // A label stays open across a restart.
 	c := NewCluster(t, parameters)
 	c.StartOperators(allOperators...)
-	load := c.StartLoad(NewWorkload())
+	load := c.StartLoad(clustertest.NewWorkload())
 	var label uint64
 	var early trackedSubmission
 	var receipted []trackedSubmission

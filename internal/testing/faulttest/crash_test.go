@@ -14,7 +14,7 @@ import (
 
 // waitForEvent waits until one of operators has logged event for round.
 func (c *Cluster) waitForEvent(round uint64, event string, operators ...int) {
-	c.t.Helper()
+	c.T.Helper()
 	c.WaitForLog(fmt.Sprintf("round=%d event=%s ", round, event), operators...)
 }
 

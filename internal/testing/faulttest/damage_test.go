@@ -17,7 +17,7 @@ import (
 // flipBit damages the file at path, at fraction of its length. It stays clear of
 // the first and last bytes, which in a log are framing.
 func (c *Cluster) flipBit(path string, fraction float64) {
-	c.t.Helper()
+	c.T.Helper()
 	const margin = 20
 	content, err := os.ReadFile(path)
 	c.RequireSuccess(err)

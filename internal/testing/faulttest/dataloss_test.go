@@ -11,24 +11,25 @@ import (
 
 	"petrel.example/petrel/client/wire"
 	"petrel.example/petrel/internal/store"
+	"petrel.example/petrel/internal/testing/clustertest"
 )
 
 func (c *Cluster) checkNoLoss(operators ...int) {
-	c.t.Helper()
+	c.T.Helper()
 	for _, operator := range operators {
-		if bytes.Contains(c.ReadLog(operator), []byte(lossMessage)) {
-			c.t.Errorf("operator %d logged %q", operator, lossMessage)
+		if bytes.Contains(c.ReadLog(operator), []byte(clustertest.LossMessage)) {
+			c.T.Errorf("operator %d logged %q", operator, clustertest.LossMessage)
 		}
 	}
 }
 
 func (c *Cluster) waitForLoss(operator int, expected store.Loss) {
-	c.t.Helper()
+	c.T.Helper()
 	c.WaitForLog(fmt.Sprintf("reason=%s\n", expected), operator)
 }
 
 func (c *Cluster) copyDirectory(source string) string {
-	destination := filepath.Join(c.t.TempDir(), "copy")
+	destination := filepath.Join(c.T.TempDir(), "copy")
 	c.RequireSuccess(os.CopyFS(destination, os.DirFS(source)))
 	return destination
 }
@@ -40,12 +41,12 @@ func (c *Cluster) replaceDirectory(path, replacement string) {
 
 // checkCatchUp starts operator, which must name no latest round before expectedRound.
 func (c *Cluster) checkCatchUp(operator int, expectedRound uint64, flags ...string) {
-	c.t.Helper()
+	c.T.Helper()
 	c.RequireSuccess(c.StartCommand(operator, c.NewCommand(operator, flags...)))
 	c.WaitUntil(func() error {
-		latest, err := c.Client.GetOperator(operator).GetLatestRound(c.t.Context())
+		latest, err := c.Client.GetOperator(operator).GetLatestRound(c.T.Context())
 		if err == nil && latest.Round < expectedRound {
-			c.t.Errorf("operator %d first names round %d as the latest, expected at least %d", operator, latest.Round, expectedRound)
+			c.T.Errorf("operator %d first names round %d as the latest, expected at least %d", operator, latest.Round, expectedRound)
 		}
 		return err
 	})
@@ -125,14 +126,14 @@ func TestCatchUpAfterManyRounds(t *testing.T) {
 	t.Parallel()
 	// The network starts with overdue empty rounds, several times what one message carries.
 	const overdueRoundCount = 100
-	parameters := NewParameters()
+	parameters := clustertest.NewParameters()
 	parameters.GenesisTime = time.Now().Add(-overdueRoundCount * parameters.RoundDuration)
 	c := NewCluster(t, parameters)
 	c.StartOperators(allOperators...)
 	c.WaitForRound(9, 1)
 	c.KillOperators(9)
 	c.WaitForRound(1, overdueRoundCount)
-	load := c.StartLoad(NewWorkload())
+	load := c.StartLoad(clustertest.NewWorkload())
 	c.waitForMixedRound(1)
 	missed := c.waitForMixedRound(1)
 

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"petrel.example/petrel/client/wire"
+	"petrel.example/petrel/internal/testing/clustertest"
 	"petrel.example/petrel/protocol"
 )
 
@@ -40,7 +41,7 @@ func (c *Cluster) fillDisk(operator int, names ...string) string {
 		_, err = file.Write(block)
 	}
 	if !errors.Is(err, syscall.ENOSPC) {
-		c.t.Fatalf("writing %s returned %v, expected ENOSPC", path, err)
+		c.T.Fatalf("writing %s returned %v, expected ENOSPC", path, err)
 	}
 	return path
 }
@@ -52,7 +53,7 @@ func (c *Cluster) submitBurst(operator int) (receipted []trackedSubmission) {
 	for _, submission := range tracked {
 		submissions = append(submissions, submission.Submission)
 	}
-	results, _ := c.Client.GetOperator(operator).SubmitBatch(c.t.Context(), submissions) // A refusal promises nothing.
+	results, _ := c.Client.GetOperator(operator).SubmitBatch(c.T.Context(), submissions) // A refusal promises nothing.
 	for i, result := range results {
 		if result.Receipt != nil {
 			receipted = append(receipted, tracked[i])
@@ -82,7 +83,7 @@ func TestFullDisksDuringBurst(t *testing.T) {
 	for _, operator := range affected {
 		c.VerifyTranscript(operator, published.Label())
 	}
-	workload := NewWorkload()
+	workload := clustertest.NewWorkload()
 	workload.BurstRate, workload.BatchSize = 300, 10
 	load := c.StartLoad(workload)
 	c.sleepUntilCutoff(c.Client.GetOpenRound()+1, -workload.BurstDuration/2)

@@ -17,6 +17,7 @@ import (
 
 	"petrel.example/petrel/client/wire"
 	"petrel.example/petrel/internal/operator/operatordir"
+	"petrel.example/petrel/internal/testing/clustertest"
 	"petrel.example/petrel/internal/testing/testnet"
 	"petrel.example/petrel/internal/tool/loadgen"
 	"petrel.example/petrel/protocol"
@@ -24,7 +25,7 @@ import (
 
 var (
 	allOperators = testnet.ListOperators(OperatorCount)
-	httpClient   = &http.Client{Timeout: Timeout, Transport: &http.Transport{DisableKeepAlives: true}}
+	httpClient   = &http.Client{Timeout: clustertest.Timeout, Transport: &http.Transport{DisableKeepAlives: true}}
 )
 
 func TestMain(m *testing.M) {
@@ -32,26 +33,26 @@ func TestMain(m *testing.M) {
 		runSkewedOperator(directory)
 		return
 	}
-	RunTests(m)
+	clustertest.RunTests(m)
 }
 
 // newParallelCluster makes t parallel and returns a cluster with no operator running.
 func newParallelCluster(t *testing.T) *Cluster {
 	t.Parallel()
-	return NewCluster(t, NewParameters())
+	return NewCluster(t, clustertest.NewParameters())
 }
 
 // newSmallCluster is newParallelCluster with three operators.
 func newSmallCluster(t *testing.T) *Cluster {
 	t.Parallel()
-	return newClusterOfSize(t, 3, NewParameters())
+	return newClusterOfSize(t, 3, clustertest.NewParameters())
 }
 
 // startUnderLoad starts all operators and the default load.
-func (c *Cluster) startUnderLoad() *Load {
-	c.t.Helper()
+func (c *Cluster) startUnderLoad() *clustertest.Load {
+	c.T.Helper()
 	c.StartOperators(allOperators...)
-	return c.StartLoad(NewWorkload())
+	return c.StartLoad(clustertest.NewWorkload())
 }
 
 func listOthers(operators ...int) []int {
@@ -70,7 +71,7 @@ func (c *Cluster) sleepUntilCutoff(round uint64, offset time.Duration) {
 // waitForMatchingRound returns the first round from the open one on that operator
 // serves and isMatch accepts.
 func (c *Cluster) waitForMatchingRound(operator int, isMatch func(*wire.Round) bool) (round *wire.Round) {
-	c.t.Helper()
+	c.T.Helper()
 	number := c.Client.GetOpenRound()
 	c.WaitUntil(func() error {
 		if round = c.WaitForRound(operator, number); isMatch(round) {
@@ -84,28 +85,28 @@ func (c *Cluster) waitForMatchingRound(operator int, isMatch func(*wire.Round) b
 
 // waitForMixedRound waits for a round that closes after the call and that operator decrypts.
 func (c *Cluster) waitForMixedRound(operator int) *wire.Round {
-	c.t.Helper()
+	c.T.Helper()
 	return c.waitForMatchingRound(operator, func(round *wire.Round) bool { return len(round.Shufflers) > 0 })
 }
 
 // waitForFullCascade waits for a round that closes after the call and that every operator shuffles.
 func (c *Cluster) waitForFullCascade() *wire.Round {
-	c.t.Helper()
+	c.T.Helper()
 	return c.waitForMatchingRound(1, func(round *wire.Round) bool { return len(round.Shufflers) == OperatorCount })
 }
 
 func (c *Cluster) checkShufflers(round *wire.Round, expected []int) {
-	c.t.Helper()
+	c.T.Helper()
 	if !slices.Equal(slices.Sorted(slices.Values(round.Shufflers)), expected) {
-		c.t.Errorf("round %d has shufflers %v, expected %v", round.Round, round.Shufflers, expected)
+		c.T.Errorf("round %d has shufflers %v, expected %v", round.Round, round.Shufflers, expected)
 	}
 }
 
 func (c *Cluster) waitForState(expected wire.State, operators ...int) {
-	c.t.Helper()
+	c.T.Helper()
 	for _, operator := range operators {
 		c.WaitUntil(func() error {
-			status, err := c.Client.GetOperator(operator).GetStatus(c.t.Context())
+			status, err := c.Client.GetOperator(operator).GetStatus(c.T.Context())
 			if err == nil && status.State != expected {
 				err = fmt.Errorf("operator %d is %s, expected %s", operator, status.State, expected)
 			}
@@ -147,12 +148,12 @@ func recordReceipts(submissions ...trackedSubmission) (request loadgen.RequestRe
 // obtainReceipt sends new submissions to operator until one gets a receipt in the
 // first half of its round.
 func (c *Cluster) obtainReceipt(operator int) (submission trackedSubmission) {
-	c.t.Helper()
+	c.T.Helper()
 	c.WaitUntil(func() error {
 		halfRound := c.Network.RoundDuration / 2
 		label := c.Network.OpenRound(time.Now().Add(halfRound))
 		submission = c.encryptSubmission(label)
-		_, err := c.Client.GetOperator(operator).Submit(c.t.Context(), submission.Submission)
+		_, err := c.Client.GetOperator(operator).Submit(c.T.Context(), submission.Submission)
 		if err == nil && time.Until(c.Network.Cutoff(label)) < halfRound {
 			err = fmt.Errorf("the receipt with label %d is late", label)
 		}
@@ -169,7 +170,7 @@ type response struct {
 }
 
 func (c *Cluster) readResponse(raw *http.Response, err error) response {
-	c.t.Helper()
+	c.T.Helper()
 	c.RequireSuccess(err)
 	defer raw.Body.Close()
 	body, err := io.ReadAll(raw.Body)
@@ -182,18 +183,18 @@ func (c *Cluster) readResponse(raw *http.Response, err error) response {
 }
 
 func (c *Cluster) getPath(operator int, pathFormat string, arguments ...any) response {
-	c.t.Helper()
+	c.T.Helper()
 	return c.readResponse(httpClient.Get(c.FormatURL(operator, pathFormat, arguments...)))
 }
 
 func (c *Cluster) postSubmission(operator int, submission trackedSubmission) response {
-	c.t.Helper()
+	c.T.Helper()
 	return c.readResponse(httpClient.Post(c.FormatURL(operator, "/v1/submissions"), "application/octet-stream", bytes.NewReader(submission.Submission[:])))
 }
 
 // postNewSubmission posts submissions with the open label until one arrives before it expires.
 func (c *Cluster) postNewSubmission(operator int) (answer response) {
-	c.t.Helper()
+	c.T.Helper()
 	c.WaitUntil(func() error {
 		if answer = c.postSubmission(operator, c.encryptSubmission(c.Client.GetOpenRound())); answer.code == wire.CodeExpired {
 			return fmt.Errorf("operator %d answers %s", operator, answer.body)
@@ -205,16 +206,16 @@ func (c *Cluster) postNewSubmission(operator int) (answer response) {
 
 // checkRefusal also checks that Retry-After is present exactly if code is retryable.
 func (c *Cluster) checkRefusal(actual response, status int, code wire.Code) {
-	c.t.Helper()
+	c.T.Helper()
 	retrySeconds, _ := strconv.Atoi(actual.Header.Get("Retry-After"))
 	if actual.StatusCode != status || actual.code != code || (retrySeconds > 0) != code.IsRetryable() {
-		c.t.Errorf("%s: status %d, code %q and Retry-After %d, expected %d and %q", actual.Request.URL, actual.StatusCode, actual.code, retrySeconds, status, code)
+		c.T.Errorf("%s: status %d, code %q and Retry-After %d, expected %d and %q", actual.Request.URL, actual.StatusCode, actual.code, retrySeconds, status, code)
 	}
 }
 
 // checkNoQuorum waits until operators have no quorum, and checks that they refuse a submission.
 func (c *Cluster) checkNoQuorum(operators ...int) {
-	c.t.Helper()
+	c.T.Helper()
 	c.waitForState(wire.StateNoQuorum, operators...)
 	for _, operator := range operators {
 		c.checkRefusal(c.postNewSubmission(operator), http.StatusServiceUnavailable, wire.CodeNoQuorum)

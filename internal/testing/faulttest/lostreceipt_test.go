@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"petrel.example/petrel/internal/testing/clustertest"
 	"petrel.example/petrel/protocol"
 	"petrel.example/petrel/verify"
 )
@@ -12,7 +13,7 @@ import (
 // All three signers of a receipt fail at once, which is beyond the fault model of five operators.
 func TestLostReceiptBecomesEvidenceAndHaltsNothing(t *testing.T) {
 	t.Parallel()
-	parameters := NewParameters()
+	parameters := clustertest.NewParameters()
 	parameters.RoundDuration = 4 * time.Second
 	c := newClusterOfSize(t, 5, parameters)
 	c.StartOperators(1, 2, 3, 4, 5)

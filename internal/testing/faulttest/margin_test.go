@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"petrel.example/petrel/client/wire"
+	"petrel.example/petrel/internal/testing/clustertest"
 )
 
 // networkStatus is the output of "petrel status --json".
@@ -25,9 +26,9 @@ type networkStatus struct {
 
 // waitForNetworkStatus runs "petrel status" until isExpected accepts its output.
 func (c *Cluster) waitForNetworkStatus(isExpected func(networkStatus) bool) (status networkStatus) {
-	c.t.Helper()
+	c.T.Helper()
 	c.WaitUntil(func() error {
-		output, _ := exec.Command(GetExecutable(c.t), "status", "--json", "--network", c.GetNetworkPath()).Output() // It fails without a quorum.
+		output, _ := exec.Command(clustertest.GetExecutable(c.T), "status", "--json", "--network", c.GetNetworkPath()).Output() // It fails without a quorum.
 		status = networkStatus{}
 		if c.RequireSuccess(json.Unmarshal(output, &status)); !isExpected(status) {
 			return fmt.Errorf("unexpected status %+v", status)
@@ -40,8 +41,8 @@ func (c *Cluster) waitForNetworkStatus(isExpected func(networkStatus) bool) (sta
 // checkFailureMargin kills as many ready operators as "petrel status" allows, from
 // the highest index down, and checks that a new submission is still published.
 func (c *Cluster) checkFailureMargin() {
-	c.t.Helper()
-	if c.t.Failed() {
+	c.T.Helper()
+	if c.T.Failed() {
 		return
 	}
 	status := c.waitForNetworkStatus(func(status networkStatus) bool { return status.FailureMargin >= 0 })
@@ -54,6 +55,6 @@ func (c *Cluster) checkFailureMargin() {
 	c.KillOperators(ready[:status.FailureMargin]...)
 	survivor := ready[status.FailureMargin]
 	if label := c.obtainReceipt(survivor).Label(); c.WaitForRound(survivor, label).InputCount == 0 && c.WaitForRound(survivor, label+1).InputCount == 0 {
-		c.t.Errorf("rounds %d and %d are empty in spite of a receipt", label, label+1)
+		c.T.Errorf("rounds %d and %d are empty in spite of a receipt", label, label+1)
 	}
 }

@@ -11,6 +11,8 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+
+	"petrel.example/petrel/internal/testing/clustertest"
 )
 
 func TestStartOnAFullDisk(t *testing.T) {
@@ -34,7 +36,7 @@ func (c *Cluster) startWithClosedPipe(command *exec.Cmd) {
 	c.RequireSuccess(err)
 	command.Stdout, command.Stderr = writer, writer
 	c.RequireSuccess(errors.Join(reader.Close(), command.Start(), writer.Close()))
-	c.t.Cleanup(func() {
+	c.T.Cleanup(func() {
 		command.Process.Kill()
 		command.Wait()
 	})
@@ -52,7 +54,7 @@ func TestNoAccidentLooksLikeACleanExit(t *testing.T) {
 
 	for _, arguments := range [][]string{{"mirror", "--out", "mirror"}, {"verify", "--from", "1", "--follow"}, {"outputs", "--round", "1", "--follow"}} {
 		newFollower := func() *exec.Cmd {
-			command := exec.CommandContext(c.NewContext(), GetExecutable(t), append(arguments, "--network", c.GetNetworkPath())...)
+			command := exec.CommandContext(c.NewContext(), clustertest.GetExecutable(t), append(arguments, "--network", c.GetNetworkPath())...)
 			command.Dir = t.TempDir()
 			return command
 		}

@@ -7,6 +7,8 @@ import (
 	"net"
 	"sync/atomic"
 	"time"
+
+	"petrel.example/petrel/internal/testing/clustertest"
 )
 
 // flow is one direction of a connection between two operators.
@@ -21,7 +23,7 @@ type linkState int
 
 const (
 	linkOpen      linkState = iota
-	linkTrickling           // One byte passes every pollInterval.
+	linkTrickling           // One byte passes every clustertest.PollInterval.
 	linkBlocked             // No byte passes, and neither end is told.
 )
 
@@ -33,14 +35,14 @@ type proxies struct {
 
 // startProxies affects the operators that start later.
 func (c *Cluster) startProxies() *proxies {
-	p := &proxies{ctx: c.t.Context()}
+	p := &proxies{ctx: c.T.Context()}
 	p.healLinks()
 	for _, dialler := range allOperators {
 		for _, target := range listOthers(dialler) {
 			listener, err := net.Listen("tcp", "127.0.0.1:0")
 			c.RequireSuccess(err)
-			c.t.Cleanup(func() { listener.Close() })
-			c.flags[dialler] = append(c.flags[dialler], fmt.Sprintf("--peer=%d=%s", target, listener.Addr()))
+			c.T.Cleanup(func() { listener.Close() })
+			c.Flags[dialler] = append(c.Flags[dialler], fmt.Sprintf("--peer=%d=%s", target, listener.Addr()))
 			go func() {
 				for accepted, err := listener.Accept(); err == nil; accepted, err = listener.Accept() {
 					go p.relayConnection(accepted, dialler, target, c.Network.Operators[target-1].PeerAddress)
@@ -96,7 +98,7 @@ func (p *proxies) relayFlow(f flow, source, destination net.Conn, pending []byte
 		}
 		_, err = destination.Write(pending[:size])
 		if pending = pending[size:]; len(pending) > 0 {
-			time.Sleep(pollInterval)
+			time.Sleep(clustertest.PollInterval)
 		}
 	}
 }

@@ -10,13 +10,14 @@ import (
 
 	"petrel.example/petrel/client/wire"
 	"petrel.example/petrel/internal/machine/publish"
+	"petrel.example/petrel/internal/testing/clustertest"
 )
 
 // waitForReason waits until the status, /readyz and the metrics of operator all give the reason expected.
 func (c *Cluster) waitForReason(operator int, expected wire.UnreadyReason) {
-	c.t.Helper()
+	c.T.Helper()
 	c.WaitUntil(func() error {
-		status, err := c.Client.GetOperator(operator).GetStatus(c.t.Context())
+		status, err := c.Client.GetOperator(operator).GetStatus(c.T.Context())
 		if err != nil {
 			return err
 		}
@@ -31,7 +32,7 @@ func (c *Cluster) waitForReason(operator int, expected wire.UnreadyReason) {
 
 // waitForMargin waits until "petrel status" and the status and metrics of operator all give the margin expected.
 func (c *Cluster) waitForMargin(operator, expected int) {
-	c.t.Helper()
+	c.T.Helper()
 	c.waitForNetworkStatus(func(status networkStatus) bool {
 		return status.FailureMargin == expected && c.GetStatus(operator).FailureMargin == expected &&
 			c.readMetrics(operator)["petrel_quorum_margin"] == float64(expected)
@@ -56,11 +57,11 @@ func TestOperatorsThatCannotFinishARoundAreNotCounted(t *testing.T) {
 	c.startWithSecondDisk(fullSecondDisk)
 	c.StartOperators(listOthers(fullDataDisk, fullSecondDisk)...)
 	c.waitForMargin(9, 4)
-	load := c.StartLoad(NewWorkload())
+	load := c.StartLoad(clustertest.NewWorkload())
 
 	obstacles := []string{c.fillDisk(fullDataDisk), c.fillDisk(fullSecondDisk, "rounds"), c.blockPath(c.getDataPath(blockedWork, "work"))}
 	// No probe finds this fault: only the jobs fail.
-	for offset := range uint64(Timeout / c.Network.RoundDuration) {
+	for offset := range uint64(clustertest.Timeout / c.Network.RoundDuration) {
 		obstacles = append(obstacles, c.blockPath(c.getDataPath(blockedTranscripts, "rounds", fmt.Sprint(c.Client.GetOpenRound()+1+offset))))
 	}
 	c.waitForReason(fullDataDisk, wire.UnreadyDiskFull)

@@ -14,6 +14,7 @@ import (
 	"petrel.example/petrel/client/wire"
 	"petrel.example/petrel/internal/crypto/cryptotest"
 	"petrel.example/petrel/internal/operator/operatordir"
+	"petrel.example/petrel/internal/testing/clustertest"
 	"petrel.example/petrel/internal/tool/loadgen"
 	"petrel.example/petrel/protocol"
 )
@@ -30,7 +31,7 @@ var liveBytesPattern = regexp.MustCompile(`(?m)^\d+: (\d+) \[`)
 func (c *Cluster) measureResources(operator int, profileName string) map[string]float64 {
 	for range 2 { // The second collection empties each sync.Pool.
 		profile := c.getAdminPath(operator, "/debug/pprof/heap?gc=1")
-		c.RequireSuccess(os.WriteFile(filepath.Join(c.t.ArtifactDir(), profileName), profile, 0o644))
+		c.RequireSuccess(os.WriteFile(filepath.Join(c.T.ArtifactDir(), profileName), profile, 0o644))
 	}
 	// Work files stay open for slower peers. Their number follows the recent load.
 	workFiles, err := os.ReadDir(c.getDataPath(operator, "work"))
@@ -49,7 +50,7 @@ func (c *Cluster) measureResources(operator int, profileName string) map[string]
 // checkGrowth waits until no metric of operator exceeds before by more than its limit.
 // A round in progress exceeds them briefly, and a leak permanently.
 func (c *Cluster) checkGrowth(operator int, before, limits map[string]float64) {
-	c.t.Helper()
+	c.T.Helper()
 	var after map[string]float64
 	c.WaitUntil(func() error {
 		after = c.measureResources(operator, "after.pprof")
@@ -61,7 +62,7 @@ func (c *Cluster) checkGrowth(operator int, before, limits map[string]float64) {
 		return nil
 	})
 	for name := range limits {
-		c.t.Logf("%s went from %.0f to %.0f", name, before[name], after[name])
+		c.T.Logf("%s went from %.0f to %.0f", name, before[name], after[name])
 	}
 }
 
@@ -69,14 +70,14 @@ func TestResourcesStayLevel(t *testing.T) {
 	t.Parallel()
 	// The warm-up outlasts the 30 s for which the mixer keeps a round's files.
 	const warmUpRoundCount, roundCount = 66, 100
-	parameters := NewParameters()
+	parameters := clustertest.NewParameters()
 	parameters.RoundDuration = 500 * time.Millisecond
 	c := newClusterOfSize(t, 3, parameters)
 	measured := c.NewCommand(1)
 	measured.Env = append(measured.Env, "GODEBUG=memprofilerate=2048")
 	c.RequireSuccess(c.StartCommand(1, measured))
 	c.StartOperators(2, 3)
-	load := c.StartLoad(NewWorkload())
+	load := c.StartLoad(clustertest.NewWorkload())
 	firstRound := c.WaitForRound(1, c.Client.GetOpenRound()+warmUpRoundCount).Round
 	before := c.measureResources(1, "before.pprof")
 	for range 4 { // The lowest values are those between two rounds.
@@ -91,7 +92,7 @@ func TestResourcesStayLevel(t *testing.T) {
 
 func TestSustainedOverload(t *testing.T) {
 	t.Parallel()
-	parameters := NewParameters()
+	parameters := clustertest.NewParameters()
 	parameters.MaxRoundSize = 100
 	c := NewCluster(t, parameters)
 	c.StartOperators(allOperators...)

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"petrel.example/petrel/internal/testing/clustertest"
 	"petrel.example/petrel/protocol"
 )
 
@@ -55,7 +56,7 @@ func (c *Cluster) replaceDisks(operators ...int) {
 
 func TestTranscriptsSurviveTheRestoresThatStatusAllows(t *testing.T) {
 	t.Parallel()
-	parameters := NewParameters()
+	parameters := clustertest.NewParameters()
 	parameters.GenesisTime = time.Now().Add(-20 * parameters.RoundDuration)
 	c := NewCluster(t, parameters)
 	c.StartOperators(allOperators...)

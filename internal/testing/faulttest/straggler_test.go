@@ -19,7 +19,7 @@ func isStraggler(operator int) bool { return slices.Contains(stragglers, operato
 // throttleStragglers pauses each straggler for nine tenths of every period, until
 // the returned function is called.
 func (c *Cluster) throttleStragglers(period time.Duration) (stop func()) {
-	ctx, cancel := context.WithCancel(c.t.Context())
+	ctx, cancel := context.WithCancel(c.T.Context())
 	var throttles sync.WaitGroup
 	for _, operator := range stragglers {
 		process := c.GetProcess(operator)
@@ -39,7 +39,7 @@ func (c *Cluster) throttleStragglers(period time.Duration) (stop func()) {
 		})
 	}
 	stop = func() { cancel(); throttles.Wait() }
-	c.t.Cleanup(stop)
+	c.T.Cleanup(stop)
 	return stop
 }
 
@@ -95,7 +95,7 @@ func TestFourStragglers(t *testing.T) {
 // waitUntilMetricNamesStragglers waits until, at operator 1, the metric name is
 // positive for each straggler, and higher for them than for all others together.
 func (c *Cluster) waitUntilMetricNamesStragglers(name string) {
-	c.t.Helper()
+	c.T.Helper()
 	c.WaitUntil(func() error {
 		metrics, sums := c.readMetrics(1), map[bool]float64{}
 		for _, operator := range allOperators {

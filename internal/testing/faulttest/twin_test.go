@@ -9,6 +9,7 @@ import (
 	"petrel.example/petrel/internal/operator/operatordir"
 	"petrel.example/petrel/internal/peer/transport"
 	"petrel.example/petrel/internal/store"
+	"petrel.example/petrel/internal/testing/clustertest"
 	"petrel.example/petrel/internal/tool/localcluster"
 )
 
@@ -30,7 +31,7 @@ func TestTwinsAreRefused(t *testing.T) {
 		{[]string{"--dir", copied}, transport.ErrDuplicateInstance},
 		{[]string{"--dir", copied, "--trust-data"}, transport.ErrDuplicateInstance},
 	} {
-		command := exec.Command(GetExecutable(t), append([]string{"operator", "run"}, twin.flags...)...)
+		command := exec.Command(clustertest.GetExecutable(t), append([]string{"operator", "run"}, twin.flags...)...)
 		process, err := localcluster.StartProcess(command, filepath.Join(t.TempDir(), "twin.log"))
 		c.RequireSuccess(err)
 		t.Cleanup(process.Kill)

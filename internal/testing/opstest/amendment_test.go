@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"petrel.example/petrel/internal/platform/keyfile"
-	"petrel.example/petrel/internal/testing/faulttest"
+	"petrel.example/petrel/internal/testing/clustertest"
 	"petrel.example/petrel/internal/tool/loadgen"
 	"petrel.example/petrel/protocol"
 )
@@ -18,7 +18,7 @@ func TestAmendmentAppliesAtOneLabelUnderLoad(t *testing.T) {
 	newIssuer := n.runCommand("petrel issuer keygen --out new-issuer.key")
 	newKey, err := keyfile.ReadSigningKey(n.getPath("new-issuer.key"), keyfile.Issuer)
 	n.checkError(err)
-	revokedLoad, addedLoad := n.StartLoad(faulttest.NewWorkload()), n.StartIssuerLoad(faulttest.NewWorkload(), newKey, protocol.MaxRound)
+	revokedLoad, addedLoad := n.StartLoad(clustertest.NewWorkload()), n.StartIssuerLoad(clustertest.NewWorkload(), newKey, protocol.MaxRound)
 	apiAddress, peerAddress := n.getAddress(spareOffset+1), n.getAddress(spareOffset+2)
 	n.writeFile("amendment.json", n.runCommand("petrel network amend --revoke-issuer %s --add-issuer %s --max-round-size 100 --api-url 9=http://%s --peer-address 9=%s",
 		n.issuer, newIssuer, apiAddress, peerAddress))
@@ -41,7 +41,7 @@ func TestAmendmentAppliesAtOneLabelUnderLoad(t *testing.T) {
 	n.checkError(n.StartOperator(9))
 	n.waitUntilAllReady() // Peers and the status command have found the new addresses.
 	n.checkError(n.Client.RefreshConfiguration(t.Context()))
-	for _, load := range []*faulttest.Load{revokedLoad, addedLoad} {
+	for _, load := range []*clustertest.Load{revokedLoad, addedLoad} {
 		for _, round := range load.Finish().Rounds {
 			if isAuthorized := (round.Round >= firstLabel) == (load == addedLoad); !isAuthorized && round.ReceiptLatency.Count > 0 {
 				t.Errorf("the wrong issuer got receipts for label %d, and the amendment applies from label %d", round.Round, firstLabel)
@@ -73,7 +73,7 @@ func TestHandoverReplacesAnOperatorUnderLoad(t *testing.T) {
 	oldID, _ := old.submitPayload()
 	// The time for the second ceremony and the approvals scales with the speed of this machine.
 	finalRound := old.Network.OpenRound(time.Now().Add(15*time.Second+3*setupDuration)) + protocol.AmendmentDelay
-	oldLoad := old.StartIssuerLoad(faulttest.NewWorkload(), old.IssuerKey, finalRound)
+	oldLoad := old.StartIssuerLoad(clustertest.NewWorkload(), old.IssuerKey, finalRound)
 	next.generateKey("--predecessor %s --final-round %d", old.GetNetworkPath(), finalRound)
 	old.writeFile("next.json", next.readFile("network.json"))
 	old.writeFile("amendment.json", old.runCommand("petrel network amend --successor next.json"))
@@ -82,7 +82,7 @@ func TestHandoverReplacesAnOperatorUnderLoad(t *testing.T) {
 	old.adoptAmendment("--successor next.json")
 	next.startOperators()
 	nextID := next.Network.ID.String()
-	nextLoad := next.StartLoad(faulttest.NewWorkload())
+	nextLoad := next.StartLoad(clustertest.NewWorkload())
 
 	// Once the others have fetched the successor's file, one of the five approvers may fail.
 	for index := 6; index <= 9; index++ {

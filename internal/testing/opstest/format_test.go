@@ -51,7 +51,6 @@ func TestFormatVersion1KeepsOpening(t *testing.T) {
 
 	// Without peers, the operator can serve only what it reads from its own directory.
 	n.openCluster()
-	n.runCommand("touch logs/operator-2.log logs/operator-3.log") // The harness reads every log.
 	n.EditConfig(n.GetOperatorDirectory(1), func(config *operatordir.Config) {
 		config.APIListen, config.PeerListen, config.AdminListen = n.getAddress(apiOffset+1), n.getAddress(peerOffset+1), n.getAddress(adminOffset+1)
 		config.Peers = []string{"2=" + n.getAddress(peerOffset+2), "3=" + n.getAddress(peerOffset+3)}

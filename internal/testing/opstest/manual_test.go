@@ -10,8 +10,7 @@ import (
 	"strings"
 	"testing"
 
-	"petrel.example/petrel/internal/testing/faulttest"
-	"petrel.example/petrel/internal/tool/localcluster"
+	"petrel.example/petrel/internal/testing/clustertest"
 )
 
 var shellBlockPattern = regexp.MustCompile("(?s)```sh\n(.*?)```")
@@ -42,7 +41,7 @@ func TestManualWorksAsWritten(t *testing.T) {
 	}
 	n := newNetwork(t)
 	n.writeCertificate()
-	n.environment = append(n.environment, "SSL_CERT_FILE=certificate.pem", "PATH="+filepath.Dir(faulttest.GetExecutable(t))+":"+os.Getenv("PATH"))
+	n.environment = append(n.environment, "SSL_CERT_FILE=certificate.pem", "PATH="+filepath.Dir(clustertest.GetExecutable(t))+":"+os.Getenv("PATH"))
 	getBlock := func(operator int, heading string, index int, oldAndNewTexts ...string) string {
 		return n.getManualBlock(heading, index, append(oldAndNewTexts,
 			"/var/lib/petrel/main", fmt.Sprint("operator-", operator),
@@ -65,7 +64,7 @@ func TestManualWorksAsWritten(t *testing.T) {
 	n.startAPIProxy(n.getAddress(apiOffset+3), n.getAddress(spareOffset), "")
 	runBlock(0, "Ceremony", 2, "PUBLIC_KEY", runBlock(0, "Ceremony", 1)+parameterFlags)
 	fingerprint := strings.Fields(runBlock(0, "Ceremony", 3))[1]
-	var processes []*localcluster.Process
+	var processes []*clustertest.Process
 	for operator := 1; operator <= 3; operator++ {
 		processes = append(processes, n.startCommand("dkg.log", "sh -ec %s", "exec "+getBlock(operator, "Ceremony", 4, "FINGERPRINT", fingerprint)))
 	}

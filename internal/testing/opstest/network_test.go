@@ -12,7 +12,7 @@ import (
 
 	"petrel.example/petrel/client/wire"
 	"petrel.example/petrel/internal/operator"
-	"petrel.example/petrel/internal/testing/faulttest"
+	"petrel.example/petrel/internal/testing/clustertest"
 	"petrel.example/petrel/internal/testing/testnet"
 	"petrel.example/petrel/internal/tool/loadgen"
 	"petrel.example/petrel/internal/tool/localcluster"
@@ -25,7 +25,7 @@ const parameterFlags = " --round-duration 4s --min-round-size 1 --max-message-de
 // the layout of package localcluster.
 type network struct {
 	*shell
-	*faulttest.Cluster
+	*clustertest.Cluster
 	basePort, operatorCount int
 	issuer                  string
 	receipted               loadgen.RequestRecord // The submissions of requireReceipts.
@@ -44,10 +44,7 @@ func newNetwork(t *testing.T) *network {
 		t.Skip("runs operator processes")
 	}
 	n := &network{shell: newShell(t)}
-	basePort, reservation, err := localcluster.ReservePorts()
-	n.checkError(err)
-	t.Cleanup(func() { reservation.Close() })
-	n.basePort, n.issuer = basePort, n.runCommand("petrel issuer keygen --out issuer.key")
+	n.basePort, n.issuer = clustertest.ReservePorts(t), n.runCommand("petrel issuer keygen --out issuer.key")
 	return n
 }
 
@@ -82,7 +79,7 @@ func (n *network) generateKey(flags string, arguments ...any) {
 	n.writeFile("proposal.json", n.runCommand("petrel network propose --issuer "+n.issuer+parameterFlags+flags, arguments...))
 	var proposal struct{ Fingerprint string }
 	n.checkError(json.Unmarshal([]byte(n.runCommand("petrel network inspect --json proposal.json")), &proposal))
-	var processes []*localcluster.Process
+	var processes []*clustertest.Process
 	for offset := range n.operatorCount {
 		processes = append(processes, n.startCommand("dkg.log", "petrel operator dkg --timeout 3m --dir operator-%d --expect %s proposal.json", offset+1, proposal.Fingerprint))
 	}
@@ -93,7 +90,7 @@ func (n *network) generateKey(flags string, arguments ...any) {
 }
 
 func (n *network) openCluster() {
-	n.Cluster = faulttest.OpenCluster(n.T, localcluster.Options{Directory: n.directory, Executable: faulttest.GetExecutable(n.T)})
+	n.Cluster = clustertest.OpenCluster(n.shell.T, localcluster.Options{Directory: n.directory, Executable: clustertest.GetExecutable(n.shell.T)})
 }
 
 func (n *network) startOperators() {
@@ -132,7 +129,7 @@ func (n *network) requireReceipts() {
 }
 
 // finishLoad checks the history of load and of requireReceipts against P1 to P5.
-func (n *network) finishLoad(load *faulttest.Load) loadgen.Report {
+func (n *network) finishLoad(load *clustertest.Load) loadgen.Report {
 	n.Helper()
 	report := load.Finish(n.receipted)
 	for outcome, count := range report.Outcomes {

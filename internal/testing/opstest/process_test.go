@@ -9,11 +9,10 @@ import (
 	"testing"
 	"time"
 
-	"petrel.example/petrel/internal/testing/faulttest"
-	"petrel.example/petrel/internal/tool/localcluster"
+	"petrel.example/petrel/internal/testing/clustertest"
 )
 
-func TestMain(m *testing.M) { faulttest.RunTests(m) }
+func TestMain(m *testing.M) { clustertest.RunTests(m) }
 
 // shell runs commands in a temporary working directory.
 type shell struct {
@@ -56,7 +55,7 @@ func (s *shell) newCommand(format string, arguments ...any) *exec.Cmd {
 		words[index], arguments = fmt.Sprintf(word, arguments[:verbCount]...), arguments[verbCount:]
 	}
 	if words[0] == "petrel" {
-		words[0] = faulttest.GetExecutable(s.T)
+		words[0] = clustertest.GetExecutable(s.T)
 	}
 	command := exec.Command(words[0], words[1:]...)
 	command.Dir, command.Env = s.directory, append(os.Environ(), s.environment...)
@@ -94,12 +93,9 @@ func (s *shell) waitForOutput(expectedText, format string, arguments ...any) {
 }
 
 // startCommand starts a process that writes to the file logName and ends with the test.
-func (s *shell) startCommand(logName, format string, arguments ...any) *localcluster.Process {
+func (s *shell) startCommand(logName, format string, arguments ...any) *clustertest.Process {
 	s.Helper()
-	process, err := localcluster.StartProcess(s.newCommand(format, arguments...), filepath.Join(s.directory, logName))
-	s.checkError(err)
-	s.Cleanup(func() { process.Stop() })
-	return process
+	return clustertest.StartProcess(s.T, s.newCommand(format, arguments...), filepath.Join(s.directory, logName))
 }
 
 func (s *shell) waitForFileText(expectedText, format string, arguments ...any) {
@@ -109,13 +105,12 @@ func (s *shell) waitForFileText(expectedText, format string, arguments ...any) {
 
 func (s *shell) waitForText(expectedText string, getText func() string) {
 	s.Helper()
-	for deadline, poll := time.Now().Add(faulttest.Timeout), time.Tick(200*time.Millisecond); ; <-poll {
-		if text := getText(); strings.Contains(text, expectedText) {
-			return
-		} else if time.Now().After(deadline) {
-			s.Fatalf("timeout waiting for %q in:\n%s", expectedText, text[max(0, len(text)-4000):])
+	clustertest.WaitUntil(s.T, 200*time.Millisecond, func() error {
+		if text := getText(); !strings.Contains(text, expectedText) {
+			return fmt.Errorf("expected %q in:\n%s", expectedText, text[max(0, len(text)-4000):])
 		}
-	}
+		return nil
+	})
 }
 
 // requirePrograms skips the test unless all names are on PATH. In CI it fails instead.

@@ -4,13 +4,13 @@ import (
 	"os"
 	"testing"
 
-	"petrel.example/petrel/internal/testing/faulttest"
+	"petrel.example/petrel/internal/testing/clustertest"
 )
 
 func TestRollingRestartUnderLoad(t *testing.T) {
 	t.Parallel()
 	n := startNetwork(t)
-	load := n.StartLoad(faulttest.NewWorkload())
+	load := n.StartLoad(clustertest.NewWorkload())
 	for index := 1; index <= 9; index++ {
 		if index%3 == 1 {
 			n.waitForCutoff(n.getOpenRound()) // This restart interrupts agreement and the cascade.
@@ -29,7 +29,7 @@ func TestRollingRestartUnderLoad(t *testing.T) {
 func TestRestoreFromBackupUnderLoad(t *testing.T) {
 	t.Parallel()
 	n := startNetwork(t)
-	load := n.StartLoad(faulttest.NewWorkload())
+	load := n.StartLoad(clustertest.NewWorkload())
 	n.submitPayload()
 	n.runCommand("tar -C operator-1 -czf backup-1.tar.gz identity.key share.key config.toml operator.json network.json")
 	n.stopOperator(2)

@@ -1,4 +1,4 @@
-package faulttest
+package clustertest
 
 import (
 	"fmt"
@@ -16,15 +16,15 @@ func (c *Cluster) FormatURL(operator int, pathFormat string, arguments ...any) s
 
 // GetStatus returns the status of operator.
 func (c *Cluster) GetStatus(operator int) *wire.Status {
-	c.t.Helper()
-	status, err := c.Client.GetOperator(operator).GetStatus(c.t.Context())
+	c.T.Helper()
+	status, err := c.Client.GetOperator(operator).GetStatus(c.T.Context())
 	c.RequireSuccess(err)
 	return status
 }
 
 // WaitForRound returns the round number once operator serves it.
 func (c *Cluster) WaitForRound(operator int, number uint64) (round *wire.Round) {
-	c.t.Helper()
+	c.T.Helper()
 	ctx := c.NewContext()
 	c.WaitUntil(func() (err error) {
 		round, err = c.Client.GetOperator(operator).WaitForRound(ctx, number)
@@ -35,9 +35,9 @@ func (c *Cluster) WaitForRound(operator int, number uint64) (round *wire.Round) 
 
 // VerifyTranscript waits until operator's transcript of round can be exported, and verifies it.
 func (c *Cluster) VerifyTranscript(operator int, round uint64) {
-	c.t.Helper()
+	c.T.Helper()
 	c.WaitForRound(operator, round)
-	ctx, directory := c.NewContext(), c.t.TempDir()
+	ctx, directory := c.NewContext(), c.T.TempDir()
 	c.WaitUntil(func() error {
 		_, err := c.Client.ExportURL(ctx, c.FormatURL(operator, "/v1/rounds/%d/transcript", round), directory, client.ExportOptions{})
 		return err

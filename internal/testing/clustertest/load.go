@@ -1,4 +1,4 @@
-package faulttest
+package clustertest
 
 import (
 	"bytes"
@@ -19,7 +19,8 @@ import (
 // so that a machine too slow for short rounds still catches up.
 const maxRunningGenerators = 4
 
-const lossMessage = "the data directory counts as lost"
+// LossMessage is what an operator logs when it finds its data lost.
+const LossMessage = "the data directory counts as lost"
 
 // NewWorkload returns light, uneven load with exact copies, up to each cutoff.
 func NewWorkload() loadgen.Workload {
@@ -44,7 +45,7 @@ func (c *Cluster) StartLoad(workload loadgen.Workload) *Load {
 
 // StartIssuerLoad is StartLoad with issuerKey, and with no label above finalRound.
 func (c *Cluster) StartIssuerLoad(workload loadgen.Workload, issuerKey ed25519.PrivateKey, finalRound uint64) *Load {
-	ctx, stop := context.WithCancel(c.t.Context())
+	ctx, stop := context.WithCancel(c.T.Context())
 	l := &Load{cluster: c, issuerKey: issuerKey, stop: stop, stopped: make(chan struct{}), nextRound: c.Client.GetOpenRound() + 1}
 	l.firstRound = l.nextRound - 1
 	l.generators.SetLimit(maxRunningGenerators)
@@ -58,7 +59,7 @@ func (c *Cluster) StartIssuerLoad(workload loadgen.Workload, issuerKey ed25519.P
 			}
 		}
 	}()
-	c.t.Cleanup(func() {
+	c.T.Cleanup(func() {
 		<-l.stopped
 		l.generators.Wait()
 	})
@@ -73,7 +74,7 @@ func (l *Load) startGenerator(workload loadgen.Workload) {
 	}
 	l.nextRound++
 	if l.generators.TryGo(func() error {
-		_, err := loadgen.Run(l.cluster.t.Context(), config)
+		_, err := loadgen.Run(l.cluster.T.Context(), config)
 		if history.Len() == 0 && l.cluster.Client.GetOpenRound() > config.FirstRound {
 			return nil // This process was not scheduled until the round had closed.
 		}
@@ -85,7 +86,7 @@ func (l *Load) startGenerator(workload loadgen.Workload) {
 
 // recordRound adds a round that no generator has recorded to history, as operators serve it.
 func (c *Cluster) recordRound(history *loadgen.History, number uint64, operators []int) {
-	c.t.Helper()
+	c.T.Helper()
 	// An operator that has lost its disk since then reports a later time.
 	certifiedAt := time.Now()
 	for _, operator := range operators {
@@ -100,7 +101,7 @@ func (c *Cluster) recordRound(history *loadgen.History, number uint64, operators
 		}
 		round := c.WaitForRound(operator, number)
 		record := loadgen.PublicationRecord{Operator: operator, Header: round.Header, Shufflers: round.Shufflers, ObservedAt: round.PublishedAt}
-		if bytes.Contains(c.ReadLog(operator), []byte(lossMessage)) {
+		if bytes.Contains(c.ReadLog(operator), []byte(LossMessage)) {
 			record.ObservedAt = certifiedAt
 		}
 		// For the same reason, this record makes no claim about the order.
@@ -125,7 +126,7 @@ func (c *Cluster) recordRound(history *loadgen.History, number uint64, operators
 // Every running operator must then serve the last round and hold no evidence.
 func (l *Load) Finish(otherRequests ...loadgen.RequestRecord) loadgen.Report {
 	c := l.cluster
-	c.t.Helper()
+	c.T.Helper()
 	l.stop()
 	<-l.stopped
 	c.RequireSuccess(l.generators.Wait())
@@ -155,17 +156,17 @@ func (l *Load) Finish(otherRequests ...loadgen.RequestRecord) loadgen.Report {
 			maxDelaySeconds = max(maxDelaySeconds, *delay)
 		}
 	}
-	c.t.Logf("%d rounds, each published within %.1f s; outcomes %v, of copies %v", len(report.Rounds), maxDelaySeconds, report.Outcomes, report.CopyOutcomes)
+	c.T.Logf("%d rounds, each published within %.1f s; outcomes %v, of copies %v", len(report.Rounds), maxDelaySeconds, report.Outcomes, report.CopyOutcomes)
 	for _, violation := range report.Violations {
-		c.t.Errorf("%s: %s", violation.Promise, violation.Detail)
+		c.T.Errorf("%s: %s", violation.Promise, violation.Detail)
 	}
 	if report.Outcomes[loadgen.OutcomeReceipt] == 0 {
-		c.t.Error("no submission got a receipt")
+		c.T.Error("no submission got a receipt")
 	}
 	for _, operator := range running {
 		c.WaitForRound(operator, l.nextRound)
 		if status := c.GetStatus(operator); status.EvidenceCount > 0 || status.State == wire.StateHalted {
-			c.t.Errorf("operator %d is %s and holds %d proofs of misbehaviour", operator, status.State, status.EvidenceCount)
+			c.T.Errorf("operator %d is %s and holds %d proofs of misbehaviour", operator, status.State, status.EvidenceCount)
 		}
 	}
 	_, _, err := c.Client.CompareRound(c.NewContext(), l.nextRound)

@@ -1,6 +1,6 @@
-// Package faulttest tests the promises P1 to P5 on real operator processes under
-// load, while they crash, stall and lose data. Its harness is for tests only.
-package faulttest
+// Package clustertest is the harness of every test that runs processes: it builds
+// the petrel binary, runs local clusters and other programs, and checks load against the promises.
+package clustertest
 
 import (
 	"fmt"
@@ -16,7 +16,7 @@ import (
 // executableDirectory exists while RunTests runs.
 var executableDirectory string
 
-// RunTests runs the tests of a package that uses this harness. TestMain must call it.
+// RunTests runs the tests of a package that uses this harness. TestMain must call it or SetExecutable.
 func RunTests(m *testing.M) {
 	var err error
 	if executableDirectory, err = os.MkdirTemp("", "petrel-executable-"); err != nil {
@@ -25,6 +25,9 @@ func RunTests(m *testing.M) {
 	defer os.RemoveAll(executableDirectory)
 	m.Run()
 }
+
+// SetExecutable makes the harness use path as the petrel binary, and build none.
+func SetExecutable(path string) { buildExecutable = func() (string, error) { return path, nil } }
 
 // GetExecutable returns the path of the petrel binary, which the first call builds.
 // Under "go test -race" the binary has the race detector too.
