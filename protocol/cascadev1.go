@@ -1,6 +1,12 @@
 package protocol
 
-import "petrel.example/petrel/internal/platform/canonical"
+// The records in this file are those of transcript format 1, which is only verified.
+
+import (
+	"fmt"
+
+	"petrel.example/petrel/internal/platform/canonical"
+)
 
 // StageV1 describes one shuffle in a chain of transcript format 1. Lists are named by content hash.
 type StageV1 struct {
@@ -18,12 +24,6 @@ type StageV1 struct {
 func (s StageV1) ID() Hash {
 	return canonical.NewEncoder("petrel/v1/stage").AppendUint64(s.Round).Append32(s.InputRoot).AppendInt(s.RowCount).
 		AppendInt(s.Position).AppendInt(s.Operator).Append32(s.Parent).Append32(s.InputList).Append32(s.OutputList).Sum()
-}
-
-// ListStatement returns what the operator signs to announce its output list
-// before the proof exists.
-func (s StageV1) ListStatement() Statement {
-	return Statement{Type: TypeShuffleList, Round: s.Round, Slot: uint64(s.Position), Digest: s.ID()}
 }
 
 // Validate checks the ranges of the fields for a roster of operatorCount.
@@ -122,3 +122,12 @@ func CheckChainV1(input ChainInput, stages []StageV1, quorum int) error {
 		return stage.Operator, stage == input.FirstStageV1(stage.Operator)
 	})
 }
+
+// FormatListFileV1 returns the name of the output list of the shuffle at position.
+func FormatListFileV1(position int) string { return fmt.Sprintf("shuffle-%d-list.bin", position) }
+
+// FormatProofFileV1 returns the name of the proof of the shuffle at position.
+func FormatProofFileV1(position int) string { return fmt.Sprintf("shuffle-%d-proof.bin", position) }
+
+// FormatShareFileV1 returns the name of the decryption share of operator.
+func FormatShareFileV1(operator int) string { return fmt.Sprintf("share-%d.bin", operator) }

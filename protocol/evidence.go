@@ -81,14 +81,14 @@ func NewInvalidBatchEvidence(batch SignedBatchHeader) Evidence {
 		Operator: batch.Header.Source, Batches: []SignedBatchHeader{batch}}
 }
 
-// NewBadShuffleEvidenceV1 accuses the signer of a shuffle whose proof is invalid.
-func NewBadShuffleEvidenceV1(shuffle ShuffleV1) Evidence {
+// newBadShuffleEvidenceV1 accuses the signer of a shuffle whose proof is invalid.
+func newBadShuffleEvidenceV1(shuffle ShuffleV1) Evidence {
 	return Evidence{Version: FormatVersion, Kind: EvidenceBadShuffle, Round: shuffle.Stage.Round,
 		Operator: shuffle.Stage.Operator, Shuffle: &shuffle}
 }
 
-// NewBadShareEvidenceV1 accuses the signer of a share whose proof is invalid.
-func NewBadShareEvidenceV1(share ShareV1) Evidence {
+// newBadShareEvidenceV1 accuses the signer of a share whose proof is invalid.
+func newBadShareEvidenceV1(share ShareV1) Evidence {
 	return Evidence{Version: FormatVersion, Kind: EvidenceBadShare, Round: share.Round,
 		Operator: share.Operator, Share: &share}
 }
@@ -146,9 +146,9 @@ func (e Evidence) VerifyRecords(verifier Verifier) error {
 	case e.Kind == EvidenceLostReceipt && e.Receipt != nil && e.Expiry != nil:
 		derived, err = NewLostReceiptEvidence(*e.Receipt, *e.Expiry), verifyLostReceipt(verifier, *e.Receipt, *e.Expiry)
 	case e.Kind == EvidenceBadShuffle && e.Shuffle != nil:
-		derived, err = NewBadShuffleEvidenceV1(*e.Shuffle), e.Shuffle.Verify(verifier)
+		derived, err = newBadShuffleEvidenceV1(*e.Shuffle), e.Shuffle.Verify(verifier)
 	case e.Kind == EvidenceBadShare && e.Share != nil:
-		derived, err = NewBadShareEvidenceV1(*e.Share), e.Share.Verify(verifier)
+		derived, err = newBadShareEvidenceV1(*e.Share), e.Share.Verify(verifier)
 	default:
 		derived, err = e.verifyMixRecords(verifier)
 	}

@@ -4,10 +4,8 @@ import (
 	"cmp"
 	"encoding/binary"
 	"errors"
-	"fmt"
 	"io"
 	"math"
-	"slices"
 
 	"petrel.example/petrel/internal/platform/canonical"
 )
@@ -39,15 +37,6 @@ const (
 	MaxRecordsFileSize = 128 << 20
 )
 
-// FormatListFileV1 returns the name of the output list of the shuffle at position.
-func FormatListFileV1(position int) string { return fmt.Sprintf("shuffle-%d-list.bin", position) }
-
-// FormatProofFileV1 returns the name of the proof of the shuffle at position.
-func FormatProofFileV1(position int) string { return fmt.Sprintf("shuffle-%d-proof.bin", position) }
-
-// FormatShareFileV1 returns the name of the decryption share of operator.
-func FormatShareFileV1(operator int) string { return fmt.Sprintf("share-%d.bin", operator) }
-
 // Encode returns the content of HeaderFile.
 func (s SignedHeader) Encode() []byte { return canonical.EncodeJSON(s) }
 
@@ -64,17 +53,16 @@ type TranscriptRecords struct {
 	PreviousDecision *Decision          `json:"previous_decision,omitempty"`
 	Amendments       []AdoptedAmendment `json:"amendments,omitempty"` // Those of earlier rounds.
 	Decision         Decision           `json:"decision"`
-	Shuffles         []ShuffleV1        `json:"shuffles,omitempty"` // In chain order; none in an empty round.
-	Shares           []ShareV1          `json:"shares,omitempty"`   // Exactly a quorum, by operator; none in an empty round.
+	Shuffles         []ShuffleV1        `json:"shuffles,omitempty"` // Format 1 only.
+	Shares           []ShareV1          `json:"shares,omitempty"`   // Format 1 only.
 	Mix              Mix                `json:"mix,omitzero"`       // Zero in an empty round and in format 1.
 }
 
 // NewTranscriptRecords returns the records of the round of decision. c must
-// include the amendments of all earlier rounds.
-func (c *Configuration) NewTranscriptRecords(previousHeader *SignedHeader, previousDecision *Decision, decision Decision, shuffles []ShuffleV1, shares []ShareV1) TranscriptRecords {
-	shares = slices.Clone(shares)
-	slices.SortFunc(shares, func(a, b ShareV1) int { return cmp.Compare(a.Operator, b.Operator) })
-	return TranscriptRecords{TranscriptVersion, previousHeader, previousDecision, c.Amendments(decision.Round - 1), decision, shuffles, shares, Mix{}}
+// include the amendments of all earlier rounds. The caller sets Mix.
+func (c *Configuration) NewTranscriptRecords(previousHeader *SignedHeader, previousDecision *Decision, decision Decision) TranscriptRecords {
+	return TranscriptRecords{Version: TranscriptVersion, PreviousHeader: previousHeader, PreviousDecision: previousDecision,
+		Amendments: c.Amendments(decision.Round - 1), Decision: decision}
 }
 
 // Encode returns the content of RecordsFile.

@@ -91,6 +91,7 @@ func (c *transcriptCases) addFileCases() {
 		directory[protocol.RecordsFile].Data = append(text[:bytes.Index(text, []byte(`"mix"`))], "\"mix\":{}}\n"...)
 	})
 	c.addCase("records with a member of version 1", expectFailure(verify.ClassFormat), "a member of another version", func(t *testnet.Transcript) {
+		t.TruncateChain(0)
 		t.Records.Shares = []protocol.ShareV1{{}}
 	})
 }

@@ -37,7 +37,7 @@ func (c *transcriptCheck) parseDocuments() (err error) {
 	if err == nil && c.records.Version != c.manifest.Version {
 		return c.locateStage(StagePublication).newFailure(ClassFormat, "%s has version %d, the manifest has %d", protocol.RecordsFile, c.records.Version, c.manifest.Version)
 	}
-	if c.hasCascadeV1() && !c.records.Mix.IsZero() {
+	if isV1 := c.records.Version == 1; (isV1 && !c.records.Mix.IsZero()) || (!isV1 && len(c.records.Shuffles)+len(c.records.Shares) > 0) {
 		return c.locateStage(StagePublication).newFailure(ClassFormat, "%s of version %d has a member of another version", protocol.RecordsFile, c.records.Version)
 	}
 	return err

@@ -77,7 +77,7 @@ func Transcript(ctx context.Context, network *protocol.Network, directory fs.FS)
 // checkContents makes the checks that read the data files. None needs the result of another.
 func (c *transcriptCheck) checkContents(ctx context.Context) error {
 	checkMix := c.checkMix
-	if c.hasCascadeV1() {
+	if c.records.Version == 1 {
 		checkMix = c.checkCascadeV1
 	}
 	checks := []func(context.Context) error{func(context.Context) error { return c.checkInputSet() }, c.checkSubmissions}
@@ -86,10 +86,6 @@ func (c *transcriptCheck) checkContents(ctx context.Context) error {
 		checks = append(checks, checkMix)
 	}
 	return runConcurrently(ctx, checks...)
-}
-
-func (c *transcriptCheck) hasCascadeV1() bool {
-	return c.records.Version == 1 || len(c.records.Shuffles)+len(c.records.Shares) > 0
 }
 
 // runConcurrently returns what running checks in order would: the error of the first

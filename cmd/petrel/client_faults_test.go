@@ -67,7 +67,7 @@ func TestOperatorsRefuseRelatedCopies(t *testing.T) {
 	receipt := decodeJSONLines[receiptLine](t, s.runCommand("", "submit --random 1 --wait KEY STATE").expectExit(0))[0]
 	transcript := t.TempDir()
 	cryptotest.Must(sender.Export(t.Context(), receipt.PublishedRound, transcript, client.ExportOptions{}))
-	shuffledRow := cryptotest.Must(os.ReadFile(filepath.Join(transcript, protocol.FormatListFileV1(1))))
+	shuffledRow := cryptotest.ConvertToRows(cryptotest.Must(os.ReadFile(filepath.Join(transcript, protocol.ListFile))))
 	bases, otherNetwork := cryptotest.Must(cluster.Network.DeriveCommittee()).GetPublicKey().GetBases(), testnet.New(3)
 
 	originals := encryptRandomPayloads(sender, cluster.IssuerKey, 2)

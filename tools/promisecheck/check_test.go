@@ -135,12 +135,15 @@ func TestResponsesAreVerified(t *testing.T) {
 			if !isLinked {
 				stageID = hash{}
 			}
-			stageID = hashMessage("stage", 1, h.InputRoot, 1, index+1, operator, stageID, hash{}, hash{})
-			signatures := signStatement(shuffleStatement, 1, index+1, hashMessage("shuffle-record", stageID, hash{}), operator)
-			records.Shuffles = append(records.Shuffles, shuffleRecord{Signature: signatures[0]})
+			stageID = hashMessage2("stage", 1, h.InputRoot, 1, 0, index+1, operator, stageID, hash{}, hash{})
+			records.Mix.Stages = append(records.Mix.Stages, stageRecord{Signature: signStatement(stageStatement, 1, index+1, stageID, operator)[0]})
 			if index+1 == decryptedPosition {
-				records.Shares = []struct{ Stage hash }{{stageID}}
+				records.Mix.Slices = []sliceRecord{{[]struct{ Chain hash }{{stageID}}}}
 			}
+		}
+		for index, operator := range shufflers {
+			digest := hashMessage2("shuffle-record", 1, stageID, index+1, operator, projection{}, projection{}, hash{})
+			records.Mix.Proofs = append(records.Mix.Proofs, proofRecord{Signature: signStatement(proofStatement, 1, index+1, digest, operator)[0]})
 		}
 		return n.verifyCascade(records, h)
 	}

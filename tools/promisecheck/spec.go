@@ -24,9 +24,10 @@ const (
 	pointSize        = 32
 	idSize           = 40
 
-	ackStatement     = 2
-	shuffleStatement = 10
-	headerStatement  = 12
+	ackStatement    = 2
+	headerStatement = 12
+	stageStatement  = 18
+	proofStatement  = 19
 )
 
 type hash [32]byte
@@ -119,23 +120,44 @@ type inputLeaf struct {
 
 // cascadeRecords is the part of a transcript's records.json that P5 depends on.
 type cascadeRecords struct {
-	Shuffles []shuffleRecord
-	Shares   []struct{ Stage hash }
+	Mix struct {
+		Stages []stageRecord
+		Proofs []proofRecord
+		Slices []sliceRecord
+	}
 }
 
-type shuffleRecord struct {
+type stageRecord struct {
 	Stage struct {
+		Epoch      int
 		InputList  hash `json:"input_list"`
 		OutputList hash `json:"output_list"`
 	}
+	Signature signature
+}
+
+type projection struct{ A, B hash }
+
+type proofRecord struct {
+	Output    projection
 	Proof     hash
 	Signature signature
 }
 
+type sliceRecord struct{ Shares []struct{ Chain hash } }
+
 // encodeMessage is the specification's Message(name, fields...).
 func encodeMessage(name string, fields ...any) []byte {
-	name = "petrel/v1/" + name
-	message := append(binary.BigEndian.AppendUint64(nil, uint64(len(name))), name...)
+	return encodeFields("petrel/v1/"+name, fields...)
+}
+
+// hashMessage2 is the specification's Hash2(name, fields...).
+func hashMessage2(name string, fields ...any) hash {
+	return sha256.Sum256(encodeFields("petrel/v2/"+name, fields...))
+}
+
+func encodeFields(domain string, fields ...any) []byte {
+	message := append(binary.BigEndian.AppendUint64(nil, uint64(len(domain))), domain...)
 	for _, field := range fields {
 		if number, isInt := field.(int); isInt {
 			field = uint64(number)
@@ -298,25 +320,36 @@ func (n *network) verifyLookup(response lookupResponse, id submissionID) error {
 // verifyCascade requires a signed chain of shuffles of the header's inputs by a quorum of distinct operators, and
 // shares of its last stage only. Each stage ID is computed from the expected links, so a signature also checks those.
 func (n *network) verifyCascade(records cascadeRecords, h header) error {
-	if len(records.Shuffles) < n.getQuorum() {
-		return fmt.Errorf("%d shuffles, expected at least %d", len(records.Shuffles), n.getQuorum())
+	stages, proofs := records.Mix.Stages, records.Mix.Proofs
+	if len(stages) < n.getQuorum() || len(proofs) != len(stages) {
+		return fmt.Errorf("%d shuffles with %d proofs, expected at least %d", len(stages), len(proofs), n.getQuorum())
 	}
-	stageID, list, hasShuffled := hash{}, records.Shuffles[0].Stage.InputList, map[int]bool{}
-	for index, shuffle := range records.Shuffles {
-		position, operator := index+1, shuffle.Signature.Operator
+	stageID, list, hasShuffled := hash{}, stages[0].Stage.InputList, map[int]bool{}
+	for index, record := range stages {
+		position, operator := index+1, record.Signature.Operator
 		if hasShuffled[operator] {
 			return fmt.Errorf("operator %d shuffled twice", operator)
 		}
-		stageID = hashMessage("stage", h.Round, h.InputRoot, h.InputCount, position, operator, stageID, list, shuffle.Stage.OutputList)
-		list, hasShuffled[operator] = shuffle.Stage.OutputList, true
-		digest := hashMessage("shuffle-record", stageID, shuffle.Proof)
-		if err := n.verifySignatures([]signature{shuffle.Signature}, 1, shuffleStatement, h.Round, position, digest); err != nil {
+		stageID = hashMessage2("stage", h.Round, h.InputRoot, h.InputCount, stages[0].Stage.Epoch, position, operator, stageID, list, record.Stage.OutputList)
+		list, hasShuffled[operator] = record.Stage.OutputList, true
+		if err := n.verifySignatures([]signature{record.Signature}, 1, stageStatement, h.Round, position, stageID); err != nil {
 			return fmt.Errorf("shuffle %d: %w", position, err)
 		}
 	}
-	for _, share := range records.Shares {
-		if share.Stage != stageID {
-			return fmt.Errorf("a share is for stage %x, expected the last stage %x", share.Stage, stageID)
+	var input projection
+	for index, record := range proofs {
+		position, operator := index+1, stages[index].Signature.Operator
+		digest := hashMessage2("shuffle-record", h.Round, stageID, position, operator, input, record.Output, record.Proof)
+		input, record.Signature.Operator = record.Output, operator
+		if err := n.verifySignatures([]signature{record.Signature}, 1, proofStatement, h.Round, position, digest); err != nil {
+			return fmt.Errorf("proof %d: %w", position, err)
+		}
+	}
+	for _, slice := range records.Mix.Slices {
+		for _, share := range slice.Shares {
+			if share.Chain != stageID {
+				return fmt.Errorf("a share is for stage %x, expected the last stage %x", share.Chain, stageID)
+			}
 		}
 	}
 	return nil

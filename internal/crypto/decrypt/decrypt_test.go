@@ -211,7 +211,7 @@ func TestLocalErrorsBlameNobody(t *testing.T) {
 	}
 	for cause, reader := range map[error]io.ReaderAt{
 		cryptotest.ErrRead: cryptotest.FailingReader{},
-		io.EOF:             io.NewSectionReader(shares[1].Data, 0, decrypt.GetShareSizeV1(2)-1),
+		io.EOF:             io.NewSectionReader(shares[1].Data, 0, decrypt.GetShareSize(2)-1),
 	} {
 		shares[1].Data = reader
 		err := f.combineShares(t.Context(), shares)

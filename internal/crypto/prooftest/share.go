@@ -65,12 +65,6 @@ func (p ShareProver) CreateCheckShare(slice decrypt.Slice, list []byte, plaintex
 	return share
 }
 
-// CreateShare is CreateSliceShare for transcript format 1.
-func (p ShareProver) CreateShare(s decrypt.Statement, list []byte) (share []byte, rowWeights, columnWeights []group.Scalar) {
-	slice := decrypt.Slice{NetworkID: s.NetworkID, Round: s.Round, InputRoot: s.InputRoot, RowCount: s.RowCount, ListHash: s.ListHash, End: s.RowCount}
-	return p.createSegment(newSliceState("petrel/v1/proof/decryption", slice), decodeFirstColumn(slice, cryptotest.ConvertToColumns(list)))
-}
-
 func (p ShareProver) createSegment(state *fiatshamir.State, firstColumn []*group.Point) (share []byte, rowWeights, columnWeights []group.Scalar) {
 	divisor := new(big.Int).MulRange(1, int64(p.Operator)).Uint64() * new(big.Int).MulRange(1, int64(p.OperatorCount-p.Operator)).Uint64()
 	scale := new(group.Scalar).Invert(batch.NewScalar(divisor))

@@ -29,19 +29,19 @@ func TestEveryQuorumDecrypts(t *testing.T) {
 			t.Fatal(err)
 		}
 		payloads := []elgamal.Payload{elgamal.Payload(bytes.Repeat([]byte("withdraw"), 32))}
-		list := elgamal.NewList(bytes.NewReader(committee.GetPublicKey().Encrypt(network.ID, 1, payloads)[0].Ciphertext[:]), 1)
-		statement := decrypt.Statement{NetworkID: network.ID, Round: 1, RowCount: 1}
+		list := elgamal.NewColumns(bytes.NewReader(committee.GetPublicKey().Encrypt(network.ID, 1, payloads)[0].Ciphertext[:]), 1, elgamal.ColumnCount)
+		slice := decrypt.Slice{NetworkID: network.ID, Round: 1, RowCount: 1, End: 1}
 		var shares []decrypt.Share
 		for _, p := range s.participants {
 			keyShare, err := RecoverKeyShare(network, p.self, p.shareKey)
 			if err != nil {
 				t.Fatal(err)
 			}
-			share, err := keyShare.CreateShare(t.Context(), statement, list)
-			if err != nil {
+			var share bytes.Buffer
+			if err := keyShare.WriteShare(t.Context(), slice, list, nil, &share); err != nil {
 				t.Fatal(err)
 			}
-			shares = append(shares, decrypt.Share{Operator: p.self, Data: bytes.NewReader(share)})
+			shares = append(shares, decrypt.Share{Operator: p.self, Data: bytes.NewReader(share.Bytes())})
 		}
 		subsetCount := 0
 		for subset := range uint(1) << operatorCount {
@@ -49,7 +49,8 @@ func TestEveryQuorumDecrypts(t *testing.T) {
 				continue
 			}
 			chosen := slices.DeleteFunc(slices.Clone(shares), func(share decrypt.Share) bool { return subset>>(share.Operator-1)&1 == 0 })
-			if outputs, err := committee.Combine(t.Context(), statement, list, chosen); err != nil || !slices.Equal(outputs, payloads) {
+			var plaintexts bytes.Buffer
+			if err := committee.CombineSlice(t.Context(), slice, list, chosen, &plaintexts); err != nil || elgamal.ExtractPayload(plaintexts.Bytes()) != payloads[0] {
 				t.Fatalf("subset %b does not decrypt: %v", subset, err)
 			}
 			subsetCount++

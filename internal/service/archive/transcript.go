@@ -96,7 +96,7 @@ func (a *Archive) writeTranscript(job publish.WriteTranscript) error {
 	if job.Round > 1 {
 		previous = &job.Previous
 	}
-	records := configuration.NewTranscriptRecords(previous, job.PreviousDecision, job.Decision, nil, nil)
+	records := configuration.NewTranscriptRecords(previous, job.PreviousDecision, job.Decision)
 	records.Mix = mixed.Mix
 	staged.Round.Shufflers = append(staged.Round.Shufflers, records.ListShufflers()...)
 	if err := a.addFile(staged, protocol.RecordsFile, records.Encode()); err != nil {

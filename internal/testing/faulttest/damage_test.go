@@ -54,7 +54,7 @@ func TestDamagedTranscripts(t *testing.T) {
 	round := c.waitForFullCascade().Round
 	names := []string{
 		protocol.OutputsFile, protocol.InputsFile, protocol.HeaderFile, protocol.ManifestFile,
-		protocol.RecordsFile, protocol.SubmissionsFile, protocol.FormatProofFileV1(9), ".record",
+		protocol.RecordsFile, protocol.SubmissionsFile, protocol.FormatProofFile(9), ".record",
 	}
 	// Operator i has damage in file i, all at the same time.
 	damaged := map[int][]byte{}

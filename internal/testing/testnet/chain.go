@@ -66,11 +66,11 @@ func (t *Transcript) TruncateChain(length int) {
 // SetMix replaces the mix records, and the mix files with those that they name.
 // StoreFile must have been given each of them.
 func (t *Transcript) SetMix(mix protocol.Mix) {
-	for _, name := range protocol.ListMixFileNames(protocol.MaxOperatorCount) {
-		delete(t.Files, name)
+	for _, entry := range t.mixFiles {
+		delete(t.Files, entry.Name)
 	}
-	t.Records.Mix = mix
-	for _, entry := range mix.ListFiles() {
+	t.Records.Mix, t.mixFiles = mix, mix.ListFiles()
+	for _, entry := range t.mixFiles {
 		t.Files[entry.Name] = t.GetFile(entry.Hash)
 	}
 }

@@ -34,6 +34,7 @@ type Transcript struct {
 	Files    map[string][]byte
 	Shuffles []Shuffle // One for each stage of Records.Mix.
 
+	mixFiles []protocol.ManifestEntry // The entries of Files that SetMix added.
 	contents map[protocol.Hash][]byte // The files given to StoreFile.
 }
 
@@ -54,7 +55,7 @@ func (n *Network) NewTranscript(plan RoundPlan) *Transcript {
 	decision := n.NewDecision(round, findTips(plan.Batches), plan.Amendments...)
 	t := &Transcript{
 		Network:       n,
-		Records:       configuration.NewTranscriptRecords(previousHeader, previousDecision, decision, nil, nil),
+		Records:       configuration.NewTranscriptRecords(previousHeader, previousDecision, decision),
 		Configuration: configuration.AdoptDecision(decision),
 		Files:         map[string][]byte{protocol.PreviousInputsFile: previousInputs},
 	}
