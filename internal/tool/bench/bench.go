@@ -18,7 +18,7 @@ import (
 	"petrel.example/petrel/internal/crypto/decrypt"
 	"petrel.example/petrel/internal/crypto/elgamal"
 	"petrel.example/petrel/internal/crypto/group"
-	"petrel.example/petrel/internal/crypto/wikstrom"
+	"petrel.example/petrel/internal/crypto/shuffle"
 )
 
 // MaxRowCount is the largest supported run. A run holds all its data in memory.
@@ -54,6 +54,7 @@ func Run(ctx context.Context, rowCount int, reportStage func(name string, timing
 	}{
 		{"encrypt", state.encryptPayloads, true},
 		{"verify_encryption", state.verifyEncryptions, true},
+		{"input", state.buildInput, false},
 		{"shuffle", state.shuffleInput, true},
 		{"verify_shuffle", state.verifyShuffle, true},
 		{"share", state.addShare, true},
@@ -89,55 +90,76 @@ func measureStage(ctx context.Context, run func(context.Context) error) (Timing,
 
 // round holds what the stages pass on. Network ID and round number are zero.
 type round struct {
-	keys        *cryptotest.Keys
-	payloads    []elgamal.Payload
-	encryptions []elgamal.Encryption
-	input       []byte
-	shuffled    wikstrom.Result
-	shares      []decrypt.Share
-	outputs     []elgamal.Payload
+	keys          *cryptotest.Keys
+	payloads      []elgamal.Payload
+	encryptions   []elgamal.Encryption
+	input, output []byte // Column-major lists.
+	outputHash    [32]byte
+	proof         []byte
+	shares        []decrypt.Share
+	outputs       []elgamal.Payload
 }
 
 func (r *round) encryptPayloads(context.Context) error {
 	r.encryptions = r.keys.Committee.GetPublicKey().Encrypt([32]byte{}, 0, r.payloads)
-	r.input = cryptotest.JoinCiphertexts(r.encryptions)
 	return nil
 }
 
 func (r *round) verifyEncryptions(context.Context) error {
-	verdicts := elgamal.VerifyBatch([32]byte{}, r.encryptions)
-	r.encryptions = nil
-	return cmp.Or(verdicts...)
+	return cmp.Or(elgamal.VerifyBatch([32]byte{}, r.encryptions)...)
 }
 
-// shuffleInput includes the generators, all precomputation, both list hashes and the proof.
-func (r *round) shuffleInput(ctx context.Context) (err error) {
-	pool := wikstrom.NewPool(r.keys.Committee.GetPublicKey())
-	if err := pool.Grow(ctx, len(r.payloads)); err != nil {
+func (r *round) buildInput(context.Context) error {
+	rows := cryptotest.JoinCiphertexts(r.encryptions)
+	r.encryptions = nil
+	r.input = cryptotest.ConvertToColumns(rows)
+	return nil
+}
+
+// hashChain hashes both lists, and returns the chain of the one shuffle between them.
+func (r *round) hashChain() shuffle.Chain {
+	inputHash := contenthash.Sum(r.input)
+	r.outputHash = contenthash.Sum(r.output)
+	return shuffle.Chain{RowCount: len(r.payloads), Length: 1, ID: contenthash.Sum(slices.Concat(inputHash[:], r.outputHash[:]))}
+}
+
+// shuffleInput includes the generators, all precomputation, both list hashes, the projection and the proof.
+func (r *round) shuffleInput(ctx context.Context) error {
+	shuffler, err := shuffle.NewPool(r.keys.Committee.GetPublicKey()).NewShuffler(len(r.payloads))
+	if err != nil {
 		return err
 	}
-	r.shuffled, err = pool.Shuffle(ctx, wikstrom.Statement{Position: 1, Prover: 1}, r.input)
+	defer shuffler.Discard()
+	r.output = make([]byte, 0, len(r.input))
+	for column := range elgamal.ColumnCount {
+		encodings, err := shuffler.ShuffleColumn(ctx, column, cryptotest.OpenColumns(r.input))
+		if err != nil {
+			return err
+		}
+		r.output = append(r.output, encodings...)
+	}
+	_, _, r.proof, err = shuffler.Prove(ctx, r.hashChain(), 1, 1, nil)
 	return err
 }
 
-// verifyShuffle includes both list hashes. It uses the cached generators, as an operator does.
+// verifyShuffle includes hashing, decoding and summing both lists, which a chain of any
+// length needs once. It uses the cached generators, as an operator does.
 func (r *round) verifyShuffle(ctx context.Context) error {
-	statement := r.shuffled.Statement
-	statement.InputHash, statement.OutputHash = contenthash.Sum(r.input), contenthash.Sum(r.shuffled.Output)
-	stage := wikstrom.Stage{Statement: statement, Output: r.openOutput(), Proof: bytes.NewReader(r.shuffled.Proof)}
-	return wikstrom.Verify(ctx, r.keys.Committee.GetPublicKey(), cryptotest.OpenList(r.input), stage)
+	verifier := shuffle.NewVerifier(r.keys.Committee.GetPublicKey(), r.hashChain(), cryptotest.OpenColumns(r.input), r.openOutput())
+	return cmp.Or(verifier.AddStage(ctx, shuffle.Stage{Position: 1, Operator: 1, Proof: bytes.NewReader(r.proof)}), verifier.Finish(ctx))
 }
 
-func (r *round) openOutput() *elgamal.List { return cryptotest.OpenList(r.shuffled.Output) }
+func (r *round) openOutput() *elgamal.Columns { return cryptotest.OpenColumns(r.output) }
 
-func (r *round) getDecryptionStatement() decrypt.Statement {
-	return decrypt.Statement{RowCount: len(r.payloads), ListHash: r.shuffled.Statement.OutputHash}
+// getSlice returns the slice of all rows.
+func (r *round) getSlice() decrypt.Slice {
+	return decrypt.Slice{RowCount: len(r.payloads), ListHash: r.outputHash, End: len(r.payloads)}
 }
 
 func (r *round) addShare(ctx context.Context) error {
-	operator := shareOperators[len(r.shares)]
-	data, err := r.keys.Shares[operator-1].CreateShare(ctx, r.getDecryptionStatement(), r.openOutput())
-	r.shares = append(r.shares, decrypt.Share{Operator: operator, Data: bytes.NewReader(data)})
+	operator, share := shareOperators[len(r.shares)], bytes.NewBuffer(make([]byte, 0, decrypt.GetShareSize(len(r.payloads))))
+	err := r.keys.Shares[operator-1].WriteShare(ctx, r.getSlice(), r.openOutput(), nil, share)
+	r.shares = append(r.shares, decrypt.Share{Operator: operator, Data: bytes.NewReader(share.Bytes())})
 	return err
 }
 
@@ -149,13 +171,17 @@ func (r *round) addRemainingShares(ctx context.Context) (err error) {
 }
 
 func (r *round) verifyShare(ctx context.Context) error {
-	return r.keys.Committee.VerifyShare(ctx, r.getDecryptionStatement(), r.openOutput(), r.shares[0])
+	return r.keys.Committee.VerifySliceShare(ctx, r.getSlice(), r.openOutput(), r.shares[0])
 }
 
 // combineShares includes the verification of all five shares, which uses the same decoded points.
-func (r *round) combineShares(ctx context.Context) (err error) {
-	r.outputs, err = r.keys.Committee.Combine(ctx, r.getDecryptionStatement(), r.openOutput(), r.shares)
-	return err
+func (r *round) combineShares(ctx context.Context) error {
+	plaintexts := bytes.NewBuffer(make([]byte, 0, len(r.payloads)*decrypt.PlaintextRowSize))
+	if err := r.keys.Committee.CombineSlice(ctx, r.getSlice(), r.openOutput(), r.shares, plaintexts); err != nil {
+		return err
+	}
+	r.outputs = make([]elgamal.Payload, len(r.payloads))
+	return decrypt.ExtractPayloads(ctx, bytes.NewReader(plaintexts.Bytes()), r.outputs)
 }
 
 func (r *round) checkOutputs(context.Context) error {
