@@ -65,6 +65,10 @@ func ListStageCheats(key *elgamal.PublicKey, rowCount int) map[string]StageCheat
 	addCheat("adds opposite errors to two columns", "M2/B", StageProver{AlterOutput: func(list []byte) {
 		cryptotest.AddOppositeErrors(GetPoint(list, 0, 2), GetPoint(list, 0, 3))
 	}})
+	addCheat("adds errors that cancel if column A is folded into the projection", "M2/A M2/B", StageProver{AlterOutput: func(list []byte) {
+		cryptotest.AddOppositeErrors(GetPoint(list, 0, 0), GetPoint(list, 0, 1))
+		cryptotest.AddToPoint(GetPoint(list, 0, 0), key.GetBases()[0]) // Column 1 has the weight 2.
+	}})
 	if rowCount < vectorCount*n {
 		addCheat("moves a row into the padding", "M5/A M5/B", StageProver{swapsPadding: true})
 	}

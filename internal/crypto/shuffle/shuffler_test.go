@@ -1,18 +1,51 @@
 package shuffle_test
 
 import (
+	"bytes"
+	"context"
+	"errors"
 	"fmt"
+	"math"
 	"slices"
+	"sync"
 	"testing"
 
+	"petrel.example/petrel/internal/crypto/batch"
 	"petrel.example/petrel/internal/crypto/cryptotest"
+	"petrel.example/petrel/internal/crypto/elgamal"
+	"petrel.example/petrel/internal/crypto/group"
+	"petrel.example/petrel/internal/crypto/prooftest"
 	"petrel.example/petrel/internal/crypto/shuffle"
 )
+
+// countSharedElements counts the 32-byte elements of second that are also in first.
+func countSharedElements(first, second []byte) (count int) {
+	isInFirst := map[[32]byte]bool{}
+	for element := range slices.Chunk(first, 32) {
+		isInFirst[[32]byte(element)] = true
+	}
+	for element := range slices.Chunk(second, 32) {
+		if isInFirst[[32]byte(element)] {
+			count++
+		}
+	}
+	return count
+}
+
+func newFullPool(t *testing.T, rowCount int) *shuffle.Pool {
+	pool := shuffle.NewPool(publicKey)
+	if err := pool.Grow(t.Context(), rowCount); err != nil {
+		t.Fatal(err)
+	}
+	return pool
+}
 
 func TestCascadeVerifiesAndKeepsThePayloads(t *testing.T) {
 	for _, rowCount := range []int{1, 2, 3, 7, 23, 24, 25, 31, 33, 255, 256, 257, 1031} {
 		t.Run(fmt.Sprint(rowCount), func(t *testing.T) {
+			t.Parallel()
 			payloads := cryptotest.DrawPayloads(rowCount)
+			payloads[0], payloads[rowCount/2] = elgamal.Payload{}, elgamal.Payload(bytes.Repeat([]byte{0xff}, elgamal.PayloadSize))
 			c := runCascade(t, encryptList(payloads), 1+rowCount%3)
 			stages := c.proveStages()
 			if err := verifyStages(newVerifier(c.lists), stages); err != nil {
@@ -23,10 +56,187 @@ func TestCascadeVerifiesAndKeepsThePayloads(t *testing.T) {
 					t.Errorf("Project of list %d returned %x, %v, expected %x", k, projection, err, stages[k].Input)
 				}
 			}
-			decrypted := keys.DecryptList(cryptotest.ConvertToRows(c.lists[len(stages)]))
-			if !slices.Equal(cryptotest.SortPayloads(decrypted), cryptotest.SortPayloads(payloads)) {
+			if count := countSharedElements(c.lists[0], c.lists[1]); count != 0 {
+				t.Errorf("%d points survive a hop", count)
+			}
+			if !slices.Equal(decryptSorted(c.lists[len(stages)]), cryptotest.SortPayloads(payloads)) {
 				t.Error("the last list decrypts to other payloads")
 			}
 		})
+	}
+}
+
+func TestIdentityEqualAndArbitraryRows(t *testing.T) {
+	for _, point := range []*group.Point{batch.AddPoints(), batch.HashToPoint("arbitrary")} {
+		c := runCascade(t, bytes.Repeat(point.Bytes(), 9*elgamal.ColumnCount), 2)
+		if err := verifyStages(newVerifier(c.lists), c.proveStages()); err != nil || !slices.Equal(decryptSorted(c.lists[0]), decryptSorted(c.lists[2])) {
+			t.Errorf("a list of the point %x changed its plaintexts or failed with %v", point.Bytes(), err)
+		}
+	}
+}
+
+func TestOutputFollowsAUniformPermutation(t *testing.T) {
+	const trialCount, permutationCount = 6000, 6
+	pool, counts := shuffle.NewPool(publicKey), map[[3]uint32]float64{}
+	for range trialCount {
+		shuffler := cryptotest.Must(pool.NewShuffler(3))
+		counts[[3]uint32(shuffler.GetDestinations())]++
+		shuffler.Discard()
+	}
+	chiSquared := 0.0
+	for _, count := range counts {
+		chiSquared += math.Pow(count-trialCount/permutationCount, 2) / (trialCount / permutationCount)
+	}
+	// With five degrees of freedom, a uniform source exceeds 50 once in 700 million runs.
+	if len(counts) != permutationCount || chiSquared > 50 {
+		t.Errorf("permutation counts are %v", counts)
+	}
+
+	payloads, shuffler := cryptotest.DrawPayloads(40), newShuffler(t, pool, 40)
+	outputs := keys.DecryptList(cryptotest.ConvertToRows(shuffleList(shuffler, encryptList(payloads))))
+	for row, destination := range shuffler.GetDestinations() {
+		if outputs[destination] != payloads[row] {
+			t.Errorf("input row %d is not output row %d", row, destination)
+		}
+	}
+}
+
+func TestNoColumnIsShuffledTwiceOrOutOfOrder(t *testing.T) {
+	const rowCount = 300
+	list := drawList(rowCount)
+	invalidList := bytes.Clone(list)
+	cryptotest.SetHighBit(prooftest.GetPoint(invalidList, rowCount-1, 0))
+	unreadable := elgamal.NewColumns(cryptotest.FailingReader{Source: bytes.NewReader(list), Offset: 32*rowCount - 1}, rowCount, elgamal.ColumnCount)
+	for name, test := range map[string]struct {
+		shuffledCount, column int
+		input                 *elgamal.Columns
+		isExpected            func(error) bool
+	}{
+		"repeated column": {1, 0, cryptotest.OpenColumns(list), func(err error) bool { return errors.Is(err, shuffle.ErrColumnOrder) }},
+		"skipped column":  {1, 2, cryptotest.OpenColumns(list), func(err error) bool { return errors.Is(err, shuffle.ErrColumnOrder) }},
+		"eleventh column": {10, 10, cryptotest.OpenColumns(list), func(err error) bool { return errors.Is(err, shuffle.ErrColumnOrder) }},
+		"withheld point":  {0, 0, unreadable, func(err error) bool { return errors.Is(err, cryptotest.ErrRead) }},
+		"invalid point": {0, 0, cryptotest.OpenColumns(invalidList), func(err error) bool {
+			invalid, ok := errors.AsType[*elgamal.InvalidRowError](err)
+			return ok && invalid.Row == rowCount-1
+		}},
+	} {
+		shuffler := newShuffler(t, shuffle.NewPool(publicKey), rowCount)
+		for column := range test.shuffledCount {
+			cryptotest.Must(shuffler.ShuffleColumn(t.Context(), column, cryptotest.OpenColumns(list)))
+		}
+		if output, err := shuffler.ShuffleColumn(t.Context(), test.column, test.input); output != nil || !test.isExpected(err) {
+			t.Errorf("%s: got %d bytes and error %v", name, len(output), err)
+		}
+		if output, err := shuffler.ShuffleColumn(t.Context(), test.shuffledCount, cryptotest.OpenColumns(list)); output != nil || !errors.Is(err, shuffle.ErrConsumed) {
+			t.Errorf("%s: the next call got %d bytes and error %v, expected ErrConsumed", name, len(output), err)
+		}
+		if _, _, _, err := shuffler.Prove(t.Context(), newChain([][]byte{list, list}), 1, 1, nil); !errors.Is(err, shuffle.ErrConsumed) {
+			t.Errorf("%s: Prove returned %v, expected ErrConsumed", name, err)
+		}
+	}
+}
+
+// The output for a list of identities is the pads themselves, so any reuse shows.
+func TestRedoUsesNewPadsAndANewPermutation(t *testing.T) {
+	const rowCount = 300
+	pool, identities := newFullPool(t, 2*rowCount), make([]byte, rowCount*elgamal.RowSize)
+	first := newShuffler(t, pool, rowCount)
+	firstPermutation := slices.Clone(first.GetDestinations())
+	firstColumn := bytes.Clone(cryptotest.Must(first.ShuffleColumn(t.Context(), 0, cryptotest.OpenColumns(identities))))
+	first.Discard()
+	second, third := newShuffler(t, pool, rowCount), newShuffler(t, pool, rowCount)
+	pads := slices.Collect(slices.Chunk(slices.Concat(firstColumn, shuffleList(second, identities), shuffleList(third, identities)), 32))
+	slices.SortFunc(pads, bytes.Compare)
+	if total, distinct := len(pads), len(slices.CompactFunc(pads, bytes.Equal)); distinct != total {
+		t.Errorf("%d of %d pads are distinct", distinct, total)
+	}
+	if slices.Equal(firstPermutation, second.GetDestinations()) {
+		t.Error("the permutation was reused")
+	}
+}
+
+func TestUnusedPadsReturnToThePoolOnce(t *testing.T) {
+	pool := newFullPool(t, 1)
+	first := newShuffler(t, pool, 5)
+	randomizer := *first.GetFirstRandomizer()
+	if _, err := first.ShuffleColumn(t.Context(), 0, elgamal.NewColumns(bytes.NewReader(nil), 5, elgamal.ColumnCount)); err == nil {
+		t.Fatal("ShuffleColumn accepted an empty source")
+	}
+	first.Discard()
+	first.Discard()
+	for _, isReuseExpected := range []bool{true, false} {
+		next := newShuffler(t, pool, 5)
+		if err := next.Precompute(t.Context()); err != nil || (next.GetFirstRandomizer().Equal(&randomizer) == 1) != isReuseExpected {
+			t.Errorf("Precompute returned %v, or reuse of the pad is not %t", err, isReuseExpected)
+		}
+	}
+}
+
+func TestPrecomputationMayBePartialAndConcurrent(t *testing.T) {
+	const rowCount = 700
+	pool := newFullPool(t, 1)
+	var background sync.WaitGroup
+	ctx, cancel := context.WithCancel(t.Context())
+	background.Go(func() { _ = pool.Grow(ctx, 2*rowCount) }) // It may be cancelled.
+	newShuffler(t, pool, rowCount).Discard()
+	cancel()
+	shuffler := newShuffler(t, pool, rowCount)
+	for _, run := range []func(context.Context) error{shuffler.Precompute, func(ctx context.Context) error { return pool.Grow(ctx, rowCount) }} {
+		background.Go(func() {
+			if err := run(t.Context()); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	list := drawList(rowCount)
+	c := cascade{lists: [][]byte{list, shuffleList(shuffler, list)}, shufflers: []*shuffle.Shuffler{shuffler}}
+	if err := verifyStages(newVerifier(c.lists), c.proveStages()); err != nil {
+		t.Error(err)
+	}
+	background.Wait()
+}
+
+func TestDiscardWipesTheSecrets(t *testing.T) {
+	c := runCascade(t, drawList(9), 1)
+	c.proveStages()
+	shuffler := c.shufflers[0]
+	destinations, sources, randomizer, point := shuffler.GetDestinations(), shuffler.GetSources(), shuffler.GetFirstRandomizer(), shuffler.GetPoint(8, 9)
+	shuffler.Discard()
+	if slices.Max(slices.Concat(destinations, sources)) != 0 || randomizer.Equal(new(group.Scalar)) != 1 || *point != (group.CompactPoint{}) {
+		t.Error("a secret survives Discard")
+	}
+	_, columnErr := shuffler.ShuffleColumn(t.Context(), 0, cryptotest.OpenColumns(c.lists[0]))
+	_, _, _, proofErr := shuffler.Prove(t.Context(), newChain(c.lists), 1, 1, nil)
+	for _, err := range []error{columnErr, proofErr, shuffler.Precompute(t.Context())} {
+		if !errors.Is(err, shuffle.ErrConsumed) {
+			t.Errorf("a call after Discard returned %v, expected ErrConsumed", err)
+		}
+	}
+}
+
+func TestWrongRowCountsAndPositionsAreRefused(t *testing.T) {
+	pool := shuffle.NewPool(publicKey)
+	for _, rowCount := range []int{-1, 0, math.MaxInt} {
+		if _, err := pool.NewShuffler(rowCount); err == nil {
+			t.Errorf("NewShuffler accepted %d rows", rowCount)
+		}
+	}
+	c := runCascade(t, drawList(3), 1)
+	for _, list := range [][]byte{drawList(2), drawList(4)} {
+		_, columnErr := newShuffler(t, pool, 3).ShuffleColumn(t.Context(), 0, cryptotest.OpenColumns(list))
+		_, _, _, proofErr := c.shufflers[0].Prove(t.Context(), newChain([][]byte{list, list}), 1, 1, nil)
+		_, projectionErr := shuffle.Project(t.Context(), newChain(c.lists), cryptotest.OpenColumns(list))
+		if columnErr == nil || proofErr == nil || projectionErr == nil {
+			t.Errorf("errors for a list of %d bytes are %v, %v and %v", len(list), columnErr, proofErr, projectionErr)
+		}
+	}
+	for _, position := range []int{0, 2} {
+		if _, _, _, err := c.shufflers[0].Prove(t.Context(), newChain(c.lists), position, 1, nil); err == nil {
+			t.Errorf("Prove accepted position %d", position)
+		}
+	}
+	if _, _, _, err := newShuffler(t, pool, 3).Prove(t.Context(), newChain(c.lists), 1, 1, nil); !errors.Is(err, shuffle.ErrColumnOrder) {
+		t.Errorf("Prove before the shuffle returned %v, expected ErrColumnOrder", err)
 	}
 }
