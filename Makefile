@@ -18,7 +18,7 @@ test: test-go test-typescript
 # The second command tests the build that has only the portable kernel.
 test-go:
 	$(VECTOR_ENV) go test -p 1 -timeout 60m ./...
-	CGO_ENABLED=0 go test ./internal/crypto/... ./protocol ./verify
+	CGO_ENABLED=0 go test ./internal/crypto/... ./internal/roundrecord ./protocol ./verify
 
 test-typescript: build $(NODE_MODULES)
 	cd $(SDK) && $(VECTOR_ENV) npm test

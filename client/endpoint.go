@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"petrel.example/petrel/client/wire"
+	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/protocol"
 )
 
@@ -166,7 +167,7 @@ func (e *Endpoint) GetInputIDs(ctx context.Context, header protocol.Header) ([]p
 	if err != nil {
 		return nil, err
 	}
-	return protocol.DecodeIDs(records)
+	return roundrecord.DecodeIDs(records)
 }
 
 // fetchRecords downloads the leaves of the Merkle tree with expectedRoot.
@@ -176,7 +177,7 @@ func (e *Endpoint) fetchRecords(ctx context.Context, url string, recordSize, rec
 	if err := sendRequest(ctx, e.client.httpClient, httpRequest{url: url, maxSize: int64(size)}, records); err != nil {
 		return nil, err
 	}
-	if records.Len() != size || protocol.ComputeRoot(records.Bytes(), recordSize) != expectedRoot {
+	if records.Len() != size || roundrecord.ComputeRoot(records.Bytes(), recordSize) != expectedRoot {
 		return nil, newInvalidResponseError("the list does not match the Merkle root in the signed header")
 	}
 	return records.Bytes(), nil

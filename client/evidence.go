@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"petrel.example/petrel/client/wire"
+	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/protocol"
 )
 
@@ -27,8 +28,9 @@ func (c *Client) ExportEvidence(ctx context.Context, url, directory string) ([]p
 		return nil, err
 	}
 	defer os.RemoveAll(filepath.Join(directory, partialDirectory))
-	for _, evidence := range list.Evidence {
-		if evidence.VerifyRecords(c.verifier) != nil {
+	for _, item := range list.Evidence {
+		evidence, err := roundrecord.DecodeEvidence(item)
+		if err != nil || evidence.VerifyRecords(c.verifier) != nil {
 			continue // It fails verification whatever its files hold.
 		}
 		for _, hash := range evidence.Files() {

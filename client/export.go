@@ -14,6 +14,7 @@ import (
 
 	"petrel.example/petrel/internal/crypto/contenthash"
 	"petrel.example/petrel/internal/platform/durable"
+	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/protocol"
 )
 
@@ -137,7 +138,7 @@ func (c *Client) checkManifest(manifest protocol.Manifest, header protocol.Signe
 	if err := header.Verify(c.verifier); err != nil {
 		return fmt.Errorf("%s: %w", protocol.HeaderFile, err)
 	}
-	if manifest.Round != header.Round || !slices.Contains(manifest.Files, protocol.NewManifestEntry(protocol.HeaderFile, header.Encode())) {
+	if manifest.Round != header.Round || !slices.Contains(manifest.Files, roundrecord.NewManifestEntry(protocol.HeaderFile, header.Encode())) {
 		return fmt.Errorf("%s does not match the manifest", protocol.HeaderFile)
 	}
 	return manifest.CheckSize(header.InputCount, c.network.OperatorCount())
@@ -180,7 +181,7 @@ func (c *Client) prepareDirectory(manifest protocol.Manifest, directory string) 
 			return fmt.Errorf("%s holds a %s that is not for round %d of this network: %w", directory, protocol.ManifestFile, manifest.Round, fs.ErrExist)
 		}
 	}
-	names := append([]string{protocol.ManifestFile}, protocol.ListMixFileNames(c.network.OperatorCount())...)
+	names := append([]string{protocol.ManifestFile}, roundrecord.ListMixFileNames(c.network.OperatorCount())...)
 	for _, name := range names {
 		if _, isListed := manifest.FindFile(name); !isListed {
 			if err := os.Remove(filepath.Join(directory, name)); err != nil && !errors.Is(err, fs.ErrNotExist) {

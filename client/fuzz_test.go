@@ -16,6 +16,7 @@ import (
 	"github.com/fxamacker/cbor/v2"
 
 	"petrel.example/petrel/client/wire"
+	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/internal/testing/testnet"
 	"petrel.example/petrel/protocol"
 )
@@ -29,7 +30,7 @@ func (f transportFunc) RoundTrip(request *http.Request) (*http.Response, error) 
 func FuzzParseState(f *testing.F) {
 	network, path := testnet.New(3), filepath.Join(f.TempDir(), "state")
 	submissions := network.GenerateSubmissions(1, 1)
-	writeState(path, stateHeader{NetworkID: network.ID, Submissions: protocol.JoinSubmissions(submissions)})
+	writeState(path, stateHeader{NetworkID: network.ID, Submissions: roundrecord.JoinSubmissions(submissions)})
 	header, _ := os.ReadFile(path)
 	receipts, _ := cbor.Marshal(network.NewReceipts(network.NewBatch(1, submissions)))
 	for _, tail := range [][]byte{nil, receipts, receipts[:50], {0x81, 0xf6}, {0x9b, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff}} {

@@ -12,6 +12,7 @@ import (
 	"slices"
 
 	"petrel.example/petrel/internal/platform/parallel"
+	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/protocol"
 )
 
@@ -130,7 +131,7 @@ func (r *jobRun) createState(ctx context.Context) (err error) {
 	}
 	r.Results = make([]Result, len(r.submissions))
 	r.stateSize, err = writeState(r.StatePath, stateHeader{
-		InputDigest: r.inputDigest, NetworkID: r.Client.network.ID, Submissions: protocol.JoinSubmissions(r.submissions)})
+		InputDigest: r.inputDigest, NetworkID: r.Client.network.ID, Submissions: roundrecord.JoinSubmissions(r.submissions)})
 	return err
 }
 
@@ -157,7 +158,7 @@ func (r *jobRun) restoreState(ctx context.Context, content []byte) error {
 	if r.Client, err = r.Client.FindNetwork(ctx, header.NetworkID); err != nil {
 		return err
 	}
-	if r.submissions, err = protocol.SplitSubmissions(header.Submissions); err != nil {
+	if r.submissions, err = roundrecord.SplitSubmissions(header.Submissions); err != nil {
 		return err
 	}
 	receiptsByID := make(map[protocol.SubmissionID]*protocol.Receipt, len(receipts))

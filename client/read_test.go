@@ -21,6 +21,7 @@ import (
 	"petrel.example/petrel/client/wire"
 	"petrel.example/petrel/internal/operator/api"
 	"petrel.example/petrel/internal/operator/api/apitest"
+	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/internal/testing/testnet"
 	"petrel.example/petrel/protocol"
 	"petrel.example/petrel/verify"
@@ -304,9 +305,9 @@ func TestExportAvoidsFaultyOperatorsAndResumes(t *testing.T) {
 	transcript := publishSubmissions(cluster, 1, 3)
 	cluster.PublishRound()
 	withheld := transcript.Publish()
-	withheld[protocol.FormatPlaintextsFile(5)] = &fstest.MapFile{Data: []byte("listed but never served")}
+	withheld[roundrecord.FormatPlaintextsFile(5)] = &fstest.MapFile{Data: []byte("listed but never served")}
 	cluster.SignManifest(withheld, 1)
-	delete(withheld, protocol.FormatPlaintextsFile(5))
+	delete(withheld, roundrecord.FormatPlaintextsFile(5))
 	cluster.SetFaults(apitest.Faults{Transcript: withheld}, 1)
 	cluster.SetFaults(apitest.Faults{Intercept: apitest.RewriteBody("/v1/rounds/1/transcript/*.bin", flipLastBit)}, 2)
 	cluster.SetFaults(apitest.Faults{TranscriptError: api.ErrPruned}, 3)

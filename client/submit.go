@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"petrel.example/petrel/client/wire"
+	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/protocol"
 )
 
@@ -61,7 +62,7 @@ func (c *Client) SubmitAll(ctx context.Context, submissions []*protocol.Submissi
 // submitBatches calls handleBatch, concurrently, with the results of each batch.
 func (c *Client) submitBatches(ctx context.Context, submissions []*protocol.Submission, handleBatch func([]Result)) []Result {
 	results := make([]Result, len(submissions))
-	for i, id := range protocol.ComputeIDs(c.network.ID, submissions) {
+	for i, id := range roundrecord.ComputeIDs(c.network.ID, submissions) {
 		results[i].ID = id
 	}
 	// Once a batch has timed out, those not yet started fail with its error, so

@@ -1,16 +1,10 @@
 package protocol
 
 import (
-	"cmp"
 	"crypto/sha256"
-	"errors"
-	"fmt"
 
 	"petrel.example/petrel/internal/platform/canonical"
 )
-
-// ErrWrongSigner marks a record that is signed by an operator other than its author.
-var ErrWrongSigner = errors.New("wrong signer")
 
 // BatchHeader describes a batch of submissions with one label. Its hash is what
 // operators chain, sign and ack.
@@ -37,9 +31,6 @@ func (h BatchHeader) AppendTo(destination []byte) []byte {
 func (h BatchHeader) Hash() Hash {
 	return sha256.Sum256(h.AppendTo(canonical.NewEncoder("petrel/v1/batch")))
 }
-
-// Tip returns the reference to this batch that a seal would list.
-func (h BatchHeader) Tip() Tip { return Tip{h.Label, h.Hash()} }
 
 // Statement returns what the source signs.
 func (h BatchHeader) Statement() Statement {
@@ -70,42 +61,4 @@ func (h BatchHeader) Validate(operatorCount int) error {
 func (h BatchHeader) IsChildOf(parent BatchHeader) bool {
 	return h.Label == parent.Label && h.Source == parent.Source && h.Lane == parent.Lane &&
 		h.Sequence == parent.Sequence+1 && h.Parent == parent.Hash()
-}
-
-// SignedBatchHeader is a batch header with its source's signature.
-type SignedBatchHeader struct {
-	Header    BatchHeader `json:"header"`
-	Signature Signature   `json:"signature"`
-}
-
-// Verify checks the header's fields and the source's signature.
-func (s SignedBatchHeader) Verify(verifier Verifier) error {
-	if err := s.Header.Validate(verifier.OperatorCount()); err != nil {
-		return err
-	}
-	return verifyAuthor(verifier, s.Header.Source, s.Header.Statement(), s.Signature)
-}
-
-// verifyAuthor checks that signature is by author and valid for statement.
-func verifyAuthor(verifier Verifier, author int, statement Statement, signature Signature) error {
-	if signature.Operator != author {
-		return fmt.Errorf("%w: operator %d, expected %d", ErrWrongSigner, signature.Operator, author)
-	}
-	return verifier.Verify(statement, signature)
-}
-
-// Tip refers to a batch and, through it, to all of its ancestors.
-type Tip struct {
-	Label uint64 `json:"label"`
-	Hash  Hash   `json:"hash"`
-}
-
-// Compare orders tips by label and then by hash.
-func (t Tip) Compare(other Tip) int {
-	return cmp.Or(cmp.Compare(t.Label, other.Label), t.Hash.Compare(other.Hash))
-}
-
-// AckStatement returns what an operator signs once it holds the batch.
-func (t Tip) AckStatement() Statement {
-	return Statement{Type: TypeAck, Round: t.Label, Digest: t.Hash}
 }

@@ -108,11 +108,6 @@ func (c *Configuration) Hash(round uint64) Hash {
 	return hashConfiguration(c.network.ID, c.Amendments(round))
 }
 
-// NewHeader returns the header of round, whose decision c must include.
-func (c *Configuration) NewHeader(round uint64, previous Hash, inputCount int, inputRoot, outputRoot Hash) Header {
-	return Header{FormatVersion, c.network.ID, round, previous, c.Hash(round), inputCount, inputRoot, outputRoot}
-}
-
 // CheckAmendment returns nil if round can adopt amendment, given a quorum of approvals.
 func (c *Configuration) CheckAmendment(round uint64, amendment Amendment) error {
 	if err := amendment.Validate(c.network.OperatorCount()); err != nil {
@@ -139,20 +134,16 @@ func (c *Configuration) CheckAmendment(round uint64, amendment Amendment) error 
 	return nil
 }
 
-// AdoptDecision returns the configuration after decision, which the caller has
-// verified. c must include exactly the decisions of all earlier rounds. The
-// seals' amendments are tried in digest order, and those that CheckAmendment
-// refuses are skipped. If none is adopted, the result is c itself.
-func (c *Configuration) AdoptDecision(decision Decision) *Configuration {
-	var candidates []Amendment
-	for _, seal := range decision.Value.Seals {
-		candidates = append(candidates, seal.Amendments...)
-	}
-	slices.SortStableFunc(candidates, func(a, b Amendment) int { return a.Digest().Compare(b.Digest()) })
+// AdoptAmendments returns the configuration after round, whose decision offers the
+// approved candidates. c must include exactly the amendments of all earlier rounds.
+// The candidates are tried in digest order, and those that CheckAmendment refuses
+// are skipped. If none is adopted, the result is c itself.
+func (c *Configuration) AdoptAmendments(round uint64, candidates []Amendment) *Configuration {
+	candidates = slices.SortedStableFunc(slices.Values(candidates), func(a, b Amendment) int { return a.Digest().Compare(b.Digest()) })
 	for _, amendment := range candidates {
-		if c.CheckAmendment(decision.Round, amendment) == nil {
+		if c.CheckAmendment(round, amendment) == nil {
 			c = &Configuration{c.network, slices.Clip(c.amendments), slices.Clip(c.digests), slices.Clip(c.settings)}
-			c.appendAmendment(AdoptedAmendment{decision.Round, amendment})
+			c.appendAmendment(AdoptedAmendment{round, amendment})
 		}
 	}
 	return c

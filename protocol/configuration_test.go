@@ -6,13 +6,14 @@ import (
 	"slices"
 	"testing"
 
+	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/internal/testing/testnet"
 	"petrel.example/petrel/protocol"
 )
 
 // adoptAmendments returns configuration after a decision of round that carries amendments.
 func adoptAmendments(configuration *protocol.Configuration, round uint64, amendments ...protocol.Amendment) *protocol.Configuration {
-	return configuration.AdoptDecision(protocol.Decision{Round: round, Value: protocol.Value{Seals: []protocol.Seal{{Amendments: amendments}}}})
+	return configuration.AdoptAmendments(round, amendments)
 }
 
 func TestAmendmentAppliesThreeLabelsLater(t *testing.T) {
@@ -92,7 +93,7 @@ func TestVerifyConfigurationDetectsChangedList(t *testing.T) {
 	for round := uint64(2); round <= 6; round += 2 {
 		configuration = adoptAmendments(configuration, round, network.ApproveAmendment(protocol.Amendment{MinRoundSize: int(round)}))
 	}
-	header, all := configuration.NewHeader(5, protocol.Hash{}, 0, protocol.Hash{}, protocol.Hash{}), configuration.Amendments(protocol.MaxRound)
+	header, all := roundrecord.NewHeader(configuration, 5, protocol.Hash{}, 0, protocol.Hash{}, protocol.Hash{}), configuration.Amendments(protocol.MaxRound)
 	if verified, err := protocol.VerifyConfiguration(network.Network, all, header); err != nil || verified.LatestSettings().MinRoundSize != 4 {
 		t.Fatalf("the full list must yield the configuration of round 5 (error %v)", err)
 	}

@@ -1,5 +1,5 @@
 // Package protocol defines Petrel's public formats: the network file,
-// submissions, receipts, decisions, round headers, transcripts and evidence,
+// submissions, receipts, round headers, amendments, manifests and evidence,
 // with the hashes and signature checks of each. docs/spec.md specifies the same
 // bytes for other implementations.
 //
@@ -39,10 +39,6 @@ const (
 	MaxRowCount = 1 << 28
 	// MaxBatchSize is the highest number of submissions in a batch.
 	MaxBatchSize = 4096
-	// MaxSealTips is the highest number of tips in a seal.
-	MaxSealTips = 16384
-	// MaxSealAmendments is the highest number of amendments in a seal.
-	MaxSealAmendments = 16
 	// MaxIssuerCount is the highest number of issuers at any label.
 	MaxIssuerCount = 256
 )

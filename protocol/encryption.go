@@ -5,13 +5,10 @@ import (
 
 	"petrel.example/petrel/internal/crypto/decrypt"
 	"petrel.example/petrel/internal/crypto/elgamal"
-	"petrel.example/petrel/internal/crypto/wikstrom"
 	"petrel.example/petrel/internal/platform/canonical"
 )
 
-// DeriveCommittee recomputes the joint public key and every operator's public
-// key shares from the dealings. It takes milliseconds, so keep the result.
-func (n *Network) DeriveCommittee() (*decrypt.Committee, error) {
+func (n *Network) deriveCommittee() (*decrypt.Committee, error) {
 	if err := n.validateDealings(); err != nil {
 		return nil, err
 	}
@@ -30,7 +27,7 @@ type Encryptor struct {
 
 // NewEncryptor derives the joint public key of network.
 func NewEncryptor(network *Network) (*Encryptor, error) {
-	committee, err := network.DeriveCommittee()
+	committee, err := network.deriveCommittee()
 	if err != nil {
 		return nil, err
 	}
@@ -48,20 +45,4 @@ func (e *Encryptor) Encrypt(label uint64, payloads []Payload) []*Submission {
 		submissions[i] = submission
 	}
 	return submissions
-}
-
-// ProofStatement returns what the stage's shuffle proof binds.
-func (s StageV1) ProofStatement(networkID Hash) wikstrom.Statement {
-	return wikstrom.Statement{NetworkID: networkID, Round: s.Round, InputRoot: s.InputRoot, RowCount: s.RowCount,
-		Position: s.Position, Prover: s.Operator, InputHash: s.InputList, OutputHash: s.OutputList}
-}
-
-// DecryptionStatement returns what the proofs in a share of the stage's output bind.
-func (s StageV1) DecryptionStatement(networkID Hash) decrypt.Statement {
-	return NewShareV1(s, 0, Hash{}).ProofStatement(networkID)
-}
-
-// ProofStatement returns what the proofs in the share file bind.
-func (s ShareV1) ProofStatement(networkID Hash) decrypt.Statement {
-	return decrypt.Statement{NetworkID: networkID, Round: s.Round, InputRoot: s.InputRoot, RowCount: s.RowCount, ListHash: s.List}
 }

@@ -1,8 +1,6 @@
 package protocol
 
 import (
-	"slices"
-
 	"petrel.example/petrel/internal/platform/canonical"
 )
 
@@ -12,7 +10,6 @@ var ErrUnsupportedVersion = canonical.ErrUnsupportedVersion
 func checkVersion(version int) error { return canonical.CheckVersion(version, FormatVersion) }
 
 // Header is the result of a round. It is the same at every honest operator.
-// Configuration.NewHeader builds one.
 type Header struct {
 	Version       int    `json:"version"`
 	NetworkID     Hash   `json:"network_id"`
@@ -36,18 +33,11 @@ func (h Header) Statement() Statement {
 	return Statement{Type: TypeHeader, Round: h.Round, Digest: h.Hash()}
 }
 
-// SignedHeader is a published header. NewSignedHeader builds one.
+// SignedHeader is a published header.
 type SignedHeader struct {
 	Header
 	HeaderHash Hash        `json:"header_hash"`
 	Signatures []Signature `json:"signatures,omitempty"`
-}
-
-// NewSignedHeader returns header with its hash and a sorted copy of signatures.
-func NewSignedHeader(header Header, signatures []Signature) SignedHeader {
-	signatures = slices.Clone(signatures)
-	SortSignatures(signatures)
-	return SignedHeader{header, header.Hash(), signatures}
 }
 
 // Verify checks the header's form and that a quorum signed it. The signatures

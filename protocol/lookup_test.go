@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"petrel.example/petrel/internal/crypto/cryptotest"
+	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/internal/testing/testnet"
 	"petrel.example/petrel/internal/testing/testnet/vectorfile"
 	"petrel.example/petrel/protocol"
@@ -44,13 +45,13 @@ func newID(label uint64, number int) protocol.SubmissionID {
 
 // publishIDs returns a round that consists of a signed header and its input IDs.
 func publishIDs(network *testnet.Network, configuration *protocol.Configuration, round uint64, previous protocol.Hash, ids ...protocol.SubmissionID) *testnet.Transcript {
-	header := configuration.NewHeader(round, previous, len(ids), protocol.ComputeIDRoot(ids), protocol.EmptyRoot())
-	return &testnet.Transcript{Header: network.SignHeader(header), Files: map[string][]byte{protocol.InputsFile: protocol.EncodeIDs(ids)}}
+	header := roundrecord.NewHeader(configuration, round, previous, len(ids), roundrecord.ComputeIDRoot(ids), roundrecord.EmptyRoot())
+	return &testnet.Transcript{Header: network.SignHeader(header), Files: map[string][]byte{protocol.InputsFile: roundrecord.EncodeIDs(ids)}}
 }
 
 func addLookupCases(network *testnet.Network, file *lookupVectors) {
 	configuration := protocol.NewConfiguration(network.Network).
-		AdoptDecision(network.NewDecision(3, nil, network.ApproveAmendment(protocol.Amendment{FinalRound: 9})))
+		AdoptAmendments(3, []protocol.Amendment{network.ApproveAmendment(protocol.Amendment{FinalRound: 9})})
 	first := publishIDs(network, configuration, 1, protocol.Hash{}, newID(1, 10), newID(1, 20), newID(1, 30))
 	second := publishIDs(network, configuration, 2, first.Header.HeaderHash, newID(1, 15), newID(2, 10))
 	third := publishIDs(network, configuration, 3, second.Header.HeaderHash)
@@ -113,7 +114,7 @@ func TestInputIndexProvesEveryIDAndGap(t *testing.T) {
 			ids = append(ids, newID(1, 2*i+1))
 		}
 		header := publishIDs(network, protocol.NewConfiguration(network.Network), 1, protocol.Hash{}, ids...).Header
-		index := cryptotest.Must(protocol.NewInputIndex(bytes.NewReader(protocol.EncodeIDs(ids)), inputCount))
+		index := cryptotest.Must(roundrecord.NewInputIndex(bytes.NewReader(roundrecord.EncodeIDs(ids)), inputCount))
 		for number := range 2*inputCount + 1 {
 			leaves, isFound, findErr := index.FindLeaves(newID(1, number))
 			isProved, verifyErr := protocol.RoundProof{Header: header, Leaves: leaves}.Verify(verifier, newID(1, number))
@@ -125,8 +126,8 @@ func TestInputIndexProvesEveryIDAndGap(t *testing.T) {
 }
 
 func TestInputIndexDetectsLaterDamage(t *testing.T) {
-	file := protocol.EncodeIDs([]protocol.SubmissionID{newID(1, 1), newID(1, 2)})
-	index := cryptotest.Must(protocol.NewInputIndex(bytes.NewReader(file), 2))
+	file := roundrecord.EncodeIDs([]protocol.SubmissionID{newID(1, 1), newID(1, 2)})
+	index := cryptotest.Must(roundrecord.NewInputIndex(bytes.NewReader(file), 2))
 	file[len(file)-1] ^= 1
 	if _, _, err := index.FindLeaves(newID(1, 2)); !errors.Is(err, protocol.ErrInvalidPath) {
 		t.Errorf("error %v, expected ErrInvalidPath", err)

@@ -5,9 +5,7 @@ import (
 	"fmt"
 	"regexp"
 	"slices"
-	"strings"
 
-	"petrel.example/petrel/internal/crypto/contenthash"
 	"petrel.example/petrel/internal/platform/canonical"
 )
 
@@ -29,11 +27,6 @@ type ManifestEntry struct {
 	Hash Hash   `json:"hash"` // The content hash.
 }
 
-// NewManifestEntry returns the entry of the file name with content.
-func NewManifestEntry(name string, content []byte) ManifestEntry {
-	return ManifestEntry{name, int64(len(content)), contenthash.Sum(content)}
-}
-
 // Manifest is one operator's signed list of the files in its transcript of a round.
 type Manifest struct {
 	Version   int             `json:"version"` // That of the transcript's records.
@@ -41,14 +34,6 @@ type Manifest struct {
 	Round     uint64          `json:"round"`
 	Files     []ManifestEntry `json:"files,omitempty"` // Strictly ascending by name.
 	Signature Signature       `json:"signature"`
-}
-
-// NewManifest returns an unsigned manifest with a sorted copy of files. The
-// caller sets Signature to its signature on Statement.
-func NewManifest(networkID Hash, round uint64, files []ManifestEntry) Manifest {
-	files = slices.Clone(files)
-	slices.SortFunc(files, func(a, b ManifestEntry) int { return strings.Compare(a.Name, b.Name) })
-	return Manifest{Version: TranscriptVersion, NetworkID: networkID, Round: round, Files: files}
 }
 
 // Statement returns what the operator signs.

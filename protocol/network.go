@@ -115,20 +115,6 @@ type Dealing struct {
 	EncryptedShares []HexBytes `json:"encrypted_shares"`
 }
 
-// NewDealing returns the dealing with the given encodings.
-func NewDealing(commitments [][][32]byte, encryptedShares [][]byte) Dealing {
-	dealing := Dealing{Commitments: make([][]Point, len(commitments))}
-	for j, polynomial := range commitments {
-		for _, commitment := range polynomial {
-			dealing.Commitments[j] = append(dealing.Commitments[j], commitment)
-		}
-	}
-	for _, share := range encryptedShares {
-		dealing.EncryptedShares = append(dealing.EncryptedShares, share)
-	}
-	return dealing
-}
-
 // Network is the network file, the only thing that clients and verifiers trust.
 // It implements Verifier. It must not be modified once it is in use.
 type Network struct {

@@ -17,6 +17,7 @@ import (
 	"pgregory.net/rapid"
 
 	"petrel.example/petrel/internal/crypto/cryptotest"
+	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/internal/testing/testnet"
 	"petrel.example/petrel/internal/testing/testnet/vectorfile"
 	"petrel.example/petrel/protocol"
@@ -59,7 +60,7 @@ func addNetworkCases(network *testnet.Network, file *networkVectors) {
 				owner, _ := network.FindOperator(operator.IdentityKey)
 				signer := &protocol.Network{ID: n.ID}
 				signer.Operators = append(make([]protocol.Operator, i), operator)
-				n.Signatures[i] = cryptotest.Must(protocol.NewKeys(signer, network.IdentityKeys[owner-1])).Sign(n.Statement())
+				n.Signatures[i] = cryptotest.Must(roundrecord.NewKeys(signer, network.IdentityKeys[owner-1])).Sign(n.Statement())
 			}
 		})
 	}

@@ -151,7 +151,7 @@ func (n *Network) VerifyFile() error {
 	if err := n.Validate(); err != nil {
 		return err
 	}
-	if _, err := n.DeriveCommittee(); err != nil {
+	if _, err := n.deriveCommittee(); err != nil {
 		return err
 	}
 	if n.ComputeID() != n.ID {

@@ -14,12 +14,6 @@ type Receipt struct {
 	Signatures   []Signature  `json:"signatures"` // Acks of the batch.
 }
 
-// NewReceipt returns the receipt of id, which is leaf index of tree, the tree of
-// batch. The receipt shares the slice acks.
-func NewReceipt(id SubmissionID, batch BatchHeader, tree *Tree, index int, acks []Signature) Receipt {
-	return Receipt{Version: FormatVersion, SubmissionID: id, Round: id.Label, Batch: batch, Index: index, Path: tree.Path(index), Signatures: acks}
-}
-
 // Verify checks the path and the acks. The caller checks that SubmissionID is
 // the expected one. For many receipts, pass a NewCachingVerifier.
 func (r Receipt) Verify(verifier Verifier) error {

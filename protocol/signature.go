@@ -1,11 +1,8 @@
 package protocol
 
 import (
-	"cmp"
-	"crypto/ed25519"
 	"errors"
 	"fmt"
-	"slices"
 	"sync"
 
 	"github.com/hdevalence/ed25519consensus"
@@ -46,38 +43,6 @@ func (n *Network) Verify(statement Statement, signature Signature) error {
 	return nil
 }
 
-// Keys is the Signer of one operator and the Verifier of its network.
-type Keys struct {
-	Verifier
-	networkID   Hash
-	operator    int
-	identityKey ed25519.PrivateKey
-}
-
-// NewKeys returns the keys of the operator whose private key is identityKey.
-func NewKeys(network *Network, identityKey ed25519.PrivateKey) (*Keys, error) {
-	publicKey := PublicKey(identityKey.Public().(ed25519.PublicKey))
-	operator, isFound := network.FindOperator(publicKey)
-	if !isFound {
-		return nil, fmt.Errorf("%w: identity key %s", ErrUnknownOperator, publicKey)
-	}
-	return &Keys{network, network.ID, operator, identityKey}, nil
-}
-
-// Operator returns the signer's roster index.
-func (k *Keys) Operator() int { return k.operator }
-
-// Sign implements Signer.
-func (k *Keys) Sign(statement Statement) Signature {
-	message := statement.EncodeMessage(k.networkID, k.operator)
-	return Signature{Operator: k.operator, Bytes: SignatureBytes(ed25519.Sign(k.identityKey, message))}
-}
-
-// SortSignatures sorts signatures by operator, in place.
-func SortSignatures(signatures []Signature) {
-	slices.SortFunc(signatures, func(a, b Signature) int { return cmp.Compare(a.Operator, b.Operator) })
-}
-
 // CheckSigners checks that signatures names a quorum or more of distinct operators
 // of a roster of operatorCount. It verifies none of them.
 func CheckSigners(operatorCount int, signatures []Signature) error {
@@ -111,38 +76,29 @@ func VerifyQuorum(verifier Verifier, statement Statement, signatures []Signature
 	return nil
 }
 
-// Certificate is a statement that a quorum signed or, for an early commit, every operator.
-type Certificate struct {
-	Statement  Statement   `json:"statement"`
-	Signatures []Signature `json:"signatures,omitempty"`
-}
-
-// Verify checks the signatures. The caller checks that Statement is the expected one.
-func (c Certificate) Verify(verifier Verifier) error {
-	if c.Statement.Type == TypeEarlyCommit && len(c.Signatures) < verifier.OperatorCount() {
-		return fmt.Errorf("%w: %d early commits, expected %d", ErrNoQuorum, len(c.Signatures), verifier.OperatorCount())
-	}
-	return VerifyQuorum(verifier, c.Statement, c.Signatures)
-}
-
 // maxCachedSignatures bounds a caching verifier to about 20 MB.
 const maxCachedSignatures = 1 << 16
+
+type cacheKey struct {
+	statement Statement
+	signature Signature
+}
 
 type cachingVerifier struct {
 	Verifier
 	mutex sync.RWMutex
-	valid map[SignedStatement]struct{}
+	valid map[cacheKey]struct{}
 }
 
 // NewCachingVerifier returns a Verifier that remembers recent valid signatures,
 // so that the receipts of one batch, or the lookup proofs of one round, share
 // their signature checks. It is safe for concurrent use.
 func NewCachingVerifier(verifier Verifier) Verifier {
-	return &cachingVerifier{Verifier: verifier, valid: map[SignedStatement]struct{}{}}
+	return &cachingVerifier{Verifier: verifier, valid: map[cacheKey]struct{}{}}
 }
 
 func (c *cachingVerifier) Verify(statement Statement, signature Signature) error {
-	key := SignedStatement{statement, signature}
+	key := cacheKey{statement, signature}
 	c.mutex.RLock()
 	_, isCached := c.valid[key]
 	c.mutex.RUnlock()

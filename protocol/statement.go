@@ -71,21 +71,10 @@ type Signature struct {
 	Bytes    SignatureBytes `json:"signature"`
 }
 
-// SignedStatement is a statement and one signature on it.
-type SignedStatement struct {
-	Statement Statement `json:"statement"`
-	Signature Signature `json:"signature"`
-}
-
 // Verifier checks operator signatures for one network.
 type Verifier interface {
 	// OperatorCount returns the size of the roster.
 	OperatorCount() int
 	// Verify returns nil if signature is by a roster member and valid for statement.
 	Verify(statement Statement, signature Signature) error
-}
-
-// Signer signs statements as one operator.
-type Signer interface {
-	Sign(statement Statement) Signature
 }

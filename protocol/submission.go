@@ -63,28 +63,6 @@ func ParseSubmission(encoded []byte) (*Submission, error) {
 	return submission, nil
 }
 
-// SplitSubmissions splits concatenated submissions, such as a batch's body,
-// without copying or checking them.
-func SplitSubmissions(body []byte) ([]*Submission, error) {
-	if len(body)%SubmissionSize != 0 {
-		return nil, fmt.Errorf("%w: %d bytes, expected a multiple of %d", ErrInvalidSubmission, len(body), SubmissionSize)
-	}
-	submissions := make([]*Submission, 0, len(body)/SubmissionSize)
-	for encoded := range slices.Chunk(body, SubmissionSize) {
-		submissions = append(submissions, (*Submission)(encoded))
-	}
-	return submissions, nil
-}
-
-// JoinSubmissions is the inverse of SplitSubmissions.
-func JoinSubmissions(submissions []*Submission) []byte {
-	body := make([]byte, 0, len(submissions)*SubmissionSize)
-	for _, submission := range submissions {
-		body = append(body, submission[:]...)
-	}
-	return body
-}
-
 func (s *Submission) checkFormat() error {
 	if err := checkVersion(int(s[0])); err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalidSubmission, err)

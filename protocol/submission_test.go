@@ -12,6 +12,7 @@ import (
 	"petrel.example/petrel/internal/crypto/cryptotest"
 	"petrel.example/petrel/internal/crypto/elgamal"
 	"petrel.example/petrel/internal/crypto/prooftest"
+	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/internal/testing/testnet"
 	"petrel.example/petrel/internal/testing/testnet/vectorfile"
 	"petrel.example/petrel/protocol"
@@ -151,14 +152,14 @@ func TestParseBodyDistinguishesSenderAndSourceFaults(t *testing.T) {
 		expected error
 	}{
 		"valid":       {func(*protocol.BatchHeader) {}, nil},
-		"other body":  {func(h *protocol.BatchHeader) { h.Body[0]++ }, protocol.ErrWrongBody},
-		"other count": {func(h *protocol.BatchHeader) { h.Count++ }, protocol.ErrInvalidBatch},
-		"other label": {func(h *protocol.BatchHeader) { h.Label++ }, protocol.ErrInvalidBatch},
-		"other root":  {func(h *protocol.BatchHeader) { h.Root[0]++ }, protocol.ErrInvalidBatch},
+		"other body":  {func(h *protocol.BatchHeader) { h.Body[0]++ }, roundrecord.ErrWrongBody},
+		"other count": {func(h *protocol.BatchHeader) { h.Count++ }, roundrecord.ErrInvalidBatch},
+		"other label": {func(h *protocol.BatchHeader) { h.Label++ }, roundrecord.ErrInvalidBatch},
+		"other root":  {func(h *protocol.BatchHeader) { h.Root[0]++ }, roundrecord.ErrInvalidBatch},
 	} {
 		header := batch.Header
 		testCase.mutate(&header)
-		if _, _, err := header.ParseBody(network.ID, protocol.JoinSubmissions(batch.Submissions)); !errors.Is(err, testCase.expected) {
+		if _, _, err := roundrecord.ParseBatchBody(header, network.ID, roundrecord.JoinSubmissions(batch.Submissions)); !errors.Is(err, testCase.expected) {
 			t.Errorf("%s: error %v, expected %v", name, err, testCase.expected)
 		}
 	}

@@ -2,9 +2,7 @@ package protocol
 
 import (
 	"cmp"
-	"encoding/binary"
 	"encoding/hex"
-	"slices"
 	"strconv"
 	"strings"
 
@@ -62,29 +60,4 @@ func (id *SubmissionID) UnmarshalText(text []byte) (err error) {
 // AppendTo appends the SubmissionIDSize bytes of id, which are its Merkle leaf.
 func (id SubmissionID) AppendTo(destination []byte) []byte {
 	return canonical.Encoder(destination).AppendUint64(id.Label).Append32(id.Hash)
-}
-
-func decodeID(encoded []byte) SubmissionID {
-	return SubmissionID{Label: binary.BigEndian.Uint64(encoded), Hash: Hash(encoded[8:SubmissionIDSize])}
-}
-
-// EncodeIDs concatenates the encodings of ids, as in a transcript's input ID files.
-func EncodeIDs(ids []SubmissionID) []byte {
-	e := make(canonical.Encoder, 0, len(ids)*SubmissionIDSize)
-	for _, id := range ids {
-		e = id.AppendTo(e)
-	}
-	return e
-}
-
-// DecodeIDs is the inverse of EncodeIDs.
-func DecodeIDs(encoded []byte) ([]SubmissionID, error) {
-	if len(encoded)%SubmissionIDSize != 0 {
-		return nil, canonical.NewMalformedError("ID list: %d bytes, expected a multiple of %d", len(encoded), SubmissionIDSize)
-	}
-	ids := make([]SubmissionID, 0, len(encoded)/SubmissionIDSize)
-	for record := range slices.Chunk(encoded, SubmissionIDSize) {
-		ids = append(ids, decodeID(record))
-	}
-	return ids, nil
 }

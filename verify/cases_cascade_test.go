@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/internal/testing/testnet"
 	"petrel.example/petrel/protocol"
 	"petrel.example/petrel/verify"
@@ -47,7 +48,7 @@ func (c *transcriptCases) addChainCases() {
 		})
 	}
 	// In each of these chains, every stage is a true shuffle of the list that its record names.
-	addLinkCase := func(name string, position int, mutate func(stage *protocol.Stage, input []byte)) {
+	addLinkCase := func(name string, position int, mutate func(stage *roundrecord.Stage, input []byte)) {
 		c.addCase(name, expectShuffleFailure(verify.ClassChainLink, position), "broken link", func(t *testnet.Transcript) {
 			t.TruncateChain(position - 1)
 			stage, input := t.GetNextStage(position)
@@ -58,14 +59,14 @@ func (c *transcriptCases) addChainCases() {
 			completeCascade(t)
 		})
 	}
-	tagRow := func(_ *protocol.Stage, input []byte) { tagLastPoint(input) }
+	tagRow := func(_ *roundrecord.Stage, input []byte) { tagLastPoint(input) }
 	addLinkCase("first shuffle of another list", 1, tagRow)
 	addLinkCase("last shuffle of another list", last, tagRow)
-	addLinkCase("chain of another round", 1, func(stage *protocol.Stage, _ []byte) { stage.Round++ })
-	addLinkCase("chain of another input root", 1, func(stage *protocol.Stage, _ []byte) { stage.InputRoot[0]++ })
-	addLinkCase("stage of another epoch", last, func(stage *protocol.Stage, _ []byte) { stage.Epoch++ })
-	addLinkCase("stage with another parent", last, func(stage *protocol.Stage, _ []byte) { stage.Parent[0]++ })
-	addLinkCase("stage with another position", last, func(stage *protocol.Stage, _ []byte) { stage.Position-- })
+	addLinkCase("chain of another round", 1, func(stage *roundrecord.Stage, _ []byte) { stage.Round++ })
+	addLinkCase("chain of another input root", 1, func(stage *roundrecord.Stage, _ []byte) { stage.InputRoot[0]++ })
+	addLinkCase("stage of another epoch", last, func(stage *roundrecord.Stage, _ []byte) { stage.Epoch++ })
+	addLinkCase("stage with another parent", last, func(stage *roundrecord.Stage, _ []byte) { stage.Parent[0]++ })
+	addLinkCase("stage with another position", last, func(stage *roundrecord.Stage, _ []byte) { stage.Position-- })
 
 	tooFew := expectFailure(verify.ClassShufflerCount)
 	c.addCase("no shuffles", tooFew, "too few shuffles", func(t *testnet.Transcript) { t.TruncateChain(0) })
@@ -89,24 +90,24 @@ func (c *transcriptCases) addProofRecordCases() {
 	c.addCase("proof with the signature on its stage", second, "invalid signature", func(t *testnet.Transcript) {
 		t.Records.Mix.Proofs[1].Signature = t.Records.Mix.Stages[1].Signature
 	})
-	addSignedCase := func(name string, expected transcriptResult, mutate func(*protocol.ShuffleProof)) {
-		c.addCase(name, expected, protocol.ErrWrongStage.Error(), func(t *testnet.Transcript) {
+	addSignedCase := func(name string, expected transcriptResult, mutate func(*roundrecord.ShuffleProof)) {
+		c.addCase(name, expected, roundrecord.ErrWrongStage.Error(), func(t *testnet.Transcript) {
 			proof := &t.Records.Mix.Proofs[expected.Position-1]
 			mutate(proof)
 			proof.Signature = n.GetKeys(proof.Operator).Sign(proof.Statement())
 		})
 	}
-	addSignedCase("proof of another round", second, func(p *protocol.ShuffleProof) { p.Round++ })
-	addSignedCase("proof of another position", second, func(p *protocol.ShuffleProof) { p.Position++ })
-	addSignedCase("proof for a prefix of the chain", second, func(p *protocol.ShuffleProof) { p.Chain = c.base.Records.Mix.Stages[1].Stage.ID() })
-	addSignedCase("proof by another shuffler", transcriptResult{Class: verify.ClassProofRecord, Position: 2, Operator: 1}, func(p *protocol.ShuffleProof) { p.Operator = 1 })
-	addSignedCase("first proof with an input projection", expectShuffleFailure(verify.ClassProofRecord, 1), func(p *protocol.ShuffleProof) { p.Input = p.Output })
-	addSignedCase("last proof with an output projection", expectShuffleFailure(verify.ClassProofRecord, last), func(p *protocol.ShuffleProof) { p.Output = p.Input })
+	addSignedCase("proof of another round", second, func(p *roundrecord.ShuffleProof) { p.Round++ })
+	addSignedCase("proof of another position", second, func(p *roundrecord.ShuffleProof) { p.Position++ })
+	addSignedCase("proof for a prefix of the chain", second, func(p *roundrecord.ShuffleProof) { p.Chain = c.base.Records.Mix.Stages[1].Stage.ID() })
+	addSignedCase("proof by another shuffler", transcriptResult{Class: verify.ClassProofRecord, Position: 2, Operator: 1}, func(p *roundrecord.ShuffleProof) { p.Operator = 1 })
+	addSignedCase("first proof with an input projection", expectShuffleFailure(verify.ClassProofRecord, 1), func(p *roundrecord.ShuffleProof) { p.Input = p.Output })
+	addSignedCase("last proof with an output projection", expectShuffleFailure(verify.ClassProofRecord, last), func(p *roundrecord.ShuffleProof) { p.Output = p.Input })
 
 	// The last shuffler consumes a list with one altered point, signs the true one, and has a valid proof.
 	for _, column := range []int{0, protocol.KeyCount} {
 		name := fmt.Sprintf("shuffle of an unsigned list that differs in column %d", column)
-		c.addCase(name, expectShuffleFailure(verify.ClassProjectionLink, last), protocol.ErrProjectionMismatch.Error(), func(t *testnet.Transcript) {
+		c.addCase(name, expectShuffleFailure(verify.ClassProjectionLink, last), roundrecord.ErrProjectionMismatch.Error(), func(t *testnet.Transcript) {
 			t.TruncateChain(last - 1)
 			stage, input := t.GetNextStage(last)
 			input = slices.Clone(input)
@@ -135,9 +136,9 @@ func (c *transcriptCases) addMixFileCases() {
 		alterProof(t, 3, func(p *testnet.StageProof) { p.Input = t.Records.Mix.Proofs[1].Output })
 	})
 	c.addCase("signed plaintexts with an extra row", expectFailure(verify.ClassMixFile), "plaintexts-1.bin has 1152 bytes", func(t *testnet.Transcript) {
-		slice := protocol.Slice{End: t.Header.InputCount}
+		slice := roundrecord.Slice{End: t.Header.InputCount}
 		plaintexts := t.DecryptSlice(slice)
-		t.SetSlices([]protocol.DecryptedSlice{checkPlaintexts(t, slice, append(plaintexts, plaintexts[:plaintextRowSize]...))})
+		t.SetSlices([]roundrecord.DecryptedSlice{checkPlaintexts(t, slice, append(plaintexts, plaintexts[:plaintextRowSize]...))})
 	})
 }
 

@@ -10,6 +10,7 @@ import (
 	"petrel.example/petrel/internal/crypto/decrypt"
 	"petrel.example/petrel/internal/crypto/group"
 	"petrel.example/petrel/internal/crypto/prooftest"
+	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/internal/testing/testnet"
 	"petrel.example/petrel/protocol"
 	"petrel.example/petrel/verify"
@@ -18,23 +19,23 @@ import (
 const plaintextRowSize = decrypt.PlaintextRowSize
 
 // checkPlaintexts returns plaintexts with the honest check shares of a quorum.
-func checkPlaintexts(t *testnet.Transcript, slice protocol.Slice, plaintexts []byte) protocol.DecryptedSlice {
+func checkPlaintexts(t *testnet.Transcript, slice roundrecord.Slice, plaintexts []byte) roundrecord.DecryptedSlice {
 	return t.CheckPlaintexts(slice, plaintexts, testnet.ListOperators(t.Network.Quorum()))
 }
 
 // setPlaintexts decrypts the last list as one slice, whose combiner applies alter.
 func setPlaintexts(t *testnet.Transcript, alter func(plaintexts []byte)) {
-	slice := protocol.Slice{End: t.Header.InputCount}
+	slice := roundrecord.Slice{End: t.Header.InputCount}
 	plaintexts := t.DecryptSlice(slice)
 	alter(plaintexts)
-	t.SetSlices([]protocol.DecryptedSlice{checkPlaintexts(t, slice, plaintexts)})
+	t.SetSlices([]roundrecord.DecryptedSlice{checkPlaintexts(t, slice, plaintexts)})
 }
 
 // setRanges decrypts exactly the given ranges, each of them correctly.
 func setRanges(t *testnet.Transcript, ranges ...[2]int) {
-	var decrypted []protocol.DecryptedSlice
+	var decrypted []roundrecord.DecryptedSlice
 	for _, bounds := range ranges {
-		slice := protocol.Slice{Start: bounds[0], End: bounds[1]}
+		slice := roundrecord.Slice{Start: bounds[0], End: bounds[1]}
 		decrypted = append(decrypted, checkPlaintexts(t, slice, t.DecryptSlice(slice)))
 	}
 	t.SetSlices(decrypted)
@@ -51,7 +52,7 @@ func (c *transcriptCases) addTilingCases() {
 	addRangesCase("slices out of order", "slice 1 is [1, 3)", [2]int{1, 3}, [2]int{0, 1})
 	c.addCase("empty slice", expected, "slice 2 is [3, 3)", func(t *testnet.Transcript) {
 		setRanges(t, [2]int{0, 3})
-		t.SetSlices(append(t.Records.Mix.Slices, protocol.DecryptedSlice{Slice: protocol.Slice{Start: 3, End: 3}, Plaintexts: t.StoreFile(nil)}))
+		t.SetSlices(append(t.Records.Mix.Slices, roundrecord.DecryptedSlice{Slice: roundrecord.Slice{Start: 3, End: 3}, Plaintexts: t.StoreFile(nil)}))
 	})
 	c.addCase("slice far past the last row", expected, "slice 3 is [2, 1099511627776)", func(t *testnet.Transcript) { t.Records.Mix.Slices[2].Slice.End = 1 << 40 })
 
@@ -65,7 +66,7 @@ func (c *transcriptCases) addTilingCases() {
 }
 
 // alterCheckShare has lyingOperator sign what mutate makes of its share of the last slice.
-func alterCheckShare(t *testnet.Transcript, mutate func(*protocol.CheckShare)) protocol.CheckShare {
+func alterCheckShare(t *testnet.Transcript, mutate func(*roundrecord.CheckShare)) roundrecord.CheckShare {
 	share := &t.Records.Mix.Slices[len(t.Records.Mix.Slices)-1].Shares[lyingOperator-1]
 	mutate(share)
 	share.Signature = t.Network.GetKeys(lyingOperator).Sign(share.Statement())
@@ -90,13 +91,13 @@ func (c *transcriptCases) addShareRecordCases() {
 		share.Signature = n.GetKeys(1).Sign(share.Statement())
 	})
 	c.addCase("check share with unsigned data", expected, "invalid signature", func(t *testnet.Transcript) { t.Records.Mix.Slices[2].Shares[1].Data[0]++ })
-	addSignedCase := func(name, message string, mutate func(*protocol.CheckShare)) {
+	addSignedCase := func(name, message string, mutate func(*roundrecord.CheckShare)) {
 		c.addCase("check share "+name, expected, message, func(t *testnet.Transcript) { alterCheckShare(t, mutate) })
 	}
-	addSignedCase("with a trailing byte", "data has 385 bytes", func(s *protocol.CheckShare) { s.Data = append(s.Data, 0) })
-	addSignedCase("of another round", "not for the chain's last list", func(s *protocol.CheckShare) { s.Round++ })
-	addSignedCase("of other rows", "for other rows", func(s *protocol.CheckShare) { s.Slice.Start-- })
-	addSignedCase("of other plaintexts", "other plaintexts", func(s *protocol.CheckShare) { s.Plaintexts[0]++ })
+	addSignedCase("with a trailing byte", "data has 385 bytes", func(s *roundrecord.CheckShare) { s.Data = append(s.Data, 0) })
+	addSignedCase("of another round", "not for the chain's last list", func(s *roundrecord.CheckShare) { s.Round++ })
+	addSignedCase("of other rows", "for other rows", func(s *roundrecord.CheckShare) { s.Slice.Start-- })
+	addSignedCase("of other plaintexts", "other plaintexts", func(s *roundrecord.CheckShare) { s.Plaintexts[0]++ })
 	c.addCase("valid slice of another chain", transcriptResult{Class: verify.ClassShareRecord, Operator: 1}, "not for the chain's last list", func(t *testnet.Transcript) {
 		other := c.otherRun.Records.Mix.Slices[2]
 		t.StoreFile(c.otherRun.GetFile(other.Plaintexts))
@@ -105,10 +106,10 @@ func (c *transcriptCases) addShareRecordCases() {
 }
 
 // runCheckShareProver replaces the check share of lyingOperator by the result of prover.
-func runCheckShareProver(t *testnet.Transcript, prover prooftest.ShareProver) protocol.CheckShare {
+func runCheckShareProver(t *testnet.Transcript, prover prooftest.ShareProver) roundrecord.CheckShare {
 	prover.OperatorCount, prover.Operator, prover.Values = t.Network.OperatorCount(), lyingOperator, t.Network.ShareValues[lyingOperator-1]
 	last, list := t.GetLastStage()
-	return alterCheckShare(t, func(share *protocol.CheckShare) {
+	return alterCheckShare(t, func(share *roundrecord.CheckShare) {
 		share.Data = prover.CreateCheckShare(last.GetSlice(t.Network.ID, share.Slice), list, share.Plaintexts)
 	})
 }
@@ -127,7 +128,7 @@ func (c *transcriptCases) addCheckShareCases() {
 	}})
 	addProverCase("element with its high bit set", decrypt.ErrInvalidEncoding, prooftest.ShareProver{AlterElements: cryptotest.SetHighBit})
 	c.addCase("check share proof: scalar plus the group order", expected, decrypt.ErrInvalidEncoding.Error(), func(t *testnet.Transcript) {
-		alterCheckShare(t, func(share *protocol.CheckShare) { cryptotest.AddGroupOrder(getLastValue(share.Data)) })
+		alterCheckShare(t, func(share *roundrecord.CheckShare) { cryptotest.AddGroupOrder(getLastValue(share.Data)) })
 	})
 }
 
@@ -147,7 +148,7 @@ func (c *transcriptCases) addPlaintextCases() {
 	c.addCase("plaintexts: errors that cancel under the check weights of the true ones", expected, wrong, func(t *testnet.Transcript) {
 		last, _ := t.GetLastStage()
 		setPlaintexts(t, func(m []byte) {
-			weights := prooftest.DeriveCheckWeights(last.GetSlice(c.network.ID, protocol.Slice{End: last.RowCount}), contenthash.Sum(m))
+			weights := prooftest.DeriveCheckWeights(last.GetSlice(c.network.ID, roundrecord.Slice{End: last.RowCount}), contenthash.Sum(m))
 			addCancellingErrors(m, &weights[0], m[plaintextRowSize:], &weights[1])
 		})
 	})

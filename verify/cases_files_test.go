@@ -6,6 +6,7 @@ import (
 	"testing/fstest"
 
 	"petrel.example/petrel/internal/crypto/cryptotest"
+	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/internal/testing/testnet"
 	"petrel.example/petrel/protocol"
 	"petrel.example/petrel/verify"
@@ -55,7 +56,7 @@ func (c *transcriptCases) addFileCases() {
 			c.network.SignManifest(directory, c.base.Header.Round)
 		})
 	}
-	for _, name := range []string{protocol.HeaderFile, protocol.OutputsFile, protocol.FormatProofFile(2)} {
+	for _, name := range []string{protocol.HeaderFile, protocol.OutputsFile, roundrecord.FormatProofFile(2)} {
 		addSignedCase(name+" not listed", verify.ClassFileSet, "does not list "+name, func(directory fstest.MapFS) { delete(directory, name) })
 	}
 	addSignedCase("unexpected file listed", verify.ClassFileSet, "unexpected file extra.bin", func(directory fstest.MapFS) {
@@ -92,7 +93,7 @@ func (c *transcriptCases) addFileCases() {
 	})
 	c.addCase("records with a member of version 1", expectFailure(verify.ClassFormat), "a member of another version", func(t *testnet.Transcript) {
 		t.TruncateChain(0)
-		t.Records.Shares = []protocol.ShareV1{{}}
+		t.Records.Shares = []roundrecord.ShareV1{{}}
 	})
 }
 
@@ -103,12 +104,12 @@ type mixFileCase struct {
 
 // listMixFiles returns one mix file of each kind, with the failure of class that names its author.
 func (c *transcriptCases) listMixFiles(class verify.Class) []mixFileCase {
-	a, b := protocol.FormatProjectionFiles(2)
+	a, b := roundrecord.FormatProjectionFiles(2)
 	return []mixFileCase{
-		{protocol.ListFile, expectShuffleFailure(class, c.network.OperatorCount())},
+		{roundrecord.ListFile, expectShuffleFailure(class, c.network.OperatorCount())},
 		{a, expectShuffleFailure(class, 2)},
 		{b, expectShuffleFailure(class, 2)},
-		{protocol.FormatProofFile(2), expectShuffleFailure(class, 2)},
-		{protocol.FormatPlaintextsFile(2), expectFailure(class)},
+		{roundrecord.FormatProofFile(2), expectShuffleFailure(class, 2)},
+		{roundrecord.FormatPlaintextsFile(2), expectFailure(class)},
 	}
 }

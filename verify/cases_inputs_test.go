@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/internal/testing/testnet"
 	"petrel.example/petrel/protocol"
 	"petrel.example/petrel/verify"
@@ -37,7 +38,7 @@ func (c *transcriptCases) addBatchCases() {
 	})
 
 	c.addCase("tip with another label than its batch", expected, "missing batch", func(t *testnet.Transcript) {
-		tip := batches[3].Header.Tip()
+		tip := roundrecord.NewTip(batches[3].Header)
 		tip.Label--
 		t.Records.Decision = n.NewDecision(2, append(t.Records.Decision.Value.Tips(), tip))
 	})
@@ -48,7 +49,7 @@ func (c *transcriptCases) addBatchCases() {
 			batch := n.NewChildBatch(batches[3], batches[3].Submissions)
 			mutate(&batch.Header)
 			t.SetBatches(slices.Concat(batches, []testnet.Batch{batch}))
-			t.Records.Decision = n.NewDecision(2, append(t.Records.Decision.Value.Tips(), batch.Header.Tip()))
+			t.Records.Decision = n.NewDecision(2, append(t.Records.Decision.Value.Tips(), roundrecord.NewTip(batch.Header)))
 		})
 	}
 	addDecidedCase("batch with a huge count", "count 2147483647", func(h *protocol.BatchHeader) { h.Count = 1<<31 - 1 })
@@ -99,7 +100,7 @@ func (c *transcriptCases) addSubmissionCases() {
 		c.addCase(name, expectFailure(class), message, func(t *testnet.Transcript) {
 			inputs := t.GetInputs()
 			mutate(inputs[2])
-			t.Files[protocol.SubmissionsFile] = protocol.JoinSubmissions(inputs)
+			t.Files[protocol.SubmissionsFile] = roundrecord.JoinSubmissions(inputs)
 		})
 	}
 	addSubmissionCase("submission replaced", verify.ClassSubmissionList, "has another ID", func(s *protocol.Submission) { *s = *c.network.GenerateSubmissions(2, 1)[0] })

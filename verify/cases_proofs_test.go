@@ -11,8 +11,8 @@ import (
 	"petrel.example/petrel/internal/crypto/group"
 	"petrel.example/petrel/internal/crypto/prooftest"
 	"petrel.example/petrel/internal/crypto/shuffle"
+	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/internal/testing/testnet"
-	"petrel.example/petrel/protocol"
 	"petrel.example/petrel/verify"
 )
 
@@ -36,7 +36,7 @@ func runStageProver(t *testnet.Transcript, position int, prover prooftest.StageP
 	shuffled := prover.Shuffle(input)
 	t.AppendShuffle(stage, testnet.Shuffle{List: shuffled.Output, Prove: func(chain shuffle.Chain, position, operator int) testnet.StageProof {
 		proved := shuffled.Prove(chain, position, operator)
-		proof := testnet.StageProof{Input: protocol.Projection{A: proved.Input.A, B: proved.Input.B}, Proof: proved.Proof}
+		proof := testnet.StageProof{Input: roundrecord.Projection{A: proved.Input.A, B: proved.Input.B}, Proof: proved.Proof}
 		if position < chain.Length {
 			proof.A, proof.B = proved.ColumnA, proved.ColumnB
 		}
@@ -89,6 +89,6 @@ func (c *transcriptCases) addShuffleEncodingCases() {
 		t.TruncateChain(last - 1)
 		t.AppendShuffle(stage, result)
 		t.ProveChain()
-		t.SetSlices([]protocol.DecryptedSlice{checkPlaintexts(t, entry.Slice, t.GetFile(entry.Plaintexts))})
+		t.SetSlices([]roundrecord.DecryptedSlice{checkPlaintexts(t, entry.Slice, t.GetFile(entry.Plaintexts))})
 	})
 }

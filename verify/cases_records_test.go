@@ -3,6 +3,7 @@ package verify_test
 import (
 	"slices"
 
+	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/internal/testing/testnet"
 	"petrel.example/petrel/protocol"
 	"petrel.example/petrel/verify"
@@ -42,7 +43,7 @@ func (c *transcriptCases) addHeaderCases() {
 }
 
 // commitEarly returns decision with every operator's early commit in place of its commits.
-func commitEarly(network *testnet.Network, decision protocol.Decision) protocol.Decision {
+func commitEarly(network *testnet.Network, decision roundrecord.Decision) roundrecord.Decision {
 	statement := decision.Statement()
 	statement.Type = protocol.TypeEarlyCommit
 	decision.Commits, decision.EarlyCommits = nil, network.SignAs(testnet.ListOperators(network.OperatorCount()), statement)
@@ -73,26 +74,26 @@ func (c *transcriptCases) addDecisionCases() {
 	addEarlyCase("one early commit repeated", expected, "repeated signer", nil, slices.Concat(early.EarlyCommits[1:], early.EarlyCommits[1:2]))
 	addEarlyCase("both kinds of commits", expected, "has both", c.base.Records.Decision.Commits, early.EarlyCommits)
 	addEarlyCase("early commits as commits", expected, "commits: invalid signature", early.EarlyCommits, nil)
-	addValueCase := func(name, message string, mutate func(*protocol.Value)) {
+	addValueCase := func(name, message string, mutate func(*roundrecord.Value)) {
 		c.addCase(name, expected, message, func(t *testnet.Transcript) {
 			mutate(&t.Records.Decision.Value)
 			t.Records.Decision.Commits = n.SignQuorum(t.Records.Decision.Statement())
 		})
 	}
-	addValueCase("decision without a quorum of seals", "seals: too few signers", func(v *protocol.Value) { v.Seals = v.Seals[1:] })
-	addValueCase("decision with a repeated seal", "seals: repeated signer", func(v *protocol.Value) { v.Seals[1] = v.Seals[0] })
-	addValueCase("decision with seals out of order", "not sorted by operator", func(v *protocol.Value) { slices.Reverse(v.Seals) })
-	addValueCase("seal with a tip removed", "seal of operator 1: invalid signature", func(v *protocol.Value) { v.Seals[0].Tips = v.Seals[0].Tips[1:] })
-	addSealCase := func(name, message string, mutate func(*protocol.Seal)) {
-		addValueCase(name, message, func(v *protocol.Value) {
+	addValueCase("decision without a quorum of seals", "seals: too few signers", func(v *roundrecord.Value) { v.Seals = v.Seals[1:] })
+	addValueCase("decision with a repeated seal", "seals: repeated signer", func(v *roundrecord.Value) { v.Seals[1] = v.Seals[0] })
+	addValueCase("decision with seals out of order", "not sorted by operator", func(v *roundrecord.Value) { slices.Reverse(v.Seals) })
+	addValueCase("seal with a tip removed", "seal of operator 1: invalid signature", func(v *roundrecord.Value) { v.Seals[0].Tips = v.Seals[0].Tips[1:] })
+	addSealCase := func(name, message string, mutate func(*roundrecord.Seal)) {
+		addValueCase(name, message, func(v *roundrecord.Value) {
 			mutate(&v.Seals[0])
 			v.Seals[0].Signature = n.GetKeys(1).Sign(v.Seals[0].Statement())
 		})
 	}
-	addSealCase("seal of another round", "seal for round 3", func(s *protocol.Seal) { s.Round, s.Tips = 3, nil })
-	addSealCase("seal with a later label", "tip with label 3", func(s *protocol.Seal) { s.Tips = []protocol.Tip{{Label: 3}} })
-	addSealCase("seal with a repeated tip", "not strictly ascending", func(s *protocol.Seal) { s.Tips[1] = s.Tips[0] })
-	addSealCase("seal with an unapproved amendment", "amendment at index 0: too few signers", func(s *protocol.Seal) {
+	addSealCase("seal of another round", "seal for round 3", func(s *roundrecord.Seal) { s.Round, s.Tips = 3, nil })
+	addSealCase("seal with a later label", "tip with label 3", func(s *roundrecord.Seal) { s.Tips = []roundrecord.Tip{{Label: 3}} })
+	addSealCase("seal with a repeated tip", "not strictly ascending", func(s *roundrecord.Seal) { s.Tips[1] = s.Tips[0] })
+	addSealCase("seal with an unapproved amendment", "amendment at index 0: too few signers", func(s *roundrecord.Seal) {
 		s.Amendments = []protocol.Amendment{n.ApproveAmendment(protocol.Amendment{MinRoundSize: 2})}
 		s.Amendments[0].Approvals = s.Amendments[0].Approvals[1:]
 	})
@@ -112,7 +113,7 @@ func (c *transcriptCases) addConfigurationCases() {
 	amendment := c.network.ApproveAmendment(protocol.Amendment{MinRoundSize: 2})
 	amendingDecision := c.network.NewDecision(2, c.base.Records.Decision.Value.Tips(), amendment)
 	c.addHeaderCase("amendment adopted without a seal", class, "round 2 is not an earlier round", func(t *testnet.Transcript) {
-		configuration := t.Configuration.AdoptDecision(amendingDecision)
+		configuration := roundrecord.AdoptDecision(t.Configuration, amendingDecision)
 		t.Records.Amendments, t.Header.Configuration = configuration.Amendments(2), configuration.Hash(2)
 	})
 	c.addHeaderCase("decided amendment not adopted", class, "configuration hash in round 2", func(t *testnet.Transcript) {

@@ -7,12 +7,13 @@ import (
 	"io"
 	"io/fs"
 
+	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/protocol"
 )
 
 // Evidence returns nil if evidence proves the misbehaviour that it claims, and a
-// *Failure of ClassEvidence if it does not. directory holds each of
-// evidence.Files under its hash in hexadecimal; it may be nil if there are none.
+// *Failure of ClassEvidence if it does not. directory holds each file that the
+// evidence names, under its content hash in hexadecimal; it may be nil if there are none.
 func Evidence(ctx context.Context, network *protocol.Network, evidence protocol.Evidence, directory fs.FS) error {
 	err := checkEvidence(ctx, network, evidence, directory)
 	if errors.Is(err, protocol.ErrInvalidEvidence) || errors.Is(err, protocol.ErrUnsupportedVersion) || errors.Is(err, errFileContent) {
@@ -21,7 +22,11 @@ func Evidence(ctx context.Context, network *protocol.Network, evidence protocol.
 	return err
 }
 
-func checkEvidence(ctx context.Context, network *protocol.Network, evidence protocol.Evidence, directory fs.FS) error {
+func checkEvidence(ctx context.Context, network *protocol.Network, encoded protocol.Evidence, directory fs.FS) error {
+	evidence, err := roundrecord.DecodeEvidence(encoded)
+	if err != nil {
+		return err
+	}
 	if err := evidence.VerifyRecords(network); err != nil {
 		return err
 	}
@@ -61,7 +66,7 @@ func confirmInvalidBatch(network *protocol.Network, header protocol.BatchHeader,
 		return nil
 	}
 	encoded, err := readRange(body, 0, int(body.Size()))
-	if err != nil || header.IsProvablyInvalid(network, encoded) {
+	if err != nil || roundrecord.IsBatchProvablyInvalid(header, network, encoded) {
 		return err
 	}
 	return fmt.Errorf("%w: the batch is valid", protocol.ErrInvalidEvidence)

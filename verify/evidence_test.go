@@ -9,6 +9,7 @@ import (
 
 	"petrel.example/petrel/internal/crypto/contenthash"
 	"petrel.example/petrel/internal/crypto/cryptotest"
+	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/internal/testing/testnet"
 	"petrel.example/petrel/internal/testing/testnet/vectorfile"
 	"petrel.example/petrel/protocol"
@@ -16,8 +17,8 @@ import (
 )
 
 type evidenceInput struct {
-	Evidence protocol.Evidence `json:"evidence"`
-	Files    map[string][]byte `json:"files,omitempty"`
+	Evidence roundrecord.Evidence `json:"evidence"`
+	Files    map[string][]byte    `json:"files,omitempty"`
 }
 
 type evidenceVectors = vectorfile.File[evidenceInput, bool]
@@ -27,15 +28,15 @@ func TestEvidenceVectors(t *testing.T) {
 }
 
 func evaluateEvidence(file *evidenceVectors, input evidenceInput) (bool, error) {
-	err := verify.Evidence(context.Background(), file.Network, input.Evidence, newDirectory(input.Files))
+	err := verify.Evidence(context.Background(), file.Network, input.Evidence.Encode(), newDirectory(input.Files))
 	return getFailureClass(err) != verify.ClassEvidence, err
 }
 
 func TestEvidenceWithoutItsDirectoryIsAnError(t *testing.T) {
 	network := testnet.New(3)
-	evidence := protocol.NewInvalidBatchEvidence(network.NewBatch(1, network.GenerateSubmissions(1, 1)).SignedBatchHeader)
+	evidence := roundrecord.NewInvalidBatchEvidence(network.NewBatch(1, network.GenerateSubmissions(1, 1)).SignedBatchHeader)
 	const expected = "evidence of kind invalid_batch requires a directory with its files"
-	if err := verify.Evidence(t.Context(), network.Network, evidence, nil); err == nil || err.Error() != expected {
+	if err := verify.Evidence(t.Context(), network.Network, evidence.Encode(), nil); err == nil || err.Error() != expected {
 		t.Errorf("error %v, expected %s", err, expected)
 	}
 }
@@ -48,11 +49,11 @@ func FuzzEvidence(f *testing.F) {
 		maps.Copy(files, testCase.Input.Files)
 	}
 	f.Fuzz(func(t *testing.T, text []byte) {
-		var evidence protocol.Evidence
+		var evidence roundrecord.Evidence
 		if json.Unmarshal(text, &evidence) != nil {
 			return
 		}
-		err := verify.Evidence(t.Context(), network.Network, evidence, newDirectory(files))
+		err := verify.Evidence(t.Context(), network.Network, evidence.Encode(), newDirectory(files))
 		if err != nil && getFailureClass(err) != verify.ClassEvidence {
 			t.Errorf("error %v has no class", err)
 		}
@@ -83,7 +84,7 @@ func addEvidenceCases(network *testnet.Network, file *evidenceVectors) {
 }
 
 // addCase adds evidence that holds exactly if message is empty.
-func (c evidenceCases) addCase(name, message string, evidence protocol.Evidence, files ...[]byte) {
+func (c evidenceCases) addCase(name, message string, evidence roundrecord.Evidence, files ...[]byte) {
 	input := evidenceInput{evidence, map[string][]byte{}}
 	for _, content := range files {
 		input.Files[protocol.Hash(contenthash.Sum(content)).String()] = content
@@ -93,12 +94,12 @@ func (c evidenceCases) addCase(name, message string, evidence protocol.Evidence,
 
 func (c evidenceCases) addSignatureCases() {
 	n := c.network
-	signStatement := func(operator int, statementType protocol.StatementType, round, slot uint64, digest byte) protocol.SignedStatement {
+	signStatement := func(operator int, statementType protocol.StatementType, round, slot uint64, digest byte) roundrecord.SignedStatement {
 		statement := protocol.Statement{Type: statementType, Round: round, Slot: slot, Digest: protocol.Hash{digest}}
-		return protocol.SignedStatement{Statement: statement, Signature: n.GetKeys(operator).Sign(statement)}
+		return roundrecord.SignedStatement{Statement: statement, Signature: n.GetKeys(operator).Sign(statement)}
 	}
 	const noConflict = "do not conflict"
-	newEvidence := protocol.NewDoubleSignatureEvidence
+	newEvidence := roundrecord.NewDoubleSignatureEvidence
 	vote, otherVote := signStatement(lyingOperator, protocol.TypeVote, 1, 0, 1), signStatement(lyingOperator, protocol.TypeVote, 1, 0, 2)
 	c.addCase("two votes in one view", "", newEvidence(vote, otherVote))
 	c.addCase("one vote twice", noConflict, newEvidence(vote, vote))
@@ -107,31 +108,31 @@ func (c evidenceCases) addSignatureCases() {
 	c.addCase("a vote and a commit", noConflict, newEvidence(vote, signStatement(lyingOperator, protocol.TypeCommit, 1, 0, 2)))
 	c.addCase("votes by two operators", noConflict, newEvidence(vote, signStatement(1, protocol.TypeVote, 1, 0, 2)))
 	c.addCase("a shuffle and its redo", noConflict, newEvidence(signStatement(1, protocol.TypeShuffle, 1, 2, 1), signStatement(1, protocol.TypeShuffle, 1, 2, 2)))
-	forged := protocol.SignedStatement{Statement: otherVote.Statement, Signature: vote.Signature}
+	forged := roundrecord.SignedStatement{Statement: otherVote.Statement, Signature: vote.Signature}
 	c.addCase("first vote forged", "invalid signature", newEvidence(forged, vote))
 	c.addCase("second vote forged", "invalid signature", newEvidence(vote, forged))
 	misattributed := newEvidence(vote, otherVote)
 	misattributed.Operator = 1
 	c.addCase("another operator accused", "the records concern operator 2", misattributed)
-	c.addCase("records missing", "lacks its records", protocol.Evidence{Version: 1, Kind: protocol.EvidenceBadShuffle, Round: 1, Operator: 1})
+	c.addCase("records missing", "lacks its records", roundrecord.Evidence{Version: 1, Kind: protocol.EvidenceBadShuffle, Round: 1, Operator: 1})
 
-	newCertificate := func(statementType protocol.StatementType, round, view uint64, digest byte) protocol.Certificate {
+	newCertificate := func(statementType protocol.StatementType, round, view uint64, digest byte) roundrecord.Certificate {
 		statement := protocol.Statement{Type: statementType, Round: round, Slot: view, Digest: protocol.Hash{digest}}
-		return protocol.Certificate{Statement: statement, Signatures: n.SignQuorum(statement)}
+		return roundrecord.Certificate{Statement: statement, Signatures: n.SignQuorum(statement)}
 	}
-	addDecisionsCase := func(name, message string, second protocol.Certificate) {
-		c.addCase(name, message, protocol.NewTwoDecisionsEvidence(newCertificate(protocol.TypeCommit, 5, 0, 1), second))
+	addDecisionsCase := func(name, message string, second roundrecord.Certificate) {
+		c.addCase(name, message, roundrecord.NewTwoDecisionsEvidence(newCertificate(protocol.TypeCommit, 5, 0, 1), second))
 	}
 	const noFork = "do not commit two values"
 	second := newCertificate(protocol.TypeCommit, 5, 1, 2)
 	addDecisionsCase("two decisions", "", second)
-	early := commitEarly(n, protocol.Decision{Round: 5}).Certificate()
+	early := commitEarly(n, roundrecord.Decision{Round: 5}).Certificate()
 	addDecisionsCase("two decisions, one by early commits", "", early)
-	addDecisionsCase("second decision with one early commit missing", "early commits, expected", protocol.Certificate{Statement: early.Statement, Signatures: early.Signatures[1:]})
+	addDecisionsCase("second decision with one early commit missing", "early commits, expected", roundrecord.Certificate{Statement: early.Statement, Signatures: early.Signatures[1:]})
 	addDecisionsCase("one value decided in two views", noFork, newCertificate(protocol.TypeCommit, 5, 2, 1))
 	addDecisionsCase("decisions of two rounds", noFork, newCertificate(protocol.TypeCommit, 6, 0, 2))
 	addDecisionsCase("a decision and a vote certificate", noFork, newCertificate(protocol.TypeVote, 5, 1, 2))
-	addDecisionsCase("second decision without a quorum", "too few signers", protocol.Certificate{Statement: second.Statement, Signatures: second.Signatures[1:]})
+	addDecisionsCase("second decision without a quorum", "too few signers", roundrecord.Certificate{Statement: second.Statement, Signatures: second.Signatures[1:]})
 }
 
 func (c evidenceCases) addBatchCases() {
@@ -139,7 +140,7 @@ func (c evidenceCases) addBatchCases() {
 	parent := n.NewBatch(lyingOperator, n.GenerateSubmissions(1, 1))
 	child := n.NewChildBatch(parent, n.GenerateSubmissions(1, 1))
 	addLaneCase := func(name, message string, first, second testnet.Batch) {
-		c.addCase(name, message, protocol.NewForkedLaneEvidence(first.SignedBatchHeader, second.SignedBatchHeader))
+		c.addCase(name, message, roundrecord.NewForkedLaneEvidence(first.SignedBatchHeader, second.SignedBatchHeader))
 	}
 	const noFork = "do not fork a lane"
 	addLaneCase("forked lane", "", child, n.NewChildBatch(parent, n.GenerateSubmissions(1, 1)))
@@ -151,7 +152,7 @@ func (c evidenceCases) addBatchCases() {
 		submissions := n.GenerateSubmissions(1, 1)
 		mutate(submissions[0])
 		batch := n.CompleteBatch(parent.Header, submissions)
-		c.addCase(name, message, protocol.NewInvalidBatchEvidence(batch.SignedBatchHeader), submissions[0][:])
+		c.addCase(name, message, roundrecord.NewInvalidBatchEvidence(batch.SignedBatchHeader), submissions[0][:])
 	}
 	_, laterIssuerKey := testnet.GenerateSigningKey()
 	addBodyCase("batch with an invalid proof", "", func(s *protocol.Submission) { s[proofResponseOffset] ^= 1 })
@@ -164,7 +165,7 @@ func (c evidenceCases) addBatchCases() {
 		s.Authorize(n.ID, laterIssuerKey)
 		copy(s[issuerOffset:], revokedID)
 	})
-	accusation := protocol.NewInvalidBatchEvidence(parent.SignedBatchHeader)
+	accusation := roundrecord.NewInvalidBatchEvidence(parent.SignedBatchHeader)
 	c.addCase("batch body missing", "does not exist", accusation)
 	c.file.AddCase("batch body replaced", evidenceInput{accusation, map[string][]byte{parent.Header.Body.String(): {1}}}, false, "has content hash")
 }

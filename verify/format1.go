@@ -13,6 +13,7 @@ import (
 	"petrel.example/petrel/internal/crypto/group"
 	"petrel.example/petrel/internal/crypto/wikstrom"
 	"petrel.example/petrel/internal/platform/parallel"
+	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/protocol"
 )
 
@@ -54,14 +55,14 @@ func (c *transcriptCheck) checkEmptyCascadeV1(ctx context.Context) error {
 }
 
 func (c *transcriptCheck) checkShuffleRecordsV1(ciphertexts io.ReaderAt) error {
-	var stages []protocol.StageV1
+	var stages []roundrecord.StageV1
 	for i, record := range c.records.Shuffles {
 		position := i + 1
 		if err := record.Verify(c.network); err != nil {
 			return c.locateShuffle(position).newFailure(ClassShuffleRecord, "%w", err)
 		}
-		if record.Stage.OutputList != c.getFileHash(protocol.FormatListFileV1(position)) ||
-			record.Proof != c.getFileHash(protocol.FormatProofFileV1(position)) {
+		if record.Stage.OutputList != c.getFileHash(roundrecord.FormatListFileV1(position)) ||
+			record.Proof != c.getFileHash(roundrecord.FormatProofFileV1(position)) {
 			return c.locateShuffle(position).newFailure(ClassShuffleRecord, "the list or proof is not the one that the operator signed")
 		}
 		stages = append(stages, record.Stage)
@@ -70,11 +71,11 @@ func (c *transcriptCheck) checkShuffleRecordsV1(ciphertexts io.ReaderAt) error {
 	if err != nil {
 		return err
 	}
-	input := protocol.ChainInput{Round: c.header.Round, InputRoot: c.header.InputRoot, RowCount: c.header.InputCount, List: inputList}
-	return c.classifyChainError(protocol.CheckChainV1(input, stages, c.network.Quorum()))
+	input := roundrecord.ChainInput{Round: c.header.Round, InputRoot: c.header.InputRoot, RowCount: c.header.InputCount, List: inputList}
+	return c.classifyChainError(roundrecord.CheckChainV1(input, stages, c.network.Quorum()))
 }
 
-func (c *transcriptCheck) getLastStageV1() protocol.StageV1 {
+func (c *transcriptCheck) getLastStageV1() roundrecord.StageV1 {
 	return c.records.Shuffles[len(c.records.Shuffles)-1].Stage
 }
 
@@ -93,7 +94,7 @@ func (c *transcriptCheck) checkShareRecordsV1() error {
 			return location.newFailure(ClassShareRecord, "the shares are not strictly ascending by operator")
 		case !share.IsForStage(c.getLastStageV1()):
 			return location.newFailure(ClassShareRecord, "the share is not for the chain's last stage")
-		case share.File != c.getFileHash(protocol.FormatShareFileV1(share.Operator)):
+		case share.File != c.getFileHash(roundrecord.FormatShareFileV1(share.Operator)):
 			return location.newFailure(ClassShareRecord, "the share file is not the one that the operator signed")
 		}
 	}
@@ -111,7 +112,7 @@ func (c *transcriptCheck) checkShuffleProofsV1(ctx context.Context, input *elgam
 	var stages []wikstrom.Stage
 	for _, record := range c.records.Shuffles {
 		position := record.Stage.Position
-		list, proof := c.files.verified[protocol.FormatListFileV1(position)], c.files.verified[protocol.FormatProofFileV1(position)]
+		list, proof := c.files.verified[roundrecord.FormatListFileV1(position)], c.files.verified[roundrecord.FormatProofFileV1(position)]
 		if err := checkShuffleSizesV1(list, proof, rowCount); err != nil {
 			return nil, c.locateShuffle(position).newFailure(ClassShuffleProof, "%w", err)
 		}
@@ -140,7 +141,7 @@ func verifyChainV1(ctx context.Context, chain *wikstrom.Chain, stages []wikstrom
 func (c *transcriptCheck) combineSharesV1(ctx context.Context, list *elgamal.List) ([]protocol.Payload, error) {
 	var shares []decrypt.Share
 	for _, record := range c.records.Shares {
-		file := c.files.verified[protocol.FormatShareFileV1(record.Operator)]
+		file := c.files.verified[roundrecord.FormatShareFileV1(record.Operator)]
 		if err := checkSize("the share", file, decrypt.GetShareSizeV1(record.RowCount)); err != nil {
 			return nil, c.locateShare(record.Operator).newFailure(ClassShareProof, "%w", err)
 		}
@@ -154,7 +155,7 @@ func (c *transcriptCheck) combineSharesV1(ctx context.Context, list *elgamal.Lis
 }
 
 // confirmBadShuffleV1 returns nil if a list or the proof of stage is invalid.
-func confirmBadShuffleV1(ctx context.Context, network *protocol.Network, stage protocol.StageV1, input, output, proof *io.SectionReader) error {
+func confirmBadShuffleV1(ctx context.Context, network *protocol.Network, stage roundrecord.StageV1, input, output, proof *io.SectionReader) error {
 	if checkShuffleSizesV1(output, proof, stage.RowCount) != nil {
 		return nil
 	}
@@ -165,7 +166,7 @@ func confirmBadShuffleV1(ctx context.Context, network *protocol.Network, stage p
 }
 
 // confirmBadShareV1 returns nil if file is not a valid share of input.
-func confirmBadShareV1(ctx context.Context, network *protocol.Network, share protocol.ShareV1, input, file *io.SectionReader) error {
+func confirmBadShareV1(ctx context.Context, network *protocol.Network, share roundrecord.ShareV1, input, file *io.SectionReader) error {
 	if file.Size() != decrypt.GetShareSizeV1(share.RowCount) {
 		return nil
 	}
@@ -189,7 +190,7 @@ func confirmInvalidProofV1[ProverError error](ctx context.Context, network *prot
 	} else if err != nil {
 		return err
 	}
-	committee, err := network.DeriveCommittee()
+	committee, err := roundrecord.DeriveCommittee(network)
 	if err != nil {
 		return err
 	}

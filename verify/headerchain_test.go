@@ -3,6 +3,7 @@ package verify_test
 import (
 	"testing"
 
+	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/internal/testing/testnet"
 	"petrel.example/petrel/protocol"
 	"petrel.example/petrel/verify"
@@ -11,7 +12,7 @@ import (
 func TestHeaderChain(t *testing.T) {
 	network := testnet.New(9)
 	signHeader := func(round uint64, previous protocol.Hash, inputCount int) protocol.SignedHeader {
-		return network.SignHeader(protocol.NewConfiguration(network.Network).NewHeader(round, previous, inputCount, protocol.Hash{}, protocol.Hash{}))
+		return network.SignHeader(roundrecord.NewHeader(protocol.NewConfiguration(network.Network), round, previous, inputCount, protocol.Hash{}, protocol.Hash{}))
 	}
 	first, forkedFirst := signHeader(1, protocol.Hash{}, 0), signHeader(1, protocol.Hash{}, 1)
 	second := signHeader(2, first.HeaderHash, 0)
@@ -26,7 +27,7 @@ func TestHeaderChain(t *testing.T) {
 		{"successor of another header", []protocol.SignedHeader{forkedFirst, second}, verify.ClassFork},
 		{"predecessor of another header", []protocol.SignedHeader{second, forkedFirst}, verify.ClassFork},
 		{"round 1 with a predecessor", []protocol.SignedHeader{signHeader(1, protocol.Hash{1}, 0)}, verify.ClassFork},
-		{"four signatures", []protocol.SignedHeader{first, protocol.NewSignedHeader(forkedFirst.Header, forkedFirst.Signatures[1:])}, verify.ClassHeader},
+		{"four signatures", []protocol.SignedHeader{first, roundrecord.NewSignedHeader(forkedFirst.Header, forkedFirst.Signatures[1:])}, verify.ClassHeader},
 	} {
 		t.Run(testCase.name, func(t *testing.T) {
 			chain := verify.NewHeaderChain(network.Network)

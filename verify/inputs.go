@@ -8,6 +8,7 @@ import (
 	"sync"
 
 	"petrel.example/petrel/internal/crypto/contenthash"
+	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/protocol"
 )
 
@@ -18,7 +19,7 @@ const submissionBlockSize = 16384
 // round exactly if the input-set rule needs it.
 func (c *transcriptCheck) checkPreviousDecision() error {
 	location, round, previous := c.locateStage(StageAgreement), c.header.Round, c.records.PreviousDecision
-	isNeeded := c.configuration.NeedsPreviousDecision(round)
+	isNeeded := roundrecord.NeedsPreviousDecision(c.configuration, round)
 	switch {
 	case c.records.Version == 1 && c.configuration.Settings(round).IsMinSizeEnforced:
 		return location.newFailure(ClassFormat, "transcript version 1 in a round that enforces min_round_size")
@@ -51,12 +52,12 @@ func (c *transcriptCheck) checkInputSet() error {
 		return err
 	}
 	location := c.locateStage(StageInputs)
-	inputs := c.configuration.SelectInputSet(c.header.Round, candidates, previous)
-	encoded := protocol.EncodeIDs(inputs)
+	inputs := roundrecord.SelectInputSet(c.configuration, c.header.Round, candidates, previous)
+	encoded := roundrecord.EncodeIDs(inputs)
 	switch {
 	case len(inputs) != c.header.InputCount:
 		return location.newFailure(ClassInputSet, "the header has %d inputs, the decision gives %d", c.header.InputCount, len(inputs))
-	case protocol.ComputeRoot(encoded, protocol.SubmissionIDSize) != c.header.InputRoot:
+	case roundrecord.ComputeRoot(encoded, protocol.SubmissionIDSize) != c.header.InputRoot:
 		return location.newFailure(ClassInputSet, "the header's input root is not that of the decided inputs")
 	case contenthash.Sum(encoded) != c.getFileHash(protocol.InputsFile):
 		return location.newFailure(ClassInputSet, "%s does not hold the decided inputs", protocol.InputsFile)
@@ -69,20 +70,20 @@ func (c *transcriptCheck) checkInputSet() error {
 func (c *transcriptCheck) readDecidedIDs() ([]protocol.SubmissionID, error) {
 	location := c.locateStage(StageInputs)
 	source := bufio.NewReaderSize(c.files.verified[protocol.BatchesFile], 256<<10)
-	headers := map[protocol.Tip]protocol.BatchHeader{}
+	headers := map[roundrecord.Tip]protocol.BatchHeader{}
 	// The candidates are usually the inputs of this round and of the previous one.
 	ids := make([]protocol.SubmissionID, 0, min(c.files.verified[protocol.BatchesFile].Size()/protocol.SubmissionIDSize, 3*int64(c.header.InputCount)))
 	for {
-		header, batchIDs, err := protocol.ReadBatchRecord(source, c.network.OperatorCount())
+		header, batchIDs, err := roundrecord.ReadBatchRecord(source, c.network.OperatorCount())
 		switch {
 		case err == io.EOF:
 			return ids, c.checkLanes(headers)
-		case errors.Is(err, protocol.ErrMalformed), errors.Is(err, protocol.ErrInvalidBatch):
+		case errors.Is(err, protocol.ErrMalformed), errors.Is(err, roundrecord.ErrInvalidBatch):
 			return nil, location.newFailure(ClassBatches, "record %d: %w", len(headers), err)
 		case err != nil:
 			return nil, err
 		}
-		tip := header.Tip()
+		tip := roundrecord.NewTip(header)
 		if _, isRepeated := headers[tip]; isRepeated {
 			return nil, location.newFailure(ClassBatches, "repeated batch %s", tip.Hash)
 		}
@@ -92,9 +93,9 @@ func (c *transcriptCheck) readDecidedIDs() ([]protocol.SubmissionID, error) {
 }
 
 // checkLanes walks from each decided tip to the start of its lane.
-func (c *transcriptCheck) checkLanes(headers map[protocol.Tip]protocol.BatchHeader) error {
+func (c *transcriptCheck) checkLanes(headers map[roundrecord.Tip]protocol.BatchHeader) error {
 	location := c.locateStage(StageInputs)
-	isReached := map[protocol.Tip]bool{}
+	isReached := map[roundrecord.Tip]bool{}
 	for _, tip := range c.records.Decision.Value.CandidateTips(c.records.PreviousDecision) {
 		for !isReached[tip] {
 			header, isPresent := headers[tip]
@@ -119,7 +120,7 @@ func (c *transcriptCheck) checkLanes(headers map[protocol.Tip]protocol.BatchHead
 
 func (c *transcriptCheck) readPreviousInputs() ([]protocol.SubmissionID, error) {
 	location, file := c.locateStage(StageInputs), c.files.verified[protocol.PreviousInputsFile]
-	count, root := 0, protocol.EmptyRoot()
+	count, root := 0, roundrecord.EmptyRoot()
 	if previous := c.records.PreviousHeader; previous != nil {
 		count, root = previous.InputCount, previous.InputRoot
 	}
@@ -130,10 +131,10 @@ func (c *transcriptCheck) readPreviousInputs() ([]protocol.SubmissionID, error) 
 	if err != nil {
 		return nil, err
 	}
-	if protocol.ComputeRoot(encoded, protocol.SubmissionIDSize) != root {
+	if roundrecord.ComputeRoot(encoded, protocol.SubmissionIDSize) != root {
 		return nil, location.newFailure(ClassPreviousInputs, "%s does not match the previous header's input root", protocol.PreviousInputsFile)
 	}
-	return protocol.DecodeIDs(encoded)
+	return roundrecord.DecodeIDs(encoded)
 }
 
 // checkSubmissions checks that submission i has input ID i, a valid proof and a
@@ -160,8 +161,8 @@ func (c *transcriptCheck) checkSubmissionBlock(start, count int) error {
 	if err != nil {
 		return err
 	}
-	submissions, splitErr := protocol.SplitSubmissions(body)
-	ids, decodeErr := protocol.DecodeIDs(encodedIDs)
+	submissions, splitErr := roundrecord.SplitSubmissions(body)
+	ids, decodeErr := roundrecord.DecodeIDs(encodedIDs)
 	if err := errors.Join(splitErr, decodeErr); err != nil {
 		return err
 	}

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 
+	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/protocol"
 )
 
@@ -33,7 +34,7 @@ func (c *transcriptCheck) parseDocuments() (err error) {
 	if err != nil {
 		return err
 	}
-	c.records, err = parseDocument(c, protocol.RecordsFile, protocol.MaxRecordsFileSize, protocol.ParseTranscriptRecords)
+	c.records, err = parseDocument(c, protocol.RecordsFile, protocol.MaxRecordsFileSize, roundrecord.ParseTranscriptRecords)
 	if err == nil && c.records.Version != c.manifest.Version {
 		return c.locateStage(StagePublication).newFailure(ClassFormat, "%s has version %d, the manifest has %d", protocol.RecordsFile, c.records.Version, c.manifest.Version)
 	}
@@ -76,11 +77,11 @@ func (c *transcriptCheck) checkDataFiles(ctx context.Context) error {
 		protocol.OutputsFile:        c.locateStage(StageOutputs),
 	}
 	for position := 1; position <= len(c.records.Shuffles); position++ {
-		locations[protocol.FormatListFileV1(position)] = c.locateShuffle(position)
-		locations[protocol.FormatProofFileV1(position)] = c.locateShuffle(position)
+		locations[roundrecord.FormatListFileV1(position)] = c.locateShuffle(position)
+		locations[roundrecord.FormatProofFileV1(position)] = c.locateShuffle(position)
 	}
 	for _, share := range c.records.Shares {
-		locations[protocol.FormatShareFileV1(share.Operator)] = c.locateShare(share.Operator)
+		locations[roundrecord.FormatShareFileV1(share.Operator)] = c.locateShare(share.Operator)
 	}
 	c.locateMixFiles(locations)
 	for _, name := range slices.Sorted(maps.Keys(locations)) {

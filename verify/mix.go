@@ -9,6 +9,7 @@ import (
 	"petrel.example/petrel/internal/crypto/elgamal"
 	"petrel.example/petrel/internal/crypto/shuffle"
 	"petrel.example/petrel/internal/platform/parallel"
+	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/protocol"
 )
 
@@ -27,7 +28,7 @@ func (c *transcriptCheck) checkMix(ctx context.Context) error {
 		return err
 	}
 	first := elgamal.NewColumns(ciphertexts, rowCount, elgamal.ColumnCount)
-	last := elgamal.NewColumns(c.files.verified[protocol.ListFile], rowCount, elgamal.ColumnCount)
+	last := elgamal.NewColumns(c.files.verified[roundrecord.ListFile], rowCount, elgamal.ColumnCount)
 	// The last proof and the check rows both read the last list.
 	last.EnableCache()
 	defer last.Release()
@@ -44,8 +45,8 @@ func (c *transcriptCheck) checkShuffleProofs(ctx context.Context, first, last *e
 		return elgamal.NewColumns(c.files.verified[name], c.header.InputCount, 1)
 	}
 	err := c.forEachPart(ctx, len(proofs), func(index int) error {
-		a, b := protocol.FormatProjectionFiles(index + 1)
-		return verifier.AddStage(ctx, newShuffleStage(proofs[index], openColumn(a), openColumn(b), c.files.verified[protocol.FormatProofFile(index+1)]))
+		a, b := roundrecord.FormatProjectionFiles(index + 1)
+		return verifier.AddStage(ctx, newShuffleStage(proofs[index], openColumn(a), openColumn(b), c.files.verified[roundrecord.FormatProofFile(index+1)]))
 	})
 	if err == nil {
 		err = verifier.Finish(ctx)
@@ -57,7 +58,7 @@ func (c *transcriptCheck) checkShuffleProofs(ctx context.Context, first, last *e
 }
 
 // newShuffleStage joins record to its files. a and b are not read at the last position.
-func newShuffleStage(record protocol.ShuffleProof, a, b *elgamal.Columns, proof io.ReaderAt) shuffle.Stage {
+func newShuffleStage(record roundrecord.ShuffleProof, a, b *elgamal.Columns, proof io.ReaderAt) shuffle.Stage {
 	return shuffle.Stage{
 		Position: record.Position, Operator: record.Operator,
 		Input:  shuffle.Projection{A: record.Input.A, B: record.Input.B},
@@ -69,7 +70,7 @@ func newShuffleStage(record protocol.ShuffleProof, a, b *elgamal.Columns, proof 
 // checkPlaintexts checks that each plaintext file is the decryption of its slice of list.
 func (c *transcriptCheck) checkPlaintexts(ctx context.Context, list *elgamal.Columns) error {
 	return c.forEachPart(ctx, len(c.records.Mix.Slices), func(index int) error {
-		entry, name := c.records.Mix.Slices[index], protocol.FormatPlaintextsFile(index+1)
+		entry, name := c.records.Mix.Slices[index], roundrecord.FormatPlaintextsFile(index+1)
 		row, err := decrypt.ComputeCheckRow(ctx, c.getLastStage().GetSlice(c.network.ID, entry.Slice), list, c.files.verified[name], entry.Plaintexts)
 		if err == nil {
 			err = c.committee.VerifyCheckRow(row, entry.ListShareData())
@@ -103,7 +104,7 @@ func (c *transcriptCheck) forEachPart(ctx context.Context, partCount int, check 
 func (c *transcriptCheck) checkPayloads(ctx context.Context) error {
 	decrypted := newMultisetHash()
 	for index, entry := range c.records.Mix.Slices {
-		file := c.files.verified[protocol.FormatPlaintextsFile(index+1)]
+		file := c.files.verified[roundrecord.FormatPlaintextsFile(index+1)]
 		err := forEachPayloadBlock(ctx, file, decrypt.PlaintextRowSize, entry.Slice.CountRows(), elgamal.ExtractPayload,
 			func(_ int, payloads []protocol.Payload) error {
 				decrypted.addPayloads(payloads)

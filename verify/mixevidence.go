@@ -9,6 +9,7 @@ import (
 	"petrel.example/petrel/internal/crypto/decrypt"
 	"petrel.example/petrel/internal/crypto/elgamal"
 	"petrel.example/petrel/internal/crypto/shuffle"
+	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/protocol"
 )
 
@@ -18,16 +19,16 @@ var errRecordMismatch = errors.New("a signed record does not describe its file")
 
 // mixEvidenceCheck repeats the check that the accused's record is said to fail.
 type mixEvidenceCheck struct {
-	protocol.Evidence
+	roundrecord.Evidence
 	networkID protocol.Hash
 	committee *decrypt.Committee
 	files     map[string]*io.SectionReader // By content hash.
-	last      protocol.Stage               // The chain's last stage, or the accused stage.
+	last      roundrecord.Stage            // The chain's last stage, or the accused stage.
 }
 
 // confirmMixEvidence returns nil if evidence of version 2, whose records and files are authentic, holds.
-func confirmMixEvidence(ctx context.Context, network *protocol.Network, evidence protocol.Evidence, files map[string]*io.SectionReader) error {
-	committee, err := network.DeriveCommittee()
+func confirmMixEvidence(ctx context.Context, network *protocol.Network, evidence roundrecord.Evidence, files map[string]*io.SectionReader) error {
+	committee, err := roundrecord.DeriveCommittee(network)
 	if err != nil {
 		return err
 	}
@@ -88,8 +89,8 @@ func (c *mixEvidenceCheck) openColumns(hash protocol.Hash, columnCount int) (*el
 
 // openSide opens what a proof covers of one of its lists: the list itself at an end of
 // the chain, where the projection is zero, and otherwise the projection's two columns.
-func (c *mixEvidenceCheck) openSide(projection protocol.Projection, endList protocol.Hash) (list, a, b *elgamal.Columns, err error) {
-	if projection == (protocol.Projection{}) {
+func (c *mixEvidenceCheck) openSide(projection roundrecord.Projection, endList protocol.Hash) (list, a, b *elgamal.Columns, err error) {
+	if projection == (roundrecord.Projection{}) {
 		list, err = c.openColumns(endList, elgamal.ColumnCount)
 		return list, nil, nil, err
 	}
@@ -109,7 +110,7 @@ func (c *mixEvidenceCheck) checkShuffleProof(ctx context.Context) error {
 	return verifier.VerifyStage(ctx, newShuffleStage(*c.Proof, outputA, outputB, proof), inputA, inputB)
 }
 
-func (c *mixEvidenceCheck) checkProjection(ctx context.Context, listHash protocol.Hash, signed protocol.Projection) error {
+func (c *mixEvidenceCheck) checkProjection(ctx context.Context, listHash protocol.Hash, signed roundrecord.Projection) error {
 	list, err := c.openColumns(listHash, elgamal.ColumnCount)
 	if err != nil {
 		return err
@@ -121,7 +122,7 @@ func (c *mixEvidenceCheck) checkProjection(ctx context.Context, listHash protoco
 	return err
 }
 
-func (c *mixEvidenceCheck) checkSliceShare(ctx context.Context, list *elgamal.Columns, share protocol.Share) error {
+func (c *mixEvidenceCheck) checkSliceShare(ctx context.Context, list *elgamal.Columns, share roundrecord.Share) error {
 	file, err := c.openFile(share.File, decrypt.GetShareSize(share.Slice.CountRows()))
 	if err != nil {
 		return err

@@ -6,14 +6,14 @@ import (
 
 	"petrel.example/petrel/internal/crypto/cryptotest"
 	"petrel.example/petrel/internal/crypto/prooftest"
+	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/internal/testing/testnet"
-	"petrel.example/petrel/protocol"
 )
 
 const validRecord = "the record and its files are valid"
 
 // addMixCase adds evidence with the files that it names, from t.
-func (c evidenceCases) addMixCase(name, message string, t *testnet.Transcript, evidence protocol.Evidence) {
+func (c evidenceCases) addMixCase(name, message string, t *testnet.Transcript, evidence roundrecord.Evidence) {
 	var files [][]byte
 	for _, hash := range evidence.Files() {
 		files = append(files, t.GetFile(hash))
@@ -53,27 +53,27 @@ func corruptList(list []byte) []byte  { cryptotest.SetHighBit(getLastValue(list)
 func (c evidenceCases) addListCases(honest *testnet.Transcript) {
 	addCase := func(name, message string, alter func([]byte) []byte) {
 		t := runLyingShuffle(honest, 3, alterOutput(c.network, alter))
-		c.addMixCase(name+" list", message, t, protocol.NewBadListEvidence(t.Records.Mix.Stages[2]))
-		c.addMixCase("proof for a "+name+" last list", "", t, protocol.NewBadShuffleProofEvidence(t.Records.Mix.ListStages(), t.Records.Mix.Proofs[2]))
+		c.addMixCase(name+" list", message, t, roundrecord.NewBadListEvidence(t.Records.Mix.Stages[2]))
+		c.addMixCase("proof for a "+name+" last list", "", t, roundrecord.NewBadShuffleProofEvidence(t.Records.Mix.ListStages(), t.Records.Mix.Proofs[2]))
 	}
 	addCase("tagged", validRecord, tagList)
 	addCase("non-canonical", "", corruptList)
 	addCase("short", "", truncateList)
 
 	t := runLyingShuffle(honest, 3, alterOutput(c.network, corruptList))
-	evidence := protocol.NewBadListEvidence(t.Records.Mix.Stages[2])
+	evidence := roundrecord.NewBadListEvidence(t.Records.Mix.Stages[2])
 	evidence.Version = 1
 	c.addMixCase("list evidence of version 1", "unsupported format version 1", t, evidence)
 	unsigned := t.Records.Mix.Stages[0]
 	unsigned.Stage.OutputList = evidence.Stage.Stage.OutputList
-	c.addMixCase("non-canonical list that the accused did not sign", "invalid signature", t, protocol.NewBadListEvidence(unsigned))
+	c.addMixCase("non-canonical list that the accused did not sign", "invalid signature", t, roundrecord.NewBadListEvidence(unsigned))
 }
 
 func (c evidenceCases) addShuffleProofCases(honest *testnet.Transcript) {
 	addCase := func(name, message string, position int, mutate func(*testnet.Transcript, *testnet.StageProof)) {
 		t := runLyingShuffle(honest, position, c.network.ShuffleList)
 		alterProof(t, position, func(proof *testnet.StageProof) { mutate(t, proof) })
-		evidence := protocol.NewBadShuffleProofEvidence(t.Records.Mix.ListStages(), t.Records.Mix.Proofs[position-1])
+		evidence := roundrecord.NewBadShuffleProofEvidence(t.Records.Mix.ListStages(), t.Records.Mix.Proofs[position-1])
 		c.addMixCase(fmt.Sprintf("%s at position %d", name, position), message, t, evidence)
 	}
 	for position := 1; position <= 3; position++ {
@@ -90,25 +90,25 @@ func (c evidenceCases) addShuffleProofCases(honest *testnet.Transcript) {
 
 // addChainCases presents a valid proof in a context in which it would fail.
 func (c evidenceCases) addChainCases(honest *testnet.Transcript) {
-	addCase := func(name, message string, mutate func(*protocol.Evidence)) {
-		evidence := protocol.NewBadShuffleProofEvidence(honest.Records.Mix.ListStages(), honest.Records.Mix.Proofs[0])
+	addCase := func(name, message string, mutate func(*roundrecord.Evidence)) {
+		evidence := roundrecord.NewBadShuffleProofEvidence(honest.Records.Mix.ListStages(), honest.Records.Mix.Proofs[0])
 		mutate(&evidence)
 		c.addMixCase("valid proof "+name, message, honest, evidence)
 	}
 	const otherChain = "not for the chain"
-	addCase("without stages", otherChain, func(e *protocol.Evidence) { e.Stages = nil })
-	addCase("with a prefix of its chain", otherChain, func(e *protocol.Evidence) { e.Stages = e.Stages[:2] })
-	addCase("with another first list", "broken link", func(e *protocol.Evidence) { e.Stages[0].InputList = e.Stages[0].OutputList })
-	addCase("with another row count in its stage", "broken link", func(e *protocol.Evidence) { e.Stages[0].RowCount++ })
-	addCase("with an unsigned projection", "invalid signature", func(e *protocol.Evidence) { e.Proof.Output.B = e.Proof.Output.A })
+	addCase("without stages", otherChain, func(e *roundrecord.Evidence) { e.Stages = nil })
+	addCase("with a prefix of its chain", otherChain, func(e *roundrecord.Evidence) { e.Stages = e.Stages[:2] })
+	addCase("with another first list", "broken link", func(e *roundrecord.Evidence) { e.Stages[0].InputList = e.Stages[0].OutputList })
+	addCase("with another row count in its stage", "broken link", func(e *roundrecord.Evidence) { e.Stages[0].RowCount++ })
+	addCase("with an unsigned projection", "invalid signature", func(e *roundrecord.Evidence) { e.Proof.Output.B = e.Proof.Output.A })
 }
 
 func (c evidenceCases) addProjectionCases(honest *testnet.Transcript) {
 	// Both neighbours of the list after position are accused.
 	addCases := func(name string, t *testnet.Transcript, position int, senderMessage, receiverMessage string) {
 		stages, proofs := t.Records.Mix.ListStages(), t.Records.Mix.Proofs
-		c.addMixCase(name+": the sender", senderMessage, t, protocol.NewBadOutputProjectionEvidence(stages, proofs[position-1]))
-		c.addMixCase(name+": the receiver", receiverMessage, t, protocol.NewBadInputProjectionEvidence(stages, proofs[position]))
+		c.addMixCase(name+": the sender", senderMessage, t, roundrecord.NewBadOutputProjectionEvidence(stages, proofs[position-1]))
+		c.addMixCase(name+": the receiver", receiverMessage, t, roundrecord.NewBadInputProjectionEvidence(stages, proofs[position]))
 	}
 	addCases("list tagged by its sender", runLyingShuffle(honest, 2, alterOutput(c.network, tagList)), 2, "", validRecord)
 	tagInput := func(input []byte) testnet.Shuffle { return c.network.ShuffleList(tagList(input)) }
@@ -118,14 +118,14 @@ func (c evidenceCases) addProjectionCases(honest *testnet.Transcript) {
 
 	const noProjection = "no projection at an end"
 	stages, proofs := honest.Records.Mix.ListStages(), honest.Records.Mix.Proofs
-	c.addMixCase("projection of the first list", noProjection, honest, protocol.NewBadInputProjectionEvidence(stages, proofs[0]))
-	c.addMixCase("projection of the last list", noProjection, honest, protocol.NewBadOutputProjectionEvidence(stages, proofs[len(proofs)-1]))
+	c.addMixCase("projection of the first list", noProjection, honest, roundrecord.NewBadInputProjectionEvidence(stages, proofs[0]))
+	c.addMixCase("projection of the last list", noProjection, honest, roundrecord.NewBadOutputProjectionEvidence(stages, proofs[len(proofs)-1]))
 }
 
 func (c evidenceCases) addShareCases(honest *testnet.Transcript) {
-	addSliceCase := func(name, message string, t *testnet.Transcript, alter func(share []byte) []byte) protocol.Evidence {
-		slice := protocol.Slice{Start: 1, End: t.Header.InputCount}
-		evidence := protocol.NewBadSliceShareEvidence(t.Records.Mix.ListStages(), t.SignShare(lyingOperator, slice, alter(t.CreateShare(lyingOperator, slice))))
+	addSliceCase := func(name, message string, t *testnet.Transcript, alter func(share []byte) []byte) roundrecord.Evidence {
+		slice := roundrecord.Slice{Start: 1, End: t.Header.InputCount}
+		evidence := roundrecord.NewBadSliceShareEvidence(t.Records.Mix.ListStages(), t.SignShare(lyingOperator, slice, alter(t.CreateShare(lyingOperator, slice))))
 		c.addMixCase(name, message, t, evidence)
 		return evidence
 	}
@@ -141,14 +141,14 @@ func (c evidenceCases) addShareCases(honest *testnet.Transcript) {
 	addSliceCase("valid share of two segments", validRecord, large, slices.Clone)
 	addSliceCase("share with an invalid second segment", "", large, alterResponse)
 
-	addCheckCase := func(name, message string, t *testnet.Transcript, share protocol.CheckShare) {
-		c.addMixCase(name, message, t, protocol.NewBadCheckShareEvidence(t.Records.Mix.ListStages(), share))
+	addCheckCase := func(name, message string, t *testnet.Transcript, share roundrecord.CheckShare) {
+		c.addMixCase(name, message, t, roundrecord.NewBadCheckShareEvidence(t.Records.Mix.ListStages(), share))
 	}
-	answerWrongPlaintexts := func(t *testnet.Transcript) protocol.CheckShare {
-		return t.CheckPlaintexts(protocol.Slice{End: 2}, []byte("wrong"), []int{lyingOperator}).Shares[0]
+	answerWrongPlaintexts := func(t *testnet.Transcript) roundrecord.CheckShare {
+		return t.CheckPlaintexts(roundrecord.Slice{End: 2}, []byte("wrong"), []int{lyingOperator}).Shares[0]
 	}
 	addCheckCase("valid check share for wrong plaintexts", validRecord, honest, answerWrongPlaintexts(honest))
 	addCheckCase("check share of a list with a non-canonical last column", "", undecodable, answerWrongPlaintexts(undecodable))
 	addCheckCase("check share with an altered element", "", honest, runCheckShareProver(honest.Clone(), prooftest.ShareProver{AlterElements: tagLastPoint}))
-	addCheckCase("check share of rows past the list", "not for the chain", honest, alterCheckShare(honest.Clone(), func(s *protocol.CheckShare) { s.Slice.End++ }))
+	addCheckCase("check share of rows past the list", "not for the chain", honest, alterCheckShare(honest.Clone(), func(s *roundrecord.CheckShare) { s.Slice.End++ }))
 }

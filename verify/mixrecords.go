@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 
+	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/protocol"
 )
 
@@ -20,7 +21,7 @@ func (c *transcriptCheck) checkMixRecords(ctx context.Context, firstList *inputL
 	return nil
 }
 
-func (c *transcriptCheck) getLastStage() protocol.Stage {
+func (c *transcriptCheck) getLastStage() roundrecord.Stage {
 	return c.records.Mix.Stages[len(c.records.Mix.Stages)-1].Stage
 }
 
@@ -34,23 +35,23 @@ func (c *transcriptCheck) checkStageRecords(ctx context.Context, firstList *inpu
 	if err != nil {
 		return err
 	}
-	input := protocol.ChainInput{Round: c.header.Round, InputRoot: c.header.InputRoot, RowCount: c.header.InputCount, List: listHash}
-	return c.classifyChainError(protocol.CheckChain(input, c.records.Mix.ListStages(), c.network.Quorum()))
+	input := roundrecord.ChainInput{Round: c.header.Round, InputRoot: c.header.InputRoot, RowCount: c.header.InputCount, List: listHash}
+	return c.classifyChainError(roundrecord.CheckChain(input, c.records.Mix.ListStages(), c.network.Quorum()))
 }
 
-// classifyChainError turns the result of protocol.CheckChain into a failure, or nil.
+// classifyChainError turns the result of roundrecord.CheckChain into a failure, or nil.
 func (c *transcriptCheck) classifyChainError(err error) error {
 	switch {
 	case err == nil:
 		return nil
-	case errors.Is(err, protocol.ErrBrokenLink):
+	case errors.Is(err, roundrecord.ErrBrokenLink):
 		return c.locateChainError(err, c.locateShuffle).newFailure(ClassChainLink, "%w", err)
 	}
 	return c.locateChainError(err, c.locateShuffle).newFailure(ClassShufflerCount, "%w", err)
 }
 
 func (c *transcriptCheck) locateChainError(err error, locatePosition func(position int) Location) Location {
-	if chainError, isAtStage := errors.AsType[*protocol.ChainError](err); isAtStage {
+	if chainError, isAtStage := errors.AsType[*roundrecord.ChainError](err); isAtStage {
 		return locatePosition(chainError.Position)
 	}
 	return c.locateStage(StageShuffle)
@@ -66,18 +67,18 @@ func (c *transcriptCheck) checkProofRecords() error {
 			return c.locateProof(i+1).newFailure(ClassProofRecord, "%w", err)
 		}
 	}
-	err := protocol.CheckProofLinks(mix.ListStages(), mix.Proofs)
+	err := roundrecord.CheckProofLinks(mix.ListStages(), mix.Proofs)
 	switch {
 	case err == nil:
 		return nil
-	case errors.Is(err, protocol.ErrProjectionMismatch):
+	case errors.Is(err, roundrecord.ErrProjectionMismatch):
 		return c.locateChainError(err, c.locateProof).newFailure(ClassProjectionLink, "%w", err)
 	}
 	return c.locateChainError(err, c.locateProof).newFailure(ClassProofRecord, "%w", err)
 }
 
 func (c *transcriptCheck) checkSliceRecords() error {
-	if err := protocol.CheckTiling(c.records.Mix.Slices, c.header.InputCount, c.network.OperatorCount()); err != nil {
+	if err := roundrecord.CheckTiling(c.records.Mix.Slices, c.header.InputCount, c.network.OperatorCount()); err != nil {
 		return c.locateStage(StageDecryption).newFailure(ClassTiling, "%w", err)
 	}
 	for i, entry := range c.records.Mix.Slices {
@@ -88,7 +89,7 @@ func (c *transcriptCheck) checkSliceRecords() error {
 	return nil
 }
 
-func (c *transcriptCheck) checkShareRecords(number int, entry protocol.DecryptedSlice) error {
+func (c *transcriptCheck) checkShareRecords(number int, entry roundrecord.DecryptedSlice) error {
 	if quorum := c.network.Quorum(); len(entry.Shares) != quorum {
 		return c.locateStage(StageDecryption).newFailure(ClassShareRecord, "slice %d: %d shares, expected %d", number, len(entry.Shares), quorum)
 	}
@@ -131,10 +132,10 @@ func (c *transcriptCheck) locateMixFiles(locations map[string]Location) map[stri
 	for _, file := range mix.ListFiles() {
 		locations[file.Name] = c.locateStage(StageDecryption)
 	}
-	locations[protocol.ListFile] = c.locateShuffle(len(mix.Stages))
+	locations[roundrecord.ListFile] = c.locateShuffle(len(mix.Stages))
 	for position := 1; position <= len(mix.Proofs); position++ {
-		a, b := protocol.FormatProjectionFiles(position)
-		for _, name := range []string{a, b, protocol.FormatProofFile(position)} {
+		a, b := roundrecord.FormatProjectionFiles(position)
+		for _, name := range []string{a, b, roundrecord.FormatProofFile(position)} {
 			if _, isMixFile := locations[name]; isMixFile {
 				locations[name] = c.locateProof(position)
 			}

@@ -12,6 +12,7 @@ import (
 
 	"petrel.example/petrel/internal/crypto/batch"
 	"petrel.example/petrel/internal/platform/parallel"
+	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/protocol"
 )
 
@@ -45,7 +46,7 @@ func (c *transcriptCheck) checkOutputs(ctx context.Context, decrypted *multisetH
 	if published.sum != decrypted.sum {
 		return mismatch
 	}
-	root, err := protocol.ReadRoot(file, protocol.PayloadSize, count)
+	root, err := roundrecord.ReadRoot(file, protocol.PayloadSize, count)
 	if err == nil && root != c.header.OutputRoot {
 		return location.newFailure(ClassOutputs, "the header's output root is not that of the outputs")
 	}

@@ -1,6 +1,9 @@
 package verify
 
-import "petrel.example/petrel/protocol"
+import (
+	"petrel.example/petrel/internal/roundrecord"
+	"petrel.example/petrel/protocol"
+)
 
 func (c *transcriptCheck) checkHeader() error {
 	location := c.locateStage(StagePublication)
@@ -60,7 +63,7 @@ func (c *transcriptCheck) checkConfiguration() error {
 	if err != nil {
 		return location.newFailure(ClassConfiguration, "%w", err)
 	}
-	c.configuration = configuration.AdoptDecision(c.records.Decision)
+	c.configuration = roundrecord.AdoptDecision(configuration, c.records.Decision)
 	for _, header := range []*protocol.SignedHeader{c.records.PreviousHeader, &c.header} {
 		if header != nil && header.Configuration != c.configuration.Hash(header.Round) {
 			return location.newFailure(ClassConfiguration, "%w in round %d", protocol.ErrConfigurationMismatch, header.Round)

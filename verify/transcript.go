@@ -9,6 +9,7 @@ import (
 	"io/fs"
 
 	"petrel.example/petrel/internal/crypto/decrypt"
+	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/protocol"
 )
 
@@ -24,8 +25,7 @@ type Report struct {
 	// ByteCount is the total size of the files that the manifest lists.
 	ByteCount int64 `json:"byte_count"`
 
-	Manifest protocol.Manifest          `json:"-"`
-	Records  protocol.TranscriptRecords `json:"-"`
+	Manifest protocol.Manifest `json:"-"`
 	// Configuration includes this round's decision.
 	Configuration *protocol.Configuration `json:"-"`
 }
@@ -39,7 +39,7 @@ type transcriptCheck struct {
 
 	manifest      protocol.Manifest
 	header        protocol.SignedHeader
-	records       protocol.TranscriptRecords
+	records       roundrecord.TranscriptRecords
 	configuration *protocol.Configuration
 }
 
@@ -51,7 +51,7 @@ type transcriptCheck struct {
 // Files that the manifest does not list are ignored. The caller checks that the
 // report's round is the expected one.
 func Transcript(ctx context.Context, network *protocol.Network, directory fs.FS) (*Report, error) {
-	committee, err := network.DeriveCommittee()
+	committee, err := roundrecord.DeriveCommittee(network)
 	if err != nil {
 		return nil, err
 	}
@@ -125,5 +125,5 @@ func (c *transcriptCheck) locateShare(operator int) Location {
 func (c *transcriptCheck) buildReport() *Report {
 	return &Report{Header: c.header, Publisher: c.manifest.Signature.Operator,
 		Shufflers: c.records.ListShufflers(), Decrypters: c.records.ListDecrypters(),
-		ByteCount: c.manifest.SumFileSizes(), Manifest: c.manifest, Records: c.records, Configuration: c.configuration}
+		ByteCount: c.manifest.SumFileSizes(), Manifest: c.manifest, Configuration: c.configuration}
 }

@@ -15,6 +15,7 @@ import (
 
 	"petrel.example/petrel/internal/crypto/cryptotest"
 	"petrel.example/petrel/internal/crypto/shuffle"
+	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/internal/testing/testnet"
 	"petrel.example/petrel/protocol"
 	"petrel.example/petrel/verify"
@@ -204,16 +205,16 @@ func TestHugeSignedRowCountCausesNoLargeAllocation(t *testing.T) {
 		})
 	}
 	mix, stages := huge.Records.Mix, huge.Records.Mix.ListStages()
-	for _, evidence := range []protocol.Evidence{
-		protocol.NewBadListEvidence(mix.Stages[1]),
-		protocol.NewBadShuffleProofEvidence(stages, mix.Proofs[1]),
-		protocol.NewBadInputProjectionEvidence(stages, mix.Proofs[1]),
-		protocol.NewBadSliceShareEvidence(stages, huge.SignShare(2, protocol.Slice{End: protocol.MaxRowCount}, nil)),
+	for _, evidence := range []roundrecord.Evidence{
+		roundrecord.NewBadListEvidence(mix.Stages[1]),
+		roundrecord.NewBadShuffleProofEvidence(stages, mix.Proofs[1]),
+		roundrecord.NewBadInputProjectionEvidence(stages, mix.Proofs[1]),
+		roundrecord.NewBadSliceShareEvidence(stages, huge.SignShare(2, roundrecord.Slice{End: protocol.MaxRowCount}, nil)),
 	} {
 		directory := fstest.MapFS{}
 		for _, hash := range evidence.Files() {
 			directory[hash.String()] = &fstest.MapFile{Data: huge.GetFile(hash)}
 		}
-		checkAllocation(string(evidence.Kind), "", func() error { return verify.Evidence(t.Context(), network.Network, evidence, directory) })
+		checkAllocation(string(evidence.Kind), "", func() error { return verify.Evidence(t.Context(), network.Network, evidence.Encode(), directory) })
 	}
 }

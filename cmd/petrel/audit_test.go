@@ -12,6 +12,7 @@ import (
 
 	"petrel.example/petrel/client/wire"
 	"petrel.example/petrel/internal/operator/api/apitest"
+	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/internal/testing/testnet"
 	"petrel.example/petrel/protocol"
 )
@@ -123,7 +124,7 @@ func TestVerifyChecksEvidenceFromURLAndFile(t *testing.T) {
 		s.runCommand("", "verify --evidence", location).expectExit(0, "Valid evidence: invalid_batch by operator 2 in round 1")
 	}
 	honest := cluster.NewBatch(3, cluster.GenerateSubmissions(1, 1))
-	cluster.AddEvidence(protocol.NewInvalidBatchEvidence(honest.SignedBatchHeader), protocol.JoinSubmissions(honest.Submissions))
+	cluster.AddEvidence(roundrecord.NewInvalidBatchEvidence(honest.SignedBatchHeader), roundrecord.JoinSubmissions(honest.Submissions))
 	s.runCommand("", "verify --evidence", url).expectExit(exitFailure, "item 2", protocol.ErrInvalidEvidence.Error())
 	s.runCommand("", "verify --evidence", s.networkPath).expectExit(exitUsage, "bad evidence file")
 }

@@ -27,6 +27,7 @@ import (
 	"petrel.example/petrel/internal/crypto/cryptotest"
 	"petrel.example/petrel/internal/crypto/prooftest"
 	"petrel.example/petrel/internal/operator/api/apitest"
+	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/internal/testing/testnet"
 	"petrel.example/petrel/protocol"
 )
@@ -67,8 +68,8 @@ func TestOperatorsRefuseRelatedCopies(t *testing.T) {
 	receipt := decodeJSONLines[receiptLine](t, s.runCommand("", "submit --random 1 --wait KEY STATE").expectExit(0))[0]
 	transcript := t.TempDir()
 	cryptotest.Must(sender.Export(t.Context(), receipt.PublishedRound, transcript, client.ExportOptions{}))
-	shuffledRow := cryptotest.ConvertToRows(cryptotest.Must(os.ReadFile(filepath.Join(transcript, protocol.ListFile))))
-	bases, otherNetwork := cryptotest.Must(cluster.Network.DeriveCommittee()).GetPublicKey().GetBases(), testnet.New(3)
+	shuffledRow := cryptotest.ConvertToRows(cryptotest.Must(os.ReadFile(filepath.Join(transcript, roundrecord.ListFile))))
+	bases, otherNetwork := cryptotest.Must(roundrecord.DeriveCommittee(cluster.Network)).GetPublicKey().GetBases(), testnet.New(3)
 
 	originals := encryptRandomPayloads(sender, cluster.IssuerKey, 2)
 	// points holds the ten points of the ciphertext and then the three of the proof.

@@ -6,6 +6,7 @@ package machine
 import (
 	"time"
 
+	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/protocol"
 )
 
@@ -37,7 +38,7 @@ type Machine interface {
 
 // Keys signs as this operator and verifies the whole roster.
 type Keys interface {
-	protocol.Signer
+	roundrecord.Signer
 	protocol.Verifier
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"petrel.example/petrel/internal/machine"
 	"petrel.example/petrel/internal/machine/machinetest"
+	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/protocol"
 )
 
@@ -41,7 +42,7 @@ func TestDecodeUntrustedLimitsElementsAcrossNestedArrays(t *testing.T) {
 	for index := range emptyElements {
 		emptyElements[index], hashes[index] = make([]struct{}, 300), make([]protocol.Hash, 300)
 	}
-	if err := machine.DecodeUntrusted(machine.Encode(emptyElements), new([][]protocol.Seal)); !errors.Is(err, machine.ErrTooManyElements) {
+	if err := machine.DecodeUntrusted(machine.Encode(emptyElements), new([][]roundrecord.Seal)); !errors.Is(err, machine.ErrTooManyElements) {
 		t.Errorf("empty seals: error %v, expected ErrTooManyElements", err)
 	}
 	if err := machine.DecodeUntrusted(machine.Encode(hashes), new([][]protocol.Hash)); err != nil {

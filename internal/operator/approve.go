@@ -13,6 +13,7 @@ import (
 	"petrel.example/petrel/internal/machine/replica"
 	"petrel.example/petrel/internal/operator/ceremony"
 	"petrel.example/petrel/internal/operator/operatordir"
+	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/protocol"
 )
 
@@ -35,7 +36,7 @@ type Approval struct {
 // approval to the operator that runs there. The signature is what authorizes the
 // request, since the admin listener has no authentication.
 func Approve(ctx context.Context, directory *operatordir.Directory, network *protocol.Network, draft ceremony.Draft) (approval Approval, err error) {
-	keys, err := protocol.NewKeys(network, directory.IdentityKey)
+	keys, err := roundrecord.NewKeys(network, directory.IdentityKey)
 	if err != nil {
 		return approval, err
 	}

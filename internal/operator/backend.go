@@ -7,6 +7,7 @@ import (
 
 	"petrel.example/petrel/client/wire"
 	"petrel.example/petrel/internal/operator/api"
+	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/internal/service/archive"
 	"petrel.example/petrel/protocol"
 )
@@ -54,7 +55,7 @@ func (b backend) GetAmendments() []protocol.AdoptedAmendment {
 	return b.getNode().status.Load().Configuration.Amendments(protocol.MaxRound)
 }
 
-func (b backend) GetEvidence() []protocol.Evidence { return b.getNode().archive.GetEvidence() }
+func (b backend) GetEvidence() []roundrecord.Evidence { return b.getNode().archive.GetEvidence() }
 
 func (b backend) OpenEvidenceFile(hash protocol.Hash) (api.File, error) {
 	return convertFile(b.getNode().archive.OpenEvidenceFile(hash))

@@ -16,8 +16,8 @@ import (
 	"petrel.example/petrel/internal/machine/release"
 	"petrel.example/petrel/internal/machine/replica"
 	"petrel.example/petrel/internal/peer/transport"
+	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/internal/store"
-	"petrel.example/petrel/protocol"
 )
 
 const (
@@ -185,7 +185,7 @@ func (n *node) startJob(job machine.Job) {
 		}
 	case cascade.Job:
 		n.mixer.Start(job)
-	case publish.PrepareTranscript, publish.WriteTranscript, publish.PublishRounds, publish.ReadHeaders, protocol.Evidence:
+	case publish.PrepareTranscript, publish.WriteTranscript, publish.PublishRounds, publish.ReadHeaders, roundrecord.Evidence:
 		n.archive.Start(job)
 	default:
 		panic(fmt.Sprintf("operator: no service runs jobs of type %T", job))

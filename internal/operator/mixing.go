@@ -10,6 +10,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"petrel.example/petrel/internal/peer/bulk"
+	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/internal/service/mixer"
 	"petrel.example/petrel/protocol"
 	"petrel.example/petrel/verify"
@@ -19,7 +20,7 @@ import (
 const trafficReportInterval = 100 * time.Millisecond
 
 func (n *node) startMixer(workPath string) error {
-	committee, err := n.network.DeriveCommittee()
+	committee, err := roundrecord.DeriveCommittee(n.network)
 	if err != nil {
 		return err
 	}
@@ -57,8 +58,8 @@ func (n *node) startMixer(workPath string) error {
 }
 
 // checkEvidence runs the auditors' check on evidence, and stores it if it holds.
-func (n *node) checkEvidence(ctx context.Context, evidence protocol.Evidence, directory string) (bool, error) {
-	err := verify.Evidence(ctx, n.network, evidence, os.DirFS(directory))
+func (n *node) checkEvidence(ctx context.Context, evidence roundrecord.Evidence, directory string) (bool, error) {
+	err := verify.Evidence(ctx, n.network, evidence.Encode(), os.DirFS(directory))
 	if err == nil {
 		return true, n.archive.SaveEvidence(evidence, directory)
 	} else if _, isRefuted := errors.AsType[*verify.Failure](err); isRefuted {

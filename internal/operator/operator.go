@@ -23,6 +23,7 @@ import (
 	"petrel.example/petrel/internal/operator/operatordir"
 	"petrel.example/petrel/internal/peer/bulk"
 	"petrel.example/petrel/internal/platform/buildinfo"
+	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/internal/service/archive"
 	"petrel.example/petrel/internal/store"
 	"petrel.example/petrel/protocol"
@@ -59,7 +60,7 @@ type Operator struct {
 	options     Options
 	logger      *slog.Logger
 	network     *protocol.Network
-	keys        *protocol.Keys
+	keys        *roundrecord.Keys
 	shareKey    *shareKey
 	tls         *certificateLoader // Nil for plain HTTP.
 	metrics     *metrics
@@ -76,7 +77,7 @@ func New(options Options) (_ *Operator, err error) {
 	if o.network, err = options.Directory.LoadNetwork(); err != nil {
 		return nil, err
 	}
-	if o.keys, err = protocol.NewKeys(o.network, options.Directory.IdentityKey); err != nil {
+	if o.keys, err = roundrecord.NewKeys(o.network, options.Directory.IdentityKey); err != nil {
 		return nil, err
 	}
 	if err := archive.CheckNetwork(options.Directory.GetPath(operatordir.DataName), o.network.ID); err != nil {

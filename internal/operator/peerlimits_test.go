@@ -10,18 +10,18 @@ import (
 	"petrel.example/petrel/internal/machine/machinetest"
 	"petrel.example/petrel/internal/machine/replica"
 	"petrel.example/petrel/internal/peer/transport"
-	"petrel.example/petrel/protocol"
+	"petrel.example/petrel/internal/roundrecord"
 )
 
 func TestFloodingPeerGetsBoundedShareOfInputQueue(t *testing.T) {
-	for tipCount, expectedCount := range map[int]int{1: maxPeerInputCount, protocol.MaxSealTips: 1} {
+	for tipCount, expectedCount := range map[int]int{1: maxPeerInputCount, roundrecord.MaxSealTips: 1} {
 		synctest.Test(t, func(t *testing.T) {
 			env := machinetest.NewEnv(1, 9)
 			n := &node{
 				ctx: t.Context(), inputs: make(chan func(), maxQueuedInputs), peerLimits: newPeerLimits(9),
 				replica: replica.New(replica.Config{Self: 1, Network: env.Network, Keys: env.Keys}),
 			}
-			frame := replica.EncodeMessage(intake.TipGossip{Tips: make([]protocol.Tip, tipCount)})
+			frame := replica.EncodeMessage(intake.TipGossip{Tips: make([]roundrecord.Tip, tipCount)})
 			go func() {
 				for !n.isStopped() {
 					n.receiveFrame(2, transport.Control, frame)

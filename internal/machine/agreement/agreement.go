@@ -30,6 +30,7 @@ import (
 	"time"
 
 	"petrel.example/petrel/internal/machine"
+	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/protocol"
 )
 
@@ -61,13 +62,13 @@ type Host interface {
 	// MaySign reports whether seals, proposals, votes and both kinds of commit are permitted in round.
 	MaySign(round uint64) bool
 	// CloseIntake stops acks for label round-1 and returns the contents of the seal of round.
-	CloseIntake(round uint64) ([]protocol.Tip, []protocol.Amendment)
+	CloseIntake(round uint64) ([]roundrecord.Tip, []protocol.Amendment)
 	// AreHeld reports whether every batch under tips is verified and stored.
-	AreHeld(tips []protocol.Tip) bool
+	AreHeld(tips []roundrecord.Tip) bool
 	// Fetch requests the missing batches under tips from the peer holder.
-	Fetch(holder int, tips []protocol.Tip)
+	Fetch(holder int, tips []roundrecord.Tip)
 	// FetchCertified requests from any peer the missing batches under tips, which a quorum holds.
-	FetchCertified(tips []protocol.Tip)
+	FetchCertified(tips []roundrecord.Tip)
 }
 
 // Machine runs one instance of the protocol for each unfinished round.
@@ -131,7 +132,7 @@ func (m *Machine) Finish(round uint64) {
 
 // GetProposedValue returns the value proposed in the current view of the undecided
 // round, and its digest, once this operator holds its batches. Until then it returns nil.
-func (m *Machine) GetProposedValue(round uint64) (*protocol.Value, protocol.Hash) {
+func (m *Machine) GetProposedValue(round uint64) (*roundrecord.Value, protocol.Hash) {
 	index, ok := m.findInstance(round)
 	if !ok || len(m.instances[index].Proposals) != 1 {
 		return nil, protocol.Hash{}
@@ -160,7 +161,7 @@ func (m *Machine) Restore(key string, encoded []byte) error {
 	case key == forkKey:
 		return machine.Decode(encoded, &m.fork)
 	case strings.HasPrefix(key, decisionPrefix):
-		var decision protocol.Decision
+		var decision roundrecord.Decision
 		if err := machine.Decode(encoded, &decision); err != nil {
 			return err
 		}

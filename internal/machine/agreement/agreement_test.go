@@ -8,6 +8,7 @@ import (
 	"petrel.example/petrel/internal/machine"
 	"petrel.example/petrel/internal/machine/machinetest"
 	"petrel.example/petrel/internal/peer/transport"
+	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/protocol"
 )
 
@@ -27,17 +28,17 @@ type fixture struct {
 	sent         State // The last state that was broadcast.
 	suspected    machine.OperatorSet
 	isAbstaining bool
-	missingTip   protocol.Tip
+	missingTip   roundrecord.Tip
 }
 
-func (f *fixture) IsSuspected(operator int) bool { return f.suspected.Contains(operator) }
-func (f *fixture) MaySign(uint64) bool           { return !f.isAbstaining }
-func (f *fixture) Fetch(int, []protocol.Tip)     {}
-func (f *fixture) FetchCertified([]protocol.Tip) {}
+func (f *fixture) IsSuspected(operator int) bool    { return f.suspected.Contains(operator) }
+func (f *fixture) MaySign(uint64) bool              { return !f.isAbstaining }
+func (f *fixture) Fetch(int, []roundrecord.Tip)     {}
+func (f *fixture) FetchCertified([]roundrecord.Tip) {}
 
-func (f *fixture) AreHeld(tips []protocol.Tip) bool { return !slices.Contains(tips, f.missingTip) }
+func (f *fixture) AreHeld(tips []roundrecord.Tip) bool { return !slices.Contains(tips, f.missingTip) }
 
-func (f *fixture) CloseIntake(uint64) ([]protocol.Tip, []protocol.Amendment) { return nil, nil }
+func (f *fixture) CloseIntake(uint64) ([]roundrecord.Tip, []protocol.Amendment) { return nil, nil }
 
 func newFixture(t *testing.T, self int) *fixture {
 	f := &fixture{t: t, disk: machinetest.Store{}}
@@ -77,23 +78,23 @@ func (f *fixture) advanceTime(duration time.Duration) {
 	f.applyEffects()
 }
 
-func newTip(id byte) protocol.Tip { return protocol.Tip{Label: round, Hash: protocol.Hash{id}} }
+func newTip(id byte) roundrecord.Tip { return roundrecord.Tip{Label: round, Hash: protocol.Hash{id}} }
 
-func newSeal(operator int, tipID byte) protocol.Seal {
-	return protocol.NewSeal(machinetest.Keys{Self: operator}, round, []protocol.Tip{newTip(tipID)}, nil)
+func newSeal(operator int, tipID byte) roundrecord.Seal {
+	return roundrecord.NewSeal(machinetest.Keys{Self: operator}, round, []roundrecord.Tip{newTip(tipID)}, nil)
 }
 
-func newTestValue(tipID byte) *protocol.Value {
-	var seals []protocol.Seal
+func newTestValue(tipID byte) *roundrecord.Value {
+	var seals []roundrecord.Seal
 	for operator := 4; operator <= 8; operator++ {
 		seals = append(seals, newSeal(operator, tipID))
 	}
-	return &protocol.Value{Seals: seals}
+	return &roundrecord.Value{Seals: seals}
 }
 
 var valueA, valueB = newTestValue('a'), newTestValue('b')
 
-func newStatement(statementType protocol.StatementType, view uint64, value *protocol.Value) protocol.Statement {
+func newStatement(statementType protocol.StatementType, view uint64, value *roundrecord.Value) protocol.Statement {
 	return protocol.Statement{Type: statementType, Round: round, Slot: view, Digest: value.Digest()}
 }
 
@@ -109,29 +110,29 @@ func newViewUpdate(view uint64) Update {
 	return Update{State: state}
 }
 
-func newProposal(view uint64, value *protocol.Value) Proposal {
+func newProposal(view uint64, value *roundrecord.Value) Proposal {
 	return Proposal{value.Digest(), machinetest.Sign(GetLeader(round, view, 9), newStatement(protocol.TypeProposal, view, value))}
 }
 
-func newCertificate(view uint64, value *protocol.Value) *Certificate {
+func newCertificate(view uint64, value *roundrecord.Value) *Certificate {
 	return &Certificate{view, newProposal(view, value), machinetest.SignAll(signers, newStatement(protocol.TypeVote, view, value))}
 }
 
-func newProposalUpdate(view uint64, value *protocol.Value, justification *Certificate) Update {
+func newProposalUpdate(view uint64, value *roundrecord.Value, justification *Certificate) Update {
 	update := newViewUpdate(view)
 	update.State.Proposals, update.State.Justification, update.Value = []Proposal{newProposal(view, value)}, justification, value
 	return update
 }
 
-func newLockUpdate(view uint64, value *protocol.Value) Update {
+func newLockUpdate(view uint64, value *roundrecord.Value) Update {
 	update := newViewUpdate(view)
 	update.State.Lock = newCertificate(view, value)
 	return update
 }
 
-func newDecided(view uint64, value *protocol.Value) Decided {
+func newDecided(view uint64, value *roundrecord.Value) Decided {
 	commits := machinetest.SignAll(signers, newStatement(protocol.TypeCommit, view, value))
-	return Decided{protocol.Decision{Round: round, View: view, Value: *value, Commits: commits}}
+	return Decided{roundrecord.Decision{Round: round, View: view, Value: *value, Commits: commits}}
 }
 
 func TestLockRestrictsVotesAcrossRestart(t *testing.T) {
@@ -205,7 +206,7 @@ func TestConflictAndViewProofAreForwardedAtOnce(t *testing.T) {
 	if len(f.sent.Proposals) != 1 || f.sent.Vote != nil {
 		t.Errorf("state %+v, expected the proposal and no vote without its batches", f.sent)
 	}
-	f.missingTip = protocol.Tip{}
+	f.missingTip = roundrecord.Tip{}
 	f.deliver(4, newProposalUpdate(0, valueB, nil))
 	if len(f.sent.Proposals) != 2 || f.sent.Vote != nil || f.sent.Request == nil {
 		t.Errorf("state %+v, expected both proposals, a request and no vote", f.sent)
@@ -242,7 +243,7 @@ func TestInvalidUpdatesChangeNothing(t *testing.T) {
 
 func TestValueWithFourSealsGetsNoVote(t *testing.T) {
 	f := newFixture(t, 1)
-	if f.deliver(2, newProposalUpdate(0, &protocol.Value{Seals: valueA.Seals[:4]}, nil)); f.sent.Vote != nil {
+	if f.deliver(2, newProposalUpdate(0, &roundrecord.Value{Seals: valueA.Seals[:4]}, nil)); f.sent.Vote != nil {
 		t.Error("voted for four seals")
 	}
 }
@@ -265,14 +266,14 @@ func TestLeaderProposesHeldSealsAfterShortWait(t *testing.T) {
 	f := newFixture(t, 2)
 	f.missingTip = newTip(8)
 	for operator := 4; operator <= 8; operator++ {
-		f.deliver(operator, Update{State: State{Round: round}, Seals: []protocol.Seal{newSeal(operator, byte(operator))}})
+		f.deliver(operator, Update{State: State{Round: round}, Seals: []roundrecord.Seal{newSeal(operator, byte(operator))}})
 	}
 	if len(f.sent.Proposals) > 0 {
 		t.Fatal("proposed without waiting for unsuspected operators")
 	}
 	f.advanceTime(delta / 4)
 	proposed, _ := f.GetProposedValue(round)
-	if expected := []protocol.Tip{newTip(4), newTip(5), newTip(6), newTip(7)}; proposed == nil || !slices.Equal(proposed.Tips(), expected) {
+	if expected := []roundrecord.Tip{newTip(4), newTip(5), newTip(6), newTip(7)}; proposed == nil || !slices.Equal(proposed.Tips(), expected) {
 		t.Errorf("proposed %+v, expected the tips %v", proposed, expected)
 	}
 }
@@ -300,7 +301,7 @@ func TestFiveSealsCloseRound(t *testing.T) {
 	f.Machine = New(machinetest.NewEnv(1, 9), f)
 	f.SetWindow(0, round)
 	for index, seal := range valueA.Seals {
-		f.deliver(seal.Signature.Operator, Update{State: State{Round: round}, Seals: []protocol.Seal{seal}})
+		f.deliver(seal.Signature.Operator, Update{State: State{Round: round}, Seals: []roundrecord.Seal{seal}})
 		if _, hasSealed := f.env.GetSignedDigest(machine.GetSlot(seal.Statement())); hasSealed != (index == 4) {
 			t.Errorf("after %d seals, sealed: %t", index+1, hasSealed)
 		}
@@ -350,7 +351,7 @@ func TestLargeRepliesAreRateLimitedForEachPeer(t *testing.T) {
 	commits := machinetest.SignAll(signers, newStatement(protocol.TypeCommit, 0, valueA))
 	for _, test := range []struct{ content, request machine.Message }{
 		{newProposalUpdate(0, valueA, nil), Update{State: State{Round: round}, MissingValue: new(valueA.Digest())}},
-		{Decided{protocol.Decision{Round: round, Value: *valueA, Commits: commits}}, Summary{}},
+		{Decided{roundrecord.Decision{Round: round, Value: *valueA, Commits: commits}}, Summary{}},
 	} {
 		f := newFixture(t, 1)
 		f.deliver(2, test.content)
@@ -365,9 +366,9 @@ func TestLargeRepliesAreRateLimitedForEachPeer(t *testing.T) {
 
 func TestReportWithLargeDecisionsFitsFrame(t *testing.T) {
 	f := newFixture(t, 1)
-	seals := slices.Repeat([]protocol.Seal{{Tips: make([]protocol.Tip, protocol.MaxSealTips)}}, 4)
+	seals := slices.Repeat([]roundrecord.Seal{{Tips: make([]roundrecord.Tip, roundrecord.MaxSealTips)}}, 4)
 	for offset := range uint64(8) {
-		f.decide(&protocol.Decision{Round: round + offset, Value: protocol.Value{Seals: seals}}, protocol.Hash{})
+		f.decide(&roundrecord.Decision{Round: round + offset, Value: roundrecord.Value{Seals: seals}}, protocol.Hash{})
 	}
 	report := f.GetReport(2)
 	if size := len(machine.Encode(report)); size > transport.MaxFrameSize/2 || len(report.Decisions) == 0 {

@@ -1,6 +1,9 @@
 package agreement
 
-import "petrel.example/petrel/protocol"
+import (
+	"petrel.example/petrel/internal/roundrecord"
+	"petrel.example/petrel/protocol"
+)
 
 // commitTally counts either commits or early commits. The two never add up.
 type commitTally struct {
@@ -29,12 +32,12 @@ func (t commitTally) findDeciding() (*Commit, []protocol.Signature) {
 }
 
 // findDecidingCommits returns the decision without its value, and the digest of that value, or nil.
-func (i *instance) findDecidingCommits() (*protocol.Decision, protocol.Hash) {
+func (i *instance) findDecidingCommits() (*roundrecord.Decision, protocol.Hash) {
 	if commit, signatures := i.commits.findDeciding(); commit != nil {
-		return &protocol.Decision{Round: i.Round, View: commit.View, Commits: signatures}, commit.Digest
+		return &roundrecord.Decision{Round: i.Round, View: commit.View, Commits: signatures}, commit.Digest
 	}
 	if commit, signatures := i.earlyCommits.findDeciding(); commit != nil {
-		return &protocol.Decision{Round: i.Round, View: commit.View, EarlyCommits: signatures}, commit.Digest
+		return &roundrecord.Decision{Round: i.Round, View: commit.View, EarlyCommits: signatures}, commit.Digest
 	}
 	return nil, protocol.Hash{}
 }

@@ -5,10 +5,11 @@ import (
 	"testing"
 
 	"petrel.example/petrel/internal/machine/machinetest"
+	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/protocol"
 )
 
-func newCommit(statementType protocol.StatementType, operator int, view uint64, value *protocol.Value) *Commit {
+func newCommit(statementType protocol.StatementType, operator int, view uint64, value *roundrecord.Value) *Commit {
 	return &Commit{view, value.Digest(), machinetest.Sign(operator, newStatement(statementType, view, value))}
 }
 
@@ -69,7 +70,7 @@ func TestForwardedEarlyCommitsAreCheckedAndProveForks(t *testing.T) {
 		"both kinds": {newDecided(0, valueA).Decision.Commits, early, protocol.ErrMalformed},
 	} {
 		f, other := newFixture(t, 1), newDecided(1, valueB)
-		decision := protocol.Decision{Round: round, Value: *valueA, Commits: test.commits, EarlyCommits: test.earlyCommits}
+		decision := roundrecord.Decision{Round: round, Value: *valueA, Commits: test.commits, EarlyCommits: test.earlyCommits}
 		if err := decision.Verify(f.env.Keys); !errors.Is(err, test.expected) {
 			t.Errorf("%s: error %v, expected %v", name, err, test.expected)
 		}
@@ -77,7 +78,7 @@ func TestForwardedEarlyCommitsAreCheckedAndProveForks(t *testing.T) {
 		if f.deliver(4, Decided{decision}); (f.GetFork() != nil) != (test.expected == nil) {
 			t.Errorf("%s: fork %+v", name, f.GetFork())
 		}
-		evidence := protocol.NewTwoDecisionsEvidence(other.Decision.Certificate(), decision.Certificate())
+		evidence := roundrecord.NewTwoDecisionsEvidence(other.Decision.Certificate(), decision.Certificate())
 		if err := evidence.VerifyRecords(f.env.Keys); test.expected != protocol.ErrMalformed && !errors.Is(err, test.expected) {
 			t.Errorf("%s: evidence has error %v, expected %v", name, err, test.expected)
 		}

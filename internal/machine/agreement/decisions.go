@@ -5,12 +5,13 @@ import (
 	"slices"
 
 	"petrel.example/petrel/internal/machine"
+	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/protocol"
 )
 
 // decided is a decision and the digest of its value.
 type decided struct {
-	*protocol.Decision
+	*roundrecord.Decision
 	digest protocol.Hash
 }
 
@@ -21,7 +22,7 @@ const maxReportTips = 1 << 17
 // Report is what an operator knows of unfinished rounds, for a peer that has restarted.
 type Report struct {
 	FinishedRound uint64
-	Decisions     []protocol.Decision
+	Decisions     []roundrecord.Decision
 	Updates       []Update
 	IsTruncated   bool // Decisions lacks those beyond maxReportTips.
 }
@@ -40,7 +41,7 @@ func (r Report) GetSealedRound() (round uint64) {
 }
 
 // GetDecision returns the decision of round and the digest of its value, or nil.
-func (m *Machine) GetDecision(round uint64) (*protocol.Decision, protocol.Hash) {
+func (m *Machine) GetDecision(round uint64) (*roundrecord.Decision, protocol.Hash) {
 	if index, ok := m.findDecision(round); ok {
 		return m.decisions[index].Decision, m.decisions[index].digest
 	}
@@ -104,7 +105,7 @@ func (m *Machine) findDecision(round uint64) (int, bool) {
 	return slices.BinarySearchFunc(m.decisions, round, func(d decided, round uint64) int { return cmp.Compare(d.Round, round) })
 }
 
-func (m *Machine) receiveDecision(decision *protocol.Decision) {
+func (m *Machine) receiveDecision(decision *roundrecord.Decision) {
 	known, knownDigest := m.GetDecision(decision.Round)
 	// The input set of the round after the finished one depends on the finished round's decision.
 	if known == nil && !m.isTracked(decision.Round) && decision.Round != m.finishedRound || known != nil && m.fork != nil {
@@ -136,7 +137,7 @@ func (m *Machine) recordFork(fork Fork) {
 }
 
 // decide stores and forwards the first decision of its round.
-func (m *Machine) decide(decision *protocol.Decision, digest protocol.Hash) {
+func (m *Machine) decide(decision *roundrecord.Decision, digest protocol.Hash) {
 	index, _ := m.findDecision(decision.Round)
 	m.decisions = slices.Insert(m.decisions, index, decided{decision, digest})
 	m.env.Put(machine.FormatRoundKey(decisionPrefix, decision.Round), decision)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"petrel.example/petrel/internal/machine"
+	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/protocol"
 )
 
@@ -18,7 +19,7 @@ type instance struct {
 	// until after the proposal would otherwise defeat every honest leader.
 	entryLock *Certificate
 
-	seals        []*protocol.Seal
+	seals        []*roundrecord.Seal
 	sealers      machine.OperatorSet // The operators in seals.
 	heldSealers  machine.OperatorSet // Those whose batches are held.
 	values       map[protocol.Hash]*value
@@ -45,12 +46,12 @@ type instance struct {
 
 // value is a valid set of seals.
 type value struct {
-	*protocol.Value
-	tips   []protocol.Tip
+	*roundrecord.Value
+	tips   []roundrecord.Tip
 	isHeld bool
 }
 
-func newValue(seals *protocol.Value) *value { return &value{Value: seals, tips: seals.Tips()} }
+func newValue(seals *roundrecord.Value) *value { return &value{Value: seals, tips: seals.Tips()} }
 
 // instanceRecord is a stored part of an instance: its state, its own seal, or a
 // value that it proposed or voted for.
@@ -58,8 +59,8 @@ type instanceRecord struct {
 	Round     uint64
 	State     *State
 	EntryLock *Certificate
-	Seal      *protocol.Seal
-	Value     *protocol.Value
+	Seal      *roundrecord.Seal
+	Value     *roundrecord.Value
 }
 
 func newInstance(m *Machine, round uint64) *instance {
@@ -67,7 +68,7 @@ func newInstance(m *Machine, round uint64) *instance {
 	return &instance{
 		Machine:      m,
 		State:        State{Round: round},
-		seals:        make([]*protocol.Seal, size),
+		seals:        make([]*roundrecord.Seal, size),
 		values:       make(map[protocol.Hash]*value),
 		votes:        make([]*protocol.Signature, size),
 		commits:      commitTally{protocol.TypeCommit, m.env.Quorum(), make([]*Commit, size)},
@@ -126,14 +127,14 @@ func (i *instance) hasConflict() bool { return len(i.Proposals) > 1 }
 
 func (i *instance) isLockedInView() bool { return i.Lock != nil && i.Lock.View == i.View }
 
-func (i *instance) addSeal(seal *protocol.Seal) {
+func (i *instance) addSeal(seal *roundrecord.Seal) {
 	i.seals[seal.Signature.Operator] = seal
 	i.sealers.Add(seal.Signature.Operator)
 }
 
 // getSeals returns the known seals of operators.
-func (i *instance) getSeals(operators ...int) []protocol.Seal {
-	var seals []protocol.Seal
+func (i *instance) getSeals(operators ...int) []roundrecord.Seal {
+	var seals []roundrecord.Seal
 	for _, operator := range operators {
 		if i.seals[operator] != nil {
 			seals = append(seals, *i.seals[operator])
@@ -205,7 +206,7 @@ func (i *instance) fetchBatches() {
 	}
 }
 
-func (i *instance) fetchFrom(holder int, tips []protocol.Tip) {
+func (i *instance) fetchFrom(holder int, tips []roundrecord.Tip) {
 	if holder != i.env.Self {
 		i.host.Fetch(holder, tips)
 	}

@@ -2,6 +2,7 @@ package agreement
 
 import (
 	"petrel.example/petrel/internal/machine"
+	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/protocol"
 )
 
@@ -53,8 +54,8 @@ type State struct {
 // Update carries a State, and optionally the larger items that it refers to.
 type Update struct {
 	State State
-	Seals []protocol.Seal // The sender's seal; in a Report, the recipient's too.
-	Value *protocol.Value // A proposed value.
+	Seals []roundrecord.Seal // The sender's seal; in a Report, the recipient's too.
+	Value *roundrecord.Value // A proposed value.
 	// MissingValue is the digest of a value that the sender asks for.
 	MissingValue *protocol.Hash
 	// IsAbstaining tells peers not to wait for the sender's seal or proposal.
@@ -63,12 +64,12 @@ type Update struct {
 
 // Decided forwards a decision.
 type Decided struct {
-	Decision protocol.Decision
+	Decision roundrecord.Decision
 }
 
 // Fork is two valid decisions for different values in one round.
 type Fork struct {
-	First, Second protocol.Decision
+	First, Second roundrecord.Decision
 }
 
 // Summary lists the sender's recent decisions. A peer answers with each decision

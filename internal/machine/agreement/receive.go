@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"petrel.example/petrel/internal/machine"
+	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/protocol"
 )
 
@@ -48,7 +49,7 @@ func (i *instance) isSignedBy(operator int, statement protocol.Statement, signat
 	return signature.Operator == operator && i.env.Keys.Verify(statement, signature) == nil
 }
 
-func (i *instance) receiveSeal(seal *protocol.Seal) {
+func (i *instance) receiveSeal(seal *roundrecord.Seal) {
 	if seal.Round != i.Round || i.sealers.Contains(seal.Signature.Operator) || seal.Verify(i.env.Keys) != nil {
 		return
 	}
@@ -173,7 +174,7 @@ func (i *instance) addRequest(request *Request) {
 }
 
 // receiveValue keeps proposed if it is the valid value that this operator lacks.
-func (i *instance) receiveValue(proposed *protocol.Value) {
+func (i *instance) receiveValue(proposed *roundrecord.Value) {
 	if proposed == nil {
 		return
 	}

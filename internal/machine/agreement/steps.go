@@ -3,6 +3,7 @@ package agreement
 import (
 	"time"
 
+	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/protocol"
 )
 
@@ -51,13 +52,13 @@ func (i *instance) seal() {
 	}
 	i.isSealed = true
 	tips, amendments := i.host.CloseIntake(i.Round)
-	seal := protocol.NewSeal(i.env.Keys, i.Round, tips, amendments)
+	seal := roundrecord.NewSeal(i.env.Keys, i.Round, tips, amendments)
 	if i.sealers.Contains(i.env.Self) || !i.env.RecordSigned(seal.Statement()) {
 		return
 	}
 	i.addSeal(&seal)
 	i.store("seal", instanceRecord{Seal: &seal})
-	i.outgoing.Seals = []protocol.Seal{seal}
+	i.outgoing.Seals = []roundrecord.Seal{seal}
 	i.env.Mark(i.Round, "sealed", i.env.Self)
 }
 
@@ -101,13 +102,13 @@ func (i *instance) chooseValue() (protocol.Hash, bool) {
 	if i.heldSealers.Len() < i.env.Quorum() || i.isWaitingOutside(i.heldSealers) && i.env.Uptime < i.sealQuorumAt+i.delta/4 {
 		return protocol.Hash{}, false
 	}
-	var seals []protocol.Seal
+	var seals []roundrecord.Seal
 	for operator, seal := range i.seals {
 		if i.heldSealers.Contains(operator) {
 			seals = append(seals, *seal)
 		}
 	}
-	proposed := protocol.NewValue(seals)
+	proposed := roundrecord.NewValue(seals)
 	digest := proposed.Digest()
 	i.values[digest] = newValue(&proposed)
 	return digest, true

@@ -6,13 +6,14 @@ import (
 	"slices"
 
 	"petrel.example/petrel/internal/machine"
+	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/protocol"
 )
 
 // stage is a signed shuffle.
 type stage struct {
-	protocol.Stage
-	record  protocol.SignedStage
+	roundrecord.Stage
+	record  roundrecord.SignedStage
 	id      protocol.Hash
 	path    protocol.Hash
 	lineage []*stage // From position 1 to this stage.
@@ -114,7 +115,7 @@ func (r *round) findLastStage() (last *stage) {
 }
 
 // getNextSlot returns the stage of operator after parent, without its OutputList.
-func (r *round) getNextSlot(parent *stage, operator int) protocol.Stage {
+func (r *round) getNextSlot(parent *stage, operator int) roundrecord.Stage {
 	if parent == nil {
 		return r.input.FirstStage(r.attempt.epoch, operator)
 	}
@@ -158,7 +159,7 @@ func (r *round) planOwnStage() {
 	if isInputSigned && shuffled.isDone() {
 		own := r.getNextSlot(parent, r.env.Self)
 		own.OutputList = shuffled.Hashes[0]
-		r.announceRecord(Record{Stage: &protocol.SignedStage{Stage: own, Signature: r.env.Keys.Sign(own.Statement())}}, parent)
+		r.announceRecord(Record{Stage: &roundrecord.SignedStage{Stage: own, Signature: r.env.Keys.Sign(own.Statement())}}, parent)
 	} else if isInputSigned && shuffled.isRejected() && parent != nil {
 		r.complaint = parent.id
 	}

@@ -4,14 +4,14 @@ import (
 	"slices"
 
 	"petrel.example/petrel/internal/machine"
-	"petrel.example/petrel/protocol"
+	"petrel.example/petrel/internal/roundrecord"
 )
 
 // chain is a sequence of at least a quorum of signed stages. It embeds the last one.
 type chain struct {
 	*stage
 	order  []int
-	proofs []*protocol.ShuffleProof // By position, from 0. Nil until announced.
+	proofs []*roundrecord.ShuffleProof // By position, from 0. Nil until announced.
 	slices []*slice
 
 	isVerified bool
@@ -22,7 +22,7 @@ type chain struct {
 }
 
 func newChain(last *stage) *chain {
-	c := &chain{stage: last, proofs: make([]*protocol.ShuffleProof, last.Position), sinceDisputed: make([]stopwatch, last.Position)}
+	c := &chain{stage: last, proofs: make([]*roundrecord.ShuffleProof, last.Position), sinceDisputed: make([]stopwatch, last.Position)}
 	for _, s := range last.lineage {
 		c.order = append(c.order, s.Operator)
 	}
@@ -36,14 +36,14 @@ func (c *chain) getChainFile(kind FileKind, operator int) File {
 	return File{Kind: kind, RowCount: c.RowCount, Scope: c.id, Operator: operator}
 }
 
-func (c *chain) listStages() (stages []protocol.Stage) {
+func (c *chain) listStages() (stages []roundrecord.Stage) {
 	for _, s := range c.lineage {
 		stages = append(stages, s.Stage)
 	}
 	return stages
 }
 
-func (c *chain) listSignedStages() (stages []protocol.SignedStage) {
+func (c *chain) listSignedStages() (stages []roundrecord.SignedStage) {
 	for _, s := range c.lineage {
 		stages = append(stages, s.record)
 	}
@@ -51,7 +51,7 @@ func (c *chain) listSignedStages() (stages []protocol.SignedStage) {
 }
 
 // listProofs returns the proofs that have been announced.
-func (c *chain) listProofs() (proofs []protocol.ShuffleProof) {
+func (c *chain) listProofs() (proofs []roundrecord.ShuffleProof) {
 	for _, proof := range c.proofs {
 		if proof != nil {
 			proofs = append(proofs, *proof)
@@ -65,7 +65,7 @@ func (c *chain) listProofs() (proofs []protocol.ShuffleProof) {
 func (c *chain) listProofFiles(index int) []download {
 	s, proof := c.lineage[index], c.proofs[index]
 	if proof == nil {
-		proof = new(protocol.ShuffleProof)
+		proof = new(roundrecord.ShuffleProof)
 	}
 	files := []download{
 		{file: c.getChainFile(ProofFile, s.Operator), hash: proof.Proof, origin: s.Operator},
@@ -131,7 +131,7 @@ func (r *round) planOwnProof(c *chain, own *stage) {
 		return job
 	})
 	if proved.isDone() {
-		proof := protocol.ShuffleProof{Round: r.number, Chain: c.id, Position: own.Position, Operator: r.env.Self,
+		proof := roundrecord.ShuffleProof{Round: r.number, Chain: c.id, Position: own.Position, Operator: r.env.Self,
 			Input: proved.Input, Output: proved.Output, Proof: proved.Hashes[0]}
 		proof.Signature = r.env.Keys.Sign(proof.Statement())
 		r.announceRecord(Record{Proof: &proof}, c.stage)

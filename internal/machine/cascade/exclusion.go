@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"petrel.example/petrel/internal/machine"
+	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/protocol"
 )
 
@@ -88,7 +89,7 @@ func (r *round) accuseFailedOperators() {
 // planEvidence checks evidence once its files are held, and accuses its operator if
 // it holds. file tells the evidence apart from other evidence against that operator.
 // It reports whether the evidence has been refuted.
-func (r *round) planEvidence(file File, operator int, newEvidence func() protocol.Evidence) bool {
+func (r *round) planEvidence(file File, operator int, newEvidence func() roundrecord.Evidence) bool {
 	key := taskKey{kind: evidenceTask, file: file, variant: uint64(operator)}
 	var job CheckEvidence
 	if r.taskByKey[key] == nil {

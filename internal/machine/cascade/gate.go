@@ -4,10 +4,10 @@ import (
 	"cmp"
 	"errors"
 
-	"petrel.example/petrel/protocol"
+	"petrel.example/petrel/internal/roundrecord"
 )
 
-// Reasons for a closed gate, besides those of protocol.CheckChain.
+// Reasons for a closed gate, besides those of roundrecord.CheckChain.
 var (
 	errHalted      = errors.New("this operator has seen a fork")
 	errUndecided   = errors.New("the input set is not decided")
@@ -19,12 +19,12 @@ var (
 // GatedList is a list for which this operator may release shares. Only openGate
 // makes one, and the jobs that release a share accept nothing else.
 type GatedList struct {
-	stage protocol.Stage
+	stage roundrecord.Stage
 	file  File
 }
 
 // GetStage returns the stage whose output is the list.
-func (l GatedList) GetStage() protocol.Stage { return l.stage }
+func (l GatedList) GetStage() roundrecord.Stage { return l.stage }
 
 // GetFile returns the name of the list.
 func (l GatedList) GetFile() File { return l.file }
@@ -49,7 +49,7 @@ func (r *round) openGate(c *chain) (GatedList, error) {
 	// The chain starts at the decided input set, is linked, and has a quorum of
 	// distinct shufflers. acceptRecord checked each signature.
 	stages := c.listStages()
-	if err := cmp.Or(protocol.CheckChain(r.input, stages, r.env.Quorum()), protocol.CheckProofLinks(stages, c.listProofs())); err != nil {
+	if err := cmp.Or(roundrecord.CheckChain(r.input, stages, r.env.Quorum()), roundrecord.CheckProofLinks(stages, c.listProofs())); err != nil {
 		return GatedList{}, err
 	}
 	return GatedList{c.Stage, list}, nil

@@ -8,6 +8,7 @@ import (
 	"petrel.example/petrel/internal/crypto/decrypt"
 	"petrel.example/petrel/internal/machine"
 	"petrel.example/petrel/internal/machine/machinetest"
+	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/protocol"
 )
 
@@ -16,7 +17,7 @@ const (
 	testRowCount = 100
 )
 
-var decidedInput = protocol.ChainInput{Round: testRound, InputRoot: protocol.Hash{1}, RowCount: testRowCount, List: protocol.Hash{2}}
+var decidedInput = roundrecord.ChainInput{Round: testRound, InputRoot: protocol.Hash{1}, RowCount: testRowCount, List: protocol.Hash{2}}
 
 // fixture is operator 1, whose peers serve the files of every announced chain with valid proofs.
 type fixture struct {
@@ -65,21 +66,21 @@ func countJobs[Job any](f *fixture) (count int) {
 }
 
 // newChainRecords returns the signed stages of a chain by shufflers over input, and then their proofs.
-func newChainRecords(input protocol.ChainInput, shufflers ...int) Records {
+func newChainRecords(input roundrecord.ChainInput, shufflers ...int) Records {
 	records := Records{Round: input.Round}
-	var stage protocol.Stage
+	var stage roundrecord.Stage
 	for i, operator := range shufflers {
 		if stage = stage.NextStage(operator); i == 0 {
 			stage = input.FirstStage(0, operator)
 		}
 		stage.OutputList = getTestHash(ListFile, operator)
-		records.Records = append(records.Records, Record{Stage: &protocol.SignedStage{Stage: stage, Signature: machinetest.Sign(operator, stage.Statement())}})
+		records.Records = append(records.Records, Record{Stage: &roundrecord.SignedStage{Stage: stage, Signature: machinetest.Sign(operator, stage.Statement())}})
 	}
-	var previous protocol.Projection
+	var previous roundrecord.Projection
 	for i, operator := range shufflers {
-		proof := protocol.ShuffleProof{Round: input.Round, Chain: stage.ID(), Position: i + 1, Operator: operator, Input: previous, Proof: getTestHash(ProofFile, operator)}
+		proof := roundrecord.ShuffleProof{Round: input.Round, Chain: stage.ID(), Position: i + 1, Operator: operator, Input: previous, Proof: getTestHash(ProofFile, operator)}
 		if proof.Position < len(shufflers) {
-			proof.Output = protocol.Projection{A: getTestHash(ColumnAFile, operator), B: getTestHash(ColumnBFile, operator)}
+			proof.Output = roundrecord.Projection{A: getTestHash(ColumnAFile, operator), B: getTestHash(ColumnBFile, operator)}
 		}
 		proof.Signature, previous = machinetest.Sign(operator, proof.Statement()), proof.Output
 		records.Records = append(records.Records, Record{Proof: &proof})
@@ -99,10 +100,10 @@ func TestGateNeedsEveryCondition(t *testing.T) {
 		"unverified":       {func(_ *round, c *chain) { c.isVerified = false }, errUnverified},
 		"replaced list":    {func(r *round, c *chain) { r.openFile(c.getFile(ListFile)).hash[0]++ }, errUnverified},
 		"unreleased":       {func(r *round, _ *chain) { r.isReleased = false }, errNotReleased},
-		"other root":       {func(r *round, _ *chain) { r.input.InputRoot[0]++ }, protocol.ErrBrokenLink},
-		"other list":       {func(r *round, _ *chain) { r.input.List[0]++ }, protocol.ErrBrokenLink},
-		"other projection": {func(_ *round, c *chain) { c.proofs[2].Input.B[0]++ }, protocol.ErrProjectionMismatch},
-		"short chain":      {func(_ *round, c *chain) { c.lineage = c.lineage[:4] }, protocol.ErrTooFewShuffles},
+		"other root":       {func(r *round, _ *chain) { r.input.InputRoot[0]++ }, roundrecord.ErrBrokenLink},
+		"other list":       {func(r *round, _ *chain) { r.input.List[0]++ }, roundrecord.ErrBrokenLink},
+		"other projection": {func(_ *round, c *chain) { c.proofs[2].Input.B[0]++ }, roundrecord.ErrProjectionMismatch},
+		"short chain":      {func(_ *round, c *chain) { c.lineage = c.lineage[:4] }, roundrecord.ErrTooFewShuffles},
 	} {
 		f := newFixture()
 		f.Decide(testRound, decidedInput.InputRoot, testRowCount, testRowCount)
@@ -176,7 +177,7 @@ func TestStageIsSignedOnlyForTheSignedInput(t *testing.T) {
 	f.HandleResult(Done{Task: shuffle.Task, Hashes: []protocol.Hash{{20}, {21}}})
 	stage := decidedInput.FirstStage(0, 2)
 	stage.OutputList = protocol.Hash{99}
-	f.HandleMessage(2, Records{testRound, []Record{{Stage: &protocol.SignedStage{Stage: stage, Signature: machinetest.Sign(2, stage.Statement())}}}})
+	f.HandleMessage(2, Records{testRound, []Record{{Stage: &roundrecord.SignedStage{Stage: stage, Signature: machinetest.Sign(2, stage.Statement())}}}})
 	f.jobs = f.env.TakeEffects().Jobs
 	if count := f.rounds[0].recordCounts[3]; count != 0 || countJobs[Shuffle](f) != 1 {
 		t.Errorf("%d own records and %d new shuffles, expected 0 and 1", count, countJobs[Shuffle](f))
@@ -196,7 +197,7 @@ func TestOnlyOldestRoundRuns(t *testing.T) {
 func TestRecordsOfOneSignerAreBounded(t *testing.T) {
 	f := newFixture()
 	for i := range 1000 {
-		f.HandleMessage(2, newChainRecords(protocol.ChainInput{Round: testRound, RowCount: i + 1}, 2))
+		f.HandleMessage(2, newChainRecords(roundrecord.ChainInput{Round: testRound, RowCount: i + 1}, 2))
 		f.HandleMessage(2, Records{Round: uint64(i)})
 	}
 	if r := f.rounds[0]; len(f.rounds) != futureRoundCount || len(r.records) != r.getRecordLimit() {

@@ -3,6 +3,7 @@ package cascade
 import (
 	"time"
 
+	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/protocol"
 )
 
@@ -74,7 +75,7 @@ type Shuffle struct {
 // Last. ColumnB is zero at the last position.
 type Prove struct {
 	Task
-	Last           protocol.Stage
+	Last           roundrecord.Stage
 	Position       int
 	Proof, ColumnB File
 }
@@ -82,14 +83,14 @@ type Prove struct {
 // VerifyChain verifies the proofs that AddProof supplies, and ends after the last one.
 type VerifyChain struct {
 	Task
-	Last                protocol.Stage
+	Last                roundrecord.Stage
 	FirstList, LastList File
 }
 
 // AddProof gives a running VerifyChain one proof. It has no result.
 type AddProof struct {
 	Task
-	Record                  protocol.ShuffleProof
+	Record                  roundrecord.ShuffleProof
 	Proof, ColumnA, ColumnB File // The columns are zero at the last position.
 	IsOwn                   bool // This process computed the proof.
 }
@@ -97,7 +98,7 @@ type AddProof struct {
 // CheckEvidence stores Evidence and reports Rejected if it holds.
 type CheckEvidence struct {
 	Task
-	Evidence protocol.Evidence
+	Evidence roundrecord.Evidence
 	Files    []File // Parallel to Evidence.Files().
 }
 
@@ -108,14 +109,14 @@ type CheckFiles struct{ Task }
 type PrepareShare struct {
 	Task
 	List  File
-	Slice protocol.Slice
+	Slice roundrecord.Slice
 }
 
 // CreateShare writes this operator's share of a slice.
 type CreateShare struct {
 	Task
 	List   GatedList
-	Slice  protocol.Slice
+	Slice  roundrecord.Slice
 	Output File
 }
 
@@ -123,7 +124,7 @@ type CreateShare struct {
 type CombineSlice struct {
 	Task
 	List   GatedList
-	Slice  protocol.Slice
+	Slice  roundrecord.Slice
 	Shares []File
 	Output File
 }
@@ -131,7 +132,7 @@ type CombineSlice struct {
 // Plaintexts is a claimed decryption of a slice.
 type Plaintexts struct {
 	List  GatedList
-	Slice protocol.Slice
+	Slice roundrecord.Slice
 	File  File
 	Hash  protocol.Hash
 }
@@ -148,7 +149,7 @@ type CreateCheckShare struct {
 type CheckSlice struct {
 	Task
 	Plaintexts
-	Shares []protocol.CheckShare
+	Shares []roundrecord.CheckShare
 }
 
 // SortOutputs computes the outputs of Plaintexts, and their root as Done.OutputRoot.
@@ -161,7 +162,7 @@ type SortOutputs struct {
 // SetMix fixes the round's transcript. It has no result.
 type SetMix struct {
 	Round      uint64
-	Mix        protocol.Mix
+	Mix        roundrecord.Mix
 	Files      []File // Parallel to Mix.ListFiles().
 	OutputRoot protocol.Hash
 }
@@ -200,7 +201,7 @@ type Done struct {
 	// DecodeTime, from OpenInput, is how long this machine needs to decode one list.
 	DecodeTime time.Duration
 	// Input and Output, from Prove, are the hashes of the two projections.
-	Input, Output protocol.Projection
+	Input, Output roundrecord.Projection
 	CheckShare    []byte
 	OutputRoot    protocol.Hash
 }

@@ -1,6 +1,6 @@
 package cascade
 
-import "petrel.example/petrel/protocol"
+import "petrel.example/petrel/internal/roundrecord"
 
 // stageWait is the wait for the stage after parent.
 type stageWait struct {
@@ -37,7 +37,7 @@ func (r *round) monitorStages() {
 		r.accuseIfOverdue(list, sender.Operator, listTimeoutCount)
 		return
 	}
-	if !r.planEvidence(list, sender.Operator, func() protocol.Evidence { return protocol.NewBadListEvidence(sender.record) }) {
+	if !r.planEvidence(list, sender.Operator, func() roundrecord.Evidence { return roundrecord.NewBadListEvidence(sender.record) }) {
 		return
 	}
 	timeoutCount := recordTimeoutCount
@@ -74,8 +74,8 @@ func (r *round) monitorProofs(c *chain) {
 			r.resolveDispute(c, index)
 		} else if c.isRejected && c.isLinked(index) {
 			// Each proof is checked alone, so that all operators accuse the same provers.
-			r.planEvidence(c.getChainFile(ProofFile, s.Operator), s.Operator, func() protocol.Evidence {
-				return protocol.NewBadShuffleProofEvidence(c.listStages(), *c.proofs[index])
+			r.planEvidence(c.getChainFile(ProofFile, s.Operator), s.Operator, func() roundrecord.Evidence {
+				return roundrecord.NewBadShuffleProofEvidence(c.listStages(), *c.proofs[index])
 			})
 		}
 	}
@@ -94,10 +94,10 @@ func (r *round) resolveDispute(c *chain, index int) {
 		return
 	}
 	projection := c.getChainFile(ColumnBFile, sender.Operator)
-	r.planEvidence(projection, sender.Operator, func() protocol.Evidence {
-		return protocol.NewBadOutputProjectionEvidence(c.listStages(), *c.proofs[index-1])
+	r.planEvidence(projection, sender.Operator, func() roundrecord.Evidence {
+		return roundrecord.NewBadOutputProjectionEvidence(c.listStages(), *c.proofs[index-1])
 	})
-	r.planEvidence(projection, receiver, func() protocol.Evidence {
-		return protocol.NewBadInputProjectionEvidence(c.listStages(), *c.proofs[index])
+	r.planEvidence(projection, receiver, func() roundrecord.Evidence {
+		return roundrecord.NewBadInputProjectionEvidence(c.listStages(), *c.proofs[index])
 	})
 }

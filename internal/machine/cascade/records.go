@@ -7,16 +7,17 @@ import (
 
 	"petrel.example/petrel/internal/crypto/decrypt"
 	"petrel.example/petrel/internal/machine"
+	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/protocol"
 )
 
 // Record holds exactly one signed record.
 type Record struct {
-	Accusation *Accusation            `cbor:",omitempty"`
-	Stage      *protocol.SignedStage  `cbor:",omitempty"`
-	Proof      *protocol.ShuffleProof `cbor:",omitempty"`
-	Share      *protocol.Share        `cbor:",omitempty"`
-	CheckShare *protocol.CheckShare   `cbor:",omitempty"`
+	Accusation *Accusation               `cbor:",omitempty"`
+	Stage      *roundrecord.SignedStage  `cbor:",omitempty"`
+	Proof      *roundrecord.ShuffleProof `cbor:",omitempty"`
+	Share      *roundrecord.Share        `cbor:",omitempty"`
+	CheckShare *roundrecord.CheckShare   `cbor:",omitempty"`
 }
 
 // Records carries signed records of a round, from their signer or from a relay.
@@ -45,8 +46,8 @@ type recordLog struct {
 	hasForgery bool
 
 	stageByID   map[protocol.Hash]*stage
-	stageBySlot map[protocol.Stage]*stage // The key has no OutputList.
-	chains      []*chain                  // One for each stage at a position of at least a quorum.
+	stageBySlot map[roundrecord.Stage]*stage // The key has no OutputList.
+	chains      []*chain                     // One for each stage at a position of at least a quorum.
 }
 
 func newRecordLog(operatorCount int) recordLog {
@@ -54,7 +55,7 @@ func newRecordLog(operatorCount int) recordLog {
 		recordIndex:  map[recordID]int{},
 		recordCounts: make([]int, operatorCount+1),
 		stageByID:    map[protocol.Hash]*stage{},
-		stageBySlot:  map[protocol.Stage]*stage{},
+		stageBySlot:  map[roundrecord.Stage]*stage{},
 	}
 }
 
@@ -132,7 +133,7 @@ func (r *round) addAccusation(accusation Accusation) {
 	}
 }
 
-func (r *round) addStage(record protocol.SignedStage) {
+func (r *round) addStage(record roundrecord.SignedStage) {
 	statement, slot := record.Stage.Statement(), record.Stage
 	if r.stageByID[statement.Digest] != nil || slot.Validate(r.env.OperatorCount()) != nil || slot.Epoch > r.epoch+1 || slot.OutputList.IsZero() {
 		return
@@ -174,7 +175,7 @@ func (r *round) findChain(id protocol.Hash) *chain {
 	return nil
 }
 
-func (r *round) addProof(proof protocol.ShuffleProof) {
+func (r *round) addProof(proof roundrecord.ShuffleProof) {
 	c := r.findChain(proof.Chain)
 	if c == nil {
 		return
@@ -193,14 +194,14 @@ func (r *round) addProof(proof protocol.ShuffleProof) {
 }
 
 // isWellFormedProof reports whether proof names a hash for exactly the files of its position.
-func isWellFormedProof(proof protocol.ShuffleProof, chainLength int) bool {
-	matches := func(projection protocol.Projection, isEnd bool) bool {
+func isWellFormedProof(proof roundrecord.ShuffleProof, chainLength int) bool {
+	matches := func(projection roundrecord.Projection, isEnd bool) bool {
 		return projection.A.IsZero() == isEnd && projection.B.IsZero() == isEnd
 	}
 	return !proof.Proof.IsZero() && matches(proof.Input, proof.Position == 1) && matches(proof.Output, proof.Position == chainLength)
 }
 
-func (r *round) findSlice(chainID protocol.Hash, rows protocol.Slice) *slice {
+func (r *round) findSlice(chainID protocol.Hash, rows roundrecord.Slice) *slice {
 	if c := r.findChain(chainID); c != nil {
 		if index := slices.IndexFunc(c.slices, func(s *slice) bool { return s.Slice == rows }); index >= 0 {
 			return c.slices[index]
@@ -209,13 +210,13 @@ func (r *round) findSlice(chainID protocol.Hash, rows protocol.Slice) *slice {
 	return nil
 }
 
-func (r *round) addShare(share protocol.Share) {
+func (r *round) addShare(share roundrecord.Share) {
 	if s := r.findSlice(share.Chain, share.Slice); s != nil && r.acceptRecord(Record{Share: &share}, share.Operator, share.Statement(), share.Signature) {
 		s.shares = append(s.shares, share)
 	}
 }
 
-func (r *round) addCheckShare(share protocol.CheckShare) {
+func (r *round) addCheckShare(share roundrecord.CheckShare) {
 	if s := r.findSlice(share.Chain, share.Slice); s != nil && len(share.Data) == decrypt.CheckShareSize &&
 		r.acceptRecord(Record{CheckShare: &share}, share.Operator, share.Statement(), share.Signature) {
 		s.checkShares = append(s.checkShares, share)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"petrel.example/petrel/internal/machine"
+	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/protocol"
 )
 
@@ -14,7 +15,7 @@ type round struct {
 	number uint64
 	ring   []int // All operators, in the order in which they would shuffle.
 
-	input       protocol.ChainInput // List is zero until OpenInput is done.
+	input       roundrecord.ChainInput // List is zero until OpenInput is done.
 	minRowCount int
 	isDecided   bool
 	isReleased  bool
@@ -55,7 +56,7 @@ func (r *round) setInput(root protocol.Hash, rowCount int) {
 	if r.input.InputRoot != root || r.input.RowCount != rowCount {
 		r.cancelUnplannedTasks()
 		r.dropFilesExcept(nil)
-		r.input, r.attempt = protocol.ChainInput{Round: r.number, InputRoot: root, RowCount: rowCount}, attempt{}
+		r.input, r.attempt = roundrecord.ChainInput{Round: r.number, InputRoot: root, RowCount: rowCount}, attempt{}
 	}
 }
 

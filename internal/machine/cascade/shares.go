@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"petrel.example/petrel/internal/machine"
-	"petrel.example/petrel/protocol"
+	"petrel.example/petrel/internal/roundrecord"
 )
 
 // combination is this operator's choice of shares for a slice that it combines.
@@ -42,7 +42,7 @@ func (r *round) planShare(s *slice, list GatedList) {
 		return CreateShare{t.Task, list, s.Slice, file}
 	})
 	if created.isDone() && r.findShareRecord(s, r.env.Self) == nil {
-		share := protocol.Share{Round: r.number, Chain: s.chain.id, Slice: s.Slice, Operator: r.env.Self, File: created.Hashes[0]}
+		share := roundrecord.Share{Round: r.number, Chain: s.chain.id, Slice: s.Slice, Operator: r.env.Self, File: created.Hashes[0]}
 		share.Signature = r.env.Keys.Sign(share.Statement())
 		r.announceRecord(Record{Share: &share}, nil)
 		r.recordEvent(EventShared, r.env.Self, s.chain.id)
@@ -50,7 +50,7 @@ func (r *round) planShare(s *slice, list GatedList) {
 }
 
 // findShareRecord returns the signed record of the share of operator that is held, or nil.
-func (r *round) findShareRecord(s *slice, operator int) *protocol.Share {
+func (r *round) findShareRecord(s *slice, operator int) *roundrecord.Share {
 	hash := r.getHash(s.getFile(ShareFile, operator))
 	for i := range s.shares {
 		if s.shares[i].Operator == operator && s.shares[i].File == hash && !hash.IsZero() {
@@ -157,7 +157,7 @@ func (r *round) planShareEvidence(s *slice) {
 		if file := s.getFile(ShareFile, operator); s.rejectedSharers.Contains(operator) {
 			r.fetchFromProducer(file)
 			if share := r.findShareRecord(s, operator); share != nil {
-				r.planEvidence(file, operator, func() protocol.Evidence { return protocol.NewBadSliceShareEvidence(s.chain.listStages(), *share) })
+				r.planEvidence(file, operator, func() roundrecord.Evidence { return roundrecord.NewBadSliceShareEvidence(s.chain.listStages(), *share) })
 			}
 		}
 	}

@@ -6,30 +6,31 @@ import (
 	"slices"
 
 	"petrel.example/petrel/internal/machine"
+	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/protocol"
 )
 
 // slice is a range of a chain's last list. The shuffler at the same index combines
 // it for everybody. If that fails, each operator combines it for itself.
 type slice struct {
-	protocol.Slice
+	roundrecord.Slice
 	chain *chain
 	index int
 
-	shares      []protocol.Share
-	checkShares []protocol.CheckShare
+	shares      []roundrecord.Share
+	checkShares []roundrecord.CheckShare
 	// invalidCheckShares has at most one share of each operator, whose others are then ignored.
-	invalidCheckShares []protocol.CheckShare
+	invalidCheckShares []roundrecord.CheckShare
 	// isTakenOver is set once this operator no longer relies on the combiner.
 	isTakenOver bool
 	combination
 }
 
 // ListSlices tiles rowCount rows with one non-empty slice for each shuffler, as far as the rows go.
-func ListSlices(rowCount, shufflerCount int) []protocol.Slice {
-	rows := make([]protocol.Slice, min(rowCount, shufflerCount))
+func ListSlices(rowCount, shufflerCount int) []roundrecord.Slice {
+	rows := make([]roundrecord.Slice, min(rowCount, shufflerCount))
 	for i := range rows {
-		rows[i] = protocol.Slice{Start: i * rowCount / len(rows), End: (i + 1) * rowCount / len(rows)}
+		rows[i] = roundrecord.Slice{Start: i * rowCount / len(rows), End: (i + 1) * rowCount / len(rows)}
 	}
 	return rows
 }
@@ -68,13 +69,13 @@ func (r *round) planDecryption(c *chain, list GatedList) {
 	c.sinceGated.getStart(r.clock)
 	var files []File
 	var hashes []byte
-	var decrypted []protocol.DecryptedSlice
+	var decrypted []roundrecord.DecryptedSlice
 	for _, s := range c.slices {
 		file, shares := r.planSlice(s, list)
 		if hash := r.getHash(file); !hash.IsZero() {
 			files, hashes = append(files, file), append(hashes, hash[:]...)
 			if shares != nil {
-				decrypted = append(decrypted, protocol.DecryptedSlice{Slice: s.Slice, Plaintexts: hash, Shares: shares})
+				decrypted = append(decrypted, roundrecord.DecryptedSlice{Slice: s.Slice, Plaintexts: hash, Shares: shares})
 			}
 		}
 	}
@@ -91,11 +92,11 @@ func (r *round) planDecryption(c *chain, list GatedList) {
 	}
 	r.recordEvent(EventSlicesChecked, 0, c.id)
 	if sorted.isDone() {
-		r.setOutput(protocol.Mix{Stages: c.listSignedStages(), Proofs: c.listProofs(), Slices: decrypted}, sorted.OutputRoot)
+		r.setOutput(roundrecord.Mix{Stages: c.listSignedStages(), Proofs: c.listProofs(), Slices: decrypted}, sorted.OutputRoot)
 	}
 }
 
-func (r *round) setOutput(mix protocol.Mix, outputRoot protocol.Hash) {
+func (r *round) setOutput(mix roundrecord.Mix, outputRoot protocol.Hash) {
 	var hashes []protocol.Hash
 	for _, entry := range mix.ListFiles() {
 		hashes = append(hashes, entry.Hash)
@@ -109,12 +110,12 @@ func (r *round) setOutput(mix protocol.Mix, outputRoot protocol.Hash) {
 
 // planSlice returns the most promising plaintext file of s, and the shares of its
 // check row once it has passed the check.
-func (r *round) planSlice(s *slice, list GatedList) (File, []protocol.CheckShare) {
+func (r *round) planSlice(s *slice, list GatedList) (File, []roundrecord.CheckShare) {
 	if r.isShareNeeded(s) {
 		r.planShare(s, list)
 	}
 	for _, share := range s.invalidCheckShares {
-		r.planEvidence(s.getFile(ShareFile, 0), share.Operator, func() protocol.Evidence { return protocol.NewBadCheckShareEvidence(s.chain.listStages(), share) })
+		r.planEvidence(s.getFile(ShareFile, 0), share.Operator, func() roundrecord.Evidence { return roundrecord.NewBadCheckShareEvidence(s.chain.listStages(), share) })
 	}
 	combiner, own := s.getCombiner(), s.getFile(PlaintextFile, r.env.Self)
 	if combiner != r.env.Self && !r.isHeld(own) {
@@ -138,7 +139,7 @@ func (r *round) planSlice(s *slice, list GatedList) (File, []protocol.CheckShare
 
 // planCheck answers the check row of a held plaintext file, and verifies a quorum of
 // answers. It returns those if the plaintexts are right.
-func (r *round) planCheck(s *slice, list GatedList, file File) (shares []protocol.CheckShare, isWrong bool) {
+func (r *round) planCheck(s *slice, list GatedList, file File) (shares []roundrecord.CheckShare, isWrong bool) {
 	plaintexts := Plaintexts{list, s.Slice, file, r.getHash(file)}
 	if plaintexts.Hash.IsZero() {
 		return nil, false
@@ -168,13 +169,13 @@ func (r *round) planCheck(s *slice, list GatedList, file File) (shares []protoco
 			return CreateCheckShare{t.Task, plaintexts}
 		})
 		if answered.isDone() {
-			share := protocol.CheckShare{Round: r.number, Chain: s.chain.id, Slice: s.Slice, Plaintexts: plaintexts.Hash, Operator: r.env.Self, Data: answered.CheckShare}
+			share := roundrecord.CheckShare{Round: r.number, Chain: s.chain.id, Slice: s.Slice, Plaintexts: plaintexts.Hash, Operator: r.env.Self, Data: answered.CheckShare}
 			share.Signature = r.env.Keys.Sign(share.Statement())
 			r.announceRecord(Record{CheckShare: &share}, nil)
 		}
 	}
 
-	planCheckSlice := func(checkers machine.OperatorSet, shares []protocol.CheckShare) *task {
+	planCheckSlice := func(checkers machine.OperatorSet, shares []roundrecord.CheckShare) *task {
 		return r.planTask(taskKey{kind: checkSliceTask, file: file, variant: uint64(checkers)}, func(t *task) Job {
 			t.inputs = inputs
 			return CheckSlice{t.Task, plaintexts, shares}
@@ -183,7 +184,7 @@ func (r *round) planCheck(s *slice, list GatedList, file File) (shares []protoco
 	if row := planCheckSlice(0, nil); !row.isDone() || len(shares) < r.env.Quorum() {
 		return nil, row.isRejected()
 	}
-	slices.SortFunc(shares, func(a, b protocol.CheckShare) int { return cmp.Compare(a.Operator, b.Operator) })
+	slices.SortFunc(shares, func(a, b roundrecord.CheckShare) int { return cmp.Compare(a.Operator, b.Operator) })
 	checked := planCheckSlice(checkers, shares)
 	switch {
 	case checked.isDone():
@@ -195,6 +196,6 @@ func (r *round) planCheck(s *slice, list GatedList, file File) (shares []protoco
 	return nil, checked.isRejected()
 }
 
-func findCheckShare(shares []protocol.CheckShare, operator int) int {
-	return slices.IndexFunc(shares, func(share protocol.CheckShare) bool { return share.Operator == operator })
+func findCheckShare(shares []roundrecord.CheckShare, operator int) int {
+	return slices.IndexFunc(shares, func(share roundrecord.CheckShare) bool { return share.Operator == operator })
 }

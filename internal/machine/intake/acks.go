@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"petrel.example/petrel/internal/machine"
+	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/protocol"
 )
 
@@ -31,7 +32,7 @@ type ackCollection struct {
 }
 
 // findCollection returns the collection for tip, or nil if there is none or it has expired.
-func (m *Machine) findCollection(tip protocol.Tip) *ackCollection {
+func (m *Machine) findCollection(tip roundrecord.Tip) *ackCollection {
 	if collection := m.collections[tip]; collection != nil && m.env.Monotonic-collection.startTime >= AckTimeout {
 		delete(m.collections, tip)
 	}
@@ -39,7 +40,7 @@ func (m *Machine) findCollection(tip protocol.Tip) *ackCollection {
 }
 
 // openCollection returns the ID of the running collection for tip, or of a new one with nonce.
-func (m *Machine) openCollection(tip protocol.Tip, nonce uint64) CollectionID {
+func (m *Machine) openCollection(tip roundrecord.Tip, nonce uint64) CollectionID {
 	if m.findCollection(tip) == nil {
 		m.collections[tip] = &ackCollection{nonce: nonce, startTime: m.env.Monotonic}
 	}
@@ -106,7 +107,7 @@ func (m *Machine) handleAck(sender int, ack Ack) {
 	collection.acks = append(collection.acks, ack.Signature)
 	if len(collection.acks) == m.env.Quorum() {
 		delete(m.collections, ack.Tip)
-		protocol.SortSignatures(collection.acks)
+		roundrecord.SortSignatures(collection.acks)
 		m.env.Start(IssueReceipts{ack.Tip, collection.acks})
 		if held := m.findHeld(ack.Tip); held != nil && held.Acks == nil {
 			held.Acks, m.unstoredAudits = collection.acks, append(m.unstoredAudits, held)

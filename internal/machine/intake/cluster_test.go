@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"petrel.example/petrel/internal/machine"
+	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/internal/testing/testnet"
 	"petrel.example/petrel/protocol"
 )
@@ -31,8 +32,8 @@ var getTestNetwork = sync.OnceValue(func() *testnet.Network {
 type node struct {
 	*Machine
 	disk     map[string][]byte
-	receipts map[protocol.Tip][]protocol.Signature
-	evidence []protocol.Evidence
+	receipts map[roundrecord.Tip][]protocol.Signature
+	evidence []roundrecord.Evidence
 }
 
 // cluster connects nine machines. A message or batch takes one step to arrive.
@@ -68,7 +69,7 @@ func (c *cluster) isolateNodes(operators ...int) {
 // restartNode discards the memory and the unapplied effects of operator.
 func (c *cluster) restartNode(operator int) {
 	n := c.nodes[operator]
-	n.receipts = map[protocol.Tip][]protocol.Signature{}
+	n.receipts = map[roundrecord.Tip][]protocol.Signature{}
 	n.Machine = New(&machine.Env{
 		Self: operator, Network: c.network.Network, Keys: c.network.GetKeys(operator), Wall: c.network.GenesisTime.Add(c.elapsed),
 		Configuration: protocol.NewConfiguration(c.network.Network), ConfiguredLabel: 10,
@@ -80,7 +81,7 @@ func (c *cluster) restartNode(operator int) {
 	}
 }
 
-func (c *cluster) signBatch(lane *Lane, count int) protocol.SignedBatchHeader {
+func (c *cluster) signBatch(lane *Lane, count int) roundrecord.SignedBatchHeader {
 	c.batchCount++
 	var bodyHash protocol.Hash
 	binary.BigEndian.PutUint64(bodyHash[:], c.batchCount)
@@ -88,16 +89,16 @@ func (c *cluster) signBatch(lane *Lane, count int) protocol.SignedBatchHeader {
 }
 
 // submitBatch extends lane as an honest source does.
-func (c *cluster) submitBatch(lane *Lane, count int) protocol.Tip {
+func (c *cluster) submitBatch(lane *Lane, count int) roundrecord.Tip {
 	return c.pushBatch(c.signBatch(lane, count), lane.next.Source)
 }
 
 // pushBatch delivers signed from its source to recipients.
-func (c *cluster) pushBatch(signed protocol.SignedBatchHeader, recipients ...int) protocol.Tip {
+func (c *cluster) pushBatch(signed roundrecord.SignedBatchHeader, recipients ...int) roundrecord.Tip {
 	for _, recipient := range recipients {
 		c.nodes[recipient].HandleResult(BatchVerified{Sender: signed.Header.Source, Batch: signed})
 	}
-	return signed.Header.Tip()
+	return roundrecord.NewTip(signed.Header)
 }
 
 func (c *cluster) runFor(duration time.Duration) {
@@ -140,12 +141,12 @@ func (c *cluster) applyEffects(n *node, effects machine.Effects) {
 		switch job := job.(type) {
 		case IssueReceipts:
 			n.receipts[job.Tip] = job.Acks
-		case protocol.Evidence:
+		case roundrecord.Evidence:
 			n.evidence = append(n.evidence, job)
 		case SendBatches:
 			for _, hash := range job.Hashes {
 				var record headerRecord
-				tip := protocol.Tip{Label: job.Label, Hash: hash}
+				tip := roundrecord.Tip{Label: job.Label, Hash: hash}
 				if err := machine.Decode(n.disk[formatKey(headerPrefix, tip)], &record); err != nil {
 					c.t.Fatalf("operator %d sends a batch that is not on its disk: %v", n.env.Self, err)
 				}
@@ -169,7 +170,7 @@ func (c *cluster) sendContent(sender, recipient int, content any) {
 	}
 }
 
-func (c *cluster) checkReceipt(operator int, tip protocol.Tip, isExpected bool) {
+func (c *cluster) checkReceipt(operator int, tip roundrecord.Tip, isExpected bool) {
 	c.t.Helper()
 	acks, isIssued := c.nodes[operator].receipts[tip]
 	if isIssued != isExpected {
@@ -180,9 +181,9 @@ func (c *cluster) checkReceipt(operator int, tip protocol.Tip, isExpected bool) 
 	}
 }
 
-func (c *cluster) checkTips(operator int, label uint64, expected ...protocol.Tip) {
+func (c *cluster) checkTips(operator int, label uint64, expected ...roundrecord.Tip) {
 	c.t.Helper()
-	slices.SortFunc(expected, protocol.Tip.Compare)
+	slices.SortFunc(expected, roundrecord.Tip.Compare)
 	if tips := c.nodes[operator].GetTips(label); !slices.Equal(tips, expected) {
 		c.t.Fatalf("operator %d has tips %v, expected %v", operator, tips, expected)
 	}

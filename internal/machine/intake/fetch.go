@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"petrel.example/petrel/internal/machine"
+	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/protocol"
 )
 
@@ -63,7 +64,7 @@ func getWeight(header protocol.BatchHeader) int { return header.Count + batchWei
 
 // Fetch obtains the missing batches under tips from the peer holder, within the
 // storage quota of holder. The caller repeats the call until tips are held.
-func (m *Machine) Fetch(holder int, tips []protocol.Tip) {
+func (m *Machine) Fetch(holder int, tips []roundrecord.Tip) {
 	for _, tip := range tips {
 		m.fetchTip(holder, tip, fetchDelay)
 	}
@@ -72,12 +73,12 @@ func (m *Machine) Fetch(holder int, tips []protocol.Tip) {
 // FetchCertified obtains the missing batches under tips from any peer, without a
 // quota. tips must come from a certified or decided value, or from this
 // operator's own signature.
-func (m *Machine) FetchCertified(tips []protocol.Tip) { m.Fetch(m.env.Self, tips) }
+func (m *Machine) FetchCertified(tips []roundrecord.Tip) { m.Fetch(m.env.Self, tips) }
 
 // fetchTip adds account to the fetch of the newest missing batch under tip, unless
 // account has too many fetches. This operator as account marks the fetch as
 // certified. A delay of 0 also exempts the fetch from deferral.
-func (m *Machine) fetchTip(account int, tip protocol.Tip, delay time.Duration) {
+func (m *Machine) fetchTip(account int, tip roundrecord.Tip, delay time.Duration) {
 	if !m.getWindow().CanStore(tip.Label) {
 		return
 	}
@@ -160,7 +161,7 @@ func (m *Machine) sendDueFetches() {
 			if isReceiving && m.env.Uptime < pending.deferralDeadline {
 				pending.dueTime = m.env.Uptime + fetchDelay
 			} else {
-				m.sendFetchRequest(pending, FetchRequest{protocol.Tip{Label: number, Hash: hash}, pending.listRangeEnds(hash, stored, fetched)})
+				m.sendFetchRequest(pending, FetchRequest{roundrecord.Tip{Label: number, Hash: hash}, pending.listRangeEnds(hash, stored, fetched)})
 			}
 			m.nextFetchTime = min(m.nextFetchTime, pending.dueTime)
 		}
@@ -239,7 +240,7 @@ func (m *Machine) handleFetchRequest(sender int, request FetchRequest) {
 // gossipTips covers one label more than this operator acks, for peers that seal later.
 func (m *Machine) gossipTips() {
 	m.nextGossipTime = m.env.Uptime + min(maxGossipInterval, m.env.Network.RoundDuration/16)
-	var tips []protocol.Tip
+	var tips []roundrecord.Tip
 	for _, label := range m.listLabels() {
 		if label+1 >= m.progress.SealedRound {
 			tips = append(tips, m.labels[label].ackableTips.listSorted()...)
@@ -251,7 +252,7 @@ func (m *Machine) gossipTips() {
 }
 
 func (m *Machine) handleTipGossip(sender int, gossip TipGossip) {
-	if len(gossip.Tips) > protocol.MaxSealTips {
+	if len(gossip.Tips) > roundrecord.MaxSealTips {
 		return
 	}
 	for _, tip := range gossip.Tips {

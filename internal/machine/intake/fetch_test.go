@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"petrel.example/petrel/internal/machine"
+	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/internal/testing/testnet"
 	"petrel.example/petrel/protocol"
 )
@@ -20,7 +21,7 @@ func TestFetchesOfOneLaneDoNotOverlap(t *testing.T) {
 		signed := lane.Append(network.GetKeys(2), 1, protocol.Hash{}, protocol.Hash{})
 		holder.HandleResult(BatchVerified{Sender: 2, Batch: signed})
 		if index%5 == 4 {
-			lagging.HandleMessage(2, TipGossip{[]protocol.Tip{signed.Header.Tip()}})
+			lagging.HandleMessage(2, TipGossip{[]roundrecord.Tip{roundrecord.NewTip(signed.Header)}})
 		}
 	}
 	holder.env.TakeEffects()
@@ -42,7 +43,7 @@ func TestDuplicatesLimitRequestsToEachPeer(t *testing.T) {
 	network := testnet.New(3)
 	lagging := New(&machine.Env{Self: 1, Network: network.Network, Keys: network.GetKeys(1),
 		Configuration: protocol.NewConfiguration(network.Network), ConfiguredLabel: 3})
-	lagging.Fetch(2, []protocol.Tip{{Label: 1, Hash: protocol.Hash{1}}, {Label: 1, Hash: protocol.Hash{2}}})
+	lagging.Fetch(2, []roundrecord.Tip{{Label: 1, Hash: protocol.Hash{1}}, {Label: 1, Hash: protocol.Hash{2}}})
 	for step, expectedCount := range []int{1, 1, 2} {
 		lagging.env.Uptime += maxCongestionInterval
 		if expectedCount == 1 {

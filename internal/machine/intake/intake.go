@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"petrel.example/petrel/internal/machine"
+	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/protocol"
 )
 
@@ -22,7 +23,7 @@ type Machine struct {
 	progress progressRecord
 	labels   map[uint64]*labelState
 	// collections holds the batches for which acks are being collected.
-	collections    map[protocol.Tip]*ackCollection
+	collections    map[roundrecord.Tip]*ackCollection
 	reportedWindow Window
 	unstoredAudits []*batch
 
@@ -35,7 +36,7 @@ type Machine struct {
 
 // New returns a machine without batches.
 func New(env *machine.Env) *Machine {
-	return &Machine{env: env, labels: map[uint64]*labelState{}, collections: map[protocol.Tip]*ackCollection{}}
+	return &Machine{env: env, labels: map[uint64]*labelState{}, collections: map[roundrecord.Tip]*ackCollection{}}
 }
 
 // HandleMessage implements machine.Machine.
@@ -87,7 +88,7 @@ func (m *Machine) storeBatch(verified BatchVerified) {
 	if !m.getWindow().CanStore(header.Label) {
 		return
 	}
-	tip := header.Tip()
+	tip := roundrecord.NewTip(header)
 	label := m.getOrCreateLabel(header.Label)
 	if label.batches[tip.Hash] != nil {
 		return
@@ -98,7 +99,7 @@ func (m *Machine) storeBatch(verified BatchVerified) {
 	}
 	if other := label.slots[getLaneSlot(header)]; other != nil && !label.forkedSources.Contains(header.Source) {
 		label.forkedSources.Add(header.Source)
-		m.env.Start(protocol.NewForkedLaneEvidence(other.Batch, verified.Batch))
+		m.env.Start(roundrecord.NewForkedLaneEvidence(other.Batch, verified.Batch))
 	}
 
 	m.env.Put(formatKey(idsPrefix, tip), verified.IDs)
@@ -138,7 +139,7 @@ func (m *Machine) storeHeader(stored *batch) {
 // Seal returns the tips for this operator's seal of round. From then on, also
 // after a restart, the machine acks no label below round, nor round itself if it
 // is the final round. Calling it again only returns the current tips.
-func (m *Machine) Seal(round uint64) []protocol.Tip {
+func (m *Machine) Seal(round uint64) []roundrecord.Tip {
 	if round > m.progress.SealedRound {
 		m.progress.SealedRound = round
 		m.env.Put(progressKey, m.progress)
@@ -147,7 +148,7 @@ func (m *Machine) Seal(round uint64) []protocol.Tip {
 }
 
 // GetTips returns the sorted tips of label that a seal would list.
-func (m *Machine) GetTips(label uint64) []protocol.Tip {
+func (m *Machine) GetTips(label uint64) []roundrecord.Tip {
 	if state := m.labels[label]; state != nil {
 		return state.endorsedTips.listSorted()
 	}
@@ -164,13 +165,13 @@ func (m *Machine) GetSubmissionCount(label uint64) int {
 }
 
 // AreHeld reports whether every one of tips is held.
-func (m *Machine) AreHeld(tips []protocol.Tip) bool {
-	return !slices.ContainsFunc(tips, func(tip protocol.Tip) bool { return m.findHeld(tip) == nil })
+func (m *Machine) AreHeld(tips []roundrecord.Tip) bool {
+	return !slices.ContainsFunc(tips, func(tip roundrecord.Tip) bool { return m.findHeld(tip) == nil })
 }
 
 // NewBuildInputSet returns the job for the value of round with digest and tips.
 // It panics unless AreHeld(tips).
-func (m *Machine) NewBuildInputSet(round uint64, digest, previousRoot protocol.Hash, tips []protocol.Tip) BuildInputSet {
+func (m *Machine) NewBuildInputSet(round uint64, digest, previousRoot protocol.Hash, tips []roundrecord.Tip) BuildInputSet {
 	if !m.AreHeld(tips) {
 		panic("intake: NewBuildInputSet called with a tip that is not held")
 	}
@@ -227,7 +228,7 @@ func (m *Machine) getOrCreateLabel(label uint64) *labelState {
 
 func (m *Machine) listLabels() []uint64 { return slices.Sorted(maps.Keys(m.labels)) }
 
-func (m *Machine) findHeld(tip protocol.Tip) *batch {
+func (m *Machine) findHeld(tip roundrecord.Tip) *batch {
 	if label := m.labels[tip.Label]; label != nil {
 		if stored := label.batches[tip.Hash]; stored != nil && stored.isHeld {
 			return stored

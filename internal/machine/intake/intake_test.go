@@ -7,13 +7,14 @@ import (
 	"time"
 
 	"petrel.example/petrel/internal/machine"
+	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/protocol"
 )
 
 func TestReceiptTakesOneRoundTripAndNoFetch(t *testing.T) {
 	c := newCluster(t)
 	lane := NewLane(1, 3, 1)
-	var tip protocol.Tip
+	var tip roundrecord.Tip
 	for range 100 {
 		tip = c.submitBatch(lane, 10)
 		c.runFor(3 * stepDuration) // The batch, the acks, and the job.
@@ -32,7 +33,7 @@ func TestReceiptNeedsQuorumOfValidAcks(t *testing.T) {
 	c.runFor(time.Second)
 	c.nodes[1].HandleMessage(2, Ack{tip, c.network.GetKeys(2).Sign(tip.AckStatement()), firstNonce})
 	c.nodes[1].HandleMessage(5, Ack{tip, c.network.GetKeys(2).Sign(tip.AckStatement()), firstNonce})
-	c.nodes[1].HandleMessage(5, Ack{tip, c.network.GetKeys(5).Sign(protocol.Tip{Label: 2, Hash: tip.Hash}.AckStatement()), firstNonce})
+	c.nodes[1].HandleMessage(5, Ack{tip, c.network.GetKeys(5).Sign(roundrecord.Tip{Label: 2, Hash: tip.Hash}.AckStatement()), firstNonce})
 	c.runFor(time.Second)
 	c.checkReceipt(1, tip, false)
 
@@ -44,9 +45,9 @@ func TestReceiptNeedsQuorumOfValidAcks(t *testing.T) {
 // Operators 2 to 5 ack and lose their disks. Their acks must not complete a receipt
 // once they could have sealed without the batch.
 func TestForgottenAcksCannotCompleteReceipt(t *testing.T) {
-	for name, waitForTimeout := range map[string]func(*cluster, protocol.Tip){
-		"paused entry": func(c *cluster, _ protocol.Tip) { c.nodes[1].env.Monotonic += AckTimeout },
-		"retrying client": func(c *cluster, tip protocol.Tip) {
+	for name, waitForTimeout := range map[string]func(*cluster, roundrecord.Tip){
+		"paused entry": func(c *cluster, _ roundrecord.Tip) { c.nodes[1].env.Monotonic += AckTimeout },
+		"retrying client": func(c *cluster, tip roundrecord.Tip) {
 			for attempt := range uint64(AckTimeout/time.Second + 1) {
 				c.nodes[1].HandleResult(ReceiptRequested{tip, 1 + attempt})
 				c.runFor(time.Second)
@@ -106,7 +107,7 @@ func TestFinalRoundEndsAcks(t *testing.T) {
 	c := newCluster(t)
 	decision := c.network.NewDecision(1, nil, c.network.ApproveAmendment(protocol.Amendment{FinalRound: finalRound}))
 	for _, n := range c.nodes[1:] {
-		n.env.Configuration = n.env.Configuration.AdoptDecision(decision)
+		n.env.Configuration = roundrecord.AdoptDecision(n.env.Configuration, decision)
 	}
 	c.setClock(finalRound * testRoundDuration)
 	lane := NewLane(finalRound, 1, 1)
@@ -154,7 +155,7 @@ func TestLongLaneIsFetchedInRanges(t *testing.T) {
 	const batchCount, batchSize = 300, 100
 	c := newCluster(t)
 	lane := NewLane(1, 1, 1)
-	var tip protocol.Tip
+	var tip roundrecord.Tip
 	for range batchCount {
 		tip = c.pushBatch(c.signBatch(lane, batchSize), 2, 3, 4)
 	}
@@ -169,7 +170,7 @@ func TestLongLaneIsFetchedInRanges(t *testing.T) {
 func TestWithholdingPeersDoNotPreventFetch(t *testing.T) {
 	for _, isCertified := range []bool{false, true} {
 		c := newCluster(t)
-		tips := []protocol.Tip{c.pushBatch(c.signBatch(NewLane(1, 2, 1), 1), 6)}
+		tips := []roundrecord.Tip{c.pushBatch(c.signBatch(NewLane(1, 2, 1), 1), 6)}
 		c.isDropped = func(_, _ int, content any) bool {
 			_, isGossip := content.(TipGossip)
 			return isGossip
@@ -199,7 +200,7 @@ func TestMislinkedBatchIsNeverHeld(t *testing.T) {
 	for _, mislinked := range []*Lane{&otherSource, &skippedSequence} {
 		tip := c.pushBatch(c.signBatch(mislinked, 1), 3)
 		c.runFor(time.Second)
-		if c.nodes[3].findHeld(protocol.Tip{Label: 1, Hash: tip.Hash}) != nil {
+		if c.nodes[3].findHeld(roundrecord.Tip{Label: 1, Hash: tip.Hash}) != nil {
 			t.Error("a mislinked batch is held")
 		}
 	}
@@ -211,10 +212,10 @@ func TestMislinkedBatchIsNeverHeld(t *testing.T) {
 func TestForkedLaneReachesEverySeal(t *testing.T) {
 	c := newCluster(t)
 	c.isolateNodes(1)
-	var tips []protocol.Tip
+	var tips []roundrecord.Tip
 	for operator := 2; operator <= testOperatorCount; operator++ {
 		branch := NewLane(1, 1, 1)
-		var tip protocol.Tip
+		var tip roundrecord.Tip
 		for range 10 {
 			tip = c.pushBatch(c.signBatch(branch, testMaxRoundSize/10), operator)
 		}
@@ -237,7 +238,7 @@ func TestFloodingSourceIsRefusedAlone(t *testing.T) {
 		"tips":        {1, maxTipsPerSource},
 	} {
 		c := newCluster(t)
-		var flood protocol.Tip
+		var flood roundrecord.Tip
 		for laneID := range uint64(2 * maxTipsPerSource) {
 			flood = c.pushBatch(c.signBatch(NewLane(1, 1, laneID), test.batchSize), 2, 3, 4, 5, 6, 7, 8, 9)
 		}
@@ -256,11 +257,11 @@ func TestQuotaNeverBlocksCertifiedValue(t *testing.T) {
 	const batchCount = 10*(testOperatorCount+2) + 1 // One more than the source's two accounts and one peer's hold.
 	c := newCluster(t)
 	lane := NewLane(1, 1, 1)
-	var batches []protocol.SignedBatchHeader
+	var batches []roundrecord.SignedBatchHeader
 	for range batchCount {
 		batches = append(batches, c.signBatch(lane, testMaxRoundSize/10))
 	}
-	tips := []protocol.Tip{batches[batchCount-1].Header.Tip(), batches[3].Header.Tip()}
+	tips := []roundrecord.Tip{roundrecord.NewTip(batches[batchCount-1].Header), roundrecord.NewTip(batches[3].Header)}
 	pushAll := func() {
 		for _, signed := range slices.Backward(batches) {
 			c.pushBatch(signed, 2)
@@ -327,8 +328,8 @@ func TestEveryQuorumOfSealsCoversEveryReceipt(t *testing.T) {
 		c.isDropped = func(int, int, any) bool { return random.IntN(4) == 0 }
 		lanes := map[int]*Lane{}
 		hasSealed := map[int]bool{}
-		sealCounts := map[protocol.Tip]int{}
-		hasReceipt := map[protocol.Tip]bool{}
+		sealCounts := map[roundrecord.Tip]int{}
+		hasReceipt := map[roundrecord.Tip]bool{}
 		for step := 0; len(hasSealed) < testOperatorCount; step++ {
 			operator := 1 + random.IntN(testOperatorCount)
 			n := c.nodes[operator]
@@ -339,7 +340,7 @@ func TestEveryQuorumOfSealsCoversEveryReceipt(t *testing.T) {
 			case action < 3 && !hasSealed[operator]:
 				hasSealed[operator] = true
 				for _, header := range n.NewBuildInputSet(2, protocol.Hash{}, protocol.Hash{}, n.Seal(2)).Batches {
-					sealCounts[header.Tip()]++
+					sealCounts[roundrecord.NewTip(header)]++
 				}
 			case action < 12:
 				if lanes[operator] == nil {
@@ -368,7 +369,7 @@ func TestEveryQuorumOfSealsCoversEveryReceipt(t *testing.T) {
 
 func FuzzHandleMessage(f *testing.F) {
 	signed := newCluster(f).signBatch(NewLane(1, 2, 1), 1)
-	tips := []protocol.Tip{signed.Header.Tip(), {}, {Label: 2}, {Label: 1<<64 - 1}}
+	tips := []roundrecord.Tip{roundrecord.NewTip(signed.Header), {}, {Label: 2}, {Label: 1<<64 - 1}}
 	f.Add(machine.Encode(TipGossip{tips}))
 	f.Add(machine.Encode(AckRequest{[]CollectionID{{tips[0], 1}}}))
 	f.Add(machine.Encode(Ack{tips[0], protocol.Signature{Operator: 3}, 1}))

@@ -1,6 +1,9 @@
 package intake
 
-import "petrel.example/petrel/protocol"
+import (
+	"petrel.example/petrel/internal/roundrecord"
+	"petrel.example/petrel/protocol"
+)
 
 // DuplicatesReceived is the result that reports another megabyte of batches that
 // were already stored. Requests are then timing out behind each other's replies.
@@ -12,7 +15,7 @@ type BatchVerified struct {
 	// Sender is the peer that sent the batch, or this operator for a batch that
 	// Lane.Append has just created.
 	Sender int
-	Batch  protocol.SignedBatchHeader
+	Batch  roundrecord.SignedBatchHeader
 	// IDs holds the encoded IDs, and BodyRecord the machine.Encode of the concatenated
 	// submissions. The machine stores both in the same commit as the header.
 	IDs        []byte
@@ -25,7 +28,7 @@ type BatchVerified struct {
 // ReceiptRequested is the result that asks for IssueReceipts for a held batch.
 // A batch that this operator has just created needs no request.
 type ReceiptRequested struct {
-	Tip protocol.Tip
+	Tip roundrecord.Tip
 	// Nonce is a fresh random number. It identifies the collection if none is running.
 	Nonce uint64
 }
@@ -49,7 +52,7 @@ type IndexBatch struct {
 
 // IssueReceipts is the job that delivers a quorum of verified acks. It has no result.
 type IssueReceipts struct {
-	Tip  protocol.Tip
+	Tip  roundrecord.Tip
 	Acks []protocol.Signature
 }
 
@@ -102,10 +105,10 @@ func NewLane(label uint64, source int, laneID uint64) *Lane {
 
 // Append signs the lane's next batch. The caller passes it to the machine in a
 // BatchVerified and sends it nowhere else, so that it is on disk before it is sent.
-func (l *Lane) Append(signer protocol.Signer, count int, idRoot, bodyHash protocol.Hash) protocol.SignedBatchHeader {
+func (l *Lane) Append(signer roundrecord.Signer, count int, idRoot, bodyHash protocol.Hash) roundrecord.SignedBatchHeader {
 	header := l.next
 	header.Count, header.Root, header.Body = count, idRoot, bodyHash
 	l.next.Sequence++
 	l.next.Parent = header.Hash()
-	return protocol.SignedBatchHeader{Header: header, Signature: signer.Sign(header.Statement())}
+	return roundrecord.SignedBatchHeader{Header: header, Signature: signer.Sign(header.Statement())}
 }

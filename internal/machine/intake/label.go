@@ -6,13 +6,14 @@ import (
 	"time"
 
 	"petrel.example/petrel/internal/machine"
+	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/protocol"
 )
 
 // batch is a stored batch.
 type batch struct {
 	headerRecord
-	tip protocol.Tip
+	tip roundrecord.Tip
 	// isHeld says that all ancestors are stored and correctly linked.
 	isHeld bool
 	// parent is set once the batch is held. It is nil at sequence 0.
@@ -32,16 +33,16 @@ type laneSlot struct {
 }
 
 // tipSet holds the childless members of a set of batches.
-type tipSet map[protocol.Tip]struct{}
+type tipSet map[roundrecord.Tip]struct{}
 
 // extend adds child to the underlying set of batches.
 func (s tipSet) extend(child *batch) {
-	delete(s, protocol.Tip{Label: child.tip.Label, Hash: child.Batch.Header.Parent})
+	delete(s, roundrecord.Tip{Label: child.tip.Label, Hash: child.Batch.Header.Parent})
 	s[child.tip] = struct{}{}
 }
 
-func (s tipSet) listSorted() []protocol.Tip {
-	return slices.SortedFunc(maps.Keys(s), protocol.Tip.Compare)
+func (s tipSet) listSorted() []roundrecord.Tip {
+	return slices.SortedFunc(maps.Keys(s), roundrecord.Tip.Compare)
 }
 
 // labelState holds the batches of one label.

@@ -2,12 +2,13 @@ package intake
 
 import (
 	"petrel.example/petrel/internal/machine"
+	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/protocol"
 )
 
 // Ack is the sender's signed statement that it holds a batch.
 type Ack struct {
-	Tip       protocol.Tip
+	Tip       roundrecord.Tip
 	Signature protocol.Signature
 	// Nonce echoes the collection that the ack answers, which shows that it was sent
 	// after the collection started.
@@ -16,7 +17,7 @@ type Ack struct {
 
 // CollectionID names one attempt of an entry to collect the acks of a batch.
 type CollectionID struct {
-	Tip   protocol.Tip
+	Tip   roundrecord.Tip
 	Nonce uint64
 }
 
@@ -27,13 +28,13 @@ type AckRequest struct {
 
 // TipGossip lists the tips of the batches that the sender is willing to ack.
 type TipGossip struct {
-	Tips []protocol.Tip
+	Tips []roundrecord.Tip
 }
 
 // FetchRequest asks for the batch Tip and its ancestors, newest first. The reply
 // ends before a batch in Stored, or when it has reached the size of one range.
 type FetchRequest struct {
-	Tip    protocol.Tip
+	Tip    roundrecord.Tip
 	Stored []protocol.Hash
 }
 

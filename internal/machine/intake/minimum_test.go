@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/protocol"
 )
 
@@ -24,14 +25,14 @@ func (c *cluster) restartAll() {
 }
 
 // pushIDs delivers to recipient a batch with an ID for each of numbers.
-func (c *cluster) pushIDs(lane *Lane, recipient int, numbers ...byte) protocol.Tip {
+func (c *cluster) pushIDs(lane *Lane, recipient int, numbers ...byte) roundrecord.Tip {
 	var ids []protocol.SubmissionID
 	for _, number := range numbers {
 		ids = append(ids, protocol.SubmissionID{Label: lane.next.Label, Hash: protocol.Hash{number}})
 	}
 	signed := c.signBatch(lane, len(ids))
-	c.nodes[recipient].HandleResult(BatchVerified{Sender: signed.Header.Source, Batch: signed, IDs: protocol.EncodeIDs(ids)})
-	return signed.Header.Tip()
+	c.nodes[recipient].HandleResult(BatchVerified{Sender: signed.Header.Source, Batch: signed, IDs: roundrecord.EncodeIDs(ids)})
+	return roundrecord.NewTip(signed.Header)
 }
 
 func TestAcksWaitForDistinctIDs(t *testing.T) {
@@ -62,11 +63,11 @@ func TestDistinctIDCountSurvivesRestart(t *testing.T) {
 func TestIDsThatOnlyPeerEndorsesDoNotCount(t *testing.T) {
 	c := newMinimumCluster(t)
 	c.isolateNodes(1)
-	var tip protocol.Tip
+	var tip roundrecord.Tip
 	for laneID := range uint64(maxTipsPerSource) {
 		tip = c.pushIDs(NewLane(1, 1, laneID), 2, 1)
 	}
-	c.nodes[2].HandleMessage(1, TipGossip{[]protocol.Tip{c.pushIDs(NewLane(1, 1, maxTipsPerSource), 2, 2, 3)}})
+	c.nodes[2].HandleMessage(1, TipGossip{[]roundrecord.Tip{c.pushIDs(NewLane(1, 1, maxTipsPerSource), 2, 2, 3)}})
 	c.nodes[3].HandleResult(ReceiptRequested{Tip: tip})
 	c.runFor(2 * time.Second)
 	if c.nodes[2].findHeld(tip).ack != nil || c.nodes[3].GetSubmissionCount(1) != maxTipsPerSource {

@@ -3,6 +3,7 @@ package intake
 import (
 	"slices"
 
+	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/protocol"
 )
 
@@ -64,7 +65,7 @@ func (m *Machine) isFlooding(label uint64, source int) bool {
 // quotas of a round's two labels together fit into one seal.
 func (m *Machine) getMaxTipCount() int {
 	operatorCount := m.env.OperatorCount()
-	return min(maxTipsPerSource, protocol.MaxSealTips/(2*operatorCount*operatorCount))
+	return min(maxTipsPerSource, roundrecord.MaxSealTips/(2*operatorCount*operatorCount))
 }
 
 // getQuotaCount returns how many quotas of the label and source of header account may store.

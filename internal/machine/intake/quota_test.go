@@ -6,19 +6,20 @@ import (
 	"testing"
 
 	"petrel.example/petrel/internal/machine/machinetest"
+	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/protocol"
 )
 
 // checkSealed fails unless the seal of operator covers tip, which operator 2 acks.
 // That ack and four malicious ones are a receipt.
-func (c *cluster) checkSealed(operator int, tip protocol.Tip) {
+func (c *cluster) checkSealed(operator int, tip roundrecord.Tip) {
 	c.t.Helper()
 	if held := c.nodes[2].findHeld(tip); held == nil || held.ack == nil {
 		c.t.Fatal("operator 2 has not acked the batch")
 	}
 	n := c.nodes[operator]
 	sealed := n.NewBuildInputSet(2, protocol.Hash{}, protocol.Hash{}, n.GetTips(tip.Label)).Batches
-	if !slices.ContainsFunc(sealed, func(header protocol.BatchHeader) bool { return header.Tip() == tip }) {
+	if !slices.ContainsFunc(sealed, func(header protocol.BatchHeader) bool { return roundrecord.NewTip(header) == tip }) {
 		c.t.Fatalf("the seal of operator %d omits a batch that operator 2 has acked", operator)
 	}
 }
@@ -31,7 +32,7 @@ func TestSiblingsDoNotExhaustTipQuotaOfHonestPeer(t *testing.T) {
 	for range 3 * maxTipsPerSource {
 		c.setClock(stepDuration) // The label stays open.
 		sibling := c.pushBatch(c.signBatch(new(*lane), 1), 3)
-		c.nodes[3].HandleMessage(1, TipGossip{[]protocol.Tip{sibling}})
+		c.nodes[3].HandleMessage(1, TipGossip{[]roundrecord.Tip{sibling}})
 		tip := c.pushBatch(c.signBatch(lane, 1), 2)
 		c.runFor(3 * maxGossipInterval)
 		c.restartNode(3)
@@ -50,10 +51,10 @@ func TestProposalDoesNotExhaustQuotaForAcksOfLeader(t *testing.T) {
 	c.nodes[3].Seal(1)
 	for laneID := range uint64(10 * (testOperatorCount + 1)) {
 		signed := c.signBatch(NewLane(1, 1, 1+laneID), testMaxRoundSize/10)
-		c.nodes[3].Fetch(2, []protocol.Tip{signed.Header.Tip()})
+		c.nodes[3].Fetch(2, []roundrecord.Tip{roundrecord.NewTip(signed.Header)})
 		c.pushBatch(signed, 3)
 	}
-	c.nodes[3].Fetch(2, newUnknownTips(1, protocol.MaxSealTips))
+	c.nodes[3].Fetch(2, newUnknownTips(1, roundrecord.MaxSealTips))
 	c.isolateNodes(1, 4, 5, 6, 7, 8, 9)
 	c.runFor(3 * maxGossipInterval)
 	c.checkSealed(3, tip)
@@ -72,7 +73,7 @@ func TestFloodOfFourOperatorsIsBounded(t *testing.T) {
 			for index := range 2 * maliciousCount * batchesPerQuota * (testOperatorCount + 1) {
 				signed, peer := c.signBatch(NewLane(1, source, uint64(index)), testMaxRoundSize/batchesPerQuota), 1+index/2%maliciousCount
 				clear(victim.getOrCreateLabel(1).fetchCounts) // A flood in long lanes needs few fetches.
-				if tips := []protocol.Tip{signed.Header.Tip()}; index%2 == 0 {
+				if tips := []roundrecord.Tip{roundrecord.NewTip(signed.Header)}; index%2 == 0 {
 					victim.Fetch(peer, tips)
 				} else {
 					victim.HandleMessage(peer, TipGossip{tips})
@@ -97,9 +98,9 @@ func TestSmallBatchesExhaustQuota(t *testing.T) {
 	}
 }
 
-func newUnknownTips(label uint64, count int) (tips []protocol.Tip) {
+func newUnknownTips(label uint64, count int) (tips []roundrecord.Tip) {
 	for index := range count {
-		tips = append(tips, protocol.Tip{Label: label, Hash: protocol.Hash{byte(index), byte(index >> 8)}})
+		tips = append(tips, roundrecord.Tip{Label: label, Hash: protocol.Hash{byte(index), byte(index >> 8)}})
 	}
 	return tips
 }
@@ -107,8 +108,8 @@ func newUnknownTips(label uint64, count int) (tips []protocol.Tip) {
 func TestUnknownTipsCostBoundedState(t *testing.T) {
 	n := newCluster(t).nodes[1]
 	for _, label := range []uint64{1, n.env.ConfiguredLabel + 1, math.MaxUint64} {
-		n.Fetch(2, newUnknownTips(label, protocol.MaxSealTips))
-		n.HandleMessage(2, TipGossip{newUnknownTips(label, protocol.MaxSealTips)})
+		n.Fetch(2, newUnknownTips(label, roundrecord.MaxSealTips))
+		n.HandleMessage(2, TipGossip{newUnknownTips(label, roundrecord.MaxSealTips)})
 	}
 	if len(n.labels) != 1 || len(n.labels[1].fetches) > 2*maxFetchesPerAccount {
 		t.Errorf("%d labels and %d fetches, expected 1 and at most %d", len(n.labels), len(n.labels[1].fetches), 2*maxFetchesPerAccount)
@@ -119,8 +120,8 @@ func TestUnknownTipsCostBoundedState(t *testing.T) {
 func TestSearchForMissingAncestorIsNotRepeated(t *testing.T) {
 	c := newCluster(t)
 	lane := NewLane(1, 2, 1)
-	withheld := []protocol.SignedBatchHeader{c.signBatch(lane, 1), c.signBatch(lane, 1)}
-	var chain []protocol.Tip
+	withheld := []roundrecord.SignedBatchHeader{c.signBatch(lane, 1), c.signBatch(lane, 1)}
+	var chain []roundrecord.Tip
 	for range 100 {
 		chain = append(chain, c.pushBatch(c.signBatch(lane, 1), 1))
 	}

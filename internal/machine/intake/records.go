@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"petrel.example/petrel/internal/machine"
+	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/protocol"
 )
 
@@ -25,7 +26,7 @@ type progressRecord struct {
 
 // headerRecord is a stored batch header and the quotas that the batch counts against.
 type headerRecord struct {
-	Batch protocol.SignedBatchHeader
+	Batch roundrecord.SignedBatchHeader
 	// StorageAccount is sourceAccount, an account of the peer that named the batch,
 	// or this operator for a batch of a certified value.
 	StorageAccount int
@@ -36,7 +37,7 @@ type headerRecord struct {
 	Acks    []protocol.Signature `cbor:",omitempty"`
 }
 
-func formatKey(prefix string, tip protocol.Tip) string {
+func formatKey(prefix string, tip roundrecord.Tip) string {
 	return machine.FormatRoundKey(prefix, tip.Label) + tip.Hash.String()
 }
 
@@ -55,7 +56,7 @@ func (m *Machine) Restore(key string, value []byte) error {
 	if err := machine.Decode(value, &record); err != nil {
 		return err
 	}
-	tip := record.Batch.Header.Tip()
+	tip := roundrecord.NewTip(record.Batch.Header)
 	label := m.getOrCreateLabel(tip.Label)
 	for _, held := range label.insertBatch(&batch{headerRecord: record, tip: tip}) {
 		if held.Endorser != 0 {
@@ -90,7 +91,7 @@ type Records interface {
 	Scan(prefix string, visit func(key string, value []byte) error) error
 }
 
-func readRecord[Record any](records Records, prefix string, tip protocol.Tip) (record Record, err error) {
+func readRecord[Record any](records Records, prefix string, tip roundrecord.Tip) (record Record, err error) {
 	value, err := records.Get(formatKey(prefix, tip))
 	if err == nil {
 		err = machine.Decode(value, &record)
@@ -102,18 +103,18 @@ func readRecord[Record any](records Records, prefix string, tip protocol.Tip) (r
 }
 
 // ReadHeader returns the signed header of the stored batch tip.
-func ReadHeader(records Records, tip protocol.Tip) (protocol.SignedBatchHeader, error) {
+func ReadHeader(records Records, tip roundrecord.Tip) (roundrecord.SignedBatchHeader, error) {
 	record, err := readRecord[headerRecord](records, headerPrefix, tip)
 	return record.Batch, err
 }
 
 // ReadIDs returns the encoded submission IDs of the stored batch tip, in body order.
-func ReadIDs(records Records, tip protocol.Tip) ([]byte, error) {
+func ReadIDs(records Records, tip roundrecord.Tip) ([]byte, error) {
 	return readRecord[[]byte](records, idsPrefix, tip)
 }
 
 // ReadBody returns the concatenated submissions of the stored batch tip.
-func ReadBody(records Records, tip protocol.Tip) ([]byte, error) {
+func ReadBody(records Records, tip roundrecord.Tip) ([]byte, error) {
 	return readRecord[[]byte](records, bodyPrefix, tip)
 }
 
@@ -121,17 +122,17 @@ func ReadBody(records Records, tip protocol.Tip) ([]byte, error) {
 const ShardCount = 16
 
 // GetShard returns the key range of the batch tip: the first hex digit of its hash.
-func GetShard(tip protocol.Tip) int { return int(tip.Hash[0] >> 4) }
+func GetShard(tip roundrecord.Tip) int { return int(tip.Hash[0] >> 4) }
 
 // ScanBodies calls visit for each stored batch of label in shard. body is valid
 // only during the call.
-func ScanBodies(records Records, label uint64, shard int, visit func(tip protocol.Tip, body []byte) error) error {
+func ScanBodies(records Records, label uint64, shard int, visit func(tip roundrecord.Tip, body []byte) error) error {
 	return records.Scan(fmt.Sprintf("%s%x", machine.FormatRoundKey(bodyPrefix, label), shard), func(key string, value []byte) error {
 		hash, err := parseKeyHash(key)
 		if err != nil {
 			return err
 		}
-		return visit(protocol.Tip{Label: label, Hash: hash}, stripHead(value, protocol.SubmissionSize))
+		return visit(roundrecord.Tip{Label: label, Hash: hash}, stripHead(value, protocol.SubmissionSize))
 	})
 }
 

@@ -74,7 +74,7 @@ func SignAll(operators machine.OperatorSet, statement protocol.Statement) []prot
 	return signatures
 }
 
-// Sign implements protocol.Signer.
+// Sign implements roundrecord.Signer.
 func (k Keys) Sign(statement protocol.Statement) protocol.Signature { return Sign(k.Self, statement) }
 
 // OperatorCount implements protocol.Verifier.

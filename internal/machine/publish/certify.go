@@ -2,6 +2,7 @@ package publish
 
 import (
 	"petrel.example/petrel/internal/machine"
+	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/protocol"
 )
 
@@ -68,9 +69,9 @@ func (p *Publisher) countEndorsements(header protocol.Header) {
 	// arrives again with them in a Headers message.
 	var amendments []protocol.AdoptedAmendment
 	if local := p.rounds[header.Round]; local != nil {
-		amendments = p.configuration.AdoptDecision(local.inputs.Decision).Amendments(header.Round)
+		amendments = roundrecord.AdoptDecision(p.configuration, local.inputs.Decision).Amendments(header.Round)
 	}
-	if signed := protocol.NewSignedHeader(header, signatures); p.appendHeader(signed, amendments) {
+	if signed := roundrecord.NewSignedHeader(header, signatures); p.appendHeader(signed, amendments) {
 		p.sendHeaders(machine.AllPeers, []protocol.SignedHeader{signed})
 	}
 }
@@ -184,11 +185,11 @@ func (p *Publisher) handleHeaders(sender int, message Headers) {
 			break
 		}
 		if isAhead {
-			p.highest = protocol.NewSignedHeader(header.Header, header.Signatures)
+			p.highest = roundrecord.NewSignedHeader(header.Header, header.Signatures)
 			continue
 		}
 		p.isForked = isConflicting
-		if !p.appendHeader(protocol.NewSignedHeader(header.Header, header.Signatures), message.Amendments) {
+		if !p.appendHeader(roundrecord.NewSignedHeader(header.Header, header.Signatures), message.Amendments) {
 			break
 		}
 	}

@@ -1,11 +1,14 @@
 package publish
 
-import "petrel.example/petrel/protocol"
+import (
+	"petrel.example/petrel/internal/roundrecord"
+	"petrel.example/petrel/protocol"
+)
 
 // Inputs is a round's decided input set.
 type Inputs struct {
-	Decision         protocol.Decision
-	PreviousDecision *protocol.Decision // Nil unless the input set depends on it.
+	Decision         roundrecord.Decision
+	PreviousDecision *roundrecord.Decision // Nil unless the input set depends on it.
 	Root             protocol.Hash
 	Count            int
 }

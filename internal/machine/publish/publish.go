@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"petrel.example/petrel/internal/machine"
+	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/protocol"
 )
 
@@ -54,7 +55,7 @@ type localRound struct {
 }
 
 func (r *localRound) buildHeader() protocol.Header {
-	return r.configuration.NewHeader(r.draft.Round, r.draft.Previous.HeaderHash, r.inputs.Count, r.inputs.Root, r.outputRoot)
+	return roundrecord.NewHeader(r.configuration, r.draft.Round, r.draft.Previous.HeaderHash, r.inputs.Count, r.inputs.Root, r.outputRoot)
 }
 
 // Publisher implements machine.Machine.
@@ -244,7 +245,7 @@ func (p *Publisher) writeTranscript(local *localRound) {
 		round := p.published.Round + 1
 		local.configuration = p.configuration
 		if round > p.GetCertifiedRound() {
-			local.configuration = p.configuration.AdoptDecision(local.inputs.Decision)
+			local.configuration = roundrecord.AdoptDecision(p.configuration, local.inputs.Decision)
 		}
 		local.draft = &Draft{round, local.inputs, p.published, local.configuration.Amendments(round)}
 		p.env.Start(PrepareTranscript{*local.draft})

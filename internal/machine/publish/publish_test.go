@@ -6,11 +6,12 @@ import (
 	"time"
 
 	"petrel.example/petrel/internal/machine/machinetest"
+	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/protocol"
 )
 
 var (
-	testInputs     = Inputs{Root: protocol.Hash{1}, Count: 10, Decision: protocol.Decision{Round: 1}}
+	testInputs     = Inputs{Root: protocol.Hash{1}, Count: 10, Decision: roundrecord.Decision{Round: 1}}
 	testOutputRoot = protocol.Hash{2}
 	errDiskFull    = errors.New("disk is full")
 )
@@ -71,7 +72,7 @@ func (f *fixture) requireRounds(publishedRound, certifiedRound uint64) {
 }
 
 func certifyHeader(header protocol.Header) protocol.SignedHeader {
-	return protocol.NewSignedHeader(header, machinetest.SignAll(machinetest.NewOperatorSet(5, 6, 7, 8, 9), header.Statement()))
+	return roundrecord.NewSignedHeader(header, machinetest.SignAll(machinetest.NewOperatorSet(5, 6, 7, 8, 9), header.Statement()))
 }
 
 func endorseHeader(operator int, header protocol.Header) Endorsement {
@@ -81,7 +82,7 @@ func endorseHeader(operator int, header protocol.Header) Endorsement {
 func (f *fixture) buildChain(length uint64) (chain []protocol.SignedHeader) {
 	var previous protocol.Hash
 	for index := range length {
-		chain = append(chain, certifyHeader(f.env.Configuration.NewHeader(index+1, previous, testInputs.Count, testInputs.Root, testOutputRoot)))
+		chain = append(chain, certifyHeader(roundrecord.NewHeader(f.env.Configuration, index+1, previous, testInputs.Count, testInputs.Root, testOutputRoot)))
 		previous = chain[index].HeaderHash
 	}
 	return chain
@@ -153,7 +154,7 @@ func TestWaitsForOwnTranscriptDuringGracePeriod(t *testing.T) {
 func TestCatchesUpInOrder(t *testing.T) {
 	f := newFixture(t)
 	chain := f.buildChain(maxHeadersPerMessage + 1)
-	unsigned := protocol.NewSignedHeader(chain[0].Header, chain[0].Signatures[1:])
+	unsigned := roundrecord.NewSignedHeader(chain[0].Header, chain[0].Signatures[1:])
 	for _, refused := range [][]protocol.SignedHeader{chain, chain[1:], {unsigned}} {
 		f.HandleMessage(2, Headers{Headers: refused})
 		f.requireRounds(0, 0)

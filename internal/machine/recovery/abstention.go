@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"petrel.example/petrel/internal/machine/intake"
-	"petrel.example/petrel/protocol"
+	"petrel.example/petrel/internal/roundrecord"
 )
 
 const (
@@ -48,8 +48,8 @@ func (m *Machine) updateAbstention() {
 }
 
 // isTipMissing reports whether a seal signed now could omit a batch under tip that the lost disk had acked.
-func (m *Machine) isTipMissing(tip protocol.Tip) bool {
-	return tip.Label >= m.witness.finishedRound && !m.batches.AreHeld([]protocol.Tip{tip})
+func (m *Machine) isTipMissing(tip roundrecord.Tip) bool {
+	return tip.Label >= m.witness.finishedRound && !m.batches.AreHeld([]roundrecord.Tip{tip})
 }
 
 // estimateOpenRound returns the open round by the local clock, limited to the range

@@ -5,7 +5,7 @@ import (
 
 	"petrel.example/petrel/internal/machine"
 	"petrel.example/petrel/internal/machine/agreement"
-	"petrel.example/petrel/protocol"
+	"petrel.example/petrel/internal/roundrecord"
 )
 
 // Query asks a peer what it knows that the sender's disk should hold.
@@ -21,9 +21,9 @@ type Reply struct {
 	QuerySentAt time.Duration // Query.SentAt.
 	// IsIntact is false from a loss of the sender's data until the end of its abstention.
 	IsIntact   bool
-	OpenRound  uint64                     // By the sender's clock.
-	Signatures []protocol.SignedStatement // By the recipient.
-	Tips       []protocol.Tip             // Of all labels that can still be published.
+	OpenRound  uint64                        // By the sender's clock.
+	Signatures []roundrecord.SignedStatement // By the recipient.
+	Tips       []roundrecord.Tip             // Of all labels that can still be published.
 	Agreement  agreement.Report
 }
 

@@ -13,6 +13,7 @@ import (
 
 	"petrel.example/petrel/internal/machine"
 	"petrel.example/petrel/internal/machine/agreement"
+	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/protocol"
 )
 
@@ -27,10 +28,10 @@ const (
 
 // Batches is the part of intake that recovery needs.
 type Batches interface {
-	GetTips(label uint64) []protocol.Tip
-	AreHeld(tips []protocol.Tip) bool
-	Fetch(holder int, tips []protocol.Tip)
-	Seal(round uint64) []protocol.Tip
+	GetTips(label uint64) []roundrecord.Tip
+	AreHeld(tips []roundrecord.Tip) bool
+	Fetch(holder int, tips []roundrecord.Tip)
+	Seal(round uint64) []roundrecord.Tip
 }
 
 // Agreement is the part of agreement.Machine that recovery needs.
@@ -57,7 +58,7 @@ type peer struct {
 	isReportComplete bool
 	isFinal          bool   // The peer is intact, and the query was sent after settleDelay.
 	sealedRound      uint64 // The last round for which it showed a seal.
-	tips             []protocol.Tip
+	tips             []roundrecord.Tip
 }
 
 // Machine queries peers after a start, and answers their queries.
@@ -225,7 +226,7 @@ func (m *Machine) adoptReply(sender int, reply Reply) {
 
 // adoptSignature compares a signature that a peer shows with the disk. One that the
 // disk should hold and lacks proves a loss, unless a known loss explains it.
-func (m *Machine) adoptSignature(signed protocol.SignedStatement) {
+func (m *Machine) adoptSignature(signed roundrecord.SignedStatement) {
 	statement := signed.Statement
 	if signed.Signature.Operator != m.env.Self || !m.isMissing(statement) || m.env.Keys.Verify(statement, signed.Signature) != nil {
 		return
@@ -248,7 +249,7 @@ func (m *Machine) adoptSignature(signed protocol.SignedStatement) {
 func (m *Machine) isMissing(statement protocol.Statement) bool {
 	if statement.Type == protocol.TypeAck {
 		return statement.Round >= m.witness.finishedRound &&
-			!m.batches.AreHeld([]protocol.Tip{{Label: statement.Round, Hash: statement.Digest}})
+			!m.batches.AreHeld([]roundrecord.Tip{{Label: statement.Round, Hash: statement.Digest}})
 	}
 	digest, ok := m.env.GetSignedDigest(machine.GetSlot(statement))
 	return statement.Type.IsExclusive() && statement.Round > m.witness.getForgottenRound() && (!ok || digest != statement.Digest)

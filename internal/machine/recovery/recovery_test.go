@@ -8,6 +8,7 @@ import (
 	"petrel.example/petrel/internal/machine"
 	"petrel.example/petrel/internal/machine/agreement"
 	"petrel.example/petrel/internal/machine/machinetest"
+	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/protocol"
 )
 
@@ -16,7 +17,7 @@ const (
 	nonce = 7
 )
 
-var heldTip, missingTip = protocol.Tip{Label: 1, Hash: protocol.Hash{1}}, protocol.Tip{Label: 1, Hash: protocol.Hash{2}}
+var heldTip, missingTip = roundrecord.Tip{Label: 1, Hash: protocol.Hash{1}}, roundrecord.Tip{Label: 1, Hash: protocol.Hash{2}}
 
 // fixture is operator 1 among nine. It implements Batches and Agreement.
 type fixture struct {
@@ -25,12 +26,12 @@ type fixture struct {
 	sealedRound uint64
 }
 
-func (f *fixture) GetTips(uint64) []protocol.Tip    { return nil }
-func (f *fixture) AreHeld(tips []protocol.Tip) bool { return !slices.Contains(tips, missingTip) }
-func (f *fixture) Fetch(int, []protocol.Tip)        {}
-func (f *fixture) GetReport(int) agreement.Report   { return agreement.Report{} }
+func (f *fixture) GetTips(uint64) []roundrecord.Tip    { return nil }
+func (f *fixture) AreHeld(tips []roundrecord.Tip) bool { return !slices.Contains(tips, missingTip) }
+func (f *fixture) Fetch(int, []roundrecord.Tip)        {}
+func (f *fixture) GetReport(int) agreement.Report      { return agreement.Report{} }
 
-func (f *fixture) Seal(round uint64) []protocol.Tip {
+func (f *fixture) Seal(round uint64) []roundrecord.Tip {
 	f.sealedRound = round
 	return nil
 }
@@ -74,12 +75,12 @@ func (f *fixture) deliverReplies(reply Reply, senders ...int) {
 	}
 }
 
-func newVote(signer int, view uint64, digest byte) protocol.SignedStatement {
+func newVote(signer int, view uint64, digest byte) roundrecord.SignedStatement {
 	return signStatement(signer, protocol.Statement{Type: protocol.TypeVote, Round: 1, Slot: view, Digest: protocol.Hash{digest}})
 }
 
-func signStatement(signer int, statement protocol.Statement) protocol.SignedStatement {
-	return protocol.SignedStatement{Statement: statement, Signature: machinetest.Sign(signer, statement)}
+func signStatement(signer int, statement protocol.Statement) roundrecord.SignedStatement {
+	return roundrecord.SignedStatement{Statement: statement, Signature: machinetest.Sign(signer, statement)}
 }
 
 func TestWaitWithIntactData(t *testing.T) {
@@ -124,7 +125,7 @@ func TestCopyCanBeTrustedLaterUnlessProvenOld(t *testing.T) {
 		copied := Config{IsDataLost: true, IsDataCopied: true}
 		f, reply := startFixtureWithConfig(t, machinetest.Store{}, copied), newReply()
 		if isProvenOld {
-			reply.Signatures = []protocol.SignedStatement{newVote(self, 0, 1)}
+			reply.Signatures = []roundrecord.SignedStatement{newVote(self, 0, 1)}
 		}
 		f.deliverReplies(reply, 2)
 		f.advanceTime(time.Hour)
@@ -139,7 +140,7 @@ func TestAbstentionEndsOnlyWhenCaughtUpWithEveryPeer(t *testing.T) {
 	f := startFixture(t, machinetest.Store{}, true)
 	f.deliverReplies(newReply(), 2, 3, 4, 5, 6, 7, 8)
 	withMissingBatch, withFinishedRound := newReply(), newReply()
-	withMissingBatch.Tips, withFinishedRound.Agreement.FinishedRound = []protocol.Tip{heldTip, missingTip}, 1
+	withMissingBatch.Tips, withFinishedRound.Agreement.FinishedRound = []roundrecord.Tip{heldTip, missingTip}, 1
 	for _, reply := range []Reply{withMissingBatch, withFinishedRound} {
 		if f.deliverReplies(reply, 9); f.MaySign(1) {
 			t.Errorf("abstention ended after reply %+v", reply)
@@ -152,7 +153,7 @@ func TestAbstentionEndsOnlyWhenCaughtUpWithEveryPeer(t *testing.T) {
 
 func TestAbstentionEndsWithFiveSettledPeers(t *testing.T) {
 	showSeal := func(reply *Reply) {
-		reply.Agreement.Updates = []agreement.Update{{State: agreement.State{Round: 1}, Seals: make([]protocol.Seal, 1)}}
+		reply.Agreement.Updates = []agreement.Update{{State: agreement.State{Round: 1}, Seals: make([]roundrecord.Seal, 1)}}
 	}
 	for name, test := range map[string]struct {
 		editFifthReply func(*Reply)
@@ -162,7 +163,7 @@ func TestAbstentionEndsWithFiveSettledPeers(t *testing.T) {
 		"settled":           {func(*Reply) {}, 0, true},
 		"early query":       {func(r *Reply) { r.QuerySentAt-- }, 0, false},
 		"abstaining peer":   {func(r *Reply) { r.IsIntact = false }, 0, false},
-		"missing batch":     {func(r *Reply) { r.Tips = []protocol.Tip{missingTip} }, 0, false},
+		"missing batch":     {func(r *Reply) { r.Tips = []roundrecord.Tip{missingTip} }, 0, false},
 		"incomplete report": {func(r *Reply) { r.Agreement.FinishedRound = 1 }, 0, false},
 		"undecided seal":    {showSeal, 0, false},
 		"decided seal":      {showSeal, 1, true},
@@ -187,7 +188,7 @@ func TestShownSignatureProvesLossOnlyIfValidAndMissing(t *testing.T) {
 	forged := newVote(self, 1, 1)
 	forged.Statement.Slot++
 	for name, test := range map[string]struct {
-		shown       protocol.SignedStatement
+		shown       roundrecord.SignedStatement
 		expectsLoss bool
 	}{
 		"recorded vote":          {newVote(self, 0, 1), false},
@@ -205,7 +206,7 @@ func TestShownSignatureProvesLossOnlyIfValidAndMissing(t *testing.T) {
 			f.deliverReplies(newReply(), 2, 3, 4, 5)
 			f.advanceTime(minorityTimeout)
 			late := newReply()
-			late.Signatures = []protocol.SignedStatement{test.shown}
+			late.Signatures = []roundrecord.SignedStatement{test.shown}
 			if f.deliverReplies(late, 6); f.MaySign(1) == test.expectsLoss {
 				t.Errorf("may sign: %t, expected a loss: %t", f.MaySign(1), test.expectsLoss)
 			}
@@ -215,7 +216,7 @@ func TestShownSignatureProvesLossOnlyIfValidAndMissing(t *testing.T) {
 
 func TestAdoptedSignaturesBindAsStoredOnesDo(t *testing.T) {
 	f, reply := startFixture(t, machinetest.Store{}, true), newReply()
-	reply.Signatures = []protocol.SignedStatement{newVote(self, 0, 1), signStatement(self, protocol.Statement{Type: protocol.TypeSeal, Round: 2})}
+	reply.Signatures = []roundrecord.SignedStatement{newVote(self, 0, 1), signStatement(self, protocol.Statement{Type: protocol.TypeSeal, Round: 2})}
 	f.deliverReplies(reply, 2, 3, 4, 5, 6, 7, 8, 9)
 	if _, isSigned := f.env.SignExclusive(newVote(self, 0, 2).Statement); isSigned || !f.MaySign(1) {
 		t.Errorf("signed a second vote: %t, may sign: %t", isSigned, f.MaySign(1))
@@ -227,7 +228,7 @@ func TestAdoptedSignaturesBindAsStoredOnesDo(t *testing.T) {
 
 func TestWitnessStoresBoundedSignaturesAndReportsConflictOnce(t *testing.T) {
 	f := startFixture(t, machinetest.Store{}, false)
-	var votes []protocol.SignedStatement
+	var votes []roundrecord.SignedStatement
 	for digest := range byte(100) {
 		vote := newVote(2, 0, digest)
 		if err := f.witness.Verify(vote.Statement, vote.Signature); err != nil {
@@ -236,7 +237,7 @@ func TestWitnessStoresBoundedSignaturesAndReportsConflictOnce(t *testing.T) {
 		votes = append(votes, vote)
 	}
 	jobs := f.advanceTime(flushInterval).Jobs
-	if len(jobs) != 1 || jobs[0].(protocol.Evidence).Operator != 2 || jobs[0].(protocol.Evidence).VerifyRecords(f.witness.Keys) != nil {
+	if len(jobs) != 1 || jobs[0].(roundrecord.Evidence).Operator != 2 || jobs[0].(roundrecord.Evidence).VerifyRecords(f.witness.Keys) != nil {
 		t.Errorf("jobs %+v, expected one piece of valid evidence against operator 2", jobs)
 	}
 

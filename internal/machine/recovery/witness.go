@@ -10,6 +10,7 @@ import (
 
 	"petrel.example/petrel/internal/machine"
 	"petrel.example/petrel/internal/machine/agreement"
+	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/protocol"
 )
 
@@ -41,13 +42,13 @@ type Witness struct {
 type signerRecord struct {
 	Round      uint64
 	Signer     int
-	Statements []protocol.SignedStatement
-	Ack        protocol.SignedStatement // Zero if there is none.
+	Statements []roundrecord.SignedStatement
+	Ack        roundrecord.SignedStatement // Zero if there is none.
 	isReported bool
 }
 
 // NewWitness returns a wrapper of keys, to be used as env.Keys. It starts a
-// protocol.Evidence job at most once for each signer and round.
+// roundrecord.Evidence job at most once for each signer and round.
 func NewWitness(env *machine.Env, keys machine.Keys) *Witness {
 	return &Witness{Keys: keys, env: env, rounds: make(map[uint64][]signerRecord)}
 }
@@ -58,7 +59,7 @@ func (w *Witness) Verify(statement protocol.Statement, signature protocol.Signat
 	if !isExclusive && statement.Type != protocol.TypeAck || !w.isPeer(signature.Operator) || !w.isRetained(statement.Round) {
 		return w.Keys.Verify(statement, signature)
 	}
-	signed := protocol.SignedStatement{Statement: statement, Signature: signature}
+	signed := roundrecord.SignedStatement{Statement: statement, Signature: signature}
 	record := w.openRecord(statement.Round, signature.Operator)
 	if record.Ack == signed || slices.Contains(record.Statements, signed) {
 		return nil
@@ -77,11 +78,11 @@ func (w *Witness) Verify(statement protocol.Statement, signature protocol.Signat
 	return nil
 }
 
-func (w *Witness) addStatement(record *signerRecord, signed protocol.SignedStatement) {
+func (w *Witness) addStatement(record *signerRecord, signed roundrecord.SignedStatement) {
 	for _, earlier := range record.Statements {
 		if !record.isReported && earlier.Statement.ConflictsWith(signed.Statement) {
 			record.isReported = true
-			w.env.Start(protocol.NewDoubleSignatureEvidence(earlier, signed))
+			w.env.Start(roundrecord.NewDoubleSignatureEvidence(earlier, signed))
 		}
 	}
 	if len(record.Statements) == maxStatementsPerRound {
@@ -134,8 +135,8 @@ func (w *Witness) Finish(round uint64) {
 }
 
 // getSignatures returns what signer was seen to sign, in round order.
-func (w *Witness) getSignatures(signer int) []protocol.SignedStatement {
-	var signatures []protocol.SignedStatement
+func (w *Witness) getSignatures(signer int) []roundrecord.SignedStatement {
+	var signatures []roundrecord.SignedStatement
 	for _, round := range slices.Sorted(maps.Keys(w.rounds)) {
 		record := &w.rounds[round][signer]
 		signatures = append(signatures, record.Statements...)

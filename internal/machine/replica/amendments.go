@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"petrel.example/petrel/internal/machine"
+	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/protocol"
 )
 
@@ -119,7 +120,7 @@ func (p *amendmentPool) receive(received protocol.Amendment) {
 	if !isAccepted {
 		return
 	}
-	protocol.SortSignatures(merged.Approvals)
+	roundrecord.SortSignatures(merged.Approvals)
 	if index >= 0 {
 		p.pending[index] = merged
 	} else {

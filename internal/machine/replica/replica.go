@@ -17,6 +17,7 @@ import (
 	"petrel.example/petrel/internal/machine/publish"
 	"petrel.example/petrel/internal/machine/recovery"
 	"petrel.example/petrel/internal/machine/release"
+	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/protocol"
 )
 
@@ -39,7 +40,7 @@ type Config struct {
 
 // Replica is the protocol state of one operator. It implements machine.Machine and
 // is not safe for concurrent use. Besides the jobs of its machines, it starts a
-// protocol.Evidence as a job for the shell to store; that may repeat after a restart.
+// roundrecord.Evidence as a job for the shell to store; that may repeat after a restart.
 type Replica struct {
 	env        *machine.Env
 	witness    *recovery.Witness
@@ -107,7 +108,7 @@ func (h agreementHost) MaySign(round uint64) bool {
 	return h.replica.recovery.MaySign(round) && round > h.replica.publisher.GetHighestRound()
 }
 
-func (h agreementHost) CloseIntake(round uint64) ([]protocol.Tip, []protocol.Amendment) {
+func (h agreementHost) CloseIntake(round uint64) ([]roundrecord.Tip, []protocol.Amendment) {
 	return h.Seal(round), h.replica.amendments.listApproved()
 }
 

@@ -9,6 +9,7 @@ import (
 	"petrel.example/petrel/internal/machine/intake"
 	"petrel.example/petrel/internal/machine/machinetest"
 	"petrel.example/petrel/internal/machine/recovery"
+	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/protocol"
 )
 
@@ -39,7 +40,7 @@ func TestRecordsOfFirstReleaseStillBind(t *testing.T) {
 	if state.Lock.Proposal.Digest != expected || state.Commit.Digest != expected || state.EarlyCommit.Digest != expected {
 		t.Errorf("state %+v, expected the lock, its commit and a new early commit", state)
 	}
-	if _, isSigned := r.env.SignExclusive(protocol.Seal{Round: 1}.Statement()); isSigned {
+	if _, isSigned := r.env.SignExclusive(roundrecord.Seal{Round: 1}.Statement()); isSigned {
 		t.Error("signed a second seal for round 1")
 	}
 	r.HandleMessage(2, intake.AckRequest{Collections: []intake.CollectionID{{Tip: update.Seals[0].Tips[0]}}})

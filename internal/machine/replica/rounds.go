@@ -9,6 +9,7 @@ import (
 	"petrel.example/petrel/internal/machine/intake"
 	"petrel.example/petrel/internal/machine/publish"
 	"petrel.example/petrel/internal/machine/release"
+	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/protocol"
 )
 
@@ -98,7 +99,7 @@ func (r *Replica) adoptDecisions() {
 		if decision == nil {
 			return
 		}
-		r.setConfiguration(decision.Round, r.env.Configuration.AdoptDecision(*decision))
+		r.setConfiguration(decision.Round, roundrecord.AdoptDecision(r.env.Configuration, *decision))
 	}
 }
 
@@ -158,7 +159,7 @@ func (r *Replica) advanceInputSet() {
 		return
 	}
 	decision, digest := r.agreement.GetDecision(round)
-	var value *protocol.Value
+	var value *roundrecord.Value
 	if decision != nil {
 		value = &decision.Value
 	} else {
@@ -184,26 +185,26 @@ func (r *Replica) advanceInputSet() {
 	r.inputRound, r.inputRoot = round, r.build.Root
 	r.inputCounts[round] = r.build.Count
 	r.release.Decide(round, r.build.Root)
-	r.cascade.Decide(round, r.build.Root, r.build.Count, r.env.Configuration.MinInputCount(round, r.build.FirstLabel))
+	r.cascade.Decide(round, r.build.Root, r.build.Count, roundrecord.GetMinInputCount(r.env.Configuration, round, r.build.FirstLabel))
 	r.publisher.Decide(round, publish.Inputs{Decision: *decision, PreviousDecision: previous, Root: r.build.Root, Count: r.build.Count})
 }
 
 // getPreviousDecision returns the decision of round-1, or nil if the input set of round
 // does not depend on it. An operator that has caught up by headers gets that decision
 // from a peer's agreement machine, and fetches its batches here.
-func (r *Replica) getPreviousDecision(round uint64) (previous *protocol.Decision, isKnown bool) {
-	if !r.env.Configuration.NeedsPreviousDecision(round) {
+func (r *Replica) getPreviousDecision(round uint64) (previous *roundrecord.Decision, isKnown bool) {
+	if !roundrecord.NeedsPreviousDecision(r.env.Configuration, round) {
 		return nil, true
 	}
 	previous, _ = r.agreement.GetDecision(round - 1)
 	if previous != nil && r.fetchedRound < previous.Round {
 		r.fetchedRound = previous.Round
-		r.intake.FetchCertified(protocol.Value{}.CandidateTips(previous))
+		r.intake.FetchCertified(roundrecord.Value{}.CandidateTips(previous))
 	}
 	return previous, previous != nil
 }
 
-func (r *Replica) startBuild(round uint64, digest protocol.Hash, tips []protocol.Tip, isDecided bool) {
+func (r *Replica) startBuild(round uint64, digest protocol.Hash, tips []roundrecord.Tip, isDecided bool) {
 	if r.intake.AreHeld(tips) {
 		r.build = inputSetBuild{InputSetBuilt: intake.InputSetBuilt{Round: round, Digest: digest}}
 		r.env.Start(r.intake.NewBuildInputSet(round, digest, r.inputRoot, tips))
@@ -251,7 +252,7 @@ func (r *Replica) checkForks() {
 	fork := r.agreement.GetFork()
 	if fork != nil && !r.isForkReported {
 		r.isForkReported = true
-		r.env.Start(protocol.NewTwoDecisionsEvidence(fork.First.Certificate(), fork.Second.Certificate()))
+		r.env.Start(roundrecord.NewTwoDecisionsEvidence(fork.First.Certificate(), fork.Second.Certificate()))
 	}
 	if !r.isHalted && (fork != nil || r.publisher.IsForked() || r.release.IsForked()) {
 		r.isHalted = true

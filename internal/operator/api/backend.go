@@ -9,6 +9,7 @@ import (
 	"io"
 
 	"petrel.example/petrel/client/wire"
+	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/protocol"
 )
 
@@ -50,7 +51,7 @@ type Backend interface {
 	WaitForRound(ctx context.Context, round uint64) error
 	// GetRound returns a published round. The server fills in Cutoff and Skipped.
 	GetRound(round uint64) (*wire.Round, error)
-	// OpenInputIDs opens a published round's sorted input IDs, as protocol.EncodeIDs writes them.
+	// OpenInputIDs opens a published round's sorted input IDs, as roundrecord.EncodeIDs writes them.
 	OpenInputIDs(round uint64) (File, error)
 	// OpenOutputs opens a published round's sorted payloads, protocol.PayloadSize bytes each.
 	OpenOutputs(round uint64) (File, error)
@@ -61,7 +62,7 @@ type Backend interface {
 	// GetAmendments returns the adopted amendments in order, at least up to the latest round.
 	GetAmendments() []protocol.AdoptedAmendment
 	// GetEvidence returns the proofs of misbehaviour that the operator holds.
-	GetEvidence() []protocol.Evidence
-	// OpenEvidenceFile opens a file that protocol.Evidence.Files names.
+	GetEvidence() []roundrecord.Evidence
+	// OpenEvidenceFile opens a file that roundrecord.Evidence.Files names.
 	OpenEvidenceFile(hash protocol.Hash) (File, error)
 }

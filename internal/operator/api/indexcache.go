@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/protocol"
 )
 
@@ -35,7 +36,7 @@ type indexCache struct {
 
 type indexEntry struct {
 	header protocol.SignedHeader
-	index  *protocol.InputIndex
+	index  *roundrecord.InputIndex
 	// source is what index reads. It is set only during a build or a proof, so
 	// that a cached round holds no file descriptor.
 	source struct{ io.ReaderAt }
@@ -119,7 +120,7 @@ func (c *indexCache) buildEntry(ctx context.Context, round uint64) (*indexEntry,
 	defer file.Close()
 	entry := &indexEntry{header: published.SignedHeader}
 	entry.source.ReaderAt = file
-	entry.index, err = protocol.NewInputIndex(&entry.source, published.InputCount)
+	entry.index, err = roundrecord.NewInputIndex(&entry.source, published.InputCount)
 	entry.source.ReaderAt = nil
 	if err == nil && entry.index.Root() != published.InputRoot {
 		err = fmt.Errorf("the input IDs of round %d do not match its input root", round)

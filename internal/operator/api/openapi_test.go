@@ -18,6 +18,7 @@ import (
 
 	"petrel.example/petrel/client/wire"
 	"petrel.example/petrel/internal/operator/api"
+	"petrel.example/petrel/internal/roundrecord"
 )
 
 var loadDescription = sync.OnceValue(func() *openapi3.T {
@@ -108,7 +109,12 @@ func TestOpenAPIListsEveryRoute(t *testing.T) {
 }
 
 func TestOpenAPIListsEveryField(t *testing.T) {
-	for _, document := range []any{wire.BatchResponse{}, wire.Lookup{}, wire.Round{}, wire.Amendments{}, wire.Status{}, wire.EvidenceList{}} {
+	type evidenceRecords = roundrecord.Evidence
+	// wire.EvidenceList hides the records.
+	type EvidenceList struct {
+		Evidence []evidenceRecords `json:"evidence"`
+	}
+	for _, document := range []any{wire.BatchResponse{}, wire.Lookup{}, wire.Round{}, wire.Amendments{}, wire.Status{}, EvidenceList{}} {
 		goType := reflect.TypeOf(document)
 		compareSchema(t, goType.Name(), goType, loadDescription().Components.Schemas[goType.Name()].Value)
 	}

@@ -76,7 +76,11 @@ func (s *Server) serveStatus(writer http.ResponseWriter, _ *http.Request) error 
 }
 
 func (s *Server) serveEvidence(writer http.ResponseWriter, _ *http.Request) error {
-	return writeJSON(writer, wire.EvidenceList{Evidence: replaceNil(s.backend.GetEvidence())})
+	list := wire.EvidenceList{Evidence: []protocol.Evidence{}}
+	for _, evidence := range s.backend.GetEvidence() {
+		list.Evidence = append(list.Evidence, evidence.Encode())
+	}
+	return writeJSON(writer, list)
 }
 
 func (s *Server) serveHealth(writer http.ResponseWriter, _ *http.Request) error {

@@ -6,6 +6,7 @@ import (
 
 	"petrel.example/petrel/internal/crypto/decrypt"
 	"petrel.example/petrel/internal/crypto/dkg"
+	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/protocol"
 )
 
@@ -25,7 +26,7 @@ func RecoverKeyShare(network *protocol.Network, operator int, shareKey *ecdh.Pri
 	if err != nil {
 		return nil, err
 	}
-	committee, err := network.DeriveCommittee()
+	committee, err := roundrecord.DeriveCommittee(network)
 	if err != nil {
 		return nil, err
 	}
@@ -52,7 +53,7 @@ func newCeremony(proposal *protocol.NetworkProposal, ceremonyID protocol.Hash) d
 func assembleNetwork(proposal *protocol.NetworkProposal, ceremonyID protocol.Hash, dealings []*dkg.Dealing) *protocol.Network {
 	network := &protocol.Network{NetworkProposal: *proposal, CeremonyID: ceremonyID}
 	for _, dealing := range dealings {
-		network.Dealings = append(network.Dealings, protocol.NewDealing(dealing.Commitments, dealing.EncryptedShares))
+		network.Dealings = append(network.Dealings, roundrecord.NewDealing(dealing.Commitments, dealing.EncryptedShares))
 	}
 	network.ID = network.ComputeID()
 	return network

@@ -14,6 +14,7 @@ import (
 	"petrel.example/petrel/internal/crypto/decrypt"
 	"petrel.example/petrel/internal/crypto/dkg"
 	"petrel.example/petrel/internal/crypto/elgamal"
+	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/protocol"
 )
 
@@ -24,7 +25,7 @@ func TestEveryQuorumDecrypts(t *testing.T) {
 		s.deliverAll()
 		network := s.expectOneNetwork()
 		network.Operators[0].PeerAddress = "edited.example:1" // Shares do not depend on addresses.
-		committee, err := network.DeriveCommittee()
+		committee, err := roundrecord.DeriveCommittee(network)
 		if err != nil {
 			t.Fatal(err)
 		}

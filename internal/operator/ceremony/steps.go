@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"petrel.example/petrel/internal/crypto/dkg"
+	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/protocol"
 )
 
@@ -173,7 +174,7 @@ func (p *participant) startAttempt() error {
 func (p *participant) signNetwork() error {
 	a := p.attempt
 	a.network = assembleNetwork(p.proposal, a.ceremony.ID, a.dealings)
-	keys, err := protocol.NewKeys(a.network, p.identityKey)
+	keys, err := roundrecord.NewKeys(a.network, p.identityKey)
 	if err != nil {
 		return err
 	}

@@ -14,6 +14,7 @@ import (
 
 	"petrel.example/petrel/internal/machine"
 	"petrel.example/petrel/internal/machine/intake"
+	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/protocol"
 )
 
@@ -36,7 +37,7 @@ type Health struct {
 type Config struct {
 	Self    int
 	Network *protocol.Network
-	Signer  protocol.Signer
+	Signer  roundrecord.Signer
 	Store   Store
 	// Deliver passes results to the intake machine, in call order.
 	Deliver func(machine.Result)
@@ -50,7 +51,7 @@ type Config struct {
 	GetTime func() time.Time
 	// ReportEvidence receives evidence and the file that it names, if any, at most once
 	// for each kind, source and label.
-	ReportEvidence func(evidence protocol.Evidence, body []byte)
+	ReportEvidence func(evidence roundrecord.Evidence, body []byte)
 	ReadRound      func(round uint64) (PublishedRound, error)
 	Logger         *slog.Logger
 }

@@ -12,6 +12,7 @@ import (
 	"petrel.example/petrel/client/wire"
 	"petrel.example/petrel/internal/machine"
 	"petrel.example/petrel/internal/machine/intake"
+	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/internal/testing/testnet"
 	"petrel.example/petrel/protocol"
 )
@@ -29,7 +30,7 @@ func flipBit(submission *protocol.Submission, offset int) *protocol.Submission {
 }
 
 func encodeFrame(batch testnet.Batch) []byte {
-	return machine.Encode(batchFrame{batch.SignedBatchHeader, protocol.JoinSubmissions(batch.Submissions)})
+	return machine.Encode(batchFrame{batch.SignedBatchHeader, roundrecord.JoinSubmissions(batch.Submissions)})
 }
 
 func TestConcurrentCopiesAtAllEntries(t *testing.T) {

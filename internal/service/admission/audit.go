@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"petrel.example/petrel/internal/machine/intake"
+	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/protocol"
 )
 
@@ -25,7 +26,7 @@ func (r PublishedRound) containsID(id protocol.SubmissionID) bool {
 }
 
 func (r PublishedRound) proveAbsence(id protocol.SubmissionID) (protocol.RoundProof, error) {
-	index, err := protocol.NewInputIndex(bytes.NewReader(protocol.EncodeIDs(r.IDs)), len(r.IDs))
+	index, err := roundrecord.NewInputIndex(bytes.NewReader(roundrecord.EncodeIDs(r.IDs)), len(r.IDs))
 	if err != nil {
 		return protocol.RoundProof{}, err
 	}
@@ -36,7 +37,7 @@ func (r PublishedRound) proveAbsence(id protocol.SubmissionID) (protocol.RoundPr
 func (s *Service) startAudit(job intake.AuditLabel) {
 	var batches []*indexedBatch
 	for hash := range job.Acks {
-		if batch := s.index.findBatch(protocol.Tip{Label: job.Label, Hash: hash}); batch != nil {
+		if batch := s.index.findBatch(roundrecord.Tip{Label: job.Label, Hash: hash}); batch != nil {
 			batches = append(batches, batch)
 		}
 	}
@@ -70,7 +71,7 @@ func (s *Service) auditBatches(job intake.AuditLabel, batches []*indexedBatch) e
 				ackedCount++
 			default:
 				if receiptCount++; lostReceipt == nil {
-					lostReceipt = new(protocol.NewReceipt(id, batch.header, batch.getTree(), index, acks))
+					lostReceipt = new(roundrecord.NewReceipt(id, batch.header, batch.getTree(), index, acks))
 				}
 			}
 		}
@@ -87,6 +88,6 @@ func (s *Service) auditBatches(job intake.AuditLabel, batches []*indexedBatch) e
 	if err := errors.Join(firstErr, secondErr); err != nil {
 		return err
 	}
-	s.config.ReportEvidence(protocol.NewLostReceiptEvidence(*lostReceipt, protocol.LookupProof{Rounds: []protocol.RoundProof{firstProof, secondProof}}), nil)
+	s.config.ReportEvidence(roundrecord.NewLostReceiptEvidence(*lostReceipt, protocol.LookupProof{Rounds: []protocol.RoundProof{firstProof, secondProof}}), nil)
 	return nil
 }

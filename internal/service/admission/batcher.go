@@ -9,6 +9,7 @@ import (
 	"petrel.example/petrel/internal/crypto/contenthash"
 	"petrel.example/petrel/internal/machine"
 	"petrel.example/petrel/internal/machine/intake"
+	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/protocol"
 )
 
@@ -128,10 +129,10 @@ func (b *batcher) appendBatch(current conditions, label uint64, candidates []*ca
 		ids[i], digests[i] = c.id, c.digest
 		body = append(body, c.submission[:]...)
 	}
-	tree := protocol.NewIDTree(ids)
+	tree := roundrecord.NewIDTree(ids)
 	signed := b.openLane(label).Append(b.config.Signer, len(ids), tree.Root(), contenthash.Sum(body))
 
-	batch := newIndexedBatch(signed.Header, protocol.EncodeIDs(ids), digests)
+	batch := newIndexedBatch(signed.Header, roundrecord.EncodeIDs(ids), digests)
 	batch.tree, batch.ackRequestTime = weak.Make(tree), time.Now()
 	b.index.addBatch(batch)
 	for i, c := range candidates {

@@ -13,6 +13,7 @@ import (
 	"petrel.example/petrel/client/wire"
 	"petrel.example/petrel/internal/machine"
 	"petrel.example/petrel/internal/machine/intake"
+	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/internal/store"
 	"petrel.example/petrel/internal/testing/testnet"
 	"petrel.example/petrel/protocol"
@@ -28,7 +29,7 @@ type node struct {
 	freeBytes    atomic.Uint64
 	writtenBytes atomic.Uint64 // In the files of unpublished rounds.
 	health       atomic.Pointer[Health]
-	evidence     chan protocol.Evidence
+	evidence     chan roundrecord.Evidence
 	// steps run on the machine's goroutine.
 	steps chan func(*intake.Machine)
 	stop  func()
@@ -81,7 +82,7 @@ func (c *cluster) requireNoError(err error) {
 }
 
 func (c *cluster) startNode(self int) {
-	n := &node{steps: make(chan func(*intake.Machine), 1<<16), evidence: make(chan protocol.Evidence, 16)}
+	n := &node{steps: make(chan func(*intake.Machine), 1<<16), evidence: make(chan roundrecord.Evidence, 16)}
 	n.freeBytes.Store(1 << 40)
 	n.health.Store(&Health{HasQuorum: true})
 	var err error
@@ -105,7 +106,7 @@ func (c *cluster) startNode(self int) {
 		GetClientKey:   func(context.Context) string { return "" },
 		Logger:         slog.New(slog.DiscardHandler),
 		ReadRound:      func(uint64) (PublishedRound, error) { return PublishedRound{}, fs.ErrNotExist },
-		ReportEvidence: func(evidence protocol.Evidence, _ []byte) { n.evidence <- evidence },
+		ReportEvidence: func(evidence roundrecord.Evidence, _ []byte) { n.evidence <- evidence },
 	})
 	c.requireNoError(err)
 	n.workers.Go(func() { c.runMachine(n, env, m) })
@@ -151,7 +152,7 @@ func (c *cluster) runMachine(n *node, env *machine.Env, m *intake.Machine) {
 }
 
 func encodeAll(submissions []*protocol.Submission) [][]byte {
-	return slices.Collect(slices.Chunk(protocol.JoinSubmissions(submissions), protocol.SubmissionSize))
+	return slices.Collect(slices.Chunk(roundrecord.JoinSubmissions(submissions), protocol.SubmissionSize))
 }
 
 // submitAll submits to operator, verifies every receipt and counts the results by code.

@@ -8,13 +8,14 @@ import (
 	"weak"
 
 	"petrel.example/petrel/internal/machine/intake"
+	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/protocol"
 )
 
 // indexedBatch is what receipts for the submissions of one batch need.
 type indexedBatch struct {
 	header     protocol.BatchHeader
-	tip        protocol.Tip
+	tip        roundrecord.Tip
 	encodedIDs []byte
 	// digests holds the SHA-256 of each verified submission, unless the batch was stored
 	// before this process started.
@@ -27,15 +28,15 @@ type indexedBatch struct {
 
 	treeMutex sync.Mutex
 	// tree is weak because after the first receipts only a copy needs it.
-	tree weak.Pointer[protocol.Tree]
+	tree weak.Pointer[roundrecord.Tree]
 }
 
 func newIndexedBatch(header protocol.BatchHeader, encodedIDs []byte, digests []protocol.Hash) *indexedBatch {
-	return &indexedBatch{header: header, tip: header.Tip(), encodedIDs: encodedIDs, digests: digests, hasAcks: make(chan struct{})}
+	return &indexedBatch{header: header, tip: roundrecord.NewTip(header), encodedIDs: encodedIDs, digests: digests, hasAcks: make(chan struct{})}
 }
 
 func (b *indexedBatch) decodeIDs() []protocol.SubmissionID {
-	ids, _ := protocol.DecodeIDs(b.encodedIDs) // This package encoded them.
+	ids, _ := roundrecord.DecodeIDs(b.encodedIDs) // This package encoded them.
 	return ids
 }
 
@@ -44,12 +45,12 @@ func (b *indexedBatch) getIDHash(index int) protocol.Hash {
 	return protocol.Hash(b.encodedIDs[(index+1)*protocol.SubmissionIDSize-len(protocol.Hash{}):])
 }
 
-func (b *indexedBatch) getTree() *protocol.Tree {
+func (b *indexedBatch) getTree() *roundrecord.Tree {
 	b.treeMutex.Lock()
 	defer b.treeMutex.Unlock()
 	tree := b.tree.Value()
 	if tree == nil {
-		tree = protocol.NewIDTree(b.decodeIDs())
+		tree = roundrecord.NewIDTree(b.decodeIDs())
 		b.tree = weak.Make(tree)
 	}
 	return tree
@@ -113,7 +114,7 @@ func (x *index) loadBatches(records intake.Records) error {
 		return err
 	}
 	for _, header := range headers {
-		ids, err := intake.ReadIDs(records, header.Tip())
+		ids, err := intake.ReadIDs(records, roundrecord.NewTip(header))
 		if err != nil {
 			return err
 		}
@@ -123,7 +124,7 @@ func (x *index) loadBatches(records intake.Records) error {
 }
 
 func (x *index) addStoredBatch(job intake.IndexBatch) {
-	if x.findBatch(job.Header.Tip()) == nil {
+	if x.findBatch(roundrecord.NewTip(job.Header)) == nil {
 		x.addBatch(newIndexedBatch(job.Header, job.IDs, job.Digests))
 	}
 }
@@ -176,7 +177,7 @@ func (x *index) findEntry(id protocol.SubmissionID) entry {
 	return entry{label.batchList[location.batchIndex], int(location.index)}
 }
 
-func (x *index) findBatch(tip protocol.Tip) *indexedBatch {
+func (x *index) findBatch(tip roundrecord.Tip) *indexedBatch {
 	x.mutex.RLock()
 	defer x.mutex.RUnlock()
 	return x.getLabel(tip.Label).batches[tip.Hash]
@@ -218,7 +219,7 @@ func (x *index) countLateIDs(label uint64) int {
 	return len(x.getLabel(label).entries) - x.getLabel(label).sealedCount
 }
 
-func (x *index) setAcks(tip protocol.Tip, acks []protocol.Signature) {
+func (x *index) setAcks(tip roundrecord.Tip, acks []protocol.Signature) {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
 	if batch := x.getLabel(tip.Label).batches[tip.Hash]; batch != nil && !batch.isAcked() {

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"petrel.example/petrel/internal/machine/intake"
-	"petrel.example/petrel/protocol"
+	"petrel.example/petrel/internal/roundrecord"
 )
 
 // deliveryTime is how long a batch counts as in transit while its label is below the
@@ -40,7 +40,7 @@ func (b *batcher) openLane(label uint64) *pacedLane {
 }
 
 // trackAcks counts batch as unacked and in transit, and keeps its tree, until it has acks.
-func (b *batcher) trackAcks(current conditions, batch *indexedBatch, tree *protocol.Tree) {
+func (b *batcher) trackAcks(current conditions, batch *indexedBatch, tree *roundrecord.Tree) {
 	label, count := batch.tip.Label, int64(batch.header.Count)
 	lane, transitTimeout := b.openLane(label), intake.AckTimeout
 	if b.CountSubmissions(label) < current.window.GetMinAckCount(label) {

@@ -8,6 +8,7 @@ import (
 
 	"petrel.example/petrel/internal/machine"
 	"petrel.example/petrel/internal/machine/intake"
+	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/protocol"
 )
 
@@ -27,7 +28,7 @@ const (
 
 // batchFrame is the only message of the data stream.
 type batchFrame struct {
-	Batch protocol.SignedBatchHeader
+	Batch roundrecord.SignedBatchHeader
 	Body  []byte
 }
 
@@ -66,7 +67,7 @@ func (s *Service) sendBatches(job intake.SendBatches) error {
 		return nil
 	}
 	for _, hash := range job.Hashes {
-		tip := protocol.Tip{Label: job.Label, Hash: hash}
+		tip := roundrecord.Tip{Label: job.Label, Hash: hash}
 		header, headerErr := intake.ReadHeader(s.config.Store, tip)
 		body, bodyErr := intake.ReadBody(s.config.Store, tip)
 		if err := errors.Join(headerErr, bodyErr); err != nil {
@@ -90,7 +91,7 @@ func (s *Service) ReceiveFrame(sender int, encoded []byte) {
 	if window == nil || !window.CanStore(header.Label) {
 		return
 	}
-	if s.index.findBatch(header.Tip()) != nil {
+	if s.index.findBatch(roundrecord.NewTip(header)) != nil {
 		if s.duplicateBytes.Add(int64(len(encoded))) >= duplicateReportSize {
 			s.duplicateBytes.Store(0)
 			s.config.Deliver(intake.DuplicatesReceived{})
@@ -100,11 +101,11 @@ func (s *Service) ReceiveFrame(sender int, encoded []byte) {
 	if frame.Batch.Verify(s.config.Network) != nil {
 		return
 	}
-	submissions, ids, err := header.ParseBody(s.config.Network.ID, frame.Body)
-	if errors.Is(err, protocol.ErrWrongBody) {
+	submissions, ids, err := roundrecord.ParseBatchBody(header, s.config.Network.ID, frame.Body)
+	if errors.Is(err, roundrecord.ErrWrongBody) {
 		return
 	}
-	received := receivedBatch{verified: intake.BatchVerified{Sender: sender, Batch: frame.Batch, IDs: protocol.EncodeIDs(ids), BodyRecord: machine.Encode(frame.Body)}, body: frame.Body}
+	received := receivedBatch{verified: intake.BatchVerified{Sender: sender, Batch: frame.Batch, IDs: roundrecord.EncodeIDs(ids), BodyRecord: machine.Encode(frame.Body)}, body: frame.Body}
 	received.verified.Digests = make([]protocol.Hash, len(ids))
 	for i, submission := range submissions {
 		received.candidates = append(received.candidates, newCandidate(submission, ids[i]))
@@ -135,9 +136,9 @@ func (s *Service) runReceiver() {
 			header := verified.Batch.Header
 			if received.isValid() {
 				s.config.Deliver(verified)
-			} else if header.Label > lastAccusedLabels[header.Source] && header.IsProvablyInvalid(s.config.Network, received.body) {
+			} else if header.Label > lastAccusedLabels[header.Source] && roundrecord.IsBatchProvablyInvalid(header, s.config.Network, received.body) {
 				lastAccusedLabels[header.Source] = header.Label
-				s.config.ReportEvidence(protocol.NewInvalidBatchEvidence(verified.Batch), received.body)
+				s.config.ReportEvidence(roundrecord.NewInvalidBatchEvidence(verified.Batch), received.body)
 			}
 			s.receiveBudgets[verified.Sender].Release(int64(header.Count))
 		}

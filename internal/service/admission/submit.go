@@ -8,6 +8,7 @@ import (
 
 	"petrel.example/petrel/client/wire"
 	"petrel.example/petrel/internal/machine/intake"
+	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/protocol"
 )
 
@@ -73,7 +74,7 @@ func (s *Service) Submit(ctx context.Context, submissions [][]byte) []wire.Submi
 	for i, c := range candidates {
 		if results[i].Problem = c.problem; c.problem == nil {
 			batch := c.entry.batch
-			results[i].Receipt = new(protocol.NewReceipt(c.id, batch.header, batch.getTree(), c.entry.index, batch.acks))
+			results[i].Receipt = new(roundrecord.NewReceipt(c.id, batch.header, batch.getTree(), c.entry.index, batch.acks))
 		}
 	}
 	return results

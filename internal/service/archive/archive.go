@@ -31,6 +31,7 @@ import (
 	"petrel.example/petrel/internal/machine/publish"
 	"petrel.example/petrel/internal/peer/bulk"
 	"petrel.example/petrel/internal/platform/durable"
+	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/internal/service/mixer"
 	"petrel.example/petrel/protocol"
 )
@@ -60,7 +61,7 @@ var (
 type Config struct {
 	Directory string // The data directory.
 	Network   *protocol.Network
-	Signer    protocol.Signer
+	Signer    roundrecord.Signer
 	// PublishedRound is the last round that the publish machine has recorded as published.
 	PublishedRound uint64
 	// Retention is how long transcripts are kept. Zero keeps them all.
@@ -195,7 +196,7 @@ func (a *Archive) Start(job machine.Job) bool {
 		})
 	case publish.ReadHeaders:
 		a.workers.Go(func() { a.config.Deliver(a.readHeaders(job)) })
-	case protocol.Evidence:
+	case roundrecord.Evidence:
 		a.workers.Go(func() { a.logFailure("cannot store evidence", job.Round, a.SaveEvidence(job, "")) })
 	default:
 		return false

@@ -13,6 +13,7 @@ import (
 
 	"petrel.example/petrel/internal/crypto/contenthash"
 	"petrel.example/petrel/internal/crypto/cryptotest"
+	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/protocol"
 )
 
@@ -75,7 +76,7 @@ func TestDamageAfterOpenEndsTheRead(t *testing.T) {
 	f := newFixture(t)
 	path, content := f.getPath("large"), make([]byte, 2*contenthash.ChunkSize)
 	f.requireError(os.WriteFile(path, content, fileMode), nil)
-	file := cryptotest.Must(f.openFile(path, protocol.NewManifestEntry("large", content), func(err error) error { return err }))
+	file := cryptotest.Must(f.openFile(path, roundrecord.NewManifestEntry("large", content), func(err error) error { return err }))
 	defer file.Close()
 	f.damageFile(path)
 	size, err := io.Copy(io.Discard, file)
@@ -95,7 +96,7 @@ func TestBackfillSkipsFaultyPeers(t *testing.T) {
 	}
 	silent := http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) { <-request.Context().Done() })
 	runInBubble(t, func(t *testing.T) {
-		faulty := []http.Handler{silent, serveAltered(protocol.OutputsFile), serveAltered(protocol.FormatProofFile(2))}
+		faulty := []http.Handler{silent, serveAltered(protocol.OutputsFile), serveAltered(roundrecord.FormatProofFile(2))}
 		if f := newFixture(t, faulty[:2]...); f.runPublishJob(getRounds()[0]) == nil || f.GetLatestRound() != 0 {
 			t.Error("round 1 is published without valid outputs")
 		}
@@ -154,7 +155,7 @@ func TestEvidenceIsBoundedAndSurvivesRestart(t *testing.T) {
 		first := protocol.Statement{Type: protocol.TypeSeal, Round: 1 + index/2}
 		second := first
 		second.Digest[0]++
-		evidence := protocol.NewDoubleSignatureEvidence(protocol.SignedStatement{Statement: first, Signature: keys.Sign(first)}, protocol.SignedStatement{Statement: second, Signature: keys.Sign(second)})
+		evidence := roundrecord.NewDoubleSignatureEvidence(roundrecord.SignedStatement{Statement: first, Signature: keys.Sign(first)}, roundrecord.SignedStatement{Statement: second, Signature: keys.Sign(second)})
 		f.requireError(f.SaveEvidence(evidence, ""), nil)
 	}
 	f.reopenArchive(func(*Config) {})

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 
 	"petrel.example/petrel/internal/platform/durable"
+	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/protocol"
 )
 
@@ -18,20 +19,20 @@ const maxEvidencePerKind = 4
 
 type evidenceSet struct {
 	writeMutex sync.Mutex
-	items      atomic.Pointer[[]protocol.Evidence]
+	items      atomic.Pointer[[]roundrecord.Evidence]
 }
 
 // GetEvidence returns the stored evidence. The result must not be modified.
-func (a *Archive) GetEvidence() []protocol.Evidence { return *a.evidence.items.Load() }
+func (a *Archive) GetEvidence() []roundrecord.Evidence { return *a.evidence.items.Load() }
 
 func (a *Archive) loadEvidence() error {
 	entries, err := os.ReadDir(a.getPath(evidenceName))
-	var items []protocol.Evidence
+	var items []roundrecord.Evidence
 	for _, entry := range entries {
 		if filepath.Ext(entry.Name()) != ".json" {
 			continue
 		}
-		var evidence protocol.Evidence
+		var evidence roundrecord.Evidence
 		if err := readEnvelope(a.getPath(evidenceName, entry.Name()), &evidence); err != nil {
 			a.config.Logger.Error("stored evidence is damaged and is not served", "error", err)
 			continue
@@ -43,19 +44,19 @@ func (a *Archive) loadEvidence() error {
 }
 
 // SaveEvidence stores evidence, whose files are in directory under their hashes. Repeated evidence is ignored.
-func (a *Archive) SaveEvidence(evidence protocol.Evidence, directory string) error {
+func (a *Archive) SaveEvidence(evidence roundrecord.Evidence, directory string) error {
 	return a.storeEvidence(evidence, func(hash protocol.Hash, path string) error {
 		return durable.LinkOrCopy(filepath.Join(directory, hash.String()), path)
 	})
 }
 
 // SaveBatchEvidence is SaveEvidence for intake, whose evidence has no file or only body.
-func (a *Archive) SaveBatchEvidence(evidence protocol.Evidence, body []byte) {
+func (a *Archive) SaveBatchEvidence(evidence roundrecord.Evidence, body []byte) {
 	err := a.storeEvidence(evidence, func(_ protocol.Hash, path string) error { return durable.WriteFile(path, body, fileMode) })
 	a.logFailure("cannot store evidence", evidence.Round, err)
 }
 
-func (a *Archive) storeEvidence(evidence protocol.Evidence, createFile func(hash protocol.Hash, path string) error) error {
+func (a *Archive) storeEvidence(evidence roundrecord.Evidence, createFile func(hash protocol.Hash, path string) error) error {
 	a.evidence.writeMutex.Lock()
 	defer a.evidence.writeMutex.Unlock()
 	items := a.GetEvidence()

@@ -20,6 +20,7 @@ import (
 	"petrel.example/petrel/internal/crypto/cryptotest"
 	"petrel.example/petrel/internal/machine"
 	"petrel.example/petrel/internal/machine/publish"
+	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/internal/service/mixer"
 	"petrel.example/petrel/internal/testing/testnet"
 	"petrel.example/petrel/protocol"
@@ -94,7 +95,7 @@ func requestPath(ctx context.Context, peer http.Handler, path string) *http.Resp
 func writeFiles(round uint64, directory string, areInputs bool) (entries []protocol.ManifestEntry, err error) {
 	for name, content := range getRounds()[round-1].Files {
 		if err == nil && slices.Contains(inputFiles, name) == areInputs {
-			entries = append(entries, protocol.NewManifestEntry(name, content))
+			entries = append(entries, roundrecord.NewManifestEntry(name, content))
 			err = os.WriteFile(filepath.Join(directory, name), content, fileMode)
 		}
 	}

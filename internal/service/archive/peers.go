@@ -14,6 +14,7 @@ import (
 
 	"petrel.example/petrel/internal/peer/bulk"
 	"petrel.example/petrel/internal/platform/durable"
+	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/protocol"
 )
 
@@ -202,7 +203,7 @@ func (a *Archive) fetchList(header protocol.Header, list list) (protocol.Manifes
 			return err
 		}
 		defer file.Close()
-		if root, err := protocol.ReadRoot(file, list.recordSize, header.InputCount); err != nil {
+		if root, err := roundrecord.ReadRoot(file, list.recordSize, header.InputCount); err != nil {
 			return err
 		} else if root != list.root {
 			return fmt.Errorf("root %s, expected %s", root, list.root)

@@ -8,6 +8,7 @@ import (
 
 	"petrel.example/petrel/client/wire"
 	"petrel.example/petrel/internal/machine/publish"
+	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/protocol"
 )
 
@@ -115,7 +116,7 @@ func (a *Archive) ReadInputIDs(round uint64) ([]protocol.SubmissionID, error) {
 	if _, err := io.ReadFull(file, encoded); err != nil {
 		return nil, err
 	}
-	return protocol.DecodeIDs(encoded)
+	return roundrecord.DecodeIDs(encoded)
 }
 
 func (a *Archive) readHeaders(job publish.ReadHeaders) publish.HeadersRead {

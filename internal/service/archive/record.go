@@ -11,6 +11,7 @@ import (
 
 	"petrel.example/petrel/client/wire"
 	"petrel.example/petrel/internal/platform/durable"
+	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/protocol"
 )
 
@@ -36,7 +37,7 @@ type record struct {
 }
 
 func newRecord(header protocol.Header) *record {
-	return &record{Round: wire.Round{SignedHeader: protocol.NewSignedHeader(header, nil)}}
+	return &record{Round: wire.Round{SignedHeader: roundrecord.NewSignedHeader(header, nil)}}
 }
 
 // clone returns a copy whose lists of files can be changed.

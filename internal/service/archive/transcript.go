@@ -8,6 +8,7 @@ import (
 
 	"petrel.example/petrel/internal/machine/publish"
 	"petrel.example/petrel/internal/platform/durable"
+	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/internal/service/mixer"
 	"petrel.example/petrel/protocol"
 )
@@ -96,7 +97,7 @@ func (a *Archive) writeTranscript(job publish.WriteTranscript) error {
 	if job.Round > 1 {
 		previous = &job.Previous
 	}
-	records := configuration.NewTranscriptRecords(previous, job.PreviousDecision, job.Decision)
+	records := roundrecord.NewTranscriptRecords(configuration, previous, job.PreviousDecision, job.Decision)
 	records.Mix = mixed.Mix
 	staged.Round.Shufflers = append(staged.Round.Shufflers, records.ListShufflers()...)
 	if err := a.addFile(staged, protocol.RecordsFile, records.Encode()); err != nil {
@@ -117,7 +118,7 @@ func (a *Archive) writeTranscript(job publish.WriteTranscript) error {
 // addFile writes a file without syncing it, and lists it in stored.
 func (a *Archive) addFile(stored *record, name string, content []byte) error {
 	path := a.getFilePath(stored.Round.Round, name)
-	stored.setFile(protocol.NewManifestEntry(name, content))
+	stored.setFile(roundrecord.NewManifestEntry(name, content))
 	if !slices.Contains(stored.unsyncedPaths, path) {
 		stored.unsyncedPaths = append(stored.unsyncedPaths, path)
 	}
@@ -141,7 +142,7 @@ func (a *Archive) addManifest(stored *record) error {
 	if err := a.addFile(stored, protocol.HeaderFile, stored.Round.SignedHeader.Encode()); err != nil {
 		return err
 	}
-	manifest := protocol.NewManifest(a.config.Network.ID, stored.Round.Round, stored.Files)
+	manifest := roundrecord.NewManifest(a.config.Network.ID, stored.Round.Round, stored.Files)
 	manifest.Version = max(stored.TranscriptVersion, 1)
 	manifest.Signature = a.config.Signer.Sign(manifest.Statement())
 	return a.addFile(stored, protocol.ManifestFile, manifest.Encode())

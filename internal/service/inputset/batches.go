@@ -7,7 +7,7 @@ import (
 
 	"petrel.example/petrel/internal/machine/intake"
 	"petrel.example/petrel/internal/platform/parallel"
-	"petrel.example/petrel/protocol"
+	"petrel.example/petrel/internal/roundrecord"
 )
 
 // maxCachedBodySize holds a label of the default max_round_size. The rest of a
@@ -25,16 +25,16 @@ type batchSource struct {
 	records intake.Records
 
 	mutex       sync.RWMutex
-	ids, bodies map[protocol.Tip][]byte
+	ids, bodies map[roundrecord.Tip][]byte
 	bodySize    int
 }
 
 func newBatchSource(records intake.Records) *batchSource {
-	return &batchSource{records: records, ids: map[protocol.Tip][]byte{}, bodies: map[protocol.Tip][]byte{}}
+	return &batchSource{records: records, ids: map[roundrecord.Tip][]byte{}, bodies: map[roundrecord.Tip][]byte{}}
 }
 
 func (s *batchSource) addBatch(job intake.IndexBatch) {
-	tip := job.Header.Tip()
+	tip := roundrecord.NewTip(job.Header)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.ids[tip] == nil && s.bodySize+len(job.Body) <= maxCachedBodySize {
@@ -45,17 +45,17 @@ func (s *batchSource) addBatch(job intake.IndexBatch) {
 }
 
 // evictBatches drops the labels below firstLabel, and the bodies of published.
-func (s *batchSource) evictBatches(firstLabel uint64, published []protocol.Tip) {
+func (s *batchSource) evictBatches(firstLabel uint64, published []roundrecord.Tip) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	evictBody := func(tip protocol.Tip) {
+	evictBody := func(tip roundrecord.Tip) {
 		s.bodySize -= len(s.bodies[tip])
 		delete(s.bodies, tip)
 	}
 	for _, tip := range published {
 		evictBody(tip)
 	}
-	maps.DeleteFunc(s.ids, func(tip protocol.Tip, _ []byte) bool {
+	maps.DeleteFunc(s.ids, func(tip roundrecord.Tip, _ []byte) bool {
 		if tip.Label < firstLabel {
 			evictBody(tip)
 		}
@@ -63,14 +63,14 @@ func (s *batchSource) evictBatches(firstLabel uint64, published []protocol.Tip) 
 	})
 }
 
-func (s *batchSource) findCached(tip protocol.Tip) (ids, body []byte) {
+func (s *batchSource) findCached(tip roundrecord.Tip) (ids, body []byte) {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	return s.ids[tip], s.bodies[tip]
 }
 
 // getIDs returns the encoded IDs of the batch tip, which the caller must not modify.
-func (s *batchSource) getIDs(tip protocol.Tip) ([]byte, error) {
+func (s *batchSource) getIDs(tip roundrecord.Tip) ([]byte, error) {
 	if ids, _ := s.findCached(tip); ids != nil {
 		return ids, nil
 	}
@@ -78,8 +78,8 @@ func (s *batchSource) getIDs(tip protocol.Tip) ([]byte, error) {
 }
 
 // visitBodies calls visit concurrently with the body of each of tips that is stored.
-func (s *batchSource) visitBodies(ctx context.Context, tips []protocol.Tip, visit func(protocol.Tip, []byte) error) error {
-	bodies, isUncached, uncachedCounts := make([][]byte, len(tips)), map[protocol.Tip]bool{}, map[uint64]int{}
+func (s *batchSource) visitBodies(ctx context.Context, tips []roundrecord.Tip, visit func(roundrecord.Tip, []byte) error) error {
+	bodies, isUncached, uncachedCounts := make([][]byte, len(tips)), map[roundrecord.Tip]bool{}, map[uint64]int{}
 	for index, tip := range tips {
 		if _, bodies[index] = s.findCached(tip); bodies[index] == nil {
 			isUncached[tip] = true
@@ -91,7 +91,7 @@ func (s *batchSource) visitBodies(ctx context.Context, tips []protocol.Tip, visi
 			continue
 		}
 		err := parallel.For(ctx, intake.ShardCount, func(_, shard int) error {
-			return intake.ScanBodies(s.records, label, shard, func(tip protocol.Tip, body []byte) error {
+			return intake.ScanBodies(s.records, label, shard, func(tip roundrecord.Tip, body []byte) error {
 				if !isUncached[tip] {
 					return nil
 				}

@@ -8,6 +8,7 @@ import (
 
 	"petrel.example/petrel/internal/machine/intake"
 	"petrel.example/petrel/internal/platform/parallel"
+	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/protocol"
 )
 
@@ -23,7 +24,7 @@ type inputSet struct {
 	ids         []protocol.SubmissionID
 	previousIDs []protocol.SubmissionID
 	batches     []protocol.BatchHeader
-	tips        []protocol.Tip // Of batches.
+	tips        []roundrecord.Tip // Of batches.
 	// rows[b][i] is the index in ids of submission i of batches[b], or noRow.
 	rows [][]int32
 	// hasRemainder[b] is set if batches[b] may have an ID for the next round.
@@ -34,13 +35,13 @@ type inputSet struct {
 // batches that it has published in full.
 func (s *Service) buildInputSet(job intake.BuildInputSet, previous *inputSet) (*inputSet, error) {
 	s.buffers.rowCount.Store(0)
-	isPublished := make(map[protocol.Tip]bool, len(previous.tips))
+	isPublished := make(map[roundrecord.Tip]bool, len(previous.tips))
 	for index, tip := range previous.tips {
 		isPublished[tip] = !previous.hasRemainder[index].Load()
 	}
-	tips, batchIDs, rows := make([]protocol.Tip, len(job.Batches)), make(idTable, len(job.Batches)), make([][]int32, len(job.Batches))
+	tips, batchIDs, rows := make([]roundrecord.Tip, len(job.Batches)), make(idTable, len(job.Batches)), make([][]int32, len(job.Batches))
 	err := parallel.For(s.ctx, len(job.Batches), func(_, index int) (err error) {
-		if tips[index] = job.Batches[index].Tip(); isPublished[tips[index]] {
+		if tips[index] = roundrecord.NewTip(job.Batches[index]); isPublished[tips[index]] {
 			return nil
 		}
 		batchIDs[index], err = s.source.getIDs(tips[index])
@@ -54,7 +55,7 @@ func (s *Service) buildInputSet(job intake.BuildInputSet, previous *inputSet) (*
 	if err != nil {
 		return nil, err
 	}
-	ids := job.Configuration.SelectInputSet(job.Round, candidates, previous.ids)
+	ids := roundrecord.SelectInputSet(job.Configuration, job.Round, candidates, previous.ids)
 
 	// Submissions with one ID have one ciphertext and are all valid, so the first fills the row.
 	hasRemainder := make([]atomic.Bool, len(tips))
@@ -82,22 +83,22 @@ func (s *Service) buildInputSet(job intake.BuildInputSet, previous *inputSet) (*
 	if err != nil {
 		return nil, err
 	}
-	built := job.NewResult(ids, protocol.ComputeIDRoot(ids))
+	built := job.NewResult(ids, roundrecord.ComputeIDRoot(ids))
 	return &inputSet{built, s.source, ids, previous.ids, job.Batches, tips, rows, hasRemainder}, nil
 }
 
 // visitRows calls visit, concurrently and in no order, with each row of the set.
 // submission is valid only during the call.
 func (s *inputSet) visitRows(ctx context.Context, visit func(row int, submission *protocol.Submission) error) error {
-	var tips []protocol.Tip
-	rowsByTip := make(map[protocol.Tip][]int32, len(s.tips))
+	var tips []roundrecord.Tip
+	rowsByTip := make(map[roundrecord.Tip][]int32, len(s.tips))
 	for index, tip := range s.tips {
 		if slices.ContainsFunc(s.rows[index], func(row int32) bool { return row != noRow }) {
 			tips, rowsByTip[tip] = append(tips, tip), s.rows[index]
 		}
 	}
 	var foundCount atomic.Int64
-	err := s.source.visitBodies(ctx, tips, func(tip protocol.Tip, body []byte) error {
+	err := s.source.visitBodies(ctx, tips, func(tip roundrecord.Tip, body []byte) error {
 		rows := rowsByTip[tip]
 		if len(body) != len(rows)*protocol.SubmissionSize {
 			return fmt.Errorf("batch %s has %d bytes for %d IDs", tip.Hash, len(body), len(rows))

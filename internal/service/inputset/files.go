@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"petrel.example/petrel/internal/crypto/contenthash"
+	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/protocol"
 )
 
@@ -60,7 +61,7 @@ func writeFile(directory, name string, writeContent func(*os.File) error) (entry
 
 func writeIDs(output io.Writer, ids []protocol.SubmissionID) error {
 	for chunk := range slices.Chunk(ids, writeBufferSize/protocol.SubmissionIDSize) {
-		if _, err := output.Write(protocol.EncodeIDs(chunk)); err != nil {
+		if _, err := output.Write(roundrecord.EncodeIDs(chunk)); err != nil {
 			return err
 		}
 	}
@@ -72,11 +73,11 @@ func (s *inputSet) writeBatches(file *os.File) error {
 	var record []byte
 	for index, header := range s.batches {
 		encoded, readErr := s.source.getIDs(s.tips[index])
-		ids, decodeErr := protocol.DecodeIDs(encoded)
+		ids, decodeErr := roundrecord.DecodeIDs(encoded)
 		if err := errors.Join(readErr, decodeErr); err != nil {
 			return err
 		}
-		record = protocol.AppendBatchRecord(record[:0], header, ids)
+		record = roundrecord.AppendBatchRecord(record[:0], header, ids)
 		if _, err := output.Write(record); err != nil {
 			return err
 		}

@@ -14,6 +14,7 @@ import (
 
 	"petrel.example/petrel/internal/machine"
 	"petrel.example/petrel/internal/machine/intake"
+	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/protocol"
 )
 
@@ -126,14 +127,14 @@ func (s *Service) getOrBuildSet(job intake.BuildInputSet) (*inputSet, error) {
 }
 
 func (s *Service) getPreviousSet(job intake.BuildInputSet) (*inputSet, error) {
-	if job.Round == 1 || job.PreviousRoot == protocol.EmptyRoot() {
+	if job.Round == 1 || job.PreviousRoot == roundrecord.EmptyRoot() {
 		return &inputSet{}, nil
 	}
 	if set, err := s.findByRoot(job.Round-1, job.PreviousRoot); err == nil {
 		return set, nil
 	}
 	ids, err := s.config.ReadInputIDs(job.Round - 1)
-	if err == nil && protocol.ComputeIDRoot(ids) != job.PreviousRoot {
+	if err == nil && roundrecord.ComputeIDRoot(ids) != job.PreviousRoot {
 		return nil, errPreviousRoot
 	}
 	return &inputSet{ids: ids}, err
@@ -177,7 +178,7 @@ func (s *Service) Forget(round uint64) {
 	defer s.mutex.Unlock()
 	s.publishedRound = max(s.publishedRound, round)
 	s.sets = slices.DeleteFunc(s.sets, func(set *inputSet) bool { return set.Round < round })
-	var published []protocol.Tip
+	var published []roundrecord.Tip
 	for _, set := range s.sets {
 		if set.Round == round {
 			published = set.tips

@@ -16,6 +16,7 @@ import (
 
 	"petrel.example/petrel/internal/machine"
 	"petrel.example/petrel/internal/machine/intake"
+	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/internal/store"
 	"petrel.example/petrel/internal/testing/testnet"
 	"petrel.example/petrel/protocol"
@@ -53,12 +54,12 @@ func newFixture(t testing.TB) *fixture {
 	return &fixture{t, network, records, env, intake.New(env), make(chan machine.Result, 1), nil}
 }
 
-func (f *fixture) storeBatches(batches ...testnet.Batch) (tips []protocol.Tip) {
+func (f *fixture) storeBatches(batches ...testnet.Batch) (tips []roundrecord.Tip) {
 	for _, batch := range batches {
 		f.intake.HandleResult(intake.BatchVerified{
-			Sender: 2, Batch: batch.SignedBatchHeader, IDs: protocol.EncodeIDs(batch.IDs), BodyRecord: machine.Encode(protocol.JoinSubmissions(batch.Submissions)),
+			Sender: 2, Batch: batch.SignedBatchHeader, IDs: roundrecord.EncodeIDs(batch.IDs), BodyRecord: machine.Encode(roundrecord.JoinSubmissions(batch.Submissions)),
 		})
-		tips = append(tips, batch.Header.Tip())
+		tips = append(tips, roundrecord.NewTip(batch.Header))
 	}
 	effects := f.env.TakeEffects()
 	requireNoError(f.t, f.records.Apply(effects.Writes))
@@ -107,7 +108,7 @@ func (f *fixture) checkRound(service *Service, plan testnet.RoundPlan, expectedC
 	}
 	for _, entry := range entries {
 		transcript.Files[entry.Name], err = os.ReadFile(filepath.Join(directory, entry.Name))
-		if err != nil || entry != protocol.NewManifestEntry(entry.Name, transcript.Files[entry.Name]) {
+		if err != nil || entry != roundrecord.NewManifestEntry(entry.Name, transcript.Files[entry.Name]) {
 			f.t.Fatalf("%s does not match its manifest entry: %v", entry.Name, err)
 		}
 	}
@@ -137,7 +138,7 @@ func (f *fixture) checkColumns(service *Service, round uint64, root protocol.Has
 func drawSubmissions(random *rand.ChaCha8, count int) []*protocol.Submission {
 	body := make([]byte, count*protocol.SubmissionSize)
 	random.Read(body)
-	submissions, _ := protocol.SplitSubmissions(body)
+	submissions, _ := roundrecord.SplitSubmissions(body)
 	for _, submission := range submissions {
 		copy(submission[:], []byte{1, 8: 1})
 	}
@@ -158,10 +159,10 @@ func TestLargeUncachedSetIsInIDOrder(t *testing.T) {
 	directory := t.TempDir()
 	_, err = service.WriteFiles(1, set.Digest, directory)
 	content, readErr := os.ReadFile(filepath.Join(directory, protocol.SubmissionsFile))
-	inputs, splitErr := protocol.SplitSubmissions(content)
+	inputs, splitErr := roundrecord.SplitSubmissions(content)
 	requireNoError(t, errors.Join(err, readErr, splitErr))
-	expected := f.env.Configuration.SelectInputSet(1, protocol.ComputeIDs(f.network.ID, submissions), nil)
-	if !slices.Equal(protocol.ComputeIDs(f.network.ID, inputs), expected) {
+	expected := roundrecord.SelectInputSet(f.env.Configuration, 1, roundrecord.ComputeIDs(f.network.ID, submissions), nil)
+	if !slices.Equal(roundrecord.ComputeIDs(f.network.ID, inputs), expected) {
 		t.Errorf("the file's %d submissions are not the %d inputs", len(inputs), len(expected))
 	}
 	f.checkColumns(service, 1, set.Root, inputs)
@@ -191,7 +192,7 @@ func TestCopiesAndPreviousInputsAreExcluded(t *testing.T) {
 	} {
 		previous = f.checkRound(service, testnet.RoundPlan{Previous: previous, Batches: round.batches}, round.expectedCount)
 	}
-	if _, err := service.ReadColumns(3, protocol.EmptyRoot()); !errors.Is(err, ErrNotBuilt) || len(service.sets) != 1 {
+	if _, err := service.ReadColumns(3, roundrecord.EmptyRoot()); !errors.Is(err, ErrNotBuilt) || len(service.sets) != 1 {
 		t.Errorf("after Forget: %v, with %d sets", err, len(service.sets))
 	}
 	if source := service.source; len(source.ids)+len(source.bodies)+source.bodySize != 0 {
@@ -208,7 +209,7 @@ func TestSortOrdersIDsWithEqualPrefixes(t *testing.T) {
 		for i := range ids {
 			ids[i] = protocol.SubmissionID{Label: 6 + random.Uint64N(2), Hash: protocol.Hash{0: byte(85 * random.IntN(4)), 7: byte(random.IntN(3)), 31: byte(random.IntN(9))}}
 		}
-		table, expected = append(table, protocol.EncodeIDs(ids)), append(expected, ids...)
+		table, expected = append(table, roundrecord.EncodeIDs(ids)), append(expected, ids...)
 	}
 	slices.SortFunc(expected, protocol.SubmissionID.Compare)
 	ids, locations, err := table.sortIDs(t.Context(), 7, newPreallocation())
@@ -235,7 +236,7 @@ func TestPreviousInputsComeFromArchiveAfterRestart(t *testing.T) {
 	previous := f.network.NewTranscript(testnet.RoundPlan{Batches: []testnet.Batch{early}})
 	attemptCount := 0
 	service := f.startService(func(round uint64) ([]protocol.SubmissionID, error) {
-		ids, err := protocol.DecodeIDs(previous.Files[protocol.InputsFile])
+		ids, err := roundrecord.DecodeIDs(previous.Files[protocol.InputsFile])
 		switch attemptCount++; {
 		case attemptCount == 1 || round != 1:
 			return nil, fs.ErrNotExist

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"testing"
 
+	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/protocol"
 )
 
@@ -17,7 +18,7 @@ func BenchmarkSortIDs(b *testing.B) {
 				ids[i].Label = 7
 				rand.Read(ids[i].Hash[:])
 			}
-			table = append(table, protocol.EncodeIDs(ids))
+			table = append(table, roundrecord.EncodeIDs(ids))
 		}
 		b.Run(fmt.Sprint(idCount), func(b *testing.B) {
 			for b.Loop() {

@@ -16,6 +16,7 @@ import (
 	"petrel.example/petrel/internal/machine/cascade"
 	"petrel.example/petrel/internal/peer/bulk"
 	"petrel.example/petrel/internal/platform/parallel"
+	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/protocol"
 )
 
@@ -30,8 +31,8 @@ type workFile struct {
 	// hash is the content hash that was reported to the cascade.
 	hash atomic.Pointer[protocol.Hash]
 
-	preparedShares map[protocol.Slice]*preparedShare // Of the last list. Mixer.mutex guards the map.
-	checkRow       atomic.Pointer[decrypt.CheckRow]  // Of a slice's plaintexts.
+	preparedShares map[roundrecord.Slice]*preparedShare // Of the last list. Mixer.mutex guards the map.
+	checkRow       atomic.Pointer[decrypt.CheckRow]     // Of a slice's plaintexts.
 }
 
 func getColumnsSize(columnCount int) func(int) int64 {
@@ -64,7 +65,7 @@ func (r *round) openFile(name cascade.File) *workFile {
 		return r.files[name]
 	}
 	kind := fileKinds[name.Kind]
-	file := &workFile{File: r.Files.Open(GetFileName(r.number, name), kind.getSize(name.RowCount)), isPublished: kind.isPublished, preparedShares: map[protocol.Slice]*preparedShare{}}
+	file := &workFile{File: r.Files.Open(GetFileName(r.number, name), kind.getSize(name.RowCount)), isPublished: kind.isPublished, preparedShares: map[roundrecord.Slice]*preparedShare{}}
 	if file.writer = file.File; r.WrapOutput != nil {
 		file.writer = r.WrapOutput(name, file.File)
 	}

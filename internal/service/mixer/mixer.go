@@ -17,6 +17,7 @@ import (
 	"petrel.example/petrel/internal/machine/cascade"
 	"petrel.example/petrel/internal/peer/bulk"
 	"petrel.example/petrel/internal/platform/parallel"
+	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/protocol"
 )
 
@@ -41,7 +42,7 @@ type Config struct {
 	ReadColumns func(round uint64, root protocol.Hash) ([elgamal.ColumnCount][]byte, error)
 	// CheckEvidence reports whether evidence holds, and then stores it. During the
 	// call, directory has its files under their hashes.
-	CheckEvidence func(ctx context.Context, evidence protocol.Evidence, directory string) (bool, error)
+	CheckEvidence func(ctx context.Context, evidence roundrecord.Evidence, directory string) (bool, error)
 	// Deliver receives each job result, from any goroutine.
 	Deliver func(machine.Result)
 	// ReportFailure receives each local error of a job, and nil once a job has written a file.

@@ -7,7 +7,7 @@ import (
 	"petrel.example/petrel/internal/crypto/decrypt"
 	"petrel.example/petrel/internal/crypto/elgamal"
 	"petrel.example/petrel/internal/machine/cascade"
-	"petrel.example/petrel/protocol"
+	"petrel.example/petrel/internal/roundrecord"
 )
 
 // This file has all the code in an operator that applies the key share. Whatever
@@ -29,7 +29,7 @@ func (p *preparedShare) take() (share *decrypt.PreparedShare) {
 	return share
 }
 
-func (f *workFile) openPreparedShare(slice protocol.Slice) *preparedShare {
+func (f *workFile) openPreparedShare(slice roundrecord.Slice) *preparedShare {
 	if f.preparedShares[slice] == nil {
 		f.preparedShares[slice] = new(preparedShare)
 	}

@@ -12,7 +12,7 @@ import (
 	"petrel.example/petrel/internal/crypto/shuffle"
 	"petrel.example/petrel/internal/machine/cascade"
 	"petrel.example/petrel/internal/platform/parallel"
-	"petrel.example/petrel/protocol"
+	"petrel.example/petrel/internal/roundrecord"
 )
 
 var errNoShuffle = errors.New("the secrets of the shuffle have been discarded")
@@ -111,8 +111,8 @@ func (r *round) proveShuffle(job cascade.Prove) work {
 			return done, err
 		}
 		done, err = r.finishFiles(ctx, proofFile, columnB)
-		done.Input = protocol.Projection{A: input.A, B: input.B}
-		done.Output = protocol.Projection{A: output.A, B: output.B}
+		done.Input = roundrecord.Projection{A: input.A, B: input.B}
+		done.Output = roundrecord.Projection{A: output.A, B: output.B}
 		return done, err
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"petrel.example/petrel/internal/crypto/elgamal"
 	"petrel.example/petrel/internal/machine/cascade"
 	"petrel.example/petrel/internal/peer/bulk"
+	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/protocol"
 )
 
@@ -72,7 +73,7 @@ func (r *round) sortOutputs(job cascade.SortOutputs) work {
 			}
 			remaining = remaining[name.RowCount:]
 		}
-		outputs, root := protocol.SortOutputs(payloads)
+		outputs, root := roundrecord.SortOutputs(payloads)
 		if _, err := output.Write(outputs); err != nil {
 			return cascade.Done{}, err
 		}

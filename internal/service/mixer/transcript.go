@@ -7,12 +7,13 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"petrel.example/petrel/internal/machine/cascade"
+	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/protocol"
 )
 
 // Transcript is the mixer's part of a round's transcript.
 type Transcript struct {
-	Mix   protocol.Mix
+	Mix   roundrecord.Mix
 	Files []protocol.ManifestEntry
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"petrel.example/petrel/internal/machine"
 	"petrel.example/petrel/internal/machine/agreement"
+	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/internal/testing/testnet"
 	"petrel.example/petrel/protocol"
 )
@@ -14,7 +15,7 @@ import (
 var dropUpdates = newRewriter(func(agreement.Update) machine.Message { return nil })
 
 // waitForSeals returns the seals that the replicas of operators sign for round.
-func (c *cluster) waitForSeals(round uint64, operators []int) (seals []protocol.Seal) {
+func (c *cluster) waitForSeals(round uint64, operators []int) (seals []roundrecord.Seal) {
 	c.waitForEach(operators, "a seal", func(index int) bool {
 		for _, update := range listMessages[agreement.Update](c.nodes[index]) {
 			if update.State.Round == round && len(update.Seals) > 0 {
@@ -28,8 +29,8 @@ func (c *cluster) waitForSeals(round uint64, operators []int) (seals []protocol.
 }
 
 // injectProposal has the leader of state's view propose seals to recipients, and vote for them.
-func (c *cluster) injectProposal(recipients []int, state agreement.State, seals []protocol.Seal) {
-	value, leader := protocol.NewValue(seals), agreement.GetLeader(state.Round, state.View, operatorCount)
+func (c *cluster) injectProposal(recipients []int, state agreement.State, seals []roundrecord.Seal) {
+	value, leader := roundrecord.NewValue(seals), agreement.GetLeader(state.Round, state.View, operatorCount)
 	signValue := func(statementType protocol.StatementType) protocol.Signature {
 		return c.network.GetKeys(leader).Sign(protocol.Statement{Type: statementType, Round: state.Round, Slot: state.View, Digest: value.Digest()})
 	}
@@ -63,10 +64,10 @@ func TestSealsThatOmitAckedBatchesLoseNoReceipt(t *testing.T) {
 		c.closeRound(round)
 		seals := c.waitForSeals(round, honest[4:])
 		for _, index := range malicious {
-			seals = append(seals, protocol.NewSeal(c.network.GetKeys(index), round, nil, nil))
+			seals = append(seals, roundrecord.NewSeal(c.network.GetKeys(index), round, nil, nil))
 		}
 		c.injectProposal(honest, agreement.State{Round: round}, seals)
-		if decided := c.expectOutputs(round, expected).Records.Decision.Value; decided.Digest() != protocol.NewValue(seals).Digest() {
+		if decided := c.expectOutputs(round, expected).Records.Decision.Value; decided.Digest() != roundrecord.NewValue(seals).Digest() {
 			t.Errorf("round %d decided %+v, expected one honest and four empty seals", round, decided)
 		}
 	}
@@ -100,8 +101,8 @@ func TestSealWithUnusableBatchIsLeftOut(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			c := startCluster(t)
 			c.setRewriter([]int{2}, dropUpdates)
-			seal := protocol.NewSeal(c.network.GetKeys(2), 1, []protocol.Tip{createBatch(c).Header.Tip()}, nil)
-			c.nodes[2].injectMessage([]int{machine.AllPeers}, agreement.Update{State: agreement.State{Round: 1}, Seals: []protocol.Seal{seal}})
+			seal := roundrecord.NewSeal(c.network.GetKeys(2), 1, []roundrecord.Tip{roundrecord.NewTip(createBatch(c).Header)}, nil)
+			c.nodes[2].injectMessage([]int{machine.AllPeers}, agreement.Update{State: agreement.State{Round: 1}, Seals: []roundrecord.Seal{seal}})
 			c.closeRound(1)
 			c.injectProposal([]int{machine.AllPeers}, agreement.State{Round: 1}, append(c.waitForSeals(1, honest), seal))
 

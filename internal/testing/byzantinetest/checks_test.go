@@ -3,26 +3,39 @@ package byzantinetest
 import (
 	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
 	"time"
 
 	"petrel.example/petrel/client"
+	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/internal/tool/audit"
 	"petrel.example/petrel/protocol"
 	"petrel.example/petrel/verify"
 )
 
+// verifiedRound is a valid transcript's report and records.
+type verifiedRound struct {
+	*verify.Report
+	Records roundrecord.TranscriptRecords
+}
+
 // expectOutputs waits until every honest operator has published exactly payloads in
 // round. It verifies the transcript of one, and checks the shares of all.
-func (c *cluster) expectOutputs(round uint64, payloads []protocol.Payload) *verify.Report {
+func (c *cluster) expectOutputs(round uint64, payloads []protocol.Payload) *verifiedRound {
 	c.Helper()
 	c.waitForEach(honest, "publication", func(index int) bool { return c.getStatus(index).LatestRound >= round })
 	directory := c.TempDir()
 	_, err := c.client.Export(c.Context(), round, directory, client.ExportOptions{Operator: honest[0]})
 	c.requireNoError(err)
-	report, err := verify.Transcript(c.Context(), c.network.Network, os.DirFS(directory))
+	text, err := os.ReadFile(filepath.Join(directory, protocol.RecordsFile))
 	c.requireNoError(err)
-	if _, root := protocol.SortOutputs(payloads); report.Header.OutputRoot != root {
+	report := new(verifiedRound)
+	report.Records, err = roundrecord.ParseTranscriptRecords(text)
+	c.requireNoError(err)
+	report.Report, err = verify.Transcript(c.Context(), c.network.Network, os.DirFS(directory))
+	c.requireNoError(err)
+	if _, root := roundrecord.SortOutputs(payloads); report.Header.OutputRoot != root {
 		c.Fatalf("the %d outputs of round %d are not the %d expected payloads", report.Header.InputCount, round, len(payloads))
 	}
 	for _, index := range honest {

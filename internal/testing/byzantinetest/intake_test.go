@@ -6,6 +6,7 @@ import (
 
 	"petrel.example/petrel/internal/machine"
 	"petrel.example/petrel/internal/machine/intake"
+	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/internal/testing/testnet"
 	"petrel.example/petrel/protocol"
 )
@@ -13,7 +14,7 @@ import (
 // injectBatches sends batches from their sources, whose replicas do not learn of them.
 func (c *cluster) injectBatches(recipients []int, batches ...testnet.Batch) {
 	for _, batch := range batches {
-		frame := machine.Encode(map[string]any{"Batch": batch.SignedBatchHeader, "Body": protocol.JoinSubmissions(batch.Submissions)})
+		frame := machine.Encode(map[string]any{"Batch": batch.SignedBatchHeader, "Body": roundrecord.JoinSubmissions(batch.Submissions)})
 		for _, recipient := range recipients {
 			c.nodes[batch.Header.Source].Sender.SendFrame(recipient, frame)
 		}
@@ -23,7 +24,7 @@ func (c *cluster) injectBatches(recipients []int, batches ...testnet.Batch) {
 // hasAcked reports whether operator index has acked batch. One honest ack is a receipt,
 // because the malicious operators can add the other four.
 func (c *cluster) hasAcked(index int, batch testnet.Batch) bool {
-	tip := batch.Header.Tip()
+	tip := roundrecord.NewTip(batch.Header)
 	return slices.ContainsFunc(listMessages[intake.Ack](c.nodes[index]), func(ack intake.Ack) bool { return ack.Tip == tip })
 }
 

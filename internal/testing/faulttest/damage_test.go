@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"petrel.example/petrel/client/wire"
+	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/internal/store"
 	"petrel.example/petrel/protocol"
 )
@@ -54,7 +55,7 @@ func TestDamagedTranscripts(t *testing.T) {
 	round := c.waitForFullCascade().Round
 	names := []string{
 		protocol.OutputsFile, protocol.InputsFile, protocol.HeaderFile, protocol.ManifestFile,
-		protocol.RecordsFile, protocol.SubmissionsFile, protocol.FormatProofFile(9), ".record",
+		protocol.RecordsFile, protocol.SubmissionsFile, roundrecord.FormatProofFile(9), ".record",
 	}
 	// Operator i has damage in file i, all at the same time.
 	damaged := map[int][]byte{}

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/internal/testing/clustertest"
 	"petrel.example/petrel/protocol"
 	"petrel.example/petrel/verify"
@@ -44,7 +45,8 @@ func TestLostReceiptBecomesEvidenceAndHaltsNothing(t *testing.T) {
 	items, err := c.Client.ExportEvidence(c.NewContext(), c.FormatURL(1, "/v1/evidence"), t.TempDir())
 	c.RequireSuccess(err)
 	c.RequireSuccess(verify.Evidence(t.Context(), c.Network, items[0], nil))
-	if items[0].Kind != protocol.EvidenceLostReceipt || items[0].Receipt.SubmissionID != submission.ID(c.Network.ID) {
+	evidence, err := roundrecord.DecodeEvidence(items[0])
+	if err != nil || evidence.Kind != protocol.EvidenceLostReceipt || evidence.Receipt.SubmissionID != submission.ID(c.Network.ID) {
 		t.Errorf("evidence %+v, expected the lost receipt", items[0])
 	}
 	c.WaitForRound(1, c.Client.GetOpenRound())

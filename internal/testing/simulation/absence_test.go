@@ -11,6 +11,7 @@ import (
 	"petrel.example/petrel/internal/machine/intake"
 	"petrel.example/petrel/internal/machine/machinetest"
 	"petrel.example/petrel/internal/machine/publish"
+	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/protocol"
 )
 
@@ -117,17 +118,17 @@ func (c *coalition) rewriteRound(victim *node, update agreement.Update) {
 		return
 	}
 	// Without a batch of the coalition the round may be empty, which would prove a label expired.
-	var tips []protocol.Tip
+	var tips []roundrecord.Tip
 	if c.drawBool(50) {
 		lane := intake.NewLane(round, leader.index, c.random.Uint64())
-		tips = append(tips, c.appendBatch(lane, leader.index, c.newSubmissionIDs(round, 2*c.network.MinRoundSize)).Header.Tip())
+		tips = append(tips, roundrecord.NewTip(c.appendBatch(lane, leader.index, c.newSubmissionIDs(round, 2*c.network.MinRoundSize)).Header))
 	}
 	c.pushBatches(victim, round)
-	seals := []protocol.Seal{update.Seals[0]}
+	seals := []roundrecord.Seal{update.Seals[0]}
 	for _, member := range c.listNodes(c.members) {
-		seals = append(seals, protocol.NewSeal(machinetest.Keys{Self: member.index}, round, tips, nil))
+		seals = append(seals, roundrecord.NewSeal(machinetest.Keys{Self: member.index}, round, tips, nil))
 	}
-	value := protocol.NewValue(seals)
+	value := roundrecord.NewValue(seals)
 	sign := func(signer *node, statementType protocol.StatementType) protocol.Signature {
 		return machinetest.Sign(signer.index, newStatement(statementType, round, 0, value.Digest()))
 	}

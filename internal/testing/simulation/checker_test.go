@@ -9,6 +9,7 @@ import (
 	"petrel.example/petrel/internal/machine/machinetest"
 	"petrel.example/petrel/internal/machine/publish"
 	"petrel.example/petrel/internal/machine/release"
+	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/protocol"
 )
 
@@ -49,8 +50,8 @@ type signerSlot struct {
 // roundHistory is what has happened in one round, at any operator.
 type roundHistory struct {
 	decidedValues []protocol.Hash
-	decision      *protocol.Decision // The first one that was sent.
-	headerHash    protocol.Hash      // Of the first header that could be certified.
+	decision      *roundrecord.Decision // The first one that was sent.
+	headerHash    protocol.Hash         // Of the first header that could be certified.
 	lastView      uint64
 	inputValues   map[protocol.Hash][]protocol.Hash // The values that gave each input root.
 	releasers     machine.OperatorSet               // The operators at which the release rule has held.
@@ -190,7 +191,7 @@ func (c *checker) observeReceipt(receipt intake.IssueReceipts) {
 	}
 }
 
-func (c *checker) observeAck(signer int, tip protocol.Tip) {
+func (c *checker) observeAck(signer int, tip roundrecord.Tip) {
 	acked := c.batches[tip.Hash]
 	hadReceipt := (acked.ackers | c.coalition.members).Len() >= quorum
 	acked.ackers.Add(signer)
@@ -215,7 +216,7 @@ func (c *checker) observeInputSet(job intake.BuildInputSet, root protocol.Hash) 
 }
 
 // observeShare checks a use of n's key share on the output list of stage.
-func (c *checker) observeShare(n *node, stage protocol.Stage) {
+func (c *checker) observeShare(n *node, stage roundrecord.Stage) {
 	if n.isMalicious() {
 		return
 	}
@@ -245,7 +246,7 @@ func (c *checker) observeDataLoss(n *node) {
 	}
 }
 
-func (c *checker) observeEvidence(n *node, evidence protocol.Evidence) {
+func (c *checker) observeEvidence(n *node, evidence roundrecord.Evidence) {
 	if err := evidence.VerifyRecords(verifier); err != nil {
 		c.failf("operator %d: %w", n.index, err)
 	}

@@ -11,6 +11,7 @@ import (
 	"petrel.example/petrel/internal/machine/machinetest"
 	"petrel.example/petrel/internal/machine/publish"
 	"petrel.example/petrel/internal/machine/release"
+	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/protocol"
 )
 
@@ -20,7 +21,7 @@ var errNoSource = errors.New("no reachable peer has published the round")
 
 // batch is a batch with the IDs that stand for its submissions.
 type batch struct {
-	protocol.SignedBatchHeader
+	roundrecord.SignedBatchHeader
 	ids    []protocol.SubmissionID
 	ackers machine.OperatorSet // The honest operators whose acks have left them.
 }
@@ -55,14 +56,14 @@ func (n *node) submit(ids ...protocol.SubmissionID) {
 		if p.lanes[label] == nil {
 			p.lanes[label] = intake.NewLane(label, n.index, n.random.Uint64())
 		}
-		p.replica.HandleResult(intake.BatchVerified{Sender: n.index, Batch: n.appendBatch(p.lanes[label], n.index, ids).SignedBatchHeader, IDs: protocol.EncodeIDs(ids)})
+		p.replica.HandleResult(intake.BatchVerified{Sender: n.index, Batch: n.appendBatch(p.lanes[label], n.index, ids).SignedBatchHeader, IDs: roundrecord.EncodeIDs(ids)})
 	})
 }
 
 func (p *process) sendBatch(recipient *node, sent *batch) {
 	target := recipient.process.replica
 	p.transmit(recipient, event{action: func() {
-		target.HandleResult(intake.BatchVerified{Sender: p.index, Batch: sent.SignedBatchHeader, IDs: protocol.EncodeIDs(sent.ids)})
+		target.HandleResult(intake.BatchVerified{Sender: p.index, Batch: sent.SignedBatchHeader, IDs: roundrecord.EncodeIDs(sent.ids)})
 	}})
 }
 
@@ -86,7 +87,7 @@ func (p *process) runJob(job machine.Job) {
 		p.buildInputSet(job)
 	case release.Barrier:
 		p.scheduleResult(0, job)
-	case protocol.Evidence:
+	case roundrecord.Evidence:
 		p.checker.observeEvidence(p.node, job)
 	case publish.WriteTranscript:
 		p.scheduleStep(p.drawJobDuration(), func() {
@@ -111,8 +112,8 @@ func (p *process) buildInputSet(job intake.BuildInputSet) {
 	for _, header := range job.Batches {
 		candidates = append(candidates, p.batches[header.Hash()].ids...)
 	}
-	ids := job.Configuration.SelectInputSet(job.Round, candidates, p.inputSets[job.PreviousRoot])
-	root := protocol.Hash(sha256.Sum256(protocol.EncodeIDs(ids)))
+	ids := roundrecord.SelectInputSet(job.Configuration, job.Round, candidates, p.inputSets[job.PreviousRoot])
+	root := protocol.Hash(sha256.Sum256(roundrecord.EncodeIDs(ids)))
 	p.inputSets[root] = ids
 	p.checker.observeInputSet(job, root)
 	p.scheduleResult(p.drawJobDuration(), job.NewResult(ids, root))

@@ -7,6 +7,7 @@ import (
 	"petrel.example/petrel/internal/machine"
 	"petrel.example/petrel/internal/machine/agreement"
 	"petrel.example/petrel/internal/machine/machinetest"
+	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/protocol"
 )
 
@@ -43,8 +44,8 @@ const (
 type roundPlan struct {
 	*coalition
 	round       uint64
-	honestSeals []protocol.Seal
-	values      map[protocol.Hash]*protocol.Value
+	honestSeals []roundrecord.Seal
+	values      map[protocol.Hash]*roundrecord.Value
 	views       map[uint64]*viewPlan
 	// withheld is the highest certificate that the coalition has completed.
 	withheld *agreement.Certificate
@@ -69,10 +70,10 @@ type viewPlan struct {
 
 func (c *coalition) getRoundPlan(round uint64) *roundPlan {
 	if c.rounds[round] == nil {
-		plan := &roundPlan{coalition: c, round: round, values: map[protocol.Hash]*protocol.Value{}, views: map[uint64]*viewPlan{}, observed: map[observation]bool{}}
+		plan := &roundPlan{coalition: c, round: round, values: map[protocol.Hash]*roundrecord.Value{}, views: map[uint64]*viewPlan{}, observed: map[observation]bool{}}
 		c.rounds[round] = plan
 		for _, member := range c.listNodes(c.members) {
-			seals := []protocol.Seal{plan.createSeal(member.index, c.drawBool(50))}
+			seals := []roundrecord.Seal{plan.createSeal(member.index, c.drawBool(50))}
 			c.deliver(member, c.drawSubset(c.getHonest()), 0, agreement.Update{State: agreement.State{Round: round}, Seals: seals})
 		}
 	}
@@ -80,12 +81,12 @@ func (c *coalition) getRoundPlan(round uint64) *roundPlan {
 }
 
 // createSeal returns a seal that omits every batch. A bad one lists a batch that does not exist.
-func (r *roundPlan) createSeal(member int, isBad bool) protocol.Seal {
-	var tips []protocol.Tip
+func (r *roundPlan) createSeal(member int, isBad bool) roundrecord.Seal {
+	var tips []roundrecord.Tip
 	if isBad {
-		tips = append(tips, protocol.Tip{Label: drawItem(r.world, r.round, r.round, r.round-2, r.round+1), Hash: r.newHash()})
+		tips = append(tips, roundrecord.Tip{Label: drawItem(r.world, r.round, r.round, r.round-2, r.round+1), Hash: r.newHash()})
 	}
-	return protocol.NewSeal(machinetest.Keys{Self: member}, r.round, tips, nil)
+	return roundrecord.NewSeal(machinetest.Keys{Self: member}, r.round, tips, nil)
 }
 
 // drawTimerEdge returns a delay close to one of the protocol's timers.
@@ -192,7 +193,7 @@ func (r *roundPlan) propose(view *viewPlan, recipients machine.OperatorSet, dela
 	for _, member := range r.listNodes(r.members) {
 		seals = append(seals, r.createSeal(member.index, view.tactic == proposeBadSeals))
 	}
-	value := protocol.NewValue(seals)
+	value := roundrecord.NewValue(seals)
 	r.values[value.Digest()] = &value
 	r.sendProposal(view, recipients, delay, value.Digest(), nil)
 }
@@ -259,7 +260,7 @@ func (r *roundPlan) revealDecision(recipient int, statement protocol.Statement) 
 	if !r.checker.canDecide(statement) || r.values[statement.Digest] == nil || !r.drawBool(r.revealPercent) {
 		return
 	}
-	decision := protocol.Decision{Round: r.round, View: statement.Slot, Value: *r.values[statement.Digest]}
+	decision := roundrecord.Decision{Round: r.round, View: statement.Slot, Value: *r.values[statement.Digest]}
 	if signatures := machinetest.SignAll(r.checker.getPossibleSigners(statement), statement); statement.Type == protocol.TypeCommit {
 		decision.Commits = signatures
 	} else {

@@ -8,6 +8,7 @@ import (
 	"petrel.example/petrel/internal/crypto/decrypt"
 	"petrel.example/petrel/internal/machine"
 	"petrel.example/petrel/internal/machine/cascade"
+	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/protocol"
 )
 
@@ -52,7 +53,7 @@ func (p *process) observeCascadeEvent(event machine.Event) {
 
 // task is a cascade job that has not ended or been cancelled.
 type task struct {
-	last       protocol.Stage // Of a VerifyChain.
+	last       roundrecord.Stage // Of a VerifyChain.
 	proofCount int
 }
 
@@ -65,12 +66,12 @@ func deriveHash(domain byte, first, second protocol.Hash) protocol.Hash {
 	return sha256.Sum256(append(append(first[:], second[:]...), domain))
 }
 
-func projectList(list protocol.Hash, last protocol.Stage) protocol.Projection {
-	return protocol.Projection{A: deriveHash('A', list, list), B: deriveHash('B', list, last.OutputList)}
+func projectList(list protocol.Hash, last roundrecord.Stage) roundrecord.Projection {
+	return roundrecord.Projection{A: deriveHash('A', list, list), B: deriveHash('B', list, last.OutputList)}
 }
 
 // decryptSlice returns the hash of the right plaintexts.
-func (w *world) decryptSlice(list protocol.Hash, slice protocol.Slice) protocol.Hash {
+func (w *world) decryptSlice(list protocol.Hash, slice roundrecord.Slice) protocol.Hash {
 	hash := deriveHash('M', list, protocol.Hash{byte(slice.Start), byte(slice.Start >> 8)})
 	w.contents[hash] = content{plaintexts: w.contents[list].plaintexts, parent: list}
 	return hash
@@ -261,7 +262,7 @@ func (p *process) shuffleInput(job cascade.Shuffle) machine.Result {
 		return cascade.Rejected{Task: job.Task}
 	}
 	p.shuffledList = p.shuffleList(input, p.index, p.drawCheat(tagColumn), p.drawCheat(signUndecodableList))
-	return newDone(job.Task, p.writeFile(job.Output, p.shuffledList), p.writeFile(job.ColumnA, projectList(p.shuffledList, protocol.Stage{}).A))
+	return newDone(job.Task, p.writeFile(job.Output, p.shuffledList), p.writeFile(job.ColumnA, projectList(p.shuffledList, roundrecord.Stage{}).A))
 }
 
 func (p *process) proveShuffle(job cascade.Prove) machine.Result {

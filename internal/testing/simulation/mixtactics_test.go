@@ -5,6 +5,7 @@ import (
 	"petrel.example/petrel/internal/machine/agreement"
 	"petrel.example/petrel/internal/machine/cascade"
 	"petrel.example/petrel/internal/machine/machinetest"
+	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/protocol"
 )
 
@@ -47,11 +48,11 @@ func (c *coalition) accuseHonestOperators(round, epoch uint64) (records []cascad
 	return records
 }
 
-func signStage(stage protocol.Stage) cascade.Record {
-	return cascade.Record{Stage: &protocol.SignedStage{Stage: stage, Signature: machinetest.Sign(stage.Operator, stage.Statement())}}
+func signStage(stage roundrecord.Stage) cascade.Record {
+	return cascade.Record{Stage: &roundrecord.SignedStage{Stage: stage, Signature: machinetest.Sign(stage.Operator, stage.Statement())}}
 }
 
-func signProof(proof protocol.ShuffleProof) cascade.Record {
+func signProof(proof roundrecord.ShuffleProof) cascade.Record {
 	proof.Signature = machinetest.Sign(proof.Operator, proof.Statement())
 	return cascade.Record{Proof: &proof}
 }
@@ -89,13 +90,13 @@ func (c *coalition) rewriteCascadeMessage(message machine.Message) machine.Messa
 
 // assistance is what the coalition knows and has signed of the cascades.
 type assistance struct {
-	stageBySlot                   map[protocol.Stage]protocol.Stage // The key has no OutputList.
+	stageBySlot                   map[roundrecord.Stage]roundrecord.Stage // The key has no OutputList.
 	chainRecords                  map[protocol.Hash][]cascade.Record
-	lastHonestStage, accusedStage protocol.Stage
+	lastHonestStage, accusedStage roundrecord.Stage
 }
 
 func newAssistance() assistance {
-	return assistance{stageBySlot: map[protocol.Stage]protocol.Stage{}, chainRecords: map[protocol.Hash][]cascade.Record{}}
+	return assistance{stageBySlot: map[roundrecord.Stage]roundrecord.Stage{}, chainRecords: map[protocol.Hash][]cascade.Record{}}
 }
 
 func (c *coalition) observeCascadeMessage(sender *node, message machine.Message) {
@@ -126,9 +127,9 @@ func (c *coalition) assistDecryption(victim *node, round uint64) {
 		}
 	}
 	lists := cascade.NameLists(victim.process.inputList, 0, order)
-	input := protocol.ChainInput{Round: round, InputRoot: lists[0].Scope, RowCount: lists[0].RowCount, List: lists[0].Scope}
+	input := roundrecord.ChainInput{Round: round, InputRoot: lists[0].Scope, RowCount: lists[0].RowCount, List: lists[0].Scope}
 	records := c.accuseHonestOperators(round, 0)
-	var stages []protocol.Stage
+	var stages []roundrecord.Stage
 	for index, operator := range order {
 		slot := input.FirstStage(0, operator)
 		if index > 0 {
@@ -155,7 +156,7 @@ func (c *coalition) assistDecryption(victim *node, round uint64) {
 }
 
 // finishChain creates the members' proofs, shares and plaintexts for a signed chain.
-func (c *coalition) finishChain(stages []protocol.Stage, lists []cascade.File) (records []cascade.Record) {
+func (c *coalition) finishChain(stages []roundrecord.Stage, lists []cascade.File) (records []cascade.Record) {
 	last := stages[len(stages)-1]
 	for _, stage := range stages {
 		if !c.members.Contains(stage.Operator) {
@@ -166,7 +167,7 @@ func (c *coalition) finishChain(stages []protocol.Stage, lists []cascade.File) (
 		writeFile := func(kind cascade.FileKind, rowCount, slice int, hash protocol.Hash) protocol.Hash {
 			return member.writeFile(cascade.File{Kind: kind, RowCount: rowCount, Scope: last.ID(), Operator: member.index, Slice: slice}, hash)
 		}
-		proof := protocol.ShuffleProof{Round: last.Round, Chain: last.ID(), Position: stage.Position, Operator: member.index}
+		proof := roundrecord.ShuffleProof{Round: last.Round, Chain: last.ID(), Position: stage.Position, Operator: member.index}
 		proof.Proof = writeFile(cascade.ProofFile, last.RowCount, 0, c.newHash())
 		if stage.Position > 1 {
 			proof.Input = projectList(stage.InputList, last)
@@ -178,7 +179,7 @@ func (c *coalition) finishChain(stages []protocol.Stage, lists []cascade.File) (
 		}
 		records = append(records, signProof(proof))
 		for index, rows := range cascade.ListSlices(last.RowCount, last.Position) {
-			share := protocol.CheckShare{Round: last.Round, Chain: last.ID(), Slice: rows, Operator: member.index, Data: c.createCheckShare(false)}
+			share := roundrecord.CheckShare{Round: last.Round, Chain: last.ID(), Slice: rows, Operator: member.index, Data: c.createCheckShare(false)}
 			writeFile(cascade.ShareFile, rows.End-rows.Start, index, c.newHash())
 			share.Plaintexts = writeFile(cascade.PlaintextFile, rows.End-rows.Start, index, c.decryptSlice(last.OutputList, rows))
 			share.Signature = machinetest.Sign(member.index, share.Statement())

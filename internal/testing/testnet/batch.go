@@ -5,6 +5,7 @@ import (
 
 	"petrel.example/petrel/internal/crypto/contenthash"
 	"petrel.example/petrel/internal/crypto/cryptotest"
+	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/protocol"
 )
 
@@ -29,7 +30,7 @@ func (n *Network) GenerateSubmissions(label uint64, count int) []*protocol.Submi
 
 // Batch is a signed batch header with its content.
 type Batch struct {
-	protocol.SignedBatchHeader
+	roundrecord.SignedBatchHeader
 	Submissions []*protocol.Submission
 	IDs         []protocol.SubmissionID
 }
@@ -48,23 +49,23 @@ func (n *Network) NewChildBatch(parent Batch, submissions []*protocol.Submission
 
 // CompleteBatch sets the count, root and body hash of header and signs it.
 func (n *Network) CompleteBatch(header protocol.BatchHeader, submissions []*protocol.Submission) Batch {
-	ids := protocol.ComputeIDs(n.ID, submissions)
-	header.Count, header.Root = len(ids), protocol.ComputeIDRoot(ids)
-	header.Body = contenthash.Sum(protocol.JoinSubmissions(submissions))
+	ids := roundrecord.ComputeIDs(n.ID, submissions)
+	header.Count, header.Root = len(ids), roundrecord.ComputeIDRoot(ids)
+	header.Body = contenthash.Sum(roundrecord.JoinSubmissions(submissions))
 	return Batch{n.SignBatchHeader(header), submissions, ids}
 }
 
 // SignBatchHeader returns header signed by its source.
-func (n *Network) SignBatchHeader(header protocol.BatchHeader) protocol.SignedBatchHeader {
-	return protocol.SignedBatchHeader{Header: header, Signature: n.GetKeys(header.Source).Sign(header.Statement())}
+func (n *Network) SignBatchHeader(header protocol.BatchHeader) roundrecord.SignedBatchHeader {
+	return roundrecord.SignedBatchHeader{Header: header, Signature: n.GetKeys(header.Source).Sign(header.Statement())}
 }
 
 // NewReceipts returns a receipt for each submission of batch.
 func (n *Network) NewReceipts(batch Batch) []protocol.Receipt {
-	tree, acks := protocol.NewIDTree(batch.IDs), n.SignQuorum(batch.Header.AckStatement())
+	tree, acks := roundrecord.NewIDTree(batch.IDs), n.SignQuorum(batch.Header.AckStatement())
 	receipts := make([]protocol.Receipt, len(batch.IDs))
 	for i, id := range batch.IDs {
-		receipts[i] = protocol.NewReceipt(id, batch.Header, tree, i, acks)
+		receipts[i] = roundrecord.NewReceipt(id, batch.Header, tree, i, acks)
 	}
 	return receipts
 }

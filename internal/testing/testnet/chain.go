@@ -9,12 +9,13 @@ import (
 	"petrel.example/petrel/internal/crypto/cryptotest"
 	"petrel.example/petrel/internal/crypto/elgamal"
 	"petrel.example/petrel/internal/crypto/shuffle"
+	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/protocol"
 )
 
 // StageProof is what a shuffler publishes once its chain is complete.
 type StageProof struct {
-	Input protocol.Projection
+	Input roundrecord.Projection
 	A, B  []byte // The output projection; nil at the last position.
 	Proof []byte
 }
@@ -38,7 +39,7 @@ func (n *Network) ShuffleList(input []byte) Shuffle {
 			result.A, result.B = bytes.Clone(list[:len(column)]), bytes.Clone(column)
 			return nil
 		})
-		result.Input, result.Proof = protocol.Projection{A: input.A, B: input.B}, cryptotest.Must(proof, err)
+		result.Input, result.Proof = roundrecord.Projection{A: input.A, B: input.B}, cryptotest.Must(proof, err)
 		return result
 	}}
 }
@@ -60,12 +61,12 @@ func (t *Transcript) RunCascade(shufflers []int) {
 // TruncateChain keeps the first length stages, and removes all proofs and slices.
 func (t *Transcript) TruncateChain(length int) {
 	t.Shuffles = slices.Clip(t.Shuffles[:length])
-	t.SetMix(protocol.Mix{Stages: slices.Clip(t.Records.Mix.Stages[:length])})
+	t.SetMix(roundrecord.Mix{Stages: slices.Clip(t.Records.Mix.Stages[:length])})
 }
 
 // SetMix replaces the mix records, and the mix files with those that they name.
 // StoreFile must have been given each of them.
-func (t *Transcript) SetMix(mix protocol.Mix) {
+func (t *Transcript) SetMix(mix roundrecord.Mix) {
 	for _, entry := range t.mixFiles {
 		delete(t.Files, entry.Name)
 	}
@@ -89,13 +90,13 @@ func (t *Transcript) StoreFile(content []byte) protocol.Hash {
 func (t *Transcript) GetFile(hash protocol.Hash) []byte { return t.contents[hash] }
 
 // GetLastStage returns the last stage of the chain, and its output list.
-func (t *Transcript) GetLastStage() (protocol.Stage, []byte) {
+func (t *Transcript) GetLastStage() (roundrecord.Stage, []byte) {
 	stage := t.Records.Mix.Stages[len(t.Records.Mix.Stages)-1].Stage
 	return stage, t.GetFile(stage.OutputList)
 }
 
 // GetNextStage returns the stage in which operator would extend the chain, and its input list.
-func (t *Transcript) GetNextStage(operator int) (protocol.Stage, []byte) {
+func (t *Transcript) GetNextStage(operator int) (roundrecord.Stage, []byte) {
 	if len(t.Records.Mix.Stages) > 0 {
 		last, list := t.GetLastStage()
 		return last.NextStage(operator), list
@@ -105,7 +106,7 @@ func (t *Transcript) GetNextStage(operator int) (protocol.Stage, []byte) {
 		rows = append(rows, submission.Ciphertext()...)
 	}
 	list := cryptotest.ConvertToColumns(rows)
-	input := protocol.ChainInput{Round: t.Header.Round, InputRoot: t.Header.InputRoot, RowCount: t.Header.InputCount, List: t.StoreFile(list)}
+	input := roundrecord.ChainInput{Round: t.Header.Round, InputRoot: t.Header.InputRoot, RowCount: t.Header.InputCount, List: t.StoreFile(list)}
 	return input.FirstStage(0, operator), list
 }
 
@@ -116,16 +117,16 @@ func (t *Transcript) AppendHonestShuffle(operator int) {
 }
 
 // AppendShuffle extends the chain by stage, whose operator signs the list of result.
-func (t *Transcript) AppendShuffle(stage protocol.Stage, result Shuffle) {
+func (t *Transcript) AppendShuffle(stage roundrecord.Stage, result Shuffle) {
 	stage.OutputList = t.StoreFile(result.List)
-	signed := protocol.SignedStage{Stage: stage, Signature: t.Network.GetKeys(stage.Operator).Sign(stage.Statement())}
+	signed := roundrecord.SignedStage{Stage: stage, Signature: t.Network.GetKeys(stage.Operator).Sign(stage.Statement())}
 	t.Shuffles = append(t.Shuffles, result)
-	t.SetMix(protocol.Mix{Stages: append(t.Records.Mix.Stages, signed)})
+	t.SetMix(roundrecord.Mix{Stages: append(t.Records.Mix.Stages, signed)})
 }
 
 // ProveChain runs every shuffler's prover for the present chain.
 func (t *Transcript) ProveChain() {
-	t.Records.Mix.Proofs = make([]protocol.ShuffleProof, len(t.Shuffles))
+	t.Records.Mix.Proofs = make([]roundrecord.ShuffleProof, len(t.Shuffles))
 	for position := 1; position <= len(t.Shuffles); position++ {
 		t.SetProof(position, t.ProveStage(position))
 	}
@@ -142,10 +143,10 @@ func (t *Transcript) ProveStage(position int) StageProof {
 // SetProof has the operator at position sign proof in place of its present one.
 func (t *Transcript) SetProof(position int, proof StageProof) {
 	last, _ := t.GetLastStage()
-	record := protocol.ShuffleProof{Round: last.Round, Chain: last.ID(), Position: position,
+	record := roundrecord.ShuffleProof{Round: last.Round, Chain: last.ID(), Position: position,
 		Operator: t.Records.Mix.Stages[position-1].Stage.Operator, Input: proof.Input, Proof: t.StoreFile(proof.Proof)}
 	if proof.A != nil {
-		record.Output = protocol.Projection{A: t.StoreFile(proof.A), B: t.StoreFile(proof.B)}
+		record.Output = roundrecord.Projection{A: t.StoreFile(proof.A), B: t.StoreFile(proof.B)}
 	}
 	record.Signature = t.Network.GetKeys(record.Operator).Sign(record.Statement())
 	t.Records.Mix.Proofs[position-1] = record

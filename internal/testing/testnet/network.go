@@ -14,6 +14,7 @@ import (
 	"petrel.example/petrel/internal/crypto/cryptotest"
 	"petrel.example/petrel/internal/crypto/decrypt"
 	"petrel.example/petrel/internal/crypto/dkg"
+	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/protocol"
 )
 
@@ -85,11 +86,11 @@ func (n *Network) generateJointKey() {
 	var dealings []dkg.Dealing
 	for _, dealer := range n.Operators {
 		dealing := cryptotest.Must(ceremony.CreateDealing(dealer.Index))
-		dealings, n.Dealings = append(dealings, dealing), append(n.Dealings, protocol.NewDealing(dealing.Commitments, dealing.EncryptedShares))
+		dealings, n.Dealings = append(dealings, dealing), append(n.Dealings, roundrecord.NewDealing(dealing.Commitments, dealing.EncryptedShares))
 	}
 	n.ID = n.ComputeID()
 	n.Signatures = n.SignAs(ListOperators(n.OperatorCount()), n.Statement())
-	n.Committee, n.Encryptor = cryptotest.Must(n.DeriveCommittee()), cryptotest.Must(protocol.NewEncryptor(n.Network))
+	n.Committee, n.Encryptor = cryptotest.Must(roundrecord.DeriveCommittee(n.Network)), cryptotest.Must(protocol.NewEncryptor(n.Network))
 	for i, shareKey := range n.ShareKeys {
 		secrets := cryptotest.Must(ceremony.RecoverShare(dealings, i+1, shareKey))
 		n.ShareValues = append(n.ShareValues, secrets)
@@ -107,8 +108,8 @@ func ListOperators(count int) []int {
 }
 
 // GetKeys returns the signer and verifier of operator.
-func (n *Network) GetKeys(operator int) *protocol.Keys {
-	return cryptotest.Must(protocol.NewKeys(n.Network, n.IdentityKeys[operator-1]))
+func (n *Network) GetKeys(operator int) *roundrecord.Keys {
+	return cryptotest.Must(roundrecord.NewKeys(n.Network, n.IdentityKeys[operator-1]))
 }
 
 // SignAs returns the signature of each of operators on statement.
@@ -127,7 +128,7 @@ func (n *Network) SignQuorum(statement protocol.Statement) []protocol.Signature 
 
 // SignHeader returns header signed by a quorum.
 func (n *Network) SignHeader(header protocol.Header) protocol.SignedHeader {
-	return protocol.NewSignedHeader(header, n.SignQuorum(header.Statement()))
+	return roundrecord.NewSignedHeader(header, n.SignQuorum(header.Statement()))
 }
 
 // ApproveAmendment returns amendment with its version and a quorum of approvals.
@@ -139,12 +140,12 @@ func (n *Network) ApproveAmendment(amendment protocol.Amendment) protocol.Amendm
 }
 
 // NewDecision returns a decision whose seals all list tips and amendments.
-func (n *Network) NewDecision(round uint64, tips []protocol.Tip, amendments ...protocol.Amendment) protocol.Decision {
-	var seals []protocol.Seal
+func (n *Network) NewDecision(round uint64, tips []roundrecord.Tip, amendments ...protocol.Amendment) roundrecord.Decision {
+	var seals []roundrecord.Seal
 	for _, operator := range ListOperators(n.Quorum()) {
-		seals = append(seals, protocol.NewSeal(n.GetKeys(operator), round, tips, amendments))
+		seals = append(seals, roundrecord.NewSeal(n.GetKeys(operator), round, tips, amendments))
 	}
-	decision := protocol.Decision{Round: round, Value: protocol.NewValue(seals)}
+	decision := roundrecord.Decision{Round: round, Value: roundrecord.NewValue(seals)}
 	decision.Commits = n.SignQuorum(decision.Statement())
 	return decision
 }

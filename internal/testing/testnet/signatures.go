@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"petrel.example/petrel/internal/crypto/cryptotest"
+	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/protocol"
 )
 
@@ -26,7 +27,7 @@ func (n *Network) ListInvalidQuorums(statement protocol.Statement) []InvalidQuor
 	otherSlot.Slot++
 	otherNetwork := *n.Network
 	otherNetwork.ID[0]++
-	keys, otherNetworkKeys := n.GetKeys(last), cryptotest.Must(protocol.NewKeys(&otherNetwork, n.IdentityKeys[last-1]))
+	keys, otherNetworkKeys := n.GetKeys(last), cryptotest.Must(roundrecord.NewKeys(&otherNetwork, n.IdentityKeys[last-1]))
 	attributeTo := func(operator int) protocol.Signature {
 		return protocol.Signature{Operator: operator, Bytes: valid[last-1].Bytes}
 	}

@@ -7,6 +7,7 @@ import (
 	"testing/fstest"
 
 	"petrel.example/petrel/internal/crypto/cryptotest"
+	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/protocol"
 )
 
@@ -27,7 +28,7 @@ type RoundPlan struct {
 type Transcript struct {
 	Network       *Network
 	Header        protocol.SignedHeader
-	Records       protocol.TranscriptRecords
+	Records       roundrecord.TranscriptRecords
 	Configuration *protocol.Configuration // Includes this round's decision.
 	Batches       []Batch
 	// Files holds the binary files. Replace an entry; do not modify it in place.
@@ -43,23 +44,23 @@ func (n *Network) NewTranscript(plan RoundPlan) *Transcript {
 	round, configuration := uint64(1), protocol.NewConfiguration(n.Network)
 	var previousHeader *protocol.SignedHeader
 	var previousInputs []byte
-	var previousDecision *protocol.Decision
+	var previousDecision *roundrecord.Decision
 	batches := slices.Clip(plan.Batches)
 	if previous := plan.Previous; previous != nil {
 		round, configuration = previous.Header.Round+1, previous.Configuration
 		previousHeader, previousInputs = &previous.Header, previous.Files[protocol.InputsFile]
-		if configuration.NeedsPreviousDecision(round) {
+		if roundrecord.NeedsPreviousDecision(configuration, round) {
 			previousDecision, batches = &previous.Records.Decision, previous.appendCarriedBatches(batches)
 		}
 	}
 	decision := n.NewDecision(round, findTips(plan.Batches), plan.Amendments...)
 	t := &Transcript{
 		Network:       n,
-		Records:       configuration.NewTranscriptRecords(previousHeader, previousDecision, decision),
-		Configuration: configuration.AdoptDecision(decision),
+		Records:       roundrecord.NewTranscriptRecords(configuration, previousHeader, previousDecision, decision),
+		Configuration: roundrecord.AdoptDecision(configuration, decision),
 		Files:         map[string][]byte{protocol.PreviousInputsFile: previousInputs},
 	}
-	t.Header.Header = t.Configuration.NewHeader(round, protocol.Hash{}, 0, protocol.EmptyRoot(), protocol.EmptyRoot())
+	t.Header.Header = roundrecord.NewHeader(t.Configuration, round, protocol.Hash{}, 0, roundrecord.EmptyRoot(), roundrecord.EmptyRoot())
 	if previousHeader != nil {
 		t.Header.Previous = previousHeader.HeaderHash
 	}
@@ -82,13 +83,13 @@ func (t *Transcript) appendCarriedBatches(batches []Batch) []Batch {
 	return batches
 }
 
-func findTips(batches []Batch) (tips []protocol.Tip) {
+func findTips(batches []Batch) (tips []roundrecord.Tip) {
 	isParent := map[protocol.Hash]bool{}
 	for _, batch := range batches {
 		isParent[batch.Header.Parent] = true
 	}
 	for _, batch := range batches {
-		if tip := batch.Header.Tip(); !isParent[tip.Hash] {
+		if tip := roundrecord.NewTip(batch.Header); !isParent[tip.Hash] {
 			tips = append(tips, tip)
 		}
 	}
@@ -104,8 +105,8 @@ func (t *Transcript) selectInputs() (inputs []*protocol.Submission) {
 			submissionsByID[id] = batch.Submissions[i]
 		}
 	}
-	previous := cryptotest.Must(protocol.DecodeIDs(t.Files[protocol.PreviousInputsFile]))
-	for _, id := range t.Configuration.SelectInputSet(t.Header.Round, candidates, previous) {
+	previous := cryptotest.Must(roundrecord.DecodeIDs(t.Files[protocol.PreviousInputsFile]))
+	for _, id := range roundrecord.SelectInputSet(t.Configuration, t.Header.Round, candidates, previous) {
 		inputs = append(inputs, submissionsByID[id])
 	}
 	return inputs
@@ -115,7 +116,7 @@ func (t *Transcript) selectInputs() (inputs []*protocol.Submission) {
 func (t *Transcript) Clone() *Transcript {
 	clone := *t
 	clone.Header = cryptotest.Must(protocol.ParseSignedHeader(t.Header.Encode()))
-	clone.Records = cryptotest.Must(protocol.ParseTranscriptRecords(t.Records.Encode()))
+	clone.Records = cryptotest.Must(roundrecord.ParseTranscriptRecords(t.Records.Encode()))
 	clone.Files = maps.Clone(t.Files)
 	clone.Shuffles, clone.contents = slices.Clone(t.Shuffles), maps.Clone(t.contents)
 	return &clone
@@ -125,33 +126,33 @@ func (t *Transcript) Clone() *Transcript {
 func (t *Transcript) SetBatches(batches []Batch) {
 	var encoded []byte
 	for _, batch := range batches {
-		encoded = protocol.AppendBatchRecord(encoded, batch.Header, batch.IDs)
+		encoded = roundrecord.AppendBatchRecord(encoded, batch.Header, batch.IDs)
 	}
 	t.Batches, t.Files[protocol.BatchesFile] = batches, encoded
 }
 
 // GetInputs returns a copy of the submissions of the input set.
 func (t *Transcript) GetInputs() []*protocol.Submission {
-	return cryptotest.Must(protocol.SplitSubmissions(bytes.Clone(t.Files[protocol.SubmissionsFile])))
+	return cryptotest.Must(roundrecord.SplitSubmissions(bytes.Clone(t.Files[protocol.SubmissionsFile])))
 }
 
 // SetInputs replaces the input files and the header's input count and root.
 // RunCascade must follow.
 func (t *Transcript) SetInputs(submissions []*protocol.Submission) {
-	ids := protocol.ComputeIDs(t.Network.ID, submissions)
-	t.Files[protocol.InputsFile], t.Files[protocol.SubmissionsFile] = protocol.EncodeIDs(ids), protocol.JoinSubmissions(submissions)
-	t.Header.InputCount, t.Header.InputRoot = len(ids), protocol.ComputeIDRoot(ids)
+	ids := roundrecord.ComputeIDs(t.Network.ID, submissions)
+	t.Files[protocol.InputsFile], t.Files[protocol.SubmissionsFile] = roundrecord.EncodeIDs(ids), roundrecord.JoinSubmissions(submissions)
+	t.Header.InputCount, t.Header.InputRoot = len(ids), roundrecord.ComputeIDRoot(ids)
 }
 
 // SetOutputs replaces the outputs file and the header's output root, and signs the header.
 func (t *Transcript) SetOutputs(outputs []byte) {
-	t.Files[protocol.OutputsFile], t.Header.OutputRoot = outputs, protocol.ComputeRoot(outputs, protocol.PayloadSize)
+	t.Files[protocol.OutputsFile], t.Header.OutputRoot = outputs, roundrecord.ComputeRoot(outputs, protocol.PayloadSize)
 	t.Header = t.Network.SignHeader(t.Header.Header)
 }
 
 // ProveID returns the proof that id is, or is not, an input of the round.
 func (t *Transcript) ProveID(id protocol.SubmissionID) protocol.RoundProof {
-	index := cryptotest.Must(protocol.NewInputIndex(bytes.NewReader(t.Files[protocol.InputsFile]), t.Header.InputCount))
+	index := cryptotest.Must(roundrecord.NewInputIndex(bytes.NewReader(t.Files[protocol.InputsFile]), t.Header.InputCount))
 	leaves, _, err := index.FindLeaves(id)
 	return protocol.RoundProof{Header: t.Header, Leaves: cryptotest.Must(leaves, err)}
 }
@@ -174,9 +175,9 @@ func (n *Network) SignManifest(directory fstest.MapFS, round uint64) {
 	delete(directory, protocol.ManifestFile)
 	var entries []protocol.ManifestEntry
 	for name, file := range directory {
-		entries = append(entries, protocol.NewManifestEntry(name, file.Data))
+		entries = append(entries, roundrecord.NewManifestEntry(name, file.Data))
 	}
-	manifest := protocol.NewManifest(n.ID, round, entries)
+	manifest := roundrecord.NewManifest(n.ID, round, entries)
 	manifest.Signature = n.GetKeys(Publisher).Sign(manifest.Statement())
 	directory[protocol.ManifestFile] = &fstest.MapFile{Data: manifest.Encode()}
 }

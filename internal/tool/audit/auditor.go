@@ -14,6 +14,7 @@ import (
 
 	"petrel.example/petrel/client"
 	"petrel.example/petrel/client/wire"
+	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/protocol"
 	"petrel.example/petrel/verify"
 )
@@ -139,7 +140,7 @@ func (a *Auditor) verifyDirectory(ctx context.Context, source *client.Client, di
 	if err != nil {
 		return err
 	}
-	inputIDs, err := protocol.DecodeIDs(encodedIDs)
+	inputIDs, err := roundrecord.DecodeIDs(encodedIDs)
 	if err != nil {
 		return err
 	}

@@ -3,6 +3,7 @@ package audit
 import (
 	"testing"
 
+	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/internal/testing/testnet"
 )
 
@@ -16,7 +17,7 @@ func FuzzParseEvidence(f *testing.F) {
 	f.Fuzz(func(t *testing.T, text []byte) {
 		items, _ := parseEvidence(text)
 		for _, evidence := range items {
-			if evidence.VerifyRecords(network) == nil {
+			if decoded, err := roundrecord.DecodeEvidence(evidence); err == nil && decoded.VerifyRecords(network) == nil {
 				t.Fatal("evidence without any operator's signature verifies")
 			}
 		}

@@ -13,6 +13,7 @@ import (
 	"petrel.example/petrel/client/wire"
 	"petrel.example/petrel/internal/crypto/contenthash"
 	"petrel.example/petrel/internal/operator/api"
+	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/internal/testing/testnet"
 	"petrel.example/petrel/protocol"
 )
@@ -40,7 +41,7 @@ func (memoryFile) Close() error { return nil }
 func (f memoryFile) GetUncheckedReader() io.ReaderAt { return f }
 
 func (b *backend) Submit(_ context.Context, encoded [][]byte) []wire.SubmitResult {
-	submissions, _ := protocol.SplitSubmissions(slices.Concat(encoded...))
+	submissions, _ := roundrecord.SplitSubmissions(slices.Concat(encoded...))
 	results, indexesByLabel := make([]wire.SubmitResult, len(submissions)), map[uint64][]int{}
 	for i, err := range protocol.NewConfiguration(b.Network.Network).VerifySubmissions(submissions) {
 		switch label, refusal := submissions[i].Label(), b.server.faults.Load().Refusal; {
@@ -157,7 +158,7 @@ func (b *backend) GetAmendments() []protocol.AdoptedAmendment {
 }
 
 // AddEvidence makes every operator serve evidence and its files.
-func (c *Cluster) AddEvidence(evidence protocol.Evidence, files ...[]byte) {
+func (c *Cluster) AddEvidence(evidence roundrecord.Evidence, files ...[]byte) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.evidence = append(c.evidence, evidence)
@@ -167,15 +168,15 @@ func (c *Cluster) AddEvidence(evidence protocol.Evidence, files ...[]byte) {
 }
 
 // AddInvalidBatchEvidence adds and returns valid evidence against operator 2, and its file.
-func (c *Cluster) AddInvalidBatchEvidence() (protocol.Evidence, []byte) {
+func (c *Cluster) AddInvalidBatchEvidence() (roundrecord.Evidence, []byte) {
 	submissions := c.GenerateSubmissions(1, 2)
 	copy(submissions[0].Ciphertext()[32:], submissions[1].Ciphertext()[32:])
-	evidence, body := protocol.NewInvalidBatchEvidence(c.NewBatch(2, submissions).SignedBatchHeader), protocol.JoinSubmissions(submissions)
+	evidence, body := roundrecord.NewInvalidBatchEvidence(c.NewBatch(2, submissions).SignedBatchHeader), roundrecord.JoinSubmissions(submissions)
 	c.AddEvidence(evidence, body)
 	return evidence, body
 }
 
-func (b *backend) GetEvidence() []protocol.Evidence {
+func (b *backend) GetEvidence() []roundrecord.Evidence {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	return b.evidence

@@ -19,6 +19,7 @@ import (
 
 	"petrel.example/petrel/client/wire"
 	"petrel.example/petrel/internal/operator/api"
+	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/internal/testing/testnet"
 	"petrel.example/petrel/protocol"
 )
@@ -38,7 +39,7 @@ type Cluster struct {
 	batches       []testnet.Batch // Those that no round has published yet.
 	rounds        []publishedRound
 	roundAdded    chan struct{} // Closed and replaced at each publication.
-	evidence      []protocol.Evidence
+	evidence      []roundrecord.Evidence
 	evidenceFiles map[protocol.Hash][]byte
 }
 

@@ -1,4 +1,4 @@
-package protocol_test
+package roundrecord_test
 
 import (
 	"bytes"
@@ -12,6 +12,7 @@ import (
 	"github.com/transparency-dev/merkle/testonly"
 
 	"petrel.example/petrel/internal/crypto/cryptotest"
+	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/internal/testing/testnet"
 	"petrel.example/petrel/protocol"
 )
@@ -20,8 +21,8 @@ func TestTreesMatchReferenceImplementation(t *testing.T) {
 	reference := testonly.New(rfc6962.DefaultHasher)
 	var ids []protocol.SubmissionID
 	for leafCount := range 1030 {
-		tree, expectedRoot := protocol.NewIDTree(ids), protocol.Hash(reference.Hash())
-		if tree.Root() != expectedRoot || protocol.ComputeIDRoot(ids) != expectedRoot {
+		tree, expectedRoot := roundrecord.NewIDTree(ids), protocol.Hash(reference.Hash())
+		if tree.Root() != expectedRoot || roundrecord.ComputeIDRoot(ids) != expectedRoot {
 			t.Fatalf("wrong root for %d leaves", leafCount)
 		}
 		for index := leafCount - 1; index >= 0; index -= 1 + leafCount/8 {
@@ -31,12 +32,12 @@ func TestTreesMatchReferenceImplementation(t *testing.T) {
 			}
 		}
 		ids = append(ids, newID(1, leafCount))
-		reference.AppendData(protocol.EncodeIDs(ids[leafCount:]))
+		reference.AppendData(roundrecord.EncodeIDs(ids[leafCount:]))
 	}
 }
 
 func TestReadRootReportsShortFile(t *testing.T) {
-	if _, err := protocol.ReadRoot(bytes.NewReader(make([]byte, 79)), protocol.SubmissionIDSize, 2); !errors.Is(err, io.EOF) {
+	if _, err := roundrecord.ReadRoot(bytes.NewReader(make([]byte, 79)), protocol.SubmissionIDSize, 2); !errors.Is(err, io.EOF) {
 		t.Errorf("error %v, expected io.EOF", err)
 	}
 }
@@ -48,7 +49,7 @@ func TestSortOutputsMatchesPlainSort(t *testing.T) {
 			// Zero prefixes of every length give ties in the sort keys, and equal payloads.
 			clear(payloads[i][:i%(protocol.PayloadSize+1)])
 		}
-		outputs, root := protocol.SortOutputs(payloads)
+		outputs, root := roundrecord.SortOutputs(payloads)
 		reference := testonly.New(rfc6962.DefaultHasher)
 		var expected []byte
 		for _, payload := range cryptotest.SortPayloads(payloads) {
@@ -66,7 +67,7 @@ func BenchmarkSortOutputs(b *testing.B) {
 		b.Run(strconv.Itoa(count), func(b *testing.B) {
 			payloads := testnet.GeneratePayloads(count)
 			for b.Loop() {
-				protocol.SortOutputs(payloads)
+				roundrecord.SortOutputs(payloads)
 			}
 		})
 	}

@@ -1,27 +1,30 @@
-package protocol
+package roundrecord
 
 // The records in this file are those of transcript format 1, which is only verified.
 
 import (
 	"fmt"
 
+	"petrel.example/petrel/internal/crypto/decrypt"
+	"petrel.example/petrel/internal/crypto/wikstrom"
 	"petrel.example/petrel/internal/platform/canonical"
+	"petrel.example/petrel/protocol"
 )
 
 // StageV1 describes one shuffle in a chain of transcript format 1. Lists are named by content hash.
 type StageV1 struct {
-	Round      uint64 `json:"round"`
-	InputRoot  Hash   `json:"input_root"`
-	RowCount   int    `json:"row_count"`
-	Position   int    `json:"position"` // From 1.
-	Operator   int    `json:"operator"`
-	Parent     Hash   `json:"parent"` // The ID of the previous stage; zero at position 1.
-	InputList  Hash   `json:"input_list"`
-	OutputList Hash   `json:"output_list"`
+	Round      uint64        `json:"round"`
+	InputRoot  protocol.Hash `json:"input_root"`
+	RowCount   int           `json:"row_count"`
+	Position   int           `json:"position"` // From 1.
+	Operator   int           `json:"operator"`
+	Parent     protocol.Hash `json:"parent"` // The ID of the previous stage; zero at position 1.
+	InputList  protocol.Hash `json:"input_list"`
+	OutputList protocol.Hash `json:"output_list"`
 }
 
 // ID returns the hash of the stage, which through Parent covers its whole chain.
-func (s StageV1) ID() Hash {
+func (s StageV1) ID() protocol.Hash {
 	return canonical.NewEncoder("petrel/v1/stage").AppendUint64(s.Round).Append32(s.InputRoot).AppendInt(s.RowCount).
 		AppendInt(s.Position).AppendInt(s.Operator).Append32(s.Parent).Append32(s.InputList).Append32(s.OutputList).Sum()
 }
@@ -40,25 +43,25 @@ func (s StageV1) NextStage(operator int) StageV1 {
 
 // IsChildOf reports whether s directly follows parent in one chain.
 func (s StageV1) IsChildOf(parent StageV1) bool {
-	s.OutputList = Hash{}
+	s.OutputList = protocol.Hash{}
 	return s == parent.NextStage(s.Operator)
 }
 
 // ShuffleV1 is a stage with the content hash of its proof, signed by its operator.
 type ShuffleV1 struct {
-	Stage     StageV1   `json:"stage"`
-	Proof     Hash      `json:"proof"`
-	Signature Signature `json:"signature"`
+	Stage     StageV1            `json:"stage"`
+	Proof     protocol.Hash      `json:"proof"`
+	Signature protocol.Signature `json:"signature"`
 }
 
 // Statement returns what the operator signs.
-func (s ShuffleV1) Statement() Statement {
+func (s ShuffleV1) Statement() protocol.Statement {
 	digest := canonical.NewEncoder("petrel/v1/shuffle-record").Append32(s.Stage.ID()).Append32(s.Proof).Sum()
-	return Statement{Type: TypeShuffle, Round: s.Stage.Round, Slot: uint64(s.Stage.Position), Digest: digest}
+	return protocol.Statement{Type: protocol.TypeShuffle, Round: s.Stage.Round, Slot: uint64(s.Stage.Position), Digest: digest}
 }
 
 // Verify checks the record's fields and signature. It does not check the proof.
-func (s ShuffleV1) Verify(verifier Verifier) error {
+func (s ShuffleV1) Verify(verifier protocol.Verifier) error {
 	if err := s.Stage.Validate(verifier.OperatorCount()); err != nil {
 		return err
 	}
@@ -67,39 +70,39 @@ func (s ShuffleV1) Verify(verifier Verifier) error {
 
 // ShareV1 is the signed record of one operator's decryption share of a list.
 type ShareV1 struct {
-	Round     uint64    `json:"round"`
-	InputRoot Hash      `json:"input_root"`
-	RowCount  int       `json:"row_count"`
-	Operator  int       `json:"operator"`
-	Stage     Hash      `json:"stage"` // The ID of the chain's last stage.
-	List      Hash      `json:"list"`  // That stage's output list.
-	File      Hash      `json:"file"`  // The content hash of the share file.
-	Signature Signature `json:"signature"`
+	Round     uint64             `json:"round"`
+	InputRoot protocol.Hash      `json:"input_root"`
+	RowCount  int                `json:"row_count"`
+	Operator  int                `json:"operator"`
+	Stage     protocol.Hash      `json:"stage"` // The ID of the chain's last stage.
+	List      protocol.Hash      `json:"list"`  // That stage's output list.
+	File      protocol.Hash      `json:"file"`  // The content hash of the share file.
+	Signature protocol.Signature `json:"signature"`
 }
 
 // NewShareV1 returns the unsigned record of operator's share file for the output of stage.
-func NewShareV1(stage StageV1, operator int, file Hash) ShareV1 {
+func NewShareV1(stage StageV1, operator int, file protocol.Hash) ShareV1 {
 	return ShareV1{Round: stage.Round, InputRoot: stage.InputRoot, RowCount: stage.RowCount,
 		Operator: operator, Stage: stage.ID(), List: stage.OutputList, File: file}
 }
 
 // IsForStage reports whether s is a share of the output of stage.
 func (s ShareV1) IsForStage(stage StageV1) bool {
-	s.Signature = Signature{}
+	s.Signature = protocol.Signature{}
 	return s == NewShareV1(stage, s.Operator, s.File)
 }
 
 // Statement returns what the operator signs.
-func (s ShareV1) Statement() Statement {
+func (s ShareV1) Statement() protocol.Statement {
 	digest := canonical.NewEncoder("petrel/v1/share-record").AppendUint64(s.Round).Append32(s.InputRoot).AppendInt(s.RowCount).
 		AppendInt(s.Operator).Append32(s.Stage).Append32(s.List).Append32(s.File).Sum()
-	return Statement{Type: TypeShare, Round: s.Round, Digest: digest}
+	return protocol.Statement{Type: protocol.TypeShare, Round: s.Round, Digest: digest}
 }
 
 // Verify checks the record's fields and signature. It does not check the proofs.
-func (s ShareV1) Verify(verifier Verifier) error {
-	if s.RowCount < 1 || s.RowCount > MaxRowCount {
-		return canonical.NewMalformedError("share: row count %d, expected 1 to %d", s.RowCount, MaxRowCount)
+func (s ShareV1) Verify(verifier protocol.Verifier) error {
+	if s.RowCount < 1 || s.RowCount > protocol.MaxRowCount {
+		return canonical.NewMalformedError("share: row count %d, expected 1 to %d", s.RowCount, protocol.MaxRowCount)
 	}
 	return verifyAuthor(verifier, s.Operator, s.Statement(), s.Signature)
 }
@@ -118,7 +121,7 @@ func CheckChainV1(input ChainInput, stages []StageV1, quorum int) error {
 		if index > 0 {
 			return stage.Operator, stage.IsChildOf(stages[index-1])
 		}
-		stage.OutputList = Hash{}
+		stage.OutputList = protocol.Hash{}
 		return stage.Operator, stage == input.FirstStageV1(stage.Operator)
 	})
 }
@@ -131,3 +134,19 @@ func FormatProofFileV1(position int) string { return fmt.Sprintf("shuffle-%d-pro
 
 // FormatShareFileV1 returns the name of the decryption share of operator.
 func FormatShareFileV1(operator int) string { return fmt.Sprintf("share-%d.bin", operator) }
+
+// ProofStatement returns what the stage's shuffle proof binds.
+func (s StageV1) ProofStatement(networkID protocol.Hash) wikstrom.Statement {
+	return wikstrom.Statement{NetworkID: networkID, Round: s.Round, InputRoot: s.InputRoot, RowCount: s.RowCount,
+		Position: s.Position, Prover: s.Operator, InputHash: s.InputList, OutputHash: s.OutputList}
+}
+
+// DecryptionStatement returns what the proofs in a share of the stage's output bind.
+func (s StageV1) DecryptionStatement(networkID protocol.Hash) decrypt.Statement {
+	return NewShareV1(s, 0, protocol.Hash{}).ProofStatement(networkID)
+}
+
+// ProofStatement returns what the proofs in the share file bind.
+func (s ShareV1) ProofStatement(networkID protocol.Hash) decrypt.Statement {
+	return decrypt.Statement{NetworkID: networkID, Round: s.Round, InputRoot: s.InputRoot, RowCount: s.RowCount, ListHash: s.List}
+}

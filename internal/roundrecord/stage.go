@@ -1,4 +1,4 @@
-package protocol
+package roundrecord
 
 import (
 	"errors"
@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"petrel.example/petrel/internal/platform/canonical"
+	"petrel.example/petrel/protocol"
 )
 
 // Errors of the chain checks.
@@ -17,36 +18,36 @@ var (
 
 // Stage describes one shuffle in a chain. Lists are column-major and named by content hash.
 type Stage struct {
-	Round      uint64 `json:"round"`
-	InputRoot  Hash   `json:"input_root"`
-	RowCount   int    `json:"row_count"`
-	Epoch      uint64 `json:"epoch"`    // The scheduler's restart counter, equal along a chain.
-	Position   int    `json:"position"` // From 1.
-	Operator   int    `json:"operator"`
-	Parent     Hash   `json:"parent"` // The ID of the previous stage; zero at position 1.
-	InputList  Hash   `json:"input_list"`
-	OutputList Hash   `json:"output_list"`
+	Round      uint64        `json:"round"`
+	InputRoot  protocol.Hash `json:"input_root"`
+	RowCount   int           `json:"row_count"`
+	Epoch      uint64        `json:"epoch"`    // The scheduler's restart counter, equal along a chain.
+	Position   int           `json:"position"` // From 1.
+	Operator   int           `json:"operator"`
+	Parent     protocol.Hash `json:"parent"` // The ID of the previous stage; zero at position 1.
+	InputList  protocol.Hash `json:"input_list"`
+	OutputList protocol.Hash `json:"output_list"`
 }
 
 // ID returns the hash of the stage, which through Parent covers all earlier
 // stages. The ID of a chain is that of its last stage.
-func (s Stage) ID() Hash {
+func (s Stage) ID() protocol.Hash {
 	return canonical.NewEncoder("petrel/v2/stage").AppendUint64(s.Round).Append32(s.InputRoot).AppendInt(s.RowCount).AppendUint64(s.Epoch).
 		AppendInt(s.Position).AppendInt(s.Operator).Append32(s.Parent).Append32(s.InputList).Append32(s.OutputList).Sum()
 }
 
 // Statement returns what the operator signs once its output list is complete.
-func (s Stage) Statement() Statement {
-	return Statement{Type: TypeStage, Round: s.Round, Slot: uint64(s.Position), Digest: s.ID()}
+func (s Stage) Statement() protocol.Statement {
+	return protocol.Statement{Type: protocol.TypeStage, Round: s.Round, Slot: uint64(s.Position), Digest: s.ID()}
 }
 
 // Validate checks the ranges of the fields for a roster of operatorCount.
 func (s Stage) Validate(operatorCount int) error {
 	switch {
-	case s.RowCount < 1 || s.RowCount > MaxRowCount:
-		return canonical.NewMalformedError("stage: row count %d, expected 1 to %d", s.RowCount, MaxRowCount)
-	case s.Epoch > MaxRound:
-		return canonical.NewMalformedError("stage: epoch %d, expected at most %d", s.Epoch, uint64(MaxRound))
+	case s.RowCount < 1 || s.RowCount > protocol.MaxRowCount:
+		return canonical.NewMalformedError("stage: row count %d, expected 1 to %d", s.RowCount, protocol.MaxRowCount)
+	case s.Epoch > protocol.MaxRound:
+		return canonical.NewMalformedError("stage: epoch %d, expected at most %d", s.Epoch, uint64(protocol.MaxRound))
 	case s.Position < 1 || s.Position > operatorCount:
 		return canonical.NewMalformedError("stage: position %d, expected 1 to %d", s.Position, operatorCount)
 	case s.Operator < 1 || s.Operator > operatorCount:
@@ -66,18 +67,18 @@ func (s Stage) NextStage(operator int) Stage {
 
 // IsChildOf reports whether s directly follows parent in one chain.
 func (s Stage) IsChildOf(parent Stage) bool {
-	s.OutputList = Hash{}
+	s.OutputList = protocol.Hash{}
 	return s == parent.NextStage(s.Operator)
 }
 
 // SignedStage is a stage with its operator's signature.
 type SignedStage struct {
-	Stage     Stage     `json:"stage"`
-	Signature Signature `json:"signature"`
+	Stage     Stage              `json:"stage"`
+	Signature protocol.Signature `json:"signature"`
 }
 
 // Verify checks the stage's fields and signature.
-func (s SignedStage) Verify(verifier Verifier) error {
+func (s SignedStage) Verify(verifier protocol.Verifier) error {
 	if err := s.Stage.Validate(verifier.OperatorCount()); err != nil {
 		return err
 	}
@@ -87,11 +88,11 @@ func (s SignedStage) Verify(verifier Verifier) error {
 // ChainInput is the input set at which a chain must start.
 type ChainInput struct {
 	Round     uint64
-	InputRoot Hash
+	InputRoot protocol.Hash
 	RowCount  int
 	// List is the content hash of the input set's ciphertexts in ID order. It
 	// must be computed locally, never taken from a stage.
-	List Hash
+	List protocol.Hash
 }
 
 // FirstStage returns the stage in which operator shuffles the input set. The
@@ -125,7 +126,7 @@ func CheckChain(input ChainInput, stages []Stage, quorum int) error {
 		if index > 0 {
 			return stage.Operator, stage.IsChildOf(stages[index-1])
 		}
-		stage.OutputList = Hash{}
+		stage.OutputList = protocol.Hash{}
 		return stage.Operator, stage == input.FirstStage(stage.Epoch, stage.Operator)
 	})
 }

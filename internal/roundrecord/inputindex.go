@@ -1,9 +1,11 @@
-package protocol
+package roundrecord
 
 import (
 	"cmp"
 	"io"
 	"sort"
+
+	"petrel.example/petrel/protocol"
 )
 
 // InputIndex answers proof requests from a round's input ID file. It keeps a
@@ -16,7 +18,7 @@ type InputIndex struct {
 // NewInputIndex hashes the inputCount sorted IDs in source, which must stay
 // readable while the index is in use.
 func NewInputIndex(source io.ReaderAt, inputCount int) (*InputIndex, error) {
-	file := recordFile{source, SubmissionIDSize, inputCount}
+	file := recordFile{source, protocol.SubmissionIDSize, inputCount}
 	upper, err := file.buildUpperTree()
 	if err != nil {
 		return nil, err
@@ -25,11 +27,11 @@ func NewInputIndex(source io.ReaderAt, inputCount int) (*InputIndex, error) {
 }
 
 // Root returns the input root.
-func (x *InputIndex) Root() Hash { return x.upper.Root() }
+func (x *InputIndex) Root() protocol.Hash { return x.upper.Root() }
 
 // FindLeaves returns the leaves of a RoundProof for id: its own leaf if it is
 // an input, and otherwise its neighbours, of which there are up to two.
-func (x *InputIndex) FindLeaves(id SubmissionID) (leaves []InputLeaf, isIncluded bool, err error) {
+func (x *InputIndex) FindLeaves(id protocol.SubmissionID) (leaves []protocol.InputLeaf, isIncluded bool, err error) {
 	successor := sort.Search(x.file.recordCount, func(index int) bool {
 		candidate, readErr := x.readID(index)
 		err = cmp.Or(err, readErr)
@@ -53,26 +55,26 @@ func (x *InputIndex) FindLeaves(id SubmissionID) (leaves []InputLeaf, isIncluded
 	return leaves, isIncluded, nil
 }
 
-func (x *InputIndex) readID(index int) (SubmissionID, error) {
+func (x *InputIndex) readID(index int) (protocol.SubmissionID, error) {
 	record, err := x.file.readRecords(index, 1)
 	if err != nil {
-		return SubmissionID{}, err
+		return protocol.SubmissionID{}, err
 	}
 	return decodeID(record), nil
 }
 
 // readLeaf checks the leaf before it returns it, so that a file that was damaged
 // after NewInputIndex yields an error and no false proof.
-func (x *InputIndex) readLeaf(index int) (InputLeaf, error) {
+func (x *InputIndex) readLeaf(index int) (protocol.InputLeaf, error) {
 	id, err := x.readID(index)
 	if err != nil {
-		return InputLeaf{}, err
+		return protocol.InputLeaf{}, err
 	}
 	subtree, err := x.file.buildSubtree(index / subtreeSize)
 	if err != nil {
-		return InputLeaf{}, err
+		return protocol.InputLeaf{}, err
 	}
 	path := append(subtree.Path(index%subtreeSize), x.upper.Path(index/subtreeSize)...)
-	leaf := InputLeaf{Index: index, SubmissionID: id, Path: path}
+	leaf := protocol.InputLeaf{Index: index, SubmissionID: id, Path: path}
 	return leaf, leaf.VerifyPath(x.file.recordCount, x.Root())
 }

@@ -1,4 +1,4 @@
-package protocol
+package roundrecord
 
 import (
 	"cmp"
@@ -6,20 +6,29 @@ import (
 	"slices"
 
 	"petrel.example/petrel/internal/platform/canonical"
+	"petrel.example/petrel/protocol"
+)
+
+// Limits of a seal.
+const (
+	// MaxSealTips is the highest number of tips in a seal.
+	MaxSealTips = 16384
+	// MaxSealAmendments is the highest number of amendments in a seal.
+	MaxSealAmendments = 16
 )
 
 // Seal lists the tips with label Round-1 or Round that one operator held when
 // it closed Round, and the approved amendments that it offers for adoption.
 type Seal struct {
-	Round      uint64      `json:"round"`
-	Tips       []Tip       `json:"tips,omitempty"` // Strictly ascending.
-	Amendments []Amendment `json:"amendments,omitempty"`
-	Signature  Signature   `json:"signature"`
+	Round      uint64               `json:"round"`
+	Tips       []Tip                `json:"tips,omitempty"` // Strictly ascending.
+	Amendments []protocol.Amendment `json:"amendments,omitempty"`
+	Signature  protocol.Signature   `json:"signature"`
 }
 
 // NewSeal returns a signed seal. It sorts and deduplicates a copy of tips, and
 // takes the first MaxSealAmendments of amendments, which must pass Amendment.Verify.
-func NewSeal(signer Signer, round uint64, tips []Tip, amendments []Amendment) Seal {
+func NewSeal(signer Signer, round uint64, tips []Tip, amendments []protocol.Amendment) Seal {
 	tips = slices.Clone(tips)
 	slices.SortFunc(tips, Tip.Compare)
 	amendments = slices.Clone(amendments[:min(len(amendments), MaxSealAmendments)])
@@ -29,7 +38,7 @@ func NewSeal(signer Signer, round uint64, tips []Tip, amendments []Amendment) Se
 }
 
 // Statement returns what the operator signs.
-func (s Seal) Statement() Statement {
+func (s Seal) Statement() protocol.Statement {
 	e := canonical.NewEncoder("petrel/v1/seal").AppendUint64(s.Round).AppendInt(len(s.Tips))
 	for _, tip := range s.Tips {
 		e = e.AppendUint64(tip.Label).Append32(tip.Hash)
@@ -38,13 +47,13 @@ func (s Seal) Statement() Statement {
 	for _, amendment := range s.Amendments {
 		e = e.Append32(amendment.Digest())
 	}
-	return Statement{Type: TypeSeal, Round: s.Round, Digest: e.Sum()}
+	return protocol.Statement{Type: protocol.TypeSeal, Round: s.Round, Digest: e.Sum()}
 }
 
 // Verify checks the seal's form, its signature and its amendments' approvals.
-func (s Seal) Verify(verifier Verifier) error {
+func (s Seal) Verify(verifier protocol.Verifier) error {
 	switch {
-	case !IsValidRound(s.Round):
+	case !protocol.IsValidRound(s.Round):
 		return canonical.NewMalformedError("seal: round %d is out of range", s.Round)
 	case len(s.Tips) > MaxSealTips:
 		return canonical.NewMalformedError("seal: %d tips, expected at most %d", len(s.Tips), MaxSealTips)
@@ -87,7 +96,7 @@ func compareSealSigners(a, b Seal) int {
 }
 
 // Digest returns the digest in proposals, votes and commits for v.
-func (v Value) Digest() Hash {
+func (v Value) Digest() protocol.Hash {
 	e := canonical.NewEncoder("petrel/v1/value").AppendInt(len(v.Seals))
 	for _, seal := range v.Seals {
 		e = e.AppendInt(seal.Signature.Operator).Append32(seal.Statement().Digest)
@@ -106,12 +115,12 @@ func (v Value) Tips() []Tip {
 }
 
 // Verify checks that v holds valid seals for round by a quorum of distinct operators.
-func (v Value) Verify(verifier Verifier, round uint64) error {
-	signatures := make([]Signature, len(v.Seals))
+func (v Value) Verify(verifier protocol.Verifier, round uint64) error {
+	signatures := make([]protocol.Signature, len(v.Seals))
 	for i, seal := range v.Seals {
 		signatures[i] = seal.Signature
 	}
-	if err := CheckSigners(verifier.OperatorCount(), signatures); err != nil {
+	if err := protocol.CheckSigners(verifier.OperatorCount(), signatures); err != nil {
 		return fmt.Errorf("seals: %w", err)
 	}
 	if !slices.IsSortedFunc(v.Seals, compareSealSigners) {
@@ -131,27 +140,27 @@ func (v Value) Verify(verifier Verifier, round uint64) error {
 // Decision is a value with, from one view, either commits by a quorum or early commits
 // by every operator.
 type Decision struct {
-	Round        uint64      `json:"round"`
-	View         uint64      `json:"view"`
-	Value        Value       `json:"value"`
-	Commits      []Signature `json:"commits,omitempty"`
-	EarlyCommits []Signature `json:"early_commits,omitempty"`
+	Round        uint64               `json:"round"`
+	View         uint64               `json:"view"`
+	Value        Value                `json:"value"`
+	Commits      []protocol.Signature `json:"commits,omitempty"`
+	EarlyCommits []protocol.Signature `json:"early_commits,omitempty"`
 }
 
 // Statement returns what each commit signs, or each early commit if d has any.
-func (d Decision) Statement() Statement { return d.Certificate().Statement }
+func (d Decision) Statement() protocol.Statement { return d.Certificate().Statement }
 
 // Certificate returns the commits or early commits without the value.
 func (d Decision) Certificate() Certificate {
 	if len(d.EarlyCommits) > 0 {
-		return Certificate{Statement{Type: TypeEarlyCommit, Round: d.Round, Slot: d.View, Digest: d.Value.Digest()}, d.EarlyCommits}
+		return Certificate{protocol.Statement{Type: protocol.TypeEarlyCommit, Round: d.Round, Slot: d.View, Digest: d.Value.Digest()}, d.EarlyCommits}
 	}
-	return Certificate{Statement{Type: TypeCommit, Round: d.Round, Slot: d.View, Digest: d.Value.Digest()}, d.Commits}
+	return Certificate{protocol.Statement{Type: protocol.TypeCommit, Round: d.Round, Slot: d.View, Digest: d.Value.Digest()}, d.Commits}
 }
 
 // Verify checks the value and the commits.
-func (d Decision) Verify(verifier Verifier) error {
-	if d.View > MaxRound {
+func (d Decision) Verify(verifier protocol.Verifier) error {
+	if d.View > protocol.MaxRound {
 		return canonical.NewMalformedError("decision: view %d is out of range", d.View)
 	}
 	if len(d.Commits) > 0 && len(d.EarlyCommits) > 0 {
@@ -164,4 +173,14 @@ func (d Decision) Verify(verifier Verifier) error {
 		return fmt.Errorf("commits: %w", err)
 	}
 	return nil
+}
+
+// AdoptDecision returns the configuration after decision, which the caller has
+// verified. c must include exactly the decisions of all earlier rounds.
+func AdoptDecision(c *protocol.Configuration, decision Decision) *protocol.Configuration {
+	var candidates []protocol.Amendment
+	for _, seal := range decision.Value.Seals {
+		candidates = append(candidates, seal.Amendments...)
+	}
+	return c.AdoptAmendments(decision.Round, candidates)
 }

@@ -1,4 +1,4 @@
-package protocol_test
+package roundrecord_test
 
 import (
 	"bytes"
@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"petrel.example/petrel/internal/machine"
+	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/internal/testing/testnet"
 	"petrel.example/petrel/protocol"
 )
@@ -45,9 +46,9 @@ func visitFieldChanges(value reflect.Value, path string, check func(path string)
 func TestEveryFieldIsSignedAndSurvivesCBOR(t *testing.T) {
 	type signedRecord interface{ Statement() protocol.Statement }
 	for _, record := range []signedRecord{
-		&protocol.BatchHeader{}, &protocol.Seal{}, &protocol.Decision{}, &protocol.Amendment{},
-		&protocol.ShuffleV1{}, &protocol.ShareV1{}, &protocol.Header{},
-		&protocol.Stage{}, &protocol.ShuffleProof{}, &protocol.Share{}, &protocol.CheckShare{},
+		&protocol.BatchHeader{}, &roundrecord.Seal{}, &roundrecord.Decision{}, &protocol.Amendment{},
+		&roundrecord.ShuffleV1{}, &roundrecord.ShareV1{}, &protocol.Header{},
+		&roundrecord.Stage{}, &roundrecord.ShuffleProof{}, &roundrecord.Share{}, &roundrecord.CheckShare{},
 	} {
 		value, previous := reflect.ValueOf(record).Elem(), record.Statement()
 		visitFieldChanges(value, value.Type().Name(), func(path string) {
@@ -63,25 +64,35 @@ func TestEveryFieldIsSignedAndSurvivesCBOR(t *testing.T) {
 	}
 }
 
+// forbiddenVerifier has three operators, and fails the test if it is asked to verify.
+type forbiddenVerifier struct{ t *testing.T }
+
+func (forbiddenVerifier) OperatorCount() int { return 3 }
+
+func (v forbiddenVerifier) Verify(statement protocol.Statement, _ protocol.Signature) error {
+	v.t.Errorf("a signature of type %d was checked", statement.Type)
+	return nil
+}
+
 func TestOversizedRecordsAreRefusedBeforeSignatureChecks(t *testing.T) {
-	verifier := &countingVerifier{Verifier: testnet.New(3)}
+	verifier := forbiddenVerifier{t}
 	type verifiable interface{ Verify(protocol.Verifier) error }
 	for name, record := range map[string]verifiable{
-		"seal tips":        protocol.Seal{Round: 1, Tips: make([]protocol.Tip, protocol.MaxSealTips+1)},
-		"seal amendments":  protocol.Seal{Round: 1, Amendments: make([]protocol.Amendment, protocol.MaxSealAmendments+1)},
-		"stale tip":        protocol.Seal{Round: 3, Tips: []protocol.Tip{{Label: 1}}},
-		"view":             protocol.Decision{Round: 1, View: protocol.MaxRound + 1},
-		"shuffle rows":     protocol.ShuffleV1{Stage: protocol.StageV1{RowCount: protocol.MaxRowCount + 1, Position: 1, Operator: 1}},
-		"shuffle position": protocol.ShuffleV1{Stage: protocol.StageV1{RowCount: 1, Position: 4, Operator: 1, Parent: protocol.Hash{1}}},
-		"share rows":       protocol.ShareV1{RowCount: -1},
-		"stage epoch":      protocol.SignedStage{Stage: protocol.Stage{RowCount: 1, Epoch: protocol.MaxRound + 1, Position: 1, Operator: 1}},
-		"proof position":   protocol.ShuffleProof{Position: 4},
-		"share slice":      protocol.Share{Slice: protocol.Slice{End: protocol.MaxRowCount + 1}},
-		"check share data": protocol.CheckShare{Slice: protocol.Slice{End: 1}, Data: make([]byte, 1<<20)},
-		"batch count":      protocol.SignedBatchHeader{Header: protocol.BatchHeader{Label: 1, Source: 1, Count: protocol.MaxBatchSize + 1}},
+		"seal tips":        roundrecord.Seal{Round: 1, Tips: make([]roundrecord.Tip, roundrecord.MaxSealTips+1)},
+		"seal amendments":  roundrecord.Seal{Round: 1, Amendments: make([]protocol.Amendment, roundrecord.MaxSealAmendments+1)},
+		"stale tip":        roundrecord.Seal{Round: 3, Tips: []roundrecord.Tip{{Label: 1}}},
+		"view":             roundrecord.Decision{Round: 1, View: protocol.MaxRound + 1},
+		"shuffle rows":     roundrecord.ShuffleV1{Stage: roundrecord.StageV1{RowCount: protocol.MaxRowCount + 1, Position: 1, Operator: 1}},
+		"shuffle position": roundrecord.ShuffleV1{Stage: roundrecord.StageV1{RowCount: 1, Position: 4, Operator: 1, Parent: protocol.Hash{1}}},
+		"share rows":       roundrecord.ShareV1{RowCount: -1},
+		"stage epoch":      roundrecord.SignedStage{Stage: roundrecord.Stage{RowCount: 1, Epoch: protocol.MaxRound + 1, Position: 1, Operator: 1}},
+		"proof position":   roundrecord.ShuffleProof{Position: 4},
+		"share slice":      roundrecord.Share{Slice: roundrecord.Slice{End: protocol.MaxRowCount + 1}},
+		"check share data": roundrecord.CheckShare{Slice: roundrecord.Slice{End: 1}, Data: make([]byte, 1<<20)},
+		"batch count":      roundrecord.SignedBatchHeader{Header: protocol.BatchHeader{Label: 1, Source: 1, Count: protocol.MaxBatchSize + 1}},
 	} {
-		if err := record.Verify(verifier); !errors.Is(err, protocol.ErrMalformed) || verifier.callCount > 0 {
-			t.Errorf("%s: error %v after %d signature checks, expected ErrMalformed after none", name, err, verifier.callCount)
+		if err := record.Verify(verifier); !errors.Is(err, protocol.ErrMalformed) {
+			t.Errorf("%s: error %v, expected ErrMalformed", name, err)
 		}
 	}
 }
@@ -105,7 +116,7 @@ func TestManifestFailsOnAnyChangedByte(t *testing.T) {
 }
 
 func TestListOfEmptyRecordsIsRefusedBeforeDecoding(t *testing.T) {
-	_, err := protocol.ParseTranscriptRecords([]byte(`{"version":1,"shuffles":[` + strings.Repeat("{},", 100_000) + `{}]}`))
+	_, err := roundrecord.ParseTranscriptRecords([]byte(`{"version":1,"shuffles":[` + strings.Repeat("{},", 100_000) + `{}]}`))
 	if expected := "malformed records.json: too many JSON values for 300029 bytes"; err == nil || err.Error() != expected {
 		t.Errorf("error %v, expected %s", err, expected)
 	}
@@ -128,13 +139,13 @@ func FuzzTranscriptFile(f *testing.F) {
 		if header, err := protocol.ParseSignedHeader(content); err == nil && !bytes.Equal(header.Encode(), content) {
 			t.Error("a second encoding of a header was accepted")
 		}
-		if records, err := protocol.ParseTranscriptRecords(content); err == nil && !bytes.Equal(records.Encode(), content) {
+		if records, err := roundrecord.ParseTranscriptRecords(content); err == nil && !bytes.Equal(records.Encode(), content) {
 			t.Error("a second encoding of records was accepted")
 		}
-		if ids, err := protocol.DecodeIDs(content); err == nil && !bytes.Equal(protocol.EncodeIDs(ids), content) {
+		if ids, err := roundrecord.DecodeIDs(content); err == nil && !bytes.Equal(roundrecord.EncodeIDs(ids), content) {
 			t.Error("a second encoding of IDs was accepted")
 		}
-		if header, ids, err := protocol.ReadBatchRecord(bytes.NewReader(content), 3); err == nil && !bytes.HasPrefix(content, protocol.AppendBatchRecord(nil, header, ids)) {
+		if header, ids, err := roundrecord.ReadBatchRecord(bytes.NewReader(content), 3); err == nil && !bytes.HasPrefix(content, roundrecord.AppendBatchRecord(nil, header, ids)) {
 			t.Error("a second encoding of a batch record was accepted")
 		}
 	})

@@ -1,4 +1,4 @@
-package protocol
+package roundrecord
 
 import (
 	"errors"
@@ -6,6 +6,7 @@ import (
 
 	"petrel.example/petrel/internal/crypto/decrypt"
 	"petrel.example/petrel/internal/platform/canonical"
+	"petrel.example/petrel/protocol"
 )
 
 // Slice is the range [Start, End) of the rows of a chain's last list.
@@ -26,37 +27,37 @@ func (s Slice) Validate(rowCount int) error {
 }
 
 // GetSlice returns what the decryption proofs for slice of the stage's output list bind.
-func (s Stage) GetSlice(networkID Hash, slice Slice) decrypt.Slice {
+func (s Stage) GetSlice(networkID protocol.Hash, slice Slice) decrypt.Slice {
 	return decrypt.Slice{NetworkID: networkID, Round: s.Round, InputRoot: s.InputRoot, RowCount: s.RowCount,
 		ListHash: s.OutputList, Start: slice.Start, End: slice.End}
 }
 
 // hasSlice reports whether round, chain and slice name rows of the stage's output list.
-func (s Stage) hasSlice(round uint64, chain Hash, slice Slice) bool {
+func (s Stage) hasSlice(round uint64, chain protocol.Hash, slice Slice) bool {
 	return round == s.Round && chain == s.ID() && slice.Validate(s.RowCount) == nil
 }
 
 // Share is the signed record of one operator's decryption share of a slice. It
 // appears between operators and in evidence, and in no transcript.
 type Share struct {
-	Round     uint64    `json:"round"`
-	Chain     Hash      `json:"chain"` // The ID of the chain's last stage.
-	Slice     Slice     `json:"slice"`
-	Operator  int       `json:"operator"`
-	File      Hash      `json:"file"` // The content hash of the share file.
-	Signature Signature `json:"signature"`
+	Round     uint64             `json:"round"`
+	Chain     protocol.Hash      `json:"chain"` // The ID of the chain's last stage.
+	Slice     Slice              `json:"slice"`
+	Operator  int                `json:"operator"`
+	File      protocol.Hash      `json:"file"` // The content hash of the share file.
+	Signature protocol.Signature `json:"signature"`
 }
 
 // Statement returns what the operator signs.
-func (s Share) Statement() Statement {
+func (s Share) Statement() protocol.Statement {
 	digest := canonical.NewEncoder("petrel/v2/share-record").AppendUint64(s.Round).Append32(s.Chain).AppendInt(s.Slice.Start).AppendInt(s.Slice.End).
 		AppendInt(s.Operator).Append32(s.File).Sum()
-	return Statement{Type: TypeSliceShare, Round: s.Round, Digest: digest}
+	return protocol.Statement{Type: protocol.TypeSliceShare, Round: s.Round, Digest: digest}
 }
 
 // Verify checks the record's fields and signature. It does not check the proofs.
-func (s Share) Verify(verifier Verifier) error {
-	if err := s.Slice.Validate(MaxRowCount); err != nil {
+func (s Share) Verify(verifier protocol.Verifier) error {
+	if err := s.Slice.Validate(protocol.MaxRowCount); err != nil {
 		return err
 	}
 	return verifyAuthor(verifier, s.Operator, s.Statement(), s.Signature)
@@ -68,25 +69,25 @@ func (s Share) IsForStage(stage Stage) bool { return stage.hasSlice(s.Round, s.C
 // CheckShare is one operator's signed decryption share of the check row of a
 // slice and its claimed plaintexts. It does not assert that they are right.
 type CheckShare struct {
-	Round      uint64    `json:"round"`
-	Chain      Hash      `json:"chain"` // The ID of the chain's last stage.
-	Slice      Slice     `json:"slice"`
-	Plaintexts Hash      `json:"plaintexts"` // The content hash of the plaintext file.
-	Operator   int       `json:"operator"`
-	Data       HexBytes  `json:"data"` // The share and its proof.
-	Signature  Signature `json:"signature"`
+	Round      uint64             `json:"round"`
+	Chain      protocol.Hash      `json:"chain"` // The ID of the chain's last stage.
+	Slice      Slice              `json:"slice"`
+	Plaintexts protocol.Hash      `json:"plaintexts"` // The content hash of the plaintext file.
+	Operator   int                `json:"operator"`
+	Data       protocol.HexBytes  `json:"data"` // The share and its proof.
+	Signature  protocol.Signature `json:"signature"`
 }
 
 // Statement returns what the operator signs.
-func (s CheckShare) Statement() Statement {
+func (s CheckShare) Statement() protocol.Statement {
 	digest := canonical.NewEncoder("petrel/v2/check-share-record").AppendUint64(s.Round).Append32(s.Chain).AppendInt(s.Slice.Start).AppendInt(s.Slice.End).
 		Append32(s.Plaintexts).AppendInt(s.Operator).AppendString(string(s.Data)).Sum()
-	return Statement{Type: TypeCheckShare, Round: s.Round, Digest: digest}
+	return protocol.Statement{Type: protocol.TypeCheckShare, Round: s.Round, Digest: digest}
 }
 
 // Verify checks the record's fields and signature. It does not check the proof.
-func (s CheckShare) Verify(verifier Verifier) error {
-	if err := s.Slice.Validate(MaxRowCount); err != nil {
+func (s CheckShare) Verify(verifier protocol.Verifier) error {
+	if err := s.Slice.Validate(protocol.MaxRowCount); err != nil {
 		return err
 	}
 	if len(s.Data) != decrypt.CheckShareSize {
@@ -100,9 +101,9 @@ func (s CheckShare) IsForStage(stage Stage) bool { return stage.hasSlice(s.Round
 
 // DecryptedSlice names the plaintexts of a slice, with the shares of their check row.
 type DecryptedSlice struct {
-	Slice      Slice        `json:"slice"`
-	Plaintexts Hash         `json:"plaintexts"`
-	Shares     []CheckShare `json:"shares,omitempty"` // Exactly a quorum, by operator.
+	Slice      Slice         `json:"slice"`
+	Plaintexts protocol.Hash `json:"plaintexts"`
+	Shares     []CheckShare  `json:"shares,omitempty"` // Exactly a quorum, by operator.
 }
 
 // ListShareData returns the shares in the form that package decrypt verifies.

@@ -1,12 +1,14 @@
-package protocol_test
+package roundrecord_test
 
 import (
 	"crypto/sha256"
+	"encoding/binary"
 	"slices"
 	"testing"
 
 	"pgregory.net/rapid"
 
+	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/protocol"
 )
 
@@ -23,9 +25,9 @@ func TestReceiptsAreHonouredWithoutSmallRounds(t *testing.T) {
 		sizes := rapid.IntRange(1, 5)
 		ceremonyID := rapid.SampledFrom([]protocol.Hash{{}, protocol.NewCeremonyID(protocol.Hash{})}).Draw(t, "ceremony_id")
 		finalRound := rapid.Uint64Range(5, 7).Draw(t, "final_round")
-		configuration := adoptAmendments(newSizeConfiguration(sizes.Draw(t, "min_round_size"), ceremonyID), 1, protocol.NewUpgradeAmendment())
-		configuration = adoptAmendments(configuration, 2,
-			protocol.Amendment{Version: 1, ExpiryRound: 2, FinalRound: finalRound, MinRoundSize: sizes.Draw(t, "amended min_round_size")})
+		configuration := newSizeConfiguration(sizes.Draw(t, "min_round_size"), ceremonyID).AdoptAmendments(1, []protocol.Amendment{protocol.NewUpgradeAmendment()})
+		configuration = configuration.AdoptAmendments(2, []protocol.Amendment{
+			protocol.Amendment{Version: 1, ExpiryRound: 2, FinalRound: finalRound, MinRoundSize: sizes.Draw(t, "amended min_round_size")}})
 		drawIDs := func(label uint64) (ids []protocol.SubmissionID) {
 			for _, number := range rapid.SliceOfNDistinct(rapid.IntRange(0, 15), 0, 12, rapid.ID).Draw(t, "IDs") {
 				ids = append(ids, newID(label, number))
@@ -47,12 +49,12 @@ func TestReceiptsAreHonouredWithoutSmallRounds(t *testing.T) {
 		var inputs []protocol.SubmissionID
 		selectionCounts := map[protocol.SubmissionID]int{}
 		for round := uint64(1); round <= finalRound+1; round++ {
-			inputs = configuration.SelectInputSet(round, candidates[round], inputs)
+			inputs = roundrecord.SelectInputSet(configuration, round, candidates[round], inputs)
 			minCount := min(configuration.Settings(round-1).MinRoundSize, configuration.Settings(round).MinRoundSize)
 			for _, id := range inputs {
 				selectionCounts[id]++
 				isExposed := len(inputs) < minCount && configuration.Settings(id.Label).IsMinSizeEnforced
-				if isExposed || selectionCounts[id] > 1 || len(inputs) < configuration.MinInputCount(round, inputs[0].Label) ||
+				if isExposed || selectionCounts[id] > 1 || len(inputs) < roundrecord.GetMinInputCount(configuration, round, inputs[0].Label) ||
 					!slices.IsSortedFunc(inputs, protocol.SubmissionID.Compare) {
 					t.Fatalf("round %d has the inputs %v", round, inputs)
 				}
@@ -72,15 +74,21 @@ func TestReserveHasLowestRanks(t *testing.T) {
 		ids = append(ids, newID(1, number))
 	}
 	slices.SortFunc(ids, protocol.SubmissionID.Compare)
-	seed, ranks := protocol.ComputeIDRoot(ids), map[protocol.SubmissionID]protocol.Hash{}
+	seed, ranks := roundrecord.ComputeIDRoot(ids), map[protocol.SubmissionID]protocol.Hash{}
 	for i, id := range ids {
-		ranks[id] = sha256.Sum256(slices.Concat([]byte{7: 17}, []byte("petrel/v1/reserve"), seed[:], protocol.EncodeIDs(ids[i:i+1])))
+		ranks[id] = sha256.Sum256(slices.Concat([]byte{7: 17}, []byte("petrel/v1/reserve"), seed[:], roundrecord.EncodeIDs(ids[i:i+1])))
 	}
 	slices.SortFunc(ids, func(a, b protocol.SubmissionID) int { return ranks[a].Compare(ranks[b]) })
 	for _, minRoundSize := range []int{2, 100, 5000} {
-		inputs := newSizeConfiguration(minRoundSize, protocol.NewCeremonyID(protocol.Hash{})).SelectInputSet(1, slices.Clone(ids), nil)
+		inputs := roundrecord.SelectInputSet(newSizeConfiguration(minRoundSize, protocol.NewCeremonyID(protocol.Hash{})), 1, slices.Clone(ids), nil)
 		if !slices.Equal(inputs, slices.SortedFunc(slices.Values(ids[minRoundSize:]), protocol.SubmissionID.Compare)) {
 			t.Errorf("min_round_size %d: the %d inputs are not those with the highest ranks", minRoundSize, len(inputs))
 		}
 	}
+}
+
+func newID(label uint64, number int) protocol.SubmissionID {
+	id := protocol.SubmissionID{Label: label}
+	binary.BigEndian.PutUint32(id.Hash[:], uint32(number)<<8)
+	return id
 }

@@ -1,9 +1,10 @@
-package protocol
+package roundrecord
 
 import (
 	"errors"
 
 	"petrel.example/petrel/internal/platform/canonical"
+	"petrel.example/petrel/protocol"
 )
 
 // Errors of CheckProofLinks.
@@ -15,31 +16,31 @@ var (
 // Projection names the two columns of a projected list by content hash. It is
 // zero for the projections of a chain's first and last lists, which are not files.
 type Projection struct {
-	A Hash `json:"a"`
-	B Hash `json:"b"`
+	A protocol.Hash `json:"a"`
+	B protocol.Hash `json:"b"`
 }
 
 // ShuffleProof is the signed record of the proof for one stage of one chain.
 type ShuffleProof struct {
-	Round     uint64     `json:"round"`
-	Chain     Hash       `json:"chain"` // The ID of the chain's last stage.
-	Position  int        `json:"position"`
-	Operator  int        `json:"operator"`
-	Input     Projection `json:"input"`
-	Output    Projection `json:"output"`
-	Proof     Hash       `json:"proof"` // The content hash of the proof file.
-	Signature Signature  `json:"signature"`
+	Round     uint64             `json:"round"`
+	Chain     protocol.Hash      `json:"chain"` // The ID of the chain's last stage.
+	Position  int                `json:"position"`
+	Operator  int                `json:"operator"`
+	Input     Projection         `json:"input"`
+	Output    Projection         `json:"output"`
+	Proof     protocol.Hash      `json:"proof"` // The content hash of the proof file.
+	Signature protocol.Signature `json:"signature"`
 }
 
 // Statement returns what the operator signs.
-func (p ShuffleProof) Statement() Statement {
+func (p ShuffleProof) Statement() protocol.Statement {
 	digest := canonical.NewEncoder("petrel/v2/shuffle-record").AppendUint64(p.Round).Append32(p.Chain).AppendInt(p.Position).AppendInt(p.Operator).
 		Append32(p.Input.A).Append32(p.Input.B).Append32(p.Output.A).Append32(p.Output.B).Append32(p.Proof).Sum()
-	return Statement{Type: TypeShuffleProof, Round: p.Round, Slot: uint64(p.Position), Digest: digest}
+	return protocol.Statement{Type: protocol.TypeShuffleProof, Round: p.Round, Slot: uint64(p.Position), Digest: digest}
 }
 
 // Verify checks the record's fields and signature. It does not check the proof.
-func (p ShuffleProof) Verify(verifier Verifier) error {
+func (p ShuffleProof) Verify(verifier protocol.Verifier) error {
 	if p.Position < 1 || p.Position > verifier.OperatorCount() {
 		return canonical.NewMalformedError("proof record: position %d, expected 1 to %d", p.Position, verifier.OperatorCount())
 	}

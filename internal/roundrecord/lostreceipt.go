@@ -1,15 +1,19 @@
-package protocol
+package roundrecord
 
-import "errors"
+import (
+	"errors"
+
+	"petrel.example/petrel/protocol"
+)
 
 // NewLostReceiptEvidence shows a receipt and the proofs that neither round of its label
 // published the submission. More operators than the fault model allows have then lost
 // data or lied, but it does not show which.
-func NewLostReceiptEvidence(receipt Receipt, expiry LookupProof) Evidence {
-	return Evidence{Version: FormatVersion, Kind: EvidenceLostReceipt, Round: receipt.Round, Receipt: &receipt, Expiry: &expiry}
+func NewLostReceiptEvidence(receipt protocol.Receipt, expiry protocol.LookupProof) Evidence {
+	return Evidence{Version: protocol.FormatVersion, Kind: protocol.EvidenceLostReceipt, Round: receipt.Round, Receipt: &receipt, Expiry: &expiry}
 }
 
-func verifyLostReceipt(verifier Verifier, receipt Receipt, expiry LookupProof) error {
+func verifyLostReceipt(verifier protocol.Verifier, receipt protocol.Receipt, expiry protocol.LookupProof) error {
 	if len(expiry.Rounds) != 2 {
 		return errors.New("the lookup proof does not show absence from two rounds")
 	}

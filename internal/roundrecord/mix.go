@@ -1,4 +1,4 @@
-package protocol
+package roundrecord
 
 import (
 	"fmt"
@@ -7,6 +7,7 @@ import (
 	"petrel.example/petrel/internal/crypto/decrypt"
 	"petrel.example/petrel/internal/crypto/elgamal"
 	"petrel.example/petrel/internal/crypto/shuffle"
+	"petrel.example/petrel/protocol"
 )
 
 // Mix holds the records of a round's shuffles and decryption.
@@ -29,7 +30,7 @@ func (m Mix) ListStages() []Stage {
 }
 
 // GetChain returns what the shuffle proofs bind of the chain whose last stage is s.
-func (s Stage) GetChain(networkID Hash) shuffle.Chain {
+func (s Stage) GetChain(networkID protocol.Hash) shuffle.Chain {
 	return shuffle.Chain{NetworkID: networkID, Round: s.Round, InputRoot: s.InputRoot, RowCount: s.RowCount, Length: s.Position, ID: s.ID()}
 }
 
@@ -49,25 +50,25 @@ func FormatPlaintextsFile(number int) string { return fmt.Sprintf("plaintexts-%d
 
 // ListFiles returns the name, size and content hash of each file that the
 // records name. The sizes are meaningful once the records have been checked.
-func (m Mix) ListFiles() []ManifestEntry {
+func (m Mix) ListFiles() []protocol.ManifestEntry {
 	if len(m.Stages) == 0 {
 		return nil
 	}
 	last := m.Stages[len(m.Stages)-1].Stage
 	columnSize := int64(last.RowCount) * elgamal.PointSize
-	files := []ManifestEntry{{Name: ListFile, Size: elgamal.ColumnCount * columnSize, Hash: last.OutputList}}
+	files := []protocol.ManifestEntry{{Name: ListFile, Size: elgamal.ColumnCount * columnSize, Hash: last.OutputList}}
 	for i, proof := range m.Proofs {
-		files = append(files, ManifestEntry{Name: FormatProofFile(i + 1), Size: shuffle.GetProofSize(last.RowCount), Hash: proof.Proof})
+		files = append(files, protocol.ManifestEntry{Name: FormatProofFile(i + 1), Size: shuffle.GetProofSize(last.RowCount), Hash: proof.Proof})
 		if i+1 < len(m.Proofs) {
 			a, b := FormatProjectionFiles(i + 1)
 			files = append(files,
-				ManifestEntry{Name: a, Size: columnSize, Hash: proof.Output.A},
-				ManifestEntry{Name: b, Size: columnSize, Hash: proof.Output.B})
+				protocol.ManifestEntry{Name: a, Size: columnSize, Hash: proof.Output.A},
+				protocol.ManifestEntry{Name: b, Size: columnSize, Hash: proof.Output.B})
 		}
 	}
 	for i, entry := range m.Slices {
 		size := int64(entry.Slice.CountRows()) * decrypt.PlaintextRowSize
-		files = append(files, ManifestEntry{Name: FormatPlaintextsFile(i + 1), Size: size, Hash: entry.Plaintexts})
+		files = append(files, protocol.ManifestEntry{Name: FormatPlaintextsFile(i + 1), Size: size, Hash: entry.Plaintexts})
 	}
 	return files
 }

@@ -1,4 +1,4 @@
-package protocol
+package roundrecord
 
 import (
 	"context"
@@ -7,10 +7,11 @@ import (
 
 	"petrel.example/petrel/internal/platform/canonical"
 	"petrel.example/petrel/internal/platform/parallel"
+	"petrel.example/petrel/protocol"
 )
 
 // NeedsPreviousDecision reports whether the input set of round depends on the decision of round-1.
-func (c *Configuration) NeedsPreviousDecision(round uint64) bool {
+func NeedsPreviousDecision(c *protocol.Configuration, round uint64) bool {
 	return round > 1 && c.Settings(round).IsMinSizeEnforced
 }
 
@@ -26,9 +27,9 @@ func (v Value) CandidateTips(previous *Decision) []Tip {
 	return Value{append(slices.Clip(v.Seals), Seal{Tips: carried})}.Tips()
 }
 
-// MinInputCount returns the size of the smallest list that round may decrypt, if the
+// GetMinInputCount returns the size of the smallest list that round may decrypt, if the
 // lowest label in the list is firstLabel.
-func (c *Configuration) MinInputCount(round, firstLabel uint64) int {
+func GetMinInputCount(c *protocol.Configuration, round, firstLabel uint64) int {
 	if !c.Settings(firstLabel).IsMinSizeEnforced {
 		return 1
 	}
@@ -41,16 +42,16 @@ func (c *Configuration) MinInputCount(round, firstLabel uint64) int {
 //
 // The input set is the candidates minus previous and minus the reserve, which is
 // min_round_size IDs of label round. The reserve hides the late submissions of that
-// label in round+1. A set below MinInputCount is empty instead, and so is a round after
+// label in round+1. A set below GetMinInputCount is empty instead, and so is a round after
 // the final one.
-func (c *Configuration) SelectInputSet(round uint64, candidates, previous []SubmissionID) []SubmissionID {
+func SelectInputSet(c *protocol.Configuration, round uint64, candidates, previous []protocol.SubmissionID) []protocol.SubmissionID {
 	settings := c.Settings(round)
 	if settings.IsAfterFinalRound(round) {
 		return nil
 	}
-	parallel.Sort(candidates, SubmissionID.Compare)
+	parallel.Sort(candidates, protocol.SubmissionID.Compare)
 	inputs := subtractIDs(slices.Compact(candidates), previous)
-	previousLabelCount, _ := slices.BinarySearchFunc(inputs, SubmissionID{Label: round}, SubmissionID.Compare)
+	previousLabelCount, _ := slices.BinarySearchFunc(inputs, protocol.SubmissionID{Label: round}, protocol.SubmissionID.Compare)
 	isFinal := round == settings.FinalRound
 
 	if !settings.IsMinSizeEnforced {
@@ -64,7 +65,7 @@ func (c *Configuration) SelectInputSet(round uint64, candidates, previous []Subm
 		inputs = subtractIDs(inputs, selectReserve(ComputeIDRoot(inputs), inputs[previousLabelCount:], settings.MinRoundSize))
 	}
 	switch {
-	case len(inputs) >= c.MinInputCount(round, round):
+	case len(inputs) >= GetMinInputCount(c, round, round):
 		return inputs
 	case !c.Settings(round - 1).IsMinSizeEnforced:
 		// These may have receipts from before the enforcement, and cannot wait.
@@ -74,8 +75,8 @@ func (c *Configuration) SelectInputSet(round uint64, candidates, previous []Subm
 }
 
 // subtractIDs removes excluded from ids, in place. Both are sorted.
-func subtractIDs(ids, excluded []SubmissionID) []SubmissionID {
-	return slices.DeleteFunc(ids, func(id SubmissionID) bool {
+func subtractIDs(ids, excluded []protocol.SubmissionID) []protocol.SubmissionID {
+	return slices.DeleteFunc(ids, func(id protocol.SubmissionID) bool {
 		for len(excluded) > 0 && excluded[0].Compare(id) < 0 {
 			excluded = excluded[1:]
 		}
@@ -86,10 +87,10 @@ func subtractIDs(ids, excluded []SubmissionID) []SubmissionID {
 // selectReserve returns, sorted, the count members of ids with the lowest rank
 // Hash("reserve", seed, ID). seed covers all candidates, so that nobody can choose
 // IDs or arrival times that fill the reserve with one victim and known submissions.
-func selectReserve(seed Hash, ids []SubmissionID, count int) (reserve []SubmissionID) {
+func selectReserve(seed protocol.Hash, ids []protocol.SubmissionID, count int) (reserve []protocol.SubmissionID) {
 	type rankedID struct {
-		rank Hash
-		id   SubmissionID
+		rank protocol.Hash
+		id   protocol.SubmissionID
 	}
 	keepLowest := func(ranked []rankedID) []rankedID {
 		slices.SortFunc(ranked, func(a, b rankedID) int { return a.rank.Compare(b.rank) })
@@ -101,9 +102,9 @@ func selectReserve(seed Hash, ids []SubmissionID, count int) (reserve []Submissi
 	_ = parallel.ForBlocks(context.Background(), len(ids), blockSize, func(_, start, end int) error {
 		prefix := canonical.NewEncoder("petrel/v1/reserve").Append32(seed)
 		var lowest []rankedID
-		var maxRank *Hash // Set once count IDs are known to rank at or below it.
+		var maxRank *protocol.Hash // Set once count IDs are known to rank at or below it.
 		for _, id := range ids[start:end] {
-			if rank := Hash(sha256.Sum256(id.AppendTo(prefix))); maxRank == nil || rank.Compare(*maxRank) < 0 {
+			if rank := protocol.Hash(sha256.Sum256(id.AppendTo(prefix))); maxRank == nil || rank.Compare(*maxRank) < 0 {
 				lowest = append(lowest, rankedID{rank, id})
 			}
 			if len(lowest) == 2*count {
@@ -117,6 +118,6 @@ func selectReserve(seed Hash, ids []SubmissionID, count int) (reserve []Submissi
 	for _, ranked := range keepLowest(slices.Concat(lowestByBlock...)) {
 		reserve = append(reserve, ranked.id)
 	}
-	slices.SortFunc(reserve, SubmissionID.Compare)
+	slices.SortFunc(reserve, protocol.SubmissionID.Compare)
 	return reserve
 }

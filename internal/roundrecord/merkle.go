@@ -1,4 +1,4 @@
-package protocol
+package roundrecord
 
 import (
 	"context"
@@ -9,6 +9,7 @@ import (
 
 	"petrel.example/petrel/internal/platform/canonical"
 	"petrel.example/petrel/internal/platform/parallel"
+	"petrel.example/petrel/protocol"
 )
 
 // subtreeSize is the number of leaves in a unit of parallel hashing. As a power
@@ -16,26 +17,26 @@ import (
 const subtreeSize = 256
 
 // EmptyRoot returns the root of the tree without leaves.
-func EmptyRoot() Hash { return sha256.Sum256(nil) }
+func EmptyRoot() protocol.Hash { return sha256.Sum256(nil) }
 
 // hashLeaf returns SHA-256(0x00 || leaf).
-func hashLeaf(leaf []byte) Hash {
-	return sha256.Sum256(append(make([]byte, 1, 1+PayloadSize), leaf...))
+func hashLeaf(leaf []byte) protocol.Hash {
+	return sha256.Sum256(append(make([]byte, 1, 1+protocol.PayloadSize), leaf...))
 }
 
 // hashChildren returns SHA-256(0x01 || left || right).
-func hashChildren(left, right Hash) Hash {
+func hashChildren(left, right protocol.Hash) protocol.Hash {
 	return append(make(canonical.Encoder, 0, 65), 1).Append32(left).Append32(right).Sum()
 }
 
 // Tree is an RFC 6962 Merkle tree that holds all of its nodes in memory.
 type Tree struct {
-	levels [][]Hash // From the leaf hashes to the root.
+	levels [][]protocol.Hash // From the leaf hashes to the root.
 }
 
 // appendParents appends the level above level, and may overwrite it. The last node of
 // a level of odd length moves up unchanged, which gives the same tree as the recursive definition.
-func appendParents(parents, level []Hash) []Hash {
+func appendParents(parents, level []protocol.Hash) []protocol.Hash {
 	for i := range len(level) / 2 {
 		parents = append(parents, hashChildren(level[2*i], level[2*i+1]))
 	}
@@ -43,17 +44,17 @@ func appendParents(parents, level []Hash) []Hash {
 }
 
 // newTree builds a tree bottom-up.
-func newTree(level []Hash) *Tree {
-	tree := &Tree{levels: [][]Hash{level}}
+func newTree(level []protocol.Hash) *Tree {
+	tree := &Tree{levels: [][]protocol.Hash{level}}
 	for len(level) > 1 {
-		level = appendParents(make([]Hash, 0, (len(level)+1)/2), level)
+		level = appendParents(make([]protocol.Hash, 0, (len(level)+1)/2), level)
 		tree.levels = append(tree.levels, level)
 	}
 	return tree
 }
 
 func newRecordTree(records []byte, recordSize int) *Tree {
-	leafHashes := make([]Hash, 0, len(records)/recordSize)
+	leafHashes := make([]protocol.Hash, 0, len(records)/recordSize)
 	for record := range slices.Chunk(records, recordSize) {
 		leafHashes = append(leafHashes, hashLeaf(record))
 	}
@@ -61,10 +62,12 @@ func newRecordTree(records []byte, recordSize int) *Tree {
 }
 
 // NewIDTree returns the tree of a batch's IDs, from which receipts take their paths.
-func NewIDTree(ids []SubmissionID) *Tree { return newRecordTree(EncodeIDs(ids), SubmissionIDSize) }
+func NewIDTree(ids []protocol.SubmissionID) *Tree {
+	return newRecordTree(EncodeIDs(ids), protocol.SubmissionIDSize)
+}
 
 // Root returns the root hash.
-func (t *Tree) Root() Hash {
+func (t *Tree) Root() protocol.Hash {
 	if top := t.levels[len(t.levels)-1]; len(top) == 1 {
 		return top[0]
 	}
@@ -72,8 +75,8 @@ func (t *Tree) Root() Hash {
 }
 
 // Path returns the audit path of the leaf at index, from the leaf upwards.
-func (t *Tree) Path(index int) []Hash {
-	path := make([]Hash, 0, len(t.levels))
+func (t *Tree) Path(index int) []protocol.Hash {
+	path := make([]protocol.Hash, 0, len(t.levels))
 	for _, level := range t.levels {
 		if sibling := index ^ 1; sibling < len(level) {
 			path = append(path, level[sibling])
@@ -109,7 +112,7 @@ func (f recordFile) buildSubtree(subtreeIndex int) (*Tree, error) {
 
 // buildUpperTree hashes the subtrees on all cores, and returns the tree above their roots.
 func (f recordFile) buildUpperTree() (*Tree, error) {
-	roots := make([]Hash, parallel.CountBlocks(f.recordCount, subtreeSize))
+	roots := make([]protocol.Hash, parallel.CountBlocks(f.recordCount, subtreeSize))
 	err := parallel.For(context.Background(), len(roots), func(_, subtreeIndex int) error {
 		subtree, err := f.buildSubtree(subtreeIndex)
 		if err == nil {
@@ -123,17 +126,17 @@ func (f recordFile) buildUpperTree() (*Tree, error) {
 // ReadRoot returns the Merkle root of the first recordCount records in source,
 // with recordSize SubmissionIDSize for input IDs or PayloadSize for outputs. It
 // uses all cores and little memory.
-func ReadRoot(source io.ReaderAt, recordSize, recordCount int) (Hash, error) {
+func ReadRoot(source io.ReaderAt, recordSize, recordCount int) (protocol.Hash, error) {
 	tree, err := recordFile{source, recordSize, recordCount}.buildUpperTree()
 	return tree.Root(), err
 }
 
 // computeRoot returns the root over leafCount leaves. It uses all cores and keeps no subtree.
-func computeRoot(leafCount int, getLeafHash func(index int) Hash) Hash {
-	roots := make([]Hash, parallel.CountBlocks(leafCount, subtreeSize))
+func computeRoot(leafCount int, getLeafHash func(index int) protocol.Hash) protocol.Hash {
+	roots := make([]protocol.Hash, parallel.CountBlocks(leafCount, subtreeSize))
 	// Neither the context nor the callback can fail.
 	_ = parallel.ForBlocks(context.Background(), leafCount, subtreeSize, func(_, start, end int) error {
-		level := make([]Hash, 0, subtreeSize)
+		level := make([]protocol.Hash, 0, subtreeSize)
 		for index := start; index < end; index++ {
 			level = append(level, getLeafHash(index))
 		}
@@ -147,11 +150,13 @@ func computeRoot(leafCount int, getLeafHash func(index int) Hash) Hash {
 }
 
 // ComputeRoot is ReadRoot for records in memory.
-func ComputeRoot(records []byte, recordSize int) Hash {
-	return computeRoot(len(records)/recordSize, func(index int) Hash { return hashLeaf(records[index*recordSize:][:recordSize]) })
+func ComputeRoot(records []byte, recordSize int) protocol.Hash {
+	return computeRoot(len(records)/recordSize, func(index int) protocol.Hash { return hashLeaf(records[index*recordSize:][:recordSize]) })
 }
 
 // ComputeIDRoot returns the Merkle root of ids: an input root or a batch's root.
-func ComputeIDRoot(ids []SubmissionID) Hash {
-	return computeRoot(len(ids), func(index int) Hash { return hashLeaf(ids[index].AppendTo(make([]byte, 0, SubmissionIDSize))) })
+func ComputeIDRoot(ids []protocol.SubmissionID) protocol.Hash {
+	return computeRoot(len(ids), func(index int) protocol.Hash {
+		return hashLeaf(ids[index].AppendTo(make([]byte, 0, protocol.SubmissionIDSize)))
+	})
 }

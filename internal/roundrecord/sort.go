@@ -1,4 +1,4 @@
-package protocol
+package roundrecord
 
 import (
 	"bytes"
@@ -7,11 +7,12 @@ import (
 	"encoding/binary"
 
 	"petrel.example/petrel/internal/platform/parallel"
+	"petrel.example/petrel/protocol"
 )
 
 // SortOutputs returns a round's outputs file, which is payloads in bytewise
 // order, and its Merkle root. It uses all cores and leaves payloads unchanged.
-func SortOutputs(payloads []Payload) (outputs []byte, root Hash) {
+func SortOutputs(payloads []protocol.Payload) (outputs []byte, root protocol.Hash) {
 	type sortKey struct {
 		prefix uint64
 		index  int
@@ -26,13 +27,13 @@ func SortOutputs(payloads []Payload) (outputs []byte, root Hash) {
 		}
 		return bytes.Compare(payloads[a.index][:], payloads[b.index][:])
 	})
-	outputs = make([]byte, len(payloads)*PayloadSize)
+	outputs = make([]byte, len(payloads)*protocol.PayloadSize)
 	// Neither the context nor the callback can fail.
 	_ = parallel.ForBlocks(context.Background(), len(keys), 4096, func(_, start, end int) error {
 		for i := start; i < end; i++ {
-			copy(outputs[i*PayloadSize:], payloads[keys[i].index][:])
+			copy(outputs[i*protocol.PayloadSize:], payloads[keys[i].index][:])
 		}
 		return nil
 	})
-	return outputs, ComputeRoot(outputs, PayloadSize)
+	return outputs, ComputeRoot(outputs, protocol.PayloadSize)
 }
