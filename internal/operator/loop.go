@@ -175,7 +175,7 @@ func (n *node) startJob(job machine.Job) {
 	case intake.IndexBatch:
 		n.admission.Start(job)
 		n.inputSets.Start(job)
-	case intake.SetWindow, intake.IssueReceipts, intake.SendBatches:
+	case intake.SetWindow, intake.AuditLabel, intake.IssueReceipts, intake.SendBatches:
 		n.admission.Start(job)
 	case intake.BuildInputSet:
 		n.inputSets.Start(job)
