@@ -62,3 +62,32 @@ the random draws.
 
 A malicious leader that enters its view and proposes nothing, or proposes unavailable batches, costs a whole view. Four of them
 cost 28 s with the default Δ, and leave no evidence. [removal-experiment.md](removal-experiment.md) shows that the lock and the whole 2Δ are needed.
+
+## The fast decision
+
+Release 0.1.0 spent 2.2 s on agreement, which a 3 s round cannot hide behind its cascade.
+
+| Option | Result |
+|---|---|
+| A smaller Δ | Rejected: it weakens the fault model for every round. |
+| Commit at once on nine votes | Rejected: a vote is not a lock, so the other honest operators may enter the next view unlocked. |
+| Decide on seven or eight early commits | Rejected: one unlocked honest operator and four liars are a quorum for another value. |
+| Decide on nine early commits | Chosen. Every honest operator holds the lock, at any timing. One operator down means 2Δ again. |
+
+Early commits have their own statement type and their own member in a decision, so that no verifier can count five of them as commits.
+
+**Sealing at the cutoff.** An operator sealed when five heartbeats showed a time past the cutoff, one message delay late. Extrapolating
+each report by the time since its arrival gains nothing alone, because the report was already one delay old. So a peer whose extrapolated
+clock is at most 200 ms behind counts as equal to the local one. A seal still needs the local clock and four reports, and is at most 200 ms
+early, where the attacks on early seals need half a round. By calculation this saves one delay, 40 ms. Measuring each link's delay would
+save the same with more state.
+
+The path is now seal, proposal, votes, early commits, confirmations: five messages, each after one sync. Shuffling starts after two.
+
+| Simulated, 40 ms links, Δ = 0.5 s, `release_delay` 5 s, one seed | Cutoff to release at every operator |
+|---|---|
+| Nobody down | 0.37 s |
+| Two down, leaders or not | 1.45 s |
+| Three down | 11.43 s |
+
+`TestReleaseLatencyWithOperatorsDown` prints these. The model adds up to 20 ms each of jitter and sync, and ticks every 85 ms.

@@ -54,7 +54,9 @@ func (d *Detector) HasQuorum() bool {
 // it is suspected, or it reports a cause while a quorum is available without it. Without
 // that quorum, a round is attempted with every operator that can be reached.
 func (d *Detector) IsExcluded(operator int) bool {
-	return d.IsSuspected(operator) || d.getCause(operator) != "" && d.HasQuorum()
+	// A cascade uses no wall clock.
+	cause := d.getCause(operator)
+	return d.IsSuspected(operator) || cause != "" && cause != CauseWrongClock && d.HasQuorum()
 }
 
 // PeerStatus is this operator's view of one peer.

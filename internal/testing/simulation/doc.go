@@ -1,6 +1,7 @@
 // Package simulation holds only tests. They run nine production replicas in virtual
 // time, with modelled cryptography, disks and network, inject faults and malicious
-// behaviour, and check P1, P3, P4, P5 and that one input set is decrypted per round.
+// behaviour, and check P1, P3, P4, P5, that each round has one decrypted input set and
+// one certified header, and that rounds publish after as many crashes as status allows.
 //
 // A seed determines a run exactly:
 //
