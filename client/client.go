@@ -9,6 +9,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"petrel.example/petrel/protocol"
 )
 
@@ -36,7 +38,16 @@ type Options struct {
 	// Successors are network files of successor networks. One that is not listed
 	// is fetched from the operators.
 	Successors []*protocol.Network
-	// OnRetry receives each error after which following waits and tries again.
+	// Mirror is the URL or directory of a mirror, where GetVerifiedOutputs and
+	// FollowOutputs look for a transcript before they ask the operators.
+	Mirror string
+	// SignaturesOnly makes GetVerifiedOutputs and FollowOutputs trust a header's
+	// signatures and skip the transcript, which is nearly all of their traffic and
+	// CPU time. It is off because a quorum of stolen identity keys could then invent
+	// outputs. Turn it on only where no money moves; see journal/verified-outputs.md.
+	SignaturesOnly bool
+	// OnRetry receives each error after which following tries again, and each
+	// awaiting_submissions refusal. It can be called concurrently.
 	OnRetry func(error)
 }
 
@@ -52,7 +63,14 @@ type Client struct {
 	rankedEndpoints []*Endpoint // In order of preference.
 	preferredCount  int         // The number of rankedEndpoints that share bulk submissions.
 
-	configuration               atomic.Pointer[protocol.Configuration]
+	configuration atomic.Pointer[protocol.Configuration]
+	lastRefresh   atomic.Pointer[refreshResult]
+	refreshMutex  sync.Mutex
+	successor     atomic.Pointer[Client]
+	headers       headerLog
+	clockOffset   atomic.Int64 // A time.Duration.
+
+	hedgeSlots                  *semaphore.Weighted
 	getEncryptor                func() (*protocol.Encryptor, error)
 	singleLatency, batchLatency latencyAverage
 	// batchMutexes is indexed by the first byte of a batch's root.
@@ -65,17 +83,14 @@ func New(network *protocol.Network, options Options) *Client {
 	options.HedgeDelay = cmp.Or(options.HedgeDelay, DefaultHedgeDelay)
 	options.RetryTimeout = cmp.Or(options.RetryTimeout, DefaultRetryTimeout)
 	if options.Transport == nil {
-		options.Transport = &http.Transport{
-			Proxy:               http.ProxyFromEnvironment,
-			MaxIdleConnsPerHost: 2048,             // HTTP/1.1 needs a connection for each request in progress.
-			IdleConnTimeout:     50 * time.Second, // Below the operators' idle timeout.
-			TLSHandshakeTimeout: stallTimeout,
-		}
+		options.Transport = newTransport()
 	}
 	c := &Client{
 		network:      network,
 		verifier:     protocol.NewCachingVerifier(network),
 		options:      options,
+		headers:      headerLog{headers: map[uint64]protocol.SignedHeader{}},
+		hedgeSlots:   semaphore.NewWeighted(maxHedgingRequests),
 		httpClient:   newHTTPClient(options.Transport),
 		getEncryptor: sync.OnceValues(func() (*protocol.Encryptor, error) { return protocol.NewEncryptor(network) }),
 	}
@@ -110,8 +125,11 @@ func (c *Client) GetOperator(index int) *Endpoint {
 	return c.endpoints[index-1]
 }
 
-// GetOpenRound returns the label for a submission that is encrypted now.
-func (c *Client) GetOpenRound() uint64 { return max(c.network.OpenRound(time.Now()), 1) }
+func (c *Client) reportRetry(err error) {
+	if c.options.OnRetry != nil {
+		c.options.OnRetry(err)
+	}
+}
 
 // Close closes the idle connections. The client stays usable.
 func (c *Client) Close() { c.httpClient.CloseIdleConnections() }

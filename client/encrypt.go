@@ -1,12 +1,11 @@
 package client
 
 import (
-	"context"
-	"crypto/ed25519"
+	"crypto"
 	"errors"
 	"fmt"
+	"slices"
 
-	"petrel.example/petrel/internal/platform/parallel"
 	"petrel.example/petrel/protocol"
 )
 
@@ -28,20 +27,29 @@ func (e *SubmissionError) Error() string {
 func (e *SubmissionError) Unwrap() error { return e.Err }
 
 // Encrypt returns a submission for each payload, for the round label, which is
-// normally GetOpenRound. With a nil issuerKey they are unsigned. It is offline
-// and uses all cores. Every call makes new submissions, so save the result
-// before sending it.
-func (c *Client) Encrypt(label uint64, payloads []protocol.Payload, issuerKey ed25519.PrivateKey) ([]*protocol.Submission, error) {
+// normally from FetchOpenRound. It uses all cores. Every call makes new
+// submissions, so save the result before sending it.
+//
+// With a nil issuerKey they are unsigned. Any other key must be an issuer at label.
+// Encrypt is offline, except that it asks for amendments before it refuses a key.
+func (c *Client) Encrypt(label uint64, payloads []protocol.Payload, issuerKey crypto.Signer) ([]*protocol.Submission, error) {
 	if label < 1 || label > protocol.MaxRound {
 		return nil, fmt.Errorf("%w: %d, expected 1 to %d", ErrWrongLabel, label, uint64(protocol.MaxRound))
 	}
 	encryptor, err := c.getEncryptor()
+	if err == nil && !isKeyAbsent(issuerKey) {
+		err = c.checkIssuer(label, issuerKey)
+	}
 	if err != nil {
 		return nil, err
 	}
-	submissions := encryptor.Encrypt(label, payloads)
-	if issuerKey != nil {
-		if err := c.signSubmissions(submissions, issuerKey); err != nil {
+	const chunkSize = 16384 // Bounds the encryptor's intermediate copy.
+	submissions := make([]*protocol.Submission, 0, len(payloads))
+	for chunk := range slices.Chunk(payloads, chunkSize) {
+		submissions = append(submissions, encryptor.Encrypt(label, chunk)...)
+	}
+	if !isKeyAbsent(issuerKey) {
+		if err := protocol.AuthorizeSubmissions(c.network.ID, submissions, issuerKey); err != nil {
 			return nil, err
 		}
 	}
@@ -51,28 +59,37 @@ func (c *Client) Encrypt(label uint64, payloads []protocol.Payload, issuerKey ed
 // Authorize checks each submission's proof and label, and signs all of them in
 // place. A label may differ by one from round, which is normally GetOpenRound;
 // a wider range would let a user collect authorizations and fill one later round
-// with them. If a check fails, nothing is signed and the error is a
-// *SubmissionError. It is offline and uses all cores.
-func (c *Client) Authorize(round uint64, submissions []*protocol.Submission, issuerKey ed25519.PrivateKey) error {
+// with them. After an error nothing is signed. The fault of one submission is a
+// *SubmissionError.
+//
+// issuerKey is an ed25519.PrivateKey, or any Ed25519 signer that is safe for
+// concurrent use, such as a key in an HSM or KMS. A key that is not an issuer at a
+// submission's label is refused with protocol.ErrUnknownIssuer. To learn of added
+// and revoked keys, Authorize asks for the amendments once a round. If no operator
+// answers within three seconds, it goes by those that it knows.
+func (c *Client) Authorize(round uint64, submissions []*protocol.Submission, issuerKey crypto.Signer) error {
+	var labels []uint64
 	for index, err := range protocol.VerifySubmissionProofs(c.network.ID, submissions) {
-		if label := submissions[index].Label(); err == nil && max(label, round)-min(label, round) > 1 {
+		label := submissions[index].Label()
+		if err == nil && max(label, round)-min(label, round) > 1 {
 			err = fmt.Errorf("%w: %d, expected round %d or an adjacent one", ErrWrongLabel, label, round)
 		}
 		if err != nil {
 			return &SubmissionError{index, err}
+		} else if !slices.Contains(labels, label) {
+			labels = append(labels, label)
 		}
 	}
-	return c.signSubmissions(submissions, issuerKey)
-}
-
-func (c *Client) signSubmissions(submissions []*protocol.Submission, issuerKey ed25519.PrivateKey) error {
-	if len(issuerKey) != ed25519.PrivateKeySize {
-		return fmt.Errorf("issuer key has %d bytes, expected %d", len(issuerKey), ed25519.PrivateKeySize)
+	c.refreshIfOlder(c.network.RoundDuration) // An amendment applies protocol.AmendmentDelay rounds after its adoption.
+	for _, label := range labels {
+		if err := c.checkIssuer(label, issuerKey); err != nil {
+			return err
+		}
 	}
-	return parallel.For(context.Background(), len(submissions), func(_, index int) error {
-		submissions[index].Authorize(c.network.ID, issuerKey)
+	if len(submissions) == 0 {
 		return nil
-	})
+	}
+	return protocol.AuthorizeSubmissions(c.network.ID, submissions, issuerKey)
 }
 
 // VerifyReceipt checks offline that a quorum signed for receipt.SubmissionID.

@@ -144,8 +144,8 @@ func (e *Endpoint) fetchRound(ctx context.Context, request httpRequest) (*wire.R
 	if err != nil {
 		return nil, err
 	}
-	if err := round.Verify(e.client.verifier); err != nil {
-		return nil, newInvalidResponseError("header: %w", err)
+	if err := e.client.verifyHeader(round.SignedHeader); err != nil {
+		return nil, newInvalidResponseError("%w", err)
 	}
 	return round, nil
 }
@@ -157,7 +157,11 @@ func (e *Endpoint) GetOutputs(ctx context.Context, header protocol.Header) ([][]
 	if err != nil {
 		return nil, err
 	}
-	return slices.AppendSeq(make([][]byte, 0, header.InputCount), slices.Chunk(records, protocol.PayloadSize)), nil
+	return splitPayloads(records), nil
+}
+
+func splitPayloads(records []byte) [][]byte {
+	return slices.AppendSeq(make([][]byte, 0, len(records)/protocol.PayloadSize), slices.Chunk(records, protocol.PayloadSize))
 }
 
 // GetInputIDs returns the sorted input IDs of a round, checked against its verified header.
@@ -177,14 +181,19 @@ func (e *Endpoint) fetchRecords(ctx context.Context, url string, recordSize, rec
 	if err := sendRequest(ctx, e.client.httpClient, httpRequest{url: url, maxSize: int64(size)}, records); err != nil {
 		return nil, err
 	}
-	if records.Len() != size || roundrecord.ComputeRoot(records.Bytes(), recordSize) != expectedRoot {
-		return nil, newInvalidResponseError("the list does not match the Merkle root in the signed header")
+	return records.Bytes(), checkRecords(records.Bytes(), recordSize, recordCount, expectedRoot)
+}
+
+func checkRecords(records []byte, recordSize, recordCount int, expectedRoot protocol.Hash) error {
+	if len(records) != recordSize*recordCount || roundrecord.ComputeRoot(records, recordSize) != expectedRoot {
+		return newInvalidResponseError("the list does not match the Merkle root in the signed header")
 	}
-	return records.Bytes(), nil
+	return nil
 }
 
 // Lookup returns the state of id at this operator. The statuses published and
 // expired are verified; unknown and pending are the operator's unsigned claim.
+// Unlike Client.Lookup, it does not check an expiry for a fork.
 func (e *Endpoint) Lookup(ctx context.Context, id protocol.SubmissionID) (wire.Lookup, error) {
 	claim, err := fetchJSON[wire.Lookup](ctx, e, httpRequest{url: e.formatURL("/v1/submissions/%s", id)})
 	if err != nil {
@@ -202,6 +211,9 @@ func (e *Endpoint) Lookup(ctx context.Context, id protocol.SubmissionID) (wire.L
 		return wire.Lookup{}, newInvalidResponseError("%w", err)
 	} else if lookup.Round != 0 {
 		lookup.Status = wire.StatusPublished
+	}
+	for _, proof := range claim.Proof.Rounds {
+		e.client.headers.addHeader(proof.Header)
 	}
 	return lookup, nil
 }

@@ -7,7 +7,6 @@ import (
 	"strings"
 
 	"petrel.example/petrel/client/wire"
-	"petrel.example/petrel/protocol"
 )
 
 // The causes of a failed request, for errors.Is. An operator's refusal is a
@@ -108,7 +107,9 @@ func (e *RequestError) selectFailure() (selected Failure) {
 }
 
 func getFailureKind(err error) string {
-	if code := GetProblemCode(err); code != "" {
+	if GetAwaitingProblem(err) != nil {
+		return string(wire.ReasonAwaitingSubmissions)
+	} else if code := GetProblemCode(err); code != "" {
 		return string(code)
 	}
 	for _, kind := range []error{ErrUnreachable, ErrInvalidResponse} {
@@ -124,32 +125,11 @@ func isOperatorFault(err error) bool {
 	return errors.Is(err, ErrUnreachable) || errors.Is(err, ErrInvalidResponse)
 }
 
-// ForkError holds two quorum-signed headers that cannot be in one chain: they
-// differ for one round, or Second does not name First as its predecessor. The
-// network has left its fault model. Stop paying out, and keep both as evidence.
-type ForkError struct {
-	First, Second protocol.SignedHeader
-}
-
-// Error names both headers.
-func (e *ForkError) Error() string {
-	return fmt.Sprintf("fork: header %s of round %d conflicts with header %s of round %d, and a quorum signed each",
-		e.Second.HeaderHash, e.Second.Round, e.First.HeaderHash, e.First.Round)
-}
-
-// CheckHeaderLink returns a *ForkError unless next, the verified header of the
-// round after previous, names previous as its predecessor.
-func CheckHeaderLink(previous, next protocol.SignedHeader) error {
-	if next.Previous != previous.HeaderHash {
-		return &ForkError{previous, next}
-	}
-	return nil
-}
-
-// CheckHeadersEqual returns a *ForkError if two verified headers of one round differ.
-func CheckHeadersEqual(first, second protocol.SignedHeader) error {
-	if first.HeaderHash != second.HeaderHash {
-		return &ForkError{first, second}
+// GetAwaitingProblem returns the refusal that caused err if its reason is
+// wire.ReasonAwaitingSubmissions, and otherwise nil. It holds both counts.
+func GetAwaitingProblem(err error) *wire.Problem {
+	if problem, isProblem := errors.AsType[*wire.Problem](err); isProblem && problem.IsAwaitingSubmissions() {
+		return problem
 	}
 	return nil
 }

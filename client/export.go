@@ -28,6 +28,10 @@ type ExportOptions struct {
 	// OnProgress, if set, is called concurrently with the size of each finished
 	// file and the size of the whole transcript.
 	OnProgress func(fileSize, totalSize int64)
+	// OnRejection, if set, receives the failure of each transcript that ExportVerified rejects.
+	OnRejection func(error)
+	// IsTemporary skips syncing the files, for a directory that need not survive power loss.
+	IsTemporary bool
 }
 
 // Export downloads the transcript of a published round into directory, taking
@@ -41,22 +45,10 @@ func (c *Client) Export(ctx context.Context, number uint64, directory string, op
 	if err != nil {
 		return protocol.Manifest{}, err
 	}
-	offers, err := c.fetchManifests(ctx, round.Header, options.Operator)
-	if err != nil {
-		return protocol.Manifest{}, err
-	}
-	for _, offer := range offers {
-		err = c.saveTranscript(ctx, offer.value, directory, options, func(ctx context.Context, index int, file protocol.ManifestEntry) error {
-			return c.downloadFromOperators(ctx, offers, index, file, directory)
-		})
-		if err == nil {
-			return offer.value, nil
-		} else if ctx.Err() != nil || (!isOperatorFault(err) && GetProblemCode(err) == "") {
-			break
-		}
-	}
-	return protocol.Manifest{}, err
+	return c.exportFirstAccepted(ctx, round.Header, directory, options, func() error { return nil })
 }
+
+var errOtherHeader = newInvalidResponseError("the transcript has another header than the published round")
 
 func (e *Endpoint) formatTranscriptURL(round uint64) string {
 	return e.formatURL("/v1/rounds/%d/transcript", round)
@@ -67,7 +59,7 @@ func (c *Client) fetchManifests(ctx context.Context, header protocol.Header, ope
 	fetchOffer := func(ctx context.Context, endpoint *Endpoint) (protocol.Manifest, error) {
 		manifest, transcriptHeader, err := c.fetchManifest(ctx, endpoint.formatTranscriptURL(header.Round))
 		if err == nil && transcriptHeader != header {
-			err = newInvalidResponseError("the transcript has another header than round %d", header.Round)
+			err = errOtherHeader
 		}
 		return manifest, err
 	}
@@ -135,8 +127,8 @@ func (c *Client) fetchManifest(ctx context.Context, url string) (protocol.Manife
 
 // checkManifest ties manifest, which one operator signed, to a quorum-signed header.
 func (c *Client) checkManifest(manifest protocol.Manifest, header protocol.SignedHeader) error {
-	if err := header.Verify(c.verifier); err != nil {
-		return fmt.Errorf("%s: %w", protocol.HeaderFile, err)
+	if err := c.verifyHeader(header); err != nil {
+		return err
 	}
 	if manifest.Round != header.Round || !slices.Contains(manifest.Files, roundrecord.NewManifestEntry(protocol.HeaderFile, header.Encode())) {
 		return fmt.Errorf("%s does not match the manifest", protocol.HeaderFile)
@@ -165,35 +157,63 @@ func (c *Client) saveTranscript(ctx context.Context, manifest protocol.Manifest,
 			return nil
 		})
 	}
-	if err := errors.Join(group.Wait(), os.RemoveAll(filepath.Join(directory, partialDirectory)), durable.SyncDirectory(directory)); err != nil {
+	if err := errors.Join(group.Wait(), os.RemoveAll(filepath.Join(directory, partialDirectory))); err != nil {
 		return err
 	}
-	return durable.WriteFile(filepath.Join(directory, protocol.ManifestFile), manifest.Encode(), 0o644)
+	pendingPath, manifestPath := filepath.Join(directory, pendingManifestFile), filepath.Join(directory, protocol.ManifestFile)
+	if options.IsTemporary {
+		return os.Rename(pendingPath, manifestPath)
+	}
+	paths := []string{directory, pendingPath}
+	for _, file := range manifest.Files {
+		paths = append(paths, filepath.Join(directory, file.Name))
+	}
+	if err := durable.SyncPaths(paths...); err != nil {
+		return err
+	}
+	return errors.Join(os.Rename(pendingPath, manifestPath), durable.SyncDirectory(directory))
 }
 
-// partialDirectory is the subdirectory that holds the downloads in progress.
-const partialDirectory = ".petrel-partial"
+const (
+	// partialDirectory is the subdirectory that holds the downloads in progress.
+	partialDirectory = ".petrel-partial"
+	// pendingManifestFile is the name of the manifest until all of its files are saved.
+	pendingManifestFile = ".petrel-manifest"
+)
 
-// prepareDirectory removes what an earlier export of the round left that manifest does not list.
+// prepareDirectory removes the files of an earlier export that manifest does not
+// list, and makes manifest the pending one.
 func (c *Client) prepareDirectory(manifest protocol.Manifest, directory string) error {
-	if text, err := os.ReadFile(filepath.Join(directory, protocol.ManifestFile)); err == nil {
-		if existing, err := protocol.ParseManifest(c.network, text); err != nil || existing.Round != manifest.Round {
-			return fmt.Errorf("%s holds a %s that is not for round %d of this network: %w", directory, protocol.ManifestFile, manifest.Round, fs.ErrExist)
+	var staleNames []string
+	for _, name := range []string{protocol.ManifestFile, pendingManifestFile} {
+		text, err := os.ReadFile(filepath.Join(directory, name))
+		if err != nil {
+			continue
 		}
-	}
-	names := append([]string{protocol.ManifestFile}, roundrecord.ListMixFileNames(c.network.OperatorCount())...)
-	for _, name := range names {
-		if _, isListed := manifest.FindFile(name); !isListed {
-			if err := os.Remove(filepath.Join(directory, name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
-				return err
+		earlier, err := protocol.ParseManifest(c.network, text)
+		if name == protocol.ManifestFile && (err != nil || earlier.Round != manifest.Round) {
+			return fmt.Errorf("%s holds a %s that is not for round %d of this network: %w", directory, name, manifest.Round, fs.ErrExist)
+		}
+		staleNames = append(staleNames, name)
+		for _, file := range earlier.Files {
+			if _, isListed := manifest.FindFile(file.Name); !isListed {
+				staleNames = append(staleNames, file.Name)
 			}
 		}
 	}
-	return durable.MakeDirectory(filepath.Join(directory, partialDirectory), 0o755)
+	for _, name := range staleNames {
+		if err := os.Remove(filepath.Join(directory, name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	if err := durable.MakeDirectory(filepath.Join(directory, partialDirectory), 0o755); err != nil {
+		return err
+	}
+	return durable.WriteUnsynced(filepath.Join(directory, pendingManifestFile), manifest.Encode(), 0o644)
 }
 
 // downloadFile saves one file under url, of at most entry.Size bytes. The file
-// gets its name only when it is verified and synced.
+// gets its name only when it is verified.
 func (c *Client) downloadFile(ctx context.Context, url string, entry protocol.ManifestEntry, directory string) error {
 	file, err := os.CreateTemp(filepath.Join(directory, partialDirectory), entry.Name)
 	if err != nil {
@@ -204,7 +224,7 @@ func (c *Client) downloadFile(ctx context.Context, url string, entry protocol.Ma
 	if err := sendRequest(ctx, c.httpClient, httpRequest{url: url + "/" + entry.Name, maxSize: entry.Size}, file); err != nil {
 		return err
 	}
-	if err := errors.Join(checkFile(file.Name(), entry), file.Chmod(0o644), file.Sync()); err != nil {
+	if err := errors.Join(checkFile(file.Name(), entry), file.Chmod(0o644), file.Close()); err != nil {
 		return err
 	}
 	return os.Rename(file.Name(), filepath.Join(directory, entry.Name))

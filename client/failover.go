@@ -18,6 +18,12 @@ const (
 	// askAll stops waiting for the other operators.
 	firstAnswerGracePeriod = 3 * time.Second
 	quorumGracePeriod      = 500 * time.Millisecond
+	// maxHedgingRequests is the hedging budget: the number of a client's requests that
+	// may have parallel attempts at once. Without it, a slow network or a busy client
+	// would multiply its own load by the number of operators.
+	maxHedgingRequests = 8
+	// hedgeRecheckInterval is how often a request that was denied a hedge asks again.
+	hedgeRecheckInterval = 100 * time.Millisecond
 )
 
 // attemptFunc sends a request to one operator and verifies the answer.
@@ -85,6 +91,15 @@ func (g *attemptGroup[T]) startAttempt(state *attemptState) {
 	})
 }
 
+// startAllAttempts asks every operator at once. The caller calls stopAttempts.
+func startAllAttempts[T any](ctx context.Context, c *Client, attempt attemptFunc[T]) *attemptGroup[T] {
+	g := newAttemptGroup(ctx, c.rankedEndpoints, attempt)
+	for i := range g.states {
+		g.startAttempt(&g.states[i])
+	}
+	return g
+}
+
 // recordResult updates the operator's state and circuit breaker.
 func (g *attemptGroup[T]) recordResult(result attemptResult[T]) {
 	state, retryDelay := result.state, time.Second
@@ -93,7 +108,11 @@ func (g *attemptGroup[T]) recordResult(result attemptResult[T]) {
 	}
 	// The jitter keeps clients that were refused together from returning together.
 	state.isRunning, state.err, state.retryAt = false, result.err, time.Now().Add(retryDelay+rand.N(retryDelay/4))
-	state.endpoint.health.setHealthy(!isOperatorFault(result.err) && !GetProblemCode(result.err).IsRetryable())
+	isAwaiting := GetAwaitingProblem(result.err) != nil // This describes the round, not the operator.
+	if isAwaiting {
+		state.endpoint.client.reportRetry(result.err)
+	}
+	state.endpoint.health.setHealthy(isAwaiting || (!isOperatorFault(result.err) && !GetProblemCode(result.err).IsRetryable()))
 }
 
 // markSlowOperators marks as failed the operators whose attempts have run since before limit.
@@ -172,18 +191,31 @@ func askAny[T any](ctx context.Context, c *Client, plan failoverPlan, attempt at
 	retryDeadline := time.Now().Add(c.options.RetryTimeout)
 	timer := time.NewTimer(0)
 	defer timer.Stop()
+	hasHedgeSlot, minDelay := false, time.Duration(0)
+	// An attempt at a silent operator is no load, so leaving it is failover and needs no slot.
+	isInProgress := func(state attemptState) bool {
+		return state.isRunning && !state.endpoint.health.isSilent(plan.hedgeDelay)
+	}
 	for {
 		timer.Stop()
 		next, startAt := g.scheduleAttempt(plan)
 		if next != nil && (next.err == nil || next.retryAt.Before(retryDeadline) || !plan.longPollUntil.IsZero()) {
-			timer.Reset(time.Until(startAt))
+			timer.Reset(max(time.Until(startAt), minDelay))
 		} else if !slices.ContainsFunc(g.states, func(state attemptState) bool { return state.isRunning }) {
 			return value, g.newError(context.DeadlineExceeded)
 		}
+		minDelay = 0
 		select {
 		case <-ctx.Done():
 			return value, g.newError(ctx.Err())
 		case <-timer.C:
+			if !hasHedgeSlot && plan.longPollUntil.IsZero() && slices.ContainsFunc(g.states, isInProgress) {
+				if hasHedgeSlot = c.hedgeSlots.TryAcquire(1); !hasHedgeSlot {
+					minDelay = hedgeRecheckInterval
+					continue
+				}
+				defer c.hedgeSlots.Release(1)
+			}
 			g.startAttempt(next)
 		case result := <-g.results:
 			g.recordResult(result)
@@ -211,11 +243,8 @@ type answer[T any] struct {
 // answers not at all for those that failed before. Without any valid answer it
 // returns a *RequestError.
 func askAll[T any](ctx context.Context, c *Client, attempt attemptFunc[T]) ([]answer[T], error) {
-	g := newAttemptGroup(ctx, c.rankedEndpoints, attempt)
+	g := startAllAttempts(ctx, c, attempt)
 	defer g.stopAttempts()
-	for i := range g.states {
-		g.startAttempt(&g.states[i])
-	}
 	var answers []answer[T]
 	var gracePeriodEnd <-chan time.Time
 	isAwaited := func(state attemptState) bool {

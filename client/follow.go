@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -35,7 +36,7 @@ func (c *Client) FollowRounds(ctx context.Context, first uint64, handleRound fun
 		if err == nil && previous != nil {
 			err = CheckHeaderLink(previous.SignedHeader, round.SignedHeader)
 		}
-		if err != nil {
+		if err := cmp.Or(err, c.headers.getFork()); err != nil {
 			return err
 		}
 		if err := handleRound(c, round); err != nil {
@@ -87,9 +88,7 @@ func (c *Client) RetryDuringOutage(ctx context.Context, request func() error) er
 		if !isOutage || ctx.Err() != nil {
 			return err
 		}
-		if c.options.OnRetry != nil {
-			c.options.OnRetry(err)
-		}
+		c.reportRetry(err)
 		if err := sleepContext(ctx, followRetryDelay); err != nil {
 			return err
 		}
@@ -112,7 +111,7 @@ type Output struct {
 	Payload protocol.HexBytes `json:"payload"`
 }
 
-// FollowOutputs is FollowRounds for verified outputs: it calls handleOutputs
+// FollowOutputs is FollowRounds with GetVerifiedOutputs: it calls handleOutputs
 // with the outputs of each round, from start on, skipping rounds that have none.
 // To pay each output exactly once, store its ID in the same transaction as the
 // payment, and after a restart pass Next of the last stored ID. Round numbers
@@ -130,15 +129,15 @@ func (c *Client) FollowOutputs(ctx context.Context, start OutputID, handleOutput
 		if firstIndex >= round.InputCount {
 			return nil
 		}
-		var payloads [][]byte
+		var outputs []Output
 		err := source.RetryDuringOutage(ctx, func() (err error) {
-			payloads, err = source.GetOutputs(ctx, round.Header)
+			outputs, err = source.GetVerifiedOutputs(ctx, round.Header)
 			return err
 		})
 		if err != nil {
 			return err
 		}
-		return handleOutputs(NewOutputs(round.Header, payloads)[firstIndex:])
+		return handleOutputs(outputs[firstIndex:])
 	})
 }
 

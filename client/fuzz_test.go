@@ -16,7 +16,6 @@ import (
 	"github.com/fxamacker/cbor/v2"
 
 	"petrel.example/petrel/client/wire"
-	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/internal/testing/testnet"
 	"petrel.example/petrel/protocol"
 )
@@ -30,7 +29,7 @@ func (f transportFunc) RoundTrip(request *http.Request) (*http.Response, error) 
 func FuzzParseState(f *testing.F) {
 	network, path := testnet.New(3), filepath.Join(f.TempDir(), "state")
 	submissions := network.GenerateSubmissions(1, 1)
-	writeState(path, stateHeader{NetworkID: network.ID, Submissions: roundrecord.JoinSubmissions(submissions)})
+	writeState(path, stateHeader{NetworkID: network.ID}, submissions)
 	header, _ := os.ReadFile(path)
 	receipts, _ := cbor.Marshal(network.NewReceipts(network.NewBatch(1, submissions)))
 	for _, tail := range [][]byte{nil, receipts, receipts[:50], {0x81, 0xf6}, {0x9b, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff}} {
@@ -38,14 +37,14 @@ func FuzzParseState(f *testing.F) {
 		f.Add(tail)
 	}
 	f.Fuzz(func(t *testing.T, content []byte) {
-		_, receipts, intactSize, err := parseState(content)
+		state, err := readState(bytes.NewReader(content))
 		if err != nil {
 			if !errors.Is(err, ErrInvalidState) {
 				t.Fatalf("unexpected error %v", err)
 			}
 			return
 		}
-		if _, again, size, err := parseState(content[:intactSize]); err != nil || size != intactSize || len(again) != len(receipts) {
+		if prefix, err := readState(bytes.NewReader(content[:state.intactSize])); err != nil || prefix.intactSize != state.intactSize || len(prefix.receipts) != len(state.receipts) {
 			t.Fatalf("the intact prefix parses differently: %v", err)
 		}
 	})

@@ -12,17 +12,26 @@ const probeInterval = 2 * time.Second
 
 // health is the circuit breaker of one operator.
 type health struct {
-	mutex     sync.Mutex
-	nextProbe time.Time // Zero while the operator is healthy.
+	mutex       sync.Mutex
+	nextProbe   time.Time // Zero while the operator is healthy.
+	lastSuccess time.Time
 }
 
 func (h *health) setHealthy(isHealthy bool) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	h.nextProbe = time.Time{}
-	if !isHealthy {
+	if isHealthy {
+		h.nextProbe, h.lastSuccess = time.Time{}, time.Now()
+	} else {
 		h.nextProbe = time.Now().Add(probeInterval)
 	}
+}
+
+// isSilent reports whether the operator has failed, and has answered no request for duration.
+func (h *health) isSilent(duration time.Duration) bool {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return !h.nextProbe.IsZero() && time.Since(h.lastSuccess) > duration
 }
 
 func (h *health) isHealthy() bool {

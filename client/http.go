@@ -28,6 +28,17 @@ const (
 
 var errStalled = errors.New("the response stalled")
 
+func newTransport() *http.Transport {
+	return &http.Transport{
+		Proxy:               http.ProxyFromEnvironment,
+		MaxIdleConnsPerHost: 2048,             // HTTP/1.1 needs a connection for each request in progress.
+		IdleConnTimeout:     50 * time.Second, // Below the operators' idle timeout.
+		TLSHandshakeTimeout: stallTimeout,
+		// Cancelling a request leaves its HTTP/2 connection open, so only a ping finds a dead one.
+		HTTP2: &http.HTTP2Config{SendPingTimeout: stallTimeout / 2, PingTimeout: stallTimeout / 4},
+	}
+}
+
 // newHTTPClient returns a client that follows no redirect, because a redirect
 // would let one operator direct requests to any host.
 func newHTTPClient(transport http.RoundTripper) *http.Client {

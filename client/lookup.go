@@ -1,9 +1,11 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -30,6 +32,10 @@ type LookupResult struct {
 // Lookup returns the state of id: published or expired, each with a verified
 // proof, and otherwise pending. An ID that was never sent also expires.
 //
+// Before it reports an expiry it asks every operator for the headers of the proof,
+// and waits up to three seconds for each. If two signed headers conflict, this and
+// every later call returns a *ForkError.
+//
 // An ID names no network, and labels restart in a successor network. So id counts
 // as expired only if no successor has published it or still can.
 func (c *Client) Lookup(ctx context.Context, id protocol.SubmissionID) (LookupResult, error) {
@@ -54,8 +60,11 @@ func (c *Client) WaitForPublication(ctx context.Context, ids []protocol.Submissi
 
 func (c *Client) lookUpAcrossNetworks(ctx context.Context, ids []protocol.SubmissionID, shouldWait bool) ([]LookupResult, error) {
 	lookups, err := c.lookUpInNetwork(ctx, ids, shouldWait)
+	if err == nil {
+		err = c.checkForFork(ctx, c.listExpiryRounds(lookups))
+	}
 	if err != nil {
-		return nil, err
+		return nil, cmp.Or(c.headers.getFork(), err)
 	}
 	results := make([]LookupResult, len(ids))
 	var expiredIndexes []int
@@ -74,7 +83,7 @@ func (c *Client) lookUpAcrossNetworks(ctx context.Context, ids []protocol.Submis
 		return nil, fmt.Errorf("cannot rule out publication by a successor network: %w", err)
 	}
 	// No issuer authorizes a label beyond the round after the open one.
-	maxLabel := successor.GetOpenRound() + 1
+	maxLabel := successor.estimateHighestOpenRound(ctx) + 1
 	expiredIndexes = slices.DeleteFunc(expiredIndexes, func(index int) bool { return ids[index].Label > maxLabel })
 	expiredIDs := make([]protocol.SubmissionID, len(expiredIndexes))
 	for i, index := range expiredIndexes {
@@ -88,6 +97,26 @@ func (c *Client) lookUpAcrossNetworks(ctx context.Context, ids []protocol.Submis
 		results[index] = successorResults[i]
 	}
 	return results, nil
+}
+
+// listExpiryRounds returns the rounds whose headers the expired elements of lookups depend on.
+func (c *Client) listExpiryRounds(lookups []wire.Lookup) []uint64 {
+	isListed := map[uint64]bool{}
+	for _, lookup := range lookups {
+		if lookup.Status != wire.StatusExpired {
+			continue
+		}
+		isListed[lookup.SubmissionID.Label], isListed[lookup.SubmissionID.Label+1] = true, true
+		// A label after the final round expires by the header that adopted the closing amendment.
+		amendments := c.Configuration().Amendments(protocol.MaxRound)
+		if lookup.Proof != nil {
+			amendments = lookup.Proof.Amendments
+		}
+		if index := slices.IndexFunc(amendments, func(a protocol.AdoptedAmendment) bool { return a.Amendment.FinalRound != 0 }); index >= 0 {
+			isListed[amendments[index].Round] = true
+		}
+	}
+	return slices.Sorted(maps.Keys(isListed))
 }
 
 func (c *Client) fetchLookupProof(ctx context.Context, id protocol.SubmissionID) (wire.Lookup, error) {

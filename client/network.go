@@ -6,6 +6,10 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"petrel.example/petrel/client/wire"
 	"petrel.example/petrel/protocol"
@@ -25,7 +29,9 @@ var (
 // well-formed network file, so expectedID must come from a trusted source. The
 // ID does not cover addresses: a false address can deny service, but forge nothing.
 func FetchNetwork(ctx context.Context, url string, expectedID protocol.Hash) (*protocol.Network, error) {
-	return fetchNetwork(ctx, newHTTPClient(nil), url, expectedID)
+	httpClient := newHTTPClient(newTransport())
+	defer httpClient.CloseIdleConnections()
+	return fetchNetwork(ctx, httpClient, url, expectedID)
 }
 
 func fetchNetwork(ctx context.Context, httpClient *http.Client, url string, expectedID protocol.Hash) (*protocol.Network, error) {
@@ -50,6 +56,17 @@ func (c *Client) Configuration() *protocol.Configuration { return c.configuratio
 // can prove. Later requests use the amended addresses.
 func (c *Client) RefreshConfiguration(ctx context.Context) error {
 	_, err := askAll(ctx, c, fetchLatestConfiguration)
+	c.lastRefresh.Store(&refreshResult{time.Now(), err})
+	return err
+}
+
+// AdoptAmendments is RefreshConfiguration for a machine without a connection:
+// document is a saved copy of an operator's /v1/amendments, which it verifies.
+func (c *Client) AdoptAmendments(document *wire.Amendments) error {
+	_, err := c.adoptAmendments(document, nil)
+	if err == nil {
+		c.lastRefresh.Store(&refreshResult{time: time.Now()})
+	}
 	return err
 }
 
@@ -65,40 +82,53 @@ func (e *Endpoint) fetchConfiguration(ctx context.Context, header *protocol.Head
 	if err != nil {
 		return 0, err
 	}
+	if round, err = e.client.adoptAmendments(document, header); err != nil {
+		return 0, newInvalidResponseError("%w", err)
+	}
+	return round, nil
+}
+
+func (c *Client) adoptAmendments(document *wire.Amendments, header *protocol.Header) (round uint64, err error) {
 	if header == nil {
 		if document.Header == nil {
 			return 0, nil
 		}
-		if err := document.Header.Verify(e.client.verifier); err != nil {
-			return 0, newInvalidResponseError("header: %w", err)
+		if err := c.verifyHeader(*document.Header); err != nil {
+			return 0, err
 		}
 		header = &document.Header.Header
 	}
-	configuration, err := protocol.VerifyConfiguration(e.client.network, document.Amendments, *header)
+	configuration, err := protocol.VerifyConfiguration(c.network, document.Amendments, *header)
 	if err != nil {
-		return 0, newInvalidResponseError("%w", err)
+		return 0, err
 	}
 	for {
-		current := e.client.Configuration()
+		current := c.Configuration()
 		isNewer := len(configuration.Amendments(protocol.MaxRound)) > len(current.Amendments(protocol.MaxRound))
-		if !isNewer || e.client.configuration.CompareAndSwap(current, configuration) {
+		if !isNewer || c.configuration.CompareAndSwap(current, configuration) {
 			return header.Round, nil
 		}
 	}
 }
 
-// FindOpenNetwork refreshes the configuration and returns the client of the
-// network that takes submissions now: c, or after its final cutoff a successor's.
+// FindOpenNetwork returns the client of the network that takes submissions now: c,
+// or after its final cutoff a successor's. It calls RefreshConfiguration and
+// FetchOpenRound, so GetOpenRound of the result does not depend on the local clock.
 func (c *Client) FindOpenNetwork(ctx context.Context) (*Client, error) {
-	if err := c.RefreshConfiguration(ctx); err != nil {
+	var refresh errgroup.Group
+	refresh.Go(func() error { return c.RefreshConfiguration(ctx) })
+	openRound, clockErr := c.FetchOpenRound(ctx)
+	if err := refresh.Wait(); err != nil {
 		return nil, err
 	}
-	return c.skipClosedNetworks(ctx)
-}
-
-func (c *Client) skipClosedNetworks(ctx context.Context) (*Client, error) {
+	if clockErr != nil { // Most operators of a closed network may be gone. Then a header shows that it has closed.
+		openRound = c.headers.getLatestRound() + 1
+	}
 	settings := c.Configuration().LatestSettings()
-	if !settings.IsAfterFinalRound(c.GetOpenRound()) {
+	if !settings.IsAfterFinalRound(openRound) {
+		if clockErr != nil {
+			return nil, clockErr
+		}
 		return c, nil
 	}
 	successor, err := c.openSuccessor(ctx)
@@ -131,7 +161,10 @@ func (c *Client) findActiveSuccessor(ctx context.Context) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	settings, openRound := c.Configuration().LatestSettings(), c.GetOpenRound()
+	settings, openRound := c.Configuration().LatestSettings(), max(c.GetOpenRound(), c.headers.getLatestRound()+1)
+	if settings.FinalRound != 0 {
+		openRound = c.estimateHighestOpenRound(ctx)
+	}
 	if settings.IsAfterFinalRound(openRound + 1) {
 		return c.openSuccessor(ctx)
 	}
@@ -145,13 +178,28 @@ func (c *Client) findActiveSuccessor(ctx context.Context) (*Client, error) {
 
 // openSuccessor returns the client of the network that the closing amendment names.
 func (c *Client) openSuccessor(ctx context.Context) (*Client, error) {
+	if c.successor.Load() == nil {
+		network, err := c.fetchSuccessorNetwork(ctx)
+		if err != nil {
+			return nil, err
+		}
+		options := c.options
+		if options.Mirror != "" {
+			options.Mirror = strings.TrimRight(options.Mirror, "/") + "/" + wire.MirrorSuccessorDirectory
+		}
+		c.successor.CompareAndSwap(nil, New(network, options))
+	}
+	return c.successor.Load(), nil
+}
+
+func (c *Client) fetchSuccessorNetwork(ctx context.Context) (*protocol.Network, error) {
 	successorID := c.Configuration().LatestSettings().Successor
 	if successorID.IsZero() {
 		return nil, ErrNoSuccessor
 	}
 	for _, network := range c.options.Successors {
 		if network.ID == successorID {
-			return New(network, c.options), nil
+			return network, nil
 		}
 	}
 	answers, _ := askAll(ctx, c, func(ctx context.Context, endpoint *Endpoint) (*protocol.Network, error) {
@@ -165,7 +213,7 @@ func (c *Client) openSuccessor(ctx context.Context) (*Client, error) {
 	for _, answer := range answers {
 		fingerprint := answer.value.Fingerprint()
 		if countsByFingerprint[fingerprint]++; countsByFingerprint[fingerprint] == c.network.Quorum() {
-			return New(answer.value, c.options), nil
+			return answer.value, nil
 		}
 	}
 	return nil, fmt.Errorf("%w: fewer than %d operators serve the same file for network %s", ErrSuccessorUnavailable, c.network.Quorum(), successorID)

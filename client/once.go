@@ -2,7 +2,7 @@ package client
 
 import (
 	"context"
-	"crypto/ed25519"
+	"crypto"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -11,8 +11,8 @@ import (
 	"path/filepath"
 	"slices"
 
+	"petrel.example/petrel/client/wire"
 	"petrel.example/petrel/internal/platform/parallel"
-	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/protocol"
 )
 
@@ -21,7 +21,7 @@ type Job struct {
 	// Payloads are encrypted for the open round. Equal payloads are separate submissions.
 	Payloads []protocol.Payload
 	// IssuerKey signs the encrypted Payloads. It may be nil under open admission.
-	IssuerKey ed25519.PrivateKey
+	IssuerKey crypto.Signer
 	// Submissions are signed submissions to send instead of Payloads.
 	Submissions []*protocol.Submission
 
@@ -30,7 +30,8 @@ type Job struct {
 	// can test a guess of the payloads, so its mode is 0600.
 	StatePath, StateDirectory string
 	// EncryptAgain replaces an existing state file. Payloads that the earlier run
-	// submitted are then published a second time.
+	// submitted are then published a second time. If that run also had EncryptAgain
+	// and is unfinished, it is resumed instead, so that a retry adds nothing.
 	EncryptAgain bool
 	// OnProgress, if set, is called concurrently with the size of each finished batch.
 	OnProgress func(submissionCount int)
@@ -44,6 +45,8 @@ type Report struct {
 	StatePath string
 	// IsResumed says that the submissions came from the state file.
 	IsResumed bool
+	// IsFinished says that every submission has a receipt, is published or has expired.
+	IsFinished bool
 	// SavedReceiptCount is the number of receipts that came from the state file.
 	SavedReceiptCount int
 	Results           []Result // In input order.
@@ -52,7 +55,8 @@ type Report struct {
 // SubmitOnce submits a job so that each payload is published at most once,
 // however often the call is repeated after errors, crashes or power loss. It
 // syncs the encrypted bytes to the state file before sending any. A repeated
-// call sends those of them that have no saved receipt.
+// call sends those of them that have no saved receipt. The label comes from
+// FindOpenNetwork, so nothing is encrypted or saved while no quorum answers.
 //
 // Failures of single submissions are in the report. If the receipts cannot be
 // saved, both the report and an error are returned.
@@ -72,23 +76,28 @@ func (c *Client) SubmitOnce(ctx context.Context, job Job) (*Report, error) {
 	}
 	defer lock.Close()
 
-	// An empty file, as mktemp makes, was never written here: writing is atomic.
-	switch content, readErr := os.ReadFile(run.StatePath); {
-	case readErr != nil && !errors.Is(readErr, fs.ErrNotExist):
-		err = readErr
-	case len(content) > 0 && !job.EncryptAgain:
-		err = run.restoreState(ctx, content)
-	default:
+	statePath := run.StatePath
+	if err := run.restoreState(ctx); err != nil && !(job.EncryptAgain && errors.Is(err, ErrInvalidState)) {
+		return nil, err
+	}
+	if !run.IsResumed || (job.EncryptAgain && run.IsFinished) {
+		run.Report = Report{Client: c, StatePath: statePath}
 		err = run.createState(ctx)
+	} else {
+		err = run.signRemainder()
 	}
 	if err != nil {
 		return nil, err
 	}
-	log, err := openReceiptLog(run.StatePath, run.stateSize)
+	log, err := openReceiptLog(statePath, run.stateSize)
 	if err != nil {
 		return nil, err
 	}
 	run.sendRemainder(ctx, log)
+	if !run.IsFinished && run.hasFinalOutcomes(ctx) {
+		run.IsFinished = true
+		log.markFinished()
+	}
 	return &run.Report, log.Close()
 }
 
@@ -110,81 +119,87 @@ type jobRun struct {
 	job         Job
 	inputDigest protocol.Hash
 	submissions []*protocol.Submission
-	stateSize   int
+	stateSize   int64
 }
 
 func (r *jobRun) createState(ctx context.Context) (err error) {
 	r.submissions = r.job.Submissions
-	// Without an answer the network file is the best knowledge, and sending reports the outage.
-	refreshErr := r.Client.RefreshConfiguration(ctx)
-	if len(r.job.Payloads) > 0 {
-		if r.Client, err = r.Client.skipClosedNetworks(ctx); err != nil {
-			return err
-		}
-		label := r.Client.GetOpenRound()
-		if err := checkIssuer(r.Client.Configuration().Settings(label), r.job.IssuerKey); err != nil && refreshErr == nil {
-			return err
-		}
-		if r.submissions, err = r.Client.Encrypt(label, r.job.Payloads, r.job.IssuerKey); err != nil {
-			return err
-		}
+	if len(r.job.Payloads) == 0 {
+		r.Client.RefreshConfiguration(ctx) // It finds operators that have moved. Sending reports an outage.
+	} else if r.Client, err = r.Client.FindOpenNetwork(ctx); err != nil {
+		return err
+	} else if label := r.Client.GetOpenRound(); isKeyAbsent(r.job.IssuerKey) && !r.Client.Configuration().Settings(label).OpenAdmission {
+		return protocol.ErrUnsigned
+	} else if r.submissions, err = r.Client.Encrypt(label, r.job.Payloads, r.job.IssuerKey); err != nil {
+		return err
 	}
 	r.Results = make([]Result, len(r.submissions))
-	r.stateSize, err = writeState(r.StatePath, stateHeader{
-		InputDigest: r.inputDigest, NetworkID: r.Client.network.ID, Submissions: roundrecord.JoinSubmissions(r.submissions)})
+	r.stateSize, err = writeState(r.StatePath, stateHeader{InputDigest: r.inputDigest, NetworkID: r.Client.network.ID, IsRepeat: r.job.EncryptAgain}, r.submissions)
 	return err
 }
 
-// checkIssuer reports a key that the operators would refuse.
-func checkIssuer(settings protocol.Settings, issuerKey ed25519.PrivateKey) error {
-	if issuerKey == nil && !settings.OpenAdmission {
-		return protocol.ErrUnsigned
+// restoreState sets IsResumed if the state file holds a run that the job can continue.
+func (r *jobRun) restoreState(ctx context.Context) error {
+	// An empty file, as mktemp makes, was never written here: writing is atomic.
+	if info, err := os.Stat(r.StatePath); errors.Is(err, fs.ErrNotExist) || (err == nil && info.Size() == 0) {
+		return nil
 	}
-	if len(issuerKey) == ed25519.PrivateKeySize && !slices.Contains(settings.Issuers, protocol.PublicKey(issuerKey.Public().(ed25519.PublicKey))) {
-		return protocol.ErrUnknownIssuer
+	file, err := os.Open(r.StatePath)
+	if err != nil {
+		return err
 	}
-	return nil
-}
-
-func (r *jobRun) restoreState(ctx context.Context, content []byte) error {
-	header, receipts, intactSize, err := parseState(content)
-	if err == nil && header.InputDigest != r.inputDigest {
+	defer file.Close()
+	state, err := readState(file)
+	if err == nil && state.InputDigest != r.inputDigest {
 		err = fmt.Errorf("%w: it belongs to other payloads or another network", ErrInvalidState)
 	}
 	if err != nil {
 		return fmt.Errorf("%s: %w", r.StatePath, err)
+	} else if r.job.EncryptAgain && !state.IsRepeat {
+		return nil
 	}
-	r.IsResumed, r.stateSize = true, intactSize
-	if r.Client, err = r.Client.FindNetwork(ctx, header.NetworkID); err != nil {
+	if r.Client, err = r.Client.FindNetwork(ctx, state.NetworkID); err != nil {
 		return err
 	}
-	if r.submissions, err = roundrecord.SplitSubmissions(header.Submissions); err != nil {
-		return err
-	}
-	receiptsByID := make(map[protocol.SubmissionID]*protocol.Receipt, len(receipts))
-	for _, receipt := range receipts {
+	receiptsByID := make(map[protocol.SubmissionID]*protocol.Receipt, len(state.receipts))
+	for _, receipt := range state.receipts {
 		receiptsByID[receipt.SubmissionID] = receipt
 	}
-	r.Results = make([]Result, len(r.submissions))
-	err = parallel.For(ctx, len(r.submissions), func(_, index int) error {
-		id := r.submissions[index].ID(header.NetworkID)
-		if receipt := receiptsByID[id]; receipt != nil && r.Client.VerifyReceipt(receipt) == nil {
-			r.Results[index] = Result{ID: id, Receipt: receipt}
+	r.submissions, r.stateSize, r.Results = state.submissions, state.intactSize, make([]Result, len(state.submissions))
+	// Adjacent receipts share a batch, and so a mutex in VerifyReceipt.
+	err = parallel.ForBlocks(ctx, len(r.submissions), batchSize, func(_, start, end int) error {
+		for index := start; index < end; index++ {
+			id := r.submissions[index].ID(state.NetworkID)
+			if receipt := receiptsByID[id]; receipt != nil && r.Client.VerifyReceipt(receipt) == nil {
+				r.Results[index] = Result{ID: id, Receipt: receipt}
+			}
 		}
 		return nil
 	})
 	_, remainder := listRemainder(r.submissions, r.Results)
-	r.SavedReceiptCount = len(r.submissions) - len(remainder)
-	if err != nil || r.job.IssuerKey == nil || len(r.job.Payloads) == 0 {
+	r.IsResumed, r.IsFinished, r.SavedReceiptCount = true, state.isFinished || len(remainder) == 0, len(r.submissions)-len(remainder)
+	return err
+}
+
+// signRemainder lets a replaced issuer key finish the job: the ID does not cover
+// the issuer signature. The same key gives the same bytes.
+func (r *jobRun) signRemainder() error {
+	_, remainder := listRemainder(r.submissions, r.Results)
+	if len(remainder) == 0 || len(r.job.Payloads) == 0 || isKeyAbsent(r.job.IssuerKey) {
+		return nil
+	}
+	err := r.Client.checkIssuer(remainder[0].Label(), r.job.IssuerKey)
+	if errors.Is(err, protocol.ErrUnknownIssuer) || errors.Is(err, ErrWrongLabel) {
+		return nil // The saved signatures are by a key that passed this check.
+	} else if err != nil {
 		return err
 	}
-	// The ID does not cover the issuer signature, so a replaced issuer key can
-	// finish the job. The same key gives the same bytes.
-	return r.Client.signSubmissions(remainder, r.job.IssuerKey)
+	return protocol.AuthorizeSubmissions(r.Client.network.ID, remainder, r.job.IssuerKey)
 }
 
 func (r *jobRun) sendRemainder(ctx context.Context, log *receiptLog) {
 	indexes, remainder := listRemainder(r.submissions, r.Results)
+	r.submissions, r.job.Submissions, r.job.Payloads = nil, nil, nil // The receipts can reuse their memory.
 	results := r.Client.submitBatches(ctx, remainder, func(batch []Result) {
 		if log.appendReceipts(batch); r.job.OnProgress != nil {
 			r.job.OnProgress(len(batch))
@@ -193,4 +208,21 @@ func (r *jobRun) sendRemainder(ctx context.Context, log *receiptLog) {
 	for i, result := range results {
 		r.Results[indexes[i]] = result
 	}
+}
+
+// hasFinalOutcomes reports whether every submission has a receipt, is published or has expired.
+func (r *jobRun) hasFinalOutcomes(ctx context.Context) bool {
+	var ids []protocol.SubmissionID
+	for _, result := range r.Results {
+		if GetProblemCode(result.Err) == wire.CodeExpired {
+			ids = append(ids, result.ID)
+		} else if result.Err != nil {
+			return false
+		}
+	}
+	if len(ids) == 0 {
+		return true
+	}
+	lookups, err := r.Client.LookupAll(ctx, ids)
+	return err == nil && !slices.ContainsFunc(lookups, func(lookup LookupResult) bool { return lookup.Status == wire.StatusPending })
 }

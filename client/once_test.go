@@ -2,11 +2,13 @@ package client_test
 
 import (
 	"bytes"
+	"io"
 	"net/http"
 	"os"
 	"path/filepath"
 	"reflect"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"petrel.example/petrel/client"
@@ -37,12 +39,12 @@ func expectOutputCount(t *testing.T, cluster *apitest.Cluster, expected int) {
 func TestRerunAfterLostRepliesPublishesOnce(t *testing.T) {
 	cluster := apitest.Start(t, 3)
 	job := newJob(t, cluster)
-	cluster.SetFaults(apitest.Faults{Intercept: func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
-		if info, err := os.Stat(job.StatePath); request.Method == http.MethodPost && (err != nil || info.Mode() != 0o600) {
+	cluster.SetFaults(apitest.Faults{Intercept: apitest.InterceptSubmissions(func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
+		if info, err := os.Stat(job.StatePath); err != nil || info.Mode() != 0o600 {
 			t.Errorf("sent before the state file existed with mode 0600: %v", err)
 		}
 		apitest.DropReply(writer, request, honest)
-	}})
+	})})
 	first := requireValue(runJob(t, cluster, job))
 	expectError(t, first.Results[0].Err, client.ErrUnreachable, "")
 
@@ -116,7 +118,7 @@ func TestDamagedStateNeverEncryptsAnew(t *testing.T) {
 func TestRerunAfterExpiryDoesNotEncryptAnew(t *testing.T) {
 	cluster := apitest.Start(t, 3)
 	job := newJob(t, cluster)
-	cluster.SetFaults(apitest.Faults{Intercept: apitest.DropConnection})
+	cluster.SetFaults(apitest.Faults{Intercept: apitest.InterceptSubmissions(apitest.DropConnection)})
 	requireValue(runJob(t, cluster, job))
 	cluster.SetFaults(apitest.Faults{})
 	cluster.PublishRound()
@@ -125,17 +127,30 @@ func TestRerunAfterExpiryDoesNotEncryptAnew(t *testing.T) {
 	expectOutputCount(t, cluster, 0)
 }
 
-func TestJobWithWrongIssuerKeyFinishesWithTheRightOne(t *testing.T) {
-	cluster := apitest.Start(t, 3)
+func TestJobRefusesAnUnknownKeyAndFinishesWithAReplacedOne(t *testing.T) {
+	replacementIssuer, replacementKey := testnet.GenerateSigningKey()
+	cluster := apitest.Start(t, 3, func(proposal *protocol.NetworkProposal) {
+		proposal.Issuers = append(proposal.Issuers, replacementIssuer)
+	})
 	job := newJob(t, cluster)
 	_, job.IssuerKey = testnet.GenerateSigningKey()
 	_, err := runJob(t, cluster, job)
 	expectError(t, err, protocol.ErrUnknownIssuer, "")
 
-	cluster.SetFaults(apitest.Faults{Intercept: apitest.DropConnection})
-	first := requireValue(runJob(t, cluster, job))
-	cluster.SetFaults(apitest.Faults{})
+	// The operators drop every request with the first key's signatures.
+	var firstBody atomic.Value
+	cluster.SetFaults(apitest.Faults{Intercept: apitest.InterceptSubmissions(func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
+		body, _ := io.ReadAll(request.Body)
+		if firstBody.CompareAndSwap(nil, string(body)); firstBody.Load() == string(body) {
+			apitest.DropConnection(writer, request, honest)
+		}
+		request.Body = io.NopCloser(bytes.NewReader(body))
+		honest.ServeHTTP(writer, request)
+	})})
 	job.IssuerKey = cluster.IssuerKey
+	first := requireValue(runJob(t, cluster, job))
+	expectError(t, first.Results[0].Err, client.ErrUnreachable, "")
+	job.IssuerKey = replacementKey
 	if result := requireValue(runJob(t, cluster, job)).Results[0]; result.Err != nil || result.ID != first.Results[0].ID {
 		t.Errorf("unexpected result %+v", result)
 	}

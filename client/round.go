@@ -21,7 +21,7 @@ func (c *Client) GetRound(ctx context.Context, number uint64) (*wire.Round, erro
 // fails if ctx is done or all operators have failed.
 func (c *Client) WaitForRound(ctx context.Context, number uint64) (*wire.Round, error) {
 	plan := c.planQuery()
-	plan.longPollUntil = c.network.Cutoff(number)
+	plan.longPollUntil = c.network.Cutoff(number).Add(-c.getClockOffset())
 	return askAny(ctx, c, plan, func(ctx context.Context, endpoint *Endpoint) (*wire.Round, error) {
 		return endpoint.WaitForRound(ctx, number)
 	})
@@ -60,7 +60,8 @@ func (c *Client) CompareRound(ctx context.Context, number uint64) (round *wire.R
 }
 
 // GetOutputs returns the sorted payloads of a round, checked against header,
-// which must be verified, as the header of a round from this package is.
+// which must be verified, as the header of a round from this package is. It checks
+// no proof: before paying, call GetVerifiedOutputs instead.
 func (c *Client) GetOutputs(ctx context.Context, header protocol.Header) ([][]byte, error) {
 	plan := c.planDownload(c.rankedEndpoints, int64(header.InputCount)*protocol.PayloadSize)
 	return askAny(ctx, c, plan, func(ctx context.Context, endpoint *Endpoint) ([][]byte, error) {

@@ -5,8 +5,11 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
@@ -15,6 +18,7 @@ import (
 
 	"petrel.example/petrel/internal/crypto/contenthash"
 	"petrel.example/petrel/internal/platform/durable"
+	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/protocol"
 )
 
@@ -22,45 +26,96 @@ import (
 // payloads. It is never replaced implicitly, because its submissions may be published.
 var ErrInvalidState = errors.New("invalid state file")
 
-const stateVersion = 1
+const (
+	stateVersion = 2
+	// stateChunkSize is the number of submissions in one item of a state file.
+	stateChunkSize = 4096
+)
 
-// stateHeader is the first item of a state file, which is a CBOR sequence. It is
-// written atomically before anything is sent. Each later item is an array of
-// receipts. Those are verified when read, and a torn one is only sent again.
+// stateHeader is the first item of a state file, which is a CBOR sequence. Byte
+// strings with the submissions follow it. These items are written atomically before
+// anything is sent. Each later item is an array of savedReceipt. Those are verified
+// when read, and a torn one is only sent again. An empty array marks a finished run.
 type stateHeader struct {
-	Version     int
-	InputDigest protocol.Hash
-	NetworkID   protocol.Hash // The network that Submissions are encrypted for.
-	Submissions []byte
-	Checksum    protocol.Hash
+	Version         int
+	InputDigest     protocol.Hash
+	NetworkID       protocol.Hash // The network that the submissions are encrypted for.
+	IsRepeat        bool          // Job.EncryptAgain started the run.
+	SubmissionCount int
+	Submissions     []byte `cbor:",omitempty"` // Version 1 has them here, and no SubmissionCount.
+	Checksum        protocol.Hash
 }
 
-func (h *stateHeader) computeChecksum() protocol.Hash {
-	submissionsHash := contenthash.Sum(h.Submissions)
-	return sha256.Sum256(append(append(submissionsHash[:], h.InputDigest[:]...), h.NetworkID[:]...))
+func (h *stateHeader) computeChecksum(submissions []*protocol.Submission) protocol.Hash {
+	if h.Version == 1 {
+		submissionsHash := contenthash.Sum(h.Submissions)
+		return sha256.Sum256(slices.Concat(submissionsHash[:], h.InputDigest[:], h.NetworkID[:]))
+	}
+	checksum := sha256.New()
+	fmt.Fprintln(checksum, h.InputDigest, h.NetworkID, h.IsRepeat, h.SubmissionCount)
+	for _, submission := range submissions {
+		checksum.Write(submission[:])
+	}
+	return protocol.Hash(checksum.Sum(nil))
 }
 
-// parseState returns the header, the unverified receipts, and the size of the intact prefix of content.
-func parseState(content []byte) (header stateHeader, receipts []*protocol.Receipt, intactSize int, err error) {
-	rest, err := cbor.UnmarshalFirst(content, &header)
-	switch {
-	case err != nil:
-		return header, nil, 0, fmt.Errorf("%w: it is truncated or has another format", ErrInvalidState)
-	case header.Version != stateVersion:
-		return header, nil, 0, fmt.Errorf("%w: version %d, expected %d", ErrInvalidState, header.Version, stateVersion)
-	case header.Checksum != header.computeChecksum():
-		return header, nil, 0, fmt.Errorf("%w: checksum mismatch", ErrInvalidState)
+// savedReceipt is a receipt that omits Batch and Signatures if they equal those of its predecessor in the array.
+type savedReceipt struct {
+	SubmissionID protocol.SubmissionID `cbor:"submission_id"`
+	Batch        *protocol.BatchHeader `cbor:"batch,omitempty"`
+	Index        int                   `cbor:"index"`
+	Path         []protocol.Hash       `cbor:"path"`
+	Signatures   []protocol.Signature  `cbor:"signatures,omitempty"`
+}
+
+// savedState is the content of a state file.
+type savedState struct {
+	stateHeader
+	submissions []*protocol.Submission
+	receipts    []*protocol.Receipt // Unverified.
+	isFinished  bool
+	intactSize  int64 // The size in bytes of the prefix that parses.
+}
+
+// readState returns ErrInvalidState unless the header and all submissions are intact.
+func readState(source io.Reader) (*savedState, error) {
+	state, decoder := &savedState{}, cbor.NewDecoder(source)
+	err := decoder.Decode(&state.stateHeader)
+	if err == nil && (state.Version < 1 || state.Version > stateVersion) {
+		return nil, fmt.Errorf("%w: version %d, expected at most %d", ErrInvalidState, state.Version, stateVersion)
+	} else if err == nil {
+		state.submissions, err = roundrecord.SplitSubmissions(state.Submissions)
+	}
+	for err == nil && len(state.submissions) < state.SubmissionCount {
+		var encoded []byte
+		var chunk []*protocol.Submission
+		if err = decoder.Decode(&encoded); err == nil {
+			chunk, err = roundrecord.SplitSubmissions(encoded)
+		}
+		state.submissions = append(state.submissions, chunk...)
+	}
+	if _, isReadError := errors.AsType[*fs.PathError](err); isReadError {
+		return nil, err
+	} else if err != nil {
+		return nil, fmt.Errorf("%w: it is truncated or has another format", ErrInvalidState)
+	} else if state.Checksum != state.computeChecksum(state.submissions) {
+		return nil, fmt.Errorf("%w: checksum mismatch", ErrInvalidState)
 	}
 	for {
-		var batch []protocol.Receipt
-		next, err := cbor.UnmarshalFirst(rest, &batch)
-		if err != nil {
-			return header, receipts, len(content) - len(rest), nil
+		state.intactSize = int64(decoder.NumBytesRead())
+		var record []savedReceipt
+		if decoder.Decode(&record) != nil {
+			return state, nil
 		}
-		for i := range batch {
-			receipts = append(receipts, &batch[i])
+		state.isFinished = state.isFinished || len(record) == 0
+		shared := savedReceipt{Batch: &protocol.BatchHeader{}}
+		for _, saved := range record {
+			if saved.Batch != nil {
+				shared = saved
+			}
+			state.receipts = append(state.receipts, &protocol.Receipt{Version: protocol.FormatVersion, SubmissionID: saved.SubmissionID,
+				Round: saved.SubmissionID.Label, Batch: *shared.Batch, Index: saved.Index, Path: saved.Path, Signatures: shared.Signatures})
 		}
-		rest = next
 	}
 }
 
@@ -76,13 +131,29 @@ func lockState(ctx context.Context, path string) (*flock.Flock, error) {
 }
 
 // writeState atomically replaces the state file at path and returns its size.
-func writeState(path string, header stateHeader) (int, error) {
-	header.Version, header.Checksum = stateVersion, header.computeChecksum()
-	content, err := cbor.Marshal(header)
+func writeState(path string, header stateHeader, submissions []*protocol.Submission) (int64, error) {
+	header.Version, header.SubmissionCount = stateVersion, len(submissions)
+	header.Checksum = header.computeChecksum(submissions)
+	reader, writer := io.Pipe()
+	defer reader.Close()
+	go func() {
+		encoder := cbor.NewEncoder(writer)
+		err := encoder.Encode(header)
+		for chunk := range slices.Chunk(submissions, stateChunkSize) {
+			if err == nil {
+				err = encoder.Encode(roundrecord.JoinSubmissions(chunk))
+			}
+		}
+		writer.CloseWithError(err)
+	}()
+	if err := durable.WriteStream(path, reader, 0o600); err != nil {
+		return 0, err
+	}
+	info, err := os.Stat(path)
 	if err != nil {
 		return 0, err
 	}
-	return len(content), durable.WriteFile(path, content, 0o600)
+	return info.Size(), nil
 }
 
 // receiptLog appends receipts to a state file. It is safe for concurrent use.
@@ -93,30 +164,41 @@ type receiptLog struct {
 }
 
 // openReceiptLog drops what follows the first intactSize bytes of the state file.
-func openReceiptLog(path string, intactSize int) (*receiptLog, error) {
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_APPEND, 0)
+func openReceiptLog(path string, intactSize int64) (*receiptLog, error) {
+	file, err := os.OpenFile(path, os.O_WRONLY, 0) // Windows cannot truncate with O_APPEND.
 	if err != nil {
 		return nil, err
 	}
+	_, err = file.Seek(intactSize, io.SeekStart)
 	// An earlier process can have died between renaming the file and syncing its directory.
-	if err := errors.Join(file.Truncate(int64(intactSize)), durable.SyncDirectory(filepath.Dir(path))); err != nil {
+	if err := errors.Join(err, file.Truncate(intactSize), durable.SyncDirectory(filepath.Dir(path))); err != nil {
 		file.Close()
 		return nil, err
 	}
 	return &receiptLog{file: file}, nil
 }
 
-// appendReceipts keeps its first error for Close.
 func (l *receiptLog) appendReceipts(results []Result) {
-	var receipts []*protocol.Receipt
+	var receipts []savedReceipt
+	previous := &protocol.Receipt{}
 	for _, result := range results {
-		if result.Receipt != nil {
-			receipts = append(receipts, result.Receipt)
+		if receipt := result.Receipt; receipt != nil {
+			saved := savedReceipt{SubmissionID: receipt.SubmissionID, Index: receipt.Index, Path: receipt.Path}
+			if receipt.Batch != previous.Batch || !slices.Equal(receipt.Signatures, previous.Signatures) {
+				saved.Batch, saved.Signatures = &receipt.Batch, receipt.Signatures
+			}
+			receipts, previous = append(receipts, saved), receipt
 		}
 	}
-	if len(receipts) == 0 {
-		return
+	if len(receipts) > 0 {
+		l.appendRecord(receipts)
 	}
+}
+
+func (l *receiptLog) markFinished() { l.appendRecord([]savedReceipt{}) }
+
+// appendRecord keeps its first error for Close.
+func (l *receiptLog) appendRecord(receipts []savedReceipt) {
 	record, err := cbor.Marshal(receipts)
 	l.mutex.Lock()
 	defer l.mutex.Unlock()

@@ -16,8 +16,10 @@ import (
 )
 
 const (
-	batchSize            = 512
-	maxConcurrentBatches = 16
+	batchSize = 512
+	// The bounds of a batchWindow.
+	minWindowSize      = 16
+	maxBatchesPerEntry = 6
 	// batchHedgeFactor scales the hedge delay for a batch, which every operator must verify.
 	batchHedgeFactor = 8
 )
@@ -56,10 +58,11 @@ type Result struct {
 // SubmitAll is Submit for many submissions. It sends them in batches, spread
 // over the preferred entries or else all operators, and returns the results in order.
 func (c *Client) SubmitAll(ctx context.Context, submissions []*protocol.Submission) []Result {
-	return c.submitBatches(ctx, submissions, func([]Result) {})
+	return c.submitBatches(ctx, slices.Clone(submissions), func([]Result) {})
 }
 
 // submitBatches calls handleBatch, concurrently, with the results of each batch.
+// It clears the finished elements of submissions, so that receipts reuse their memory.
 func (c *Client) submitBatches(ctx context.Context, submissions []*protocol.Submission, handleBatch func([]Result)) []Result {
 	results := make([]Result, len(submissions))
 	for i, id := range roundrecord.ComputeIDs(c.network.ID, submissions) {
@@ -68,11 +71,16 @@ func (c *Client) submitBatches(ctx context.Context, submissions []*protocol.Subm
 	// Once a batch has timed out, those not yet started fail with its error, so
 	// that the timeouts of a long input do not add up.
 	group, timeoutContext := errgroup.WithContext(context.Background())
-	group.SetLimit(maxConcurrentBatches)
+	// No batch gets a receipt before its label has min_round_size submissions, so that
+	// many of each of two labels must be in flight together.
+	minRoundSize := max(c.Configuration().Settings(c.GetOpenRound()).MinRoundSize, c.Configuration().LatestSettings().MinRoundSize)
+	window := newBatchWindow(minWindowSize+2*minRoundSize/batchSize, maxBatchesPerEntry*c.preferredCount)
 	for start := 0; start < len(submissions); start += batchSize {
 		end := min(start+batchSize, len(submissions))
 		batch := &pendingBatch{submissions: submissions[start:end], results: results[start:end], refusals: map[refusalKey]*wire.Problem{}}
+		releaseSlot := window.acquireSlot()
 		group.Go(func() error {
+			defer releaseSlot()
 			err := context.Cause(timeoutContext)
 			if err == nil {
 				endpoints := moveToFront(c.rankedEndpoints, c.rankedEndpoints[start/batchSize%c.preferredCount])
@@ -83,6 +91,7 @@ func (c *Client) submitBatches(ctx context.Context, submissions []*protocol.Subm
 			if hasFailed {
 				batch.failRemainder(requestError)
 			}
+			clear(batch.submissions)
 			if handleBatch(batch.results); hasFailed && requestError.Interruption != nil {
 				return requestError
 			}

@@ -234,8 +234,8 @@ func TestSubmitBatchRefusesFalseResults(t *testing.T) {
 }
 
 func TestAuthorizeChecksProofAndLabelBeforeSigningAny(t *testing.T) {
-	network := testnet.New(3)
-	c := client.New(network.Network, client.Options{})
+	network := apitest.Start(t, 3)
+	c := newClient(t, network, client.Options{})
 	submissions := requireValue(c.Encrypt(5, testnet.GeneratePayloads(2), nil))
 	expectError(t, c.Authorize(3, submissions, network.IssuerKey), client.ErrWrongLabel, "index 0")
 	expectError(t, c.Authorize(7, submissions, network.IssuerKey), client.ErrWrongLabel, "index 0")

@@ -112,8 +112,16 @@ func (p Problem) WithRetryAfter(delay time.Duration) *Problem {
 	return &p
 }
 
+// IsAwaitingSubmissions reports whether p is CodeOverloaded with ReasonAwaitingSubmissions.
+func (p *Problem) IsAwaitingSubmissions() bool {
+	return p.Code == CodeOverloaded && p.Reason == ReasonAwaitingSubmissions
+}
+
 // Error quotes the detail, which is untrusted text.
 func (p *Problem) Error() string {
+	if p.IsAwaitingSubmissions() {
+		return fmt.Sprintf("%s: the round has %d of the %d submissions (min_round_size) that it needs before operators sign receipts", p.Reason, p.SubmissionCount, p.MinRoundSize)
+	}
 	return fmt.Sprintf("%s: %.300q", p.Code, p.Detail)
 }
 

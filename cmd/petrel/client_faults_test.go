@@ -3,6 +3,7 @@ package main
 import (
 	"bytes"
 	"context"
+	"crypto/ed25519"
 	"crypto/rand"
 	"errors"
 	"fmt"
@@ -45,7 +46,7 @@ func (s *userSession) startProxies(network *protocol.Network, intercept apitest.
 	return &userSession{s.t, s.writeFile(text), s.issuerKeyPath, s.statePath}, proxyURL
 }
 
-func encryptRandomPayloads(sender *client.Client, issuerKey []byte, count int) []*protocol.Submission {
+func encryptRandomPayloads(sender *client.Client, issuerKey ed25519.PrivateKey, count int) []*protocol.Submission {
 	return cryptotest.Must(sender.Encrypt(sender.GetOpenRound(), testnet.GeneratePayloads(count), issuerKey))
 }
 
@@ -159,7 +160,10 @@ func TestClientRefusesWhatAProxyAlters(t *testing.T) {
 		{submit, "for another submission", apitest.RewriteBody("/v1/submissions/batch", func([]byte) []byte {
 			return fmt.Appendf(nil, `{"results":[{"receipt":%s}]}`, receipt)
 		})},
-		{outputs, "does not match the Merkle root", apitest.RewriteBody("/v1/rounds/*/outputs", func(body []byte) []byte {
+		{outputs, "does not match its hash in the manifest", apitest.RewriteBody("/v1/rounds/*/transcript/"+protocol.OutputsFile, func(body []byte) []byte {
+			return bytes.Repeat([]byte{1}, len(body))
+		})},
+		{outputs + " --signatures-only", "does not match the Merkle root", apitest.RewriteBody("/v1/rounds/*/outputs", func(body []byte) []byte {
 			return bytes.Repeat([]byte{1}, len(body))
 		})},
 		{submit, "redirects are not followed", func(writer http.ResponseWriter, request *http.Request, _ http.Handler) {

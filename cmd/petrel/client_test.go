@@ -173,12 +173,11 @@ func TestKilledSubmitPublishesOnce(t *testing.T) {
 	cluster, s := startMockNetwork(t)
 	t.Setenv("XDG_STATE_HOME", t.TempDir())
 	var isAccepted atomic.Bool
-	cluster.SetFaults(apitest.Faults{Intercept: func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
-		if honest.ServeHTTP(httptest.NewRecorder(), request); request.Method == http.MethodPost {
-			isAccepted.Store(true)
-			apitest.HoldRequest(writer, request, honest)
-		}
-	}})
+	cluster.SetFaults(apitest.Faults{Intercept: apitest.InterceptSubmissions(func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
+		honest.ServeHTTP(httptest.NewRecorder(), request)
+		isAccepted.Store(true)
+		apitest.HoldRequest(writer, request, honest)
+	})})
 	resumed, late := generatePayloadLines(3), generatePayloadLines(2)
 	for _, payloads := range []string{resumed, late} {
 		isAccepted.Store(false)
@@ -200,7 +199,7 @@ func TestKilledSubmitPublishesOnce(t *testing.T) {
 func TestSubmitReportsExpiryAndKeepsForeignState(t *testing.T) {
 	cluster, s := startMockNetwork(t)
 	payloads := generatePayloadLines(1)
-	cluster.SetFaults(apitest.Faults{Intercept: apitest.DropConnection})
+	cluster.SetFaults(apitest.Faults{Intercept: apitest.InterceptSubmissions(apitest.DropConnection)})
 	s.runCommand(payloads, "submit KEY STATE").expectExit(exitUnreachable)
 	cluster.SetFaults(apitest.Faults{})
 	cluster.PublishRound()
@@ -248,8 +247,12 @@ func FuzzParseReceipt(f *testing.F) {
 		f.Add([]byte(seed))
 	}
 	f.Fuzz(func(t *testing.T, line []byte) {
-		if receipt, err := parseReceipt(line); err == nil && receipt.Verify(network) == nil && receipt.SubmissionID != valid.SubmissionID {
-			t.Fatalf("forged receipt for %s", receipt.SubmissionID)
+		var document receiptDocument
+		json.Unmarshal(line, &document) // A partly decoded document must not verify either.
+		for _, verdict := range document.verifyReceipts(network) {
+			if verdict.err == nil && verdict.id != valid.SubmissionID {
+				t.Fatalf("forged receipt for %s", verdict.id)
+			}
 		}
 	})
 }

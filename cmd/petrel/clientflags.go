@@ -1,7 +1,10 @@
 package main
 
 import (
+	"errors"
 	"fmt"
+	"net/http"
+	"os"
 	"strconv"
 	"time"
 
@@ -9,14 +12,20 @@ import (
 	"golang.org/x/time/rate"
 
 	"petrel.example/petrel/client"
+	"petrel.example/petrel/client/wire"
+	"petrel.example/petrel/internal/platform/textfile"
 	"petrel.example/petrel/protocol"
 )
 
 // addClientFlags adds the flags of a command that talks to the operators, and
 // returns a function that makes the client.
 func addClientFlags(command *cobra.Command) (newClient func() (*client.Client, error)) {
+	return bindClientFlags(command, &client.Options{})
+}
+
+// bindClientFlags is addClientFlags for a command that has more flags for options.
+func bindClientFlags(command *cobra.Command, options *client.Options) (newClient func() (*client.Client, error)) {
 	loadNetwork := addNetworkFlag(command)
-	var options client.Options
 	command.Flags().IntSliceVar(&options.PreferredEntries, "prefer", nil, "try the operators with these `INDEXES` first, such as 3,7")
 	command.Flags().DurationVar(&options.RetryTimeout, "timeout", client.DefaultRetryTimeout, "how long to retry a request that operators refuse with a retry hint")
 	successorPaths := command.Flags().StringArray("successor", nil, "network `FILE` of a successor network, if the operators do not serve it (repeatable)")
@@ -42,8 +51,55 @@ func addClientFlags(command *cobra.Command) (newClient func() (*client.Client, e
 			}
 			options.Successors = append(options.Successors, successor)
 		}
-		return client.New(network, options), nil
+		return client.New(network, *options), nil
 	}
+}
+
+// addIssuerClientFlags adds the flags of a command that can sign without a connection,
+// and returns a function that makes the client.
+func addIssuerClientFlags(command *cobra.Command) (newClient func() (*client.Client, error)) {
+	loadNetwork := addNetworkFlag(command)
+	path := command.Flags().String("amendments", "", "take added and revoked issuers from `FILE`, a saved /v1/amendments, instead of the operators")
+	return func() (*client.Client, error) {
+		network, err := loadNetwork()
+		if err != nil {
+			return nil, err
+		} else if !command.Flags().Changed("amendments") {
+			return client.New(network, client.Options{}), nil
+		}
+		text, err := textfile.ReadFile(*path, protocol.MaxNetworkFileSize)
+		if err != nil {
+			return nil, markUsageError(err)
+		}
+		var document wire.Amendments
+		issuer := client.New(network, client.Options{Transport: offlineTransport{}})
+		if err = textfile.DecodeJSON(text, &document); err == nil {
+			err = issuer.AdoptAmendments(&document)
+		}
+		if err != nil {
+			return nil, newUsageError("%s: %w", *path, err)
+		}
+		return issuer, nil
+	}
+}
+
+// offlineTransport sends nothing.
+type offlineTransport struct{}
+
+func (offlineTransport) RoundTrip(*http.Request) (*http.Response, error) {
+	return nil, errors.New("--amendments disables requests")
+}
+
+// checkLocation accepts the empty string, a URL or a directory.
+func checkLocation(location string) error {
+	if location == "" || wire.IsURL(location) {
+		return nil
+	}
+	info, err := os.Stat(location)
+	if err == nil && !info.IsDir() {
+		return newUsageError("%s is not a directory", location)
+	}
+	return markUsageError(err)
 }
 
 func checkOperatorIndex(network *protocol.Network, flagName string, index int) error {

@@ -5,8 +5,6 @@ import (
 	"slices"
 
 	"github.com/spf13/cobra"
-
-	"petrel.example/petrel/client"
 )
 
 func newEncryptCommand() *cobra.Command {
@@ -15,14 +13,15 @@ func newEncryptCommand() *cobra.Command {
 		Short: "Encrypt payloads offline",
 		Long: `Reads one payload of 256 bytes in hexadecimal a line, and prints one base64
 submission a line, in order. Without an issuer key the submissions are unsigned.
+If the key is not in the network file, the operators are asked for amendments.
 
 Each run makes new submissions. To retry, send the saved ones again.`,
 		Args: cobra.MaximumNArgs(1),
 	}
-	loadNetwork, loadIssuerKey := addNetworkFlag(command), addIssuerKeyFlag(command)
-	round := addRoundFlag(command, "round", "label the submissions with round `R` (default the open round)")
+	newClient, loadIssuerKey := addIssuerClientFlags(command), addIssuerKeyFlag(command)
+	round := addRoundFlag(command, "round", "label the submissions with round `R` (default the open round by the local clock)")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		network, networkErr := loadNetwork()
+		encryptor, networkErr := newClient()
 		issuerKey, keyErr := loadIssuerKey(false)
 		if err := cmp.Or(networkErr, keyErr); err != nil {
 			return err
@@ -31,7 +30,6 @@ Each run makes new submissions. To retry, send the saved ones again.`,
 		if err != nil {
 			return err
 		}
-		encryptor := client.New(network, client.Options{})
 		label := cmp.Or(*round, encryptor.GetOpenRound())
 		const chunkSize = 32768 // Bounds the submissions in memory.
 		for chunk := range slices.Chunk(payloads, chunkSize) {

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"runtime/debug"
 
 	"github.com/spf13/cobra"
 
@@ -15,9 +16,15 @@ import (
 	"petrel.example/petrel/protocol"
 )
 
-const maxInputLineSize = 64 << 10
+const (
+	maxInputLineSize = 64 << 10
+	// The heap of a large input has few pointers, so frequent collections cost little
+	// and keep the peak memory near the size of the live data.
+	largeInputItemCount = 100_000
+	largeInputGCPercent = 25
+)
 
-// inputFile is a file of one item a line, or standard input if path is "-".
+// inputFile is a file of items, or standard input if path is "-".
 type inputFile struct {
 	command *cobra.Command
 	path    string
@@ -38,9 +45,17 @@ func (f inputFile) String() string {
 	return f.path
 }
 
-// readLines calls handleLine for each line that is not blank. Any failure,
+// itemHandler receives the text of one item and the number of its first line.
+type itemHandler = func(lineNumber int, text []byte) error
+
+// readLines is readItems for one item a line.
+func (f inputFile) readLines(itemName string, handleLine itemHandler) error {
+	return f.readItems(textfile.ReadLines, maxInputLineSize, itemName, handleLine)
+}
+
+// readItems calls handleItem for each item that splitItems finds. Any failure,
 // including a file without items, is a usage error.
-func (f inputFile) readLines(itemName string, handleLine func(lineNumber int, line []byte) error) error {
+func (f inputFile) readItems(splitItems func(io.Reader, int, itemHandler) error, maxItemSize int, itemName string, handleItem itemHandler) error {
 	source := f.command.InOrStdin()
 	if f.path != "-" {
 		file, err := os.Open(f.path)
@@ -50,13 +65,15 @@ func (f inputFile) readLines(itemName string, handleLine func(lineNumber int, li
 		defer file.Close()
 		source = file
 	} else if isTerminal(source) {
-		f.command.PrintErrf("Reading %s from the terminal, one a line. End with Ctrl-D.\n", itemName)
+		f.command.PrintErrf("Reading %s from the terminal. End with Ctrl-D.\n", itemName)
 	}
 	ctx, itemCount := f.command.Context(), 0
 	source = bufio.NewReaderSize(interruptibleReader{ctx, source}, 1<<20)
-	err := textfile.ReadLines(source, maxInputLineSize, func(lineNumber int, line []byte) error {
-		itemCount++
-		return handleLine(lineNumber, line)
+	err := splitItems(source, maxItemSize, func(lineNumber int, text []byte) error {
+		if itemCount++; itemCount == largeInputItemCount && os.Getenv("GOGC") == "" {
+			debug.SetGCPercent(largeInputGCPercent)
+		}
+		return handleItem(lineNumber, text)
 	})
 	switch {
 	case ctx.Err() != nil:
@@ -110,7 +127,7 @@ func (f inputFile) readSubmissions() (submissions []*protocol.Submission, lineNu
 		if len(textfile.TrimHex(line)) == 2*protocol.PayloadSize {
 			return fmt.Errorf("the size of a hexadecimal payload, expected %d bytes in base64: a submission from \"petrel encrypt\"", protocol.SubmissionSize)
 		}
-		encoded, err := base64.StdEncoding.AppendDecode(nil, line)
+		encoded, err := textfile.DecodeBase64(line)
 		if err != nil {
 			return fmt.Errorf("%w; expected a submission of %d bytes in base64", err, protocol.SubmissionSize)
 		}

@@ -16,13 +16,16 @@ func newIssuerAuthorizeCommand() *cobra.Command {
 		Short: "Check and sign submissions without seeing their payloads",
 		Long: `Reads one base64 submission a line, checks its proof and label, and prints it
 signed. The label must be the open round or an adjacent one. If any check fails,
-nothing is printed.`,
+nothing is printed.
+
+The key must be an issuer. To learn of added and revoked keys, the command asks
+the operators for the amendments. Without an answer it goes by the network file.`,
 		Args: cobra.MaximumNArgs(1),
 	}
-	loadNetwork, loadIssuerKey := addNetworkFlag(command), addIssuerKeyFlag(command)
+	newClient, loadIssuerKey := addIssuerClientFlags(command), addIssuerKeyFlag(command)
 	round := addRoundFlag(command, "round", "expect the label `R` instead of the open round")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		network, networkErr := loadNetwork()
+		issuer, networkErr := newClient()
 		issuerKey, keyErr := loadIssuerKey(true)
 		if err := cmp.Or(networkErr, keyErr); err != nil {
 			return err
@@ -32,14 +35,14 @@ nothing is printed.`,
 		if err != nil {
 			return err
 		}
-		issuer := client.New(network, client.Options{})
 		err = issuer.Authorize(cmp.Or(*round, issuer.GetOpenRound()), submissions, issuerKey)
 		if refused, isRefused := errors.AsType[*client.SubmissionError](err); isRefused {
 			err = fmt.Errorf("%s: line %d: %w", input, lineNumbers[refused.Index], refused.Err)
+			if errors.Is(err, client.ErrWrongLabel) {
+				return fmt.Errorf("%w; pass --round to authorize another round", err)
+			}
 		}
-		if errors.Is(err, client.ErrWrongLabel) {
-			return fmt.Errorf("%w; pass --round to authorize another round", err)
-		} else if err != nil {
+		if err != nil {
 			return err
 		}
 		return printSubmissions(command, submissions)

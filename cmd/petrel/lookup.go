@@ -33,7 +33,7 @@ Without arguments, reads one ID a line from standard input.`,
 		}
 		lookups, err := source.LookupAll(command.Context(), ids)
 		if err != nil {
-			return err
+			return reportFork(command, err)
 		}
 		if *isJSON {
 			return printJSONLines(command, lookups)

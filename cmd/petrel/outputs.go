@@ -1,7 +1,9 @@
 package main
 
 import (
+	"cmp"
 	"errors"
+	"fmt"
 	"math"
 	"strconv"
 	"strings"
@@ -9,20 +11,25 @@ import (
 	"github.com/spf13/cobra"
 
 	"petrel.example/petrel/client"
+	"petrel.example/petrel/client/wire"
 )
 
 func newOutputsCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "outputs (--round N | --after ROUND:INDEX)",
 		Short: "Print a round's verified outputs",
-		Long: `Prints the outputs of a round, checked against its signed header, as JSON Lines
-with network_id, round, index and payload.
+		Long: `Downloads a round's transcript to $TMPDIR, checks every proof, and then prints
+the outputs as JSON Lines with network_id, round, index and payload.
 
 --follow continues in order across operator failures and into a successor
 network, and stops on a fork. --after resumes after the last output handled.`,
 		Args: cobra.NoArgs,
 	}
-	newClient := addClientFlags(command)
+	var options client.Options
+	newClient := bindClientFlags(command, &options)
+	command.Flags().BoolVar(&options.SignaturesOnly, "signatures-only", false, "trust the signatures on the header and skip the proofs; stolen identity keys could then invent outputs")
+	command.Flags().StringVar(&options.Mirror, "mirror", "", "take transcripts from the mirror at this `URL` or directory if it has them")
+	command.MarkFlagsMutuallyExclusive("signatures-only", "mirror")
 	round := addRoundFlag(command, "round", "print round `N`")
 	shouldFollow := command.Flags().Bool("follow", false, "continue with each later round as it is published")
 	command.Flags().Bool("json", false, "no effect: the output is always JSON Lines")
@@ -34,7 +41,7 @@ network, and stops on a fork. --after resumes after the last output handled.`,
 	command.MarkFlagsOneRequired("round", "after")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		source, err := newClient()
-		if err != nil {
+		if err := cmp.Or(err, checkLocation(options.Mirror)); err != nil {
 			return err
 		}
 		ctx, start := command.Context(), client.OutputID{NetworkID: source.Network().ID, Round: *round}
@@ -55,7 +62,7 @@ network, and stops on a fork. --after resumes after the last output handled.`,
 		printOutputs := func(outputs []client.Output) error { return printJSONLines(command, outputs) }
 		if *shouldFollow {
 			if err := source.FollowOutputs(ctx, start, printOutputs); !isInterrupt(ctx, err) {
-				return reportFork(command, err)
+				return reportFork(command, explainPruning(err))
 			}
 			return nil
 		}
@@ -69,13 +76,20 @@ network, and stops on a fork. --after resumes after the last output handled.`,
 		if published.InputCount == 0 {
 			command.PrintErrf("Round %d has no outputs.\n", published.Round)
 		}
-		payloads, err := source.GetOutputs(ctx, published.Header)
+		outputs, err := source.GetVerifiedOutputs(ctx, published.Header)
 		if err != nil {
-			return err
+			return reportFork(command, explainPruning(err))
 		}
-		return printOutputs(client.NewOutputs(published.Header, payloads)[min(start.Index, len(payloads)):])
+		return printOutputs(outputs[min(start.Index, len(outputs)):])
 	}
 	return command
+}
+
+func explainPruning(err error) error {
+	if client.GetProblemCode(err) == wire.CodePruned {
+		return fmt.Errorf("%w; pass --mirror with a mirror that has the round, or --signatures-only to skip the proofs", err)
+	}
+	return err
 }
 
 // parseOutputID parses [NETWORK_ID:]ROUND:INDEX.

@@ -3,15 +3,18 @@ package main
 import (
 	"bytes"
 	"cmp"
-	"encoding/json"
 	"errors"
 	"fmt"
 
 	"github.com/spf13/cobra"
 
+	"petrel.example/petrel/client/wire"
 	"petrel.example/petrel/internal/platform/parallel"
+	"petrel.example/petrel/internal/platform/textfile"
 	"petrel.example/petrel/protocol"
 )
+
+var errInvalidReceipt = errors.New("invalid receipt")
 
 // receiptLine is a receipt as submit prints it.
 type receiptLine struct {
@@ -36,7 +39,7 @@ func newReceiptVerifyCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "verify [RECEIPTS]",
 		Short: "Check receipts offline",
-		Long:  "Checks JSON Lines receipts, as submit prints them and the HTTP API returns them,\nagainst the network file.",
+		Long:  "Checks JSON receipts against the network file. They may be one a line, indented,\nin an array, or in a response of the batch API.",
 		Args:  cobra.MaximumNArgs(1),
 	}
 	loadNetwork, isJSON := addNetworkFlag(command), addJSONFlag(command)
@@ -66,48 +69,59 @@ func (r *receiptReport) getError() error {
 	if len(r.Invalid) == 0 {
 		return nil
 	}
-	return fmt.Errorf("line %d: invalid receipt: %s", r.Invalid[0].Line, r.Invalid[0].Error)
+	return fmt.Errorf("line %d: %w: %s", r.Invalid[0].Line, errInvalidReceipt, r.Invalid[0].Error)
+}
+
+// receiptVerdict is the result of checking one receipt.
+type receiptVerdict struct {
+	id  protocol.SubmissionID
+	err error
 }
 
 // verifyReceipts checks the receipts in input on all cores, and holds only one chunk of them.
 func verifyReceipts(input inputFile, network *protocol.Network) (*receiptReport, error) {
-	const chunkSize = 16384
-	type entry struct {
+	const maxObjectSize, maxChunkSize = 16 << 20, 32 << 20
+	type object struct {
 		lineNumber int
 		text       []byte
-		id         protocol.SubmissionID
-		verdict    error
+		verdicts   []receiptVerdict
+		parseErr   error
 	}
-	var chunk []entry
-	report, verifier := &receiptReport{Invalid: []invalidReceipt{}}, protocol.NewCachingVerifier(network)
+	var chunk []object
+	chunkSize, report, verifier := 0, &receiptReport{Invalid: []invalidReceipt{}}, protocol.NewCachingVerifier(network)
 	verifyChunk := func() error {
 		// Adjacent receipts share a batch, and so their signature checks.
-		err := parallel.ForBlocks(input.command.Context(), len(chunk), 256, func(_, start, end int) error {
+		err := parallel.ForBlocks(input.command.Context(), len(chunk), len(chunk)/64+1, func(_, start, end int) error {
 			for i := start; i < end; i++ {
-				receipt, err := parseReceipt(chunk[i].text)
-				if err != nil {
-					return newUsageError("%s: line %d: %w", input, chunk[i].lineNumber, err)
-				}
-				chunk[i].id, chunk[i].verdict = receipt.SubmissionID, receipt.Verify(verifier)
-				if errors.Is(chunk[i].verdict, protocol.ErrInvalidSignature) {
-					chunk[i].verdict = fmt.Errorf("%w: the receipt is altered, or it belongs to another network, such as a successor", chunk[i].verdict)
+				var document receiptDocument
+				if chunk[i].parseErr = textfile.UnmarshalJSON(chunk[i].text, chunk[i].lineNumber, &document); chunk[i].parseErr == nil {
+					chunk[i].verdicts = document.verifyReceipts(verifier)
 				}
 			}
 			return nil
 		})
-		for _, entry := range chunk {
-			if entry.verdict != nil {
-				report.Invalid = append(report.Invalid, invalidReceipt{entry.lineNumber, entry.id, entry.verdict.Error()})
-			} else {
-				report.validIDs = append(report.validIDs, entry.id)
+		for _, object := range chunk {
+			if object.parseErr != nil {
+				return newUsageError("%s: %w", input, object.parseErr)
+			}
+			for _, verdict := range object.verdicts {
+				if verdict.err == errNotAReceipt {
+					return newUsageError("%s: line %d: %w", input, object.lineNumber, verdict.err)
+				} else if verdict.err != nil {
+					report.Invalid = append(report.Invalid, invalidReceipt{object.lineNumber, verdict.id, verdict.err.Error()})
+				} else {
+					report.validIDs = append(report.validIDs, verdict.id)
+				}
 			}
 		}
-		report.ValidCount, chunk = len(report.validIDs), chunk[:0]
+		report.ValidCount, chunk, chunkSize = len(report.validIDs), chunk[:0], 0
 		return err
 	}
-	var chunkErr error // It names its own line, which is not the one being read.
-	readErr := input.readLines("receipts", func(lineNumber int, line []byte) error {
-		if chunk = append(chunk, entry{lineNumber: lineNumber, text: bytes.Clone(line)}); len(chunk) == chunkSize {
+	var chunkErr error
+	readErr := input.readItems(textfile.ReadJSONObjects, maxObjectSize, "receipts", func(lineNumber int, text []byte) error {
+		chunk = append(chunk, object{lineNumber: lineNumber, text: bytes.Clone(text)})
+		// Tiny objects count as 1 kB, because their decoded form is that large.
+		if chunkSize += max(len(text), 1<<10); chunkSize >= maxChunkSize {
 			chunkErr = verifyChunk()
 		}
 		return chunkErr
@@ -118,13 +132,38 @@ func verifyReceipts(input inputFile, network *protocol.Network) (*receiptReport,
 	return report, verifyChunk()
 }
 
-// parseReceipt ignores unknown fields, such as published_round.
-func parseReceipt(line []byte) (receipt protocol.Receipt, err error) {
-	if err := json.Unmarshal(line, &receipt); err != nil {
-		return receipt, fmt.Errorf("%w; expected one JSON receipt a line, as \"jq -c\" prints it", err)
+// receiptDocument is a receipt, a wire.BatchResponse or one of its results. Unknown
+// fields, such as published_round, are ignored.
+type receiptDocument struct {
+	protocol.Receipt
+	Results       []receiptDocument `json:"results"`
+	ResultReceipt *receiptDocument  `json:"receipt"`
+	ResultProblem *wire.Problem     `json:"problem"`
+}
+
+var errNotAReceipt = errors.New("not a receipt: expected the fields version, submission_id and signatures")
+
+// verifyReceipts returns a verdict for each receipt and each refusal in d.
+func (d *receiptDocument) verifyReceipts(verifier protocol.Verifier) (verdicts []receiptVerdict) {
+	if d.SubmissionID != (protocol.SubmissionID{}) && (d.Version != 0 || d.Signatures != nil) {
+		err := d.Verify(verifier)
+		if errors.Is(err, protocol.ErrInvalidSignature) {
+			err = fmt.Errorf("%w: the receipt is altered, or it belongs to another network, such as a successor", err)
+		}
+		verdicts = append(verdicts, receiptVerdict{d.SubmissionID, err})
 	}
-	if receipt.SubmissionID == (protocol.SubmissionID{}) || (receipt.Version == 0 && receipt.Signatures == nil) {
-		return receipt, errors.New("not a receipt: expected the fields version, submission_id and signatures")
+	for _, result := range d.Results {
+		verdicts = append(verdicts, result.verifyReceipts(verifier)...)
 	}
-	return receipt, nil
+	if d.ResultReceipt != nil {
+		verdicts = append(verdicts, d.ResultReceipt.verifyReceipts(verifier)...)
+	}
+	if problem := d.ResultProblem; problem != nil && problem.IsValid() {
+		id, _ := protocol.ParseSubmissionID(problem.SubmissionID) // Bytes that do not parse have no ID.
+		verdicts = append(verdicts, receiptVerdict{id, fmt.Errorf("a refusal instead of a receipt: %w", problem)})
+	}
+	if len(verdicts) == 0 {
+		return []receiptVerdict{{err: errNotAReceipt}}
+	}
+	return verdicts
 }

@@ -35,7 +35,7 @@ input are separate submissions.`,
 	var job client.Job
 	flags := command.Flags()
 	flags.StringVar(&job.StatePath, "state", "", "state `FILE` (default one in $XDG_STATE_HOME/petrel, named by a hash of the input)")
-	flags.BoolVar(&job.EncryptAgain, "again", false, "encrypt anew, although the payloads of an earlier run may be published too")
+	flags.BoolVar(&job.EncryptAgain, "again", false, "encrypt anew, although the payloads of an earlier run may be published too; an unfinished --again run is resumed")
 	isEncrypted := flags.Bool("encrypted", false, "read signed base64 submissions instead of payloads")
 	randomCount := flags.Int("random", 0, "send `N` random payloads")
 	shouldWait := flags.Bool("wait", false, "wait for publication, and add published_round to each receipt")
@@ -78,7 +78,9 @@ input are separate submissions.`,
 
 		progress := &progressLine{command: command, title: "Submitting"}
 		job.OnProgress = func(count int) { progress.addProgress(int64(count), int64(len(lineNumbers))) }
-		report, err := sender.SubmitOnce(command.Context(), job)
+		submittedJob := job
+		job = client.Job{} // This reference would keep the input in memory while the receipts arrive.
+		report, err := sender.SubmitOnce(command.Context(), submittedJob)
 		progress.clearLine()
 		if errors.Is(err, client.ErrInvalidState) {
 			return newUsageError("%w; pass another --state FILE, or --again to replace it", err)
@@ -126,7 +128,7 @@ func printSubmitReport(command *cobra.Command, report *client.Report, lineNumber
 	lookups, lookupErr := lookUpResults(command, report, shouldWait)
 
 	const maxFailureLineCount = 5
-	var receipts []receiptLine
+	receipts, isUndecided := make([]receiptLine, 0, len(report.Results)), false
 	var failures, brokenReceipts []error
 	countsByRound := map[uint64]int{}
 	for i, result := range report.Results {
@@ -144,6 +146,7 @@ func printSubmitReport(command *cobra.Command, report *client.Report, lineNumber
 			failures = append(failures, result.Err)
 			command.PrintErrf("line %d: %s has a verified expiry proof; its payload can be encrypted anew\n", lineNumbers[i], result.ID)
 		case lookup.Status != wire.StatusPublished:
+			isUndecided = true
 			if failures = append(failures, result.Err); len(failures) <= maxFailureLineCount && len(report.Results) > 1 {
 				command.PrintErrf("line %d: %s: %v\n", lineNumbers[i], result.ID, result.Err)
 			}
@@ -154,19 +157,34 @@ func printSubmitReport(command *cobra.Command, report *client.Report, lineNumber
 	}
 	var sendErr error
 	if len(failures) > 0 {
-		command.PrintErrln("Running the same command again is safe. A submission without an expiry proof can still be published.")
+		printFailureAdvice(command, report, isUndecided, failures)
 		sendErr = fmt.Errorf("%d of %d submissions have no receipt: %w", len(failures), len(report.Results), failures[0])
 	}
 	return cmp.Or(printJSONLines(command, receipts), errors.Join(brokenReceipts...), sendErr, lookupErr)
 }
 
+// printFailureAdvice says what to do next. isUndecided means that a failed submission has no verified outcome.
+func printFailureAdvice(command *cobra.Command, report *client.Report, isUndecided bool, failures []error) {
+	switch {
+	case !isUndecided:
+		command.PrintErrln("Submit only the expired lines again. If those are all lines, pass --again; otherwise that would publish the others twice.")
+	case report.IsFinished: // Only the second lookup failed.
+		command.PrintErrln("To see the outcome of each line, run the command without --again.")
+	default:
+		if slices.ContainsFunc(failures, func(err error) bool { return client.GetAwaitingProblem(err) != nil }) {
+			command.PrintErrln("A smaller round would not hide its senders, so the operators keep the submissions and wait for more. Pass --wait for the outcome.")
+		}
+		command.PrintErrln("Running the same command again is safe. A submission without an expiry proof can still be published.")
+	}
+}
+
 // lookUpResults finds the state of the submissions whose intake has closed, which
 // an earlier run may have delivered. With shouldWait it waits for those and for
-// the ones with a receipt.
+// the ones that the operators hold.
 func lookUpResults(command *cobra.Command, report *client.Report, shouldWait bool) (map[protocol.SubmissionID]wire.Lookup, error) {
 	var ids []protocol.SubmissionID
 	for _, result := range report.Results {
-		if client.GetProblemCode(result.Err) == wire.CodeExpired || (shouldWait && result.Receipt != nil) {
+		if client.GetProblemCode(result.Err) == wire.CodeExpired || (shouldWait && (result.Receipt != nil || client.GetAwaitingProblem(result.Err) != nil)) {
 			ids = append(ids, result.ID)
 		}
 	}

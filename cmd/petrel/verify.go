@@ -5,7 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -63,9 +63,9 @@ and are removed afterwards.`,
 	} {
 		command.MarkFlagsMutuallyExclusive(names...)
 	}
-	command.RunE = func(command *cobra.Command, _ []string) error {
+	runChecks := func() error {
 		source, err := newClient()
-		if err := cmp.Or(err, selection.checkUsage()); err != nil {
+		if err := cmp.Or(err, checkLocation(cmp.Or(selection.transcript, selection.mirror)), checkRoundRange(*selection.first, *selection.last)); err != nil {
 			return err
 		}
 		if selection.evidence != "" {
@@ -76,20 +76,17 @@ and are removed afterwards.`,
 			return err
 		}
 		defer progress.clearLine()
+		options.IsTemporary = true
 		return reportFork(command, selection.verifyRounds(command, &audit.Auditor{Client: source, Export: options, Mirror: selection.mirror}))
 	}
-	return command
-}
-
-func (f verifyFlags) checkUsage() error {
-	if location := cmp.Or(f.transcript, f.mirror); location != "" && !audit.IsURL(location) {
-		if info, err := os.Stat(location); err != nil {
-			return markUsageError(err)
-		} else if !info.IsDir() {
-			return newUsageError("%s is not a directory", location)
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		err := runChecks()
+		if err != nil && *selection.isJSON {
+			printJSON(command, describeFailure(command, err)) // executeGuarded notices a failed write.
 		}
+		return err
 	}
-	return checkRoundRange(*f.first, *f.last)
+	return command
 }
 
 // checkRoundRange accepts 0 for an open end.
@@ -145,7 +142,16 @@ func (f verifyFlags) runAuditor(ctx context.Context, auditor *audit.Auditor) err
 		}
 		return err
 	}
-	return auditor.VerifyRange(ctx, first, max(first, last))
+	if f.mirror == "" || cmp.Or(*f.round, *f.last) != 0 {
+		return auditor.VerifyRange(ctx, first, max(first, last))
+	}
+	// The mirror chose the end of the range.
+	if first > last {
+		return fmt.Errorf("%w: it ends at round %d, before --from %d", audit.ErrStaleMirror, last, first)
+	} else if err := auditor.VerifyRange(ctx, first, last); err != nil {
+		return err
+	}
+	return auditor.CheckFreshness(time.Now())
 }
 
 func (f verifyFlags) verifyEvidence(command *cobra.Command, source *client.Client) error {

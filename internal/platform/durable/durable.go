@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"runtime"
 	"syscall"
 
 	"golang.org/x/sync/errgroup"
@@ -22,7 +23,12 @@ func IsDiskFull(err error) bool {
 // WriteFile atomically creates or replaces the file at path, and syncs it and
 // its directory entry.
 func WriteFile(path string, data []byte, mode fs.FileMode) error {
-	if err := installFile(path, bytes.NewReader(data), mode, renameSynced); err != nil {
+	return WriteStream(path, bytes.NewReader(data), mode)
+}
+
+// WriteStream is WriteFile for content that is not in one piece of memory.
+func WriteStream(path string, content io.Reader, mode fs.FileMode) error {
+	if err := installFile(path, content, mode, renameSynced); err != nil {
 		return err
 	}
 	return SyncDirectory(filepath.Dir(path))
@@ -123,7 +129,15 @@ func SyncPaths(paths ...string) error {
 }
 
 func syncPath(path string) error {
-	file, err := os.Open(path)
+	mode := os.O_RDONLY
+	if runtime.GOOS == "windows" {
+		// Windows syncs only a writable handle, and a directory has none. NTFS journals its entries.
+		if info, err := os.Stat(path); err != nil || info.IsDir() {
+			return err
+		}
+		mode = os.O_RDWR
+	}
+	file, err := os.OpenFile(path, mode, 0)
 	if err != nil {
 		return err
 	}

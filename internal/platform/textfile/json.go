@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"regexp"
 	"strings"
 	"unicode"
 )
@@ -16,13 +17,6 @@ func DecodeJSON(text []byte, target any) error {
 	decoder := json.NewDecoder(bytes.NewReader(text))
 	decoder.DisallowUnknownFields()
 	err := decoder.Decode(target)
-	if syntaxError, isSyntaxError := errors.AsType[*json.SyntaxError](err); isSyntaxError {
-		lineNumber := 1 + bytes.Count(text[:min(syntaxError.Offset, int64(len(text)))], []byte("\n"))
-		return fmt.Errorf("invalid JSON at line %d: %w", lineNumber, err)
-	}
-	if typeError, isTypeError := errors.AsType[*json.UnmarshalTypeError](err); isTypeError {
-		return fmt.Errorf("JSON field %q: unexpected %.40s", typeError.Field, typeError.Value)
-	}
 	switch {
 	case errors.Is(err, io.EOF), errors.Is(err, io.ErrUnexpectedEOF):
 		return errors.New("JSON text is empty or truncated")
@@ -30,6 +24,33 @@ func DecodeJSON(text []byte, target any) error {
 		return errors.New("unexpected text after the JSON value")
 	case err == nil:
 		return checkMemberNames(json.NewDecoder(bytes.NewReader(text)))
+	}
+	return explainJSONError(err, text, 1)
+}
+
+// UnmarshalJSON parses one JSON value that starts at line firstLine of a file. It
+// ignores unknown fields. Its errors name the line.
+func UnmarshalJSON(text []byte, firstLine int, target any) error {
+	err := json.Unmarshal(text, target)
+	if _, hasLine := errors.AsType[*json.SyntaxError](err); err != nil && !hasLine {
+		return fmt.Errorf("line %d: %w", firstLine, explainJSONError(err, text, firstLine))
+	}
+	return explainJSONError(err, text, firstLine)
+}
+
+// quotedBytePattern matches how package json names a character: by its first byte, read as Latin-1.
+var quotedBytePattern = regexp.MustCompile(`^invalid character '(\\'|[^'])+'`)
+
+func explainJSONError(err error, text []byte, firstLine int) error {
+	if syntaxError, isSyntaxError := errors.AsType[*json.SyntaxError](err); isSyntaxError {
+		offset := max(min(int(syntaxError.Offset), len(text))-1, 0)
+		message := quotedBytePattern.ReplaceAllLiteralString(err.Error(), "invalid character "+QuoteCharacter(text, offset))
+		return fmt.Errorf("invalid JSON at line %d: %s", firstLine+bytes.Count(text[:offset], []byte("\n")), message)
+	}
+	if typeError, isTypeError := errors.AsType[*json.UnmarshalTypeError](err); isTypeError && typeError.Field == "" {
+		return fmt.Errorf("unexpected JSON %.40s, expected an object", typeError.Value)
+	} else if isTypeError {
+		return fmt.Errorf("JSON field %q: unexpected %.40s", typeError.Field, typeError.Value)
 	}
 	return err
 }

@@ -5,6 +5,8 @@ package textfile
 import (
 	"bufio"
 	"bytes"
+	"cmp"
+	"encoding/base64"
 	"encoding/hex"
 	"errors"
 	"fmt"
@@ -107,15 +109,44 @@ func TrimHex(text []byte) []byte {
 	return text
 }
 
-// DecodeHex fills destination from hexadecimal text in either letter case, with
-// an optional 0x prefix. Its errors do not quote text, which can be a secret.
-func DecodeHex(destination, text []byte) error {
-	text = TrimHex(text)
-	if len(text) != 2*len(destination) {
-		return fmt.Errorf("%d characters, expected %d hex digits (%d bytes)", utf8.RuneCount(text), 2*len(destination), len(destination))
+// QuoteCharacter names the character at offset in text, with its code point unless it is ASCII.
+func QuoteCharacter(text []byte, offset int) string {
+	switch character, size := utf8.DecodeRune(text[offset:]); {
+	case character < utf8.RuneSelf:
+		return fmt.Sprintf("%q", character)
+	case size == 1:
+		return fmt.Sprintf("0x%02X (not UTF-8)", text[offset])
+	default:
+		return fmt.Sprintf("%q (%[1]U)", character)
 	}
-	if byteCount, err := hex.Decode(destination, text); err != nil {
-		return fmt.Errorf("invalid hex digit in byte %d, expected %d hex digits (%d bytes)", byteCount+1, len(text), len(destination))
+}
+
+// checkAlphabet names the first character of text that is not in alphabet.
+func checkAlphabet(text []byte, alphabet string) error {
+	if offset := len(text) - len(bytes.TrimLeft(text, alphabet)); offset < len(text) {
+		return fmt.Errorf("invalid character %s at position %d", QuoteCharacter(text, offset), offset+1)
 	}
 	return nil
+}
+
+// DecodeHex fills destination from hexadecimal text in either letter case, with
+// an optional 0x prefix. Its errors quote no digit of text, which can be a secret.
+func DecodeHex(destination, text []byte) error {
+	if text = TrimHex(text); len(text) == 2*len(destination) {
+		if _, err := hex.Decode(destination, text); err == nil {
+			return nil
+		}
+	}
+	cause := cmp.Or(checkAlphabet(text, "0123456789abcdefABCDEF"), fmt.Errorf("%d characters", len(text)))
+	return fmt.Errorf("%w, expected %d hex digits (%d bytes)", cause, 2*len(destination), len(destination))
+}
+
+// DecodeBase64 decodes text in the standard alphabet, with padding.
+func DecodeBase64(text []byte) ([]byte, error) {
+	decoded, err := base64.StdEncoding.AppendDecode(nil, text)
+	if err != nil {
+		const alphabet = "ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789+/="
+		return nil, cmp.Or(checkAlphabet(text, alphabet), fmt.Errorf("%d characters of base64 that are truncated or wrongly padded", len(text)))
+	}
+	return decoded, nil
 }

@@ -49,7 +49,8 @@ func TestReadLinesAcceptsSavedForms(t *testing.T) {
 func TestReadLinesNamesLineAndCause(t *testing.T) {
 	for text, expected := range map[string]string{
 		"ab01\n\nab0":                      "line 3: 3 characters, expected 4 hex digits (2 bytes)",
-		"ab0g":                             "line 1: invalid hex digit in byte 2, expected 4 hex digits (2 bytes)",
+		"ab0g":                             "line 1: invalid character 'g' at position 4, expected 4 hex digits (2 bytes)",
+		"ab\u200b01":                       `line 1: invalid character '\u200b' (U+200B) at position 3, expected 4 hex digits (2 bytes)`,
 		"a\x00b\x00":                       "line 1: NUL byte in text: expected UTF-8, or UTF-16 with a byte order mark",
 		"ab01\n" + strings.Repeat("a", 99): "line 2: longer than the limit of 16 bytes",
 	} {
@@ -82,6 +83,9 @@ func TestDecodeJSONNamesCause(t *testing.T) {
 		`{"Count": 1}`:          `json: unknown field "Count"`,
 		`{"count":1,"count":2}`: `JSON field "count" is repeated`,
 		`{"count": "1"}`:        `JSON field "count": unexpected string`,
+		"{“count”: 1}":          "invalid JSON at line 1: invalid character '“' (U+201C) looking for beginning of object key string",
+		"{\x93count":            "invalid JSON at line 1: invalid character 0x93 (not UTF-8) looking for beginning of object key string",
+		"{'count': 1}":          `invalid JSON at line 1: invalid character '\'' looking for beginning of object key string`,
 		"{\n\"count\": 1,\n}":   "invalid JSON at line 3: invalid character '}' looking for beginning of object key string",
 	} {
 		var target struct {
@@ -89,6 +93,28 @@ func TestDecodeJSONNamesCause(t *testing.T) {
 		}
 		if err := DecodeJSON([]byte(text), &target); fmt.Sprint(err) != expected {
 			t.Errorf("%q: error %v, expected %s", text, err, expected)
+		}
+	}
+}
+
+func TestReadJSONObjectsIsIndependentOfReadSize(t *testing.T) {
+	for text, expected := range map[string]string{
+		"\uFEFF[{\"a\":\n{}},\u00a0\n{}]\n\n{}": "1:{\"a\":\n{}} 3:{} 5:{} <nil>",
+		`{"a":"}\"{\\"}{}`:                      `1:{"a":"}\"{\\"} 1:{} <nil>`,
+		"{}\n{\"a\":":                           "1:{} line 2: the JSON text is truncated",
+		"[{}":                                   "1:{} line 1: the JSON text is truncated",
+		"{}\n…":                                 "1:{} line 2: invalid character '…' (U+2026), expected a JSON object",
+		"\n{" + strings.Repeat(" ", 99):         "line 2: the JSON object is truncated, or larger than the limit of 32 bytes",
+	} {
+		for _, source := range []io.Reader{strings.NewReader(text), iotest.OneByteReader(strings.NewReader(text))} {
+			actual := ""
+			err := ReadJSONObjects(source, 32, func(lineNumber int, object []byte) error {
+				actual += fmt.Sprintf("%d:%s ", lineNumber, object)
+				return nil
+			})
+			if actual += fmt.Sprint(err); actual != expected {
+				t.Errorf("%q: result %q, expected %q", text, actual, expected)
+			}
 		}
 	}
 }

@@ -8,7 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"net/url"
 	"os"
 	"time"
 
@@ -22,8 +21,15 @@ import (
 // ErrWrongRound marks a valid transcript that is not the one that was asked for.
 var ErrWrongRound = errors.New("wrong round")
 
+// ErrStaleMirror marks a mirror that lacks rounds which should be published by now.
+var ErrStaleMirror = errors.New("the mirror is stale")
+
+// maxMirrorDelay allows for publishing a round after its cutoff, and for verifying and copying it.
+const maxMirrorDelay = 5 * time.Minute
+
 // RoundResult describes one verified round.
 type RoundResult struct {
+	IsValid    bool   `json:"valid"` // Always true. A failure is an error.
 	Round      uint64 `json:"round"`
 	InputCount int    `json:"input_count"`
 	*verify.Report
@@ -44,6 +50,7 @@ type Auditor struct {
 
 	chain      *verify.HeaderChain
 	chainOwner *client.Client
+	lastReport *verify.Report
 }
 
 // VerifyTranscript verifies the transcript in a directory or under a URL, without any operator.
@@ -74,12 +81,25 @@ func (a *Auditor) VerifyRange(ctx context.Context, first, last uint64) (err erro
 	}
 	for number := first; number <= last && err == nil; number++ {
 		if a.Mirror != "" {
-			err = a.verifyLocation(ctx, FormatRoundLocation(a.Mirror, number), number)
+			err = a.verifyLocation(ctx, wire.FormatRoundLocation(a.Mirror, number), number)
 		} else {
 			err = a.verifyPublishedRound(ctx, a.Client, number)
 		}
 	}
 	return err
+}
+
+// CheckFreshness returns ErrStaleMirror if, by the clock, the mirror should hold a
+// round after the last one that was verified.
+func (a *Auditor) CheckFreshness(now time.Time) error {
+	network, latest := a.Client.Network(), a.lastReport.Header.Round
+	lag := now.Sub(network.Cutoff(latest + 1))
+	// A network with short rounds cannot keep taking minutes for each.
+	if lag <= network.RoundDuration+min(maxMirrorDelay, 5*network.RoundDuration+2*network.ReleaseDelay) || a.lastReport.Configuration.LatestSettings().IsAfterFinalRound(latest) {
+		return nil
+	}
+	return fmt.Errorf("%w: it ends at round %d of %d closed rounds, and round %d closed %v ago; the mirror or the network has stopped, or the local clock is wrong",
+		ErrStaleMirror, latest, network.OpenRound(now)-1, latest+1, lag.Round(time.Second))
 }
 
 // FollowRounds verifies each round from first on as the operators publish it,
@@ -108,7 +128,7 @@ func (a *Auditor) verifyPublishedRound(ctx context.Context, source *client.Clien
 
 // verifyLocation expects the transcript of round number, or of any round if that is 0.
 func (a *Auditor) verifyLocation(ctx context.Context, location string, number uint64) error {
-	if !IsURL(location) {
+	if !wire.IsURL(location) {
 		return a.verifyDirectory(ctx, a.Client, location, RoundResult{Round: number})
 	}
 	return useTemporaryDirectory(func(directory string) error {
@@ -126,12 +146,14 @@ func (a *Auditor) verifyDirectory(ctx context.Context, source *client.Client, di
 		return err
 	}
 	header := result.Header
+	a.lastReport = result.Report
 	if result.Round != 0 && result.Round != header.Round {
 		return fmt.Errorf("%w: the transcript is of round %d, expected round %d", ErrWrongRound, header.Round, result.Round)
 	}
 	if err := a.addHeader(source, header); err != nil {
 		return err
 	}
+	result.IsValid = true
 	result.Round, result.InputCount, result.VerifySeconds = header.Round, header.InputCount, time.Since(start).Seconds()
 	if err := a.HandleRound(result); err != nil || a.Receipts == nil || source != a.Client {
 		return err
@@ -153,12 +175,6 @@ func (a *Auditor) addHeader(source *client.Client, header protocol.SignedHeader)
 		a.chain, a.chainOwner = verify.NewHeaderChain(source.Network()), source
 	}
 	return a.chain.AddHeader(header)
-}
-
-// IsURL reports whether location is an HTTP URL rather than a path.
-func IsURL(location string) bool {
-	parsed, err := url.Parse(location)
-	return err == nil && (parsed.Scheme == "http" || parsed.Scheme == "https")
 }
 
 func useTemporaryDirectory(use func(directory string) error) error {

@@ -35,7 +35,7 @@ func VerifyEvidence(ctx context.Context, source *client.Client, location string,
 		}
 		return failures
 	}
-	if IsURL(location) {
+	if wire.IsURL(location) {
 		return useTemporaryDirectory(func(directory string) error {
 			items, err := source.ExportEvidence(ctx, location, directory)
 			if err != nil {

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"petrel.example/petrel/client"
+	"petrel.example/petrel/client/wire"
 	"petrel.example/petrel/protocol"
 )
 
@@ -18,7 +19,7 @@ const headerTimeout = 30 * time.Second
 // fetchLatestHeader returns the verified latest.json of the mirror at root, a directory or a URL.
 func fetchLatestHeader(ctx context.Context, network *protocol.Network, root string) (protocol.SignedHeader, error) {
 	location := strings.TrimRight(root, "/") + "/" + latestHeaderFile
-	if !IsURL(root) {
+	if !wire.IsURL(root) {
 		return readHeader(network, location)
 	}
 	ctx, cancel := context.WithTimeout(ctx, headerTimeout)

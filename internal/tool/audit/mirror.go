@@ -1,14 +1,12 @@
 package audit
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
-	"strings"
 
 	"github.com/gofrs/flock"
 
@@ -21,24 +19,16 @@ import (
 
 // The entries of a mirror's directory.
 const (
-	networkFile        = "network.json"
-	latestHeaderFile   = "latest.json"
-	roundsDirectory    = "rounds"    // Holds one complete, verified transcript for each round.
-	successorDirectory = "successor" // Holds the mirror of the successor network.
-	stagingDirectory   = ".staging"
-	lockFile           = ".lock"
+	networkFile      = "network.json"
+	latestHeaderFile = "latest.json"
+	stagingDirectory = ".staging"
+	lockFile         = ".lock"
 )
 
 // ErrMirrorLocked means that another process is writing the mirror.
 var ErrMirrorLocked = errors.New("another process is writing this mirror")
 
 var errLastRoundMirrored = errors.New("the last round is mirrored")
-
-// FormatRoundLocation returns the location of a round's transcript in the mirror
-// at root, which is a directory or a URL.
-func FormatRoundLocation(root string, round uint64) string {
-	return fmt.Sprintf("%s/%s/%d", strings.TrimRight(root, "/"), roundsDirectory, round)
-}
 
 // Mirror copies verified transcripts into a directory that a static web server
 // can serve. All fields but the round numbers are required.
@@ -74,7 +64,7 @@ func (m Mirror) CopyRounds(ctx context.Context) error {
 	}
 	err = m.Client.FollowRounds(ctx, m.FirstRound, func(source *client.Client, round *wire.Round) (err error) {
 		if source != current {
-			current, directory = source, filepath.Join(directory, successorDirectory)
+			current, directory = source, filepath.Join(directory, wire.MirrorSuccessorDirectory)
 			if latest, err = openMirrorDirectory(source.Network(), directory); err != nil {
 				return err
 			}
@@ -104,7 +94,7 @@ func openMirrorDirectory(network *protocol.Network, directory string) (latest ui
 	} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return 0, err
 	}
-	if err := durable.MakeDirectory(filepath.Join(directory, roundsDirectory), 0o755); err != nil {
+	if err := durable.MakeDirectory(filepath.Join(directory, wire.MirrorRoundsDirectory), 0o755); err != nil {
 		return 0, err
 	}
 	if err := durable.WriteFile(networkPath, network.Encode(), 0o644); err != nil {
@@ -120,7 +110,7 @@ func openMirrorDirectory(network *protocol.Network, directory string) (latest ui
 // copyRound adds the round of header to the mirror in directory with one rename,
 // unless it is there already.
 func (m Mirror) copyRound(ctx context.Context, source *client.Client, header protocol.SignedHeader, directory string) error {
-	destination, staging := FormatRoundLocation(directory, header.Round), filepath.Join(directory, stagingDirectory)
+	destination, staging := wire.FormatRoundLocation(directory, header.Round), filepath.Join(directory, stagingDirectory)
 	if mirrored, err := readHeader(source.Network(), filepath.Join(destination, protocol.HeaderFile)); err == nil {
 		return client.CheckHeadersEqual(mirrored, header)
 	} else if !errors.Is(err, fs.ErrNotExist) {
@@ -131,38 +121,14 @@ func (m Mirror) copyRound(ctx context.Context, source *client.Client, header pro
 	}
 	var report *verify.Report
 	err := source.RetryDuringOutage(ctx, func() (err error) {
-		report, err = m.fetchValidTranscript(ctx, source, header.Round, staging)
+		report, err = source.ExportVerified(ctx, header.Header, staging, client.ExportOptions{OnRejection: m.HandleRejection})
 		return err
 	})
 	if err != nil {
 		return fmt.Errorf("round %d: %w", header.Round, err)
 	}
-	if err := client.CheckHeadersEqual(header, report.Header); err != nil {
-		return err
-	}
 	if err := errors.Join(os.Rename(staging, destination), durable.SyncDirectory(filepath.Dir(destination))); err != nil {
 		return err
 	}
 	return m.HandleRound(report)
-}
-
-// fetchValidTranscript takes any operator's transcript, and if that is invalid
-// tries each operator's in turn, so that a Byzantine operator cannot corrupt or stop the mirror.
-func (m Mirror) fetchValidTranscript(ctx context.Context, source *client.Client, round uint64, directory string) (*verify.Report, error) {
-	var exportErr, verifyErr error
-	for operator := 0; operator <= source.Network().OperatorCount(); operator++ {
-		if _, err := source.Export(ctx, round, directory, client.ExportOptions{Operator: operator}); err != nil {
-			if exportErr = err; operator == 0 {
-				break
-			}
-			continue
-		}
-		report, err := verify.Transcript(ctx, source.Network(), os.DirFS(directory))
-		if _, isInvalid := errors.AsType[*verify.Failure](err); !isInvalid {
-			return report, err
-		}
-		verifyErr = err
-		m.HandleRejection(err)
-	}
-	return nil, cmp.Or(exportErr, verifyErr)
 }

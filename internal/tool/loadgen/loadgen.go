@@ -190,7 +190,10 @@ func (g *generator) encryptLoad(ctx context.Context, label uint64, schedule []sc
 			cryptorand.Read(payloads[i][:])
 			load.payloadHashes = append(load.payloadHashes, sha256.Sum256(payloads[i][:]))
 		}
-		submissions, err := g.clients[0].Encrypt(label, payloads, g.IssuerKey)
+		submissions, err := g.clients[0].Encrypt(label, payloads, nil)
+		if err == nil && g.IssuerKey != nil { // The operators judge the key, so that a history can record their refusals.
+			err = protocol.AuthorizeSubmissions(g.Network.ID, submissions, g.IssuerKey)
+		}
 		if err != nil {
 			return load, err
 		}

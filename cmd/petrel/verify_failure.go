@@ -1,0 +1,58 @@
+package main
+
+import (
+	"errors"
+	"os"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"petrel.example/petrel/client"
+	"petrel.example/petrel/internal/platform/secret"
+	"petrel.example/petrel/internal/tool/audit"
+	"petrel.example/petrel/protocol"
+	"petrel.example/petrel/verify"
+)
+
+// failureLine is the last line of "verify --json" after a failure.
+type failureLine struct {
+	IsValid bool         `json:"valid"`
+	Class   verify.Class `json:"class"`
+	verify.Location
+	Message string                  `json:"message"`
+	Headers []protocol.SignedHeader `json:"headers,omitempty"` // The evidence of a fork.
+}
+
+// classesByError names the failures that package verify does not report.
+var classesByError = map[error]verify.Class{
+	audit.ErrWrongRound:       "wrong_round",
+	audit.ErrStaleMirror:      "stale_mirror",
+	errInvalidReceipt:         "invalid_receipt",
+	audit.ErrReceiptBroken:    "receipt_broken",
+	audit.ErrReceiptUndecided: "receipt_undecided",
+}
+
+func describeFailure(command *cobra.Command, err error) failureLine {
+	inputs := os.Environ()
+	command.Flags().Visit(func(flag *pflag.Flag) {
+		if list, isList := flag.Value.(pflag.SliceValue); isList {
+			inputs = append(inputs, list.GetSlice()...)
+		}
+		inputs = append(inputs, flag.Value.String())
+	})
+	line := failureLine{Class: "unavailable", Message: secret.Redact(err.Error(), inputs...)}
+	if getExitCode(err) == exitUsage {
+		line.Class = "usage"
+	}
+	for cause, class := range classesByError {
+		if errors.Is(err, cause) {
+			line.Class = class
+		}
+	}
+	if failure, isFailure := errors.AsType[*verify.Failure](err); isFailure {
+		line.Class, line.Location = failure.Class, failure.Location
+	} else if fork, isFork := errors.AsType[*client.ForkError](err); isFork {
+		line.Class, line.Round, line.Headers = verify.ClassFork, fork.Second.Round, []protocol.SignedHeader{fork.First, fork.Second}
+	}
+	return line
+}
