@@ -93,10 +93,12 @@ export function createTimelineRows(snapshot: Snapshot, round: Round): TimelineRo
   });
   const cutoff = getCutoffTime(snapshot.network, round.round);
   const firstTime = listTimes(round, ["sealed", "input_opened", "decided"])[0] ?? cutoff;
+  const attemptTime = isSequential(round) ? 0 : (findLastTime("shuffled") ?? 0);
+  const firstProofTime = listTimes(round, ["proved", "proof_received"]).find((time) => time >= attemptTime);
   return [
     createStep("Agreement", firstTime - cutoff > MAX_START_DELAY_MILLISECONDS ? firstTime : cutoff, findLastTime("decided")),
     ...createOperatorRows(snapshot, round),
-    createStep("Verification", listTimes(round, ["proved", "proof_received"])[0], findLastTime("chain_verified")),
+    createStep("Verification", firstProofTime, findLastTime("chain_verified")),
     createStep("Release wait", findLastTime("chain_verified"), findLastTime("gate_opened")),
     createStep("Decryption", listTimes(round, ["gate_opened"])[0], findLastTime("decrypted")),
     createStep("Publication", findLastTime("decrypted"), "phase" in round ? undefined : Date.parse(round.published_at)),

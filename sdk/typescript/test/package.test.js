@@ -59,7 +59,7 @@ test("the package works in an empty project", async (t) => {
   await t.test("the integration guide's refund", async (t) => {
     const net = await startProjectNetwork(t);
     net.setFault(limitToPaths(/submissions$/, refuseWith(410, "expired")));
-    await runSnippets(t, net, "docs/integration.md", ["no receipt: expired", "expired; balance 1"]);
+    await runSnippets(t, net, "docs/integration.md", ["no receipt: expired", "expired", "refunded; balance 1"]);
   });
 
   await t.test("the type declarations", async () => {
