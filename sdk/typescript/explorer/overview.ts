@@ -75,7 +75,7 @@ export function renderOverview(snapshot: Snapshot): void {
   const { network, status } = snapshot;
   const tone = status.state === "ready" ? "good" : status.state === "recovering" ? "warning" : "bad";
   document.body.classList.remove("stale");
-  setContent("source", "Served by ", createName(getOperatorName(network, status.operator), status.operator), createBadge(tone, formatConstant(status.state)));
+  setContent("source", "Served by ", createName(getOperatorName(network, status.operator)), ` (no. ${status.operator})`, createBadge(tone, formatConstant(status.state)));
   setContent("identity", "Network ", createElement("code", {}, network.network_id), ` · Petrel ${status.version}`);
   setContent("alerts", ...createAlerts(snapshot));
   renderOperators(snapshot);

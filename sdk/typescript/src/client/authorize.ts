@@ -1,6 +1,9 @@
 // The issuer's step of "Submissions" in docs/spec.md.
 import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
-import { check, checkRange, computeIssuerId, type Configuration, splitSubmission, VerificationError } from "../protocol/index.js";
+import {
+  check, checkRange, computeIssuerId, computeSubmissionId, type Configuration, encodeAuthorization, type Hex, type ProofGroup, splitSubmission,
+  VerificationError, verifySubmissionProof,
+} from "../protocol/index.js";
 import { normalizeHex } from "../protocol/json.js";
 
 /** Returns the Ed25519 seed in the text of a file from `petrel issuer keygen`. Its error never quotes the text. */
@@ -25,9 +28,17 @@ export function checkIssuer(configuration: Configuration, label: number, publicK
   );
 }
 
+/** Checks the proof of `submission`, and returns the message that its issuer signs. */
+export function prepareMessage(networkId: Hex, submission: Uint8Array, group?: ProofGroup): Uint8Array {
+  const network = { network_id: networkId };
+  const fields = splitSubmission(submission);
+  verifySubmissionProof(network, fields, group);
+  return encodeAuthorization(network, computeSubmissionId(network, fields));
+}
+
 /** Writes the issuer's ID and signature into `submission`. */
-export function setAuthorization(submission: Uint8Array, publicKey: Uint8Array, signature: Uint8Array): void {
-  const { issuerId, issuerSignature } = splitSubmission(submission);
-  issuerId.set(hexToBytes(computeIssuerId(publicKey)));
-  issuerSignature.set(signature);
+export function setAuthorization(submission: Uint8Array, issuerId: Hex, signature: Uint8Array): void {
+  const fields = splitSubmission(submission);
+  fields.issuerId.set(hexToBytes(issuerId));
+  fields.issuerSignature.set(signature);
 }

@@ -1,14 +1,14 @@
 import { ed25519 } from "@noble/curves/ed25519.js";
 import { bytesToHex } from "@noble/hashes/utils.js";
 import {
-  checkRange, computeFingerprint, computeSubmissionId, type Configuration, decodeSubmissionId, encodeAuthorization, getCutoffTime, getLabel,
+  checkRange, computeFingerprint, computeIssuerId, computeSubmissionId, type Configuration, decodeSubmissionId, getCutoffTime, getLabel,
   getOpenRound, type Header, type Hex, MAX_INTEGER, type Network, parseSubmissionId, PAYLOAD_SIZE, type ProvenStatus, type Receipt,
-  splitSubmission, SUBMISSION_ID_SIZE, type SubmissionId, verifyReceipt, verifySubmissionProof, ZERO_HASH,
+  splitSubmission, SUBMISSION_ID_SIZE, type SubmissionId, verifyReceipt, ZERO_HASH,
 } from "../protocol/index.js";
 import { hex32, int } from "../protocol/json.js";
 import { type RequestOptions, waitForPromise, waitForTimeout } from "./abort.js";
 import type { SendAttempt } from "./attempts.js";
-import { checkIssuer, checkLabel, setAuthorization } from "./authorize.js";
+import { checkIssuer, checkLabel, prepareMessage, setAuthorization } from "./authorize.js";
 import { Batcher } from "./batcher.js";
 import { fetchNetworkTime } from "./clock.js";
 import { encryptPayload } from "./encrypt.js";
@@ -132,12 +132,11 @@ export class Client {
    */
   authorize(submission: Uint8Array, issuerKey: Uint8Array, round = this.getOpenRound()): Uint8Array<ArrayBuffer> {
     const signed = new Uint8Array(submission);
-    const fields = splitSubmission(signed);
+    const { label } = splitSubmission(signed);
     const publicKey = ed25519.getPublicKey(issuerKey);
-    checkLabel(fields.label, int.parse(round, "round"));
-    verifySubmissionProof(this.network, fields);
-    checkIssuer(this.configuration, fields.label, publicKey);
-    setAuthorization(signed, publicKey, ed25519.sign(encodeAuthorization(this.network, this.getSubmissionId(signed)), issuerKey));
+    checkLabel(label, int.parse(round, "round"));
+    checkIssuer(this.configuration, label, publicKey);
+    setAuthorization(signed, computeIssuerId(publicKey), ed25519.sign(prepareMessage(this.network.network_id, signed), issuerKey));
     return signed;
   }
 

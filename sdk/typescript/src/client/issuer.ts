@@ -1,8 +1,8 @@
 import { ed25519 } from "@noble/curves/ed25519.js";
 import { abytes } from "@noble/hashes/utils.js";
-import { check, encodeAuthorization, type Hex, isValidEd25519, splitSubmission, verifySubmissionProof } from "../protocol/index.js";
+import { check, computeIssuerId, type Hex, isValidEd25519, splitSubmission } from "../protocol/index.js";
 import type { RequestOptions } from "./abort.js";
-import { checkIssuer, checkLabel, setAuthorization } from "./authorize.js";
+import { checkIssuer, checkLabel, prepareMessage, setAuthorization } from "./authorize.js";
 import type { Client } from "./client.js";
 
 /** An issuer key that stays in an HSM or a KMS. */
@@ -17,13 +17,14 @@ export interface IssuerSigner {
 export class Issuer {
   readonly #client: Client;
   readonly #signer: IssuerSigner;
+  readonly #issuerId: Hex;
 
   /** `key` is a result of parseIssuerKey, or a signer. */
   constructor(client: Client, key: Uint8Array | IssuerSigner) {
     this.#client = client;
-    this.#signer = ArrayBuffer.isView(key) ? this.createSigner(key) : key;
+    this.#signer = ArrayBuffer.isView(key) ? { publicKey: ed25519.getPublicKey(key), sign: (message) => ed25519.sign(message, key) } : key;
     check(typeof this.#signer?.sign === "function", "key must be a result of parseIssuerKey, or an object with publicKey and sign");
-    abytes(this.#signer.publicKey, 32, "publicKey");
+    this.#issuerId = computeIssuerId(abytes(this.#signer.publicKey, 32, "publicKey"));
   }
 
   /**
@@ -33,28 +34,27 @@ export class Issuer {
   async authorize(submission: Uint8Array, networkId = this.#client.network.network_id, options: RequestOptions = {}): Promise<Uint8Array<ArrayBuffer>> {
     const signed = new Uint8Array(submission);
     const { label } = splitSubmission(signed);
-    const { publicKey } = this.#signer;
     const client = await this.#client.findNetwork(networkId, options);
     checkLabel(label, client.getOpenRound());
-    checkIssuer(client.configuration, label, publicKey);
-    await this.verifyProof(client.network.network_id, signed);
-    const message = encodeAuthorization(client.network, client.getSubmissionId(signed));
-    const signature = new Uint8Array(await this.#signer.sign(message.slice()));
-    // A signer with another key, or in a prehash mode, would otherwise let the back end charge for an unusable submission.
-    check(
-      signature.length === 64 && (await this.isValidSignature(publicKey, message, signature)),
-      `the signer returned ${signature.length} bytes that are not an Ed25519 signature of the message by its publicKey`,
-    );
-    setAuthorization(signed, publicKey, signature);
+    checkIssuer(client.configuration, label, this.#signer.publicKey);
+    setAuthorization(signed, this.#issuerId, await this.createSignature(client.network.network_id, signed));
     return signed;
   }
 
-  protected createSigner(seed: Uint8Array): IssuerSigner {
-    return { publicKey: ed25519.getPublicKey(seed), sign: (message) => ed25519.sign(message, seed) };
+  /** Checks the proof of `submission`, and returns the issuer's signature for it. */
+  protected async createSignature(networkId: Hex, submission: Uint8Array): Promise<Uint8Array> {
+    const message = await this.prepareMessage(networkId, submission);
+    const signature = new Uint8Array(await this.#signer.sign(message.slice()));
+    // A signer with another key, or in a prehash mode, would otherwise let the back end charge for an unusable submission.
+    check(
+      signature.length === 64 && (await this.isValidSignature(this.#signer.publicKey, message, signature)),
+      `the signer returned ${signature.length} bytes that are not an Ed25519 signature of the message by its publicKey`,
+    );
+    return signature;
   }
 
-  protected async verifyProof(networkId: Hex, submission: Uint8Array): Promise<void> {
-    verifySubmissionProof({ network_id: networkId }, splitSubmission(submission));
+  protected async prepareMessage(networkId: Hex, submission: Uint8Array): Promise<Uint8Array> {
+    return prepareMessage(networkId, submission);
   }
 
   protected async isValidSignature(publicKey: Uint8Array, message: Uint8Array, signature: Uint8Array): Promise<boolean> {

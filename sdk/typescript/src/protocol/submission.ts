@@ -39,7 +39,7 @@ export function splitSubmission(bytes: Uint8Array): SubmissionFields {
   };
 }
 
-export function computeSubmissionId(network: Network, { label, ciphertext }: Pick<SubmissionFields, "label" | "ciphertext">): SubmissionId {
+export function computeSubmissionId(network: Pick<Network, "network_id">, { label, ciphertext }: Pick<SubmissionFields, "label" | "ciphertext">): SubmissionId {
   checkRange("the submission label", label, 1, MAX_INTEGER);
   return `${label}-${hashMessage("submission-id", network.network_id, u64(label), ciphertext)}`;
 }
@@ -49,7 +49,7 @@ export function computeIssuerId(publicKey: Field): Hex {
 }
 
 /** Returns the message that an issuer signs. */
-export function encodeAuthorization(network: Network, id: SubmissionId): Uint8Array {
+export function encodeAuthorization(network: Pick<Network, "network_id">, id: SubmissionId): Uint8Array {
   return encodeMessage("authorization", network.network_id, encodeSubmissionId(id));
 }
 
