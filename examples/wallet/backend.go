@@ -1,138 +1,142 @@
 package main
 
 import (
+	"cmp"
 	"context"
-	"crypto/ed25519"
+	"crypto"
 	"crypto/sha256"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"net"
 	"net/http"
 	"os"
-	"strings"
-	"sync"
-	"time"
 
 	"petrel.example/petrel/client"
 	"petrel.example/petrel/client/wire"
 	"petrel.example/petrel/protocol"
 )
 
-const maxBodySize = 4096
-
 type backend struct {
 	petrel    *client.Client
-	issuerKey ed25519.PrivateKey
-	deposits  map[string]int // Coins by token. A real wallet has its own accounts and login.
-
-	mutex sync.Mutex // Makes each read-modify-write of db one transaction.
-	db    *database
+	db        *database
+	issuerKey crypto.Signer // A production back end keeps it in an HSM or KMS.
+	tokens    tokenAuthority
+	deposits  map[string]int // Coins by login token. A real wallet has its own accounts.
 }
 
-// charge records that an account paid one coin for a submission ID.
+// charge records that an account paid for a token or, without tokens, for a submission ID.
 type charge struct {
 	AccountKey string // The database key of the account's number of spent coins.
-	IsRefunded bool
+	Amount     int
+	// The latest submission that was authorized for this charge, and its status by the paid rounds.
+	SubmissionID protocol.SubmissionID `json:",omitzero"`
+	Status       wire.SubmissionStatus
 }
 
-// operation returns the response body for an authenticated request.
-type operation func(ctx context.Context, token string, petrel *client.Client, submission *protocol.Submission) ([]byte, error)
-
-func runBackend(_ context.Context, petrel *client.Client, db *database) (err error) {
-	b := &backend{petrel: petrel, db: db}
-	if b.issuerKey, err = client.LoadIssuerKey(*issuerKeyPath); err != nil {
+func runBackend(ctx context.Context, petrel *client.Client, db *database) error {
+	issuerKey, keyErr := client.LoadIssuerKey(cmp.Or(*issuerKeyPath, os.Getenv("PETREL_ISSUER_KEY")))
+	tokens, tokenErr := loadTokenAuthority()
+	b := &backend{petrel: petrel, db: db, issuerKey: issuerKey, tokens: tokens}
+	if err := errors.Join(keyErr, tokenErr, readJSONFile("-deposits", *depositsPath, &b.deposits)); err != nil {
 		return err
 	}
-	deposits, err := os.ReadFile(*depositsPath)
-	if err == nil {
-		err = json.Unmarshal(deposits, &b.deposits)
-	}
-	if err != nil {
-		return fmt.Errorf("-deposits: %w", err)
-	}
-	listener, err := net.Listen("tcp", *listenAddress)
-	if err != nil {
-		return err
-	}
-	fmt.Printf("listening on http://%s\n", listener.Addr())
 	mux := http.NewServeMux()
-	mux.Handle("POST /authorize", b.newHandler(b.authorizeWithdrawal))
-	mux.Handle("POST /refund", b.newHandler(b.refundWithdrawal))
-	return (&http.Server{Handler: http.MaxBytesHandler(mux, maxBodySize), ReadTimeout: 10 * time.Second}).Serve(listener)
+	mux.Handle("POST /token", newJSONHandler(b.issueToken))
+	mux.Handle("POST /authorize", newJSONHandler(b.authorizeSubmission))
+	mux.Handle("POST /status", newJSONHandler(b.getStatus))
+	return serveDuring("127.0.0.1:7080", mux, func() error { return b.followPayoutWorker(ctx, service{url: *payoutURL}) })
 }
 
-func (b *backend) newHandler(runOperation operation) http.HandlerFunc {
-	return func(writer http.ResponseWriter, request *http.Request) {
-		token := strings.TrimPrefix(request.Header.Get("Authorization"), "Bearer ")
-		if _, isKnown := b.deposits[token]; !isKnown {
-			http.Error(writer, "unknown token", http.StatusUnauthorized)
-			return
-		}
-		var received withdrawal
-		if err := json.NewDecoder(request.Body).Decode(&received); err != nil {
-			http.Error(writer, err.Error(), http.StatusBadRequest)
-		} else if petrel, submission, err := received.parseSubmission(request.Context(), b.petrel); err != nil {
-			http.Error(writer, err.Error(), http.StatusBadRequest)
-		} else if body, err := runOperation(request.Context(), token, petrel, submission); err != nil {
-			http.Error(writer, err.Error(), http.StatusConflict)
-		} else {
-			writer.Header().Set("Content-Type", "application/octet-stream")
-			writer.Write(body)
-		}
+// updateCharge calls update in a transaction with the charge under chargeKey. Its
+// Amount is 0 if it does not exist.
+func (b *backend) updateCharge(login, chargeKey string, update func(*transaction, *charge) error) error {
+	if _, isKnown := b.deposits[login]; !isKnown {
+		return errors.New("unknown login token")
 	}
+	return b.db.runTransaction(func(tx *transaction) error {
+		current := charge{AccountKey: formatAccountKey(login)}
+		if tx.readValue(chargeKey, &current); current.AccountKey != formatAccountKey(login) {
+			return errors.New("the charge belongs to another account")
+		}
+		err := update(tx, &current)
+		if current.Amount != 0 {
+			tx.writeValue(chargeKey, current)
+		}
+		return err
+	})
 }
 
-// authorizeWithdrawal releases the signature only after the charge is on disk.
-func (b *backend) authorizeWithdrawal(_ context.Context, token string, petrel *client.Client, submission *protocol.Submission) ([]byte, error) {
+func formatAccountKey(login string) string {
+	return fmt.Sprintf("spent/%x", sha256.Sum256([]byte(login)))
+}
+
+// debitOnce does nothing for a charge that exists, so that a device can repeat any request.
+func (b *backend) debitOnce(tx *transaction, login string, current *charge, amount int) error {
+	if current.Amount != 0 {
+		return nil
+	} else if tx.addToCounter(current.AccountKey, amount) > b.deposits[login] {
+		return errors.New("insufficient funds")
+	}
+	current.Amount = amount
+	tx.addToCounter(chargedCoinsKey, amount)
+	return nil
+}
+
+// issueToken releases the token only after the charge is on disk.
+func (b *backend) issueToken(_ context.Context, login string, request tokenRequest) (tokenResponse, error) {
+	response, err := b.tokens.evaluateRequest(request)
+	if err != nil {
+		return tokenResponse{}, err
+	}
+	return response, b.updateCharge(login, request.formatChargeKey(), func(tx *transaction, current *charge) error {
+		return b.debitOnce(tx, login, current, request.Amount)
+	})
+}
+
+// authorizeSubmission releases the signature only after the charge is on disk. A
+// charge has one live submission at a time, so that nobody fills a round for free.
+func (b *backend) authorizeSubmission(ctx context.Context, login string, request attempt) ([]byte, error) {
+	petrel, submission, err := request.parseSubmission(ctx, b.petrel)
+	if err != nil {
+		return nil, err
+	}
 	if err := petrel.Authorize(petrel.GetOpenRound(), []*protocol.Submission{submission}, b.issuerKey); err != nil {
 		return nil, err
 	}
-	if err := b.chargeOnce(token, submission.ID(petrel.Network().ID)); err != nil {
-		return nil, err
-	}
-	return submission[:], nil
+	id, chargeKey := submission.ID(request.NetworkID), b.selectChargeKey(request, submission)
+	return submission[:], b.updateCharge(login, chargeKey, func(tx *transaction, current *charge) error {
+		pendingKey := formatPendingPrefix(request.NetworkID) + id.String()
+		switch {
+		case current.SubmissionID == id:
+			return nil
+		case b.tokens != nil && current.Amount == 0:
+			return errors.New("no token was issued for this request")
+		case current.Status == wire.StatusPending || current.Status == wire.StatusPublished:
+			return fmt.Errorf("the token's previous submission is %s, expected expired", current.Status)
+		case tx.readValue(pendingKey, new(string)):
+			return errors.New("the submission belongs to another charge")
+		}
+		current.SubmissionID, current.Status = id, wire.StatusPending
+		tx.writeValue(pendingKey, chargeKey)
+		return b.debitOnce(tx, login, current, 1)
+	})
 }
 
-// chargeOnce charges nothing for a repeated id, because an ID is published at most once.
-func (b *backend) chargeOnce(token string, id protocol.SubmissionID) error {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	chargeKey, accountKey := "charge/"+id.String(), fmt.Sprintf("spent/%x", sha256.Sum256([]byte(token)))
-	var earlier *charge
-	var spentCoins int
-	if err := errors.Join(b.db.readValue(chargeKey, &earlier), b.db.readValue(accountKey, &spentCoins)); err != nil || earlier != nil {
-		return err
-	} else if spentCoins >= b.deposits[token] {
-		return errors.New("insufficient funds")
+func (b *backend) selectChargeKey(request attempt, submission *protocol.Submission) string {
+	if b.tokens != nil {
+		return request.TokenRequest.formatChargeKey()
 	}
-	return b.db.commitValues(map[string]any{chargeKey: charge{AccountKey: accountKey}, accountKey: spentCoins + 1})
+	return "charge/" + submission.ID(request.NetworkID).String()
 }
 
-// refundWithdrawal verifies the expiry proof itself, and does not rely on the device.
-func (b *backend) refundWithdrawal(ctx context.Context, _ string, petrel *client.Client, submission *protocol.Submission) ([]byte, error) {
-	lookup, err := petrel.Lookup(ctx, submission.ID(petrel.Network().ID))
+// getStatus returns the status of the charge's latest submission, or "" if none was authorized.
+func (b *backend) getStatus(_ context.Context, login string, request attempt) (status wire.SubmissionStatus, err error) {
+	submission, err := protocol.ParseSubmission(request.Submission)
 	if err != nil {
-		return nil, err
-	} else if lookup.Status != wire.StatusExpired {
-		return nil, fmt.Errorf("the submission is %s, expected expired", lookup.Status)
+		return "", err
 	}
-	return nil, b.refundOnce(lookup.SubmissionID)
-}
-
-// refundOnce returns the coin to the account that paid for id, if any did.
-func (b *backend) refundOnce(id protocol.SubmissionID) error {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	chargeKey := "charge/" + id.String()
-	var earlier *charge
-	if err := b.db.readValue(chargeKey, &earlier); err != nil || earlier == nil || earlier.IsRefunded {
-		return err
-	}
-	var spentCoins int
-	if err := b.db.readValue(earlier.AccountKey, &spentCoins); err != nil {
-		return err
-	}
-	earlier.IsRefunded = true
-	return b.db.commitValues(map[string]any{chargeKey: earlier, earlier.AccountKey: spentCoins - 1})
+	err = b.updateCharge(login, b.selectChargeKey(request, submission), func(_ *transaction, current *charge) error {
+		status = current.Status
+		return nil
+	})
+	return status, err
 }

@@ -1,15 +1,27 @@
 package main
 
 import (
+	"cmp"
+	"encoding/json"
 	"fmt"
+	"io"
+	"log"
+	"maps"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"petrel.example/petrel/client"
+	"petrel.example/petrel/internal/operator/api/apitest"
 	"petrel.example/petrel/internal/tool/localcluster"
 	"petrel.example/petrel/protocol"
 )
@@ -50,22 +62,90 @@ func buildWalletOutsideCheckout(t *testing.T) string {
 	return buildProgram(t, directory, "-mod=mod")
 }
 
-// testWallet runs the wallet's programs against nine operator processes.
+// testWallet runs the wallet's programs against one network.
 type testWallet struct {
-	*localcluster.Cluster
-	executable string
-	directory  string // The working directory of the programs.
+	network                                *protocol.Network
+	executable, networkPath, issuerKeyPath string
+	directory                              string // The working directory of the programs.
 }
 
-func startWallet(t *testing.T) *testWallet {
-	w := &testWallet{executable: buildWalletOutsideCheckout(t), directory: t.TempDir()}
-	options := localcluster.Options{Directory: t.TempDir(), OperatorCount: 9, Parameters: protocol.NewDefaultParameters(),
+// startOperatorProcesses returns a wallet on a network of real operators.
+func startOperatorProcesses(t *testing.T, executable string, operatorCount int) *testWallet {
+	options := localcluster.Options{Directory: t.TempDir(), OperatorCount: operatorCount, Parameters: protocol.NewDefaultParameters(),
 		Executable: buildProgram(t, filepath.Join(repositoryDirectory, "cmd/petrel"))}
-	options.Parameters.RoundDuration, options.Parameters.MinRoundSize = 10*time.Second, 1
-	w.Cluster = requireValue(localcluster.Open(t.Context(), options))
-	t.Cleanup(func() { w.Close() })
-	requireSuccess(w.StartAll(t.Context()))
-	return w
+	options.Parameters.RoundDuration, options.Parameters.MinRoundSize = 4*time.Second, 1
+	options.Parameters.MaxMessageDelay, options.Parameters.ReleaseDelay = 250*time.Millisecond, time.Second
+	cluster := requireValue(localcluster.Open(t.Context(), options))
+	t.Cleanup(func() { cluster.Close() })
+	requireSuccess(cluster.StartAll(t.Context()))
+	return &testWallet{cluster.Network, executable, cluster.GetNetworkPath(), cluster.GetIssuerKeyPath(), t.TempDir()}
+}
+
+// startMockNetwork returns a wallet on a network whose rounds the test publishes.
+func startMockNetwork(t *testing.T, executable string) (*apitest.Cluster, *testWallet) {
+	cluster := apitest.Start(t, 3)
+	w := &testWallet{cluster.Network.Network, executable, "network.json", "issuer.key", t.TempDir()}
+	w.writeFile(w.networkPath, cluster.Encode())
+	w.writeFile(w.issuerKeyPath, fmt.Appendf(nil, "petrel-issuer-key-v1:%x", cluster.IssuerKey.Seed()))
+	return cluster, w
+}
+
+func (w *testWallet) writeFile(name string, content []byte) {
+	requireSuccess(os.WriteFile(filepath.Join(w.directory, name), content, 0o600))
+}
+
+// generateKeys runs keygen for the directory name and returns the public keys.
+func (w *testWallet) generateKeys(t *testing.T, name string) tokenKeys {
+	requireSuccess(w.startProcess(t, "keygen -data "+name).Wait(t.Context()))
+	var keysByKind map[string]tokenKeys
+	requireSuccess(readJSONFile(name, filepath.Join(w.directory, name, "public.json"), &keysByKind))
+	return keysByKind[publicKeyKind]
+}
+
+// serverProcess is a program behind a reverse proxy, which keeps its URL across restarts.
+type serverProcess struct {
+	*walletProcess
+	wallet         *testWallet
+	arguments, url string
+	target         atomic.Pointer[url.URL] // Nil while the program is down.
+}
+
+func (w *testWallet) startServer(t *testing.T, arguments string) *serverProcess {
+	s := &serverProcess{wallet: w, arguments: arguments + " -listen 127.0.0.1:0"}
+	proxy := httptest.NewServer(&httputil.ReverseProxy{
+		Rewrite:   func(request *httputil.ProxyRequest) { request.SetURL(cmp.Or(s.target.Load(), &url.URL{})) },
+		Transport: &http.Transport{MaxIdleConnsPerHost: 1000},
+		ErrorLog:  log.New(io.Discard, "", 0),
+	})
+	s.url = proxy.URL
+	s.startProgram(t)
+	t.Cleanup(proxy.Close)
+	return s
+}
+
+func (s *serverProcess) startProgram(t *testing.T) {
+	s.walletProcess = s.wallet.startProcess(t, s.arguments)
+	s.target.Store(requireValue(url.Parse(strings.Fields(s.waitForOutput(`listening on \S+\n`))[2])))
+	t.Cleanup(func() { s.target.Store(nil) })
+}
+
+func (s *serverProcess) killProgram() {
+	s.target.Store(nil)
+	s.Kill()
+}
+
+// startServers starts the payout worker and the back end.
+func (w *testWallet) startServers(t *testing.T, flags string, deposits map[string]int) (worker, backend *serverProcess) {
+	w.writeFile("deposits.json", requireValue(json.Marshal(deposits)))
+	worker = w.startServer(t, "payout -data payout "+flags)
+	return worker, w.startServer(t, "backend -data backend -deposits deposits.json -payout "+worker.url+" "+flags)
+}
+
+// newDevice returns a device in this process.
+func (w *testWallet) newDevice(t *testing.T, backend service, pinnedKeys tokenKeys) device {
+	db := requireValue(openDatabase(t.TempDir()))
+	t.Cleanup(func() { db.store.Close() })
+	return device{client.New(w.network, client.Options{Transport: backend.transport}), db, backend, pinnedKeys, io.Discard}
 }
 
 type walletProcess struct {
@@ -77,7 +157,7 @@ type walletProcess struct {
 func (w *testWallet) startProcess(t *testing.T, arguments string) *walletProcess {
 	command := exec.Command(w.executable, strings.Fields(arguments)...)
 	command.Dir = w.directory
-	command.Env = append(os.Environ(), "PETREL_NETWORK="+w.GetNetworkPath(), "PETREL_ISSUER_KEY="+w.GetIssuerKeyPath())
+	command.Env = append(os.Environ(), "PETREL_NETWORK="+w.networkPath, "PETREL_ISSUER_KEY="+w.issuerKeyPath)
 	logPath := filepath.Join(t.TempDir(), "log")
 	process := requireValue(localcluster.StartProcess(command, logPath))
 	t.Cleanup(process.Kill)
@@ -100,9 +180,27 @@ func (p *walletProcess) waitForOutput(pattern string) string {
 
 func (p *walletProcess) readOutput() string { return string(requireValue(os.ReadFile(p.logPath))) }
 
-// useDatabase calls use with the database of a program that has exited.
-func (w *testWallet) useDatabase(name string, use func(*database)) {
-	db := requireValue(openDatabase(filepath.Join(w.directory, name)))
+// expectCounters compares all counters under prefix in the database of a program that has exited.
+func (w *testWallet) expectCounters(t *testing.T, name, prefix string, expected map[string]int) {
+	t.Helper()
+	db, actual := requireValue(openDatabase(filepath.Join(w.directory, name))), map[string]int{}
 	defer db.store.Close()
-	use(db)
+	requireSuccess(db.runTransaction(func(tx *transaction) error {
+		for _, suffix := range tx.listSuffixes(prefix) {
+			if value := tx.addToCounter(prefix+suffix, 0); value != 0 {
+				actual[prefix+suffix] = value
+			}
+		}
+		return nil
+	}))
+	if !maps.Equal(actual, expected) {
+		t.Errorf("the database %s holds %.2000s, expected %.2000s", name, fmt.Sprint(actual), fmt.Sprint(expected))
+	}
+}
+
+func expectErrorText(t *testing.T, err error, expected string) {
+	t.Helper()
+	if err == nil || !strings.Contains(err.Error(), expected) {
+		t.Errorf("error %v, expected %q", err, expected)
+	}
 }

@@ -1,15 +1,19 @@
-// Wallet is an example of the three programs that a wallet needs to use Petrel:
+// Wallet is an example of the programs that a wallet needs to use Petrel:
 //
+//	wallet keygen     writes one token key for each denomination
 //	wallet withdraw   on a user's device: encrypts a recipient and submits it
 //	wallet backend    debits the user and authorizes, without seeing the recipient
 //	wallet payout     credits each published recipient exactly once
 //
-// Every withdrawal is worth one coin. The back end cannot read a payload, so it
-// could not check an amount in it. docs/integration.md walks through the code.
+// The back end cannot read a payload, so it cannot check an amount in it. With
+// -token-keys, a blindly issued token in the payload proves the amount. Without,
+// every withdrawal is worth one coin. docs/integration.md walks through the code.
 package main
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"flag"
 	"log"
 	"os"
@@ -19,17 +23,20 @@ import (
 )
 
 var (
-	networkPath   = flag.String("network", os.Getenv("PETREL_NETWORK"), "trusted network `file`")
-	dataDirectory = flag.String("data", "", "`directory` of this program's database (required)")
+	networkPath   = flag.String("network", "", "trusted network `file` (default $PETREL_NETWORK)")
+	dataDirectory = flag.String("data", "", "`directory` of this program's database, or of keygen's files (required)")
+	tokenKeysPath = flag.String("token-keys", "", "`file` from keygen: the public keys for withdraw, and otherwise the private keys")
+	listenAddress = flag.String("listen", "", "backend, payout: listen `address` (default 127.0.0.1:7080 and 127.0.0.1:7081)")
 
 	backendURL   = flag.String("backend", "http://127.0.0.1:7080", "withdraw: `URL` of the back end")
-	accountToken = flag.String("token", "", "withdraw: the account's secret token")
+	loginToken   = flag.String("token", "", "withdraw: the account's secret login token")
 	withdrawalID = flag.String("id", "", "withdraw: local name of the withdrawal; the same name resumes it")
-	recipient    = flag.String("to", "", "withdraw: recipient, 1 to 64 lower-case letters, digits and hyphens")
+	recipient    = flag.String("to", "", "withdraw: a fresh recipient, 1 to 64 lower-case letters, digits and hyphens")
+	amount       = flag.Int("amount", 1, "withdraw: the number of coins, which must be a denomination")
 
-	listenAddress = flag.String("listen", "127.0.0.1:7080", "backend: listen `address`")
-	issuerKeyPath = flag.String("issuer-key", os.Getenv("PETREL_ISSUER_KEY"), "backend: issuer key `file`")
-	depositsPath  = flag.String("deposits", "", "backend: JSON `file` with the coins deposited for each token")
+	issuerKeyPath = flag.String("issuer-key", "", "backend: issuer key `file` (default $PETREL_ISSUER_KEY)")
+	depositsPath  = flag.String("deposits", "", "backend: JSON `file` with the coins deposited for each login token")
+	payoutURL     = flag.String("payout", "http://127.0.0.1:7081", "backend: `URL` of the payout worker, on a trusted network")
 )
 
 var commands = map[string]func(context.Context, *client.Client, *database) error{
@@ -40,21 +47,41 @@ var commands = map[string]func(context.Context, *client.Client, *database) error
 
 func main() {
 	flag.CommandLine.Parse(os.Args[min(2, len(os.Args)):])
-	if *dataDirectory == "" || commands[os.Args[1]] == nil {
-		log.Print("usage: wallet withdraw|backend|payout -data DIRECTORY [flags]")
+	if *dataDirectory == "" || (commands[os.Args[1]] == nil && os.Args[1] != "keygen") {
+		log.Print("usage: wallet keygen|withdraw|backend|payout -data DIRECTORY [flags]")
 		flag.PrintDefaults()
 		os.Exit(2)
 	}
-	network, err := protocol.LoadNetwork(*networkPath)
-	if err != nil {
+	if err := runCommand(os.Args[1]); err != nil {
 		log.Fatal(err)
+	}
+}
+
+func runCommand(name string) error {
+	if name == "keygen" {
+		return generateTokenKeys(*dataDirectory)
+	}
+	network, err := protocol.LoadNetwork(cmp.Or(*networkPath, os.Getenv("PETREL_NETWORK")))
+	if err != nil {
+		return err
 	}
 	db, err := openDatabase(*dataDirectory)
 	if err != nil {
-		log.Fatal(err)
+		return err
 	}
-	petrel := client.New(network, client.Options{OnRetry: func(err error) { log.Print(err) }})
-	if err := commands[os.Args[1]](context.Background(), petrel, db); err != nil {
-		log.Fatal(err)
+	// A worker that lost its -token-keys would pay every token as one unclaimed coin.
+	usesTokens := *tokenKeysPath != ""
+	err = db.runTransaction(func(tx *transaction) error {
+		if !tx.readValue("uses-tokens", &usesTokens) && name != "withdraw" && len(tx.listSuffixes("")) > 0 {
+			return errors.New("the database is from release 0.1.0, which kept no round records; pass a new -data directory")
+		} else if usesTokens != (*tokenKeysPath != "") {
+			return errors.New("-token-keys must be given in every run with one -data directory, or in none")
+		}
+		tx.writeValue("uses-tokens", usesTokens)
+		return nil
+	})
+	if err != nil {
+		return err
 	}
+	return commands[name](context.Background(), client.New(network, client.Options{OnRetry: func(err error) { log.Print(err) }}), db)
 }

@@ -1,141 +1,139 @@
 package main
 
 import (
-	"fmt"
-	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"regexp"
 	"strings"
 	"testing"
-	"time"
 
-	"petrel.example/petrel/client"
+	"petrel.example/petrel/client/wire"
+	"petrel.example/petrel/internal/operator/api/apitest"
 	"petrel.example/petrel/protocol"
 )
 
-func TestWalletOnOperatorProcesses(t *testing.T) {
-	w := startWallet(t)
-	ctx, petrel := t.Context(), client.New(w.Network, client.Options{})
-	requireSuccess(os.WriteFile(filepath.Join(w.directory, "deposits.json"), []byte(`{"alice": 2, "bob": 1}`), 0o600))
-	server := w.startProcess(t, "backend -data backend -deposits deposits.json -listen 127.0.0.1:0")
-	*backendURL = strings.TrimSpace(server.waitForOutput(`http://\S+\n`))
-	startDevice := func(t *testing.T, token, id string) *walletProcess {
-		return w.startProcess(t, fmt.Sprintf("withdraw -backend %s -token %s -data %[2]s-%[3]s -id %[3]s -to carol", *backendURL, token, id))
-	}
-	createWithdrawal := func() withdrawal {
-		return withdrawal{w.Network.ID, requireValue(petrel.Encrypt(petrel.GetOpenRound(), make([]protocol.Payload, 1), nil))[0][:]}
-	}
-	expectResponse := func(t *testing.T, token, path string, request withdrawal, expectedError string) {
-		t.Helper()
-		*accountToken = token
-		if _, err := callBackend(ctx, path, request); !strings.Contains(fmt.Sprint(err), expectedError) {
-			t.Errorf("POST %s as %s: %v, expected %s", path, token, err, expectedError)
-		}
-	}
-	const noError = "<nil>"
-
-	// Bob pays for a submission that his device saves and never sends. It expires during the other subtests.
-	abandoned := createWithdrawal()
-	for range 2 {
-		expectResponse(t, "bob", "/authorize", abandoned, noError)
-	}
-	w.useDatabase("bob-1", func(db *database) { requireSuccess(db.commitValues(map[string]any{"withdrawal/carol/1": abandoned})) })
-
-	t.Run("the back end refuses invalid requests", func(t *testing.T) {
-		altered := createWithdrawal()
-		altered.Submission[100] ^= 1
-		expectResponse(t, "bob", "/refund", abandoned, "is pending")
-		expectResponse(t, "bob", "/authorize", createWithdrawal(), "insufficient funds")
-		expectResponse(t, "mallory", "/authorize", createWithdrawal(), "unknown token")
-		expectResponse(t, "alice", "/authorize", altered, "invalid submission")
-	})
-
-	t.Run("a killed device resumes with the same submission", func(t *testing.T) {
-		const receiptPattern = `receipt for \S+\n`
-		killed, second := startDevice(t, "alice", "1"), startDevice(t, "alice", "2")
-		expected := killed.waitForOutput(receiptPattern)
-		killed.Kill()
-		resumed := startDevice(t, "alice", "1")
-		resumed.waitForOutput("published in round")
-		second.waitForOutput("published in round")
-		requireSuccess(resumed.Wait(ctx))
-		var saved withdrawal
-		w.useDatabase("alice-1", func(db *database) { requireSuccess(db.readValue("withdrawal/carol/1", &saved)) })
-		if id := (*protocol.Submission)(saved.Submission).ID(w.Network.ID); !strings.Contains(expected, id.String()) {
-			t.Errorf("submission %s after the restart, expected the %s", id, expected)
-		}
-		expectResponse(t, "alice", "/refund", saved, "is published")
-	})
-
-	t.Run("a killed payout worker pays each output once", func(t *testing.T) {
-		expectedBalances := map[string]int{"carol": 2, unclaimedAccount: 2}
-		payloads := []protocol.Payload{{}, {0xff, 0, 1}}
-		for i := range 600 {
-			name := fmt.Sprint("shop-", i%250) // Equal payloads are separate payments.
-			payloads = append(payloads, requireValue(encodePayload(name)))
-			expectedBalances[name]++
-		}
-		end := publishPayloads(t, w, petrel, payloads)
-		killCount := killPayoutWorkerUntil(t, w, end)
-		if t.Logf("%d kills with unpaid outputs", killCount); killCount == 0 {
-			t.Error("no kill interrupted the payments")
-		}
-		w.useDatabase("payout", func(db *database) {
-			for name, expected := range expectedBalances {
-				balance := 0
-				if requireSuccess(db.readValue("balance/"+name, &balance)); balance != expected {
-					t.Errorf("%s has %d coins, expected %d", name, balance, expected)
-				}
-			}
+func TestWallet(t *testing.T) {
+	executable := buildWalletOutsideCheckout(t)
+	for name, runTest := range map[string]func(*testing.T, string){
+		"refunds follow the paid chain":      testRefundsFollowThePaidChain,
+		"forged, repeated and copied tokens": testInvalidTokensAreNotPaid,
+		"tokens balance under faults":        func(t *testing.T, executable string) { testBalanceUnderFaults(t, executable, true) },
+		"single coins balance under faults":  func(t *testing.T, executable string) { testBalanceUnderFaults(t, executable, false) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			runTest(t, executable)
 		})
-	})
-
-	t.Run("an expired withdrawal is refunded once", func(t *testing.T) {
-		requireValue(petrel.WaitForPublication(ctx, []protocol.SubmissionID{(*protocol.Submission)(abandoned.Submission).ID(w.Network.ID)}))
-		for range 2 {
-			device := startDevice(t, "bob", "1")
-			device.waitForOutput("expired; the account is not charged")
-			requireSuccess(device.Wait(ctx))
-		}
-		expectResponse(t, "bob", "/authorize", createWithdrawal(), noError)
-		expectResponse(t, "bob", "/authorize", createWithdrawal(), "insufficient funds")
-	})
+	}
 }
 
-// publishPayloads returns the cursor after the last output.
-func publishPayloads(t *testing.T, w *testWallet, petrel *client.Client, payloads []protocol.Payload) client.OutputID {
-	var ids []protocol.SubmissionID
-	for _, result := range petrel.SubmitAll(t.Context(), requireValue(petrel.Encrypt(petrel.GetOpenRound(), payloads, w.IssuerKey))) {
-		ids = append(ids, requireValue(result.ID, result.Err))
-	}
-	end := client.OutputID{NetworkID: w.Network.ID}
-	for _, lookup := range requireValue(petrel.WaitForPublication(t.Context(), ids)) {
-		end.Round = max(end.Round, lookup.Round)
-	}
-	end.Index = requireValue(petrel.WaitForRound(t.Context(), end.Round)).InputCount
-	return end
+func encryptAttempt(cluster *apitest.Cluster, payment instruction, request tokenRequest) attempt {
+	return attempt{cluster.ID, cluster.Encryptor.Encrypt(1, []protocol.Payload{payment.encodePayload()})[0][:], request}
 }
 
-// killPayoutWorkerUntil restarts the worker and sends it SIGKILL until its cursor
-// is end. One kill in four is timed from the start of the process, and the others
-// from its first payment.
-func killPayoutWorkerUntil(t *testing.T, w *testWallet, end client.OutputID) (killCount int) {
-	random := rand.New(rand.NewPCG(1, 2))
-	for ; ; killCount++ {
-		worker := w.startProcess(t, "payout -data payout")
-		maxDelay := 100 * time.Millisecond
-		if killCount%4 != 3 {
-			worker.waitForOutput("paid output")
-			maxDelay = time.Duration(1+killCount*killCount) * 100 * time.Microsecond // It grows so that a slow disk finishes too.
-		}
-		time.Sleep(time.Duration(random.Int64N(int64(maxDelay))))
-		worker.Kill()
-		var cursor client.OutputID
-		if w.useDatabase("payout", func(db *database) { requireSuccess(db.readValue("cursor", &cursor)) }); cursor == end {
-			return killCount
-		}
+func requestAuthorization(t *testing.T, backend *serverProcess, login string, request attempt) error {
+	return service{url: backend.url, login: login}.postJSON(t.Context(), "/authorize", request, new([]byte))
+}
+
+func testRefundsFollowThePaidChain(t *testing.T, executable string) {
+	cluster, w := startMockNetwork(t, executable)
+	worker, backend := w.startServers(t, "", map[string]int{"alice": 1, "bob": 1})
+	createAttempt := func() attempt { return encryptAttempt(cluster, instruction{}, tokenRequest{}) }
+	abandoned, altered := createAttempt(), createAttempt()
+	altered.Submission[100] ^= 1
+	for range 2 {
+		requireSuccess(requestAuthorization(t, backend, "bob", abandoned))
 	}
+	expectErrorText(t, requestAuthorization(t, backend, "bob", createAttempt()), "insufficient funds")
+	expectErrorText(t, requestAuthorization(t, backend, "mallory", createAttempt()), "unknown login token")
+	expectErrorText(t, requestAuthorization(t, backend, "alice", altered), "invalid submission")
+	expectErrorText(t, requestAuthorization(t, backend, "alice", abandoned), "another account")
+
+	commandLine := "withdraw -data alice -token alice -id 1 -to carol -backend " + backend.url
+	killed := w.startProcess(t, commandLine)
+	receiptLine := killed.waitForOutput(`receipt for \S+\n`)
+	killed.Kill()
+	resumed := w.startProcess(t, commandLine)
+	resumed.waitForOutput(receiptLine)
+	backend.killProgram()
+	cluster.PublishRound()
+	resumed.waitForOutput("published in round 1")
+	worker.waitForOutput("paid output 1:0")
+
+	// Every operator now proves that the paid submission expired. Neither program has seen the true chain since its start.
+	worker.killProgram()
+	fork := cluster.Fork(1, 2, 3)
+	fork.PublishRound()
+	fork.PublishRound()
+	stopped := w.startProcess(t, worker.arguments)
+	stopped.waitForOutput("fork: header")
+	expectErrorText(t, stopped.Wait(t.Context()), "exit status 1")
+	backend.startProgram(t)
+	misled := w.startProcess(t, commandLine)
+	backend.waitForOutput("settlement waits for the payout worker")
+	var status wire.SubmissionStatus
+	if requireSuccess(service{url: backend.url, login: "bob"}.postJSON(t.Context(), "/status", abandoned, &status)); status != wire.StatusPending {
+		t.Errorf("status %s by rounds that the worker did not consume, expected pending", status)
+	}
+	misled.Kill()
+
+	cluster.SetFaults(apitest.Faults{})
+	cluster.PublishRound()
+	cluster.PublishRound()
+	worker.startProgram(t)
+	backend.waitForOutput("round 3: .* 2 charged = 1 paid . 1 refunded . 0 outstanding")
+	backend.killProgram()
+	w.expectCounters(t, "backend", "spent/", map[string]int{formatAccountKey("alice"): 1})
+}
+
+func testInvalidTokensAreNotPaid(t *testing.T, executable string) {
+	cluster, w := startMockNetwork(t, executable)
+	pinnedKeys := w.generateKeys(t, "keys")
+	worker, backend := w.startServers(t, "-token-keys keys/private.json", map[string]int{"alice": 117, "bob": 1})
+	d := w.newDevice(t, service{url: backend.url, login: "alice"}, pinnedKeys)
+	genuine := requireValue(d.prepareOnce(t.Context(), "genuine", "carol", 10))
+	sendInstruction := func(payment instruction, request tokenRequest) error {
+		saved := encryptAttempt(cluster, payment, request)
+		return d.sendAttempt(t.Context(), d.petrel, saved, (*protocol.Submission)(saved.Submission).ID(cluster.ID))
+	}
+	// The back end cannot see a payload, so a charge of one coin gets any of them authorized.
+	sendAltered := func(name string, alter func(*instruction)) {
+		saved := requireValue(d.prepareOnce(t.Context(), name, "mallory", 1))
+		alter(&saved.Instruction)
+		requireSuccess(sendInstruction(saved.Instruction, saved.TokenRequest))
+	}
+	repeatGenuine := func(p *instruction) { *p = genuine.Instruction }
+	requireSuccess(sendInstruction(genuine.Instruction, genuine.TokenRequest))
+	sendAltered("forged", func(p *instruction) { p.Token[0] ^= 1 })
+	sendAltered("higher denomination", func(p *instruction) { p.Amount = 100 })
+	sendAltered("no denomination", func(p *instruction) { p.Amount = 1000 })
+	sendAltered("copied", func(p *instruction) {
+		p.Amount, p.Serial, p.Token = 10, genuine.Instruction.Serial, genuine.Instruction.Token
+	})
+	sendAltered("repeated in its round", repeatGenuine)
+	expectErrorText(t, sendInstruction(genuine.Instruction, genuine.TokenRequest), "previous submission is pending")
+	expectErrorText(t, sendInstruction(genuine.Instruction, tokenRequest{}), "no token was issued")
+	cluster.PublishRound()
+	backend.waitForOutput("round 1: 6 inputs, 6 authorized, 1 paid, 4 forged, 1 repeated")
+	expectErrorText(t, sendInstruction(genuine.Instruction, genuine.TokenRequest), "previous submission is published")
+
+	worker.killProgram()
+	w.startProcess(t, "payout -data payout -listen 127.0.0.1:0").waitForOutput("-token-keys must be given in every run")
+	sendAltered("repeated after a restart", repeatGenuine)
+	withdrawal := w.startProcess(t, "withdraw -data alice -token-keys keys/public.json -token alice -id 1 -to dave -amount 100 -backend "+backend.url)
+	withdrawal.waitForOutput("receipt for")
+	worker.startProgram(t)
+	cluster.AddSubmissions(cluster.GenerateSubmissions(1, 1))
+	cluster.PublishRound()
+	withdrawal.waitForOutput("published in round 2")
+	backend.waitForOutput("(?s)ALERT: round 2.*round 2: 3 inputs, 2 authorized, 1 paid, 1 forged, 1 repeated.* 116 charged = 110 paid . 0 refunded . 6 outstanding")
+	worker.killProgram()
+	w.expectCounters(t, "payout", "balance/", map[string]int{"balance/carol": 10, "balance/dave": 100})
+
+	_, err := d.prepareOnce(t.Context(), "overdraft", "erin", 10)
+	expectErrorText(t, err, "insufficient funds")
+	_, err = w.newDevice(t, service{url: backend.url, login: "bob"}, w.generateKeys(t, "other")).prepareOnce(t.Context(), "tagged", "erin", 1)
+	expectErrorText(t, err, "did not use the pinned key")
 }
 
 func TestGuideQuotesThisPackage(t *testing.T) {

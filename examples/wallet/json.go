@@ -1,0 +1,91 @@
+package main
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"os"
+	"strings"
+	"time"
+)
+
+const maxBodySize = 4096
+
+// readJSONFile names flagName instead of path, where a user may have pasted the file's secret content.
+func readJSONFile(flagName, path string, destination any) error {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return fmt.Errorf("%s: %w", flagName, errors.Unwrap(err))
+	} else if err := json.Unmarshal(text, destination); err != nil {
+		return fmt.Errorf("%s: %w", flagName, err)
+	}
+	return nil
+}
+
+// newJSONHandler passes the login token and the JSON body of a request to runOperation.
+func newJSONHandler[Request, Response any](runOperation func(ctx context.Context, login string, request Request) (Response, error)) http.HandlerFunc {
+	return func(writer http.ResponseWriter, request *http.Request) {
+		var body Request
+		login := strings.TrimPrefix(request.Header.Get("Authorization"), "Bearer ")
+		if err := json.NewDecoder(request.Body).Decode(&body); err != nil {
+			http.Error(writer, err.Error(), http.StatusBadRequest)
+		} else if response, err := runOperation(request.Context(), login, body); err != nil {
+			http.Error(writer, err.Error(), http.StatusConflict)
+		} else {
+			writer.Header().Set("Content-Type", "application/json")
+			json.NewEncoder(writer).Encode(response)
+		}
+	}
+}
+
+// serveDuring serves handler until it or runTask fails.
+func serveDuring(defaultAddress string, handler http.Handler, runTask func() error) error {
+	listener, err := net.Listen("tcp", cmp.Or(*listenAddress, defaultAddress))
+	if err != nil {
+		return err
+	}
+	fmt.Printf("listening on http://%s\n", listener.Addr())
+	server, failures := &http.Server{Handler: http.MaxBytesHandler(handler, maxBodySize), ReadTimeout: 10 * time.Second}, make(chan error, 2)
+	go func() { failures <- server.Serve(listener) }()
+	go func() {
+		if err := runTask(); err != nil {
+			failures <- err
+		}
+	}()
+	return <-failures
+}
+
+// service calls the handlers of newJSONHandler in another program.
+type service struct {
+	url, login string
+	transport  http.RoundTripper // Nil for the default.
+}
+
+func (s service) postJSON(ctx context.Context, path string, value, result any) error {
+	body, err := json.Marshal(value)
+	if err != nil {
+		return err
+	}
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, s.url+path, bytes.NewReader(body))
+	if err != nil {
+		return err
+	}
+	request.Header.Set("Authorization", "Bearer "+s.login)
+	response, err := (&http.Client{Transport: s.transport, Timeout: time.Minute}).Do(request)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	if body, err = io.ReadAll(io.LimitReader(response.Body, maxBodySize)); err != nil {
+		return err
+	} else if response.StatusCode != http.StatusOK {
+		return fmt.Errorf("POST %s: %s: %q", path, response.Status, bytes.TrimSpace(body))
+	}
+	return json.Unmarshal(body, result)
+}

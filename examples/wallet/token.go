@@ -1,0 +1,169 @@
+package main
+
+import (
+	"crypto/rand"
+	"encoding"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"github.com/cloudflare/circl/oprf"
+	"github.com/cloudflare/circl/zk/dleq"
+
+	"petrel.example/petrel/protocol"
+)
+
+// A token is the output of the verifiable OPRF of RFC 9497, under the key k of
+// its denomination, for the input x of encodeTokenInput:
+//
+//	device:    B = b·H(x) for a random blind b
+//	back end:  E = k·B, with a proof that k is the key behind the pinned k·G
+//	device:    token = Hash(x, E/b)
+//	worker:    accepts if token = Hash(x, k·H(x))
+//
+// B is uniform whatever x is, so the back end cannot link a token to its charge.
+var tokenSuite = oprf.SuiteRistretto255
+
+var denominations = []int{1, 10, 100}
+
+// tokenKeys holds the encoded private or public key of each denomination. It is
+// nil in a wallet without tokens.
+type tokenKeys map[int]protocol.HexBytes
+
+// The kinds of tokenKeys. A key file is a JSON object with one of them as its member.
+const (
+	privateKeyKind = "private"
+	publicKeyKind  = "public"
+)
+
+// generateTokenKeys never replaces a file, because issued tokens would become worthless.
+func generateTokenKeys(directory string) error {
+	keysByKind := map[string]tokenKeys{privateKeyKind: {}, publicKeyKind: {}}
+	for _, denomination := range denominations {
+		key, err := oprf.GenerateKey(tokenSuite, rand.Reader)
+		if err != nil {
+			return err
+		}
+		keysByKind[privateKeyKind][denomination], keysByKind[publicKeyKind][denomination] = encodeBinary(key), encodeBinary(key.Public())
+	}
+	if err := os.MkdirAll(directory, 0o700); err != nil {
+		return err
+	}
+	for _, kind := range []string{privateKeyKind, publicKeyKind} {
+		file, err := os.OpenFile(filepath.Join(directory, kind+".json"), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+		if err != nil {
+			return err
+		}
+		if err := errors.Join(json.NewEncoder(file).Encode(map[string]tokenKeys{kind: keysByKind[kind]}), file.Sync(), file.Close()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// loadTokenKeys reads the file of the flag -token-keys.
+func loadTokenKeys(kind string) (tokenKeys, error) {
+	if *tokenKeysPath == "" {
+		return nil, nil
+	}
+	var keysByKind map[string]tokenKeys
+	if err := readJSONFile("-token-keys", *tokenKeysPath, &keysByKind); err != nil {
+		return nil, err
+	} else if len(keysByKind[kind]) == 0 {
+		return nil, fmt.Errorf("-token-keys: the file has no %s keys", kind)
+	}
+	return keysByKind[kind], nil
+}
+
+// encodeBinary is for the values of tokenSuite, whose encoding cannot fail.
+func encodeBinary(value encoding.BinaryMarshaler) []byte {
+	encoded, _ := value.MarshalBinary()
+	return encoded
+}
+
+// tokenRequest asks for a token. The back end charges once for each distinct request.
+type tokenRequest struct {
+	Amount  int    `json:"amount"`
+	Blinded []byte `json:"blinded"`
+}
+
+func (r tokenRequest) formatChargeKey() string {
+	return fmt.Sprintf("token/%d/%x", r.Amount, r.Blinded)
+}
+
+type tokenResponse struct {
+	Evaluated []byte `json:"evaluated"`
+	Proof     []byte `json:"proof"`
+}
+
+func drawBlind() []byte { return encodeBinary(tokenSuite.Group().RandomNonZeroScalar(rand.Reader)) }
+
+// obtainToken runs the device's side with the public keys. The same input and blind
+// give the same request. It refuses a response under any other key than the pinned
+// one, with which the back end could tag this user.
+func (keys tokenKeys) obtainToken(amount int, input, encodedBlind []byte, sendRequest func(tokenRequest) (tokenResponse, error)) ([]byte, error) {
+	key, blind := &oprf.PublicKey{}, tokenSuite.Group().NewScalar()
+	if err := errors.Join(key.UnmarshalBinary(tokenSuite, keys[amount]), blind.UnmarshalBinary(encodedBlind)); err != nil {
+		return nil, err
+	}
+	blinder := oprf.NewVerifiableClient(tokenSuite, key)
+	state, request, err := blinder.DeterministicBlind([][]byte{input}, []oprf.Blind{blind})
+	if err != nil {
+		return nil, err
+	}
+	response, err := sendRequest(tokenRequest{amount, encodeBinary(request.Elements[0])})
+	if err != nil {
+		return nil, err
+	}
+	evaluated, proof := tokenSuite.Group().NewElement(), &dleq.Proof{}
+	if err := errors.Join(evaluated.UnmarshalBinary(response.Evaluated), proof.UnmarshalBinary(tokenSuite.Group(), response.Proof)); err != nil {
+		return nil, err
+	}
+	tokens, err := blinder.Finalize(state, &oprf.Evaluation{Elements: []oprf.Evaluated{evaluated}, Proof: proof})
+	if err != nil {
+		return nil, fmt.Errorf("the back end did not use the pinned key of denomination %d: %w", amount, err)
+	}
+	return tokens[0], nil
+}
+
+// tokenAuthority holds the private key of each denomination. It is nil in a wallet without tokens.
+type tokenAuthority map[int]oprf.VerifiableServer
+
+func loadTokenAuthority() (tokenAuthority, error) {
+	keys, err := loadTokenKeys(privateKeyKind)
+	if keys == nil {
+		return nil, err
+	}
+	authority := tokenAuthority{}
+	for denomination, encoded := range keys {
+		key := &oprf.PrivateKey{}
+		if err := key.UnmarshalBinary(tokenSuite, encoded); err != nil {
+			return nil, fmt.Errorf("-token-keys: denomination %d: %w", denomination, err)
+		}
+		key.Public() // It caches its result without a lock, so call it before concurrent use.
+		authority[denomination] = oprf.NewVerifiableServer(tokenSuite, key)
+	}
+	return authority, nil
+}
+
+func (a tokenAuthority) evaluateRequest(request tokenRequest) (tokenResponse, error) {
+	server, isDenomination := a[request.Amount]
+	blinded := tokenSuite.Group().NewElement()
+	if !isDenomination {
+		return tokenResponse{}, fmt.Errorf("amount %d is not a denomination", request.Amount)
+	} else if blinded.UnmarshalBinary(request.Blinded) != nil || blinded.IsIdentity() {
+		return tokenResponse{}, errors.New("the blinded element is invalid")
+	}
+	evaluation, err := server.Evaluate(&oprf.EvaluationRequest{Elements: []oprf.Blinded{blinded}})
+	if err != nil {
+		return tokenResponse{}, err
+	}
+	return tokenResponse{encodeBinary(evaluation.Elements[0]), encodeBinary(evaluation.Proof)}, nil
+}
+
+func (a tokenAuthority) isTokenValid(p instruction) bool {
+	server, isDenomination := a[int(p.Amount)]
+	return isDenomination && server.VerifyFinalize(p.encodeTokenInput(), p.Token[:])
+}
