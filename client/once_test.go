@@ -2,18 +2,25 @@ package client_test
 
 import (
 	"bytes"
+	"crypto/sha256"
+	"fmt"
 	"io"
 	"net/http"
 	"os"
 	"path/filepath"
 	"reflect"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
 
+	"github.com/fxamacker/cbor/v2"
+
 	"petrel.example/petrel/client"
 	"petrel.example/petrel/client/wire"
+	"petrel.example/petrel/internal/crypto/contenthash"
 	"petrel.example/petrel/internal/operator/api/apitest"
+	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/internal/testing/testnet"
 	"petrel.example/petrel/protocol"
 )
@@ -166,4 +173,22 @@ func TestJobMovesToTheSuccessorOnce(t *testing.T) {
 		}
 	}
 	expectOutputCount(t, successor, 3)
+}
+
+func TestVersion1StateIsResumed(t *testing.T) {
+	cluster := apitest.Start(t, 3)
+	job := newJob(t, cluster)
+	submissions := cluster.EncryptPayloads(1, job.Payloads)
+	encoded := roundrecord.JoinSubmissions(submissions)
+	digest := sha256.Sum256(slices.Concat(fmt.Appendf(nil, "petrel/v1/submit-state %s 3 0\n", cluster.ID), job.Payloads[0][:], job.Payloads[1][:], job.Payloads[2][:]))
+	header := requireValue(cbor.Marshal(map[string]any{"Version": 1, "InputDigest": digest, "NetworkID": cluster.ID, "Submissions": encoded,
+		"Checksum": sha256.Sum256(slices.Concat(new(contenthash.Sum(encoded))[:], digest[:], cluster.ID[:]))}))
+	os.Mkdir(filepath.Dir(job.StatePath), 0o700)
+	os.WriteFile(job.StatePath, append(header, requireValue(cbor.Marshal(cluster.AddSubmissions(submissions[:2])))...), 0o600)
+	for _, expected := range []int{2, 3} {
+		if count := requireValue(runJob(t, cluster, job)).SavedReceiptCount; count != expected {
+			t.Errorf("%d saved receipts, expected %d", count, expected)
+		}
+	}
+	expectOutputCount(t, cluster, 3)
 }

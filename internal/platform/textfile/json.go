@@ -41,6 +41,9 @@ func UnmarshalJSON(text []byte, firstLine int, target any) error {
 // quotedBytePattern matches how package json names a character: by its first byte, read as Latin-1.
 var quotedBytePattern = regexp.MustCompile(`^invalid character '(\\'|[^'])+'`)
 
+// embeddedNamePattern matches the Go name of an embedded struct in a field path.
+var embeddedNamePattern = regexp.MustCompile(`\b[A-Z]\w*\.`)
+
 func explainJSONError(err error, text []byte, firstLine int) error {
 	if syntaxError, isSyntaxError := errors.AsType[*json.SyntaxError](err); isSyntaxError {
 		offset := max(min(int(syntaxError.Offset), len(text))-1, 0)
@@ -50,7 +53,7 @@ func explainJSONError(err error, text []byte, firstLine int) error {
 	if typeError, isTypeError := errors.AsType[*json.UnmarshalTypeError](err); isTypeError && typeError.Field == "" {
 		return fmt.Errorf("unexpected JSON %.40s, expected an object", typeError.Value)
 	} else if isTypeError {
-		return fmt.Errorf("JSON field %q: unexpected %.40s", typeError.Field, typeError.Value)
+		return fmt.Errorf("JSON field %q: unexpected %.40s", embeddedNamePattern.ReplaceAllString(typeError.Field, ""), typeError.Value)
 	}
 	return err
 }
