@@ -36,6 +36,7 @@ const (
 	TypeShuffleProof
 	TypeSliceShare
 	TypeCheckShare
+	TypeRingOrder
 )
 
 // Statement is the message behind every operator signature in a running network.

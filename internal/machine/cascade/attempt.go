@@ -85,6 +85,7 @@ func (r *round) updateAttempt() {
 	if r.attempt.order != nil && r.attempt.epoch == r.epoch && r.attempt.excluded == r.excluded {
 		return
 	}
+	r.updateRing()
 	a := attempt{epoch: r.epoch, excluded: r.excluded, order: slices.DeleteFunc(slices.Clone(r.ring), r.excluded.Contains)}
 	a.lists = NameLists(r.getInputFile(), a.epoch, a.order)
 	var scopes []protocol.Hash
@@ -92,7 +93,7 @@ func (r *round) updateAttempt() {
 		scopes = append(scopes, list.Scope)
 	}
 	for _, c := range r.chains {
-		if r.isViable(c) {
+		if r.isViable(c) || c.path == a.lists[len(a.order)].Scope {
 			scopes = append(scopes, c.id)
 			for _, s := range c.lineage {
 				scopes = append(scopes, s.path)
@@ -103,15 +104,15 @@ func (r *round) updateAttempt() {
 	r.dropFilesExcept(scopes)
 }
 
-func (r *round) findLastStage() (last *stage) {
-	for _, operator := range r.attempt.order {
-		next := r.stageBySlot[r.getNextSlot(last, operator)]
+// followStages advances attempt.last over the stages that have been signed.
+func (r *round) followStages() {
+	for _, operator := range r.attempt.order[len(r.attempt.last.getLineage()):] {
+		next := r.stageBySlot[r.getNextSlot(r.attempt.last, operator)]
 		if next == nil {
-			break
+			return
 		}
-		last = next
+		r.attempt.last = next
 	}
-	return last
 }
 
 // getNextSlot returns the stage of operator after parent, without its OutputList.

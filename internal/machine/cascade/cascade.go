@@ -29,6 +29,8 @@ const (
 // Peers is the failure detector.
 type Peers interface {
 	IsSuspected(operator int) bool
+	// GetClockOffset returns the operator's clock minus the local one, less the message delay.
+	GetClockOffset(operator int) time.Duration
 }
 
 // Cascade schedules the shuffles and the decryption of every unpublished round.
@@ -46,12 +48,19 @@ type Cascade struct {
 	// Until graceEndsAt, slower peers may still be finishing the previous round.
 	graceEndsAt time.Duration
 
+	stragglers []straggler // By roster index.
+	topology
 	preparation
 }
 
 // New returns a cascade with no rounds.
 func New(env *machine.Env, peers Peers) *Cascade {
-	return &Cascade{env: env, peers: peers}
+	return &Cascade{
+		env:        env,
+		peers:      peers,
+		stragglers: make([]straggler, env.OperatorCount()+1),
+		topology:   topology{offsets: map[int][]time.Duration{}, nextOffsetsAt: clockOffsetsInterval},
+	}
 }
 
 // Propose starts shuffling an input set that is not decided yet. Only a round's
@@ -101,6 +110,7 @@ func (c *Cascade) Forget(lastRound uint64) {
 	}
 	if r := c.findActiveRound(); r != nil && r.number <= lastRound {
 		c.graceEndsAt = c.env.Uptime + r.getTimeout()
+		r.reviewStragglers()
 	}
 	c.forgottenRound, c.newestRound = lastRound, max(c.newestRound, lastRound)
 	c.rounds = slices.DeleteFunc(c.rounds, func(r *round) bool { return r.number <= lastRound })
@@ -129,6 +139,10 @@ func (c *Cascade) HandleMessage(sender int, message machine.Message) {
 		if r := c.openRound(message.Round); r != nil && r.addRecords(message.Records) {
 			c.plan()
 		}
+	case ClockOffsets:
+		if len(message.Offsets) == c.env.OperatorCount() {
+			c.offsets[sender] = message.Offsets
+		}
 	case Status:
 		if r := c.findRound(message.Round); r != nil && r.handleStatus(sender, message) {
 			c.plan()
@@ -138,7 +152,10 @@ func (c *Cascade) HandleMessage(sender int, message machine.Message) {
 
 // HandleResult implements machine.Machine.
 func (c *Cascade) HandleResult(result machine.Result) {
-	if result, ok := result.(taskResult); ok {
+	switch result := result.(type) {
+	case ProbeEnded:
+		c.stragglers[result.Peer].hasFailedProbe = !result.IsComplete
+	case taskResult:
 		if r := c.findRound(result.GetTask().Round); r != nil {
 			r.handleResult(result)
 			c.plan()
@@ -198,12 +215,6 @@ func (c *Cascade) openRound(number uint64) *round {
 		c.rounds = slices.Insert(c.rounds, index, newRound(c, number))
 	}
 	return c.rounds[index]
-}
-
-// getNeighbor returns the operator that is offset steps after operator in the roster.
-func (c *Cascade) getNeighbor(operator, offset int) int {
-	count := c.env.OperatorCount()
-	return (operator-1+offset+count)%count + 1
 }
 
 func (c *Cascade) getMaxFaultCount() int { return c.env.OperatorCount() - c.env.Quorum() }

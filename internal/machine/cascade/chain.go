@@ -2,6 +2,7 @@ package cascade
 
 import (
 	"slices"
+	"time"
 
 	"petrel.example/petrel/internal/machine"
 	"petrel.example/petrel/internal/roundrecord"
@@ -14,11 +15,16 @@ type chain struct {
 	proofs []*roundrecord.ShuffleProof // By position, from 0. Nil until announced.
 	slices []*slice
 
-	isVerified bool
-	isRejected bool
+	isVerified  bool
+	isRejected  bool
+	gated       GatedList           // Zero until the gate has opened.
+	heldProvers machine.OperatorSet // The shufflers whose proof files are held.
 
+	signedAt                time.Duration // By Env.Uptime.
 	sinceSigned, sinceGated stopwatch
-	sinceDisputed           []stopwatch // Parallel to proofs.
+	// These start once a quorum of the proofs, or of the slices, is held. The first uses Env.Uptime.
+	sinceQuorumProved, sinceQuorumCombined stopwatch
+	sinceDisputed                          []stopwatch // Parallel to proofs.
 }
 
 func newChain(last *stage) *chain {
@@ -142,7 +148,7 @@ func (r *round) planOwnProof(c *chain, own *stage) {
 func (r *round) planChain(c *chain) {
 	list := c.getFile(ListFile)
 	isListHeld := r.planFetch(download{list, c.OutputList, c.Operator, r.findRelay(c.Operator, 0)})
-	var heldProvers machine.OperatorSet
+	c.heldProvers = 0
 	for index, s := range c.lineage {
 		isHeld := true
 		for _, d := range c.listProofFiles(index) {
@@ -152,7 +158,7 @@ func (r *round) planChain(c *chain) {
 			}
 		}
 		if isHeld {
-			heldProvers.Add(s.Operator)
+			c.heldProvers.Add(s.Operator)
 			r.recordEvent(EventProofReceived, s.Operator, c.id)
 		}
 	}
@@ -161,17 +167,20 @@ func (r *round) planChain(c *chain) {
 	}
 	r.recordEvent(EventListReceived, c.Operator, c.id)
 	if !c.isVerified && !c.isRejected {
-		r.planVerification(c, heldProvers)
+		r.planVerification(c)
 	}
-	if gated, err := r.openGate(c); err == nil {
-		r.planDecryption(c, gated)
+	if c.gated == (GatedList{}) {
+		c.gated, _ = r.openGate(c) // Only a halt closes it again, and that ends all planning.
+	}
+	if c.gated != (GatedList{}) {
+		r.planDecryption(c, c.gated)
 	} else if !c.isRejected {
 		r.requestSliceFiles(c)
 	}
 }
 
 // planVerification gives the verifier each linked proof whose files are held.
-func (r *round) planVerification(c *chain, heldProvers machine.OperatorSet) {
+func (r *round) planVerification(c *chain) {
 	t := r.planTask(taskKey{kind: verifyTask, file: c.getChainFile(ProofFile, 0)}, func(t *task) Job {
 		t.inputs = []File{r.getInputFile(), c.getFile(ListFile)}
 		return VerifyChain{t.Task, c.Stage, t.inputs[0], t.inputs[1]}
@@ -181,7 +190,7 @@ func (r *round) planVerification(c *chain, heldProvers machine.OperatorSet) {
 		r.recordEvent(EventChainVerified, 0, c.id)
 	}
 	for index, s := range c.lineage {
-		isReady := heldProvers.Contains(s.Operator) && c.isLinked(index)
+		isReady := c.heldProvers.Contains(s.Operator) && c.isLinked(index)
 		if t == nil || t.state != taskRunning || !isReady || t.addedProvers.Contains(s.Operator) {
 			continue
 		}

@@ -31,6 +31,8 @@ type exclusions struct {
 	accusers map[exclusionKey]machine.OperatorSet
 	// invalidProvers are the operators against which this operator has evidence.
 	invalidProvers machine.OperatorSet
+	// lateOperators are those that this operator has accused after a wait.
+	lateOperators machine.OperatorSet
 }
 
 type exclusionKey struct {
@@ -68,9 +70,10 @@ func (r *round) accuseOperator(operator int) {
 	}
 }
 
-// accuseLateOperator accuses operator unless the round can finish without its help.
+// accuseLateOperator accuses a peer after a wait, unless the round can finish without its help.
 func (r *round) accuseLateOperator(operator int) {
 	if operator != r.env.Self && !slices.ContainsFunc(r.chains, r.holdsChain) {
+		r.lateOperators.Add(operator)
 		r.accuseOperator(operator)
 	}
 }
@@ -78,10 +81,11 @@ func (r *round) accuseLateOperator(operator int) {
 // accuseFailedOperators accuses the operators for which no timeout needs to pass.
 func (r *round) accuseFailedOperators() {
 	for _, operator := range r.attempt.order {
-		if r.invalidProvers.Contains(operator) || operator == r.env.Self && r.peers.IsSuspected(operator) && r.epoch == 0 {
+		// This operator suspects itself while it cannot finish a round.
+		isSuspected := r.peers.IsSuspected(operator) && (operator != r.env.Self || r.epoch == 0)
+		isExpectedToFail := (isSuspected || r.isStraggler(operator)) && r.hasQuorum() && !slices.ContainsFunc(r.chains, r.holdsChain)
+		if isExpectedToFail || r.invalidProvers.Contains(operator) {
 			r.accuseOperator(operator)
-		} else if r.peers.IsSuspected(operator) && r.hasQuorum() {
-			r.accuseLateOperator(operator)
 		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 	"testing"
+	"time"
 
 	"petrel.example/petrel/internal/crypto/decrypt"
 	"petrel.example/petrel/internal/machine"
@@ -26,6 +27,8 @@ type fixture struct {
 }
 
 func (*fixture) IsSuspected(int) bool { return false }
+
+func (*fixture) GetClockOffset(int) time.Duration { return 0 }
 
 func newFixture() *fixture {
 	f := new(fixture)

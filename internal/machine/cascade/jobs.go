@@ -183,6 +183,19 @@ type Precompute struct{ RowCount int }
 // smaller files from all. It has no result.
 type WarmUp struct{ Peers []int }
 
+// Probe downloads Size bytes of padding from Peer, and reports ProbeEnded by Timeout.
+type Probe struct {
+	Peer    int
+	Size    int64
+	Timeout time.Duration
+}
+
+// ProbeEnded is the result of a Probe.
+type ProbeEnded struct {
+	Peer       int
+	IsComplete bool
+}
+
 // Discard cancels the jobs and releases the files of all rounds up to LastRound.
 type Discard struct{ LastRound uint64 }
 
@@ -191,6 +204,7 @@ func (SetMix) isCascadeJob()     {}
 func (DropFile) isCascadeJob()   {}
 func (Precompute) isCascadeJob() {}
 func (WarmUp) isCascadeJob()     {}
+func (Probe) isCascadeJob()      {}
 func (Discard) isCascadeJob()    {}
 
 // Done reports that a job succeeded.

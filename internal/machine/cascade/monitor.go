@@ -60,7 +60,15 @@ func (r *round) accuseIfOverdue(file File, operator, timeoutCount int) {
 func (r *round) monitorProofs(c *chain) {
 	isLate := r.hasWaited(c.sinceSigned.getStart(r.clock), recordTimeoutCount)
 	r.accuseIfOverdue(c.getFile(ListFile), c.Operator, listTimeoutCount)
+	hasStragglers := false
+	if c.heldProvers.Len() >= r.env.Quorum() {
+		r.quorumProofTime = c.sinceQuorumProved.getStart(r.env.Uptime) - c.signedAt
+		hasStragglers = r.clock-c.sinceSigned.startedAt > r.getStragglerTimeout(r.quorumProofTime)
+	}
 	for index, s := range c.lineage {
+		if hasStragglers && !c.heldProvers.Contains(s.Operator) {
+			r.accuseLateOperator(s.Operator)
+		}
 		if c.proofs[index] == nil {
 			if isLate {
 				r.accuseLateOperator(s.Operator)

@@ -21,6 +21,7 @@ type preparation struct {
 
 // Prepare uses idle time before cutoff. rowCount is the open round's size so far.
 func (c *Cascade) Prepare(rowCount int) {
+	c.sampleClockOffsets()
 	if rowCount == 0 || c.findActiveRound() != nil {
 		c.preparedRowCount = 0
 		return
@@ -34,6 +35,6 @@ func (c *Cascade) Prepare(rowCount int) {
 	needsWarmUp := rowCount >= minWarmedRowCount && rowCount <= maxWarmedRowCount
 	if needsWarmUp && open != c.warmedRound && c.env.Network.Cutoff(open).Sub(c.env.Wall) < warmUpLead {
 		c.warmedRound = open
-		c.env.Start(WarmUp{slices.DeleteFunc(c.listPredecessors(c.listRing(open)), c.peers.IsSuspected)})
+		c.env.Start(WarmUp{slices.DeleteFunc(c.listPredecessors(c.listShortRing(open)), c.peers.IsSuspected)})
 	}
 }

@@ -13,6 +13,7 @@ import (
 
 // Record holds exactly one signed record.
 type Record struct {
+	Ring       *RingOrder                `cbor:",omitempty"`
 	Accusation *Accusation               `cbor:",omitempty"`
 	Stage      *roundrecord.SignedStage  `cbor:",omitempty"`
 	Proof      *roundrecord.ShuffleProof `cbor:",omitempty"`
@@ -30,7 +31,7 @@ type Records struct {
 func (Records) MessageKind() string { return "cascade/records" }
 
 // Messages returns one value of each message type.
-func Messages() []machine.Message { return []machine.Message{Records{}, Status{}} }
+func Messages() []machine.Message { return []machine.Message{Records{}, Status{}, ClockOffsets{}} }
 
 // recordID is a hash of a statement and its signer. A collision between two records
 // of one malicious signer only keeps one of them from being relayed.
@@ -87,6 +88,8 @@ func (r *round) addRecords(records []Record) bool {
 	r.hasForgery = false
 	for _, record := range records[:min(len(records), r.getRecordLimit()*r.env.OperatorCount())] {
 		switch {
+		case record.Ring != nil:
+			r.addRingOrder(*record.Ring)
 		case record.Accusation != nil:
 			r.addAccusation(*record.Accusation)
 		case record.Stage != nil:
@@ -154,6 +157,7 @@ func (r *round) addStage(record roundrecord.SignedStage) {
 	r.stageByID[s.id] = s
 	if s.Position >= r.env.Quorum() {
 		s.chain = newChain(s)
+		s.chain.signedAt = r.env.Uptime
 		r.chains = append(r.chains, s.chain)
 	}
 	if r.stageBySlot[slot] != nil {

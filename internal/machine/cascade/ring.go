@@ -1,19 +1,133 @@
 package cascade
 
 import (
+	"crypto/sha256"
+	"math"
 	"slices"
+	"time"
 
 	"petrel.example/petrel/internal/machine/agreement"
+	"petrel.example/petrel/protocol"
 )
 
-// listRing returns all operators in the order in which they shuffle in a round.
-// The round's first leader starts, because it knows the input set first.
-func (c *Cascade) listRing(number uint64) []int {
+const (
+	clockOffsetsInterval = 5 * time.Second
+	// Round trips that differ by less count as equal, so that noise does not reorder the ring.
+	roundTripTolerance = 25 * time.Millisecond
+)
+
+// ClockOffsets holds, by roster index from 0, each operator's clock minus the
+// sender's, less the message delay. The two values of a pair add up to minus their
+// round trip time.
+type ClockOffsets struct{ Offsets []time.Duration }
+
+// MessageKind implements machine.Message.
+func (ClockOffsets) MessageKind() string { return "cascade/clock-offsets" }
+
+// RingOrder is the order of operators that a round's first leader chooses for
+// epoch 0. Any order is safe. Without one, or without that leader, the roster's counts.
+type RingOrder struct {
+	Operators []byte
+	Signature protocol.Signature
+}
+
+// Statement returns what the leader signs.
+func (o RingOrder) Statement(round uint64) protocol.Statement {
+	return protocol.Statement{Type: protocol.TypeRingOrder, Round: round, Digest: sha256.Sum256(o.Operators)}
+}
+
+// topology is what this operator knows of the round trip times between all operators.
+type topology struct {
+	offsets        map[int][]time.Duration // By sender.
+	sampledOffsets []time.Duration         // The highest, so least delayed, since the last message.
+	nextOffsetsAt  time.Duration
+}
+
+func (c *Cascade) sampleClockOffsets() {
+	if c.sampledOffsets == nil {
+		c.sampledOffsets = slices.Repeat([]time.Duration{math.MinInt64}, c.env.OperatorCount())
+	}
+	for i := range c.sampledOffsets {
+		c.sampledOffsets[i] = max(c.sampledOffsets[i], c.peers.GetClockOffset(i+1))
+	}
+	if c.env.Uptime >= c.nextOffsetsAt {
+		c.env.Broadcast(ClockOffsets{c.sampledOffsets})
+		c.offsets[c.env.Self], c.sampledOffsets, c.nextOffsetsAt = c.sampledOffsets, nil, c.env.Uptime+clockOffsetsInterval
+	}
+}
+
+func (c *Cascade) getRoundTrip(a, b int) time.Duration {
+	if c.offsets[a] == nil || c.offsets[b] == nil || c.peers.IsSuspected(a) || c.peers.IsSuspected(b) {
+		return time.Hour
+	}
+	return min(max(-c.offsets[a][b-1]-c.offsets[b][a-1], 0), time.Hour)
+}
+
+// listRosterRing returns all operators in roster order, from the round's first
+// leader on. It starts because it knows the input set first.
+func (c *Cascade) listRosterRing(number uint64) []int {
 	ring := make([]int, c.env.OperatorCount())
 	for i := range ring {
-		ring[i] = c.getNeighbor(agreement.GetLeader(number, 0, len(ring)), i)
+		ring[i] = agreement.GetLeader(number, uint64(i), len(ring))
 	}
 	return ring
+}
+
+// listShortRing goes from each operator to its nearest remaining one, so that a list enters each region once.
+func (c *Cascade) listShortRing(number uint64) []int {
+	ring := c.listRosterRing(number)
+	for i := 1; i < len(ring); i++ {
+		shortest := time.Hour
+		for _, operator := range ring[i:] {
+			shortest = min(shortest, c.getRoundTrip(ring[i-1], operator))
+		}
+		next := i + slices.IndexFunc(ring[i:], func(operator int) bool { return c.getRoundTrip(ring[i-1], operator) <= shortest+roundTripTolerance })
+		operator := ring[next]
+		copy(ring[i+1:], ring[i:next])
+		ring[i] = operator
+	}
+	return ring
+}
+
+// proposeRing announces a better order than the roster's, if this operator leads the round.
+func (r *round) proposeRing() {
+	if r.ring[0] != r.env.Self || r.leaderRing != nil {
+		return
+	}
+	if ring := r.listShortRing(r.number); !slices.Equal(ring, r.ring) {
+		var order RingOrder
+		for _, operator := range ring {
+			order.Operators = append(order.Operators, byte(operator))
+		}
+		order.Signature = r.env.Keys.Sign(order.Statement(r.number))
+		r.announceRecord(Record{Ring: &order}, nil)
+	}
+}
+
+func (r *round) addRingOrder(order RingOrder) {
+	if len(order.Operators) != len(r.ring) {
+		return
+	}
+	var ring []int
+	for _, operator := range order.Operators {
+		ring = append(ring, int(operator))
+	}
+	leader := r.ring[0]
+	lacksOperator := slices.ContainsFunc(r.ring, func(operator int) bool { return !slices.Contains(ring, operator) })
+	if lacksOperator || ring[0] != leader || !r.acceptRecord(Record{Ring: &order}, leader, order.Statement(r.number), order.Signature) {
+		return
+	}
+	if r.leaderRing != nil { // Two orders are an equivocation.
+		r.countAccusation(0, leader, leader)
+	}
+	r.leaderRing, r.attempt.order = ring, nil
+}
+
+// updateRing selects the ring of a new attempt.
+func (r *round) updateRing() {
+	if r.ring = r.listRosterRing(r.number); r.leaderRing != nil && r.epoch == 0 && !r.excluded.Contains(r.ring[0]) {
+		r.ring = r.leaderRing
+	}
 }
 
 // listPredecessors returns all peers, nearest first, going backward on ring.

@@ -12,8 +12,9 @@ import (
 // round is the state of one unpublished round.
 type round struct {
 	*Cascade
-	number uint64
-	ring   []int // All operators, in the order in which they would shuffle.
+	number     uint64
+	ring       []int // All operators, in the order in which they would shuffle.
+	leaderRing []int // From the RingOrder, if any.
 
 	input       roundrecord.ChainInput // List is zero until OpenInput is done.
 	minRowCount int
@@ -42,7 +43,7 @@ func newRound(c *Cascade, number uint64) *round {
 	return &round{
 		Cascade:        c,
 		number:         number,
-		ring:           c.listRing(number),
+		ring:           c.listRosterRing(number),
 		recordLog:      newRecordLog(c.env.OperatorCount()),
 		statusExchange: statusExchange{peerStatuses: make([]Status, c.env.OperatorCount()+1)},
 		exclusions:     exclusions{accusers: map[exclusionKey]machine.OperatorSet{}},
@@ -57,6 +58,9 @@ func (r *round) setInput(root protocol.Hash, rowCount int) {
 		r.cancelUnplannedTasks()
 		r.dropFilesExcept(nil)
 		r.input, r.attempt = roundrecord.ChainInput{Round: r.number, InputRoot: root, RowCount: rowCount}, attempt{}
+		if rowCount > 0 {
+			r.proposeRing()
+		}
 	}
 }
 
@@ -84,7 +88,7 @@ func (r *round) planTasks() {
 	if !r.planInput() {
 		return
 	}
-	r.attempt.last = r.findLastStage()
+	r.followStages()
 	r.planOwnStage()
 	r.planPrefetch()
 	current := r.attempt.getChain()

@@ -79,6 +79,9 @@ func (r *round) planDecryption(c *chain, list GatedList) {
 			}
 		}
 	}
+	if 2*len(files) > len(c.slices) {
+		c.sinceQuorumCombined.getStart(r.clock)
+	}
 	if r.hasOutput || len(files) < len(c.slices) {
 		return
 	}
@@ -123,7 +126,7 @@ func (r *round) planSlice(s *slice, list GatedList) (File, []roundrecord.CheckSh
 		r.fetchFromProducer(received)
 		shares, isWrong := r.planCheck(s, list, received)
 		isLost := !r.isHeld(received) && r.peers.IsSuspected(combiner)
-		s.isTakenOver = s.isTakenOver || isWrong || isLost || r.hasWaited(s.chain.sinceGated.startedAt, recordTimeoutCount)
+		s.isTakenOver = s.isTakenOver || isWrong || isLost || r.isCombinerLate(s.chain, r.isHeld(received))
 		if shares != nil || !s.isTakenOver {
 			return received, shares
 		}
@@ -135,6 +138,14 @@ func (r *round) planSlice(s *slice, list GatedList) (File, []roundrecord.CheckSh
 		r.retryAt = r.env.Uptime + retryDelay
 	}
 	return own, shares
+}
+
+// isCombinerLate gives up on a slice after the timeout. It does so earlier if most
+// other slices have arrived and this one has not, since that blames nobody.
+func (r *round) isCombinerLate(c *chain, hasArrived bool) bool {
+	quorum := c.sinceQuorumCombined
+	return r.hasWaited(c.sinceGated.startedAt, recordTimeoutCount) ||
+		!hasArrived && quorum.isStarted && r.clock-quorum.startedAt > quorum.startedAt-c.sinceGated.startedAt+r.getTimeout()/4
 }
 
 // planCheck answers the check row of a held plaintext file, and verifies a quorum of

@@ -27,10 +27,12 @@ const (
 // progressClock measures the waits of a round.
 type progressClock struct {
 	// clock runs only while peers can be expected to make progress.
-	clock          time.Duration
-	decodeTime     time.Duration // Of one list on this machine.
-	longestJob     time.Duration // Of the local jobs whose duration no peer influences.
-	filesCheckedAt time.Duration
+	clock      time.Duration
+	decodeTime time.Duration // Of one list on this machine.
+	longestJob time.Duration // Of the local jobs whose duration no peer influences.
+	// quorumProofTime is how long the proofs of a quorum took to arrive, in the latest chain.
+	quorumProofTime time.Duration
+	filesCheckedAt  time.Duration
 }
 
 func (r *round) advanceClock(elapsed time.Duration) {
@@ -53,8 +55,13 @@ func (r *round) observeJobDuration(t *task) {
 	}
 }
 
+// getMessageTimeout is enough for a record to reach this operator through a relay.
+func (r *round) getMessageTimeout() time.Duration {
+	return max(baseTimeout, 2*r.env.Network.MaxMessageDelay+statusInterval)
+}
+
 func (r *round) getTimeout() time.Duration {
-	timeout := max(baseTimeout, 2*r.env.Network.MaxMessageDelay+statusInterval) +
+	timeout := r.getMessageTimeout() +
 		transferTimePerRow*time.Duration(r.input.RowCount) +
 		slowdownFactor*max(decodesPerStep*r.decodeTime, r.longestJob)
 	return timeout << min(r.epoch, maxDoublingCount)

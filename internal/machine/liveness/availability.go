@@ -141,3 +141,6 @@ func (d *Detector) getCause(operator int) Cause {
 	}
 	return ""
 }
+
+// GetClockOffset returns PeerStatus.ClockOffset of operator.
+func (d *Detector) GetClockOffset(operator int) time.Duration { return d.peers[operator].clockOffset }

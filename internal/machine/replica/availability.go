@@ -54,3 +54,7 @@ func (r *Replica) getCause() liveness.Cause {
 type cascadePeers struct{ detector *liveness.Detector }
 
 func (p cascadePeers) IsSuspected(operator int) bool { return p.detector.IsExcluded(operator) }
+
+func (p cascadePeers) GetClockOffset(operator int) time.Duration {
+	return p.detector.GetClockOffset(operator)
+}

@@ -113,7 +113,7 @@ func TestRemovedFileFailsItsReadersAndDownloads(t *testing.T) {
 
 func TestSourceCannotExceedTheSize(t *testing.T) {
 	file := newStore(t).Open(testName, 10)
-	err := file.Download(t.Context(), newSource(t, http.HandlerFunc(func(response http.ResponseWriter, _ *http.Request) { response.Write(getPadding()) }), 1))
+	err := file.Download(t.Context(), newSource(t, http.HandlerFunc(func(response http.ResponseWriter, _ *http.Request) { response.Write(zeroPiece[:]) }), 1))
 	if size := cryptotest.Must(file.handle.Stat()).Size(); err != nil || size != 10 {
 		t.Errorf("stored %d bytes with error %v, expected 10", size, err)
 	}

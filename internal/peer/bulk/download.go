@@ -85,12 +85,3 @@ func (f *File) downloadStripe(ctx context.Context, source Source, cursor stripe,
 func DownloadInto(ctx context.Context, target *os.File, size int64, source Source) error {
 	return newFile(size, func() (*os.File, error) { return target, nil }).Download(ctx, source)
 }
-
-// WarmUp receives padding on one connection to peer, so that a later download needs
-// neither a handshake nor TCP's slow start. After a failure, that download has both.
-func WarmUp(ctx context.Context, get GetFunc, peer, connection int) {
-	if response, err := get(ctx, peer, connection, paddingName.FormatPath()); err == nil {
-		io.CopyN(io.Discard, response.Body, paddingSize)
-		response.Body.Close()
-	}
-}

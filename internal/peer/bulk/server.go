@@ -6,16 +6,10 @@ import (
 	"io"
 	"net/http"
 	"strconv"
-	"sync"
 )
 
 // Pattern is the http.ServeMux pattern of a Store on the peer listener.
 const Pattern = "GET /work/{round}/{key}"
-
-// paddingName is a file of zeros that every store serves, for WarmUp.
-var paddingName = Name{Key: "padding"}
-
-const paddingSize = 2 << 20
 
 // FormatPath returns the path at which a peer's store serves the named file.
 func (n Name) FormatPath() string { return fmt.Sprintf("/work/%d/%s", n.Round, n.Key) }
@@ -26,7 +20,7 @@ func (s *Store) ServeHTTP(response http.ResponseWriter, request *http.Request) {
 	round, _ := strconv.ParseUint(request.PathValue("round"), 10, 64) // No file has round 0.
 	name, ctx := Name{round, request.PathValue("key")}, request.Context()
 	if name == paddingName {
-		response.Write(getPadding())
+		servePadding(response, request)
 		return
 	}
 	for {
@@ -42,8 +36,6 @@ func (s *Store) ServeHTTP(response http.ResponseWriter, request *http.Request) {
 		}
 	}
 }
-
-var getPadding = sync.OnceValue(func() []byte { return make([]byte, paddingSize) })
 
 // ServeContent answers a request of Download for the size bytes of content.
 func ServeContent(response http.ResponseWriter, request *http.Request, content io.ReaderAt, size int64) {

@@ -4,6 +4,8 @@ import (
 	"context"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"petrel.example/petrel/internal/machine/cascade"
 	"petrel.example/petrel/internal/peer/bulk"
 )
@@ -15,6 +17,9 @@ const (
 	listConnectionCount  = 6
 	otherConnectionCount = 2
 )
+
+// warmUpSize takes a connection through TCP's slow start.
+const warmUpSize = 2 << 20
 
 // warmUpTimeout ends a warm-up on a slow link, which needs none, before the cutoff.
 const warmUpTimeout = 1500 * time.Millisecond
@@ -46,9 +51,23 @@ func (m *Mixer) startWarmUp(peers []int) {
 			m.workers.Go(func() {
 				ctx, cancel := context.WithTimeout(m.ctx, warmUpTimeout)
 				defer cancel()
-				bulk.WarmUp(ctx, m.Get, peer, connection)
+				bulk.ReceivePadding(ctx, m.Get, peer, connection, warmUpSize) // After a failure, the download starts cold.
 			})
 		}
 		connectionCount = otherConnectionCount
 	}
+}
+
+func (m *Mixer) startProbe(job cascade.Probe) {
+	m.workers.Go(func() {
+		ctx, cancel := context.WithTimeout(m.ctx, job.Timeout)
+		defer cancel()
+		var requests errgroup.Group
+		for connection := range otherConnectionCount {
+			requests.Go(func() error {
+				return bulk.ReceivePadding(ctx, m.Get, job.Peer, connection, job.Size/int64(otherConnectionCount))
+			})
+		}
+		m.Deliver(cascade.ProbeEnded{Peer: job.Peer, IsComplete: requests.Wait() == nil})
+	})
 }

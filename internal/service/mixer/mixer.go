@@ -135,6 +135,8 @@ func (m *Mixer) Start(job cascade.Job) {
 		m.startPrecompute(job.RowCount)
 	case cascade.WarmUp:
 		m.startWarmUp(job.Peers)
+	case cascade.Probe:
+		m.startProbe(job)
 	case cascade.Discard:
 		m.discardRounds(job.LastRound)
 	default:

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -115,4 +116,41 @@ func TestExcludedOperatorReturnsWhenTheQuorumNeedsIt(t *testing.T) {
 	w.applyToNodes(allOperators&^survivors, (*node).crash)
 	w.expectPublicationWithin(survivors, 1, 30*time.Second)
 	w.expectShufflers(1, survivors)
+}
+
+func TestStragglerCostsOneWaitAndReturnsByItself(t *testing.T) {
+	w := startScenario(t, 1)
+	slow, others := w.getNode(6), allOperators&^newSet(6)
+	slow.slowdown = 150
+	for round := uint64(1); round <= 4; round++ {
+		w.submitForReceipt(1)
+		w.runUntil(w.getCutoff(round), nil)
+	}
+	w.expectPublicationWithin(others, 4, 2*delta+1500*time.Millisecond)
+	w.expectShufflers(4, others)
+	slow.slowdown = 1
+	for round := uint64(5); round <= 6; round++ {
+		w.submitForReceipt(1)
+		w.waitForPublication(allOperators, round)
+	}
+	w.expectShufflers(6, allOperators)
+}
+
+func TestRingEntersEachRegionOnce(t *testing.T) {
+	w := startScenario(t, 1)
+	w.updateLinks(allOperators, allOperators, func(l *link) { l.delay = 100 * time.Millisecond })
+	for first := 1; first <= 3; first++ {
+		region := newSet(first, first+3, first+6)
+		w.updateLinks(region, region, func(l *link) { l.delay = timeStep })
+	}
+	w.waitForPublication(allOperators, 1)
+	var regions []int
+	w.observeEvent = func(n *node, event machine.Event) {
+		if n.index == 1 && event.Name == cascade.EventShuffled {
+			regions = append(regions, event.Operator%3)
+		}
+	}
+	w.submitForReceipt(1)
+	w.waitForPublication(allOperators, 2)
+	w.expect(len(regions) == operatorCount && len(slices.Compact(slices.Clone(regions))) == 3, "the list visited the regions %v", regions)
 }

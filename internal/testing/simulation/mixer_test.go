@@ -163,6 +163,10 @@ func (p *process) runCascadeJob(job machine.Job) {
 		if job.File.Operator == 0 {
 			p.runTask(job.Task, func() machine.Result { return newDone(job.Task) })
 		}
+	case cascade.Probe:
+		peer := p.getNode(job.Peer)
+		duration := peer.drawJobDuration()
+		p.scheduleResult(min(duration, job.Timeout), cascade.ProbeEnded{Peer: job.Peer, IsComplete: duration < job.Timeout && p.canDownloadFrom(peer)})
 	case cascade.CheckFiles:
 		p.runTask(job.Task, func() machine.Result { return newDone(job.Task) })
 	case cascade.Discard:

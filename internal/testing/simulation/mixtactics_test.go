@@ -90,18 +90,22 @@ func (c *coalition) rewriteCascadeMessage(message machine.Message) machine.Messa
 
 // assistance is what the coalition knows and has signed of the cascades.
 type assistance struct {
+	rings                         map[uint64][]byte                       // By round.
 	stageBySlot                   map[roundrecord.Stage]roundrecord.Stage // The key has no OutputList.
 	chainRecords                  map[protocol.Hash][]cascade.Record
 	lastHonestStage, accusedStage roundrecord.Stage
 }
 
 func newAssistance() assistance {
-	return assistance{stageBySlot: map[roundrecord.Stage]roundrecord.Stage{}, chainRecords: map[protocol.Hash][]cascade.Record{}}
+	return assistance{rings: map[uint64][]byte{}, stageBySlot: map[roundrecord.Stage]roundrecord.Stage{}, chainRecords: map[protocol.Hash][]cascade.Record{}}
 }
 
 func (c *coalition) observeCascadeMessage(sender *node, message machine.Message) {
 	switch sent := message.(type) {
 	case cascade.Records:
+		if ring := sent.Records[0].Ring; ring != nil {
+			c.rings[sent.Round] = ring.Operators
+		}
 		if own := sent.Records[len(sent.Records)-1].Stage; own != nil && own.Stage.Operator == sender.index {
 			slot := own.Stage
 			slot.OutputList = protocol.Hash{}
@@ -122,7 +126,11 @@ func (c *coalition) assistDecryption(victim *node, round uint64) {
 	}
 	var order []int
 	for view := range uint64(operatorCount) {
-		if operator := agreement.GetLeader(round, view, operatorCount); !victim.process.excluded[round].Contains(operator) {
+		operator, excluded := agreement.GetLeader(round, view, operatorCount), victim.process.excluded[round]
+		if ring := c.rings[round]; ring != nil && !excluded.Contains(int(ring[0])) {
+			operator = int(ring[view])
+		}
+		if !excluded.Contains(operator) {
 			order = append(order, operator)
 		}
 	}
