@@ -80,8 +80,15 @@ func (r *round) monitorProofs(c *chain) {
 		}
 		if c.isDisputed(index) {
 			r.resolveDispute(c, index)
-		} else if c.isRejected && c.isLinked(index) {
-			// Each proof is checked alone, so that all operators accuse the same provers.
+		}
+	}
+	r.planProofEvidence(c)
+}
+
+// planProofEvidence checks each proof of a rejected chain alone, so that all operators accuse the same provers.
+func (r *round) planProofEvidence(c *chain) {
+	for index, s := range c.lineage {
+		if c.isRejected && c.isLinked(index) {
 			r.planEvidence(c.getChainFile(ProofFile, s.Operator), s.Operator, func() roundrecord.Evidence {
 				return roundrecord.NewBadShuffleProofEvidence(c.listStages(), *c.proofs[index])
 			})

@@ -102,6 +102,8 @@ func (r *round) planTasks() {
 	for _, c := range r.chains {
 		if c != current && r.isViable(c) {
 			r.planChain(c)
+		} else if c != current {
+			r.planProofEvidence(c)
 		}
 	}
 	r.planFileCheck()

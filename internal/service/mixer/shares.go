@@ -2,6 +2,7 @@ package mixer
 
 import (
 	"context"
+	"errors"
 	"sync"
 
 	"petrel.example/petrel/internal/crypto/decrypt"
@@ -51,8 +52,16 @@ func (r *round) prepareShare(job cascade.PrepareShare) work {
 	}
 }
 
+// refuseUngatedList is the work for the zero GatedList, which names no file.
+func refuseUngatedList(context.Context) (cascade.Done, error) {
+	return cascade.Done{}, errors.New("the list has not passed the decryption gate")
+}
+
 func (r *round) createShare(job cascade.CreateShare) work {
 	list, output := r.openFile(job.List.GetFile()), r.openFile(job.Output)
+	if list == nil {
+		return refuseUngatedList
+	}
 	prepared, slice := list.openPreparedShare(job.Slice), job.List.GetStage().GetSlice(r.NetworkID, job.Slice)
 	return func(ctx context.Context) (cascade.Done, error) {
 		if err := r.KeyShare.WriteShare(ctx, slice, list.columns, prepared.take(), output.writer); err != nil {
@@ -64,6 +73,9 @@ func (r *round) createShare(job cascade.CreateShare) work {
 
 func (r *round) createCheckShare(job cascade.CreateCheckShare) work {
 	list, slice := r.openFile(job.List.GetFile()), job.List.GetStage().GetSlice(r.NetworkID, job.Slice)
+	if list == nil {
+		return refuseUngatedList
+	}
 	return func(ctx context.Context) (cascade.Done, error) {
 		share, err := r.KeyShare.CreateCheckShare(ctx, slice, list.columns, job.Hash)
 		return cascade.Done{CheckShare: share}, err

@@ -4,7 +4,9 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"maps"
 	"os"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -33,7 +35,6 @@ const (
 )
 
 // The malicious operators lead views 0 to 3 of round 1 and views 0 to 2 of round 2.
-// In round 1 they shuffle after operator 1.
 var malicious, honest = []int{2, 3, 4, 5}, []int{1, 6, 7, 8, 9}
 
 // cluster is nine running operators. They share a clock that only closeRound advances
@@ -48,26 +49,33 @@ type cluster struct {
 	inputs   []*protocol.Submission
 	payloads []protocol.Payload
 
-	injectedRecords []cascade.Records
+	malicious, honest []int
+	injectedRecords   []cascade.Record
+	injectedFiles     [][]byte
 }
 
 // startCluster returns a healthy cluster that has receipts for rowCount submissions with label 1.
-func startCluster(t *testing.T) *cluster {
+func startCluster(t *testing.T) *cluster { return startClusterWith(t, malicious) }
+
+// startClusterWith is startCluster with other malicious operators.
+func startClusterWith(t *testing.T, malicious []int) *cluster {
 	t.Parallel()
-	c := &cluster{T: t}
+	c := &cluster{T: t, malicious: malicious}
+	c.honest = slices.DeleteFunc(testnet.ListOperators(operatorCount), func(index int) bool { return slices.Contains(malicious, index) })
 	basePort, reservation, err := localcluster.ReservePorts()
 	c.requireNoError(err)
 	t.Cleanup(func() { reservation.Close() })
 	formatAddress := func(offset int) string { return fmt.Sprintf("127.0.0.1:%d", basePort+offset) }
 	c.network = testnet.New(operatorCount, func(proposal *protocol.NetworkProposal) {
 		proposal.RoundDuration, proposal.MaxMessageDelay, proposal.ReleaseDelay = time.Hour, 250*time.Millisecond, 500*time.Millisecond
-		proposal.MaxRoundSize = 1000
+		proposal.MaxRoundSize = 10 * largeRowCount
 		for i := range proposal.Operators {
 			proposal.Operators[i].APIURL = "http://" + formatAddress(1+i)
 			proposal.Operators[i].PeerAddress = formatAddress(1 + i + operatorCount)
 		}
 	})
 
+	c.createNodes()
 	var operators sync.WaitGroup
 	path := t.TempDir()
 	t.Cleanup(operators.Wait)
@@ -84,12 +92,23 @@ func startCluster(t *testing.T) *cluster {
 			}
 		})
 	}
-	c.client = client.New(c.network.Network, client.Options{PreferredEntries: honest})
+	c.client = client.New(c.network.Network, client.Options{PreferredEntries: c.honest})
 	context.AfterFunc(t.Context(), c.client.Close)
 	c.waitForEach(testnet.ListOperators(operatorCount), "healthy connections to all peers", c.isConnected)
 	c.payloads = testnet.GeneratePayloads(rowCount)
 	c.inputs = c.submitPayloads(c.payloads)
 	return c
+}
+
+func (c *cluster) createNodes() {
+	all := map[int]*node{}
+	for index := 1; index <= operatorCount; index++ {
+		all[index] = new(node)
+	}
+	for index, n := range all {
+		c.nodes[index], n.peers = n, maps.Clone(all)
+		delete(n.peers, index)
+	}
 }
 
 // createOperator writes the files that key generation leaves in directory.
@@ -98,12 +117,14 @@ func (c *cluster) createOperator(index int, directory *operatordir.Directory) *o
 	c.requireNoError(store.Create(directory.GetPath(operatordir.DataName)))
 	c.requireNoError(keyfile.Create(directory.GetPath(operatordir.ShareKeyName), keyfile.Share, c.network.ShareKeys[index-1].Bytes(), ""))
 	c.requireNoError(os.WriteFile(directory.GetPath(operatordir.NetworkName), c.network.Encode(), 0o644))
-	c.nodes[index] = &node{dataPath: directory.GetPath(operatordir.DataName)}
+	c.nodes[index].dataPath = directory.GetPath(operatordir.DataName)
 	created, err := operator.New(operator.Options{
-		Directory:  directory,
-		Logger:     slog.New(slog.NewTextHandler(c.Output(), &slog.HandlerOptions{Level: slog.LevelWarn})).With("self", index),
-		GetTime:    func() time.Time { return time.Now().Add(time.Duration(c.clockOffset.Load())) },
-		WrapSender: c.nodes[index].wrapSender,
+		Directory:      directory,
+		Logger:         slog.New(slog.NewTextHandler(c.Output(), &slog.HandlerOptions{Level: slog.LevelWarn})).With("self", index),
+		GetTime:        func() time.Time { return time.Now().Add(time.Duration(c.clockOffset.Load())) },
+		WrapSender:     c.nodes[index].wrapSender,
+		WrapOutput:     c.nodes[index].wrapOutput,
+		WrapFileServer: c.nodes[index].wrapFileServer,
 	})
 	c.requireNoError(err)
 	return created
@@ -121,7 +142,7 @@ func (c *cluster) waitUntil(description string, isDone func() bool) {
 	c.Helper()
 	for deadline := time.Now().Add(waitTimeout); !isDone(); time.Sleep(pollInterval) {
 		if time.Now().After(deadline) {
-			c.Fatalf("timeout after %v: expected %s; operator %d has status %+v", waitTimeout, description, honest[0], c.getStatus(honest[0]))
+			c.Fatalf("timeout after %v: expected %s; operator %d has status %+v", waitTimeout, description, c.honest[0], c.getStatus(c.honest[0]))
 		}
 	}
 }
@@ -163,6 +184,12 @@ func (c *cluster) submitPayloads(payloads []protocol.Payload) []*protocol.Submis
 // closeRound advances every clock to the cutoff of round.
 func (c *cluster) closeRound(round uint64) {
 	c.clockOffset.Store(int64(time.Until(c.network.Cutoff(round))))
+}
+
+func (c *cluster) setMaliciousBehaviour(newBehaviour func(index int) behaviour) {
+	for _, index := range c.malicious {
+		c.nodes[index].setBehaviour(newBehaviour(index))
+	}
 }
 
 // setRewriter passes each later message of operators through rewrite, which may be nil.

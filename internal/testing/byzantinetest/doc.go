@@ -1,5 +1,5 @@
 // Package byzantinetest holds only tests. Each runs nine production operators in
-// one process, with real sockets, disks and cryptography, and makes four of them
+// one process, with real sockets, disks and cryptography, and makes up to four
 // malicious: the test holds their keys, alters or drops what they send, and sends
 // messages of its own in their name.
 //

@@ -4,19 +4,24 @@ import (
 	"sync"
 
 	"petrel.example/petrel/internal/machine"
+	"petrel.example/petrel/internal/machine/cascade"
 	"petrel.example/petrel/internal/operator"
+	"petrel.example/petrel/internal/peer/bulk"
 )
 
 // node intercepts what one operator sends to its peers and writes to its file store.
 type node struct {
 	// Calls on these two bypass the behaviour.
 	operator.Sender
+	store *bulk.Store
 
 	dataPath string
+	peers    map[int]*node // By roster index.
 
 	mutex     sync.Mutex
 	behaviour behaviour
 	messages  []machine.Message // Before they were rewritten.
+	files     []*observedFile
 }
 
 // behaviour is a deviation from the protocol. The zero value is honest.
@@ -24,8 +29,13 @@ type behaviour struct {
 	// rewriteMessage returns the message to send instead, or nil. It must not modify
 	// memory that its argument refers to.
 	rewriteMessage func(machine.Message) machine.Message
-	// alterFile modifies a list, proof or share before it is hashed and signed.
-	alterFile    func(data []byte)
+	// filterInbound is rewriteMessage for what the operator receives.
+	filterInbound func(machine.Message) machine.Message
+	// alterFile modifies one write of a job, before the file is hashed and signed.
+	alterFile func(kind cascade.FileKind, offset int, data []byte)
+	// serveFile modifies the copy of a complete file that goes to one peer, or returns false
+	// to withhold it. Peers are numbered from 0 in the order of their first request for the file.
+	serveFile    func(file cascade.File, requester int, content []byte) bool
 	dropsBatches bool
 }
 
@@ -54,8 +64,16 @@ func (n *node) SendMessage(envelope machine.Envelope) {
 	if rewrite := n.getBehaviour().rewriteMessage; rewrite != nil {
 		envelope.Message = rewrite(envelope.Message)
 	}
-	if envelope.Message != nil {
-		n.Sender.SendMessage(envelope)
+	for index, peer := range n.peers {
+		if envelope.Message == nil || (envelope.Recipient != index && envelope.Recipient != machine.AllPeers) {
+			continue
+		}
+		delivered := envelope
+		if filter := peer.getBehaviour().filterInbound; filter != nil {
+			delivered.Message = filter(envelope.Message)
+		}
+		delivered.Recipient = index
+		n.Sender.SendMessage(delivered)
 	}
 }
 
