@@ -42,7 +42,7 @@ export interface Status {
   open_round_size: number;
   latest_round: number;
   rounds: RoundProgress[];
-  peers: { operator: number; is_heard: boolean; is_suspected: boolean; is_recovering: boolean; is_ready: boolean }[];
+  peers: { operator: number; is_heard: boolean; is_suspected: boolean; is_recovering: boolean; is_ready: boolean; reason?: string }[];
   transcripts?: { backfill_count: number; under_replicated_count: number };
   evidence_count: number;
 }

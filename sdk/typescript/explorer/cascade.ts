@@ -68,13 +68,13 @@ function createSliceSpans(round: Round, operator: number): Span[] {
   return createSpans("decryption", findPrecedingTime(round, ["gate_opened"], combined), combined);
 }
 
-/** Lists the shufflers in cascade order, with each other operator at its index in the round's rotation. */
+/** Lists the shufflers in cascade order, with each other operator at its roster position, counted from the first shuffler. */
 function createOperatorRows({ network, status }: Snapshot, round: Round): TimelineRow[] {
   const suspected = status.peers.filter((peer) => !peer.is_ready && status.state === "ready").map((peer) => peer.operator);
   const { shufflers, skipped } = "phase" in round ? { shufflers: listOperators(round, "shuffled"), skipped: [...listOperators(round, "skipped"), ...suspected] } : round;
   const remainingShufflers = [...shufflers];
   return network.operators.map((_, offset) => {
-    const scheduled = ((round.round - 1 + offset) % network.operators.length) + 1;
+    const scheduled = (((shufflers[0] ?? 1) - 1 + offset) % network.operators.length) + 1;
     const shuffler = shufflers.includes(scheduled) ? remainingShufflers.shift() : undefined;
     const operator = shuffler ?? scheduled;
     const name = getOperatorName(network, operator);

@@ -12,7 +12,7 @@ function getOperatorState({ status, isStale }: Snapshot, index: number): { tone:
     if (status.state === "halted") return { tone: "bad", text: "Halted" };
     if (status.state === "recovering") return { tone: "warning", text: "Recovering" };
   } else if (!peer?.is_heard) return { tone: "bad", text: "Down" };
-  else if (peer.is_recovering) return { tone: "warning", text: "Not ready" }; // It is catching up, or cannot finish a round.
+  else if (peer.is_recovering) return { tone: "warning", text: formatConstant(peer.reason ?? "not_ready") };
   // Without a quorum every peer is suspected, because it hears too few others.
   if (status.state === "no_quorum") return { tone: "warning", text: "No quorum" };
   if (peer && !peer.is_ready) return { tone: "warning", text: peer.is_suspected ? "Suspected" : "Not ready" };

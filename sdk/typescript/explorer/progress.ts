@@ -37,9 +37,11 @@ export function describeDelay({ network, status }: Snapshot): string {
 export function createPhaseBadge(snapshot: Snapshot, { round, phase, timeline }: RoundProgress): HTMLElement {
   if (snapshot.isStale) return createBadge("warning", "Unknown");
   if (isOverdue(snapshot, round)) return createBadge("bad", "Overdue");
-  // The API counts the release wait as shuffling.
+  // The API counts the release wait as shuffling, or in an empty round as agreeing.
   const lastStep = timeline.findLast(({ name }) => ["shuffle_started", "shuffled", "chain_verified", "gate_opened"].includes(name));
-  return createBadge("warning", phase === "shuffling" && lastStep?.name === "chain_verified" ? "Release wait" : formatConstant(phase));
+  const isChainWaiting = phase === "shuffling" && lastStep?.name === "chain_verified";
+  const isEmptyRoundWaiting = phase === "agreeing" && timeline.findLast(({ name }) => name === "decided" || name === "released")?.name === "decided";
+  return createBadge("warning", isChainWaiting || isEmptyRoundWaiting ? "Release wait" : formatConstant(phase));
 }
 
 /** Reports whether this operator followed the round as it ran. Otherwise its `published_at` is the time at which it caught up. */

@@ -65,7 +65,7 @@ describe("the explorer's states", { skip: browserSkipReason }, () => {
   });
 
   test("shows the causes and the margin of the status", async () => {
-    const peers = [{ is_suspected: true }, { is_recovering: true }, { is_heard: false }, { is_ready: true }];
+    const peers = [{ is_suspected: true }, { is_recovering: true, reason: "data_lost" }, { is_heard: false }, { is_ready: true }];
     await explorer.openPage();
     await setStatus({ state: "recovering", reason: "data_lost", detail: "its data is lost" });
     await waitForText("#alerts", /catching up.*It reports: Its data is lost\.$/);
@@ -80,7 +80,7 @@ describe("the explorer's states", { skip: browserSkipReason }, () => {
       transcripts: { backfill_count: 2, under_replicated_count: 17 },
     });
     await waitForText("#alerts", /cannot finish rounds.*The disk has no space.*17 have few copies.*reports misbehaviour/);
-    await waitForText("#operators", /^1 of 5 readyNo quorum: 2 more needed.*Halted.*Suspected.*Not ready.*Down.*Up$/);
+    await waitForText("#operators", /^1 of 5 readyNo quorum: 2 more needed.*Halted.*Suspected.*Data lost.*Down.*Up$/);
   });
 
   test("shows a final round and a pruned round that this operator missed, and downloads files", async () => {
@@ -132,6 +132,8 @@ describe("the explorer's states", { skip: browserSkipReason }, () => {
     await explorer.openPage();
     await waitForText("tbody .badge", "Release wait");
     await waitForText("#round", /Shuffles3 of 5.*OsloSkipped/);
+    await setStatus({ open_round: 2, time: getTime(1, 3.5), rounds: [{ round: 1, phase: "agreeing", input_count: 0, timeline: createTimeline(opening) }] });
+    await waitForText("tbody", "1–Release wait");
     await page.unrouteAll();
     await net.publishRound(["a"]);
     for (const [events, expected] of [
