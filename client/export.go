@@ -55,7 +55,7 @@ func (e *Endpoint) formatTranscriptURL(round uint64) string {
 }
 
 // fetchManifests returns the manifest of operator, or if that is 0 of every responsive one.
-func (c *Client) fetchManifests(ctx context.Context, header protocol.Header, operator int) ([]answer[protocol.Manifest], error) {
+func (c *Client) fetchManifests(ctx context.Context, header protocol.Header, operator int) ([]offer, error) {
 	fetchOffer := func(ctx context.Context, endpoint *Endpoint) (protocol.Manifest, error) {
 		manifest, transcriptHeader, err := c.fetchManifest(ctx, endpoint.formatTranscriptURL(header.Round))
 		if err == nil && transcriptHeader != header {
@@ -71,18 +71,13 @@ func (c *Client) fetchManifests(ctx context.Context, header protocol.Header, ope
 		return nil, fmt.Errorf("operator %d: %w", operator, protocol.ErrUnknownOperator)
 	}
 	manifest, err := askAny(ctx, c, c.planDownload([]*Endpoint{endpoint}, 0), fetchOffer)
-	return []answer[protocol.Manifest]{{endpoint, manifest}}, err
+	return []offer{{endpoint, manifest}}, err
 }
 
 // downloadFromOperators gets file from an operator whose manifest lists it. The
 // file's index in the manifest selects the first one, which spreads the load.
-func (c *Client) downloadFromOperators(ctx context.Context, offers []answer[protocol.Manifest], index int, file protocol.ManifestEntry, directory string) error {
-	var holders []*Endpoint
-	for _, offer := range offers {
-		if slices.Contains(offer.value.Files, file) {
-			holders = append(holders, offer.endpoint)
-		}
-	}
+func (c *Client) downloadFromOperators(ctx context.Context, offers []offer, index int, file protocol.ManifestEntry, directory string) error {
+	holders := listHolders(offers, file)
 	plan := c.planDownload(moveToFront(holders, holders[index%len(holders)]), file.Size)
 	_, err := askAny(ctx, c, plan, func(ctx context.Context, endpoint *Endpoint) (struct{}, error) {
 		return struct{}{}, c.downloadFile(ctx, endpoint.formatTranscriptURL(offers[0].value.Round), file, directory)

@@ -3,11 +3,9 @@ package client
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
 
 	"petrel.example/petrel/client/wire"
 	"petrel.example/petrel/protocol"
@@ -94,39 +92,4 @@ func (c *Client) ExportVerified(ctx context.Context, header protocol.Header, dir
 		return err
 	})
 	return report, cmp.Or(c.headers.getFork(), err)
-}
-
-// exportFirstAccepted saves each distinct transcript that operators offer, until checkTranscript accepts one.
-func (c *Client) exportFirstAccepted(ctx context.Context, header protocol.Header, directory string, options ExportOptions, checkTranscript func() error) (protocol.Manifest, error) {
-	offers, err := c.fetchManifests(ctx, header, options.Operator)
-	if err != nil {
-		return protocol.Manifest{}, err
-	}
-	rejectedCount := 0
-	for index, offer := range offers {
-		hasSameFiles := func(other answer[protocol.Manifest]) bool { return slices.Equal(other.value.Files, offer.value.Files) }
-		if slices.ContainsFunc(offers[:index], hasSameFiles) {
-			continue
-		}
-		err = c.saveTranscript(ctx, offer.value, directory, options, func(ctx context.Context, index int, file protocol.ManifestEntry) error {
-			return c.downloadFromOperators(ctx, offers, index, file, directory)
-		})
-		if err == nil {
-			err = checkTranscript()
-		}
-		switch _, isInvalid := errors.AsType[*verify.Failure](err); {
-		case err == nil:
-			return offer.value, nil
-		case isInvalid:
-			if options.OnRejection != nil {
-				options.OnRejection(err)
-			}
-			if rejectedCount += len(offers) - len(slices.DeleteFunc(slices.Clone(offers), hasSameFiles)); rejectedCount < c.network.Quorum() {
-				err = newInvalidResponseError("%w", err)
-			}
-		case ctx.Err() != nil || (!isOperatorFault(err) && GetProblemCode(err) == ""):
-			return protocol.Manifest{}, err
-		}
-	}
-	return protocol.Manifest{}, err
 }

@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"petrel.example/petrel/client"
 	"petrel.example/petrel/client/wire"
@@ -92,4 +93,21 @@ func TestPrunedOutputsAreVerifiedFromAMirror(t *testing.T) {
 	if entries := requireValue(os.ReadDir(temporaryDirectory)); len(entries) > 0 {
 		t.Errorf("TMPDIR holds %v", entries)
 	}
+}
+
+func TestWithheldTranscriptDoesNotStallOutputs(t *testing.T) {
+	cluster := apitest.Start(t, 3)
+	transcript := publishSubmissions(cluster, 1, 2)
+	withheld := transcript.Clone()
+	withheld.Files[protocol.OutputsFile] = []byte("no other operator has this file")
+	// Operator 1 is the only one with a transcript until the client has chosen it.
+	cluster.SetFaults(apitest.Faults{TranscriptError: fs.ErrNotExist})
+	cluster.SetFaults(apitest.Faults{Transcript: withheld.Publish(), Intercept: func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
+		if strings.Contains(request.URL.Path, protocol.OutputsFile) {
+			cluster.SetFaults(apitest.Faults{}, 2, 3)
+			apitest.HoldRequest(writer, request, honest)
+		}
+		honest.ServeHTTP(writer, request)
+	}}, 1)
+	requireValue(newClient(t, cluster, client.Options{HedgeDelay: 10 * time.Millisecond}).GetVerifiedOutputs(t.Context(), transcript.Header.Header))
 }
