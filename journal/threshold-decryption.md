@@ -66,9 +66,54 @@ runs after a warm-up, every output checked. Seconds count from a barrier that ca
 | MB received | 69.1 | 23.1 |
 
 The guess was that slices would win by about half a second. They save 60% of the CPU time, but everybody waits for the slowest
-machine and for two more exchanges. Publication needs the fastest five, so combining all rows is as fast or faster, and it stays.
+machine and for two more exchanges. Publication needs the fastest five, so combining all rows is as fast or faster, and 0.1.0 kept it.
 It also needs no timeout and no replacement for a combiner that stalls or lies. With 2,000,000 rows, two cores or the portable
 kernel, CPU time outweighs the exchanges and slices should win. Those cases were not measured.
+
+## Slices in transcript format 2
+
+Format 2 takes the sliced design, because five whole shares were 1,440 of the transcript's bytes for each row, and a quarter of an
+operator's CPU time. One thread, one slice of 6,667 rows, a decoded list (`go test ./internal/crypto/decrypt -bench Slice -cpu 1`, one run):
+
+| Step | ms | Times for each operator and round |
+|---|---|---|
+| Elements of a share, before the gate | 176 | 5 |
+| Its proofs, after the gate | 10 | 5 |
+| Combining, with four shares verified | 441 | 1 |
+| Share of a check row | 7 | 9 |
+| Computing the check row | 79 | 9 |
+| Verifying its five shares | 4 | 9 |
+
+**Segments fit the slice.** Segments of 1,280 rows would cut this slice into six, and leave two of eight cores idle. Smaller fixed
+segments cost more for each row, as measured above. The size now follows from the slice, so that the segments fill eight cores evenly.
+
+**A check share is a segment of one row.** A proof made for one point would save the weight and a small sum. Reusing the segment
+leaves one prover, one pair of equations and one paragraph of specification, and verifying five takes 4 ms.
+
+**A prepared share keeps its points.** The first plan tied it to the list's address in memory. A list can be downloaded again behind the
+same value, and the early elements would then have decrypted rows that no gate had seen. It now keeps the points `A`, at 64 bytes a row,
+and each segment compares them.
+
+**Skipping the combiner's checks** until a check row fails would save about a third of the combination. It was not built: it weakens
+no result, but it lets one bad share cost every operator a failed check.
+
+### Removing each defence
+
+Each line was removed alone, and the tests of `decrypt` or the published vectors were run. All 17 removals failed a test.
+
+| Removed | A test or vector that failed |
+|---|---|
+| D1; D2 | `TestEachEquationCatchesItsCheatingProver`, `TestEachEquationCatchesItsCheatingCheckShare` |
+| D3; distinct weights; distinct weights from block to block | `TestCheckRowCatchesEachCheatingCombiner` |
+| The plaintexts, the list or the range from the weights | `TestCheckShareBindsEveryField` |
+| The comparison in a prepared share | `TestPreparedShareIsUsedOnlyForItsOwnPointsAndKey` |
+| One chain for all slices | "valid slice of another chain" |
+| A share names its slice's plaintexts | "check share of other plaintexts" |
+| Adjacent slices | "one row in two slices and one in none" |
+| Equal projections between neighbours | "shuffle of an unsigned list that differs in column 9" |
+| Files match their records | "list.bin that no record names" |
+| Outputs equal the payloads; are sorted | "one output in place of another"; "outputs swapped" |
+| Linked stages in evidence | "valid proof with another first list" |
 
 ## What is left
 

@@ -3,7 +3,6 @@ package verify
 import (
 	"context"
 	"errors"
-	"io"
 
 	"petrel.example/petrel/internal/crypto/decrypt"
 	"petrel.example/petrel/internal/crypto/elgamal"
@@ -46,7 +45,7 @@ func (c *transcriptCheck) checkShuffleProofs(ctx context.Context, first, last *e
 	}
 	err := c.forEachPart(ctx, len(proofs), func(index int) error {
 		a, b := roundrecord.FormatProjectionFiles(index + 1)
-		return verifier.AddStage(ctx, newShuffleStage(proofs[index], openColumn(a), openColumn(b), c.files.verified[roundrecord.FormatProofFile(index+1)]))
+		return verifier.AddStage(ctx, proofs[index].NewStage(c.files.verified[roundrecord.FormatProofFile(index+1)], openColumn(a), openColumn(b)))
 	})
 	if err == nil {
 		err = verifier.Finish(ctx)
@@ -55,16 +54,6 @@ func (c *transcriptCheck) checkShuffleProofs(ctx context.Context, first, last *e
 		return c.locateProof(stageError.Position).newFailure(ClassShuffleProof, "%w", stageError.Cause)
 	}
 	return err
-}
-
-// newShuffleStage joins record to its files. a and b are not read at the last position.
-func newShuffleStage(record roundrecord.ShuffleProof, a, b *elgamal.Columns, proof io.ReaderAt) shuffle.Stage {
-	return shuffle.Stage{
-		Position: record.Position, Operator: record.Operator,
-		Input:  shuffle.Projection{A: record.Input.A, B: record.Input.B},
-		Output: shuffle.Projection{A: record.Output.A, B: record.Output.B},
-		A:      a, B: b, Proof: proof,
-	}
 }
 
 // checkPlaintexts checks that each plaintext file is the decryption of its slice of list.

@@ -107,7 +107,7 @@ func (c *mixEvidenceCheck) checkShuffleProof(ctx context.Context) error {
 		return err
 	}
 	verifier := shuffle.NewVerifier(c.committee.GetPublicKey(), c.last.GetChain(c.networkID), first, last)
-	return verifier.VerifyStage(ctx, newShuffleStage(*c.Proof, outputA, outputB, proof), inputA, inputB)
+	return verifier.VerifyStage(ctx, c.Proof.NewStage(proof, outputA, outputB), inputA, inputB)
 }
 
 func (c *mixEvidenceCheck) checkProjection(ctx context.Context, listHash protocol.Hash, signed roundrecord.Projection) error {

@@ -73,18 +73,6 @@ func (m Mix) ListFiles() []protocol.ManifestEntry {
 	return files
 }
 
-// ListMixFileNames returns every name that a mix file of any transcript format
-// can have in a network of operatorCount operators.
-func ListMixFileNames(operatorCount int) []string {
-	names := []string{ListFile}
-	for number := 1; number <= operatorCount; number++ {
-		a, b := FormatProjectionFiles(number)
-		names = append(names, a, b, FormatProofFile(number), FormatPlaintextsFile(number),
-			FormatListFileV1(number), FormatProofFileV1(number), FormatShareFileV1(number))
-	}
-	return names
-}
-
 // ListShufflers returns the operators of the round's chain, in order.
 func (r TranscriptRecords) ListShufflers() []int {
 	operators := []int{}

@@ -2,7 +2,10 @@ package roundrecord
 
 import (
 	"errors"
+	"io"
 
+	"petrel.example/petrel/internal/crypto/elgamal"
+	"petrel.example/petrel/internal/crypto/shuffle"
 	"petrel.example/petrel/internal/platform/canonical"
 	"petrel.example/petrel/protocol"
 )
@@ -74,4 +77,14 @@ func CheckProofLinks(stages []Stage, proofs []ShuffleProof) error {
 		}
 	}
 	return nil
+}
+
+// NewStage joins p to its proof file and the columns of its output projection, which
+// are not read at the last position.
+func (p ShuffleProof) NewStage(proof io.ReaderAt, a, b *elgamal.Columns) shuffle.Stage {
+	return shuffle.Stage{
+		Position: p.Position, Operator: p.Operator, Proof: proof, A: a, B: b,
+		Input:  shuffle.Projection{A: p.Input.A, B: p.Input.B},
+		Output: shuffle.Projection{A: p.Output.A, B: p.Output.B},
+	}
 }

@@ -44,11 +44,7 @@ func (r *round) checkSlice(job cascade.CheckSlice) work {
 			plaintexts.checkRow.Store(row)
 		}
 		if err == nil && len(job.Shares) > 0 {
-			shares := make([]decrypt.CheckShare, len(job.Shares))
-			for i, record := range job.Shares {
-				shares[i] = decrypt.CheckShare{Operator: record.Operator, Data: record.Data}
-			}
-			err = r.Committee.VerifyCheckRow(row, shares)
+			err = r.Committee.VerifyCheckRow(row, roundrecord.DecryptedSlice{Shares: job.Shares}.ListShareData())
 		}
 		if errors.Is(err, decrypt.ErrWrongPlaintexts) {
 			err = rejection{error: fmt.Errorf("rows %d to %d from operator %d: %w", job.Slice.Start, job.Slice.End-1, job.File.Operator, err)}

@@ -48,15 +48,8 @@ func (r *round) addProof(job cascade.AddProof) {
 	if queue == nil {
 		return // The verification has failed already.
 	}
-	record := job.Record
-	stage := shuffle.Stage{
-		Position:  record.Position,
-		Operator:  record.Operator,
-		Input:     shuffle.Projection{A: record.Input.A, B: record.Input.B},
-		Output:    shuffle.Projection{A: record.Output.A, B: record.Output.B},
-		Proof:     r.openFile(job.Proof).NewReader(r.ctx),
-		IsTrusted: job.IsOwn,
-	}
+	stage := job.Record.NewStage(r.openFile(job.Proof).NewReader(r.ctx), nil, nil)
+	stage.IsTrusted = job.IsOwn
 	if columnA := r.openFile(job.ColumnA); columnA != nil {
 		stage.A, stage.B = columnA.columns, r.openFile(job.ColumnB).columns
 	}

@@ -177,7 +177,8 @@ func TestFalseProjectionsAreLeftOut(t *testing.T) {
 			})
 			c.closeRound(1)
 			c.expectShufflers(c.honest)
-			c.expectEvidenceAgainstProvers(kind)
+			// The proof does not hold for the false projection either, and may be checked first.
+			c.expectEvidenceAgainstProvers(kind, protocol.EvidenceBadShuffleProof)
 		})
 	}
 }

@@ -100,11 +100,7 @@ func (c *cluster) checkChain(sharer int, last roundrecord.Stage, stages map[prot
 	for stage, ok := last, true; ok; stage, ok = stages[stage.Parent] {
 		proof := proofs[stage.Position]
 		// Finish reports any error again.
-		_ = verifier.AddStage(c.Context(), shuffle.Stage{
-			Position: stage.Position, Operator: stage.Operator, Proof: bytes.NewReader(contents[proof.Proof]),
-			Input: shuffle.Projection{A: proof.Input.A, B: proof.Input.B}, Output: shuffle.Projection{A: proof.Output.A, B: proof.Output.B},
-			A: openColumn(proof.Output.A), B: openColumn(proof.Output.B),
-		})
+		_ = verifier.AddStage(c.Context(), proof.NewStage(bytes.NewReader(contents[proof.Proof]), openColumn(proof.Output.A), openColumn(proof.Output.B)))
 		shufflers.Add(stage.Operator)
 		firstList = stage.InputList
 	}

@@ -58,6 +58,10 @@ func (n *node) getBehaviour() behaviour {
 
 // SendMessage implements operator.Sender.
 func (n *node) SendMessage(envelope machine.Envelope) {
+	// Without round trip times, which a busy machine distorts, the operators shuffle in roster order.
+	if _, ok := envelope.Message.(cascade.ClockOffsets); ok {
+		return
+	}
 	n.mutex.Lock()
 	n.messages = append(n.messages, envelope.Message)
 	n.mutex.Unlock()
