@@ -45,3 +45,30 @@ The state machines and the client had passed their tests against fakes. The gaps
 The first handover test allowed a fixed 24 s for the second ceremony and the approvals. On an overloaded machine the
 amendment expired first, and the operator refused it, which is the safe result. The test now scales that time, and the
 manual says to allow days: a missed final round costs a new ceremony.
+
+## Drafts name their network
+
+An approval's signature binds the network ID, but `approve` took that ID from the operator's own directory. So the operators of B could
+approve a closing draft for A, with a matching digest, and destroy their shares.
+
+| Option | Result |
+|---|---|
+| Put the network ID in the amendment digest | Not built. Shipped wallets hash amendments to check headers. |
+| Add a `network_id` member that the digest leaves out | Not built. Editing it would pass `--expect`. |
+| Wrap the amendment, and compare a hash of both | Chosen. |
+
+The first version refused a bare amendment while parsing. The format 1 fixture showed that `network inspect` must still open one, so
+only `approve` refuses it. Going through the other files found one more that named no network: `data/`, which keeps its inode when moved, and so
+counted as intact. It now has a checksummed `network` entry; for data from 0.1.0, a stored header supplies the ID. Receipts and submissions keep
+format 1, so they bind the network without naming it, and one of another network fails as an invalid signature or proof.
+
+## Amendments get the checks of the network file
+
+A stricter rule for well-formed amendments would stop histories that 0.1.0 adopted from verifying. So the checks apply twice:
+
+- **At approval, always.** A quorum includes an honest operator. This is the only check of address syntax, on which two implementations'
+  URL parsers could disagree.
+- **At adoption, from the upgrade's activation label,** for issuers. Approval alone was the first plan. It misses two revocations that are each valid and
+  together leave no issuer, and an amendment that a 0.1.0 quorum approved and a malicious operator seals later.
+
+Only what an amendment changes is checked. Checking the resulting settings would let one bad key from 0.1.0 block the upgrade amendment.

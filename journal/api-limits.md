@@ -40,3 +40,30 @@ The new process ran with `GOMAXPROCS=2` and the old one with 8, which may explai
 Rounds of 500 rows with seven of nine operators published in 6.0, 6.3 and 6.6 s. Alternating with them, rounds during
 which 64 clients downloaded from one operator took 6.0, 6.1 and 6.5 s, and cost that operator 0.2 to 0.3 s more CPU time.
 About 5 s of each round is fixed waiting, and loopback has no link limit, so this says little about a large round on a real link.
+
+## A share of each queue
+
+The limits above bounded what a client may hold, but the lookup lock and the download rate were FIFO queues, which give a client one position
+for each connection. A lock for each client now precedes each queue, so that a client has one position and the queue becomes round-robin. A rate
+limiter for each client was only reasoned about: a fixed rate wastes an idle pool, and a variable one must be recomputed on each arrival.
+
+Three operators and both clients on loopback, on 8 shared cores, with a round of 2,000. One address floods; another sends five requests. One run of each.
+
+| Flood and request | Without flood | 0.1.0 | Now |
+|---|---|---|---|
+| 128 downloads of the outputs, 1 MB | 4 to 12 ms | 2.65 s | 34 to 50 ms |
+| 9,000 connections of lookups | 2 to 11 ms | 4.65 to 4.99 s, against a timeout of 5 s | 2 to 17 ms |
+
+We took requests without a queue to be harmless. With only those two fixed, 9,000 connections that read `/v1/rounds/1` delayed another client
+by 0.4 to 2.9 s, because they occupied every core. Stored documents are now read under a lock for each client too; that is tested in virtual time only.
+`/v1/status` stays outside it, so that a hung disk cannot hide the status.
+
+Behind a proxy, every connection had the same TCP peer, so eviction hit any client. A connection now counts for the client of its last request.
+
+## Caching
+
+A round's URL names neither the network nor whose transcript it is, so it is now `no-cache`, with the content hash as `ETag`. A cache
+still saves the bytes, for one conditional request a file. A second, content-addressed URL would save that request too, but no shipped client would use it.
+
+`http.Server.MaxHeaderBytes` admits 4 KiB more than it says, and on a reused connection also what is already buffered. Subtracting 4 KiB would not
+be exact, so the handler measures the headers.

@@ -11,7 +11,7 @@ import (
 	"golang.org/x/sys/cpu"
 )
 
-var version = "0.1.0"
+var version = "0.2.0"
 
 var commit string
 

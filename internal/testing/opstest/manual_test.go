@@ -62,7 +62,7 @@ func TestManualWorksAsWritten(t *testing.T) {
 	n.runCommand("sh -ec %s", `mkdir acme operators; cp key.pem acme; cp certificate.pem operator-2/fullchain.pem; ln -s ../acme/key.pem operator-2/privkey.pem
 		for i in 1 2 3; do cp operator-$i/operator.json operators/$i.json; done; rm issuer.key`)
 	n.startAPIProxy(n.getAddress(apiOffset+3), n.getAddress(spareOffset), "")
-	runBlock(0, "Ceremony", 2, "PUBLIC_KEY", runBlock(0, "Ceremony", 1)+parameterFlags)
+	runBlock(0, "Ceremony", 2, "PUBLIC_KEY", runBlock(0, "Ceremony", 1)+" --round-duration 6s")
 	fingerprint := strings.Fields(runBlock(0, "Ceremony", 3))[1]
 	var processes []*clustertest.Process
 	for operator := 1; operator <= 3; operator++ {
