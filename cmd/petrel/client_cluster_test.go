@@ -9,22 +9,15 @@ import (
 	"time"
 
 	"petrel.example/petrel/client"
-	"petrel.example/petrel/internal/tool/localcluster"
+	"petrel.example/petrel/internal/testing/clustertest"
 	"petrel.example/petrel/protocol"
 )
 
-func startOperatorProcesses(t *testing.T, operatorCount int, roundDuration time.Duration) (*localcluster.Cluster, *userSession) {
+func startOperatorProcesses(t *testing.T, operatorCount int, roundDuration time.Duration) (*clustertest.Cluster, *userSession) {
 	parameters := protocol.NewDefaultParameters()
 	parameters.RoundDuration, parameters.MinRoundSize = roundDuration, 1
 	parameters.MaxMessageDelay, parameters.ReleaseDelay = 250*time.Millisecond, time.Second
-	cluster, err := localcluster.Open(t.Context(), localcluster.Options{Directory: t.TempDir(), OperatorCount: operatorCount, Parameters: parameters})
-	if err != nil {
-		t.Fatal(err)
-	}
-	t.Cleanup(func() { cluster.Close() })
-	if err := cluster.StartAll(t.Context()); err != nil {
-		t.Fatal(err)
-	}
+	cluster := clustertest.StartCluster(t, operatorCount, parameters)
 	return cluster, &userSession{t, cluster.GetNetworkPath(), cluster.GetIssuerKeyPath(), t.TempDir() + "/state"}
 }
 
@@ -47,9 +40,9 @@ func TestUserCommandsOnOperatorProcesses(t *testing.T) {
 	s.runCommand("", fmt.Sprint("export --round ", lastRound, " --out"), directory).expectExit(0)
 	s.runCommand("", "verify --transcript", directory).expectExit(0, "3 shuffles")
 
-	follower.waitUntil("70 outputs", func() bool { return strings.Count(follower.readLog(), "\"}\n") >= 70 })
+	follower.WaitUntil("70 outputs", func() bool { return strings.Count(follower.ReadLog(), "\"}\n") >= 70 })
 	var published []string
-	for _, output := range decodeJSONLines[client.Output](t, follower.readLog()) {
+	for _, output := range decodeJSONLines[client.Output](t, follower.ReadLog()) {
 		published = append(published, hex.EncodeToString(output.Payload))
 	}
 	if slices.Sort(published); !slices.Equal(published, slices.Sorted(strings.FieldsSeq(payloads))) {

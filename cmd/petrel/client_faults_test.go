@@ -142,7 +142,7 @@ func TestKilledSubmitPublishesOnceOnOperators(t *testing.T) {
 	})
 	payloads := generatePayloadLines(3)
 	process := startProcess(t, lossy.listArguments("submit KEY STATE", s.writeFile(payloads))...)
-	process.waitUntil("a lost reply", hasReceipts.Load)
+	process.WaitUntil("a lost reply", hasReceipts.Load)
 	process.Kill()
 	s.runCommand(payloads, "submit KEY STATE").expectExit(0, "Resumed")
 	expectOutputCount(t, client.New(cluster.Network, client.Options{}), 3)

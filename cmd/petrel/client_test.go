@@ -182,7 +182,7 @@ func TestKilledSubmitPublishesOnce(t *testing.T) {
 	for _, payloads := range []string{resumed, late} {
 		isAccepted.Store(false)
 		process := startProcess(t, s.listArguments("submit KEY", s.writeFile(payloads))...)
-		process.waitUntil("the submission", isAccepted.Load)
+		process.WaitUntil("the submission", isAccepted.Load)
 		process.Kill()
 	}
 	cluster.SetFaults(apitest.Faults{})
@@ -233,9 +233,9 @@ func TestFollowingCommandsEndCleanlyOnSIGTERM(t *testing.T) {
 		"mirror --out " + t.TempDir(): "Mirrored round 2",
 	} {
 		process := startProcess(t, s.listArguments(commandLine)...)
-		process.waitForOutput(expected)
+		process.WaitForOutput(expected)
 		syscall.Kill(process.GetPID(), syscall.SIGTERM)
-		process.waitForExit(0)
+		process.WaitForExit(0)
 	}
 }
 

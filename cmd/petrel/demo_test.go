@@ -18,14 +18,14 @@ import (
 
 // loadDemoNetwork returns the network of a demo that is past key generation.
 func (p *backgroundProcess) loadDemoNetwork() *protocol.Network {
-	p.t.Helper()
+	p.T.Helper()
 	paths, _ := filepath.Glob(filepath.Join(p.temporaryDirectory, "*", "network.json"))
 	if len(paths) != 1 {
-		p.t.Fatalf("network files %v, expected one", paths)
+		p.T.Fatalf("network files %v, expected one", paths)
 	}
 	network, err := protocol.LoadNetwork(paths[0])
 	if err != nil {
-		p.t.Fatal(err)
+		p.T.Fatal(err)
 	}
 	return network
 }
@@ -43,10 +43,10 @@ func countListeningOperators(network *protocol.Network) (count int) {
 }
 
 func (p *backgroundProcess) expectDemoCleanup(network *protocol.Network) {
-	p.t.Helper()
+	p.T.Helper()
 	entries, _ := os.ReadDir(p.temporaryDirectory)
 	if count := countListeningOperators(network); count > 0 || len(entries) > 0 {
-		p.t.Errorf("%d operators and the files %v remain", count, entries)
+		p.T.Errorf("%d operators and the files %v remain", count, entries)
 	}
 }
 
@@ -62,26 +62,26 @@ func TestTwoDemosRunAtOnce(t *testing.T) {
 		t.Errorf("report %s", output)
 	}
 
-	kept.waitForOutput("Ctrl-C stops the cluster")
+	kept.WaitForOutput("Ctrl-C stops the cluster")
 	for _, stage := range []string{"cutoff:", "agreed on the input set", "operator 9 shuffled", "decryption may start", "decrypted the last list", "through 9 shuffles"} {
-		kept.waitForOutput(stage)
+		kept.WaitForOutput(stage)
 	}
 	network := kept.loadDemoNetwork()
 	if count := countListeningOperators(network); count != 9 {
 		t.Errorf("%d operators are running with --keep, expected 9", count)
 	}
 	syscall.Kill(kept.GetPID(), syscall.SIGINT)
-	kept.waitForExit(0)
+	kept.WaitForExit(0)
 	kept.expectDemoCleanup(network)
 }
 
 func TestInterruptedDemoLeavesNothing(t *testing.T) {
 	process := startProcess(t, "demo", "--submissions", "10")
-	process.waitForOutput("the operators are running")
+	process.WaitForOutput("the operators are running")
 	network := process.loadDemoNetwork()
 	syscall.Kill(-process.GetPID(), syscall.SIGINT) // A terminal signals the whole process group.
-	process.waitForExit(exitFailure)
-	process.waitForOutput("petrel: interrupted")
+	process.WaitForExit(exitFailure)
+	process.WaitForOutput("petrel: interrupted")
 	process.expectDemoCleanup(network)
 }
 
@@ -99,17 +99,17 @@ func TestOperatorsExitWhenClusterUpIsKilled(t *testing.T) {
 		t.Fatal(err)
 	}
 	process := startProcess(t, "cluster", "up", "--dir", directory)
-	process.waitForOutput("All operators are ready")
+	process.WaitForOutput("All operators are ready")
 	expectProcessFailure(t, exitFailure, "already running", "cluster", "up", "--dir", directory)
-	rows := regexp.MustCompile(`http://\S+ +(\d+)`).FindAllStringSubmatch(process.readLog(), -1)
+	rows := regexp.MustCompile(`http://\S+ +(\d+)`).FindAllStringSubmatch(process.ReadLog(), -1)
 	for offset, signal := range []syscall.Signal{syscall.SIGSTOP, syscall.SIGKILL} {
 		pid, _ := strconv.Atoi(rows[offset][1])
 		syscall.Kill(pid, signal)
 	}
-	process.waitForOutput("Operator 2 has exited")
+	process.WaitForOutput("Operator 2 has exited")
 	if count := countListeningOperators(network); count != 2 {
 		t.Errorf("%d operators remain after one was killed, expected 2", count)
 	}
 	process.Kill()
-	process.waitUntil("the paused and the running operator to exit", func() bool { return countListeningOperators(network) == 0 })
+	process.WaitUntil("the paused and the running operator to exit", func() bool { return countListeningOperators(network) == 0 })
 }

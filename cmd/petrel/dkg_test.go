@@ -15,7 +15,7 @@ import (
 
 	"petrel.example/petrel/internal/operator/ceremony"
 	"petrel.example/petrel/internal/platform/keyfile"
-	"petrel.example/petrel/internal/tool/localcluster"
+	"petrel.example/petrel/internal/testing/clustertest"
 	"petrel.example/petrel/protocol"
 )
 
@@ -31,11 +31,7 @@ type testCeremony struct {
 // prepareCeremony proposes a network. If predecessor is not nil, it is a successor
 // from round 50 in which operator 1 keeps its identity key.
 func prepareCeremony(t *testing.T, predecessor *testCeremony) *testCeremony {
-	basePort, reservation, err := localcluster.ReservePorts()
-	if err != nil {
-		t.Fatal(err)
-	}
-	t.Cleanup(func() { reservation.Close() })
+	basePort := clustertest.ReservePorts(t)
 	c := &testCeremony{T: t, root: t.TempDir(), basePort: basePort}
 	c.issuer, _ = runProcess(t, 0, "issuer", "keygen", "--out", filepath.Join(c.root, "issuer.key"))
 	propose := []string{"network", "propose", "--issuer", c.issuer}
@@ -84,7 +80,7 @@ func (c *testCeremony) finishCeremony(processes ...*backgroundProcess) (network 
 		processes = append(processes, c.startOperator(len(processes)+1))
 	}
 	for offset, process := range processes {
-		process.waitForExit(0)
+		process.WaitForExit(0)
 		own, err := protocol.LoadNetwork(c.getPath(offset+1, "network.json"))
 		if err != nil || (network != nil && own.ID != network.ID) {
 			c.Fatalf("operator %d lacks the common network file: %v", offset+1, err)
@@ -105,10 +101,10 @@ func TestKeyGenerationSurvivesAKillInEachStep(t *testing.T) {
 			t.Parallel()
 			c := prepareCeremony(t, nil)
 			first, second, victim := c.startOperator(1), c.startOperator(2), c.startOperator(3)
-			victim.waitForOutput(fmt.Sprintf("step %d of 4", step))
+			victim.WaitForOutput(fmt.Sprintf("step %d of 4", step))
 			victim.Kill()
 			rerun := c.startOperator(3)
-			first.waitForExit(0)
+			first.WaitForExit(0)
 			// The others may have finished before the rerun connected. Then one of them reruns too.
 			if _, err := os.Stat(c.getPath(3, "network.json")); err != nil {
 				first = c.startOperator(1)
@@ -124,15 +120,15 @@ func TestKeyGenerationNamesTheCauseOfADelay(t *testing.T) {
 	expectProcessFailure(t, exitUnreachable, "timeout after 1ms in step 1 of 4: connect\n  waiting for operator 2 (mix2)",
 		c.getArguments(1, "--timeout", "1ms", c.getProposalPath())...)
 	first := c.startOperator(1)
-	first.waitForOutput("step 1 of 4")
+	first.WaitForOutput("step 1 of 4")
 
 	proposal, _ := os.ReadFile(c.getProposalPath())
 	confirmed := c.getArguments(2, c.getProposalPath())
 	c.saveProposal(bytes.Replace(proposal, []byte(`"min_round_size": 100`), []byte(`"min_round_size": 1`), 1))
 	expectProcessFailure(t, exitFailure, "proposal has fingerprint "+c.fingerprint, confirmed...)
 	c.startOperator(2)
-	first.waitForOutput(`another proposal fingerprint or network ID: "` + c.fingerprint)
-	first.waitForOutput(fmt.Sprintf("waiting for operator 3 (mix3): no connection to localhost:%d", c.basePort+3))
+	first.WaitForOutput(`another proposal fingerprint or network ID: "` + c.fingerprint)
+	first.WaitForOutput(fmt.Sprintf("waiting for operator 3 (mix3): no connection to localhost:%d", c.basePort+3))
 }
 
 func TestKeyGenerationFailsEarlyInAnUnwritableDirectory(t *testing.T) {
@@ -186,7 +182,7 @@ func TestKeyGenerationWarnsOfAnUnreachableAPIURL(t *testing.T) {
 	c.moveAPIListener(3, 4)
 	first := c.startOperator(1)
 	c.finishCeremony(first)
-	if log := first.readLog(); !strings.Contains(log, "Warning: clients cannot reach operator 3 (mix3)") || strings.Count(log, "Warning") != 1 {
+	if log := first.ReadLog(); !strings.Contains(log, "Warning: clients cannot reach operator 3 (mix3)") || strings.Count(log, "Warning") != 1 {
 		t.Errorf("expected a warning only about operator 3:\n%s", log)
 	}
 }
@@ -197,8 +193,8 @@ func TestKeyGenerationRefusesSwappedAPIURLs(t *testing.T) {
 	c.moveAPIListener(1, 2)
 	c.moveAPIListener(2, 1)
 	first, second := c.startOperator(1), c.startOperator(2)
-	first.waitUntil("the first refusal", func() bool { return first.HasExited() || second.HasExited() })
-	if logs := first.readLog() + second.readLog(); !strings.Contains(logs, "wrong api_url") || !strings.Contains(logs, ") leads to operator") {
+	first.WaitUntil("the first refusal", func() bool { return first.HasExited() || second.HasExited() })
+	if logs := first.ReadLog() + second.ReadLog(); !strings.Contains(logs, "wrong api_url") || !strings.Contains(logs, ") leads to operator") {
 		t.Errorf("expected a refusal that names both operators:\n%s", logs)
 	}
 }

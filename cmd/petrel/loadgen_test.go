@@ -21,12 +21,12 @@ func TestTwoLoadGeneratorsOutliveTheBusyEntries(t *testing.T) {
 		histories = append(histories, history)
 		generators = append(generators, startProcess(t, s.listArguments(commandLine, "--batch-size", batchSize, "--history", history)...))
 	}
-	generators[0].waitForOutput("sent 60 submissions")
+	generators[0].WaitForOutput("sent 60 submissions")
 	cluster.GetProcess(1).Kill()
 	cluster.GetProcess(2).Pause()
 	defer cluster.GetProcess(2).Kill()
 	for _, generator := range generators {
-		generator.waitForExit(0)
+		generator.WaitForExit(0)
 	}
 	var report loadgen.Report
 	err := json.Unmarshal([]byte(s.runCommand("", "loadgen check --json", histories...).expectExit(0)), &report)

@@ -1,23 +1,18 @@
 package main
 
 import (
-	"context"
-	"errors"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
-	"petrel.example/petrel/internal/tool/localcluster"
+	"petrel.example/petrel/internal/testing/clustertest"
 )
 
 // runMainVariable makes the test binary act as the petrel binary.
 const runMainVariable = "PETREL_TEST_RUN_MAIN"
-
-const processTimeout = 5 * time.Minute
 
 func TestMain(m *testing.M) {
 	// A fuzz worker is also a child process of the test binary.
@@ -28,6 +23,7 @@ func TestMain(m *testing.M) {
 	os.Setenv("GORACE", "atexit_sleep_ms=0")
 	os.Unsetenv("PETREL_NETWORK")
 	os.Unsetenv("PETREL_ISSUER_KEY")
+	clustertest.SetExecutable(os.Args[0])
 	m.Run()
 }
 
@@ -53,59 +49,14 @@ func expectProcessFailure(t *testing.T, expectedCode int, expectedText string, a
 
 // backgroundProcess is a petrel process that ends with the test.
 type backgroundProcess struct {
-	*localcluster.Process
-	t       *testing.T
-	logPath string
+	*clustertest.Process
 	// temporaryDirectory is the process's TMPDIR.
 	temporaryDirectory string
 }
 
 func startProcess(t *testing.T, arguments ...string) *backgroundProcess {
 	t.Helper()
-	p := &backgroundProcess{t: t, logPath: filepath.Join(t.TempDir(), "log"), temporaryDirectory: t.TempDir()}
-	command := exec.Command(os.Args[0], arguments...)
-	command.Env = append(os.Environ(), "TMPDIR="+p.temporaryDirectory)
-	var err error
-	if p.Process, err = localcluster.StartProcess(command, p.logPath); err != nil {
-		t.Fatal(err)
-	}
-	t.Cleanup(func() { p.Stop() })
-	return p
-}
-
-func (p *backgroundProcess) readLog() string {
-	log, _ := os.ReadFile(p.logPath)
-	return string(log)
-}
-
-func (p *backgroundProcess) waitUntil(description string, isDone func() bool) {
-	p.t.Helper()
-	poll, timeout := time.Tick(2*time.Millisecond), time.After(processTimeout)
-	for !isDone() {
-		select {
-		case <-poll:
-		case <-timeout:
-			p.t.Fatalf("timeout waiting for %s\n%s", description, p.readLog())
-		}
-	}
-}
-
-func (p *backgroundProcess) waitForOutput(text string) {
-	p.t.Helper()
-	p.waitUntil(text, func() bool { return p.HasExited() || strings.Contains(p.readLog(), text) })
-	if !strings.Contains(p.readLog(), text) {
-		p.t.Fatalf("process exited without printing %q\n%s", text, p.readLog())
-	}
-}
-
-func (p *backgroundProcess) waitForExit(expectedCode int) {
-	p.t.Helper()
-	p.waitUntil("the exit", p.HasExited)
-	code := 0
-	if exit, ok := errors.AsType[*exec.ExitError](p.Wait(context.Background())); ok {
-		code = exit.ExitCode()
-	}
-	if code != expectedCode {
-		p.t.Fatalf("exit code %d, expected %d\n%s", code, expectedCode, p.readLog())
-	}
+	command, temporaryDirectory := exec.Command(os.Args[0], arguments...), t.TempDir()
+	command.Env = append(os.Environ(), "TMPDIR="+temporaryDirectory)
+	return &backgroundProcess{clustertest.StartProcess(t, command, filepath.Join(t.TempDir(), "log")), temporaryDirectory}
 }

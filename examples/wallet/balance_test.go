@@ -13,6 +13,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"petrel.example/petrel/internal/testing/clustertest"
 )
 
 var (
@@ -83,7 +85,7 @@ func testBalanceUnderFaults(t *testing.T, executable string, usesTokens bool) {
 	}
 	worker, backend := w.startServers(t, flags, deposits)
 	sharedDevice := w.newDevice(t, service{url: backend.url, transport: crashingTransport{&http.Transport{MaxIdleConnsPerHost: maxConcurrentDevices}}}, pinnedKeys)
-	ctx, cancel := context.WithTimeout(t.Context(), waitTimeout+time.Duration(*withdrawalCount)*100*time.Millisecond)
+	ctx, cancel := context.WithTimeout(t.Context(), clustertest.Timeout+time.Duration(*withdrawalCount)*100*time.Millisecond)
 	defer cancel()
 
 	var counts faultCounts
@@ -109,7 +111,7 @@ func testBalanceUnderFaults(t *testing.T, executable string, usesTokens bool) {
 	for random := rand.New(rand.NewPCG(2, 0)); len(devicesDone) == 0; killCount++ {
 		time.Sleep(time.Duration(random.Int64N(int64(1500 * time.Millisecond))))
 		victim := []*serverProcess{worker, backend}[random.IntN(2)]
-		if output := victim.readOutput(); victim.HasExited() || strings.Contains(output, "ALERT") {
+		if output := victim.ReadLog(); victim.HasExited() || strings.Contains(output, "ALERT") {
 			t.Errorf("wallet %s failed:\n%s", victim.arguments, output)
 			cancel()
 		}
@@ -121,7 +123,7 @@ func testBalanceUnderFaults(t *testing.T, executable string, usesTokens bool) {
 	}
 
 	lastRound := sharedDevice.petrel.GetOpenRound()
-	backend.waitForOutput(fmt.Sprintf("round %d: ", lastRound))
+	backend.WaitForMatch(fmt.Sprintf("round %d: ", lastRound))
 	backend.killProgram()
 	worker.killProgram()
 	expectedBalances, expectedSpending, expectedTotal := map[string]int{}, map[string]int{}, 0

@@ -14,7 +14,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"regexp"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -22,14 +21,13 @@ import (
 
 	"petrel.example/petrel/client"
 	"petrel.example/petrel/internal/operator/api/apitest"
-	"petrel.example/petrel/internal/tool/localcluster"
+	"petrel.example/petrel/internal/testing/clustertest"
 	"petrel.example/petrel/protocol"
 )
 
-const (
-	repositoryDirectory = "../.."
-	waitTimeout         = 5 * time.Minute
-)
+const repositoryDirectory = "../.."
+
+func TestMain(m *testing.M) { clustertest.RunTests(m) }
 
 func requireValue[T any](value T, err error) T {
 	requireSuccess(err)
@@ -71,13 +69,9 @@ type testWallet struct {
 
 // startOperatorProcesses returns a wallet on a network of real operators.
 func startOperatorProcesses(t *testing.T, executable string, operatorCount int) *testWallet {
-	options := localcluster.Options{Directory: t.TempDir(), OperatorCount: operatorCount, Parameters: protocol.NewDefaultParameters(),
-		Executable: buildProgram(t, filepath.Join(repositoryDirectory, "cmd/petrel"))}
-	options.Parameters.RoundDuration, options.Parameters.MinRoundSize = 4*time.Second, 1
-	options.Parameters.MaxMessageDelay, options.Parameters.ReleaseDelay = 250*time.Millisecond, time.Second
-	cluster := requireValue(localcluster.Open(t.Context(), options))
-	t.Cleanup(func() { cluster.Close() })
-	requireSuccess(cluster.StartAll(t.Context()))
+	parameters := clustertest.NewParameters()
+	parameters.RoundDuration, parameters.MaxMessageDelay, parameters.ReleaseDelay = 4*time.Second, 250*time.Millisecond, time.Second
+	cluster := clustertest.StartCluster(t, operatorCount, parameters)
 	return &testWallet{cluster.Network, executable, cluster.GetNetworkPath(), cluster.GetIssuerKeyPath(), t.TempDir()}
 }
 
@@ -104,7 +98,7 @@ func (w *testWallet) generateKeys(t *testing.T, name string) tokenKeys {
 
 // serverProcess is a program behind a reverse proxy, which keeps its URL across restarts.
 type serverProcess struct {
-	*walletProcess
+	*clustertest.Process
 	wallet         *testWallet
 	arguments, url string
 	target         atomic.Pointer[url.URL] // Nil while the program is down.
@@ -124,8 +118,8 @@ func (w *testWallet) startServer(t *testing.T, arguments string) *serverProcess 
 }
 
 func (s *serverProcess) startProgram(t *testing.T) {
-	s.walletProcess = s.wallet.startProcess(t, s.arguments)
-	s.target.Store(requireValue(url.Parse(strings.Fields(s.waitForOutput(`listening on \S+\n`))[2])))
+	s.Process = s.wallet.startProcess(t, s.arguments)
+	s.target.Store(requireValue(url.Parse(strings.Fields(s.WaitForMatch(`listening on \S+\n`))[2])))
 	t.Cleanup(func() { s.target.Store(nil) })
 }
 
@@ -148,37 +142,12 @@ func (w *testWallet) newDevice(t *testing.T, backend service, pinnedKeys tokenKe
 	return device{client.New(w.network, client.Options{Transport: backend.transport}), db, backend, pinnedKeys, io.Discard}
 }
 
-type walletProcess struct {
-	*localcluster.Process
-	t       *testing.T
-	logPath string
-}
-
-func (w *testWallet) startProcess(t *testing.T, arguments string) *walletProcess {
+func (w *testWallet) startProcess(t *testing.T, arguments string) *clustertest.Process {
 	command := exec.Command(w.executable, strings.Fields(arguments)...)
 	command.Dir = w.directory
 	command.Env = append(os.Environ(), "PETREL_NETWORK="+w.networkPath, "PETREL_ISSUER_KEY="+w.issuerKeyPath)
-	logPath := filepath.Join(t.TempDir(), "log")
-	process := requireValue(localcluster.StartProcess(command, logPath))
-	t.Cleanup(process.Kill)
-	return &walletProcess{process, t, logPath}
+	return clustertest.StartProcess(t, command, filepath.Join(t.TempDir(), "log"))
 }
-
-// waitForOutput returns the first match of pattern in the output of the process.
-func (p *walletProcess) waitForOutput(pattern string) string {
-	p.t.Helper()
-	expression, deadline := regexp.MustCompile(pattern), time.Now().Add(waitTimeout)
-	for poll := time.Tick(time.Millisecond); ; <-poll {
-		hasExited, output := p.HasExited(), p.readOutput()
-		if match := expression.FindString(output); match != "" {
-			return match
-		} else if hasExited || time.Now().After(deadline) {
-			p.t.Fatalf("output %q, expected a match of %q", output, pattern)
-		}
-	}
-}
-
-func (p *walletProcess) readOutput() string { return string(requireValue(os.ReadFile(p.logPath))) }
 
 // expectCounters compares all counters under prefix in the database of a program that has exited.
 func (w *testWallet) expectCounters(t *testing.T, name, prefix string, expected map[string]int) {

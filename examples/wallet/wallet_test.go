@@ -51,14 +51,14 @@ func testRefundsFollowThePaidChain(t *testing.T, executable string) {
 
 	commandLine := "withdraw -data alice -token alice -id 1 -to carol -backend " + backend.url
 	killed := w.startProcess(t, commandLine)
-	receiptLine := killed.waitForOutput(`receipt for \S+\n`)
+	receiptLine := killed.WaitForMatch(`receipt for \S+\n`)
 	killed.Kill()
 	resumed := w.startProcess(t, commandLine)
-	resumed.waitForOutput(receiptLine)
+	resumed.WaitForMatch(receiptLine)
 	backend.killProgram()
 	cluster.PublishRound()
-	resumed.waitForOutput("published in round 1")
-	worker.waitForOutput("paid output 1:0")
+	resumed.WaitForMatch("published in round 1")
+	worker.WaitForMatch("paid output 1:0")
 
 	// Every operator now proves that the paid submission expired. Neither program has seen the true chain since its start.
 	worker.killProgram()
@@ -66,11 +66,11 @@ func testRefundsFollowThePaidChain(t *testing.T, executable string) {
 	fork.PublishRound()
 	fork.PublishRound()
 	stopped := w.startProcess(t, worker.arguments)
-	stopped.waitForOutput("fork: header")
+	stopped.WaitForMatch("fork: header")
 	expectErrorText(t, stopped.Wait(t.Context()), "exit status 1")
 	backend.startProgram(t)
 	misled := w.startProcess(t, commandLine)
-	backend.waitForOutput("settlement waits for the payout worker")
+	backend.WaitForMatch("settlement waits for the payout worker")
 	var status wire.SubmissionStatus
 	if requireSuccess(service{url: backend.url, login: "bob"}.postJSON(t.Context(), "/status", abandoned, &status)); status != wire.StatusPending {
 		t.Errorf("status %s by rounds that the worker did not consume, expected pending", status)
@@ -81,7 +81,7 @@ func testRefundsFollowThePaidChain(t *testing.T, executable string) {
 	cluster.PublishRound()
 	cluster.PublishRound()
 	worker.startProgram(t)
-	backend.waitForOutput("round 3: .* 2 charged = 1 paid . 1 refunded . 0 outstanding")
+	backend.WaitForMatch("round 3: .* 2 charged = 1 paid . 1 refunded . 0 outstanding")
 	backend.killProgram()
 	w.expectCounters(t, "backend", "spent/", map[string]int{formatAccountKey("alice"): 1})
 }
@@ -114,19 +114,19 @@ func testInvalidTokensAreNotPaid(t *testing.T, executable string) {
 	expectErrorText(t, sendInstruction(genuine.Instruction, genuine.TokenRequest), "previous submission is pending")
 	expectErrorText(t, sendInstruction(genuine.Instruction, tokenRequest{}), "no token was issued")
 	cluster.PublishRound()
-	backend.waitForOutput("round 1: 6 inputs, 6 authorized, 1 paid, 4 forged, 1 repeated")
+	backend.WaitForMatch("round 1: 6 inputs, 6 authorized, 1 paid, 4 forged, 1 repeated")
 	expectErrorText(t, sendInstruction(genuine.Instruction, genuine.TokenRequest), "previous submission is published")
 
 	worker.killProgram()
-	w.startProcess(t, "payout -data payout -listen 127.0.0.1:0").waitForOutput("-token-keys must be given in every run")
+	w.startProcess(t, "payout -data payout -listen 127.0.0.1:0").WaitForMatch("-token-keys must be given in every run")
 	sendAltered("repeated after a restart", repeatGenuine)
 	withdrawal := w.startProcess(t, "withdraw -data alice -token-keys keys/public.json -token alice -id 1 -to dave -amount 100 -backend "+backend.url)
-	withdrawal.waitForOutput("receipt for")
+	withdrawal.WaitForMatch("receipt for")
 	worker.startProgram(t)
 	cluster.AddSubmissions(cluster.GenerateSubmissions(1, 1))
 	cluster.PublishRound()
-	withdrawal.waitForOutput("published in round 2")
-	backend.waitForOutput("(?s)ALERT: round 2.*round 2: 3 inputs, 2 authorized, 1 paid, 1 forged, 1 repeated.* 116 charged = 110 paid . 0 refunded . 6 outstanding")
+	withdrawal.WaitForMatch("published in round 2")
+	backend.WaitForMatch("(?s)ALERT: round 2.*round 2: 3 inputs, 2 authorized, 1 paid, 1 forged, 1 repeated.* 116 charged = 110 paid . 0 refunded . 6 outstanding")
 	worker.killProgram()
 	w.expectCounters(t, "payout", "balance/", map[string]int{"balance/carol": 10, "balance/dave": 100})
 

@@ -27,7 +27,7 @@ func TestInitRefusesAddressesThatCannotWork(t *testing.T) {
 		{"http://a.example", "a.example:7200", Config{AdminListen: "127.0.0.1:7200"}, "and admin_listen"},
 		{"http://a.example", "a.example:7200", Config{TLSCertificate: "a", TLSKey: "b"}, "is plain HTTP"},
 		{"http://a.example:17200", "a.example:7200", Config{}, ""},
-		{"http://node1:80", "node2:80", Config{APIListen: "192.0.2.1:80", PeerListen: "192.0.2.2:80"}, ""},
+		{"http://a.example:80", "b.example:80", Config{APIListen: "192.0.2.1:80", PeerListen: "192.0.2.2:80"}, ""},
 	} {
 		test.config.Version = configVersion
 		err := InitOptions{Name: "a", APIURL: test.apiURL, PeerAddress: test.peerAddress, Config: test.config}.Validate()

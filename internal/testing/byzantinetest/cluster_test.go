@@ -20,8 +20,8 @@ import (
 	"petrel.example/petrel/internal/operator/operatordir"
 	"petrel.example/petrel/internal/platform/keyfile"
 	"petrel.example/petrel/internal/store"
+	"petrel.example/petrel/internal/testing/clustertest"
 	"petrel.example/petrel/internal/testing/testnet"
-	"petrel.example/petrel/internal/tool/localcluster"
 	"petrel.example/petrel/protocol"
 )
 
@@ -62,9 +62,7 @@ func startClusterWith(t *testing.T, malicious []int) *cluster {
 	t.Parallel()
 	c := &cluster{T: t, malicious: malicious}
 	c.honest = slices.DeleteFunc(testnet.ListOperators(operatorCount), func(index int) bool { return slices.Contains(malicious, index) })
-	basePort, reservation, err := localcluster.ReservePorts()
-	c.requireNoError(err)
-	t.Cleanup(func() { reservation.Close() })
+	basePort := clustertest.ReservePorts(t)
 	formatAddress := func(offset int) string { return fmt.Sprintf("127.0.0.1:%d", basePort+offset) }
 	c.network = testnet.New(operatorCount, func(proposal *protocol.NetworkProposal) {
 		proposal.RoundDuration, proposal.MaxMessageDelay, proposal.ReleaseDelay = time.Hour, 250*time.Millisecond, 500*time.Millisecond
