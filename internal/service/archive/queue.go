@@ -65,6 +65,12 @@ func (q *repairQueue) countRounds() int {
 	return len(q.rounds)
 }
 
+func (q *repairQueue) hasRound(round uint64) bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return q.rounds[round] != nil
+}
+
 // hasFailed reports whether the last attempt to repair round has failed.
 func (q *repairQueue) hasFailed(round uint64) bool {
 	q.mutex.Lock()

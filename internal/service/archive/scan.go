@@ -29,12 +29,11 @@ func (a *Archive) scanRounds() {
 		a.mutex.Unlock()
 	}
 	for round := uint64(0); a.sleep(scanInterval); {
-		latestRound, copies := a.GetLatestRound(), a.getCensus()
+		latestRound := a.GetLatestRound()
 		// A new loss does not count against scanRoundCount, so a wiped disk is found in one pass.
 		for budget, remaining := scanRoundCount, latestRound; budget > 0 && remaining > 0 && a.ctx.Err() == nil; remaining-- {
 			round = round%latestRound + 1
-			isQueued := !copies.own.hasRound(round) && round >= copies.own.FirstRetainedRound || a.listQueue.hasFailed(round)
-			if isQueued || a.inspectRound(round) {
+			if a.listQueue.hasRound(round) || a.transcriptQueue.hasRound(round) || a.inspectRound(round) {
 				budget--
 			}
 		}
