@@ -32,3 +32,8 @@ that another call has overtaken is free. With nine slow operators, 600 calls sen
 - **The open round** needs a quorum of clocks within 10 s. The median of the first five answers can be four liars' choice. The offset is
   not cached, because a user who corrects the clock would turn it into an error of the same size.
 - **`verifyRound` is a function,** not a flag, so that browser bundles do not import the verifier and its Node.js modules.
+
+## Result
+
+Authorizing and submitting 10,000 took 1.24 ms of CPU each, 0.26 ms of it on the event loop, which bounds one process at about
+3,800 a second. That run reached 439 a second, on eight cores with a load average near 40. No run on idle cores has been made.
