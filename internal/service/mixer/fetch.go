@@ -22,7 +22,7 @@ const (
 const warmUpSize = 2 << 20
 
 // warmUpTimeout ends a warm-up on a slow link, which needs none, before the cutoff.
-const warmUpTimeout = 1500 * time.Millisecond
+const warmUpTimeout = 2 * time.Second
 
 func (r *round) fetchFile(job cascade.Fetch) work {
 	file := r.openFile(job.File)
@@ -44,30 +44,35 @@ func (r *round) fetchFile(job cascade.Fetch) work {
 	}
 }
 
+// startWarmUp gives the predecessor's connections the link to themselves first. BBR
+// paces a connection at the rate that it has last seen, and raises that only slowly.
 func (m *Mixer) startWarmUp(peers []int) {
-	connectionCount := listConnectionCount
+	m.workers.Go(func() {
+		ctx, cancel := context.WithTimeout(m.ctx, warmUpTimeout)
+		defer cancel()
+		predecessor, others := peers[:min(len(peers), 1)], peers[min(len(peers), 1):]
+		// After a failure, the round's downloads start cold.
+		m.receivePadding(ctx, predecessor, listConnectionCount, 2*warmUpSize)
+		m.receivePadding(ctx, others, otherConnectionCount, warmUpSize)
+	})
+}
+
+// receivePadding downloads size bytes on each of connectionCount connections to each of peers.
+func (m *Mixer) receivePadding(ctx context.Context, peers []int, connectionCount int, size int64) error {
+	var requests errgroup.Group
 	for _, peer := range peers {
 		for connection := range connectionCount {
-			m.workers.Go(func() {
-				ctx, cancel := context.WithTimeout(m.ctx, warmUpTimeout)
-				defer cancel()
-				bulk.ReceivePadding(ctx, m.Get, peer, connection, warmUpSize) // After a failure, the download starts cold.
-			})
+			requests.Go(func() error { return bulk.ReceivePadding(ctx, m.Get, peer, connection, size) })
 		}
-		connectionCount = otherConnectionCount
 	}
+	return requests.Wait()
 }
 
 func (m *Mixer) startProbe(job cascade.Probe) {
 	m.workers.Go(func() {
 		ctx, cancel := context.WithTimeout(m.ctx, job.Timeout)
 		defer cancel()
-		var requests errgroup.Group
-		for connection := range otherConnectionCount {
-			requests.Go(func() error {
-				return bulk.ReceivePadding(ctx, m.Get, job.Peer, connection, job.Size/int64(otherConnectionCount))
-			})
-		}
-		m.Deliver(cascade.ProbeEnded{Peer: job.Peer, IsComplete: requests.Wait() == nil})
+		err := m.receivePadding(ctx, []int{job.Peer}, otherConnectionCount, job.Size/otherConnectionCount)
+		m.Deliver(cascade.ProbeEnded{Peer: job.Peer, IsComplete: err == nil})
 	})
 }
