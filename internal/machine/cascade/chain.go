@@ -24,11 +24,10 @@ type chain struct {
 	sinceSigned, sinceGated stopwatch
 	// These start once a quorum of the proofs, or of the slices, is held. The first uses Env.Uptime.
 	sinceQuorumProved, sinceQuorumCombined stopwatch
-	sinceDisputed                          []stopwatch // Parallel to proofs.
 }
 
 func newChain(last *stage) *chain {
-	c := &chain{stage: last, proofs: make([]*roundrecord.ShuffleProof, last.Position), sinceDisputed: make([]stopwatch, last.Position)}
+	c := &chain{stage: last, proofs: make([]*roundrecord.ShuffleProof, last.Position)}
 	for _, s := range last.lineage {
 		c.order = append(c.order, s.Operator)
 	}

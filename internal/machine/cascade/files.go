@@ -28,6 +28,7 @@ type fileState struct {
 	hasFailed       bool // A source has failed, timed out or sent other bytes since the record was signed.
 	// isSourceLiable is set if source supplies every byte, after the record was signed.
 	isSourceLiable bool
+	hasOriginLied  bool // The origin was liable for other bytes than the signed ones.
 	retryAt        time.Duration
 }
 
@@ -86,10 +87,13 @@ func (r *round) dropFile(file File) {
 	r.env.Start(DropFile{r.number, file})
 }
 
-// dropFilesExcept forgets all files outside scopes.
+// dropFilesExcept forgets all files outside scopes, unless evidence is being checked against them.
 func (r *round) dropFilesExcept(scopes []protocol.Hash) {
 	r.files = slices.DeleteFunc(r.files, func(state *fileState) bool {
-		isUnused := !slices.Contains(scopes, state.Scope)
+		isEvidence := func(t *task) bool {
+			return t.key.kind == evidenceTask && t.state == taskRunning && slices.Contains(t.inputs, state.File)
+		}
+		isUnused := !slices.Contains(scopes, state.Scope) && !slices.ContainsFunc(r.tasks, isEvidence)
 		if isUnused {
 			r.dropFile(state.File)
 			delete(r.fileByKey, state.File)
@@ -104,15 +108,19 @@ func (r *round) planFetch(d download) bool {
 	state := r.openFile(d.file)
 	// If an operator has signed two contents for one name, the pass's first one counts.
 	if !d.hash.IsZero() && state.plannedPass != r.passCount {
-		state.plannedPass = r.passCount
-		if state.expectedHash != d.hash {
-			state.expectedHash, state.dueAt, state.sourceStartedAt = d.hash, r.clock, r.clock
+		// Time in which the file was not being fetched does not count against its origin.
+		if state.expectedHash != d.hash || state.plannedPass != r.passCount-1 {
+			state.expectedHash, state.dueAt, state.sourceStartedAt, state.hasOriginLied = d.hash, r.clock, r.clock, false
 		}
+		state.plannedPass = r.passCount
 		if !state.hash.IsZero() && state.hash != d.hash {
 			if state.isSourceLiable {
+				state.hasOriginLied = state.hasOriginLied || state.source == d.origin
 				r.abandonSource(state)
 			}
 			r.dropFile(d.file)
+		} else if state.hash == d.hash {
+			state.dueAt = r.clock // In case the local copy is damaged later.
 		}
 	}
 	if state.hash.IsZero() && (state.writer == nil || state.writer.key.kind == fetchTask) {

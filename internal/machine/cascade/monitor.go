@@ -49,10 +49,12 @@ func (r *round) monitorStages() {
 	}
 }
 
-// accuseIfOverdue accuses operator if a file with a signed hash is still missing after timeoutCount timeouts.
-func (r *round) accuseIfOverdue(file File, operator, timeoutCount int) {
-	if state := r.openFile(file); !state.expectedHash.IsZero() && state.hash.IsZero() && r.hasWaited(state.dueAt, timeoutCount) {
-		r.accuseLateOperator(operator)
+// accuseIfOverdue accuses the origin of a missing file with a signed hash, once it
+// has served other bytes or timeoutCount timeouts have passed.
+func (r *round) accuseIfOverdue(file File, origin, timeoutCount int) {
+	state := r.openFile(file)
+	if state.plannedPass == r.passCount && state.hash.IsZero() && (state.hasOriginLied || r.hasWaited(state.dueAt, timeoutCount)) {
+		r.accuseLateOperator(origin)
 	}
 }
 
@@ -103,9 +105,7 @@ func (r *round) resolveDispute(c *chain, index int) {
 	sender, receiver := c.lineage[index-1], c.lineage[index].Operator
 	list := sender.getFile(ListFile)
 	if !r.planFetch(download{list, sender.OutputList, receiver, r.findRelay(receiver, sender.Operator)}) {
-		if r.hasWaited(c.sinceDisputed[index].getStart(r.clock), listTimeoutCount) {
-			r.accuseLateOperator(receiver)
-		}
+		r.accuseIfOverdue(list, receiver, listTimeoutCount)
 		return
 	}
 	projection := c.getChainFile(ColumnBFile, sender.Operator)

@@ -120,7 +120,8 @@ func (r *round) dropOutputs(t *task) {
 
 func (r *round) cancelUnplannedTasks() {
 	for _, t := range r.tasks {
-		if t.state == taskRunning && !t.isPlanned {
+		// A cheater must not escape evidence by getting itself excluded.
+		if t.state == taskRunning && !t.isPlanned && t.key.kind != evidenceTask {
 			r.removeTask(t)
 		}
 		t.isPlanned = false
