@@ -42,3 +42,7 @@ clock: with fewer than five operators no receipt is possible anyway.
 The VOPRF's token is 64 bytes. A blind RSA signature would let the worker do without the private key, but at 2048 bits it fills the whole
 payload. A token alone would let its owner have any number of submissions authorized and fill a round, so each charge has one live submission.
 The worker commits a whole round at once, in place of one sync for each output.
+
+The balance test with `-withdrawals 10000` on three operator processes, one run of 326 s: 7,437 device crashes, 2,039 absences of two rounds,
+1,464 expiries of authorized submissions and 223 SIGKILLs of the back end or the worker. 375,850 coins were charged and as many paid, and every account
+matched. The devices are goroutines that stop at a random request and resume from their database; only the smaller tests kill a device's process.
