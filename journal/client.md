@@ -37,6 +37,34 @@ for most of the larger run, so its wall times are left out.
 `submit` holds every submission and receipt, because it syncs all ciphertexts before it sends any and prints in input
 order. After this run, the receipts of one batch were made to share their acks. That gain was not measured.
 
+## `submit` at 600,000
+
+Release 0.1.0 took 49 s and 2.3 GiB on the reference cluster. It held the ciphertexts four times while it wrote the state file, kept them
+beside the receipts, and had 8,192 submissions in flight, which at 0.4 s a batch is 20,000 a second.
+
+The state file is now streamed, a batch's acks are saved once, finished submissions are freed, and a large input lowers `GOGC` to 25.
+One run each, three 0.1.0 operators on the same 8-core machine, `GOMAXPROCS=2`. The load average was 45 to 120, so the wall times say nothing:
+
+| Client | Peak RSS | State file | CPU | Wall |
+|---|---|---|---|---|
+| 0.1.0 | 1,880 MiB | 741 MiB | 94 s | 151 s |
+| Now | 746 MiB | 528 MiB | 96 s | 181 s |
+
+The changes were not measured one by one. The guess that fewer copies would also save CPU time was wrong. A profile at 120,000 shows 39% in
+encryption, 19% in Ed25519 signing, 15% in parsing responses and 6% in printing. On eight cores that is a floor of about 12 s.
+
+| Option for the rest | Outcome |
+|---|---|
+| A larger fixed window | Only reasoned about. It would queue for many seconds at slow operators. |
+| A window of 16 to 54 batches that follows latency | Built. |
+| Send while later chunks are encrypted | Only reasoned about. A truncated state file would look like an unfinished one, and sent payloads would be encrypted anew. |
+
+## The hedging budget
+
+200 concurrent calls to nine operators that do not answer made 1,800 requests. With at most eight requests hedging at a time they make 264. A
+token bucket was only reasoned about: with four frozen operators its tokens go to different requests, and none reaches the fifth operator.
+Leaving an operator that has failed and answers nothing needs no slot, so the first successful hedge frees all other calls.
+
 ## The load generator
 
 - **Repeated violations.** Each generator records the same responses, so merged histories counted one fork once for each
