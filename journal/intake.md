@@ -81,3 +81,41 @@ Queues are bounded for each client address and served by deficit round robin. Si
 a flood of batches through a shared proxy does not delay them. Exact copies and known invalid bytes are answered from a
 cache and take no queue space. A flood of single submissions from the same address as valid ones shares their queue, and
 new invalid bytes always cost a verification: an operator behind a proxy should limit rates there.
+
+## Intervals, block size and the collector
+
+Three operators with eight cores each on a quiet machine, loopback, 27,000 single submissions at 3,000 a second. Three runs each.
+The last three rows each add one change to the second.
+
+| Version | p50, ms | p99, ms | CPU of an entry, s |
+|---|---|---|---|
+| 1dca8c8 | 24, 23, 22 | 50, 64, 65 | 18.0-20.8 |
+| Bodies encoded off the event loop, not reread, not hashed twice | 22, 21, 22 | 54, 63, 43 | 17.4-19.1 |
+| Passes every 4 and 2 ms, not 10 and 5 (kept) | 18, 16, 16 | 58, 46, 43 | 22.8-25.0 |
+| Verification blocks of 32, not 128 | 23, 22, 22 | 80, 133, 56 | 17.4-19.4 |
+| `GOGC=300`, not 30 | 22, 21, 22 | 64, 81, 54 | 16.4-18.0 |
+
+I expected the collector to be the tail, because it runs 17 times a second on a small heap. With 6 collections in place of 150, p99 did
+not move. It follows how far the generator fell behind its schedule (20 to 56 ms), so these runs cannot resolve it.
+
+The runs at 30,000 a second were void: the generator was 2 to 4 s behind its schedule in every one.
+
+## Columns, the submissions file and the index
+
+`BenchmarkInputSet`, single runs at a load average of about 6, with a reserve. Wall time, and MB allocated:
+
+| Rows, batch size | Build | Rows, then columns | Files in six passes | Files by distribution sort |
+|---|---|---|---|---|
+| 60,000, 5 | 43 ms | 18, 19 ms | 190 ms (32) | 137 ms (23) |
+| 60,000, 500 | 36 ms | 5, 3 ms | 61 ms (17) | 94 ms (19) |
+| 2,000,000, 100 | 0.98 s; 1.26 s with a serial walk | 1.50, 1.56 s | 6.6 s (7,283) | 3.6 s (1,410) |
+
+At 2,000,000 the columns come from a scan of Pebble, which allocates every block that it reads. The files are written from the decision
+on, during the cascade. Their profile was mostly concurrent `pwrite` calls, which a mutex now serializes; that was not timed again.
+
+The admission index now has a keyed 64-bit hash as its key, and the digests are beside each batch. A slot has 16 bytes, not 72.
+
+## Lost receipts
+
+The quorum of acks is stored with the next gossip tick, not before the receipt leaves, which would cost a sync. A crash within half a
+second can therefore turn the evidence of a lost receipt into a warning.

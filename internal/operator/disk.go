@@ -46,10 +46,10 @@ func (o *Operator) getDataPath(names ...string) string {
 func (n *node) measureDisk() uint64 {
 	n.probeStart.Store(new(time.Now()))
 	defer n.probeStart.Store(nil)
-	// No transcript is smaller than the lists of a quorum. An upper bound would take
+	// No transcript is smaller than five lists. An upper bound would take
 	// operators out of service whose disks admission has filled exactly to its limit.
 	rowCount := n.admission.CountSubmissions(n.network.OpenRound(n.options.GetTime()))
-	requiredBytes := uint64(minReadyBytes + rowCount*n.network.Quorum()*protocol.CiphertextSize)
+	requiredBytes := uint64(minReadyBytes + rowCount*5*protocol.CiphertextSize)
 	disk := diskStatus{freeBytes: math.MaxUint64, unpublishedBytes: measureUnpublishedFiles(n.getDataPath(), n.archive.GetLatestRound()+1)}
 	for _, name := range probedNames {
 		path, publicPath := n.getDataPath(name), filepath.Join(operatordir.DataName, name)

@@ -16,7 +16,7 @@ import (
 const (
 	// batchInterval is the shortest time between two passes of the batcher. It bounds
 	// the rate of syncs and signatures. A submission at an idle entry does not wait.
-	batchInterval = 10 * time.Millisecond
+	batchInterval = 4 * time.Millisecond
 	// passSize is the number of submissions after which a verification pass takes no more.
 	passSize = 2048
 	// maxBatchSize lets peers verify one batch of a pass while the next is in transit.

@@ -19,7 +19,7 @@ const (
 
 	// receiveInterval is the shortest time between two verification passes over peers'
 	// batches. A pass has a fixed cost of a dozen submissions, and causes a sync.
-	receiveInterval = 5 * time.Millisecond
+	receiveInterval = 2 * time.Millisecond
 
 	maxQueuedBroadcasts = 4096
 	maxQueuedReplies    = 32
