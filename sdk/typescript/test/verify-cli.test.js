@@ -28,7 +28,7 @@ for (const [description, name, editFile, exitCode, output] of [
   ["a relative path", "manifest.json", replaceText("batches.bin", "../batches.bin"), 1, /class manifest.*not a valid file name/],
   ["a control character", "manifest.json", replaceText("batches.bin", "\u009b2J"), 1, /"\ufffd2J" is not a valid file name/],
   ["a size of 64 GiB", "manifest.json", resizeFile(2 ** 36), 1, /class manifest.*expected 0 to 65536/],
-  ["truncated content", "shuffle-2-proof.bin", resizeFile(10), 1, /class file_content, position 2, operator 2.*is 10, expected/],
+  ["truncated content", "proof-2.bin", resizeFile(10), 1, /class file_content, position 2, operator 2.*is 10, expected/],
   ["a size of 64 GiB", "outputs.bin", resizeFile(2 ** 36), 1, /class file_content.*size of outputs.bin/],
   ["the type of a named pipe", "previous-inputs.bin", replaceWithPipe, 1, /class file_content.*not a regular file/],
 ]) {
@@ -66,11 +66,11 @@ test("gives each use of the flags its exit code", async (context) => {
 
 test("gives no verdict if a file is replaced after its hash was checked", async (context) => {
   const directory = writeTranscript(context, "first round");
-  const path = join(directory, "shuffle-1-list.bin");
+  const path = join(directory, "list.bin");
   const onProgress = () => {
     writeFileSync(`${path}.new`, readFileSync(path).reverse());
     renameSync(`${path}.new`, path);
   };
   const verdict = verifyTranscript(parseNetwork(networkText), directory, { threadCount: 2, onProgress });
-  await assert.rejects(verdict, { name: "Error", message: /shuffle-1-list.bin changed during verification/ });
+  await assert.rejects(verdict, { name: "Error", message: /list.bin changed during verification/ });
 });

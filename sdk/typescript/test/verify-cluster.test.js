@@ -2,22 +2,21 @@
 import assert from "node:assert/strict";
 import { execFile } from "node:child_process";
 import { once } from "node:events";
-import { cpSync, mkdtempSync, readdirSync, readFileSync, writeFileSync } from "node:fs";
+import { cpSync, mkdtempSync, readFileSync, writeFileSync } from "node:fs";
 import { createServer } from "node:net";
 import { join } from "node:path";
 import { after, before, test } from "node:test";
 import { promisify } from "node:util";
 import { ed25519 } from "@noble/curves/ed25519.js";
 import { AMENDMENT_DELAY, encodeMessage, parseNetwork, u64 } from "../dist/protocol/index.js";
-import { decryptList, decryptSegment } from "../dist/verify/decryption.js";
 import { findFile, hashFile } from "../dist/verify/files.js";
 import { verifyTranscript } from "../dist/verify/index.js";
 import { computeManifestDigest } from "../dist/verify/manifest.js";
 import { petrelPath, startCluster } from "./support/cluster.js";
 import { runVerifier } from "./support/transcripts.js";
 
-/** One full share segment and three more rows. */
-const LARGE_ROUND_SIZE = 1283;
+/** A list then has two chunks in its content hash, several tasks and seven rows of padding. */
+const LARGE_ROUND_SIZE = 585;
 
 let cluster, network, firstTranscript;
 
@@ -128,18 +127,13 @@ test("accepts a fresh round, an empty round and a round after an amendment", { t
   assert.deepEqual([amended.input_count, amended.final_round, amended.successor], [1, 1000, successor]);
 });
 
-test("decrypts the second segment of the shares", { timeout: 300_000 }, async () => {
+test("accepts a round that spans several chunks and tasks", { timeout: 300_000 }, async () => {
   // With this min_round_size all submissions are the reserve, so they share a round even if some arrive after the cutoff.
   writeFileSync(join(cluster.directory, "minimum.json"), await runPetrel(`network amend --min-round-size ${LARGE_ROUND_SIZE}`));
   await Promise.all([1, 2, 3, 4, 5].map((operator) => runPetrel(`operator approve --dir operator-${operator} minimum.json`)));
   await exportRound((await waitForAmendment(1)).round + AMENDMENT_DELAY - 1);
   const directory = await exportRound(await publishPayloads(LARGE_ROUND_SIZE, "issuer.key"));
-  const files = Object.fromEntries(readdirSync(directory).map((name) => [name, findFile(directory, name)]));
-  const cascade = { network, header: readJson(directory, "header.json"), ...readJson(directory, "records.json"), files };
-  // The other tests cover first segments, and a full one takes too long.
-  const pool = { run: (_, ...parameters) => (parameters.at(-1).start === 0 ? new Uint8Array() : decryptSegment(...parameters)) };
-  const outputs = readFileSync(join(directory, "outputs.bin"));
-  assert.deepEqual((await decryptList(cascade, pool)).map((payload) => outputs.includes(payload)), [true, true, true]);
+  assert.equal((await verifyWithBoth(directory)).input_count, LARGE_ROUND_SIZE);
 });
 
 for (const [description, name, editContent, failureClass, message] of [

@@ -49,10 +49,15 @@ export function sumPoints(points: readonly Point[]): Point {
   return points.reduce((sum, point) => sum.add(point), Point.ZERO);
 }
 
+/** Returns the 64 bytes from which RFC 9496 derives a generator. */
+export function hashGeneratorName(name: string, suffix: Field): Uint8Array {
+  return sha512(encodeField([utf8ToBytes(`petrel/v1/generator/${name}`), suffix]));
+}
+
 /** `HashToPoint("petrel/v1/generator/" || name || suffix)`. */
 export function deriveGenerator(name: string, suffix: Field = []): Point {
   const { deriveToCurve } = ristretto255_hasher as Required<typeof ristretto255_hasher>;
-  return deriveToCurve(sha512(encodeField([utf8ToBytes(`petrel/v1/generator/${name}`), suffix])));
+  return deriveToCurve(hashGeneratorName(name, suffix));
 }
 
 /** `G'`, the second generator of the encryption proof. */
@@ -77,8 +82,8 @@ export class ChallengeState {
     return this.append(utf8ToBytes(label)).#hash.clone().digest();
   }
 
-  /** `Challenge()`. */
-  deriveChallenge(): bigint {
-    return Scalar.create(bytesToNumberLE(sha512(this.deriveSeed("challenge"))));
+  /** `Challenge()`, or with another label `Scalar(label)`. */
+  deriveChallenge(label = "challenge"): bigint {
+    return Scalar.create(bytesToNumberLE(sha512(this.deriveSeed(label))));
   }
 }

@@ -14,7 +14,7 @@ const roundProofSchema = json.object({
   leaves: json.optionalArray(json.object({ index: json.int, submission_id: submissionIdSchema, path: json.array(json.hex32) })),
 });
 
-const lookupProofSchema = json.object({ rounds: json.array(roundProofSchema), amendments: adoptedAmendmentsSchema });
+export const lookupProofSchema = json.object({ rounds: json.array(roundProofSchema), amendments: adoptedAmendmentsSchema });
 export type LookupProof = json.Parsed<typeof lookupProofSchema>;
 
 /** What a valid lookup proof shows. */

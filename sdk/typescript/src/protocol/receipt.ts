@@ -20,7 +20,7 @@ export const batchSchema = json.object({
 });
 export type Batch = json.Parsed<typeof batchSchema>;
 
-const receiptSchema = json.object({
+export const receiptSchema = json.object({
   version: json.int,
   submission_id: submissionIdSchema,
   round: json.int,

@@ -9,10 +9,10 @@ import type { Network } from "./network-schema.js";
 export const signatureSchema = json.object({ operator: json.int, signature: json.hex64 });
 export type Signature = json.Parsed<typeof signatureSchema>;
 
-/** The names of statement types 1 to 15. */
+/** The names of statement types 1 to 22. */
 export const STATEMENT_TYPES = [
   "batch", "ack", "seal", "proposal", "vote", "commit", "view request", "confirmation", "shuffle list", "shuffle", "share", "header",
-  "manifest", "amendment", "network",
+  "manifest", "amendment", "network", "early commit", "accusation", "stage", "shuffle proof", "slice share", "check share", "ring order",
 ] as const;
 
 export interface Statement {
@@ -40,12 +40,13 @@ export function verifySignature(network: Network, statement: Statement, { operat
 const validQuorums = new Set<string>();
 const MAX_CACHED_QUORUM_COUNT = 1024;
 
-/** Requires at least `threshold` signatures of distinct operators, all valid. */
+/** Requires at least `threshold` signatures of distinct operators, all valid. An early commit needs every operator. */
 export function verifyQuorum(network: Network, statement: Statement, signatures: readonly Signature[]): void {
   // The network ID is a hash of the operators' keys, so it stands for them.
   const cacheKey = JSON.stringify([network.network_id, statement, signatures]);
   if (validQuorums.has(cacheKey)) return;
-  checkRange(`the number of ${statement.type} signatures`, signatures.length, network.threshold, network.operators.length);
+  const minCount = statement.type === "early commit" ? network.operators.length : network.threshold;
+  checkRange(`the number of ${statement.type} signatures`, signatures.length, minCount, network.operators.length);
   const signers = new Set(signatures.map(({ operator }) => operator));
   check(signers.size === signatures.length, `the ${statement.type} signatures repeat an operator`);
   for (const signature of signatures) verifySignature(network, statement, signature);

@@ -95,7 +95,10 @@ export function isUnsigned({ issuerId, issuerSignature }: SubmissionFields): boo
 }
 
 /** Check 2, `unauthorized`. `issuers` are those of the settings at the submission's label. */
-export function verifySubmissionIssuer(network: Network, issuers: readonly Hex[], submission: SubmissionFields): void {
+export function verifySubmissionIssuer(
+  network: Network, issuers: readonly Hex[], submission: SubmissionFields,
+  isValidSignature: (publicKey: Hex, message: Uint8Array, signature: Uint8Array) => boolean = isValidEd25519,
+): void {
   if (isUnsigned(submission)) {
     check(network.open_admission, "the submission is unsigned, and open_admission is false");
     return;
@@ -104,5 +107,5 @@ export function verifySubmissionIssuer(network: Network, issuers: readonly Hex[]
   const publicKey = issuers.find((key) => computeIssuerId(key) === issuerId);
   check(publicKey !== undefined, `no issuer at label ${submission.label} has the ID ${issuerId}`);
   const message = encodeAuthorization(network, computeSubmissionId(network, submission));
-  check(isValidEd25519(publicKey, message, submission.issuerSignature), `the signature of issuer ${issuerId} is invalid`);
+  check(isValidSignature(publicKey, message, submission.issuerSignature), `the signature of issuer ${issuerId} is invalid`);
 }

@@ -19,6 +19,7 @@ export const decisionSchema = json.object({
   view: json.int,
   value: json.object({ seals: json.optionalArray(sealSchema) }),
   commits: json.optionalArray(signatureSchema),
+  early_commits: json.optionalArray(signatureSchema),
 });
 export type Decision = json.Parsed<typeof decisionSchema>;
 
@@ -45,7 +46,9 @@ export function verifyDecision(network: Network, round: number, decision: Decisi
   checkRange("the number of seals", seals.length, network.threshold, network.operators.length);
   check(isStrictlyAscending(seals.map((seal) => seal.signature.operator)), "the seals are not strictly ascending by operator");
   const digest = hashMessage("value", list(seals.map((seal) => [u64(seal.signature.operator), verifySeal(network, round, seal)])));
-  verifyQuorum(network, { type: "commit", round, slot: decision.view, digest }, decision.commits);
+  const isEarly = decision.early_commits.length > 0;
+  check(!isEarly || decision.commits.length === 0, "the decision has both commits and early_commits");
+  verifyQuorum(network, { type: isEarly ? "early commit" : "commit", round, slot: decision.view, digest }, isEarly ? decision.early_commits : decision.commits);
 }
 
 /** Verifies the amendments of the earlier rounds, and extends them by those that a valid `decision` adopts. */

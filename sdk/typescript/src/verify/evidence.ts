@@ -1,20 +1,21 @@
 // "Evidence" in docs/spec.md.
 
 import {
-  type Batch, batchSchema, check, checkBatchHeader, checkEqual, checkRange, CIPHERTEXT_SIZE, computeBatchHash, computeMerkleRoot,
-  computeSubmissionId, decodePoints, encodeSubmissionId, type Hex, isUnsigned, type Network, signatureSchema, splitSubmission, type Statement,
-  STATEMENT_TYPES, SUBMISSION_SIZE, VerificationError, verifyQuorum, verifySignature, verifySubmissionIssuer, verifySubmissionProof,
+  type Batch, batchSchema, check, checkBatchHeader, checkEqual, checkRange, computeBatchHash, computeMerkleRoot, computeSubmissionId,
+  encodeSubmissionId, isUnsigned, lookupProofSchema, type Network, receiptSchema, signatureSchema, splitSubmission, type Statement, STATEMENT_TYPES,
+  SUBMISSION_SIZE, verifyLookupProof, verifyQuorum, verifyReceipt, verifySignature, verifySubmissionIssuer, verifySubmissionProof,
 } from "../protocol/index.js";
 import * as json from "../protocol/json.js";
-import { checkMembers, shareSchema, shuffleSchema, verifyShareRecord, verifyShuffleRecord } from "./cascade.js";
-import { openShare, SEGMENT_ROW_COUNT, verifySegment } from "./decryption.js";
-import { TranscriptError } from "./failure.js";
-import { checkFileSize, findFile, hashFile, iterateRows, splitRange, type TranscriptFile } from "./files.js";
-import { readColumn } from "./lists.js";
-import { verifyShuffleProofs } from "./shuffle-proof.js";
-import { WorkerPool } from "./worker-pool.js";
+import { findContent, requireFailure } from "./evidence-files.js";
+import { checkMembers } from "./failure.js";
+import { checkFileSize, iterateRows, type TranscriptFile } from "./files.js";
+import { shareSchema, shuffleSchema } from "./format-1/cascade.js";
+import { verifyBadShare, verifyBadShuffle } from "./format-1/evidence.js";
+import {
+  mixEvidenceMembers, verifyBadCheckShare, verifyBadList, verifyBadProjection, verifyBadShuffleProof, verifyBadSliceShare,
+} from "./format-2/evidence.js";
 
-const EXCLUSIVE_TYPES: readonly Statement["type"][] = ["seal", "proposal", "vote", "commit", "confirmation", "header"];
+const EXCLUSIVE_TYPES: readonly Statement["type"][] = ["seal", "proposal", "vote", "commit", "confirmation", "header", "early commit"];
 
 const statementSchema = json.object({ type: json.int, round: json.int, slot: json.int, digest: json.hex32 });
 
@@ -26,18 +27,30 @@ const evidenceSchema = json.object({
   statements: json.optionalArray(json.object({ statement: statementSchema, signature: signatureSchema })),
   certificates: json.optionalArray(json.object({ statement: statementSchema, signatures: json.array(signatureSchema) })),
   batches: json.optionalArray(json.object({ header: batchSchema, signature: signatureSchema })),
+  receipt: json.optional(receiptSchema, undefined),
+  expiry: json.optional(lookupProofSchema, undefined),
   shuffle: json.optional(shuffleSchema, undefined),
   share: json.optional(shareSchema, undefined),
+  ...mixEvidenceMembers,
 });
 export type Evidence = json.Parsed<typeof evidenceSchema>;
 
-const verifiers = new Map<string, (network: Network, evidence: Evidence, directory: string) => void | Promise<void>>([
-  ["double_signature", verifyDoubleSignature],
-  ["two_decisions", verifyTwoDecisions],
-  ["forked_lane", verifyForkedLane],
-  ["invalid_batch", verifyInvalidBatch],
-  ["bad_shuffle", verifyBadShuffle],
-  ["bad_share", verifyBadShare],
+type VerifyKind = (network: Network, evidence: Evidence, directory: string) => void | Promise<void>;
+
+const kinds = new Map<string, [version: number, verifyKind: VerifyKind]>([
+  ["double_signature", [1, verifyDoubleSignature]],
+  ["two_decisions", [1, verifyTwoDecisions]],
+  ["forked_lane", [1, verifyForkedLane]],
+  ["lost_receipt", [1, verifyLostReceipt]],
+  ["invalid_batch", [1, verifyInvalidBatch]],
+  ["bad_shuffle", [1, verifyBadShuffle]],
+  ["bad_share", [1, verifyBadShare]],
+  ["bad_list", [2, verifyBadList]],
+  ["bad_shuffle_proof", [2, verifyBadShuffleProof]],
+  ["bad_input_projection", [2, verifyBadProjection.bind(undefined, "input")]],
+  ["bad_output_projection", [2, verifyBadProjection.bind(undefined, "output")]],
+  ["bad_slice_share", [2, verifyBadSliceShare]],
+  ["bad_check_share", [2, verifyBadCheckShare]],
 ]);
 
 /**
@@ -46,28 +59,12 @@ const verifiers = new Map<string, (network: Network, evidence: Evidence, directo
  */
 export async function verifyEvidence(network: Network, value: unknown, directory: string): Promise<Evidence> {
   const evidence = evidenceSchema.parse(value, "evidence");
-  checkEqual("the evidence version", evidence.version, 1);
-  const verifyKind = verifiers.get(evidence.kind);
-  check(verifyKind !== undefined, `the evidence has the unknown kind ${json.quoteText(evidence.kind)}`);
+  const kind = kinds.get(evidence.kind);
+  check(kind !== undefined, `the evidence has the unknown kind ${json.quoteText(evidence.kind)}`);
+  const [version, verifyKind] = kind;
+  checkEqual("the evidence version", evidence.version, version);
   await verifyKind(network, evidence, directory);
   return evidence;
-}
-
-/** Reports whether all checks in `action` pass. */
-async function isAccepted(action: () => unknown): Promise<boolean> {
-  try {
-    await action();
-    return true;
-  } catch (error) {
-    if (error instanceof VerificationError || error instanceof TranscriptError) return false;
-    throw error;
-  }
-}
-
-function findContent(directory: string, hash: Hex): TranscriptFile {
-  const file = findFile(directory, hash);
-  checkEqual("the content hash of an evidence file", hashFile(file), hash);
-  return file;
 }
 
 function decodeStatement(statement: json.Parsed<typeof statementSchema>): Statement {
@@ -93,9 +90,18 @@ function verifyTwoDecisions(network: Network, { round, operator, certificates }:
   check(certificates[0].statement.digest !== certificates[1].statement.digest, "the certificates have the same digest");
   for (const certificate of certificates) {
     const statement = decodeStatement(certificate.statement);
-    checkMembers(statement, { type: "commit", round });
+    check(statement.type === "commit" || statement.type === "early commit", `a ${statement.type} certificate is no decision`);
+    checkMembers(statement, { round });
     verifyQuorum(network, statement, certificate.signatures);
   }
+}
+
+function verifyLostReceipt(network: Network, { round, operator, receipt, expiry }: Evidence): void {
+  checkEqual("operator", operator, 0);
+  const { submission_id, round: label } = verifyReceipt(network, receipt);
+  checkEqual("round", round, label);
+  // A valid lookup proof with two rounds shows absence from both.
+  checkEqual("the number of round proofs", verifyLookupProof(network, submission_id, expiry).proof.rounds.length, 2);
 }
 
 function verifyBatches(network: Network, { round, operator, batches }: Evidence, expectedCount: number): Batch[] {
@@ -117,7 +123,7 @@ function verifyForkedLane(network: Network, evidence: Evidence): void {
 async function verifyInvalidBatch(network: Network, evidence: Evidence, directory: string): Promise<void> {
   const [batch] = verifyBatches(network, evidence, 1);
   const body = findContent(directory, batch.body);
-  check(!(await isAccepted(() => verifyBatchBody(network, batch, body))), "the batch is valid");
+  await requireFailure("the batch", () => verifyBatchBody(network, batch, body));
 }
 
 function verifyBatchBody(network: Network, batch: Batch, body: TranscriptFile): void {
@@ -131,36 +137,4 @@ function verifyBatchBody(network: Network, batch: Batch, body: TranscriptFile): 
     // An amendment may have added an issuer with any ID, so only a missing signature counts.
     if (isUnsigned(submission)) verifySubmissionIssuer(network, network.issuers, submission);
   }
-}
-
-function checkListEncoding(list: TranscriptFile, rowCount: number): void {
-  checkFileSize(list, CIPHERTEXT_SIZE * rowCount);
-  for (const row of iterateRows(list, CIPHERTEXT_SIZE)) decodePoints(row);
-}
-
-async function verifyBadShuffle(network: Network, { round, operator, shuffle }: Evidence, directory: string): Promise<void> {
-  check(shuffle !== undefined, "evidence.shuffle is missing");
-  const { stage } = shuffle;
-  verifyShuffleRecord(network, shuffle);
-  checkMembers(stage, { round, operator });
-  const [inputList, outputList, proof] = [stage.input_list, stage.output_list, shuffle.proof].map((hash) => findContent(directory, hash));
-  const isValid = await isAccepted(() => {
-    for (const list of [inputList, outputList]) checkListEncoding(list, stage.row_count);
-    return verifyShuffleProofs(network, inputList, [{ stage, outputList, proof }], new WorkerPool(1));
-  });
-  check(!isValid, "the shuffle proof is valid");
-}
-
-async function verifyBadShare(network: Network, { round, operator, share }: Evidence, directory: string): Promise<void> {
-  check(share !== undefined, "evidence.share is missing");
-  verifyShareRecord(network, share);
-  checkMembers(share, { round, operator });
-  const [list, file] = [share.list, share.file].map((hash) => findContent(directory, hash));
-  const ranges = [...splitRange(share.row_count, SEGMENT_ROW_COUNT)];
-  const isValid = await isAccepted(() => {
-    checkListEncoding(list, share.row_count);
-    const source = openShare(network, share, file);
-    for (const range of ranges) verifySegment(network.network_id, source, readColumn(list, 0, range), range);
-  });
-  check(!isValid, "the share is valid");
 }

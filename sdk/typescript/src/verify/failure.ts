@@ -1,4 +1,4 @@
-import { VerificationError } from "../protocol/index.js";
+import { checkEqual, VerificationError } from "../protocol/index.js";
 
 /** The class of a failed check and whom it names, as in "Verifying a transcript" in docs/spec.md. */
 export interface Failure {
@@ -6,7 +6,8 @@ export interface Failure {
     | "manifest" | "wrong_network" | "file_set" | "file_content" | "format"
     | "header" | "previous_header" | "decision" | "configuration"
     | "batches" | "previous_inputs" | "input_set" | "submission_list" | "submission_proof" | "submission_issuer"
-    | "shuffle_record" | "chain_link" | "shuffler_count" | "share_record" | "shuffle_proof" | "share_proof" | "outputs";
+    | "shuffle_record" | "chain_link" | "shuffler_count" | "proof_record" | "projection_link" | "tiling" | "share_record" | "mix_file"
+    | "shuffle_proof" | "plaintexts" | "share_proof" | "outputs";
   position?: number;
   operator?: number;
 }
@@ -28,4 +29,8 @@ export async function runCheck<T>(failure: Failure, action: () => T | Promise<T>
   } catch (error) {
     throw error instanceof VerificationError ? new TranscriptError(failure, error.message) : error;
   }
+}
+
+export function checkMembers<K extends string>(record: Record<NoInfer<K>, string | number>, expected: Record<K, string | number>): void {
+  for (const name of Object.keys(expected) as K[]) checkEqual(name, record[name], expected[name]);
 }

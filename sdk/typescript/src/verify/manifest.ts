@@ -2,7 +2,7 @@
 
 import { createHash } from "node:crypto";
 import {
-  check, checkEqual, checkRange, encodeField, type Hex, isStrictlyAscending, list, MAX_INTEGER, type Network, signatureSchema, str, u64,
+  check, checkEqual, checkRange, encodeField, type Field, type Hex, isStrictlyAscending, list, MAX_INTEGER, type Network, signatureSchema, str, u64,
   verifySignature,
 } from "../protocol/index.js";
 import * as json from "../protocol/json.js";
@@ -37,9 +37,13 @@ export async function readManifest(network: Network, directory: string): Promise
   return manifest;
 }
 
+/** `Hash(name, ...)` for version 1, and `Hash2(name, ...)` for version 2. */
+export function hashRecord(version: number, name: string, ...fields: Field[]): Hex {
+  return createHash("sha256").update(encodeField([str(`petrel/v${version}/${name}`), fields])).digest("hex");
+}
+
 export function computeManifestDigest({ version, files }: Manifest): Hex {
-  const entries = list(files.map(({ name, size, hash }) => [str(name), u64(size), hash]));
-  return createHash("sha256").update(encodeField([str(`petrel/v${version}/manifest`), entries])).digest("hex");
+  return hashRecord(version, "manifest", list(files.map(({ name, size, hash }) => [str(name), u64(size), hash])));
 }
 
 function parseManifest(directory: string): Manifest {

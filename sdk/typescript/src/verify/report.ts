@@ -13,13 +13,11 @@ export interface Report {
   text: string;
 }
 
-export function reportRound({ header, publisher, shuffles, shares, configuration }: VerifiedRound): Report {
+export function reportRound({ header, publisher, shufflers, decrypters, configuration }: VerifiedRound): Report {
   const { network_id, round, header_hash, input_count } = header;
   const settings = configuration.getSettings(Infinity);
   const final_round = settings.final_round || undefined;
   const successor = settings.successor === ZERO_HASH ? undefined : settings.successor;
-  const shufflers = shuffles.map(({ stage }) => stage.operator);
-  const decrypters = shares.map(({ operator }) => operator);
   const lines = [`round ${round} is valid: ${input_count} inputs, header hash ${header_hash}`];
   if (input_count > 0) lines.push(`shuffled by operators ${shufflers.join(", ")}; decrypted by ${decrypters.join(", ")}`);
   if (final_round !== undefined) lines.push(`the network's final round is ${final_round}; successor: ${successor ?? "none"}`);

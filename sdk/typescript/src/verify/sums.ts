@@ -2,7 +2,7 @@
 
 import { bitLen, bytesToNumberLE } from "@noble/curves/utils.js";
 import { sha256 } from "@noble/hashes/sha2.js";
-import { encodeField, Point, u64 } from "../protocol/index.js";
+import { decodePoints, encodeField, Point, u64 } from "../protocol/index.js";
 import type { Range } from "./files.js";
 
 /** Returns `Weight(seed, i)` for each `i` in the range. */
@@ -35,4 +35,9 @@ export function sumProducts(scalars: readonly bigint[], points: readonly Point[]
     }
   }
   return sum;
+}
+
+/** Adds the encoded points that the tasks return, element by element. */
+export async function addPartialSums(tasks: readonly Promise<Uint8Array>[]): Promise<Point[]> {
+  return (await Promise.all(tasks)).map(decodePoints).reduce((sums, terms) => sums.map((sum, index) => sum.add(terms[index])));
 }

@@ -1,12 +1,14 @@
 // The functions that run on worker threads. Their arguments and results are plain data.
 
 import { VerificationError } from "../protocol/index.js";
-import { decryptSegment } from "./decryption.js";
 import { type Failure, TranscriptError } from "./failure.js";
-import { sumColumn, sumCommitments } from "./shuffle-proof.js";
+import { decryptSegment } from "./format-1/decryption.js";
+import { sumColumn, sumCommitments } from "./format-1/shuffle-proof.js";
+import { sumCheckRow } from "./format-2/decryption.js";
+import { sumGenerators, sumInputRows, sumOutputRows } from "./format-2/shuffle-proof.js";
 import { verifySubmissions } from "./submissions.js";
 
-const tasks = { verifySubmissions, sumColumn, sumCommitments, decryptSegment };
+const tasks = { verifySubmissions, sumColumn, sumCommitments, decryptSegment, sumGenerators, sumInputRows, sumOutputRows, sumCheckRow };
 export type Tasks = typeof tasks;
 
 export interface TaskRequest {

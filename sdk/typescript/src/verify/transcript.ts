@@ -1,4 +1,4 @@
-// "Verifying a transcript" in docs/spec.md: the 24 checks in order.
+// "Verifying a transcript" in docs/spec.md: the 28 checks in order.
 
 import { availableParallelism } from "node:os";
 import {
@@ -6,28 +6,33 @@ import {
   ZERO_HASH,
 } from "../protocol/index.js";
 import * as json from "../protocol/json.js";
-import { type Cascade, getListName, getProofName, getShareName, shareSchema, shuffleSchema, verifyCascadeRecords } from "./cascade.js";
 import { decisionSchema, extendConfiguration, verifyDecision } from "./decision.js";
-import { decryptList, verifyOutputs } from "./decryption.js";
 import { type Failure, runCheck } from "./failure.js";
 import { checkFileSize, splitRange } from "./files.js";
+import { shareSchema, shuffleSchema } from "./format-1/cascade.js";
+import { openCascade } from "./format-1/mix.js";
+import { openMix } from "./format-2/mix.js";
+import { mixSchema } from "./format-2/records.js";
 import { computeInputSet, readDecidedIds, readInputIds, verifyInputSet } from "./inputs.js";
-import { type FileAuthors, readListedJson, readManifest, verifyFiles } from "./manifest.js";
-import { verifyShuffleProofs } from "./shuffle-proof.js";
+import { readListedJson, readManifest, verifyFiles } from "./manifest.js";
+import type { CheckedRound } from "./mix.js";
+import { verifyOutputs } from "./outputs.js";
 import { WorkerPool } from "./worker-pool.js";
 
 const SUBMISSIONS_PER_TASK = 64;
 
-const recordsSchema = json.object({
+const COMMON_FILE_NAMES = ["header.json", "records.json", "batches.bin", "previous-inputs.bin", "inputs.bin", "submissions.bin", "outputs.bin"];
+
+const commonRecords = {
   version: json.int,
   previous_header: json.optional(headerSchema, undefined),
   previous_decision: json.optional(decisionSchema, undefined),
   amendments: adoptedAmendmentsSchema,
   decision: decisionSchema,
-  shuffles: json.optionalArray(shuffleSchema),
-  shares: json.optionalArray(shareSchema),
-});
-type Records = json.Parsed<typeof recordsSchema>;
+};
+const format1Schema = json.object({ ...commonRecords, shuffles: json.optionalArray(shuffleSchema), shares: json.optionalArray(shareSchema) });
+const format2Schema = json.object({ ...commonRecords, mix: mixSchema });
+type Records = json.Parsed<typeof format1Schema | typeof format2Schema>;
 
 export interface VerifyOptions {
   /** The number of threads that check proofs. The default is one for each CPU. */
@@ -38,7 +43,13 @@ export interface VerifyOptions {
   onProgress?: (description: string) => void;
 }
 
-export interface VerifiedRound extends Pick<Cascade, "header" | "publisher" | "shuffles" | "shares"> {
+export interface VerifiedRound {
+  header: Header;
+  publisher: number;
+  /** The operators that shuffled, in the order of the chain. */
+  shufflers: number[];
+  /** The operators with a decryption share in the transcript, ascending. */
+  decrypters: number[];
   /** The amendments adopted up to and including this round. */
   configuration: Configuration;
 }
@@ -54,8 +65,9 @@ export async function verifyTranscript(network: Network, directory: string, opti
   // Checks 1 to 4.
   const manifest = await readManifest(network, directory);
   const header = await readListedJson(directory, manifest, "header.json", headerSchema, 65_536);
-  const records = await readListedJson(directory, manifest, "records.json", recordsSchema, 2 ** 27);
-  const { previous_header: previousHeader, previous_decision: previousDecision, decision, shuffles, shares } = records;
+  const records = await readListedJson<Records>(directory, manifest, "records.json", manifest.version === 1 ? format1Schema : format2Schema, 2 ** 27);
+  const { previous_header: previousHeader, previous_decision: previousDecision, decision } = records;
+  const mix = "mix" in records ? openMix(records.mix) : openCascade(records.shuffles, records.shares);
   const { round, signature: { operator: publisher } } = manifest;
   const checkPublisher = <T>(failureClass: Failure["class"], action: () => T): Promise<T> =>
     runCheck({ class: failureClass, operator: publisher }, action);
@@ -70,7 +82,9 @@ export async function verifyTranscript(network: Network, directory: string, opti
     extended.checkHeader(header);
     return extended;
   });
-  const files = await verifyFiles(directory, manifest, listFileAuthors(records, publisher));
+  const authors = mix.listFileAuthors(publisher);
+  for (const name of COMMON_FILE_NAMES) authors.set(name, { operator: publisher });
+  const files = await verifyFiles(directory, manifest, authors);
 
   // Checks 11 to 14.
   const isEnforced = configuration.getSettings(round).is_min_size_enforced;
@@ -85,32 +99,21 @@ export async function verifyTranscript(network: Network, directory: string, opti
   await checkPublisher("input_set", () => verifyInputSet(header, inputSet, files["inputs.bin"]));
   await checkPublisher("submission_list", () => checkFileSize(files["submissions.bin"], SUBMISSION_SIZE * header.input_count));
 
-  // Checks 15 to 23.
-  const cascade = { network, publisher, header, shuffles, shares, files };
+  // Checks 15 to 27.
+  const checkedRound = { network, publisher, header, files, onProgress };
   const pool = new WorkerPool(threadCount);
-  let payloads: Uint8Array[] = [];
+  let payloads: Uint8Array[];
   try {
     onProgress?.(`checking ${header.input_count} submissions`);
-    await verifySubmissionList(cascade, configuration, pool);
-    await verifyCascadeRecords(cascade);
-    if (header.input_count > 0) {
-      onProgress?.(`checking ${shuffles.length} shuffle proofs`);
-      const chain = shuffles.map(({ stage }) => ({
-        stage,
-        outputList: files[getListName(stage.position)],
-        proof: files[getProofName(stage.position)],
-      }));
-      await verifyShuffleProofs(network, files[getListName(0)], chain, pool, rowsPerTask);
-      onProgress?.(`checking ${shares.length} decryption shares`);
-      payloads = await decryptList(cascade, pool);
-    }
+    await verifySubmissionList(checkedRound, configuration, pool);
+    payloads = await mix.verify(checkedRound, pool, rowsPerTask);
   } finally {
     await pool.close();
   }
 
-  // Check 24.
+  // Check 28.
   await checkPublisher("outputs", () => verifyOutputs(header, payloads, files["outputs.bin"]));
-  return { header, publisher, shuffles, shares, configuration };
+  return { header, publisher, shufflers: mix.shufflers, decrypters: mix.decrypters, configuration };
 }
 
 function verifyPreviousHeader(network: Network, header: Header, previousHeader: Header | undefined): void {
@@ -119,18 +122,7 @@ function verifyPreviousHeader(network: Network, header: Header, previousHeader: 
   checkEqual("previous_header_hash", header.previous_header_hash, previousHeader?.header_hash ?? ZERO_HASH);
 }
 
-function listFileAuthors({ shuffles, shares }: Records, publisher: number): FileAuthors {
-  const names = ["header.json", "records.json", "batches.bin", "previous-inputs.bin", "inputs.bin", "submissions.bin", "outputs.bin"];
-  const authors: FileAuthors = new Map(names.map((name) => [name, { operator: publisher }]));
-  shuffles.forEach(({ stage }, index) => {
-    const author = { position: index + 1, operator: stage.operator };
-    authors.set(getListName(author.position), author).set(getProofName(author.position), author);
-  });
-  for (const { operator } of shares) authors.set(getShareName(operator), { operator });
-  return authors;
-}
-
-async function verifySubmissionList({ network, publisher, header, files }: Cascade, configuration: Configuration, pool: WorkerPool): Promise<void> {
+async function verifySubmissionList({ network, publisher, header, files }: CheckedRound, configuration: Configuration, pool: WorkerPool): Promise<void> {
   const labels = [header.round - 1, header.round];
   const issuersByLabel = Object.fromEntries(labels.map((label) => [label, configuration.getSettings(label).issuers]));
   const list = { network, publisher, issuersByLabel, inputs: files["inputs.bin"], submissions: files["submissions.bin"] };

@@ -5,16 +5,16 @@ import { join } from "node:path";
 import { fileURLToPath } from "node:url";
 import { readVectors } from "./vectors.js";
 
-export const transcriptVectors = readVectors("format-1/transcripts");
+export const transcriptVectors = readVectors("transcripts");
 
-export function collectFiles(caseName) {
-  const { base, removed, files } = transcriptVectors.cases.find(({ name }) => name === caseName).input;
-  const inherited = Object.entries(base ? collectFiles(base) : {}).filter(([name]) => !removed?.includes(name));
+export function collectFiles(caseName, vectors) {
+  const { base, removed, files } = vectors.cases.find(({ name }) => name === caseName).input;
+  const inherited = Object.entries(base ? collectFiles(base, vectors) : {}).filter(([name]) => !removed?.includes(name));
   return { ...Object.fromEntries(inherited), ...files };
 }
 
-export function writeTranscript(context, caseName) {
-  return writeFiles(context, collectFiles(caseName));
+export function writeTranscript(context, caseName, vectors = transcriptVectors) {
+  return writeFiles(context, collectFiles(caseName, vectors));
 }
 
 /** Writes the `files` of a vector to a directory that is removed after the test, and returns its path. */

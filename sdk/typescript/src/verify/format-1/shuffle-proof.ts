@@ -1,17 +1,17 @@
-// "Shuffle proof" in docs/spec.md: check 22. Workers compute the sums over ranges of rows, and the main thread
+// "Shuffle proof" in docs/spec-format-1.md: check 22. Workers compute the sums over ranges of rows, and the main thread
 // checks S1 to S4 on their totals, for each proof and column by itself. Only S5 is checked as a random combination.
 
 import { randomBytes } from "@noble/hashes/utils.js";
 import {
   ChallengeState, check, CIPHERTEXT_SIZE, decodePoint, decodePoints, decodeScalars, deriveGenerator, encodePoints, G, getPublicKey,
   type Network, Point, Scalar, sumPoints, u64,
-} from "../protocol/index.js";
+} from "../../protocol/index.js";
 import type { Stage } from "./cascade.js";
-import { type Failure, runCheck } from "./failure.js";
-import { checkFileSize, hashFile, type Range, readBytes, readRows, splitRange, type TranscriptFile } from "./files.js";
-import { readColumn } from "./lists.js";
-import { deriveWeights, sumProducts } from "./sums.js";
-import type { TaskRunner } from "./task-runner.js";
+import { type Failure, runCheck } from "../failure.js";
+import { checkFileSize, hashFile, type Range, readBytes, readRows, splitRange, type TranscriptFile } from "../files.js";
+import { type Column, getRowMajorColumns, readColumn } from "../lists.js";
+import { addPartialSums, deriveWeights, sumProducts } from "../sums.js";
+import type { TaskRunner } from "../task-runner.js";
 
 const H = deriveGenerator("chain");
 
@@ -32,18 +32,18 @@ export interface StageFiles {
 
 /** Verifies a non-empty chain in which each stage shuffles the output list of the one before, and the first `inputList`. */
 export async function verifyShuffleProofs(
-  network: Network, inputList: TranscriptFile, chain: readonly StageFiles[],
+  network: Network, inputList: Column[], chain: readonly StageFiles[],
   pool: TaskRunner<{ sumColumn: typeof sumColumn; sumCommitments: typeof sumCommitments }>, rowsPerTask = 8192,
 ): Promise<void> {
   const proofs = await Promise.all(chain.map((element) => openProof(network, element)));
-  const lists = [inputList, ...chain.map(({ outputList }) => outputList)];
+  const lists = [inputList, ...chain.map(({ outputList }) => getRowMajorColumns(outputList))];
   const K = [G, ...getPublicKey(network)];
   const ranges = [...splitRange(proofs[0].N, rowsPerTask)];
 
   // List P is E' of proof P and E of proof P + 1. One task computes both of its sums, so that it is decoded once.
   const sumList = (position: number): Promise<Point[][]> =>
     Promise.all(K.map((_, column) => addPartialSums(ranges.map((range) =>
-      pool.run("sumColumn", lists[position], column, range, proofs[position - 1], proofs[position]),
+      pool.run("sumColumn", lists[position][column], range, proofs[position - 1], proofs[position]),
     ))));
   const listSums = [sumList(0), ...proofs.map(({ failure }, index) => runCheck(failure, () => sumList(index + 1)))];
 
@@ -66,11 +66,6 @@ function openProof(network: Network, { stage, outputList, proof: file }: StageFi
     const c = state.append(hashFile(file, 32 * N, 64 * N + 416)).deriveChallenge();
     return { file, N, seed, c, failure };
   });
-}
-
-/** Adds the encoded points that the tasks return, element by element. */
-async function addPartialSums(tasks: readonly Promise<Uint8Array>[]): Promise<Point[]> {
-  return (await Promise.all(tasks)).map(decodePoints).reduce((sums, terms) => sums.map((sum, index) => sum.add(terms[index])));
 }
 
 function checkTotals(proof: Proof, K: Point[], commitmentSums: Point[], inputSums: Point[][], outputSums: Point[][]): void {
@@ -110,9 +105,9 @@ function splitPairs<T>(values: readonly T[]): [T[], T[]] {
   return [values.filter((_, index) => index % 2 === 0), values.filter((_, index) => index % 2 === 1)];
 }
 
-/** Task: returns `Σ s'_i E'_i` for the proof that produced `list` and `Σ u_j E_j` for the one that consumes it, over `range`. */
-export function sumColumn(list: TranscriptFile, column: number, range: Range, producer?: Proof, consumer?: Proof): Uint8Array {
-  const points = readColumn(list, column, range);
+/** Task: returns `Σ s'_i E'_i` for the proof that produced `column` and `Σ u_j E_j` for the one that consumes it, over `range`. */
+export function sumColumn(column: Column, range: Range, producer?: Proof, consumer?: Proof): Uint8Array {
+  const points = decodePoints(readColumn(column, range));
   return encodePoints([
     producer ? sumProducts(readResponses(producer, range)[1], points) : Point.ZERO,
     consumer ? sumProducts(deriveWeights(consumer.seed, range), points) : Point.ZERO,

@@ -1,13 +1,14 @@
-// "Cascade records" in docs/spec.md: checks 16 to 21.
+// "Cascade records" in docs/spec-format-1.md: checks 16 to 21.
 
 import {
-  check, checkEqual, checkRange, hashMessage, type Header, type Hex, MAX_ROW_COUNT, type Network, signatureSchema, u64, verifySignature,
+  check, checkEqual, checkRange, CIPHERTEXT_SIZE, hashMessage, type Hex, MAX_ROW_COUNT, type Network, signatureSchema, u64, verifySignature,
   ZERO_HASH,
-} from "../protocol/index.js";
-import * as json from "../protocol/json.js";
-import { runCheck } from "./failure.js";
-import { hashList } from "./lists.js";
-import type { ListedFiles } from "./manifest.js";
+} from "../../protocol/index.js";
+import * as json from "../../protocol/json.js";
+import { checkMembers, runCheck } from "../failure.js";
+import { computeContentHash, type TranscriptFile } from "../files.js";
+import { getInputColumns, readColumn } from "../lists.js";
+import { type CheckedRound, verifyChain } from "../mix.js";
 
 const stageSchema = json.object({
   round: json.int,
@@ -37,26 +38,17 @@ export const shareSchema = json.object({
 export type Share = json.Parsed<typeof shareSchema>;
 
 /** The part of a transcript that leads from the inputs to the outputs. */
-export interface Cascade {
-  network: Network;
-  publisher: number;
-  header: Header;
+export interface Cascade extends CheckedRound {
   shuffles: Shuffle[];
   shares: Share[];
-  files: ListedFiles;
 }
 
-/** Returns the file with the output list of shuffle `position`, or for position 0 with the input list. */
-export const getListName = (position: number): string => (position === 0 ? "submissions.bin" : `shuffle-${position}-list.bin`);
+export const getListName = (position: number): string => `shuffle-${position}-list.bin`;
 export const getProofName = (position: number): string => `shuffle-${position}-proof.bin`;
 export const getShareName = (operator: number): string => `share-${operator}.bin`;
 
 function computeStageId({ round, input_root, row_count, position, operator, parent, input_list, output_list }: Stage): Hex {
   return hashMessage("stage", u64(round), input_root, u64(row_count), u64(position), u64(operator), parent, input_list, output_list);
-}
-
-export function checkMembers<K extends string>(record: Record<NoInfer<K>, string | number>, expected: Record<K, string | number>): void {
-  for (const name of Object.keys(expected) as K[]) checkEqual(name, record[name], expected[name]);
 }
 
 export async function verifyCascadeRecords(cascade: Cascade): Promise<void> {
@@ -67,19 +59,10 @@ export async function verifyCascadeRecords(cascade: Cascade): Promise<void> {
     await runCheck({ class: "share_record", operator: publisher }, () => checkEqual("the number of shares", shares.length, 0));
     return;
   }
-  const authors = shuffles.map(({ stage }, index) => ({ position: index + 1, operator: stage.operator }));
-  // Check 17.
-  for (const author of authors) await runCheck({ class: "shuffle_record", ...author }, () => verifyShuffleElement(cascade, author.position));
-  // Check 18.
-  for (const author of authors) {
-    await runCheck({ class: "chain_link", ...author }, () => verifyChainLink(cascade, author.position));
-    const isFirstShuffle = authors.find(({ operator }) => operator === author.operator) === author;
-    await runCheck({ class: "shuffler_count", ...author }, () => check(isFirstShuffle, "the operator has an earlier shuffle in the chain"));
-  }
-  // Checks 19 and 20.
-  await runCheck({ class: "shuffler_count", operator: publisher }, () =>
-    checkRange("the number of shuffles", shuffles.length, network.threshold, network.operators.length),
-  );
+  // Checks 17 to 19.
+  const shufflers = shuffles.map(({ stage }) => stage.operator);
+  await verifyChain(cascade, shufflers, (position) => verifyShuffleElement(cascade, position), (position) => verifyChainLink(cascade, position));
+  // Check 20.
   await runCheck({ class: "share_record", operator: publisher }, () => checkEqual("the number of shares", shares.length, network.threshold));
   // Check 21.
   for (const [index, { operator }] of shares.entries()) {
@@ -110,6 +93,13 @@ function verifyShuffleElement({ network, shuffles, files }: Cascade, position: n
   checkEqual("proof", proof, files[getProofName(position)].hash);
 }
 
+function hashInputList(submissions: TranscriptFile, rowCount: number): Hex {
+  // A chunk of the content hash is exactly 576 ciphertexts, each of which starts at its point in column 0.
+  return computeContentHash(CIPHERTEXT_SIZE * rowCount, ({ start, end }) =>
+    readColumn(getInputColumns(submissions)[0], { start: start / CIPHERTEXT_SIZE, end: end / CIPHERTEXT_SIZE }, CIPHERTEXT_SIZE),
+  );
+}
+
 function verifyChainLink({ header, shuffles, files }: Cascade, position: number): void {
   const previous = position === 1 ? undefined : shuffles[position - 2].stage;
   checkMembers(shuffles[position - 1].stage, {
@@ -118,7 +108,7 @@ function verifyChainLink({ header, shuffles, files }: Cascade, position: number)
     row_count: header.input_count,
     position,
     parent: previous ? computeStageId(previous) : ZERO_HASH,
-    input_list: previous ? previous.output_list : hashList(files[getListName(0)], header.input_count),
+    input_list: previous ? previous.output_list : hashInputList(files["submissions.bin"], header.input_count),
   });
 }
 
