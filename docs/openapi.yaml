@@ -434,7 +434,7 @@ components:
         version: {type: string}
         kernel: {type: string}
         state: {type: string, enum: [ready, recovering, no_quorum, halted]}
-        reason: {type: string, description: "Why the state is not ready: catching_up, data_lost, abstaining, no_quorum, forked, disk_full, storage_failed, job_failed or round_stalled. Later releases may add values."}
+        reason: {type: string, description: "Why the state is not ready: catching_up, data_lost, abstaining, no_quorum, forked, disk_full, storage_failed, job_failed, round_stalled or wrong_clock. Later releases may add values."}
         detail: {type: string, description: "The reason as a sentence for people."}
         failure_margin: {type: integer, description: "The ready operators that this one knows of, minus the quorum."}
         time: {$ref: "#/components/schemas/Time"}
@@ -477,7 +477,7 @@ components:
         is_suspected: {type: boolean}
         is_recovering: {type: boolean}
         is_ready: {type: boolean, description: "Heard, not suspected, and able to vote, mix and sign."}
-        reason: {type: string, description: "The reason that the peer last gave for not being ready."}
+        reason: {type: string, description: "The reason that the peer last gave for not being ready, or partly_connected if it lacks a link to another ready operator."}
         clock_offset_seconds: {type: number, description: "The peer's clock minus this operator's."}
     RoundProgress:
       type: object

@@ -40,7 +40,7 @@ readiness would take all nine out of service at once, just when they owe their r
 
 **Broken links cost margin.** With one link cut, all nine are ready, yet five survivors that include both ends have no quorum.
 `petrel status` drops the operator with the most broken links until none is left. That is a lower bound; the exact answer is a maximum
-clique. An operator's own metric sees only its own links.
+clique. An operator's own margin takes the links from heartbeats.
 
 ## Staying up under a supervisor
 

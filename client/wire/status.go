@@ -32,6 +32,9 @@ const (
 	UnreadyStorageFailed UnreadyReason = "storage_failed" // A write fails or hangs.
 	UnreadyJobFailed     UnreadyReason = "job_failed"     // Its last attempt to mix or to store a transcript failed.
 	UnreadyRoundStalled  UnreadyReason = "round_stalled"  // A round has missed its deadline in spite of a quorum.
+	UnreadyWrongClock    UnreadyReason = "wrong_clock"    // Its clock is over a minute from those of most peers.
+	// UnreadyPartlyConnected occurs only in a PeerStatus: that peer lacks a link to another ready operator.
+	UnreadyPartlyConnected UnreadyReason = "partly_connected"
 )
 
 // Status is one operator's view of the network, the body of GET /v1/status.

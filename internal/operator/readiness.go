@@ -75,6 +75,10 @@ func assessReadiness(status *replica.Status, local fault, quorum int) readiness 
 		result.state, result.fault = wire.StateRecovering, newFault(wire.UnreadyAbstaining, "the operator may not vote yet after a loss of data")
 	case status.Cause == liveness.CauseCatchingUp:
 		result.state, result.fault = wire.StateRecovering, newFault(wire.UnreadyCatchingUp, "the operator has fallen behind its peers")
+	case status.Cause == liveness.CauseWrongClock:
+		result.fault = newFault(wire.UnreadyWrongClock, "the clock is far from those of most peers")
+	case status.Cause != "": // Peers do not count an operator with any cause.
+		result.fault = newFault(convertCause(status.Cause), "the operator cannot finish a round")
 	case peerCount+1 < quorum:
 		result.state, result.fault = wire.StateNoQuorum, newFault(wire.UnreadyNoQuorum, "%d connected operators can finish a round, expected at least %d", peerCount+1, quorum)
 		result.failureMargin++

@@ -33,6 +33,7 @@ func TestEachConditionHasItsReasonAndLeavesTheMargin(t *testing.T) {
 			s.IsRecovering = true
 			n.jobFaults.reportResult("publish a round", noSpace)
 		}},
+		{wire.StateHalted, wire.UnreadyWrongClock, 0, func(_ *node, s *replica.Status) { s.Cause = liveness.CauseWrongClock }},
 		{wire.StateHalted, wire.UnreadyForked, 0, func(_ *node, s *replica.Status) { s.IsHalted = true }},
 		{wire.StateHalted, wire.UnreadyStorageFailed, 0, func(n *node, _ *replica.Status) { n.syncStart.Store(&anHourAgo) }},
 		{wire.StateHalted, wire.UnreadyStorageFailed, 0, func(n *node, _ *replica.Status) { n.probeStart.Store(&anHourAgo) }},
