@@ -56,3 +56,9 @@ leaves no local cluster behind.
 
 Go follows a cgroup's CPU limit, but the operator multiplied `GOMAXPROCS` by four, which relies on the kernel's priorities and lets three
 loops spend the quota early. It no longer does under a limit. The test uses a mock cgroup, so the effect on latency was not measured.
+
+## A leak that was none
+
+`TestResourcesStayLevel` failed twice at a load average above 50, with 3.0 and 6.8 MB of heap growth. The second run's own profiles showed
+no growth of live memory outside Pebble. The test read the runtime's heap metric some time after a collection, so it counted the garbage of
+rounds and scans that had run since. It now sums the live objects of one profile, with the same 1 MiB limit: 8.99 MB before and 9.00 MB after.

@@ -2,6 +2,7 @@ package faulttest
 
 import (
 	"fmt"
+	"math"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -20,11 +21,12 @@ import (
 )
 
 const (
-	heapMetric       = "go_memstats_heap_alloc_bytes"
+	heapMetric       = "live_heap_bytes" // Derived from the heap profile.
+	profileRate      = 2048
 	descriptorMetric = "process_open_fds"
 )
 
-var liveBytesPattern = regexp.MustCompile(`(?m)^\d+: (\d+) \[`)
+var liveBytesPattern = regexp.MustCompile(`(?m)^([1-9]\d*): (\d+) \[`)
 
 // measureResources returns the metrics of operator after garbage collection, and
 // saves its heap profile as an artifact.
@@ -38,9 +40,13 @@ func (c *Cluster) measureResources(operator int, profileName string) map[string]
 	c.RequireSuccess(err)
 	metrics := c.readMetrics(operator)
 	// Pebble's memory tables and cache have fixed limits, which small rounds take long to reach.
+	// The profile has the live objects of one instant. The runtime's heap metric would add
+	// the garbage of whatever has run since, which is megabytes on a busy machine.
 	for sample := range strings.SplitSeq(string(c.getAdminPath(operator, "/debug/pprof/heap?debug=1")), "\n\n") {
-		if match := liveBytesPattern.FindStringSubmatch(sample); match != nil && strings.Contains(sample, "cockroachdb/pebble") {
-			metrics[heapMetric] -= cryptotest.Must(strconv.ParseFloat(match[1], 64))
+		if match := liveBytesPattern.FindStringSubmatch(sample); match != nil && !strings.Contains(sample, "cockroachdb/pebble") {
+			objectCount, byteCount := cryptotest.Must(strconv.ParseFloat(match[1], 64)), cryptotest.Must(strconv.ParseFloat(match[2], 64))
+			samplingProbability := 1 - math.Exp(-byteCount/objectCount/profileRate)
+			metrics[heapMetric] += byteCount / samplingProbability
 		}
 	}
 	metrics[descriptorMetric] -= float64(len(workFiles))
@@ -74,7 +80,7 @@ func TestResourcesStayLevel(t *testing.T) {
 	parameters.RoundDuration = 500 * time.Millisecond
 	c := newClusterOfSize(t, 3, parameters)
 	measured := c.NewCommand(1)
-	measured.Env = append(measured.Env, "GODEBUG=memprofilerate=2048")
+	measured.Env = append(measured.Env, "GODEBUG=memprofilerate="+strconv.Itoa(profileRate))
 	c.RequireSuccess(c.StartCommand(1, measured))
 	c.StartOperators(2, 3)
 	load := c.StartLoad(clustertest.NewWorkload())
