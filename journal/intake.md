@@ -111,7 +111,11 @@ The runs at 30,000 a second were void: the generator was 2 to 4 s behind its sch
 | 2,000,000, 100 | 0.98 s; 1.26 s with a serial walk | 1.50, 1.56 s | 6.6 s (7,283) | 3.6 s (1,410) |
 
 At 2,000,000 the columns come from a scan of Pebble, which allocates every block that it reads. The files are written from the decision
-on, during the cascade. Their profile was mostly concurrent `pwrite` calls, which a mutex now serializes; that was not timed again.
+on, during the cascade. Their profile was mostly concurrent `pwrite` calls, which a mutex now serializes: 7.8 CPU-seconds, down from 11.7.
+
+On nine real machines at 2,000,000, the build took 0.9 s, and reading and storing the columns 4.3 s more, beside the writer of the files and
+with page faults at 4 ms a megabyte. The writer now waits for the columns, and buffers are touched in advance up to `max_round_size`, not
+262,144 rows. Neither change has been timed.
 
 The admission index now has a keyed 64-bit hash as its key, and the digests are beside each batch. A slot has 16 bytes, not 72.
 

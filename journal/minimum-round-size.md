@@ -42,3 +42,13 @@ also compares decisions, so a second one for that round is seen as a fork.
   It uses 1, and starts again if the cutoff comes first.
 - `TestFinalRoundHonoursLastReceiptsAndEndsNetwork` set a minimum of 100 and expected five receipts, which is the old rule. It runs
   with a minimum of 1 now, and `TestSingleHonestAckIsHonouredAtMinimum` covers the final round at the minimum.
+
+## Removing each rule
+
+| Removed | Tests that failed |
+|---|---|
+| The ack rule | `TestSmallLabelHasNoReceiptsAndExpiresOrJoinsNeighbour`, `TestUpgradeStartsThreeLabelsAfterAdoption` |
+| The reserve | `TestReserveHidesLateSubmissions` and two more scenarios |
+| The previous decision's tips | None of the five scenarios; `TestCopiesAndPreviousInputsAreExcluded` and `TestTranscriptVectors` |
+| Sending the finished round's decision | `TestOperatorsThatCaughtUpByHeadersPublishReserve` |
+| Approving the upgrade | `TestUpgradeStartsThreeLabelsAfterAdoption` |

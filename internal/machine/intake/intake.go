@@ -108,7 +108,8 @@ func (m *Machine) storeBatch(verified BatchVerified) {
 		m.env.Start(SendBatches{Recipient: machine.AllPeers, Label: tip.Label, Hashes: []protocol.Hash{tip.Hash}, Frame: verified.Frame})
 		m.openCollection(tip, firstNonce)
 	}
-	m.env.Start(IndexBatch{header, verified.IDs, stripHead(verified.BodyRecord, protocol.SubmissionSize), verified.Digests})
+	m.env.Start(IndexBatch{header, verified.IDs, stripHead(verified.BodyRecord, protocol.SubmissionSize), verified.Digests,
+		m.env.Configuration.Settings(tip.Label).MaxRoundSize})
 
 	label.minimum.addStored(tip.Hash, verified.IDs)
 	stored := &batch{headerRecord: headerRecord{Batch: verified.Batch, StorageAccount: account}, tip: tip}

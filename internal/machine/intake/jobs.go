@@ -44,10 +44,11 @@ type SendBatches struct {
 
 // IndexBatch is the job that tells the shell of a newly stored batch. It has no result.
 type IndexBatch struct {
-	Header  protocol.BatchHeader
-	IDs     []byte
-	Body    []byte
-	Digests []protocol.Hash
+	Header       protocol.BatchHeader
+	IDs          []byte
+	Body         []byte
+	Digests      []protocol.Hash
+	MaxRoundSize int // That of the batch's label.
 }
 
 // IssueReceipts is the job that delivers a quorum of verified acks. It has no result.

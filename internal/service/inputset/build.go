@@ -29,6 +29,9 @@ type inputSet struct {
 	rows [][]int32
 	// hasRemainder[b] is set if batches[b] may have an ID for the next round.
 	hasRemainder []atomic.Bool
+	// columnsRead is done once ReadColumns has returned.
+	columnsRead    context.Context
+	setColumnsRead context.CancelFunc
 }
 
 // buildInputSet needs the ids of previous. Its tips, if known, save reading the
@@ -84,7 +87,9 @@ func (s *Service) buildInputSet(job intake.BuildInputSet, previous *inputSet) (*
 		return nil, err
 	}
 	built := job.NewResult(ids, roundrecord.ComputeIDRoot(ids))
-	return &inputSet{built, s.source, ids, previous.ids, job.Batches, tips, rows, hasRemainder}, nil
+	s.buffers.previousRowCount.Store(int64(len(locations)))
+	columnsRead, setColumnsRead := context.WithCancel(context.Background())
+	return &inputSet{built, s.source, ids, previous.ids, job.Batches, tips, rows, hasRemainder, columnsRead, setColumnsRead}, nil
 }
 
 // visitRows calls visit, concurrently and in no order, with each row of the set.

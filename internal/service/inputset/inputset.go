@@ -29,6 +29,9 @@ const (
 	columnCount = protocol.CiphertextSize / pointSize
 )
 
+// columnTimeoutPerRow limits how long WriteFiles waits for a ReadColumns that may never come.
+const columnTimeoutPerRow = 3 * time.Microsecond
+
 var (
 	// ErrNotBuilt means that the requested input set has no finished build, or was forgotten.
 	ErrNotBuilt = errors.New("input set is not built")
@@ -81,7 +84,7 @@ func (s *Service) Start(job machine.Job) bool {
 	switch job := job.(type) {
 	case intake.IndexBatch:
 		s.source.addBatch(job)
-		s.buffers.addRows(job.Header.Count)
+		s.buffers.addRows(job.Header.Count, job.MaxRoundSize)
 	case intake.BuildInputSet:
 		s.workers.Go(func() { s.runJob(job) })
 	default:
@@ -147,6 +150,7 @@ func (s *Service) ReadColumns(round uint64, root protocol.Hash) (columns [column
 	if err != nil {
 		return columns, err
 	}
+	defer set.setColumnsRead()
 	list, columnSize := s.buffers.ciphertexts.takeItems(set.Count*protocol.CiphertextSize), set.Count*pointSize
 	for j := range columns {
 		columns[j] = list[j*columnSize:][:columnSize:columnSize]
@@ -167,6 +171,13 @@ func (s *Service) WriteFiles(round uint64, digest protocol.Hash, directory strin
 	set, err := s.findByDigest(round, digest)
 	if err != nil {
 		return nil, err
+	}
+	// The cascade waits for the columns, and nothing for these files until it ends. Both
+	// scan the store and fault in pages, so the columns go first.
+	select {
+	case <-set.columnsRead.Done():
+	case <-time.After(time.Duration(set.Count) * columnTimeoutPerRow):
+	case <-s.ctx.Done():
 	}
 	return set.writeFiles(s.ctx, directory)
 }

@@ -7,8 +7,8 @@ import (
 	"petrel.example/petrel/protocol"
 )
 
-// maxPreallocatedRows bounds the preallocated memory to about 100 MB.
-const maxPreallocatedRows = 1 << 18
+// maxGuessedRowCount bounds the memory for submissions that have not arrived to about 100 MB.
+const maxGuessedRowCount = 200_000
 
 // preallocation holds the large buffers of the next input set. They are allocated and
 // written while submissions arrive, so that their page faults precede the cutoff.
@@ -18,14 +18,17 @@ type preallocation struct {
 	ciphertexts preallocatedSlice[byte]
 
 	// rowCount is the number of submissions that have arrived since the last build.
-	rowCount   atomic.Int64
-	hasNewRows chan struct{}
+	rowCount atomic.Int64
+	// previousRowCount is the size of the last build, and the first guess for the next.
+	previousRowCount atomic.Int64
+	hasNewRows       chan struct{}
 }
 
 func newPreallocation() *preallocation { return &preallocation{hasNewRows: make(chan struct{}, 1)} }
 
-func (r *preallocation) addRows(count int) {
-	r.rowCount.Add(int64(count))
+// addRows counts count more rows, up to maxRoundSize, so that a flood of copies allocates nothing.
+func (r *preallocation) addRows(count, maxRoundSize int) {
+	r.rowCount.Store(min(r.rowCount.Load()+int64(count), int64(maxRoundSize)))
 	select {
 	case r.hasNewRows <- struct{}{}:
 	default:
@@ -37,10 +40,10 @@ func (r *preallocation) growBuffers(ctx context.Context) {
 	for {
 		select {
 		case <-r.hasNewRows:
-			rowCount := int(min(r.rowCount.Load(), maxPreallocatedRows))
-			r.locations.ensureLength(rowCount, maxPreallocatedRows)
-			r.ids.ensureLength(rowCount, maxPreallocatedRows)
-			r.ciphertexts.ensureLength(rowCount*protocol.CiphertextSize, maxPreallocatedRows*protocol.CiphertextSize)
+			rowCount := int(max(r.rowCount.Load(), min(r.previousRowCount.Load(), maxGuessedRowCount)))
+			r.locations.ensureLength(rowCount)
+			r.ids.ensureLength(rowCount)
+			r.ciphertexts.ensureLength(rowCount * protocol.CiphertextSize)
 		case <-ctx.Done():
 			return
 		}
@@ -49,14 +52,12 @@ func (r *preallocation) growBuffers(ctx context.Context) {
 
 type preallocatedSlice[T any] struct {
 	items atomic.Pointer[[]T]
-	// takenLength is the length that the previous round needed, and the first guess for the next.
-	takenLength atomic.Int64
 }
 
-func (s *preallocatedSlice[T]) ensureLength(length, maxLength int) {
-	if items := s.items.Load(); items == nil || len(*items) < length {
-		length = max(length, int(s.takenLength.Load()))
-		grown := make([]T, min(length+length/4, maxLength))
+// ensureLength grows the slice before it is too short, because touching a large one takes seconds.
+func (s *preallocatedSlice[T]) ensureLength(length int) {
+	if items := s.items.Load(); items == nil || len(*items) < length+length/16 {
+		grown := make([]T, length+length/3)
 		clear(grown) // make leaves fresh pages untouched.
 		s.items.Store(&grown)
 	}
@@ -64,7 +65,6 @@ func (s *preallocatedSlice[T]) ensureLength(length, maxLength int) {
 
 // takeItems returns length zero items, which the caller owns.
 func (s *preallocatedSlice[T]) takeItems(length int) []T {
-	s.takenLength.Store(int64(length))
 	if items := s.items.Swap(nil); items != nil && len(*items) >= length {
 		return (*items)[:length]
 	}
