@@ -55,3 +55,45 @@ cases of `TestOnlyGatedChainGetsShares`.
   Seeds from 300 on were run again with that error fixed.
 
 The random seeds are weak on the lock and did not reach the release rule. The scenarios carry those two.
+
+## The rules of release 0.2.0
+
+The sections above describe 0.1.0. These runs were at commit 17c7f11, on seeds 0 to 239. The first three rows ran all fault models, and the
+others only the model that concerns the rule, which is 20 to 80 seeds. Seed 115 was left out: it failed in the cascade with nothing removed.
+
+| Removed | Test outside the simulation | Scenario | First failing seed |
+|---|---|---|---|
+| No votes in certified rounds, with the two header checks below | `TestHeaderWithOtherInputRootIsForkInAnyUnpublishedRound` | `TestReturningOperatorNeitherDecryptsNorSignsRewrittenRounds` | 142: second decision |
+| Steady time | `TestStepOfFiveClocksIsFollowedOnlyWithPeerDown` | `TestClockStepConfirmedByFourLiarsClosesNoRound` | 1: a seal 5.7 s early |
+| Abstention counts as down, and ends with five peers | `TestAbstentionEndsWithFiveSettledPeers` | `TestRestoresWithOneOperatorGoneKeepNetworkPublishing` | 11: no progress |
+| No votes in certified rounds | none | `TestReturningOperatorNeitherDecryptsNorSignsRewrittenRounds` | 142: second decision |
+| Halting on the header of a later unpublished round | `TestHeaderWithOtherInputRootIsForkInAnyUnpublishedRound` | none | none |
+| Only its header releases a certified round | `TestRoundBelowHighestHeaderIsNotReleasedByWaiting` | none | none |
+| The latest header precedes a recovery reply | `TestLatestHeaderPrecedesReplyToQuery` | none | none |
+| A forgotten round is answered with its header | none | `TestMessageAboutForgottenRoundIsAnsweredWithHeader` | none |
+| Empty rounds wait for release | `TestHeaderOfEmptyRoundWaitsForReleaseRule` | not run | not run |
+| Seven confirmations, not six | `TestConfirmationThreshold` | none | none |
+| Twice the delay, not once | `TestWaitsStartAtBarrierAndRunConcurrently` | `TestReturningOperatorNeitherDecryptsNorSignsRewrittenRounds` | none |
+| The wait starts once the decision is sent | the same | none | none |
+| Nine early commits, not eight | `TestOnlyNineMatchingEarlyCommitsDecide` | none | none |
+| No early commit after a conflict | `TestEarlyCommitNeedsCertificateOfCurrentViewWithoutConflict` | `TestRoundFinishesAgainstFourMaliciousLeaders` | none |
+| An abstaining operator is not ready | none | `TestMarginOmitsOperatorThatCannotFinishRound` | 11: never ready |
+| It does not call its data intact | `TestAbstentionEndsWithFiveSettledPeers` | none | none |
+| Five settled peers end abstention | the same | `TestRestoresWithOneOperatorGoneKeepNetworkPublishing` | 11: never ready |
+| They are asked after 15 s | the same | `TestForgottenAckCompletesNoReceipt` | none |
+| Their sealed rounds are decided | the same | `TestWipedOperatorCastsNoVoteInSealedRound` | none |
+| Their batches are held | the same | `TestWipedOperatorSealsOnlyWithBatchesThatItHadAcked` | none |
+| Collections of acks expire | `TestForgottenAcksCannotCompleteReceipt` | `TestForgottenAckCompletesNoReceipt` | none |
+| Acks echo a nonce | the same | none | none |
+| A wrong clock lowers the margin | none | `TestMarginOmitsOperatorThatCannotFinishRound` | none |
+| A broken link between peers does | none | the same | 40: no progress |
+| No ack below the minimum | `TestAcksWaitForDistinctIDs` | `TestSmallLabelHasNoReceiptsAndExpiresOrJoinsNeighbour` | 61: P1 |
+| A set below the minimum is empty | `TestReceiptsAreHonouredWithoutSmallRounds` | the same | 61: no progress |
+| The reserve | `TestReserveHasLowestRanks` | `TestReserveHidesLateSubmissions` | 5: P1 |
+| The tips of the previous decision | `TestTranscriptVectors` | none | none |
+
+At first, three removals failed nothing, and the tests in `replica/rounds_test.go` were written for them. Two of those rules only back up
+others. The wait of empty rounds was enforced in both the replica and the cascade, and is now only in the cascade.
+
+The seeds reach neither threshold, six confirmations or eight early commits. Only unit tests hold those, and they check the
+number, not the fork.

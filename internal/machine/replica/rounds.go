@@ -239,10 +239,10 @@ func (r *Replica) mayRelease(round uint64) bool {
 	return r.release.IsReleased(round)
 }
 
-// forwardOutput gives the publisher the output of the round that it waits for. An empty
-// round waits for the release rule too, because two empty headers prove a label expired.
+// forwardOutput gives the publisher the output of the round that it waits for. Even an
+// empty round has none before its release, because two empty headers prove a label expired.
 func (r *Replica) forwardOutput() {
-	if outputRoot, ok := r.cascade.GetOutput(r.publishedRound + 1); ok && r.releasedRound > r.publishedRound {
+	if outputRoot, ok := r.cascade.GetOutput(r.publishedRound + 1); ok {
 		r.publisher.SetOutput(r.publishedRound+1, outputRoot)
 	}
 }
