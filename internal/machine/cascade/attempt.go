@@ -143,7 +143,7 @@ func (r *round) planOwnStage() {
 	}
 
 	var parent *stage
-	isInputSigned := index == 0
+	isInputSigned := index == 0 && !r.input.List.IsZero()
 	if index > 0 {
 		if index == len(stages) {
 			parent = a.last

@@ -49,6 +49,8 @@ type Cascade struct {
 	graceEndsAt time.Duration
 
 	stragglers []straggler // By roster index.
+	// failedSources are the peers whose latest download of a signed file failed.
+	failedSources machine.OperatorSet
 	topology
 	preparation
 }

@@ -121,6 +121,8 @@ func (r *round) planFetch(d download) bool {
 			r.dropFile(d.file)
 		} else if state.hash == d.hash {
 			state.dueAt = r.clock // In case the local copy is damaged later.
+			r.failedSources.Remove(state.source)
+			state.source = 0
 		}
 	}
 	if state.hash.IsZero() && (state.writer == nil || state.writer.key.kind == fetchTask) {
@@ -132,8 +134,7 @@ func (r *round) planFetch(d download) bool {
 func (r *round) continueDownload(state *fileState, d download) {
 	key := taskKey{kind: fetchTask, file: d.file}
 	if t := r.taskByKey[key]; t != nil {
-		isLate := !state.expectedHash.IsZero() && r.hasWaited(state.sourceStartedAt, 1)
-		if !t.isRejected() && !isLate && !r.peers.IsSuspected(state.source) {
+		if !t.isRejected() && !r.isSourceLate(state, d) && !r.peers.IsSuspected(state.source) {
 			t.isPlanned = true
 			return
 		}
@@ -154,28 +155,45 @@ func (r *round) continueDownload(state *fileState, d download) {
 }
 
 func (r *round) abandonSource(state *fileState) {
+	if state.triedSources.Contains(state.source) {
+		state.triedSources = 0 // The cycle has started again.
+	}
 	state.triedSources.Add(state.source)
+	if !state.expectedHash.IsZero() && slices.Contains(r.peerStatuses[state.source].Files, state.expectedHash) {
+		r.failedSources.Add(state.source) // A relay that lacks the file is not at fault.
+	}
 	state.hasFailed, state.retryAt = !state.expectedHash.IsZero(), r.env.Uptime+fetchRetryDelay
 }
 
-// chooseSource cycles through the relay, the origin and the peers that say they
-// hold the file. It returns 0 if all of them are suspected.
+// chooseSource cycles through the relay, the origin and the peers that say they hold
+// the file, with failed sources last. It returns 0 if all of them are suspected.
 func (r *round) chooseSource(state *fileState, d download) int {
 	sources := []int{d.relay, d.origin}
-	for _, peer := range r.listPredecessors(r.ring) {
-		if !state.expectedHash.IsZero() && slices.Contains(r.peerStatuses[peer].Files, state.expectedHash) {
-			sources = append(sources, peer)
+	if !state.expectedHash.IsZero() {
+		for _, peer := range r.listPredecessors(r.ring) {
+			if slices.Contains(r.peerStatuses[peer].Files, state.expectedHash) {
+				sources = append(sources, peer)
+			}
 		}
+		sources = append(slices.DeleteFunc(slices.Clone(sources), r.failedSources.Contains), sources...)
 	}
 	sources = slices.DeleteFunc(sources, func(peer int) bool { return peer == 0 || peer == r.env.Self || r.peers.IsSuspected(peer) })
 	if len(sources) == 0 {
 		return 0
 	}
-	index := slices.IndexFunc(sources, func(peer int) bool { return !state.triedSources.Contains(peer) })
-	if index < 0 {
-		state.triedSources, index = 0, 0
+	return sources[max(0, slices.IndexFunc(sources, func(peer int) bool { return !state.triedSources.Contains(peer) }))]
+}
+
+// isSourceLate reports whether a download has taken one timeout. One from a source
+// that has failed before gets a quarter, if there is a better source to try.
+func (r *round) isSourceLate(state *fileState, d download) bool {
+	if state.expectedHash.IsZero() || r.clock-state.sourceStartedAt <= r.getTimeout()/4 {
+		return false
+	} else if r.hasWaited(state.sourceStartedAt, 1) {
+		return true
 	}
-	return sources[index]
+	next := r.chooseSource(state, d)
+	return r.failedSources.Contains(state.source) && !(r.failedSources | state.triedSources).Contains(next)
 }
 
 // findRelay returns the nearest usable predecessor on the ring other than avoided.

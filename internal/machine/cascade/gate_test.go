@@ -149,7 +149,7 @@ func TestPeersCannotRequestDecryption(t *testing.T) {
 		}
 		f.HandleMessage(2, test.records)
 		chainID := test.records.Records[len(test.records.Records)-1].Proof.Chain
-		f.HandleMessage(2, Status{Round: testRound, Requests: []ShareRequest{{chainID, 0, machinetest.NewOperatorSet(1)}}})
+		f.HandleMessage(2, Status{Round: testRound, Requests: []ShareRequest{{chainID, 0}}})
 		f.runJobs()
 		if shareCount, checkCount := countJobs[CreateShare](f), countJobs[CreateCheckShare](f); (shareCount > 0) != test.isGated || (checkCount > 0) != test.isGated {
 			t.Errorf("%s: %d shares and %d check shares, expected some: %t", name, shareCount, checkCount, test.isGated)

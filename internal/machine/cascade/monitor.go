@@ -29,7 +29,7 @@ func (r *round) monitorStages() {
 		return
 	}
 	hasComplained := r.peerStatuses[receiver].Complaint == sender.id
-	if wait.isPublished = wait.isPublished || isLate || hasComplained; !wait.isPublished {
+	if wait.isPublished = wait.isPublished || isLate || hasComplained || r.lateOperators.Contains(receiver); !wait.isPublished {
 		return
 	}
 	list := sender.getFile(ListFile)

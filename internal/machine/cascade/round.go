@@ -85,11 +85,12 @@ func (r *round) planTasks() {
 	r.requests = nil
 	r.updateAttempt()
 	r.accuseFailedOperators()
-	if !r.planInput() {
-		return
-	}
+	isInputHeld := r.planInput()
 	r.followStages()
 	r.planOwnStage()
+	if !isInputHeld {
+		return
+	}
 	r.planPrefetch()
 	current := r.attempt.getChain()
 	if current != nil {

@@ -1,9 +1,7 @@
 package cascade
 
 import (
-	"cmp"
 	"slices"
-	"time"
 
 	"petrel.example/petrel/internal/machine"
 	"petrel.example/petrel/internal/roundrecord"
@@ -12,26 +10,31 @@ import (
 // combination is this operator's choice of shares for a slice that it combines.
 type combination struct {
 	sharers    machine.OperatorSet // Empty, or a quorum.
-	selectedAt time.Duration       // On the progress clock.
-	penalties  map[int]int         // By operator: how often its share was late or invalid.
+	sinceStart stopwatch
+	// isRacing is set after a timeout. All shares are then fetched, and the first complete ones are used.
+	isRacing bool
 	// rejectedSharers sent an invalid share. It may be a splice of two valid ones
 	// from before and after a restart, so they are asked again as a last resort.
 	rejectedSharers machine.OperatorSet
 }
 
-// isDefaultSharer reports whether operator is among the quorum of shufflers that ends
-// with the combiner of the slice at index. So all shufflers send equally many shares.
+// spareSharerCount keeps the operator whose gate opens last from delaying other combiners.
+const spareSharerCount = 1
+
+// isDefaultSharer reports whether operator is the combiner of the slice at index or
+// one of the shufflers just before it. So all shufflers make equally many shares.
 func (r *round) isDefaultSharer(order []int, index, operator int) bool {
 	position := slices.Index(order, operator)
-	return position >= 0 && (index-position+len(order))%len(order) < r.env.Quorum()
+	return position >= 0 && (index-position+len(order))%len(order) < r.env.Quorum()+spareSharerCount
 }
 
 func (r *round) isShareNeeded(s *slice) bool {
 	isRequest := func(request ShareRequest) bool {
-		return request.Slice == s.index && request.Sharers.Contains(r.env.Self) && request.Chain == s.chain.id
+		return request.Slice == s.index && request.Chain == s.chain.id
 	}
 	// A share that has been started is finished, so that requests cannot repeat the work.
-	return r.isDefaultSharer(s.chain.order, s.index, r.env.Self) || r.fileByKey[s.getFile(ShareFile, r.env.Self)] != nil ||
+	return r.isDefaultSharer(s.chain.order, s.index, r.env.Self) || s.sharers.Contains(r.env.Self) ||
+		r.fileByKey[s.getFile(ShareFile, r.env.Self)] != nil ||
 		slices.ContainsFunc(r.peerStatuses, func(status Status) bool { return slices.ContainsFunc(status.Requests, isRequest) })
 }
 
@@ -60,94 +63,81 @@ func (r *round) findShareRecord(s *slice, operator int) *roundrecord.Share {
 	return nil
 }
 
-// planCombination combines s into the file output, and replaces shares that are lost, late or invalid.
+// planCombination combines s into the file output, from the first shares that are announced.
 func (r *round) planCombination(s *slice, list GatedList, output File) {
 	r.planShareEvidence(s)
 	if r.isHeld(output) {
 		return
 	}
 	key := taskKey{kind: combineTask, file: output}
-	if r.hasFailedSharer(s, r.taskByKey[key]) || s.sharers == 0 {
-		previous := s.sharers
-		if r.selectSharers(s); s.sharers != previous {
-			r.removeTask(r.taskByKey[key])
-		}
-	}
-	if s.sharers == 0 {
-		return
+	if r.reviewCombination(s, r.taskByKey[key]); s.sharers == 0 {
+		s.sharers = r.selectSharers(s)
 	}
 	var shares []File
-	isRequestNeeded := false
-	for _, operator := range r.ring {
+	defaultCount := 0
+	for operator := 1; operator <= r.env.OperatorCount(); operator++ {
+		file := s.getFile(ShareFile, operator)
+		isDefault := r.isDefaultSharer(s.chain.order, s.index, operator) && !r.hasSharerFailed(s, operator)
+		if isDefault {
+			defaultCount++
+		}
 		if s.sharers.Contains(operator) {
-			shares = append(shares, s.getFile(ShareFile, operator))
-			r.fetchFromProducer(s.getFile(ShareFile, operator))
-			isRequestNeeded = isRequestNeeded || !r.isDefaultSharer(s.chain.order, s.index, operator)
+			shares = append(shares, file)
+		}
+		if s.sharers.Contains(operator) || s.sharers == 0 && (isDefault || s.isRacing) {
+			r.fetchFromProducer(file)
 		}
 	}
-	if isRequestNeeded {
-		r.requests = append(r.requests, ShareRequest{s.chain.id, s.index, s.sharers})
+	if s.isRacing || defaultCount < r.env.Quorum() {
+		r.requests = append(r.requests, ShareRequest{s.chain.id, s.index})
+		r.planShare(s, list)
 	}
-	r.planShare(s, list)
-	r.planTask(key, func(t *task) Job {
-		t.inputs, t.outputs = append(slices.Clone(shares), list.file), []File{output}
-		return CombineSlice{t.Task, list, s.Slice, shares, output}
-	})
+	if s.sharers != 0 {
+		r.planTask(key, func(t *task) Job {
+			t.inputs, t.outputs = append(slices.Clone(shares), list.file), []File{output}
+			return CombineSlice{t.Task, list, s.Slice, shares, output}
+		})
+	}
 }
 
-// hasFailedSharer penalizes the selected sharers that have failed, and reports whether there is one.
-func (r *round) hasFailedSharer(s *slice, combining *task) (hasFailed bool) {
-	if s.penalties == nil {
-		s.penalties = map[int]int{}
+// selectSharers returns a quorum of operators that have announced a share, or none.
+// It prefers the shares that are held, and then the default sharers.
+func (r *round) selectSharers(s *slice) (sharers machine.OperatorSet) {
+	for preference := range 3 {
+		for _, share := range s.shares {
+			isHeld := r.isHeld(s.getFile(ShareFile, share.Operator))
+			isEligible := [...]bool{isHeld, r.isDefaultSharer(s.chain.order, s.index, share.Operator), true}[preference]
+			if isEligible && !r.hasSharerFailed(s, share.Operator) {
+				if sharers.Add(share.Operator); sharers.Len() == r.env.Quorum() {
+					return sharers
+				}
+			}
+		}
+	}
+	return 0
+}
+
+func (r *round) hasSharerFailed(s *slice, operator int) bool {
+	return s.rejectedSharers.Contains(operator) || (s.isRacing || r.peers.IsSuspected(operator)) && !r.isHeld(s.getFile(ShareFile, operator))
+}
+
+// reviewCombination ends a combination with a lost, late or invalid share.
+func (r *round) reviewCombination(s *slice, combining *task) {
+	if r.hasWaited(s.sinceStart.getStart(r.clock), recordTimeoutCount) {
+		for _, operator := range r.ring {
+			if s.rejectedSharers.Contains(operator) && s.isRacing && s.sharers == 0 {
+				s.rejectedSharers.Remove(operator)
+				r.dropFile(s.getFile(ShareFile, operator))
+			}
+		}
+		s.isRacing, s.sinceStart = true, stopwatch{}
 	}
 	if combining.isRejected() {
 		s.rejectedSharers.Add(combining.rejectedOperator)
+	}
+	if slices.ContainsFunc(r.ring, func(operator int) bool { return s.sharers.Contains(operator) && r.hasSharerFailed(s, operator) }) {
+		s.sharers = 0
 		r.removeTask(combining)
-	}
-	isLate := r.hasWaited(s.selectedAt, recordTimeoutCount)
-	for _, operator := range r.ring {
-		if !s.sharers.Contains(operator) {
-			continue
-		}
-		isMissing := operator != r.env.Self && !r.isHeld(s.getFile(ShareFile, operator))
-		if s.rejectedSharers.Contains(operator) || isMissing && (isLate || r.peers.IsSuspected(operator)) {
-			s.penalties[operator]++
-			hasFailed = true
-		}
-	}
-	return hasFailed
-}
-
-// selectSharers chooses a quorum: this operator, the shares that are held, and then
-// the operators with the fewest penalties, default sharers and shufflers first.
-func (r *round) selectSharers(s *slice) {
-	isUsable := func(operator int) bool {
-		return r.isHeld(s.getFile(ShareFile, operator)) && !s.rejectedSharers.Contains(operator)
-	}
-	getCost := func(operator int) int {
-		switch {
-		case isUsable(operator):
-			return -1
-		case r.isDefaultSharer(s.chain.order, s.index, operator):
-			return 3 * s.penalties[operator]
-		case !r.excluded.Contains(operator):
-			return 3*s.penalties[operator] + 1
-		}
-		return 3*s.penalties[operator] + 2
-	}
-	peers := slices.DeleteFunc(r.listPredecessors(r.ring), func(peer int) bool { return r.peers.IsSuspected(peer) && !isUsable(peer) })
-	slices.SortStableFunc(peers, func(a, b int) int { return cmp.Compare(getCost(a), getCost(b)) })
-	s.sharers, s.selectedAt = 0, r.clock
-	if len(peers) < r.env.Quorum()-1 {
-		return
-	}
-	for _, operator := range append(peers[:r.env.Quorum()-1], r.env.Self) {
-		s.sharers.Add(operator)
-		if file := s.getFile(ShareFile, operator); s.rejectedSharers.Contains(operator) {
-			s.rejectedSharers.Remove(operator)
-			r.dropFile(file)
-			r.openFile(file).retryAt = r.env.Uptime + retryDelay
-		}
 	}
 }
 

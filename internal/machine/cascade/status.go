@@ -25,11 +25,10 @@ type Status struct {
 // MessageKind implements machine.Message.
 func (Status) MessageKind() string { return "cascade/status" }
 
-// ShareRequest asks Sharers for their shares of a slice. It opens no gate.
+// ShareRequest asks all peers for their shares of a slice. It opens no gate.
 type ShareRequest struct {
-	Chain   protocol.Hash
-	Slice   int
-	Sharers machine.OperatorSet
+	Chain protocol.Hash
+	Slice int
 }
 
 type statusExchange struct {

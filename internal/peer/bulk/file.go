@@ -182,3 +182,13 @@ func (f *File) IsReadable() bool {
 	_, err := io.CopyN(io.Discard, io.NewSectionReader(f.NewReader(context.Background()), 0, size), size)
 	return err == nil || errors.Is(err, ErrRemoved)
 }
+
+// Preallocate fills the file with zeros, without making them available, until ctx is
+// done. It takes the page faults of a later Write, which must not run concurrently.
+func (f *File) Preallocate(ctx context.Context) {
+	for offset := int64(0); offset < f.Size && ctx.Err() == nil; offset += pieceSize {
+		if f.writeAt(zeroPiece[:min(pieceSize, f.Size-offset)], offset) != nil {
+			return // Write reports the error.
+		}
+	}
+}

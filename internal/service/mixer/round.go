@@ -25,6 +25,7 @@ type round struct {
 	proofQueues  map[cascade.Task]chan shuffle.Stage // For each VerifyChain.
 	files        map[cascade.File]*workFile
 	outputs      map[protocol.Hash]*workFile // By output root.
+	outputsFile  outputsFile
 	transcript   *transcript
 
 	// shufflerMutex is held by the one job that uses the shuffle secrets.

@@ -2,16 +2,12 @@ package mixer
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 
 	"petrel.example/petrel/internal/crypto/decrypt"
-	"petrel.example/petrel/internal/crypto/elgamal"
 	"petrel.example/petrel/internal/machine/cascade"
-	"petrel.example/petrel/internal/peer/bulk"
 	"petrel.example/petrel/internal/roundrecord"
-	"petrel.example/petrel/protocol"
 )
 
 func (r *round) combineSlice(job cascade.CombineSlice) work {
@@ -50,41 +46,5 @@ func (r *round) checkSlice(job cascade.CheckSlice) work {
 			err = rejection{error: fmt.Errorf("rows %d to %d from operator %d: %w", job.Slice.Start, job.Slice.End-1, job.File.Operator, err)}
 		}
 		return cascade.Done{}, rejectInvalidShare(err)
-	}
-}
-
-func (r *round) sortOutputs(job cascade.SortOutputs) work {
-	files, rowCount := r.openFiles(job.Plaintexts), 0
-	for _, name := range job.Plaintexts {
-		rowCount += name.RowCount
-	}
-	// No peer can guess the name, since the plaintexts may still fail their checks.
-	output := &workFile{File: r.Files.Open(bulk.Name{Round: r.number, Key: "outputs-" + rand.Text()}, int64(rowCount)*protocol.PayloadSize), isPublished: true}
-	return func(ctx context.Context) (cascade.Done, error) {
-		payloads := make([]elgamal.Payload, rowCount)
-		remaining := payloads
-		for i, name := range job.Plaintexts {
-			if err := decrypt.ExtractPayloads(ctx, files[i].NewReader(ctx), remaining[:name.RowCount]); err != nil {
-				return cascade.Done{}, err
-			}
-			remaining = remaining[name.RowCount:]
-		}
-		outputs, root := roundrecord.SortOutputs(payloads)
-		if _, err := output.Write(outputs); err != nil {
-			return cascade.Done{}, err
-		}
-		if _, err := r.finishFiles(ctx, output); err != nil {
-			return cascade.Done{}, err
-		}
-		// The checks read the same files. One that changed in between would give a wrong header.
-		for _, file := range files {
-			if !file.isIntact(ctx) {
-				return cascade.Done{}, errDamagedFiles
-			}
-		}
-		r.mutex.Lock()
-		defer r.mutex.Unlock()
-		r.outputs[root] = output
-		return cascade.Done{OutputRoot: root}, nil
 	}
 }

@@ -19,6 +19,7 @@ func (r *round) verifyChain(job cascade.VerifyChain) work {
 	queue := make(chan shuffle.Stage, job.Last.Position)
 	r.proofQueues[job.Task] = queue
 	r.startSync(last)
+	r.prepareOutputsFile(job.Last.RowCount)
 	return func(ctx context.Context) (cascade.Done, error) {
 		verifier := shuffle.NewVerifier(r.Committee.GetPublicKey(), job.Last.GetChain(r.NetworkID), first.columns, last.columns)
 		stages, stagesCtx := errgroup.WithContext(ctx)

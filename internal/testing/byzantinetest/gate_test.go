@@ -58,7 +58,7 @@ func (c *cluster) requestShares(chain protocol.Hash, rewrite func(machine.Messag
 	}
 	addRequests := newRewriter(func(status cascade.Status) machine.Message {
 		for slice := range operatorCount {
-			status.Requests = append(slices.Clip(status.Requests), cascade.ShareRequest{Chain: chain, Slice: slice, Sharers: everybody})
+			status.Requests = append(slices.Clip(status.Requests), cascade.ShareRequest{Chain: chain, Slice: slice})
 		}
 		return status
 	})

@@ -188,10 +188,12 @@ func (c *coalition) finishChain(stages []roundrecord.Stage, lists []cascade.File
 		records = append(records, signProof(proof))
 		for index, rows := range cascade.ListSlices(last.RowCount, last.Position) {
 			share := roundrecord.CheckShare{Round: last.Round, Chain: last.ID(), Slice: rows, Operator: member.index, Data: c.createCheckShare(false)}
-			writeFile(cascade.ShareFile, rows.End-rows.Start, index, c.newHash())
+			sliceShare := roundrecord.Share{Round: last.Round, Chain: last.ID(), Slice: rows, Operator: member.index}
+			sliceShare.File = writeFile(cascade.ShareFile, rows.End-rows.Start, index, c.newHash())
+			sliceShare.Signature = machinetest.Sign(member.index, sliceShare.Statement())
 			share.Plaintexts = writeFile(cascade.PlaintextFile, rows.End-rows.Start, index, c.decryptSlice(last.OutputList, rows))
 			share.Signature = machinetest.Sign(member.index, share.Statement())
-			records = append(records, cascade.Record{CheckShare: &share})
+			records = append(records, cascade.Record{Share: &sliceShare}, cascade.Record{CheckShare: &share})
 		}
 	}
 	return records

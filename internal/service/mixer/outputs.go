@@ -1,0 +1,82 @@
+package mixer
+
+import (
+	"context"
+	"crypto/rand"
+	"sync"
+
+	"petrel.example/petrel/internal/crypto/decrypt"
+	"petrel.example/petrel/internal/crypto/elgamal"
+	"petrel.example/petrel/internal/machine/cascade"
+	"petrel.example/petrel/internal/peer/bulk"
+	"petrel.example/petrel/internal/roundrecord"
+	"petrel.example/petrel/protocol"
+)
+
+// outputsFile is a file for a round's outputs that is being preallocated.
+type outputsFile struct {
+	rowCount int
+	// take ends the preallocation and returns the file.
+	take func() *workFile
+}
+
+// prepareOutputsFile uses idle time, since the outputs are written at the very end of a round.
+func (r *round) prepareOutputsFile(rowCount int) {
+	if r.outputsFile.rowCount == rowCount {
+		return
+	}
+	// No peer can guess the name, since the plaintexts may still fail their checks.
+	name := bulk.Name{Round: r.number, Key: "outputs-" + rand.Text()}
+	file := &workFile{File: r.Files.Open(name, int64(rowCount)*protocol.PayloadSize), isPublished: true}
+	ctx, cancel := context.WithCancel(r.ctx)
+	var preallocation sync.WaitGroup
+	preallocation.Go(func() { file.Preallocate(ctx) })
+	r.outputsFile = outputsFile{rowCount, func() *workFile {
+		cancel()
+		preallocation.Wait()
+		return file
+	}}
+}
+
+func (r *round) takeOutputsFile(rowCount int) func() *workFile {
+	r.prepareOutputsFile(rowCount)
+	take := r.outputsFile.take
+	r.outputsFile = outputsFile{}
+	return take
+}
+
+func (r *round) sortOutputs(job cascade.SortOutputs) work {
+	files, rowCount := r.openFiles(job.Plaintexts), 0
+	for _, name := range job.Plaintexts {
+		rowCount += name.RowCount
+	}
+	takeFile := r.takeOutputsFile(rowCount)
+	return func(ctx context.Context) (cascade.Done, error) {
+		payloads := make([]elgamal.Payload, rowCount)
+		remaining := payloads
+		for i, name := range job.Plaintexts {
+			if err := decrypt.ExtractPayloads(ctx, files[i].NewReader(ctx), remaining[:name.RowCount]); err != nil {
+				return cascade.Done{}, err
+			}
+			remaining = remaining[name.RowCount:]
+		}
+		outputs, root := roundrecord.SortOutputs(payloads)
+		output := takeFile()
+		if _, err := output.Write(outputs); err != nil {
+			return cascade.Done{}, err
+		}
+		if _, err := r.finishFiles(ctx, output); err != nil {
+			return cascade.Done{}, err
+		}
+		// The checks read the same files. One that changed in between would give a wrong header.
+		for _, file := range files {
+			if !file.isIntact(ctx) {
+				return cascade.Done{}, errDamagedFiles
+			}
+		}
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		r.outputs[root] = output
+		return cascade.Done{OutputRoot: root}, nil
+	}
+}
