@@ -5,7 +5,7 @@ import { join } from "node:path";
 import { test } from "node:test";
 import { promisify } from "node:util";
 import { computeMerkleRoot } from "../dist/protocol/index.js";
-import { createRoundVerifier } from "../dist/verify/index.js";
+import { createRoundVerifier, verifyEvidence } from "../dist/verify/index.js";
 import { petrelPath } from "./support/cluster.js";
 import { createTemporaryDirectory, decodePayload, dropConnection, encodePayload, limitToPaths, refuseWith, startNetwork, startServer } from "./support/network.js";
 import { runVerifier } from "./support/transcripts.js";
@@ -112,4 +112,28 @@ test("petrel-verify audits operators and mirrors", async (t) => {
     await audit;
     await assertAudit(`--from 6 --mirror ${await createMirror(t, net, 6)}`, [6], nextDay);
   });
+});
+
+test("lost_receipt evidence needs a valid receipt and its absence from both rounds", async (t) => {
+  const net = await startNetwork(t, 3);
+  const client = net.createClient();
+  const receipts = [await client.submit(net.createSubmission("a")), await net.signReceipt(net.createSubmission("omitted"))];
+  await net.publishRound();
+  await net.publishRound();
+  const [honoured, lost] = await Promise.all(receipts.map(async (receipt) => {
+    const { proof } = await client.lookup({ networkId: net.network.network_id, id: receipt.submission_id });
+    return { version: 1, kind: "lost_receipt", round: 1, operator: 0, receipt, expiry: proof };
+  }));
+  assert.equal((await verifyEvidence(net.network, lost, "")).kind, "lost_receipt");
+  for (const [members, message] of [
+    [honoured, /number of round proofs is 1/],
+    [{ receipt: honoured.receipt }, /round proofs for an inclusion/],
+    [{ receipt: { ...lost.receipt, signatures: lost.receipt.signatures.slice(0, 1) } }, /number of ack signatures/],
+    [{ expiry: { rounds: lost.expiry.rounds.slice(0, 1) } }, /absence from one round/],
+    [{ expiry: undefined }, /must be an object/],
+    [{ operator: 1 }, /operator is 1/],
+    [{ round: 2 }, /round is 2/],
+  ]) {
+    await assert.rejects(verifyEvidence(net.network, { ...lost, ...members }, ""), { name: "VerificationError", message });
+  }
 });

@@ -1,7 +1,7 @@
 // What the kinds of evidence that come with files share.
 
-import { checkEqual, type Hex, VerificationError } from "../protocol/index.js";
-import { TranscriptError } from "./failure.js";
+import { check, checkEqual, type Hex } from "../protocol/index.js";
+import { isAccepted } from "./failure.js";
 import { findFile, hashFile, type TranscriptFile } from "./files.js";
 
 /** Call this outside `requireFailure`: a file that is missing or has another hash proves nothing. */
@@ -13,11 +13,5 @@ export function findContent(directory: string, hash: Hex): TranscriptFile {
 
 /** Requires a check in `verifySubject` to fail. */
 export async function requireFailure(subject: string, verifySubject: () => unknown): Promise<void> {
-  try {
-    await verifySubject();
-  } catch (error) {
-    if (error instanceof VerificationError || error instanceof TranscriptError) return;
-    throw error;
-  }
-  throw new VerificationError(`${subject} is valid`);
+  check(!(await isAccepted(verifySubject)), `${subject} is valid`);
 }

@@ -34,3 +34,14 @@ export async function runCheck<T>(failure: Failure, action: () => T | Promise<T>
 export function checkMembers<K extends string>(record: Record<NoInfer<K>, string | number>, expected: Record<K, string | number>): void {
   for (const name of Object.keys(expected) as K[]) checkEqual(name, record[name], expected[name]);
 }
+
+/** Reports whether all checks in `action` pass. */
+export async function isAccepted(action: () => unknown): Promise<boolean> {
+  try {
+    await action();
+    return true;
+  } catch (error) {
+    if (error instanceof VerificationError || error instanceof TranscriptError) return false;
+    throw error;
+  }
+}

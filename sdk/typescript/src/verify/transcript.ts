@@ -37,7 +37,7 @@ type Records = json.Parsed<typeof format1Schema | typeof format2Schema>;
 export interface VerifyOptions {
   /** The number of threads that check proofs. The default is one for each CPU. */
   threadCount?: number;
-  /** The number of rows of a shuffle that a thread sums at a time. More rows take more memory and less time. */
+  /** The number of rows that a thread sums at a time. The default is 256, and 8,192 in format 1. */
   rowsPerTask?: number;
   /** Called before each of the three long steps. */
   onProgress?: (description: string) => void;

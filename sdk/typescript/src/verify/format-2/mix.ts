@@ -3,11 +3,11 @@
 import { check, checkEqual, checkRange, CIPHERTEXT_SIZE, ELEMENT_SIZE, type Hex, KEY_COUNT } from "../../protocol/index.js";
 import { checkMembers, type Failure, runCheck } from "../failure.js";
 import { checkFileSize } from "../files.js";
-import { getColumnMajorColumns, getInputColumns, hashColumns } from "../lists.js";
+import { type Column, getColumnMajorColumns, getInputColumns, hashColumns } from "../lists.js";
 import { type CheckedRound, type Mix, verifyChain } from "../mix.js";
 import { type CheckRowPool, verifySlice } from "./decryption.js";
 import { checkProofChain, checkStageLink, isEmptyMix, type MixRecords, verifyCheckShareRecord, verifyProofRecord, verifySignedStage } from "./records.js";
-import { getProofSize, type ShufflePool, verifyShuffleProof } from "./shuffle-proof.js";
+import { getProofSize, type Shuffle, type ShufflePool, verifyShuffleProofs } from "./shuffle-proof.js";
 
 export const ROWS_PER_TASK = 256;
 
@@ -36,7 +36,7 @@ export function openMix(mix: MixRecords): Mix<ShufflePool & CheckRowPool> {
       await verifySliceRecords(round, mix);
       await verifyMixFiles(round, mix);
       round.onProgress?.(`checking ${mix.proofs.length} shuffle proofs`);
-      await verifyShuffleProofs(round, mix, pool, rowsPerTask);
+      await verifyShuffleProofs(round.network, listShuffles(round, mix), pool, rowsPerTask);
       round.onProgress?.(`checking the decryption of ${mix.slices.length} slices`);
       return verifySlices(round, mix, pool, rowsPerTask);
     },
@@ -122,19 +122,14 @@ async function verifyMixFiles({ publisher, files }: CheckedRound, mix: MixRecord
   }
 }
 
-/** Check 26. The stages go in order, so a point that does not decode fails the stage whose output it is. */
-async function verifyShuffleProofs({ network, files }: CheckedRound, { stages, proofs }: MixRecords, pool: ShufflePool, rowsPerTask: number): Promise<void> {
+function listShuffles({ files }: CheckedRound, { stages, proofs }: MixRecords): Shuffle[] {
   const lastStage = stages[stages.length - 1].stage;
-  let input = getInputColumns(files["submissions.bin"]);
-  for (const record of proofs) {
-    const { position, operator } = record;
-    const output = position === lastStage.position
-      ? getColumnMajorColumns(files[LIST_NAME], lastStage.row_count)
-      : PROJECTION_COLUMNS.flatMap((column) => getColumnMajorColumns(files[getProjectionName(position, column)], lastStage.row_count, 1));
-    const shuffle = { lastStage, record, input, output, file: files[getProofName(position)] };
-    await runCheck({ class: "shuffle_proof", position, operator }, () => verifyShuffleProof(network, shuffle, pool, rowsPerTask));
-    input = output;
-  }
+  const getColumns = (position: number): Column[] => {
+    if (position === 0) return getInputColumns(files["submissions.bin"]);
+    if (position === lastStage.position) return getColumnMajorColumns(files[LIST_NAME], lastStage.row_count);
+    return PROJECTION_COLUMNS.flatMap((column) => getColumnMajorColumns(files[getProjectionName(position, column)], lastStage.row_count, 1));
+  };
+  return proofs.map((record, index) => ({ lastStage, record, input: getColumns(index), output: getColumns(index + 1), file: files[getProofName(index + 1)] }));
 }
 
 /** Check 27. */

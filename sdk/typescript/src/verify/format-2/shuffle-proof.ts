@@ -1,10 +1,12 @@
 // "Shuffle proof" in docs/spec-shuffle.md. Workers compute the sums over ranges of rows, and the main thread checks each of the
-// 15 equations on their totals. No equation is batched with another, so the verdict does not depend on randomness.
+// 15 equations on their totals. Only M5 of one stage and M2 of the next are checked as a random combination.
 
+import { bytesToNumberLE, randomBytes } from "@noble/curves/utils.js";
 import { decodeSodiumPoints, deriveSodiumGenerator, sumSodiumProducts } from "../../node/sodium-group.js";
 import {
   check, decodePoints, decodeScalars, deriveGenerator, ELEMENT_SIZE, encodeField, encodePoints, G, getPublicKey, type Network, Point, Scalar, u64,
 } from "../../protocol/index.js";
+import { isAccepted, runCheck } from "../failure.js";
 import { checkFileSize, type Range, readRows, splitRange, type TranscriptFile } from "../files.js";
 import { type Column, readColumn } from "../lists.js";
 import { addPartialSums, sumProducts } from "../sums.js";
@@ -27,6 +29,20 @@ export interface Shuffle {
   input: Column[];
   output: Column[];
   file: TranscriptFile;
+}
+
+/** How a proof shares the sums over its projections with its neighbours in the chain. */
+interface Batching {
+  /** Whether M2 has passed together with M5 of the previous stage. */
+  isM2Checked?: boolean;
+  /** The stage whose M2 is checked together with this M5. Its input must be this stage's output. */
+  successor?: Shuffle;
+}
+
+/** The challenge `x` of the next stage, and the random weight `ω` of its M2. */
+interface SuccessorTerms {
+  x: bigint;
+  ω: bigint;
 }
 
 /** A proof file whose vectors have `n` entries. */
@@ -78,25 +94,49 @@ function openProof(network: Network, { lastStage, record, file }: Shuffle, Yc: P
   return { file, n, cA, cB, cP, cH, cL, cR, cZ, cd, cδ, cΔ, cN, cM, E, rL, rR, rZ, rF, rQ, rE, β, rM, τ, x, y, z, xH, yH, xZ, xV, xE };
 }
 
+/** Returns both columns of `E_8`. */
+const getE8 = ({ E }: Proof): Point[] => E.slice(16, 18);
+
 function checkEquation(name: string, left: Point, right: Point): void {
   check(left.equals(right), `equation ${name} is false`);
 }
 
+/** Check 26. The stages go in order, so a point that does not decode fails the stage whose output it is. */
+export async function verifyShuffleProofs(network: Network, shuffles: readonly Shuffle[], pool: ShufflePool, rowsPerTask: number): Promise<void> {
+  let isM2Checked = false;
+  for (const [index, shuffle] of shuffles.entries()) {
+    const { position, operator } = shuffle.record;
+    const verifyStage = (successor?: Shuffle): Promise<void> => verifyShuffleProof(network, shuffle, pool, rowsPerTask, { isM2Checked, successor });
+    const isBatchValid: boolean = index + 1 < shuffles.length && (await isAccepted(() => verifyStage(shuffles[index + 1])));
+    // Either stage can make the batch fail, so only a check without the successor names this one.
+    if (!isBatchValid) await runCheck({ class: "shuffle_proof", position, operator }, () => verifyStage());
+    isM2Checked = isBatchValid;
+  }
+}
+
 /** Throws a VerificationError unless all points of the input and output decode and the proof is valid. */
-export async function verifyShuffleProof(network: Network, shuffle: Shuffle, pool: ShufflePool, rowsPerTask: number): Promise<void> {
+export async function verifyShuffleProof(
+  network: Network, shuffle: Shuffle, pool: ShufflePool, rowsPerTask: number, { isM2Checked, successor }: Batching = {},
+): Promise<void> {
   const N = shuffle.lastStage.row_count;
   const c = deriveProjectionWeights(network, shuffle.lastStage);
   const Yc = sumProducts(c, getPublicKey(network));
   const proof = openProof(network, shuffle, Yc);
   const { file, n, x, yH, xV, xE } = proof;
   const vectors = { file, n };
+  const nextProof = successor && openProof(network, successor, Yc);
+  const ω = Scalar.create(bytesToNumberLE(randomBytes(64)));
+  const terms = nextProof && { x: nextProof.x, ω };
   const sumMatrixRow = (i: number): Promise<Uint8Array>[] =>
-    Array.from(splitRange(Math.min(n, N - n * i), rowsPerTask), (range) => pool.run("sumOutputRows", shuffle.output, vectors, xE, i, range));
-  const [generatorSums, inputSum, outputSum] = await Promise.all([
+    Array.from(splitRange(Math.min(n, N - n * i), rowsPerTask), (range) => pool.run("sumOutputRows", shuffle.output, vectors, xE, i, range, terms));
+  const [generatorSums, inputSum, batchSum] = await Promise.all([
     addPartialSums(Array.from(splitRange(n, rowsPerTask), (range) => pool.run("sumGenerators", vectors, yH, xV, range))),
-    addPartialSums(Array.from(splitRange(N, rowsPerTask), (range) => pool.run("sumInputRows", shuffle.input, x, range))),
+    isM2Checked ? getE8(proof) : addPartialSums(Array.from(splitRange(N, rowsPerTask), (range) => pool.run("sumInputRows", shuffle.input, x, range))),
     addPartialSums([0, 1, 2, 3, 4, 5, 6, 7].flatMap(sumMatrixRow)),
   ]);
+  // With a successor, M5 gets the extra term ω (Σ x^r C'_r - E_8), which is O exactly if the successor's M2 holds.
+  // Otherwise at most one value of ω satisfies M5.
+  const outputSum = nextProof ? getE8(nextProof).map((E8, column) => batchSum[column].subtract(E8.multiplyUnsafe(ω))) : batchSum;
   const [U, vL, vR, star, vF, w, vE] = generatorSums;
   checkHadamardProduct(proof, { U, vL, vR, star });
   checkSingleValueProduct(proof, { vF, w });
@@ -190,9 +230,10 @@ export function sumInputRows(columns: Column[], x: bigint, range: Range): Uint8A
   return sumRows(columns, range, computePowers(x, range));
 }
 
-/** Task: returns `xE^(7-i) Σ vE_j C'_(n i + j)` in each column, for `j` in `range`. */
-export function sumOutputRows(columns: Column[], vectors: Vectors, xE: bigint, i: number, range: Range): Uint8Array {
+/** Task: returns `xE^(7-i) Σ vE_j C'_(n i + j)` in each column, for `j` in `range`, plus `ω Σ x^r C'_r` over the same rows. */
+export function sumOutputRows(columns: Column[], vectors: Vectors, xE: bigint, i: number, range: Range, terms?: SuccessorTerms): Uint8Array {
   const factor = Scalar.pow(xE, BigInt(7 - i));
   const rows = { start: vectors.n * i + range.start, end: vectors.n * i + range.end };
-  return sumRows(columns, rows, readVector(vectors, "vE", range).map((entry) => Scalar.mul(factor, entry)));
+  const addends = terms && computePowers(terms.x, rows).map((power) => terms.ω * power);
+  return sumRows(columns, rows, readVector(vectors, "vE", range).map((entry, j) => Scalar.create(factor * entry + (addends?.[j] ?? 0n))));
 }
