@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"petrel.example/petrel/client"
+	"petrel.example/petrel/internal/crypto/field"
 )
 
 // The exit codes other than 0.
@@ -70,7 +71,7 @@ func executeCommand(ctx context.Context, root *cobra.Command, arguments []string
 	// Cobra's own errors have no type. They all occur before this hook returns.
 	isUsageValid := false
 	root.PersistentPreRunE = func(command *cobra.Command, _ []string) error {
-		err := errors.Join(command.ValidateRequiredFlags(), command.ValidateFlagGroups(), checkEmptyFlags(command))
+		err := errors.Join(command.ValidateRequiredFlags(), command.ValidateFlagGroups(), checkEmptyFlags(command), field.CheckKernelSetting())
 		if isUsageValid = err == nil; isUsageValid {
 			reportMissingKernel(command)
 		}

@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"petrel.example/petrel/internal/crypto/group"
+	"petrel.example/petrel/internal/crypto/field"
 	"petrel.example/petrel/internal/peer/transport"
 	"petrel.example/petrel/internal/platform/buildinfo"
 	"petrel.example/petrel/protocol"
@@ -30,7 +30,7 @@ func newVersionCommand() *cobra.Command {
 			Kernel              string `json:"kernel"`
 		}{
 			buildinfo.GetVersion(), buildinfo.GetCommit(), runtime.Version(),
-			protocol.FormatVersion, transport.ProtocolVersion, group.GetKernelName(),
+			protocol.FormatVersion, transport.ProtocolVersion, field.GetKernelName(),
 		}
 		if *isJSON {
 			return printJSON(command, report)
@@ -47,7 +47,7 @@ func newVersionCommand() *cobra.Command {
 // kernel. An operator has the same warning in its log.
 func reportMissingKernel(command *cobra.Command) {
 	paths := []string{"petrel bench", "petrel cluster up", "petrel demo", "petrel mirror", "petrel verify", "petrel version"}
-	if slices.Contains(paths, command.CommandPath()) && buildinfo.IsVectorKernelMissing() {
-		command.PrintErrln(`This CPU has AVX-512, but this binary lacks the faster vector kernel. Use a release archive or "make build".`)
+	if warning := field.GetKernelWarning(); warning != "" && slices.Contains(paths, command.CommandPath()) {
+		command.PrintErrln("warning:", warning)
 	}
 }

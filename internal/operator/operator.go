@@ -17,7 +17,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"petrel.example/petrel/internal/crypto/group"
+	"petrel.example/petrel/internal/crypto/field"
 	"petrel.example/petrel/internal/machine"
 	"petrel.example/petrel/internal/machine/cascade"
 	"petrel.example/petrel/internal/operator/operatordir"
@@ -139,12 +139,12 @@ func (o *Operator) Run(ctx context.Context) error {
 func (o *Operator) logStart() {
 	self := o.network.Operators[o.keys.Operator()-1]
 	o.logger.Info("starting", "operator", self.Index, "name", self.Name, "network_id", o.network.ID,
-		"version", buildinfo.GetVersion(), "kernel", group.GetKernelName(),
+		"version", buildinfo.GetVersion(), "kernel", field.GetKernelName(),
 		"gomaxprocs", runtime.GOMAXPROCS(0), "gomemlimit", debug.SetMemoryLimit(-1))
 	for _, warning := range o.options.Directory.ListWarnings() {
 		o.logger.Warn(warning)
 	}
-	if buildinfo.IsVectorKernelMissing() {
-		o.logger.Warn("this CPU has AVX-512, but the vector kernel is not in use: build with GOEXPERIMENT=simd (make build) for faster rounds")
+	if warning := field.GetKernelWarning(); warning != "" {
+		o.logger.Warn(warning)
 	}
 }

@@ -1,57 +1,52 @@
 package field
 
-//go:generate go run generate.go
+//go:generate go run ./generate
 
 // The frequent operations are called through variables, which lets their methods
 // inline. The others branch, so that their arguments do not escape to the heap.
 var (
-	addLanes                   = selectKernel(addVector, addPortable)
-	subtractLanes              = selectKernel(subtractVector, subtractPortable)
-	addAndSubtractLanes        = selectKernel(addAndSubtractVector, addAndSubtractPortable)
-	multiplyLanes              = selectKernel(multiplyVector, multiplyPortable)
-	addAndSubtractProductLanes = selectKernel(addAndSubtractProductVector, addAndSubtractProductPortable)
-	squareLanes                = selectKernel(squareVector, squarePortable)
-	selectLanes                = selectKernel(selectVector, selectPortable)
-	negateIfLanes              = selectKernel(negateIfVector, negateIfPortable)
+	addLanes                   = selectFunction(addAVX512, addAVX2, addPortable)
+	subtractLanes              = selectFunction(subtractAVX512, subtractAVX2, subtractPortable)
+	addAndSubtractLanes        = selectFunction(addAndSubtractAVX512, addAndSubtractAVX2, addAndSubtractPortable)
+	multiplyLanes              = selectFunction(multiplyAVX512, multiplyAVX2, multiplyPortable)
+	addAndSubtractProductLanes = selectFunction(addAndSubtractProductAVX512, addAndSubtractProductAVX2, addAndSubtractProductPortable)
+	squareLanes                = selectFunction(squareAVX512, squareAVX2, squarePortable)
+	selectLanes                = selectFunction(selectAVX512, selectAVX2, selectPortable)
+	negateIfLanes              = selectFunction(negateIfAVX512, negateIfAVX2, negateIfPortable)
 )
 
-func selectKernel[Function any](vector, portable Function) Function {
-	if useVectorKernel {
-		return vector
-	}
-	return portable
-}
-
-// GetKernelName returns "avx512" or "portable".
-func GetKernelName() string {
-	if useVectorKernel {
-		return "avx512"
-	}
-	return "portable"
+func selectFunction[Function any](avx512, avx2, portable Function) Function {
+	return [...]Function{kernelAVX512: avx512, kernelAVX2: avx2, kernelPortable: portable}[activeKernel]
 }
 
 // ClearVectorState zeroes the upper bits of the vector registers. Call it after
 // a bulk operation: some CPUs run SSE instructions slowly until then.
 func ClearVectorState() {
-	if useVectorKernel {
+	if hasVectorKernels && activeKernel != kernelPortable {
 		clearVectorState()
 	}
 }
 
 // SetWords sets z to the low 255 bits of words, which need not be below p.
 func (z *Element) SetWords(words *Words) {
-	if useVectorKernel {
-		setWordsVector(z, words)
-	} else {
+	switch {
+	case hasVectorKernels && activeKernel == kernelAVX512:
+		setWordsAVX512(z, words)
+	case hasVectorKernels && activeKernel == kernelAVX2:
+		setWordsAVX2(z, words)
+	default:
 		setWordsPortable(z, words)
 	}
 }
 
 // GetWords sets words to the canonical value of z, in [0, p).
 func (z *Element) GetWords(words *Words) {
-	if useVectorKernel {
-		getWordsVector(z, words)
-	} else {
+	switch {
+	case hasVectorKernels && activeKernel == kernelAVX512:
+		getWordsAVX512(z, words)
+	case hasVectorKernels && activeKernel == kernelAVX2:
+		getWordsAVX2(z, words)
+	default:
 		getWordsPortable(z, words)
 	}
 }
@@ -84,7 +79,7 @@ func (z *Element) NegateIf(a *Element, condition Mask) { negateIfLanes(z, a, con
 
 // CopyLane sets one lane of z to lane sourceLane of source.
 func (z *Element) CopyLane(lane int, source *Element, sourceLane int) {
-	if useVectorKernel {
+	if hasVectorKernels && activeKernel != kernelPortable {
 		copyLaneVector(z, lane, source, sourceLane)
 	} else {
 		copyLanePortable(z, lane, source, sourceLane)
@@ -98,18 +93,24 @@ type Permutation [LaneCount]uint64
 // and b[i]. The choice between a and b is public, and the lane within it is
 // secret. The slices have equal lengths, and z must not overlap the others.
 func Permute(z, a, b []Element, sources *Permutation) {
-	if useVectorKernel {
-		permuteVector(z, a, b, sources)
-	} else {
+	switch {
+	case hasVectorKernels && activeKernel == kernelAVX512:
+		permuteAVX512(z, a, b, sources)
+	case hasVectorKernels && activeKernel == kernelAVX2:
+		permuteAVX2(z, a, b, sources)
+	default:
 		permutePortable(z, a, b, sources)
 	}
 }
 
 // Gather sets lane i of record to the stored record indices[i].
 func (t *Table) Gather(record []Element, indices *Indices) {
-	if useVectorKernel {
-		gatherVector(t, record, indices)
-	} else {
+	switch {
+	case hasVectorKernels && activeKernel == kernelAVX512:
+		gatherAVX512(t, record, indices)
+	case hasVectorKernels && activeKernel == kernelAVX2:
+		gatherAVX2(t, record, indices)
+	default:
 		gatherPortable(t, record, indices)
 	}
 }
@@ -117,9 +118,12 @@ func (t *Table) Gather(record []Element, indices *Indices) {
 // Scatter stores lane i of record as record indices[i]. Of equal indices, the
 // highest lane is stored.
 func (t *Table) Scatter(record []Element, indices *Indices) {
-	if useVectorKernel {
-		scatterVector(t, record, indices)
-	} else {
+	switch {
+	case hasVectorKernels && activeKernel == kernelAVX512:
+		scatterAVX512(t, record, indices)
+	case hasVectorKernels && activeKernel == kernelAVX2:
+		scatterAVX2(t, record, indices)
+	default:
 		scatterPortable(t, record, indices)
 	}
 }

@@ -1,15 +1,15 @@
 // Package field implements arithmetic modulo p = 2^255 - 19 on eight independent
 // values at once, one in each lane.
 //
-// It has two kernels with identical results. The vector kernel uses AVX-512, and
-// is compiled for amd64 by Go 1.26 with GOEXPERIMENT=simd. The portable kernel
-// calls filippo.io/edwards25519/field for each lane. The kernel is chosen once,
-// at start: setting the environment variable PETREL_KERNEL to "portable"
-// disables the vector kernel.
+// It has three kernels with identical results. The vector kernels, "avx512" and
+// "avx2", are compiled for amd64 by Go 1.26 or 1.27 with GOEXPERIMENT=simd. The
+// "portable" kernel calls filippo.io/edwards25519/field for each lane. The kernel
+// is chosen once, at start: the one that the environment variable PETREL_KERNEL
+// names, or else the fastest that the CPU supports.
 //
 // # Magnitudes
 //
-// Additions do not propagate carries, so callers track the magnitude of each
+// Additions need not propagate carries, so callers track the magnitude of each
 // Element. SetWords, Multiply and Square produce magnitude 1. The magnitude of a
 // sum or difference is the sum of its operands' magnitudes. The product of the
 // magnitudes of two factors must be at most MaxMagnitude, and so must the
@@ -41,7 +41,7 @@ const (
 // Allocate elements on the heap, in objects without pointers. Only those are
 // aligned to cache lines; unaligned elements are correct but slower.
 type Element struct {
-	// The vector kernel stores limb i of every lane in lines[i]. The portable
+	// A vector kernel stores limb i of every lane in lines[i]. The portable
 	// kernel uses the same 320 bytes as eight library elements.
 	lines [limbCount]cacheLine
 }

@@ -5,11 +5,7 @@ import (
 	"math/rand"
 	"slices"
 	"testing"
-
-	"petrel.example/petrel/internal/crypto/field/fieldtest"
 )
-
-func TestPortableKernel(t *testing.T) { fieldtest.RerunWithPortableKernel(t, GetKernelName()) }
 
 var modulus = new(big.Int).Sub(newPowerOfTwo(255), big.NewInt(19))
 

@@ -1,133 +1,46 @@
-//go:build goexperiment.simd && amd64 && go1.26 && !go1.27
+//go:build goexperiment.simd && amd64 && !go1.28
 
 package field
 
 import (
-	"os"
 	"simd/archsimd"
 	"unsafe"
 )
 
-// In the vector kernel, a value is the sum of limb[i] * 2^(51*i) over five signed
-// limbs. At magnitude m, each limb's absolute value is at most m * maxLimb.
+// This file has what the AVX-512 and AVX2 kernels share. simd/archsimd is
+// experimental, so the build constraint admits only the tested versions of Go.
+// The kernels load and store through pointer conversions, because the package's
+// functions for that differ between those versions.
+
 const (
+	hasVectorKernels = true
+
 	limbBits = 51
 	limbMask = 1<<limbBits - 1
-	// maxLimb is 51 bits plus the largest carry out of an int64, times 19.
-	maxLimb = limbMask + 19<<(63-limbBits)
 )
 
-// Multiplication (vector_generated.go) needs the five column sums c[i] of limb
-// products, of up to 112 bits, but Go has no widening vector multiply. So it
-// computes each column twice: the top bits in floating point, as an integer q[i]
-// close to c[i] / 2^51, and the low 64 bits exactly. For any q, the limbs
-//
-//	t[i] = c[i] - q[i]*2^51 + q[i-1], where q[-1] = 19*q[4],
-//
-// represent the product. They are computed modulo 2^64, which is exact because
-// |t[i]| < 2^63. In units of 2^51, with magnitudes whose product is 12:
-//
-//   - A column's terms sum to at most (1 + 4*19) * 12 * maxLimb^2 in absolute
-//     value. Each is rounded at most 8 times (two conversions, the factor 19, five
-//     accumulations) by a relative 2^-53, and q is truncated: |c - q*2^51| < 1850.
-//   - The largest carry is |19*q[4]| < 19 * 5 * 12 + 1 = 1141.
-//
-// The total is below 2991, and the limit is 4096. Every floating-point value is
-// zero or at least 2^-51, so no subnormal number can affect the timing.
-//
-// The generated functions take each operand twice. The compiler cannot tell that
-// the pointers are equal, so it reloads limbs instead of spilling them.
-
-var useVectorKernel = archsimd.X86.AVX512() && os.Getenv("PETREL_KERNEL") != "portable"
-
-type vector = archsimd.Int64x8
-
-// vectorConstants is allocated on the heap, because globals are not aligned to cache lines.
-type vectorConstants struct {
-	limbMask, nineteen         cacheLine
-	floatScale, scaledNineteen [LaneCount]float64
-	evenPairs, oddPairs        [LaneCount]uint64
-}
-
-var constants = newVectorConstants()
-
-func newVectorConstants() *vectorConstants {
-	k := &vectorConstants{
-		evenPairs: [LaneCount]uint64{0, 1, 4, 5, 8, 9, 12, 13},
-		oddPairs:  [LaneCount]uint64{2, 3, 6, 7, 10, 11, 14, 15},
-	}
-	for lane := range LaneCount {
-		k.limbMask[lane], k.nineteen[lane] = limbMask, 19
-		k.floatScale[lane], k.scaledNineteen[lane] = 1.0/(1<<limbBits), 19.0/(1<<limbBits)
-	}
-	return k
+var currentPlatform = platform{
+	hasAVX512:        archsimd.X86.AVX512(),
+	hasAVX2AndFMA:    archsimd.X86.AVX2() && archsimd.X86.FMA(),
+	hasVectorKernels: true,
 }
 
 func clearVectorState() { archsimd.ClearAVXUpperBits() }
 
-func load(line *cacheLine) vector { return archsimd.LoadInt64x8(line) }
-
-func setWordsVector(z *Element, words *Words) {
-	mask := load(&constants.limbMask)
-	w0, w1 := archsimd.LoadUint64x8(&words[0]), archsimd.LoadUint64x8(&words[1])
-	w2, w3 := archsimd.LoadUint64x8(&words[2]), archsimd.LoadUint64x8(&words[3])
-	w0.AsInt64x8().And(mask).Store(&z.lines[0])
-	w0.ShiftAllRight(51).Or(w1.ShiftAllLeft(13)).AsInt64x8().And(mask).Store(&z.lines[1])
-	w1.ShiftAllRight(38).Or(w2.ShiftAllLeft(26)).AsInt64x8().And(mask).Store(&z.lines[2])
-	w2.ShiftAllRight(25).Or(w3.ShiftAllLeft(39)).AsInt64x8().And(mask).Store(&z.lines[3])
-	w3.ShiftAllRight(12).AsInt64x8().And(mask).Store(&z.lines[4])
+// fillVector repeats values over the lanes of vector. It runs on any CPU.
+func fillVector[Lane, Vector any](vector *Vector, values ...Lane) {
+	lanes := unsafe.Slice((*Lane)(unsafe.Pointer(vector)), unsafe.Sizeof(*vector)/unsafe.Sizeof(values[0]))
+	for i := range lanes {
+		lanes[i] = values[i%len(values)]
+	}
 }
 
-func getWordsVector(z *Element, words *Words) {
-	mask, nineteen := load(&constants.limbMask), load(&constants.nineteen)
-	l0, l1, l2, l3, l4 := load(&z.lines[0]), load(&z.lines[1]), load(&z.lines[2]), load(&z.lines[3]), load(&z.lines[4])
-
-	// With q = floor(z / 2^255), z - q*p is within 19*|q| of [0, 2^255). Adding
-	// 16p = 16*2^255 - 16*19 first makes z, and so q, non-negative.
-	l0 = l0.Sub(nineteen.ShiftAllLeft(4))
-	l4 = l4.Add(archsimd.BroadcastInt64x8(16 << limbBits))
-	q := l0.ShiftAllRight(limbBits).Add(l1).ShiftAllRight(limbBits).Add(l2).
-		ShiftAllRight(limbBits).Add(l3).ShiftAllRight(limbBits).Add(l4).ShiftAllRight(limbBits)
-
-	// Now z - q*p is in [0, 2p), so floor(z / p) = floor((z + 19*q + 19) / 2^255).
-	q = q.Mul(nineteen).Add(nineteen).Add(l0).ShiftAllRight(limbBits).Add(l1).ShiftAllRight(limbBits).Add(l2).
-		ShiftAllRight(limbBits).Add(l3).ShiftAllRight(limbBits).Add(l4).ShiftAllRight(limbBits)
-
-	// z mod p = (z + 19*q) mod 2^255.
-	l0 = l0.Add(q.Mul(nineteen))
-	l1 = l1.Add(l0.ShiftAllRight(limbBits))
-	l2 = l2.Add(l1.ShiftAllRight(limbBits))
-	l3 = l3.Add(l2.ShiftAllRight(limbBits))
-	l4 = l4.Add(l3.ShiftAllRight(limbBits))
-	l0, l1, l2, l3, l4 = l0.And(mask), l1.And(mask), l2.And(mask), l3.And(mask), l4.And(mask)
-
-	l0.Or(l1.ShiftAllLeft(51)).AsUint64x8().Store(&words[0])
-	l1.ShiftAllRight(13).Or(l2.ShiftAllLeft(38)).AsUint64x8().Store(&words[1])
-	l2.ShiftAllRight(26).Or(l3.ShiftAllLeft(25)).AsUint64x8().Store(&words[2])
-	l3.ShiftAllRight(39).Or(l4.ShiftAllLeft(12)).AsUint64x8().Store(&words[3])
+func asLimbs(record []Element) []cacheLine {
+	return unsafe.Slice(&record[0].lines[0], len(record)*limbCount)
 }
 
 func copyLaneVector(z *Element, lane int, source *Element, sourceLane int) {
 	for i := range limbCount {
 		z.lines[i][lane] = source.lines[i][sourceLane]
 	}
-}
-
-// A stored record holds eight consecutive limbs of one lane in each cache line,
-// so Gather and Scatter are 8x8 transpositions. If the limb count is not a
-// multiple of eight, the last line overlaps the one before it.
-
-func asLimbs(record []Element) []cacheLine {
-	return unsafe.Slice(&record[0].lines[0], len(record)*limbCount)
-}
-
-// getLineLimbs returns the limbs that belong to one line of a stored record.
-func getLineLimbs(limbs []cacheLine, line int) *[LaneCount]cacheLine {
-	return (*[LaneCount]cacheLine)(limbs[min(line*LaneCount, len(limbs)-LaneCount):])
-}
-
-// getLine returns a line of the stored record that starts at first. A table holds
-// whole records, so the bounds check of first covers all lines of its record.
-func getLine(first *cacheLine, line int) *cacheLine {
-	return (*cacheLine)(unsafe.Add(unsafe.Pointer(first), uintptr(line)*unsafe.Sizeof(*first)))
 }

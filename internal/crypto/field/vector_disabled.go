@@ -1,25 +1,29 @@
-//go:build !(goexperiment.simd && amd64 && go1.26 && !go1.27)
+//go:build !(goexperiment.simd && amd64 && !go1.28)
 
 package field
 
-// This build has no vector kernel. The names below are never called, and
-// exist so that dispatch.go type-checks.
-const useVectorKernel = false
+import "golang.org/x/sys/cpu"
 
+const hasVectorKernels = false
+
+var currentPlatform = platform{
+	hasAVX512:     cpu.X86.HasAVX512F && cpu.X86.HasAVX512DQ,
+	hasAVX2AndFMA: cpu.X86.HasAVX2 && cpu.X86.HasFMA,
+}
+
+// These functions are never called, and exist so that dispatch.go type-checks.
 var (
-	clearVectorState            func()
-	setWordsVector              func(z *Element, words *Words)
-	getWordsVector              func(z *Element, words *Words)
-	addVector                   func(z *Element, a, b *Element)
-	subtractVector              func(z *Element, a, b *Element)
-	addAndSubtractVector        func(sum, difference, a, b *Element)
-	multiplyVector              func(z *Element, a, b, aAlias, bAlias *Element)
-	addAndSubtractProductVector func(sum, difference, c, a, b, aAlias, bAlias *Element)
-	squareVector                func(z *Element, a, aAlias *Element)
-	selectVector                func(z *Element, a, b *Element, condition Mask)
-	negateIfVector              func(z *Element, a *Element, condition Mask)
-	copyLaneVector              func(z *Element, lane int, source *Element, sourceLane int)
-	permuteVector               func(z, a, b []Element, sources *Permutation)
-	gatherVector                func(t *Table, record []Element, indices *Indices)
-	scatterVector               func(t *Table, record []Element, indices *Indices)
+	clearVectorState func()
+	copyLaneVector   func(z *Element, lane int, source *Element, sourceLane int)
+
+	setWordsAVX512, setWordsAVX2, getWordsAVX512, getWordsAVX2 func(z *Element, words *Words)
+	addAVX512, addAVX2, subtractAVX512, subtractAVX2           func(z, a, b *Element)
+	addAndSubtractAVX512, addAndSubtractAVX2                   func(sum, difference, a, b *Element)
+	multiplyAVX512, multiplyAVX2                               func(z, a, b, aAlias, bAlias *Element)
+	addAndSubtractProductAVX512, addAndSubtractProductAVX2     func(sum, difference, c, a, b, aAlias, bAlias *Element)
+	squareAVX512, squareAVX2                                   func(z, a, aAlias *Element)
+	selectAVX512, selectAVX2                                   func(z, a, b *Element, condition Mask)
+	negateIfAVX512, negateIfAVX2                               func(z, a *Element, condition Mask)
+	permuteAVX512, permuteAVX2                                 func(z, a, b []Element, sources *Permutation)
+	gatherAVX512, gatherAVX2, scatterAVX512, scatterAVX2       func(t *Table, record []Element, indices *Indices)
 )

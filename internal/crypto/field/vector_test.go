@@ -1,4 +1,4 @@
-//go:build goexperiment.simd && amd64 && go1.26 && !go1.27
+//go:build goexperiment.simd && amd64 && !go1.28
 
 package field
 
@@ -6,12 +6,13 @@ import (
 	"math"
 	"math/big"
 	"math/rand"
+	"slices"
 	"testing"
 )
 
-// TestLimbBoundProof evaluates the bound that vector.go derives, with the
+// TestAVX512LimbBoundProof evaluates the bound that avx512.go derives, with the
 // package's constants.
-func TestLimbBoundProof(t *testing.T) {
+func TestAVX512LimbBoundProof(t *testing.T) {
 	const (
 		radix         = 1 << limbBits
 		maxProduct    = 1.0 * MaxMagnitude * maxLimb * maxLimb
@@ -25,32 +26,92 @@ func TestLimbBoundProof(t *testing.T) {
 	}
 }
 
+// TestAVX2LimbBoundProof evaluates the bounds that avx2.go derives, with the
+// package's constants. A squaring has the same high parts and fewer remainders.
+func TestAVX2LimbBoundProof(t *testing.T) {
+	const (
+		unit          = 1.0 / (1 << limbBits)
+		maxHigh       = maxFloatLimb*maxFloatLimb + unit/2
+		maxRemainder  = 0.5 + 1.0/(1<<48)
+		maxExactValue = 4
+	)
+	checkBound := func(name string, value, limit float64) {
+		if value >= limit {
+			t.Errorf("%s can reach %v, expected less than %v", name, value, limit)
+		}
+	}
+	checkBound("the sum of a chain of three products", 3*maxHigh, 1)
+	var limbs [2 * limbCount]float64
+	for left := range limbCount {
+		for right := range limbCount {
+			limbs[left+right] += 0.5
+			limbs[left+right+1] += maxHigh
+		}
+	}
+	checkBound("t[k]", slices.Max(limbs[:]), maxExactValue)
+	for i := range limbCount {
+		sum := limbs[i] + 19*limbs[i+limbCount]
+		checkBound("s[i]", sum, 64) // Below 64, the rounding error is at most 2^-48.
+		carry := math.Floor(sum + maxRemainder)
+		if i == limbCount-1 {
+			limbs[i], carry = 0.5, 19*carry
+		}
+		checkBound("c[i] - 19*t[i+5]", limbs[i]+maxRemainder, maxExactValue)
+		checkBound("a limb of the product", maxRemainder+unit*carry, maxFloatLimb)
+	}
+}
+
+// getLimbBound returns the active kernel's largest integer limb at magnitude.
+func getLimbBound(magnitude int64) int64 {
+	if activeKernel == kernelAVX2 {
+		return maxFloatLimb * (1 << limbBits)
+	}
+	return magnitude * maxLimb
+}
+
+func encodeLimb(limb int64) int64 {
+	if activeKernel == kernelAVX2 {
+		return int64(math.Float64bits(float64(limb) / (1 << limbBits)))
+	}
+	return limb
+}
+
+func decodeLimb(stored int64) float64 {
+	if activeKernel == kernelAVX2 {
+		return math.Float64frombits(uint64(stored)) * (1 << limbBits)
+	}
+	return float64(stored)
+}
+
 // drawExtremeLimbs returns an element whose limbs are at or near the bound of
-// magnitude, with equal signs in some lanes and random signs in the others.
+// magnitude, with equal signs in some lanes and random signs in the others. In
+// half of the lanes all limbs are within 512 of the bound, where the AVX2 kernel's
+// products also have their largest remainders.
 func drawExtremeLimbs(random *rand.Rand, magnitude int64) (z Element, values laneValues) {
 	for lane := range values {
 		values[lane] = new(big.Int)
 		signs := []int{0, -1, random.Int()}[random.Intn(3)]
 		for i := limbCount - 1; i >= 0; i-- {
-			limb := magnitude*maxLimb - random.Int63n(1<<random.Intn(limbBits))
-			z.lines[i][lane] = limb * int64(1-2*(signs>>i&1))
-			values[lane].Lsh(values[lane], limbBits).Add(values[lane], big.NewInt(z.lines[i][lane]))
+			distanceBits := []int{9, random.Intn(limbBits)}[lane%2]
+			limb := (getLimbBound(magnitude) - random.Int63n(1<<distanceBits)) * int64(1-2*(signs>>i&1))
+			z.lines[i][lane] = encodeLimb(limb)
+			values[lane].Lsh(values[lane], limbBits).Add(values[lane], big.NewInt(limb))
 		}
 	}
 	return z, values
 }
 
 func TestExtremeLimbs(t *testing.T) {
-	if !useVectorKernel {
-		t.Skip("the vector kernel is not in use")
+	if activeKernel == kernelPortable {
+		t.Skip("no vector kernel is in use")
 	}
-	var z Element
-	checkProduct := func(operation string, x, y laneValues) {
-		checkLanes(t, operation, &z, func(lane int) *big.Int { return new(big.Int).Mul(x[lane], y[lane]) })
+	var z, difference Element
+	checkResult := func(name string, z *Element, magnitude int64, operation func(z, x, y *big.Int) *big.Int, x, y laneValues) {
+		checkLanes(t, name, z, func(lane int) *big.Int { return operation(new(big.Int), x[lane], y[lane]) })
 		for _, line := range z.lines {
-			for _, limb := range line {
-				if max(limb, -limb) > maxLimb {
-					t.Fatalf("%s: limb %d exceeds magnitude 1", operation, limb)
+			for _, stored := range line {
+				if limb := decodeLimb(stored); limb != math.Floor(limb) || math.Abs(limb) > float64(getLimbBound(magnitude)) {
+					t.Fatalf("%s: limb %f is not an integer of magnitude %d", name, limb, magnitude)
 				}
 			}
 		}
@@ -62,18 +123,23 @@ func TestExtremeLimbs(t *testing.T) {
 		b, y := drawExtremeLimbs(random, MaxMagnitude/magnitude)
 		checkLanes(t, "GetWords", &a, func(lane int) *big.Int { return x[lane] })
 		z.Multiply(&a, &b)
-		checkProduct("Multiply", x, y)
+		checkResult("Multiply", &z, 1, (*big.Int).Mul, x, y)
 		if magnitude*magnitude <= MaxMagnitude {
 			z.Square(&a)
-			checkProduct("Square", x, x)
+			checkResult("Square", &z, 1, (*big.Int).Mul, x, x)
+		}
+		if total := magnitude + MaxMagnitude/magnitude; total <= MaxMagnitude {
+			AddAndSubtract(&z, &difference, &a, &b)
+			checkResult("sum", &z, total, (*big.Int).Add, x, y)
+			checkResult("difference", &difference, total, (*big.Int).Sub, x, y)
 		}
 	}
 }
 
-// TestReductionNearMultiplesOfModulus covers both quotient estimates of GetWords.
-func TestReductionNearMultiplesOfModulus(t *testing.T) {
-	if !useVectorKernel {
-		t.Skip("the vector kernel is not in use")
+// TestAVX512ReductionNearMultiplesOfModulus covers both quotient estimates of GetWords.
+func TestAVX512ReductionNearMultiplesOfModulus(t *testing.T) {
+	if activeKernel != kernelAVX512 {
+		t.Skip("the AVX-512 kernel is not in use")
 	}
 	for multiple := int64(-MaxMagnitude); multiple <= MaxMagnitude; multiple++ {
 		for offset := int64(-600); offset < 600; offset += LaneCount {

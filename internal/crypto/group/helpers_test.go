@@ -15,7 +15,7 @@ import (
 	"petrel.example/petrel/internal/crypto/field/fieldtest"
 )
 
-func TestPortableKernel(t *testing.T) { fieldtest.RerunWithPortableKernel(t, GetKernelName()) }
+func TestSlowerKernels(t *testing.T) { fieldtest.RerunWithSlowerKernels(t, field.ListKernelNames()) }
 
 var groupOrder, _ = new(big.Int).SetString("7237005577332262213973186563042994240857116359379907606001950938285454250989", 10)
 

@@ -5,10 +5,6 @@ package buildinfo
 import (
 	"cmp"
 	"runtime/debug"
-	"slices"
-	"strings"
-
-	"golang.org/x/sys/cpu"
 )
 
 var version = "0.2.0"
@@ -21,12 +17,6 @@ func GetVersion() string { return version }
 // GetCommit returns the commit that the binary was built from, or "unknown" if
 // it was built outside a repository.
 func GetCommit() string { return cmp.Or(commit, getBuildSetting("vcs.revision"), "unknown") }
-
-// IsVectorKernelMissing reports whether this CPU can run the vector kernel, but
-// the binary was built without it.
-func IsVectorKernelMissing() bool {
-	return cpu.X86.HasAVX512 && !slices.Contains(strings.Split(getBuildSetting("GOEXPERIMENT"), ","), "simd")
-}
 
 func getBuildSetting(key string) string {
 	if info, ok := debug.ReadBuildInfo(); ok {

@@ -1,4 +1,4 @@
-// Package fieldtest has helpers for testing and measuring both field kernels.
+// Package fieldtest has helpers for testing and measuring the field kernels.
 package fieldtest
 
 import (
@@ -8,21 +8,22 @@ import (
 	"testing"
 )
 
-// RerunWithPortableKernel runs all tests of the current test binary again, in a
-// process with PETREL_KERNEL=portable. It skips if kernelName, the kernel of the
-// current process, is already that one.
-func RerunWithPortableKernel(t *testing.T, kernelName string) {
-	if kernelName == "portable" {
-		t.Skip("this process already uses the portable kernel")
-	}
-	if os.Getenv("PETREL_KERNEL") == "portable" {
-		t.Fatalf("kernel is %s despite PETREL_KERNEL=portable", kernelName)
+// RerunWithSlowerKernels runs all tests of the current test binary again with each
+// of kernelNames but the first, which is the default. It skips if PETREL_KERNEL is set.
+func RerunWithSlowerKernels(t *testing.T, kernelNames []string) {
+	if os.Getenv("PETREL_KERNEL") != "" {
+		t.Skip("PETREL_KERNEL selects one kernel")
 	}
 	t.Parallel()
-	command := exec.CommandContext(t.Context(), os.Args[0])
-	command.Env = append(os.Environ(), "PETREL_KERNEL=portable")
-	if output, err := command.CombinedOutput(); err != nil {
-		t.Fatalf("tests with the portable kernel: %v\n%s", err, output)
+	for _, name := range kernelNames[1:] {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			command := exec.CommandContext(t.Context(), os.Args[0])
+			command.Env = append(os.Environ(), "PETREL_KERNEL="+name)
+			if output, err := command.CombinedOutput(); err != nil {
+				t.Fatalf("tests with PETREL_KERNEL=%s: %v\n%s", name, err, output)
+			}
+		})
 	}
 }
 

@@ -1,25 +1,12 @@
-//go:build ignore
-
-// This program writes vector_generated.go: the unrolled multiplication and
-// squaring of the vector kernel. vector.go explains the algorithm.
-//
-// The compiler allocates only 15 vector registers and spills to an unaligned
-// stack, so the statements are ordered to keep fewer than 15 values live.
 package main
 
 import (
-	"bytes"
 	"fmt"
-	"go/format"
-	"log"
-	"os"
 	"strings"
 )
 
-const (
-	limbCount = 5
-	laneCount = 8
-)
+// The compiler allocates only 15 vector registers and spills to an unaligned
+// stack, so the statements are ordered to keep fewer than 15 values live.
 
 // term is the product factor * a[left] * b[right].
 type term struct{ left, right, factor int }
@@ -60,30 +47,12 @@ func listSquareTerms() (terms []term) {
 	return terms
 }
 
-type generator struct {
-	output    bytes.Buffer
-	isDefined map[string]bool
-}
-
-func (g *generator) emitLine(template string, arguments ...any) {
-	fmt.Fprintf(&g.output, template+"\n", arguments...)
-}
-
-// defineOnce emits the definition of a variable at its first use, and returns name.
-func (g *generator) defineOnce(name, template string, arguments ...any) string {
-	if !g.isDefined[name] {
-		g.isDefined[name] = true
-		g.emitLine(name+" := "+template, arguments...)
-	}
-	return name
-}
-
 func (g *generator) loadLimb(operand string, index int, isFloat bool) string {
 	name := fmt.Sprint(operand, index)
 	if isFloat {
-		return g.defineOnce(name+"Float", "load(&%s.lines[%d]).ConvertToFloat64()", operand, index)
+		return g.defineOnce(name+"Float", "asAVX512Limbs(%s)[%d].ConvertToFloat64()", operand, index)
 	}
-	return g.defineOnce(name, "load(&%sAlias.lines[%d])", operand, index)
+	return g.defineOnce(name, "asAVX512Limbs(%sAlias)[%d]", operand, index)
 }
 
 // loadMultiple returns factor times a limb. A float is also divided by 2^51.
@@ -103,14 +72,14 @@ func (g *generator) loadMultiple(operand string, index, factor int, isFloat bool
 	return name
 }
 
-// emitFunction emits a multiplication. store handles limb # of the product, which is in r.
-func (g *generator) emitFunction(signature, rightOperand string, terms []term, store string) {
+// emitAVX512Product emits a multiplication. store handles limb # of the product, which is in r.
+func (g *generator) emitAVX512Product(signature, rightOperand string, terms []term, store string) {
 	g.isDefined = map[string]bool{}
-	g.emitLine("\nfunc %s {\nk := constants", signature)
+	g.emitLine("\nfunc %s {\nk := avx512Constants", signature)
 
 	g.emitLine("\n// q[i] estimates column i divided by 2^51.")
-	g.emitLine("scale := archsimd.LoadFloat64x8(&k.floatScale)")
-	g.emitLine("scaledNineteen := archsimd.LoadFloat64x8(&k.scaledNineteen)")
+	g.emitLine("scale := k.floatScale")
+	g.emitLine("scaledNineteen := k.scaledNineteen")
 	for _, t := range terms {
 		left, right := g.loadLimb("a", t.left, true), g.loadMultiple(rightOperand, t.right, t.factor, true)
 		if sum := fmt.Sprint("sum", t.getColumn()); g.isDefined[sum] {
@@ -124,7 +93,7 @@ func (g *generator) emitFunction(signature, rightOperand string, terms []term, s
 	}
 
 	g.emitLine("\n// t[i] = column i - q[i]*2^51 + q[i-1], modulo 2^64.")
-	g.emitLine("nineteen := load(&k.nineteen)")
+	g.emitLine("nineteen := k.nineteen")
 	g.emitLine("t0 := q4.Mul(nineteen).Sub(q0.ShiftAllLeft(limbBits))")
 	for i := 1; i < limbCount; i++ {
 		g.emitLine("t%d := q%d.Sub(q%[1]d.ShiftAllLeft(limbBits))", i, i-1)
@@ -135,7 +104,7 @@ func (g *generator) emitFunction(signature, rightOperand string, terms []term, s
 	}
 
 	g.emitLine("\n// One carry step gives magnitude 1.")
-	g.emitLine("mask := load(&k.limbMask)")
+	g.emitLine("mask := k.limbMask")
 	g.emitLine("r := t0.And(mask).Add(t4.ShiftAllRight(limbBits).Mul(nineteen))")
 	for i := range limbCount {
 		if i > 0 {
@@ -146,38 +115,31 @@ func (g *generator) emitFunction(signature, rightOperand string, terms []term, s
 	g.emitLine("}")
 }
 
-// emitRepeated emits body count times, with the iteration's index in place of "#".
-func (g *generator) emitRepeated(count int, body string) {
-	for i := range count {
-		g.emitLine("%s", strings.ReplaceAll(body, "#", fmt.Sprint(i)))
-	}
-}
-
 func (g *generator) emitLimbwise(signature, prologue, body string) {
 	g.emitLine("\nfunc %s {%s", signature, prologue)
 	g.emitRepeated(limbCount, body)
 	g.emitLine("}")
 }
 
-func (g *generator) emitLimbwiseFunctions() {
+func (g *generator) emitAVX512LimbwiseFunctions() {
 	const (
-		declareOperands = "\nvar x, y vector"
-		loadOperands    = "x, y = load(&a.lines[#]), load(&b.lines[#])\n"
+		declareOperands = "\nvar x, y int64x8"
+		loadOperands    = "x, y = asAVX512Limbs(a)[#], asAVX512Limbs(b)[#]\n"
 		loadMask        = "\nmask := archsimd.Mask64x8FromBits(uint8(condition))"
 	)
-	g.emitLimbwise("addVector(z, a, b *Element)", "", "load(&a.lines[#]).Add(load(&b.lines[#])).Store(&z.lines[#])")
-	g.emitLimbwise("subtractVector(z, a, b *Element)", "", "load(&a.lines[#]).Sub(load(&b.lines[#])).Store(&z.lines[#])")
-	g.emitLimbwise("addAndSubtractVector(sum, difference, a, b *Element)", declareOperands,
-		loadOperands+"x.Add(y).Store(&sum.lines[#])\nx.Sub(y).Store(&difference.lines[#])")
-	g.emitLimbwise("selectVector(z, a, b *Element, condition Mask)", loadMask,
-		"load(&a.lines[#]).Merge(load(&b.lines[#]), mask).Store(&z.lines[#])")
-	g.emitLimbwise("negateIfVector(z, a *Element, condition Mask)", loadMask+".ToInt64x8()",
-		"load(&a.lines[#]).Xor(mask).Sub(mask).Store(&z.lines[#])")
+	g.emitLimbwise("addAVX512(z, a, b *Element)", "", "asAVX512Limbs(z)[#] = asAVX512Limbs(a)[#].Add(asAVX512Limbs(b)[#])")
+	g.emitLimbwise("subtractAVX512(z, a, b *Element)", "", "asAVX512Limbs(z)[#] = asAVX512Limbs(a)[#].Sub(asAVX512Limbs(b)[#])")
+	g.emitLimbwise("addAndSubtractAVX512(sum, difference, a, b *Element)", declareOperands,
+		loadOperands+"asAVX512Limbs(sum)[#] = x.Add(y)\nasAVX512Limbs(difference)[#] = x.Sub(y)")
+	g.emitLimbwise("selectAVX512(z, a, b *Element, condition Mask)", loadMask,
+		"asAVX512Limbs(z)[#] = asAVX512Limbs(a)[#].Merge(asAVX512Limbs(b)[#], mask)")
+	g.emitLimbwise("negateIfAVX512(z, a *Element, condition Mask)", loadMask+".ToInt64x8()",
+		"asAVX512Limbs(z)[#] = asAVX512Limbs(a)[#].Xor(mask).Sub(mask)")
 
-	g.emitLine("\nfunc permuteVector(results, firsts, seconds []Element, sources *Permutation) {")
-	g.emitLine("indices := archsimd.LoadUint64x8((*[LaneCount]uint64)(sources))")
+	g.emitLine("\nfunc permuteAVX512(results, firsts, seconds []Element, sources *Permutation) {")
+	g.emitLine("indices := *(*archsimd.Uint64x8)(unsafe.Pointer(sources))")
 	g.emitLine("for i := range results {\nz, a, b := &results[i], &firsts[i], &seconds[i]")
-	g.emitRepeated(limbCount, "load(&a.lines[#]).ConcatPermute(load(&b.lines[#]), indices).Store(&z.lines[#])")
+	g.emitRepeated(limbCount, "asAVX512Limbs(z)[#] = asAVX512Limbs(a)[#].ConcatPermute(asAVX512Limbs(b)[#], indices)")
 	g.emitLine("}\n}")
 }
 
@@ -187,9 +149,9 @@ func (g *generator) emitTransposition(name, source, target string) {
 	g.emitLine("\nfunc %s(t *Table, record []Element, indices *Indices) {", name)
 	g.emitLine("allLimbs := asLimbs(record)")
 	g.emitRepeated(laneCount, "first# := &t.lines[int(indices[#])*t.linesPerRecord]")
-	g.emitLine("even, odd := archsimd.LoadUint64x8(&constants.evenPairs), archsimd.LoadUint64x8(&constants.oddPairs)")
+	g.emitLine("even, odd := avx512Constants.evenPairs, avx512Constants.oddPairs")
 	g.emitLine("for line := range t.linesPerRecord {\nlimbs := getLineLimbs(allLimbs, line)")
-	g.emitRepeated(laneCount, "v# := load("+source+")")
+	g.emitRepeated(laneCount, "v# := *asInt64x8("+source+")")
 	for distance := 1; distance < laneCount; distance *= 2 {
 		exchange := "v%d, v%d = v%[1]d.ConcatPermute(v%[2]d, even), v%[1]d.ConcatPermute(v%[2]d, odd)"
 		if distance == 1 {
@@ -201,28 +163,18 @@ func (g *generator) emitTransposition(name, source, target string) {
 			}
 		}
 	}
-	g.emitRepeated(laneCount, "v#.Store("+target+")")
+	g.emitRepeated(laneCount, "*asInt64x8("+target+") = v#")
 	g.emitLine("}\n}")
 }
 
-func main() {
-	var g generator
-	g.emitLine("// Code generated by generate.go. DO NOT EDIT.\n")
-	g.emitLine("//go:build goexperiment.simd && amd64 && go1.26 && !go1.27\n")
-	g.emitLine("package field\n\nimport \"simd/archsimd\"")
-	g.emitFunction("multiplyVector(z, a, b, aAlias, bAlias *Element)", "b", listProductTerms(), "r.Store(&z.lines[#])")
-	g.emitFunction("addAndSubtractProductVector(sum, difference, c, a, b, aAlias, bAlias *Element)", "b", listProductTerms(),
-		"c# := load(&c.lines[#])\nc#.Add(r).Store(&sum.lines[#])\nc#.Sub(r).Store(&difference.lines[#])")
-	g.emitFunction("squareVector(z, a, aAlias *Element)", "a", listSquareTerms(), "r.Store(&z.lines[#])")
-	g.emitLimbwiseFunctions()
-	g.emitTransposition("gatherVector", "getLine(first#, line)", "&limbs[#]")
-	g.emitTransposition("scatterVector", "&limbs[#]", "getLine(first#, line)")
-	// Each inlined call leaves a no-op instruction, so load is expanded here.
-	source, err := format.Source(bytes.ReplaceAll(g.output.Bytes(), []byte("load("), []byte("archsimd.LoadInt64x8(")))
-	if err != nil {
-		log.Fatal(err)
-	}
-	if err := os.WriteFile("vector_generated.go", source, 0o644); err != nil {
-		log.Fatal(err)
-	}
+func (g *generator) emitAVX512() {
+	g.emitLine("import (\n\"simd/archsimd\"\n\"unsafe\"\n)")
+	const store = "asAVX512Limbs(z)[#] = r"
+	g.emitAVX512Product("multiplyAVX512(z, a, b, aAlias, bAlias *Element)", "b", listProductTerms(), store)
+	g.emitAVX512Product("addAndSubtractProductAVX512(sum, difference, c, a, b, aAlias, bAlias *Element)", "b", listProductTerms(),
+		"c# := asAVX512Limbs(c)[#]\nasAVX512Limbs(sum)[#] = c#.Add(r)\nasAVX512Limbs(difference)[#] = c#.Sub(r)")
+	g.emitAVX512Product("squareAVX512(z, a, aAlias *Element)", "a", listSquareTerms(), store)
+	g.emitAVX512LimbwiseFunctions()
+	g.emitTransposition("gatherAVX512", "getLine(first#, line)", "&limbs[#]")
+	g.emitTransposition("scatterAVX512", "&limbs[#]", "getLine(first#, line)")
 }

@@ -1,0 +1,138 @@
+package main
+
+import "fmt"
+
+// maxChainWeight is the number of limb products that one accumulator can take.
+const maxChainWeight = 3
+
+// listColumnTerms returns the terms of one column of the unreduced product.
+func listColumnTerms(column int, isSquare bool) (terms []term) {
+	for left := max(0, column-limbCount+1); left <= min(column, limbCount-1); left++ {
+		switch right := column - left; {
+		case !isSquare || left == right:
+			terms = append(terms, term{left, right, 1})
+		case left < right:
+			terms = append(terms, term{left, right, 2})
+		}
+	}
+	return terms
+}
+
+// startHalfLoop opens a function and its loop over both halves of the named elements.
+func (g *generator) startHalfLoop(signature string, elements ...string) {
+	g.isDefined = map[string]bool{}
+	g.emitLine("\nfunc %s {\nk := avx2Constants\nfor half := range halfCount {", signature)
+	for _, name := range elements {
+		g.emitLine("%s := getHalf(%[1]s, half)", name)
+	}
+}
+
+// emitColumn defines high<column> and low<column>, which are H and L of the column.
+func (g *generator) emitColumn(column int, isSquare bool) {
+	g.emitLine("\n// Column %d.\nh = k.three", column)
+	weight, otherChain := 0, "k.minusThree"
+	for i, t := range listColumnTerms(column, isSquare) {
+		if weight += t.factor; weight > maxChainWeight {
+			weight, otherChain = t.factor, g.defineOnce(fmt.Sprint("chain", column), "h")
+			g.emitLine("h = k.minusThree")
+		}
+		left, right := fmt.Sprintf("a[%d]", 2*t.left), fmt.Sprintf("b[%d]", 2*t.right)
+		if isSquare {
+			right = fmt.Sprintf("a[%d]", 2*t.right)
+		}
+		if t.factor == 2 {
+			left = g.defineOnce(fmt.Sprint("doubled", t.left), "%s.Add(%[1]s)", left)
+		}
+		g.emitLine("previous, h = h, %s.MulAdd(%s, h)", left, right)
+		if remainder := fmt.Sprintf("%s.MulAdd(%s, previous.Sub(h))", left, right); i == 0 {
+			g.emitLine("low%d := %s", column, remainder)
+		} else {
+			g.emitLine("low%d = low%[1]d.Add(%s)", column, remainder)
+		}
+	}
+	g.emitLine("high%d := h.Add(%s)", column, otherChain)
+}
+
+// emitCarries stores the limbs that result from the remainders r# and the carries c#.
+func (g *generator) emitCarries(result string) {
+	g.emitLine("%s[0] = c4.MulAdd(k.nineteenUnits, r0)", result)
+	for i := 1; i < limbCount; i++ {
+		g.emitLine("%s[%d] = c%d.MulAdd(k.unit, r%d)", result, 2*i, i-1, i)
+	}
+}
+
+func (g *generator) emitAVX2Product(isSquare bool) {
+	g.emitLine("var h, previous float64x4")
+	for column := range 2 * limbCount {
+		switch column {
+		case 0:
+			g.emitColumn(column, isSquare)
+			g.emitLine("t0 := low0.Mul(k.radix)")
+		case 2*limbCount - 1:
+			g.emitLine("\nt9 := high8")
+			if !isSquare {
+				g.emitLine("integerPart := roundToInteger(t4)\nt4 = t4.Sub(integerPart)")
+			}
+		default:
+			g.emitColumn(column, isSquare)
+			g.emitLine("t%d := low%[1]d.MulAdd(k.radix, high%d)", column, column-1)
+		}
+		if i := column - limbCount; i >= 0 {
+			g.emitLine("c%d := roundToInteger(t%d.MulAdd(k.nineteen, t%[1]d))", i, column)
+			g.emitLine("r%d := t%[1]d.Sub(t%d.MulAdd(k.minusNineteen, c%[1]d))", i, column)
+		}
+	}
+	if !isSquare {
+		g.emitLine("c4 = c4.Add(integerPart)")
+	}
+	g.emitCarries("z")
+	g.emitLine("}\n}")
+}
+
+// emitAVX2Sums emits a function that sets each result to a.Add(b) or a.Sub(b).
+func (g *generator) emitAVX2Sums(signature string, results, methods []string) {
+	g.startHalfLoop(signature, append([]string{"a", "b"}, results...)...)
+	for index, result := range results {
+		g.emitLine("{")
+		for i := range limbCount {
+			g.emitLine("s%d := a[%d].%s(b[%[2]d])", i, 2*i, methods[index])
+		}
+		g.emitRepeated(limbCount, "c#, r# := roundToInteger(s#), s#.Sub(roundToInteger(s#))")
+		g.emitCarries(result)
+		g.emitLine("}")
+	}
+	g.emitLine("}\n}")
+}
+
+// emitAVX2Transposition emits a function that, for each block of a stored record,
+// loads four vectors from source, transposes them and stores them to target.
+func (g *generator) emitAVX2Transposition(name, source, target string) {
+	const blockSize = laneCount / 2
+	g.emitLine("\nfunc %s(t *Table, record []Element, indices *Indices) {", name)
+	g.emitLine("limbs := asLimbs(record)\nfor lane := 0; lane < LaneCount; lane += halfLaneCount {")
+	g.emitRepeated(blockSize, "first# := &t.lines[int(indices[lane+#])*t.linesPerRecord]")
+	g.emitLine("for start := 0; start < len(limbs); start += halfLaneCount {")
+	g.emitLine("offset := min(start, len(limbs)-halfLaneCount)\nlimb := &limbs[offset]")
+	g.emitRepeated(blockSize, "v# := *"+source)
+	for i := 0; i < blockSize; i += 2 {
+		g.emitLine("v%d, v%d = v%[1]d.InterleaveLoGrouped(v%[2]d), v%[1]d.InterleaveHiGrouped(v%[2]d)", i, i+1)
+	}
+	for i := range 2 {
+		g.emitLine("v%d, v%d = joinLowPairs(v%[1]d, v%[2]d), joinHighPairs(v%[1]d, v%[2]d)", i, i+2)
+	}
+	g.emitRepeated(blockSize, "*"+target+" = v#")
+	g.emitLine("}\n}\n}")
+}
+
+func (g *generator) emitAVX2() {
+	g.startHalfLoop("multiplyAVX2(z, a, b, _, _ *Element)", "z", "a", "b")
+	g.emitAVX2Product(false)
+	g.startHalfLoop("squareAVX2(z, a, _ *Element)", "z", "a")
+	g.emitAVX2Product(true)
+	g.emitAVX2Sums("addAVX2(z, a, b *Element)", []string{"z"}, []string{"Add"})
+	g.emitAVX2Sums("subtractAVX2(z, a, b *Element)", []string{"z"}, []string{"Sub"})
+	g.emitAVX2Sums("addAndSubtractAVX2(sum, difference, a, b *Element)", []string{"sum", "difference"}, []string{"Add", "Sub"})
+	const stored, inLanes = "getBlock(first#, offset)", "getBlock(limb, #*LaneCount+lane)"
+	g.emitAVX2Transposition("gatherAVX2", stored, inLanes)
+	g.emitAVX2Transposition("scatterAVX2", inLanes, stored)
+}
