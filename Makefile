@@ -1,10 +1,12 @@
-# GOEXPERIMENT=simd compiles the AVX-512 kernel in. The binary selects it at run time.
+# GOEXPERIMENT=simd compiles the AVX-512 and AVX2 kernels in. The binary selects one at run time.
 VECTOR_ENV := CGO_ENABLED=0 GOEXPERIMENT=simd
+# One release of each Go version that the vector kernels support.
+KERNEL_TOOLCHAINS := go1.26.8 go1.27.0
 COMMIT := $(shell git describe --always --dirty --abbrev=40 --exclude='*' 2>/dev/null)
 SDK := sdk/typescript
 NODE_MODULES := $(SDK)/node_modules/.package-lock.json
 
-.PHONY: build demo test test-go test-typescript lint explorer release clean
+.PHONY: build demo test test-go test-toolchains test-typescript lint explorer release clean
 
 build:
 	$(VECTOR_ENV) go build -trimpath -ldflags "-X petrel.example/petrel/internal/platform/buildinfo.commit=$(COMMIT)" -o bin/petrel ./cmd/petrel
@@ -15,10 +17,15 @@ demo: build
 test: test-go test-typescript
 
 # Packages run one at a time, because several start whole clusters.
-# The second command tests the build that has only the portable kernel.
-test-go:
+# The second command tests the AVX2 kernel, if the CPU supports it.
+# The third tests the build that has only the portable kernel.
+test-go: build
 	$(VECTOR_ENV) go test -p 1 -timeout 60m ./...
+	if PETREL_KERNEL=avx2 bin/petrel version >/dev/null 2>&1; then PETREL_KERNEL=avx2 $(VECTOR_ENV) go test -count 1 ./internal/crypto/...; fi
 	CGO_ENABLED=0 go test ./internal/crypto/... ./internal/roundrecord ./protocol ./verify
+
+test-toolchains:
+	for toolchain in $(KERNEL_TOOLCHAINS); do GOTOOLCHAIN=$$toolchain $(VECTOR_ENV) go test -timeout 60m ./internal/crypto/... || exit; done
 
 test-typescript: build $(NODE_MODULES)
 	cd $(SDK) && $(VECTOR_ENV) npm test

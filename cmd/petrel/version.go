@@ -48,6 +48,6 @@ func newVersionCommand() *cobra.Command {
 func reportMissingKernel(command *cobra.Command) {
 	paths := []string{"petrel bench", "petrel cluster up", "petrel demo", "petrel mirror", "petrel verify", "petrel version"}
 	if warning := field.GetKernelWarning(); warning != "" && slices.Contains(paths, command.CommandPath()) {
-		command.PrintErrln("warning:", warning)
+		command.PrintErrf("Warning: %s.\n", warning)
 	}
 }
