@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"context"
 	"crypto/rand"
+	"encoding/binary"
 	"errors"
+	"fmt"
 	"math"
 	"net/http"
 	"net/http/httptest"
@@ -111,18 +113,26 @@ func TestRemovedFileFailsItsReadersAndDownloads(t *testing.T) {
 	}
 }
 
-func TestSourceCannotExceedTheSize(t *testing.T) {
-	file := newStore(t).Open(testName, 10)
-	err := file.Download(t.Context(), newSource(t, http.HandlerFunc(func(response http.ResponseWriter, _ *http.Request) { response.Write(zeroPiece[:]) }), 1))
-	if size := cryptotest.Must(file.handle.Stat()).Size(); err != nil || size != 10 {
-		t.Errorf("stored %d bytes with error %v, expected 10", size, err)
+func TestSourceCannotRewriteOrExceedTheFile(t *testing.T) {
+	data := drawBytes(pieceSize)
+	for _, index := range []uint32{0, 2, math.MaxUint32} {
+		file := newStore(t).Open(testName, 2*pieceSize)
+		err := file.Download(t.Context(), newSource(t, http.HandlerFunc(func(response http.ResponseWriter, _ *http.Request) {
+			response.Write(slices.Concat(make([]byte, 4), data, binary.BigEndian.AppendUint32(nil, index), zeroPiece[:]))
+		}), 1))
+		if expected := fmt.Sprintf("operator 7: piece index %d is repeated, or not below 2", index); !strings.Contains(fmt.Sprint(err), expected) {
+			t.Errorf("error %v, expected %q", err, expected)
+		}
+		expectPrefix(t, file, data)
 	}
 }
 
-func TestMalformedStripesAreRefused(t *testing.T) {
-	for _, s := range []stripe{{-1, 0, 1}, {101, 0, 1}, {0, -1, 1}, {0, 1, 1}, {0, 0, 0}, {0, 0, maxStripeCount + 1}} {
-		if _, ok := parseStripe(s.formatQuery(), 100); ok {
-			t.Errorf("%+v was accepted", s)
+func TestMalformedRequestsAreRefused(t *testing.T) {
+	for _, query := range []string{"", fmt.Sprintf(queryFormat, -1, "a"), fmt.Sprintf(queryFormat, 101, "a")} {
+		response := httptest.NewRecorder()
+		new(Uploader).ServeContent(response, httptest.NewRequest(http.MethodGet, "/?"+query, nil), bytes.NewReader(drawBytes(100)), 100)
+		if response.Code != http.StatusBadRequest {
+			t.Errorf("status %d for %q, expected 400", response.Code, query)
 		}
 	}
 }

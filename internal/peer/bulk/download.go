@@ -2,6 +2,8 @@ package bulk
 
 import (
 	"context"
+	"crypto/rand"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -21,12 +23,29 @@ type GetFunc func(ctx context.Context, peer, connection int, path string) (*http
 
 // Source is one peer's copy of a file.
 type Source struct {
-	Get             GetFunc
-	Peer            int
-	Path            string
-	ConnectionCount int
+	Get  GetFunc
+	Peer int
+	Path string
+	// The download uses ConnectionCount connections, from index FirstConnection on.
+	FirstConnection, ConnectionCount int
 	// ReportProgress, if set, is called concurrently with the size of each received piece.
 	ReportProgress func(size int64)
+}
+
+// errComplete ends the requests of a download that has every piece.
+var errComplete = errors.New("the download is complete")
+
+// download tracks the pieces that have arrived. No byte is written twice, so what a
+// reader has consumed is what is hashed afterward.
+type download struct {
+	Source
+	byteRange
+	file *File
+
+	mutex sync.Mutex
+	// receivedSizes holds, for each piece, the bytes stored so far, or -1 before its index.
+	receivedSizes []int64
+	completeCount int // Of the pieces at the start.
 }
 
 // Download completes the file from source, after the prefix that is available. It
@@ -34,51 +53,88 @@ type Source struct {
 func (f *File) Download(ctx context.Context, source Source) error {
 	f.downloadMutex.Lock()
 	defer f.downloadMutex.Unlock()
-	var mutex sync.Mutex
-	start, offsets := f.getAvailableSize(), make([]int64, source.ConnectionCount)
-	setOffset := func(cursor stripe) {
-		mutex.Lock()
-		defer mutex.Unlock()
-		offsets[cursor.index] = cursor.offset
-		f.extendAvailableSize(min(slices.Min(offsets), f.Size))
-	}
+	d := &download{Source: source, byteRange: byteRange{f.getAvailableSize(), f.Size}, file: f}
+	d.receivedSizes = slices.Repeat([]int64{-1}, d.countPieces())
+	path := source.Path + "?" + fmt.Sprintf(queryFormat, d.start, rand.Text())
 	requests, ctx := errgroup.WithContext(ctx)
-	for index := range offsets {
-		cursor := newStripe(start, int64(index), int64(len(offsets)))
-		if setOffset(cursor); cursor.offset < f.Size {
-			requests.Go(func() error { return f.downloadStripe(ctx, source, cursor, setOffset) })
-		}
+	for i := range min(source.ConnectionCount, d.countPieces()) {
+		requests.Go(func() error { return d.receivePieces(ctx, source.FirstConnection+i, path) })
 	}
-	return requests.Wait()
+	if err := requests.Wait(); f.getAvailableSize() < f.Size {
+		return err
+	}
+	return nil
 }
 
-func (f *File) downloadStripe(ctx context.Context, source Source, cursor stripe, setOffset func(stripe)) error {
-	response, err := source.Get(ctx, source.Peer, int(cursor.index), source.Path+"?"+cursor.formatQuery())
+func (d *download) blameSource(err error) error {
+	return fmt.Errorf("%w: operator %d: %w", ErrSourceFailed, d.Peer, err)
+}
+
+func (d *download) receivePieces(ctx context.Context, connection int, path string) error {
+	response, err := d.Get(ctx, d.Peer, connection, path)
 	if err != nil {
-		return fmt.Errorf("%w: operator %d: %w", ErrSourceFailed, source.Peer, err)
+		return d.blameSource(err)
 	}
 	defer response.Body.Close()
 	if response.StatusCode != http.StatusOK {
-		return fmt.Errorf("%w: operator %d answered status %d", ErrSourceFailed, source.Peer, response.StatusCode)
+		return d.blameSource(fmt.Errorf("status %d", response.StatusCode))
+	}
+	for err == nil {
+		err = d.receivePiece(response.Body)
+	}
+	return err
+}
+
+func (d *download) receivePiece(body io.Reader) error {
+	var index uint32
+	if err := binary.Read(body, binary.BigEndian, &index); err != nil {
+		return d.blameSource(err)
+	} else if !d.claimPiece(int(index)) {
+		return d.blameSource(fmt.Errorf("piece index %d is repeated, or not below %d", index, d.countPieces()))
 	}
 	buffer := pieceBuffers.Get().(*[pieceSize]byte)
 	defer pieceBuffers.Put(buffer)
-	for cursor.offset < f.Size {
-		// The rest of a piece may not exist yet, so whatever has arrived is stored.
-		size, err := io.ReadAtLeast(response.Body, buffer[:cursor.getRunSize(f.Size)], 1)
+	for offset, end := d.locatePiece(int(index)); offset < end; {
+		// The rest of the piece may not exist yet, so whatever has arrived is stored.
+		size, err := io.ReadAtLeast(body, buffer[:end-offset], 1)
 		if err != nil {
-			return fmt.Errorf("%w: operator %d at offset %d of %d: %w", ErrSourceFailed, source.Peer, cursor.offset, f.Size, err)
+			return d.blameSource(err)
 		}
-		if err := f.writeAt(buffer[:size], cursor.offset); err != nil {
+		if err := d.file.writeAt(buffer[:size], offset); err != nil {
 			return err
 		}
-		cursor.advance(int64(size))
-		setOffset(cursor)
-		if source.ReportProgress != nil {
-			source.ReportProgress(int64(size))
+		if offset += int64(size); d.ReportProgress != nil {
+			d.ReportProgress(int64(size))
+		}
+		if d.countBytes(int(index), int64(size)) {
+			return errComplete
 		}
 	}
 	return nil
+}
+
+func (d *download) claimPiece(index int) bool {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if index >= len(d.receivedSizes) || d.receivedSizes[index] >= 0 {
+		return false
+	}
+	d.receivedSizes[index] = 0
+	return true
+}
+
+// countBytes extends the file's available prefix, and reports whether the file is complete.
+func (d *download) countBytes(index int, size int64) bool {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	for d.receivedSizes[index] += size; d.completeCount < len(d.receivedSizes); d.completeCount++ {
+		start, end := d.locatePiece(d.completeCount)
+		availableSize := start + max(d.receivedSizes[d.completeCount], 0)
+		if d.file.extendAvailableSize(availableSize); availableSize < end {
+			return false
+		}
+	}
+	return true
 }
 
 // DownloadInto writes the size bytes of source to target.

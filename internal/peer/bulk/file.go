@@ -19,6 +19,7 @@ type File struct {
 	// downloadMutex makes a download wait until a cancelled one has stopped writing.
 	downloadMutex sync.Mutex
 	syncOnce      func() error
+	uploader      Uploader
 
 	handleMutex sync.Mutex
 	handle      *os.File // Nil before the first write.

@@ -5,7 +5,10 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"syscall"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 // BaseURL starts the URL of every bulk request. The client, not the host name,
@@ -15,7 +18,7 @@ const BaseURL = "http://peer"
 const (
 	bulkProtocol = "petrel-bulk"
 	// BulkConnectionCount is the number of connections to each peer that a request can choose from.
-	BulkConnectionCount = 8
+	BulkConnectionCount = 16
 	maxHeaderSize       = 16 << 10
 )
 
@@ -114,4 +117,12 @@ func (l *bulkListener) Accept() (net.Conn, error) {
 	case <-l.done:
 		return nil, net.ErrClosed
 	}
+}
+
+// limitUnsentBytes makes writes to accepted connections block once little is waiting
+// to be sent. A slow connection then takes a small part of a download.
+func limitUnsentBytes(_, _ string, listener syscall.RawConn) error {
+	return listener.Control(func(descriptor uintptr) {
+		unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, 64<<10) // A failure costs only time.
+	})
 }

@@ -93,10 +93,11 @@ type Config struct {
 
 // Archive is the shell service for publish jobs. Its methods are safe for concurrent use.
 type Archive struct {
-	config  Config
-	ctx     context.Context
-	cancel  context.CancelFunc
-	workers sync.WaitGroup
+	uploader bulk.Uploader
+	config   Config
+	ctx      context.Context
+	cancel   context.CancelFunc
+	workers  sync.WaitGroup
 
 	chunkHashes     chunkHashCache
 	listQueue       *repairQueue

@@ -85,11 +85,37 @@ func newCompleteFixture(t *testing.T, peers ...http.Handler) *fixture {
 	return f
 }
 
+// requestPath returns peer's response once its first byte is written.
 func requestPath(ctx context.Context, peer http.Handler, path string) *http.Response {
-	mux, recorder := http.NewServeMux(), httptest.NewRecorder()
+	body, writer := io.Pipe()
+	mux, stream := http.NewServeMux(), &responseStream{httptest.NewRecorder(), writer, make(chan int, 1)}
 	mux.Handle(PeerPattern, peer)
-	mux.ServeHTTP(recorder, httptest.NewRequestWithContext(ctx, http.MethodGet, path, nil))
-	return recorder.Result()
+	context.AfterFunc(ctx, func() { writer.CloseWithError(ctx.Err()) })
+	go func() {
+		mux.ServeHTTP(stream, httptest.NewRequestWithContext(ctx, http.MethodGet, path, nil))
+		stream.sendStatus()
+		writer.Close()
+	}()
+	return &http.Response{StatusCode: <-stream.status, Body: body}
+}
+
+// responseStream is a ResponseRecorder whose body goes to a pipe.
+type responseStream struct {
+	*httptest.ResponseRecorder
+	body   io.Writer
+	status chan int
+}
+
+func (s *responseStream) sendStatus() {
+	select {
+	case s.status <- s.Code:
+	default:
+	}
+}
+
+func (s *responseStream) Write(data []byte) (int, error) {
+	s.sendStatus()
+	return s.body.Write(data)
 }
 
 func writeFiles(round uint64, directory string, areInputs bool) (entries []protocol.ManifestEntry, err error) {

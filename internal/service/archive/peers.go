@@ -42,10 +42,10 @@ func (a *Archive) ServeHTTP(response http.ResponseWriter, request *http.Request)
 		return
 	}
 	round, _ := strconv.ParseUint(request.PathValue("round"), 10, 64)
-	name := request.PathValue("name")
+	name, isWholeFile := request.PathValue("name"), request.URL.RawQuery == ""
 	stored, err := a.readRecord(round)
 	switch {
-	case err == nil && name == protocol.HeaderFile && stored.isCertified():
+	case err == nil && name == protocol.HeaderFile && stored.isCertified() && isWholeFile:
 		response.Write(stored.Round.SignedHeader.Encode())
 	case err == nil && stored.hasFile(name):
 		file, err := a.openListedFile(stored, name)
@@ -54,10 +54,10 @@ func (a *Archive) ServeHTTP(response http.ResponseWriter, request *http.Request)
 			return
 		}
 		defer file.Close()
-		if request.URL.RawQuery == "" {
+		if isWholeFile {
 			io.Copy(response, file) // A short body fails the peer's check.
 		} else {
-			bulk.ServeContent(response, request, file, file.Size())
+			a.uploader.ServeContent(response, request, file, file.Size())
 		}
 	default:
 		http.NotFound(response, request)

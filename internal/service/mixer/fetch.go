@@ -13,10 +13,11 @@ import (
 // Connections for one file from one peer. With Linux's 4 MiB send buffer, each
 // carries about 250 Mbit/s over an 80 ms round trip. A list comes from one peer,
 // and the other files from several at once. See journal/bulk-transfer.md.
-const (
-	listConnectionCount  = 6
-	otherConnectionCount = 2
-)
+var listConnections, otherConnections = connectionRange{0, 6}, connectionRange{6, 3}
+
+// connectionRange is a range of the connections to a peer. Lists have their own,
+// because BBR paces a connection at its share of the last transfer that it took part in.
+type connectionRange struct{ first, count int }
 
 // warmUpSize takes a connection through TCP's slow start.
 const warmUpSize = 2 << 20
@@ -26,15 +27,17 @@ const warmUpTimeout = 2 * time.Second
 
 func (r *round) fetchFile(job cascade.Fetch) work {
 	file := r.openFile(job.File)
+	connections := otherConnections
+	if job.File.Kind == cascade.ListFile {
+		connections = listConnections
+	}
 	source := bulk.Source{
 		Get:             r.Get,
 		Peer:            job.Source,
 		Path:            GetFileName(r.number, job.File).FormatPath(),
-		ConnectionCount: otherConnectionCount,
+		FirstConnection: connections.first,
+		ConnectionCount: connections.count,
 		ReportProgress:  func(int64) { r.ReportTraffic(job.Source) },
-	}
-	if job.File.Kind == cascade.ListFile {
-		source.ConnectionCount = listConnectionCount
 	}
 	return func(ctx context.Context) (cascade.Done, error) {
 		if err := file.Download(ctx, source); err != nil {
@@ -52,17 +55,17 @@ func (m *Mixer) startWarmUp(peers []int) {
 		defer cancel()
 		predecessor, others := peers[:min(len(peers), 1)], peers[min(len(peers), 1):]
 		// After a failure, the round's downloads start cold.
-		m.receivePadding(ctx, predecessor, listConnectionCount, 2*warmUpSize)
-		m.receivePadding(ctx, others, otherConnectionCount, warmUpSize)
+		m.receivePadding(ctx, predecessor, listConnections, 2*warmUpSize)
+		m.receivePadding(ctx, others, otherConnections, warmUpSize)
 	})
 }
 
-// receivePadding downloads size bytes on each of connectionCount connections to each of peers.
-func (m *Mixer) receivePadding(ctx context.Context, peers []int, connectionCount int, size int64) error {
+// receivePadding downloads size bytes on each of connections to each of peers.
+func (m *Mixer) receivePadding(ctx context.Context, peers []int, connections connectionRange, size int64) error {
 	var requests errgroup.Group
 	for _, peer := range peers {
-		for connection := range connectionCount {
-			requests.Go(func() error { return bulk.ReceivePadding(ctx, m.Get, peer, connection, size) })
+		for i := range connections.count {
+			requests.Go(func() error { return bulk.ReceivePadding(ctx, m.Get, peer, connections.first+i, size) })
 		}
 	}
 	return requests.Wait()
@@ -72,7 +75,7 @@ func (m *Mixer) startProbe(job cascade.Probe) {
 	m.workers.Go(func() {
 		ctx, cancel := context.WithTimeout(m.ctx, job.Timeout)
 		defer cancel()
-		err := m.receivePadding(ctx, []int{job.Peer}, otherConnectionCount, job.Size/otherConnectionCount)
+		err := m.receivePadding(ctx, []int{job.Peer}, otherConnections, job.Size/int64(otherConnections.count))
 		m.Deliver(cascade.ProbeEnded{Peer: job.Peer, IsComplete: err == nil})
 	})
 }

@@ -28,7 +28,7 @@ const fileRetention = 30 * time.Second
 // also yields to the work that peers are waiting for.
 const (
 	criticalNiceness   = 3
-	backgroundNiceness = 12
+	backgroundNiceness = 9
 )
 
 // Config holds the dependencies of a Mixer. All fields but WrapOutput are required.

@@ -281,7 +281,7 @@ func TestWithheldProofsSkipNoHonestOperator(t *testing.T) {
 	c.expectNoEvidence()
 }
 
-// largeRowCount gives every kind of file but the proof more than one stripe of a download.
+// largeRowCount gives every kind of file but the proof more than one piece of a download.
 const largeRowCount = 2100
 
 // Only the large round exceeds this, so it takes the paths of a round of millions.

@@ -3,6 +3,7 @@ package byzantinetest
 import (
 	"bytes"
 	"context"
+	"crypto/rand"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -76,7 +77,7 @@ func (n *node) ServeHTTP(response http.ResponseWriter, request *http.Request) {
 		n.store.ServeHTTP(response, request)
 		return
 	}
-	content := n.fetchPath(request.Context(), request.URL.Path)
+	n.fetchFirstBytes(request.Context(), request.URL.Path)
 	var requester int
 	file := n.findFile(func(file *observedFile) bool {
 		if mixer.GetFileName(1, file.File).FormatPath() != request.URL.Path {
@@ -88,19 +89,35 @@ func (n *node) ServeHTTP(response http.ResponseWriter, request *http.Request) {
 		requester = slices.Index(file.requesters, request.RemoteAddr)
 		return true
 	})
-	if file != nil && int64(len(content)) == file.stored.Size && !serve(file.File, requester, content) {
+	if file == nil {
+		n.store.ServeHTTP(response, request)
+		return
+	}
+	content := make([]byte, file.stored.Size)
+	if _, err := file.stored.NewReader(request.Context()).ReadAt(content, 0); err != nil {
+		return
+	}
+	if !serve(file.File, requester, content) {
 		<-request.Context().Done()
 		return
 	}
-	bulk.ServeContent(response, request, bytes.NewReader(content), int64(len(content)))
+	n.uploader.ServeContent(response, request, bytes.NewReader(content), int64(len(content)))
 }
 
-// fetchPath returns the bytes that the node's store sends to a peer for path until ctx is done.
-func (n *node) fetchPath(ctx context.Context, path string) []byte {
-	mux, response := http.NewServeMux(), httptest.NewRecorder()
+// fetchFirstBytes returns the first bytes that the node's store sends to a peer for path before ctx is done.
+func (n *node) fetchFirstBytes(ctx context.Context, path string) []byte {
+	mux, response := http.NewServeMux(), singleWriteRecorder{httptest.NewRecorder()}
 	mux.Handle(bulk.Pattern, n.store)
-	mux.ServeHTTP(response, httptest.NewRequestWithContext(ctx, http.MethodGet, path+"?offset=0&stripe=0&stripes=1", nil))
+	mux.ServeHTTP(response, httptest.NewRequestWithContext(ctx, http.MethodGet, path+"?offset=0&download="+rand.Text(), nil))
 	return response.Body.Bytes()
+}
+
+// singleWriteRecorder stands for a peer that disconnects after one write.
+type singleWriteRecorder struct{ *httptest.ResponseRecorder }
+
+func (r singleWriteRecorder) Write(data []byte) (int, error) {
+	r.ResponseRecorder.Write(data)
+	return 0, io.ErrClosedPipe
 }
 
 // listContents returns, by content hash, every file that an operator has computed or the test has injected.

@@ -71,7 +71,7 @@ func (c *cluster) startShareDownloads(chain protocol.Hash) *atomic.Int64 {
 	for _, index := range c.honest {
 		for slice := range operatorCount {
 			name := mixer.GetFileName(1, cascade.File{Kind: cascade.ShareFile, Scope: chain, Operator: index, Slice: slice})
-			go func() { byteCount.Add(int64(len(c.nodes[index].fetchPath(c.Context(), name.FormatPath())))) }()
+			go func() { byteCount.Add(int64(len(c.nodes[index].fetchFirstBytes(c.Context(), name.FormatPath())))) }()
 		}
 	}
 	return byteCount

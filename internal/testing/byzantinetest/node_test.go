@@ -15,6 +15,7 @@ type node struct {
 	operator.Sender
 	store *bulk.Store
 
+	uploader bulk.Uploader
 	dataPath string
 	peers    map[int]*node // By roster index.
 
