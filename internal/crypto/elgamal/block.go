@@ -7,21 +7,20 @@ import (
 	"petrel.example/petrel/internal/crypto/group"
 )
 
-// BlockRowCount is the number of rows in a Block: one chunk of the content hash.
+// BlockRowCount is the number of rows in a rowBlock: one chunk of the content hash.
 const BlockRowCount = contenthash.ChunkSize / RowSize
 
-// Block holds consecutive decoded rows. Blocks are recycled from list to list,
+// rowBlock holds consecutive decoded rows. Blocks are recycled from list to list,
 // because page faults on new memory can cost a third as much as decoding.
-type Block [BlockRowCount * ColumnCount]group.CompactPoint
+type rowBlock [BlockRowCount * ColumnCount]group.CompactPoint
 
-var blockPool = sync.Pool{New: func() any { return new(Block) }}
+var blockPool = sync.Pool{New: func() any { return new(rowBlock) }}
 
-// AcquireBlock returns a block with unspecified contents.
-func AcquireBlock() *Block { return blockPool.Get().(*Block) }
+// acquireBlock returns a block with unspecified contents.
+func acquireBlock() *rowBlock { return blockPool.Get().(*rowBlock) }
 
-// ReleaseBlocks recycles the blocks that are not nil. The caller must have wiped
-// any secrets, and must not use the blocks again.
-func ReleaseBlocks(blocks ...*Block) {
+// releaseBlocks recycles the blocks that are not nil. The caller must not use them again.
+func releaseBlocks(blocks ...*rowBlock) {
 	for _, block := range blocks {
 		if block != nil {
 			blockPool.Put(block)
@@ -29,7 +28,7 @@ func ReleaseBlocks(blocks ...*Block) {
 	}
 }
 
-// GetRows returns the points of rows [start, end) of the block.
-func (b *Block) GetRows(start, end int) []group.CompactPoint {
+// getRows returns the points of rows [start, end) of the block.
+func (b *rowBlock) getRows(start, end int) []group.CompactPoint {
 	return b[start*ColumnCount : end*ColumnCount]
 }

@@ -17,7 +17,6 @@ import (
 	"petrel.example/petrel/internal/crypto/elgamal"
 	"petrel.example/petrel/internal/crypto/group"
 	"petrel.example/petrel/internal/crypto/prooftest"
-	"petrel.example/petrel/internal/crypto/wikstrom"
 )
 
 const testLabel = 7
@@ -140,8 +139,7 @@ func TestRelatedCopiesAreRejected(t *testing.T) {
 			copy(e.Ciphertext[32:], slices.Concat(e.Ciphertext[64:96], e.Ciphertext[32:64]))
 		},
 		"lifted from a shuffle": func(e *elgamal.Encryption) {
-			result := cryptotest.Must(wikstrom.NewPool(publicKey).Shuffle(t.Context(), wikstrom.Statement{}, e.Ciphertext[:]))
-			copy(e.Ciphertext[:], result.Output)
+			copy(e.Ciphertext[:], prooftest.StageProver{Key: publicKey}.Shuffle(e.Ciphertext[:]).Output)
 		},
 	} {
 		t.Run(name, func(t *testing.T) {

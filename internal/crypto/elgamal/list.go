@@ -36,14 +36,14 @@ func locateInvalidRow(err error, firstRow int) error {
 	return err
 }
 
-// List reads rows from a source. It is safe for concurrent use. Pass the same
+// List reads a row-major list of format 1. It is safe for concurrent use. Pass the same
 // List to every shuffle and decrypt call on that data, to share its cache.
 type List struct {
 	source   io.ReaderAt
 	rowCount int
 
 	mutex sync.RWMutex // Held for reading while a block of cache is in use.
-	cache []*Block
+	cache []*rowBlock
 }
 
 // NewList returns a List that decodes rows from source on demand.
@@ -69,19 +69,19 @@ func (l *List) Preload(ctx context.Context) error {
 	if isCached || l.rowCount > MaxCachedRowCount {
 		return nil
 	}
-	blocks := make([]*Block, parallel.CountBlocks(l.rowCount, BlockRowCount))
+	blocks := make([]*rowBlock, parallel.CountBlocks(l.rowCount, BlockRowCount))
 	err := parallel.ForBlocks(ctx, l.rowCount, BlockRowCount, func(_, start, end int) error {
 		space := workspaces.Get().(*workspace)
 		defer workspaces.Put(space)
 		if err := l.ReadRows(&space.points, &space.buffer, start, end); err != nil {
 			return err
 		}
-		blocks[start/BlockRowCount] = AcquireBlock()
-		space.points.Store(blocks[start/BlockRowCount].GetRows(0, end-start))
+		blocks[start/BlockRowCount] = acquireBlock()
+		space.points.Store(blocks[start/BlockRowCount].getRows(0, end-start))
 		return nil
 	})
 	if err == nil {
-		l.SetCache(blocks)
+		l.setCache(blocks)
 	}
 	return err
 }
@@ -94,17 +94,17 @@ type workspace struct {
 
 var workspaces = sync.Pool{New: func() any { return new(workspace) }}
 
-// SetCache has the effect of Preload. blocks must be the decoding of the whole
+// setCache has the effect of Preload. blocks must be the decoding of the whole
 // list, which takes ownership of them.
-func (l *List) SetCache(blocks []*Block) {
+func (l *List) setCache(blocks []*rowBlock) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	ReleaseBlocks(l.cache...)
+	releaseBlocks(l.cache...)
 	l.cache = blocks
 }
 
 // Release drops the decoded rows. The list stays usable.
-func (l *List) Release() { l.SetCache(nil) }
+func (l *List) Release() { l.setCache(nil) }
 
 // loadCachedRows is ReadRows from the cache. It returns false if there is none.
 func (l *List) loadCachedRows(rows *group.Matrix, start, end int) bool {
@@ -115,7 +115,7 @@ func (l *List) loadCachedRows(rows *group.Matrix, start, end int) bool {
 	}
 	rows.LoadEach(end-start, ColumnCount, func(index int) *group.CompactPoint {
 		index += start * ColumnCount
-		return &l.cache[index/len(Block{})][index%len(Block{})]
+		return &l.cache[index/len(rowBlock{})][index%len(rowBlock{})]
 	})
 	return true
 }

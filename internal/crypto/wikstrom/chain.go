@@ -35,9 +35,6 @@ type Stage struct {
 	Statement Statement
 	Output    *elgamal.List
 	Proof     io.ReaderAt
-	// IsTrusted skips the proof, which may then be nil. Set it only for a
-	// shuffle that this process computed.
-	IsTrusted bool
 }
 
 // Verify checks a single stage.
@@ -50,15 +47,14 @@ func Verify(ctx context.Context, key *elgamal.PublicKey, input *elgamal.List, st
 }
 
 // Chain is an immutable, partly verified sequence of stages, a few kB in size.
-// It decodes each list once, for both proofs that refer to it. Keep a prefix to
-// extend it differently after a redo. All readers must stay open and unchanged
-// until Verify returns.
+// It decodes each list once, for both proofs that refer to it. All readers must stay
+// open and unchanged until Verify returns.
 type Chain struct {
 	key       *elgamal.PublicKey
 	parent    *Chain        // Nil if the chain has no stages.
 	statement Statement     // Of the last stage.
 	list      *elgamal.List // The last list.
-	proof     *pendingProof // Of the last stage. Nil if that is trusted.
+	proof     *pendingProof // Of the last stage.
 	// residual lacks the terms in the generators and in the last list.
 	residual residual
 }
@@ -87,11 +83,9 @@ func (c *Chain) Append(ctx context.Context, stage Stage) (*Chain, error) {
 		return nil, ErrBrokenLink
 	}
 	extended := &Chain{key: c.key, parent: c, statement: stage.Statement, list: stage.Output, residual: c.residual}
-	if !stage.IsTrusted {
-		var err error
-		if extended.proof, err = openProof(ctx, c.key, stage, &extended.residual); err != nil {
-			return nil, extended.classifyProofError(err)
-		}
+	var err error
+	if extended.proof, err = openProof(ctx, c.key, stage, &extended.residual); err != nil {
+		return nil, extended.classifyProofError(err)
 	}
 	if err := extended.residual.addListTerms(ctx, c.list, c.proof, extended.proof); err != nil {
 		return nil, c.classifyListError(err)
@@ -136,9 +130,7 @@ func (c *Chain) findFailedEquation(ctx context.Context) (cause, err error) {
 	}
 	var proofs []*pendingProof
 	for _, prefix := range c.listPrefixes() {
-		if prefix.proof != nil {
-			proofs = append(proofs, prefix.proof)
-		}
+		proofs = append(proofs, prefix.proof)
 	}
 	if err := complete.addGeneratorTerms(ctx, proofs); err != nil {
 		return nil, fmt.Errorf("shuffle proofs: %w", err)

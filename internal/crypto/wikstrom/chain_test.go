@@ -18,7 +18,7 @@ import (
 )
 
 // runCascade shuffles input stageCount times, with cheats at their positions.
-func runCascade(input []byte, stageCount int, cheats map[int]prooftest.ShuffleProver) (results []wikstrom.Result) {
+func runCascade(input []byte, stageCount int, cheats map[int]prooftest.ShuffleProver) (results []prooftest.ShuffleResult) {
 	for position := 1; position <= stageCount; position++ {
 		if prover, ok := cheats[position]; ok {
 			results = append(results, prover.Shuffle(newStatement(position), input))
@@ -30,14 +30,10 @@ func runCascade(input []byte, stageCount int, cheats map[int]prooftest.ShufflePr
 	return results
 }
 
-func verifyCascade(input []byte, results []wikstrom.Result, trustedPositions ...int) (err error) {
+func verifyCascade(input []byte, results []prooftest.ShuffleResult) (err error) {
 	chain := wikstrom.NewChain(publicKey, cryptotest.OpenList(input))
 	for _, result := range results {
-		stage := openStage(result)
-		if slices.Contains(trustedPositions, result.Statement.Position) {
-			stage.IsTrusted, stage.Proof = true, nil
-		}
-		if chain, err = chain.Append(context.Background(), stage); err != nil {
+		if chain, err = chain.Append(context.Background(), openStage(result)); err != nil {
 			return err
 		}
 	}
@@ -46,13 +42,20 @@ func verifyCascade(input []byte, results []wikstrom.Result, trustedPositions ...
 
 var alteringProver = prooftest.ShuffleProver{Key: publicKey, AlterOutput: func(output []byte) { cryptotest.AddToPoint(output[32:], generator) }}
 
+func TestValidChainsAreAccepted(t *testing.T) {
+	for _, rowCount := range []int{1, 2, 7, 9, 31, 33} {
+		input := newRandomList(rowCount)
+		if err := verifyCascade(input, runCascade(input, 2, nil)); err != nil {
+			t.Errorf("%d rows: %v", rowCount, err)
+		}
+	}
+}
+
 func TestChainNamesTheFirstCheatingProver(t *testing.T) {
 	input := newRandomList(2)
 	for position := 1; position <= 5; position++ {
 		results := runCascade(input, 5, map[int]prooftest.ShuffleProver{position: alteringProver, position + 2: alteringProver})
-		for _, trustedPosition := range []int{0, position - 1, position + 1} {
-			checkBlame(t, verifyCascade(input, results, trustedPosition), newStatement(position), wikstrom.ErrReencryptionEquation)
-		}
+		checkBlame(t, verifyCascade(input, results), newStatement(position), wikstrom.ErrReencryptionEquation)
 	}
 }
 
@@ -103,16 +106,6 @@ func TestPrefixCanBeExtendedTwice(t *testing.T) {
 	}
 }
 
-func TestValidChainWithAnyTrustedStage(t *testing.T) {
-	input := newRandomList(3)
-	results := runCascade(input, 3, nil)
-	for _, trustedPositions := range [][]int{{}, {1}, {2}, {3}, {1, 2, 3}} {
-		if err := verifyCascade(input, results, trustedPositions...); err != nil {
-			t.Errorf("trusted positions %v: %v", trustedPositions, err)
-		}
-	}
-}
-
 type countingReader struct {
 	source    io.ReaderAt
 	byteCount *atomic.Int64
@@ -124,7 +117,7 @@ func (r countingReader) ReadAt(data []byte, offset int64) (int, error) {
 }
 
 func TestChainReadsEachListOnce(t *testing.T) {
-	const rowCount, stageCount = wikstrom.ChunkRowCount + 1, 3
+	const rowCount, stageCount = 9, 3
 	var byteCount atomic.Int64
 	openList := func(data []byte) *elgamal.List {
 		return elgamal.NewList(countingReader{bytes.NewReader(data), &byteCount}, rowCount)

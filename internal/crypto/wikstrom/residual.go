@@ -6,6 +6,7 @@ import (
 
 	"petrel.example/petrel/internal/crypto/batch"
 	"petrel.example/petrel/internal/crypto/elgamal"
+	"petrel.example/petrel/internal/crypto/generators"
 	"petrel.example/petrel/internal/crypto/group"
 )
 
@@ -22,7 +23,7 @@ func (r *residual) addGeneratorTerms(ctx context.Context, proofs []*pendingProof
 	if len(proofs) == 0 {
 		return nil
 	}
-	generators, err := getRowGenerators(ctx, proofs[0].rowCount)
+	vector, err := generators.GetVector(ctx, proofs[0].rowCount)
 	if err != nil {
 		return err
 	}
@@ -30,7 +31,7 @@ func (r *residual) addGeneratorTerms(ctx context.Context, proofs []*pendingProof
 	for _, proof := range proofs {
 		addProduct(&constant, &proof.proofWeight, new(group.Scalar).Multiply(&proof.sumWeight, proof.challenge))
 	}
-	sums, err := varTimeSumChunks(ctx, len(generators), newPublicShape(1, group.FullScalarBits),
+	sums, err := varTimeSumChunks(ctx, len(vector), sumShape{1, group.FullScalarBits},
 		func(space *workspace, start, end int) ([]group.Scalar, error) {
 			scalars := space.scalars[:end-start]
 			for i := range scalars {
@@ -41,7 +42,7 @@ func (r *residual) addGeneratorTerms(ctx context.Context, proofs []*pendingProof
 					return nil, err
 				}
 			}
-			space.points.Load(generators[start:end], 1)
+			space.points.Load(vector[start:end], 1)
 			return scalars, nil
 		})
 	if err == nil {
@@ -66,7 +67,7 @@ func (r *residual) addListTerms(ctx context.Context, list *elgamal.List, produce
 	if producer == nil {
 		scalarBits, rowFactor, sumFactor = group.ShortScalarBits, sumFactor, rowFactor
 	}
-	sums, err := varTimeSumChunks(ctx, cmp.Or(producer, consumer).rowCount, newPublicShape(elgamal.ColumnCount, scalarBits),
+	sums, err := varTimeSumChunks(ctx, cmp.Or(producer, consumer).rowCount, sumShape{elgamal.ColumnCount, scalarBits},
 		func(space *workspace, start, end int) ([]group.Scalar, error) {
 			scalars := space.scalars[:end-start]
 			clear(scalars)
@@ -102,4 +103,10 @@ func (r *residual) checkEquations() error {
 		}
 	}
 	return nil
+}
+
+// addProduct adds left·right to sum.
+func addProduct(sum, left, right *group.Scalar) {
+	var product group.Scalar
+	sum.Add(sum, product.Multiply(left, right))
 }

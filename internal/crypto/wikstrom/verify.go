@@ -9,6 +9,7 @@ import (
 	"petrel.example/petrel/internal/crypto/batch"
 	"petrel.example/petrel/internal/crypto/elgamal"
 	"petrel.example/petrel/internal/crypto/fiatshamir"
+	"petrel.example/petrel/internal/crypto/generators"
 	"petrel.example/petrel/internal/crypto/group"
 )
 
@@ -66,7 +67,7 @@ func openProof(ctx context.Context, key *elgamal.PublicKey, stage Stage, sum *re
 	}
 
 	// (S2) s_2 G = T_2 + c (Ĉ_N-1 - (Π u_j) H)
-	opened := batch.SubtractPoints(lastChainPoint, batch.MultiplyPoint(challengeProduct, chainGenerator))
+	opened := batch.SubtractPoints(lastChainPoint, batch.MultiplyPoint(challengeProduct, generators.H))
 	if batch.MultiplyGenerator(&responses[1]).Equal(batch.AddPoints(noncePoints[1], batch.MultiplyPoint(proof.challenge, opened))) != 1 {
 		return nil, ErrProductEquation
 	}
@@ -147,7 +148,7 @@ func (p *pendingProof) addRowResponses(space *workspace, scalars []group.Scalar,
 func (p *pendingProof) sumCommitments(ctx context.Context) (*group.Point, *group.Scalar, error) {
 	var mutex sync.Mutex
 	product := batch.NewScalar(1)
-	sums, err := varTimeSumChunks(ctx, p.rowCount, newPublicShape(1, group.ShortScalarBits+1),
+	sums, err := varTimeSumChunks(ctx, p.rowCount, sumShape{1, group.ShortScalarBits + 1},
 		func(space *workspace, start, end int) ([]group.Scalar, error) {
 			scalars, chunkProduct := space.scalars[:end-start], batch.NewScalar(1)
 			for j := range scalars {
@@ -172,7 +173,7 @@ func (p *pendingProof) sumCommitments(ctx context.Context) (*group.Point, *group
 func (p *pendingProof) checkChain(ctx context.Context) error {
 	weightSeed := fiatshamir.NewRandomSeed()
 	negatedChallenge := new(group.Scalar).Negate(p.challenge)
-	shapes := []sumShape{newPublicShape(1, group.FullScalarBits), newPublicShape(1, group.ShortScalarBits)} // Of the Ĉ_i and the T̂_i.
+	shapes := []sumShape{{1, group.FullScalarBits}, {1, group.ShortScalarBits}} // Of the Ĉ_i and the T̂_i.
 	var mutex sync.Mutex
 	var responseSum, firstTerm group.Scalar // Σ w_i ŝ_i and w_0 s'_0.
 	sums, err := varTimeAccumulate(ctx, p.rowCount, shapes, func(space *workspace, accumulators []*group.Accumulator, start, end int) error {
@@ -216,7 +217,7 @@ func (p *pendingProof) checkChain(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	left := batch.AddPoints(batch.MultiplyGenerator(&responseSum), batch.MultiplyPoint(&firstTerm, chainGenerator), sums[0])
+	left := batch.AddPoints(batch.MultiplyGenerator(&responseSum), batch.MultiplyPoint(&firstTerm, generators.H), sums[0])
 	if left.Equal(sums[1]) != 1 {
 		return ErrChainEquation
 	}

@@ -1,4 +1,4 @@
-// Package wikstrom re-encrypts and permutes a list of ElGamal rows, with the
+// Package wikstrom verifies the shuffles of format 1 transcripts, which have the
 // Terelius-Wikström proof in the form given by Haenni, Locher, Koenig and Dubuis.
 //
 // Input row j becomes output row π(j): E'_π(j) = E_j + ρ_j K, where K is
@@ -11,11 +11,10 @@
 //	(S4) Σ s'_i E'_i - s_4 K   = T_4 + c Σ u_j E_j    in each of the ten columns
 //	(S5) ŝ_i G + s'_i Ĉ_i-1    = T̂_i + c Ĉ_i          for each row i
 //
-// docs/spec.md defines the proof and argues its soundness.
+// docs/spec-format-1.md defines the proof and argues its soundness.
 package wikstrom
 
 import (
-	"context"
 	"io"
 
 	"petrel.example/petrel/internal/crypto/batch"
@@ -23,10 +22,9 @@ import (
 	"petrel.example/petrel/internal/crypto/elgamal"
 	"petrel.example/petrel/internal/crypto/fiatshamir"
 	"petrel.example/petrel/internal/crypto/group"
-	"petrel.example/petrel/internal/platform/parallel"
 )
 
-// ChunkRowCount is the number of rows that the prover processes together: one
+// ChunkRowCount is the number of rows that the verifier processes together: one
 // chunk of the content hash.
 const ChunkRowCount = elgamal.BlockRowCount
 
@@ -40,40 +38,6 @@ type Statement struct {
 	Prover     int      // Roster index, from 1.
 	InputHash  [32]byte // Content hash of the input list, checked by the caller.
 	OutputHash [32]byte // Content hash of the output list, checked by the caller.
-}
-
-// Result is a complete shuffle.
-type Result struct {
-	Statement Statement
-	Output    []byte
-	Proof     []byte
-}
-
-// Shuffle runs all steps of a Shuffler on a list in memory. It sets RowCount,
-// InputHash and OutputHash of statement.
-func (p *Pool) Shuffle(ctx context.Context, statement Statement, input []byte) (Result, error) {
-	statement.RowCount = parallel.CountBlocks(len(input), elgamal.RowSize)
-	shuffler, err := p.NewShuffler(statement.RowCount)
-	if err != nil {
-		return Result{}, err
-	}
-	defer shuffler.Discard()
-	err = parallel.ForBlocks(ctx, len(input), contenthash.ChunkSize, func(_, start, end int) error {
-		return shuffler.AddRows(start/elgamal.RowSize, input[start:end])
-	})
-	if err != nil {
-		return Result{}, err
-	}
-	output, err := shuffler.Finish()
-	if err != nil {
-		return Result{}, err
-	}
-	statement.InputHash, statement.OutputHash = contenthash.Sum(input), contenthash.Sum(output)
-	proof, err := shuffler.Prove(ctx, statement)
-	if err != nil {
-		return Result{}, err
-	}
-	return Result{Statement: statement, Output: output, Proof: proof}, nil
 }
 
 // Sizes in bytes of the parts of a proof, in their order.

@@ -11,45 +11,19 @@ import (
 
 // workspace is the reusable memory for the work on one chunk.
 type workspace struct {
-	points, operand, joined group.Matrix
-	buffer                  batch.Buffer
+	points, operand group.Matrix
+	buffer          batch.Buffer
 	// One entry for each row, and one for the first row of the next chunk.
 	responses, scalars, weights [ChunkRowCount + 1]group.Scalar
 }
 
 var workspaces = sync.Pool{New: func() any { return new(workspace) }}
 
-// releaseWorkspace wipes the matrices of space. The prover's output rows in input
-// order reveal the permutation, and so do the points r_j G.
-func releaseWorkspace(space *workspace) {
-	space.points.Wipe()
-	space.operand.Wipe()
-	space.joined.Wipe()
-	workspaces.Put(space)
-}
-
-// forEachChunk calls run on all cores for each chunk [start, end) of rowCount rows.
-func forEachChunk(ctx context.Context, rowCount int, run func(space *workspace, start, end int) error) error {
-	return parallel.ForBlocks(ctx, rowCount, ChunkRowCount, func(_, start, end int) error {
-		space := workspaces.Get().(*workspace)
-		defer releaseWorkspace(space)
-		return run(space, start, end)
-	})
-}
-
 // maxSpanChunkCount is the number of ten-column chunks that a group.Accumulator buffers.
 const maxSpanChunkCount = 14
 
 // sumShape describes a multi-scalar multiplication with one sum per column.
-type sumShape struct {
-	columnCount, scalarBits int
-	isPublic                bool
-}
-
-// newPublicShape is for the verifier's sums. The prover's scalars must select no branch.
-func newPublicShape(columnCount, scalarBits int) sumShape {
-	return sumShape{columnCount: columnCount, scalarBits: scalarBits, isPublic: true}
-}
+type sumShape struct{ columnCount, scalarBits int }
 
 // varTimeAccumulate calls add for each chunk, with one accumulator for each of
 // shapes, and returns the sums of all their columns.
@@ -65,12 +39,12 @@ func varTimeAccumulate(ctx context.Context, rowCount int, shapes []sumShape,
 	locateSpan := func(span int) int { return min(rowCount, span*chunkCount/len(spanSums)*ChunkRowCount) }
 	err := parallel.For(ctx, len(spanSums), func(_, span int) error {
 		space := workspaces.Get().(*workspace)
-		defer releaseWorkspace(space)
+		defer workspaces.Put(space)
 		start, end := locateSpan(span), locateSpan(span+1)
 		var accumulators []*group.Accumulator
 		for _, shape := range shapes {
 			accumulator := group.NewAccumulator(shape.columnCount, shape.scalarBits, end-start)
-			accumulator.IsPublic = shape.isPublic
+			accumulator.IsPublic = true
 			accumulators = append(accumulators, accumulator)
 		}
 		for ; start < end; start += ChunkRowCount {

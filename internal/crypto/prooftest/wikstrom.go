@@ -1,4 +1,4 @@
-// Package prooftest holds provers that follow docs/spec.md line by line, with
+// Package prooftest holds provers that follow the specification line by line, with
 // library operations and no batching, and that can be told to cheat. Only tests
 // may import it.
 package prooftest
@@ -16,6 +16,12 @@ import (
 	"petrel.example/petrel/internal/crypto/group"
 	"petrel.example/petrel/internal/crypto/wikstrom"
 )
+
+// ShuffleResult is a complete shuffle of format 1.
+type ShuffleResult struct {
+	Statement     wikstrom.Statement
+	Output, Proof []byte
+}
 
 // GetRow returns the bytes of row index of list.
 func GetRow(list []byte, index int) []byte { return list[index*elgamal.RowSize:][:elgamal.RowSize] }
@@ -81,7 +87,7 @@ func (p ShuffleProver) buildOutput(input []byte, factors []group.Scalar) []byte 
 }
 
 // Shuffle is like wikstrom.Pool.Shuffle. Its time is quadratic in the row count.
-func (p ShuffleProver) Shuffle(statement wikstrom.Statement, input []byte) wikstrom.Result {
+func (p ShuffleProver) Shuffle(statement wikstrom.Statement, input []byte) ShuffleResult {
 	count := len(input) / elgamal.RowSize
 	factors, blinds, chainBlinds := batch.DrawScalars(count), batch.DrawScalars(count), batch.DrawScalars(count)
 	nonces, chainNonces, rowNonces := batch.DrawScalars(4), batch.DrawScalars(count), batch.DrawScalars(count)
@@ -146,11 +152,11 @@ func (p ShuffleProver) Shuffle(statement wikstrom.Statement, input []byte) wikst
 		appendResponse(&chainNonces[i], &chainBlinds[i])
 		appendResponse(&rowNonces[i], &permuted[i])
 	}
-	return wikstrom.Result{Statement: statement, Output: published, Proof: proof}
+	return ShuffleResult{Statement: statement, Output: published, Proof: proof}
 }
 
 // ListFailedEquations returns the name of each equation that does not hold.
-func ListFailedEquations(key *elgamal.PublicKey, input []byte, result wikstrom.Result) (failed []string) {
+func ListFailedEquations(key *elgamal.PublicKey, input []byte, result ShuffleResult) (failed []string) {
 	count := result.Statement.RowCount
 	points := cryptotest.Must(batch.DecodePoints(result.Proof[:96*count+416]))
 	commitments, chain, noncePoints := points[:count], points[count:3*count], points[3*count:]
