@@ -48,6 +48,7 @@ func TestCombine(t *testing.T) {
 			{big.NewInt(1), big.NewInt(-1)},
 			{big.NewInt(5), big.NewInt(-10), big.NewInt(0), big.NewInt(255), big.NewInt(-3)},
 			{large, new(big.Int).Not(large)},
+			{big.NewInt(1), big.NewInt(1<<40 - 1), big.NewInt(-0x5b3d71c9e7a), new(big.Int).Lsh(large, 9)},
 		} {
 			terms, points, scalars := make([]*Matrix, len(coefficients)), make([][]*Point, len(coefficients)), []Scalar{}
 			for k := range terms {

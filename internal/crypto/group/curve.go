@@ -121,9 +121,21 @@ func (w *workspace) addPacks(r, p, q *pack) {
 // varTimeAddAffine sets p = p + q if signBit is 0, and p = p - q if it is 1. It
 // is faster than addAffine because signBit indexes memory.
 func (w *workspace) varTimeAddAffine(p *pack, q *affineAddend, signBit uint32) {
+	w.d.Add(&p.z, &p.z) // [2]
+	w.varTimeFinishAddition(p, q, signBit)
+}
+
+// varTimeAdd is varTimeAddAffine for any q.z.
+func (w *workspace) varTimeAdd(p *pack, q *addend, signBit uint32) {
+	w.d.Add(&p.z, &p.z) // [2]
+	w.d.Multiply(&w.d, &q.z)
+	w.varTimeFinishAddition(p, &q.affineAddend, signBit)
+}
+
+// varTimeFinishAddition sets p = p ± q, given w.d = 2 * p.z * q.z.
+func (w *workspace) varTimeFinishAddition(p *pack, q *affineAddend, signBit uint32) {
 	// Negating q swaps its sum and difference, and negates c, which swaps f and g.
 	factors, outputs := [2]*field.Element{&q.sum, &q.difference}, [2]*field.Element{&w.g, &w.f}
-	w.d.Add(&p.z, &p.z) // [2]
 	w.evaluateAddition(p, p, factors[signBit], factors[1-signBit], &q.product, outputs[signBit], outputs[1-signBit])
 }
 
