@@ -60,7 +60,7 @@ func (p *decodedProof) evaluateCombination(ctx context.Context, equations []comm
 	if err != nil {
 		return false, err
 	}
-	right, err := msm.VarTimeSumColumns(ctx, []msm.ColumnReader{msm.NewMemoryReader(vector)}, p.n, func(values []group.Scalar, start int) {
+	right, err := msm.VarTimeSumColumns(ctx, []msm.ColumnReader{msm.NewMemoryReader(vector)}, p.n, group.FullScalarBits, func(values []group.Scalar, start int) {
 		for j := range values {
 			values[j] = combined.valueOffset
 		}

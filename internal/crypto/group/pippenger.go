@@ -25,15 +25,19 @@ func (w *workspace) addProducts(sums *Matrix, b *batch, scalarBits int, isPublic
 		} else {
 			layout, windowSums = w.sumWithRowLanes(b, i*laneCount, columnCount, scalarBits)
 		}
-		// Horner's rule over the windows.
-		total := &windowSums[layout.count-1]
-		for window := layout.count - 2; window >= 0; window-- {
-			w.doublePack(total, total, layout.getWidth(window))
-			w.addPacks(total, total, &windowSums[window])
-		}
-		w.addPacks(&sums.packs[i], &sums.packs[i], total)
+		w.addPacks(&sums.packs[i], &sums.packs[i], w.combineWindows(layout, windowSums))
 	}
 	sums.isAffine = false
+}
+
+// combineWindows applies Horner's rule to windowSums, and returns the result in their memory.
+func (w *workspace) combineWindows(layout windowLayout, windowSums []pack) *pack {
+	total := &windowSums[layout.count-1]
+	for window := layout.count - 2; window >= 0; window-- {
+		w.doublePack(total, total, layout.getWidth(window))
+		w.addPacks(total, total, &windowSums[window])
+	}
+	return total
 }
 
 // sumWithColumnLanes returns, for each window, the sum of digit * row over all rows.
@@ -133,7 +137,8 @@ func (w *workspace) fillBuckets(layout windowLayout, addends []affineAddend, sca
 }
 
 // sumBuckets sets sum to the sum of digit * getBucket(digit) for digit in [1, maxDigit].
-func (w *workspace) sumBuckets(sum *pack, maxDigit int, getBucket func(digit int) *pack) {
+// It returns the plain sum of those buckets, in w's memory.
+func (w *workspace) sumBuckets(sum *pack, maxDigit int, getBucket func(digit int) *pack) *pack {
 	suffixSum := &w.second
 	*sum = *identity
 	w.operand.setPack(sum)
@@ -142,4 +147,5 @@ func (w *workspace) sumBuckets(sum *pack, maxDigit int, getBucket func(digit int
 		w.operand.setPack(suffixSum)
 		w.addUnsigned(sum, sum, &w.operand)
 	}
+	return suffixSum
 }

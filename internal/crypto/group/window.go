@@ -112,9 +112,17 @@ func (l windowLayout) newDigitReader(window int) (r digitReader) {
 	return r
 }
 
-// readDigit returns |digit|, and 1 if the digit is negative, without a branch.
+// readSignedDigit returns the digit in two's complement.
+func (r *digitReader) readSignedDigit(s *biasedScalar) uint32 {
+	return binary.LittleEndian.Uint32(s[r.offset:])>>(r.shift%32)&r.mask - r.bias
+}
+
 func (r *digitReader) readDigit(s *biasedScalar) (absolute, signBit uint32) {
-	digit := binary.LittleEndian.Uint32(s[r.offset:])>>(r.shift%32)&r.mask - r.bias
+	return splitDigit(r.readSignedDigit(s))
+}
+
+// splitDigit returns |digit|, and 1 if the digit is negative, without a branch.
+func splitDigit(digit uint32) (absolute, signBit uint32) {
 	signBit = digit >> 31
 	return (digit ^ -signBit) + signBit, signBit
 }

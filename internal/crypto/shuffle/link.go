@@ -85,7 +85,7 @@ func (c *projectedChain) evaluateClaim(ctx context.Context, l link, claim *bayer
 	if err != nil {
 		return false, err
 	}
-	sums, err := msm.VarTimeSumColumns(ctx, columns, c.RowCount, claim.GetWeights)
+	sums, err := msm.VarTimeSumColumns(ctx, columns, c.RowCount, group.FullScalarBits, claim.GetWeights)
 	if err != nil {
 		return false, l.attributeError(err)
 	}

@@ -1,0 +1,178 @@
+package group
+
+import (
+	"slices"
+	"unsafe"
+
+	"petrel.example/petrel/internal/crypto/field"
+)
+
+// This file implements Pippenger's bucket method for public scalars, in steps that
+// several goroutines can share. They split a sum by windows, not by rows, and all
+// lanes use one set of buckets. Both make wider windows, and so fewer additions,
+// worthwhile than in an Accumulator.
+
+// maxSharedBucketWidth limits the buckets to 197 kB. Wider windows lose to cache misses
+// what they save in additions, because the points stream through the same L2 cache.
+const maxSharedBucketWidth = 11
+
+// prefetchPackCount is the number of packs that are brought into the cache at once.
+const prefetchPackCount = 64
+
+// DigitTable holds the signed digits of public scalars.
+type DigitTable struct {
+	layout    windowLayout
+	packCount int
+	digits    [][laneCount]int16 // By window, and then by pack.
+}
+
+// Reset makes room for rowCount scalars below 2^scalarBits, with unspecified digits.
+func (t *DigitTable) Reset(rowCount, scalarBits int) {
+	t.packCount = countPacks(rowCount)
+	t.layout = chooseWindowLayout(scalarBits, maxSharedBucketWidth, func(l windowLayout) int {
+		return additionCost*l.count*rowCount + bucketCost*l.sumMaxDigits(1)
+	})
+	t.digits = slices.Grow(t.digits[:0], t.layout.count*t.packCount)[:t.layout.count*t.packCount]
+}
+
+// CountWindows returns the number of digits of each scalar.
+func (t *DigitTable) CountWindows() int { return t.layout.count }
+
+// SetRows sets the scalars from firstRow on, which is a multiple of 8. It pads them
+// with zeros to a multiple of 8. Calls for disjoint rows may be concurrent.
+func (t *DigitTable) SetRows(firstRow int, scalars []Scalar) {
+	requireEqual("firstRow modulo 8", firstRow%laneCount, 0)
+	w := acquireWorkspace()
+	defer releaseWorkspace(w)
+	biased := w.biasScalars(t.layout, scalars)
+	for window := range t.layout.count {
+		reader, digits := t.layout.newDigitReader(window), t.getWindow(window)[firstRow/laneCount:][:countPacks(len(scalars))]
+		clear(digits)
+		for row := range uint(len(biased)) {
+			digits[row/laneCount][row%laneCount] = int16(reader.readSignedDigit(&biased[row]))
+		}
+	}
+}
+
+func (t *DigitTable) getWindow(window int) [][laneCount]int16 {
+	return t.digits[window*t.packCount:][:t.packCount:t.packCount]
+}
+
+// AddendColumn holds public points in the form that is fastest to add, at 120 bytes each.
+type AddendColumn struct{ addends []affineAddend }
+
+// Reset makes room for rowCount points, which must all be set before they are summed.
+func (c *AddendColumn) Reset(rowCount int) {
+	c.addends = slices.Grow(c.addends[:0], countPacks(rowCount))[:countPacks(rowCount)]
+}
+
+// Slice returns rows [start, end), where start is a multiple of 8. It shares c's memory.
+func (c *AddendColumn) Slice(start, end int) AddendColumn {
+	requireEqual("start modulo 8", start%laneCount, 0)
+	return AddendColumn{c.addends[start/laneCount : countPacks(end)]}
+}
+
+// Set sets c to m, which has one column and as many rows.
+func (c AddendColumn) Set(m *Matrix) {
+	requireEqual("column count", m.columnCount, 1)
+	requireEqual("pack count", len(m.packs), len(c.addends))
+	w := acquireWorkspace()
+	defer releaseWorkspace(w)
+	m = w.normalizeMatrix(m)
+	for i := range m.packs {
+		c.addends[i].setPack(&m.packs[i])
+	}
+}
+
+// WindowSums is one multi-scalar multiplication, as a partial sum for each window.
+type WindowSums struct {
+	layout windowLayout
+	// Lane i sums the buckets of the digits 8k - i, for k from 1 on: k times each in
+	// weighted, and once in plain. So it contributes 8·weighted - i·plain.
+	weighted, plain []pack
+}
+
+// NewWindowSums returns an empty sum, for tables that were Reset like digits.
+func NewWindowSums(digits *DigitTable) *WindowSums {
+	packs := make([]pack, 2*digits.layout.count)
+	fillWithIdentity(packs)
+	return &WindowSums{digits.layout, packs[:len(packs)/2], packs[len(packs)/2:]}
+}
+
+// VarTimeAdd adds each of points, times its digit, to the sum of one window. digits may
+// have more rows than points. Calls for different windows may be concurrent.
+func (s *WindowSums) VarTimeAdd(window int, points AddendColumn, digits *DigitTable) {
+	requireEqual("window count", digits.layout.count, s.layout.count)
+	w := acquireWorkspace()
+	defer releaseWorkspace(w)
+	bucketPackCount := countPacks(s.layout.getMaxDigit(window))
+	w.records.Resize(bucketPackCount*laneCount+1, packElementCount)
+	w.records.Fill(identity.asRecord())
+	w.fillSharedBuckets(points.addends, digits.getWindow(window))
+
+	sum := &resizeBuffer(&w.packs, 1)[0]
+	plainSum := w.sumBuckets(sum, bucketPackCount, func(k int) *pack {
+		indices := listSpacedIndices(k*laneCount, -1)
+		w.records.Gather(w.first.asRecord(), &indices)
+		return &w.first
+	})
+	w.addPacks(&s.weighted[window], &s.weighted[window], sum)
+	w.addPacks(&s.plain[window], &s.plain[window], plainSum)
+}
+
+// fillSharedBuckets adds each point to the bucket of its digit. If several lanes of a
+// pack select one bucket, all but one use bucket 0, which is never summed, and the pack
+// is repeated for them.
+func (w *workspace) fillSharedBuckets(addends []affineAddend, digits [][laneCount]int16) {
+	var lastUses [1<<(maxSharedBucketWidth-1) + 1]uint16 // A stale match only repeats a pack.
+	var step uint16
+	bucket := &w.first
+	for i := range addends {
+		if i%prefetchPackCount == 0 {
+			prefetchAddends(addends[i:min(i+prefetchPackCount, len(addends))])
+		}
+		for pending := digits[i]; pending != [laneCount]int16{}; {
+			step++
+			var indices field.Indices
+			var signBits uint32
+			for lane := laneCount - 1; lane >= 0; lane-- {
+				absolute, signBit := splitDigit(uint32(pending[lane]))
+				if signBits = 2*signBits + signBit; lastUses[absolute] != step {
+					lastUses[absolute], indices[lane], pending[lane] = step, absolute, 0
+				}
+			}
+			w.records.Gather(bucket.asRecord(), &indices)
+			w.addAffine(bucket, bucket, &addends[i], field.Mask(signBits))
+			w.records.Scatter(bucket.asRecord(), &indices)
+		}
+	}
+}
+
+// prefetchAddends reads a byte of each cache line, so that the misses overlap. Go has no
+// prefetch instruction. The result only keeps the compiler from removing the reads.
+//
+//go:noinline
+func prefetchAddends(addends []affineAddend) (checksum byte) {
+	const cacheLineSize = 64
+	data := unsafe.Slice((*byte)(unsafe.Pointer(&addends[0])), len(addends)*int(unsafe.Sizeof(addends[0])))
+	for offset := 0; offset < len(data); offset += cacheLineSize {
+		checksum += data[offset]
+	}
+	return checksum
+}
+
+// VarTimeFinish returns the whole sum. s must not be used again.
+func (s *WindowSums) VarTimeFinish() *Point {
+	w := acquireWorkspace()
+	defer releaseWorkspace(w)
+	lanes := Matrix{rowCount: 2 * laneCount, columnCount: 1, packs: make([]pack, 2)}
+	w.doublePack(&lanes.packs[0], w.combineWindows(s.layout, s.weighted), 3)
+	lanes.packs[1] = *w.combineWindows(s.layout, s.plain)
+	points := lanes.GetPoints()
+	sum, plainSuffixSum := points[0], points[2*laneCount-1]
+	for lane := laneCount - 1; lane > 0; lane-- {
+		sum.Add(sum, points[lane]).Subtract(sum, plainSuffixSum)
+		plainSuffixSum.Add(plainSuffixSum, points[laneCount+lane-1])
+	}
+	return sum
+}

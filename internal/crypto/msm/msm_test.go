@@ -1,0 +1,105 @@
+package msm
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"testing"
+
+	"petrel.example/petrel/internal/crypto/batch"
+	"petrel.example/petrel/internal/crypto/fiatshamir"
+	"petrel.example/petrel/internal/crypto/field"
+	"petrel.example/petrel/internal/crypto/field/fieldtest"
+	"petrel.example/petrel/internal/crypto/group"
+)
+
+func TestSlowerKernels(t *testing.T) { fieldtest.RerunWithSlowerKernels(t, field.ListKernelNames()) }
+
+// drawColumn returns a column with known logarithms, and its sum with scalars.
+func drawColumn(scalars []group.Scalar) (ColumnReader, *group.Point) {
+	const period = 37
+	logarithms, points := batch.DrawScalars(period), make([]*group.Point, period)
+	logarithms[1].Zero()
+	for i := range points {
+		points[i] = batch.MultiplyGenerator(&logarithms[i])
+	}
+	var matrix group.Matrix
+	matrix.SetPoints(points, 1)
+	column := make([]group.CompactPoint, period)
+	matrix.Store(column)
+	var sum, product group.Scalar
+	for row := range scalars {
+		sum.Add(&sum, product.Multiply(&scalars[row], &logarithms[row%period]))
+	}
+	return NewMemoryReader(slices.Repeat(column, len(scalars)/period+1)), batch.MultiplyGenerator(&sum)
+}
+
+func checkSums(t *testing.T, scalars []group.Scalar, scalarBits int) {
+	t.Helper()
+	columns, expected := make([]ColumnReader, 2), make([]*group.Point, 2)
+	for j := range columns {
+		columns[j], expected[j] = drawColumn(scalars)
+	}
+	sums, err := VarTimeSumColumns(t.Context(), columns, len(scalars), scalarBits, func(target []group.Scalar, start int) { copy(target, scalars[start:]) })
+	if err != nil {
+		t.Fatal(err)
+	}
+	jobSums, err := VarTimeAccumulate(t.Context(), len(columns), len(scalars), []Shape{{ColumnCount: 1, ScalarBits: scalarBits}},
+		func(space *batch.Workspace, accumulators []*group.Accumulator, job, start, end int) error {
+			err := columns[job](&space.Points, &space.Buffer, start, end)
+			accumulators[0].VarTimeAdd(&space.Points, scalars[start:end])
+			return err
+		})
+	if err != nil {
+		t.Fatal(err)
+	}
+	for j := range columns {
+		if sums[j].Equal(expected[j]) != 1 || jobSums[j][0].Equal(expected[j]) != 1 {
+			t.Errorf("column %d has the sums %x and %x, expected %x", j, sums[j].Bytes(), jobSums[j][0].Bytes(), expected[j].Bytes())
+		}
+	}
+}
+
+func TestSumsMatchTheLogarithms(t *testing.T) {
+	for _, rowCount := range []int{1, 7, 9, 257, 2049, maxSegmentPointCount + 17} {
+		t.Run(fmt.Sprint(rowCount), func(t *testing.T) {
+			seed := fiatshamir.NewRandomSeed()
+			checkSums(t, seed.DeriveWeights(rowCount), group.ShortScalarBits)
+			if rowCount < maxSegmentPointCount {
+				checkSums(t, batch.DrawScalars(rowCount), group.FullScalarBits)
+			}
+		})
+	}
+}
+
+// Equal scalars make all lanes select the same bucket.
+func TestEqualScalars(t *testing.T) {
+	one := batch.NewScalar(1)
+	for _, scalar := range []group.Scalar{{}, *one, *new(group.Scalar).Negate(one), batch.DrawScalar()} {
+		checkSums(t, slices.Repeat([]group.Scalar{scalar}, 100), group.FullScalarBits)
+	}
+}
+
+func TestStalledColumnsDelayNoOtherSum(t *testing.T) {
+	ctx, cancel := context.WithCancel(t.Context())
+	var stalls, sums sync.WaitGroup
+	for range cap(segmentBuffers) {
+		stalls.Add(1)
+		reportStall := sync.OnceFunc(stalls.Done)
+		readRows := func(*group.Matrix, *batch.Buffer, int, int) error {
+			reportStall()
+			<-ctx.Done()
+			return ctx.Err()
+		}
+		sums.Go(func() {
+			if _, err := VarTimeSumColumns(ctx, []ColumnReader{readRows}, 10, group.FullScalarBits, func(scalars []group.Scalar, _ int) { clear(scalars) }); err != context.Canceled {
+				t.Errorf("a stalled sum returned %v, expected context.Canceled", err)
+			}
+		})
+	}
+	stalls.Wait()
+	checkSums(t, batch.DrawScalars(10), group.FullScalarBits)
+	cancel()
+	sums.Wait()
+}
