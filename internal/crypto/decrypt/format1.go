@@ -1,7 +1,6 @@
 package decrypt
 
 import (
-	"bytes"
 	"context"
 	"fmt"
 	"slices"
@@ -74,15 +73,4 @@ func (w *payloadWriter) Write(plaintexts []byte) (int, error) {
 		*w = append(*w, elgamal.ExtractPayload(row))
 	}
 	return len(plaintexts), nil
-}
-
-// CreateShare returns the decryption share of list.
-func (k *KeyShare) CreateShare(ctx context.Context, statement Statement, list *elgamal.List) ([]byte, error) {
-	rows, err := statement.newLayout(list)
-	if err != nil {
-		return nil, err
-	}
-	share := bytes.NewBuffer(make([]byte, 0, GetShareSizeV1(statement.RowCount)))
-	err = k.writeSegments(ctx, rows, nil, share)
-	return share.Bytes(), err
 }
