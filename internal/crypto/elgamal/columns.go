@@ -5,11 +5,18 @@ import (
 	"fmt"
 	"io"
 	"sync"
+	"sync/atomic"
 
 	"petrel.example/petrel/internal/crypto/batch"
 	"petrel.example/petrel/internal/crypto/group"
 	"petrel.example/petrel/internal/platform/parallel"
 )
+
+// maxLargeCacheRowCount limits the cache of EnableLargeCache to 1.25 GiB.
+const maxLargeCacheRowCount = 1 << 21
+
+// largeCacheOwner is the Columns, if any, that caches more than MaxCachedRowCount rows.
+var largeCacheOwner atomic.Pointer[Columns]
 
 // Columns reads a column-major file of points: all rows of column 0, then all
 // rows of column 1, and so on. It is safe for concurrent use. Pass the same
@@ -48,11 +55,18 @@ func (c *Columns) CheckShape(rowCount, columnCount int) error {
 }
 
 // EnableCache makes every later read keep the points that it decodes, until
-// Release. It returns false, and does nothing, above MaxCachedRowCount.
-func (c *Columns) EnableCache() bool {
+// Release. It does nothing above MaxCachedRowCount, and reports whether the cache is enabled.
+func (c *Columns) EnableCache() bool { return c.enableCache(MaxCachedRowCount) }
+
+// EnableLargeCache is EnableCache for up to maxLargeCacheRowCount rows. Use it for the
+// last list of a chain, which is read several times. At most one Columns of the process
+// exceeds MaxCachedRowCount at a time, so the caller must call Release.
+func (c *Columns) EnableLargeCache() bool { return c.enableCache(maxLargeCacheRowCount) }
+
+func (c *Columns) enableCache(maxRowCount int) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.cache == nil && c.rowCount <= MaxCachedRowCount {
+	if c.cache == nil && c.rowCount <= maxRowCount && (c.rowCount <= MaxCachedRowCount || largeCacheOwner.CompareAndSwap(nil, c)) {
 		c.cache = make([]cacheEntry, c.columnCount*c.countColumnBlocks())
 	}
 	return c.cache != nil
@@ -79,6 +93,7 @@ func (c *Columns) Release() {
 		group.ReleaseBlock(c.cache[i].block)
 	}
 	c.cache = nil
+	largeCacheOwner.CompareAndSwap(c, nil)
 }
 
 // ReadRows sets rows to rows [start, end) of columns [firstColumn, endColumn).

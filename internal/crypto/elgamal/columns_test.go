@@ -118,3 +118,22 @@ func TestColumnsRefuseInvalidPointsAndRanges(t *testing.T) {
 		t.Error("a list above MaxCachedRowCount is cached")
 	}
 }
+
+func TestOneLargeListIsCachedAtATime(t *testing.T) {
+	const rowCount = elgamal.MaxCachedRowCount + 1
+	source := bytes.NewReader(make([]byte, rowCount*elgamal.PointSize))
+	first, second, huge := elgamal.NewColumns(source, rowCount, 1), elgamal.NewColumns(nil, rowCount, 1), elgamal.NewColumns(nil, 1<<21+1, 1)
+	defer second.Release()
+	if huge.EnableLargeCache() || !first.EnableLargeCache() || second.EnableLargeCache() {
+		t.Error("the first list within the limit is not the only cached one")
+	}
+	for range 2 {
+		if err := first.ReadRows(new(group.Matrix), new(batch.Buffer), rowCount-2, rowCount, 0, 1); err != nil {
+			t.Error(err)
+		}
+		source.Reset(nil)
+	}
+	if first.Release(); !second.EnableLargeCache() {
+		t.Error("the second list is not cached after the first was released")
+	}
+}
