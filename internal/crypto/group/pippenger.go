@@ -123,6 +123,7 @@ func (w *workspace) fillBuckets(layout windowLayout, addends []affineAddend, sca
 			readers[lane], firstRecords[lane] = layout.newDigitReader(window), uint32(window*layout.countWindowRecords())
 		}
 		for i := range addends {
+			prefetchAddends(addends, i)
 			var indices field.Indices
 			rows, signBits := (*[laneCount]biasedScalar)(scalars[i*laneCount:]), uint32(0)
 			for lane := laneCount - 1; lane >= 0; lane-- {

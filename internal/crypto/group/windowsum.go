@@ -2,7 +2,6 @@ package group
 
 import (
 	"slices"
-	"unsafe"
 
 	"petrel.example/petrel/internal/crypto/field"
 )
@@ -15,9 +14,6 @@ import (
 // maxSharedBucketWidth limits the buckets to 197 kB. Wider windows lose to cache misses
 // what they save in additions, because the points stream through the same L2 cache.
 const maxSharedBucketWidth = 11
-
-// prefetchPackCount is the number of packs that are brought into the cache at once.
-const prefetchPackCount = 64
 
 // DigitTable holds the signed digits of public scalars.
 type DigitTable struct {
@@ -128,9 +124,7 @@ func (w *workspace) fillSharedBuckets(addends []affineAddend, digits [][laneCoun
 	var step uint16
 	bucket := &w.first
 	for i := range addends {
-		if i%prefetchPackCount == 0 {
-			prefetchAddends(addends[i:min(i+prefetchPackCount, len(addends))])
-		}
+		prefetchAddends(addends, i)
 		for pending := digits[i]; pending != [laneCount]int16{}; {
 			step++
 			var indices field.Indices
@@ -146,19 +140,6 @@ func (w *workspace) fillSharedBuckets(addends []affineAddend, digits [][laneCoun
 			w.records.Scatter(bucket.asRecord(), &indices)
 		}
 	}
-}
-
-// prefetchAddends reads a byte of each cache line, so that the misses overlap. Go has no
-// prefetch instruction. The result only keeps the compiler from removing the reads.
-//
-//go:noinline
-func prefetchAddends(addends []affineAddend) (checksum byte) {
-	const cacheLineSize = 64
-	data := unsafe.Slice((*byte)(unsafe.Pointer(&addends[0])), len(addends)*int(unsafe.Sizeof(addends[0])))
-	for offset := 0; offset < len(data); offset += cacheLineSize {
-		checksum += data[offset]
-	}
-	return checksum
 }
 
 // VarTimeFinish returns the whole sum. s must not be used again.

@@ -15,6 +15,13 @@ import (
 // chunkRowCount is the number of rows in a full padChunk.
 const chunkRowCount = group.BlockPointCount
 
+const (
+	// verifiedColumnCount is the number of columns that the verifier of nine stages decodes.
+	verifiedColumnCount = 2*elgamal.ColumnCount + 8*bayergroth.ColumnCount
+	// maxReservedBlockCount limits the idle memory for them to 160 MiB, which suffices for 72,000 rows.
+	maxReservedBlockCount = 10 << 10
+)
+
 // padChunk holds the pads of consecutive input rows. It belongs to one Pool or one Shuffler.
 type padChunk struct {
 	rowCount int
@@ -76,8 +83,8 @@ type Pool struct {
 // NewPool returns an empty pool.
 func NewPool(key *elgamal.PublicKey) *Pool { return &Pool{key: key} }
 
-// Grow precomputes the pads that the pool lacks for rowCount rows, and the
-// generators of a proof of that size. Finished work survives cancellation.
+// Grow precomputes the pads that the pool lacks for rowCount rows and the generators of a
+// proof, and reserves memory for verifying a chain. Finished work survives cancellation.
 func (p *Pool) Grow(ctx context.Context, rowCount int) error {
 	p.mutex.Lock()
 	count := max(0, parallel.CountBlocks(rowCount, chunkRowCount))
@@ -89,7 +96,10 @@ func (p *Pool) Grow(ctx context.Context, rowCount int) error {
 	if err := fillChunks(ctx, p.key.GetBaseTable(rowCount), chunks); err != nil {
 		return err
 	}
-	return bayergroth.PrecomputeConstants(ctx, rowCount)
+	if err := bayergroth.PrecomputeConstants(ctx, rowCount); err != nil {
+		return err
+	}
+	return group.ReserveBlocks(ctx, min(verifiedColumnCount*count, maxReservedBlockCount))
 }
 
 // takeChunks removes the chunks for rowCount rows from the pool, and adds empty ones if it has too few.
