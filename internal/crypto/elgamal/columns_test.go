@@ -120,7 +120,7 @@ func TestColumnsRefuseInvalidPointsAndRanges(t *testing.T) {
 }
 
 func TestOneLargeListIsCachedAtATime(t *testing.T) {
-	const rowCount = elgamal.MaxCachedRowCount + 1
+	rowCount := elgamal.MaxCachedRowCount + 1
 	source := bytes.NewReader(make([]byte, rowCount*elgamal.PointSize))
 	first, second, huge := elgamal.NewColumns(source, rowCount, 1), elgamal.NewColumns(nil, rowCount, 1), elgamal.NewColumns(nil, 1<<21+1, 1)
 	defer second.Release()
