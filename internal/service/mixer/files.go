@@ -167,6 +167,9 @@ func (r *round) checkFiles(cascade.CheckFiles) work {
 // preloadFile reports no decoding error: the job that uses the file finds it again, and names its author.
 func (r *round) preloadFile(job cascade.Preload) work {
 	file := r.openFile(job.File)
+	if isLastList := job.File.Kind == cascade.ListFile && job.File.Operator != 0; isLastList {
+		file.columns.EnableLargeCache()
+	}
 	preload := func(ctx context.Context) { file.columns.Preload(ctx) }
 	return func(ctx context.Context) (cascade.Done, error) {
 		if job.File.Kind != cascade.ListFile {
