@@ -169,6 +169,7 @@ func (r *round) preloadFile(job cascade.Preload) work {
 	file := r.openFile(job.File)
 	if isLastList := job.File.Kind == cascade.ListFile && job.File.Operator != 0; isLastList {
 		file.columns.EnableLargeCache()
+		context.AfterFunc(r.ctx, file.releaseColumns) // The round may have released its files already.
 	}
 	preload := func(ctx context.Context) { file.columns.Preload(ctx) }
 	return func(ctx context.Context) (cascade.Done, error) {
