@@ -17,6 +17,10 @@ For each label:
 - Another 0.5% that are first sent after the cutoff, most densely while the intake closes. The last of them must expire.
 - Two lookups for each of those 1.5%, at random operators and times.
 
+`-submissions` is a cycle of label sizes. A label of at most twice `min_round_size` has no late submissions, so that its size is exact.
+With a minimum of 100, the size 2 between large labels must join a neighbour, 99 and 1 must expire without a receipt, and 100 must get
+receipts and be published whole in the next round.
+
 An output does not name its submission, so P1 is checked in two steps: each ID is in at most one input list, and a
 round's outputs are, as a multiset, the payloads of its input IDs. Both lists must have the roots of the signed header.
 
@@ -34,8 +38,13 @@ round's outputs are, as a multiset, the payloads of its input IDs. Both lists mu
 | P4: within 180 s | The time from the cutoff until a quorum serves the header. Above 180 s is a violation if one quorum answered every `/readyz` probe with 200 during the first 178 s. |
 | P4: refusals have a retry hint | Every refusal of a valid submission has `Retry-After`, except 410 after its cutoff. An operator that answers `/readyz` with 503 may not let a submission time out. |
 | P4: a delayed round is published after the outage | Every round must be served by the end. |
-| P5: five shuffles by distinct operators | In each operator's `records.json`: signed stages by a quorum, linked and bound to the header's inputs, and shares only of the last stage. The proofs are left to `petrel verify`. |
-| P6, preconditions only | Outputs are sorted. No point occurs twice in the submitted and shuffled lists of a sampled transcript. No round appears before its cutoff. A round below `min_round_size` defers its inputs. |
+| P5: five shuffles by distinct operators | In each operator's `records.json`: signed stages by a quorum, linked and bound to the header's inputs, signed and linked proof records, and slices that tile the last list, each with a quorum's check shares. The proofs are left to `petrel verify`. |
+| P6, preconditions only | Outputs are sorted. No point occurs twice in the submissions, projections and last list of a sampled transcript. No round appears before its cutoff. No round has from 1 to `min_round_size` - 1 inputs. |
+| Operators write format 2 | The manifest has version 2, and exactly the files that the records name, with their hashes. The payloads in the plaintext files have the header's output root. |
+| One decision for each round | The decision and the previous decision in each operator's `records.json` have a quorum's seals, and a quorum's commits or everybody's early commits. All have one digest for their round. |
+| The reserve | Each input list is recomputed from the two decisions and `batches.bin`, ranks included. A label with any receipt has at least `min_round_size` inputs in the next round. |
+| No receipt below the minimum | No receipt arrives before `min_round_size` distinct submissions of its label were sent. |
+| `awaiting_submissions` | It is a 429 `overloaded` with `Retry-After`, the network's minimum, and a count that is below it and at most the number sent. A small label gets at least one while all operators are ready. |
 | Lookups | Every proof is verified. `expired` is never said of a published or receipted ID, and `published` names the actual round. At the end every operator must give a final status for two IDs of each label. |
 | An operator with an old or empty disk recovers, and is ready only when caught up | A ready operator may not lack the newest round that it has served. After the last round, each must be ready and serve all headers, inputs and outputs again. |
 | Headers, input IDs and outputs outlast `retention` | The same second download |
@@ -51,6 +60,7 @@ round's outputs are, as a multiset, the payloads of its input IDs. Both lists mu
 | P4 when operators become unready without cause | The tool does not know the injected faults. It prints a `NOTE` for a late round without a ready quorum, to be compared with the fault schedule. |
 | No receipt without a quorum that is up | A client sees five signatures, not when they were made. P1 still binds every receipt. |
 | No client address is logged beside a submission | Logs are not served. |
+| The README's speeds; readiness reasons and the failure margin; the upgrade from 0.1.0 | The tool prints delays and receipt latencies, but faults are meant to raise them. The others need the fault schedule or an old network. |
 | Refusal of invalid submissions, request limits, fairness; amendments, successors, mirrors, key generation; reruns of `submit` | Observable, but outside this workload. `docs/testing.md` names the tests. |
 
 ## Mistakes in the recorder
@@ -61,6 +71,8 @@ round's outputs are, as a multiset, the payloads of its input IDs. Both lists mu
   52,175 of 60,300 got a receipt. With a backoff, on a less busy machine, it was 60,157.
 - The check for a ready operator that is behind compared round numbers from `/v1/rounds/latest`, and so would have missed a 404
   from an empty disk. It now requests the round that the operator served earlier.
+- After the change to format 2, the check for repeated points still looked for files named `*-list.bin`. It matched none, and compared
+  the submissions only with each other.
 
 ## Results
 
@@ -70,6 +82,7 @@ On one shared 8-core machine, to test the recorder:
 |---|---|---|
 | 9 operators, 9 rounds of 10 s with 310 submissions, `retention` 40 s | Two killed and one paused; three killed and two paused; one old and one empty disk | Pass: 2,204 receipts, 2,298 outputs |
 | The same, with the race detector in the recorder | The same, and one operator left dead | Fails as it must, naming only that operator |
+| Release 0.2.0: 5 operators, minimum 100, labels of 400, 2, 6,000, 99, 1, 100, 101, 199 and 400 | One paused for 14 s | Pass: 7,233 receipts, 7,235 outputs, 260 `awaiting_submissions`. The smallest non-empty round had 101. |
 | 3 operators, 2 rounds of 45 s with 60,300 submissions at 3,000/s | One busy entry paused for 25 s across a cutoff | Pass: 120,381 receipts and outputs. The recorder used 40 CPU-seconds and 610 MiB, without `encrypt` and `verify`. |
 
 On nine separate machines in three regions, with 60 s rounds of 60,300 submissions at 3,000/s and `retention` 180 s:

@@ -4,7 +4,6 @@ package main
 
 import (
 	"bytes"
-	"encoding/binary"
 	"maps"
 	"net/http"
 	"slices"
@@ -17,6 +16,11 @@ const (
 )
 
 func compareIDs(a, b submissionID) int { return bytes.Compare(a[:], b[:]) }
+
+func containsID(sortedIDs []submissionID, id submissionID) bool {
+	_, isFound := slices.BinarySearchFunc(sortedIDs, id, compareIDs)
+	return isFound
+}
 
 func (r *record) checkAll() {
 	for number := 1; number < len(r.rounds); number++ {
@@ -35,6 +39,7 @@ func (r *record) checkRound(number int) {
 	}
 	if round.content != nil {
 		r.checkContent(number)
+		r.checkReserve(number)
 	}
 	if round.content != nil && previous.content != nil {
 		for _, s := range previous.submissions {
@@ -45,15 +50,14 @@ func (r *record) checkRound(number int) {
 	}
 	r.checkDelay(number)
 	r.checkAttempts(number)
+	r.checkMinimum(number)
 }
 
 // findRound returns the first of the two permitted rounds that has id as an input, or 0.
 func (r *record) findRound(id submissionID) int {
 	for number := id.getLabel(); number <= id.getLabel()+1 && number < len(r.rounds); number++ {
-		if c := r.rounds[number].content; c != nil {
-			if _, isFound := slices.BinarySearchFunc(c.inputs, id, compareIDs); isFound {
-				return number
-			}
+		if c := r.rounds[number].content; c != nil && containsID(c.inputs, id) {
+			return number
 		}
 	}
 	return 0
@@ -85,6 +89,50 @@ func (r *record) checkContent(number int) {
 	if count := len(c.inputs); count > 0 && count < r.network.MinRoundSize {
 		r.addViolation("P6", "round %d has %d inputs, below min_round_size", number, count)
 	}
+}
+
+// checkReserve requires min_round_size inputs with the previous label, if that label has any receipt.
+func (r *record) checkReserve(number int) {
+	carriedCount := 0
+	for _, id := range r.rounds[number].content.inputs {
+		if id.getLabel() < number {
+			carriedCount++
+		}
+	}
+	if minimum := r.network.MinRoundSize; minimum > 1 && carriedCount < minimum && r.rounds[number-1].countReceipts() > 0 {
+		r.addViolation("reserve", "label %d has receipts, but only %d inputs in round %d", number-1, carriedCount, number)
+	}
+}
+
+// checkMinimum requires a label to get awaiting_submissions, and no receipt, until min_round_size submissions were sent.
+func (r *record) checkMinimum(label int) {
+	round, minimum := &r.rounds[label], r.network.MinRoundSize
+	hasAwaited := false
+	for _, a := range round.attempts {
+		if a.status == http.StatusOK && a.sentCount < minimum {
+			r.addViolation("minimum", "operator %d gave a receipt for label %d after %d submissions", a.operator, label, a.sentCount)
+		}
+		if p := a.awaiting; p != nil {
+			hasAwaited = true
+			if a.status != http.StatusTooManyRequests || p.Code != "overloaded" || p.MinRoundSize != minimum || p.SubmissionCount > min(a.sentCount, minimum-1) {
+				r.addViolation("awaiting", "operator %d answered %d %+v after %d submissions with label %d", a.operator, a.status, *p, a.sentCount, label)
+			}
+		}
+	}
+	isClosed := label+1 < len(r.rounds) && r.rounds[label+1].content != nil
+	if isClosed && !hasAwaited && round.sentCount > 0 && round.sentCount < minimum && r.isEveryOperatorReady(label) {
+		r.addViolation("awaiting", "label %d has %d submissions, and no refusal said awaiting_submissions", label, round.sentCount)
+	}
+}
+
+// isEveryOperatorReady reports whether all probes succeeded while label was open.
+func (r *record) isEveryOperatorReady(label int) bool {
+	for operator := 1; operator <= len(r.network.Operators); operator++ {
+		if !r.hasOnlyStatuses(operator, r.network.getCutoff(label-1), r.network.getCutoff(label), http.StatusOK) {
+			return false
+		}
+	}
+	return true
 }
 
 // getQuorumDelay returns the time from the round's cutoff until a quorum of operators is in times, or until now.
@@ -157,16 +205,4 @@ func (r *record) checkLookups() {
 			r.addViolation("lookup", "operator %d reported %v as %s (round %d); actual round %d, receipt %t", l.operator, l.id, l.status, l.round, actual, hasReceipt)
 		}
 	}
-}
-
-// countRepeatedPoints counts the points that occur again in lists, by 64 bits of each. A repeat would link two rows.
-func countRepeatedPoints(lists [][]byte) int {
-	var fingerprints []uint64
-	for _, list := range lists {
-		for point := range slices.Chunk(list, pointSize) {
-			fingerprints = append(fingerprints, binary.BigEndian.Uint64(point[8:]))
-		}
-	}
-	slices.Sort(fingerprints)
-	return len(fingerprints) - len(slices.Compact(fingerprints))
 }

@@ -30,6 +30,27 @@ func signHeader(n *network, h header) header {
 	return h
 }
 
+func signSlice(chain hash, end int, operators ...int) (record sliceRecord) {
+	record.Slice.End = end
+	for _, operator := range operators {
+		digest := hashMessage2("check-share-record", 1, chain, 0, end, hash{}, operator, len(shareData{}), shareData{})
+		record.Shares = append(record.Shares, checkShare{Signature: signStatement(checkStatement, 1, 0, digest, operator)[0]})
+	}
+	return record
+}
+
+// signDecision returns a decision of round 1 on the empty seals of sealers.
+func signDecision(statementType int, sealers []int, committers ...int) (d decision) {
+	sealDigest, fields := hashMessage("seal", 1, 0, 0), []any{len(sealers)}
+	for _, s := range signStatement(sealStatement, 1, 0, sealDigest, sealers...) {
+		d.Value.Seals, fields = append(d.Value.Seals, seal{Signature: s}), append(fields, s.Operator, sealDigest)
+	}
+	if d.Commits = signStatement(statementType, 1, 0, hashMessage("value", fields...), committers...); statementType == earlyCommitStatement {
+		d.Commits, d.EarlyCommits = nil, d.Commits
+	}
+	return d
+}
+
 // The submissions of newValidRecord. All have label 1.
 var firstID, carriedID, expiredID = submissionID{7: 1, 8: 1}, submissionID{7: 1, 8: 2}, submissionID{7: 1, 8: 3}
 
@@ -43,7 +64,7 @@ func publishSubmission(r *record, round int, id submissionID) {
 
 // newValidRecord has three ready operators and three rounds, with firstID in round 1 and carriedID in round 2.
 func newValidRecord() *record {
-	n := &network{GenesisTime: time.Unix(0, 0), RoundSeconds: 600}
+	n := &network{GenesisTime: time.Unix(0, 0), RoundSeconds: 600, MinRoundSize: 1}
 	r := newRecord(n, 1, 3, io.Discard)
 	for operator := 1; operator <= 3; operator++ {
 		n.Operators = append(n.Operators, rosterEntry{Key: hash(deriveKey(operator).Public().(ed25519.PublicKey))})
@@ -70,6 +91,9 @@ func TestBrokenRecordNamesItsPromise(t *testing.T) {
 	delayRound := func(r *record) { r.rounds[1].headerTimes[2] = cutoff.Add(publicationLimit + time.Second) }
 	addUnreadyProbe := func(r *record, operator int, offset time.Duration) {
 		r.probes[operator] = append(r.probes[operator], probe{cutoff.Add(offset), http.StatusServiceUnavailable})
+	}
+	addAwaiting := func(r *record, p problem) {
+		r.rounds[1].attempts = []attempt{{status: http.StatusTooManyRequests, hasRetryAfter: true, sentCount: 1, awaiting: &p}}
 	}
 	for _, test := range []struct {
 		name, promise string
@@ -105,7 +129,21 @@ func TestBrokenRecordNamesItsPromise(t *testing.T) {
 			r.rounds[1].attempts = []attempt{{operator: 1, status: statusTimeout, start: cutoff, end: cutoff.Add(requestTimeout)}}
 		}},
 		{"unsorted outputs", "P6", func(r *record) { r.rounds[1].content.isSorted = false }},
-		{"small round", "P6", func(r *record) { r.network.MinRoundSize = 2 }},
+		{"small round and small reserve", "P6 reserve", func(r *record) { r.network.MinRoundSize = 2 }},
+		{"receipt below the minimum", "minimum", func(r *record) { r.rounds[1].attempts = []attempt{{status: http.StatusOK}} }},
+		{"awaiting submissions", "", func(r *record) { addAwaiting(r, problem{Code: "overloaded", MinRoundSize: 1}) }},
+		{"awaiting another minimum", "awaiting", func(r *record) { addAwaiting(r, problem{Code: "overloaded", MinRoundSize: 2}) }},
+		{"awaiting at the minimum", "awaiting", func(r *record) { addAwaiting(r, problem{Code: "overloaded", SubmissionCount: 1, MinRoundSize: 1}) }},
+		{"small label without the reason", "P6 awaiting reserve", func(r *record) { r.network.MinRoundSize, r.rounds[2].sentCount = 2, 1 }},
+		{"one decision with both kinds of commit", "", func(r *record) {
+			r.addDecision(1, 1, signDecision(commitStatement, []int{1, 2}, 1, 3))
+			r.addDecision(2, 1, signDecision(earlyCommitStatement, []int{1, 2}, 1, 2, 3))
+		}},
+		{"two decisions", "P3", func(r *record) {
+			r.addDecision(1, 1, signDecision(commitStatement, []int{1, 2}, 1, 3))
+			r.addDecision(2, 1, signDecision(commitStatement, []int{1, 3}, 1, 3))
+		}},
+		{"early commits of only a quorum", "P3", func(r *record) { r.addDecision(1, 1, signDecision(earlyCommitStatement, []int{1, 2}, 1, 2)) }},
 		{"published before the cutoff", "P6", func(r *record) { r.rounds[2].headerTimes[1] = cutoff }},
 		{"expired but published", "lookup", func(r *record) { r.lookups = []lookup{{1, 0, carriedID, "expired"}} }},
 		{"published in another round", "lookup", func(r *record) { r.lookups = []lookup{{1, 1, carriedID, "published"}} }},
@@ -128,8 +166,8 @@ func TestResponsesAreVerified(t *testing.T) {
 		signed.Signatures = signStatement(ackStatement, 1, 0, hashMessage("batch", 1, 0, 0, 0, hash{}, 3, signed.Batch.Root, hash{}), signers...)
 		return n.verifyReceipt(signed, id)
 	}
-	verifyCascade := func(decryptedPosition int, isLinked bool, shufflers ...int) error {
-		var records cascadeRecords
+	verifyMix := func(sliceEnd int, shareSigners []int, decryptedPosition int, isLinked bool, shufflers ...int) error {
+		var records transcriptRecords
 		var stageID hash
 		for index, operator := range shufflers {
 			if !isLinked {
@@ -138,7 +176,7 @@ func TestResponsesAreVerified(t *testing.T) {
 			stageID = hashMessage2("stage", 1, h.InputRoot, 1, 0, index+1, operator, stageID, hash{}, hash{})
 			records.Mix.Stages = append(records.Mix.Stages, stageRecord{Signature: signStatement(stageStatement, 1, index+1, stageID, operator)[0]})
 			if index+1 == decryptedPosition {
-				records.Mix.Slices = []sliceRecord{{[]struct{ Chain hash }{{stageID}}}}
+				records.Mix.Slices = []sliceRecord{signSlice(stageID, sliceEnd, shareSigners...)}
 			}
 		}
 		for index, operator := range shufflers {
@@ -146,6 +184,9 @@ func TestResponsesAreVerified(t *testing.T) {
 			records.Mix.Proofs = append(records.Mix.Proofs, proofRecord{Signature: signStatement(proofStatement, 1, index+1, digest, operator)[0]})
 		}
 		return n.verifyCascade(records, h)
+	}
+	verifyCascade := func(decryptedPosition int, isLinked bool, shufflers ...int) error {
+		return verifyMix(1, []int{1, 2}, decryptedPosition, isLinked, shufflers...)
 	}
 	verifyExpiry := func(id submissionID, leaves ...inputLeaf) error {
 		response := lookupResponse{Status: "expired"}
@@ -173,6 +214,8 @@ func TestResponsesAreVerified(t *testing.T) {
 		{"P5 repeated shuffler", false, verifyCascade(2, true, 3, 3)},
 		{"P5 unlinked stages", false, verifyCascade(2, false, 3, 1)},
 		{"P5 share of an earlier stage", false, verifyCascade(1, true, 3, 1)},
+		{"P5 slice with another end", false, verifyMix(2, []int{1, 2}, 2, true, 3, 1)},
+		{"P5 repeated check share", false, verifyMix(1, []int{1, 1}, 2, true, 3, 1)},
 		{"expiry proof", true, verifyExpiry(expiredID, inputLeaf{ID: firstID})},
 		{"expiry proof without a neighbour", false, verifyExpiry(expiredID)},
 		{"expiry proof that shows inclusion", false, verifyExpiry(carriedID, inputLeaf{ID: firstID})},
@@ -185,7 +228,22 @@ func TestResponsesAreVerified(t *testing.T) {
 
 func TestPointThatSurvivesAShuffleIsCounted(t *testing.T) {
 	a, b, c := hash{8: 1}, hash{8: 2}, hash{8: 3}
-	if count := countRepeatedPoints([][]byte{slices.Concat(a[:], b[:]), slices.Concat(c[:], a[:])}); count != 1 {
-		t.Errorf("%d repeated points, expected 1", count)
+	for _, name := range []string{"list.bin", "projection-1-a.bin"} {
+		files := transcriptFiles{"projection-2-b.bin": slices.Concat(a[:], b[:]), name: slices.Concat(c[:], a[:])}
+		if count := files.countRepeatedPoints(); count != 1 {
+			t.Errorf("%d repeated points with %s, expected 1", count, name)
+		}
+	}
+}
+
+func TestInputSetKeepsTheReserveAndTheMinimum(t *testing.T) {
+	n, ids := &network{MinRoundSize: 2}, []submissionID{firstID, carriedID, expiredID, {7: 1, 8: 4}}
+	if inputs := n.computeInputSet(1, ids[:3], nil); len(inputs) != 0 {
+		t.Errorf("three candidates give the inputs %v, expected none", inputs)
+	}
+	first := n.computeInputSet(1, ids, nil)
+	second := n.computeInputSet(2, ids, first)
+	if all := slices.SortedFunc(slices.Values(slices.Concat(first, second)), compareIDs); len(first) != 2 || !slices.Equal(all, ids) {
+		t.Errorf("four candidates give the inputs %v and %v, expected two in each round", first, second)
 	}
 }

@@ -77,10 +77,13 @@ func (e *endpoint) roundTrip(method, path string, body []byte, timeout time.Dura
 	case reply.StatusCode == http.StatusOK:
 		result.status, result.code = http.StatusOK, "ok"
 	default:
-		problem := struct{ Code string }{"no_code"}
-		_ = json.Unmarshal(result.body, &problem) // Errors of the HTTP layer are plain text.
+		refusal := problem{Code: "no_code"}
+		_ = json.Unmarshal(result.body, &refusal) // Errors of the HTTP layer are plain text.
 		seconds, _ := strconv.Atoi(reply.Header.Get("Retry-After"))
-		result.status, result.code, result.hasRetryAfter = reply.StatusCode, problem.Code, seconds >= 1
+		result.status, result.code, result.hasRetryAfter = reply.StatusCode, refusal.Code, seconds >= 1
+		if refusal.Reason == "awaiting_submissions" {
+			result.code, result.awaiting = refusal.Reason, &refusal
+		}
 	}
 	return result
 }

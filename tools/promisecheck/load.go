@@ -25,17 +25,22 @@ const (
 // sendLabel encrypts the submissions of one label and schedules them, their replays and their lookups.
 func (r *recorder) sendLabel(label int) error {
 	// Late submissions are first sent after the cutoff: densely while the intake closes, and a tenth after the next cutoff.
-	lateCount := max(10, r.submissionCount/200)
-	submissions, bodies, err := r.encryptPayloads(label, r.submissionCount+lateCount)
+	// A label near min_round_size has none, so that its size is exact, and takes a quarter of the round.
+	cutoff, duration := r.network.getCutoff(label), r.network.getRoundDuration()
+	count := r.submissionCounts[(label-r.firstLabel)%len(r.submissionCounts)]
+	lateCount, sendInterval := max(10, count/200), time.Second/time.Duration(r.rate)
+	if count <= 2*r.network.MinRoundSize {
+		lateCount, sendInterval = 0, duration/4/time.Duration(count)
+	}
+	submissions, bodies, err := r.encryptPayloads(label, count+lateCount)
 	if err != nil {
 		return err
 	}
-	cutoff, duration := r.network.getCutoff(label), r.network.getRoundDuration()
 	for index, s := range submissions {
-		offset := time.Duration(index-r.submissionCount) * time.Second / time.Duration(r.rate)
-		isLate := index >= r.submissionCount
+		offset := time.Duration(index-count) * sendInterval
+		isLate := index >= count
 		if isLate {
-			fraction := float64(index-r.submissionCount) / float64(lateCount)
+			fraction := float64(index-count) / float64(lateCount)
 			offset = time.Duration(1.25 * fraction * fraction * float64(duration))
 		}
 		scheduleSend := func(kind string, offset time.Duration) {
@@ -70,7 +75,7 @@ func (r *recorder) scheduleTask(start time.Time, task func()) {
 // encryptPayloads records count new submissions. The first two have equal, all-zero payloads, and the rest random ones.
 func (r *recorder) encryptPayloads(label, count int) (submissions []*submission, bodies [][]byte, err error) {
 	payloads := make([]byte, count*payloadSize)
-	cryptorand.Read(payloads[2*payloadSize:])
+	cryptorand.Read(payloads[min(2, count)*payloadSize:])
 	var input []byte
 	for payload := range slices.Chunk(payloads, payloadSize) {
 		input = append(hex.AppendEncode(input, payload), '\n')
@@ -102,6 +107,12 @@ func (r *recorder) sendSubmission(kind string, s *submission, body []byte) {
 		preferred := slices.Index(order, (label+rand.N(2))%len(order))
 		order[0], order[preferred] = order[preferred], order[0]
 	}
+	r.runLocked(func() {
+		if !s.isSent {
+			s.isSent = true
+			r.rounds[label].sentCount++
+		}
+	})
 	var hasReceipt atomic.Bool
 	var expiredCount atomic.Int64
 	for attemptIndex := 0; attemptIndex < maxAttemptCount && !hasReceipt.Load() && int(expiredCount.Load()) < r.network.getQuorum(); attemptIndex++ {
@@ -143,6 +154,7 @@ func (r *recorder) recordAttempt(s *submission, result response) (hasReceipt boo
 	}
 	r.runLocked(func() {
 		round := &r.rounds[s.id.getLabel()]
+		result.sentCount = round.sentCount
 		round.attempts = append(round.attempts, result.attempt)
 		s.hasReceipt = s.hasReceipt || hasReceipt
 		r.outcomeCounts[result.code]++

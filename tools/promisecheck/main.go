@@ -4,6 +4,7 @@
 package main
 
 import (
+	"bytes"
 	"compress/gzip"
 	"context"
 	"encoding/json"
@@ -14,6 +15,7 @@ import (
 	"os/exec"
 	"os/signal"
 	"runtime"
+	"slices"
 	"sync"
 	"syscall"
 	"time"
@@ -26,9 +28,10 @@ const (
 )
 
 type options struct {
-	petrelPath, networkPath, issuerKeyPath, logPath   string
-	roundCount, submissionCount, rate, verifyInterval int
-	catchUpTimeout                                    time.Duration
+	petrelPath, networkPath, issuerKeyPath, logPath string
+	roundCount, rate, verifyInterval                int
+	submissionCounts                                []int
+	catchUpTimeout                                  time.Duration
 }
 
 // recorder fills a record from a running network.
@@ -50,13 +53,15 @@ type recorder struct {
 }
 
 func main() {
-	var o options
+	o := options{submissionCounts: []int{60000}}
 	flag.StringVar(&o.petrelPath, "petrel", "bin/petrel", "the petrel binary, for encrypt and verify")
 	flag.StringVar(&o.networkPath, "network", "network.json", "the network file")
 	flag.StringVar(&o.issuerKeyPath, "issuer-key", "issuer.key", "the issuer's key file")
-	flag.StringVar(&o.logPath, "log", "requests.log.gz", "the output file, with a line for each request")
+	flag.StringVar(&o.logPath, "log", "requests.log.gz", "the output file, with a line for each request, header and submission")
 	flag.IntVar(&o.roundCount, "rounds", 30, "rounds with load; two more are checked after them")
-	flag.IntVar(&o.submissionCount, "submissions", 60000, "submissions in the burst before each cutoff")
+	flag.Func("submissions", "comma-separated `counts` of submissions for successive labels, repeated in a cycle (default 60000)", func(text string) error {
+		return json.Unmarshal([]byte("["+text+"]"), &o.submissionCounts)
+	})
 	flag.IntVar(&o.rate, "rate", 3000, "submissions a second in a burst")
 	flag.IntVar(&o.verifyInterval, "verify-every", 1, "run petrel verify on one round in this many")
 	flag.DurationVar(&o.catchUpTimeout, "catch-up-timeout", 10*time.Minute, "time after the last cutoff for all operators to serve all rounds")
@@ -70,7 +75,7 @@ func main() {
 }
 
 func runCheck(o options) (exitCode int, err error) {
-	if min(o.roundCount, o.submissionCount, o.rate, o.verifyInterval) < 1 || flag.NArg() > 0 {
+	if len(o.submissionCounts) == 0 || min(o.roundCount, slices.Min(o.submissionCounts), o.rate, o.verifyInterval) < 1 || flag.NArg() > 0 {
 		return 0, errors.New("expected only flags, and at least 1 for -rounds, -submissions, -rate and -verify-every")
 	}
 	networkText, err := os.ReadFile(o.networkPath)
@@ -81,12 +86,15 @@ func runCheck(o options) (exitCode int, err error) {
 	if err := json.Unmarshal(networkText, n); err != nil || n.getRoundDuration() <= 0 {
 		return 0, errors.Join(fmt.Errorf("%s is not a network file", o.networkPath), err)
 	}
+	if !bytes.HasPrefix(n.CeremonyID[:], []byte("petrel/2")) {
+		return 0, fmt.Errorf("%s was made before release 0.2.0, so it does not enforce min_round_size from its first label", o.networkPath)
+	}
 	logFile, err := os.Create(o.logPath)
 	if err != nil {
 		return 0, err
 	}
 	// A label is encrypted this long before its cutoff: the burst, a second, and 0.2 ms for each submission.
-	leadTime := time.Duration(o.submissionCount)*(time.Second/time.Duration(o.rate)+200*time.Microsecond) + time.Second
+	leadTime := max(time.Duration(slices.Max(o.submissionCounts))*(time.Second/time.Duration(o.rate)+200*time.Microsecond), n.getRoundDuration()/4) + time.Second
 	firstLabel := max(int((time.Since(n.GenesisTime)+leadTime)/n.getRoundDuration()), 0) + 1
 	lastRound := firstLabel + o.roundCount + 1
 	r := &recorder{
@@ -100,8 +108,8 @@ func runCheck(o options) (exitCode int, err error) {
 		return 0, err
 	}
 	defer os.RemoveAll(r.temporaryDirectory)
-	fmt.Printf("checking rounds %d to %d, with cutoffs from %s to %s UTC\n", firstLabel, lastRound,
-		n.getCutoff(firstLabel).UTC().Format(time.TimeOnly), n.getCutoff(lastRound).UTC().Format(time.TimeOnly))
+	fmt.Printf("checking rounds %d to %d, with cutoffs from %s to %s UTC and min_round_size %d\n", firstLabel, lastRound,
+		n.getCutoff(firstLabel).UTC().Format(time.TimeOnly), n.getCutoff(lastRound).UTC().Format(time.TimeOnly), n.MinRoundSize)
 
 	interrupt, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
@@ -118,6 +126,7 @@ func runCheck(o options) (exitCode int, err error) {
 	r.mutex.Lock()
 	r.logMutex.Lock()
 	r.checkAll()
+	r.writeOutcomes(r.requestLog)
 	return r.printSummary(isComplete), errors.Join(err, r.requestLog.Close(), logFile.Close())
 }
 

@@ -26,19 +26,24 @@ type record struct {
 type roundRecord struct {
 	submissions []*submission // With this label.
 	attempts    []attempt     // For this label.
+	sentCount   int           // Distinct submissions with this label that were sent so far.
 
-	header       *header
-	content      *content
-	headerTimes  map[int]time.Time // When each operator first served the header.
-	contentTimes map[int]time.Time // When the first download from each operator ended.
-	cascadeCount int               // Operators whose records.json was checked.
-	isVerified   bool
+	header          *header
+	content         *content
+	valueDigest     hash // Of the first decision that an operator served.
+	hasEarlyCommits bool
+	shuffleCount    int               // Of the first chain that an operator served.
+	headerTimes     map[int]time.Time // When each operator first served the header.
+	contentTimes    map[int]time.Time // When the first download from each operator ended.
+	cascadeCount    int               // Operators whose records.json was checked.
+	isVerified      bool
 }
 
 type submission struct {
 	id          submissionID
 	index       int
 	payloadHash hash
+	isSent      bool
 	hasReceipt  bool
 }
 
@@ -53,6 +58,15 @@ type attempt struct {
 	operator, status int
 	start, end       time.Time
 	hasRetryAfter    bool
+	sentCount        int      // The label's sentCount when the response arrived.
+	awaiting         *problem // Set if the reason is awaiting_submissions.
+}
+
+// problem is the body of a refusal.
+type problem struct {
+	Code, Reason    string
+	SubmissionCount int `json:"submission_count"`
+	MinRoundSize    int `json:"min_round_size"`
 }
 
 // probe is one GET of /readyz.
@@ -133,6 +147,19 @@ func (r *record) addHeader(operator int, h header, now time.Time) bool {
 		round.headerTimes[operator] = now
 	}
 	return true
+}
+
+// addDecision requires the decision that operator served to be valid and equal to all others of its round.
+func (r *record) addDecision(operator, number int, d decision) {
+	round := &r.rounds[number]
+	switch digest, err := r.network.verifyDecision(d, number); {
+	case err != nil:
+		r.addViolation("P3", "operator %d served an invalid decision for round %d: %v", operator, number, err)
+	case round.valueDigest == hash{}:
+		round.valueDigest, round.hasEarlyCommits = digest, len(d.EarlyCommits) > 0
+	case round.valueDigest != digest:
+		r.addViolation("P3", "two decisions for round %d: operator %d served %x after %x", number, operator, digest, round.valueDigest)
+	}
 }
 
 // parseContent requires inputs and outputs to have the count and the roots that h states.

@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"io"
 	"maps"
 	"net/http"
 	"slices"
@@ -52,10 +53,24 @@ func (r *record) printRound(number int) {
 		r.getQuorumDelay(number, round.contentTimes).Seconds(), r.listStableOperators(number, http.StatusOK))
 }
 
+// writeOutcomes writes each header, and each submission's receipt status and round, which is 0 if it is unpublished.
+func (r *record) writeOutcomes(log io.Writer) {
+	for number, round := range r.rounds {
+		if h := round.header; h != nil {
+			fmt.Fprintf(log, "header %d hash=%x previous=%x input_count=%d\n", number, h.Hash, h.Previous, h.InputCount)
+		}
+		for _, s := range round.submissions {
+			fmt.Fprintf(log, "outcome %d/%d receipt=%t round=%d\n", number, s.index, s.hasReceipt, r.findRound(s.id))
+		}
+	}
+}
+
 // printSummary prints the totals and the verdict, and returns the exit code.
 func (r *recorder) printSummary(isComplete bool) int {
-	var receiptCount, outputCount, cascadeCount, verifiedCount, stableCount int
+	var receiptCount, outputCount, cascadeCount, verifiedCount, stableCount, earlyCount int
 	var maxStableDelay time.Duration
+	var inputCounts []int
+	shuffleCounts := map[int]int{}
 	for number := r.firstLabel; number < len(r.rounds); number++ {
 		round := &r.rounds[number]
 		receiptCount, cascadeCount = receiptCount+round.countReceipts(), cascadeCount+round.cascadeCount
@@ -66,10 +81,14 @@ func (r *recorder) printSummary(isComplete bool) int {
 			fmt.Fprintf(r.output, "NOTE round %d took %.0f s; %v stayed ready and %v kept answering: compare with the injected faults\n",
 				number, delay.Seconds(), ready, r.listStableOperators(number, http.StatusOK, http.StatusServiceUnavailable))
 		}
+		if round.hasEarlyCommits {
+			earlyCount++
+		}
 		if round.header == nil || round.header.InputCount == 0 {
 			continue
 		}
-		outputCount += round.header.InputCount
+		outputCount, inputCounts = outputCount+round.header.InputCount, append(inputCounts, round.header.InputCount)
+		shuffleCounts[round.shuffleCount]++
 		if round.isVerified {
 			verifiedCount++
 		} else if round.cascadeCount == 0 {
@@ -85,6 +104,9 @@ func (r *recorder) printSummary(isComplete bool) int {
 	fmt.Fprintf(r.output, "a quorum stayed ready in %d rounds, of which the slowest took %.1f s\n", stableCount, maxStableDelay.Seconds())
 	fmt.Fprintf(r.output, "%d non-empty transcripts verified, %d shuffle chains checked, %d of %d operators caught up\n",
 		verifiedCount, cascadeCount, len(r.hasCaughtUp), len(r.endpoints))
+	slices.Sort(inputCounts)
+	fmt.Fprintf(r.output, "smallest non-empty rounds: %v; rounds by shuffle count: %v; %d decided by early commits\n",
+		inputCounts[:min(5, len(inputCounts))], shuffleCounts, earlyCount)
 	for _, promise := range slices.Sorted(maps.Keys(r.violations)) {
 		fmt.Fprintf(r.output, "FAIL %s: %d violations\n", promise, len(r.violations[promise]))
 	}

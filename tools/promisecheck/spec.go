@@ -28,6 +28,7 @@ const (
 	headerStatement = 12
 	stageStatement  = 18
 	proofStatement  = 19
+	checkStatement  = 21
 )
 
 type hash [32]byte
@@ -60,6 +61,7 @@ func (id *submissionID) UnmarshalText(text []byte) error {
 
 type network struct {
 	ID           hash      `json:"network_id"`
+	CeremonyID   hash      `json:"ceremony_id"`
 	GenesisTime  time.Time `json:"genesis_time"`
 	RoundSeconds float64   `json:"round_duration_seconds"`
 	MinRoundSize int       `json:"min_round_size"`
@@ -118,9 +120,11 @@ type inputLeaf struct {
 	Path  []hash
 }
 
-// cascadeRecords is the part of a transcript's records.json that P5 depends on.
-type cascadeRecords struct {
-	Mix struct {
+// transcriptRecords is the part of records.json that the checks read.
+type transcriptRecords struct {
+	Decision         decision
+	PreviousDecision decision `json:"previous_decision"`
+	Mix              struct {
 		Stages []stageRecord
 		Proofs []proofRecord
 		Slices []sliceRecord
@@ -144,7 +148,20 @@ type proofRecord struct {
 	Signature signature
 }
 
-type sliceRecord struct{ Shares []struct{ Chain hash } }
+type sliceRecord struct {
+	Slice      struct{ Start, End int }
+	Plaintexts hash
+	Shares     []checkShare
+}
+
+type checkShare struct {
+	Data      shareData
+	Signature signature
+}
+
+type shareData [384]byte
+
+func (d *shareData) UnmarshalText(text []byte) error { return decodeHex(d[:], text) }
 
 // encodeMessage is the specification's Message(name, fields...).
 func encodeMessage(name string, fields ...any) []byte {
@@ -318,8 +335,9 @@ func (n *network) verifyLookup(response lookupResponse, id submissionID) error {
 }
 
 // verifyCascade requires a signed chain of shuffles of the header's inputs by a quorum of distinct operators, and
-// shares of its last stage only. Each stage ID is computed from the expected links, so a signature also checks those.
-func (n *network) verifyCascade(records cascadeRecords, h header) error {
+// slices that tile its last list, each with a quorum's check shares. Each digest is computed from the expected links,
+// so a signature also checks those.
+func (n *network) verifyCascade(records transcriptRecords, h header) error {
 	stages, proofs := records.Mix.Stages, records.Mix.Proofs
 	if len(stages) < n.getQuorum() || len(proofs) != len(stages) {
 		return fmt.Errorf("%d shuffles with %d proofs, expected at least %d", len(stages), len(proofs), n.getQuorum())
@@ -345,12 +363,24 @@ func (n *network) verifyCascade(records cascadeRecords, h header) error {
 			return fmt.Errorf("proof %d: %w", position, err)
 		}
 	}
-	for _, slice := range records.Mix.Slices {
-		for _, share := range slice.Shares {
-			if share.Chain != stageID {
-				return fmt.Errorf("a share is for stage %x, expected the last stage %x", share.Chain, stageID)
+	start := 0
+	for _, record := range records.Mix.Slices {
+		hasShared := map[int]bool{}
+		for _, share := range record.Shares {
+			operator := share.Signature.Operator
+			digest := hashMessage2("check-share-record", h.Round, stageID, start, record.Slice.End, record.Plaintexts, operator, len(share.Data), share.Data)
+			if err := n.verifySignatures([]signature{share.Signature}, 1, checkStatement, h.Round, 0, digest); err != nil {
+				return fmt.Errorf("check share of the last stage from row %d: %w", start, err)
 			}
+			hasShared[operator] = true
 		}
+		if len(hasShared) < n.getQuorum() {
+			return fmt.Errorf("%d check shares from row %d, expected %d", len(hasShared), start, n.getQuorum())
+		}
+		start = record.Slice.End
+	}
+	if start != h.InputCount {
+		return fmt.Errorf("the slices end at row %d, expected %d", start, h.InputCount)
 	}
 	return nil
 }

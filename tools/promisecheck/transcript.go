@@ -8,7 +8,6 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
-	"strings"
 	"time"
 )
 
@@ -26,8 +25,8 @@ func (r *recorder) verifyRound(number int) {
 	var err error
 	for _, index := range slices.Repeat(rand.Perm(len(r.endpoints)), 3) {
 		e := r.endpoints[index]
-		var lists [][]byte
-		if lists, err = r.downloadTranscript(e, number, directory); err != nil {
+		var files transcriptFiles
+		if files, err = r.downloadTranscript(e, number, directory); err != nil {
 			time.Sleep(pollInterval)
 			continue
 		}
@@ -35,17 +34,15 @@ func (r *recorder) verifyRound(number int) {
 			r.reportViolation("P2", "petrel verify on round %d of operator %d: %v: %s", number, e.operator, err, output)
 			return
 		}
-		if count := countRepeatedPoints(lists); count > 0 {
-			r.reportViolation("P6", "%d points repeat in the ciphertext lists of round %d at operator %d", count, number, e.operator)
-		}
+		r.checkTranscript(e.operator, number, files)
 		r.runLocked(func() { r.rounds[number].isVerified = true })
 		return
 	}
 	fmt.Fprintf(r.output, "NOTE round %d is not verified, because no operator served a whole transcript: %v\n", number, err)
 }
 
-// downloadTranscript writes the transcript to directory, and returns the submitted and the shuffled ciphertexts.
-func (r *recorder) downloadTranscript(e *endpoint, number int, directory string) (lists [][]byte, err error) {
+// downloadTranscript writes the transcript to directory, and returns its files.
+func (r *recorder) downloadTranscript(e *endpoint, number int, directory string) (transcriptFiles, error) {
 	if err := os.MkdirAll(directory, 0o700); err != nil {
 		return nil, err
 	}
@@ -61,23 +58,41 @@ func (r *recorder) downloadTranscript(e *endpoint, number int, directory string)
 		return nil, err
 	}
 	var manifest struct {
-		Round int
-		Files []struct{ Name string }
+		Version, Round int
+		Files          []struct{ Name string }
 	}
-	if json.Unmarshal(data, &manifest) != nil || manifest.Round != number {
-		r.reportViolation("P2", "operator %d served a manifest that is not for round %d", e.operator, number)
+	if json.Unmarshal(data, &manifest) != nil || manifest.Round != number || manifest.Version != transcriptVersion {
+		r.reportViolation("P2", "operator %d served a manifest that is not for round %d in format %d", e.operator, number, transcriptVersion)
 	}
+	files := transcriptFiles{}
 	for _, file := range manifest.Files {
-		switch data, err := downloadFile(file.Name); {
-		case err != nil:
+		if files[file.Name], err = downloadFile(file.Name); err != nil {
 			return nil, err
-		case strings.HasSuffix(file.Name, "-list.bin"):
-			lists = append(lists, data)
-		case file.Name == "submissions.bin":
-			for ; len(data) >= submissionSize; data = data[submissionSize:] {
-				lists = append(lists, data[ciphertextOffset:][:ciphertextSize])
-			}
 		}
 	}
-	return lists, nil
+	return files, nil
+}
+
+// checkTranscript recomputes the input set and the outputs of a round from the files that operator served.
+func (r *recorder) checkTranscript(operator, number int, files transcriptFiles) {
+	var round, previous roundRecord
+	r.runLocked(func() { round, previous = r.rounds[number], r.rounds[number-1] })
+	var records transcriptRecords
+	if err := json.Unmarshal(files["records.json"], &records); err != nil {
+		r.reportViolation("api", "records.json of round %d at operator %d: %v", number, operator, err)
+		return
+	}
+	if err := files.verifyMixFiles(records, *round.header); err != nil {
+		r.reportViolation("P2", "round %d at operator %d: %v", number, operator, err)
+	}
+	if count := files.countRepeatedPoints(); count > 0 {
+		r.reportViolation("P6", "%d points repeat in the ciphertexts and projections of round %d at operator %d", count, number, operator)
+	}
+	if previous.content == nil { // The round before the first label is not recorded.
+		return
+	}
+	decided, err := listDecidedIDs(records, number, files["batches.bin"])
+	if expected := r.network.computeInputSet(number, decided, previous.content.inputs); err != nil || !slices.Equal(round.content.inputs, expected) {
+		r.reportViolation("reserve", "the %d inputs of round %d are not the %d that its decisions give: %v", len(round.content.inputs), number, len(expected), err)
+	}
 }

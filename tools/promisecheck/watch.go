@@ -4,6 +4,7 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/hex"
 	"fmt"
 	"net/http"
@@ -132,16 +133,27 @@ func (r *recorder) fetchContent(e *endpoint, h header, isHex bool) error {
 	return nil
 }
 
-// fetchCascade checks the operator's own chain of shuffles, unless its transcript is pruned or not yet restored.
+// fetchCascade checks the operator's own decisions and chain of shuffles, unless its transcript is pruned or not yet restored.
 func (r *recorder) fetchCascade(e *endpoint, h header) {
-	var records cascadeRecords
-	if h.InputCount == 0 || r.getJSON(e, getTranscriptPath(h.Round, "records.json"), &records) != nil {
+	var records transcriptRecords
+	if r.getJSON(e, getTranscriptPath(h.Round, "records.json"), &records) != nil {
+		return
+	}
+	r.runLocked(func() {
+		if r.addDecision(e.operator, h.Round, records.Decision); h.Round > 1 {
+			r.addDecision(e.operator, h.Round-1, records.PreviousDecision)
+		}
+	})
+	if h.InputCount == 0 {
 		return
 	}
 	if err := r.network.verifyCascade(records, h); err != nil {
 		r.reportViolation("P5", "round %d at operator %d: %v", h.Round, e.operator, err)
 	}
-	r.runLocked(func() { r.rounds[h.Round].cascadeCount++ })
+	r.runLocked(func() {
+		round := &r.rounds[h.Round]
+		round.cascadeCount, round.shuffleCount = round.cascadeCount+1, cmp.Or(round.shuffleCount, len(records.Mix.Stages))
+	})
 }
 
 // lookUp records one lookup, and returns an error unless its status is final.
