@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"crypto"
 	"crypto/sha256"
@@ -9,7 +10,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"slices"
 
 	"petrel.example/petrel/client/wire"
 	"petrel.example/petrel/internal/platform/parallel"
@@ -30,11 +30,16 @@ type Job struct {
 	// can test a guess of the payloads, so its mode is 0600.
 	StatePath, StateDirectory string
 	// EncryptAgain replaces an existing state file. Payloads that the earlier run
-	// submitted are then published a second time. If that run also had EncryptAgain
-	// and is unfinished, it is resumed instead, so that a retry adds nothing.
+	// submitted are then published a second time. If that run also had EncryptAgain,
+	// it is resumed instead, so that a retry adds nothing, unless all of its submissions
+	// have expired, or all have succeeded and OnReport has too.
 	EncryptAgain bool
 	// OnProgress, if set, is called concurrently with the size of each finished batch.
 	OnProgress func(submissionCount int)
+	// OnReport, if set, receives the report before the run is recorded as concluded, and
+	// SubmitOnce returns its error. With EncryptAgain, wait for publication and store the
+	// results here, so that a rerun after a crash in those steps adds nothing.
+	OnReport func(*Report) error
 }
 
 // Report is the outcome of SubmitOnce.
@@ -66,10 +71,8 @@ func (c *Client) SubmitOnce(ctx context.Context, job Job) (*Report, error) {
 	} else if job.StatePath == "" && job.StateDirectory == "" {
 		return nil, errors.New("expected Job.StatePath or Job.StateDirectory")
 	}
-	run := &jobRun{job: job, inputDigest: job.computeDigest(c.network.ID), Report: Report{Client: c, StatePath: job.StatePath}}
-	if run.StatePath == "" {
-		run.StatePath = filepath.Join(job.StateDirectory, run.inputDigest.String()+".state")
-	}
+	run := &jobRun{job: job, inputDigest: job.computeDigest(c.network.ID), Report: Report{Client: c}}
+	run.StatePath = job.formatStatePath(run.inputDigest)
 	lock, err := lockState(ctx, run.StatePath)
 	if err != nil {
 		return nil, err
@@ -80,7 +83,7 @@ func (c *Client) SubmitOnce(ctx context.Context, job Job) (*Report, error) {
 	if err := run.restoreState(ctx); err != nil && !(job.EncryptAgain && errors.Is(err, ErrInvalidState)) {
 		return nil, err
 	}
-	if !run.IsResumed || (job.EncryptAgain && run.IsFinished) {
+	if !run.IsResumed || (job.EncryptAgain && run.isConcluded) {
 		run.Report = Report{Client: c, StatePath: statePath}
 		err = run.createState(ctx)
 	} else {
@@ -94,11 +97,22 @@ func (c *Client) SubmitOnce(ctx context.Context, job Job) (*Report, error) {
 		return nil, err
 	}
 	run.sendRemainder(ctx, log)
-	if !run.IsFinished && run.hasFinalOutcomes(ctx) {
-		run.IsFinished = true
-		log.markFinished()
+	var expiredCount int
+	run.IsFinished, expiredCount = run.lookUpOutcomes(ctx)
+	run.IsFinished = run.IsFinished || run.isConcluded
+	if !run.isRepeat || run.isConcluded {
+		// Nothing more is written, so other runs need not wait for OnReport.
+		return &run.Report, errors.Join(log.Close(), lock.Close(), run.deliverReport())
 	}
-	return &run.Report, log.Close()
+	err = run.deliverReport()
+	if expiredCount == len(run.Results) || (run.IsFinished && expiredCount == 0 && err == nil) {
+		log.markConcluded()
+	}
+	return &run.Report, errors.Join(err, log.Close())
+}
+
+func (j Job) formatStatePath(inputDigest protocol.Hash) string {
+	return cmp.Or(j.StatePath, filepath.Join(j.StateDirectory, inputDigest.String()+".state"))
 }
 
 func (j Job) computeDigest(networkID protocol.Hash) protocol.Hash {
@@ -120,10 +134,12 @@ type jobRun struct {
 	inputDigest protocol.Hash
 	submissions []*protocol.Submission
 	stateSize   int64
+	isRepeat    bool // Job.EncryptAgain started the run.
+	isConcluded bool // Job.EncryptAgain may replace this repeat.
 }
 
 func (r *jobRun) createState(ctx context.Context) (err error) {
-	r.submissions = r.job.Submissions
+	r.submissions, r.isRepeat, r.isConcluded = r.job.Submissions, r.job.EncryptAgain, false
 	if len(r.job.Payloads) == 0 {
 		r.Client.RefreshConfiguration(ctx) // It finds operators that have moved. Sending reports an outage.
 	} else if r.Client, err = r.Client.FindOpenNetwork(ctx); err != nil {
@@ -142,7 +158,7 @@ func (r *jobRun) createState(ctx context.Context) (err error) {
 func (r *jobRun) restoreState(ctx context.Context) error {
 	// An empty file, as mktemp makes, was never written here: writing is atomic.
 	if info, err := os.Stat(r.StatePath); errors.Is(err, fs.ErrNotExist) || (err == nil && info.Size() == 0) {
-		return nil
+		return r.checkPredecessorState()
 	}
 	file, err := os.Open(r.StatePath)
 	if err != nil {
@@ -177,8 +193,30 @@ func (r *jobRun) restoreState(ctx context.Context) error {
 		return nil
 	})
 	_, remainder := listRemainder(r.submissions, r.Results)
-	r.IsResumed, r.IsFinished, r.SavedReceiptCount = true, state.isFinished || len(remainder) == 0, len(r.submissions)-len(remainder)
+	r.IsResumed, r.isRepeat, r.isConcluded, r.SavedReceiptCount = true, state.IsRepeat, state.isConcluded, len(r.submissions)-len(remainder)
 	return err
+}
+
+// checkPredecessorState refuses a job that was started with the predecessor's network
+// file, whose default state file has another name.
+func (r *jobRun) checkPredecessorState() error {
+	predecessor := r.Client.network.Predecessor
+	if predecessor.IsZero() || r.job.StatePath != "" {
+		return nil
+	}
+	file, err := os.Open(r.job.formatStatePath(r.job.computeDigest(predecessor)))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	defer file.Close()
+	if r.job.EncryptAgain {
+		if state, err := readState(file); errors.Is(err, ErrInvalidState) || (err == nil && (!state.IsRepeat || state.isConcluded)) {
+			return nil
+		}
+	}
+	return fmt.Errorf("%s: %w: this input was submitted with the file of the predecessor network %s, and only that file resumes it", file.Name(), ErrInvalidState, predecessor)
 }
 
 // signRemainder lets a replaced issuer key finish the job: the ID does not cover
@@ -210,19 +248,35 @@ func (r *jobRun) sendRemainder(ctx context.Context, log *receiptLog) {
 	}
 }
 
-// hasFinalOutcomes reports whether every submission has a receipt, is published or has expired.
-func (r *jobRun) hasFinalOutcomes(ctx context.Context) bool {
+// lookUpOutcomes reports whether every submission has a receipt, is published or has
+// expired, and if so how many have expired.
+func (r *jobRun) lookUpOutcomes(ctx context.Context) (isFinished bool, expiredCount int) {
 	var ids []protocol.SubmissionID
 	for _, result := range r.Results {
 		if GetProblemCode(result.Err) == wire.CodeExpired {
 			ids = append(ids, result.ID)
 		} else if result.Err != nil {
-			return false
+			return false, 0
 		}
 	}
 	if len(ids) == 0 {
-		return true
+		return true, 0
 	}
 	lookups, err := r.Client.LookupAll(ctx, ids)
-	return err == nil && !slices.ContainsFunc(lookups, func(lookup LookupResult) bool { return lookup.Status == wire.StatusPending })
+	for _, lookup := range lookups {
+		switch lookup.Status {
+		case wire.StatusPending:
+			return false, 0
+		case wire.StatusExpired:
+			expiredCount++
+		}
+	}
+	return err == nil, expiredCount
+}
+
+func (r *jobRun) deliverReport() error {
+	if r.job.OnReport == nil {
+		return nil
+	}
+	return r.job.OnReport(&r.Report)
 }

@@ -35,7 +35,7 @@ const (
 // stateHeader is the first item of a state file, which is a CBOR sequence. Byte
 // strings with the submissions follow it. These items are written atomically before
 // anything is sent. Each later item is an array of savedReceipt. Those are verified
-// when read, and a torn one is only sent again. An empty array marks a finished run.
+// when read, and a torn one is only sent again. An empty array marks a concluded repeat.
 type stateHeader struct {
 	Version         int
 	InputDigest     protocol.Hash
@@ -73,7 +73,7 @@ type savedState struct {
 	stateHeader
 	submissions []*protocol.Submission
 	receipts    []*protocol.Receipt // Unverified.
-	isFinished  bool
+	isConcluded bool
 	intactSize  int64 // The size in bytes of the prefix that parses.
 }
 
@@ -107,7 +107,7 @@ func readState(source io.Reader) (*savedState, error) {
 		if decoder.Decode(&record) != nil {
 			return state, nil
 		}
-		state.isFinished = state.isFinished || len(record) == 0
+		state.isConcluded = state.isConcluded || len(record) == 0
 		shared := savedReceipt{Batch: &protocol.BatchHeader{}}
 		for _, saved := range record {
 			if saved.Batch != nil {
@@ -195,7 +195,7 @@ func (l *receiptLog) appendReceipts(results []Result) {
 	}
 }
 
-func (l *receiptLog) markFinished() { l.appendRecord([]savedReceipt{}) }
+func (l *receiptLog) markConcluded() { l.appendRecord([]savedReceipt{}) }
 
 // appendRecord keeps its first error for Close.
 func (l *receiptLog) appendRecord(receipts []savedReceipt) {

@@ -35,7 +35,7 @@ input are separate submissions.`,
 	var job client.Job
 	flags := command.Flags()
 	flags.StringVar(&job.StatePath, "state", "", "state `FILE` (default one in $XDG_STATE_HOME/petrel, named by a hash of the input)")
-	flags.BoolVar(&job.EncryptAgain, "again", false, "encrypt anew, although the payloads of an earlier run may be published too; an unfinished --again run is resumed")
+	flags.BoolVar(&job.EncryptAgain, "again", false, "encrypt anew, although the payloads of an earlier run may be published too; a failed --again run is resumed")
 	isEncrypted := flags.Bool("encrypted", false, "read signed base64 submissions instead of payloads")
 	randomCount := flags.Int("random", 0, "send `N` random payloads")
 	shouldWait := flags.Bool("wait", false, "wait for publication, and add published_round to each receipt")
@@ -78,16 +78,18 @@ input are separate submissions.`,
 
 		progress := &progressLine{command: command, title: "Submitting"}
 		job.OnProgress = func(count int) { progress.addProgress(int64(count), int64(len(lineNumbers))) }
+		job.OnReport = func(report *client.Report) error {
+			progress.clearLine()
+			return printSubmitReport(command, report, lineNumbers, *shouldWait)
+		}
 		submittedJob := job
 		job = client.Job{} // This reference would keep the input in memory while the receipts arrive.
-		report, err := sender.SubmitOnce(command.Context(), submittedJob)
+		_, err = sender.SubmitOnce(command.Context(), submittedJob)
 		progress.clearLine()
 		if errors.Is(err, client.ErrInvalidState) {
 			return newUsageError("%w; pass another --state FILE, or --again to replace it", err)
-		} else if report == nil {
-			return err
 		}
-		return errors.Join(printSubmitReport(command, report, lineNumbers, *shouldWait), err)
+		return err
 	}
 	return command
 }

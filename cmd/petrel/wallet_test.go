@@ -45,6 +45,17 @@ func TestRerunOfAFailedSubmitAgainPublishesOnce(t *testing.T) {
 	s.runCommand(payloads, commandLine).expectExit(exitFailure, "Submit only the expired lines")
 }
 
+func TestSubmitAgainThatFailsWhileItWaitsPublishesOnce(t *testing.T) {
+	cluster, s := startMockNetwork(t)
+	payloads := generatePayloadLines(2)
+	cluster.SetFaults(apitest.Faults{Intercept: apitest.RewriteBody("/v1/submissions/1-*", func([]byte) []byte { return nil })})
+	s.runCommand(payloads, "submit --again --wait --timeout 1ms KEY STATE").expectExit(exitFailure, "Waiting for round 1")
+	s.runCommand(payloads, "submit --again KEY STATE").expectExit(0)
+	if count := cluster.PublishRound().Header.InputCount; count != 2 {
+		t.Errorf("%d outputs, expected 2", count)
+	}
+}
+
 func TestSubmitExplainsAwaitingSubmissions(t *testing.T) {
 	cluster, s := startMockNetwork(t)
 	submissions := cluster.GenerateSubmissions(1, 1)
