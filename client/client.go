@@ -46,6 +46,13 @@ type Options struct {
 	// CPU time. It is off because a quorum of stolen identity keys could then invent
 	// outputs. Turn it on only where no money moves; see journal/verified-outputs.md.
 	SignaturesOnly bool
+	// TrustedIssuers, unless it is empty, makes GetVerifiedOutputs and FollowOutputs
+	// fail with ErrUntrustedIssuer for a round that admits any other issuer. Set it
+	// wherever an output is paid without a token: a quorum of stolen identity keys can
+	// add an issuer, or name a successor that has its own. It is off because each new
+	// issuer must be listed before it applies; see journal/wallet-review.md. It
+	// overrides SignaturesOnly.
+	TrustedIssuers []protocol.PublicKey
 	// OnRetry receives each error after which following tries again, and each
 	// awaiting_submissions refusal. It can be called concurrently.
 	OnRetry func(error)

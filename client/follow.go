@@ -116,6 +116,9 @@ type Output struct {
 // To pay each output exactly once, store its ID in the same transaction as the
 // payment, and after a restart pass Next of the last stored ID. Round numbers
 // restart in a successor network, so start.NetworkID is required.
+//
+// An ID names no header, so a fork between two calls goes unnoticed and can repeat a
+// payload. To detect it, use FollowRounds, store each header and call CheckHeaderLink.
 func (c *Client) FollowOutputs(ctx context.Context, start OutputID, handleOutputs func([]Output) error) error {
 	first, err := c.FindNetwork(ctx, start.NetworkID)
 	if err != nil {

@@ -3,19 +3,24 @@ package client
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"petrel.example/petrel/client/wire"
 	"petrel.example/petrel/protocol"
 	"petrel.example/petrel/verify"
 )
 
+// ErrUntrustedIssuer means that a round can have inputs that none of Options.TrustedIssuers authorized.
+var ErrUntrustedIssuer = errors.New("untrusted issuer")
+
 // GetVerifiedOutputs returns the outputs of the round of header, once every proof
-// in a transcript of that round has been verified. Signatures alone, such as those
-// of stolen identity keys, therefore cannot create an output. header must be
-// verified, as the header of a round from this package is.
+// in a transcript of that round has been verified. So each output is the payload of
+// a submission that an issuer signed, and Options.TrustedIssuers limits who that can
+// be. header must be verified, as the header of a round from this package is.
 //
 // The transcript comes from Options.Mirror if that has a valid one, and otherwise
 // from the operators. It is held in os.TempDir during the call. With
@@ -23,7 +28,7 @@ import (
 func (c *Client) GetVerifiedOutputs(ctx context.Context, header protocol.Header) ([]Output, error) {
 	if header.InputCount == 0 {
 		return nil, nil
-	} else if c.options.SignaturesOnly {
+	} else if c.options.SignaturesOnly && len(c.options.TrustedIssuers) == 0 {
 		payloads, err := c.GetOutputs(ctx, header)
 		return NewOutputs(header, payloads), err
 	}
@@ -34,15 +39,16 @@ func (c *Client) GetVerifiedOutputs(ctx context.Context, header protocol.Header)
 	defer os.RemoveAll(directory)
 	if c.options.Mirror != "" {
 		outputs, err := c.readMirroredOutputs(ctx, header, filepath.Join(directory, "mirror"))
-		if err == nil || ctx.Err() != nil {
+		if err == nil || errors.Is(err, ErrUntrustedIssuer) || ctx.Err() != nil {
 			return outputs, err
 		}
 		c.reportRetry(fmt.Errorf("the mirror has no valid transcript of round %d, so the operators are asked: %w", header.Round, err))
 	}
-	if _, err := c.ExportVerified(ctx, header, directory, ExportOptions{IsTemporary: true, OnRejection: c.reportRetry}); err != nil {
+	report, err := c.ExportVerified(ctx, header, directory, ExportOptions{IsTemporary: true, OnRejection: c.reportRetry})
+	if err != nil {
 		return nil, fmt.Errorf("no valid transcript proves the outputs of round %d: %w", header.Round, err)
 	}
-	return readOutputs(header, directory)
+	return c.readOutputs(report, directory)
 }
 
 // readMirroredOutputs downloads into directory, unless the mirror is a directory itself.
@@ -52,14 +58,19 @@ func (c *Client) readMirroredOutputs(ctx context.Context, header protocol.Header
 	} else if _, err := c.ExportURL(ctx, location, directory, ExportOptions{IsTemporary: true}); err != nil {
 		return nil, err
 	}
-	if _, err := c.verifyTranscript(ctx, header, directory); err != nil {
+	report, err := c.verifyTranscript(ctx, header, directory)
+	if err != nil {
 		return nil, err
 	}
-	return readOutputs(header, directory)
+	return c.readOutputs(report, directory)
 }
 
 // readOutputs checks the file again, because a mirror's directory can change after its verification.
-func readOutputs(header protocol.Header, directory string) ([]Output, error) {
+func (c *Client) readOutputs(report *verify.Report, directory string) ([]Output, error) {
+	header := report.Header.Header
+	if err := c.checkTrustedIssuers(report.Configuration, header.Round); err != nil {
+		return nil, err
+	}
 	records, err := os.ReadFile(filepath.Join(directory, protocol.OutputsFile))
 	if err == nil {
 		err = checkRecords(records, protocol.PayloadSize, header.InputCount, header.OutputRoot)
@@ -68,6 +79,21 @@ func readOutputs(header protocol.Header, directory string) ([]Output, error) {
 		return nil, err
 	}
 	return NewOutputs(header, splitPayloads(records)), nil
+}
+
+// checkTrustedIssuers applies Options.TrustedIssuers to both labels that round can publish.
+func (c *Client) checkTrustedIssuers(configuration *protocol.Configuration, round uint64) error {
+	if len(c.options.TrustedIssuers) == 0 {
+		return nil
+	} else if c.network.OpenAdmission {
+		return fmt.Errorf("%w: network %s has open admission", ErrUntrustedIssuer, c.network.ID)
+	}
+	for _, issuer := range slices.Concat(configuration.Settings(round-1).Issuers, configuration.Settings(round).Issuers) {
+		if !slices.Contains(c.options.TrustedIssuers, issuer) {
+			return fmt.Errorf("%w %s in round %d of network %s: trust it only if you know its owner", ErrUntrustedIssuer, issuer, round, c.network.ID)
+		}
+	}
+	return nil
 }
 
 // verifyTranscript checks that directory holds a valid transcript with exactly header.

@@ -76,8 +76,8 @@ func startOperatorProcesses(t *testing.T, executable string, operatorCount int) 
 }
 
 // startMockNetwork returns a wallet on a network whose rounds the test publishes.
-func startMockNetwork(t *testing.T, executable string) (*apitest.Cluster, *testWallet) {
-	cluster := apitest.Start(t, 3)
+func startMockNetwork(t *testing.T, executable string, options ...func(*protocol.NetworkProposal)) (*apitest.Cluster, *testWallet) {
+	cluster := apitest.Start(t, 3, options...)
 	w := &testWallet{cluster.Network.Network, executable, "network.json", "issuer.key", t.TempDir()}
 	w.writeFile(w.networkPath, cluster.Encode())
 	w.writeFile(w.issuerKeyPath, fmt.Appendf(nil, "petrel-issuer-key-v1:%x", cluster.IssuerKey.Seed()))

@@ -45,7 +45,14 @@ var commands = map[string]func(context.Context, *client.Client, *database) error
 	"payout":   runPayout,
 }
 
+// addedIssuers holds the values of -trusted-issuer.
+var addedIssuers []protocol.PublicKey
+
 func main() {
+	flag.Func("trusted-issuer", "payout: the public `key` of an issuer of yours that the network file lacks (repeatable)", func(text string) error {
+		addedIssuers = append(addedIssuers, protocol.PublicKey{})
+		return addedIssuers[len(addedIssuers)-1].UnmarshalText([]byte(text))
+	})
 	flag.CommandLine.Parse(os.Args[min(2, len(os.Args)):])
 	if *dataDirectory == "" || (commands[os.Args[1]] == nil && os.Args[1] != "keygen") {
 		log.Print("usage: wallet keygen|withdraw|backend|payout -data DIRECTORY [flags]")
@@ -83,5 +90,12 @@ func runCommand(name string) error {
 	if err != nil {
 		return err
 	}
-	return commands[name](context.Background(), client.New(network, client.Options{OnRetry: func(err error) { log.Print(err) }}), db)
+	options := client.Options{OnRetry: func(err error) { log.Print(err) }}
+	if !usesTokens { // Every output is then worth a coin, so every issuer can mint coins.
+		if network.OpenAdmission {
+			return errors.New("a network with open admission needs -token-keys")
+		}
+		options.TrustedIssuers = append(addedIssuers, network.Issuers...)
+	}
+	return commands[name](context.Background(), client.New(network, options), db)
 }

@@ -19,6 +19,7 @@ import (
 // are numbered from 0, across networks.
 type paidRound struct {
 	Header    protocol.SignedHeader
+	IsLast    bool // The network publishes no later round.
 	PaidCount int
 	PaidCoins int
 	// The outputs that were not paid, by the fault of their token.
@@ -66,22 +67,25 @@ func (w payoutWorker) followRounds(ctx context.Context, petrel *client.Client) e
 			if err != nil {
 				return err
 			}
-			return w.payRound(round.SignedHeader, outputs)
+			return w.payRound(source.Configuration(), round.SignedHeader, outputs)
 		})
 	})
 }
 
 // payRound commits the payments, the round's record and the cursor in one
 // transaction, so that after a crash at any instant all are on disk or none is.
-func (w payoutWorker) payRound(header protocol.SignedHeader, outputs []client.Output) error {
+func (w payoutWorker) payRound(configuration *protocol.Configuration, header protocol.SignedHeader, outputs []client.Output) error {
 	var report []byte
 	amounts := w.computeAmounts(outputs)
 	err := w.db.runTransaction(func(tx *transaction) error {
 		record, index := paidRound{Header: header}, tx.addToCounter("round-count", 1)-1
+		record.IsLast = configuration.Settings(header.Round).IsAfterFinalRound(header.Round)
 		// The client checks the chain within one run. This extends the check across restarts.
 		if previous := (paidRound{}); header.Round > 1 && tx.readValue(formatRoundKey(index-1), &previous) {
 			if err := client.CheckHeaderLink(previous.Header, header); err != nil {
 				return err
+			} else if previous.IsLast { // The later labels are already refunded.
+				return &client.ForkError{First: previous.Header, Second: header}
 			}
 		}
 		for i, output := range outputs {

@@ -1,12 +1,14 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log"
 	"slices"
 	"time"
 
+	"petrel.example/petrel/client"
 	"petrel.example/petrel/client/wire"
 	"petrel.example/petrel/protocol"
 )
@@ -70,6 +72,10 @@ func (b *backend) reconcileRound(ctx context.Context, round paidRound) error {
 	if err != nil {
 		return err
 	}
+	// No later round settles a charge, so Authorize must know the final round first.
+	if round.IsLast && source.Configuration().LatestSettings().FinalRound == 0 {
+		return cmp.Or(source.RefreshConfiguration(ctx), fmt.Errorf("%w: fetching the closing amendment", client.ErrUnreachable))
+	}
 	inputIDs, err := source.GetInputIDs(ctx, round.Header.Header)
 	if err != nil {
 		return err
@@ -107,7 +113,7 @@ func (b *backend) settleCharges(tx *transaction, inputIDs []protocol.SubmissionI
 		case isInput:
 			current.Status = wire.StatusPublished
 			result.AuthorizedCount++
-		case current.SubmissionID.Label < result.Header.Round:
+		case current.SubmissionID.Label < result.Header.Round || result.IsLast:
 			current.Status = wire.StatusExpired
 			result.ExpiredCount++
 			if b.tokens == nil { // An issued token can still be spent, so it is never refunded.

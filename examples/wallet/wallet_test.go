@@ -9,16 +9,19 @@ import (
 
 	"petrel.example/petrel/client/wire"
 	"petrel.example/petrel/internal/operator/api/apitest"
+	"petrel.example/petrel/internal/testing/testnet"
 	"petrel.example/petrel/protocol"
 )
 
 func TestWallet(t *testing.T) {
 	executable := buildWalletOutsideCheckout(t)
 	for name, runTest := range map[string]func(*testing.T, string){
-		"refunds follow the paid chain":      testRefundsFollowThePaidChain,
-		"forged, repeated and copied tokens": testInvalidTokensAreNotPaid,
-		"tokens balance under faults":        func(t *testing.T, executable string) { testBalanceUnderFaults(t, executable, true) },
-		"single coins balance under faults":  func(t *testing.T, executable string) { testBalanceUnderFaults(t, executable, false) },
+		"refunds follow the paid chain":             testRefundsFollowThePaidChain,
+		"an added issuer is not paid":               testAddedIssuerIsNotPaid,
+		"labels after the final round are refunded": testLabelsAfterTheFinalRoundAreRefunded,
+		"forged, repeated and copied tokens":        testInvalidTokensAreNotPaid,
+		"tokens balance under faults":               func(t *testing.T, executable string) { testBalanceUnderFaults(t, executable, true) },
+		"single coins balance under faults":         func(t *testing.T, executable string) { testBalanceUnderFaults(t, executable, false) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -84,6 +87,42 @@ func testRefundsFollowThePaidChain(t *testing.T, executable string) {
 	backend.WaitForMatch("round 3: .* 2 charged = 1 paid . 1 refunded . 0 outstanding")
 	backend.killProgram()
 	w.expectCounters(t, "backend", "spent/", map[string]int{formatAccountKey("alice"): 1})
+}
+
+func testAddedIssuerIsNotPaid(t *testing.T, executable string) {
+	cluster, w := startMockNetwork(t, executable)
+	issuer, key := testnet.GenerateSigningKey()
+	invented := cluster.Encryptor.Encrypt(4, testnet.GeneratePayloads(1))
+	requireSuccess(protocol.AuthorizeSubmissions(cluster.ID, invented, key))
+	cluster.PublishRound(protocol.Amendment{AddIssuers: []protocol.PublicKey{issuer}})
+	cluster.PublishRound()
+	cluster.PublishRound()
+	cluster.AddSubmissions(invented)
+	cluster.PublishRound()
+	const commandLine = "payout -data payout -listen 127.0.0.1:0"
+	worker := w.startProcess(t, commandLine)
+	if worker.WaitForMatch("paid output|untrusted issuer") != "untrusted issuer" {
+		t.Fatal("the worker paid an output that its back end did not authorize")
+	}
+	expectErrorText(t, worker.Wait(t.Context()), "exit status 1")
+	w.startProcess(t, commandLine+" -trusted-issuer "+issuer.String()).WaitForMatch("paid output 4:0")
+}
+
+// During an outage, labels are authorized before an earlier round adopts the closing amendment.
+func testLabelsAfterTheFinalRoundAreRefunded(t *testing.T, executable string) {
+	cluster, w := startMockNetwork(t, executable, apitest.WithOpenRound(5))
+	_, backend := w.startServers(t, "", map[string]int{"alice": 2})
+	for _, label := range []uint64{5, 6} {
+		submission := cluster.Encryptor.Encrypt(label, testnet.GeneratePayloads(1))[0]
+		requireSuccess(requestAuthorization(t, backend, "alice", attempt{NetworkID: cluster.ID, Submission: submission[:]}))
+	}
+	cluster.PublishRound(protocol.Amendment{FinalRound: 4})
+	for range 4 {
+		cluster.PublishRound()
+	}
+	if line := backend.WaitForMatch("round 5: .* outstanding"); !strings.HasSuffix(line, "2 refunded + 0 outstanding") {
+		t.Errorf("the last round's record is %q, expected two refunds", line)
+	}
 }
 
 func testInvalidTokensAreNotPaid(t *testing.T, executable string) {

@@ -37,16 +37,16 @@ test("the package works in an empty project", async (t) => {
     return net;
   }
 
-  /** Runs the JavaScript snippets of a page as one program. Two rounds are published after its first line of output. */
-  async function runSnippets(t, net, page, expectedLines) {
+  /** Runs the JavaScript snippets of a page as one program. The rounds are published after its first line of output. */
+  async function runSnippets(t, net, page, expectedLines, { prelude = "", amendmentsByRound = [[], []] } = {}) {
     const snippets = (await readFile(join(repositoryDirectory, page), "utf8")).matchAll(/```js\n(.*?)```/gs);
-    await writeFile(join(cwd, "snippets.js"), [...snippets].map((match) => match[1]).join("\n"));
+    await writeFile(join(cwd, "snippets.js"), prelude + [...snippets].map((match) => match[1]).join("\n"));
     const child = spawn(process.execPath, ["snippets.js"], { cwd, stdio: ["ignore", "pipe", "inherit"], timeout: 120_000 });
     t.after(() => child.kill());
     const lines = [];
     for await (const line of createInterface({ input: child.stdout })) {
       if (lines.push(line.replace(/[0-9a-f]{64}/, "HASH")) === expectedLines.length) break;
-      if (lines.length === 1) await net.publishRound().then(() => net.publishRound());
+      if (lines.length === 1) for (const amendments of amendmentsByRound) await net.publishRound([], amendments);
     }
     assert.deepEqual(lines, expectedLines);
   }
@@ -60,6 +60,16 @@ test("the package works in an empty project", async (t) => {
     const net = await startProjectNetwork(t);
     net.setFault(limitToPaths(/submissions$/, refuseWith(410, "expired")));
     await runSnippets(t, net, "docs/integration.md", ["no receipt: expired", "expired", "refunded; balance 1"]);
+  });
+  await t.test("the integration guide's refund of a label after the final round", async (t) => {
+    const net = await startProjectNetwork(t);
+    const offsetMs = 4000 * net.network.round_duration_seconds; // Label 5 is open while round 1 is still unpublished.
+    net.setClockOffset(offsetMs);
+    net.setFault(limitToPaths(/submissions$/, refuseWith(410, "expired")));
+    await runSnippets(t, net, "docs/integration.md", ["no receipt: expired", "expired", "refunded; balance 1"], {
+      prelude: `Date.now = () => new Date().getTime() + ${offsetMs};`,
+      amendmentsByRound: [[{ final_round: 4 }], [], [], [], []],
+    });
   });
 
   await t.test("the type declarations", async () => {

@@ -52,6 +52,24 @@ test("verifyRound yields only outputs that a transcript proves", async (t) => {
   await assert.rejects(readFirstOutput({}), { name: "ForkError" });
 });
 
+test("trustedIssuers stops at an issuer that an amendment or a successor adds", async (t) => {
+  const net = await startNetwork(t, 3);
+  const addedIssuer = net.network.operators[0].identity_key;
+  await net.publishRound(["real"], [{ add_issuers: [addedIssuer] }]);
+  await net.publishRound([], [{ revoke_issuers: [addedIssuer] }]);
+  for (const texts of [[], ["label 4"], ["label 4 or 5"]]) await net.publishRound(texts);
+  const successor = await net.startSuccessor();
+  await successor.publishRound(["successor"]);
+  const readOutput = async (firstRound, ...addedIssuers) => {
+    const verifyRound = createRoundVerifier({ threadCount: 1, trustedIssuers: [...net.network.issuers, ...addedIssuers] });
+    return decodePayload((await net.createClient().followOutputs({ firstRound, verifyRound }).next()).value);
+  };
+  assert.equal(await readOutput(1), "real");
+  for (const round of [4, 5, 6]) await assert.rejects(readOutput(round), { failureClass: "untrusted_issuer" });
+  assert.equal(await readOutput(4, addedIssuer.toUpperCase()), "label 4");
+  assert.equal(await readOutput(6, ...successor.network.issuers), "successor");
+});
+
 test("petrel-verify audits operators and mirrors", async (t) => {
   const net = await startNetwork(t, 3);
   const client = net.createClient();

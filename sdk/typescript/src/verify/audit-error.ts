@@ -3,7 +3,7 @@ export class AuditError extends Error {
   override name = "AuditError";
 
   constructor(
-    readonly failureClass: "wrong_round" | "stale_mirror" | "pruned" | "invalid_receipt" | "receipt_broken" | "receipt_undecided",
+    readonly failureClass: "wrong_round" | "stale_mirror" | "pruned" | "untrusted_issuer" | "invalid_receipt" | "receipt_broken" | "receipt_undecided",
     message: string,
   ) {
     super(message);

@@ -6,7 +6,8 @@ import { formatApiUrl } from "../client/endpoints.js";
 import { ForkError, OperatorError, RequestError } from "../client/errors.js";
 import { Failover } from "../client/failover.js";
 import type { RoundVerifier } from "../client/follow.js";
-import type { Header, Network } from "../protocol/index.js";
+import type { Header, Hex, Network } from "../protocol/index.js";
+import { hex32 } from "../protocol/json.js";
 import { AuditError } from "./audit-error.js";
 import { downloadTranscript, isUrl, joinLocation, readHeader, useTemporaryDirectory } from "./download.js";
 import { runCheck, TranscriptError } from "./failure.js";
@@ -20,11 +21,17 @@ const RETRY_TIMEOUT_MS = 60_000;
 export interface RoundVerifierOptions extends VerifyOptions {
   /** The URL or directory of a mirror to try first. If it has no valid transcript of a round, the operators are asked. */
   mirror?: string;
+  /**
+   * The public keys of your issuers. A round that admits any other fails with an AuditError. Set it wherever an output is paid without
+   * a token: a quorum of stolen identity keys can add an issuer, or name a successor that has its own.
+   */
+  trustedIssuers?: readonly Hex[];
 }
 
 /** Returns the `verifyRound` option of Client.followOutputs and Client.followRounds. Downloads go to a temporary directory. */
-export function createRoundVerifier({ mirror, ...options }: RoundVerifierOptions = {}): RoundVerifier {
-  return async (source, header, { signal = new AbortController().signal }) => {
+export function createRoundVerifier({ mirror, trustedIssuers, ...options }: RoundVerifierOptions = {}): RoundVerifier {
+  const trustedKeys = trustedIssuers?.map((key) => hex32.parse(key, "an element of trustedIssuers"));
+  async function verifyRound(source: Parameters<RoundVerifier>[0], header: Header, signal: AbortSignal): Promise<VerifiedRound> {
     if (mirror !== undefined) {
       const mirrored = await verifyMirroredRound(source.network, mirror, header.round, options, signal).catch((error: unknown) => {
         throwIfAborted(signal);
@@ -33,7 +40,19 @@ export function createRoundVerifier({ mirror, ...options }: RoundVerifierOptions
       if (mirrored) return checkSameHeader(header, mirrored);
     }
     return verifyPublishedRound(source, header, options, signal);
+  }
+  return async (source, header, { signal = new AbortController().signal }) => {
+    const verified = await verifyRound(source, header, signal);
+    if (trustedKeys && header.input_count > 0) checkTrustedIssuers(source.network, verified, trustedKeys);
+    return verified;
   };
+}
+
+/** Checks the issuers at both labels that the round can publish. */
+function checkTrustedIssuers({ network_id, open_admission }: Network, { header: { round }, configuration }: VerifiedRound, trustedKeys: Hex[]): void {
+  const issuers = [round - 1, round].flatMap((label) => configuration.getSettings(label).issuers);
+  const untrusted = open_admission ? "anybody" : issuers.find((key) => !trustedKeys.includes(key));
+  if (untrusted) throw new AuditError("untrusted_issuer", `round ${round} of network ${network_id} admits submissions from ${untrusted}, expected only trustedIssuers`);
 }
 
 function checkSameHeader(header: Header, verified: VerifiedRound): VerifiedRound {
