@@ -34,7 +34,7 @@ So passing the vectors did not show that the specification was complete. Every g
 | 13 | What does a client check in a successor, and does the three-round delay apply to finding it? | Its validity and ID, and no. | Reasoning only |
 | 14 | Must a verifier parse `2^27` bytes of `[[[[` to learn their class? | No. Valid files have more than 16 bytes for each bracket or comma, so it may count those first. | Reasoning only |
 
-## Design
+## Design for format 1
 
 Group arithmetic on `BigInt` is nearly all of the cost. In `@noble/curves` 2.5.2, decoding a point took 120 to 180 µs, an addition
 6 µs and a scalar multiplication 1.9 ms. A row has 175 encoded points with nine shuffles and five shares, so decoding alone sets a
@@ -61,7 +61,7 @@ is a sum under fresh random weights. These options were reasoned about and not b
 - All files in shared memory: 6.6 kB a row. Workers read ranges instead. A file is then read again after it was hashed, so each read
   compares its inode, size and change time.
 
-## Measurements
+## Measurements of format 1
 
 `petrel-verify --threads 4` on fresh nine-operator rounds, with Node.js 20.20 on 8 cores of an AMD EPYC. Each is one run, while
 other jobs kept the load average between 25 and 218, so only the CPU time is meaningful.
@@ -76,3 +76,41 @@ task. Only the IDs and payloads are held for the whole round.
 
 The first test of task boundaries used the first vector, which turned out to have one row and so no boundary. It now selects
 vectors by their row count.
+
+## Format 2
+
+Another model added format 2, again from the specification and vectors alone. The 236 transcript, 10 activation, 2 upgrade and 72 evidence
+vectors agreed on their first run, as did fresh nine-operator rounds. [The review of the security argument](mix-argument-review.md) found
+more than the implementation did. The goal was 15 ms of CPU a row.
+
+| Operation, in µs of CPU (Node.js 24, then 20) | noble, on `BigInt` | libsodium, in WebAssembly |
+|---|---|---|
+| Decode a point | 160, 139 | 9, 7 |
+| Add | 4.6, 3.3 | 27, 25, from bytes to bytes |
+| Multiply by a scalar | About 240 inside `sumProducts` (above) | 126, 137, from bytes to bytes |
+
+With nine shuffles a row has 62 terms: 10 in `L_0`, 32 in the projections, 10 in `L_m` and 10 in the check row. libsodium exports no
+multi-scalar multiplication, yet one multiplication and one addition for each term beat Pippenger's method on `BigInt` plus its decoding.
+It also checks the submissions. Its Ed25519 rules are stricter than ZIP-215, so noble decides after a rejection.
+
+`petrel-verify --threads 2` on rounds of nine local operators, on an AMD EPYC with a load average of 50 to 190. The first two rows ran
+alternately.
+
+| Version | Rows | Node.js | CPU time, s | A row, ms | Peak memory, MiB |
+|---|---|---|---|---|---|
+| Every equation by itself | 4,000 | 20 | 62.4, 68.2, 61.0 | 15.3 to 17.1 | 162 |
+| M5 combined with the next M2, chosen | 4,000 | 20 | 46.4, 52.1, 56.3 | 11.6 to 14.1 | 162 |
+| The same | 4,000 | 24 | 45.7, 46.7, 48.5 | 11.4 to 12.1 | 168 |
+| The same | 60,000 | 20 | 644 | 10.7 | 247 |
+
+One more run on Node.js 24 reported 395 s of CPU in 30 s of wall time, which eight cores cannot give. We did not find the cause.
+
+We had estimated 12 ms for the first version from the single operations, and hoped to keep this verifier free of the Go one's batching. It
+missed the goal, so both now rest on that one combination. With its weight forced to 0, the vector "breaks M2/A" fails, so the tests
+exercise it. About 85% of the first version's time was inside libsodium. These were not built:
+
+- Reducing `BigInt` products by folding instead of `%`. We expected a gain, and measured 0.37 µs against 0.28.
+- Pippenger's method on libsodium's additions. At 25 µs each, six of them cost as much as a multiplication.
+- Field arithmetic of our own on floating-point limbs, for an estimated 3 ms a row. It would be a second field implementation to audit.
+
+Current operators no longer write format 1, so the test of its second share segment uses three rows of a round from release 0.1.0.
