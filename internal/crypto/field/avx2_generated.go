@@ -5,340 +5,338 @@
 package field
 
 func multiplyAVX2(z, a, b, _, _ *Element) {
+	multiplyHalfAVX2(getHalf(z, 0), getHalf(a, 0), getHalf(b, 0))
+	multiplyHalfAVX2(getHalf(z, 1), getHalf(a, 1), getHalf(b, 1))
+}
+
+func multiplyHalfAVX2(z, a, b *halfLimbs) {
 	k := avx2Constants
-	for half := range halfCount {
-		z := getHalf(z, half)
-		a := getHalf(a, half)
-		b := getHalf(b, half)
-		var h, previous float64x4
+	var h, previous float64x4
 
-		// Column 0.
-		h = k.three
-		previous, h = h, a[0].MulAdd(b[0], h)
-		low0 := a[0].MulAdd(b[0], previous.Sub(h))
-		high0 := h.Add(k.minusThree)
-		t0 := low0.Mul(k.radix)
+	// Column 8.
+	h = k.three
+	previous, h = h, b[8].MulAdd(a[8], h)
+	low8 := b[8].MulAdd(a[8], previous.Sub(h))
+	high8 := h.Sub(k.three)
+	t9 := high8
 
-		// Column 1.
-		h = k.three
-		previous, h = h, a[0].MulAdd(b[2], h)
-		low1 := a[0].MulAdd(b[2], previous.Sub(h))
-		previous, h = h, a[2].MulAdd(b[0], h)
-		low1 = low1.Add(a[2].MulAdd(b[0], previous.Sub(h)))
-		high1 := h.Add(k.minusThree)
-		t1 := low1.MulAdd(k.radix, high0)
+	// Column 7.
+	h = k.three
+	previous, h = h, b[8].MulAdd(a[6], h)
+	low7 := b[8].MulAdd(a[6], previous.Sub(h))
+	previous, h = h, b[6].MulAdd(a[8], h)
+	low7 = low7.Add(b[6].MulAdd(a[8], previous.Sub(h)))
+	high7 := h.Sub(k.three)
+	t8 := low8.MulAdd(k.radix, high7)
 
-		// Column 2.
-		h = k.three
-		previous, h = h, a[0].MulAdd(b[4], h)
-		low2 := a[0].MulAdd(b[4], previous.Sub(h))
-		previous, h = h, a[2].MulAdd(b[2], h)
-		low2 = low2.Add(a[2].MulAdd(b[2], previous.Sub(h)))
-		previous, h = h, a[4].MulAdd(b[0], h)
-		low2 = low2.Add(a[4].MulAdd(b[0], previous.Sub(h)))
-		high2 := h.Add(k.minusThree)
-		t2 := low2.MulAdd(k.radix, high1)
+	// Column 6.
+	h = k.three
+	previous, h = h, b[8].MulAdd(a[4], h)
+	low6 := b[8].MulAdd(a[4], previous.Sub(h))
+	previous, h = h, b[6].MulAdd(a[6], h)
+	low6 = low6.Add(b[6].MulAdd(a[6], previous.Sub(h)))
+	previous, h = h, b[4].MulAdd(a[8], h)
+	low6 = low6.Add(b[4].MulAdd(a[8], previous.Sub(h)))
+	high6 := h.Sub(k.three)
+	t7 := low7.MulAdd(k.radix, high6)
 
-		// Column 3.
-		h = k.three
-		previous, h = h, a[0].MulAdd(b[6], h)
-		low3 := a[0].MulAdd(b[6], previous.Sub(h))
-		previous, h = h, a[2].MulAdd(b[4], h)
-		low3 = low3.Add(a[2].MulAdd(b[4], previous.Sub(h)))
-		previous, h = h, a[4].MulAdd(b[2], h)
-		low3 = low3.Add(a[4].MulAdd(b[2], previous.Sub(h)))
-		chain3 := h
-		h = k.minusThree
-		previous, h = h, a[6].MulAdd(b[0], h)
-		low3 = low3.Add(a[6].MulAdd(b[0], previous.Sub(h)))
-		high3 := h.Add(chain3)
-		t3 := low3.MulAdd(k.radix, high2)
+	// Column 5.
+	h = k.three
+	previous, h = h, b[8].MulAdd(a[2], h)
+	low5 := b[8].MulAdd(a[2], previous.Sub(h))
+	previous, h = h, b[6].MulAdd(a[4], h)
+	low5 = low5.Add(b[6].MulAdd(a[4], previous.Sub(h)))
+	previous, h = h, b[4].MulAdd(a[6], h)
+	low5 = low5.Add(b[4].MulAdd(a[6], previous.Sub(h)))
+	chain5 := h
+	h = k.minusThree
+	previous, h = h, b[2].MulAdd(a[8], h)
+	low5 = low5.Add(b[2].MulAdd(a[8], previous.Sub(h)))
+	high5 := h.Add(chain5)
+	t6 := low6.MulAdd(k.radix, high5)
 
-		// Column 4.
-		h = k.three
-		previous, h = h, a[0].MulAdd(b[8], h)
-		low4 := a[0].MulAdd(b[8], previous.Sub(h))
-		previous, h = h, a[2].MulAdd(b[6], h)
-		low4 = low4.Add(a[2].MulAdd(b[6], previous.Sub(h)))
-		previous, h = h, a[4].MulAdd(b[4], h)
-		low4 = low4.Add(a[4].MulAdd(b[4], previous.Sub(h)))
-		chain4 := h
-		h = k.minusThree
-		previous, h = h, a[6].MulAdd(b[2], h)
-		low4 = low4.Add(a[6].MulAdd(b[2], previous.Sub(h)))
-		previous, h = h, a[8].MulAdd(b[0], h)
-		low4 = low4.Add(a[8].MulAdd(b[0], previous.Sub(h)))
-		high4 := h.Add(chain4)
-		t4 := low4.MulAdd(k.radix, high3)
+	// Column 4.
+	h = k.three
+	previous, h = h, b[8].MulAdd(a[0], h)
+	low4 := b[8].MulAdd(a[0], previous.Sub(h))
+	previous, h = h, b[6].MulAdd(a[2], h)
+	low4 = low4.Add(b[6].MulAdd(a[2], previous.Sub(h)))
+	previous, h = h, b[4].MulAdd(a[4], h)
+	low4 = low4.Add(b[4].MulAdd(a[4], previous.Sub(h)))
+	chain4 := h
+	h = k.minusThree
+	previous, h = h, b[2].MulAdd(a[6], h)
+	low4 = low4.Add(b[2].MulAdd(a[6], previous.Sub(h)))
+	previous, h = h, b[0].MulAdd(a[8], h)
+	low4 = low4.Add(b[0].MulAdd(a[8], previous.Sub(h)))
+	high4 := h.Add(chain4)
+	t5 := low5.MulAdd(k.radix, high4)
 
-		// Column 5.
-		h = k.three
-		previous, h = h, a[2].MulAdd(b[8], h)
-		low5 := a[2].MulAdd(b[8], previous.Sub(h))
-		previous, h = h, a[4].MulAdd(b[6], h)
-		low5 = low5.Add(a[4].MulAdd(b[6], previous.Sub(h)))
-		previous, h = h, a[6].MulAdd(b[4], h)
-		low5 = low5.Add(a[6].MulAdd(b[4], previous.Sub(h)))
-		chain5 := h
-		h = k.minusThree
-		previous, h = h, a[8].MulAdd(b[2], h)
-		low5 = low5.Add(a[8].MulAdd(b[2], previous.Sub(h)))
-		high5 := h.Add(chain5)
-		t5 := low5.MulAdd(k.radix, high4)
-		c0 := roundToInteger(t5.MulAdd(k.nineteen, t0))
-		r0 := t0.Sub(t5.MulAdd(k.minusNineteen, c0))
+	// Column 3.
+	h = k.three
+	previous, h = h, b[6].MulAdd(a[0], h)
+	low3 := b[6].MulAdd(a[0], previous.Sub(h))
+	previous, h = h, b[4].MulAdd(a[2], h)
+	low3 = low3.Add(b[4].MulAdd(a[2], previous.Sub(h)))
+	previous, h = h, b[2].MulAdd(a[4], h)
+	low3 = low3.Add(b[2].MulAdd(a[4], previous.Sub(h)))
+	chain3 := h
+	h = k.minusThree
+	previous, h = h, b[0].MulAdd(a[6], h)
+	low3 = low3.Add(b[0].MulAdd(a[6], previous.Sub(h)))
+	high3 := h.Add(chain3)
+	t4 := low4.MulAdd(k.radix, high3)
+	integerPart := roundToInteger(t4)
+	t4 = t4.Sub(integerPart)
+	c4 := roundToInteger(k.nineteen.MulAdd(t9, t4))
+	r4 := t4.Sub(t9.MulAdd(k.minusNineteen, c4))
+	c4 = c4.Add(integerPart)
 
-		// Column 6.
-		h = k.three
-		previous, h = h, a[4].MulAdd(b[8], h)
-		low6 := a[4].MulAdd(b[8], previous.Sub(h))
-		previous, h = h, a[6].MulAdd(b[6], h)
-		low6 = low6.Add(a[6].MulAdd(b[6], previous.Sub(h)))
-		previous, h = h, a[8].MulAdd(b[4], h)
-		low6 = low6.Add(a[8].MulAdd(b[4], previous.Sub(h)))
-		high6 := h.Add(k.minusThree)
-		t6 := low6.MulAdd(k.radix, high5)
-		c1 := roundToInteger(t6.MulAdd(k.nineteen, t1))
-		r1 := t1.Sub(t6.MulAdd(k.minusNineteen, c1))
+	// Column 2.
+	h = k.three
+	previous, h = h, b[4].MulAdd(a[0], h)
+	low2 := b[4].MulAdd(a[0], previous.Sub(h))
+	previous, h = h, b[2].MulAdd(a[2], h)
+	low2 = low2.Add(b[2].MulAdd(a[2], previous.Sub(h)))
+	previous, h = h, b[0].MulAdd(a[4], h)
+	low2 = low2.Add(b[0].MulAdd(a[4], previous.Sub(h)))
+	high2 := h.Sub(k.three)
+	t3 := low3.MulAdd(k.radix, high2)
+	c3 := roundToInteger(k.nineteen.MulAdd(t8, t3))
+	r3 := t3.Sub(t8.MulAdd(k.minusNineteen, c3))
 
-		// Column 7.
-		h = k.three
-		previous, h = h, a[6].MulAdd(b[8], h)
-		low7 := a[6].MulAdd(b[8], previous.Sub(h))
-		previous, h = h, a[8].MulAdd(b[6], h)
-		low7 = low7.Add(a[8].MulAdd(b[6], previous.Sub(h)))
-		high7 := h.Add(k.minusThree)
-		t7 := low7.MulAdd(k.radix, high6)
-		c2 := roundToInteger(t7.MulAdd(k.nineteen, t2))
-		r2 := t2.Sub(t7.MulAdd(k.minusNineteen, c2))
+	// Column 1.
+	h = k.three
+	previous, h = h, b[2].MulAdd(a[0], h)
+	low1 := b[2].MulAdd(a[0], previous.Sub(h))
+	previous, h = h, b[0].MulAdd(a[2], h)
+	low1 = low1.Add(b[0].MulAdd(a[2], previous.Sub(h)))
+	high1 := h.Sub(k.three)
+	t2 := low2.MulAdd(k.radix, high1)
+	c2 := roundToInteger(k.nineteen.MulAdd(t7, t2))
+	r2 := t2.Sub(t7.MulAdd(k.minusNineteen, c2))
 
-		// Column 8.
-		h = k.three
-		previous, h = h, a[8].MulAdd(b[8], h)
-		low8 := a[8].MulAdd(b[8], previous.Sub(h))
-		high8 := h.Add(k.minusThree)
-		t8 := low8.MulAdd(k.radix, high7)
-		c3 := roundToInteger(t8.MulAdd(k.nineteen, t3))
-		r3 := t3.Sub(t8.MulAdd(k.minusNineteen, c3))
-
-		t9 := high8
-		integerPart := roundToInteger(t4)
-		t4 = t4.Sub(integerPart)
-		c4 := roundToInteger(t9.MulAdd(k.nineteen, t4))
-		r4 := t4.Sub(t9.MulAdd(k.minusNineteen, c4))
-		c4 = c4.Add(integerPart)
-		z[0] = c4.MulAdd(k.nineteenUnits, r0)
-		z[2] = c0.MulAdd(k.unit, r1)
-		z[4] = c1.MulAdd(k.unit, r2)
-		z[6] = c2.MulAdd(k.unit, r3)
-		z[8] = c3.MulAdd(k.unit, r4)
-	}
+	// Column 0.
+	h = k.three
+	previous, h = h, b[0].MulAdd(a[0], h)
+	low0 := b[0].MulAdd(a[0], previous.Sub(h))
+	high0 := h.Sub(k.three)
+	t1 := low1.MulAdd(k.radix, high0)
+	c1 := roundToInteger(k.nineteen.MulAdd(t6, t1))
+	r1 := t1.Sub(t6.MulAdd(k.minusNineteen, c1))
+	t0 := low0.Mul(k.radix)
+	c0 := roundToInteger(k.nineteen.MulAdd(t5, t0))
+	r0 := t0.Sub(t5.MulAdd(k.minusNineteen, c0))
+	z[0] = c4.MulAdd(k.nineteenUnits, r0)
+	z[2] = c0.MulAdd(k.unit, r1)
+	z[4] = c1.MulAdd(k.unit, r2)
+	z[6] = c2.MulAdd(k.unit, r3)
+	z[8] = c3.MulAdd(k.unit, r4)
 }
 
 func squareAVX2(z, a, _ *Element) {
+	squareHalfAVX2(getHalf(z, 0), getHalf(a, 0))
+	squareHalfAVX2(getHalf(z, 1), getHalf(a, 1))
+}
+
+func squareHalfAVX2(z, a *halfLimbs) {
 	k := avx2Constants
-	for half := range halfCount {
-		z := getHalf(z, half)
-		a := getHalf(a, half)
-		var h, previous float64x4
+	var h, previous float64x4
 
-		// Column 0.
-		h = k.three
-		previous, h = h, a[0].MulAdd(a[0], h)
-		low0 := a[0].MulAdd(a[0], previous.Sub(h))
-		high0 := h.Add(k.minusThree)
-		t0 := low0.Mul(k.radix)
+	// Column 8.
+	h = k.three
+	previous, h = h, a[8].MulAdd(a[8], h)
+	low8 := a[8].MulAdd(a[8], previous.Sub(h))
+	high8 := h.Sub(k.three)
+	t9 := high8
 
-		// Column 1.
-		h = k.three
-		doubled0 := a[0].Add(a[0])
-		previous, h = h, doubled0.MulAdd(a[2], h)
-		low1 := doubled0.MulAdd(a[2], previous.Sub(h))
-		high1 := h.Add(k.minusThree)
-		t1 := low1.MulAdd(k.radix, high0)
+	// Column 7.
+	h = k.three
+	doubled3 := a[6].Add(a[6])
+	previous, h = h, a[8].MulAdd(doubled3, h)
+	low7 := a[8].MulAdd(doubled3, previous.Sub(h))
+	high7 := h.Sub(k.three)
+	t8 := low8.MulAdd(k.radix, high7)
 
-		// Column 2.
-		h = k.three
-		previous, h = h, doubled0.MulAdd(a[4], h)
-		low2 := doubled0.MulAdd(a[4], previous.Sub(h))
-		previous, h = h, a[2].MulAdd(a[2], h)
-		low2 = low2.Add(a[2].MulAdd(a[2], previous.Sub(h)))
-		high2 := h.Add(k.minusThree)
-		t2 := low2.MulAdd(k.radix, high1)
+	// Column 6.
+	h = k.three
+	doubled2 := a[4].Add(a[4])
+	previous, h = h, a[8].MulAdd(doubled2, h)
+	low6 := a[8].MulAdd(doubled2, previous.Sub(h))
+	previous, h = h, a[6].MulAdd(a[6], h)
+	low6 = low6.Add(a[6].MulAdd(a[6], previous.Sub(h)))
+	high6 := h.Sub(k.three)
+	t7 := low7.MulAdd(k.radix, high6)
 
-		// Column 3.
-		h = k.three
-		previous, h = h, doubled0.MulAdd(a[6], h)
-		low3 := doubled0.MulAdd(a[6], previous.Sub(h))
-		chain3 := h
-		h = k.minusThree
-		doubled1 := a[2].Add(a[2])
-		previous, h = h, doubled1.MulAdd(a[4], h)
-		low3 = low3.Add(doubled1.MulAdd(a[4], previous.Sub(h)))
-		high3 := h.Add(chain3)
-		t3 := low3.MulAdd(k.radix, high2)
+	// Column 5.
+	h = k.three
+	doubled1 := a[2].Add(a[2])
+	previous, h = h, a[8].MulAdd(doubled1, h)
+	low5 := a[8].MulAdd(doubled1, previous.Sub(h))
+	chain5 := h
+	h = k.minusThree
+	previous, h = h, a[6].MulAdd(doubled2, h)
+	low5 = low5.Add(a[6].MulAdd(doubled2, previous.Sub(h)))
+	high5 := h.Add(chain5)
+	t6 := low6.MulAdd(k.radix, high5)
 
-		// Column 4.
-		h = k.three
-		previous, h = h, doubled0.MulAdd(a[8], h)
-		low4 := doubled0.MulAdd(a[8], previous.Sub(h))
-		chain4 := h
-		h = k.minusThree
-		previous, h = h, doubled1.MulAdd(a[6], h)
-		low4 = low4.Add(doubled1.MulAdd(a[6], previous.Sub(h)))
-		previous, h = h, a[4].MulAdd(a[4], h)
-		low4 = low4.Add(a[4].MulAdd(a[4], previous.Sub(h)))
-		high4 := h.Add(chain4)
-		t4 := low4.MulAdd(k.radix, high3)
+	// Column 4.
+	h = k.three
+	doubled0 := a[0].Add(a[0])
+	previous, h = h, a[8].MulAdd(doubled0, h)
+	low4 := a[8].MulAdd(doubled0, previous.Sub(h))
+	chain4 := h
+	h = k.minusThree
+	previous, h = h, a[6].MulAdd(doubled1, h)
+	low4 = low4.Add(a[6].MulAdd(doubled1, previous.Sub(h)))
+	previous, h = h, a[4].MulAdd(a[4], h)
+	low4 = low4.Add(a[4].MulAdd(a[4], previous.Sub(h)))
+	high4 := h.Add(chain4)
+	t5 := low5.MulAdd(k.radix, high4)
 
-		// Column 5.
-		h = k.three
-		previous, h = h, doubled1.MulAdd(a[8], h)
-		low5 := doubled1.MulAdd(a[8], previous.Sub(h))
-		chain5 := h
-		h = k.minusThree
-		doubled2 := a[4].Add(a[4])
-		previous, h = h, doubled2.MulAdd(a[6], h)
-		low5 = low5.Add(doubled2.MulAdd(a[6], previous.Sub(h)))
-		high5 := h.Add(chain5)
-		t5 := low5.MulAdd(k.radix, high4)
-		c0 := roundToInteger(t5.MulAdd(k.nineteen, t0))
-		r0 := t0.Sub(t5.MulAdd(k.minusNineteen, c0))
+	// Column 3.
+	h = k.three
+	previous, h = h, a[6].MulAdd(doubled0, h)
+	low3 := a[6].MulAdd(doubled0, previous.Sub(h))
+	chain3 := h
+	h = k.minusThree
+	previous, h = h, a[4].MulAdd(doubled1, h)
+	low3 = low3.Add(a[4].MulAdd(doubled1, previous.Sub(h)))
+	high3 := h.Add(chain3)
+	t4 := low4.MulAdd(k.radix, high3)
+	c4 := roundToInteger(k.nineteen.MulAdd(t9, t4))
+	r4 := t4.Sub(t9.MulAdd(k.minusNineteen, c4))
 
-		// Column 6.
-		h = k.three
-		previous, h = h, doubled2.MulAdd(a[8], h)
-		low6 := doubled2.MulAdd(a[8], previous.Sub(h))
-		previous, h = h, a[6].MulAdd(a[6], h)
-		low6 = low6.Add(a[6].MulAdd(a[6], previous.Sub(h)))
-		high6 := h.Add(k.minusThree)
-		t6 := low6.MulAdd(k.radix, high5)
-		c1 := roundToInteger(t6.MulAdd(k.nineteen, t1))
-		r1 := t1.Sub(t6.MulAdd(k.minusNineteen, c1))
+	// Column 2.
+	h = k.three
+	previous, h = h, a[4].MulAdd(doubled0, h)
+	low2 := a[4].MulAdd(doubled0, previous.Sub(h))
+	previous, h = h, a[2].MulAdd(a[2], h)
+	low2 = low2.Add(a[2].MulAdd(a[2], previous.Sub(h)))
+	high2 := h.Sub(k.three)
+	t3 := low3.MulAdd(k.radix, high2)
+	c3 := roundToInteger(k.nineteen.MulAdd(t8, t3))
+	r3 := t3.Sub(t8.MulAdd(k.minusNineteen, c3))
 
-		// Column 7.
-		h = k.three
-		doubled3 := a[6].Add(a[6])
-		previous, h = h, doubled3.MulAdd(a[8], h)
-		low7 := doubled3.MulAdd(a[8], previous.Sub(h))
-		high7 := h.Add(k.minusThree)
-		t7 := low7.MulAdd(k.radix, high6)
-		c2 := roundToInteger(t7.MulAdd(k.nineteen, t2))
-		r2 := t2.Sub(t7.MulAdd(k.minusNineteen, c2))
+	// Column 1.
+	h = k.three
+	previous, h = h, a[2].MulAdd(doubled0, h)
+	low1 := a[2].MulAdd(doubled0, previous.Sub(h))
+	high1 := h.Sub(k.three)
+	t2 := low2.MulAdd(k.radix, high1)
+	c2 := roundToInteger(k.nineteen.MulAdd(t7, t2))
+	r2 := t2.Sub(t7.MulAdd(k.minusNineteen, c2))
 
-		// Column 8.
-		h = k.three
-		previous, h = h, a[8].MulAdd(a[8], h)
-		low8 := a[8].MulAdd(a[8], previous.Sub(h))
-		high8 := h.Add(k.minusThree)
-		t8 := low8.MulAdd(k.radix, high7)
-		c3 := roundToInteger(t8.MulAdd(k.nineteen, t3))
-		r3 := t3.Sub(t8.MulAdd(k.minusNineteen, c3))
+	// Column 0.
+	h = k.three
+	previous, h = h, a[0].MulAdd(a[0], h)
+	low0 := a[0].MulAdd(a[0], previous.Sub(h))
+	high0 := h.Sub(k.three)
+	t1 := low1.MulAdd(k.radix, high0)
+	c1 := roundToInteger(k.nineteen.MulAdd(t6, t1))
+	r1 := t1.Sub(t6.MulAdd(k.minusNineteen, c1))
+	t0 := low0.Mul(k.radix)
+	c0 := roundToInteger(k.nineteen.MulAdd(t5, t0))
+	r0 := t0.Sub(t5.MulAdd(k.minusNineteen, c0))
+	z[0] = c4.MulAdd(k.nineteenUnits, r0)
+	z[2] = c0.MulAdd(k.unit, r1)
+	z[4] = c1.MulAdd(k.unit, r2)
+	z[6] = c2.MulAdd(k.unit, r3)
+	z[8] = c3.MulAdd(k.unit, r4)
+}
 
-		t9 := high8
-		c4 := roundToInteger(t9.MulAdd(k.nineteen, t4))
-		r4 := t4.Sub(t9.MulAdd(k.minusNineteen, c4))
+func addAVX2(z, a, b *Element) {
+	addHalfAVX2(getHalf(z, 0), getHalf(a, 0), getHalf(b, 0))
+	addHalfAVX2(getHalf(z, 1), getHalf(a, 1), getHalf(b, 1))
+}
+
+func addHalfAVX2(z, a, b *halfLimbs) {
+	k := avx2Constants
+	{
+		s0 := a[0].Add(b[0])
+		s1 := a[2].Add(b[2])
+		s2 := a[4].Add(b[4])
+		s3 := a[6].Add(b[6])
+		s4 := a[8].Add(b[8])
+		c0, r0 := roundToInteger(s0), s0.Sub(roundToInteger(s0))
+		c1, r1 := roundToInteger(s1), s1.Sub(roundToInteger(s1))
+		c2, r2 := roundToInteger(s2), s2.Sub(roundToInteger(s2))
+		c3, r3 := roundToInteger(s3), s3.Sub(roundToInteger(s3))
+		c4, r4 := roundToInteger(s4), s4.Sub(roundToInteger(s4))
 		z[0] = c4.MulAdd(k.nineteenUnits, r0)
 		z[2] = c0.MulAdd(k.unit, r1)
 		z[4] = c1.MulAdd(k.unit, r2)
 		z[6] = c2.MulAdd(k.unit, r3)
 		z[8] = c3.MulAdd(k.unit, r4)
-	}
-}
-
-func addAVX2(z, a, b *Element) {
-	k := avx2Constants
-	for half := range halfCount {
-		a := getHalf(a, half)
-		b := getHalf(b, half)
-		z := getHalf(z, half)
-		{
-			s0 := a[0].Add(b[0])
-			s1 := a[2].Add(b[2])
-			s2 := a[4].Add(b[4])
-			s3 := a[6].Add(b[6])
-			s4 := a[8].Add(b[8])
-			c0, r0 := roundToInteger(s0), s0.Sub(roundToInteger(s0))
-			c1, r1 := roundToInteger(s1), s1.Sub(roundToInteger(s1))
-			c2, r2 := roundToInteger(s2), s2.Sub(roundToInteger(s2))
-			c3, r3 := roundToInteger(s3), s3.Sub(roundToInteger(s3))
-			c4, r4 := roundToInteger(s4), s4.Sub(roundToInteger(s4))
-			z[0] = c4.MulAdd(k.nineteenUnits, r0)
-			z[2] = c0.MulAdd(k.unit, r1)
-			z[4] = c1.MulAdd(k.unit, r2)
-			z[6] = c2.MulAdd(k.unit, r3)
-			z[8] = c3.MulAdd(k.unit, r4)
-		}
 	}
 }
 
 func subtractAVX2(z, a, b *Element) {
+	subtractHalfAVX2(getHalf(z, 0), getHalf(a, 0), getHalf(b, 0))
+	subtractHalfAVX2(getHalf(z, 1), getHalf(a, 1), getHalf(b, 1))
+}
+
+func subtractHalfAVX2(z, a, b *halfLimbs) {
 	k := avx2Constants
-	for half := range halfCount {
-		a := getHalf(a, half)
-		b := getHalf(b, half)
-		z := getHalf(z, half)
-		{
-			s0 := a[0].Sub(b[0])
-			s1 := a[2].Sub(b[2])
-			s2 := a[4].Sub(b[4])
-			s3 := a[6].Sub(b[6])
-			s4 := a[8].Sub(b[8])
-			c0, r0 := roundToInteger(s0), s0.Sub(roundToInteger(s0))
-			c1, r1 := roundToInteger(s1), s1.Sub(roundToInteger(s1))
-			c2, r2 := roundToInteger(s2), s2.Sub(roundToInteger(s2))
-			c3, r3 := roundToInteger(s3), s3.Sub(roundToInteger(s3))
-			c4, r4 := roundToInteger(s4), s4.Sub(roundToInteger(s4))
-			z[0] = c4.MulAdd(k.nineteenUnits, r0)
-			z[2] = c0.MulAdd(k.unit, r1)
-			z[4] = c1.MulAdd(k.unit, r2)
-			z[6] = c2.MulAdd(k.unit, r3)
-			z[8] = c3.MulAdd(k.unit, r4)
-		}
+	{
+		s0 := a[0].Sub(b[0])
+		s1 := a[2].Sub(b[2])
+		s2 := a[4].Sub(b[4])
+		s3 := a[6].Sub(b[6])
+		s4 := a[8].Sub(b[8])
+		c0, r0 := roundToInteger(s0), s0.Sub(roundToInteger(s0))
+		c1, r1 := roundToInteger(s1), s1.Sub(roundToInteger(s1))
+		c2, r2 := roundToInteger(s2), s2.Sub(roundToInteger(s2))
+		c3, r3 := roundToInteger(s3), s3.Sub(roundToInteger(s3))
+		c4, r4 := roundToInteger(s4), s4.Sub(roundToInteger(s4))
+		z[0] = c4.MulAdd(k.nineteenUnits, r0)
+		z[2] = c0.MulAdd(k.unit, r1)
+		z[4] = c1.MulAdd(k.unit, r2)
+		z[6] = c2.MulAdd(k.unit, r3)
+		z[8] = c3.MulAdd(k.unit, r4)
 	}
 }
 
 func addAndSubtractAVX2(sum, difference, a, b *Element) {
+	addAndSubtractHalfAVX2(getHalf(sum, 0), getHalf(difference, 0), getHalf(a, 0), getHalf(b, 0))
+	addAndSubtractHalfAVX2(getHalf(sum, 1), getHalf(difference, 1), getHalf(a, 1), getHalf(b, 1))
+}
+
+func addAndSubtractHalfAVX2(sum, difference, a, b *halfLimbs) {
 	k := avx2Constants
-	for half := range halfCount {
-		a := getHalf(a, half)
-		b := getHalf(b, half)
-		sum := getHalf(sum, half)
-		difference := getHalf(difference, half)
-		{
-			s0 := a[0].Add(b[0])
-			s1 := a[2].Add(b[2])
-			s2 := a[4].Add(b[4])
-			s3 := a[6].Add(b[6])
-			s4 := a[8].Add(b[8])
-			c0, r0 := roundToInteger(s0), s0.Sub(roundToInteger(s0))
-			c1, r1 := roundToInteger(s1), s1.Sub(roundToInteger(s1))
-			c2, r2 := roundToInteger(s2), s2.Sub(roundToInteger(s2))
-			c3, r3 := roundToInteger(s3), s3.Sub(roundToInteger(s3))
-			c4, r4 := roundToInteger(s4), s4.Sub(roundToInteger(s4))
-			sum[0] = c4.MulAdd(k.nineteenUnits, r0)
-			sum[2] = c0.MulAdd(k.unit, r1)
-			sum[4] = c1.MulAdd(k.unit, r2)
-			sum[6] = c2.MulAdd(k.unit, r3)
-			sum[8] = c3.MulAdd(k.unit, r4)
-		}
-		{
-			s0 := a[0].Sub(b[0])
-			s1 := a[2].Sub(b[2])
-			s2 := a[4].Sub(b[4])
-			s3 := a[6].Sub(b[6])
-			s4 := a[8].Sub(b[8])
-			c0, r0 := roundToInteger(s0), s0.Sub(roundToInteger(s0))
-			c1, r1 := roundToInteger(s1), s1.Sub(roundToInteger(s1))
-			c2, r2 := roundToInteger(s2), s2.Sub(roundToInteger(s2))
-			c3, r3 := roundToInteger(s3), s3.Sub(roundToInteger(s3))
-			c4, r4 := roundToInteger(s4), s4.Sub(roundToInteger(s4))
-			difference[0] = c4.MulAdd(k.nineteenUnits, r0)
-			difference[2] = c0.MulAdd(k.unit, r1)
-			difference[4] = c1.MulAdd(k.unit, r2)
-			difference[6] = c2.MulAdd(k.unit, r3)
-			difference[8] = c3.MulAdd(k.unit, r4)
-		}
+	{
+		s0 := a[0].Add(b[0])
+		s1 := a[2].Add(b[2])
+		s2 := a[4].Add(b[4])
+		s3 := a[6].Add(b[6])
+		s4 := a[8].Add(b[8])
+		c0, r0 := roundToInteger(s0), s0.Sub(roundToInteger(s0))
+		c1, r1 := roundToInteger(s1), s1.Sub(roundToInteger(s1))
+		c2, r2 := roundToInteger(s2), s2.Sub(roundToInteger(s2))
+		c3, r3 := roundToInteger(s3), s3.Sub(roundToInteger(s3))
+		c4, r4 := roundToInteger(s4), s4.Sub(roundToInteger(s4))
+		sum[0] = c4.MulAdd(k.nineteenUnits, r0)
+		sum[2] = c0.MulAdd(k.unit, r1)
+		sum[4] = c1.MulAdd(k.unit, r2)
+		sum[6] = c2.MulAdd(k.unit, r3)
+		sum[8] = c3.MulAdd(k.unit, r4)
+	}
+	{
+		s0 := a[0].Sub(b[0])
+		s1 := a[2].Sub(b[2])
+		s2 := a[4].Sub(b[4])
+		s3 := a[6].Sub(b[6])
+		s4 := a[8].Sub(b[8])
+		c0, r0 := roundToInteger(s0), s0.Sub(roundToInteger(s0))
+		c1, r1 := roundToInteger(s1), s1.Sub(roundToInteger(s1))
+		c2, r2 := roundToInteger(s2), s2.Sub(roundToInteger(s2))
+		c3, r3 := roundToInteger(s3), s3.Sub(roundToInteger(s3))
+		c4, r4 := roundToInteger(s4), s4.Sub(roundToInteger(s4))
+		difference[0] = c4.MulAdd(k.nineteenUnits, r0)
+		difference[2] = c0.MulAdd(k.unit, r1)
+		difference[4] = c1.MulAdd(k.unit, r2)
+		difference[6] = c2.MulAdd(k.unit, r3)
+		difference[8] = c3.MulAdd(k.unit, r4)
 	}
 }
 

@@ -40,10 +40,12 @@ func negateIfAVX2(z, a *Element, condition Mask) {
 // permuteAVX2 permutes each of the four source vectors by bits 0 and 1 of the
 // source index, and selects among them by bits 2 and 3.
 func permuteAVX2(z, a, b []Element, sources *Permutation) {
-	one := archsimd.BroadcastUint64x4(1)
+	// The bits are tested without ShiftAllRight, which compiles to an SSE move of its
+	// count: some Intel CPUs stall on each switch between SSE and AVX.
+	one, bit2, bit3 := archsimd.BroadcastUint64x4(1), archsimd.BroadcastUint64x4(1<<2), archsimd.BroadcastUint64x4(1<<3)
 	for half := range halfCount {
 		source := (*splitLine)(unsafe.Pointer(sources))[half]
-		isHigh, isSecond := source.ShiftAllRight(2).And(one).Equal(one), source.ShiftAllRight(3).Equal(one)
+		isHigh, isSecond := source.And(bit2).Equal(bit2), source.And(bit3).Equal(bit3)
 		// Lane i is the 32-bit words 2i and 2i+1. Permute takes its indices modulo 8.
 		even := source.Add(source)
 		indices := even.Or(even.Or(one).ShiftAllLeft(32)).AsUint32x8()

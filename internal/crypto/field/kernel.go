@@ -61,8 +61,9 @@ func (p platform) selectKernel(setting string) (kernel, error) {
 			return k, nil
 		}
 	}
-	return kernels[0], fmt.Errorf("PETREL_KERNEL is %q, expected a kernel that this binary can run on this CPU: %s",
-		setting, strings.Join(p.listKernelNames(), ", "))
+	// The message omits setting, which could be a secret assigned to the wrong variable.
+	return kernels[0], fmt.Errorf("PETREL_KERNEL must name a kernel that this binary can run on this CPU: %s",
+		strings.Join(p.listKernelNames(), ", "))
 }
 
 func (p platform) getWarning(active kernel) string {

@@ -1,6 +1,9 @@
 package main
 
-import "fmt"
+import (
+	"fmt"
+	"strings"
+)
 
 // maxChainWeight is the number of limb products that one accumulator can take.
 const maxChainWeight = 3
@@ -18,22 +21,23 @@ func listColumnTerms(column int, isSquare bool) (terms []term) {
 	return terms
 }
 
-// startHalfLoop opens a function and its loop over both halves of the named elements.
-func (g *generator) startHalfLoop(signature string, elements ...string) {
+// startHalfFunction emits <name>AVX2, which calls <name>HalfAVX2 on both halves of
+// elements and ignores aliasCount further parameters. It then opens <name>HalfAVX2.
+func (g *generator) startHalfFunction(name string, aliasCount int, elements ...string) {
 	g.isDefined = map[string]bool{}
-	g.emitLine("\nfunc %s {\nk := avx2Constants\nfor half := range halfCount {", signature)
-	for _, name := range elements {
-		g.emitLine("%s := getHalf(%[1]s, half)", name)
-	}
+	parameters := strings.Join(elements, ", ")
+	g.emitLine("\nfunc %sAVX2(%s%s *Element) {", name, parameters, strings.Repeat(", _", aliasCount))
+	g.emitRepeated(2, name+"HalfAVX2(getHalf("+strings.Join(elements, ", #), getHalf(")+", #))")
+	g.emitLine("}\n\nfunc %sHalfAVX2(%s *halfLimbs) {\nk := avx2Constants", name, parameters)
 }
 
 // emitColumn defines high<column> and low<column>, which are H and L of the column.
 func (g *generator) emitColumn(column int, isSquare bool) {
 	g.emitLine("\n// Column %d.\nh = k.three", column)
-	weight, otherChain := 0, "k.minusThree"
+	weight, high := 0, "h.Sub(k.three)"
 	for i, t := range listColumnTerms(column, isSquare) {
 		if weight += t.factor; weight > maxChainWeight {
-			weight, otherChain = t.factor, g.defineOnce(fmt.Sprint("chain", column), "h")
+			weight, high = t.factor, "h.Add("+g.defineOnce(fmt.Sprint("chain", column), "h")+")"
 			g.emitLine("h = k.minusThree")
 		}
 		left, right := fmt.Sprintf("a[%d]", 2*t.left), fmt.Sprintf("b[%d]", 2*t.right)
@@ -43,14 +47,14 @@ func (g *generator) emitColumn(column int, isSquare bool) {
 		if t.factor == 2 {
 			left = g.defineOnce(fmt.Sprint("doubled", t.left), "%s.Add(%[1]s)", left)
 		}
-		g.emitLine("previous, h = h, %s.MulAdd(%s, h)", left, right)
-		if remainder := fmt.Sprintf("%s.MulAdd(%s, previous.Sub(h))", left, right); i == 0 {
+		g.emitLine("previous, h = h, %s.MulAdd(%s, h)", right, left)
+		if remainder := fmt.Sprintf("%s.MulAdd(%s, previous.Sub(h))", right, left); i == 0 {
 			g.emitLine("low%d := %s", column, remainder)
 		} else {
 			g.emitLine("low%d = low%[1]d.Add(%s)", column, remainder)
 		}
 	}
-	g.emitLine("high%d := h.Add(%s)", column, otherChain)
+	g.emitLine("high%d := %s", column, high)
 }
 
 // emitCarries stores the limbs that result from the remainders r# and the carries c#.
@@ -61,37 +65,43 @@ func (g *generator) emitCarries(result string) {
 	}
 }
 
-func (g *generator) emitAVX2Product(isSquare bool) {
-	g.emitLine("var h, previous float64x4")
-	for column := range 2 * limbCount {
-		switch column {
-		case 0:
-			g.emitColumn(column, isSquare)
-			g.emitLine("t0 := low0.Mul(k.radix)")
-		case 2*limbCount - 1:
-			g.emitLine("\nt9 := high8")
-			if !isSquare {
-				g.emitLine("integerPart := roundToInteger(t4)\nt4 = t4.Sub(integerPart)")
-			}
-		default:
-			g.emitColumn(column, isSquare)
-			g.emitLine("t%d := low%[1]d.MulAdd(k.radix, high%d)", column, column-1)
-		}
-		if i := column - limbCount; i >= 0 {
-			g.emitLine("c%d := roundToInteger(t%d.MulAdd(k.nineteen, t%[1]d))", i, column)
-			g.emitLine("r%d := t%[1]d.Sub(t%d.MulAdd(k.minusNineteen, c%[1]d))", i, column)
-		}
+// emitReduction defines c<i> and r<i> from t<i> and t<i+5>.
+func (g *generator) emitReduction(i int, isSquare bool) {
+	canOverflow := i == limbCount-1 && !isSquare
+	if canOverflow {
+		g.emitLine("integerPart := roundToInteger(t4)\nt4 = t4.Sub(integerPart)")
 	}
-	if !isSquare {
+	g.emitLine("c%d := roundToInteger(k.nineteen.MulAdd(t%d, t%[1]d))", i, i+limbCount)
+	g.emitLine("r%d := t%[1]d.Sub(t%d.MulAdd(k.minusNineteen, c%[1]d))", i, i+limbCount)
+	if canOverflow {
 		g.emitLine("c4 = c4.Add(integerPart)")
 	}
+}
+
+// emitAVX2Product emits the columns in descending order, which measured fastest.
+func (g *generator) emitAVX2Product(isSquare bool) {
+	const lastColumn = 2*limbCount - 2
+	g.emitLine("var h, previous float64x4")
+	g.emitColumn(lastColumn, isSquare)
+	g.emitLine("t9 := high8")
+	for i := lastColumn; i >= 0; i-- {
+		if i > 0 {
+			g.emitColumn(i-1, isSquare)
+			g.emitLine("t%d := low%[1]d.MulAdd(k.radix, high%d)", i, i-1)
+		} else {
+			g.emitLine("t0 := low0.Mul(k.radix)")
+		}
+		if i < limbCount {
+			g.emitReduction(i, isSquare)
+		}
+	}
 	g.emitCarries("z")
-	g.emitLine("}\n}")
+	g.emitLine("}")
 }
 
 // emitAVX2Sums emits a function that sets each result to a.Add(b) or a.Sub(b).
-func (g *generator) emitAVX2Sums(signature string, results, methods []string) {
-	g.startHalfLoop(signature, append([]string{"a", "b"}, results...)...)
+func (g *generator) emitAVX2Sums(name string, results, methods []string) {
+	g.startHalfFunction(name, 0, append(results, "a", "b")...)
 	for index, result := range results {
 		g.emitLine("{")
 		for i := range limbCount {
@@ -101,7 +111,7 @@ func (g *generator) emitAVX2Sums(signature string, results, methods []string) {
 		g.emitCarries(result)
 		g.emitLine("}")
 	}
-	g.emitLine("}\n}")
+	g.emitLine("}")
 }
 
 // emitAVX2Transposition emits a function that, for each block of a stored record,
@@ -125,13 +135,13 @@ func (g *generator) emitAVX2Transposition(name, source, target string) {
 }
 
 func (g *generator) emitAVX2() {
-	g.startHalfLoop("multiplyAVX2(z, a, b, _, _ *Element)", "z", "a", "b")
+	g.startHalfFunction("multiply", 2, "z", "a", "b")
 	g.emitAVX2Product(false)
-	g.startHalfLoop("squareAVX2(z, a, _ *Element)", "z", "a")
+	g.startHalfFunction("square", 1, "z", "a")
 	g.emitAVX2Product(true)
-	g.emitAVX2Sums("addAVX2(z, a, b *Element)", []string{"z"}, []string{"Add"})
-	g.emitAVX2Sums("subtractAVX2(z, a, b *Element)", []string{"z"}, []string{"Sub"})
-	g.emitAVX2Sums("addAndSubtractAVX2(sum, difference, a, b *Element)", []string{"sum", "difference"}, []string{"Add", "Sub"})
+	g.emitAVX2Sums("add", []string{"z"}, []string{"Add"})
+	g.emitAVX2Sums("subtract", []string{"z"}, []string{"Sub"})
+	g.emitAVX2Sums("addAndSubtract", []string{"sum", "difference"}, []string{"Add", "Sub"})
 	const stored, inLanes = "getBlock(first#, offset)", "getBlock(limb, #*LaneCount+lane)"
 	g.emitAVX2Transposition("gatherAVX2", stored, inLanes)
 	g.emitAVX2Transposition("scatterAVX2", inLanes, stored)
