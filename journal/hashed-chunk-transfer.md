@@ -1,9 +1,12 @@
 # Moving lists, proofs and shares
 
+This is the transfer code of release 0.1.0, and `bulk-transfer.md` describes its successor. Its last commit is 06d8411. The last
+release with peer protocol 1 is 803f90f.
+
 Each operator must receive 300 MB in a round of 60,000, and nine of those transfers are in series. All figures are from the
 reference cluster of `docs/performance.md`, as seconds from cutoff to publication unless they say otherwise.
 
-## What stands
+## The design
 
 Files are named by a two-level hash, so each 184 kB chunk can be checked, used and relayed alone. Receivers pull, from their
 predecessor on the ring, on six connections, and from one source at a time.
@@ -44,7 +47,7 @@ share. Padding warms the connections 3 s before the cutoff; only the probe measu
    relay that waits for its own source also looks slow. Switching the rule off gained 0.9 s (7.5-8.1 against 8.6-8.9).
 2. **The same at 800 ms.** Fine at 1 Gbit/s. At 100 Mbit/s with two cores, each operator received 1,187 MB in a round that
    needs 230, and took 168 s. We attribute that to short samples inflating the link estimate, after which every source looked
-   slow; the fetch storm in `performance.md` may have added to it.
+   slow; the fetch storm in `performance-0.1.md` may have added to it.
 3. **One source at a time** (f14c8a6). A slow source is cancelled, the review interval grows with each change, and only whole
    downloads measure the link. The same machines then received 305 MB for 60,000 rows and took 116 s, with a gentler burst. It is
    also half the code.

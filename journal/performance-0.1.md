@@ -1,11 +1,11 @@
-# Following the bottleneck of a round
+# Following the bottleneck of a round in release 0.1.0
 
-The baseline is commit 75b4d10b9731f03c5f0e458a4b4fbd0e5bdd1942, tagged `baseline`. We meant to tag a portable build, but the vector
+The baseline is commit 75b4d10b9731f03c5f0e458a4b4fbd0e5bdd1942. We meant to use a portable build, but the vector
 kernel was finished before the operator first ran. `PETREL_KERNEL=portable` gives the portable one. Figures are seconds from cutoff
 to publication for 60,000 rows on the reference cluster. Hosts vary a lot: the baseline took 14.7-17.8 on the first set of machines and
 9.8-11.1 on another, where the final code took 7.1-8.9. Its 14.7 s round had eight shuffles.
 
-The goals in `docs/performance.md` were measured on ee9a057 and c4f92ac, which differ only in the ports of local clusters. The command
+Its goals were measured on ee9a057 and c4f92ac, which differ only in the ports of local clusters. The command
 timings, and the scaling rows for up to 200,000 rows, other operator and core counts, and packet loss, predate the last two transfer fixes.
 
 ## Steps
@@ -13,7 +13,7 @@ timings, and the scaling rows for up to 200,000 rows, other operator and core co
 | Finding | Change | Effect |
 |---|---|---|
 | Building the input set read every batch back from Pebble, for 0.3-2.7 s, and once got a healthy operator skipped. | Cache batches, and touch buffers before the cutoff (f50ff85). | The first shuffle starts at 0.2 s, from 0.8-1.4. |
-| Hops took 0.6-1.2 s. | Few connections with long responses: see `bulk-transfer.md`. | With the row above, 8.4 and 9.5. |
+| Hops took 0.6-1.2 s. | Few connections with long responses: see `hashed-chunk-transfer.md`. | With the row above, 8.4 and 9.5. |
 | We suspected that Go's scheduler queues I/O behind arithmetic. | Four times as many processors as workers, and nice values for the workers' threads. | 8.0 and 8.9 on the same machines; two rounds, so a weak result. |
 | Those nice values (5 and 12) tripled a small round beside 12 busy loops. | 3 and 9. | Not measured alone. |
 | Peak memory was 1.8 GiB. The first touch of a page that the host had taken back cost 3-5 ms a megabyte. | `GOGC` 30, after pooling decoded lists. | 0.96 GiB, at the same speed. |
@@ -42,7 +42,7 @@ between regions. Both are near their limit, and the last 50 s (share, transfer, 
 | Attempt | Result |
 |---|---|
 | Keep all lists decoded, to save three decodings | At 600,000 rows, 60.8 and 60.2 s against 63.8 and 57.9, for twice the memory |
-| Two relays for each file; fewer connections | No gain: see `bulk-transfer.md` |
+| Two relays for each file; fewer connections | No gain: see `hashed-chunk-transfer.md` |
 | Sliced combination | Measured only at 60,000 rows, where it tied: see `threshold-decryption.md` |
 
 Sliced combination moves a third of the bytes for 40% of the CPU, so it is the most promising next step at this size. Sending a share
@@ -52,3 +52,8 @@ while it is computed would save up to 10 s more. Both change formats.
 
 With eight cores at 100 Mbit/s, both rounds that we ran had eight shuffles, and one operator logged 23 suspicions. Heartbeats
 share the full queue with transfers. The failure detector does not count bulk bytes as a sign of life; we have not tried that.
+
+## Disturbed runs
+
+Ten of twelve rounds of 60,000 took 7.1-8.9 s. In the other two, up to 12.8 s, each operator used 70 core-seconds instead of 29, probably
+on a load generator left running from another test. In the worst run at 30,000 a second (p99 3,414 ms) the generator started 1.5 s late.
