@@ -29,7 +29,7 @@ const (
 // attemptFunc sends a request to one operator and verifies the answer.
 type attemptFunc[T any] func(context.Context, *Endpoint) (T, error)
 
-// failoverPlan says in which order and at what pace askAny tries operators.
+// failoverPlan says in which order and at what intervals askAny tries operators.
 type failoverPlan struct {
 	endpoints []*Endpoint
 	// hedgeDelay is how long an attempt runs alone. It doubles with each attempt in progress.

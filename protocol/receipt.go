@@ -3,7 +3,7 @@ package protocol
 import "petrel.example/petrel/internal/platform/canonical"
 
 // Receipt proves that a quorum holds a submission, so that it is published in
-// round Round or Round+1 (P1).
+// round Round or Round+1.
 type Receipt struct {
 	Version      int          `json:"version"`
 	SubmissionID SubmissionID `json:"submission_id"`

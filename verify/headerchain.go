@@ -7,7 +7,7 @@ import (
 )
 
 // HeaderChain checks that signed headers, from any operators and in any order,
-// belong to one chain (P3). It keeps two hashes a round.
+// belong to one chain. It keeps two hashes a round.
 type HeaderChain struct {
 	network *protocol.Network
 	links   map[uint64]headerLink

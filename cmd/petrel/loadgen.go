@@ -21,8 +21,10 @@ func newLoadgenCommand() *cobra.Command {
 		Short: "Send load to a network and check its promises",
 		Long: `Sends open-loop load for some rounds: a base rate, then a burst before each
 cutoff, mostly at a few entries. Reports the time to a receipt and to publication,
-and checks the history against the promises P1 to P5. The payloads are random and
-are published like any others, so use a test network.
+and checks the history against five promises: a receipt gives exactly one output
+(P1), the outputs match the inputs (P2), all operators publish the same rounds (P3)
+within 180 s (P4), and a quorum shuffles each round (P5). The payloads are random
+and are published like any others, so use a test network.
 
 To send from several machines, give each the same --first-round, a part of the
 rates and a --history file. Then pass all the files to "petrel loadgen check".`,

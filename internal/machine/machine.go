@@ -142,8 +142,8 @@ func (e *Env) DeletePrefix(prefix string) {
 // Start queues job for the shell.
 func (e *Env) Start(job Job) { e.effects.Jobs = append(e.effects.Jobs, job) }
 
-// Mark adds an event at the current time to the timeline of round.
-func (e *Env) Mark(round uint64, name string, operator int) {
+// RecordEvent adds an event at the current time to the timeline of round.
+func (e *Env) RecordEvent(round uint64, name string, operator int) {
 	e.effects.Events = append(e.effects.Events, Event{round, name, operator, e.Wall})
 }
 

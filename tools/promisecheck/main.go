@@ -1,6 +1,9 @@
 // Promisecheck sends load to a Petrel network, records what every operator answers, and checks the record against
 // Petrel's promises. It is written from the documents alone and imports no Petrel package, so it shares no defect
 // with the implementation. It must be the network's only submitter. See journal/promise-check.md.
+//
+// A violation names its promise in docs/security.md: one output for each receipt (P1), outputs that match the inputs (P2),
+// one history (P3), publication on time (P4), a quorum of shuffles (P5), and unlinkability (P6).
 package main
 
 import (

@@ -59,7 +59,7 @@ func (i *instance) seal() {
 	i.addSeal(&seal)
 	i.store("seal", instanceRecord{Seal: &seal})
 	i.outgoing.Seals = []roundrecord.Seal{seal}
-	i.env.Mark(i.Round, "sealed", i.env.Self)
+	i.env.RecordEvent(i.Round, "sealed", i.env.Self)
 }
 
 func (i *instance) propose() {
@@ -82,7 +82,7 @@ func (i *instance) propose() {
 	i.storeValue(digest)
 	i.outgoing.Value = i.values[digest].Value
 	i.isChanged = true
-	i.env.Mark(i.Round, "proposed", i.env.Self)
+	i.env.RecordEvent(i.Round, "proposed", i.env.Self)
 }
 
 // chooseValue returns the digest of the locked value or, without a lock, of all
@@ -138,7 +138,7 @@ func (i *instance) vote() {
 	i.Vote, i.votes[i.env.Self] = &signature, &signature
 	i.storeValue(digest)
 	i.isChanged = true
-	i.env.Mark(i.Round, "voted", i.env.Self)
+	i.env.RecordEvent(i.Round, "voted", i.env.Self)
 }
 
 // isPermittedByLock reports whether digest is the value of the entry lock, or has a

@@ -50,7 +50,7 @@ func (r *round) countAccusation(epoch uint64, accused, accuser int) {
 			accusers := r.accusers[exclusionKey{r.epoch, operator}]
 			if !r.excluded.Contains(operator) && (accusers.Len() >= r.env.Quorum() || accusers.Contains(operator)) {
 				r.excluded.Add(operator)
-				r.env.Mark(r.number, EventSkipped, operator)
+				r.env.RecordEvent(r.number, EventSkipped, operator)
 			}
 		}
 		if r.excluded.Len() <= r.getMaxFaultCount() {

@@ -134,7 +134,7 @@ type eventKey struct {
 func (r *round) recordEvent(name string, operator int, scope protocol.Hash) {
 	if key := (eventKey{name, operator, scope}); !r.events[key] {
 		r.events[key] = true
-		r.env.Mark(r.number, name, operator)
+		r.env.RecordEvent(r.number, name, operator)
 	}
 }
 

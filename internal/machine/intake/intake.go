@@ -2,9 +2,9 @@
 // without a leader, collects the acks for receipts, and supplies the tips for seals.
 //
 // A batch is stored once it is verified and written, and held once its ancestors
-// are stored too. P1 rests on one invariant: every batch that an operator acks is
-// under the tips of its seal of the last round that can publish the batch's label.
-// A quorum of acks and a quorum of seals then share an operator.
+// are stored too. Every batch that an operator acks is under the tips of its seal
+// of the last round that can publish the batch's label. A quorum of acks and a quorum
+// of seals share an operator, so every submission with a receipt is published.
 package intake
 
 import (

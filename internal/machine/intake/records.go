@@ -118,11 +118,9 @@ func ReadBody(records Records, tip roundrecord.Tip) ([]byte, error) {
 	return readRecord[[]byte](records, bodyPrefix, tip)
 }
 
-// ShardCount is the number of key ranges in which ScanBodies reads a label.
+// ShardCount is the number of key ranges in which ScanBodies reads a label: one
+// for each first hex digit of a batch hash.
 const ShardCount = 16
-
-// GetShard returns the key range of the batch tip: the first hex digit of its hash.
-func GetShard(tip roundrecord.Tip) int { return int(tip.Hash[0] >> 4) }
 
 // ScanBodies calls visit for each stored batch of label in shard. body is valid
 // only during the call.

@@ -35,7 +35,7 @@ func (w Window) GetOpenTime(label uint64) time.Time {
 // IsExpired reports whether the time for acking label has ended.
 func (w Window) IsExpired(label uint64, now time.Time) bool {
 	settings := w.Configuration.Settings(label)
-	// lastRound is the last round that can publish label. P1 requires that every
+	// lastRound is the last round that can publish label. A receipt is honoured only if every
 	// ack precedes its signer's seal of that round.
 	lastRound := label + 1
 	if label == settings.FinalRound {

@@ -91,7 +91,7 @@ func (p *Publisher) appendHeader(header protocol.SignedHeader, amendments []prot
 	}
 	p.certified = append(p.certified, header)
 	p.env.Put(machine.FormatRoundKey(certifiedPrefix, header.Round), header)
-	p.env.Mark(header.Round, EventHeaderCertified, 0)
+	p.env.RecordEvent(header.Round, EventHeaderCertified, 0)
 	return true
 }
 

@@ -275,7 +275,7 @@ func (p *Publisher) handleTranscriptWritten(result TranscriptWritten) {
 	p.endorsements[p.env.Self] = own
 	p.env.Put(endorsementKey, own)
 	p.env.Broadcast(own)
-	p.env.Mark(header.Round, EventHeaderSigned, p.env.Self)
+	p.env.RecordEvent(header.Round, EventHeaderSigned, p.env.Self)
 	p.countEndorsements(header)
 }
 

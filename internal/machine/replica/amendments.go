@@ -44,7 +44,7 @@ func (r *Replica) ApproveAmendment(amendment protocol.Amendment) error {
 	if err := pool.checkAdoptable(amendment); err != nil {
 		return err
 	}
-	if pool.find(amendment.Digest()) < 0 && !pool.hasRoom(r.env.Self) {
+	if pool.find(amendment.Digest()) < 0 && !pool.hasCapacity(r.env.Self) {
 		return ErrTooManyApprovals
 	}
 	amendment.Approvals = []protocol.Signature{r.env.Keys.Sign(amendment.Statement())}
@@ -89,7 +89,7 @@ func isApprovedBy(amendment protocol.Amendment, operator int) bool {
 	return slices.ContainsFunc(amendment.Approvals, func(s protocol.Signature) bool { return s.Operator == operator })
 }
 
-func (p *amendmentPool) hasRoom(approver int) bool {
+func (p *amendmentPool) hasCapacity(approver int) bool {
 	approvedCount := 0
 	for _, amendment := range p.pending {
 		if isApprovedBy(amendment, approver) {
@@ -114,7 +114,7 @@ func (p *amendmentPool) receive(received protocol.Amendment) {
 	for _, approval := range received.Approvals {
 		if !isApprovedBy(merged, approval.Operator) && p.env.Keys.Verify(statement, approval) == nil {
 			merged.Approvals = append(merged.Approvals, approval)
-			isAccepted = isAccepted || index >= 0 || p.hasRoom(approval.Operator)
+			isAccepted = isAccepted || index >= 0 || p.hasCapacity(approval.Operator)
 		}
 	}
 	if !isAccepted {

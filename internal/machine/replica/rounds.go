@@ -19,7 +19,7 @@ const (
 	// concurrentRoundCount is how many overdue rounds are sealed ahead of publication.
 	concurrentRoundCount = 16
 	prepareInterval      = time.Second
-	// maxFinalSealDelay keeps the final round well within the deadline of P4.
+	// maxFinalSealDelay keeps the final round well within the 180 s from cutoff to publication.
 	maxFinalSealDelay = 30 * time.Second
 )
 
@@ -217,7 +217,7 @@ func (r *Replica) startBuild(round uint64, digest protocol.Hash, tips []roundrec
 func (r *Replica) handleInputSet(result machine.Result) {
 	if built, ok := result.(intake.InputSetBuilt); ok && built.Round == r.build.Round && built.Digest == r.build.Digest {
 		r.build.InputSetBuilt, r.build.isDone = built, true
-		r.env.Mark(built.Round, "input_set_built", 0)
+		r.env.RecordEvent(built.Round, "input_set_built", 0)
 	}
 }
 
@@ -225,7 +225,7 @@ func (r *Replica) handleInputSet(result machine.Result) {
 func (r *Replica) releaseRounds() {
 	for r.releasedRound < r.inputRound && r.mayRelease(r.releasedRound+1) {
 		r.releasedRound++
-		r.env.Mark(r.releasedRound, "released", 0)
+		r.env.RecordEvent(r.releasedRound, "released", 0)
 		r.cascade.Release(r.releasedRound)
 	}
 }

@@ -147,14 +147,14 @@ func TestTwinIsRefusedAndToldToExit(t *testing.T) {
 		n.serveOwnIndex()
 		n.waitForStatus(t, 1, isConnected)
 	}
-	twin := listenNode(t, configs[0])
-	twin.Broadcast(Control, []byte("twin"))
-	twin.start(nodes[1:]...)
-	if err := receiveValue(t, twin.GetFailure()); !errors.Is(err, ErrDuplicateInstance) {
+	duplicate := listenNode(t, configs[0])
+	duplicate.Broadcast(Control, []byte("duplicate"))
+	duplicate.start(nodes[1:]...)
+	if err := receiveValue(t, duplicate.GetFailure()); !errors.Is(err, ErrDuplicateInstance) {
 		t.Errorf("failure %v, expected %v", err, ErrDuplicateInstance)
 	}
-	if _, err := twin.fetchPeerIndex(2); err == nil {
-		t.Error("bulk request of the twin was served")
+	if _, err := duplicate.fetchPeerIndex(2); err == nil {
+		t.Error("bulk request of the duplicate was served")
 	}
 	for _, n := range nodes[1:] {
 		if refusals := n.GetPeerStatuses()[0].DuplicateRefusals; refusals == 0 || len(n.deliveries) > 0 {

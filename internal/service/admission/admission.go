@@ -113,9 +113,8 @@ func (s *Service) Close() {
 	s.workers.Wait()
 }
 
-// Start runs job without blocking. It returns false if another service must
-// receive job too, or instead.
-func (s *Service) Start(job machine.Job) bool {
+// Start runs job without blocking. It ignores the jobs of other services.
+func (s *Service) Start(job machine.Job) {
 	switch job := job.(type) {
 	case intake.SetWindow:
 		var previousRound uint64
@@ -126,7 +125,6 @@ func (s *Service) Start(job machine.Job) bool {
 		s.index.deleteLabelsBelow(job.Window.PublishedRound)
 	case intake.IndexBatch:
 		s.index.addStoredBatch(job)
-		return false // Package inputset caches the batch.
 	case intake.AuditLabel:
 		s.startAudit(job)
 	case intake.IssueReceipts:
@@ -136,10 +134,7 @@ func (s *Service) Start(job machine.Job) bool {
 		case s.sendQueues[job.Recipient] <- job:
 		default: // The recipients fetch what they lack.
 		}
-	default:
-		return false
 	}
-	return true
 }
 
 // IsPending reports whether id is in a batch whose label can still be published.

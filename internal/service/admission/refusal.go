@@ -11,8 +11,8 @@ import (
 const (
 	// maxUnackedCount bounds the submissions that this entry has batched and no quorum has acked.
 	maxUnackedCount = 1 << 15
-	// maxPublicationDelay is the deadline of P4. While a round is later than that,
-	// the operator makes no new promises.
+	// maxPublicationDelay is the promised time from cutoff to publication. While a
+	// round is later than that, the operator makes no new promises.
 	maxPublicationDelay = 180 * time.Second
 	// maxBacklogLabels limits the sealed, unpublished submissions, in units of max_round_size.
 	maxBacklogLabels = 2

@@ -170,8 +170,8 @@ func (a *Archive) Close() {
 	a.workers.Wait()
 }
 
-// Start begins job without blocking. It returns false if job belongs to another service.
-func (a *Archive) Start(job machine.Job) bool {
+// Start begins job without blocking. It ignores the jobs of other services.
+func (a *Archive) Start(job machine.Job) {
 	switch job := job.(type) {
 	case publish.PrepareTranscript:
 		a.startOrdered(func() {
@@ -199,10 +199,7 @@ func (a *Archive) Start(job machine.Job) bool {
 		a.workers.Go(func() { a.config.Deliver(a.readHeaders(job)) })
 	case roundrecord.Evidence:
 		a.workers.Go(func() { a.logFailure("cannot store evidence", job.Round, a.SaveEvidence(job, "")) })
-	default:
-		return false
 	}
-	return true
 }
 
 // startOrdered calls run in the background, after all earlier ordered jobs.

@@ -79,18 +79,15 @@ func (s *Service) Close() {
 }
 
 // Start runs job without blocking. A build is retried until it succeeds or its
-// round is forgotten. It returns false if job belongs to another service.
-func (s *Service) Start(job machine.Job) bool {
+// round is forgotten. It ignores the jobs of other services.
+func (s *Service) Start(job machine.Job) {
 	switch job := job.(type) {
 	case intake.IndexBatch:
 		s.source.addBatch(job)
 		s.buffers.addRows(job.Header.Count, job.MaxRoundSize)
 	case intake.BuildInputSet:
 		s.workers.Go(func() { s.runJob(job) })
-	default:
-		return false
 	}
-	return true
 }
 
 func (s *Service) runJob(job intake.BuildInputSet) {

@@ -6,5 +6,5 @@
 // Every test checks that the honest operators publish the expected outputs with a
 // valid transcript, that none released a share for a list that the decryption gate
 // must refuse, and that each item of /v1/evidence verifies and names a malicious
-// operator.
+// operator. A failure that begins with P1 to P6 names its promise in docs/security.md.
 package byzantinetest

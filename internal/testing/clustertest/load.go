@@ -122,7 +122,7 @@ func (c *Cluster) recordRound(history *loadgen.History, number uint64, operators
 	history.Contents[number] = contents
 }
 
-// Finish ends the load, and checks its history and otherRequests against P1 to P5.
+// Finish ends the load, and checks its history and otherRequests against package loadgen's promises.
 // Every running operator must then serve the last round and hold no evidence.
 func (l *Load) Finish(otherRequests ...loadgen.RequestRecord) loadgen.Report {
 	c := l.cluster

@@ -128,7 +128,7 @@ func (n *network) requireReceipts() {
 	}
 }
 
-// finishLoad checks the history of load and of requireReceipts against P1 to P5.
+// finishLoad checks the history of load and of requireReceipts against package loadgen's promises.
 func (n *network) finishLoad(load *clustertest.Load) loadgen.Report {
 	n.Helper()
 	report := load.Finish(n.receipted)

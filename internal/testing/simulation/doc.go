@@ -1,7 +1,9 @@
 // Package simulation holds only tests. They run nine production replicas in virtual
 // time, with modelled cryptography, disks and network, inject faults and malicious
-// behaviour, and check P1, P3, P4, P5, that each round has one decrypted input set and
-// one certified header, and that rounds publish after as many crashes as status allows.
+// behaviour, and check the promises of docs/security.md: one output for each receipt
+// (P1), the right outputs (P2), one history (P3), publication on time (P4), five verified
+// shuffles (P5), and one decrypted input set a round, which unlinkability needs (P6).
+// Rounds must also publish after as many crashes as status allows.
 //
 // A seed determines a run exactly:
 //

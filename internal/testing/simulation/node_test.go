@@ -167,15 +167,15 @@ func (p *process) handleEvent(e event) {
 		p.unsynced = append(p.unsynced, effects)
 		p.startSync()
 	}
-	for _, mark := range effects.Events {
+	for _, event := range effects.Events {
 		if p.printsEvents {
-			p.logf("operator %d round %d: %s %d", p.index, mark.Round, mark.Name, mark.Operator)
+			p.logf("operator %d round %d: %s %d", p.index, event.Round, event.Name, event.Operator)
 		}
-		if mark.Name == "released" {
-			p.checker.getRound(mark.Round).releasers.Add(p.index)
+		if event.Name == "released" {
+			p.checker.getRound(event.Round).releasers.Add(p.index)
 		}
-		p.faults.observeStep(p.node, mark.Name)
-		p.observeCascadeEvent(mark)
+		p.faults.observeStep(p.node, event.Name)
+		p.observeCascadeEvent(event)
 	}
 }
 
@@ -212,6 +212,9 @@ func (p *process) release(effects machine.Effects) {
 		p.send(envelope)
 	}
 	for _, job := range effects.Jobs {
+		if p.observeJob != nil {
+			p.observeJob(p.node, job)
+		}
 		p.runJob(job)
 	}
 }

@@ -19,7 +19,7 @@ const (
 	roundDuration = 10 * time.Second
 	delta         = 500 * time.Millisecond
 	releaseDelay  = 10 * delta
-	// publicationDeadline is the limit of P4.
+	// publicationDeadline is the promised time from cutoff to publication.
 	publicationDeadline = 180 * time.Second
 
 	// timeStep is the resolution of virtual time.
@@ -63,6 +63,8 @@ type world struct {
 	filterLink func(sender, recipient int, message machine.Message) (isDelivered bool)
 	// observeEvent, if set, sees each timeline event.
 	observeEvent func(*node, machine.Event)
+	// observeJob, if set, sees each job that starts.
+	observeJob func(*node, machine.Job)
 	// usesCodec passes every message through the wire encoding.
 	usesCodec    bool
 	printsEvents bool
@@ -146,8 +148,8 @@ func (w *world) runUntil(deadline time.Duration, isDone func() bool) bool {
 	return false
 }
 
-// waitForPublication fails the run unless operators publish round within the deadline
-// of P4, counted from its cutoff or from now.
+// waitForPublication fails the run unless operators publish round within
+// publicationDeadline, counted from its cutoff or from now.
 func (w *world) waitForPublication(operators machine.OperatorSet, round uint64) {
 	nodes := w.listNodes(operators)
 	isPublished := func() bool {

@@ -14,7 +14,7 @@ import (
 
 // The verdicts on receipts.
 var (
-	// ErrReceiptBroken is a violation of P1: a submission with a receipt is in neither of its rounds.
+	// ErrReceiptBroken reports that a submission with a receipt is in neither of its rounds.
 	ErrReceiptBroken = errors.New("receipt was not honoured")
 	// ErrReceiptUndecided marks a receipt whose rounds are unpublished or were not checked.
 	ErrReceiptUndecided = errors.New("receipts are undecided")

@@ -10,7 +10,7 @@ import (
 	"petrel.example/petrel/protocol"
 )
 
-// PublicationDeadline is the limit of P4.
+// PublicationDeadline is the promised time from cutoff to publication (P4).
 const PublicationDeadline = 180 * time.Second
 
 // maxListedViolations limits the listed violations of each promise.

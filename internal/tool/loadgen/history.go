@@ -148,7 +148,7 @@ func (h *History) addLine(added line) {
 	if added.Publication != nil {
 		h.addPublication(*added.Publication)
 	}
-	// Every generator records the same contents, unless the headers differ, which breaks P3.
+	// Every generator records the same contents, unless the headers differ, which is a fork.
 	if part := added.Contents; part != nil && part.Offset == len(h.Contents[part.Round].InputIDs) {
 		known := h.Contents[part.Round]
 		h.Contents[part.Round] = ContentsRecord{part.Round, 0, append(known.InputIDs, part.InputIDs...), append(known.OutputHashes, part.OutputHashes...)}

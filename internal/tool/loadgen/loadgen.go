@@ -1,6 +1,12 @@
 // Package loadgen sends open-loop, uneven load to a network through package
 // client, records what it sent and got back, and checks that history against the
-// promises P1 to P5.
+// promises of docs/security.md:
+//
+//   - P1: a submission with a receipt is published exactly once.
+//   - P2: the outputs are the decryption of the inputs.
+//   - P3: all operators publish the same rounds, in order.
+//   - P4: a round is published within 180 s of its cutoff.
+//   - P5: a quorum shuffles each round before it is decrypted.
 package loadgen
 
 import (

@@ -13,7 +13,7 @@ import (
 	"petrel.example/petrel/internal/tool/localcluster"
 )
 
-func TestTwinsAreRefused(t *testing.T) {
+func TestDuplicateInstancesAreRefused(t *testing.T) {
 	const original = 3
 	c := newParallelCluster(t)
 	defer c.checkFailureMargin()
@@ -23,7 +23,7 @@ func TestTwinsAreRefused(t *testing.T) {
 		config.APIListen, config.PeerListen, config.AdminListen = "127.0.0.1:0", "127.0.0.1:0", "127.0.0.1:0"
 	})
 	load := c.startUnderLoad()
-	for _, twin := range []struct {
+	for _, duplicate := range []struct {
 		flags    []string
 		expected error
 	}{
@@ -31,16 +31,16 @@ func TestTwinsAreRefused(t *testing.T) {
 		{[]string{"--dir", copied}, transport.ErrDuplicateInstance},
 		{[]string{"--dir", copied, "--trust-data"}, transport.ErrDuplicateInstance},
 	} {
-		command := exec.Command(clustertest.GetExecutable(t), append([]string{"operator", "run"}, twin.flags...)...)
-		process, err := localcluster.StartProcess(command, filepath.Join(t.TempDir(), "twin.log"))
+		command := exec.Command(clustertest.GetExecutable(t), append([]string{"operator", "run"}, duplicate.flags...)...)
+		process, err := localcluster.StartProcess(command, filepath.Join(t.TempDir(), "duplicate.log"))
 		c.RequireSuccess(err)
 		t.Cleanup(process.Kill)
-		if err := process.Wait(c.NewContext()); err == nil || !strings.Contains(err.Error(), twin.expected.Error()) {
-			t.Errorf("the twin with %v ended with %v, expected %q", twin.flags, err, twin.expected)
+		if err := process.Wait(c.NewContext()); err == nil || !strings.Contains(err.Error(), duplicate.expected.Error()) {
+			t.Errorf("the duplicate with %v ended with %v, expected %q", duplicate.flags, err, duplicate.expected)
 		}
 	}
 	if c.readMetrics(1)[`petrel_peer_twin_refusals_total{peer="operator-3"}`] == 0 {
-		t.Error("the metrics of operator 1 count no refusal of a twin")
+		t.Error("the metrics of operator 1 count no refusal of a duplicate")
 	}
 	c.waitForFullCascade()
 	load.Finish()
