@@ -11,6 +11,36 @@ import (
 	"petrel.example/petrel/verify"
 )
 
+// loseReceipt gets a receipt from operators 1 to 3, pauses operator 1, and rolls the
+// other two back to before their acks. Operators 4 and 5 must have seen none of the lost
+// signatures, or recovery would detect the rollback and wait for operator 1.
+func (c *Cluster) loseReceipt() (trackedSubmission, error) {
+	publishedRound := c.Client.GetOpenRound()
+	for operator := 1; operator <= 5; operator++ {
+		c.WaitForRound(operator, publishedRound)
+	}
+	c.KillOperators(4, 5)
+	snapshots := map[string]string{}
+	for _, operator := range []int{2, 3} {
+		path := c.getDataPath(operator, "state")
+		c.RequireSuccess(c.GetProcess(operator).Pause())
+		snapshots[path] = c.copyDirectory(path)
+		c.RequireSuccess(c.GetProcess(operator).Resume())
+	}
+	submission := c.obtainReceipt(1)
+	c.KillOperators(2, 3)
+	if c.Client.GetOpenRound() != publishedRound+1 {
+		c.StartOperators(2, 3, 4, 5)
+		return submission, errors.New("another round has closed, so the rollback would also lose votes")
+	}
+	c.RequireSuccess(c.GetProcess(1).Pause())
+	for path, snapshot := range snapshots {
+		c.replaceDirectory(path, snapshot)
+	}
+	c.StartOperators(2, 3, 4, 5)
+	return submission, nil
+}
+
 // All three signers of a receipt fail at once, which is beyond the fault model of five operators.
 func TestLostReceiptBecomesEvidenceAndHaltsNothing(t *testing.T) {
 	t.Parallel()
@@ -18,21 +48,11 @@ func TestLostReceiptBecomesEvidenceAndHaltsNothing(t *testing.T) {
 	parameters.RoundDuration = 4 * time.Second
 	c := newClusterOfSize(t, 5, parameters)
 	c.StartOperators(1, 2, 3, 4, 5)
-	c.KillOperators(2, 3)
-	snapshots := map[string]string{}
-	for _, path := range []string{c.getDataPath(2, "state"), c.getDataPath(3, "state")} {
-		snapshots[path] = c.copyDirectory(path)
-	}
-	c.StartOperators(2, 3)
-	c.WaitForRound(1, c.Client.GetOpenRound())
-	c.KillOperators(4, 5)
-	submission := c.obtainReceipt(1)
-	c.RequireSuccess(c.GetProcess(1).Pause())
-	c.KillOperators(2, 3)
-	for path, snapshot := range snapshots {
-		c.replaceDirectory(path, snapshot)
-	}
-	c.StartOperators(2, 3, 4, 5)
+	var submission trackedSubmission
+	c.WaitUntil(func() (err error) {
+		submission, err = c.loseReceipt()
+		return err
+	})
 	c.WaitForRound(4, submission.Label()+1)
 	c.RequireSuccess(c.GetProcess(1).Resume())
 
