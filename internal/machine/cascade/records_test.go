@@ -1,0 +1,47 @@
+package cascade
+
+import (
+	"slices"
+	"testing"
+
+	"petrel.example/petrel/internal/machine"
+	"petrel.example/petrel/protocol"
+)
+
+type countingKeys struct {
+	machine.Keys
+	verifyCount int
+}
+
+func (k *countingKeys) Verify(statement protocol.Statement, signature protocol.Signature) error {
+	k.verifyCount++
+	return k.Keys.Verify(statement, signature)
+}
+
+func TestRefusedRecordsCostAtMostOneVerification(t *testing.T) {
+	f := newFixture()
+	keys := &countingKeys{Keys: f.env.Keys}
+	f.env.Keys = keys
+	r := f.openRound(testRound)
+	r.recordCounts[3] = r.getRecordLimit()
+	overLimit, forged := newChainRecords(decidedInput, 3).Records[0], newChainRecords(decidedInput, 2).Records[0]
+	forged.Stage.Signature.Bytes[0]++
+	f.HandleMessage(2, Records{testRound, slices.Repeat([]Record{overLimit, forged}, 100)})
+	if keys.verifyCount != 1 {
+		t.Errorf("%d verifications, expected 1", keys.verifyCount)
+	}
+	if f.HandleMessage(4, newChainRecords(decidedInput, 4)); len(r.stageByID) != 1 {
+		t.Errorf("%d stages, expected only that of the next message", len(r.stageByID))
+	}
+}
+
+func TestRepeatedStatusGetsOneAnswer(t *testing.T) {
+	f := newFixture()
+	f.HandleMessage(2, newChainRecords(decidedInput, 2))
+	for _, sender := range []int{3, 3, 3, 4} {
+		f.HandleMessage(sender, Status{Round: testRound})
+	}
+	if answers := f.env.TakeEffects().Messages; len(answers) != 2 {
+		t.Errorf("%d answers, expected one for each of 2 senders", len(answers))
+	}
+}
