@@ -1,11 +1,17 @@
 package client_test
 
 import (
+	"bytes"
 	"errors"
+	"os"
+	"path/filepath"
 	"testing"
 
 	"petrel.example/petrel/client"
+	"petrel.example/petrel/client/wire"
+	"petrel.example/petrel/internal/operator/api"
 	"petrel.example/petrel/internal/operator/api/apitest"
+	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/internal/testing/testnet"
 	"petrel.example/petrel/protocol"
 )
@@ -72,5 +78,29 @@ func TestPartlyExpiredRepeatIsNeverEncryptedAnew(t *testing.T) {
 	}
 	if !requireValue(runJob(t, cluster, job)).IsResumed {
 		t.Error("the rerun replaced the state, which would repeat the published payload")
+	}
+}
+
+// The verifier reads a plaintext file for its hash, for its check row and for its payloads.
+func TestMirrorThatChangesDuringVerificationCannotCreateOutputs(t *testing.T) {
+	cluster, mirror := apitest.Start(t, 3), t.TempDir()
+	forged := publishSubmissions(cluster, 1, 1).Clone()
+	forged.SetOutputs(bytes.Repeat([]byte{7}, protocol.PayloadSize))
+	directory, name := wire.FormatRoundLocation(mirror, 1), roundrecord.FormatPlaintextsFile(1)
+	os.CopyFS(directory, forged.Publish())
+	cluster.SetFaults(apitest.Faults{TranscriptError: api.ErrPruned})
+	file := requireValue(os.OpenFile(filepath.Join(directory, name), os.O_WRONLY, 0))
+	go func() {
+		defer file.Close()
+		contents := [][]byte{forged.Files[name], bytes.Repeat([]byte{7}, len(forged.Files[name]))}
+		for index := 0; t.Context().Err() == nil; index++ {
+			file.WriteAt(contents[index%2], 0)
+		}
+	}()
+	c := newClient(t, cluster, client.Options{Mirror: mirror})
+	for attempt := range 30 {
+		if outputs, _ := c.GetVerifiedOutputs(t.Context(), forged.Header.Header); len(outputs) > 0 {
+			t.Fatalf("attempt %d yielded the invented output", attempt)
+		}
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
@@ -51,11 +52,16 @@ func (c *Client) GetVerifiedOutputs(ctx context.Context, header protocol.Header)
 	return c.readOutputs(report, directory)
 }
 
-// readMirroredOutputs downloads into directory, unless the mirror is a directory itself.
-func (c *Client) readMirroredOutputs(ctx context.Context, header protocol.Header, directory string) ([]Output, error) {
-	if location := wire.FormatRoundLocation(c.options.Mirror, header.Round); !wire.IsURL(location) {
-		directory = location
-	} else if _, err := c.ExportURL(ctx, location, directory, ExportOptions{IsTemporary: true}); err != nil {
+// readMirroredOutputs verifies a private copy in directory. The verifier reads each file
+// several times, so whoever can write to a mirror could otherwise change it in between.
+func (c *Client) readMirroredOutputs(ctx context.Context, header protocol.Header, directory string) (_ []Output, err error) {
+	if location := wire.FormatRoundLocation(c.options.Mirror, header.Round); wire.IsURL(location) {
+		_, err = c.ExportURL(ctx, location, directory, ExportOptions{IsTemporary: true})
+	} else {
+		// The wrapper hides fs.ReadLinkFS, so that a symbolic link is refused and not recreated.
+		err = os.CopyFS(directory, struct{ fs.FS }{os.DirFS(location)})
+	}
+	if err != nil {
 		return nil, err
 	}
 	report, err := c.verifyTranscript(ctx, header, directory)
@@ -65,7 +71,7 @@ func (c *Client) readMirroredOutputs(ctx context.Context, header protocol.Header
 	return c.readOutputs(report, directory)
 }
 
-// readOutputs checks the file again, because a mirror's directory can change after its verification.
+// readOutputs returns the outputs of the transcript in directory, which report describes.
 func (c *Client) readOutputs(report *verify.Report, directory string) ([]Output, error) {
 	header := report.Header.Header
 	if err := c.checkTrustedIssuers(report.Configuration, header.Round); err != nil {
