@@ -80,13 +80,25 @@ func assessReadiness(status *replica.Status, local fault, quorum int) readiness 
 	case status.Cause != "": // Peers do not count an operator with any cause.
 		result.fault = newFault(convertCause(status.Cause), "the operator cannot finish a round")
 	case peerCount+1 < quorum:
+		// Without a quorum every peer is suspected, although it lacks only the others.
+		peerCount = min(max(peerCount, countIntactPeers(status)), quorum-2)
 		result.state, result.fault = wire.StateNoQuorum, newFault(wire.UnreadyNoQuorum, "%d connected operators can finish a round, expected at least %d", peerCount+1, quorum)
-		result.failureMargin++
+		result.failureMargin = peerCount + 1 - quorum
 	default:
 		result.state = wire.StateReady
 		result.failureMargin++
 	}
 	return result
+}
+
+// countIntactPeers counts the peers that are heard and report no fault of their own.
+func countIntactPeers(status *replica.Status) (count int) {
+	for _, peer := range status.Peers {
+		if peer.IsHeard && peer.Cause == "" {
+			count++
+		}
+	}
+	return count
 }
 
 func countReadyPeers(status *replica.Status) (count int) {

@@ -54,3 +54,15 @@ func TestEachConditionHasItsReasonAndLeavesTheMargin(t *testing.T) {
 		}
 	}
 }
+
+func TestMarginWithoutAQuorumCountsTheOperatorsThatMustReturn(t *testing.T) {
+	for heardCount, expected := range map[int]int{0: -4, 3: -1, 8: -1} {
+		status := &replica.Status{Peers: make([]liveness.PeerStatus, 8)}
+		for index := range status.Peers {
+			status.Peers[index] = liveness.PeerStatus{IsHeard: index < heardCount, IsSuspected: true}
+		}
+		if actual := assessReadiness(status, fault{}, 5).failureMargin; actual != expected {
+			t.Errorf("margin %d with %d peers heard, expected %d", actual, heardCount, expected)
+		}
+	}
+}

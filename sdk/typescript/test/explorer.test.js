@@ -178,7 +178,7 @@ describe("the explorer of a real cluster", { skip: browserSkipReason }, () => {
     await waitForText("#operators", /5 of 9 ready\s*No more may fail/);
     cluster.killOperator(4);
     await waitForText("#alerts", "No quorum");
-    await waitForText("#operators", /No quorum: \d more needed.*operator-4Down/);
+    await waitForText("#operators", /4 of 9 ready\s*No quorum: 1 more needed.*operator-4Down/);
     await waitForText("#rounds", "Overdue");
     cluster.killOperator(1);
     await waitForText("#alerts", /the operator does not answer.*The figures below are from/);
