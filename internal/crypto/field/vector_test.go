@@ -83,22 +83,31 @@ func decodeLimb(stored int64) float64 {
 	return float64(stored)
 }
 
+// buildElement returns an element and its values, from the integer limbs of each lane.
+func buildElement(getLimbs func(lane int) [limbCount]int64) (z Element, values laneValues) {
+	for lane := range values {
+		values[lane] = new(big.Int)
+		for i, limb := range getLimbs(lane) {
+			z.lines[i][lane] = encodeLimb(limb)
+			values[lane].Add(values[lane], new(big.Int).Lsh(big.NewInt(limb), uint(i*limbBits)))
+		}
+	}
+	return z, values
+}
+
 // drawExtremeLimbs returns an element whose limbs are at or near the bound of
 // magnitude, with equal signs in some lanes and random signs in the others. In
 // half of the lanes all limbs are within 512 of the bound, where the AVX2 kernel's
 // products also have their largest remainders.
-func drawExtremeLimbs(random *rand.Rand, magnitude int64) (z Element, values laneValues) {
-	for lane := range values {
-		values[lane] = new(big.Int)
+func drawExtremeLimbs(random *rand.Rand, magnitude int64) (Element, laneValues) {
+	return buildElement(func(lane int) (limbs [limbCount]int64) {
 		signs := []int{0, -1, random.Int()}[random.Intn(3)]
-		for i := limbCount - 1; i >= 0; i-- {
+		for i := range limbs {
 			distanceBits := []int{9, random.Intn(limbBits)}[lane%2]
-			limb := (getLimbBound(magnitude) - random.Int63n(1<<distanceBits)) * int64(1-2*(signs>>i&1))
-			z.lines[i][lane] = encodeLimb(limb)
-			values[lane].Lsh(values[lane], limbBits).Add(values[lane], big.NewInt(limb))
+			limbs[i] = (getLimbBound(magnitude) - random.Int63n(1<<distanceBits)) * int64(1-2*(signs>>i&1))
 		}
-	}
-	return z, values
+		return limbs
+	})
 }
 
 func TestExtremeLimbs(t *testing.T) {
@@ -149,5 +158,25 @@ func TestAVX512ReductionNearMultiplesOfModulus(t *testing.T) {
 			}
 			checkLanes(t, "GetWords", &z, func(lane int) *big.Int { return big.NewInt(offset + int64(lane)) })
 		}
+	}
+}
+
+// TestAVX2LargestMiddleColumn covers t[4] > 3.5 with t[9] = -u, where c[4] - 19*t[9]
+// would exceed 4 if t[4] kept its integer part. Every product in column 4 is 2^50
+// times an odd limb, so each remainder is ±u/2.
+func TestAVX2LargestMiddleColumn(t *testing.T) {
+	if activeKernel != kernelAVX2 {
+		t.Skip("the AVX2 kernel is not in use")
+	}
+	const half = 1 << (limbBits - 1)
+	random := rand.New(rand.NewSource(7))
+	drawOdd := func(minimum int64) int64 { return minimum + 2*random.Int63n(128) + 1 }
+	for range 200 {
+		a, x := buildElement(func(int) [limbCount]int64 { return [...]int64{half, half, half, half, drawOdd(1 << 25)} })
+		b, y := buildElement(func(int) [limbCount]int64 {
+			return [...]int64{half, drawOdd(half), drawOdd(half), drawOdd(half), -drawOdd(1 << 26)}
+		})
+		a.Multiply(&a, &b)
+		checkLanes(t, "Multiply", &a, func(lane int) *big.Int { return new(big.Int).Mul(x[lane], y[lane]) })
 	}
 }
