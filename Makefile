@@ -17,11 +17,10 @@ demo: build
 test: test-go test-typescript
 
 # Packages run one at a time, because several start whole clusters.
-# The second command tests the AVX2 kernel, if the CPU supports it.
-# The third tests the build that has only the portable kernel.
-test-go: build
+# The tests of field and group rerun themselves with every kernel that the CPU supports.
+# The second command tests the build that has only the portable kernel.
+test-go:
 	$(VECTOR_ENV) go test -p 1 -timeout 60m ./...
-	if PETREL_KERNEL=avx2 bin/petrel version >/dev/null 2>&1; then PETREL_KERNEL=avx2 $(VECTOR_ENV) go test -count 1 ./internal/crypto/...; fi
 	CGO_ENABLED=0 go test ./internal/crypto/... ./internal/roundrecord ./protocol ./verify
 
 test-toolchains:

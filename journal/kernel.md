@@ -17,7 +17,7 @@ The code names the sections of RFC 8032 and RFC 9496 that it follows, and the te
 
 ## Design
 
-A field element holds eight values, one in each lane. Only that layer exists twice, so the point formulas and the proofs have one
+A field element holds eight values, one in each lane. Only that layer exists once for each kernel, so the point formulas and the proofs have one
 implementation to audit.
 
 | Representation | Multiplication, ns a lane | Origin of the figure |
@@ -28,7 +28,7 @@ implementation to audit.
 | Six `float64` limbs, each product split in two by FMA | 4.2-7 | The prototype |
 | Five 51-bit limbs, each column computed twice: high bits in `float64`, low bits in `int64` | 2.9-3.7, squaring 1.9-2.5 | `BenchmarkField`. Chosen. |
 
-The chosen form needs 25 products of three instructions, where six split limbs need 36 of four. `field/vector.go` derives its bound.
+The chosen form needs 25 products of three instructions, where six split limbs need 36 of four. `field/avx512.go` derives its bound.
 The compiler allocates 15 vector registers and spills to an unaligned stack, so a generator orders the statements to need no spill.
 
 Above it:
@@ -37,6 +37,8 @@ Above it:
   other columns, and the proofs' single columns, have rows in lanes and gather their buckets.
 - **Decoding and encoding** interleave four exponentiations, because one chain of squarings is bound by latency.
 - **Key multiplication** uses signed combs that the nine keys share, with constant-time lookups.
+
+The AVX2 kernel and Go 1.27 have [their own entry](kernel-avx2.md).
 
 ## The limit
 
