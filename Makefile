@@ -6,7 +6,16 @@ COMMIT := $(shell git describe --always --dirty --abbrev=40 --exclude='*' 2>/dev
 SDK := sdk/typescript
 NODE_MODULES := $(SDK)/node_modules/.package-lock.json
 
-.PHONY: build demo test test-go test-toolchains test-typescript lint explorer release clean
+# These packages take longest and mostly wait for rounds, so they start first.
+CLUSTER_PACKAGES := $(addprefix ./internal/testing/,faulttest opstest byzantinetest) ./cmd/petrel ./examples/wallet
+# One package runs for every two cores.
+TEST_FLAGS := -p $(shell echo $$((($$(getconf _NPROCESSORS_ONLN) + 1) / 2))) -timeout 120m
+# Instrumented arithmetic is too slow for short rounds. GOFLAGS also reaches the operators that tests build.
+ARITHMETIC_PACKAGES := petrel.example/petrel/internal/crypto/field filippo.io/edwards25519/... crypto/internal/fips140/edwards25519/...
+RACE_TEST := $(VECTOR_ENV) CGO_ENABLED=1 GOFLAGS="$(GOFLAGS) $(ARITHMETIC_PACKAGES:%=-gcflags=%=-race=false)" go test -race $(TEST_FLAGS)
+RACE_PACKAGES := $(CLUSTER_PACKAGES) ./...
+
+.PHONY: build demo test test-go test-race test-race-quick test-toolchains test-typescript lint explorer release clean
 
 build:
 	$(VECTOR_ENV) go build -trimpath -ldflags "-X petrel.example/petrel/internal/platform/buildinfo.commit=$(COMMIT)" -o bin/petrel ./cmd/petrel
@@ -16,12 +25,20 @@ demo: build
 
 test: test-go test-typescript
 
-# Packages run one at a time, because several start whole clusters.
 # The tests of field and group rerun themselves with every kernel that the CPU supports.
 # The second command tests the build that has only the portable kernel.
 test-go:
-	$(VECTOR_ENV) go test -p 1 -timeout 60m ./...
+	$(VECTOR_ENV) go test $(TEST_FLAGS) $(CLUSTER_PACKAGES) ./...
 	CGO_ENABLED=0 go test ./internal/crypto/... ./internal/roundrecord ./protocol ./verify
+
+# A seed of the simulation runs on one goroutine.
+test-race:
+	$(RACE_TEST) -skip '^TestSeeds$$' $(RACE_PACKAGES)
+
+test-race-quick:
+	$(RACE_TEST) ./internal/peer/... ./internal/service/mixer ./internal/service/archive ./internal/operator/api ./client
+	$(RACE_TEST) -run 'Concurrent|StagesMayComeInAnyOrder|StalledPreload|DuringBlockRecycling' ./internal/crypto/shuffle ./internal/crypto/elgamal ./internal/service/admission
+	$(RACE_TEST) -run 'UnsignedListCausesRedo|BadSharesAreReplaced' ./internal/testing/byzantinetest
 
 test-toolchains:
 	for toolchain in $(KERNEL_TOOLCHAINS); do GOTOOLCHAIN=$$toolchain $(VECTOR_ENV) go test -timeout 60m ./internal/crypto/... || exit; done

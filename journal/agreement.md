@@ -42,7 +42,7 @@ one more message delay. Four equivocating leaders in turn delayed a round of rea
 **A suspected leader is replaced only before it proposes.** Votes and commits go to all, so it has no later role.
 
 **The final round is sealed late.** Any other label has half a round between its last ack and its last seal, in which a batch that one
-honest operator acked reaches the rest. We first sealed the final round at its cutoff, and P1 failed in the simulation: four
+honest operator acked reaches the rest. We first sealed the final round at its cutoff, and a receipt was lost in the simulation: four
 malicious acks completed a receipt, and a malicious leader left out the one honest seal that listed it. Acks still stop at the
 cutoff, and the seal follows after half a round or 30 s, whichever is shorter. So batches of the final label must arrive within that time.
 

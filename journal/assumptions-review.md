@@ -24,8 +24,8 @@ name a file twice, so a download never truncates a hard link. The archive's `net
 
 | # | Fault | Change | Test |
 |---|---|---|---|
-| 1 | **P1.** A batch cost its endorser a tip unless its parent was a tip of *all* endorsed batches. A malicious source sent a sibling of each batch first, so one lane used up an honest peer's tip quota. A later batch with that peer's ack and four malicious ones was then in only one honest seal. | Count tips among each endorser's own batches | `TestSiblingsDoNotExhaustTipQuotaOfHonestPeer` |
-| 2 | **P1.** A peer's gossip shared its storage and fetch quotas with its proposals, which contain malicious seals. The result was the same. | A separate account for gossip | `TestProposalDoesNotExhaustQuotaForAcksOfLeader` |
+| 1 | **Lost receipt.** A batch cost its endorser a tip unless its parent was a tip of *all* endorsed batches. A malicious source sent a sibling of each batch first, so one lane used up an honest peer's tip quota. A later batch with that peer's ack and four malicious ones was then in only one honest seal. | Count tips among each endorser's own batches | `TestSiblingsDoNotExhaustTipQuotaOfHonestPeer` |
+| 2 | **Lost receipt.** A peer's gossip shared its storage and fetch quotas with its proposals, which contain malicious seals. The result was the same. | A separate account for gossip | `TestProposalDoesNotExhaustQuotaForAcksOfLeader` |
 | 3 | Seals could start 16,384 fetches for each of 64 labels, and recovery replies for any label. Each tip in a message walked a whole unheld or unendorsed chain on the event loop. | Only storable labels, 256 fetches an account, path compression, no second walk past a quota | `TestUnknownTipsCostBoundedState`, `TestSearchForMissingAncestorIsNotRepeated` |
 | 4 | One peer could fill all 256 input slots with decoded 16 MiB frames, or the commit loop with replies to itself | A share of each queue for each peer | `TestFloodingPeerGetsBoundedShareOfInputQueue`, `TestUnsentRepliesAreBoundedForEachPeer` |
 | 5 | Small requests for decisions, values and cascade records got large replies at any rate. One message could cost 2,313 signature checks. | `machine.ReplyLimiter`; checks stop at the first forgery | `TestLargeRepliesAreRateLimitedForEachPeer`, `TestRepeatedStatusGetsOneAnswer`, `TestRefusedRecordsCostAtMostOneVerification` |

@@ -24,7 +24,7 @@ An operator now computes for about 29 core-seconds, or 3.6 s of its cores. The r
 
 ## Two cores, 100 Mbit/s, portable kernel
 
-The first run with a 3,000/s burst broke P4, at 199 s. The busiest entry had received 2 GB of batches for 66 MB of submissions: its
+The first run with a 3,000/s burst missed the 180 s deadline, at 199 s. The busiest entry had received 2 GB of batches for 66 MB of submissions: its
 fetches timed out behind earlier replies, and each retry brought another copy. It was also the first shuffler, and an inflated
 calibration made the others wait 50 s for it. Duplicates now pace the requests (798d340), and the calibration is fixed (be79321).
 The same schedule then took 116 and 122 s.

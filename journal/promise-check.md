@@ -5,6 +5,8 @@ pass. `tools/promisecheck` was written, by a model, from the README and `docs/` 
 the standard library, and runs the `petrel` binary for `encrypt` and `verify`. Its own submission IDs, receipts, headers, Merkle
 trees, lookup proofs and shuffle records agreed with the operators on the first run, so `docs/spec.md` sufficed for those.
 
+P1 to P6 are [the promises](../docs/security.md#promises).
+
 ## Workload
 
 For each label:

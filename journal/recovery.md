@@ -19,7 +19,7 @@ These were reasoned about and not built.
 |---|---|
 | Remove the member and add a new one | The roster is fixed by key generation. Each lost disk would need a new network. |
 | Trust any disk that opens | It misses snapshots and copies. |
-| Wait for all peers on each start | One dead peer would block every restart, against P4. |
+| Wait for all peers on each start | One dead peer would block every restart, against the promise of timely rounds with four operators down. |
 | A monotonic counter in hardware | It detects a rollback but returns no lock or batch, and not every operator has one. |
 
 ## Decisions

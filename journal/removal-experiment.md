@@ -3,7 +3,8 @@
 ## Problem
 
 A test suite that passes says nothing about a rule that no test depends on. So each rule was disabled in a scratch copy, alone, and the
-unit tests of its package, the simulation's scenarios and its seeds were run. Every removal makes a test fail.
+unit tests of its package, the simulation's scenarios and its seeds were run. Every removal makes a test fail. Tests have the names
+that they had then, and P1 to P6 are [the promises](../docs/security.md#promises).
 
 Seeds ran in order from 0 at commit e1b1cc7. Any change to the messages changes what a seed does. "None of N" means that seeds 0 to N-1
 passed, and the runs of 60 were at commit 55bbf64. Each cell names one test where several failed.

@@ -30,7 +30,7 @@ signatures missing. That detects a message sent before its sync without waiting 
 
 | Found | Result |
 |---|---|
-| P1 failed in the final round of a network | Its seal is delayed: see [agreement.md](agreement.md). |
+| A receipt was lost in the final round of a network | Its seal is delayed: see [agreement.md](agreement.md). |
 | Seed 677: a longer chain with withheld files hid the stages of honest operators, and the cascade never finished | Commit 00ce35e. 2 of 1,500 seeds failed before, and 0 of 5,000 after. |
 | Seed 320: five restarted operators fetched their own old shares from peers, and therefore never verified the chain again | Verification no longer depends on the share. `TestRestartDuringDecryption` has the case. |
 | Seed 243: our first fix for undecodable lists (below) looked for a dispute only at the last stage of a chain. Some operators rejected a stage while the others waited on a short chain through it. | Verify a chain with any disputed stage, or once the round has stalled. 0 of 2,000 seeds failed after. |

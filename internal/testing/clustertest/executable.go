@@ -45,10 +45,6 @@ var buildExecutable = sync.OnceValues(func() (string, error) {
 	arguments := []string{"build", "-o", path}
 	if info, _ := debug.ReadBuildInfo(); slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
 		arguments = append(arguments, "-race")
-		// Instrumented field arithmetic is too slow for short rounds.
-		for _, pattern := range []string{"petrel.example/petrel/internal/crypto/field", "filippo.io/edwards25519/...", "crypto/internal/fips140/edwards25519/..."} {
-			arguments = append(arguments, "-gcflags="+pattern+"=-race=false")
-		}
 	}
 	if output, err := exec.Command("go", append(arguments, "petrel.example/petrel/cmd/petrel")...).CombinedOutput(); err != nil {
 		return "", fmt.Errorf("build petrel: %w\n%s", err, output)

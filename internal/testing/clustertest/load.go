@@ -89,9 +89,10 @@ func (c *Cluster) recordRound(history *loadgen.History, number uint64, operators
 	c.T.Helper()
 	// An operator that has lost its disk since then reports a later time.
 	certifiedAt := time.Now()
+	rounds := map[int]*wire.Round{}
 	for _, operator := range operators {
-		if publishedAt := c.WaitForRound(operator, number).PublishedAt; publishedAt.Before(certifiedAt) {
-			certifiedAt = publishedAt
+		if rounds[operator] = c.WaitForRound(operator, number); rounds[operator].PublishedAt.Before(certifiedAt) {
+			certifiedAt = rounds[operator].PublishedAt
 		}
 	}
 	for _, operator := range operators {
@@ -99,7 +100,7 @@ func (c *Cluster) recordRound(history *loadgen.History, number uint64, operators
 		if slices.ContainsFunc(history.Publications[number], isFromOperator) {
 			continue
 		}
-		round := c.WaitForRound(operator, number)
+		round := rounds[operator]
 		record := loadgen.PublicationRecord{Operator: operator, Header: round.Header, Shufflers: round.Shufflers, ObservedAt: round.PublishedAt}
 		if bytes.Contains(c.ReadLog(operator), []byte(LossMessage)) {
 			record.ObservedAt = certifiedAt

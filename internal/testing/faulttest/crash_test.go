@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"petrel.example/petrel/client/wire"
+	"petrel.example/petrel/internal/machine/agreement"
 	"petrel.example/petrel/internal/machine/cascade"
 	"petrel.example/petrel/internal/machine/publish"
 )
@@ -18,8 +19,10 @@ func (c *Cluster) waitForEvent(round uint64, event string, operators ...int) {
 	c.WaitForLog(fmt.Sprintf("round=%d event=%s ", round, event), operators...)
 }
 
-// getShuffler returns the operator at position, from 1, in a cascade that skips nobody.
-func getShuffler(round uint64, position int) int { return (int(round)+position-2)%OperatorCount + 1 }
+// getShuffler returns the operator at position, from 1, in a cascade in roster order that skips nobody.
+func getShuffler(round uint64, position int) int {
+	return agreement.GetLeader(round, uint64(position-1), OperatorCount)
+}
 
 func TestFourKilled(t *testing.T) {
 	t.Parallel()

@@ -28,6 +28,13 @@ const (
 
 var liveBytesPattern = regexp.MustCompile(`(?m)^([1-9]\d*): (\d+) \[`)
 
+// startProfiledOperator starts operator with the sampling rate that measureResources requires.
+func (c *Cluster) startProfiledOperator(operator int) {
+	command := c.NewCommand(operator)
+	command.Env = append(command.Env, "GODEBUG=memprofilerate="+strconv.Itoa(profileRate))
+	c.RequireSuccess(c.StartCommand(operator, command))
+}
+
 // measureResources returns the metrics of operator after garbage collection, and
 // saves its heap profile as an artifact.
 func (c *Cluster) measureResources(operator int, profileName string) map[string]float64 {
@@ -42,7 +49,11 @@ func (c *Cluster) measureResources(operator int, profileName string) map[string]
 	// Pebble's memory tables and cache have fixed limits, which small rounds take long to reach.
 	// The profile has the live objects of one instant. The runtime's heap metric would add
 	// the garbage of whatever has run since, which is megabytes on a busy machine.
-	for sample := range strings.SplitSeq(string(c.getAdminPath(operator, "/debug/pprof/heap?debug=1")), "\n\n") {
+	profile := string(c.getAdminPath(operator, "/debug/pprof/heap?debug=1"))
+	if !strings.Contains(profile, fmt.Sprintf("@ heap/%d\n", 2*profileRate)) {
+		c.T.Fatalf("operator %d does not sample its heap every %d bytes", operator, profileRate)
+	}
+	for sample := range strings.SplitSeq(profile, "\n\n") {
 		if match := liveBytesPattern.FindStringSubmatch(sample); match != nil && !strings.Contains(sample, "cockroachdb/pebble") {
 			objectCount, byteCount := cryptotest.Must(strconv.ParseFloat(match[1], 64)), cryptotest.Must(strconv.ParseFloat(match[2], 64))
 			samplingProbability := 1 - math.Exp(-byteCount/objectCount/profileRate)
@@ -79,9 +90,7 @@ func TestResourcesStayLevel(t *testing.T) {
 	parameters := clustertest.NewParameters()
 	parameters.RoundDuration = 500 * time.Millisecond
 	c := newClusterOfSize(t, 3, parameters)
-	measured := c.NewCommand(1)
-	measured.Env = append(measured.Env, "GODEBUG=memprofilerate="+strconv.Itoa(profileRate))
-	c.RequireSuccess(c.StartCommand(1, measured))
+	c.startProfiledOperator(1)
 	c.StartOperators(2, 3)
 	load := c.StartLoad(clustertest.NewWorkload())
 	firstRound := c.WaitForRound(1, c.Client.GetOpenRound()+warmUpRoundCount).Round
@@ -101,7 +110,9 @@ func TestSustainedOverload(t *testing.T) {
 	parameters := clustertest.NewParameters()
 	parameters.MaxRoundSize = 100
 	c := NewCluster(t, parameters)
-	c.StartOperators(allOperators...)
+	c.startProfiledOperator(1)
+	c.StartOperators(listOthers(1)...)
+	c.WaitForReadiness(1)
 	// Every round is offered ten times its capacity.
 	load := c.StartLoad(loadgen.Workload{BaseRate: 500, BatchSize: 20, BusyEntries: []int{1}, BusyShare: 0.5})
 	firstRound := c.waitForMixedRound(1).Round
