@@ -155,6 +155,7 @@ func (r *round) handleResult(result taskResult) {
 		r.removeTask(t)
 		for _, file := range result.DamagedFiles {
 			r.dropFile(file)
+			r.hasOutput = false // The transcript may have the file, so SetMix is repeated.
 		}
 	}
 }

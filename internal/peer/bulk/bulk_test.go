@@ -18,6 +18,7 @@ import (
 	"testing"
 
 	"golang.org/x/sync/errgroup"
+	"pgregory.net/rapid"
 
 	"petrel.example/petrel/internal/crypto/cryptotest"
 )
@@ -148,4 +149,34 @@ func TestDeletedFileIsStillExported(t *testing.T) {
 	if _, err := store.Open(Name{1, "other"}, 1).Write([]byte{1}); err != nil {
 		t.Errorf("write after the directory was deleted: %v", err)
 	}
+}
+
+func TestReadsReturnWrittenBytesOrErrDamaged(t *testing.T) {
+	store := newStore(t)
+	rapid.Check(t, func(t *rapid.T) {
+		data := bytes.ReplaceAll(drawBytes(rapid.IntRange(1, 4*blockSize).Draw(t, "size")), []byte{0}, []byte{1})
+		file := store.Open(Name{1, rand.Text()}, int64(len(data)))
+		// The fault comes between two writes, so a truncation leaves a hole of zeros.
+		prefixSize := rapid.IntRange(1, len(data)).Draw(t, "prefix size")
+		faultOffset := rapid.IntRange(0, prefixSize-1).Draw(t, "fault offset")
+		file.Write(data[:prefixSize])
+		fault := rapid.SampledFrom([]string{"none", "truncated", "overwritten"}).Draw(t, "fault")
+		switch fault {
+		case "truncated":
+			file.handle.Truncate(int64(faultOffset))
+		case "overwritten":
+			file.handle.File.WriteAt([]byte{0}, int64(faultOffset))
+		}
+		file.Write(data[prefixSize:])
+
+		start := rapid.IntRange(0, len(data)-1).Draw(t, "start")
+		actual := make([]byte, rapid.IntRange(1, len(data)-start).Draw(t, "length"))
+		_, err := file.NewReader(t.Context()).ReadAt(actual, int64(start))
+		if err == nil && !bytes.HasPrefix(data[start:], actual) || err != nil && (fault == "none" || !errors.Is(err, ErrDamaged)) {
+			t.Fatalf("wrong bytes, or the unexpected error %v", err)
+		}
+		if file.IsReadable() != (fault == "none") {
+			t.Fatalf("IsReadable returned %t", file.IsReadable())
+		}
+	})
 }

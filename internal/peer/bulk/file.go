@@ -22,7 +22,7 @@ type File struct {
 	uploader      Uploader
 
 	handleMutex sync.Mutex
-	handle      *os.File // Nil before the first write.
+	handle      *checkedFile // Nil before the first write.
 
 	mutex         sync.Mutex
 	availableSize int64
@@ -48,7 +48,7 @@ func newFile(size int64, createHandle func() (*os.File, error)) *File {
 	return f
 }
 
-func (f *File) getHandle() (handle *os.File, err error) {
+func (f *File) getHandle() (*checkedFile, error) {
 	f.handleMutex.Lock()
 	defer f.handleMutex.Unlock()
 	select {
@@ -57,9 +57,13 @@ func (f *File) getHandle() (handle *os.File, err error) {
 	default:
 	}
 	if f.handle == nil {
-		f.handle, err = f.createHandle()
+		handle, err := f.createHandle()
+		if err != nil {
+			return nil, err
+		}
+		f.handle = newCheckedFile(handle, f.Size)
 	}
-	return f.handle, err
+	return f.handle, nil
 }
 
 // Remove deletes the file, and fails its readers. It must be called at most once.
@@ -136,6 +140,7 @@ func (f *File) Write(data []byte) (count int, err error) {
 }
 
 // NewReader returns a reader whose reads block until their bytes are available or ctx is done.
+// A read of bytes that have changed on disk fails with ErrDamaged.
 func (f *File) NewReader(ctx context.Context) io.ReaderAt { return blockingReader{ctx, f} }
 
 type blockingReader struct {
@@ -151,7 +156,7 @@ func (r blockingReader) ReadAt(buffer []byte, offset int64) (int, error) {
 	if err != nil {
 		return 0, err
 	}
-	return handle.ReadAt(buffer, offset)
+	return io.NewSectionReader(handle, 0, r.file.Size).ReadAt(buffer, offset)
 }
 
 // Sync makes a complete file durable. A failure is permanent, because the system

@@ -142,6 +142,10 @@ func (r *round) listDamagedFiles() (damaged []cascade.File) {
 			damaged = append(damaged, name)
 		}
 	}
+	// The cascade has no name for the outputs. It sorts them again once one of their inputs is dropped.
+	if t := r.findTranscript(r.number); t != nil && !t.files[len(t.files)-1].isIntact(r.ctx) {
+		damaged = append(damaged, t.plaintexts)
+	}
 	return damaged
 }
 

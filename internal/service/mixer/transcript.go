@@ -3,6 +3,7 @@ package mixer
 import (
 	"fmt"
 	"path/filepath"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -19,13 +20,16 @@ type Transcript struct {
 
 type transcript struct {
 	Transcript
-	files []*workFile // Parallel to Files.
+	files []*workFile // Parallel to Files. The outputs come last.
+	// plaintexts is one of the files from which the outputs were sorted.
+	plaintexts cascade.File
 }
 
 func (r *round) setMix(job cascade.SetMix) {
 	outputs := r.outputs[job.OutputRoot]
 	entries := append(job.Mix.ListFiles(), protocol.ManifestEntry{Name: protocol.OutputsFile, Size: outputs.Size, Hash: *outputs.hash.Load()})
-	r.transcript = &transcript{Transcript{job.Mix, entries}, append(r.openFiles(job.Files), outputs)}
+	plaintexts := job.Files[slices.IndexFunc(job.Files, func(file cascade.File) bool { return file.Kind == cascade.PlaintextFile })]
+	r.transcript = &transcript{Transcript{job.Mix, entries}, append(r.openFiles(job.Files), outputs), plaintexts}
 }
 
 // LinkFiles puts synced copies of the mix files and the outputs of a decrypted,

@@ -2,50 +2,71 @@ package faulttest
 
 import (
 	"fmt"
-	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
+	"regexp"
+	"slices"
 	"testing"
+	"time"
 
-	"petrel.example/petrel/client/wire"
+	"petrel.example/petrel/internal/testing/clustertest"
 )
 
-// With exactly a quorum running, every file that one operator writes for a round
-// suffers a fault once. The round is published, or that operator says that it is not ready.
-func TestFaultyWorkFilesNeverStallARoundSilently(t *testing.T) {
+// workFileSuffix matches the part of a work file's name that differs between attempts.
+var workFileSuffix = regexp.MustCompile(`(-\w{26,64})?-\w{8}$`)
+
+// injectFileFaults calls injectFault once for each file that operator writes for round,
+// as soon as the file has content, until round is published. It returns the files' names.
+func (c *Cluster) injectFileFaults(operator int, round uint64, injectFault func(path string)) []string {
+	isFaulty := map[string]bool{}
+	clustertest.WaitUntil(c.T, time.Millisecond, func() error {
+		workPaths, _ := filepath.Glob(c.getDataPath(operator, "work", fmt.Sprint(round, "-*")))
+		transcriptPaths, _ := filepath.Glob(c.getDataPath(operator, "rounds", fmt.Sprint(round), "*"))
+		for _, path := range append(workPaths, transcriptPaths...) {
+			name := workFileSuffix.ReplaceAllString(filepath.Base(path), "")
+			if info, err := os.Stat(path); err == nil && info.Size() > 0 && !isFaulty[name] {
+				isFaulty[name] = true
+				injectFault(path)
+			}
+		}
+		if status := c.GetStatus(operator); status.LatestRound < round {
+			return fmt.Errorf("round %d is unpublished with reason %q", round, status.Reason)
+		}
+		return nil
+	})
+	return slices.Sorted(maps.Keys(isFaulty))
+}
+
+// With exactly a quorum running, the round needs the operator whose files are faulty.
+func TestRoundWithFaultyWorkFilesIsPublished(t *testing.T) {
 	t.Parallel()
 	for name, injectFault := range map[string]func(path string){
 		"deleted":   func(path string) { os.Remove(path) },
 		"truncated": func(path string) { os.Truncate(path, 0) },
 		"overwritten": func(path string) {
 			if file, err := os.OpenFile(path, os.O_WRONLY, 0); err == nil {
-				file.WriteString("damage")
+				file.Write(make([]byte, 32)) // Zeros decode as a point, so only a checksum or a proof reveals them.
 				file.Close()
 			}
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			c := newSmallCluster(t)
-			c.StartOperators(1, 2, 3)
-			c.KillOperators(3)
-			round, isFaulty := c.obtainReceipt(1).Label(), map[string]bool{}
-			c.WaitUntil(func() error {
-				if c.GetStatus(2).LatestRound >= round || c.GetStatus(1).Reason == wire.UnreadyJobFailed {
-					return nil
+			c := newParallelCluster(t)
+			c.StartOperators(allOperators[:6]...)
+			c.KillOperators(6)
+			round := c.obtainReceipt(1).Label()
+			names := c.injectFileFaults(1, round, injectFault)
+			t.Logf("published %v after the cutoff, with faults in %v", time.Since(c.Network.Cutoff(round)), names)
+			c.VerifyTranscript(1, round)
+			if published := c.WaitForRound(1, round); len(names) == 0 || len(published.Shufflers) != c.Network.Quorum() {
+				t.Errorf("%d faults and shufflers %v, expected a fault and a quorum", len(names), published.Shufflers)
+			}
+			c.checkFailureMargin()
+			for _, operator := range allOperators[:5] {
+				if count := c.GetStatus(operator).EvidenceCount; count > 0 {
+					t.Errorf("operator %d has %d items of evidence against honest operators", operator, count)
 				}
-				for _, directory := range []string{c.getDataPath(1, "work"), c.getDataPath(1, "rounds", fmt.Sprint(round))} {
-					filepath.Walk(directory, func(path string, info fs.FileInfo, err error) error {
-						if err == nil && !info.IsDir() && info.Size() > 0 && !isFaulty[path] {
-							isFaulty[path] = true
-							injectFault(path)
-						}
-						return nil
-					})
-				}
-				return fmt.Errorf("round %d is unpublished, and operator 1 reports no failed job", round)
-			})
-			if t.Logf("%d faulty files; reason %q", len(isFaulty), c.GetStatus(1).Reason); len(isFaulty) == 0 {
-				t.Error("no fault was injected")
 			}
 		})
 	}
