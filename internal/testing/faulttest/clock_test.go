@@ -38,6 +38,7 @@ func runSkewedOperator(path string) {
 		return time.Now().Add(cryptotest.Must(time.ParseDuration(string(text)))).Round(0)
 	}
 	options := operator.Options{Directory: cryptotest.Must(operatordir.Open(path)), Logger: slog.Default(), GetTime: getTime}
+	options.Store.IsTrusted = true // An unpacked fixture is a copy.
 	if err := cryptotest.Must(operator.New(options)).Run(ctx); err != nil {
 		panic(err)
 	}
@@ -47,15 +48,20 @@ func (c *Cluster) setClockOffset(operator int, offset time.Duration) {
 	c.RequireSuccess(durable.WriteFile(filepath.Join(c.GetOperatorDirectory(operator), clockOffsetName), []byte(offset.String()), 0o644))
 }
 
+// newSkewedCommand is NewCommand for an operator with an adjustable clock.
+func (c *Cluster) newSkewedCommand(operator int, offset time.Duration) *exec.Cmd {
+	c.setClockOffset(operator, offset)
+	command := exec.Command(cryptotest.Must(os.Executable()))
+	command.Env = append(c.NewCommand(operator).Env, skewedDirectoryVariable+"="+c.GetOperatorDirectory(operator))
+	return command
+}
+
 // startWithClockOffsets starts all operators, those in offsets with an adjustable clock.
 func (c *Cluster) startWithClockOffsets(offsets map[int]time.Duration) {
 	for _, operator := range allOperators {
 		command := c.NewCommand(operator)
 		if offset, isSkewed := offsets[operator]; isSkewed {
-			c.setClockOffset(operator, offset)
-			environment := append(command.Env, skewedDirectoryVariable+"="+c.GetOperatorDirectory(operator))
-			command = exec.Command(cryptotest.Must(os.Executable()))
-			command.Env = environment
+			command = c.newSkewedCommand(operator, offset)
 		}
 		c.RequireSuccess(c.StartCommand(operator, command))
 	}

@@ -1,7 +1,9 @@
 package opstest
 
 import (
+	"encoding/json"
 	"flag"
+	"fmt"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -11,7 +13,7 @@ import (
 	"petrel.example/petrel/protocol"
 )
 
-var shouldUpdateFixture = flag.Bool("update", false, "rewrite testdata/format-1.tar.gz; after a release, add a fixture for the new format instead")
+var shouldUpdateFixture = flag.Bool("update", false, "rewrite testdata/format-2.tar.gz; after a release, add a fixture for the new format instead")
 
 // writeFixture saves one of three operators with a published round, an unpublished
 // batch and a pending amendment. The keys in it protect nothing.
@@ -32,14 +34,21 @@ func writeFixture(t *testing.T, path string) {
 	n.runCommand("tar --numeric-owner -czf %s network.json operator-1 transcript issuer.key receipts.jsonl unpublished.jsonl proposal.json amendment.json", path)
 }
 
-func TestFormatVersion1KeepsOpening(t *testing.T) {
+func TestFormatVersion1KeepsOpening(t *testing.T) { checkFixture(t, 1, false) }
+func TestFormatVersion2KeepsOpening(t *testing.T) { checkFixture(t, 2, *shouldUpdateFixture) }
+
+func checkFixture(t *testing.T, version int, shouldUpdate bool) {
 	t.Parallel()
 	n := newNetwork(t)
-	path, err := filepath.Abs("testdata/format-1.tar.gz")
-	if n.checkError(err); *shouldUpdateFixture {
+	path, err := filepath.Abs(fmt.Sprintf("testdata/format-%d.tar.gz", version))
+	if n.checkError(err); shouldUpdate {
 		writeFixture(t, path)
 	}
 	n.runCommand("tar -xzf %s", path)
+	var manifest struct{ Version int }
+	if n.checkError(json.Unmarshal([]byte(n.readFile("transcript/manifest.json")), &manifest)); manifest.Version != version {
+		t.Fatalf("the fixture has transcript format %d, expected %d", manifest.Version, version)
+	}
 	n.expectOutput(0, "Receipts honoured: 1 of 1", "petrel verify --transcript transcript --receipts receipts.jsonl")
 	n.expectOutput(0, "1 valid", "petrel receipt verify unpublished.jsonl")
 	n.expectOutput(0, "2 of 3", "petrel network inspect proposal.json")
