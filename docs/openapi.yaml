@@ -454,7 +454,7 @@ components:
       required: [missing_count, backfill_count, sole_copy_count, under_replicated_count, under_replicated]
       properties:
         missing_count: {type: integer, description: "Missing or damaged here."}
-        backfill_count: {type: integer, description: "The part of missing_count that is being fetched. No reachable peer has the rest."}
+        backfill_count: {type: integer, description: "The part of missing_count that is being fetched. No reachable peer has the rest. Neither count is below the number of rounds, pruned ones included, whose header, input IDs or outputs are being fetched."}
         sole_copy_count: {type: integer, description: "Held only here."}
         under_replicated_count: {type: integer, description: "With a copy, but fewer than a quorum and fewer than the operators that retain them."}
         under_replicated:

@@ -77,7 +77,8 @@ type TranscriptStatus struct {
 	// MissingCount is the number of transcripts that are missing or damaged at this operator.
 	MissingCount uint64 `json:"missing_count"`
 	// BackfillCount is the part of MissingCount that the operator is fetching. No
-	// reachable peer has the rest.
+	// reachable peer has the rest. Neither count is below the number of rounds, pruned
+	// ones included, whose header, input IDs or outputs are being fetched.
 	BackfillCount uint64 `json:"backfill_count"`
 	// SoleCopyCount is the number of transcripts that only this operator has.
 	SoleCopyCount uint64 `json:"sole_copy_count"`

@@ -18,6 +18,9 @@ import (
 // ErrSourceFailed marks the errors of a download that another source may avoid.
 var ErrSourceFailed = errors.New("the source failed")
 
+// ErrRefused marks an answer with another status than 200.
+var ErrRefused = errors.New("refused")
+
 // GetFunc sends an HTTP GET request for path to a peer, on its connection with the given index.
 type GetFunc func(ctx context.Context, peer, connection int, path string) (*http.Response, error)
 
@@ -77,7 +80,7 @@ func (d *download) receivePieces(ctx context.Context, connection int, path strin
 	}
 	defer response.Body.Close()
 	if response.StatusCode != http.StatusOK {
-		return d.blameSource(fmt.Errorf("status %d", response.StatusCode))
+		return d.blameSource(fmt.Errorf("%w with status %d", ErrRefused, response.StatusCode))
 	}
 	for err == nil {
 		err = d.receivePiece(response.Body)

@@ -2,6 +2,7 @@ package archive
 
 import (
 	"context"
+	"errors"
 	"net/http"
 	"os"
 	"reflect"
@@ -159,4 +160,37 @@ func TestIncompleteTranscriptIsWrittenAgain(t *testing.T) {
 			f.verifyAfterRepairs(1)
 		}
 	})
+}
+
+// Headers, input IDs and outputs outlast retention, so the next disk must wait for them too.
+func TestListsOfPrunedRoundsCountAsBackfill(t *testing.T) {
+	for name, retainedRoundCount := range map[string]time.Duration{"pruned by all": 1, "pruned by the peers": 0} {
+		t.Run(name, func(t *testing.T) {
+			runInBubble(t, func(t *testing.T) {
+				peer, resumeTime := newCompleteFixture(t), time.Now().Add(10*surveyInterval)
+				peer.reopenArchive(func(config *Config) { config.Retention = config.Network.RoundDuration })
+				f := newFixture(t, http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+					if request.PathValue("round") == "1" {
+						time.Sleep(time.Until(resumeTime))
+					}
+					peer.ServeHTTP(response, request)
+				}))
+				f.reopenArchive(func(config *Config) { config.Retention = retainedRoundCount * config.Network.RoundDuration })
+				checkBackfillCount := func(expected uint64) {
+					t.Helper()
+					if time.Sleep(6 * surveyInterval); f.GetTranscriptStatus().BackfillCount != expected {
+						t.Errorf("status %+v, expected BackfillCount %d", f.GetTranscriptStatus(), expected)
+					}
+				}
+				f.requireError(f.runPublishJob(getRounds()...), nil)
+				checkBackfillCount(1)
+				checkBackfillCount(0)
+				f.readFile(f.OpenList(1, protocol.OutputsFile))
+
+				// Lists that no operator has must not block the next disk for ever.
+				f.requireError(errors.Join(os.RemoveAll(f.getRoundDirectory(1)), os.RemoveAll(peer.getRoundDirectory(1))), nil)
+				checkBackfillCount(0)
+			})
+		})
+	}
 }

@@ -32,8 +32,23 @@ func (a *Archive) getCensus() *census {
 	defer a.mutex.Unlock()
 	if a.census == nil {
 		a.census = newCensus(a.buildInventory(), a.latestRound, a.survey, a.config.Network.Quorum())
+		status := &a.census.status
+		status.BackfillCount = max(status.BackfillCount, a.countPendingLists())
+		status.MissingCount = max(status.MissingCount, status.BackfillCount)
 	}
 	return a.census
+}
+
+// countPendingLists returns the number of rounds whose header, input IDs or outputs may still
+// have to be fetched. These outlast the transcript, so no inventory covers them. The caller holds the mutex.
+func (a *Archive) countPendingLists() uint64 {
+	count := a.unscannedRound
+	for round := range a.missingRounds {
+		if round > a.unscannedRound && a.listQueue.canRepair(round) {
+			count++
+		}
+	}
+	return count
 }
 
 // buildInventory lists this operator's transcripts. The caller holds the mutex.

@@ -32,7 +32,10 @@ const (
 // connectionCount fills 1 Gbit/s over an 80 ms round trip.
 const connectionCount = 4
 
-var errSlowPeer = errors.New("the peer delivers too slowly")
+var (
+	errSlowPeer = errors.New("the peer delivers too slowly")
+	errNoHolder = errors.New("no member of a quorum has it")
+)
 
 // ServeHTTP sends the inventory or a file to a peer. It sends a file also before this
 // operator has published the round: it may be the only signer of the header that is still running.
@@ -87,7 +90,7 @@ func (a *Archive) tryPeers(round uint64, fetch func(source) error) error {
 		}
 	}
 	sources = append(sources, others...)
-	failure := errors.New("no peer supplied it")
+	failure, isLost := errors.New("no peer supplied it"), len(sources)+1 >= a.config.Network.Quorum()
 	for i := 0; i < len(sources) && a.ctx.Err() == nil; i++ {
 		err := fetch(sources[i])
 		if err == nil || durable.IsDiskFull(err) {
@@ -97,6 +100,10 @@ func (a *Archive) tryPeers(round uint64, fetch func(source) error) error {
 			sources = append(sources, source{a, sources[i].peer, round, longPieceTimeout})
 		}
 		failure = fmt.Errorf("%w; operator %d: %w", failure, sources[i].peer, err)
+		isLost = isLost && errors.Is(err, bulk.ErrRefused)
+	}
+	if isLost {
+		return fmt.Errorf("%w: %w", errNoHolder, failure)
 	}
 	return failure
 }
@@ -109,7 +116,7 @@ func (a *Archive) openPeerPath(ctx context.Context, peer int, path string) (io.R
 	}
 	if response.StatusCode != http.StatusOK {
 		response.Body.Close()
-		return nil, fmt.Errorf("status %d for %s", response.StatusCode, path)
+		return nil, fmt.Errorf("%w with status %d for %s", bulk.ErrRefused, response.StatusCode, path)
 	}
 	return response.Body, nil
 }

@@ -2,6 +2,7 @@ package archive
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -34,7 +35,7 @@ type repairState struct {
 	// isRequested is cleared when a repair starts, so that a request during it is not lost.
 	isRequested bool
 	// The other fields describe the last attempt.
-	hasFailed  bool
+	err        error
 	endedAt    time.Time
 	retryDelay time.Duration
 	holders    machine.OperatorSet
@@ -75,7 +76,14 @@ func (q *repairQueue) hasRound(round uint64) bool {
 func (q *repairQueue) hasFailed(round uint64) bool {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	return q.rounds[round] != nil && q.rounds[round].hasFailed
+	return q.rounds[round] != nil && q.rounds[round].err != nil
+}
+
+// canRepair reports whether round is queued, and its last attempt does not show that the peers lack its data.
+func (q *repairQueue) canRepair(round uint64) bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return q.rounds[round] != nil && !errors.Is(q.rounds[round].err, errNoHolder)
 }
 
 // listDueRounds returns the rounds whose backoff has ended or that another peer has
@@ -112,7 +120,7 @@ func (q *repairQueue) finishRepair(round uint64, err error) {
 		delete(q.rounds, round)
 		return
 	}
-	state.isRunning, state.hasFailed, state.endedAt = false, err != nil, time.Now()
+	state.isRunning, state.err, state.endedAt = false, err, time.Now()
 	state.retryDelay = min(max(2*state.retryDelay, minRetryDelay), maxRetryDelay)
 }
 
