@@ -67,11 +67,11 @@ func (n *node) measureDisk() uint64 {
 	}
 	previous := n.disk.Swap(&disk)
 	// A failed job normally counts until one of its kind succeeds, but an idle network runs
-	// none. So it is forgotten when the repair of a disk explains it, and when the network
+	// none. So a test takes its place when the repair of a disk explains it, and when the network
 	// would otherwise refuse the submissions that lead to the next attempt.
 	isRepaired := previous != nil && previous.fault != fault{} && disk.fault == fault{}
 	if status := n.status.Load(); isRepaired || len(status.Rounds) == 0 && countReadyPeers(status) < n.network.Quorum() {
-		n.jobFaults.clearFaults()
+		n.retestFailedJobs()
 	}
 	return disk.freeBytes
 }

@@ -54,9 +54,10 @@ type node struct {
 	syncStart  atomic.Pointer[time.Time] // Nil unless a write is being synced.
 	probeStart atomic.Pointer[time.Time] // Nil unless measureDisk is running.
 	// progressTime is the last time at which a round was published or none could be.
-	progressTime    atomic.Pointer[time.Time]
-	jobFaults       jobFaults
-	loggedReadiness readiness // Used only by the event loop.
+	progressTime     atomic.Pointer[time.Time]
+	jobFaults        jobFaults
+	latestInputCount atomic.Int64 // Of the latest non-empty round that this process has worked on.
+	loggedReadiness  readiness    // Used only by the event loop.
 }
 
 // openNode opens the data directory and makes the result the current node.

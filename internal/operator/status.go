@@ -23,6 +23,9 @@ func (n *node) updateStatus() *replica.Status {
 	if len(status.Rounds) == 0 || status.PublishedRound != previous.PublishedRound || status.IsRecovering || !status.HasQuorum {
 		n.progressTime.Store(new(time.Now()))
 	}
+	if len(status.Rounds) > 0 && status.Rounds[0].InputCount > 0 {
+		n.latestInputCount.Store(int64(status.Rounds[0].InputCount))
+	}
 	n.logReadiness(status)
 	if hasLoss(status) && !hasLoss(previous) {
 		n.logLoss(lossRollback)

@@ -2,15 +2,18 @@ package faulttest
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"net/http"
 	"os"
 	"slices"
 	"testing"
+	"time"
 
 	"petrel.example/petrel/client/wire"
 	"petrel.example/petrel/internal/machine/publish"
 	"petrel.example/petrel/internal/testing/clustertest"
+	"petrel.example/petrel/protocol"
 )
 
 // waitForReason waits until the status, /readyz and the metrics of operator all give the reason expected.
@@ -81,6 +84,34 @@ func TestOperatorsThatCannotFinishARoundAreNotCounted(t *testing.T) {
 	}
 	c.waitForMargin(8, 3)
 	load.Finish()
+}
+
+// Without the failed operator there is no quorum, so no job would run again before the next cutoff.
+func TestFailedJobCountsUntilItsCauseIsGone(t *testing.T) {
+	t.Parallel()
+	parameters := clustertest.NewParameters()
+	parameters.RoundDuration, parameters.GenesisTime = time.Hour, time.Now().Add(-time.Hour)
+	c := newClusterOfSize(t, 3, parameters)
+	// Round 1 can be published but not written here, and round 2 can be neither.
+	c.RequireSuccess(os.MkdirAll(c.getDataPath(1, "rounds", "1", protocol.SubmissionsFile, "obstacle"), 0o755))
+	obstacle := c.blockPath(c.getDataPath(1, "rounds", "2"))
+	for operator := 1; operator <= 3; operator++ {
+		c.RequireSuccess(c.StartCommand(operator, c.NewCommand(operator)))
+	}
+	c.WaitForRound(1, 1)
+	c.waitForReason(1, wire.UnreadyJobFailed)
+	c.KillOperators(3)
+	c.WaitUntil(func() error {
+		if c.GetStatus(1).State == wire.StateReady {
+			t.Fatal("operator 1 is ready, although it cannot store round 2")
+		} else if !bytes.Contains(c.ReadLog(1), []byte("storage test failed")) {
+			return errors.New("operator 1 has not tested its storage")
+		}
+		return nil
+	})
+	c.waitForNetworkStatus(func(status networkStatus) bool { return status.FailureMargin < 0 })
+	c.RequireSuccess(os.Remove(obstacle))
+	c.waitForMargin(2, 0)
 }
 
 // startWithSecondDisk starts operator with data/rounds on a file system of its own.
