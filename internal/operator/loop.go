@@ -68,9 +68,7 @@ func (n *node) runEventLoop(ctx context.Context) error {
 			handleInput()
 		case <-n.results.added:
 			n.setReplicaTime()
-			for _, result := range n.results.takeResults() {
-				n.replica.HandleResult(result)
-			}
+			n.handleResults()
 		case <-ticker.C:
 			// A timer must not fire ahead of a message that has already arrived.
 			n.setReplicaTime()
@@ -95,6 +93,25 @@ func (n *node) runEventLoop(ctx context.Context) error {
 				return context.Cause(ctx)
 			}
 		}
+	}
+}
+
+func (n *node) handleResults() {
+	for _, result := range n.results.takeResults() {
+		n.replica.HandleResult(result)
+	}
+}
+
+// waitForSync returns once the writes of all queued results are synced, or the node stops.
+func (n *node) waitForSync() {
+	synced := make(chan struct{})
+	n.queueInput(func() {
+		n.handleResults()
+		n.syncWaiters = append(n.syncWaiters, synced)
+	})
+	select {
+	case <-synced:
+	case <-n.ctx.Done():
 	}
 }
 
@@ -175,7 +192,7 @@ func (n *node) startJob(job machine.Job) {
 	case intake.IndexBatch:
 		n.admission.Start(job)
 		n.inputSets.Start(job)
-	case intake.SetWindow, intake.AuditLabel, intake.IssueReceipts, intake.SendBatches:
+	case intake.SetWindow, intake.IndexExcessBatch, intake.AuditLabel, intake.IssueReceipts, intake.SendBatches:
 		n.admission.Start(job)
 	case intake.BuildInputSet:
 		n.inputSets.Start(job)

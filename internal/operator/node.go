@@ -174,6 +174,7 @@ func (n *node) startServices() (err error) {
 		Signer:         n.keys,
 		Store:          admissionStore{n.store, n},
 		Deliver:        n.results.addResult,
+		WaitForSync:    n.waitForSync,
 		SendFrame:      n.sender.SendFrame,
 		GetHealth:      n.getHealth,
 		GetClientKey:   api.GetClientKey,

@@ -27,6 +27,10 @@ type Machine struct {
 	reportedWindow Window
 	unstoredAudits []*batch
 
+	// agreementStartTime is when the round after decidedRound was sealed or became the next to decide.
+	agreementStartTime time.Duration
+	decidedRound       uint64
+
 	nextGossipTime     time.Duration
 	nextAckRequestTime time.Duration
 	nextFetchTime      time.Duration
@@ -68,6 +72,9 @@ func (m *Machine) HandleResult(result machine.Result) {
 // Tick implements machine.Machine.
 func (m *Machine) Tick() {
 	m.reportWindow()
+	if decidedRound := m.env.GetDecidedRound(); decidedRound != m.decidedRound || decidedRound >= m.progress.SealedRound {
+		m.decidedRound, m.agreementStartTime = decidedRound, m.env.Uptime
+	}
 	for label := range m.labels {
 		m.hasMinimum(label) // Releases the IDs that Restore has loaded.
 	}
@@ -108,11 +115,14 @@ func (m *Machine) storeBatch(verified BatchVerified) {
 		m.env.Start(SendBatches{Recipient: machine.AllPeers, Label: tip.Label, Hashes: []protocol.Hash{tip.Hash}, Frame: verified.Frame})
 		m.openCollection(tip, firstNonce)
 	}
-	m.env.Start(IndexBatch{header, verified.IDs, stripHead(verified.BodyRecord, protocol.SubmissionSize), verified.Digests,
-		m.env.Configuration.Settings(tip.Label).MaxRoundSize})
-
-	label.minimum.addStored(tip.Hash, verified.IDs)
 	stored := &batch{headerRecord: headerRecord{Batch: verified.Batch, StorageAccount: account}, tip: tip}
+	if stored.isExcess() {
+		m.env.Start(IndexExcessBatch{tip})
+	} else {
+		m.env.Start(IndexBatch{header, verified.IDs, stripHead(verified.BodyRecord, protocol.SubmissionSize), verified.Digests,
+			m.env.Configuration.Settings(tip.Label).MaxRoundSize})
+		label.minimum.addStored(tip.Hash, verified.IDs)
+	}
 	for _, held := range label.insertBatch(stored) {
 		isParentAckable := held.parent == nil || held.parent.Endorser == m.env.Self
 		if !isParentAckable || m.isFlooding(tip.Label, header.Source) || !m.endorseBatch(label, held, m.env.Self) {
@@ -145,10 +155,15 @@ func (m *Machine) Seal(round uint64) []roundrecord.Tip {
 		m.progress.SealedRound = round
 		m.env.Put(progressKey, m.progress)
 	}
-	return append(m.GetTips(round-1), m.GetTips(round)...)
+	tips := m.GetTips(round - 1)
+	if label := m.labels[round]; label != nil && round != m.env.Configuration.Settings(round).FinalRound {
+		// What only peers have acked is due in the next seal, so it need not delay this round.
+		return append(tips, label.ackableTips.listSorted()...)
+	}
+	return append(tips, m.GetTips(round)...)
 }
 
-// GetTips returns the sorted tips of label that a seal would list.
+// GetTips returns the sorted tips of label that the seal of its last round would list.
 func (m *Machine) GetTips(label uint64) []roundrecord.Tip {
 	if state := m.labels[label]; state != nil {
 		return state.endorsedTips.listSorted()
@@ -177,18 +192,22 @@ func (m *Machine) NewBuildInputSet(round uint64, digest, previousRoot protocol.H
 		panic("intake: NewBuildInputSet called with a tip that is not held")
 	}
 	job := BuildInputSet{Round: round, Digest: digest, PreviousRoot: previousRoot, Configuration: m.env.Configuration}
-	isListed := map[*batch]bool{}
+	var listed []*batch
 	for _, tip := range tips {
-		for held := m.findHeld(tip); held != nil && !isListed[held]; held = held.parent {
-			isListed[held] = true
-			job.Batches = append(job.Batches, held.Batch.Header)
+		for held := m.findHeld(tip); held != nil && !held.isListed; held = held.parent {
+			held.isListed, listed = true, append(listed, held)
 		}
+	}
+	job.Batches = make([]protocol.BatchHeader, len(listed))
+	for index, held := range listed {
+		held.isListed, job.Batches[index] = false, held.Batch.Header
 	}
 	return job
 }
 
 // Forget records that round is published locally, and deletes the batches of
-// labels below round-1.
+// labels below round-1. A flood ends the retention of label round-1 too: slower peers
+// then download the published round.
 func (m *Machine) Forget(round uint64) {
 	if round <= m.progress.PublishedRound {
 		return
@@ -200,7 +219,7 @@ func (m *Machine) Forget(round uint64) {
 		if firstUnaudited <= label && label < round {
 			m.startAudit(label)
 		}
-		if label < getFirstRetainedLabel(round) {
+		if label < getFirstRetainedLabel(round) || label < round && m.labels[label].hasExcess {
 			delete(m.labels, label)
 			for _, prefix := range []string{headerPrefix, idsPrefix, bodyPrefix} {
 				m.env.DeletePrefix(machine.FormatRoundKey(prefix, label))

@@ -254,7 +254,7 @@ func TestFloodingSourceIsRefusedAlone(t *testing.T) {
 }
 
 func TestQuotaNeverBlocksCertifiedValue(t *testing.T) {
-	const batchCount = 10*(testOperatorCount+2) + 1 // One more than the source's two accounts and one peer's hold.
+	const batchCount = 10*(5+2) + 1 // One more than the source's two accounts and one peer's hold.
 	c := newCluster(t)
 	lane := NewLane(1, 1, 1)
 	var batches []roundrecord.SignedBatchHeader
@@ -267,7 +267,7 @@ func TestQuotaNeverBlocksCertifiedValue(t *testing.T) {
 			c.pushBatch(signed, 2)
 		}
 	}
-	c.nodes[2].Seal(1)
+	c.nodes[2].startAgreement(1)
 	c.nodes[2].Fetch(3, tips)
 	pushAll()
 	if c.nodes[2].AreHeld(tips) {

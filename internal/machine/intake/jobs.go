@@ -51,6 +51,12 @@ type IndexBatch struct {
 	MaxRoundSize int // That of the batch's label.
 }
 
+// IndexExcessBatch replaces IndexBatch for a batch beyond the first quota of its source.
+// This operator never acks it, so its submissions can stay on disk.
+type IndexExcessBatch struct {
+	Tip roundrecord.Tip
+}
+
 // IssueReceipts is the job that delivers a quorum of verified acks. It has no result.
 type IssueReceipts struct {
 	Tip  roundrecord.Tip

@@ -16,6 +16,8 @@ type batch struct {
 	tip roundrecord.Tip
 	// isHeld says that all ancestors are stored and correctly linked.
 	isHeld bool
+	// isListed is set only during NewBuildInputSet.
+	isListed bool
 	// parent is set once the batch is held. It is nil at sequence 0.
 	parent *batch
 	// ack caches this operator's signature, so that repeated requests cost none.
@@ -68,6 +70,7 @@ type labelState struct {
 	// submissionCount counts the submissions in endorsed batches, copies included.
 	submissionCount int
 	forkedSources   machine.OperatorSet
+	hasExcess       bool // Some batch is beyond the first quota of its source.
 
 	fetches map[protocol.Hash]*fetch
 	// fetchCounts is the number of fetches that list each account.
@@ -103,7 +106,11 @@ func (l *labelState) insertBatch(inserted *batch) (held []*batch) {
 	header := inserted.Batch.Header
 	inserted.searchFrom = header.Parent
 	l.batches[inserted.tip.Hash] = inserted
-	l.slots[getLaneSlot(header)] = inserted
+	if inserted.isExcess() {
+		l.hasExcess = true
+	} else {
+		l.slots[getLaneSlot(header)] = inserted
+	}
 	key := quotaKey{inserted.StorageAccount, header.Source}
 	l.storedUsage[key], l.sourceUsage[header.Source] = l.storedUsage[key].addBatch(header), l.sourceUsage[header.Source].addBatch(header)
 	l.storedTips.extend(inserted)

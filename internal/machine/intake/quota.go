@@ -2,6 +2,7 @@ package intake
 
 import (
 	"slices"
+	"time"
 
 	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/protocol"
@@ -16,13 +17,18 @@ import (
 //   - A receipt may have a single honest ack, so that batch must enter every honest
 //     seal, even where the source has filled the quota with other batches. So each
 //     peer's gossip stores and endorses one more quota, and nothing else counts against
-//     that. A seal lists the endorsed batches: at most n quotas of a source.
-//   - A leader or voter must be able to hold any honest seal. So from a round's cutoff to
-//     its publication, each peer may have n quotas of a source fetched.
+//     that. The seal of a label's last round lists the endorsed batches: at most n quotas
+//     of a source. The seal of the round before lists only those that the operator acks.
+//   - A leader or voter must be able to hold any honest seal. Gossip supplies what honest
+//     operators endorsed, and fewer than a quorum of quotas remain. So from a round's cutoff
+//     to its decision, each peer may have a quorum of quotas of a source fetched.
+//   - An honest proposal can combine several malicious seals, and exceed that. So the
+//     allowance doubles after each quotaDoublingInterval in which the round stays undecided.
 //   - The batches of a certified or decided value are always stored.
 //   - A source of which more than one quota is stored has proved that it is flooding.
 //     It gets no more acks, and loses its accounts, on which no receipt depends. So four
 //     operators cannot each both sign a flood and vouch for the floods of the others.
+//   - Only the first quota of a source can be acked. Of the rest, only headers stay in memory.
 
 // sourceAccount is the storage account of the batches that are stored unasked.
 const sourceAccount = 0
@@ -33,6 +39,11 @@ func getGossipAccount(peer int) int { return -peer }
 
 // maxTipsPerSource allows for that many restarts of an entry during one label.
 const maxTipsPerSource = 32
+
+const (
+	quotaDoublingInterval = 180 * time.Second
+	maxQuotaDoublings     = 10
+)
 
 type quotaKey struct {
 	account int
@@ -70,7 +81,7 @@ func (m *Machine) getMaxTipCount() int {
 
 // getQuotaCount returns how many quotas of the label and source of header account may store.
 func (m *Machine) getQuotaCount(account int, header protocol.BatchHeader) int {
-	isAgreeing := max(header.Label, m.progress.PublishedRound+1) <= min(header.Label+1, m.progress.SealedRound)
+	isAgreeing := max(header.Label, m.env.GetDecidedRound()+1) <= min(header.Label+1, m.progress.SealedRound)
 	switch {
 	case account == sourceAccount, account == header.Source:
 		// An honest source that lost its disk can exceed its quota, and its seal may be needed.
@@ -80,7 +91,7 @@ func (m *Machine) getQuotaCount(account int, header protocol.BatchHeader) int {
 	case account < 0:
 		return 1
 	case isAgreeing:
-		return m.env.OperatorCount()
+		return m.env.Quorum() << min((m.env.Uptime-m.agreementStartTime)/quotaDoublingInterval, maxQuotaDoublings)
 	}
 	return 0
 }

@@ -24,6 +24,12 @@ func (c *cluster) checkSealed(operator int, tip roundrecord.Tip) {
 	}
 }
 
+// startAgreement seals round, with no round decided.
+func (n *node) startAgreement(round uint64) {
+	n.env.ConfiguredLabel = protocol.AmendmentDelay
+	n.Seal(round)
+}
+
 // The source shows operator 2 one lane, and operator 3 first a sibling of each batch.
 func TestSiblingsDoNotExhaustTipQuotaOfHonestPeer(t *testing.T) {
 	c := newCluster(t)
@@ -48,7 +54,7 @@ func TestProposalDoesNotExhaustQuotaForAcksOfLeader(t *testing.T) {
 	c := newCluster(t)
 	c.isolateNodes(1, 2, 4, 5, 6, 7, 8, 9)
 	tip := c.pushBatch(c.signBatch(NewLane(1, 1, 0), 1), 2)
-	c.nodes[3].Seal(1)
+	c.nodes[3].startAgreement(1)
 	for laneID := range uint64(10 * (testOperatorCount + 1)) {
 		signed := c.signBatch(NewLane(1, 1, 1+laneID), testMaxRoundSize/10)
 		c.nodes[3].Fetch(2, []roundrecord.Tip{roundrecord.NewTip(signed.Header)})
@@ -65,10 +71,10 @@ func TestProposalDoesNotExhaustQuotaForAcksOfLeader(t *testing.T) {
 func TestFloodOfFourOperatorsIsBounded(t *testing.T) {
 	const maliciousCount, batchesPerQuota = 4, 10
 	// Each source has two accounts, and 3 + 2 + 1 accomplices have not flooded yet.
-	for sealedRound, expectedQuotaCount := range []int{2*maliciousCount + 6, 2*maliciousCount + 6*(1+testOperatorCount)} {
+	for sealedRound, expectedQuotaCount := range []int{2*maliciousCount + 6, 2*maliciousCount + 6*(1+5)} {
 		c := newCluster(t)
 		victim := c.nodes[9]
-		victim.Seal(uint64(sealedRound))
+		victim.startAgreement(uint64(sealedRound))
 		for source := 1; source <= maliciousCount; source++ {
 			for index := range 2 * maliciousCount * batchesPerQuota * (testOperatorCount + 1) {
 				signed, peer := c.signBatch(NewLane(1, source, uint64(index)), testMaxRoundSize/batchesPerQuota), 1+index/2%maliciousCount
@@ -84,6 +90,58 @@ func TestFloodOfFourOperatorsIsBounded(t *testing.T) {
 		if count := len(victim.labels[1].batches); count != expectedQuotaCount*batchesPerQuota {
 			t.Errorf("sealed round %d: %d batches are stored, expected %d", sealedRound, count, expectedQuotaCount*batchesPerQuota)
 		}
+	}
+}
+
+// pushLane sends operator 3 a new lane of source 1 with quotaCount quotas, for a seal of operator 2.
+func (c *cluster) pushLane(quotaCount int) (isHeld bool) {
+	lane, batches := NewLane(1, 1, c.batchCount), make([]roundrecord.SignedBatchHeader, 10*quotaCount)
+	for index := range batches {
+		batches[index] = c.signBatch(lane, testMaxRoundSize/10)
+	}
+	tips := []roundrecord.Tip{roundrecord.NewTip(batches[len(batches)-1].Header)}
+	c.nodes[3].Fetch(2, tips)
+	for _, signed := range slices.Backward(batches) {
+		c.pushBatch(signed, 3)
+	}
+	return c.nodes[3].AreHeld(tips)
+}
+
+// Malicious seals can make every honest leader's proposal larger than its allowance.
+func TestAllowanceGrowsOnlyWhileRoundIsUndecided(t *testing.T) {
+	c := newCluster(t)
+	n := c.nodes[3]
+	advanceTime := func() {
+		n.env.Uptime += quotaDoublingInterval
+		n.Tick()
+	}
+	n.startAgreement(0)
+	advanceTime()
+	n.startAgreement(2)
+	if !c.pushLane(1+5) || c.pushLane(1) {
+		t.Fatal("expected an allowance of 5 quotas")
+	}
+	if advanceTime(); !c.pushLane(4) {
+		t.Fatal("the allowance has not doubled")
+	}
+	if n.env.ConfiguredLabel += 2; c.pushLane(1) {
+		t.Error("the allowance outlasts the decisions")
+	}
+	if n.Forget(2); n.labels[1] != nil {
+		t.Error("the flooded label is retained after its last round")
+	}
+}
+
+func TestGossipedBatchWaitsForSealOfItsLastRound(t *testing.T) {
+	c := newCluster(t)
+	n := c.nodes[3]
+	c.pushLane(1)
+	signed := c.signBatch(NewLane(1, 1, math.MaxUint64), 1)
+	tip := roundrecord.NewTip(signed.Header)
+	n.HandleMessage(2, TipGossip{[]roundrecord.Tip{tip}})
+	c.pushBatch(signed, 3)
+	if n.HandleMessage(2, TipGossip{[]roundrecord.Tip{tip}}); slices.Contains(n.Seal(1), tip) || !slices.Contains(n.Seal(2), tip) {
+		t.Errorf("seals %v and %v, expected %v only in the second", n.Seal(1), n.Seal(2), tip)
 	}
 }
 

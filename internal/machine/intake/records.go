@@ -37,6 +37,9 @@ type headerRecord struct {
 	Acks    []protocol.Signature `cbor:",omitempty"`
 }
 
+// isExcess reports whether the batch is beyond the first quota of its source.
+func (r headerRecord) isExcess() bool { return r.StorageAccount != sourceAccount }
+
 func formatKey(prefix string, tip roundrecord.Tip) string {
 	return machine.FormatRoundKey(prefix, tip.Label) + tip.Hash.String()
 }
@@ -69,8 +72,10 @@ func (m *Machine) Restore(key string, value []byte) error {
 func (m *Machine) restoreIDs(key string, value []byte) error {
 	hash, err := parseKeyHash(key)
 	if ids := stripHead(value, protocol.SubmissionIDSize); err == nil && len(ids) > 0 {
-		label := binary.BigEndian.Uint64(ids)
-		m.getOrCreateLabel(label).minimum.addStored(hash, bytes.Clone(ids))
+		// Header keys sort first, so the batch is restored already.
+		if label := m.getOrCreateLabel(binary.BigEndian.Uint64(ids)); label.batches[hash] != nil && !label.batches[hash].isExcess() {
+			label.minimum.addStored(hash, bytes.Clone(ids))
+		}
 	}
 	return err
 }
@@ -125,22 +130,31 @@ const ShardCount = 16
 // ScanBodies calls visit for each stored batch of label in shard. body is valid
 // only during the call.
 func ScanBodies(records Records, label uint64, shard int, visit func(tip roundrecord.Tip, body []byte) error) error {
-	return records.Scan(fmt.Sprintf("%s%x", machine.FormatRoundKey(bodyPrefix, label), shard), func(key string, value []byte) error {
+	return scanShard(records, bodyPrefix, protocol.SubmissionSize, label, shard, visit)
+}
+
+// ScanIDs is ScanBodies for the encoded IDs.
+func ScanIDs(records Records, label uint64, shard int, visit func(tip roundrecord.Tip, ids []byte) error) error {
+	return scanShard(records, idsPrefix, protocol.SubmissionIDSize, label, shard, visit)
+}
+
+func scanShard(records Records, prefix string, recordSize int, label uint64, shard int, visit func(roundrecord.Tip, []byte) error) error {
+	return records.Scan(fmt.Sprintf("%s%x", machine.FormatRoundKey(prefix, label), shard), func(key string, value []byte) error {
 		hash, err := parseKeyHash(key)
 		if err != nil {
 			return err
 		}
-		return visit(roundrecord.Tip{Label: label, Hash: hash}, stripHead(value, protocol.SubmissionSize))
+		return visit(roundrecord.Tip{Label: label, Hash: hash}, stripHead(value, recordSize))
 	})
 }
 
-// ReadHeaders returns the header of every stored batch.
-func ReadHeaders(records Records) (headers []protocol.BatchHeader, err error) {
-	err = records.Scan(headerPrefix, func(_ string, value []byte) error {
+// ScanHeaders calls visit for every stored batch. isExcess is set if its job was IndexExcessBatch.
+func ScanHeaders(records Records, visit func(header protocol.BatchHeader, isExcess bool) error) error {
+	return records.Scan(headerPrefix, func(_ string, value []byte) error {
 		var record headerRecord
-		err := machine.Decode(value, &record)
-		headers = append(headers, record.Batch.Header)
-		return err
+		if err := machine.Decode(value, &record); err != nil {
+			return err
+		}
+		return visit(record.Batch.Header, record.isExcess())
 	})
-	return headers, err
 }

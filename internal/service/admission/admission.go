@@ -41,6 +41,8 @@ type Config struct {
 	Store   Store
 	// Deliver passes results to the intake machine, in call order.
 	Deliver func(machine.Result)
+	// WaitForSync returns once the writes of all delivered results are synced, or the operator stops.
+	WaitForSync func()
 	// SendFrame queues frame for the ReceiveFrame of the peer recipient, without blocking.
 	SendFrame func(recipient int, frame []byte)
 	// GetHealth is called for each request and must not block.
@@ -125,6 +127,8 @@ func (s *Service) Start(job machine.Job) {
 		s.index.deleteLabelsBelow(job.Window.PublishedRound)
 	case intake.IndexBatch:
 		s.index.addStoredBatch(job)
+	case intake.IndexExcessBatch:
+		s.index.addExcessBatch(job.Tip)
 	case intake.AuditLabel:
 		s.startAudit(job)
 	case intake.IssueReceipts:

@@ -102,6 +102,7 @@ func (c *cluster) startNode(self int) {
 				peer.ReceiveFrame(self, frame)
 			}
 		},
+		WaitForSync:    func() { n.runStep(func(*intake.Machine) {}) },
 		GetHealth:      func() Health { return *n.health.Load() },
 		GetClientKey:   func(context.Context) string { return "" },
 		Logger:         slog.New(slog.DiscardHandler),

@@ -87,6 +87,8 @@ type labelIndex struct {
 	entries   map[uint64]idLocation
 	batchList []*indexedBatch
 	batches   map[protocol.Hash]*indexedBatch
+	// excessBatches has a keyed 64-bit hash of each stored batch whose IDs are not indexed.
+	excessBatches map[uint64]bool
 	// ownCount and ownBatchCount are the submissions and batches in this operator's lanes.
 	ownCount, ownBatchCount int
 	// sealedCount is the number of entries at the cutoff of the label's round.
@@ -109,7 +111,15 @@ func newIndex(self int) *index {
 }
 
 func (x *index) loadBatches(records intake.Records) error {
-	headers, err := intake.ReadHeaders(records)
+	var headers []protocol.BatchHeader
+	err := intake.ScanHeaders(records, func(header protocol.BatchHeader, isExcess bool) error {
+		if isExcess {
+			x.addExcessBatch(roundrecord.NewTip(header))
+		} else {
+			headers = append(headers, header)
+		}
+		return nil
+	})
 	if err != nil {
 		return err
 	}
@@ -137,11 +147,7 @@ func (x *index) addBatch(batch *indexedBatch) {
 	if batch.tip.Label < x.firstLabel {
 		return
 	}
-	label := x.labels[batch.tip.Label]
-	if label == nil {
-		label = &labelIndex{entries: map[uint64]idLocation{}, batches: map[protocol.Hash]*indexedBatch{}}
-		x.labels[batch.tip.Label] = label
-	}
+	label := x.openLabel(batch.tip.Label)
 	label.batches[batch.tip.Hash] = batch
 	label.batchList = append(label.batchList, batch)
 	isOwn := batch.header.Source == x.self
@@ -155,6 +161,29 @@ func (x *index) addBatch(batch *indexedBatch) {
 			label.entries[key] = idLocation{int32(len(label.batchList) - 1), int32(i)}
 		}
 	}
+}
+
+func (x *index) addExcessBatch(tip roundrecord.Tip) {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	if tip.Label >= x.firstLabel {
+		x.openLabel(tip.Label).excessBatches[maphash.Comparable(x.seed, tip.Hash)] = true
+	}
+}
+
+func (x *index) hasBatch(tip roundrecord.Tip) bool {
+	x.mutex.RLock()
+	defer x.mutex.RUnlock()
+	label := x.getLabel(tip.Label)
+	return label.batches[tip.Hash] != nil || label.excessBatches[maphash.Comparable(x.seed, tip.Hash)]
+}
+
+// openLabel returns the index of label, which it creates if needed. The caller holds the mutex.
+func (x *index) openLabel(label uint64) *labelIndex {
+	if x.labels[label] == nil {
+		x.labels[label] = &labelIndex{entries: map[uint64]idLocation{}, batches: map[protocol.Hash]*indexedBatch{}, excessBatches: map[uint64]bool{}}
+	}
+	return x.labels[label]
 }
 
 // getLabel returns a shallow copy of the index of label, which is empty if there

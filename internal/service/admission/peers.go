@@ -21,6 +21,9 @@ const (
 	// batches. A pass has a fixed cost of a dozen submissions, and causes a sync.
 	receiveInterval = 2 * time.Millisecond
 
+	// maxUnsyncedSize keeps a link that is faster than the disk from filling the memory with batches.
+	maxUnsyncedSize = 32 << 20
+
 	maxQueuedBroadcasts = 4096
 	maxQueuedReplies    = 32
 	duplicateReportSize = 1 << 20
@@ -91,7 +94,7 @@ func (s *Service) ReceiveFrame(sender int, encoded []byte) {
 	if window == nil || !window.CanStore(header.Label) {
 		return
 	}
-	if s.index.findBatch(roundrecord.NewTip(header)) != nil {
+	if s.index.hasBatch(roundrecord.NewTip(header)) {
 		if s.duplicateBytes.Add(int64(len(encoded))) >= duplicateReportSize {
 			s.duplicateBytes.Store(0)
 			s.config.Deliver(intake.DuplicatesReceived{})
@@ -119,7 +122,7 @@ func (s *Service) ReceiveFrame(sender int, encoded []byte) {
 // runReceiver verifies the batches of all peers together, which makes small
 // batches almost as cheap as large ones.
 func (s *Service) runReceiver() {
-	lastAccusedLabels := map[int]uint64{}
+	lastAccusedLabels, unsyncedSize := map[int]uint64{}, 0
 	for {
 		batches := s.received.waitForItems(s.ctx, passSize)
 		if batches == nil {
@@ -136,11 +139,16 @@ func (s *Service) runReceiver() {
 			header := verified.Batch.Header
 			if received.isValid() {
 				s.config.Deliver(verified)
+				unsyncedSize += len(received.body)
 			} else if header.Label > lastAccusedLabels[header.Source] && roundrecord.IsBatchProvablyInvalid(header, s.config.Network, received.body) {
 				lastAccusedLabels[header.Source] = header.Label
 				s.config.ReportEvidence(roundrecord.NewInvalidBatchEvidence(verified.Batch), received.body)
 			}
 			s.receiveBudgets[verified.Sender].Release(int64(header.Count))
+		}
+		if unsyncedSize >= maxUnsyncedSize {
+			s.config.WaitForSync()
+			unsyncedSize = 0
 		}
 		time.Sleep(time.Until(nextPassTime))
 	}

@@ -2,12 +2,16 @@ package inputset
 
 import (
 	"context"
+	"fmt"
 	"maps"
+	"slices"
 	"sync"
+	"sync/atomic"
 
 	"petrel.example/petrel/internal/machine/intake"
 	"petrel.example/petrel/internal/platform/parallel"
 	"petrel.example/petrel/internal/roundrecord"
+	"petrel.example/petrel/protocol"
 )
 
 // maxCachedBodySize holds a label of the default max_round_size. The rest of a
@@ -77,38 +81,63 @@ func (s *batchSource) getIDs(tip roundrecord.Tip) ([]byte, error) {
 	return intake.ReadIDs(s.records, tip)
 }
 
-// visitBodies calls visit concurrently with the body of each of tips that is stored.
-func (s *batchSource) visitBodies(ctx context.Context, tips []roundrecord.Tip, visit func(roundrecord.Tip, []byte) error) error {
-	bodies, isUncached, uncachedCounts := make([][]byte, len(tips)), map[roundrecord.Tip]bool{}, map[uint64]int{}
+// scanFunc is intake.ScanIDs or intake.ScanBodies.
+type scanFunc func(records intake.Records, label uint64, shard int, visit func(roundrecord.Tip, []byte) error) error
+
+// scanUncached scans each label of which cache lacks more than maxLookupCount of tips, and calls
+// visit concurrently with the index and the content of those. It returns the indexes of the other tips.
+func (s *batchSource) scanUncached(ctx context.Context, tips []roundrecord.Tip, cache map[roundrecord.Tip][]byte, scan scanFunc, visit func(int, []byte) error) (remaining []int, err error) {
+	uncachedByLabel := map[uint64][]int{}
 	for index, tip := range tips {
-		if _, bodies[index] = s.findCached(tip); bodies[index] == nil {
-			isUncached[tip] = true
-			uncachedCounts[tip.Label]++
+		s.mutex.RLock()
+		isCached := cache[tip] != nil
+		s.mutex.RUnlock()
+		if isCached {
+			remaining = append(remaining, index)
+		} else {
+			uncachedByLabel[tip.Label] = append(uncachedByLabel[tip.Label], index)
 		}
 	}
-	for label, count := range uncachedCounts {
-		if count <= maxLookupCount {
+	for label, indexes := range uncachedByLabel {
+		if len(indexes) <= maxLookupCount {
+			remaining = append(remaining, indexes...)
 			continue
 		}
+		compareHash := func(index int, hash protocol.Hash) int { return tips[index].Hash.Compare(hash) }
+		parallel.Sort(indexes, func(a, b int) int { return compareHash(a, tips[b].Hash) })
+		var foundCount atomic.Int64
 		err := parallel.For(ctx, intake.ShardCount, func(_, shard int) error {
-			return intake.ScanBodies(s.records, label, shard, func(tip roundrecord.Tip, body []byte) error {
-				if !isUncached[tip] {
-					return nil
+			return scan(s.records, label, shard, func(tip roundrecord.Tip, content []byte) error {
+				if position, isFound := slices.BinarySearchFunc(indexes, tip.Hash, compareHash); isFound {
+					foundCount.Add(1)
+					return visit(indexes[position], content)
 				}
-				return visit(tip, body)
+				return nil
 			})
 		})
 		if err != nil {
-			return err
+			return nil, err
+		} else if int(foundCount.Load()) != len(indexes) {
+			return nil, fmt.Errorf("the store has %d of %d batches of label %d", foundCount.Load(), len(indexes), label)
 		}
 	}
-	return parallel.For(ctx, len(tips), func(_, index int) (err error) {
-		tip, body := tips[index], bodies[index]
-		if body == nil && uncachedCounts[tip.Label] <= maxLookupCount {
-			body, err = intake.ReadBody(s.records, tip)
-		}
+	slices.Sort(remaining)
+	return remaining, nil
+}
+
+// visitBodies calls visit concurrently with the body of each of tips.
+func (s *batchSource) visitBodies(ctx context.Context, tips []roundrecord.Tip, visit func(roundrecord.Tip, []byte) error) error {
+	remaining, err := s.scanUncached(ctx, tips, s.bodies, intake.ScanBodies, func(index int, body []byte) error { return visit(tips[index], body) })
+	if err != nil {
+		return err
+	}
+	return parallel.For(ctx, len(remaining), func(_, position int) (err error) {
+		tip := tips[remaining[position]]
+		_, body := s.findCached(tip)
 		if body == nil {
-			return err
+			if body, err = intake.ReadBody(s.records, tip); err != nil {
+				return err
+			}
 		}
 		return visit(tip, body)
 	})

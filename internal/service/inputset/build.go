@@ -27,6 +27,8 @@ type inputSet struct {
 	tips        []roundrecord.Tip // Of batches.
 	// rows[b][i] is the index in ids of submission i of batches[b], or noRow.
 	rows [][]int32
+	// filter is nil without a flood. Otherwise rows covers only the submissions that it has selected.
+	filter *copyFilter
 	// hasRemainder[b] is set if batches[b] may have an ID for the next round.
 	hasRemainder []atomic.Bool
 	// columnsRead is done once ReadColumns has returned.
@@ -38,21 +40,14 @@ type inputSet struct {
 // batches that it has published in full.
 func (s *Service) buildInputSet(job intake.BuildInputSet, previous *inputSet) (*inputSet, error) {
 	s.buffers.rowCount.Store(0)
-	isPublished := make(map[roundrecord.Tip]bool, len(previous.tips))
-	for index, tip := range previous.tips {
-		isPublished[tip] = !previous.hasRemainder[index].Load()
-	}
-	tips, batchIDs, rows := make([]roundrecord.Tip, len(job.Batches)), make(idTable, len(job.Batches)), make([][]int32, len(job.Batches))
-	err := parallel.For(s.ctx, len(job.Batches), func(_, index int) (err error) {
-		if tips[index] = roundrecord.NewTip(job.Batches[index]); isPublished[tips[index]] {
-			return nil
-		}
-		batchIDs[index], err = s.source.getIDs(tips[index])
-		rows[index] = slices.Repeat([]int32{noRow}, len(batchIDs[index])/protocol.SubmissionIDSize)
-		return err
-	})
+	tips, filter := make([]roundrecord.Tip, len(job.Batches)), newCopyFilter(job)
+	batchIDs, err := s.readCandidates(job.Batches, tips, previous, filter)
 	if err != nil {
 		return nil, err
+	}
+	rows := make([][]int32, len(tips))
+	for index, ids := range batchIDs {
+		rows[index] = slices.Repeat([]int32{noRow}, len(ids)/protocol.SubmissionIDSize)
 	}
 	candidates, locations, err := batchIDs.sortIDs(s.ctx, job.Round, s.buffers)
 	if err != nil {
@@ -89,7 +84,44 @@ func (s *Service) buildInputSet(job intake.BuildInputSet, previous *inputSet) (*
 	built := job.NewResult(ids, roundrecord.ComputeIDRoot(ids))
 	s.buffers.previousRowCount.Store(int64(len(locations)))
 	columnsRead, setColumnsRead := context.WithCancel(context.Background())
-	return &inputSet{built, s.source, ids, previous.ids, job.Batches, tips, rows, hasRemainder, columnsRead, setColumnsRead}, nil
+	return &inputSet{built, s.source, ids, previous.ids, job.Batches, tips, rows, filter, hasRemainder, columnsRead, setColumnsRead}, nil
+}
+
+// readCandidates fills tips, and returns the IDs of batches without those that filter, if not nil, removes.
+func (s *Service) readCandidates(batches []protocol.BatchHeader, tips []roundrecord.Tip, previous *inputSet, filter *copyFilter) (idTable, error) {
+	isPublished := map[roundrecord.Tip]bool{}
+	for index, tip := range previous.tips {
+		// A filter hides the remainder of all batches but one.
+		if previous.filter == nil && !previous.hasRemainder[index].Load() {
+			isPublished[tip] = true
+		}
+	}
+	err := parallel.For(s.ctx, len(tips), func(_, index int) error {
+		tips[index] = roundrecord.NewTip(batches[index])
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	batchIDs := make(idTable, len(tips))
+	remaining, err := s.source.scanUncached(s.ctx, tips, s.source.ids, intake.ScanIDs, func(index int, ids []byte) error {
+		if !isPublished[tips[index]] {
+			batchIDs[index] = slices.Clone(filter.selectNewIDs(tips[index], ids))
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	return batchIDs, parallel.For(s.ctx, len(remaining), func(_, position int) error {
+		index := remaining[position]
+		if isPublished[tips[index]] {
+			return nil
+		}
+		ids, err := s.source.getIDs(tips[index])
+		batchIDs[index] = filter.selectNewIDs(tips[index], ids)
+		return err
+	})
 }
 
 // visitRows calls visit, concurrently and in no order, with each row of the set.
@@ -102,9 +134,8 @@ func (s *inputSet) visitRows(ctx context.Context, visit func(row int, submission
 			tips, rowsByTip[tip] = append(tips, tip), s.rows[index]
 		}
 	}
-	var foundCount atomic.Int64
-	err := s.source.visitBodies(ctx, tips, func(tip roundrecord.Tip, body []byte) error {
-		rows := rowsByTip[tip]
+	return s.source.visitBodies(ctx, tips, func(tip roundrecord.Tip, body []byte) error {
+		rows, body := rowsByTip[tip], s.filter.selectSubmissions(tip, body)
 		if len(body) != len(rows)*protocol.SubmissionSize {
 			return fmt.Errorf("batch %s has %d bytes for %d IDs", tip.Hash, len(body), len(rows))
 		}
@@ -116,11 +147,6 @@ func (s *inputSet) visitRows(ctx context.Context, visit func(row int, submission
 				return err
 			}
 		}
-		foundCount.Add(1)
 		return nil
 	})
-	if err == nil && int(foundCount.Load()) != len(tips) {
-		return fmt.Errorf("the store has %d of %d batches of round %d", foundCount.Load(), len(tips), s.Round)
-	}
-	return err
 }

@@ -8,10 +8,12 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
 	"petrel.example/petrel/internal/crypto/contenthash"
+	"petrel.example/petrel/internal/machine/intake"
 	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/protocol"
 )
@@ -23,7 +25,7 @@ func (s *inputSet) writeFiles(ctx context.Context, directory string) ([]protocol
 		name         string
 		writeContent func(*os.File) error
 	}{
-		{protocol.BatchesFile, s.writeBatches},
+		{protocol.BatchesFile, func(file *os.File) error { return s.writeBatches(ctx, file) }},
 		{protocol.InputsFile, func(file *os.File) error { return writeIDs(file, s.ids) }},
 		{protocol.PreviousInputsFile, func(file *os.File) error { return writeIDs(file, s.previousIDs) }},
 		{protocol.SubmissionsFile, func(file *os.File) error { return s.writeSubmissions(ctx, file) }},
@@ -68,17 +70,30 @@ func writeIDs(output io.Writer, ids []protocol.SubmissionID) error {
 	return nil
 }
 
-func (s *inputSet) writeBatches(file *os.File) error {
+// writeBatches writes the batches in the order of the job, after those that a scan has to find.
+func (s *inputSet) writeBatches(ctx context.Context, file *os.File) error {
 	output := bufio.NewWriterSize(file, writeBufferSize)
-	var record []byte
-	for index, header := range s.batches {
-		encoded, readErr := s.source.getIDs(s.tips[index])
-		ids, decodeErr := roundrecord.DecodeIDs(encoded)
-		if err := errors.Join(readErr, decodeErr); err != nil {
+	var mutex sync.Mutex
+	writeRecord := func(index int, encodedIDs []byte) error {
+		ids, err := roundrecord.DecodeIDs(encodedIDs)
+		if err != nil {
 			return err
 		}
-		record = roundrecord.AppendBatchRecord(record[:0], header, ids)
-		if _, err := output.Write(record); err != nil {
+		mutex.Lock()
+		defer mutex.Unlock()
+		_, err = output.Write(roundrecord.AppendBatchRecord(output.AvailableBuffer(), s.batches[index], ids))
+		return err
+	}
+	remaining, err := s.source.scanUncached(ctx, s.tips, s.source.ids, intake.ScanIDs, writeRecord)
+	if err != nil {
+		return err
+	}
+	for _, index := range remaining {
+		encodedIDs, err := s.source.getIDs(s.tips[index])
+		if err == nil {
+			err = writeRecord(index, encodedIDs)
+		}
+		if err != nil {
 			return err
 		}
 	}

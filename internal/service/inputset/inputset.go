@@ -86,8 +86,19 @@ func (s *Service) Start(job machine.Job) {
 		s.source.addBatch(job)
 		s.buffers.addRows(job.Header.Count, job.MaxRoundSize)
 	case intake.BuildInputSet:
+		s.dropFloodedProposals(job)
 		s.workers.Go(func() { s.runJob(job) })
 	}
+}
+
+// dropFloodedProposals keeps malicious leaders from adding one large set for each view. The
+// machine follows only its latest job, and repeats an earlier one if that value is decided.
+func (s *Service) dropFloodedProposals(job intake.BuildInputSet) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.sets = slices.DeleteFunc(s.sets, func(set *inputSet) bool {
+		return set.filter != nil && set.Round == job.Round && set.Digest != job.Digest
+	})
 }
 
 func (s *Service) runJob(job intake.BuildInputSet) {
@@ -180,12 +191,12 @@ func (s *Service) WriteFiles(round uint64, digest protocol.Hash, directory strin
 }
 
 // Forget records that round is published locally, and drops the input sets of
-// earlier rounds. That of round remains for the build of round+1.
+// earlier rounds. That of round remains for the build of round+1, unless it has a flood.
 func (s *Service) Forget(round uint64) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.publishedRound = max(s.publishedRound, round)
-	s.sets = slices.DeleteFunc(s.sets, func(set *inputSet) bool { return set.Round < round })
+	s.sets = slices.DeleteFunc(s.sets, func(set *inputSet) bool { return set.Round < round || set.Round == round && set.filter != nil })
 	var published []roundrecord.Tip
 	for _, set := range s.sets {
 		if set.Round == round {

@@ -42,8 +42,9 @@ func requireNoError(t testing.TB, err error) {
 	}
 }
 
-func newFixture(t testing.TB) *fixture {
-	network := testnet.New(3, func(proposal *protocol.NetworkProposal) { proposal.MinRoundSize, proposal.MaxRoundSize = 3, 2_000_000 })
+func newFixture(t testing.TB, options ...func(*protocol.NetworkProposal)) *fixture {
+	setSizes := func(proposal *protocol.NetworkProposal) { proposal.MinRoundSize, proposal.MaxRoundSize = 3, 2_000_000 }
+	network := testnet.New(3, slices.Insert(options, 0, setSizes)...)
 	records, err := store.Open(t.TempDir(), store.Options{})
 	requireNoError(t, err)
 	t.Cleanup(func() { requireNoError(t, records.Close()) })
@@ -198,6 +199,29 @@ func TestCopiesAndPreviousInputsAreExcluded(t *testing.T) {
 	if source := service.source; len(source.ids)+len(source.bodies)+source.bodySize != 0 {
 		t.Errorf("after Forget, the cache has %d batches and %d bytes", len(source.ids), source.bodySize)
 	}
+}
+
+func TestFloodOfCopiesTakesNoRows(t *testing.T) {
+	f := newFixture(t, func(proposal *protocol.NetworkProposal) { proposal.MaxRoundSize = 10 })
+	var previous *testnet.Transcript
+	service := f.startService(func(uint64) ([]protocol.SubmissionID, error) {
+		return roundrecord.DecodeIDs(previous.Files[protocol.InputsFile])
+	})
+	submissions := f.network.GenerateSubmissions(1, 20)
+	var batches []testnet.Batch
+	for index := range 2 * maxLookupCount {
+		batches = append(batches, f.network.NewBatch(2, slices.Concat(submissions[:2], submissions[index%20:][:1], submissions[:1])))
+		f.intake.FetchCertified([]roundrecord.Tip{roundrecord.NewTip(batches[index].Header)})
+	}
+	set, err := service.buildInputSet(f.intake.NewBuildInputSet(1, protocol.Hash{}, protocol.Hash{}, f.storeBatches(batches...)), &inputSet{})
+	if requireNoError(t, err); len(slices.Concat(set.rows...)) != len(submissions) {
+		t.Errorf("%d IDs were sorted, expected %d", len(slices.Concat(set.rows...)), len(submissions))
+	}
+	previous = f.checkRound(service, testnet.RoundPlan{Batches: batches}, 20-3)
+	if len(service.sets) > 0 || len(service.source.ids) > 2 {
+		t.Errorf("%d sets and %d batches stay in memory, expected only the first quota", len(service.sets), len(service.source.ids))
+	}
+	f.checkRound(service, testnet.RoundPlan{Previous: previous}, 3)
 }
 
 func TestSortOrdersIDsWithEqualPrefixes(t *testing.T) {

@@ -70,7 +70,7 @@ func (p *process) sendBatch(recipient *node, sent *batch) {
 // runJob models the shell's services.
 func (p *process) runJob(job machine.Job) {
 	switch job := job.(type) {
-	case intake.IndexBatch, intake.AuditLabel, publish.PrepareTranscript:
+	case intake.IndexBatch, intake.IndexExcessBatch, intake.AuditLabel, publish.PrepareTranscript:
 	case intake.SetWindow:
 		p.window = job.Window
 	case intake.SendBatches:
