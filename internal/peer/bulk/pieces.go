@@ -16,9 +16,15 @@ var pieceBuffers = sync.Pool{New: func() any { return new([pieceSize]byte) }}
 // byteRange is the part of a file that a download covers.
 type byteRange struct{ start, end int64 }
 
-func (r byteRange) countPieces() int { return int((r.end - r.start + pieceSize - 1) / pieceSize) }
+func (r byteRange) countPieces() int {
+	if r.start >= r.end {
+		return 0
+	}
+	return int((r.end-1)/pieceSize-r.start/pieceSize) + 1
+}
 
+// locatePiece splits the file at multiples of pieceSize, also after a resumption, so that no two pieces share a checksum.
 func (r byteRange) locatePiece(index int) (start, end int64) {
-	start = r.start + int64(index)*pieceSize
-	return start, min(start+pieceSize, r.end)
+	start = (r.start/pieceSize + int64(index)) * pieceSize
+	return max(start, r.start), min(start+pieceSize, r.end)
 }
