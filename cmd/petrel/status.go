@@ -94,12 +94,15 @@ func summarizeStatus(source *client.Client, answers []client.OperatorStatus) (ne
 		status.Operators = append(status.Operators, operator)
 	}
 	connectedCount := countConnected(status.Operators)
+	if status.ReadyCount == 0 {
+		connectedCount = min(connectedCount, status.Quorum-1)
+	}
 	status.FailureMargin = connectedCount - status.Quorum
 	status.DiskReplacement = assessDiskReplacement(status.Operators, status.FailureMargin)
 	if answerCount == 0 {
 		return status, fmt.Errorf("all operators are %w", client.ErrUnreachable)
 	} else if status.FailureMargin < 0 {
-		return status, fmt.Errorf("no quorum: %d operators are ready and connected, expected at least %d", connectedCount, status.Quorum)
+		return status, fmt.Errorf("no quorum: %d operators are usable and connected, expected at least %d", connectedCount, status.Quorum)
 	}
 	return status, nil
 }

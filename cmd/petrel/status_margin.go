@@ -11,8 +11,12 @@ import (
 
 // countConnected returns the size of a set of ready operators in which none suspects
 // another. Any quorum within that set publishes, so it bounds the margin from below.
+// While none is ready, one that lacks only a quorum counts, so that a negative margin is the number that must return.
 func countConnected(operators []operatorStatus) int {
-	ready := slices.DeleteFunc(slices.Clone(operators), func(operator operatorStatus) bool { return operator.State != wire.StateReady })
+	hasReadyOperator := slices.ContainsFunc(operators, func(operator operatorStatus) bool { return operator.State == wire.StateReady })
+	ready := slices.DeleteFunc(slices.Clone(operators), func(operator operatorStatus) bool {
+		return operator.State != wire.StateReady && (hasReadyOperator || operator.State != wire.StateNoQuorum)
+	})
 	for {
 		brokenLinkCounts := make([]int, len(ready))
 		for i, operator := range ready {

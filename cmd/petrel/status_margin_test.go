@@ -55,3 +55,13 @@ func TestDiskReplacementAdvice(t *testing.T) {
 		}
 	}
 }
+
+func TestOperatorsThatLackOnlyAQuorumAreCounted(t *testing.T) {
+	operators := newReadyOperators()[:4]
+	for i := range operators {
+		operators[i].State = wire.StateNoQuorum
+	}
+	if count := countConnected(operators); count != 4 {
+		t.Errorf("%d operators are counted, expected 4", count)
+	}
+}

@@ -32,7 +32,7 @@ func (o *Operator) fetchSuccessorFile(ctx context.Context) {
 			err = o.options.Directory.SaveSuccessor(successor.Network())
 		}
 		if err != nil && ctx.Err() == nil {
-			o.logger.Warn("cannot fetch the successor's network file yet", "error", err)
+			o.logger.Warn("cannot fetch the successor's network file yet; if this lasts, supply it with: petrel operator approve --successor FILE", "error", err)
 			delay = min(2*delay, time.Minute)
 		}
 	}

@@ -60,6 +60,9 @@ func (c *Cluster) measureResources(operator int, profileName string) map[string]
 			metrics[heapMetric] += byteCount / samplingProbability
 		}
 	}
+	if metrics[heapMetric] == 0 {
+		c.T.Fatal("no sample of the heap profile matches liveBytesPattern")
+	}
 	metrics[descriptorMetric] -= float64(len(workFiles))
 	return metrics
 }
