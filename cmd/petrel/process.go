@@ -19,8 +19,8 @@ func configureProcess() context.Context {
 		debug.SetTraceback("crash")
 	}
 	// The runtime follows a cgroup's CPU limit by itself, but not its memory limit.
-	// An error means that there is no cgroup to follow.
-	memlimit.Set()
+	// Without a limit, garbage doubles the heap. An error leaves the runtime's default.
+	memlimit.Set(memlimit.WithProvider(memlimit.ApplyFallback(memlimit.FromCgroup, memlimit.FromSystem)))
 
 	// systemd counts death by SIGPIPE or SIGHUP as a clean exit. A write to a closed
 	// pipe returns an error instead, and SIGHUP only means something on a terminal.

@@ -104,4 +104,10 @@ func TestCgroupLimitsAreRespected(t *testing.T) {
 	if log := c.ReadLog(1); !bytes.Contains(log, []byte(expected)) {
 		t.Errorf("the log lacks %q:\n%s", expected, log)
 	}
+
+	c.RequireSuccess(os.WriteFile(cgroup+"/memory.max", []byte("max\n"), 0o644))
+	c.RequireSuccess(c.StartCommand(2, wrapWithMounts(`mount --bind "$0" /proc && exec env -u GOMEMLIMIT "$@"`, proc, c.NewCommand(2))))
+	if c.WaitForLog("msg=starting", 2); bytes.Contains(c.ReadLog(2), []byte("gomemlimit=9223372036854775807")) {
+		t.Error("without a cgroup limit there is no memory limit, expected that of the machine")
+	}
 }

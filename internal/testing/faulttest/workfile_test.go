@@ -71,3 +71,20 @@ func TestRoundWithFaultyWorkFilesIsPublished(t *testing.T) {
 		})
 	}
 }
+
+func TestWorkFilesDamagedAfterDecryptionAreRedone(t *testing.T) {
+	c := newSmallCluster(t)
+	c.StartOperators(1, 2, 3)
+	c.KillOperators(3)
+	round := c.obtainReceipt(1).Label()
+	obstacle := c.blockPath(c.getDataPath(1, "rounds", fmt.Sprint(round)))
+	c.WaitForLog("cannot write the transcript", 1)
+	paths, _ := filepath.Glob(c.getDataPath(1, "work", fmt.Sprint(round, "-*")))
+	for _, path := range paths {
+		os.Truncate(path, 0)
+	}
+	c.WaitForLog("cascade job failed", 1)
+	c.RequireSuccess(os.Remove(obstacle))
+	c.VerifyTranscript(1, round)
+	c.checkFailureMargin()
+}

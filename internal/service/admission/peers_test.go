@@ -1,0 +1,34 @@
+package admission
+
+import (
+	"slices"
+	"sync/atomic"
+	"testing"
+
+	"petrel.example/petrel/internal/machine"
+	"petrel.example/petrel/internal/machine/intake"
+	"petrel.example/petrel/protocol"
+)
+
+func TestBatchesDoNotQueueUpBehindASlowDisk(t *testing.T) {
+	c := newCluster(t, 3)
+	frame := encodeFrame(c.network.NewBatch(2, slices.Repeat(c.network.GenerateSubmissions(1, 1), protocol.MaxBatchSize)))
+	var deliveredCount, unsyncedSize atomic.Int64
+	config := c.getNode(1).config
+	config.WaitForSync = func() { unsyncedSize.Store(0) }
+	config.Deliver = func(machine.Result) {
+		if size := unsyncedSize.Add(int64(len(frame))); size > maxUnsyncedSize+2*maxFrameSize {
+			t.Errorf("%d bytes wait for the disk", size)
+		}
+		deliveredCount.Add(1)
+	}
+	service, err := New(config)
+	c.requireNoError(err)
+	defer service.Close()
+	service.Start(intake.SetWindow{Window: *c.getNode(1).window.Load()})
+	frameCount := 2 * maxUnsyncedSize / len(frame)
+	for range frameCount {
+		service.ReceiveFrame(2, frame)
+	}
+	c.waitUntil("all batches are delivered", func() bool { return deliveredCount.Load() == int64(frameCount) })
+}
