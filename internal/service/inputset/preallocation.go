@@ -2,6 +2,8 @@ package inputset
 
 import (
 	"context"
+	"runtime"
+	"slices"
 	"sync/atomic"
 
 	"petrel.example/petrel/protocol"
@@ -58,7 +60,12 @@ type preallocatedSlice[T any] struct {
 func (s *preallocatedSlice[T]) ensureLength(length int) {
 	if items := s.items.Load(); items == nil || len(*items) < length+length/16 {
 		grown := make([]T, length+length/3)
-		clear(grown) // make leaves fresh pages untouched.
+		// make leaves fresh pages untouched. One large clear cannot be preempted, so the
+		// garbage collector would stop the whole process until it ends.
+		for chunk := range slices.Chunk(grown, 1<<14) {
+			clear(chunk)
+			runtime.Gosched()
+		}
 		s.items.Store(&grown)
 	}
 }
