@@ -195,7 +195,7 @@ func (r *round) planPrefetch() {
 		r.planPreload(s.getFile(ColumnAFile))
 	}
 	for index, rows := range ListSlices(last.RowCount, len(a.order)) {
-		if r.isDefaultSharer(a.order, index, r.env.Self) {
+		if c := a.getChain(); r.isDefaultSharer(a.order, index, r.env.Self) && (c == nil || !r.hasEnoughShares(c.slices[index])) {
 			r.planTask(taskKey{kind: prepareShareTask, file: last, variant: uint64(index)}, func(t *task) Job {
 				t.inputs = []File{last}
 				return PrepareShare{t.Task, last, rows}

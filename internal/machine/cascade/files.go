@@ -196,9 +196,16 @@ func (r *round) isSourceLate(state *fileState, d download) bool {
 	return r.failedSources.Contains(state.source) && !(r.failedSources | state.triedSources).Contains(next)
 }
 
+// MinRelayedRowCount is the size from which lists travel around the ring. Below it,
+// direct copies arrive sooner. Tests lower it.
+var MinRelayedRowCount = 4096
+
 // findRelay returns the nearest usable predecessor on the ring other than avoided.
 // A list that every operator takes from its relay crosses each link once.
 func (r *round) findRelay(origin, avoided int) int {
+	if r.input.RowCount < MinRelayedRowCount {
+		return 0
+	}
 	for _, peer := range r.listPredecessors(r.ring) {
 		if !r.peers.IsSuspected(peer) && (peer == origin || peer != avoided && !r.excluded.Contains(peer)) {
 			return peer

@@ -1,6 +1,10 @@
 package cascade
 
-import "petrel.example/petrel/internal/roundrecord"
+import (
+	"slices"
+
+	"petrel.example/petrel/internal/roundrecord"
+)
 
 // stageWait is the wait for the stage after parent.
 type stageWait struct {
@@ -33,7 +37,12 @@ func (r *round) monitorStages() {
 		return
 	}
 	list := sender.getFile(ListFile)
-	if !r.planFetch(download{list, sender.OutputList, sender.Operator, r.findRelay(sender.Operator, receiver)}) {
+	relay := r.findRelay(sender.Operator, receiver)
+	if !r.planFetch(download{list, sender.OutputList, sender.Operator, relay}) {
+		// With no other source to try, the sender gets two timeouts from its signature.
+		if relay == 0 && !r.hasOtherHolder(sender) && r.hasWaited(wait.sinceSigned.startedAt, fileTimeoutCount) {
+			r.accuseIfOverdue(list, sender.Operator, 1)
+		}
 		r.accuseIfOverdue(list, sender.Operator, listTimeoutCount)
 		return
 	}
@@ -47,6 +56,13 @@ func (r *round) monitorStages() {
 	if r.hasWaited(wait.sinceHeld.getStart(r.clock), timeoutCount) {
 		r.accuseLateOperator(receiver)
 	}
+}
+
+// hasOtherHolder reports whether any operator but its producer says that it holds the list of s.
+func (r *round) hasOtherHolder(s *stage) bool {
+	return slices.ContainsFunc(r.ring, func(peer int) bool {
+		return peer != s.Operator && slices.Contains(r.peerStatuses[peer].Files, s.OutputList)
+	})
 }
 
 // accuseIfOverdue accuses the origin of a missing file with a signed hash, once it

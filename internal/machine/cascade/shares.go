@@ -28,12 +28,23 @@ func (r *round) isDefaultSharer(order []int, index, operator int) bool {
 	return position >= 0 && (index-position+len(order))%len(order) < r.env.Quorum()+spareSharerCount
 }
 
+// hasEnoughShares reports whether a quorum has announced shares of s. A slow operator then saves the work of its own.
+func (r *round) hasEnoughShares(s *slice) bool {
+	var sharers machine.OperatorSet
+	for _, share := range s.shares {
+		if !r.peers.IsSuspected(share.Operator) {
+			sharers.Add(share.Operator)
+		}
+	}
+	return sharers.Len() >= r.env.Quorum() && !sharers.Contains(r.env.Self)
+}
+
 func (r *round) isShareNeeded(s *slice) bool {
 	isRequest := func(request ShareRequest) bool {
 		return request.Slice == s.index && request.Chain == s.chain.id
 	}
 	// A share that has been started is finished, so that requests cannot repeat the work.
-	return r.isDefaultSharer(s.chain.order, s.index, r.env.Self) || s.sharers.Contains(r.env.Self) ||
+	return r.isDefaultSharer(s.chain.order, s.index, r.env.Self) && !r.hasEnoughShares(s) || s.sharers.Contains(r.env.Self) ||
 		r.fileByKey[s.getFile(ShareFile, r.env.Self)] != nil ||
 		slices.ContainsFunc(r.peerStatuses, func(status Status) bool { return slices.ContainsFunc(status.Requests, isRequest) })
 }
@@ -88,7 +99,7 @@ func (r *round) planCombination(s *slice, list GatedList, output File) {
 			r.fetchFromProducer(file)
 		}
 	}
-	if s.isRacing || defaultCount < r.env.Quorum() {
+	if s.isRacing || s.rejectedSharers != 0 || defaultCount < r.env.Quorum() {
 		r.requests = append(r.requests, ShareRequest{s.chain.id, s.index})
 		r.planShare(s, list)
 	}

@@ -148,6 +148,16 @@ func (r *round) isCombinerLate(c *chain, hasArrived bool) bool {
 		!hasArrived && quorum.isStarted && r.clock-quorum.startedAt > quorum.startedAt-c.sinceGated.startedAt+r.getTimeout()/4
 }
 
+// isCombiningForPeers reports whether this operator's own slice lacks only computation.
+func (r *round) isCombiningForPeers(c *chain) bool {
+	index := slices.Index(c.order[:len(c.slices)], r.env.Self)
+	if index < 0 {
+		return false
+	}
+	t := r.taskByKey[taskKey{kind: combineTask, file: c.slices[index].getFile(PlaintextFile, r.env.Self)}]
+	return t != nil && t.state == taskRunning && !slices.ContainsFunc(t.inputs, func(file File) bool { return !r.isHeld(file) })
+}
+
 // planCheck answers the check row of a held plaintext file, and verifies a quorum of
 // answers. It returns those if the plaintexts are right.
 func (r *round) planCheck(s *slice, list GatedList, file File) (shares []roundrecord.CheckShare, isWrong bool) {
@@ -186,6 +196,9 @@ func (r *round) planCheck(s *slice, list GatedList, file File) (shares []roundre
 		}
 	}
 
+	if r.isCombiningForPeers(s.chain) && r.taskByKey[taskKey{kind: checkSliceTask, file: file}] == nil {
+		return nil, false // Only this operator waits for its checks.
+	}
 	planCheckSlice := func(checkers machine.OperatorSet, shares []roundrecord.CheckShare) *task {
 		return r.planTask(taskKey{kind: checkSliceTask, file: file, variant: uint64(checkers)}, func(t *task) Job {
 			t.inputs = inputs

@@ -15,6 +15,9 @@ import (
 // This file models package mixer. A file is only a hash, and world.contents holds
 // the truth about it, which the replicas cannot see.
 
+// Simulated rounds are on both sides of this size.
+func init() { cascade.MinRelayedRowCount = 4 }
+
 const downloadRetryInterval = 100 * time.Millisecond
 
 // content describes a file or a check share. An input list has the hash of its input
