@@ -45,7 +45,7 @@ func (pair nodePair) evaluateRows(space *batch.Workspace, output [ColumnCount][]
 	for parity, part := range []*group.Matrix{even, odd} {
 		for k, term := range terms {
 			degree := 2*k + parity
-			coefficients[k] = big.NewInt(1 << (pair.numeratorLog*degree + pair.denominatorLog*(m-1-degree)))
+			coefficients[k] = new(big.Int).Lsh(big.NewInt(1), uint(pair.numeratorLog*degree+pair.denominatorLog*(m-1-degree)))
 			firstRow := (m-1-degree)*n + start
 			term.LoadEach(end-start, ColumnCount, func(index int) *group.CompactPoint {
 				if row := firstRow + index/ColumnCount; row < len(output[0]) {
