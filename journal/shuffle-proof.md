@@ -1,5 +1,7 @@
 # Shuffle proof
 
+This entry is about format 1. The proof of format 2 is in [projected-shuffle.md](projected-shuffle.md).
+
 ## Problem
 
 Each operator proves one shuffle and verifies eight, and the nine lists are produced one after another. So three costs matter: the
