@@ -49,8 +49,8 @@ runs, so smaller differences show nothing.
 | Sums split by rows with 0.1.0's narrow method, in place of by windows | | 45.1, 63.2, 59.9 | |
 | Terelius-Wikström, compiled for two columns | 7.9, 8.6, 7.3 | 90.7, 81.8, 84.9 | 160 |
 
-The last row leaves out the two projections and the ten-column sums at the ends, which all others include. Its prover is therefore about as
-fast as ours, but its verifier takes more than twice the time and its proof eight times the bytes. Four matrix rows save about 3 µs a row, or
+The last row leaves out the two projections and the ten-column sums at the ends, which all others include. With about 9 µs for those projections,
+its prover is a little faster than ours, but its verifier takes twice the time and its proof eight times the bytes. Four matrix rows save about 3 µs a row, or
 25 ms on eight cores, but eight proofs then add 9.6 MB, or 120 ms at 80 MB/s. Sixteen cost about 60 ms and save as much. So eight stay.
 
 The other steps of the chosen variant: pads 11.2 to 11.9, the hop 10.8 to 13.6, the prover's precomputation 1.7 to 2.0, and decoding the
