@@ -66,30 +66,33 @@ func TestFailureAtEachPhaseAndPosition(t *testing.T) {
 		"inbound cut":              func(n *node) { n.blockLinks(allOperators, newSet(n.index)) },
 		"cut to the next shuffler": func(n *node) { n.blockLinks(newSet(n.index), newSet(n.index%operatorCount+1)) },
 	} {
-		var worstTime time.Duration
-		var worstCase string
-		for _, phase := range []string{cascade.EventInputOpened, cascade.EventShuffled, cascade.EventProved, cascade.EventChainVerified,
-			cascade.EventShared, cascade.EventSliceCombined, cascade.EventDecrypted} {
-			for victim := 1; victim <= operatorCount; victim++ {
-				w, hasFailed := startScenario(t, uint64(victim)), false
-				for range operatorCount {
-					w.submitForReceipt(1)
-				}
-				w.observeEvent = func(n *node, event machine.Event) {
-					if !hasFailed && n.index == victim && event.Name == phase && (event.Operator == 0 || event.Operator == victim) {
-						hasFailed = true
-						w.schedule(0, func() { injectFault(n) })
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			var worstTime time.Duration
+			var worstCase string
+			for _, phase := range []string{cascade.EventInputOpened, cascade.EventShuffled, cascade.EventProved, cascade.EventChainVerified,
+				cascade.EventShared, cascade.EventSliceCombined, cascade.EventDecrypted} {
+				for victim := 1; victim <= operatorCount; victim++ {
+					w, hasFailed := startScenario(t, uint64(victim)), false
+					for range operatorCount {
+						w.submitForReceipt(1)
+					}
+					w.observeEvent = func(n *node, event machine.Event) {
+						if !hasFailed && n.index == victim && event.Name == phase && (event.Operator == 0 || event.Operator == victim) {
+							hasFailed = true
+							w.schedule(0, func() { injectFault(n) })
+						}
+					}
+					w.expectPublicationWithin(allOperators&^newSet(victim), 1, 7*time.Second)
+					shufflers := w.checker.getRound(1).shufflers
+					w.expect(hasFailed && shufflers|newSet(victim) == allOperators, "%s of operator %d at %s: shufflers %09b", name, victim, phase, shufflers)
+					if elapsed := w.now - w.getCutoff(1); elapsed > worstTime {
+						worstTime, worstCase = elapsed, fmt.Sprintf("operator %d at %s", victim, phase)
 					}
 				}
-				w.expectPublicationWithin(allOperators&^newSet(victim), 1, 7*time.Second)
-				shufflers := w.checker.getRound(1).shufflers
-				w.expect(hasFailed && shufflers|newSet(victim) == allOperators, "%s of operator %d at %s: shufflers %09b", name, victim, phase, shufflers)
-				if elapsed := w.now - w.getCutoff(1); elapsed > worstTime {
-					worstTime, worstCase = elapsed, fmt.Sprintf("operator %d at %s", victim, phase)
-				}
 			}
-		}
-		t.Logf("%s: %v, for %s", name, worstTime, worstCase)
+			t.Logf("%s: %v, for %s", name, worstTime, worstCase)
+		})
 	}
 }
 

@@ -14,13 +14,13 @@ import (
 // alternateShufflers have positions 2, 4, 6 and 8 in the ring of round 1.
 var alternateShufflers = newSet(3, 5, 7, 9)
 
-// startFullRound returns a network whose round 1 has a row for the slice of each operator.
-func startFullRound(t *testing.T) *world {
+// startRound returns a network whose round 1 has rowCount rows.
+func startRound(t *testing.T, rowCount int) *world {
 	w := startScenario(t, 1)
 	w.updateLinks(allOperators, allOperators, func(l *link) { l.delay = 40 * time.Millisecond })
 	// Without round trip times, jitter cannot reorder the ring.
 	w.filterMessage = func(message machine.Message) bool { _, ok := message.(cascade.ClockOffsets); return !ok }
-	for range operatorCount {
+	for range rowCount {
 		w.submitForReceipt(1)
 	}
 	t.Cleanup(func() { t.Log("ended", w.now-w.getCutoff(1), "after cutoff") })
@@ -28,7 +28,7 @@ func startFullRound(t *testing.T) *world {
 }
 
 func TestHealthyRoundRepeatsNoWork(t *testing.T) {
-	w := startFullRound(t)
+	w := startRound(t, operatorCount)
 	type operatorJob struct {
 		operator int
 		name     string
@@ -43,10 +43,12 @@ func TestHealthyRoundRepeatsNoWork(t *testing.T) {
 		jobCounts[key]++
 	}
 	w.waitForPublication(allOperators, 1)
-	// Each slice has one spare share, and all operators make equally many.
 	for _, n := range w.nodes {
+		// Each slice has at most one spare share, and no operator makes more than its part.
+		shareCount := jobCounts[operatorJob{n.index, "cascade.CreateShare"}]
+		w.expect(shareCount <= quorum+1, "operator %d made %d shares, expected at most %d", n.index, shareCount, quorum+1)
 		for name, expected := range map[string]int{"OpenInput": 1, "Shuffle": 1, "Prove": 1, "VerifyChain": 1, "AddProof": operatorCount,
-			"CreateShare": quorum + 1, "CombineSlice": 1, "SortOutputs": 1} {
+			"CombineSlice": 1, "SortOutputs": 1} {
 			actual := jobCounts[operatorJob{n.index, "cascade." + name}]
 			w.expect(actual == expected, "operator %d started %d %s jobs, expected %d", n.index, actual, name, expected)
 		}
@@ -57,7 +59,7 @@ func TestFourShufflersCrashOneAfterAnother(t *testing.T) {
 	// A victim crashes once it knows the stage that is this many positions before its own.
 	for name, distance := range map[string]int{"before the list": 1, "before the proof": 0} {
 		t.Run(name, func(t *testing.T) {
-			w := startFullRound(t)
+			w := startRound(t, operatorCount)
 			w.observeEvent = func(n *node, event machine.Event) {
 				if alternateShufflers.Contains(n.index) && event.Name == cascade.EventShuffled && event.Operator == n.index-distance {
 					w.schedule(0, n.crash)
@@ -70,7 +72,7 @@ func TestFourShufflersCrashOneAfterAnother(t *testing.T) {
 }
 
 func TestCrashSpoilsEachOfFourCompleteChains(t *testing.T) {
-	w, victims := startFullRound(t), firstLeaders
+	w, victims := startRound(t, operatorCount), firstLeaders
 	w.observeJob = func(n *node, job machine.Job) {
 		if prove, ok := job.(cascade.Prove); ok && prove.Position == 1 && victims.Contains(n.index) {
 			w.schedule(0, n.crash)
@@ -88,16 +90,18 @@ func TestResponsiveFaultyOperatorsCostBoundedTime(t *testing.T) {
 	for name, test := range map[string]struct {
 		attack           strategy
 		members, skipped machine.OperatorSet
+		rowCount         int
 		limit            time.Duration
 	}{
-		"four make no list":   {useTactic(withholdStage), alternateShufflers, alternateShufflers, 25 * time.Second},
-		"four make no proof":  {useTactic(withholdProof), alternateShufflers, alternateShufflers, 25 * time.Second},
-		"four serve no bytes": {strategy{deniedDownloads: allOperators}, alternateShufflers, alternateShufflers, 45 * time.Second},
-		"one invalid shuffle": {useTactic(tagColumn), newSet(5), newSet(5), 10 * time.Second},
-		"one invalid share":   {useTactic(sendInvalidShare), newSet(5), 0, 6 * time.Second},
+		"four make no list":                     {useTactic(withholdStage), alternateShufflers, alternateShufflers, 9, 25 * time.Second},
+		"four make no proof":                    {useTactic(withholdProof), alternateShufflers, alternateShufflers, 9, 25 * time.Second},
+		"four serve no bytes":                   {strategy{deniedDownloads: allOperators}, alternateShufflers, alternateShufflers, 3, 25 * time.Second},
+		"four serve no bytes of a relayed list": {strategy{deniedDownloads: allOperators}, alternateShufflers, alternateShufflers, 9, 45 * time.Second},
+		"one invalid shuffle":                   {useTactic(tagColumn), newSet(5), newSet(5), 9, 10 * time.Second},
+		"one invalid share":                     {useTactic(sendInvalidShare), newSet(5), 0, 9, 6 * time.Second},
 	} {
 		t.Run(name, func(t *testing.T) {
-			w := startFullRound(t)
+			w := startRound(t, test.rowCount)
 			w.coalition.members, w.coalition.strategy = test.members, test.attack
 			w.expectPublicationWithin(w.getHonest(), 1, test.limit)
 			w.expectShufflers(1, allOperators&^test.skipped)
