@@ -64,12 +64,13 @@ func NameLists(input File, epoch uint64, order []int) []File {
 
 // attempt is an order of shufflers for the round's input set.
 type attempt struct {
-	epoch    uint64
-	excluded machine.OperatorSet
-	order    []int
-	lists    []File // lists[k] is L_k, from the input list to the last one.
-	last     *stage // The last signed stage of order, or nil.
-	wait     stageWait
+	epoch      uint64
+	stageEpoch uint64
+	excluded   machine.OperatorSet
+	order      []int
+	lists      []File // lists[k] is L_k, from the input list to the last one.
+	last       *stage // The last signed stage of order, or nil.
+	wait       stageWait
 }
 
 // getChain returns the attempt's chain once all its stages are signed, and otherwise nil.
@@ -85,9 +86,9 @@ func (r *round) updateAttempt() {
 	if r.attempt.order != nil && r.attempt.epoch == r.epoch && r.attempt.excluded == r.excluded {
 		return
 	}
-	r.updateRing()
-	a := attempt{epoch: r.epoch, excluded: r.excluded, order: slices.DeleteFunc(slices.Clone(r.ring), r.excluded.Contains)}
-	a.lists = NameLists(r.getInputFile(), a.epoch, a.order)
+	stageEpoch := r.updateRing()
+	a := attempt{epoch: r.epoch, stageEpoch: stageEpoch, excluded: r.excluded, order: slices.DeleteFunc(slices.Clone(r.ring), r.excluded.Contains)}
+	a.lists = NameLists(r.getInputFile(), a.stageEpoch, a.order)
 	var scopes []protocol.Hash
 	for _, list := range a.lists {
 		scopes = append(scopes, list.Scope)
@@ -118,7 +119,7 @@ func (r *round) followStages() {
 // getNextSlot returns the stage of operator after parent, without its OutputList.
 func (r *round) getNextSlot(parent *stage, operator int) roundrecord.Stage {
 	if parent == nil {
-		return r.input.FirstStage(r.attempt.epoch, operator)
+		return r.input.FirstStage(r.attempt.stageEpoch, operator)
 	}
 	return parent.NextStage(operator)
 }
@@ -172,7 +173,9 @@ func (r *round) planOwnInput(input File, parent *stage) bool {
 	d := download{file: input, origin: input.Operator}
 	if parent != nil {
 		d.hash = parent.OutputList
-		if r.peers.IsSuspected(d.origin) || r.openFile(input).hasFailed {
+		// Without a complaint, peers accuse this operator after a second timeout.
+		state := r.openFile(input)
+		if r.peers.IsSuspected(d.origin) || state.hasFailed || state.expectedHash == d.hash && r.hasWaited(state.dueAt, recordTimeoutCount) {
 			r.complaint = parent.id
 		}
 		if r.complaint == parent.id {

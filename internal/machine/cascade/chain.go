@@ -41,6 +41,13 @@ func (c *chain) getChainFile(kind FileKind, operator int) File {
 	return File{Kind: kind, RowCount: c.RowCount, Scope: c.id, Operator: operator}
 }
 
+func (c *chain) findSlice(rows roundrecord.Slice) *slice {
+	if index := slices.IndexFunc(c.slices, func(s *slice) bool { return s.Slice == rows }); index >= 0 {
+		return c.slices[index]
+	}
+	return nil
+}
+
 func (c *chain) listStages() (stages []roundrecord.Stage) {
 	for _, s := range c.lineage {
 		stages = append(stages, s.Stage)

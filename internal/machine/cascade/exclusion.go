@@ -29,6 +29,8 @@ type exclusions struct {
 	epoch    uint64
 	excluded machine.OperatorSet // In epoch.
 	accusers map[exclusionKey]machine.OperatorSet
+	// equivocators have signed two stages or two proofs where peers can follow only one.
+	equivocators map[exclusionKey]bool
 	// invalidProvers are the operators against which this operator has evidence.
 	invalidProvers machine.OperatorSet
 	// lateOperators are those that this operator has accused after a wait.
@@ -60,6 +62,21 @@ func (r *round) countAccusation(epoch uint64, accused, accuser int) {
 	}
 }
 
+// markEquivocator has the operator of s accused. Excluding it at once could split the
+// honest operators, because some may never accept a flooder's stage among its ancestors.
+func (r *round) markEquivocator(s *stage) {
+	r.equivocators[exclusionKey{s.Epoch / stageEpochsPerEpoch, s.Operator}] = true
+}
+
+// excludeFlooder handles a signer that has reached the record limit. Peers may hold
+// other records of it, so it counts as having signed every accusation of the epoch.
+func (r *round) excludeFlooder(signer int) {
+	epoch := r.epoch
+	for _, accused := range r.ring {
+		r.countAccusation(epoch, accused, signer)
+	}
+}
+
 // accuseOperator signs an accusation against a shuffler of the current attempt, once.
 func (r *round) accuseOperator(operator int) {
 	isCurrent := r.attempt.epoch == r.epoch && !r.excluded.Contains(operator)
@@ -84,7 +101,7 @@ func (r *round) accuseFailedOperators() {
 		// This operator suspects itself while it cannot finish a round.
 		isSuspected := r.peers.IsSuspected(operator) && (operator != r.env.Self || r.epoch == 0)
 		isExpectedToFail := (isSuspected || r.isStraggler(operator)) && r.hasQuorum() && !slices.ContainsFunc(r.chains, r.holdsChain)
-		if isExpectedToFail || r.invalidProvers.Contains(operator) {
+		if isExpectedToFail || r.invalidProvers.Contains(operator) || r.equivocators[exclusionKey{r.epoch, operator}] {
 			r.accuseOperator(operator)
 		}
 	}

@@ -27,9 +27,12 @@ type fileState struct {
 	triedSources    machine.OperatorSet
 	hasFailed       bool // A source has failed, timed out or sent other bytes since the record was signed.
 	// isSourceLiable is set if source supplies every byte, after the record was signed.
-	isSourceLiable bool
-	hasOriginLied  bool // The origin was liable for other bytes than the signed ones.
-	retryAt        time.Duration
+	isSourceLiable  bool
+	hasOriginLied   bool // The origin was liable for other bytes than the signed ones.
+	hasOriginFailed bool // The origin was abandoned since the file has been due.
+	// wastedTimes holds, by source, how long it took to complete the file with other bytes without being liable.
+	wastedTimes map[int]time.Duration
+	retryAt     time.Duration
 }
 
 // download says where a file can be had.
@@ -44,7 +47,7 @@ type download struct {
 func (r *round) openFile(file File) *fileState {
 	state := r.fileByKey[file]
 	if state == nil {
-		state = &fileState{File: file}
+		state = &fileState{File: file, wastedTimes: map[int]time.Duration{}}
 		r.files, r.fileByKey[file] = append(r.files, state), state
 	}
 	return state
@@ -110,13 +113,16 @@ func (r *round) planFetch(d download) bool {
 	if !d.hash.IsZero() && state.plannedPass != r.passCount {
 		// Time in which the file was not being fetched does not count against its origin.
 		if state.expectedHash != d.hash || state.plannedPass != r.passCount-1 {
-			state.expectedHash, state.dueAt, state.sourceStartedAt, state.hasOriginLied = d.hash, r.clock, r.clock, false
+			state.expectedHash, state.dueAt, state.sourceStartedAt = d.hash, r.clock, r.clock
+			state.hasOriginLied, state.hasOriginFailed = false, false
 		}
 		state.plannedPass = r.passCount
 		if !state.hash.IsZero() && state.hash != d.hash {
 			if state.isSourceLiable {
 				state.hasOriginLied = state.hasOriginLied || state.source == d.origin
-				r.abandonSource(state)
+				r.abandonSource(state, d)
+			} else {
+				state.wastedTimes[state.source] = r.clock - state.sourceStartedAt
 			}
 			r.dropFile(d.file)
 		} else if state.hash == d.hash {
@@ -138,7 +144,7 @@ func (r *round) continueDownload(state *fileState, d download) {
 			t.isPlanned = true
 			return
 		}
-		r.abandonSource(state)
+		r.abandonSource(state, d)
 		r.removeTask(t)
 	}
 	if r.env.Uptime < state.retryAt {
@@ -149,12 +155,17 @@ func (r *round) continueDownload(state *fileState, d download) {
 			t.outputs = []File{d.file}
 			state.isSourceLiable = state.source == 0 && !state.expectedHash.IsZero()
 			state.source, state.sourceStartedAt = source, r.clock
+			// Peers allow one timeout for each faulty source. After that, a slow honest one gets its full time.
+			if !r.hasWaited(state.dueAt, recordTimeoutCount+r.getMaxFaultCount()) {
+				state.sourceStartedAt -= state.wastedTimes[source]
+			}
 			return Fetch{t.Task, d.file, source}
 		})
 	}
 }
 
-func (r *round) abandonSource(state *fileState) {
+func (r *round) abandonSource(state *fileState, d download) {
+	state.hasOriginFailed = state.hasOriginFailed || state.source == d.origin
 	if state.triedSources.Contains(state.source) {
 		state.triedSources = 0 // The cycle has started again.
 	}

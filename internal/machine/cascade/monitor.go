@@ -66,10 +66,12 @@ func (r *round) hasOtherHolder(s *stage) bool {
 }
 
 // accuseIfOverdue accuses the origin of a missing file with a signed hash, once it
-// has served other bytes or timeoutCount timeouts have passed.
+// has served other bytes, or has failed to serve it and timeoutCount timeouts have passed.
+// Other sources alone can use up that time.
 func (r *round) accuseIfOverdue(file File, origin, timeoutCount int) {
 	state := r.openFile(file)
-	if state.plannedPass == r.passCount && state.hash.IsZero() && (state.hasOriginLied || r.hasWaited(state.dueAt, timeoutCount)) {
+	isOverdue := (state.hasOriginFailed || r.peers.IsSuspected(origin)) && r.hasWaited(state.dueAt, timeoutCount)
+	if state.plannedPass == r.passCount && state.hash.IsZero() && (state.hasOriginLied || isOverdue) {
 		r.accuseLateOperator(origin)
 	}
 }

@@ -37,14 +37,14 @@ func Messages() []machine.Message { return []machine.Message{Records{}, Status{}
 // of one malicious signer only keeps one of them from being relayed.
 type recordID [16]byte
 
-// recordLog holds the valid records of a round. A record follows those that it refers to.
+// recordLog holds the signed records of a round. Whether one is logged and relayed does
+// not depend on another signer's, so all operators agree on who has reached the limit.
 type recordLog struct {
 	records      []Record
 	recordIDs    []byte // Parallel to records. Only appended to, so messages can share it.
 	recordIndex  map[recordID]int
-	recordCounts []int // By signer.
-	// hasForgery is set for the rest of a Records message after an invalid signature.
-	hasForgery bool
+	recordCounts []int    // By signer.
+	orphans      []Record // Logged records that refer to an unknown stage.
 
 	stageByID   map[protocol.Hash]*stage
 	stageBySlot map[roundrecord.Stage]*stage // The key has no OutputList.
@@ -60,8 +60,8 @@ func newRecordLog(operatorCount int) recordLog {
 	}
 }
 
-// getRecordLimit bounds the records that are kept of one signer. It permits, in
-// each attempt of each epoch, a stage, a proof, and four records for each operator.
+// getRecordLimit bounds the records that are kept of one signer. No honest one reaches it:
+// it permits, in each attempt of each epoch, a stage, a proof, and four records for each operator.
 func (r *round) getRecordLimit() int {
 	return int(r.epoch+1) * (r.getMaxFaultCount() + 2) * (2 + 4*r.env.OperatorCount())
 }
@@ -81,77 +81,102 @@ func (r *round) announceRecord(record Record, basis *stage) {
 	r.env.Broadcast(Records{r.number, append(records, record)})
 }
 
-// addRecords keeps the valid records, and reports whether one was new. One that
-// refers to an unknown record is dropped, and comes again in answer to a Status.
+// addRecords logs and applies the valid records, and reports whether one was new.
 func (r *round) addRecords(records []Record) bool {
-	previousCount := len(r.records)
-	r.hasForgery = false
+	previousCount, stageCount := len(r.records), len(r.stageByID)
 	for _, record := range records[:min(len(records), r.getRecordLimit()*r.env.OperatorCount())] {
-		switch {
-		case record.Ring != nil:
-			r.addRingOrder(*record.Ring)
-		case record.Accusation != nil:
-			r.addAccusation(*record.Accusation)
-		case record.Stage != nil:
-			r.addStage(*record.Stage)
-		case record.Proof != nil:
-			r.addProof(*record.Proof)
-		case record.Share != nil:
-			r.addShare(*record.Share)
-		case record.CheckShare != nil:
-			r.addCheckShare(*record.CheckShare)
+		statement, signature, isWellFormed := r.parseRecord(record)
+		signer := signature.Operator
+		if !isWellFormed || statement.Round != r.number || !r.isOperator(signer) || r.recordCounts[signer] >= r.getRecordLimit() {
+			continue
 		}
+		hash := sha256.Sum256(binary.BigEndian.AppendUint64(append(statement.Digest[:], byte(statement.Type), byte(signer)), statement.Slot))
+		id := recordID(hash[:])
+		if _, isKnown := r.recordIndex[id]; isKnown {
+			continue
+		}
+		if r.env.Keys.Verify(statement, signature) != nil {
+			break // No honest peer relays an invalid signature.
+		}
+		r.recordIndex[id] = len(r.records)
+		r.records, r.recordIDs = append(r.records, record), append(r.recordIDs, id[:]...)
+		if r.recordCounts[signer]++; r.recordCounts[signer] == r.getRecordLimit() {
+			r.excludeFlooder(signer)
+		}
+		if !r.applyRecord(record) {
+			r.orphans = append(r.orphans, record)
+		}
+	}
+	for stageCount != len(r.stageByID) {
+		stageCount = len(r.stageByID)
+		r.orphans = slices.DeleteFunc(r.orphans, r.applyRecord)
 	}
 	return len(r.records) > previousCount
 }
 
-// acceptRecord logs a record if it is new, within its signer's limit and signed by operator.
-func (r *round) acceptRecord(record Record, operator int, statement protocol.Statement, signature protocol.Signature) bool {
-	if r.hasForgery || statement.Round != r.number || signature.Operator != operator || !r.isOperator(operator) ||
-		r.recordCounts[operator] >= r.getRecordLimit() {
-		return false
+// parseRecord returns what the author of record has signed. It makes the checks that need no other record.
+func (r *round) parseRecord(record Record) (_ protocol.Statement, _ protocol.Signature, isWellFormed bool) {
+	switch record {
+	case Record{}:
+	case Record{Ring: record.Ring}:
+		return record.Ring.Statement(r.number), record.Ring.Signature, r.isWellFormedRing(*record.Ring)
+	case Record{Accusation: record.Accusation}:
+		return record.Accusation.Statement(r.number), record.Accusation.Signature, r.isOperator(record.Accusation.Accused)
+	case Record{Stage: record.Stage}:
+		stage, signature := record.Stage.Stage, record.Stage.Signature
+		return stage.Statement(), signature, signature.Operator == stage.Operator && stage.Validate(r.env.OperatorCount()) == nil &&
+			!stage.InputList.IsZero() && !stage.OutputList.IsZero() // A zero hash means "not known yet" in this package.
+	case Record{Proof: record.Proof}:
+		proof := record.Proof
+		return proof.Statement(), proof.Signature, proof.Signature.Operator == proof.Operator
+	case Record{Share: record.Share}:
+		share := record.Share
+		return share.Statement(), share.Signature, share.Signature.Operator == share.Operator
+	case Record{CheckShare: record.CheckShare}:
+		share := record.CheckShare
+		return share.Statement(), share.Signature, share.Signature.Operator == share.Operator && len(share.Data) == decrypt.CheckShareSize
 	}
-	hash := sha256.Sum256(binary.BigEndian.AppendUint64(append(statement.Digest[:], byte(statement.Type), byte(operator)), statement.Slot))
-	id := recordID(hash[:])
-	if _, isKnown := r.recordIndex[id]; isKnown {
-		return false
-	}
-	// No honest peer relays an invalid signature, so the rest of such a message is not verified.
-	if r.hasForgery = r.env.Keys.Verify(statement, signature) != nil; r.hasForgery {
-		return false
-	}
-	r.recordCounts[operator]++
-	r.recordIndex[id] = len(r.records)
-	r.records, r.recordIDs = append(r.records, record), append(r.recordIDs, id[:]...)
-	return true
+	return protocol.Statement{}, protocol.Signature{}, false
 }
 
 func (r *round) isOperator(index int) bool { return index >= 1 && index <= r.env.OperatorCount() }
 
-func (r *round) addAccusation(accusation Accusation) {
-	accuser := accusation.Signature.Operator
-	if accusation.Epoch <= r.epoch+1 && r.isOperator(accusation.Accused) &&
-		r.acceptRecord(Record{Accusation: &accusation}, accuser, accusation.Statement(r.number), accusation.Signature) {
-		r.countAccusation(accusation.Epoch, accusation.Accused, accuser)
+// applyRecord adds a logged record to the round's state, or ignores it if it does not
+// fit the stage that it refers to. It returns false if that stage is unknown.
+func (r *round) applyRecord(record Record) bool {
+	switch {
+	case record.Ring != nil:
+		r.addRingOrder(*record.Ring)
+	case record.Accusation != nil:
+		r.countAccusation(record.Accusation.Epoch, record.Accusation.Accused, record.Accusation.Signature.Operator)
+	case record.Stage != nil && (record.Stage.Stage.Position == 1 || r.stageByID[record.Stage.Stage.Parent] != nil):
+		r.addStage(*record.Stage)
+	case record.Proof != nil && r.findChain(record.Proof.Chain) != nil:
+		r.addProof(*record.Proof)
+	case record.Share != nil && r.findChain(record.Share.Chain) != nil:
+		if s := r.findChain(record.Share.Chain).findSlice(record.Share.Slice); s != nil {
+			s.shares = append(s.shares, *record.Share)
+		}
+	case record.CheckShare != nil && r.findChain(record.CheckShare.Chain) != nil:
+		if s := r.findChain(record.CheckShare.Chain).findSlice(record.CheckShare.Slice); s != nil {
+			s.checkShares = append(s.checkShares, *record.CheckShare)
+		}
+	default:
+		return false
 	}
+	return true
 }
 
 func (r *round) addStage(record roundrecord.SignedStage) {
-	statement, slot := record.Stage.Statement(), record.Stage
-	if r.stageByID[statement.Digest] != nil || slot.Validate(r.env.OperatorCount()) != nil || slot.Epoch > r.epoch+1 || slot.OutputList.IsZero() {
-		return
-	}
+	slot := record.Stage
 	slot.OutputList = protocol.Hash{}
-	s := &stage{Stage: record.Stage, record: record, id: statement.Digest, path: startPath(slot.InputRoot, slot.Epoch)}
+	s := &stage{Stage: record.Stage, record: record, id: record.Stage.ID(), path: startPath(slot.InputRoot, slot.Epoch)}
 	if s.Position > 1 {
 		parent := r.stageByID[s.Parent]
-		if parent == nil || parent.NextStage(s.Operator) != slot || parent.findStage(s.Operator) != nil {
+		if parent.NextStage(s.Operator) != slot || parent.findStage(s.Operator) != nil {
 			return
 		}
 		s.path, s.lineage = parent.path, slices.Clone(parent.lineage)
-	}
-	if !r.acceptRecord(Record{Stage: &s.record}, s.Operator, statement, record.Signature) {
-		return
 	}
 	s.path, s.lineage = extendPath(s.path, s.Operator), append(s.lineage, s)
 	r.stageByID[s.id] = s
@@ -161,16 +186,12 @@ func (r *round) addStage(record roundrecord.SignedStage) {
 		r.chains = append(r.chains, s.chain)
 	}
 	if r.stageBySlot[slot] != nil {
-		r.excludeEquivocator(s)
+		r.markEquivocator(s)
 		return
 	}
 	r.stageBySlot[slot] = s
 	r.recordEvent(EventShuffled, s.Operator, s.id)
 }
-
-// excludeEquivocator excludes the operator of s, which has signed two stages or two
-// proofs where peers can follow only one. Every peer gets both records, and does the same.
-func (r *round) excludeEquivocator(s *stage) { r.countAccusation(s.Epoch, s.Operator, s.Operator) }
 
 func (r *round) findChain(id protocol.Hash) *chain {
 	if s := r.stageByID[id]; s != nil {
@@ -181,16 +202,12 @@ func (r *round) findChain(id protocol.Hash) *chain {
 
 func (r *round) addProof(proof roundrecord.ShuffleProof) {
 	c := r.findChain(proof.Chain)
-	if c == nil {
-		return
-	}
 	s := c.findStage(proof.Operator)
-	if s == nil || s.Position != proof.Position || !isWellFormedProof(proof, c.Position) ||
-		!r.acceptRecord(Record{Proof: &proof}, proof.Operator, proof.Statement(), proof.Signature) {
+	if s == nil || s.Position != proof.Position || !isWellFormedProof(proof, c.Position) {
 		return
 	}
 	if c.proofs[s.Position-1] != nil {
-		r.excludeEquivocator(s)
+		r.markEquivocator(s)
 		return
 	}
 	c.proofs[s.Position-1] = &proof
@@ -203,26 +220,4 @@ func isWellFormedProof(proof roundrecord.ShuffleProof, chainLength int) bool {
 		return projection.A.IsZero() == isEnd && projection.B.IsZero() == isEnd
 	}
 	return !proof.Proof.IsZero() && matches(proof.Input, proof.Position == 1) && matches(proof.Output, proof.Position == chainLength)
-}
-
-func (r *round) findSlice(chainID protocol.Hash, rows roundrecord.Slice) *slice {
-	if c := r.findChain(chainID); c != nil {
-		if index := slices.IndexFunc(c.slices, func(s *slice) bool { return s.Slice == rows }); index >= 0 {
-			return c.slices[index]
-		}
-	}
-	return nil
-}
-
-func (r *round) addShare(share roundrecord.Share) {
-	if s := r.findSlice(share.Chain, share.Slice); s != nil && r.acceptRecord(Record{Share: &share}, share.Operator, share.Statement(), share.Signature) {
-		s.shares = append(s.shares, share)
-	}
-}
-
-func (r *round) addCheckShare(share roundrecord.CheckShare) {
-	if s := r.findSlice(share.Chain, share.Slice); s != nil && len(share.Data) == decrypt.CheckShareSize &&
-		r.acceptRecord(Record{CheckShare: &share}, share.Operator, share.Statement(), share.Signature) {
-		s.checkShares = append(s.checkShares, share)
-	}
 }

@@ -14,6 +14,8 @@ const (
 	clockOffsetsInterval = 5 * time.Second
 	// Round trips that differ by less count as equal, so that noise does not reorder the ring.
 	roundTripTolerance = 25 * time.Millisecond
+	// stageEpochsPerEpoch leaves room for both rings in Stage.Epoch.
+	stageEpochsPerEpoch = 2
 )
 
 // ClockOffsets holds, by roster index from 0, each operator's clock minus the
@@ -104,30 +106,33 @@ func (r *round) proposeRing() {
 	}
 }
 
+// isWellFormedRing reports whether order is the leader's, starts with it, and has each operator once.
+func (r *round) isWellFormedRing(order RingOrder) bool {
+	leader := r.ring[0]
+	return len(order.Operators) == len(r.ring) && int(order.Operators[0]) == leader && order.Signature.Operator == leader &&
+		!slices.ContainsFunc(r.ring, func(operator int) bool { return !slices.Contains(order.Operators, byte(operator)) })
+}
+
 func (r *round) addRingOrder(order RingOrder) {
-	if len(order.Operators) != len(r.ring) {
-		return
-	}
 	var ring []int
 	for _, operator := range order.Operators {
 		ring = append(ring, int(operator))
 	}
-	leader := r.ring[0]
-	lacksOperator := slices.ContainsFunc(r.ring, func(operator int) bool { return !slices.Contains(ring, operator) })
-	if lacksOperator || ring[0] != leader || !r.acceptRecord(Record{Ring: &order}, leader, order.Statement(r.number), order.Signature) {
-		return
-	}
-	if r.leaderRing != nil { // Two orders are an equivocation.
-		r.countAccusation(0, leader, leader)
+	if r.leaderRing != nil { // Two orders are an equivocation, which every peer can check.
+		r.countAccusation(0, ring[0], ring[0])
 	}
 	r.leaderRing, r.attempt.order = ring, nil
 }
 
-// updateRing selects the ring of a new attempt.
-func (r *round) updateRing() {
+// updateRing selects the ring of a new attempt, and returns the Epoch of its stages. That is
+// odd for the leader's ring, which then shares no path with the roster's. Otherwise a late
+// RingOrder and an exclusion could lead back to a stage whose secrets have been replaced.
+func (r *round) updateRing() (stageEpoch uint64) {
 	if r.ring = r.listRosterRing(r.number); r.leaderRing != nil && r.epoch == 0 && !r.excluded.Contains(r.ring[0]) {
 		r.ring = r.leaderRing
+		return 1
 	}
+	return stageEpochsPerEpoch * r.epoch
 }
 
 // listPredecessors returns all peers, nearest first, going backward on ring.

@@ -46,7 +46,7 @@ func newRound(c *Cascade, number uint64) *round {
 		ring:           c.listRosterRing(number),
 		recordLog:      newRecordLog(c.env.OperatorCount()),
 		statusExchange: statusExchange{peerStatuses: make([]Status, c.env.OperatorCount()+1)},
-		exclusions:     exclusions{accusers: map[exclusionKey]machine.OperatorSet{}},
+		exclusions:     exclusions{accusers: map[exclusionKey]machine.OperatorSet{}, equivocators: map[exclusionKey]bool{}},
 		taskByKey:      map[taskKey]*task{},
 		fileByKey:      map[File]*fileState{},
 		events:         map[eventKey]bool{},

@@ -65,7 +65,7 @@ func (c *coalition) rewriteCascadeMessage(message machine.Message) machine.Messa
 			sent.Complaint = c.lastHonestStage.ID()
 			if c.accusedStage != c.lastHonestStage {
 				c.accusedStage = c.lastHonestStage
-				c.deliver(c.drawMember(), c.getHonest(), 0, cascade.Records{Round: sent.Round, Records: c.accuseHonestOperators(sent.Round, c.lastHonestStage.Epoch)})
+				c.deliver(c.drawMember(), c.getHonest(), 0, cascade.Records{Round: sent.Round, Records: c.accuseHonestOperators(sent.Round, c.lastHonestStage.Epoch/2)})
 			}
 		}
 		return sent
@@ -125,21 +125,22 @@ func (c *coalition) assistDecryption(victim *node, round uint64) {
 		return
 	}
 	var order []int
+	var stageEpoch uint64
 	for view := range uint64(operatorCount) {
 		operator, excluded := agreement.GetLeader(round, view, operatorCount), victim.process.excluded[round]
 		if ring := c.rings[round]; ring != nil && !excluded.Contains(int(ring[0])) {
-			operator = int(ring[view])
+			operator, stageEpoch = int(ring[view]), 1
 		}
 		if !excluded.Contains(operator) {
 			order = append(order, operator)
 		}
 	}
-	lists := cascade.NameLists(victim.process.inputList, 0, order)
+	lists := cascade.NameLists(victim.process.inputList, stageEpoch, order)
 	input := roundrecord.ChainInput{Round: round, InputRoot: lists[0].Scope, RowCount: lists[0].RowCount, List: lists[0].Scope}
 	records := c.accuseHonestOperators(round, 0)
 	var stages []roundrecord.Stage
 	for index, operator := range order {
-		slot := input.FirstStage(0, operator)
+		slot := input.FirstStage(stageEpoch, operator)
 		if index > 0 {
 			slot = stages[index-1].NextStage(operator)
 		}
