@@ -20,6 +20,9 @@ const (
 	// BulkConnectionCount is the number of connections to each peer that a request can choose from.
 	BulkConnectionCount = 16
 	maxHeaderSize       = 16 << 10
+	// maxPeerRequests bounds the open requests of one peer on all its connections.
+	// An honest peer has under 100 for each chain.
+	maxPeerRequests = 1024
 )
 
 // Bulk requests are HTTP/2 streams. A waiting request then occupies no connection,
@@ -78,20 +81,39 @@ func (t *Transport) newHTTPClient(p *peer) *http.Client {
 // serveBulk serves HTTP on authenticated connections, until Close.
 func (t *Transport) serveBulk() {
 	server := http.Server{
-		Handler:           t.mux,
+		Handler:           http.HandlerFunc(t.serveBulkRequest),
 		Protocols:         bulkProtocols,
 		HTTP2:             bulkConfig,
 		ReadHeaderTimeout: handshakeTimeout,
 		MaxHeaderBytes:    maxHeaderSize,
 		ErrorLog:          slog.NewLogLogger(t.config.Logger.Handler(), slog.LevelWarn),
 		BaseContext:       func(net.Listener) context.Context { return t.context },
+		ConnContext: func(ctx context.Context, connection net.Conn) context.Context {
+			return context.WithValue(ctx, peerKey{}, connection.(bulkConnection).peer)
+		},
 	}
 	server.Serve(t.bulk) // Returns net.ErrClosed after Close.
 }
 
+// peerKey is the context key for the *peer that sent a bulk request.
+type peerKey struct{}
+
+func (t *Transport) serveBulkRequest(response http.ResponseWriter, request *http.Request) {
+	p := request.Context().Value(peerKey{}).(*peer)
+	defer p.openRequestCount.Add(-1)
+	if p.openRequestCount.Add(1) > maxPeerRequests {
+		response.WriteHeader(http.StatusTooManyRequests)
+		return
+	}
+	t.mux.ServeHTTP(response, request)
+}
+
 // bulkConnection hides the *tls.Conn type, because http.Server closes a TLS
 // connection whose ALPN protocol it does not know.
-type bulkConnection struct{ net.Conn }
+type bulkConnection struct {
+	net.Conn
+	peer *peer
+}
 
 // bulkListener yields the connections of the peer listener that selected bulkProtocol.
 type bulkListener struct {
@@ -100,10 +122,10 @@ type bulkListener struct {
 	done        <-chan struct{}
 }
 
-func (l *bulkListener) addConnection(connection net.Conn) error {
+func (l *bulkListener) addConnection(p *peer, connection net.Conn) error {
 	connection.SetDeadline(time.Time{})
 	select {
-	case l.connections <- bulkConnection{connection}:
+	case l.connections <- bulkConnection{connection, p}:
 		return nil
 	case <-l.done:
 		return net.ErrClosed

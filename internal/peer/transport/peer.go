@@ -52,6 +52,7 @@ type peer struct {
 	loggedError error
 
 	bytesSent, bytesReceived, droppedFrames atomic.Uint64
+	openRequestCount                        atomic.Int64
 
 	mutex     sync.Mutex
 	status    PeerStatus

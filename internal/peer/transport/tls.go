@@ -141,7 +141,7 @@ func (t *Transport) serveConnection(p *peer, instance instanceID, connection *tl
 		if err := p.admitSocket(s, instance, false); err != nil {
 			return err
 		}
-		return t.bulk.addConnection(connection)
+		return t.bulk.addConnection(p, connection)
 	default:
 		return fmt.Errorf("unknown ALPN protocol %q", protocol)
 	}
