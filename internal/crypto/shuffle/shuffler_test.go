@@ -101,6 +101,17 @@ func TestOutputFollowsAUniformPermutation(t *testing.T) {
 	}
 }
 
+func TestPermutationCrossesChunks(t *testing.T) {
+	const chunkRowCount = group.BlockPointCount
+	crossingCount := 0
+	for _, destination := range newShuffler(t, shuffle.NewPool(publicKey), 2*chunkRowCount).GetDestinations()[:chunkRowCount] {
+		crossingCount += int(destination / chunkRowCount)
+	}
+	if crossingCount < chunkRowCount/4 {
+		t.Errorf("%d of %d rows left the first chunk, expected about half", crossingCount, chunkRowCount)
+	}
+}
+
 func TestNoColumnIsShuffledTwiceOrOutOfOrder(t *testing.T) {
 	const rowCount = 300
 	list := drawList(rowCount)

@@ -69,7 +69,7 @@ func signAccusation(accuser, accused int) Record {
 // fillRecordLimit sends valid stages of signer for other input sets, until no more are accepted.
 func (r *round) fillRecordLimit(signer int) {
 	for i := range r.getRecordLimit() {
-		r.receiveRecords(signStage(roundrecord.ChainInput{Round: testRound, RowCount: i + 1}.FirstStage(0, signer), protocol.Hash{1}))
+		r.receiveRecords(signStage(roundrecord.ChainInput{Round: testRound, RowCount: i + 1, List: decidedInput.List}.FirstStage(0, signer), protocol.Hash{1}))
 	}
 }
 
@@ -163,5 +163,24 @@ func TestEquivocatorIsExcluded(t *testing.T) {
 	}
 	if relayRecords(rounds...); !slices.Equal(rounds[0].attempt.order, rosterOrder[1:]) {
 		t.Errorf("order %v, expected %v", rounds[0].attempt.order, rosterOrder[1:])
+	}
+}
+
+func TestRecordsMayArriveBeforeTheirStages(t *testing.T) {
+	r := newOpenedRound(1)
+	for _, record := range slices.Backward(newChainRecords(decidedInput, 2, 3, 4, 5, 6).Records) {
+		r.receiveRecords(record)
+	}
+	if len(r.chains) != 1 || !r.isViable(r.chains[0]) {
+		t.Errorf("%d chains and %d orphans, expected one chain with all its proofs", len(r.chains), len(r.orphans))
+	}
+}
+
+// The shuffle reads its input while that arrives, so it can end before the input has been hashed.
+func TestStageWaitsForTheHashOfItsInput(t *testing.T) {
+	r := newOpenedRound(3)
+	r.receiveRecords(newChainRecords(decidedInput, 2).Records...)
+	if r.finishTask(shuffleTask, r.attempt.lists[2], getTestHash(ListFile, 3), getTestHash(ColumnAFile, 3)); r.recordCounts[3] != 0 {
+		t.Error("the stage was signed before its input was hashed")
 	}
 }

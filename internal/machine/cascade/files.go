@@ -115,6 +115,7 @@ func (r *round) planFetch(d download) bool {
 		if state.expectedHash != d.hash || state.plannedPass != r.passCount-1 {
 			state.expectedHash, state.dueAt, state.sourceStartedAt = d.hash, r.clock, r.clock
 			state.hasOriginLied, state.hasOriginFailed = false, false
+			state.triedSources.Remove(d.origin)
 		}
 		state.plannedPass = r.passCount
 		if !state.hash.IsZero() && state.hash != d.hash {
@@ -186,7 +187,10 @@ func (r *round) chooseSource(state *fileState, d download) int {
 				sources = append(sources, peer)
 			}
 		}
-		sources = append(slices.DeleteFunc(slices.Clone(sources), r.failedSources.Contains), sources...)
+		// The origin of an overdue file can be accused only once it has been asked.
+		if state.hasOriginFailed || !r.hasWaited(state.dueAt, fileTimeoutCount) {
+			sources = append(slices.DeleteFunc(slices.Clone(sources), r.failedSources.Contains), sources...)
+		}
 	}
 	sources = slices.DeleteFunc(sources, func(peer int) bool { return peer == 0 || peer == r.env.Self || r.peers.IsSuspected(peer) })
 	if len(sources) == 0 {

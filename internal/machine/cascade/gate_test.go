@@ -200,7 +200,7 @@ func TestOnlyOldestRoundRuns(t *testing.T) {
 func TestRecordsOfOneSignerAreBounded(t *testing.T) {
 	f := newFixture()
 	for i := range 1000 {
-		f.HandleMessage(2, newChainRecords(roundrecord.ChainInput{Round: testRound, RowCount: i + 1}, 2))
+		f.HandleMessage(2, newChainRecords(roundrecord.ChainInput{Round: testRound, RowCount: i + 1, List: decidedInput.List}, 2))
 		f.HandleMessage(2, Records{Round: uint64(i)})
 	}
 	if r := f.rounds[0]; len(f.rounds) != futureRoundCount || len(r.records) != r.getRecordLimit() {
