@@ -1,10 +1,10 @@
 # Floods and the overshoot of max_round_size
 
-## What four operators can make a peer store
+## First step: what four operators can make a peer store
 
 Figures are quotas for one label at one honest operator. A quota is `max_round_size` submissions, and copies of one valid submission fill it.
 
-| | 0.1.0 | Now |
+| | 0.1.0 | After this step |
 |---|---|---|
 | Sent by the four, at any time | 164 | 14 |
 | The same, between a cutoff and its publication | 164 | 68 |
@@ -12,7 +12,7 @@ Figures are quotas for one label at one honest operator. A quota is `max_round_s
 | In their seals, through malicious gossip | 64 | 24 |
 | Batches in a quota | 200,000 | 32,768 |
 
-`TestFloodOfFourOperatorsIsBounded` reaches 14 and 68. The other figures are calculated. Three rules give the gain: a source that
+`TestFloodOfFourOperatorsIsBounded` reached 14 and 68. The other figures are calculated. Three rules give the gain: a source that
 exceeds a quota loses its accounts, seals cause large fetches only while their round is unpublished, and batches are counted.
 
 I first calculated four pairs of source and accomplice, for two of each. Flooding one after another gives 3 + 2 + 1.
@@ -35,9 +35,52 @@ Only reasoned about:
 - **A quota for copies.** Which rows are copies depends on arrival order, so an operator would refuse what an honest peer acked.
 - **Remembering a flooding source across labels.** An honest source that lost its disk can exceed its quota once, and ignoring its gossip
   for good would weaken later receipts.
-- **Signed gossip, relayed to all.** Different claims to different operators would expose an accomplice, and the 24 would become 6. This is the next step.
+- **Signed gossip, relayed to all.** Different claims to different operators would expose an accomplice, and the 24 would become 6. It remains to be built.
 - **8,192 batches a quota.** An entry with steady traffic would then delay receipts by up to 220 ms. At 32,768 that is 55 ms, and only after 16,384
   batches above an average of 18 a second.
+
+## Second step: memory
+
+Distinct IDs need the issuer's signature, so within the fault model a flood is copies. They cost memory in four places. The first step had
+counted only the first; the sizes are calculated, and I did not measure each change alone.
+
+| Where | Size | Change |
+|---|---|---|
+| IDs and digests of every stored batch | 72 B a copy, and index entries for each batch | Beyond a source's first quota, which alone can be acked, they stay on disk. |
+| The input set sorted every copy | 100 B a copy, for each proposal | Above four quotas, a hash set removes copies first. Only the latest such set is kept. |
+| Verified batches that wait for the disk | 4,096 steps of 2 MB, and an unbounded queue | The receiver waits for a sync after each 32 MiB. |
+| Garbage, outside a cgroup | As much as the live heap | The memory limit falls back to the machine's. |
+
+Three rules lower the count:
+
+- The seal of round `r` lists, for label `r`, only what the operator acks itself. P1 needs gossiped batches only in the label's last seal.
+- A peer's seals and proposals get five quotas of a source, not nine, and only until the decision. Gossip supplies the honest part.
+- A flooded label is deleted with its last round, not one round later.
+
+The five stored labels then hold 14, 84, 60, 30 and 14 quotas. A sixth opens at the decision, for 14 more.
+
+Reading for this showed a halt, which 0.1.0's quotas allow too. Three liars' seals, each within its quota at an honest leader, together exceed
+the leader's quota at the voters, in every view. The allowance now doubles after each 180 s without a decision. Only the allowance is tested.
+
+`BenchmarkFlood` sends all 202 quotas to one operator's real admission, intake machine, store and input set. One run each, with two threads
+at niceness 19 and a load average near 140, so the wall times are far above those of a real operator. They include the sender's signing.
+
+| Batch size | `max_round_size` | Memory limit | Most live heap | Peak resident | The round's 144 quotas | Input set | Files |
+|---|---|---|---|---|---|---|---|
+| 4,096 | 200,000 | 7,372 MiB | 813 MiB | 1,894 MiB | 204 s | 5.6 s | 7.0 s |
+| 6 | 50,000 | 1,843 MiB | 1,440 MiB | 1,950 MiB | 267 s | 10 s | 12 s |
+
+Four times the second row is 5.6 GiB live and 7.6 GiB at the peak, with the fixed costs counted four times. That run took 704 s of CPU, which
+scales to 250 s on eight cores for the round's quotas. **So the flood fits 8 GiB, by extrapolation in the worse case, but can break 180 s.**
+Large batches need 113 s on a 1 Gbit/s link. No nine-operator flood was run, and verifying a flooded transcript, as backfill does, was not measured.
+
+Only reasoned about:
+
+- **16,384 batches a quota** would halve the worse case, to about 125 s. An entry with steady traffic would delay receipts by up to 110 ms after 8,192 batches.
+- **A limit on the distinct IDs that an operator acks or endorses.** Five honest operators can each ack a different `max_round_size` for two
+  labels, and each must believe four liars' gossip. So no rule that ignores timing keeps a round well under 3,000,000 rows; the issuer must.
+- **Rebatching a flooding source's new IDs in place of endorsing its batches** removes only the 24 quotas in honest seals.
+- **Acking beyond a small allowance only 2Δ after gossiping the tip** would shrink every figure, but limits an honest entry's rate.
 
 ## Overshoot
 

@@ -15,8 +15,8 @@ For the failed job, keeping the fault and admitting submissions without a quorum
 The test write does not cover a failure to read the database; there the margin is too high until the next round with submissions.
 
 For work files I first meant to hash each job's output in memory. That misses an input that changes between its hash and its use.
-The round published 1.7, 3.7 and 6.7 s after its cutoff with each file of one operator deleted, overwritten or truncated once (one row, one
-run each, busy machine). The checksum first failed on resumed downloads, whose pieces were not aligned to its blocks.
+The round published 1.7 to 10 s after its cutoff with each file of one operator deleted, overwritten or truncated once (one row, two
+runs each, busy machine). The checksum first failed on resumed downloads, whose pieces were not aligned to its blocks.
 
 ## Read, with no halt or loss found
 
