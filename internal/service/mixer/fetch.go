@@ -2,6 +2,7 @@ package mixer
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -20,7 +21,10 @@ var listConnections, otherConnections = connectionRange{0, 6}, connectionRange{6
 type connectionRange struct{ first, count int }
 
 // warmUpSize takes a connection through TCP's slow start.
-const warmUpSize = 2 << 20
+const warmUpSize = 1 << 20
+
+// After a timeout, this many warm-ups are left out: on a slow link they only delay receipts.
+const warmUpBackoffCount = 10
 
 // warmUpTimeout ends a warm-up on a slow link, which needs none, before the cutoff.
 const warmUpTimeout = 2 * time.Second
@@ -50,12 +54,17 @@ func (r *round) fetchFile(job cascade.Fetch) work {
 // startWarmUp gives the predecessor's connections the link to themselves first. BBR
 // paces a connection at the rate that it has last seen, and raises that only slowly.
 func (m *Mixer) startWarmUp(peers []int) {
+	if m.skippedWarmUpCount.Add(-1) >= 0 {
+		return
+	}
 	m.workers.Go(func() {
 		ctx, cancel := context.WithTimeout(m.ctx, warmUpTimeout)
 		defer cancel()
 		predecessor, others := peers[:min(len(peers), 1)], peers[min(len(peers), 1):]
 		// After a failure, the round's downloads start cold.
-		m.receivePadding(ctx, predecessor, listConnections, 2*warmUpSize)
+		if errors.Is(m.receivePadding(ctx, predecessor, listConnections, 4*warmUpSize), context.DeadlineExceeded) {
+			m.skippedWarmUpCount.Store(warmUpBackoffCount)
+		}
 		m.receivePadding(ctx, others, otherConnections, warmUpSize)
 	})
 }

@@ -8,6 +8,7 @@ import (
 	"io"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"petrel.example/petrel/internal/crypto/decrypt"
@@ -63,7 +64,8 @@ type Mixer struct {
 	workers sync.WaitGroup
 	// backgroundMutex runs short background jobs in turn. Together, their threads
 	// would outweigh those of a critical job.
-	backgroundMutex sync.Mutex
+	backgroundMutex    sync.Mutex
+	skippedWarmUpCount atomic.Int64 // The warm-ups still to leave out.
 
 	mutex            sync.Mutex
 	rounds           map[uint64]*round
