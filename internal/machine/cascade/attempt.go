@@ -187,11 +187,16 @@ func (r *round) planOwnInput(input File, parent *stage) bool {
 
 // planPrefetch starts the transfers and computations that need no signed chain.
 func (r *round) planPrefetch() {
-	a := &r.attempt
+	a, stages := &r.attempt, r.attempt.last.getLineage()
 	last := a.lists[len(a.order)]
 	r.planFetch(download{file: last, origin: last.Operator, relay: r.findRelay(last.Operator, 0)})
 	r.planPreload(a.lists[0])
 	r.planPreload(last)
+	// A shuffler's link is free for its column A once its successor has signed.
+	for _, s := range stages[:max(len(stages)-1, 0)] {
+		r.planFetch(download{file: s.getFile(ColumnAFile), origin: s.Operator})
+		r.planPreload(s.getFile(ColumnAFile))
+	}
 	for index, rows := range ListSlices(last.RowCount, len(a.order)) {
 		if c := a.getChain(); r.isDefaultSharer(a.order, index, r.env.Self) && (c == nil || !r.hasEnoughShares(c.slices[index])) {
 			r.planTask(taskKey{kind: prepareShareTask, file: last, variant: uint64(index)}, func(t *task) Job {

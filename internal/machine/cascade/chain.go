@@ -155,14 +155,11 @@ func (r *round) planChain(c *chain) {
 	list := c.getFile(ListFile)
 	isListHeld := r.planFetch(download{list, c.OutputList, c.Operator, r.findRelay(c.Operator, 0)})
 	c.heldProvers = 0
-	if !isListHeld {
-		return // The ring is as slow as its busiest link, so nothing competes with the list.
-	}
 	for index, s := range c.lineage {
 		isHeld := true
 		for _, d := range c.listProofFiles(index) {
 			isHeld = r.planFetch(d) && isHeld
-			if d.file.Kind != ProofFile {
+			if d.file.Kind == ColumnBFile {
 				r.planPreload(d.file)
 			}
 		}
@@ -170,6 +167,9 @@ func (r *round) planChain(c *chain) {
 			c.heldProvers.Add(s.Operator)
 			r.recordEvent(EventProofReceived, s.Operator, c.id)
 		}
+	}
+	if !isListHeld {
+		return
 	}
 	r.recordEvent(EventListReceived, c.Operator, c.id)
 	if !c.isVerified && !c.isRejected {

@@ -145,7 +145,7 @@ func (r *round) planSlice(s *slice, list GatedList) (File, []roundrecord.CheckSh
 func (r *round) isCombinerLate(c *chain, hasArrived bool) bool {
 	quorum := c.sinceQuorumCombined
 	return r.hasWaited(c.sinceGated.startedAt, recordTimeoutCount) ||
-		!hasArrived && quorum.isStarted && r.clock-quorum.startedAt > quorum.startedAt-c.sinceGated.startedAt+r.getTimeout()/4
+		!hasArrived && quorum.isStarted && r.clock-quorum.startedAt > 2*(quorum.startedAt-c.sinceGated.startedAt)+r.getTimeout()/4
 }
 
 // isCombiningForPeers reports whether this operator's own slice lacks only computation.

@@ -21,7 +21,7 @@ var listConnections, otherConnections = connectionRange{0, 6}, connectionRange{6
 type connectionRange struct{ first, count int }
 
 // warmUpSize takes a connection through TCP's slow start.
-const warmUpSize = 1 << 20
+const warmUpSize = 2 << 20
 
 // After a timeout, this many warm-ups are left out: on a slow link they only delay receipts.
 const warmUpBackoffCount = 10
@@ -62,7 +62,7 @@ func (m *Mixer) startWarmUp(peers []int) {
 		defer cancel()
 		predecessor, others := peers[:min(len(peers), 1)], peers[min(len(peers), 1):]
 		// After a failure, the round's downloads start cold.
-		if errors.Is(m.receivePadding(ctx, predecessor, listConnections, 4*warmUpSize), context.DeadlineExceeded) {
+		if errors.Is(m.receivePadding(ctx, predecessor, listConnections, 2*warmUpSize), context.DeadlineExceeded) {
 			m.skippedWarmUpCount.Store(warmUpBackoffCount)
 		}
 		m.receivePadding(ctx, others, otherConnections, warmUpSize)
