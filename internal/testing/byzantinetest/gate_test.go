@@ -26,12 +26,16 @@ func (c *cluster) injectChain(chain *testnet.Transcript) {
 	for i := range mix.Stages {
 		c.injectedRecords = append(c.injectedRecords, cascade.Record{Stage: &mix.Stages[i]})
 	}
+	isWritten := map[string]bool{}
 	for i, proof := range mix.Proofs {
 		c.injectedRecords = append(c.injectedRecords, cascade.Record{Proof: &proof})
 		putFile := func(kind cascade.FileKind, scope, hash protocol.Hash) {
 			name, content := mixer.GetFileName(1, cascade.File{Kind: kind, Scope: scope, Operator: proof.Operator}), chain.GetFile(hash)
-			_, err := c.nodes[proof.Operator].store.Open(name, int64(len(content))).Write(content)
-			c.requireNoError(err)
+			if !isWritten[name.Key] { // The two proofs of a repeated shuffler have one name.
+				isWritten[name.Key] = true
+				_, err := c.nodes[proof.Operator].store.Open(name, int64(len(content))).Write(content)
+				c.requireNoError(err)
+			}
 			c.injectedFiles = append(c.injectedFiles, content)
 		}
 		putFile(cascade.ListFile, lists[i+1].Scope, mix.Stages[i].Stage.OutputList)
