@@ -72,8 +72,8 @@ kernel, CPU time outweighs the exchanges and slices should win. Those cases were
 
 ## Slices in transcript format 2
 
-Format 2 takes the sliced design, because five whole shares were 1,440 of the transcript's bytes for each row, and a quarter of an
-operator's CPU time. One thread, one slice of 6,667 rows, a decoded list (`go test ./internal/crypto/decrypt -bench Slice -cpu 1`, one run):
+Format 2 takes the sliced design, because five whole shares were 1,440 of the transcript's bytes for each row, and 8.5
+core-seconds for each operator. One thread, one slice of 6,667 rows, a decoded list (`go test ./internal/crypto/decrypt -bench Slice -cpu 1`, one run):
 
 | Step | ms | Times for each operator and round |
 |---|---|---|
@@ -114,6 +114,9 @@ Each line was removed alone, and the tests of `decrypt` or the published vectors
 | Files match their records | "list.bin that no record names" |
 | Outputs equal the payloads; are sorted | "one output in place of another"; "outputs swapped" |
 | Linked stages in evidence | "valid proof with another first list" |
+
+With nine real operators, a gate without the decision and the release rule fails `TestUndecidedSetGetsNoShare`, one without verification
+fails `TestOnlyGatedChainGetsShares`, and removing D3 fails `TestEqualFalsePlaintextsAreNotPublished`.
 
 ## What is left
 
