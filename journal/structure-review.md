@@ -29,3 +29,62 @@ repeated logic below came from reading.
 | `audit` fetches a mirror's `latest.json` with its own HTTP request. | Sharing the client's would add a public function for one caller. |
 | `replica.Status` has fields that the operator does not read. | Failed simulations print them. |
 | `vectors/transcripts.json` has 1.6 MB. | It is test data that both verifiers run. |
+
+## After the rewrite for 0.2.0
+
+Another model followed a submission and a column from the event loop through `cascade`, `mixer` and `bulk`. It repeated the three
+searches, and checked that every import points down the layers.
+
+| Finding | Result |
+|---|---|
+| Three services' `Start` methods returned whether the job was theirs. | Removed, since one type switch routes every job |
+| `intake.GetShard` had no caller. | Removed. Format 1's prover, which only tests called, was deleted at the same time. |
+| `Mark`, `hasRoom` and `twin` | `RecordEvent`, `hasCapacity` and `duplicate` |
+| Comments and `petrel loadgen --help` cited promises by number alone. | They say what is promised. |
+| Eleven test names in `docs/testing.md` named no test. | Corrected. `TestDocumentedTestsExist` now checks them. |
+| The 60 longest runs of repeated lines are mostly imports, declarations and generated kernels. | Kept. `prooftest` repeats the chain hash in order to be a second implementation. |
+| `bulk.File.Export` resembles `durable.LinkOrCopy`. | Kept. It copies from an open handle, so it also works for a deleted file. |
+| `elgamal.List` and `elgamal.Columns` both cache decoded points. | Kept. They read different layouts, and `List` serves only format 1. |
+
+### Were the replaced tests as strict?
+
+The cascade's schedule tests had moved from a model of the cascade alone to the whole simulation. The replacement had more attacks, and
+a fault at every phase and position. But it allowed 60 s for each attack, counted no jobs, and had no four crashes in one cascade.
+`simulation/schedule_test.go` restores the old limits. They now run from cutoff to publication, and formerly from decision to output.
+A modelled job takes 15 to 30 ms, and formerly 200 ms. Each time is from one seed.
+
+| Case | Old limit | Time now |
+|---|---|---|
+| Four crash in turn, before or after their lists | 13 s | 7.4 and 8.1 s |
+| Four make no list | 25 s | 22.9 s |
+| Four make no proof | 25 s | 4.6 s |
+| Four sign and serve no bytes, below 4,096 rows | 25 s | 43.3 s when first restored. 22.7 s since small lists skip the relay. |
+| The same with relayed lists | 25 s | **43.3 s: a regression.** Each costs four timeouts. The test allows 45 s. |
+| One invalid shuffle | 10 s | 2.4 s |
+| One invalid share, and all nine shuffle | 6 s | 1.9 s |
+| Four complete chains, each spoiled by a crash | None | 9.6 s |
+
+An operator makes up to six shares instead of five, because each slice has a spare one.
+
+| Other changed test | Verdict |
+|---|---|
+| `TestRefusedRecordsCostAtMostOneVerification`, `TestRepeatedStatusGetsOneAnswer` | Deleted, although both limits remained. Restored. |
+| `TestForkWithSlowMessagesHaltsBeforeSecondDecryption` | Weaker, as the release rule requires: four liars and three honest operators can confirm one set. It checks those seven confirmations, and a second decrypted set still fails. |
+| `TestFourDeadLeadersCostNoViewTimeout` | As strict. The limit grew by exactly the added release delay. |
+| `TestAbstentionSurvivesRestartAndEndsWithLastPeer` | As strict: still an exact set of shufflers |
+| `TestThreeWaySplitDecidesNothingUntilHealed` | As strict. The split still falls between cutoff and decision. |
+| `TestUndecidedSetGetsNoShare` | Stricter. It also requests the shares and waits for their bytes. |
+| `FuzzPeerMessage` | Stricter, with two deliveries, except that headers no longer come before the decision. The model's signatures can be forged, so such a header would be certified. |
+| The two release tests, now in `release` | Stricter: exact thresholds and times. `TestReleaseLatencyWithOperatorsDown` bounds only the latest release. |
+| The seeds' margin check first ends packet loss and slowness. | New, so nothing is lost. It is a real limit of the status, which `docs/security.md` states. |
+| `TestResourcesStayLevel` sums sampled live bytes. | As strict. But `TestSustainedOverload` shared the sum without the sampling rate, and so undercounted small objects up to 256 times. Fixed, with a check of the rate. |
+
+### The first run of the whole suite
+
+It ran at load averages of 30 to 240 on eight cores. All three failures were faults of tests.
+
+| Test | Cause | Change |
+|---|---|---|
+| `TestLostReceiptBecomesEvidenceAndHaltsNothing` | Two peers had seen signatures made after the snapshots. Recovery found the rollback and rightly waited. | The snapshots follow the last such signature. |
+| `TestFourStragglers`, at a tenth of the speed | The stragglers missed the timeouts and were skipped, so the turn metric could not name them. | The skip metric may name them instead. A unit test covers turns. |
+| `TestOnlyGatedChainGetsShares` | The fixture appended a second proof to a complete file, which is now refused. | It writes each name once. |
