@@ -48,6 +48,9 @@ func (w *world) drawAbsence() absence {
 func (w *world) runLongAbsence(a absence) {
 	w.logf("absence %+v", a)
 	present, liars := allOperators&^a.operators, w.coalition.members
+	if liars != 0 {
+		w.checker.fifthFault = a.operators
+	}
 	w.runFor(w.drawDuration(roundDuration / 2))
 	if a.isCutOff {
 		repair := w.partition(a.operators)

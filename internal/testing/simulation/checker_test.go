@@ -27,7 +27,10 @@ type checker struct {
 	// ignoresUnusedAcks counts a receipt only once an entry issues it. That suits runs with lost
 	// disks and no timely quorum, whose safety relies on entries discarding old acks.
 	ignoresUnusedAcks bool
-	rolledBack        machine.OperatorSet
+	// fifthFault is an honest operator that leaves beside four liars. P1 does not cover a batch
+	// that only it has acked, so its acks also count only once an entry issues a receipt.
+	fifthFault machine.OperatorSet
+	rolledBack machine.OperatorSet
 
 	signers          map[protocol.Statement]machine.OperatorSet
 	signedDigests    map[signerSlot]protocol.Hash
@@ -103,7 +106,7 @@ func (c *checker) observeMessage(sender *node, message machine.Message) {
 		if message.Tip.Label < c.sealedRounds[sender.index] && !c.rolledBack.Contains(sender.index) {
 			c.failf("operator %d acked label %d after sealing round %d", sender.index, message.Tip.Label, c.sealedRounds[sender.index])
 		}
-		if !c.ignoresUnusedAcks {
+		if !c.ignoresUnusedAcks && !c.fifthFault.Contains(sender.index) {
 			c.observeAck(sender.index, message.Tip)
 		}
 	case release.Confirmations:

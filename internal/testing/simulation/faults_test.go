@@ -164,7 +164,10 @@ func (f *faultInjector) crashNode(n *node) (repair func()) {
 func (f *faultInjector) pauseNode(n *node) (repair func()) {
 	f.logf("operator %d is paused", n.index)
 	n.pause()
-	return n.resume
+	return func() {
+		f.logf("operator %d is resumed", n.index)
+		n.resume()
+	}
 }
 
 func (f *faultInjector) shiftClock(n *node) (repair func()) {

@@ -46,6 +46,7 @@ type node struct {
 	slowdown       time.Duration // A factor on the duration of jobs and uploads.
 	catchUpDelay   time.Duration // How long the download of a missed round stalls.
 	pauseCount     int
+	resumedAt      time.Duration
 }
 
 func newNode(w *world, index int) *node {
@@ -125,6 +126,7 @@ func (n *node) pause() { n.pauseCount++ }
 
 func (n *node) resume() {
 	n.pauseCount--
+	n.resumedAt = n.now
 	for _, e := range n.process.backlog {
 		n.enqueue(n.drawDuration(4*timeStep), e)
 	}
