@@ -88,7 +88,7 @@ func TestOnlyTricklingResponsesTimeOut(t *testing.T) {
 				reader, writer := io.Pipe()
 				context.AfterFunc(request.Context(), func() { writer.CloseWithError(context.Cause(request.Context())) })
 				go func() {
-					defer writer.Close()
+					defer func() { writer.CloseWithError(context.Cause(request.Context())) }()
 					for i := 0; i < 100 && sleepContext(request.Context(), time.Second) == nil; i++ {
 						writer.Write(make([]byte, bytesPerSecond))
 					}

@@ -81,10 +81,12 @@ An operator makes up to six shares instead of five, because each slice has a spa
 
 ### The first run of the whole suite
 
-It ran at load averages of 30 to 240 on eight cores. All three failures were faults of tests.
+It ran at load averages of 30 to 240 on eight cores. All five failures were faults of tests. The last two appeared under the race detector.
 
 | Test | Cause | Change |
 |---|---|---|
 | `TestLostReceiptBecomesEvidenceAndHaltsNothing` | Two peers had seen signatures made after the snapshots. Recovery found the rollback and rightly waited. | The snapshots follow the last such signature. |
 | `TestFourStragglers`, at a tenth of the speed | The stragglers missed the timeouts and were skipped, so the turn metric could not name them. | The skip metric may name them instead. A unit test covers turns. |
 | `TestOnlyGatedChainGetsShares` | The fixture appended a second proof to a complete file, which is now refused. | It writes each name once. |
+| `TestOnlyTricklingResponsesTimeOut` | The mock could end a cancelled body without an error. | It ends with the cancellation's cause. |
+| `TestRoundThatPeersHavePrunedIsGone` | A failed read queues a check, which `backfill_count` can include until the next survey. That errs toward waiting. | The test reads the status first. |

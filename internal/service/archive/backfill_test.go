@@ -108,9 +108,10 @@ func TestRoundThatPeersHavePrunedIsGone(t *testing.T) {
 		}))
 		f.requireError(f.runPublishJob(getRounds()...), nil)
 		time.Sleep(3 * surveyInterval)
+		// The status comes first, because a failed read queues a check that it counts.
+		f.checkStatus(wire.TranscriptStatus{MissingCount: 2}, wire.RoundCopies{FirstRound: 1, LastRound: 2})
 		f.requireOpenError(1, protocol.ManifestFile, ErrUnobtainable)
 		f.readFile(f.OpenList(1, protocol.OutputsFile))
-		f.checkStatus(wire.TranscriptStatus{MissingCount: 2}, wire.RoundCopies{FirstRound: 1, LastRound: 2})
 
 		// A returning holder ends the backoff.
 		time.Sleep(time.Until(returnTime) + 2*surveyInterval)
