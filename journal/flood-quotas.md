@@ -53,7 +53,7 @@ counted only the first; the sizes are calculated, and I did not measure each cha
 
 Three rules lower the count:
 
-- The seal of round `r` lists, for label `r`, only what the operator acks itself. P1 needs gossiped batches only in the label's last seal.
+- The seal of round `r` lists, for label `r`, only what the operator acks itself. Receipts need gossiped batches only in the label's last seal.
 - A peer's seals and proposals get five quotas of a source, not nine, and only until the decision. Gossip supplies the honest part.
 - A flooded label is deleted with its last round, not one round later.
 

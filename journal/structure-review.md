@@ -77,11 +77,13 @@ An operator makes up to six shares instead of five, because each slice has a spa
 | `FuzzPeerMessage` | Stricter, with two deliveries, except that headers no longer come before the decision. The model's signatures can be forged, so such a header would be certified. |
 | The two release tests, now in `release` | Stricter: exact thresholds and times. `TestReleaseLatencyWithOperatorsDown` bounds only the latest release. |
 | The seeds' margin check first ends packet loss and slowness. | New, so nothing is lost. It is a real limit of the status, which `docs/security.md` states. |
+| The seeds no longer count the lone ack of an operator that leaves beside four liars. | As strict inside the fault model. That is a fifth fault, and receipts that an entry issues still count. |
+| The margin check skips an observer for 6.5 s after its pause. | Weaker in that interval, in which queued heartbeats look new. `docs/security.md` states the limit. |
 | `TestResourcesStayLevel` sums sampled live bytes. | As strict. But `TestSustainedOverload` shared the sum without the sampling rate, and so undercounted small objects up to 256 times. Fixed, with a check of the rate. |
 
-### The first run of the whole suite
+### Failures after the rewrite
 
-It ran at load averages of 30 to 240 on eight cores. All five failures were faults of tests. The last two appeared under the race detector.
+The packages ran one at a time, at load averages of 30 to 240 on eight cores. All five failures were faults of tests. The last two appeared under the race detector.
 
 | Test | Cause | Change |
 |---|---|---|
@@ -90,3 +92,6 @@ It ran at load averages of 30 to 240 on eight cores. All five failures were faul
 | `TestOnlyGatedChainGetsShares` | The fixture appended a second proof to a complete file, which is now refused. | It writes each name once. |
 | `TestOnlyTricklingResponsesTimeOut` | The mock could end a cancelled body without an error. | It ends with the cancellation's cause. |
 | `TestRoundThatPeersHavePrunedIsGone` | A failed read queues a check, which `backfill_count` can include until the next survey. That errs toward waiting. | The test reads the status first. |
+
+The race detector reported nothing in `bulk`, `transport`, `mixer`, `archive`, `api`, `client` and two tests of `byzantinetest`.
+This review did not run `make test-race` whole.
