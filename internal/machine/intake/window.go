@@ -59,9 +59,10 @@ func (w Window) GetMinAckCount(label uint64) int {
 }
 
 // GetMaxBatchCount returns the number of batches that one source may create for label.
-// A batch costs every operator about as much memory as ten submissions.
+// A batch costs every operator about as much memory as ten submissions, and the
+// number of batches sets the duration of a flood (journal/flood-quotas.md).
 func (w Window) GetMaxBatchCount(label uint64) int {
-	return max(1<<15, w.Configuration.Settings(label).MaxRoundSize/8)
+	return max(1<<14, w.Configuration.Settings(label).MaxRoundSize/16)
 }
 
 // GetPacedBatchCount returns the part of GetMaxBatchCount that an honest source uses until

@@ -27,7 +27,7 @@ type flood struct {
 
 // sendLane has nameTips tell the machine of a new lane, and sends it newest first, as a fetch reply does.
 func (f *flood) sendLane(source, sender, quotaCount int, submissions []*protocol.Submission, nameTips func([]roundrecord.Tip)) {
-	headers := make([]protocol.BatchHeader, quotaCount*min(f.network.MaxRoundSize/f.batchSize, 1<<15))
+	headers := make([]protocol.BatchHeader, quotaCount*min(f.network.MaxRoundSize/f.batchSize, 1<<14))
 	next, body := f.network.NewBatch(source, submissions).Header, roundrecord.JoinSubmissions(submissions)
 	for i := range headers {
 		headers[i] = next
@@ -115,7 +115,7 @@ func TestRoundIsBuiltFromTheLargestFlood(t *testing.T) {
 
 // BenchmarkFlood needs 60 GB of disk. Peak memory is that of the process, so run one batch size at a time.
 func BenchmarkFlood(b *testing.B) {
-	for _, batchSize := range []int{6, protocol.MaxBatchSize} {
+	for _, batchSize := range []int{12, protocol.MaxBatchSize} {
 		b.Run(fmt.Sprint("batch=", batchSize), func(b *testing.B) {
 			start := time.Now()
 			runFlood(b, protocol.NewDefaultParameters().MaxRoundSize, batchSize, func(phase string, quotaCount int) {
