@@ -26,18 +26,19 @@ func newVersionCommand() *cobra.Command {
 			Commit              string `json:"commit"`
 			GoVersion           string `json:"go_version"`
 			FormatVersion       int    `json:"format_version"`
+			TranscriptVersion   int    `json:"transcript_version"`
 			PeerProtocolVersion int    `json:"peer_protocol_version"`
 			Kernel              string `json:"kernel"`
 		}{
 			buildinfo.GetVersion(), buildinfo.GetCommit(), runtime.Version(),
-			protocol.FormatVersion, transport.ProtocolVersion, field.GetKernelName(),
+			protocol.FormatVersion, protocol.TranscriptVersion, transport.ProtocolVersion, field.GetKernelName(),
 		}
 		if *isJSON {
 			return printJSON(command, report)
 		}
 		_, err := fmt.Fprintf(command.OutOrStdout(),
-			"petrel %s\ncommit:         %s\ngo:             %s\nformat version: %d\npeer protocol:  %d\nkernel:         %s\n",
-			report.Version, report.Commit, report.GoVersion, report.FormatVersion, report.PeerProtocolVersion, report.Kernel)
+			"petrel %s\ncommit:         %s\ngo:             %s\nformat version: %d\ntranscript:     %d\npeer protocol:  %d\nkernel:         %s\n",
+			report.Version, report.Commit, report.GoVersion, report.FormatVersion, report.TranscriptVersion, report.PeerProtocolVersion, report.Kernel)
 		return err
 	}
 	return command
