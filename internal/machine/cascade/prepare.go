@@ -33,7 +33,9 @@ func (c *Cascade) Prepare(rowCount int) {
 	}
 	open := c.env.Network.OpenRound(c.env.Wall)
 	needsWarmUp := rowCount >= minWarmedRowCount && rowCount <= maxWarmedRowCount
-	if needsWarmUp && open != c.warmedRound && c.env.Network.Cutoff(open).Sub(c.env.Wall) < warmUpLead {
+	// A warm-up that started later would compete with the round for the link.
+	remaining := c.env.Network.Cutoff(open).Sub(c.env.Wall)
+	if needsWarmUp && open != c.warmedRound && remaining < warmUpLead && remaining >= warmUpLead/2 {
 		c.warmedRound = open
 		c.env.Start(WarmUp{slices.DeleteFunc(c.listPredecessors(c.listShortRing(open)), c.peers.IsSuspected)})
 	}
