@@ -6,14 +6,12 @@ COMMIT := $(shell git describe --always --dirty --abbrev=40 --exclude='*' 2>/dev
 SDK := sdk/typescript
 NODE_MODULES := $(SDK)/node_modules/.package-lock.json
 
-# These packages take longest and mostly wait for rounds, so they start first.
-CLUSTER_PACKAGES := $(addprefix ./internal/testing/,faulttest opstest byzantinetest) ./cmd/petrel ./examples/wallet
-# One package runs for every two cores.
-TEST_FLAGS := -p $(shell echo $$((($$(getconf _NPROCESSORS_ONLN) + 1) / 2))) -timeout 120m
+# Packages run one at a time, because several start whole clusters, which starve each other.
+TEST_FLAGS := -p 1 -timeout 120m
 # Instrumented arithmetic is too slow for short rounds. GOFLAGS also reaches the operators that tests build.
 ARITHMETIC_PACKAGES := petrel.example/petrel/internal/crypto/field filippo.io/edwards25519/... crypto/internal/fips140/edwards25519/...
 RACE_TEST := $(VECTOR_ENV) CGO_ENABLED=1 GOFLAGS="$(GOFLAGS) $(ARITHMETIC_PACKAGES:%=-gcflags=%=-race=false)" go test -race $(TEST_FLAGS)
-RACE_PACKAGES := $(CLUSTER_PACKAGES) ./...
+RACE_PACKAGES := ./...
 
 .PHONY: build demo test test-go test-race test-race-quick test-toolchains test-typescript lint explorer release clean
 
@@ -28,7 +26,7 @@ test: test-go test-typescript
 # The tests of field and group rerun themselves with every kernel that the CPU supports.
 # The second command tests the build that has only the portable kernel.
 test-go:
-	$(VECTOR_ENV) go test $(TEST_FLAGS) $(CLUSTER_PACKAGES) ./...
+	$(VECTOR_ENV) go test $(TEST_FLAGS) ./...
 	CGO_ENABLED=0 go test ./internal/crypto/... ./internal/roundrecord ./protocol ./verify
 
 # A seed of the simulation runs on one goroutine.

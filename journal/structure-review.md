@@ -93,5 +93,9 @@ The packages ran one at a time, at load averages of 30 to 240 on eight cores. Al
 | `TestOnlyTricklingResponsesTimeOut` | The mock could end a cancelled body without an error. | It ends with the cancellation's cause. |
 | `TestRoundThatPeersHavePrunedIsGone` | A failed read queues a check, which `backfill_count` can include until the next survey. That errs toward waiting. | The test reads the status first. |
 
+**Four packages at a time failed.** The guess was that cluster tests mostly wait for rounds, and could overlap. The load average reached
+490, `byzantinetest` took 804 s instead of 59 s, and eleven cluster tests missed a timeout or skipped an honest operator. Packages run
+one at a time again. That run also showed that `TestListsOfPrunedRoundsCountAsBackfill` removed a directory while the archive wrote to it.
+
 The race detector reported nothing in `bulk`, `transport`, `mixer`, `archive`, `api`, `client` and two tests of `byzantinetest`.
 This review did not run `make test-race` whole.

@@ -8,6 +8,7 @@ import (
 	"reflect"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"pgregory.net/rapid"
@@ -189,6 +190,7 @@ func TestListsOfPrunedRoundsCountAsBackfill(t *testing.T) {
 				f.readFile(f.OpenList(1, protocol.OutputsFile))
 
 				// Lists that no operator has must not block the next disk for ever.
+				synctest.Wait() // A running scrub would restore files during the removal.
 				f.requireError(errors.Join(os.RemoveAll(f.getRoundDirectory(1)), os.RemoveAll(peer.getRoundDirectory(1))), nil)
 				checkBackfillCount(0)
 			})
