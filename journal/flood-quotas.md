@@ -76,11 +76,24 @@ Large batches need 113 s on a 1 Gbit/s link. No nine-operator flood was run, and
 
 Only reasoned about:
 
-- **16,384 batches a quota** would halve the worse case, to about 125 s. An entry with steady traffic would delay receipts by up to 110 ms after 8,192 batches.
 - **A limit on the distinct IDs that an operator acks or endorses.** Five honest operators can each ack a different `max_round_size` for two
   labels, and each must believe four liars' gossip. So no rule that ignores timing keeps a round well under 3,000,000 rows; the issuer must.
 - **Rebatching a flooding source's new IDs in place of endorsing its batches** removes only the 24 quotas in honest seals.
 - **Acking beyond a small allowance only 2Δ after gossiping the tip** would shrink every figure, but limits an honest entry's rate.
+
+## Third step: time
+
+On an idle 8-core machine, at a quarter of the default `max_round_size` and a memory limit of 1,843 MiB. One run each, which includes the
+sender's signing. The full size needs 60 GB of disk, which these machines lack.
+
+| Batch size | Batches a quota at full size | Most live heap | Peak resident | The round's 144 quotas | Input set | Files | Four times the sum |
+|---|---|---|---|---|---|---|---|
+| 6 | 33,333 | 1,439 MiB | 1,854 MiB | 88 s | 4.7 s | 6.5 s | 397 s |
+| 13 | 15,385 | 801 MiB | 1,683 MiB | 38 s | 0.9 s | 2.5 s | 166 s |
+
+Our estimate from CPU time was too low, since the flood keeps under five cores busy. A quota now has 16,384 batches, which scales to about
+177 s and 3.3 GiB. That meets P4 with no slack, and only by extrapolation. The price is calculated: an entry with steady traffic delays receipts by up to
+110 ms once it has created 8,192 batches for a label.
 
 ## Overshoot
 

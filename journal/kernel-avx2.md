@@ -45,13 +45,13 @@ The medians are at the floor. Two fifths of the instructions are moves, many bec
 
 ## Whole stages
 
-`GOMAXPROCS=2 petrel bench --rows 6000`, CPU seconds of all stages, three alternating runs on the same loaded machine.
+`petrel bench`, CPU seconds of all stages at 60,000 rows, with each kernel in turn on three idle machines.
 
 | Kernel | Runs | Ratio of medians |
 |---|---|---|
-| AVX-512 | 1.85, 2.12, 1.72 | 1 |
-| AVX2 | 3.91, 3.77, 3.44 | 2.0 |
-| Portable | 12.6, 11.7, 12.8 | 6.8 |
+| AVX-512 | 21.1, 22.9, 20.6 | 1 |
+| AVX2 | 43.0, 45.2, 45.1 | 2.1 |
+| Portable | 123.3, 122.3, 131.3 | 5.8 |
 
 No CPU without AVX-512 was timed. One with fewer floating-point units will gain less.
 

@@ -57,10 +57,17 @@ were never read.
 
 ## 100,000 seeds
 
-Seeds 0 to 100,001 pass on 917d32e, the last change to a state machine.
+The first such run for 0.2.0 failed on six seeds. Both causes were checks that reached beyond the fault model.
+
+| Seeds | Report | Cause | Replacement |
+|---|---|---|---|
+| 11782, 16366, 20326, 61978, 80674 | A lost receipt | Beside four liars, an honest operator acked a batch and then left. The checker added the liars' possible acks. That is five faults. | In that scenario alone, the absent operator's acks count once an entry issues a receipt. |
+| 56366 | A margin of 0 while stuck | The observer had resumed from a pause 2.3 s earlier, behind a partition, and was still within the failure detector's timeout. | The observer must have run for 6.5 s. |
+
+Seeds 0 to 99,999 then passed on fb19cbc.
 
 ## The race detector
 
-With `-race`, every Go package, the process tests included, gave no race report on that commit. One test failed there:
+With `-race`, every Go package, the process tests included, gave no race report on 917d32e, before release 0.1.0. One test failed there:
 `TestResourcesStayLevel`. Its instrumented operators ran 15 rounds behind their 500 ms schedule, and the heap stayed 9 MB above its
 start. We take that for the backlog, and left the test as it is. It passes without instrumentation.

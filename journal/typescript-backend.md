@@ -35,5 +35,6 @@ that another call has overtaken is free. With nine slow operators, 600 calls sen
 
 ## Result
 
-Authorizing and submitting 10,000 took 1.24 ms of CPU each, 0.26 ms of it on the event loop, which bounds one process at about
-3,800 a second. That run reached 439 a second, on eight cores with a load average near 40. No run on idle cores has been made.
+On eight idle cores, with nine operators on other cores of the same machine, one process authorized and submitted 60,000 at 4,211, 5,086
+and 3,817 a second. Each took 1.2 to 1.35 ms of CPU, 0.2 ms of it on the event loop, which is the limit. In alternating runs, 0.1.0 reached
+49, 55 and 66 a second with eight concurrent calls.
