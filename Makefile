@@ -29,9 +29,9 @@ test-go:
 	$(VECTOR_ENV) go test $(TEST_FLAGS) ./...
 	CGO_ENABLED=0 go test ./internal/crypto/... ./internal/roundrecord ./protocol ./verify
 
-# A seed of the simulation runs on one goroutine.
+# A seed of the simulation runs on one goroutine. One instrumented cluster fills eight cores.
 test-race:
-	$(RACE_TEST) -skip '^TestSeeds$$' $(RACE_PACKAGES)
+	$(RACE_TEST) -parallel 1 -skip '^TestSeeds$$' $(RACE_PACKAGES)
 
 test-race-quick:
 	$(RACE_TEST) ./internal/peer/... ./internal/service/mixer ./internal/service/archive ./internal/operator/api ./client

@@ -32,7 +32,7 @@ it took part in, and we saw rates from 40 to 700 Mbit/s on one link. So lists ha
 warmed with the link to themselves.
 
 A round that reached the warm-up's threshold of 8,192 rows in its last second then downloaded 50 MB of padding after the cutoff. Rounds of
-10,000 took 2.58, 2.79 and 4.31 s. A warm-up now starts at least 1.5 s before the cutoff, or not at all.
+10,000 took 2.58, 2.79 and 4.31 s. A warm-up now starts at least 1.5 s before the cutoff, or not at all: 1.48, 1.77 and 2.60 s.
 
 ## Which connection carries which bytes
 
