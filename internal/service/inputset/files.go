@@ -23,12 +23,12 @@ const writeBufferSize = 1 << 20
 func (s *inputSet) writeFiles(ctx context.Context, directory string) ([]protocol.ManifestEntry, error) {
 	files := []struct {
 		name         string
-		writeContent func(*os.File) error
+		writeContent func(*checkedWriter) error
 	}{
-		{protocol.BatchesFile, func(file *os.File) error { return s.writeBatches(ctx, file) }},
-		{protocol.InputsFile, func(file *os.File) error { return writeIDs(file, s.ids) }},
-		{protocol.PreviousInputsFile, func(file *os.File) error { return writeIDs(file, s.previousIDs) }},
-		{protocol.SubmissionsFile, func(file *os.File) error { return s.writeSubmissions(ctx, file) }},
+		{protocol.BatchesFile, func(file *checkedWriter) error { return s.writeBatches(ctx, file) }},
+		{protocol.InputsFile, func(file *checkedWriter) error { return writeIDs(file, s.ids) }},
+		{protocol.PreviousInputsFile, func(file *checkedWriter) error { return writeIDs(file, s.previousIDs) }},
+		{protocol.SubmissionsFile, func(file *checkedWriter) error { return s.writeSubmissions(ctx, file) }},
 	}
 	entries := make([]protocol.ManifestEntry, len(files))
 	var writers errgroup.Group
@@ -44,13 +44,14 @@ func (s *inputSet) writeFiles(ctx context.Context, directory string) ([]protocol
 	return entries, nil
 }
 
-func writeFile(directory, name string, writeContent func(*os.File) error) (entry protocol.ManifestEntry, err error) {
+func writeFile(directory, name string, writeContent func(*checkedWriter) error) (entry protocol.ManifestEntry, err error) {
 	file, err := os.Create(filepath.Join(directory, name))
 	if err != nil {
 		return entry, err
 	}
 	defer func() { err = errors.Join(err, file.Close()) }()
-	if err := errors.Join(writeContent(file), file.Sync()); err != nil {
+	writer := &checkedWriter{file: file, writes: map[int64]checkedWrite{}}
+	if err := errors.Join(writeContent(writer), file.Sync()); err != nil {
 		return entry, err
 	}
 	entry.Name = name
@@ -58,7 +59,7 @@ func writeFile(directory, name string, writeContent func(*os.File) error) (entry
 		return entry, err
 	}
 	entry.Hash, err = contenthash.SumReader(file, entry.Size)
-	return entry, err
+	return entry, errors.Join(err, writer.verifyWrites())
 }
 
 func writeIDs(output io.Writer, ids []protocol.SubmissionID) error {
@@ -71,7 +72,7 @@ func writeIDs(output io.Writer, ids []protocol.SubmissionID) error {
 }
 
 // writeBatches writes the batches in the order of the job, after those that a scan has to find.
-func (s *inputSet) writeBatches(ctx context.Context, file *os.File) error {
+func (s *inputSet) writeBatches(ctx context.Context, file *checkedWriter) error {
 	output := bufio.NewWriterSize(file, writeBufferSize)
 	var mutex sync.Mutex
 	writeRecord := func(index int, encodedIDs []byte) error {

@@ -2,7 +2,6 @@ package inputset
 
 import (
 	"context"
-	"os"
 	"slices"
 	"sync"
 
@@ -29,7 +28,7 @@ type region struct {
 
 // writeSubmissions writes the submissions in ID order. It is a distribution sort inside
 // file, so it reads each batch once and holds about 2% of the file in memory.
-func (s *inputSet) writeSubmissions(ctx context.Context, file *os.File) error {
+func (s *inputSet) writeSubmissions(ctx context.Context, file *checkedWriter) error {
 	regions := make([]region, parallel.CountBlocks(s.Count, regionRowCount))
 	getOffset := func(index int) int64 { return int64(index) * regionRowCount * protocol.SubmissionSize }
 	var fileMutex sync.Mutex // Concurrent writes would spin on the kernel's lock of the file.
@@ -54,7 +53,7 @@ func (s *inputSet) writeSubmissions(ctx context.Context, file *os.File) error {
 	sorted := slices.Clone(unsorted)
 	for index := 0; index < len(regions) && ctx.Err() == nil; index++ {
 		r := &regions[index]
-		if _, err := file.ReadAt(unsorted[:r.writtenSize], getOffset(index)); err != nil {
+		if err := file.takeWrites(unsorted[:r.writtenSize], getOffset(index)); err != nil {
 			return err
 		}
 		copy(unsorted[r.writtenSize:], r.buffer)
