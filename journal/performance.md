@@ -79,8 +79,10 @@ one after the other.
 - In three runs of four failures in turn (11.86, 9.81, 11.87 s), the chain was complete before the last two struck. We repeated them with earlier times.
   An earlier build took 14.45 s.
 - One of the one-way cuts began 5 s before the cutoff. It counts among the results.
-- We stopped the generator before its final verdict in the ten-minute run, two of the three runs of 2,000,000, and those of 5,000,000. Their
+- We stopped the generator before its final verdict in the ten-minute run, two of the five runs of 2,000,000, and those of 5,000,000. Their
   output counts match the submissions, but their payloads were not compared.
+- The fastest round of 2,000,000 (71.2 s) had a receipt p99 of 11.8 s. We launched it late, and suspect the generator.
+- No figure includes 67d2060, which rereads the input files of the transcript while the round mixes.
 - Some figures come from 11cec1b, which lacks only the last warm-up rule and the smaller batch quota of 40c0a09: ten-minute rounds, CUBIC, two and four down,
   the sweep of kills and freezes, 5 and 15 operators, 200,000 rows, four failures at 2,000,000, and the first runs of G6 to G8 and of 5,000,000. G1 took
   3.3 s there (2.99 to 3.84, eight rounds), against 3.5 s (3.13 to 3.87) afterwards.

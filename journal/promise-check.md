@@ -103,3 +103,15 @@ emptied it. Operators refused to start, and named the file.
 
 The same machines showed that one `petrel demo` in four failed to bind a port, because their ephemeral ports overlapped the range that it
 reserved. After c4f92ac, 48 of 48 ran.
+
+## Release 0.2.0 on nine machines
+
+On 40c0a09, with a minimum of 100, 60 loaded rounds of 30 s had 60,300 submissions at 3,000/s, or 1 to 101. For about 28 minutes, operators
+were killed, paused, slowed in link or disk, cut off in one or both directions, split three ways, and restarted with old and empty disks.
+
+There were 2,408,415 receipts and 2,408,438 outputs, and 53 transcripts were verified. The smallest non-empty round had 101 inputs. A quorum stayed
+ready in 60 of 62 rounds, of which the slowest took 11.6 s.
+
+**The run fails, with three reports of one kind:** operator 4 answered `/readyz` with 503, but let a submission time out without a retry hint. They
+concern labels 47 to 49. It had just been given an empty disk, and was fetching old transcripts when we limited its link to 30 Mbit/s with 2% loss.
+We suspect that backfill filled the link, but have not reproduced it. Every other check passed. The run must be repeated after a fix.

@@ -71,3 +71,10 @@ Seeds 0 to 99,999 then passed on fb19cbc, and again on 40c0a09.
 With `-race`, every Go package, the process tests included, gave no race report on 917d32e, before release 0.1.0. One test failed there:
 `TestResourcesStayLevel`. Its instrumented operators ran 15 rounds behind their 500 ms schedule, and the heap stayed 9 MB above its
 start. We take that for the backlog, and left the test as it is. It passes without instrumentation.
+
+For 0.2.0 we ran the packages on several machines, all but `examples/wallet` and the tests that need other programs. There was no race report. Three cluster
+tests starved beside other instrumented clusters and passed alone, so `make test-race` runs one test at a time.
+
+The slower timing also exposed a real fault. A transcript's input files were hashed by reading them back, so a file that
+`TestRoundWithFaultyWorkFilesIsPublished` truncated in between got a matching manifest entry. That operator then served a transcript that failed
+verification. Each write now has a checksum (67d2060).
