@@ -134,7 +134,7 @@ func (r *round) planOwnProof(c *chain, own *stage) {
 		return
 	}
 	proved := r.planTask(key, func(t *task) Job {
-		job := Prove{Task: t.Task, Last: c.Stage, Position: own.Position, Proof: key.file}
+		job := Prove{Task: t.Task, Stages: c.listStages(), Position: own.Position, Proof: key.file}
 		t.inputs, t.outputs = []File{own.getFile(ListFile)}, []File{job.Proof}
 		if own != c.stage {
 			job.ColumnB = files[1].file
@@ -206,7 +206,6 @@ func (r *round) planVerification(c *chain) {
 			*[]*File{&job.Proof, &job.ColumnB, &job.ColumnA}[i] = d.file
 			t.inputs = append(t.inputs, d.file)
 		}
-		job.IsOwn = r.taskByKey[taskKey{kind: proveTask, file: job.Proof}].isDone()
 		r.env.Start(job)
 	}
 }

@@ -71,11 +71,11 @@ type Shuffle struct {
 	Input, Output, ColumnA File
 }
 
-// Prove proves the latest Shuffle as position Position of the chain that ends at
-// Last. ColumnB is zero at the last position.
+// Prove proves the stage at Position of the chain Stages. It fails unless the round's
+// shuffle secrets produced that stage. ColumnB is zero at the last position.
 type Prove struct {
 	Task
-	Last           roundrecord.Stage
+	Stages         []roundrecord.Stage
 	Position       int
 	Proof, ColumnB File
 }
@@ -87,12 +87,12 @@ type VerifyChain struct {
 	FirstList, LastList File
 }
 
-// AddProof gives a running VerifyChain one proof. It has no result.
+// AddProof gives a running VerifyChain one proof. It has no result. The mixer
+// skips a proof that its own Prove made for that chain.
 type AddProof struct {
 	Task
 	Record                  roundrecord.ShuffleProof
 	Proof, ColumnA, ColumnB File // The columns are zero at the last position.
-	IsOwn                   bool // This process computed the proof.
 }
 
 // CheckEvidence stores Evidence and reports Rejected if it holds.

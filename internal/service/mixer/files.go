@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"sync"
 	"sync/atomic"
 
 	"petrel.example/petrel/internal/crypto/contenthash"
@@ -29,7 +30,8 @@ type workFile struct {
 	isPublished bool
 	columns     *elgamal.Columns // Of a list or a column; otherwise nil.
 	// hash is the content hash that was reported to the cascade.
-	hash atomic.Pointer[protocol.Hash]
+	hash      atomic.Pointer[protocol.Hash]
+	hashMutex sync.Mutex // Held while hash is computed.
 
 	preparedShares map[roundrecord.Slice]*preparedShare // Of the last list. Mixer.mutex guards the map.
 	checkRow       atomic.Pointer[decrypt.CheckRow]     // Of a slice's plaintexts.
@@ -108,6 +110,23 @@ func (f *workFile) computeHash(ctx context.Context) (protocol.Hash, error) {
 	return contenthash.SumReader(f.NewReader(ctx), f.Size)
 }
 
+// getHash returns the content hash of f, once f is complete. It computes it once.
+func (f *workFile) getHash(ctx context.Context) (protocol.Hash, error) {
+	if err := f.WaitForSize(ctx, f.Size); err != nil {
+		return protocol.Hash{}, err
+	}
+	f.hashMutex.Lock()
+	defer f.hashMutex.Unlock()
+	if hash := f.hash.Load(); hash != nil {
+		return *hash, nil
+	}
+	hash, err := f.computeHash(ctx)
+	if err == nil {
+		f.hash.Store(&hash)
+	}
+	return hash, err
+}
+
 // finishFiles hashes a job's complete output files, skipping nil ones.
 func (r *round) finishFiles(ctx context.Context, files ...*workFile) (done cascade.Done, err error) {
 	for _, file := range files {
@@ -117,11 +136,10 @@ func (r *round) finishFiles(ctx context.Context, files ...*workFile) (done casca
 		if file.isPublished {
 			r.startSync(file)
 		}
-		hash, err := file.computeHash(ctx)
+		hash, err := file.getHash(ctx)
 		if err != nil {
 			return done, err
 		}
-		file.hash.Store(&hash)
 		done.Hashes = append(done.Hashes, hash)
 	}
 	return done, nil

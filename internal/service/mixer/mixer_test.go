@@ -96,30 +96,46 @@ func (f *fixture) shuffleList(input []byte) []byte {
 	return f.written[job.Output].Bytes()
 }
 
-// proveShuffle proves the latest shuffle, which gave output, as position self of the chain that ends at last.
-func (f *fixture) proveShuffle(last roundrecord.Stage, output []byte) prooftest.ProvedStage {
-	job := cascade.Prove{Task: f.newTask(), Last: last, Position: self, Proof: f.newFile(cascade.ProofFile, self), ColumnB: f.newFile(cascade.ColumnBFile, self)}
+// linkStages returns the chain in which operator k turns lists[k-1] into lists[k].
+func linkStages(lists ...[]byte) (stages []roundrecord.Stage) {
+	stage := roundrecord.ChainInput{Round: 1, RowCount: rowCount, List: contenthash.Sum(lists[0])}.FirstStage(0, 1)
+	for _, list := range lists[1:] {
+		stage.OutputList = contenthash.Sum(list)
+		stages = append(stages, stage)
+		stage = stage.NextStage(stage.Operator + 1)
+	}
+	return stages
+}
+
+func (f *fixture) newProveJob(stages []roundrecord.Stage) cascade.Prove {
+	job := cascade.Prove{Task: f.newTask(), Stages: stages, Position: self, Proof: f.newFile(cascade.ProofFile, self)}
+	if len(stages) > self {
+		job.ColumnB = f.newFile(cascade.ColumnBFile, self)
+	}
+	return job
+}
+
+// proveShuffle proves the shuffle that gave output, as position self of stages.
+func (f *fixture) proveShuffle(stages []roundrecord.Stage, output []byte) prooftest.ProvedStage {
+	job := f.newProveJob(stages)
 	done := expectResult[cascade.Done](f, job)
 	stage := prooftest.ProvedStage{Position: self, Operator: self, ColumnA: output[:columnSize], ColumnB: f.written[job.ColumnB].Bytes(), Proof: f.written[job.Proof].Bytes()}
 	stage.Input.A, stage.Input.B, stage.Output.A, stage.Output.B = done.Input.A, done.Input.B, done.Output.A, done.Output.B
 	return stage
 }
 
-func newLastStage(list []byte) roundrecord.Stage {
-	return roundrecord.Stage{Round: 1, RowCount: rowCount, Position: 3, Operator: 3, OutputList: contenthash.Sum(list)}
-}
-
 // runChain runs operator 1, the mixer and operator 3, and returns the jobs that verify
 // their chain. The cheater's output has a tagged point; if it is self, its proof has.
-func (f *fixture) runChain(cheater int, isOwnProofTrusted bool) []cascade.Job {
+func (f *fixture) runChain(cheater int) []cascade.Job {
 	provers := map[int]prooftest.StageProver{1: {Key: keys.Committee.GetPublicKey()}, 3: {Key: keys.Committee.GetPublicKey()}}
 	provers[cheater] = prooftest.StageProver{Key: keys.Committee.GetPublicKey(), AlterOutput: tagPoint}
 	first := provers[1].Shuffle(encryptList())
 	own := f.shuffleList(first.Output)
 	third := provers[3].Shuffle(own)
-	last := newLastStage(third.Output)
+	signed := linkStages(first.Input, first.Output, own, third.Output)
+	last := signed[2]
 	chain := last.GetChain(protocol.Hash{})
-	stages := []prooftest.ProvedStage{first.Prove(chain, 1, 1), f.proveShuffle(last, own), third.Prove(chain, 3, 3)}
+	stages := []prooftest.ProvedStage{first.Prove(chain, 1, 1), f.proveShuffle(signed, own), third.Prove(chain, 3, 3)}
 	if cheater == self {
 		tagPoint(stages[1].Proof)
 	}
@@ -127,8 +143,8 @@ func (f *fixture) runChain(cheater int, isOwnProofTrusted bool) []cascade.Job {
 	task := f.newTask()
 	jobs := []cascade.Job{cascade.VerifyChain{Task: task, Last: last, FirstList: f.putFile(cascade.ListFile, 0, first.Input), LastList: f.putFile(cascade.ListFile, 3, third.Output)}}
 	for _, s := range stages {
-		job := cascade.AddProof{Task: task, Proof: f.putFile(cascade.ProofFile, s.Operator, s.Proof), IsOwn: isOwnProofTrusted && s.Operator == self}
-		job.Record = roundrecord.ShuffleProof{Position: s.Position, Operator: s.Operator,
+		job := cascade.AddProof{Task: task, Proof: f.putFile(cascade.ProofFile, s.Operator, s.Proof)}
+		job.Record = roundrecord.ShuffleProof{Round: 1, Chain: last.ID(), Position: s.Position, Operator: s.Operator, Proof: contenthash.Sum(s.Proof),
 			Input: roundrecord.Projection{A: s.Input.A, B: s.Input.B}, Output: roundrecord.Projection{A: s.Output.A, B: s.Output.B}}
 		if s.Position < last.Position {
 			job.ColumnA, job.ColumnB = f.putFile(cascade.ColumnAFile, s.Operator, s.ColumnA), f.putFile(cascade.ColumnBFile, s.Operator, s.ColumnB)
@@ -163,7 +179,7 @@ func TestRedoUsesFreshSecrets(t *testing.T) {
 		output := f.shuffleList(input)
 		checkUnique("point", output, elgamal.PointSize)
 		for _, lastList := range []string{"one chain", "another chain"} {
-			checkUnique("proof value", f.proveShuffle(newLastStage([]byte(lastList)), output).Proof, elgamal.PointSize)
+			checkUnique("proof value", f.proveShuffle(linkStages(nil, input, output, []byte(lastList)), output).Proof, elgamal.PointSize)
 		}
 		inputPoints := cryptotest.Must(batch.DecodePoints(input[:columnSize]))
 		for _, outputPoint := range cryptotest.Must(batch.DecodePoints(output[:columnSize])) {
@@ -200,15 +216,15 @@ func TestUndecodableColumnReleasesNoByteOfItsOutput(t *testing.T) {
 	if rejected := expectResult[cascade.Rejected](f, job); rejected.Operator != 1 || f.written[job.Output].Len() != 4*columnSize {
 		t.Errorf("operator %d was rejected after %d output bytes, expected operator 1 after four columns", rejected.Operator, f.written[job.Output].Len())
 	}
-	expectResult[cascade.Failed](f, cascade.Prove{Task: f.newTask(), Last: newLastStage(nil), Position: 3, Proof: f.newFile(cascade.ProofFile, self)})
+	expectResult[cascade.Failed](f, f.newProveJob(linkStages(nil, input, nil)))
 }
 
 // The mixer skips its own proof, but not its neighbors' claims on that stage's projections.
 func TestOwnStageHidesNoInvalidNeighbor(t *testing.T) {
 	f := newFixture(t)
-	expectResult[cascade.Done](f, f.runChain(0, true)...)
+	expectResult[cascade.Done](f, f.runChain(0)...)
 	for _, cheater := range []int{1, 3} {
-		if rejected := expectResult[cascade.Rejected](f, f.runChain(cheater, true)...); rejected.Operator != cheater {
+		if rejected := expectResult[cascade.Rejected](f, f.runChain(cheater)...); rejected.Operator != cheater {
 			t.Errorf("operator %d was rejected, expected operator %d", rejected.Operator, cheater)
 		}
 	}
@@ -216,8 +232,56 @@ func TestOwnStageHidesNoInvalidNeighbor(t *testing.T) {
 
 func TestOwnNameOnAnotherProofIsNotTrusted(t *testing.T) {
 	f := newFixture(t)
-	expectResult[cascade.Done](f, f.runChain(0, false)...)
-	expectResult[cascade.Rejected](f, f.runChain(self, false)...)
+	expectResult[cascade.Done](f, f.runChain(0)...)
+	expectResult[cascade.Rejected](f, f.runChain(self)...)
+}
+
+// The mixer skips its own proof, so one made with another stage's secrets would hide a tagged list.
+func TestSecretsProveOnlyTheirOwnStage(t *testing.T) {
+	f, input := newFixture(t), encryptList()
+	taggedInput := slices.Clone(input)
+	tagPoint(taggedInput[columnSize:])
+	taggedOutput := f.shuffleList(taggedInput)
+	output := f.shuffleList(input)
+	unlinked := append(linkStages(nil, input, output), linkStages(nil, taggedInput, taggedOutput, nil)[2])
+	for _, stages := range [][]roundrecord.Stage{
+		linkStages(nil, taggedInput, taggedOutput),
+		linkStages(nil, input, taggedOutput),
+		linkStages(nil, taggedInput, output),
+		linkStages(input, output),
+		unlinked,
+	} {
+		job := f.newProveJob(stages)
+		if expectResult[cascade.Failed](f, job); f.written[job.Proof].Len() > 0 {
+			t.Errorf("a proof was written for the stages %+v", stages)
+		}
+	}
+	expectResult[cascade.Done](f, f.newProveJob(linkStages(nil, input, output)))
+}
+
+// At the last position, no other proof makes a claim on the last list.
+func TestOwnProofIsSkippedOnlyForItsLastList(t *testing.T) {
+	f := newFixture(t)
+	first := prooftest.StageProver{Key: keys.Committee.GetPublicKey()}.Shuffle(encryptList())
+	output := f.shuffleList(first.Output)
+	prove := f.newProveJob(linkStages(first.Input, first.Output, output))
+	own, last := expectResult[cascade.Done](f, prove), prove.Stages[1]
+	proved := first.Prove(last.GetChain(protocol.Hash{}), 1, 1)
+	listJobs := func(lastList []byte) []cascade.Job {
+		task := f.newTask()
+		return []cascade.Job{
+			cascade.VerifyChain{Task: task, Last: last, FirstList: f.putFile(cascade.ListFile, 0, first.Input), LastList: f.putFile(cascade.ListFile, self, lastList)},
+			cascade.AddProof{Task: task, Record: roundrecord.ShuffleProof{Position: 1, Operator: 1, Output: own.Input}, Proof: f.putFile(cascade.ProofFile, 1, proved.Proof),
+				ColumnA: f.putFile(cascade.ColumnAFile, 1, proved.ColumnA), ColumnB: f.putFile(cascade.ColumnBFile, 1, proved.ColumnB)},
+			// An empty proof file passes only if it is skipped.
+			cascade.AddProof{Task: task, Proof: f.putFile(cascade.ProofFile, self, make([]byte, len(proved.Proof))),
+				Record: roundrecord.ShuffleProof{Round: 1, Chain: last.ID(), Position: self, Operator: self, Input: own.Input, Proof: own.Hashes[0]}},
+		}
+	}
+	expectResult[cascade.Done](f, listJobs(output)...)
+	tagged := slices.Clone(output)
+	tagPoint(tagged[columnSize:])
+	expectResult[cascade.Rejected](f, listJobs(tagged)...)
 }
 
 // The zero value is the only GatedList that code outside the gate can make.

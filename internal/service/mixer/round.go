@@ -5,7 +5,6 @@ import (
 	"errors"
 	"sync"
 
-	"petrel.example/petrel/internal/crypto/shuffle"
 	"petrel.example/petrel/internal/machine"
 	"petrel.example/petrel/internal/machine/cascade"
 	"petrel.example/petrel/internal/peer/bulk"
@@ -22,15 +21,16 @@ type round struct {
 
 	// Mixer.mutex guards these.
 	cancelByTask map[cascade.Task]context.CancelFunc
-	proofQueues  map[cascade.Task]chan shuffle.Stage // For each VerifyChain.
+	proofQueues  map[cascade.Task]chan queuedProof // For each VerifyChain.
+	ownProofs    map[ownProof]bool
 	files        map[cascade.File]*workFile
 	outputs      map[protocol.Hash]*workFile // By output root.
 	outputsFile  outputsFile
 	transcript   *transcript
 
-	// shufflerMutex is held by the one job that uses the shuffle secrets.
-	shufflerMutex sync.Mutex
-	shuffler      *shuffle.Shuffler
+	// secretsMutex is held by the one job that uses the shuffle secrets.
+	secretsMutex sync.Mutex
+	secrets      *stageSecrets
 }
 
 func newRound(m *Mixer, number uint64) *round {
@@ -38,7 +38,8 @@ func newRound(m *Mixer, number uint64) *round {
 		Mixer:        m,
 		number:       number,
 		cancelByTask: map[cascade.Task]context.CancelFunc{},
-		proofQueues:  map[cascade.Task]chan shuffle.Stage{},
+		proofQueues:  map[cascade.Task]chan queuedProof{},
+		ownProofs:    map[ownProof]bool{},
 		files:        map[cascade.File]*workFile{},
 		outputs:      map[protocol.Hash]*workFile{},
 	}
@@ -54,9 +55,9 @@ func (r *round) releaseMemory() {
 	for _, file := range r.listFiles() {
 		file.releaseColumns()
 	}
-	r.shufflerMutex.Lock()
-	defer r.shufflerMutex.Unlock()
-	r.discardShuffler()
+	r.secretsMutex.Lock()
+	defer r.secretsMutex.Unlock()
+	r.discardSecrets()
 }
 
 // work is the part of a job that runs on its own goroutine. The function that

@@ -12,10 +12,8 @@ import (
 	"petrel.example/petrel/internal/crypto/shuffle"
 	"petrel.example/petrel/internal/machine/cascade"
 	"petrel.example/petrel/internal/platform/parallel"
-	"petrel.example/petrel/internal/roundrecord"
+	"petrel.example/petrel/protocol"
 )
-
-var errNoShuffle = errors.New("the secrets of the shuffle have been discarded")
 
 func (m *Mixer) startPrecompute(rowCount int) {
 	m.cancelPrecompute()
@@ -25,25 +23,26 @@ func (m *Mixer) startPrecompute(rowCount int) {
 	m.workers.Go(func() { m.pool.Grow(ctx, rowCount) })
 }
 
-// discardShuffler requires r.shufflerMutex.
-func (r *round) discardShuffler() {
-	if r.shuffler != nil {
-		r.shuffler.Discard()
-		r.shuffler = nil
+// discardSecrets requires r.secretsMutex.
+func (r *round) discardSecrets() {
+	if r.secrets != nil {
+		r.secrets.shuffler.Discard()
+		r.secrets = nil
 	}
 }
 
 func (r *round) shuffleList(job cascade.Shuffle) work {
 	input, output, columnA := r.openFile(job.Input), r.openFile(job.Output), r.openFile(job.ColumnA)
 	return func(ctx context.Context) (done cascade.Done, err error) {
-		r.shufflerMutex.Lock()
-		defer r.shufflerMutex.Unlock()
+		r.secretsMutex.Lock()
+		defer r.secretsMutex.Unlock()
 		if ctx.Err() != nil { // A later Shuffle may own the secrets already.
 			return done, ctx.Err()
 		}
 		// Each job takes fresh secrets, so no pad or permutation serves two inputs.
-		r.discardShuffler()
-		if r.shuffler, err = r.pool.NewShuffler(job.Input.RowCount); err != nil {
+		r.discardSecrets()
+		shuffler, err := r.pool.NewShuffler(job.Input.RowCount)
+		if err != nil {
 			return done, err
 		}
 		columns := input.columns
@@ -51,17 +50,24 @@ func (r *round) shuffleList(job cascade.Shuffle) work {
 			// No other job decodes a predecessor's list, and its reads must end with this one.
 			columns = elgamal.NewColumns(input.NewReader(ctx), job.Input.RowCount, elgamal.ColumnCount)
 		}
-		if err := shuffleColumns(ctx, r.shuffler, columns, output.writer, columnA.writer); err != nil {
-			r.discardShuffler()
+		var inputList protocol.Hash
+		if err = shuffleColumns(ctx, shuffler, columns, output.writer, columnA.writer); err == nil {
+			done, err = r.finishFiles(ctx, output, columnA)
+		}
+		if err == nil {
+			inputList, err = input.getHash(ctx)
+		}
+		if err != nil {
+			shuffler.Discard()
 			if invalid, ok := errors.AsType[*elgamal.InvalidRowError](err); ok && job.Input.Operator != 0 {
 				err = rejection{fmt.Errorf("list from operator %d: %w", job.Input.Operator, invalid), job.Input.Operator}
 			}
 			return done, err
 		}
+		r.secrets = &stageSecrets{shuffler, inputList, done.Hashes[0]}
 		// This prepares the proof while the later shufflers work.
-		shuffler := r.shuffler
 		r.workers.Go(func() { shuffler.Precompute(r.ctx) })
-		return r.finishFiles(ctx, output, columnA)
+		return done, nil
 	}
 }
 
@@ -89,30 +95,4 @@ func shuffleColumns(ctx context.Context, shuffler *shuffle.Shuffler, input *elga
 		return nil
 	})
 	return steps.Wait()
-}
-
-func (r *round) proveShuffle(job cascade.Prove) work {
-	proofFile, columnB := r.openFile(job.Proof), r.openFile(job.ColumnB)
-	writeColumnB := func(column []byte) error {
-		_, err := columnB.writer.Write(column)
-		return err
-	}
-	return func(ctx context.Context) (done cascade.Done, err error) {
-		r.shufflerMutex.Lock()
-		defer r.shufflerMutex.Unlock()
-		if r.shuffler == nil || ctx.Err() != nil {
-			return done, errNoShuffle
-		}
-		input, output, proof, err := r.shuffler.Prove(ctx, job.Last.GetChain(r.NetworkID), job.Position, job.Proof.Operator, writeColumnB)
-		if err == nil {
-			_, err = proofFile.writer.Write(proof)
-		}
-		if err != nil {
-			return done, err
-		}
-		done, err = r.finishFiles(ctx, proofFile, columnB)
-		done.Input = roundrecord.Projection{A: input.A, B: input.B}
-		done.Output = roundrecord.Projection{A: output.A, B: output.B}
-		return done, err
-	}
 }

@@ -1,6 +1,7 @@
 package mixer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -11,12 +12,19 @@ import (
 
 	"petrel.example/petrel/internal/crypto/shuffle"
 	"petrel.example/petrel/internal/machine/cascade"
+	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/protocol"
 )
 
+// queuedProof is a proof on its way from AddProof to its VerifyChain.
+type queuedProof struct {
+	record roundrecord.ShuffleProof
+	stage  shuffle.Stage
+}
+
 func (r *round) verifyChain(job cascade.VerifyChain) work {
 	first, last := r.openFile(job.FirstList), r.openFile(job.LastList)
-	queue := make(chan shuffle.Stage, job.Last.Position)
+	queue := make(chan queuedProof, job.Last.Position)
 	r.proofQueues[job.Task] = queue
 	r.startSync(last)
 	r.prepareOutputsFile(job.Last.RowCount)
@@ -26,8 +34,16 @@ func (r *round) verifyChain(job cascade.VerifyChain) work {
 		for range job.Last.Position {
 			stages.Go(func() error {
 				select {
-				case stage := <-queue:
-					return verifier.AddStage(stagesCtx, stage)
+				case proof := <-queue:
+					if proof.record.Operator == r.KeyShare.GetOperator() && proof.record.Chain == job.Last.ID() {
+						firstList, firstErr := first.getHash(stagesCtx)
+						lastList, lastErr := last.getHash(stagesCtx)
+						if err := cmp.Or(firstErr, lastErr); err != nil {
+							return err
+						}
+						proof.stage.IsTrusted = r.isOwnProof(ownProof{proof.record, firstList, lastList})
+					}
+					return verifier.AddStage(stagesCtx, proof.stage)
 				case <-stagesCtx.Done():
 					return stagesCtx.Err()
 				}
@@ -50,11 +66,10 @@ func (r *round) addProof(job cascade.AddProof) {
 		return // The verification has failed already.
 	}
 	stage := job.Record.NewStage(r.openFile(job.Proof).NewReader(r.ctx), nil, nil)
-	stage.IsTrusted = job.IsOwn
 	if columnA := r.openFile(job.ColumnA); columnA != nil {
 		stage.A, stage.B = columnA.columns, r.openFile(job.ColumnB).columns
 	}
-	queue <- stage
+	queue <- queuedProof{job.Record, stage}
 }
 
 func (r *round) checkEvidence(job cascade.CheckEvidence) work {

@@ -23,6 +23,7 @@ const downloadRetryInterval = 100 * time.Millisecond
 // content describes a file or a check share. An input list has the hash of its input
 // root, and so has a correct output.
 type content struct {
+	prover     *process      // Of a proof.
 	isInvalid  bool          // A list does not decode, or a proof does not hold.
 	plaintexts protocol.Hash // Of a list or a slice: the input root, unless rows were altered.
 	shufflers  machine.OperatorSet
@@ -274,20 +275,24 @@ func (p *process) shuffleInput(job cascade.Shuffle) machine.Result {
 
 func (p *process) proveShuffle(job cascade.Prove) machine.Result {
 	list, done := p.contents[p.shuffledList], newDone(job.Task)
+	own, last := job.Stages[job.Position-1], job.Stages[len(job.Stages)-1]
+	if own.InputList != list.parent || own.OutputList != p.shuffledList {
+		return cascade.Failed{Task: job.Task}
+	}
 	isInvalid := list.plaintexts != p.contents[list.parent].plaintexts || list.isInvalid
 	// A proof about a false projection can hold although rows were altered.
 	if job.Position > 1 {
-		if done.Input = projectList(list.parent, job.Last); !list.isInvalid && p.drawCheat(claimFalseInput) {
+		if done.Input = projectList(list.parent, last); !list.isInvalid && p.drawCheat(claimFalseInput) {
 			done.Input.B, isInvalid = p.newHash(), false
 		}
 	}
-	if job.Position < job.Last.Position {
-		if done.Output = projectList(p.shuffledList, job.Last); p.drawCheat(claimFalseOutput) {
+	if job.Position < last.Position {
+		if done.Output = projectList(p.shuffledList, last); p.drawCheat(claimFalseOutput) {
 			done.Output.B, isInvalid = p.newHash(), false
 		}
 		p.writeFile(job.ColumnB, done.Output.B)
 	}
-	done.Hashes = []protocol.Hash{p.writeFile(job.Proof, p.createContent(content{isInvalid: isInvalid})), done.Output.B}
+	done.Hashes = []protocol.Hash{p.writeFile(job.Proof, p.createContent(content{isInvalid: isInvalid, prover: p})), done.Output.B}
 	return done
 }
 
@@ -296,7 +301,7 @@ func (p *process) verifyProof(job cascade.AddProof) {
 	p.expectFile(job.ColumnA, job.Record.Output.A)
 	p.expectFile(job.ColumnB, job.Record.Output.B)
 	t := p.tasks[job.Task]
-	if t.proofCount++; p.contents[job.Record.Proof].isInvalid && !job.IsOwn {
+	if t.proofCount++; p.contents[job.Record.Proof].isInvalid && p.contents[job.Record.Proof].prover != p {
 		p.endTask(job.Task, cascade.Rejected{Task: job.Task, Operator: job.Record.Operator})
 	} else if t.proofCount == t.last.Position {
 		verified := p.contents[t.last.OutputList]

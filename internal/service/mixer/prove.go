@@ -1,0 +1,94 @@
+package mixer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"petrel.example/petrel/internal/crypto/shuffle"
+	"petrel.example/petrel/internal/machine/cascade"
+	"petrel.example/petrel/internal/roundrecord"
+	"petrel.example/petrel/protocol"
+)
+
+// An operator does not verify its own proof. This file has the checks that make that safe: a proof
+// is made only for the stage that its secrets produced, and only a proof made here is skipped.
+
+var (
+	errNoShuffle  = errors.New("the secrets of the shuffle have been discarded")
+	errWrongStage = errors.New("the secrets of the shuffle belong to another stage")
+)
+
+// stageSecrets is a finished shuffle, with the content hashes of the lists that it read and wrote.
+type stageSecrets struct {
+	shuffler              *shuffle.Shuffler
+	inputList, outputList protocol.Hash
+}
+
+// checkChain returns an error unless stages are linked, and the one at position names the lists of s.
+func (s *stageSecrets) checkChain(stages []roundrecord.Stage, position int) error {
+	if position < 1 || position > len(stages) || stages[0].Position != 1 {
+		return fmt.Errorf("%w: position %d is outside a chain of %d stages", errWrongStage, position, len(stages))
+	}
+	if own := stages[position-1]; own.InputList != s.inputList || own.OutputList != s.outputList {
+		return fmt.Errorf("%w: position %d has the lists %s and %s, expected %s and %s",
+			errWrongStage, position, own.InputList, own.OutputList, s.inputList, s.outputList)
+	}
+	for index := 1; index < len(stages); index++ {
+		if !stages[index].IsChildOf(stages[index-1]) {
+			return fmt.Errorf("%w: position %d does not follow its predecessor", errWrongStage, index+1)
+		}
+	}
+	return nil
+}
+
+// ownProof is a proof that this process made, with the hashes of the end lists of its chain.
+type ownProof struct {
+	record              roundrecord.ShuffleProof // Unsigned.
+	firstList, lastList protocol.Hash
+}
+
+// isOwnProof reports whether proveShuffle has made proof.
+func (r *round) isOwnProof(proof ownProof) bool {
+	proof.record.Signature = protocol.Signature{}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.ownProofs[proof]
+}
+
+func (r *round) proveShuffle(job cascade.Prove) work {
+	proofFile, columnB := r.openFile(job.Proof), r.openFile(job.ColumnB)
+	writeColumnB := func(column []byte) error {
+		_, err := columnB.writer.Write(column)
+		return err
+	}
+	return func(ctx context.Context) (done cascade.Done, err error) {
+		r.secretsMutex.Lock()
+		defer r.secretsMutex.Unlock()
+		if r.secrets == nil || ctx.Err() != nil {
+			return done, errNoShuffle
+		}
+		if err := r.secrets.checkChain(job.Stages, job.Position); err != nil {
+			return done, err
+		}
+		last := job.Stages[len(job.Stages)-1]
+		input, output, proof, err := r.secrets.shuffler.Prove(ctx, last.GetChain(r.NetworkID), job.Position, job.Proof.Operator, writeColumnB)
+		if err == nil {
+			_, err = proofFile.writer.Write(proof)
+		}
+		if err == nil {
+			done, err = r.finishFiles(ctx, proofFile, columnB)
+		}
+		if err != nil {
+			return done, err
+		}
+		done.Input = roundrecord.Projection{A: input.A, B: input.B}
+		done.Output = roundrecord.Projection{A: output.A, B: output.B}
+		record := roundrecord.ShuffleProof{Round: r.number, Chain: last.ID(), Position: job.Position, Operator: job.Proof.Operator,
+			Input: done.Input, Output: done.Output, Proof: done.Hashes[0]}
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		r.ownProofs[ownProof{record, job.Stages[0].InputList, last.OutputList}] = true
+		return done, nil
+	}
+}
