@@ -1,7 +1,7 @@
 # GOEXPERIMENT=simd compiles the AVX-512 and AVX2 kernels in. The binary selects one at run time.
 VECTOR_ENV := CGO_ENABLED=0 GOEXPERIMENT=simd
 # One release of each Go version that the vector kernels support.
-KERNEL_TOOLCHAINS := go1.26.8 go1.27.0
+KERNEL_TOOLCHAINS := go1.26.8 go1.27.3
 COMMIT := $(shell git describe --always --dirty --abbrev=40 --exclude='*' 2>/dev/null)
 SDK := sdk/typescript
 NODE_MODULES := $(SDK)/node_modules/.package-lock.json

@@ -54,7 +54,7 @@ func buildProgram(t *testing.T, directory string, flags ...string) string {
 func buildWalletOutsideCheckout(t *testing.T) string {
 	directory, repository := t.TempDir(), requireValue(filepath.Abs(repositoryDirectory))
 	requireSuccess(os.CopyFS(directory, os.DirFS(".")))
-	module := fmt.Appendf(nil, "module wallet.example/wallet\ngo 1.26.0\nrequire petrel.example/petrel v0.0.0\nreplace petrel.example/petrel => %q\n", repository)
+	module := fmt.Appendf(nil, "module wallet.example/wallet\ngo 1.26.8\nrequire petrel.example/petrel v0.0.0\nreplace petrel.example/petrel => %q\n", repository)
 	requireSuccess(os.WriteFile(filepath.Join(directory, "go.mod"), module, 0o644))
 	requireSuccess(os.WriteFile(filepath.Join(directory, "go.sum"), requireValue(os.ReadFile(filepath.Join(repository, "go.sum"))), 0o644))
 	return buildProgram(t, directory, "-mod=mod")
