@@ -100,8 +100,14 @@ type Settings struct {
 	FinalRound    uint64 // 0 while the network has no end.
 	Successor     Hash
 	// IsMinSizeEnforced says that a submission with this label is never decrypted in a
-	// list below the minimum size, and has no receipt before its label has MinRoundSize.
+	// list below the minimum size, and has no receipt before a large enough list is certain.
 	IsMinSizeEnforced bool
+	// IsOnTimeEnforced says that a submission with this label whose receipt precedes the
+	// cutoff is published in that round: the round holds back no reserve, and an ack instead
+	// waits for Configuration.MinInputCount IDs. It implies IsMinSizeEnforced.
+	IsOnTimeEnforced bool
+
+	hasOnTimeMarker bool
 }
 
 // IsAfterFinalRound reports whether the network has ended before label.
@@ -130,6 +136,5 @@ func (s Settings) applyAmendment(amendment Amendment) Settings {
 	s.MaxRoundSize = cmp.Or(amendment.MaxRoundSize, s.MaxRoundSize)
 	s.FinalRound = cmp.Or(amendment.FinalRound, s.FinalRound)
 	s.Successor = cmp.Or(amendment.Successor, s.Successor)
-	s.IsMinSizeEnforced = s.IsMinSizeEnforced || amendment.IsUpgrade()
-	return s
+	return s.applyMarker(amendment.Marker())
 }

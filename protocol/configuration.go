@@ -34,15 +34,17 @@ type Configuration struct {
 
 // NewConfiguration returns the configuration of network at genesis.
 func NewConfiguration(network *Network) *Configuration {
-	return &Configuration{network: network, settings: []Settings{{
+	genesis := Settings{
 		Operators:     network.Operators,
 		Issuers:       network.Issuers,
 		OpenAdmission: network.OpenAdmission,
 		MinRoundSize:  network.MinRoundSize,
 		MaxRoundSize:  network.MaxRoundSize,
-
-		IsMinSizeEnforced: network.isMinSizeEnforcedAtGenesis(),
-	}}}
+	}
+	for marker := MinSizeMarker; marker <= network.getGenesisMarker(); marker++ {
+		genesis = genesis.applyMarker(marker)
+	}
+	return &Configuration{network: network, settings: []Settings{genesis}}
 }
 
 // RestoreConfiguration replays amendments, a result of Amendments. It checks
@@ -97,6 +99,12 @@ func (c *Configuration) Amendments(round uint64) []AdoptedAmendment {
 // includes the decisions up to round label-AmendmentDelay.
 func (c *Configuration) Settings(label uint64) Settings {
 	return c.settings[len(c.Amendments(label-min(label, AmendmentDelay)))]
+}
+
+// MinInputCount returns M(round), the greater min_round_size of the two labels that round
+// can publish. Once Settings.IsOnTimeEnforced holds for both, no smaller list is decrypted.
+func (c *Configuration) MinInputCount(round uint64) int {
+	return max(c.Settings(max(round, 1)-1).MinRoundSize, c.Settings(round).MinRoundSize)
 }
 
 // LatestSettings returns the settings after every adopted amendment, also those

@@ -1,31 +1,97 @@
 package protocol
 
-import "bytes"
+import (
+	"bytes"
+	"errors"
+	"fmt"
+)
 
-// Release 0.1.0 published a round of any size once a submission had waited for one
-// round. Settings.IsMinSizeEnforced replaces that rule. Programs of that release refuse
-// unknown members, so both ways to set it reserve a value of an existing member.
+// Marker numbers a change of the protocol's rules, from 1 to 256. A running network makes
+// the change by adopting the marker's amendment, and a new network names its markers in its
+// ceremony ID. Both reserve values of existing members, because released clients refuse
+// unknown members.
+type Marker int
 
-// ceremonyIDPrefix starts the ceremony ID of a network that enforces min_round_size
-// from label 1. The network ID covers it.
-const ceremonyIDPrefix = "petrel/2"
+// The markers that this release knows.
+const (
+	// MinSizeMarker sets Settings.IsMinSizeEnforced. Release 0.2.0 introduced it.
+	MinSizeMarker Marker = 1
+	// OnTimeMarker, together with MinSizeMarker, sets Settings.IsOnTimeEnforced.
+	// Release 0.3.0 introduced it.
+	OnTimeMarker Marker = 2
 
-// NewCeremonyID returns the ceremony ID of a network that enforces min_round_size
-// from label 1. It keeps 192 bits of seed.
-func NewCeremonyID(seed Hash) Hash {
-	copy(seed[:], ceremonyIDPrefix)
+	lastKnownMarker = OnTimeMarker
+	markerCount     = 256
+)
+
+// ErrUnknownMarker marks a network that uses the rules of a later release.
+var ErrUnknownMarker = errors.New("this release does not know the network's rules; upgrade Petrel")
+
+// Amendment returns the marker's amendment, without approvals.
+func (m Marker) Amendment() Amendment {
+	return Amendment{Version: FormatVersion, ExpiryRound: MaxRound + 1 - uint64(m)}
+}
+
+// Marker returns the marker whose amendment a is, with any approvals, or else 0.
+func (a Amendment) Marker() Marker {
+	if a.ExpiryRound > MaxRound || a.ExpiryRound <= MaxRound-markerCount {
+		return 0
+	}
+	if marker := Marker(MaxRound + 1 - a.ExpiryRound); a.Digest() == marker.Amendment().Digest() {
+		return marker
+	}
+	return 0
+}
+
+// A ceremony ID that starts with minSizePrefix has MinSizeMarker. If it starts with
+// markerPrefix, the next byte is its last marker. The network ID covers the ceremony ID.
+const (
+	minSizePrefix = "petrel/2"
+	markerPrefix  = minSizePrefix + "/marker"
+)
+
+// NewCeremonyID returns the ceremony ID of a network that has the markers 1 to lastMarker
+// from label 1. It keeps at least the last 128 bits of seed.
+func NewCeremonyID(seed Hash, lastMarker Marker) Hash {
+	switch {
+	case lastMarker > MinSizeMarker:
+		copy(seed[:], append([]byte(markerPrefix), byte(lastMarker)))
+	case lastMarker == MinSizeMarker:
+		copy(seed[:], minSizePrefix)
+	}
 	return seed
 }
 
-func (n *Network) isMinSizeEnforcedAtGenesis() bool {
-	return bytes.HasPrefix(n.CeremonyID[:], []byte(ceremonyIDPrefix))
+// getGenesisMarker is the inverse of NewCeremonyID.
+func (n *Network) getGenesisMarker() Marker {
+	switch {
+	case bytes.HasPrefix(n.CeremonyID[:], []byte(markerPrefix)):
+		return max(MinSizeMarker, Marker(n.CeremonyID[len(markerPrefix)]))
+	case bytes.HasPrefix(n.CeremonyID[:], []byte(minSizePrefix)):
+		return MinSizeMarker
+	}
+	return 0
 }
 
-// NewUpgradeAmendment returns the amendment that enforces min_round_size in a network
-// that release 0.1.0 created. Operators approve it by themselves.
-func NewUpgradeAmendment() Amendment {
-	return Amendment{Version: FormatVersion, ExpiryRound: MaxRound}
+// applyMarker returns s as changed by marker. The order of the markers does not matter.
+func (s Settings) applyMarker(marker Marker) Settings {
+	s.IsMinSizeEnforced = s.IsMinSizeEnforced || marker == MinSizeMarker
+	s.hasOnTimeMarker = s.hasOnTimeMarker || marker == OnTimeMarker
+	s.IsOnTimeEnforced = s.IsMinSizeEnforced && s.hasOnTimeMarker
+	return s
 }
 
-// IsUpgrade reports whether a is NewUpgradeAmendment, with any approvals.
-func (a Amendment) IsUpgrade() bool { return a.Digest() == NewUpgradeAmendment().Digest() }
+// CheckMarkers returns ErrUnknownMarker if the network file names a marker that this release
+// does not know, or a round up to and including round has adopted one. Operators and verifiers
+// must then stop. Submissions, receipts and lookups do not depend on markers.
+func (c *Configuration) CheckMarkers(round uint64) error {
+	if marker := c.network.getGenesisMarker(); marker > lastKnownMarker {
+		return fmt.Errorf("ceremony_id names marker %d: %w", marker, ErrUnknownMarker)
+	}
+	for _, adopted := range c.Amendments(round) {
+		if marker := adopted.Amendment.Marker(); marker > lastKnownMarker {
+			return fmt.Errorf("round %d adopted marker %d: %w", adopted.Round, marker, ErrUnknownMarker)
+		}
+	}
+	return nil
+}

@@ -52,6 +52,10 @@ func (p *Parameters) Cutoff(round uint64) time.Time {
 	return p.GenesisTime.Add(time.Duration(round) * p.RoundDuration)
 }
 
+// BatchTimeout returns the time within which a batch that one honest operator has acked or
+// counted is assumed to reach the others: 60 s, or a quarter of a round if that is shorter.
+func (p *Parameters) BatchTimeout() time.Duration { return min(time.Minute, p.RoundDuration/4) }
+
 // OpenRound returns the round that is open at now, or 0 before genesis.
 func (p *Parameters) OpenRound(now time.Time) uint64 {
 	elapsed := now.Sub(p.GenesisTime)

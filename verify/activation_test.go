@@ -23,7 +23,7 @@ func addActivationCases(n *testnet.Network, file *transcriptVectors) {
 	runRound := func(previous *testnet.Transcript, label uint64, count int) *testnet.Transcript {
 		plan := testnet.RoundPlan{Previous: previous, Shufflers: testnet.ListOperators(n.Quorum())}
 		plan.Batches = []testnet.Batch{n.NewBatch(1, n.GenerateSubmissions(label, count))}
-		plan.Amendments = []protocol.Amendment{n.ApproveAmendment(protocol.NewUpgradeAmendment())}
+		plan.Amendments = []protocol.Amendment{n.ApproveAmendment(protocol.MinSizeMarker.Amendment())}
 		return n.NewTranscript(plan)
 	}
 	// An empty round has the same files in both versions.

@@ -1,18 +1,16 @@
 package roundrecord
 
 import (
-	"context"
-	"crypto/sha256"
 	"slices"
 
-	"petrel.example/petrel/internal/platform/canonical"
 	"petrel.example/petrel/internal/platform/parallel"
 	"petrel.example/petrel/protocol"
 )
 
-// NeedsPreviousDecision reports whether the input set of round depends on the decision of round-1.
+// NeedsPreviousDecision reports whether the input set of round depends on the decision of
+// round-1. The first round with IsOnTimeEnforced is the last that does: it takes the last reserve.
 func NeedsPreviousDecision(c *protocol.Configuration, round uint64) bool {
-	return round > 1 && c.Settings(round).IsMinSizeEnforced
+	return round > 1 && c.Settings(round).IsMinSizeEnforced && !c.Settings(round-1).IsOnTimeEnforced
 }
 
 // CandidateTips returns the sorted tips of the batches from which the round that decides
@@ -28,22 +26,26 @@ func (v Value) CandidateTips(previous *Decision) []Tip {
 }
 
 // GetMinInputCount returns the size of the smallest list that round may decrypt, if the
-// lowest label in the list is firstLabel.
-func GetMinInputCount(c *protocol.Configuration, round, firstLabel uint64) int {
-	if !c.Settings(firstLabel).IsMinSizeEnforced {
-		return 1
+// highest label in the list is lastLabel.
+func GetMinInputCount(c *protocol.Configuration, round, lastLabel uint64) int {
+	switch settings := c.Settings(lastLabel); {
+	case settings.IsOnTimeEnforced:
+		return c.MinInputCount(round)
+	case !settings.IsMinSizeEnforced:
+		return 1 // Release 0.1.0 gave receipts for a label of any size.
+	case c.Settings(round).IsOnTimeEnforced:
+		return settings.MinRoundSize // The list has only the last label with a reserve.
 	}
 	return min(c.Settings(round-1).MinRoundSize, c.Settings(round).MinRoundSize)
 }
 
-// SelectInputSet applies the input-set rule to round. candidates are the IDs
-// under Value.CandidateTips, in any order and with repeats; previous is the input
-// set of round-1. It overwrites candidates, and the sorted result shares their memory.
+// SelectInputSet applies the input-set rule to round. candidates are the IDs under
+// Value.CandidateTips, in any order and with repeats; previous is the input set of round-1,
+// which must be sorted. It overwrites candidates, and the sorted result shares their memory.
 //
-// The input set is the candidates minus previous and minus the reserve, which is
-// min_round_size IDs of label round. The reserve hides the late submissions of that
-// label in round+1. A set below GetMinInputCount is empty instead, and so is a round after
-// the final one.
+// The input set is the candidates minus previous. A set below GetMinInputCount is empty
+// instead, and so is a round after the final one. The other cases reproduce the rules of
+// labels without IsOnTimeEnforced.
 func SelectInputSet(c *protocol.Configuration, round uint64, candidates, previous []protocol.SubmissionID) []protocol.SubmissionID {
 	settings := c.Settings(round)
 	if settings.IsAfterFinalRound(round) {
@@ -61,14 +63,16 @@ func SelectInputSet(c *protocol.Configuration, round uint64, candidates, previou
 		}
 		return inputs
 	}
-	if settings.MinRoundSize > 1 && !isFinal {
+	if !settings.IsOnTimeEnforced && settings.MinRoundSize > 1 && !isFinal {
+		// The rule of release 0.2.0: a reserve of min_round_size IDs waits for round+1.
 		inputs = subtractIDs(inputs, selectReserve(ComputeIDRoot(inputs), inputs[previousLabelCount:], settings.MinRoundSize))
 	}
 	switch {
 	case len(inputs) >= GetMinInputCount(c, round, round):
 		return inputs
-	case !c.Settings(round - 1).IsMinSizeEnforced:
-		// These may have receipts from before the enforcement, and cannot wait.
+	case previousLabelCount >= GetMinInputCount(c, round, round-1):
+		// The two minimums differ only in the first round after a change of the rules.
+		// Label round-1 has receipts by the earlier rules, and cannot wait.
 		return inputs[:previousLabelCount]
 	}
 	return nil
@@ -82,42 +86,4 @@ func subtractIDs(ids, excluded []protocol.SubmissionID) []protocol.SubmissionID 
 		}
 		return len(excluded) > 0 && excluded[0] == id
 	})
-}
-
-// selectReserve returns, sorted, the count members of ids with the lowest rank
-// Hash("reserve", seed, ID). seed covers all candidates, so that nobody can choose
-// IDs or arrival times that fill the reserve with one victim and known submissions.
-func selectReserve(seed protocol.Hash, ids []protocol.SubmissionID, count int) (reserve []protocol.SubmissionID) {
-	type rankedID struct {
-		rank protocol.Hash
-		id   protocol.SubmissionID
-	}
-	keepLowest := func(ranked []rankedID) []rankedID {
-		slices.SortFunc(ranked, func(a, b rankedID) int { return a.rank.Compare(b.rank) })
-		return ranked[:min(len(ranked), count)]
-	}
-	blockSize := max(4096, parallel.CountBlocks(len(ids), parallel.CountWorkers(len(ids))))
-	lowestByBlock := make([][]rankedID, parallel.CountBlocks(len(ids), blockSize))
-	// Neither the context nor the callback can fail.
-	_ = parallel.ForBlocks(context.Background(), len(ids), blockSize, func(_, start, end int) error {
-		prefix := canonical.NewEncoder("petrel/v1/reserve").Append32(seed)
-		var lowest []rankedID
-		var maxRank *protocol.Hash // Set once count IDs are known to rank at or below it.
-		for _, id := range ids[start:end] {
-			if rank := protocol.Hash(sha256.Sum256(id.AppendTo(prefix))); maxRank == nil || rank.Compare(*maxRank) < 0 {
-				lowest = append(lowest, rankedID{rank, id})
-			}
-			if len(lowest) == 2*count {
-				lowest = keepLowest(lowest)
-				maxRank = new(lowest[count-1].rank)
-			}
-		}
-		lowestByBlock[start/blockSize] = lowest
-		return nil
-	})
-	for _, ranked := range keepLowest(slices.Concat(lowestByBlock...)) {
-		reserve = append(reserve, ranked.id)
-	}
-	slices.SortFunc(reserve, protocol.SubmissionID.Compare)
-	return reserve
 }

@@ -23,9 +23,9 @@ func newSizeConfiguration(minRoundSize int, ceremonyID protocol.Hash) *protocol.
 func TestReceiptsAreHonouredWithoutSmallRounds(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		sizes := rapid.IntRange(1, 5)
-		ceremonyID := rapid.SampledFrom([]protocol.Hash{{}, protocol.NewCeremonyID(protocol.Hash{})}).Draw(t, "ceremony_id")
+		ceremonyID := rapid.SampledFrom([]protocol.Hash{{}, protocol.NewCeremonyID(protocol.Hash{}, protocol.MinSizeMarker)}).Draw(t, "ceremony_id")
 		finalRound := rapid.Uint64Range(5, 7).Draw(t, "final_round")
-		configuration := newSizeConfiguration(sizes.Draw(t, "min_round_size"), ceremonyID).AdoptAmendments(1, []protocol.Amendment{protocol.NewUpgradeAmendment()})
+		configuration := newSizeConfiguration(sizes.Draw(t, "min_round_size"), ceremonyID).AdoptAmendments(1, []protocol.Amendment{protocol.MinSizeMarker.Amendment()})
 		configuration = configuration.AdoptAmendments(2, []protocol.Amendment{
 			protocol.Amendment{Version: 1, ExpiryRound: 2, FinalRound: finalRound, MinRoundSize: sizes.Draw(t, "amended min_round_size")}})
 		drawIDs := func(label uint64) (ids []protocol.SubmissionID) {
@@ -80,7 +80,7 @@ func TestReserveHasLowestRanks(t *testing.T) {
 	}
 	slices.SortFunc(ids, func(a, b protocol.SubmissionID) int { return ranks[a].Compare(ranks[b]) })
 	for _, minRoundSize := range []int{2, 100, 5000} {
-		inputs := roundrecord.SelectInputSet(newSizeConfiguration(minRoundSize, protocol.NewCeremonyID(protocol.Hash{})), 1, slices.Clone(ids), nil)
+		inputs := roundrecord.SelectInputSet(newSizeConfiguration(minRoundSize, protocol.NewCeremonyID(protocol.Hash{}, protocol.MinSizeMarker)), 1, slices.Clone(ids), nil)
 		if !slices.Equal(inputs, slices.SortedFunc(slices.Values(ids[minRoundSize:]), protocol.SubmissionID.Compare)) {
 			t.Errorf("min_round_size %d: the %d inputs are not those with the highest ranks", minRoundSize, len(inputs))
 		}

@@ -15,7 +15,7 @@ import (
 type TranscriptRecords struct {
 	Version        int                    `json:"version"`
 	PreviousHeader *protocol.SignedHeader `json:"previous_header,omitempty"` // Nil in round 1.
-	// PreviousDecision is nil unless Configuration.NeedsPreviousDecision.
+	// PreviousDecision is nil unless NeedsPreviousDecision.
 	PreviousDecision *Decision                   `json:"previous_decision,omitempty"`
 	Amendments       []protocol.AdoptedAmendment `json:"amendments,omitempty"` // Those of earlier rounds.
 	Decision         Decision                    `json:"decision"`

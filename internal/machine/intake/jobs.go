@@ -87,15 +87,15 @@ type InputSetBuilt struct {
 	Digest protocol.Hash
 	Root   protocol.Hash
 	Count  int
-	// FirstLabel is the lowest label in the set, or Round if the set is empty.
-	FirstLabel uint64
+	// LastLabel is the highest label in the set, or Round if the set is empty.
+	LastLabel uint64
 }
 
 // NewResult returns the result for the sorted input set ids with root.
 func (j BuildInputSet) NewResult(ids []protocol.SubmissionID, root protocol.Hash) InputSetBuilt {
-	built := InputSetBuilt{Round: j.Round, Digest: j.Digest, Root: root, Count: len(ids), FirstLabel: j.Round}
+	built := InputSetBuilt{Round: j.Round, Digest: j.Digest, Root: root, Count: len(ids), LastLabel: j.Round}
 	if len(ids) > 0 {
-		built.FirstLabel = ids[0].Label
+		built.LastLabel = ids[len(ids)-1].Label
 	}
 	return built
 }

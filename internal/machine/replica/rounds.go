@@ -185,7 +185,7 @@ func (r *Replica) advanceInputSet() {
 	r.inputRound, r.inputRoot = round, r.build.Root
 	r.inputCounts[round] = r.build.Count
 	r.release.Decide(round, r.build.Root)
-	r.cascade.Decide(round, r.build.Root, r.build.Count, roundrecord.GetMinInputCount(r.env.Configuration, round, r.build.FirstLabel))
+	r.cascade.Decide(round, r.build.Root, r.build.Count, roundrecord.GetMinInputCount(r.env.Configuration, round, r.build.LastLabel))
 	r.publisher.Decide(round, publish.Inputs{Decision: *decision, PreviousDecision: previous, Root: r.build.Root, Count: r.build.Count})
 }
 

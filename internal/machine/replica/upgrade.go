@@ -8,7 +8,7 @@ func (r *Replica) approveUpgrade() {
 	if r.env.Configuration.LatestSettings().IsMinSizeEnforced {
 		return
 	}
-	upgrade := protocol.NewUpgradeAmendment()
+	upgrade := protocol.MinSizeMarker.Amendment()
 	if index := r.amendments.find(upgrade.Digest()); index < 0 || !isApprovedBy(r.amendments.pending[index], r.env.Self) {
 		_ = r.ApproveAmendment(upgrade) // Its errors are temporary, and the next tick repeats it.
 	}

@@ -92,9 +92,9 @@ func (f *fixture) checkRound(service *Service, plan testnet.RoundPlan, expectedC
 	}
 	f.jobs = nil
 	service.Start(f.intake.NewBuildInputSet(header.Round, digest, previousRoot, tips))
-	expected := intake.InputSetBuilt{Round: header.Round, Digest: digest, Root: header.InputRoot, Count: expectedCount, FirstLabel: header.Round}
+	expected := intake.InputSetBuilt{Round: header.Round, Digest: digest, Root: header.InputRoot, Count: expectedCount, LastLabel: header.Round}
 	if expectedCount > 0 {
-		expected.FirstLabel = transcript.GetInputs()[0].Label()
+		expected.LastLabel = transcript.GetInputs()[expectedCount-1].Label()
 	}
 	if result := <-f.results; result != expected {
 		f.t.Fatalf("result %+v, expected %+v", result, expected)

@@ -114,6 +114,6 @@ func TestUpgradeStartsThreeLabelsAfterAdoption(t *testing.T) {
 	w.expectReceiptCount(1)
 	status := w.getNode(1).getStatus()
 	amendments := status.Configuration.Amendments(protocol.MaxRound)
-	w.expect(len(amendments) == 1 && amendments[0].Round == 1 && amendments[0].Amendment.IsUpgrade() && len(status.PendingAmendments) == 0,
+	w.expect(len(amendments) == 1 && amendments[0].Round == 1 && amendments[0].Amendment.Marker() == protocol.MinSizeMarker && len(status.PendingAmendments) == 0,
 		"adopted %+v and pending %+v, expected the upgrade in round 1", amendments, status.PendingAmendments)
 }

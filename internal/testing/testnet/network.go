@@ -40,11 +40,11 @@ func GenerateSigningKey() (protocol.PublicKey, ed25519.PrivateKey) {
 // rounds of 30 seconds and min_round_size 1. Each option can change the proposal
 // before key generation. The default addresses do not resolve.
 func New(operatorCount int, options ...func(*protocol.NetworkProposal)) *Network {
-	return newNetwork(protocol.NewCeremonyID(drawHash()), operatorCount, options)
+	return newNetwork(protocol.NewCeremonyID(drawHash(), protocol.MinSizeMarker), operatorCount, options)
 }
 
 // NewLegacy is New for a network that release 0.1.0 created. It does not enforce
-// min_round_size until it adopts protocol.NewUpgradeAmendment.
+// min_round_size until it adopts protocol.MinSizeMarker.
 func NewLegacy(operatorCount int, options ...func(*protocol.NetworkProposal)) *Network {
 	return newNetwork(drawHash(), operatorCount, options)
 }
