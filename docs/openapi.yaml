@@ -84,6 +84,22 @@ paths:
         - {$ref: "#/components/parameters/Round"}
         - {$ref: "#/components/parameters/Wait"}
       responses: *roundResponses
+  /v1/rounds/{round}/trace:
+    get:
+      operationId: getTrace
+      summary: Get this operator's jobs and resource usage during a round. It keeps those of its last 32 rounds until it restarts.
+      parameters:
+        - {$ref: "#/components/parameters/Round"}
+        - {$ref: "#/components/parameters/Wait"}
+      responses:
+        "200":
+          description: The trace.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Trace"}}
+        "400": {$ref: "#/components/responses/Refusal"}
+        "404": {$ref: "#/components/responses/Refusal"}
+        "500": {$ref: "#/components/responses/Refusal"}
+        "503": {$ref: "#/components/responses/Retry"}
   /v1/rounds/{round}/inputs:
     get:
       operationId: getInputIDs
@@ -321,6 +337,33 @@ components:
         bytes_received: {type: integer, description: "From peers in the same interval."}
         bytes_sent: {type: integer}
         peak_rss_bytes: {type: integer, description: "Since the process started."}
+    Trace:
+      type: object
+      required: [spans, samples]
+      properties:
+        spans:
+          type: array
+          items:
+            type: object
+            description: One job. It can start before its input has arrived, so its time includes waiting.
+            required: [name, start, end, outcome]
+            properties:
+              name: {type: string, description: An open set.}
+              start: {$ref: "#/components/schemas/Time"}
+              end: {$ref: "#/components/schemas/Time"}
+              source: {$ref: "#/components/schemas/OperatorIndex"}
+              outcome: {type: string, enum: [done, rejected, failed, cancelled]}
+        samples:
+          type: array
+          items:
+            type: object
+            description: What the process consumed from the cutoff until this time.
+            required: [time, cpu_seconds, bytes_received, bytes_sent]
+            properties:
+              time: {$ref: "#/components/schemas/Time"}
+              cpu_seconds: {type: number}
+              bytes_received: {type: integer}
+              bytes_sent: {type: integer}
     Event:
       type: object
       required: [name, time]

@@ -39,6 +39,7 @@ func TestUserCommandsOnOperatorProcesses(t *testing.T) {
 	directory := t.TempDir()
 	s.runCommand("", fmt.Sprint("export --round ", lastRound, " --out"), directory).expectExit(0)
 	s.runCommand("", "verify --transcript", directory).expectExit(0, "3 shuffles")
+	s.runCommand("", fmt.Sprint("trace --round ", lastRound)).expectExit(0, `"name":"Shuffle"`, `"name":"busy cores"`, "No details from operator 1")
 
 	follower.WaitUntil("70 outputs", func() bool { return strings.Count(follower.ReadLog(), "\"}\n") >= 70 })
 	var published []string

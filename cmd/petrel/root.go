@@ -42,6 +42,7 @@ Exit codes: 0 success, 1 a check failed or a request was refused,
 			newNetworkProposeCommand(), newNetworkInspectCommand(), newNetworkAmendCommand()),
 		newKeyCommand(),
 		newStatusCommand(),
+		newTraceCommand(),
 	)
 	root.AddCommand(newVersionCommand())
 	return root

@@ -39,6 +39,8 @@ func (b backend) GetRound(round uint64) (*wire.Round, error) {
 	return published, convertError(err)
 }
 
+func (b backend) GetTrace(round uint64) *wire.Trace { return b.getNode().traces.GetTrace(round) }
+
 func (b backend) OpenInputIDs(round uint64) (api.File, error) {
 	return convertFile(b.getNode().archive.OpenList(round, protocol.InputsFile))
 }

@@ -186,6 +186,7 @@ func (n *node) releaseStep(synced step) {
 
 // startJob routes each job to the service that runs it.
 func (n *node) startJob(job machine.Job) {
+	n.traceJob(job)
 	switch job := job.(type) {
 	case release.Barrier:
 		n.results.addResult(job)

@@ -41,7 +41,7 @@ func (n *node) startMixer(workPath string) error {
 		Get:           n.requestPath,
 		ReadColumns:   n.inputSets.ReadColumns,
 		CheckEvidence: n.checkEvidence,
-		Deliver:       n.results.addResult,
+		Deliver:       n.deliverMixerResult,
 		ReportFailure: func(err error) { n.jobFaults.reportResult("mix a round", err) },
 		ReportTraffic: n.newTrafficReporter(),
 		WrapOutput:    n.options.WrapOutput,

@@ -13,6 +13,7 @@ import (
 	"petrel.example/petrel/internal/machine"
 	"petrel.example/petrel/internal/machine/replica"
 	"petrel.example/petrel/internal/operator/api"
+	"petrel.example/petrel/internal/operator/roundtrace"
 	"petrel.example/petrel/internal/peer/transport"
 	"petrel.example/petrel/internal/service/admission"
 	"petrel.example/petrel/internal/service/archive"
@@ -47,6 +48,10 @@ type node struct {
 	cancel     context.CancelFunc
 	// syncWaiters belongs to the event loop, which moves it into the current step.
 	syncWaiters []chan struct{}
+
+	traces roundtrace.Recorder
+	// sampledOpenRound belongs to the event loop. It follows the local clock, and is 0 before the first tick.
+	sampledOpenRound uint64
 
 	timelines  *timelines
 	status     atomic.Pointer[replica.Status]

@@ -35,7 +35,7 @@ func (n *node) updateStatus() *replica.Status {
 			n.logger.Info("peer state changed", "peer", n.getOperatorName(peer.Operator), "is_suspected", peer.IsSuspected, "is_heard", peer.IsHeard)
 		}
 	}
-	n.timelines.observeOpenRound(n.network.OpenRound(n.options.GetTime()), n.measureUsage)
+	n.sampleUsage()
 	return status
 }
 

@@ -12,24 +12,16 @@ import (
 	"petrel.example/petrel/internal/machine"
 )
 
-const (
-	// maxTimelineEvents bounds the timeline of a round that stays unpublished for long.
-	maxTimelineEvents = 1024
-	// maxUsageSamples bounds the usage samples of a backlog.
-	maxUsageSamples = 64
-)
+// maxTimelineEvents bounds the timeline of a round that stays unpublished for long.
+const maxTimelineEvents = 1024
 
-// timelines holds the events and resource samples of unpublished rounds.
+// timelines holds the events of unpublished rounds.
 type timelines struct {
-	mutex         sync.Mutex
-	events        map[uint64][]wire.Event
-	usageAtCutoff map[uint64]wire.Usage
-	openRound     uint64 // By the local clock; 0 before the first observation.
+	mutex  sync.Mutex
+	events map[uint64][]wire.Event
 }
 
-func newTimelines() *timelines {
-	return &timelines{events: make(map[uint64][]wire.Event), usageAtCutoff: make(map[uint64]wire.Usage)}
-}
+func newTimelines() *timelines { return &timelines{events: make(map[uint64][]wire.Event)} }
 
 func (t *timelines) addEvent(event machine.Event) {
 	t.mutex.Lock()
@@ -49,39 +41,10 @@ func (t *timelines) getEvents(round uint64) []wire.Event {
 	return []wire.Event{}
 }
 
-// observeOpenRound samples the process's usage when a cutoff has just passed.
-func (t *timelines) observeOpenRound(openRound uint64, measureUsage func() wire.Usage) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if t.openRound != 0 && openRound == t.openRound+1 && len(t.usageAtCutoff) < maxUsageSamples {
-		t.usageAtCutoff[t.openRound] = measureUsage()
-	}
-	if openRound < t.openRound { // The clock was set back.
-		maps.DeleteFunc(t.usageAtCutoff, func(round uint64, _ wire.Usage) bool { return round >= openRound })
-	}
-	t.openRound = openRound
-}
-
-// subtractCutoffUsage returns the part of total that followed the cutoff of
-// round, or nil if there is no sample of it.
-func (t *timelines) subtractCutoffUsage(round uint64, total wire.Usage) *wire.Usage {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	atCutoff, isSampled := t.usageAtCutoff[round]
-	if !isSampled {
-		return nil
-	}
-	total.CPUSeconds -= atCutoff.CPUSeconds
-	total.BytesReceived -= atCutoff.BytesReceived
-	total.BytesSent -= atCutoff.BytesSent
-	return &total
-}
-
 func (t *timelines) forgetThrough(lastRound uint64) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	maps.DeleteFunc(t.events, func(round uint64, _ []wire.Event) bool { return round <= lastRound })
-	maps.DeleteFunc(t.usageAtCutoff, func(round uint64, _ wire.Usage) bool { return round <= lastRound })
 }
 
 func (n *node) recordEvents(events []machine.Event) {
@@ -110,11 +73,12 @@ func (n *node) measureUsage() wire.Usage {
 }
 
 func (n *node) describeRound(round uint64) ([]wire.Event, *wire.Usage) {
-	return n.timelines.getEvents(round), n.timelines.subtractCutoffUsage(round, n.measureUsage())
+	return n.timelines.getEvents(round), n.traces.MeasureRound(round, n.options.GetTime(), n.measureUsage())
 }
 
 func (n *node) reportRound(round *wire.Round) {
 	n.timelines.forgetThrough(round.Round)
+	n.traces.FinishThrough(round.Round, round.PublishedAt)
 	delay := round.PublishedAt.Sub(n.network.Cutoff(round.Round))
 	n.metrics.observeRound(round, delay)
 	for operator, duration := range measureTurns(round) {

@@ -51,6 +51,8 @@ type Backend interface {
 	WaitForRound(ctx context.Context, round uint64) error
 	// GetRound returns a published round. The server fills in Cutoff and Skipped.
 	GetRound(round uint64) (*wire.Round, error)
+	// GetTrace returns the trace of a published round, or nil if there is none.
+	GetTrace(round uint64) *wire.Trace
 	// OpenInputIDs opens a published round's sorted input IDs, as roundrecord.EncodeIDs writes them.
 	OpenInputIDs(round uint64) (File, error)
 	// OpenOutputs opens a published round's sorted payloads, protocol.PayloadSize bytes each.

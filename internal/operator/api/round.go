@@ -28,6 +28,18 @@ func (s *Server) serveLatestRound(writer http.ResponseWriter, request *http.Requ
 	return s.writeStoredDocument(writer, request, func() ([]byte, error) { return s.encodeRound(s.backend.GetLatestRound()) })
 }
 
+func (s *Server) serveTrace(writer http.ResponseWriter, request *http.Request) error {
+	number, err := s.resolveRound(request)
+	if err != nil {
+		return err
+	}
+	trace := s.backend.GetTrace(number)
+	if trace == nil {
+		return wire.NewProblem(wire.CodeNotFound, "this operator has no trace of round %d", number)
+	}
+	return s.writeStoredDocument(writer, request, func() ([]byte, error) { return json.Marshal(trace) })
+}
+
 func (s *Server) encodeRound(number uint64) ([]byte, error) {
 	stored, err := s.backend.GetRound(number)
 	if err != nil {

@@ -131,6 +131,7 @@ func (s *Server) listRoutes() []route {
 		{http.MethodGet, "/v1/submissions/{id}", s.serveLookup},
 		{http.MethodGet, "/v1/rounds/latest", s.serveLatestRound},
 		{http.MethodGet, "/v1/rounds/{round}", s.serveRound},
+		{http.MethodGet, "/v1/rounds/{round}/trace", s.serveTrace},
 		{http.MethodGet, "/v1/rounds/{round}/inputs", s.serveInputIDs},
 		{http.MethodGet, "/v1/rounds/{round}/outputs", s.serveOutputs},
 		{http.MethodGet, "/v1/rounds/{round}/transcript/{file}", s.serveTranscriptFile},

@@ -126,6 +126,11 @@ func (b *backend) GetRound(number uint64) (*wire.Round, error) {
 	return round, nil
 }
 
+func (b *backend) GetTrace(uint64) *wire.Trace {
+	now := time.Now()
+	return &wire.Trace{Spans: []wire.Span{{Name: "Shuffle", Start: now, End: now, Outcome: "done"}}, Samples: []wire.UsageSample{{Time: now}}}
+}
+
 func (b *backend) OpenInputIDs(round uint64) (api.File, error) {
 	return b.openFile(round, protocol.InputsFile, &Faults{})
 }

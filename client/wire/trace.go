@@ -1,0 +1,30 @@
+package wire
+
+import "time"
+
+// Trace is the body of GET /v1/rounds/{round}/trace: one operator's unsigned record of its
+// work from the round's cutoff to its publication, on its own clock.
+type Trace struct {
+	Spans   []Span        `json:"spans"`
+	Samples []UsageSample `json:"samples"`
+}
+
+// Span is one job, from its start to its result. A job can start before its input has
+// arrived, so the span includes waiting.
+type Span struct {
+	Name  string    `json:"name"`
+	Start time.Time `json:"start"`
+	End   time.Time `json:"end"`
+	// Source is the peer of a download, and otherwise 0.
+	Source int `json:"source,omitempty"`
+	// Outcome is "done", "rejected", "failed" or "cancelled".
+	Outcome string `json:"outcome"`
+}
+
+// UsageSample is what an operator's process consumed from a round's cutoff until Time.
+type UsageSample struct {
+	Time          time.Time `json:"time"`
+	CPUSeconds    float64   `json:"cpu_seconds"`
+	BytesReceived uint64    `json:"bytes_received"`
+	BytesSent     uint64    `json:"bytes_sent"`
+}

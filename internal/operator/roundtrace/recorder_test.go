@@ -1,0 +1,56 @@
+package roundtrace
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"petrel.example/petrel/client/wire"
+)
+
+var cutoff = time.Unix(1_800_000_000, 0).UTC()
+
+func TestTraceHasEachJobAndTheUsageSinceTheCutoff(t *testing.T) {
+	var recorder Recorder
+	recorder.StartRound(7, cutoff, wire.Usage{CPUSeconds: 10, BytesSent: 100})
+	recorder.StartSpan(7, 1, wire.Span{Name: "Shuffle", Start: cutoff})
+	recorder.StartSpan(7, 2, wire.Span{Name: "Fetch", Start: cutoff, Source: 3})
+	recorder.EndSpan(7, 1, cutoff.Add(time.Second), "done")
+	if recorder.GetTrace(7) != nil {
+		t.Error("an unfinished trace is served")
+	}
+	end := cutoff.Add(2 * time.Second)
+	if usage := recorder.MeasureRound(7, end, wire.Usage{CPUSeconds: 12, BytesSent: 150, PeakRSSBytes: 9}); *usage != (wire.Usage{CPUSeconds: 2, BytesSent: 50, PeakRSSBytes: 9}) {
+		t.Errorf("usage %+v", usage)
+	}
+	recorder.FinishThrough(7, end)
+	recorder.StartSpan(7, 3, wire.Span{Name: "Prove"})
+	expected := []wire.Span{
+		{Name: "Shuffle", Start: cutoff, End: cutoff.Add(time.Second), Outcome: "done"},
+		{Name: "Fetch", Start: cutoff, End: end, Source: 3, Outcome: OutcomeCancelled},
+	}
+	if spans := recorder.GetTrace(7).Spans; !slices.Equal(spans, expected) {
+		t.Errorf("spans %v, expected %v", spans, expected)
+	}
+}
+
+func TestMemoryIsBoundedInALongOutage(t *testing.T) {
+	var recorder Recorder
+	for round := range uint64(100) {
+		recorder.StartRound(round+1, cutoff, wire.Usage{})
+	}
+	var now time.Time
+	for i := range 20_000 {
+		now = cutoff.Add(time.Duration(i) * 10 * time.Millisecond)
+		recorder.StartSpan(100, uint64(i), wire.Span{})
+		recorder.SampleUsage(now, func() wire.Usage { return wire.Usage{} })
+	}
+	recorder.FinishThrough(100, now)
+	trace := recorder.GetTrace(100)
+	if len(recorder.rounds) != maxRoundCount || len(trace.Spans) != maxSpanCount || len(trace.Samples) > maxSampleCount {
+		t.Errorf("%d rounds, %d spans and %d samples", len(recorder.rounds), len(trace.Spans), len(trace.Samples))
+	}
+	if first, last := trace.Samples[0].Time, trace.Samples[len(trace.Samples)-1].Time; first != cutoff || now.Sub(last) > time.Second {
+		t.Errorf("samples cover %v to %v, expected %v to %v", first, last, cutoff, now)
+	}
+}

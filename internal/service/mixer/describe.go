@@ -1,0 +1,12 @@
+package mixer
+
+import (
+	"fmt"
+
+	"petrel.example/petrel/internal/machine/cascade"
+)
+
+// DescribeFile returns the kind and the producer of file, for a trace.
+func DescribeFile(file cascade.File) string {
+	return fmt.Sprintf("%s of operator %d", fileKinds[file.Kind].name, file.Operator)
+}
