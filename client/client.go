@@ -32,8 +32,9 @@ type Options struct {
 	// RetryTimeout is how long a request is retried while operators refuse it
 	// with a retry hint. It does not limit waiting for a round.
 	RetryTimeout time.Duration
-	// Transport sends the requests. The default keeps connections open and uses
-	// the proxy settings of the environment.
+	// Transport sends the requests. The default keeps connections open. If
+	// HTTP_PROXY, HTTPS_PROXY or ALL_PROXY is set, it uses that proxy or fails,
+	// except for loopback hosts and those in NO_PROXY.
 	Transport http.RoundTripper
 	// Successors are network files of successor networks. One that is not listed
 	// is fetched from the operators.

@@ -22,6 +22,17 @@ func newInvalidResponseError(format string, arguments ...any) error {
 	return fmt.Errorf("%w: %w", ErrInvalidResponse, fmt.Errorf(format, arguments...))
 }
 
+// localError is a failure of this machine, such as a full disk, for which no operator is blamed.
+// Unless it wraps ErrUnreachable, it ends a request without failover.
+type localError struct{ error }
+
+func (e *localError) Unwrap() error { return e.error }
+
+func isLocal(err error) bool {
+	_, isLocal := errors.AsType[*localError](err)
+	return isLocal
+}
+
 // GetProblemCode returns the code of the refusal that caused err, or "".
 func GetProblemCode(err error) wire.Code {
 	if problem, isProblem := errors.AsType[*wire.Problem](err); isProblem {
@@ -42,7 +53,8 @@ type Failure struct {
 type RequestError struct {
 	Failures []Failure // In roster order.
 	// Interruption is the context's error, context.DeadlineExceeded after
-	// Options.RetryTimeout, or nil if retrying would not have helped.
+	// Options.RetryTimeout, a failure of this machine or its proxy, or nil if
+	// retrying would not have helped.
 	Interruption error
 }
 

@@ -56,6 +56,9 @@ func (s *attemptState) isFinal() bool {
 	return s.err != nil && !errors.Is(s.err, ErrUnreachable) && !GetProblemCode(s.err).IsRetryable()
 }
 
+// isFatal reports whether asking any other operator would fail in the same way.
+func (s *attemptState) isFatal() bool { return isLocal(s.err) && s.isFinal() }
+
 type attemptResult[T any] struct {
 	state *attemptState
 	value T
@@ -132,10 +135,18 @@ func (g *attemptGroup[T]) stopAttempts() {
 
 func (g *attemptGroup[T]) newError(interruption error) *RequestError {
 	requestError := &RequestError{Interruption: interruption}
+	var localErr error
 	for _, state := range g.states {
-		if state.err != nil {
+		if state.isFatal() {
+			return &RequestError{Interruption: state.err}
+		} else if isLocal(state.err) {
+			localErr = state.err
+		} else if state.err != nil {
 			requestError.Failures = append(requestError.Failures, Failure{state.endpoint.index, state.err})
 		}
+	}
+	if interruption == nil && len(requestError.Failures) == 0 {
+		requestError.Interruption = localErr
 	}
 	slices.SortFunc(requestError.Failures, func(a, b Failure) int { return a.Operator - b.Operator })
 	return requestError
@@ -174,6 +185,9 @@ func (g *attemptGroup[T]) scheduleAttempt(plan failoverPlan) (next *attemptState
 func (g *attemptGroup[T]) isExhausted(plan failoverPlan, quorum int) bool {
 	refusalCount, canSucceed := 0, false
 	for _, state := range g.states {
+		if state.isFatal() {
+			return true
+		}
 		code := GetProblemCode(state.err)
 		canSucceed = canSucceed || state.err == nil || code.IsRetryable()
 		if state.isFinal() && !isOperatorFault(state.err) && code != wire.CodeInternal {

@@ -8,12 +8,15 @@ import (
 	"fmt"
 	"io"
 	"mime"
+	"net"
 	"net/http"
 	"net/url"
 	"strconv"
+	"syscall"
 	"time"
 
 	"petrel.example/petrel/client/wire"
+	"petrel.example/petrel/internal/platform/proxy"
 )
 
 const (
@@ -30,7 +33,7 @@ var errStalled = errors.New("the response stalled")
 
 func newTransport() *http.Transport {
 	return &http.Transport{
-		Proxy:               http.ProxyFromEnvironment,
+		Proxy:               proxy.NewSelector(),
 		MaxIdleConnsPerHost: 2048,             // HTTP/1.1 needs a connection for each request in progress.
 		IdleConnTimeout:     50 * time.Second, // Below the operators' idle timeout.
 		TLSHandshakeTimeout: stallTimeout,
@@ -77,7 +80,7 @@ func sendRequest(ctx context.Context, httpClient *http.Client, request httpReque
 	}
 	response, err := httpClient.Do(outgoing)
 	if err != nil {
-		return newUnreachableError(err)
+		return classifyTransportError(err)
 	}
 	defer response.Body.Close()
 	if response.StatusCode != http.StatusOK {
@@ -103,6 +106,18 @@ func newUnreachableError(err error) error {
 		err = urlError.Err // The URL can hold a submission ID.
 	}
 	return fmt.Errorf("%w: %w", ErrUnreachable, err)
+}
+
+// classifyTransportError separates the failures of this machine and its proxy from those of an operator.
+func classifyTransportError(err error) error {
+	if errors.Is(err, proxy.ErrInvalidSetting) {
+		return &localError{errors.Unwrap(err)} // The outer error holds the URL.
+	}
+	operation, isOperation := errors.AsType[*net.OpError](err)
+	if errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) || (isOperation && operation.Op == "proxyconnect") {
+		return &localError{newUnreachableError(err)}
+	}
+	return newUnreachableError(err)
 }
 
 func getMediaType(response *http.Response) string {

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"petrel.example/petrel/internal/operator/operatordir"
+	"petrel.example/petrel/internal/platform/proxy"
 	"petrel.example/petrel/protocol"
 )
 
@@ -67,7 +68,7 @@ func checkAPIURL(ctx context.Context, operator protocol.Operator, roster []proto
 		return err
 	}
 	// Like clients, a transport follows no redirect.
-	response, err := (&http.Transport{Proxy: http.ProxyFromEnvironment, DisableKeepAlives: true}).RoundTrip(request)
+	response, err := (&http.Transport{Proxy: proxy.NewSelector(), DisableKeepAlives: true}).RoundTrip(request)
 	if err != nil {
 		return err
 	}

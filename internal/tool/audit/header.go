@@ -11,6 +11,7 @@ import (
 
 	"petrel.example/petrel/client"
 	"petrel.example/petrel/client/wire"
+	"petrel.example/petrel/internal/platform/proxy"
 	"petrel.example/petrel/protocol"
 )
 
@@ -28,7 +29,7 @@ func fetchLatestHeader(ctx context.Context, network *protocol.Network, root stri
 	if err != nil {
 		return protocol.SignedHeader{}, err
 	}
-	response, err := http.DefaultTransport.RoundTrip(request) // Like package client, it follows no redirect.
+	response, err := (&http.Transport{Proxy: proxy.NewSelector(), DisableKeepAlives: true}).RoundTrip(request) // Like package client, it follows no redirect.
 	if err != nil {
 		return protocol.SignedHeader{}, fmt.Errorf("%s: %w: %w", location, client.ErrUnreachable, err)
 	}

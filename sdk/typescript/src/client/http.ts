@@ -2,6 +2,7 @@
 import { encodeField } from "../protocol/index.js";
 import { throwIfAborted } from "./abort.js";
 import { OperatorError, parseProblem } from "./errors.js";
+import { checkProxyIsUsed } from "./proxy.js";
 
 /** A request that receives no byte for this long fails. */
 const STALL_TIMEOUT_MS = 20_000;
@@ -34,6 +35,7 @@ export async function fetchBody(url: string, request: HttpRequest): Promise<Uint
     stallTimer = setTimeout(abortRequest, Math.max(STALL_TIMEOUT_MS + extraMs, 0));
   };
   throwIfAborted(request.signal);
+  checkProxyIsUsed(url);
   request.signal.addEventListener("abort", abortRequest);
   resetStallTimer(request.waitMs ?? 0);
   try {

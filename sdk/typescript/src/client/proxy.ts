@@ -1,0 +1,29 @@
+// The fetch of Node.js ignores the proxy variables by default, which would show operators the address that a proxy is meant to hide.
+import { OperatorError } from "./errors.js";
+
+const PROXY_VARIABLES = ["HTTP_PROXY", "HTTPS_PROXY", "ALL_PROXY"];
+/** The key under which Node.js and the package undici keep the dispatcher of fetch. */
+const DISPATCHER_KEY: unique symbol = Symbol.for("undici.globalDispatcher.1");
+const LOOPBACK_HOST_PATTERN = /^(localhost|127(\.\d+){3}|\[::1\])$/;
+
+interface Runtime {
+  process?: { env: Record<string, string | undefined>; versions?: Record<string, string | undefined> };
+  [DISPATCHER_KEY]?: object;
+}
+
+/** Throws an OperatorError if the environment names a proxy that the fetch of Node.js would not use for `url`. */
+export function checkProxyIsUsed(url: string): void {
+  const { process, [DISPATCHER_KEY]: dispatcher } = globalThis as Runtime;
+  if (!process?.versions?.["node"]) return;
+  const readVariable = (name: string): string => [process.env[name], process.env[name.toLowerCase()]].find((value) => value?.trim()) ?? "";
+  const variable = PROXY_VARIABLES.find(readVariable);
+  if (variable === undefined) return;
+  const { protocol, host, hostname } = new URL(url);
+  const isExempt = (entry: string): boolean => entry === "*" || [host, hostname].some((name) => `.${name}`.endsWith(entry.replace(/^\*?\.?/, ".")));
+  if (LOOPBACK_HOST_PATTERN.test(hostname) || readVariable("NO_PROXY").toLowerCase().match(/[^,\s]+/g)?.some(isExempt)) return;
+  const dispatcherName = dispatcher?.constructor.name ?? "Agent";
+  const hasSchemeProxy = readVariable("HTTP_PROXY") !== "" || (protocol === "https:" && readVariable("HTTPS_PROXY") !== "");
+  if (dispatcherName === "Agent" || (dispatcherName === "EnvHttpProxyAgent" && !hasSchemeProxy)) {
+    throw new OperatorError("unreachable", `nothing was sent, because Node.js would bypass the proxy in ${variable}; set HTTP_PROXY and NODE_USE_ENV_PROXY=1 (Node.js 24)`);
+  }
+}
