@@ -10,17 +10,20 @@
 //
 //  1. Save the result of [Client.Encrypt] before sending it.
 //  2. After any error or crash, send those bytes again.
-//  3. Encrypt anew, or refund, only after [Client.Lookup] reports
-//     [wire.StatusExpired]. No error proves that a submission is not published.
+//  3. Encrypt anew, or refund, only after the payout loop of package
+//     [petrel.example/petrel/client/payout] has reported the submission expired.
 //
-// [Client.SubmitOnce] does the first two with a state file.
+// [Client.SubmitOnce] does the first two with a state file. Nothing replaces the third.
+// No error proves that a submission is unpublished, and after a fork [Client.Lookup]
+// can report [wire.StatusExpired] for one that was paid.
 //
 // # Roles
 //
 // A user's device calls [Client.Encrypt] without a key. The wallet's back end
 // signs the result with [Client.Authorize], without seeing the payload. Either
-// one calls [Client.Submit]. A payout worker calls [Client.FollowOutputs]. An
-// auditor calls [Client.Export] and passes the directory to package verify.
+// one calls [Client.Submit]. A payout worker calls
+// [petrel.example/petrel/client/payout.Run]. An auditor calls [Client.Export] and
+// passes the directory to package verify.
 //
 // # Changes to the network
 //

@@ -64,11 +64,11 @@ func ExampleClient_FollowOutputs() {
 	demo.publishRound("pay 5 to alice", "pay 7 to bob")
 	c := client.New(demo.network, client.Options{})
 
-	// A payout worker stores this ID in the same transaction as each payment.
-	lastPaid := client.OutputID{NetworkID: demo.network.ID, Round: 1, Index: 0}
+	// This suits a dashboard. A program that pays uses package payout instead.
+	lastShown := client.OutputID{NetworkID: demo.network.ID, Round: 1, Index: 0}
 	ctx, stop := context.WithCancel(context.Background())
 	defer stop()
-	c.FollowOutputs(ctx, lastPaid.Next(), func(outputs []client.Output) error {
+	c.FollowOutputs(ctx, lastShown.Next(), func(outputs []client.Output) error {
 		for _, output := range outputs {
 			fmt.Printf("%d:%d %s\n", output.Round, output.Index, bytes.TrimRight(output.Payload, "\x00"))
 		}

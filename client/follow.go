@@ -113,12 +113,10 @@ type Output struct {
 
 // FollowOutputs is FollowRounds with GetVerifiedOutputs: it calls handleOutputs
 // with the outputs of each round, from start on, skipping rounds that have none.
-// To pay each output exactly once, store its ID in the same transaction as the
-// payment, and after a restart pass Next of the last stored ID. Round numbers
-// restart in a successor network, so start.NetworkID is required.
+// Round numbers restart in a successor network, so start.NetworkID is required.
 //
-// An ID names no header, so a fork between two calls goes unnoticed and can repeat a
-// payload. To detect it, use FollowRounds, store each header and call CheckHeaderLink.
+// Do not pay from it: use package payout. An ID names no header, so a fork between two
+// calls goes unnoticed and can repeat a payload.
 func (c *Client) FollowOutputs(ctx context.Context, start OutputID, handleOutputs func([]Output) error) error {
 	first, err := c.FindNetwork(ctx, start.NetworkID)
 	if err != nil {

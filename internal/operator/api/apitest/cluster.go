@@ -177,8 +177,8 @@ func (c *Cluster) PublishRound(amendments ...protocol.Amendment) *testnet.Transc
 
 // StartSuccessor publishes a closing amendment and all remaining rounds, of which
 // there are protocol.AmendmentDelay+2, and returns the successor that it names.
-func (c *Cluster) StartSuccessor(t testing.TB) *Cluster {
-	successor := Start(t, len(c.Servers), func(proposal *protocol.NetworkProposal) { proposal.Predecessor = c.ID })
+func (c *Cluster) StartSuccessor(t testing.TB, options ...func(*protocol.NetworkProposal)) *Cluster {
+	successor := Start(t, len(c.Servers), append(options, func(proposal *protocol.NetworkProposal) { proposal.Predecessor = c.ID })...)
 	if err := os.WriteFile(c.successorPath, successor.Encode(), 0o644); err != nil {
 		t.Fatal(err)
 	}

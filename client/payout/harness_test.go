@@ -1,0 +1,128 @@
+package payout_test
+
+import (
+	"context"
+	"database/sql"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"testing"
+
+	_ "github.com/jackc/pgx/v5/stdlib"
+	_ "modernc.org/sqlite"
+
+	"petrel.example/petrel/client/payout"
+	"petrel.example/petrel/client/payout/sqlstore"
+	"petrel.example/petrel/internal/crypto/cryptotest"
+	"petrel.example/petrel/internal/operator/api/apitest"
+	"petrel.example/petrel/internal/testing/postgrestest"
+	"petrel.example/petrel/protocol"
+)
+
+// testLedger is a wallet that writes one row for each debit, payment and refund.
+type testLedger struct {
+	*sqlstore.Store
+	t       *testing.T
+	db      *sql.DB
+	dialect sqlstore.Dialect
+	cluster *apitest.Cluster
+}
+
+// runOnEachDatabase runs each test with an empty database of each dialect.
+func runOnEachDatabase(t *testing.T, testsByName map[string]func(*testing.T, *testLedger)) {
+	runTests := func(t *testing.T, dialect sqlstore.Dialect, openDatabase func(name string) (*sql.DB, error)) {
+		for name, runTest := range testsByName {
+			t.Run(name, func(t *testing.T) {
+				t.Parallel()
+				l := &testLedger{t: t, db: cryptotest.Must(openDatabase(name)), dialect: dialect, cluster: apitest.Start(t, 3)}
+				defer l.db.Close()
+				cryptotest.Must(l.db.Exec("CREATE TABLE entries (kind TEXT, subject TEXT)"))
+				l.Store = l.openStore(recordSettlement)
+				runTest(t, l)
+			})
+		}
+	}
+	t.Run("SQLite", func(t *testing.T) {
+		runTests(t, sqlstore.SQLite, func(name string) (*sql.DB, error) {
+			return sql.Open("sqlite", filepath.Join(t.TempDir(), name))
+		})
+	})
+	t.Run("PostgreSQL", func(t *testing.T) {
+		url := postgrestest.Start(t)
+		runTests(t, sqlstore.PostgreSQL, func(name string) (*sql.DB, error) {
+			db := cryptotest.Must(sql.Open("pgx", url+"&default_transaction_isolation=serializable&search_path="+name))
+			_, err := db.Exec("CREATE SCHEMA " + name)
+			return db, err
+		})
+	})
+}
+
+func addEntry(tx *sql.Tx, kind string, subject any) error {
+	_, err := tx.Exec("INSERT INTO entries VALUES ($1, $2)", kind, fmt.Sprint(subject))
+	return err
+}
+
+func recordSettlement(_ context.Context, tx *sql.Tx, settlement *payout.Settlement) (err error) {
+	for _, output := range settlement.Outputs {
+		err = errors.Join(err, addEntry(tx, "payment", output.Payload))
+	}
+	for _, charge := range settlement.Expired {
+		err = errors.Join(err, addEntry(tx, "refund", charge.SubmissionID))
+	}
+	return err
+}
+
+// openStore returns a store that shares only the database with the others, like that of another process.
+func (l *testLedger) openStore(apply sqlstore.ApplyFunc) *sqlstore.Store {
+	return cryptotest.Must(sqlstore.Open(l.t.Context(), l.db, l.dialect, apply))
+}
+
+func newCharge(cluster *apitest.Cluster, submission *protocol.Submission) payout.Charge {
+	return payout.Charge{NetworkID: cluster.ID, SubmissionID: submission.ID(cluster.ID), Account: "o'brien"}
+}
+
+func (l *testLedger) debitAccount(charge payout.Charge) error {
+	return l.AddCharge(l.t.Context(), charge, func(tx *sql.Tx) error { return addEntry(tx, "debit", charge.SubmissionID) })
+}
+
+// chargeSubmissions returns count new submissions that are charged and not yet sent.
+func (l *testLedger) chargeSubmissions(cluster *apitest.Cluster, label uint64, count int) []*protocol.Submission {
+	l.t.Helper()
+	submissions := cluster.GenerateSubmissions(label, count)
+	for _, submission := range submissions {
+		expectError(l.t, l.debitAccount(newCharge(cluster, submission)), nil)
+	}
+	return submissions
+}
+
+// catchUp consumes the published rounds with the network file of l.cluster.
+func (l *testLedger) catchUp(store payout.Store, options payout.Options) error {
+	options.StopAtLatest = true
+	return payout.Run(l.t.Context(), l.cluster.Network.Network, store, options)
+}
+
+// expectEntries also requires that no entry is repeated.
+func (l *testLedger) expectEntries(debitCount, paymentCount, refundCount int) {
+	l.t.Helper()
+	for kind, expected := range map[string]int{"debit": debitCount, "payment": paymentCount, "refund": refundCount} {
+		var count, distinctCount int
+		expectError(l.t, l.db.QueryRow("SELECT count(*), count(DISTINCT subject) FROM entries WHERE kind = $1", kind).Scan(&count, &distinctCount), nil)
+		if count != expected || distinctCount != expected {
+			l.t.Errorf("%d entries of kind %s, %d of them distinct, expected %d", count, kind, distinctCount, expected)
+		}
+	}
+}
+
+func (l *testLedger) expectOutcome(charge payout.Charge, expected sqlstore.Outcome) {
+	l.t.Helper()
+	if outcome, err := l.GetOutcome(l.t.Context(), charge.NetworkID, charge.SubmissionID); err != nil || outcome != expected {
+		l.t.Errorf("outcome %v and error %v, expected %v", outcome, err, expected)
+	}
+}
+
+func expectError(t *testing.T, err, expected error) {
+	t.Helper()
+	if !errors.Is(err, expected) {
+		t.Fatalf("error %v, expected %v", err, expected)
+	}
+}

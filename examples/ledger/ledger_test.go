@@ -1,0 +1,207 @@
+package main
+
+import (
+	"bufio"
+	"bytes"
+	"database/sql"
+	"encoding/hex"
+	"errors"
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"petrel.example/petrel/client"
+	"petrel.example/petrel/client/payout/sqlstore"
+	"petrel.example/petrel/internal/crypto/cryptotest"
+	"petrel.example/petrel/internal/operator/api/apitest"
+	"petrel.example/petrel/internal/testing/clustertest"
+	"petrel.example/petrel/internal/testing/testnet"
+	"petrel.example/petrel/protocol"
+)
+
+var (
+	withdrawalCount = flag.Int("withdrawals", 100, "the number of withdrawals, a multiple of 25")
+	scriptPath      = flag.String("script", "", "test the Node.js program at this `path` instead of this package")
+)
+
+// scenario runs the program in one directory, and knows what each account must end with.
+type scenario struct {
+	*testing.T
+	program         []string
+	directory       string
+	store           *sqlstore.Store
+	random          *rand.Rand
+	killCount       int
+	expectedEntries map[string]string // The coins of each entry, in order, by account.
+}
+
+func TestEachWithdrawalIsPaidOrRefundedOnce(t *testing.T) {
+	s := &scenario{T: t, program: []string{"node", *scriptPath}, directory: t.TempDir(), random: rand.New(rand.NewPCG(1, 0)), expectedEntries: map[string]string{}}
+	sourcePath := *scriptPath
+	if sourcePath == "" {
+		sourcePath, s.program = "main.go", []string{clustertest.BuildOutsideCheckout(t)}
+	}
+	if lineCount := bytes.Count(cryptotest.Must(os.ReadFile(sourcePath)), []byte("\n")); lineCount >= 100 {
+		t.Errorf("%s has %d lines, expected fewer than 100", sourcePath, lineCount)
+	}
+	db := cryptotest.Must(sql.Open("sqlite", filepath.Join(s.directory, "ledger.db?_pragma=journal_mode(WAL)")))
+	defer db.Close()
+	s.store = cryptotest.Must(sqlstore.Open(t.Context(), db, sqlstore.SQLite, nil))
+
+	first := apitest.Start(t, 3)
+	shareIssuer := func(proposal *protocol.NetworkProposal) { proposal.Issuers = first.Issuers }
+	s.writeFile("issuer.key", fmt.Appendf(nil, "petrel-issuer-key-v1:%x", first.IssuerKey.Seed()))
+	s.writeFile("network.json", first.Encode())
+	s.sendWithdrawals(first, 1, true)
+	first.PublishRound()
+	s.payUnderKills(first, 1)
+
+	// A handover.
+	s.sendWithdrawals(first, 2, true)
+	successor := first.StartSuccessor(t, shareIssuer)
+	paid := s.sendWithdrawals(successor, 1, true)
+	successor.PublishRound()
+	s.payUnderKills(successor, 1)
+	first.SetFaults(apitest.Faults{Intercept: apitest.DropConnection})
+	s.writeFile("network.json", successor.Encode())
+
+	// While the worker is down, a fork publishes the paid submissions again in its round 2.
+	s.sendWithdrawals(successor, 2, false)
+	fork := successor.Fork(1, 2, 3)
+	fork.PublishRound()
+	fork.AddSubmissions(paid)
+	fork.PublishRound()
+	s.expectFailure("pay", "fork: header")
+
+	// The wallet abandons the network, which then returns and publishes the refunded submissions.
+	s.killAfter(s.startProgram("abandon"), 50*time.Millisecond)
+	s.startProgram("abandon").WaitForExit(0)
+	successor.SetFaults(apitest.Faults{})
+	successor.PublishRound()
+	s.expectFailure("pay", "abandoned")
+
+	replacement := apitest.Start(t, 3, shareIssuer)
+	s.writeFile("network.json", replacement.Encode())
+	replacement.PublishRound()
+	s.sendWithdrawals(replacement, 1, true)
+	replacement.PublishRound()
+	s.payUnderKills(replacement, 2)
+	s.checkEntries(db)
+}
+
+func (s *scenario) writeFile(name string, content []byte) {
+	if err := os.WriteFile(filepath.Join(s.directory, name), content, 0o600); err != nil {
+		s.Fatal(err)
+	}
+}
+
+func (s *scenario) newCommand(name string) *exec.Cmd {
+	command := exec.Command(s.program[0], append(s.program[1:], name)...)
+	command.Dir, command.Env = s.directory, append(os.Environ(), "TMPDIR="+s.directory)
+	return command
+}
+
+func (s *scenario) startProgram(name string) *clustertest.Process {
+	return clustertest.StartProcess(s.T, s.newCommand(name), filepath.Join(s.TempDir(), "log"))
+}
+
+func (s *scenario) expectFailure(name, expectedText string) {
+	process := s.startProgram(name)
+	process.WaitForOutput(expectedText)
+	process.WaitForExit(1)
+}
+
+func (s *scenario) killAfter(process *clustertest.Process, maxDelay time.Duration) {
+	time.Sleep(time.Duration(s.random.Int64N(int64(maxDelay))))
+	if !process.HasExited() {
+		s.killCount++
+	} else {
+		process.WaitForExit(0)
+	}
+	process.Kill()
+}
+
+// payUnderKills runs two workers at a time, and kills them ever later, until they have consumed a round.
+func (s *scenario) payUnderKills(cluster *apitest.Cluster, round uint64) {
+	maxDelay := 20 * time.Millisecond
+	clustertest.WaitUntil(s.T, 0, func() error {
+		for _, worker := range []*clustertest.Process{s.startProgram("pay"), s.startProgram("pay")} {
+			s.killAfter(worker, maxDelay)
+		}
+		maxDelay += maxDelay / 2
+		checkpoint, err := s.store.LoadCheckpoint(s.Context())
+		if checkpoint.NetworkID != cluster.ID || checkpoint.Header == nil || checkpoint.Header.Round < round {
+			return errors.Join(err, fmt.Errorf("round %d is not consumed", round))
+		}
+		return nil
+	})
+}
+
+// sendWithdrawals charges a fifth of all withdrawals, and submits and returns four fifths of those.
+func (s *scenario) sendWithdrawals(cluster *apitest.Cluster, label uint64, expectsPayment bool) []*protocol.Submission {
+	payloads := testnet.GeneratePayloads(*withdrawalCount / 5)
+	sentCount := len(payloads) * 4 / 5
+	var requests []string
+	for index, submission := range cluster.Encryptor.Encrypt(label, payloads) {
+		account := fmt.Sprint("user-", len(s.expectedEntries))
+		requests = append(requests, fmt.Sprintf("%s %s %x\n", account, cluster.ID, submission[:]))
+		if s.expectedEntries[account] = "-1,1"; expectsPayment && index < sentCount {
+			s.expectedEntries[account], s.expectedEntries[hex.EncodeToString(payloads[index][:20])] = "-1", "1"
+		}
+	}
+	var signed []*protocol.Submission
+	for _, end := range []int{len(requests) / 3, len(requests) * 2 / 3, len(requests)} {
+		signed = append(signed, s.chargeUntilKill(requests[len(signed):], end-len(signed))...)
+	}
+	for _, result := range client.New(cluster.Network.Network, client.Options{}).SubmitAll(s.Context(), signed[:sentCount]) {
+		if result.Err != nil {
+			s.Fatal(result.Err)
+		}
+	}
+	return signed[:sentCount]
+}
+
+// chargeUntilKill kills the back end after answerCount answers. It may have charged more requests by then.
+func (s *scenario) chargeUntilKill(requests []string, answerCount int) (signed []*protocol.Submission) {
+	var log strings.Builder
+	command := s.newCommand("charge")
+	command.Stdin, command.Stderr = strings.NewReader(strings.Join(requests, "")), &log
+	answers := bufio.NewScanner(cryptotest.Must(command.StdoutPipe()))
+	if err := command.Start(); err != nil {
+		s.Fatal(err)
+	}
+	for len(signed) < answerCount && answers.Scan() {
+		signed = append(signed, (*protocol.Submission)(cryptotest.Must(hex.DecodeString(answers.Text()))))
+	}
+	command.Process.Kill()
+	if command.Wait() != nil {
+		s.killCount++
+	}
+	if len(signed) < answerCount {
+		s.Fatalf("%d answers, expected %d\n%s", len(signed), answerCount, &log)
+	}
+	return signed
+}
+
+func (s *scenario) checkEntries(db *sql.DB) {
+	rows, countsByEntries := cryptotest.Must(db.Query("SELECT account, group_concat(coins ORDER BY rowid) FROM entries GROUP BY account")), map[string]int{}
+	defer rows.Close()
+	for rows.Next() {
+		var account, entries string
+		if err := rows.Scan(&account, &entries); err != nil || entries != s.expectedEntries[account] {
+			s.Fatalf("account %s has the entries %q, expected %q; error %v", account, entries, s.expectedEntries[account], err)
+		}
+		delete(s.expectedEntries, account)
+		countsByEntries[entries]++
+	}
+	if len(s.expectedEntries) > 0 {
+		s.Errorf("%d accounts have no entries", len(s.expectedEntries))
+	}
+	s.Logf("%d paid, %d refunded, %d kills", countsByEntries["1"], countsByEntries["-1,1"], s.killCount)
+}

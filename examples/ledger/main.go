@@ -1,0 +1,86 @@
+// Ledger is the smallest complete back end and payout worker. Each withdrawal is one
+// coin. It uses network.json, issuer.key and ledger.db in the working directory.
+//
+//	ledger charge    reads lines of "ACCOUNT NETWORK_ID HEX_SUBMISSION", and prints each submission signed
+//	ledger pay       pays the outputs of each round, and refunds the expired charges
+//	ledger abandon   gives up the network of network.json, and refunds its pending charges
+package main
+
+import (
+	"bufio"
+	"context"
+	"database/sql"
+	"fmt"
+	"log"
+	"os"
+
+	_ "modernc.org/sqlite"
+
+	"petrel.example/petrel/client"
+	"petrel.example/petrel/client/payout"
+	"petrel.example/petrel/client/payout/sqlstore"
+	"petrel.example/petrel/protocol"
+)
+
+func main() {
+	ctx, network := context.Background(), requireValue(protocol.LoadNetwork("network.json"))
+	db := requireValue(sql.Open("sqlite", "ledger.db?_pragma=busy_timeout(60000)&_pragma=journal_mode(WAL)"))
+	requireValue(db.Exec("CREATE TABLE IF NOT EXISTS entries (account TEXT, coins INTEGER)"))
+	store := requireValue(sqlstore.Open(ctx, db, sqlstore.SQLite, applySettlement))
+	switch os.Args[len(os.Args)-1] {
+	case "charge":
+		chargeSubmissions(ctx, client.New(network, client.Options{}), store)
+	case "pay":
+		requireSuccess(payout.Run(ctx, network, store, payout.Options{}))
+	case "abandon":
+		requireSuccess(payout.Abandon(ctx, store, network.ID))
+	default:
+		log.Fatal("usage: ledger charge|pay|abandon")
+	}
+}
+
+func chargeSubmissions(ctx context.Context, petrel *client.Client, store *sqlstore.Store) {
+	issuerKey, lines := requireValue(client.LoadIssuerKey("issuer.key")), bufio.NewScanner(os.Stdin)
+	for lines.Scan() {
+		var account, networkText, encoded = "", []byte{}, []byte{}
+		var networkID protocol.Hash
+		requireValue(fmt.Sscanf(lines.Text(), "%s %s %x", &account, &networkText, &encoded))
+		requireSuccess(networkID.UnmarshalText(networkText))
+		source, submission := requireValue(petrel.FindNetwork(ctx, networkID)), requireValue(protocol.ParseSubmission(encoded))
+		requireSuccess(source.Authorize(source.GetOpenRound(), []*protocol.Submission{submission}, issuerKey))
+		charge := payout.Charge{NetworkID: networkID, SubmissionID: submission.ID(networkID), Account: account}
+		requireSuccess(store.AddCharge(ctx, charge, func(tx *sql.Tx) error { return addEntry(ctx, tx, account, -1) }))
+		fmt.Printf("%x\n", submission[:])
+	}
+	requireSuccess(lines.Err())
+}
+
+func applySettlement(ctx context.Context, tx *sql.Tx, settlement *payout.Settlement) error {
+	for _, output := range settlement.Outputs { // The first 20 bytes of a payload are the recipient's address.
+		if err := addEntry(ctx, tx, fmt.Sprintf("%x", output.Payload[:20]), 1); err != nil {
+			return err
+		}
+	}
+	for _, charge := range settlement.Expired {
+		if err := addEntry(ctx, tx, charge.Account, 1); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func addEntry(ctx context.Context, tx *sql.Tx, account string, coins int) error {
+	_, err := tx.ExecContext(ctx, "INSERT INTO entries VALUES ($1, $2)", account, coins)
+	return err
+}
+
+func requireValue[T any](value T, err error) T {
+	requireSuccess(err)
+	return value
+}
+
+func requireSuccess(err error) {
+	if err != nil {
+		log.Fatal(err)
+	}
+}
