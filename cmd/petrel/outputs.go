@@ -11,18 +11,24 @@ import (
 	"github.com/spf13/cobra"
 
 	"petrel.example/petrel/client"
+	"petrel.example/petrel/client/payout"
 	"petrel.example/petrel/client/wire"
 )
 
 func newOutputsCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:   "outputs (--round N | --after ROUND:INDEX)",
+		Use:   "outputs (--state DIR | --round N | --after ROUND:INDEX)",
 		Short: "Print a round's verified outputs",
 		Long: `Downloads a round's transcript to $TMPDIR, checks every proof, and then prints
 the outputs as JSON Lines with network_id, round, index and payload.
 
+--state prints the rounds after the header that it saved in DIR, up to the latest
+one, and exits with 1 if the network has forked since. Its first run starts at
+round 1, or where --round or --after says. Prefer it to --after alone, which
+misses a fork between two runs and can then print a payload twice.
+
 --follow continues in order across operator failures and into a successor
-network, and stops on a fork. --after resumes after the last output handled.`,
+network, and stops on a fork.`,
 		Args: cobra.NoArgs,
 	}
 	var options client.Options
@@ -36,20 +42,21 @@ network, and stops on a fork. --after resumes after the last output handled.`,
 	shouldFollow := command.Flags().Bool("follow", false, "continue with each later round as it is published")
 	command.Flags().Bool("json", false, "no effect: the output is always JSON Lines")
 	var after client.OutputID
-	command.Flags().Func("after", "start after the output `[NETWORK_ID:]ROUND:INDEX`", func(text string) (err error) {
+	command.Flags().Func("after", "start after the output `[NETWORK_ID:]ROUND:INDEX`; use --state to resume safely", func(text string) (err error) {
 		after, err = parseOutputID(text)
 		return err
 	})
-	command.MarkFlagsOneRequired("round", "after")
+	stateDirectory := command.Flags().String("state", "", "resume after the header saved in `DIR`, and save each printed round's header there")
+	command.MarkFlagsOneRequired("round", "after", "state")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		source, err := newClient()
 		if err := cmp.Or(err, checkLocation(options.Mirror)); err != nil {
 			return err
 		}
-		ctx, start := command.Context(), client.OutputID{NetworkID: source.Network().ID, Round: *round}
+		ctx, start := command.Context(), client.OutputID{NetworkID: source.Network().ID, Round: max(*round, 1)}
 		if !after.NetworkID.IsZero() {
 			start = after.Next()
-		} else if after.Round >= *round {
+		} else if after.Round >= start.Round {
 			start.Round, start.Index = after.Round, after.Index+1
 		}
 		if after.Round != 0 && after.NetworkID.IsZero() {
@@ -60,6 +67,15 @@ network, and stops on a fork. --after resumes after the last output handled.`,
 			if settings := source.Configuration().LatestSettings(); !settings.Successor.IsZero() && settings.IsAfterFinalRound(source.GetOpenRound()) {
 				return newUsageError("--after is ambiguous, because this network has a successor: pass NETWORK_ID:ROUND:INDEX")
 			}
+		}
+		if *stateDirectory != "" {
+			err := printOutputsAfterState(command, source, *stateDirectory, start, payout.Options{Client: options, StopAtLatest: !*shouldFollow})
+			if *shouldFollow && isInterrupt(ctx, err) {
+				return nil
+			}
+			return reportFork(command, explainPruning(err))
+		} else if after.Round != 0 {
+			command.PrintErrln("--after misses a fork between two runs, and can then print a payload twice. Add --state DIR.")
 		}
 		printOutputs := func(outputs []client.Output) error { return printJSONLines(command, outputs) }
 		if *shouldFollow {
