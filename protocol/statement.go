@@ -39,6 +39,10 @@ const (
 	TypeRingOrder
 )
 
+// TypeClose says that its signer gives no more acks with the statement's round as their
+// target. Only peers exchange it.
+const TypeClose StatementType = 32
+
 // Statement is the message behind every operator signature in a running network.
 type Statement struct {
 	Type   StatementType `json:"type"`

@@ -242,7 +242,7 @@ func (m *Machine) gossipTips() {
 	m.nextGossipTime = m.env.Uptime + min(maxGossipInterval, m.env.Network.RoundDuration/16)
 	var tips []roundrecord.Tip
 	for _, label := range m.listLabels() {
-		if label+1 >= m.progress.SealedRound {
+		if label+1 >= m.progress.ClosedRound {
 			tips = append(tips, m.labels[label].ackableTips.listSorted()...)
 		}
 	}

@@ -72,7 +72,7 @@ func (m *Machine) HandleResult(result machine.Result) {
 // Tick implements machine.Machine.
 func (m *Machine) Tick() {
 	m.reportWindow()
-	if decidedRound := m.env.GetDecidedRound(); decidedRound != m.decidedRound || decidedRound >= m.progress.SealedRound {
+	if decidedRound := m.env.GetDecidedRound(); decidedRound != m.decidedRound || decidedRound >= m.progress.ClosedRound {
 		m.decidedRound, m.agreementStartTime = decidedRound, m.env.Uptime
 	}
 	for label := range m.labels {
@@ -151,8 +151,8 @@ func (m *Machine) storeHeader(stored *batch) {
 // after a restart, the machine acks no label below round, nor round itself if it
 // is the final round. Calling it again only returns the current tips.
 func (m *Machine) Seal(round uint64) []roundrecord.Tip {
-	if round > m.progress.SealedRound {
-		m.progress.SealedRound = round
+	if round > m.progress.ClosedRound {
+		m.progress.ClosedRound = round
 		m.env.Put(progressKey, m.progress)
 	}
 	tips := m.GetTips(round - 1)
@@ -213,7 +213,7 @@ func (m *Machine) Forget(round uint64) {
 		return
 	}
 	firstUnaudited := m.progress.PublishedRound
-	m.progress = progressRecord{SealedRound: max(m.progress.SealedRound, round), PublishedRound: round}
+	m.progress = progressRecord{ClosedRound: max(m.progress.ClosedRound, round), PublishedRound: round}
 	m.env.Put(progressKey, m.progress)
 	for _, label := range m.listLabels() {
 		if firstUnaudited <= label && label < round {
@@ -229,7 +229,7 @@ func (m *Machine) Forget(round uint64) {
 }
 
 func (m *Machine) getWindow() Window {
-	return Window{m.env.Configuration, m.env.ConfiguredLabel, m.progress.SealedRound, m.progress.PublishedRound}
+	return Window{m.env.Configuration, m.env.ConfiguredLabel, m.progress.ClosedRound, m.progress.PublishedRound}
 }
 
 func (m *Machine) reportWindow() {

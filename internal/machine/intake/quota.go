@@ -81,7 +81,7 @@ func (m *Machine) getMaxTipCount() int {
 
 // getQuotaCount returns how many quotas of the label and source of header account may store.
 func (m *Machine) getQuotaCount(account int, header protocol.BatchHeader) int {
-	isAgreeing := max(header.Label, m.env.GetDecidedRound()+1) <= min(header.Label+1, m.progress.SealedRound)
+	isAgreeing := max(header.Label, m.env.GetDecidedRound()+1) <= min(header.Label+1, m.progress.ClosedRound)
 	switch {
 	case account == sourceAccount, account == header.Source:
 		// An honest source that lost its disk can exceed its quota, and its seal may be needed.

@@ -20,7 +20,7 @@ const (
 
 // progressRecord is the stored part of the Window.
 type progressRecord struct {
-	SealedRound    uint64
+	ClosedRound    uint64 `cbor:"SealedRound"`
 	PublishedRound uint64
 }
 

@@ -15,8 +15,8 @@ type Window struct {
 	Configuration *protocol.Configuration
 	// ConfiguredLabel is the highest label whose settings are final.
 	ConfiguredLabel uint64
-	// SealedRound is the highest round that this operator has sealed or published.
-	SealedRound    uint64
+	// ClosedRound is the highest round that this operator has closed or published.
+	ClosedRound    uint64
 	PublishedRound uint64
 }
 
@@ -41,7 +41,7 @@ func (w Window) IsExpired(label uint64, now time.Time) bool {
 	if label == settings.FinalRound {
 		lastRound = label
 	}
-	return label == 0 || w.SealedRound >= lastRound || settings.IsAfterFinalRound(label) ||
+	return label == 0 || w.ClosedRound >= lastRound || settings.IsAfterFinalRound(label) ||
 		!now.Before(w.getExpiryTime(label))
 }
 

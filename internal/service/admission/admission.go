@@ -121,9 +121,9 @@ func (s *Service) Start(job machine.Job) {
 	case intake.SetWindow:
 		var previousRound uint64
 		if previous := s.window.Swap(&job.Window); previous != nil {
-			previousRound = previous.SealedRound
+			previousRound = previous.ClosedRound
 		}
-		s.index.recordCutoffs(previousRound, job.Window.SealedRound)
+		s.index.recordCutoffs(previousRound, job.Window.ClosedRound)
 		s.index.deleteLabelsBelow(job.Window.PublishedRound)
 	case intake.IndexBatch:
 		s.index.addStoredBatch(job)

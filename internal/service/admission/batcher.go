@@ -50,7 +50,7 @@ func (s *Service) runBatcher() {
 
 func (b *batcher) processRequests(requests []*request) {
 	current := b.getConditions()
-	maps.DeleteFunc(b.lanes, func(label uint64, _ *pacedLane) bool { return label < current.window.SealedRound })
+	maps.DeleteFunc(b.lanes, func(label uint64, _ *pacedLane) bool { return label < current.window.ClosedRound })
 
 	var unverified []*candidate
 	for _, queued := range requests {

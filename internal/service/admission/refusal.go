@@ -79,7 +79,7 @@ func (s *Service) getCapacity(c conditions, label uint64) (capacity int, problem
 	}
 
 	firstUnpublished := c.window.PublishedRound + 1
-	sealedCount := s.index.countIDs(firstUnpublished, c.window.SealedRound)
+	sealedCount := s.index.countIDs(firstUnpublished, c.window.ClosedRound)
 	if c.now.Sub(s.config.Network.Cutoff(firstUnpublished)) > maxPublicationDelay || sealedCount >= maxBacklogLabels*maxRoundSize {
 		applyLimit(0, problemBehind)
 	}
