@@ -171,7 +171,11 @@ func (e *Endpoint) GetInputIDs(ctx context.Context, header protocol.Header) ([]p
 	if err != nil {
 		return nil, err
 	}
-	return roundrecord.DecodeIDs(records)
+	ids, err := roundrecord.DecodeInputIDs(records)
+	if err != nil {
+		return nil, newInvalidResponseError("%w", err)
+	}
+	return ids, nil
 }
 
 // fetchRecords downloads the leaves of the Merkle tree with expectedRoot.

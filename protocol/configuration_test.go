@@ -17,7 +17,7 @@ func adoptAmendments(configuration *protocol.Configuration, round uint64, amendm
 }
 
 func TestAmendmentAppliesThreeLabelsLater(t *testing.T) {
-	network := testnet.New(3)
+	network := testnet.NewWithMarker(protocol.MinSizeMarker, 3)
 	genesis := protocol.NewConfiguration(network.Network)
 	issuer, _ := testnet.GenerateSigningKey()
 	amended := adoptAmendments(genesis, 5, network.ApproveAmendment(protocol.Amendment{

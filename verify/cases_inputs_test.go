@@ -80,6 +80,15 @@ func (c *transcriptCases) addInputSetCases() {
 	c.addCase("previous inputs altered", expectFailure(verify.ClassPreviousInputs), "previous header's input root", func(t *testnet.Transcript) {
 		t.Files[protocol.PreviousInputsFile] = flipBit(t.Files[protocol.PreviousInputsFile], 20)
 	})
+	addPreviousCase := func(name string, rearrange func([]*protocol.Submission)) {
+		previous := mixPayloads(c.network, testnet.GeneratePayloads(2))
+		inputs := previous.GetInputs()
+		rearrange(inputs)
+		next := c.runRound(replaceInputs(previous, inputs), previous.Batches...)
+		c.addWholeCase(name, next, expectFailure(verify.ClassPreviousInputs), "not strictly ascending at index 1")
+	}
+	addPreviousCase("previous inputs out of order", slices.Reverse)
+	addPreviousCase("previous input repeated", func(inputs []*protocol.Submission) { inputs[1] = inputs[0] })
 	addInputsCase := func(name, message string, submissions []*protocol.Submission) {
 		c.addCase(name, expectFailure(verify.ClassInputSet), message, func(t *testnet.Transcript) { replaceInputs(t, submissions) })
 	}
@@ -87,6 +96,8 @@ func (c *transcriptCases) addInputSetCases() {
 	addInputsCase("decided input dropped", "the header has 2 inputs, the decision gives 3", inputs[:2])
 	addInputsCase("previous round's input published again", "the header has 4 inputs", c.sortSubmissions(slices.Concat(inputs, c.previous.GetInputs())))
 	addInputsCase("inputs out of order", "input root is not that of the decided inputs", slices.Concat(inputs[1:], inputs[:1]))
+	addInputsCase("input repeated", "input root is not that of the decided inputs", slices.Concat(inputs[:1], inputs[:2]))
+	c.addSizedCase("batch with repeated and descending IDs", c.runRound(c.previous, c.network.NewBatch(1, slices.Concat(inputs[2:], inputs[1:]))), 2)
 	c.addCase("input IDs altered", expectFailure(verify.ClassInputSet), "inputs.bin does not hold", func(t *testnet.Transcript) {
 		t.Files[protocol.InputsFile] = flipBit(t.Files[protocol.InputsFile], 20)
 	})
@@ -120,9 +131,6 @@ func (c *transcriptCases) addAmendedCases() {
 		Addresses: []protocol.AddressChange{{Operator: 2, APIURL: "https://moved.invalid"}},
 	})
 	inapplicable := n.ApproveAmendment(protocol.Amendment{FinalRound: 3})
-	runRound := func(previous *testnet.Transcript, batches ...testnet.Batch) *testnet.Transcript {
-		return n.NewTranscript(testnet.RoundPlan{Previous: previous, Batches: batches, Shufflers: testnet.ListOperators(n.Quorum())})
-	}
 	createBatch := func(label uint64, count int) testnet.Batch {
 		submissions := n.GenerateSubmissions(label, count)
 		for _, submission := range submissions {
@@ -136,27 +144,42 @@ func (c *transcriptCases) addAmendedCases() {
 	c.addValidCase("one amendment adopted and one skipped", round1)
 	round2 := n.NewTranscript(testnet.RoundPlan{Previous: round1, Amendments: []protocol.Amendment{amendment}})
 	c.addValidCase("replayed amendment skipped", round2)
-	c.addWholeCase("added issuer before its first label", runRound(round2, createBatch(3, 1)), unknownIssuer, "unknown or revoked")
-	round3 := runRound(round2)
-	c.addValidCase("each issuer at its own label", runRound(round3, n.NewBatch(1, n.GenerateSubmissions(3, 1)), createBatch(4, 3)))
-	c.addWholeCase("revoked issuer", runRound(round3, n.NewBatch(1, n.GenerateSubmissions(4, 3))), unknownIssuer, "unknown or revoked")
+	c.addWholeCase("added issuer before its first label", c.runRound(round2, createBatch(3, 1)), unknownIssuer, "unknown or revoked")
+	round3 := c.runRound(round2)
+	c.addValidCase("each issuer at its own label", c.runRound(round3, n.NewBatch(1, n.GenerateSubmissions(3, 1)), createBatch(4, 3)))
+	c.addWholeCase("revoked issuer", c.runRound(round3, n.NewBatch(1, n.GenerateSubmissions(4, 3))), unknownIssuer, "unknown or revoked")
 
-	label4 := createBatch(4, 4)
-	round4 := runRound(round3, label4)
-	c.addSizedCase("reserve held back", round4, 2)
-	c.addWholeCase("reserve not held back", replaceInputs(round4.Clone(), c.sortSubmissions(label4.Submissions)), wrongInputSet, "the decision gives 2")
-	round5 := runRound(round4, createBatch(5, 1))
-	c.addWholeCase("another reserve held back", replaceInputs(round4.Clone(), round5.GetInputs()), wrongInputSet, "input root is not that of the decided inputs")
-	c.addSizedCase("reserve carried by the previous decision alone", round5, 2)
-	c.addPreviousDecisionCases(round5)
-	round6 := runRound(round5)
-	c.addSizedCase("input expired below min_round_size", round6, 0)
-	c.addWholeCase("input published below min_round_size", replaceInputs(round6.Clone(), round6.Batches[0].Submissions), wrongInputSet, "the decision gives 0")
-	c.addSizedCase("final round without a reserve", runRound(round5, createBatch(6, 1)), 2)
-	late := createBatch(6, 2)
-	round7 := runRound(round6, late)
-	c.addSizedCase("empty round after the final round", round7, 0)
-	c.addWholeCase("input published after the final round", replaceInputs(round7.Clone(), c.sortSubmissions(late.Submissions)), wrongInputSet, "the decision gives 0")
+	c.addEmptyCases("label 3 below the raised minimum of label 4", c.runRound(round3, n.NewBatch(1, n.GenerateSubmissions(3, 1))))
+	whole := c.runRound(round3, createBatch(4, 4))
+	c.addSizedCase("whole label in its own round", whole, 4)
+	c.addWholeCase("reserve held back", replaceInputs(whole.Clone(), whole.GetInputs()[:2]), wrongInputSet, "the decision gives 4")
+	round4 := c.runRound(round3, createBatch(4, 1))
+	c.addEmptyCases("label 4 below its raised minimum", round4)
+	c.addSizedCase("tips of the previous decision ignored", c.runRound(round4, createBatch(5, 1)), 0)
+	round5 := c.runRound(round4, round4.Batches[0], createBatch(5, 1))
+	c.addSizedCase("two small labels published together", round5, 2)
+	c.addUnexpectedDecisionCase("previous decision present", round5, round4)
+	round6 := c.runRound(round5, round5.Batches[1], createBatch(6, 1))
+	c.addSizedCase("previous inputs do not count toward the minimum of the final round", round6, 0)
+	c.addEmptyCases("round after the final round", c.runRound(round6, createBatch(6, 2)))
+}
+
+// runRound returns the round after previous whose decision has batches.
+func (c *transcriptCases) runRound(previous *testnet.Transcript, batches ...testnet.Batch) *testnet.Transcript {
+	return c.network.NewTranscript(testnet.RoundPlan{Previous: previous, Batches: batches, Shufflers: testnet.ListOperators(c.network.Quorum())})
+}
+
+// addEmptyCases adds a valid round that is empty although it has a batch, and an invalid one that publishes the batch.
+func (c *transcriptCases) addEmptyCases(name string, empty *testnet.Transcript) {
+	c.addSizedCase(name+": empty", empty, 0)
+	c.addWholeCase(name+": published", replaceInputs(empty.Clone(), c.sortSubmissions(empty.Batches[0].Submissions)),
+		expectFailure(verify.ClassInputSet), "the decision gives 0")
+}
+
+func (c *transcriptCases) addUnexpectedDecisionCase(name string, valid, previous *testnet.Transcript) {
+	transcript := valid.Clone()
+	transcript.Records.PreviousDecision = &previous.Records.Decision
+	c.addWholeCase(name, transcript, expectFailure(verify.ClassDecision), "unexpected previous decision")
 }
 
 // addSizedCase adds a valid case. The fixture selects its inputs with the rule under
@@ -176,7 +199,7 @@ func (c *transcriptCases) addPreviousDecisionCases(valid *testnet.Transcript) {
 		c.addWholeCase(name, transcript, expectFailure(class), message)
 	}
 	addCase("previous decision missing", verify.ClassDecision, "the previous decision is missing", func(t *testnet.Transcript) { t.Records.PreviousDecision = nil })
-	addCase("previous decision of another round", verify.ClassDecision, "the previous decision is for round 5", func(t *testnet.Transcript) {
+	addCase("previous decision of another round", verify.ClassDecision, "the previous decision is for round 4", func(t *testnet.Transcript) {
 		t.Records.PreviousDecision = &t.Records.Decision
 	})
 	addCase("previous decision without a quorum", verify.ClassDecision, "previous decision: commits", func(t *testnet.Transcript) {

@@ -1,8 +1,10 @@
 package verify_test
 
 import (
+	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/gtank/ristretto255"
 
@@ -58,10 +60,15 @@ func (c *transcriptCases) addCheatingShufflerCases() {
 	last := c.network.OperatorCount()
 	cheats := prooftest.ListStageCheats(c.network.Committee.GetPublicKey(), c.base.Header.InputCount)
 	for i, name := range slices.Sorted(maps.Keys(cheats)) {
-		position := 1 + i%last
-		c.addCase("shuffle proof: "+name, expectShuffleFailure(verify.ClassShuffleProof, position), cheats[name].Cause.Error(), func(t *testnet.Transcript) {
-			runStageProver(t, position, cheats[name].Prover)
-		})
+		// A verifier may merge M2 with M5 of the stage before, so those equations have a case at both ends and inside the chain.
+		positions := []int{1 + i%last}
+		if strings.HasPrefix(name, "breaks M2") || strings.HasPrefix(name, "breaks M5") {
+			positions = []int{1, 2, last}
+		}
+		for _, position := range positions {
+			c.addCase(fmt.Sprintf("shuffle proof: %s at position %d", name, position), expectShuffleFailure(verify.ClassShuffleProof, position),
+				cheats[name].Cause.Error(), func(t *testnet.Transcript) { runStageProver(t, position, cheats[name].Prover) })
+		}
 	}
 	// This would pass if the weights did not depend on the last list.
 	const name = "shuffle proof: errors that cancel under the weights for another last list"

@@ -23,6 +23,13 @@ func (c *transcriptCases) addHeaderCases() {
 			t.Header.Signatures = quorum.Signatures
 		})
 	}
+	c.addCase("signatures, commits and batches in reverse order", transcriptResult{HeaderHash: c.base.Header.HeaderHash}, "", func(t *testnet.Transcript) {
+		batches := slices.Clone(t.Batches)
+		slices.Reverse(batches)
+		slices.Reverse(t.Header.Signatures)
+		slices.Reverse(t.Records.Decision.Commits)
+		t.SetBatches(batches)
+	})
 	c.addCase("header with a wrong header_hash", expectFailure(verify.ClassHeader), "but the fields hash to", func(t *testnet.Transcript) { t.Header.HeaderHash[0]++ })
 	c.addHeaderCase("header of another network", verify.ClassHeader, "wrong network", func(t *testnet.Transcript) { t.Header.NetworkID[0]++ })
 	c.addHeaderCase("header with an input count above the limit", verify.ClassHeader, "input count", func(t *testnet.Transcript) { t.Header.InputCount = protocol.MaxRowCount + 1 })
@@ -93,6 +100,7 @@ func (c *transcriptCases) addDecisionCases() {
 	addSealCase("seal of another round", "seal for round 3", func(s *roundrecord.Seal) { s.Round, s.Tips = 3, nil })
 	addSealCase("seal with a later label", "tip with label 3", func(s *roundrecord.Seal) { s.Tips = []roundrecord.Tip{{Label: 3}} })
 	addSealCase("seal with a repeated tip", "not strictly ascending", func(s *roundrecord.Seal) { s.Tips[1] = s.Tips[0] })
+	addSealCase("seal with tips out of order", "not strictly ascending", func(s *roundrecord.Seal) { slices.Reverse(s.Tips) })
 	addSealCase("seal with an unapproved amendment", "amendment at index 0: too few signers", func(s *roundrecord.Seal) {
 		s.Amendments = []protocol.Amendment{n.ApproveAmendment(protocol.Amendment{MinRoundSize: 2})}
 		s.Amendments[0].Approvals = s.Amendments[0].Approvals[1:]
@@ -119,4 +127,11 @@ func (c *transcriptCases) addConfigurationCases() {
 	c.addHeaderCase("decided amendment not adopted", class, "configuration hash in round 2", func(t *testnet.Transcript) {
 		t.Records.Decision = amendingDecision
 	})
+	other := protocol.Amendment{MaxRoundSize: 9}
+	first := c.adoptAmendments(amendment, other, amendment)
+	c.addValidCase("seal with repeated amendments in one order", first)
+	c.addValidCase("seal with amendments in the other order", c.adoptAmendments(other, amendment))
+	reordered := c.runRound(first).Clone()
+	slices.Reverse(reordered.Records.Amendments)
+	c.addWholeCase("earlier amendments out of order", reordered, expectFailure(class), "configuration hash in round 1")
 }

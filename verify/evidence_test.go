@@ -75,6 +75,7 @@ func addEvidenceCases(network *testnet.Network, file *evidenceVectors) {
 	c := evidenceCases{network, file}
 	c.addSignatureCases()
 	c.addBatchCases()
+	c.addLostReceiptCases()
 	honest := mixPayloads(network, testnet.GeneratePayloads(2))
 	c.addListCases(honest)
 	c.addShuffleProofCases(honest)
@@ -102,6 +103,10 @@ func (c evidenceCases) addSignatureCases() {
 	newEvidence := roundrecord.NewDoubleSignatureEvidence
 	vote, otherVote := signStatement(lyingOperator, protocol.TypeVote, 1, 0, 1), signStatement(lyingOperator, protocol.TypeVote, 1, 0, 2)
 	c.addCase("two votes in one view", "", newEvidence(vote, otherVote))
+	earlyCommit := signStatement(lyingOperator, protocol.TypeEarlyCommit, 1, 0, 1)
+	c.addCase("two early commits in one view", "", newEvidence(earlyCommit, signStatement(lyingOperator, protocol.TypeEarlyCommit, 1, 0, 2)))
+	c.addCase("early commits in two views", noConflict, newEvidence(earlyCommit, signStatement(lyingOperator, protocol.TypeEarlyCommit, 1, 1, 2)))
+	c.addCase("an early commit and a commit", noConflict, newEvidence(earlyCommit, signStatement(lyingOperator, protocol.TypeCommit, 1, 0, 2)))
 	c.addCase("one vote twice", noConflict, newEvidence(vote, vote))
 	c.addCase("votes in two views", noConflict, newEvidence(vote, signStatement(lyingOperator, protocol.TypeVote, 1, 1, 2)))
 	c.addCase("votes in two rounds", noConflict, newEvidence(vote, signStatement(lyingOperator, protocol.TypeVote, 2, 0, 2)))
@@ -168,4 +173,24 @@ func (c evidenceCases) addBatchCases() {
 	accusation := roundrecord.NewInvalidBatchEvidence(parent.SignedBatchHeader)
 	c.addCase("batch body missing", "does not exist", accusation)
 	c.file.AddCase("batch body replaced", evidenceInput{accusation, map[string][]byte{parent.Header.Body.String(): {1}}}, false, "has content hash")
+}
+
+func (c evidenceCases) addLostReceiptCases() {
+	n := c.network
+	published, lost := n.NewBatch(1, n.GenerateSubmissions(1, 1)), n.NewBatch(2, n.GenerateSubmissions(1, 1))
+	first := n.NewTranscript(testnet.RoundPlan{})
+	second := n.NewTranscript(testnet.RoundPlan{Previous: first, Batches: []testnet.Batch{published}})
+	addCase := func(name, message string, batch testnet.Batch, mutate func(*roundrecord.Evidence)) {
+		expiry := protocol.LookupProof{Rounds: []protocol.RoundProof{first.ProveID(batch.IDs[0]), second.ProveID(batch.IDs[0])}}
+		evidence := roundrecord.NewLostReceiptEvidence(n.NewReceipts(batch)[0], expiry)
+		mutate(&evidence)
+		c.addCase(name, message, evidence)
+	}
+	const noExpiry = "neither publication nor expiry"
+	addCase("lost receipt", "", lost, func(*roundrecord.Evidence) {})
+	addCase("lost receipt that was published", noExpiry, published, func(*roundrecord.Evidence) {})
+	addCase("lost receipt with an inclusion proof", "absence from two rounds", published, func(e *roundrecord.Evidence) { e.Expiry.Rounds = e.Expiry.Rounds[1:] })
+	addCase("lost receipt with one round twice", noExpiry, lost, func(e *roundrecord.Evidence) { e.Expiry.Rounds[1] = e.Expiry.Rounds[0] })
+	addCase("lost receipt with too few acks", "too few signers", lost, func(e *roundrecord.Evidence) { e.Receipt.Signatures = e.Receipt.Signatures[1:] })
+	addCase("lost receipt that accuses an operator", "the records concern operator 0", lost, func(e *roundrecord.Evidence) { e.Operator = 1 })
 }

@@ -17,6 +17,7 @@ const (
 	ClassPreviousHeader   Class = "previous_header"
 	ClassDecision         Class = "decision"
 	ClassConfiguration    Class = "configuration"
+	ClassUnknownMarker    Class = "unknown_marker" // The round may be valid: only a later release can tell.
 	ClassBatches          Class = "batches"
 	ClassPreviousInputs   Class = "previous_inputs"
 	ClassInputSet         Class = "input_set"

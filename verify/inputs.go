@@ -134,7 +134,11 @@ func (c *transcriptCheck) readPreviousInputs() ([]protocol.SubmissionID, error) 
 	if roundrecord.ComputeRoot(encoded, protocol.SubmissionIDSize) != root {
 		return nil, location.newFailure(ClassPreviousInputs, "%s does not match the previous header's input root", protocol.PreviousInputsFile)
 	}
-	return roundrecord.DecodeIDs(encoded)
+	ids, err := roundrecord.DecodeInputIDs(encoded)
+	if err != nil {
+		return nil, location.newFailure(ClassPreviousInputs, "%s: %w", protocol.PreviousInputsFile, err)
+	}
+	return ids, nil
 }
 
 // checkSubmissions checks that submission i has input ID i, a valid proof and a

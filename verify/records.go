@@ -69,5 +69,8 @@ func (c *transcriptCheck) checkConfiguration() error {
 			return location.newFailure(ClassConfiguration, "%w in round %d", protocol.ErrConfigurationMismatch, header.Round)
 		}
 	}
+	if err := c.configuration.CheckMarkers(round); err != nil {
+		return location.newFailure(ClassUnknownMarker, "%w", err)
+	}
 	return nil
 }

@@ -43,6 +43,13 @@ func TestFormat1Vectors(t *testing.T) {
 	vectorfile.RunStoredCases(t, "format-1/evidence.json", evaluateEvidence)
 }
 
+// Release 0.2.0 wrote these files.
+func TestRelease020Vectors(t *testing.T) {
+	for _, name := range []string{"operators", "reserve", "activation"} {
+		vectorfile.RunStoredCases(t, "release-0.2.0/"+name+".json", evaluateTranscript)
+	}
+}
+
 func evaluateTranscript(file *transcriptVectors, input transcriptInput) (transcriptResult, error) {
 	directory := fstest.MapFS{}
 	if input.Base != "" {
@@ -90,6 +97,7 @@ func addTranscriptCases(network *testnet.Network, file *transcriptVectors) {
 	c.addInputSetCases()
 	c.addSubmissionCases()
 	c.addAmendedCases()
+	c.addMarkerCases()
 	c.addChainCases()
 	c.addProofRecordCases()
 	c.addTilingCases()

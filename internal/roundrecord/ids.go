@@ -29,6 +29,18 @@ func DecodeIDs(encoded []byte) ([]protocol.SubmissionID, error) {
 	return ids, nil
 }
 
+// DecodeInputIDs is DecodeIDs for a round's input set. It requires strictly ascending IDs: the
+// input root does not imply that order, and a search in an unsorted list misses published IDs.
+func DecodeInputIDs(encoded []byte) ([]protocol.SubmissionID, error) {
+	ids, err := DecodeIDs(encoded)
+	for i := 1; i < len(ids); i++ {
+		if ids[i-1].Compare(ids[i]) >= 0 {
+			return nil, canonical.NewMalformedError("ID list: the IDs are not strictly ascending at index %d", i)
+		}
+	}
+	return ids, err
+}
+
 func decodeID(encoded []byte) protocol.SubmissionID {
 	return protocol.SubmissionID{Label: binary.BigEndian.Uint64(encoded), Hash: protocol.Hash(encoded[8:protocol.SubmissionIDSize])}
 }

@@ -54,7 +54,7 @@ func TestReceiptsAreHonouredWithoutSmallRounds(t *testing.T) {
 			for _, id := range inputs {
 				selectionCounts[id]++
 				isExposed := len(inputs) < minCount && configuration.Settings(id.Label).IsMinSizeEnforced
-				if isExposed || selectionCounts[id] > 1 || len(inputs) < roundrecord.GetMinInputCount(configuration, round, inputs[0].Label) ||
+				if isExposed || selectionCounts[id] > 1 || len(inputs) < roundrecord.GetMinInputCount(configuration, round, inputs[len(inputs)-1].Label) ||
 					!slices.IsSortedFunc(inputs, protocol.SubmissionID.Compare) {
 					t.Fatalf("round %d has the inputs %v", round, inputs)
 				}
@@ -63,6 +63,51 @@ func TestReceiptsAreHonouredWithoutSmallRounds(t *testing.T) {
 		for _, id := range receipts {
 			if selectionCounts[id] != 1 {
 				t.Errorf("%s was selected %d times", id, selectionCounts[id])
+			}
+		}
+	})
+}
+
+// The network changes its rules at label 4, and its minimum at every label from there on. The test
+// gives receipts by the ack rules, and checks the promises to their users without the rule under test.
+func TestOnTimeReceiptsAreInTheirRoundAtEveryLabelsMinimum(t *testing.T) {
+	const firstNewLabel, lastLabel = 4, 8
+	rapid.Check(t, func(t *rapid.T) {
+		sizes, genesisMarker := rapid.IntRange(1, 6), protocol.Marker(rapid.IntRange(0, 2).Draw(t, "marker"))
+		minimums := slices.Repeat([]int{sizes.Draw(t, "min_round_size")}, firstNewLabel)
+		configuration := newSizeConfiguration(minimums[0], protocol.NewCeremonyID(protocol.Hash{}, genesisMarker)).
+			AdoptAmendments(1, []protocol.Amendment{protocol.MinSizeMarker.Amendment(), protocol.OnTimeMarker.Amendment()})
+		var inputs, sealed, dueReceipts []protocol.SubmissionID // sealed has the previous label.
+		isPublished := map[protocol.SubmissionID]bool{}
+		for round := uint64(1); round <= lastLabel; round++ {
+			minimums = append(minimums, sizes.Draw(t, "amended min_round_size"))
+			configuration = configuration.AdoptAmendments(round, []protocol.Amendment{{Version: 1, ExpiryRound: round, MinRoundSize: minimums[round+3]}})
+			var ids []protocol.SubmissionID
+			for number := range rapid.IntRange(0, 9).Draw(t, "submission count") {
+				ids = append(ids, newID(round, number))
+			}
+			onTime := ids[:rapid.IntRange(0, len(ids)).Draw(t, "on-time count")]
+			isNew := round >= firstNewLabel || genesisMarker == protocol.OnTimeMarker
+			unpublished := slices.DeleteFunc(slices.Concat(sealed, onTime), func(id protocol.SubmissionID) bool { return isPublished[id] })
+			if isNew && len(unpublished) >= max(minimums[round-1], minimums[round]) {
+				dueReceipts = append(dueReceipts, unpublished...)
+			}
+			inputs = roundrecord.SelectInputSet(configuration, round, slices.Concat(sealed, onTime), inputs)
+			for _, id := range inputs {
+				isWaived := genesisMarker == 0 && id.Label < firstNewLabel
+				if isPublished[id] || (!isWaived && len(inputs) < minimums[id.Label]) ||
+					len(inputs) < roundrecord.GetMinInputCount(configuration, round, inputs[len(inputs)-1].Label) {
+					t.Fatalf("round %d has the inputs %v, with the minimums %v", round, inputs, minimums)
+				}
+				isPublished[id] = true
+			}
+			for _, id := range dueReceipts {
+				if !isPublished[id] {
+					t.Fatalf("%s has a receipt and is unpublished after round %d", id, round)
+				}
+			}
+			if sealed, dueReceipts = ids, nil; !isNew && (genesisMarker == 0 || len(ids) >= minimums[round]) {
+				dueReceipts = slices.Clone(ids)
 			}
 		}
 	})

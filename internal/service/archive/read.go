@@ -116,7 +116,7 @@ func (a *Archive) ReadInputIDs(round uint64) ([]protocol.SubmissionID, error) {
 	if _, err := io.ReadFull(file, encoded); err != nil {
 		return nil, err
 	}
-	return roundrecord.DecodeIDs(encoded)
+	return roundrecord.DecodeInputIDs(encoded)
 }
 
 func (a *Archive) readHeaders(job publish.ReadHeaders) publish.HeadersRead {

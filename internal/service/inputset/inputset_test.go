@@ -43,8 +43,12 @@ func requireNoError(t testing.TB, err error) {
 }
 
 func newFixture(t testing.TB, options ...func(*protocol.NetworkProposal)) *fixture {
+	return newFixtureWithMarker(t, protocol.OnTimeMarker, options...)
+}
+
+func newFixtureWithMarker(t testing.TB, lastMarker protocol.Marker, options ...func(*protocol.NetworkProposal)) *fixture {
 	setSizes := func(proposal *protocol.NetworkProposal) { proposal.MinRoundSize, proposal.MaxRoundSize = 3, 2_000_000 }
-	network := testnet.New(3, slices.Insert(options, 0, setSizes)...)
+	network := testnet.NewWithMarker(lastMarker, 3, slices.Insert(options, 0, setSizes)...)
 	records, err := store.Open(t.TempDir(), store.Options{})
 	requireNoError(t, err)
 	t.Cleanup(func() { requireNoError(t, records.Close()) })
@@ -175,23 +179,21 @@ func TestLargeUncachedSetIsInIDOrder(t *testing.T) {
 }
 
 func TestCopiesAndPreviousInputsAreExcluded(t *testing.T) {
-	f := newFixture(t)
+	checkInputCounts(t, protocol.OnTimeMarker, 7, 3+4, 0, 0, 0)
+	// The reserve is 3. In round 3, only the previous decision has it.
+	checkInputCounts(t, protocol.MinSizeMarker, 7-3, 3+3+4-3, 3, 0, 0)
+}
+
+func checkInputCounts(t *testing.T, lastMarker protocol.Marker, expectedCounts ...int) {
+	f := newFixtureWithMarker(t, lastMarker)
 	service := f.startService(nil)
 	first, second := f.network.GenerateSubmissions(1, 10), f.network.GenerateSubmissions(2, 4)
 	early, overlapping := f.network.NewBatch(2, first[:5]), f.network.NewBatch(3, slices.Repeat(first[3:7], 2))
 	late, small := f.network.NewChildBatch(early, first[6:]), f.network.NewBatch(2, f.network.GenerateSubmissions(3, 2))
 	var previous *testnet.Transcript
-	for _, round := range []struct {
-		batches       []testnet.Batch
-		expectedCount int
-	}{
-		{[]testnet.Batch{early, overlapping}, 7 - 3}, // The reserve is 3.
-		{[]testnet.Batch{early, overlapping, late, f.network.NewBatch(3, second)}, 3 + 3 + 4 - 3},
-		{[]testnet.Batch{small}, 3}, // Only the previous decision has the reserve.
-		{[]testnet.Batch{small}, 0}, // Below min_round_size.
-		{nil, 0},
-	} {
-		previous = f.checkRound(service, testnet.RoundPlan{Previous: previous, Batches: round.batches}, round.expectedCount)
+	// The batch small is below min_round_size.
+	for index, batches := range [][]testnet.Batch{{early, overlapping}, {early, overlapping, late, f.network.NewBatch(3, second)}, {small}, {small}, nil} {
+		previous = f.checkRound(service, testnet.RoundPlan{Previous: previous, Batches: batches}, expectedCounts[index])
 	}
 	if _, err := service.ReadColumns(3, roundrecord.EmptyRoot()); !errors.Is(err, ErrNotBuilt) || len(service.sets) != 1 {
 		t.Errorf("after Forget: %v, with %d sets", err, len(service.sets))
@@ -217,11 +219,11 @@ func TestFloodOfCopiesTakesNoRows(t *testing.T) {
 	if requireNoError(t, err); len(slices.Concat(set.rows...)) != len(submissions) {
 		t.Errorf("%d IDs were sorted, expected %d", len(slices.Concat(set.rows...)), len(submissions))
 	}
-	previous = f.checkRound(service, testnet.RoundPlan{Batches: batches}, 20-3)
+	previous = f.checkRound(service, testnet.RoundPlan{Batches: batches}, 20)
 	if len(service.sets) > 0 || len(service.source.ids) > 2 {
 		t.Errorf("%d sets and %d batches stay in memory, expected only the first quota", len(service.sets), len(service.source.ids))
 	}
-	f.checkRound(service, testnet.RoundPlan{Previous: previous}, 3)
+	f.checkRound(service, testnet.RoundPlan{Previous: previous, Batches: append(batches, f.network.NewBatch(3, f.network.GenerateSubmissions(2, 3)))}, 3)
 }
 
 func TestSortOrdersIDsWithEqualPrefixes(t *testing.T) {
@@ -256,7 +258,7 @@ func TestMissingBodyIsAnError(t *testing.T) {
 func TestPreviousInputsComeFromArchiveAfterRestart(t *testing.T) {
 	f := newFixture(t)
 	early := f.network.NewBatch(2, f.network.GenerateSubmissions(1, 7))
-	late := f.network.NewChildBatch(early, f.network.GenerateSubmissions(1, 1))
+	late := f.network.NewChildBatch(early, f.network.GenerateSubmissions(1, 4))
 	previous := f.network.NewTranscript(testnet.RoundPlan{Batches: []testnet.Batch{early}})
 	attemptCount := 0
 	service := f.startService(func(round uint64) ([]protocol.SubmissionID, error) {
@@ -269,7 +271,7 @@ func TestPreviousInputsComeFromArchiveAfterRestart(t *testing.T) {
 		}
 		return ids, err
 	})
-	f.checkRound(service, testnet.RoundPlan{Previous: previous, Batches: []testnet.Batch{early, late}}, 3+1)
+	f.checkRound(service, testnet.RoundPlan{Previous: previous, Batches: []testnet.Batch{early, late}}, 4)
 }
 
 func getCPUTime() time.Duration {

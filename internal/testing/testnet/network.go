@@ -40,22 +40,15 @@ func GenerateSigningKey() (protocol.PublicKey, ed25519.PrivateKey) {
 // rounds of 30 seconds and min_round_size 1. Each option can change the proposal
 // before key generation. The default addresses do not resolve.
 func New(operatorCount int, options ...func(*protocol.NetworkProposal)) *Network {
-	return newNetwork(protocol.NewCeremonyID(drawHash(), protocol.MinSizeMarker), operatorCount, options)
+	return NewWithMarker(protocol.OnTimeMarker, operatorCount, options...)
 }
 
-// NewLegacy is New for a network that release 0.1.0 created. It does not enforce
-// min_round_size until it adopts protocol.MinSizeMarker.
-func NewLegacy(operatorCount int, options ...func(*protocol.NetworkProposal)) *Network {
-	return newNetwork(drawHash(), operatorCount, options)
-}
-
-func drawHash() (hash protocol.Hash) {
-	rand.Read(hash[:])
-	return hash
-}
-
-func newNetwork(ceremonyID protocol.Hash, operatorCount int, options []func(*protocol.NetworkProposal)) *Network {
-	n := &Network{Network: &protocol.Network{CeremonyID: ceremonyID}}
+// NewWithMarker is New for a network that starts with the markers up to lastMarker:
+// 0 for a network of release 0.1.0, and protocol.MinSizeMarker for one of 0.2.0.
+func NewWithMarker(lastMarker protocol.Marker, operatorCount int, options ...func(*protocol.NetworkProposal)) *Network {
+	var seed protocol.Hash
+	rand.Read(seed[:])
+	n := &Network{Network: &protocol.Network{CeremonyID: protocol.NewCeremonyID(seed, lastMarker)}}
 	issuer, issuerKey := GenerateSigningKey()
 	n.Parameters = protocol.NewDefaultParameters()
 	n.GenesisTime, n.RoundDuration, n.MinRoundSize = time.Now().UTC().Truncate(time.Millisecond), 30*time.Second, 1
