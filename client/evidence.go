@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"encoding/json"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"strings"
@@ -15,6 +16,28 @@ import (
 // ExportEvidence returns the evidence at url, an operator's /v1/evidence, and
 // saves the files that it needs in directory. Pass each item to verify.Evidence.
 func (c *Client) ExportEvidence(ctx context.Context, url, directory string) ([]protocol.Evidence, error) {
+	if err := os.MkdirAll(filepath.Join(directory, partialDirectory), 0o755); err != nil {
+		return nil, err
+	}
+	defer os.RemoveAll(filepath.Join(directory, partialDirectory))
+	files := &downloadSet{directory: filepath.Clean(directory)}
+	defer files.closeFiles()
+	return c.downloadEvidence(ctx, url, files)
+}
+
+// ReadEvidence is like ExportEvidence, but passes the items and their files to useEvidence.
+// The files are scratch files, as those of a Transcript are, and end with the call.
+func (c *Client) ReadEvidence(ctx context.Context, url string, useEvidence func(items []protocol.Evidence, files fs.FS) error) error {
+	files := new(downloadSet)
+	defer files.closeFiles()
+	items, err := c.downloadEvidence(ctx, url, files)
+	if err != nil {
+		return err
+	}
+	return useEvidence(items, files)
+}
+
+func (c *Client) downloadEvidence(ctx context.Context, url string, files *downloadSet) ([]protocol.Evidence, error) {
 	url = strings.TrimRight(url, "/")
 	text, err := fetchBody(ctx, c.httpClient, httpRequest{url: url, maxSize: maxDocumentSize})
 	if err != nil {
@@ -24,10 +47,6 @@ func (c *Client) ExportEvidence(ctx context.Context, url, directory string) ([]p
 	if json.Unmarshal(text, &list) != nil || list.Evidence == nil {
 		return nil, newInvalidResponseError("expected the evidence list of /v1/evidence")
 	}
-	if err := os.MkdirAll(filepath.Join(directory, partialDirectory), 0o755); err != nil {
-		return nil, err
-	}
-	defer os.RemoveAll(filepath.Join(directory, partialDirectory))
 	for _, item := range list.Evidence {
 		evidence, err := roundrecord.DecodeEvidence(item)
 		if err != nil || evidence.VerifyRecords(c.verifier) != nil {
@@ -35,7 +54,7 @@ func (c *Client) ExportEvidence(ctx context.Context, url, directory string) ([]p
 		}
 		for _, hash := range evidence.Files() {
 			file := protocol.ManifestEntry{Name: hash.String(), Size: evidence.GetMaxFileSize(), Hash: hash}
-			if err := c.downloadFile(ctx, url+"/files", file, directory); err != nil {
+			if err := c.downloadWholeFile(ctx, url+"/files", file, files); err != nil {
 				return nil, err
 			}
 		}

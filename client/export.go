@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -8,17 +9,20 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
-	"petrel.example/petrel/internal/crypto/contenthash"
 	"petrel.example/petrel/internal/platform/durable"
-	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/protocol"
+	"petrel.example/petrel/verify"
 )
 
-const maxConcurrentDownloads = 12
+const (
+	maxConcurrentDownloads = 12
+	// pendingManifestFile is the name of the manifest until all of its files are saved.
+	pendingManifestFile = ".petrel-manifest"
+)
 
 // ExportOptions tunes the download of a transcript. The zero value is ready to use.
 type ExportOptions struct {
@@ -28,14 +32,15 @@ type ExportOptions struct {
 	// OnProgress, if set, is called concurrently with the size of each finished
 	// file and the size of the whole transcript.
 	OnProgress func(fileSize, totalSize int64)
-	// OnRejection, if set, receives the failure of each transcript that ExportVerified rejects.
+	// OnRejection, if set, receives the failure of each transcript that ExportVerified
+	// or VerifyRound rejects.
 	OnRejection func(error)
 	// IsTemporary skips syncing the files, for a directory that need not survive power loss.
 	IsTemporary bool
 }
 
 // Export downloads the transcript of a published round into directory, taking
-// files in parallel from all operators that hold them. Every file is checked
+// pieces in parallel from all operators that hold them. Every file is checked
 // against one operator's signed manifest; checking the proofs is the job of
 // package verify. The manifest is written last, and a repeated call keeps the
 // files that are intact. A directory with another round's manifest is refused
@@ -45,147 +50,174 @@ func (c *Client) Export(ctx context.Context, number uint64, directory string, op
 	if err != nil {
 		return protocol.Manifest{}, err
 	}
-	return c.exportFirstAccepted(ctx, round.Header, directory, options, func() error { return nil })
-}
-
-var errOtherHeader = newInvalidResponseError("the transcript has another header than the published round")
-
-func (e *Endpoint) formatTranscriptURL(round uint64) string {
-	return e.formatURL("/v1/rounds/%d/transcript", round)
-}
-
-// fetchManifests returns the manifest of operator, or if that is 0 of every responsive one.
-func (c *Client) fetchManifests(ctx context.Context, header protocol.Header, operator int) ([]offer, error) {
-	fetchOffer := func(ctx context.Context, endpoint *Endpoint) (protocol.Manifest, error) {
-		manifest, transcriptHeader, err := c.fetchManifest(ctx, endpoint.formatTranscriptURL(header.Round))
-		if err == nil && transcriptHeader != header {
-			err = errOtherHeader
-		}
-		return manifest, err
-	}
-	if operator == 0 {
-		return askAll(ctx, c, fetchOffer)
-	}
-	endpoint := c.GetOperator(operator)
-	if endpoint == nil {
-		return nil, fmt.Errorf("operator %d: %w", operator, protocol.ErrUnknownOperator)
-	}
-	manifest, err := askAny(ctx, c, c.planDownload([]*Endpoint{endpoint}, 0), fetchOffer)
-	return []offer{{endpoint, manifest}}, err
-}
-
-// downloadFromOperators gets file from an operator whose manifest lists it. The
-// file's index in the manifest selects the first one, which spreads the load.
-func (c *Client) downloadFromOperators(ctx context.Context, offers []offer, index int, file protocol.ManifestEntry, directory string) error {
-	holders := listHolders(offers, file)
-	plan := c.planDownload(moveToFront(holders, holders[index%len(holders)]), file.Size)
-	_, err := askAny(ctx, c, plan, func(ctx context.Context, endpoint *Endpoint) (struct{}, error) {
-		return struct{}{}, c.downloadFile(ctx, endpoint.formatTranscriptURL(offers[0].value.Round), file, directory)
-	})
-	return err
+	e := c.newExport(directory, options)
+	defer e.files.closeFiles()
+	err = e.saveFromOperators(ctx, round.Header)
+	return e.manifest, err
 }
 
 // ExportURL is like Export for the transcript whose files are under url, such as
 // a round's directory on a mirror. It contacts no operator.
 func (c *Client) ExportURL(ctx context.Context, url, directory string, options ExportOptions) (protocol.Manifest, error) {
-	url = strings.TrimRight(strings.TrimSuffix(url, "/"+protocol.ManifestFile), "/")
-	manifest, _, err := c.fetchManifest(ctx, url)
-	if err != nil {
-		return protocol.Manifest{}, err
-	}
-	return manifest, c.saveTranscript(ctx, manifest, directory, options, func(ctx context.Context, _ int, file protocol.ManifestEntry) error {
-		return c.downloadFile(ctx, url, file, directory)
-	})
+	e := c.newExport(directory, options)
+	defer e.files.closeFiles()
+	err := e.saveFromURL(ctx, url)
+	return e.manifest, err
 }
 
-// fetchManifest returns the manifest and the verified header of the transcript under url.
-func (c *Client) fetchManifest(ctx context.Context, url string) (protocol.Manifest, protocol.Header, error) {
-	var texts [2][]byte
-	for i, name := range []string{protocol.ManifestFile, protocol.HeaderFile} {
-		request := httpRequest{url: url + "/" + name, maxSize: max(protocol.MaxManifestSize, protocol.MaxHeaderFileSize)}
-		var err error
-		if texts[i], err = fetchBody(ctx, c.httpClient, request); err != nil {
-			return protocol.Manifest{}, protocol.Header{}, fmt.Errorf("%s: %w", name, err)
+// ExportVerified is VerifyRound, but saves the transcript in directory as Export does.
+func (c *Client) ExportVerified(ctx context.Context, header protocol.Header, directory string, options ExportOptions) (*verify.Report, error) {
+	e := c.newExport(directory, options)
+	defer e.files.closeFiles()
+	e.shouldVerify = true
+	err := e.saveFromOperators(ctx, header)
+	return e.report, cmp.Or(c.headers.getFork(), err)
+}
+
+// export is the download of one round's transcript. It can try several manifests, and
+// keeps the verified files that they share.
+type export struct {
+	client  *Client
+	files   *downloadSet
+	options ExportOptions
+	// shouldVerify runs verify.Transcript during the download.
+	shouldVerify bool
+	// expectedHeader, if set, is the header that a verified transcript must have.
+	expectedHeader *protocol.Header
+
+	manifest protocol.Manifest // Of the saved transcript.
+	report   *verify.Report    // Set if it was verified.
+}
+
+func (c *Client) newExport(directory string, options ExportOptions) *export {
+	return &export{client: c, files: &downloadSet{directory: filepath.Clean(directory)}, options: options}
+}
+
+// transfer says how to get the files of a manifest: in pieces if sources is set, and otherwise whole.
+type transfer struct {
+	sources       []pieceSource
+	saveWholeFile func(ctx context.Context, index int, entry protocol.ManifestEntry) error
+	// timeout, unless it is 0, ends the download with errOfferTimeout. It does not limit verification.
+	timeout time.Duration
+}
+
+// saveTranscript gets each file of manifest that e lacks, and then writes the manifest.
+func (e *export) saveTranscript(ctx context.Context, manifest protocol.Manifest, method transfer) error {
+	if e.files.directory != "" {
+		defer os.RemoveAll(filepath.Join(e.files.directory, partialDirectory))
+		if err := e.prepareDirectory(manifest); err != nil {
+			return err
 		}
 	}
-	manifest, manifestErr := protocol.ParseManifest(c.network, texts[0])
-	header, headerErr := protocol.ParseSignedHeader(texts[1])
-	err := errors.Join(manifestErr, headerErr)
-	if err == nil {
-		err = c.checkManifest(manifest, header)
+	// The first error is the cause, and the other task fails only because it is cancelled.
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	var verification errgroup.Group
+	startVerification := func() {
+		if e.shouldVerify {
+			verification.Go(func() error { return cancelOnError(cancel, e.verifyFiles(ctx, manifest)) })
+		}
 	}
+	err := e.downloadFiles(ctx, manifest, method, startVerification)
+	if err != nil && ctx.Err() != nil {
+		err = context.Cause(ctx)
+	} else if err == nil {
+		err = e.syncFiles(manifest)
+	}
+	if err := cmp.Or(cancelOnError(cancel, err), verification.Wait()); err != nil {
+		return err
+	}
+	e.manifest = manifest
+	return e.publishManifest()
+}
+
+// cancelOnError returns err.
+func cancelOnError(cancel context.CancelCauseFunc, err error) error {
 	if err != nil {
-		return protocol.Manifest{}, protocol.Header{}, newInvalidResponseError("%w", err)
+		cancel(err)
 	}
-	return manifest, header.Header, nil
+	return err
 }
 
-// checkManifest ties manifest, which one operator signed, to a quorum-signed header.
-func (c *Client) checkManifest(manifest protocol.Manifest, header protocol.SignedHeader) error {
-	if err := c.verifyHeader(header); err != nil {
-		return err
+// downloadFiles calls startReading as soon as every file of manifest can be opened.
+func (e *export) downloadFiles(ctx context.Context, manifest protocol.Manifest, method transfer, startReading func()) error {
+	if method.timeout > 0 {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeoutCause(ctx, method.timeout, errOfferTimeout)
+		defer cancel()
 	}
-	if manifest.Round != header.Round || !slices.Contains(manifest.Files, roundrecord.NewManifestEntry(protocol.HeaderFile, header.Encode())) {
-		return fmt.Errorf("%s does not match the manifest", protocol.HeaderFile)
+	reportFile := func(entry protocol.ManifestEntry) {
+		if e.options.OnProgress != nil {
+			e.options.OnProgress(entry.Size, manifest.SumFileSizes())
+		}
 	}
-	return manifest.CheckSize(header.InputCount, c.network.OperatorCount())
-}
-
-// saveTranscript calls download for each file that directory lacks, and then writes the manifest.
-func (c *Client) saveTranscript(ctx context.Context, manifest protocol.Manifest, directory string, options ExportOptions,
-	download func(ctx context.Context, index int, file protocol.ManifestEntry) error) error {
-	if err := c.prepareDirectory(manifest, directory); err != nil {
-		return err
+	e.files.retainFiles(manifest.Files)
+	var missing []protocol.ManifestEntry
+	for _, entry := range manifest.Files {
+		if e.files.resumeFile(entry) {
+			reportFile(entry)
+		} else {
+			missing = append(missing, entry)
+		}
 	}
-	group, ctx := errgroup.WithContext(ctx)
+	if method.sources != nil {
+		waitForPieces, err := e.files.startPieces(ctx, missing, method.sources, reportFile)
+		if err != nil {
+			return err
+		}
+		startReading()
+		return waitForPieces()
+	}
+	group, groupContext := errgroup.WithContext(ctx)
 	group.SetLimit(maxConcurrentDownloads)
-	for index, file := range manifest.Files {
+	for _, entry := range missing {
 		group.Go(func() error {
-			if checkFile(filepath.Join(directory, file.Name), file) != nil {
-				if err := download(ctx, index, file); err != nil {
-					return fmt.Errorf("%s: %w", file.Name, err)
-				}
+			if err := method.saveWholeFile(groupContext, slices.Index(manifest.Files, entry), entry); err != nil {
+				return fmt.Errorf("%s: %w", entry.Name, err)
 			}
-			if options.OnProgress != nil {
-				options.OnProgress(file.Size, manifest.SumFileSizes())
-			}
+			reportFile(entry)
 			return nil
 		})
 	}
-	if err := errors.Join(group.Wait(), os.RemoveAll(filepath.Join(directory, partialDirectory))); err != nil {
-		return err
+	if err := group.Wait(); err != nil {
+		return cmp.Or(context.Cause(ctx), err)
 	}
-	pendingPath, manifestPath := filepath.Join(directory, pendingManifestFile), filepath.Join(directory, protocol.ManifestFile)
-	if options.IsTemporary {
-		return os.Rename(pendingPath, manifestPath)
-	}
-	paths := []string{directory, pendingPath}
-	for _, file := range manifest.Files {
-		paths = append(paths, filepath.Join(directory, file.Name))
-	}
-	if err := durable.SyncPaths(paths...); err != nil {
-		return err
-	}
-	return errors.Join(os.Rename(pendingPath, manifestPath), durable.SyncDirectory(directory))
+	startReading()
+	return nil
 }
 
-const (
-	// partialDirectory is the subdirectory that holds the downloads in progress.
-	partialDirectory = ".petrel-partial"
-	// pendingManifestFile is the name of the manifest until all of its files are saved.
-	pendingManifestFile = ".petrel-manifest"
-)
+// verifyFiles sets e.report if e.files and manifest are a valid transcript with e.expectedHeader.
+func (e *export) verifyFiles(ctx context.Context, manifest protocol.Manifest) error {
+	file, err := e.files.createFile(protocol.ManifestEntry{Name: protocol.ManifestFile})
+	if err != nil {
+		return err
+	}
+	e.files.addFile(file)
+	if _, err := file.storage.Write(manifest.Encode()); err != nil {
+		return e.files.markLocalFailure(err)
+	}
+	report, err := verify.Transcript(ctx, e.client.network, e.files)
+	if err != nil {
+		return err
+	}
+	if e.client.headers.addHeader(report.Header); e.expectedHeader != nil && report.Header.Header != *e.expectedHeader {
+		return errOtherHeader
+	}
+	e.report = report
+	return nil
+}
 
 // prepareDirectory removes the files of an earlier export that manifest does not
 // list, and makes manifest the pending one.
-func (c *Client) prepareDirectory(manifest protocol.Manifest, directory string) error {
+func (e *export) prepareDirectory(manifest protocol.Manifest) error {
+	directory := e.files.directory
 	var staleNames []string
 	for _, name := range []string{protocol.ManifestFile, pendingManifestFile} {
 		text, err := os.ReadFile(filepath.Join(directory, name))
 		if err != nil {
 			continue
 		}
-		earlier, err := protocol.ParseManifest(c.network, text)
+		earlier, err := protocol.ParseManifest(e.client.network, text)
 		if name == protocol.ManifestFile && (err != nil || earlier.Round != manifest.Round) {
 			return fmt.Errorf("%s holds a %s that is not for round %d of this network: %w", directory, name, manifest.Round, fs.ErrExist)
 		}
@@ -207,38 +239,26 @@ func (c *Client) prepareDirectory(manifest protocol.Manifest, directory string) 
 	return durable.WriteUnsynced(filepath.Join(directory, pendingManifestFile), manifest.Encode(), 0o644)
 }
 
-// downloadFile saves one file under url, of at most entry.Size bytes. The file
-// gets its name only when it is verified.
-func (c *Client) downloadFile(ctx context.Context, url string, entry protocol.ManifestEntry, directory string) error {
-	file, err := os.CreateTemp(filepath.Join(directory, partialDirectory), entry.Name)
-	if err != nil {
-		return err
+func (e *export) syncFiles(manifest protocol.Manifest) error {
+	directory := e.files.directory
+	if directory == "" || e.options.IsTemporary {
+		return nil
 	}
-	defer os.Remove(file.Name())
-	defer file.Close()
-	if err := sendRequest(ctx, c.httpClient, httpRequest{url: url + "/" + entry.Name, maxSize: entry.Size}, file); err != nil {
-		return err
+	paths := []string{directory, filepath.Join(directory, pendingManifestFile)}
+	for _, file := range manifest.Files {
+		paths = append(paths, filepath.Join(directory, file.Name))
 	}
-	if err := errors.Join(checkFile(file.Name(), entry), file.Chmod(0o644), file.Close()); err != nil {
-		return err
-	}
-	return os.Rename(file.Name(), filepath.Join(directory, entry.Name))
+	return durable.SyncPaths(paths...)
 }
 
-// checkFile returns nil if the file at path has the content hash of entry.
-func checkFile(path string, entry protocol.ManifestEntry) error {
-	file, err := os.Open(path)
-	if err != nil {
+func (e *export) publishManifest() error {
+	directory := e.files.directory
+	if directory == "" {
+		return nil
+	}
+	err := os.Rename(filepath.Join(directory, pendingManifestFile), filepath.Join(directory, protocol.ManifestFile))
+	if err != nil || e.options.IsTemporary {
 		return err
 	}
-	defer file.Close()
-	info, err := file.Stat()
-	if err != nil {
-		return err
-	}
-	hash, err := contenthash.SumReader(file, info.Size())
-	if err == nil && hash != entry.Hash {
-		return newInvalidResponseError("the content does not match its hash in the manifest")
-	}
-	return err
+	return durable.SyncDirectory(directory)
 }

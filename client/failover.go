@@ -257,6 +257,11 @@ type answer[T any] struct {
 // answers not at all for those that failed before. Without any valid answer it
 // returns a *RequestError.
 func askAll[T any](ctx context.Context, c *Client, attempt attemptFunc[T]) ([]answer[T], error) {
+	return askSome(ctx, c, len(c.endpoints), attempt)
+}
+
+// askSome is askAll, but returns as soon as it has enoughCount valid answers.
+func askSome[T any](ctx context.Context, c *Client, enoughCount int, attempt attemptFunc[T]) ([]answer[T], error) {
 	g := startAllAttempts(ctx, c, attempt)
 	defer g.stopAttempts()
 	var answers []answer[T]
@@ -264,7 +269,7 @@ func askAll[T any](ctx context.Context, c *Client, attempt attemptFunc[T]) ([]an
 	isAwaited := func(state attemptState) bool {
 		return state.isRunning && (len(answers) < c.network.Quorum() || state.endpoint.health.isHealthy())
 	}
-	for slices.ContainsFunc(g.states, isAwaited) {
+	for len(answers) < enoughCount && slices.ContainsFunc(g.states, isAwaited) {
 		select {
 		case <-ctx.Done():
 			return nil, g.newError(ctx.Err())

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"mime"
 	"net"
 	"net/http"
@@ -29,7 +30,11 @@ const (
 	maxProblemSize  = 16 << 10
 )
 
-var errStalled = errors.New("the response stalled")
+var (
+	errStalled = errors.New("the response stalled")
+	// errOtherFile answers If-Match. It is no fault, because transcripts can differ between operators.
+	errOtherFile = errors.New("the server holds another file of that name")
+)
 
 func newTransport() *http.Transport {
 	return &http.Transport{
@@ -51,14 +56,15 @@ func newHTTPClient(transport http.RoundTripper) *http.Client {
 // httpRequest is a GET request, or a POST request if it has a body.
 type httpRequest struct {
 	url         string
+	header      http.Header
 	contentType string
 	body        []byte
 	wait        time.Duration // How long the server may hold a long poll.
 	maxSize     int64         // The size limit of the response body.
 }
 
-// sendRequest copies the body of a 200 response to destination. Apart from
-// destination's errors, it returns a *wire.Problem, ErrUnreachable or ErrInvalidResponse.
+// sendRequest copies the body of a successful response to destination. Apart from destination's errors,
+// it returns a *wire.Problem, a *localError, ErrUnreachable, ErrInvalidResponse or errOtherFile.
 func sendRequest(ctx context.Context, httpClient *http.Client, request httpRequest, destination io.Writer) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
@@ -73,6 +79,7 @@ func sendRequest(ctx context.Context, httpClient *http.Client, request httpReque
 	if err != nil {
 		return newUnreachableError(err)
 	}
+	maps.Copy(outgoing.Header, request.header)
 	if request.body != nil {
 		outgoing.Header.Set("Content-Type", request.contentType)
 		// An empty key is not sent, but lets net/http resend on a connection that was closed while idle.
@@ -83,7 +90,13 @@ func sendRequest(ctx context.Context, httpClient *http.Client, request httpReque
 		return classifyTransportError(err)
 	}
 	defer response.Body.Close()
-	if response.StatusCode != http.StatusOK {
+	expectedStatus := http.StatusOK
+	if request.header.Get("Range") != "" {
+		expectedStatus = http.StatusPartialContent
+	}
+	if response.StatusCode == http.StatusPreconditionFailed && request.header.Get("If-Match") != "" {
+		return errOtherFile
+	} else if response.StatusCode != expectedStatus {
 		return parseErrorResponse(response)
 	}
 	if getMediaType(response) == "text/html" {
@@ -125,7 +138,7 @@ func getMediaType(response *http.Response) string {
 	return mediaType
 }
 
-// parseErrorResponse returns the error for a response other than 200.
+// parseErrorResponse returns the error for a response with an unexpected status.
 func parseErrorResponse(response *http.Response) error {
 	var problem wire.Problem
 	if getMediaType(response) == wire.ProblemContentType && json.NewDecoder(io.LimitReader(response.Body, maxProblemSize)).Decode(&problem) == nil {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -18,77 +19,148 @@ const (
 	offerTimeoutPerInput = time.Millisecond
 )
 
-var errOfferTimeout = errors.New("the transcript's download timed out")
+// publicationWaitQuery lets an operator that publishes a moment after the first one make an offer.
+const publicationWaitQuery = "?wait=1s"
+
+var (
+	errOfferTimeout = errors.New("the transcript's download timed out")
+	errOtherHeader  = newInvalidResponseError("the transcript has another header than the published round")
+)
 
 // offer is the manifest that one operator serves.
 type offer = answer[protocol.Manifest]
 
-// exportFirstAccepted saves the transcripts that operators offer, until checkTranscript
-// accepts one. An operator can offer files that no other holds and send them slowly,
-// so each download has a timeout. It doubles with each pass, for a client on a slow link.
-func (c *Client) exportFirstAccepted(ctx context.Context, header protocol.Header, directory string, options ExportOptions, checkTranscript func() error) (protocol.Manifest, error) {
-	for timeout := offerTimeoutFactor*c.options.HedgeDelay + time.Duration(header.InputCount)*offerTimeoutPerInput; ; timeout *= 2 {
-		offers, err := c.fetchManifests(ctx, header, options.Operator)
-		if err != nil {
-			return protocol.Manifest{}, err
+func (e *Endpoint) formatTranscriptURL(round uint64) string {
+	return e.formatURL("/v1/rounds/%d/transcript", round)
+}
+
+// fetchOffers returns the manifest of operator, or if that is 0 of the first enoughCount responsive operators.
+func (c *Client) fetchOffers(ctx context.Context, header protocol.Header, operator, enoughCount int) ([]offer, error) {
+	fetchOffer := func(ctx context.Context, endpoint *Endpoint) (protocol.Manifest, error) {
+		manifest, transcriptHeader, err := c.fetchManifest(ctx, endpoint.formatTranscriptURL(header.Round), publicationWaitQuery)
+		if err == nil && transcriptHeader != header {
+			err = errOtherHeader
 		}
-		manifest, err := c.tryOffers(ctx, offers, options.OnRejection, func(manifest protocol.Manifest) error {
-			ctx, cancel := context.WithTimeoutCause(ctx, timeout, errOfferTimeout)
-			defer cancel()
-			err := c.saveTranscript(ctx, manifest, directory, options, func(ctx context.Context, index int, file protocol.ManifestEntry) error {
-				return c.downloadFromOperators(ctx, offers, index, file, directory)
-			})
-			if err != nil {
-				return cmp.Or(context.Cause(ctx), err)
+		return manifest, err
+	}
+	if operator == 0 {
+		return askSome(ctx, c, enoughCount, fetchOffer)
+	}
+	endpoint := c.GetOperator(operator)
+	if endpoint == nil {
+		return nil, fmt.Errorf("operator %d: %w", operator, protocol.ErrUnknownOperator)
+	}
+	manifest, err := askAny(ctx, c, c.planDownload([]*Endpoint{endpoint}, 0), fetchOffer)
+	return []offer{{endpoint, manifest}}, err
+}
+
+// saveFromOperators saves the transcripts that operators offer, until one is accepted.
+//
+// The first download takes the best offer of a quorum, in pieces from all operators. If it
+// fails, each file comes whole from one operator, so that a false file identifies its sender.
+// An operator can offer files that no other holds and send them slowly, so each download has
+// a timeout. It doubles with each pass, for a client on a slow link.
+func (e *export) saveFromOperators(ctx context.Context, header protocol.Header) error {
+	c := e.client
+	e.expectedHeader = &header
+	timeout := offerTimeoutFactor*c.options.HedgeDelay + time.Duration(header.InputCount)*offerTimeoutPerInput
+	firstManifest, firstErr := e.saveBestOffer(ctx, header, timeout)
+	_, isInvalid := errors.AsType[*verify.Failure](firstErr)
+	if isInvalid = isInvalid && !isDownloadFailure(firstErr); isInvalid {
+		e.reportRejection(firstErr)
+	}
+	if (!isInvalid && !isDownloadFailure(firstErr)) || firstManifest.Round == 0 || ctx.Err() != nil {
+		return firstErr
+	}
+	for ; ; timeout *= 2 {
+		offers, err := c.fetchOffers(ctx, header, e.options.Operator, len(c.endpoints))
+		if err != nil {
+			return err
+		}
+		err = c.tryOffers(ctx, offers, func(manifest protocol.Manifest) error {
+			if isInvalid && isSameTranscript(manifest, firstManifest) {
+				return firstErr
 			}
-			return checkTranscript()
+			err := e.saveTranscript(ctx, manifest, transfer{timeout: timeout, saveWholeFile: func(ctx context.Context, index int, entry protocol.ManifestEntry) error {
+				return e.saveFromHolder(ctx, offers, index, entry)
+			}})
+			e.reportRejection(err)
+			return err
 		})
 		if err != errOfferTimeout {
-			return manifest, err
+			return err
 		}
+	}
+}
+
+// saveBestOffer returns the manifest that it tried, which is zero if no operator offered one.
+func (e *export) saveBestOffer(ctx context.Context, header protocol.Header, timeout time.Duration) (protocol.Manifest, error) {
+	c, endpoints := e.client, e.client.rankedEndpoints
+	offers, err := c.fetchOffers(ctx, header, e.options.Operator, c.network.Quorum())
+	if err != nil {
+		return protocol.Manifest{}, err
+	} else if e.options.Operator != 0 {
+		endpoints = []*Endpoint{offers[0].endpoint}
+	}
+	manifest := slices.MinFunc(offers, compareRareSizes(offers, len(offers)/2+1)).value
+	return manifest, e.saveTranscript(ctx, manifest, transfer{timeout: timeout, sources: c.listOperatorSources(offers, endpoints)})
+}
+
+// saveFromHolder gets a whole file from an operator whose manifest lists it. The
+// file's index in the manifest selects the first one, which spreads the load.
+func (e *export) saveFromHolder(ctx context.Context, offers []offer, index int, entry protocol.ManifestEntry) error {
+	holders := listHolders(offers, entry)
+	plan := e.client.planDownload(moveToFront(holders, holders[index%len(holders)]), entry.Size)
+	_, err := askAny(ctx, e.client, plan, func(ctx context.Context, endpoint *Endpoint) (struct{}, error) {
+		return struct{}{}, e.client.downloadWholeFile(ctx, endpoint.formatTranscriptURL(offers[0].value.Round), entry, e.files)
+	})
+	return err
+}
+
+// reportRejection passes err to options.OnRejection if it is a verdict.
+func (e *export) reportRejection(err error) {
+	if _, isInvalid := errors.AsType[*verify.Failure](err); isInvalid && e.options.OnRejection != nil {
+		e.options.OnRejection(err)
 	}
 }
 
 // tryOffers calls tryManifest for each distinct list of files until it succeeds. If
 // none does and any timed out, it returns errOfferTimeout.
-func (c *Client) tryOffers(ctx context.Context, offers []offer, onRejection func(error), tryManifest func(protocol.Manifest) error) (protocol.Manifest, error) {
-	slices.SortStableFunc(offers, c.compareUnsharedSizes(slices.Clone(offers)))
+func (c *Client) tryOffers(ctx context.Context, offers []offer, tryManifest func(protocol.Manifest) error) error {
+	slices.SortStableFunc(offers, compareRareSizes(slices.Clone(offers), c.network.Quorum()))
 	var err, timeoutErr error
 	for remaining, rejectedCount := slices.Clone(offers), 0; len(remaining) > 0; {
 		manifest, previousCount := remaining[0].value, len(remaining)
-		remaining = slices.DeleteFunc(remaining, func(other offer) bool { return slices.Equal(other.value.Files, manifest.Files) })
+		remaining = slices.DeleteFunc(remaining, func(other offer) bool { return isSameTranscript(other.value, manifest) })
 		err = tryManifest(manifest)
 		switch _, isInvalid := errors.AsType[*verify.Failure](err); {
 		case err == nil:
-			return manifest, nil
+			return nil
 		case err == errOfferTimeout:
 			timeoutErr = err
 		case isInvalid:
-			if onRejection != nil {
-				onRejection(err)
-			}
 			if rejectedCount += previousCount - len(remaining); rejectedCount < c.network.Quorum() {
 				err = newInvalidResponseError("%w", err)
 			}
 		case ctx.Err() != nil || (!isOperatorFault(err) && GetProblemCode(err) == ""):
-			return protocol.Manifest{}, err
+			return err
 		}
 	}
-	return protocol.Manifest{}, cmp.Or(timeoutErr, err)
+	return cmp.Or(timeoutErr, err)
 }
 
-// compareUnsharedSizes orders offers by the size of their files that less than a
-// quorum holds, and so possibly no honest operator.
-func (c *Client) compareUnsharedSizes(offers []offer) func(a, b offer) int {
-	sumUnsharedSizes := func(manifest protocol.Manifest) (size int64) {
+// compareRareSizes orders offers by the size of their files that fewer than minHolderCount
+// operators hold, and so possibly no honest one.
+func compareRareSizes(offers []offer, minHolderCount int) func(a, b offer) int {
+	sumRareSizes := func(manifest protocol.Manifest) (size int64) {
 		for _, file := range manifest.Files {
-			if len(listHolders(offers, file)) < c.network.Quorum() {
+			if len(listHolders(offers, file)) < minHolderCount {
 				size += file.Size
 			}
 		}
 		return size
 	}
-	return func(a, b offer) int { return cmp.Compare(sumUnsharedSizes(a.value), sumUnsharedSizes(b.value)) }
+	return func(a, b offer) int { return cmp.Compare(sumRareSizes(a.value), sumRareSizes(b.value)) }
 }
 
 // listHolders returns the operators whose manifests list file.
@@ -99,4 +171,9 @@ func listHolders(offers []offer, file protocol.ManifestEntry) (holders []*Endpoi
 		}
 	}
 	return holders
+}
+
+// isSameTranscript reports whether two manifests of one round get the same verdict.
+func isSameTranscript(a, b protocol.Manifest) bool {
+	return a.Version == b.Version && slices.Equal(a.Files, b.Files)
 }

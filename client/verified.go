@@ -6,8 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
-	"path/filepath"
 	"slices"
 
 	"petrel.example/petrel/client/wire"
@@ -24,8 +22,8 @@ var ErrUntrustedIssuer = errors.New("untrusted issuer")
 // be. header must be verified, as the header of a round from this package is.
 //
 // The transcript comes from Options.Mirror if that has a valid one, and otherwise
-// from the operators. It is held in os.TempDir during the call. With
-// Options.SignaturesOnly, the outputs are checked only against header.
+// from the operators, as in VerifyRound. With Options.SignaturesOnly, the outputs
+// are checked only against header.
 func (c *Client) GetVerifiedOutputs(ctx context.Context, header protocol.Header) ([]Output, error) {
 	if header.InputCount == 0 {
 		return nil, nil
@@ -33,58 +31,35 @@ func (c *Client) GetVerifiedOutputs(ctx context.Context, header protocol.Header)
 		payloads, err := c.GetOutputs(ctx, header)
 		return NewOutputs(header, payloads), err
 	}
-	directory, err := os.MkdirTemp("", "petrel-outputs-")
+	transcript, err := c.findValidTranscript(ctx, header)
 	if err != nil {
+		return nil, fmt.Errorf("cannot verify the outputs of round %d: %w", header.Round, err)
+	}
+	defer transcript.Close()
+	if err := c.checkTrustedIssuers(transcript.Configuration, header.Round); err != nil {
 		return nil, err
 	}
-	defer os.RemoveAll(directory)
-	if c.options.Mirror != "" {
-		outputs, err := c.readMirroredOutputs(ctx, header, filepath.Join(directory, "mirror"))
-		if err == nil || errors.Is(err, ErrUntrustedIssuer) || ctx.Err() != nil {
-			return outputs, err
-		}
-		c.reportRetry(fmt.Errorf("the mirror has no valid transcript of round %d, so the operators are asked: %w", header.Round, err))
-	}
-	report, err := c.ExportVerified(ctx, header, directory, ExportOptions{IsTemporary: true, OnRejection: c.reportRetry})
-	if err != nil {
-		return nil, fmt.Errorf("no valid transcript proves the outputs of round %d: %w", header.Round, err)
-	}
-	return c.readOutputs(report, directory)
-}
-
-// readMirroredOutputs verifies a private copy in directory. The verifier reads each file
-// several times, so whoever can write to a mirror could otherwise change it in between.
-func (c *Client) readMirroredOutputs(ctx context.Context, header protocol.Header, directory string) (_ []Output, err error) {
-	if location := wire.FormatRoundLocation(c.options.Mirror, header.Round); wire.IsURL(location) {
-		_, err = c.ExportURL(ctx, location, directory, ExportOptions{IsTemporary: true})
-	} else {
-		// The wrapper hides fs.ReadLinkFS, so that a symbolic link is refused and not recreated.
-		err = os.CopyFS(directory, struct{ fs.FS }{os.DirFS(location)})
-	}
-	if err != nil {
-		return nil, err
-	}
-	report, err := c.verifyTranscript(ctx, header, directory)
-	if err != nil {
-		return nil, err
-	}
-	return c.readOutputs(report, directory)
-}
-
-// readOutputs returns the outputs of the transcript in directory, which report describes.
-func (c *Client) readOutputs(report *verify.Report, directory string) ([]Output, error) {
-	header := report.Header.Header
-	if err := c.checkTrustedIssuers(report.Configuration, header.Round); err != nil {
-		return nil, err
-	}
-	records, err := os.ReadFile(filepath.Join(directory, protocol.OutputsFile))
-	if err == nil {
-		err = checkRecords(records, protocol.PayloadSize, header.InputCount, header.OutputRoot)
-	}
+	records, err := fs.ReadFile(transcript, protocol.OutputsFile)
 	if err != nil {
 		return nil, err
 	}
 	return NewOutputs(header, splitPayloads(records)), nil
+}
+
+// findValidTranscript tries Options.Mirror, and then the operators.
+func (c *Client) findValidTranscript(ctx context.Context, header protocol.Header) (*Transcript, error) {
+	if c.options.Mirror != "" {
+		transcript, err := c.verifyLocation(ctx, wire.FormatRoundLocation(c.options.Mirror, header.Round), &header, ExportOptions{})
+		if err == nil || isLocal(err) || ctx.Err() != nil {
+			return transcript, err
+		}
+		c.reportRetry(fmt.Errorf("the mirror has no valid transcript of round %d, so the operators are asked: %w", header.Round, err))
+	}
+	transcript, err := c.VerifyRound(ctx, header, ExportOptions{OnRejection: c.reportRetry})
+	if err != nil && !isLocal(err) {
+		err = fmt.Errorf("no valid transcript: %w", err)
+	}
+	return transcript, err
 }
 
 // checkTrustedIssuers applies Options.TrustedIssuers to both labels that round can publish.
@@ -102,26 +77,48 @@ func (c *Client) checkTrustedIssuers(configuration *protocol.Configuration, roun
 	return nil
 }
 
-// verifyTranscript checks that directory holds a valid transcript with exactly header.
-func (c *Client) verifyTranscript(ctx context.Context, header protocol.Header, directory string) (*verify.Report, error) {
-	report, err := verify.Transcript(ctx, c.network, os.DirFS(directory))
-	if err != nil {
-		return nil, err
-	}
-	if c.headers.addHeader(report.Header); report.Header.Header != header {
-		return nil, errOtherHeader
-	}
-	return report, c.headers.getFork()
+// Transcript is a verified transcript, and the fs.FS of its files. They take space in
+// os.TempDir but have no name there, so they end with Close or with the process.
+type Transcript struct {
+	*verify.Report
+	files *downloadSet
 }
 
-// ExportVerified is Export for the round of a verified header, followed by
-// verify.Transcript. If a transcript is invalid it takes another operator's, so
-// that no minority can corrupt or stop the caller. If a quorum serves only invalid
-// ones, the error is a *verify.Failure, on which RetryDuringOutage gives up.
-func (c *Client) ExportVerified(ctx context.Context, header protocol.Header, directory string, options ExportOptions) (report *verify.Report, err error) {
-	_, err = c.exportFirstAccepted(ctx, header, directory, options, func() (err error) {
-		report, err = c.verifyTranscript(ctx, header, directory)
-		return err
+// Open implements fs.FS.
+func (t *Transcript) Open(name string) (fs.File, error) { return t.files.Open(name) }
+
+// Close deletes the files.
+func (t *Transcript) Close() { t.files.closeFiles() }
+
+// VerifyRound downloads a transcript of the round of a verified header from the operators, and
+// runs verify.Transcript on it while it arrives. If a transcript is invalid it takes another
+// operator's, so that no minority can corrupt or stop the caller. If a quorum serves only
+// invalid ones, the error is a *verify.Failure, on which RetryDuringOutage gives up.
+func (c *Client) VerifyRound(ctx context.Context, header protocol.Header, options ExportOptions) (*Transcript, error) {
+	return c.verifyDownload(options, func(e *export) error { return e.saveFromOperators(ctx, header) })
+}
+
+// VerifyLocation is like VerifyRound for the transcript under a URL or in a directory. It
+// contacts no operator. The caller checks that the transcript's round is the expected one.
+func (c *Client) VerifyLocation(ctx context.Context, location string, options ExportOptions) (*Transcript, error) {
+	return c.verifyLocation(ctx, location, nil, options)
+}
+
+func (c *Client) verifyLocation(ctx context.Context, location string, expectedHeader *protocol.Header, options ExportOptions) (*Transcript, error) {
+	return c.verifyDownload(options, func(e *export) error {
+		if e.expectedHeader = expectedHeader; wire.IsURL(location) {
+			return e.saveFromURL(ctx, location)
+		}
+		return e.saveFromDirectory(ctx, location)
 	})
-	return report, cmp.Or(c.headers.getFork(), err)
+}
+
+func (c *Client) verifyDownload(options ExportOptions, saveFiles func(*export) error) (*Transcript, error) {
+	e := &export{client: c, files: new(downloadSet), options: options, shouldVerify: true}
+	err := saveFiles(e)
+	if err := cmp.Or(c.headers.getFork(), err); err != nil {
+		e.files.closeFiles()
+		return nil, err
+	}
+	return &Transcript{e.report, e.files}, nil
 }

@@ -41,13 +41,13 @@ func checkEvidence(ctx context.Context, network *protocol.Network, encoded proto
 		if err != nil {
 			return err
 		}
-		if err := set.verifyFile(hash.String(), file, hash); err != nil {
+		if err := checkHash(hash.String(), file, hash); err != nil {
 			return err
 		}
 		files = append(files, file)
 	}
 	if evidence.Version == protocol.TranscriptVersion {
-		return confirmMixEvidence(ctx, network, evidence, set.verified)
+		return confirmMixEvidence(ctx, network, evidence, set.opened)
 	}
 	switch evidence.Kind {
 	case protocol.EvidenceInvalidBatch:

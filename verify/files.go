@@ -18,12 +18,12 @@ var errFileContent = errors.New("missing or damaged file")
 type fileSet struct {
 	directory fs.FS
 	handles   []fs.File
-	// verified holds the files whose content hash has been checked.
-	verified map[string]*io.SectionReader
+	// opened holds the files by name. No verdict on their contents counts before checkHash has passed.
+	opened map[string]*io.SectionReader
 }
 
 func newFileSet(directory fs.FS) *fileSet {
-	return &fileSet{directory: directory, verified: map[string]*io.SectionReader{}}
+	return &fileSet{directory: directory, opened: map[string]*io.SectionReader{}}
 }
 
 func (s *fileSet) closeFiles() {
@@ -52,11 +52,12 @@ func (s *fileSet) openFile(name string) (*io.SectionReader, error) {
 	if !isReaderAt {
 		return nil, fmt.Errorf("%s does not implement io.ReaderAt", name)
 	}
-	return io.NewSectionReader(reader, 0, info.Size()), nil
+	s.opened[name] = io.NewSectionReader(reader, 0, info.Size())
+	return s.opened[name], nil
 }
 
-// verifyFile adds the file name to s.verified if it has the content hash expected.
-func (s *fileSet) verifyFile(name string, file *io.SectionReader, expected protocol.Hash) error {
+// checkHash returns nil if file has the content hash expected.
+func checkHash(name string, file *io.SectionReader, expected protocol.Hash) error {
 	actual, err := contenthash.SumReader(file, file.Size())
 	if err != nil {
 		return fmt.Errorf("%s: %w", name, err)
@@ -64,12 +65,11 @@ func (s *fileSet) verifyFile(name string, file *io.SectionReader, expected proto
 	if actual != expected {
 		return fmt.Errorf("%w: %s has content hash %x, expected %s", errFileContent, name, actual, expected)
 	}
-	s.verified[name] = file
 	return nil
 }
 
-// verifyEntry opens and verifies the file that entry describes.
-func (s *fileSet) verifyEntry(entry protocol.ManifestEntry) error {
+// openEntry opens the file that entry describes, and checks its size.
+func (s *fileSet) openEntry(entry protocol.ManifestEntry) error {
 	file, err := s.openFile(entry.Name)
 	if err != nil {
 		return err
@@ -77,7 +77,7 @@ func (s *fileSet) verifyEntry(entry protocol.ManifestEntry) error {
 	if file.Size() != entry.Size {
 		return fmt.Errorf("%w: %s has %d bytes, expected %d", errFileContent, entry.Name, file.Size(), entry.Size)
 	}
-	return s.verifyFile(entry.Name, file, entry.Hash)
+	return nil
 }
 
 // readPrefix reads up to maxSize+1 bytes, enough for a parser to refuse a larger file.

@@ -23,7 +23,7 @@ func (c *transcriptCheck) checkCascadeV1(ctx context.Context) error {
 	if rowCount == 0 {
 		return c.checkEmptyCascadeV1(ctx)
 	}
-	ciphertexts := ciphertextReader{c.files.verified[protocol.SubmissionsFile]}
+	ciphertexts := ciphertextReader{c.files.opened[protocol.SubmissionsFile]}
 	if err := c.checkShuffleRecordsV1(ciphertexts); err != nil {
 		return err
 	}
@@ -112,7 +112,7 @@ func (c *transcriptCheck) checkShuffleProofsV1(ctx context.Context, input *elgam
 	var stages []wikstrom.Stage
 	for _, record := range c.records.Shuffles {
 		position := record.Stage.Position
-		list, proof := c.files.verified[roundrecord.FormatListFileV1(position)], c.files.verified[roundrecord.FormatProofFileV1(position)]
+		list, proof := c.files.opened[roundrecord.FormatListFileV1(position)], c.files.opened[roundrecord.FormatProofFileV1(position)]
 		if err := checkShuffleSizesV1(list, proof, rowCount); err != nil {
 			return nil, c.locateShuffle(position).newFailure(ClassShuffleProof, "%w", err)
 		}
@@ -141,7 +141,7 @@ func verifyChainV1(ctx context.Context, chain *wikstrom.Chain, stages []wikstrom
 func (c *transcriptCheck) combineSharesV1(ctx context.Context, list *elgamal.List) ([]protocol.Payload, error) {
 	var shares []decrypt.Share
 	for _, record := range c.records.Shares {
-		file := c.files.verified[roundrecord.FormatShareFileV1(record.Operator)]
+		file := c.files.opened[roundrecord.FormatShareFileV1(record.Operator)]
 		if err := checkSize("the share", file, decrypt.GetShareSizeV1(record.RowCount)); err != nil {
 			return nil, c.locateShare(record.Operator).newFailure(ClassShareProof, "%w", err)
 		}

@@ -69,10 +69,10 @@ func (c *transcriptCheck) checkInputSet() error {
 // their ancestors, and returns the IDs in them.
 func (c *transcriptCheck) readDecidedIDs() ([]protocol.SubmissionID, error) {
 	location := c.locateStage(StageInputs)
-	source := bufio.NewReaderSize(c.files.verified[protocol.BatchesFile], 256<<10)
+	source := bufio.NewReaderSize(c.files.opened[protocol.BatchesFile], 256<<10)
 	headers := map[roundrecord.Tip]protocol.BatchHeader{}
 	// The candidates are usually the inputs of this round and of the previous one.
-	ids := make([]protocol.SubmissionID, 0, min(c.files.verified[protocol.BatchesFile].Size()/protocol.SubmissionIDSize, 3*int64(c.header.InputCount)))
+	ids := make([]protocol.SubmissionID, 0, min(c.files.opened[protocol.BatchesFile].Size()/protocol.SubmissionIDSize, 3*int64(c.header.InputCount)))
 	for {
 		header, batchIDs, err := roundrecord.ReadBatchRecord(source, c.network.OperatorCount())
 		switch {
@@ -119,7 +119,7 @@ func (c *transcriptCheck) checkLanes(headers map[roundrecord.Tip]protocol.BatchH
 }
 
 func (c *transcriptCheck) readPreviousInputs() ([]protocol.SubmissionID, error) {
-	location, file := c.locateStage(StageInputs), c.files.verified[protocol.PreviousInputsFile]
+	location, file := c.locateStage(StageInputs), c.files.opened[protocol.PreviousInputsFile]
 	count, root := 0, roundrecord.EmptyRoot()
 	if previous := c.records.PreviousHeader; previous != nil {
 		count, root = previous.InputCount, previous.InputRoot
@@ -144,7 +144,7 @@ func (c *transcriptCheck) readPreviousInputs() ([]protocol.SubmissionID, error) 
 // checkSubmissions checks that submission i has input ID i, a valid proof and a
 // valid issuer signature. The ID covers the label.
 func (c *transcriptCheck) checkSubmissions(ctx context.Context) error {
-	file := c.files.verified[protocol.SubmissionsFile]
+	file := c.files.opened[protocol.SubmissionsFile]
 	if err := checkSize(protocol.SubmissionsFile, file, int64(c.header.InputCount)*protocol.SubmissionSize); err != nil {
 		return c.locateStage(StageInputs).newFailure(ClassSubmissionList, "%w", err)
 	}
@@ -157,11 +157,11 @@ func (c *transcriptCheck) checkSubmissions(ctx context.Context) error {
 }
 
 func (c *transcriptCheck) checkSubmissionBlock(start, count int) error {
-	body, err := readRange(c.files.verified[protocol.SubmissionsFile], int64(start)*protocol.SubmissionSize, count*protocol.SubmissionSize)
+	body, err := readRange(c.files.opened[protocol.SubmissionsFile], int64(start)*protocol.SubmissionSize, count*protocol.SubmissionSize)
 	if err != nil {
 		return err
 	}
-	encodedIDs, err := readRange(c.files.verified[protocol.InputsFile], int64(start)*protocol.SubmissionIDSize, count*protocol.SubmissionIDSize)
+	encodedIDs, err := readRange(c.files.opened[protocol.InputsFile], int64(start)*protocol.SubmissionIDSize, count*protocol.SubmissionIDSize)
 	if err != nil {
 		return err
 	}

@@ -22,12 +22,12 @@ func (c *transcriptCheck) checkMix(ctx context.Context) error {
 		}
 		return c.checkOutputs(ctx, newMultisetHash())
 	}
-	ciphertexts := newInputList(c.files.verified[protocol.SubmissionsFile], rowCount)
+	ciphertexts := newInputList(c.files.opened[protocol.SubmissionsFile], rowCount)
 	if err := c.checkMixRecords(ctx, ciphertexts); err != nil {
 		return err
 	}
 	first := elgamal.NewColumns(ciphertexts, rowCount, elgamal.ColumnCount)
-	last := elgamal.NewColumns(c.files.verified[roundrecord.ListFile], rowCount, elgamal.ColumnCount)
+	last := elgamal.NewColumns(c.files.opened[roundrecord.ListFile], rowCount, elgamal.ColumnCount)
 	// The last proof and the check rows both read the last list.
 	last.EnableCache()
 	defer last.Release()
@@ -41,11 +41,11 @@ func (c *transcriptCheck) checkShuffleProofs(ctx context.Context, first, last *e
 	proofs := c.records.Mix.Proofs
 	verifier := shuffle.NewVerifier(c.committee.GetPublicKey(), c.getLastStage().GetChain(c.network.ID), first, last)
 	openColumn := func(name string) *elgamal.Columns {
-		return elgamal.NewColumns(c.files.verified[name], c.header.InputCount, 1)
+		return elgamal.NewColumns(c.files.opened[name], c.header.InputCount, 1)
 	}
 	err := c.forEachPart(ctx, len(proofs), func(index int) error {
 		a, b := roundrecord.FormatProjectionFiles(index + 1)
-		return verifier.AddStage(ctx, proofs[index].NewStage(c.files.verified[roundrecord.FormatProofFile(index+1)], openColumn(a), openColumn(b)))
+		return verifier.AddStage(ctx, proofs[index].NewStage(c.files.opened[roundrecord.FormatProofFile(index+1)], openColumn(a), openColumn(b)))
 	})
 	if err == nil {
 		err = verifier.Finish(ctx)
@@ -60,7 +60,7 @@ func (c *transcriptCheck) checkShuffleProofs(ctx context.Context, first, last *e
 func (c *transcriptCheck) checkPlaintexts(ctx context.Context, list *elgamal.Columns) error {
 	return c.forEachPart(ctx, len(c.records.Mix.Slices), func(index int) error {
 		entry, name := c.records.Mix.Slices[index], roundrecord.FormatPlaintextsFile(index+1)
-		row, err := decrypt.ComputeCheckRow(ctx, c.getLastStage().GetSlice(c.network.ID, entry.Slice), list, c.files.verified[name], entry.Plaintexts)
+		row, err := decrypt.ComputeCheckRow(ctx, c.getLastStage().GetSlice(c.network.ID, entry.Slice), list, c.files.opened[name], entry.Plaintexts)
 		if err == nil {
 			err = c.committee.VerifyCheckRow(row, entry.ListShareData())
 		}
@@ -93,7 +93,7 @@ func (c *transcriptCheck) forEachPart(ctx context.Context, partCount int, check 
 func (c *transcriptCheck) checkPayloads(ctx context.Context) error {
 	decrypted := newMultisetHash()
 	for index, entry := range c.records.Mix.Slices {
-		file := c.files.verified[roundrecord.FormatPlaintextsFile(index+1)]
+		file := c.files.opened[roundrecord.FormatPlaintextsFile(index+1)]
 		err := forEachPayloadBlock(ctx, file, decrypt.PlaintextRowSize, entry.Slice.CountRows(), elgamal.ExtractPayload,
 			func(_ int, payloads []protocol.Payload) error {
 				decrypted.addPayloads(payloads)

@@ -19,7 +19,7 @@ import (
 // checkOutputs checks that the outputs file holds the payloads of decrypted in
 // ascending order, and has the header's output root.
 func (c *transcriptCheck) checkOutputs(ctx context.Context, decrypted *multisetHash) error {
-	location, file, count := c.locateStage(StageOutputs), c.files.verified[protocol.OutputsFile], c.header.InputCount
+	location, file, count := c.locateStage(StageOutputs), c.files.opened[protocol.OutputsFile], c.header.InputCount
 	mismatch := location.newFailure(ClassOutputs, "%s is not the sorted decryption of the last list", protocol.OutputsFile)
 	if file.Size() != int64(count)*protocol.PayloadSize {
 		return mismatch

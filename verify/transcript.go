@@ -47,7 +47,8 @@ type transcriptCheck struct {
 // directory, such as os.DirFS(path), on all cores. For an invalid transcript it
 // returns the *Failure of the first check that fails.
 //
-// The files must implement io.ReaderAt and must not change during the call.
+// The files must implement io.ReaderAt and must not change during the call. A read
+// may block until its bytes have been downloaded.
 // Files that the manifest does not list are ignored. The caller checks that the
 // report's round is the expected one.
 func Transcript(ctx context.Context, network *protocol.Network, directory fs.FS) (*Report, error) {
@@ -65,7 +66,6 @@ func Transcript(ctx context.Context, network *protocol.Network, directory fs.FS)
 		c.checkDecision,
 		c.checkConfiguration,
 		func() error { return c.checkDataFiles(ctx) },
-		func() error { return c.checkContents(ctx) },
 	} {
 		if err := runStep(); err != nil {
 			return nil, err
@@ -82,7 +82,7 @@ func (c *transcriptCheck) checkContents(ctx context.Context) error {
 	}
 	checks := []func(context.Context) error{func(context.Context) error { return c.checkInputSet() }, c.checkSubmissions}
 	// checkSubmissions refuses any other size, so the mix never allocates for rows that do not exist.
-	if c.files.verified[protocol.SubmissionsFile].Size() == int64(c.header.InputCount)*protocol.SubmissionSize {
+	if c.files.opened[protocol.SubmissionsFile].Size() == int64(c.header.InputCount)*protocol.SubmissionSize {
 		checks = append(checks, checkMix)
 	}
 	return runConcurrently(ctx, checks...)

@@ -76,7 +76,6 @@ and are removed afterwards.`,
 			return err
 		}
 		defer progress.clearLine()
-		options.IsTemporary = true
 		return reportFork(command, selection.verifyRounds(command, &audit.Auditor{Client: source, Export: options, Mirror: selection.mirror}))
 	}
 	command.RunE = func(command *cobra.Command, _ []string) error {

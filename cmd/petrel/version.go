@@ -47,7 +47,7 @@ func newVersionCommand() *cobra.Command {
 // reportMissingKernel warns at the start of a command whose speed depends on the
 // kernel. An operator has the same warning in its log.
 func reportMissingKernel(command *cobra.Command) {
-	paths := []string{"petrel bench", "petrel cluster up", "petrel demo", "petrel mirror", "petrel verify", "petrel version"}
+	paths := []string{"petrel bench", "petrel cluster up", "petrel demo", "petrel mirror", "petrel outputs", "petrel verify", "petrel version"}
 	if warning := field.GetKernelWarning(); warning != "" && slices.Contains(paths, command.CommandPath()) {
 		command.PrintErrf("Warning: %s.\n", warning)
 	}

@@ -4,6 +4,7 @@
 package audit
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -55,7 +56,7 @@ type Auditor struct {
 
 // VerifyTranscript verifies the transcript in a directory or under a URL, without any operator.
 func (a *Auditor) VerifyTranscript(ctx context.Context, location string) error {
-	return a.verifyLocation(ctx, location, 0)
+	return a.verifyLocation(ctx, a.Client, location, 0)
 }
 
 // FindLatestRound returns the latest round of the mirror or the operators. It is 0
@@ -81,7 +82,7 @@ func (a *Auditor) VerifyRange(ctx context.Context, first, last uint64) (err erro
 	}
 	for number := first; number <= last && err == nil; number++ {
 		if a.Mirror != "" {
-			err = a.verifyLocation(ctx, wire.FormatRoundLocation(a.Mirror, number), number)
+			err = a.verifyLocation(ctx, a.Client, wire.FormatRoundLocation(a.Mirror, number), number)
 		} else {
 			err = a.verifyPublishedRound(ctx, a.Client, number)
 		}
@@ -118,33 +119,40 @@ func (a *Auditor) verifyPublishedRound(ctx context.Context, source *client.Clien
 	if err := a.addHeader(source, round.SignedHeader); err != nil {
 		return err
 	}
-	return useTemporaryDirectory(func(directory string) error {
-		if _, err := source.Export(ctx, number, directory, a.Export); err != nil {
+	// An auditor reports the first invalid transcript, where a payout worker takes another.
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	options, start := a.Export, time.Now()
+	options.OnRejection = cancel
+	transcript, err := source.VerifyRound(ctx, round.Header, options)
+	if err != nil {
+		return cmp.Or(context.Cause(ctx), err)
+	}
+	defer transcript.Close()
+	return a.reportRound(source, transcript, start, RoundResult{Round: number, Report: transcript.Report, ComparedOperators: operators})
+}
+
+// verifyLocation expects source's transcript of round number, or of any round if that is 0.
+func (a *Auditor) verifyLocation(ctx context.Context, source *client.Client, location string, number uint64) error {
+	start := time.Now()
+	if !wire.IsURL(location) {
+		report, err := verify.Transcript(ctx, source.Network(), os.DirFS(location))
+		if err != nil {
 			return err
 		}
-		return a.verifyDirectory(ctx, source, directory, RoundResult{Round: number, ComparedOperators: operators})
-	})
+		return a.reportRound(source, os.DirFS(location), start, RoundResult{Round: number, Report: report})
+	}
+	transcript, err := source.VerifyLocation(ctx, location, a.Export)
+	if err != nil {
+		return fmt.Errorf("%s: %w", location, err)
+	}
+	defer transcript.Close()
+	return a.reportRound(source, transcript, start, RoundResult{Round: number, Report: transcript.Report})
 }
 
-// verifyLocation expects the transcript of round number, or of any round if that is 0.
-func (a *Auditor) verifyLocation(ctx context.Context, location string, number uint64) error {
-	if !wire.IsURL(location) {
-		return a.verifyDirectory(ctx, a.Client, location, RoundResult{Round: number})
-	}
-	return useTemporaryDirectory(func(directory string) error {
-		if _, err := a.Client.ExportURL(ctx, location, directory, a.Export); err != nil {
-			return fmt.Errorf("%s: %w", location, err)
-		}
-		return a.verifyDirectory(ctx, a.Client, directory, RoundResult{Round: number})
-	})
-}
-
-// verifyDirectory completes result, whose Round is the expected round or 0, and reports it.
-func (a *Auditor) verifyDirectory(ctx context.Context, source *client.Client, directory string, result RoundResult) (err error) {
-	start, files := time.Now(), os.DirFS(directory)
-	if result.Report, err = verify.Transcript(ctx, source.Network(), files); err != nil {
-		return err
-	}
+// reportRound completes result, whose Round is the expected round or 0, and reports it.
+// files holds the transcript, whose download or verification began at start.
+func (a *Auditor) reportRound(source *client.Client, files fs.FS, start time.Time, result RoundResult) error {
 	header := result.Header
 	a.lastReport = result.Report
 	if result.Round != 0 && result.Round != header.Round {
@@ -175,13 +183,4 @@ func (a *Auditor) addHeader(source *client.Client, header protocol.SignedHeader)
 		a.chain, a.chainOwner = verify.NewHeaderChain(source.Network()), source
 	}
 	return a.chain.AddHeader(header)
-}
-
-func useTemporaryDirectory(use func(directory string) error) error {
-	directory, err := os.MkdirTemp("", "petrel-verify-")
-	if err != nil {
-		return err
-	}
-	defer os.RemoveAll(directory)
-	return use(directory)
 }

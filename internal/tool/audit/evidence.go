@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 
@@ -25,9 +26,9 @@ var ErrEvidenceFile = errors.New("bad evidence file")
 // a file with that document or one of its items, in one directory with the files that
 // the evidence names by hash.
 func VerifyEvidence(ctx context.Context, source *client.Client, location string, handleEvidence func(protocol.Evidence) error) error {
-	verifyItems := func(items []protocol.Evidence, directory string) (failures error) {
+	verifyItems := func(items []protocol.Evidence, files fs.FS) (failures error) {
 		for index, evidence := range items {
-			if err := verify.Evidence(ctx, source.Network(), evidence, os.DirFS(directory)); err != nil {
+			if err := verify.Evidence(ctx, source.Network(), evidence, files); err != nil {
 				failures = errors.Join(failures, fmt.Errorf("item %d: %w", index+1, err))
 			} else if err := handleEvidence(evidence); err != nil {
 				return err
@@ -36,13 +37,7 @@ func VerifyEvidence(ctx context.Context, source *client.Client, location string,
 		return failures
 	}
 	if wire.IsURL(location) {
-		return useTemporaryDirectory(func(directory string) error {
-			items, err := source.ExportEvidence(ctx, location, directory)
-			if err != nil {
-				return err
-			}
-			return verifyItems(items, directory)
-		})
+		return source.ReadEvidence(ctx, location, verifyItems)
 	}
 	text, err := textfile.ReadFile(location, maxEvidenceFileSize)
 	if err != nil {
@@ -52,7 +47,7 @@ func VerifyEvidence(ctx context.Context, source *client.Client, location string,
 	if err != nil {
 		return fmt.Errorf("%w: %s: %w", ErrEvidenceFile, location, err)
 	}
-	return verifyItems(items, filepath.Dir(location))
+	return verifyItems(items, os.DirFS(filepath.Dir(location)))
 }
 
 // parseEvidence parses a list of evidence or a single item.

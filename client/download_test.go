@@ -1,0 +1,111 @@
+package client_test
+
+import (
+	"bytes"
+	"errors"
+	"io/fs"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+
+	"petrel.example/petrel/client"
+	"petrel.example/petrel/internal/operator/api/apitest"
+	"petrel.example/petrel/protocol"
+	"petrel.example/petrel/verify"
+)
+
+func TestTranscriptIsVerifiedFromPieces(t *testing.T) {
+	t.Parallel()
+	cluster := apitest.Start(t, 3)
+	published := publishSubmissions(cluster, 1, 1500) // Its four largest files have several pieces.
+	checkTranscript := func(transcript *client.Transcript, err error) {
+		t.Helper()
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer transcript.Close()
+		if !bytes.Equal(requireValue(fs.ReadFile(transcript, protocol.OutputsFile)), published.Files[protocol.OutputsFile]) {
+			t.Error("the outputs differ from the published ones")
+		}
+	}
+	passRequest := func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
+		honest.ServeHTTP(writer, request)
+	}
+	ignoreRange := func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
+		request.Header.Del("Range")
+		honest.ServeHTTP(writer, request)
+	}
+	for name, test := range map[string]struct {
+		servePiece      apitest.Interceptor
+		needsWholeFiles bool
+	}{
+		"healthy":       {passRequest, false},
+		"dead":          {apitest.DropConnection, false},
+		"frozen":        {apitest.HoldRequest, false},
+		"without range": {ignoreRange, false},
+		"false pieces":  {apitest.RewriteBody("/v1/rounds/1/transcript/*", flipLastBit), true},
+	} {
+		var hasWholeFile, hasFaulted atomic.Bool
+		cluster.SetFaults(apitest.Faults{Intercept: func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
+			isSubmissions, byteRange := path.Base(request.URL.Path) == protocol.SubmissionsFile, request.Header.Get("Range")
+			if isSubmissions && strings.HasPrefix(byteRange, "bytes=0-") && !hasFaulted.Swap(true) {
+				test.servePiece(writer, request, honest)
+				return
+			}
+			hasWholeFile.CompareAndSwap(false, isSubmissions && byteRange == "")
+			honest.ServeHTTP(writer, request)
+		}})
+		options := client.ExportOptions{OnRejection: func(err error) { t.Errorf("%s: a valid transcript was rejected: %v", name, err) }}
+		checkTranscript(client.New(cluster.Network.Network, client.Options{}).VerifyRound(t.Context(), published.Header.Header, options))
+		if hasWholeFile.Load() != test.needsWholeFiles {
+			t.Errorf("%s: whole files requested: %t, expected %t", name, hasWholeFile.Load(), test.needsWholeFiles)
+		}
+	}
+	for _, intercept := range []apitest.Interceptor{passRequest, ignoreRange} {
+		files := http.FileServerFS(published.Publish())
+		mirror := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) { intercept(writer, request, files) }))
+		defer mirror.Close()
+		checkTranscript(newClient(t, cluster, client.Options{}).VerifyLocation(t.Context(), mirror.URL, client.ExportOptions{}))
+	}
+}
+
+func TestVerificationStartsBeforeTheDownloadEnds(t *testing.T) {
+	t.Parallel()
+	cluster := apitest.Start(t, 3)
+	invalid := publishSubmissions(cluster, 1, 2).Clone()
+	invalid.Records.Decision.Round++
+	cluster.SetFaults(apitest.Faults{Transcript: invalid.Publish(), Intercept: func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
+		if path.Base(request.URL.Path) == protocol.OutputsFile {
+			apitest.HoldRequest(writer, request, honest)
+		}
+		honest.ServeHTTP(writer, request)
+	}})
+	_, err := client.New(cluster.Network.Network, client.Options{}).VerifyRound(t.Context(), invalid.Header.Header, client.ExportOptions{})
+	if failure, isFailure := errors.AsType[*verify.Failure](err); !isFailure || failure.Class != verify.ClassDecision {
+		t.Errorf("error %v, expected the verdict on the decision while the outputs are withheld", err)
+	}
+}
+
+func TestScratchFilesHaveNoNameAndTheirFailuresBlameNoOperator(t *testing.T) {
+	cluster, directory := apitest.Start(t, 3), t.TempDir()
+	header := publishSubmissions(cluster, 1, 2).Header.Header
+	t.Setenv("TMPDIR", directory)
+	c := newClient(t, cluster, client.Options{})
+	transcript := requireValue(c.VerifyRound(t.Context(), header, client.ExportOptions{}))
+	defer transcript.Close()
+	if entries := requireValue(os.ReadDir(directory)); len(entries) > 0 {
+		t.Errorf("a crash would leave %v in TMPDIR", entries)
+	}
+
+	t.Setenv("TMPDIR", filepath.Join(directory, "absent"))
+	_, err := collectOutputIDs(t, c, newOutputID(cluster, 1, 0), 2)
+	if expectError(t, err, syscall.ENOENT, "TMPDIR"); strings.Contains(err.Error(), "operator") || strings.Contains(err.Error(), "no valid transcript") {
+		t.Errorf("error %q blames the operators", err)
+	}
+}
