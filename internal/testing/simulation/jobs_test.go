@@ -35,7 +35,7 @@ func (w *world) newSubmissionID(label uint64) protocol.SubmissionID {
 }
 
 func (w *world) appendBatch(lane *intake.Lane, source int, ids []protocol.SubmissionID) *batch {
-	signed := lane.Append(machinetest.Keys{Self: source}, len(ids), w.newHash(), w.newHash())
+	signed := lane.Append(machinetest.Keys{Self: source}, len(ids)*w.rowsPerID, w.newHash(), w.newHash())
 	created := &batch{SignedBatchHeader: signed, ids: ids}
 	w.batches[signed.Header.Hash()] = created
 	return created
@@ -61,10 +61,15 @@ func (n *node) submit(ids ...protocol.SubmissionID) {
 }
 
 func (p *process) sendBatch(recipient *node, sent *batch) {
-	target := recipient.process.replica
-	p.transmit(recipient, event{action: func() {
-		target.HandleResult(intake.BatchVerified{Sender: p.index, Batch: sent.SignedBatchHeader, IDs: roundrecord.EncodeIDs(sent.ids)})
-	}})
+	target, rowCount := recipient.process, sent.Header.Count
+	deliver := func() {
+		target.replica.HandleResult(intake.BatchVerified{Sender: p.index, Batch: sent.SignedBatchHeader, IDs: roundrecord.EncodeIDs(sent.ids)})
+	}
+	if !p.hasResourceModel {
+		p.transmit(recipient, event{action: deliver})
+	} else if p.links[p.index][recipient.index].blockCount == 0 {
+		p.pushFrame(target, frame{int64(rowCount) * protocol.SubmissionSize, func() { target.compute(getRowsCost(admissionCost, rowCount), deliver) }})
+	}
 }
 
 // runJob models the shell's services.
@@ -99,7 +104,7 @@ func (p *process) runJob(job machine.Job) {
 		if p.disk.transcript != job.Headers[len(job.Headers)-1].HeaderHash {
 			duration += p.catchUpDelay
 		}
-		p.scheduleStep(duration, func() { p.publishRounds(job.Headers) })
+		p.scheduleStep(duration, func() { p.downloadRounds(job.Headers) })
 	case publish.ReadHeaders:
 		p.scheduleResult(p.drawJobDuration(), publish.HeadersRead{Peer: job.Peer, Headers: p.disk.headers[job.FirstRound-1 : job.LastRound]})
 	default:
@@ -116,21 +121,56 @@ func (p *process) buildInputSet(job intake.BuildInputSet) {
 	root := protocol.Hash(sha256.Sum256(roundrecord.EncodeIDs(ids)))
 	p.inputSets[root] = ids
 	p.checker.observeInputSet(job, root)
-	p.scheduleResult(p.drawJobDuration(), job.NewResult(ids, root))
+	built := job.NewResult(ids, root)
+	if built.Count *= p.rowsPerID; p.hasResourceModel {
+		p.compute(getRowsCost(inputSetCost, built.Count), func() { p.replica.HandleResult(built) })
+	} else {
+		p.scheduleResult(p.drawJobDuration(), built)
+	}
+}
+
+// downloadRounds publishes the rounds of headers, after it has downloaded the transcripts that p lacks.
+func (p *process) downloadRounds(headers []protocol.SignedHeader) {
+	last := headers[len(headers)-1]
+	if p.disk.transcript == last.HeaderHash || p.getPublishedRound() >= last.Round {
+		p.publishRounds(headers)
+		return
+	}
+	sources := slices.DeleteFunc(slices.Clone(p.nodes), func(peer *node) bool { return peer.getPublishedRound() < last.Round || !p.canDownloadFrom(peer) })
+	failure := publish.RoundsPublished{Round: last.Round, Err: errNoSource}
+	if len(sources) == 0 {
+		p.replica.HandleResult(failure)
+		return
+	} else if !p.hasResourceModel {
+		p.publishRounds(headers)
+		return
+	}
+	hasFailed := false
+	t := transfer{source: drawItem(p.world, sources...).process, priority: catchUpPriority,
+		isCancelled: func() bool { return hasFailed }, onDone: func() { p.publishRounds(headers) }}
+	for _, header := range headers {
+		t.size += transcriptBytesPerRow * int64(header.InputCount)
+	}
+	p.receive(t)
+	var watchConnection func()
+	watchConnection = func() {
+		if p.getPublishedRound() >= last.Round {
+			return
+		} else if hasFailed = t.source.hasCrashed || !p.canDownloadFrom(t.source.node); hasFailed {
+			p.replica.HandleResult(failure)
+		} else {
+			p.scheduleStep(time.Second, watchConnection)
+		}
+	}
+	watchConnection()
 }
 
 func (p *process) publishRounds(headers []protocol.SignedHeader) {
-	last := headers[len(headers)-1]
-	isSource := func(peer *node) bool { return peer.getPublishedRound() >= last.Round && p.canDownloadFrom(peer) }
-	if p.disk.transcript != last.HeaderHash && p.getPublishedRound() < last.Round && !slices.ContainsFunc(p.nodes, isSource) {
-		p.replica.HandleResult(publish.RoundsPublished{Round: last.Round, Err: errNoSource})
-		return
-	}
 	for _, header := range headers {
 		if header.Round > p.getPublishedRound() {
 			p.checker.observePublication(p.node, header)
 			p.disk.headers = append(p.disk.headers, header)
 		}
 	}
-	p.replica.HandleResult(publish.RoundsPublished{Round: last.Round})
+	p.replica.HandleResult(publish.RoundsPublished{Round: headers[len(headers)-1].Round})
 }

@@ -36,6 +36,7 @@ type mixerState struct {
 	tasks        map[cascade.Task]*task
 	files        map[cascade.File]*workFile
 	shuffledList protocol.Hash // The output of the shuffle whose secrets are held.
+	preparedWork
 
 	// What an all-knowing coalition reads of the process's attempt.
 	inputList cascade.File
@@ -43,7 +44,8 @@ type mixerState struct {
 }
 
 func newMixerState() mixerState {
-	return mixerState{tasks: map[cascade.Task]*task{}, files: map[cascade.File]*workFile{}, excluded: map[uint64]machine.OperatorSet{}}
+	return mixerState{tasks: map[cascade.Task]*task{}, files: map[cascade.File]*workFile{}, excluded: map[uint64]machine.OperatorSet{},
+		preparedWork: preparedWork{preparations: map[preparationKey]*flow{}}}
 }
 
 func (p *process) observeCascadeEvent(event machine.Event) {
@@ -57,13 +59,21 @@ func (p *process) observeCascadeEvent(event machine.Event) {
 
 // task is a cascade job that has not ended or been cancelled.
 type task struct {
-	last       roundrecord.Stage // Of a VerifyChain.
-	proofCount int
+	last roundrecord.Stage // Of a VerifyChain.
+	// pendingCount is the number of computations that a VerifyChain still needs.
+	pendingCount int
 }
 
 type workFile struct {
 	hash    protocol.Hash // Zero until complete.
 	waiters []func()
+
+	// The other fields serve the resource model, in which a file is read while it grows.
+	available float64 // The fraction of the bytes.
+	// versions point to the final hashes of the job outputs from which the bytes come.
+	versions  []*protocol.Hash
+	isAltered bool // A source has changed some of the bytes.
+	dropCount int
 }
 
 func deriveHash(domain byte, first, second protocol.Hash) protocol.Hash {
@@ -114,11 +124,24 @@ func (p *process) openFile(name cascade.File) *workFile {
 func (p *process) writeFile(name cascade.File, hash protocol.Hash) protocol.Hash {
 	file := p.openFile(name)
 	waiters := file.waiters
-	file.hash, file.waiters = hash, nil
+	file.hash, file.waiters, file.available = hash, nil, 1
 	for _, resume := range waiters {
 		resume()
 	}
 	return hash
+}
+
+func (p *process) dropFile(name cascade.File) {
+	file := p.openFile(name)
+	*file = workFile{waiters: file.waiters, dropCount: file.dropCount + 1}
+	delete(p.preparations, preparationKey{file: name})
+}
+
+// alterContent returns the hash of other bytes than those with hash.
+func (w *world) alterContent(name cascade.File, hash protocol.Hash) protocol.Hash {
+	altered := w.contents[hash]
+	altered.plaintexts, altered.isInvalid = w.newHash(), name.Kind != cascade.ListFile
+	return w.createContent(altered)
 }
 
 func (p *process) waitForFiles(names []cascade.File, resume func()) {
@@ -147,10 +170,16 @@ func (p *process) endTask(id cascade.Task, result machine.Result) {
 	p.replica.HandleResult(result)
 }
 
-// runTask delivers the result of compute one job's duration after inputs are complete.
-func (p *process) runTask(id cascade.Task, compute func() machine.Result, inputs ...cascade.File) {
+// runTask delivers the result of compute once inputs are complete and job has had its duration.
+func (p *process) runTask(job taskJob, compute func() machine.Result, inputs ...cascade.File) {
+	id := job.GetTask()
 	p.tasks[id] = new(task)
-	p.waitForFiles(inputs, func() { p.continueTask(id, p.drawJobDuration()/2, func() { p.endTask(id, compute()) }) })
+	finish := func() { p.endTask(id, compute()) }
+	if p.hasResourceModel { // The computation follows its inputs while they arrive.
+		p.computeJob(job, finish, inputs...)
+	} else {
+		p.waitForFiles(inputs, func() { p.computeJob(job, finish) })
+	}
 }
 
 func newDone(id cascade.Task, hashes ...protocol.Hash) cascade.Done {
@@ -162,63 +191,88 @@ func (p *process) runCascadeJob(job machine.Job) {
 		return
 	}
 	switch job := job.(type) {
-	case cascade.Precompute, cascade.WarmUp, cascade.SetMix, cascade.PrepareShare:
+	case cascade.WarmUp, cascade.SetMix:
+	case cascade.Precompute:
+		p.precomputePads(job.RowCount)
+	case cascade.PrepareShare:
+		if p.hasResourceModel {
+			p.runTask(job, func() machine.Result { return newDone(job.Task) })
+		}
 	case cascade.Preload:
-		if job.File.Operator == 0 {
-			p.runTask(job.Task, func() machine.Result { return newDone(job.Task) })
+		if job.File.Operator == 0 || p.hasResourceModel {
+			p.runTask(job, func() machine.Result { return newDone(job.Task) })
 		}
 	case cascade.Probe:
+		if p.hasResourceModel {
+			p.receivePadding(job.Peer, job.Size, job.Timeout, func(isComplete bool) {
+				p.replica.HandleResult(cascade.ProbeEnded{Peer: job.Peer, IsComplete: isComplete})
+			})
+			return
+		}
 		peer := p.getNode(job.Peer)
 		duration := peer.drawJobDuration()
 		p.scheduleResult(min(duration, job.Timeout), cascade.ProbeEnded{Peer: job.Peer, IsComplete: duration < job.Timeout && p.canDownloadFrom(peer)})
 	case cascade.CheckFiles:
-		p.runTask(job.Task, func() machine.Result { return newDone(job.Task) })
+		p.runTask(job, func() machine.Result { return newDone(job.Task) })
 	case cascade.Discard:
 		maps.DeleteFunc(p.tasks, func(id cascade.Task, _ *task) bool { return id.Round <= job.LastRound })
 	case cascade.Cancel:
 		delete(p.tasks, job.Task)
 	case cascade.DropFile:
-		p.openFile(job.File).hash = protocol.Hash{}
+		p.dropFile(job.File)
 	case cascade.OpenInput:
 		root := job.Output.Scope
 		p.inputList = job.Output
 		p.contents[root] = content{plaintexts: root}
-		p.runTask(job.Task, func() machine.Result { return newDone(job.Task, p.writeFile(job.Output, root)) })
+		p.runTask(job, func() machine.Result {
+			done := newDone(job.Task, p.writeFile(job.Output, root))
+			if p.hasResourceModel {
+				done.DecodeTime = scaleCost(getDecodeCost(job.Output), 1/p.cpu.rate)
+			}
+			return done
+		})
 	case cascade.Fetch:
-		p.tasks[job.Task] = new(task)
-		p.downloadFile(job)
+		if p.tasks[job.Task] = new(task); p.hasResourceModel {
+			p.streamFile(job)
+		} else {
+			p.downloadFile(job)
+		}
 	case cascade.Shuffle:
 		p.shuffledList = protocol.Hash{}
 		if !p.drawCheat(withholdStage) {
-			p.runTask(job.Task, func() machine.Result { return p.shuffleInput(job) }, job.Input)
+			p.runTask(job, func() machine.Result { return p.shuffleInput(job) }, job.Input)
 		}
 	case cascade.Prove:
 		if !p.drawCheat(withholdProof) {
-			p.runTask(job.Task, func() machine.Result { return p.proveShuffle(job) })
+			p.runTask(job, func() machine.Result { return p.proveShuffle(job) })
 		}
 	case cascade.VerifyChain:
-		p.tasks[job.Task] = &task{last: job.Last}
+		p.tasks[job.Task] = &task{last: job.Last, pendingCount: job.Last.Position}
+		if p.hasResourceModel {
+			p.tasks[job.Task].pendingCount++
+			p.computeJob(job, func() { p.advanceVerification(job.Task) })
+		}
 		p.expectFile(job.LastList, job.Last.OutputList)
 	case cascade.AddProof:
-		p.continueTask(job.Task, p.drawJobDuration()/2, func() { p.verifyProof(job) })
+		p.computeJob(job, func() { p.verifyProof(job) })
 	case cascade.CheckEvidence:
-		p.runTask(job.Task, func() machine.Result { return p.checkEvidence(job) })
+		p.runTask(job, func() machine.Result { return p.checkEvidence(job) })
 	case cascade.CreateShare:
 		p.checker.observeShare(p.node, job.List.GetStage())
-		p.runTask(job.Task, func() machine.Result {
+		p.runTask(job, func() machine.Result {
 			return newDone(job.Task, p.writeFile(job.Output, p.createContent(content{isInvalid: p.drawCheat(sendInvalidShare)})))
 		})
 	case cascade.CombineSlice:
-		p.runTask(job.Task, func() machine.Result { return p.combineSlice(job) }, job.Shares...)
+		p.runTask(job, func() machine.Result { return p.combineSlice(job) }, job.Shares...)
 	case cascade.CreateCheckShare:
 		p.checker.observeShare(p.node, job.List.GetStage())
-		p.runTask(job.Task, func() machine.Result {
+		p.runTask(job, func() machine.Result {
 			return cascade.Done{Task: job.Task, CheckShare: p.createCheckShare(p.drawCheat(sendInvalidShare))}
 		})
 	case cascade.CheckSlice:
-		p.runTask(job.Task, func() machine.Result { return p.checkSlice(job) })
+		p.runTask(job, func() machine.Result { return p.checkSlice(job) })
 	case cascade.SortOutputs:
-		p.runTask(job.Task, func() machine.Result { return p.sortOutputs(job) })
+		p.runTask(job, func() machine.Result { return p.sortOutputs(job) })
 	default:
 		p.failf("operator %d started a job of type %T, which has no model", p.index, job)
 	}
@@ -241,9 +295,7 @@ func (p *process) downloadFile(job cascade.Fetch) {
 		isAnswered = true
 		hash := source.files[job.File].hash
 		if source.drawCheat(serveOtherBytes) {
-			altered := p.contents[hash]
-			altered.plaintexts, altered.isInvalid = p.newHash(), job.File.Kind != cascade.ListFile
-			hash = p.createContent(altered)
+			hash = p.alterContent(job.File, hash)
 		}
 		p.continueTask(job.Task, p.links[job.Source][p.index].delay+peer.drawJobDuration()/2, func() {
 			if peer.process == source && p.canDownloadFrom(peer) {
@@ -300,14 +352,20 @@ func (p *process) verifyProof(job cascade.AddProof) {
 	p.expectFile(job.Proof, job.Record.Proof)
 	p.expectFile(job.ColumnA, job.Record.Output.A)
 	p.expectFile(job.ColumnB, job.Record.Output.B)
-	t := p.tasks[job.Task]
-	if t.proofCount++; p.contents[job.Record.Proof].isInvalid && p.contents[job.Record.Proof].prover != p {
+	if p.contents[job.Record.Proof].isInvalid && p.contents[job.Record.Proof].prover != p {
 		p.endTask(job.Task, cascade.Rejected{Task: job.Task, Operator: job.Record.Operator})
-	} else if t.proofCount == t.last.Position {
+	} else {
+		p.advanceVerification(job.Task)
+	}
+}
+
+func (p *process) advanceVerification(id cascade.Task) {
+	t := p.tasks[id]
+	if t.pendingCount--; t.pendingCount == 0 {
 		verified := p.contents[t.last.OutputList]
 		verified.verifiers.Add(p.index)
 		p.contents[t.last.OutputList] = verified
-		p.endTask(job.Task, newDone(job.Task))
+		p.endTask(id, newDone(id))
 	}
 }
 

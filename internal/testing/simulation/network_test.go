@@ -19,6 +19,10 @@ type link struct {
 	extraJitter time.Duration
 	lossPercent int // Also the percentage of duplicates.
 	blockCount  int
+
+	// maxRate, if positive, limits each transfer of the resource model, in bytes a second.
+	maxRate              float64
+	nextActivityReportAt time.Duration
 }
 
 // updateLinks calls update for each link from senders to recipients.
@@ -33,7 +37,11 @@ func (w *world) updateLinks(senders, recipients machine.OperatorSet, update func
 // canDownloadFrom reports whether a request to peer would be answered now.
 func (n *node) canDownloadFrom(peer *node) bool {
 	return peer.isResponsive() && n.links[n.index][peer.index].blockCount == 0 && n.links[peer.index][n.index].blockCount == 0 &&
-		!(peer.isMalicious() && n.coalition.deniedDownloads.Contains(n.index))
+		!peer.deniesDownloadsTo(n)
+}
+
+func (n *node) deniesDownloadsTo(peer *node) bool {
+	return n.isMalicious() && n.coalition.deniedDownloads.Contains(peer.index)
 }
 
 // listRecipients returns the nodes that recipient addresses. They may include p's own.
@@ -76,7 +84,7 @@ func (p *process) transmit(recipient *node, e event) {
 		return
 	}
 	e.sender, e.process = p, recipient.process
-	p.enqueue(conditions.delay+p.drawDuration(maxJitter+conditions.extraJitter), e)
+	p.enqueue(p.getDelay(recipient)+p.drawDuration(maxJitter+conditions.extraJitter), e)
 	if p.drawBool(conditions.lossPercent) {
 		p.enqueue(conditions.delay+p.drawDuration(delta), e)
 	}

@@ -40,10 +40,11 @@ type node struct {
 	index   int
 	disk    disk
 	process *process // The latest one, which may have crashed.
+	hardware
 
 	clockOffset    time.Duration
 	extraSyncDelay time.Duration
-	slowdown       time.Duration // A factor on the duration of jobs and uploads.
+	slowdown       time.Duration // A factor on the duration of jobs and uploads, without the resource model.
 	catchUpDelay   time.Duration // How long the download of a missed round stalls.
 	pauseCount     int
 	resumedAt      time.Duration
@@ -76,11 +77,13 @@ type process struct {
 
 	window intake.Window
 	lanes  map[uint64]*intake.Lane
+	// frameQueues holds the unsent batches of the resource model, by recipient.
+	frameQueues map[*process][]frame
 	mixerState
 }
 
 func (n *node) start() {
-	p := &process{node: n, startedAt: n.now, lanes: map[uint64]*intake.Lane{}, mixerState: newMixerState()}
+	p := &process{node: n, startedAt: n.now, lanes: map[uint64]*intake.Lane{}, frameQueues: map[*process][]frame{}, mixerState: newMixerState()}
 	p.replica = replica.New(replica.Config{
 		Self:       n.index,
 		Network:    n.network,

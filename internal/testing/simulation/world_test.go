@@ -53,6 +53,15 @@ type world struct {
 	faults    faultInjector
 	checker   checker
 
+	// hasResourceModel makes jobs and transfers share the hardware of their nodes.
+	// Without it, each takes a short random time, which is faster to simulate.
+	hasResourceModel bool
+	// hasLinkPriorities orders the transfers on a link by priority. Without it, they share the link by connection.
+	hasLinkPriorities bool
+	// rowsPerID is the number of submissions that one ID stands for.
+	rowsPerID int
+	flowScheduler
+
 	batches   map[protocol.Hash]*batch
 	inputSets map[protocol.Hash][]protocol.SubmissionID // By root.
 	contents  map[protocol.Hash]content
@@ -81,6 +90,7 @@ func newWorld(seed uint64) *world {
 		inputSets: map[protocol.Hash][]protocol.SubmissionID{},
 		contents:  map[protocol.Hash]content{},
 
+		rowsPerID:    1,
 		printsEvents: *printEvents,
 	}
 	w.network.RoundDuration, w.network.MaxMessageDelay, w.network.ReleaseDelay = roundDuration, delta, releaseDelay
@@ -131,6 +141,9 @@ func (w *world) runUntil(deadline time.Duration, isDone func() bool) bool {
 	for w.now < deadline && w.err == nil {
 		if isDone != nil && isDone() {
 			return true
+		}
+		if w.hasResourceModel {
+			w.advanceFlows()
 		}
 		w.now += timeStep
 		slot := &w.wheel[w.now/timeStep%wheelSize]

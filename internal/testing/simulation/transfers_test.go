@@ -1,0 +1,208 @@
+package simulation
+
+import (
+	"slices"
+	"time"
+
+	"petrel.example/petrel/internal/crypto/decrypt"
+	"petrel.example/petrel/internal/crypto/elgamal"
+	"petrel.example/petrel/internal/crypto/group"
+	"petrel.example/petrel/internal/crypto/shuffle"
+	"petrel.example/petrel/internal/machine/cascade"
+	"petrel.example/petrel/protocol"
+)
+
+// This file models package bulk if world.hasResourceModel.
+
+const (
+	// coreSecondsPerByte covers TLS, the kernel, the disk and hashing, at each end of a transfer.
+	coreSecondsPerByte = 12e-9
+	// Transfers of one priority share a link by their numbers of connections.
+	listConnectionCount  = 6
+	otherConnectionCount = 3
+
+	transcriptBytesPerRow  = 2170
+	activityReportInterval = 100 * time.Millisecond
+)
+
+func getFileSize(file cascade.File) int64 {
+	columnSize := int64(file.RowCount) * group.PointSize
+	switch file.Kind {
+	case cascade.ListFile:
+		return elgamal.ColumnCount * columnSize
+	case cascade.ProofFile:
+		return shuffle.GetProofSize(file.RowCount)
+	case cascade.ShareFile:
+		return decrypt.GetShareSize(file.RowCount)
+	case cascade.PlaintextFile:
+		return elgamal.KeyCount * columnSize
+	}
+	return columnSize
+}
+
+// transfer describes bytes that a process receives.
+type transfer struct {
+	source   *process
+	size     int64
+	priority priority
+	// isPushed is set if the source sends without a request.
+	isPushed bool
+	// getAvailable, if set, returns the fraction of the bytes that the source has.
+	getAvailable func() float64
+	// isCancelled may be nil. A crash of either process also ends the transfer.
+	isCancelled func() bool
+	// onSent, if set, runs when the last byte has left the source.
+	onSent func()
+	// onArrival, if set, gets the fraction that has arrived whenever it grows.
+	onArrival func(fraction float64)
+	// onDone runs as a step of the receiver.
+	onDone func()
+}
+
+// getDelay returns the present one-way delay from n to recipient, without jitter.
+func (n *node) getDelay(recipient *node) time.Duration {
+	delay := n.links[n.index][recipient.index].delay
+	if n.uplink.isSaturated() || recipient.downlink.isSaturated() {
+		delay += queueDelay
+	}
+	return delay
+}
+
+// receive starts t. It stalls during a pause of either process, and while a link that it needs is blocked.
+func (p *process) receive(t transfer) {
+	source, startAt := t.source, p.now
+	forward, backward := &p.links[source.index][p.index], &p.links[p.index][source.index]
+	if !t.isPushed {
+		startAt += p.getDelay(source.node)
+	}
+	f := &flow{size: float64(t.size), weight: otherConnectionCount, priority: roundPriority,
+		usages: []usage{{&source.uplink, 1}, {&p.downlink, 1}, {&source.cpu, coreSecondsPerByte}, {&p.cpu, coreSecondsPerByte}}}
+	if p.hasLinkPriorities {
+		f.priority = t.priority
+	} else if t.priority == listPriority {
+		f.weight = listConnectionCount
+	}
+	f.isCancelled = func() bool { return p.hasCrashed || source.hasCrashed || t.isCancelled != nil && t.isCancelled() }
+	f.getLimit = func() float64 {
+		limit := 1.0
+		if t.getAvailable != nil {
+			limit = t.getAvailable()
+		}
+		if limit <= f.fraction || p.now < startAt || p.pauseCount+source.pauseCount+forward.blockCount > 0 || backward.blockCount > 0 && !t.isPushed {
+			return 0
+		} else if forward.maxRate > 0 {
+			return min(limit, f.fraction+forward.maxRate*timeStep.Seconds()/f.size)
+		}
+		return limit
+	}
+	var arrivalAt time.Duration
+	f.onProgress = func(fraction float64) {
+		arrivalAt = max(arrivalAt, p.now+source.getDelay(p.node))
+		if p.now >= forward.nextActivityReportAt && !t.isPushed {
+			forward.nextActivityReportAt = p.now + activityReportInterval
+			p.scheduleStep(arrivalAt-p.now, func() { p.replica.ObserveActivity(source.index) })
+		}
+		if t.onArrival != nil {
+			p.schedule(arrivalAt-p.now, func() {
+				if !f.isCancelled() {
+					t.onArrival(fraction)
+				}
+			})
+		}
+		if fraction == 1 {
+			if t.onSent != nil {
+				t.onSent()
+			}
+			p.scheduleStep(arrivalAt-p.now, func() {
+				if !f.isCancelled() {
+					t.onDone()
+				}
+			})
+		}
+	}
+	p.startFlow(f)
+}
+
+// frame is a batch on its way to a peer.
+type frame struct {
+	size   int64
+	onDone func()
+}
+
+// pushFrame sends next to recipient after the earlier frames.
+func (p *process) pushFrame(recipient *process, next frame) {
+	var sendFirst func()
+	sendFirst = func() {
+		first := p.frameQueues[recipient][0]
+		recipient.receive(transfer{source: p, size: first.size, priority: batchPriority, isPushed: true, onDone: first.onDone, onSent: func() {
+			if p.frameQueues[recipient] = p.frameQueues[recipient][1:]; len(p.frameQueues[recipient]) > 0 {
+				sendFirst()
+			}
+		}})
+	}
+	if p.frameQueues[recipient] = append(p.frameQueues[recipient], next); len(p.frameQueues[recipient]) == 1 {
+		sendFirst()
+	}
+}
+
+// receivePadding downloads size bytes from peer, and calls onEnd by timeout.
+func (p *process) receivePadding(peer int, size int64, timeout time.Duration, onEnd func(isComplete bool)) {
+	hasEnded := false
+	end := func(isComplete bool) {
+		if !hasEnded {
+			hasEnded = true
+			onEnd(isComplete)
+		}
+	}
+	p.scheduleStep(timeout, func() { end(false) })
+	if source := p.getNode(peer); !source.deniesDownloadsTo(p.node) {
+		p.receive(transfer{source: source.process, size: size, priority: roundPriority,
+			isCancelled: func() bool { return hasEnded }, onDone: func() { end(true) }})
+	}
+}
+
+// streamFile downloads the rest of a file while its source is still writing or receiving it.
+func (p *process) streamFile(job cascade.Fetch) {
+	source := p.getNode(job.Source).process
+	local, remote := p.openFile(job.File), source.openFile(job.File)
+	offset, dropCount, isAltered := min(local.available, maxIncompleteFraction), remote.dropCount, source.drawCheat(serveOtherBytes)
+	t := transfer{source: source, size: int64((1 - offset) * float64(getFileSize(job.File))), priority: roundPriority}
+	if job.File.Kind == cascade.ListFile {
+		t.priority = listPriority
+	}
+	t.isCancelled = func() bool { return p.tasks[job.Task] == nil || remote.dropCount != dropCount }
+	t.getAvailable = func() float64 {
+		if remote.available <= offset || source.deniesDownloadsTo(p.node) {
+			return 0
+		}
+		return (remote.available - offset) / (1 - offset)
+	}
+	t.onArrival = func(fraction float64) {
+		local.available = min(offset+fraction*(1-offset), maxIncompleteFraction)
+		local.isAltered = local.isAltered || isAltered || remote.isAltered
+		for _, version := range remote.versions {
+			if !slices.Contains(local.versions, version) {
+				local.versions = append(local.versions, version)
+			}
+		}
+	}
+	t.onDone = func() {
+		hash := remote.hash
+		if local.isAltered || slices.ContainsFunc(local.versions, func(version *protocol.Hash) bool { return *version != hash }) {
+			hash = p.alterContent(job.File, hash)
+		}
+		p.endTask(job.Task, newDone(job.Task, p.writeFile(job.File, hash)))
+	}
+	p.receive(t)
+	var watchConnection func()
+	watchConnection = func() {
+		p.continueTask(job.Task, 2*downloadRetryInterval, func() {
+			if source.hasCrashed || remote.dropCount != dropCount {
+				p.endTask(job.Task, cascade.Rejected{Task: job.Task})
+			} else {
+				watchConnection()
+			}
+		})
+	}
+	watchConnection()
+}
