@@ -110,7 +110,23 @@ func drawExtremeLimbs(random *rand.Rand, magnitude int64) (Element, laneValues) 
 	})
 }
 
-func TestExtremeLimbs(t *testing.T) {
+// drawSparseLimbs returns an element whose limbs are zero, at the bound of magnitude, or
+// beside a power of two. Their products cancel, and tie when they are rounded.
+func drawSparseLimbs(random *rand.Rand, magnitude int64) (Element, laneValues) {
+	return buildElement(func(int) (limbs [limbCount]int64) {
+		for i := range limbs {
+			exponent := []int{0, limbBits - 1, 62, random.Intn(limbBits + 4)}[random.Intn(4)]
+			limbs[i] = min(1<<exponent+random.Int63n(3)-1, getLimbBound(magnitude)) * int64(1-2*random.Intn(2))
+		}
+		return limbs
+	})
+}
+
+func TestExtremeLimbs(t *testing.T) { checkLimbArithmetic(t, drawExtremeLimbs) }
+
+func TestSparseLimbs(t *testing.T) { checkLimbArithmetic(t, drawSparseLimbs) }
+
+func checkLimbArithmetic(t *testing.T, drawLimbs func(*rand.Rand, int64) (Element, laneValues)) {
 	if activeKernel == kernelPortable {
 		t.Skip("no vector kernel is in use")
 	}
@@ -128,11 +144,14 @@ func TestExtremeLimbs(t *testing.T) {
 	random := rand.New(rand.NewSource(6))
 	for iteration := range int64(6000) {
 		magnitude := 1 + iteration%MaxMagnitude
-		a, x := drawExtremeLimbs(random, magnitude)
-		b, y := drawExtremeLimbs(random, MaxMagnitude/magnitude)
+		a, x := drawLimbs(random, magnitude)
+		b, y := drawLimbs(random, MaxMagnitude/magnitude)
 		checkLanes(t, "GetWords", &a, func(lane int) *big.Int { return x[lane] })
 		z.Multiply(&a, &b)
 		checkResult("Multiply", &z, 1, (*big.Int).Mul, x, y)
+		AddAndSubtractProduct(&z, &difference, One, &a, &b)
+		checkResult("1 + product", &z, 2, func(z, x, y *big.Int) *big.Int { return z.Add(big.NewInt(1), z.Mul(x, y)) }, x, y)
+		checkResult("1 - product", &difference, 2, func(z, x, y *big.Int) *big.Int { return z.Sub(big.NewInt(1), z.Mul(x, y)) }, x, y)
 		if magnitude*magnitude <= MaxMagnitude {
 			z.Square(&a)
 			checkResult("Square", &z, 1, (*big.Int).Mul, x, x)

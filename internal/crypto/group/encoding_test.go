@@ -5,6 +5,7 @@ import (
 	"encoding/hex"
 	"encoding/json"
 	"errors"
+	"math/big"
 	"os"
 	"path/filepath"
 	"slices"
@@ -58,11 +59,25 @@ func listEdgeEncodings() (data []byte) {
 	return data
 }
 
+// listPowerEncodings returns the integers within 20 of each power of two below 2^256.
+func listPowerEncodings() (data []byte) {
+	for exponent := range 8 * PointSize {
+		for offset := int64(-20); offset <= 20; offset++ {
+			value := new(big.Int).SetBit(new(big.Int), exponent, 1)
+			encoding := value.Add(value, big.NewInt(offset)).FillBytes(make([]byte, PointSize))
+			slices.Reverse(encoding)
+			data = append(data, encoding...)
+		}
+	}
+	return data
+}
+
 func FuzzDecode(f *testing.F) {
 	s := newSampler(f)
 	valid, _ := s.drawMatrix(5, 10)
 	f.Add(encodeMatrix(valid), uint8(9))
 	f.Add(listEdgeEncodings(), uint8(3))
+	f.Add(listPowerEncodings(), uint8(0))
 	f.Add(s.drawBytes(900*PointSize), uint8(8))
 	f.Add(s.drawBytes(33), uint8(0))
 	f.Fuzz(func(t *testing.T, data []byte, lastColumn uint8) {

@@ -21,6 +21,7 @@ func drawColumn(scalars []group.Scalar) (ColumnReader, *group.Point) {
 	const period = 37
 	logarithms, points := batch.DrawScalars(period), make([]*group.Point, period)
 	logarithms[1].Zero()
+	logarithms[3].Negate(&logarithms[2])
 	for i := range points {
 		points[i] = batch.MultiplyGenerator(&logarithms[i])
 	}
@@ -78,6 +79,19 @@ func TestEqualScalars(t *testing.T) {
 	one := batch.NewScalar(1)
 	for _, scalar := range []group.Scalar{{}, *one, *new(group.Scalar).Negate(one), batch.DrawScalar()} {
 		checkSums(t, slices.Repeat([]group.Scalar{scalar}, 100), group.FullScalarBits)
+	}
+}
+
+// A scalar beside a power of two has digits of the largest magnitude, or a carry through all windows.
+func TestScalarsBesidePowersOfTwo(t *testing.T) {
+	var scalars []group.Scalar
+	one, power := batch.NewScalar(1), batch.NewScalar(1)
+	for range group.FullScalarBits {
+		scalars = append(scalars, *power, *new(group.Scalar).Subtract(power, one), *new(group.Scalar).Negate(power))
+		power.Add(power, power)
+	}
+	for _, repeatCount := range []int{1, 11, 80} {
+		checkSums(t, slices.Repeat(scalars, repeatCount), group.FullScalarBits)
 	}
 }
 
