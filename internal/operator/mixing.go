@@ -34,18 +34,19 @@ func (n *node) startMixer(workPath string) error {
 	}
 	n.transport.Handle(bulk.Pattern, fileServer)
 	n.mixer = mixer.New(mixer.Config{
-		NetworkID:     n.network.ID,
-		Committee:     committee,
-		KeyShare:      n.shareKey.keyShare,
-		Files:         files,
-		Get:           n.requestPath,
-		ReadColumns:   n.inputSets.ReadColumns,
-		CheckEvidence: n.checkEvidence,
-		Deliver:       n.deliverMixerResult,
-		ReportFailure: func(err error) { n.jobFaults.reportResult("mix a round", err) },
-		ReportTraffic: n.newTrafficReporter(),
-		WrapOutput:    n.options.WrapOutput,
-		Logger:        n.logger,
+		NetworkID:         n.network.ID,
+		Committee:         committee,
+		KeyShare:          n.shareKey.keyShare,
+		Files:             files,
+		Get:               n.requestPath,
+		ReadColumns:       n.inputSets.ReadColumns,
+		CheckEvidence:     n.checkEvidence,
+		Deliver:           n.deliverMixerResult,
+		ReportFailure:     func(err error) { n.jobFaults.reportResult("mix a round", err) },
+		ReportTraffic:     n.newTrafficReporter(),
+		MaxCachedRowCount: n.options.MaxCachedRowCount,
+		WrapOutput:        n.options.WrapOutput,
+		Logger:            n.logger,
 	})
 	n.closers = append(n.closers, func() {
 		n.mixer.Close()

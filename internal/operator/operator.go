@@ -42,6 +42,8 @@ type Options struct {
 	WrapSender func(Sender) Sender
 	// WrapOutput, if set, intercepts what the mixer writes to its files.
 	WrapOutput func(cascade.File, io.Writer) io.Writer
+	// MaxCachedRowCount, if set, replaces the default of mixer.Config.
+	MaxCachedRowCount int
 	// WrapFileServer, if set, intercepts the peers' requests for those files.
 	WrapFileServer func(*bulk.Store) http.Handler
 }

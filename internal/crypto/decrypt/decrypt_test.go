@@ -132,7 +132,7 @@ func TestSlicesAroundSegmentBoundaries(t *testing.T) {
 		if expected := 288*rowCount + 96*segmentCount; len(data) != expected || decrypt.GetShareSize(rowCount) != int64(expected) {
 			t.Errorf("%d rows: the share has %d bytes, expected %d", rowCount, len(data), expected)
 		}
-		trusted := []decrypt.Share{{Operator: 1, Data: bytes.NewReader(data), IsTrusted: true}}
+		trusted := []decrypt.Share{{Operator: 1, Data: bytes.NewReader(data), SkipsProofs: true}}
 		if err := errors.Join(f.verifyShare(1, data), f.combineShares(t.Context(), trusted), f.checkPlaintexts(f.decryptSlice(1), 1)); err != nil {
 			t.Errorf("%d rows: %v", rowCount, err)
 		}

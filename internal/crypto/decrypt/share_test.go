@@ -51,7 +51,7 @@ func BenchmarkSlice(b *testing.B) {
 	prepared := cryptotest.Must(keyShare.PrepareShare(ctx, list, 0, f.slice.End))
 	quorum := []int{1, 3, 4, 7, 9}
 	shares, plaintexts := f.createShares(quorum...), f.decryptSlice(quorum...)
-	shares[0].IsTrusted = true
+	shares[0].SkipsProofs = true
 	hash, checkShares := contenthash.Sum(plaintexts), f.createCheckShares(plaintexts, quorum...)
 	computeRow := func() (*decrypt.CheckRow, error) {
 		return decrypt.ComputeCheckRow(ctx, f.slice, list, bytes.NewReader(plaintexts), hash)

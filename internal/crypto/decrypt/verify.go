@@ -26,8 +26,9 @@ type Share struct {
 	// Data may block until bytes arrive. A blocked read must return when the
 	// caller cancels the context.
 	Data io.ReaderAt
-	// IsTrusted skips the proofs. Set it only for a share that this process computed.
-	IsTrusted bool
+	// SkipsProofs checks only the encodings. A wrong share then gives wrong plaintexts, which
+	// fail their check row and blame nobody. The shares of a check row are always verified.
+	SkipsProofs bool
 }
 
 // InvalidShareError says that an operator's share is invalid. No other error of
@@ -86,7 +87,7 @@ func (c *Committee) readElements(elements *group.Matrix, segment *segment, share
 	}
 	if elements.Decode(data[:elementsSize], elgamal.KeyCount) != nil {
 		err = ErrInvalidEncoding
-	} else if !share.IsTrusted {
+	} else if !share.SkipsProofs {
 		err = c.checkProof(segment, share.Operator, elements, data[:elementsSize], data[elementsSize:])
 	}
 	if err != nil {

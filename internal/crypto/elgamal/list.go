@@ -14,8 +14,7 @@ import (
 
 // MaxCachedRowCount is the size of the largest list that is kept decoded, at
 // 640 bytes a row. A larger list is decoded again for each use.
-// Only tests change it, before they start any work.
-var MaxCachedRowCount = 1 << 18
+const MaxCachedRowCount = 1 << 18
 
 // InvalidRowError reports a list row with a non-canonical point.
 type InvalidRowError struct{ Row int }

@@ -127,6 +127,9 @@ type CombineSlice struct {
 	Slice  roundrecord.Slice
 	Shares []File
 	Output File
+	// SkipsProofs leaves the shares' proofs unchecked. If the plaintexts then fail their
+	// check row, a CombineSlice without it names the author of the wrong share.
+	SkipsProofs bool
 }
 
 // Plaintexts is a claimed decryption of a slice.

@@ -106,7 +106,7 @@ func (r *round) planCombination(s *slice, list GatedList, output File) {
 	if s.sharers != 0 {
 		r.planTask(key, func(t *task) Job {
 			t.inputs, t.outputs = append(slices.Clone(shares), list.file), []File{output}
-			return CombineSlice{t.Task, list, s.Slice, shares, output}
+			return CombineSlice{t.Task, list, s.Slice, shares, output, false}
 		})
 	}
 }

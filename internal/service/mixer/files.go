@@ -192,6 +192,8 @@ func (r *round) preloadFile(job cascade.Preload) work {
 	if isLastList := job.File.Kind == cascade.ListFile && job.File.Operator != 0; isLastList {
 		file.columns.EnableLargeCache()
 		context.AfterFunc(r.ctx, file.releaseColumns) // The round may have released its files already.
+	} else if job.File.RowCount > r.MaxCachedRowCount {
+		return func(context.Context) (cascade.Done, error) { return cascade.Done{}, nil }
 	}
 	preload := func(ctx context.Context) { file.columns.Preload(ctx) }
 	return func(ctx context.Context) (cascade.Done, error) {

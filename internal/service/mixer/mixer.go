@@ -3,6 +3,7 @@
 package mixer
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -32,7 +33,7 @@ const (
 	backgroundNiceness = 9
 )
 
-// Config holds the dependencies of a Mixer. All fields but WrapOutput are required.
+// Config holds the dependencies of a Mixer. All fields but WrapOutput and MaxCachedRowCount are required.
 type Config struct {
 	NetworkID protocol.Hash
 	Committee *decrypt.Committee
@@ -52,7 +53,10 @@ type Config struct {
 	ReportTraffic func(peer int)
 	// WrapOutput, if set, intercepts what a job writes to one of its output files.
 	WrapOutput func(cascade.File, io.Writer) io.Writer
-	Logger     *slog.Logger
+	// MaxCachedRowCount is the size of the largest round whose lists and columns are all kept
+	// decoded. The default is elgamal.MaxCachedRowCount.
+	MaxCachedRowCount int
+	Logger            *slog.Logger
 }
 
 // Mixer is the shell service for cascade jobs.
@@ -74,6 +78,7 @@ type Mixer struct {
 
 // New returns an idle mixer.
 func New(config Config) *Mixer {
+	config.MaxCachedRowCount = cmp.Or(config.MaxCachedRowCount, elgamal.MaxCachedRowCount)
 	ctx, cancel := context.WithCancel(parallel.WithNiceness(context.Background(), criticalNiceness))
 	return &Mixer{
 		Config:           config,

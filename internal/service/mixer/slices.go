@@ -15,7 +15,7 @@ func (r *round) combineSlice(job cascade.CombineSlice) work {
 	return func(ctx context.Context) (cascade.Done, error) {
 		shares := make([]decrypt.Share, len(files))
 		for i, name := range job.Shares {
-			shares[i] = decrypt.Share{Operator: name.Operator, Data: files[i].NewReader(ctx), IsTrusted: name.Operator == job.Output.Operator}
+			shares[i] = decrypt.Share{Operator: name.Operator, Data: files[i].NewReader(ctx), SkipsProofs: job.SkipsProofs || name.Operator == job.Output.Operator}
 		}
 		if err := r.Committee.CombineSlice(ctx, job.List.GetStage().GetSlice(r.NetworkID, job.Slice), list.columns, shares, output.writer); err != nil {
 			return cascade.Done{}, rejectInvalidShare(err)

@@ -285,7 +285,7 @@ func TestWithheldProofsSkipNoHonestOperator(t *testing.T) {
 const largeRowCount = 2100
 
 // Only the large round exceeds this, so it takes the paths of a round of millions.
-func init() { elgamal.MaxCachedRowCount, cascade.MinRelayedRowCount = largeRowCount-1, largeRowCount }
+func init() { cascade.MinRelayedRowCount = largeRowCount }
 
 func TestLargeRoundLeavesOutATaggingShuffler(t *testing.T) {
 	c := startClusterWith(t, []int{9})

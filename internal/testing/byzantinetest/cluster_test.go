@@ -117,12 +117,13 @@ func (c *cluster) createOperator(index int, directory *operatordir.Directory) *o
 	c.requireNoError(os.WriteFile(directory.GetPath(operatordir.NetworkName), c.network.Encode(), 0o644))
 	c.nodes[index].dataPath = directory.GetPath(operatordir.DataName)
 	created, err := operator.New(operator.Options{
-		Directory:      directory,
-		Logger:         slog.New(slog.NewTextHandler(c.Output(), &slog.HandlerOptions{Level: slog.LevelWarn})).With("self", index),
-		GetTime:        func() time.Time { return time.Now().Add(time.Duration(c.clockOffset.Load())) },
-		WrapSender:     c.nodes[index].wrapSender,
-		WrapOutput:     c.nodes[index].wrapOutput,
-		WrapFileServer: c.nodes[index].wrapFileServer,
+		Directory:         directory,
+		Logger:            slog.New(slog.NewTextHandler(c.Output(), &slog.HandlerOptions{Level: slog.LevelWarn})).With("self", index),
+		GetTime:           func() time.Time { return time.Now().Add(time.Duration(c.clockOffset.Load())) },
+		WrapSender:        c.nodes[index].wrapSender,
+		MaxCachedRowCount: largeRowCount - 1,
+		WrapOutput:        c.nodes[index].wrapOutput,
+		WrapFileServer:    c.nodes[index].wrapFileServer,
 	})
 	c.requireNoError(err)
 	return created

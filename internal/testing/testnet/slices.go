@@ -44,7 +44,7 @@ func (t *Transcript) SignShare(operator int, slice roundrecord.Slice, file []byt
 func (t *Transcript) DecryptSlice(slice roundrecord.Slice) []byte {
 	var shares []decrypt.Share
 	for _, operator := range ListOperators(t.Network.Quorum()) {
-		shares = append(shares, decrypt.Share{Operator: operator, Data: bytes.NewReader(t.CreateShare(operator, slice)), IsTrusted: true})
+		shares = append(shares, decrypt.Share{Operator: operator, Data: bytes.NewReader(t.CreateShare(operator, slice)), SkipsProofs: true})
 	}
 	last, list := t.GetLastStage()
 	var plaintexts bytes.Buffer
