@@ -12,7 +12,6 @@ import (
 	"petrel.example/petrel/internal/peer/bulk"
 	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/internal/service/mixer"
-	"petrel.example/petrel/protocol"
 	"petrel.example/petrel/verify"
 )
 
@@ -33,12 +32,13 @@ func (n *node) startMixer(workPath string) error {
 		fileServer = n.options.WrapFileServer(files)
 	}
 	n.transport.Handle(bulk.Pattern, fileServer)
+	n.transport.Handle(bulk.PaddingPattern, http.HandlerFunc(bulk.DiscardPadding))
 	n.mixer = mixer.New(mixer.Config{
 		NetworkID:         n.network.ID,
 		Committee:         committee,
 		KeyShare:          n.shareKey.keyShare,
 		Files:             files,
-		Get:               n.requestPath,
+		Client:            n.transport,
 		ReadColumns:       n.inputSets.ReadColumns,
 		CheckEvidence:     n.checkEvidence,
 		Deliver:           n.deliverMixerResult,
@@ -51,7 +51,7 @@ func (n *node) startMixer(workPath string) error {
 	n.closers = append(n.closers, func() {
 		n.mixer.Close()
 		// These files can be recomputed, and they may be what has filled the disk.
-		if err := files.RemoveThrough(protocol.MaxRound); err != nil {
+		if err := files.Close(); err != nil {
 			n.logger.Warn("cannot remove the files of unpublished rounds", "error", err)
 		}
 	})

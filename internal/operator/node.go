@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"net/http"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -157,7 +156,7 @@ func (n *node) startServices() (err error) {
 		ReportRound:      n.reportRound,
 		ReportResult:     n.jobFaults.reportResult,
 		ListPeers:        n.listPeers,
-		RequestPath:      n.requestPath,
+		Client:           n.transport,
 		IsBusy:           func() bool { return len(n.status.Load().Rounds) > 0 && n.status.Load().HasQuorum },
 		GetFreeBytes:     n.getBackfillBytes,
 		Deliver:          n.results.addResult,
@@ -234,14 +233,6 @@ func (n *node) listPeers() []int {
 	return append(responsive, suspected...)
 }
 
-func (n *node) requestPath(ctx context.Context, peer, connection int, path string) (*http.Response, error) {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, transport.BaseURL+path, nil)
-	if err != nil {
-		return nil, err
-	}
-	return n.transport.GetHTTPClient(peer, connection).Do(request)
-}
-
 // transportSender implements Sender.
 type transportSender struct{ transport *transport.Transport }
 
@@ -253,6 +244,10 @@ func (s transportSender) SendMessage(envelope machine.Envelope) {
 	}
 }
 
-func (s transportSender) SendFrame(recipient int, frame []byte) {
-	s.transport.Send(recipient, transport.Data, frame)
+func (s transportSender) SendFrame(recipient int, frame []byte, isReply bool) {
+	if isReply {
+		s.transport.SendReply(recipient, frame)
+	} else {
+		s.transport.Send(recipient, transport.Data, frame)
+	}
 }

@@ -52,8 +52,8 @@ type Options struct {
 type Sender interface {
 	// SendMessage sends a state machine's message on the control stream.
 	SendMessage(envelope machine.Envelope)
-	// SendFrame sends a frame of package admission on the data stream.
-	SendFrame(recipient int, frame []byte)
+	// SendFrame sends a frame of package admission on the data stream. isReply says that recipient has asked for it.
+	SendFrame(recipient int, frame []byte, isReply bool)
 }
 
 // Operator holds the keys and settings of the process. Everything that depends on

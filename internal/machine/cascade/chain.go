@@ -152,6 +152,7 @@ func (r *round) planOwnProof(c *chain, own *stage) {
 
 // planChain fetches and verifies c, and decrypts it once its gate is open.
 func (r *round) planChain(c *chain) {
+	r.offerChainFiles(c)
 	list := c.getFile(ListFile)
 	isListHeld := r.planFetch(download{list, c.OutputList, c.Operator, r.findRelay(c.Operator, 0)})
 	c.heldProvers = 0

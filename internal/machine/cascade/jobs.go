@@ -186,11 +186,13 @@ type Precompute struct{ RowCount int }
 // smaller files from all. It has no result.
 type WarmUp struct{ Peers []int }
 
-// Probe downloads Size bytes of padding from Peer, and reports ProbeEnded by Timeout.
+// Probe downloads Size bytes of padding from Peer while it uploads UploadSize bytes
+// to it, and reports ProbeEnded by Timeout.
 type Probe struct {
-	Peer    int
-	Size    int64
-	Timeout time.Duration
+	Peer       int
+	Size       int64
+	Timeout    time.Duration
+	UploadSize int64
 }
 
 // ProbeEnded is the result of a Probe.

@@ -33,6 +33,7 @@ type round struct {
 	files     []*fileState
 	fileByKey map[File]*fileState
 	passCount int // Of planning passes.
+	offers    map[Offer]bool
 	events    map[eventKey]bool
 
 	hasOutput  bool
@@ -49,6 +50,7 @@ func newRound(c *Cascade, number uint64) *round {
 		exclusions:     exclusions{accusers: map[exclusionKey]machine.OperatorSet{}, equivocators: map[exclusionKey]bool{}},
 		taskByKey:      map[taskKey]*task{},
 		fileByKey:      map[File]*fileState{},
+		offers:         map[Offer]bool{},
 		events:         map[eventKey]bool{},
 	}
 }
@@ -84,6 +86,7 @@ func (r *round) planRound() {
 func (r *round) planTasks() {
 	r.requests = nil
 	r.updateAttempt()
+	r.offerLists()
 	r.accuseFailedOperators()
 	isInputHeld := r.planInput()
 	r.followStages()

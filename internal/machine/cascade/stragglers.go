@@ -43,7 +43,7 @@ func (r *round) reviewStragglers() {
 			s.lateCount = min(s.lateCount+1, bits.Len(maxBackoffRounds))
 		}
 		if !r.peers.IsSuspected(peer) {
-			r.env.Start(Probe{peer, proofBytesPerRow * int64(r.input.RowCount), r.getStragglerTimeout(r.quorumProofTime) * 2 / 3})
+			r.env.Start(Probe{Peer: peer, Size: proofBytesPerRow * int64(r.input.RowCount), Timeout: r.getStragglerTimeout(r.quorumProofTime) * 2 / 3})
 		} else {
 			s.hasFailedProbe = false // It may come back on another machine.
 		}

@@ -27,7 +27,7 @@ var testName = Name{1, "list"}
 
 func newStore(t *testing.T) *Store {
 	store := cryptotest.Must(NewStore(filepath.Join(t.TempDir(), "work")))
-	t.Cleanup(func() { store.RemoveThrough(math.MaxUint64) })
+	t.Cleanup(func() { store.Close() })
 	return store
 }
 
@@ -36,10 +36,14 @@ func newSource(t *testing.T, handler http.Handler, connectionCount int) Source {
 	mux.Handle(Pattern, handler)
 	server := httptest.NewServer(mux)
 	t.Cleanup(server.Close)
-	return Source{Peer: 7, Path: testName.FormatPath(), ConnectionCount: connectionCount,
-		Get: func(ctx context.Context, _, _ int, path string) (*http.Response, error) {
-			return server.Client().Do(cryptotest.Must(http.NewRequestWithContext(ctx, http.MethodGet, server.URL+path, nil)))
-		}}
+	return Source{Peer: 7, Path: testName.FormatPath(), Connections: ConnectionRange{Count: connectionCount},
+		Client: serverClient{server}}
+}
+
+type serverClient struct{ *httptest.Server }
+
+func (c serverClient) Get(ctx context.Context, _, _ int, path string) (*http.Response, error) {
+	return c.Client().Do(cryptotest.Must(http.NewRequestWithContext(ctx, http.MethodGet, c.URL+path, nil)))
 }
 
 func drawBytes(size int) []byte {
@@ -163,9 +167,9 @@ func TestReadsReturnWrittenBytesOrErrDamaged(t *testing.T) {
 		fault := rapid.SampledFrom([]string{"none", "truncated", "overwritten"}).Draw(t, "fault")
 		switch fault {
 		case "truncated":
-			file.handle.Truncate(int64(faultOffset))
+			file.storage.(*diskStorage).Truncate(int64(faultOffset))
 		case "overwritten":
-			file.handle.File.WriteAt([]byte{0}, int64(faultOffset))
+			file.storage.(*diskStorage).File.WriteAt([]byte{0}, int64(faultOffset))
 		}
 		file.Write(data[prefixSize:])
 

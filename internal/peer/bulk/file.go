@@ -3,198 +3,210 @@ package bulk
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"os"
-	"slices"
 	"sync"
+
+	"petrel.example/petrel/internal/crypto/contenthash"
 )
 
 // ErrRemoved reports the use of a file that has been removed.
 var ErrRemoved = errors.New("bulk: file was removed")
 
-// File is a file of known size, of which a growing prefix is available.
+// storage holds the bytes of a File. A write stays inside one piece, and continues the last
+// write to it. Reads cover only bytes that have been written.
+type storage interface {
+	io.ReaderAt
+	io.WriterAt
+	Sync() error
+	// link makes path another name of the bytes.
+	link(path string) error
+	remove() error
+}
+
+// File is a file of known size that can be read while it is written or downloaded. No byte is
+// written twice, so what a reader has consumed is what is hashed.
 type File struct {
-	Size         int64
-	createHandle func() (*os.File, error)
-	// downloadMutex makes a download wait until a cancelled one has stopped writing.
-	downloadMutex sync.Mutex
-	syncOnce      func() error
-	uploader      Uploader
+	Size int64
+	coverage
+	chunks   []chunk
+	syncOnce func() error
+	uploader Uploader
+	// pieceMutexes, by piece index modulo their number, serialize the writers of a piece.
+	pieceMutexes [16]sync.Mutex
 
-	handleMutex sync.Mutex
-	handle      *checkedFile // Nil before the first write.
-
-	mutex         sync.Mutex
-	availableSize int64
-	waiters       []waiter
-	removed       chan struct{}
+	storageMutex  sync.Mutex
+	createStorage func() (storage, error)
+	storage       storage // Nil before the first write.
 }
 
-// waiter's signal is closed once size bytes are available.
-type waiter struct {
-	size   int64
-	signal chan struct{}
-}
-
-func newFile(size int64, createHandle func() (*os.File, error)) *File {
-	f := &File{Size: size, createHandle: createHandle, removed: make(chan struct{})}
+func newFile(size int64, createStorage func() (storage, error)) *File {
+	f := &File{
+		Size:          size,
+		coverage:      coverage{removed: make(chan struct{}), heldSizes: make([]int32, size/pieceSize+1)},
+		chunks:        make([]chunk, contenthash.CountChunks(size)),
+		createStorage: createStorage,
+	}
 	f.syncOnce = sync.OnceValue(func() error {
-		handle, err := f.getHandle()
+		storage, err := f.getStorage()
 		if err != nil {
 			return err
 		}
-		return handle.Sync()
+		return storage.Sync()
 	})
 	return f
 }
 
-func (f *File) getHandle() (*checkedFile, error) {
-	f.handleMutex.Lock()
-	defer f.handleMutex.Unlock()
+// NewFile returns an empty file for size bytes that writes to target. The caller closes target.
+func NewFile(target *os.File, size int64) *File {
+	return newFile(size, func() (storage, error) { return newDiskStorage(target, size), nil })
+}
+
+func (f *File) getStorage() (storage, error) {
+	f.storageMutex.Lock()
+	defer f.storageMutex.Unlock()
 	select {
 	case <-f.removed:
 		return nil, ErrRemoved
 	default:
 	}
-	if f.handle == nil {
-		handle, err := f.createHandle()
+	if f.storage == nil {
+		storage, err := f.createStorage()
 		if err != nil {
 			return nil, err
 		}
-		f.handle = newCheckedFile(handle, f.Size)
+		f.storage = storage
 	}
-	return f.handle, nil
+	return f.storage, nil
 }
 
 // Remove deletes the file, and fails its readers. It must be called at most once.
 func (f *File) Remove() error {
-	f.handleMutex.Lock()
-	defer f.handleMutex.Unlock()
+	f.storageMutex.Lock()
+	defer f.storageMutex.Unlock()
 	close(f.removed)
-	if f.handle == nil {
+	if f.storage == nil {
 		return nil
 	}
-	return errors.Join(os.RemoveAll(f.handle.Name()), f.handle.Close())
+	return f.storage.remove()
 }
 
-func (f *File) getAvailableSize() int64 {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	return f.availableSize
-}
+func (f *File) getPrefixSize() int64 { return f.getMissingRange(Range{End: f.Size}).Start }
 
-func (f *File) extendAvailableSize(size int64) {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	f.availableSize = max(f.availableSize, size)
-	f.waiters = slices.DeleteFunc(f.waiters, func(w waiter) bool {
-		if w.size <= size {
-			close(w.signal)
-		}
-		return w.size <= size
-	})
-}
-
-// WaitForSize blocks until the first size bytes are available.
+// WaitForSize blocks until the first size bytes are held.
 func (f *File) WaitForSize(ctx context.Context, size int64) error {
-	f.mutex.Lock()
-	if size <= f.availableSize {
-		f.mutex.Unlock()
-		return nil
-	}
-	own := waiter{size, make(chan struct{})}
-	f.waiters = append(f.waiters, own)
-	f.mutex.Unlock()
-	select {
-	case <-own.signal:
-		return nil
-	case <-f.removed:
-		return ErrRemoved
-	case <-ctx.Done():
-		f.mutex.Lock()
-		defer f.mutex.Unlock()
-		f.waiters = slices.DeleteFunc(f.waiters, func(w waiter) bool { return w == own })
-		return ctx.Err()
-	}
+	return f.waitForRange(ctx, Range{End: size})
 }
 
-func (f *File) writeAt(data []byte, offset int64) error {
-	handle, err := f.getHandle()
-	if err == nil {
-		_, err = handle.WriteAt(data, offset)
+// storeBytes writes what is not yet held of data, which lies inside one piece. The earlier
+// bytes of that piece must be held.
+func (f *File) storeBytes(data []byte, offset int64) error {
+	mutex := &f.pieceMutexes[offset/pieceSize%int64(len(f.pieceMutexes))]
+	mutex.Lock()
+	defer mutex.Unlock()
+	missing := f.getMissingRange(Range{offset, offset + int64(len(data))})
+	if data = data[missing.Start-offset:]; len(data) == 0 {
+		return nil
 	}
-	return err
+	storage, err := f.getStorage()
+	if err != nil {
+		return err
+	}
+	if _, err := storage.WriteAt(data, missing.Start); err != nil {
+		return err
+	}
+	f.addBytes(missing.Start, len(data))
+	f.startHashing(missing)
+	return nil
 }
 
-// Write appends data, which becomes available piece by piece. A file has one writer.
+// Write appends data, which becomes readable piece by piece. A file has one writer.
 func (f *File) Write(data []byte) (count int, err error) {
-	offset := f.getAvailableSize()
-	for piece := range slices.Chunk(data, pieceSize) {
-		if err := f.writeAt(piece, offset+int64(count)); err != nil {
-			return count, err
-		}
-		count += len(piece)
-		f.extendAvailableSize(offset + int64(count))
+	offset := f.getPrefixSize()
+	written := Range{offset, offset + int64(len(data))}
+	if written.End > f.Size {
+		return 0, fmt.Errorf("bulk: a write up to offset %d exceeds the file size %d", written.End, f.Size)
 	}
-	return count, nil
+	for index := range written.countPieces() {
+		start, end := written.locatePiece(index)
+		if err := f.storeBytes(data[start-offset:end-offset], start); err != nil {
+			return int(start - offset), err
+		}
+	}
+	return len(data), nil
 }
 
-// NewReader returns a reader whose reads block until their bytes are available or ctx is done.
+// NewReader returns a reader whose reads block until their bytes are held or ctx is done.
 // A read of bytes that have changed on disk fails with ErrDamaged.
-func (f *File) NewReader(ctx context.Context) io.ReaderAt { return blockingReader{ctx, f} }
+func (f *File) NewReader(ctx context.Context) io.ReaderAt {
+	return io.NewSectionReader(blockingReader{ctx, f}, 0, f.Size)
+}
 
+// blockingReader reads ranges that lie inside its file.
 type blockingReader struct {
 	ctx  context.Context
 	file *File
 }
 
 func (r blockingReader) ReadAt(buffer []byte, offset int64) (int, error) {
-	if err := r.file.WaitForSize(r.ctx, min(offset+int64(len(buffer)), r.file.Size)); err != nil {
+	if err := r.file.waitForRange(r.ctx, Range{offset, offset + int64(len(buffer))}); err != nil {
 		return 0, err
 	}
-	handle, err := r.file.getHandle()
+	storage, err := r.file.getStorage()
 	if err != nil {
 		return 0, err
 	}
-	return io.NewSectionReader(handle, 0, r.file.Size).ReadAt(buffer, offset)
+	return storage.ReadAt(buffer, offset)
 }
 
-// Sync makes a complete file durable. A failure is permanent, because the system
+// Sync makes a complete file on disk durable. A failure is permanent, because the system
 // may have dropped the unwritten pages.
 func (f *File) Sync() error { return f.syncOnce() }
 
 // Export puts a synced copy of a complete file at path. The caller syncs the
-// directory. The copy is a hard link, unless path is on another file system, or
-// the file has been deleted or cannot be synced.
+// directory. The copy is a hard link, unless the file is in memory or on another
+// file system, has been deleted, or cannot be synced.
 func (f *File) Export(path string) error {
-	handle, err := f.getHandle()
+	if heldSize := f.getPrefixSize(); heldSize < f.Size {
+		return fmt.Errorf("bulk: export %s: %d bytes are held, expected %d", path, heldSize, f.Size)
+	}
+	storage, err := f.getStorage()
 	if err != nil {
 		return err
 	}
-	if f.Sync() == nil && os.Link(handle.Name(), path) == nil {
+	if f.Sync() == nil && storage.link(path) == nil {
 		return nil
 	}
 	target, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o666)
 	if err != nil {
 		return err
 	}
-	_, err = io.CopyN(target, io.NewSectionReader(handle, 0, f.Size), f.Size)
+	_, err = io.CopyN(target, io.NewSectionReader(storage, 0, f.Size), f.Size)
 	return errors.Join(err, target.Sync(), target.Close())
 }
 
-// IsReadable reports whether the disk still returns the available prefix.
+// IsReadable reports whether the storage still returns the held bytes.
 func (f *File) IsReadable() bool {
-	size := f.getAvailableSize()
-	_, err := io.CopyN(io.Discard, io.NewSectionReader(f.NewReader(context.Background()), 0, size), size)
-	return err == nil || errors.Is(err, ErrRemoved)
+	buffer := pieceBuffers.Get().(*pieceBuffer)
+	defer pieceBuffers.Put(buffer)
+	whole, reader := Range{End: f.Size}, f.NewReader(context.Background())
+	for index := range whole.countPieces() {
+		start, end := whole.locatePiece(index)
+		if size := f.CountHeldBytes(Range{start, end}); size > 0 {
+			if _, err := reader.ReadAt(buffer[:size], start); err != nil {
+				return errors.Is(err, ErrRemoved)
+			}
+		}
+	}
+	return true
 }
 
-// Preallocate fills the file with zeros, without making them available, until ctx is
+// Preallocate fills the file with zeros, without making them readable, until ctx is
 // done. It takes the page faults of a later Write, which must not run concurrently.
 func (f *File) Preallocate(ctx context.Context) {
-	for offset := int64(0); offset < f.Size && ctx.Err() == nil; offset += pieceSize {
-		if f.writeAt(zeroPiece[:min(pieceSize, f.Size-offset)], offset) != nil {
-			return // Write reports the error.
-		}
+	storage, err := f.getStorage() // Write reports errors.
+	for offset := int64(0); err == nil && offset < f.Size && ctx.Err() == nil; offset += pieceSize {
+		_, err = storage.WriteAt(zeroPiece[:min(pieceSize, f.Size-offset)], offset)
 	}
 }

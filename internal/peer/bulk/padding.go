@@ -1,11 +1,26 @@
 package bulk
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
 	"strconv"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+)
+
+const (
+	// warmUpSize takes a connection through TCP's slow start.
+	warmUpSize = 2 << 20
+	// warmUpTimeout ends a warm-up on a slow link, which needs none, before the cutoff.
+	warmUpTimeout = 2 * time.Second
+	// After a timeout, this many warm-ups are left out: on a slow link they only delay receipts.
+	warmUpBackoffCount = 10
 )
 
 // paddingName stands for as many zeros as a request asks for. They warm up or measure a connection.
@@ -22,13 +37,80 @@ func servePadding(response http.ResponseWriter, request *http.Request) {
 	}
 }
 
-// ReceivePadding downloads size bytes on one connection to peer, and discards them.
-func ReceivePadding(ctx context.Context, get GetFunc, peer, connection int, size int64) error {
-	response, err := get(ctx, peer, connection, fmt.Sprintf("%s?%d", paddingName.FormatPath(), size))
-	if err != nil {
-		return err
+// PaddingPattern is the http.ServeMux pattern of DiscardPadding on the peer listener.
+const PaddingPattern = "POST /work/0/padding"
+
+// DiscardPadding answers a request once it has read the whole body.
+func DiscardPadding(_ http.ResponseWriter, request *http.Request) {
+	io.Copy(io.Discard, request.Body) // After an error, the peer has gone.
+}
+
+// DuplexClient is a Client that can also upload.
+type DuplexClient interface {
+	Client
+	Post(ctx context.Context, peer, connection int, path string, body io.Reader) (*http.Response, error)
+}
+
+// PaddingClient exchanges zeros with peers, to warm up or to measure the connections.
+type PaddingClient struct {
+	Client             DuplexClient
+	skippedWarmUpCount atomic.Int64 // The warm-ups still to leave out.
+}
+
+// WarmUp prepares the SingleSourceConnections to peers[0], and then the MultiSourceConnections to
+// all peers. BBR paces a connection at the rate that it has last seen, and raises that only slowly.
+// After a failure, the next downloads start cold.
+func (c *PaddingClient) WarmUp(ctx context.Context, peers []int) {
+	if len(peers) == 0 || c.skippedWarmUpCount.Add(-1) >= 0 {
+		return
 	}
-	defer response.Body.Close()
-	_, err = io.CopyN(io.Discard, response.Body, size)
-	return err
+	ctx, cancel := context.WithTimeout(ctx, warmUpTimeout)
+	defer cancel()
+	if errors.Is(c.receivePadding(ctx, peers[:1], SingleSourceConnections, 2*warmUpSize), context.DeadlineExceeded) {
+		c.skippedWarmUpCount.Store(warmUpBackoffCount)
+	}
+	c.receivePadding(ctx, peers[1:], MultiSourceConnections, warmUpSize)
+}
+
+// Probe downloads downloadSize bytes from peer, and at the same time uploads uploadSize bytes to it.
+// Release 0.2.0 answers an upload without reading it, so only its download is measured.
+func (c *PaddingClient) Probe(ctx context.Context, peer int, downloadSize, uploadSize int64) error {
+	var uploads errgroup.Group
+	connections := MultiSourceConnections
+	for i := 0; i < connections.Count && uploadSize > 0; i++ {
+		uploads.Go(func() error {
+			response, err := c.Client.Post(ctx, peer, connections.First+i, paddingName.FormatPath(), io.LimitReader(zeroReader{}, uploadSize/int64(connections.Count)))
+			if err != nil {
+				return err
+			}
+			return response.Body.Close()
+		})
+	}
+	return cmp.Or(c.receivePadding(ctx, []int{peer}, connections, downloadSize/int64(connections.Count)), uploads.Wait())
+}
+
+type zeroReader struct{}
+
+func (zeroReader) Read(buffer []byte) (int, error) {
+	clear(buffer)
+	return len(buffer), nil
+}
+
+// receivePadding downloads size bytes on each of connections to each of peers.
+func (c *PaddingClient) receivePadding(ctx context.Context, peers []int, connections ConnectionRange, size int64) error {
+	var requests errgroup.Group
+	for _, peer := range peers {
+		for i := range connections.Count {
+			requests.Go(func() error {
+				response, err := c.Client.Get(ctx, peer, connections.First+i, fmt.Sprintf("%s?%d", paddingName.FormatPath(), size))
+				if err != nil {
+					return err
+				}
+				defer response.Body.Close()
+				_, err = io.CopyN(io.Discard, response.Body, size)
+				return err
+			})
+		}
+	}
+	return requests.Wait()
 }

@@ -8,23 +8,40 @@ import "sync"
 // whichever connection is free, since their rates can differ tenfold.
 const pieceSize = 64 << 10
 
-// queryFormat has the offset of piece 0, and the secret ID that a download's requests share.
-const queryFormat = "offset=%d&download=%s"
+const pieceHeaderSize = 4
 
-var pieceBuffers = sync.Pool{New: func() any { return new([pieceSize]byte) }}
+const (
+	// queryFormat has the offset of piece 0, and the secret ID that a download's requests share.
+	queryFormat = "offset=%d&download=%s"
+	// endParameter may follow it, with the offset at which the download ends. Release 0.2.0
+	// reads it as part of the ID, and sends the rest of the file.
+	endParameter = "end"
+)
 
-// byteRange is the part of a file that a download covers.
-type byteRange struct{ start, end int64 }
+// pieceBuffer holds a piece and its header.
+type pieceBuffer [pieceHeaderSize + pieceSize]byte
 
-func (r byteRange) countPieces() int {
-	if r.start >= r.end {
+var pieceBuffers = sync.Pool{New: func() any { return new(pieceBuffer) }}
+
+// Range is the bytes of a file from offset Start up to End.
+type Range struct{ Start, End int64 }
+
+// LocatePart returns one of partCount ranges of whole pieces that tile size bytes. It may be empty.
+func LocatePart(size int64, index, partCount int) Range {
+	pieceCount := Range{End: size}.countPieces()
+	getStart := func(index int) int64 { return min(int64(pieceCount*index/partCount)*pieceSize, size) }
+	return Range{getStart(index), getStart(index + 1)}
+}
+
+func (r Range) countPieces() int {
+	if r.Start >= r.End {
 		return 0
 	}
-	return int((r.end-1)/pieceSize-r.start/pieceSize) + 1
+	return int((r.End-1)/pieceSize-r.Start/pieceSize) + 1
 }
 
 // locatePiece splits the file at multiples of pieceSize, also after a resumption, so that no two pieces share a checksum.
-func (r byteRange) locatePiece(index int) (start, end int64) {
-	start = (r.start/pieceSize + int64(index)) * pieceSize
-	return max(start, r.start), min(start+pieceSize, r.end)
+func (r Range) locatePiece(index int) (start, end int64) {
+	start = (r.Start/pieceSize + int64(index)) * pieceSize
+	return max(start, r.Start), min(start+pieceSize, r.End)
 }

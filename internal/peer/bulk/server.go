@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"net/http"
 	"strconv"
+
+	"petrel.example/petrel/internal/peer/link"
 )
 
 // Pattern is the http.ServeMux pattern of a Store on the peer listener.
@@ -29,12 +31,16 @@ func (s *Store) ServeHTTP(response http.ResponseWriter, request *http.Request) {
 			return
 		}
 		// A file that is replaced before its first byte has cost the peer nothing.
-		if !errors.Is(file.WaitForSize(ctx, 1), ErrRemoved) {
-			file.uploader.servePieces(response, request, content{file.NewReader(ctx), file.Size, func(offset int64) (int64, error) {
-				err := file.WaitForSize(ctx, offset+1)
-				return file.getAvailableSize(), err
-			}})
-			return
+		part, isValid := parseRange(request, file.Size)
+		if isValid && errors.Is(file.waitForRange(ctx, Range{part.Start, min(part.Start+1, part.End)}), ErrRemoved) {
+			continue
 		}
+		file.uploader.servePieces(response, request, content{file.NewReader(ctx), file.Size, func(r Range) (int64, error) {
+			err := file.waitForRange(ctx, Range{r.Start, r.Start + 1})
+			size, flow := file.CountHeldBytes(r), link.GetFlow(ctx)
+			flow.Class = s.chargeOffer(offerKey{name, flow.Peer}, size, file.Size)
+			return size, err
+		}})
+		return
 	}
 }

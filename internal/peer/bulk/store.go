@@ -8,6 +8,8 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"maps"
+	"math"
 	"os"
 	"path/filepath"
 	"sync"
@@ -23,9 +25,11 @@ type Name struct {
 // again, so none outlives the process.
 type Store struct {
 	directory string
+	memory    segmentPool
 
 	mutex        sync.Mutex
 	files        map[Name]*File
+	offers       map[offerKey]*offer
 	removedRound uint64
 	changed      chan struct{} // Closed and replaced whenever files or removedRound changes.
 }
@@ -38,7 +42,7 @@ func NewStore(directory string) (*Store, error) {
 			return nil, err
 		}
 	}
-	return &Store{directory: directory, files: map[Name]*File{}, changed: make(chan struct{})}, nil
+	return &Store{directory: directory, files: map[Name]*File{}, offers: map[offerKey]*offer{}, changed: make(chan struct{})}, nil
 }
 
 func (s *Store) signalChange() {
@@ -46,17 +50,29 @@ func (s *Store) signalChange() {
 	s.changed = make(chan struct{})
 }
 
-// Open returns the named file, adding an empty one for size bytes if needed. It does no I/O.
+// Open returns the named file, adding an empty one on disk for size bytes if needed. It does no I/O.
 func (s *Store) Open(name Name, size int64) *File {
+	return s.openFile(name, size, func() (storage, error) {
+		if err := os.MkdirAll(s.directory, 0o700); err != nil {
+			return nil, err
+		}
+		file, err := os.OpenFile(filepath.Join(s.directory, fmt.Sprintf("%d-%s-%.8s", name.Round, name.Key, rand.Text())), os.O_RDWR|os.O_CREATE|os.O_EXCL, 0o666)
+		return newDiskStorage(file, size), err
+	})
+}
+
+// OpenInMemory is like Open, but a file that it adds stays in memory.
+func (s *Store) OpenInMemory(name Name, size int64) *File {
+	return s.openFile(name, size, func() (storage, error) {
+		return &memoryStorage{pool: &s.memory, segments: map[int64][]byte{}}, nil
+	})
+}
+
+func (s *Store) openFile(name Name, size int64, createStorage func() (storage, error)) *File {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.files[name] == nil {
-		s.files[name] = newFile(size, func() (*os.File, error) {
-			if err := os.MkdirAll(s.directory, 0o700); err != nil {
-				return nil, err
-			}
-			return os.OpenFile(filepath.Join(s.directory, fmt.Sprintf("%d-%s-%.8s", name.Round, name.Key, rand.Text())), os.O_RDWR|os.O_CREATE|os.O_EXCL, 0o666)
-		})
+		s.files[name] = newFile(size, createStorage)
 		s.signalChange()
 	}
 	return s.files[name]
@@ -67,6 +83,12 @@ func (s *Store) Detach(name Name) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	delete(s.files, name)
+	// A replacement has other bytes, which the peers must fetch again.
+	for key, offer := range s.offers {
+		if key.Name == name {
+			offer.sentSize = 0
+		}
+	}
 }
 
 // RemoveThrough deletes the files of all rounds up to lastRound. Hard links to them stay valid.
@@ -79,13 +101,21 @@ func (s *Store) RemoveThrough(lastRound uint64) (err error) {
 			delete(s.files, name)
 		}
 	}
+	maps.DeleteFunc(s.offers, func(key offerKey, _ *offer) bool { return key.Round <= lastRound })
 	s.removedRound = max(s.removedRound, lastRound)
 	s.signalChange()
 	s.mutex.Unlock()
+	// No file has taken this memory since the last call.
+	err = s.memory.unmapSegments()
 	for _, file := range removed {
 		err = errors.Join(err, file.Remove())
 	}
 	return err
+}
+
+// Close deletes all files and releases their memory.
+func (s *Store) Close() error {
+	return errors.Join(s.RemoveThrough(math.MaxUint64), s.memory.unmapSegments())
 }
 
 // waitForFile returns the named file once it has been opened.

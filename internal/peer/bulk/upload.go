@@ -5,8 +5,8 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
-	"net"
 	"net/http"
+	"strconv"
 	"sync"
 	"sync/atomic"
 )
@@ -23,17 +23,18 @@ type upload struct {
 	nextPiece    atomic.Int64
 }
 
-// content is a file whose available prefix may be growing.
+// content is a file whose bytes may still be arriving.
 type content struct {
 	io.ReaderAt
 	size int64
-	// waitForOffset returns the size of the available prefix once that includes offset.
-	waitForOffset func(offset int64) (int64, error)
+	// waitForBytes returns how many bytes at the start of a range can be sent, once there are any.
+	// The range lies inside one piece.
+	waitForBytes func(Range) (int64, error)
 }
 
 // ServeContent answers a request of a download of the size bytes of reader.
 func (u *Uploader) ServeContent(response http.ResponseWriter, request *http.Request, reader io.ReaderAt, size int64) {
-	u.servePieces(response, request, content{reader, size, func(int64) (int64, error) { return size, nil }})
+	u.servePieces(response, request, content{reader, size, func(r Range) (int64, error) { return r.End - r.Start, nil }})
 }
 
 func (u *Uploader) joinUpload(key string) (shared *upload, leave func()) {
@@ -54,12 +55,21 @@ func (u *Uploader) joinUpload(key string) (shared *upload, leave func()) {
 	}
 }
 
+// parseRange returns the range that request asks for, and whether it lies inside size bytes.
+func parseRange(request *http.Request, size int64) (part Range, isValid bool) {
+	var id string
+	_, err := fmt.Sscanf(request.URL.RawQuery, queryFormat, &part.Start, &id)
+	if part.End = size; err == nil && request.URL.Query().Has(endParameter) {
+		part.End, err = strconv.ParseInt(request.URL.Query().Get(endParameter), 10, 64)
+	}
+	return part, err == nil && 0 <= part.Start && part.Start <= part.End && part.End <= size
+}
+
 // servePieces ends its response only after an error. The peer cancels its requests
 // once it has every piece, so that a late request finds the upload finished.
 func (u *Uploader) servePieces(response http.ResponseWriter, request *http.Request, file content) {
-	var id string
-	part := byteRange{end: file.size}
-	if _, err := fmt.Sscanf(request.URL.RawQuery, queryFormat, &part.start, &id); err != nil || part.start < 0 || part.start > part.end {
+	part, isValid := parseRange(request, file.size)
+	if !isValid {
 		response.WriteHeader(http.StatusBadRequest)
 		return
 	}
@@ -79,23 +89,24 @@ func (u *Uploader) servePieces(response http.ResponseWriter, request *http.Reque
 }
 
 // sendPiece sends each byte once it is available, since a column can end inside a piece.
-func (c content) sendPiece(response http.ResponseWriter, part byteRange, index int) error {
-	header := binary.BigEndian.AppendUint32(nil, uint32(index))
-	for offset, end := part.locatePiece(index); offset < end; header = nil {
-		availableSize, err := c.waitForOffset(offset)
+func (c content) sendPiece(response http.ResponseWriter, part Range, index int) error {
+	headerSize := pieceHeaderSize
+	for offset, end := part.locatePiece(index); offset < end; headerSize = 0 {
+		size, err := c.waitForBytes(Range{offset, end})
 		if err != nil {
 			return err
 		}
-		buffer := pieceBuffers.Get().(*[pieceSize]byte)
-		data := buffer[:min(availableSize, end)-offset]
-		if _, err = io.ReadFull(io.NewSectionReader(c, offset, end-offset), data); err == nil {
-			_, err = (&net.Buffers{header, data}).WriteTo(response)
+		// One write of header and bytes passes the response's buffer without a copy.
+		buffer := pieceBuffers.Get().(*pieceBuffer)
+		binary.BigEndian.PutUint32(buffer[:], uint32(index))
+		if _, err = io.ReadFull(io.NewSectionReader(c, offset, size), buffer[headerSize:][:size]); err == nil {
+			_, err = response.Write(buffer[:int64(headerSize)+size])
 		}
 		pieceBuffers.Put(buffer)
 		if err := cmp.Or(err, http.NewResponseController(response).Flush()); err != nil {
 			return err
 		}
-		offset += int64(len(data))
+		offset += size
 	}
 	return nil
 }

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"context"
+	"io"
 	"log/slog"
 	"net"
 	"net/http"
@@ -9,6 +10,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"petrel.example/petrel/internal/peer/link"
 )
 
 // BaseURL starts the URL of every bulk request. The client, not the host name,
@@ -54,6 +57,31 @@ func (t *Transport) GetHTTPClient(index, connection int) *http.Client {
 		return p.clients[connection]
 	}
 	return nil
+}
+
+// Get sends a GET request for path on one connection to the peer index.
+func (t *Transport) Get(ctx context.Context, index, connection int, path string) (*http.Response, error) {
+	return t.sendRequest(ctx, http.MethodGet, index, connection, path, nil)
+}
+
+// Post is like Get for a POST request. It sends body in link.Spare.
+func (t *Transport) Post(ctx context.Context, index, connection int, path string, body io.Reader) (*http.Response, error) {
+	reader, writer := io.Pipe()
+	defer reader.Close()
+	go func() {
+		flow := link.Flow{Scheduler: t.scheduler, Peer: index, Class: link.Spare}
+		_, err := io.Copy(flow.NewWriter(ctx, writer), body)
+		writer.CloseWithError(err)
+	}()
+	return t.sendRequest(ctx, http.MethodPost, index, connection, path, reader)
+}
+
+func (t *Transport) sendRequest(ctx context.Context, method string, index, connection int, path string, body io.Reader) (*http.Response, error) {
+	request, err := http.NewRequestWithContext(ctx, method, BaseURL+path, body)
+	if err != nil {
+		return nil, err
+	}
+	return t.GetHTTPClient(index, connection).Do(request)
 }
 
 func (t *Transport) newHTTPClient(p *peer) *http.Client {
@@ -105,8 +133,22 @@ func (t *Transport) serveBulkRequest(response http.ResponseWriter, request *http
 		response.WriteHeader(http.StatusTooManyRequests)
 		return
 	}
-	t.mux.ServeHTTP(response, request)
+	// A handler can give its response another class, through link.GetFlow.
+	flow := &link.Flow{Scheduler: t.scheduler, Peer: p.index, Class: link.Spare}
+	ctx := link.WithFlow(request.Context(), flow)
+	t.mux.ServeHTTP(scheduledResponse{response, flow.NewWriter(ctx, response)}, request.WithContext(ctx))
 }
+
+// scheduledResponse passes its body through the scheduler.
+type scheduledResponse struct {
+	http.ResponseWriter
+	body io.Writer
+}
+
+func (r scheduledResponse) Write(data []byte) (int, error) { return r.body.Write(data) }
+
+// Unwrap serves http.ResponseController.
+func (r scheduledResponse) Unwrap() http.ResponseWriter { return r.ResponseWriter }
 
 // bulkConnection hides the *tls.Conn type, because http.Server closes a TLS
 // connection whose ALPN protocol it does not know.

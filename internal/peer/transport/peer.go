@@ -45,8 +45,9 @@ type peer struct {
 	queues    [streamCount]*frameQueue
 	redial    [streamCount]signal
 	// receiveLocks keep a stream from being read before its predecessor has ended.
-	receiveLocks [streamCount]chan struct{}
-	inbound      [streamCount]atomic.Pointer[socket]
+	receiveLocks    [streamCount]chan struct{}
+	inbound         [streamCount]atomic.Pointer[socket]
+	outboundControl atomic.Pointer[socket]
 
 	// loggedError belongs to the goroutine of the outgoing control stream.
 	loggedError error
@@ -135,35 +136,4 @@ func (p *peer) getStatus() PeerStatus {
 	status.BytesSent, status.BytesReceived = p.bytesSent.Load(), p.bytesReceived.Load()
 	status.DroppedFrames = p.droppedFrames.Load()
 	return status
-}
-
-// socket is a TCP connection that, once admitted, counts its bytes for a peer.
-type socket struct {
-	net.Conn
-	peer atomic.Pointer[peer]
-}
-
-func (s *socket) Read(buffer []byte) (int, error) {
-	count, err := s.Conn.Read(buffer)
-	if p := s.peer.Load(); p != nil {
-		p.bytesReceived.Add(uint64(count))
-	}
-	return count, err
-}
-
-func (s *socket) Write(buffer []byte) (int, error) {
-	count, err := s.Conn.Write(buffer)
-	if p := s.peer.Load(); p != nil {
-		p.bytesSent.Add(uint64(count))
-	}
-	return count, err
-}
-
-func (s *socket) Close() error {
-	if p := s.peer.Load(); p != nil {
-		p.mutex.Lock()
-		delete(p.sockets, s)
-		p.mutex.Unlock()
-	}
-	return s.Conn.Close()
 }

@@ -1,6 +1,10 @@
 package transport
 
-import "sync"
+import (
+	"sync"
+
+	"petrel.example/petrel/internal/peer/link"
+)
 
 // frameOverhead is the memory charged for a queued frame beyond its bytes.
 const frameOverhead = 64
@@ -17,13 +21,18 @@ func (s signal) notify() {
 	}
 }
 
+type queuedFrame struct {
+	data  []byte
+	class link.Class
+}
+
 // frameQueue holds at most limit bytes of frames for one stream to one peer.
 type frameQueue struct {
 	limit int
 	ready signal
 
 	mutex  sync.Mutex
-	frames [][]byte
+	frames []queuedFrame
 	size   int
 }
 
@@ -32,10 +41,10 @@ func newFrameQueue(limit int) *frameQueue {
 }
 
 // push appends frame, or returns false if that would exceed the limit.
-func (q *frameQueue) push(frame []byte) bool {
+func (q *frameQueue) push(frame queuedFrame) bool {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	size := q.size + len(frame) + frameOverhead
+	size := q.size + len(frame.data) + frameOverhead
 	if size > q.limit {
 		return false
 	}
@@ -45,7 +54,7 @@ func (q *frameQueue) push(frame []byte) bool {
 }
 
 // popAll removes and returns all frames, oldest first.
-func (q *frameQueue) popAll() [][]byte {
+func (q *frameQueue) popAll() []queuedFrame {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	frames := q.frames

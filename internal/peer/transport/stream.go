@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"petrel.example/petrel/internal/peer/link"
 )
 
 // Stream selects one of the two frame connections to a peer.
@@ -24,6 +26,7 @@ const (
 
 var (
 	streamProtocols = [streamCount]string{Control: "petrel-control", Data: "petrel-data"}
+	streamClasses   = [streamCount]link.Class{Control: link.Control, Data: link.Batches}
 	queueLimits     = [streamCount]int{Control: 2 * MaxFrameSize, Data: 4 * MaxFrameSize}
 )
 
@@ -101,6 +104,7 @@ func (t *Transport) sendStream(p *peer, stream Stream, connection *tls.Conn) err
 			status.ProtocolVersion = version
 		})
 		p.loggedError = nil
+		p.outboundControl.Store(connection.NetConn().(*socket))
 		t.config.Logger.Info("peer is connected", "peer", p.index, "version", reply.Release, "protocol_version", version)
 		if t.config.OnConnect != nil {
 			t.config.OnConnect(p.index)
@@ -160,14 +164,15 @@ func (t *Transport) exchangeFrames(p *peer, connection *tls.Conn, queue *frameQu
 		}
 	})
 	tasks.Go(func() (err error) {
-		writer := bufio.NewWriterSize(connection, streamBufferSize)
+		flow := link.Flow{Scheduler: t.scheduler, Peer: p.index}
+		writer := bufio.NewWriterSize(flow.NewWriter(ctx, connection), streamBufferSize)
 		keepalive := time.Tick(keepaliveInterval)
 		for err == nil {
 			select {
 			case <-queue.ready:
-				err = writeFrames(writer, queue.popAll()...)
+				err = writeQueuedFrames(writer, &flow, queue.popAll())
 			case <-keepalive:
-				err = writeFrames(writer, []byte{})
+				err = writeQueuedFrames(writer, &flow, []queuedFrame{{class: link.Control}})
 			case <-ctx.Done():
 				err = ctx.Err()
 			}
@@ -177,6 +182,22 @@ func (t *Transport) exchangeFrames(p *peer, connection *tls.Conn, queue *frameQu
 	<-ctx.Done()
 	connection.NetConn().Close()
 	return tasks.Wait()
+}
+
+// writeQueuedFrames writes each run of frames of one class to writer, which writes to flow.
+func writeQueuedFrames(writer *bufio.Writer, flow *link.Flow, frames []queuedFrame) error {
+	var run [][]byte
+	for i, frame := range frames {
+		if run = append(run, frame.data); i+1 < len(frames) && frames[i+1].class == frame.class {
+			continue
+		}
+		flow.Class = frame.class
+		if err := writeFrames(writer, run...); err != nil {
+			return err
+		}
+		run = run[:0]
+	}
+	return nil
 }
 
 // streamReader applies idleTimeout to each read, so that a large frame may take

@@ -18,6 +18,7 @@ import (
 	"sync"
 	"time"
 
+	"petrel.example/petrel/internal/peer/link"
 	"petrel.example/petrel/protocol"
 )
 
@@ -90,6 +91,7 @@ type Transport struct {
 	peers       map[int]*peer
 	mux         *http.ServeMux
 	bulk        *bulkListener
+	scheduler   *link.Scheduler
 	startTime   time.Time
 
 	context context.Context
@@ -130,6 +132,7 @@ func Listen(config Config) (*Transport, error) {
 		failure:     make(chan error, 1),
 	}
 	t.context, t.cancel = context.WithCancel(context.Background())
+	t.scheduler = link.NewScheduler(link.Config{Self: config.Self, OperatorCount: len(config.Roster), Measure: t.measureLink})
 	t.bulk = &bulkListener{Listener: listener, connections: make(chan net.Conn), done: t.context.Done()}
 	for offset, member := range config.Roster {
 		if index := offset + 1; index != config.Self {
@@ -149,6 +152,7 @@ func (t *Transport) Start() {
 	t.startTime = time.Now()
 	t.tasks.Go(t.acceptConnections)
 	t.tasks.Go(t.serveBulk)
+	t.tasks.Go(func() { t.scheduler.MeasureCapacity(t.context) })
 	for _, p := range t.peers {
 		for stream := range streamCount {
 			t.tasks.Go(func() { t.maintainStream(p, stream) })
@@ -170,17 +174,30 @@ func (t *Transport) Close() {
 // chose if the configured port was 0.
 func (t *Transport) GetListenAddress() string { return t.listener.Addr().String() }
 
+// GetScheduler returns the scheduler that admits all writes of the transport, for other users of the same link.
+func (t *Transport) GetScheduler() *link.Scheduler { return t.scheduler }
+
 // Send queues frame for the peer recipient and never blocks. The caller must not
 // modify frame afterwards. It returns false if it dropped the frame, because the
 // queue is full, the recipient is not a peer, or the size is outside 1 to MaxFrameSize.
 func (t *Transport) Send(recipient int, stream Stream, frame []byte) bool {
+	return t.queueFrame(recipient, stream, frame, streamClasses[stream])
+}
+
+// SendReply is Send on the Data stream, for a frame that recipient has asked for. It gets
+// only spare capacity, so that repeated requests cannot displace the round.
+func (t *Transport) SendReply(recipient int, frame []byte) bool {
+	return t.queueFrame(recipient, Data, frame, link.Spare)
+}
+
+func (t *Transport) queueFrame(recipient int, stream Stream, frame []byte, class link.Class) bool {
 	p := t.peers[recipient]
 	if p == nil {
 		return false
 	}
 	if len(frame) == 0 || len(frame) > MaxFrameSize {
 		t.config.Logger.Error("dropped frame of invalid size", "peer", recipient, "size", len(frame), "limit", MaxFrameSize)
-	} else if p.queues[stream].push(frame) {
+	} else if p.queues[stream].push(queuedFrame{frame, class}) {
 		return true
 	}
 	p.droppedFrames.Add(1)

@@ -44,7 +44,8 @@ type Config struct {
 	// WaitForSync returns once the writes of all delivered results are synced, or the operator stops.
 	WaitForSync func()
 	// SendFrame queues frame for the ReceiveFrame of the peer recipient, without blocking.
-	SendFrame func(recipient int, frame []byte)
+	// isReply says that recipient has asked for the frame.
+	SendFrame func(recipient int, frame []byte, isReply bool)
 	// GetHealth is called for each request and must not block.
 	GetHealth func() Health
 	// GetClientKey identifies the client of a Submit call, for fair queuing.

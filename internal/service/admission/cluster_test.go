@@ -97,7 +97,7 @@ func (c *cluster) startNode(self int) {
 	n.Service, err = New(Config{
 		Self: self, Network: c.network.Network, Signer: env.Keys, Store: n, GetTime: c.getTime,
 		Deliver: func(result machine.Result) { n.steps <- func(m *intake.Machine) { m.HandleResult(result) } },
-		SendFrame: func(recipient int, frame []byte) {
+		SendFrame: func(recipient int, frame []byte, _ bool) {
 			if peer := c.getNode(recipient); peer != nil {
 				peer.ReceiveFrame(self, frame)
 			}

@@ -61,7 +61,7 @@ func (s *Service) sendBatches(job intake.SendBatches) error {
 	sendFrame := func(frame []byte) {
 		for peer := 1; peer <= s.config.Network.OperatorCount(); peer++ {
 			if peer == job.Recipient || job.Recipient == machine.AllPeers && peer != s.config.Self {
-				s.config.SendFrame(peer, frame)
+				s.config.SendFrame(peer, frame, peer == job.Recipient)
 			}
 		}
 	}

@@ -81,8 +81,7 @@ type Config struct {
 
 	// ListPeers returns the peers to download from, in order of preference.
 	ListPeers func() []int
-	// RequestPath sends a GET request to the peer listener of peer.
-	RequestPath bulk.GetFunc
+	Client    bulk.Client
 	// IsBusy reports whether a round is in progress. Backfill waits while it is.
 	IsBusy func() bool
 	// GetFreeBytes returns the space on the file system of rounds/ that backfill may use.

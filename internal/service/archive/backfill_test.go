@@ -31,11 +31,11 @@ func TestBackfillOverlapsRoundTrips(t *testing.T) {
 	runInBubble(t, func(t *testing.T) {
 		f := newFixture(t, newCompleteFixture(t))
 		f.reopenArchive(func(config *Config) {
-			requestPath := config.RequestPath
-			config.RequestPath = func(ctx context.Context, peer, connection int, path string) (*http.Response, error) {
+			requestPath := config.Client.Get
+			config.Client = clientFunc(func(ctx context.Context, peer, connection int, path string) (*http.Response, error) {
 				time.Sleep(roundTrip)
 				return requestPath(ctx, peer, connection, path)
-			}
+			})
 		})
 		f.requireError(f.runPublishJob(getRounds()...), nil)
 		f.checkStatus(wire.TranscriptStatus{MissingCount: 3, BackfillCount: 3})

@@ -63,9 +63,9 @@ func newFixture(t *testing.T, peers ...http.Handler) *fixture {
 		ReportRound:   func(*wire.Round) {},
 		ReportResult:  func(string, error) {},
 		ListPeers:     func() []int { return testnet.ListOperators(len(peers)) },
-		RequestPath: func(ctx context.Context, peer, connection int, path string) (*http.Response, error) {
+		Client: clientFunc(func(ctx context.Context, peer, connection int, path string) (*http.Response, error) {
 			return requestPath(ctx, peers[peer-1], path), ctx.Err()
-		},
+		}),
 		IsBusy:       func() bool { return false },
 		GetFreeBytes: func() (uint64, error) { return 1 << 30, nil },
 		Deliver:      func(result machine.Result) { f.results <- result },
@@ -83,6 +83,12 @@ func newCompleteFixture(t *testing.T, peers ...http.Handler) *fixture {
 		f.requireError(f.runPublishJob(round), nil)
 	}
 	return f
+}
+
+type clientFunc func(ctx context.Context, peer, connection int, path string) (*http.Response, error)
+
+func (f clientFunc) Get(ctx context.Context, peer, connection int, path string) (*http.Response, error) {
+	return f(ctx, peer, connection, path)
 }
 
 // requestPath returns peer's response once its first byte is written.

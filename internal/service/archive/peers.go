@@ -29,9 +29,6 @@ const (
 	longPieceTimeout  = 20 * time.Second
 )
 
-// connectionCount fills 1 Gbit/s over an 80 ms round trip.
-const connectionCount = 4
-
 var (
 	errSlowPeer = errors.New("the peer delivers too slowly")
 	errNoHolder = errors.New("no member of a quorum has it")
@@ -110,7 +107,7 @@ func (a *Archive) tryPeers(round uint64, fetch func(source) error) error {
 
 // openPeerPath returns the body of peer's successful answer to a GET request for path.
 func (a *Archive) openPeerPath(ctx context.Context, peer int, path string) (io.ReadCloser, error) {
-	response, err := a.config.RequestPath(ctx, peer, 0, path)
+	response, err := a.config.Client.Get(ctx, peer, bulk.CatchUpConnections.First, path)
 	if err != nil {
 		return nil, err
 	}
@@ -165,8 +162,8 @@ func (s source) downloadFile(entry protocol.ManifestEntry, path string) error {
 	}
 	defer file.Close()
 	err = s.runTransfer(func(ctx context.Context, reportProgress func(int64)) error {
-		return bulk.DownloadInto(ctx, file, entry.Size, bulk.Source{
-			Get: s.archive.config.RequestPath, Peer: s.peer, Path: s.formatPath(entry.Name), ConnectionCount: connectionCount, ReportProgress: reportProgress,
+		return bulk.NewFile(file, entry.Size).Download(ctx, bulk.Source{
+			Client: s.archive.config.Client, Peer: s.peer, Path: s.formatPath(entry.Name), Connections: bulk.CatchUpConnections, ReportProgress: reportProgress,
 		})
 	})
 	if err != nil {

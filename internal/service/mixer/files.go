@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"maps"
-	"sync"
 	"sync/atomic"
 
 	"petrel.example/petrel/internal/crypto/contenthash"
@@ -30,8 +29,7 @@ type workFile struct {
 	isPublished bool
 	columns     *elgamal.Columns // Of a list or a column; otherwise nil.
 	// hash is the content hash that was reported to the cascade.
-	hash      atomic.Pointer[protocol.Hash]
-	hashMutex sync.Mutex // Held while hash is computed.
+	hash atomic.Pointer[protocol.Hash]
 
 	preparedShares map[roundrecord.Slice]*preparedShare // Of the last list. Mixer.mutex guards the map.
 	checkRow       atomic.Pointer[decrypt.CheckRow]     // Of a slice's plaintexts.
@@ -106,21 +104,13 @@ func (f *workFile) releaseColumns() {
 	}
 }
 
-func (f *workFile) computeHash(ctx context.Context) (protocol.Hash, error) {
-	return contenthash.SumReader(f.NewReader(ctx), f.Size)
-}
-
 // getHash returns the content hash of f, once f is complete. It computes it once.
 func (f *workFile) getHash(ctx context.Context) (protocol.Hash, error) {
-	if err := f.WaitForSize(ctx, f.Size); err != nil {
-		return protocol.Hash{}, err
-	}
-	f.hashMutex.Lock()
-	defer f.hashMutex.Unlock()
 	if hash := f.hash.Load(); hash != nil {
 		return *hash, nil
 	}
-	hash, err := f.computeHash(ctx)
+	sum, err := f.ComputeHash(ctx)
+	hash := protocol.Hash(sum)
 	if err == nil {
 		f.hash.Store(&hash)
 	}
@@ -173,7 +163,7 @@ func (f *workFile) isIntact(ctx context.Context) bool {
 	if expected == nil {
 		return f.IsReadable()
 	}
-	actual, err := f.computeHash(ctx)
+	actual, err := contenthash.SumReader(f.NewReader(ctx), f.Size)
 	return actual == *expected || errors.Is(err, bulk.ErrRemoved)
 }
 

@@ -9,7 +9,6 @@ import (
 	"io"
 	"log/slog"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"petrel.example/petrel/internal/crypto/decrypt"
@@ -39,7 +38,7 @@ type Config struct {
 	Committee *decrypt.Committee
 	KeyShare  *decrypt.KeyShare
 	Files     *bulk.Store
-	Get       bulk.GetFunc
+	Client    bulk.DuplexClient
 	// ReadColumns returns the columns of the input set with the given root, in ID order.
 	ReadColumns func(round uint64, root protocol.Hash) ([elgamal.ColumnCount][]byte, error)
 	// CheckEvidence reports whether evidence holds, and then stores it. During the
@@ -68,8 +67,8 @@ type Mixer struct {
 	workers sync.WaitGroup
 	// backgroundMutex runs short background jobs in turn. Together, their threads
 	// would outweigh those of a critical job.
-	backgroundMutex    sync.Mutex
-	skippedWarmUpCount atomic.Int64 // The warm-ups still to leave out.
+	backgroundMutex sync.Mutex
+	padding         bulk.PaddingClient
 
 	mutex            sync.Mutex
 	rounds           map[uint64]*round
@@ -83,6 +82,7 @@ func New(config Config) *Mixer {
 	return &Mixer{
 		Config:           config,
 		pool:             shuffle.NewPool(config.Committee.GetPublicKey()),
+		padding:          bulk.PaddingClient{Client: config.Client},
 		ctx:              ctx,
 		cancel:           cancel,
 		rounds:           map[uint64]*round{},
@@ -140,6 +140,8 @@ func (m *Mixer) Start(job cascade.Job) {
 		m.openRound(job.Round).dropFile(job.File)
 	case cascade.Precompute:
 		m.startPrecompute(job.RowCount)
+	case cascade.Offer:
+		m.offerFile(job)
 	case cascade.WarmUp:
 		m.startWarmUp(job.Peers)
 	case cascade.Probe:

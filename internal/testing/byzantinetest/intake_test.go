@@ -16,7 +16,7 @@ func (c *cluster) injectBatches(recipients []int, batches ...testnet.Batch) {
 	for _, batch := range batches {
 		frame := machine.Encode(map[string]any{"Batch": batch.SignedBatchHeader, "Body": roundrecord.JoinSubmissions(batch.Submissions)})
 		for _, recipient := range recipients {
-			c.nodes[batch.Header.Source].Sender.SendFrame(recipient, frame)
+			c.nodes[batch.Header.Source].Sender.SendFrame(recipient, frame, false)
 		}
 	}
 }

@@ -83,9 +83,9 @@ func (n *node) SendMessage(envelope machine.Envelope) {
 }
 
 // SendFrame implements operator.Sender.
-func (n *node) SendFrame(recipient int, frame []byte) {
+func (n *node) SendFrame(recipient int, frame []byte, isReply bool) {
 	if !n.getBehaviour().dropsBatches {
-		n.Sender.SendFrame(recipient, frame)
+		n.Sender.SendFrame(recipient, frame, isReply)
 	}
 }
 

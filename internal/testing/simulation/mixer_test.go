@@ -191,7 +191,7 @@ func (p *process) runCascadeJob(job machine.Job) {
 		return
 	}
 	switch job := job.(type) {
-	case cascade.WarmUp, cascade.SetMix:
+	case cascade.WarmUp, cascade.SetMix, cascade.Offer:
 	case cascade.Precompute:
 		p.precomputePads(job.RowCount)
 	case cascade.PrepareShare:

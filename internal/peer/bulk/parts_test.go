@@ -1,0 +1,144 @@
+package bulk
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"os"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+
+	"golang.org/x/sync/errgroup"
+
+	"petrel.example/petrel/internal/crypto/contenthash"
+	"petrel.example/petrel/internal/peer/link"
+)
+
+func expectContent(t *testing.T, file *File, expected []byte) {
+	t.Helper()
+	expectPrefix(t, file, expected)
+	if hash, err := file.ComputeHash(t.Context()); err != nil || hash != contenthash.Sum(expected) {
+		t.Errorf("hash %x with error %v, expected %x", hash, err, contenthash.Sum(expected))
+	}
+}
+
+// ignoreEndParameter answers as release 0.2.0 does.
+func ignoreEndParameter(handler http.Handler) http.HandlerFunc {
+	return func(response http.ResponseWriter, request *http.Request) {
+		request.URL.RawQuery, _, _ = strings.Cut(request.URL.RawQuery, "&"+endParameter)
+		handler.ServeHTTP(response, request)
+	}
+}
+
+func TestPartsAreRelayedAndJoined(t *testing.T) {
+	const partCount = 4
+	for _, size := range []int64{1, 2 * pieceSize, 13*pieceSize + 5} {
+		data, origin := drawBytes(int(size)), newStore(t)
+		origin.Open(testName, size).Write(data)
+		for _, handler := range []http.Handler{origin, ignoreEndParameter(origin)} {
+			file := newStore(t).OpenInMemory(testName, size)
+			for _, index := range []int{2, 0, 3, 1} {
+				relay, part := newStore(t), LocatePart(size, index, partCount)
+				relayed := relay.Open(testName, size)
+				err := errors.Join(relayed.DownloadPart(t.Context(), newSource(t, handler, 3), index, partCount), file.DownloadPart(t.Context(), newSource(t, relay, 2), index, partCount))
+				if heldSize := relayed.CountHeldBytes(Range{End: size}); err != nil || heldSize != part.End-part.Start {
+					t.Fatalf("the relay holds %d bytes with error %v, expected range %v", heldSize, err, part)
+				}
+			}
+			expectContent(t, file, data)
+		}
+	}
+}
+
+func TestOverlappingDownloadsWriteNoByteTwice(t *testing.T) {
+	const size = 40 * pieceSize
+	file := newStore(t).Open(testName, size)
+	var downloads errgroup.Group
+	for range 3 {
+		origin := newStore(t)
+		origin.Open(testName, size).Write(drawBytes(size))
+		source := newSource(t, origin, 3)
+		downloads.Go(func() error { return file.Download(t.Context(), source) })
+	}
+	// This source never sends a byte, and its download ends with the others.
+	silent := newSource(t, newStore(t), 1)
+	downloads.Go(func() error { return file.Download(t.Context(), silent) })
+	consumed := make([]byte, size)
+	for offset := 0; offset < size; offset += 1024 {
+		file.NewReader(t.Context()).ReadAt(consumed[offset:][:1024], int64(offset))
+	}
+	if err := downloads.Wait(); err != nil {
+		t.Fatal(err)
+	}
+	expectContent(t, file, consumed)
+}
+
+func TestMemoryIsReusedWithoutShowingOldBytes(t *testing.T) {
+	const size = 3*segmentSize - 1
+	store := newStore(t)
+	first := store.OpenInMemory(testName, size)
+	first.Write(drawBytes(size))
+	store.RemoveThrough(1)
+	if _, err := first.NewReader(t.Context()).ReadAt(make([]byte, 1), 0); !errors.Is(err, ErrRemoved) || len(store.memory.free) != 3 {
+		t.Fatalf("error %v and %d free segments, expected ErrRemoved and 3", err, len(store.memory.free))
+	}
+	second, data := store.OpenInMemory(Name{2, "list"}, size), drawBytes(size)
+	second.Write(data[:10])
+	cancelled, cancel := context.WithCancel(t.Context())
+	cancel()
+	if _, err := second.NewReader(cancelled).ReadAt(make([]byte, 11), 0); !errors.Is(err, context.Canceled) {
+		t.Errorf("a read past the written bytes has error %v, expected it to wait", err)
+	}
+	second.Write(data[10:])
+	expectContent(t, second, data)
+	if entries, _ := os.ReadDir(store.directory); len(entries) > 0 || len(store.memory.free) > 0 {
+		t.Errorf("%d files on disk and %d free segments, expected none", len(entries), len(store.memory.free))
+	}
+}
+
+// classRecorder counts the pieces of a response by the class in which they are written.
+type classRecorder struct {
+	http.ResponseWriter
+	addPiece func()
+}
+
+func (r classRecorder) Write(data []byte) (int, error) {
+	r.addPiece()
+	return r.ResponseWriter.Write(data)
+}
+
+func (r classRecorder) Unwrap() http.ResponseWriter { return r.ResponseWriter }
+
+func TestOfferCoversOneCopyForOnePeer(t *testing.T) {
+	const size = 8 * pieceSize
+	origin := newStore(t)
+	origin.Offer(testName, 2, link.Round+1)
+	origin.Offer(testName, 2, link.Round)
+	origin.Open(testName, size).Write(drawBytes(size))
+	countUrgentPieces := func(peer int) (count int) {
+		var mutex sync.Mutex
+		source := newSource(t, http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+			flow := &link.Flow{Peer: peer}
+			origin.ServeHTTP(classRecorder{response, func() {
+				mutex.Lock()
+				defer mutex.Unlock()
+				if flow.Class == link.Round {
+					count++
+				}
+			}}, request.WithContext(link.WithFlow(request.Context(), flow)))
+		}), 3)
+		if err := newStore(t).Open(testName, size).Download(t.Context(), source); err != nil {
+			t.Fatal(err)
+		}
+		origin.Offer(testName, 2, link.Round) // A repeated offer refills nothing.
+		mutex.Lock()
+		defer mutex.Unlock()
+		return count
+	}
+	counts := []int{countUrgentPieces(3), countUrgentPieces(2), countUrgentPieces(2), countUrgentPieces(2)}
+	if expected := []int{0, 8, 2, 0}; !slices.Equal(counts, expected) {
+		t.Errorf("the downloads had %v urgent pieces, expected %v", counts, expected)
+	}
+}

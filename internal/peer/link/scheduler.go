@@ -1,0 +1,214 @@
+package link
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// burstDuration is how long unused capacity is kept. It covers a late timer on busy cores.
+	burstDuration = 30 * time.Millisecond
+	// roundByteWeight is what a byte of the round takes from the capacity for Spare. Above 1, the
+	// round displaces Spare also while the capacity is overestimated.
+	roundByteWeight = 4
+	// Spare may send one byte for every spareShareDivisor of the other classes, so it never starves.
+	spareShareDivisor = 64
+)
+
+// Config describes one operator's link.
+type Config struct {
+	Self          int // This operator's roster index, from 1.
+	OperatorCount int
+	// Measure is called by one goroutine.
+	Measure func() Measurement
+}
+
+// Measurement is what TCP knows about the link.
+type Measurement struct {
+	// AcknowledgedSize counts the bytes that peers have acknowledged since the last measurement.
+	AcknowledgedSize int64
+	// QueueDelays holds, for each connected peer, the round-trip time above its minimum.
+	QueueDelays []time.Duration
+}
+
+// Scheduler orders the writes to one link. It is safe for concurrent use.
+type Scheduler struct {
+	config          Config
+	openWriteCounts []atomic.Int64 // By peer: the admitted writes that have not returned.
+
+	mutex sync.Mutex
+	rate  float64 // In bytes a second.
+	// A write is admitted while tokens is positive, and a Spare one needs spareTokens too.
+	// spareCredit is the guaranteed share of Spare. All three count bytes.
+	tokens, spareTokens, spareCredit float64
+	refilledAt                       time.Time
+	timer                            *time.Timer
+	queues                           [Spare + 1]classQueue
+	deliveredSize                    int64 // Acknowledged by peers, or admitted for Public.
+}
+
+// pendingWrite's admitted is closed when it may proceed.
+type pendingWrite struct {
+	size     int
+	admitted chan struct{}
+}
+
+// classQueue holds the pending writes of one class. Its peers take turns, however many
+// connections each has.
+type classQueue struct {
+	writes     [][]pendingWrite // By peer.
+	lastPeer   int
+	admittedAt time.Time
+}
+
+// findNextPeer returns the peer whose turn it is, or false if the queue is empty.
+func (q *classQueue) findNextPeer() (int, bool) {
+	for distance := range q.writes {
+		if peer := (q.lastPeer + 1 + distance) % len(q.writes); len(q.writes[peer]) > 0 {
+			return peer, true
+		}
+	}
+	return 0, false
+}
+
+// NewScheduler returns a scheduler that assumes initialCapacity until MeasureCapacity runs.
+func NewScheduler(config Config) *Scheduler {
+	s := &Scheduler{config: config, openWriteCounts: make([]atomic.Int64, config.OperatorCount+1), rate: initialCapacity}
+	for class := range s.queues {
+		s.queues[class] = classQueue{writes: make([][]pendingWrite, config.OperatorCount+1), lastPeer: config.Self}
+	}
+	s.timer = time.AfterFunc(time.Hour, func() {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		s.admitPendingWrites()
+	})
+	s.timer.Stop()
+	return s
+}
+
+// admitWrite blocks until size bytes of class may be written to peer.
+func (s *Scheduler) admitWrite(ctx context.Context, class Class, peer, size int) error {
+	own, writes := pendingWrite{size, make(chan struct{})}, &s.queues[class].writes[peer]
+	s.mutex.Lock()
+	*writes = append(*writes, own)
+	s.admitPendingWrites()
+	s.mutex.Unlock()
+	select {
+	case <-own.admitted:
+		return nil
+	case <-ctx.Done():
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		*writes = slices.DeleteFunc(*writes, func(write pendingWrite) bool { return write == own })
+		return ctx.Err()
+	}
+}
+
+func (s *Scheduler) getBurstSize() float64 { return s.rate * burstDuration.Seconds() }
+
+// getBalance returns the tokens for a write of class, which waits unless they are positive.
+func (s *Scheduler) getBalance(class Class) float64 {
+	switch {
+	case class == Control:
+		return 1
+	case class == Batches:
+		return s.tokens + maxWriteSize + s.getBurstSize()
+	case class == Spare && s.spareCredit <= 0:
+		return min(s.tokens, s.spareTokens)
+	case class < Spare && slices.ContainsFunc(s.queues[Round:class], func(q classQueue) bool { return s.refilledAt.Sub(q.admittedAt) < burstDuration }):
+		// A connection has one pending write, so a more urgent transfer needs tokens kept for its next ones.
+		return s.tokens - s.getBurstSize()/2
+	}
+	return s.tokens
+}
+
+// findNextWrite returns the class and peer of the write that goes next, or false if none is pending.
+func (s *Scheduler) findNextWrite() (Class, int, bool) {
+	for class := range Spare + 1 {
+		if class == Round && s.spareCredit > 0 {
+			if peer, isFound := s.queues[Spare].findNextPeer(); isFound {
+				return Spare, peer, true
+			}
+		}
+		if peer, isFound := s.queues[class].findNextPeer(); isFound {
+			return class, peer, true
+		}
+	}
+	return 0, 0, false
+}
+
+// admitPendingWrites admits writes while there are tokens, and sets the timer for the next one.
+// The caller holds the mutex.
+func (s *Scheduler) admitPendingWrites() {
+	now := time.Now()
+	refill := s.rate * now.Sub(s.refilledAt).Seconds()
+	s.tokens, s.spareTokens, s.refilledAt = min(s.tokens+refill, s.getBurstSize()), min(s.spareTokens+refill, s.getBurstSize()), now
+	for class, peer, isFound := s.findNextWrite(); isFound; class, peer, isFound = s.findNextWrite() {
+		if balance := s.getBalance(class); balance <= 0 {
+			s.timer.Reset(max(time.Duration(-balance/s.rate*float64(time.Second)), time.Millisecond))
+			return
+		}
+		queue := &s.queues[class]
+		write := queue.writes[peer][0]
+		queue.writes[peer], queue.lastPeer, queue.admittedAt = queue.writes[peer][1:], peer, now
+		s.chargeWrite(class, float64(write.size))
+		if peer == Public {
+			s.deliveredSize += int64(write.size)
+		}
+		close(write.admitted)
+	}
+}
+
+func (s *Scheduler) chargeWrite(class Class, size float64) {
+	weight := 1.0
+	if class >= Round && class < Spare {
+		weight = roundByteWeight
+	}
+	minTokens := -2 * (maxWriteSize + s.getBurstSize())
+	s.tokens, s.spareTokens = max(s.tokens-size, minTokens), max(s.spareTokens-weight*size, minTokens)
+	if class != Spare {
+		s.spareCredit = min(s.spareCredit+size/spareShareDivisor, maxWriteSize)
+	} else if s.spareCredit > 0 {
+		s.spareCredit -= size
+	}
+}
+
+// MeasureCapacity keeps the rate of admission at the capacity of the link, until ctx is done.
+func (s *Scheduler) MeasureCapacity(ctx context.Context) {
+	estimator := newCapacityEstimator()
+	for ticks := time.Tick(sampleInterval); ; {
+		select {
+		case <-ticks:
+		case <-ctx.Done():
+			return
+		}
+		measurement := s.config.Measure()
+		s.mutex.Lock()
+		s.rate = estimator.addSample(s.takeSample(measurement))
+		s.admitPendingWrites()
+		s.mutex.Unlock()
+	}
+}
+
+// takeSample trusts only what a majority of peers shows, since a slow or lying receiver says
+// nothing about this link. The caller holds the mutex.
+func (s *Scheduler) takeSample(measurement Measurement) sample {
+	s.deliveredSize += measurement.AcknowledgedSize
+	next := sample{time: time.Now(), deliveredSize: s.deliveredSize}
+	if delays := slices.Sorted(slices.Values(measurement.QueueDelays)); len(delays) > 0 {
+		next.queueDelay = delays[(len(delays)-1)/2]
+	}
+	blockedPeerCount := 0
+	for peer := 1; peer <= s.config.OperatorCount; peer++ {
+		if s.openWriteCounts[peer].Load() > 0 {
+			blockedPeerCount++
+		}
+	}
+	_, _, hasPendingWrite := s.findNextWrite()
+	hasOpenWrite := blockedPeerCount > 0 || s.openWriteCounts[Public].Load() > 0
+	next.isSaturated = hasPendingWrite && s.tokens <= 0 || blockedPeerCount > s.config.OperatorCount/2 || hasOpenWrite && next.queueDelay > maxQueueDelay
+	return next
+}

@@ -1,0 +1,147 @@
+package link
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+const (
+	testRoundTrip = 80 * time.Millisecond
+	testWriteSize = 64 << 10
+	gigabit       = 125e6
+)
+
+// testLink is a scheduler in front of a router with one first-in, first-out queue. It runs in virtual time.
+type testLink struct {
+	*Scheduler
+	t                *testing.T
+	acknowledgedSize atomic.Int64
+
+	routerMutex sync.Mutex
+	capacity    float64
+	idleAt      time.Time // When the router has sent its queue.
+}
+
+func runOnLink(t *testing.T, capacity float64, test func(*testLink)) {
+	synctest.Test(t, func(t *testing.T) {
+		l := &testLink{t: t, capacity: capacity}
+		l.Scheduler = NewScheduler(Config{Self: 1, OperatorCount: 9, Measure: func() Measurement {
+			return Measurement{l.acknowledgedSize.Swap(0), []time.Duration{l.queueBytes(0)}}
+		}})
+		go l.MeasureCapacity(t.Context())
+		test(l)
+	})
+}
+
+// queueBytes returns how long the router takes until it has sent size more bytes.
+func (l *testLink) queueBytes(size int) time.Duration {
+	l.routerMutex.Lock()
+	defer l.routerMutex.Unlock()
+	l.idleAt = time.Now().Add(max(time.Until(l.idleAt), 0) + time.Duration(float64(size)/l.capacity*float64(time.Second)))
+	return time.Until(l.idleAt)
+}
+
+// testConnection has a fixed window of unacknowledged writes.
+type testConnection struct {
+	link          *testLink
+	window        chan struct{}
+	deliveredSize *atomic.Int64
+}
+
+func (c testConnection) Write(data []byte) (int, error) {
+	select {
+	case c.window <- struct{}{}:
+	case <-c.link.t.Context().Done():
+		return 0, context.Canceled
+	}
+	time.AfterFunc(c.link.queueBytes(len(data))+testRoundTrip, func() {
+		c.link.acknowledgedSize.Add(int64(len(data)))
+		c.deliveredSize.Add(int64(len(data)))
+		<-c.window
+	})
+	return len(data), nil
+}
+
+// startTransfers sends to each of peers without end, on connections that could together carry
+// maxRate to one peer. It returns the count of delivered bytes.
+func (l *testLink) startTransfers(class Class, connectionCount int, maxRate float64, peers ...int) *atomic.Int64 {
+	deliveredSize, data := new(atomic.Int64), make([]byte, testWriteSize)
+	windowLength := int(maxRate*testRoundTrip.Seconds())/testWriteSize/connectionCount + 1
+	for _, peer := range slices.Repeat(peers, connectionCount) {
+		flow, connection := Flow{l.Scheduler, peer, class}, testConnection{l, make(chan struct{}, windowLength), deliveredSize}
+		go func() {
+			for l.t.Context().Err() == nil {
+				flow.Write(l.t.Context(), connection, data)
+			}
+		}()
+	}
+	return deliveredSize
+}
+
+// expectShare lets settleTime pass, and then measures a transfer's fraction of the capacity.
+func (l *testLink) expectShare(deliveredSize *atomic.Int64, settleTime time.Duration, minShare float64) {
+	l.t.Helper()
+	const duration = 3 * time.Second
+	time.Sleep(settleTime)
+	startSize := deliveredSize.Load()
+	time.Sleep(duration)
+	if share := float64(deliveredSize.Load()-startSize) / duration.Seconds() / l.capacity; share < minShare {
+		l.t.Errorf("the transfer has %.3f of %g bytes a second, expected at least %v", share, l.capacity, minShare)
+	}
+}
+
+func TestUrgentTransferDisplacesOthersAtAnyCapacity(t *testing.T) {
+	for _, capacity := range []float64{gigabit / 30, gigabit / 10, gigabit, 4 * gigabit} {
+		runOnLink(t, capacity, func(l *testLink) {
+			l.expectShare(l.startTransfers(Round+1, 3, capacity, 2, 3, 4, 5, 6, 7, 8, 9), 2*time.Second, 0.95)
+			l.expectShare(l.startTransfers(Round, 6, 2*capacity, 2), 3*time.Second, 0.85)
+		})
+	}
+}
+
+func TestGreedyPeersDoNotSlowTheRound(t *testing.T) {
+	for _, capacity := range []float64{gigabit / 10, gigabit} {
+		runOnLink(t, capacity, func(l *testLink) {
+			greedy := l.startTransfers(Spare, 16, 4*capacity, 6, 7, 8, 9)
+			l.expectShare(greedy, 5*time.Second, 0.95)
+			l.expectShare(l.startTransfers(Round, 6, 2*capacity, 2), testRoundTrip, 0.85)
+			l.expectShare(greedy, 0, 0.5/spareShareDivisor)
+		})
+	}
+}
+
+func TestSlowReceiversHoldNothingBack(t *testing.T) {
+	runOnLink(t, gigabit, func(l *testLink) {
+		l.startTransfers(Round, 1, gigabit/200, 2, 3, 4, 5)
+		time.Sleep(10 * time.Second)
+		l.expectShare(l.startTransfers(Round+1, 3, 2*gigabit, 6), testRoundTrip, 0.9)
+	})
+}
+
+func TestPeersShareAClassWhateverTheirConnectionCount(t *testing.T) {
+	runOnLink(t, gigabit, func(l *testLink) {
+		l.startTransfers(Spare, 16, 8*gigabit, 2)
+		l.expectShare(l.startTransfers(Spare, 2, gigabit, 3), time.Second, 0.45)
+	})
+}
+
+func TestRateFollowsTheCapacityAndKeepsTheRouterQueueShort(t *testing.T) {
+	runOnLink(t, gigabit, func(l *testLink) {
+		transfers := l.startTransfers(Round, 3, gigabit/4, 2, 3, 4, 5, 6, 7, 8, 9)
+		for _, capacity := range []float64{gigabit / 10, gigabit, gigabit / 4} {
+			l.routerMutex.Lock()
+			l.capacity = capacity
+			l.routerMutex.Unlock()
+			l.expectShare(transfers, 6*time.Second, 0.95)
+			// A control message waits only in the router.
+			if delay := l.queueBytes(0); delay > 3*maxQueueDelay {
+				l.t.Errorf("the router's queue takes %v at %g bytes a second", delay, capacity)
+			}
+		}
+	})
+}
