@@ -21,10 +21,11 @@ func newLoadgenCommand() *cobra.Command {
 		Short: "Send load to a network and check its promises",
 		Long: `Sends open-loop load for some rounds: a base rate, then a burst before each
 cutoff, mostly at a few entries. Reports the time to a receipt and to publication,
-and checks the history against five promises: a receipt gives exactly one output
+and checks the history against six promises: a receipt gives exactly one output
 (P1), the outputs match the inputs (P2), all operators publish the same rounds (P3)
-within 180 s (P4), and a quorum shuffles each round (P5). The payloads are random
-and are published like any others, so use a test network.
+within 180 s (P4), a quorum shuffles each round (P5), and a receipt before the
+cutoff is in that round, in a list of at least min_round_size (P6). The payloads are
+random and are published like any others, so use a test network.
 
 To send from several machines, give each the same --first-round, a part of the
 rates and a --history file. Then pass all the files to "petrel loadgen check".`,
@@ -147,7 +148,7 @@ func printLoadReport(command *cobra.Command, report loadgen.Report) error {
 	latency := report.ReceiptLatency
 	fmt.Fprintf(output, "\nTime to a receipt: p50 %.0f ms, p90 %.0f ms, p99 %.0f ms, p99.9 %.0f ms, max %.0f ms\n",
 		1000*latency.P50Seconds, 1000*latency.P90Seconds, 1000*latency.P99Seconds, 1000*latency.P999Seconds, 1000*latency.MaxSeconds)
-	fmt.Fprintf(output, "Violations of P1 to P5: %d\n", report.ViolationCount)
+	fmt.Fprintf(output, "Violations of P1 to P6: %d\n", report.ViolationCount)
 	for _, violation := range report.Violations {
 		fmt.Fprintf(output, "  %s: %s\n", violation.Promise, violation.Detail)
 	}

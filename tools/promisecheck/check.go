@@ -12,6 +12,7 @@ import (
 
 const (
 	publicationLimit = 180 * time.Second
+	replyLimit       = 3 * time.Second
 	clockTolerance   = 2 * time.Second
 )
 
@@ -39,7 +40,7 @@ func (r *record) checkRound(number int) {
 	}
 	if round.content != nil {
 		r.checkContent(number)
-		r.checkReserve(number)
+		r.checkOnTimeReceipts(number)
 	}
 	if round.content != nil && previous.content != nil {
 		for _, s := range previous.submissions {
@@ -91,36 +92,53 @@ func (r *record) checkContent(number int) {
 	}
 }
 
-// checkReserve requires min_round_size inputs with the previous label, if that label has any receipt.
-func (r *record) checkReserve(number int) {
-	carriedCount := 0
-	for _, id := range r.rounds[number].content.inputs {
-		if id.getLabel() < number {
-			carriedCount++
+// checkOnTimeReceipts requires every submission with a receipt before the round's cutoff to be in that round.
+func (r *record) checkOnTimeReceipts(number int) {
+	round := &r.rounds[number]
+	for _, s := range round.submissions {
+		if s.isOnTime && r.hasOnTimeRules(number) && !containsID(round.content.inputs, s.id) {
+			r.addViolation("P6", "%v (index %d) had its receipt before the cutoff, and is not in round %d", s.id, s.index, number)
 		}
-	}
-	if minimum := r.network.MinRoundSize; minimum > 1 && carriedCount < minimum && r.rounds[number-1].countReceipts() > 0 {
-		r.addViolation("reserve", "label %d has receipts, but only %d inputs in round %d", number-1, carriedCount, number)
 	}
 }
 
-// checkMinimum requires a label to get awaiting_submissions, and no receipt, until min_round_size submissions were sent.
+// countCover returns the most submissions that a round could have published with one of label when a was answered.
+func (r *record) countCover(label int, a attempt) int {
+	previousCount, nextCount := 0, 0
+	if r.hasOnTimeRules(label) {
+		previousCount = a.sentCounts[0]
+		if c := r.rounds[label-1].content; c != nil { // What its own round published is no cover.
+			first, _ := slices.BinarySearchFunc(c.inputs, label-1, func(id submissionID, label int) int { return id.getLabel() - label })
+			previousCount -= len(c.inputs) - first
+		}
+	}
+	if r.hasOnTimeRules(label + 1) {
+		nextCount = a.sentCounts[2]
+	}
+	return a.sentCounts[1] + max(previousCount, nextCount)
+}
+
+// checkMinimum requires a label to get awaiting_submissions, and no receipt, until one of its rounds can reach min_round_size.
 func (r *record) checkMinimum(label int) {
 	round, minimum := &r.rounds[label], r.network.MinRoundSize
+	if round.header == nil { // The label's rules are not known yet.
+		return
+	}
 	hasAwaited := false
 	for _, a := range round.attempts {
-		if a.status == http.StatusOK && a.sentCount < minimum {
-			r.addViolation("minimum", "operator %d gave a receipt for label %d after %d submissions", a.operator, label, a.sentCount)
+		coverCount := r.countCover(label, a)
+		if a.status == http.StatusOK && coverCount < minimum {
+			r.addViolation("minimum", "operator %d gave a receipt for label %d after %d submissions for its round", a.operator, label, coverCount)
 		}
 		if p := a.awaiting; p != nil {
 			hasAwaited = true
-			if a.status != http.StatusTooManyRequests || p.Code != "overloaded" || p.MinRoundSize != minimum || p.SubmissionCount > min(a.sentCount, minimum-1) {
-				r.addViolation("awaiting", "operator %d answered %d %+v after %d submissions with label %d", a.operator, a.status, *p, a.sentCount, label)
+			if a.status != http.StatusTooManyRequests || p.Code != "overloaded" || p.MinRoundSize != minimum || p.SubmissionCount > min(coverCount, minimum-1) {
+				r.addViolation("awaiting", "operator %d answered %d %+v for label %d after %d submissions for its round", a.operator, a.status, *p, label, coverCount)
 			}
 		}
 	}
 	isClosed := label+1 < len(r.rounds) && r.rounds[label+1].content != nil
-	if isClosed && !hasAwaited && round.sentCount > 0 && round.sentCount < minimum && r.isEveryOperatorReady(label) {
+	if isClosed && !hasAwaited && round.sentCount > 0 && round.sentCount < minimum && round.countReceipts() == 0 && r.isEveryOperatorReady(label) {
 		r.addViolation("awaiting", "label %d has %d submissions, and no refusal said awaiting_submissions", label, round.sentCount)
 	}
 }
@@ -143,12 +161,13 @@ func (r *record) getQuorumDelay(number int, times map[int]time.Time) time.Durati
 	return slices.SortedFunc(maps.Values(times), time.Time.Compare)[r.network.getQuorum()-1].Sub(r.network.getCutoff(number))
 }
 
+func compareProbeEnd(p probe, t time.Time) int { return p.end.Compare(t) }
+
 // hasOnlyStatuses reports whether each probe of operator, from the last before start to the last before end, had one of statuses.
 func (r *record) hasOnlyStatuses(operator int, start, end time.Time, statuses ...int) bool {
 	probes := r.probes[operator]
-	compareEnd := func(p probe, t time.Time) int { return p.end.Compare(t) }
-	first, _ := slices.BinarySearchFunc(probes, start, compareEnd)
-	last, _ := slices.BinarySearchFunc(probes, end, compareEnd)
+	first, _ := slices.BinarySearchFunc(probes, start, compareProbeEnd)
+	last, _ := slices.BinarySearchFunc(probes, end, compareProbeEnd)
 	return first > 0 && !slices.ContainsFunc(probes[first-1:max(first, last)], func(p probe) bool { return !slices.Contains(statuses, p.status) })
 }
 
@@ -177,8 +196,29 @@ func (r *record) checkDelay(number int) {
 	}
 }
 
+// getResponsiveTime returns the duration of a without the time for which its operator may have been paused or
+// unreachable: that of each concurrent probe that failed or took over pollInterval, and the interval before it.
+// It returns 0 until a probe has ended after a.
+func (r *record) getResponsiveTime(a attempt) time.Duration {
+	probes, duration := r.probes[a.operator], a.end.Sub(a.start)
+	first, _ := slices.BinarySearchFunc(probes, a.start, compareProbeEnd)
+	for _, p := range probes[first:] {
+		if elapsed := p.end.Sub(p.start); p.status < 0 || elapsed > pollInterval {
+			duration -= elapsed + pollInterval
+		}
+		if !p.end.Before(a.end) {
+			return duration
+		}
+	}
+	return 0
+}
+
 func (r *record) checkAttempts(label int) {
 	for _, a := range r.rounds[label].attempts {
+		if elapsed := a.end.Sub(a.start); elapsed > replyLimit && a.status != statusConnectionError && r.getResponsiveTime(a) > replyLimit {
+			r.addViolation("reply", "operator %d kept answering /readyz, but held a submission with label %d for %v (status %d)",
+				a.operator, label, elapsed.Round(10*time.Millisecond), a.status)
+		}
 		switch a.status {
 		case http.StatusOK, statusConnectionError:
 		case statusTimeout:

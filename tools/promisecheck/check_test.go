@@ -68,11 +68,11 @@ func newValidRecord() *record {
 	r := newRecord(n, 1, 3, io.Discard)
 	for operator := 1; operator <= 3; operator++ {
 		n.Operators = append(n.Operators, rosterEntry{Key: hash(deriveKey(operator).Public().(ed25519.PublicKey))})
-		r.probes[operator] = []probe{{n.GenesisTime, http.StatusOK}}
+		r.probes[operator] = []probe{{n.GenesisTime, n.GenesisTime, http.StatusOK}}
 	}
 	var h header
 	for index, id := range []submissionID{firstID, carriedID, expiredID} {
-		h = header{Round: index + 1, Previous: h.Hash}
+		h = header{Round: index + 1, Previous: h.Hash, Configuration: n.hashConfiguration(0)}
 		r.rounds[h.Round].content = &content{isSorted: true}
 		if s := r.addSubmission(id, hashLeaf(derivePayload(id))); id != expiredID {
 			s.hasReceipt, h.InputCount, h.InputRoot, h.OutputRoot = true, 1, hashLeaf(id[:]), s.payloadHash
@@ -90,10 +90,19 @@ func TestBrokenRecordNamesItsPromise(t *testing.T) {
 	cutoff := newValidRecord().network.getCutoff(1)
 	delayRound := func(r *record) { r.rounds[1].headerTimes[2] = cutoff.Add(publicationLimit + time.Second) }
 	addUnreadyProbe := func(r *record, operator int, offset time.Duration) {
-		r.probes[operator] = append(r.probes[operator], probe{cutoff.Add(offset), http.StatusServiceUnavailable})
+		r.probes[operator] = append(r.probes[operator], probe{cutoff.Add(offset), cutoff.Add(offset), http.StatusServiceUnavailable})
 	}
 	addAwaiting := func(r *record, p problem) {
-		r.rounds[1].attempts = []attempt{{status: http.StatusTooManyRequests, hasRetryAfter: true, sentCount: 1, awaiting: &p}}
+		r.rounds[1].attempts = []attempt{{status: http.StatusTooManyRequests, hasRetryAfter: true, sentCounts: [3]int{1: 1}, awaiting: &p}}
+	}
+	setOnTimeRules := func(r *record) { copy(r.network.CeremonyID[:], onTimePrefix) }
+	addReceipt := func(r *record, sentCounts [3]int) {
+		r.rounds[2].attempts = []attempt{{status: http.StatusOK, sentCounts: sentCounts}}
+	}
+	addSlowReply := func(r *record, duration, probeDuration time.Duration) {
+		end := cutoff.Add(duration)
+		r.rounds[1].attempts = []attempt{{operator: 1, status: http.StatusOK, start: cutoff, end: end, sentCounts: [3]int{1: 1}}}
+		r.probes[1] = append(r.probes[1], probe{cutoff, cutoff.Add(probeDuration), http.StatusOK}, probe{end, end, http.StatusOK})
 	}
 	for _, test := range []struct {
 		name, promise string
@@ -129,12 +138,23 @@ func TestBrokenRecordNamesItsPromise(t *testing.T) {
 			r.rounds[1].attempts = []attempt{{operator: 1, status: statusTimeout, start: cutoff, end: cutoff.Add(requestTimeout)}}
 		}},
 		{"unsorted outputs", "P6", func(r *record) { r.rounds[1].content.isSorted = false }},
-		{"small round and small reserve", "P6 reserve", func(r *record) { r.network.MinRoundSize = 2 }},
+		{"small round", "P6", func(r *record) { r.network.MinRoundSize = 2 }},
+		{"on-time receipt in a reserve", "", func(r *record) { r.submissions[carriedID].isOnTime = true }},
+		{"on-time receipt in its round", "", func(r *record) { setOnTimeRules(r); r.submissions[firstID].isOnTime = true }},
+		{"on-time receipt in the next round", "P6", func(r *record) { setOnTimeRules(r); r.submissions[carriedID].isOnTime = true }},
+		{"cover from the previous label", "", func(r *record) { setOnTimeRules(r); addReceipt(r, [3]int{0: 2}) }},
+		{"cover from the next label", "", func(r *record) { setOnTimeRules(r); addReceipt(r, [3]int{2: 1}) }},
+		{"cover that is already published", "minimum", func(r *record) { setOnTimeRules(r); addReceipt(r, [3]int{0: 1}) }},
+		{"cover from other labels by the old rules", "minimum", func(r *record) { addReceipt(r, [3]int{2, 0, 1}) }},
+		{"reply at the limit", "", func(r *record) { addSlowReply(r, replyLimit, 0) }},
+		{"slow reply", "reply", func(r *record) { addSlowReply(r, replyLimit+time.Millisecond, pollInterval) }},
+		{"slow reply of a paused operator", "", func(r *record) { addSlowReply(r, 4*time.Second, 2*time.Second) }},
+		{"unknown amendment", "configuration", func(r *record) { r.learnMarker(header{Round: 3}) }},
 		{"receipt below the minimum", "minimum", func(r *record) { r.rounds[1].attempts = []attempt{{status: http.StatusOK}} }},
 		{"awaiting submissions", "", func(r *record) { addAwaiting(r, problem{Code: "overloaded", MinRoundSize: 1}) }},
 		{"awaiting another minimum", "awaiting", func(r *record) { addAwaiting(r, problem{Code: "overloaded", MinRoundSize: 2}) }},
 		{"awaiting at the minimum", "awaiting", func(r *record) { addAwaiting(r, problem{Code: "overloaded", SubmissionCount: 1, MinRoundSize: 1}) }},
-		{"small label without the reason", "P6 awaiting reserve", func(r *record) { r.network.MinRoundSize, r.rounds[2].sentCount = 2, 1 }},
+		{"small label without the reason", "P6 awaiting", func(r *record) { r.network.MinRoundSize, r.rounds[2].sentCount = 2, 1 }},
 		{"one decision with both kinds of commit", "", func(r *record) {
 			r.addDecision(1, 1, signDecision(commitStatement, []int{1, 2}, 1, 3))
 			r.addDecision(2, 1, signDecision(earlyCommitStatement, []int{1, 2}, 1, 2, 3))
@@ -238,12 +258,25 @@ func TestPointThatSurvivesAShuffleIsCounted(t *testing.T) {
 
 func TestInputSetKeepsTheReserveAndTheMinimum(t *testing.T) {
 	n, ids := &network{MinRoundSize: 2}, []submissionID{firstID, carriedID, expiredID, {7: 1, 8: 4}}
-	if inputs := n.computeInputSet(1, ids[:3], nil); len(inputs) != 0 {
+	if inputs := n.computeInputSet(1, false, ids[:3], nil); len(inputs) != 0 {
 		t.Errorf("three candidates give the inputs %v, expected none", inputs)
 	}
-	first := n.computeInputSet(1, ids, nil)
-	second := n.computeInputSet(2, ids, first)
+	first := n.computeInputSet(1, false, ids, nil)
+	second := n.computeInputSet(2, false, ids, first)
 	if all := slices.SortedFunc(slices.Values(slices.Concat(first, second)), compareIDs); len(first) != 2 || !slices.Equal(all, ids) {
 		t.Errorf("four candidates give the inputs %v and %v, expected two in each round", first, second)
+	}
+}
+
+func TestOnTimeRulesStartThreeLabelsAfterTheMarker(t *testing.T) {
+	r := newValidRecord()
+	r.learnMarker(header{Round: 9, Configuration: r.network.hashConfiguration(5)})
+	r.learnMarker(header{Round: 4, Configuration: r.network.hashConfiguration(0)})
+	if r.hasOnTimeRules(7) || !r.hasOnTimeRules(8) || len(r.violations) > 0 {
+		t.Errorf("marker in round %d with violations %v, expected round 5 and none", r.markerRound, r.violations)
+	}
+	n, ids := &network{MinRoundSize: 2}, []submissionID{firstID, carriedID}
+	if whole, small := n.computeInputSet(1, true, ids, nil), n.computeInputSet(2, true, ids, ids[:1]); !slices.Equal(whole, ids) || len(small) > 0 {
+		t.Errorf("two candidates give %v and one gives %v, expected both and none", whole, small)
 	}
 }

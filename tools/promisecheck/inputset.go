@@ -1,6 +1,6 @@
 package main
 
-// This file implements the decisions and the input set of docs/spec.md, for a network without amendments.
+// This file implements the decisions and the input set of docs/spec.md, for a network whose min_round_size is constant.
 
 import (
 	"bytes"
@@ -28,8 +28,9 @@ type decision struct {
 }
 
 type seal struct {
-	Tips      []tip
-	Signature signature
+	Tips       []tip
+	Amendments []marker
+	Signature  signature
 }
 
 type tip struct {
@@ -41,7 +42,11 @@ type tip struct {
 func (n *network) verifyDecision(d decision, round int) (digest hash, err error) {
 	fields, previousOperator := []any{len(d.Value.Seals)}, 0
 	for _, s := range d.Value.Seals {
-		sealDigest := hashMessage("seal", round, len(s.Tips), s.Tips, 0)
+		sealFields := []any{round, len(s.Tips), s.Tips, len(s.Amendments)}
+		for _, amendment := range s.Amendments {
+			sealFields = append(sealFields, amendment.computeDigest())
+		}
+		sealDigest := hashMessage("seal", sealFields...)
 		if s.Signature.Operator <= previousOperator {
 			return digest, errors.New("the seals do not ascend by operator")
 		}
@@ -89,12 +94,13 @@ func listDecidedIDs(records transcriptRecords, round int, batchFile []byte) (ids
 	return ids, nil
 }
 
-// computeInputSet removes the previous round's inputs and the reserve from decided, and applies min_round_size.
-func (n *network) computeInputSet(round int, decided, previousInputs []submissionID) []submissionID {
+// computeInputSet removes the previous round's inputs from decided, and applies min_round_size. A round without the
+// on-time rules also holds back a reserve.
+func (n *network) computeInputSet(round int, hasOnTimeRules bool, decided, previousInputs []submissionID) []submissionID {
 	candidates := slices.DeleteFunc(slices.Compact(slices.SortedFunc(slices.Values(decided), compareIDs)), func(id submissionID) bool {
 		return containsID(previousInputs, id)
 	})
-	if n.MinRoundSize > 1 {
+	if !hasOnTimeRules && n.MinRoundSize > 1 {
 		var leafHashes []hash
 		for _, id := range candidates {
 			leafHashes = append(leafHashes, hashLeaf(id[:]))

@@ -153,10 +153,12 @@ func (r *recorder) recordAttempt(s *submission, result response) (hasReceipt boo
 		}
 	}
 	r.runLocked(func() {
-		round := &r.rounds[s.id.getLabel()]
-		result.sentCount = round.sentCount
+		label := s.id.getLabel()
+		round := &r.rounds[label]
+		result.sentCounts = [3]int{r.rounds[label-1].sentCount, round.sentCount, r.rounds[label+1].sentCount}
 		round.attempts = append(round.attempts, result.attempt)
 		s.hasReceipt = s.hasReceipt || hasReceipt
+		s.isOnTime = s.isOnTime || hasReceipt && result.end.Before(r.network.getCutoff(label))
 		r.outcomeCounts[result.code]++
 	})
 	return hasReceipt

@@ -19,6 +19,7 @@ type record struct {
 	rounds      []roundRecord // Indexed by round number or label; element 0 is unused.
 	submissions map[submissionID]*submission
 	lookups     []lookup
+	markerRound int                        // The round that adopted marker 2, or 0.
 	probes      map[int][]probe            // By operator, in time order.
 	violations  map[string]map[string]bool // The distinct messages for each promise.
 }
@@ -45,6 +46,7 @@ type submission struct {
 	payloadHash hash
 	isSent      bool
 	hasReceipt  bool
+	isOnTime    bool // A receipt arrived before the cutoff of its label.
 }
 
 // Values of a status when there is no HTTP response.
@@ -58,7 +60,7 @@ type attempt struct {
 	operator, status int
 	start, end       time.Time
 	hasRetryAfter    bool
-	sentCount        int      // The label's sentCount when the response arrived.
+	sentCounts       [3]int   // The sentCount of the previous, the same and the next label when the response arrived.
 	awaiting         *problem // Set if the reason is awaiting_submissions.
 }
 
@@ -71,8 +73,8 @@ type problem struct {
 
 // probe is one GET of /readyz.
 type probe struct {
-	end    time.Time
-	status int
+	start, end time.Time
+	status     int
 }
 
 type lookup struct {
@@ -138,6 +140,7 @@ func (r *record) addHeader(operator int, h header, now time.Time) bool {
 	round := &r.rounds[h.Round]
 	if round.header == nil {
 		round.header = &h
+		r.learnMarker(h)
 	}
 	if round.header.Hash != h.Hash {
 		r.addViolation("P3", "fork in round %d: operator %d served header %x after %x", h.Round, operator, h.Hash, round.header.Hash)

@@ -65,6 +65,28 @@ func (r *record) writeOutcomes(log io.Writer) {
 	}
 }
 
+func (r *record) printIntakeSummary() {
+	var onTimeCount, slowCount int
+	var maxDuration time.Duration
+	for label, round := range r.rounds {
+		for _, s := range round.submissions {
+			if s.isOnTime && r.hasOnTimeRules(label) {
+				onTimeCount++
+			}
+		}
+		for _, a := range round.attempts {
+			if maxDuration = max(maxDuration, a.end.Sub(a.start)); a.end.Sub(a.start) > replyLimit {
+				slowCount++
+			}
+		}
+	}
+	if r.markerRound > 0 {
+		fmt.Fprintf(r.output, "round %d adopted marker 2, so the on-time rules start at label %d\n", r.markerRound, r.markerRound+amendmentDelay)
+	}
+	fmt.Fprintf(r.output, "%d receipts came before their cutoff under the on-time rules\n", onTimeCount)
+	fmt.Fprintf(r.output, "the slowest submit request took %.2f s, and %d took over %v, paused and unreachable operators included\n", maxDuration.Seconds(), slowCount, replyLimit)
+}
+
 // printSummary prints the totals and the verdict, and returns the exit code.
 func (r *recorder) printSummary(isComplete bool) int {
 	var receiptCount, outputCount, cascadeCount, verifiedCount, stableCount, earlyCount int
@@ -101,6 +123,7 @@ func (r *recorder) printSummary(isComplete bool) int {
 	}
 	fmt.Fprintf(r.output, "rounds %d to %d: %d submissions, %d with a receipt, %d outputs\n", r.firstLabel, len(r.rounds)-1, len(r.submissions), receiptCount, outputCount)
 	fmt.Fprintf(r.output, "submit requests: %v\nlookups: %v\n", r.outcomeCounts, lookupCounts)
+	r.printIntakeSummary()
 	fmt.Fprintf(r.output, "a quorum stayed ready in %d rounds, of which the slowest took %.1f s\n", stableCount, maxStableDelay.Seconds())
 	fmt.Fprintf(r.output, "%d non-empty transcripts verified, %d shuffle chains checked, %d of %d operators caught up\n",
 		verifiedCount, cascadeCount, len(r.hasCaughtUp), len(r.endpoints))

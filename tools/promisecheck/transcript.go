@@ -76,7 +76,10 @@ func (r *recorder) downloadTranscript(e *endpoint, number int, directory string)
 // checkTranscript recomputes the input set and the outputs of a round from the files that operator served.
 func (r *recorder) checkTranscript(operator, number int, files transcriptFiles) {
 	var round, previous roundRecord
-	r.runLocked(func() { round, previous = r.rounds[number], r.rounds[number-1] })
+	var hasOnTimeRules bool
+	r.runLocked(func() {
+		round, previous, hasOnTimeRules = r.rounds[number], r.rounds[number-1], r.hasOnTimeRules(number)
+	})
 	var records transcriptRecords
 	if err := json.Unmarshal(files["records.json"], &records); err != nil {
 		r.reportViolation("api", "records.json of round %d at operator %d: %v", number, operator, err)
@@ -92,7 +95,7 @@ func (r *recorder) checkTranscript(operator, number int, files transcriptFiles) 
 		return
 	}
 	decided, err := listDecidedIDs(records, number, files["batches.bin"])
-	if expected := r.network.computeInputSet(number, decided, previous.content.inputs); err != nil || !slices.Equal(round.content.inputs, expected) {
-		r.reportViolation("reserve", "the %d inputs of round %d are not the %d that its decisions give: %v", len(round.content.inputs), number, len(expected), err)
+	if expected := r.network.computeInputSet(number, hasOnTimeRules, decided, previous.content.inputs); err != nil || !slices.Equal(round.content.inputs, expected) {
+		r.reportViolation("input-set", "the %d inputs of round %d are not the %d that its decisions give: %v", len(round.content.inputs), number, len(expected), err)
 	}
 }

@@ -18,7 +18,9 @@ func (r *recorder) pollReadiness(e *endpoint) {
 	probeReadiness := func() bool {
 		result := e.roundTrip(http.MethodGet, "/readyz", nil, probeTimeout)
 		r.logRequest(result, "/readyz")
-		r.runLocked(func() { r.probes[e.operator] = append(r.probes[e.operator], probe{result.end, result.status}) })
+		r.runLocked(func() {
+			r.probes[e.operator] = append(r.probes[e.operator], probe{result.start, result.end, result.status})
+		})
 		return result.status == http.StatusOK
 	}
 	isMissing := func(round int) bool { // The second probe excludes a restart since the first.
@@ -140,7 +142,7 @@ func (r *recorder) fetchCascade(e *endpoint, h header) {
 		return
 	}
 	r.runLocked(func() {
-		if r.addDecision(e.operator, h.Round, records.Decision); h.Round > 1 {
+		if r.addDecision(e.operator, h.Round, records.Decision); h.Round > 1 && !r.hasOnTimeRules(h.Round-1) {
 			r.addDecision(e.operator, h.Round-1, records.PreviousDecision)
 		}
 	})

@@ -149,6 +149,8 @@ func (l *Load) Finish(otherRequests ...loadgen.RequestRecord) loadgen.Report {
 			c.recordRound(history, round, running)
 		}
 	}
+	c.RequireSuccess(loadgen.UpdateConfiguration(c.NewContext(), c.Client, history.Publications[l.nextRound][0].Header))
+	history.Configuration = c.Client.Configuration()
 	history.Requests = append(history.Requests, otherRequests...)
 	report := history.Check(loadgen.PublicationDeadline)
 	var maxDelaySeconds float64

@@ -26,6 +26,7 @@ type Violation struct {
 type sentSubmission struct {
 	payloadHash protocol.Hash
 	hasReceipt  bool
+	isOnTime    bool // A receipt arrived before the cutoff of its label, by the generator's clock.
 }
 
 // findings accumulates the violations and measurements of a history.
@@ -55,7 +56,7 @@ type checker struct {
 	sent   map[protocol.SubmissionID]sentSubmission
 }
 
-// Check measures the history and checks it against P1 to P5. deadline is the time
+// Check measures the history and checks it against P1 to P6. deadline is the time
 // from cutoff within which a quorum must serve a round. With 0, for runs with more
 // faults than P4 allows, a quorum must serve it by the end of the run.
 func (h *History) Check(deadline time.Duration) Report {
@@ -77,7 +78,7 @@ func (h *History) compactBefore(round uint64) {
 	maps.DeleteFunc(h.Contents, func(number uint64, _ ContentsRecord) bool { return number < round })
 }
 
-// checkSubmissions checks P1 and P2 for the contents up to lastRound and for the
+// checkSubmissions checks P1, P2 and P6 for the contents up to lastRound and for the
 // requests with earlier labels, and measures those requests.
 func (h *History) checkSubmissions(lastRound uint64) *checker {
 	c := &checker{History: h, findings: h.compacted, sent: map[protocol.SubmissionID]sentSubmission{}}
@@ -88,7 +89,9 @@ func (h *History) checkSubmissions(lastRound uint64) *checker {
 	for _, request := range h.Requests {
 		for _, submission := range request.Submissions {
 			known, isKnown := c.sent[submission.ID]
-			c.sent[submission.ID] = sentSubmission{submission.PayloadHash, known.hasReceipt || submission.Outcome == OutcomeReceipt}
+			hasReceipt := submission.Outcome == OutcomeReceipt
+			isOnTime := hasReceipt && !request.CompletedAt.IsZero() && request.CompletedAt.Before(h.Network.Cutoff(submission.ID.Label))
+			c.sent[submission.ID] = sentSubmission{submission.PayloadHash, known.hasReceipt || hasReceipt, known.isOnTime || isOnTime}
 			if submission.ID.Label < lastRound {
 				c.addMeasurement(request, submission, !isKnown)
 			}
@@ -96,6 +99,7 @@ func (h *History) checkSubmissions(lastRound uint64) *checker {
 	}
 	c.checkReceipts()
 	c.checkOutputs()
+	c.checkAnonymitySets()
 	return c
 }
 
@@ -233,6 +237,28 @@ func (c *checker) checkShufflers() {
 		if publications := c.Publications[round]; len(publications) > 0 && publications[0].Header.InputCount > 0 {
 			if count := c.countShufflers(round); count < c.Network.Quorum() {
 				c.addViolation("P5", "round %d has a chain of %d distinct shufflers, expected at least %d", round, count, c.Network.Quorum())
+			}
+		}
+	}
+}
+
+// checkAnonymitySets checks the parts of P6 that a user can see: the list with a submission
+// reaches the min_round_size of its label, and one with a receipt before the cutoff is in that
+// round. A label of an earlier release is held only to what that release promised. A history
+// of such a release has no amendments, so its rounds after the first amendment are skipped.
+func (c *checker) checkAnonymitySets() {
+	for _, round := range c.rounds {
+		if publications := c.Publications[round]; len(publications) == 0 || publications[0].Header.Configuration != c.Configuration.Hash(round) {
+			continue
+		}
+		ids := c.Contents[round].InputIDs
+		for index, id := range ids {
+			settings := c.Configuration.Settings(id.Label)
+			if isFirstOfLabel := index == 0 || ids[index-1].Label != id.Label; isFirstOfLabel && settings.IsMinSizeEnforced && len(ids) < settings.MinRoundSize {
+				c.addViolation("P6", "round %d has %d inputs, below min_round_size %d of label %d", round, len(ids), settings.MinRoundSize, id.Label)
+			}
+			if round == id.Label+1 && settings.IsOnTimeEnforced && c.sent[id].isOnTime {
+				c.addViolation("P6", "submission %s had its receipt before the cutoff, but is an input of round %d", id, round)
 			}
 		}
 	}

@@ -17,7 +17,9 @@ import (
 	"petrel.example/petrel/protocol"
 )
 
-var getTestNetwork = sync.OnceValue(func() *protocol.Network { return testnet.New(9).Network })
+var getTestNetwork = sync.OnceValue(func() *protocol.Network {
+	return testnet.NewWithMarker(protocol.MinSizeMarker, 9).Network
+})
 
 // scenario is a correct history of two rounds, in a form that is easy to break.
 // All four submissions have label 1. Round 1 has submissions 0 and 1, round 2 has
@@ -157,12 +159,57 @@ func TestBrokenHistoryNamesItsPromise(t *testing.T) {
 	}
 }
 
+// Each history has one submission with label 4 in a network of release 0.2.0, alone in its round.
+func TestAnonymitySetIsCheckedByTheRulesOfItsLabel(t *testing.T) {
+	network, marker := getTestNetwork(), protocol.AdoptedAmendment{Round: 1, Amendment: protocol.OnTimeMarker.Amendment()}
+	setMinimum := func(round uint64, size int) protocol.AdoptedAmendment {
+		return protocol.AdoptedAmendment{Round: round, Amendment: protocol.Amendment{Version: 1, ExpiryRound: round, MinRoundSize: size}}
+	}
+	for name, test := range map[string]struct {
+		amendments    []protocol.AdoptedAmendment
+		receiptOffset time.Duration // From the cutoff.
+		round         uint64
+		expected      string
+	}{
+		"on time":         {[]protocol.AdoptedAmendment{marker}, -1, 4, ""},
+		"late":            {[]protocol.AdoptedAmendment{marker}, 0, 5, ""},
+		"in a reserve":    {[]protocol.AdoptedAmendment{}, -1, 5, ""},
+		"held back":       {[]protocol.AdoptedAmendment{marker}, -1, 5, "before the cutoff, but is an input of round 5"},
+		"raised minimum":  {[]protocol.AdoptedAmendment{setMinimum(1, 2)}, -1, 4, "below min_round_size 2 of label 4"},
+		"lowered minimum": {[]protocol.AdoptedAmendment{setMinimum(1, 2), setMinimum(2, 1)}, 0, 5, "below min_round_size 2 of label 4"},
+	} {
+		configuration, err := protocol.RestoreConfiguration(network, test.amendments)
+		if err != nil {
+			t.Fatal(err)
+		}
+		id, history := protocol.SubmissionID{Label: 4}, NewHistory(network)
+		var file bytes.Buffer
+		for _, record := range []line{
+			{Run: &RunRecord{historyVersion, network.ID, 4, 1}},
+			{Request: &RequestRecord{CompletedAt: network.Cutoff(4).Add(test.receiptOffset), Submissions: []SubmissionRecord{{ID: id, Outcome: OutcomeReceipt}}}},
+			{Publication: &PublicationRecord{Header: protocol.Header{Round: test.round, InputCount: 1, Configuration: configuration.Hash(test.round)}}},
+			{Amendments: &test.amendments},
+			{Contents: &ContentsRecord{test.round, 0, []protocol.SubmissionID{id}, make([]protocol.Hash, 1)}},
+		} {
+			json.NewEncoder(&file).Encode(record)
+		}
+		if err := history.MergeFile(&file); err != nil {
+			t.Fatal(err)
+		}
+		violations := history.checkSubmissions(math.MaxUint64).violations
+		if len(violations) != min(len(test.expected), 1) || test.expected != "" && (violations[0].Promise != "P6" || !strings.Contains(violations[0].Detail, test.expected)) {
+			t.Errorf("%s: violations %v, expected %q", name, violations, test.expected)
+		}
+	}
+}
+
 func TestInvalidHistoryIsRefused(t *testing.T) {
 	valid := string(newScenario().encodeFile(nil))
 	_, withoutRun, _ := strings.Cut(valid, "\n")
 	for expected, file := range map[string]string{
 		"the file is empty":      "\n",
 		"is not a run record":    withoutRun,
+		"round 0 at index 0":     valid + `{"amendments":[{"round":0}]}`,
 		"the record is empty":    valid + "{}",
 		"version 2, expected 1":  strings.Replace(valid, `"version":1`, `"version":2`, 1),
 		"network 0000":           strings.Replace(valid, getTestNetwork().ID.String(), protocol.Hash{}.String(), 1),

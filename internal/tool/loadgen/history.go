@@ -77,24 +77,28 @@ type line struct {
 	Request     *RequestRecord     `json:"request,omitempty"`
 	Publication *PublicationRecord `json:"publication,omitempty"`
 	Contents    *ContentsRecord    `json:"contents,omitempty"`
+	// Amendments are all that the network has adopted, as checked against a header.
+	Amendments *[]protocol.AdoptedAmendment `json:"amendments,omitempty"`
 }
 
 // History is what one or several generators sent to a network and got back.
 // A run of more than maxRetainedRows inputs keeps the Requests and Contents of
 // its last rounds only; its file has them all.
 type History struct {
-	Network      *protocol.Network
-	Runs         []RunRecord
-	Requests     []RequestRecord
-	Publications map[uint64][]PublicationRecord // By round.
-	Contents     map[uint64]ContentsRecord      // By round, with Offset 0.
+	Network       *protocol.Network
+	Runs          []RunRecord
+	Requests      []RequestRecord
+	Publications  map[uint64][]PublicationRecord // By round.
+	Contents      map[uint64]ContentsRecord      // By round, with Offset 0.
+	Configuration *protocol.Configuration        // With the longest recorded list of amendments.
 
 	compacted findings
 }
 
 // NewHistory returns an empty history of network.
 func NewHistory(network *protocol.Network) *History {
-	return &History{Network: network, Publications: map[uint64][]PublicationRecord{}, Contents: map[uint64]ContentsRecord{}, compacted: newFindings()}
+	return &History{Network: network, Publications: map[uint64][]PublicationRecord{}, Contents: map[uint64]ContentsRecord{},
+		Configuration: protocol.NewConfiguration(network), compacted: newFindings()}
 }
 
 // MergeFile adds the JSON Lines history in source, which may be several files concatenated.
@@ -111,8 +115,7 @@ func (h *History) MergeFile(source io.Reader) error {
 		if err := h.validateLine(parsed); err != nil {
 			return err
 		}
-		h.addLine(parsed)
-		return nil
+		return h.addLine(parsed)
 	})
 	if err == nil && len(h.Runs) == runCount {
 		err = errors.New("the file is empty")
@@ -138,7 +141,7 @@ func (h *History) validateLine(parsed line) error {
 	}
 }
 
-func (h *History) addLine(added line) {
+func (h *History) addLine(added line) error {
 	if added.Run != nil {
 		h.Runs = append(h.Runs, *added.Run)
 	}
@@ -153,6 +156,14 @@ func (h *History) addLine(added line) {
 		known := h.Contents[part.Round]
 		h.Contents[part.Round] = ContentsRecord{part.Round, 0, append(known.InputIDs, part.InputIDs...), append(known.OutputHashes, part.OutputHashes...)}
 	}
+	if added.Amendments != nil && len(*added.Amendments) > len(h.Configuration.Amendments(protocol.MaxRound)) {
+		configuration, err := protocol.RestoreConfiguration(h.Network, *added.Amendments)
+		if err != nil {
+			return err
+		}
+		h.Configuration = configuration
+	}
+	return nil
 }
 
 // addPublication keeps the first observation of a response that several generators recorded.

@@ -7,6 +7,7 @@
 //   - P3: all operators publish the same rounds, in order.
 //   - P4: a round is published within 180 s of its cutoff.
 //   - P5: a quorum shuffles each round before it is decrypted.
+//   - P6: a receipt before the cutoff is in that round, and no list is below the minimum.
 package loadgen
 
 import (

@@ -1,6 +1,7 @@
 package loadgen
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"fmt"
@@ -8,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"petrel.example/petrel/client"
 	"petrel.example/petrel/protocol"
 )
 
@@ -94,6 +96,9 @@ func (g *generator) recordContents(ctx context.Context, number uint64) error {
 		if err != nil {
 			return err
 		}
+		if err := UpdateConfiguration(ctx, reader, round.Header); err != nil {
+			return err
+		}
 		if ids, err = reader.GetInputIDs(ctx, round.Header); err != nil {
 			return err
 		}
@@ -102,6 +107,9 @@ func (g *generator) recordContents(ctx context.Context, number uint64) error {
 	})
 	if err != nil {
 		return fmt.Errorf("download round %d: %w", number, err)
+	}
+	if amendments := reader.Configuration().Amendments(number); len(amendments) > 0 {
+		g.recordLine(line{Amendments: &amendments})
 	}
 	for offset := 0; offset == 0 || offset < len(ids); offset += rowsPerLine {
 		end := min(offset+rowsPerLine, len(ids))
@@ -113,4 +121,14 @@ func (g *generator) recordContents(ctx context.Context, number uint64) error {
 	}
 	g.printProgress("Round %d: downloaded %d outputs.", number, len(ids))
 	return g.flush()
+}
+
+// UpdateConfiguration asks the operators until reader has the amendments that header covers.
+func UpdateConfiguration(ctx context.Context, reader *client.Client, header protocol.Header) error {
+	for reader.Configuration().Hash(header.Round) != header.Configuration {
+		if err := reader.RefreshConfiguration(ctx); !sleepFor(ctx, pollInterval) {
+			return fmt.Errorf("amendments of round %d: %w", header.Round, cmp.Or(err, ctx.Err()))
+		}
+	}
+	return nil
 }

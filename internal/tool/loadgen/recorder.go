@@ -23,8 +23,7 @@ func (r *recorder) recordLine(added line) {
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.history.addLine(added)
-	if err != nil {
+	if err = errors.Join(err, r.history.addLine(added)); err != nil {
 		r.err = err
 	} else if r.output != nil {
 		r.output.Write(append(encoded, '\n')) // Flush returns any error.
