@@ -20,8 +20,10 @@ const (
 	// Release 0.3.0 introduced it.
 	OnTimeMarker Marker = 2
 
-	lastKnownMarker = OnTimeMarker
-	markerCount     = 256
+	// LastKnownMarker is the highest of them.
+	LastKnownMarker = OnTimeMarker
+
+	markerCount = 256
 )
 
 // ErrUnknownMarker marks a network that uses the rules of a later release.
@@ -85,11 +87,11 @@ func (s Settings) applyMarker(marker Marker) Settings {
 // does not know, or a round up to and including round has adopted one. Operators and verifiers
 // must then stop. Submissions, receipts and lookups do not depend on markers.
 func (c *Configuration) CheckMarkers(round uint64) error {
-	if marker := c.network.getGenesisMarker(); marker > lastKnownMarker {
+	if marker := c.network.getGenesisMarker(); marker > LastKnownMarker {
 		return fmt.Errorf("ceremony_id names marker %d: %w", marker, ErrUnknownMarker)
 	}
 	for _, adopted := range c.Amendments(round) {
-		if marker := adopted.Amendment.Marker(); marker > lastKnownMarker {
+		if marker := adopted.Amendment.Marker(); marker > LastKnownMarker {
 			return fmt.Errorf("round %d adopted marker %d: %w", adopted.Round, marker, ErrUnknownMarker)
 		}
 	}

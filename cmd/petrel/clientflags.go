@@ -64,23 +64,30 @@ func addIssuerClientFlags(command *cobra.Command) (newClient func() (*client.Cli
 		network, err := loadNetwork()
 		if err != nil {
 			return nil, err
-		} else if !command.Flags().Changed("amendments") {
-			return client.New(network, client.Options{}), nil
 		}
-		text, err := textfile.ReadFile(*path, protocol.MaxNetworkFileSize)
-		if err != nil {
-			return nil, markUsageError(err)
-		}
-		var document wire.Amendments
-		issuer := client.New(network, client.Options{Transport: offlineTransport{}})
-		if err = textfile.DecodeJSON(text, &document); err == nil {
-			err = issuer.AdoptAmendments(&document)
-		}
-		if err != nil {
-			return nil, newUsageError("%s: %w", *path, err)
-		}
-		return issuer, nil
+		return newAmendedClient(network, *path)
 	}
+}
+
+// newAmendedClient returns a client of network. If amendmentsPath is not empty, the client
+// has the verified amendments of that saved /v1/amendments, and sends no request.
+func newAmendedClient(network *protocol.Network, amendmentsPath string) (*client.Client, error) {
+	if amendmentsPath == "" {
+		return client.New(network, client.Options{}), nil
+	}
+	text, err := textfile.ReadFile(amendmentsPath, protocol.MaxNetworkFileSize)
+	if err != nil {
+		return nil, markUsageError(err)
+	}
+	var document wire.Amendments
+	offline := client.New(network, client.Options{Transport: offlineTransport{}})
+	if err = textfile.DecodeJSON(text, &document); err == nil {
+		err = offline.AdoptAmendments(&document)
+	}
+	if err != nil {
+		return nil, newUsageError("%s: %w", amendmentsPath, err)
+	}
+	return offline, nil
 }
 
 // offlineTransport sends nothing.

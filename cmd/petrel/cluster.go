@@ -40,6 +40,8 @@ func openCluster(command *cobra.Command, options localcluster.Options) (*localcl
 		command.PrintErrf("Using the existing network in %s, with its ports and parameters.\n", options.Directory)
 	} else if err := ceremony.CheckGenesisTime(options.Parameters, time.Now()); err != nil && !options.Parameters.GenesisTime.IsZero() {
 		return nil, markUsageError(err)
+	} else if err := ceremony.CheckTiming(options.Parameters); err != nil {
+		return nil, markUsageError(err)
 	} else {
 		command.PrintErrf("Running key generation among %d processes.\n", options.OperatorCount)
 	}

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -18,7 +19,9 @@ func newNetworkProposeCommand() *cobra.Command {
 indexes in the order of the files.
 
 With --predecessor and --final-round, the proposal is for a successor network
-that opens at the predecessor's final cutoff.`,
+that opens at the predecessor's final cutoff. It inherits each parameter that has
+no flag here. The predecessor's operators, or --amendments, supply its current
+issuers and size limits.`,
 		Example: "  petrel network propose --issuer \"$(petrel issuer keygen --out issuer.key)\" */operator.json > proposal.json",
 		Args:    cobra.MinimumNArgs(1),
 	}
@@ -26,15 +29,16 @@ that opens at the predecessor's final cutoff.`,
 	addParameterFlags(command, &parameters)
 	predecessorPath := command.Flags().String("predecessor", "", "network `FILE` of the network that this one succeeds")
 	finalRound := addRoundFlag(command, "final-round", "last `ROUND` of the predecessor")
+	amendmentsPath := command.Flags().String("amendments", "", "take the predecessor's amendments from `FILE`, a saved /v1/amendments, instead of its operators")
 	command.MarkFlagsRequiredTogether("predecessor", "final-round")
 	command.MarkFlagsMutuallyExclusive("predecessor", "genesis-time")
-	command.MarkFlagsOneRequired("issuer", "open-admission")
+	command.MarkFlagsOneRequired("issuer", "open-admission", "predecessor")
 
 	command.RunE = func(_ *cobra.Command, paths []string) error {
 		if parameters.GenesisTime.IsZero() {
 			parameters.GenesisTime = time.Now().Truncate(time.Second)
 		}
-		proposal, err := buildProposal(parameters, paths, *predecessorPath, *finalRound)
+		proposal, err := buildProposal(command, &parameters, paths, *predecessorPath, *amendmentsPath, *finalRound)
 		if err == nil {
 			err = ceremony.CheckGenesisTime(proposal.Parameters, time.Now())
 		}
@@ -51,7 +55,7 @@ that opens at the predecessor's final cutoff.`,
 	return command
 }
 
-func buildProposal(parameters protocol.Parameters, operatorPaths []string, predecessorPath string, finalRound uint64) (*protocol.NetworkProposal, error) {
+func buildProposal(command *cobra.Command, parameters *protocol.Parameters, operatorPaths []string, predecessorPath, amendmentsPath string, finalRound uint64) (*protocol.NetworkProposal, error) {
 	var operators []protocol.Operator
 	for _, path := range operatorPaths {
 		operator, err := operatordir.ReadOperatorFile(path)
@@ -60,12 +64,17 @@ func buildProposal(parameters protocol.Parameters, operatorPaths []string, prede
 		}
 		operators = append(operators, operator)
 	}
-	if predecessorPath == "" {
-		return ceremony.NewProposal(parameters, operators)
+	if predecessorPath == "" && amendmentsPath != "" {
+		return nil, errors.New("--amendments requires --predecessor")
+	} else if predecessorPath == "" {
+		return ceremony.NewProposal(*parameters, operators)
 	}
 	predecessor, err := protocol.LoadNetwork(predecessorPath)
 	if err != nil {
 		return nil, err
 	}
-	return ceremony.NewSuccessorProposal(parameters, operators, predecessor, finalRound, time.Now())
+	if err := inheritParameters(command, parameters, predecessor, amendmentsPath); err != nil {
+		return nil, err
+	}
+	return ceremony.NewSuccessorProposal(*parameters, operators, predecessor, finalRound, time.Now())
 }

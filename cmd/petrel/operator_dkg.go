@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"time"
@@ -49,7 +50,7 @@ of them as PROPOSAL.`,
 		printWarnings(command, directory.ListWarnings())
 		if network != nil {
 			err = ceremony.Complete(directory, network)
-		} else if err = ceremony.CheckRoster(proposal.Operators); err != nil {
+		} else if err = cmp.Or(ceremony.CheckTiming(proposal.Parameters), ceremony.CheckRoster(proposal.Operators)); err != nil {
 			return markUsageError(err)
 		} else {
 			ctx, cancel := context.WithTimeoutCause(command.Context(), *timeout,

@@ -27,8 +27,9 @@ func TestSetupCommandsRefuseBadUsage(t *testing.T) {
 		"cluster init --dir PATH --operators 34":      "34 operators, expected",
 		"cluster up --dir PATH --base-port 65500":     "base port 65500, expected",
 		"cluster init --dir PATH --round-duration 0s": "round_duration 0s, expected",
+		"cluster init --dir PATH --release-delay 2m":  "could miss its deadline of 180 s",
 		"network inspect PATH":                        "no such file",
-		"network propose PATH":                        "[issuer open-admission] is required",
+		"network propose PATH":                        "[issuer open-admission predecessor] is required",
 		"network propose --issuer abc PATH":           `invalid argument "abc" for "--issuer"`,
 		"network amend --final-round 9":               "pass --network FILE or set PETREL_NETWORK",
 		"operator dkg --dir PATH --expect 00 PATH":    `create an operator directory with "petrel operator init"`,
@@ -76,6 +77,9 @@ func TestDraftAmendmentsAndSuccessor(t *testing.T) {
 	if closing := draftAmendment("--successor", second.getPath(1, "network.json")); closing.FinalRound != 50 || closing.Successor != successor.ID {
 		t.Errorf("closing amendment %+v", closing)
 	}
+	if marker := draftAmendment("--marker", "2"); marker.Marker() != protocol.OnTimeMarker {
+		t.Errorf("amendment %+v, expected marker 2", marker)
+	}
 	change := draftAmendment("--add-issuer", second.issuer, "--revoke-issuer", "0x"+strings.ToUpper(first.issuer), "--max-round-size", "500",
 		"--peer-address", "3=[2001:db8::1]:7200", "--peer-address", "2=b.example:1", "--api-url", "3=https://c.example")
 	addresses := []protocol.AddressChange{{Operator: 2, PeerAddress: "b.example:1"}, {Operator: 3, APIURL: "https://c.example", PeerAddress: "[2001:db8::1]:7200"}}
@@ -86,6 +90,9 @@ func TestDraftAmendmentsAndSuccessor(t *testing.T) {
 
 	for expected, flags := range map[string][]string{
 		"the amendment changes nothing":             nil,
+		"--marker 3: expected 1 to 2":               {"--marker", "3"},
+		"the amendment is marker 3":                 {"--expiry-round", "9007199254740988"},
+		"[marker max-round-size] were all set":      {"--marker", "2", "--max-round-size", "500"},
 		"final round 2 is too early":                {"--final-round", "2"},
 		"operator 4, expected 1 to 3":               {"--api-url", "4=http://d.example"},
 		"anyone could sign for it":                  {"--add-issuer", protocol.PublicKey{1}.String()},

@@ -1,6 +1,7 @@
 package ceremony
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"time"
@@ -38,6 +39,9 @@ func DraftAmendment(network *protocol.Network, changes protocol.Amendment, succe
 	if openRound := network.OpenRound(now); amendment.ExpiryRound < openRound {
 		return amendment, fmt.Errorf("expiry round %d has closed: round %d is open", amendment.ExpiryRound, openRound)
 	}
+	if amendment.Marker() != 0 {
+		return amendment, checkMarker(amendment)
+	}
 	if amendment.Digest() == (protocol.Amendment{Version: amendment.Version, ExpiryRound: amendment.ExpiryRound}).Digest() {
 		return amendment, errors.New("the amendment changes nothing")
 	}
@@ -56,10 +60,18 @@ func DraftAmendment(network *protocol.Network, changes protocol.Amendment, succe
 
 // CheckAmendedSettings applies every check of a proposal to what amendment changes in settings.
 func CheckAmendedSettings(settings protocol.Settings, amendment protocol.Amendment) error {
-	if err := settings.CheckNewAmendment(amendment); err != nil {
+	if err := cmp.Or(checkMarker(amendment), settings.CheckNewAmendment(amendment)); err != nil {
 		return err
 	}
 	return checkAddressChanges(settings.Operators, amendment.Addresses)
+}
+
+// checkMarker refuses a marker whose adoption would stop this release.
+func checkMarker(amendment protocol.Amendment) error {
+	if marker := amendment.Marker(); marker > protocol.LastKnownMarker {
+		return fmt.Errorf("the amendment is marker %d: %w", marker, protocol.ErrUnknownMarker)
+	}
+	return nil
 }
 
 // CheckSuccessor returns nil if amendment ends network at the time when successor opens, and names it.

@@ -1,6 +1,7 @@
 package ceremony
 
 import (
+	"cmp"
 	"fmt"
 	"strings"
 	"time"
@@ -19,7 +20,7 @@ func NewProposal(parameters protocol.Parameters, operators []protocol.Operator) 
 	if err := proposal.Validate(); err != nil {
 		return nil, err
 	}
-	if err := CheckRoster(proposal.Operators); err != nil {
+	if err := cmp.Or(CheckTiming(parameters), CheckRoster(proposal.Operators)); err != nil {
 		return nil, err
 	}
 	return proposal, nil
@@ -93,6 +94,10 @@ func ListProposalWarnings(proposal *protocol.NetworkProposal, now time.Time) (wa
 	addWarning(proposal.OperatorCount()%2 == 0, "%d operators tolerate no more faults than %d", proposal.OperatorCount(), proposal.OperatorCount()-1)
 	addWarning(proposal.RoundDuration < 2*proposal.ReleaseDelay, "round_duration %v is less than twice release_delay %v, so publication can lag by a whole round when operators are down",
 		proposal.RoundDuration, proposal.ReleaseDelay)
+	timingErr := CheckTiming(proposal.Parameters)
+	addWarning(timingErr != nil, "key generation will refuse this proposal: %v", timingErr)
+	addWarning(timingErr == nil && estimateReleaseTime(proposal.Parameters)+proposal.BatchTimeout() > maxReleaseTime,
+		"with release_delay %v and max_message_delay %v, malicious operators may delay a round beyond %g s", proposal.ReleaseDelay, proposal.MaxMessageDelay, publicationDeadline.Seconds())
 	addWarning(proposal.MinRoundSize == 1, "min_round_size 1 lets a lone submission be published, which links it to its sender")
 	for _, operator := range proposal.Operators {
 		for _, warning := range operatordir.ListAddressWarnings(operator) {

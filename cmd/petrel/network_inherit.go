@@ -1,0 +1,77 @@
+package main
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"petrel.example/petrel/internal/operator/ceremony"
+	"petrel.example/petrel/protocol"
+)
+
+// inheritParameters gives each of parameters that has no flag its current value in predecessor.
+// It never takes the issuers from the network file alone, which may list a revoked key.
+func inheritParameters(command *cobra.Command, parameters *protocol.Parameters, predecessor *protocol.Network, amendmentsPath string) error {
+	source, err := newAmendedClient(predecessor, amendmentsPath)
+	if err != nil {
+		return err
+	}
+	defer source.Close()
+	hasFlag := command.Flags().Changed
+	hasAdmissionFlag := hasFlag("issuer") || hasFlag("open-admission")
+	if amendmentsPath == "" && !(hasAdmissionFlag && hasFlag("min-round-size") && hasFlag("max-round-size")) {
+		if err := source.RefreshConfiguration(command.Context()); err != nil && !hasAdmissionFlag {
+			return fmt.Errorf("the predecessor's current issuers are unknown; pass --issuer, or --amendments with a saved /v1/amendments: %w", err)
+		} else if err != nil {
+			command.PrintErrf("Warning: inherited size limits come from the predecessor's network file, because its amendments are unavailable: %v.\n", err)
+		}
+	}
+	settings := source.Configuration().LatestSettings()
+	if !hasAdmissionFlag {
+		parameters.Issuers, parameters.OpenAdmission = settings.Issuers, settings.OpenAdmission
+	}
+	if !hasFlag("min-round-size") {
+		parameters.MinRoundSize = settings.MinRoundSize
+	}
+	if !hasFlag("max-round-size") {
+		parameters.MaxRoundSize = settings.MaxRoundSize
+	}
+	inheritDurations(command, parameters, predecessor)
+	return nil
+}
+
+// inheritDurations takes the durations that have no flag from predecessor. If a new network
+// may not have them all, it takes those that it can, and the others keep their defaults.
+func inheritDurations(command *cobra.Command, parameters *protocol.Parameters, predecessor *protocol.Network) {
+	durations := []struct {
+		flag      string
+		value     *time.Duration
+		inherited time.Duration
+	}{
+		{"max-message-delay", &parameters.MaxMessageDelay, predecessor.MaxMessageDelay},
+		{"release-delay", &parameters.ReleaseDelay, predecessor.ReleaseDelay},
+		{"round-duration", &parameters.RoundDuration, predecessor.RoundDuration},
+	}
+	initial := *parameters
+	for _, duration := range durations {
+		if !command.Flags().Changed(duration.flag) {
+			*duration.value = duration.inherited
+		}
+	}
+	if ceremony.CheckTiming(*parameters) == nil {
+		return
+	}
+	*parameters = initial
+	for _, duration := range durations {
+		if command.Flags().Changed(duration.flag) {
+			continue
+		}
+		defaultValue := *duration.value
+		*duration.value = duration.inherited
+		if err := ceremony.CheckTiming(*parameters); err != nil && duration.inherited != defaultValue {
+			*duration.value = defaultValue
+			command.PrintErrf("Warning: --%s is %v, not the predecessor's %v: %v.\n", duration.flag, defaultValue, duration.inherited, err)
+		}
+	}
+}
