@@ -14,6 +14,8 @@ Alternatives were reasoned about, unless they have numbers.
 | Backup | All of the directory but `data/`, following links | A list of files goes stale, as it had. A `backup` command would reimplement tar. |
 | Port 443 in the foreground | A shell with the unit's ambient capability | `setcap` is lost at each upgrade, and applies to every user of the binary. |
 | Keys at rest | age with a passphrase, which can be a systemd credential | With only the keys as credentials, the operator cannot destroy `share.key`, and `approve` cannot sign. That is supported too, and logs the first. |
+| Encryption in `operator init` | New keys inherit the passphrase of `--identity-key` or of an existing key, and an existing plain key is an error | Encrypting it in place would break the rule that `init` changes no file, and would hide that a plain copy may be in a backup. |
+| Which `share.key` to erase | Only a file that has the hash of the one loaded at the start, or that decrypts to the roster's key | Release 0.2.0 erased whatever it could not prove to be another key. Keeping every unreadable file would keep this network's key whenever the passphrase file was removed after the start. |
 | A key in both the directory and the credentials | The directory's | Otherwise `operator init` could generate keys and publish others. |
 | When to check an `api_url` | Before handling the first frame of its operator | Key generation can end within milliseconds of the last connection, so a background check races with the peer's exit. A barrier would be a new ceremony step. |
 | An `api_url` that does not answer | A warning. Only an answer from another operator is a refusal. | Certificates and firewalls often come later, and an amendment can change the URL. |

@@ -158,6 +158,16 @@ func TestProposalAndNetworkAreDistinguished(t *testing.T) {
 	}
 }
 
+func TestProposalsThatLookTheSameHaveOneFingerprint(t *testing.T) {
+	proposal := testnet.New(3).NetworkProposal
+	proposal.Operators[0].Name = "Caf\u00e9"
+	expected := proposal.Fingerprint()
+	proposal.Operators[0].Name = " Cafe\u0301 "
+	if parsed := cryptotest.Must(protocol.ParseNetworkProposal(proposal.Encode())); parsed.Fingerprint() != expected {
+		t.Errorf("the name %+q gives another fingerprint", parsed.Operators[0].Name)
+	}
+}
+
 func TestRoundOpensAtPreviousCutoff(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		parameters := protocol.Parameters{

@@ -118,7 +118,8 @@ func decodeNetwork(text []byte) (*Network, error) {
 	return network, nil
 }
 
-// ParseNetworkProposal parses and validates a proposal.
+// ParseNetworkProposal parses and validates a proposal. It normalizes the operators'
+// names, so that proposals which look the same have one fingerprint.
 func ParseNetworkProposal(text []byte) (*NetworkProposal, error) {
 	network, err := decodeNetwork(text)
 	if err != nil {
@@ -126,6 +127,12 @@ func ParseNetworkProposal(text []byte) (*NetworkProposal, error) {
 	}
 	if !network.isProposal() {
 		return nil, ErrFileIsNetwork
+	}
+	for index, operator := range network.Operators {
+		network.Operators[index].Name = textfile.NormalizeName(operator.Name)
+	}
+	if err := network.NetworkProposal.Validate(); err != nil {
+		return nil, err
 	}
 	return &network.NetworkProposal, nil
 }

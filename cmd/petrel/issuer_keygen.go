@@ -26,6 +26,8 @@ func newIssuerKeygenCommand() *cobra.Command {
 		generateErr := keyfile.Generate(*path, keyfile.Issuer, passphrase)
 		key, err := keyfile.ReadSigningKey(*path, keyfile.Issuer)
 		switch {
+		case errors.Is(generateErr, fs.ErrExist) && err == nil && passphrase != "" && !keyfile.IsEncrypted(*path):
+			return fmt.Errorf("%w and is not encrypted; encrypt it with \"petrel key encrypt\"", generateErr)
 		case errors.Is(generateErr, fs.ErrExist) && err == nil:
 			return fmt.Errorf("%w; it is unchanged, and its public key is %x", generateErr, key.Public())
 		case generateErr != nil:

@@ -1,6 +1,9 @@
 package main
 
 import (
+	"errors"
+	"fmt"
+
 	"github.com/spf13/cobra"
 
 	"petrel.example/petrel/internal/platform/keyfile"
@@ -22,28 +25,37 @@ func addEncryptFlag(command *cobra.Command) (getPassphrase func() (string, error
 }
 
 func newKeyCommand() *cobra.Command {
+	var newPassphrasePath string
+	change := newKeyRewriteCommand("change-passphrase", "Encrypt private key files in place with another passphrase", func() (string, error) {
+		if _, err := keyfile.GetPassphrase(); err != nil {
+			return "", err
+		}
+		return keyfile.GetReplacementPassphrase(newPassphrasePath)
+	})
+	change.Flags().StringVar(&newPassphrasePath, "new-passphrase-file", "", "`FILE` that holds the new passphrase (default: ask on the terminal)")
 	return newGroupCommand("key", "Encrypt and decrypt private key files",
 		newKeyRewriteCommand("encrypt", "Encrypt private key files in place with a passphrase", keyfile.GetNewPassphrase),
+		change,
 		newKeyRewriteCommand("decrypt", "Remove the encryption of private key files in place", func() (string, error) { return "", nil }))
 }
 
-func newKeyRewriteCommand(name, summary string, getPassphrase func() (string, error)) *cobra.Command {
+func newKeyRewriteCommand(name, summary string, getNewPassphrase func() (string, error)) *cobra.Command {
 	return &cobra.Command{
 		Use:   name + " FILE...",
 		Short: summary,
 		Long:  summary + ".\n\n" + passphraseHelp,
 		Args:  cobra.MinimumNArgs(1),
-		RunE: func(_ *cobra.Command, paths []string) error {
-			passphrase, err := getPassphrase()
+		RunE: func(command *cobra.Command, paths []string) error {
+			passphrase, err := getNewPassphrase()
 			if err != nil {
 				return markUsageError(err)
 			}
-			for _, path := range paths {
-				if err := keyfile.Rewrite(path, passphrase); err != nil {
-					return markUsageError(err)
-				}
+			warnings, err := keyfile.Rewrite(passphrase, paths...)
+			printWarnings(command, warnings)
+			if name == "encrypt" && errors.Is(err, keyfile.ErrWrongPassphrase) {
+				err = fmt.Errorf("%w; the key is encrypted already, so use \"petrel key change-passphrase\"", err)
 			}
-			return nil
+			return markUsageError(err)
 		},
 	}
 }

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"crypto/ed25519"
 	"fmt"
 	"slices"
 
@@ -15,7 +16,10 @@ func newOperatorInitCommand() *cobra.Command {
 		Use:   "init --dir DIR --name NAME --api-url URL --peer-address HOST:PORT",
 		Short: "Create an operator's keys, config.toml and public operator.json",
 		Long: `Creates an operator's keys, config.toml and public operator.json.
-No existing file is changed, so the command can be rerun.`,
+No existing file is changed, so the command can be rerun.
+
+If --identity-key is encrypted, both keys are encrypted with its passphrase.
+` + passphraseHelp,
 		Args: cobra.NoArgs,
 	}
 	path := addRequiredFlag(command, "dir", "operator directory `DIR` to create")
@@ -35,10 +39,13 @@ No existing file is changed, so the command can be rerun.`,
 		options := operatordir.InitOptions{Name: *name, APIURL: *apiURL, PeerAddress: *peerAddress, Config: config}
 		err := options.Validate()
 		if err == nil && *identityPath != "" {
-			options.IdentityKey, err = keyfile.ReadSigningKey(*identityPath, keyfile.Identity)
+			var seed []byte
+			if seed, options.Passphrase, err = keyfile.ReadKey(*identityPath, keyfile.Identity); err == nil {
+				options.IdentityKey = ed25519.NewKeyFromSeed(seed)
+			}
 			printWarnings(command, keyfile.ListModeWarnings(keyfile.OwnerOnly, *identityPath))
 		}
-		if err == nil {
+		if err == nil && options.Passphrase == "" {
 			options.Passphrase, err = getPassphrase()
 		}
 		if err != nil {

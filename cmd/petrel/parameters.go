@@ -13,7 +13,7 @@ import (
 // parameters as the default.
 func addParameterFlags(command *cobra.Command, parameters *protocol.Parameters) {
 	flags := command.Flags()
-	flags.TimeVar(&parameters.GenesisTime, "genesis-time", time.Time{}, []string{time.RFC3339}, "RFC 3339 time at which round 1 opens (default now)")
+	flags.TimeVar(&parameters.GenesisTime, "genesis-time", time.Time{}, []string{time.RFC3339, "2006-01-02 15:04:05Z07:00", "2006-01-02T15:04:05Z0700"}, "RFC 3339 time at which round 1 opens (default now)")
 	flags.DurationVar(&parameters.RoundDuration, "round-duration", parameters.RoundDuration, "time between cutoffs")
 	flags.IntVar(&parameters.MinRoundSize, "min-round-size", parameters.MinRoundSize, "fewest inputs that a round decrypts; receipts wait until a round has that many")
 	flags.IntVar(&parameters.MaxRoundSize, "max-round-size", parameters.MaxRoundSize, "number of submissions with one label after which more are refused")

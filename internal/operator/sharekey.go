@@ -1,7 +1,10 @@
 package operator
 
 import (
+	"bytes"
+	"crypto/sha256"
 	"errors"
+	"fmt"
 	"io/fs"
 	"log/slog"
 	"os"
@@ -20,6 +23,14 @@ import (
 // was destroyed. It lets the operator restart without the key, to serve its archive.
 const destroyedMarkerName = operatordir.ShareKeyName + ".destroyed"
 
+// overwriteSize is more than a key file holds.
+const overwriteSize = 4096
+
+var (
+	errOtherShareKey   = errors.New("share.key holds another key")
+	errUnknownShareKey = errors.New("cannot tell which key share.key holds")
+)
+
 // shareKey is the operator's decryption secret and its file.
 type shareKey struct {
 	directory   *operatordir.Directory
@@ -27,7 +38,9 @@ type shareKey struct {
 	publicKey   protocol.PublicKey
 	keyShare    *decrypt.KeyShare // Nil if an earlier process destroyed the key.
 	isDestroyed atomic.Bool
-	isRemoved   bool
+	// fileHash is the SHA-256 of the file that keyShare came from. It identifies that file without its passphrase.
+	fileHash      [sha256.Size]byte
+	isFileHandled bool
 }
 
 func loadShareKey(directory *operatordir.Directory, network *protocol.Network, self int) (*shareKey, error) {
@@ -35,6 +48,9 @@ func loadShareKey(directory *operatordir.Directory, network *protocol.Network, s
 	if marker, _ := os.ReadFile(directory.GetPath(destroyedMarkerName)); string(marker) == network.ID.String() {
 		key.isDestroyed.Store(true)
 		return key, nil
+	}
+	if content, err := os.ReadFile(directory.GetPath(operatordir.ShareKeyName)); err == nil {
+		key.fileHash = sha256.Sum256(content)
 	}
 	privateKey, err := directory.ReadShareKey()
 	if err != nil {
@@ -49,43 +65,62 @@ func hasNetworkEnded(status *replica.Status) bool {
 	return status.Configuration.LatestSettings().IsAfterFinalRound(status.PublishedRound)
 }
 
-// destroyFile overwrites and removes share.key. It does nothing once it has succeeded.
+// destroyFile overwrites and removes share.key if that holds this network's key. After
+// an error of the disk, the next call tries again. Otherwise later calls do nothing.
 func (k *shareKey) destroyFile(logger *slog.Logger) {
-	if k.isRemoved {
+	if k.isFileHandled {
 		return
 	}
 	k.isDestroyed.Store(true)
-	if err := k.eraseFile(); err != nil {
+	switch err := k.eraseFile(); {
+	case errors.Is(err, errOtherShareKey):
+		logger.Warn("the network has ended, and share.key is kept because it holds another key: delete the backups of this network's key")
+	case errors.Is(err, errUnknownShareKey):
+		logger.Error("the network has ended, but share.key is kept: delete it and its backups if it is this network's key", "error", err)
+	case err != nil:
 		logger.Error("the network has ended, but share.key cannot be destroyed", "error", err)
 		return
-	}
-	k.isRemoved = true
-	if keyfile.FindCredential(operatordir.ShareKeyName) != "" {
+	case keyfile.FindCredential(operatordir.ShareKeyName) != "":
 		logger.Error("the network has ended, but share.key is a systemd credential, which the operator cannot destroy: delete it and its backups, and restart")
-		return
+	default:
+		logger.Warn("the network has ended and share.key is destroyed: delete its backups, and restart to clear it from memory")
 	}
-	logger.Warn("the network has ended and share.key is destroyed: delete its backups, and restart to clear it from memory")
+	k.isFileHandled = true
 }
 
 func (k *shareKey) eraseFile() error {
 	if err := durable.WriteFile(k.directory.GetPath(destroyedMarkerName), []byte(k.networkID.String()), 0o644); err != nil {
 		return err
 	}
-	// A key that was put there for another network must survive.
-	if key, err := k.directory.ReadShareKey(); errors.Is(err, fs.ErrNotExist) || (err == nil && protocol.PublicKey(key.PublicKey().Bytes()) != k.publicKey) {
-		return nil
-	}
 	path := k.directory.GetPath(operatordir.ShareKeyName)
-	if err := os.Chmod(path, 0o600); errors.Is(err, fs.ErrNotExist) {
-		return nil // The key is a systemd credential.
+	if err := k.checkOwnership(path); errors.Is(err, fs.ErrNotExist) {
+		return nil // The key is gone, or is a systemd credential.
 	} else if err != nil {
+		return err
+	}
+	if err := os.Chmod(path, 0o600); err != nil {
 		return err
 	}
 	file, err := os.OpenFile(path, os.O_WRONLY, 0)
 	if err != nil {
 		return err
 	}
-	const overwriteSize = 4096 // More than a key file holds.
 	_, err = file.Write(make([]byte, overwriteSize))
 	return errors.Join(err, file.Sync(), file.Close(), os.Remove(path), durable.SyncDirectory(k.directory.Path))
+}
+
+// checkOwnership returns nil only if the file at path holds this network's key, or the
+// zeros of an interrupted eraseFile. Any other file may be the key of another network.
+func (k *shareKey) checkOwnership(path string) error {
+	content, err := os.ReadFile(path)
+	if err != nil || sha256.Sum256(content) == k.fileHash || len(bytes.Trim(content, "\x00")) == 0 {
+		return err
+	}
+	key, err := keyfile.ReadShareKey(path)
+	if err != nil {
+		return fmt.Errorf("%w: %v", errUnknownShareKey, err)
+	} else if protocol.PublicKey(key.PublicKey().Bytes()) != k.publicKey {
+		return errOtherShareKey
+	}
+	return nil
 }

@@ -3,10 +3,10 @@ package ceremony
 import (
 	"cmp"
 	"fmt"
-	"strings"
 	"time"
 
 	"petrel.example/petrel/internal/operator/operatordir"
+	"petrel.example/petrel/internal/platform/textfile"
 	"petrel.example/petrel/protocol"
 )
 
@@ -14,7 +14,7 @@ import (
 func NewProposal(parameters protocol.Parameters, operators []protocol.Operator) (*protocol.NetworkProposal, error) {
 	proposal := &protocol.NetworkProposal{Parameters: parameters}
 	for offset, operator := range operators {
-		operator.Index, operator.Name = offset+1, strings.TrimSpace(operator.Name)
+		operator.Index, operator.Name = offset+1, textfile.NormalizeName(operator.Name)
 		proposal.Operators = append(proposal.Operators, operator)
 	}
 	if err := proposal.Validate(); err != nil {

@@ -29,7 +29,7 @@ type InitOptions struct {
 	Config Config
 	// IdentityKey, if set, is kept from a predecessor network instead of generated.
 	IdentityKey ed25519.PrivateKey
-	// Passphrase, if set, encrypts the new key files.
+	// Passphrase, if set, encrypts the new key files. Existing ones must then be encrypted too.
 	Passphrase string
 }
 
@@ -113,6 +113,9 @@ func Init(path string, options InitOptions) (protocol.Operator, error) {
 }
 
 func createPrivateFiles(d *Directory, options InitOptions) error {
+	if paths := d.listUnencryptedKeys(); options.Passphrase != "" && len(paths) > 0 {
+		return fmt.Errorf("%w with unencrypted keys; encrypt them with \"petrel key encrypt %s\"", ErrInitialized, strings.Join(paths, " "))
+	}
 	// A key that is missing after operator.json was written is lost or destroyed.
 	// A new one in its place would only hide that.
 	if _, err := ReadOperatorFile(d.GetPath(OperatorName)); !errors.Is(err, fs.ErrNotExist) {
@@ -125,16 +128,31 @@ func createPrivateFiles(d *Directory, options InitOptions) error {
 	if err != nil {
 		return err
 	}
-	if options.IdentityKey == nil {
-		err = keyfile.Generate(d.GetPath(IdentityKeyName), keyfile.Identity, options.Passphrase)
-	} else {
-		err = keyfile.Create(d.GetPath(IdentityKeyName), keyfile.Identity, options.IdentityKey.Seed(), options.Passphrase)
+	if err := createKeys(d, options); err != nil {
+		return err
 	}
-	return cmp.Or(
-		ignoreExisting(err),
-		ignoreExisting(keyfile.Generate(d.GetPath(ShareKeyName), keyfile.Share, options.Passphrase)),
-		ignoreExisting(durable.CreateFile(d.GetPath(ConfigName), configText, 0o644)),
-	)
+	return ignoreExisting(durable.CreateFile(d.GetPath(ConfigName), configText, 0o644))
+}
+
+func createKeys(d *Directory, options InitOptions) (err error) {
+	identityPath, sharePath := d.GetPath(IdentityKeyName), d.GetPath(ShareKeyName)
+	// After an interruption, the missing key gets the passphrase of the existing one.
+	for path, kind := range map[string]keyfile.Kind{identityPath: keyfile.Identity, sharePath: keyfile.Share} {
+		if keyfile.IsEncrypted(path) {
+			if _, options.Passphrase, err = keyfile.ReadKey(path, kind); err != nil {
+				return err
+			}
+		}
+	}
+	if options.IdentityKey == nil {
+		err = keyfile.Generate(identityPath, keyfile.Identity, options.Passphrase)
+	} else {
+		err = keyfile.Create(identityPath, keyfile.Identity, options.IdentityKey.Seed(), options.Passphrase)
+	}
+	if err := ignoreExisting(err); err != nil {
+		return err
+	}
+	return ignoreExisting(keyfile.Generate(sharePath, keyfile.Share, options.Passphrase))
 }
 
 func ignoreExisting(err error) error {

@@ -3,10 +3,11 @@ package keyfile
 import (
 	"bytes"
 	"errors"
-	"fmt"
+	"slices"
 
 	"filippo.io/age"
 	"filippo.io/age/armor"
+	"golang.org/x/text/unicode/norm"
 
 	"petrel.example/petrel/internal/platform/textfile"
 )
@@ -16,6 +17,12 @@ const maxWorkFactor = 20
 
 // ErrWrongPassphrase means that the passphrase does not decrypt a key file.
 var ErrWrongPassphrase = errors.New("wrong passphrase")
+
+// IsEncrypted reports whether path is a readable, encrypted key file.
+func IsEncrypted(path string) bool {
+	text, err := textfile.ReadFile(path, maxFileSize)
+	return err == nil && isEncrypted(text)
+}
 
 func isEncrypted(text []byte) bool {
 	return bytes.HasPrefix(bytes.TrimSpace(text), []byte(armor.Header))
@@ -38,27 +45,23 @@ func encryptText(text []byte, passphrase string) ([]byte, error) {
 	return encrypted.Bytes(), err
 }
 
-// decryptText reverses encryptText, with the passphrase of the process.
-func decryptText(encrypted []byte) ([]byte, error) {
-	passphrase, err := getPassphrase(false)
-	if err != nil {
-		return nil, fmt.Errorf("the key is encrypted: %w", err)
-	}
-	identity, err := age.NewScryptIdentity(passphrase)
+// decryptText reverses encryptText, with passphrase or with otherPassphrase.
+func decryptText(encrypted []byte, passphrase, otherPassphrase string) ([]byte, error) {
+	armored, err := textfile.TrimLines(encrypted)
 	if err != nil {
 		return nil, err
 	}
-	identity.SetMaxWorkFactor(maxWorkFactor)
-	// The armor reader refuses indentation, trailing spaces and blank lines.
-	var armored bytes.Buffer
-	err = textfile.ReadLines(bytes.NewReader(encrypted), maxFileSize, func(_ int, line []byte) error {
-		_, err := fmt.Fprintf(&armored, "%s\n", line)
-		return err
-	})
-	if err != nil {
-		return nil, err
+	// Keyboards and editors differ in whether an accented letter is one code point or two.
+	candidates := []string{passphrase, norm.NFC.String(passphrase), norm.NFD.String(passphrase), otherPassphrase}
+	var identities []age.Identity
+	for index, candidate := range candidates {
+		// NewScryptIdentity fails only for an empty passphrase.
+		if identity, err := age.NewScryptIdentity(candidate); err == nil && slices.Index(candidates, candidate) == index {
+			identity.SetMaxWorkFactor(maxWorkFactor)
+			identities = append(identities, identity)
+		}
 	}
-	reader, err := age.Decrypt(armor.NewReader(&armored), identity)
+	reader, err := age.Decrypt(armor.NewReader(bytes.NewReader(armored)), identities...)
 	if _, isMismatch := errors.AsType[*age.NoIdentityMatchError](err); isMismatch {
 		return nil, ErrWrongPassphrase
 	} else if err != nil {

@@ -18,7 +18,6 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
-	"syscall"
 
 	"petrel.example/petrel/internal/platform/durable"
 	"petrel.example/petrel/internal/platform/textfile"
@@ -58,38 +57,6 @@ func Create(path string, kind Kind, key []byte, passphrase string) error {
 	return durable.CreateFile(path, text, 0o600)
 }
 
-// Rewrite atomically replaces the key file at path, of any kind, by one that is
-// encrypted with passphrase, or not encrypted if that is empty.
-func Rewrite(path, passphrase string) error {
-	text, err := readText(path)
-	if err != nil {
-		return err
-	}
-	kind := Kind("KIND")
-	if match := prefixPattern.FindSubmatch(bytes.ToLower(bytes.TrimSpace(text))); match != nil {
-		kind = Kind(match[1])
-	}
-	key, err := parseKey(text, kind)
-	if err != nil {
-		return fmt.Errorf("%s: %w", path, err)
-	}
-	if text, err = encodeKey(kind, key, passphrase); err != nil {
-		return err
-	}
-	// Replacing a link would leave the unencrypted key at its target.
-	if path, err = filepath.EvalSymlinks(path); err != nil {
-		return err
-	}
-	var status syscall.Stat_t
-	if err := syscall.Stat(path, &status); err != nil {
-		return err
-	}
-	if err := durable.WriteFile(path, text, 0o600); err != nil {
-		return err
-	}
-	return os.Chown(path, int(status.Uid), -1) // The service's user must still read it after root has run this.
-}
-
 func encodeKey(kind Kind, key []byte, passphrase string) ([]byte, error) {
 	text := fmt.Appendf(nil, "petrel-%s-key-v1:%x\n", kind, key)
 	if passphrase == "" {
@@ -117,7 +84,7 @@ func ListModeWarnings(allowedMode fs.FileMode, paths ...string) (warnings []stri
 
 // ReadSigningKey reads an Identity or Issuer key.
 func ReadSigningKey(path string, kind Kind) (ed25519.PrivateKey, error) {
-	seed, err := readKey(path, kind)
+	seed, _, err := ReadKey(path, kind)
 	if err != nil {
 		return nil, err
 	}
@@ -126,35 +93,38 @@ func ReadSigningKey(path string, kind Kind) (ed25519.PrivateKey, error) {
 
 // ReadShareKey reads a Share key.
 func ReadShareKey(path string) (*ecdh.PrivateKey, error) {
-	key, err := readKey(path, Share)
+	key, _, err := ReadKey(path, Share)
 	if err != nil {
 		return nil, err
 	}
 	return ecdh.X25519().NewPrivateKey(key)
 }
 
-// readText returns the content of the key file at path, decrypted if necessary.
-func readText(path string) ([]byte, error) {
-	text, err := textfile.ReadFile(path, maxFileSize)
-	if err != nil || !isEncrypted(text) {
-		return text, err
+// ReadKey returns the 32-byte key at path and its passphrase, which is empty if the file is not encrypted.
+func ReadKey(path string, kind Kind) (key []byte, passphrase string, err error) {
+	text, passphrase, err := readText(path, "")
+	if err != nil {
+		return nil, "", err
 	}
-	if text, err = decryptText(text); err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
+	if key, err = parseKey(text, kind); err != nil {
+		return nil, "", fmt.Errorf("%s: %w", path, err)
 	}
-	return text, nil
+	return key, passphrase, nil
 }
 
-func readKey(path string, kind Kind) ([]byte, error) {
-	text, err := readText(path)
-	if err != nil {
-		return nil, err
+// readText returns the content of the key file at path. If that is encrypted, it tries
+// the passphrase of the process, which it returns, and otherPassphrase, which may be empty.
+func readText(path, otherPassphrase string) (text []byte, passphrase string, err error) {
+	if text, err = textfile.ReadFile(path, maxFileSize); err != nil || !isEncrypted(text) {
+		return text, "", err
 	}
-	key, err := parseKey(text, kind)
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
+	if passphrase, err = GetPassphrase(); err != nil {
+		return nil, "", fmt.Errorf("%s: the key is encrypted: %w", path, err)
 	}
-	return key, nil
+	if text, err = decryptText(text, passphrase, otherPassphrase); err != nil {
+		return nil, "", fmt.Errorf("%s: %w", path, err)
+	}
+	return text, passphrase, nil
 }
 
 // parseKey returns the key in text. Its errors never quote the key.

@@ -9,6 +9,8 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"petrel.example/petrel/internal/platform/keyfile/keyfiletest"
 )
 
 var testKeyHex = strings.Repeat("ab", keySize)
@@ -67,7 +69,7 @@ func TestEncryptedKeyNeedsItsPassphrase(t *testing.T) {
 	path, passphrasePath := filepath.Join(directory, "issuer.key"), filepath.Join(directory, "passphrase")
 	plainText := "petrel-issuer-key-v1:" + testKeyHex + "\n"
 	os.WriteFile(path, []byte(plainText), 0o644)
-	if err := Rewrite(path, "correct horse"); err != nil {
+	if _, err := Rewrite("correct horse", path); err != nil {
 		t.Fatal(err)
 	}
 	encrypted, _ := os.ReadFile(path)
@@ -89,8 +91,20 @@ func TestEncryptedKeyNeedsItsPassphrase(t *testing.T) {
 	t.Setenv(PassphraseVariable, "")
 	t.Setenv("CREDENTIALS_DIRECTORY", directory)
 	os.WriteFile(passphrasePath, []byte("\ufeffcorrect horse\r\n"), 0o600)
-	err := Rewrite(path, "")
+	_, err := Rewrite("", path)
 	if decrypted, _ := os.ReadFile(path); err != nil || string(decrypted) != plainText {
 		t.Errorf("decryption changed the key; error %v", err)
+	}
+}
+
+func TestPassphraseMatchesInEitherUnicodeForm(t *testing.T) {
+	const composed, decomposed = "caf\u00e9", "cafe\u0301"
+	for written, typed := range map[string]string{composed: decomposed, decomposed: composed} {
+		path := filepath.Join(t.TempDir(), "issuer.key")
+		keyfiletest.WriteEncryptedKey(t, path, "issuer", make([]byte, keySize), written)
+		encrypted, _ := os.ReadFile(path)
+		if _, err := decryptText(encrypted, typed, ""); err != nil {
+			t.Errorf("%+q does not open a file with passphrase %+q: %v", typed, written, err)
+		}
 	}
 }

@@ -34,25 +34,25 @@ func FindCredential(name string) string {
 	return filepath.Join(directory, name)
 }
 
-// GetNewPassphrase returns the passphrase with which to encrypt. A terminal is asked twice.
-func GetNewPassphrase() (string, error) { return getPassphrase(true) }
+// GetPassphrase returns the passphrase of the process, with which it decrypts keys.
+func GetPassphrase() (string, error) { return getPassphrase("Passphrase: ") }
 
-func getPassphrase(isNew bool) (string, error) {
-	path := cmp.Or(os.Getenv(PassphraseVariable), FindCredential(passphraseCredential))
-	if path == "" {
-		return promptPassphrase(isNew)
+// GetNewPassphrase is GetPassphrase for encrypting. A terminal is asked twice.
+func GetNewPassphrase() (string, error) {
+	return getPassphrase("Passphrase: ", "Repeat the passphrase: ")
+}
+
+// GetReplacementPassphrase returns a passphrase that replaces that of the process. It
+// comes from the file at path or, if path is empty, from the terminal.
+func GetReplacementPassphrase(path string) (string, error) {
+	if path != "" {
+		return readPassphrase(path, "--new-passphrase-file")
 	}
-	// Errors omit the path: it may be the passphrase itself, given in place of its file.
-	text, err := textfile.ReadFile(path, maxFileSize)
-	if pathError, hasPath := errors.AsType[*os.PathError](err); hasPath {
-		return "", fmt.Errorf("cannot read the file that %s names: %v", PassphraseVariable, pathError.Err)
-	} else if err != nil {
-		return "", err
+	passphrase, err := promptPassphrase("New passphrase: ", "Repeat the new passphrase: ")
+	if errors.Is(err, ErrNoPassphrase) {
+		return "", errors.New("no new passphrase: pass --new-passphrase-file, or run in a terminal")
 	}
-	if text = bytes.TrimSpace(text); len(text) == 0 || bytes.ContainsAny(text, "\r\n") {
-		return "", errors.New("expected the passphrase file to hold one line")
-	}
-	return string(text), nil
+	return passphrase, err
 }
 
 // typedPassphrase makes a process prompt only once.
@@ -61,13 +61,36 @@ var typedPassphrase struct {
 	text string
 }
 
-// promptPassphrase reads from the terminal, because standard input may carry data.
-func promptPassphrase(isNew bool) (string, error) {
+func getPassphrase(prompts ...string) (_ string, err error) {
+	if path := cmp.Or(os.Getenv(PassphraseVariable), FindCredential(passphraseCredential)); path != "" {
+		return readPassphrase(path, PassphraseVariable)
+	}
 	typedPassphrase.Lock()
 	defer typedPassphrase.Unlock()
-	if typedPassphrase.text != "" {
-		return typedPassphrase.text, nil
+	if typedPassphrase.text == "" {
+		typedPassphrase.text, err = promptPassphrase(prompts...)
 	}
+	return typedPassphrase.text, err
+}
+
+// readPassphrase reads the file at path, which the user gave in the setting called settingName.
+func readPassphrase(path, settingName string) (string, error) {
+	// Errors omit the path: it may be the passphrase itself, given in place of its file.
+	text, err := textfile.ReadFile(path, maxFileSize)
+	if pathError, hasPath := errors.AsType[*os.PathError](err); hasPath {
+		return "", fmt.Errorf("cannot read the file that %s names: %v", settingName, pathError.Err)
+	} else if err != nil {
+		return "", err
+	}
+	if text = bytes.TrimSpace(text); len(text) == 0 || bytes.ContainsAny(text, "\r\n") {
+		return "", fmt.Errorf("expected one line in the file that %s names", settingName)
+	}
+	return string(text), nil
+}
+
+// promptPassphrase requires the same answer to each of prompts. It reads from the
+// terminal, because standard input may carry data.
+func promptPassphrase(prompts ...string) (passphrase string, err error) {
 	if !term.IsTerminal(int(os.Stderr.Fd())) {
 		return "", ErrNoPassphrase
 	}
@@ -83,15 +106,14 @@ func promptPassphrase(isNew bool) (string, error) {
 	}
 	defer term.Restore(int(device.Fd()), state)
 	terminal := term.NewTerminal(device, "")
-	passphrase, err := terminal.ReadPassword("Passphrase: ")
-	if err != nil || strings.TrimSpace(passphrase) == "" {
-		return "", errors.New("no passphrase was entered")
-	}
-	if isNew {
-		if repeated, err := terminal.ReadPassword("Repeat the passphrase: "); err != nil || repeated != passphrase {
+	for index, prompt := range prompts {
+		answer, err := terminal.ReadPassword(prompt)
+		if answer = strings.TrimSpace(answer); err != nil || answer == "" { // A file is trimmed too.
+			return "", errors.New("no passphrase was entered")
+		} else if index > 0 && answer != passphrase {
 			return "", errors.New("the two passphrases differ")
 		}
+		passphrase = answer
 	}
-	typedPassphrase.text = strings.TrimSpace(passphrase) // As in a file.
-	return typedPassphrase.text, nil
+	return passphrase, nil
 }

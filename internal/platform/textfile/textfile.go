@@ -17,6 +17,7 @@ import (
 
 	unicodeencoding "golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
+	"golang.org/x/text/unicode/norm"
 
 	"petrel.example/petrel/internal/platform/secret"
 )
@@ -99,6 +100,9 @@ func checkText(text []byte) error {
 func isSpace(r rune) bool { return unicode.IsSpace(r) || r == '\uFEFF' }
 
 func trimSpace(text []byte) []byte { return bytes.TrimFunc(text, isSpace) }
+
+// NormalizeName gives names that look the same one encoding: Unicode's composed form, without surrounding white space.
+func NormalizeName(name string) string { return string(norm.NFC.Bytes(trimSpace([]byte(name)))) }
 
 // TrimHex removes surrounding white space and a 0x prefix.
 func TrimHex(text []byte) []byte {
