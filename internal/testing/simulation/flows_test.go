@@ -8,29 +8,16 @@ import (
 // This file shares the capacity of links and CPUs among transfers and computations.
 // It is a fluid model: each time step gives every flow a part of its remaining size.
 
-// priority orders the flows that use one resource. A flow gets only the capacity that
-// flows with lower values leave.
-type priority int
-
-const (
-	batchPriority priority = iota
-	listPriority
-	roundPriority
-	catchUpPriority
-	// computePriority is last because the threads that move bytes preempt arithmetic.
-	computePriority
-	priorityCount
-)
-
 // allocationPassCount bounds the passes that redistribute unused capacity in one time step.
-const allocationPassCount = 4
+const allocationPassCount = 12
 
 // resource is one direction of a link, in bytes, or a CPU, in core-seconds.
 type resource struct {
 	rate float64 // Units a second.
 
-	remaining float64 // Of the current time step.
-	claimed   float64 // The weighted usage of the current allocation pass.
+	remaining     float64  // Of the current time step.
+	claimed       float64  // The weighted usage of the current allocation pass.
+	firstPriority priority // The lowest value among the flows of the current allocation pass.
 }
 
 func (r *resource) isSaturated() bool { return r.remaining < r.rate*timeStep.Seconds()/50 }
@@ -43,8 +30,10 @@ type usage struct {
 
 // flow is a transfer or a computation.
 type flow struct {
-	size     float64
-	usages   []usage
+	size   float64
+	usages []usage
+	// priority applies only to the first of usages. For a transfer that is the sender's
+	// link, because a receiver does not control the order of what arrives.
 	priority priority
 	weight   float64 // Its share among the flows of its priority.
 	// getLimit returns the fraction of size that may be complete now.
@@ -61,8 +50,9 @@ type flow struct {
 
 // flowScheduler holds the running flows.
 type flowScheduler struct {
-	flows    []*flow
-	runnable [priorityCount][]*flow
+	flows []*flow
+	// runnable holds the transfers and then the computations, because the threads that move bytes preempt arithmetic.
+	runnable [2][]*flow
 }
 
 func (w *world) startFlow(f *flow) *flow {
@@ -85,7 +75,8 @@ func (w *world) advanceFlows() {
 			return true
 		}
 		f.demand = (f.limit - f.fraction) * f.size
-		w.runnable[f.priority] = append(w.runnable[f.priority], f)
+		class := f.priority / computePriority
+		w.runnable[class] = append(w.runnable[class], f)
 		return false
 	})
 	for class, flows := range w.runnable {
@@ -104,11 +95,18 @@ func (w *world) advanceFlows() {
 }
 
 // allocateCapacity approximates weighted max-min fairness, and never exceeds a capacity.
-func allocateCapacity(flows []*flow) {
-	flows = slices.Clone(flows)
-	amounts := make([]float64, len(flows))
+func allocateCapacity(runnable []*flow) {
+	unsatisfied, amounts := slices.Clone(runnable), make([]float64, len(runnable))
+	flows := make([]*flow, 0, len(runnable))
 	for range allocationPassCount {
-		flows = slices.DeleteFunc(flows, func(f *flow) bool { return f.demand == 0 || slices.ContainsFunc(f.usages, usage.isSaturated) })
+		unsatisfied = slices.DeleteFunc(unsatisfied, func(f *flow) bool {
+			f.usages[0].firstPriority = computePriority
+			return f.demand == 0 || slices.ContainsFunc(f.usages, usage.isSaturated)
+		})
+		for _, f := range unsatisfied {
+			f.usages[0].firstPriority = min(f.usages[0].firstPriority, f.priority)
+		}
+		flows = slices.DeleteFunc(append(flows[:0], unsatisfied...), func(f *flow) bool { return f.priority != f.usages[0].firstPriority })
 		for _, f := range flows {
 			for _, u := range f.usages {
 				u.claimed += f.weight * u.factor

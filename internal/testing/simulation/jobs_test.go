@@ -146,7 +146,7 @@ func (p *process) downloadRounds(headers []protocol.SignedHeader) {
 		return
 	}
 	hasFailed := false
-	t := transfer{source: drawItem(p.world, sources...).process, priority: catchUpPriority,
+	t := transfer{source: drawItem(p.world, sources...).process, priority: backgroundPriority,
 		isCancelled: func() bool { return hasFailed }, onDone: func() { p.publishRounds(headers) }}
 	for _, header := range headers {
 		t.size += transcriptBytesPerRow * int64(header.InputCount)

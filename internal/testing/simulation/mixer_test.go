@@ -191,7 +191,9 @@ func (p *process) runCascadeJob(job machine.Job) {
 		return
 	}
 	switch job := job.(type) {
-	case cascade.WarmUp, cascade.SetMix, cascade.Offer:
+	case cascade.WarmUp, cascade.SetMix:
+	case cascade.Offer:
+		p.offerFile(job)
 	case cascade.Precompute:
 		p.precomputePads(job.RowCount)
 	case cascade.PrepareShare:
@@ -204,7 +206,7 @@ func (p *process) runCascadeJob(job machine.Job) {
 		}
 	case cascade.Probe:
 		if p.hasResourceModel {
-			p.receivePadding(job.Peer, job.Size, job.Timeout, func(isComplete bool) {
+			p.exchangePadding(job, func(isComplete bool) {
 				p.replica.HandleResult(cascade.ProbeEnded{Peer: job.Peer, IsComplete: isComplete})
 			})
 			return

@@ -77,13 +77,12 @@ type process struct {
 
 	window intake.Window
 	lanes  map[uint64]*intake.Lane
-	// frameQueues holds the unsent batches of the resource model, by recipient.
-	frameQueues map[*process][]frame
+	linkState
 	mixerState
 }
 
 func (n *node) start() {
-	p := &process{node: n, startedAt: n.now, lanes: map[uint64]*intake.Lane{}, frameQueues: map[*process][]frame{}, mixerState: newMixerState()}
+	p := &process{node: n, startedAt: n.now, lanes: map[uint64]*intake.Lane{}, linkState: newLinkState(), mixerState: newMixerState()}
 	p.replica = replica.New(replica.Config{
 		Self:       n.index,
 		Network:    n.network,

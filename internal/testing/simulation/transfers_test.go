@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -17,13 +18,47 @@ import (
 const (
 	// coreSecondsPerByte covers TLS, the kernel, the disk and hashing, at each end of a transfer.
 	coreSecondsPerByte = 12e-9
-	// Transfers of one priority share a link by their numbers of connections.
-	listConnectionCount  = 6
-	otherConnectionCount = 3
 
 	transcriptBytesPerRow  = 2170
 	activityReportInterval = 100 * time.Millisecond
 )
+
+// priority orders what an operator sends. A flow gets only the capacity that flows with lower values leave.
+type priority int
+
+const (
+	batchPriority priority = 0
+	// offerPriority is that of cascade.Urgency 0. The other urgencies follow it.
+	offerPriority      priority = 1
+	backgroundPriority priority = 100
+	computePriority    priority = 101
+)
+
+// offerKey names the copy of a file that an Offer grants to a peer.
+type offerKey struct {
+	file cascade.File
+	peer int
+}
+
+// linkState is what a process sends in the resource model.
+type linkState struct {
+	frameQueues map[*process][]frame // The unsent batches, by recipient.
+	// offers holds backgroundPriority for a copy that has been sent.
+	offers map[offerKey]priority
+}
+
+func newLinkState() linkState {
+	return linkState{frameQueues: map[*process][]frame{}, offers: map[offerKey]priority{}}
+}
+
+func (p *process) offerFile(job cascade.Offer) {
+	for peer := 1; peer <= operatorCount && p.hasResourceModel; peer++ {
+		key, offered := offerKey{job.File, peer}, offerPriority+priority(job.Urgency)
+		if previous := p.offers[key]; job.Peers.Contains(peer) && previous != backgroundPriority {
+			p.offers[key] = min(cmp.Or(previous, offered), offered)
+		}
+	}
+}
 
 func getFileSize(file cascade.File) int64 {
 	columnSize := int64(file.RowCount) * group.PointSize
@@ -45,6 +80,8 @@ type transfer struct {
 	source   *process
 	size     int64
 	priority priority
+	// offeredFile, if set, gives the transfer the priority of the source's Offer once there is one.
+	offeredFile cascade.File
 	// isPushed is set if the source sends without a request.
 	isPushed bool
 	// getAvailable, if set, returns the fraction of the bytes that the source has.
@@ -75,13 +112,8 @@ func (p *process) receive(t transfer) {
 	if !t.isPushed {
 		startAt += p.getDelay(source.node)
 	}
-	f := &flow{size: float64(t.size), weight: otherConnectionCount, priority: roundPriority,
+	f := &flow{size: float64(t.size), weight: 1, priority: t.priority,
 		usages: []usage{{&source.uplink, 1}, {&p.downlink, 1}, {&source.cpu, coreSecondsPerByte}, {&p.cpu, coreSecondsPerByte}}}
-	if p.hasLinkPriorities {
-		f.priority = t.priority
-	} else if t.priority == listPriority {
-		f.weight = listConnectionCount
-	}
 	f.isCancelled = func() bool { return p.hasCrashed || source.hasCrashed || t.isCancelled != nil && t.isCancelled() }
 	f.getLimit = func() float64 {
 		limit := 1.0
@@ -90,7 +122,11 @@ func (p *process) receive(t transfer) {
 		}
 		if limit <= f.fraction || p.now < startAt || p.pauseCount+source.pauseCount+forward.blockCount > 0 || backward.blockCount > 0 && !t.isPushed {
 			return 0
-		} else if forward.maxRate > 0 {
+		}
+		if f.priority == backgroundPriority && t.offeredFile.Kind != 0 {
+			f.priority = cmp.Or(source.offers[offerKey{t.offeredFile, p.index}], f.priority)
+		}
+		if forward.maxRate > 0 {
 			return min(limit, f.fraction+forward.maxRate*timeStep.Seconds()/f.size)
 		}
 		return limit
@@ -145,19 +181,22 @@ func (p *process) pushFrame(recipient *process, next frame) {
 	}
 }
 
-// receivePadding downloads size bytes from peer, and calls onEnd by timeout.
-func (p *process) receivePadding(peer int, size int64, timeout time.Duration, onEnd func(isComplete bool)) {
-	hasEnded := false
-	end := func(isComplete bool) {
-		if !hasEnded {
-			hasEnded = true
-			onEnd(isComplete)
+// exchangePadding runs a Probe, and calls onEnd by its timeout.
+func (p *process) exchangePadding(job cascade.Probe, onEnd func(isComplete bool)) {
+	peer, pendingCount := p.getNode(job.Peer).process, 2
+	isCancelled := func() bool { return pendingCount <= 0 }
+	end := func(count int, isComplete bool) {
+		if pendingCount > 0 {
+			if pendingCount -= count; pendingCount <= 0 {
+				onEnd(isComplete)
+			}
 		}
 	}
-	p.scheduleStep(timeout, func() { end(false) })
-	if source := p.getNode(peer); !source.deniesDownloadsTo(p.node) {
-		p.receive(transfer{source: source.process, size: size, priority: roundPriority,
-			isCancelled: func() bool { return hasEnded }, onDone: func() { end(true) }})
+	onDone := func() { p.scheduleStep(0, func() { end(1, true) }) }
+	p.scheduleStep(job.Timeout, func() { end(pendingCount, false) })
+	if !peer.deniesDownloadsTo(p.node) {
+		p.receive(transfer{source: peer, size: job.Size, priority: backgroundPriority, isCancelled: isCancelled, onDone: onDone})
+		peer.receive(transfer{source: p, size: job.UploadSize, priority: backgroundPriority, isPushed: true, isCancelled: isCancelled, onDone: onDone})
 	}
 }
 
@@ -166,10 +205,9 @@ func (p *process) streamFile(job cascade.Fetch) {
 	source := p.getNode(job.Source).process
 	local, remote := p.openFile(job.File), source.openFile(job.File)
 	offset, dropCount, isAltered := min(local.available, maxIncompleteFraction), remote.dropCount, source.drawCheat(serveOtherBytes)
-	t := transfer{source: source, size: int64((1 - offset) * float64(getFileSize(job.File))), priority: roundPriority}
-	if job.File.Kind == cascade.ListFile {
-		t.priority = listPriority
-	}
+	size := getFileSize(job.File)
+	t := transfer{source: source, size: int64((1 - offset) * float64(size)), priority: backgroundPriority, offeredFile: job.File}
+	t.onSent = func() { source.offers[offerKey{job.File, p.index}] = backgroundPriority }
 	t.isCancelled = func() bool { return p.tasks[job.Task] == nil || remote.dropCount != dropCount }
 	t.getAvailable = func() float64 {
 		if remote.available <= offset || source.deniesDownloadsTo(p.node) {
@@ -177,8 +215,14 @@ func (p *process) streamFile(job cascade.Fetch) {
 		}
 		return (remote.available - offset) / (1 - offset)
 	}
+	var nextProgressAt time.Duration
 	t.onArrival = func(fraction float64) {
 		local.available = min(offset+fraction*(1-offset), maxIncompleteFraction)
+		if p.now >= nextProgressAt {
+			nextProgressAt = p.now + cascade.ProgressInterval
+			progress := cascade.Progress{Task: job.Task, HeldSize: int64(local.available * float64(size)), Size: size}
+			p.continueTask(job.Task, 0, func() { p.replica.HandleResult(progress) })
+		}
 		local.isAltered = local.isAltered || isAltered || remote.isAltered
 		for _, version := range remote.versions {
 			if !slices.Contains(local.versions, version) {

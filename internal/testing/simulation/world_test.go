@@ -56,8 +56,6 @@ type world struct {
 	// hasResourceModel makes jobs and transfers share the hardware of their nodes.
 	// Without it, each takes a short random time, which is faster to simulate.
 	hasResourceModel bool
-	// hasLinkPriorities orders the transfers on a link by priority. Without it, they share the link by connection.
-	hasLinkPriorities bool
 	// rowsPerID is the number of submissions that one ID stands for.
 	rowsPerID int
 	flowScheduler
