@@ -57,7 +57,8 @@ func For(ctx context.Context, taskCount int, run func(worker, index int) error) 
 	for worker := CountWorkers(taskCount) - 1; worker >= 0; worker-- {
 		switch {
 		case niceness > 0:
-			workers.Go(func() { setNiceness(niceness); runWorker(worker) })
+			workers.Add(1)
+			startWithNiceness(niceness, func() { runWorker(worker); workers.Done() })
 		case worker > 0:
 			workers.Go(func() { runWorker(worker) })
 		default:
