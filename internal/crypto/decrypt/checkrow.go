@@ -6,12 +6,13 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"sync"
 
 	"petrel.example/petrel/internal/crypto/batch"
 	"petrel.example/petrel/internal/crypto/elgamal"
 	"petrel.example/petrel/internal/crypto/fiatshamir"
 	"petrel.example/petrel/internal/crypto/group"
-	"petrel.example/petrel/internal/platform/parallel"
+	"petrel.example/petrel/internal/crypto/msm"
 )
 
 // CheckShareSize is the size in bytes of the share of a check row: a segment of one row.
@@ -23,6 +24,8 @@ const blockRowCount = 256
 
 // ErrWrongPlaintexts says that a plaintext file is not the decryption of its slice.
 var ErrWrongPlaintexts = errors.New("the plaintexts are not the decryption of the slice")
+
+var plaintextMatrices = sync.Pool{New: func() any { return new(group.Matrix) }}
 
 // CheckRow is the row Σ r_i (A_i, B_i1 - M_i1, ..., B_i9 - M_i9) of a slice and its
 // claimed plaintexts M. The weights r_i are hashed from both, so it decrypts to
@@ -70,21 +73,21 @@ func ComputeCheckRow(ctx context.Context, slice Slice, list *elgamal.Columns, pl
 	if err := slice.checkList(list); err != nil {
 		return nil, err
 	}
-	row, err := claim{slice, plaintextHash}.sumRows(ctx, elgamal.ColumnCount, func(block *segment) error {
-		encodings, err := readPlaintexts(&block.buffer, plaintexts, block.start-slice.Start, block.end-slice.Start)
+	row, err := claim{slice, plaintextHash}.sumRows(ctx, elgamal.ColumnCount, func(rows *group.Matrix, buffer *batch.Buffer, start, end int) error {
+		encodings, err := readPlaintexts(buffer, plaintexts, start-slice.Start, end-slice.Start)
 		if err != nil {
 			return err
 		}
-		if block.rows.Decode(encodings, elgamal.KeyCount) != nil {
+		points := plaintextMatrices.Get().(*group.Matrix)
+		defer plaintextMatrices.Put(points)
+		if points.Decode(encodings, elgamal.KeyCount) != nil {
 			return fmt.Errorf("%w: %w", ErrWrongPlaintexts, ErrInvalidEncoding)
 		}
-		// (A_i, B_i) - (0, M_i)
-		block.firstColumn.Reset(block.end-block.start, 1)
-		block.result.JoinColumns(&block.firstColumn, &block.rows)
-		if err := list.ReadRows(&block.rows, &block.buffer, block.start, block.end, 0, elgamal.ColumnCount); err != nil {
+		if err := list.ReadRows(rows, buffer, start, end, 0, elgamal.ColumnCount); err != nil {
 			return err
 		}
-		block.rows.Subtract(&block.rows, &block.result)
+		// (A_i, B_i - M_i)
+		rows.SubtractFromColumns(1, points)
 		return nil
 	})
 	if err != nil {
@@ -142,50 +145,25 @@ func (s CheckShare) openData() (Share, error) {
 
 // sumFirstColumn is sumRows for Σ r_i A_i alone.
 func (c claim) sumFirstColumn(ctx context.Context, list *elgamal.Columns) (*layout, error) {
-	return c.sumRows(ctx, 1, func(block *segment) error {
-		return list.ReadRows(&block.rows, &block.buffer, block.start, block.end, 0, 1)
+	return c.sumRows(ctx, 1, func(rows *group.Matrix, buffer *batch.Buffer, start, end int) error {
+		return list.ReadRows(rows, buffer, start, end, 0, 1)
 	})
 }
 
-// sumRows returns the one-row list Σ r_i row_i. readBlock sets block.rows to
-// columnCount columns of the rows [block.start, block.end).
-func (c claim) sumRows(ctx context.Context, columnCount int, readBlock func(block *segment) error) (*layout, error) {
+// sumRows returns the one-row list Σ r_i row_i. readBlock sets columnCount
+// columns, and takes the row indices of the whole list.
+func (c claim) sumRows(ctx context.Context, columnCount int, readBlock msm.ColumnReader) (*layout, error) {
 	rowCount, seed := c.slice.End-c.slice.Start, c.newState("petrel/v2/check-row").DeriveSeed("rows")
-	accumulators := make([]*group.Accumulator, parallel.CountWorkers(parallel.CountBlocks(rowCount, blockRowCount)))
-	for worker := range accumulators {
-		accumulators[worker] = group.NewAccumulator(columnCount, group.ShortScalarBits, rowCount/len(accumulators))
-		accumulators[worker].IsPublic = true
+	readRows := func(rows *group.Matrix, buffer *batch.Buffer, start, end int) error {
+		return readBlock(rows, buffer, c.slice.Start+start, c.slice.Start+end)
 	}
-	err := parallel.ForBlocks(ctx, rowCount, blockRowCount, func(worker, start, end int) error {
-		block := segmentPool.Get().(*segment)
-		defer segmentPool.Put(block)
-		block.start, block.end = c.slice.Start+start, c.slice.Start+end
-		if err := readBlock(block); err != nil {
-			return err
-		}
-		var weights [blockRowCount]group.Scalar
-		for i := range end - start {
+	sums, err := msm.VarTimeSumRows(ctx, readRows, rowCount, columnCount, group.ShortScalarBits, func(weights []group.Scalar, start int) {
+		for i := range weights {
 			weights[i] = seed.DeriveWeight(start + i)
 		}
-		accumulators[worker].VarTimeAdd(&block.rows, weights[:end-start])
-		return nil
 	})
 	if err != nil {
 		return nil, err
-	}
-	partialSums := make([][]*group.Point, len(accumulators))
-	err = parallel.For(ctx, len(accumulators), func(_, index int) error {
-		partialSums[index] = accumulators[index].VarTimeSum()
-		return nil
-	})
-	if err != nil {
-		return nil, err
-	}
-	sums := partialSums[0]
-	for _, partial := range partialSums[1:] {
-		for column, sum := range sums {
-			sum.Add(sum, partial[column])
-		}
 	}
 	return &layout{
 		end: 1, segmentRowCount: 1,

@@ -130,6 +130,19 @@ func (m *Matrix) Add(a, b *Matrix) {
 // Subtract sets m = a - b, element by element. m may be a or b.
 func (m *Matrix) Subtract(a, b *Matrix) { m.addSigned(a, b, field.AllLanes) }
 
+// SubtractFromColumns subtracts b from the columns of m from firstColumn on.
+func (m *Matrix) SubtractFromColumns(firstColumn int, b *Matrix) {
+	requireEqual("row count", b.rowCount, m.rowCount)
+	requireEqual("column count", firstColumn+b.columnCount, m.columnCount)
+	w := acquireWorkspace()
+	defer releaseWorkspace(w)
+	padded := &w.normalized
+	padded.setShapeForCopy(m.rowCount, m.columnCount, b.isAffine)
+	fillWithIdentity(padded.packs[:countPacks(firstColumn*m.rowCount)])
+	copyPoints(padded.packs, firstColumn*m.rowCount, b.packs, 0, b.rowCount*b.columnCount)
+	m.Subtract(m, padded)
+}
+
 func (m *Matrix) addSigned(a, b *Matrix, isNegative field.Mask) {
 	a.requireSameShape(b)
 	w := acquireWorkspace()

@@ -20,6 +20,7 @@ type workspace struct {
 	addends                []addend
 	affineAddends          []affineAddend
 	biased                 []biasedScalar
+	counters               []uint32
 	combSchedules          []combSchedule
 	combs                  []comb
 	normalized             Matrix
@@ -52,6 +53,7 @@ func releaseWorkspace(w *workspace) {
 	resizeBuffer(&w.biased, 0)
 	resizeBuffer(&w.combSchedules, 0)
 	resizeBuffer(&w.combs, 0)
+	resizeBuffer(&w.counters, 0)
 	w.normalized.Wipe()
 	w.records.Resize(0, packElementCount)
 	field.ClearVectorState()

@@ -20,14 +20,13 @@ func NewMemoryReader(column []group.CompactPoint) ColumnReader {
 	}
 }
 
-// maxSegmentPointCount bounds the points that are summed together. With their digits,
-// they take 11 MB, which fit the L3 cache.
-const maxSegmentPointCount = 1 << 16
+// maxSegmentPointCount bounds the points that are summed together. They take 9 MB, which fit the L3 cache.
+const maxSegmentPointCount = 72_000
 
 // segmentBuffer is the memory for summing one segment of rows.
 type segmentBuffer struct {
 	digits  group.DigitTable
-	addends group.AddendColumn
+	addends group.AddendTable
 }
 
 // segmentBuffers holds the idle buffers. The process keeps them, so their pages are
@@ -40,27 +39,36 @@ var segmentBuffers = func() chan *segmentBuffer {
 	return buffers
 }()
 
-// publicSum is one call of VarTimeSumColumns.
+// publicSum is one call of VarTimeSumColumns or VarTimeSumRows.
 type publicSum struct {
-	columns         []ColumnReader
-	getScalars      func(scalars []group.Scalar, start int)
-	scalarBits      int
-	segmentRowCount int
-	windowSums      []*group.WindowSums // By column.
+	readers          []ColumnReader
+	columnsPerReader int
+	getScalars       func(scalars []group.Scalar, start int)
+	scalarBits       int
+	segmentRowCount  int
+	windowSums       []*group.WindowSums // By column.
 }
 
 // VarTimeSumColumns returns Σ scalar_i·column_i for each of columns, which have at least
 // one row. The scalars are public and below 2^scalarBits. getScalars sets those of the
 // rows from start on, and is called concurrently.
 func VarTimeSumColumns(ctx context.Context, columns []ColumnReader, rowCount, scalarBits int, getScalars func(scalars []group.Scalar, start int)) ([]*group.Point, error) {
-	segmentRowCount := parallel.CountBlocks(rowCount, parallel.CountBlocks(rowCount, maxSegmentPointCount))
-	s := &publicSum{columns: columns, getScalars: getScalars, scalarBits: scalarBits, segmentRowCount: segmentRowCount}
-	for firstRow := 0; firstRow < rowCount; firstRow += segmentRowCount {
-		if err := s.addSegment(ctx, firstRow, min(segmentRowCount, rowCount-firstRow)); err != nil {
+	return (&publicSum{readers: columns, columnsPerReader: 1, getScalars: getScalars, scalarBits: scalarBits}).computeSums(ctx, rowCount)
+}
+
+// VarTimeSumRows is VarTimeSumColumns with one reader that sets all columnCount columns.
+func VarTimeSumRows(ctx context.Context, readRows ColumnReader, rowCount, columnCount, scalarBits int, getScalars func(scalars []group.Scalar, start int)) ([]*group.Point, error) {
+	return (&publicSum{readers: []ColumnReader{readRows}, columnsPerReader: columnCount, getScalars: getScalars, scalarBits: scalarBits}).computeSums(ctx, rowCount)
+}
+
+func (s *publicSum) computeSums(ctx context.Context, rowCount int) ([]*group.Point, error) {
+	s.segmentRowCount = parallel.CountBlocks(rowCount, parallel.CountBlocks(rowCount, maxSegmentPointCount/s.columnsPerReader))
+	for firstRow := 0; firstRow < rowCount; firstRow += s.segmentRowCount {
+		if err := s.addSegment(ctx, firstRow, min(s.segmentRowCount, rowCount-firstRow)); err != nil {
 			return nil, err
 		}
 	}
-	sums := make([]*group.Point, len(columns))
+	sums := make([]*group.Point, len(s.windowSums))
 	return sums, parallel.For(ctx, len(sums), func(_, column int) error {
 		sums[column] = s.windowSums[column].VarTimeFinish()
 		return nil
@@ -72,7 +80,7 @@ func VarTimeSumColumns(ctx context.Context, columns []ColumnReader, rowCount, sc
 func (s *publicSum) addSegment(ctx context.Context, firstRow, rowCount int) error {
 	var lastPoint group.Matrix
 	var encodings batch.Buffer
-	for _, readRows := range s.columns {
+	for _, readRows := range s.readers {
 		if err := readRows(&lastPoint, &encodings, firstRow+rowCount-1, firstRow+rowCount); err != nil {
 			return err
 		}
@@ -86,7 +94,7 @@ func (s *publicSum) addSegment(ctx context.Context, firstRow, rowCount int) erro
 	}
 
 	buffer.digits.Reset(s.segmentRowCount, s.scalarBits)
-	for len(s.windowSums) < len(s.columns) {
+	for len(s.windowSums) < len(s.readers)*s.columnsPerReader {
 		s.windowSums = append(s.windowSums, group.NewWindowSums(&buffer.digits))
 	}
 	err := batch.ForEachBlock(ctx, rowCount, func(space *batch.Workspace, start, end int) error {
@@ -94,25 +102,30 @@ func (s *publicSum) addSegment(ctx context.Context, firstRow, rowCount int) erro
 		buffer.digits.SetRows(start, space.Scalars[:end-start])
 		return nil
 	})
-	columnsPerPass := maxSegmentPointCount / s.segmentRowCount
-	for first := 0; first < len(s.columns) && err == nil; first += columnsPerPass {
-		err = s.addColumns(ctx, buffer, firstRow, rowCount, first, min(columnsPerPass, len(s.columns)-first))
+	if err == nil {
+		err = parallel.For(ctx, buffer.digits.CountWindows(), func(_, window int) error {
+			buffer.digits.SortWindow(window, rowCount)
+			return nil
+		})
+	}
+	readersPerPass := maxSegmentPointCount / (s.segmentRowCount * s.columnsPerReader)
+	for first := 0; first < len(s.readers) && err == nil; first += readersPerPass {
+		err = s.addColumns(ctx, buffer, firstRow, rowCount, first, min(readersPerPass, len(s.readers)-first))
 	}
 	return err
 }
 
-// addColumns loads some columns of a segment into buffer, and then sums each window of each.
-func (s *publicSum) addColumns(ctx context.Context, buffer *segmentBuffer, firstRow, rowCount, firstColumn, columnCount int) error {
-	blockCount := parallel.CountBlocks(rowCount, group.BlockPointCount)
-	stride := blockCount * group.BlockPointCount
-	buffer.addends.Reset(columnCount * stride)
-	err := batch.ForEachTask(ctx, columnCount*blockCount, func(space *batch.Workspace, task int) error {
-		column, start := task/blockCount, task%blockCount*group.BlockPointCount
+// addColumns loads a segment of some readers into buffer, and then sums each window of each column.
+func (s *publicSum) addColumns(ctx context.Context, buffer *segmentBuffer, firstRow, rowCount, firstReader, readerCount int) error {
+	blockCount, columnCount := parallel.CountBlocks(rowCount, group.BlockPointCount), readerCount*s.columnsPerReader
+	buffer.addends.Reset(rowCount, columnCount)
+	err := batch.ForEachTask(ctx, readerCount*blockCount, func(space *batch.Workspace, task int) error {
+		reader, start := task/blockCount, task%blockCount*group.BlockPointCount
 		end := min(start+group.BlockPointCount, rowCount)
-		if err := s.columns[firstColumn+column](&space.Points, &space.Buffer, firstRow+start, firstRow+end); err != nil {
+		if err := s.readers[firstReader+reader](&space.Points, &space.Buffer, firstRow+start, firstRow+end); err != nil {
 			return err
 		}
-		buffer.addends.Slice(column*stride+start, column*stride+end).Set(&space.Points)
+		buffer.addends.Set(start, reader*s.columnsPerReader, &space.Points)
 		return nil
 	})
 	if err != nil {
@@ -121,7 +134,7 @@ func (s *publicSum) addColumns(ctx context.Context, buffer *segmentBuffer, first
 	windowCount := buffer.digits.CountWindows()
 	return parallel.For(ctx, columnCount*windowCount, func(_, task int) error {
 		column, window := task/windowCount, task%windowCount
-		s.windowSums[firstColumn+column].VarTimeAdd(window, buffer.addends.Slice(column*stride, column*stride+rowCount), &buffer.digits)
+		s.windowSums[firstReader*s.columnsPerReader+column].VarTimeAdd(window, &buffer.addends, column, &buffer.digits)
 		return nil
 	})
 }
