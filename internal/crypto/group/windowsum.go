@@ -6,12 +6,11 @@ import (
 	"petrel.example/petrel/internal/crypto/field"
 )
 
-// This file implements Pippenger's bucket method for public scalars, in steps that several
-// goroutines can share. They split a sum by windows, not by rows. The rows of each window are
-// sorted by bucket, so that a lane sums one whole bucket before it stores the result.
+// This file implements Pippenger's bucket method for public scalars. The rows of each window
+// are sorted by bucket, once for all columns, so that a lane sums a whole bucket before it stores it.
 
-// maxSortedWindowWidth keeps a digit in an int16.
-const maxSortedWindowWidth = 15
+// maxSortedWindowWidth limits the buckets to 393 kB, which fit the L2 cache.
+const maxSortedWindowWidth = 12
 
 // gatherPackCount is the number of packs that are gathered at once. An addition is too long for
 // the CPU to overlap its cache misses with those of the next, so they are taken in bursts.
@@ -58,10 +57,7 @@ func setLength[T any](buffer *[]T, length int) []T {
 	return *buffer
 }
 
-// CountWindows returns the number of digits of each scalar.
-func (t *DigitTable) CountWindows() int { return t.layout.count }
-
-// SetRows sets the scalars from firstRow on. Calls for disjoint rows may be concurrent.
+// SetRows sets the scalars from firstRow on.
 func (t *DigitTable) SetRows(firstRow int, scalars []Scalar) {
 	w := acquireWorkspace()
 	defer releaseWorkspace(w)
@@ -74,13 +70,18 @@ func (t *DigitTable) SetRows(firstRow int, scalars []Scalar) {
 	}
 }
 
-// SortWindow lists the additions of one window, for the first rowCount rows, after SetRows.
-// Calls for different windows may be concurrent.
-func (t *DigitTable) SortWindow(window, rowCount int) {
+// SortRows lists the additions for the first rowCount rows, after SetRows.
+func (t *DigitTable) SortRows(rowCount int) {
 	w := acquireWorkspace()
 	defer releaseWorkspace(w)
-	s, bucketCount := &t.windows[window], t.layout.getMaxDigit(window)+1
+	for window := range t.layout.count {
+		w.sortWindow(&t.windows[window], rowCount, t.layout.getMaxDigit(window)+1)
+	}
+}
+
+func (w *workspace) sortWindow(s *sortedWindow, rowCount, bucketCount int) {
 	counters := resizeBuffer(&w.counters, 2*bucketCount)
+	clear(counters)
 	sizes, order := counters[:bucketCount], counters[bucketCount:]
 	for _, digit := range s.digits[:rowCount] {
 		bucket, _ := splitDigit(uint32(digit))
@@ -155,15 +156,14 @@ func (t *AddendTable) getColumn(column int) *field.Table {
 	return t.records.Slice(column*t.stride, (column+1)*t.stride)
 }
 
-// Set copies m to the rows from firstRow on, which is a multiple of 8, and to the columns
-// from firstColumn on. Calls for disjoint points may be concurrent.
-func (t *AddendTable) Set(firstRow, firstColumn int, m *Matrix) {
+// Set copies m to the rows from firstRow on, which is a multiple of 8.
+func (t *AddendTable) Set(firstRow int, m *Matrix) {
 	requireEqual("firstRow modulo 8", firstRow%laneCount, 0)
 	w := acquireWorkspace()
 	defer releaseWorkspace(w)
 	m = w.normalizeMatrix(m)
 	for column := range m.columnCount {
-		records := t.getColumn(firstColumn + column)
+		records := t.getColumn(column)
 		for row := 0; row < m.rowCount; row += laneCount {
 			indices := listSpacedIndices(1+firstRow+row, 1)
 			w.signed.setPack(w.getRows(m, row, column))
@@ -187,25 +187,25 @@ func NewWindowSums(digits *DigitTable) *WindowSums {
 	return &WindowSums{digits.layout, packs[:len(packs)/2], packs[len(packs)/2:]}
 }
 
-// VarTimeAdd adds each point of a column, times its digit, to the sum of one window, after
-// digits.SortWindow. Calls for different windows may be concurrent.
-func (s *WindowSums) VarTimeAdd(window int, points *AddendTable, column int, digits *DigitTable) {
+// VarTimeAdd adds each point of a column, times its scalar, after digits.SortRows.
+func (s *WindowSums) VarTimeAdd(points *AddendTable, column int, digits *DigitTable) {
 	requireEqual("window count", digits.layout.count, s.layout.count)
 	w := acquireWorkspace()
 	defer releaseWorkspace(w)
-	bucketPackCount := countPacks(s.layout.getMaxDigit(window))
-	w.records.Resize(bucketPackCount*laneCount+1, packElementCount)
-	w.records.Fill(identity.asRecord())
-	w.fillSortedBuckets(points.getColumn(column), &digits.windows[window])
-
 	sum := &resizeBuffer(&w.packs, 1)[0]
-	plainSum := w.sumBuckets(sum, bucketPackCount, func(k int) *pack {
-		indices := listSpacedIndices(k*laneCount, -1)
-		w.records.Gather(w.first.asRecord(), &indices)
-		return &w.first
-	})
-	w.addPacks(&s.weighted[window], &s.weighted[window], sum)
-	w.addPacks(&s.plain[window], &s.plain[window], plainSum)
+	for window := range s.layout.count {
+		bucketPackCount := countPacks(s.layout.getMaxDigit(window))
+		w.records.Resize(bucketPackCount*laneCount+1, packElementCount)
+		w.records.Fill(identity.asRecord())
+		w.fillSortedBuckets(points.getColumn(column), &digits.windows[window])
+		plainSum := w.sumBuckets(sum, bucketPackCount, func(k int) *pack {
+			indices := listSpacedIndices(k*laneCount, -1)
+			w.records.Gather(w.first.asRecord(), &indices)
+			return &w.first
+		})
+		w.addPacks(&s.weighted[window], &s.weighted[window], sum)
+		w.addPacks(&s.plain[window], &s.plain[window], plainSum)
+	}
 }
 
 // fillSortedBuckets sets each bucket that has rows to their signed sum.
