@@ -27,6 +27,7 @@ import (
 
 var (
 	withdrawalCount = flag.Int("withdrawals", 100, "the number of withdrawals, a multiple of 25")
+	killDelayFactor = flag.Float64("kill-delay-factor", 4, "each pair of workers lives this many times as long as the last")
 	scriptPath      = flag.String("script", "", "test the Node.js program at this `path` instead of this package")
 )
 
@@ -35,6 +36,7 @@ type scenario struct {
 	*testing.T
 	program         []string
 	directory       string
+	db              *sql.DB
 	store           *sqlstore.Store
 	random          *rand.Rand
 	killCount       int
@@ -50,9 +52,9 @@ func TestEachWithdrawalIsPaidOrRefundedOnce(t *testing.T) {
 	if lineCount := bytes.Count(cryptotest.Must(os.ReadFile(sourcePath)), []byte("\n")); lineCount >= 100 {
 		t.Errorf("%s has %d lines, expected fewer than 100", sourcePath, lineCount)
 	}
-	db := cryptotest.Must(sql.Open("sqlite", filepath.Join(s.directory, "ledger.db?_pragma=journal_mode(WAL)")))
-	defer db.Close()
-	s.store = cryptotest.Must(sqlstore.Open(t.Context(), db, sqlstore.SQLite, nil))
+	s.db = cryptotest.Must(sql.Open("sqlite", filepath.Join(s.directory, "ledger.db?_pragma=journal_mode(WAL)")))
+	defer s.db.Close()
+	s.store = cryptotest.Must(sqlstore.Open(t.Context(), s.db, sqlstore.SQLite, nil))
 
 	first := apitest.Start(t, 3)
 	shareIssuer := func(proposal *protocol.NetworkProposal) { proposal.Issuers = first.Issuers }
@@ -80,8 +82,9 @@ func TestEachWithdrawalIsPaidOrRefundedOnce(t *testing.T) {
 	s.expectFailure("pay", "fork: header")
 
 	// The wallet abandons the network, which then returns and publishes the refunded submissions.
-	s.killAfter(s.startProgram("abandon"), 50*time.Millisecond)
-	s.startProgram("abandon").WaitForExit(0)
+	for range 2 {
+		s.startProgram("abandon").WaitForExit(0)
+	}
 	successor.SetFaults(apitest.Faults{})
 	successor.PublishRound()
 	s.expectFailure("pay", "abandoned")
@@ -92,7 +95,7 @@ func TestEachWithdrawalIsPaidOrRefundedOnce(t *testing.T) {
 	s.sendWithdrawals(replacement, 1, true)
 	replacement.PublishRound()
 	s.payUnderKills(replacement, 2)
-	s.checkEntries(db)
+	s.checkEntries()
 }
 
 func (s *scenario) writeFile(name string, content []byte) {
@@ -117,29 +120,48 @@ func (s *scenario) expectFailure(name, expectedText string) {
 	process.WaitForExit(1)
 }
 
-func (s *scenario) killAfter(process *clustertest.Process, maxDelay time.Duration) {
-	time.Sleep(time.Duration(s.random.Int64N(int64(maxDelay))))
-	if !process.HasExited() {
-		s.killCount++
-	} else {
-		process.WaitForExit(0)
+func (s *scenario) killProgram(process *clustertest.Process) {
+	if process.HasExited() {
+		s.Fatalf("the worker has exited:\n%s", process.ReadLog())
 	}
 	process.Kill()
+	s.killCount++
+}
+
+// killDuringCommit kills a worker whose transaction a trigger has stalled at the third payment.
+func (s *scenario) killDuringCommit() {
+	var lastRow int
+	s.db.QueryRow("SELECT max(rowid) FROM entries").Scan(&lastRow)
+	cryptotest.Must(s.db.Exec(fmt.Sprintf(`CREATE TRIGGER stall AFTER INSERT ON entries WHEN new.rowid = %d BEGIN
+		SELECT count(*) FROM (WITH RECURSIVE endless AS (SELECT 1 UNION ALL SELECT 1 FROM endless) SELECT * FROM endless); END`, lastRow+3)))
+	worker := s.startProgram("pay")
+	worker.WaitUntil("the stalled transaction", func() bool {
+		_, err := s.db.Exec("PRAGMA busy_timeout = 300; DELETE FROM entries WHERE rowid = 0")
+		return err != nil || worker.HasExited()
+	})
+	s.killProgram(worker)
+	cryptotest.Must(s.db.Exec("DROP TRIGGER stall"))
 }
 
 // payUnderKills runs two workers at a time, and kills them ever later, until they have consumed a round.
 func (s *scenario) payUnderKills(cluster *apitest.Cluster, round uint64) {
-	maxDelay := 20 * time.Millisecond
-	clustertest.WaitUntil(s.T, 0, func() error {
-		for _, worker := range []*clustertest.Process{s.startProgram("pay"), s.startProgram("pay")} {
-			s.killAfter(worker, maxDelay)
-		}
-		maxDelay += maxDelay / 2
+	s.killDuringCommit()
+	checkProgress := func() error {
 		checkpoint, err := s.store.LoadCheckpoint(s.Context())
 		if checkpoint.NetworkID != cluster.ID || checkpoint.Header == nil || checkpoint.Header.Round < round {
 			return errors.Join(err, fmt.Errorf("round %d is not consumed", round))
 		}
 		return nil
+	}
+	maxDelay := float64(20 * time.Millisecond)
+	clustertest.WaitUntil(s.T, 0, func() error {
+		for _, worker := range []*clustertest.Process{s.startProgram("pay"), s.startProgram("pay")} {
+			killTime := time.Now().Add(time.Duration(s.random.Float64() * maxDelay))
+			worker.WaitUntil("the time of the kill", func() bool { return time.Now().After(killTime) || worker.HasExited() || checkProgress() == nil })
+			s.killProgram(worker)
+		}
+		maxDelay *= *killDelayFactor
+		return checkProgress()
 	})
 }
 
@@ -189,8 +211,8 @@ func (s *scenario) chargeUntilKill(requests []string, answerCount int) (signed [
 	return signed
 }
 
-func (s *scenario) checkEntries(db *sql.DB) {
-	rows, countsByEntries := cryptotest.Must(db.Query("SELECT account, group_concat(coins ORDER BY rowid) FROM entries GROUP BY account")), map[string]int{}
+func (s *scenario) checkEntries() {
+	rows, countsByEntries := cryptotest.Must(s.db.Query("SELECT account, group_concat(coins ORDER BY rowid) FROM entries GROUP BY account")), map[string]int{}
 	defer rows.Close()
 	for rows.Next() {
 		var account, entries string

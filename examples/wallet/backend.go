@@ -11,6 +11,8 @@ import (
 	"os"
 
 	"petrel.example/petrel/client"
+	"petrel.example/petrel/client/payout"
+	"petrel.example/petrel/client/payout/sqlstore"
 	"petrel.example/petrel/client/wire"
 	"petrel.example/petrel/protocol"
 )
@@ -23,16 +25,13 @@ type backend struct {
 	deposits  map[string]int // Coins by login token. A real wallet has its own accounts.
 }
 
-// charge records that an account paid for a token or, without tokens, for a submission ID.
-type charge struct {
-	AccountKey string // The database key of the account's number of spent coins.
-	Amount     int
-	// The latest submission that was authorized for this charge, and its status by the paid rounds.
-	SubmissionID protocol.SubmissionID `json:",omitzero"`
-	Status       wire.SubmissionStatus
+// issuedToken records that an account has paid for a token.
+type issuedToken struct {
+	Backup []byte
+	Latest *payout.Charge // The last submission that was authorized for the token.
 }
 
-func runBackend(ctx context.Context, petrel *client.Client, db *database) error {
+func runBackend(_ context.Context, petrel *client.Client, db *database) error {
 	issuerKey, keyErr := client.LoadIssuerKey(cmp.Or(*issuerKeyPath, os.Getenv("PETREL_ISSUER_KEY")))
 	tokens, tokenErr := loadTokenAuthority()
 	b := &backend{petrel: petrel, db: db, issuerKey: issuerKey, tokens: tokens}
@@ -40,60 +39,51 @@ func runBackend(ctx context.Context, petrel *client.Client, db *database) error 
 		return err
 	}
 	mux := http.NewServeMux()
-	mux.Handle("POST /token", newJSONHandler(b.issueToken))
-	mux.Handle("POST /authorize", newJSONHandler(b.authorizeSubmission))
-	mux.Handle("POST /status", newJSONHandler(b.getStatus))
-	return serveDuring("127.0.0.1:7080", mux, func() error { return b.followPayoutWorker(ctx, service{url: *payoutURL}) })
+	mux.Handle("POST /token", newJSONHandler(b.deposits, b.issueToken))
+	mux.Handle("POST /authorize", newJSONHandler(b.deposits, b.authorizeSubmission))
+	mux.Handle("POST /outcome", newJSONHandler(b.deposits, b.getOutcome))
+	mux.Handle("POST /backups", newJSONHandler(b.deposits, b.listBackups))
+	return serveRequests(mux)
 }
 
-// updateCharge calls update in a transaction with the charge under chargeKey. Its
-// Amount is 0 if it does not exist.
-func (b *backend) updateCharge(login, chargeKey string, update func(*transaction, *charge) error) error {
-	if _, isKnown := b.deposits[login]; !isKnown {
-		return errors.New("unknown login token")
-	}
-	return b.db.runTransaction(func(tx *transaction) error {
-		current := charge{AccountKey: formatAccountKey(login)}
-		if tx.readValue(chargeKey, &current); current.AccountKey != formatAccountKey(login) {
-			return errors.New("the charge belongs to another account")
-		}
-		err := update(tx, &current)
-		if current.Amount != 0 {
-			tx.writeValue(chargeKey, current)
-		}
-		return err
-	})
-}
-
+// formatAccountKey returns the database key of the number of coins that an account has spent.
 func formatAccountKey(login string) string {
 	return fmt.Sprintf("spent/%x", sha256.Sum256([]byte(login)))
 }
 
-// debitOnce does nothing for a charge that exists, so that a device can repeat any request.
-func (b *backend) debitOnce(tx *transaction, login string, current *charge, amount int) error {
-	if current.Amount != 0 {
-		return nil
-	} else if tx.addToCounter(current.AccountKey, amount) > b.deposits[login] {
+func formatTokenPrefix(login string) string {
+	return fmt.Sprintf("token/%x/", sha256.Sum256([]byte(login)))
+}
+
+func formatTokenKey(login string, request tokenRequest) string {
+	return fmt.Sprintf("%s%d/%x", formatTokenPrefix(login), request.Amount, request.Blinded)
+}
+
+func (b *backend) debitAccount(tx *transaction, login string, amount int) error {
+	if tx.addToCounter(formatAccountKey(login), amount) > b.deposits[login] {
 		return errors.New("insufficient funds")
 	}
-	current.Amount = amount
 	tx.addToCounter(chargedCoinsKey, amount)
 	return nil
 }
 
-// issueToken releases the token only after the charge is on disk.
-func (b *backend) issueToken(_ context.Context, login string, request tokenRequest) (tokenResponse, error) {
-	response, err := b.tokens.evaluateRequest(request)
+// issueToken releases the token only after the debit is on disk. A repeated request is free.
+func (b *backend) issueToken(ctx context.Context, login string, order tokenOrder) (tokenResponse, error) {
+	response, err := b.tokens.evaluateRequest(order.tokenRequest)
 	if err != nil {
 		return tokenResponse{}, err
 	}
-	return response, b.updateCharge(login, request.formatChargeKey(), func(tx *transaction, current *charge) error {
-		return b.debitOnce(tx, login, current, request.Amount)
+	return response, b.db.updateRecords(ctx, func(tx *transaction) error {
+		key := formatTokenKey(login, order.tokenRequest)
+		if tx.readValue(key, &issuedToken{}) {
+			return nil
+		}
+		tx.writeValue(key, issuedToken{Backup: order.Backup})
+		return b.debitAccount(tx, login, order.Amount)
 	})
 }
 
-// authorizeSubmission releases the signature only after the charge is on disk. A
-// charge has one live submission at a time, so that nobody fills a round for free.
+// authorizeSubmission releases the signature only after the charge is on disk.
 func (b *backend) authorizeSubmission(ctx context.Context, login string, request attempt) ([]byte, error) {
 	petrel, submission, err := request.parseSubmission(ctx, b.petrel)
 	if err != nil {
@@ -102,41 +92,68 @@ func (b *backend) authorizeSubmission(ctx context.Context, login string, request
 	if err := petrel.Authorize(petrel.GetOpenRound(), []*protocol.Submission{submission}, b.issuerKey); err != nil {
 		return nil, err
 	}
-	id, chargeKey := submission.ID(request.NetworkID), b.selectChargeKey(request, submission)
-	return submission[:], b.updateCharge(login, chargeKey, func(tx *transaction, current *charge) error {
-		pendingKey := formatPendingPrefix(request.NetworkID) + id.String()
-		switch {
-		case current.SubmissionID == id:
-			return nil
-		case b.tokens != nil && current.Amount == 0:
-			return errors.New("no token was issued for this request")
-		case current.Status == wire.StatusPending || current.Status == wire.StatusPublished:
-			return fmt.Errorf("the token's previous submission is %s, expected expired", current.Status)
-		case tx.readValue(pendingKey, new(string)):
-			return errors.New("the submission belongs to another charge")
+	charge := payout.Charge{NetworkID: request.NetworkID, SubmissionID: submission.ID(request.NetworkID), Account: formatAccountKey(login)}
+	return submission[:], b.db.updateRecords(ctx, func(tx *transaction) error {
+		if isNew, err := b.db.AddChargeTx(ctx, tx.Tx, charge); err != nil || !isNew {
+			return err
+		} else if b.tokens != nil {
+			return b.assignToToken(ctx, tx, formatTokenKey(login, request.TokenRequest), charge)
 		}
-		current.SubmissionID, current.Status = id, wire.StatusPending
-		tx.writeValue(pendingKey, chargeKey)
-		return b.debitOnce(tx, login, current, 1)
+		return b.debitAccount(tx, login, 1)
 	})
 }
 
-func (b *backend) selectChargeKey(request attempt, submission *protocol.Submission) string {
-	if b.tokens != nil {
-		return request.TokenRequest.formatChargeKey()
+// assignToToken allows a token one live submission at a time, so that nobody fills a round for free.
+func (b *backend) assignToToken(ctx context.Context, tx *transaction, key string, charge payout.Charge) error {
+	token, outcome, err := b.readToken(ctx, tx, key)
+	switch {
+	case err != nil:
+		return err
+	case token == nil:
+		return errors.New("no token was issued for this request")
+	case outcome.Status != wire.StatusExpired:
+		return fmt.Errorf("the token's previous submission is %s, expected expired", outcome.Status)
 	}
-	return "charge/" + submission.ID(request.NetworkID).String()
+	tx.writeValue(key, issuedToken{token.Backup, &charge})
+	return nil
 }
 
-// getStatus returns the status of the charge's latest submission, or "" if none was authorized.
-func (b *backend) getStatus(_ context.Context, login string, request attempt) (status wire.SubmissionStatus, err error) {
+// readToken also returns the outcome of the token's last submission. Without one, that is an expiry.
+func (b *backend) readToken(ctx context.Context, tx *transaction, key string) (token *issuedToken, outcome sqlstore.Outcome, err error) {
+	if !tx.readValue(key, &token) || tx.err != nil || token.Latest == nil {
+		return token, sqlstore.Outcome{Status: wire.StatusExpired}, tx.err
+	}
+	outcome, err = b.db.GetOutcomeTx(ctx, tx.Tx, token.Latest.NetworkID, token.Latest.SubmissionID)
+	return token, outcome, err
+}
+
+// getOutcome answers for the token's live submission, which can come from a lost
+// device, and otherwise for the submission in request.
+func (b *backend) getOutcome(ctx context.Context, login string, request attempt) (outcome sqlstore.Outcome, err error) {
 	submission, err := protocol.ParseSubmission(request.Submission)
 	if err != nil {
-		return "", err
+		return outcome, err
 	}
-	err = b.updateCharge(login, b.selectChargeKey(request, submission), func(_ *transaction, current *charge) error {
-		status = current.Status
+	err = b.db.updateRecords(ctx, func(tx *transaction) (err error) {
+		if _, outcome, err = b.readToken(ctx, tx, formatTokenKey(login, request.TokenRequest)); err == nil && outcome.Status == wire.StatusExpired {
+			outcome, err = b.db.GetOutcomeTx(ctx, tx.Tx, request.NetworkID, submission.ID(request.NetworkID))
+		}
+		return err
+	})
+	return outcome, err
+}
+
+// listBackups returns the backup of each token of the account that no round has published.
+func (b *backend) listBackups(ctx context.Context, login string, _ struct{}) (backups [][]byte, err error) {
+	err = b.db.updateRecords(ctx, func(tx *transaction) error {
+		for _, key := range tx.listKeys(formatTokenPrefix(login)) {
+			if token, outcome, err := b.readToken(ctx, tx, key); err != nil {
+				return err
+			} else if outcome.Status != wire.StatusPublished {
+				backups = append(backups, token.Backup)
+			}
+		}
 		return nil
 	})
-	return status, err
+	return backups, err
 }

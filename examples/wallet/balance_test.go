@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http"
-	"path/filepath"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -54,13 +53,13 @@ type faultCounts struct{ crashes, absences atomic.Int64 }
 // withdrawUnderFaults repeats a withdrawal until it has an outcome. Up to three runs crash,
 // and after the first the device may stay offline until its submission can no longer be published.
 func withdrawUnderFaults(ctx context.Context, d device, recipient string, amount int, random *rand.Rand, counts *faultCounts) (uint64, error) {
-	pathPrefixes := []string{"/token", "/v1/status", "/authorize", "/v1/submissions", "/v1/rounds"}
+	pathPrefixes := []string{"/token", "/v1/status", "/authorize", "/v1/submissions", "/outcome"}
 	for runIndex := 0; ; runIndex++ {
 		runContext, stopRun := context.WithCancel(ctx)
 		if runIndex < 3 && random.IntN(2) == 0 {
 			runContext = context.WithValue(runContext, crashPointKey{}, crashPoint{pathPrefixes[random.IntN(len(pathPrefixes))], random.IntN(2) == 0, stopRun})
 		}
-		round, err := d.withdrawCoins(runContext, "1", recipient, amount)
+		round, err := d.withdrawCoins(runContext, requireValue(d.createInstruction("1", recipient, amount)))
 		hasCrashed := runContext.Err() != nil
 		if stopRun(); err == nil || ctx.Err() != nil {
 			return round, err
@@ -123,7 +122,7 @@ func testBalanceUnderFaults(t *testing.T, executable string, usesTokens bool) {
 	}
 
 	lastRound := sharedDevice.petrel.GetOpenRound()
-	backend.WaitForMatch(fmt.Sprintf("round %d: ", lastRound))
+	worker.WaitForMatch(fmt.Sprintf("round %d: ", lastRound))
 	backend.killProgram()
 	worker.killProgram()
 	expectedBalances, expectedSpending, expectedTotal := map[string]int{}, map[string]int{}, 0
@@ -133,14 +132,13 @@ func testBalanceUnderFaults(t *testing.T, executable string, usesTokens bool) {
 			expectedSpending[formatAccountKey(fmt.Sprint("user-", index%accountCount))] += amount
 		}
 	}
-	w.expectCounters(t, "payout", "balance/", expectedBalances)
-	w.expectCounters(t, "backend", "spent/", expectedSpending)
+	w.expectCounters(t, "balance/", expectedBalances)
+	w.expectCounters(t, "spent/", expectedSpending)
 
-	db, expiredCount := requireValue(openDatabase(filepath.Join(w.directory, "backend"))), 0
-	defer db.store.Close()
+	var expiredCount int
 	var record reconciliation
 	for index := range int(lastRound) {
-		requireSuccess(db.readValue(formatRoundKey(index), &record))
+		w.readLedger(t, func(tx *transaction) { tx.readValue(formatReconciliationKey(uint64(index+1)), &record) })
 		if expiredCount += record.ExpiredCount; record.Header.Round != uint64(index+1) || record.AuthorizedCount != record.Header.InputCount || record.PaidCount != record.Header.InputCount {
 			t.Errorf("record %d is unbalanced: %v", index, record)
 		}

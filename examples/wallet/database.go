@@ -2,90 +2,80 @@ package main
 
 import (
 	"cmp"
+	"context"
+	"database/sql"
 	"encoding/json"
 	"errors"
+	"net/url"
 	"os"
-	"sync"
+	"path/filepath"
 
-	"github.com/cockroachdb/pebble/v2"
+	_ "modernc.org/sqlite"
+
+	"petrel.example/petrel/client/payout/sqlstore"
 )
 
-// database stores JSON values. Any store with serializable, durable transactions
-// can replace it. Only one process at a time can open its directory.
+// database is a SQLite file with the tables of package sqlstore, and one table of JSON
+// values that stands for a wallet's own schema. The back end and the payout worker share one.
 type database struct {
-	store *pebble.DB
-	mutex sync.Mutex // Serializes transactions.
+	*sqlstore.Store
+	connections *sql.DB
 }
 
-// errorLogger drops Pebble's progress messages.
-type errorLogger struct{ pebble.Logger }
-
-func (errorLogger) Infof(string, ...any) {}
-
-func openDatabase(directory string) (*database, error) {
-	if err := os.MkdirAll(directory, 0o700); err != nil {
+func openDatabase(ctx context.Context, directory string) (*database, error) {
+	if _, err := os.Stat(filepath.Join(directory, "LOCK")); err == nil {
+		return nil, errors.New("the -data directory is from release 0.2.0 or earlier; finish its withdrawals with that release, and pass a new one")
+	} else if err := os.MkdirAll(directory, 0o700); err != nil {
 		return nil, err
 	}
-	store, err := pebble.Open(directory, &pebble.Options{Logger: errorLogger{pebble.DefaultLogger}})
-	return &database{store: store}, err
-}
-
-// runTransaction commits all writes of update or none. When it returns nil, they
-// and everything that update has read are on disk.
-func (d *database) runTransaction(update func(*transaction) error) error {
-	tx := &transaction{batch: d.store.NewIndexedBatch()}
-	defer tx.batch.Close()
-	d.mutex.Lock()
-	err := update(tx)
-	if err = cmp.Or(tx.err, err); err == nil {
-		err = tx.batch.Commit(pebble.NoSync)
-	}
-	d.mutex.Unlock()
+	connections, err := sql.Open("sqlite", "file:"+url.PathEscape(filepath.Join(directory, "wallet.db"))+"?_pragma=busy_timeout(60000)&_pragma=journal_mode(WAL)")
 	if err != nil {
-		return err
+		return nil, err
 	}
-	return d.store.LogData(nil, pebble.Sync) // Outside the mutex, concurrent transactions share one sync.
+	if _, err := connections.ExecContext(ctx, "CREATE TABLE IF NOT EXISTS records (key TEXT PRIMARY KEY, value TEXT NOT NULL)"); err != nil {
+		return nil, err
+	}
+	store, err := sqlstore.Open(ctx, connections, sqlstore.SQLite, nil)
+	return &database{store, connections}, err
 }
 
-// readValue leaves destination unchanged if key does not exist.
-func (d *database) readValue(key string, destination any) error {
-	return d.runTransaction(func(tx *transaction) error {
-		tx.readValue(key, destination)
-		return nil
+// updateRecords commits all writes of update or none.
+func (d *database) updateRecords(ctx context.Context, update func(*transaction) error) error {
+	return d.RunTransaction(ctx, func(sqlTx *sql.Tx) error {
+		tx := &transaction{Tx: sqlTx}
+		err := update(tx)
+		return cmp.Or(tx.err, err)
 	})
 }
 
-func (d *database) writeValue(key string, value any) error {
-	return d.runTransaction(func(tx *transaction) error {
+func (d *database) writeValue(ctx context.Context, key string, value any) error {
+	return d.updateRecords(ctx, func(tx *transaction) error {
 		tx.writeValue(key, value)
 		return nil
 	})
 }
 
-// transaction sees its own writes. Any error of its methods aborts it.
+// transaction keeps the first error of its methods, and must then be rolled back.
 type transaction struct {
-	batch *pebble.Batch
-	err   error
+	*sql.Tx
+	err error
 }
 
+// readValue leaves destination unchanged if key does not exist.
 func (t *transaction) readValue(key string, destination any) (isFound bool) {
-	encoded, closer, err := t.batch.Get([]byte(key))
-	if errors.Is(err, pebble.ErrNotFound) {
+	var encoded []byte
+	err := t.QueryRow("SELECT value FROM records WHERE key = $1", key).Scan(&encoded)
+	if errors.Is(err, sql.ErrNoRows) {
 		return false
-	} else if err == nil {
-		err = errors.Join(json.Unmarshal(encoded, destination), closer.Close())
 	}
-	t.err = cmp.Or(t.err, err)
+	t.err = cmp.Or(t.err, err, json.Unmarshal(encoded, destination))
 	return true
 }
 
 func (t *transaction) writeValue(key string, value any) {
-	encoded, err := json.Marshal(value)
-	t.err = cmp.Or(t.err, err, t.batch.Set([]byte(key), encoded, nil))
-}
-
-func (t *transaction) deleteValue(key string) {
-	t.err = cmp.Or(t.err, t.batch.Delete([]byte(key), nil))
+	encoded, encodeErr := json.Marshal(value)
+	_, err := t.Exec("INSERT OR REPLACE INTO records VALUES ($1, $2)", key, string(encoded))
+	t.err = cmp.Or(t.err, encodeErr, err)
 }
 
 // addToCounter returns the new value.
@@ -95,15 +85,10 @@ func (t *transaction) addToCounter(key string, increment int) (value int) {
 	return value + increment
 }
 
-// listSuffixes returns the keys that start with prefix, without it.
-func (t *transaction) listSuffixes(prefix string) (suffixes []string) {
-	iterator, err := t.batch.NewIter(&pebble.IterOptions{LowerBound: []byte(prefix), UpperBound: []byte(prefix + "\xff")})
-	if err == nil {
-		for iterator.First(); iterator.Valid(); iterator.Next() {
-			suffixes = append(suffixes, string(iterator.Key()[len(prefix):]))
-		}
-		err = iterator.Close()
-	}
-	t.err = cmp.Or(t.err, err)
-	return suffixes
+// listKeys returns the keys that start with prefix.
+func (t *transaction) listKeys(prefix string) (keys []string) {
+	var encoded []byte
+	err := t.QueryRow("SELECT json_group_array(key) FROM records WHERE key >= $1 AND key < $2", prefix, prefix+"\U0010ffff").Scan(&encoded)
+	t.err = cmp.Or(t.err, err, json.Unmarshal(encoded, &keys))
+	return keys
 }

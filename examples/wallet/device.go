@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
@@ -12,14 +11,20 @@ import (
 	"time"
 
 	"petrel.example/petrel/client"
+	"petrel.example/petrel/client/payout/sqlstore"
 	"petrel.example/petrel/client/wire"
 	"petrel.example/petrel/protocol"
+)
+
+const (
+	pollInterval   = 500 * time.Millisecond
+	resendInterval = 5 * time.Second
 )
 
 // attempt is one encryption of a withdrawal, and all that the back end sees of it.
 type attempt struct {
 	NetworkID    protocol.Hash `json:"network_id"`
-	Submission   []byte        `json:"submission"` // Unsigned.
+	Submission   []byte        `json:"submission"`
 	TokenRequest tokenRequest  `json:"token_request,omitzero"`
 }
 
@@ -37,28 +42,47 @@ func (a attempt) parseSubmission(ctx context.Context, petrel *client.Client) (*c
 // withdrawal is what the device saves before each step that another party can see.
 type withdrawal struct {
 	attempt
-	Instruction instruction `json:"instruction"`
-	Blind       []byte      `json:"blind"` // It links the token to its charge, and is dropped once the token is in Instruction.
+	Instruction  instruction `json:"instruction"`
+	AttemptCount int         `json:"attempt_count"`
 }
 
+func (w withdrawal) formatKey() string { return fmt.Sprintf("withdrawal/%x", w.Instruction.Serial) }
+
 type device struct {
-	petrel     *client.Client
-	db         *database
-	backend    service
-	pinnedKeys tokenKeys // An app has the public keys built in. It never takes them from the back end.
-	progress   io.Writer
+	petrel          *client.Client
+	db              *database
+	backend         service
+	pinnedKeys      tokenKeys // An app has the public keys built in. It never takes them from the back end.
+	seed            seed      // Zero without tokens.
+	maxAttemptCount int
+	progress        io.Writer
+}
+
+func openDevice(petrel *client.Client, db *database) (d device, err error) {
+	d = device{petrel: petrel, db: db, backend: service{url: *backendURL, login: *loginToken}, maxAttemptCount: *maxAttemptCount, progress: os.Stdout}
+	if d.pinnedKeys, err = loadTokenKeys(publicKeyKind); d.pinnedKeys != nil {
+		d.seed, err = loadSeed()
+	}
+	return d, err
 }
 
 func runWithdrawal(ctx context.Context, petrel *client.Client, db *database) error {
-	pinnedKeys, err := loadTokenKeys(publicKeyKind)
+	d, err := openDevice(petrel, db)
 	if err != nil {
 		return err
 	} else if *withdrawalID == "" {
 		return errors.New("the flag -id is required")
 	}
-	round, err := device{petrel, db, service{url: *backendURL, login: *loginToken}, pinnedKeys, os.Stdout}.withdrawCoins(ctx, *withdrawalID, *recipient, *amount)
+	payment, err := d.createInstruction(*withdrawalID, *recipient, *amount)
 	if err != nil {
 		return err
+	}
+	return printOutcome(d.withdrawCoins(ctx, payment))
+}
+
+func printOutcome(round uint64, err error) error {
+	if err != nil {
+		return fmt.Errorf("the withdrawal is unfinished, and the same command resumes it: %w", err)
 	} else if round == 0 {
 		_, err = fmt.Println("expired; the account is not charged")
 	} else {
@@ -67,132 +91,136 @@ func runWithdrawal(ctx context.Context, petrel *client.Client, db *database) err
 	return err
 }
 
-// withdrawCoins returns the round that published the withdrawal, or 0 if it was
-// refunded. After an error it is safe to call it again.
-func (d device) withdrawCoins(ctx context.Context, name, recipient string, amount int) (uint64, error) {
-	key := "withdrawal/" + recipient + "/" + name
-	saved, err := d.prepareOnce(ctx, key, recipient, amount)
-	if err != nil {
-		return 0, err
+// createInstruction returns the same result, which has no token yet, on every device with the same seed.
+func (d device) createInstruction(name, recipient string, amount int) (instruction, error) {
+	if d.pinnedKeys == nil && amount != 1 {
+		return instruction{}, fmt.Errorf("amount %d, expected 1 without -token-keys", amount)
+	} else if d.pinnedKeys != nil && d.pinnedKeys[amount] == nil {
+		return instruction{}, fmt.Errorf("amount %d, expected one of the denominations %v", amount, slices.Sorted(maps.Keys(d.pinnedKeys)))
 	}
-	for {
-		if err := d.encryptOnce(ctx, key, &saved); err != nil {
-			return 0, err
-		}
-		round, err := d.completeAttempt(ctx, saved.attempt)
-		if err != nil {
-			return 0, fmt.Errorf("the outcome is unknown, so run the same command again: %w", err)
-		} else if round != 0 || d.pinnedKeys == nil {
-			return round, nil
-		}
-		saved.Submission = nil // It expired. The token keeps its value, so the same payload is encrypted anew.
-	}
+	payment, err := newInstruction(recipient)
+	payment.Amount, payment.Serial = uint32(amount), d.seed.deriveSerial(name, recipient)
+	return payment, err
 }
 
-// prepareOnce returns the saved withdrawal with its token, and creates what is missing.
-func (d device) prepareOnce(ctx context.Context, key, recipient string, amount int) (saved withdrawal, err error) {
-	if saved.Instruction, err = newInstruction(recipient); err != nil {
-		return saved, err
+// withdrawCoins returns the round that published the withdrawal. It encrypts the payload
+// anew each time that the payout loop reports an expiry. Without tokens it gives up after
+// maxAttemptCount of those, and returns 0. After an error it is safe to call it again.
+func (d device) withdrawCoins(ctx context.Context, payment instruction) (uint64, error) {
+	saved, err := d.prepareOnce(ctx, payment)
+	if err == nil && saved.AttemptCount == 0 {
+		err = d.startAttempt(ctx, &saved)
 	}
-	switch {
-	case d.pinnedKeys[amount] != nil:
-		saved.Instruction.Amount, saved.Blind = uint32(amount), drawBlind()
-		rand.Read(saved.Instruction.Serial[:])
-	case d.pinnedKeys != nil:
-		return saved, fmt.Errorf("amount %d, expected one of the denominations %v", amount, slices.Sorted(maps.Keys(d.pinnedKeys)))
-	case amount != 1:
-		return saved, fmt.Errorf("amount %d, expected 1 without -token-keys", amount)
-	}
-	err = d.db.runTransaction(func(tx *transaction) error {
-		if expected := saved.Instruction.Amount; tx.readValue(key, &saved) && saved.Instruction.Amount != expected {
-			return fmt.Errorf("amount %d, but this withdrawal was started with %d", amount, saved.Instruction.Amount)
+	for ; err == nil; err = d.startAttempt(ctx, &saved) {
+		round, err := d.completeAttempt(ctx, saved.attempt)
+		if err != nil || round != 0 || (d.pinnedKeys == nil && saved.AttemptCount >= d.maxAttemptCount) {
+			return round, err
 		}
-		tx.writeValue(key, saved)
+		fmt.Fprintln(d.progress, "expired; submitting again")
+		time.Sleep(pollInterval) // In an abandoned network that still runs, each attempt expires at once.
+	}
+	return 0, err
+}
+
+// prepareOnce returns the saved withdrawal, or else a new one with its token.
+func (d device) prepareOnce(ctx context.Context, payment instruction) (withdrawal, error) {
+	saved := withdrawal{Instruction: payment}
+	err := d.db.updateRecords(ctx, func(tx *transaction) error {
+		if tx.readValue(saved.formatKey(), &saved) && saved.Instruction.Amount != payment.Amount {
+			return fmt.Errorf("amount %d, but this withdrawal was started with %d", payment.Amount, saved.Instruction.Amount)
+		}
+		tx.writeValue(saved.formatKey(), saved)
 		return nil
 	})
-	if err != nil || saved.Blind == nil {
+	if err != nil || d.pinnedKeys == nil || saved.AttemptCount > 0 {
 		return saved, err
 	}
-	token, err := d.pinnedKeys.obtainToken(amount, saved.Instruction.encodeTokenInput(), saved.Blind, func(request tokenRequest) (response tokenResponse, err error) {
-		saved.TokenRequest, err = request, d.backend.postJSON(ctx, "/token", request, &response)
+	token, err := d.pinnedKeys.obtainToken(int(payment.Amount), payment.encodeTokenInput(), d.seed.deriveBlind(payment), func(request tokenRequest) (response tokenResponse, err error) {
+		saved.TokenRequest, err = request, d.backend.postJSON(ctx, "/token", tokenOrder{request, d.seed.encryptBackup(payment)}, &response)
 		return response, err
 	})
-	if err != nil {
-		return saved, err
-	}
-	saved.Instruction.Token, saved.Blind = [64]byte(token), nil
-	return saved, d.db.writeValue(key, saved)
+	copy(saved.Instruction.Token[:], token)
+	return saved, err
 }
 
-// encryptOnce saves a submission unless there is one. Without tokens, a second
-// encryption would be a second withdrawal.
-func (d device) encryptOnce(ctx context.Context, key string, saved *withdrawal) error {
-	if saved.Submission != nil {
-		return nil
+// startAttempt replaces the submission of saved, which must be absent or expired.
+func (d device) startAttempt(ctx context.Context, saved *withdrawal) error {
+	payment := saved.Instruction
+	if d.pinnedKeys == nil { // Without a seed, anybody could guess the name behind the serial number.
+		payment = instruction{Recipient: payment.Recipient}
 	}
 	petrel, err := d.petrel.FindOpenNetwork(ctx)
 	if err != nil {
 		return err
 	}
-	submissions, err := petrel.Encrypt(petrel.GetOpenRound(), []protocol.Payload{saved.Instruction.encodePayload()}, nil)
+	submissions, err := petrel.Encrypt(petrel.GetOpenRound(), []protocol.Payload{payment.encodePayload()}, nil)
 	if err != nil {
 		return err
 	}
 	saved.NetworkID, saved.Submission = petrel.Network().ID, submissions[0][:]
-	return d.db.writeValue(key, saved)
+	saved.AttemptCount++
+	return d.db.updateRecords(ctx, func(tx *transaction) error {
+		if stored := (withdrawal{}); tx.readValue(saved.formatKey(), &stored) && stored.AttemptCount >= saved.AttemptCount {
+			*saved = stored // Another process was first. A second submission would be a second withdrawal.
+		}
+		tx.writeValue(saved.formatKey(), saved)
+		return nil
+	})
 }
 
-// completeAttempt returns the round that published the submission, or 0 once it
-// has expired and the back end has settled that.
+// completeAttempt sends the submission until it has a receipt, and waits for the payout
+// loop's verdict. It returns the round that published the submission, or 0 if it has expired.
 func (d device) completeAttempt(ctx context.Context, saved attempt) (uint64, error) {
-	petrel, submission, err := saved.parseSubmission(ctx, d.petrel)
-	if err != nil {
-		return 0, err
+	signed, authorizeErr := d.obtainAuthorization(ctx, saved)
+	sendContext, stopSending := context.WithCancel(ctx)
+	defer stopSending()
+	if authorizeErr == nil {
+		go d.sendUntilReceipt(sendContext, signed)
 	}
-	ids := []protocol.SubmissionID{submission.ID(saved.NetworkID)}
-
-	sendErr := d.sendAttempt(ctx, petrel, saved, ids[0])
-	getOutcomes := petrel.WaitForPublication
-	if sendErr != nil {
-		// An error proves nothing: this request or an earlier one may have arrived.
-		getOutcomes = petrel.LookupAll
-	}
-	lookups, err := getOutcomes(ctx, ids)
-	if err != nil || lookups[0].Status == wire.StatusPending {
-		return 0, errors.Join(sendErr, err)
-	} else if lookups[0].Status == wire.StatusPublished {
-		return lookups[0].Round, nil
-	}
-	return 0, d.waitForSettlement(ctx, saved)
-}
-
-func (d device) sendAttempt(ctx context.Context, petrel *client.Client, saved attempt, id protocol.SubmissionID) error {
-	var signed []byte
-	if err := d.backend.postJSON(ctx, "/authorize", saved, &signed); err != nil {
-		return err
-	}
-	submission, err := protocol.ParseSubmission(signed)
-	if err != nil {
-		return err
-	} else if submission.ID(saved.NetworkID) != id {
-		return errors.New("the back end returned another submission")
-	}
-	if _, err := petrel.Submit(ctx, submission); err != nil {
-		return err
-	}
-	_, err = fmt.Fprintln(d.progress, "receipt for", id)
-	return err
-}
-
-func (d device) waitForSettlement(ctx context.Context, expired attempt) error {
 	for ; ; time.Sleep(pollInterval) {
-		var status wire.SubmissionStatus
-		if err := d.backend.postJSON(ctx, "/status", expired, &status); err != nil {
-			return err
-		} else if status == wire.StatusPublished {
-			return errors.New("the operators proved an expiry, but the payout worker consumed the submission: the network has forked")
-		} else if status != wire.StatusPending {
-			return nil
+		var outcome sqlstore.Outcome
+		switch err := d.backend.postJSON(ctx, "/outcome", saved, &outcome); {
+		case err != nil:
+			return 0, err
+		case outcome.Status == wire.StatusPublished || outcome.Status == wire.StatusExpired:
+			return outcome.Round, nil
+		case authorizeErr != nil && (outcome.Status != wire.StatusPending || !errors.Is(authorizeErr, errRefused)):
+			return 0, authorizeErr // A refusal with a pending outcome means that a lost device has submitted the token.
 		}
 	}
+}
+
+// obtainAuthorization returns unsigned with the issuer's signature.
+func (d device) obtainAuthorization(ctx context.Context, unsigned attempt) (signed attempt, err error) {
+	signed.NetworkID = unsigned.NetworkID
+	if err := d.backend.postJSON(ctx, "/authorize", unsigned, &signed.Submission); err != nil {
+		return signed, err
+	}
+	submission, err := protocol.ParseSubmission(signed.Submission)
+	if err == nil && submission.ID(signed.NetworkID) != (*protocol.Submission)(unsigned.Submission).ID(signed.NetworkID) {
+		err = errors.New("the back end returned another submission")
+	}
+	return signed, err
+}
+
+// sendUntilReceipt only reports its errors. They prove nothing, because any request may have arrived.
+func (d device) sendUntilReceipt(ctx context.Context, signed attempt) {
+	for err := d.sendAttempt(ctx, signed); err != nil && ctx.Err() == nil; err = d.sendAttempt(ctx, signed) {
+		if fmt.Fprintln(d.progress, "no receipt:", err); client.GetProblemCode(err) == wire.CodeExpired {
+			return
+		}
+		time.Sleep(resendInterval)
+	}
+}
+
+func (d device) sendAttempt(ctx context.Context, signed attempt) error {
+	petrel, submission, err := signed.parseSubmission(ctx, d.petrel)
+	if err != nil {
+		return err
+	}
+	receipt, err := petrel.Submit(ctx, submission)
+	if err == nil {
+		fmt.Fprintln(d.progress, "receipt for", receipt.SubmissionID)
+	}
+	return err
 }

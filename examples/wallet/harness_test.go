@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"crypto/rand"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -38,26 +39,6 @@ func requireSuccess(err error) {
 	if err != nil {
 		panic(err)
 	}
-}
-
-func buildProgram(t *testing.T, directory string, flags ...string) string {
-	path := filepath.Join(t.TempDir(), "program")
-	command := exec.Command("go", append([]string{"build", "-C", directory, "-o", path}, flags...)...)
-	if output, err := command.CombinedOutput(); err != nil {
-		t.Fatalf("go build in %s: %v\n%s", directory, err, output)
-	}
-	return path
-}
-
-// buildWalletOutsideCheckout builds a copy of this package in a module of its
-// own, where the compiler refuses any import of an internal package.
-func buildWalletOutsideCheckout(t *testing.T) string {
-	directory, repository := t.TempDir(), requireValue(filepath.Abs(repositoryDirectory))
-	requireSuccess(os.CopyFS(directory, os.DirFS(".")))
-	module := fmt.Appendf(nil, "module wallet.example/wallet\ngo 1.26.8\nrequire petrel.example/petrel v0.0.0\nreplace petrel.example/petrel => %q\n", repository)
-	requireSuccess(os.WriteFile(filepath.Join(directory, "go.mod"), module, 0o644))
-	requireSuccess(os.WriteFile(filepath.Join(directory, "go.sum"), requireValue(os.ReadFile(filepath.Join(repository, "go.sum"))), 0o644))
-	return buildProgram(t, directory, "-mod=mod")
 }
 
 // testWallet runs the wallet's programs against one network.
@@ -119,7 +100,7 @@ func (w *testWallet) startServer(t *testing.T, arguments string) *serverProcess 
 
 func (s *serverProcess) startProgram(t *testing.T) {
 	s.Process = s.wallet.startProcess(t, s.arguments)
-	s.target.Store(requireValue(url.Parse(strings.Fields(s.WaitForMatch(`listening on \S+\n`))[2])))
+	s.target.Store(requireValue(url.Parse(strings.Fields(s.WaitForMatch(`(listening on|following network) \S+\n`))[2])))
 	t.Cleanup(func() { s.target.Store(nil) })
 }
 
@@ -131,15 +112,29 @@ func (s *serverProcess) killProgram() {
 // startServers starts the payout worker and the back end.
 func (w *testWallet) startServers(t *testing.T, flags string, deposits map[string]int) (worker, backend *serverProcess) {
 	w.writeFile("deposits.json", requireValue(json.Marshal(deposits)))
-	worker = w.startServer(t, "payout -data payout "+flags)
-	return worker, w.startServer(t, "backend -data backend -deposits deposits.json -payout "+worker.url+" "+flags)
+	return w.startServer(t, "payout -data ledger "+flags), w.startServer(t, "backend -data ledger -deposits deposits.json "+flags)
 }
 
-// newDevice returns a device in this process.
+// newDevice returns a device in this process, and writes its seed to the file "seed".
 func (w *testWallet) newDevice(t *testing.T, backend service, pinnedKeys tokenKeys) device {
-	db := requireValue(openDatabase(t.TempDir()))
-	t.Cleanup(func() { db.store.Close() })
-	return device{client.New(w.network, client.Options{Transport: backend.transport}), db, backend, pinnedKeys, io.Discard}
+	d := device{client.New(w.network, client.Options{Transport: backend.transport}), openTestDatabase(t, t.TempDir()), backend, pinnedKeys, seed{}, 1, io.Discard}
+	rand.Read(d.seed[:])
+	w.writeFile("seed", fmt.Appendf(nil, "\ufeff%X\r\n", d.seed))
+	return d
+}
+
+func openTestDatabase(t *testing.T, directory string) *database {
+	db := requireValue(openDatabase(t.Context(), directory))
+	t.Cleanup(func() { db.connections.Close() })
+	return db
+}
+
+// readLedger runs a transaction on the database of the back end and the worker.
+func (w *testWallet) readLedger(t *testing.T, read func(*transaction)) {
+	requireSuccess(openTestDatabase(t, filepath.Join(w.directory, "ledger")).updateRecords(t.Context(), func(tx *transaction) error {
+		read(tx)
+		return nil
+	}))
 }
 
 func (w *testWallet) startProcess(t *testing.T, arguments string) *clustertest.Process {
@@ -149,21 +144,19 @@ func (w *testWallet) startProcess(t *testing.T, arguments string) *clustertest.P
 	return clustertest.StartProcess(t, command, filepath.Join(t.TempDir(), "log"))
 }
 
-// expectCounters compares all counters under prefix in the database of a program that has exited.
-func (w *testWallet) expectCounters(t *testing.T, name, prefix string, expected map[string]int) {
+// expectCounters compares all counters under prefix in the ledger.
+func (w *testWallet) expectCounters(t *testing.T, prefix string, expected map[string]int) {
 	t.Helper()
-	db, actual := requireValue(openDatabase(filepath.Join(w.directory, name))), map[string]int{}
-	defer db.store.Close()
-	requireSuccess(db.runTransaction(func(tx *transaction) error {
-		for _, suffix := range tx.listSuffixes(prefix) {
-			if value := tx.addToCounter(prefix+suffix, 0); value != 0 {
-				actual[prefix+suffix] = value
+	actual := map[string]int{}
+	w.readLedger(t, func(tx *transaction) {
+		for _, key := range tx.listKeys(prefix) {
+			if value := tx.addToCounter(key, 0); value != 0 {
+				actual[key] = value
 			}
 		}
-		return nil
-	}))
+	})
 	if !maps.Equal(actual, expected) {
-		t.Errorf("the database %s holds %.2000s, expected %.2000s", name, fmt.Sprint(actual), fmt.Sprint(expected))
+		t.Errorf("the ledger holds %.2000s, expected %.2000s", fmt.Sprint(actual), fmt.Sprint(expected))
 	}
 }
 

@@ -2,7 +2,6 @@ package main
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -15,7 +14,13 @@ import (
 	"time"
 )
 
-const maxBodySize = 4096
+const (
+	maxRequestSize  = 4096
+	maxResponseSize = 16 << 20
+)
+
+// errRefused marks an error of the operation behind a handler.
+var errRefused = errors.New("refused")
 
 // readJSONFile names flagName instead of path, where a user may have pasted the file's secret content.
 func readJSONFile(flagName, path string, destination any) error {
@@ -28,12 +33,15 @@ func readJSONFile(flagName, path string, destination any) error {
 	return nil
 }
 
-// newJSONHandler passes the login token and the JSON body of a request to runOperation.
-func newJSONHandler[Request, Response any](runOperation func(ctx context.Context, login string, request Request) (Response, error)) http.HandlerFunc {
+// newJSONHandler passes the login token and the JSON body of a request to runOperation,
+// if that token is a key of deposits.
+func newJSONHandler[Request, Response any](deposits map[string]int, runOperation func(ctx context.Context, login string, request Request) (Response, error)) http.HandlerFunc {
 	return func(writer http.ResponseWriter, request *http.Request) {
 		var body Request
 		login := strings.TrimPrefix(request.Header.Get("Authorization"), "Bearer ")
-		if err := json.NewDecoder(request.Body).Decode(&body); err != nil {
+		if _, isKnown := deposits[login]; !isKnown {
+			http.Error(writer, "unknown login token", http.StatusUnauthorized)
+		} else if err := json.NewDecoder(request.Body).Decode(&body); err != nil {
 			http.Error(writer, err.Error(), http.StatusBadRequest)
 		} else if response, err := runOperation(request.Context(), login, body); err != nil {
 			http.Error(writer, err.Error(), http.StatusConflict)
@@ -44,21 +52,14 @@ func newJSONHandler[Request, Response any](runOperation func(ctx context.Context
 	}
 }
 
-// serveDuring serves handler until it or runTask fails.
-func serveDuring(defaultAddress string, handler http.Handler, runTask func() error) error {
-	listener, err := net.Listen("tcp", cmp.Or(*listenAddress, defaultAddress))
+func serveRequests(handler http.Handler) error {
+	listener, err := net.Listen("tcp", *listenAddress)
 	if err != nil {
 		return err
 	}
 	fmt.Printf("listening on http://%s\n", listener.Addr())
-	server, failures := &http.Server{Handler: http.MaxBytesHandler(handler, maxBodySize), ReadTimeout: 10 * time.Second}, make(chan error, 2)
-	go func() { failures <- server.Serve(listener) }()
-	go func() {
-		if err := runTask(); err != nil {
-			failures <- err
-		}
-	}()
-	return <-failures
+	server := &http.Server{Handler: http.MaxBytesHandler(handler, maxRequestSize), ReadTimeout: 10 * time.Second}
+	return server.Serve(listener)
 }
 
 // service calls the handlers of newJSONHandler in another program.
@@ -82,8 +83,10 @@ func (s service) postJSON(ctx context.Context, path string, value, result any) e
 		return err
 	}
 	defer response.Body.Close()
-	if body, err = io.ReadAll(io.LimitReader(response.Body, maxBodySize)); err != nil {
+	if body, err = io.ReadAll(io.LimitReader(response.Body, maxResponseSize)); err != nil {
 		return err
+	} else if response.StatusCode == http.StatusConflict {
+		return fmt.Errorf("POST %s: %w: %q", path, errRefused, bytes.TrimSpace(body))
 	} else if response.StatusCode != http.StatusOK {
 		return fmt.Errorf("POST %s: %s: %q", path, response.Status, bytes.TrimSpace(body))
 	}

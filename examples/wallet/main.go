@@ -2,8 +2,10 @@
 //
 //	wallet keygen     writes one token key for each denomination
 //	wallet withdraw   on a user's device: encrypts a recipient and submits it
+//	wallet recover    on a new device: finishes the withdrawals of a lost one
 //	wallet backend    debits the user and authorizes, without seeing the recipient
-//	wallet payout     credits each published recipient exactly once
+//	wallet payout     credits each published recipient, and refunds each expired withdrawal
+//	wallet abandon    gives up the network, so that all of its pending withdrawals expire
 //
 // The back end cannot read a payload, so it cannot check an amount in it. With
 // -token-keys, a blindly issued token in the payload proves the amount. Without,
@@ -24,26 +26,31 @@ import (
 
 var (
 	networkPath   = flag.String("network", "", "trusted network `file` (default $PETREL_NETWORK)")
-	dataDirectory = flag.String("data", "", "`directory` of this program's database, or of keygen's files (required)")
-	tokenKeysPath = flag.String("token-keys", "", "`file` from keygen: the public keys for withdraw, and otherwise the private keys")
-	listenAddress = flag.String("listen", "", "backend, payout: listen `address` (default 127.0.0.1:7080 and 127.0.0.1:7081)")
+	dataDirectory = flag.String("data", "", "`directory` of keygen's files, of a device's database, or of the one that backend, payout and abandon share (required)")
+	tokenKeysPath = flag.String("token-keys", "", "`file` from keygen: the public keys on a device, and otherwise the private keys")
+	listenAddress = flag.String("listen", "127.0.0.1:7080", "backend: listen `address`")
 
-	backendURL   = flag.String("backend", "http://127.0.0.1:7080", "withdraw: `URL` of the back end")
-	loginToken   = flag.String("token", "", "withdraw: the account's secret login token")
-	withdrawalID = flag.String("id", "", "withdraw: local name of the withdrawal; the same name resumes it")
-	recipient    = flag.String("to", "", "withdraw: a fresh recipient, 1 to 64 lower-case letters, digits and hyphens")
-	amount       = flag.Int("amount", 1, "withdraw: the number of coins, which must be a denomination")
+	backendURL      = flag.String("backend", "http://127.0.0.1:7080", "withdraw, recover: `URL` of the back end")
+	loginToken      = flag.String("token", "", "withdraw, recover: the account's secret login token")
+	withdrawalID    = flag.String("id", "", "withdraw: local name of the withdrawal; the same name resumes it")
+	recipient       = flag.String("to", "", "withdraw: a fresh recipient, 1 to 64 lower-case letters, digits and hyphens")
+	amount          = flag.Int("amount", 1, "withdraw: the number of coins, which must be a denomination")
+	seedPath        = flag.String("seed", "", "withdraw, recover: `file` with the user's secret seed of 64 hexadecimal digits; only with -token-keys")
+	maxAttemptCount = flag.Int("attempts", 10, "withdraw: without -token-keys, give up after this many expiries")
 
 	issuerKeyPath = flag.String("issuer-key", "", "backend: issuer key `file` (default $PETREL_ISSUER_KEY)")
 	depositsPath  = flag.String("deposits", "", "backend: JSON `file` with the coins deposited for each login token")
-	payoutURL     = flag.String("payout", "http://127.0.0.1:7081", "backend: `URL` of the payout worker, on a trusted network")
 )
 
 var commands = map[string]func(context.Context, *client.Client, *database) error{
 	"withdraw": runWithdrawal,
+	"recover":  runRecovery,
 	"backend":  runBackend,
 	"payout":   runPayout,
+	"abandon":  runAbandonment,
 }
+
+var clientOptions = client.Options{OnRetry: func(err error) { log.Print(err) }}
 
 // addedIssuers holds the values of -trusted-issuer.
 var addedIssuers []protocol.PublicKey
@@ -55,7 +62,7 @@ func main() {
 	})
 	flag.CommandLine.Parse(os.Args[min(2, len(os.Args)):])
 	if *dataDirectory == "" || (commands[os.Args[1]] == nil && os.Args[1] != "keygen") {
-		log.Print("usage: wallet keygen|withdraw|backend|payout -data DIRECTORY [flags]")
+		log.Print("usage: wallet keygen|withdraw|recover|backend|payout|abandon -data DIRECTORY [flags]")
 		flag.PrintDefaults()
 		os.Exit(2)
 	}
@@ -72,16 +79,15 @@ func runCommand(name string) error {
 	if err != nil {
 		return err
 	}
-	db, err := openDatabase(*dataDirectory)
+	ctx := context.Background()
+	db, err := openDatabase(ctx, *dataDirectory)
 	if err != nil {
 		return err
 	}
 	// A worker that lost its -token-keys would pay every token as one unclaimed coin.
 	usesTokens := *tokenKeysPath != ""
-	err = db.runTransaction(func(tx *transaction) error {
-		if !tx.readValue("uses-tokens", &usesTokens) && name != "withdraw" && len(tx.listSuffixes("")) > 0 {
-			return errors.New("the database is from release 0.1.0, which kept no round records; pass a new -data directory")
-		} else if usesTokens != (*tokenKeysPath != "") {
+	err = db.updateRecords(ctx, func(tx *transaction) error {
+		if tx.readValue("uses-tokens", &usesTokens); usesTokens != (*tokenKeysPath != "") {
 			return errors.New("-token-keys must be given in every run with one -data directory, or in none")
 		}
 		tx.writeValue("uses-tokens", usesTokens)
@@ -90,12 +96,5 @@ func runCommand(name string) error {
 	if err != nil {
 		return err
 	}
-	options := client.Options{OnRetry: func(err error) { log.Print(err) }}
-	if !usesTokens { // Every output is then worth a coin, so every issuer can mint coins.
-		if network.OpenAdmission {
-			return errors.New("a network with open admission needs -token-keys")
-		}
-		options.TrustedIssuers = append(addedIssuers, network.Issuers...)
-	}
-	return commands[name](context.Background(), client.New(network, options), db)
+	return commands[name](ctx, client.New(network, clientOptions), db)
 }

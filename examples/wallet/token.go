@@ -89,16 +89,16 @@ type tokenRequest struct {
 	Blinded []byte `json:"blinded"`
 }
 
-func (r tokenRequest) formatChargeKey() string {
-	return fmt.Sprintf("token/%d/%x", r.Amount, r.Blinded)
+// tokenOrder is the body of POST /token.
+type tokenOrder struct {
+	tokenRequest
+	Backup []byte `json:"backup"` // A result of seed.encryptBackup.
 }
 
 type tokenResponse struct {
 	Evaluated []byte `json:"evaluated"`
 	Proof     []byte `json:"proof"`
 }
-
-func drawBlind() []byte { return encodeBinary(tokenSuite.Group().RandomNonZeroScalar(rand.Reader)) }
 
 // obtainToken runs the device's side with the public keys. The same input and blind
 // give the same request. It refuses a response under any other key than the pinned

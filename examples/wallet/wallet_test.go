@@ -1,25 +1,32 @@
 package main
 
 import (
+	"database/sql"
+	"fmt"
 	"os"
 	"path/filepath"
 	"regexp"
 	"strings"
 	"testing"
 
+	"petrel.example/petrel/client/payout"
+	"petrel.example/petrel/client/payout/sqlstore"
 	"petrel.example/petrel/client/wire"
 	"petrel.example/petrel/internal/operator/api/apitest"
+	"petrel.example/petrel/internal/testing/clustertest"
 	"petrel.example/petrel/internal/testing/testnet"
 	"petrel.example/petrel/protocol"
 )
 
 func TestWallet(t *testing.T) {
-	executable := buildWalletOutsideCheckout(t)
+	executable := clustertest.BuildOutsideCheckout(t)
 	for name, runTest := range map[string]func(*testing.T, string){
 		"refunds follow the paid chain":             testRefundsFollowThePaidChain,
 		"an added issuer is not paid":               testAddedIssuerIsNotPaid,
 		"labels after the final round are refunded": testLabelsAfterTheFinalRoundAreRefunded,
 		"forged, repeated and copied tokens":        testInvalidTokensAreNotPaid,
+		"resubmission waits for the payout loop":    testResubmissionWaitsForThePayoutLoop,
+		"a lost device loses no coins":              testLostDeviceLosesNoCoins,
 		"tokens balance under faults":               func(t *testing.T, executable string) { testBalanceUnderFaults(t, executable, true) },
 		"single coins balance under faults":         func(t *testing.T, executable string) { testBalanceUnderFaults(t, executable, false) },
 	} {
@@ -36,6 +43,70 @@ func encryptAttempt(cluster *apitest.Cluster, payment instruction, request token
 
 func requestAuthorization(t *testing.T, backend *serverProcess, login string, request attempt) error {
 	return service{url: backend.url, login: login}.postJSON(t.Context(), "/authorize", request, new([]byte))
+}
+
+func buyToken(t *testing.T, d device, name, recipient string, amount int) (withdrawal, error) {
+	return d.prepareOnce(t.Context(), requireValue(d.createInstruction(name, recipient, amount)))
+}
+
+func testResubmissionWaitsForThePayoutLoop(t *testing.T, executable string) {
+	cluster, w := startMockNetwork(t, executable)
+	worker, backend := w.startServers(t, "", map[string]int{"alice": 5})
+	worker.killProgram()
+	cluster.SetFaults(apitest.Faults{Refusal: wire.NewAwaitingSubmissionsProblem(1, 1, 100)})
+	commandLine := "withdraw -data alice -token alice -id 1 -to carol -backend " + backend.url
+	waiting := w.startProcess(t, commandLine)
+	waiting.WaitForOutput("1 of the 100")
+
+	// The operators can now prove an expiry, but no worker has consumed their rounds.
+	cluster.PublishRound()
+	cluster.PublishRound()
+	cluster.SetFaults(apitest.Faults{})
+	waiting.WaitForOutput("no receipt")
+	if waiting.Kill(); strings.Contains(waiting.ReadLog(), "submitting again") {
+		t.Errorf("the device did not wait for the payout loop:\n%s", waiting.ReadLog())
+	}
+	w.startProcess(t, "abandon -data ledger").WaitForOutput("network abandoned: 1 expired; coins: 1 charged = 0 paid + 1 refunded")
+
+	replacement := apitest.Start(t, 3)
+	w.writeFile(w.networkPath, replacement.Encode())
+	w.writeFile(w.issuerKeyPath, fmt.Appendf(nil, "petrel-issuer-key-v1:%x", replacement.IssuerKey.Seed()))
+	backend.killProgram()
+	backend.startProgram(t)
+	worker.startProgram(t)
+	resumed := []*clustertest.Process{w.startProcess(t, commandLine), w.startProcess(t, commandLine)}
+	resumed[1].WaitForOutput(resumed[0].WaitForMatch(`receipt for \S+\n`))
+	replacement.PublishRound()
+	resumed[0].WaitForOutput("published in round 1")
+	worker.WaitForOutput("2 charged = 1 paid + 1 refunded + 0 outstanding")
+}
+
+func testLostDeviceLosesNoCoins(t *testing.T, executable string) {
+	cluster, w := startMockNetwork(t, executable)
+	pinnedKeys := w.generateKeys(t, "keys")
+	worker, backend := w.startServers(t, "-token-keys keys/private.json", map[string]int{"alice": 1000})
+	lost := w.newDevice(t, service{url: backend.url, login: "alice"}, pinnedKeys)
+	submitToken := func(recipient string, amount int) {
+		saved := requireValue(buyToken(t, lost, "1", recipient, amount))
+		requireSuccess(lost.startAttempt(t.Context(), &saved))
+		requireSuccess(lost.sendAttempt(t.Context(), requireValue(lost.obtainAuthorization(t.Context(), saved.attempt))))
+	}
+	submitToken("paid", 1)
+	cluster.PublishRound()
+	worker.WaitForOutput("round 1:")
+	submitToken("submitted", 10)
+	requireValue(buyToken(t, lost, "1", "unsent", 100))
+
+	flags := " -data new-phone -token-keys keys/public.json -token alice -backend " + backend.url
+	w.writeFile("other-seed", []byte(strings.Repeat("ab", 32)))
+	w.startProcess(t, "recover -seed other-seed"+flags).WaitForOutput("made with another -seed")
+	recovery := w.startProcess(t, "recover -seed seed"+flags)
+	recovery.WaitForMatch("(?s)2 unfinished withdrawals.*receipt for")
+	cluster.PublishRound()
+	recovery.WaitForExit(0)
+	w.startProcess(t, "withdraw -id 1 -to paid -seed seed"+flags).WaitForOutput("published in round 1")
+	w.expectCounters(t, "balance/", map[string]int{"balance/paid": 1, "balance/submitted": 10, "balance/unsent": 100})
+	w.expectCounters(t, "spent/", map[string]int{formatAccountKey("alice"): 111})
 }
 
 func testRefundsFollowThePaidChain(t *testing.T, executable string) {
@@ -58,13 +129,13 @@ func testRefundsFollowThePaidChain(t *testing.T, executable string) {
 	killed.Kill()
 	resumed := w.startProcess(t, commandLine)
 	resumed.WaitForMatch(receiptLine)
-	backend.killProgram()
 	cluster.PublishRound()
 	resumed.WaitForMatch("published in round 1")
 	worker.WaitForMatch("paid output 1:0")
 
 	// Every operator now proves that the paid submission expired. Neither program has seen the true chain since its start.
 	worker.killProgram()
+	backend.killProgram()
 	fork := cluster.Fork(1, 2, 3)
 	fork.PublishRound()
 	fork.PublishRound()
@@ -72,21 +143,18 @@ func testRefundsFollowThePaidChain(t *testing.T, executable string) {
 	stopped.WaitForMatch("fork: header")
 	expectErrorText(t, stopped.Wait(t.Context()), "exit status 1")
 	backend.startProgram(t)
-	misled := w.startProcess(t, commandLine)
-	backend.WaitForMatch("settlement waits for the payout worker")
-	var status wire.SubmissionStatus
-	if requireSuccess(service{url: backend.url, login: "bob"}.postJSON(t.Context(), "/status", abandoned, &status)); status != wire.StatusPending {
-		t.Errorf("status %s by rounds that the worker did not consume, expected pending", status)
+	w.startProcess(t, commandLine).WaitForMatch("published in round 1")
+	var outcome sqlstore.Outcome
+	if requireSuccess(service{url: backend.url, login: "bob"}.postJSON(t.Context(), "/outcome", abandoned, &outcome)); outcome.Status != wire.StatusPending {
+		t.Errorf("status %s by rounds that the worker did not consume, expected pending", outcome.Status)
 	}
-	misled.Kill()
 
 	cluster.SetFaults(apitest.Faults{})
 	cluster.PublishRound()
 	cluster.PublishRound()
 	worker.startProgram(t)
-	backend.WaitForMatch("round 3: .* 2 charged = 1 paid . 1 refunded . 0 outstanding")
-	backend.killProgram()
-	w.expectCounters(t, "backend", "spent/", map[string]int{formatAccountKey("alice"): 1})
+	worker.WaitForMatch("round 3: .* 2 charged = 1 paid . 1 refunded . 0 outstanding")
+	w.expectCounters(t, "spent/", map[string]int{formatAccountKey("alice"): 1})
 }
 
 func testAddedIssuerIsNotPaid(t *testing.T, executable string) {
@@ -99,19 +167,22 @@ func testAddedIssuerIsNotPaid(t *testing.T, executable string) {
 	cluster.PublishRound()
 	cluster.AddSubmissions(invented)
 	cluster.PublishRound()
-	const commandLine = "payout -data payout -listen 127.0.0.1:0"
+	const commandLine = "payout -data ledger"
 	worker := w.startProcess(t, commandLine)
 	if worker.WaitForMatch("paid output|untrusted issuer") != "untrusted issuer" {
 		t.Fatal("the worker paid an output that its back end did not authorize")
 	}
 	expectErrorText(t, worker.Wait(t.Context()), "exit status 1")
+	w.startProcess(t, commandLine+" -trusted-issuer "+issuer.String()).WaitForMatch("uncharged input")
+	charge := payout.Charge{NetworkID: cluster.ID, SubmissionID: invented[0].ID(cluster.ID)}
+	requireSuccess(openTestDatabase(t, filepath.Join(w.directory, "ledger")).AddCharge(t.Context(), charge, func(*sql.Tx) error { return nil }))
 	w.startProcess(t, commandLine+" -trusted-issuer "+issuer.String()).WaitForMatch("paid output 4:0")
 }
 
 // During an outage, labels are authorized before an earlier round adopts the closing amendment.
 func testLabelsAfterTheFinalRoundAreRefunded(t *testing.T, executable string) {
 	cluster, w := startMockNetwork(t, executable, apitest.WithOpenRound(5))
-	_, backend := w.startServers(t, "", map[string]int{"alice": 2})
+	worker, backend := w.startServers(t, "", map[string]int{"alice": 2})
 	for _, label := range []uint64{5, 6} {
 		submission := cluster.Encryptor.Encrypt(label, testnet.GeneratePayloads(1))[0]
 		requireSuccess(requestAuthorization(t, backend, "alice", attempt{NetworkID: cluster.ID, Submission: submission[:]}))
@@ -120,7 +191,7 @@ func testLabelsAfterTheFinalRoundAreRefunded(t *testing.T, executable string) {
 	for range 4 {
 		cluster.PublishRound()
 	}
-	if line := backend.WaitForMatch("round 5: .* outstanding"); !strings.HasSuffix(line, "2 refunded + 0 outstanding") {
+	if line := worker.WaitForMatch("round 5: .* outstanding"); !strings.HasSuffix(line, "2 refunded + 0 outstanding") {
 		t.Errorf("the last round's record is %q, expected two refunds", line)
 	}
 }
@@ -130,14 +201,17 @@ func testInvalidTokensAreNotPaid(t *testing.T, executable string) {
 	pinnedKeys := w.generateKeys(t, "keys")
 	worker, backend := w.startServers(t, "-token-keys keys/private.json", map[string]int{"alice": 117, "bob": 1})
 	d := w.newDevice(t, service{url: backend.url, login: "alice"}, pinnedKeys)
-	genuine := requireValue(d.prepareOnce(t.Context(), "genuine", "carol", 10))
+	genuine := requireValue(buyToken(t, d, "genuine", "carol", 10))
 	sendInstruction := func(payment instruction, request tokenRequest) error {
-		saved := encryptAttempt(cluster, payment, request)
-		return d.sendAttempt(t.Context(), d.petrel, saved, (*protocol.Submission)(saved.Submission).ID(cluster.ID))
+		signed, err := d.obtainAuthorization(t.Context(), encryptAttempt(cluster, payment, request))
+		if err != nil {
+			return err
+		}
+		return d.sendAttempt(t.Context(), signed)
 	}
 	// The back end cannot see a payload, so a charge of one coin gets any of them authorized.
 	sendAltered := func(name string, alter func(*instruction)) {
-		saved := requireValue(d.prepareOnce(t.Context(), name, "mallory", 1))
+		saved := requireValue(buyToken(t, d, name, "mallory", 1))
 		alter(&saved.Instruction)
 		requireSuccess(sendInstruction(saved.Instruction, saved.TokenRequest))
 	}
@@ -153,32 +227,32 @@ func testInvalidTokensAreNotPaid(t *testing.T, executable string) {
 	expectErrorText(t, sendInstruction(genuine.Instruction, genuine.TokenRequest), "previous submission is pending")
 	expectErrorText(t, sendInstruction(genuine.Instruction, tokenRequest{}), "no token was issued")
 	cluster.PublishRound()
-	backend.WaitForMatch("round 1: 6 inputs, 6 authorized, 1 paid, 4 forged, 1 repeated")
+	worker.WaitForMatch("round 1: 6 inputs, 6 authorized, 1 paid, 4 forged, 1 repeated")
 	expectErrorText(t, sendInstruction(genuine.Instruction, genuine.TokenRequest), "previous submission is published")
 
 	worker.killProgram()
-	w.startProcess(t, "payout -data payout -listen 127.0.0.1:0").WaitForMatch("-token-keys must be given in every run")
+	w.startProcess(t, "payout -data ledger").WaitForMatch("-token-keys must be given in every run")
 	sendAltered("repeated after a restart", repeatGenuine)
-	withdrawal := w.startProcess(t, "withdraw -data alice -token-keys keys/public.json -token alice -id 1 -to dave -amount 100 -backend "+backend.url)
+	withdrawal := w.startProcess(t, "withdraw -data alice -token-keys keys/public.json -seed seed -token alice -id 1 -to dave -amount 100 -backend "+backend.url)
 	withdrawal.WaitForMatch("receipt for")
 	worker.startProgram(t)
 	cluster.AddSubmissions(cluster.GenerateSubmissions(1, 1))
 	cluster.PublishRound()
 	withdrawal.WaitForMatch("published in round 2")
-	backend.WaitForMatch("(?s)ALERT: round 2.*round 2: 3 inputs, 2 authorized, 1 paid, 1 forged, 1 repeated.* 116 charged = 110 paid . 0 refunded . 6 outstanding")
+	worker.WaitForMatch("(?s)ALERT: round 2.*round 2: 3 inputs, 2 authorized, 1 paid, 1 forged, 1 repeated.* 116 charged = 110 paid . 0 refunded . 6 outstanding")
 	worker.killProgram()
-	w.expectCounters(t, "payout", "balance/", map[string]int{"balance/carol": 10, "balance/dave": 100})
+	w.expectCounters(t, "balance/", map[string]int{"balance/carol": 10, "balance/dave": 100})
 
-	_, err := d.prepareOnce(t.Context(), "overdraft", "erin", 10)
+	_, err := buyToken(t, d, "overdraft", "erin", 10)
 	expectErrorText(t, err, "insufficient funds")
-	_, err = w.newDevice(t, service{url: backend.url, login: "bob"}, w.generateKeys(t, "other")).prepareOnce(t.Context(), "tagged", "erin", 1)
+	_, err = buyToken(t, w.newDevice(t, service{url: backend.url, login: "bob"}, w.generateKeys(t, "other")), "tagged", "erin", 1)
 	expectErrorText(t, err, "did not use the pinned key")
 }
 
-func TestGuideQuotesThisPackage(t *testing.T) {
+func TestGuideQuotesTheExamples(t *testing.T) {
 	collapseSpace := func(text []byte) string { return strings.Join(strings.Fields(string(text)), " ") }
 	var source strings.Builder
-	for _, path := range requireValue(filepath.Glob("*.go")) {
+	for _, path := range requireValue(filepath.Glob("../*/*.go")) {
 		source.WriteString(collapseSpace(requireValue(os.ReadFile(path))))
 	}
 	guide := requireValue(os.ReadFile(filepath.Join(repositoryDirectory, "docs/integration.md")))
@@ -188,7 +262,7 @@ func TestGuideQuotesThisPackage(t *testing.T) {
 	}
 	for _, snippet := range snippets {
 		if !strings.Contains(source.String(), collapseSpace(snippet[1])) {
-			t.Errorf("docs/integration.md has a snippet that is not in this package:\n%s", snippet[1])
+			t.Errorf("docs/integration.md has a snippet that is not in the examples:\n%s", snippet[1])
 		}
 	}
 }
