@@ -257,18 +257,14 @@ export class Client {
   /**
    * Yields outputs in order as they are published. It waits out operator failures, follows
    * amendments and successor networks, and throws a ForkError on a fork. It ends after the last round
-   * of a network without a successor. To pay each output exactly once, store its `id` in the same
-   * transaction as the payment, and after a restart pass the last stored one as `after`. It checks
-   * the proofs only if `verifyRound` is set.
+   * of a network without a successor. It checks the proofs only if `verifyRound` is set. Do not pay from it: use
+   * runPayoutLoop of "petrel-sdk/payout". An `id` names no header, so a fork between two calls goes unnoticed and can repeat a payload.
    */
   followOutputs(options: FollowOptions = {}): AsyncGenerator<Output, void> {
     return followOutputs(this, options);
   }
 
-  /**
-   * Like followOutputs, but yields whole rounds, the empty ones too, each with its header. Store the headers,
-   * and refund a submission only if the `headers` of its expiry are among them.
-   */
+  /** Like followOutputs, but yields whole rounds, the empty ones too, each with its header. It checks the chain from `after` on. */
   followRounds(options: FollowOptions<Header> = {}): AsyncGenerator<PublishedRound, void> {
     return followRounds(this, options);
   }

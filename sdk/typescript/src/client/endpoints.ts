@@ -1,5 +1,5 @@
 // The requests of docs/http-api.md, each sent once to one operator and verified.
-import { utf8ToBytes } from "@noble/hashes/utils.js";
+import { bytesToHex, utf8ToBytes } from "@noble/hashes/utils.js";
 import {
   check,
   checkEqual,
@@ -149,6 +149,7 @@ export class Endpoints {
     checkEqual(`the size of the ${name}`, body.length, maxSize);
     const rows = splitBytes(body, rowSize);
     checkEqual(`the root of the ${name}`, computeMerkleRoot(rows), root);
+    if (name === "inputs") check(rows.map(bytesToHex).every((id, index, ids) => index === 0 || ids[index - 1] < id), "the input IDs are not strictly ascending");
     return rows;
   }
 

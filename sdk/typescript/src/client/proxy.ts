@@ -22,8 +22,10 @@ export function checkProxyIsUsed(url: string): void {
   const isExempt = (entry: string): boolean => entry === "*" || [host, hostname].some((name) => `.${name}`.endsWith(entry.replace(/^\*?\.?/, ".")));
   if (LOOPBACK_HOST_PATTERN.test(hostname) || readVariable("NO_PROXY").toLowerCase().match(/[^,\s]+/g)?.some(isExempt)) return;
   const dispatcherName = dispatcher?.constructor.name ?? "Agent";
-  const hasSchemeProxy = readVariable("HTTP_PROXY") !== "" || (protocol === "https:" && readVariable("HTTPS_PROXY") !== "");
-  if (dispatcherName === "Agent" || (dispatcherName === "EnvHttpProxyAgent" && !hasSchemeProxy)) {
+  // For Node.js, a lower-case variable hides the upper-case one even if it is empty.
+  const isSetForNode = (name: string): boolean => Boolean(process.env[name.toLowerCase()] ?? process.env[name]);
+  const hasSchemeProxy = isSetForNode("HTTP_PROXY") || (protocol === "https:" && isSetForNode("HTTPS_PROXY"));
+  if (!dispatcherName.includes("ProxyAgent") || (dispatcherName === "EnvHttpProxyAgent" && !hasSchemeProxy)) {
     throw new OperatorError("unreachable", `nothing was sent, because Node.js would bypass the proxy in ${variable}; set HTTP_PROXY and NODE_USE_ENV_PROXY=1 (Node.js 24)`);
   }
 }

@@ -6,8 +6,8 @@ import { formatApiUrl } from "../client/endpoints.js";
 import { ForkError, OperatorError, RequestError } from "../client/errors.js";
 import { Failover } from "../client/failover.js";
 import type { RoundVerifier } from "../client/follow.js";
+import { describeUntrustedIssuer, parseTrustedIssuers } from "../client/trusted-issuers.js";
 import type { Header, Hex, Network } from "../protocol/index.js";
-import { hex32 } from "../protocol/json.js";
 import { AuditError } from "./audit-error.js";
 import { downloadTranscript, isUrl, joinLocation, readHeader, useTemporaryDirectory } from "./download.js";
 import { runCheck, TranscriptError } from "./failure.js";
@@ -28,9 +28,9 @@ export interface RoundVerifierOptions extends VerifyOptions {
   trustedIssuers?: readonly Hex[];
 }
 
-/** Returns the `verifyRound` option of Client.followOutputs and Client.followRounds. Downloads go to a temporary directory. */
+/** Returns the `verifyRound` option of runPayoutLoop, Client.followOutputs and Client.followRounds. Downloads go to a temporary directory. */
 export function createRoundVerifier({ mirror, trustedIssuers, ...options }: RoundVerifierOptions = {}): RoundVerifier {
-  const trustedKeys = trustedIssuers?.map((key) => hex32.parse(key, "an element of trustedIssuers"));
+  const trustedKeys = trustedIssuers && parseTrustedIssuers(trustedIssuers);
   async function verifyRound(source: Parameters<RoundVerifier>[0], header: Header, signal: AbortSignal): Promise<VerifiedRound> {
     if (mirror !== undefined) {
       const mirrored = await verifyMirroredRound(source.network, mirror, header.round, options, signal).catch((error: unknown) => {
@@ -43,16 +43,10 @@ export function createRoundVerifier({ mirror, trustedIssuers, ...options }: Roun
   }
   return async (source, header, { signal = new AbortController().signal }) => {
     const verified = await verifyRound(source, header, signal);
-    if (trustedKeys && header.input_count > 0) checkTrustedIssuers(source.network, verified, trustedKeys);
+    const refusal = trustedKeys && header.input_count > 0 && describeUntrustedIssuer(source.network, verified.configuration, header.round, trustedKeys);
+    if (refusal) throw new AuditError("untrusted_issuer", refusal);
     return verified;
   };
-}
-
-/** Checks the issuers at both labels that the round can publish. */
-function checkTrustedIssuers({ network_id, open_admission }: Network, { header: { round }, configuration }: VerifiedRound, trustedKeys: Hex[]): void {
-  const issuers = [round - 1, round].flatMap((label) => configuration.getSettings(label).issuers);
-  const untrusted = open_admission ? "anybody" : issuers.find((key) => !trustedKeys.includes(key));
-  if (untrusted) throw new AuditError("untrusted_issuer", `round ${round} of network ${network_id} admits submissions from ${untrusted}, expected only trustedIssuers`);
 }
 
 function checkSameHeader(header: Header, verified: VerifiedRound): VerifiedRound {

@@ -1,0 +1,42 @@
+// The smallest complete back end and payout worker. Each withdrawal is one coin. It needs
+// Node.js 24, and uses network.json, issuer.key and ledger.db in the working directory.
+//
+//   node ledger.js charge    reads lines of "ACCOUNT NETWORK_ID HEX_SUBMISSION", and prints each submission signed
+//   node ledger.js pay       pays the outputs of each round, and refunds the expired charges
+//   node ledger.js abandon   gives up the network of network.json, and refunds its pending charges
+import { readFileSync } from "node:fs";
+import { createInterface } from "node:readline";
+import { DatabaseSync } from "node:sqlite";
+import { Client, parseIssuerKey, parseNetwork } from "petrel-sdk";
+import { ThreadedIssuer } from "petrel-sdk/node";
+import { abandonNetwork, runPayoutLoop, SqlStore, wrapSqlite } from "petrel-sdk/payout";
+import { createRoundVerifier } from "petrel-sdk/verify";
+
+const client = new Client(parseNetwork(readFileSync("network.json", "utf8")));
+const connection = new DatabaseSync("ledger.db", { timeout: 60_000 });
+connection.exec("PRAGMA journal_mode = WAL; CREATE TABLE IF NOT EXISTS entries (account TEXT, coins INTEGER)");
+
+const addEntry = (query, account, coins) => query("INSERT INTO entries VALUES ($1, $2)", [account, coins]);
+
+const store = await SqlStore.open(wrapSqlite(connection), async (query, { outputs, expired }) => {
+  // The first 20 bytes of a payload are the recipient's address.
+  for (const { payload } of outputs) await addEntry(query, Buffer.from(payload).toString("hex", 0, 20), 1);
+  for (const { account } of expired) await addEntry(query, account, 1);
+});
+
+async function chargeSubmissions() {
+  const issuer = new ThreadedIssuer(client, parseIssuerKey(readFileSync("issuer.key", "utf8")), { threadCount: 1 });
+  for await (const line of createInterface({ input: process.stdin })) {
+    const [account, networkId, submission] = line.split(" ");
+    const signed = await issuer.authorize(Buffer.from(submission, "hex"), networkId);
+    const id = (await client.findNetwork(networkId)).getSubmissionId(signed);
+    await store.addCharge({ networkId, id, account }, (query) => addEntry(query, account, -1));
+    console.log(Buffer.from(signed).toString("hex"));
+  }
+}
+
+const command = process.argv[2];
+if (command === "charge") await chargeSubmissions();
+else if (command === "pay") await runPayoutLoop(client, store, { verifyRound: createRoundVerifier() });
+else if (command === "abandon") await abandonNetwork(store, client.network.network_id);
+else throw new Error("usage: node ledger.js charge|pay|abandon");

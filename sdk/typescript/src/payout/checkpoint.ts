@@ -1,0 +1,74 @@
+import { checkHeaderLink } from "../client/follow.js";
+import { checkRange, type Configuration, type Header, type Hex, ZERO_HASH } from "../protocol/index.js";
+import { PayoutError } from "./errors.js";
+
+const CHECKPOINT_VERSION = 1;
+
+/** Says which rounds a store has consumed. Store it as JSON, which has the same form in the Go package. */
+export interface Checkpoint {
+  version: number;
+  /** Counts the commits. */
+  sequence: number;
+  /** The network of the next round, once one is chosen. */
+  network_id?: Hex;
+  /** The last consumed round of that network. */
+  header?: Header;
+  /** The networks of which no further round is ever consumed. */
+  closed?: Record<Hex, Closure | undefined>;
+}
+
+export interface Closure {
+  /** The last consumed round, or 0. */
+  last_round: number;
+  is_abandoned?: boolean;
+  successor?: Hex;
+}
+
+/** Returns `stored` after checking its version, or else the checkpoint before the first commit. */
+export function restoreCheckpoint(stored: Checkpoint | undefined): Checkpoint {
+  if (stored) checkRange("the checkpoint's version", stored.version, 1, CHECKPOINT_VERSION);
+  return stored ?? { version: CHECKPOINT_VERSION, sequence: 0 };
+}
+
+/** Returns the last consumed round of a network that is not closed, or 0. */
+export function getLastRound(checkpoint: Checkpoint, networkId: Hex): number {
+  return checkpoint.header?.network_id === networkId ? checkpoint.header.round : 0;
+}
+
+/** Reports whether no later settlement can publish a submission with `label`. Only the rounds `label` and `label + 1` can. */
+export function isLabelDecided(checkpoint: Checkpoint | undefined, networkId: Hex, label: number): boolean {
+  return checkpoint !== undefined && (checkpoint.closed?.[networkId] !== undefined || label < getLastRound(checkpoint, networkId));
+}
+
+/** Returns the checkpoint of the commit that closes a network. */
+export function closeNetwork(checkpoint: Checkpoint, networkId: Hex, closure: Closure): Checkpoint {
+  const next = { ...checkpoint, sequence: checkpoint.sequence + 1, closed: { ...checkpoint.closed, [networkId]: closure } };
+  return networkId === checkpoint.network_id ? { ...next, network_id: closure.successor, header: undefined } : next;
+}
+
+/** Returns the checkpoint after `header`, which must continue the chain. `configuration` holds at least the amendments up to that round. */
+export function appendRound(checkpoint: Checkpoint, header: Header, configuration: Configuration): Checkpoint {
+  const { network_id, round } = header;
+  checkHeaderLink(checkpoint.header, header);
+  if (configuration.computeHash(round) !== header.configuration_hash) {
+    throw new PayoutError("conflicting_amendments", "fork: a quorum signed amendments that are not those of the consumed rounds");
+  }
+  const { final_round, successor } = configuration.getSettings(round);
+  if (final_round === 0 || round <= final_round) return { ...checkpoint, sequence: checkpoint.sequence + 1, network_id, header };
+  // The rounds of a closed network are paid or refunded already.
+  const hasSuccessor = successor !== ZERO_HASH && successor !== network_id && !checkpoint.closed?.[successor];
+  return closeNetwork({ ...checkpoint, network_id }, network_id, { last_round: round, ...(hasSuccessor && { successor }) });
+}
+
+/** Returns the network that a worker with the network file of `fileId` follows next, or undefined if it and its successors have all ended. */
+export function selectNetwork(checkpoint: Checkpoint, fileId: Hex | undefined): Hex | undefined {
+  const closure = fileId && checkpoint.closed?.[fileId];
+  if (closure) {
+    if (closure.is_abandoned) throw new PayoutError("abandoned", `network ${fileId} was given up after round ${closure.last_round}, so pass the file of another network`);
+    return selectNetwork(checkpoint, closure.successor);
+  }
+  if (checkpoint.network_id && checkpoint.network_id !== fileId) {
+    throw new PayoutError("wrong_network", `the checkpoint is in network ${checkpoint.network_id}, so pass that network's file`);
+  }
+  return fileId;
+}

@@ -1,0 +1,51 @@
+import type { SubmissionReference } from "../client/client.js";
+import type { Output } from "../client/follow.js";
+import { getLabel, type Header, type SubmissionId } from "../protocol/index.js";
+import { type Checkpoint, isLabelDecided } from "./checkpoint.js";
+
+/** Records that an account has paid for a submission. It is pending until a settlement lists it as published or expired. */
+export interface Charge extends SubmissionReference {
+  /** Any text that tells the wallet whom to refund. */
+  account: string;
+}
+
+/** The content of one transaction. */
+export interface Settlement {
+  /** The header of the consumed round. It is absent if abandonNetwork made the settlement. */
+  header?: Header;
+  /** The payloads to pay. Equal payloads are separate withdrawals. */
+  outputs: Output[];
+  /** The charges whose submissions are the round's inputs. */
+  published: Charge[];
+  /** The charges to refund. No settlement ever pays their submissions. */
+  expired: Charge[];
+  /** The network has ended or is abandoned. */
+  closesNetwork: boolean;
+  /** Replaces the stored one. */
+  checkpoint: Checkpoint;
+}
+
+/** Computes a settlement from the stored checkpoint and all pending charges. It has no side effects, so a store may call it repeatedly. */
+export type Settle = (stored: Checkpoint | undefined, pending: Charge[]) => Settlement;
+
+/**
+ * Holds the checkpoint and the charges, in the database of the wallet's balances. A store also needs a way to add a charge.
+ * That transaction must do nothing for a charge that exists, and must refuse a new one for which isLabelDecided is true.
+ */
+export interface PayoutStore {
+  /** Returns the checkpoint of the last commit. */
+  loadCheckpoint(): Promise<Checkpoint | undefined>;
+  /**
+   * Runs one durable transaction. It calls `settle`, makes the payments and refunds of the result, and stores its checkpoint
+   * and the status of its charges. It rethrows any error of `settle`, and then stores nothing. The transaction must not overlap
+   * another commit. If the settlement has `closesNetwork` set, it must not overlap one that adds a charge either.
+   */
+  commit(settle: Settle): Promise<void>;
+}
+
+export function classifyCharges(pending: Charge[], checkpoint: Checkpoint, inputIds = new Set<SubmissionId>()): Pick<Settlement, "published" | "expired"> {
+  return {
+    published: pending.filter(({ id }) => inputIds.has(id)), // The hash in an ID covers the network.
+    expired: pending.filter(({ networkId, id }) => !inputIds.has(id) && isLabelDecided(checkpoint, networkId, getLabel(id))),
+  };
+}
