@@ -93,6 +93,15 @@ test("getInputIds returns the IDs that the header commits to", async (t) => {
   await assert.rejects(client.getInputIds(header), { code: "invalid_response", message: /root of the inputs/ });
 });
 
+test("getInputIds refuses a signed list that is not strictly ascending", async (t) => {
+  const net = await startNetwork(t, 3);
+  const header = await net.publishRound(["a", "b"]);
+  for (const rows of [[2, 1], [1, 1]].map((values) => values.map((value) => Buffer.alloc(40, value)))) {
+    net.setFault(() => new Response(Buffer.concat(rows)));
+    await assert.rejects(net.createClient().getInputIds({ ...header, input_root: computeMerkleRoot(rows) }), /not strictly ascending/);
+  }
+});
+
 test("altered outputs and the header of another round are refused", async (t) => {
   const net = await startNetwork(t);
   const header = await net.publishRound(["a", "b"]);
@@ -175,6 +184,9 @@ test("a network without a successor ends", async (t) => {
 
 test("following and submitting continue on a successor network", async (t) => {
   const net = await startNetwork(t, 3);
+  const store = new FileStore(await createTemporaryDirectory(t));
+  const getNetworkId = async (key, options) => (await net.createClient(options).encryptOnce(store, key, encodePayload("a"))).networkId;
+  assert.equal(await getNetworkId("before"), net.network.network_id);
   await net.publishRound(["old"]);
   const successor = await net.startSuccessor();
   const successorId = successor.network.network_id;
@@ -184,9 +196,6 @@ test("following and submitting continue on a successor network", async (t) => {
   assert.deepEqual(await readOutputs(net.createClient().followOutputs(), 3), ["1:0 old", "1:0 new 1", "1:1 new 2"]);
   assert.deepEqual(await readOutputs(net.createClient().followOutputs({ after: `${successorId}:1:0` }), 1), ["1:1 new 2"]);
 
-  const store = new FileStore(await createTemporaryDirectory(t));
-  const getNetworkId = async (key, options) => (await net.createClient(options).encryptOnce(store, key, encodePayload("a"))).networkId;
-  assert.equal(await getNetworkId("before"), net.network.network_id);
   advanceClock(t, net, 5);
   assert.equal(await getNetworkId("before"), net.network.network_id);
   assert.equal(await getNetworkId("after"), successorId);

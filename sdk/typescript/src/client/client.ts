@@ -1,7 +1,7 @@
 import { ed25519 } from "@noble/curves/ed25519.js";
 import { bytesToHex } from "@noble/hashes/utils.js";
 import {
-  checkRange, computeFingerprint, computeIssuerId, computeSubmissionId, type Configuration, decodeSubmissionId, getCutoffTime, getLabel,
+  checkRange, computeIssuerId, computeSubmissionId, type Configuration, decodeSubmissionId, getCutoffTime, getLabel,
   getOpenRound, type Header, type Hex, MAX_INTEGER, type Network, parseSubmissionId, PAYLOAD_SIZE, type ProvenStatus, type Receipt,
   splitSubmission, SUBMISSION_ID_SIZE, type SubmissionId, verifyReceipt, ZERO_HASH,
 } from "../protocol/index.js";
@@ -12,24 +12,24 @@ import { checkIssuer, checkLabel, prepareMessage, setAuthorization } from "./aut
 import { Batcher } from "./batcher.js";
 import { fetchNetworkTime } from "./clock.js";
 import { encryptPayload } from "./encrypt.js";
-import { Endpoints, fetchNetwork, type RoundList } from "./endpoints.js";
-import { ForkError, RequestError, SuccessorError } from "./errors.js";
+import { Endpoints, type RoundList } from "./endpoints.js";
+import { ForkError, ignoreRequestError, RequestError, SuccessorError } from "./errors.js";
 import { Failover, type FailoverPlan } from "./failover.js";
 import { type FollowOptions, followOutputs, followRounds, type Output, type PublishedRound } from "./follow.js";
+import { Handover, type HandoverOptions } from "./handover.js";
+import { joinLocation } from "./http.js";
 import { type Destination, encryptOnce, type SavedSubmission } from "./saved.js";
 import type { SubmissionStore } from "./store.js";
 
 const OUTAGE_RETRY_DELAY_MS = 1000;
 
-export interface ClientOptions {
+export interface ClientOptions extends HandoverOptions {
   /** The roster indexes of the operators to try first, in order. The others follow in random order. */
   preferredEntries?: readonly number[];
   /** The least time that an operator has to answer before the next one is also asked. Default 400. */
   hedgeDelayMs?: number;
   /** How long a request is retried while operators refuse it with a retry hint. Default 60,000. */
   retryTimeoutMs?: number;
-  /** Network files of successor networks. One that is not listed is fetched from the operators. */
-  successors?: readonly Network[];
   /** Receives each error after which followOutputs or waitForPublication waits and tries again. */
   onRetry?: (error: Error) => void;
 }
@@ -59,6 +59,7 @@ export class Client {
   readonly #options: ClientOptions;
   readonly #endpoints: Endpoints;
   readonly #failover: Failover;
+  readonly #handover: Handover;
   /** `#batchers[i]` sends to operator i + 1. */
   readonly #batchers: Batcher[];
   readonly #hedgeDelayMs: number;
@@ -79,6 +80,7 @@ export class Client {
     this.#options = options;
     this.#endpoints = new Endpoints(network);
     this.#failover = new Failover(network.operators.length, network.threshold, preferredEntries, retryTimeoutMs);
+    this.#handover = new Handover(this.#endpoints, this.#failover, options);
     this.#batchers = network.operators.map(({ index }) => new Batcher((signal, batch) => this.#endpoints.postSubmissions(index, signal, batch)));
     this.#hedgeDelayMs = hedgeDelayMs;
   }
@@ -86,6 +88,11 @@ export class Client {
   /** The amendments that the client has verified so far. */
   get configuration(): Configuration {
     return this.#endpoints.configuration;
+  }
+
+  /** The URL of this network's part of the mirror in the options. */
+  get mirror(): string | undefined {
+    return this.#options.mirror;
   }
 
   /** Returns the round that is open at `time`, by default by the local clock. On a user's device, prefer fetchOpenRound. */
@@ -100,6 +107,12 @@ export class Client {
 
   #fetchTime(signal: AbortSignal | undefined): Promise<number> {
     return fetchNetworkTime(this.#failover, this.#endpoints, this.network.threshold, signal);
+  }
+
+  /** Like #fetchTime, but skips each network that has ended, because its operators may be gone. It refreshes the amendments. */
+  async #fetchLiveNetworkTime(signal: AbortSignal | undefined): Promise<number> {
+    await this.refreshConfiguration({ signal }).catch(ignoreRequestError);
+    return this.#endpoints.hasEnded ? (await this.#openSuccessor({ signal })).#fetchLiveNetworkTime(signal) : this.#fetchTime(signal);
   }
 
   /**
@@ -119,7 +132,7 @@ export class Client {
   encryptOnce(store: SubmissionStore, key: string, payload: Uint8Array, { label, signal }: EncryptOptions = {}): Promise<SavedSubmission> {
     const findDestination = async (): Promise<Destination> => {
       if (label !== undefined) return { client: this, label: int.parse(label, "label") };
-      const time = await this.#fetchTime(signal);
+      const time = await this.#fetchLiveNetworkTime(signal);
       const client = await this.#findOpenNetwork(time, { signal });
       return { client, label: client.getOpenRound(time) };
     };
@@ -212,7 +225,8 @@ export class Client {
   /** Returns the verified header of `round`. If it is not published yet, the error's code is `not_found`. */
   async getRound(round: number, { signal }: RequestOptions = {}): Promise<Header> {
     checkRound(round);
-    return this.#askAny({ signal }, (operator, signal) => this.#endpoints.fetchHeader(operator, signal, round));
+    const mirrored = await this.#handover.fetchMirroredHeader(round, signal);
+    return mirrored ?? this.#askAny({ signal }, (operator, signal) => this.#endpoints.fetchHeader(operator, signal, round));
   }
 
   /** Like getRound, for the highest round that any responsive operator has published. */
@@ -229,7 +243,16 @@ export class Client {
     checkRound(round);
     // The cap keeps a slow device clock from leaving the request with one silent operator.
     const longPollUntil = Math.min(getCutoffTime(this.network, round), Date.now() + 1000 * this.network.round_duration_seconds);
-    const header = await this.#askAny({ signal, longPollUntil }, (operator, signal) => this.#endpoints.waitForHeader(operator, signal, round));
+    const mirrored = await this.#handover.fetchMirroredHeader(round, signal);
+    if (mirrored) {
+      await this.#compareHeader(mirrored, signal).catch(ignoreRequestError);
+      return mirrored;
+    }
+    const header = await this.#askAny({ signal, longPollUntil }, (operator, signal) => this.#endpoints.waitForHeader(operator, signal, round)).catch(async (error: unknown) => {
+      // If the network has ended meanwhile, the next call uses the mirror.
+      if (this.mirror && error instanceof RequestError) await this.refreshConfiguration({ signal });
+      throw error;
+    });
     await this.#compareHeader(header, signal);
     if (this.configuration.computeHash(round) !== header.configuration_hash) {
       await this.#askAny({ signal }, (operator, signal) => this.#endpoints.adoptAmendments(operator, signal, header));
@@ -249,9 +272,10 @@ export class Client {
     return encodings.map((encoding) => decodeSubmissionId(bytesToHex(encoding)));
   }
 
-  #fetchList(list: RoundList, signal: AbortSignal | undefined): Promise<Uint8Array[]> {
+  async #fetchList(list: RoundList, signal: AbortSignal | undefined): Promise<Uint8Array[]> {
     const hedgeDelayMs = this.#hedgeDelayMs + (list.count * list.rowSize) / 2000; // The download time at 2 MB/s.
-    return this.#askAny({ signal, hedgeDelayMs, isExhaustive: true }, (operator, signal) => this.#endpoints.fetchList(operator, signal, list));
+    const mirrored = await this.#handover.fetchMirroredList(list, signal);
+    return mirrored ?? this.#askAny({ signal, hedgeDelayMs, isExhaustive: true }, (operator, signal) => this.#endpoints.fetchList(operator, signal, list));
   }
 
   /**
@@ -284,7 +308,7 @@ export class Client {
 
   /** Adopts the latest amendments that any responsive operator can prove. Later requests use the amended addresses. */
   async refreshConfiguration({ signal }: RequestOptions = {}): Promise<void> {
-    await this.#failover.askAll(signal, (operator, signal) => this.#endpoints.adoptAmendments(operator, signal));
+    await this.#handover.refreshConfiguration(signal);
   }
 
   /** Refreshes the amendments twice a round, so that each is known before it applies. If no operator answers, the known ones stay. */
@@ -302,15 +326,18 @@ export class Client {
    * Returns the client of the network that takes submissions now, by the local clock: this one, or after
    * its final cutoff a successor's. If no operator answers, it relies on the amendments known so far.
    */
-  findOpenNetwork(options: RequestOptions = {}): Promise<Client> {
+  async findOpenNetwork(options: RequestOptions = {}): Promise<Client> {
+    if (!this.#successor) await this.refreshConfiguration(options).catch(ignoreRequestError);
     return this.#findOpenNetwork(Date.now(), options);
   }
 
+  /** The caller has refreshed this network's amendments. */
   async #findOpenNetwork(time: number, options: RequestOptions): Promise<Client> {
-    if (!this.#successor) await this.refreshConfiguration(options).catch(ignoreRequestError);
-    const { final_round } = this.configuration.getSettings(Infinity);
-    if (final_round === 0 || this.getOpenRound(time) <= final_round) return this;
-    return (await this.#openSuccessor(options)).#findOpenNetwork(time, options);
+    const { finalRound, hasEnded } = this.#endpoints;
+    if (finalRound === 0 || (!hasEnded && this.getOpenRound(time) <= finalRound)) return this;
+    const successor = await this.#openSuccessor(options);
+    if (!successor.#successor) await successor.refreshConfiguration(options).catch(ignoreRequestError);
+    return successor.#findOpenNetwork(time, options);
   }
 
   /** Returns the client of network `networkId`, which is this network or one in its chain of successors, with its current amendments. */
@@ -330,19 +357,8 @@ export class Client {
     if (this.#successor) return this.#successor;
     const { successor } = this.configuration.getSettings(Infinity);
     if (successor === ZERO_HASH) throw new SuccessorError("no_successor", `network ${this.network.network_id} has no successor`);
-    const network = this.#options.successors?.find(({ network_id }) => network_id === successor) ?? (await this.#fetchSuccessor(successor, signal));
-    return (this.#successor ??= new Client(network, this.#options));
-  }
-
-  /** The ID does not cover addresses, so a quorum must agree on the fingerprint, which does. */
-  async #fetchSuccessor(networkId: Hex, signal: AbortSignal | undefined): Promise<Network> {
-    const fetchFile: SendAttempt<Network> = (operator, signal) => fetchNetwork(this.#endpoints.formatUrl(operator, "successor"), networkId, { signal });
-    const files = (await this.#failover.askAll(signal, fetchFile).catch(ignoreRequestError)) ?? [];
-    const fingerprints = files.map(computeFingerprint);
-    const { threshold } = this.network;
-    const network = files.find((_, index) => fingerprints.filter((other) => other === fingerprints[index]).length >= threshold);
-    if (!network) throw new SuccessorError("successor_unavailable", `fewer than ${threshold} operators serve the same file for network ${networkId}`);
-    return network;
+    const network = await this.#handover.fetchSuccessor(successor, signal);
+    return (this.#successor ??= new Client(network, { ...this.#options, mirror: this.mirror && joinLocation(this.mirror, "successor") }));
   }
 
   #askAny<T>(plan: Partial<FailoverPlan>, sendAttempt: SendAttempt<T>): Promise<T> {
@@ -352,8 +368,4 @@ export class Client {
 
 function checkRound(round: number): void {
   checkRange("round", int.parse(round, "round"), 1, MAX_INTEGER);
-}
-
-function ignoreRequestError(error: unknown): undefined {
-  if (!(error instanceof RequestError)) throw error;
 }

@@ -46,6 +46,10 @@ export function formatApiUrl({ network, configuration }: { network: Network; con
   return `${operators[operator - 1].api_url.replace(/\/$/, "")}/v1/${path}`;
 }
 
+async function fetchDocument(url: string, request: HttpRequest): Promise<Record<string, unknown>> {
+  return Object(parseText(await fetchText(url, request), "the response"));
+}
+
 export interface SignedSubmission {
   id: SubmissionId;
   bytes: Uint8Array;
@@ -70,12 +74,22 @@ export class Endpoints {
     this.configuration = new Configuration(network);
   }
 
+  /** The last label by the known amendments, or 0 for none. */
+  get finalRound(): number {
+    return this.configuration.getSettings(Infinity).final_round;
+  }
+
+  /** A verified header shows that the network has published its last round. */
+  get hasEnded(): boolean {
+    return this.finalRound !== 0 && this.#configurationRound > this.finalRound;
+  }
+
   formatUrl(operator: number, path: string): string {
     return formatApiUrl(this, operator, path);
   }
 
   async #fetchDocument(operator: number, path: string, request: HttpRequest): Promise<Record<string, unknown>> {
-    return Object(parseText(await fetchText(this.formatUrl(operator, path), request), "the response"));
+    return fetchDocument(this.formatUrl(operator, path), request);
   }
 
   /** Returns a receipt or a refusal for each submission, in order. One invalid result makes the whole response invalid. */
@@ -118,7 +132,11 @@ export class Endpoints {
   /** If the operator serves the hash of `verified`, that header is returned without more signature checks. */
   async fetchHeader(operator: number, signal: AbortSignal, round: number, waitSeconds = 0, verified?: Header): Promise<Header> {
     const path = waitSeconds > 0 ? `rounds/${round}?wait=${waitSeconds}s` : `rounds/${round}`;
-    const document = await this.#fetchDocument(operator, path, { signal, waitMs: 1000 * waitSeconds });
+    return this.fetchHeaderAt(this.formatUrl(operator, path), { signal, waitMs: 1000 * waitSeconds }, round, verified);
+  }
+
+  async fetchHeaderAt(url: string, request: HttpRequest, round: number, verified?: Header): Promise<Header> {
+    const document = await fetchDocument(url, request);
     if (verified && document.header_hash === verified.header_hash) return verified;
     const header = verifyHeader(this.network, document);
     checkEqual("the header's round", header.round, round);
@@ -142,10 +160,13 @@ export class Endpoints {
   }
 
   /** Downloads a list of `count` rows of `rowSize` bytes whose Merkle root is `root`. */
-  async fetchList(operator: number, signal: AbortSignal, { round, name, count, rowSize, root }: RoundList): Promise<Uint8Array[]> {
+  async fetchList(operator: number, signal: AbortSignal, list: RoundList): Promise<Uint8Array[]> {
+    return this.fetchListAt(this.formatUrl(operator, `rounds/${list.round}/${list.name === "outputs" ? "outputs?encoding=binary" : list.name}`), signal, list);
+  }
+
+  async fetchListAt(url: string, signal: AbortSignal, { name, count, rowSize, root }: RoundList): Promise<Uint8Array[]> {
     const maxSize = count * rowSize;
-    const path = `rounds/${round}/${name === "outputs" ? "outputs?encoding=binary" : name}`;
-    const body = await fetchBody(this.formatUrl(operator, path), { signal, maxSize });
+    const body = await fetchBody(url, { signal, maxSize });
     checkEqual(`the size of the ${name}`, body.length, maxSize);
     const rows = splitBytes(body, rowSize);
     checkEqual(`the root of the ${name}`, computeMerkleRoot(rows), root);
@@ -155,7 +176,23 @@ export class Endpoints {
 
   /** Adopts the operator's amendments if they match `header`, which defaults to the operator's latest. */
   async adoptAmendments(operator: number, signal: AbortSignal, header?: Header): Promise<void> {
-    const document = await this.#fetchDocument(operator, "amendments", { signal });
+    const isOwnNetwork = await this.adoptAmendmentsAt(this.formatUrl(operator, "amendments"), signal, header);
+    if (isOwnNetwork) return;
+    // An operator of a successor may have taken over the address.
+    await this.adoptAmendmentsAt(this.formatUrl(operator, `predecessors/${this.network.network_id}`), signal, header).catch((cause: unknown) => {
+      if (isOwnNetwork === false) throw new OperatorError("invalid_response", "the amendments are those of another network", { cause });
+    });
+  }
+
+  /** Reports whether the header in the document at `url` names this network. Before round 1 there is none, and the result is undefined. */
+  async adoptAmendmentsAt(url: string, signal: AbortSignal, header?: Header): Promise<boolean | undefined> {
+    const document = await fetchDocument(url, { signal });
+    const isOwnNetwork = document.header ? Object(document.header).network_id === this.network.network_id : undefined;
+    if (isOwnNetwork !== false) this.#adoptDocument(document, header);
+    return isOwnNetwork;
+  }
+
+  #adoptDocument(document: Record<string, unknown>, header: Header | undefined): void {
     // A header that is absent or not newer can change nothing, so its signatures need no check.
     if (!header && !(Object(document.header).round > this.#configurationRound)) return;
     header ??= verifyHeader(this.network, document.header);

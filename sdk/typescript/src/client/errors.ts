@@ -156,3 +156,8 @@ export class SuccessorError extends Error {
     super(message);
   }
 }
+
+/** A rejection handler that turns a RequestError into undefined. */
+export function ignoreRequestError(error: unknown): undefined {
+  if (!(error instanceof RequestError)) throw error;
+}

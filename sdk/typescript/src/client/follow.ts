@@ -23,6 +23,7 @@ export interface PublishedRound {
 export interface RoundSource {
   readonly network: Network;
   readonly configuration: Configuration;
+  readonly mirror?: string;
   findNetwork(networkId: Hex, options: RequestOptions): Promise<RoundSource>;
   refreshConfiguration(options: RequestOptions): Promise<void>;
   waitForRound(round: number, options: RequestOptions): Promise<Header>;
@@ -31,7 +32,7 @@ export interface RoundSource {
 }
 
 /** Resolves once the transcript of `header` is verified. After a RequestError it is called again. Any other error ends the iteration. */
-export type RoundVerifier = (source: Pick<RoundSource, "network" | "configuration">, header: Header, options: RequestOptions) => Promise<unknown>;
+export type RoundVerifier = (source: Pick<RoundSource, "network" | "configuration" | "mirror">, header: Header, options: RequestOptions) => Promise<unknown>;
 
 export interface FollowOptions<Cursor = string> extends RequestOptions {
   /**

@@ -23,6 +23,11 @@ export interface HttpRequest {
   writeChunk?: (chunk: Uint8Array) => void;
 }
 
+/** Appends `path` to a URL or a directory. */
+export function joinLocation(location: string, path: string): string {
+  return `${location.replace(/\/+$/, "")}/${path}`;
+}
+
 /** Returns the body of a 200 response. Throws an OperatorError. */
 export async function fetchBody(url: string, request: HttpRequest): Promise<Uint8Array> {
   const controller = new AbortController();

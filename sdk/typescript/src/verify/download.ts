@@ -4,22 +4,20 @@ import { appendFileSync, createReadStream, mkdtempSync, rmSync, writeFileSync } 
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { buffer } from "node:stream/consumers";
-import { fetchBody } from "../client/http.js";
+import { fetchBody, joinLocation } from "../client/http.js";
 import { check, checkRange, type Header, type Network, verifyHeader } from "../protocol/index.js";
 import { parseText } from "../protocol/json.js";
 import { readManifest } from "./manifest.js";
 
 const MAX_DOCUMENT_SIZE = 65_536;
+const MAX_NETWORK_FILE_SIZE = 16 << 20;
+const MAX_SUCCESSOR_COUNT = 100;
 /** A transcript has at most this many bytes for each input and operator, plus MAX_OVERHEAD_SIZE. */
 const MAX_ROW_SIZE = 2 ** 10;
 const MAX_OVERHEAD_SIZE = 2 ** 31;
 
 export function isUrl(location: string): boolean {
   return /^https?:\/\//i.test(location);
-}
-
-export function joinLocation(location: string, path: string): string {
-  return `${location.replace(/\/+$/, "")}/${path}`;
 }
 
 /** Returns the bytes at a URL or a path. */
@@ -35,6 +33,16 @@ export async function readText(location: string, maxSize: number, signal: AbortS
 
 export async function readHeader(network: Network, location: string, signal: AbortSignal): Promise<Header> {
   return verifyHeader(network, parseText(await readText(location, MAX_DOCUMENT_SIZE, signal), "the header"));
+}
+
+/** Returns the part of `mirror` that holds `network`. Each successor is in a subdirectory of its predecessor. */
+export async function locateNetworkInMirror(network: Network, mirror: string, signal: AbortSignal): Promise<string> {
+  for (let depth = 0, location = mirror; depth < MAX_SUCCESSOR_COUNT; depth++, location = joinLocation(location, "successor")) {
+    const file = await readText(joinLocation(location, "network.json"), MAX_NETWORK_FILE_SIZE, signal).then(JSON.parse).catch(() => undefined);
+    if (!file) break;
+    if (file.network_id === network.network_id) return location;
+  }
+  return mirror;
 }
 
 /** Copies the transcript under `url` into a new subdirectory of `parentDirectory`, and returns that subdirectory. */

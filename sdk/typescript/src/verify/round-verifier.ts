@@ -6,10 +6,11 @@ import { formatApiUrl } from "../client/endpoints.js";
 import { ForkError, OperatorError, RequestError } from "../client/errors.js";
 import { Failover } from "../client/failover.js";
 import type { RoundVerifier } from "../client/follow.js";
+import { joinLocation } from "../client/http.js";
 import { describeUntrustedIssuer, parseTrustedIssuers } from "../client/trusted-issuers.js";
 import type { Header, Hex, Network } from "../protocol/index.js";
 import { AuditError } from "./audit-error.js";
-import { downloadTranscript, isUrl, joinLocation, readHeader, useTemporaryDirectory } from "./download.js";
+import { downloadTranscript, isUrl, locateNetworkInMirror, readHeader, useTemporaryDirectory } from "./download.js";
 import { runCheck, TranscriptError } from "./failure.js";
 import { type VerifiedRound, type VerifyOptions, verifyTranscript } from "./transcript.js";
 
@@ -19,7 +20,7 @@ const HEDGE_DELAY_PER_INPUT_MS = 1;
 const RETRY_TIMEOUT_MS = 60_000;
 
 export interface RoundVerifierOptions extends VerifyOptions {
-  /** The URL or directory of a mirror to try first. If it has no valid transcript of a round, the operators are asked. */
+  /** The URL or directory of a mirror to try first, by default the client's. If it has no valid transcript of a round, the operators are asked. */
   mirror?: string;
   /**
    * The public keys of your issuers. A round that admits any other fails with an AuditError. Set it wherever an output is paid without
@@ -32,8 +33,9 @@ export interface RoundVerifierOptions extends VerifyOptions {
 export function createRoundVerifier({ mirror, trustedIssuers, ...options }: RoundVerifierOptions = {}): RoundVerifier {
   const trustedKeys = trustedIssuers && parseTrustedIssuers(trustedIssuers);
   async function verifyRound(source: Parameters<RoundVerifier>[0], header: Header, signal: AbortSignal): Promise<VerifiedRound> {
-    if (mirror !== undefined) {
-      const mirrored = await verifyMirroredRound(source.network, mirror, header.round, options, signal).catch((error: unknown) => {
+    const location = mirror === undefined ? source.mirror : await locateNetworkInMirror(source.network, mirror, signal);
+    if (location !== undefined) {
+      const mirrored = await verifyMirroredRound(source.network, location, header.round, options, signal).catch((error: unknown) => {
         throwIfAborted(signal);
         options.onProgress?.(`the mirror has no valid transcript of round ${header.round}, so the operators are asked: ${String(error)}`);
       });

@@ -4,11 +4,12 @@ import { bytesToHex } from "@noble/hashes/utils.js";
 import type { Client } from "../client/client.js";
 import { RequestError } from "../client/errors.js";
 import { checkHeaderLink } from "../client/follow.js";
+import { joinLocation } from "../client/http.js";
 import {
   checkEqual, computeMerkleRoot, decodeSubmissionId, getCutoffTime, type Header, type Network, splitBytes, SUBMISSION_ID_SIZE, type SubmissionId,
 } from "../protocol/index.js";
 import { AuditError } from "./audit-error.js";
-import { joinLocation, readContent, readHeader } from "./download.js";
+import { locateNetworkInMirror, readContent, readHeader } from "./download.js";
 import { runCheck } from "./failure.js";
 import { verifyLocation, verifyMirroredRound, verifyPublishedRound } from "./round-verifier.js";
 import type { VerifiedRound, VerifyOptions } from "./transcript.js";
@@ -45,6 +46,7 @@ function getMaxMirrorLagMs({ round_duration_seconds, release_delay_seconds }: Ne
 }
 
 export async function* auditMirror(network: Network, mirror: string, { first, last }: RoundRange, options: VerifyOptions): AsyncGenerator<AuditedRound> {
+  mirror = await locateNetworkInMirror(network, mirror, signal);
   const readTime = Date.now();
   const latestRound = last ?? (await runCheck({ class: "header" }, () => readHeader(network, joinLocation(mirror, "latest.json"), signal))).round;
   let previous: VerifiedRound | undefined;
