@@ -17,8 +17,9 @@ func newLookupCommand() *cobra.Command {
 		Use:   "lookup [SUBMISSION_ID...]",
 		Short: "Prove that submissions were published or have expired",
 		Long: `Says for each ID, with a verified proof, that it was published in a round or has
-expired; otherwise it is pending. Only an expired submission is safe to encrypt
-anew or refund. After a handover, the successor networks are searched too.
+expired; otherwise it is pending. After a handover, the successor networks are
+searched too. Refund or encrypt anew only when the payout loop reports the expiry:
+after a fork, the operators can prove that a paid submission has expired.
 Without arguments, reads one ID a line from standard input.`,
 	}
 	newClient, isJSON := addClientFlags(command), addJSONFlag(command)

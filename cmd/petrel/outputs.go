@@ -59,7 +59,7 @@ network, and stops on a fork.`,
 		} else if after.Round >= start.Round {
 			start.Round, start.Index = after.Round, after.Index+1
 		}
-		if after.Round != 0 && after.NetworkID.IsZero() {
+		if after.Round != 0 && after.NetworkID.IsZero() && !hasOutputsState(*stateDirectory) {
 			// Round numbers restart in a successor, so the wrong guess would repeat outputs.
 			if err := source.RefreshConfiguration(ctx); err != nil {
 				return err

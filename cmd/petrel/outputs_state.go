@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"os"
 	"path/filepath"
 	"slices"
 
@@ -37,6 +38,11 @@ type outputsPrinter struct {
 	command *cobra.Command
 	path    string
 	state   outputsState
+}
+
+func hasOutputsState(directory string) bool {
+	_, err := os.Stat(filepath.Join(directory, outputsStateFile))
+	return directory != "" && err == nil
 }
 
 // printOutputsAfterState runs "outputs --state". start applies only if directory has no state yet.

@@ -24,7 +24,7 @@ import (
 
 func main() {
 	ctx, network := context.Background(), requireValue(protocol.LoadNetwork("network.json"))
-	db := requireValue(sql.Open("sqlite", "ledger.db?_pragma=busy_timeout(60000)&_pragma=journal_mode(WAL)"))
+	db := requireValue(sql.Open("sqlite", "ledger.db?_pragma=busy_timeout(60000)"))
 	requireValue(db.Exec("CREATE TABLE IF NOT EXISTS entries (account TEXT, coins INTEGER)"))
 	store := requireValue(sqlstore.Open(ctx, db, sqlstore.SQLite, applySettlement))
 	switch os.Args[len(os.Args)-1] {

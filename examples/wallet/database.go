@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/gofrs/flock"
 	_ "modernc.org/sqlite"
 
 	"petrel.example/petrel/client/payout/sqlstore"
@@ -28,6 +29,12 @@ func openDatabase(ctx context.Context, directory string) (*database, error) {
 	} else if err := os.MkdirAll(directory, 0o700); err != nil {
 		return nil, err
 	}
+	// SQLite does not wait if two processes switch a new file to write-ahead logging at once.
+	lock := flock.New(filepath.Join(directory, "open.lock"))
+	if err := lock.Lock(); err != nil {
+		return nil, err
+	}
+	defer lock.Close()
 	connections, err := sql.Open("sqlite", "file:"+url.PathEscape(filepath.Join(directory, "wallet.db"))+"?_pragma=busy_timeout(60000)&_pragma=journal_mode(WAL)")
 	if err != nil {
 		return nil, err
@@ -45,13 +52,6 @@ func (d *database) updateRecords(ctx context.Context, update func(*transaction) 
 		tx := &transaction{Tx: sqlTx}
 		err := update(tx)
 		return cmp.Or(tx.err, err)
-	})
-}
-
-func (d *database) writeValue(ctx context.Context, key string, value any) error {
-	return d.updateRecords(ctx, func(tx *transaction) error {
-		tx.writeValue(key, value)
-		return nil
 	})
 }
 

@@ -14,7 +14,7 @@ import { createRoundVerifier } from "petrel-sdk/verify";
 
 const client = new Client(parseNetwork(readFileSync("network.json", "utf8")));
 const connection = new DatabaseSync("ledger.db", { timeout: 60_000 });
-connection.exec("PRAGMA journal_mode = WAL; CREATE TABLE IF NOT EXISTS entries (account TEXT, coins INTEGER)");
+connection.exec("CREATE TABLE IF NOT EXISTS entries (account TEXT, coins INTEGER)");
 
 const addEntry = (query, account, coins) => query("INSERT INTO entries VALUES ($1, $2)", [account, coins]);
 

@@ -1,7 +1,7 @@
 // Installs the result of `npm pack` in an empty project and uses it as the documentation says.
 import assert from "node:assert/strict";
 import { execFile, spawn } from "node:child_process";
-import { readdir, readFile, writeFile } from "node:fs/promises";
+import { copyFile, readdir, readFile, writeFile } from "node:fs/promises";
 import { join } from "node:path";
 import { createInterface } from "node:readline";
 import { test } from "node:test";
@@ -12,14 +12,20 @@ import { createTemporaryDirectory, limitToPaths, refuseWith, startNetwork } from
 const packageDirectory = join(repositoryDirectory, "sdk", "typescript");
 
 const typedProgram = `
+  import { DatabaseSync } from "node:sqlite";
+  import { Pool } from ${JSON.stringify(join(packageDirectory, "node_modules/@types/pg/index.js"))};
   import { Client, parseNetwork, type Receipt } from "petrel-sdk";
   import { FileStore } from "petrel-sdk/node";
+  import { runPayoutLoop, SqlStore, wrapPostgres, wrapSqlite } from "petrel-sdk/payout";
   import { verifyReceipt } from "petrel-sdk/protocol";
   const client = new Client(parseNetwork(""));
   const saved = await client.encryptOnce(new FileStore("state"), "key", new Uint8Array(256));
   export const receipt: Receipt = verifyReceipt(client.network, await saved.submit());
   // @ts-expect-error A lookup needs the network ID too.
-  await client.lookup(saved.id);`;
+  await client.lookup(saved.id);
+  const store = await SqlStore.open(Math.random() ? wrapSqlite(new DatabaseSync("")) : wrapPostgres(new Pool()));
+  // @ts-expect-error The caller must choose whether proofs are checked.
+  await runPayoutLoop(client, store, {});`;
 
 test("the package works in an empty project", async (t) => {
   const cwd = await createTemporaryDirectory(t);
@@ -31,7 +37,7 @@ test("the package works in an empty project", async (t) => {
 
   async function startProjectNetwork(t) {
     const net = await startNetwork(t, 3);
-    await runCommand("rm", "-rf", "state");
+    await runCommand("rm", "-rf", "state", "wallet.db");
     await writeFile(join(cwd, "network.json"), JSON.stringify(net.network));
     await writeFile(join(cwd, "issuer.key"), net.issuerKeyText);
     return net;
@@ -70,6 +76,12 @@ test("the package works in an empty project", async (t) => {
       prelude: `Date.now = () => new Date().getTime() + ${offsetMs};`,
       amendmentsByRound: [[{ final_round: 4 }], [], [], [], []],
     });
+  });
+
+  await t.test("examples/ledger.js pays or refunds each withdrawal once", async () => {
+    const script = join(cwd, "ledger.js");
+    await copyFile(join(packageDirectory, "examples/ledger.js"), script);
+    await runCommand("go", "test", "-C", repositoryDirectory, "./examples/ledger", "-script", script, "-withdrawals", "25", "-kill-delay-factor", "100");
   });
 
   await t.test("the type declarations", async () => {

@@ -1,6 +1,5 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { ed25519 } from "@noble/curves/ed25519.js";
 import pg from "pg";
 import { abandonNetwork, runPayoutLoop, SqlStore, wrapPostgres, wrapSqlite } from "../dist/payout/index.js";
 import { decodePayload, dropConnection, limitToPaths, startNetwork } from "./support/network.js";
