@@ -50,3 +50,13 @@ These ran on a shared machine with eight cores under other load, so the times ar
 | SQLite with write-ahead logging | 1,952, 1,536, 1,559 | 0.9, 1.0, 1.1 s |
 | PostgreSQL on a Unix socket | 7,032, 7,706, 8,395 | 1.6, 1.4, 1.3 s |
 
+Each program then ran once with 10,000 withdrawals, by the commands in `docs/testing.md`. Every account ended with exactly the expected entries.
+
+| Program | Operators | Paid | Refunded | Kills | Time |
+|---|---|---|---|---|---|
+| `examples/ledger` | The real API, with rounds published by the test | 6,400 | 3,600 | 56 | 18 s |
+| `ledger.js`, installed from `npm pack` | The same, under the input-set rule of 0.2.0 | 6,400 | 3,600 | 116 | 172 s |
+| `examples/wallet` with one denomination and one attempt | Three processes | 8,970 | 735; 295 more expired uncharged | 137, and 6,028 device crashes | 120 s |
+
+Six guards of the Go loop and store were removed one at a time. The tests caught four. The shared lock of a new charge survived, because the test paused after the `INSERT`,
+which takes the same lock; it now pauses before. The link check in `appendRound` survives, because the client's own log of headers finds the same fork.

@@ -185,12 +185,12 @@ func testAbandonmentDuringARound(t *testing.T, l *testLedger) {
 	l.expectEntries(2, 0, 2)
 }
 
-// A charge has passed its check of the checkpoint, and commits only after Abandon has started.
+// The transaction of a charge starts before Abandon, which must wait for it.
 func testChargeDuringAbandonment(t *testing.T, l *testLedger) {
 	l.chargeSubmissions(l.cluster, 1, 1)
 	other, abandoned := l.openStore(recordSettlement), make(chan error, 1)
 	charge := newCharge(l.cluster, l.cluster.GenerateSubmissions(1, 1)[0])
-	expectError(t, l.AddCharge(t.Context(), charge, func(tx *sql.Tx) error {
+	expectError(t, l.RunTransaction(t.Context(), func(tx *sql.Tx) error {
 		go func() { abandoned <- payout.Abandon(t.Context(), other, l.cluster.ID) }()
 		clustertest.WaitUntil(t, time.Millisecond, func() error {
 			if len(abandoned) > 0 {
@@ -202,7 +202,8 @@ func testChargeDuringAbandonment(t *testing.T, l *testLedger) {
 			}
 			return nil
 		})
-		return addEntry(tx, "debit", charge.SubmissionID)
+		_, err := l.AddChargeTx(t.Context(), tx, charge)
+		return errors.Join(err, addEntry(tx, "debit", charge.SubmissionID))
 	}), nil)
 	expectError(t, <-abandoned, nil)
 	l.expectEntries(2, 0, 2)
