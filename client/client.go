@@ -26,8 +26,9 @@ type Options struct {
 	// PreferredEntries are the roster indexes of the operators to try first, in
 	// order, such as the nearest ones. The others follow in random order.
 	PreferredEntries []int
-	// HedgeDelay is the least time that an operator has to answer before the same
-	// request also goes to the next one. It grows with the observed latency.
+	// HedgeDelay is the time that an operator has to answer before the same request
+	// also goes to the next one. It grows with the observed latency. For Submit it
+	// can shrink to half, once an entry's usual time to a receipt is known.
 	HedgeDelay time.Duration
 	// RetryTimeout is how long a request is retried while operators refuse it
 	// with a retry hint. It does not limit waiting for a round.
@@ -79,6 +80,7 @@ type Client struct {
 	clockOffset   atomic.Int64 // A time.Duration.
 
 	hedgeSlots                  *semaphore.Weighted
+	hedgeCredit                 hedgeCredit
 	getEncryptor                func() (*protocol.Encryptor, error)
 	singleLatency, batchLatency latencyAverage
 	// batchMutexes is indexed by the first byte of a batch's root.
@@ -104,7 +106,7 @@ func New(network *protocol.Network, options Options) *Client {
 	}
 	c.configuration.Store(protocol.NewConfiguration(network))
 	for _, operator := range network.Operators {
-		c.endpoints = append(c.endpoints, &Endpoint{client: c, index: operator.Index})
+		c.endpoints = append(c.endpoints, &Endpoint{client: c, index: operator.Index, health: newHealth()})
 	}
 	appendRanked := func(index int) {
 		if endpoint := c.GetOperator(index); endpoint != nil && !slices.Contains(c.rankedEndpoints, endpoint) {

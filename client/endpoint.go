@@ -21,7 +21,9 @@ import (
 type Endpoint struct {
 	client *Client
 	index  int
-	health health
+	health *health
+
+	receiptLatency latencyHistory
 }
 
 // formatURL returns the URL of a path at the operator's current address.

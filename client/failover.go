@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
@@ -18,12 +19,6 @@ const (
 	// askAll stops waiting for the other operators.
 	firstAnswerGracePeriod = 3 * time.Second
 	quorumGracePeriod      = 500 * time.Millisecond
-	// maxHedgingRequests is the hedging budget: the number of a client's requests that
-	// may have parallel attempts at once. Without it, a slow network or a busy client
-	// would multiply its own load by the number of operators.
-	maxHedgingRequests = 8
-	// hedgeRecheckInterval is how often a request that was denied a hedge asks again.
-	hedgeRecheckInterval = 100 * time.Millisecond
 )
 
 // attemptFunc sends a request to one operator and verifies the answer.
@@ -34,6 +29,10 @@ type failoverPlan struct {
 	endpoints []*Endpoint
 	// hedgeDelay is how long an attempt runs alone. It doubles with each attempt in progress.
 	hedgeDelay time.Duration
+	// getEntryDelay, if set, replaces hedgeDelay by its result for the first operator, unless that is 0.
+	getEntryDelay func(*Endpoint) time.Duration
+	// credit, if set, pays for the hedges that exceed maxHedgingRequests.
+	credit *hedgeCredit
 	// longPollUntil, if set, marks attempts that block until an event that is not
 	// expected before that time. Their duration says nothing about an operator.
 	longPollUntil time.Time
@@ -118,11 +117,11 @@ func (g *attemptGroup[T]) recordResult(result attemptResult[T]) {
 	state.endpoint.health.setHealthy(isAwaiting || (!isOperatorFault(result.err) && !GetProblemCode(result.err).IsRetryable()))
 }
 
-// markSlowOperators marks as failed the operators whose attempts have run since before limit.
-func (g *attemptGroup[T]) markSlowOperators(limit time.Time) {
+// markSlowOperators calls markOperator for the operators whose attempts have run since before limit.
+func (g *attemptGroup[T]) markSlowOperators(limit time.Time, markOperator func(*health)) {
 	for _, state := range g.states {
 		if state.isRunning && state.startedAt.Before(limit) {
-			state.endpoint.health.setHealthy(false)
+			markOperator(state.endpoint.health)
 		}
 	}
 }
@@ -202,6 +201,9 @@ func (g *attemptGroup[T]) isExhausted(plan failoverPlan, quorum int) bool {
 func askAny[T any](ctx context.Context, c *Client, plan failoverPlan, attempt attemptFunc[T]) (value T, err error) {
 	g := newAttemptGroup(ctx, orderByHealth(plan.endpoints), attempt)
 	defer g.stopAttempts()
+	if plan.getEntryDelay != nil {
+		plan.hedgeDelay = cmp.Or(plan.getEntryDelay(g.states[0].endpoint), plan.hedgeDelay)
+	}
 	retryDeadline := time.Now().Add(c.options.RetryTimeout)
 	timer := time.NewTimer(0)
 	defer timer.Stop()
@@ -224,18 +226,23 @@ func askAny[T any](ctx context.Context, c *Client, plan failoverPlan, attempt at
 			return value, g.newError(ctx.Err())
 		case <-timer.C:
 			if !hasHedgeSlot && plan.longPollUntil.IsZero() && slices.ContainsFunc(g.states, isInProgress) {
-				if hasHedgeSlot = c.hedgeSlots.TryAcquire(1); !hasHedgeSlot {
+				switch hasHedgeSlot = c.hedgeSlots.TryAcquire(1); {
+				case hasHedgeSlot:
+					defer c.hedgeSlots.Release(1)
+				case plan.credit.trySpend():
+					// Many requests are overdue, so new ones avoid the operator until it answers.
+					g.markSlowOperators(time.Now(), (*health).recordFailure)
+				default:
 					minDelay = hedgeRecheckInterval
 					continue
 				}
-				defer c.hedgeSlots.Release(1)
 			}
 			g.startAttempt(next)
 		case result := <-g.results:
 			g.recordResult(result)
 			if result.err == nil {
 				if plan.longPollUntil.IsZero() {
-					g.markSlowOperators(result.state.startedAt)
+					g.markSlowOperators(result.state.startedAt, (*health).recordOvertaken)
 				}
 				return result.value, nil
 			}
@@ -274,7 +281,7 @@ func askSome[T any](ctx context.Context, c *Client, enoughCount int, attempt att
 		case <-ctx.Done():
 			return nil, g.newError(ctx.Err())
 		case now := <-gracePeriodEnd:
-			g.markSlowOperators(now)
+			g.markSlowOperators(now, (*health).recordFailure)
 			return answers, nil
 		case result := <-g.results:
 			if g.recordResult(result); result.err != nil {

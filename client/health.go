@@ -3,18 +3,43 @@ package client
 import (
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
+
+	"golang.org/x/time/rate"
 )
 
-// probeInterval is how often one request tests an operator that has failed.
-const probeInterval = 2 * time.Second
+const (
+	// probeInterval is how often one request tests an operator that has failed.
+	probeInterval = 2 * time.Second
+	// An operator that is overtaken by more hedges a second than maxOvertakenRate is suspended for
+	// suspensionDuration. A throttled operator passes every probe, and is slow again once the load returns.
+	maxOvertakenRate   = 16
+	suspensionDuration = 30 * time.Second
+)
 
 // health is the circuit breaker of one operator.
 type health struct {
-	mutex       sync.Mutex
-	nextProbe   time.Time // Zero while the operator is healthy.
-	lastSuccess time.Time
+	mutex          sync.Mutex
+	nextProbe      time.Time // Zero while the operator is healthy.
+	lastSuccess    time.Time
+	overtakenLimit *rate.Limiter
+	suspendedUntil time.Time
+}
+
+func newHealth() *health {
+	return &health{overtakenLimit: rate.NewLimiter(maxOvertakenRate, maxOvertakenRate)}
+}
+
+func (h *health) recordFailure() { h.setHealthy(false) }
+
+// recordOvertaken notes that another operator answered a request first, although it was asked later.
+func (h *health) recordOvertaken() {
+	h.recordFailure()
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if !h.overtakenLimit.Allow() {
+		h.suspendedUntil = time.Now().Add(suspensionDuration)
+	}
 }
 
 func (h *health) setHealthy(isHealthy bool) {
@@ -37,14 +62,14 @@ func (h *health) isSilent(duration time.Duration) bool {
 func (h *health) isHealthy() bool {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	return h.nextProbe.IsZero()
+	return h.nextProbe.IsZero() && time.Now().After(h.suspendedUntil)
 }
 
 // claimProbe returns true for one caller in each probeInterval after a failure.
 func (h *health) claimProbe() bool {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	if h.nextProbe.IsZero() || time.Now().Before(h.nextProbe) {
+	if h.nextProbe.IsZero() || time.Now().Before(h.nextProbe) || time.Now().Before(h.suspendedUntil) {
 		return false
 	}
 	h.nextProbe = time.Now().Add(probeInterval)
@@ -70,19 +95,4 @@ func orderByHealth(endpoints []*Endpoint) []*Endpoint {
 func moveToFront(endpoints []*Endpoint, first *Endpoint) []*Endpoint {
 	index := slices.Index(endpoints, first)
 	return slices.Concat(endpoints[index:index+1], endpoints[:index], endpoints[index+1:])
-}
-
-// latencyAverage is an exponential moving average of successful attempts.
-type latencyAverage struct{ nanoseconds atomic.Int64 }
-
-// addSample can lose a concurrent sample, which does not matter to an average.
-func (a *latencyAverage) addSample(latency time.Duration) {
-	average := a.nanoseconds.Load()
-	a.nanoseconds.Store(average + (int64(latency)-average)/8)
-}
-
-// getHedgeDelay stays well above the usual latency, so that hedging does not
-// double the load on a network that is slow everywhere.
-func (a *latencyAverage) getHedgeDelay(minDelay time.Duration) time.Duration {
-	return max(minDelay, 3*time.Duration(a.nanoseconds.Load()))
 }

@@ -37,12 +37,21 @@ func (c *Client) SubmitVia(ctx context.Context, entry int, submission *protocol.
 	if first == nil {
 		return nil, fmt.Errorf("entry %d: %w", entry, protocol.ErrUnknownOperator)
 	}
-	plan := failoverPlan{endpoints: moveToFront(c.rankedEndpoints, first), hedgeDelay: c.singleLatency.getHedgeDelay(c.options.HedgeDelay)}
+	plan := failoverPlan{
+		endpoints:  moveToFront(c.rankedEndpoints, first),
+		hedgeDelay: c.singleLatency.getHedgeDelay(c.options.HedgeDelay),
+		getEntryDelay: func(entry *Endpoint) time.Duration {
+			return entry.receiptLatency.getHedgeDelay(c.options.HedgeDelay / 2)
+		},
+		credit: &c.hedgeCredit,
+	}
 	return askAny(ctx, c, plan, func(ctx context.Context, endpoint *Endpoint) (*protocol.Receipt, error) {
 		start := time.Now()
 		receipt, err := endpoint.Submit(ctx, submission)
 		if err == nil {
 			c.singleLatency.addSample(time.Since(start))
+			endpoint.receiptLatency.addSample(time.Since(start))
+			c.hedgeCredit.addReceipt()
 		}
 		return receipt, err
 	})
