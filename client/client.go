@@ -38,10 +38,12 @@ type Options struct {
 	// except for loopback hosts and those in NO_PROXY.
 	Transport http.RoundTripper
 	// Successors are network files of successor networks. One that is not listed
-	// is fetched from the operators.
+	// is fetched from the operators or the mirror. The operators of a listed one
+	// prove the handover if the earlier operators have shut down.
 	Successors []*protocol.Network
 	// Mirror is the URL or directory of a mirror, where GetVerifiedOutputs and
-	// FollowOutputs look for a transcript before they ask the operators.
+	// FollowOutputs look for a transcript before they ask the operators. For a network
+	// that has ended, it also replaces operators that fail. It can be a predecessor's mirror.
 	Mirror string
 	// SignaturesOnly makes GetVerifiedOutputs and FollowOutputs trust a header's
 	// signatures and skip the transcript, which is nearly all of their traffic and
@@ -72,12 +74,13 @@ type Client struct {
 	rankedEndpoints []*Endpoint // In order of preference.
 	preferredCount  int         // The number of rankedEndpoints that share bulk submissions.
 
-	configuration atomic.Pointer[protocol.Configuration]
-	lastRefresh   atomic.Pointer[refreshResult]
-	refreshMutex  sync.Mutex
-	successor     atomic.Pointer[Client]
-	headers       headerLog
-	clockOffset   atomic.Int64 // A time.Duration.
+	configuration  atomic.Pointer[protocol.Configuration]
+	lastRefresh    atomic.Pointer[refreshResult]
+	refreshMutex   sync.Mutex
+	successors     sync.Map // From network ID to *Client.
+	mirrorLocation atomic.Pointer[string]
+	headers        headerLog
+	clockOffset    atomic.Int64 // A time.Duration.
 
 	hedgeSlots                  *semaphore.Weighted
 	hedgeCredit                 hedgeCredit

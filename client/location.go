@@ -81,9 +81,9 @@ func copyFileRange(destination io.Writer, path string, offset, size int64) error
 }
 
 // readLocation returns the content of a URL or a file. The result exceeds maxSize by at most one byte.
-func (c *Client) readLocation(ctx context.Context, location string, maxSize int64) ([]byte, error) {
+func readLocation(ctx context.Context, httpClient *http.Client, location string, maxSize int64) ([]byte, error) {
 	if wire.IsURL(location) {
-		return fetchBody(ctx, c.httpClient, httpRequest{url: location, maxSize: maxSize})
+		return fetchBody(ctx, httpClient, httpRequest{url: location, maxSize: maxSize})
 	}
 	var content bytes.Buffer
 	err := copyFileRange(&content, location, 0, maxSize+1)
@@ -98,7 +98,7 @@ func (c *Client) fetchManifest(ctx context.Context, location, query string) (pro
 	var requests errgroup.Group
 	for i, name := range []string{protocol.ManifestFile, protocol.HeaderFile} {
 		requests.Go(func() (err error) {
-			if texts[i], err = c.readLocation(ctx, location+"/"+name+query, max(protocol.MaxManifestSize, protocol.MaxHeaderFileSize)); err != nil {
+			if texts[i], err = readLocation(ctx, c.httpClient, location+"/"+name+query, max(protocol.MaxManifestSize, protocol.MaxHeaderFileSize)); err != nil {
 				failures[i] = fmt.Errorf("%s: %w", name, err)
 			}
 			return err

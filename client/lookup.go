@@ -59,7 +59,11 @@ func (c *Client) WaitForPublication(ctx context.Context, ids []protocol.Submissi
 }
 
 func (c *Client) lookUpAcrossNetworks(ctx context.Context, ids []protocol.SubmissionID, shouldWait bool) ([]LookupResult, error) {
-	lookups, err := c.lookUpInNetwork(ctx, ids, shouldWait)
+	lookups, err := c.lookUpInNetwork(ctx, ids, minListLookupCount, shouldWait)
+	// A mirror has no lookup proofs, but it has the input lists.
+	if c.shouldAskMirror(ctx, err) {
+		lookups, err = c.lookUpInNetwork(ctx, ids, 1, shouldWait)
+	}
 	if err == nil {
 		err = c.checkForFork(ctx, c.listExpiryRounds(lookups))
 	}
@@ -133,7 +137,8 @@ func (c *Client) fetchLookupProof(ctx context.Context, id protocol.SubmissionID)
 	return lookup, err
 }
 
-func (c *Client) lookUpInNetwork(ctx context.Context, ids []protocol.SubmissionID, shouldWait bool) ([]wire.Lookup, error) {
+// lookUpInNetwork uses the input lists for a label that at least minListCount of ids have, and otherwise proofs.
+func (c *Client) lookUpInNetwork(ctx context.Context, ids []protocol.SubmissionID, minListCount int, shouldWait bool) ([]wire.Lookup, error) {
 	lookups := make([]wire.Lookup, len(ids))
 	for i, id := range ids {
 		lookups[i] = wire.Lookup{SubmissionID: id, Status: wire.StatusPending}
@@ -141,7 +146,7 @@ func (c *Client) lookUpInNetwork(ctx context.Context, ids []protocol.SubmissionI
 	group, groupContext := errgroup.WithContext(ctx)
 	group.SetLimit(maxConcurrentLookups)
 	for label, pending := range groupPendingLookups(lookups) {
-		if len(pending) >= minListLookupCount {
+		if len(pending) >= minListCount {
 			group.Go(func() error { return c.resolveLabel(groupContext, label, pending, false) })
 			continue
 		}
@@ -178,7 +183,8 @@ func groupPendingLookups(lookups []wire.Lookup) map[uint64][]*wire.Lookup {
 // rounds label and label+1. Unless shouldWait is set, it stops at an unpublished round.
 func (c *Client) resolveLabel(ctx context.Context, label uint64, pending []*wire.Lookup, shouldWait bool) error {
 	var previous *wire.Round
-	for number := label; number <= label+1 && len(pending) > 0; number++ {
+	isAfterEnd := c.hasEnded() && c.Configuration().LatestSettings().IsAfterFinalRound(label)
+	for number := label; number <= label+1 && len(pending) > 0 && !isAfterEnd; number++ {
 		round, err := c.GetRound(ctx, number)
 		if GetProblemCode(err) == wire.CodeNotFound {
 			if err := c.RefreshConfiguration(ctx); err != nil {

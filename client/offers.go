@@ -65,8 +65,8 @@ func (e *export) saveFromOperators(ctx context.Context, header protocol.Header) 
 	e.expectedHeader = &header
 	timeout := offerTimeoutFactor*c.options.HedgeDelay + time.Duration(header.InputCount)*offerTimeoutPerInput
 	firstManifest, firstErr := e.saveBestOffer(ctx, header, timeout)
-	_, isInvalid := errors.AsType[*verify.Failure](firstErr)
-	if isInvalid = isInvalid && !isDownloadFailure(firstErr); isInvalid {
+	isInvalid := isRejection(firstErr) && !isDownloadFailure(firstErr)
+	if isInvalid {
 		e.reportRejection(firstErr)
 	}
 	if (!isInvalid && !isDownloadFailure(firstErr)) || firstManifest.Round == 0 || ctx.Err() != nil {
@@ -117,9 +117,16 @@ func (e *export) saveFromHolder(ctx context.Context, offers []offer, index int, 
 	return err
 }
 
-// reportRejection passes err to options.OnRejection if it is a verdict.
+// isRejection reports whether err is a verdict against one transcript. An unknown marker is
+// in every transcript of its round, and means that this program needs an upgrade.
+func isRejection(err error) bool {
+	failure, isFailure := errors.AsType[*verify.Failure](err)
+	return isFailure && failure.Class != verify.ClassUnknownMarker
+}
+
+// reportRejection passes err to options.OnRejection if it is a rejection.
 func (e *export) reportRejection(err error) {
-	if _, isInvalid := errors.AsType[*verify.Failure](err); isInvalid && e.options.OnRejection != nil {
+	if isRejection(err) && e.options.OnRejection != nil {
 		e.options.OnRejection(err)
 	}
 }
@@ -133,12 +140,12 @@ func (c *Client) tryOffers(ctx context.Context, offers []offer, tryManifest func
 		manifest, previousCount := remaining[0].value, len(remaining)
 		remaining = slices.DeleteFunc(remaining, func(other offer) bool { return isSameTranscript(other.value, manifest) })
 		err = tryManifest(manifest)
-		switch _, isInvalid := errors.AsType[*verify.Failure](err); {
+		switch {
 		case err == nil:
 			return nil
 		case err == errOfferTimeout:
 			timeoutErr = err
-		case isInvalid:
+		case isRejection(err):
 			if rejectedCount += previousCount - len(remaining); rejectedCount < c.network.Quorum() {
 				err = newInvalidResponseError("%w", err)
 			}

@@ -49,7 +49,7 @@ func (c *Client) GetVerifiedOutputs(ctx context.Context, header protocol.Header)
 // findValidTranscript tries Options.Mirror, and then the operators.
 func (c *Client) findValidTranscript(ctx context.Context, header protocol.Header) (*Transcript, error) {
 	if c.options.Mirror != "" {
-		transcript, err := c.verifyLocation(ctx, wire.FormatRoundLocation(c.options.Mirror, header.Round), &header, ExportOptions{})
+		transcript, err := c.verifyLocation(ctx, wire.FormatRoundLocation(c.locateMirror(ctx), header.Round), &header, ExportOptions{})
 		if err == nil || isLocal(err) || ctx.Err() != nil {
 			return transcript, err
 		}

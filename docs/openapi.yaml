@@ -153,6 +153,33 @@ paths:
         "200": {$ref: "#/components/responses/Network"}
         "404": {$ref: "#/components/responses/Refusal"}
         "500": {$ref: "#/components/responses/Refusal"}
+  /v1/predecessors/{network_id}:
+    parameters:
+      - {name: network_id, in: path, required: true, schema: {$ref: "#/components/schemas/Bytes32"}}
+    get:
+      operationId: getPredecessor
+      summary: Get the proof that an earlier network has handed over. Verify it like that network's `/v1/amendments`, with your own copy of its file.
+      responses:
+        "200":
+          description: The earlier network's file, amendments and latest known header.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Predecessor"}}
+        "400": {$ref: "#/components/responses/Refusal"}
+        "404": {$ref: "#/components/responses/Refusal"}
+    put:
+      operationId: putPredecessor
+      summary: Deliver that proof, as the earlier network's operators do. It is stored if it is valid and its header is later than the stored one.
+      requestBody:
+        required: true
+        content:
+          application/json: {schema: {$ref: "#/components/schemas/Predecessor"}}
+      responses:
+        "204": {description: The operator holds this proof or a later one.}
+        "400": {$ref: "#/components/responses/Refusal"}
+        "404": {$ref: "#/components/responses/Refusal"}
+        "413": {$ref: "#/components/responses/Refusal"}
+        "429": {$ref: "#/components/responses/Retry"}
+        "500": {$ref: "#/components/responses/Refusal"}
   /v1/amendments:
     get:
       operationId: getAmendments
@@ -404,6 +431,12 @@ components:
       properties:
         amendments: {type: array, items: {$ref: "#/components/schemas/AdoptedAmendment"}}
         header: {$ref: "#/components/schemas/SignedHeader"}
+    Predecessor:
+      type: object
+      required: [network, header]
+      allOf: [{$ref: "#/components/schemas/Amendments"}]
+      properties:
+        network: {$ref: "#/components/schemas/Network"}
     AdoptedAmendment:
       type: object
       required: [round, amendment]

@@ -6,10 +6,13 @@ import (
 	"strings"
 )
 
-// The subdirectories of a mirror.
+// The entries of a mirror's directory.
 const (
-	MirrorRoundsDirectory    = "rounds"    // Holds one complete, verified transcript for each round.
-	MirrorSuccessorDirectory = "successor" // Holds the mirror of the successor network.
+	MirrorNetworkFile        = "network.json"
+	MirrorLatestHeaderFile   = "latest.json"     // Holds the signed header of the latest mirrored round.
+	MirrorAmendmentsFile     = "amendments.json" // Holds the Amendments as of that round.
+	MirrorRoundsDirectory    = "rounds"          // Holds one complete, verified transcript for each round.
+	MirrorSuccessorDirectory = "successor"       // Holds the mirror of the successor network.
 )
 
 // FormatRoundLocation returns the location of a round's transcript in the mirror

@@ -83,7 +83,7 @@ func TestMirrorKeepsOnlyValidTranscriptsAndServesThem(t *testing.T) {
 func TestMirrorAndAuditorFollowTheSuccessor(t *testing.T) {
 	cluster, s := startMockNetwork(t)
 	successor, directory := cluster.StartSuccessor(t), t.TempDir()
-	successor.AddSubmissions(successor.GenerateSubmissions(1, 2))
+	receipts := successor.AddSubmissions(successor.GenerateSubmissions(1, 2))
 	successor.PublishRound(protocol.Amendment{FinalRound: 4})
 	for range 4 {
 		successor.PublishRound()
@@ -93,8 +93,27 @@ func TestMirrorAndAuditorFollowTheSuccessor(t *testing.T) {
 			t.Errorf("expected five rounds of each network:\n%s", output)
 		}
 	}
+
+	// The mirror replaces the operators of both networks.
+	cluster.SetFaults(apitest.Faults{Intercept: apitest.DropConnection})
+	successor.SetFaults(apitest.Faults{Intercept: apitest.DropConnection})
+	server := httptest.NewServer(http.FileServer(http.Dir(directory)))
+	defer server.Close()
+	for _, location := range []string{directory, server.URL} {
+		s.runCommand("", "verify --from 1 --mirror", location).expectExit(0, "Round 5 of successor network "+successor.ID.String())
+		s.runCommand("", "outputs --round 1 --follow --mirror", location).expectExit(0, successor.ID.String())
+		s.runCommand("", "lookup", receipts[0].SubmissionID.String(), "--mirror", location).expectExit(0, "published in round 1 of successor")
+	}
+	s.runCommand("", "mirror --out", directory).expectExit(0)
+	os.Rename(directory+"/successor", directory+"/hidden")
+	s.runCommand("", "verify --from 1 --mirror", directory).expectExit(exitFailure, "lacks the successor")
+	os.Rename(directory+"/hidden", directory+"/successor")
+
 	s.networkPath = directory + "/successor/network.json"
-	s.runCommand("", "verify --round 1 --mirror", directory+"/successor").expectExit(0, "2 inputs")
+	for _, location := range []string{directory + "/successor", directory, server.URL} {
+		s.runCommand("", "verify --round 1 --mirror", location).expectExit(0, "2 inputs")
+		s.runCommand("", "outputs --round 1 --mirror", location).expectExit(0, successor.ID.String())
+	}
 }
 
 func TestCommandsStopOnFork(t *testing.T) {

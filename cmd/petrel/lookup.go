@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"strings"
 	"unicode/utf8"
@@ -22,10 +23,12 @@ searched too. Refund or encrypt anew only when the payout loop reports the expir
 after a fork, the operators can prove that a paid submission has expired.
 Without arguments, reads one ID a line from standard input.`,
 	}
-	newClient, isJSON := addClientFlags(command), addJSONFlag(command)
+	var options client.Options
+	newClient, isJSON := bindClientFlags(command, &options), addJSONFlag(command)
+	command.Flags().StringVar(&options.Mirror, "mirror", "", "read a network that has ended from the mirror at this `URL` or directory, if its operators are gone")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		source, err := newClient()
-		if err != nil {
+		if err := cmp.Or(err, checkLocation(options.Mirror)); err != nil {
 			return err
 		}
 		ids, err := readSubmissionIDs(command, arguments)

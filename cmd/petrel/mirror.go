@@ -6,6 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"petrel.example/petrel/client"
 	"petrel.example/petrel/internal/tool/audit"
 	"petrel.example/petrel/protocol"
 	"petrel.example/petrel/verify"
@@ -20,11 +21,13 @@ until interrupted. A rerun resumes. Anyone can then check a round with
 "petrel verify --transcript URL/rounds/N" or "petrel verify --mirror URL".`,
 		Args: cobra.NoArgs,
 	}
-	newClient, isJSON := addClientFlags(command), addJSONFlag(command)
+	var options client.Options
+	newClient, isJSON := bindClientFlags(command, &options), addJSONFlag(command)
 	directory := addRequiredFlag(command, "out", "the mirror's `DIR`")
 	first := addRoundFlag(command, "from", "start at round `A` (default the latest mirrored round, or 1)")
 	last := addRoundFlag(command, "to", "stop after round `B`")
 	command.RunE = func(command *cobra.Command, _ []string) error {
+		options.Mirror = *directory // A rerun passes the networks whose operators have shut down.
 		source, err := newClient()
 		if err := errors.Join(err, checkRoundRange(*first, *last)); err != nil {
 			return err

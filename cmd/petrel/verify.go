@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -76,6 +75,9 @@ and are removed afterwards.`,
 			return err
 		}
 		defer progress.clearLine()
+		if selection.mirror != "" {
+			selection.mirror, _ = source.FindMirror(command.Context(), selection.mirror) // Verification names a wrong network.
+		}
 		return reportFork(command, selection.verifyRounds(command, &audit.Auditor{Client: source, Export: options, Mirror: selection.mirror}))
 	}
 	command.RunE = func(command *cobra.Command, _ []string) error {
@@ -98,7 +100,11 @@ func checkRoundRange(first, last uint64) error {
 
 func (f verifyFlags) verifyRounds(command *cobra.Command, auditor *audit.Auditor) error {
 	auditor.HandleRound = func(result audit.RoundResult) error {
-		return f.printResult(command, result, "Round %d verified in %.1f s: %s.", result.Round, result.VerifySeconds, describeTranscript(result.Report))
+		networkName := ""
+		if id := result.Header.NetworkID; id != auditor.Client.Network().ID {
+			networkName = " of successor network " + id.String()
+		}
+		return f.printResult(command, result, "Round %d%s verified in %.1f s: %s.", result.Round, networkName, result.VerifySeconds, describeTranscript(result.Report))
 	}
 	if f.receipts == "" {
 		return f.runAuditor(command.Context(), auditor)
@@ -128,7 +134,9 @@ func (f verifyFlags) runAuditor(ctx context.Context, auditor *audit.Auditor) err
 		return auditor.VerifyTranscript(ctx, f.transcript)
 	}
 	first, last := cmp.Or(*f.round, *f.first), cmp.Or(*f.round, *f.last)
-	if last == 0 {
+	if last == 0 && f.mirror != "" {
+		return auditor.VerifyMirror(ctx, first)
+	} else if last == 0 {
 		var err error
 		if last, err = auditor.FindLatestRound(ctx); err != nil {
 			return err
@@ -141,16 +149,7 @@ func (f verifyFlags) runAuditor(ctx context.Context, auditor *audit.Auditor) err
 		}
 		return err
 	}
-	if f.mirror == "" || cmp.Or(*f.round, *f.last) != 0 {
-		return auditor.VerifyRange(ctx, first, max(first, last))
-	}
-	// The mirror chose the end of the range.
-	if first > last {
-		return fmt.Errorf("%w: it ends at round %d, before --from %d", audit.ErrStaleMirror, last, first)
-	} else if err := auditor.VerifyRange(ctx, first, last); err != nil {
-		return err
-	}
-	return auditor.CheckFreshness(time.Now())
+	return auditor.VerifyRange(ctx, first, max(first, last))
 }
 
 func (f verifyFlags) verifyEvidence(command *cobra.Command, source *client.Client) error {

@@ -120,7 +120,7 @@ func (o *Operator) Run(ctx context.Context) error {
 		return errors.Join(err, current.close())
 	}
 	defer stopServers()
-	go o.fetchSuccessorFile(nodeContext)
+	go o.runHandover(nodeContext)
 	defer context.AfterFunc(ctx, func() {
 		o.logger.Info("shutting down")
 		stopServers()

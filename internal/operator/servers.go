@@ -36,7 +36,8 @@ func (o *Operator) startServers(fail func(error)) (stopServers func(), err error
 		return nil, errors.Join(err, apiListener.Close(), adminListener.Close())
 	}
 
-	config := api.Config{Network: o.network, Backend: backend{o}, Logger: o.logger, SuccessorPath: directory.GetPath(operatordir.SuccessorName)}
+	config := api.Config{Network: o.network, Backend: backend{o}, Logger: o.logger, SuccessorPath: directory.GetPath(operatordir.SuccessorName),
+		PredecessorDirectory: directory.GetPath(operatordir.PredecessorsName)}
 	for _, proxies := range directory.Config.TrustedProxies {
 		config.TrustedProxies = append(config.TrustedProxies, proxies.Prefix)
 	}

@@ -1,39 +1,134 @@
 package operator
 
 import (
+	"bytes"
 	"context"
+	"fmt"
+	"net/http"
+	"sync"
 	"time"
 
 	"petrel.example/petrel/client"
+	"petrel.example/petrel/client/wire"
+	"petrel.example/petrel/internal/operator/api"
+	"petrel.example/petrel/internal/operator/operatordir"
+	"petrel.example/petrel/internal/platform/proxy"
+	"petrel.example/petrel/protocol"
 )
 
-const successorPollInterval = 2 * time.Second
+const (
+	successorPollInterval = 2 * time.Second
+	maxHandoverRetryDelay = time.Minute
+	handoverTimeout       = 10 * time.Second
+)
 
-// fetchSuccessorFile waits until an adopted amendment names a successor, and then
-// saves its network file from a quorum of the operators. Clients need a quorum to
-// serve the file, so it must outlast the failure of an operator that approved it.
-func (o *Operator) fetchSuccessorFile(ctx context.Context) {
-	source := client.New(o.network, client.Options{})
-	defer source.Close()
+// runHandover waits until an adopted amendment names a successor. It then gives the proof
+// to the successor's operators, which serve it to clients after this network has shut down.
+func (o *Operator) runHandover(ctx context.Context) {
+	var successor *protocol.Network
+	o.pollHandoverStep(ctx, "cannot fetch the successor's network file yet; if this lasts, supply it with: petrel operator approve --successor FILE",
+		func(configuration *protocol.Configuration, _ uint64) (isDone bool, err error) {
+			successor, err = o.fetchSuccessorFile(ctx, configuration.LatestSettings().Successor)
+			return err == nil, err
+		})
+	if ctx.Err() != nil {
+		return
+	}
+	var deliveries sync.WaitGroup
+	for _, recipient := range successor.Operators {
+		deliveries.Go(func() {
+			o.pollHandoverStep(ctx, "cannot deliver the proof of the handover yet", func(configuration *protocol.Configuration, latestRound uint64) (isDone bool, err error) {
+				return o.deliverHandovers(ctx, recipient, configuration, latestRound)
+			})
+		})
+	}
+	if deliveries.Wait(); ctx.Err() == nil {
+		o.logger.Info("every operator of the successor has the final proof of the handover")
+	}
+}
+
+// pollHandoverStep calls runStep at each round that is published after a successor was named, until
+// it is done or ctx is. It logs an error with failureMessage, and then also retries with backoff.
+func (o *Operator) pollHandoverStep(ctx context.Context, failureMessage string, runStep func(_ *protocol.Configuration, latestRound uint64) (isDone bool, err error)) {
+	ticker := time.NewTicker(successorPollInterval)
+	defer ticker.Stop()
+	var attemptedRound uint64
+	var retry <-chan time.Time
 	for delay := successorPollInterval; ; {
 		select {
 		case <-ctx.Done():
 			return
-		case <-time.After(delay):
+		case <-ticker.C:
+		case <-retry:
+			attemptedRound = 0
 		}
-		id := o.node.Load().status.Load().Configuration.LatestSettings().Successor
-		if id.IsZero() {
+		latestRound, configuration := backend{o}.GetLatestRound(), o.node.Load().status.Load().Configuration
+		if configuration.LatestSettings().Successor.IsZero() || latestRound == attemptedRound {
 			continue
-		} else if o.options.Directory.HasSuccessor(id) {
+		}
+		isDone, err := runStep(configuration, latestRound)
+		if isDone || ctx.Err() != nil {
 			return
 		}
-		successor, err := source.FindNetwork(ctx, id)
-		if err == nil {
-			err = o.options.Directory.SaveSuccessor(successor.Network())
-		}
-		if err != nil && ctx.Err() == nil {
-			o.logger.Warn("cannot fetch the successor's network file yet; if this lasts, supply it with: petrel operator approve --successor FILE", "error", err)
-			delay = min(2*delay, time.Minute)
+		if attemptedRound, retry = latestRound, nil; err != nil {
+			o.logger.Warn(failureMessage, "error", err)
+			delay = min(2*delay, maxHandoverRetryDelay)
+			retry = time.After(delay)
 		}
 	}
+}
+
+// fetchSuccessorFile returns the saved file of the successor with the ID id, or else saves it from a quorum of
+// the operators. Clients need a quorum to serve it, so it must outlast the failure of an operator that approved it.
+func (o *Operator) fetchSuccessorFile(ctx context.Context, id protocol.Hash) (*protocol.Network, error) {
+	if saved, err := client.FetchNetwork(ctx, o.options.Directory.GetPath(operatordir.SuccessorName), id); err == nil {
+		return saved, nil
+	}
+	source := client.New(o.network, client.Options{})
+	defer source.Close()
+	successor, err := source.FindNetwork(ctx, id)
+	if err != nil {
+		return nil, err
+	}
+	return successor.Network(), o.options.Directory.SaveSuccessor(successor.Network())
+}
+
+// deliverHandovers sends recipient this network's proof as of latestRound, and then those of its predecessors.
+func (o *Operator) deliverHandovers(ctx context.Context, recipient protocol.Operator, configuration *protocol.Configuration, latestRound uint64) (isFinal bool, err error) {
+	latest, err := backend{o}.GetRound(latestRound)
+	if err != nil {
+		return false, err
+	}
+	published, err := protocol.VerifyConfiguration(o.network, configuration.Amendments(latestRound), latest.Header)
+	if err != nil || published.LatestSettings().Successor.IsZero() {
+		return false, err
+	}
+	own, err := api.NewHandover(published, latest.SignedHeader)
+	if err != nil {
+		return false, err
+	}
+	earlier := api.LoadHandovers(o.options.Directory.GetPath(operatordir.PredecessorsName), o.network)
+	for _, handover := range append([]api.Handover{own}, earlier...) {
+		if err := sendHandover(ctx, recipient.APIURL, handover); err != nil {
+			return false, fmt.Errorf("operator %d of the successor: %w", recipient.Index, err)
+		}
+	}
+	return own.IsFinal, nil
+}
+
+func sendHandover(ctx context.Context, apiURL string, handover api.Handover) error {
+	ctx, cancel := context.WithTimeout(ctx, handoverTimeout)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, http.MethodPut, wire.FormatPredecessorURL(apiURL, handover.Network.ID), bytes.NewReader(handover.Text))
+	if err != nil {
+		return err
+	}
+	response, err := proxy.SendOnce(request)
+	if err != nil {
+		return err
+	}
+	if response.Body.Close(); response.StatusCode != http.StatusNoContent {
+		return fmt.Errorf("HTTP status %d, expected %d", response.StatusCode, http.StatusNoContent)
+	}
+	return nil
 }

@@ -10,7 +10,6 @@ import (
 	"net"
 	"net/http"
 	"net/netip"
-	"slices"
 	"strings"
 	"time"
 
@@ -43,6 +42,8 @@ type Config struct {
 	Logger *slog.Logger
 	// SuccessorPath is a file that, once it exists, is served as the successor's network file.
 	SuccessorPath string
+	// PredecessorDirectory stores the proofs that earlier networks have handed over to Network.
+	PredecessorDirectory string
 	// TrustedProxies are the reverse proxies whose X-Forwarded-For names the client, besides loopback.
 	TrustedProxies []netip.Prefix
 	// TLS enables HTTPS.
@@ -71,6 +72,7 @@ type Server struct {
 	resultDownloads *downloadPool
 	auditDownloads  *downloadPool
 	inputIndexes    *indexCache
+	handovers       *handoverStore
 }
 
 // New returns a server that is ready for Serve.
@@ -91,6 +93,7 @@ func New(config Config) *Server {
 		resultDownloads: newDownloadPool(poolBytesPerSecond),
 		auditDownloads:  newDownloadPool(poolBytesPerSecond),
 		inputIndexes:    newIndexCache(config.Backend, indexCacheCapacity),
+		handovers:       &handoverStore{directory: config.PredecessorDirectory, network: config.Network, handovers: LoadHandovers(config.PredecessorDirectory, config.Network)},
 	}
 	s.httpServer = &http.Server{
 		Handler:           s,
@@ -109,10 +112,14 @@ func New(config Config) *Server {
 	// Without HTTP/2 streams, the connection limit also bounds the requests in progress.
 	s.httpServer.Protocols.SetHTTP1(true)
 	s.httpServer.RegisterOnShutdown(endLongPolls)
+	routesByPath := map[string][]route{}
 	for _, route := range s.listRoutes() {
-		s.addRoute(route)
+		routesByPath[route.path] = append(routesByPath[route.path], route)
 	}
-	s.addRoute(route{http.MethodGet, "/", s.serveExplorer})
+	for _, routes := range routesByPath {
+		s.addRoutes(routes...)
+	}
+	s.addRoutes(route{http.MethodGet, "/", s.serveExplorer})
 	s.mux.HandleFunc("/v1/", func(writer http.ResponseWriter, _ *http.Request) { writeProblem(writer, errNoSuchPath) })
 	return s
 }
@@ -137,6 +144,8 @@ func (s *Server) listRoutes() []route {
 		{http.MethodGet, "/v1/rounds/{round}/transcript/{file}", s.serveTranscriptFile},
 		{http.MethodGet, "/v1/network", s.serveNetwork},
 		{http.MethodGet, "/v1/successor", s.serveSuccessor},
+		{http.MethodGet, "/v1/predecessors/{network_id}", s.servePredecessor},
+		{http.MethodPut, "/v1/predecessors/{network_id}", s.storePredecessor},
 		{http.MethodGet, "/v1/amendments", s.serveAmendments},
 		{http.MethodGet, "/v1/status", s.serveStatus},
 		{http.MethodGet, "/v1/evidence", s.serveEvidence},
@@ -146,16 +155,20 @@ func (s *Server) listRoutes() []route {
 	}
 }
 
-// addRoute matches the method itself, because the 405 of http.ServeMux is not a problem document.
-func (s *Server) addRoute(route route) {
-	allowedMethods := []string{route.method, http.MethodOptions}
-	if route.method == http.MethodGet {
-		allowedMethods = slices.Insert(allowedMethods, 1, http.MethodHead)
+// addRoutes adds the routes of one path. It matches the method itself, because the 405
+// of http.ServeMux is not a problem document.
+func (s *Server) addRoutes(routes ...route) {
+	var methods []string
+	routesByMethod := map[string]route{}
+	for _, route := range routes {
+		if methods, routesByMethod[route.method] = append(methods, route.method), route; route.method == http.MethodGet {
+			methods, routesByMethod[http.MethodHead] = append(methods, http.MethodHead), route
+		}
 	}
-	s.mux.HandleFunc(route.path, func(writer http.ResponseWriter, request *http.Request) {
-		if !slices.Contains(allowedMethods, request.Method) {
-			writer.Header().Set("Allow", strings.Join(allowedMethods, ", "))
-			writeProblem(writer, wire.NewProblem(wire.CodeMethodNotAllowed, "expected method %s", route.method))
+	s.mux.HandleFunc(routes[0].path, func(writer http.ResponseWriter, request *http.Request) {
+		if route, isAllowed := routesByMethod[request.Method]; !isAllowed {
+			writer.Header().Set("Allow", strings.Join(methods, ", ")+", "+http.MethodOptions)
+			writeProblem(writer, wire.NewProblem(wire.CodeMethodNotAllowed, "expected method %s", strings.Join(methods, " or ")))
 		} else if err := route.handle(writer, request); err != nil {
 			writeProblem(writer, s.convertError(route, err))
 		}

@@ -67,8 +67,7 @@ func checkAPIURL(ctx context.Context, operator protocol.Operator, roster []proto
 	if err != nil {
 		return err
 	}
-	// Like clients, a transport follows no redirect.
-	response, err := (&http.Transport{Proxy: proxy.NewSelector(), DisableKeepAlives: true}).RoundTrip(request)
+	response, err := proxy.SendOnce(request)
 	if err != nil {
 		return err
 	}

@@ -21,13 +21,14 @@ import (
 
 // The names in an operator's directory.
 const (
-	ConfigName      = "config.toml"
-	IdentityKeyName = "identity.key"
-	ShareKeyName    = "share.key"
-	OperatorName    = "operator.json"
-	NetworkName     = "network.json"
-	SuccessorName   = "successor.json"
-	DataName        = "data"
+	ConfigName       = "config.toml"
+	IdentityKeyName  = "identity.key"
+	ShareKeyName     = "share.key"
+	OperatorName     = "operator.json"
+	NetworkName      = "network.json"
+	SuccessorName    = "successor.json"
+	PredecessorsName = "predecessors"
+	DataName         = "data"
 )
 
 // maxFileSize bounds config.toml and operator.json, in bytes.
@@ -100,12 +101,6 @@ func (d *Directory) LoadNetwork() (*protocol.Network, error) {
 		return nil, fmt.Errorf("%w; run \"petrel operator dkg\", or copy the file from another operator if the network exists", err)
 	}
 	return network, err
-}
-
-// HasSuccessor reports whether successor.json is the file of the network with the ID id.
-func (d *Directory) HasSuccessor(id protocol.Hash) bool {
-	saved, err := protocol.LoadNetwork(d.GetPath(SuccessorName))
-	return err == nil && saved.ID == id
 }
 
 // SaveSuccessor replaces successor.json, which the operator serves to clients.

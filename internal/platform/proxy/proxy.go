@@ -39,6 +39,11 @@ func NewSelector() func(*http.Request) (*url.URL, error) {
 	}
 }
 
+// SendOnce sends request on a connection of its own, by the rules of NewSelector. It follows no redirect.
+func SendOnce(request *http.Request) (*http.Response, error) {
+	return (&http.Transport{Proxy: NewSelector(), DisableKeepAlives: true}).RoundTrip(request)
+}
+
 // readProxy parses the first of the variables that is set, in upper or lower case.
 // It returns nil if none is set.
 func readProxy(variables ...string) (*url.URL, error) {

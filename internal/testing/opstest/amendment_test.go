@@ -122,4 +122,14 @@ func TestHandoverReplacesAnOperatorUnderLoad(t *testing.T) {
 			}
 		}
 	}
+
+	// The handover outlives the old operators.
+	old.waitForFileText("has the final proof of the handover", "logs/operator-3.log")
+	for index := 1; index <= 9; index++ {
+		old.GetProcess(index).Kill()
+	}
+	old.waitForOutput("submission_id", "petrel submit --random 1 --successor next.json")
+	old.expectOutput(0, "published in round", "petrel lookup --mirror mirror %s", oldID)
+	old.startCommand("replay.log", "petrel outputs --round 1 --follow --mirror mirror")
+	old.waitForFileText(marker, "replay.log")
 }

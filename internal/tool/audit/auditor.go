@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"strings"
 	"time"
 
 	"petrel.example/petrel/client"
@@ -90,13 +91,42 @@ func (a *Auditor) VerifyRange(ctx context.Context, first, last uint64) (err erro
 	return err
 }
 
-// CheckFreshness returns ErrStaleMirror if, by the clock, the mirror should hold a
-// round after the last one that was verified.
-func (a *Auditor) CheckFreshness(now time.Time) error {
-	network, latest := a.Client.Network(), a.lastReport.Header.Round
+// VerifyMirror verifies the mirror's rounds from first on, and then those of each successor
+// network. It fails with ErrStaleMirror if the mirror ends too early.
+func (a *Auditor) VerifyMirror(ctx context.Context, first uint64) error {
+	last, err := a.FindLatestRound(ctx)
+	if err != nil {
+		return err
+	} else if first > last {
+		return fmt.Errorf("%w: it ends at round %d, before --from %d", ErrStaleMirror, last, first)
+	} else if err := a.VerifyRange(ctx, first, last); err != nil {
+		return err
+	}
+	settings := a.lastReport.Configuration.LatestSettings()
+	if !settings.IsAfterFinalRound(last) {
+		return checkFreshness(a.Client.Network(), last)
+	} else if settings.Successor.IsZero() {
+		return nil
+	}
+	next := Auditor{Export: a.Export, Mirror: strings.TrimRight(a.Mirror, "/") + "/" + wire.MirrorSuccessorDirectory, HandleRound: a.HandleRound}
+	network, err := client.FetchNetwork(ctx, next.Mirror+"/"+wire.MirrorNetworkFile, settings.Successor)
+	if err != nil {
+		return fmt.Errorf("%w: it lacks the successor network %s: %w", ErrStaleMirror, settings.Successor, err)
+	}
+	next.Client = client.New(network, client.Options{})
+	defer next.Client.Close()
+	if _, err := next.FindLatestRound(ctx); errors.Is(err, fs.ErrNotExist) {
+		return checkFreshness(network, 0)
+	}
+	return next.VerifyMirror(ctx, 1)
+}
+
+// checkFreshness returns ErrStaleMirror if, by the clock, a mirror should hold a round after latest.
+func checkFreshness(network *protocol.Network, latest uint64) error {
+	now := time.Now()
 	lag := now.Sub(network.Cutoff(latest + 1))
 	// A network with short rounds cannot keep taking minutes for each.
-	if lag <= network.RoundDuration+min(maxMirrorDelay, 5*network.RoundDuration+2*network.ReleaseDelay) || a.lastReport.Configuration.LatestSettings().IsAfterFinalRound(latest) {
+	if lag <= network.RoundDuration+min(maxMirrorDelay, 5*network.RoundDuration+2*network.ReleaseDelay) {
 		return nil
 	}
 	return fmt.Errorf("%w: it ends at round %d of %d closed rounds, and round %d closed %v ago; the mirror or the network has stopped, or the local clock is wrong",

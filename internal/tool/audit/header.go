@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"io/fs"
 	"net/http"
 	"os"
 	"strings"
@@ -19,7 +20,7 @@ const headerTimeout = 30 * time.Second
 
 // fetchLatestHeader returns the verified latest.json of the mirror at root, a directory or a URL.
 func fetchLatestHeader(ctx context.Context, network *protocol.Network, root string) (protocol.SignedHeader, error) {
-	location := strings.TrimRight(root, "/") + "/" + latestHeaderFile
+	location := strings.TrimRight(root, "/") + "/" + wire.MirrorLatestHeaderFile
 	if !wire.IsURL(root) {
 		return readHeader(network, location)
 	}
@@ -29,12 +30,14 @@ func fetchLatestHeader(ctx context.Context, network *protocol.Network, root stri
 	if err != nil {
 		return protocol.SignedHeader{}, err
 	}
-	response, err := (&http.Transport{Proxy: proxy.NewSelector(), DisableKeepAlives: true}).RoundTrip(request) // Like package client, it follows no redirect.
+	response, err := proxy.SendOnce(request)
 	if err != nil {
 		return protocol.SignedHeader{}, fmt.Errorf("%s: %w: %w", location, client.ErrUnreachable, err)
 	}
 	defer response.Body.Close()
-	if response.StatusCode != http.StatusOK {
+	if response.StatusCode == http.StatusNotFound {
+		return protocol.SignedHeader{}, fmt.Errorf("%s: HTTP status 404: %w", location, fs.ErrNotExist)
+	} else if response.StatusCode != http.StatusOK {
 		return protocol.SignedHeader{}, fmt.Errorf("%s: HTTP status %d", location, response.StatusCode)
 	}
 	return decodeHeader(network, location, response.Body)

@@ -2,6 +2,7 @@ package audit
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -17,10 +18,8 @@ import (
 	"petrel.example/petrel/verify"
 )
 
-// The entries of a mirror's directory.
+// The private entries of a mirror's directory.
 const (
-	networkFile      = "network.json"
-	latestHeaderFile = "latest.json"
 	stagingDirectory = ".staging"
 	lockFile         = ".lock"
 )
@@ -72,8 +71,11 @@ func (m Mirror) CopyRounds(ctx context.Context) error {
 		if err := m.copyRound(ctx, source, round.SignedHeader, directory); err != nil {
 			return err
 		}
-		if round.Round > latest {
-			err = durable.WriteFile(filepath.Join(directory, latestHeaderFile), round.SignedHeader.Encode(), 0o644)
+		if err := prepareSuccessorDirectory(ctx, source, round.Round, directory); err != nil {
+			return err
+		}
+		if round.Round >= latest {
+			err = writeLatestRound(directory, source.Configuration(), round.SignedHeader)
 		}
 		if err == nil && m.LastRound != 0 && round.Round >= m.LastRound {
 			return errLastRoundMirrored
@@ -86,9 +88,36 @@ func (m Mirror) CopyRounds(ctx context.Context) error {
 	return err
 }
 
+// prepareSuccessorDirectory saves the successor's network file if round is the last one of
+// source, so that readers can follow the handover before the successor's first round.
+func prepareSuccessorDirectory(ctx context.Context, source *client.Client, round uint64, directory string) error {
+	settings := source.Configuration().LatestSettings()
+	if !settings.IsAfterFinalRound(round) || settings.Successor.IsZero() {
+		return nil
+	}
+	return source.RetryDuringOutage(ctx, func() error {
+		successor, err := source.FindNetwork(ctx, settings.Successor)
+		if err == nil {
+			_, err = openMirrorDirectory(successor.Network(), filepath.Join(directory, wire.MirrorSuccessorDirectory))
+		}
+		return err
+	})
+}
+
+// writeLatestRound records header as the mirror's latest, with the amendments that it authenticates.
+func writeLatestRound(directory string, configuration *protocol.Configuration, header protocol.SignedHeader) error {
+	text, err := json.Marshal(wire.Amendments{Amendments: append([]protocol.AdoptedAmendment{}, configuration.Amendments(header.Round)...), Header: &header})
+	if err != nil {
+		return err
+	} else if err := durable.WriteFile(filepath.Join(directory, wire.MirrorAmendmentsFile), text, 0o644); err != nil {
+		return err
+	}
+	return durable.WriteFile(filepath.Join(directory, wire.MirrorLatestHeaderFile), header.Encode(), 0o644)
+}
+
 // openMirrorDirectory creates or checks the mirror of network and returns its latest round, or 0.
 func openMirrorDirectory(network *protocol.Network, directory string) (latest uint64, err error) {
-	networkPath := filepath.Join(directory, networkFile)
+	networkPath := filepath.Join(directory, wire.MirrorNetworkFile)
 	if existing, err := protocol.LoadNetwork(networkPath); err == nil && existing.ID != network.ID {
 		return 0, fmt.Errorf("%w: %s mirrors network %s", protocol.ErrWrongNetwork, directory, existing.ID)
 	} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -100,7 +129,7 @@ func openMirrorDirectory(network *protocol.Network, directory string) (latest ui
 	if err := durable.WriteFile(networkPath, network.Encode(), 0o644); err != nil {
 		return 0, err
 	}
-	header, err := readHeader(network, filepath.Join(directory, latestHeaderFile))
+	header, err := readHeader(network, filepath.Join(directory, wire.MirrorLatestHeaderFile))
 	if errors.Is(err, fs.ErrNotExist) {
 		return 0, nil
 	}

@@ -4,6 +4,7 @@
 package apitest
 
 import (
+	"bytes"
 	"io"
 	"log/slog"
 	"maps"
@@ -72,6 +73,7 @@ type Server struct {
 	// RequestCount counts all requests, intercepted or not.
 	RequestCount atomic.Int64
 
+	honest http.Handler
 	faults atomic.Pointer[Faults]
 }
 
@@ -101,15 +103,15 @@ func Start(t Scope, operatorCount int, options ...func(*protocol.NetworkProposal
 	for i, httpServer := range httpServers {
 		server := &Server{URL: c.Operators[i].APIURL}
 		server.Config = api.Config{Network: c.Network.Network, Backend: &backend{c, server, i + 1},
-			SuccessorPath: c.successorPath, Logger: slog.New(slog.DiscardHandler)}
+			SuccessorPath: c.successorPath, PredecessorDirectory: t.TempDir(), Logger: slog.New(slog.DiscardHandler)}
 		server.SetFaults(Faults{})
-		honest := api.New(server.Config)
+		server.honest = api.New(server.Config)
 		httpServer.Config.Handler = http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 			server.RequestCount.Add(1)
 			if intercept := server.faults.Load().Intercept; intercept != nil {
-				intercept(writer, request, honest)
+				intercept(writer, request, server.honest)
 			} else {
-				honest.ServeHTTP(writer, request)
+				server.honest.ServeHTTP(writer, request)
 			}
 		})
 		httpServer.Start()
@@ -187,7 +189,24 @@ func (c *Cluster) StartSuccessor(t testing.TB, options ...func(*protocol.Network
 	for range protocol.AmendmentDelay + 1 {
 		c.PublishRound()
 	}
+	c.SendHandover(t, successor)
 	return successor
+}
+
+// SendHandover gives the proof of the cluster's handover to the operators of a later network.
+func (c *Cluster) SendHandover(t testing.TB, recipient *Cluster) {
+	last := c.rounds[len(c.rounds)-1].transcript
+	handover, err := api.NewHandover(last.Configuration, last.Header)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, server := range recipient.Servers {
+		response := httptest.NewRecorder()
+		server.honest.ServeHTTP(response, httptest.NewRequest(http.MethodPut, wire.FormatPredecessorURL(server.URL, c.ID), bytes.NewReader(handover.Text)))
+		if response.Code != http.StatusNoContent {
+			t.Fatalf("the handover was refused: %s", response.Body)
+		}
+	}
 }
 
 // DropConnection is an Interceptor for an operator that dies.

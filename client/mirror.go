@@ -1,0 +1,109 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"petrel.example/petrel/client/wire"
+	"petrel.example/petrel/protocol"
+)
+
+// maxMirrorDepth limits the successor directories that FindMirror enters.
+const maxMirrorDepth = 64
+
+// FindMirror returns the part of the mirror at root that holds the client's network. If the
+// mirror began with a predecessor, that is a successor directory below root. It returns root,
+// and false, if no network file in the mirror matches.
+func (c *Client) FindMirror(ctx context.Context, root string) (location string, isFound bool) {
+	root = strings.TrimRight(root, "/")
+	if c.network.Predecessor.IsZero() {
+		return root, true
+	}
+	for location, depth := root, 0; depth < maxMirrorDepth; location, depth = location+"/"+wire.MirrorSuccessorDirectory, depth+1 {
+		if _, err := fetchNetwork(ctx, c.httpClient, location+"/"+wire.MirrorNetworkFile, c.network.ID); err == nil {
+			return location, true
+		} else if !errors.Is(err, protocol.ErrWrongNetwork) {
+			break
+		}
+	}
+	return root, false
+}
+
+// locateMirror is FindMirror for Options.Mirror. It remembers a match.
+func (c *Client) locateMirror(ctx context.Context) string {
+	if known := c.mirrorLocation.Load(); known != nil {
+		return *known
+	}
+	location, isFound := c.FindMirror(ctx, c.options.Mirror)
+	if isFound {
+		c.mirrorLocation.Store(&location)
+	}
+	return location
+}
+
+// canMirrorReplaceOperators reports whether Options.Mirror may answer in place of the
+// operators. Before the network's end it may not, because only they can reveal a fork.
+func (c *Client) canMirrorReplaceOperators() bool { return c.options.Mirror != "" && c.hasEnded() }
+
+// askOperatorsOrMirror returns the result of askOperators. If that fails for a network that
+// has ended, it tries readMirror, which comes first once every operator has failed.
+func askOperatorsOrMirror[T any](ctx context.Context, c *Client, askOperators, readMirror func() (T, error)) (T, error) {
+	if c.canMirrorReplaceOperators() && !slices.ContainsFunc(c.endpoints, func(endpoint *Endpoint) bool { return endpoint.health.isHealthy() }) {
+		if value, err := readMirror(); err == nil {
+			return value, nil
+		}
+		return askOperators()
+	}
+	value, err := askOperators()
+	if c.shouldAskMirror(ctx, err) {
+		if value, err := readMirror(); err == nil {
+			return value, nil
+		}
+	}
+	return value, err
+}
+
+// shouldAskMirror reports whether Options.Mirror may answer a request that the operators
+// failed with err. If they are down, it first checks whether the network has ended.
+func (c *Client) shouldAskMirror(ctx context.Context, err error) bool {
+	if isOperatorFault(err) && c.options.Mirror != "" && !c.hasEnded() {
+		c.adoptAmendmentsAt(ctx, c.locateMirror(ctx)+"/"+wire.MirrorAmendmentsFile)
+	}
+	return (isOperatorFault(err) || GetProblemCode(err) != "") && c.canMirrorReplaceOperators()
+}
+
+// readHeader returns the round of the verified header at location. Its unsigned fields other than Cutoff are zero.
+func (c *Client) readHeader(ctx context.Context, location string) (*wire.Round, error) {
+	text, err := readLocation(ctx, c.httpClient, location, protocol.MaxHeaderFileSize)
+	var header protocol.SignedHeader
+	if err == nil {
+		header, err = protocol.ParseSignedHeader(text)
+	}
+	if err == nil {
+		err = c.verifyHeader(header)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", location, err)
+	}
+	return &wire.Round{SignedHeader: header, Cutoff: c.network.Cutoff(header.Round)}, nil
+}
+
+func (c *Client) readMirroredRound(ctx context.Context, number uint64) (*wire.Round, error) {
+	round, err := c.readHeader(ctx, wire.FormatRoundLocation(c.locateMirror(ctx), number)+"/"+protocol.HeaderFile)
+	if err == nil && round.Round != number {
+		return nil, errOtherHeader
+	}
+	return round, err
+}
+
+// readMirroredRecords returns the mirror's file name of the round of header, if its records have expectedRoot.
+func (c *Client) readMirroredRecords(ctx context.Context, header protocol.Header, name string, recordSize int, expectedRoot protocol.Hash) ([]byte, error) {
+	records, err := readLocation(ctx, c.httpClient, wire.FormatRoundLocation(c.locateMirror(ctx), header.Round)+"/"+name, int64(recordSize)*int64(header.InputCount))
+	if err != nil {
+		return nil, err
+	}
+	return records, checkRecords(records, recordSize, header.InputCount, expectedRoot)
+}
