@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 
+	"golang.org/x/sync/errgroup"
+
 	"petrel.example/petrel/client"
 	"petrel.example/petrel/client/wire"
 	"petrel.example/petrel/protocol"
@@ -182,10 +184,13 @@ func fetchRound(ctx context.Context, source *client.Client, header protocol.Head
 	}
 	var inputIDs []protocol.SubmissionID
 	err = source.RetryDuringOutage(ctx, func() (err error) {
-		if inputIDs, err = source.GetInputIDs(ctx, header); err == nil {
-			outputs, err = source.GetVerifiedOutputs(ctx, header)
-		}
-		return err
+		var inputs errgroup.Group
+		inputs.Go(func() (err error) {
+			inputIDs, err = source.GetInputIDs(ctx, header)
+			return err
+		})
+		outputs, err = source.GetVerifiedOutputs(ctx, header)
+		return cmp.Or(err, inputs.Wait())
 	})
 	isInput = make(map[protocol.SubmissionID]bool, len(inputIDs))
 	for _, id := range inputIDs {
