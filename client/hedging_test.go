@@ -1,0 +1,87 @@
+package client_test
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"petrel.example/petrel/client"
+	"petrel.example/petrel/internal/testing/testnet"
+)
+
+type roundTripFunc func(*http.Request) (*http.Response, error)
+
+func (f roundTripFunc) RoundTrip(request *http.Request) (*http.Response, error) { return f(request) }
+
+// A client sends 500 submissions a second to operator 1, in virtual time. A receipt takes 170 to 200 ms until the fault.
+func TestBusyClientLeavesAFaultyEntry(t *testing.T) {
+	const interval, callCount, faultTime = 2 * time.Millisecond, 10_000, 12 * time.Second
+	network := testnet.New(3)
+	submissions := network.GenerateSubmissions(1, 1)
+	receipt := requireValue(json.Marshal(network.NewReceipts(network.NewBatch(1, submissions))[0]))
+	for _, fault := range []string{"none", "dead", "frozen", "throttled", "all slow"} {
+		synctest.Test(t, func(t *testing.T) {
+			start, random := time.Now(), rand.New(rand.NewPCG(1, 2))
+			var mutex sync.Mutex
+			var queueEnd time.Duration
+			var requestCount atomic.Int64
+			drawLatency := func(isEntry bool) time.Duration {
+				mutex.Lock()
+				defer mutex.Unlock()
+				latency, now := 170*time.Millisecond+time.Duration(random.IntN(30))*time.Millisecond, time.Since(start)
+				switch {
+				case now+latency < faultTime:
+				case fault == "all slow":
+					return 3 * latency
+				case fault == "dead" && isEntry:
+					return 0
+				case fault == "frozen" && isEntry:
+					return time.Hour
+				case fault == "throttled" && isEntry:
+					queueEnd = max(queueEnd, now) + 4*interval
+					return queueEnd - now + latency
+				}
+				return latency
+			}
+			c := client.New(network.Network, client.Options{PreferredEntries: []int{1}, Transport: roundTripFunc(func(request *http.Request) (*http.Response, error) {
+				requestCount.Add(1)
+				latency := drawLatency(strings.HasPrefix(request.URL.String(), network.Operators[0].APIURL))
+				if latency == 0 {
+					return nil, errors.New("connection refused")
+				}
+				select {
+				case <-request.Context().Done():
+					return nil, request.Context().Err()
+				case <-time.After(latency):
+					return &http.Response{StatusCode: http.StatusOK, Body: io.NopCloser(bytes.NewReader(receipt))}, nil
+				}
+			})})
+			latencies := make([]time.Duration, callCount)
+			var calls sync.WaitGroup
+			for i := range latencies {
+				calls.Go(func() {
+					callStart := time.Now()
+					requireValue(c.Submit(t.Context(), submissions[0]))
+					latencies[i] = time.Since(callStart)
+				})
+				time.Sleep(interval)
+			}
+			calls.Wait()
+			slices.Sort(latencies)
+			p99, extraCount := latencies[callCount*99/100], requestCount.Load()-callCount
+			if t.Logf("%s: p99 %v, %d extra requests", fault, p99, extraCount); (p99 > 450*time.Millisecond && fault != "all slow") || extraCount > callCount/8 {
+				t.Errorf("%s: expected a p99 of at most 450 ms, and at most %d extra requests", fault, callCount/8)
+			}
+		})
+	}
+}
