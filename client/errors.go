@@ -56,6 +56,9 @@ type RequestError struct {
 	// Options.RetryTimeout, a failure of this machine or its proxy, or nil if
 	// retrying would not have helped.
 	Interruption error
+	// Awaiting is the last refusal with wire.ReasonAwaitingSubmissions, or nil. It keeps
+	// the counts of a round that was too small, also after its intake has closed.
+	Awaiting *wire.Problem
 }
 
 // Error reports the most significant failure in full and the others by kind.
@@ -77,6 +80,9 @@ func (e *RequestError) Error() string {
 				parts = append(parts, fmt.Sprintf("%s at operators %v", kind, operatorsByKind[kind]))
 			}
 		}
+	}
+	if e.Awaiting != nil && GetAwaitingProblem(e) == nil {
+		parts = append(parts, "before that, "+e.Awaiting.Error())
 	}
 	return strings.Join(parts, "; ")
 }

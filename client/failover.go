@@ -66,12 +66,13 @@ type attemptResult[T any] struct {
 
 // attemptGroup runs the attempts of one request, at most one at a time for each operator.
 type attemptGroup[T any] struct {
-	ctx     context.Context
-	cancel  context.CancelFunc
-	attempt attemptFunc[T]
-	states  []attemptState
-	results chan attemptResult[T]
-	running sync.WaitGroup
+	ctx      context.Context
+	cancel   context.CancelFunc
+	attempt  attemptFunc[T]
+	states   []attemptState
+	results  chan attemptResult[T]
+	running  sync.WaitGroup
+	awaiting *wire.Problem // For RequestError.Awaiting.
 }
 
 func newAttemptGroup[T any](ctx context.Context, endpoints []*Endpoint, attempt attemptFunc[T]) *attemptGroup[T] {
@@ -112,6 +113,7 @@ func (g *attemptGroup[T]) recordResult(result attemptResult[T]) {
 	state.isRunning, state.err, state.retryAt = false, result.err, time.Now().Add(retryDelay+rand.N(retryDelay/4))
 	isAwaiting := GetAwaitingProblem(result.err) != nil // This describes the round, not the operator.
 	if isAwaiting {
+		g.awaiting = GetAwaitingProblem(result.err)
 		state.endpoint.client.reportRetry(result.err)
 	}
 	state.endpoint.health.setHealthy(isAwaiting || (!isOperatorFault(result.err) && !GetProblemCode(result.err).IsRetryable()))
@@ -133,7 +135,7 @@ func (g *attemptGroup[T]) stopAttempts() {
 }
 
 func (g *attemptGroup[T]) newError(interruption error) *RequestError {
-	requestError := &RequestError{Interruption: interruption}
+	requestError := &RequestError{Interruption: interruption, Awaiting: g.awaiting}
 	var localErr error
 	for _, state := range g.states {
 		if state.isFatal() {

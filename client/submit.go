@@ -176,6 +176,6 @@ func (b *pendingBatch) failRemainder(batchError *RequestError) {
 				failures[i].Err = refusal
 			}
 		}
-		b.results[index].Err = &RequestError{failures, batchError.Interruption}
+		b.results[index].Err = &RequestError{failures, batchError.Interruption, batchError.Awaiting}
 	}
 }

@@ -6,10 +6,8 @@ import (
 	"net/http"
 	"os"
 	"strconv"
-	"time"
 
 	"github.com/spf13/cobra"
-	"golang.org/x/time/rate"
 
 	"petrel.example/petrel/client"
 	"petrel.example/petrel/client/wire"
@@ -29,8 +27,7 @@ func bindClientFlags(command *cobra.Command, options *client.Options) (newClient
 	command.Flags().IntSliceVar(&options.PreferredEntries, "prefer", nil, "try the operators with these `INDEXES` first, such as 3,7")
 	command.Flags().DurationVar(&options.RetryTimeout, "timeout", client.DefaultRetryTimeout, "how long to retry a request that operators refuse with a retry hint")
 	successorPaths := command.Flags().StringArray("successor", nil, "network `FILE` of a successor network, if the operators do not serve it (repeatable)")
-	retryReports := rate.Sometimes{Interval: time.Minute}
-	options.OnRetry = func(err error) { retryReports.Do(func() { command.PrintErrln("Retrying:", err) }) }
+	options.OnRetry = newRetryReporter(command)
 	return func() (*client.Client, error) {
 		network, err := loadNetwork()
 		if err != nil {

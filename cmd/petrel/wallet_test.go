@@ -3,6 +3,7 @@ package main
 import (
 	"encoding/base64"
 	"encoding/json"
+	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
@@ -65,6 +66,17 @@ func TestSubmitExplainsAwaitingSubmissions(t *testing.T) {
 	s.runCommand(input, "submit --encrypted --timeout 1ms STATE").expectExit(exitUnreachable, "awaiting_submissions: the round has 7 of the 100", "can still be published")
 	cluster.PublishRound()
 	s.runCommand(input, "submit --encrypted --timeout 1ms --wait STATE").expectExit(0, "1 of 1 submissions published in round 1")
+}
+
+func TestSubmitReportsTheCountsAtOnceAndAfterIntakeCloses(t *testing.T) {
+	cluster, s := startMockNetwork(t)
+	cluster.SetFaults(apitest.Faults{Refusal: wire.NewAwaitingSubmissionsProblem(1, 7, 100),
+		Intercept: apitest.InterceptSubmissions(func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
+			honest.ServeHTTP(writer, request)
+			cluster.SetFaults(apitest.Faults{Refusal: wire.NewProblem(wire.CodeExpired, "intake has closed")})
+		})})
+	s.runCommand(base64.StdEncoding.EncodeToString(cluster.GenerateSubmissions(1, 1)[0][:]), "submit --encrypted STATE").expectExit(exitFailure,
+		"Waiting for other users: the round has 7 of the 100", "intake has closed", "before that, awaiting_submissions: the round has 7 of the 100")
 }
 
 func TestSigningCommandsRefuseAKeyThatIsNoIssuer(t *testing.T) {
