@@ -114,3 +114,18 @@ exercise it. About 85% of the first version's time was inside libsodium. These w
 - Field arithmetic of our own on floating-point limbs, for an estimated 3 ms a row. It would be a second field implementation to audit.
 
 Current operators no longer write format 1, so the test of its second share segment uses three rows of a round from release 0.1.0.
+
+## Markers and the on-time rules
+
+A third model added markers, the on-time input-set rule and its transition round, from the specification and vectors alone. Every
+vector agreed on its first run, those stored by releases 0.1.0 and 0.2.0 included.
+
+The two verifiers had disagreed on an unsorted `previous-inputs.bin`: this one removed the previous inputs through a set, and so
+needed no order, while the specification did not list the order as a check. It now does. We then compared every sentence of the
+specification about order or uniqueness with the code: tips, seals, signers, manifest names, batches, shufflers, shares, inputs and
+outputs. Each already had its own check, and nothing that the specification leaves unordered is searched as if it were sorted.
+
+| # | Open question | Answer | Settled by |
+|---|---|---|---|
+| 15 | Should a verifier ask another operator after `unknown_marker`? | No, since a quorum signed the configuration. But the class comes from the manifest's round, so one operator could stop a verifier early by serving a later round's transcript. It counts only for the round that was asked for, or an earlier one. | Reasoning, and a test |
+| 16 | Does `unknown_marker` accuse the publisher, whom it names? | No. It names the publisher only as the source of the transcript. | A vector |

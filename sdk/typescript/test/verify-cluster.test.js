@@ -128,7 +128,7 @@ test("accepts a fresh round, an empty round and a round after an amendment", { t
 });
 
 test("accepts a round that spans several chunks and tasks", { timeout: 300_000 }, async () => {
-  // With this min_round_size all submissions are the reserve, so they share a round even if some arrive after the cutoff.
+  // No round decrypts fewer than min_round_size, so all submissions share a round even if some arrive after the cutoff.
   writeFileSync(join(cluster.directory, "minimum.json"), await runPetrel(`network amend --min-round-size ${LARGE_ROUND_SIZE}`));
   await Promise.all([1, 2, 3, 4, 5].map((operator) => runPetrel(`operator approve --dir operator-${operator} minimum.json`)));
   await exportRound((await waitForAmendment(1)).round + AMENDMENT_DELAY - 1);

@@ -17,6 +17,11 @@ async function getVerdict(network, directory, options) {
 for (const [file, threadedClasses] of [
   ["transcripts", [undefined, "submission_issuer", "shuffle_proof", "share_proof", "plaintexts"]],
   ["activation", []],
+  ["transition", []],
+  ["later-release", []],
+  ["release-0.2.0/activation", []],
+  ["release-0.2.0/operators", []],
+  ["release-0.2.0/reserve", []],
   ["format-1/transcripts", [undefined, "submission_issuer", "shuffle_proof", "share_proof"]],
   ["format-1/upgrade", []],
 ]) {

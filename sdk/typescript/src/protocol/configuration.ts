@@ -1,28 +1,20 @@
 // "Configuration" in docs/spec.md: the adopted amendments and the settings that follow from them.
 
-import { type AdoptedAmendment, adoptedAmendmentsSchema, type Amendment, amendmentSchema, checkAmendment, computeAmendmentDigest } from "./amendment.js";
+import { type AdoptedAmendment, adoptedAmendmentsSchema, type Amendment, checkAmendment, computeAmendmentDigest } from "./amendment.js";
 import { hashMessage, type Hex, list, MAX_INTEGER, u64, ZERO_HASH } from "./bytes.js";
 import { check, checkEqual, checkRange } from "./errors.js";
 import type { Header } from "./header.js";
+import { decodeMarker, listGenesisMarkers, type Rules, selectRules } from "./marker.js";
 import { isSigningKey, MAX_ISSUER_COUNT, type Network } from "./network.js";
 
 /** An amendment adopted in round r applies from label `r + AMENDMENT_DELAY`. */
 export const AMENDMENT_DELAY = 3;
 
-export interface Settings extends Pick<Network, "issuers" | "operators" | "min_round_size" | "max_round_size"> {
+export interface Settings extends Rules, Pick<Network, "issuers" | "operators" | "min_round_size" | "max_round_size"> {
   /** The last label that the network accepts, or 0 for none. */
   final_round: number;
   /** The ID of the network that follows, or ZERO_HASH for none. */
   successor: Hex;
-  /** Whether a round never decrypts fewer than `min_round_size` inputs. */
-  is_min_size_enforced: boolean;
-}
-
-/** "petrel/2" in hexadecimal, which starts the `ceremony_id` of a network that enforces the minimum from label 1. */
-const CEREMONY_ID_PREFIX = "70657472656c2f32";
-
-function isUpgrade(amendment: Amendment): boolean {
-  return computeAmendmentDigest(amendment) === computeAmendmentDigest(amendmentSchema.parse({ version: 1, expiry_round: MAX_INTEGER }, "upgrade"));
 }
 
 function applyAmendment(settings: Settings, amendment: Amendment): Settings {
@@ -32,6 +24,7 @@ function applyAmendment(settings: Settings, amendment: Amendment): Settings {
     if (peer_address !== "") operators[operator - 1].peer_address = peer_address;
   }
   const addedIssuers = [...new Set(amendment.add_issuers)].filter((key) => !settings.issuers.includes(key));
+  const marker = decodeMarker(amendment);
   return {
     issuers: [...settings.issuers, ...addedIssuers].filter((key) => !amendment.revoke_issuers.includes(key)),
     operators,
@@ -39,7 +32,7 @@ function applyAmendment(settings: Settings, amendment: Amendment): Settings {
     max_round_size: amendment.max_round_size || settings.max_round_size,
     final_round: amendment.final_round || settings.final_round,
     successor: amendment.successor === ZERO_HASH ? settings.successor : amendment.successor,
-    is_min_size_enforced: settings.is_min_size_enforced || isUpgrade(amendment),
+    ...selectRules(marker === undefined ? settings.markers : [...settings.markers, marker]),
   };
 }
 
@@ -82,8 +75,13 @@ export class Configuration {
   getSettings(label: number): Settings {
     const { issuers, operators, min_round_size, max_round_size } = this.#network;
     const entry = this.#entries.findLast(({ round }) => round <= label - AMENDMENT_DELAY);
-    const is_min_size_enforced = this.#network.ceremony_id.startsWith(CEREMONY_ID_PREFIX);
-    return entry?.settings ?? { issuers, operators, min_round_size, max_round_size, final_round: 0, successor: ZERO_HASH, is_min_size_enforced };
+    if (entry) return entry.settings;
+    return { issuers, operators, min_round_size, max_round_size, final_round: 0, successor: ZERO_HASH, ...selectRules(listGenesisMarkers(this.#network)) };
+  }
+
+  /** Returns M(round), the fewest inputs that `round` decrypts under the on-time rules. */
+  getMinInputCount(round: number): number {
+    return Math.max(this.getSettings(round - 1).min_round_size, this.getSettings(round).min_round_size);
   }
 
   /** Returns the configuration hash of `round`. */

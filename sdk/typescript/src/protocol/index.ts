@@ -8,6 +8,7 @@ export * from "./group.js";
 export * from "./header.js";
 export * from "./keys.js";
 export * from "./lookup.js";
+export * from "./marker.js";
 export * from "./merkle.js";
 export * from "./network.js";
 export * from "./receipt.js";

@@ -4,7 +4,7 @@ import { checkEqual, VerificationError } from "../protocol/index.js";
 export interface Failure {
   class:
     | "manifest" | "wrong_network" | "file_set" | "file_content" | "format"
-    | "header" | "previous_header" | "decision" | "configuration"
+    | "header" | "previous_header" | "decision" | "configuration" | "unknown_marker"
     | "batches" | "previous_inputs" | "input_set" | "submission_list" | "submission_proof" | "submission_issuer"
     | "shuffle_record" | "chain_link" | "shuffler_count" | "proof_record" | "projection_link" | "tiling" | "share_record" | "mix_file"
     | "shuffle_proof" | "plaintexts" | "share_proof" | "outputs";
@@ -19,6 +19,13 @@ export class TranscriptError extends Error {
   constructor(readonly failure: Failure, message: string) {
     super(message);
     if (failure.operator === 0) delete failure.operator;
+  }
+}
+
+/** The network has a marker of a later release, so this release cannot tell whether the transcript of `round` is valid. */
+export class UnknownMarkerError extends TranscriptError {
+  constructor(readonly round: number, marker: number, publisher: number) {
+    super({ class: "unknown_marker", operator: publisher }, `round ${round} has marker ${marker}, whose rules this release does not know: upgrade petrel-sdk`);
   }
 }
 

@@ -1,7 +1,7 @@
-// From the decided batches to the input set: checks 11 to 13. An ID is its 40 bytes in hexadecimal.
+// The files of batches and input IDs: checks 11 to 13. An ID is its 40 bytes in hexadecimal.
 
 import {
-  type Batch, check, checkBatchHeader, checkEqual, computeBatchHash, computeMerkleRoot, type Configuration, hashMessage, type Header, type Hex, type Network,
+  type Batch, check, checkBatchHeader, checkEqual, computeBatchHash, computeMerkleRoot, type Header, type Hex, isStrictlyAscending, type Network,
   splitBytes, SUBMISSION_ID_SIZE,
 } from "../protocol/index.js";
 import type { Decision } from "./decision.js";
@@ -13,7 +13,7 @@ function decodeId(bytes: Uint8Array): Hex {
   return Buffer.from(bytes).toString("hex");
 }
 
-function decodeLabel(id: Hex): number {
+export function decodeLabel(id: Hex): number {
   return Number.parseInt(id.slice(0, 16), 16);
 }
 
@@ -72,32 +72,13 @@ export function readDecidedIds(network: Network, decision: Decision, previous: D
   return [...batches.values()].flatMap(({ ids }) => ids);
 }
 
-/** Reads the IDs in `file`, and requires the `input_count` and `input_root` of `header`. Without a header there are none. */
+/** Reads the IDs in `file`, and requires ascending order and the `input_count` and `input_root` of `header`. Without a header there are none. */
 export function readInputIds(file: TranscriptFile, header: Header | undefined): Hex[] {
   checkFileSize(file, SUBMISSION_ID_SIZE * (header?.input_count ?? 0));
   const ids = Array.from(iterateRows(file, SUBMISSION_ID_SIZE), decodeId);
   if (header !== undefined) checkEqual(`the root of ${file.name}`, computeMerkleRoot(ids), header.input_root);
+  check(isStrictlyAscending(ids), `the IDs in ${file.name} are not strictly ascending`);
   return ids;
-}
-
-/** "Input set" in docs/spec.md. */
-export function computeInputSet(round: number, configuration: Configuration, decidedIds: readonly Hex[], previousIds: readonly Hex[]): Hex[] {
-  const [previousSettings, settings] = [round - 1, round].map((label) => configuration.getSettings(label));
-  if (settings.final_round !== 0 && round > settings.final_round) return [];
-  const remainingIds = new Set([...decidedIds].sort());
-  for (const id of previousIds) remainingIds.delete(id);
-  const ids = [...remainingIds];
-  const previousLabelIds = ids.filter((id) => decodeLabel(id) === round - 1);
-  const isFinal = round === settings.final_round;
-  if (!settings.is_min_size_enforced) return ids.length < settings.min_round_size && !isFinal && previousLabelIds.length === 0 ? [] : ids;
-  if (settings.min_round_size > 1 && !isFinal) {
-    const seed = computeMerkleRoot(ids);
-    const ranked = ids.slice(previousLabelIds.length).map((id) => ({ id, rank: hashMessage("reserve", seed, id) }));
-    ranked.sort((left, right) => (left.rank < right.rank ? -1 : 1));
-    for (const { id } of ranked.slice(0, settings.min_round_size)) remainingIds.delete(id);
-  }
-  if (remainingIds.size >= Math.min(previousSettings.min_round_size, settings.min_round_size)) return [...remainingIds];
-  return previousSettings.is_min_size_enforced ? [] : previousLabelIds;
 }
 
 /** Check 13. */

@@ -11,7 +11,7 @@ import { describeUntrustedIssuer, parseTrustedIssuers } from "../client/trusted-
 import type { Header, Hex, Network } from "../protocol/index.js";
 import { AuditError } from "./audit-error.js";
 import { downloadTranscript, isUrl, locateNetworkInMirror, readHeader, useTemporaryDirectory } from "./download.js";
-import { runCheck, TranscriptError } from "./failure.js";
+import { runCheck, TranscriptError, UnknownMarkerError } from "./failure.js";
 import { type VerifiedRound, type VerifyOptions, verifyTranscript } from "./transcript.js";
 
 /** A second download starts after this delay, plus HEDGE_DELAY_PER_INPUT_MS for each input. */
@@ -37,6 +37,7 @@ export function createRoundVerifier({ mirror, trustedIssuers, ...options }: Roun
     if (location !== undefined) {
       const mirrored = await verifyMirroredRound(source.network, location, header.round, options, signal).catch((error: unknown) => {
         throwIfAborted(signal);
+        throwIfUpgradeNeeded(error, header);
         options.onProgress?.(`the mirror has no valid transcript of round ${header.round}, so the operators are asked: ${String(error)}`);
       });
       if (mirrored) return checkSameHeader(header, mirrored);
@@ -49,6 +50,11 @@ export function createRoundVerifier({ mirror, trustedIssuers, ...options }: Roun
     if (refusal) throw new AuditError("untrusted_issuer", refusal);
     return verified;
   };
+}
+
+/** No other source can help with an unknown marker. One in the transcript of a later round says nothing about this round. */
+function throwIfUpgradeNeeded(error: unknown, { round }: Header): void {
+  if (error instanceof UnknownMarkerError && error.round <= round) throw error;
 }
 
 function checkSameHeader(header: Header, verified: VerifiedRound): VerifiedRound {
@@ -103,6 +109,7 @@ export async function verifyPublishedRound(
     try {
       return checkRound(header.round, await verifyTranscript(network, directory, options));
     } catch (error) {
+      throwIfUpgradeNeeded(error, header);
       if (!(error instanceof TranscriptError || error instanceof AuditError) || rejections.set(operator, error).size >= network.threshold) throw error;
       options.onProgress?.(`operator ${operator} served an invalid transcript of round ${header.round}: ${error.message}`);
       return undefined;

@@ -2,18 +2,19 @@
 
 import { availableParallelism } from "node:os";
 import {
-  adoptedAmendmentsSchema, check, checkEqual, type Configuration, type Header, headerSchema, type Network, SUBMISSION_SIZE, verifyHeader,
-  ZERO_HASH,
+  adoptedAmendmentsSchema, check, checkEqual, type Configuration, type Header, headerSchema, LAST_KNOWN_MARKER, type Network, SUBMISSION_SIZE,
+  verifyHeader, ZERO_HASH,
 } from "../protocol/index.js";
 import * as json from "../protocol/json.js";
 import { decisionSchema, extendConfiguration, verifyDecision } from "./decision.js";
-import { type Failure, runCheck } from "./failure.js";
+import { type Failure, runCheck, UnknownMarkerError } from "./failure.js";
 import { checkFileSize, splitRange } from "./files.js";
 import { shareSchema, shuffleSchema } from "./format-1/cascade.js";
 import { openCascade } from "./format-1/mix.js";
 import { openMix } from "./format-2/mix.js";
 import { mixSchema } from "./format-2/records.js";
-import { computeInputSet, readDecidedIds, readInputIds, verifyInputSet } from "./inputs.js";
+import { computeInputSet, needsPreviousDecision } from "./input-set.js";
+import { readDecidedIds, readInputIds, verifyInputSet } from "./inputs.js";
 import { readListedJson, readManifest, verifyFiles } from "./manifest.js";
 import type { CheckedRound } from "./mix.js";
 import { verifyOutputs } from "./outputs.js";
@@ -82,6 +83,8 @@ export async function verifyTranscript(network: Network, directory: string, opti
     extended.checkHeader(header);
     return extended;
   });
+  const unknownMarker = configuration.getSettings(Infinity).markers.findLast((marker) => marker > LAST_KNOWN_MARKER);
+  if (unknownMarker !== undefined) throw new UnknownMarkerError(round, unknownMarker, publisher);
   const authors = mix.listFileAuthors(publisher);
   for (const name of COMMON_FILE_NAMES) authors.set(name, { operator: publisher });
   const files = await verifyFiles(directory, manifest, authors);
@@ -90,7 +93,7 @@ export async function verifyTranscript(network: Network, directory: string, opti
   const isEnforced = configuration.getSettings(round).is_min_size_enforced;
   await checkPublisher("format", () => check(records.version > 1 || !isEnforced, "transcript version 1 in a round that enforces min_round_size"));
   await checkPublisher("decision", () => {
-    check((previousDecision !== undefined) === (isEnforced && round > 1), "previous_decision is missing or unexpected");
+    check((previousDecision !== undefined) === needsPreviousDecision(round, configuration), "previous_decision is missing or unexpected");
     if (previousDecision !== undefined) verifyDecision(network, round - 1, previousDecision);
   });
   const decidedIds = await checkPublisher("batches", () => readDecidedIds(network, decision, previousDecision, files["batches.bin"]));
