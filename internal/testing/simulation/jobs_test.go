@@ -68,7 +68,7 @@ func (p *process) sendBatch(recipient *node, sent *batch) {
 	if !p.hasResourceModel {
 		p.transmit(recipient, event{action: deliver})
 	} else if p.links[p.index][recipient.index].blockCount == 0 {
-		p.pushFrame(target, frame{int64(rowCount) * protocol.SubmissionSize, func() { target.compute(getRowsCost(admissionCost, rowCount), deliver) }})
+		p.pushFrame(target, frame{sent, rowCount, deliver})
 	}
 }
 

@@ -42,13 +42,13 @@ type offerKey struct {
 
 // linkState is what a process sends in the resource model.
 type linkState struct {
-	frameQueues map[*process][]frame // The unsent batches, by recipient.
+	frameState
 	// offers holds backgroundPriority for a copy that has been sent.
 	offers map[offerKey]priority
 }
 
 func newLinkState() linkState {
-	return linkState{frameQueues: map[*process][]frame{}, offers: map[offerKey]priority{}}
+	return linkState{frameState: newFrameState(), offers: map[offerKey]priority{}}
 }
 
 func (p *process) offerFile(job cascade.Offer) {
@@ -157,28 +157,6 @@ func (p *process) receive(t transfer) {
 		}
 	}
 	p.startFlow(f)
-}
-
-// frame is a batch on its way to a peer.
-type frame struct {
-	size   int64
-	onDone func()
-}
-
-// pushFrame sends next to recipient after the earlier frames.
-func (p *process) pushFrame(recipient *process, next frame) {
-	var sendFirst func()
-	sendFirst = func() {
-		first := p.frameQueues[recipient][0]
-		recipient.receive(transfer{source: p, size: first.size, priority: batchPriority, isPushed: true, onDone: first.onDone, onSent: func() {
-			if p.frameQueues[recipient] = p.frameQueues[recipient][1:]; len(p.frameQueues[recipient]) > 0 {
-				sendFirst()
-			}
-		}})
-	}
-	if p.frameQueues[recipient] = append(p.frameQueues[recipient], next); len(p.frameQueues[recipient]) == 1 {
-		sendFirst()
-	}
 }
 
 // exchangePadding runs a Probe, and calls onEnd by its timeout.
