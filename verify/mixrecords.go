@@ -12,7 +12,7 @@ import (
 // records are signed and linked, start at firstList, and name the mix files.
 func (c *transcriptCheck) checkMixRecords(ctx context.Context, firstList *inputList) error {
 	for _, check := range []func() error{
-		func() error { return c.checkStageRecords(ctx, firstList) }, c.checkProofRecords, c.checkSliceRecords, c.checkMixFiles,
+		func() error { return c.checkChainRecords(ctx, firstList) }, c.checkSliceRecords, c.checkMixFiles,
 	} {
 		if err := check(); err != nil {
 			return err
@@ -25,29 +25,32 @@ func (c *transcriptCheck) getLastStage() roundrecord.Stage {
 	return c.records.Mix.Stages[len(c.records.Mix.Stages)-1].Stage
 }
 
-func (c *transcriptCheck) checkStageRecords(ctx context.Context, firstList *inputList) error {
-	for i, stage := range c.records.Mix.Stages {
-		if err := stage.Verify(c.network); err != nil {
-			return c.locateShuffle(i+1).newFailure(ClassShuffleRecord, "%w", err)
-		}
-	}
+func (c *transcriptCheck) checkChainRecords(ctx context.Context, firstList *inputList) error {
 	listHash, err := firstList.computeHash(ctx)
 	if err != nil {
 		return err
 	}
 	input := roundrecord.ChainInput{Round: c.header.Round, InputRoot: c.header.InputRoot, RowCount: c.header.InputCount, List: listHash}
-	return c.classifyChainError(roundrecord.CheckChain(input, c.records.Mix.ListStages(), c.network.Quorum()))
+	_, err = roundrecord.LinkChain(c.network, input, c.records.Mix.Stages, c.records.Mix.Proofs)
+	return c.classifyChainError(err)
 }
 
-// classifyChainError turns the result of roundrecord.CheckChain into a failure, or nil.
+// classifyChainError turns the result of a chain check into a failure, or nil.
 func (c *transcriptCheck) classifyChainError(err error) error {
+	class, locatePosition := ClassProofRecord, c.locateProof
 	switch {
 	case err == nil:
 		return nil
+	case errors.Is(err, roundrecord.ErrStageRecord):
+		class, locatePosition = ClassShuffleRecord, c.locateShuffle
 	case errors.Is(err, roundrecord.ErrBrokenLink):
-		return c.locateChainError(err, c.locateShuffle).newFailure(ClassChainLink, "%w", err)
+		class, locatePosition = ClassChainLink, c.locateShuffle
+	case errors.Is(err, roundrecord.ErrRepeatedShuffler), errors.Is(err, roundrecord.ErrTooFewShuffles):
+		class, locatePosition = ClassShufflerCount, c.locateShuffle
+	case errors.Is(err, roundrecord.ErrProjectionMismatch):
+		class = ClassProjectionLink
 	}
-	return c.locateChainError(err, c.locateShuffle).newFailure(ClassShufflerCount, "%w", err)
+	return c.locateChainError(err, locatePosition).newFailure(class, "%w", err)
 }
 
 func (c *transcriptCheck) locateChainError(err error, locatePosition func(position int) Location) Location {
@@ -55,26 +58,6 @@ func (c *transcriptCheck) locateChainError(err error, locatePosition func(positi
 		return locatePosition(chainError.Position)
 	}
 	return c.locateStage(StageShuffle)
-}
-
-func (c *transcriptCheck) checkProofRecords() error {
-	mix := c.records.Mix
-	if len(mix.Proofs) != len(mix.Stages) {
-		return c.locateStage(StageShuffle).newFailure(ClassProofRecord, "%d proof records for %d stages", len(mix.Proofs), len(mix.Stages))
-	}
-	for i, proof := range mix.Proofs {
-		if err := proof.Verify(c.network); err != nil {
-			return c.locateProof(i+1).newFailure(ClassProofRecord, "%w", err)
-		}
-	}
-	err := roundrecord.CheckProofLinks(mix.ListStages(), mix.Proofs)
-	switch {
-	case err == nil:
-		return nil
-	case errors.Is(err, roundrecord.ErrProjectionMismatch):
-		return c.locateChainError(err, c.locateProof).newFailure(ClassProjectionLink, "%w", err)
-	}
-	return c.locateChainError(err, c.locateProof).newFailure(ClassProofRecord, "%w", err)
 }
 
 func (c *transcriptCheck) checkSliceRecords() error {
