@@ -1,6 +1,9 @@
 package machine
 
-import "math/bits"
+import (
+	"iter"
+	"math/bits"
+)
 
 // OperatorSet is a set of roster indexes from 1 to 64.
 type OperatorSet uint64
@@ -16,3 +19,12 @@ func (s OperatorSet) Len() int { return bits.OnesCount64(uint64(s)) }
 
 // Remove deletes operator.
 func (s *OperatorSet) Remove(operator int) { *s &^= 1 << uint(operator-1) }
+
+// All returns the operators in ascending order.
+func (s OperatorSet) All() iter.Seq[int] {
+	return func(yield func(int) bool) {
+		for rest := uint64(s); rest != 0 && yield(bits.TrailingZeros64(rest)+1); {
+			rest &= rest - 1
+		}
+	}
+}

@@ -102,6 +102,7 @@ func (n *node) restoreReplica() error {
 		IsDataLost:   loss != store.LossNone,
 		IsDataCopied: loss == store.LossCopied,
 		Nonce:        rand.Uint64(),
+		Cascade:      n.options.Cascade,
 	})
 	if err := n.store.Load(n.replica.Restore); err != nil {
 		return err

@@ -44,6 +44,7 @@ type Options struct {
 	WrapOutput func(cascade.File, io.Writer) io.Writer
 	// MaxCachedRowCount, if set, replaces the default of mixer.Config.
 	MaxCachedRowCount int
+	Cascade           cascade.Options
 	// WrapFileServer, if set, intercepts the peers' requests for those files.
 	WrapFileServer func(*bulk.Store) http.Handler
 }

@@ -1,76 +1,24 @@
 package cascade
 
 import (
-	"crypto/sha256"
-	"encoding/binary"
 	"slices"
 
 	"petrel.example/petrel/internal/machine"
+	"petrel.example/petrel/internal/machine/cascade/sources"
 	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/protocol"
 )
 
-// stage is a signed shuffle.
-type stage struct {
-	roundrecord.Stage
-	record  roundrecord.SignedStage
-	id      protocol.Hash
-	path    protocol.Hash
-	lineage []*stage // From position 1 to this stage.
-	chain   *chain   // The chain that ends here. Nil below a quorum.
-}
-
-// findStage returns the stage of operator among s and its ancestors, or nil.
-func (s *stage) findStage(operator int) *stage {
-	for _, ancestor := range s.getLineage() {
-		if ancestor.Operator == operator {
-			return ancestor
-		}
-	}
-	return nil
-}
-
-// getLineage also accepts nil, which stands for the input list.
-func (s *stage) getLineage() []*stage {
-	if s == nil {
-		return nil
-	}
-	return s.lineage
-}
-
-func (s *stage) getFile(kind FileKind) File {
-	return File{Kind: kind, RowCount: s.RowCount, Scope: s.path, Operator: s.Operator}
-}
-
-// A path is a hash of an input root, an epoch and the shufflers so far. It names
-// a list before any stage is signed. Attempts share the paths of their common prefix.
-func startPath(root protocol.Hash, epoch uint64) protocol.Hash {
-	return sha256.Sum256(binary.BigEndian.AppendUint64(root[:], epoch))
-}
-
-func extendPath(path protocol.Hash, operator int) protocol.Hash {
-	return sha256.Sum256(append(path[:], byte(operator)))
-}
-
-// NameLists returns the input list, followed by the output list of each shuffler in order.
-func NameLists(input File, epoch uint64, order []int) []File {
-	lists, path := []File{input}, startPath(input.Scope, epoch)
-	for _, operator := range order {
-		path = extendPath(path, operator)
-		lists = append(lists, File{Kind: ListFile, RowCount: input.RowCount, Scope: path, Operator: operator})
-	}
-	return lists
-}
-
 // attempt is an order of shufflers for the round's input set.
 type attempt struct {
-	epoch      uint64
-	stageEpoch uint64
-	excluded   machine.OperatorSet
-	order      []int
-	lists      []File // lists[k] is L_k, from the input list to the last one.
-	last       *stage // The last signed stage of order, or nil.
-	wait       stageWait
+	ringID
+	excluded     machine.OperatorSet
+	order        []int
+	predecessors []int  // All peers, also the excluded ones, going backward on the ring.
+	lists        []File // lists[k] is L_k, from the input list to the last one.
+
+	last          *stage // The last signed stage of order, or nil.
+	disputedStage *stage // The latest one whose list everybody has had to fetch.
 }
 
 // getChain returns the attempt's chain once all its stages are signed, and otherwise nil.
@@ -83,17 +31,21 @@ func (a *attempt) getChain() *chain {
 
 // updateAttempt follows the exclusions, and drops the files that are no longer of use.
 func (r *round) updateAttempt() {
-	if r.attempt.order != nil && r.attempt.epoch == r.epoch && r.attempt.excluded == r.excluded {
+	id, excluded, ring := ringID{epoch: r.exclusions.epoch}, r.exclusions.excluded, r.log.leaderRing
+	id.isLeaderRing = ring != nil && id.epoch == 0 && !excluded.Contains(ring[0])
+	if r.attempt.order != nil && r.attempt.ringID == id && r.attempt.excluded == excluded {
 		return
 	}
-	stageEpoch := r.updateRing()
-	a := attempt{epoch: r.epoch, stageEpoch: stageEpoch, excluded: r.excluded, order: slices.DeleteFunc(slices.Clone(r.ring), r.excluded.Contains)}
-	a.lists = NameLists(r.getInputFile(), a.stageEpoch, a.order)
+	if !id.isLeaderRing {
+		ring = listRosterRing(r.env, r.number)
+	}
+	a := attempt{ringID: id, excluded: excluded, order: slices.DeleteFunc(slices.Clone(ring), excluded.Contains), predecessors: listPredecessors(ring, r.env.Self)}
+	a.lists = NameLists(r.getInputFile(), id.encode(), a.order)
 	var scopes []protocol.Hash
 	for _, list := range a.lists {
 		scopes = append(scopes, list.Scope)
 	}
-	for _, c := range r.chains {
+	for _, c := range r.log.chains {
 		if r.isViable(c) || c.path == a.lists[len(a.order)].Scope {
 			scopes = append(scopes, c.id)
 			for _, s := range c.lineage {
@@ -102,24 +54,33 @@ func (r *round) updateAttempt() {
 		}
 	}
 	r.attempt = a
-	r.dropFilesExcept(scopes)
+	r.budgets.setEpoch(id.epoch)
+	r.work.dropFilesExcept(scopes)
 }
 
-// followStages advances attempt.last over the stages that have been signed.
+// followStages advances attempt.last over the stages that have been signed. It forwards each to the
+// operators that are awaited next. A sender could otherwise spend their budgets by not telling them.
 func (r *round) followStages() {
-	for _, operator := range r.attempt.order[len(r.attempt.last.getLineage()):] {
-		next := r.stageBySlot[r.getNextSlot(r.attempt.last, operator)]
+	a := &r.attempt
+	for _, operator := range a.order[len(a.last.getLineage()):] {
+		next := r.log.stageBySlot[r.getNextSlot(a.last, operator)]
 		if next == nil {
 			return
 		}
-		r.attempt.last = next
+		recipient := machine.AllPeers
+		if a.last = next; next.Position < len(a.order) {
+			recipient = a.order[next.Position]
+		}
+		if operator != r.env.Self && recipient != r.env.Self {
+			r.env.Send(recipient, Records{r.number, []Record{{Stage: &next.record}}})
+		}
 	}
 }
 
 // getNextSlot returns the stage of operator after parent, without its OutputList.
 func (r *round) getNextSlot(parent *stage, operator int) roundrecord.Stage {
 	if parent == nil {
-		return r.input.FirstStage(r.attempt.stageEpoch, operator)
+		return r.input.FirstStage(r.attempt.encode(), operator)
 	}
 	return parent.NextStage(operator)
 }
@@ -133,9 +94,14 @@ func (r *round) planOwnStage() {
 	}
 	input, output, columnA := a.lists[index], a.lists[index+1], a.lists[index+1]
 	columnA.Kind = ColumnAFile
+	successor := a.order[(index+1)%len(a.order)]
+	r.work.offerFile(output, UrgencyCascade, successor)
+	r.work.offerFile(a.lists[len(a.order)], UrgencyLastList, successor)
+	r.work.offerFile(columnA, UrgencyColumn, a.predecessors...)
+
 	key := taskKey{kind: shuffleTask, file: output}
 	if index < len(stages) {
-		if shuffled := r.taskByKey[key]; !shuffled.isDone() || shuffled.Hashes[0] != stages[index].OutputList {
+		if shuffled := r.work.taskByKey[key]; !shuffled.isDone() || shuffled.Hashes[0] != stages[index].OutputList {
 			r.accuseOperator(r.env.Self) // A restart or a damaged file has made the stage unprovable.
 		} else if c := a.getChain(); c != nil {
 			r.planOwnProof(c, stages[index])
@@ -153,53 +119,68 @@ func (r *round) planOwnStage() {
 	}
 	// If the input turns out to differ from the signed list, dropping it removes this
 	// task. So a finished task has consumed exactly the bytes that are held.
-	shuffled := r.planTask(key, func(t *task) Job {
+	shuffled := r.work.planTask(key, func(t *task) Job {
 		t.inputs, t.outputs = []File{input}, []File{output, columnA}
-		r.recordEvent(EventShuffleStarted, r.env.Self, output.Scope)
+		r.timeline.record(EventShuffleStarted, r.env.Self, output.Scope)
 		return Shuffle{t.Task, input, output, columnA}
 	})
 	if isInputSigned && shuffled.isDone() {
 		own := r.getNextSlot(parent, r.env.Self)
 		own.OutputList = shuffled.Hashes[0]
-		r.announceRecord(Record{Stage: &roundrecord.SignedStage{Stage: own, Signature: r.env.Keys.Sign(own.Statement())}}, parent)
+		r.log.announceRecord(Record{Stage: &roundrecord.SignedStage{Stage: own, Signature: r.env.Keys.Sign(own.Statement())}}, parent)
 	} else if isInputSigned && shuffled.isRejected() && parent != nil {
-		r.complaint = parent.id
+		r.statuses.complaint = parent.id
 	}
 }
 
 // planOwnInput fetches the list that this operator shuffles, and reports whether it
 // is the one that parent signed. parent is nil until then.
 func (r *round) planOwnInput(input File, parent *stage) bool {
-	d := download{file: input, origin: input.Operator}
+	d := download{file: input, origin: input.Operator, isPrivate: true}
 	if parent != nil {
-		d.hash = parent.OutputList
-		// Without a complaint, peers accuse this operator after a second timeout.
-		state := r.openFile(input)
-		if r.peers.IsSuspected(d.origin) || state.hasFailed || state.expectedHash == d.hash && r.hasWaited(state.dueAt, recordTimeoutCount) {
-			r.complaint = parent.id
+		if d.hash = parent.OutputList; r.work.getHash(input) != d.hash && r.downloads.selector.GetFailedPeers().Contains(d.origin) {
+			r.statuses.complaint = parent.id
 		}
-		if r.complaint == parent.id {
-			d.relay = r.findRelay(0, d.origin)
+		if r.statuses.complaint == parent.id {
+			d.relay, d.isPrivate = r.findRelay(0, d.origin), false
 		}
 	}
-	return r.planFetch(d)
+	return r.downloads.request(d) == sources.Held
+}
+
+// findRelay returns the nearest usable predecessor on the ring, or 0 for none. A list that every
+// operator takes from its relay crosses each link once. In a dispute, opponent is no relay, and
+// neither is a peer that may not have heard its complaint.
+func (r *round) findRelay(origin, opponent int) int {
+	if r.input.RowCount < r.options.MinRelayedRowCount {
+		return 0
+	}
+	failed := r.downloads.selector.GetFailedPeers()
+	for _, peer := range r.attempt.predecessors {
+		failedAtPeer := r.statuses.byPeer[peer].FailedSources
+		canRelay := peer != opponent && !r.attempt.excluded.Contains(peer) && !failedAtPeer.Contains(origin) && !failedAtPeer.Contains(opponent)
+		if !failed.Contains(peer) && (peer == origin || canRelay) {
+			return peer
+		}
+	}
+	return 0
 }
 
 // planPrefetch starts the transfers and computations that need no signed chain.
 func (r *round) planPrefetch() {
 	a, stages := &r.attempt, r.attempt.last.getLineage()
 	last := a.lists[len(a.order)]
-	r.planFetch(download{file: last, origin: last.Operator, relay: r.findRelay(last.Operator, 0)})
-	r.planPreload(a.lists[0])
-	r.planPreload(last)
+	r.downloads.request(download{file: last, origin: last.Operator, relay: r.findRelay(last.Operator, 0)})
+	r.work.planPreload(a.lists[0])
+	r.work.planPreload(last)
 	// A shuffler's link is free for its column A once its successor has signed.
 	for _, s := range stages[:max(len(stages)-1, 0)] {
-		r.planFetch(download{file: s.getFile(ColumnAFile), origin: s.Operator})
-		r.planPreload(s.getFile(ColumnAFile))
+		r.downloads.request(download{file: s.getFile(ColumnAFile), origin: s.Operator})
+		r.work.planPreload(s.getFile(ColumnAFile))
 	}
 	for index, rows := range ListSlices(last.RowCount, len(a.order)) {
-		if c := a.getChain(); r.isDefaultSharer(a.order, index, r.env.Self) && (c == nil || !r.hasEnoughShares(c.slices[index])) {
-			r.planTask(taskKey{kind: prepareShareTask, file: last, variant: uint64(index)}, func(t *task) Job {
+		if r.isDefaultSharer(a.order, index, r.env.Self) {
+			r.work.planTask(taskKey{kind: prepareShareTask, file: File{Scope: last.Scope, Slice: index}}, func(t *task) Job {
 				t.inputs = []File{last}
 				return PrepareShare{t.Task, last, rows}
 			})

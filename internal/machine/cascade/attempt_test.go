@@ -3,86 +3,30 @@ package cascade
 import (
 	"slices"
 	"testing"
-	"time"
 
+	"petrel.example/petrel/internal/machine"
 	"petrel.example/petrel/internal/machine/machinetest"
 	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/protocol"
 )
 
-// rosterOrder is the ring of testRound without a RingOrder.
-var rosterOrder = []int{2, 3, 4, 5, 6, 7, 8, 9, 1}
-
-// newDecidedRound returns testRound at operator self. Its jobs end only through finishTask.
-func newDecidedRound(self int) *round {
-	f := newFixture()
-	f.env.Self, f.env.Keys = self, machinetest.Keys{Self: self, RosterSize: 9}
-	f.Decide(testRound, decidedInput.InputRoot, testRowCount, 1)
-	return f.rounds[0]
-}
-
-// newOpenedRound is newDecidedRound with the input list held.
-func newOpenedRound(self int) *round {
-	r := newDecidedRound(self)
-	r.finishInput()
-	return r
-}
-
-func (r *round) finishTask(kind taskKind, file File, hashes ...protocol.Hash) {
-	r.HandleResult(Done{Task: r.taskByKey[taskKey{kind: kind, file: file}].Task, Hashes: hashes})
-}
-
-// finishInput also ends the input's Preload, whose duration would extend the timeout.
-func (r *round) finishInput() {
-	r.finishTask(openTask, r.getInputFile(), decidedInput.List)
-	r.finishTask(preloadTask, r.getInputFile())
-}
-
-// finishShuffle supplies the predecessor's list, and completes the operator's own shuffle.
-func (r *round) finishShuffle() {
-	index := slices.Index(r.attempt.order, r.env.Self)
-	r.finishTask(fetchTask, r.attempt.lists[index], getTestHash(ListFile, r.attempt.order[index-1]))
-	r.finishTask(shuffleTask, r.attempt.lists[index+1], getTestHash(ListFile, r.env.Self), getTestHash(ColumnAFile, r.env.Self))
-}
-
-func (r *round) receiveRecords(records ...Record) { r.HandleMessage(2, Records{testRound, records}) }
-
-func (r *round) advanceTime(duration time.Duration) {
-	for end := r.env.Uptime + duration; r.env.Uptime < end; r.Tick() {
-		r.env.Uptime += planInterval
-	}
-}
-
-func (r *round) hasAccused(operator int) bool {
-	return r.accusers[exclusionKey{0, operator}].Contains(r.env.Self)
-}
-
-func signStage(stage roundrecord.Stage, outputList protocol.Hash) Record {
-	stage.OutputList = outputList
-	return Record{Stage: &roundrecord.SignedStage{Stage: stage, Signature: machinetest.Sign(stage.Operator, stage.Statement())}}
-}
-
-func signAccusation(accuser, accused int) Record {
-	return Record{Accusation: &Accusation{Accused: accused, Signature: machinetest.Sign(accuser, Accusation{Accused: accused}.Statement(testRound))}}
-}
-
 // fillRecordLimit sends valid stages of signer for other input sets, until no more are accepted.
-func (r *round) fillRecordLimit(signer int) {
-	for i := range r.getRecordLimit() {
+func (r *testRun) fillRecordLimit(signer int) {
+	for i := range r.log.getRecordLimit() {
 		r.receiveRecords(signStage(roundrecord.ChainInput{Round: testRound, RowCount: i + 1, List: decidedInput.List}.FirstStage(0, signer), protocol.Hash{1}))
 	}
 }
 
 // relayRecords gives each of rounds the records of all, until none is new.
-func relayRecords(rounds ...*round) {
+func relayRecords(rounds ...*testRun) {
 	for hasChanged := true; hasChanged; {
 		hasChanged = false
 		for _, recipient := range rounds {
-			recordCount := len(recipient.records)
+			recordCount := len(recipient.log.records)
 			for _, sender := range rounds {
-				recipient.receiveRecords(sender.records...)
+				recipient.receiveRecords(sender.log.records...)
 			}
-			hasChanged = hasChanged || len(recipient.records) > recordCount
+			hasChanged = hasChanged || len(recipient.log.records) > recordCount
 		}
 	}
 }
@@ -93,7 +37,7 @@ func TestStageWithZeroInputListIsNotFollowed(t *testing.T) {
 	r.receiveRecords(signStage(r.input.FirstStage(0, 2), getTestHash(ListFile, 2)))
 	r.finishInput()
 	r.finishShuffle()
-	if r.advanceTime(2 * r.getTimeout()); r.attempt.last != nil || !r.hasAccused(2) {
+	if r.runFor(2 * r.timing.getBudget()); r.attempt.last != nil || !r.hasAccused(2) {
 		t.Errorf("followed %d stages, and accused the first shuffler: %t", len(r.attempt.last.getLineage()), r.hasAccused(2))
 	}
 }
@@ -107,13 +51,11 @@ func TestLateRingOrderRevivesNoStage(t *testing.T) {
 		if r.finishShuffle(); isFirstChainProved {
 			r.receiveRecords(records[:len(rosterOrder)]...)
 			own := records[len(rosterOrder)+1].Proof
-			r.HandleResult(Done{Task: r.taskByKey[taskKey{kind: proveTask, file: r.attempt.getChain().getChainFile(ProofFile, 3)}].Task,
+			r.fixture.HandleResult(Done{Task: r.work.taskByKey[taskKey{kind: proveTask, file: r.attempt.getChain().getChainFile(ProofFile, 3)}].Task,
 				Hashes: []protocol.Hash{own.Proof, own.Output.B}, Input: own.Input, Output: own.Output})
 			r.receiveRecords(records...)
 		}
-		ring := RingOrder{Operators: []byte{2, 1, 3, 4, 5, 6, 7, 8, 9}}
-		ring.Signature = machinetest.Sign(2, ring.Statement(testRound))
-		r.receiveRecords(Record{Ring: &ring})
+		r.receiveRecords(signRing(2, 1, 3, 4, 5, 6, 7, 8, 9))
 		r.receiveRecords(signAccusation(1, 1))
 		var latest Shuffle
 		for _, job := range r.env.TakeEffects().Jobs {
@@ -138,7 +80,7 @@ func TestRecordLimitCannotSplitHonestOperators(t *testing.T) {
 		"fifth accusation":           {signAccusation(2, 5), signAccusation(3, 5), signAccusation(4, 5), signAccusation(6, 5), signAccusation(7, 5)},
 		"equivocation after a stage": {first, signStage(second, protocol.Hash{2}), signStage(second, protocol.Hash{3})},
 	} {
-		var rounds []*round
+		var rounds []*testRun
 		for _, operator := range []int{1, 6, 7, 8, 9} {
 			r := newOpenedRound(operator)
 			if operator != 1 {
@@ -155,7 +97,7 @@ func TestRecordLimitCannotSplitHonestOperators(t *testing.T) {
 }
 
 func TestEquivocatorIsExcluded(t *testing.T) {
-	var rounds []*round
+	var rounds []*testRun
 	for _, operator := range []int{1, 6, 7, 8, 9} {
 		r := newOpenedRound(operator)
 		r.receiveRecords(signStage(decidedInput.FirstStage(0, 2), protocol.Hash{byte(operator)}))
@@ -171,8 +113,8 @@ func TestRecordsMayArriveBeforeTheirStages(t *testing.T) {
 	for _, record := range slices.Backward(newChainRecords(decidedInput, 2, 3, 4, 5, 6).Records) {
 		r.receiveRecords(record)
 	}
-	if len(r.chains) != 1 || !r.isViable(r.chains[0]) {
-		t.Errorf("%d chains and %d orphans, expected one chain with all its proofs", len(r.chains), len(r.orphans))
+	if len(r.log.chains) != 1 || !r.isViable(r.log.chains[0]) {
+		t.Errorf("%d chains and %d orphans, expected one chain with all its proofs", len(r.log.chains), len(r.log.orphans))
 	}
 }
 
@@ -180,7 +122,50 @@ func TestRecordsMayArriveBeforeTheirStages(t *testing.T) {
 func TestStageWaitsForTheHashOfItsInput(t *testing.T) {
 	r := newOpenedRound(3)
 	r.receiveRecords(newChainRecords(decidedInput, 2).Records...)
-	if r.finishTask(shuffleTask, r.attempt.lists[2], getTestHash(ListFile, 3), getTestHash(ColumnAFile, 3)); r.recordCounts[3] != 0 {
+	if r.finishTask(shuffleTask, r.attempt.lists[2], getTestHash(ListFile, 3), getTestHash(ColumnAFile, 3)); r.log.recordCounts[3] != 0 {
 		t.Error("the stage was signed before its input was hashed")
+	}
+}
+
+func TestStageIsSignedOnlyForTheSignedInput(t *testing.T) {
+	f := newFixtureAt(3)
+	f.Decide(testRound, decidedInput.InputRoot, testRowCount, 1)
+	f.runJobs()
+	shuffle := f.jobs[slices.IndexFunc(f.jobs, func(job machine.Job) bool { _, ok := job.(Shuffle); return ok })].(Shuffle)
+	f.HandleResult(Done{Task: shuffle.Task, Hashes: []protocol.Hash{{20}, {21}}})
+	stage := decidedInput.FirstStage(0, 2)
+	stage.OutputList = protocol.Hash{99}
+	f.HandleMessage(2, Records{testRound, []Record{{Stage: &roundrecord.SignedStage{Stage: stage, Signature: machinetest.Sign(2, stage.Statement())}}}})
+	f.jobs = f.env.TakeEffects().Jobs
+	if count := f.rounds[0].log.recordCounts[3]; count != 0 || countJobs[Shuffle](f) != 1 {
+		t.Errorf("%d own records and %d new shuffles, expected 0 and 1", count, countJobs[Shuffle](f))
+	}
+}
+
+func TestOnlyOldestRoundRuns(t *testing.T) {
+	f := newFixture()
+	for number := range uint64(50) {
+		f.Decide(number+1, decidedInput.InputRoot, testRowCount, 1)
+	}
+	if f.runJobs(); countJobs[OpenInput](f) != 1 {
+		t.Errorf("%d of 50 overdue rounds were opened, expected 1", countJobs[OpenInput](f))
+	}
+}
+
+func signRing(operators ...byte) Record {
+	ring := RingOrder{Operators: operators}
+	ring.Signature = machinetest.Sign(2, ring.Statement(testRound))
+	return Record{Ring: &ring}
+}
+
+func TestLeaderCanChangeTheRingOnlyByLeavingIt(t *testing.T) {
+	r := newOpenedRound(1)
+	r.receiveRecords(signRing(2, 1, 3, 4, 5, 6, 7, 8, 9), signRing(2, 3, 1, 4, 5, 6, 7, 8, 9))
+	if !slices.Equal(r.attempt.order, rosterOrder[1:]) {
+		t.Errorf("order %v after two ring orders, expected %v", r.attempt.order, rosterOrder[1:])
+	}
+	r = newOpenedRound(1)
+	if r.receiveRecords(newChainRecords(decidedInput, 2).Records[0], signRing(2, 1, 3, 4, 5, 6, 7, 8, 9)); !r.hasAccused(2) {
+		t.Error("a leader that started the roster's ring and then signed another was not accused")
 	}
 }

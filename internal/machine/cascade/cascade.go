@@ -1,12 +1,12 @@
 // Package cascade is the state machine that takes a round from its input set to
-// its output: who shuffles, which files to fetch from whom, and when a decryption
-// share may be released. It handles only hashes and signed records. Package mixer
-// runs its jobs.
+// its output: who shuffles, which files to fetch, and whom to stop waiting for. It
+// handles only hashes and signed records. Package mixer runs its jobs, package gate
+// says when a share may be released, and package sources chooses whom to download from.
 //
 // An attempt is the ring of operators without the excluded ones. Exclusion follows
 // from signed records that every operator relays, so operators converge on one
-// attempt without running an agreement. Each planning pass lists the jobs that
-// should be running, and cancels the rest.
+// attempt without running an agreement. Each planning pass lists the jobs, downloads
+// and waits that should be running, and ends the rest.
 package cascade
 
 import (
@@ -15,54 +15,65 @@ import (
 	"time"
 
 	"petrel.example/petrel/internal/machine"
+	"petrel.example/petrel/internal/machine/cascade/gate"
 	"petrel.example/petrel/protocol"
 )
 
 const (
-	// planInterval is how often the timeout and suspicions are checked. Messages and
+	// planInterval is how often waits and suspicions are checked. Messages and
 	// results take effect at once.
 	planInterval = 50 * time.Millisecond
 	// futureRoundCount is how far past the newest local round a peer's records are kept.
 	futureRoundCount = 2
+
+	defaultMinRelayedRowCount = 4096
 )
 
 // Peers is the failure detector.
 type Peers interface {
 	IsSuspected(operator int) bool
+	// GetIdleTime returns how long ago anything arrived from operator.
+	GetIdleTime(operator int) time.Duration
+	// GetTimeout returns the idle time after which a peer is suspected. It grows with the load.
+	GetTimeout() time.Duration
 	// GetClockOffset returns the operator's clock minus the local one, less the message delay.
 	GetClockOffset(operator int) time.Duration
+}
+
+// Options configures a Cascade. The zero value has the defaults.
+type Options struct {
+	// MinRelayedRowCount is the size from which lists travel around the ring. Below it,
+	// direct copies arrive sooner.
+	MinRelayedRowCount int
+}
+
+// host is the state that outlives a round.
+type host struct {
+	env        *machine.Env
+	peers      Peers
+	options    Options
+	decisions  gate.Decisions
+	topology   topology
+	stragglers stragglers
 }
 
 // Cascade schedules the shuffles and the decryption of every unpublished round.
 // It stores nothing: after a restart it learns the round from its peers.
 type Cascade struct {
-	env   *machine.Env
-	peers Peers
-
+	host
 	rounds         []*round // In ascending order.
 	forgottenRound uint64
 	newestRound    uint64
-	isHalted       bool
-	lastTaskID     uint64
 	lastTickAt     time.Duration
 	// Until graceEndsAt, slower peers may still be finishing the previous round.
 	graceEndsAt time.Duration
-
-	stragglers []straggler // By roster index.
-	// failedSources are the peers whose latest download of a signed file failed.
-	failedSources machine.OperatorSet
-	topology
-	preparation
+	preparation preparation
 }
 
 // New returns a cascade with no rounds.
-func New(env *machine.Env, peers Peers) *Cascade {
-	return &Cascade{
-		env:        env,
-		peers:      peers,
-		stragglers: make([]straggler, env.OperatorCount()+1),
-		topology:   topology{offsets: map[int][]time.Duration{}, nextOffsetsAt: clockOffsetsInterval},
-	}
+func New(env *machine.Env, peers Peers, options Options) *Cascade {
+	options.MinRelayedRowCount = cmp.Or(options.MinRelayedRowCount, defaultMinRelayedRowCount)
+	return &Cascade{host: host{env: env, peers: peers, options: options, topology: newTopology(env, peers), stragglers: newStragglers(env)}}
 }
 
 // Propose starts shuffling an input set that is not decided yet. Only a round's
@@ -78,29 +89,26 @@ func (c *Cascade) Propose(number uint64, root protocol.Hash, rowCount int) {
 // Decide fixes a round's input set. Its gate stays closed below minRowCount rows.
 func (c *Cascade) Decide(number uint64, root protocol.Hash, rowCount, minRowCount int) {
 	c.newestRound = max(c.newestRound, number)
-	if r := c.openRound(number); r != nil && !r.isDecided {
+	if r := c.openRound(number); r != nil && c.decisions.Decide(number, root, rowCount, minRowCount) {
 		r.setInput(root, rowCount)
-		r.isDecided, r.minRowCount = true, minRowCount
 		c.plan()
 	}
 }
 
 // Release reports that the release rule permits decrypting a decided round.
 func (c *Cascade) Release(number uint64) {
-	if r := c.findRound(number); r != nil && r.isDecided && !r.isReleased {
-		r.isReleased = true
-		c.plan()
-	}
+	c.decisions.Release(number)
+	c.plan()
 }
 
 // GetOutput returns the output root of a round that has been decrypted.
 func (c *Cascade) GetOutput(number uint64) (protocol.Hash, bool) {
 	r := c.findRound(number)
 	switch {
-	case r == nil || c.isHalted:
+	case r == nil || c.IsHalted():
 		return protocol.Hash{}, false
 	case r.input.RowCount == 0:
-		return r.input.InputRoot, r.isReleased // Both trees are empty.
+		return r.input.InputRoot, c.decisions.IsReleased(number) // Both trees are empty.
 	}
 	return r.outputRoot, r.hasOutput
 }
@@ -111,25 +119,33 @@ func (c *Cascade) Forget(lastRound uint64) {
 		return
 	}
 	if r := c.findActiveRound(); r != nil && r.number <= lastRound {
-		c.graceEndsAt = c.env.Uptime + r.getTimeout()
-		r.reviewStragglers()
+		c.graceEndsAt, c.preparation.previousRowCount = c.env.Uptime+r.timing.getBudget(), r.input.RowCount
+		r.settleDebts()
 	}
 	c.forgottenRound, c.newestRound = lastRound, max(c.newestRound, lastRound)
 	c.rounds = slices.DeleteFunc(c.rounds, func(r *round) bool { return r.number <= lastRound })
+	c.decisions.Forget(lastRound)
 	c.env.Start(Discard{lastRound})
 	c.plan()
 }
 
 // Halt closes the decryption gate permanently. The caller has seen a fork.
 func (c *Cascade) Halt() {
-	c.isHalted = true
+	c.decisions.Halt()
 	for _, r := range c.rounds {
-		r.cancelUnplannedTasks()
+		r.work.cancelUnplannedTasks()
 	}
 }
 
 // IsHalted reports whether the decryption gate is closed permanently.
-func (c *Cascade) IsHalted() bool { return c.isHalted }
+func (c *Cascade) IsHalted() bool { return c.decisions.IsHalted() }
+
+// IsStraggler reports whether this operator will accuse operator at the start of the next round.
+// It is false once that round is late, so that a minority's opinion cannot replace leaders for ever.
+func (c *Cascade) IsStraggler(operator int) bool {
+	next := c.forgottenRound + 1
+	return c.env.Wall.Sub(c.env.Network.Cutoff(next)) < c.peers.GetTimeout() && c.stragglers.contains(operator, next, c.preparation.getExpectedRowCount())
+}
 
 // Restore implements machine.Machine. The cascade has no records.
 func (c *Cascade) Restore(string, []byte) error { return nil }
@@ -138,15 +154,14 @@ func (c *Cascade) Restore(string, []byte) error { return nil }
 func (c *Cascade) HandleMessage(sender int, message machine.Message) {
 	switch message := message.(type) {
 	case Records:
-		if r := c.openRound(message.Round); r != nil && r.addRecords(message.Records) {
+		if r := c.openRound(message.Round); r != nil && r.log.addRecords(message.Records) {
 			c.plan()
 		}
 	case ClockOffsets:
-		if len(message.Offsets) == c.env.OperatorCount() {
-			c.offsets[sender] = message.Offsets
-		}
+		c.topology.setOffsets(sender, message.Offsets)
 	case Status:
-		if r := c.findRound(message.Round); r != nil && r.handleStatus(sender, message) {
+		c.stragglers.setRowDecodeTime(sender, message.RowDecodeTime)
+		if r := c.findRound(message.Round); r != nil && r.statuses.handleStatus(sender, message, r.log) {
 			c.plan()
 		}
 	}
@@ -156,10 +171,18 @@ func (c *Cascade) HandleMessage(sender int, message machine.Message) {
 func (c *Cascade) HandleResult(result machine.Result) {
 	switch result := result.(type) {
 	case ProbeEnded:
-		c.stragglers[result.Peer].hasFailedProbe = !result.IsComplete
+		c.stragglers.probes.handleResult(result)
+	case SpeedMeasured:
+		c.stragglers.setRowDecodeTime(c.env.Self, result.RowDecodeTime)
+		c.env.Broadcast(Status{RowDecodeTime: result.RowDecodeTime})
+	case Progress:
+		if r := c.findRound(result.Task.Round); r != nil {
+			r.downloads.observeProgress(result)
+		}
 	case taskResult:
 		if r := c.findRound(result.GetTask().Round); r != nil {
-			r.handleResult(result)
+			// The transcript may have a damaged file, so SetMix is repeated.
+			r.hasOutput = !r.work.handleResult(result) && r.hasOutput
 			c.plan()
 		}
 	}
@@ -173,13 +196,14 @@ func (c *Cascade) Tick() {
 	}
 	c.lastTickAt = c.env.Uptime
 	if r := c.findActiveRound(); r != nil {
-		r.advanceClock(elapsed)
+		r.advanceTime(elapsed, c.env.Uptime >= c.graceEndsAt)
 	}
 	c.plan()
+	c.prepareCutoff()
 }
 
 func (c *Cascade) plan() {
-	if r := c.findActiveRound(); r != nil && !c.isHalted {
+	if r := c.findActiveRound(); r != nil && !c.IsHalted() {
 		r.planRound()
 	}
 }
@@ -214,9 +238,19 @@ func (c *Cascade) openRound(number uint64) *round {
 	}
 	index, ok := c.searchRounds(number)
 	if !ok {
-		c.rounds = slices.Insert(c.rounds, index, newRound(c, number))
+		c.rounds = slices.Insert(c.rounds, index, newRound(&c.host, number))
 	}
 	return c.rounds[index]
 }
 
-func (c *Cascade) getMaxFaultCount() int { return c.env.OperatorCount() - c.env.Quorum() }
+func getMaxFaultCount(env *machine.Env) int { return env.OperatorCount() - env.Quorum() }
+
+// selectOperators returns the operators of the roster for which matches is true.
+func selectOperators(env *machine.Env, matches func(operator int) bool) (operators machine.OperatorSet) {
+	for operator := 1; operator <= env.OperatorCount(); operator++ {
+		if matches(operator) {
+			operators.Add(operator)
+		}
+	}
+	return operators
+}

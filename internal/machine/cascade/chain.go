@@ -1,29 +1,72 @@
 package cascade
 
 import (
+	"crypto/sha256"
+	"encoding/binary"
 	"slices"
-	"time"
 
-	"petrel.example/petrel/internal/machine"
 	"petrel.example/petrel/internal/roundrecord"
+	"petrel.example/petrel/protocol"
 )
 
-// chain is a sequence of at least a quorum of signed stages. It embeds the last one.
+// stage is a signed shuffle.
+type stage struct {
+	roundrecord.Stage
+	record  roundrecord.SignedStage
+	id      protocol.Hash
+	path    protocol.Hash
+	lineage []*stage // From position 1 to this stage.
+	chain   *chain   // The chain that ends here. Nil below a quorum.
+}
+
+// findStage returns the stage of operator among s and its ancestors, or nil.
+func (s *stage) findStage(operator int) *stage {
+	for _, ancestor := range s.getLineage() {
+		if ancestor.Operator == operator {
+			return ancestor
+		}
+	}
+	return nil
+}
+
+// getLineage also accepts nil, which stands for the input list.
+func (s *stage) getLineage() []*stage {
+	if s == nil {
+		return nil
+	}
+	return s.lineage
+}
+
+func (s *stage) getFile(kind FileKind) File {
+	return File{Kind: kind, RowCount: s.RowCount, Scope: s.path, Operator: s.Operator}
+}
+
+// A path is a hash of an input root, an epoch and the shufflers so far. It names
+// a list before any stage is signed. Attempts share the paths of their common prefix.
+func startPath(root protocol.Hash, epoch uint64) protocol.Hash {
+	return sha256.Sum256(binary.BigEndian.AppendUint64(root[:], epoch))
+}
+
+func extendPath(path protocol.Hash, operator int) protocol.Hash {
+	return sha256.Sum256(append(path[:], byte(operator)))
+}
+
+// NameLists returns the input list, followed by the output list of each shuffler in order.
+func NameLists(input File, epoch uint64, order []int) []File {
+	lists, path := []File{input}, startPath(input.Scope, epoch)
+	for _, operator := range order {
+		path = extendPath(path, operator)
+		lists = append(lists, File{Kind: ListFile, RowCount: input.RowCount, Scope: path, Operator: operator})
+	}
+	return lists
+}
+
+// chain is a sequence of at least a quorum of signed stages, with the records that refer to it. It embeds the last stage.
 type chain struct {
 	*stage
 	order  []int
 	proofs []*roundrecord.ShuffleProof // By position, from 0. Nil until announced.
 	slices []*slice
-
-	isVerified  bool
-	isRejected  bool
-	gated       GatedList           // Zero until the gate has opened.
-	heldProvers machine.OperatorSet // The shufflers whose proof files are held.
-
-	signedAt                time.Duration // By Env.Uptime.
-	sinceSigned, sinceGated stopwatch
-	// These start once a quorum of the proofs, or of the slices, is held. The first uses Env.Uptime.
-	sinceQuorumProved, sinceQuorumCombined stopwatch
 }
 
 func newChain(last *stage) *chain {
@@ -99,114 +142,26 @@ func (c *chain) isDisputed(index int) bool {
 	return index > 0 && c.proofs[index] != nil && c.proofs[index-1] != nil && !c.isLinked(index)
 }
 
-// isViable reports whether c starts at the round's input, and has linked proofs
-// from all its shufflers that are not known to be invalid.
-func (r *round) isViable(c *chain) bool {
-	for index := range c.proofs {
-		if !c.isLinked(index) {
-			return false
-		}
-	}
-	return !c.isRejected && c.InputRoot == r.input.InputRoot && c.RowCount == r.input.RowCount && c.lineage[0].InputList == r.input.List
+// slice is a range of a chain's last list, with the records that refer to it.
+type slice struct {
+	roundrecord.Slice
+	chain       *chain
+	index       int
+	shares      []roundrecord.Share
+	checkShares []roundrecord.CheckShare
 }
 
-// holdsChain reports whether c is viable, and this operator has all its files.
-func (r *round) holdsChain(c *chain) bool {
-	if !r.isViable(c) || r.getHash(c.getFile(ListFile)) != c.OutputList {
-		return false
+// ListSlices tiles rowCount rows with one non-empty slice for each shuffler, as far as the rows go.
+func ListSlices(rowCount, shufflerCount int) []roundrecord.Slice {
+	rows := make([]roundrecord.Slice, min(rowCount, shufflerCount))
+	for i := range rows {
+		rows[i] = roundrecord.Slice{Start: i * rowCount / len(rows), End: (i + 1) * rowCount / len(rows)}
 	}
-	for index := range c.proofs {
-		if slices.ContainsFunc(c.listProofFiles(index), func(d download) bool { return r.getHash(d.file) != d.hash }) {
-			return false
-		}
-	}
-	return true
+	return rows
 }
 
-// planOwnProof proves the stage own, whose secrets the mixer holds, for the chain c.
-func (r *round) planOwnProof(c *chain, own *stage) {
-	files := c.listProofFiles(own.Position - 1)
-	key := taskKey{kind: proveTask, file: files[0].file}
-	if c.proofs[own.Position-1] != nil {
-		if !r.taskByKey[key].isDone() {
-			r.accuseOperator(r.env.Self) // A file is damaged, and a second proof would be an equivocation.
-		}
-		return
-	}
-	proved := r.planTask(key, func(t *task) Job {
-		job := Prove{Task: t.Task, Stages: c.listStages(), Position: own.Position, Proof: key.file}
-		t.inputs, t.outputs = []File{own.getFile(ListFile)}, []File{job.Proof}
-		if own != c.stage {
-			job.ColumnB = files[1].file
-			t.outputs = append(t.outputs, job.ColumnB)
-		}
-		return job
-	})
-	if proved.isDone() {
-		proof := roundrecord.ShuffleProof{Round: r.number, Chain: c.id, Position: own.Position, Operator: r.env.Self,
-			Input: proved.Input, Output: proved.Output, Proof: proved.Hashes[0]}
-		proof.Signature = r.env.Keys.Sign(proof.Statement())
-		r.announceRecord(Record{Proof: &proof}, c.stage)
-	}
-}
+func (s *slice) getCombiner() int { return s.chain.order[s.index] }
 
-// planChain fetches and verifies c, and decrypts it once its gate is open.
-func (r *round) planChain(c *chain) {
-	r.offerChainFiles(c)
-	list := c.getFile(ListFile)
-	isListHeld := r.planFetch(download{list, c.OutputList, c.Operator, r.findRelay(c.Operator, 0)})
-	c.heldProvers = 0
-	for index, s := range c.lineage {
-		isHeld := true
-		for _, d := range c.listProofFiles(index) {
-			isHeld = r.planFetch(d) && isHeld
-			if d.file.Kind == ColumnBFile {
-				r.planPreload(d.file)
-			}
-		}
-		if isHeld {
-			c.heldProvers.Add(s.Operator)
-			r.recordEvent(EventProofReceived, s.Operator, c.id)
-		}
-	}
-	if !isListHeld {
-		return
-	}
-	r.recordEvent(EventListReceived, c.Operator, c.id)
-	if !c.isVerified && !c.isRejected {
-		r.planVerification(c)
-	}
-	if c.gated == (GatedList{}) {
-		c.gated, _ = r.openGate(c) // Only a halt closes it again, and that ends all planning.
-	}
-	if c.gated != (GatedList{}) {
-		r.planDecryption(c, c.gated)
-	} else if !c.isRejected {
-		r.requestSliceFiles(c)
-	}
-}
-
-// planVerification gives the verifier each linked proof whose files are held.
-func (r *round) planVerification(c *chain) {
-	t := r.planTask(taskKey{kind: verifyTask, file: c.getChainFile(ProofFile, 0)}, func(t *task) Job {
-		t.inputs = []File{r.getInputFile(), c.getFile(ListFile)}
-		return VerifyChain{t.Task, c.Stage, t.inputs[0], t.inputs[1]}
-	})
-	c.isVerified, c.isRejected = t.isDone(), t.isRejected()
-	if c.isVerified {
-		r.recordEvent(EventChainVerified, 0, c.id)
-	}
-	for index, s := range c.lineage {
-		isReady := c.heldProvers.Contains(s.Operator) && c.isLinked(index)
-		if t == nil || t.state != taskRunning || !isReady || t.addedProvers.Contains(s.Operator) {
-			continue
-		}
-		t.addedProvers.Add(s.Operator)
-		job := AddProof{Task: t.Task, Record: *c.proofs[index]}
-		for i, d := range c.listProofFiles(index) {
-			*[]*File{&job.Proof, &job.ColumnB, &job.ColumnA}[i] = d.file
-			t.inputs = append(t.inputs, d.file)
-		}
-		r.env.Start(job)
-	}
+func (s *slice) getFile(kind FileKind, operator int) File {
+	return File{Kind: kind, RowCount: s.End - s.Start, Scope: s.chain.id, Operator: operator, Slice: s.index}
 }

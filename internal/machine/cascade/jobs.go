@@ -3,6 +3,7 @@ package cascade
 import (
 	"time"
 
+	"petrel.example/petrel/internal/machine/cascade/gate"
 	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/protocol"
 )
@@ -112,6 +113,15 @@ type PrepareShare struct {
 	Slice roundrecord.Slice
 }
 
+// GatedList is a list that has passed the gate, with the name of its file.
+type GatedList struct {
+	gate.List
+	file File
+}
+
+// GetFile returns the name of the list.
+func (l GatedList) GetFile() File { return l.file }
+
 // CreateShare writes this operator's share of a slice.
 type CreateShare struct {
 	Task
@@ -201,16 +211,23 @@ type ProbeEnded struct {
 	IsComplete bool
 }
 
+// MeasureSpeed decodes as many points as a list of RowCount rows has, on all cores, and reports SpeedMeasured.
+type MeasureSpeed struct{ RowCount int }
+
+// SpeedMeasured is the result of MeasureSpeed: its duration, divided by its rows.
+type SpeedMeasured struct{ RowDecodeTime time.Duration }
+
 // Discard cancels the jobs and releases the files of all rounds up to LastRound.
 type Discard struct{ LastRound uint64 }
 
-func (Task) isCascadeJob()       {}
-func (SetMix) isCascadeJob()     {}
-func (DropFile) isCascadeJob()   {}
-func (Precompute) isCascadeJob() {}
-func (WarmUp) isCascadeJob()     {}
-func (Probe) isCascadeJob()      {}
-func (Discard) isCascadeJob()    {}
+func (Task) isCascadeJob()         {}
+func (SetMix) isCascadeJob()       {}
+func (DropFile) isCascadeJob()     {}
+func (Precompute) isCascadeJob()   {}
+func (WarmUp) isCascadeJob()       {}
+func (Probe) isCascadeJob()        {}
+func (MeasureSpeed) isCascadeJob() {}
+func (Discard) isCascadeJob()      {}
 
 // Done reports that a job succeeded.
 type Done struct {
@@ -221,6 +238,7 @@ type Done struct {
 	DecodeTime time.Duration
 	// Input and Output, from Prove, are the hashes of the two projections.
 	Input, Output roundrecord.Projection
+	Verdict       gate.Verdict // From VerifyChain.
 	CheckShare    []byte
 	OutputRoot    protocol.Hash
 }

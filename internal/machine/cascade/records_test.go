@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"petrel.example/petrel/internal/machine"
+	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/protocol"
 )
 
@@ -23,15 +24,15 @@ func TestRefusedRecordsCostAtMostOneVerification(t *testing.T) {
 	keys := &countingKeys{Keys: f.env.Keys}
 	f.env.Keys = keys
 	r := f.openRound(testRound)
-	r.recordCounts[3] = r.getRecordLimit()
+	r.log.recordCounts[3] = r.log.getRecordLimit()
 	overLimit, forged := newChainRecords(decidedInput, 3).Records[0], newChainRecords(decidedInput, 2).Records[0]
 	forged.Stage.Signature.Bytes[0]++
 	f.HandleMessage(2, Records{testRound, slices.Repeat([]Record{overLimit, forged}, 100)})
 	if keys.verifyCount != 1 {
 		t.Errorf("%d verifications, expected 1", keys.verifyCount)
 	}
-	if f.HandleMessage(4, newChainRecords(decidedInput, 4)); len(r.stageByID) != 1 {
-		t.Errorf("%d stages, expected only that of the next message", len(r.stageByID))
+	if f.HandleMessage(4, newChainRecords(decidedInput, 4)); len(r.log.stageByID) != 1 {
+		t.Errorf("%d stages, expected only that of the next message", len(r.log.stageByID))
 	}
 }
 
@@ -43,5 +44,16 @@ func TestRepeatedStatusGetsOneAnswer(t *testing.T) {
 	}
 	if answers := f.env.TakeEffects().Messages; len(answers) != 2 {
 		t.Errorf("%d answers, expected one for each of 2 senders", len(answers))
+	}
+}
+
+func TestRecordsOfOneSignerAreBounded(t *testing.T) {
+	f := newFixture()
+	for i := range 1000 {
+		f.HandleMessage(2, newChainRecords(roundrecord.ChainInput{Round: testRound, RowCount: i + 1, List: decidedInput.List}, 2))
+		f.HandleMessage(2, Records{Round: uint64(i)})
+	}
+	if r := f.rounds[0]; len(f.rounds) != futureRoundCount || len(r.log.records) != r.log.getRecordLimit() {
+		t.Errorf("kept %d rounds and %d records, expected %d and %d", len(f.rounds), len(r.log.records), futureRoundCount, r.log.getRecordLimit())
 	}
 }

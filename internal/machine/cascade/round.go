@@ -1,7 +1,6 @@
 package cascade
 
 import (
-	"slices"
 	"time"
 
 	"petrel.example/petrel/internal/machine"
@@ -9,85 +8,93 @@ import (
 	"petrel.example/petrel/protocol"
 )
 
-// round is the state of one unpublished round.
+// components are the parts of a round that the planners of its shuffles and of its decryption share.
+type components struct {
+	*host
+	number    uint64
+	log       *recordLog
+	statuses  *statusExchange
+	work      *workspace
+	downloads *downloader
+	budgets   *budgets
+	timeline  *timeline
+
+	// updateTiming sets these.
+	timing      timing
+	unreachable machine.OperatorSet
+}
+
+// round plans one unpublished round.
 type round struct {
-	*Cascade
-	number     uint64
-	ring       []int // All operators, in the order in which they would shuffle.
-	leaderRing []int // From the RingOrder, if any.
-
-	input       roundrecord.ChainInput // List is zero until OpenInput is done.
-	minRowCount int
-	isDecided   bool
-	isReleased  bool
-
-	recordLog
-	statusExchange
-	exclusions
-	progressClock
-
-	attempt   attempt
-	tasks     []*task // Running and finished ones, in the order of their start.
-	taskByKey map[taskKey]*task
-	retryAt   time.Duration
-	files     []*fileState
-	fileByKey map[File]*fileState
-	passCount int // Of planning passes.
-	offers    map[Offer]bool
-	events    map[eventKey]bool
+	components
+	input      roundrecord.ChainInput // List is zero until OpenInput is done.
+	exclusions *exclusions
+	attempt    attempt
+	runs       map[*chain]*chainRun
 
 	hasOutput  bool
 	outputRoot protocol.Hash
 }
 
-func newRound(c *Cascade, number uint64) *round {
-	return &round{
-		Cascade:        c,
-		number:         number,
-		ring:           c.listRosterRing(number),
-		recordLog:      newRecordLog(c.env.OperatorCount()),
-		statusExchange: statusExchange{peerStatuses: make([]Status, c.env.OperatorCount()+1)},
-		exclusions:     exclusions{accusers: map[exclusionKey]machine.OperatorSet{}, equivocators: map[exclusionKey]bool{}},
-		taskByKey:      map[taskKey]*task{},
-		fileByKey:      map[File]*fileState{},
-		offers:         map[Offer]bool{},
-		events:         map[eventKey]bool{},
-	}
+func newRound(h *host, number uint64) *round {
+	events, work, statuses := newTimeline(h.env, number), newWorkspace(h.env, number), newStatusExchange(h.env)
+	r := &round{exclusions: newExclusions(h.env, number), runs: map[*chain]*chainRun{}}
+	r.components = components{host: h, number: number, log: newRecordLog(h.env, number, r.exclusions, events), statuses: statuses,
+		work: work, downloads: newDownloader(work, statuses), budgets: newBudgets(h.env.OperatorCount()), timeline: events}
+	return r
 }
 
 func (r *round) setInput(root protocol.Hash, rowCount int) {
-	if r.input.InputRoot != root || r.input.RowCount != rowCount {
-		r.cancelUnplannedTasks()
-		r.dropFilesExcept(nil)
-		r.input, r.attempt = roundrecord.ChainInput{Round: r.number, InputRoot: root, RowCount: rowCount}, attempt{}
-		if rowCount > 0 {
-			r.proposeRing()
+	if r.input.InputRoot == root && r.input.RowCount == rowCount {
+		return
+	}
+	if rowCount > 0 && r.log.recordCounts[r.env.Self] == 0 {
+		if order := r.topology.signRingOrder(r.number); order != nil {
+			r.log.announceRecord(Record{Ring: order}, nil)
 		}
 	}
+	r.work.cancelUnplannedTasks()
+	r.work.dropFilesExcept(nil)
+	r.input, r.attempt = roundrecord.ChainInput{Round: r.number, InputRoot: root, RowCount: rowCount}, attempt{}
 }
 
 func (r *round) getInputFile() File {
 	return File{Kind: ListFile, RowCount: r.input.RowCount, Scope: r.input.InputRoot}
 }
 
-// planRound repeats the planning pass until it signs no further record, since
-// each record can enable more jobs.
+// advanceTime charges the waits of the last pass. Budgets are charged only while peers can be
+// expected to make progress: before the decision, a peer may not have seen this input set.
+func (r *round) advanceTime(elapsed time.Duration, hasGraceEnded bool) {
+	hasQuorum := selectOperators(r.env, r.peers.IsSuspected).Len() <= getMaxFaultCount(r.env)
+	if hasGraceEnded && hasQuorum && r.decisions.IsDecided(r.number) && !r.input.List.IsZero() {
+		r.budgets.advance(elapsed)
+	}
+	r.work.observeJobDurations()
+	// Budgets for an unknown link rate are long, so a late round measures it.
+	if r.input.RowCount >= minProbedRowCount && r.budgets.getLargestCharge() > r.timing.stall {
+		r.stragglers.probes.measureUnknownRate(r.input.RowCount)
+	}
+}
+
+// planRound repeats the planning pass until it signs no further record and deletes
+// no file, since each can enable more jobs.
 func (r *round) planRound() {
-	for recordCount := -1; recordCount != len(r.records); {
-		recordCount = len(r.records)
-		r.passCount++
+	r.updateTiming()
+	for hasChanged := true; hasChanged; {
+		recordCount := len(r.log.records)
 		r.planTasks()
-		r.cancelUnplannedTasks()
+		hasChanged = r.downloads.planFetches(r.attempt.predecessors) || recordCount != len(r.log.records)
+		r.work.cancelUnplannedTasks()
 	}
 	r.sendStatus()
 }
 
-// planTasks marks every job that should be running now, and starts the new ones.
+// planTasks lists every job, download and wait that should be running now.
 func (r *round) planTasks() {
-	r.requests = nil
+	r.statuses.requests = nil
 	r.updateAttempt()
-	r.offerLists()
 	r.accuseFailedOperators()
+	r.budgets.endWaits()
 	isInputHeld := r.planInput()
 	r.followStages()
 	r.planOwnStage()
@@ -98,33 +105,39 @@ func (r *round) planTasks() {
 	current := r.attempt.getChain()
 	if current != nil {
 		r.planChain(current)
-		r.monitorProofs(current)
+		r.awaitProofs(current)
 	} else {
-		r.monitorStages()
+		r.awaitStage()
 	}
-	// A chain with all its proofs may have passed a peer's gate, whoever was excluded since.
-	for _, c := range r.chains {
+	for _, c := range r.log.chains {
+		// A chain with all its proofs may have passed a peer's gate, whoever was excluded since.
 		if c != current && r.isViable(c) {
 			r.planChain(c)
-		} else if c != current {
-			r.planProofEvidence(c)
 		}
+		r.planProofEvidence(c)
 	}
-	r.planFileCheck()
+	r.work.planFileCheck(r.budgets.now, 2*r.timing.getBudget())
 }
 
 // planInput reports whether the input list is held.
 func (r *round) planInput() bool {
 	file := r.getInputFile()
-	opened := r.planTask(taskKey{kind: openTask, file: file}, func(t *task) Job {
+	opened := r.work.planTask(taskKey{kind: openTask, file: file}, func(t *task) Job {
 		t.outputs = []File{file}
 		return OpenInput{t.Task, file}
 	})
 	if opened.isDone() {
-		r.input.List, r.decodeTime = opened.Hashes[0], opened.DecodeTime
-		r.recordEvent(EventInputOpened, 0, file.Scope)
+		r.input.List = opened.Hashes[0]
+		r.timeline.record(EventInputOpened, 0, file.Scope)
 	}
 	return opened.isDone()
+}
+
+// timeline records each event of a round once.
+type timeline struct {
+	env        *machine.Env
+	round      uint64
+	isRecorded map[eventKey]bool
 }
 
 type eventKey struct {
@@ -133,15 +146,13 @@ type eventKey struct {
 	scope    protocol.Hash
 }
 
-// recordEvent adds an event to the timeline, once for each scope.
-func (r *round) recordEvent(name string, operator int, scope protocol.Hash) {
-	if key := (eventKey{name, operator, scope}); !r.events[key] {
-		r.events[key] = true
-		r.env.RecordEvent(r.number, name, operator)
-	}
+func newTimeline(env *machine.Env, round uint64) *timeline {
+	return &timeline{env, round, map[eventKey]bool{}}
 }
 
-// hasQuorum reports whether enough operators are unsuspected to finish the round.
-func (r *round) hasQuorum() bool {
-	return len(slices.DeleteFunc(slices.Clone(r.ring), r.peers.IsSuspected)) >= r.env.Quorum()
+func (t *timeline) record(name string, operator int, scope protocol.Hash) {
+	if key := (eventKey{name, operator, scope}); !t.isRecorded[key] {
+		t.isRecorded[key] = true
+		t.env.RecordEvent(t.round, name, operator)
+	}
 }

@@ -11,7 +11,7 @@ import (
 type combination struct {
 	sharers    machine.OperatorSet // Empty, or a quorum.
 	sinceStart stopwatch
-	// isRacing is set after a timeout. All shares are then fetched, and the first complete ones are used.
+	// isRacing is set once a share is late. All shares are then fetched, and the first complete ones are used.
 	isRacing bool
 	// rejectedSharers sent an invalid share. It may be a splice of two valid ones
 	// from before and after a restart, so they are asked again as a last resort.
@@ -23,49 +23,39 @@ const spareSharerCount = 1
 
 // isDefaultSharer reports whether operator is the combiner of the slice at index or
 // one of the shufflers just before it. So all shufflers make equally many shares.
-func (r *round) isDefaultSharer(order []int, index, operator int) bool {
+func (c *components) isDefaultSharer(order []int, index, operator int) bool {
 	position := slices.Index(order, operator)
-	return position >= 0 && (index-position+len(order))%len(order) < r.env.Quorum()+spareSharerCount
+	return position >= 0 && (index-position+len(order))%len(order) < c.env.Quorum()+spareSharerCount
 }
 
-// hasEnoughShares reports whether a quorum has announced shares of s. A slow operator then saves the work of its own.
-func (r *round) hasEnoughShares(s *slice) bool {
-	var sharers machine.OperatorSet
-	for _, share := range s.shares {
-		if !r.peers.IsSuspected(share.Operator) {
-			sharers.Add(share.Operator)
-		}
+// planRequestedShare makes this operator's share of s if any operator needs it.
+func (d *decryption) planRequestedShare(s *sliceRun) {
+	file, recipients := s.getFile(ShareFile, d.env.Self), d.statuses.listRequesters(ShareRequest{d.chain.id, s.index})
+	if d.isDefaultSharer(d.chain.order, s.index, d.env.Self) {
+		recipients = append(recipients, s.getCombiner())
 	}
-	return sharers.Len() >= r.env.Quorum() && !sharers.Contains(r.env.Self)
-}
-
-func (r *round) isShareNeeded(s *slice) bool {
-	isRequest := func(request ShareRequest) bool {
-		return request.Slice == s.index && request.Chain == s.chain.id
+	for _, recipient := range recipients {
+		d.work.offerFile(file, UrgencyShare, recipient)
 	}
 	// A share that has been started is finished, so that requests cannot repeat the work.
-	return r.isDefaultSharer(s.chain.order, s.index, r.env.Self) && !r.hasEnoughShares(s) || s.sharers.Contains(r.env.Self) ||
-		r.fileByKey[s.getFile(ShareFile, r.env.Self)] != nil ||
-		slices.ContainsFunc(r.peerStatuses, func(status Status) bool { return slices.ContainsFunc(status.Requests, isRequest) })
-}
-
-func (r *round) planShare(s *slice, list GatedList) {
-	file := s.getFile(ShareFile, r.env.Self)
-	created := r.planTask(taskKey{kind: shareTask, file: file}, func(t *task) Job {
-		t.inputs, t.outputs = []File{list.file}, []File{file}
-		return CreateShare{t.Task, list, s.Slice, file}
+	if len(recipients) == 0 && !s.sharers.Contains(d.env.Self) && d.work.fileByKey[file] == nil {
+		return
+	}
+	created := d.work.planTask(taskKey{kind: shareTask, file: file}, func(t *task) Job {
+		t.inputs, t.outputs = []File{d.list.file}, []File{file}
+		return CreateShare{t.Task, d.list, s.Slice, file}
 	})
-	if created.isDone() && r.findShareRecord(s, r.env.Self) == nil {
-		share := roundrecord.Share{Round: r.number, Chain: s.chain.id, Slice: s.Slice, Operator: r.env.Self, File: created.Hashes[0]}
-		share.Signature = r.env.Keys.Sign(share.Statement())
-		r.announceRecord(Record{Share: &share}, nil)
-		r.recordEvent(EventShared, r.env.Self, s.chain.id)
+	if created.isDone() && d.findShareRecord(s, d.env.Self) == nil {
+		share := roundrecord.Share{Round: d.number, Chain: d.chain.id, Slice: s.Slice, Operator: d.env.Self, File: created.Hashes[0]}
+		share.Signature = d.env.Keys.Sign(share.Statement())
+		d.log.announceRecord(Record{Share: &share}, nil)
+		d.timeline.record(EventShared, d.env.Self, d.chain.id)
 	}
 }
 
 // findShareRecord returns the signed record of the share of operator that is held, or nil.
-func (r *round) findShareRecord(s *slice, operator int) *roundrecord.Share {
-	hash := r.getHash(s.getFile(ShareFile, operator))
+func (d *decryption) findShareRecord(s *sliceRun, operator int) *roundrecord.Share {
+	hash := d.work.getHash(s.getFile(ShareFile, operator))
 	for i := range s.shares {
 		if s.shares[i].Operator == operator && s.shares[i].File == hash && !hash.IsZero() {
 			return &s.shares[i]
@@ -75,20 +65,20 @@ func (r *round) findShareRecord(s *slice, operator int) *roundrecord.Share {
 }
 
 // planCombination combines s into the file output, from the first shares that are announced.
-func (r *round) planCombination(s *slice, list GatedList, output File) {
-	r.planShareEvidence(s)
-	if r.isHeld(output) {
+func (d *decryption) planCombination(s *sliceRun, output File) {
+	d.planShareEvidence(s)
+	if d.work.isHeld(output) {
 		return
 	}
 	key := taskKey{kind: combineTask, file: output}
-	if r.reviewCombination(s, r.taskByKey[key]); s.sharers == 0 {
-		s.sharers = r.selectSharers(s)
+	if d.reviewCombination(s, d.work.taskByKey[key]); s.sharers == 0 {
+		s.sharers = d.selectSharers(s)
 	}
 	var shares []File
 	defaultCount := 0
-	for operator := 1; operator <= r.env.OperatorCount(); operator++ {
+	for operator := 1; operator <= d.env.OperatorCount(); operator++ {
 		file := s.getFile(ShareFile, operator)
-		isDefault := r.isDefaultSharer(s.chain.order, s.index, operator) && !r.hasSharerFailed(s, operator)
+		isDefault := d.isDefaultSharer(d.chain.order, s.index, operator) && !d.hasSharerFailed(s, operator)
 		if isDefault {
 			defaultCount++
 		}
@@ -96,30 +86,29 @@ func (r *round) planCombination(s *slice, list GatedList, output File) {
 			shares = append(shares, file)
 		}
 		if s.sharers.Contains(operator) || s.sharers == 0 && (isDefault || s.isRacing) {
-			r.fetchFromProducer(file)
+			d.downloads.requestFromProducer(file)
 		}
 	}
-	if s.isRacing || s.rejectedSharers != 0 || defaultCount < r.env.Quorum() {
-		r.requests = append(r.requests, ShareRequest{s.chain.id, s.index})
-		r.planShare(s, list)
+	if s.isRacing || s.rejectedSharers != 0 || defaultCount < d.env.Quorum() {
+		d.statuses.requests = append(d.statuses.requests, ShareRequest{d.chain.id, s.index})
 	}
 	if s.sharers != 0 {
-		r.planTask(key, func(t *task) Job {
-			t.inputs, t.outputs = append(slices.Clone(shares), list.file), []File{output}
-			return CombineSlice{t.Task, list, s.Slice, shares, output, false}
+		d.work.planTask(key, func(t *task) Job {
+			t.inputs, t.outputs = append(slices.Clone(shares), d.list.file), []File{output}
+			return CombineSlice{Task: t.Task, List: d.list, Slice: s.Slice, Shares: shares, Output: output}
 		})
 	}
 }
 
 // selectSharers returns a quorum of operators that have announced a share, or none.
 // It prefers the shares that are held, and then the default sharers.
-func (r *round) selectSharers(s *slice) (sharers machine.OperatorSet) {
+func (d *decryption) selectSharers(s *sliceRun) (sharers machine.OperatorSet) {
 	for preference := range 3 {
 		for _, share := range s.shares {
-			isHeld := r.isHeld(s.getFile(ShareFile, share.Operator))
-			isEligible := [...]bool{isHeld, r.isDefaultSharer(s.chain.order, s.index, share.Operator), true}[preference]
-			if isEligible && !r.hasSharerFailed(s, share.Operator) {
-				if sharers.Add(share.Operator); sharers.Len() == r.env.Quorum() {
+			isHeld := d.work.isHeld(s.getFile(ShareFile, share.Operator))
+			isEligible := [...]bool{isHeld, d.isDefaultSharer(d.chain.order, s.index, share.Operator), true}[preference]
+			if isEligible && !d.hasSharerFailed(s, share.Operator) {
+				if sharers.Add(share.Operator); sharers.Len() == d.env.Quorum() {
 					return sharers
 				}
 			}
@@ -128,38 +117,40 @@ func (r *round) selectSharers(s *slice) (sharers machine.OperatorSet) {
 	return 0
 }
 
-func (r *round) hasSharerFailed(s *slice, operator int) bool {
-	return s.rejectedSharers.Contains(operator) || (s.isRacing || r.peers.IsSuspected(operator)) && !r.isHeld(s.getFile(ShareFile, operator))
+// hasSharerFailed reports whether the share of operator is invalid, or is missing and not worth waiting for.
+func (d *decryption) hasSharerFailed(s *sliceRun, operator int) bool {
+	isSlow := s.isRacing || operator != d.env.Self && d.downloads.selector.GetFailedPeers().Contains(operator)
+	return s.rejectedSharers.Contains(operator) || isSlow && !d.work.isHeld(s.getFile(ShareFile, operator))
 }
 
 // reviewCombination ends a combination with a lost, late or invalid share.
-func (r *round) reviewCombination(s *slice, combining *task) {
-	if r.hasWaited(s.sinceStart.getStart(r.clock), recordTimeoutCount) {
-		for _, operator := range r.ring {
-			if s.rejectedSharers.Contains(operator) && s.isRacing && s.sharers == 0 {
-				s.rejectedSharers.Remove(operator)
-				r.dropFile(s.getFile(ShareFile, operator))
-			}
+func (d *decryption) reviewCombination(s *sliceRun, combining *task) {
+	elapsed := s.sinceStart.getElapsed(d.budgets.now)
+	s.isRacing = s.isRacing || elapsed > d.timing.getQueueTime()+d.timing.getTurn()
+	if elapsed > 2*d.timing.getBudget() && s.sharers == 0 {
+		for operator := range s.rejectedSharers.All() {
+			d.work.dropFile(s.getFile(ShareFile, operator))
 		}
-		s.isRacing, s.sinceStart = true, stopwatch{}
+		s.rejectedSharers, s.sinceStart = 0, stopwatch{}
 	}
 	if combining.isRejected() {
 		s.rejectedSharers.Add(combining.rejectedOperator)
 	}
-	if slices.ContainsFunc(r.ring, func(operator int) bool { return s.sharers.Contains(operator) && r.hasSharerFailed(s, operator) }) {
-		s.sharers = 0
-		r.removeTask(combining)
+	for operator := range s.sharers.All() {
+		if d.hasSharerFailed(s, operator) {
+			s.sharers = 0
+			d.work.removeTask(combining)
+		}
 	}
 }
 
 // planShareEvidence completes the download of each invalid share, to keep it as evidence.
-func (r *round) planShareEvidence(s *slice) {
-	for _, operator := range r.ring {
-		if file := s.getFile(ShareFile, operator); s.rejectedSharers.Contains(operator) {
-			r.fetchFromProducer(file)
-			if share := r.findShareRecord(s, operator); share != nil {
-				r.planEvidence(file, operator, func() roundrecord.Evidence { return roundrecord.NewBadSliceShareEvidence(s.chain.listStages(), *share) })
-			}
+func (d *decryption) planShareEvidence(s *sliceRun) {
+	for operator := range s.rejectedSharers.All() {
+		file := s.getFile(ShareFile, operator)
+		d.downloads.requestFromProducer(file)
+		if share := d.findShareRecord(s, operator); share != nil {
+			d.work.planEvidence(file, operator, func() roundrecord.Evidence { return roundrecord.NewBadSliceShareEvidence(d.chain.listStages(), *share) })
 		}
 	}
 }

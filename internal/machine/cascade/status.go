@@ -8,7 +8,7 @@ import (
 	"petrel.example/petrel/protocol"
 )
 
-// statusInterval is how often the active round's Status is sent.
+// statusInterval is how often the active round's Status is sent, at the least.
 const statusInterval = 500 * time.Millisecond
 
 // Status says what the sender has and needs of a round. A peer answers with the
@@ -20,10 +20,18 @@ type Status struct {
 	// Complaint is the ID of the stage whose list the sender must shuffle and cannot get.
 	Complaint protocol.Hash
 	Requests  []ShareRequest
+	// FailedSources are the peers from which the sender cannot download.
+	FailedSources machine.OperatorSet `cbor:",omitempty"`
+	// RowDecodeTime is the sender's latest SpeedMeasured. A Status for round 0 carries nothing else.
+	RowDecodeTime time.Duration `cbor:",omitempty"`
 }
 
 // MessageKind implements machine.Message.
 func (Status) MessageKind() string { return "cascade/status" }
+
+func (s Status) hasSameNeeds(other Status) bool {
+	return s.Complaint == other.Complaint && s.FailedSources == other.FailedSources && slices.Equal(s.Requests, other.Requests)
+}
 
 // ShareRequest asks all peers for their shares of a slice. It opens no gate.
 type ShareRequest struct {
@@ -31,53 +39,67 @@ type ShareRequest struct {
 	Slice int
 }
 
+// statusExchange holds what the operators have told each other of a round, without signatures.
 type statusExchange struct {
-	// peerStatuses holds each operator's latest Status, also this operator's.
-	peerStatuses []Status
-	complaint    protocol.Hash
-	requests     []ShareRequest // Rebuilt by each pass.
-	nextStatusAt time.Duration
-	replies      machine.ReplyLimiter
+	env     *machine.Env
+	byPeer  []Status // Each operator's latest Status, also this operator's.
+	sentAt  time.Duration
+	replies machine.ReplyLimiter
+
+	complaint protocol.Hash
+	requests  []ShareRequest // Rebuilt by each pass.
 }
 
-// sendStatus broadcasts a Status if one is due, or if this operator's needs have changed.
+func newStatusExchange(env *machine.Env) *statusExchange {
+	return &statusExchange{env: env, byPeer: make([]Status, env.OperatorCount()+1), sentAt: -statusInterval}
+}
+
+// sendStatus broadcasts a Status if one is due, if this operator's needs have changed, or if
+// it has a new file while a shuffler may be looking for another source.
 func (r *round) sendStatus() {
-	sent := &r.peerStatuses[r.env.Self]
-	if r.env.Uptime < r.nextStatusAt && sent.Complaint == r.complaint && slices.Equal(sent.Requests, r.requests) {
-		return
+	e, shufflers := r.statuses, newOperatorSet(r.attempt.order...)
+	status := Status{Round: r.number, RecordIDs: slices.Clip(r.log.recordIDs), Files: r.work.listHashes(), Complaint: e.complaint, Requests: e.requests,
+		FailedSources: r.downloads.selector.GetFailedPeers() &^ newOperatorSet(r.env.Self), RowDecodeTime: r.stragglers.rowDecodeTimes[r.env.Self]}
+	sent, interval := e.byPeer[r.env.Self], statusInterval
+	if len(status.Files) > len(sent.Files) && slices.ContainsFunc(r.attempt.order, func(peer int) bool { return e.byPeer[peer].FailedSources&shufflers != 0 }) {
+		interval = planInterval
 	}
-	r.nextStatusAt = r.env.Uptime + statusInterval
-	*sent = Status{Round: r.number, RecordIDs: slices.Clip(r.recordIDs), Complaint: r.complaint, Requests: r.requests}
-	for _, state := range r.files {
-		if !state.hash.IsZero() {
-			sent.Files = append(sent.Files, state.hash)
-		}
+	if r.env.Uptime-e.sentAt >= interval || !status.hasSameNeeds(sent) {
+		e.byPeer[r.env.Self], e.sentAt = status, r.env.Uptime
+		r.env.Broadcast(status)
 	}
-	r.env.Broadcast(*sent)
 }
 
-// handleStatus answers a Status, and reports whether the sender's needs have changed.
-func (r *round) handleStatus(sender int, status Status) bool {
-	if max(len(status.Files), len(status.Requests)) > r.getRecordLimit()*r.env.OperatorCount() {
+// handleStatus answers a Status from log, and reports whether the sender's needs have changed.
+func (e *statusExchange) handleStatus(sender int, status Status, log *recordLog) bool {
+	if max(len(status.Files), len(status.Requests)) > log.getRecordLimit()*e.env.OperatorCount() {
 		return false
 	}
-	isKnown := make([]bool, len(r.records))
-	for ids := status.RecordIDs; len(ids) >= len(recordID{}); ids = ids[len(recordID{}):] {
-		if index, ok := r.recordIndex[recordID(ids)]; ok {
-			isKnown[index] = true
-		}
+	if missing := log.listMissingRecords(status.RecordIDs); len(missing) > 0 && e.replies.AllowReply(sender, e.env.Uptime, statusInterval) {
+		e.env.Send(sender, Records{status.Round, missing})
 	}
-	var missing []Record
-	for index, record := range r.records {
-		if !isKnown[index] {
-			missing = append(missing, record)
-		}
-	}
-	if len(missing) > 0 && r.replies.AllowReply(sender, r.env.Uptime, statusInterval) {
-		r.env.Send(sender, Records{r.number, missing})
-	}
-	previous := r.peerStatuses[sender]
+	previous := e.byPeer[sender]
 	status.RecordIDs = nil
-	r.peerStatuses[sender] = status
-	return previous.Complaint != status.Complaint || !slices.Equal(previous.Requests, status.Requests)
+	e.byPeer[sender] = status
+	return !status.hasSameNeeds(previous)
+}
+
+// listHolders returns those of peers that say they have the file with hash.
+func (e *statusExchange) listHolders(hash protocol.Hash, peers []int) (holders []int) {
+	for _, peer := range peers {
+		if !hash.IsZero() && slices.Contains(e.byPeer[peer].Files, hash) {
+			holders = append(holders, peer)
+		}
+	}
+	return holders
+}
+
+// listRequesters returns the operators that have made request.
+func (e *statusExchange) listRequesters(request ShareRequest) (requesters []int) {
+	for peer := range e.byPeer {
+		if slices.Contains(e.byPeer[peer].Requests, request) {
+			requesters = append(requesters, peer)
+		}
+	}
+	return requesters
 }

@@ -2,55 +2,69 @@ package cascade
 
 import (
 	"math/bits"
+	"slices"
 	"time"
+
+	"petrel.example/petrel/internal/machine"
 )
 
 const (
-	// proofBytesPerRow is what a shuffler sends to each peer: two columns and a proof.
-	proofBytesPerRow = 84
 	// maxBackoffRounds bounds the rounds for which a repeatedly late operator is left out.
 	maxBackoffRounds = 15
+	// A processor is too slow if it needs maxSlowdown times as long as a quorum's, and
+	// more than maxStepTime for one shuffle or proof of the round.
+	maxSlowdown = 5
+	maxStepTime = time.Second
 )
 
-// straggler is what this operator has itself observed of a peer's speed in earlier
-// rounds. It accuses a slow peer at the start of a round, which excludes that peer
-// only if a quorum has observed the same.
-type straggler struct {
-	// lateCount rises with each round that waited for the peer in vain, and falls with each that it shuffled.
-	lateCount int
-	// A probe measures only the link. The backoff covers slow computation, and lies.
+// stragglers is what this operator has itself observed of its peers' speed before a round.
+// It accuses a slow peer at the start of the round, which excludes that peer only if a
+// quorum has observed the same.
+type stragglers struct {
+	env            *machine.Env
+	probes         linkProbes
+	debts          []debt          // By roster index.
+	rowDecodeTimes []time.Duration // By roster index. Each operator reports its own, or 0.
+}
+
+// debt covers what probes miss, such as a peer that is fast only while it is probed.
+type debt struct {
+	// lateCount rises with each round in which the peer spent its budget, and falls with each that it shuffled.
+	lateCount       int
 	backoffEndRound uint64
-	hasFailedProbe  bool
 }
 
-func (r *round) isStraggler(operator int) bool {
-	// A later epoch has run out of shufflers, and needs the slow ones too.
-	s := r.stragglers[operator]
-	return r.epoch == 0 && (s.hasFailedProbe || r.number <= s.backoffEndRound)
+func newStragglers(env *machine.Env) stragglers {
+	count := env.OperatorCount() + 1
+	return stragglers{env: env, probes: linkProbes{env: env}, debts: make([]debt, count), rowDecodeTimes: make([]time.Duration, count)}
 }
 
-// reviewStragglers runs once r is published. It probes the peers that were left out,
-// off the critical path. All operators do so at once, as they would fetch a proof.
-func (r *round) reviewStragglers() {
-	for _, peer := range r.listPredecessors(r.ring) {
-		s := &r.stragglers[peer]
-		if !r.excluded.Contains(peer) {
-			*s = straggler{lateCount: max(s.lateCount-1, 0)}
-			continue
-		}
-		if r.lateOperators.Contains(peer) {
-			s.backoffEndRound, s.hasFailedProbe = r.number+1<<s.lateCount-1, true
-			s.lateCount = min(s.lateCount+1, bits.Len(maxBackoffRounds))
-		}
-		if !r.peers.IsSuspected(peer) {
-			r.env.Start(Probe{Peer: peer, Size: proofBytesPerRow * int64(r.input.RowCount), Timeout: r.getStragglerTimeout(r.quorumProofTime) * 2 / 3})
-		} else {
-			s.hasFailedProbe = false // It may come back on another machine.
-		}
+// contains reports whether peer is expected to delay round, which has rowCount rows.
+func (s *stragglers) contains(peer int, round uint64, rowCount int) bool {
+	return peer != s.env.Self && (s.probes.slowPeers.Contains(peer) || round <= s.debts[peer].backoffEndRound || s.hasSlowProcessor(peer, rowCount))
+}
+
+// addDebt records that peer spent its budget in round, and was left out. It must now pass a probe.
+func (s *stragglers) addDebt(peer int, round uint64) {
+	d := &s.debts[peer]
+	d.backoffEndRound, d.lateCount = round+1<<d.lateCount-1, min(d.lateCount+1, bits.Len(maxBackoffRounds))
+	s.probes.slowPeers.Add(peer)
+}
+
+// reduceDebt records that peer was not left out of a round.
+func (s *stragglers) reduceDebt(peer int) {
+	s.debts[peer] = debt{lateCount: max(s.debts[peer].lateCount-1, 0)}
+}
+
+func (s *stragglers) setRowDecodeTime(operator int, reported time.Duration) {
+	s.rowDecodeTimes[operator] = min(max(reported, 0), time.Second)
+}
+
+func (s *stragglers) hasSlowProcessor(operator, rowCount int) bool {
+	own := s.rowDecodeTimes[operator]
+	if decodesPerStep*time.Duration(rowCount)*own <= maxStepTime {
+		return false
 	}
-}
-
-// getStragglerTimeout returns how long to wait for the last operators, when a quorum took quorumTime.
-func (r *round) getStragglerTimeout(quorumTime time.Duration) time.Duration {
-	return (r.getMessageTimeout() + slowdownFactor*quorumTime) << min(r.epoch, maxDoublingCount)
+	reported := slices.DeleteFunc(slices.Sorted(slices.Values(s.rowDecodeTimes)), func(reported time.Duration) bool { return reported == 0 })
+	return len(reported) >= s.env.Quorum() && own > maxSlowdown*reported[s.env.Quorum()-1]
 }

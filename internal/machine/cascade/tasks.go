@@ -5,10 +5,15 @@ import (
 	"time"
 
 	"petrel.example/petrel/internal/machine"
+	"petrel.example/petrel/internal/roundrecord"
 )
 
-// retryDelay is how long no job starts after one has failed locally.
-const retryDelay = time.Second
+const (
+	// retryDelay is how long no job starts after one has failed locally.
+	retryDelay = time.Second
+	// decodesPerStep is the cost of a proof, or of a shuffle with its pads, in decodings of one list.
+	decodesPerStep = 6
+)
 
 type taskKind uint8
 
@@ -31,9 +36,10 @@ const (
 
 // taskKey says what a job is for. At most one job exists for a key.
 type taskKey struct {
-	kind    taskKind
-	file    File
-	variant uint64
+	kind taskKind
+	file File
+	// operators are those whose shares a check uses, or whom evidence accuses.
+	operators machine.OperatorSet
 }
 
 type taskState uint8
@@ -55,6 +61,7 @@ type task struct {
 	isPlanned       bool
 	// rejectedOperator is Rejected.Operator.
 	rejectedOperator int
+	source           int // Of a fetchTask.
 	// addedProvers are the operators whose proofs a verifyTask has been given.
 	addedProvers machine.OperatorSet
 }
@@ -65,97 +72,169 @@ func (t *task) isRejected() bool { return t != nil && t.state == taskRejected }
 // taskResult is a result that belongs to the cascade.
 type taskResult interface{ GetTask() Task }
 
+// workspace holds the jobs of a round, and the files that they read and write.
+type workspace struct {
+	env        *machine.Env
+	round      uint64
+	tasks      []*task // Running and finished ones, in the order of their start.
+	taskByKey  map[taskKey]*task
+	lastTaskID uint64
+	retryAt    time.Duration
+
+	files          []*fileState
+	fileByKey      map[File]*fileState
+	offers         map[Offer]bool
+	filesCheckedAt progressTime
+
+	// longestJob is this machine's time for a shuffle or a proof. No peer influences it.
+	longestJob time.Duration
+	// cheaters are the shufflers against which a job has found evidence.
+	cheaters machine.OperatorSet
+}
+
+func newWorkspace(env *machine.Env, round uint64) *workspace {
+	return &workspace{env: env, round: round, taskByKey: map[taskKey]*task{}, fileByKey: map[File]*fileState{}, offers: map[Offer]bool{}}
+}
+
+// delayJobs starts no job for retryDelay.
+func (w *workspace) delayJobs() { w.retryAt = w.env.Uptime + retryDelay }
+
+func (w *workspace) areJobsDelayed() bool { return w.env.Uptime < w.retryAt }
+
 // planTask keeps the task for key, or starts it with the job of newJob, which also
 // sets the task's files. It returns nil if a recent failure delays the start.
-func (r *round) planTask(key taskKey, newJob func(*task) Job) *task {
-	t := r.taskByKey[key]
+func (w *workspace) planTask(key taskKey, newJob func(*task) Job) *task {
+	t := w.taskByKey[key]
 	if t == nil {
-		if r.env.Uptime < r.retryAt {
+		if w.areJobsDelayed() {
 			return nil
 		}
-		r.lastTaskID++
-		t = &task{Done: Done{Task: Task{r.number, r.lastTaskID}}, key: key, startedAt: r.env.Uptime}
+		w.lastTaskID++
+		t = &task{Done: Done{Task: Task{w.round, w.lastTaskID}}, key: key, startedAt: w.env.Uptime}
 		job := newJob(t)
-		r.dropOutputs(t)
-		r.tasks, r.taskByKey[key] = append(r.tasks, t), t
+		w.dropOutputs(t)
+		w.tasks, w.taskByKey[key] = append(w.tasks, t), t
 		for _, file := range t.outputs {
-			r.openFile(file).writer = t
+			w.openFile(file).writer = t
 		}
-		r.env.Start(job)
+		w.env.Start(job)
 	}
 	t.isPlanned = true
 	return t
 }
 
 // removeTask forgets t, and cancels it if it is running.
-func (r *round) removeTask(t *task) {
-	if t == nil || r.taskByKey[t.key] != t {
+func (w *workspace) removeTask(t *task) {
+	if t == nil || w.taskByKey[t.key] != t {
 		return
 	}
-	delete(r.taskByKey, t.key)
-	r.tasks = slices.DeleteFunc(slices.Clone(r.tasks), func(other *task) bool { return other == t }) // Callers iterate over the old slice.
+	delete(w.taskByKey, t.key)
+	w.tasks = slices.DeleteFunc(slices.Clone(w.tasks), func(other *task) bool { return other == t }) // Callers iterate over the old slice.
 	if t.state == taskRunning {
-		r.env.Start(Cancel{t.Task})
-		r.releaseOutputs(t)
-		r.dropOutputs(t)
+		w.env.Start(Cancel{t.Task})
+		w.releaseOutputs(t)
+		w.dropOutputs(t)
 	}
 }
 
-func (r *round) releaseOutputs(t *task) {
+func (w *workspace) releaseOutputs(t *task) {
 	for _, file := range t.outputs {
-		if state := r.fileByKey[file]; state != nil {
+		if state := w.fileByKey[file]; state != nil {
 			state.writer = nil
 		}
 	}
 }
 
 // dropOutputs deletes the output files of t. A partial download stays, to be resumed.
-func (r *round) dropOutputs(t *task) {
+func (w *workspace) dropOutputs(t *task) {
 	if t.key.kind != fetchTask {
 		for _, file := range t.outputs {
-			r.dropFile(file)
+			w.dropFile(file)
 		}
 	}
 }
 
-func (r *round) cancelUnplannedTasks() {
-	for _, t := range r.tasks {
+func (w *workspace) cancelUnplannedTasks() {
+	for _, t := range w.tasks {
 		// A cheater must not escape evidence by getting itself excluded.
 		if t.state == taskRunning && !t.isPlanned && t.key.kind != evidenceTask {
-			r.removeTask(t)
+			w.removeTask(t)
 		}
 		t.isPlanned = false
 	}
 }
 
-// handleResult stores a result for the next pass. That of a cancelled task is dropped.
-func (r *round) handleResult(result taskResult) {
-	id := result.GetTask()
-	index := slices.IndexFunc(r.tasks, func(t *task) bool { return t.Task == id })
-	if index < 0 {
-		return
+// findTask returns nil if the task has been removed.
+func (w *workspace) findTask(id Task) *task {
+	if index := slices.IndexFunc(w.tasks, func(t *task) bool { return t.Task == id }); index >= 0 {
+		return w.tasks[index]
 	}
-	t := r.tasks[index]
+	return nil
+}
+
+// handleResult stores a result for the next pass. That of a cancelled task is dropped.
+func (w *workspace) handleResult(result taskResult) (hasDamagedFiles bool) {
+	t := w.findTask(result.GetTask())
+	if t == nil {
+		return false
+	}
 	switch result := result.(type) {
 	case Done:
-		r.observeJobDuration(t)
+		w.longestJob = max(w.longestJob, decodesPerStep*result.DecodeTime)
 		t.state, t.Done = taskDone, result
-		r.releaseOutputs(t)
+		w.releaseOutputs(t)
 		for i, file := range t.outputs {
-			r.openFile(file).hash = result.Hashes[i]
+			w.openFile(file).hash = result.Hashes[i]
 		}
 	case Rejected:
 		t.state, t.rejectedOperator = taskRejected, result.Operator
-		r.releaseOutputs(t)
+		if t.key.kind == evidenceTask && t.key.file.Kind != ShareFile { // An invalid share does not spoil the chain.
+			w.cheaters |= t.key.operators
+		}
+		w.releaseOutputs(t)
 		partial := *t
 		t.outputs = nil
-		r.dropOutputs(&partial)
+		w.dropOutputs(&partial)
 	case Failed:
-		r.retryAt = r.env.Uptime + retryDelay
-		r.removeTask(t)
+		w.delayJobs()
+		w.removeTask(t)
 		for _, file := range result.DamagedFiles {
-			r.dropFile(file)
-			r.hasOutput = false // The transcript may have the file, so SetMix is repeated.
+			w.dropFile(file)
+		}
+		return len(result.DamagedFiles) > 0
+	}
+	return false
+}
+
+// observeJobDurations extends longestJob while local jobs are slow.
+func (w *workspace) observeJobDurations() {
+	for _, t := range w.tasks {
+		if t.state == taskRunning && (t.key.kind == proveTask || t.key.kind == preloadTask && t.key.file.Operator == 0) {
+			w.longestJob = max(w.longestJob, w.env.Uptime-t.startedAt)
 		}
 	}
+}
+
+// planEvidence checks evidence once its files are held, and reports whether it has been
+// refuted. file tells the evidence apart from other evidence against operator.
+func (w *workspace) planEvidence(file File, operator int, newEvidence func() roundrecord.Evidence) bool {
+	key := taskKey{kind: evidenceTask, file: file, operators: newOperatorSet(operator)}
+	var job CheckEvidence
+	if w.taskByKey[key] == nil {
+		job.Evidence = newEvidence()
+		if job.Files = w.findFiles(job.Evidence.Files()); job.Files == nil {
+			return false
+		}
+	}
+	return w.planTask(key, func(t *task) Job {
+		t.inputs, job.Task = job.Files, t.Task
+		return job
+	}).isDone()
+}
+
+func newOperatorSet(operators ...int) (set machine.OperatorSet) {
+	for _, operator := range operators {
+		set.Add(operator)
+	}
+	return set
 }

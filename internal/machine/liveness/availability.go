@@ -142,5 +142,13 @@ func (d *Detector) getCause(operator int) Cause {
 	return ""
 }
 
+// GetIdleTime returns how long ago a heartbeat or bulk data arrived from the peer operator.
+func (d *Detector) GetIdleTime(operator int) time.Duration {
+	return d.env.Uptime - d.peers[operator].heardAt
+}
+
+// GetTimeout returns the idle time after which a peer is suspected.
+func (d *Detector) GetTimeout() time.Duration { return d.timeout }
+
 // GetClockOffset returns PeerStatus.ClockOffset of operator.
 func (d *Detector) GetClockOffset(operator int) time.Duration { return d.peers[operator].clockOffset }

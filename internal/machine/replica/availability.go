@@ -51,10 +51,6 @@ func (r *Replica) getCause() liveness.Cause {
 }
 
 // cascadePeers implements cascade.Peers.
-type cascadePeers struct{ detector *liveness.Detector }
+type cascadePeers struct{ *liveness.Detector }
 
-func (p cascadePeers) IsSuspected(operator int) bool { return p.detector.IsExcluded(operator) }
-
-func (p cascadePeers) GetClockOffset(operator int) time.Duration {
-	return p.detector.GetClockOffset(operator)
-}
+func (p cascadePeers) IsSuspected(operator int) bool { return p.IsExcluded(operator) }

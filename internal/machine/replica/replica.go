@@ -35,7 +35,8 @@ type Config struct {
 	IsDataLost   bool
 	IsDataCopied bool
 	// Nonce is a random number that is drawn for each process.
-	Nonce uint64
+	Nonce   uint64
+	Cascade cascade.Options
 }
 
 // Replica is the protocol state of one operator. It implements machine.Machine and
@@ -82,7 +83,7 @@ func New(config Config) *Replica {
 	r.intake = intake.New(env)
 	r.agreement = agreement.New(env, agreementHost{r.detector, r.intake, r})
 	r.release = release.New(env)
-	r.cascade = cascade.New(env, cascadePeers{r.detector})
+	r.cascade = cascade.New(env, cascadePeers{r.detector}, config.Cascade)
 	r.publisher = publish.New(env)
 	r.recovery = recovery.New(env, recovery.Config{
 		Witness:      r.witness,
@@ -100,6 +101,11 @@ type agreementHost struct {
 	*liveness.Detector
 	*intake.Machine
 	replica *Replica
+}
+
+// IsSuspected also replaces a leader that the cascade expects to be slow. It affects only view changes.
+func (h agreementHost) IsSuspected(operator int) bool {
+	return h.Detector.IsSuspected(operator) || h.replica.cascade.IsStraggler(operator)
 }
 
 // MaySign excludes certified rounds. Peers forget their decisions, so an operator that
@@ -187,6 +193,7 @@ func (r *Replica) dispatchResult(result machine.Result) {
 		r.publisher.HandleResult(result)
 		r.handleInputSet(result)
 		if isBatch {
+			r.cascade.ObserveBatch(batch.Sender, batch.Batch.Header.Count)
 			r.agreement.Advance()
 		}
 		return

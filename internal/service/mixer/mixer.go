@@ -144,6 +144,8 @@ func (m *Mixer) Start(job cascade.Job) {
 		m.offerFile(job)
 	case cascade.WarmUp:
 		m.startWarmUp(job.Peers)
+	case cascade.MeasureSpeed:
+		m.startSpeedMeasurement(job.RowCount)
 	case cascade.Probe:
 		m.startProbe(job)
 	case cascade.Discard:

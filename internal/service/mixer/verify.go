@@ -12,6 +12,7 @@ import (
 
 	"petrel.example/petrel/internal/crypto/shuffle"
 	"petrel.example/petrel/internal/machine/cascade"
+	"petrel.example/petrel/internal/machine/cascade/gate"
 	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/protocol"
 )
@@ -20,6 +21,19 @@ import (
 type queuedProof struct {
 	record roundrecord.ShuffleProof
 	stage  shuffle.Stage
+	// The columns are nil at the last position.
+	proof, columnA, columnB *workFile
+}
+
+// hashFiles returns the record with the hashes of the files that the verifier reads, in place of the claimed ones.
+func (p queuedProof) hashFiles(ctx context.Context) (record roundrecord.ShuffleProof, err error) {
+	record = p.record
+	for hash, file := range map[*protocol.Hash]*workFile{&record.Proof: p.proof, &record.Output.A: p.columnA, &record.Output.B: p.columnB} {
+		if file != nil && err == nil {
+			*hash, err = file.getHash(ctx)
+		}
+	}
+	return record, err
 }
 
 func (r *round) verifyChain(job cascade.VerifyChain) work {
@@ -29,20 +43,24 @@ func (r *round) verifyChain(job cascade.VerifyChain) work {
 	r.startSync(last)
 	r.prepareOutputsFile(job.Last.RowCount)
 	return func(ctx context.Context) (cascade.Done, error) {
+		firstList, firstErr := first.getHash(ctx)
+		lastList, lastErr := last.getHash(ctx)
+		if err := cmp.Or(firstErr, lastErr); err != nil {
+			return cascade.Done{}, err
+		}
+		verdict := gate.Verdict{Chain: job.Last.ID(), FirstList: firstList, LastList: lastList, Proofs: make([]roundrecord.ShuffleProof, job.Last.Position)}
 		verifier := shuffle.NewVerifier(r.Committee.GetPublicKey(), job.Last.GetChain(r.NetworkID), first.columns, last.columns)
 		stages, stagesCtx := errgroup.WithContext(ctx)
 		for range job.Last.Position {
 			stages.Go(func() error {
 				select {
 				case proof := <-queue:
-					if proof.record.Operator == r.KeyShare.GetOperator() && proof.record.Chain == job.Last.ID() {
-						firstList, firstErr := first.getHash(stagesCtx)
-						lastList, lastErr := last.getHash(stagesCtx)
-						if err := cmp.Or(firstErr, lastErr); err != nil {
-							return err
-						}
-						proof.stage.IsTrusted = r.isOwnProof(ownProof{proof.record, firstList, lastList})
+					record, err := proof.hashFiles(stagesCtx)
+					if err != nil {
+						return err
 					}
+					verdict.Proofs[record.Position-1] = record
+					proof.stage.IsTrusted = record.Chain == verdict.Chain && r.isOwnProof(ownProof{proof.record, firstList, lastList})
 					return verifier.AddStage(stagesCtx, proof.stage)
 				case <-stagesCtx.Done():
 					return stagesCtx.Err()
@@ -56,7 +74,7 @@ func (r *round) verifyChain(job cascade.VerifyChain) work {
 		if invalid, ok := errors.AsType[*shuffle.InvalidStageError](err); ok {
 			err = rejection{err, invalid.Operator}
 		}
-		return cascade.Done{}, err
+		return cascade.Done{Verdict: verdict}, err
 	}
 }
 
@@ -65,11 +83,11 @@ func (r *round) addProof(job cascade.AddProof) {
 	if queue == nil {
 		return // The verification has failed already.
 	}
-	stage := job.Record.NewStage(r.openFile(job.Proof).NewReader(r.ctx), nil, nil)
-	if columnA := r.openFile(job.ColumnA); columnA != nil {
-		stage.A, stage.B = columnA.columns, r.openFile(job.ColumnB).columns
+	queued := queuedProof{record: job.Record, proof: r.openFile(job.Proof), columnA: r.openFile(job.ColumnA), columnB: r.openFile(job.ColumnB)}
+	if queued.stage = job.Record.NewStage(queued.proof.NewReader(r.ctx), nil, nil); queued.columnA != nil {
+		queued.stage.A, queued.stage.B = queued.columnA.columns, queued.columnB.columns
 	}
-	queue <- queuedProof{job.Record, stage}
+	queue <- queued
 }
 
 func (r *round) checkEvidence(job cascade.CheckEvidence) work {

@@ -284,9 +284,6 @@ func TestWithheldProofsSkipNoHonestOperator(t *testing.T) {
 // largeRowCount gives every kind of file but the proof more than one piece of a download.
 const largeRowCount = 2100
 
-// Only the large round exceeds this, so it takes the paths of a round of millions.
-func init() { cascade.MinRelayedRowCount = largeRowCount }
-
 func TestLargeRoundLeavesOutATaggingShuffler(t *testing.T) {
 	c := startClusterWith(t, []int{9})
 	payloads := testnet.GeneratePayloads(largeRowCount - rowCount)

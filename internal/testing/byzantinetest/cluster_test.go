@@ -122,6 +122,7 @@ func (c *cluster) createOperator(index int, directory *operatordir.Directory) *o
 		GetTime:           func() time.Time { return time.Now().Add(time.Duration(c.clockOffset.Load())) },
 		WrapSender:        c.nodes[index].wrapSender,
 		MaxCachedRowCount: largeRowCount - 1,
+		Cascade:           cascade.Options{MinRelayedRowCount: largeRowCount},
 		WrapOutput:        c.nodes[index].wrapOutput,
 		WrapFileServer:    c.nodes[index].wrapFileServer,
 	})

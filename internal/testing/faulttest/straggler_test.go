@@ -2,7 +2,6 @@ package faulttest
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"net/http"
 	"slices"
@@ -53,18 +52,17 @@ func TestFourStragglers(t *testing.T) {
 		state          linkState
 		isAffected     func(flow) bool
 		isSkipped      bool // Otherwise a straggler may shuffle.
-		metrics        []string
+		metric         string
 	}{
-		{name: "paused", throttlePeriod: time.Hour, isSkipped: true, metrics: []string{skipMetric}},
-		// On a busy machine, a tenth of the speed exceeds the timeouts. A skipped operator has no turns.
-		{name: "at a tenth of the speed", throttlePeriod: 500 * time.Millisecond, metrics: []string{"petrel_shuffle_turn_seconds_total", skipMetric}},
-		{name: "trickling files", state: linkTrickling, isSkipped: true, metrics: []string{skipMetric},
+		{name: "paused", throttlePeriod: time.Hour, isSkipped: true, metric: skipMetric},
+		{name: "at a tenth of the speed", throttlePeriod: 500 * time.Millisecond, metric: "petrel_shuffle_turn_seconds_total"},
+		{name: "trickling files", state: linkTrickling, isSkipped: true, metric: skipMetric,
 			isAffected: func(f flow) bool { return f.isBulk && isStraggler(f.sender) && f.dialler != f.sender }},
-		{name: "sending nothing", state: linkBlocked, isSkipped: true, metrics: []string{skipMetric},
+		{name: "sending nothing", state: linkBlocked, isSkipped: true, metric: skipMetric,
 			isAffected: func(f flow) bool { return isStraggler(f.sender) }},
-		{name: "accepting no connection", state: linkBlocked, isSkipped: true, metrics: []string{skipMetric},
+		{name: "accepting no connection", state: linkBlocked, isSkipped: true, metric: skipMetric,
 			isAffected: func(f flow) bool { return f.sender == f.dialler && isStraggler(f.recipient) }},
-		{name: "opening no connection", state: linkBlocked, isSkipped: true, metrics: []string{skipMetric},
+		{name: "opening no connection", state: linkBlocked, isSkipped: true, metric: skipMetric,
 			isAffected: func(f flow) bool { return isStraggler(f.dialler) }},
 		{name: "reaching only some peers", state: linkBlocked,
 			isAffected: func(f flow) bool { return isStraggler(f.sender) && slices.Contains([]int{6, 7, 9}, f.recipient) }},
@@ -84,8 +82,8 @@ func TestFourStragglers(t *testing.T) {
 			if c.VerifyTranscript(1, round); test.isSkipped {
 				c.checkShufflers(c.WaitForRound(1, round), listOthers(stragglers...))
 			}
-			if test.metrics != nil {
-				c.waitUntilMetricNamesStragglers(test.metrics)
+			if test.metric != "" {
+				c.waitUntilMetricNamesStragglers(test.metric)
 			}
 			endFault()
 			c.waitForFullCascade()
@@ -94,35 +92,23 @@ func TestFourStragglers(t *testing.T) {
 	}
 }
 
-// waitUntilMetricNamesStragglers waits until, at operator 1, one of the metrics in names
-// is positive for each straggler, and higher for them than for all others together.
-func (c *Cluster) waitUntilMetricNamesStragglers(names []string) {
+// waitUntilMetricNamesStragglers waits until, at operator 1, the metric name is
+// positive for each straggler, and higher for them than for all others together.
+func (c *Cluster) waitUntilMetricNamesStragglers(name string) {
 	c.T.Helper()
-	c.WaitUntil(func() (failures error) {
-		metrics := c.readMetrics(1)
-		for _, name := range names {
-			err := checkStragglerMetric(metrics, name)
-			if err == nil {
-				return nil
+	c.WaitUntil(func() error {
+		metrics, sums := c.readMetrics(1), map[bool]float64{}
+		for _, operator := range allOperators {
+			value := metrics[fmt.Sprintf(`%s{peer="operator-%d"}`, name, operator)]
+			if sums[isStraggler(operator)] += value; isStraggler(operator) && value == 0 {
+				return fmt.Errorf("%s is 0 for operator %d", name, operator)
 			}
-			failures = errors.Join(failures, err)
 		}
-		return failures
+		if sums[true] <= sums[false] {
+			return fmt.Errorf("%s is %v for the stragglers and %v for the others", name, sums[true], sums[false])
+		}
+		return nil
 	})
-}
-
-func checkStragglerMetric(metrics map[string]float64, name string) error {
-	sums := map[bool]float64{}
-	for _, operator := range allOperators {
-		value := metrics[fmt.Sprintf(`%s{peer="operator-%d"}`, name, operator)]
-		if sums[isStraggler(operator)] += value; isStraggler(operator) && value == 0 {
-			return fmt.Errorf("%s is 0 for operator %d", name, operator)
-		}
-	}
-	if sums[true] <= sums[false] {
-		return fmt.Errorf("%s is %v for the stragglers and %v for the others", name, sums[true], sums[false])
-	}
-	return nil
 }
 
 func TestThreeWaySplit(t *testing.T) {

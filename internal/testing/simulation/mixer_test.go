@@ -8,15 +8,13 @@ import (
 	"petrel.example/petrel/internal/crypto/decrypt"
 	"petrel.example/petrel/internal/machine"
 	"petrel.example/petrel/internal/machine/cascade"
+	"petrel.example/petrel/internal/machine/cascade/gate"
 	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/protocol"
 )
 
 // This file models package mixer. A file is only a hash, and world.contents holds
 // the truth about it, which the replicas cannot see.
-
-// Simulated rounds are on both sides of this size.
-func init() { cascade.MinRelayedRowCount = 4 }
 
 const downloadRetryInterval = 100 * time.Millisecond
 
@@ -59,7 +57,7 @@ func (p *process) observeCascadeEvent(event machine.Event) {
 
 // task is a cascade job that has not ended or been cancelled.
 type task struct {
-	last roundrecord.Stage // Of a VerifyChain.
+	verdict gate.Verdict // Of a VerifyChain.
 	// pendingCount is the number of computations that a VerifyChain still needs.
 	pendingCount int
 }
@@ -214,6 +212,12 @@ func (p *process) runCascadeJob(job machine.Job) {
 		peer := p.getNode(job.Peer)
 		duration := peer.drawJobDuration()
 		p.scheduleResult(min(duration, job.Timeout), cascade.ProbeEnded{Peer: job.Peer, IsComplete: duration < job.Timeout && p.canDownloadFrom(peer)})
+	case cascade.MeasureSpeed:
+		if startedAt := p.now; p.hasResourceModel {
+			p.compute(getDecodeCost(cascade.File{Kind: cascade.ListFile, RowCount: job.RowCount}), func() {
+				p.replica.HandleResult(cascade.SpeedMeasured{RowDecodeTime: (p.now - startedAt) / time.Duration(job.RowCount)})
+			})
+		}
 	case cascade.CheckFiles:
 		p.runTask(job, func() machine.Result { return newDone(job.Task) })
 	case cascade.Discard:
@@ -249,7 +253,8 @@ func (p *process) runCascadeJob(job machine.Job) {
 			p.runTask(job, func() machine.Result { return p.proveShuffle(job) })
 		}
 	case cascade.VerifyChain:
-		p.tasks[job.Task] = &task{last: job.Last, pendingCount: job.Last.Position}
+		p.tasks[job.Task] = &task{pendingCount: job.Last.Position, verdict: gate.Verdict{Chain: job.Last.ID(),
+			FirstList: p.openFile(job.FirstList).hash, LastList: p.openFile(job.LastList).hash, Proofs: make([]roundrecord.ShuffleProof, job.Last.Position)}}
 		if p.hasResourceModel {
 			p.tasks[job.Task].pendingCount++
 			p.computeJob(job, func() { p.advanceVerification(job.Task) })
@@ -357,6 +362,7 @@ func (p *process) verifyProof(job cascade.AddProof) {
 	if p.contents[job.Record.Proof].isInvalid && p.contents[job.Record.Proof].prover != p {
 		p.endTask(job.Task, cascade.Rejected{Task: job.Task, Operator: job.Record.Operator})
 	} else {
+		p.tasks[job.Task].verdict.Proofs[job.Record.Position-1] = job.Record
 		p.advanceVerification(job.Task)
 	}
 }
@@ -364,10 +370,10 @@ func (p *process) verifyProof(job cascade.AddProof) {
 func (p *process) advanceVerification(id cascade.Task) {
 	t := p.tasks[id]
 	if t.pendingCount--; t.pendingCount == 0 {
-		verified := p.contents[t.last.OutputList]
+		verified := p.contents[t.verdict.LastList]
 		verified.verifiers.Add(p.index)
-		p.contents[t.last.OutputList] = verified
-		p.endTask(id, newDone(id))
+		p.contents[t.verdict.LastList] = verified
+		p.endTask(id, cascade.Done{Task: id, Verdict: t.verdict})
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"petrel.example/petrel/internal/machine"
+	"petrel.example/petrel/internal/machine/cascade"
 	"petrel.example/petrel/internal/machine/intake"
 	"petrel.example/petrel/internal/machine/machinetest"
 	"petrel.example/petrel/internal/machine/replica"
@@ -89,6 +90,7 @@ func (n *node) start() {
 		Keys:       machinetest.Keys{Self: n.index, RosterSize: operatorCount},
 		IsDataLost: n.disk.isLost,
 		Nonce:      n.random.Uint64(),
+		Cascade:    cascade.Options{MinRelayedRowCount: 4}, // Simulated rounds are on both sides of this size.
 	})
 	if err := n.disk.store.Replay(p.replica.Restore); err != nil {
 		n.failf("operator %d: %w", n.index, err)

@@ -44,11 +44,9 @@ func TestHealthyRoundRepeatsNoWork(t *testing.T) {
 	}
 	w.waitForPublication(allOperators, 1)
 	for _, n := range w.nodes {
-		// Each slice has at most one spare share, and no operator makes more than its part.
-		shareCount := jobCounts[operatorJob{n.index, "cascade.CreateShare"}]
-		w.expect(shareCount <= quorum+1, "operator %d made %d shares, expected at most %d", n.index, shareCount, quorum+1)
+		// Each slice has one spare share.
 		for name, expected := range map[string]int{"OpenInput": 1, "Shuffle": 1, "Prove": 1, "VerifyChain": 1, "AddProof": operatorCount,
-			"CombineSlice": 1, "SortOutputs": 1} {
+			"CreateShare": quorum + 1, "CombineSlice": 1, "SortOutputs": 1} {
 			actual := jobCounts[operatorJob{n.index, "cascade." + name}]
 			w.expect(actual == expected, "operator %d started %d %s jobs, expected %d", n.index, actual, name, expected)
 		}
@@ -96,7 +94,7 @@ func TestResponsiveFaultyOperatorsCostBoundedTime(t *testing.T) {
 		"four make no list":                     {useTactic(withholdStage), alternateShufflers, alternateShufflers, 9, 25 * time.Second},
 		"four make no proof":                    {useTactic(withholdProof), alternateShufflers, alternateShufflers, 9, 25 * time.Second},
 		"four serve no bytes":                   {strategy{deniedDownloads: allOperators}, alternateShufflers, alternateShufflers, 3, 25 * time.Second},
-		"four serve no bytes of a relayed list": {strategy{deniedDownloads: allOperators}, alternateShufflers, alternateShufflers, 9, 45 * time.Second},
+		"four serve no bytes of a relayed list": {strategy{deniedDownloads: allOperators}, alternateShufflers, alternateShufflers, 9, 25 * time.Second},
 		"one invalid shuffle":                   {useTactic(tagColumn), newSet(5), newSet(5), 9, 10 * time.Second},
 		"one invalid share":                     {useTactic(sendInvalidShare), newSet(5), 0, 9, 6 * time.Second},
 	} {

@@ -1,0 +1,74 @@
+package cascade
+
+import (
+	"slices"
+
+	"petrel.example/petrel/internal/roundrecord"
+)
+
+// accuseOperator signs an accusation against a shuffler of the current attempt, once.
+func (r *round) accuseOperator(operator int) {
+	isCurrent := r.attempt.epoch == r.exclusions.epoch && !r.exclusions.excluded.Contains(operator)
+	if isCurrent && !r.hasAccused(operator) {
+		accusation := Accusation{Epoch: r.attempt.epoch, Accused: operator}
+		accusation.Signature = r.env.Keys.Sign(accusation.Statement(r.number))
+		r.log.announceRecord(Record{Accusation: &accusation}, nil)
+	}
+}
+
+func (r *round) hasAccused(operator int) bool {
+	return r.exclusions.getAccusers(operator).Contains(r.env.Self)
+}
+
+// accuseFailedOperators has every cause for which this operator accuses a peer.
+func (r *round) accuseFailedOperators() {
+	hasQuorum := r.unreachable.Len() <= r.timing.maxFaultCount
+	for _, operator := range r.attempt.order {
+		hasCheated := r.work.cheaters.Contains(operator) || r.exclusions.isEquivocator(operator)
+		// This operator suspects itself while it cannot finish a round.
+		isDown := hasQuorum && r.unreachable.Contains(operator) && (operator != r.env.Self || r.attempt.epoch == 0)
+		if hasCheated || r.isBudgetSpent(operator) || isDown && !r.holdsProofOf(operator) {
+			r.accuseOperator(operator)
+		}
+	}
+	// A later epoch has run out of shufflers, and needs the slow ones too.
+	for _, operator := range r.attempt.order {
+		if hasQuorum && r.attempt.epoch == 0 && r.stragglers.contains(operator, r.number, r.input.RowCount) && !r.holdsProofOf(operator) &&
+			(r.exclusions.excluded|r.unreachable|selectOperators(r.env, r.hasAccused)).Len() < r.timing.maxFaultCount {
+			r.accuseOperator(operator)
+		}
+	}
+}
+
+func (r *round) isBudgetSpent(operator int) bool {
+	return operator != r.env.Self && r.budgets.hasSpent(operator, r.timing.getBudget())
+}
+
+// holdsProofOf reports whether, as far as this operator knows, no more is needed of operator to verify a chain.
+func (r *round) holdsProofOf(operator int) bool {
+	current := r.attempt.getChain()
+	return current != nil && r.listHeldProvers(current).Contains(operator) ||
+		slices.ContainsFunc(r.log.chains, func(c *chain) bool { return r.isViable(c) && r.listHeldProvers(c).Len() == c.Position })
+}
+
+// settleDebts runs once the round is published.
+func (r *round) settleDebts() {
+	for _, peer := range r.attempt.predecessors {
+		if !r.exclusions.excluded.Contains(peer) {
+			r.stragglers.reduceDebt(peer)
+		} else if r.isBudgetSpent(peer) && !r.unreachable.Contains(peer) {
+			r.stragglers.addDebt(peer, r.number)
+		}
+	}
+}
+
+// planProofEvidence checks each proof of a rejected chain alone, so that all operators accuse the same provers.
+func (r *round) planProofEvidence(c *chain) {
+	for index, s := range c.lineage {
+		if r.openRun(c).isRejected && c.isLinked(index) {
+			r.work.planEvidence(c.getChainFile(ProofFile, s.Operator), s.Operator, func() roundrecord.Evidence {
+				return roundrecord.NewBadShuffleProofEvidence(c.listStages(), *c.proofs[index])
+			})
+		}
+	}
+}

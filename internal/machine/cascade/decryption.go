@@ -1,0 +1,218 @@
+package cascade
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"slices"
+
+	"petrel.example/petrel/internal/machine"
+	"petrel.example/petrel/internal/roundrecord"
+	"petrel.example/petrel/protocol"
+)
+
+// decryption decrypts the last list of one chain. The shuffler at each index combines that
+// slice for everybody. If that fails, each operator combines the slice for itself. Any quorum
+// can do so, and therefore nobody is accused here.
+type decryption struct {
+	*components
+	chain  *chain
+	list   GatedList // Set by plan.
+	slices []*sliceRun
+
+	sinceGated, sinceMostChecked stopwatch
+	areCombinersLate             bool
+}
+
+// sliceRun is how far this operator has come with a slice.
+type sliceRun struct {
+	*slice
+	// invalidCheckShares has at most one share of each operator, whose others are then ignored.
+	invalidCheckShares []roundrecord.CheckShare
+	// isTakenOver is set once this operator no longer relies on the combiner.
+	isTakenOver bool
+	combination
+}
+
+func newDecryption(shared *components, c *chain) *decryption {
+	d := &decryption{components: shared, chain: c}
+	for _, s := range c.slices {
+		d.slices = append(d.slices, &sliceRun{slice: s})
+	}
+	return d
+}
+
+// requestFiles has requests waiting at the peers for the moment their gates open.
+func (d *decryption) requestFiles() {
+	for _, s := range d.slices {
+		if s.getCombiner() != d.env.Self {
+			d.downloads.requestFromProducer(s.getFile(PlaintextFile, s.getCombiner()))
+			continue
+		}
+		for _, operator := range d.chain.order {
+			if d.isDefaultSharer(d.chain.order, s.index, operator) {
+				d.downloads.requestFromProducer(s.getFile(ShareFile, operator))
+			}
+		}
+	}
+}
+
+// plan decrypts all slices of list. If needsOutput is set, it returns the round's transcript once they have passed their checks.
+func (d *decryption) plan(list GatedList, needsOutput bool) *SetMix {
+	d.list = list
+	d.timeline.record(EventGateOpened, 0, d.chain.id)
+	var files []File
+	var hashes []byte
+	var decrypted []roundrecord.DecryptedSlice
+	for _, s := range d.slices {
+		file, shares := d.planSlice(s)
+		if hash := d.work.getHash(file); !hash.IsZero() {
+			files, hashes = append(files, file), append(hashes, hash[:]...)
+			if shares != nil {
+				decrypted = append(decrypted, roundrecord.DecryptedSlice{Slice: s.Slice, Plaintexts: hash, Shares: shares})
+			}
+		}
+	}
+	d.areCombinersLate = d.sinceGated.getElapsed(d.budgets.now) > d.timing.getBudget() ||
+		2*len(decrypted) > len(d.slices) && d.sinceMostChecked.getElapsed(d.budgets.now) > d.timing.getTurn()
+	if !needsOutput || len(files) < len(d.slices) {
+		return nil
+	}
+	// Sorting overlaps the checks. The key ties its result to the plaintexts that it read.
+	sorted := d.work.planTask(taskKey{kind: sortTask, file: File{Scope: sha256.Sum256(hashes)}}, func(t *task) Job {
+		t.inputs = files
+		return SortOutputs{t.Task, files}
+	})
+	if len(decrypted) < len(d.slices) {
+		return nil
+	}
+	if d.timeline.record(EventSlicesChecked, 0, d.chain.id); !sorted.isDone() {
+		return nil
+	}
+	return d.newTranscript(decrypted, sorted.OutputRoot)
+}
+
+// newTranscript returns nil if a file of the transcript is missing.
+func (d *decryption) newTranscript(decrypted []roundrecord.DecryptedSlice, outputRoot protocol.Hash) *SetMix {
+	mix := roundrecord.Mix{Stages: d.chain.listSignedStages(), Proofs: d.chain.listProofs(), Slices: decrypted}
+	var hashes []protocol.Hash
+	for _, entry := range mix.ListFiles() {
+		hashes = append(hashes, entry.Hash)
+	}
+	if files := d.work.findFiles(hashes); files != nil {
+		return &SetMix{d.number, mix, files, outputRoot}
+	}
+	return nil
+}
+
+// planSlice returns the most promising plaintext file of s, and the shares of its
+// check row once it has passed the check.
+func (d *decryption) planSlice(s *sliceRun) (File, []roundrecord.CheckShare) {
+	d.planRequestedShare(s)
+	for _, share := range s.invalidCheckShares {
+		d.work.planEvidence(s.getFile(ShareFile, 0), share.Operator, func() roundrecord.Evidence {
+			return roundrecord.NewBadCheckShareEvidence(d.chain.listStages(), share)
+		})
+	}
+	combiner, own := s.getCombiner(), s.getFile(PlaintextFile, d.env.Self)
+	if combiner == d.env.Self {
+		d.work.offerFile(own, UrgencyPlaintext, listRosterRing(d.env, d.number)...)
+	} else if !d.work.isHeld(own) {
+		received := s.getFile(PlaintextFile, combiner)
+		d.downloads.requestFromProducer(received)
+		shares, isWrong := d.planCheck(s, received)
+		isLost := !d.work.isHeld(received) && d.unreachable.Contains(combiner)
+		s.isTakenOver = s.isTakenOver || isWrong || isLost || d.areCombinersLate
+		if shares != nil || !s.isTakenOver {
+			return received, shares
+		}
+	}
+	d.planCombination(s, own)
+	shares, isWrong := d.planCheck(s, own)
+	if isWrong { // Verified shares give the right plaintexts, so this machine has a fault.
+		d.work.dropFile(own)
+		d.work.delayJobs()
+	}
+	return own, shares
+}
+
+// isCombiningForPeers reports whether this operator's own slice lacks only computation.
+func (d *decryption) isCombiningForPeers() bool {
+	index := slices.Index(d.chain.order[:len(d.slices)], d.env.Self)
+	if index < 0 {
+		return false
+	}
+	t := d.work.taskByKey[taskKey{kind: combineTask, file: d.slices[index].getFile(PlaintextFile, d.env.Self)}]
+	return t != nil && t.state == taskRunning && !slices.ContainsFunc(t.inputs, func(file File) bool { return !d.work.isHeld(file) })
+}
+
+// planCheck answers the check row of a held plaintext file, and verifies a quorum of
+// answers. It returns those if the plaintexts are right.
+func (d *decryption) planCheck(s *sliceRun, file File) (shares []roundrecord.CheckShare, isWrong bool) {
+	plaintexts := Plaintexts{d.list, s.Slice, file, d.work.getHash(file)}
+	if plaintexts.Hash.IsZero() {
+		return nil, false
+	}
+	if file.Operator == d.env.Self {
+		d.timeline.record(EventSliceCombined, file.Operator, d.chain.id)
+	} else {
+		d.timeline.record(EventSliceReceived, file.Operator, d.chain.id)
+	}
+	d.planCheckShare(s, plaintexts)
+	if d.isCombiningForPeers() && d.work.taskByKey[taskKey{kind: checkSliceTask, file: file}] == nil {
+		return nil, false // Only this operator waits for its checks.
+	}
+	planCheckSlice := func(checkers machine.OperatorSet, shares []roundrecord.CheckShare) *task {
+		return d.work.planTask(taskKey{kind: checkSliceTask, file: file, operators: checkers}, func(t *task) Job {
+			t.inputs = []File{d.list.file, file}
+			return CheckSlice{t.Task, plaintexts, shares}
+		})
+	}
+	checkers, shares := s.selectCheckShares(plaintexts.Hash, d.env.Quorum())
+	if row := planCheckSlice(0, nil); !row.isDone() || len(shares) < d.env.Quorum() {
+		return nil, row.isRejected()
+	}
+	checked := planCheckSlice(checkers, shares)
+	switch {
+	case checked.isDone():
+		return shares, false
+	case checked.isRejected() && checked.rejectedOperator != 0:
+		s.invalidCheckShares = append(s.invalidCheckShares, shares[findCheckShare(shares, checked.rejectedOperator)])
+		return nil, false
+	}
+	return nil, checked.isRejected()
+}
+
+// planCheckShare signs this operator's share of the check row of plaintexts, once.
+func (d *decryption) planCheckShare(s *sliceRun, plaintexts Plaintexts) {
+	if slices.ContainsFunc(s.checkShares, func(share roundrecord.CheckShare) bool {
+		return share.Operator == d.env.Self && share.Plaintexts == plaintexts.Hash
+	}) {
+		return
+	}
+	answered := d.work.planTask(taskKey{kind: checkShareTask, file: plaintexts.File}, func(t *task) Job {
+		t.inputs = []File{d.list.file, plaintexts.File}
+		return CreateCheckShare{t.Task, plaintexts}
+	})
+	if answered.isDone() {
+		share := roundrecord.CheckShare{Round: d.number, Chain: d.chain.id, Slice: s.Slice, Plaintexts: plaintexts.Hash, Operator: d.env.Self, Data: answered.CheckShare}
+		share.Signature = d.env.Keys.Sign(share.Statement())
+		d.log.announceRecord(Record{CheckShare: &share}, nil)
+	}
+}
+
+// selectCheckShares returns the first count usable shares for the plaintexts with hash, sorted
+// by operator. A share for other plaintexts says nothing about these.
+func (s *sliceRun) selectCheckShares(hash protocol.Hash, count int) (checkers machine.OperatorSet, shares []roundrecord.CheckShare) {
+	for _, share := range s.checkShares {
+		if len(shares) < count && share.Plaintexts == hash && !checkers.Contains(share.Operator) && findCheckShare(s.invalidCheckShares, share.Operator) < 0 {
+			checkers.Add(share.Operator)
+			shares = append(shares, share)
+		}
+	}
+	slices.SortFunc(shares, func(a, b roundrecord.CheckShare) int { return cmp.Compare(a.Operator, b.Operator) })
+	return checkers, shares
+}
+
+func findCheckShare(shares []roundrecord.CheckShare, operator int) int {
+	return slices.IndexFunc(shares, func(share roundrecord.CheckShare) bool { return share.Operator == operator })
+}

@@ -1,0 +1,136 @@
+package cascade
+
+import (
+	"errors"
+	"slices"
+	"testing"
+
+	"petrel.example/petrel/internal/crypto/decrypt"
+	"petrel.example/petrel/internal/machine"
+	"petrel.example/petrel/internal/machine/cascade/gate"
+	"petrel.example/petrel/internal/machine/machinetest"
+	"petrel.example/petrel/internal/roundrecord"
+	"petrel.example/petrel/protocol"
+)
+
+func TestPeersCannotRequestDecryption(t *testing.T) {
+	subset, otherList := decidedInput, decidedInput
+	subset.RowCount--
+	otherList.List[0]++
+	valid, unsigned := newChainRecords(decidedInput, 2, 3, 4, 5, 6), newChainRecords(decidedInput, 2, 3, 4, 5, 6)
+	unsigned.Records[7].Proof.Signature.Bytes[0]++
+	for name, test := range map[string]struct {
+		records                        Records
+		isUndecided, isHalted, isGated bool
+	}{
+		"valid chain":    {records: valid, isGated: true},
+		"undecided set":  {records: valid, isUndecided: true},
+		"after a fork":   {records: valid, isHalted: true},
+		"subset":         {records: newChainRecords(subset, 2, 3, 4, 5, 6)},
+		"other rows":     {records: newChainRecords(otherList, 2, 3, 4, 5, 6)},
+		"short chain":    {records: newChainRecords(decidedInput, 2, 3, 4, 5)},
+		"four operators": {records: newChainRecords(decidedInput, 2, 3, 4, 5, 2)},
+		"unsigned proof": {records: unsigned},
+	} {
+		f := newFixture()
+		if f.Propose(testRound, decidedInput.InputRoot, testRowCount); !test.isUndecided {
+			f.Decide(testRound, decidedInput.InputRoot, testRowCount, 1)
+		}
+		if f.Release(testRound); test.isHalted {
+			f.Halt()
+		}
+		f.HandleMessage(2, test.records)
+		chainID := test.records.Records[len(test.records.Records)-1].Proof.Chain
+		f.HandleMessage(2, Status{Round: testRound, Requests: []ShareRequest{{chainID, 0}}})
+		f.runJobs()
+		if shareCount, checkCount := countJobs[CreateShare](f), countJobs[CreateCheckShare](f); (shareCount > 0) != test.isGated || (checkCount > 0) != test.isGated {
+			t.Errorf("%s: %d shares and %d check shares, expected some: %t", name, shareCount, checkCount, test.isGated)
+		}
+	}
+}
+
+func TestHaltWithholdsSharesInProgress(t *testing.T) {
+	f := newFixture()
+	f.Decide(testRound, decidedInput.InputRoot, testRowCount, 1)
+	f.Release(testRound)
+	f.HandleMessage(2, newChainRecords(decidedInput, 2, 3, 4, 5, 6))
+	f.runJobs()
+	f.Halt()
+	job := f.jobs[slices.IndexFunc(f.jobs, func(job machine.Job) bool { _, ok := job.(CreateCheckShare); return ok })].(CreateCheckShare)
+	f.HandleResult(Done{Task: job.Task, CheckShare: make([]byte, decrypt.CheckShareSize)})
+	if effects := f.env.TakeEffects(); len(effects.Messages) > 0 || !slices.Contains(effects.Jobs, machine.Job(Cancel{job.Task})) {
+		t.Errorf("effects %+v, expected a cancellation and no message", effects)
+	}
+}
+
+// newGatedRound returns a round with two gated chains, whose combiners have sent their plaintexts.
+func newGatedRound() *testRun {
+	f := newFixture()
+	f.Decide(testRound, decidedInput.InputRoot, testRowCount, 1)
+	f.Release(testRound)
+	f.HandleMessage(2, newChainRecords(decidedInput, 2, 3, 4, 5, 6))
+	f.HandleMessage(2, newChainRecords(decidedInput, 5, 6, 7, 8, 9))
+	f.runJobs()
+	return &testRun{f.rounds[0], f}
+}
+
+// passChecks lets every running job of the slice checks succeed, and the sorting too.
+func (r *testRun) passChecks() {
+	isRunningCheck := func(t *task) bool {
+		return t.state == taskRunning && slices.Contains([]taskKind{checkShareTask, checkSliceTask, sortTask}, t.key.kind)
+	}
+	for slices.ContainsFunc(r.work.tasks, isRunningCheck) {
+		r.fixture.HandleResult(Done{Task: r.work.tasks[slices.IndexFunc(r.work.tasks, isRunningCheck)].Task, CheckShare: make([]byte, decrypt.CheckShareSize)})
+	}
+}
+
+// receiveCheckShares delivers the check shares of four peers for each of targets. plaintexts
+// replaces the hash of the combiner's file, unless it is zero.
+func (r *testRun) receiveCheckShares(targets []*slice, plaintexts protocol.Hash) {
+	for _, s := range targets {
+		share := roundrecord.CheckShare{Round: testRound, Chain: s.chain.id, Slice: s.Slice, Plaintexts: plaintexts, Data: make([]byte, decrypt.CheckShareSize)}
+		if plaintexts.IsZero() {
+			share.Plaintexts = getTestHash(PlaintextFile, s.getCombiner())
+		}
+		for _, share.Operator = range []int{2, 3, 4, 5} {
+			share.Signature = machinetest.Sign(share.Operator, share.Statement())
+			r.receiveRecords(Record{CheckShare: new(share)})
+		}
+	}
+	r.passChecks()
+}
+
+func TestOutputNeedsEverySliceOfOneChainChecked(t *testing.T) {
+	r := newGatedRound()
+	first, second := r.log.chains[0].slices, r.log.chains[1].slices
+	r.receiveCheckShares(slices.Concat(first[:4], second[4:]), protocol.Hash{})
+	if r.receiveCheckShares(first[4:], protocol.Hash{99}); r.hasOutput {
+		t.Fatal("the output was fixed without a quorum of check shares for the last slice's plaintexts")
+	}
+	if r.receiveCheckShares(first[4:], protocol.Hash{}); !r.hasOutput {
+		t.Error("no output after all slices of the first chain were checked")
+	}
+}
+
+func TestReplacedPlaintextsAreAnsweredAgain(t *testing.T) {
+	r := newGatedRound()
+	r.passChecks()
+	s, replacement := r.log.chains[0].slices[0], protocol.Hash{99}
+	r.work.openFile(s.getFile(PlaintextFile, r.env.Self)).hash = replacement
+	r.planRound()
+	if r.passChecks(); len(s.checkShares) != 2 || s.checkShares[1].Plaintexts != replacement {
+		t.Errorf("%d check shares, expected one for each plaintext file", len(s.checkShares))
+	}
+}
+
+func TestVerdictOnOtherFilesOpensNoGate(t *testing.T) {
+	r := newOpenedRound(1)
+	r.fixture.Release(testRound)
+	r.receiveRecords(newChainRecords(decidedInput, 2, 3, 4, 5, 6).Records...)
+	c := r.log.chains[0]
+	r.finishTask(fetchTask, c.getFile(ListFile), c.OutputList)
+	r.finishTask(verifyTask, c.getChainFile(ProofFile, 0))
+	if _, err := r.openGate(c); !errors.Is(err, gate.ErrUnverified) {
+		t.Errorf("error %v, expected %v", err, gate.ErrUnverified)
+	}
+}

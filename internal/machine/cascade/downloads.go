@@ -1,0 +1,121 @@
+package cascade
+
+import (
+	"slices"
+
+	"petrel.example/petrel/internal/machine"
+	"petrel.example/petrel/internal/machine/cascade/sources"
+	"petrel.example/petrel/protocol"
+)
+
+// download says where a file can be had.
+type download struct {
+	file File
+	hash protocol.Hash // Zero until a signed record gives it.
+	// origin is the operator that must serve the file. relay, if not 0, is asked
+	// first, and may still be receiving the file itself.
+	origin, relay int
+	isPrivate     bool // No other operator fetches the file.
+}
+
+// supply says where the bytes of a file came from.
+type supply struct {
+	sources machine.OperatorSet
+	hash    protocol.Hash // The signed hash at the time of the first request.
+}
+
+func (s supply) classify(signedHash protocol.Hash) sources.Supply {
+	switch {
+	case s.sources.Len() != 1:
+		return sources.SeveralSources
+	case s.hash != signedHash:
+		return sources.BeforeSignature
+	}
+	return sources.AfterSignature
+}
+
+// downloader turns the files that a pass requests into Fetch jobs, from the sources that selector chooses.
+type downloader struct {
+	work     *workspace
+	statuses *statusExchange
+	selector *sources.Selector[File]
+	requests []download // Of the current pass, one for each file.
+}
+
+func newDownloader(work *workspace, statuses *statusExchange) *downloader {
+	return &downloader{work: work, statuses: statuses, selector: sources.New[File](work.env.OperatorCount())}
+}
+
+// request has a file downloaded, unless it is held or being produced here.
+func (l *downloader) request(d download) sources.State {
+	index := slices.IndexFunc(l.requests, func(other download) bool { return other.file == d.file })
+	if index < 0 {
+		l.requests = append(l.requests, d)
+	} else if l.requests[index].hash.IsZero() { // Of two signed contents for one name, the pass's first one counts.
+		l.requests[index] = d
+	}
+	if !d.hash.IsZero() && l.work.getHash(d.file) == d.hash {
+		return sources.Held
+	}
+	return l.selector.GetState(d.file, d.hash, d.origin)
+}
+
+// requestFromProducer requests a file that is checked by its content, and not by a signed hash.
+func (l *downloader) requestFromProducer(file File) {
+	if file.Operator != l.work.env.Self {
+		l.request(download{file: file, origin: file.Operator})
+	}
+}
+
+// planFetches ends a pass. It prefers holders in the order of peers, and reports whether it deleted a wrong file.
+func (l *downloader) planFetches(peers []int) (hasDroppedFile bool) {
+	for _, d := range l.requests {
+		state := l.work.openFile(d.file)
+		hasHashMismatch := !state.hash.IsZero() && !d.hash.IsZero() && state.hash != d.hash
+		if !hasHashMismatch && (!state.hash.IsZero() || state.writer != nil && state.writer.key.kind != fetchTask) {
+			continue
+		}
+		request := sources.Request{Hash: d.hash, Origin: d.origin, Relay: d.relay, Holders: l.statuses.listHolders(d.hash, peers), IsBroadcast: !d.isPrivate}
+		if hasHashMismatch {
+			l.selector.ObserveMismatch(d.file, request, state.supply.classify(d.hash))
+			l.work.dropFile(d.file)
+			hasDroppedFile = true
+		}
+		l.planFetch(state, request)
+	}
+	l.requests = l.requests[:0]
+	l.selector.Prune()
+	return hasDroppedFile
+}
+
+func (l *downloader) planFetch(state *fileState, request sources.Request) {
+	key := taskKey{kind: fetchTask, file: state.File}
+	running := l.work.taskByKey[key]
+	if running == nil && l.work.areJobsDelayed() {
+		return // No source is timed for a local failure.
+	}
+	if running.isRejected() {
+		l.selector.ObserveError(state.File, request)
+	}
+	source := l.selector.ChooseSource(state.File, request)
+	if running != nil && (running.isRejected() || running.source != source) {
+		l.work.removeTask(running)
+	}
+	if source == 0 {
+		return
+	}
+	l.work.planTask(key, func(t *task) Job {
+		if state.supply.sources == 0 {
+			state.supply.hash = request.Hash
+		}
+		state.supply.sources.Add(source)
+		t.outputs, t.source = []File{state.File}, source
+		return Fetch{Task: t.Task, File: state.File, Source: source}
+	})
+}
+
+func (l *downloader) observeProgress(progress Progress) {
+	if t := l.work.findTask(progress.Task); t != nil {
+		l.selector.ObserveProgress(t.key.file, float64(progress.HeldSize)/float64(progress.Size))
+	}
+}

@@ -1,0 +1,159 @@
+package cascade
+
+import (
+	"slices"
+	"time"
+
+	"petrel.example/petrel/internal/machine"
+	"petrel.example/petrel/internal/machine/cascade/gate"
+	"petrel.example/petrel/internal/machine/machinetest"
+	"petrel.example/petrel/internal/roundrecord"
+	"petrel.example/petrel/protocol"
+)
+
+const (
+	testRound    = 1
+	testRowCount = 100
+)
+
+var decidedInput = roundrecord.ChainInput{Round: testRound, InputRoot: protocol.Hash{1}, RowCount: testRowCount, List: protocol.Hash{2}}
+
+// fixture is an operator whose peers serve the files of every announced chain with valid proofs.
+type fixture struct {
+	*Cascade
+	jobs      []machine.Job
+	suspected machine.OperatorSet
+	idleTimes [10]time.Duration
+}
+
+func (f *fixture) IsSuspected(operator int) bool { return f.suspected.Contains(operator) }
+
+func (f *fixture) GetIdleTime(operator int) time.Duration { return f.idleTimes[operator] }
+
+func (*fixture) GetTimeout() time.Duration { return 1500 * time.Millisecond }
+
+func (*fixture) GetClockOffset(int) time.Duration { return 0 }
+
+func newFixture() *fixture { return newFixtureAt(1) }
+
+func newFixtureAt(self int) *fixture {
+	f := new(fixture)
+	f.Cascade = New(machinetest.NewEnv(self, 9), f, Options{})
+	return f
+}
+
+func getTestHash(kind FileKind, operator int) protocol.Hash {
+	return protocol.Hash{10, byte(kind), byte(operator)}
+}
+
+// runJobs finishes the jobs that lead to the gate.
+func (f *fixture) runJobs() {
+	for jobs := f.env.TakeEffects().Jobs; len(jobs) > 0; jobs = f.env.TakeEffects().Jobs {
+		f.jobs = append(f.jobs, jobs...)
+		for _, job := range jobs {
+			switch job := job.(type) {
+			case OpenInput:
+				f.HandleResult(Done{Task: job.Task, Hashes: []protocol.Hash{decidedInput.List}})
+			case Fetch:
+				f.HandleResult(Done{Task: job.Task, Hashes: []protocol.Hash{getTestHash(job.File.Kind, job.File.Operator)}})
+			case AddProof:
+				c := f.rounds[0].log.findChain(job.Record.Chain)
+				if f.rounds[0].work.findTask(job.Task).addedProvers.Len() == c.Position {
+					f.HandleResult(Done{Task: job.Task, Verdict: gate.Verdict{Chain: c.id, FirstList: decidedInput.List, LastList: c.OutputList, Proofs: c.listProofs()}})
+				}
+			}
+		}
+	}
+}
+
+func countJobs[Job any](f *fixture) (count int) {
+	for _, job := range f.jobs {
+		if _, ok := job.(Job); ok {
+			count++
+		}
+	}
+	return count
+}
+
+// newChainRecords returns the signed stages of a chain by shufflers over input, and then their proofs.
+func newChainRecords(input roundrecord.ChainInput, shufflers ...int) Records {
+	records := Records{Round: input.Round}
+	var stage roundrecord.Stage
+	for i, operator := range shufflers {
+		if stage = stage.NextStage(operator); i == 0 {
+			stage = input.FirstStage(0, operator)
+		}
+		stage.OutputList = getTestHash(ListFile, operator)
+		records.Records = append(records.Records, Record{Stage: &roundrecord.SignedStage{Stage: stage, Signature: machinetest.Sign(operator, stage.Statement())}})
+	}
+	var previous roundrecord.Projection
+	for i, operator := range shufflers {
+		proof := roundrecord.ShuffleProof{Round: input.Round, Chain: stage.ID(), Position: i + 1, Operator: operator, Input: previous, Proof: getTestHash(ProofFile, operator)}
+		if proof.Position < len(shufflers) {
+			proof.Output = roundrecord.Projection{A: getTestHash(ColumnAFile, operator), B: getTestHash(ColumnBFile, operator)}
+		}
+		proof.Signature, previous = machinetest.Sign(operator, proof.Statement()), proof.Output
+		records.Records = append(records.Records, Record{Proof: &proof})
+	}
+	return records
+}
+
+// rosterOrder is the ring of testRound without a RingOrder.
+var rosterOrder = []int{2, 3, 4, 5, 6, 7, 8, 9, 1}
+
+// testRun is testRound at one operator.
+type testRun struct {
+	*round
+	fixture *fixture
+}
+
+// newDecidedRound returns testRound at operator self. Its jobs end only through finishTask.
+func newDecidedRound(self int) *testRun { return newFixtureAt(self).decideRound(testRowCount) }
+
+func (f *fixture) decideRound(rowCount int) *testRun {
+	f.Decide(testRound, decidedInput.InputRoot, rowCount, 1)
+	return &testRun{f.rounds[0], f}
+}
+
+// newOpenedRound is newDecidedRound with the input list held.
+func newOpenedRound(self int) *testRun {
+	r := newDecidedRound(self)
+	r.finishInput()
+	return r
+}
+
+func (r *testRun) finishTask(kind taskKind, file File, hashes ...protocol.Hash) {
+	r.fixture.HandleResult(Done{Task: r.work.taskByKey[taskKey{kind: kind, file: file}].Task, Hashes: hashes})
+}
+
+// finishInput also ends the input's Preload, whose duration would extend the budgets.
+func (r *testRun) finishInput() {
+	r.finishTask(openTask, r.getInputFile(), decidedInput.List)
+	r.finishTask(preloadTask, r.getInputFile())
+}
+
+// finishShuffle supplies the predecessor's list, and completes the operator's own shuffle.
+func (r *testRun) finishShuffle() {
+	index := slices.Index(r.attempt.order, r.env.Self)
+	r.finishTask(fetchTask, r.attempt.lists[index], getTestHash(ListFile, r.attempt.order[index-1]))
+	r.finishTask(shuffleTask, r.attempt.lists[index+1], getTestHash(ListFile, r.env.Self), getTestHash(ColumnAFile, r.env.Self))
+}
+
+func (r *testRun) receiveRecords(records ...Record) {
+	r.fixture.HandleMessage(2, Records{testRound, records})
+}
+
+func (r *testRun) runFor(duration time.Duration) {
+	for end := r.env.Uptime + duration; r.env.Uptime < end; r.fixture.Tick() {
+		r.env.Uptime += planInterval
+	}
+}
+
+func signStage(stage roundrecord.Stage, outputList protocol.Hash) Record {
+	stage.OutputList = outputList
+	return Record{Stage: &roundrecord.SignedStage{Stage: stage, Signature: machinetest.Sign(stage.Operator, stage.Statement())}}
+}
+
+func signAccusation(accuser, accused int) Record {
+	return Record{Accusation: &Accusation{Accused: accused, Signature: machinetest.Sign(accuser, Accusation{Accused: accused}.Statement(testRound))}}
+}

@@ -1,0 +1,82 @@
+package cascade
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// Below minProbedRowCount, no slow link or processor delays a round much. Above
+	// maxProbedRowCount, intake is too busy before the cutoff for a fair measurement.
+	minProbedRowCount = 8192
+	maxProbedRowCount = 200_000
+
+	// maxMeasuredRowCount takes about 50 ms on eight cores, and so outlasts the burst that a CPU quota permits.
+	maxMeasuredRowCount = 60_000
+
+	// Each step starts at its lead before the cutoff, or as soon as the round is large enough, but not after its minimum lead.
+	speedLead, minSpeedLead   = 5 * time.Second, time.Second
+	probeLead, minProbeLead   = 4 * time.Second, probeTimeout - 500*time.Millisecond
+	warmUpLead, minWarmUpLead = 2 * time.Second, time.Second
+)
+
+// preparation is the work done for the open round before its cutoff.
+type preparation struct {
+	rowCount, previousRowCount int // Of the open round so far, and of the last published one with rows.
+	precomputedRowCount        int
+	// These are the latest rounds for which each step has run.
+	measuredRound, probedRound, warmedRound uint64
+}
+
+func (p *preparation) getExpectedRowCount() int { return max(p.rowCount, p.previousRowCount) }
+
+// Prepare uses idle time before cutoff. rowCount is the open round's size so far.
+func (c *Cascade) Prepare(rowCount int) {
+	c.topology.sampleClockOffsets()
+	p := &c.preparation
+	if p.rowCount = rowCount; rowCount == 0 || c.findActiveRound() != nil {
+		p.precomputedRowCount = 0
+	} else if growth := rowCount - p.precomputedRowCount; growth != 0 {
+		// The margin covers the submissions that arrive before the next call.
+		c.env.Start(Precompute{RowCount: rowCount + min(2*max(growth, 0), rowCount/4)})
+		p.precomputedRowCount = rowCount
+	}
+}
+
+// prepareCutoff measures processors and links, so that a slow operator is left out before it has
+// delayed a round. An operator that counts as slow is measured before every cutoff, so that it can return.
+func (c *Cascade) prepareCutoff() {
+	p, open := &c.preparation, c.env.Network.OpenRound(c.env.Wall)
+	rowCount, remaining := p.getExpectedRowCount(), c.env.Network.Cutoff(open).Sub(c.env.Wall)
+	isUseful := rowCount >= minProbedRowCount && p.rowCount <= maxProbedRowCount && c.findActiveRound() == nil
+	takeStep := func(latestRound *uint64, lead, minLead time.Duration, isRequired bool) bool {
+		isDue := *latestRound != open && remaining <= lead && (isRequired || isUseful && remaining > minLead)
+		if isDue {
+			*latestRound = open
+		}
+		return isDue
+	}
+	isSlow := c.stragglers.hasSlowProcessor(c.env.Self, max(rowCount, maxProbedRowCount))
+	measurement := MeasureSpeed{min(max(rowCount, minProbedRowCount), maxMeasuredRowCount)}
+	if takeStep(&p.measuredRound, speedLead, minSpeedLead, isSlow) {
+		c.env.Start(measurement)
+	}
+	if takeStep(&p.probedRound, probeLead, minProbeLead, c.stragglers.probes.slowPeers != 0) {
+		c.stragglers.probes.start(rowCount, isUseful && remaining > minProbeLead)
+	}
+	if takeStep(&p.warmedRound, warmUpLead, minWarmUpLead, false) {
+		if isSlow { // One sample can be disturbed.
+			c.env.Start(measurement)
+		}
+		c.warmUpPredecessor(open)
+	}
+}
+
+// warmUpPredecessor prepares the connections on which lists will arrive. A slow link needs no warm-up.
+func (c *Cascade) warmUpPredecessor(round uint64) {
+	peers := listPredecessors(c.topology.listShortRing(round), c.env.Self)
+	peers = slices.DeleteFunc(peers, func(peer int) bool { return c.peers.IsSuspected(peer) || c.IsStraggler(peer) })
+	if len(peers) > 0 && c.stragglers.probes.linkRate > defaultLinkRate {
+		c.env.Start(WarmUp{peers[:1]})
+	}
+}

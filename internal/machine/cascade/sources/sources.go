@@ -1,0 +1,246 @@
+// Package sources is the state machine that chooses the peer from which each file of a round
+// is downloaded. It judges a transfer by its rate while it runs. The time by which a peer
+// falls behind adds up over the whole round, so no new file or attempt lets it stall again.
+package sources
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"petrel.example/petrel/internal/machine"
+	"petrel.example/petrel/protocol"
+)
+
+// retryDelay separates two requests for a file after an error.
+const retryDelay = 100 * time.Millisecond
+
+// State is all that the planner learns of a download.
+type State uint8
+
+// The states of a download.
+const (
+	Pending State = iota
+	Held          // The file is complete, and has the signed hash.
+	Overdue       // The file is behind its schedule, and its origin is a cause.
+	Wrong         // The origin has served other bytes than it signed for.
+)
+
+// Timing holds the durations that make up the schedule of a download.
+type Timing struct {
+	// Transfer is the time for a whole file. Each fraction of it is due in proportion, and nothing in the first half.
+	Transfer time.Duration
+	// Queue precedes Transfer if the file goes to all operators at once.
+	Queue time.Duration
+	// Stall is the total delay after which a source has failed.
+	Stall time.Duration
+}
+
+// Request says where a file can be had.
+type Request struct {
+	// Hash comes from a signed record. While it is zero, the file is not due, and no source is timed.
+	Hash protocol.Hash
+	// Origin must serve the file. Relay, if not 0, is asked first, and may still be receiving it.
+	Origin, Relay int
+	Holders       []int // The peers that say they have the file, in order of preference.
+	IsBroadcast   bool  // All operators fetch the file.
+}
+
+type download struct {
+	Request
+	isRequested bool // Since the last Prune.
+	isWrong     bool
+	dueAt       time.Duration
+	fraction    float64 // Of the file that is held.
+
+	source     int
+	assignedAt time.Duration // The start of the source's schedule.
+	retryAt    time.Duration
+}
+
+// isRelayed reports whether a delay of the source may be that of any operator before it on the ring.
+func (d *download) isRelayed() bool {
+	return d.source != d.Origin && !slices.Contains(d.Holders, d.source)
+}
+
+// Selector chooses the sources of one round's files.
+type Selector[File comparable] struct {
+	now         time.Duration
+	timing      Timing
+	unreachable machine.OperatorSet
+	downloads   map[File]*download
+
+	delays []time.Duration // By roster index: the peer's total delay as an origin or holder.
+	// relayDelay is the total delay of all relays. delayedRelay added to it last.
+	relayDelay   time.Duration
+	delayedRelay int
+}
+
+// New returns a selector that has no downloads.
+func New[File comparable](operatorCount int) *Selector[File] {
+	return &Selector[File]{downloads: map[File]*download{}, delays: make([]time.Duration, operatorCount+1)}
+}
+
+// Advance adds the time since its last call to the delay of each source that is behind.
+func (s *Selector[File]) Advance(now time.Duration, timing Timing, unreachable machine.OperatorSet) {
+	var lateSources machine.OperatorSet
+	lateRelay := 0
+	for _, d := range s.downloads {
+		if isBehind := s.isSourceBehind(d); isBehind && d.isRelayed() {
+			lateRelay = max(lateRelay, d.source)
+		} else if isBehind {
+			lateSources.Add(d.source)
+		}
+	}
+	for peer := range s.delays {
+		if lateSources.Contains(peer) {
+			s.delays[peer] += now - s.now
+		}
+	}
+	if lateRelay != 0 {
+		s.relayDelay, s.delayedRelay = s.relayDelay+now-s.now, lateRelay
+	}
+	if unreachable.Contains(s.delayedRelay) { // The cause is known, and the ring closes around it.
+		s.relayDelay, s.delayedRelay = 0, 0
+	}
+	s.now, s.timing, s.unreachable = now, timing, unreachable
+}
+
+// ChooseSource returns the peer from which the incomplete file should be downloading now, or 0 for none.
+func (s *Selector[File]) ChooseSource(file File, request Request) int {
+	d := s.updateDownload(file, request)
+	if s.now < d.retryAt {
+		return 0
+	}
+	candidates := slices.Concat([]int{d.Relay, d.Origin}, d.Holders)
+	if s.relayDelay >= s.timing.Stall {
+		candidates = candidates[1:]
+	}
+	candidates = slices.DeleteFunc(candidates, func(peer int) bool { return peer == 0 || s.unreachable.Contains(peer) })
+	if len(candidates) == 0 {
+		d.source = 0
+		return 0
+	}
+	best := slices.MinFunc(candidates, func(a, b int) int { return cmp.Compare(s.getRank(a), s.getRank(b)) })
+	// If all sources are slow, the factor 2 lengthens their turns until one suffices.
+	if !slices.Contains(candidates, d.source) || s.delays[d.source] >= 2*s.getRank(best)+s.timing.Stall {
+		d.source, d.assignedAt = best, s.now
+	}
+	return d.source
+}
+
+// getRank is 0 for all peers that have not failed, and otherwise their delay.
+func (s *Selector[File]) getRank(peer int) time.Duration {
+	if s.delays[peer] < s.timing.Stall {
+		return 0
+	}
+	return s.delays[peer]
+}
+
+func (s *Selector[File]) updateDownload(file File, request Request) *download {
+	d := s.downloads[file]
+	if d == nil {
+		d = new(download)
+		s.downloads[file] = d
+	}
+	if d.Hash != request.Hash || d.Origin != request.Origin {
+		d.dueAt, d.assignedAt, d.isWrong = s.now, s.now, false
+	}
+	d.Request, d.isRequested = request, true
+	return d
+}
+
+// Prune forgets the downloads that no call has named since the last Prune. So a file is
+// timed only while it is being fetched.
+func (s *Selector[File]) Prune() {
+	maps.DeleteFunc(s.downloads, func(_ File, d *download) bool { return !d.isRequested })
+	for _, d := range s.downloads {
+		d.isRequested = false
+	}
+}
+
+// ObserveProgress records that fraction of file is held.
+func (s *Selector[File]) ObserveProgress(file File, fraction float64) {
+	if d := s.downloads[file]; d != nil {
+		d.fraction = fraction
+	}
+}
+
+// ObserveError records that the source of file has refused or broken the transfer. Before
+// the file is due, that is no fault: an honest shuffler replaces its list if its input changes.
+func (s *Selector[File]) ObserveError(file File, request Request) {
+	d := s.updateDownload(file, request)
+	if d.retryAt = s.now + retryDelay; !d.Hash.IsZero() {
+		s.addDelay(d, s.timing.Stall)
+	}
+}
+
+// Supply says who sent the bytes of a file.
+type Supply uint8
+
+// The kinds of Supply.
+const (
+	SeveralSources  Supply = iota
+	BeforeSignature        // One source, which was asked before the hash was signed.
+	AfterSignature         // One source, which was asked for the signed content.
+)
+
+// ObserveMismatch records that the complete file had another hash than request.Hash, and was deleted.
+func (s *Selector[File]) ObserveMismatch(file File, request Request, supply Supply) {
+	d := s.updateDownload(file, request)
+	if supply != SeveralSources {
+		s.addDelay(d, s.now-d.assignedAt)
+	}
+	if supply == AfterSignature {
+		s.addDelay(d, s.timing.Stall)
+		d.isWrong, d.retryAt = d.isWrong || d.source == d.Origin, s.now+retryDelay
+	}
+	d.fraction, d.assignedAt = 0, s.now
+}
+
+func (s *Selector[File]) addDelay(d *download, delay time.Duration) {
+	if !d.isRelayed() {
+		s.delays[d.source] += delay
+	} else if d.source != 0 {
+		s.relayDelay, s.delayedRelay = s.relayDelay+delay, d.source
+	}
+}
+
+// GetState returns the state of a file that is not held.
+func (s *Selector[File]) GetState(file File, hash protocol.Hash, origin int) State {
+	d := s.downloads[file]
+	switch {
+	case d == nil || hash.IsZero() || d.Hash != hash || d.Origin != origin:
+		return Pending
+	case d.isWrong:
+		return Wrong
+	case d.source == origin && s.isSourceBehind(d), s.GetFailedPeers().Contains(origin) && s.isBehind(d, d.dueAt, d.IsBroadcast):
+		return Overdue
+	}
+	return Pending
+}
+
+// GetFailedPeers returns the peers that are unreachable, or whose delay has reached Timing.Stall.
+func (s *Selector[File]) GetFailedPeers() machine.OperatorSet {
+	failed := s.unreachable
+	for peer := 1; peer < len(s.delays); peer++ {
+		if s.getRank(peer) > 0 {
+			failed.Add(peer)
+		}
+	}
+	return failed
+}
+
+func (s *Selector[File]) isSourceBehind(d *download) bool {
+	isQueued := d.IsBroadcast && (d.source == d.Origin || d.source == d.Relay)
+	return d.source != 0 && !d.Hash.IsZero() && s.isBehind(d, d.assignedAt, isQueued)
+}
+
+// isBehind compares the progress of d with the schedule that begins at start.
+func (s *Selector[File]) isBehind(d *download, start time.Duration, isQueued bool) bool {
+	if isQueued {
+		start += s.timing.Queue
+	}
+	return s.now > start+time.Duration(max(d.fraction, 0.5)*float64(s.timing.Transfer))
+}

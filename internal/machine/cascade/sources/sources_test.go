@@ -1,0 +1,98 @@
+package sources
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"petrel.example/petrel/internal/machine"
+	"petrel.example/petrel/protocol"
+)
+
+const timeStep = 10 * time.Millisecond
+
+var testTiming = Timing{Transfer: time.Second, Queue: 2 * time.Second, Stall: 400 * time.Millisecond}
+
+type fixture struct {
+	*Selector[string]
+	unreachable machine.OperatorSet
+}
+
+func newFixture() *fixture {
+	f := &fixture{Selector: New[string](9)}
+	f.Advance(0, testTiming, 0)
+	return f
+}
+
+// fetchFor requests only file for duration, and returns its sources in order. The file grows by rate each second.
+func (f *fixture) fetchFor(duration time.Duration, file string, request Request, rate float64) (chosen []int) {
+	for start := f.now; f.now < start+duration; f.Advance(f.now+timeStep, testTiming, f.unreachable) {
+		chosen = append(chosen, f.ChooseSource(file, request))
+		f.ObserveProgress(file, rate*(f.now-start).Seconds())
+		f.Prune()
+	}
+	return slices.Compact(chosen)
+}
+
+func expectSources(t *testing.T, actual []int, expected ...int) {
+	t.Helper()
+	if !slices.Equal(actual, expected) {
+		t.Errorf("sources %v, expected %v", actual, expected)
+	}
+}
+
+var signedRequest = Request{Hash: protocol.Hash{1}, Origin: 2, Holders: []int{3, 4}}
+
+func TestTransferIsJudgedByItsRate(t *testing.T) {
+	for rate, expected := range map[float64]State{1: Pending, 0.2: Overdue} {
+		f := newFixture()
+		f.fetchFor(600*time.Millisecond, "list", signedRequest, rate*1.05)
+		if state := f.GetState("list", signedRequest.Hash, 2); state != expected {
+			t.Errorf("rate %v: state %d, expected %d", rate, state, expected)
+		}
+	}
+}
+
+func TestUnsignedFileIsNeverLate(t *testing.T) {
+	f := newFixture()
+	if expectSources(t, f.fetchFor(time.Minute, "list", Request{Origin: 2, Relay: 3}, 0), 3); f.GetFailedPeers() != 0 {
+		t.Errorf("failed peers %09b, expected none", f.GetFailedPeers())
+	}
+}
+
+func TestDelaysAddUpOverFiles(t *testing.T) {
+	f, duration := newFixture(), testTiming.Transfer/2+testTiming.Stall*2/3
+	expectSources(t, f.fetchFor(duration, "first", signedRequest, 0), 2)
+	expectSources(t, f.fetchFor(duration, "second", signedRequest, 0), 2, 3)
+	expectSources(t, f.fetchFor(timeStep, "third", signedRequest, 0), 3)
+}
+
+func TestTurnsGrowIfAllSourcesAreSlow(t *testing.T) {
+	if chosen := newFixture().fetchFor(10*time.Minute, "list", signedRequest, 0); len(chosen) > 25 {
+		t.Errorf("%d turns in ten minutes, expected at most 25", len(chosen))
+	}
+}
+
+func TestStalledRelayIsNotBlamed(t *testing.T) {
+	f, request := newFixture(), Request{Hash: protocol.Hash{1}, Origin: 2, Relay: 5, IsBroadcast: true}
+	expectSources(t, f.fetchFor(4*time.Second, "first", request, 0), 5, 2)
+	if state := f.GetState("first", request.Hash, 2); state != Pending || f.GetFailedPeers() != 0 {
+		t.Errorf("state %d and failed peers %09b, expected no blame", state, f.GetFailedPeers())
+	}
+	request.Relay = 4
+	expectSources(t, f.fetchFor(timeStep, "second", request, 0), 2)
+	f.unreachable.Add(5)
+	f.fetchFor(timeStep, "second", request, 0)
+	expectSources(t, f.fetchFor(timeStep, "third", request, 0), 4)
+}
+
+func TestOnlySignedContentFromTheOriginIsWrong(t *testing.T) {
+	for supply, expected := range map[Supply]State{SeveralSources: Pending, BeforeSignature: Pending, AfterSignature: Wrong} {
+		f := newFixture()
+		f.fetchFor(timeStep, "list", signedRequest, 0)
+		f.ObserveMismatch("list", signedRequest, supply)
+		if state := f.GetState("list", signedRequest.Hash, 2); state != expected {
+			t.Errorf("supply %d: state %d, expected %d", supply, state, expected)
+		}
+	}
+}

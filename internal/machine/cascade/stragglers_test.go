@@ -1,0 +1,92 @@
+package cascade
+
+import (
+	"slices"
+	"testing"
+	"time"
+)
+
+const probedRowCount = 60_000
+
+// runProbes starts the probes before the cutoff of round. Those of slowPeers time out, and the others end after duration.
+func (f *fixture) runProbes(round uint64, duration time.Duration, slowPeers ...int) (probes []Probe) {
+	f.Prepare(probedRowCount)
+	f.env.Wall = f.env.Network.Cutoff(round).Add(-probeLead)
+	f.env.Uptime += planInterval
+	f.Tick()
+	f.env.Uptime += duration
+	for _, job := range f.env.TakeEffects().Jobs {
+		if probe, ok := job.(Probe); ok {
+			if probes = append(probes, probe); !slices.Contains(slowPeers, probe.Peer) {
+				f.HandleResult(ProbeEnded{probe.Peer, true})
+			}
+		}
+	}
+	f.env.Uptime += probeTimeout - duration
+	for _, peer := range slowPeers {
+		f.HandleResult(ProbeEnded{Peer: peer})
+	}
+	return probes
+}
+
+func TestProbeJudgesPeersOnlyBesideAFastQuorum(t *testing.T) {
+	for name, test := range map[string]struct {
+		quorumTime          time.Duration
+		slowPeers, expected []int
+	}{
+		"one slow peer":   {time.Second, []int{3}, []int{3}},
+		"four slow peers": {time.Second, []int{3, 4, 5, 6}, []int{3, 4, 5, 6}},
+		"own link slow":   {time.Second, []int{3, 4, 5, 6, 7}, nil},
+		"evenly slow":     {2 * time.Second, []int{3}, nil},
+	} {
+		f := newFixture()
+		f.runProbes(testRound, test.quorumTime, test.slowPeers...)
+		if accused := selectOperators(f.env, f.decideRound(probedRowCount).hasAccused); accused != newOperatorSet(test.expected...) {
+			t.Errorf("%s: accused %09b, expected %v", name, accused, test.expected)
+		}
+	}
+}
+
+func TestStragglerReturnsAfterAProbeInBothDirections(t *testing.T) {
+	f := newFixture()
+	f.runProbes(1, time.Second, 3)
+	for _, probe := range f.runProbes(2, time.Second) {
+		if (probe.UploadSize == probe.Size) != (probe.Peer == 3) {
+			t.Errorf("probe %+v, expected an upload to operator 3 only", probe)
+		}
+	}
+	if f.IsStraggler(3) {
+		t.Error("operator 3 is a straggler after it has passed a probe")
+	}
+}
+
+func TestDebtLeavesAQuorumOfShufflers(t *testing.T) {
+	f := newFixture()
+	f.runProbes(testRound, time.Second, 3, 4, 5)
+	f.suspected = newOperatorSet(8, 9)
+	if accused := selectOperators(f.env, f.decideRound(probedRowCount).hasAccused); accused != newOperatorSet(3, 4, 8, 9) {
+		t.Errorf("accused %09b, expected the two suspected operators and two of the stragglers", accused)
+	}
+}
+
+func TestSlowProcessorIsComparedWithAQuorum(t *testing.T) {
+	const usual, slow = 600 * time.Nanosecond, 6 * time.Microsecond
+	for name, test := range map[string]struct {
+		others    []time.Duration // From operator 3 on.
+		rowCount  int
+		isAccused bool
+	}{
+		"one slow":       {slices.Repeat([]time.Duration{usual}, 7), probedRowCount, true},
+		"small round":    {slices.Repeat([]time.Duration{usual}, 7), minProbedRowCount, false},
+		"four fast lies": {[]time.Duration{1, 1, 1, 1, slow, slow, slow}, probedRowCount, false},
+		"few reports":    {[]time.Duration{usual, usual, usual}, probedRowCount, false},
+	} {
+		f := newFixture()
+		for i, reported := range append([]time.Duration{slow}, test.others...) {
+			f.HandleMessage(2+i, Status{RowDecodeTime: reported})
+		}
+		if isAccused := f.decideRound(test.rowCount).hasAccused(2); isAccused != test.isAccused {
+			t.Errorf("%s: accused is %t, expected %t", name, isAccused, test.isAccused)
+		}
+	}
+}

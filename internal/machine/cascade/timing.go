@@ -1,0 +1,54 @@
+package cascade
+
+import (
+	"time"
+
+	"petrel.example/petrel/internal/machine/cascade/sources"
+)
+
+const (
+	// The stall timeout and the shortest step are these fractions of the failure detector's timeout.
+	stallDivisor   = 4
+	minStepDivisor = 6
+	// minBudgetTurnCount keeps the budgets of a small roster long enough for a busy machine.
+	minBudgetTurnCount = 5
+)
+
+// timing holds the two durations from which every wait of a round is derived.
+type timing struct {
+	// step is the time for one list to cross a link, or for one shuffle or proof, whichever is longer.
+	step time.Duration
+	// stall is the total delay after which a source of downloads is replaced.
+	stall         time.Duration
+	maxFaultCount int
+}
+
+// getTurn returns the longest time that one faulty source can waste.
+func (t timing) getTurn() time.Duration { return t.step + t.stall }
+
+// getBudget lets an honest shuffler try every faulty source, and then an honest one.
+func (t timing) getBudget() time.Duration {
+	return time.Duration(max(t.maxFaultCount+1, minBudgetTurnCount)) * t.getTurn()
+}
+
+// getQueueTime returns how long a sender may need for the other recipients of a broadcast file.
+func (t timing) getQueueTime() time.Duration { return time.Duration(t.maxFaultCount) * t.step / 2 }
+
+// updateTiming uses only what a quorum has achieved, or this operator itself. So an evenly slow
+// network gets long waits, and no minority can extend them.
+func (r *round) updateTiming() {
+	timeout, growth := max(r.peers.GetTimeout(), r.env.Network.MaxMessageDelay), time.Duration(r.exclusions.epoch+1)
+	step := max(timeout/minStepDivisor, r.stragglers.probes.getListTime(r.input.RowCount), r.work.longestJob)
+	r.timing = timing{step: growth * step, stall: growth * timeout / stallDivisor, maxFaultCount: getMaxFaultCount(r.env)}
+
+	// A restart repeats the round's work, so a large round cannot afford the detector's whole timeout.
+	r.unreachable = selectOperators(r.env, func(operator int) bool {
+		return r.peers.IsSuspected(operator) || operator != r.env.Self && r.peers.GetIdleTime(operator) > max(2*r.timing.stall, r.timing.step)
+	})
+	if r.input.RowCount < minProbedRowCount || r.unreachable.Len() > r.timing.maxFaultCount {
+		r.unreachable = selectOperators(r.env, r.peers.IsSuspected)
+	}
+	avoided := r.unreachable
+	avoided.Add(r.env.Self)
+	r.downloads.selector.Advance(r.env.Uptime, sources.Timing{Transfer: r.timing.step, Queue: r.timing.getQueueTime(), Stall: r.timing.stall}, avoided)
+}

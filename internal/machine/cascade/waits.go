@@ -1,0 +1,85 @@
+package cascade
+
+import (
+	"petrel.example/petrel/internal/machine/cascade/sources"
+	"petrel.example/petrel/internal/roundrecord"
+)
+
+// This file says whom the current attempt is waiting for. It tests no timeout.
+
+// awaitStage waits for the attempt's next stage. Nobody else sees the link between its
+// shuffler, the receiver, and the sender before it. So after a complaint, everybody
+// fetches the sender's list, and waits for the receiver only once that list is held.
+func (r *round) awaitStage() {
+	a := &r.attempt
+	sender, position := a.last, len(a.last.getLineage())+1
+	receiver := a.order[position-1]
+	// A receiver of release 0.2.0 complains late, so half of its budget counts as a complaint.
+	if sender != nil && (r.statuses.byPeer[receiver].Complaint == sender.id || r.budgets.hasSpent(receiver, r.timing.getBudget()/2)) {
+		a.disputedStage = sender
+	}
+	if sender == nil || sender != a.disputedStage || r.planPublication(sender, receiver) {
+		r.budgets.awaitWork(receiver, a.lists[position].Scope, r.timing.step)
+	}
+}
+
+// planPublication reports whether the list of sender is held, and decodes.
+func (r *round) planPublication(sender *stage, receiver int) bool {
+	list := sender.getFile(ListFile)
+	return r.awaitList(sender, sender.Operator, receiver) &&
+		r.work.planEvidence(list, sender.Operator, func() roundrecord.Evidence { return roundrecord.NewBadListEvidence(sender.record) })
+}
+
+// awaitList reports whether the list of s is held. Its origin is in dispute with opponent.
+func (r *round) awaitList(s *stage, origin, opponent int) bool {
+	r.work.offerFile(s.getFile(ListFile), UrgencyLastList, r.attempt.predecessors...)
+	return r.awaitFile(download{file: s.getFile(ListFile), hash: s.OutputList, origin: origin, relay: r.findRelay(origin, opponent)})
+}
+
+// awaitFile reports whether the file of d is held, and otherwise holds its origin responsible.
+func (r *round) awaitFile(d download) bool {
+	state := r.downloads.request(d)
+	if state == sources.Overdue {
+		r.budgets.awaitOverdueWork(d.origin)
+	} else if state == sources.Wrong {
+		r.accuseOperator(d.origin)
+	}
+	return state == sources.Held
+}
+
+// awaitProofs waits for the last list of the current chain, and for all its proofs.
+func (r *round) awaitProofs(c *chain) {
+	r.awaitFile(r.getLastListDownload(c))
+	for index, s := range c.lineage {
+		// Peers may need more of a shuffler than this operator does, so that knowledge lasts for one budget.
+		if r.unreachable.Contains(s.Operator) {
+			r.budgets.awaitOverdueWork(s.Operator)
+		}
+		if c.proofs[index] == nil {
+			r.budgets.awaitWork(s.Operator, c.id, r.timing.step)
+		}
+		for _, d := range c.listProofFiles(index) {
+			r.awaitFile(d)
+		}
+		if c.isDisputed(index) {
+			r.resolveDispute(c, index)
+		}
+	}
+}
+
+// resolveDispute handles two neighbors that give different projections of the list
+// between them. The receiver must serve the list that the sender signed, and
+// projecting it shows which of them lied.
+func (r *round) resolveDispute(c *chain, index int) {
+	sender, receiver := c.lineage[index-1], c.lineage[index].Operator
+	if !r.awaitList(sender, receiver, sender.Operator) {
+		return
+	}
+	projection := c.getChainFile(ColumnBFile, sender.Operator)
+	r.work.planEvidence(projection, sender.Operator, func() roundrecord.Evidence {
+		return roundrecord.NewBadOutputProjectionEvidence(c.listStages(), *c.proofs[index-1])
+	})
+	r.work.planEvidence(projection, receiver, func() roundrecord.Evidence {
+		return roundrecord.NewBadInputProjectionEvidence(c.listStages(), *c.proofs[index])
+	})
+}

@@ -1,0 +1,113 @@
+package cascade
+
+import (
+	"testing"
+	"time"
+
+	"petrel.example/petrel/protocol"
+)
+
+// announceFile has each of holders report the file with hash.
+func (r *testRun) announceFile(hash protocol.Hash, holders ...int) {
+	for _, holder := range holders {
+		r.fixture.HandleMessage(holder, Status{Round: testRound, Files: []protocol.Hash{hash}})
+	}
+}
+
+// getSource returns the peer from which file is being fetched, or 0.
+func (r *testRun) getSource(file File) int {
+	if t := r.work.taskByKey[taskKey{kind: fetchTask, file: file}]; t != nil {
+		return t.source
+	}
+	return 0
+}
+
+// Operators 2 to 5 keep each download exactly on its schedule, and end it with other bytes.
+func TestSlowWrongListsDoNotOutlastTheReceiversBudget(t *testing.T) {
+	r := newOpenedRound(6)
+	r.receiveRecords(newChainRecords(decidedInput, 2, 3, 4, 5).Records...)
+	r.announceFile(getTestHash(ListFile, 5), 1, 2, 3, 4)
+	for list := r.attempt.lists[4]; r.getSource(list) != 1; r.runFor(planInterval) {
+		if fetch := r.work.openFile(list).writer; fetch != nil {
+			r.fixture.HandleResult(Progress{fetch.Task, 99, 100})
+			r.runFor(r.timing.step)
+			r.fixture.HandleResult(Done{Task: fetch.Task, Hashes: []protocol.Hash{{99}}})
+		}
+		if r.statuses.complaint.IsZero() && r.env.Uptime > r.timing.getTurn() {
+			t.Fatalf("no complaint after %v, expected one within %v", r.env.Uptime, r.timing.getTurn())
+		} else if r.env.Uptime > r.timing.getBudget()-r.timing.getTurn() {
+			t.Fatalf("the honest holder was not asked within %v, with a budget of %v", r.env.Uptime, r.timing.getBudget())
+		}
+	}
+}
+
+// newWitnessRound returns the round at operator 1, which waits for the stage of operator 7.
+func newWitnessRound() *testRun {
+	r := newOpenedRound(1)
+	r.receiveRecords(newChainRecords(decidedInput, 2, 3, 4, 5, 6).Records[:5]...)
+	return r
+}
+
+// The receiver complains, and no source serves the list of operator 6.
+func TestOriginIsAccusedOnlyAfterItWasAsked(t *testing.T) {
+	r := newWitnessRound()
+	r.announceFile(getTestHash(ListFile, 6), 2, 6, 8, 9)
+	r.fixture.HandleMessage(7, Status{Round: testRound, Complaint: r.attempt.last.id})
+	if source := r.getSource(r.attempt.lists[5]); source != 6 {
+		t.Fatalf("the first request went to operator %d, expected 6", source)
+	}
+	if r.runFor(r.timing.getBudget()); r.hasAccused(6) {
+		t.Error("operator 6 was accused within its budget")
+	}
+	if r.runFor(2 * r.timing.getTurn()); !r.hasAccused(6) || r.budgets.hasSpent(7, 0) {
+		t.Errorf("operator 6 is accused: %t, and the receiver was charged %v; expected true and 0", r.hasAccused(6), r.budgets.charges[7])
+	}
+}
+
+func TestNothingRefillsABudget(t *testing.T) {
+	r := newWitnessRound()
+	r.runFor(r.timing.getBudget() * 2 / 5)
+	// The receiver complains, and then an exclusion after it starts a new attempt.
+	r.fixture.HandleMessage(7, Status{Round: testRound, Complaint: r.attempt.last.id})
+	list := r.attempt.lists[5]
+	r.finishTask(fetchTask, list, getTestHash(ListFile, 6))
+	r.fixture.HandleResult(Done{Task: r.work.taskByKey[taskKey{evidenceTask, list, newOperatorSet(6)}].Task})
+	r.runFor(r.timing.getBudget() * 2 / 5)
+	r.receiveRecords(signAccusation(9, 9))
+	if r.runFor(r.timing.getBudget() / 5); r.hasAccused(7) {
+		t.Fatal("operator 7 was accused within its allowance and budget")
+	}
+	if r.runFor(r.timing.step + planInterval); !r.hasAccused(7) {
+		t.Errorf("operator 7 was not accused after %v, with a budget of %v", r.env.Uptime, r.timing.getBudget())
+	}
+}
+
+// Other operators may lack the files of the crashed shuffler, and need this operator's accusation.
+func TestHeldProofDelaysAnAccusationByOneBudget(t *testing.T) {
+	r := newDecidedRound(1)
+	r.receiveRecords(append(newChainRecords(decidedInput, rosterOrder[:8]...).Records, signAccusation(1, 1))...)
+	r.fixture.runJobs()
+	r.finishTask(preloadTask, r.getInputFile())
+	r.fixture.suspected.Add(4)
+	if r.runFor(r.timing.getBudget() - planInterval); r.hasAccused(4) {
+		t.Fatal("a complete chain was given up within one budget")
+	}
+	if r.runFor(4 * planInterval); !r.hasAccused(4) {
+		t.Error("the suspected shuffler was not accused after one budget")
+	}
+}
+
+func TestOnlyLargeRoundAccusesAfterHalfTheTimeout(t *testing.T) {
+	for _, test := range []struct {
+		rowCount, idleCount int
+		isAccused           bool
+	}{{minProbedRowCount, 1, true}, {minProbedRowCount - 1, 1, false}, {minProbedRowCount, 5, false}} {
+		r := newFixture().decideRound(test.rowCount)
+		for i := range test.idleCount {
+			r.fixture.idleTimes[2+i] = 800 * time.Millisecond
+		}
+		if r.runFor(planInterval); r.hasAccused(2) != test.isAccused {
+			t.Errorf("%+v: accused is %t", test, r.hasAccused(2))
+		}
+	}
+}
