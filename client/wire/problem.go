@@ -88,9 +88,9 @@ type Problem struct {
 }
 
 // NewAwaitingSubmissionsProblem returns the problem with ReasonAwaitingSubmissions.
-func NewAwaitingSubmissionsProblem(label uint64, submissionCount, minRoundSize int) *Problem {
-	problem := NewProblem(CodeOverloaded, "label %d has %d of the %d submissions (min_round_size) that a receipt requires; "+
-		"the submission is stored and may still be published, so send the same bytes again", label, submissionCount, minRoundSize)
+func NewAwaitingSubmissionsProblem(round uint64, submissionCount, minRoundSize int) *Problem {
+	problem := NewProblem(CodeOverloaded, "round %d has %d of the %d submissions (min_round_size) that a receipt requires; "+
+		"the submission is stored and may still be published, so send the same bytes again", round, submissionCount, minRoundSize)
 	problem.Reason, problem.SubmissionCount, problem.MinRoundSize = ReasonAwaitingSubmissions, submissionCount, minRoundSize
 	return problem
 }

@@ -112,6 +112,12 @@ func (e *Env) Quorum() int { return e.OperatorCount()/2 + 1 }
 // GetDecidedRound returns the last round up to which every decision or header is known.
 func (e *Env) GetDecidedRound() uint64 { return e.ConfiguredLabel - protocol.AmendmentDelay }
 
+// GetSilenceTimeout returns the time without any message after which a peer is silent. It
+// exceeds the gap between the arrivals of two heartbeats from a timely peer.
+func (e *Env) GetSilenceTimeout() time.Duration {
+	return 2*e.Network.MaxMessageDelay + 500*time.Millisecond
+}
+
 // Send queues message for the peer recipient.
 func (e *Env) Send(recipient int, message Message) {
 	e.effects.Messages = append(e.effects.Messages, Envelope{recipient, message})

@@ -78,6 +78,9 @@ func (n *node) runEventLoop(ctx context.Context) error {
 			n.replica.Tick()
 			next.status = n.updateStatus()
 		}
+		if err := n.replica.CheckMarkers(); err != nil {
+			return err
+		}
 		next.Effects, next.waiters, n.syncWaiters = n.replica.TakeEffects(), n.syncWaiters, nil
 		next.Messages = n.peerLimits.admitMessages(next.Messages)
 		n.recordEvents(next.Events)
@@ -195,7 +198,7 @@ func (n *node) startJob(job machine.Job) {
 		n.inputSets.Start(job)
 	case intake.SetWindow, intake.IndexExcessBatch, intake.AuditLabel, intake.IssueReceipts, intake.SendBatches:
 		n.admission.Start(job)
-	case intake.BuildInputSet:
+	case intake.BuildInputSet, intake.SubtractInputSet:
 		n.inputSets.Start(job)
 	case cascade.PrepareShare, cascade.CreateShare, cascade.CreateCheckShare:
 		if !n.shareKey.isDestroyed.Load() {

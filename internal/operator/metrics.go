@@ -26,6 +26,7 @@ type metrics struct {
 	// shuffleCount has no labels. As a vector, it is absent until a round has been mixed.
 	shuffleCount      *prometheus.GaugeVec
 	skippedShuffles   *prometheus.CounterVec
+	delayedSeals      *prometheus.CounterVec
 	malformedMessages *prometheus.CounterVec
 }
 
@@ -59,6 +60,9 @@ func newMetrics(operator *Operator) *metrics {
 		skippedShuffles: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "petrel_skipped_shuffles_total", Help: "Non-empty rounds whose chain lacks the named operator.",
 		}, []string{"peer"}),
+		delayedSeals: factory.NewCounterVec(prometheus.CounterOpts{
+			Name: "petrel_delayed_seals_total", Help: "Rounds whose seal was delayed by a batch that the peer named and did not supply.",
+		}, []string{"peer"}),
 		malformedMessages: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "petrel_peer_malformed_messages_total", Help: "Control frames from the peer that did not parse.",
 		}, []string{"peer"}),
@@ -66,6 +70,7 @@ func newMetrics(operator *Operator) *metrics {
 	for _, member := range operator.network.Operators {
 		// A counter must start at 0 for its first increase to show.
 		m.skippedShuffles.WithLabelValues(member.Name)
+		m.delayedSeals.WithLabelValues(member.Name)
 		m.malformedMessages.WithLabelValues(member.Name)
 	}
 	m.submissions.WithLabelValues(receiptResult)

@@ -109,7 +109,7 @@ func (n *node) restoreReplica() error {
 	}
 	n.setReplicaTime()
 	n.status.Store(new(n.replica.GetStatus()))
-	return nil
+	return n.replica.CheckMarkers()
 }
 
 func (n *node) logLoss(reason store.Loss) {
@@ -130,6 +130,7 @@ func (n *node) listenForPeers() (err error) {
 	if err != nil {
 		return fmt.Errorf("peer_listen: %w", err)
 	}
+	n.refuseOutdatedPeers(n.status.Load().Configuration)
 	n.sender = transportSender{n.transport}
 	if n.options.WrapSender != nil {
 		n.sender = n.options.WrapSender(n.sender)

@@ -14,6 +14,9 @@ import (
 // maxRoundTime is the deadline for publishing a round while a quorum is up.
 const maxRoundTime = 180 * time.Second
 
+// maxStatusAge is the time in which the failure detector notices a failed peer.
+const maxStatusAge = 1500 * time.Millisecond
+
 // readiness is the one verdict behind /readyz, the status, the metrics and the log.
 type readiness struct {
 	state wire.State
@@ -23,6 +26,12 @@ type readiness struct {
 }
 
 func (n *node) isStopped() bool { return n.ctx.Err() != nil }
+
+// isStale reports whether status no longer tells which peers are up: the event loop has
+// stopped, or has not run yet after a pause.
+func (n *node) isStale(status *replica.Status) bool {
+	return n.isStopped() || time.Since(n.startTime)-status.Monotonic > maxStatusAge
+}
 
 func hasExceeded(start *atomic.Pointer[time.Time], timeout time.Duration) bool {
 	startTime := start.Load()
@@ -46,6 +55,9 @@ func (n *node) getReadiness() readiness {
 	status, local := n.status.Load(), n.getLocalFault()
 	if n.isStopped() {
 		status = &replica.Status{} // The snapshot is stale, and no peer is heard.
+	} else if n.isStale(status) {
+		status = new(*status)
+		status.Peers = nil
 	}
 	// This covers every cause that no other check knows.
 	if hasExceeded(&n.progressTime, maxRoundTime) {

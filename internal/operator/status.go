@@ -20,6 +20,7 @@ func (n *node) updateStatus() *replica.Status {
 	n.replica.SetImpairment(liveness.Cause(n.getLocalFault().reason))
 	status := new(n.replica.GetStatus())
 	previous := n.status.Swap(status)
+	n.refuseOutdatedPeers(status.Configuration)
 	if len(status.Rounds) == 0 || status.PublishedRound != previous.PublishedRound || status.IsRecovering || !status.HasQuorum {
 		n.progressTime.Store(new(time.Now()))
 	}
@@ -92,10 +93,10 @@ func (n *node) getPublicStatus() wire.Status {
 	for i, peer := range status.Peers {
 		public.Peers[i] = wire.PeerStatus{
 			Operator:           peer.Operator,
-			IsHeard:            peer.IsHeard && !n.isStopped(),
+			IsHeard:            peer.IsHeard && !n.isStale(status),
 			IsSuspected:        peer.IsSuspected,
 			IsRecovering:       peer.IsRecovering,
-			IsReady:            peer.IsAvailable && !n.isStopped(),
+			IsReady:            peer.IsAvailable && !n.isStale(status),
 			Reason:             convertCause(peer.Cause),
 			ClockOffsetSeconds: peer.ClockOffset.Seconds(),
 		}

@@ -10,6 +10,7 @@ import (
 
 	"petrel.example/petrel/client/wire"
 	"petrel.example/petrel/internal/machine"
+	"petrel.example/petrel/internal/machine/agreement"
 )
 
 // maxTimelineEvents bounds the timeline of a round that stays unpublished for long.
@@ -51,6 +52,11 @@ func (n *node) recordEvents(events []machine.Event) {
 	for _, event := range events {
 		n.timelines.addEvent(event)
 		n.logger.Debug("round event", "round", event.Round, "event", event.Name, "operator", event.Operator)
+		if event.Name == agreement.EventSealDelayed {
+			peer := n.getOperatorName(event.Operator)
+			n.metrics.delayedSeals.WithLabelValues(peer).Inc()
+			n.logger.Warn("the seal is delayed by a batch that a peer has named and not supplied", "round", event.Round, "peer", peer)
+		}
 	}
 }
 

@@ -28,8 +28,8 @@ import (
 )
 
 // FormatVersion is the version of the data directory's layout and records. Open
-// raises version 1 to it, so that a release that lacks today's rules refuses the data.
-const FormatVersion = 2
+// raises a lower one to it, so that a release that lacks today's rules refuses the data.
+const FormatVersion = 3
 
 const (
 	lockName     = "lock"

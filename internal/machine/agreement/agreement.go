@@ -1,5 +1,6 @@
 // Package agreement decides, for each round, one set of seals from a quorum of
-// operators. It is single-shot Sync HotStuff with a second vote phase:
+// operators, which closing.go delays until they cover every receipt. It is
+// single-shot Sync HotStuff with a second vote phase:
 //
 //  1. The leader of a view proposes the value of its lock, or else the seals whose
 //     batches it holds.
@@ -7,7 +8,8 @@
 //     no conflict, and the lock with which it entered the view permits the value.
 //  3. A quorum of votes is a certificate. An operator locks and forwards it, and
 //     commits 2Δ later if it is still in the view and has seen no conflict.
-//     On the same conditions, it signs an early commit at once.
+//     On the same conditions, it signs an early commit at once. It skips the 2Δ once
+//     every operator has signed that early commit or is silent.
 //  4. From one view, a quorum of commits or every operator's early commit is the decision.
 //  5. On a timeout, a conflict or a suspected leader, an operator requests a later
 //     view. On a quorum of requests it forwards them and enters that view.
@@ -35,7 +37,7 @@ import (
 )
 
 const (
-	// TrackedRoundCount is the number of rounds after the finished round for which
+	// TrackedRoundCount is the number of rounds after the last decided one for which
 	// messages are accepted. It is far above the number of rounds that run at once,
 	// so that an operator that lags still records and forwards locks.
 	TrackedRoundCount = 64
@@ -59,10 +61,21 @@ const (
 type Host interface {
 	// IsSuspected reports whether the failure detector suspects operator.
 	IsSuspected(operator int) bool
-	// MaySign reports whether seals, proposals, votes and both kinds of commit are permitted in round.
+	// IsSilent reports whether operator is silent to this operator, and IsSilentTo the reverse.
+	IsSilent(operator int) bool
+	IsSilentTo(operator int) bool
+	// MaySign reports whether closes, seals, proposals, votes and both kinds of commit are permitted in round.
 	MaySign(round uint64) bool
-	// CloseIntake stops acks for label round-1 and returns the contents of the seal of round.
-	CloseIntake(round uint64) ([]roundrecord.Tip, []protocol.Amendment)
+	// Close stops the acks with round as their target, and returns this operator's closing tips.
+	Close(round uint64) []roundrecord.Tip
+	// AdoptClosingTips fetches the closing tips of peer, and returns those that are not held yet.
+	AdoptClosingTips(peer int, tips []roundrecord.Tip) []roundrecord.Tip
+	// SealClosingTips returns the tips of the seal of round, given all closing tips that are known.
+	SealClosingTips(round uint64, closingTips []roundrecord.Tip, isComplete bool) []roundrecord.Tip
+	// SealWithoutClose replaces the three methods above in a round without IsOnTimeEnforced.
+	SealWithoutClose(round uint64) []roundrecord.Tip
+	// ListAmendments returns the approved amendments for a seal.
+	ListAmendments() []protocol.Amendment
 	// AreHeld reports whether every batch under tips is verified and stored.
 	AreHeld(tips []roundrecord.Tip) bool
 	// Fetch requests the missing batches under tips from the peer holder.
@@ -78,6 +91,7 @@ type Machine struct {
 	delta time.Duration
 
 	finishedRound uint64 // Rounds up to this one need no agreement any more.
+	decidedRound  uint64 // A cache of getDecidedRound.
 	closedRound   uint64
 	lastRound     uint64
 
@@ -105,7 +119,7 @@ func (m *Machine) SetWindow(closedRound, lastRound uint64) {
 		return
 	}
 	m.closedRound, m.lastRound = closedRound, lastRound
-	for round := m.finishedRound + 1; round <= min(closedRound, lastRound); round++ {
+	for round := m.getDecidedRound() + 1; round <= min(closedRound, lastRound); round++ {
 		m.openInstance(round)
 	}
 	m.Advance()
@@ -186,6 +200,11 @@ func (m *Machine) HandleMessage(sender int, message machine.Message) {
 			instance.receive(sender, &message)
 			instance.advance()
 		}
+	case Close:
+		if instance := m.openInstance(message.Round); instance != nil {
+			instance.receiveClose(sender, message)
+			instance.advance()
+		}
 	case Decided:
 		m.receiveDecision(&message.Decision)
 	case Fork:
@@ -218,7 +237,16 @@ func (m *Machine) Advance() {
 }
 
 func (m *Machine) isTracked(round uint64) bool {
-	return round > m.finishedRound && round <= m.finishedRound+TrackedRoundCount
+	return round > m.finishedRound && round <= m.getDecidedRound()+TrackedRoundCount
+}
+
+// getDecidedRound returns the last round up to which all are finished or decided.
+func (m *Machine) getDecidedRound() uint64 {
+	for m.decidedRound = max(m.decidedRound, m.finishedRound); ; m.decidedRound++ {
+		if _, isDecided := m.findDecision(m.decidedRound + 1); !isDecided {
+			return m.decidedRound
+		}
+	}
 }
 
 func (m *Machine) findInstance(round uint64) (int, bool) {

@@ -23,12 +23,14 @@ var signers = machinetest.NewOperatorSet(4, 5, 6, 7, 8)
 // fixture is one operator with scripted peers. It implements Host.
 type fixture struct {
 	*Machine
-	t            *testing.T
-	disk         machinetest.Store
-	sent         State // The last state that was broadcast.
-	suspected    machine.OperatorSet
-	isAbstaining bool
-	missingTip   roundrecord.Tip
+	t                *testing.T
+	disk             machinetest.Store
+	sent             State // The last state that was broadcast.
+	ownTips          []roundrecord.Tip
+	silent, silentTo machine.OperatorSet
+	suspected        machine.OperatorSet
+	isAbstaining     bool
+	missingTip       roundrecord.Tip
 }
 
 func (f *fixture) IsSuspected(operator int) bool    { return f.suspected.Contains(operator) }
@@ -38,14 +40,46 @@ func (f *fixture) FetchCertified([]roundrecord.Tip) {}
 
 func (f *fixture) AreHeld(tips []roundrecord.Tip) bool { return !slices.Contains(tips, f.missingTip) }
 
-func (f *fixture) CloseIntake(uint64) ([]roundrecord.Tip, []protocol.Amendment) { return nil, nil }
+func (f *fixture) IsSilent(operator int) bool                { return f.silent.Contains(operator) }
+func (f *fixture) IsSilentTo(operator int) bool              { return f.silentTo.Contains(operator) }
+func (f *fixture) Close(uint64) []roundrecord.Tip            { return f.ownTips }
+func (f *fixture) SealWithoutClose(uint64) []roundrecord.Tip { return nil }
+func (f *fixture) ListAmendments() []protocol.Amendment      { return nil }
 
-func newFixture(t *testing.T, self int) *fixture {
+func (f *fixture) AdoptClosingTips(_ int, tips []roundrecord.Tip) []roundrecord.Tip {
+	return slices.DeleteFunc(slices.Clone(tips), func(tip roundrecord.Tip) bool { return tip != f.missingTip })
+}
+
+func (f *fixture) SealClosingTips(_ uint64, tips []roundrecord.Tip, _ bool) []roundrecord.Tip {
+	return slices.DeleteFunc(tips, func(tip roundrecord.Tip) bool { return tip == f.missingTip })
+}
+
+// newClosingFixture returns an operator that has closed the round and heard nothing.
+func newClosingFixture(t *testing.T, self int) *fixture {
 	f := &fixture{t: t, disk: machinetest.Store{}}
 	f.Machine = New(machinetest.NewEnv(self, 9), f)
 	f.SetWindow(round, round)
 	f.applyEffects()
 	return f
+}
+
+// newFixture returns an operator that has sealed the round.
+func newFixture(t *testing.T, self int) *fixture {
+	f := newClosingFixture(t, self)
+	f.deliverCloses(1, 2, 3, 4, 5, 6, 7, 8, 9)
+	return f
+}
+
+func newClose(operator int, tips ...roundrecord.Tip) Close {
+	return Close{round, tips, []protocol.Signature{machinetest.Sign(operator, Close{Round: round}.Statement())}}
+}
+
+func (f *fixture) deliverCloses(operators ...int) {
+	for _, operator := range operators {
+		if operator != f.env.Self {
+			f.deliver(operator, newClose(operator))
+		}
+	}
 }
 
 func (f *fixture) restart() {
@@ -262,19 +296,24 @@ func TestViewChangeSkipsSuspectedLeadersAndCountsHigherRequests(t *testing.T) {
 	}
 }
 
+// Only in a round without closes do the seals differ enough to be worth a wait.
 func TestLeaderProposesHeldSealsAfterShortWait(t *testing.T) {
-	f := newFixture(t, 2)
-	f.missingTip = newTip(8)
-	for operator := 4; operator <= 8; operator++ {
-		f.deliver(operator, Update{State: State{Round: round}, Seals: []roundrecord.Seal{newSeal(operator, byte(operator))}})
-	}
-	if len(f.sent.Proposals) > 0 {
-		t.Fatal("proposed without waiting for unsuspected operators")
-	}
-	f.advanceTime(delta / 4)
-	proposed, _ := f.GetProposedValue(round)
-	if expected := []roundrecord.Tip{newTip(4), newTip(5), newTip(6), newTip(7)}; proposed == nil || !slices.Equal(proposed.Tips(), expected) {
-		t.Errorf("proposed %+v, expected the tips %v", proposed, expected)
+	for _, marker := range []protocol.Marker{protocol.MinSizeMarker, protocol.OnTimeMarker} {
+		f := newFixture(t, 2)
+		f.env.Network.CeremonyID = protocol.NewCeremonyID(protocol.Hash{}, marker)
+		f.env.Configuration = protocol.NewConfiguration(f.env.Network)
+		f.missingTip = newTip(8)
+		for operator := 4; operator <= 8; operator++ {
+			f.deliver(operator, Update{State: State{Round: round}, Seals: []roundrecord.Seal{newSeal(operator, byte(operator))}})
+		}
+		if hasProposed := len(f.sent.Proposals) > 0; hasProposed != (marker == protocol.OnTimeMarker) {
+			t.Fatalf("marker %d: proposed without waiting for unsuspected operators: %t", marker, hasProposed)
+		}
+		f.advanceTime(delta / 4)
+		proposed, _ := f.GetProposedValue(round)
+		if expected := []roundrecord.Tip{newTip(4), newTip(5), newTip(6), newTip(7)}; proposed == nil || !slices.Equal(proposed.Tips(), expected) {
+			t.Errorf("proposed %+v, expected the tips %v", proposed, expected)
+		}
 	}
 }
 
@@ -301,9 +340,9 @@ func TestFiveSealsCloseRound(t *testing.T) {
 	f.Machine = New(machinetest.NewEnv(1, 9), f)
 	f.SetWindow(0, round)
 	for index, seal := range valueA.Seals {
-		f.deliver(seal.Signature.Operator, Update{State: State{Round: round}, Seals: []roundrecord.Seal{seal}})
-		if _, hasSealed := f.env.GetSignedDigest(machine.GetSlot(seal.Statement())); hasSealed != (index == 4) {
-			t.Errorf("after %d seals, sealed: %t", index+1, hasSealed)
+		sent := f.deliver(seal.Signature.Operator, Update{State: State{Round: round}, Seals: []roundrecord.Seal{seal}})
+		if hasClosed := findClose(sent) != nil; hasClosed != (index == 4) {
+			t.Errorf("after %d seals, closed: %t", index+1, hasClosed)
 		}
 	}
 }

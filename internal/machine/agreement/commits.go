@@ -62,13 +62,29 @@ func (i *instance) commit() {
 	}
 	// The forwarded lock reaches every timely peer within Δ. A conflicting proposal or
 	// a view change that any of them saw before then arrives within another Δ.
-	if i.env.Uptime < i.lockedAt+2*i.delta {
+	if i.env.Uptime < i.lockedAt+2*i.delta && !i.canSkipCommitWait() {
 		return
 	}
 	if commit := i.signCommit(i.commits); commit != nil {
 		i.Commit = commit
 		i.env.RecordEvent(i.Round, "committed", i.env.Self)
 	}
+}
+
+// canSkipCommitWait reports whether some operators are silent, and all others have signed an
+// early commit for the current view and the locked value. No timely operator is silent, so
+// these show what the wait would: each has locked the value in this view, and voted for no
+// other. If none is silent, the early commits decide by themselves.
+func (i *instance) canSkipCommitWait() (canSkip bool) {
+	for operator := 1; operator <= i.env.OperatorCount(); operator++ {
+		if early := i.earlyCommits.latest[operator]; early != nil && early.View == i.View && early.Digest == i.Lock.Proposal.Digest {
+			continue
+		}
+		if canSkip = i.host.IsSilent(operator); !canSkip {
+			break
+		}
+	}
+	return canSkip
 }
 
 // signCommit adds this operator's signature on the locked value to tally. It returns nil

@@ -84,3 +84,24 @@ func TestForwardedEarlyCommitsAreCheckedAndProveForks(t *testing.T) {
 		}
 	}
 }
+
+func TestCommitSkipsWaitOnlyIfAllOthersAreSilent(t *testing.T) {
+	for name, eighth := range map[string]*Commit{
+		"matching":     newCommit(protocol.TypeEarlyCommit, 8, 1, valueA),
+		"none":         nil,
+		"earlier view": newCommit(protocol.TypeEarlyCommit, 8, 0, valueA),
+		"later view":   newCommit(protocol.TypeEarlyCommit, 8, 2, valueA),
+		"other value":  newCommit(protocol.TypeEarlyCommit, 8, 1, valueB),
+	} {
+		f := newFixture(t, 1)
+		f.silent.Add(9)
+		f.deliver(4, newLockUpdate(1, valueA))
+		for operator := 2; operator <= 7; operator++ {
+			f.deliver(operator, Update{State: State{Round: round, EarlyCommit: newCommit(protocol.TypeEarlyCommit, operator, 1, valueA)}})
+		}
+		f.deliver(8, Update{State: State{Round: round, EarlyCommit: eighth}})
+		if hasCommitted := f.sent.Commit != nil; hasCommitted != (name == "matching") {
+			t.Errorf("%s: committed without the wait: %t", name, hasCommitted)
+		}
+	}
+}

@@ -24,7 +24,7 @@ type Report struct {
 	FinishedRound uint64
 	Decisions     []roundrecord.Decision
 	Updates       []Update
-	IsTruncated   bool // Decisions lacks those beyond maxReportTips.
+	IsTruncated   bool // Decisions lacks those beyond maxReportTips or TrackedRoundCount.
 }
 
 // GetSealedRound returns the last round for which the report has a seal or a decision, or 0.
@@ -71,7 +71,8 @@ func (m *Machine) GetReport(peer int) Report {
 		for _, seal := range decision.Value.Seals {
 			tipCount += len(seal.Tips)
 		}
-		if report.IsTruncated = tipCount > maxReportTips; !report.IsTruncated {
+		report.IsTruncated = tipCount > maxReportTips || len(report.Decisions)+len(m.instances) >= TrackedRoundCount
+		if !report.IsTruncated {
 			report.Decisions = append(report.Decisions, *decision.Decision)
 		}
 	}
@@ -155,18 +156,21 @@ func (m *Machine) broadcastSummary() {
 }
 
 func (m *Machine) answerSummary(sender int, summary Summary) {
-	if summary.IsForked || len(summary.Decisions) > TrackedRoundCount+RetainedRoundCount ||
-		!m.summaryReplies.AllowReply(sender, m.env.Uptime, summaryInterval) {
+	if summary.IsForked || !m.summaryReplies.AllowReply(sender, m.env.Uptime, summaryInterval) {
 		return
 	}
 	if m.fork != nil {
 		m.env.Send(sender, *m.fork)
 		return
 	}
+	missingCount := 0
 	for _, decision := range m.decisions {
-		index := slices.IndexFunc(summary.Decisions, func(d DecidedDigest) bool { return d.Round == decision.Round })
-		isMissing := index < 0 && decision.Round >= max(summary.FinishedRound, m.finishedRound)
-		isDifferent := index >= 0 && summary.Decisions[index].Digest != decision.digest
+		index, isListed := slices.BinarySearchFunc(summary.Decisions, decision.Round, func(d DecidedDigest, round uint64) int { return cmp.Compare(d.Round, round) })
+		isMissing := !isListed && decision.Round >= max(summary.FinishedRound, m.finishedRound) && missingCount <= TrackedRoundCount
+		isDifferent := isListed && summary.Decisions[index].Digest != decision.digest
+		if isMissing {
+			missingCount++
+		}
 		if isMissing || isDifferent {
 			m.env.Send(sender, Decided{*decision.Decision})
 		}

@@ -14,6 +14,7 @@ import (
 type instance struct {
 	*Machine
 	State
+	closingState
 	// entryLock is the lock at the moment of entering the view. Votes are checked
 	// against it, not against Lock: a certificate that malicious operators withhold
 	// until after the proposal would otherwise defeat every honest leader.
@@ -33,7 +34,7 @@ type instance struct {
 	abstainers   []bool
 
 	isActive     bool // The round is closed and in the window.
-	isSealed     bool // Host.CloseIntake has been called.
+	isSealed     bool // This process has signed or restored its seal.
 	timeoutCount int
 	viewStartAt  time.Duration
 	lockedAt     time.Duration

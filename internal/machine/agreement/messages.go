@@ -62,6 +62,15 @@ type Update struct {
 	IsAbstaining bool
 }
 
+// Close says that the sender has closed Round.
+type Close struct {
+	Round uint64
+	// Tips cover the batches with label Round-1 or Round that the sender may have acked or counted.
+	Tips []roundrecord.Tip
+	// Signatures holds the closes that the sender has gathered, up to a quorum.
+	Signatures []protocol.Signature
+}
+
 // Decided forwards a decision.
 type Decided struct {
 	Decision roundrecord.Decision
@@ -72,7 +81,7 @@ type Fork struct {
 	First, Second roundrecord.Decision
 }
 
-// Summary lists the sender's recent decisions. A peer answers with each decision
+// Summary lists the sender's recent decisions in round order. A peer answers with each decision
 // that the sender lacks or that differs from the sender's.
 type Summary struct {
 	FinishedRound uint64
@@ -98,5 +107,10 @@ func (Summary) MessageKind() string { return "agreement/summary" }
 // MessageKind implements machine.Message.
 func (Fork) MessageKind() string { return "agreement/fork" }
 
+// MessageKind implements machine.Message.
+func (Close) MessageKind() string { return "agreement/close" }
+
 // Messages returns a zero value of each message type.
-func Messages() []machine.Message { return []machine.Message{Update{}, Decided{}, Summary{}, Fork{}} }
+func Messages() []machine.Message {
+	return []machine.Message{Close{}, Update{}, Decided{}, Summary{}, Fork{}}
+}

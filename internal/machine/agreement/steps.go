@@ -12,7 +12,7 @@ const viewTimeoutMargin = 2 * time.Second
 
 // advance takes each protocol step whose conditions hold, then stores and sends the result.
 func (i *instance) advance() {
-	if !i.isActive && i.Round <= i.lastRound && (i.Round <= i.closedRound || i.sealers.Len() >= i.env.Quorum()) {
+	if !i.isActive && i.Round <= i.lastRound && (i.Round <= i.closedRound || (i.sealers|i.closers).Len() >= i.env.Quorum()) {
 		i.isActive, i.viewStartAt = true, i.env.Uptime
 	}
 	maySign := i.host.MaySign(i.Round)
@@ -20,12 +20,15 @@ func (i *instance) advance() {
 		// This operator may have committed to any certificate that peers show it. Its
 		// 2Δ wait and its view timeout start when it may sign again.
 		i.entryLock, i.lockedAt = i.Lock, i.env.Uptime
+		// It may also have regained batches that its closing tips lack.
+		i.isClosed = false
 		if maySign {
 			i.viewStartAt, i.isChanged = i.env.Uptime, true
 		}
 	}
 	i.abstainers[i.env.Self] = !maySign
 	if maySign {
+		i.closeRound()
 		i.seal()
 		i.propose()
 	}
@@ -50,9 +53,12 @@ func (i *instance) seal() {
 	if !i.isActive || i.isSealed {
 		return
 	}
-	i.isSealed = true
-	tips, amendments := i.host.CloseIntake(i.Round)
-	seal := roundrecord.NewSeal(i.env.Keys, i.Round, tips, amendments)
+	tips, isReady := i.chooseSealTips()
+	if !isReady {
+		return
+	}
+	i.isSealed, i.viewStartAt = true, i.env.Uptime
+	seal := roundrecord.NewSeal(i.env.Keys, i.Round, tips, i.host.ListAmendments())
 	if i.sealers.Contains(i.env.Self) || !i.env.RecordSigned(seal.Statement()) {
 		return
 	}
@@ -86,7 +92,8 @@ func (i *instance) propose() {
 }
 
 // chooseValue returns the digest of the locked value or, without a lock, of all
-// seals whose batches are held. It waits up to Δ/4 for seals beyond a quorum.
+// seals whose batches are held. In a round without closes, whose seals differ, it waits up to
+// Δ/4 for seals beyond a quorum.
 func (i *instance) chooseValue() (protocol.Hash, bool) {
 	if i.Lock != nil {
 		return i.Lock.Proposal.Digest, i.values[i.Lock.Proposal.Digest] != nil
@@ -99,7 +106,7 @@ func (i *instance) chooseValue() (protocol.Hash, bool) {
 			i.heldSealers.Add(operator)
 		}
 	}
-	if i.heldSealers.Len() < i.env.Quorum() || i.isWaitingOutside(i.heldSealers) && i.env.Uptime < i.sealQuorumAt+i.delta/4 {
+	if i.heldSealers.Len() < i.env.Quorum() || !i.usesCloses() && i.isWaitingOutside(i.heldSealers) && i.env.Uptime < i.sealQuorumAt+i.delta/4 {
 		return protocol.Hash{}, false
 	}
 	var seals []roundrecord.Seal
@@ -165,8 +172,10 @@ func (i *instance) requestView() {
 	if !i.isActive || i.Request != nil && i.Request.View > i.View {
 		return
 	}
-	if i.env.Uptime >= i.getViewDeadline() {
-		i.timeoutCount++
+	if i.isSealed && i.env.Uptime >= i.getViewDeadline() {
+		if !i.maySealsBeDelayed() {
+			i.timeoutCount++
+		}
 	} else if !i.hasConflict() && (len(i.Proposals) > 0 || i.isAvailable(i.getLeader(i.View))) {
 		// A leader that has proposed has no further role, so its failure changes nothing.
 		return

@@ -17,9 +17,10 @@ const (
 
 	// A tip travels on the control stream and often overtakes its batch. So a fetch
 	// starts after fetchDelay, and while sources are still pushing batches of the
-	// label it is deferred, for at most maxFetchDeferral.
-	fetchDelay       = 100 * time.Millisecond
-	maxFetchDeferral = time.Second
+	// label it is deferred, for at most maxFetchDeferral, or maxClosingDeferral if a seal waits for it.
+	maxClosingDeferral = 200 * time.Millisecond
+	fetchDelay         = 100 * time.Millisecond
+	maxFetchDeferral   = time.Second
 
 	// A request goes to the next holder after fetchTimeout, which doubles after each
 	// unanswered pass over the holders. Each unit of weight that arrives adds
@@ -58,6 +59,10 @@ type fetch struct {
 	unansweredCount  int
 	// remainingWeight is how much of the requested range has not arrived.
 	remainingWeight int
+	requestTime     time.Duration
+	// replyDurations holds how long each peer took for its last range of this chain, or never if
+	// that range is incomplete. Asking the fastest peer lets a slow one delay the chain only once.
+	replyDurations map[int]time.Duration
 }
 
 func getWeight(header protocol.BatchHeader) int { return header.Count + batchWeight }
@@ -77,15 +82,15 @@ func (m *Machine) FetchCertified(tips []roundrecord.Tip) { m.Fetch(m.env.Self, t
 
 // fetchTip adds account to the fetch of the newest missing batch under tip, unless
 // account has too many fetches. This operator as account marks the fetch as
-// certified. A delay of 0 also exempts the fetch from deferral.
-func (m *Machine) fetchTip(account int, tip roundrecord.Tip, delay time.Duration) {
+// certified. A delay of 0 also exempts the fetch from deferral. It returns the fetch, or nil.
+func (m *Machine) fetchTip(account int, tip roundrecord.Tip, delay time.Duration) *fetch {
 	if !m.getWindow().CanStore(tip.Label) {
-		return
+		return nil
 	}
 	label := m.getOrCreateLabel(tip.Label)
 	missing, isFound := label.findMissing(tip.Hash)
 	if !isFound || label.fetchCounts[account] >= maxFetchesPerAccount {
-		return
+		return nil
 	}
 	pending := label.fetches[missing]
 	if pending == nil {
@@ -93,6 +98,7 @@ func (m *Machine) fetchTip(account int, tip roundrecord.Tip, delay time.Duration
 			dueTime:          m.env.Uptime + delay,
 			deferralDeadline: m.env.Uptime + min(maxFetchDeferral, m.env.Network.RoundDuration/16),
 			lastRecipient:    m.env.Self,
+			replyDurations:   map[int]time.Duration{},
 		}
 		label.fetches[missing] = pending
 		m.nextFetchTime = min(m.nextFetchTime, pending.dueTime)
@@ -107,6 +113,7 @@ func (m *Machine) fetchTip(account int, tip roundrecord.Tip, delay time.Duration
 		pending.accounts = append(pending.accounts, account)
 		label.fetchCounts[account]++
 	}
+	return pending
 }
 
 // continueFetch moves the fetch of stored, if there is one, to the next missing ancestor.
@@ -123,7 +130,11 @@ func (m *Machine) continueFetch(label *labelState, stored *batch, sender int) {
 		}
 		remainingWeight := finished.remainingWeight - getWeight(header)
 		if next := label.fetches[header.Parent]; next != nil {
-			next.lastRecipient = finished.lastRecipient
+			next.lastRecipient, next.requestTime = finished.lastRecipient, finished.requestTime
+			maps.Copy(next.replyDurations, finished.replyDurations)
+			if remainingWeight <= 0 && finished.remainingWeight > 0 && sender == finished.lastRecipient {
+				next.replyDurations[sender] = m.env.Uptime - finished.requestTime
+			}
 			if remainingWeight > 0 {
 				// The parent is part of the same reply.
 				next.remainingWeight = remainingWeight
@@ -142,6 +153,10 @@ func (m *Machine) sendDueFetches() {
 	m.nextFetchTime = never
 	for _, number := range m.listLabels() {
 		label := m.labels[number]
+		if number > m.progress.ClosedRound && label.hasExcess && m.isAwaitingClosingTips() {
+			m.nextFetchTime = min(m.nextFetchTime, m.env.Uptime+fetchDelay)
+			continue
+		}
 		var due []protocol.Hash
 		for hash, pending := range label.fetches {
 			if pending.dueTime <= m.env.Uptime {
@@ -188,26 +203,29 @@ func (l *labelState) listStoredHashes() (hashes []protocol.Hash) {
 	return hashes
 }
 
-// sendFetchRequest asks the holders in rotation. A certified batch that none of
-// them supplies is requested from the other peers too.
+// sendFetchRequest asks the holder with the shortest reply duration, and equal ones in
+// rotation. A certified batch that none of them supplies is requested from the other peers too.
 func (m *Machine) sendFetchRequest(pending *fetch, request FetchRequest) {
 	candidateCount := pending.holders.Len()
 	canAskAnyPeer := pending.isCertified && pending.unansweredCount >= candidateCount
 	if canAskAnyPeer {
 		candidateCount = m.env.OperatorCount()
 	}
+	recipient := 0
 	for offset := range m.env.OperatorCount() {
 		peer := (pending.lastRecipient+offset)%m.env.OperatorCount() + 1
-		if pending.holders.Contains(peer) || canAskAnyPeer && peer != m.env.Self {
-			if resumeTime := min(m.congestionEndTime, m.nextRequestTimes[peer]); m.env.Uptime < resumeTime {
-				pending.dueTime = resumeTime
-				return
-			}
-			m.env.Send(peer, request)
-			pending.lastRecipient, m.nextRequestTimes[peer] = peer, m.env.Uptime+m.getCongestionInterval()
-			break
+		isCandidate := pending.holders.Contains(peer) || canAskAnyPeer && peer != m.env.Self
+		if isCandidate && (recipient == 0 || pending.replyDurations[peer] < pending.replyDurations[recipient]) {
+			recipient = peer
 		}
 	}
+	if resumeTime := min(m.congestionEndTime, m.nextRequestTimes[recipient]); m.env.Uptime < resumeTime {
+		pending.dueTime = resumeTime
+		return
+	}
+	m.env.Send(recipient, request)
+	pending.lastRecipient, m.nextRequestTimes[recipient] = recipient, m.env.Uptime+m.getCongestionInterval()
+	pending.requestTime, pending.replyDurations[recipient] = m.env.Uptime, never
 	pending.dueTime = m.env.Uptime + fetchTimeout<<min(pending.unansweredCount/candidateCount, maxTimeoutDoublings)
 	pending.unansweredCount++
 	pending.remainingWeight = rangeWeight

@@ -2,9 +2,10 @@
 // without a leader, collects the acks for receipts, and supplies the tips for seals.
 //
 // A batch is stored once it is verified and written, and held once its ancestors
-// are stored too. Every batch that an operator acks is under the tips of its seal
-// of the last round that can publish the batch's label. A quorum of acks and a quorum
-// of seals share an operator, so every submission with a receipt is published.
+// are stored too. An ack has a target round, and a receipt is a quorum of acks with one
+// target. An operator's seal of that round covers each batch that it acked, and enough
+// others to reach the minimum size. A quorum of acks and a quorum of seals share an
+// operator, so every submission with a receipt is published.
 package intake
 
 import (
@@ -26,6 +27,14 @@ type Machine struct {
 	collections    map[roundrecord.Tip]*ackCollection
 	reportedWindow Window
 	unstoredAudits []*batch
+	isAbstaining   bool
+
+	sealedRound uint64 // The last round that this process has sealed.
+	// inputRound is the last round whose input set is decided, and inputRoot its root.
+	inputRound uint64
+	inputRoot  protocol.Hash
+	// isAckWaiting says that an ack has lacked cover since the last SubtractInputSet job.
+	isAckWaiting bool
 
 	// agreementStartTime is when the round after decidedRound was sealed or became the next to decide.
 	agreementStartTime time.Duration
@@ -62,11 +71,14 @@ func (m *Machine) HandleResult(result machine.Result) {
 	switch result := result.(type) {
 	case BatchVerified:
 		m.storeBatch(result)
+	case InputSetSubtracted:
+		m.handleSubtraction(result)
 	case DuplicatesReceived:
 		m.congestionEndTime = m.env.Uptime + m.getCongestionInterval()
 	case ReceiptRequested:
 		m.broadcastAckRequest(m.openCollection(result.Tip, result.Nonce))
 	}
+	m.startSubtraction()
 }
 
 // Tick implements machine.Machine.
@@ -75,9 +87,7 @@ func (m *Machine) Tick() {
 	if decidedRound := m.env.GetDecidedRound(); decidedRound != m.decidedRound || decidedRound >= m.progress.ClosedRound {
 		m.decidedRound, m.agreementStartTime = decidedRound, m.env.Uptime
 	}
-	for label := range m.labels {
-		m.hasMinimum(label) // Releases the IDs that Restore has loaded.
-	}
+	m.startSubtraction()
 	if m.env.Uptime >= m.nextGossipTime {
 		m.gossipTips()
 		m.storeAuditRecords()
@@ -121,7 +131,7 @@ func (m *Machine) storeBatch(verified BatchVerified) {
 	} else {
 		m.env.Start(IndexBatch{header, verified.IDs, stripHead(verified.BodyRecord, protocol.SubmissionSize), verified.Digests,
 			m.env.Configuration.Settings(tip.Label).MaxRoundSize})
-		label.minimum.addStored(tip.Hash, verified.IDs)
+		stored.encodedIDs = verified.IDs
 	}
 	for _, held := range label.insertBatch(stored) {
 		isParentAckable := held.parent == nil || held.parent.Endorser == m.env.Self
@@ -131,15 +141,13 @@ func (m *Machine) storeBatch(verified BatchVerified) {
 		if held != stored {
 			m.storeHeader(held)
 		}
+		if verified.Sender != m.env.Self {
+			label.addClosing(held)
+		}
 		label.unacked = append(label.unacked, held)
 	}
 	m.storeHeader(stored)
-	if m.hasMinimum(tip.Label) {
-		for _, held := range label.unacked {
-			m.sendAck(held.Batch.Header.Source, held, firstNonce)
-		}
-		label.unacked = nil
-	}
+	m.sendFirstAcks(tip.Label)
 	m.continueFetch(label, stored, verified.Sender)
 }
 
@@ -147,23 +155,11 @@ func (m *Machine) storeHeader(stored *batch) {
 	m.env.Put(formatKey(headerPrefix, stored.tip), stored.headerRecord)
 }
 
-// Seal returns the tips for this operator's seal of round. From then on, also
-// after a restart, the machine acks no label below round, nor round itself if it
-// is the final round. Calling it again only returns the current tips.
-func (m *Machine) Seal(round uint64) []roundrecord.Tip {
-	if round > m.progress.ClosedRound {
-		m.progress.ClosedRound = round
-		m.env.Put(progressKey, m.progress)
-	}
-	tips := m.GetTips(round - 1)
-	if label := m.labels[round]; label != nil && round != m.env.Configuration.Settings(round).FinalRound {
-		// What only peers have acked is due in the next seal, so it need not delay this round.
-		return append(tips, label.ackableTips.listSorted()...)
-	}
-	return append(tips, m.GetTips(round)...)
-}
+// SetAbstaining stops or resumes all acks. An operator that abstains signs no close, so
+// peers would not wait for the batches that it acks.
+func (m *Machine) SetAbstaining(isAbstaining bool) { m.isAbstaining = isAbstaining }
 
-// GetTips returns the sorted tips of label that the seal of its last round would list.
+// GetTips returns the sorted tips of the endorsed batches of label.
 func (m *Machine) GetTips(label uint64) []roundrecord.Tip {
 	if state := m.labels[label]; state != nil {
 		return state.endorsedTips.listSorted()
@@ -192,17 +188,25 @@ func (m *Machine) NewBuildInputSet(round uint64, digest, previousRoot protocol.H
 		panic("intake: NewBuildInputSet called with a tip that is not held")
 	}
 	job := BuildInputSet{Round: round, Digest: digest, PreviousRoot: previousRoot, Configuration: m.env.Configuration}
-	var listed []*batch
+	listed := m.listBatches(tips)
+	job.Batches = make([]protocol.BatchHeader, len(listed))
+	for index, held := range listed {
+		job.Batches[index] = held.Batch.Header
+	}
+	return job
+}
+
+// listBatches returns each batch under tips, which are held, once.
+func (m *Machine) listBatches(tips []roundrecord.Tip) (listed []*batch) {
 	for _, tip := range tips {
 		for held := m.findHeld(tip); held != nil && !held.isListed; held = held.parent {
 			held.isListed, listed = true, append(listed, held)
 		}
 	}
-	job.Batches = make([]protocol.BatchHeader, len(listed))
-	for index, held := range listed {
-		held.isListed, job.Batches[index] = false, held.Batch.Header
+	for _, held := range listed {
+		held.isListed = false
 	}
-	return job
+	return listed
 }
 
 // Forget records that round is published locally, and deletes the batches of
@@ -216,8 +220,14 @@ func (m *Machine) Forget(round uint64) {
 	m.progress = progressRecord{ClosedRound: max(m.progress.ClosedRound, round), PublishedRound: round}
 	m.env.Put(progressKey, m.progress)
 	for _, label := range m.listLabels() {
+		if label == round {
+			m.labels[label].cover.uncounted = slices.DeleteFunc(m.labels[label].cover.uncounted, func(b *batch) bool { return b.tip.Label < round })
+		}
 		if firstUnaudited <= label && label < round {
 			m.startAudit(label)
+			for _, stored := range m.labels[label].batches {
+				stored.encodedIDs = nil
+			}
 		}
 		if label < getFirstRetainedLabel(round) || label < round && m.labels[label].hasExcess {
 			delete(m.labels, label)
@@ -229,11 +239,17 @@ func (m *Machine) Forget(round uint64) {
 }
 
 func (m *Machine) getWindow() Window {
-	return Window{m.env.Configuration, m.env.ConfiguredLabel, m.progress.ClosedRound, m.progress.PublishedRound}
+	return Window{Configuration: m.env.Configuration, ConfiguredLabel: m.env.ConfiguredLabel, ClosedRound: m.progress.ClosedRound, PublishedRound: m.progress.PublishedRound}
 }
 
 func (m *Machine) reportWindow() {
-	if window := m.getWindow(); window != m.reportedWindow {
+	window := m.getWindow()
+	for offset := range window.CoverCounts {
+		if target := window.ClosedRound + uint64(offset); target <= window.ConfiguredLabel {
+			window.CoverCounts[offset] = m.countCover(target)
+		}
+	}
+	if window != m.reportedWindow {
 		m.reportedWindow = window
 		m.env.Start(SetWindow{window})
 	}

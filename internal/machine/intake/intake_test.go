@@ -31,9 +31,9 @@ func TestReceiptNeedsQuorumOfValidAcks(t *testing.T) {
 	c.isolateNodes(5, 6, 7, 8, 9)
 	tip := c.submitBatch(NewLane(1, 1, 1), 1)
 	c.runFor(time.Second)
-	c.nodes[1].HandleMessage(2, Ack{tip, c.network.GetKeys(2).Sign(tip.AckStatement()), firstNonce})
-	c.nodes[1].HandleMessage(5, Ack{tip, c.network.GetKeys(2).Sign(tip.AckStatement()), firstNonce})
-	c.nodes[1].HandleMessage(5, Ack{tip, c.network.GetKeys(5).Sign(roundrecord.Tip{Label: 2, Hash: tip.Hash}.AckStatement()), firstNonce})
+	c.nodes[1].HandleMessage(2, Ack{tip, c.network.GetKeys(2).Sign(tip.AckStatement()), firstNonce, AnyTarget})
+	c.nodes[1].HandleMessage(5, Ack{tip, c.network.GetKeys(2).Sign(tip.AckStatement()), firstNonce, AnyTarget})
+	c.nodes[1].HandleMessage(5, Ack{tip, c.network.GetKeys(5).Sign(roundrecord.Tip{Label: 2, Hash: tip.Hash}.AckStatement()), firstNonce, AnyTarget})
 	c.runFor(time.Second)
 	c.checkReceipt(1, tip, false)
 
@@ -62,7 +62,7 @@ func TestForgottenAcksCannotCompleteReceipt(t *testing.T) {
 			c.isolateNodes(1)
 			waitForTimeout(c, tip)
 			for operator := 2; operator <= 5; operator++ {
-				c.nodes[1].HandleMessage(operator, Ack{tip, c.network.GetKeys(operator).Sign(tip.AckStatement()), firstNonce})
+				c.nodes[1].HandleMessage(operator, Ack{tip, c.network.GetKeys(operator).Sign(tip.AckStatement()), firstNonce, AnyTarget})
 			}
 			c.runFor(stepDuration)
 			c.checkReceipt(1, tip, false)
@@ -92,7 +92,7 @@ func TestNoAckAfterSeal(t *testing.T) {
 	lane := NewLane(1, 1, 1)
 	for round, isAcked := range []bool{true, true, false} {
 		for operator := 5; operator <= testOperatorCount; operator++ {
-			c.nodes[operator].Seal(uint64(round))
+			c.nodes[operator].StopAcks(uint64(round))
 			c.runFor(stepDuration)
 			c.restartNode(operator)
 		}
@@ -114,7 +114,7 @@ func TestFinalRoundEndsAcks(t *testing.T) {
 	beforeSeal, afterFinal := c.submitBatch(lane, 1), c.submitBatch(NewLane(finalRound+1, 1, 1), 1)
 	c.runFor(time.Second)
 	for _, n := range c.nodes[5:] {
-		n.Seal(finalRound)
+		n.StopAcks(finalRound)
 	}
 	afterSeal := c.submitBatch(lane, 1)
 	c.runFor(time.Second)
@@ -339,7 +339,7 @@ func TestEveryQuorumOfSealsCoversEveryReceipt(t *testing.T) {
 				delete(lanes, operator)
 			case action < 3 && !hasSealed[operator]:
 				hasSealed[operator] = true
-				for _, header := range n.NewBuildInputSet(2, protocol.Hash{}, protocol.Hash{}, n.Seal(2)).Batches {
+				for _, header := range n.NewBuildInputSet(2, protocol.Hash{}, protocol.Hash{}, n.SealClosingTips(2, n.Close(2), true)).Batches {
 					sealCounts[roundrecord.NewTip(header)]++
 				}
 			case action < 12:
@@ -372,7 +372,7 @@ func FuzzHandleMessage(f *testing.F) {
 	tips := []roundrecord.Tip{roundrecord.NewTip(signed.Header), {}, {Label: 2}, {Label: 1<<64 - 1}}
 	f.Add(machine.Encode(TipGossip{tips}))
 	f.Add(machine.Encode(AckRequest{[]CollectionID{{tips[0], 1}}}))
-	f.Add(machine.Encode(Ack{tips[0], protocol.Signature{Operator: 3}, 1}))
+	f.Add(machine.Encode(Ack{tips[0], protocol.Signature{Operator: 3}, 1, 1}))
 	f.Add(machine.Encode(FetchRequest{tips[0], []protocol.Hash{{1}}}))
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		c := newCluster(t)

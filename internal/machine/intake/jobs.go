@@ -1,6 +1,8 @@
 package intake
 
 import (
+	"slices"
+
 	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/protocol"
 )
@@ -73,7 +75,7 @@ type SetWindow struct {
 // value. Its result is InputSetBuilt. Machine.NewBuildInputSet creates it.
 type BuildInputSet struct {
 	Round  uint64
-	Digest protocol.Hash // The digest of the value.
+	Digest protocol.Hash // The digest of the value, or zero for the tips that are expected in it.
 	// PreviousRoot is the decided input root of Round-1. Round 1 ignores it.
 	PreviousRoot protocol.Hash
 	// Batches holds each batch under the value's candidate tips once.
@@ -98,6 +100,35 @@ func (j BuildInputSet) NewResult(ids []protocol.SubmissionID, root protocol.Hash
 		built.LastLabel = ids[len(ids)-1].Label
 	}
 	return built
+}
+
+// SubtractInputSet is the job that removes the decided input set of Round, which has Root,
+// from the encoded IDs of each of some batches. It must not modify them. Its result is
+// InputSetSubtracted, unless Round+1 is published first.
+type SubtractInputSet struct {
+	Round    uint64
+	Root     protocol.Hash
+	BatchIDs [][]byte
+}
+
+// InputSetSubtracted is the result of SubtractInputSet.
+type InputSetSubtracted struct {
+	Round    uint64
+	BatchIDs [][]byte // What remains of each batch.
+}
+
+// NewResult returns the result for the sorted input set inputIDs.
+func (j SubtractInputSet) NewResult(inputIDs []protocol.SubmissionID) InputSetSubtracted {
+	result := InputSetSubtracted{j.Round, make([][]byte, len(j.BatchIDs))}
+	for index, encodedIDs := range j.BatchIDs {
+		ids, _ := roundrecord.DecodeIDs(encodedIDs) // The shell encoded them.
+		for _, id := range ids {
+			if _, isFound := slices.BinarySearchFunc(inputIDs, id, protocol.SubmissionID.Compare); !isFound {
+				result.BatchIDs[index] = id.AppendTo(result.BatchIDs[index])
+			}
+		}
+	}
+	return result
 }
 
 // Lane is the hash chain of the batches that one process creates for one label.

@@ -16,8 +16,14 @@ type batch struct {
 	tip roundrecord.Tip
 	// isHeld says that all ancestors are stored and correctly linked.
 	isHeld bool
-	// isListed is set only during NewBuildInputSet.
+	// isListed is set only during listBatches.
 	isListed bool
+	// isClosing says that the batch is under the closing tips.
+	isClosing bool
+	// encodedIDs holds the IDs of a batch that may be acked. A subtraction leaves only those
+	// outside the input set of the batch's label, and sets isInInputSet if there are none.
+	encodedIDs   []byte
+	isInInputSet bool
 	// parent is set once the batch is held. It is nil at sequence 0.
 	parent *batch
 	// ack caches this operator's signature, so that repeated requests cost none.
@@ -57,10 +63,13 @@ type labelState struct {
 	storedTips   tipSet
 	endorsedTips tipSet
 	ackableTips  tipSet
+	closingTips  tipSet
 
-	minimum minimumState
-	// unacked lists the ackable batches whose first ack waits for the minimum.
+	cover coverState // Of the round with this label as a target.
+	// unacked lists the ackable batches whose first ack waits for cover.
 	unacked []*batch
+	// subtracting lists the batches of the running SubtractInputSet job, and unsubtracted those of the next.
+	subtracting, unsubtracted []*batch
 
 	storedUsage    map[quotaKey]usage
 	sourceUsage    map[int]usage // The sum over all accounts.
@@ -87,7 +96,8 @@ func newLabelState() *labelState {
 		storedTips:     tipSet{},
 		endorsedTips:   tipSet{},
 		ackableTips:    tipSet{},
-		minimum:        newMinimumState(),
+		closingTips:    tipSet{},
+		cover:          coverState{distinctIDs: map[[protocol.SubmissionIDSize]byte]struct{}{}},
 		storedUsage:    map[quotaKey]usage{},
 		sourceUsage:    map[int]usage{},
 		endorsedCounts: map[quotaKey]endorsedCount{},

@@ -13,7 +13,14 @@ type Ack struct {
 	// Nonce echoes the collection that the ack answers, which shows that it was sent
 	// after the collection started.
 	Nonce uint64
+	// Target is the round that the sender can fill to its minimum: the batch's label, the next
+	// round, or AnyTarget. It is not signed, so receipts do not show it.
+	Target uint64 `cbor:",omitempty"`
 }
+
+// AnyTarget is the target of an ack that counts for both rounds: its batch is all in a
+// decided input set, or has a label without IsOnTimeEnforced.
+const AnyTarget = 0
 
 // CollectionID names one attempt of an entry to collect the acks of a batch.
 type CollectionID struct {

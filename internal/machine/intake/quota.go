@@ -16,12 +16,14 @@ import (
 //     these batches itself, and gossips their tips.
 //   - A receipt may have a single honest ack, so that batch must enter every honest
 //     seal, even where the source has filled the quota with other batches. So each
-//     peer's gossip stores and endorses one more quota, and nothing else counts against
-//     that. The seal of a label's last round lists the endorsed batches: at most n quotas
-//     of a source. The seal of the round before lists only those that the operator acks.
+//     peer's gossip and closing tips store and endorse one more quota, and nothing else
+//     counts against that. A seal lists endorsed batches: at most n quotas of a source.
 //   - A leader or voter must be able to hold any honest seal. Gossip supplies what honest
-//     operators endorsed, and fewer than a quorum of quotas remain. So from a round's cutoff
-//     to its decision, each peer may have a quorum of quotas of a source fetched.
+//     operators endorsed, and fewer than a quorum of quotas remain. So from its own seal of a
+//     round to the decision, an operator fetches a quorum of quotas of a source for each peer.
+//   - The closing tips of honest peers must arrive within the batch timeout. They hold at most
+//     one quota for each pair of such a peer and a malicious source. Until its seal, an operator
+//     therefore fetches no excess for seals, and nothing of a later label that is flooded.
 //   - An honest proposal can combine several malicious seals, and exceed that. So the
 //     allowance doubles after each quotaDoublingInterval in which the round stays undecided.
 //   - The batches of a certified or decided value are always stored.
@@ -90,7 +92,7 @@ func (m *Machine) getQuotaCount(account int, header protocol.BatchHeader) int {
 		return 0
 	case account < 0:
 		return 1
-	case isAgreeing:
+	case isAgreeing && !m.isAwaitingClosingTips():
 		return m.env.Quorum() << min((m.env.Uptime-m.agreementStartTime)/quotaDoublingInterval, maxQuotaDoublings)
 	}
 	return 0
@@ -173,6 +175,9 @@ func (l *labelState) addEndorsed(held *batch, self int) {
 	l.endorsedTips.extend(held)
 	if held.Endorser == self {
 		l.ackableTips.extend(held)
-		l.minimum.addAckable(held.tip.Hash)
+	}
+	if held.Endorser == self && !held.isExcess() {
+		l.cover.addBatch(held)
+		l.unsubtracted = append(l.unsubtracted, held)
 	}
 }

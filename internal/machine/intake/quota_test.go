@@ -27,7 +27,7 @@ func (c *cluster) checkSealed(operator int, tip roundrecord.Tip) {
 // startAgreement seals round, with no round decided.
 func (n *node) startAgreement(round uint64) {
 	n.env.ConfiguredLabel = protocol.AmendmentDelay
-	n.Seal(round)
+	n.SealClosingTips(round, n.Close(round), true)
 }
 
 // The source shows operator 2 one lane, and operator 3 first a sibling of each batch.
@@ -140,8 +140,8 @@ func TestGossipedBatchWaitsForSealOfItsLastRound(t *testing.T) {
 	tip := roundrecord.NewTip(signed.Header)
 	n.HandleMessage(2, TipGossip{[]roundrecord.Tip{tip}})
 	c.pushBatch(signed, 3)
-	if n.HandleMessage(2, TipGossip{[]roundrecord.Tip{tip}}); slices.Contains(n.Seal(1), tip) || !slices.Contains(n.Seal(2), tip) {
-		t.Errorf("seals %v and %v, expected %v only in the second", n.Seal(1), n.Seal(2), tip)
+	if n.HandleMessage(2, TipGossip{[]roundrecord.Tip{tip}}); slices.Contains(n.SealWithoutClose(1), tip) || !slices.Contains(n.SealWithoutClose(2), tip) {
+		t.Errorf("seals %v and %v, expected %v only in the second", n.SealWithoutClose(1), n.SealWithoutClose(2), tip)
 	}
 }
 

@@ -65,6 +65,9 @@ func (m *Machine) Restore(key string, value []byte) error {
 		if held.Endorser != 0 {
 			label.addEndorsed(held, m.env.Self)
 		}
+		if held.Endorser == m.env.Self {
+			label.addClosing(held) // The previous process may have acked or counted it.
+		}
 	}
 	return nil
 }
@@ -74,7 +77,7 @@ func (m *Machine) restoreIDs(key string, value []byte) error {
 	if ids := stripHead(value, protocol.SubmissionIDSize); err == nil && len(ids) > 0 {
 		// Header keys sort first, so the batch is restored already.
 		if label := m.getOrCreateLabel(binary.BigEndian.Uint64(ids)); label.batches[hash] != nil && !label.batches[hash].isExcess() {
-			label.minimum.addStored(hash, bytes.Clone(ids))
+			label.batches[hash].encodedIDs = bytes.Clone(ids)
 		}
 	}
 	return err

@@ -18,6 +18,8 @@ type Window struct {
 	// ClosedRound is the highest round that this operator has closed or published.
 	ClosedRound    uint64
 	PublishedRound uint64
+	// CoverCounts holds the cover, up to its minimum, of each target from ClosedRound on.
+	CoverCounts [protocol.AmendmentDelay + 1]int
 }
 
 // CanStore reports whether batches of label are accepted for storage.
@@ -36,7 +38,7 @@ func (w Window) GetOpenTime(label uint64) time.Time {
 func (w Window) IsExpired(label uint64, now time.Time) bool {
 	settings := w.Configuration.Settings(label)
 	// lastRound is the last round that can publish label. A receipt is honoured only if every
-	// ack precedes its signer's seal of that round.
+	// ack precedes its signer's close of that round.
 	lastRound := label + 1
 	if label == settings.FinalRound {
 		lastRound = label
@@ -50,12 +52,32 @@ func (w Window) CanAck(label uint64, now time.Time) bool {
 	return w.CanStore(label) && !w.IsExpired(label, now) && !now.Before(w.GetOpenTime(label))
 }
 
-// GetMinAckCount returns the number of distinct IDs that label needs before it is acked.
-func (w Window) GetMinAckCount(label uint64) int {
-	if settings := w.Configuration.Settings(label); settings.IsMinSizeEnforced {
+// GetTarget returns the round whose cover an ack of label needs now.
+func (w Window) GetTarget(label uint64) uint64 {
+	if w.ClosedRound >= label && w.Configuration.Settings(label).IsOnTimeEnforced {
+		return label + 1
+	}
+	return label
+}
+
+// GetMinCover returns the number of distinct IDs that an ack for target needs.
+func (w Window) GetMinCover(target uint64) int {
+	switch settings := w.Configuration.Settings(target); {
+	case settings.IsOnTimeEnforced:
+		return w.Configuration.MinInputCount(target)
+	case settings.IsMinSizeEnforced:
 		return settings.MinRoundSize
 	}
 	return 1
+}
+
+// GetCover returns the cover that the acks of label have, and the cover that they need.
+func (w Window) GetCover(label uint64) (count, minCount int) {
+	target := w.GetTarget(label)
+	if offset := target - w.ClosedRound; offset < uint64(len(w.CoverCounts)) {
+		count = w.CoverCounts[offset]
+	}
+	return count, w.GetMinCover(target)
 }
 
 // GetMaxBatchCount returns the number of batches that one source may create for label.

@@ -86,7 +86,7 @@ func (d *Detector) GetPeers() []PeerStatus {
 		}
 		statuses = append(statuses, PeerStatus{
 			Operator:     operator,
-			IsHeard:      d.isHeard(operator),
+			IsHeard:      d.isHeard(operator) && !d.isStale(operator),
 			IsSuspected:  d.IsSuspected(operator),
 			IsRecovering: state.cause == CauseRecovering,
 			IsAvailable:  connected.Contains(operator),
@@ -129,7 +129,7 @@ func (d *Detector) countBrokenLinks(operator int, others machine.OperatorSet) (c
 }
 
 func (d *Detector) isAvailable(operator int) bool {
-	return d.getCause(operator) == "" && (operator == d.env.Self || d.peers[operator].wasHealthy && !d.IsSuspected(operator))
+	return d.getCause(operator) == "" && (operator == d.env.Self || d.peers[operator].wasHealthy && !d.IsSuspected(operator) && !d.isStale(operator))
 }
 
 func (d *Detector) getCause(operator int) Cause {

@@ -1,5 +1,5 @@
 // Package liveness is the failure detector. From heartbeats it derives which peers are
-// suspected, which operators can finish a round, and the last cutoff that a quorum of
+// suspected or silent, which operators can finish a round, and the last cutoff that a quorum of
 // clocks has passed.
 package liveness
 
@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"petrel.example/petrel/internal/machine"
+	"petrel.example/petrel/protocol"
 )
 
 const (
@@ -31,6 +32,10 @@ type Heartbeat struct {
 	UnixNanoseconds int64
 	Heard           machine.OperatorSet // The peers that the sender hears.
 	Cause           Cause               // Why the sender cannot finish a round, or empty.
+	// Missing holds the peers from which the sender has received nothing for the silence timeout.
+	Missing machine.OperatorSet
+	// Marker is the last marker whose rules the sender's release implements. Release 0.2.0 omits it.
+	Marker protocol.Marker
 }
 
 // MessageKind implements machine.Message.
@@ -44,7 +49,10 @@ type peer struct {
 	hasReported bool
 	reportedAt  time.Duration // When the latest heartbeat arrived.
 	heardAt     time.Duration // When the latest heartbeat or bulk data arrived.
+	receivedAt  time.Duration // When anything last arrived.
 	peakGap     time.Duration
+	// resumeClock is the peer's estimated clock at the end of the last long pause of this process.
+	resumeClock time.Time
 
 	wasHealthy bool // At any time since the start.
 	healthyAt  time.Duration
@@ -52,6 +60,8 @@ type peer struct {
 	// From the latest heartbeat.
 	isHealthy   bool
 	heard       machine.OperatorSet
+	missing     machine.OperatorSet
+	marker      protocol.Marker
 	cause       Cause
 	clock       time.Time
 	clockOffset time.Duration
@@ -66,6 +76,9 @@ type Detector struct {
 	nextSendAt  time.Duration
 	ownRound    uint64 // The last round whose cutoff the local clock has passed.
 	closedRound uint64
+	// listeningSince is the end of the last pause, or of the last time with too few peers heard.
+	listeningSince time.Duration
+	resumedAt      time.Duration // The end of the last long pause.
 }
 
 // New returns a detector that suspects no peer yet.
@@ -87,13 +100,13 @@ func (d *Detector) Tick() {
 	d.nextSendAt = d.env.Uptime + heartbeatInterval
 	d.updateTimeout()
 	d.updateClosedRound()
-	heartbeat := Heartbeat{UnixNanoseconds: d.env.Wall.UnixNano(), Cause: d.cause}
-	for operator := range d.peers {
-		if d.isHeard(operator) {
-			heartbeat.Heard.Add(operator)
-		}
-	}
-	d.env.BroadcastHeartbeat(heartbeat)
+	d.env.BroadcastHeartbeat(Heartbeat{
+		UnixNanoseconds: d.env.Wall.UnixNano(),
+		Heard:           d.selectPeers(d.isHeard),
+		Cause:           d.cause,
+		Missing:         d.selectPeers(d.isMissing),
+		Marker:          protocol.OnTimeMarker,
+	})
 }
 
 // HandleHeartbeat records a heartbeat from the peer sender.
@@ -109,6 +122,7 @@ func (d *Detector) HandleHeartbeat(sender int, heartbeat Heartbeat) {
 	}
 	state.hasReported, state.reportedAt = true, now
 	state.heard, state.cause = heartbeat.Heard, heartbeat.Cause.sanitize()
+	state.missing, state.marker = heartbeat.Missing, heartbeat.Marker
 	state.clock = time.Unix(0, heartbeat.UnixNanoseconds)
 	state.clockOffset = state.clock.Sub(d.env.Wall)
 	state.isHealthy = state.cause != CauseRecovering && heartbeat.Heard.Contains(d.env.Self) && heartbeat.Heard.Len() >= d.env.Quorum()-1
@@ -122,7 +136,7 @@ func (d *Detector) HandleHeartbeat(sender int, heartbeat Heartbeat) {
 // validity of its latest heartbeat, whose successors can be queued behind the data.
 func (d *Detector) ObserveActivity(sender int) {
 	state := &d.peers[sender]
-	state.heardAt = d.env.Uptime
+	state.heardAt, state.receivedAt = d.env.Uptime, d.env.Uptime
 	if state.isHealthy {
 		state.wasHealthy, state.healthyAt = true, d.env.Uptime
 	}
@@ -132,6 +146,14 @@ func (d *Detector) ObserveActivity(sender int) {
 // recovering, has not heard this operator, or has heard too few peers for a quorum.
 func (d *Detector) IsSuspected(operator int) bool {
 	return operator != d.env.Self && d.env.Uptime-d.peers[operator].healthyAt > d.timeout
+}
+
+// IsAnnouncedByAll reports whether every peer, once recovered, has announced a release that implements marker.
+func (d *Detector) IsAnnouncedByAll(marker protocol.Marker) bool {
+	hasAnnounced := func(operator int) bool {
+		return d.peers[operator].marker >= marker && d.peers[operator].cause != CauseRecovering
+	}
+	return d.selectPeers(hasAnnounced).Len() == d.env.OperatorCount()-1
 }
 
 func (d *Detector) isHeard(operator int) bool {

@@ -15,7 +15,7 @@ import (
 
 // NewNetwork returns a network with default parameters, operatorCount operators and no keys.
 func NewNetwork(operatorCount int) *protocol.Network {
-	network := &protocol.Network{CeremonyID: protocol.NewCeremonyID(protocol.Hash{}, protocol.MinSizeMarker)}
+	network := &protocol.Network{CeremonyID: protocol.NewCeremonyID(protocol.Hash{}, protocol.OnTimeMarker)}
 	network.Parameters = protocol.NewDefaultParameters()
 	network.GenesisTime = time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
 	for index := 1; index <= operatorCount; index++ {

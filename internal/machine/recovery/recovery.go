@@ -31,7 +31,7 @@ type Batches interface {
 	GetTips(label uint64) []roundrecord.Tip
 	AreHeld(tips []roundrecord.Tip) bool
 	Fetch(holder int, tips []roundrecord.Tip)
-	Seal(round uint64) []roundrecord.Tip
+	StopAcks(round uint64)
 }
 
 // Agreement is the part of agreement.Machine that recovery needs.
@@ -46,7 +46,7 @@ type state struct {
 	IsLost bool
 	// TouchedRound is the last round that a lost disk may have signed for.
 	TouchedRound uint64
-	// IsAbstaining forbids seals, proposals, votes and commits up to TouchedRound.
+	// IsAbstaining forbids acks, and closes, seals, proposals, votes and commits up to TouchedRound.
 	IsAbstaining bool
 }
 
@@ -127,7 +127,7 @@ func (m *Machine) GetAbstentionRound() uint64 {
 	return m.state.TouchedRound
 }
 
-// MaySign reports whether this operator may sign seals, proposals, votes and commits in round.
+// MaySign reports whether this operator may sign closes, seals, proposals, votes and commits in round.
 func (m *Machine) MaySign(round uint64) bool {
 	return !m.isRecovering && round > m.GetAbstentionRound()
 }
@@ -232,7 +232,7 @@ func (m *Machine) adoptSignature(signed roundrecord.SignedStatement) {
 		return
 	}
 	if statement.Type == protocol.TypeSeal {
-		m.batches.Seal(statement.Round)
+		m.batches.StopAcks(statement.Round)
 	}
 	isExplained := statement.Round <= m.state.TouchedRound
 	if statement.Type.IsExclusive() {

@@ -31,9 +31,8 @@ func (f *fixture) AreHeld(tips []roundrecord.Tip) bool { return !slices.Contains
 func (f *fixture) Fetch(int, []roundrecord.Tip)        {}
 func (f *fixture) GetReport(int) agreement.Report      { return agreement.Report{} }
 
-func (f *fixture) Seal(round uint64) []roundrecord.Tip {
+func (f *fixture) StopAcks(round uint64) {
 	f.sealedRound = round
-	return nil
 }
 
 func (f *fixture) AdoptReport(_ int, report agreement.Report) bool { return report.FinishedRound == 0 }

@@ -126,7 +126,7 @@ func (w *Witness) Tick() {
 func (w *Witness) Finish(round uint64) {
 	w.finishedRound = round
 	for _, stored := range slices.Sorted(maps.Keys(w.rounds)) {
-		if !w.isRetained(stored) {
+		if stored <= w.getForgottenRound() {
 			delete(w.rounds, stored)
 			w.env.DeletePrefix(machine.FormatRoundKey(witnessPrefix, stored))
 		}
@@ -134,7 +134,7 @@ func (w *Witness) Finish(round uint64) {
 	w.env.ForgetSigned(w.getForgottenRound())
 }
 
-// getSignatures returns what signer was seen to sign, in round order.
+// getSignatures returns what signer was seen to sign in the latest rounds, in round order.
 func (w *Witness) getSignatures(signer int) []roundrecord.SignedStatement {
 	var signatures []roundrecord.SignedStatement
 	for _, round := range slices.Sorted(maps.Keys(w.rounds)) {
@@ -144,7 +144,7 @@ func (w *Witness) getSignatures(signer int) []roundrecord.SignedStatement {
 			signatures = append(signatures, record.Ack)
 		}
 	}
-	return signatures
+	return signatures[max(0, len(signatures)-maxReplySignatures):]
 }
 
 func (w *Witness) isPeer(operator int) bool {
@@ -157,7 +157,7 @@ func (w *Witness) getForgottenRound() uint64 {
 }
 
 func (w *Witness) isRetained(round uint64) bool {
-	return round > w.getForgottenRound() && round <= w.finishedRound+agreement.TrackedRoundCount
+	return round > w.getForgottenRound() && round <= max(w.finishedRound, w.env.GetDecidedRound())+agreement.TrackedRoundCount
 }
 
 func (w *Witness) openRecord(round uint64, signer int) *signerRecord {

@@ -4,10 +4,12 @@
 // turns such a fork into a halt.
 //
 // On deciding, an operator signs one confirmation of the input root. With n operators
-// of which f may be malicious, a round is released in one of two ways:
+// of which f may be malicious, a round is released in one of three ways:
 //
-//   - More than (n+f)/2 operators have confirmed the root. Two such sets share more
-//     than f operators, hence an honest one, so no other root has as many.
+//   - All operators have confirmed the root, so no honest one has decided another.
+//   - Within the release delay after the cutoff, more than (n+f)/2 have. Two such sets share
+//     more than f operators, hence an honest one, so no other root has as many. Any later,
+//     the other side of a fork could finish its wait before it hears of this decision.
 //   - This process has forwarded its decision and then listened for twice the release
 //     delay. That is a round trip to the other side of a fork, which may have released
 //     at once. Its decision or header then arrives and halts this operator.
@@ -99,9 +101,10 @@ func (m *Machine) IsReleased(number uint64) bool {
 	if r == nil || !r.isDecided {
 		return false
 	}
-	operatorCount := m.env.OperatorCount()
+	operatorCount, confirmationCount := m.env.OperatorCount(), len(r.signatures[r.inputRoot])
 	maxFaultCount := (operatorCount - 1) / 2
-	return 2*len(r.signatures[r.inputRoot]) > operatorCount+maxFaultCount ||
+	isNearCutoff := m.env.Wall.Before(m.env.Network.Cutoff(number).Add(m.env.Network.ReleaseDelay))
+	return confirmationCount == operatorCount || isNearCutoff && 2*confirmationCount > operatorCount+maxFaultCount ||
 		r.isForwarded && m.env.Uptime-r.forwardedAt >= 2*m.env.Network.ReleaseDelay
 }
 
@@ -131,14 +134,14 @@ func (m *Machine) HandleResult(result machine.Result) {
 	}
 }
 
-// Tick resends the confirmations of each decided root, those of peers included.
+// Tick resends the confirmations of the oldest decided roots, those of peers included.
 func (m *Machine) Tick() {
 	if m.env.Uptime < m.nextResendAt {
 		return
 	}
 	m.nextResendAt = m.env.Uptime + resendInterval
 	for _, number := range slices.Sorted(maps.Keys(m.rounds)) {
-		if r := m.rounds[number]; r.isDecided {
+		if r := m.rounds[number]; r.isDecided && number <= m.forgottenRound+agreement.TrackedRoundCount {
 			m.env.Broadcast(Confirmations{number, r.inputRoot, slices.Clip(r.signatures[r.inputRoot])})
 		}
 	}
@@ -164,7 +167,7 @@ func (m *Machine) addConfirmations(confirmations Confirmations) {
 
 // openRound returns the state of a round, or nil if it is published or too far ahead to be decided.
 func (m *Machine) openRound(number uint64) *round {
-	if m.rounds[number] == nil && number > m.forgottenRound && number <= m.forgottenRound+agreement.TrackedRoundCount {
+	if m.rounds[number] == nil && number > m.forgottenRound && number <= max(m.forgottenRound, m.env.GetDecidedRound())+agreement.TrackedRoundCount {
 		m.rounds[number] = &round{signatures: map[protocol.Hash][]protocol.Signature{}}
 	}
 	return m.rounds[number]

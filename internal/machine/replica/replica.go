@@ -17,7 +17,6 @@ import (
 	"petrel.example/petrel/internal/machine/publish"
 	"petrel.example/petrel/internal/machine/recovery"
 	"petrel.example/petrel/internal/machine/release"
-	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/protocol"
 )
 
@@ -55,7 +54,8 @@ type Replica struct {
 	amendments amendmentPool
 
 	progress
-	isHalted bool
+	isHalted  bool
+	markerErr error // The result of CheckMarkers.
 	// isRunning is set while recovery permits intake and cascade to run.
 	isRunning       bool
 	deferredResults []machine.Result
@@ -68,14 +68,10 @@ var _ machine.Machine = (*Replica)(nil)
 
 // New returns a replica with no state. It is recovering until peers have answered.
 func New(config Config) *Replica {
-	env := &machine.Env{
-		Self:            config.Self,
-		Network:         config.Network,
-		Configuration:   protocol.NewConfiguration(config.Network),
-		ConfiguredLabel: protocol.AmendmentDelay,
-	}
+	env := &machine.Env{Self: config.Self, Network: config.Network}
 	r := &Replica{env: env, amendments: amendmentPool{env: env}}
-	r.inputCounts = make(map[uint64]int)
+	r.setConfiguration(0, protocol.NewConfiguration(config.Network))
+	r.inputSets = make(map[uint64]intake.InputSetBuilt)
 	r.witness = recovery.NewWitness(env, config.Keys)
 	env.Keys = r.witness
 	r.detector = liveness.New(env)
@@ -114,8 +110,8 @@ func (h agreementHost) MaySign(round uint64) bool {
 	return h.replica.recovery.MaySign(round) && round > h.replica.publisher.GetHighestRound()
 }
 
-func (h agreementHost) CloseIntake(round uint64) ([]roundrecord.Tip, []protocol.Amendment) {
-	return h.Seal(round), h.replica.amendments.listApproved()
+func (h agreementHost) ListAmendments() []protocol.Amendment {
+	return h.replica.amendments.listApproved()
 }
 
 // Restore implements machine.Machine.
@@ -144,8 +140,10 @@ func (r *Replica) SetTime(wall time.Time, monotonic time.Duration) {
 		r.env.StartTime = wall.Add(-monotonic)
 	}
 	r.env.Wall = wall
-	r.env.Uptime += min(monotonic-r.env.Monotonic, maxTimeStep)
-	r.env.Monotonic = monotonic
+	if elapsed := monotonic - r.env.Monotonic; elapsed > 0 {
+		r.env.Uptime, r.env.Monotonic = r.env.Uptime+min(elapsed, maxTimeStep), monotonic
+		r.detector.ObserveTime(max(0, elapsed-maxTimeStep))
+	}
 	// The first step after Restore must already see the restored rounds.
 	r.followPublisher()
 	r.adoptDecisions()
@@ -153,6 +151,7 @@ func (r *Replica) SetTime(wall time.Time, monotonic time.Duration) {
 
 // HandleMessage implements machine.Machine.
 func (r *Replica) HandleMessage(sender int, message machine.Message) {
+	r.detector.ObserveMessage(sender)
 	switch message := message.(type) {
 	case liveness.Heartbeat:
 		closedRound := r.detector.GetClosedRound()
@@ -186,6 +185,9 @@ func (r *Replica) HandleResult(result machine.Result) {
 
 func (r *Replica) dispatchResult(result machine.Result) {
 	batch, isBatch := result.(intake.BatchVerified)
+	if isBatch {
+		r.detector.ObserveMessage(batch.Sender)
+	}
 	if r.isRunning {
 		r.intake.HandleResult(result)
 		r.release.HandleResult(result)
@@ -217,7 +219,7 @@ func (r *Replica) Tick() {
 	r.witness.Tick()
 	r.agreement.Tick()
 	r.publisher.Tick()
-	r.approveUpgrade()
+	r.approveMarkers()
 	r.amendments.tick()
 	r.advance()
 	if r.isRunning {
@@ -229,20 +231,28 @@ func (r *Replica) Tick() {
 }
 
 // TakeEffects returns the effects of the steps since the last call.
-func (r *Replica) TakeEffects() machine.Effects { return r.env.TakeEffects() }
+func (r *Replica) TakeEffects() machine.Effects {
+	if effects := r.env.TakeEffects(); r.markerErr == nil {
+		return effects
+	}
+	return machine.Effects{}
+}
 
 // advance passes on whatever the last step has changed in one machine to the others.
 func (r *Replica) advance() {
 	r.followPublisher()
+	r.intake.SetAbstaining(r.recovery.GetAbstentionRound() > 0)
 	r.followRecovery()
 	r.checkForks()
 	r.adoptDecisions()
 	r.updateAgreementWindow()
 	if r.isRunning && !r.isHalted {
 		r.advanceInputSet()
+		r.intake.SetInputSet(r.inputRound, r.inputRoot)
 		r.checkForks()
 	}
 	if r.isRunning && !r.isHalted {
+		r.feedCascade()
 		r.releaseRounds()
 		r.forwardOutput()
 	}

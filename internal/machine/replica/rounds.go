@@ -16,7 +16,8 @@ import (
 const (
 	haltedKey = "replica/halted"
 
-	// concurrentRoundCount is how many overdue rounds are sealed ahead of publication.
+	// concurrentRoundCount is how many overdue rounds are in agreement at once, and how many the
+	// cascade knows. Any number can wait for their release between the two.
 	concurrentRoundCount = 16
 	prepareInterval      = time.Second
 	// maxFinalSealDelay keeps the final round well within the 180 s from cutoff to publication.
@@ -24,11 +25,13 @@ const (
 )
 
 // progress says how far each stage of the pipeline has come. It is rebuilt after a
-// restart. Normally publishedRound <= releasedRound <= inputRound <= decidedRound.
+// restart. Normally publishedRound <= releasedRound <= cascadeRound <= inputRound <= decidedRound.
 type progress struct {
 	publishedRound uint64
 	// releasedRound is the last round that may be decrypted and whose header may be signed.
 	releasedRound uint64
+	// cascadeRound is the last round whose decided input set the cascade has.
+	cascadeRound uint64
 	// inputRound is the last round whose input set is decided, and inputRoot its root.
 	inputRound uint64
 	inputRoot  protocol.Hash
@@ -36,13 +39,12 @@ type progress struct {
 	// Env.Configuration includes exactly these rounds.
 	decidedRound uint64
 
-	build              inputSetBuild
-	inputCounts        map[uint64]int // Of the unpublished rounds up to inputRound.
-	fetchedRound       uint64         // The last round whose decided batches were requested.
-	certifiedSealRound uint64         // The last certified round for which acks were stopped.
-	isForkReported     bool
-	finalSealAt        time.Duration // When the final round may be sealed; 0 until its cutoff.
-	nextPrepareAt      time.Duration
+	build          inputSetBuild
+	inputSets      map[uint64]intake.InputSetBuilt // Of the unpublished rounds up to inputRound.
+	fetchedRound   uint64                          // The last round whose decided batches were requested.
+	isForkReported bool
+	finalSealAt    time.Duration // When the final round may be sealed; 0 until its cutoff.
+	nextPrepareAt  time.Duration
 }
 
 // inputSetBuild is the latest BuildInputSet job and, once isDone is set, its result.
@@ -63,10 +65,11 @@ func (r *Replica) followPublisher() {
 		return
 	}
 	r.publishedRound, r.releasedRound = round, max(r.releasedRound, round)
+	r.cascadeRound = max(r.cascadeRound, round)
 	if round >= r.inputRound {
 		r.inputRound, r.inputRoot = round, r.publisher.GetPublishedHeader().InputRoot
 	}
-	maps.DeleteFunc(r.inputCounts, func(counted uint64, _ int) bool { return counted <= round })
+	maps.DeleteFunc(r.inputSets, func(decided uint64, _ intake.InputSetBuilt) bool { return decided <= round })
 	r.witness.Finish(round)
 	r.agreement.Finish(round)
 	r.intake.Forget(round)
@@ -79,6 +82,8 @@ func (r *Replica) followPublisher() {
 func (r *Replica) answerForgottenRound(sender int, message machine.Message) {
 	var round uint64
 	switch message := message.(type) {
+	case agreement.Close:
+		round = message.Round
 	case agreement.Update:
 		round = message.State.Round
 	case agreement.Decided:
@@ -120,28 +125,29 @@ func (r *Replica) getLastRound() uint64 {
 func (r *Replica) updateAgreementWindow() {
 	closedRound := r.detector.GetClosedRound()
 	if closedRound > r.publishedRound && closedRound <= r.recovery.GetAbstentionRound() {
-		// The lost disk may have sealed this round, so acks stop although no seal is signed.
-		r.intake.Seal(closedRound)
+		// The lost disk may have closed this round, so acks stop although no close is signed.
+		r.intake.StopAcks(closedRound)
 	}
-	if highestRound := r.publisher.GetHighestRound(); highestRound > r.certifiedSealRound {
-		// A certified round gets no seal either.
-		r.certifiedSealRound = highestRound
-		r.intake.Seal(highestRound)
+	// A decision or a header also closes its round.
+	r.intake.StopAcks(max(r.decidedRound, r.publisher.GetHighestRound()))
+	baseRound := r.decidedRound
+	if r.isHalted {
+		baseRound = r.publishedRound // Further decisions would only accumulate.
 	}
-	r.agreement.SetWindow(closedRound, min(r.publishedRound+concurrentRoundCount, r.closeFinalLabel(closedRound)))
+	r.agreement.SetWindow(closedRound, min(baseRound+concurrentRoundCount, r.closeFinalLabel(closedRound)))
 }
 
-// closeFinalLabel stops the acks of the final label at its cutoff, and returns the
-// last round that may be sealed now. Any other label has half a round between its
-// last ack and its last seal, in which a batch that only one honest operator acked
-// reaches the others. The final label has no following round, so its seal waits.
+// closeFinalLabel returns the last round that may be closed now. Without IsOnTimeEnforced,
+// a batch that only one honest operator acked reaches the others in the half round between
+// its label's last ack and last seal. The final label has no following round, so its acks
+// then stop at the cutoff, and its seal waits.
 func (r *Replica) closeFinalLabel(closedRound uint64) (lastRound uint64) {
 	finalRound := r.env.Configuration.LatestSettings().FinalRound
-	if r.decidedRound >= finalRound {
+	if r.decidedRound >= finalRound || r.env.Configuration.Settings(finalRound).IsOnTimeEnforced {
 		return r.getLastRound()
 	}
 	if r.finalSealAt == 0 && closedRound >= finalRound {
-		r.intake.Seal(finalRound)
+		r.intake.StopAcks(finalRound)
 		r.finalSealAt = r.env.Uptime + min(r.env.Network.RoundDuration/2, maxFinalSealDelay)
 	}
 	if r.finalSealAt == 0 || r.env.Uptime < r.finalSealAt {
@@ -165,7 +171,15 @@ func (r *Replica) advanceInputSet() {
 	} else {
 		value, digest = r.agreement.GetProposedValue(round)
 	}
-	if value == nil || round > r.getLastRound() {
+	if round > r.getLastRound() {
+		return
+	}
+	if value == nil {
+		// The shell reuses this build for a value with the same tips. The cascade does not get
+		// its result, because a wrong guess would use up the precomputed shuffle.
+		if tips := r.agreement.GetExpectedTips(round); tips != nil && previous == nil && r.build.Round != round {
+			r.startBuild(round, protocol.Hash{}, tips, false)
+		}
 		return
 	}
 	if r.build.Round != round || r.build.Digest != digest {
@@ -183,9 +197,8 @@ func (r *Replica) advanceInputSet() {
 		return
 	}
 	r.inputRound, r.inputRoot = round, r.build.Root
-	r.inputCounts[round] = r.build.Count
+	r.inputSets[round] = r.build.InputSetBuilt
 	r.release.Decide(round, r.build.Root)
-	r.cascade.Decide(round, r.build.Root, r.build.Count, roundrecord.GetMinInputCount(r.env.Configuration, round, r.build.LastLabel))
 	r.publisher.Decide(round, publish.Inputs{Decision: *decision, PreviousDecision: previous, Root: r.build.Root, Count: r.build.Count})
 }
 
@@ -221,9 +234,18 @@ func (r *Replica) handleInputSet(result machine.Result) {
 	}
 }
 
+// feedCascade gives the cascade the decided input sets of the next rounds to be published.
+func (r *Replica) feedCascade() {
+	for r.cascadeRound < min(r.inputRound, r.publishedRound+concurrentRoundCount) {
+		r.cascadeRound++
+		set := r.inputSets[r.cascadeRound]
+		r.cascade.Decide(set.Round, set.Root, set.Count, roundrecord.GetMinInputCount(r.env.Configuration, set.Round, set.LastLabel))
+	}
+}
+
 // releaseRounds opens the decryption gate for the decided input sets that may be decrypted.
 func (r *Replica) releaseRounds() {
-	for r.releasedRound < r.inputRound && r.mayRelease(r.releasedRound+1) {
+	for r.releasedRound < r.cascadeRound && r.mayRelease(r.releasedRound+1) {
 		r.releasedRound++
 		r.env.RecordEvent(r.releasedRound, "released", 0)
 		r.cascade.Release(r.releasedRound)

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"slices"
+	"time"
 
 	"petrel.example/petrel/internal/machine/liveness"
 	"petrel.example/petrel/protocol"
@@ -17,6 +18,8 @@ const (
 
 // Status is an immutable snapshot of a replica.
 type Status struct {
+	// Monotonic is the time of the snapshot, as passed to SetTime.
+	Monotonic time.Duration
 	// IsRecovering is set while the operator must refuse clients.
 	IsRecovering bool
 	// IsDataLost is set while recovery waits for a quorum of peers with intact data.
@@ -55,6 +58,7 @@ type RoundStatus struct {
 // GetStatus returns a snapshot of the replica.
 func (r *Replica) GetStatus() Status {
 	status := Status{
+		Monotonic:           r.env.Monotonic,
 		IsRecovering:        !r.isRunning || !r.publisher.IsCaughtUp(),
 		IsDataLost:          r.recovery.IsDataLost(),
 		Cause:               r.getCause(),
@@ -77,7 +81,7 @@ func (r *Replica) GetStatus() Status {
 }
 
 func (r *Replica) getRoundStatus(round uint64) RoundStatus {
-	status := RoundStatus{Round: round, InputCount: r.inputCounts[round]}
+	status := RoundStatus{Round: round, InputCount: r.inputSets[round].Count}
 	decision, _ := r.agreement.GetDecision(round)
 	_, hasOutput := r.cascade.GetOutput(round)
 	switch {

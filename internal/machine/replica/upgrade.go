@@ -2,14 +2,27 @@ package replica
 
 import "petrel.example/petrel/protocol"
 
-// approveUpgrade approves the upgrade amendment until a round has adopted it. If the
+// approveMarkers approves each marker of this release until a round has adopted it. If the
 // format of the seals started the new rules instead, one operator could postpone them for ever.
-func (r *Replica) approveUpgrade() {
-	if r.env.Configuration.LatestSettings().IsMinSizeEnforced {
-		return
+func (r *Replica) approveMarkers() {
+	settings := r.env.Configuration.LatestSettings()
+	if !settings.IsMinSizeEnforced {
+		r.approveMarker(protocol.MinSizeMarker)
 	}
-	upgrade := protocol.MinSizeMarker.Amendment()
-	if index := r.amendments.find(upgrade.Digest()); index < 0 || !isApprovedBy(r.amendments.pending[index], r.env.Self) {
-		_ = r.ApproveAmendment(upgrade) // Its errors are temporary, and the next tick repeats it.
+	// Release 0.2.0 would ignore this marker and compute other input sets. If an operator is
+	// gone for good, a quorum approves the marker by command.
+	if !settings.IsOnTimeEnforced && r.detector.IsAnnouncedByAll(protocol.OnTimeMarker) {
+		r.approveMarker(protocol.OnTimeMarker)
 	}
 }
+
+func (r *Replica) approveMarker(marker protocol.Marker) {
+	amendment := marker.Amendment()
+	if index := r.amendments.find(amendment.Digest()); index < 0 || !isApprovedBy(r.amendments.pending[index], r.env.Self) {
+		_ = r.ApproveAmendment(amendment) // Its errors are temporary, and the next tick repeats it.
+	}
+}
+
+// CheckMarkers returns protocol.ErrUnknownMarker once the network has adopted rules that this
+// release does not know. The replica then has no more effects, and the shell must stop.
+func (r *Replica) CheckMarkers() error { return r.markerErr }

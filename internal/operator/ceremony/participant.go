@@ -176,5 +176,5 @@ func deriveCeremonyID(fingerprint protocol.Hash, nonces []protocol.Hash) protoco
 	for _, nonce := range nonces {
 		state.AppendBytes(nonce[:])
 	}
-	return protocol.NewCeremonyID(protocol.Hash(state.DeriveSeed("id")), protocol.MinSizeMarker)
+	return protocol.NewCeremonyID(protocol.Hash(state.DeriveSeed("id")), protocol.OnTimeMarker)
 }

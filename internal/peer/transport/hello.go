@@ -18,10 +18,20 @@ import (
 // they do not know. For any other change, a release raises ProtocolVersion, keeps
 // MinProtocolVersion, and sends each peer what PeerStatus.ProtocolVersion allows.
 // Operators can then upgrade one at a time.
+//
+// Version 3 says that the sender implements protocol.OnTimeMarker.
 const (
 	MinProtocolVersion = 2
-	ProtocolVersion    = 2
+	ProtocolVersion    = 3
 )
+
+// RequireVersion refuses the streams of peers whose highest protocol version is below
+// minVersion. A stream that is already open delivers no more frames.
+func (t *Transport) RequireVersion(minVersion int) { t.requiredVersion.Store(int64(minVersion)) }
+
+func (t *Transport) getMinVersion() int {
+	return max(MinProtocolVersion, int(t.requiredVersion.Load()))
+}
 
 // maxHelloSize is the largest hello frame in bytes. It leaves space for later fields.
 const maxHelloSize = 4096
@@ -37,22 +47,22 @@ type hello struct {
 	MinProtocolVersion int `cbor:"5,keyasint,omitempty"`
 }
 
-// negotiateVersion returns the highest version that this release and the sender of h both speak.
-func (h hello) negotiateVersion() (int, error) {
+// negotiateVersion returns the highest version from minVersion on that this release and the sender of h both speak.
+func (h hello) negotiateVersion(minVersion int) (int, error) {
 	version, peerMinVersion := min(h.ProtocolVersion, ProtocolVersion), cmp.Or(h.MinProtocolVersion, h.ProtocolVersion)
-	if version >= max(peerMinVersion, MinProtocolVersion) {
+	if version >= max(peerMinVersion, minVersion) {
 		return version, nil
 	}
 	outdated := "this operator"
-	if h.ProtocolVersion < MinProtocolVersion {
+	if h.ProtocolVersion < minVersion {
 		outdated = "the peer"
 	}
 	return 0, fmt.Errorf("peer runs release %.64q with protocol versions %d to %d, expected one from %d to %d: %s must upgrade",
-		h.Release, peerMinVersion, h.ProtocolVersion, MinProtocolVersion, ProtocolVersion, outdated)
+		h.Release, peerMinVersion, h.ProtocolVersion, minVersion, ProtocolVersion, outdated)
 }
 
-func writeHello(writer io.Writer, isDuplicateRefusal bool) error {
-	frame, err := cbor.Marshal(hello{ProtocolVersion, buildinfo.GetVersion(), isDuplicateRefusal, MinProtocolVersion})
+func writeHello(writer io.Writer, isDuplicateRefusal bool, minVersion int) error {
+	frame, err := cbor.Marshal(hello{ProtocolVersion, buildinfo.GetVersion(), isDuplicateRefusal, minVersion})
 	if err != nil {
 		return err
 	}
@@ -60,7 +70,7 @@ func writeHello(writer io.Writer, isDuplicateRefusal bool) error {
 }
 
 // readHello returns the peer's hello and the negotiated protocol version.
-func readHello(reader io.Reader) (greeting hello, version int, err error) {
+func readHello(reader io.Reader, minVersion int) (greeting hello, version int, err error) {
 	frame, err := readFrame(reader, maxHelloSize)
 	if err == nil {
 		err = cbor.Unmarshal(frame, &greeting)
@@ -68,6 +78,6 @@ func readHello(reader io.Reader) (greeting hello, version int, err error) {
 	if err != nil {
 		return hello{}, 0, fmt.Errorf("read hello: %w", err)
 	}
-	version, err = greeting.negotiateVersion()
+	version, err = greeting.negotiateVersion(minVersion)
 	return greeting, version, err
 }

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"crypto/tls"
 	"errors"
+	"fmt"
 	"math/bits"
 	"net"
 	"time"
@@ -88,10 +89,10 @@ func (t *Transport) recordDisconnect(p *peer, cause error) {
 // sendStream exchanges hello frames on a dialled connection and then writes
 // queued frames until the connection fails.
 func (t *Transport) sendStream(p *peer, stream Stream, connection *tls.Conn) error {
-	if err := writeHello(connection, false); err != nil {
+	if err := writeHello(connection, false, t.getMinVersion()); err != nil {
 		return err
 	}
-	reply, version, err := readHello(connection)
+	reply, version, err := readHello(connection, t.getMinVersion())
 	if err != nil {
 		return err
 	}
@@ -110,7 +111,7 @@ func (t *Transport) sendStream(p *peer, stream Stream, connection *tls.Conn) err
 			t.config.OnConnect(p.index)
 		}
 	}
-	return t.exchangeFrames(p, connection, p.queues[stream], 0, nil)
+	return t.exchangeFrames(p, connection, version, p.queues[stream], 0, nil)
 }
 
 // receiveStream answers the hello on an accepted connection and then delivers
@@ -127,8 +128,8 @@ func (t *Transport) receiveStream(p *peer, instance instanceID, stream Stream, c
 			"peer", p.index, "address", s.RemoteAddr(), "refusal_count", count)
 	}
 	// The reply goes out even after an error, so that the dialler can name the cause.
-	_, _, helloErr := readHello(connection)
-	if err := errors.Join(admissionErr, helloErr, writeHello(connection, isDuplicate)); err != nil {
+	_, version, helloErr := readHello(connection, t.getMinVersion())
+	if err := errors.Join(admissionErr, helloErr, writeHello(connection, isDuplicate, t.getMinVersion())); err != nil {
 		return err
 	}
 	if previous := p.inbound[stream].Swap(s); previous != nil {
@@ -141,14 +142,14 @@ func (t *Transport) receiveStream(p *peer, instance instanceID, stream Stream, c
 	case <-time.After(idleTimeout):
 		return errors.New("the replaced stream is still delivering a frame")
 	}
-	return t.exchangeFrames(p, connection, newFrameQueue(0), MaxFrameSize, func(frame []byte) {
+	return t.exchangeFrames(p, connection, version, newFrameQueue(0), MaxFrameSize, func(frame []byte) {
 		t.config.Receive(p.index, stream, frame)
 	})
 }
 
 // exchangeFrames writes the frames of queue and keepalives, and passes incoming
 // frames of up to readLimit bytes to deliver. It returns the first error.
-func (t *Transport) exchangeFrames(p *peer, connection *tls.Conn, queue *frameQueue, readLimit uint32, deliver func([]byte)) error {
+func (t *Transport) exchangeFrames(p *peer, connection *tls.Conn, version int, queue *frameQueue, readLimit uint32, deliver func([]byte)) error {
 	connection.SetDeadline(time.Time{})
 	tasks, ctx := errgroup.WithContext(t.context)
 	tasks.Go(func() error {
@@ -157,6 +158,9 @@ func (t *Transport) exchangeFrames(p *peer, connection *tls.Conn, queue *frameQu
 			frame, err := readFrame(reader, readLimit)
 			if err != nil {
 				return err
+			}
+			if minVersion := t.getMinVersion(); version < minVersion {
+				return fmt.Errorf("the stream has protocol version %d, and the network now requires %d", version, minVersion)
 			}
 			if len(frame) > 0 {
 				deliver(frame)

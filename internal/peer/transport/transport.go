@@ -16,6 +16,7 @@ import (
 	"net"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"petrel.example/petrel/internal/peer/link"
@@ -93,6 +94,8 @@ type Transport struct {
 	bulk        *bulkListener
 	scheduler   *link.Scheduler
 	startTime   time.Time
+
+	requiredVersion atomic.Int64
 
 	context context.Context
 	cancel  context.CancelFunc

@@ -57,7 +57,7 @@ func TestCopyAddsNothingAcrossRestartAndCutoff(t *testing.T) {
 	for operator := 1; operator <= 3; operator++ {
 		c.getNode(operator).stop()
 		c.startNode(operator)
-		c.getNode(operator).runStep(func(m *intake.Machine) { m.Seal(1) })
+		c.getNode(operator).runStep(func(m *intake.Machine) { m.StopAcks(1) })
 	}
 	c.elapsed.Store(int64(c.network.RoundDuration + time.Second))
 	c.checkSubmit(1, codeReceipt, submissions...)
@@ -123,7 +123,7 @@ func TestRefusalsStoreNothing(t *testing.T) {
 	}{
 		"too early":     {2, setElapsed(4 * time.Second), wire.NewProblem(wire.CodeTooEarly, "intake for label 2 has not opened").WithRetryAfter(21 * time.Second)},
 		"past midpoint": {1, setElapsed(45 * time.Second), wire.NewProblem(wire.CodeExpired, "intake for label 1 has closed")},
-		"sealed": {1, func(_ *cluster, n *node) { n.runStep(func(m *intake.Machine) { m.Seal(2) }) },
+		"sealed": {1, func(_ *cluster, n *node) { n.runStep(func(m *intake.Machine) { m.StopAcks(2) }) },
 			wire.NewProblem(wire.CodeExpired, "intake for label 1 has closed")},
 		"recovering":    {1, func(_ *cluster, n *node) { n.health.Store(&Health{IsRecovering: true}) }, problemRecovering},
 		"no quorum":     {1, func(_ *cluster, n *node) { n.health.Store(&Health{}) }, problemNoQuorum},
@@ -134,7 +134,7 @@ func TestRefusalsStoreNothing(t *testing.T) {
 			for label := uint64(1); label <= maxBacklogLabels; label++ {
 				fillLabel(c, label, maxRoundSize)
 				c.elapsed.Add(int64(c.network.RoundDuration))
-				n.runStep(func(m *intake.Machine) { m.Seal(label) })
+				n.runStep(func(m *intake.Machine) { m.StopAcks(label) })
 			}
 		}, problemBehind},
 		"round full": {1, func(c *cluster, _ *node) {
@@ -202,7 +202,7 @@ func TestDiskReservationCountsEachRowOnce(t *testing.T) {
 	n, rowSize := c.getNode(1), uint64(estimateDiskBytesPerRow(3))
 	c.checkSubmit(1, codeReceipt, c.network.GenerateSubmissions(1, 10)...)
 	c.elapsed.Store(int64(c.network.RoundDuration))
-	n.runStep(func(m *intake.Machine) { m.Seal(1) })
+	n.runStep(func(m *intake.Machine) { m.StopAcks(1) })
 	n.writtenBytes.Store(20 * rowSize)
 	n.freeBytes.Store(reservedDiskBytes + 2*rowSize)
 	c.checkSubmit(1, codeReceipt, c.network.GenerateSubmissions(2, 2)...)

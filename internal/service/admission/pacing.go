@@ -9,8 +9,8 @@ import (
 	"petrel.example/petrel/internal/roundrecord"
 )
 
-// deliveryTime is how long a batch counts as in transit while its label is below the
-// minimum, and so gets no acks.
+// deliveryTime is how long a batch counts as in transit while its label lacks cover,
+// and so gets no acks.
 const deliveryTime = 200 * time.Millisecond
 
 // pacedLane is this process's lane of one label.
@@ -43,7 +43,7 @@ func (b *batcher) openLane(label uint64) *pacedLane {
 func (b *batcher) trackAcks(current conditions, batch *indexedBatch, tree *roundrecord.Tree) {
 	label, count := batch.tip.Label, int64(batch.header.Count)
 	lane, transitTimeout := b.openLane(label), intake.AckTimeout
-	if b.CountSubmissions(label) < current.window.GetMinAckCount(label) {
+	if coverCount, minCount := current.window.GetCover(label); coverCount+int(count) < minCount {
 		transitTimeout = deliveryTime
 	}
 	waitForAcks := func(timeout time.Duration) {

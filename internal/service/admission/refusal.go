@@ -90,8 +90,9 @@ func (s *Service) getCapacity(c conditions, label uint64) (capacity int, problem
 	}
 	diskRowCount := int((int64(freeBytes) - reservedDiskBytes) / rowSize)
 	applyLimit(diskRowCount-lateCount-s.index.countIDs(firstUnpublished, protocol.MaxRound), problemDiskFull)
-	// No submission is acked before its label reaches the minimum.
-	applyLimit(max(maxUnackedCount, c.window.GetMinAckCount(label))-int(s.unackedCount.Load()), problemUnacked)
+	// No submission is acked before it has cover.
+	_, minCover := c.window.GetCover(label)
+	applyLimit(max(maxUnackedCount, minCover)-int(s.unackedCount.Load()), problemUnacked)
 	return max(capacity, 0), problem
 }
 

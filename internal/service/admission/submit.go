@@ -19,7 +19,7 @@ const (
 	// That source may have crashed while sending it, or exceeded its quota, so this
 	// operator then puts the submission into its own lane.
 	rebatchDelay = 400 * time.Millisecond
-	// awaitingTimeout is how long a request waits for its label to reach min_round_size.
+	// awaitingTimeout is how long a request waits for its target round to reach the minimum size.
 	awaitingTimeout = 2 * time.Second
 	// minAckRequestInterval limits the ack requests that copies cause for one batch.
 	minAckRequestInterval = time.Second
@@ -143,7 +143,7 @@ func (s *Service) waitForAcks(ctx context.Context, waiting []*candidate) {
 }
 
 // retryOverdue refuses the unacked candidates whose label has closed meanwhile or
-// stays below its minimum, and rebatches those that depend on another source.
+// still lacks cover, and rebatches those that depend on another source.
 func (s *Service) retryOverdue(ctx context.Context, waiting []*candidate, elapsed time.Duration) {
 	current := s.getConditions()
 	var copies []*candidate
@@ -154,10 +154,11 @@ func (s *Service) retryOverdue(ctx context.Context, waiting []*candidate, elapse
 		if c.problem = current.checkLabel(c.id.Label); c.problem != nil {
 			continue
 		}
-		count, minCount := s.CountSubmissions(c.id.Label), current.window.GetMinAckCount(c.id.Label)
+		count, minCount := current.window.GetCover(c.id.Label)
 		if count < minCount && elapsed >= awaitingTimeout {
-			c.problem = wire.NewAwaitingSubmissionsProblem(c.id.Label, count, minCount)
-		} else if count >= minCount && c.entry.batch.header.Source != s.config.Self {
+			c.problem = wire.NewAwaitingSubmissionsProblem(current.window.GetTarget(c.id.Label), count, minCount)
+		} else if max(count, s.CountSubmissions(current.window.GetTarget(c.id.Label))) >= minCount && c.entry.batch.header.Source != s.config.Self {
+			// The batches of a source beyond its quota are cover only once they are rebatched.
 			copies = append(copies, c)
 		}
 	}

@@ -44,7 +44,7 @@ type Config struct {
 	Records intake.Records
 	// ReadInputIDs returns the input set of a published round.
 	ReadInputIDs func(round uint64) ([]protocol.SubmissionID, error)
-	// Deliver receives each intake.InputSetBuilt, from any goroutine.
+	// Deliver receives the result of each job, from any goroutine.
 	Deliver func(machine.Result)
 }
 
@@ -87,7 +87,21 @@ func (s *Service) Start(job machine.Job) {
 		s.buffers.addRows(job.Header.Count, job.MaxRoundSize)
 	case intake.BuildInputSet:
 		s.dropFloodedProposals(job)
-		s.workers.Go(func() { s.runJob(job) })
+		s.startJob(job.Round, func() (machine.Result, error) {
+			set, err := s.getOrBuildSet(job)
+			if err != nil {
+				return nil, err
+			}
+			return set.InputSetBuilt, nil
+		})
+	case intake.SubtractInputSet:
+		s.startJob(job.Round+1, func() (machine.Result, error) {
+			set, err := s.getDecidedSet(job.Round, job.Root)
+			if err != nil {
+				return nil, err
+			}
+			return job.NewResult(set.ids), nil
+		})
 	}
 }
 
@@ -101,20 +115,23 @@ func (s *Service) dropFloodedProposals(job intake.BuildInputSet) {
 	})
 }
 
-func (s *Service) runJob(job intake.BuildInputSet) {
-	for delay := minRetryDelay; !s.isPublished(job.Round); delay = min(2*delay, maxRetryDelay) {
-		set, err := s.getOrBuildSet(job)
-		if err == nil {
-			s.config.Deliver(set.InputSetBuilt)
-			return
+// startJob repeats run until it succeeds or round is published, and delivers its result.
+func (s *Service) startJob(round uint64, run func() (machine.Result, error)) {
+	s.workers.Go(func() {
+		for delay := minRetryDelay; !s.isPublished(round); delay = min(2*delay, maxRetryDelay) {
+			result, err := run()
+			if err == nil {
+				s.config.Deliver(result)
+				return
+			}
+			select {
+			case <-time.After(delay):
+				slog.Warn("input set job failed", "round", round, "error", err)
+			case <-s.ctx.Done():
+				return
+			}
 		}
-		select {
-		case <-time.After(delay):
-			slog.Warn("input set build failed", "round", job.Round, "error", err)
-		case <-s.ctx.Done():
-			return
-		}
-	}
+	})
 }
 
 func (s *Service) getOrBuildSet(job intake.BuildInputSet) (*inputSet, error) {
@@ -123,11 +140,7 @@ func (s *Service) getOrBuildSet(job intake.BuildInputSet) (*inputSet, error) {
 	if set, err := s.findByDigest(job.Round, job.Digest); err == nil {
 		return set, nil
 	}
-	previous, err := s.getPreviousSet(job)
-	if err != nil {
-		return nil, err
-	}
-	set, err := s.buildInputSet(job, previous)
+	set, err := s.copyOrBuildSet(job)
 	if err != nil {
 		return nil, err
 	}
@@ -137,15 +150,30 @@ func (s *Service) getOrBuildSet(job intake.BuildInputSet) (*inputSet, error) {
 	return set, nil
 }
 
-func (s *Service) getPreviousSet(job intake.BuildInputSet) (*inputSet, error) {
-	if job.Round == 1 || job.PreviousRoot == roundrecord.EmptyRoot() {
+// copyOrBuildSet reuses the set of another value with the same batches, such as the expected one.
+func (s *Service) copyOrBuildSet(job intake.BuildInputSet) (*inputSet, error) {
+	if equal, err := s.findSet(job.Round, func(set *inputSet) bool { return slices.Equal(set.batches, job.Batches) }); err == nil {
+		set := *equal
+		set.Digest = job.Digest
+		return &set, nil
+	}
+	previous, err := s.getDecidedSet(job.Round-1, job.PreviousRoot)
+	if err != nil {
+		return nil, err
+	}
+	return s.buildInputSet(job, previous)
+}
+
+// getDecidedSet returns the input set of round with root. One from the archive has only its ids.
+func (s *Service) getDecidedSet(round uint64, root protocol.Hash) (*inputSet, error) {
+	if round == 0 || root == roundrecord.EmptyRoot() {
 		return &inputSet{}, nil
 	}
-	if set, err := s.findByRoot(job.Round-1, job.PreviousRoot); err == nil {
+	if set, err := s.findByRoot(round, root); err == nil {
 		return set, nil
 	}
-	ids, err := s.config.ReadInputIDs(job.Round - 1)
-	if err == nil && roundrecord.ComputeIDRoot(ids) != job.PreviousRoot {
+	ids, err := s.config.ReadInputIDs(round)
+	if err == nil && roundrecord.ComputeIDRoot(ids) != root {
 		return nil, errPreviousRoot
 	}
 	return &inputSet{ids: ids}, err

@@ -80,7 +80,7 @@ func startOperator(t testing.TB, maxRoundSize int) *operator {
 	})
 	o.runStep(func() {
 		o.intake.Forget(floodedRound - 1)
-		o.intake.Seal(floodedRound)
+		o.intake.SealClosingTips(floodedRound, o.intake.Close(floodedRound), true)
 		o.intake.Tick()
 		for _, job := range env.TakeEffects().Jobs {
 			o.admission.Start(job)

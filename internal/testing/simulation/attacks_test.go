@@ -14,9 +14,7 @@ func startAttack(t *testing.T, seed uint64, attack strategy, minDelay, maxDelay 
 	w.submitForReceipt(1)
 	w.coalition.members, w.coalition.strategy = firstLeaders, attack
 	w.updateLinks(w.getHonest(), w.getHonest(), func(l *link) { l.delay = minDelay + w.drawDuration(maxDelay-minDelay) })
-	// One more input reaches only operator 1, so that honest seals differ.
 	w.runUntil(w.getCutoff(1)-100*time.Millisecond, nil)
-	w.coalition.submitPrivately(w.getNode(1), 1)
 	return w
 }
 
@@ -35,6 +33,8 @@ func TestRoundFinishesAgainstFourMaliciousLeaders(t *testing.T) {
 			t.Parallel()
 			for seed := range uint64(16) {
 				w := startAttack(t, seed, strategy{leaderTactics: tactics}, time.Duration(seed%4)*maxTimelyDelay/3, maxTimelyDelay)
+				// One more input reaches only operator 1, so that the closing tips differ.
+				w.coalition.submitPrivately(w.getNode(1), 1)
 				w.timely = w.getHonest()
 				w.waitForPublication(w.timely, 2)
 				lastView := w.checker.getRound(1).lastView

@@ -20,6 +20,7 @@ var verifier = machinetest.Keys{RosterSize: operatorCount}
 // as soon as they could complete it.
 type checker struct {
 	*world
+	receiptChecker
 	// isForkAllowed is set beyond the fault model, where P1 and P3 are not promised.
 	isForkAllowed bool
 	// isSecondHeaderAllowed is set if the two sides of a fork stay apart for longer than the release rule waits.
@@ -35,9 +36,9 @@ type checker struct {
 	signers          map[protocol.Statement]machine.OperatorSet
 	signedDigests    map[signerSlot]protocol.Hash
 	sealedRounds     [operatorCount + 1]uint64
+	closedRounds     [operatorCount + 1]uint64
 	rounds           map[uint64]*roundHistory
 	headers          []protocol.SignedHeader
-	receipts         []protocol.SubmissionID
 	publishedIn      map[protocol.SubmissionID]uint64
 	lossFinders      machine.OperatorSet // The operators that have counted their data as lost.
 	accused          machine.OperatorSet
@@ -64,11 +65,12 @@ type roundHistory struct {
 
 func newChecker(w *world) checker {
 	return checker{
-		world:         w,
-		signers:       map[protocol.Statement]machine.OperatorSet{},
-		signedDigests: map[signerSlot]protocol.Hash{},
-		rounds:        map[uint64]*roundHistory{},
-		publishedIn:   map[protocol.SubmissionID]uint64{},
+		world:          w,
+		receiptChecker: receiptChecker{isOnTime: map[protocol.SubmissionID]bool{}},
+		signers:        map[protocol.Statement]machine.OperatorSet{},
+		signedDigests:  map[signerSlot]protocol.Hash{},
+		rounds:         map[uint64]*roundHistory{},
+		publishedIn:    map[protocol.SubmissionID]uint64{},
 	}
 }
 
@@ -91,7 +93,10 @@ func (c *checker) canDecide(statement protocol.Statement) bool {
 }
 
 func (c *checker) observeMessage(sender *node, message machine.Message) {
+	c.maxClockOffset = max(c.maxClockOffset, sender.clockOffset)
 	switch message := message.(type) {
+	case agreement.Close:
+		c.observeClose(sender.index, message.Round)
 	case agreement.Update:
 		c.observeUpdate(sender.index, message)
 	case agreement.Decided:
@@ -103,11 +108,11 @@ func (c *checker) observeMessage(sender *node, message machine.Message) {
 			c.observeSignature(commit.Operator, statement)
 		}
 	case intake.Ack:
-		if message.Tip.Label < c.sealedRounds[sender.index] && !c.rolledBack.Contains(sender.index) {
-			c.failf("operator %d acked label %d after sealing round %d", sender.index, message.Tip.Label, c.sealedRounds[sender.index])
+		if message.Tip.Label < c.closedRounds[sender.index] && !c.rolledBack.Contains(sender.index) {
+			c.failf("operator %d acked label %d after closing round %d", sender.index, message.Tip.Label, c.closedRounds[sender.index])
 		}
 		if !c.ignoresUnusedAcks && !c.fifthFault.Contains(sender.index) {
-			c.observeAck(sender.index, message.Tip)
+			c.observeAck(sender.index, message)
 		}
 	case release.Confirmations:
 		for _, signature := range message.Signatures {
@@ -124,9 +129,7 @@ func (c *checker) observeUpdate(sender int, update agreement.Update) {
 	history.lastView = max(history.lastView, state.View)
 	for _, seal := range update.Seals {
 		c.observeSignature(sender, seal.Statement())
-		if lead := c.getCutoff(seal.Round) - c.now; lead > delta && c.timely.Contains(sender) {
-			c.failf("operator %d sealed round %d %v before its cutoff", sender, seal.Round, lead)
-		}
+		c.observeClose(sender, seal.Round)
 		c.sealedRounds[sender] = max(c.sealedRounds[sender], seal.Round)
 	}
 	for _, proposal := range state.Proposals {
@@ -141,6 +144,14 @@ func (c *checker) observeUpdate(sender int, update agreement.Update) {
 	if state.EarlyCommit != nil {
 		c.observeSignature(sender, newStatement(protocol.TypeEarlyCommit, state.Round, state.EarlyCommit.View, state.EarlyCommit.Digest))
 	}
+}
+
+// observeClose checks a close or a seal of round.
+func (c *checker) observeClose(sender int, round uint64) {
+	if lead := c.getCutoff(round) - c.now; lead > delta && c.timely.Contains(sender) {
+		c.failf("operator %d closed round %d %v before its cutoff", sender, round, lead)
+	}
+	c.closedRounds[sender] = max(c.closedRounds[sender], round)
 }
 
 func newStatement(statementType protocol.StatementType, round, view uint64, digest protocol.Hash) protocol.Statement {
@@ -185,33 +196,6 @@ func (c *checker) observeEndorsement(signer int, statement protocol.Statement) {
 	history.headerHash = statement.Digest
 }
 
-func (c *checker) observeReceipt(receipt intake.IssueReceipts) {
-	if err := protocol.VerifyQuorum(verifier, receipt.Tip.AckStatement(), receipt.Acks); err != nil {
-		c.failf("receipt: %w", err)
-	}
-	for _, ack := range receipt.Acks {
-		c.observeAck(ack.Operator, receipt.Tip)
-	}
-}
-
-func (c *checker) observeAck(signer int, tip roundrecord.Tip) {
-	acked := c.batches[tip.Hash]
-	hadReceipt := (acked.ackers | c.coalition.members).Len() >= quorum
-	acked.ackers.Add(signer)
-	if !hadReceipt && (acked.ackers|c.coalition.members).Len() >= quorum {
-		c.receipts = append(c.receipts, acked.ids...)
-		c.checkReceipts(acked.ids)
-	}
-}
-
-func (c *checker) checkReceipts(ids []protocol.SubmissionID) {
-	for _, id := range ids {
-		if id.Label < uint64(len(c.headers)) && c.publishedIn[id] == 0 && !c.isForkAllowed {
-			c.failf("P1: submission %s has a receipt and is in neither round %d nor %d", id, id.Label, id.Label+1)
-		}
-	}
-}
-
 func (c *checker) observeInputSet(job intake.BuildInputSet, root protocol.Hash) {
 	if values := c.getRound(job.Round).inputValues; !slices.Contains(values[root], job.Digest) {
 		values[root] = append(values[root], job.Digest)
@@ -232,7 +216,7 @@ func (c *checker) observeShare(n *node, stage roundrecord.Stage) {
 		c.failf("P5: operator %d decrypts a chain of round %d that it has not verified", n.index, stage.Round)
 	case !slices.ContainsFunc(history.inputValues[shuffled.plaintexts], isDecided):
 		c.failf("P6: operator %d decrypts an undecided input set of round %d", n.index, stage.Round)
-	case c.isBelowMinimum(n, stage.Round, c.inputSets[shuffled.plaintexts]):
+	case c.isBelowMinimum(n, c.inputSets[shuffled.plaintexts]):
 		c.failf("P6: operator %d decrypts only %d inputs in round %d", n.index, len(c.inputSets[shuffled.plaintexts]), stage.Round)
 	case !history.decryptedRoot.IsZero() && history.decryptedRoot != shuffled.plaintexts:
 		c.failf("P6: operator %d decrypts a second input set of round %d", n.index, stage.Round)
@@ -277,6 +261,7 @@ func (c *checker) observePublication(n *node, header protocol.SignedHeader) {
 		c.failf("P4: operator %d publishes round %d %v after cutoff", n.index, header.Round, c.now-c.getCutoff(header.Round))
 	case c.isForkAllowed:
 	case header.Round > uint64(len(c.headers)):
+		c.configuration = n.getStatus().Configuration
 		c.addHeader(header)
 	case header.HeaderHash != c.headers[header.Round-1].HeaderHash:
 		c.failf("P3: operator %d publishes a second header for round %d", n.index, header.Round)

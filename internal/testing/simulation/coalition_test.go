@@ -33,6 +33,7 @@ type strategy struct {
 	leaderTactics []leaderTactic
 	// revealPercent is the probability of showing a decision as soon as one can be completed.
 	revealPercent int
+	closingTactics
 
 	clockShift      time.Duration
 	mixPercents     [mixTacticCount]int // The probability of each tactic, at each opportunity.
@@ -58,6 +59,7 @@ func (c *coalition) drawStrategy() {
 		clockShift:        drawItem(c.world, 0, 0, 24*time.Hour, -24*time.Hour),
 		mixPercents:       c.drawMixPercents(),
 		deniedDownloads:   drawItem(c.world, 0, 0, 0, c.drawSubset(c.getHonest())),
+		closingTactics:    c.drawClosingTactics(),
 		isSilent:          c.drawBool(15),
 		assistsDecryption: c.drawBool(30),
 	}
@@ -90,6 +92,11 @@ func (c *coalition) rewriteMessage(recipient *node, message machine.Message) mac
 			message.UnixNanoseconds = c.getNode(c.steppedOperator).getClock().UnixNano()
 		}
 		return message
+	case agreement.Close:
+		if c.isSilent || c.withholdsClosesFrom.Contains(recipient.index) {
+			return nil
+		}
+		return c.falsifyClosingTips(recipient, message)
 	case recovery.Reply:
 		return recovery.Reply{Nonce: message.Nonce, IsIntact: true}
 	case recovery.Query:
@@ -109,6 +116,8 @@ func (c *coalition) rewriteMessage(recipient *node, message machine.Message) mac
 func (c *coalition) observeMessage(sender *node, message machine.Message) {
 	c.observeCascadeMessage(sender, message)
 	switch message := message.(type) {
+	case agreement.Close:
+		c.completeCloses(sender, message)
 	case agreement.Update:
 		if c.rewritesHistoryFor.Contains(sender.index) {
 			c.rewriteRound(sender, message)

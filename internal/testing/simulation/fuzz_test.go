@@ -43,7 +43,8 @@ func FuzzPeerMessage(f *testing.F) {
 		w.coalition.members = allOperators
 		// No real quorum certifies a round before its decision, and nobody would vote in it.
 		if _, isHeaders := message.(publish.Headers); !isHeaders {
-			w.runUntil(w.getCutoff(1)+delta/5, nil)
+			// The leader has proposed by now. A forged certificate for a value that nobody has would halt the round.
+			w.runUntil(w.getCutoff(1)+2*delta/5, nil)
 			w.coalition.deliver(w.getNode(9), allOperators, 0, message)
 		}
 		w.runUntil(w.getCutoff(1)+delta, nil)

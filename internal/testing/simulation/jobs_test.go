@@ -22,8 +22,15 @@ var errNoSource = errors.New("no reachable peer has published the round")
 // batch is a batch with the IDs that stand for its submissions.
 type batch struct {
 	roundrecord.SignedBatchHeader
-	ids    []protocol.SubmissionID
-	ackers machine.OperatorSet // The honest operators whose acks have left them.
+	ids []protocol.SubmissionID
+	// ackers holds the honest operators whose acks have left them, for the label as the target and for the next round.
+	ackers      [2]machine.OperatorSet
+	hasReceipts bool
+}
+
+// newResult returns the result with which a shell reports b from sender.
+func (b *batch) newResult(sender int) intake.BatchVerified {
+	return intake.BatchVerified{Sender: sender, Batch: b.SignedBatchHeader, IDs: roundrecord.EncodeIDs(b.ids)}
 }
 
 func (n *node) drawJobDuration() time.Duration {
@@ -56,15 +63,13 @@ func (n *node) submit(ids ...protocol.SubmissionID) {
 		if p.lanes[label] == nil {
 			p.lanes[label] = intake.NewLane(label, n.index, n.random.Uint64())
 		}
-		p.replica.HandleResult(intake.BatchVerified{Sender: n.index, Batch: n.appendBatch(p.lanes[label], n.index, ids).SignedBatchHeader, IDs: roundrecord.EncodeIDs(ids)})
+		p.replica.HandleResult(n.appendBatch(p.lanes[label], n.index, ids).newResult(n.index))
 	})
 }
 
 func (p *process) sendBatch(recipient *node, sent *batch) {
 	target, rowCount := recipient.process, sent.Header.Count
-	deliver := func() {
-		target.replica.HandleResult(intake.BatchVerified{Sender: p.index, Batch: sent.SignedBatchHeader, IDs: roundrecord.EncodeIDs(sent.ids)})
-	}
+	deliver := func() { target.replica.HandleResult(sent.newResult(p.index)) }
 	if !p.hasResourceModel {
 		p.transmit(recipient, event{action: deliver})
 	} else if p.links[p.index][recipient.index].blockCount == 0 {
@@ -90,6 +95,8 @@ func (p *process) runJob(job machine.Job) {
 		p.checker.observeReceipt(job)
 	case intake.BuildInputSet:
 		p.buildInputSet(job)
+	case intake.SubtractInputSet:
+		p.scheduleResult(p.drawJobDuration(), job.NewResult(p.inputSets[job.Root]))
 	case release.Barrier:
 		p.scheduleResult(0, job)
 	case roundrecord.Evidence:
@@ -112,6 +119,13 @@ func (p *process) runJob(job machine.Job) {
 	}
 }
 
+// inputSetBuild is a BuildInputSet job, with the result of the latest job that reuses it.
+type inputSetBuild struct {
+	batches []protocol.BatchHeader
+	result  intake.InputSetBuilt
+	isDone  bool
+}
+
 func (p *process) buildInputSet(job intake.BuildInputSet) {
 	var candidates []protocol.SubmissionID
 	for _, header := range job.Batches {
@@ -122,10 +136,23 @@ func (p *process) buildInputSet(job intake.BuildInputSet) {
 	p.inputSets[root] = ids
 	p.checker.observeInputSet(job, root)
 	built := job.NewResult(ids, root)
-	if built.Count *= p.rowsPerID; p.hasResourceModel {
-		p.compute(getRowsCost(inputSetCost, built.Count), func() { p.replica.HandleResult(built) })
+	built.Count *= p.rowsPerID
+	// The shell reuses the previous build if it has the same batches.
+	if last := p.lastBuild; last != nil && last.result.Round == job.Round && slices.Equal(last.batches, job.Batches) {
+		if last.result = built; last.isDone {
+			p.scheduleResult(0, built)
+		}
+		return
+	}
+	build := &inputSetBuild{batches: job.Batches, result: built}
+	finishBuild := func() {
+		build.isDone = true
+		p.replica.HandleResult(build.result)
+	}
+	if p.lastBuild = build; p.hasResourceModel {
+		p.compute(getRowsCost(inputSetCost, built.Count), finishBuild)
 	} else {
-		p.scheduleResult(p.drawJobDuration(), built)
+		p.scheduleStep(p.drawJobDuration(), finishBuild)
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"petrel.example/petrel/internal/machine"
 	"petrel.example/petrel/internal/machine/agreement"
+	"petrel.example/petrel/internal/machine/intake"
 	"petrel.example/petrel/internal/machine/machinetest"
 	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/protocol"
@@ -192,6 +193,13 @@ func (r *roundPlan) propose(view *viewPlan, recipients machine.OperatorSet, dela
 	seals := slices.Clone(r.honestSeals[:quorum-r.members.Len()])
 	for _, member := range r.listNodes(r.members) {
 		seals = append(seals, r.createSeal(member.index, view.tactic == proposeBadSeals))
+	}
+	if view.tactic == proposeTwoValues {
+		// Honest seals are usually equal, so only a new batch makes the two input sets differ.
+		signer := seals[len(seals)-1].Signature.Operator
+		added := r.appendBatch(intake.NewLane(r.round, signer, r.random.Uint64()), signer, r.newSubmissionIDs(r.round, 1))
+		r.applyToNodes(recipients, func(n *node) { n.process.scheduleResult(0, added.newResult(signer)) })
+		seals[len(seals)-1] = roundrecord.NewSeal(machinetest.Keys{Self: signer}, r.round, []roundrecord.Tip{roundrecord.NewTip(added.Header)}, nil)
 	}
 	value := roundrecord.NewValue(seals)
 	r.values[value.Digest()] = &value

@@ -40,9 +40,7 @@ func (n *node) getAvailable() (available machine.OperatorSet) {
 func (w *world) checkMargin() {
 	var reports []machine.OperatorSet
 	for _, n := range w.nodes {
-		// After a pause, queued heartbeats count as new until the failure detector's timeout.
-		isSettled := n.resumedAt == 0 || w.now-n.resumedAt >= statusSettleTime/2
-		if available := n.getAvailable(); n.isResponsive() && isSettled && available.Len() >= quorum {
+		if available := n.getAvailable(); n.isResponsive() && available.Len() >= quorum {
 			reports = append(reports, available)
 		}
 	}

@@ -6,26 +6,32 @@ import (
 	"time"
 
 	"petrel.example/petrel/internal/machine"
-	"petrel.example/petrel/internal/machine/intake"
 	"petrel.example/petrel/protocol"
 )
 
 const testMinRoundSize = 5
 
 // drawMinRoundSize draws minimums around the size of a label. Some networks are from
-// release 0.1.0, and adopt the upgrade amendment during the run.
+// release 0.1.0 or 0.2.0, and adopt the missing markers during the run.
 func (w *world) drawMinRoundSize() {
 	w.network.MinRoundSize = drawItem(w, 1, 1, 2, 3, 8)
 	if w.drawBool(20) {
-		w.network.CeremonyID = protocol.Hash{}
+		w.network.CeremonyID = protocol.NewCeremonyID(protocol.Hash{}, drawItem(w, 0, protocol.MinSizeMarker))
 	}
 }
 
-// isBelowMinimum reports whether decrypting ids would expose a submission whose label enforces the minimum.
-func (c *checker) isBelowMinimum(n *node, round uint64, ids []protocol.SubmissionID) bool {
-	getSettings := n.getStatus().Configuration.Settings
-	return len(ids) < min(getSettings(round-1).MinRoundSize, getSettings(round).MinRoundSize) &&
-		slices.ContainsFunc(ids, func(id protocol.SubmissionID) bool { return getSettings(id.Label).IsMinSizeEnforced })
+// isBelowMinimum reports whether the list ids is shorter than the minimum that the label of one of them promises.
+func (c *checker) isBelowMinimum(n *node, ids []protocol.SubmissionID) bool {
+	configuration := n.getStatus().Configuration
+	return slices.ContainsFunc([]protocol.SubmissionID{ids[0], ids[len(ids)-1]}, func(id protocol.SubmissionID) bool {
+		settings := configuration.Settings(id.Label)
+		return settings.IsMinSizeEnforced && len(ids) < settings.MinRoundSize
+	})
+}
+
+// setGenesisMarker returns the option for a network that an earlier release has created.
+func setGenesisMarker(marker protocol.Marker) func(*protocol.Network) {
+	return func(network *protocol.Network) { network.CeremonyID = protocol.NewCeremonyID(protocol.Hash{}, marker) }
 }
 
 func setMinRoundSize(network *protocol.Network) { network.MinRoundSize = testMinRoundSize }
@@ -57,7 +63,7 @@ func (w *world) expectReceiptCount(expected int) {
 }
 
 func TestReserveHidesLateSubmissions(t *testing.T) {
-	w := startScenario(t, 1, setMinRoundSize)
+	w := startScenario(t, 1, setMinRoundSize, setGenesisMarker(protocol.MinSizeMarker))
 	w.submitAt(1, -time.Second, 20)
 	w.submitAt(1, 2*time.Second, 2)
 	w.expectInputCounts(allOperators, 20-testMinRoundSize, testMinRoundSize+2, 0)
@@ -67,15 +73,15 @@ func TestReserveHidesLateSubmissions(t *testing.T) {
 func TestSmallLabelHasNoReceiptsAndExpiresOrJoinsNeighbour(t *testing.T) {
 	w := startScenario(t, 1, setMinRoundSize)
 	w.submitAt(1, -time.Second, 1)
-	w.submitAt(2, -time.Second, testMinRoundSize-1)
-	w.submitAt(3, -time.Second, testMinRoundSize+1)
-	w.expectInputCounts(allOperators, 0, 0, testMinRoundSize, testMinRoundSize)
-	w.expectReceiptCount(testMinRoundSize + 1)
+	w.submitAt(2, -time.Second, testMinRoundSize-2)
+	w.submitAt(3, -time.Second, 2)
+	w.expectInputCounts(allOperators, 0, 0, testMinRoundSize, 0)
+	w.expectReceiptCount(2)
 }
 
 // The four that return lack the previous decision and its batches, and each is needed for the quorum.
 func TestOperatorsThatCaughtUpByHeadersPublishReserve(t *testing.T) {
-	w := startScenario(t, 1, setMinRoundSize)
+	w := startScenario(t, 1, setMinRoundSize, setGenesisMarker(protocol.MinSizeMarker))
 	w.usesCodec = true
 	returning := newSet(6, 7, 8, 9)
 	w.applyToNodes(returning, (*node).crash)
@@ -96,9 +102,7 @@ func TestSingleHonestAckIsHonouredAtMinimum(t *testing.T) {
 		w.coalition.members, w.coalition.leaderTactics = firstLeaders, []leaderTactic{proposeFewestBatches}
 		for _, label := range []uint64{1, finalRound} {
 			w.runUntil(min(w.getCutoff(label)+roundDuration/2, w.getCutoff(finalRound))-100*time.Millisecond, nil)
-			source := w.coalition.drawMember()
-			sent := w.appendBatch(intake.NewLane(label, source.index, seed), source.index, w.newSubmissionIDs(label, testMinRoundSize))
-			source.process.sendBatch(drawItem(w, w.listNodes(w.getHonest())...), sent)
+			w.coalition.deliverBatch(drawItem(w, w.listNodes(w.getHonest())...), w.newSubmissionIDs(label, testMinRoundSize))
 		}
 		w.expectInputCounts(w.getHonest(), 0, testMinRoundSize, 0, testMinRoundSize, 0)
 		w.expectReceiptCount(2 * testMinRoundSize)
@@ -106,7 +110,7 @@ func TestSingleHonestAckIsHonouredAtMinimum(t *testing.T) {
 }
 
 func TestUpgradeStartsThreeLabelsAfterAdoption(t *testing.T) {
-	w := startScenario(t, 1, setMinRoundSize, func(network *protocol.Network) { network.CeremonyID = protocol.Hash{} })
+	w := startScenario(t, 1, setMinRoundSize, setGenesisMarker(0))
 	w.coalition.members, w.coalition.leaderTactics = firstLeaders, []leaderTactic{proposeFewestBatches}
 	w.submitAt(3, -time.Second, 1)
 	w.submitAt(4, -time.Second, 1)
@@ -114,6 +118,6 @@ func TestUpgradeStartsThreeLabelsAfterAdoption(t *testing.T) {
 	w.expectReceiptCount(1)
 	status := w.getNode(1).getStatus()
 	amendments := status.Configuration.Amendments(protocol.MaxRound)
-	w.expect(len(amendments) == 1 && amendments[0].Round == 1 && amendments[0].Amendment.Marker() == protocol.MinSizeMarker && len(status.PendingAmendments) == 0,
-		"adopted %+v and pending %+v, expected the upgrade in round 1", amendments, status.PendingAmendments)
+	w.expect(len(amendments) == 2 && amendments[1].Round == 1 && status.Configuration.Settings(4).IsOnTimeEnforced && len(status.PendingAmendments) == 0,
+		"adopted %+v and pending %+v, expected both markers in round 1", amendments, status.PendingAmendments)
 }

@@ -48,7 +48,6 @@ type node struct {
 	slowdown       time.Duration // A factor on the duration of jobs and uploads, without the resource model.
 	catchUpDelay   time.Duration // How long the download of a missed round stalls.
 	pauseCount     int
-	resumedAt      time.Duration
 }
 
 func newNode(w *world, index int) *node {
@@ -76,8 +75,9 @@ type process struct {
 	unsynced  []machine.Effects
 	isSyncing bool
 
-	window intake.Window
-	lanes  map[uint64]*intake.Lane
+	lastBuild *inputSetBuild
+	window    intake.Window
+	lanes     map[uint64]*intake.Lane
 	linkState
 	mixerState
 }
@@ -130,7 +130,6 @@ func (n *node) pause() { n.pauseCount++ }
 
 func (n *node) resume() {
 	n.pauseCount--
-	n.resumedAt = n.now
 	for _, e := range n.process.backlog {
 		n.enqueue(n.drawDuration(4*timeStep), e)
 	}

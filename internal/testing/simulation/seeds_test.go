@@ -87,9 +87,12 @@ func (w *world) runRandomFaults() {
 		// Every timely operator is then needed for each step.
 		w.faults.repairs = append(w.faults.repairs, w.partition(w.faults.targets))
 	}
-	isAmended := w.drawBool(20)
+	if w.coalition.members != 0 {
+		w.coalition.schedulePrivateBatches()
+	}
+	isAmended := w.drawBool(30)
 	if isAmended {
-		w.scheduleApprovals(drawItem(w, protocol.Amendment{FinalRound: lastLabel}, protocol.Amendment{MinRoundSize: 3}))
+		w.scheduleApprovals(drawItem(w, protocol.Amendment{FinalRound: lastLabel}, protocol.Amendment{MinRoundSize: drawItem(w, 1, 3, 8)}))
 	}
 	w.faults.scheduleFaults(w.random.IntN(12), lastLabel)
 	w.runUntil(w.getCutoff(lastLabel)+roundDuration/2, nil)
@@ -166,19 +169,20 @@ func (w *world) scheduleSubmissions(count int) {
 	}
 	for range count {
 		label := drawItem(w, labels...)
-		drawTime := func() time.Duration {
-			edge := drawItem(w, -w.drawDuration(roundDuration), 0, 0, roundDuration/2, roundDuration)
-			return w.getCutoff(label) + edge - delta + w.drawDuration(3*delta/2)
-		}
 		if w.coalition.members != 0 && w.drawBool(25) {
-			w.schedule(drawTime(), func() { w.coalition.submitForkedLane(label) })
+			w.schedule(w.drawSubmissionTime(label), func() { w.coalition.submitForkedLane(label) })
 			continue
 		}
 		id := w.newSubmissionID(label)
 		for range drawItem(w, 1, 1, 2) {
-			w.schedule(drawTime(), func() { drawItem(w, w.nodes...).submit(id, w.newSubmissionID(label)) })
+			w.schedule(w.drawSubmissionTime(label), func() { drawItem(w, w.nodes...).submit(id, w.newSubmissionID(label)) })
 		}
 	}
+}
+
+func (w *world) drawSubmissionTime(label uint64) time.Duration {
+	edge := drawItem(w, -w.drawDuration(roundDuration), 0, 0, roundDuration/2, roundDuration)
+	return w.getCutoff(label) + edge - delta + w.drawDuration(3*delta/2)
 }
 
 // scheduleApprovals has seven operators approve amendment in the first half of round 1.
@@ -194,13 +198,18 @@ func (w *world) scheduleApprovals(amendment protocol.Amendment) {
 
 // coverage counts what the seeds exercised, so that a change which makes them vacuous is noticed.
 type coverage struct {
-	seeds, receipts, rounds, viewChanges, accusations, forks, lostDisks, marginChecks int
+	seeds, receipts, lateReceipts, rounds, viewChanges, accusations, forks, lostDisks, marginChecks int
 }
 
 func (c *coverage) addRun(w *world) {
 	c.seeds++
 	c.marginChecks += w.checker.marginCheckCount
 	c.receipts += len(w.checker.receipts)
+	for _, id := range w.checker.receipts {
+		if w.checker.publishedIn[id] > id.Label {
+			c.lateReceipts++
+		}
+	}
 	c.rounds += len(w.checker.headers)
 	c.accusations += w.checker.accused.Len()
 	c.lostDisks += w.checker.rolledBack.Len()
@@ -243,7 +252,7 @@ func TestSeeds(t *testing.T) {
 	}
 	workers.Wait()
 	t.Logf("%+v", total)
-	if !t.Failed() && count >= 100 && min(total.receipts, total.rounds, total.viewChanges, total.accusations, total.forks, total.lostDisks, total.marginChecks) == 0 {
+	if !t.Failed() && count >= 100 && min(total.receipts, total.lateReceipts, total.rounds, total.viewChanges, total.accusations, total.forks, total.lostDisks, total.marginChecks) == 0 {
 		t.Errorf("a count in the coverage of the seeds is 0: %+v", total)
 	}
 }
