@@ -64,7 +64,8 @@ func (m *Machine) AdoptClosingTips(peer int, tips []roundrecord.Tip) (missing []
 			continue
 		}
 		missing = append(missing, tip)
-		if pending := m.fetchTip(getGossipAccount(peer), tip, fetchDelay); pending != nil {
+		if pending := m.fetchTip(getGossipAccount(peer), tip, fetchDelay); pending != nil && !pending.isClosing {
+			pending.isClosing, pending.unansweredCount = true, 0
 			pending.deferralDeadline = min(pending.deferralDeadline, m.env.Uptime+maxClosingDeferral)
 		}
 	}

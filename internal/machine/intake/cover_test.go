@@ -1,6 +1,7 @@
 package intake
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -73,4 +74,43 @@ func TestIDsThatOnlyPeerEndorsesDoNotCount(t *testing.T) {
 	if c.nodes[2].findHeld(tip).ack != nil || c.nodes[3].GetSubmissionCount(1) != maxTipsPerSource {
 		t.Error("operator 2 acked a label of which the other honest seals have one ID")
 	}
+}
+
+func TestReceiptNeedsFiveAcksWithOneTarget(t *testing.T) {
+	c := newCluster(t)
+	c.isolateNodes(1)
+	tip := c.submitBatch(NewLane(1, 1, 1), 1)
+	c.nodes[1].StopAcks(1)
+	deliverAck := func(signer int, target uint64) {
+		c.nodes[1].HandleMessage(signer, Ack{tip, c.network.GetKeys(signer).Sign(tip.AckStatement()), firstNonce, target})
+		c.runFor(stepDuration)
+	}
+	for offset, target := range []uint64{1, 1, 1, AnyTarget, 2, 2, 3, 3} {
+		deliverAck(2+offset, target)
+	}
+	c.checkReceipt(1, tip, false)
+	if tips := c.nodes[1].Close(1); len(tips) > 0 {
+		t.Errorf("closing tips %v, expected none before the entry's own ack", tips)
+	}
+	deliverAck(2, 2)
+	c.checkReceipt(1, tip, true)
+	var signers []int
+	for _, ack := range c.nodes[1].receipts[tip] {
+		signers = append(signers, ack.Operator)
+	}
+	if expected := []int{1, 2, 5, 6, 7}; !slices.Equal(signers, expected) || !slices.Contains(c.nodes[1].Close(2), tip) {
+		t.Errorf("signers %v and closing tips %v, expected %v and the batch", signers, c.nodes[1].Close(2), expected)
+	}
+}
+
+func TestAbstainingOperatorGivesNoAck(t *testing.T) {
+	c := newCluster(t)
+	c.isolateNodes(6, 7, 8, 9)
+	c.nodes[5].SetAbstaining(true)
+	tip := c.submitBatch(NewLane(1, 1, 1), 1)
+	c.runFor(time.Second)
+	c.checkReceipt(1, tip, false)
+	c.nodes[5].SetAbstaining(false)
+	c.runFor(time.Second)
+	c.checkReceipt(1, tip, true)
 }

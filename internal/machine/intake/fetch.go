@@ -1,6 +1,7 @@
 package intake
 
 import (
+	"cmp"
 	"maps"
 	"math"
 	"slices"
@@ -52,6 +53,8 @@ type fetch struct {
 	accounts []int
 	// isCertified says that the batch is under a certified or decided value.
 	isCertified bool
+	// isClosing says that it is under closing tips, and so must arrive within the batch timeout.
+	isClosing bool
 
 	dueTime          time.Duration
 	deferralDeadline time.Duration
@@ -121,31 +124,62 @@ func (m *Machine) continueFetch(label *labelState, stored *batch, sender int) {
 	header := stored.Batch.Header
 	if finished := label.fetches[stored.tip.Hash]; finished != nil {
 		delete(label.fetches, stored.tip.Hash)
+		var next *fetch
 		for _, account := range finished.accounts {
 			label.fetchCounts[account]--
-			m.fetchTip(account, stored.tip, 0)
+			next = cmp.Or(m.fetchTip(account, stored.tip, 0), next)
 		}
 		if finished.isCertified {
-			m.fetchTip(m.env.Self, stored.tip, 0)
+			next = m.fetchTip(m.env.Self, stored.tip, 0)
 		}
-		remainingWeight := finished.remainingWeight - getWeight(header)
-		if next := label.fetches[header.Parent]; next != nil {
-			next.lastRecipient, next.requestTime = finished.lastRecipient, finished.requestTime
-			maps.Copy(next.replyDurations, finished.replyDurations)
-			if remainingWeight <= 0 && finished.remainingWeight > 0 && sender == finished.lastRecipient {
-				next.replyDurations[sender] = m.env.Uptime - finished.requestTime
-			}
-			if remainingWeight > 0 {
-				// The parent is part of the same reply.
-				next.remainingWeight = remainingWeight
-				next.dueTime = finished.dueTime + time.Duration(getWeight(header))*timeoutPerWeight
-			}
+		m.advanceRange(label, finished, stored, sender)
+		if next != nil {
+			next.inheritRequest(finished)
+			m.nextFetchTime = min(m.nextFetchTime, next.dueTime)
 		}
 	}
 	if sender == header.Source && sender != m.env.Self {
 		label.lastPushTime = m.env.Uptime
 		// A source pushes its lane in order, so a missing ancestor is not in transit.
 		m.fetchTip(sender, stored.tip, 0)
+	}
+}
+
+// advanceRange deducts stored, and its ancestors that arrived earlier, from the range that pending has requested.
+func (m *Machine) advanceRange(label *labelState, pending *fetch, stored *batch, sender int) {
+	if pending.remainingWeight <= 0 {
+		return
+	}
+	pending.dueTime += time.Duration(getWeight(stored.Batch.Header)) * timeoutPerWeight
+	for arrived := stored; arrived != nil && pending.remainingWeight > 0; arrived = label.batches[arrived.Batch.Header.Parent] {
+		pending.remainingWeight -= getWeight(arrived.Batch.Header)
+		if arrived.isHeld || arrived != stored && !pending.isRangeContiguous() {
+			pending.remainingWeight = 0 // The reply ends here.
+		}
+	}
+	if pending.remainingWeight > 0 {
+		return
+	}
+	supplier := pending.lastRecipient
+	if _, wasAsked := pending.replyDurations[sender]; wasAsked {
+		supplier = sender
+	}
+	pending.replyDurations[supplier] = m.env.Uptime - pending.requestTime
+	if pending.isClosing {
+		m.nextClosingTimes[supplier], m.nextClosingTimes[pending.lastRecipient] = 0, 0
+	}
+}
+
+// inheritRequest continues the fetch of a descendant as f.
+func (f *fetch) inheritRequest(finished *fetch) {
+	if finished.isClosing {
+		f.isClosing, f.dueTime, f.unansweredCount = true, 0, 0
+	}
+	f.lastRecipient = finished.lastRecipient
+	maps.Copy(f.replyDurations, finished.replyDurations)
+	if finished.remainingWeight > 0 {
+		// The batch is part of the same reply.
+		f.remainingWeight, f.requestTime, f.dueTime = finished.remainingWeight, finished.requestTime, finished.dueTime
 	}
 }
 
@@ -169,25 +203,33 @@ func (m *Machine) sendDueFetches() {
 			continue
 		}
 		slices.SortFunc(due, protocol.Hash.Compare)
-		stored, fetched := label.listStoredHashes(), slices.SortedFunc(maps.Keys(label.fetches), protocol.Hash.Compare)
+		stored, held := label.storedTips.listHashes(), label.endorsedTips.listHashes()
+		fetched := slices.SortedFunc(maps.Keys(label.fetches), protocol.Hash.Compare)
 		isReceiving := m.env.Uptime < label.lastPushTime+fetchDelay
 		for _, hash := range due {
 			pending := label.fetches[hash]
 			if isReceiving && m.env.Uptime < pending.deferralDeadline {
 				pending.dueTime = m.env.Uptime + fetchDelay
 			} else {
-				m.sendFetchRequest(pending, FetchRequest{roundrecord.Tip{Label: number, Hash: hash}, pending.listRangeEnds(hash, stored, fetched)})
+				m.sendFetchRequest(pending, FetchRequest{roundrecord.Tip{Label: number, Hash: hash}, pending.listRangeEnds(hash, stored, held, fetched)})
 			}
 			m.nextFetchTime = min(m.nextFetchTime, pending.dueTime)
 		}
 	}
 }
 
+// isRangeContiguous reports whether a reply includes stored batches that are not held. The source
+// of a lane under closing tips could otherwise push every other batch, and so shorten each reply to one.
+func (f *fetch) isRangeContiguous() bool { return f.isClosing && f.deferralDeadline == 0 }
+
 // listRangeEnds returns FetchRequest.Stored for the fetch of hash. An operator that
 // lags hears many tips of one lane, and each reply would repeat their common
 // ancestors. So a first request also ends at the batches of the other fetches.
 // Later ones do not, because a peer may have named those batches only to withhold them.
-func (f *fetch) listRangeEnds(hash protocol.Hash, stored, fetched []protocol.Hash) []protocol.Hash {
+func (f *fetch) listRangeEnds(hash protocol.Hash, stored, held, fetched []protocol.Hash) []protocol.Hash {
+	if f.isRangeContiguous() {
+		return held
+	}
 	if f.isCertified || f.unansweredCount > 0 || f.deferralDeadline == 0 {
 		return stored
 	}
@@ -195,8 +237,9 @@ func (f *fetch) listRangeEnds(hash protocol.Hash, stored, fetched []protocol.Has
 	return slices.DeleteFunc(ends, func(end protocol.Hash) bool { return end == hash })
 }
 
-func (l *labelState) listStoredHashes() (hashes []protocol.Hash) {
-	tips := l.storedTips.listSorted()
+// listHashes returns up to maxStoredHashes members of s.
+func (s tipSet) listHashes() (hashes []protocol.Hash) {
+	tips := s.listSorted()
 	for _, tip := range tips[:min(len(tips), maxStoredHashes)] {
 		hashes = append(hashes, tip.Hash)
 	}
@@ -211,20 +254,28 @@ func (m *Machine) sendFetchRequest(pending *fetch, request FetchRequest) {
 	if canAskAnyPeer {
 		candidateCount = m.env.OperatorCount()
 	}
-	recipient := 0
+	nextTimes := &m.nextRequestTimes
+	if pending.isClosing {
+		nextTimes = &m.nextClosingTimes
+	}
+	recipient, resumeTime := 0, m.congestionEndTime
 	for offset := range m.env.OperatorCount() {
-		peer := (pending.lastRecipient+offset)%m.env.OperatorCount() + 1
-		isCandidate := pending.holders.Contains(peer) || canAskAnyPeer && peer != m.env.Self
-		if isCandidate && (recipient == 0 || pending.replyDurations[peer] < pending.replyDurations[recipient]) {
+		switch peer := (pending.lastRecipient+offset)%m.env.OperatorCount() + 1; {
+		case peer == m.env.Self || !pending.holders.Contains(peer) && !canAskAnyPeer:
+		case m.env.Uptime < min(m.congestionEndTime, nextTimes[peer]):
+			resumeTime = min(resumeTime, nextTimes[peer])
+		case recipient == 0 || pending.replyDurations[peer] < pending.replyDurations[recipient]:
 			recipient = peer
 		}
 	}
-	if resumeTime := min(m.congestionEndTime, m.nextRequestTimes[recipient]); m.env.Uptime < resumeTime {
-		pending.dueTime = resumeTime
+	if recipient == 0 {
+		if !pending.isClosing {
+			pending.dueTime = resumeTime
+		}
 		return
 	}
 	m.env.Send(recipient, request)
-	pending.lastRecipient, m.nextRequestTimes[recipient] = recipient, m.env.Uptime+m.getCongestionInterval()
+	pending.lastRecipient, nextTimes[recipient] = recipient, m.env.Uptime+m.getCongestionInterval()
 	pending.requestTime, pending.replyDurations[recipient] = m.env.Uptime, never
 	pending.dueTime = m.env.Uptime + fetchTimeout<<min(pending.unansweredCount/candidateCount, maxTimeoutDoublings)
 	pending.unansweredCount++

@@ -192,3 +192,22 @@ func TestSearchForMissingAncestorIsNotRepeated(t *testing.T) {
 		c.pushBatch(expected, 1)
 	}
 }
+
+func TestFloodsAreNotFetchedWhileSealWaits(t *testing.T) {
+	c := newCluster(t)
+	c.isolateNodes(3)
+	n := c.nodes[3]
+	n.env.ConfiguredLabel = protocol.AmendmentDelay
+	n.getOrCreateLabel(2).hasExcess = true
+	n.HandleMessage(2, TipGossip{newUnknownTips(2, 1)})
+	n.Close(1)
+	for _, isSealed := range []bool{false, true} {
+		if c.runFor(maxFetchDeferral); (c.fetchRequestCount > 0) != isSealed {
+			t.Errorf("sealed %t: %d requests for the flooded next label", isSealed, c.fetchRequestCount)
+		}
+		if isHeld := c.pushLane(3); isHeld != isSealed {
+			t.Errorf("sealed %t: the excess of a peer's seal is held: %t", isSealed, isHeld)
+		}
+		n.startAgreement(1)
+	}
+}

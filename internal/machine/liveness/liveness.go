@@ -105,7 +105,7 @@ func (d *Detector) Tick() {
 		Heard:           d.selectPeers(d.isHeard),
 		Cause:           d.cause,
 		Missing:         d.selectPeers(d.isMissing),
-		Marker:          protocol.OnTimeMarker,
+		Marker:          protocol.LastKnownMarker,
 	})
 }
 

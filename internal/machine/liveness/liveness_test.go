@@ -37,6 +37,7 @@ func (f *fixture) runFor(duration time.Duration) (suspected machine.OperatorSet)
 		f.env.Uptime += tickInterval
 		f.env.Monotonic += tickInterval
 		f.env.Wall = f.env.Wall.Add(tickInterval)
+		f.ObserveTime(0)
 		f.Tick()
 		for peer := 2; peer <= 9; peer++ {
 			if f.env.Uptime >= f.nextHeartbeatAt[peer] {

@@ -21,12 +21,16 @@ func newConfirmations(root protocol.Hash, signers ...int) Confirmations {
 
 func TestConfirmationThreshold(t *testing.T) {
 	for operatorCount, threshold := range map[int]int{3: 3, 5: 4, 7: 6, 9: 7} {
-		m := New(machinetest.NewEnv(1, operatorCount))
-		m.Decide(1, decidedRoot)
-		for signer := 2; signer <= operatorCount; signer++ {
-			if m.HandleMessage(signer, newConfirmations(decidedRoot, signer)); m.IsReleased(1) != (signer >= threshold) {
-				t.Errorf("%d of %d confirmations: released %t", signer, operatorCount, m.IsReleased(1))
-			}
+		checkThreshold(t, New(machinetest.NewEnv(1, operatorCount)), threshold)
+	}
+}
+
+func checkThreshold(t *testing.T, m *Machine, threshold int) {
+	t.Helper()
+	m.Decide(1, decidedRoot)
+	for signer := 2; signer <= m.env.OperatorCount(); signer++ {
+		if m.HandleMessage(signer, newConfirmations(decidedRoot, signer)); m.IsReleased(1) != (signer >= threshold) {
+			t.Errorf("%d confirmations at a threshold of %d: released %t", signer, threshold, m.IsReleased(1))
 		}
 	}
 }
@@ -110,5 +114,13 @@ func TestRoundsAreBounded(t *testing.T) {
 	}
 	if len(m.rounds) != agreement.TrackedRoundCount {
 		t.Errorf("%d rounds, expected %d", len(m.rounds), agreement.TrackedRoundCount)
+	}
+}
+
+func TestOnlyAllConfirmationsReleaseLongAfterCutoff(t *testing.T) {
+	for elapsed, threshold := range map[time.Duration]int{10*time.Second - 1: 7, 10 * time.Second: 9} {
+		m := New(machinetest.NewEnv(1, 9))
+		m.env.Wall = m.env.Network.Cutoff(1).Add(elapsed)
+		checkThreshold(t, m, threshold)
 	}
 }

@@ -44,9 +44,6 @@ func (r *Replica) ApproveAmendment(amendment protocol.Amendment) error {
 	if err := pool.checkAdoptable(amendment); err != nil {
 		return err
 	}
-	if marker := amendment.Marker(); marker > protocol.OnTimeMarker {
-		return fmt.Errorf("marker %d: %w", marker, protocol.ErrUnknownMarker)
-	}
 	if pool.find(amendment.Digest()) < 0 && !pool.hasCapacity(r.env.Self) {
 		return ErrTooManyApprovals
 	}

@@ -109,7 +109,7 @@ func (r *Replica) adoptDecisions() {
 }
 
 func (r *Replica) setConfiguration(decidedRound uint64, configuration *protocol.Configuration) {
-	r.decidedRound = decidedRound
+	r.decidedRound, r.markerErr = decidedRound, configuration.CheckMarkers(decidedRound)
 	r.env.Configuration, r.env.ConfiguredLabel = configuration, decidedRound+protocol.AmendmentDelay
 }
 

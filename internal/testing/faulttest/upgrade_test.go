@@ -14,7 +14,6 @@ import (
 	"petrel.example/petrel/internal/crypto/cryptotest"
 	"petrel.example/petrel/internal/testing/clustertest"
 	"petrel.example/petrel/internal/tool/localcluster"
-	"petrel.example/petrel/protocol"
 )
 
 // openOldCluster unpacks testdata/cluster-0.1.0.tar.gz and moves it to free ports. Release 0.1.0 made it with
@@ -64,7 +63,11 @@ func TestUpgradeWithOneOperatorGoneHonoursPendingReceipts(t *testing.T) {
 		}
 		return nil
 	})
-	enforcedRound += protocol.AmendmentDelay
+	if c.findOnTimeRound() != 0 {
+		t.Fatal("marker 2 is adopted without operator 5 and without approvals")
+	}
+	c.approveOnTimeMarker(1, 2, 3)
+	enforcedRound = c.waitForOnTimeMarker()
 	for round := uint64(1); round <= enforcedRound; round++ {
 		c.VerifyTranscript(int(round)%4+1, round)
 	}

@@ -114,20 +114,27 @@ func (c *coalition) rewriteRound(victim *node, update agreement.Update) {
 		return
 	}
 	c.rewrittenRounds[round] = true
-	leader := c.getNode(agreement.GetLeader(round, 0, operatorCount))
-	if !leader.isMalicious() {
+	if !c.getNode(agreement.GetLeader(round, 0, operatorCount)).isMalicious() {
 		c.deliver(c.drawMember(), recipient, 0, agreement.Decided{Decision: *c.checker.getRound(round).decision})
 		c.pushBatches(victim, round)
 		return
 	}
 	// Without a batch of the coalition the round may be empty, which would prove a label expired.
+	c.offerValue(recipient, update.Seals[0], c.drawBool(50))
+}
+
+// offerValue sends recipients a new value with honestSeal, and the members' votes and commits
+// for it in view 0, which a member must lead.
+func (c *coalition) offerValue(recipients machine.OperatorSet, honestSeal roundrecord.Seal, addsBatch bool) {
+	round := honestSeal.Round
+	leader := c.getNode(agreement.GetLeader(round, 0, operatorCount))
 	var tips []roundrecord.Tip
-	if c.drawBool(50) {
+	if addsBatch {
 		lane := intake.NewLane(round, leader.index, c.random.Uint64())
 		tips = append(tips, roundrecord.NewTip(c.appendBatch(lane, leader.index, c.newSubmissionIDs(round, 2*c.network.MinRoundSize)).Header))
 	}
-	c.pushBatches(victim, round)
-	seals := []roundrecord.Seal{update.Seals[0]}
+	c.applyToNodes(recipients, func(victim *node) { c.pushBatches(victim, round) })
+	seals := []roundrecord.Seal{honestSeal}
 	for _, member := range c.listNodes(c.members) {
 		seals = append(seals, roundrecord.NewSeal(machinetest.Keys{Self: member.index}, round, tips, nil))
 	}
@@ -136,7 +143,7 @@ func (c *coalition) rewriteRound(victim *node, update agreement.Update) {
 		return machinetest.Sign(signer.index, newStatement(statementType, round, 0, value.Digest()))
 	}
 	for _, member := range c.listNodes(c.members) {
-		c.deliver(member, recipient, 0, agreement.Update{Value: &value, State: agreement.State{
+		c.deliver(member, recipients, 0, agreement.Update{Value: &value, State: agreement.State{
 			Round:     round,
 			Proposals: []agreement.Proposal{{Digest: value.Digest(), Signature: sign(leader, protocol.TypeProposal)}},
 			Vote:      new(sign(member, protocol.TypeVote)),

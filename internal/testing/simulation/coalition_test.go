@@ -31,6 +31,8 @@ type strategy struct {
 	// leaderTactics, if not empty, replace the members' part in agreement. One is
 	// drawn for each view that a member leads.
 	leaderTactics []leaderTactic
+	// omittedSealers are the honest operators whose seals the members never propose.
+	omittedSealers machine.OperatorSet
 	// revealPercent is the probability of showing a decision as soon as one can be completed.
 	revealPercent int
 	closingTactics

@@ -68,6 +68,9 @@ func (n *node) submit(ids ...protocol.SubmissionID) {
 }
 
 func (p *process) sendBatch(recipient *node, sent *batch) {
+	if p.filterBatch != nil && !p.filterBatch(p.index, recipient.index, sent) {
+		return
+	}
 	target, rowCount := recipient.process, sent.Header.Count
 	deliver := func() { target.replica.HandleResult(sent.newResult(p.index)) }
 	if !p.hasResourceModel {

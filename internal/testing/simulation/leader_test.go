@@ -106,7 +106,7 @@ func (r *roundPlan) isFirstObservation(signer int, statementType protocol.Statem
 
 func (r *roundPlan) observeUpdate(sender int, update agreement.Update) {
 	state := update.State
-	if len(update.Seals) > 0 && r.isFirstObservation(sender, protocol.TypeSeal, 0) {
+	if len(update.Seals) > 0 && !r.omittedSealers.Contains(sender) && r.isFirstObservation(sender, protocol.TypeSeal, 0) {
 		r.honestSeals = append(r.honestSeals, update.Seals[0])
 	}
 	if update.Value != nil {

@@ -121,3 +121,52 @@ func TestUpgradeStartsThreeLabelsAfterAdoption(t *testing.T) {
 	w.expect(len(amendments) == 2 && amendments[1].Round == 1 && status.Configuration.Settings(4).IsOnTimeEnforced && len(status.PendingAmendments) == 0,
 		"adopted %+v and pending %+v, expected both markers in round 1", amendments, status.PendingAmendments)
 }
+
+func TestLateSubmissionWaitsForCover(t *testing.T) {
+	for _, nextCount := range []int{0, testMinRoundSize - 2, testMinRoundSize - 1} {
+		w := startScenario(t, 1, setMinRoundSize)
+		w.submitAt(1, -time.Second, 20)
+		w.submitAt(1, 2*time.Second, 1)
+		w.runFor(time.Second)
+		w.expectReceiptCount(20)
+		for range nextCount {
+			w.getNode(5).submit(w.newSubmissionID(2))
+		}
+		expected := 0
+		if 1+nextCount == testMinRoundSize {
+			expected = testMinRoundSize
+		}
+		w.expectInputCounts(allOperators, 20, expected, 0)
+		w.expectReceiptCount(20 + expected)
+	}
+}
+
+func TestLateCopiesGetReceiptsAndAreNoCover(t *testing.T) {
+	w := startScenario(t, 1, setMinRoundSize)
+	ids := w.newSubmissionIDs(1, testMinRoundSize)
+	w.getNode(1).submit(ids...)
+	w.waitForPublication(allOperators, 1)
+	w.getNode(2).submit(ids...)
+	w.getNode(3).submit(append(w.newSubmissionIDs(1, 1), ids...)...)
+	w.expectInputCounts(allOperators, testMinRoundSize, 0)
+	w.expectReceiptCount(2 * testMinRoundSize)
+}
+
+// The checker fails the run if a list is below the minimum of one of its labels, or a receipt is lost.
+func TestListReachesMinimumOfItsLabelAcrossChange(t *testing.T) {
+	const changedLabel, highMinimum = 1 + protocol.AmendmentDelay, 100
+	for _, minimums := range [][2]int{{1, highMinimum}, {highMinimum, 1}} {
+		// The counts are on time and late for the label before the change, and on time for the next.
+		for _, counts := range [][3]int{{0, 0, 1}, {1, 0, 0}, {0, 1, 1}, {highMinimum, 1, 0}, {0, 1, highMinimum + 1}} {
+			w := startScenario(t, 1, func(network *protocol.Network) { network.MinRoundSize = minimums[0] })
+			w.approveAmendment(allOperators, protocol.Amendment{Version: protocol.FormatVersion, ExpiryRound: 1, MinRoundSize: minimums[1]})
+			for index, count := range counts {
+				if count > 0 {
+					w.submitAt(changedLabel-1+uint64(index/2), time.Duration(index%2*2-1)*time.Second, count)
+				}
+			}
+			w.waitForPublication(allOperators, changedLabel+1)
+			w.expect(len(w.checker.receipts) >= highMinimum || slices.Max(counts[:]) < highMinimum, "minimums %v, counts %v: %d receipts", minimums, counts, len(w.checker.receipts))
+		}
+	}
+}

@@ -20,6 +20,13 @@ var firstLeaders = newSet(2, 3, 4, 5)
 // startScenario returns a healthy network in which every operator has recovered.
 // The test fails if the run violates an invariant.
 func startScenario(t testing.TB, seed uint64, options ...func(*protocol.Network)) *world {
+	w := newScenario(t, seed, options...)
+	w.runFor(time.Second)
+	return w
+}
+
+// newScenario is startScenario before the operators' first step.
+func newScenario(t testing.TB, seed uint64, options ...func(*protocol.Network)) *world {
 	w := newWorld(seed)
 	for _, applyOption := range options {
 		applyOption(w.network)
@@ -31,7 +38,6 @@ func startScenario(t testing.TB, seed uint64, options ...func(*protocol.Network)
 	})
 	w.updateLinks(allOperators, allOperators, func(l *link) { l.delay = 30 * time.Millisecond })
 	w.startNodes()
-	w.runFor(time.Second)
 	return w
 }
 
@@ -96,9 +102,9 @@ func TestReleaseLatencyWithOperatorsDown(t *testing.T) {
 		expected time.Duration
 	}{
 		"none":        {0, 5 * step},
-		"two":         {newSet(8, 9), 2*delta + tickInterval + 5*step},
-		"two leaders": {newSet(2, 3), 2*delta + tickInterval + 6*step},
-		"three":       {newSet(7, 8, 9), 2*delta + 2*releaseDelay + 2*tickInterval + 5*step},
+		"two":         {newSet(8, 9), 6 * step},
+		"two leaders": {newSet(2, 3), 7 * step},
+		"three":       {newSet(7, 8, 9), 2*releaseDelay + tickInterval + 6*step},
 	} {
 		w := startScenario(t, 1)
 		w.updateLinks(allOperators, allOperators, func(l *link) { l.delay = linkDelay })

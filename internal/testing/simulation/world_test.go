@@ -68,6 +68,8 @@ type world struct {
 	filterMessage func(message machine.Message) (isDelivered bool)
 	// filterLink is filterMessage for a test that needs the sender and the recipient.
 	filterLink func(sender, recipient int, message machine.Message) (isDelivered bool)
+	// filterBatch is filterLink for batches.
+	filterBatch func(sender, recipient int, sent *batch) (isDelivered bool)
 	// observeEvent, if set, sees each timeline event.
 	observeEvent func(*node, machine.Event)
 	// observeJob, if set, sees each job that starts.
