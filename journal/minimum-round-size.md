@@ -2,7 +2,8 @@
 
 Release 0.1.0 deferred a small round once and then published it, because a receipt had promised that. Two late submissions of a
 large label became a round of two. The fix has three parts: no ack below the minimum, a reserve of each label for the next round,
-and an empty round below the minimum. `docs/spec.md` has the rule. These were the choices within it.
+and an empty round below the minimum. `docs/spec.md` has the rule. These were the choices within it. Release 0.3.0
+[removed the reserve](markers.md).
 
 ## Which IDs count for an ack
 

@@ -5,6 +5,8 @@ pass. `tools/promisecheck` was written, by a model, from the README and `docs/` 
 the standard library, and runs the `petrel` binary for `encrypt` and `verify`. Its own submission IDs, receipts, headers, Merkle
 trees, lookup proofs and shuffle records agreed with the operators on the first run, so `docs/spec.md` sufficed for those.
 
+The checks for marker 2 and for reply times were added by a model that had read the implementation.
+
 P1 to P6 are [the promises](../docs/security.md#promises).
 
 ## Workload
@@ -21,7 +23,7 @@ For each label:
 
 `-submissions` is a cycle of label sizes. A label of at most twice `min_round_size` has no late submissions, so that its size is exact.
 With a minimum of 100, the size 2 between large labels must join a neighbour, 99 and 1 must expire without a receipt, and 100 must get
-receipts and be published whole in the next round.
+receipts and be published whole. From marker 2 on, the neighbours 99 and 1 can be published together instead.
 
 An output does not name its submission, so P1 is checked in two steps: each ID is in at most one input list, and a
 round's outputs are, as a multiset, the payloads of its input IDs. Both lists must have the roots of the signed header.
@@ -44,8 +46,10 @@ round's outputs are, as a multiset, the payloads of its input IDs. Both lists mu
 | P6, preconditions only | Outputs are sorted. No point occurs twice in the submissions, projections and last list of a sampled transcript. No round appears before its cutoff. No round has from 1 to `min_round_size` - 1 inputs. |
 | Operators write format 2 | The manifest has version 2, and exactly the files that the records name, with their hashes. The payloads in the plaintext files have the header's output root. |
 | One decision for each round | The decision and the previous decision in each operator's `records.json` have a quorum's seals, and a quorum's commits or everybody's early commits. All have one digest for their round. |
-| The reserve | Each input list is recomputed from the two decisions and `batches.bin`, ranks included. A label with any receipt has at least `min_round_size` inputs in the next round. |
-| No receipt below the minimum | No receipt arrives before `min_round_size` distinct submissions of its label were sent. |
+| The input set | Each input list is recomputed from the decisions and `batches.bin`, with the reserve for a label before marker 2. The marker's round comes from the headers' configuration hashes. |
+| On time means this round | From marker 2 on, an ID whose receipt arrived before its cutoff is in that round's list. |
+| No receipt below the minimum | No receipt arrives before `min_round_size` distinct submissions of its label were sent. From marker 2 on, those of one neighbouring label count too, unless an earlier round published them. |
+| A reply within 3 s | No submit request takes longer, apart from the time in which its operator also failed to answer `/readyz` within 0.5 s. |
 | `awaiting_submissions` | It is a 429 `overloaded` with `Retry-After`, the network's minimum, and a count that is below it and at most the number sent. A small label gets at least one while all operators are ready. |
 | Lookups | Every proof is verified. `expired` is never said of a published or receipted ID, and `published` names the actual round. At the end every operator must give a final status for two IDs of each label. |
 | An operator with an old or empty disk recovers, and is ready only when caught up | A ready operator may not lack the newest round that it has served. After the last round, each must be ready and serve all headers, inputs and outputs again. |

@@ -13,6 +13,12 @@ func (s Settings) CheckNewAmendment(amendment Amendment) error {
 	if err := amendment.Validate(len(s.Operators)); err != nil {
 		return err
 	}
+	// The earlier input-set rules apply the lesser minimum of two labels, so any change can expose a
+	// submission in a list of one. Stored rounds and operators of release 0.2.0 depend on those rules.
+	if amendment.MinRoundSize != 0 && !s.IsOnTimeEnforced {
+		return fmt.Errorf("%w: min_round_size can change only after the network has adopted marker %d, which follows the upgrade of all operators to release 0.3.0",
+			ErrAmendmentInapplicable, OnTimeMarker)
+	}
 	for _, change := range amendment.Addresses {
 		if err := ValidateAPIURL(change.APIURL); change.APIURL != "" && err != nil {
 			return canonical.NewMalformedError("amendment: operator %d: %w", change.Operator, err)

@@ -1,6 +1,7 @@
 package protocol_test
 
 import (
+	"errors"
 	"strings"
 	"testing"
 
@@ -55,5 +56,22 @@ func TestInvalidIssuerChangeIsAdoptedOnlyBeforeTheUpgrade(t *testing.T) {
 		protocol.Amendment{Version: 1, ExpiryRound: 5, RevokeIssuers: []protocol.PublicKey{smallOrderKey}})
 	if issuers := revoked.LatestSettings().Issuers; len(issuers) != 1 {
 		t.Errorf("issuers %v, expected one", issuers)
+	}
+}
+
+func TestMinimumChangeIsApprovedOnlyUnderTheOnTimeRules(t *testing.T) {
+	change := protocol.Amendment{Version: 1, ExpiryRound: 9, MinRoundSize: 1}
+	for _, marker := range []protocol.Marker{0, protocol.MinSizeMarker} {
+		old := newMarkedConfiguration(marker)
+		if err := old.LatestSettings().CheckNewAmendment(change); !errors.Is(err, protocol.ErrAmendmentInapplicable) {
+			t.Errorf("genesis marker %d: error %v, expected ErrAmendmentInapplicable", marker, err)
+		}
+		if adoptAmendments(old, 1, change) == old {
+			t.Errorf("genesis marker %d: a change that release 0.2.0 adopts was skipped", marker)
+		}
+		upgraded := adoptAmendments(old, 1, protocol.MinSizeMarker.Amendment(), protocol.OnTimeMarker.Amendment())
+		if err := upgraded.LatestSettings().CheckNewAmendment(change); err != nil {
+			t.Errorf("genesis marker %d, after both markers: %v", marker, err)
+		}
 	}
 }

@@ -43,7 +43,7 @@ func ParseDraft(text []byte) (draft Draft, err error) {
 	case draft.Version != protocol.FormatVersion:
 		return draft, fmt.Errorf("%w %d", protocol.ErrUnsupportedVersion, draft.Version)
 	}
-	mostPermissive := protocol.Settings{Operators: make([]protocol.Operator, protocol.MaxOperatorCount), OpenAdmission: true}
+	mostPermissive := protocol.Settings{Operators: make([]protocol.Operator, protocol.MaxOperatorCount), OpenAdmission: true, IsOnTimeEnforced: true}
 	return draft, mostPermissive.CheckNewAmendment(draft.Amendment)
 }
 

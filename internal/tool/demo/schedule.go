@@ -20,11 +20,11 @@ const (
 )
 
 // newParameters returns parameters under which round 1 publishes all of submissionCount
-// submissions that have receipts by its cutoff. With min_round_size 1 it holds back no reserve.
+// submissions that have receipts by its cutoff.
 func newParameters(submissionCount int, roundDuration time.Duration) protocol.Parameters {
 	parameters := protocol.NewDefaultParameters()
 	parameters.RoundDuration = roundDuration
-	parameters.MinRoundSize = 1
+	parameters.MinRoundSize = min(parameters.MinRoundSize, submissionCount)
 	parameters.MaxRoundSize = max(parameters.MaxRoundSize, 2*submissionCount)
 	return parameters
 }
