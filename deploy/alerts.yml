@@ -94,6 +94,12 @@ groups:
         annotations:
           summary: Peer {{ $labels.peer }} is silent, poorly connected or not ready.
 
+      - alert: PetrelSealDelayed
+        expr: increase(petrel_delayed_seals_total[30m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: Peer {{ $labels.peer }} delayed a round by naming a batch that it did not supply.
+
       - alert: PetrelClockOffset
         expr: abs(quantile without (peer) (0.5, petrel_peer_clock_offset_seconds)) > 2
         for: 5m

@@ -285,9 +285,9 @@ components:
         detail: {type: string}
         submission_id: {$ref: "#/components/schemas/SubmissionID"}
         retry_after_seconds: {type: integer, description: "Repeats Retry-After. Present for the statuses 425, 429 and 503."}
-        reason: {type: string, description: "Refines the code. With `overloaded`, `awaiting_submissions` means that the label has fewer than min_round_size submissions. The submission is stored and may still be published: send the same bytes again."}
-        submission_count: {type: integer, description: "With `awaiting_submissions`: the distinct submissions that the label has."}
-        min_round_size: {type: integer, description: "With `awaiting_submissions`: the submissions that the label needs."}
+        reason: {type: string, description: "Refines the code. With `overloaded`, `awaiting_submissions` means that the round that would publish the submission has fewer than min_round_size submissions. The submission is stored and may still be published: send the same bytes again."}
+        submission_count: {type: integer, description: "With `awaiting_submissions`: the distinct submissions that the round has."}
+        min_round_size: {type: integer, description: "With `awaiting_submissions`: the submissions that the round needs."}
     Signature:
       type: object
       required: [operator, signature]

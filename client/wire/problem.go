@@ -61,7 +61,7 @@ func (c Code) IsRetryable() bool {
 type Reason string
 
 // ReasonAwaitingSubmissions refines CodeOverloaded: operators sign no receipt for a
-// label with fewer than min_round_size submissions. The submission is stored and may
+// round with fewer than min_round_size submissions. The submission is stored and may
 // still be published, once. The client sends the same bytes again for its receipt.
 const ReasonAwaitingSubmissions Reason = "awaiting_submissions"
 
@@ -81,7 +81,7 @@ type Problem struct {
 	RetryAfterSeconds int `json:"retry_after_seconds,omitempty"`
 	// Reason is set if Code has a more specific cause.
 	Reason Reason `json:"reason,omitempty"`
-	// SubmissionCount is the number of distinct submissions that the label has, and
+	// SubmissionCount is the number of distinct submissions that the round has, and
 	// MinRoundSize the number that it needs. ReasonAwaitingSubmissions sets both.
 	SubmissionCount int `json:"submission_count,omitempty"`
 	MinRoundSize    int `json:"min_round_size,omitempty"`

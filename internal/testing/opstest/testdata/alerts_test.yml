@@ -53,7 +53,14 @@ tests:
       - {series: 'petrel_transcripts_backfilling{instance="healthy"}', values: 0 0 1 0}
       - {series: 'petrel_peer_ready{instance="faulty", peer="a"}', values: 0x3}
       - {series: 'petrel_peer_ready{instance="healthy", peer="a"}', values: 1x3}
+      - {series: 'petrel_delayed_seals_total{instance="faulty", peer="a"}', values: 0 0 1 1}
+      - {series: 'petrel_delayed_seals_total{instance="healthy", peer="a"}', values: 1x3}
     alert_rule_test:
+      - alertname: PetrelSealDelayed
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {instance: faulty, peer: a, severity: warning}
+            exp_annotations: {summary: Peer a delayed a round by naming a batch that it did not supply.}
       - alertname: PetrelPeerSuspected
         eval_time: 15m
         exp_alerts:
