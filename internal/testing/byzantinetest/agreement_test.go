@@ -78,8 +78,7 @@ func TestSealsThatOmitAckedBatchesLoseNoReceipt(t *testing.T) {
 		payloads := testnet.GeneratePayloads(1)
 		batch := c.network.NewBatch(2, slices.Concat(c.inputs, c.network.EncryptPayloads(1, payloads)))
 		c.injectBatches(honest[:1], batch)
-		// The fault model gives a batch half a round to spread, which closeRound would skip.
-		c.waitForAcks(batch)
+		c.waitForEach(honest[:1], "an ack", func(index int) bool { return c.hasAcked(index, batch) })
 		runRound(uint64(round+1), slices.Concat(expected, payloads))
 	}
 }
