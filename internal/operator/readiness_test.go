@@ -26,6 +26,7 @@ func TestEachConditionHasItsReasonAndLeavesTheMargin(t *testing.T) {
 		{wire.StateReady, "", 1, func(*node, *replica.Status) {}},
 		{wire.StateReady, "", 0, func(_ *node, s *replica.Status) { s.Peers[0].IsAvailable = false }},
 		{wire.StateNoQuorum, wire.UnreadyNoQuorum, -1, func(_ *node, s *replica.Status) { s.Peers, s.HasQuorum = nil, false }},
+		{wire.StateNoQuorum, wire.UnreadyNoQuorum, -1, func(n *node, _ *replica.Status) { n.startTime = anHourAgo }}, // A snapshot from before a pause.
 		{wire.StateRecovering, wire.UnreadyCatchingUp, 0, func(_ *node, s *replica.Status) { s.Cause = liveness.CauseCatchingUp }},
 		{wire.StateRecovering, wire.UnreadyAbstaining, 0, func(_ *node, s *replica.Status) { s.Cause = liveness.CauseAbstaining }},
 		{wire.StateRecovering, wire.UnreadyDataLost, 0, func(_ *node, s *replica.Status) { s.IsRecovering, s.IsDataLost = true, true }},
@@ -44,7 +45,7 @@ func TestEachConditionHasItsReasonAndLeavesTheMargin(t *testing.T) {
 		}},
 	} {
 		peer := liveness.PeerStatus{IsHeard: true, IsAvailable: true}
-		n, status := &node{Operator: operator, ctx: t.Context()}, &replica.Status{HasQuorum: true, Peers: []liveness.PeerStatus{peer, peer}}
+		n, status := &node{Operator: operator, ctx: t.Context(), startTime: time.Now()}, &replica.Status{HasQuorum: true, Peers: []liveness.PeerStatus{peer, peer}}
 		n.status.Store(status)
 		n.disk.Store(&diskStatus{})
 		test.apply(n, status)
