@@ -222,13 +222,23 @@ func (p *process) computeJob(job taskJob, onDone func(), inputs ...cascade.File)
 	for _, output := range c.outputs {
 		output.versions = []*protocol.Hash{new(protocol.Hash)}
 	}
+	// A delay counts from the moment at which the job has its inputs.
+	var delay time.Duration
+	if p.getJobDelay != nil {
+		delay = p.getJobDelay(p.node, job)
+	}
 	getLimit := f.getLimit
 	f.getLimit = func() float64 {
 		limit := getLimit()
 		for _, input := range c.inputs {
 			limit = min(limit, input.convert(input.available))
 		}
-		return limit
+		if delay <= 0 {
+			return limit
+		} else if limit == 1 {
+			delay -= timeStep
+		}
+		return 0
 	}
 	f.isCancelled = func() bool { return p.hasCrashed || p.tasks[id] == nil }
 	f.onProgress = func(fraction float64) {

@@ -83,11 +83,13 @@ func (p *process) receiveFrame(received frame) {
 	}
 }
 
-// verifyFrames verifies the waiting frames in one pass.
+// verifyFrames verifies the waiting frames in one pass. A submission with a known verdict costs nothing.
 func (p *process) verifyFrames() {
 	frames, rowCount := p.unverified, 0
-	for _, f := range frames {
-		rowCount += f.rowCount
+	for index, f := range frames {
+		if !p.isVerified[f.batch] && !slices.ContainsFunc(frames[:index], func(other frame) bool { return other.batch == f.batch }) {
+			rowCount += f.rowCount
+		}
 	}
 	p.compute(getRowsCost(admissionCost, rowCount), func() {
 		for _, f := range frames {

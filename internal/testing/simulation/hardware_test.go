@@ -46,7 +46,7 @@ func (h *hardware) setLinkRate(megabits float64) {
 func (h *hardware) setCoreCount(coreCount float64) { h.cpu.rate = coreCount }
 
 // newReferenceWorld returns the reference cluster with default parameters, except for
-// rounds of one minute. Operators 1 to 3, 4 to 6 and 7 to 9 form the regions.
+// rounds of one minute, before its operators start. Operators 1 to 3, 4 to 6 and 7 to 9 form the regions.
 func newReferenceWorld(seed uint64, options ...func(*protocol.Network)) *world {
 	w, defaults := newWorld(seed), protocol.NewDefaultParameters()
 	w.hasResourceModel, w.rowsPerID = true, referenceRowsPerID
@@ -64,8 +64,6 @@ func newReferenceWorld(seed uint64, options ...func(*protocol.Network)) *world {
 			}
 		}
 	}
-	w.startNodes()
-	w.runFor(time.Second)
 	return w
 }
 
@@ -77,6 +75,8 @@ func startReferenceScenario(t testing.TB, seed uint64, options ...func(*protocol
 			t.Errorf("seed %d: %v", seed, w.err)
 		}
 	})
+	w.startNodes()
+	w.runFor(time.Second)
 	return w
 }
 

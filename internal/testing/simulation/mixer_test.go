@@ -109,7 +109,7 @@ func (w *world) shuffleList(input protocol.Hash, operator int, altersRows, isInv
 
 // drawCheat reports whether p is malicious and uses tactic this time.
 func (p *process) drawCheat(tactic mixTactic) bool {
-	return p.isMalicious() && p.drawBool(p.coalition.mixPercents[tactic])
+	return p.isMalicious() && (p.cheatCounts[tactic] > 0 || p.drawBool(p.coalition.mixPercents[tactic]))
 }
 
 func (p *process) openFile(name cascade.File) *workFile {

@@ -43,6 +43,7 @@ type node struct {
 	process *process // The latest one, which may have crashed.
 	hardware
 
+	cheatCounts    [mixTacticCount]int // Positive for the tactics that this malicious operator always uses.
 	clockOffset    time.Duration
 	extraSyncDelay time.Duration
 	slowdown       time.Duration // A factor on the duration of jobs and uploads, without the resource model.

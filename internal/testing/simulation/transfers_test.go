@@ -96,6 +96,22 @@ type transfer struct {
 	onDone func()
 }
 
+// uploadFault is how a malicious source serves a file. The zero value is honest.
+type uploadFault struct {
+	firstByteDelay, lastByteDelay time.Duration
+	duration                      time.Duration // From the first byte to the last.
+	altersBytes                   bool
+}
+
+// getLimit returns the fraction of the file that the source has sent after elapsed.
+func (u uploadFault) getLimit(elapsed time.Duration) float64 {
+	limit := min(float64(elapsed-u.firstByteDelay)/float64(max(u.duration, 1)), 1)
+	if elapsed < u.lastByteDelay {
+		return min(limit, maxIncompleteFraction)
+	}
+	return limit
+}
+
 // getDelay returns the present one-way delay from n to recipient, without jitter.
 func (n *node) getDelay(recipient *node) time.Duration {
 	delay := n.links[n.index][recipient.index].delay
@@ -115,6 +131,7 @@ func (p *process) receive(t transfer) {
 	f := &flow{size: float64(t.size), weight: 1, priority: t.priority,
 		usages: []usage{{&source.uplink, 1}, {&p.downlink, 1}, {&source.cpu, coreSecondsPerByte}, {&p.cpu, coreSecondsPerByte}}}
 	f.isCancelled = func() bool { return p.hasCrashed || source.hasCrashed || t.isCancelled != nil && t.isCancelled() }
+	var elapsed time.Duration // In which the source could have sent.
 	f.getLimit = func() float64 {
 		limit := 1.0
 		if t.getAvailable != nil {
@@ -125,6 +142,10 @@ func (p *process) receive(t transfer) {
 		}
 		if f.priority == backgroundPriority && t.offeredFile.Kind != 0 {
 			f.priority = cmp.Or(source.offers[offerKey{t.offeredFile, p.index}], f.priority)
+		}
+		if p.getUploadFault != nil && !t.isPushed {
+			elapsed += timeStep
+			limit = min(limit, p.getUploadFault(source.index, p.index, t.offeredFile.Kind).getLimit(elapsed))
 		}
 		if forward.maxRate > 0 {
 			return min(limit, f.fraction+forward.maxRate*timeStep.Seconds()/f.size)
@@ -183,6 +204,7 @@ func (p *process) streamFile(job cascade.Fetch) {
 	source := p.getNode(job.Source).process
 	local, remote := p.openFile(job.File), source.openFile(job.File)
 	offset, dropCount, isAltered := min(local.available, maxIncompleteFraction), remote.dropCount, source.drawCheat(serveOtherBytes)
+	isAltered = isAltered || p.getUploadFault != nil && p.getUploadFault(source.index, p.index, job.File.Kind).altersBytes
 	size := getFileSize(job.File)
 	t := transfer{source: source, size: int64((1 - offset) * float64(size)), priority: backgroundPriority, offeredFile: job.File}
 	t.onSent = func() { source.offers[offerKey{job.File, p.index}] = backgroundPriority }

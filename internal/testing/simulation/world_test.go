@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"petrel.example/petrel/internal/machine"
+	"petrel.example/petrel/internal/machine/cascade"
 	"petrel.example/petrel/internal/machine/machinetest"
 	"petrel.example/petrel/protocol"
 )
@@ -74,6 +75,9 @@ type world struct {
 	observeEvent func(*node, machine.Event)
 	// observeJob, if set, sees each job that starts.
 	observeJob func(*node, machine.Job)
+	// getJobDelay and getUploadFault, if set, slow down an operator in the resource model.
+	getJobDelay    func(*node, machine.Job) time.Duration
+	getUploadFault func(source, recipient int, kind cascade.FileKind) uploadFault
 	// usesCodec passes every message through the wire encoding.
 	usesCodec    bool
 	printsEvents bool

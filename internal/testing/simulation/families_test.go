@@ -1,0 +1,217 @@
+package simulation
+
+import (
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"petrel.example/petrel/internal/machine"
+	"petrel.example/petrel/internal/machine/cascade"
+)
+
+// This file draws and varies the plans of the search.
+
+// family is a class of plans with one goal.
+type family struct {
+	name                           string
+	maxFromCutoff, maxFromDecision time.Duration
+	draw                           func(*planner)
+	// fixesFaults limits the variation to a fault's operators, because the goal names the rest.
+	fixesFaults bool
+	// drawExtraFault, if set, lets a variation add faults.
+	drawExtraFault func(*planner) fault
+}
+
+const (
+	// fromTheStart is a fault.Start that precedes the run.
+	fromTheStart seconds = -1000
+	maxLiarDelay         = 45 * time.Second
+)
+
+var (
+	mixingPhases = []string{"released", cascade.EventShuffled, cascade.EventProved, cascade.EventListReceived, cascade.EventChainVerified,
+		cascade.EventShared, cascade.EventSliceCombined, cascade.EventDecrypted}
+	allPhases    = append([]string{"sealed", "voted", "locked", "decided", cascade.EventInputOpened}, mixingPhases...)
+	failureKinds = []string{"crash", "freeze", "cut", "cut"}
+	benignKinds  = []string{"crash", "freeze", "cut", "stall", "slowLink", "slowCPU"}
+)
+
+var families = []family{
+	{name: "one-failure", maxFromCutoff: 5 * time.Second, draw: func(p *planner) {
+		p.addFault(p.drawTrigger(p.drawFault(drawItem(p.world, failureKinds...), p.drawOperators(allOperators, 1)), allPhases))
+	}},
+	{name: "one-slow", maxFromCutoff: 5 * time.Second, fixesFaults: true, draw: func(p *planner) {
+		p.RoundCount = 3
+		p.addSlowdown(p.drawOperators(allOperators, 1), 50, 0.1*referenceCoreCount)
+	}},
+	{name: "four-in-turn", maxFromCutoff: 10 * time.Second, draw: func(p *planner) {
+		for index, offset := range p.random.Perm(operatorCount)[:maxFaultCount] {
+			f := p.drawTrigger(p.drawFault(drawItem(p.world, failureKinds...), newSet(offset+1)), mixingPhases)
+			if f.ExclusionCount = p.random.IntN(index + 1); index > 0 && p.drawBool(50) {
+				f.Phase, f.ExclusionCount = cascade.EventSkipped, index
+			}
+			p.addFault(f)
+		}
+	}},
+	{name: "down-before", maxFromCutoff: 21500 * time.Millisecond, fixesFaults: true, draw: func(p *planner) {
+		for _, n := range p.listNodes(p.drawOperators(allOperators, drawItem(p.world, 3, 4))) {
+			f := p.drawFault(drawItem(p.world, "crash", "freeze"), newSet(n.index))
+			f.Start = -15
+			p.addFault(f)
+		}
+	}},
+	{name: "evenly-slow", fixesFaults: true, draw: func(p *planner) {
+		p.RoundCount = 2
+		p.addSlowdown(allOperators, p.drawLogarithmic(100, 400), p.drawLogarithmic(1, 4))
+	}},
+	{name: "mixed-failures", maxFromDecision: maxLiarDelay, drawExtraFault: (*planner).drawBenignFault, draw: func(p *planner) {
+		for range 2 + p.random.IntN(6) {
+			p.addFault(p.drawBenignFault())
+		}
+	}},
+	{name: "mixing-liars", maxFromDecision: maxLiarDelay, drawExtraFault: (*planner).drawMixingTactic, draw: func(p *planner) {
+		p.RoundCount = drawItem[uint64](p.world, 1, 1, 1, 3)
+		p.addLiars((*planner).drawMixingTactic)
+	}},
+	{name: "liars", maxFromDecision: maxLiarDelay, drawExtraFault: (*planner).drawAnyTactic, draw: func(p *planner) {
+		p.addLiars((*planner).drawAnyTactic)
+	}},
+}
+
+func findFamily(name string) family {
+	return families[slices.IndexFunc(families, func(f family) bool { return f.name == name })]
+}
+
+// planner changes a plan at random. Its world only supplies the random numbers.
+type planner struct {
+	*world
+	plan
+}
+
+func (p *planner) addFault(f fault) { p.Faults = append(p.Faults, f) }
+
+func (p *planner) drawLogarithmic(low, high float64) float64 {
+	return roundToThousandths(low * math.Pow(high/low, p.random.Float64()))
+}
+
+func (p *planner) drawSubjects(subjects []string) (chosen []string) {
+	count := drawItem(p.world, 1, 1, 2, 3, len(subjects))
+	for _, index := range p.random.Perm(len(subjects))[:min(count, len(subjects))] {
+		chosen = append(chosen, subjects[index])
+	}
+	return chosen
+}
+
+// drawFault returns a fault that is active throughout.
+func (p *planner) drawFault(kindName string, actors machine.OperatorSet) fault {
+	kind, others := faultKinds[kindName], allOperators&^actors&^p.Liars.OperatorSet
+	one := p.drawOperators(others, 1)
+	f := fault{Kind: kindName, Actors: operatorDigits{actors}, Subjects: p.drawSubjects(kind.subjects), Round: 1, Start: fromTheStart,
+		Peers: operatorDigits{drawItem(p.world, others, others, p.drawSubset(others), one, others&^one)}}
+	if kind.maxAmount > 0 {
+		f.Amount = p.drawLogarithmic(kind.minAmount, kind.maxAmount)
+	}
+	return f
+}
+
+func (p *planner) drawTrigger(f fault, phases []string) fault {
+	f.Round, f.Phase = 1+p.random.Uint64N(p.RoundCount), drawItem(p.world, phases...)
+	f.Start = seconds(drawItem(p.world, 0, p.drawLogarithmic(0.01, 1)))
+	if slices.Contains(phases, "sealed") && p.drawBool(25) {
+		f.Phase, f.Start = "", -seconds(p.drawLogarithmic(0.05, 8))
+	}
+	return f
+}
+
+// drawInterval gives f a random beginning, and sometimes an end.
+func (p *planner) drawInterval(f fault) fault {
+	f = p.drawTrigger(f, append(allPhases[:len(allPhases):len(allPhases)], cascade.EventSkipped))
+	if slices.Contains(mixingPhases[1:], f.Phase) || f.Phase == cascade.EventSkipped {
+		f.ExclusionCount = drawItem(p.world, 0, 0, 1, 2, 3)
+	}
+	f.Duration = seconds(drawItem(p.world, 0, p.drawLogarithmic(0.2, 15)))
+	return f
+}
+
+func (p *planner) addSlowdown(actors machine.OperatorSet, megabits, coreCount float64) {
+	f := drawItem(p.world, fault{Kind: "slowLink", Subjects: faultKinds["slowLink"].subjects, Amount: megabits}, fault{Kind: "slowCPU", Amount: coreCount})
+	f.Actors, f.Round, f.Start = operatorDigits{actors}, 1, fromTheStart
+	p.addFault(f)
+}
+
+func (p *planner) getActors() (actors machine.OperatorSet) {
+	for _, f := range p.Faults {
+		actors |= f.Actors.OperatorSet
+	}
+	return actors
+}
+
+func (p *planner) drawBenignFault() fault {
+	candidates := p.getActors()
+	if candidates.Len() < maxFaultCount {
+		candidates = allOperators
+	}
+	return p.drawInterval(p.drawFault(drawItem(p.world, benignKinds...), p.drawOperators(candidates, 1)))
+}
+
+// addLiars adds four liars that accuse all honest operators, and some of their other tactics.
+func (p *planner) addLiars(drawTactic func(*planner) fault) {
+	p.Liars.OperatorSet = drawItem(p.world, firstLeaders, p.drawOperators(allOperators, maxFaultCount), p.drawOperators(allOperators, maxFaultCount))
+	p.addFault(fault{Kind: "accusePeers", Actors: p.Liars, Amount: 10, Round: 1, Start: fromTheStart})
+	for range 1 + p.random.IntN(7) {
+		p.addFault(drawTactic(p))
+	}
+}
+
+func (p *planner) drawTactic(kinds []string) fault {
+	liars := p.Liars.OperatorSet
+	f := p.drawFault(drawItem(p.world, kinds...), drawItem(p.world, liars, p.drawSubset(liars), p.drawOperators(liars, 1)))
+	if p.drawBool(35) || slices.Contains([]string{"crash", "freeze", "accuseSelf", "signRingOrder"}, f.Kind) {
+		return p.drawInterval(f)
+	}
+	return f
+}
+
+func (p *planner) drawMixingTactic() fault {
+	return p.drawTactic(append(slices.Sorted(maps.Keys(mixingTactics)), "crash", "freeze", "stall", "falsifyStatus"))
+}
+
+func (p *planner) drawAnyTactic() fault {
+	if p.drawBool(50) {
+		return p.drawMixingTactic()
+	}
+	return p.drawTactic(slices.Sorted(maps.Keys(agreementTactics)))
+}
+
+// varyPlan changes one thing. Small changes of times let the search approach each deadline without knowing it.
+func (p *planner) varyPlan() {
+	p.Faults = slices.Clone(p.Faults)
+	family, index := findFamily(p.Family), p.random.IntN(len(p.Faults))
+	f := &p.Faults[index]
+	kind, redrawn := faultKinds[f.Kind], p.drawFault(f.Kind, f.Actors.OperatorSet)
+	factor := math.Exp(p.random.NormFloat64() * drawItem(p.world, 0.1, 0.7))
+	switch choice := p.random.IntN(10); {
+	case family.fixesFaults:
+		p.Seed = uint64(p.random.Uint32())
+	case choice < 3 && family.drawExtraFault != nil:
+		p.addFault(family.drawExtraFault(p))
+	case choice == 3 && p.Liars.Len() > 0: // The same tactic, by other liars and with another amount.
+		redrawn.Actors.OperatorSet, redrawn.Peers, redrawn.Subjects = p.drawSubset(p.Liars.OperatorSet), f.Peers, f.Subjects
+		p.Faults = slices.Insert(p.Faults, index, redrawn)
+	case choice == 4:
+		f.Peers = redrawn.Peers
+	case choice == 5 && len(kind.subjects) > 0:
+		f.Subjects = redrawn.Subjects
+	case choice == 6 && f.Duration > 0:
+		f.Duration = seconds(max(roundToThousandths(float64(f.Duration)*factor), 0.01))
+	case kind.maxAmount > 0 && (choice < 9 || f.Start == fromTheStart):
+		f.Amount = min(max(roundToThousandths(f.Amount*factor), kind.minAmount), kind.maxAmount)
+	case f.Start != fromTheStart:
+		if f.Start = seconds(roundToThousandths(float64(f.Start) + math.Log(factor)/2)); f.Phase != "" {
+			f.Start = max(f.Start, 0)
+		}
+	default:
+		p.Seed = uint64(p.random.Uint32())
+	}
+}

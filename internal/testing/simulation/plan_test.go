@@ -1,0 +1,248 @@
+package simulation
+
+import (
+	"encoding/json"
+	"fmt"
+	"math"
+	"runtime/debug"
+	"time"
+
+	"petrel.example/petrel/internal/machine"
+	"petrel.example/petrel/internal/machine/cascade"
+	"petrel.example/petrel/protocol"
+)
+
+// This file runs a plan: a list of faults on the reference cluster, which the search varies.
+
+// planLead is how long before the first cutoff the operators start.
+const planLead = 30 * time.Second
+
+// operatorDigits is an operator set whose text has one digit for each member.
+type operatorDigits struct{ machine.OperatorSet }
+
+func (d operatorDigits) MarshalText() (text []byte, _ error) {
+	for index := 1; index <= operatorCount; index++ {
+		if d.Contains(index) {
+			text = append(text, '0'+byte(index))
+		}
+	}
+	return text, nil
+}
+
+func (d *operatorDigits) UnmarshalText(text []byte) error {
+	for _, digit := range text {
+		if digit < '1' || digit > '0'+operatorCount {
+			return fmt.Errorf("operators %q: expected digits from 1 to %d", text, operatorCount)
+		}
+		d.Add(int(digit - '0'))
+	}
+	return nil
+}
+
+// seconds is a duration that is a plain number in JSON.
+type seconds float64
+
+func (s seconds) toDuration() time.Duration { return scaleCost(time.Second, float64(s)) }
+
+// fault is one failure or one tactic of liars. faultKinds says what each kind does with the fields.
+type fault struct {
+	Kind   string
+	Actors operatorDigits
+	Peers  operatorDigits `json:",omitzero"`
+	// Subjects selects the kinds of records, files, messages or jobs that are affected.
+	Subjects []string `json:",omitempty"`
+	Amount   float64  `json:",omitzero"`
+
+	// The fault begins Start after its trigger in Round. The trigger is the first actor's event
+	// Phase once that actor has seen ExclusionCount exclusions or, without Phase, the cutoff.
+	Round          uint64
+	Phase          string  `json:",omitzero"`
+	ExclusionCount int     `json:",omitzero"`
+	Start          seconds `json:",omitzero"`
+	Duration       seconds `json:",omitzero"` // 0 means that it never ends.
+}
+
+func (f fault) getDelay() time.Duration { return seconds(f.Amount).toDuration() }
+
+// plan determines a run exactly.
+type plan struct {
+	Family     string
+	Seed       uint64
+	RoundCount uint64
+	Liars      operatorDigits `json:",omitzero"`
+	Faults     []fault
+}
+
+func (p plan) String() string {
+	text, _ := json.Marshal(p)
+	return string(text)
+}
+
+// outcome holds the worst values of a plan's rounds.
+type outcome struct {
+	fromCutoff, fromDecision time.Duration
+	// leftOut are the operators without a fault that were excluded from an attempt.
+	leftOut machine.OperatorSet
+	err     error
+}
+
+func (o outcome) String() string {
+	leftOut, _ := operatorDigits{o.leftOut}.MarshalText()
+	return fmt.Sprintf("%.2f s from cutoff, %.2f s from decision, healthy operators left out [%s], error %v",
+		o.fromCutoff.Seconds(), o.fromDecision.Seconds(), leftOut, o.err)
+}
+
+// planRun is the state of a running plan.
+type planRun struct {
+	*world
+	plan
+	outcome
+	tactics     *liarTactics
+	healthy     machine.OperatorSet
+	isTriggered []bool // Parallel to Faults.
+	decidedAt   map[uint64]time.Duration
+}
+
+func runPlan(p plan) (result outcome) {
+	w := newReferenceWorld(p.Seed, func(network *protocol.Network) {
+		if p.RoundCount == 1 {
+			network.RoundDuration = protocol.NewDefaultParameters().RoundDuration
+		}
+	})
+	defer func() {
+		if cause := recover(); cause != nil {
+			result.err = fmt.Errorf("panic: %v\n%s", cause, debug.Stack())
+		}
+	}()
+	w.now, w.coalition.members = w.getCutoff(1)-planLead, p.Liars.OperatorSet
+	r := &planRun{world: w, plan: p, tactics: installLiarTactics(w), healthy: w.getHonest(),
+		isTriggered: make([]bool, len(p.Faults)), decidedAt: map[uint64]time.Duration{}}
+	w.observeEvent = r.handleEvent
+	w.startNodes()
+	w.runFor(time.Second)
+	for _, f := range p.Faults {
+		if f.Actors.OperatorSet != allOperators {
+			r.healthy &^= f.Actors.OperatorSet
+		}
+		if f.Phase == "" {
+			r.scheduleFault(f, w.getCutoff(f.Round)-w.now)
+		}
+	}
+	w.runFor(2 * timeStep) // The length of a burst depends on the link rates.
+	for round := uint64(1); round <= p.RoundCount; round++ {
+		w.scheduleBurst(round, referenceRowCount, r.healthy)
+	}
+	for round := uint64(1); round <= p.RoundCount && w.err == nil; round++ {
+		r.fromCutoff = max(r.fromCutoff, w.measurePublication(round))
+		if decidedAt, isDecided := r.decidedAt[round]; isDecided {
+			r.fromDecision = max(r.fromDecision, w.now-decidedAt)
+		}
+	}
+	r.outcome.err = w.err
+	return r.outcome
+}
+
+func (r *planRun) handleEvent(n *node, event machine.Event) {
+	if _, isDecided := r.decidedAt[event.Round]; event.Name == "decided" && !isDecided && r.healthy.Contains(n.index) {
+		r.decidedAt[event.Round] = r.now
+	}
+	// After its publication by a quorum, a round can leave out operators that have moved on.
+	if event.Name == cascade.EventSkipped && r.healthy.Contains(n.index) && uint64(len(r.checker.headers)) < event.Round {
+		r.leftOut |= r.healthy & newSet(event.Operator)
+	}
+	for index, f := range r.Faults {
+		isOwnEvent := event.Operator == 0 || event.Operator == n.index || event.Name == cascade.EventSkipped
+		if f.Phase == event.Name && f.Round == event.Round && isOwnEvent && !r.isTriggered[index] &&
+			f.Actors.Contains(n.index) && n.process.excluded[f.Round].Len() >= f.ExclusionCount {
+			r.isTriggered[index] = true
+			r.scheduleFault(f, 0)
+		}
+	}
+}
+
+func (r *planRun) scheduleFault(f fault, triggerDelay time.Duration) {
+	r.schedule(triggerDelay+f.Start.toDuration(), func() {
+		r.logf("fault %s of %09b begins", f.Kind, f.Actors.OperatorSet)
+		for _, actor := range r.listNodes(f.Actors.OperatorSet) {
+			if repair := faultKinds[f.Kind].inject(r, f, actor); f.Duration > 0 {
+				r.schedule(f.Duration.toDuration(), repair)
+			}
+		}
+	})
+}
+
+// faultKind describes the faults with one Kind.
+type faultKind struct {
+	subjects []string
+	// Amount is drawn between these bounds, on a logarithmic scale.
+	minAmount, maxAmount float64
+	inject               func(r *planRun, f fault, actor *node) (repair func())
+}
+
+const retransmissionTimeout = 300 * time.Millisecond
+
+var directions = []string{"outbound", "inbound"}
+
+// faultKinds holds the failures. The tactics of liars add themselves.
+var faultKinds = map[string]faultKind{
+	"crash":  {inject: func(r *planRun, _ fault, actor *node) func() { return r.faults.crashNode(actor) }},
+	"freeze": {inject: func(r *planRun, _ fault, actor *node) func() { return r.faults.pauseNode(actor) }},
+	// Without acknowledgments, TCP soon stops in the other direction too.
+	"cut": {subjects: directions, inject: func(r *planRun, f fault, actor *node) func() {
+		repair, repairBoth, isRepaired := blockDirections(r, f, actor), func() {}, false
+		r.schedule(retransmissionTimeout, func() {
+			if f.Subjects = directions; !isRepaired {
+				repairBoth = blockDirections(r, f, actor)
+			}
+		})
+		return func() {
+			isRepaired = true
+			repair()
+			repairBoth()
+		}
+	}},
+	// A proxy can stall one direction alone.
+	"stall": {subjects: directions, inject: blockDirections},
+	// Amount is in Mbit/s.
+	"slowLink": {subjects: directions, minAmount: 10, maxAmount: 500, inject: func(_ *planRun, f fault, actor *node) func() {
+		return injectForSubjects(f, func(direction string) func() {
+			if direction == "outbound" {
+				return scaleRate(&actor.uplink, f.Amount/referenceMegabits)
+			}
+			return scaleRate(&actor.downlink, f.Amount/referenceMegabits)
+		})
+	}},
+	// Amount is the number of cores.
+	"slowCPU": {minAmount: 0.2, maxAmount: 4, inject: func(_ *planRun, f fault, actor *node) func() {
+		return scaleRate(&actor.cpu, f.Amount/referenceCoreCount)
+	}},
+}
+
+func blockDirections(r *planRun, f fault, actor *node) (repair func()) {
+	self, peers := newSet(actor.index), f.Peers.OperatorSet
+	return injectForSubjects(f, func(direction string) func() {
+		if direction == "outbound" {
+			return r.blockLinks(self, peers)
+		}
+		return r.blockLinks(peers, self)
+	})
+}
+
+func scaleRate(r *resource, factor float64) (repair func()) {
+	r.rate *= factor
+	return func() { r.rate /= factor }
+}
+
+func injectForSubjects(f fault, inject func(subject string) (repair func())) (repair func()) {
+	var repairs []func()
+	for _, subject := range f.Subjects {
+		repairs = append(repairs, inject(subject))
+	}
+	return func() {
+		for _, repair := range repairs {
+			repair()
+		}
+	}
+}
+
+func roundToThousandths(value float64) float64 { return math.Round(1000*value) / 1000 }

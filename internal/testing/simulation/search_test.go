@@ -1,0 +1,142 @@
+package simulation
+
+import (
+	"cmp"
+	"encoding/json"
+	"flag"
+	"math/rand/v2"
+	"runtime"
+	"runtime/debug"
+	"slices"
+	"testing"
+
+	"golang.org/x/sync/errgroup"
+)
+
+var (
+	searchSeedCount = flag.Uint64("search-seeds", 0, "number of plans that TestSearch draws for each family, from -first-seed on")
+	searchStepCount = flag.Int("search-steps", 2, "number of variations of each plan in TestSearch")
+	replayedPlan    = flag.String("plan", "", "JSON text of the plan that TestReplayPlan runs")
+)
+
+const maxReportedPlans = 8
+
+// finding is a plan with its outcome.
+type finding struct {
+	plan
+	outcome
+}
+
+func evaluatePlan(p plan) finding { return finding{p, runPlan(p)} }
+
+// getScore exceeds 1 if the outcome misses a goal of the plan's family.
+func (f finding) getScore() float64 {
+	family := findFamily(f.Family)
+	score := max(float64(f.fromCutoff)/float64(cmp.Or(family.maxFromCutoff, publicationDeadline)),
+		float64(f.fromDecision)/float64(cmp.Or(family.maxFromDecision, publicationDeadline)))
+	if f.leftOut != 0 {
+		score++
+	}
+	if f.err != nil {
+		score += 100
+	}
+	return score
+}
+
+// searchSeed draws a plan, and keeps each of stepCount variations that is slower.
+func searchSeed(family family, seed uint64, stepCount int) finding {
+	p := planner{&world{random: rand.New(rand.NewPCG(seed, 1)), nodes: newWorld(seed).nodes}, plan{Family: family.name, Seed: seed, RoundCount: 1}}
+	family.draw(&p)
+	worst := evaluatePlan(p.plan)
+	for step := 0; step < stepCount && worst.err == nil; step++ {
+		p.plan = worst.plan
+		for range drawItem(p.world, 1, 1, 2, 3) {
+			p.varyPlan()
+		}
+		if varied := evaluatePlan(p.plan); varied.getScore() > worst.getScore() {
+			worst = varied
+		}
+	}
+	return worst
+}
+
+// shrinkFinding removes the faults without which f is nearly as bad.
+func shrinkFinding(f finding) finding {
+	minScore := 0.95 * f.getScore()
+	if f.getScore() > 1 {
+		minScore = max(minScore, 1)
+	}
+	for index := len(f.Faults) - 1; index >= 0; index-- {
+		smaller := f.plan
+		smaller.Faults = slices.Delete(slices.Clone(f.Faults), index, index+1)
+		if candidate := evaluatePlan(smaller); candidate.getScore() > minScore {
+			f = candidate
+		}
+	}
+	return f
+}
+
+func runInParallel(count int, run func(index int)) {
+	var workers errgroup.Group
+	workers.SetLimit(runtime.GOMAXPROCS(0))
+	for index := range count {
+		workers.Go(func() error {
+			run(index)
+			return nil
+		})
+	}
+	workers.Wait()
+}
+
+// TestSearch looks for the slowest round of each family.
+func TestSearch(t *testing.T) {
+	if *searchSeedCount == 0 {
+		t.Skip("needs -search-seeds")
+	}
+	defer debug.SetGCPercent(debug.SetGCPercent(800))
+	for _, family := range families {
+		t.Run(family.name, func(t *testing.T) {
+			findings := make([]finding, *searchSeedCount)
+			runInParallel(len(findings), func(index int) { findings[index] = searchSeed(family, *firstSeed+uint64(index), *searchStepCount) })
+			slices.SortStableFunc(findings, func(a, b finding) int { return cmp.Compare(b.getScore(), a.getScore()) })
+			var worst outcome
+			var missCount, leftOutCount int
+			for _, f := range findings {
+				worst.fromCutoff, worst.fromDecision = max(worst.fromCutoff, f.fromCutoff), max(worst.fromDecision, f.fromDecision)
+				if leftOutCount += min(f.leftOut.Len(), 1); f.getScore() > 1 {
+					missCount++
+				}
+			}
+			t.Logf("%d of %d seeds miss a goal, and %d leave out a healthy operator; at most %v from cutoff (median %v) and %v from decision",
+				missCount, len(findings), leftOutCount, worst.fromCutoff, findings[len(findings)/2].fromCutoff, worst.fromDecision)
+			if missCount == 0 {
+				t.Logf("slowest: %v\n-plan '%v'", findings[0].outcome, findings[0].plan)
+			}
+			// The reported plans are spread over all misses, because the worst ones tend to have one cause.
+			reported := make([]finding, min(missCount, maxReportedPlans))
+			runInParallel(len(reported), func(index int) { reported[index] = shrinkFinding(findings[index*missCount/len(reported)]) })
+			for _, f := range reported {
+				t.Errorf("%v\n-plan '%v'", f.outcome, f.plan)
+			}
+		})
+	}
+}
+
+func expectPlanMeetsGoals(t *testing.T, text string) {
+	t.Helper()
+	var p plan
+	if err := json.Unmarshal([]byte(text), &p); err != nil {
+		t.Fatal(err)
+	}
+	f := evaluatePlan(p)
+	if t.Log(f.outcome); f.getScore() > 1 {
+		t.Errorf("the plan misses a goal of family %s", p.Family)
+	}
+}
+
+func TestReplayPlan(t *testing.T) {
+	if *replayedPlan == "" {
+		t.Skip("needs -plan")
+	}
+	expectPlanMeetsGoals(t, *replayedPlan)
+}
