@@ -25,7 +25,7 @@ const maxDelaySeconds = 200
 var (
 	recordSubjects = []string{"ring", "stage", "proof", "share", "checkShare"}
 	// uploadSubjects is indexed by cascade.FileKind. Padding has no kind.
-	uploadSubjects  = []string{"padding", "list", "columnA", "columnB", "proof", "share", "plaintexts"}
+	uploadSubjects  = []string{"padding", "list", "columnA", "columnB", "proof", "share", "plaintexts", "other"}
 	jobSubjects     = []string{"Shuffle", "Prove", "CreateShare", "CombineSlice", "CreateCheckShare"}
 	messageSubjects = []string{"cascade/status", "cascade/records", "release/confirmations", "publish/endorsement", "liveness/heartbeat"}
 	closingSubjects = []string{"agreement/close", "agreement/update", "agreement/decided", "intake/ack", "liveness/heartbeat"}
@@ -164,11 +164,15 @@ func (l *liarTactics) findJobDelay(n *node, job machine.Job) time.Duration {
 	return l.findDelay("delayJobs", n.index, n.index, strings.TrimPrefix(fmt.Sprintf("%T", job), "cascade."))
 }
 
+func getUploadSubject(kind cascade.FileKind) string {
+	return uploadSubjects[min(int(kind), len(uploadSubjects)-1)]
+}
+
 func (l *liarTactics) findUploadFault(source, recipient int, kind cascade.FileKind) uploadFault {
-	if len(l.active[source]) == 0 || int(kind) >= len(uploadSubjects) {
+	if len(l.active[source]) == 0 {
 		return uploadFault{}
 	}
-	subject := uploadSubjects[kind]
+	subject := getUploadSubject(kind)
 	return uploadFault{
 		firstByteDelay: l.findDelay("delayUploads", source, recipient, subject),
 		lastByteDelay:  l.findDelay("delayLastByte", source, recipient, subject),
@@ -265,7 +269,9 @@ func (l *liarTactics) learnRecords(message cascade.Records) {
 			continue
 		}
 		l.isKnown[record], l.records = true, append(l.records, record)
-		if record.Stage != nil && !slices.Contains(l.stages, record.Stage.Stage) {
+		if accusation := record.Accusation; accusation != nil && !l.members.Contains(accusation.Signature.Operator) {
+			l.logf("operator %d accuses %d in epoch %d", accusation.Signature.Operator, accusation.Accused, accusation.Epoch)
+		} else if record.Stage != nil && !slices.Contains(l.stages, record.Stage.Stage) {
 			l.stages, l.fileHashes = append(l.stages, record.Stage.Stage), append(l.fileHashes, record.Stage.Stage.OutputList)
 		} else if proof := record.Proof; proof != nil && !slices.Contains(l.fileHashes, proof.Proof) {
 			l.fileHashes = append(l.fileHashes, proof.Proof, proof.Output.A, proof.Output.B)

@@ -230,7 +230,13 @@ func (p *process) streamFile(job cascade.Fetch) {
 			}
 		}
 	}
+	logFetch := func(verb string) {
+		p.logf("operator %d %s fetch of %s %d/%d %.2x from %d at %.2f", p.index, verb, getUploadSubject(job.File.Kind), job.File.Operator, job.File.Slice,
+			job.File.Scope[:], job.Source, offset)
+	}
+	logFetch("starts")
 	t.onDone = func() {
+		logFetch("ends")
 		hash := remote.hash
 		if local.isAltered || slices.ContainsFunc(local.versions, func(version *protocol.Hash) bool { return *version != hash }) {
 			hash = p.alterContent(job.File, hash)
