@@ -5,35 +5,58 @@ import (
 	"cmp"
 	"context"
 	"encoding/binary"
+	"io"
+	"slices"
+	"sync"
 
 	"petrel.example/petrel/internal/platform/parallel"
 	"petrel.example/petrel/protocol"
 )
 
-// SortOutputs returns a round's outputs file, which is payloads in bytewise
-// order, and its Merkle root. It uses all cores and leaves payloads unchanged.
+// SortOutputs is WriteOutputs for payloads and a result in memory.
 func SortOutputs(payloads []protocol.Payload) (outputs []byte, root protocol.Hash) {
+	file := bytes.NewBuffer(make([]byte, 0, len(payloads)*protocol.PayloadSize))
+	root, _ = WriteOutputs(file, len(payloads), func(index int) *protocol.Payload { return &payloads[index] }) // A Buffer returns no error.
+	return file.Bytes(), root
+}
+
+// outputsPerWrite gives writes of 4 MiB.
+const outputsPerWrite = 1 << 14
+
+// WriteOutputs writes a round's outputs file, which is its count payloads in bytewise order,
+// and returns its Merkle root. It uses all cores and leaves the payloads unchanged.
+func WriteOutputs(file io.Writer, count int, getPayload func(index int) *protocol.Payload) (root protocol.Hash, err error) {
 	type sortKey struct {
 		prefix uint64
 		index  int
 	}
-	keys := make([]sortKey, len(payloads))
+	keys := make([]sortKey, count)
 	for i := range keys {
-		keys[i] = sortKey{binary.BigEndian.Uint64(payloads[i][:]), i}
+		keys[i] = sortKey{binary.BigEndian.Uint64(getPayload(i)[:]), i}
 	}
 	parallel.Sort(keys, func(a, b sortKey) int {
 		if a.prefix != b.prefix {
 			return cmp.Compare(a.prefix, b.prefix)
 		}
-		return bytes.Compare(payloads[a.index][:], payloads[b.index][:])
+		return bytes.Compare(getPayload(a.index)[:], getPayload(b.index)[:])
 	})
-	outputs = make([]byte, len(payloads)*protocol.PayloadSize)
-	// Neither the context nor the callback can fail.
-	_ = parallel.ForBlocks(context.Background(), len(keys), 4096, func(_, start, end int) error {
-		for i := start; i < end; i++ {
-			copy(outputs[i*protocol.PayloadSize:], payloads[keys[i].index][:])
+	var hashing sync.WaitGroup
+	hashing.Go(func() {
+		root = computeRoot(count, func(i int) protocol.Hash { return hashLeaf(getPayload(keys[i].index)[:]) })
+	})
+	buffer := make([]byte, min(count, outputsPerWrite)*protocol.PayloadSize)
+	for chunk := range slices.Chunk(keys, outputsPerWrite) {
+		// Neither the context nor the callback can fail.
+		_ = parallel.ForBlocks(context.Background(), len(chunk), 2048, func(_, start, end int) error {
+			for i := start; i < end; i++ {
+				copy(buffer[i*protocol.PayloadSize:], getPayload(chunk[i].index)[:])
+			}
+			return nil
+		})
+		if _, err = file.Write(buffer[:len(chunk)*protocol.PayloadSize]); err != nil {
+			break
 		}
-		return nil
-	})
-	return outputs, ComputeRoot(outputs, protocol.PayloadSize)
+	}
+	hashing.Wait()
+	return root, err
 }

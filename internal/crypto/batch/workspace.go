@@ -16,7 +16,7 @@ type Workspace struct {
 	Points, Operand group.Matrix
 	Buffer          Buffer
 	Scalars         [group.BlockPointCount]group.Scalar
-	Block           group.Block
+	Block           [group.BlockPointCount]group.CompactPoint
 	matrices        []*group.Matrix
 }
 

@@ -59,7 +59,12 @@ func (p *Prover) encryptDiagonals(ctx context.Context, key *group.Point, witness
 	}
 	s.randomizers[m].Negate(&sum)
 
-	values, err := p.evaluateDiagonalPolynomial(ctx, witness.Output)
+	values, err := p.evaluateDiagonalPolynomial(ctx, func(row, column int) *group.CompactPoint {
+		if row >= len(p.permutation) {
+			return group.CompactIdentity
+		}
+		return witness.GetOutput(row, column)
+	})
 	if err != nil {
 		return err
 	}

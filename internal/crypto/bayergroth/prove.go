@@ -18,8 +18,8 @@ var ErrProverConsumed = errors.New("bayergroth: the prover's randomness is alrea
 
 // Witness is what the prover needs besides the permutation.
 type Witness struct {
-	// Output holds the columns of C', without padding.
-	Output [ColumnCount][]group.CompactPoint
+	// GetOutput returns a point of C', without padding. It is called concurrently.
+	GetOutput func(row, column int) *group.CompactPoint
 	// GetRandomizer returns ρ of an output row. It is called concurrently.
 	GetRandomizer func(row int) *group.Scalar
 }
@@ -124,9 +124,8 @@ func (p *Prover) Prove(ctx context.Context, statement Statement, witness Witness
 	if p.proof == nil {
 		return nil, ErrProverConsumed
 	}
-	if count := len(p.permutation); statement.RowCount != count || len(witness.Output[0]) != count || len(witness.Output[1]) != count {
-		return nil, fmt.Errorf("bayergroth: RowCount is %d and the output columns have %d and %d rows, expected %d",
-			statement.RowCount, len(witness.Output[0]), len(witness.Output[1]), count)
+	if statement.RowCount != len(p.permutation) {
+		return nil, fmt.Errorf("bayergroth: RowCount is %d, expected %d", statement.RowCount, len(p.permutation))
 	}
 	p.challenges = newChallenges(statement, p.proof)
 	p.hashMessage1()

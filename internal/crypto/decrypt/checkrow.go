@@ -18,10 +18,6 @@ import (
 // CheckShareSize is the size in bytes of the share of a check row: a segment of one row.
 const CheckShareSize = shareRowSize + proofSize
 
-// blockRowCount is the number of rows that are decoded together. It is small, so
-// that a slice of a few thousand rows fills eight cores.
-const blockRowCount = 256
-
 // ErrWrongPlaintexts says that a plaintext file is not the decryption of its slice.
 var ErrWrongPlaintexts = errors.New("the plaintexts are not the decryption of the slice")
 

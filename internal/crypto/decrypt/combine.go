@@ -33,42 +33,65 @@ func (c *Committee) combineSegments(ctx context.Context, rows *layout, shares []
 	}
 	commonFactor, coefficients := computeCoefficients(c.countOperators(), operators)
 	return rows.writeSegments(ctx, output, func(segment *segment) ([]byte, error) {
-		if err := rows.readRows(&segment.rows, &segment.buffer, segment.start, segment.end, elgamal.ColumnCount); err != nil {
-			return nil, err
-		}
-		segment.firstColumn.SetColumns(&segment.rows, 0, 1)
-		segment.result.SetColumns(&segment.rows, 1, elgamal.ColumnCount)
-		segment.elements = slices.Grow(segment.elements[:0], len(shares))[:len(shares)]
-		terms := make([]*group.Matrix, len(shares))
-		for k, share := range shares {
-			terms[k] = &segment.elements[k]
-			if err := c.readElements(terms[k], segment, share); err != nil {
+		for _, share := range shares {
+			if share.SkipsProofs {
+				continue
+			}
+			if err := c.verifySegment(segment, share); err != nil {
 				return nil, err
 			}
 		}
-		// M_ij = B_ij - commonFactor Σ_k coefficients[k] D_kij
-		sum := terms[0]
-		sum.VarTimeCombine(coefficients, terms)
-		sum.VarTimeCombine([]*big.Int{commonFactor}, []*group.Matrix{sum})
-		segment.result.Subtract(&segment.result, sum)
-
-		encodings := segment.buffer.Resize(segment.getElementsSize())
-		segment.result.Encode(encodings)
+		encodings := segment.output.Resize(segment.getElementsSize())
+		for start := segment.start; start < segment.end; start += blockRowCount {
+			end := min(start+blockRowCount, segment.end)
+			terms, err := segment.readTerms(shares, start, end)
+			if err == nil {
+				err = rows.readRows(&segment.rows, &segment.buffer, start, end, elgamal.ColumnCount)
+			}
+			if err != nil {
+				return nil, err
+			}
+			// M_ij = B_ij - commonFactor Σ_k coefficients[k] D_kij
+			sum := terms[0]
+			sum.VarTimeCombine(coefficients, terms)
+			sum.VarTimeCombine([]*big.Int{commonFactor}, []*group.Matrix{sum})
+			segment.result.SetColumns(&segment.rows, 1, elgamal.ColumnCount)
+			segment.result.Subtract(&segment.result, sum)
+			segment.result.Encode(segment.getRows(encodings, start, end))
+		}
 		return encodings, nil
 	})
 }
 
-// ExtractPayloads sets payloads from the first len(payloads) rows of a plaintext
-// file. The file must have passed VerifyCheckRow before anybody acts on them.
-func ExtractPayloads(ctx context.Context, plaintexts io.ReaderAt, payloads []elgamal.Payload) error {
-	buffers := make([]batch.Buffer, parallel.CountWorkers(len(payloads)))
-	return parallel.ForBlocks(ctx, len(payloads), blockRowCount, func(worker, start, end int) error {
+// readTerms returns D_ij of each share, for the rows [start, end) of s.
+func (s *segment) readTerms(shares []Share, start, end int) ([]*group.Matrix, error) {
+	for len(s.terms) < len(shares) {
+		s.terms = append(s.terms, new(group.Matrix))
+	}
+	for k, share := range shares {
+		data, err := s.buffer.Read(share.Data, s.getOffset()+int64(start-s.start)*shareRowSize, (end-start)*shareRowSize)
+		if err != nil {
+			return nil, &ShareReadError{Operator: share.Operator, Cause: err}
+		}
+		if s.terms[k].Decode(data, elgamal.KeyCount) != nil {
+			return nil, &InvalidShareError{Operator: share.Operator, Segment: s.index, Cause: ErrInvalidEncoding}
+		}
+	}
+	return s.terms[:len(shares)], nil
+}
+
+// ExtractPayloads sets getTarget(row) to the payload of each of the rowCount rows of a
+// plaintext file. The file must have passed VerifyCheckRow before anybody acts on them.
+func ExtractPayloads(ctx context.Context, plaintexts io.ReaderAt, rowCount int, getTarget func(row int) *elgamal.Payload) error {
+	buffers := make([]batch.Buffer, parallel.CountWorkers(rowCount))
+	const rowsPerRead = 256
+	return parallel.ForBlocks(ctx, rowCount, rowsPerRead, func(worker, start, end int) error {
 		encodings, err := readPlaintexts(&buffers[worker], plaintexts, start, end)
 		if err != nil {
 			return err
 		}
 		for i := range end - start {
-			payloads[start+i] = elgamal.ExtractPayload(encodings[i*PlaintextRowSize:])
+			*getTarget(start + i) = elgamal.ExtractPayload(encodings[i*PlaintextRowSize:])
 		}
 		return nil
 	})

@@ -74,7 +74,7 @@ func (f *fixture) combineShares(ctx context.Context, shares []decrypt.Share) err
 		return err
 	}
 	payloads := make([]elgamal.Payload, plaintexts.Len()/decrypt.PlaintextRowSize)
-	err := decrypt.ExtractPayloads(ctx, bytes.NewReader(plaintexts.Bytes()), payloads)
+	err := decrypt.ExtractPayloads(ctx, bytes.NewReader(plaintexts.Bytes()), len(payloads), func(row int) *elgamal.Payload { return &payloads[row] })
 	if err == nil && !slices.Equal(payloads, f.payloads[f.slice.Start:f.slice.End]) {
 		return errors.New("the shares combine to other payloads")
 	}

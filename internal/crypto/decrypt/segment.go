@@ -23,6 +23,8 @@ const (
 	proofSize       = noncePointsSize + group.ScalarSize
 
 	maxSegmentRowCount = 1280
+	// blockRowCount is the number of rows that are decoded together. Five shares of them fit the L2 cache.
+	blockRowCount = 64
 )
 
 func computeShareSize(rowCount, segmentRowCount int) int64 {
@@ -43,11 +45,11 @@ type segment struct {
 	layout            *layout
 	index, start, end int
 
-	buffer      batch.Buffer
-	firstColumn group.Matrix   // A_i
-	rows        group.Matrix   // Ten columns.
-	elements    []group.Matrix // D_ij, for each share.
-	result      group.Matrix
+	buffer, output batch.Buffer
+	firstColumn    group.Matrix    // A_i
+	rows           group.Matrix    // Ten columns.
+	terms          []*group.Matrix // D_ij, for each share.
+	result         group.Matrix
 }
 
 var segmentPool = sync.Pool{New: func() any { return new(segment) }}
@@ -105,6 +107,11 @@ func (s *segment) getOffset() int64 {
 
 // getElementsSize returns the size in bytes of nine points for each row.
 func (s *segment) getElementsSize() int { return (s.end - s.start) * shareRowSize }
+
+// getRows returns the rows [start, end) of the list from elements, which has nine points for each row of s.
+func (s *segment) getRows(elements []byte, start, end int) []byte {
+	return elements[(start-s.start)*shareRowSize : (end-s.start)*shareRowSize]
+}
 
 // challenger holds the weights of one segment of one share. Element (i, j) has weight e_i f_j.
 type challenger struct {

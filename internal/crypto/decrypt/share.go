@@ -9,6 +9,7 @@ import (
 	"petrel.example/petrel/internal/crypto/batch"
 	"petrel.example/petrel/internal/crypto/elgamal"
 	"petrel.example/petrel/internal/crypto/group"
+	"petrel.example/petrel/internal/platform/blockpool"
 )
 
 // WriteShare writes the decryption share of slice to output, in order. The caller
@@ -29,7 +30,7 @@ func (k *KeyShare) writeSegments(ctx context.Context, rows *layout, prepared *Pr
 		data := segment.buffer.Resize(segment.getElementsSize() + proofSize)
 		elements, proof := data[:segment.getElementsSize()], data[segment.getElementsSize():]
 		if prepared.hasElements(k, segment) {
-			copy(elements, prepared.getElements(segment))
+			prepared.elements.Read(elements, (segment.start-prepared.start)*shareRowSize)
 		} else {
 			k.encodeElements(segment, elements)
 		}
@@ -46,8 +47,12 @@ func (k *KeyShare) encodeElements(segment *segment, elements []byte) {
 		group.HalveScalar(&halves[j], &k.secrets[j])
 	}
 	// D_ij = 2 (x_j/2) A_i: encoding the double of a point needs no square root.
-	segment.result.MultiplyByKeys(&segment.firstColumn, halves[:])
-	segment.result.EncodeDoubled(elements)
+	for start := segment.start; start < segment.end; start += 3 * blockRowCount {
+		end := min(start+3*blockRowCount, segment.end)
+		segment.rows.SetRows(&segment.firstColumn, start-segment.start, end-segment.start)
+		segment.result.MultiplyByKeys(&segment.rows, halves[:])
+		segment.result.EncodeDoubled(segment.getRows(elements, start, end))
+	}
 }
 
 // proveSegment writes the Chaum-Pedersen proof for x = Σ f_j x_j on the bases G
@@ -73,8 +78,8 @@ func (k *KeyShare) proveSegment(segment *segment, elements, proof []byte) {
 type PreparedShare struct {
 	keyShare    *KeyShare
 	start, end  int
-	firstColumn []group.CompactPoint
-	elements    []byte
+	firstColumn *blockpool.Array[group.CompactPoint]
+	elements    *blockpool.Array[byte]
 }
 
 // PrepareShare does most of the work of WriteShare for the rows [start, end). It
@@ -83,27 +88,37 @@ func (k *KeyShare) PrepareShare(ctx context.Context, list *elgamal.Columns, star
 	if start < 0 || end <= start {
 		return nil, fmt.Errorf("decrypt: slice [%d, %d) is not a non-empty range", start, end)
 	}
-	prepared := &PreparedShare{k, start, end, make([]group.CompactPoint, end-start), make([]byte, (end-start)*shareRowSize)}
+	prepared := &PreparedShare{k, start, end, blockpool.NewArray[group.CompactPoint](end - start), blockpool.NewArray[byte]((end - start) * shareRowSize)}
 	err := Slice{Start: start, End: end}.newLayout(list).forEachSegment(ctx, func(segment *segment) error {
 		if err := segment.readFirstColumn(); err != nil {
 			return err
 		}
-		segment.firstColumn.Store(prepared.getFirstColumn(segment))
-		k.encodeElements(segment, prepared.getElements(segment))
+		prepared.firstColumn.Write(segment.storeFirstColumn(), segment.start-start)
+		elements := segment.output.Resize(segment.getElementsSize())
+		k.encodeElements(segment, elements)
+		prepared.elements.Write(elements, (segment.start-start)*shareRowSize)
+		clear(elements)
 		return nil
 	})
 	if err != nil {
+		prepared.Discard()
 		return nil, err
 	}
 	return prepared, nil
 }
 
-func (p *PreparedShare) getFirstColumn(segment *segment) []group.CompactPoint {
-	return p.firstColumn[segment.start-p.start : segment.end-p.start]
+func (s *segment) storeFirstColumn() []group.CompactPoint {
+	points := make([]group.CompactPoint, s.end-s.start)
+	s.firstColumn.Store(points)
+	return points
 }
 
-func (p *PreparedShare) getElements(segment *segment) []byte {
-	return p.elements[(segment.start-p.start)*shareRowSize:][:segment.getElementsSize()]
+// Discard wipes p, unless it is nil. p must not be used again.
+func (p *PreparedShare) Discard() {
+	if p != nil {
+		p.firstColumn.Discard()
+		p.elements.Discard()
+	}
 }
 
 // hasElements reports whether p was computed by keyShare from exactly segment.firstColumn.
@@ -112,8 +127,8 @@ func (p *PreparedShare) hasElements(keyShare *KeyShare, segment *segment) bool {
 		return false
 	}
 	firstColumn := make([]group.CompactPoint, segment.end-segment.start)
-	segment.firstColumn.Store(firstColumn)
-	return slices.Equal(firstColumn, p.getFirstColumn(segment))
+	p.firstColumn.Read(firstColumn, segment.start-p.start)
+	return slices.Equal(firstColumn, segment.storeFirstColumn())
 }
 
 // Format implements fmt.Formatter, so that no verb prints the elements.

@@ -69,25 +69,21 @@ func (c *Committee) verifySegments(ctx context.Context, rows *layout, share Shar
 	if err := c.checkOperator(share.Operator); err != nil {
 		return err
 	}
-	return rows.forEachSegment(ctx, func(segment *segment) error {
-		if err := segment.readFirstColumn(); err != nil {
-			return err
-		}
-		return c.readElements(&segment.result, segment, share)
-	})
+	return rows.forEachSegment(ctx, func(segment *segment) error { return c.verifySegment(segment, share) })
 }
 
-// readElements sets elements to the verified D_ij of one segment of share. It
-// requires segment.firstColumn.
-func (c *Committee) readElements(elements *group.Matrix, segment *segment, share Share) error {
-	elementsSize := segment.getElementsSize()
+func (c *Committee) verifySegment(segment *segment, share Share) error {
+	if err := segment.readFirstColumn(); err != nil {
+		return err
+	}
+	elements, elementsSize := &segment.result, segment.getElementsSize()
 	data, err := segment.buffer.Read(share.Data, segment.getOffset(), elementsSize+proofSize)
 	if err != nil {
 		return &ShareReadError{Operator: share.Operator, Cause: err}
 	}
 	if elements.Decode(data[:elementsSize], elgamal.KeyCount) != nil {
 		err = ErrInvalidEncoding
-	} else if !share.SkipsProofs {
+	} else {
 		err = c.checkProof(segment, share.Operator, elements, data[:elementsSize], data[elementsSize:])
 	}
 	if err != nil {

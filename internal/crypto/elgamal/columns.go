@@ -9,11 +9,12 @@ import (
 
 	"petrel.example/petrel/internal/crypto/batch"
 	"petrel.example/petrel/internal/crypto/group"
+	"petrel.example/petrel/internal/platform/blockpool"
 	"petrel.example/petrel/internal/platform/parallel"
 )
 
-// maxLargeCacheRowCount limits the cache of EnableLargeCache to 1.25 GiB.
-const maxLargeCacheRowCount = 1 << 21
+// MaxLargeCacheRowCount limits the cache of EnableLargeCache to 3.2 GiB.
+const MaxLargeCacheRowCount = 5 << 20
 
 // largeCacheOwner is the Columns, if any, that caches more than MaxCachedRowCount rows.
 var largeCacheOwner atomic.Pointer[Columns]
@@ -33,8 +34,8 @@ type Columns struct {
 
 // cacheEntry holds up to group.BlockPointCount consecutive points of one column.
 type cacheEntry struct {
-	mutex sync.Mutex   // Held while the points are decoded.
-	block *group.Block // Nil until they are.
+	mutex sync.Mutex           // Held while the points are decoded.
+	block []group.CompactPoint // Nil until they are.
 }
 
 // NewColumns returns a Columns that decodes points from source on demand.
@@ -58,10 +59,10 @@ func (c *Columns) CheckShape(rowCount, columnCount int) error {
 // Release. It does nothing above MaxCachedRowCount, and reports whether the cache is enabled.
 func (c *Columns) EnableCache() bool { return c.enableCache(MaxCachedRowCount) }
 
-// EnableLargeCache is EnableCache for up to maxLargeCacheRowCount rows. Use it for the
+// EnableLargeCache is EnableCache for up to MaxLargeCacheRowCount rows. Use it for the
 // last list of a chain, which is read several times. At most one Columns of the process
 // exceeds MaxCachedRowCount at a time, so the caller must call Release.
-func (c *Columns) EnableLargeCache() bool { return c.enableCache(maxLargeCacheRowCount) }
+func (c *Columns) EnableLargeCache() bool { return c.enableCache(MaxLargeCacheRowCount) }
 
 func (c *Columns) enableCache(maxRowCount int) bool {
 	c.mutex.Lock()
@@ -90,7 +91,7 @@ func (c *Columns) Release() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for i := range c.cache {
-		group.ReleaseBlock(c.cache[i].block)
+		blockpool.Release(c.cache[i].block)
 	}
 	c.cache = nil
 	largeCacheOwner.CompareAndSwap(c, nil)
@@ -126,7 +127,7 @@ func (c *Columns) countColumnBlocks() int {
 }
 
 // getBlock returns the points of a cache entry, or nil. It requires c.mutex.
-func (c *Columns) getBlock(index int) *group.Block {
+func (c *Columns) getBlock(index int) []group.CompactPoint {
 	if c.cache == nil {
 		return nil
 	}
@@ -165,7 +166,7 @@ func (c *Columns) fillEntry(points *group.Matrix, buffer *batch.Buffer, index in
 	if err := points.Decode(data, 1); err != nil {
 		return locateInvalidRow(err, start)
 	}
-	entry.block = group.AcquireBlock()
+	entry.block = blockpool.Acquire[group.CompactPoint]()
 	points.Store(entry.block[:count])
 	return nil
 }
@@ -175,7 +176,7 @@ func (c *Columns) fillEntry(points *group.Matrix, buffer *batch.Buffer, index in
 func (c *Columns) loadCachedRows(rows *group.Matrix, indices []int, start, end, columnCount int) bool {
 	c.mutex.RLock()
 	defer c.mutex.RUnlock()
-	blocks := make([]*group.Block, len(indices))
+	blocks := make([][]group.CompactPoint, len(indices))
 	for i, index := range indices {
 		if blocks[i] = c.getBlock(index); blocks[i] == nil {
 			return false
@@ -203,6 +204,15 @@ func (c *Columns) decodeRows(rows *group.Matrix, buffer *batch.Buffer, start, en
 		}
 	}
 	return locateInvalidRow(rows.Decode(rowMajorData, columnCount), start)
+}
+
+// ReadFirstColumn sets points to the rows of column 0 from start on, and encodings to the
+// bytes from which it has decoded them. Its errors are those of ReadRows.
+func (c *Columns) ReadFirstColumn(points *group.Matrix, encodings []byte, start int) error {
+	if err := c.readEncodings(encodings, 0, start); err != nil {
+		return err
+	}
+	return locateInvalidRow(points.Decode(encodings, 1), start)
 }
 
 // readEncodings fills data with the encodings of one column from firstRow on.

@@ -122,7 +122,7 @@ func TestColumnsRefuseInvalidPointsAndRanges(t *testing.T) {
 func TestOneLargeListIsCachedAtATime(t *testing.T) {
 	rowCount := elgamal.MaxCachedRowCount + 1
 	source := bytes.NewReader(make([]byte, rowCount*elgamal.PointSize))
-	first, second, huge := elgamal.NewColumns(source, rowCount, 1), elgamal.NewColumns(nil, rowCount, 1), elgamal.NewColumns(nil, 1<<21+1, 1)
+	first, second, huge := elgamal.NewColumns(source, rowCount, 1), elgamal.NewColumns(nil, rowCount, 1), elgamal.NewColumns(nil, elgamal.MaxLargeCacheRowCount+1, 1)
 	defer second.Release()
 	if huge.EnableLargeCache() || !first.EnableLargeCache() || second.EnableLargeCache() {
 		t.Error("the first list within the limit is not the only cached one")

@@ -1,6 +1,9 @@
 package group
 
-import "petrel.example/petrel/internal/crypto/field"
+import (
+	"petrel.example/petrel/internal/crypto/field"
+	"petrel.example/petrel/internal/platform/blockpool"
+)
 
 // SetPoints sets m from library points. It encodes each, so it is not for bulk data.
 func (m *Matrix) SetPoints(points []*Point, columnCount int) {
@@ -31,6 +34,9 @@ func (m *Matrix) GetPoints() []*Point {
 // points in memory. Only Store produces valid values: the zero value is not a
 // point. It is opaque because its coordinates must never leave the process.
 type CompactPoint struct{ x, y [32]byte }
+
+// BlockPointCount is the number of compact points in one block of package blockpool.
+const BlockPointCount = blockpool.BlockSize / (2 * PointSize)
 
 // Store writes the points of m to out, which must have exactly that length.
 func (m *Matrix) Store(out []CompactPoint) {

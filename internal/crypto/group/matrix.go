@@ -99,6 +99,14 @@ func (m *Matrix) SetColumns(source *Matrix, start, end int) {
 	copyPoints(m.packs, 0, source.packs, start*m.rowCount, m.columnCount*m.rowCount)
 }
 
+// SetRows sets m to rows [start, end) of source, which has one column and must not be m.
+func (m *Matrix) SetRows(source *Matrix, start, end int) {
+	requireEqual("column count", source.columnCount, 1)
+	requireRange(start, end, source.rowCount)
+	m.setShapeForCopy(end-start, 1, source.isAffine)
+	copyPoints(m.packs, 0, source.packs, start, end-start)
+}
+
 // JoinColumns sets m to the columns of one or more sources, none of which may be m.
 func (m *Matrix) JoinColumns(sources ...*Matrix) {
 	rowCount, columnCount, isAffine := sources[0].rowCount, 0, true

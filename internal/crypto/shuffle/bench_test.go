@@ -19,7 +19,7 @@ func BenchmarkCascade(b *testing.B) {
 	rowCount := *benchmarkRowCount
 	c := runCascade(b, drawList(rowCount), length)
 	chain, stages := newChain(c.lists), c.proveStages()
-	stages[position-1].IsTrusted = true
+	stages[position-1] = proveOwnStage(c.shufflers[position-1], c.lists[position], chain, position)
 	for k, shuffler := range c.shufflers {
 		if k != position-1 {
 			shuffler.Discard()
@@ -49,7 +49,9 @@ func BenchmarkCascade(b *testing.B) {
 		// The lists and projections arrive before the proofs, and are decoded meanwhile.
 		files := []*elgamal.Columns{cryptotest.OpenColumns(c.lists[0]), cryptotest.OpenColumns(c.lists[length])}
 		for _, stage := range stages[:length-1] {
-			files = append(files, stage.A, stage.B)
+			if stage.Position != position-1 && stage.Position != position {
+				files = append(files, stage.A, stage.B)
+			}
 		}
 		measure("5-preload", func() error {
 			for _, file := range files {

@@ -77,13 +77,22 @@ func runCascade(t testing.TB, first []byte, length int) *cascade {
 	return c
 }
 
-func proveStage(shuffler *shuffle.Shuffler, output []byte, chain shuffle.Chain, position int) shuffle.Stage {
-	stage := shuffle.Stage{Position: position, Operator: getOperator(position)}
-	input, outputProjection, proof, err := shuffler.Prove(context.Background(), chain, position, stage.Operator, func(column []byte) error {
+// proveOwnStage returns a stage as its prover's own verifier takes it.
+func proveOwnStage(shuffler *shuffle.Shuffler, output []byte, chain shuffle.Chain, position int) shuffle.Stage {
+	stage := shuffle.Stage{Position: position, Operator: getOperator(position), IsTrusted: true}
+	publishB := func(column []byte) error {
 		stage.A, stage.B = openColumn(getColumn(output, 0)), openColumn(column)
 		return nil
-	})
-	stage.Input, stage.Output, stage.Proof = input, outputProjection, bytes.NewReader(cryptotest.Must(proof, err))
+	}
+	proof := cryptotest.Must(shuffler.Prove(context.Background(), shuffle.ProofRequest{Chain: chain, Position: position, Operator: stage.Operator, PublishB: publishB}))
+	stage.Input, stage.Output, stage.Proof = proof.Input, proof.Output, bytes.NewReader(proof.Data)
+	stage.InputPoints, stage.OutputPoints = proof.InputPoints, proof.OutputPoints
+	return stage
+}
+
+func proveStage(shuffler *shuffle.Shuffler, output []byte, chain shuffle.Chain, position int) shuffle.Stage {
+	stage := proveOwnStage(shuffler, output, chain, position)
+	stage.IsTrusted, stage.InputPoints, stage.OutputPoints = false, nil, nil
 	return stage
 }
 

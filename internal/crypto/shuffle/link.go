@@ -43,6 +43,17 @@ type link struct {
 	producer, consumer *openedStage
 }
 
+// listColumns returns a reader for each column of the list.
+func (l link) listColumns(rowCount int) ([]msm.ColumnReader, error) {
+	// registerStage has checked that both stages name the same projection.
+	if l.producer != nil && l.consumer != nil {
+		if points := cmp.Or(l.producer.OutputPoints, l.consumer.InputPoints); points != nil {
+			return points.listColumns(), nil
+		}
+	}
+	return l.files.listColumns(rowCount)
+}
+
 // checkLinks checks links concurrently, because one may be waiting for its bytes.
 // It returns the error of the first that fails.
 func (c *projectedChain) checkLinks(ctx context.Context, links []link) error {
@@ -81,7 +92,7 @@ func (c *projectedChain) checkLink(ctx context.Context, l link) error {
 // evaluateClaim reports whether claim holds on the projection of the list of l. The
 // projection is linear, so for a whole list it projects the sums of the ten columns.
 func (c *projectedChain) evaluateClaim(ctx context.Context, l link, claim *bayergroth.Claim) (bool, error) {
-	columns, err := l.files.listColumns(c.RowCount)
+	columns, err := l.listColumns(c.RowCount)
 	if err != nil {
 		return false, err
 	}

@@ -9,18 +9,12 @@ import (
 	"petrel.example/petrel/internal/crypto/bayergroth"
 	"petrel.example/petrel/internal/crypto/elgamal"
 	"petrel.example/petrel/internal/crypto/group"
+	"petrel.example/petrel/internal/platform/blockpool"
 	"petrel.example/petrel/internal/platform/parallel"
 )
 
 // chunkRowCount is the number of rows in a full padChunk.
 const chunkRowCount = group.BlockPointCount
-
-const (
-	// verifiedColumnCount is the number of columns that the verifier of nine stages decodes.
-	verifiedColumnCount = 2*elgamal.ColumnCount + 8*bayergroth.ColumnCount
-	// maxReservedBlockCount limits the idle memory for them to 160 MiB, which suffices for 72,000 rows.
-	maxReservedBlockCount = 10 << 10
-)
 
 // padChunk holds the pads of consecutive input rows. It belongs to one Pool or one Shuffler.
 type padChunk struct {
@@ -31,7 +25,7 @@ type padChunk struct {
 	randomizers []group.Scalar // s_i. Nil until a column is filled.
 	// columns[j] is nil, then holds the pads s_i·K_j, and then their sums with the
 	// input. Output points in input order are secret too: they reveal the permutation.
-	columns [elgamal.ColumnCount]*group.Block
+	columns [elgamal.ColumnCount][]group.CompactPoint
 }
 
 // fillColumn computes the pads of one column, unless it has done so before. It overwrites points.
@@ -45,7 +39,7 @@ func (c *padChunk) fillColumn(points *group.Matrix, table *group.BaseTable, colu
 		c.randomizers = batch.DrawScalars(c.rowCount)
 	}
 	points.VarTimeMultiplyBases(table.Slice(column, column+1), c.randomizers)
-	c.columns[column] = group.AcquireBlock()
+	c.columns[column] = blockpool.Acquire[group.CompactPoint]()
 	points.Store(c.columns[column][:c.rowCount])
 }
 
@@ -57,7 +51,7 @@ func (c *padChunk) wipe() {
 	for _, block := range c.columns {
 		if block != nil {
 			clear(block[:c.rowCount])
-			group.ReleaseBlock(block)
+			blockpool.Release(block)
 		}
 	}
 	clear(c.columns[:])
@@ -84,7 +78,7 @@ type Pool struct {
 func NewPool(key *elgamal.PublicKey) *Pool { return &Pool{key: key} }
 
 // Grow precomputes the pads that the pool lacks for rowCount rows and the generators of a
-// proof, and reserves memory for verifying a chain. Finished work survives cancellation.
+// proof. Finished work survives cancellation.
 func (p *Pool) Grow(ctx context.Context, rowCount int) error {
 	p.mutex.Lock()
 	count := max(0, parallel.CountBlocks(rowCount, chunkRowCount))
@@ -96,10 +90,7 @@ func (p *Pool) Grow(ctx context.Context, rowCount int) error {
 	if err := fillChunks(ctx, p.key.GetBaseTable(rowCount), chunks); err != nil {
 		return err
 	}
-	if err := bayergroth.PrecomputeConstants(ctx, rowCount); err != nil {
-		return err
-	}
-	return group.ReserveBlocks(ctx, min(verifiedColumnCount*count, maxReservedBlockCount))
+	return bayergroth.PrecomputeConstants(ctx, rowCount)
 }
 
 // takeChunks removes the chunks for rowCount rows from the pool, and adds empty ones if it has too few.

@@ -10,6 +10,8 @@ import (
 	"petrel.example/petrel/internal/crypto/contenthash"
 	"petrel.example/petrel/internal/crypto/elgamal"
 	"petrel.example/petrel/internal/crypto/group"
+	"petrel.example/petrel/internal/crypto/msm"
+	"petrel.example/petrel/internal/platform/blockpool"
 )
 
 // weights holds c_1 = 2 and c_j = 2·w_j, for hashed 128-bit integers w_2 to w_9.
@@ -86,4 +88,37 @@ func (c encodedColumn) scatterRows(source encodedColumn, destinations []uint32) 
 	for i, destination := range destinations {
 		*(*encoding)(c[int(destination)*group.PointSize:]) = encoding(source[i*group.PointSize:])
 	}
+}
+
+// pointColumn holds one decoded point for each row.
+type pointColumn = blockpool.Array[group.CompactPoint]
+
+func newPointColumn(rowCount int) *pointColumn {
+	return blockpool.NewArray[group.CompactPoint](rowCount)
+}
+
+// scatterPoints copies source[i] to row destinations[i] of target.
+func scatterPoints(target *pointColumn, source []group.CompactPoint, destinations []uint32) {
+	for i, destination := range destinations {
+		*target.At(int(destination)) = source[i]
+	}
+}
+
+// DecodedProjection holds the points of a projection. It is immutable and public.
+type DecodedProjection struct {
+	columns [bayergroth.ColumnCount]*pointColumn
+}
+
+func (p *DecodedProjection) getPoint(row, column int) *group.CompactPoint {
+	return p.columns[column].At(row)
+}
+
+func (p *DecodedProjection) listColumns() (readers []msm.ColumnReader) {
+	for _, column := range p.columns {
+		readers = append(readers, func(points *group.Matrix, _ *batch.Buffer, start, end int) error {
+			points.LoadEach(end-start, 1, func(index int) *group.CompactPoint { return column.At(start + index) })
+			return nil
+		})
+	}
+	return readers
 }

@@ -17,12 +17,7 @@ import (
 
 // proofState is what a Shuffler prepares before it knows the chain.
 type proofState struct {
-	// These serve every proof.
-	sources     []uint32 // The input index of each output row.
-	output      [bayergroth.ColumnCount][]group.CompactPoint
-	inputColumn encodedColumn // Memory for one column of the input projection.
-	inputHashA  [32]byte
-	hasColumnA  bool // Whether inputHashA and output[0] are set.
+	sources []uint32 // The input index of each output row.
 
 	// These serve one proof, and are nil until the next is prepared.
 	prover  *bayergroth.Prover
@@ -37,14 +32,11 @@ func (p *proofState) wipe() {
 	*p = proofState{}
 }
 
-// prepareProof fills what is missing and possible in s.proofState.
+// prepareProof fills what is missing in s.proofState.
 func (s *Shuffler) prepareProof(ctx context.Context) (err error) {
 	state := &s.proofState
 	if state.sources == nil {
-		state.sources, state.inputColumn = invertPermutation(s.destinations), allocateResident[byte](s.rowCount*group.PointSize)
-		for column := range state.output {
-			state.output[column] = allocateResident[group.CompactPoint](s.rowCount)
-		}
+		state.sources = invertPermutation(s.destinations)
 	}
 	if state.prover == nil {
 		if state.prover, err = bayergroth.NewProver(ctx, state.sources); err != nil {
@@ -52,11 +44,7 @@ func (s *Shuffler) prepareProof(ctx context.Context) (err error) {
 		}
 		state.columnB = allocateResident[byte](s.rowCount * group.PointSize)
 	}
-	if !state.hasColumnA && s.shuffledCount.Load() > 0 {
-		err = s.recoverInputA(ctx)
-		state.hasColumnA = err == nil
-	}
-	return err
+	return nil
 }
 
 func invertPermutation(permutation []uint32) []uint32 {
@@ -71,21 +59,36 @@ func invertPermutation(permutation []uint32) []uint32 {
 	return inverse
 }
 
-// Prove projects the shuffle under the weights of chain, and proves it as the stage of
-// operator at position. The caller must have checked that chain contains that stage.
-// Every call uses fresh randomness, so it may be repeated for other chains, also after a
-// cancelled call.
+// ProofRequest asks for the proof of the stage of Operator at Position in Chain.
+type ProofRequest struct {
+	Chain              Chain
+	Position, Operator int
+	// PublishB receives column B of the output projection as soon as it exists, except at the
+	// last position. It may keep the column but not modify it.
+	PublishB func(column []byte) error
+	// PublishHint, if set at position 1, receives the column of a Hint. It must not keep it.
+	PublishHint func(column []byte) error
+}
+
+// Proof is a proof of shuffle with its projections, which are zero or nil at the ends of the chain.
+type Proof struct {
+	Data                      []byte
+	Input, Output             Projection
+	InputPoints, OutputPoints *DecodedProjection
+}
+
+// Prove projects the shuffle under the weights of the chain, and proves it. The caller must
+// have checked that the chain contains this shuffle. Every call uses fresh randomness, so it
+// may be repeated for other chains, also after a cancelled call. The functions of request run
+// concurrently with the rest of the proof, and Prove waits for them.
 //
-// Except at the last position, Prove passes column B of the output projection to
-// publishB as soon as it exists. publishB may keep the column but not modify it. It
-// runs concurrently with the rest of the proof, and Prove waits for it.
-//
-// The output projection is computed from the points that ShuffleColumn returned, so it
-// is a public function of them. The input projection is computed backwards from it, so
-// the statement is true whatever the predecessor sent or claims.
-func (s *Shuffler) Prove(ctx context.Context, chain Chain, position, operator int, publishB func(column []byte) error) (input, output Projection, proof []byte, err error) {
+// The output projection is computed from the points that ShuffleColumn returned, so it is a
+// public function of them. Column A of the input projection is the one that was consumed, and
+// column B is computed backwards from the output projection. So the statement is true whatever
+// the predecessor sent or claims.
+func (s *Shuffler) Prove(ctx context.Context, request ProofRequest) (proof *Proof, err error) {
 	err = s.useSecrets(ctx, func(ctx context.Context) error {
-		if err := s.checkProvable(chain, position); err != nil {
+		if err := s.checkProvable(request.Chain, request.Position); err != nil {
 			return err
 		}
 		s.proofMutex.Lock()
@@ -93,13 +96,10 @@ func (s *Shuffler) Prove(ctx context.Context, chain Chain, position, operator in
 		if err := s.prepareProof(ctx); err != nil {
 			return err
 		}
-		input, output, proof, err = s.provePrepared(ctx, newProjectedChain(s.pool.key, chain), position, operator, publishB)
+		proof, err = s.provePrepared(ctx, request)
 		return err
 	})
-	if err != nil {
-		return Projection{}, Projection{}, nil, err
-	}
-	return input, output, proof, nil
+	return proof, err
 }
 
 func (s *Shuffler) checkProvable(chain Chain, position int) error {
@@ -114,41 +114,53 @@ func (s *Shuffler) checkProvable(chain Chain, position int) error {
 	return chain.checkPosition(position)
 }
 
-func (s *Shuffler) provePrepared(ctx context.Context, chain *projectedChain, position, operator int, publishB func([]byte) error) (input, output Projection, proof []byte, err error) {
-	state := &s.proofState
-	prover, columnB := state.prover, state.columnB
+func (s *Shuffler) provePrepared(ctx context.Context, request ProofRequest) (_ *Proof, err error) {
+	state, chain, proof := &s.proofState, newProjectedChain(s.pool.key, request.Chain), new(Proof)
+	prover, columnB, outputB := state.prover, state.columnB, newPointColumn(s.rowCount)
 	state.prover, state.columnB = nil, nil
-	defer prover.Discard()
+	defer func() {
+		if prover.Discard(); err != nil || proof.OutputPoints == nil {
+			outputB.Discard()
+		}
+	}()
+	output := &DecodedProjection{[...]*pointColumn{s.outputA, outputB}}
 
 	// One core builds the table of Y_c/2 while the others start on the projection.
 	getHalfKeyTable := sync.OnceValue(func() *group.BaseTable {
 		halfKey := batch.MultiplyPoint(group.HalveScalar(new(group.Scalar), batch.NewScalar(1)), chain.projectedKey)
 		return group.NewBaseTable([]*group.Point{halfKey}, s.rowCount)
 	})
-	if position > 1 {
+	if request.Position > 1 || request.PublishHint != nil {
 		go getHalfKeyTable()
 	}
-	if err := s.projectOutput(ctx, chain.weights, columnB); err != nil {
-		return input, output, nil, err
+	if err := s.projectOutput(ctx, chain.weights, columnB, outputB); err != nil {
+		return nil, err
 	}
 
 	tasks, ctx := errgroup.WithContext(ctx)
-	if position < chain.Length {
-		tasks.Go(func() error { return publishB(columnB) })
-		output = Projection{A: s.outputHashA, B: contenthash.Sum(columnB)}
+	if request.Position < chain.Length {
+		tasks.Go(func() error { return request.PublishB(columnB) })
+		proof.Output, proof.OutputPoints = Projection{A: s.outputHashA, B: contenthash.Sum(columnB)}, output
 	}
 	tasks.Go(func() (err error) {
-		if position > 1 {
-			input.A = state.inputHashA
-			if input.B, err = s.recoverInputB(ctx, getHalfKeyTable()); err != nil {
+		if request.Position > 1 {
+			inputB := newPointColumn(s.rowCount)
+			if err := s.recoverInputB(ctx, getHalfKeyTable(), outputB, inputB); err != nil {
 				return err
 			}
+			proof.Input = Projection{A: s.inputHashA, B: contenthash.Sum(s.getInputBuffer())}
+			proof.InputPoints = &DecodedProjection{[...]*pointColumn{s.inputA, inputB}}
+		} else if request.PublishHint != nil {
+			if err := s.recoverInputB(ctx, getHalfKeyTable(), outputB, nil); err != nil {
+				return err
+			}
+			tasks.Go(func() error { return request.PublishHint(s.getInputBuffer()) })
 		}
-		if err := doublePoints(ctx, state.output[1]); err != nil {
+		if err := s.doublePoints(ctx, outputB); err != nil {
 			return err
 		}
-		proof, err = prover.Prove(ctx, chain.newStatement(position, operator, input, output), bayergroth.Witness{
-			Output: state.output,
+		proof.Data, err = prover.Prove(ctx, chain.newStatement(request.Position, request.Operator, proof.Input, proof.Output), bayergroth.Witness{
+			GetOutput: output.getPoint,
 			GetRandomizer: func(row int) *group.Scalar {
 				source := int(state.sources[row])
 				return &s.getRandomizers(source, source+1)[0]
@@ -156,13 +168,14 @@ func (s *Shuffler) provePrepared(ctx context.Context, chain *projectedChain, pos
 		})
 		return err
 	})
-	err = tasks.Wait()
-	return input, output, proof, err
+	if err := tasks.Wait(); err != nil {
+		return nil, err
+	}
+	return proof, nil
 }
 
-// projectOutput writes column B of the output projection to columnB, and leaves the
-// halves of its points in s.proofState.output[1].
-func (s *Shuffler) projectOutput(ctx context.Context, weights *weights, columnB encodedColumn) error {
+// projectOutput writes column B of the output projection to columnB, and the halves of its points to halves.
+func (s *Shuffler) projectOutput(ctx context.Context, weights *weights, columnB encodedColumn, halves *pointColumn) error {
 	return batch.ForEachBlock(ctx, s.rowCount, func(space *batch.Workspace, start, end int) error {
 		columns, encodings := space.GetMatrices(elgamal.KeyCount), space.Buffer.Resize((end-start)*group.PointSize)
 		for j, column := range columns {
@@ -172,63 +185,37 @@ func (s *Shuffler) projectOutput(ctx context.Context, weights *weights, columnB 
 		space.Points.EncodeDoubled(encodings)
 		columnB.scatterRows(encodings, s.destinations[start:end])
 		space.Points.Store(space.Block[:end-start])
-		scatterPoints(s.proofState.output[1], space.Block[:], s.destinations[start:end])
+		scatterPoints(halves, space.Block[:], s.destinations[start:end])
 		return nil
 	})
 }
 
-// recoverInputA hashes column A of the input projection, A_i = A'_destination(i) - s_i·G,
-// and copies column A of the output to s.proofState.output[0].
-func (s *Shuffler) recoverInputA(ctx context.Context) error {
-	state, table := &s.proofState, s.pool.key.GetBaseTable(s.rowCount).Slice(0, 1)
-	err := batch.ForEachBlock(ctx, s.rowCount, func(space *batch.Workspace, start, end int) error {
-		scatterPoints(state.output[0], s.getPoints(0, start, end), s.destinations[start:end])
-		s.removePads(space, state.output[0], table, start, end).Encode(state.inputColumn.getRows(start, end))
+// recoverInputB computes column B of the input projection, B_i = B'_destination(i) - s_i·Y_c, from
+// the halves of B'. It writes the encodings to the input buffer, and the points to inputB unless that is nil.
+func (s *Shuffler) recoverInputB(ctx context.Context, halfKeyTable *group.BaseTable, halves, inputB *pointColumn) error {
+	encodings := s.getInputBuffer()
+	return batch.ForEachBlock(ctx, s.rowCount, func(space *batch.Workspace, start, end int) error {
+		// A loop of plain copies lets the cache misses overlap.
+		for i, destination := range s.destinations[start:end] {
+			space.Block[i] = *halves.At(int(destination))
+		}
+		space.Points.Load(space.Block[:end-start], 1)
+		space.Operand.VarTimeMultiplyBases(halfKeyTable, s.getRandomizers(start, end))
+		space.Points.Subtract(&space.Points, &space.Operand)
+		space.Points.EncodeDoubled(encodings.getRows(start, end))
+		if inputB != nil {
+			space.Points.Double(&space.Points)
+			space.Points.Store(inputB.Slice(start, end))
+		}
 		return nil
 	})
-	if err == nil {
-		state.inputHashA = contenthash.Sum(state.inputColumn)
-	}
-	return err
 }
 
-// recoverInputB hashes column B of the input projection, B_i = B'_destination(i) - s_i·Y_c.
-// It works on the halves that projectOutput left.
-func (s *Shuffler) recoverInputB(ctx context.Context, halfKeyTable *group.BaseTable) ([32]byte, error) {
-	state := &s.proofState
-	err := batch.ForEachBlock(ctx, s.rowCount, func(space *batch.Workspace, start, end int) error {
-		s.removePads(space, state.output[1], halfKeyTable, start, end).EncodeDoubled(state.inputColumn.getRows(start, end))
-		return nil
-	})
-	if err != nil {
-		return [32]byte{}, err
-	}
-	return contenthash.Sum(state.inputColumn), nil
-}
-
-// removePads returns output[destination(i)] - s_i·base for input rows i in [start, end).
-func (s *Shuffler) removePads(space *batch.Workspace, output []group.CompactPoint, base *group.BaseTable, start, end int) *group.Matrix {
-	// A loop of plain copies lets the cache misses overlap.
-	for i, destination := range s.destinations[start:end] {
-		space.Block[i] = output[destination]
-	}
-	space.Points.Load(space.Block[:end-start], 1)
-	space.Operand.VarTimeMultiplyBases(base, s.getRandomizers(start, end))
-	space.Points.Subtract(&space.Points, &space.Operand)
-	return &space.Points
-}
-
-func scatterPoints(target, source []group.CompactPoint, destinations []uint32) {
-	for i, destination := range destinations {
-		target[destination] = source[i]
-	}
-}
-
-func doublePoints(ctx context.Context, points []group.CompactPoint) error {
-	return batch.ForEachBlock(ctx, len(points), func(space *batch.Workspace, start, end int) error {
-		space.Points.Load(points[start:end], 1)
+func (s *Shuffler) doublePoints(ctx context.Context, points *pointColumn) error {
+	return batch.ForEachBlock(ctx, s.rowCount, func(space *batch.Workspace, start, end int) error {
+		space.Points.Load(points.Slice(start, end), 1)
 		space.Points.Double(&space.Points)
-		space.Points.Store(points[start:end])
+		space.Points.Store(points.Slice(start, end))
 		return nil
 	})
 }

@@ -85,10 +85,11 @@ func TestOutputProjectionIsThatOfTheSentList(t *testing.T) {
 	const rowCount = 9
 	for name, disturb := range map[string]func(shuffler *shuffle.Shuffler, consumed []byte){
 		"the predecessor sends one list and signs another": func(_ *shuffle.Shuffler, consumed []byte) {
+			cryptotest.AddToPoint(prooftest.GetPoint(consumed, 3, 0), publicKey.GetBases()[0])
 			cryptotest.AddToPoint(prooftest.GetPoint(consumed, 3, 4), publicKey.GetBases()[0])
 		},
 		"a pad is corrupted in memory": func(shuffler *shuffle.Shuffler, _ []byte) {
-			*shuffler.GetPoint(3, 0), *shuffler.GetPoint(3, 4) = *group.CompactIdentity, *group.CompactIdentity
+			*shuffler.GetPoint(3, 4) = *group.CompactIdentity
 		},
 	} {
 		signed, shuffler := drawList(rowCount), newShuffler(t, newFullPool(t, rowCount), rowCount)
@@ -125,11 +126,11 @@ func TestEveryProofHasFreshRandomness(t *testing.T) {
 
 	errPublish := errors.New("injected publication error")
 	ctx, cancel := context.WithCancel(t.Context())
-	if _, _, _, err := c.shufflers[0].Prove(ctx, chain, 1, 1, func([]byte) error { return errPublish }); !errors.Is(err, errPublish) {
+	if _, err := c.shufflers[0].Prove(ctx, shuffle.ProofRequest{Chain: chain, Position: 1, PublishB: func([]byte) error { return errPublish }}); !errors.Is(err, errPublish) {
 		t.Errorf("Prove returned %v, expected the error of publishB", err)
 	}
 	cancel()
-	if _, _, _, err := c.shufflers[0].Prove(ctx, chain, 1, 1, nil); !errors.Is(err, context.Canceled) {
+	if _, err := c.shufflers[0].Prove(ctx, shuffle.ProofRequest{Chain: chain, Position: 1}); !errors.Is(err, context.Canceled) {
 		t.Errorf("Prove returned %v, expected context.Canceled", err)
 	}
 
@@ -155,4 +156,17 @@ func TestPrefixOfAChainProvesForAnotherSuffix(t *testing.T) {
 	}
 	stages[0] = abandoned[0]
 	requireBlame(t, verifyStages(newVerifier(retry.lists), stages), 1, nil)
+}
+
+func TestOwnProjectionsReplaceTheirColumns(t *testing.T) {
+	c := runCascade(t, drawList(300), 3)
+	stages := c.proveStages()
+	stages[1] = proveOwnStage(c.shufflers[1], c.lists[2], newChain(c.lists), 2)
+	stages[0].A, stages[0].B, stages[1].A, stages[1].B = nil, nil, nil, nil
+	// The points outlive a proof for another chain, and the shuffler.
+	proveStage(c.shufflers[1], c.lists[2], newChain(c.lists[:3]), 2)
+	c.shufflers[1].Discard()
+	if err := verifyStages(newVerifier(c.lists), stages); err != nil {
+		t.Error(err)
+	}
 }

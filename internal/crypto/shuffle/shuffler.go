@@ -41,9 +41,11 @@ type Shuffler struct {
 	columnMutex   sync.Mutex // Held by ShuffleColumn.
 	hasFailed     atomic.Bool
 	shuffledCount atomic.Int32 // The number of finished columns.
-	outputHashA   [32]byte     // Set before shuffledCount becomes 1.
-	// getColumnBuffer returns the memory for the results of ShuffleColumn.
-	getColumnBuffer func() encodedColumn
+	// These are column A of both lists. They are fixed once shuffledCount is 1.
+	inputA, outputA         *pointColumn
+	inputHashA, outputHashA [32]byte
+	// These return the memory for the encodings of one column of each list.
+	getInputBuffer, getColumnBuffer func() encodedColumn
 
 	proofMutex sync.Mutex // Held while proofState is in use.
 	proofState proofState
@@ -57,7 +59,8 @@ func (p *Pool) NewShuffler(rowCount int) (*Shuffler, error) {
 	}
 	s := &Shuffler{pool: p, rowCount: rowCount, destinations: drawPermutation(rowCount), chunks: p.takeChunks(rowCount)}
 	s.lifetime, s.endLifetime = context.WithCancel(context.Background())
-	s.getColumnBuffer = sync.OnceValue(func() encodedColumn { return allocateResident[byte](rowCount * group.PointSize) })
+	allocateColumn := func() encodedColumn { return allocateResident[byte](rowCount * group.PointSize) }
+	s.getInputBuffer, s.getColumnBuffer = sync.OnceValue(allocateColumn), sync.OnceValue(allocateColumn)
 	return s, nil
 }
 
@@ -87,8 +90,7 @@ func (s *Shuffler) useSecrets(ctx context.Context, run func(ctx context.Context)
 
 // Precompute does all work that needs no further input: the pads that the pool
 // lacked, in column order, and the part of the next proof that does not depend on
-// the chain. It is optional, and may run concurrently with ShuffleColumn. More of
-// the proof is possible once column 0 is shuffled, so call it again then.
+// the chain. It is optional, and may run concurrently with ShuffleColumn.
 func (s *Shuffler) Precompute(ctx context.Context) error {
 	return s.useSecrets(ctx, func(ctx context.Context) error {
 		s.getColumnBuffer()
@@ -135,9 +137,20 @@ func (s *Shuffler) addPads(ctx context.Context, column int, input *elgamal.Colum
 		return err
 	}
 	table, output := s.pool.key.GetBaseTable(s.rowCount), s.getColumnBuffer()
+	readInput := func(space *batch.Workspace, start, end int) error {
+		return input.ReadRows(&space.Operand, &space.Buffer, start, end, column, column+1)
+	}
+	if column == 0 {
+		s.inputA, s.outputA = newPointColumn(s.rowCount), newPointColumn(s.rowCount)
+		// The proof names the hash of column A, which must be that of exactly the consumed bytes.
+		consumed := s.getInputBuffer()
+		readInput = func(space *batch.Workspace, start, end int) error {
+			return input.ReadFirstColumn(&space.Operand, consumed.getRows(start, end), start)
+		}
+	}
 	err := batch.ForEachBlock(ctx, s.rowCount, func(space *batch.Workspace, start, end int) error {
 		s.chunks[start/chunkRowCount].fillColumn(&space.Points, table, column)
-		if err := input.ReadRows(&space.Operand, &space.Buffer, start, end, column, column+1); err != nil {
+		if err := readInput(space, start, end); err != nil {
 			return err
 		}
 		s.hasUsedPad.Store(true)
@@ -147,13 +160,17 @@ func (s *Shuffler) addPads(ctx context.Context, column int, input *elgamal.Colum
 		space.Points.Store(points)
 		space.Points.Encode(encodings)
 		output.scatterRows(encodings, s.destinations[start:end])
+		if column == 0 {
+			space.Operand.Store(s.inputA.Slice(start, end))
+			scatterPoints(s.outputA, points, s.destinations[start:end])
+		}
 		return nil
 	})
 	if err != nil {
 		return err
 	}
 	if column == 0 {
-		s.outputHashA = contenthash.Sum(output)
+		s.inputHashA, s.outputHashA = contenthash.Sum(s.getInputBuffer()), contenthash.Sum(output)
 	}
 	s.shuffledCount.Add(1)
 	return nil
@@ -190,6 +207,9 @@ func (s *Shuffler) Discard() {
 	}
 	if s.hasFailed.Load() {
 		clear(s.getColumnBuffer()) // A partial column shows where the first input rows went.
+		if s.shuffledCount.Load() == 0 {
+			s.outputA.Discard()
+		}
 	}
 	clear(s.destinations)
 	s.proofState.wipe()

@@ -142,7 +142,7 @@ func TestNoColumnIsShuffledTwiceOrOutOfOrder(t *testing.T) {
 		if output, err := shuffler.ShuffleColumn(t.Context(), test.shuffledCount, cryptotest.OpenColumns(list)); output != nil || !errors.Is(err, shuffle.ErrConsumed) {
 			t.Errorf("%s: the next call got %d bytes and error %v, expected ErrConsumed", name, len(output), err)
 		}
-		if _, _, _, err := shuffler.Prove(t.Context(), newChain([][]byte{list, list}), 1, 1, nil); !errors.Is(err, shuffle.ErrConsumed) {
+		if _, err := shuffler.Prove(t.Context(), shuffle.ProofRequest{Chain: newChain([][]byte{list, list}), Position: 1}); !errors.Is(err, shuffle.ErrConsumed) {
 			t.Errorf("%s: Prove returned %v, expected ErrConsumed", name, err)
 		}
 	}
@@ -218,7 +218,7 @@ func TestDiscardWipesTheSecrets(t *testing.T) {
 		t.Error("a secret survives Discard")
 	}
 	_, columnErr := shuffler.ShuffleColumn(t.Context(), 0, cryptotest.OpenColumns(c.lists[0]))
-	_, _, _, proofErr := shuffler.Prove(t.Context(), newChain(c.lists), 1, 1, nil)
+	_, proofErr := shuffler.Prove(t.Context(), shuffle.ProofRequest{Chain: newChain(c.lists), Position: 1})
 	for _, err := range []error{columnErr, proofErr, shuffler.Precompute(t.Context())} {
 		if !errors.Is(err, shuffle.ErrConsumed) {
 			t.Errorf("a call after Discard returned %v, expected ErrConsumed", err)
@@ -236,18 +236,18 @@ func TestWrongRowCountsAndPositionsAreRefused(t *testing.T) {
 	c := runCascade(t, drawList(3), 1)
 	for _, list := range [][]byte{drawList(2), drawList(4)} {
 		_, columnErr := newShuffler(t, pool, 3).ShuffleColumn(t.Context(), 0, cryptotest.OpenColumns(list))
-		_, _, _, proofErr := c.shufflers[0].Prove(t.Context(), newChain([][]byte{list, list}), 1, 1, nil)
+		_, proofErr := c.shufflers[0].Prove(t.Context(), shuffle.ProofRequest{Chain: newChain([][]byte{list, list}), Position: 1})
 		_, projectionErr := shuffle.Project(t.Context(), newChain(c.lists), cryptotest.OpenColumns(list))
 		if columnErr == nil || proofErr == nil || projectionErr == nil {
 			t.Errorf("errors for a list of %d bytes are %v, %v and %v", len(list), columnErr, proofErr, projectionErr)
 		}
 	}
 	for _, position := range []int{0, 2} {
-		if _, _, _, err := c.shufflers[0].Prove(t.Context(), newChain(c.lists), position, 1, nil); err == nil {
+		if _, err := c.shufflers[0].Prove(t.Context(), shuffle.ProofRequest{Chain: newChain(c.lists), Position: position}); err == nil {
 			t.Errorf("Prove accepted position %d", position)
 		}
 	}
-	if _, _, _, err := newShuffler(t, pool, 3).Prove(t.Context(), newChain(c.lists), 1, 1, nil); !errors.Is(err, shuffle.ErrColumnOrder) {
+	if _, err := newShuffler(t, pool, 3).Prove(t.Context(), shuffle.ProofRequest{Chain: newChain(c.lists), Position: 1}); !errors.Is(err, shuffle.ErrColumnOrder) {
 		t.Errorf("Prove before the shuffle returned %v, expected ErrColumnOrder", err)
 	}
 }

@@ -47,6 +47,9 @@ type Stage struct {
 	// IsTrusted skips the proof, but not the links. Set it only if this process made
 	// the stage, for this chain.
 	IsTrusted bool
+	// InputPoints and OutputPoints, if set, are those of the Proof of a trusted stage.
+	// They replace the columns with the same hashes, which saves decoding them.
+	InputPoints, OutputPoints *DecodedProjection
 }
 
 func (s Stage) blame(cause error) error {

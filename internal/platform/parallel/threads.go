@@ -2,35 +2,46 @@ package parallel
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
 // idleThreadTimeout is how long a thread with a nice value waits for another loop.
 const idleThreadTimeout = 5 * time.Second
 
-// idleThreads maps each nice value to the chan func() on which its idle threads receive.
-var idleThreads sync.Map
+// threadPool is the idle threads with one nice value.
+type threadPool struct {
+	tasks     chan func()
+	idleCount atomic.Int32
+}
+
+// threadPools maps each nice value to its *threadPool.
+var threadPools sync.Map
 
 // startWithNiceness runs task on a thread with the given nice value. Threads are reused,
 // because a round has hundreds of loops, and starting a thread takes about 0.1 ms.
 func startWithNiceness(niceness int, task func()) {
-	entry, _ := idleThreads.LoadOrStore(niceness, make(chan func()))
-	tasks := entry.(chan func())
+	entry, _ := threadPools.LoadOrStore(niceness, &threadPool{tasks: make(chan func())})
+	pool := entry.(*threadPool)
 	select {
-	case tasks <- task:
+	case pool.tasks <- task:
 	default:
-		go runThread(niceness, task, tasks)
+		go func() {
+			for setNiceness(niceness); task != nil; task = pool.waitForTask() {
+				task()
+			}
+		}()
 	}
 }
 
-func runThread(niceness int, task func(), tasks <-chan func()) {
-	setNiceness(niceness)
-	for {
-		task()
+// waitForTask returns nil if the calling thread should exit.
+func (p *threadPool) waitForTask() (task func()) {
+	defer p.idleCount.Add(-1)
+	if int(p.idleCount.Add(1)) <= 3*getCoreCount() {
 		select {
-		case task = <-tasks:
+		case task = <-p.tasks:
 		case <-time.After(idleThreadTimeout):
-			return
 		}
 	}
+	return task
 }

@@ -15,7 +15,6 @@ import (
 	"petrel.example/petrel/internal/crypto/shuffle"
 	"petrel.example/petrel/internal/machine/cascade"
 	"petrel.example/petrel/internal/peer/bulk"
-	"petrel.example/petrel/internal/platform/parallel"
 	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/protocol"
 )
@@ -64,16 +63,33 @@ func (r *round) openFile(name cascade.File) *workFile {
 	if name == (cascade.File{}) || r.files[name] != nil {
 		return r.files[name]
 	}
-	kind := fileKinds[name.Kind]
-	file := &workFile{File: r.Files.Open(GetFileName(r.number, name), kind.getSize(name.RowCount)), isPublished: kind.isPublished, preparedShares: map[roundrecord.Slice]*preparedShare{}}
+	kind, open := fileKinds[name.Kind], r.Files.Open
+	if r.isKeptInMemory(name) {
+		open = r.Files.OpenInMemory
+	}
+	file := &workFile{File: open(GetFileName(r.number, name), kind.getSize(name.RowCount)), isPublished: kind.isPublished, preparedShares: map[roundrecord.Slice]*preparedShare{}}
 	if file.writer = file.File; r.WrapOutput != nil {
 		file.writer = r.WrapOutput(name, file.File)
 	}
 	if kind.columnCount > 0 {
-		file.columns = elgamal.NewColumns(file.NewReader(r.ctx), name.RowCount, kind.columnCount)
+		file.columns = elgamal.NewColumns(prefixReader{r.ctx, file.File}, name.RowCount, kind.columnCount)
 	}
 	r.files[name] = file
 	return file
+}
+
+// prefixReader blocks until all bytes up to the end of a read have arrived. Package msm
+// requires that, although a peer can send the pieces of a file in any order.
+type prefixReader struct {
+	ctx  context.Context
+	file *bulk.File
+}
+
+func (r prefixReader) ReadAt(buffer []byte, offset int64) (int, error) {
+	if err := r.file.WaitForSize(r.ctx, offset+int64(len(buffer))); err != nil {
+		return 0, err
+	}
+	return r.file.NewReader(r.ctx).ReadAt(buffer, offset)
 }
 
 func (r *round) openFiles(names []cascade.File) (files []*workFile) {
@@ -173,28 +189,5 @@ func (r *round) checkFiles(cascade.CheckFiles) work {
 			return cascade.Done{}, errDamagedFiles
 		}
 		return cascade.Done{}, nil
-	}
-}
-
-// preloadFile reports no decoding error: the job that uses the file finds it again, and names its author.
-func (r *round) preloadFile(job cascade.Preload) work {
-	file := r.openFile(job.File)
-	if isLastList := job.File.Kind == cascade.ListFile && job.File.Operator != 0; isLastList {
-		file.columns.EnableLargeCache()
-		context.AfterFunc(r.ctx, file.releaseColumns) // The round may have released its files already.
-	} else if job.File.RowCount > r.MaxCachedRowCount {
-		return func(context.Context) (cascade.Done, error) { return cascade.Done{}, nil }
-	}
-	preload := func(ctx context.Context) { file.columns.Preload(ctx) }
-	return func(ctx context.Context) (cascade.Done, error) {
-		if job.File.Kind != cascade.ListFile {
-			return cascade.Done{}, r.runInBackground(ctx, file, file.Size, preload)
-		}
-		// A list is decoded while it arrives.
-		err := file.WaitForSize(ctx, 1)
-		if err == nil {
-			preload(parallel.WithNiceness(ctx, backgroundNiceness))
-		}
-		return cascade.Done{}, err
 	}
 }

@@ -73,6 +73,7 @@ type Mixer struct {
 	mutex            sync.Mutex
 	rounds           map[uint64]*round
 	cancelPrecompute context.CancelFunc
+	lastRowCount     int // Of the latest round.
 }
 
 // New returns an idle mixer.
@@ -103,6 +104,7 @@ func (m *Mixer) Start(job cascade.Job) {
 	switch job := job.(type) {
 	case cascade.OpenInput:
 		m.cancelPrecompute()
+		m.lastRowCount = job.Output.RowCount
 		startTask(m, job, (*round).openInput)
 	case cascade.Fetch:
 		startTask(m, job, (*round).fetchFile)

@@ -9,6 +9,7 @@ import (
 	"petrel.example/petrel/internal/crypto/elgamal"
 	"petrel.example/petrel/internal/machine/cascade"
 	"petrel.example/petrel/internal/peer/bulk"
+	"petrel.example/petrel/internal/platform/blockpool"
 	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/protocol"
 )
@@ -52,27 +53,23 @@ func (r *round) sortOutputs(job cascade.SortOutputs) work {
 	}
 	takeFile := r.takeOutputsFile(rowCount)
 	return func(ctx context.Context) (cascade.Done, error) {
-		payloads := make([]elgamal.Payload, rowCount)
-		remaining := payloads
+		payloads, firstRow := blockpool.NewArray[elgamal.Payload](rowCount), 0
+		defer r.workers.Go(payloads.Discard)
+		// The checks read the same bytes, because a read of a file that has changed on disk fails.
 		for i, name := range job.Plaintexts {
-			if err := decrypt.ExtractPayloads(ctx, files[i].NewReader(ctx), remaining[:name.RowCount]); err != nil {
+			getTarget := func(row int) *elgamal.Payload { return payloads.At(firstRow + row) }
+			if err := decrypt.ExtractPayloads(ctx, files[i].NewReader(ctx), name.RowCount, getTarget); err != nil {
 				return cascade.Done{}, err
 			}
-			remaining = remaining[name.RowCount:]
+			firstRow += name.RowCount
 		}
-		outputs, root := roundrecord.SortOutputs(payloads)
 		output := takeFile()
-		if _, err := output.Write(outputs); err != nil {
-			return cascade.Done{}, err
+		root, err := roundrecord.WriteOutputs(output, rowCount, payloads.At)
+		if err == nil {
+			_, err = r.finishFiles(ctx, output)
 		}
-		if _, err := r.finishFiles(ctx, output); err != nil {
+		if err != nil {
 			return cascade.Done{}, err
-		}
-		// The checks read the same files. One that changed in between would give a wrong header.
-		for _, file := range files {
-			if !file.isIntact(ctx) {
-				return cascade.Done{}, errDamagedFiles
-			}
 		}
 		r.mutex.Lock()
 		defer r.mutex.Unlock()

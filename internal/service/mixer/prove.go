@@ -42,18 +42,21 @@ func (s *stageSecrets) checkChain(stages []roundrecord.Stage, position int) erro
 	return nil
 }
 
-// ownProof is a proof that this process made, with the hashes of the end lists of its chain.
-type ownProof struct {
+// proofID identifies a proof, with the hashes of the end lists of its chain.
+type proofID struct {
 	record              roundrecord.ShuffleProof // Unsigned.
 	firstList, lastList protocol.Hash
 }
 
-// isOwnProof reports whether proveShuffle has made proof.
-func (r *round) isOwnProof(proof ownProof) bool {
-	proof.record.Signature = protocol.Signature{}
+// findOwnProof returns nil unless id is that of the latest proof that proveShuffle has made.
+func (r *round) findOwnProof(id proofID) *shuffle.Proof {
+	id.record.Signature = protocol.Signature{}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return r.ownProofs[proof]
+	if id != r.ownProofID {
+		return nil
+	}
+	return r.ownProof
 }
 
 func (r *round) proveShuffle(job cascade.Prove) work {
@@ -72,9 +75,11 @@ func (r *round) proveShuffle(job cascade.Prove) work {
 			return done, err
 		}
 		last := job.Stages[len(job.Stages)-1]
-		input, output, proof, err := r.secrets.shuffler.Prove(ctx, last.GetChain(r.NetworkID), job.Position, job.Proof.Operator, writeColumnB)
+		proof, err := r.secrets.shuffler.Prove(ctx, shuffle.ProofRequest{
+			Chain: last.GetChain(r.NetworkID), Position: job.Position, Operator: job.Proof.Operator, PublishB: writeColumnB,
+		})
 		if err == nil {
-			_, err = proofFile.writer.Write(proof)
+			_, err = proofFile.writer.Write(proof.Data)
 		}
 		if err == nil {
 			done, err = r.finishFiles(ctx, proofFile, columnB)
@@ -82,13 +87,14 @@ func (r *round) proveShuffle(job cascade.Prove) work {
 		if err != nil {
 			return done, err
 		}
-		done.Input = roundrecord.Projection{A: input.A, B: input.B}
-		done.Output = roundrecord.Projection{A: output.A, B: output.B}
+		done.Input = roundrecord.Projection{A: proof.Input.A, B: proof.Input.B}
+		done.Output = roundrecord.Projection{A: proof.Output.A, B: proof.Output.B}
 		record := roundrecord.ShuffleProof{Round: r.number, Chain: last.ID(), Position: job.Position, Operator: job.Proof.Operator,
 			Input: done.Input, Output: done.Output, Proof: done.Hashes[0]}
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
-		r.ownProofs[ownProof{record, job.Stages[0].InputList, last.OutputList}] = true
+		proof.Data = nil
+		r.ownProofID, r.ownProof = proofID{record, job.Stages[0].InputList, last.OutputList}, proof
 		return done, nil
 	}
 }

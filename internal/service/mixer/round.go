@@ -5,9 +5,11 @@ import (
 	"errors"
 	"sync"
 
+	"petrel.example/petrel/internal/crypto/shuffle"
 	"petrel.example/petrel/internal/machine"
 	"petrel.example/petrel/internal/machine/cascade"
 	"petrel.example/petrel/internal/peer/bulk"
+	"petrel.example/petrel/internal/platform/blockpool"
 	"petrel.example/petrel/internal/platform/parallel"
 	"petrel.example/petrel/protocol"
 )
@@ -22,11 +24,13 @@ type round struct {
 	// Mixer.mutex guards these.
 	cancelByTask map[cascade.Task]context.CancelFunc
 	proofQueues  map[cascade.Task]chan queuedProof // For each VerifyChain.
-	ownProofs    map[ownProof]bool
+	ownProofID   proofID
+	ownProof     *shuffle.Proof
 	files        map[cascade.File]*workFile
 	outputs      map[protocol.Hash]*workFile // By output root.
 	outputsFile  outputsFile
 	transcript   *transcript
+	shuffledFile cascade.File // The input of the latest Shuffle.
 
 	// secretsMutex is held by the one job that uses the shuffle secrets.
 	secretsMutex sync.Mutex
@@ -39,7 +43,6 @@ func newRound(m *Mixer, number uint64) *round {
 		number:       number,
 		cancelByTask: map[cascade.Task]context.CancelFunc{},
 		proofQueues:  map[cascade.Task]chan queuedProof{},
-		ownProofs:    map[ownProof]bool{},
 		files:        map[cascade.File]*workFile{},
 		outputs:      map[protocol.Hash]*workFile{},
 	}
@@ -58,6 +61,7 @@ func (r *round) releaseMemory() {
 	r.secretsMutex.Lock()
 	defer r.secretsMutex.Unlock()
 	r.discardSecrets()
+	blockpool.LimitReserve(maxIdleReserveSize)
 }
 
 // work is the part of a job that runs on its own goroutine. The function that

@@ -64,7 +64,9 @@ func (r *round) createShare(job cascade.CreateShare) work {
 	}
 	prepared, slice := list.openPreparedShare(job.Slice), job.List.GetStage().GetSlice(r.NetworkID, job.Slice)
 	return func(ctx context.Context) (cascade.Done, error) {
-		if err := r.KeyShare.WriteShare(ctx, slice, list.columns, prepared.take(), output.writer); err != nil {
+		share := prepared.take()
+		defer r.workers.Go(share.Discard)
+		if err := r.KeyShare.WriteShare(ctx, slice, list.columns, share, output.writer); err != nil {
 			return cascade.Done{}, err
 		}
 		return r.finishFiles(ctx, output)

@@ -11,17 +11,8 @@ import (
 	"petrel.example/petrel/internal/crypto/elgamal"
 	"petrel.example/petrel/internal/crypto/shuffle"
 	"petrel.example/petrel/internal/machine/cascade"
-	"petrel.example/petrel/internal/platform/parallel"
 	"petrel.example/petrel/protocol"
 )
-
-func (m *Mixer) startPrecompute(rowCount int) {
-	m.cancelPrecompute()
-	ctx, cancel := context.WithCancel(parallel.WithNiceness(m.ctx, backgroundNiceness))
-	m.cancelPrecompute = cancel
-	// Grow fails only when cancelled, and a shuffler computes what the pool lacks.
-	m.workers.Go(func() { m.pool.Grow(ctx, rowCount) })
-}
 
 // discardSecrets requires r.secretsMutex.
 func (r *round) discardSecrets() {
@@ -33,6 +24,7 @@ func (r *round) discardSecrets() {
 
 func (r *round) shuffleList(job cascade.Shuffle) work {
 	input, output, columnA := r.openFile(job.Input), r.openFile(job.Output), r.openFile(job.ColumnA)
+	r.shuffledFile = job.Input
 	return func(ctx context.Context) (done cascade.Done, err error) {
 		r.secretsMutex.Lock()
 		defer r.secretsMutex.Unlock()

@@ -60,7 +60,9 @@ func (r *round) verifyChain(job cascade.VerifyChain) work {
 						return err
 					}
 					verdict.Proofs[record.Position-1] = record
-					proof.stage.IsTrusted = record.Chain == verdict.Chain && r.isOwnProof(ownProof{proof.record, firstList, lastList})
+					if own := r.findOwnProof(proofID{proof.record, firstList, lastList}); own != nil && record.Chain == verdict.Chain {
+						proof.stage.IsTrusted, proof.stage.InputPoints, proof.stage.OutputPoints = true, own.InputPoints, own.OutputPoints
+					}
 					return verifier.AddStage(stagesCtx, proof.stage)
 				case <-stagesCtx.Done():
 					return stagesCtx.Err()
@@ -70,6 +72,9 @@ func (r *round) verifyChain(job cascade.VerifyChain) work {
 		err := stages.Wait()
 		if err == nil {
 			err = verifier.Finish(ctx)
+		}
+		if err == nil {
+			r.workers.Go(r.releaseVerifiedColumns)
 		}
 		if invalid, ok := errors.AsType[*shuffle.InvalidStageError](err); ok {
 			err = rejection{err, invalid.Operator}

@@ -35,11 +35,12 @@ func (n *Network) ShuffleList(input []byte) Shuffle {
 		list = append(list, cryptotest.Must(shuffler.ShuffleColumn(ctx, column, columns))...)
 	}
 	return Shuffle{list, func(chain shuffle.Chain, position, operator int) (result StageProof) {
-		input, _, proof, err := shuffler.Prove(ctx, chain, position, operator, func(column []byte) error {
+		publishB := func(column []byte) error {
 			result.A, result.B = bytes.Clone(list[:len(column)]), bytes.Clone(column)
 			return nil
-		})
-		result.Input, result.Proof = roundrecord.Projection{A: input.A, B: input.B}, cryptotest.Must(proof, err)
+		}
+		proof := cryptotest.Must(shuffler.Prove(ctx, shuffle.ProofRequest{Chain: chain, Position: position, Operator: operator, PublishB: publishB}))
+		result.Input, result.Proof = roundrecord.Projection{A: proof.Input.A, B: proof.Input.B}, proof.Data
 		return result
 	}}
 }

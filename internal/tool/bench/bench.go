@@ -95,7 +95,7 @@ type round struct {
 	encryptions   []elgamal.Encryption
 	input, output []byte // Column-major lists.
 	outputHash    [32]byte
-	proof         []byte
+	proof         *shuffle.Proof
 	shares        []decrypt.Share
 	outputs       []elgamal.Payload
 }
@@ -138,7 +138,7 @@ func (r *round) shuffleInput(ctx context.Context) error {
 		}
 		r.output = append(r.output, encodings...)
 	}
-	_, _, r.proof, err = shuffler.Prove(ctx, r.hashChain(), 1, 1, nil)
+	r.proof, err = shuffler.Prove(ctx, shuffle.ProofRequest{Chain: r.hashChain(), Position: 1, Operator: 1})
 	return err
 }
 
@@ -146,7 +146,7 @@ func (r *round) shuffleInput(ctx context.Context) error {
 // length needs once. It uses the cached generators, as an operator does.
 func (r *round) verifyShuffle(ctx context.Context) error {
 	verifier := shuffle.NewVerifier(r.keys.Committee.GetPublicKey(), r.hashChain(), cryptotest.OpenColumns(r.input), r.openOutput())
-	return cmp.Or(verifier.AddStage(ctx, shuffle.Stage{Position: 1, Operator: 1, Proof: bytes.NewReader(r.proof)}), verifier.Finish(ctx))
+	return cmp.Or(verifier.AddStage(ctx, shuffle.Stage{Position: 1, Operator: 1, Proof: bytes.NewReader(r.proof.Data)}), verifier.Finish(ctx))
 }
 
 func (r *round) openOutput() *elgamal.Columns { return cryptotest.OpenColumns(r.output) }
@@ -181,7 +181,7 @@ func (r *round) combineShares(ctx context.Context) error {
 		return err
 	}
 	r.outputs = make([]elgamal.Payload, len(r.payloads))
-	return decrypt.ExtractPayloads(ctx, bytes.NewReader(plaintexts.Bytes()), r.outputs)
+	return decrypt.ExtractPayloads(ctx, bytes.NewReader(plaintexts.Bytes()), len(r.outputs), func(row int) *elgamal.Payload { return &r.outputs[row] })
 }
 
 func (r *round) checkOutputs(context.Context) error {

@@ -1,0 +1,119 @@
+package mixer
+
+import (
+	"context"
+	"runtime/debug"
+
+	"petrel.example/petrel/internal/crypto/elgamal"
+	"petrel.example/petrel/internal/machine/cascade"
+	"petrel.example/petrel/internal/platform/blockpool"
+	"petrel.example/petrel/internal/platform/parallel"
+)
+
+// This file decides how much memory a round spends to save time.
+
+// Bytes for each row of a round.
+const (
+	requiredRowSize  = 2400 // Without any of the following.
+	lastListRowSize  = 640  // The decoded last list.
+	fullCacheRowSize = 3400 // Every decoded list and column, spare pads, and files in memory.
+
+	// What a round takes from the block pool after the cutoff, with a full cache and with the last list alone.
+	fullCacheReserveRowSize = 2300
+	lastListReserveRowSize  = 640
+)
+
+// maxIdleReserveSize limits the blocks that are kept between rounds. It suffices for 72,000 rows.
+const maxIdleReserveSize = 160 << 20
+
+// fitsMemoryLimit reports whether rowCount rows may each take rowSize more bytes than they require.
+func fitsMemoryLimit(rowCount, rowSize int) bool {
+	const baseSize = 400 << 20
+	return baseSize+int64(rowCount)*int64(requiredRowSize+rowSize) <= debug.SetMemoryLimit(-1)
+}
+
+func (m *Mixer) hasFullCache(rowCount int) bool {
+	return rowCount <= m.MaxCachedRowCount && fitsMemoryLimit(rowCount, fullCacheRowSize)
+}
+
+func hasLastListCache(rowCount int) bool {
+	return rowCount <= elgamal.MaxLargeCacheRowCount && fitsMemoryLimit(rowCount, lastListRowSize)
+}
+
+// startPrecompute prepares pads and memory for the open round. Most of its submissions
+// may arrive in its last seconds, so it expects at least as many as the last small round had.
+func (m *Mixer) startPrecompute(rowCount int) {
+	if m.hasFullCache(m.lastRowCount) {
+		rowCount = max(rowCount, m.lastRowCount)
+	}
+	m.cancelPrecompute()
+	ctx, cancel := context.WithCancel(parallel.WithNiceness(m.ctx, backgroundNiceness))
+	m.cancelPrecompute = cancel
+	// These calls fail only when cancelled, and the round then does what is left.
+	m.workers.Go(func() {
+		m.pool.Grow(ctx, rowCount)
+		switch {
+		case ctx.Err() != nil:
+		case m.hasFullCache(rowCount):
+			blockpool.Reserve(ctx, rowCount*fullCacheReserveRowSize)
+			// Spare pads serve a second attempt at once, or else the next round.
+			m.pool.Grow(ctx, 2*rowCount)
+		case hasLastListCache(rowCount):
+			blockpool.Reserve(ctx, rowCount*lastListReserveRowSize)
+		}
+	})
+}
+
+// isKeptInMemory reports whether a file stays off the disk. No such file enters a transcript.
+func (m *Mixer) isKeptInMemory(file cascade.File) bool {
+	isInputList := file.Kind == cascade.ListFile && file.Operator == 0
+	return (isInputList || file.Kind == cascade.ShareFile) && m.hasFullCache(file.RowCount)
+}
+
+// preloadFile reports no decoding error: the job that uses the file finds it again, and names its author.
+func (r *round) preloadFile(job cascade.Preload) work {
+	file := r.openFile(job.File)
+	isLastList := job.File.Kind == cascade.ListFile && job.File.Operator != 0
+	if isLastList && hasLastListCache(job.File.RowCount) {
+		file.columns.EnableLargeCache()
+		context.AfterFunc(r.ctx, file.releaseColumns) // The round may have released its files already.
+	} else if !r.hasFullCache(job.File.RowCount) {
+		return func(context.Context) (cascade.Done, error) { return cascade.Done{}, nil }
+	}
+	preload := func(ctx context.Context) {
+		if !r.isKnownToProver(job.File) {
+			file.columns.Preload(ctx)
+		}
+	}
+	return func(ctx context.Context) (cascade.Done, error) {
+		if job.File.Kind != cascade.ListFile {
+			return cascade.Done{}, r.runInBackground(ctx, file, file.Size, preload)
+		}
+		// A list is decoded while it arrives.
+		err := file.WaitForSize(ctx, 1)
+		if err == nil {
+			preload(parallel.WithNiceness(ctx, backgroundNiceness))
+		}
+		return cascade.Done{}, err
+	}
+}
+
+// isKnownToProver reports whether the verifier will probably not read a file, because it
+// holds the input or the output of this operator's own shuffle.
+func (r *round) isKnownToProver(file cascade.File) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if file.Kind == cascade.ListFile {
+		return file.Operator == 0 && file == r.shuffledFile
+	}
+	return file.Operator == r.KeyShare.GetOperator() || file.Operator == r.shuffledFile.Operator
+}
+
+// releaseVerifiedColumns recycles the decoded points that only a chain's verifier reads.
+func (r *round) releaseVerifiedColumns() {
+	for name, file := range r.listFiles() {
+		if name.Kind != cascade.ListFile || name.Operator == 0 {
+			file.releaseColumns()
+		}
+	}
+}
