@@ -12,6 +12,7 @@ import (
 	"petrel.example/petrel/internal/peer/bulk"
 	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/internal/service/mixer"
+	"petrel.example/petrel/protocol"
 	"petrel.example/petrel/verify"
 )
 
@@ -34,12 +35,14 @@ func (n *node) startMixer(workPath string) error {
 	n.transport.Handle(bulk.Pattern, fileServer)
 	n.transport.Handle(bulk.PaddingPattern, http.HandlerFunc(bulk.DiscardPadding))
 	n.mixer = mixer.New(mixer.Config{
-		NetworkID:         n.network.ID,
-		Committee:         committee,
-		KeyShare:          n.shareKey.keyShare,
-		Files:             files,
-		Client:            n.transport,
-		ReadColumns:       n.inputSets.ReadColumns,
+		NetworkID: n.network.ID,
+		Committee: committee,
+		KeyShare:  n.shareKey.keyShare,
+		Files:     files,
+		Client:    n.transport,
+		OpenInputList: func(round uint64, root protocol.Hash) (mixer.InputList, error) {
+			return n.inputSets.OpenList(round, root)
+		},
 		CheckEvidence:     n.checkEvidence,
 		Deliver:           n.deliverMixerResult,
 		ReportFailure:     func(err error) { n.jobFaults.reportResult("mix a round", err) },

@@ -42,6 +42,11 @@ func ParseTranscriptRecords(text []byte) (TranscriptRecords, error) {
 // batchHeaderSize is the size in bytes of an encoded BatchHeader.
 const batchHeaderSize = 5*8 + 3*32
 
+// GetBatchRecordSize returns the size in bytes of a batch's entry in BatchesFile.
+func GetBatchRecordSize(header protocol.BatchHeader) int {
+	return batchHeaderSize + header.Count*protocol.SubmissionIDSize
+}
+
 // AppendBatchRecord appends one entry of BatchesFile to destination: header and
 // the IDs of its submissions in body order.
 func AppendBatchRecord(destination []byte, header protocol.BatchHeader, ids []protocol.SubmissionID) []byte {

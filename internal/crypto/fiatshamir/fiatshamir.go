@@ -73,11 +73,22 @@ func NewRandomSeed() (seed Seed) {
 
 // DeriveWeight returns the first 16 bytes of SHA-256(seed || u64be(index)),
 // read as a little-endian integer.
-func (s *Seed) DeriveWeight(index int) (weight ristretto255.Scalar) {
+func (s *Seed) DeriveWeight(index int) ristretto255.Scalar {
 	var input [sha256.Size + 8]byte
 	copy(input[:], s[:])
 	binary.BigEndian.PutUint64(input[sha256.Size:], uint64(index))
-	digest := sha256.Sum256(input[:])
+	return hashToWeight(input[:])
+}
+
+// DeriveKeyedWeight is DeriveWeight with a hash in place of the index.
+func (s *Seed) DeriveKeyedWeight(key [sha256.Size]byte) ristretto255.Scalar {
+	var input [2 * sha256.Size]byte
+	copy(input[copy(input[:], s[:]):], key[:])
+	return hashToWeight(input[:])
+}
+
+func hashToWeight(input []byte) (weight ristretto255.Scalar) {
+	digest := sha256.Sum256(input)
 	clear(digest[WeightSize:])
 	// A value below 2^128 is canonical.
 	_, _ = weight.SetCanonicalBytes(digest[:])

@@ -29,18 +29,23 @@ func (f listFiles) listColumns(rowCount int) (columns []msm.ColumnReader, err er
 			return nil, err
 		}
 		for j := range columnCount {
-			columns = append(columns, func(points *group.Matrix, buffer *batch.Buffer, start, end int) error {
-				return file.ReadRows(points, buffer, start, end, j, j+1)
-			})
+			columns = append(columns, newColumnReader(file, j))
 		}
 	}
 	return columns, nil
+}
+
+func newColumnReader(file *elgamal.Columns, column int) msm.ColumnReader {
+	return func(points *group.Matrix, buffer *batch.Buffer, start, end int) error {
+		return file.ReadRows(points, buffer, start, end, column, column+1)
+	}
 }
 
 // link is one list with the stages that make claims on it. Either stage may be nil.
 type link struct {
 	files              listFiles
 	producer, consumer *openedStage
+	hint               *Hint // Only for the first list.
 }
 
 // listColumns returns a reader for each column of the list.
@@ -81,7 +86,7 @@ func (c *projectedChain) checkLink(ctx context.Context, l link) error {
 			return cmp.Or(err, l.producer.blame(bayergroth.ErrOutputClaim))
 		}
 	}
-	if hasInputClaim {
+	if hasInputClaim && !c.isProvedByHint(ctx, l.files[0], l.consumer.inputClaim, l.hint) {
 		if isValid, err := c.evaluateClaim(ctx, l, l.consumer.inputClaim); !isValid {
 			return cmp.Or(err, l.consumer.blame(bayergroth.ErrInputClaim))
 		}

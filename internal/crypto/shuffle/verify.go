@@ -65,6 +65,10 @@ type openedStage struct {
 // Verifier verifies the stages of one chain. It is safe for concurrent use. An error
 // that is not an *InvalidStageError blames nobody.
 type Verifier struct {
+	// GetHint, if set before the first AddStage, returns the chain's Hint, or nil so far. It must not block.
+	// If it has none when the first stage is added, Finish asks again and checks the first list.
+	GetHint func() *Hint
+
 	chain       *projectedChain
 	first, last *elgamal.Columns
 
@@ -72,7 +76,9 @@ type Verifier struct {
 	stages map[int]*openedStage // By position.
 	// checkedCount is the number of lists on which all claims hold, out of chain.Length+1.
 	checkedCount int
-	failure      error // The first error of AddStage.
+	failure      error // The first error.
+	// deferredLink is the link of the first list, while it waits for a hint.
+	deferredLink *link
 }
 
 // NewVerifier returns a verifier for chain. first and last must be the lists whose
@@ -86,7 +92,10 @@ func NewVerifier(key *elgamal.PublicKey, chain Chain, first, last *elgamal.Colum
 // so the error may name a neighbour, and success says nothing until Finish agrees.
 // After any error, Finish fails.
 func (v *Verifier) AddStage(ctx context.Context, stage Stage) error {
-	checkedCount, err := v.checkStage(ctx, stage)
+	return v.recordResult(v.checkStage(ctx, stage))
+}
+
+func (v *Verifier) recordResult(checkedCount int, err error) error {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
 	if err == nil {
@@ -111,13 +120,24 @@ func (v *Verifier) checkStage(ctx context.Context, stage Stage) (int, error) {
 }
 
 // Finish returns nil if every stage of the chain was added and is valid.
-func (v *Verifier) Finish(context.Context) error {
+func (v *Verifier) Finish(ctx context.Context) error {
+	if first := v.takeDeferredLink(); first != nil {
+		first.hint = v.GetHint()
+		v.recordResult(1, v.chain.checkLink(ctx, *first))
+	}
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
 	if v.failure == nil && (v.checkedCount == 0 || v.checkedCount != v.chain.Length+1) {
 		return ErrIncomplete
 	}
 	return v.failure
+}
+
+func (v *Verifier) takeDeferredLink() (first *link) {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	first, v.deferredLink = v.deferredLink, nil
+	return first
 }
 
 // VerifyStage verifies one stage alone, as evidence against its operator. It does not
@@ -166,13 +186,19 @@ func (v *Verifier) registerStage(stage *openedStage) (links []link, err error) {
 	v.stages[stage.Position] = stage
 	for _, index := range []int{stage.Position - 1, stage.Position} {
 		switch producer, consumer := v.stages[index], v.stages[index+1]; {
+		case index == 0 && v.GetHint != nil:
+			if first := (link{files: listFiles{v.first}, consumer: consumer, hint: v.GetHint()}); first.hint != nil {
+				links = append(links, first)
+			} else {
+				v.deferredLink = &first
+			}
 		case index == 0 || index == v.chain.Length:
-			links = append(links, link{v.selectFiles(index, nil, nil), producer, consumer})
+			links = append(links, link{files: v.selectFiles(index, nil, nil), producer: producer, consumer: consumer})
 		case producer == nil || consumer == nil:
 		case producer.Output != consumer.Input:
 			return nil, fmt.Errorf("%w: positions %d and %d", ErrBrokenLink, index, index+1)
 		default:
-			links = append(links, link{v.selectFiles(index, producer.A, producer.B), producer, consumer})
+			links = append(links, link{files: v.selectFiles(index, producer.A, producer.B), producer: producer, consumer: consumer})
 		}
 	}
 	return links, nil

@@ -33,6 +33,7 @@ const (
 	ProofFile                         // A proof of shuffle.
 	ShareFile                         // A decryption share of one slice.
 	PlaintextFile                     // The plaintext points of one slice.
+	HintFile                          // The second column of the projection of L_0. It is optional and unsigned.
 )
 
 // File names a file before its content is known, so that a request for it can be
@@ -79,6 +80,7 @@ type Prove struct {
 	Stages         []roundrecord.Stage
 	Position       int
 	Proof, ColumnB File
+	Hint           File // Optional at position 1, and otherwise zero.
 }
 
 // VerifyChain verifies the proofs that AddProof supplies, and ends after the last one.
@@ -86,6 +88,8 @@ type VerifyChain struct {
 	Task
 	Last                roundrecord.Stage
 	FirstList, LastList File
+	// Hint is optional. It saves work if it is complete in time, and is ignored if it is wrong.
+	Hint File
 }
 
 // AddProof gives a running VerifyChain one proof. It has no result. The mixer

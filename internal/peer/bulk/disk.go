@@ -30,6 +30,11 @@ func newDiskStorage(file *os.File, size int64) *diskStorage {
 	return &diskStorage{file, make([]atomic.Uint64, size/blockSize+1)}
 }
 
+// WrapFile returns a File outside any store, which writes to the empty file handle. The caller closes handle.
+func WrapFile(handle *os.File, size int64) *File {
+	return newFile(size, func() (storage, error) { return newDiskStorage(handle, size), nil })
+}
+
 // WriteAt implements io.WriterAt. offset is the start of a block, or the end of the last write to it.
 func (f *diskStorage) WriteAt(data []byte, offset int64) (int, error) {
 	count, err := f.File.WriteAt(data, offset)

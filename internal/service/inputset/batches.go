@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"runtime/debug"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -14,16 +15,20 @@ import (
 	"petrel.example/petrel/protocol"
 )
 
-// maxCachedBodySize holds a label of the default max_round_size. The rest of a
-// larger label is read from the store.
-const maxCachedBodySize = 128 << 20
+// getMaxCachedBodySize allows for a label of maxRoundSize with its copies, within a quarter
+// of the memory limit. The rest of a label is read from the store.
+func getMaxCachedBodySize(maxRoundSize int) int {
+	return min(max(128<<20, maxRoundSize*protocol.SubmissionSize*5/4), int(getMemoryLimit()/4))
+}
+
+var getMemoryLimit = sync.OnceValue(func() int64 { return debug.SetMemoryLimit(-1) })
 
 // maxLookupCount is the number of uncached batches of a label above which a scan of the
 // whole label replaces lookups.
 const maxLookupCount = 256
 
 // batchSource reads stored batches. It caches the IDs of those that arrived while
-// this process ran, and their bodies up to maxCachedBodySize, because a lookup in
+// this process ran, and their bodies up to getMaxCachedBodySize, because a lookup in
 // the store costs more than all other work on a small batch.
 type batchSource struct {
 	records intake.Records
@@ -37,15 +42,17 @@ func newBatchSource(records intake.Records) *batchSource {
 	return &batchSource{records: records, ids: map[roundrecord.Tip][]byte{}, bodies: map[roundrecord.Tip][]byte{}}
 }
 
-func (s *batchSource) addBatch(job intake.IndexBatch) {
+// addBatch reports whether it has cached the body.
+func (s *batchSource) addBatch(job intake.IndexBatch) (isCached bool) {
 	tip := roundrecord.NewTip(job.Header)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.ids[tip] == nil && s.bodySize+len(job.Body) <= maxCachedBodySize {
+	if isCached = s.ids[tip] == nil && s.bodySize+len(job.Body) <= getMaxCachedBodySize(job.MaxRoundSize); isCached {
 		s.bodies[tip] = job.Body
 		s.bodySize += len(job.Body)
 	}
 	s.ids[tip] = job.IDs
+	return isCached
 }
 
 // evictBatches drops the labels below firstLabel, and the bodies of published.
@@ -125,20 +132,22 @@ func (s *batchSource) scanUncached(ctx context.Context, tips []roundrecord.Tip, 
 	return remaining, nil
 }
 
-// visitBodies calls visit concurrently with the body of each of tips.
-func (s *batchSource) visitBodies(ctx context.Context, tips []roundrecord.Tip, visit func(roundrecord.Tip, []byte) error) error {
-	remaining, err := s.scanUncached(ctx, tips, s.bodies, intake.ScanBodies, func(index int, body []byte) error { return visit(tips[index], body) })
+// visitBodies calls visit concurrently with the index and the body of each of tips.
+// A body that is not cached is valid only during the call.
+func (s *batchSource) visitBodies(ctx context.Context, tips []roundrecord.Tip, visit func(index int, body []byte, isCached bool) error) error {
+	remaining, err := s.scanUncached(ctx, tips, s.bodies, intake.ScanBodies, func(index int, body []byte) error { return visit(index, body, false) })
 	if err != nil {
 		return err
 	}
 	return parallel.For(ctx, len(remaining), func(_, position int) (err error) {
 		tip := tips[remaining[position]]
 		_, body := s.findCached(tip)
-		if body == nil {
+		isCached := body != nil
+		if !isCached {
 			if body, err = intake.ReadBody(s.records, tip); err != nil {
 				return err
 			}
 		}
-		return visit(tip, body)
+		return visit(remaining[position], body, isCached)
 	})
 }

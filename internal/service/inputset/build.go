@@ -2,7 +2,6 @@ package inputset
 
 import (
 	"context"
-	"fmt"
 	"slices"
 	"sync/atomic"
 
@@ -21,6 +20,7 @@ const locationBlockSize = 4096
 type inputSet struct {
 	intake.InputSetBuilt
 	source      *batchSource
+	sums        *intakeSums
 	ids         []protocol.SubmissionID
 	previousIDs []protocol.SubmissionID
 	batches     []protocol.BatchHeader
@@ -31,9 +31,11 @@ type inputSet struct {
 	filter *copyFilter
 	// hasRemainder[b] is set if batches[b] may have an ID for the next round.
 	hasRemainder []atomic.Bool
-	// columnsRead is done once ReadColumns has returned.
-	columnsRead    context.Context
-	setColumnsRead context.CancelFunc
+	// columnsWritten is done once List.WriteColumns has returned.
+	columnsWritten    context.Context
+	setColumnsWritten context.CancelFunc
+
+	list *sharedList
 }
 
 // buildInputSet needs the ids of previous. Its tips, if known, save reading the
@@ -83,8 +85,10 @@ func (s *Service) buildInputSet(job intake.BuildInputSet, previous *inputSet) (*
 	}
 	built := job.NewResult(ids, roundrecord.ComputeIDRoot(ids))
 	s.buffers.previousRowCount.Store(int64(len(locations)))
-	columnsRead, setColumnsRead := context.WithCancel(context.Background())
-	return &inputSet{built, s.source, ids, previous.ids, job.Batches, tips, rows, filter, hasRemainder, columnsRead, setColumnsRead}, nil
+	set := &inputSet{InputSetBuilt: built, source: s.source, sums: s.sums, ids: ids, previousIDs: previous.ids,
+		batches: job.Batches, tips: tips, rows: rows, filter: filter, hasRemainder: hasRemainder, list: new(sharedList)}
+	set.columnsWritten, set.setColumnsWritten = context.WithCancel(context.Background())
+	return set, nil
 }
 
 // readCandidates fills tips, and returns the IDs of batches without those that filter, if not nil, removes.
@@ -121,32 +125,5 @@ func (s *Service) readCandidates(batches []protocol.BatchHeader, tips []roundrec
 		ids, err := s.source.getIDs(tips[index])
 		batchIDs[index] = filter.selectNewIDs(tips[index], ids)
 		return err
-	})
-}
-
-// visitRows calls visit, concurrently and in no order, with each row of the set.
-// submission is valid only during the call.
-func (s *inputSet) visitRows(ctx context.Context, visit func(row int, submission *protocol.Submission) error) error {
-	var tips []roundrecord.Tip
-	rowsByTip := make(map[roundrecord.Tip][]int32, len(s.tips))
-	for index, tip := range s.tips {
-		if slices.ContainsFunc(s.rows[index], func(row int32) bool { return row != noRow }) {
-			tips, rowsByTip[tip] = append(tips, tip), s.rows[index]
-		}
-	}
-	return s.source.visitBodies(ctx, tips, func(tip roundrecord.Tip, body []byte) error {
-		rows, body := rowsByTip[tip], s.filter.selectSubmissions(tip, body)
-		if len(body) != len(rows)*protocol.SubmissionSize {
-			return fmt.Errorf("batch %s has %d bytes for %d IDs", tip.Hash, len(body), len(rows))
-		}
-		for i, row := range rows {
-			if row == noRow {
-				continue
-			}
-			if err := visit(int(row), (*protocol.Submission)(body[i*protocol.SubmissionSize:])); err != nil {
-				return err
-			}
-		}
-		return nil
 	})
 }

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"os"
 	"path/filepath"
@@ -12,8 +13,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"petrel.example/petrel/internal/crypto/contenthash"
 	"petrel.example/petrel/internal/machine/intake"
+	"petrel.example/petrel/internal/peer/bulk"
 	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/protocol"
 )
@@ -21,20 +22,31 @@ import (
 const writeBufferSize = 1 << 20
 
 func (s *inputSet) writeFiles(ctx context.Context, directory string) ([]protocol.ManifestEntry, error) {
+	batchesSize := 0
+	for _, header := range s.batches {
+		batchesSize += roundrecord.GetBatchRecordSize(header)
+	}
 	files := []struct {
 		name         string
-		writeContent func(*checkedWriter) error
+		size         int
+		writeContent func(io.Writer) error
 	}{
-		{protocol.BatchesFile, func(file *checkedWriter) error { return s.writeBatches(ctx, file) }},
-		{protocol.InputsFile, func(file *checkedWriter) error { return writeIDs(file, s.ids) }},
-		{protocol.PreviousInputsFile, func(file *checkedWriter) error { return writeIDs(file, s.previousIDs) }},
-		{protocol.SubmissionsFile, func(file *checkedWriter) error { return s.writeSubmissions(ctx, file) }},
+		{protocol.BatchesFile, batchesSize, func(file io.Writer) error { return s.writeBatches(ctx, file) }},
+		{protocol.InputsFile, len(s.ids) * protocol.SubmissionIDSize, func(file io.Writer) error { return writeIDs(file, s.ids) }},
+		{protocol.PreviousInputsFile, len(s.previousIDs) * protocol.SubmissionIDSize, func(file io.Writer) error { return writeIDs(file, s.previousIDs) }},
+		{protocol.SubmissionsFile, len(s.ids) * protocol.SubmissionSize, func(file io.Writer) error {
+			list, err := s.loadList(ctx)
+			if err != nil {
+				return err
+			}
+			return list.writeSubmissions(file)
+		}},
 	}
 	entries := make([]protocol.ManifestEntry, len(files))
 	var writers errgroup.Group
 	for i, file := range files {
 		writers.Go(func() (err error) {
-			entries[i], err = writeFile(directory, file.name, file.writeContent)
+			entries[i], err = writeFile(ctx, directory, file.name, file.size, file.writeContent)
 			return err
 		})
 	}
@@ -44,22 +56,22 @@ func (s *inputSet) writeFiles(ctx context.Context, directory string) ([]protocol
 	return entries, nil
 }
 
-func writeFile(directory, name string, writeContent func(*checkedWriter) error) (entry protocol.ManifestEntry, err error) {
-	file, err := os.Create(filepath.Join(directory, name))
+// writeFile hashes the file through its checksums, so the manifest never vouches for bytes that the disk has changed.
+func writeFile(ctx context.Context, directory, name string, size int, writeContent func(io.Writer) error) (entry protocol.ManifestEntry, err error) {
+	handle, err := os.Create(filepath.Join(directory, name))
 	if err != nil {
 		return entry, err
 	}
-	defer func() { err = errors.Join(err, file.Close()) }()
-	writer := &checkedWriter{file: file, writes: map[int64]checkedWrite{}}
-	if err := errors.Join(writeContent(writer), file.Sync()); err != nil {
+	defer func() { err = errors.Join(err, handle.Close()) }()
+	file := bulk.WrapFile(handle, int64(size))
+	if err := errors.Join(writeContent(file), file.Sync()); err != nil {
 		return entry, err
 	}
-	entry.Name = name
-	if entry.Size, err = file.Seek(0, io.SeekEnd); err != nil {
-		return entry, err
+	if writtenSize := file.CountHeldBytes(bulk.Range{End: file.Size}); writtenSize != file.Size {
+		return entry, fmt.Errorf("%s has %d bytes, expected %d", name, writtenSize, size)
 	}
-	entry.Hash, err = contenthash.SumReader(file, entry.Size)
-	return entry, errors.Join(err, writer.verifyWrites())
+	hash, err := file.ComputeHash(ctx)
+	return protocol.ManifestEntry{Name: name, Size: file.Size, Hash: hash}, err
 }
 
 func writeIDs(output io.Writer, ids []protocol.SubmissionID) error {
@@ -72,7 +84,7 @@ func writeIDs(output io.Writer, ids []protocol.SubmissionID) error {
 }
 
 // writeBatches writes the batches in the order of the job, after those that a scan has to find.
-func (s *inputSet) writeBatches(ctx context.Context, file *checkedWriter) error {
+func (s *inputSet) writeBatches(ctx context.Context, file io.Writer) error {
 	output := bufio.NewWriterSize(file, writeBufferSize)
 	var mutex sync.Mutex
 	writeRecord := func(index int, encodedIDs []byte) error {

@@ -24,12 +24,7 @@ const (
 	maxRetryDelay = 2 * time.Second
 )
 
-const (
-	pointSize   = len(protocol.Point{})
-	columnCount = protocol.CiphertextSize / pointSize
-)
-
-// columnTimeoutPerRow limits how long WriteFiles waits for a ReadColumns that may never come.
+// columnTimeoutPerRow limits how long WriteFiles waits for a WriteColumns that may never come.
 const columnTimeoutPerRow = 3 * time.Microsecond
 
 var (
@@ -53,6 +48,7 @@ type Service struct {
 	config  Config
 	source  *batchSource
 	buffers *preallocation
+	sums    *intakeSums
 	ctx     context.Context
 	cancel  context.CancelFunc
 	workers sync.WaitGroup
@@ -67,8 +63,9 @@ type Service struct {
 // New returns a service without input sets.
 func New(config Config) *Service {
 	ctx, cancel := context.WithCancel(context.Background())
-	s := &Service{config: config, source: newBatchSource(config.Records), buffers: newPreallocation(), ctx: ctx, cancel: cancel}
+	s := &Service{config: config, source: newBatchSource(config.Records), buffers: newPreallocation(), sums: newIntakeSums(), ctx: ctx, cancel: cancel}
 	s.workers.Go(func() { s.buffers.growBuffers(ctx) })
+	s.workers.Go(func() { s.sums.sumPending(ctx) })
 	return s
 }
 
@@ -83,7 +80,9 @@ func (s *Service) Close() {
 func (s *Service) Start(job machine.Job) {
 	switch job := job.(type) {
 	case intake.IndexBatch:
-		s.source.addBatch(job)
+		if s.source.addBatch(job) {
+			s.sums.addBatch(job)
+		}
 		s.buffers.addRows(job.Header.Count, job.MaxRoundSize)
 	case intake.BuildInputSet:
 		s.dropFloodedProposals(job)
@@ -179,25 +178,13 @@ func (s *Service) getDecidedSet(round uint64, root protocol.Hash) (*inputSet, er
 	return &inputSet{ids: ids}, err
 }
 
-// ReadColumns returns the first list of the cascade, for the built input set with round and
-// root. Column j holds point j of each ciphertext, in ID order. The caller owns the result.
-func (s *Service) ReadColumns(round uint64, root protocol.Hash) (columns [columnCount][]byte, err error) {
+// OpenList returns the submissions of the built input set with round and root.
+func (s *Service) OpenList(round uint64, root protocol.Hash) (*List, error) {
 	set, err := s.findByRoot(round, root)
 	if err != nil {
-		return columns, err
+		return nil, err
 	}
-	defer set.setColumnsRead()
-	list, columnSize := s.buffers.ciphertexts.takeItems(set.Count*protocol.CiphertextSize), set.Count*pointSize
-	for j := range columns {
-		columns[j] = list[j*columnSize:][:columnSize:columnSize]
-	}
-	return columns, set.visitRows(s.ctx, func(row int, submission *protocol.Submission) error {
-		ciphertext := submission.Ciphertext()
-		for j := range columns {
-			*(*protocol.Point)(columns[j][row*pointSize:]) = protocol.Point(ciphertext[j*pointSize:])
-		}
-		return nil
-	})
+	return set.loadList(s.ctx)
 }
 
 // WriteFiles writes and syncs the batches, inputs, previous inputs and submissions
@@ -208,14 +195,17 @@ func (s *Service) WriteFiles(round uint64, digest protocol.Hash, directory strin
 	if err != nil {
 		return nil, err
 	}
-	// The cascade waits for the columns, and nothing for these files until it ends. Both
-	// scan the store and fault in pages, so the columns go first.
+	// The cascade waits for the columns, and nothing for these files until it ends.
 	select {
-	case <-set.columnsRead.Done():
+	case <-set.columnsWritten.Done():
 	case <-time.After(time.Duration(set.Count) * columnTimeoutPerRow):
 	case <-s.ctx.Done():
 	}
-	return set.writeFiles(s.ctx, directory)
+	entries, err := set.writeFiles(s.ctx, directory)
+	if err == nil && set.columnsWritten.Err() != nil {
+		s.source.evictBatches(0, set.tips) // The round's later steps reuse this memory.
+	}
+	return entries, err
 }
 
 // Forget records that round is published locally, and drops the input sets of
@@ -232,6 +222,7 @@ func (s *Service) Forget(round uint64) {
 		}
 	}
 	s.source.evictBatches(round, published)
+	s.sums.takeSum(round)
 }
 
 func (s *Service) isPublished(round uint64) bool {

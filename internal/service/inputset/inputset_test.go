@@ -4,16 +4,19 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strings"
 	"syscall"
 	"testing"
 	"time"
 
+	"petrel.example/petrel/internal/crypto/cryptotest"
 	"petrel.example/petrel/internal/machine"
 	"petrel.example/petrel/internal/machine/intake"
 	"petrel.example/petrel/internal/roundrecord"
@@ -126,16 +129,17 @@ func (f *fixture) checkRound(service *Service, plan testnet.RoundPlan, expectedC
 
 func (f *fixture) checkColumns(service *Service, round uint64, root protocol.Hash, inputs []*protocol.Submission) {
 	f.t.Helper()
-	columns, err := service.ReadColumns(round, root)
+	list, err := service.OpenList(round, root)
 	requireNoError(f.t, err)
-	for j, column := range columns {
-		var expected []byte
+	var actual, expected bytes.Buffer
+	requireNoError(f.t, list.WriteColumns(&actual))
+	for j := range columnCount {
 		for _, submission := range inputs {
-			expected = append(expected, submission.Ciphertext()[j*pointSize:][:pointSize]...)
+			expected.Write(submission.Ciphertext()[j*pointSize:][:pointSize])
 		}
-		if !bytes.Equal(column, expected) {
-			f.t.Fatalf("round %d has a wrong column %d", round, j)
-		}
+	}
+	if !bytes.Equal(actual.Bytes(), expected.Bytes()) {
+		f.t.Fatalf("round %d has wrong columns", round)
 	}
 }
 
@@ -150,10 +154,10 @@ func drawSubmissions(random *rand.ChaCha8, count int) []*protocol.Submission {
 	return submissions
 }
 
-// The set spans several blocks and regions, with copies across their bounds, and is read by a scan.
+// The set spans several blocks and writes, with copies across their bounds, and is read by a scan.
 func TestLargeUncachedSetIsInIDOrder(t *testing.T) {
 	f := newFixture(t)
-	submissions := drawSubmissions(rand.NewChaCha8([32]byte{}), regionRowCount+1000)
+	submissions := drawSubmissions(rand.NewChaCha8([32]byte{}), 9192)
 	batches := []testnet.Batch{f.network.NewBatch(2, submissions[:1])}
 	for chunk := range slices.Chunk(slices.Repeat(submissions, 3), 20) {
 		batches = append(batches, f.network.NewChildBatch(batches[len(batches)-1], chunk))
@@ -173,7 +177,8 @@ func TestLargeUncachedSetIsInIDOrder(t *testing.T) {
 	f.checkColumns(service, 1, set.Root, inputs)
 
 	requireNoError(t, f.records.Apply([]machine.Write{{Key: "intake/body/", IsPrefixDelete: true}}))
-	if _, err := service.ReadColumns(1, set.Root); !strings.HasPrefix(fmt.Sprint(err), "the store has 0 of") {
+	runtime.GC() // Frees the list.
+	if _, err := service.OpenList(1, set.Root); !strings.HasPrefix(fmt.Sprint(err), "the store has 0 of") {
 		t.Errorf("a scan without bodies returned the error %v", err)
 	}
 }
@@ -195,7 +200,7 @@ func checkInputCounts(t *testing.T, lastMarker protocol.Marker, expectedCounts .
 	for index, batches := range [][]testnet.Batch{{early, overlapping}, {early, overlapping, late, f.network.NewBatch(3, second)}, {small}, {small}, nil} {
 		previous = f.checkRound(service, testnet.RoundPlan{Previous: previous, Batches: batches}, expectedCounts[index])
 	}
-	if _, err := service.ReadColumns(3, roundrecord.EmptyRoot()); !errors.Is(err, ErrNotBuilt) || len(service.sets) != 1 {
+	if _, err := service.OpenList(3, roundrecord.EmptyRoot()); !errors.Is(err, ErrNotBuilt) || len(service.sets) != 1 {
 		t.Errorf("after Forget: %v, with %d sets", err, len(service.sets))
 	}
 	if source := service.source; len(source.ids)+len(source.bodies)+source.bodySize != 0 {
@@ -250,7 +255,7 @@ func TestMissingBodyIsAnError(t *testing.T) {
 	service, tips := f.startService(nil), f.storeBatches(f.network.NewBatch(2, f.network.GenerateSubmissions(1, 6)))
 	set, err := service.getOrBuildSet(f.intake.NewBuildInputSet(1, protocol.Hash{}, protocol.Hash{}, tips))
 	requireNoError(t, errors.Join(err, f.records.Apply([]machine.Write{{Key: "intake/body/", IsPrefixDelete: true}})))
-	if _, err := service.ReadColumns(1, set.Root); !errors.Is(err, store.ErrNotFound) {
+	if _, err := service.OpenList(1, set.Root); !errors.Is(err, store.ErrNotFound) {
 		t.Errorf("unexpected error %v", err)
 	}
 }
@@ -316,7 +321,7 @@ func BenchmarkInputSet(b *testing.B) {
 				set, err = service.getOrBuildSet(f.intake.NewBuildInputSet(1, protocol.Hash{}, protocol.Hash{}, f.intake.GetTips(1)))
 				return err
 			})
-			runStage("columns", func() error { _, err := service.ReadColumns(1, set.Root); return err })
+			runStage("columns", func() error { return cryptotest.Must(service.OpenList(1, set.Root)).WriteColumns(io.Discard) })
 			directory := b.TempDir()
 			runStage("files", func() error { _, err := service.WriteFiles(1, set.Digest, directory); return err })
 		})

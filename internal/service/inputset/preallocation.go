@@ -9,15 +9,14 @@ import (
 	"petrel.example/petrel/protocol"
 )
 
-// maxGuessedRowCount bounds the memory for submissions that have not arrived to about 100 MB.
+// maxGuessedRowCount bounds the memory for submissions that have not arrived to about 15 MB.
 const maxGuessedRowCount = 200_000
 
 // preallocation holds the large buffers of the next input set. They are allocated and
 // written while submissions arrive, so that their page faults precede the cutoff.
 type preallocation struct {
-	locations   preallocatedSlice[idLocation]
-	ids         preallocatedSlice[protocol.SubmissionID]
-	ciphertexts preallocatedSlice[byte]
+	locations preallocatedSlice[idLocation]
+	ids       preallocatedSlice[protocol.SubmissionID]
 
 	// rowCount is the number of submissions that have arrived since the last build.
 	rowCount atomic.Int64
@@ -45,7 +44,6 @@ func (r *preallocation) growBuffers(ctx context.Context) {
 			rowCount := int(max(r.rowCount.Load(), min(r.previousRowCount.Load(), maxGuessedRowCount)))
 			r.locations.ensureLength(rowCount)
 			r.ids.ensureLength(rowCount)
-			r.ciphertexts.ensureLength(rowCount * protocol.CiphertextSize)
 		case <-ctx.Done():
 			return
 		}

@@ -31,6 +31,7 @@ type workFile struct {
 	hash atomic.Pointer[protocol.Hash]
 
 	preparedShares map[roundrecord.Slice]*preparedShare // Of the last list. Mixer.mutex guards the map.
+	inputSum       atomic.Pointer[shuffle.InputSum]     // Of the input list.
 	checkRow       atomic.Pointer[decrypt.CheckRow]     // Of a slice's plaintexts.
 }
 
@@ -48,6 +49,7 @@ var fileKinds = map[cascade.FileKind]struct {
 	cascade.ListFile:      {"list", getColumnsSize(elgamal.ColumnCount), elgamal.ColumnCount, false},
 	cascade.ColumnAFile:   {"column-a", getColumnsSize(1), 1, true},
 	cascade.ColumnBFile:   {"column-b", getColumnsSize(1), 1, true},
+	cascade.HintFile:      {"hint", getColumnsSize(1), 1, false},
 	cascade.ProofFile:     {"proof", shuffle.GetProofSize, 0, true},
 	cascade.ShareFile:     {"share", decrypt.GetShareSize, 0, false},
 	cascade.PlaintextFile: {"plaintexts", getColumnsSize(elgamal.KeyCount), 0, true},

@@ -2,12 +2,15 @@ package mixer
 
 import (
 	"context"
+	"io"
 	"slices"
 	"time"
 
 	"petrel.example/petrel/internal/crypto/elgamal"
 	"petrel.example/petrel/internal/crypto/group"
+	"petrel.example/petrel/internal/crypto/shuffle"
 	"petrel.example/petrel/internal/machine/cascade"
+	"petrel.example/petrel/internal/peer/bulk"
 	"petrel.example/petrel/internal/platform/parallel"
 )
 
@@ -16,33 +19,59 @@ const (
 	calibrationSampleCount = 4
 )
 
+// InputList is the ciphertexts of an input set, in ID order.
+type InputList interface {
+	// WriteColumns writes the list column by column.
+	WriteColumns(io.Writer) error
+	// TakeSum returns the list's sum with secret weights, if it has one.
+	TakeSum(context.Context) (*shuffle.InputSum, error)
+}
+
 func (r *round) openInput(job cascade.OpenInput) work {
 	output := r.openFile(job.Output)
-	return func(ctx context.Context) (cascade.Done, error) {
-		columns, err := r.ReadColumns(r.number, job.Output.Scope)
-		for i := 0; err == nil && i < len(columns); i++ {
-			_, err = output.Write(columns[i])
+	return func(ctx context.Context) (done cascade.Done, err error) {
+		list, err := r.OpenInputList(r.number, job.Output.Scope)
+		if err == nil {
+			err = list.WriteColumns(output)
+		}
+		sample := make([]byte, min(job.Output.RowCount, calibrationPointCount)*group.PointSize)
+		if err == nil {
+			_, err = output.NewReader(ctx).ReadAt(sample, 0)
 		}
 		if err != nil {
-			return cascade.Done{}, err
+			return done, err
 		}
-		done, err := r.finishFiles(ctx, output)
-		done.DecodeTime = elgamal.ColumnCount * estimateDecodeTime(columns[0])
+		r.workers.Go(func() {
+			if sum, err := list.TakeSum(parallel.WithNiceness(r.ctx, backgroundNiceness)); err == nil {
+				output.inputSum.Store(sum)
+			}
+		})
+		decodeTime := elgamal.ColumnCount * estimateDecodeTime(sample, job.Output.RowCount)
+		done, err = r.finishFiles(ctx, output)
+		done.DecodeTime = decodeTime
 		return done, err
 	}
 }
 
-// estimateDecodeTime times the decoding of a few points of column, so that the
+// findHint returns nil unless hint is complete and the sum of the input list first is ready.
+func (r *round) findHint(first, hint *workFile) *shuffle.Hint {
+	sum, isComplete := first.inputSum.Load(), hint.CountHeldBytes(bulk.Range{End: hint.Size}) == hint.Size
+	if r.wasHintMissing.Store(!isComplete); sum == nil || !isComplete {
+		return nil
+	}
+	return &shuffle.Hint{Column: hint.columns, Sum: sum}
+}
+
+// estimateDecodeTime extrapolates from sample the time to decode pointCount points, so that the
 // round's timeout fits this machine. It keeps the fastest sample, because the burst
 // of submissions may still be loading the machine.
-func estimateDecodeTime(column []byte) time.Duration {
-	pointCount := len(column) / group.PointSize
-	sampleCount := min(pointCount, calibrationPointCount)
+func estimateDecodeTime(sample []byte, pointCount int) time.Duration {
+	sampleCount := len(sample) / group.PointSize
 	var points group.Matrix
 	var durations [calibrationSampleCount]time.Duration
 	for i := range durations {
 		startedAt := time.Now()
-		points.Decode(column[:sampleCount*group.PointSize], 1) // Intake has verified the encodings.
+		points.Decode(sample, 1) // Intake has verified the encodings.
 		durations[i] = time.Since(startedAt)
 	}
 	return slices.Min(durations[:]) * time.Duration(pointCount) / time.Duration(sampleCount*parallel.CountWorkers(pointCount))

@@ -67,7 +67,7 @@ func (m *Mixer) startPrecompute(rowCount int) {
 // isKeptInMemory reports whether a file stays off the disk. No such file enters a transcript.
 func (m *Mixer) isKeptInMemory(file cascade.File) bool {
 	isInputList := file.Kind == cascade.ListFile && file.Operator == 0
-	return (isInputList || file.Kind == cascade.ShareFile) && m.hasFullCache(file.RowCount)
+	return (isInputList || file.Kind == cascade.HintFile || file.Kind == cascade.ShareFile) && m.hasFullCache(file.RowCount)
 }
 
 // preloadFile reports no decoding error: the job that uses the file finds it again, and names its author.
@@ -81,7 +81,7 @@ func (r *round) preloadFile(job cascade.Preload) work {
 		return func(context.Context) (cascade.Done, error) { return cascade.Done{}, nil }
 	}
 	preload := func(ctx context.Context) {
-		if !r.isKnownToProver(job.File) {
+		if !r.isSkippedByVerifier(job.File) {
 			file.columns.Preload(ctx)
 		}
 	}
@@ -98,13 +98,13 @@ func (r *round) preloadFile(job cascade.Preload) work {
 	}
 }
 
-// isKnownToProver reports whether the verifier will probably not read a file, because it
-// holds the input or the output of this operator's own shuffle.
-func (r *round) isKnownToProver(file cascade.File) bool {
+// isSkippedByVerifier reports whether the verifier will probably not read a file, because a
+// hint replaces it, or it holds the input or the output of this operator's own shuffle.
+func (r *round) isSkippedByVerifier(file cascade.File) bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if file.Kind == cascade.ListFile {
-		return file.Operator == 0 && file == r.shuffledFile
+		return file.Operator == 0 && (file == r.shuffledFile || !r.wasHintMissing.Load())
 	}
 	return file.Operator == r.KeyShare.GetOperator() || file.Operator == r.shuffledFile.Operator
 }

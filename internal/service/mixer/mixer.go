@@ -9,6 +9,7 @@ import (
 	"io"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"petrel.example/petrel/internal/crypto/decrypt"
@@ -39,8 +40,8 @@ type Config struct {
 	KeyShare  *decrypt.KeyShare
 	Files     *bulk.Store
 	Client    bulk.DuplexClient
-	// ReadColumns returns the columns of the input set with the given root, in ID order.
-	ReadColumns func(round uint64, root protocol.Hash) ([elgamal.ColumnCount][]byte, error)
+	// OpenInputList returns the input set with the given root.
+	OpenInputList func(round uint64, root protocol.Hash) (InputList, error)
 	// CheckEvidence reports whether evidence holds, and then stores it. During the
 	// call, directory has its files under their hashes.
 	CheckEvidence func(ctx context.Context, evidence roundrecord.Evidence, directory string) (bool, error)
@@ -68,7 +69,9 @@ type Mixer struct {
 	// backgroundMutex runs short background jobs in turn. Together, their threads
 	// would outweigh those of a critical job.
 	backgroundMutex sync.Mutex
-	padding         bulk.PaddingClient
+	// wasHintMissing is set if the last verified chain had no hint, as when its first shuffler runs release 0.2.0.
+	wasHintMissing atomic.Bool
+	padding        bulk.PaddingClient
 
 	mutex            sync.Mutex
 	rounds           map[uint64]*round

@@ -59,12 +59,19 @@ func (r *round) findOwnProof(id proofID) *shuffle.Proof {
 	return r.ownProof
 }
 
-func (r *round) proveShuffle(job cascade.Prove) work {
-	proofFile, columnB := r.openFile(job.Proof), r.openFile(job.ColumnB)
-	writeColumnB := func(column []byte) error {
-		_, err := columnB.writer.Write(column)
+// newPublisher returns a function that writes to file, or nil if file is nil.
+func newPublisher(file *workFile) func([]byte) error {
+	if file == nil {
+		return nil
+	}
+	return func(column []byte) error {
+		_, err := file.writer.Write(column)
 		return err
 	}
+}
+
+func (r *round) proveShuffle(job cascade.Prove) work {
+	proofFile, columnB, hint := r.openFile(job.Proof), r.openFile(job.ColumnB), r.openFile(job.Hint)
 	return func(ctx context.Context) (done cascade.Done, err error) {
 		r.secretsMutex.Lock()
 		defer r.secretsMutex.Unlock()
@@ -76,13 +83,14 @@ func (r *round) proveShuffle(job cascade.Prove) work {
 		}
 		last := job.Stages[len(job.Stages)-1]
 		proof, err := r.secrets.shuffler.Prove(ctx, shuffle.ProofRequest{
-			Chain: last.GetChain(r.NetworkID), Position: job.Position, Operator: job.Proof.Operator, PublishB: writeColumnB,
+			Chain: last.GetChain(r.NetworkID), Position: job.Position, Operator: job.Proof.Operator,
+			PublishB: newPublisher(columnB), PublishHint: newPublisher(hint),
 		})
 		if err == nil {
 			_, err = proofFile.writer.Write(proof.Data)
 		}
 		if err == nil {
-			done, err = r.finishFiles(ctx, proofFile, columnB)
+			done, err = r.finishFiles(ctx, proofFile, columnB, hint)
 		}
 		if err != nil {
 			return done, err

@@ -37,7 +37,7 @@ func (p queuedProof) hashFiles(ctx context.Context) (record roundrecord.ShuffleP
 }
 
 func (r *round) verifyChain(job cascade.VerifyChain) work {
-	first, last := r.openFile(job.FirstList), r.openFile(job.LastList)
+	first, last, hint := r.openFile(job.FirstList), r.openFile(job.LastList), r.openFile(job.Hint)
 	queue := make(chan queuedProof, job.Last.Position)
 	r.proofQueues[job.Task] = queue
 	r.startSync(last)
@@ -50,6 +50,9 @@ func (r *round) verifyChain(job cascade.VerifyChain) work {
 		}
 		verdict := gate.Verdict{Chain: job.Last.ID(), FirstList: firstList, LastList: lastList, Proofs: make([]roundrecord.ShuffleProof, job.Last.Position)}
 		verifier := shuffle.NewVerifier(r.Committee.GetPublicKey(), job.Last.GetChain(r.NetworkID), first.columns, last.columns)
+		if r.wasHintMissing.Store(hint == nil); hint != nil {
+			verifier.GetHint = func() *shuffle.Hint { return r.findHint(first, hint) }
+		}
 		stages, stagesCtx := errgroup.WithContext(ctx)
 		for range job.Last.Position {
 			stages.Go(func() error {

@@ -1,0 +1,136 @@
+package shuffle
+
+import (
+	"context"
+	"sync/atomic"
+
+	"petrel.example/petrel/internal/crypto/batch"
+	"petrel.example/petrel/internal/crypto/bayergroth"
+	"petrel.example/petrel/internal/crypto/elgamal"
+	"petrel.example/petrel/internal/crypto/fiatshamir"
+	"petrel.example/petrel/internal/crypto/group"
+	"petrel.example/petrel/internal/crypto/msm"
+	"petrel.example/petrel/internal/platform/parallel"
+)
+
+// The first stage claims that Σ x_i·(A_i, P_i) = E, where P_i = Σ c_j·B_ij projects row i of
+// the first list. Checking that takes a sum of all ten columns, and neither x nor c is known
+// early. This file moves most of that work before the cutoff. The verifier draws secret
+// 128-bit weights w_i, and sums each row as it arrives: W = Σ w_i·(A_i, B_i1, ..., B_i9).
+// The first shuffler later sends a hint H_i, which should be P_i, and the verifier checks
+//
+//	(W1) Σ (x_i + w_i)·(A_i, H_i) = E + proj(W).
+//
+// If every H_i is P_i, that is the claim. Otherwise it fixes the value of Σ w_i·(H_i - P_i),
+// and holds with probability at most 2^-128, because H, x and E do not depend on w.
+
+// InputSumRowCount is the number of terms from which AddTerms is efficient.
+const InputSumRowCount = 2048
+
+// InputTerm is one row of a first list. Its weight is derived from Key.
+type InputTerm struct {
+	Key          [32]byte
+	Row          []byte
+	IsSubtracted bool
+}
+
+// InputSummer computes W from rows in any order. It is not safe for concurrent use.
+type InputSummer struct {
+	seed *fiatshamir.Seed // Secret.
+	sums []*group.Point
+}
+
+// NewInputSummer returns an empty sum with fresh weights.
+func NewInputSummer() *InputSummer {
+	s := &InputSummer{seed: new(fiatshamir.NewRandomSeed())}
+	for range elgamal.ColumnCount {
+		s.sums = append(s.sums, batch.AddPoints())
+	}
+	return s
+}
+
+// AddTerms adds or subtracts each row, times its weight. After an error, the sum is unchanged.
+func (s *InputSummer) AddTerms(ctx context.Context, terms []InputTerm) error {
+	partialSums := make([][]*group.Point, parallel.CountBlocks(len(terms), 2*InputSumRowCount))
+	err := batch.ForEachTask(ctx, len(partialSums), func(space *batch.Workspace, task int) (err error) {
+		partialSums[task], err = s.sumTerms(space, terms[task*len(terms)/len(partialSums):(task+1)*len(terms)/len(partialSums)])
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	for _, partial := range partialSums {
+		for column, sum := range s.sums {
+			sum.Add(sum, partial[column])
+		}
+	}
+	return nil
+}
+
+func (s *InputSummer) sumTerms(space *batch.Workspace, terms []InputTerm) ([]*group.Point, error) {
+	accumulator := group.NewAccumulator(elgamal.ColumnCount, group.ShortScalarBits, (len(terms)+1)/2)
+	defer accumulator.Discard()
+	for len(terms) > 0 {
+		// The terms of a block have one sign.
+		isSubtracted, count, rows := terms[0].IsSubtracted, 0, space.Buffer.Resize(len(space.Scalars)*elgamal.RowSize)
+		for ; count < min(len(terms), len(space.Scalars)) && terms[count].IsSubtracted == isSubtracted; count++ {
+			copy(rows[count*elgamal.RowSize:], terms[count].Row[:elgamal.RowSize])
+			space.Scalars[count] = s.seed.DeriveKeyedWeight(terms[count].Key)
+		}
+		if err := space.Points.Decode(rows[:count*elgamal.RowSize], elgamal.ColumnCount); err != nil {
+			return nil, err
+		}
+		if isSubtracted {
+			space.Operand.Reset(count, elgamal.ColumnCount)
+			space.Points.Subtract(&space.Operand, &space.Points)
+		}
+		accumulator.VarTimeAdd(&space.Points, space.Scalars[:count])
+		terms = terms[count:]
+	}
+	return accumulator.VarTimeSum(), nil
+}
+
+// Finish consumes s. getKey returns the key of each row of the first list, and is called
+// concurrently. The keys must be distinct, and each must be a hash that binds its row.
+func (s *InputSummer) Finish(getKey func(row int) [32]byte) *InputSum {
+	defer func() { *s = InputSummer{} }()
+	return &InputSum{seed: s.seed, sums: s.sums, getKey: getKey}
+}
+
+// InputSum is W with its weights. It checks one hint only, because that check branches on the weights.
+type InputSum struct {
+	seed   *fiatshamir.Seed
+	sums   []*group.Point
+	getKey func(row int) [32]byte
+	isUsed atomic.Bool
+}
+
+// Hint is an untrusted column B of the projection of the first list, with the sum that checks it.
+type Hint struct {
+	// Column must be complete, so that no byte of it can depend on the timing of the check.
+	Column *elgamal.Columns
+	Sum    *InputSum
+}
+
+// isProvedByHint reports whether (W1) holds for the input claim on first. If not, the claim may still be true.
+func (c *projectedChain) isProvedByHint(ctx context.Context, first *elgamal.Columns, claim *bayergroth.Claim, hint *Hint) bool {
+	if hint == nil || hint.Column.CheckShape(c.RowCount, 1) != nil || first.CheckShape(c.RowCount, elgamal.ColumnCount) != nil || hint.Sum.isUsed.Swap(true) {
+		return false
+	}
+	defer clear(hint.Sum.seed[:])
+	getWeights := func(weights []group.Scalar, start int) {
+		claim.GetWeights(weights, start)
+		for i := range weights {
+			secret := hint.Sum.seed.DeriveKeyedWeight(hint.Sum.getKey(start + i))
+			weights[i].Add(&weights[i], &secret)
+		}
+	}
+	columns := []msm.ColumnReader{newColumnReader(first, 0), newColumnReader(hint.Column, 0)}
+	sums, err := msm.VarTimeSumColumns(ctx, columns, c.RowCount, group.FullScalarBits, getWeights)
+	if err != nil {
+		return false
+	}
+	// (W1) Σ (x_i + w_i)·(A_i, H_i) - proj(W) = E
+	projected := c.weights.projectRow(hint.Sum.sums)
+	return claim.IsSatisfiedBy(bayergroth.Ciphertext{batch.SubtractPoints(sums[0], projected[0]), batch.SubtractPoints(sums[1], projected[1])})
+}

@@ -1,0 +1,107 @@
+package shuffle_test
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"slices"
+	"testing"
+
+	"petrel.example/petrel/internal/crypto/batch"
+	"petrel.example/petrel/internal/crypto/bayergroth"
+	"petrel.example/petrel/internal/crypto/cryptotest"
+	"petrel.example/petrel/internal/crypto/elgamal"
+	"petrel.example/petrel/internal/crypto/group"
+	"petrel.example/petrel/internal/crypto/prooftest"
+	"petrel.example/petrel/internal/crypto/shuffle"
+)
+
+func listTerms(list []byte, isSubtracted bool) (terms []shuffle.InputTerm) {
+	for row := range slices.Chunk(cryptotest.ConvertToRows(list), elgamal.RowSize) {
+		terms = append(terms, shuffle.InputTerm{Key: sha256.Sum256(row), Row: row, IsSubtracted: isSubtracted})
+	}
+	return terms
+}
+
+// sumList also adds and subtracts rows that are not in list.
+func sumList(t *testing.T, list []byte) *shuffle.InputSum {
+	summer, terms, excluded := shuffle.NewInputSummer(), listTerms(list, false), drawList(3)
+	for _, part := range [][]shuffle.InputTerm{listTerms(excluded, false), slices.Concat(terms[1:], listTerms(excluded, true), terms[:1]), nil} {
+		if err := summer.AddTerms(t.Context(), part); err != nil {
+			t.Fatal(err)
+		}
+	}
+	return summer.Finish(func(row int) [32]byte { return terms[row].Key })
+}
+
+// proveWithHint shuffles consumed, and proves that as the only stage of a chain that starts at first.
+func proveWithHint(t *testing.T, first, consumed []byte) (lists [][]byte, stage shuffle.Stage, hint []byte) {
+	c := runCascade(t, consumed, 1)
+	lists = [][]byte{first, c.lists[1]}
+	request := shuffle.ProofRequest{Chain: newChain(lists), Position: 1, Operator: getOperator(1), PublishHint: func(column []byte) error {
+		hint = bytes.Clone(column)
+		return nil
+	}}
+	proof := cryptotest.Must(c.shufflers[0].Prove(t.Context(), request))
+	return lists, shuffle.Stage{Position: 1, Operator: request.Operator, Proof: bytes.NewReader(proof.Data)}, hint
+}
+
+// verifyWithHint lets hint arrive after missCount calls of GetHint.
+func verifyWithHint(verifier *shuffle.Verifier, stage shuffle.Stage, hint *shuffle.Hint, missCount int) error {
+	verifier.GetHint = func() *shuffle.Hint {
+		if missCount--; missCount >= 0 {
+			return nil
+		}
+		return hint
+	}
+	return verifyStages(verifier, []shuffle.Stage{stage})
+}
+
+func TestHintReplacesNineColumnsOnce(t *testing.T) {
+	const rowCount = 300
+	first := drawList(rowCount)
+	lists, stage, column := proveWithHint(t, first, first)
+	onlyColumnA := elgamal.NewColumns(bytes.NewReader(getColumn(first, 0)), rowCount, elgamal.ColumnCount)
+	for missCount := range 2 {
+		hint := &shuffle.Hint{Column: openColumn(column), Sum: sumList(t, first)}
+		for _, isFirstUse := range []bool{true, false} {
+			verifier := shuffle.NewVerifier(publicKey, newChain(lists), onlyColumnA, cryptotest.OpenColumns(lists[1]))
+			if err := verifyWithHint(verifier, stage, hint, missCount); (err == nil) != isFirstUse {
+				t.Errorf("missCount %d, isFirstUse %t: error %v", missCount, isFirstUse, err)
+			}
+		}
+	}
+}
+
+func TestWrongOrMissingHintRejectsNoValidStage(t *testing.T) {
+	first := drawList(9)
+	lists, stage, column := proveWithHint(t, first, first)
+	undecodable := bytes.Clone(column)
+	cryptotest.SetHighBit(undecodable)
+	for name, hint := range map[string]*shuffle.Hint{
+		"missing":     nil,
+		"wrong":       {Column: openColumn(getColumn(first, 1)), Sum: sumList(t, first)},
+		"undecodable": {Column: openColumn(undecodable), Sum: sumList(t, first)},
+		"short":       {Column: openColumn(column[elgamal.PointSize:]), Sum: sumList(t, first)},
+		"wrong sum":   {Column: openColumn(column), Sum: sumList(t, drawList(9))},
+	} {
+		if err := verifyWithHint(newVerifier(lists), stage, hint, 0); err != nil {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+}
+
+// The cheater shuffles a tagged list and sends its projection as the hint, so the proof holds for the hint.
+// The two tags cancel in a sum with equal weights.
+func TestHintHidesNoTag(t *testing.T) {
+	first, tag := drawList(9), batch.HashToPoint("tag")
+	for _, taggedColumn := range []int{0, 1, 9} {
+		tagged := bytes.Clone(first)
+		cryptotest.AddToPoint(prooftest.GetPoint(tagged, 2, taggedColumn), tag)
+		cryptotest.AddToPoint(prooftest.GetPoint(tagged, 8, taggedColumn), new(group.Point).Negate(tag))
+		lists, stage, column := proveWithHint(t, first, tagged)
+		for missCount := range 3 {
+			err := verifyWithHint(newVerifier(lists), stage, &shuffle.Hint{Column: openColumn(column), Sum: sumList(t, first)}, missCount)
+			requireBlame(t, err, 1, bayergroth.ErrInputClaim)
+		}
+	}
+}

@@ -1,0 +1,159 @@
+package inputset
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"sync"
+
+	"petrel.example/petrel/internal/crypto/shuffle"
+	"petrel.example/petrel/internal/machine/intake"
+	"petrel.example/petrel/internal/platform/parallel"
+	"petrel.example/petrel/internal/roundrecord"
+)
+
+// This file computes each round's shuffle.InputSum while its batches arrive. The sum is
+// optional: without it, or if it covers other rows, the verifier reads all ten columns.
+
+// sumNiceness lets receipts and the running round go first.
+const sumNiceness = 9
+
+var errNoSum = errors.New("too few rows of the input set were summed during intake")
+
+// labelSum is the sum of batches of one label. It includes every copy of a submission,
+// because only the input set shows which to subtract.
+type labelSum struct {
+	// intakeSums.mutex guards these.
+	pending         []intake.IndexBatch
+	pendingRowCount int
+
+	mutex  sync.Mutex // Held while rows are summed.
+	summer *shuffle.InputSummer
+	summed []intake.IndexBatch
+}
+
+// intakeSums holds the sum of each label until its round takes it.
+type intakeSums struct {
+	mutex   sync.Mutex
+	byLabel map[uint64]*labelSum
+	// takenLabel is the last label that gets no more rows.
+	takenLabel uint64
+	// ready receives each label with enough pending rows for an efficient sum.
+	ready chan *labelSum
+}
+
+func newIntakeSums() *intakeSums {
+	return &intakeSums{byLabel: map[uint64]*labelSum{}, ready: make(chan *labelSum, 1)}
+}
+
+func (s *intakeSums) addBatch(job intake.IndexBatch) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	label := job.Header.Label
+	if label <= s.takenLabel {
+		return
+	} else if s.byLabel[label] == nil {
+		s.byLabel[label] = &labelSum{summer: shuffle.NewInputSummer()}
+	}
+	sum := s.byLabel[label]
+	sum.pending = append(sum.pending, intake.IndexBatch{Header: job.Header, IDs: job.IDs, Body: job.Body})
+	if sum.pendingRowCount += job.Header.Count; sum.pendingRowCount >= shuffle.InputSumRowCount {
+		select {
+		case s.ready <- sum:
+		default:
+		}
+	}
+}
+
+// sumPending sums the batches of ready labels until ctx is done.
+func (s *intakeSums) sumPending(ctx context.Context) {
+	for {
+		select {
+		case sum := <-s.ready:
+			s.sumBatches(parallel.WithNiceness(ctx, sumNiceness), sum)
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (s *intakeSums) sumBatches(ctx context.Context, sum *labelSum) {
+	sum.mutex.Lock()
+	defer sum.mutex.Unlock()
+	s.mutex.Lock()
+	batches := sum.pending
+	sum.pending, sum.pendingRowCount = nil, 0
+	s.mutex.Unlock()
+	var terms []shuffle.InputTerm
+	for _, batch := range batches {
+		for index := range batch.Header.Count {
+			terms = append(terms, newTerm(batch, index))
+		}
+	}
+	if sum.summer.AddTerms(ctx, terms) == nil {
+		sum.summed = append(sum.summed, batches...)
+	}
+}
+
+func newTerm(batch intake.IndexBatch, index int) shuffle.InputTerm {
+	return shuffle.InputTerm{Key: idTable{batch.IDs}.getID(idLocation{index: int32(index)}).Hash, Row: getSubmission(batch.Body, index).Ciphertext()}
+}
+
+// takeSum drops the sums of the labels up to label, and returns that of label or nil.
+func (s *intakeSums) takeSum(label uint64) *labelSum {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	sum := s.byLabel[label]
+	if sum != nil {
+		sum.pending = nil
+	}
+	s.takenLabel = max(s.takenLabel, label)
+	maps.DeleteFunc(s.byLabel, func(other uint64, _ *labelSum) bool { return other <= label })
+	return sum
+}
+
+// TakeSum completes the sum of the round's label to that of l. It succeeds at most once for each round.
+func (l *List) TakeSum(ctx context.Context) (*shuffle.InputSum, error) {
+	set := l.set
+	sum := set.sums.takeSum(set.Round)
+	if sum == nil || set.filter != nil {
+		return nil, errNoSum
+	}
+	sum.mutex.Lock()
+	defer sum.mutex.Unlock()
+	corrections := l.listCorrections(sum.summed)
+	// Summing a row costs about as much as it saves the verifier.
+	if len(corrections) > max(set.Count/2, shuffle.InputSumRowCount) {
+		return nil, errNoSum
+	}
+	if err := sum.summer.AddTerms(ctx, corrections); err != nil {
+		return nil, err
+	}
+	return sum.summer.Finish(func(row int) [32]byte { return set.ids[row].Hash }), nil
+}
+
+// listCorrections returns the terms that turn the sum of the batches summed into that of l.
+func (l *List) listCorrections(summed []intake.IndexBatch) (terms []shuffle.InputTerm) {
+	rowsByTip := make(map[roundrecord.Tip][]int32, len(l.set.tips))
+	for index, tip := range l.set.tips {
+		rowsByTip[tip] = l.set.rows[index]
+	}
+	isSummed := make([]bool, l.set.Count)
+	for _, batch := range summed {
+		rows := rowsByTip[roundrecord.NewTip(batch.Header)]
+		for index := range batch.Header.Count {
+			if index < len(rows) && rows[index] != noRow && !isSummed[rows[index]] {
+				isSummed[rows[index]] = true
+			} else {
+				terms = append(terms, newTerm(batch, index))
+				terms[len(terms)-1].IsSubtracted = true
+			}
+		}
+	}
+	for row, id := range l.set.ids {
+		if !isSummed[row] {
+			terms = append(terms, shuffle.InputTerm{Key: id.Hash, Row: l.getRow(row).Ciphertext()})
+		}
+	}
+	return terms
+}
