@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"sync"
 	"weak"
 
 	"petrel.example/petrel/internal/platform/parallel"
