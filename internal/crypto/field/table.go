@@ -16,26 +16,12 @@ type Indices [LaneCount]uint32
 // Resize makes room for recordCount records of elementCount >= 2 elements, reusing
 // the table's memory. A change of size wipes the records.
 func (t *Table) Resize(recordCount, elementCount int) {
-	t.linesPerRecord = countLines(elementCount)
+	t.linesPerRecord = (elementCount*limbCount + LaneCount - 1) / LaneCount
 	lineCount := recordCount * t.linesPerRecord
 	if lineCount != len(t.lines) {
 		clear(t.lines)
 	}
 	t.lines = slices.Grow(t.lines[:0], lineCount)[:lineCount]
-}
-
-// Grow is Resize for public records. It does nothing if the table is large enough.
-func (t *Table) Grow(recordCount, elementCount int) {
-	if t.linesPerRecord != countLines(elementCount) || len(t.lines) < recordCount*t.linesPerRecord {
-		t.Resize(recordCount, elementCount)
-	}
-}
-
-func countLines(elementCount int) int { return (elementCount*limbCount + LaneCount - 1) / LaneCount }
-
-// Slice returns the records [start, end). It shares t's memory.
-func (t *Table) Slice(start, end int) *Table {
-	return &Table{t.lines[start*t.linesPerRecord : end*t.linesPerRecord], t.linesPerRecord}
 }
 
 // Fill sets every record to the last lane of record.

@@ -138,7 +138,8 @@ func (m *Matrix) Add(a, b *Matrix) {
 // Subtract sets m = a - b, element by element. m may be a or b.
 func (m *Matrix) Subtract(a, b *Matrix) { m.addSigned(a, b, field.AllLanes) }
 
-// SubtractFromColumns subtracts b from the columns of m from firstColumn on.
+// SubtractFromColumns subtracts b from the columns of m from firstColumn on. It shares one
+// inversion among all columns to make m affine, as a sum needs it.
 func (m *Matrix) SubtractFromColumns(firstColumn int, b *Matrix) {
 	requireEqual("row count", b.rowCount, m.rowCount)
 	requireEqual("column count", firstColumn+b.columnCount, m.columnCount)
@@ -149,6 +150,8 @@ func (m *Matrix) SubtractFromColumns(firstColumn int, b *Matrix) {
 	fillWithIdentity(padded.packs[:countPacks(firstColumn*m.rowCount)])
 	copyPoints(padded.packs, firstColumn*m.rowCount, b.packs, 0, b.rowCount*b.columnCount)
 	m.Subtract(m, padded)
+	w.normalizePacks(m.packs, m.packs)
+	m.isAffine = true
 }
 
 func (m *Matrix) addSigned(a, b *Matrix, isNegative field.Mask) {

@@ -6,169 +6,76 @@ import (
 	"petrel.example/petrel/internal/crypto/field"
 )
 
-// This file implements Pippenger's bucket method for public scalars. The rows of each window
-// are sorted by bucket, once for all columns, so that a lane sums a whole bucket before it stores it.
+// This file implements Pippenger's bucket method for public scalars, in steps that
+// several goroutines can share. They split a sum by windows, not by rows, and all
+// lanes use one set of buckets. Both make wider windows, and so fewer additions,
+// worthwhile than in an Accumulator.
 
-// maxSortedWindowWidth limits the buckets to 393 kB, which fit the L2 cache.
-const maxSortedWindowWidth = 12
+// maxSharedBucketWidth limits the buckets to 197 kB. Wider windows lose to cache misses
+// what they save in additions, because the points stream through the same L2 cache.
+const maxSharedBucketWidth = 11
 
-// gatherPackCount is the number of packs that are gathered at once. An addition is too long for
-// the CPU to overlap its cache misses with those of the next, so they are taken in bursts.
-const gatherPackCount = 16
-
-// DigitTable holds the signed digits of public scalars, and the order in which they are summed.
+// DigitTable holds the signed digits of public scalars.
 type DigitTable struct {
-	layout  windowLayout
-	windows []sortedWindow
-}
-
-// sortedWindow lists the additions of one window. Lane i of a run sums the bucket buckets[i].
-type sortedWindow struct {
-	digits []int16 // By row.
-	runs   []bucketRun
-	// These have one entry for each addition. Record 0 is the identity, and record i+1 is row i.
-	records    []field.Indices
-	isNegative []field.Mask
-}
-
-// bucketRun is eight buckets of similar size. Bucket 0 is never summed, and fills unused lanes.
-type bucketRun struct {
-	buckets field.Indices
-	size    int // Of the largest.
+	layout    windowLayout
+	packCount int
+	digits    [][laneCount]int16 // By window, and then by pack.
 }
 
 // Reset makes room for rowCount scalars below 2^scalarBits, with unspecified digits.
 func (t *DigitTable) Reset(rowCount, scalarBits int) {
-	t.layout = chooseWindowLayout(scalarBits, maxSortedWindowWidth, func(l windowLayout) int {
-		// The first row of a bucket is copied, not added.
-		return additionCost*l.count*rowCount + (bucketCost-additionCost+3)*l.sumMaxDigits(1)
+	t.packCount = countPacks(rowCount)
+	t.layout = chooseWindowLayout(scalarBits, maxSharedBucketWidth, func(l windowLayout) int {
+		return additionCost*l.count*rowCount + bucketCost*l.sumMaxDigits(1)
 	})
-	for len(t.windows) < t.layout.count {
-		t.windows = append(t.windows, sortedWindow{})
-	}
-	for window := range t.layout.count {
-		setLength(&t.windows[window].digits, rowCount)
-	}
+	t.digits = slices.Grow(t.digits[:0], t.layout.count*t.packCount)[:t.layout.count*t.packCount]
 }
 
-// setLength resizes *buffer, whose contents become unspecified, and returns it.
-func setLength[T any](buffer *[]T, length int) []T {
-	*buffer = slices.Grow((*buffer)[:0], length)[:length]
-	return *buffer
-}
+// CountWindows returns the number of digits of each scalar.
+func (t *DigitTable) CountWindows() int { return t.layout.count }
 
-// SetRows sets the scalars from firstRow on.
+// SetRows sets the scalars from firstRow on, which is a multiple of 8. It pads them
+// with zeros to a multiple of 8. Calls for disjoint rows may be concurrent.
 func (t *DigitTable) SetRows(firstRow int, scalars []Scalar) {
+	requireEqual("firstRow modulo 8", firstRow%laneCount, 0)
 	w := acquireWorkspace()
 	defer releaseWorkspace(w)
 	biased := w.biasScalars(t.layout, scalars)
 	for window := range t.layout.count {
-		reader, digits := t.layout.newDigitReader(window), t.windows[window].digits[firstRow:][:len(biased)]
-		for row := range digits {
-			digits[row] = int16(reader.readSignedDigit(&biased[row]))
+		reader, digits := t.layout.newDigitReader(window), t.getWindow(window)[firstRow/laneCount:][:countPacks(len(scalars))]
+		clear(digits)
+		for row := range uint(len(biased)) {
+			digits[row/laneCount][row%laneCount] = int16(reader.readSignedDigit(&biased[row]))
 		}
 	}
 }
 
-// SortRows lists the additions for the first rowCount rows, after SetRows.
-func (t *DigitTable) SortRows(rowCount int) {
-	w := acquireWorkspace()
-	defer releaseWorkspace(w)
-	for window := range t.layout.count {
-		w.sortWindow(&t.windows[window], rowCount, t.layout.getMaxDigit(window)+1)
-	}
+func (t *DigitTable) getWindow(window int) [][laneCount]int16 {
+	return t.digits[window*t.packCount:][:t.packCount:t.packCount]
 }
 
-func (w *workspace) sortWindow(s *sortedWindow, rowCount, bucketCount int) {
-	counters := resizeBuffer(&w.counters, 2*bucketCount)
-	clear(counters)
-	sizes, order := counters[:bucketCount], counters[bucketCount:]
-	for _, digit := range s.digits[:rowCount] {
-		bucket, _ := splitDigit(uint32(digit))
-		sizes[bucket]++
-	}
-	sizes[0] = 0
-	sortBySize(order, sizes)
+// AddendColumn holds public points in the form that is fastest to add, at 120 bytes each.
+type AddendColumn struct{ addends []affineAddend }
 
-	// Each size is replaced by the position of the bucket's next row: 8·addition + lane.
-	positions, additionCount := sizes, 0
-	s.runs = s.runs[:0]
-	for buckets := range slices.Chunk(order, laneCount) {
-		var run bucketRun
-		for lane, bucket := range buckets {
-			run.buckets[lane], run.size = bucket, max(run.size, int(sizes[bucket]))
-			positions[bucket] = uint32(additionCount*laneCount + lane)
-		}
-		if additionCount += run.size; run.size > 0 {
-			s.runs = append(s.runs, run)
-		}
-	}
-	records, isNegative := setLength(&s.records, additionCount), setLength(&s.isNegative, additionCount)
-	clear(records)
-	clear(isNegative)
-	for row, digit := range s.digits[:rowCount] {
-		if bucket, signBit := splitDigit(uint32(digit)); bucket != 0 {
-			addition, lane := positions[bucket]/laneCount, positions[bucket]%laneCount
-			positions[bucket] += laneCount
-			records[addition][lane] = uint32(row + 1)
-			isNegative[addition] |= field.Mask(signBit << lane)
-		}
-	}
+// Reset makes room for rowCount points, which must all be set before they are summed.
+func (c *AddendColumn) Reset(rowCount int) {
+	c.addends = slices.Grow(c.addends[:0], countPacks(rowCount))[:countPacks(rowCount)]
 }
 
-// sortBySize sets order to the indices of sizes, the largest size first. It is a counting
-// sort, in which the sizes from 255 on are equal.
-func sortBySize(order, sizes []uint32) {
-	const maxSize = 255
-	var starts [maxSize + 2]uint32
-	for _, size := range sizes {
-		starts[maxSize-min(size, maxSize)+1]++
-	}
-	for rank := range maxSize {
-		starts[rank+1] += starts[rank]
-	}
-	for index, size := range sizes {
-		start := &starts[maxSize-min(size, maxSize)]
-		order[*start] = uint32(index)
-		*start++
-	}
+// Slice returns rows [start, end), where start is a multiple of 8. It shares c's memory.
+func (c *AddendColumn) Slice(start, end int) AddendColumn {
+	requireEqual("start modulo 8", start%laneCount, 0)
+	return AddendColumn{c.addends[start/laneCount : countPacks(end)]}
 }
 
-// AddendTable holds columns of public points in the form that is fastest to add, at 128 bytes each.
-type AddendTable struct {
-	records field.Table
-	stride  int // The records of a column: the identity, and then its rows in whole packs.
-}
-
-// Reset makes room for rowCount rows, which must all be set before they are summed.
-func (t *AddendTable) Reset(rowCount, columnCount int) {
-	w := acquireWorkspace()
-	defer releaseWorkspace(w)
-	t.stride = 1 + countPacks(rowCount)*laneCount
-	t.records.Grow(columnCount*t.stride, affineElementCount)
-	w.signed.setPack(identity)
-	for column := range columnCount {
-		t.getColumn(column).Scatter(w.signed.asRecord(), &field.Indices{})
-	}
-}
-
-func (t *AddendTable) getColumn(column int) *field.Table {
-	return t.records.Slice(column*t.stride, (column+1)*t.stride)
-}
-
-// Set copies m to the rows from firstRow on, which is a multiple of 8.
-func (t *AddendTable) Set(firstRow int, m *Matrix) {
-	requireEqual("firstRow modulo 8", firstRow%laneCount, 0)
+// Set sets c to one column of m, which has as many rows.
+func (c AddendColumn) Set(m *Matrix, column int) {
+	requireEqual("pack count", countPacks(m.rowCount), len(c.addends))
 	w := acquireWorkspace()
 	defer releaseWorkspace(w)
 	m = w.normalizeMatrix(m)
-	for column := range m.columnCount {
-		records := t.getColumn(column)
-		for row := 0; row < m.rowCount; row += laneCount {
-			indices := listSpacedIndices(1+firstRow+row, 1)
-			w.signed.setPack(w.getRows(m, row, column))
-			records.Scatter(w.signed.asRecord(), &indices)
-		}
+	for i := range c.addends {
+		c.addends[i].setPack(w.getRows(m, i*laneCount, column))
 	}
 }
 
@@ -187,57 +94,50 @@ func NewWindowSums(digits *DigitTable) *WindowSums {
 	return &WindowSums{digits.layout, packs[:len(packs)/2], packs[len(packs)/2:]}
 }
 
-// VarTimeAdd adds each point of a column, times its scalar, after digits.SortRows.
-func (s *WindowSums) VarTimeAdd(points *AddendTable, column int, digits *DigitTable) {
+// VarTimeAdd adds each of points, times its digit, to the sum of one window. digits may
+// have more rows than points. Calls for different windows may be concurrent.
+func (s *WindowSums) VarTimeAdd(window int, points AddendColumn, digits *DigitTable) {
 	requireEqual("window count", digits.layout.count, s.layout.count)
 	w := acquireWorkspace()
 	defer releaseWorkspace(w)
+	bucketPackCount := countPacks(s.layout.getMaxDigit(window))
+	w.records.Resize(bucketPackCount*laneCount+1, packElementCount)
+	w.records.Fill(identity.asRecord())
+	w.fillSharedBuckets(points.addends, digits.getWindow(window))
+
 	sum := &resizeBuffer(&w.packs, 1)[0]
-	for window := range s.layout.count {
-		bucketPackCount := countPacks(s.layout.getMaxDigit(window))
-		w.records.Resize(bucketPackCount*laneCount+1, packElementCount)
-		w.records.Fill(identity.asRecord())
-		w.fillSortedBuckets(points.getColumn(column), &digits.windows[window])
-		plainSum := w.sumBuckets(sum, bucketPackCount, func(k int) *pack {
-			indices := listSpacedIndices(k*laneCount, -1)
-			w.records.Gather(w.first.asRecord(), &indices)
-			return &w.first
-		})
-		w.addPacks(&s.weighted[window], &s.weighted[window], sum)
-		w.addPacks(&s.plain[window], &s.plain[window], plainSum)
-	}
+	plainSum := w.sumBuckets(sum, bucketPackCount, func(k int) *pack {
+		indices := listSpacedIndices(k*laneCount, -1)
+		w.records.Gather(w.first.asRecord(), &indices)
+		return &w.first
+	})
+	w.addPacks(&s.weighted[window], &s.weighted[window], sum)
+	w.addPacks(&s.plain[window], &s.plain[window], plainSum)
 }
 
-// fillSortedBuckets sets each bucket that has rows to their signed sum.
-func (w *workspace) fillSortedBuckets(points *field.Table, window *sortedWindow) {
-	addends, bucket, addition := resizeBuffer(&w.affineAddends, gatherPackCount), &w.first, 0
-	for i := range window.runs {
-		for step := range window.runs[i].size {
-			if addition%gatherPackCount == 0 {
-				for k := range min(gatherPackCount, len(window.records)-addition) {
-					points.Gather(addends[k].asRecord(), &window.records[addition+k])
+// fillSharedBuckets adds each point to the bucket of its digit. If several lanes of a
+// pack select one bucket, all but one use bucket 0, which is never summed, and the pack
+// is repeated for them.
+func (w *workspace) fillSharedBuckets(addends []affineAddend, digits [][laneCount]int16) {
+	var lastUses [1<<(maxSharedBucketWidth-1) + 1]uint16 // A stale match only repeats a pack.
+	var step uint16
+	bucket := &w.first
+	for i := range addends {
+		prefetchAddends(addends, i)
+		for pending := digits[i]; pending != [laneCount]int16{}; {
+			step++
+			var indices field.Indices
+			var signBits uint32
+			for lane := laneCount - 1; lane >= 0; lane-- {
+				absolute, signBit := splitDigit(uint32(pending[lane]))
+				if signBits = 2*signBits + signBit; lastUses[absolute] != step {
+					lastUses[absolute], indices[lane], pending[lane] = step, absolute, 0
 				}
 			}
-			if addend := &addends[addition%gatherPackCount]; step > 0 {
-				w.addAffine(bucket, bucket, addend, window.isNegative[addition])
-			} else {
-				w.signed.negateIf(addend, window.isNegative[addition])
-				bucket.varTimeSetAddend(&w.signed, 0)
-			}
-			addition++
+			w.records.Gather(bucket.asRecord(), &indices)
+			w.addAffine(bucket, bucket, &addends[i], field.Mask(signBits))
+			w.records.Scatter(bucket.asRecord(), &indices)
 		}
-		w.records.Scatter(bucket.asRecord(), &window.runs[i].buckets)
-	}
-}
-
-// Add adds other to s.
-func (s *WindowSums) Add(other *WindowSums) {
-	requireEqual("window count", other.layout.count, s.layout.count)
-	w := acquireWorkspace()
-	defer releaseWorkspace(w)
-	for window := range s.layout.count {
-		w.addPacks(&s.weighted[window], &s.weighted[window], &other.weighted[window])
-		w.addPacks(&s.plain[window], &s.plain[window], &other.plain[window])
 	}
 }
 

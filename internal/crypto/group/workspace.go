@@ -20,7 +20,6 @@ type workspace struct {
 	addends                []addend
 	affineAddends          []affineAddend
 	biased                 []biasedScalar
-	counters               []uint32
 	combSchedules          []combSchedule
 	combs                  []comb
 	normalized             Matrix
@@ -53,7 +52,6 @@ func releaseWorkspace(w *workspace) {
 	resizeBuffer(&w.biased, 0)
 	resizeBuffer(&w.combSchedules, 0)
 	resizeBuffer(&w.combs, 0)
-	resizeBuffer(&w.counters, 0)
 	w.normalized.Wipe()
 	w.records.Resize(0, packElementCount)
 	field.ClearVectorState()

@@ -63,11 +63,11 @@ func checkSums(t *testing.T, scalars []group.Scalar, scalarBits int) {
 }
 
 func TestSumsMatchTheLogarithms(t *testing.T) {
-	for _, rowCount := range []int{1, 7, 9, 257, 2049, 8*maxSegmentRowCount + 17} {
+	for _, rowCount := range []int{1, 7, 9, 257, 2049, maxSegmentPointCount + 17} {
 		t.Run(fmt.Sprint(rowCount), func(t *testing.T) {
 			seed := fiatshamir.NewRandomSeed()
 			checkSums(t, seed.DeriveWeights(rowCount), group.ShortScalarBits)
-			if rowCount < 8*maxSegmentRowCount {
+			if rowCount < maxSegmentPointCount {
 				checkSums(t, batch.DrawScalars(rowCount), group.FullScalarBits)
 			}
 		})
@@ -98,7 +98,7 @@ func TestScalarsBesidePowersOfTwo(t *testing.T) {
 func TestStalledColumnsDelayNoOtherSum(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	var stalls, sums sync.WaitGroup
-	for range cap(getSegmentBuffers()) {
+	for range cap(segmentBuffers) {
 		stalls.Add(1)
 		reportStall := sync.OnceFunc(stalls.Done)
 		readRows := func(*group.Matrix, *batch.Buffer, int, int) error {

@@ -1,14 +1,9 @@
 package msm
 
 import (
-	"cmp"
 	"context"
-	"math"
-	"slices"
-	"sync"
 
 	"petrel.example/petrel/internal/crypto/batch"
-	"petrel.example/petrel/internal/crypto/field"
 	"petrel.example/petrel/internal/crypto/group"
 	"petrel.example/petrel/internal/platform/parallel"
 )
@@ -25,34 +20,25 @@ func NewMemoryReader(column []group.CompactPoint) ColumnReader {
 	}
 }
 
-// A worker sums one segment of rows at a time, in its own cache: cores need not share one.
-const (
-	// maxSegmentRowCount limits one column of a segment to 1 MiB.
-	maxSegmentRowCount = 1 << 13
-	// maxSegmentPointCount limits the points of one reader.
-	maxSegmentPointCount = 20 << 10
-	// minSegmentPointCount is the least work that is worth its own buckets.
-	minSegmentPointCount = 1 << 11
-)
+// maxSegmentPointCount bounds the points that are summed together. With their digits,
+// they take 12 MB, which fit the L3 cache.
+const maxSegmentPointCount = 72_000
 
-// segmentBuffer is the memory for summing one segment.
+// segmentBuffer is the memory for summing one segment of rows.
 type segmentBuffer struct {
-	digits    group.DigitTable
-	addends   group.AddendTable
-	points    group.Matrix
-	encodings batch.Buffer
-	scalars   [group.BlockPointCount]group.Scalar
+	digits  group.DigitTable
+	addends group.AddendColumn
 }
 
-// getSegmentBuffers returns the idle buffers. The process keeps them, so their pages are touched
-// once. There is one for each core, so concurrent sums do not evict each other from the caches.
-var getSegmentBuffers = sync.OnceValue(func() chan *segmentBuffer {
-	buffers := make(chan *segmentBuffer, parallel.CountWorkers(math.MaxInt))
+// segmentBuffers holds the idle buffers. The process keeps them, so their pages are
+// touched once. Each sum uses all cores, so a few suffice to fill each other's gaps.
+var segmentBuffers = func() chan *segmentBuffer {
+	buffers := make(chan *segmentBuffer, 3)
 	for range cap(buffers) {
 		buffers <- new(segmentBuffer)
 	}
 	return buffers
-})
+}()
 
 // publicSum is one call of VarTimeSumColumns or VarTimeSumRows.
 type publicSum struct {
@@ -61,6 +47,7 @@ type publicSum struct {
 	getScalars       func(scalars []group.Scalar, start int)
 	scalarBits       int
 	segmentRowCount  int
+	windowSums       []*group.WindowSums // By column.
 }
 
 // VarTimeSumColumns returns Σ scalar_i·column_i for each of columns, which have at least
@@ -76,70 +63,77 @@ func VarTimeSumRows(ctx context.Context, readRows ColumnReader, rowCount, column
 }
 
 func (s *publicSum) computeSums(ctx context.Context, rowCount int) ([]*group.Point, error) {
-	sums := make([]*group.Point, len(s.readers)*s.columnsPerReader)
-	workerCount := parallel.CountWorkers(rowCount * len(sums) / minSegmentPointCount)
-	passCount := parallel.CountBlocks(rowCount, workerCount*min(maxSegmentRowCount, maxSegmentPointCount/s.columnsPerReader))
-	s.segmentRowCount = field.LaneCount * parallel.CountBlocks(rowCount, passCount*workerCount*field.LaneCount)
-
-	partialSums := make([][]*group.WindowSums, parallel.CountWorkers(rowCount)) // By worker and column.
-	err := parallel.ForBlocks(ctx, rowCount, s.segmentRowCount, func(worker, start, end int) error {
-		return s.addSegment(ctx, &partialSums[worker], start, end-start)
-	})
-	if err != nil {
-		return nil, err
-	}
-	partialSums = slices.DeleteFunc(partialSums, func(columns []*group.WindowSums) bool { return columns == nil })
-	return sums, parallel.For(ctx, len(sums), func(_, column int) error {
-		total := partialSums[0][column]
-		for _, columns := range partialSums[1:] {
-			total.Add(columns[column])
+	s.segmentRowCount = parallel.CountBlocks(rowCount, parallel.CountBlocks(rowCount, maxSegmentPointCount/s.columnsPerReader))
+	for firstRow := 0; firstRow < rowCount; firstRow += s.segmentRowCount {
+		if err := s.addSegment(ctx, firstRow, min(s.segmentRowCount, rowCount-firstRow)); err != nil {
+			return nil, err
 		}
-		sums[column] = total.VarTimeFinish()
+	}
+	sums := make([]*group.Point, len(s.windowSums))
+	return sums, parallel.For(ctx, len(sums), func(_, column int) error {
+		sums[column] = s.windowSums[column].VarTimeFinish()
 		return nil
 	})
 }
 
-// addSegment adds rowCount rows from firstRow on to sums. It takes a buffer only when they
-// have all arrived, so a stalled transfer delays no other sum.
-func (s *publicSum) addSegment(ctx context.Context, sums *[]*group.WindowSums, firstRow, rowCount int) error {
-	var lastRow group.Matrix
+// addSegment adds rowCount rows from firstRow on. It takes a buffer only when they have
+// all arrived, so a stalled transfer delays no other sum.
+func (s *publicSum) addSegment(ctx context.Context, firstRow, rowCount int) error {
+	var lastPoint group.Matrix
 	var encodings batch.Buffer
 	for _, readRows := range s.readers {
-		if err := readRows(&lastRow, &encodings, firstRow+rowCount-1, firstRow+rowCount); err != nil {
+		if err := readRows(&lastPoint, &encodings, firstRow+rowCount-1, firstRow+rowCount); err != nil {
 			return err
 		}
 	}
 	var buffer *segmentBuffer
 	select {
-	case buffer = <-getSegmentBuffers():
-		defer func() { getSegmentBuffers() <- buffer }()
+	case buffer = <-segmentBuffers:
+		defer func() { segmentBuffers <- buffer }()
 	case <-ctx.Done():
 		return ctx.Err()
 	}
 
 	buffer.digits.Reset(s.segmentRowCount, s.scalarBits)
-	for start := 0; start < rowCount; start += group.BlockPointCount {
-		scalars := buffer.scalars[:min(group.BlockPointCount, rowCount-start)]
-		s.getScalars(scalars, firstRow+start)
-		buffer.digits.SetRows(start, scalars)
+	for len(s.windowSums) < len(s.readers)*s.columnsPerReader {
+		s.windowSums = append(s.windowSums, group.NewWindowSums(&buffer.digits))
 	}
-	buffer.digits.SortRows(rowCount)
-	for len(*sums) < len(s.readers)*s.columnsPerReader {
-		*sums = append(*sums, group.NewWindowSums(&buffer.digits))
+	err := batch.ForEachBlock(ctx, rowCount, func(space *batch.Workspace, start, end int) error {
+		s.getScalars(space.Scalars[:end-start], firstRow+start)
+		buffer.digits.SetRows(start, space.Scalars[:end-start])
+		return nil
+	})
+	readersPerPass := maxSegmentPointCount / (s.segmentRowCount * s.columnsPerReader)
+	for first := 0; first < len(s.readers) && err == nil; first += readersPerPass {
+		err = s.addColumns(ctx, buffer, firstRow, rowCount, first, min(readersPerPass, len(s.readers)-first))
 	}
+	return err
+}
 
-	buffer.addends.Reset(rowCount, s.columnsPerReader)
-	for reader, readRows := range s.readers {
-		for start := 0; start < rowCount; start += group.BlockPointCount {
-			end := min(start+group.BlockPointCount, rowCount)
-			if err := cmp.Or(ctx.Err(), readRows(&buffer.points, &buffer.encodings, firstRow+start, firstRow+end)); err != nil {
-				return err
-			}
-			buffer.addends.Set(start, &buffer.points)
+// addColumns loads a segment of some readers into buffer, and then sums each window of each column.
+func (s *publicSum) addColumns(ctx context.Context, buffer *segmentBuffer, firstRow, rowCount, firstReader, readerCount int) error {
+	blockCount, columnCount := parallel.CountBlocks(rowCount, group.BlockPointCount), readerCount*s.columnsPerReader
+	stride := blockCount * group.BlockPointCount
+	buffer.addends.Reset(columnCount * stride)
+	err := batch.ForEachTask(ctx, readerCount*blockCount, func(space *batch.Workspace, task int) error {
+		reader, start := task/blockCount, task%blockCount*group.BlockPointCount
+		end := min(start+group.BlockPointCount, rowCount)
+		if err := s.readers[firstReader+reader](&space.Points, &space.Buffer, firstRow+start, firstRow+end); err != nil {
+			return err
 		}
 		for column := range s.columnsPerReader {
-			(*sums)[reader*s.columnsPerReader+column].VarTimeAdd(&buffer.addends, column, &buffer.digits)
+			offset := (reader*s.columnsPerReader + column) * stride
+			buffer.addends.Slice(offset+start, offset+end).Set(&space.Points, column)
 		}
+		return nil
+	})
+	if err != nil {
+		return err
 	}
-	return nil
+	windowCount := buffer.digits.CountWindows()
+	return parallel.For(ctx, columnCount*windowCount, func(_, task int) error {
+		column, window := task/windowCount, task%windowCount
+		s.windowSums[firstReader*s.columnsPerReader+column].VarTimeAdd(window, buffer.addends.Slice(column*stride, column*stride+rowCount), &buffer.digits)
+		return nil
+	})
 }
