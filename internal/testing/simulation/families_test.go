@@ -167,6 +167,7 @@ func (p *planner) addLiars(drawTactic func(*planner) fault) {
 func (p *planner) drawTactic(kinds []string) fault {
 	liars := p.Liars.OperatorSet
 	f := p.drawFault(drawItem(p.world, kinds...), drawItem(p.world, liars, p.drawSubset(liars), p.drawOperators(liars, 1)))
+	f.InTurn = f.Actors.Len() > 1 && p.drawBool(30)
 	if p.drawBool(35) || slices.Contains([]string{"crash", "freeze", "accuseSelf", "signRingOrder"}, f.Kind) {
 		return p.drawInterval(f)
 	}

@@ -52,6 +52,8 @@ type fault struct {
 	// Subjects selects the kinds of records, files, messages or jobs that are affected.
 	Subjects []string `json:",omitempty"`
 	Amount   float64  `json:",omitzero"`
+	// InTurn limits a tactic to the first of Actors that is not excluded, so that each spoils its own attempt.
+	InTurn bool `json:",omitzero"`
 
 	// The fault begins Start after its trigger in Round. The trigger is the first actor's event
 	// Phase once that actor has seen ExclusionCount exclusions or, without Phase, the cutoff.

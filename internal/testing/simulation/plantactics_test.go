@@ -143,11 +143,22 @@ func init() {
 func (l *liarTactics) findTactic(kind string, actor, peer int, subject string) *fault {
 	for _, f := range l.active[actor] {
 		isVictim := peer == actor || f.Peers.Contains(peer) && !l.members.Contains(peer)
-		if f.Kind == kind && isVictim && slices.Contains(f.Subjects, subject) {
+		if f.Kind == kind && isVictim && slices.Contains(f.Subjects, subject) && (!f.InTurn || actor == l.findFirstShuffler(f.Actors.OperatorSet)) {
 			return f
 		}
 	}
 	return nil
+}
+
+// findFirstShuffler returns the member of operators that comes first in the roster's ring and is not excluded, or 0.
+func (l *liarTactics) findFirstShuffler(operators machine.OperatorSet) int {
+	round := l.getTargetRound()
+	for view := range uint64(operatorCount) {
+		if index := agreement.GetLeader(round, view, operatorCount); operators.Contains(index) && !l.getNode(index).process.excluded[round].Contains(index) {
+			return index
+		}
+	}
+	return 0
 }
 
 func (l *liarTactics) findDelay(kind string, actor, peer int, subject string) time.Duration {
