@@ -45,6 +45,7 @@ const (
 type roundPlan struct {
 	*coalition
 	round       uint64
+	delta       time.Duration // That of the network.
 	honestSeals []roundrecord.Seal
 	values      map[protocol.Hash]*roundrecord.Value
 	views       map[uint64]*viewPlan
@@ -71,7 +72,7 @@ type viewPlan struct {
 
 func (c *coalition) getRoundPlan(round uint64) *roundPlan {
 	if c.rounds[round] == nil {
-		plan := &roundPlan{coalition: c, round: round, values: map[protocol.Hash]*roundrecord.Value{}, views: map[uint64]*viewPlan{}, observed: map[observation]bool{}}
+		plan := &roundPlan{coalition: c, round: round, delta: c.network.MaxMessageDelay, values: map[protocol.Hash]*roundrecord.Value{}, views: map[uint64]*viewPlan{}, observed: map[observation]bool{}}
 		c.rounds[round] = plan
 		for _, member := range c.listNodes(c.members) {
 			seals := []roundrecord.Seal{plan.createSeal(member.index, c.drawBool(50))}
@@ -92,8 +93,8 @@ func (r *roundPlan) createSeal(member int, isBad bool) roundrecord.Seal {
 
 // drawTimerEdge returns a delay close to one of the protocol's timers.
 func (r *roundPlan) drawTimerEdge() time.Duration {
-	viewTimeout := 5*delta + 2*time.Second
-	return drawItem(r.world, 0, delta, 2*delta, 3*delta, viewTimeout-2*delta, viewTimeout-delta, viewTimeout) - delta/4 + r.drawDuration(delta/2)
+	viewTimeout := 5*r.delta + 2*time.Second
+	return drawItem(r.world, 0, r.delta, 2*r.delta, 3*r.delta, viewTimeout-2*r.delta, viewTimeout-r.delta, viewTimeout) - r.delta/4 + r.drawDuration(r.delta/2)
 }
 
 // isFirstObservation reports whether the coalition sees this signature for the first time.
@@ -143,7 +144,7 @@ func (r *roundPlan) openView(state agreement.State) *viewPlan {
 		view = &viewPlan{State: agreement.State{Round: r.round, View: state.View, ViewProof: state.ViewProof}, tactic: drawItem(r.world, r.leaderTactics...)}
 		r.views[state.View] = view
 		if r.getLeader(view).isMalicious() {
-			r.schedule(delta/2, func() { r.leadView(view) })
+			r.schedule(r.delta/2, func() { r.leadView(view) })
 		}
 	}
 	return view
@@ -156,7 +157,7 @@ func (r *roundPlan) getLeader(view *viewPlan) *node {
 func (r *roundPlan) leadView(view *viewPlan) {
 	honest, honestCount := r.getHonest(), quorum-r.members.Len()
 	if len(r.honestSeals) < honestCount {
-		r.schedule(delta/2, func() { r.leadView(view) })
+		r.schedule(r.delta/2, func() { r.leadView(view) })
 		return
 	}
 	switch view.tactic {
@@ -170,7 +171,7 @@ func (r *roundPlan) leadView(view *viewPlan) {
 	case certifyAtViewChange, certifyAfterNextProposal:
 		r.delaysCertificates = r.delaysCertificates || view.tactic == certifyAfterNextProposal
 		// Honest operators relay the value, so only a late proposal misses some of them.
-		r.propose(view, r.drawOperators(honest, honestCount), 4*delta+2*time.Second-r.drawDuration(delta))
+		r.propose(view, r.drawOperators(honest, honestCount), 4*r.delta+2*time.Second-r.drawDuration(r.delta))
 	case proposeFewestBatches, proposeBadSeals:
 		r.propose(view, honest, 0)
 	case certifySecondValue:
@@ -179,7 +180,7 @@ func (r *roundPlan) leadView(view *viewPlan) {
 			return
 		}
 		view.firstVoter = drawItem(r.world, r.listNodes(honest)...).index
-		firstVoter, delay := machinetest.NewOperatorSet(view.firstVoter), delta
+		firstVoter, delay := machinetest.NewOperatorSet(view.firstVoter), r.delta
 		r.updateLinks(firstVoter, honest&^firstVoter, func(l *link) { delay = min(delay, l.delay) })
 		r.propose(view, firstVoter, 0)
 		r.propose(view, honest&^firstVoter, delay)
