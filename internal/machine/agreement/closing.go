@@ -62,9 +62,9 @@ func (i *instance) receiveClose(sender int, message Close) {
 		}
 	}
 	// Later tips replace earlier ones, whose batches may have been lost with the sender's disk.
-	if i.tipSenders.Contains(sender) || !i.areClosesOverdue() {
+	if !i.isSealed && (i.tipSenders.Contains(sender) || !i.areClosesOverdue()) {
 		i.tipSenders.Add(sender)
-		i.closingTips[sender], i.missingTips[sender] = message.Tips, message.Tips
+		i.closingTips[sender], i.missingTips[sender] = message.Tips, i.host.AdoptClosingTips(sender, message.Tips)
 	}
 }
 
@@ -110,8 +110,9 @@ func (i *instance) awaitClosingTips() (hasEnded, isComplete bool) {
 	var awaited machine.OperatorSet
 	hasEnded, isComplete = i.isForwarded, true
 	for peer := 1; peer <= i.env.OperatorCount(); peer++ {
-		if len(i.missingTips[peer]) > 0 {
-			i.missingTips[peer] = i.host.AdoptClosingTips(peer, i.missingTips[peer])
+		// This runs at every step, so it stops at the first tip that is still missing.
+		for len(i.missingTips[peer]) > 0 && len(i.host.AdoptClosingTips(peer, i.missingTips[peer][:1])) == 0 {
+			i.missingTips[peer] = i.missingTips[peer][1:]
 		}
 		// In each of these cases, this operator and peer are not both honest, intact and timely.
 		isExempt := i.abstainers[peer] || i.host.IsSilent(peer) || i.host.IsSilentTo(peer)
