@@ -36,6 +36,8 @@ type flow struct {
 	// link, because a receiver does not control the order of what arrives.
 	priority priority
 	weight   float64 // Its share among the flows of its priority.
+	// groupSize, if set, counts the flows that divide one weight: the transfers between two operators.
+	groupSize *int
 	// getLimit returns the fraction of size that may be complete now.
 	getLimit func() float64
 	// isCancelled is polled, and ends the flow without a call of onProgress.
@@ -46,6 +48,13 @@ type flow struct {
 	fraction float64
 	limit    float64 // The result of getLimit in the current time step.
 	demand   float64 // The units up to limit that have not been allocated.
+}
+
+func (f *flow) getWeight() float64 {
+	if f.groupSize == nil {
+		return f.weight
+	}
+	return f.weight / float64(*f.groupSize)
 }
 
 // flowScheduler holds the running flows.
@@ -100,7 +109,9 @@ func allocateCapacity(runnable []*flow) {
 	flows := make([]*flow, 0, len(runnable))
 	for range allocationPassCount {
 		unsatisfied = slices.DeleteFunc(unsatisfied, func(f *flow) bool {
-			f.usages[0].firstPriority = computePriority
+			if f.usages[0].firstPriority = computePriority; f.groupSize != nil {
+				*f.groupSize = 0
+			}
 			return f.demand == 0 || slices.ContainsFunc(f.usages, usage.isSaturated)
 		})
 		for _, f := range unsatisfied {
@@ -108,14 +119,19 @@ func allocateCapacity(runnable []*flow) {
 		}
 		flows = slices.DeleteFunc(append(flows[:0], unsatisfied...), func(f *flow) bool { return f.priority != f.usages[0].firstPriority })
 		for _, f := range flows {
+			if f.groupSize != nil {
+				*f.groupSize++
+			}
+		}
+		for _, f := range flows {
 			for _, u := range f.usages {
-				u.claimed += f.weight * u.factor
+				u.claimed += f.getWeight() * u.factor
 			}
 		}
 		for index, f := range flows {
 			amounts[index] = f.demand
 			for _, u := range f.usages {
-				amounts[index] = min(amounts[index], f.weight*u.remaining/u.claimed)
+				amounts[index] = min(amounts[index], f.getWeight()*u.remaining/u.claimed)
 			}
 		}
 		for index, f := range flows {

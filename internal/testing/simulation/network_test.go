@@ -22,6 +22,7 @@ type link struct {
 
 	// maxRate, if positive, limits each transfer of the resource model, in bytes a second.
 	maxRate              float64
+	flowCount            int
 	nextActivityReportAt time.Duration
 }
 

@@ -128,7 +128,7 @@ func (p *process) receive(t transfer) {
 	if !t.isPushed {
 		startAt += p.getDelay(source.node)
 	}
-	f := &flow{size: float64(t.size), weight: 1, priority: t.priority,
+	f := &flow{size: float64(t.size), weight: 1, groupSize: &forward.flowCount, priority: t.priority,
 		usages: []usage{{&source.uplink, 1}, {&p.downlink, 1}, {&source.cpu, coreSecondsPerByte}, {&p.cpu, coreSecondsPerByte}}}
 	f.isCancelled = func() bool { return p.hasCrashed || source.hasCrashed || t.isCancelled != nil && t.isCancelled() }
 	var elapsed time.Duration // In which the source could have sent.
