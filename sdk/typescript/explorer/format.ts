@@ -16,9 +16,19 @@ export function formatCountdown(milliseconds: number): string {
   return parts.map((part, index) => String(part).padStart(index === 0 ? 1 : 2, "0")).join(":");
 }
 
-/** Formats Unix milliseconds in the device's time zone. */
+const TIME_FORMAT = new Intl.DateTimeFormat("en-GB", {
+  day: "numeric", month: "short", year: "numeric", hour: "2-digit", minute: "2-digit", second: "2-digit", timeZoneName: "short",
+});
+const MAX_FORMATTED_TIME = Date.UTC(10_000, 0);
+
+/** The device's time zone, such as Europe/Oslo. */
+export const TIME_ZONE = TIME_FORMAT.resolvedOptions().timeZone;
+
+/** Formats Unix milliseconds in the device's time zone, and names it. The cutoff of a huge round number is beyond the range of Date. */
 export function formatTime(time: number): string {
-  return new Date(time).toLocaleString("en-GB", { day: "numeric", month: "short", year: "numeric", hour: "2-digit", minute: "2-digit", second: "2-digit" });
+  if (Number.isNaN(time)) return "an unknown date";
+  // A line can break after the hyphen of "GMT-3", but not after a minus sign.
+  return time < MAX_FORMATTED_TIME ? TIME_FORMAT.format(time).replace("-", "−") : "a date after the year 9999";
 }
 
 /** Turns an API constant such as no_quorum into "No quorum". */

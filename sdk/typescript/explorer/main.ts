@@ -17,17 +17,21 @@ const cache = new RoundCache();
 let snapshot: Snapshot | undefined;
 let linkedRound: number | string | undefined;
 
+/** A link to a round behaves like a link to an anchor, because on a phone the detail is off screen. */
+function scrollToRound(): void {
+  const section = getElement("round");
+  section.focus({ preventScroll: true });
+  // From below, "nearest" would show only the end of a section that is taller than the viewport.
+  section.scrollIntoView({ block: section.getBoundingClientRect().top < 0 ? "start" : "nearest" });
+}
+
 function renderRounds(): void {
   if (!snapshot) return;
   const selection = selectRounds(snapshot, parseRoute(location.hash), cache);
   renderRoundList(snapshot, selection, cache);
   renderRoundDetail(snapshot, selection, cache);
-  // A link to a round behaves like a link to an anchor, because on a phone the detail is off screen.
   const round = selection.route.invalidValue ?? selection.route.round;
-  if (round !== undefined && round !== linkedRound) {
-    getElement("round").focus({ preventScroll: true });
-    getElement("round").scrollIntoView({ block: "nearest" });
-  }
+  if (round !== undefined && round !== linkedRound) scrollToRound();
   linkedRound = round;
 }
 
@@ -55,6 +59,10 @@ async function pollOperator(): Promise<void> {
 }
 
 addEventListener("hashchange", () => void updateRounds());
+addEventListener("click", ({ target }) => {
+  // A link to the round that is already selected causes no hashchange.
+  if (target instanceof HTMLAnchorElement && target.href === location.href && linkedRound !== undefined) scrollToRound();
+});
 setInterval(() => {
   if (snapshot) renderOpenRound(snapshot);
 }, COUNTDOWN_INTERVAL_MILLISECONDS);

@@ -4,6 +4,7 @@ import { getCutoffTime, getOpenRound } from "../src/protocol/index.js";
 import { getOperatorName, getTime, type Snapshot } from "./api.js";
 import { createBadge, createDescriptionList, createElement, createName, createNotice, createPlaceholder, getElement, setContent, type Tone } from "./dom.js";
 import { formatConstant, formatCount, formatCountdown, formatError, formatSentence, formatTime } from "./format.js";
+import { createRules, getMinSize } from "./rules.js";
 
 function getOperatorState({ status, isStale }: Snapshot, index: number): { tone: Tone | "unknown"; text: string } {
   if (isStale) return index === status.operator ? { tone: "bad", text: "Unreachable" } : { tone: "unknown", text: "Unknown" };
@@ -101,8 +102,11 @@ export function renderOpenRound(snapshot: Snapshot): void {
   const cutoff = getCutoffTime(network, Math.min(round, finalRound));
   const isClosed = round > finalRound;
   const size = round === status.open_round ? formatCount(status.open_round_size) : "–";
+  const minSize = getMinSize(snapshot, round);
+  const figures = { "Submissions so far": size, ...(minSize && { "Minimum size": formatCount(minSize) }), Cutoff: formatTime(cutoff) };
   setContent("open-round-title", isClosed ? "No open round" : `Round ${round} closes in`);
   setContent("countdown", isClosed ? "Closed" : formatCountdown(cutoff - now));
   (getElement("elapsed") as HTMLProgressElement).value = 1 - (cutoff - now) / duration;
-  setContent("open-round", createDescriptionList(isClosed ? { "Final cutoff": formatTime(cutoff) } : { "Submissions so far": size, Cutoff: formatTime(cutoff) }));
+  setContent("open-round", createDescriptionList(isClosed ? { "Final cutoff": formatTime(cutoff) } : figures));
+  setContent("rules", ...createRules(snapshot, round));
 }

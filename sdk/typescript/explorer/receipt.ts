@@ -3,7 +3,7 @@
 import { splitReceiptText } from "../src/protocol/receipt-text.js";
 import type { Snapshot } from "./api.js";
 import { createNotice, getElement, setContent } from "./dom.js";
-import { createVerdict, type Verdict } from "./verdict.js";
+import { createFixedVerdict, createVerdict, type Verdict } from "./verdict.js";
 
 const MAX_ITEM_COUNT = 20;
 
@@ -11,15 +11,17 @@ let snapshot: Snapshot | undefined;
 let submittedText: string | undefined;
 let verdicts: Verdict[] | undefined;
 
+/** All text that is no item, such as the rest of a mail, shares one verdict. */
 function createVerdicts({ network }: Snapshot, text: string): Verdict[] {
   const created: Verdict[] = [];
+  let hasOtherText = false;
   for (const item of splitReceiptText(text)) {
-    if (created.length === MAX_ITEM_COUNT) {
-      return [{ createElement: () => createNotice("warning", `Only the first ${MAX_ITEM_COUNT} items are checked.`, "Paste the others separately.") }, ...created];
-    }
-    created.push(createVerdict(network, item));
+    if (item.kind === "unrecognized") hasOtherText = true;
+    else if (created.length < MAX_ITEM_COUNT) created.push(createVerdict(network, item));
+    else return [createFixedVerdict(["warning", `Only the first ${MAX_ITEM_COUNT} items are checked.`, "Paste the others separately."]), ...created];
   }
-  return created.length > 0 ? created : [createVerdict(network, { kind: "unrecognized" })];
+  if (created.length === 0) return [createVerdict(network, { kind: "unrecognized" })];
+  return hasOtherText ? [...created, createFixedVerdict(["warning", "Other text was ignored.", "It has no complete submission ID or receipt."])] : created;
 }
 
 function renderVerdicts(): void {

@@ -1,10 +1,11 @@
 import { getCutoffTime } from "../src/protocol/index.js";
-import { type PublishedRound, type Round, type Snapshot } from "./api.js";
+import { getOperatorName, type PublishedRound, type Round, type Snapshot } from "./api.js";
 import { createTimelineRows } from "./cascade.js";
-import { createDescriptionList, createElement, createNotice, createPlaceholder, setContent } from "./dom.js";
+import { createDescriptionList, createElement, createName, createNotice, createPlaceholder, setContent, type Tone } from "./dom.js";
 import { formatCount, formatTime } from "./format.js";
 import { createPhaseBadge, describeDelay, formatPublicationDelay, isOverdue, wasPresent } from "./progress.js";
 import type { RoundCache, Selection } from "./rounds.js";
+import { describeEmptyRound } from "./rules.js";
 import { createTimeline } from "./timeline.js";
 
 function createDetail(snapshot: Snapshot, round: Round): HTMLElement[] {
@@ -23,10 +24,21 @@ function createDetail(snapshot: Snapshot, round: Round): HTMLElement[] {
     const delay = isOverdue(snapshot, round.round) ? [createNotice("warning", "Overdue.", describeDelay(snapshot))] : [];
     return [summary, ...delay, ...(round.timeline.length > 0 ? createTimeline(rows) : [])];
   }
-  if (!wasPresent(round)) return [summary, createPlaceholder("This operator was down or cut off, and received the round later. Another operator's page has its times.")];
-  if (shuffleCount > 0) return [summary, ...createTimeline(rows)];
-  const reason = round.input_count === 0 ? "This round is empty, so there was nothing to shuffle." : "This operator does not hold this round's cascade.";
-  return [summary, createPlaceholder(reason)];
+  if (round.input_count === 0) return [summary, createPlaceholder(describeEmptyRound(snapshot, round.round))];
+  if (wasPresent(round) && shuffleCount > 0) return [summary, ...createTimeline(rows)];
+  const cause = wasPresent(round) ? "This operator did not finish the round itself." : "This operator was down or cut off, and received the round later.";
+  if (shuffleCount === 0) return [summary, createPlaceholder(`${cause} It does not hold the transcript that names the shufflers. Try another operator's page.`)];
+  return [summary, createShufflerList(snapshot, round), createNotice("warning", "No times here.", `${cause} Another operator's page has its times.`)];
+}
+
+function createShufflerList({ network }: Snapshot, { shufflers, skipped }: PublishedRound): HTMLElement {
+  const createItem = (operator: number, tone: Tone, state: string): HTMLElement =>
+    createElement("li", { class: tone }, createName(getOperatorName(network, operator), operator), createElement("span", { class: "state" }, state));
+  const items = [
+    ...shufflers.map((operator, index) => createItem(operator, "good", `Shuffle ${index + 1}`)),
+    ...skipped.map((operator) => createItem(operator, "bad", "Skipped")),
+  ];
+  return createElement("ol", { class: "roster", "aria-label": "Shufflers" }, ...items);
 }
 
 function createCommand(command: string): HTMLElement {

@@ -1,7 +1,7 @@
 import { getOpenRound } from "../src/protocol/index.js";
 import type { Snapshot } from "./api.js";
 import { type Content, createElement, createPlaceholder, getElement, setContent } from "./dom.js";
-import { formatCount } from "./format.js";
+import { formatCount, TIME_ZONE } from "./format.js";
 import { createPhaseBadge, formatPublicationDelay } from "./progress.js";
 import { formatRoute, PAGE_SIZE, type RoundCache, type RoundResult, type Route, type Selection } from "./rounds.js";
 
@@ -54,6 +54,7 @@ export function attachJumpForms(getSnapshot: () => Snapshot | undefined): void {
       if (snapshot) location.hash = `round=${encodeURIComponent(selectRound((getElement(name) as HTMLInputElement).value, snapshot))}`;
     });
   }
+  setContent("time-zone", `(${TIME_ZONE})`);
   attachForm("jump-round", (text) => text);
   attachForm("jump-date", (localTime, { network }) => Math.max(1, getOpenRound(network, Date.parse(localTime))));
 }

@@ -76,7 +76,7 @@ export class RoundCache {
   async loadRounds({ status }: Snapshot, selection: Selection): Promise<void> {
     const numbers = [...selection.listedRounds, selection.selectedRound].filter((number) => number >= 1 && number <= status.latest_round);
     for (const number of this.#entries.keys()) if (!numbers.includes(number)) this.#entries.delete(number);
-    const loads = numbers.map((number) => this.#loadRound(number));
+    const loads = numbers.map((number) => this.#loadRound(number, number === selection.selectedRound));
     await Promise.all([...loads, numbers.includes(selection.selectedRound) && this.#probeTranscript(selection.selectedRound)]);
   }
 
@@ -91,12 +91,15 @@ export class RoundCache {
     }
   }
 
-  async #loadRound(number: number): Promise<void> {
+  async #loadRound(number: number, isSelected: boolean): Promise<void> {
     const entry = this.#entries.get(number) ?? { result: undefined, isLoading: false };
-    if (entry.isLoading || (entry.result && !(entry.result instanceof Error))) return;
+    const loaded = entry.result && "shufflers" in entry.result ? entry.result : undefined;
+    // An operator that missed a round learns its shufflers when it has fetched the transcript.
+    const needsShufflers = isSelected && loaded?.shufflers.length === 0 && loaded.input_count > 0;
+    if (entry.isLoading || (loaded && !needsShufflers)) return;
     this.#entries.set(number, entry);
     entry.isLoading = true;
-    entry.result = await fetchJson<PublishedRound>(`v1/rounds/${number}`).catch((error: unknown) => error as Error);
+    entry.result = await fetchJson<PublishedRound>(`v1/rounds/${number}`).catch((error: unknown) => loaded ?? (error as Error));
     entry.isLoading = false;
   }
 }

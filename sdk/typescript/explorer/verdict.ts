@@ -4,9 +4,10 @@ import { getCutoffTime, getLabel, type Network, type ProvenStatus, type Receipt,
 import type { TextItem } from "../src/protocol/receipt-text.js";
 import { fetchJson, getTime, type Snapshot } from "./api.js";
 import { type Content, createElement, createNotice, type Tone } from "./dom.js";
-import { formatError, formatSentence, formatTime } from "./format.js";
+import { formatCount, formatError, formatSentence, formatTime } from "./format.js";
 import { describeDelay, getPublicationDeadline, isOverdue } from "./progress.js";
 import { formatRoute } from "./rounds.js";
+import { getMinSize } from "./rules.js";
 
 export interface Verdict {
   createElement(snapshot: Snapshot): HTMLElement;
@@ -40,7 +41,7 @@ export function createVerdict(network: Network, item: TextItem): Verdict {
   }
 }
 
-function createFixedVerdict(message: Message, technicalDetail?: string): Verdict {
+export function createFixedVerdict(message: Message, technicalDetail?: string): Verdict {
   return { createElement: () => createNotice(...message, technicalDetail ? createElement("small", {}, technicalDetail) : "") };
 }
 
@@ -109,16 +110,21 @@ class SubmissionVerdict implements Verdict {
     const cutoff = getCutoffTime(network, nextRound);
     const closure = `round ${nextRound}, which ${getTime(snapshot) < cutoff ? "closes" : "closed"} on ${formatTime(cutoff)}`;
     const update = "This page updates by itself.";
-    if (status.state !== "ready" || isOverdue(snapshot, status.latest_round + 1)) {
-      const title = isOverdue(snapshot, nextRound) ? "Delayed." : "It may be delayed.";
-      return ["warning", title, `It waits for ${closure}. ${describeDelay(snapshot)} ${this.receipt ? "The receipt stays valid. " : ""}${update}`];
-    }
+    const isDisrupted = status.state !== "ready" || isOverdue(snapshot, status.latest_round + 1);
     if (this.#lookup.status === "unknown" && !this.receipt) {
-      return ["warning", "Not received.", `This operator does not hold it. If your wallet is still sending it, it can be in ${closure}. ${update}`];
+      const outlook = isDisrupted ? `Another operator may. ${describeDelay(snapshot)}` : `If your wallet is still sending it, it can be in ${closure}.`;
+      return ["warning", "Not received.", `This operator does not hold it. ${outlook} ${update}`];
+    }
+    const minSize = getMinSize(snapshot, lastRound) ?? 1;
+    const condition = minSize > 1 ? ` if round ${lastRound} has fewer than the minimum of ${formatCount(minSize)} submissions` : "";
+    const expiry = `Without a receipt, it can expire${condition}.`;
+    if (isDisrupted) {
+      const title = isOverdue(snapshot, nextRound) ? "Delayed." : "It may be delayed.";
+      return ["warning", title, `It waits for ${closure}. ${describeDelay(snapshot)} ${this.receipt ? "The receipt stays valid." : expiry} ${update}`];
     }
     const limit = `${formatTime(getPublicationDeadline(snapshot, lastRound))} (round ${lastRound})`;
-    const promise = this.receipt ? `and at the latest by ${limit}` : `and its outcome is certain by ${limit}`;
-    return ["warning", "Not published yet.", `It is expected with ${closure}, ${promise}. ${update}`];
+    const promise = this.receipt ? `and at the latest by ${limit}.` : `and its outcome is certain by ${limit}. ${expiry}`;
+    return ["warning", "Not published yet.", `It is expected with ${closure}, ${promise} ${update}`];
   }
 }
 

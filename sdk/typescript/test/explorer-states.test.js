@@ -5,9 +5,10 @@ import { getCutoffTime } from "../dist/protocol/index.js";
 import { browserSkipReason, launchBrowser } from "./support/browser.js";
 import { createExplorerPage } from "./support/explorer.js";
 import { startNetwork } from "./support/network.js";
+import { readVectors } from "./support/vectors.js";
 
 const NAMES = ["Waterloo", "Tokyo", "Oslo", "Cape Town", "Auckland"].map((city) => `University of ${city}`);
-const TIME = String.raw`\d+ \w+ \d{4}, \d\d:\d\d:\d\d`;
+const TIME = String.raw`\d+ \w+ \d{4}, \d\d:\d\d:\d\d UTC`;
 
 describe("the explorer's states", { skip: browserSkipReason }, () => {
   let browser, net, explorer, page, waitForText;
@@ -48,7 +49,7 @@ describe("the explorer's states", { skip: browserSkipReason }, () => {
     await page.unrouteAll();
     await net.publishRound();
     await waitForText("#receipt-result", /^Published. It is in round 1/);
-    assert.deepEqual(await page.locator(".roster .name").allTextContents(), NAMES.map((name, index) => `${index + 1} ${name}`));
+    assert.deepEqual(await page.locator("#operators .name").allTextContents(), NAMES.map((name, index) => `${index + 1} ${name}`));
     const overflowing = await page.locator("html, .roster li, .roster li > *").evaluateAll((all) => all.filter((one) => one.scrollWidth > one.clientWidth).length);
     assert.equal(overflowing, 0);
   });
@@ -108,11 +109,100 @@ describe("the explorer's states", { skip: browserSkipReason }, () => {
     await page.getByRole("textbox", { name: "Round", exact: true }).fill(" 7 ");
     await page.getByRole("button", { name: "Go to round" }).click();
     await waitForText("#round-title", /^Round 7$/);
-    await page.getByLabel("Date", { exact: true }).fill(getTime(30, -600).toISOString().slice(0, 16));
+    await page.getByLabel("Date and time (UTC)").fill(getTime(30, -600).toISOString().slice(0, 16));
     await page.getByRole("button", { name: "Go to date" }).click();
     await waitForText("#round-title", /^Round 30$/);
     await page.getByRole("link", { name: "Latest" }).click();
     await waitForText("#round-title", /^Round 2000$/);
+  });
+
+  test("does not claim in an outage that an unknown ID is waiting", async () => {
+    const { submission_id } = await net.createClient().submit(net.createSubmission("a"));
+    await explorer.openPage();
+    await explorer.submitReceipt(`1-${"0".repeat(64)}\n${submission_id}`);
+    for (const [state, cause] of [["no_quorum", "fewer than the 3 ready"], ["halted", "cannot finish rounds"], ["recovering", "catching up"], ["ready", "missed its deadline"]]) {
+      await setStatus({ state, open_round: 3, time: getTime(2, 5) });
+      await waitForText("#receipt-result", new RegExp(`^Not received. This operator does not hold it.*${cause}.*Delayed. It waits for round 1.*Without a receipt, it can expire`));
+    }
+  });
+
+  test("explains the minimum size of the open round, of an empty round and of a waiting submission", async () => {
+    await explorer.openPage();
+    await waitForText("#rules", /On time.*published in this round.*even a single submission.*expires without a receipt/);
+    await net.publishRound([], [{ min_round_size: 1500 }]);
+    for (let round = 2; round <= 4; round++) await net.publishRound();
+    await setStatus({ open_round: 5, time: getTime(4, 5) });
+    await waitForText("#open-round", "Minimum size1,500");
+    await waitForText("#rules", "With fewer than 1,500, the round stays empty");
+    await waitForText("#round", /Round 4.*fewer than the minimum of 1,500/s);
+    await page.route("**/v1/submissions/*", (route) => route.fulfill({ json: { status: "pending" } }));
+    await explorer.submitReceipt(`4-${"0".repeat(64)}`);
+    await waitForText("#receipt-result", "Without a receipt, it can expire if round 5 has fewer than the minimum of 1,500");
+    await explorer.openPage("#round=3");
+    await waitForText("#round", "there was nothing to shuffle");
+  });
+
+  test("promises no on-time publication in a network with the rules of release 0.2.0", async () => {
+    const { network } = readVectors("release-0.2.0/reserve");
+    await page.route("**/v1/network", (route) => route.fulfill({ json: network }));
+    await setStatus({ network_id: network.network_id });
+    await explorer.openPage();
+    await waitForText("#rules", /^Earlier rules.*in this round or the next\.$/);
+  });
+
+  test("lists the shufflers of a missed round once the operator has its transcript", async () => {
+    await net.publishRound(["a"]);
+    const setShufflers = (shufflers, skipped) => explorer.overrideResponse("/v1/rounds/1", (round) => Object.assign(round, { usage: undefined, shufflers, skipped }));
+    await setShufflers([], []);
+    await explorer.openPage();
+    await waitForText("#round", "does not hold the transcript that names the shufflers");
+    await setShufflers([4, 2, 3], [1, 5]);
+    await waitForText("#round", /Shuffles3 of 5.*Cape TownShuffle 1.*TokyoShuffle 2.*OsloShuffle 3.*WaterlooSkipped.*AucklandSkipped.*received the round later/);
+  });
+
+  test("gives no invalid date for a huge round, label or final round", async () => {
+    const round = 10 ** 15 - 1;
+    await net.publishRound([], [{ final_round: round }]);
+    await explorer.openPage(`#round=${round}`);
+    await explorer.submitReceipt(`${round}-${"0".repeat(64)}`);
+    for (const selector of ["#round", "#receipt-result", "#alerts"]) await waitForText(selector, "a date after the year 9999");
+  });
+
+  test("names a phone's time zone, shows its whole date input, and scrolls to the heading of a linked round", async (t) => {
+    const { submission_id } = await net.createClient().submit(net.createSubmission("a"));
+    await net.publishRound();
+    const phone = await createExplorerPage(browser, net.directUrls[0], { viewport: { width: 360, height: 480 }, isMobile: true, hasTouch: true, timezoneId: "Asia/Tokyo" });
+    await phone.openPage();
+    await phone.submitReceipt(submission_id);
+    const formatTokyoTime = (round, seconds) => getTime(round, seconds + 9 * 3600).toISOString();
+    for (const selector of ["#round", "#receipt-result"]) await phone.waitForText(selector, `${formatTokyoTime(1, 0).slice(11, 19)} GMT+9`);
+
+    // The first link is below the round. The others lead to the round that is already selected.
+    for (const selector of ["#receipt-result a", "#receipt-result a", "#round-1"]) {
+      await phone.page.click(selector);
+      await phone.page.waitForSelector("#round:focus");
+      const { y, height } = await phone.page.locator("#round-title").boundingBox();
+      assert.ok(y >= 0 && y + height <= 480, `after a click on ${selector}, the heading is at y = ${y}`);
+    }
+    assert.ok((await phone.page.locator("#round").boundingBox()).height > 480);
+
+    const dateInput = phone.page.getByLabel("Date and time (Asia/Tokyo)");
+    await dateInput.fill(formatTokyoTime(30, -600).slice(0, 16));
+    await phone.saveScreenshot("phone");
+    for (const width of [1280, 320, 360]) {
+      await phone.page.setViewportSize({ width, height: 480 });
+      const clippedWidth = await dateInput.evaluate((input) => {
+        const unconstrained = input.parentNode.appendChild(input.cloneNode());
+        Object.assign(unconstrained.style, { position: "fixed", width: "max-content" });
+        const difference = unconstrained.offsetWidth - Math.min(input.offsetWidth, input.parentNode.offsetWidth);
+        unconstrained.remove();
+        return difference;
+      });
+      assert.ok(clippedWidth <= 0, `at width ${width}, the date input lacks ${clippedWidth} px`);
+    }
+    await dateInput.press("Enter");
+    await phone.waitForText("#round-title", /^Round 30$/);
+    await phone.closePage(t);
   });
 
   test("draws sequential and overlapping cascades, and names the release wait", async () => {

@@ -92,7 +92,13 @@ describe("the explorer of a real cluster", { skip: browserSkipReason }, () => {
       [encodeReceipt({ submission_id: `${receipt.round}-${"0".repeat(64)}` }), ["Damaged receipt."]],
       [`${encodeReceipt()}\n${encodeReceipt({ batch: { ...receipt.batch, lane: "1" } })}`, ["Published.", "Not signed by this network."]],
       [MARKUP, ["Not a submission ID or a receipt."]],
-      ["{}\n".repeat(21), ["Only the first 20 items are checked.", ...Array(20).fill("Not a submission ID or a receipt.")]],
+      ["{}\n".repeat(21), ["Not a submission ID or a receipt."]],
+      [`${receipt.submission_id}\n`.repeat(21), ["Only the first 20 items are checked.", ...Array(20).fill("Published.")]],
+      [encodeReceipt().slice(1), ["Incomplete receipt."]],
+      [JSON.stringify(receipt, null, 2).slice(1, -200), ["Incomplete receipt."]],
+      [encodeReceipt().replace(/.{72}/g, "$&\n"), ["Published."]],
+      [JSON.stringify(encodeReceipt()), ["Published."]],
+      [`${"Subject: [support] my withdrawal\n".repeat(30)}${encodeReceipt().replace(/.{1,70}/g, "> $&\n")}\nThanks`, ["Published.", "Other text was ignored."]],
       [`${encodeReceipt().slice(0, 200)}\n${encodeReceipt()}`, ["Incomplete receipt.", "Published."]],
     ]) {
       await submitReceipt(text);

@@ -81,6 +81,44 @@ describe("splitReceiptText", () => {
       for (let length = 1; length < text.length; length++) assert.equal(listKinds(`${text.slice(0, length)}\n${text}`), "incomplete receipt");
     }
   });
+
+  test("reports a receipt without its start, or without both ends, as one incomplete item", () => {
+    for (const text of [line, indented]) {
+      for (let start = 1; start < text.length - 20; start++) {
+        assert.equal(listKinds(text.slice(start)), "incomplete", `start ${start}`);
+        assert.equal(listKinds(text.slice(start, start + 300)), "incomplete", `start ${start}`);
+        assert.equal(listKinds(`${text}\n${receipt.submission_id}\n${text.slice(start)}\n${text}`), "receipt id incomplete receipt", `start ${start}`);
+      }
+    }
+    assert.equal(listKinds(`${line.slice(0, 99)}\n${line.slice(0, 99)}`), "incomplete incomplete");
+    assert.equal(listKinds(`"submission_id": "${receipt.submission_id}",`), "id");
+  });
+
+  test("restores items that were wrapped at any width, or quoted", () => {
+    const expected = { kind: "receipt", value: receipt };
+    for (const text of [line, indented, `[${line}]`, `{"results":[{"receipt":${line}}]}`]) {
+      for (let width = 20; width <= 100; width++) {
+        for (const [prefix, lineBreak] of [["", "\n"], ["> > ", " \r\n"], ["", "=\r\n"]]) {
+          const wrapped = text.match(new RegExp(`.{1,${width}}`, "g")).map((part) => prefix + part.trim()).join(lineBreak);
+          assert.deepEqual([...splitReceiptText(`${wrapped}\n${wrapped}`)], [expected, expected], wrapped);
+        }
+      }
+    }
+    for (const text of [`"${line}"`, ["```json", line, "```"].join("\n"), JSON.stringify(line), `"${line.replaceAll('"', '""')}"`, line.replace(/"(.*?)"/g, "“$1”"), indented.replaceAll(" ", "\u00a0")]) {
+      assert.deepEqual([...splitReceiptText(text)], [expected], text);
+    }
+    const id = receipt.submission_id;
+    for (let index = id.length - 64; index < id.length; index++) {
+      assert.deepEqual([...splitReceiptText(`> ${id.slice(0, index)}\r\n> ${id.slice(index)}`)], [{ kind: "id", id }]);
+    }
+    assert.equal(listKinds(`${id.slice(0, -1)}\n${id}`), "unrecognized id");
+  });
+
+  test("takes linear time on repetitive text", () => {
+    const startTime = process.cpuUsage();
+    for (const unit of ["{\n", '["1-', '[{"a":', '{"results":[', "> ", " ", "\n", "1-a\n", "0", '{"label"']) listKinds(unit.repeat(20_000));
+    assert.ok(process.cpuUsage(startTime).user < 10e6);
+  });
 });
 
 test("an amendment invalidates the issuers only in a network of release 0.1.0", () => {

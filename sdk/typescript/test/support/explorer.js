@@ -4,8 +4,8 @@ import { join } from "node:path";
 const TIMEOUT_MILLISECONDS = 120_000;
 
 /** Opens a tab for the explorer at `apiUrl`. `closePage` fails after a script error, a policy violation or a request to another origin. */
-export async function createExplorerPage(browser, apiUrl) {
-  const page = await browser.newPage({ permissions: ["clipboard-read", "clipboard-write"], timezoneId: "UTC" });
+export async function createExplorerPage(browser, apiUrl, pageOptions = {}) {
+  const page = await browser.newPage({ permissions: ["clipboard-read", "clipboard-write"], timezoneId: "UTC", ...pageOptions });
   const violations = [];
   page.setDefaultTimeout(TIMEOUT_MILLISECONDS);
   page.on("pageerror", (error) => violations.push(error.message));
