@@ -108,6 +108,8 @@ func (g *attemptGroup[T]) recordResult(result attemptResult[T]) {
 	state, retryDelay := result.state, time.Second
 	if problem, isProblem := errors.AsType[*wire.Problem](result.err); isProblem {
 		retryDelay *= time.Duration(min(max(problem.RetryAfterSeconds, 1), int(maxRetryAfter/time.Second)))
+	} else if result.err == nil {
+		state.endpoint.health.recordLatency(time.Since(state.startedAt))
 	}
 	// The jitter keeps clients that were refused together from returning together.
 	state.isRunning, state.err, state.retryAt = false, result.err, time.Now().Add(retryDelay+rand.N(retryDelay/4))

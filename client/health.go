@@ -24,10 +24,23 @@ type health struct {
 	lastSuccess    time.Time
 	overtakenLimit *rate.Limiter
 	suspendedUntil time.Time
+	minLatency     time.Duration // Of all valid answers. It estimates the round trip.
 }
 
 func newHealth() *health {
-	return &health{overtakenLimit: rate.NewLimiter(maxOvertakenRate, maxOvertakenRate)}
+	return &health{overtakenLimit: rate.NewLimiter(maxOvertakenRate, maxOvertakenRate), minLatency: stallTimeout}
+}
+
+func (h *health) recordLatency(latency time.Duration) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.minLatency = min(h.minLatency, latency)
+}
+
+func (h *health) getMinLatency() time.Duration {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return h.minLatency
 }
 
 func (h *health) recordFailure() { h.setHealthy(false) }

@@ -33,7 +33,7 @@ func (e *export) saveFromURL(ctx context.Context, url string) error {
 	fetchPiece := func(ctx context.Context, p piece) (*bytes.Buffer, error) {
 		return e.client.fetchPiece(ctx, url, p, http.Header{})
 	}
-	err = e.saveTranscript(ctx, manifest, transfer{sources: slices.Repeat([]pieceSource{fetchPiece}, connectionsPerMirror)})
+	err = e.saveTranscript(ctx, manifest, transfer{sources: slices.Repeat([]pieceSource{{readPiece: fetchPiece}}, connectionsPerMirror)})
 	if !isDownloadFailure(err) || ctx.Err() != nil {
 		return err
 	}
@@ -63,7 +63,7 @@ func (e *export) saveFromDirectory(ctx context.Context, directory string) error 
 			return copyFileRange(destination, directory+"/"+p.entry.Name, p.offset, p.size)
 		})
 	}
-	return e.saveTranscript(ctx, manifest, transfer{sources: slices.Repeat([]pieceSource{readPiece}, concurrentCopyCount)})
+	return e.saveTranscript(ctx, manifest, transfer{sources: slices.Repeat([]pieceSource{{readPiece: readPiece}}, concurrentCopyCount)})
 }
 
 // copyFileRange copies up to size bytes of a regular file. Opening any other kind could block.

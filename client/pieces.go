@@ -33,8 +33,14 @@ type piece struct {
 	offset, size int64
 }
 
-// pieceSource returns the bytes of a piece, which nothing has verified, in a buffer from pieceBuffers.
-type pieceSource func(context.Context, piece) (*bytes.Buffer, error)
+// pieceSource is one connection's part in a download.
+type pieceSource struct {
+	// readPiece returns bytes that nothing has verified, in a buffer from pieceBuffers.
+	readPiece func(context.Context, piece) (*bytes.Buffer, error)
+	// isDistant says that other sources answer much sooner. This one then takes the pieces
+	// that the verifier needs last, so that the verifier does not wait for it.
+	isDistant bool
+}
 
 var pieceBuffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
 
@@ -44,6 +50,24 @@ type pieceTask struct {
 	file         *downloadFile
 	arrival      chan struct{} // Closed once the piece is readable.
 	missingBytes *atomic.Int64 // Of the file.
+}
+
+// taskQueue holds the tasks that have not started, in the order of their first use.
+type taskQueue struct {
+	mutex sync.Mutex
+	tasks []pieceTask
+}
+
+// takeTask removes the first or the last task. It returns nil if none is left.
+func (q *taskQueue) takeTask(isLast bool) (task *pieceTask) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if count := len(q.tasks); count > 0 && isLast {
+		task, q.tasks = &q.tasks[count-1], q.tasks[:count-1]
+	} else if count > 0 {
+		task, q.tasks = &q.tasks[0], q.tasks[1:]
+	}
+	return task
 }
 
 // startPieces adds a file for each of entries, and fills them in the background with one
@@ -64,12 +88,12 @@ func (s *downloadSet) startPieces(ctx context.Context, entries []protocol.Manife
 		}
 		tasks = append(tasks, fileTasks...)
 	}
-	var startedCount atomic.Int64
+	queue := &taskQueue{tasks: tasks}
 	for _, source := range sources {
 		group.Go(func() error {
-			for index := startedCount.Add(1) - 1; index < int64(len(tasks)); index = startedCount.Add(1) - 1 {
-				if err := s.savePiece(ctx, tasks[index], source, reportFile); err != nil {
-					return fmt.Errorf("%s: %w", tasks[index].entry.Name, err)
+			for task := queue.takeTask(source.isDistant); task != nil; task = queue.takeTask(source.isDistant) {
+				if err := s.savePiece(ctx, *task, source, reportFile); err != nil {
+					return fmt.Errorf("%s: %w", task.entry.Name, err)
 				}
 			}
 			return nil
@@ -119,7 +143,7 @@ func (s *downloadSet) savePiece(ctx context.Context, task pieceTask, source piec
 	if err := ctx.Err(); err != nil {
 		return err
 	}
-	buffer, err := source(ctx, task.piece)
+	buffer, err := source.readPiece(ctx, task.piece)
 	if err != nil {
 		return err
 	}
@@ -170,7 +194,7 @@ func (c *Client) listOperatorSources(offers []offer, endpoints []*Endpoint) (sou
 	}
 	for connection := range connectionsPerOperator * max(len(endpoints), 2) {
 		rotation := connection % len(endpoints)
-		sources = append(sources, func(ctx context.Context, p piece) (*bytes.Buffer, error) {
+		readPiece := func(ctx context.Context, p piece) (*bytes.Buffer, error) {
 			holders := listHolders(offers, p.entry)
 			candidates := slices.DeleteFunc(slices.Concat(endpoints[rotation:], endpoints[:rotation]), func(e *Endpoint) bool { return !mayHold(e, holders) })
 			plan := c.planDownload(candidates, p.size)
@@ -186,7 +210,16 @@ func (c *Client) listOperatorSources(offers []offer, endpoints []*Endpoint) (sou
 				}
 				return buffer, err
 			})
-		})
+		}
+		sources = append(sources, pieceSource{readPiece, isDistant(endpoints[rotation], endpoints)})
 	}
 	return sources
+}
+
+// isDistant reports whether a healthy one of endpoints answers much sooner than endpoint.
+func isDistant(endpoint *Endpoint, endpoints []*Endpoint) bool {
+	const minDifference = 10 * time.Millisecond
+	return slices.ContainsFunc(endpoints, func(other *Endpoint) bool {
+		return other.health.isHealthy() && 3*other.health.getMinLatency()+minDifference < endpoint.health.getMinLatency()
+	})
 }
