@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"io/fs"
 	"net/http"
@@ -13,6 +14,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"petrel.example/petrel/client"
 	"petrel.example/petrel/internal/operator/api/apitest"
@@ -108,4 +110,30 @@ func TestScratchFilesHaveNoNameAndTheirFailuresBlameNoOperator(t *testing.T) {
 	if expectError(t, err, syscall.ENOENT, "TMPDIR"); strings.Contains(err.Error(), "operator") || strings.Contains(err.Error(), "no valid transcript") {
 		t.Errorf("error %q blames the operators", err)
 	}
+}
+
+func TestOfferThatOnlyItsOperatorHoldsIsLeftAtOnce(t *testing.T) {
+	t.Parallel()
+	cluster := apitest.Start(t, 3)
+	rare := publishSubmissions(cluster, 1, 2).Clone()
+	rare.Files[protocol.OutputsFile] = make([]byte, 1<<20)
+	// The others answer only after the client has chosen the offer of operator 1.
+	chosen, markChosen := context.WithCancel(t.Context())
+	cluster.SetFaults(apitest.Faults{Intercept: func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
+		if path.Ext(request.URL.Path) == ".bin" {
+			markChosen()
+		}
+		<-chosen.Done()
+		honest.ServeHTTP(writer, request)
+	}})
+	cluster.SetFaults(apitest.Faults{Transcript: rare.Publish(), Intercept: func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
+		if path.Base(request.URL.Path) == protocol.OutputsFile {
+			markChosen()
+			apitest.HoldRequest(writer, request, honest)
+		}
+		honest.ServeHTTP(writer, request)
+	}}, 1)
+	ctx, cancel := context.WithTimeout(t.Context(), 19*time.Second) // Below the timeout of a stalled request.
+	defer cancel()
+	requireValue(newClient(t, cluster, client.Options{HedgeDelay: time.Hour}).GetVerifiedOutputs(ctx, rare.Header.Header))
 }

@@ -48,7 +48,8 @@ func isDownloadFailure(err error) bool {
 	if failure, isFailure := errors.AsType[*verify.Failure](err); isFailure {
 		return failure.Class == verify.ClassFileContent
 	}
-	return isOperatorFault(err) || GetProblemCode(err) != "" || errors.Is(err, errOtherFile) || errors.Is(err, context.DeadlineExceeded) || errors.Is(err, errOfferTimeout)
+	isCause := func(cause error) bool { return errors.Is(err, cause) }
+	return isOperatorFault(err) || GetProblemCode(err) != "" || slices.ContainsFunc([]error{errOtherFile, errRareOffer, errOfferTimeout, context.DeadlineExceeded}, isCause)
 }
 
 // saveFromDirectory saves a private copy of the transcript in directory. The verifier reads

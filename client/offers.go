@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"petrel.example/petrel/protocol"
@@ -22,7 +23,11 @@ const (
 // publicationWaitQuery lets an operator that publishes a moment after the first one make an offer.
 const publicationWaitQuery = "?wait=1s"
 
+// maxToleratedUnsharedSize covers the JSON files, in which honest operators often differ.
+const maxToleratedUnsharedSize = 256 << 10
+
 var (
+	errRareOffer    = errors.New("few operators hold the files of the transcript")
 	errOfferTimeout = errors.New("the transcript's download timed out")
 	errOtherHeader  = newInvalidResponseError("the transcript has another header than the published round")
 )
@@ -56,7 +61,7 @@ func (c *Client) fetchOffers(ctx context.Context, header protocol.Header, operat
 
 // saveFromOperators saves the transcripts that operators offer, until one is accepted.
 //
-// The first download takes the best offer of a quorum, in pieces from all operators. If it
+// The first download takes the first offer, in pieces from all operators. If it
 // fails, each file comes whole from one operator, so that a false file identifies its sender.
 // An operator can offer files that no other holds and send them slowly, so each download has
 // a timeout. It doubles with each pass, for a client on a slow link.
@@ -64,7 +69,7 @@ func (e *export) saveFromOperators(ctx context.Context, header protocol.Header) 
 	c := e.client
 	e.expectedHeader = &header
 	timeout := offerTimeoutFactor*c.options.HedgeDelay + time.Duration(header.InputCount)*offerTimeoutPerInput
-	firstManifest, firstErr := e.saveBestOffer(ctx, header, timeout)
+	firstManifest, firstErr := e.saveFirstOffer(ctx, header, timeout)
 	isInvalid := isRejection(firstErr) && !isDownloadFailure(firstErr)
 	if isInvalid {
 		e.reportRejection(firstErr)
@@ -93,17 +98,36 @@ func (e *export) saveFromOperators(ctx context.Context, header protocol.Header) 
 	}
 }
 
-// saveBestOffer returns the manifest that it tried, which is zero if no operator offered one.
-func (e *export) saveBestOffer(ctx context.Context, header protocol.Header, timeout time.Duration) (protocol.Manifest, error) {
+// saveFirstOffer returns the manifest that it tried, which is zero if no operator offered one.
+func (e *export) saveFirstOffer(ctx context.Context, header protocol.Header, timeout time.Duration) (protocol.Manifest, error) {
 	c, endpoints := e.client, e.client.rankedEndpoints
-	offers, err := c.fetchOffers(ctx, header, e.options.Operator, c.network.Quorum())
+	offers, err := c.fetchOffers(ctx, header, e.options.Operator, 1)
 	if err != nil {
 		return protocol.Manifest{}, err
-	} else if e.options.Operator != 0 {
-		endpoints = []*Endpoint{offers[0].endpoint}
 	}
-	manifest := slices.MinFunc(offers, compareRareSizes(offers, len(offers)/2+1)).value
-	return manifest, e.saveTranscript(ctx, manifest, transfer{timeout: timeout, sources: c.listOperatorSources(offers, endpoints)})
+	first := offers[0]
+	var comparison sync.WaitGroup
+	defer comparison.Wait()
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	if e.options.Operator != 0 {
+		endpoints = []*Endpoint{first.endpoint}
+	} else {
+		comparison.Go(func() { cancelOnError(cancel, c.checkOfferIsShared(ctx, header, first.value)) })
+	}
+	return first.value, e.saveTranscript(ctx, first.value, transfer{timeout: timeout, sources: c.listOperatorSources(first, endpoints)})
+}
+
+// checkOfferIsShared returns errRareOffer if much more of manifest depends on a minority
+// of the operators than of another offer.
+func (c *Client) checkOfferIsShared(ctx context.Context, header protocol.Header, manifest protocol.Manifest) error {
+	offers, _ := c.fetchOffers(ctx, header, 0, len(c.endpoints)) // Without other offers, manifest is the best.
+	for _, other := range offers {
+		if c.sumUnsharedSizes(offers, manifest) > 2*c.sumUnsharedSizes(offers, other.value)+maxToleratedUnsharedSize {
+			return errRareOffer
+		}
+	}
+	return nil
 }
 
 // saveFromHolder gets a whole file from an operator whose manifest lists it. The
@@ -134,9 +158,11 @@ func (e *export) reportRejection(err error) {
 // tryOffers calls tryManifest for each distinct list of files until it succeeds. If
 // none does and any timed out, it returns errOfferTimeout.
 func (c *Client) tryOffers(ctx context.Context, offers []offer, tryManifest func(protocol.Manifest) error) error {
-	slices.SortStableFunc(offers, compareRareSizes(slices.Clone(offers), c.network.Quorum()))
+	remaining := slices.SortedStableFunc(slices.Values(offers), func(a, b offer) int {
+		return cmp.Compare(c.sumUnsharedSizes(offers, a.value), c.sumUnsharedSizes(offers, b.value))
+	})
 	var err, timeoutErr error
-	for remaining, rejectedCount := slices.Clone(offers), 0; len(remaining) > 0; {
+	for rejectedCount := 0; len(remaining) > 0; {
 		manifest, previousCount := remaining[0].value, len(remaining)
 		remaining = slices.DeleteFunc(remaining, func(other offer) bool { return isSameTranscript(other.value, manifest) })
 		err = tryManifest(manifest)
@@ -156,18 +182,15 @@ func (c *Client) tryOffers(ctx context.Context, offers []offer, tryManifest func
 	return cmp.Or(timeoutErr, err)
 }
 
-// compareRareSizes orders offers by the size of their files that fewer than minHolderCount
-// operators hold, and so possibly no honest one.
-func compareRareSizes(offers []offer, minHolderCount int) func(a, b offer) int {
-	sumRareSizes := func(manifest protocol.Manifest) (size int64) {
-		for _, file := range manifest.Files {
-			if len(listHolders(offers, file)) < minHolderCount {
-				size += file.Size
-			}
+// sumUnsharedSizes returns the size of the files of manifest that less than a quorum
+// holds, and so possibly no honest operator.
+func (c *Client) sumUnsharedSizes(offers []offer, manifest protocol.Manifest) (size int64) {
+	for _, file := range manifest.Files {
+		if len(listHolders(offers, file)) < c.network.Quorum() {
+			size += file.Size
 		}
-		return size
 	}
-	return func(a, b offer) int { return cmp.Compare(sumRareSizes(a.value), sumRareSizes(b.value)) }
+	return size
 }
 
 // listHolders returns the operators whose manifests list file.

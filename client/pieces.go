@@ -185,33 +185,27 @@ func (c *Client) fetchPiece(ctx context.Context, url string, p piece, header htt
 
 // listOperatorSources returns a source for each connection to one of endpoints. Each
 // starts at its own operator, so a faster operator serves more pieces.
-func (c *Client) listOperatorSources(offers []offer, endpoints []*Endpoint) (sources []pieceSource) {
+func (c *Client) listOperatorSources(offered offer, endpoints []*Endpoint) (sources []pieceSource) {
 	var latency latencyAverage
-	// An operator that has published since offers were collected probably holds the files that those share.
-	mayHold := func(endpoint *Endpoint, holders []*Endpoint) bool {
-		hasOffer := slices.ContainsFunc(offers, func(offer offer) bool { return offer.endpoint == endpoint })
-		return slices.Contains(holders, endpoint) || (!hasOffer && len(holders) == len(offers))
-	}
 	for connection := range connectionsPerOperator * max(len(endpoints), 2) {
-		rotation := connection % len(endpoints)
+		// The operator that made the offer is the first fallback, because it alone is known to hold every file.
+		order := moveToFront(moveToFront(endpoints, offered.endpoint), endpoints[connection%len(endpoints)])
 		readPiece := func(ctx context.Context, p piece) (*bytes.Buffer, error) {
-			holders := listHolders(offers, p.entry)
-			candidates := slices.DeleteFunc(slices.Concat(endpoints[rotation:], endpoints[:rotation]), func(e *Endpoint) bool { return !mayHold(e, holders) })
-			plan := c.planDownload(candidates, p.size)
+			plan := c.planDownload(order, p.size)
 			plan.hedgeDelay = latency.getHedgeDelay(plan.hedgeDelay)
 			return askAny(ctx, c, plan, func(ctx context.Context, endpoint *Endpoint) (*bytes.Buffer, error) {
 				start, header := time.Now(), http.Header{}
-				if !slices.Contains(holders, endpoint) {
+				if endpoint != offered.endpoint {
 					header.Set("If-Match", `"`+p.entry.Hash.String()+`"`)
 				}
-				buffer, err := c.fetchPiece(ctx, endpoint.formatTranscriptURL(offers[0].value.Round), p, header)
+				buffer, err := c.fetchPiece(ctx, endpoint.formatTranscriptURL(offered.value.Round), p, header)
 				if err == nil {
 					latency.addSample(time.Since(start))
 				}
 				return buffer, err
 			})
 		}
-		sources = append(sources, pieceSource{readPiece, isDistant(endpoints[rotation], endpoints)})
+		sources = append(sources, pieceSource{readPiece, isDistant(order[0], endpoints)})
 	}
 	return sources
 }
