@@ -18,6 +18,7 @@ import (
 
 	"petrel.example/petrel/internal/crypto/contenthash"
 	"petrel.example/petrel/internal/platform/durable"
+	"petrel.example/petrel/internal/platform/parallel"
 	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/protocol"
 )
@@ -101,22 +102,50 @@ func readState(source io.Reader) (*savedState, error) {
 	} else if state.Checksum != state.computeChecksum(state.submissions) {
 		return nil, fmt.Errorf("%w: checksum mismatch", ErrInvalidState)
 	}
-	for {
-		state.intactSize = int64(decoder.NumBytesRead())
-		var record []savedReceipt
-		if decoder.Decode(&record) != nil {
-			return state, nil
-		}
-		state.isConcluded = state.isConcluded || len(record) == 0
-		shared := savedReceipt{Batch: &protocol.BatchHeader{}}
-		for _, saved := range record {
-			if saved.Batch != nil {
-				shared = saved
-			}
-			state.receipts = append(state.receipts, &protocol.Receipt{Version: protocol.FormatVersion, SubmissionID: saved.SubmissionID,
-				Round: saved.SubmissionID.Label, Batch: *shared.Batch, Index: saved.Index, Path: saved.Path, Signatures: shared.Signatures})
-		}
+	state.intactSize = int64(decoder.NumBytesRead())
+	for state.readRecords(decoder) {
 	}
+	return state, nil
+}
+
+// readRecords decodes the next arrays of savedReceipt on all cores. It returns false after the last intact one.
+func (s *savedState) readRecords(decoder *cbor.Decoder) (hasMore bool) {
+	const maxRecordCount = 64
+	var encoded [maxRecordCount]cbor.RawMessage
+	count := 0
+	for count < maxRecordCount && decoder.Decode(&encoded[count]) == nil {
+		count++
+	}
+	var records [maxRecordCount][]*protocol.Receipt
+	parallel.For(context.Background(), count, func(_, index int) (err error) {
+		records[index], err = decodeReceipts(encoded[index])
+		return err
+	})
+	for index, receipts := range records {
+		if receipts == nil {
+			return false
+		}
+		s.receipts, s.isConcluded = append(s.receipts, receipts...), s.isConcluded || len(receipts) == 0
+		s.intactSize += int64(len(encoded[index]))
+	}
+	return true
+}
+
+// decodeReceipts decodes an array of savedReceipt. The result is nil only after an error.
+func decodeReceipts(encoded []byte) ([]*protocol.Receipt, error) {
+	var record []savedReceipt
+	if err := cbor.Unmarshal(encoded, &record); err != nil {
+		return nil, err
+	}
+	receipts, shared := make([]*protocol.Receipt, len(record)), savedReceipt{Batch: &protocol.BatchHeader{}}
+	for i, saved := range record {
+		if saved.Batch != nil {
+			shared = saved
+		}
+		receipts[i] = &protocol.Receipt{Version: protocol.FormatVersion, SubmissionID: saved.SubmissionID,
+			Round: saved.SubmissionID.Label, Batch: *shared.Batch, Index: saved.Index, Path: saved.Path, Signatures: shared.Signatures}
+	}
+	return receipts, nil
 }
 
 // lockState waits until no other process or goroutine uses the state file at path.
