@@ -245,6 +245,117 @@ func squareHalfAVX2(z, a *halfLimbs) {
 	z[8] = c3.MulAdd(k.unit, r4)
 }
 
+func squareRepeatedlyAVX2(x, _ []Element, count int) {
+	for range count {
+		for i := range uint(halfCount * len(x)) {
+			k, a := avx2Constants, getHalf(&x[i/halfCount], int(i%halfCount))
+			z := a
+			var h, previous float64x4
+
+			// Column 8.
+			h = k.three
+			previous, h = h, a[8].MulAdd(a[8], h)
+			low8 := a[8].MulAdd(a[8], previous.Sub(h))
+			high8 := h.Sub(k.three)
+			t9 := high8
+
+			// Column 7.
+			h = k.three
+			doubled3 := a[6].Add(a[6])
+			previous, h = h, a[8].MulAdd(doubled3, h)
+			low7 := a[8].MulAdd(doubled3, previous.Sub(h))
+			high7 := h.Sub(k.three)
+			t8 := low8.MulAdd(k.radix, high7)
+
+			// Column 6.
+			h = k.three
+			doubled2 := a[4].Add(a[4])
+			previous, h = h, a[8].MulAdd(doubled2, h)
+			low6 := a[8].MulAdd(doubled2, previous.Sub(h))
+			previous, h = h, a[6].MulAdd(a[6], h)
+			low6 = low6.Add(a[6].MulAdd(a[6], previous.Sub(h)))
+			high6 := h.Sub(k.three)
+			t7 := low7.MulAdd(k.radix, high6)
+
+			// Column 5.
+			h = k.three
+			doubled1 := a[2].Add(a[2])
+			previous, h = h, a[8].MulAdd(doubled1, h)
+			low5 := a[8].MulAdd(doubled1, previous.Sub(h))
+			chain5 := h
+			h = k.minusThree
+			previous, h = h, a[6].MulAdd(doubled2, h)
+			low5 = low5.Add(a[6].MulAdd(doubled2, previous.Sub(h)))
+			high5 := h.Add(chain5)
+			t6 := low6.MulAdd(k.radix, high5)
+
+			// Column 4.
+			h = k.three
+			doubled0 := a[0].Add(a[0])
+			previous, h = h, a[8].MulAdd(doubled0, h)
+			low4 := a[8].MulAdd(doubled0, previous.Sub(h))
+			chain4 := h
+			h = k.minusThree
+			previous, h = h, a[6].MulAdd(doubled1, h)
+			low4 = low4.Add(a[6].MulAdd(doubled1, previous.Sub(h)))
+			previous, h = h, a[4].MulAdd(a[4], h)
+			low4 = low4.Add(a[4].MulAdd(a[4], previous.Sub(h)))
+			high4 := h.Add(chain4)
+			t5 := low5.MulAdd(k.radix, high4)
+
+			// Column 3.
+			h = k.three
+			previous, h = h, a[6].MulAdd(doubled0, h)
+			low3 := a[6].MulAdd(doubled0, previous.Sub(h))
+			chain3 := h
+			h = k.minusThree
+			previous, h = h, a[4].MulAdd(doubled1, h)
+			low3 = low3.Add(a[4].MulAdd(doubled1, previous.Sub(h)))
+			high3 := h.Add(chain3)
+			t4 := low4.MulAdd(k.radix, high3)
+			c4 := roundToInteger(k.nineteen.MulAdd(t9, t4))
+			r4 := t4.Sub(t9.MulAdd(k.minusNineteen, c4))
+
+			// Column 2.
+			h = k.three
+			previous, h = h, a[4].MulAdd(doubled0, h)
+			low2 := a[4].MulAdd(doubled0, previous.Sub(h))
+			previous, h = h, a[2].MulAdd(a[2], h)
+			low2 = low2.Add(a[2].MulAdd(a[2], previous.Sub(h)))
+			high2 := h.Sub(k.three)
+			t3 := low3.MulAdd(k.radix, high2)
+			c3 := roundToInteger(k.nineteen.MulAdd(t8, t3))
+			r3 := t3.Sub(t8.MulAdd(k.minusNineteen, c3))
+
+			// Column 1.
+			h = k.three
+			previous, h = h, a[2].MulAdd(doubled0, h)
+			low1 := a[2].MulAdd(doubled0, previous.Sub(h))
+			high1 := h.Sub(k.three)
+			t2 := low2.MulAdd(k.radix, high1)
+			c2 := roundToInteger(k.nineteen.MulAdd(t7, t2))
+			r2 := t2.Sub(t7.MulAdd(k.minusNineteen, c2))
+
+			// Column 0.
+			h = k.three
+			previous, h = h, a[0].MulAdd(a[0], h)
+			low0 := a[0].MulAdd(a[0], previous.Sub(h))
+			high0 := h.Sub(k.three)
+			t1 := low1.MulAdd(k.radix, high0)
+			c1 := roundToInteger(k.nineteen.MulAdd(t6, t1))
+			r1 := t1.Sub(t6.MulAdd(k.minusNineteen, c1))
+			t0 := low0.Mul(k.radix)
+			c0 := roundToInteger(k.nineteen.MulAdd(t5, t0))
+			r0 := t0.Sub(t5.MulAdd(k.minusNineteen, c0))
+			z[0] = c4.MulAdd(k.nineteenUnits, r0)
+			z[2] = c0.MulAdd(k.unit, r1)
+			z[4] = c1.MulAdd(k.unit, r2)
+			z[6] = c2.MulAdd(k.unit, r3)
+			z[8] = c3.MulAdd(k.unit, r4)
+		}
+	}
+}
+
 func addAVX2(z, a, b *Element) {
 	addHalfAVX2(getHalf(z, 0), getHalf(a, 0), getHalf(b, 0))
 	addHalfAVX2(getHalf(z, 1), getHalf(a, 1), getHalf(b, 1))

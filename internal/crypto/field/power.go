@@ -22,13 +22,11 @@ var additionChain = [...]struct{ squareCount, factor int }{
 func (v *Inverter) exponentiate(x []Element) []Element {
 	copy(v.powers[0][:], x)
 	for index, step := range additionChain {
-		source, result := v.powers[index][:len(x)], v.powers[index+1][:len(x)]
-		for range step.squareCount {
-			for i := range result {
-				result[i].Square(&source[i])
-			}
-			source = result
+		result := v.powers[index+1][:len(x)]
+		for i := range result {
+			result[i].Square(&v.powers[index][i])
 		}
+		squareRepeatedlyLanes(result, result, step.squareCount-1)
 		for i := range result {
 			result[i].Multiply(&result[i], &v.powers[step.factor][i])
 		}

@@ -28,7 +28,8 @@ type workspace struct {
 
 // registers is a separate allocation without pointers, so that it is aligned.
 type registers struct {
-	a, b, c, d, e, f, g, h field.Element
+	a, b, c, d, e, f, g, h field.Element // e to h must be adjacent.
+	scratch                field.Scratch
 	signed                 affineAddend
 	operand                addend
 	first, second          pack
