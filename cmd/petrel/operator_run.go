@@ -2,17 +2,13 @@ package main
 
 import (
 	"log/slog"
-	"os"
 	"os/signal"
-	"runtime"
-	"runtime/debug"
 	"syscall"
 
 	"github.com/spf13/cobra"
 
 	"petrel.example/petrel/internal/operator"
 	"petrel.example/petrel/internal/operator/operatordir"
-	"petrel.example/petrel/internal/platform/parallel"
 )
 
 func newOperatorRunCommand() *cobra.Command {
@@ -41,7 +37,7 @@ If data/ is missing, damaged or a copy, it recovers from them by itself.`,
 		}
 		options.Logger = options.Directory.Config.NewLogger(command.ErrOrStderr())
 		slog.SetDefault(options.Logger)
-		tuneRuntime()
+		tuneRuntime(command.Context())
 		process, err := operator.New(options)
 		if err != nil {
 			return markUsageError(err)
@@ -49,19 +45,4 @@ If data/ is missing, damaged or a copy, it recovers from them by itself.`,
 		return process.RunProcess(command.Context())
 	}
 	return command
-}
-
-// gcPercent is low because the heap is mostly pointer-free buffers: a collection
-// costs less than the page faults of a larger heap.
-const gcPercent = 30
-
-func tuneRuntime() {
-	// Under a cgroup's CPU limit, more threads would spend each period's quota early,
-	// and the kernel would then stop all of them, also those that serve I/O.
-	if hasCPULimit := os.Getenv("GOMAXPROCS") == "" && runtime.GOMAXPROCS(0) < runtime.NumCPU(); !hasCPULimit {
-		parallel.AddProcessors()
-	}
-	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(gcPercent)
-	}
 }

@@ -1,0 +1,43 @@
+package main
+
+import (
+	"context"
+	"os"
+	"runtime"
+	"runtime/debug"
+	"runtime/metrics"
+	"time"
+
+	"petrel.example/petrel/internal/platform/parallel"
+)
+
+// An operator's heap is mostly pointer-free buffers, so a collection costs less than the page
+// faults of a larger heap. Garbage may reach maxGarbageSize, within these percentages of the live heap.
+const (
+	minGCPercent, maxGCPercent = 8, 30
+	maxGarbageSize             = 256 << 20
+)
+
+// tuneRuntime sets up the scheduler and the garbage collector of an operator.
+func tuneRuntime(ctx context.Context) {
+	// Under a cgroup's CPU limit, more threads would spend each period's quota early,
+	// and the kernel would then stop all of them, also those that serve I/O.
+	if hasCPULimit := os.Getenv("GOMAXPROCS") == "" && runtime.GOMAXPROCS(0) < runtime.NumCPU(); !hasCPULimit {
+		parallel.AddProcessors()
+	}
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(maxGCPercent)
+		go adjustGCPercent(ctx)
+	}
+}
+
+func adjustGCPercent(ctx context.Context) {
+	liveSize, percent := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}, maxGCPercent
+	for ticks := time.Tick(time.Second); ctx.Err() == nil; <-ticks {
+		metrics.Read(liveSize)
+		if target := min(max(int(100*maxGarbageSize/(1+liveSize[0].Value.Uint64())), minGCPercent), maxGCPercent); target != percent {
+			percent = target
+			debug.SetGCPercent(percent)
+		}
+	}
+}
