@@ -42,13 +42,9 @@ func varTimeCheckBatch(publicKey [32]byte, entries []Entry) bool {
 		return false
 	}
 	var keyScalar, baseScalar, s, k edwards25519.Scalar
-	weights, points := make([]*edwards25519.Scalar, 0, len(entries)), make([]*edwards25519.Point, 0, len(entries))
+	weights, commitments := make([]*edwards25519.Scalar, 0, len(entries)), make([]byte, 0, 32*len(entries))
 	var hashInput []byte
 	for _, entry := range entries {
-		R, err := new(edwards25519.Point).SetBytes(entry.Signature[:32])
-		if err != nil {
-			return false
-		}
 		if _, err := s.SetCanonicalBytes(entry.Signature[32:]); err != nil {
 			return false
 		}
@@ -60,11 +56,15 @@ func varTimeCheckBatch(publicKey [32]byte, entries []Entry) bool {
 
 		keyScalar.MultiplyAdd(z, &k, &keyScalar)
 		baseScalar.MultiplyAdd(z, &s, &baseScalar)
-		weights, points = append(weights, z), append(points, R)
+		weights, commitments = append(weights, z), append(commitments, entry.Signature[:32]...)
+	}
+	commitmentSum, err := varTimeSumWeighted(weights, commitments)
+	if err != nil {
+		return false
 	}
 	baseScalar.Negate(&baseScalar)
 	sum := edwards25519.NewIdentityPoint().VarTimeDoubleScalarBaseMult(&keyScalar, A, &baseScalar)
-	sum.Add(sum, varTimeSumWeighted(weights, points))
+	sum.Add(sum, commitmentSum)
 	return sum.MultByCofactor(sum).Equal(edwards25519.NewIdentityPoint()) == 1
 }
 

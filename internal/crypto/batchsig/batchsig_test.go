@@ -14,6 +14,7 @@ import (
 	"github.com/hdevalence/ed25519consensus"
 
 	"petrel.example/petrel/internal/crypto/cryptotest"
+	"petrel.example/petrel/internal/crypto/field/fieldtest"
 )
 
 func signEntries(count int) (publicKey [32]byte, entries []Entry) {
@@ -70,9 +71,18 @@ func TestBatchAndSingleVerdictsAgreeOnPublicVectors(t *testing.T) {
 		publicKey := [32]byte(cryptotest.Must(hex.DecodeString(vector.Key)))
 		entry := Entry{[]byte(vector.Msg), [64]byte(cryptotest.Must(hex.DecodeString(vector.Sig)))}
 		expected := ed25519consensus.Verify(publicKey[:], entry.Message, entry.Signature[:])
-		if actual := varTimeCheckBatch(publicKey, []Entry{entry, entry}); actual != expected {
-			t.Errorf("vector %d: batch verdict %v, single verdict %v", i, actual, expected)
+		for _, count := range []int{2, minBulkPointCount} {
+			if actual := varTimeCheckBatch(publicKey, slices.Repeat([]Entry{entry}, count)); actual != expected {
+				t.Errorf("vector %d: verdict %v for a batch of %d, single verdict %v", i, actual, count, expected)
+			}
 		}
+	}
+}
+
+func BenchmarkBatchSizes(b *testing.B) {
+	publicKey, entries := signEntries(1000)
+	for _, count := range []int{12, 32, 100, 256, 1000} {
+		fieldtest.MeasureCPU(b, fmt.Sprint(count), count, func() { VarTimeVerify(publicKey, entries[:count]) })
 	}
 }
 
@@ -94,9 +104,9 @@ func BenchmarkVerify1000(b *testing.B) {
 	})
 }
 
-func TestBatchEquationAtEachWindowWidth(t *testing.T) {
+func TestBatchEquationWithBothSums(t *testing.T) {
 	publicKey, entries := signEntries(1024)
-	for _, count := range []int{127, 128, 256, 512, 1024} {
+	for _, count := range []int{minBulkPointCount - 1, minBulkPointCount, 127, 128, 256, 512, 1024} {
 		batch := slices.Clone(entries[:count])
 		if !varTimeCheckBatch(publicKey, batch) {
 			t.Errorf("%d valid entries fail", count)

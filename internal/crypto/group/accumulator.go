@@ -127,6 +127,15 @@ func (a *Accumulator) flushBatch(w *workspace) {
 	a.Discard()
 }
 
+// flushRows adds the buffered rows, if any, to a.sums.
+func (a *Accumulator) flushRows() {
+	if a.batch != nil {
+		w := acquireWorkspace()
+		a.flushBatch(w)
+		releaseWorkspace(w)
+	}
+}
+
 // Discard drops the buffered rows, and wipes them unless IsPublic is set.
 func (a *Accumulator) Discard() {
 	if a.batch == nil {
@@ -145,11 +154,7 @@ func (a *Accumulator) Discard() {
 // It processes the buffered rows, which can be most of the work, so call it on
 // the accumulators of several goroutines in parallel.
 func (a *Accumulator) VarTimeSum() []*Point {
-	if a.batch != nil {
-		w := acquireWorkspace()
-		a.flushBatch(w)
-		releaseWorkspace(w)
-	}
+	a.flushRows()
 	sums := a.sums.GetPoints()
 	a.sums.Reset(1, a.columnCount)
 	return sums

@@ -38,5 +38,5 @@ const (
 	laneCount = field.LaneCount
 )
 
-// GetKernelName returns the field kernel in use: "avx512" or "portable".
+// GetKernelName returns the field kernel in use: "avx512", "avx2" or "portable".
 func GetKernelName() string { return field.GetKernelName() }
