@@ -57,10 +57,6 @@ func newAVX512Constants() *avx512ConstantTable {
 
 func asInt64x8(line *cacheLine) *int64x8 { return (*int64x8)(unsafe.Pointer(line)) }
 
-func asFloat64x8(line *cacheLine) *archsimd.Float64x8 {
-	return (*archsimd.Float64x8)(unsafe.Pointer(line))
-}
-
 func asAVX512Limbs(z *Element) *[limbCount]int64x8 { return (*[limbCount]int64x8)(unsafe.Pointer(z)) }
 
 func asAVX512Words(words *Words) *[4]archsimd.Uint64x8 {

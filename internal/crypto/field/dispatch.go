@@ -11,8 +11,6 @@ var (
 	multiplyLanes              = selectFunction(multiplyAVX512, multiplyAVX2, multiplyPortable)
 	addAndSubtractProductLanes = selectFunction(addAndSubtractProductAVX512, addAndSubtractProductAVX2, addAndSubtractProductPortable)
 	squareLanes                = selectFunction(squareAVX512, squareAVX2, squarePortable)
-	multiplyPairsLanes         = selectFunction(multiplyPairsAVX512, multiplyPairsSingly, multiplyPairsSingly)
-	squareRepeatedlyLanes      = selectFunction(squareRepeatedlyAVX512, squareRepeatedlyAVX2, squareRepeatedlyPortable)
 	selectLanes                = selectFunction(selectAVX512, selectAVX2, selectPortable)
 	negateIfLanes              = selectFunction(negateIfAVX512, negateIfAVX2, negateIfPortable)
 )
@@ -68,21 +66,6 @@ func (z *Element) Multiply(a, b *Element) { multiplyLanes(z, a, b, a, b) }
 // AddAndSubtractProduct sets sum = c + a*b and difference = c - a*b. Neither may alias c.
 func AddAndSubtractProduct(sum, difference, c, a, b *Element) {
 	addAndSubtractProductLanes(sum, difference, c, a, b, a, b)
-}
-
-// Scratch holds the temporaries of MultiplyPairs.
-type Scratch [26]cacheLine
-
-// MultiplyPairs sets z = (a*b, c*d, c*b, a*d) for factors = (a, b, c, d), which z must not overlap.
-func MultiplyPairs(z, factors *[4]Element, scratch *Scratch) {
-	multiplyPairsLanes(z, factors, factors, scratch)
-}
-
-func multiplyPairsSingly(z, factors, _ *[4]Element, _ *Scratch) {
-	z[0].Multiply(&factors[0], &factors[1])
-	z[1].Multiply(&factors[2], &factors[3])
-	z[2].Multiply(&factors[2], &factors[1])
-	z[3].Multiply(&factors[0], &factors[3])
 }
 
 // Square sets z = a * a.

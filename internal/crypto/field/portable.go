@@ -67,14 +67,6 @@ func squarePortable(z, a, _ *Element) {
 	}
 }
 
-func squareRepeatedlyPortable(x, _ []Element, count int) {
-	for range count {
-		for i := range x {
-			squarePortable(&x[i], &x[i], nil)
-		}
-	}
-}
-
 func selectPortable(z, a, b *Element, condition Mask) {
 	for lane := range LaneCount {
 		asLanes(z)[lane].Select(&asLanes(a)[lane], &asLanes(b)[lane], int(condition>>lane&1))

@@ -22,11 +22,13 @@ var additionChain = [...]struct{ squareCount, factor int }{
 func (v *Inverter) exponentiate(x []Element) []Element {
 	copy(v.powers[0][:], x)
 	for index, step := range additionChain {
-		result := v.powers[index+1][:len(x)]
-		for i := range result {
-			result[i].Square(&v.powers[index][i])
+		source, result := v.powers[index][:len(x)], v.powers[index+1][:len(x)]
+		for range step.squareCount {
+			for i := range result {
+				result[i].Square(&source[i])
+			}
+			source = result
 		}
-		squareRepeatedlyLanes(result, result, step.squareCount-1)
 		for i := range result {
 			result[i].Multiply(&result[i], &v.powers[step.factor][i])
 		}

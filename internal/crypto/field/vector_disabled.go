@@ -22,8 +22,6 @@ var (
 	multiplyAVX512, multiplyAVX2                               func(z, a, b, aAlias, bAlias *Element)
 	addAndSubtractProductAVX512, addAndSubtractProductAVX2     func(sum, difference, c, a, b, aAlias, bAlias *Element)
 	squareAVX512, squareAVX2                                   func(z, a, aAlias *Element)
-	squareRepeatedlyAVX512, squareRepeatedlyAVX2               func(x, xAlias []Element, count int)
-	multiplyPairsAVX512                                        func(z, factors, aliases *[4]Element, scratch *Scratch)
 	selectAVX512, selectAVX2                                   func(z, a, b *Element, condition Mask)
 	negateIfAVX512, negateIfAVX2                               func(z, a *Element, condition Mask)
 	permuteAVX512, permuteAVX2                                 func(z, a, b []Element, sources *Permutation)

@@ -151,8 +151,10 @@ func (w *workspace) evaluateAddition(r, p *pack, sum, difference, product, dPlus
 	w.b.Multiply(&w.b, sum)
 	field.AddAndSubtractProduct(&w.h, &w.e, &w.b, &w.a, difference)   // [2], [2]
 	field.AddAndSubtractProduct(dPlusC, dMinusC, &w.d, &p.t, product) // [3], [3]
-	// (x, y, z, t) = (e*f, g*h, g*f, e*h)
-	field.MultiplyPairs((*[4]field.Element)(r.asRecord()), (*[4]field.Element)(unsafe.Slice(&w.e, 4)), &w.scratch)
+	r.t.Multiply(&w.e, &w.h)
+	r.x.Multiply(&w.e, &w.f)
+	r.y.Multiply(&w.g, &w.h)
+	r.z.Multiply(&w.f, &w.g)
 }
 
 // startDoubling sets w.e, w.f, w.g and w.h so that 2p = (e/g, h/f).

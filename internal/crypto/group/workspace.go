@@ -28,8 +28,7 @@ type workspace struct {
 
 // registers is a separate allocation without pointers, so that it is aligned.
 type registers struct {
-	a, b, c, d, e, f, g, h field.Element // e to h must be adjacent.
-	scratch                field.Scratch
+	a, b, c, d, e, f, g, h field.Element
 	signed                 affineAddend
 	operand                addend
 	first, second          pack

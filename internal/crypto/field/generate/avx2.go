@@ -139,11 +139,6 @@ func (g *generator) emitAVX2() {
 	g.emitAVX2Product(false)
 	g.startHalfFunction("square", 1, "z", "a")
 	g.emitAVX2Product(true)
-	g.isDefined = map[string]bool{}
-	g.emitLine("\nfunc squareRepeatedlyAVX2(x, _ []Element, count int) {\nfor range count {\nfor i := range uint(halfCount * len(x)) {")
-	g.emitLine("k, a := avx2Constants, getHalf(&x[i/halfCount], int(i%%halfCount))\nz := a")
-	g.emitAVX2Product(true)
-	g.emitLine("}\n}")
 	g.emitAVX2Sums("add", []string{"z"}, []string{"Add"})
 	g.emitAVX2Sums("subtract", []string{"z"}, []string{"Sub"})
 	g.emitAVX2Sums("addAndSubtract", []string{"sum", "difference"}, []string{"Add", "Sub"})

@@ -47,26 +47,6 @@ func listSquareTerms() (terms []term) {
 	return terms
 }
 
-// defineOperand is defineOnce for a value that depends on one factor only. While g.savedIndexes is
-// not nil, its first definition is stored in scratch, from which later products load it.
-func (g *generator) defineOperand(name string, isFloat bool, template string, arguments ...any) string {
-	if g.savedIndexes == nil || g.isDefined[name] {
-		return g.defineOnce(name, template, arguments...)
-	}
-	conversion := map[bool]string{false: "asInt64x8", true: "asFloat64x8"}[isFloat]
-	if index, isSaved := g.savedIndexes[name]; isSaved {
-		return g.defineOnce(name, "*%s(&scratch[%d])", conversion, index)
-	}
-	g.emitLine("*%s(&scratch[%d]) = %s", conversion, len(g.savedIndexes), g.defineOnce(name, template, arguments...))
-	g.savedIndexes[name] = len(g.savedIndexes)
-	return name
-}
-
-// lazyName defines a variable when its name is formatted, so that an unused one is never defined.
-type lazyName func() string
-
-func (define lazyName) String() string { return define() }
-
 func (g *generator) loadLimb(operand string, index int, isFloat bool) string {
 	name := fmt.Sprint(operand, index)
 	if isFloat {
@@ -76,17 +56,15 @@ func (g *generator) loadLimb(operand string, index int, isFloat bool) string {
 }
 
 // loadMultiple returns factor times a limb. A float is also divided by 2^51.
-func (g *generator) loadMultiple(operand string, index, factor int, isFloat bool) (name string) {
-	limb, scaledName := lazyName(func() string { return g.loadLimb(operand, index, isFloat) }), fmt.Sprint(operand, index, "Scaled")
+func (g *generator) loadMultiple(operand string, index, factor int, isFloat bool) string {
+	name, scaledName := g.loadLimb(operand, index, isFloat), fmt.Sprint(operand, index, "Scaled")
 	switch {
 	case isFloat && factor%19 == 0:
-		name = g.defineOperand(scaledName+"x19", isFloat, "%s.Mul(%s)", limb, g.loadConstant("scaledNineteen"))
+		name = g.defineOnce(scaledName+"x19", "%s.Mul(scaledNineteen)", name)
 	case isFloat:
-		name = g.defineOperand(scaledName, isFloat, "%s.Mul(%s)", limb, g.loadConstant("floatScale"))
+		name = g.defineOnce(scaledName, "%s.Mul(scale)", name)
 	case factor%19 == 0:
-		name = g.defineOperand(fmt.Sprint(operand, index, "x19"), isFloat, "%s.Mul(nineteen)", limb)
-	default:
-		name = limb()
+		name = g.defineOnce(name+"x19", "%s.Mul(nineteen)", name)
 	}
 	if factor%2 == 0 {
 		name = g.defineOnce(name+"x2", "%s.Add(%[1]s)", name)
@@ -94,18 +72,16 @@ func (g *generator) loadMultiple(operand string, index, factor int, isFloat bool
 	return name
 }
 
-func (g *generator) loadConstant(name string) lazyName {
-	return func() string { return g.defineOnce(name, "k.%s", name) }
-}
-
-// emitAVX512Product emits a block that multiplies two operands. store handles limb # of the product, which is in r.
-func (g *generator) emitAVX512Product(opening, leftOperand, rightOperand string, terms []term, store string) {
+// emitAVX512Product emits a multiplication. store handles limb # of the product, which is in r.
+func (g *generator) emitAVX512Product(signature, rightOperand string, terms []term, store string) {
 	g.isDefined = map[string]bool{}
-	g.emitLine("\n%s\nk := avx512Constants", opening)
+	g.emitLine("\nfunc %s {\nk := avx512Constants", signature)
 
 	g.emitLine("\n// q[i] estimates column i divided by 2^51.")
+	g.emitLine("scale := k.floatScale")
+	g.emitLine("scaledNineteen := k.scaledNineteen")
 	for _, t := range terms {
-		left, right := g.loadLimb(leftOperand, t.left, true), g.loadMultiple(rightOperand, t.right, t.factor, true)
+		left, right := g.loadLimb("a", t.left, true), g.loadMultiple(rightOperand, t.right, t.factor, true)
 		if sum := fmt.Sprint("sum", t.getColumn()); g.isDefined[sum] {
 			g.emitLine("%s = %s.MulAdd(%s, %[1]s)", sum, left, right)
 		} else {
@@ -123,7 +99,7 @@ func (g *generator) emitAVX512Product(opening, leftOperand, rightOperand string,
 		g.emitLine("t%d := q%d.Sub(q%[1]d.ShiftAllLeft(limbBits))", i, i-1)
 	}
 	for _, t := range terms {
-		left, right := g.loadLimb(leftOperand, t.left, false), g.loadMultiple(rightOperand, t.right, t.factor, false)
+		left, right := g.loadLimb("a", t.left, false), g.loadMultiple(rightOperand, t.right, t.factor, false)
 		g.emitLine("t%d = t%[1]d.Add(%s.Mul(%s))", t.getColumn(), left, right)
 	}
 
@@ -136,22 +112,6 @@ func (g *generator) emitAVX512Product(opening, leftOperand, rightOperand string,
 		}
 		g.emitLine("%s", strings.ReplaceAll(store, "#", fmt.Sprint(i)))
 	}
-	g.emitLine("}")
-}
-
-// emitAVX512Pairs emits four products, which compute the multiples of each right factor once.
-func (g *generator) emitAVX512Pairs() {
-	const names = "abcd"
-	g.emitLine("\nfunc multiplyPairsAVX512(z, factors, aliases *[4]Element, scratch *Scratch) {")
-	g.savedIndexes = map[string]int{}
-	for i, pair := range []string{"ab", "cd", "cb", "ad"} {
-		opening := "{"
-		for _, name := range pair {
-			opening += fmt.Sprintf("\n%c, %[1]cAlias := &factors[%d], &aliases[%[2]d]\n_ = %[1]c", name, strings.IndexRune(names, name))
-		}
-		g.emitAVX512Product(opening, pair[:1], pair[1:], listProductTerms(), fmt.Sprintf("asAVX512Limbs(&z[%d])[#] = r", i))
-	}
-	g.savedIndexes = nil
 	g.emitLine("}")
 }
 
@@ -210,14 +170,10 @@ func (g *generator) emitTransposition(name, source, target string) {
 func (g *generator) emitAVX512() {
 	g.emitLine("import (\n\"simd/archsimd\"\n\"unsafe\"\n)")
 	const store = "asAVX512Limbs(z)[#] = r"
-	g.emitAVX512Product("func multiplyAVX512(z, a, b, aAlias, bAlias *Element) {", "a", "b", listProductTerms(), store)
-	g.emitAVX512Product("func addAndSubtractProductAVX512(sum, difference, c, a, b, aAlias, bAlias *Element) {", "a", "b", listProductTerms(),
+	g.emitAVX512Product("multiplyAVX512(z, a, b, aAlias, bAlias *Element)", "b", listProductTerms(), store)
+	g.emitAVX512Product("addAndSubtractProductAVX512(sum, difference, c, a, b, aAlias, bAlias *Element)", "b", listProductTerms(),
 		"c# := asAVX512Limbs(c)[#]\nasAVX512Limbs(sum)[#] = c#.Add(r)\nasAVX512Limbs(difference)[#] = c#.Sub(r)")
-	g.emitAVX512Product("func squareAVX512(z, a, aAlias *Element) {", "a", "a", listSquareTerms(), store)
-	g.emitLine("\nfunc squareRepeatedlyAVX512(x, xAlias []Element, count int) {\nfor range count {")
-	g.emitAVX512Product("for i := range xAlias[:len(x)] {\nz, a, aAlias := &x[i], &x[i], &xAlias[i]", "a", "a", listSquareTerms(), store)
-	g.emitLine("}\n}")
-	g.emitAVX512Pairs()
+	g.emitAVX512Product("squareAVX512(z, a, aAlias *Element)", "a", listSquareTerms(), store)
 	g.emitAVX512LimbwiseFunctions()
 	g.emitTransposition("gatherAVX512", "getLine(first#, line)", "&limbs[#]")
 	g.emitTransposition("scatterAVX512", "&limbs[#]", "getLine(first#, line)")

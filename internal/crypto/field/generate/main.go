@@ -24,8 +24,6 @@ var emittersByFileName = map[string]func(*generator){
 type generator struct {
 	output    bytes.Buffer
 	isDefined map[string]bool
-	// savedIndexes locates the values that an earlier product of the function has stored.
-	savedIndexes map[string]int
 }
 
 func (g *generator) emitLine(template string, arguments ...any) {
