@@ -1,12 +1,12 @@
 // The concurrent attempts of one request.
 import { throwIfAborted, waitForTimeout } from "./abort.js";
-import { type OperatorError, RequestError, toOperatorError } from "./errors.js";
+import { LocalError, type OperatorError, RequestError, toOperatorError } from "./errors.js";
 import type { OperatorHealth } from "./health.js";
 
 /** Caps a retry hint, which is only one operator's claim. */
 const MAX_RETRY_AFTER_SECONDS = 5;
 
-/** Sends a request to one operator and verifies the answer. Any error but an OperatorError marks an invalid response. */
+/** Sends a request to one operator and verifies the answer. Any error but an OperatorError or a LocalError marks an invalid response. */
 export type SendAttempt<T> = (operator: number, signal: AbortSignal) => Promise<T>;
 
 /** The progress of one request at one operator. Times are those of performance.now. */
@@ -25,6 +25,7 @@ type AttemptResult<T> = { attempt: Attempt } & ({ error: OperatorError } | { err
 export class AttemptGroup<T> {
   readonly attempts: Attempt[];
   readonly #results: AttemptResult<T>[] = [];
+  #localError: LocalError | undefined;
   #notifyWaiter: (() => void) | undefined;
 
   constructor(
@@ -52,16 +53,18 @@ export class AttemptGroup<T> {
         addResult({ attempt, error: undefined, value });
       },
       (cause: unknown) => {
+        if (cause instanceof LocalError) this.#localError = cause;
         addResult({ attempt, error: toOperatorError(cause) });
       },
     );
   }
 
-  /** Returns the next result, or undefined at `deadline`. Throws the reason of an aborted signal. */
+  /** Returns the next result, or undefined at `deadline`. Throws the reason of an aborted signal, or the LocalError of an attempt. */
   async waitForResult(deadline: number): Promise<AttemptResult<T> | undefined> {
     while (this.#results.length === 0 && performance.now() < deadline) {
       await waitForTimeout(deadline - performance.now(), this.signal, (endWait) => (this.#notifyWaiter = endWait));
     }
+    if (this.#localError) throw this.#localError;
     const result = this.#results.shift();
     if (result) recordResult(result.attempt, result.error);
     return result;

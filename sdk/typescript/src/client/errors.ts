@@ -69,6 +69,11 @@ export class OperatorError extends Error {
   }
 }
 
+/** A failure of this machine, such as a full disk. It ends a request, and blames no operator. */
+export class LocalError extends Error {
+  override name = "LocalError";
+}
+
 /** Any other error of an attempt means that the response failed verification. */
 export function toOperatorError(cause: unknown): OperatorError {
   return cause instanceof OperatorError ? cause : new OperatorError("invalid_response", String(cause), { cause });

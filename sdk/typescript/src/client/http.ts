@@ -1,7 +1,7 @@
 // One HTTP request to an operator, with limits on the response's size and rate.
 import { encodeField } from "../protocol/index.js";
 import { throwIfAborted } from "./abort.js";
-import { OperatorError, parseProblem } from "./errors.js";
+import { LocalError, OperatorError, parseProblem } from "./errors.js";
 import { checkProxyIsUsed } from "./proxy.js";
 
 /** A request that receives no byte for this long fails. */
@@ -59,7 +59,7 @@ export async function fetchBody(url: string, request: HttpRequest): Promise<Uint
     throw (await readProblem(response, resetStallTimer)) ?? classifyStatus(response);
   } catch (error) {
     throwIfAborted(request.signal);
-    if (error instanceof OperatorError) throw error;
+    if (error instanceof OperatorError || error instanceof LocalError) throw error;
     throw new OperatorError("unreachable", controller.signal.aborted ? "the response stalled" : "the connection failed", { cause: error });
   } finally {
     clearTimeout(stallTimer);

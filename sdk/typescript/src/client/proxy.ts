@@ -1,5 +1,5 @@
 // The fetch of Node.js ignores the proxy variables by default, which would show operators the address that a proxy is meant to hide.
-import { OperatorError } from "./errors.js";
+import { LocalError } from "./errors.js";
 
 const PROXY_VARIABLES = ["HTTP_PROXY", "HTTPS_PROXY", "ALL_PROXY"];
 /** The key under which Node.js and the package undici keep the dispatcher of fetch. */
@@ -11,7 +11,7 @@ interface Runtime {
   [DISPATCHER_KEY]?: object;
 }
 
-/** Throws an OperatorError if the environment names a proxy that the fetch of Node.js would not use for `url`. */
+/** Throws a LocalError if the environment names a proxy that the fetch of Node.js would not use for `url`. */
 export function checkProxyIsUsed(url: string): void {
   const { process, [DISPATCHER_KEY]: dispatcher } = globalThis as Runtime;
   if (!process?.versions?.["node"]) return;
@@ -26,6 +26,6 @@ export function checkProxyIsUsed(url: string): void {
   const isSetForNode = (name: string): boolean => Boolean(process.env[name.toLowerCase()] ?? process.env[name]);
   const hasSchemeProxy = isSetForNode("HTTP_PROXY") || (protocol === "https:" && isSetForNode("HTTPS_PROXY"));
   if (!dispatcherName.includes("ProxyAgent") || (dispatcherName === "EnvHttpProxyAgent" && !hasSchemeProxy)) {
-    throw new OperatorError("unreachable", `nothing was sent, because Node.js would bypass the proxy in ${variable}; set HTTP_PROXY and NODE_USE_ENV_PROXY=1 (Node.js 24)`);
+    throw new LocalError(`nothing was sent, because Node.js would bypass the proxy in ${variable}; set HTTP_PROXY and NODE_USE_ENV_PROXY=1 (Node.js 24)`);
   }
 }

@@ -1,13 +1,13 @@
 // Reads documents and transcripts from a URL or a path. A download is only limited in size here; verifyTranscript checks its content.
 
-import { appendFileSync, createReadStream, mkdtempSync, rmSync, writeFileSync } from "node:fs";
-import { tmpdir } from "node:os";
+import { appendFileSync, createReadStream, mkdtempSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { buffer } from "node:stream/consumers";
 import { fetchBody, joinLocation } from "../client/http.js";
 import { check, checkRange, type Header, type Network, verifyHeader } from "../protocol/index.js";
 import { parseText } from "../protocol/json.js";
 import { readManifest } from "./manifest.js";
+import { accessScratchFiles } from "./scratch.js";
 
 const MAX_DOCUMENT_SIZE = 65_536;
 const MAX_NETWORK_FILE_SIZE = 16 << 20;
@@ -47,11 +47,11 @@ export async function locateNetworkInMirror(network: Network, mirror: string, si
 
 /** Copies the transcript under `url` into a new subdirectory of `parentDirectory`, and returns that subdirectory. */
 export async function downloadTranscript(network: Network, url: string, inputCount: number, parentDirectory: string, signal: AbortSignal): Promise<string> {
-  const directory = mkdtempSync(join(parentDirectory, "transcript-"));
+  const directory = accessScratchFiles(() => mkdtempSync(join(parentDirectory, "transcript-")));
   const downloadFile = async (name: string, maxSize: number): Promise<void> => {
     const path = join(directory, name);
-    writeFileSync(path, "");
-    await fetchBody(joinLocation(url, name), { signal, maxSize, writeChunk: (chunk) => appendFileSync(path, chunk) });
+    accessScratchFiles(() => writeFileSync(path, ""));
+    await fetchBody(joinLocation(url, name), { signal, maxSize, writeChunk: (chunk) => accessScratchFiles(() => appendFileSync(path, chunk)) });
   };
   await downloadFile("manifest.json", MAX_DOCUMENT_SIZE);
   const { files } = await readManifest(network, directory); // It refuses a file name that could leave the directory.
@@ -59,16 +59,4 @@ export async function downloadTranscript(network: Network, url: string, inputCou
   checkRange("the size of the transcript", files.reduce((sum, { size }) => sum + size, 0), 0, maxSize);
   for (const { name, size } of files) await downloadFile(name, size);
   return directory;
-}
-
-export async function useTemporaryDirectory<T>(useDirectory: (directory: string) => Promise<T>): Promise<T> {
-  const directory = mkdtempSync(join(tmpdir(), "petrel-verify-"));
-  const removeDirectory = (): void => rmSync(directory, { recursive: true, force: true });
-  process.once("exit", removeDirectory);
-  try {
-    return await useDirectory(directory);
-  } finally {
-    process.off("exit", removeDirectory);
-    removeDirectory();
-  }
 }

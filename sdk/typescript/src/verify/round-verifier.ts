@@ -10,7 +10,8 @@ import { joinLocation } from "../client/http.js";
 import { describeUntrustedIssuer, parseTrustedIssuers } from "../client/trusted-issuers.js";
 import type { Header, Hex, Network } from "../protocol/index.js";
 import { AuditError } from "./audit-error.js";
-import { downloadTranscript, isUrl, locateNetworkInMirror, readHeader, useTemporaryDirectory } from "./download.js";
+import { downloadTranscript, isUrl, locateNetworkInMirror, readHeader } from "./download.js";
+import { useTemporaryDirectory } from "./scratch.js";
 import { runCheck, TranscriptError, UnknownMarkerError } from "./failure.js";
 import { type VerifiedRound, type VerifyOptions, verifyTranscript } from "./transcript.js";
 
