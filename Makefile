@@ -34,7 +34,7 @@ test-race:
 	$(RACE_TEST) -parallel 1 -skip '^TestSeeds$$' $(RACE_PACKAGES)
 
 test-race-quick:
-	$(RACE_TEST) ./internal/peer/... ./internal/service/mixer ./internal/service/archive ./internal/operator/api ./client
+	$(RACE_TEST) ./internal/peer/... ./internal/service/mixer ./internal/service/archive ./internal/service/replication ./internal/operator/api ./client
 	$(RACE_TEST) -run 'Concurrent|StagesMayComeInAnyOrder|StalledPreload|DuringBlockRecycling' ./internal/crypto/shuffle ./internal/crypto/elgamal ./internal/service/admission
 	$(RACE_TEST) -run 'UnsignedListCausesRedo|BadSharesAreReplaced' ./internal/testing/byzantinetest
 

@@ -160,7 +160,7 @@ func (m *metrics) Collect(samples chan<- prometheus.Metric) {
 	w.writeGauge("petrel_quorum_margin", float64(status.FailureMargin), "How many more operators may fail. It is negative without a quorum.")
 	w.writeGauge("petrel_evidence", float64(status.EvidenceCount), "Stored proofs of misbehaviour.")
 	w.writeGauge("petrel_pending_amendments", float64(len(internal.PendingAmendments)), "Amendments with an approval that no round has adopted.")
-	w.writeGauge("petrel_archive_pending_repairs", float64(n.archive.CountPendingRepairs()), "Queued checks and downloads of published rounds.")
+	w.writeGauge("petrel_archive_pending_repairs", float64(n.replication.CountPendingRepairs()), "Queued checks and downloads of published rounds.")
 	w.writeGauge("petrel_transcripts_missing", float64(status.Transcripts.MissingCount), "Retained transcripts that are missing or damaged here.")
 	w.writeGauge("petrel_transcripts_backfilling", float64(status.Transcripts.BackfillCount), "Missing transcripts that are being fetched from peers.")
 	w.writeGauge("petrel_transcripts_under_replicated", float64(status.Transcripts.UnderReplicatedCount), "Retained transcripts with a reachable copy, but fewer than they should have.")

@@ -18,6 +18,7 @@ import (
 	"petrel.example/petrel/internal/service/archive"
 	"petrel.example/petrel/internal/service/inputset"
 	"petrel.example/petrel/internal/service/mixer"
+	"petrel.example/petrel/internal/service/replication"
 	"petrel.example/petrel/internal/store"
 	"petrel.example/petrel/protocol"
 )
@@ -28,15 +29,16 @@ const workName = "work"
 // node is the replica, its open store, its peer connections and its services.
 type node struct {
 	*Operator
-	store     *store.Store
-	replica   *replica.Replica // Used only by the event loop.
-	transport *transport.Transport
-	sender    Sender
-	admission *admission.Service
-	inputSets *inputset.Service
-	mixer     *mixer.Mixer
-	archive   *archive.Archive
-	closers   []func() // In order of creation.
+	store       *store.Store
+	replica     *replica.Replica // Used only by the event loop.
+	transport   *transport.Transport
+	sender      Sender
+	admission   *admission.Service
+	inputSets   *inputset.Service
+	mixer       *mixer.Mixer
+	archive     *archive.Archive
+	replication *replication.Service
+	closers     []func() // In order of creation.
 
 	startTime  time.Time
 	inputs     chan func() // Peer messages and admin requests, for the event loop.
@@ -157,18 +159,24 @@ func (n *node) startServices() (err error) {
 		DescribeRound:    n.describeRound,
 		ReportRound:      n.reportRound,
 		ReportResult:     n.jobFaults.reportResult,
-		ListPeers:        n.listPeers,
-		Client:           n.transport,
-		IsBusy:           func() bool { return len(n.status.Load().Rounds) > 0 && n.status.Load().HasQuorum },
-		GetFreeBytes:     n.getBackfillBytes,
 		Deliver:          n.results.addResult,
 		Logger:           n.logger,
 	})
 	if err != nil {
 		return err
 	}
-	n.closers = append(n.closers, n.archive.Close)
-	n.transport.Handle(archive.PeerPattern, n.archive)
+	n.replication = replication.Start(replication.Config{
+		Archive:       n.archive,
+		Network:       n.network,
+		ListPeers:     n.listPeers,
+		Client:        n.transport,
+		IsBusy:        func() bool { return len(n.status.Load().Rounds) > 0 && n.status.Load().HasQuorum },
+		GetFreeBytes:  n.getBackfillBytes,
+		GetQueueDelay: n.transport.GetScheduler().GetQueueDelay,
+		Logger:        n.logger,
+	})
+	n.closers = append(n.closers, n.archive.Close, n.replication.Close)
+	n.transport.Handle(replication.PeerPattern, n.replication)
 
 	if err := n.startMixer(n.getDataPath(workName)); err != nil {
 		return err

@@ -80,7 +80,7 @@ func (n *node) getPublicStatus() wire.Status {
 		EvidenceCount: len(n.archive.GetEvidence()),
 		DiskFreeBytes: disk.freeBytes,
 		DiskDaysLeft:  disk.daysLeft,
-		Transcripts:   new(n.archive.GetTranscriptStatus()),
+		Transcripts:   new(n.replication.GetTranscriptStatus()),
 	}
 	for _, round := range status.Rounds {
 		if round.Round > public.LatestRound {

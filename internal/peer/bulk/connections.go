@@ -1,5 +1,7 @@
 package bulk
 
+import "petrel.example/petrel/internal/peer/transport"
+
 // ConnectionRange is Count connections to a peer, from index First on.
 type ConnectionRange struct{ First, Count int }
 
@@ -11,6 +13,6 @@ var (
 	SingleSourceConnections = ConnectionRange{0, 6}
 	// MultiSourceConnections are for files that come from several peers at once.
 	MultiSourceConnections = ConnectionRange{6, 3}
-	// CatchUpConnections are for the files of published rounds.
-	CatchUpConnections = ConnectionRange{9, 4}
+	// CatchUpConnections are for the files of published rounds, within a link.Window.
+	CatchUpConnections = ConnectionRange{transport.FirstPacedConnection, 4}
 )

@@ -12,12 +12,14 @@ import (
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
+
+	"petrel.example/petrel/internal/platform/durable"
 )
 
 // ErrSourceFailed marks the errors of a download that another source may avoid.
 var ErrSourceFailed = errors.New("the source failed")
 
-// ErrRefused marks an answer with another status than 200.
+// ErrRefused marks the answer of a peer that does not have the file.
 var ErrRefused = errors.New("refused")
 
 // Client sends HTTP requests for path to a peer, on its connection with the given index.
@@ -73,21 +75,37 @@ func (f *File) DownloadPart(ctx context.Context, source Source, index, partCount
 	return nil
 }
 
-func (d *download) blameSource(err error) error {
-	return fmt.Errorf("%w: operator %d: %w", ErrSourceFailed, d.Peer, err)
+// blameSource marks err as a failure of peer, unless this machine has run out of a resource.
+func blameSource(peer int, err error) error {
+	if durable.IsResourceExhausted(err) {
+		return err
+	}
+	return fmt.Errorf("%w: operator %d: %w", ErrSourceFailed, peer, err)
+}
+
+// OpenPath returns the body of peer's successful answer to a request for path.
+func OpenPath(ctx context.Context, client Client, peer, connection int, path string) (io.ReadCloser, error) {
+	response, err := client.Get(ctx, peer, connection, path)
+	if err != nil {
+		return nil, blameSource(peer, err)
+	} else if response.StatusCode == http.StatusOK {
+		return response.Body, nil
+	}
+	response.Body.Close()
+	if response.StatusCode == http.StatusInternalServerError {
+		return nil, blameSource(peer, errors.New("it has a local failure"))
+	}
+	return nil, blameSource(peer, fmt.Errorf("%w with status %d", ErrRefused, response.StatusCode))
 }
 
 func (d *download) receivePieces(ctx context.Context, connection int, path string) error {
-	response, err := d.Client.Get(ctx, d.Peer, connection, path)
+	body, err := OpenPath(ctx, d.Client, d.Peer, connection, path)
 	if err != nil {
-		return d.blameSource(err)
+		return err
 	}
-	defer response.Body.Close()
-	if response.StatusCode != http.StatusOK {
-		return d.blameSource(fmt.Errorf("%w with status %d", ErrRefused, response.StatusCode))
-	}
+	defer body.Close()
 	for err == nil {
-		err = d.receivePiece(response.Body)
+		err = d.receivePiece(body)
 	}
 	if err == errPastEnd {
 		// The request stays open, so that the source does not start again for a later one.
@@ -101,11 +119,11 @@ func (d *download) receivePiece(body io.Reader) error {
 	buffer := pieceBuffers.Get().(*pieceBuffer)
 	defer pieceBuffers.Put(buffer)
 	if _, err := io.ReadFull(body, buffer[:pieceHeaderSize]); err != nil {
-		return d.blameSource(err)
+		return blameSource(d.Peer, err)
 	}
 	index := int(binary.BigEndian.Uint32(buffer[:]))
 	if index >= len(d.isClaimed) || d.isClaimed[index].Swap(true) {
-		return d.blameSource(fmt.Errorf("piece index %d is repeated, or not below %d", index, len(d.isClaimed)))
+		return blameSource(d.Peer, fmt.Errorf("piece index %d is repeated, or not below %d", index, len(d.isClaimed)))
 	} else if index >= d.countPieces() {
 		return errPastEnd
 	}
@@ -113,7 +131,7 @@ func (d *download) receivePiece(body io.Reader) error {
 		// The rest of the piece may not exist yet, so whatever has arrived is stored.
 		size, err := io.ReadAtLeast(body, buffer[:end-offset], 1)
 		if err != nil {
-			return d.blameSource(err)
+			return blameSource(d.Peer, err)
 		}
 		if err := d.file.storeBytes(buffer[:size], offset); err != nil {
 			return err

@@ -30,9 +30,10 @@ type storage interface {
 type File struct {
 	Size int64
 	coverage
-	chunks   []chunk
-	syncOnce func() error
-	uploader Uploader
+	chunks           []chunk
+	isHashedOnDemand bool
+	syncOnce         func() error
+	uploader         Uploader
 	// pieceMutexes, by piece index modulo their number, serialize the writers of a piece.
 	pieceMutexes [16]sync.Mutex
 
@@ -58,9 +59,12 @@ func newFile(size int64, createStorage func() (storage, error)) *File {
 	return f
 }
 
-// NewFile returns an empty file for size bytes that writes to target. The caller closes target.
+// NewFile returns an empty file for size bytes that writes to target, and hashes nothing in advance.
+// The caller closes target.
 func NewFile(target *os.File, size int64) *File {
-	return newFile(size, func() (storage, error) { return newDiskStorage(target, size), nil })
+	f := newFile(size, func() (storage, error) { return newDiskStorage(target, size), nil })
+	f.isHashedOnDemand = true
+	return f
 }
 
 func (f *File) getStorage() (storage, error) {
@@ -117,7 +121,9 @@ func (f *File) storeBytes(data []byte, offset int64) error {
 		return err
 	}
 	f.addBytes(missing.Start, len(data))
-	f.startHashing(missing)
+	if !f.isHashedOnDemand {
+		f.startHashing(missing)
+	}
 	return nil
 }
 

@@ -39,8 +39,9 @@ type Scheduler struct {
 	config          Config
 	openWriteCounts []atomic.Int64 // By peer: the admitted writes that have not returned.
 
-	mutex sync.Mutex
-	rate  float64 // In bytes a second.
+	mutex      sync.Mutex
+	rate       float64 // In bytes a second.
+	queueDelay time.Duration
 	// A write is admitted while tokens is positive, and a Spare one needs spareTokens too.
 	// spareCredit is the guaranteed share of Spare. All three count bytes.
 	tokens, spareTokens, spareCredit float64
@@ -187,10 +188,18 @@ func (s *Scheduler) MeasureCapacity(ctx context.Context) {
 		}
 		measurement := s.config.Measure()
 		s.mutex.Lock()
-		s.rate = estimator.addSample(s.takeSample(measurement))
+		next := s.takeSample(measurement)
+		s.rate, s.queueDelay = estimator.addSample(next), next.queueDelay
 		s.admitPendingWrites()
 		s.mutex.Unlock()
 	}
+}
+
+// GetQueueDelay returns how long packets wait on the link, in both directions together.
+func (s *Scheduler) GetQueueDelay() time.Duration {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.queueDelay
 }
 
 // takeSample trusts only what a majority of peers shows, since a slow or lying receiver says

@@ -22,7 +22,9 @@ const (
 	bulkProtocol = "petrel-bulk"
 	// BulkConnectionCount is the number of connections to each peer that a request can choose from.
 	BulkConnectionCount = 16
-	maxHeaderSize       = 16 << 10
+	// From index FirstPacedConnection on, a response has at most link.PacedStreamWindow bytes in flight.
+	FirstPacedConnection = 9
+	maxHeaderSize        = 16 << 10
 	// maxPeerRequests bounds the open requests of one peer on all its connections.
 	// An honest peer has under 100 for each chain.
 	maxPeerRequests = 1024
@@ -84,7 +86,11 @@ func (t *Transport) sendRequest(ctx context.Context, method string, index, conne
 	return t.GetHTTPClient(index, connection).Do(request)
 }
 
-func (t *Transport) newHTTPClient(p *peer) *http.Client {
+func (t *Transport) newHTTPClient(p *peer, connection int) *http.Client {
+	config := *bulkConfig
+	if connection >= FirstPacedConnection {
+		config.MaxReceiveBufferPerStream = link.PacedStreamWindow
+	}
 	return &http.Client{
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 		Transport: &http.Transport{
@@ -98,7 +104,7 @@ func (t *Transport) newHTTPClient(p *peer) *http.Client {
 				return connection, nil
 			},
 			Protocols:              bulkProtocols,
-			HTTP2:                  bulkConfig,
+			HTTP2:                  &config,
 			MaxConnsPerHost:        1,
 			MaxResponseHeaderBytes: maxHeaderSize,
 			DisableCompression:     true,

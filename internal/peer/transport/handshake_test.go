@@ -155,7 +155,7 @@ func TestRequiredVersionClosesOpenStreams(t *testing.T) {
 	nodes[1].waitForStatus(t, 1, hasError("this operator must upgrade"))
 }
 
-func TestTwinIsRefusedAndToldToExit(t *testing.T) {
+func TestDuplicateInstanceIsRefusedAndToldToExit(t *testing.T) {
 	t.Parallel()
 	configs := newConfigs(3)
 	nodes := startNodes(t, configs)
@@ -183,7 +183,7 @@ func TestTwinIsRefusedAndToldToExit(t *testing.T) {
 	}
 }
 
-func TestMinorityCannotDeclareATwin(t *testing.T) {
+func TestMinorityCannotDeclareADuplicateInstance(t *testing.T) {
 	n := listenNode(t, newConfigs(9)[0])
 	for refusalCount := 1; refusalCount <= 5; refusalCount++ {
 		n.peers[refusalCount+1].status.refusedAsDuplicateSince = time.Now().Add(-time.Hour)

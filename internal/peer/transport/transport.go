@@ -141,7 +141,7 @@ func Listen(config Config) (*Transport, error) {
 		if index := offset + 1; index != config.Self {
 			p := newPeer(index, member.PublicKey)
 			for connection := range p.clients {
-				p.clients[connection] = t.newHTTPClient(p)
+				p.clients[connection] = t.newHTTPClient(p, connection)
 			}
 			t.peers[index] = p
 			t.SetAddress(index, member.Address)

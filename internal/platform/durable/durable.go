@@ -4,12 +4,14 @@ package durable
 
 import (
 	"bytes"
+	"crypto/rand"
 	"errors"
 	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"runtime"
+	"strings"
 	"syscall"
 
 	"golang.org/x/sync/errgroup"
@@ -18,6 +20,34 @@ import (
 // IsDiskFull reports whether err means that a file system or a quota has no space left.
 func IsDiskFull(err error) bool {
 	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
+}
+
+// IsResourceExhausted reports whether err means a lack of disk space, file descriptors or memory.
+func IsResourceExhausted(err error) bool {
+	return IsDiskFull(err) || errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) || errors.Is(err, syscall.ENOMEM)
+}
+
+// IsLocalFailure reports whether err means a lack of resources or permissions. It then says
+// nothing about the data, or about where that came from.
+func IsLocalFailure(err error) bool {
+	return IsResourceExhausted(err) || errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.EROFS)
+}
+
+// A temporary file is named "." + name + temporaryInfix + processToken + digits.
+const temporaryInfix = ".tmp-"
+
+var processToken = rand.Text()[:8]
+
+// RemoveLeftoverFiles deletes the temporary files that writes of other processes have left in
+// directory, which need not exist. No other process may be writing there.
+func RemoveLeftoverFiles(directory string) (err error) {
+	names, _ := fs.Glob(os.DirFS(directory), ".*"+temporaryInfix+"*") // The pattern is valid.
+	for _, name := range names {
+		if !strings.Contains(name, temporaryInfix+processToken) {
+			err = errors.Join(err, os.RemoveAll(filepath.Join(directory, name)))
+		}
+	}
+	return err
 }
 
 // WriteFile atomically creates or replaces the file at path, and syncs it and
@@ -77,7 +107,7 @@ func LinkOrCopy(source, target string) error {
 
 // installFile writes content to a temporary file and gives it the name path with install.
 func installFile(path string, content io.Reader, mode fs.FileMode, install func(source, target string) error) error {
-	file, err := os.CreateTemp(filepath.Dir(path), "."+filepath.Base(path)+".tmp-")
+	file, err := os.CreateTemp(filepath.Dir(path), "."+filepath.Base(path)+temporaryInfix+processToken)
 	if err != nil {
 		return &fs.PathError{Op: "create", Path: path, Err: errors.Unwrap(err)}
 	}

@@ -1,6 +1,6 @@
 // Package archive keeps published rounds and evidence on disk. It runs the jobs
-// of package publish, checks every byte that it serves, and in the background
-// fetches from peers whatever is missing or damaged.
+// of package publish, checks every byte that it serves, and reports whatever is
+// missing or damaged to its Repairer. It does no network I/O.
 //
 // The package owns these entries of the data directory:
 //
@@ -24,12 +24,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"petrel.example/petrel/client/wire"
 	"petrel.example/petrel/internal/machine"
 	"petrel.example/petrel/internal/machine/publish"
-	"petrel.example/petrel/internal/peer/bulk"
 	"petrel.example/petrel/internal/platform/durable"
 	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/internal/service/mixer"
@@ -79,30 +76,20 @@ type Config struct {
 	// header waits for.
 	ReportResult func(job string, err error)
 
-	// ListPeers returns the peers to download from, in order of preference.
-	ListPeers func() []int
-	Client    bulk.Client
-	// IsBusy reports whether a round is in progress. Backfill waits while it is.
-	IsBusy func() bool
-	// GetFreeBytes returns the space on the file system of rounds/ that backfill may use.
-	GetFreeBytes func() (uint64, error)
-	Deliver      func(machine.Result)
-	Logger       *slog.Logger
+	Deliver func(machine.Result)
+	Logger  *slog.Logger
 }
 
 // Archive is the shell service for publish jobs. Its methods are safe for concurrent use.
 type Archive struct {
-	uploader bulk.Uploader
+	repairer Repairer
 	config   Config
 	ctx      context.Context
 	cancel   context.CancelFunc
 	workers  sync.WaitGroup
 
-	chunkHashes     chunkHashCache
-	listQueue       *repairQueue
-	transcriptQueue *repairQueue
-	backfill        backfillLimits
-	recordMutexes   [2 * maxConcurrentRecords]sync.Mutex
+	chunkHashes   chunkHashCache
+	recordMutexes [2 * maxConcurrentRecords]sync.Mutex
 	// pendingRecord is the record of the latest round while it is served but not yet synced.
 	pendingRecord atomic.Pointer[record]
 
@@ -120,25 +107,21 @@ type Archive struct {
 	// The rounds up to unscannedRound have not been looked at yet, and count as missing.
 	missingRounds  map[uint64]bool
 	unscannedRound uint64
-	survey         survey
-	census         *census // Nil after a change of what it derives from.
+	contents       *Contents // Nil after a change of what it derives from.
 
 	evidence evidenceSet
 }
 
-// Open returns the archive in config.Directory and starts its background work.
+// Open returns the archive in config.Directory. Its first call must be StartScans.
 func Open(config Config) (*Archive, error) {
 	a := &Archive{
-		config:          config,
-		listQueue:       newRepairQueue(),
-		transcriptQueue: newRepairQueue(),
-		lastJobDone:     make(chan struct{}),
-		latestRound:     config.PublishedRound,
-		advanced:        make(chan struct{}),
-		backfill:        backfillLimits{transfers: semaphore.NewWeighted(maxBackfillBytes)},
-		loggedAt:        make(map[string]time.Time),
-		missingRounds:   make(map[uint64]bool),
-		unscannedRound:  config.PublishedRound,
+		config:         config,
+		lastJobDone:    make(chan struct{}),
+		latestRound:    config.PublishedRound,
+		advanced:       make(chan struct{}),
+		loggedAt:       make(map[string]time.Time),
+		missingRounds:  make(map[uint64]bool),
+		unscannedRound: config.PublishedRound,
 	}
 	close(a.lastJobDone)
 	if err := os.RemoveAll(a.getPath(incomingName)); err != nil {
@@ -149,17 +132,22 @@ func Open(config Config) (*Archive, error) {
 			return nil, err
 		}
 	}
+	// scanRounds does the same for the published rounds.
+	for _, directory := range []string{a.getPath(), a.getPath(evidenceName), a.getRoundDirectory(config.PublishedRound + 1)} {
+		a.removeLeftoverFiles(directory)
+	}
 	if err := a.loadEvidence(); err != nil {
 		return nil, err
 	}
 	a.ctx, a.cancel = context.WithCancel(context.Background())
-	// Lists have their own queue, so that they never wait for a transcript's verification.
-	a.workers.Go(func() { a.runRepairs(a.listQueue, a.repairLists) })
-	a.workers.Go(func() { a.runRepairs(a.transcriptQueue, a.repairTranscript) })
+	return a, nil
+}
+
+// StartScans sets the repairer, and looks for missing and damaged files until Close.
+func (a *Archive) StartScans(repairer Repairer) {
+	a.repairer = repairer
 	a.workers.Go(a.scanRounds)
 	a.workers.Go(a.scrubRounds)
-	a.workers.Go(a.runSurveys)
-	return a, nil
 }
 
 // Close cancels all jobs and background work and waits for them. Published
@@ -238,14 +226,6 @@ func (a *Archive) sleep(duration time.Duration) bool {
 	case <-time.After(duration):
 		return true
 	}
-}
-
-// makeIncomingDirectory returns a new directory from which files can be renamed into a round's.
-func (a *Archive) makeIncomingDirectory() (string, error) {
-	if err := os.MkdirAll(a.getPath(incomingName), directoryMode); err != nil {
-		return "", err
-	}
-	return os.MkdirTemp(a.getPath(incomingName), "")
 }
 
 func (a *Archive) getPath(names ...string) string {

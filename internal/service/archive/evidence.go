@@ -33,7 +33,9 @@ func (a *Archive) loadEvidence() error {
 			continue
 		}
 		var evidence roundrecord.Evidence
-		if err := readEnvelope(a.getPath(evidenceName, entry.Name()), &evidence); err != nil {
+		if err := readEnvelope(a.getPath(evidenceName, entry.Name()), &evidence); durable.IsLocalFailure(err) {
+			return err
+		} else if err != nil {
 			a.config.Logger.Error("stored evidence is damaged and is not served", "error", err)
 			continue
 		}

@@ -110,8 +110,14 @@ func hashFile(path string) (size int64, hash protocol.Hash, chunkHashes []byte, 
 	}
 }
 
-// checkFile returns the chunk hashes of the file at path if it matches entry.
-func checkFile(path string, entry protocol.ManifestEntry) ([]byte, error) {
+// CheckFile returns nil if the file at path has the size and hash of entry.
+func CheckFile(path string, entry protocol.ManifestEntry) error {
+	_, err := readChunkHashes(path, entry)
+	return err
+}
+
+// readChunkHashes returns the chunk hashes of the file at path if it matches entry.
+func readChunkHashes(path string, entry protocol.ManifestEntry) ([]byte, error) {
 	size, hash, chunkHashes, err := hashFile(path)
 	if err == nil && (size != entry.Size || hash != entry.Hash) {
 		err = fmt.Errorf("%s: %w", path, errDamaged)
@@ -138,7 +144,7 @@ func (c *chunkHashCache) findHashes(hash protocol.Hash) ([]byte, bool) {
 
 func (c *chunkHashCache) loadHashes(path string, entry protocol.ManifestEntry) ([]byte, error) {
 	if entry.Size <= contenthash.ChunkSize {
-		return checkFile(path, entry)
+		return readChunkHashes(path, entry)
 	}
 	if chunkHashes, isFound := c.findHashes(entry.Hash); isFound {
 		return chunkHashes, nil
@@ -148,7 +154,7 @@ func (c *chunkHashCache) loadHashes(path string, entry protocol.ManifestEntry) (
 	if chunkHashes, isFound := c.findHashes(entry.Hash); isFound {
 		return chunkHashes, nil
 	}
-	chunkHashes, err := checkFile(path, entry)
+	chunkHashes, err := readChunkHashes(path, entry)
 	if err != nil {
 		return nil, err
 	}

@@ -22,8 +22,10 @@ func (a *Archive) publishRounds(headers []protocol.SignedHeader) error {
 	records, last := make([]*record, len(headers)), len(headers)-1
 	for i, header := range headers {
 		var err error
-		if records[i], err = a.readRecord(header.Round); err != nil {
+		if records[i], err = a.readRecord(header.Round); isDamage(err) {
 			records[i] = newRecord(header.Header)
+		} else if err != nil {
+			return err
 		} else if err := checkSameHeader(records[i], header.Header); err != nil {
 			return err
 		}
@@ -36,6 +38,9 @@ func (a *Archive) publishRounds(headers []protocol.SignedHeader) error {
 	}
 	storeRecord := func(i int) error {
 		defer a.lockRecord(headers[i].Round).Unlock()
+		if i > 0 {
+			a.removeLeftoverFiles(a.getRoundDirectory(headers[i].Round)) // A crash may have interrupted this job.
+		}
 		if err := a.addHeader(records[i], headers[i]); err != nil {
 			return err
 		}
@@ -66,7 +71,7 @@ func (a *Archive) addMissingLists(stored *record) error {
 		var isListed bool
 		if entries[i], isListed = stored.findFile(list.name); !isListed {
 			downloads.Go(func() (err error) {
-				entries[i], err = a.fetchList(stored.Round.Header, list)
+				entries[i], err = a.restoreList(stored.Round.Header, list)
 				return err
 			})
 		}
@@ -115,7 +120,7 @@ func (a *Archive) serveRound(stored *record) {
 		return
 	}
 	a.mutex.Lock()
-	if a.latestRound, a.census = round, nil; !hasTranscript {
+	if a.latestRound, a.contents = round, nil; !hasTranscript {
 		a.missingRounds[round] = true
 	}
 	close(a.advanced)
@@ -125,10 +130,10 @@ func (a *Archive) serveRound(stored *record) {
 	if hasTranscript {
 		a.recordGrowth(stored)
 	} else {
-		a.listQueue.addRound(round)
+		a.repairer.QueueRound(round)
 	}
 	if count := a.countRetainedRounds(); round > count {
-		a.listQueue.addRound(round - count)
+		a.repairer.QueueRound(round - count)
 	}
 	a.config.ReportRound(&stored.Round)
 }

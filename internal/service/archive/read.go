@@ -2,6 +2,7 @@ package archive
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"io/fs"
@@ -43,9 +44,17 @@ func (a *Archive) WaitForRound(ctx context.Context, round uint64) error {
 func (a *Archive) requestRepair(round uint64) error {
 	if round <= a.GetLatestRound() {
 		a.setMissing(round, true)
-		a.listQueue.addRound(round)
+		a.repairer.QueueRound(round)
 	}
 	return fmt.Errorf("round %d: %w", round, ErrUnavailable)
+}
+
+// handleReadError requests a repair of round if err shows damage, and returns the error for its reader.
+func (a *Archive) handleReadError(round uint64, err error) error {
+	if isDamage(err) {
+		return a.requestRepair(round)
+	}
+	return err
 }
 
 func (a *Archive) readPublishedRecord(round uint64) (*record, error) {
@@ -53,7 +62,9 @@ func (a *Archive) readPublishedRecord(round uint64) (*record, error) {
 		return nil, fmt.Errorf("round %d is not published: %w", round, fs.ErrNotExist)
 	}
 	stored, err := a.readRecord(round)
-	if err != nil || !stored.isCertified() {
+	if err != nil {
+		return nil, a.handleReadError(round, err)
+	} else if !stored.isCertified() {
 		return nil, a.requestRepair(round)
 	}
 	return stored, nil
@@ -90,10 +101,32 @@ func (a *Archive) OpenTranscriptFile(round uint64, name string) (*File, error) {
 		return nil, fmt.Errorf("round %d has no file %.60q: %w", round, name, fs.ErrNotExist)
 	}
 	file, err := a.openListedFile(stored, name)
-	if err != nil && a.transcriptQueue.hasFailed(round) && a.getCensus().isUnobtainable(round, a.config.Network.OperatorCount()) {
+	if errors.Is(err, ErrUnavailable) && a.repairer.IsUnobtainable(round) {
 		return nil, fmt.Errorf("round %d: %w", round, ErrUnobtainable)
 	}
 	return file, err
+}
+
+// ReadStoredHeader returns the certified header of round, which need not be published yet.
+func (a *Archive) ReadStoredHeader(round uint64) (protocol.SignedHeader, error) {
+	stored, err := a.readRecord(round)
+	if err != nil {
+		return protocol.SignedHeader{}, err
+	} else if !stored.isCertified() {
+		return protocol.SignedHeader{}, fmt.Errorf("round %d has no certified header: %w", round, fs.ErrNotExist)
+	}
+	return stored.Round.SignedHeader, nil
+}
+
+// OpenStoredFile opens a file of a round that this operator has written, published or not.
+func (a *Archive) OpenStoredFile(round uint64, name string) (*File, error) {
+	stored, err := a.readRecord(round)
+	if err != nil {
+		return nil, err
+	} else if !stored.hasFile(name) {
+		return nil, fmt.Errorf("round %d has no file %.60q: %w", round, name, fs.ErrNotExist)
+	}
+	return a.openListedFile(stored, name)
 }
 
 func (a *Archive) openListedFile(stored *record, name string) (*File, error) {
@@ -102,7 +135,7 @@ func (a *Archive) openListedFile(stored *record, name string) (*File, error) {
 	if !isFound {
 		return nil, a.requestRepair(round)
 	}
-	return a.openFile(a.getFilePath(round, name), entry, func(error) error { return a.requestRepair(round) })
+	return a.openFile(a.getFilePath(round, name), entry, func(err error) error { return a.handleReadError(round, err) })
 }
 
 // ReadInputIDs returns the input set of a published round.

@@ -23,6 +23,10 @@ const (
 
 var errDamaged = errors.New("content does not match its hash")
 
+// isDamage reports whether err says that stored bytes are missing or wrong. A lack of space,
+// descriptors or permissions says nothing about them, and must never start a replacement.
+func isDamage(err error) bool { return err != nil && !durable.IsLocalFailure(err) }
+
 // record describes what the archive holds of one round. Between the writing of
 // the transcript and publication, its header has no signatures.
 type record struct {

@@ -1,64 +1,84 @@
 package archive
 
 import (
+	"context"
 	"fmt"
+	"os"
+	"path/filepath"
 	"time"
 
+	"petrel.example/petrel/internal/platform/durable"
+	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/protocol"
+	"petrel.example/petrel/verify"
 )
 
-// CountPendingRepairs returns the number of queued checks and downloads of rounds.
-func (a *Archive) CountPendingRepairs() int {
-	return a.listQueue.countRounds() + a.transcriptQueue.countRounds()
+// Repairer obtains what an Archive lacks. Package replication implements it.
+type Repairer interface {
+	// QueueRound has RepairLists called for round soon, and then its transcript repaired. It does not block.
+	QueueRound(round uint64)
+	// IsQueued reports whether a repair of round is waiting or running.
+	IsQueued(round uint64) bool
+	// IsUnobtainable reports whether no peer can be expected to supply the transcript of round.
+	IsUnobtainable(round uint64) bool
+	// FetchHeader returns the header of round, with its certificate verified.
+	FetchHeader(round uint64) (protocol.SignedHeader, error)
+	// FetchFile calls install with the path of a synced, unchecked copy of a file, until one call
+	// succeeds. entry.Hash is zero for a list of which only the Merkle root is known.
+	FetchFile(round uint64, entry protocol.ManifestEntry, install func(path string) error) error
 }
 
 // isIntact reports whether stored lists the file name and the disk holds it undamaged.
-func (a *Archive) isIntact(stored *record, name string) bool {
+// An error means that a local failure has prevented the check.
+func (a *Archive) isIntact(stored *record, name string) (bool, error) {
 	entry, isFound := stored.findFile(name)
 	if !isFound {
-		return false
+		return false, nil
 	}
-	_, err := checkFile(a.getFilePath(stored.Round.Round, name), entry)
-	if err != nil {
-		a.logFailure("an archived file is damaged", stored.Round.Round, err)
-		a.setMissing(stored.Round.Round, true)
+	err := CheckFile(a.getFilePath(stored.Round.Round, name), entry)
+	if !isDamage(err) {
+		return err == nil, err
 	}
-	return err == nil
+	a.logFailure("an archived file is damaged", stored.Round.Round, err)
+	a.setMissing(stored.Round.Round, true)
+	return false, nil
 }
 
-// repairLists restores the header, input IDs and outputs of a published round,
-// and then prunes or queues its transcript.
-func (a *Archive) repairLists(round uint64) error {
+// RepairLists restores the header, input IDs and outputs of a published round. It prunes the
+// transcript if that has expired, and otherwise reports that it is retained.
+func (a *Archive) RepairLists(round uint64) (isRetained bool, err error) {
 	stored, err := a.readRecord(round)
-	if err != nil || !stored.isCertified() {
+	if isDamage(err) || err == nil && !stored.isCertified() {
 		a.logFailure("an archived record is damaged", round, err)
-		if stored, err = a.restoreRecord(round); err != nil {
-			return err
-		}
+		stored, err = a.restoreRecord(round)
+	}
+	if err != nil {
+		return false, err
 	}
 	for _, list := range getLists(stored.Round.Header) {
-		if a.isIntact(stored, list.name) {
+		if isIntact, err := a.isIntact(stored, list.name); err != nil {
+			return false, err
+		} else if isIntact {
 			continue
 		}
-		entry, err := a.fetchList(stored.Round.Header, list)
+		entry, err := a.restoreList(stored.Round.Header, list)
 		if err != nil {
-			return err
+			return false, err
 		}
 		if err := a.updateRecord(round, func(r *record) error { r.setFile(entry); return nil }); err != nil {
-			return err
+			return false, err
 		}
 	}
 	if a.isExpired(round) {
 		a.setMissing(round, false)
-		return a.pruneTranscript(round)
+		return false, a.pruneTranscript(round)
 	}
-	a.transcriptQueue.addRound(round)
-	return nil
+	return true, nil
 }
 
 // restoreRecord replaces the record of round with one that has a peer's header and no files.
 func (a *Archive) restoreRecord(round uint64) (*record, error) {
-	header, err := a.fetchHeader(round)
+	header, err := a.repairer.FetchHeader(round)
 	if err != nil {
 		return nil, err
 	}
@@ -71,44 +91,127 @@ func (a *Archive) restoreRecord(round uint64) (*record, error) {
 	return stored, a.writeRecord(stored)
 }
 
-// repairTranscript restores damaged files, or else adopts a peer's whole transcript.
-func (a *Archive) repairTranscript(round uint64) error {
-	a.waitUntilIdle()
+// restoreFile replaces a file of round with the first copy that passes check.
+func (a *Archive) restoreFile(round uint64, entry protocol.ManifestEntry, check func(path string) error) error {
+	return a.repairer.FetchFile(round, entry, func(path string) error {
+		if err := check(path); err != nil {
+			return err
+		}
+		if err := durable.MakeDirectory(a.getRoundDirectory(round), directoryMode); err != nil {
+			return err
+		}
+		if err := os.Rename(path, a.getFilePath(round, entry.Name)); err != nil {
+			return err
+		}
+		return durable.SyncDirectory(a.getRoundDirectory(round))
+	})
+}
+
+// restoreList replaces a list with a copy that has its Merkle root in header.
+func (a *Archive) restoreList(header protocol.Header, list list) (protocol.ManifestEntry, error) {
+	entry := protocol.ManifestEntry{Name: list.name, Size: int64(header.InputCount) * int64(list.recordSize)}
+	err := a.restoreFile(header.Round, entry, func(path string) error {
+		file, err := os.Open(path)
+		if err != nil {
+			return err
+		}
+		defer file.Close()
+		if root, err := roundrecord.ReadRoot(file, list.recordSize, header.InputCount); err != nil {
+			return err
+		} else if root != list.root {
+			return fmt.Errorf("root %s, expected %s", root, list.root)
+		}
+		_, entry.Hash, _, err = hashFile(path)
+		return err
+	})
+	return entry, err
+}
+
+// RepairTranscript restores the damaged files of a published round. If that fails, it calls
+// adopt, which must pass another operator's transcript to InstallTranscript.
+func (a *Archive) RepairTranscript(ctx context.Context, round uint64, adopt func(protocol.Header) error) error {
 	stored, err := a.readPublishedRecord(round)
 	if err != nil || a.isExpired(round) {
 		return err
 	}
-	if !stored.hasFile(protocol.ManifestFile) || a.restoreFiles(stored) != nil {
-		if err := a.tryPeers(round, func(s source) error { return a.adoptTranscript(s, stored) }); err != nil {
-			return fmt.Errorf("fetch the transcript: %w", err)
-		}
+	if err = a.restoreFiles(ctx, stored); isDamage(err) {
+		err = adopt(stored.Round.Header)
+	}
+	if err != nil {
+		return err
 	}
 	a.setMissing(round, false)
 	if a.isExpired(round) {
-		a.listQueue.addRound(round) // The round expired during the download.
+		a.repairer.QueueRound(round) // The round expired during the download.
 	}
 	return nil
 }
 
 // restoreFiles replaces each damaged file with the same bytes, so that the
 // manifest stays valid. It fails if no peer's transcript shares such a file.
-func (a *Archive) restoreFiles(stored *record) (err error) {
+func (a *Archive) restoreFiles(ctx context.Context, stored *record) error {
+	if !stored.hasFile(protocol.ManifestFile) {
+		return ErrUnavailable
+	}
 	for _, entry := range stored.Files {
+		if ctx.Err() != nil {
+			return ctx.Err()
+		} else if isList(entry.Name) {
+			continue
+		}
+		isIntact, err := a.isIntact(stored, entry.Name)
 		switch {
-		case a.ctx.Err() != nil:
-			err = a.ctx.Err()
-		case isList(entry.Name) || a.isIntact(stored, entry.Name):
+		case isIntact || err != nil:
 		case entry.Name == protocol.HeaderFile || entry.Name == protocol.ManifestFile:
 			err = a.updateRecord(stored.Round.Round, a.addManifest)
 		default:
-			err = a.fetchFile(stored.Round.Round, entry, func(path string) error {
-				_, err := checkFile(path, entry)
-				return err
-			})
+			err = a.restoreFile(stored.Round.Round, entry, func(path string) error { return CheckFile(path, entry) })
 		}
 		if err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// CreateIncomingDirectory returns a new directory from which files can be renamed into a
+// round's. The caller removes it, or else the next Open does.
+func (a *Archive) CreateIncomingDirectory() (string, error) {
+	if err := os.MkdirAll(a.getPath(incomingName), directoryMode); err != nil {
+		return "", err
+	}
+	return os.MkdirTemp(a.getPath(incomingName), "")
+}
+
+// CopyFile puts a synced copy of a file of round into directory. It fails unless that file matches entry.
+func (a *Archive) CopyFile(round uint64, entry protocol.ManifestEntry, directory string) error {
+	path := a.getFilePath(round, entry.Name)
+	if err := CheckFile(path, entry); err != nil {
+		return err
+	}
+	return durable.LinkOrCopy(path, filepath.Join(directory, entry.Name))
+}
+
+// InstallTranscript verifies every proof of the transcript in an incoming directory, and
+// moves its synced files into the published round, under this operator's manifest.
+func (a *Archive) InstallTranscript(ctx context.Context, round uint64, directory string) error {
+	report, err := verify.Transcript(ctx, a.config.Network, os.DirFS(directory))
+	if err != nil {
+		return err
+	}
+	return a.updateRecord(round, func(stored *record) error {
+		if err := checkSameHeader(stored, report.Header.Header); err != nil {
+			return err
+		}
+		stored.Files, stored.TranscriptVersion, stored.Round.Shufflers = report.Manifest.Files, report.Manifest.Version, report.Shufflers
+		for _, entry := range stored.Files {
+			if err := os.Rename(filepath.Join(directory, entry.Name), a.getFilePath(round, entry.Name)); err != nil {
+				return err
+			}
+		}
+		if err := a.removeUnlistedFiles(stored); err != nil {
+			return err
+		}
+		return a.addManifest(stored)
+	})
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"petrel.example/petrel/internal/platform/durable"
 	"petrel.example/petrel/protocol"
 )
 
@@ -23,9 +24,12 @@ const (
 // on looking for deleted files, so that they do not count as copies.
 func (a *Archive) scanRounds() {
 	for round := a.config.PublishedRound; round > 0 && a.ctx.Err() == nil; round-- {
-		a.inspectRound(round)
+		if durable.IsLocalFailure(a.inspectRound(round)) {
+			a.repairer.QueueRound(round) // The repair logs the cause, and is repeated until the round can be read.
+		}
+		a.removeLeftoverFiles(a.getRoundDirectory(round))
 		a.mutex.Lock()
-		a.unscannedRound, a.census = round-1, nil
+		a.unscannedRound, a.contents = round-1, nil
 		a.mutex.Unlock()
 	}
 	for round := uint64(0); a.sleep(scanInterval); {
@@ -33,7 +37,7 @@ func (a *Archive) scanRounds() {
 		// A new loss does not count against scanRoundCount, so a wiped disk is found in one pass.
 		for budget, remaining := scanRoundCount, latestRound; budget > 0 && remaining > 0 && a.ctx.Err() == nil; remaining-- {
 			round = round%latestRound + 1
-			if a.listQueue.hasRound(round) || a.transcriptQueue.hasRound(round) || a.inspectRound(round) {
+			if a.repairer.IsQueued(round) || !isDamage(a.inspectRound(round)) {
 				budget--
 			}
 		}
@@ -46,33 +50,41 @@ func (a *Archive) scrubRounds() {
 	for round := rand.Uint64N(a.config.PublishedRound + 1); a.sleep(scrubInterval); {
 		if latestRound := a.GetLatestRound(); latestRound > 0 {
 			round = round%latestRound + 1
-			a.listQueue.addRound(round)
+			a.repairer.QueueRound(round)
 		}
 	}
 }
 
-// inspectRound reports whether a published round has the files that its age calls
-// for, and queues it otherwise. It reads no transcript file.
-func (a *Archive) inspectRound(round uint64) (isComplete bool) {
+// inspectRound returns nil if a published round has the files that its age calls for,
+// and requests a repair if it does not. It reads no transcript file.
+func (a *Archive) inspectRound(round uint64) error {
 	stored, err := a.readPublishedRecord(round)
 	if err != nil {
-		return false
+		return err
 	}
 	hasTranscript := stored.hasFile(protocol.ManifestFile)
 	if hasTranscript {
 		a.recordGrowth(stored)
 	}
-	if hasTranscript == a.isExpired(round) || !stored.hasFile(protocol.InputsFile) || !stored.hasFile(protocol.OutputsFile) || !a.areFilesPresent(round, stored.Files) {
-		a.requestRepair(round)
-		return false
+	if hasTranscript == a.isExpired(round) || !stored.hasFile(protocol.InputsFile) || !stored.hasFile(protocol.OutputsFile) {
+		return a.requestRepair(round)
 	}
-	return true
+	return a.handleReadError(round, a.checkPresence(round, stored.Files))
 }
 
-// areFilesPresent reports whether the directory of round has an entry for each of files.
-func (a *Archive) areFilesPresent(round uint64, files []protocol.ManifestEntry) bool {
+// checkPresence returns nil if the directory of round has an entry for each of files.
+func (a *Archive) checkPresence(round uint64, files []protocol.ManifestEntry) error {
 	entries, err := os.ReadDir(a.getRoundDirectory(round))
-	return err == nil && !slices.ContainsFunc(files, func(file protocol.ManifestEntry) bool {
-		return !slices.ContainsFunc(entries, func(entry fs.DirEntry) bool { return entry.Name() == file.Name })
-	})
+	for _, file := range files {
+		if err == nil && !slices.ContainsFunc(entries, func(entry fs.DirEntry) bool { return entry.Name() == file.Name }) {
+			err = &fs.PathError{Op: "find", Path: a.getFilePath(round, file.Name), Err: fs.ErrNotExist}
+		}
+	}
+	return err
+}
+
+func (a *Archive) removeLeftoverFiles(directory string) {
+	if err := durable.RemoveLeftoverFiles(directory); err != nil {
+		a.config.Logger.Warn("cannot remove the temporary files of an earlier process", "error", err)
+	}
 }

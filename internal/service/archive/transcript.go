@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -22,8 +23,11 @@ type preparedFiles struct {
 // prepareTranscript writes the input files. It leaves a transcript from before
 // a restart as it is, because a header signature may rest on it.
 func (a *Archive) prepareTranscript(draft publish.Draft) error {
-	if a.prepared.round == draft.Round && a.areFilesPresent(draft.Round, a.prepared.files) || a.findTranscript(draft.Round) != nil {
+	if a.prepared.round == draft.Round && a.checkPresence(draft.Round, a.prepared.files) == nil {
 		return nil
+	}
+	if _, err := a.readTranscriptRecord(draft.Round); !isDamage(err) {
+		return err
 	}
 	a.prepared = preparedFiles{}
 	directory := a.getRoundDirectory(draft.Round)
@@ -37,18 +41,15 @@ func (a *Archive) prepareTranscript(draft publish.Draft) error {
 	return err
 }
 
-// findTranscript returns the record of round if the disk has the transcript that
-// it lists, and otherwise nil. It finds out whether syncTranscript was interrupted.
-func (a *Archive) findTranscript(round uint64) *record {
+// readTranscriptRecord returns the record of round if the disk has the transcript that
+// it lists. It finds out whether syncTranscript was interrupted.
+func (a *Archive) readTranscriptRecord(round uint64) (*record, error) {
 	stored, err := a.readRecord(round)
-	if err != nil || !a.areFilesPresent(round, stored.Files) {
-		return nil
+	if err != nil {
+		return nil, err
 	}
 	entry, _ := stored.findFile(protocol.RecordsFile)
-	if _, err := checkFile(a.getFilePath(round, protocol.RecordsFile), entry); err != nil {
-		return nil
-	}
-	return stored
+	return stored, cmp.Or(a.checkPresence(round, stored.Files), CheckFile(a.getFilePath(round, protocol.RecordsFile), entry))
 }
 
 // syncTranscript syncs the records file, the record and all directory entries at
@@ -66,8 +67,10 @@ func checkSameHeader(stored *record, header protocol.Header) error {
 }
 
 func (a *Archive) writeTranscript(job publish.WriteTranscript) error {
-	if stored := a.findTranscript(job.Round); stored != nil {
+	if stored, err := a.readTranscriptRecord(job.Round); err == nil {
 		return errors.Join(checkSameHeader(stored, job.Header), a.syncTranscript(job.Round))
+	} else if !isDamage(err) {
+		return err
 	}
 	if err := a.prepareTranscript(job.Draft); err != nil {
 		return err

@@ -1,4 +1,4 @@
-package archive
+package replication
 
 import (
 	"cmp"
@@ -89,7 +89,7 @@ func (q *repairQueue) canRepair(round uint64) bool {
 // listDueRounds returns the rounds whose backoff has ended or that another peer has
 // begun to offer. latestRound comes first, because the next round needs its input
 // IDs. The others follow with the fewest holders first, and among equals the newest.
-func (q *repairQueue) listDueRounds(copies *census, latestRound uint64) (rounds []uint64) {
+func (q *repairQueue) listDueRounds(copies *replicaCounts, latestRound uint64) (rounds []uint64) {
 	ranks, now := make(map[uint64]int), time.Now()
 	q.mutex.Lock()
 	for round, state := range q.rounds {
@@ -124,29 +124,31 @@ func (q *repairQueue) finishRepair(round uint64, err error) {
 	state.retryDelay = min(max(2*state.retryDelay, minRetryDelay), maxRetryDelay)
 }
 
-// runRepairs works through queue until the archive is closed.
-func (a *Archive) runRepairs(queue *repairQueue, repair func(round uint64) error) {
+// runRepairs works through queue until Close.
+func (s *Service) runRepairs(queue *repairQueue, repair func(round uint64) error) {
 	var repairs errgroup.Group
 	repairs.SetLimit(maxConcurrentRepairs)
 	defer repairs.Wait()
-	for a.ctx.Err() == nil {
-		copies := a.getCensus()
-		rounds := queue.listDueRounds(copies, a.GetLatestRound())
+	for s.ctx.Err() == nil {
+		copies := s.getReplicaCounts()
+		rounds := queue.listDueRounds(copies, s.config.Archive.GetLatestRound())
 		sortAt := time.Now().Add(sortInterval)
 		for _, round := range rounds {
-			if a.ctx.Err() != nil || time.Now().After(sortAt) {
+			if s.ctx.Err() != nil || time.Now().After(sortAt) {
 				break
 			}
 			queue.startRepair(round, copies.findSegment(round).holders)
 			repairs.Go(func() error {
 				err := repair(round)
-				a.logFailure("cannot complete the archived round yet", round, err)
+				if err != nil && s.ctx.Err() == nil {
+					s.config.Logger.Warn("cannot complete the archived round yet", "round", round, "error", err)
+				}
 				queue.finishRepair(round, err)
 				return nil
 			})
 		}
 		select {
-		case <-a.ctx.Done():
+		case <-s.ctx.Done():
 		case <-queue.added:
 		case <-time.After(time.Until(sortAt)):
 		}

@@ -1,4 +1,4 @@
-package archive
+package replication
 
 import (
 	"cmp"
@@ -54,16 +54,16 @@ type survey struct {
 	lastRound uint64
 }
 
-// census says who has the transcript of each round that this operator retains. It is immutable.
-type census struct {
+// replicaCounts says who has the transcript of each round that this operator retains. It is immutable.
+type replicaCounts struct {
 	own      inventory
 	survey   survey
 	segments []segment // Consecutive, in ascending order.
 	status   wire.TranscriptStatus
 }
 
-// newCensus takes time in proportion to the number of ranges, not of rounds.
-func newCensus(own inventory, latestRound uint64, peers survey, quorum int) *census {
+// newReplicaCounts takes time in proportion to the number of ranges, not of rounds.
+func newReplicaCounts(own inventory, latestRound uint64, peers survey, quorum int) *replicaCounts {
 	starts := []uint64{own.FirstRetainedRound, peers.lastRound + 1, latestRound + 1}
 	addStarts := func(report inventory) {
 		starts = append(starts, report.FirstRetainedRound)
@@ -79,7 +79,7 @@ func newCensus(own inventory, latestRound uint64, peers survey, quorum int) *cen
 	slices.Sort(starts)
 	starts = slices.Compact(starts)
 
-	c := &census{own: own, survey: peers}
+	c := &replicaCounts{own: own, survey: peers}
 	for i, first := range starts[:len(starts)-1] {
 		next := segment{roundRange: roundRange{first, starts[i+1] - 1}, isHeld: own.hasRound(first), retainerCount: 1}
 		for peer, report := range peers.inventories {
@@ -97,14 +97,14 @@ func newCensus(own inventory, latestRound uint64, peers survey, quorum int) *cen
 }
 
 // findSegment returns the segment of round, which is zero if this operator does not retain round.
-func (c *census) findSegment(round uint64) segment {
+func (c *replicaCounts) findSegment(round uint64) segment {
 	if index, isFound := slices.BinarySearchFunc(c.segments, round, segment.compareRound); isFound {
 		return c.segments[index]
 	}
 	return segment{}
 }
 
-func (c *census) summarizeSegments(quorum int) wire.TranscriptStatus {
+func (c *replicaCounts) summarizeSegments(quorum int) wire.TranscriptStatus {
 	var status wire.TranscriptStatus
 	listed := []wire.RoundCopies{}
 	for _, s := range c.segments {
@@ -137,7 +137,7 @@ func (c *census) summarizeSegments(quorum int) wire.TranscriptStatus {
 
 // isUnobtainable reports whether no peer can be expected to supply the transcript of
 // round. No peer that answered has it, and either all answered or some have pruned it.
-func (c *census) isUnobtainable(round uint64, operatorCount int) bool {
+func (c *replicaCounts) isUnobtainable(round uint64, operatorCount int) bool {
 	s, answerCount := c.findSegment(round), len(c.survey.inventories)+1
 	return round <= c.survey.lastRound && s.holders.Len() == 0 && (answerCount == operatorCount || s.retainerCount < answerCount)
 }

@@ -1,0 +1,94 @@
+package link
+
+import (
+	"context"
+	"sync"
+	"time"
+)
+
+// PacedStreamWindow is the most that a peer can have in flight for one request of a Window.
+// HTTP/2 flow control enforces it, on the connections for such requests.
+const PacedStreamWindow = 256 << 10
+
+const (
+	// maxWindowSize fills 1 Gbit/s over a round trip of 130 ms.
+	maxWindowSize = 64 * PacedStreamWindow
+	// minRequestSize is what a smaller request counts as.
+	minRequestSize = 4 << 10
+	// A request that takes longer than maxRequestTime signals congestion that TCP does not show, as behind a proxy.
+	maxRequestTime = 1500 * time.Millisecond
+	// decreaseInterval lets one halving of the window take effect before the next.
+	decreaseInterval = 500 * time.Millisecond
+	// After the first congestion, a completed request adds only this fraction of its size to the window.
+	slowGrowthDivisor = 8
+)
+
+// Window paces background downloads, whose queue forms where no sender's Scheduler sees it. It
+// bounds their bytes in flight, and halves that bound when the link's queue delay rises.
+// It is safe for concurrent use.
+type Window struct {
+	getQueueDelay func() time.Duration
+	turn          chan struct{} // Held by the first waiter.
+	released      chan struct{}
+
+	mutex          sync.Mutex
+	size, usedSize int64
+	decreasedAt    time.Time
+}
+
+// NewWindow returns a window for two requests.
+func NewWindow(getQueueDelay func() time.Duration) *Window {
+	return &Window{getQueueDelay: getQueueDelay, turn: make(chan struct{}, 1), released: make(chan struct{}, 1), size: 2 * PacedStreamWindow}
+}
+
+// Acquire waits, in the order of the calls, until a request for size bytes fits the window.
+// The caller calls release when the request has ended.
+func (w *Window) Acquire(ctx context.Context, size int64) (release func(isComplete bool), err error) {
+	select {
+	case w.turn <- struct{}{}:
+		defer func() { <-w.turn }()
+	case <-ctx.Done():
+	}
+	size = min(max(size, minRequestSize), PacedStreamWindow)
+	for ctx.Err() == nil {
+		if w.tryAcquire(size) {
+			startedAt := time.Now()
+			return func(isComplete bool) { w.releaseRequest(size, time.Since(startedAt), isComplete) }, nil
+		}
+		select {
+		case <-w.released:
+		case <-ctx.Done():
+		}
+	}
+	return nil, ctx.Err()
+}
+
+func (w *Window) tryAcquire(size int64) bool {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.usedSize+size > w.size {
+		return false
+	}
+	w.usedSize += size
+	return true
+}
+
+func (w *Window) releaseRequest(size int64, duration time.Duration, isComplete bool) {
+	queueDelay := w.getQueueDelay()
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	switch isCongested := queueDelay > maxQueueDelay || duration > maxRequestTime; {
+	case isCongested && time.Since(w.decreasedAt) > decreaseInterval:
+		w.size, w.decreasedAt = max(w.size/2, PacedStreamWindow), time.Now()
+	case isCongested || !isComplete || queueDelay > maxQueueDelay/2 || 2*w.usedSize < w.size:
+	case w.decreasedAt.IsZero():
+		w.size = min(w.size+size, maxWindowSize)
+	default:
+		w.size = min(w.size+size/slowGrowthDivisor, maxWindowSize)
+	}
+	w.usedSize -= size
+	select {
+	case w.released <- struct{}{}:
+	default:
+	}
+}

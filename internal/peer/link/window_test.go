@@ -1,0 +1,39 @@
+package link
+
+import (
+	"sync/atomic"
+	"testing"
+	"time"
+)
+
+func TestWindowFillsTheLinkWithoutALongQueue(t *testing.T) {
+	for _, capacity := range []float64{gigabit * 0.03, gigabit / 10, gigabit} {
+		runOnLink(t, capacity, func(l *testLink) {
+			window, deliveredSize := NewWindow(l.GetQueueDelay), new(atomic.Int64)
+			go func() {
+				for {
+					release, err := window.Acquire(l.t.Context(), 4*PacedStreamWindow)
+					if err != nil {
+						return
+					}
+					go func() {
+						stream, data := testConnection{l, make(chan struct{}, PacedStreamWindow/testWriteSize), deliveredSize}, make([]byte, testWriteSize)
+						for range 4 * cap(stream.window) {
+							stream.Write(data)
+						}
+						for range cap(stream.window) {
+							stream.Write(nil) // This waits for the last bytes.
+						}
+						release(true)
+					}()
+				}
+			}()
+			l.expectShare(deliveredSize, 5*time.Second, 0.8)
+			for range 100 {
+				if time.Sleep(100 * time.Millisecond); l.queueBytes(0) > 3*maxQueueDelay {
+					l.t.Fatalf("the router's queue takes %v at %g bytes a second", l.queueBytes(0), capacity)
+				}
+			}
+		})
+	}
+}

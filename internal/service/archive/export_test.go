@@ -1,0 +1,9 @@
+package archive
+
+const (
+	RecordName         = recordName
+	ScrubInterval      = scrubInterval
+	MaxEvidencePerKind = maxEvidencePerKind
+)
+
+var ErrDamaged = errDamaged

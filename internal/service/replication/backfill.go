@@ -1,0 +1,127 @@
+package replication
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"petrel.example/petrel/internal/platform/parallel"
+	"petrel.example/petrel/internal/service/archive"
+	"petrel.example/petrel/protocol"
+)
+
+const (
+	busyPollInterval = 20 * time.Millisecond
+	// backfillReserveFactor is how many times a transcript must fit into the free
+	// space, so that backfill leaves room for new rounds.
+	backfillReserveFactor = 4
+	// maxOpenFiles bounds the descriptors of the download of one transcript.
+	maxOpenFiles = 8
+	// backfillNiceness puts verification behind all work of a round.
+	backfillNiceness = 19
+)
+
+// backfillLimits holds what the concurrent downloads of transcripts share.
+type backfillLimits struct {
+	pendingBytes atomic.Int64 // The size of the transcripts that are being downloaded.
+	// verifyMutex serializes verifications, each of which uses all cores, to bound memory.
+	verifyMutex sync.Mutex
+	idleMutex   sync.Mutex
+	busySince   time.Time
+}
+
+// waitUntilIdle waits for the rounds in progress. If they leave no gap for a
+// whole round duration, it returns at once until there is one.
+func (s *Service) waitUntilIdle() {
+	limits := &s.backfill
+	limits.idleMutex.Lock()
+	defer limits.idleMutex.Unlock()
+	for s.config.IsBusy() {
+		if limits.busySince.IsZero() {
+			limits.busySince = time.Now()
+		}
+		if s.ctx.Err() != nil || time.Since(limits.busySince) > s.config.Network.RoundDuration {
+			return
+		}
+		limits.idleMutex.Unlock()
+		time.Sleep(busyPollInterval)
+		limits.idleMutex.Lock()
+	}
+	limits.busySince = time.Time{}
+}
+
+func (s *Service) repairTranscript(round uint64) error {
+	s.waitUntilIdle()
+	err := s.config.Archive.RepairTranscript(s.ctx, round, s.adoptTranscript)
+	if err == nil {
+		s.removeInterrupted(round)
+	}
+	return err
+}
+
+// adoptTranscript downloads the transcript of one peer after another, until the archive accepts one.
+func (s *Service) adoptTranscript(header protocol.Header) error {
+	err := s.fetchIntoStaging(stagingKey{round: header.Round}, func(peer source, target *staging) error {
+		if err := peer.downloadTranscript(header.InputCount, target); err != nil {
+			return err
+		}
+		s.waitUntilIdle()
+		s.backfill.verifyMutex.Lock()
+		defer s.backfill.verifyMutex.Unlock()
+		err := s.config.Archive.InstallTranscript(parallel.WithNiceness(s.ctx, backfillNiceness), header.Round, target.directory)
+		if err == nil {
+			s.config.Logger.Info("verified a peer's transcript", "round", header.Round, "peer", peer.peer)
+		}
+		return err
+	})
+	if err != nil {
+		return fmt.Errorf("fetch the transcript: %w", err)
+	}
+	return nil
+}
+
+func (s source) downloadTranscript(inputCount int, target *staging) error {
+	text, err := s.readFile(protocol.ManifestFile, protocol.MaxManifestSize)
+	if err != nil {
+		return err
+	}
+	manifest, err := protocol.ParseManifest(s.config.Network, text)
+	if err != nil {
+		return err
+	}
+	if err := manifest.CheckSize(inputCount, s.config.Network.OperatorCount()); err != nil {
+		return err
+	}
+	if err := target.removeUnlistedFiles(manifest); err != nil {
+		return err
+	}
+	size := manifest.SumFileSizes()
+	requiredBytes := s.backfill.pendingBytes.Add(size) + (backfillReserveFactor-1)*size
+	defer s.backfill.pendingBytes.Add(-size)
+	if freeBytes, err := s.config.GetFreeBytes(); err != nil {
+		return err
+	} else if freeBytes < uint64(requiredBytes) {
+		return fmt.Errorf("%d bytes are free for backfill, expected %d for a transcript of %d", freeBytes, requiredBytes, size)
+	}
+	downloads, ctx := errgroup.WithContext(s.ctx)
+	downloads.SetLimit(maxOpenFiles)
+	for _, entry := range manifest.Files {
+		file := target.openFile(entry)
+		downloads.Go(func() error {
+			if s.config.Archive.CopyFile(s.round, entry, target.directory) == nil {
+				clear(file.isPartHeld)
+				return nil
+			}
+			return download{s, s.transcriptWindow, s.waitUntilIdle}.completeFile(ctx, file, func(path string) error { return archive.CheckFile(path, entry) })
+		})
+	}
+	if err := downloads.Wait(); err != nil {
+		return err
+	}
+	return os.WriteFile(filepath.Join(target.directory, protocol.ManifestFile), text, 0o666)
+}

@@ -1,0 +1,85 @@
+package replication
+
+import (
+	"cmp"
+	"context"
+	"math/rand/v2"
+	"os"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"petrel.example/petrel/internal/peer/bulk"
+	"petrel.example/petrel/internal/peer/link"
+	"petrel.example/petrel/internal/platform/durable"
+)
+
+// partSize is the most that one request covers, and so the most that its failure loses.
+const partSize = 1 << 20
+
+// download fetches files from one source, within a window.
+type download struct {
+	source
+	window *link.Window
+	// waitForTurn is called before each request.
+	waitForTurn func()
+}
+
+// completeFile downloads the missing parts of file, and passes its path to accept. If that
+// rejects a file with parts from earlier sources, this source gets one try alone.
+func (d download) completeFile(ctx context.Context, file *stagedFile, accept func(path string) error) error {
+	for {
+		isResumed := slices.Contains(file.isPartHeld, true)
+		if !isResumed {
+			// The name may be a link to an archived file, which must not be written.
+			if err := os.RemoveAll(file.path); err != nil {
+				return err
+			}
+		}
+		if err := d.downloadParts(ctx, file); err != nil {
+			return err
+		}
+		err := accept(file.path)
+		if err == nil || durable.IsLocalFailure(err) {
+			return err
+		}
+		if clear(file.isPartHeld); !isResumed {
+			return err
+		}
+	}
+}
+
+// downloadParts completes and syncs file.
+func (d download) downloadParts(ctx context.Context, file *stagedFile) error {
+	handle, err := os.OpenFile(file.path, os.O_RDWR|os.O_CREATE, 0o666)
+	if err != nil {
+		return err
+	}
+	defer handle.Close()
+	target, partCount := bulk.NewFile(handle, file.Size), len(file.isPartHeld)
+	requests, ctx := errgroup.WithContext(ctx)
+	for index, isHeld := range file.isPartHeld {
+		if isHeld {
+			continue
+		}
+		d.waitForTurn()
+		part := bulk.LocatePart(file.Size, index, partCount)
+		var release func(isComplete bool)
+		if release, err = d.window.Acquire(ctx, part.End-part.Start); err != nil {
+			break
+		}
+		connection := bulk.ConnectionRange{First: bulk.CatchUpConnections.First + rand.N(bulk.CatchUpConnections.Count), Count: 1}
+		requests.Go(func() error {
+			err := d.runRequest(ctx, func(ctx context.Context) error {
+				return target.DownloadPart(ctx, bulk.Source{Client: d.config.Client, Peer: d.peer, Path: d.formatPath(file.Name), Connections: connection}, index, partCount)
+			})
+			file.isPartHeld[index] = err == nil
+			release(err == nil)
+			return err
+		})
+	}
+	if err := cmp.Or(requests.Wait(), err); err != nil {
+		return err
+	}
+	return handle.Sync()
+}

@@ -1,0 +1,6 @@
+package replication
+
+const (
+	SurveyInterval = surveyInterval
+	PartSize       = partSize
+)

@@ -1,0 +1,110 @@
+package replication
+
+import (
+	"context"
+	"encoding/json"
+	"io"
+	"slices"
+	"sync"
+	"time"
+
+	"petrel.example/petrel/client/wire"
+	"petrel.example/petrel/internal/service/archive"
+)
+
+const (
+	// inventoryPath matches PeerPattern.
+	inventoryPath  = "/archive/rounds/inventory"
+	surveyInterval = time.Second
+	surveyTimeout  = 5 * time.Second
+	// An inventory that a peer receives is cut off after maxInventoryRanges, which
+	// understates the sender's copies and bounds the time to count replicas.
+	maxInventoryRanges = 1024
+	maxInventorySize   = 128 * maxInventoryRanges
+)
+
+// GetTranscriptStatus counts the copies of the retained transcripts. This operator's
+// own are current, and its peers' are about surveyInterval old.
+func (s *Service) GetTranscriptStatus() wire.TranscriptStatus { return s.getReplicaCounts().status }
+
+func (s *Service) getReplicaCounts() *replicaCounts {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if contents := s.config.Archive.GetContents(); s.replicas == nil || s.countedContents != contents {
+		s.replicas, s.countedContents = newReplicaCounts(buildInventory(contents), contents.LatestRound, s.survey, s.config.Network.Quorum()), contents
+		status := &s.replicas.status
+		status.BackfillCount = max(status.BackfillCount, s.countPendingLists(contents))
+		status.MissingCount = max(status.MissingCount, status.BackfillCount)
+	}
+	return s.replicas
+}
+
+// countPendingLists returns the number of rounds whose header, input IDs or outputs may still
+// have to be fetched. These outlast the transcript, so no inventory covers them.
+func (s *Service) countPendingLists(contents *archive.Contents) uint64 {
+	count := contents.UnscannedRound
+	for _, round := range contents.MissingRounds {
+		if round > contents.UnscannedRound && s.listQueue.canRepair(round) {
+			count++
+		}
+	}
+	return count
+}
+
+func buildInventory(contents *archive.Contents) inventory {
+	own := inventory{FirstRetainedRound: contents.FirstRetainedRound}
+	first := max(own.FirstRetainedRound, contents.UnscannedRound+1)
+	for _, missing := range append(slices.Clip(contents.MissingRounds), contents.LatestRound+1) {
+		if missing > first {
+			own.Held = append(own.Held, roundRange{first, missing - 1})
+		}
+		first = max(first, missing+1)
+	}
+	return own
+}
+
+// runSurveys keeps the peers' inventories current until Close.
+func (s *Service) runSurveys() {
+	for lastRound := s.config.Archive.GetLatestRound(); s.ctx.Err() == nil; {
+		next := survey{inventories: s.fetchInventories()}
+		// With fewer answers than a quorum, this operator is cut off and cannot count copies.
+		if len(next.inventories)+1 >= s.config.Network.Quorum() {
+			next.lastRound = lastRound
+		}
+		s.mutex.Lock()
+		s.survey, s.replicas, lastRound = next, nil, s.config.Archive.GetLatestRound()
+		s.mutex.Unlock()
+		select {
+		case <-s.ctx.Done():
+		case <-time.After(surveyInterval):
+		}
+	}
+}
+
+// fetchInventories returns the inventory of each peer that answers within surveyTimeout.
+func (s *Service) fetchInventories() map[int]inventory {
+	ctx, cancel := context.WithTimeout(s.ctx, surveyTimeout)
+	defer cancel()
+	var mutex sync.Mutex
+	var requests sync.WaitGroup
+	inventories := make(map[int]inventory)
+	for _, peer := range s.config.ListPeers() {
+		requests.Go(func() {
+			text, err := s.readPath(ctx, peer, inventoryPath, maxInventorySize)
+			var report inventory
+			if err == nil && json.Unmarshal(text, &report) == nil && len(report.Held) <= maxInventoryRanges {
+				mutex.Lock()
+				defer mutex.Unlock()
+				inventories[peer] = report
+			}
+		})
+	}
+	requests.Wait()
+	return inventories
+}
+
+func (s *Service) writeInventory(output io.Writer) {
+	own := s.getReplicaCounts().own
+	own.Held = own.Held[:min(len(own.Held), maxInventoryRanges)]
+	json.NewEncoder(output).Encode(own) // The peer asks again after a failed write.
+}

@@ -1,0 +1,131 @@
+package replication
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"petrel.example/petrel/internal/peer/bulk"
+	"petrel.example/petrel/internal/platform/durable"
+	"petrel.example/petrel/protocol"
+)
+
+// A peer must answer each request within a timeout. All peers get the short one
+// first, so that a trickling peer costs seconds while a slow link still finishes.
+const (
+	shortRequestTimeout = 2 * time.Second
+	longRequestTimeout  = 20 * time.Second
+)
+
+var (
+	errSlowPeer = errors.New("the peer delivers too slowly")
+	errNoHolder = errors.New("no member of a quorum has it")
+)
+
+// source is one attempt to download files of a round from one peer.
+type source struct {
+	*Service
+	peer           int
+	round          uint64
+	requestTimeout time.Duration
+}
+
+// tryPeers calls fetch with one peer after another until it succeeds. The peers
+// that are known to have the transcript of round come first.
+func (s *Service) tryPeers(round uint64, fetch func(source) error) error {
+	var sources, others []source
+	s.mutex.Lock()
+	inventories := s.survey.inventories
+	s.mutex.Unlock()
+	for _, peer := range s.config.ListPeers() {
+		if next := (source{s, peer, round, shortRequestTimeout}); inventories[peer].hasRound(round) {
+			sources = append(sources, next)
+		} else {
+			others = append(others, next)
+		}
+	}
+	sources = append(sources, others...)
+	failure, isLost := errors.New("no peer supplied it"), len(sources)+1 >= s.config.Network.Quorum()
+	for i := 0; i < len(sources) && s.ctx.Err() == nil; i++ {
+		err := fetch(sources[i])
+		// A firewall can deny the connection to one peer only.
+		if err == nil || durable.IsLocalFailure(err) && !errors.Is(err, bulk.ErrSourceFailed) {
+			return err
+		}
+		if errors.Is(err, errSlowPeer) && sources[i].requestTimeout == shortRequestTimeout {
+			sources = append(sources, source{s, sources[i].peer, round, longRequestTimeout})
+		}
+		failure = fmt.Errorf("%w; operator %d: %w", failure, sources[i].peer, err)
+		isLost = isLost && errors.Is(err, bulk.ErrRefused)
+	}
+	if isLost {
+		return fmt.Errorf("%w: %w", errNoHolder, failure)
+	}
+	return failure
+}
+
+// readPath returns the first maxSize bytes of peer's answer to a request for path.
+func (s *Service) readPath(ctx context.Context, peer int, path string, maxSize int64) ([]byte, error) {
+	body, err := bulk.OpenPath(ctx, s.config.Client, peer, bulk.CatchUpConnections.First, path)
+	if err != nil {
+		return nil, err
+	}
+	defer body.Close()
+	return io.ReadAll(io.LimitReader(body, maxSize))
+}
+
+// runRequest cancels request after the source's timeout, and then returns errSlowPeer.
+func (s source) runRequest(ctx context.Context, request func(context.Context) error) error {
+	ctx, cancel := context.WithTimeoutCause(ctx, s.requestTimeout, errSlowPeer)
+	defer cancel()
+	err := request(ctx)
+	if err != nil && ctx.Err() != nil {
+		return context.Cause(ctx)
+	}
+	return err
+}
+
+func (s source) formatPath(name string) string { return fmt.Sprintf("/archive/%d/%s", s.round, name) }
+
+// readFile returns the first maxSize bytes of a small file of unknown size.
+func (s source) readFile(name string, maxSize int64) (content []byte, err error) {
+	err = s.runRequest(s.ctx, func(ctx context.Context) error {
+		content, err = s.readPath(ctx, s.peer, s.formatPath(name), maxSize)
+		return err
+	})
+	return content, err
+}
+
+// FetchFile implements archive.Repairer.
+func (s *Service) FetchFile(round uint64, entry protocol.ManifestEntry, install func(path string) error) error {
+	err := s.fetchIntoStaging(stagingKey{round, entry.Name}, func(peer source, target *staging) error {
+		return download{peer, s.listWindow, func() {}}.completeFile(s.ctx, target.openFile(entry), install)
+	})
+	if err != nil {
+		return fmt.Errorf("fetch %s: %w", entry.Name, err)
+	}
+	return nil
+}
+
+// FetchHeader implements archive.Repairer.
+func (s *Service) FetchHeader(round uint64) (header protocol.SignedHeader, err error) {
+	err = s.tryPeers(round, func(peer source) error {
+		text, err := peer.readFile(protocol.HeaderFile, protocol.MaxHeaderFileSize)
+		if err != nil {
+			return err
+		}
+		if header, err = protocol.ParseSignedHeader(text); err != nil {
+			return err
+		}
+		if header.Round != round {
+			return fmt.Errorf("header of round %d, expected %d", header.Round, round)
+		}
+		return header.Verify(s.config.Network)
+	})
+	if err != nil {
+		err = fmt.Errorf("fetch %s: %w", protocol.HeaderFile, err)
+	}
+	return header, err
+}

@@ -1,0 +1,105 @@
+// Package replication keeps the operators' archives complete. It serves the local archive to
+// peers, counts the copies of each transcript, and fetches whatever is missing or damaged here.
+// Package archive checks everything that it receives.
+package replication
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"time"
+
+	"petrel.example/petrel/internal/peer/bulk"
+	"petrel.example/petrel/internal/peer/link"
+	"petrel.example/petrel/internal/service/archive"
+	"petrel.example/petrel/protocol"
+)
+
+// Config holds the dependencies of a Service. Every field is required, and every function
+// must be safe for concurrent use.
+type Config struct {
+	Archive *archive.Archive
+	Network *protocol.Network
+	Client  bulk.Client
+	// ListPeers returns the peers to download from, in order of preference.
+	ListPeers func() []int
+	// IsBusy reports whether a round is in progress. Backfill waits while it is.
+	IsBusy func() bool
+	// GetQueueDelay returns how long packets wait on this operator's link. Downloads keep it low.
+	GetQueueDelay func() time.Duration
+	// GetFreeBytes returns the space on the archive's file system that backfill may use.
+	GetFreeBytes func() (uint64, error)
+	Logger       *slog.Logger
+}
+
+// Service is the archive.Repairer of one operator. Its methods are safe for concurrent use.
+type Service struct {
+	config   Config
+	ctx      context.Context
+	cancel   context.CancelFunc
+	workers  sync.WaitGroup
+	uploader bulk.Uploader
+
+	// Lists have their own queue and window, so that they never wait for a transcript.
+	listQueue, transcriptQueue   *repairQueue
+	listWindow, transcriptWindow *link.Window
+	backfill                     backfillLimits
+
+	mutex           sync.Mutex
+	survey          survey
+	replicas        *replicaCounts // Of survey and countedContents. Nil after a new survey.
+	countedContents *archive.Contents
+	interrupted     map[stagingKey]*staging
+}
+
+// Start becomes the repairer of config.Archive, and starts the background work of both.
+func Start(config Config) *Service {
+	s := &Service{
+		config:           config,
+		listQueue:        newRepairQueue(),
+		transcriptQueue:  newRepairQueue(),
+		listWindow:       link.NewWindow(config.GetQueueDelay),
+		transcriptWindow: link.NewWindow(config.GetQueueDelay),
+		interrupted:      map[stagingKey]*staging{},
+	}
+	s.ctx, s.cancel = context.WithCancel(context.Background())
+	config.Archive.StartScans(s)
+	s.workers.Go(func() { s.runRepairs(s.listQueue, s.repairLists) })
+	s.workers.Go(func() { s.runRepairs(s.transcriptQueue, s.repairTranscript) })
+	s.workers.Go(s.runSurveys)
+	return s
+}
+
+// Close cancels all downloads and background work and waits for the latter.
+func (s *Service) Close() {
+	s.cancel()
+	s.workers.Wait()
+}
+
+// QueueRound implements archive.Repairer.
+func (s *Service) QueueRound(round uint64) { s.listQueue.addRound(round) }
+
+// IsQueued implements archive.Repairer.
+func (s *Service) IsQueued(round uint64) bool {
+	return s.listQueue.hasRound(round) || s.transcriptQueue.hasRound(round)
+}
+
+// IsUnobtainable implements archive.Repairer.
+func (s *Service) IsUnobtainable(round uint64) bool {
+	return s.transcriptQueue.hasFailed(round) && s.getReplicaCounts().isUnobtainable(round, s.config.Network.OperatorCount())
+}
+
+// CountPendingRepairs returns the number of queued checks and downloads of rounds.
+func (s *Service) CountPendingRepairs() int {
+	return s.listQueue.countRounds() + s.transcriptQueue.countRounds()
+}
+
+func (s *Service) repairLists(round uint64) error {
+	isRetained, err := s.config.Archive.RepairLists(round)
+	if isRetained {
+		s.transcriptQueue.addRound(round)
+	} else if err == nil {
+		s.removeInterrupted(round)
+	}
+	return err
+}

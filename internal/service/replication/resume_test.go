@@ -1,0 +1,70 @@
+package replication_test
+
+import (
+	"bytes"
+	"crypto/rand"
+	"net/http"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"testing"
+
+	"petrel.example/petrel/internal/peer/bulk"
+	"petrel.example/petrel/internal/roundrecord"
+	"petrel.example/petrel/internal/service/archive"
+	"petrel.example/petrel/internal/service/archive/archivetest"
+	"petrel.example/petrel/internal/service/replication"
+)
+
+const testPartCount = 12
+
+// stallingPeer serves content for as many requests as remainingCount allows, and then stalls.
+type stallingPeer struct {
+	content        []byte
+	remainingCount atomic.Int64
+	uploader       bulk.Uploader
+}
+
+func newStallingPeer(requestCount int64) *stallingPeer {
+	p := &stallingPeer{content: make([]byte, testPartCount*replication.PartSize-1)}
+	rand.Read(p.content)
+	p.remainingCount.Store(requestCount)
+	return p
+}
+
+func (p *stallingPeer) ServeHTTP(response http.ResponseWriter, request *http.Request) {
+	if request.PathValue("name") != "large" || p.remainingCount.Add(-1) < 0 {
+		<-request.Context().Done()
+		return
+	}
+	p.uploader.ServeContent(response, request, bytes.NewReader(p.content), int64(len(p.content)))
+}
+
+func fetchContent(f *archivetest.Fixture, content []byte) error {
+	entry := roundrecord.NewManifestEntry("large", content)
+	return f.FetchFile(1, entry, func(path string) error { return archive.CheckFile(path, entry) })
+}
+
+func TestDownloadResumesInTheNextAttempt(t *testing.T) {
+	archivetest.RunInBubble(t, func(t *testing.T) {
+		peer := newStallingPeer(0)
+		f := archivetest.NewFixture(t, peer)
+		for attempt := range 3 {
+			peer.remainingCount.Store(testPartCount / 3)
+			if err := fetchContent(f, peer.content); (err == nil) != (attempt == 2) {
+				t.Fatalf("attempt %d has error %v, expected the third one to succeed", attempt, err)
+			}
+		}
+		if entries, err := os.ReadDir(filepath.Join(f.Config.Directory, archive.RoundsName, ".incoming")); err != nil || len(entries) > 0 {
+			t.Errorf("incoming entries %v with error %v, expected none", entries, err)
+		}
+	})
+}
+
+func TestWrongPartsDoNotDisqualifyTheNextSource(t *testing.T) {
+	archivetest.RunInBubble(t, func(t *testing.T) {
+		honest := newStallingPeer(2*testPartCount - 2)
+		f := archivetest.NewFixture(t, newStallingPeer(2), honest)
+		f.RequireError(fetchContent(f, honest.content), nil)
+	})
+}
