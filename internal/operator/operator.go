@@ -23,6 +23,7 @@ import (
 	"petrel.example/petrel/internal/operator/operatordir"
 	"petrel.example/petrel/internal/peer/bulk"
 	"petrel.example/petrel/internal/platform/buildinfo"
+	"petrel.example/petrel/internal/platform/descriptors"
 	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/internal/service/archive"
 	"petrel.example/petrel/internal/store"
@@ -146,6 +147,9 @@ func (o *Operator) logStart() {
 		"gomaxprocs", runtime.GOMAXPROCS(0), "gomemlimit", debug.SetMemoryLimit(-1))
 	for _, warning := range o.options.Directory.ListWarnings() {
 		o.logger.Warn(warning)
+	}
+	if limit := descriptors.GetLimit(); limit < descriptors.RecommendedLimit {
+		o.logger.Warn("the limit on open files reduces the number of API connections", "limit", limit, "recommended_limit", descriptors.RecommendedLimit)
 	}
 	if warning := field.GetKernelWarning(); warning != "" {
 		o.logger.Warn(warning)

@@ -9,6 +9,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"petrel.example/petrel/internal/platform/descriptors"
 )
 
 // backgroundRetryDelay throttles Pebble, which repeats a failed flush at once and without limit.
@@ -20,6 +22,7 @@ func (d *database) openPebble(filesystem vfs.FS, path string, canCreate bool) (*
 		FS:                 orderedMarkerFS{filesystem},
 		ErrorIfNotExists:   !canCreate,
 		FormatMajorVersion: pebble.FormatValueSeparation,
+		MaxOpenFiles:       descriptors.GetShares().Database,
 		Logger:             pebbleLogger{},
 		EventListener: &pebble.EventListener{
 			DataCorruption: func(info pebble.DataCorruptionInfo) { d.recordFailure(info.Details) },

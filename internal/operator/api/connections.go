@@ -6,18 +6,16 @@ import (
 	"net"
 	"net/http"
 	"sync"
-	"syscall"
+
+	"petrel.example/petrel/internal/platform/descriptors"
 )
 
 // evictionSampleSize is the number of connections that one eviction compares.
 const evictionSampleSize = 32
 
-// capToDescriptorLimit keeps half of the process's file descriptors for the
-// store, the archive and the peers.
+// capToDescriptorLimit allows for two descriptors for each connection: its socket, and the file that it reads.
 func capToDescriptorLimit(connectionCount int) int {
-	var limit syscall.Rlimit
-	syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) // It fails only for invalid arguments.
-	return int(min(uint64(connectionCount), limit.Cur/2))
+	return min(connectionCount, descriptors.GetShares().PublicAPI/2)
 }
 
 // connectionTable bounds the open connections. At the limit it evicts an old

@@ -7,10 +7,12 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"petrel.example/petrel/client/wire"
 	"petrel.example/petrel/internal/crypto/contenthash"
+	"petrel.example/petrel/internal/peer/link"
 	"petrel.example/petrel/protocol"
 )
 
@@ -88,7 +90,8 @@ func (s *Server) serveDownload(writer http.ResponseWriter, request *http.Request
 	if err != nil {
 		return err
 	}
-	defer file.Close()
+	closeFile := sync.OnceValue(file.Close)
+	defer closeFile()
 	var content io.ReadSeeker = file
 	if download.isHexLines {
 		content = io.NewSectionReader(&hexLineReader{payloads: file}, 0, file.Size()/protocol.PayloadSize*hexLineSize)
@@ -99,8 +102,10 @@ func (s *Server) serveDownload(writer http.ResponseWriter, request *http.Request
 		writer.Header().Set("Cache-Control", cacheForever)
 	}
 	writer.Header().Set("ETag", `"`+file.GetHash().String()+`"`)
-	throttled := &throttledWriter{ResponseWriter: writer, ctx: request.Context(), pool: download.pool, backend: s.backend}
+	throttled := &throttledWriter{ResponseWriter: writer, ctx: request.Context(), pool: download.pool, backend: s.backend,
+		flow: link.Flow{Scheduler: s.config.Scheduler, Peer: link.Public, Class: link.Spare}}
 	http.ServeContent(throttled, request, "", time.Time{}, content)
+	closeFile()
 
 	// The backend reads and hashes a whole chunk even for one byte. The slot is held
 	// until that is charged too, also if the client has disconnected.

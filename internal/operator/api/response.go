@@ -7,9 +7,11 @@ import (
 	"io/fs"
 	"net/http"
 	"strconv"
+	"syscall"
 	"time"
 
 	"petrel.example/petrel/client/wire"
+	"petrel.example/petrel/internal/platform/durable"
 )
 
 const (
@@ -35,6 +37,9 @@ func (s *Server) convertError(route route, err error) *wire.Problem {
 		return wire.NewProblem(wire.CodeOverloaded, "the request timed out in a queue")
 	}
 	s.config.Logger.Error("API request failed", "route", route.path, "error", err)
+	if errno, hasErrno := errors.AsType[syscall.Errno](err); hasErrno && durable.IsLocalFailure(errno) {
+		return wire.NewProblem(wire.CodeInternal, "this operator has a local failure: %v; try another operator", errno)
+	}
 	return wire.NewProblem(wire.CodeInternal, "internal error; try another operator")
 }
 

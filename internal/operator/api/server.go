@@ -15,6 +15,7 @@ import (
 
 	"petrel.example/petrel/client/wire"
 	"petrel.example/petrel/internal/operator/explorer"
+	"petrel.example/petrel/internal/peer/link"
 	"petrel.example/petrel/protocol"
 )
 
@@ -48,12 +49,14 @@ type Config struct {
 	TrustedProxies []netip.Prefix
 	// TLS enables HTTPS.
 	TLS *tls.Config
-	// MaxConnections limits open connections, and is reduced to half of the
+	// MaxConnections limits open connections, and is reduced to fit the
 	// process's file descriptor limit. At the limit, a new connection evicts another.
 	MaxConnections int
 	// DownloadBytesPerSecond limits all downloads together. Half of it serves
 	// outputs and input IDs, and half serves transcripts and evidence.
 	DownloadBytesPerSecond int
+	// Scheduler, if set, gives downloads only the capacity of the link that intake and rounds leave.
+	Scheduler *link.Scheduler
 }
 
 // Server is the public HTTP API of one operator.

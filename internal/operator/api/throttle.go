@@ -6,13 +6,16 @@ import (
 	"slices"
 
 	"golang.org/x/time/rate"
+
+	"petrel.example/petrel/client/wire"
+	"petrel.example/petrel/internal/peer/link"
 )
 
 const (
 	maxDownloadsPerPool = 256
 	downloadChunkSize   = 32 << 10
 	// mixingRateDivisor divides the download rate between a cutoff and its
-	// publication, when the cascade needs the link and the disk.
+	// publication, when the cascade needs the cores and the disk.
 	mixingRateDivisor = 8
 )
 
@@ -35,6 +38,7 @@ type throttledWriter struct {
 	ctx         context.Context
 	pool        *downloadPool
 	backend     Backend
+	flow        link.Flow
 	chargedSize int
 }
 
@@ -46,7 +50,7 @@ func (w *throttledWriter) chargeBytes(ctx context.Context, size int) error {
 	}
 	defer release()
 	tokenCount := size
-	if len(w.backend.GetStatus().Rounds) > 0 {
+	if status := w.backend.GetStatus(); slices.ContainsFunc(status.Rounds, func(r wire.RoundProgress) bool { return r.Round > status.LatestRound }) {
 		tokenCount *= mixingRateDivisor
 	}
 	if err := w.pool.limiter.WaitN(ctx, tokenCount); err != nil {
@@ -61,11 +65,18 @@ func (w *throttledWriter) Write(data []byte) (writtenSize int, err error) {
 		if err := w.chargeBytes(w.ctx, len(chunk)); err != nil {
 			return writtenSize, err
 		}
-		resetWriteDeadline(w.ResponseWriter)
-		size, err := w.ResponseWriter.Write(chunk)
+		size, err := w.flow.Write(w.ctx, deadlineWriter{w.ResponseWriter}, chunk)
 		if writtenSize += size; err != nil {
 			return writtenSize, err
 		}
 	}
 	return writtenSize, nil
+}
+
+// deadlineWriter gives the client writeTimeout for each write.
+type deadlineWriter struct{ http.ResponseWriter }
+
+func (w deadlineWriter) Write(data []byte) (int, error) {
+	resetWriteDeadline(w.ResponseWriter)
+	return w.ResponseWriter.Write(data)
 }

@@ -12,7 +12,8 @@ import (
 )
 
 // maxPeerConnections bounds the connections with one peer, in both directions together.
-const maxPeerConnections = 16 * BulkConnectionCount
+// An honest peer needs about half of them, and more while those from before a partition time out.
+const maxPeerConnections = 4 * BulkConnectionCount
 
 // ErrDuplicateInstance means that two processes use one identity key.
 var ErrDuplicateInstance = errors.New("another process with the same identity key is running")

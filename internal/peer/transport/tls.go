@@ -11,10 +11,9 @@ import (
 	"errors"
 	"fmt"
 	"time"
-)
 
-// maxPendingHandshakes bounds the connections that are not yet authenticated.
-const maxPendingHandshakes = 4096
+	"petrel.example/petrel/internal/platform/descriptors"
+)
 
 // ErrScopeMismatch means that a peer runs another network or another proposal.
 var ErrScopeMismatch = errors.New("peer uses another proposal fingerprint or network ID")
@@ -103,7 +102,7 @@ func (t *Transport) runHandshake(ctx context.Context, connection *tls.Conn) (*pe
 // acceptConnections authenticates each incoming connection and serves it, until Close.
 func (t *Transport) acceptConnections() {
 	config := t.newTLSConfig(streamProtocols[Control], streamProtocols[Data], bulkProtocol)
-	pending := make(chan struct{}, maxPendingHandshakes)
+	pending := make(chan struct{}, descriptors.GetShares().PeerHandshakes)
 	for t.context.Err() == nil {
 		tcp, err := t.listener.Accept()
 		if err != nil {

@@ -9,8 +9,11 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"petrel.example/petrel/internal/peer/bulk"
 	"petrel.example/petrel/internal/peer/link"
+	"petrel.example/petrel/internal/platform/descriptors"
 	"petrel.example/petrel/internal/service/archive"
 	"petrel.example/petrel/protocol"
 )
@@ -39,6 +42,8 @@ type Service struct {
 	cancel   context.CancelFunc
 	workers  sync.WaitGroup
 	uploader bulk.Uploader
+	// uploadSlots bounds, by peer, the files that are open for its requests.
+	uploadSlots []*semaphore.Weighted
 
 	// Lists have their own queue and window, so that they never wait for a transcript.
 	listQueue, transcriptQueue   *repairQueue
@@ -61,6 +66,9 @@ func Start(config Config) *Service {
 		listWindow:       link.NewWindow(config.GetQueueDelay),
 		transcriptWindow: link.NewWindow(config.GetQueueDelay),
 		interrupted:      map[stagingKey]*staging{},
+	}
+	for range config.Network.OperatorCount() + 1 {
+		s.uploadSlots = append(s.uploadSlots, semaphore.NewWeighted(int64(max(descriptors.GetShares().PeerDownloads/config.Network.OperatorCount(), 1))))
 	}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	config.Archive.StartScans(s)

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"strconv"
 
+	"petrel.example/petrel/internal/peer/link"
 	"petrel.example/petrel/internal/platform/durable"
 	"petrel.example/petrel/protocol"
 )
@@ -33,6 +34,11 @@ func (s *Service) ServeHTTP(response http.ResponseWriter, request *http.Request)
 
 // serveFile returns an error only before it has written a response.
 func (s *Service) serveFile(response http.ResponseWriter, request *http.Request) error {
+	slots := s.uploadSlots[link.GetFlow(request.Context()).Peer]
+	if err := slots.Acquire(request.Context(), 1); err != nil {
+		return err
+	}
+	defer slots.Release(1)
 	round, _ := strconv.ParseUint(request.PathValue("round"), 10, 64)
 	name, isWholeFile := request.PathValue("name"), request.URL.RawQuery == ""
 	if name == protocol.HeaderFile && isWholeFile {

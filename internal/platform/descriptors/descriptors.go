@@ -1,0 +1,30 @@
+// Package descriptors divides an operator's file descriptors among the uses that others can
+// multiply. The remainder is for peer connections and the files of rounds.
+package descriptors
+
+import "syscall"
+
+// RecommendedLimit is the limit from which no share is reduced.
+const RecommendedLimit = 65536
+
+// Shares holds the most descriptors that each use may have open.
+type Shares struct {
+	PublicAPI, Database, PeerHandshakes, PeerDownloads int
+}
+
+// GetLimit returns the process's limit on open descriptors, or RecommendedLimit if that is lower.
+func GetLimit() int {
+	var limit syscall.Rlimit
+	syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) // It fails only for invalid arguments.
+	return int(min(limit.Cur, RecommendedLimit))
+}
+
+// GetShares divides GetLimit.
+func GetShares() Shares {
+	limit := GetLimit()
+	shares := Shares{PublicAPI: limit / 4, Database: min(limit/8, 1000), PeerHandshakes: limit / 16, PeerDownloads: limit / 16}
+	if limit >= RecommendedLimit/8 {
+		shares.PublicAPI = limit / 2
+	}
+	return shares
+}
