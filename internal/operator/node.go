@@ -172,7 +172,7 @@ func (n *node) startServices() (err error) {
 		Client:        n.transport,
 		IsBusy:        func() bool { return len(n.status.Load().Rounds) > 0 && n.status.Load().HasQuorum },
 		GetFreeBytes:  n.getBackfillBytes,
-		GetQueueDelay: n.transport.GetScheduler().GetQueueDelay,
+		GetQueueDelay: n.transport.GetScheduler().GetIncomingDelay,
 		Logger:        n.logger,
 	})
 	n.closers = append(n.closers, n.archive.Close, n.replication.Close)

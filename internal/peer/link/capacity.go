@@ -10,73 +10,78 @@ const (
 	initialCapacity = 125e6
 	minCapacity     = 1e6
 
-	sampleInterval = 50 * time.Millisecond
-	// A delivery rate is measured over rateIntervalCount sample intervals, since acknowledgements arrive in bursts.
-	rateIntervalCount = 4
-	// The capacity is the highest delivery rate during the last cycleLength saturated samples.
-	cycleLength = 32
-	// In the first probeLength samples of each cycle, the rate of admission is probeGain times the
-	// capacity, which finds out whether the link can do more. In the others, drainGain empties the router's queue.
-	probeLength = 5
-	probeGain   = 1.25
-	drainGain   = 0.95
-	// A queue delay above maxQueueDelay lowers the gain further, so as to end within drainDuration.
-	maxQueueDelay = 50 * time.Millisecond
-	drainDuration = 2 * time.Second
-	// A capacity that has grown by minGrowthFactor within probeLength saturated samples may be far too
-	// low, so growthGain applies.
-	minGrowthFactor = 1.15
-	growthGain      = 2
+	// SampleInterval is the time between two measurements of a link that is in use.
+	SampleInterval = 50 * time.Millisecond
+	// The link counts as busy while its queue delay exceeds busyDelay.
+	busyDelay = 25 * time.Millisecond
+	// A delivery rate is measured over a duration in this range, since acknowledgements arrive in bursts.
+	minRateDuration = 150 * time.Millisecond
+	maxRateDuration = time.Second
+	// A busy period that delivers less than minBusySize bytes is due to other traffic.
+	minBusySize = 512 << 10
+
+	// The rate of admission is a gain times the capacity. On a busy link the gain is at most
+	// drainGain, and low enough to empty the router's queue within drainDuration.
+	drainGain     = 0.95
+	drainDuration = time.Second
+	// While writes wait and the router has no queue, the nth sample multiplies the gain by 1 + n·gainStep.
+	gainStep = 0.003
+	minGain  = 0.5
+	maxGain  = 2
 )
 
-// sample is the state of the link at one time.
+// sample is the state of the outgoing link at one time.
 type sample struct {
 	time          time.Time
 	deliveredSize int64
 	queueDelay    time.Duration
-	// isSaturated says that more was waiting to be sent than the scheduler or the link would take.
-	isSaturated bool
+	// isLimited says that a write has waited for the rate of admission since the last sample.
+	isLimited bool
 }
 
-// capacityEstimator is a maximum filter over delivery rates. Any rate can raise the estimate,
-// but old rates expire only while the link is saturated, so idle time does not lower it.
+// capacityEstimator measures a link by what it delivers while its router has a queue. Idle
+// time and slow receivers make no such queue, so they cannot lower the estimate.
 type capacityEstimator struct {
-	samples        []sample // The last rateIntervalCount+1.
-	saturatedCount int
-	// maxRates and capacities are indexed by saturatedCount modulo their length.
-	maxRates   [cycleLength]float64
-	capacities [probeLength]float64
+	samples   []sample  // Of the last maxRateDuration.
+	busySince time.Time // Zero unless the link is busy.
+	capacity  float64
+	gain      float64
+	stepCount int // The samples that have raised gain since the link was last busy.
 }
 
 func newCapacityEstimator() *capacityEstimator {
-	// The initial capacity is no measurement, so it expires early.
-	e := &capacityEstimator{maxRates: [cycleLength]float64{cycleLength / 2: initialCapacity}}
-	for i := range e.capacities {
-		e.capacities[i] = initialCapacity
-	}
-	return e
+	return &capacityEstimator{capacity: initialCapacity, gain: 1}
 }
 
 // addSample returns the rate of admission until the next sample.
 func (e *capacityEstimator) addSample(next sample) float64 {
-	e.samples = append(e.samples[max(len(e.samples)-rateIntervalCount, 0):], next)
-	if next.isSaturated {
-		e.capacities[e.saturatedCount%probeLength] = e.getCapacity()
-		e.saturatedCount++
-		e.maxRates[e.saturatedCount%cycleLength] = 0
+	e.samples = append(slices.DeleteFunc(e.samples, func(old sample) bool { return next.time.Sub(old.time) > maxRateDuration }), next)
+	if next.queueDelay > busyDelay {
+		// A packet that has waited for some time proves that the link was sending for as long.
+		if start := next.time.Add(-next.queueDelay); e.busySince.IsZero() || start.Before(e.busySince) {
+			e.busySince = start
+		}
+		if rate, isKnown := e.measureRate(e.busySince); isKnown {
+			e.capacity = max(rate, minCapacity)
+		}
+		e.gain, e.stepCount = drainGain, 0
+		return e.capacity * max(drainGain-float64(next.queueDelay-busyDelay)/float64(drainDuration), minGain)
 	}
-	phase := e.saturatedCount % cycleLength
-	if first := e.samples[0]; len(e.samples) > rateIntervalCount {
-		e.maxRates[phase] = max(e.maxRates[phase], float64(next.deliveredSize-first.deliveredSize)/next.time.Sub(first.time).Seconds())
+	if e.busySince = (time.Time{}); next.isLimited {
+		e.stepCount++
+		rate := e.capacity * min(e.gain*(1+gainStep*float64(e.stepCount)), maxGain)
+		if delivered, isKnown := e.measureRate(next.time.Add(-2 * minRateDuration)); isKnown {
+			e.capacity = max(e.capacity, min(delivered, rate))
+		}
+		e.gain = rate / e.capacity
 	}
-	switch capacity := e.getCapacity(); {
-	case capacity > minGrowthFactor*e.capacities[e.saturatedCount%probeLength]:
-		return growthGain * capacity
-	case phase < probeLength:
-		return probeGain * capacity
-	default:
-		return (drainGain - min(max(float64(next.queueDelay-maxQueueDelay)/float64(drainDuration), 0), drainGain/2)) * capacity
-	}
+	return e.capacity * e.gain
 }
 
-func (e *capacityEstimator) getCapacity() float64 { return max(slices.Max(e.maxRates[:]), minCapacity) }
+// measureRate returns the delivery rate since start, or false if the samples cover too little.
+func (e *capacityEstimator) measureRate(start time.Time) (float64, bool) {
+	first := e.samples[slices.IndexFunc(e.samples, func(s sample) bool { return !s.time.Before(start) })]
+	last := e.samples[len(e.samples)-1]
+	size, duration := last.deliveredSize-first.deliveredSize, last.time.Sub(first.time)
+	return float64(size) / duration.Seconds(), size >= minBusySize && duration >= minRateDuration
+}

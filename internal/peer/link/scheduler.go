@@ -1,6 +1,7 @@
 package link
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -30,8 +31,10 @@ type Config struct {
 type Measurement struct {
 	// AcknowledgedSize counts the bytes that peers have acknowledged since the last measurement.
 	AcknowledgedSize int64
-	// QueueDelays holds, for each connected peer, the round-trip time above its minimum.
-	QueueDelays []time.Duration
+	// Delays has an entry for each peer whose delay is known.
+	Delays []Delay
+	// DisconnectedCount counts the peers that are known to be faulty because they cannot be reached.
+	DisconnectedCount int
 }
 
 // Scheduler orders the writes to one link. It is safe for concurrent use.
@@ -39,9 +42,10 @@ type Scheduler struct {
 	config          Config
 	openWriteCounts []atomic.Int64 // By peer: the admitted writes that have not returned.
 
-	mutex      sync.Mutex
-	rate       float64 // In bytes a second.
-	queueDelay time.Duration
+	mutex         sync.Mutex
+	rate          float64 // In bytes a second.
+	isLimited     bool    // A write has waited for tokens since the last sample.
+	incomingDelay time.Duration
 	// A write is admitted while tokens is positive, and a Spare one needs spareTokens too.
 	// spareCredit is the guaranteed share of Spare. All three count bytes.
 	tokens, spareTokens, spareCredit float64
@@ -149,6 +153,7 @@ func (s *Scheduler) admitPendingWrites() {
 	s.tokens, s.spareTokens, s.refilledAt = min(s.tokens+refill, s.getBurstSize()), min(s.spareTokens+refill, s.getBurstSize()), now
 	for class, peer, isFound := s.findNextWrite(); isFound; class, peer, isFound = s.findNextWrite() {
 		if balance := s.getBalance(class); balance <= 0 {
+			s.isLimited = s.isLimited || class != Spare || s.tokens <= maxWriteSize
 			s.timer.Reset(max(time.Duration(-balance/s.rate*float64(time.Second)), time.Millisecond))
 			return
 		}
@@ -180,44 +185,41 @@ func (s *Scheduler) chargeWrite(class Class, size float64) {
 // MeasureCapacity keeps the rate of admission at the capacity of the link, until ctx is done.
 func (s *Scheduler) MeasureCapacity(ctx context.Context) {
 	estimator := newCapacityEstimator()
-	for ticks := time.Tick(sampleInterval); ; {
+	for ticks := time.Tick(SampleInterval); ; {
 		select {
 		case <-ticks:
 		case <-ctx.Done():
 			return
 		}
 		measurement := s.config.Measure()
+		delay := s.findSharedDelay(measurement)
 		s.mutex.Lock()
-		next := s.takeSample(measurement)
-		s.rate, s.queueDelay = estimator.addSample(next), next.queueDelay
+		s.deliveredSize += measurement.AcknowledgedSize
+		s.rate = estimator.addSample(sample{time.Now(), s.deliveredSize, delay.Outgoing, s.isLimited})
+		s.incomingDelay, s.isLimited = delay.Incoming, false
 		s.admitPendingWrites()
 		s.mutex.Unlock()
 	}
 }
 
-// GetQueueDelay returns how long packets wait on the link, in both directions together.
-func (s *Scheduler) GetQueueDelay() time.Duration {
+// GetIncomingDelay returns how long packets from peers wait at this operator's link.
+func (s *Scheduler) GetIncomingDelay() time.Duration {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.queueDelay
+	return s.incomingDelay
 }
 
-// takeSample trusts only what a majority of peers shows, since a slow or lying receiver says
-// nothing about this link. The caller holds the mutex.
-func (s *Scheduler) takeSample(measurement Measurement) sample {
-	s.deliveredSize += measurement.AcknowledgedSize
-	next := sample{time: time.Now(), deliveredSize: s.deliveredSize}
-	if delays := slices.Sorted(slices.Values(measurement.QueueDelays)); len(delays) > 0 {
-		next.queueDelay = delays[(len(delays)-1)/2]
+// findSharedDelay returns the delays that more peers show than can be faulty. They are those of
+// this operator's own link, whatever a minority of slow or lying peers shows.
+func (s *Scheduler) findSharedDelay(measurement Measurement) (shared Delay) {
+	delays, maxFaultCount := measurement.Delays, (s.config.OperatorCount-1)/2
+	if len(delays) == 0 || len(delays)+measurement.DisconnectedCount <= maxFaultCount {
+		return Delay{}
 	}
-	blockedPeerCount := 0
-	for peer := 1; peer <= s.config.OperatorCount; peer++ {
-		if s.openWriteCounts[peer].Load() > 0 {
-			blockedPeerCount++
-		}
-	}
-	_, _, hasPendingWrite := s.findNextWrite()
-	hasOpenWrite := blockedPeerCount > 0 || s.openWriteCounts[Public].Load() > 0
-	next.isSaturated = hasPendingWrite && s.tokens <= 0 || blockedPeerCount > s.config.OperatorCount/2 || hasOpenWrite && next.queueDelay > maxQueueDelay
-	return next
+	index := max(len(delays)-1-maxFaultCount, 0)
+	slices.SortFunc(delays, func(a, b Delay) int { return cmp.Compare(a.Outgoing, b.Outgoing) })
+	shared.Outgoing = delays[index].Outgoing
+	slices.SortFunc(delays, func(a, b Delay) int { return cmp.Compare(a.Incoming, b.Incoming) })
+	shared.Incoming = delays[index].Incoming
+	return shared
 }

@@ -21,6 +21,7 @@ type testLink struct {
 	*Scheduler
 	t                *testing.T
 	acknowledgedSize atomic.Int64
+	reportedDelay    atomic.Int64
 
 	routerMutex sync.Mutex
 	capacity    float64
@@ -31,7 +32,10 @@ func runOnLink(t *testing.T, capacity float64, test func(*testLink)) {
 	synctest.Test(t, func(t *testing.T) {
 		l := &testLink{t: t, capacity: capacity}
 		l.Scheduler = NewScheduler(Config{Self: 1, OperatorCount: 9, Measure: func() Measurement {
-			return Measurement{l.acknowledgedSize.Swap(0), []time.Duration{l.queueBytes(0)}}
+			delay := l.queueBytes(0)
+			time.AfterFunc(delay+testRoundTrip, func() { l.reportedDelay.Store(int64(delay)) })
+			// Four peers report a delay that is not there.
+			return Measurement{l.acknowledgedSize.Swap(0), slices.Repeat([]Delay{{Outgoing: time.Duration(l.reportedDelay.Load())}, {Outgoing: time.Minute}}, 4)}
 		}})
 		go l.MeasureCapacity(t.Context())
 		test(l)

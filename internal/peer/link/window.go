@@ -11,6 +11,8 @@ import (
 const PacedStreamWindow = 256 << 10
 
 const (
+	// The window shrinks above maxQueueDelay, and grows below half of it.
+	maxQueueDelay = 50 * time.Millisecond
 	// maxWindowSize fills 1 Gbit/s over a round trip of 130 ms.
 	maxWindowSize = 64 * PacedStreamWindow
 	// minRequestSize is what a smaller request counts as.

@@ -9,6 +9,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"petrel.example/petrel/internal/peer/link"
 )
 
 // maxPeerConnections bounds the connections with one peer, in both directions together.
@@ -46,9 +48,9 @@ type peer struct {
 	queues    [streamCount]*frameQueue
 	redial    [streamCount]signal
 	// receiveLocks keep a stream from being read before its predecessor has ended.
-	receiveLocks    [streamCount]chan struct{}
-	inbound         [streamCount]atomic.Pointer[socket]
-	outboundControl atomic.Pointer[socket]
+	receiveLocks [streamCount]chan struct{}
+	inbound      [streamCount]atomic.Pointer[socket]
+	delayMeter   link.DelayMeter
 
 	// loggedError belongs to the goroutine of the outgoing control stream.
 	loggedError error

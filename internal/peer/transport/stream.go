@@ -105,7 +105,6 @@ func (t *Transport) sendStream(p *peer, stream Stream, connection *tls.Conn) err
 			status.ProtocolVersion = version
 		})
 		p.loggedError = nil
-		p.outboundControl.Store(connection.NetConn().(*socket))
 		t.config.Logger.Info("peer is connected", "peer", p.index, "version", reply.Release, "protocol_version", version)
 		if t.config.OnConnect != nil {
 			t.config.OnConnect(p.index)

@@ -93,6 +93,7 @@ type Transport struct {
 	mux         *http.ServeMux
 	bulk        *bulkListener
 	scheduler   *link.Scheduler
+	meter       linkMeter
 	startTime   time.Time
 
 	requiredVersion atomic.Int64
@@ -136,6 +137,7 @@ func Listen(config Config) (*Transport, error) {
 	}
 	t.context, t.cancel = context.WithCancel(context.Background())
 	t.scheduler = link.NewScheduler(link.Config{Self: config.Self, OperatorCount: len(config.Roster), Measure: t.measureLink})
+	t.mux.HandleFunc("GET "+clockPath, t.serveClock)
 	t.bulk = &bulkListener{Listener: listener, connections: make(chan net.Conn), done: t.context.Done()}
 	for offset, member := range config.Roster {
 		if index := offset + 1; index != config.Self {

@@ -1,0 +1,79 @@
+package transport
+
+import (
+	"context"
+	"encoding/binary"
+	"net/http"
+	"time"
+
+	"petrel.example/petrel/internal/peer/link"
+)
+
+const (
+	// clockPath answers with the time since Start, as big-endian nanoseconds. Release 0.2.0 lacks it.
+	clockPath = "/clock"
+	// clockConnection carries nothing else, so that a reading waits only in the network.
+	clockConnection = BulkConnectionCount - 1
+	clockTimeout    = 3 * time.Second
+	// The peers' clocks are read at each measurement that follows minActiveSize bytes of traffic
+	// within activeDuration, and otherwise every idleClockInterval.
+	minActiveSize     = 64 << 10
+	activeDuration    = 250 * time.Millisecond
+	idleClockInterval = time.Second
+)
+
+// linkMeter belongs to the goroutine that calls measureLink.
+type linkMeter struct {
+	trafficSize            uint64
+	activeAt, clocksReadAt time.Time
+}
+
+func (t *Transport) measureLink() (measurement link.Measurement) {
+	var trafficSize uint64
+	for _, p := range t.peers {
+		p.mutex.Lock()
+		for s := range p.sockets {
+			measurement.AcknowledgedSize += s.collectAcknowledgedBytes()
+		}
+		p.mutex.Unlock()
+		if delay, isKnown := p.delayMeter.CollectDelay(time.Since(t.startTime) - clockTimeout); !p.getStatus().IsConnected {
+			measurement.DisconnectedCount++
+		} else if isKnown {
+			measurement.Delays = append(measurement.Delays, delay)
+		}
+		trafficSize += p.bytesSent.Load() + p.bytesReceived.Load()
+	}
+	if trafficSize-t.meter.trafficSize+uint64(measurement.AcknowledgedSize) >= minActiveSize {
+		t.meter.activeAt = time.Now()
+	}
+	if t.meter.trafficSize = trafficSize; time.Since(t.meter.activeAt) < activeDuration || time.Since(t.meter.clocksReadAt) >= idleClockInterval {
+		t.meter.clocksReadAt = time.Now()
+		for _, p := range t.peers {
+			if p.getStatus().IsConnected {
+				t.tasks.Go(func() { t.readClock(p) })
+			}
+		}
+	}
+	return measurement
+}
+
+// readClock adds a reading to the delay meter of p. A peer that gives none has no say in the link's delay.
+func (t *Transport) readClock(p *peer) {
+	ctx, cancel := context.WithTimeout(t.context, clockTimeout)
+	defer cancel()
+	sentAt := time.Since(t.startTime)
+	response, err := t.Get(ctx, p.index, clockConnection, clockPath)
+	if err != nil {
+		return
+	}
+	defer response.Body.Close()
+	var peerTime time.Duration
+	if response.StatusCode == http.StatusOK && binary.Read(response.Body, binary.BigEndian, &peerTime) == nil {
+		p.delayMeter.AddReading(sentAt, peerTime, time.Since(t.startTime))
+	}
+}
+
+func (t *Transport) serveClock(response http.ResponseWriter, request *http.Request) {
+	link.GetFlow(request.Context()).Class = link.Control
+	binary.Write(response, binary.BigEndian, time.Since(t.startTime)) // After an error, the peer has gone.
+}
