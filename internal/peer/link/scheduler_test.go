@@ -35,7 +35,7 @@ func runOnLink(t *testing.T, capacity float64, test func(*testLink)) {
 			delay := l.queueBytes(0)
 			time.AfterFunc(delay+testRoundTrip, func() { l.reportedDelay.Store(int64(delay)) })
 			// Four peers report a delay that is not there.
-			return Measurement{l.acknowledgedSize.Swap(0), slices.Repeat([]Delay{{Outgoing: time.Duration(l.reportedDelay.Load())}, {Outgoing: time.Minute}}, 4)}
+			return Measurement{AcknowledgedSize: l.acknowledgedSize.Swap(0), Delays: slices.Repeat([]Delay{{Outgoing: time.Duration(l.reportedDelay.Load())}, {Outgoing: time.Minute}}, 4)}
 		}})
 		go l.MeasureCapacity(t.Context())
 		test(l)

@@ -46,6 +46,7 @@ type peer struct {
 	publicKey ed25519.PublicKey
 	clients   [BulkConnectionCount]*http.Client
 	queues    [streamCount]*frameQueue
+	replies   replyQueue
 	redial    [streamCount]signal
 	// receiveLocks keep a stream from being read before its predecessor has ended.
 	receiveLocks [streamCount]chan struct{}
@@ -68,6 +69,7 @@ type peer struct {
 
 func newPeer(index int, publicKey ed25519.PublicKey) *peer {
 	p := &peer{index: index, publicKey: publicKey, status: PeerStatus{Index: index}, sockets: map[*socket]struct{}{}}
+	p.replies.frames = newFrameQueue(queueLimits[Data])
 	for stream := range streamCount {
 		p.queues[stream] = newFrameQueue(queueLimits[stream])
 		p.redial[stream] = newSignal()

@@ -1,10 +1,6 @@
 package transport
 
-import (
-	"sync"
-
-	"petrel.example/petrel/internal/peer/link"
-)
+import "sync"
 
 // frameOverhead is the memory charged for a queued frame beyond its bytes.
 const frameOverhead = 64
@@ -21,18 +17,13 @@ func (s signal) notify() {
 	}
 }
 
-type queuedFrame struct {
-	data  []byte
-	class link.Class
-}
-
 // frameQueue holds at most limit bytes of frames for one stream to one peer.
 type frameQueue struct {
 	limit int
 	ready signal
 
 	mutex  sync.Mutex
-	frames []queuedFrame
+	frames [][]byte
 	size   int
 }
 
@@ -41,10 +32,10 @@ func newFrameQueue(limit int) *frameQueue {
 }
 
 // push appends frame, or returns false if that would exceed the limit.
-func (q *frameQueue) push(frame queuedFrame) bool {
+func (q *frameQueue) push(frame []byte) bool {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	size := q.size + len(frame.data) + frameOverhead
+	size := q.size + len(frame) + frameOverhead
 	if size > q.limit {
 		return false
 	}
@@ -54,7 +45,7 @@ func (q *frameQueue) push(frame queuedFrame) bool {
 }
 
 // popAll removes and returns all frames, oldest first.
-func (q *frameQueue) popAll() []queuedFrame {
+func (q *frameQueue) popAll() [][]byte {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	frames := q.frames

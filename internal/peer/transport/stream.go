@@ -2,6 +2,7 @@ package transport
 
 import (
 	"bufio"
+	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
@@ -27,7 +28,6 @@ const (
 
 var (
 	streamProtocols = [streamCount]string{Control: "petrel-control", Data: "petrel-data"}
-	streamClasses   = [streamCount]link.Class{Control: link.Control, Data: link.Batches}
 	queueLimits     = [streamCount]int{Control: 2 * MaxFrameSize, Data: 4 * MaxFrameSize}
 )
 
@@ -43,6 +43,9 @@ func (t *Transport) maintainStream(p *peer, stream Stream) {
 		} else {
 			// Senders resend what matters, and a backlog would only delay that.
 			p.droppedFrames.Add(uint64(len(p.queues[stream].popAll())))
+			if stream == Data {
+				p.droppedFrames.Add(uint64(p.replies.dropFrames()))
+			}
 		}
 		if stream == Control && t.context.Err() == nil {
 			t.recordDisconnect(p, err)
@@ -166,41 +169,35 @@ func (t *Transport) exchangeFrames(p *peer, connection *tls.Conn, version int, q
 			}
 		}
 	})
-	tasks.Go(func() (err error) {
-		flow := link.Flow{Scheduler: t.scheduler, Peer: p.index}
-		writer := bufio.NewWriterSize(flow.NewWriter(ctx, connection), streamBufferSize)
-		keepalive := time.Tick(keepaliveInterval)
-		for err == nil {
-			select {
-			case <-queue.ready:
-				err = writeQueuedFrames(writer, &flow, queue.popAll())
-			case <-keepalive:
-				err = writeQueuedFrames(writer, &flow, []queuedFrame{{class: link.Control}})
-			case <-ctx.Done():
-				err = ctx.Err()
-			}
-		}
-		return err
-	})
+	flow, replies := link.Flow{Scheduler: t.scheduler, Peer: p.index, Class: link.Control}, make(chan []byte)
+	if queue == p.queues[Data] {
+		flow.Class = link.Batches
+		tasks.Go(func() error {
+			return p.replies.admitFrames(ctx, link.Flow{Scheduler: t.scheduler, Peer: p.index, Class: link.Spare}, replies)
+		})
+	}
+	tasks.Go(func() error { return writeStream(ctx, connection, flow, queue, replies) })
 	<-ctx.Done()
 	connection.NetConn().Close()
 	return tasks.Wait()
 }
 
-// writeQueuedFrames writes each run of frames of one class to writer, which writes to flow.
-func writeQueuedFrames(writer *bufio.Writer, flow *link.Flow, frames []queuedFrame) error {
-	var run [][]byte
-	for i, frame := range frames {
-		if run = append(run, frame.data); i+1 < len(frames) && frames[i+1].class == frame.class {
-			continue
+// writeStream writes keepalives, the frames of queue as flow admits them, and admittedFrames, until it fails.
+func writeStream(ctx context.Context, connection net.Conn, flow link.Flow, queue *frameQueue, admittedFrames <-chan []byte) (err error) {
+	scheduled, direct := bufio.NewWriterSize(flow.NewWriter(ctx, connection), streamBufferSize), bufio.NewWriter(connection)
+	for keepalive := time.Tick(keepaliveInterval); err == nil; {
+		select {
+		case <-queue.ready:
+			err = writeFrames(scheduled, queue.popAll()...)
+		case frame := <-admittedFrames:
+			err = writeFrames(direct, frame)
+		case <-keepalive:
+			err = writeFrames(direct, []byte{})
+		case <-ctx.Done():
+			err = ctx.Err()
 		}
-		flow.Class = frame.class
-		if err := writeFrames(writer, run...); err != nil {
-			return err
-		}
-		run = run[:0]
 	}
-	return nil
+	return err
 }
 
 // streamReader applies idleTimeout to each read, so that a large frame may take

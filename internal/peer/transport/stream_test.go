@@ -160,3 +160,22 @@ func BenchmarkRoundTrip(b *testing.B) {
 		<-nodes[0].deliveries
 	}
 }
+
+func TestWaitingReplyIsNotQueuedAgain(t *testing.T) {
+	t.Parallel()
+	configs := newConfigs(2)
+	sender, recipient := listenNode(t, configs[0]), listenNode(t, configs[1])
+	for _, text := range []string{"first", "first", "second", "third"} {
+		sender.SendReply(2, []byte(text))
+	}
+	recipient.start(sender)
+	sender.start(recipient)
+	for _, expected := range []string{"first", "second", "third", "first"} {
+		if received := receiveValue(t, recipient.deliveries); string(received.frame) != expected || received.stream != Data {
+			t.Fatalf("frame %q on stream %d, expected %q on the data stream", received.frame, received.stream, expected)
+		}
+		if expected == "second" {
+			sender.SendReply(2, []byte("first"))
+		}
+	}
+}

@@ -186,23 +186,17 @@ func (t *Transport) GetScheduler() *link.Scheduler { return t.scheduler }
 // modify frame afterwards. It returns false if it dropped the frame, because the
 // queue is full, the recipient is not a peer, or the size is outside 1 to MaxFrameSize.
 func (t *Transport) Send(recipient int, stream Stream, frame []byte) bool {
-	return t.queueFrame(recipient, stream, frame, streamClasses[stream])
+	return t.queueFrame(recipient, frame, func(p *peer) bool { return p.queues[stream].push(frame) })
 }
 
-// SendReply is Send on the Data stream, for a frame that recipient has asked for. It gets
-// only spare capacity, so that repeated requests cannot displace the round.
-func (t *Transport) SendReply(recipient int, frame []byte) bool {
-	return t.queueFrame(recipient, Data, frame, link.Spare)
-}
-
-func (t *Transport) queueFrame(recipient int, stream Stream, frame []byte, class link.Class) bool {
+func (t *Transport) queueFrame(recipient int, frame []byte, push func(*peer) bool) bool {
 	p := t.peers[recipient]
 	if p == nil {
 		return false
 	}
 	if len(frame) == 0 || len(frame) > MaxFrameSize {
 		t.config.Logger.Error("dropped frame of invalid size", "peer", recipient, "size", len(frame), "limit", MaxFrameSize)
-	} else if p.queues[stream].push(queuedFrame{frame, class}) {
+	} else if push(p) {
 		return true
 	}
 	p.droppedFrames.Add(1)
