@@ -143,22 +143,28 @@ func (f *File) Write(data []byte) (count int, err error) {
 	return len(data), nil
 }
 
-// NewReader returns a reader whose reads block until their bytes are held or ctx is done.
-// A read of bytes that have changed on disk fails with ErrDamaged.
+// NewReader returns a reader whose reads block until all bytes up to their end are held, or ctx
+// is done. A read of bytes that have changed on disk fails with ErrDamaged.
 func (f *File) NewReader(ctx context.Context) io.ReaderAt {
-	return io.NewSectionReader(blockingReader{ctx, f}, 0, f.Size)
+	return io.NewSectionReader(prefixReader{ctx, f}, 0, f.Size)
 }
 
-// blockingReader reads ranges that lie inside its file.
-type blockingReader struct {
+type prefixReader struct {
 	ctx  context.Context
 	file *File
 }
 
-func (r blockingReader) ReadAt(buffer []byte, offset int64) (int, error) {
-	if err := r.file.waitForRange(r.ctx, Range{offset, offset + int64(len(buffer))}); err != nil {
+func (r prefixReader) ReadAt(buffer []byte, offset int64) (int, error) {
+	if err := r.file.WaitForSize(r.ctx, offset+int64(len(buffer))); err != nil {
 		return 0, err
 	}
+	return heldReader{r.file}.ReadAt(buffer, offset)
+}
+
+// heldReader reads ranges that its caller knows to be held.
+type heldReader struct{ file *File }
+
+func (r heldReader) ReadAt(buffer []byte, offset int64) (int, error) {
 	storage, err := r.file.getStorage()
 	if err != nil {
 		return 0, err
@@ -196,7 +202,7 @@ func (f *File) Export(path string) error {
 func (f *File) IsReadable() bool {
 	buffer := pieceBuffers.Get().(*pieceBuffer)
 	defer pieceBuffers.Put(buffer)
-	whole, reader := Range{End: f.Size}, f.NewReader(context.Background())
+	whole, reader := Range{End: f.Size}, heldReader{f}
 	for index := range whole.countPieces() {
 		start, end := whole.locatePiece(index)
 		if size := f.CountHeldBytes(Range{start, end}); size > 0 {

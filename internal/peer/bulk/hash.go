@@ -38,7 +38,7 @@ func (f *File) hashChunk(index int) error {
 	buffer := chunkBuffers.Get().(*[contenthash.ChunkSize]byte)
 	defer chunkBuffers.Put(buffer)
 	offset, length := contenthash.LocateChunk(f.Size, index)
-	if _, err := f.NewReader(context.Background()).ReadAt(buffer[:length], offset); err != nil {
+	if _, err := (heldReader{f}).ReadAt(buffer[:length], offset); err != nil {
 		return err
 	}
 	c.hash, c.isHashed = sha256.Sum256(buffer[:length]), true

@@ -1,6 +1,7 @@
 package bulk
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"sync"
@@ -21,12 +22,33 @@ type segmentPool struct {
 
 func (p *segmentPool) takeSegment() ([]byte, error) {
 	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	if last := len(p.free) - 1; last >= 0 {
-		segment := p.free[last]
-		p.free = p.free[:last]
-		return segment, nil
+	if len(p.free) == 0 {
+		p.mutex.Unlock()
+		return mapSegment()
 	}
+	defer p.mutex.Unlock()
+	segment := p.free[len(p.free)-1]
+	p.free = p.free[:len(p.free)-1]
+	return segment, nil
+}
+
+// reserveSegments adds resident segments until count are free or ctx is done.
+func (p *segmentPool) reserveSegments(ctx context.Context, count int) error {
+	p.mutex.Lock()
+	count -= len(p.free)
+	p.mutex.Unlock()
+	for ; count > 0 && ctx.Err() == nil; count-- {
+		segment, err := mapSegment()
+		if err != nil {
+			return err
+		}
+		clear(segment)
+		p.addSegment(segment)
+	}
+	return nil
+}
+
+func mapSegment() ([]byte, error) {
 	segment, err := unix.Mmap(-1, 0, segmentSize, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_ANON|unix.MAP_PRIVATE)
 	if err != nil {
 		return nil, fmt.Errorf("bulk: map %d bytes of memory: %w", segmentSize, err)

@@ -1,11 +1,14 @@
 package bulk
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"net/http"
 	"os"
+	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"testing"
@@ -13,6 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"petrel.example/petrel/internal/crypto/contenthash"
+	"petrel.example/petrel/internal/crypto/cryptotest"
 	"petrel.example/petrel/internal/peer/link"
 )
 
@@ -140,5 +144,36 @@ func TestOfferCoversOneCopyForOnePeer(t *testing.T) {
 	counts := []int{countUrgentPieces(3), countUrgentPieces(2), countUrgentPieces(2), countUrgentPieces(2)}
 	if expected := []int{0, 8, 2, 0}; !slices.Equal(counts, expected) {
 		t.Errorf("the downloads had %v urgent pieces, expected %v", counts, expected)
+	}
+}
+
+func TestReadWaitsForAllEarlierBytes(t *testing.T) {
+	origin, file := newStore(t), newStore(t).Open(testName, 2*pieceSize)
+	origin.Open(testName, file.Size).Write(drawBytes(2 * pieceSize))
+	ctx, cancel := context.WithCancel(t.Context())
+	err := file.DownloadPart(ctx, newSource(t, origin, 1), 1, 2)
+	cancel()
+	if _, readErr := file.NewReader(ctx).ReadAt(make([]byte, 1), pieceSize); err != nil || !errors.Is(readErr, context.Canceled) {
+		t.Errorf("the download has error %v and the read %v, expected the read to wait for piece 0", err, readErr)
+	}
+}
+
+func TestReservedFilesAreTakenAndCutToSize(t *testing.T) {
+	store := newStore(t)
+	for _, size := range []int64{minReservedSize, 3 * minReservedSize} {
+		if err := store.Reserve(t.Context(), []int64{size, size, 1}, size); err != nil {
+			t.Fatal(err)
+		}
+	}
+	for _, size := range []int{2*minReservedSize + 1, 4 * minReservedSize} {
+		data, path := drawBytes(size), filepath.Join(t.TempDir(), "copy")
+		file := store.Open(Name{1, strconv.Itoa(size)}, int64(size))
+		file.Write(data)
+		if err := file.Export(path); err != nil || !bytes.Equal(cryptotest.Must(os.ReadFile(path)), data) {
+			t.Errorf("the export of %d bytes differs, or failed: %v", size, err)
+		}
+	}
+	if entries, _ := os.ReadDir(store.directory); len(entries) != 2 || len(store.memory.free) != 3*minReservedSize/segmentSize {
+		t.Errorf("files %v and %d free segments, expected no spare file and the reserved memory", entries, len(store.memory.free))
 	}
 }

@@ -35,7 +35,7 @@ func (s *Store) ServeHTTP(response http.ResponseWriter, request *http.Request) {
 		if isValid && errors.Is(file.waitForRange(ctx, Range{part.Start, min(part.Start+1, part.End)}), ErrRemoved) {
 			continue
 		}
-		file.uploader.servePieces(response, request, content{file.NewReader(ctx), file.Size, func(r Range) (int64, error) {
+		file.uploader.servePieces(response, request, content{heldReader{file}, file.Size, func(r Range) (int64, error) {
 			err := file.waitForRange(ctx, Range{r.Start, r.Start + 1})
 			size, flow := file.CountHeldBytes(r), link.GetFlow(ctx)
 			flow.Class = s.chargeOffer(offerKey{name, flow.Peer}, size, file.Size)

@@ -8,11 +8,13 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"io/fs"
 	"maps"
 	"math"
 	"os"
 	"path/filepath"
 	"sync"
+	"syscall"
 )
 
 // Name identifies a file.
@@ -26,6 +28,7 @@ type Name struct {
 type Store struct {
 	directory string
 	memory    segmentPool
+	spares    spareFiles
 
 	mutex        sync.Mutex
 	files        map[Name]*File
@@ -36,13 +39,22 @@ type Store struct {
 
 // NewStore returns a store in directory, which it empties.
 func NewStore(directory string) (*Store, error) {
-	leftovers, _ := filepath.Glob(filepath.Join(directory, "*")) // The directory may be a mount point.
-	for _, path := range leftovers {
-		if err := os.RemoveAll(path); err != nil {
-			return nil, err
-		}
+	if err := removeEntries(directory); err != nil {
+		return nil, err
 	}
 	return &Store{directory: directory, files: map[Name]*File{}, offers: map[offerKey]*offer{}, changed: make(chan struct{})}, nil
+}
+
+// removeEntries empties directory, which may be a mount point or not exist.
+func removeEntries(directory string) error {
+	entries, err := os.ReadDir(directory)
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ENOTDIR) {
+		return nil
+	}
+	for _, entry := range entries {
+		err = errors.Join(err, os.RemoveAll(filepath.Join(directory, entry.Name())))
+	}
+	return err
 }
 
 func (s *Store) signalChange() {
@@ -53,10 +65,7 @@ func (s *Store) signalChange() {
 // Open returns the named file, adding an empty one on disk for size bytes if needed. It does no I/O.
 func (s *Store) Open(name Name, size int64) *File {
 	return s.openFile(name, size, func() (storage, error) {
-		if err := os.MkdirAll(s.directory, 0o700); err != nil {
-			return nil, err
-		}
-		file, err := os.OpenFile(filepath.Join(s.directory, fmt.Sprintf("%d-%s-%.8s", name.Round, name.Key, rand.Text())), os.O_RDWR|os.O_CREATE|os.O_EXCL, 0o666)
+		file, err := s.spares.createFile(filepath.Join(s.directory, fmt.Sprintf("%d-%s-%.8s", name.Round, name.Key, rand.Text())), size)
 		return newDiskStorage(file, size), err
 	})
 }
@@ -115,7 +124,7 @@ func (s *Store) RemoveThrough(lastRound uint64) (err error) {
 
 // Close deletes all files and releases their memory.
 func (s *Store) Close() error {
-	return errors.Join(s.RemoveThrough(math.MaxUint64), s.memory.unmapSegments())
+	return errors.Join(s.RemoveThrough(math.MaxUint64), s.memory.unmapSegments(), removeEntries(s.directory))
 }
 
 // waitForFile returns the named file once it has been opened.
