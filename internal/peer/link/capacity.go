@@ -19,6 +19,11 @@ const (
 	maxRateDuration = time.Second
 	// A busy period that delivers less than minBusySize bytes is due to other traffic.
 	minBusySize = 512 << 10
+	// The capacity is the upper quartile of the last busyRateCount delivery rates of a busy link.
+	// Most errors lower a rate: a lost packet holds back the acknowledgement of all later ones.
+	busyRateCount = 48
+	// A rate that exceeds all of those by minUpgradeFactor, after the capacity has grown as much, replaces them.
+	minUpgradeFactor = 1.25
 
 	// The rate of admission is a gain times the capacity. On a busy link the gain is at most
 	// drainGain, and low enough to empty the router's queue within drainDuration.
@@ -44,6 +49,7 @@ type sample struct {
 type capacityEstimator struct {
 	samples   []sample  // Of the last maxRateDuration.
 	busySince time.Time // Zero unless the link is busy.
+	busyRates []float64 // The last busyRateCount.
 	capacity  float64
 	gain      float64
 	stepCount int // The samples that have raised gain since the link was last busy.
@@ -62,12 +68,12 @@ func (e *capacityEstimator) addSample(next sample) float64 {
 			e.busySince = start
 		}
 		if rate, isKnown := e.measureRate(e.busySince); isKnown {
-			e.capacity = max(rate, minCapacity)
+			e.addBusyRate(rate)
 		}
 		e.gain, e.stepCount = drainGain, 0
 		return e.capacity * max(drainGain-float64(next.queueDelay-busyDelay)/float64(drainDuration), minGain)
 	}
-	if e.busySince = (time.Time{}); next.isLimited {
+	if e.busySince = (time.Time{}); next.isLimited && (next.queueDelay < busyDelay/2 || e.gain < 1) {
 		e.stepCount++
 		rate := e.capacity * min(e.gain*(1+gainStep*float64(e.stepCount)), maxGain)
 		if delivered, isKnown := e.measureRate(next.time.Add(-2 * minRateDuration)); isKnown {
@@ -76,6 +82,14 @@ func (e *capacityEstimator) addSample(next sample) float64 {
 		e.gain = rate / e.capacity
 	}
 	return e.capacity * e.gain
+}
+
+func (e *capacityEstimator) addBusyRate(rate float64) {
+	if len(e.busyRates) > 0 && min(rate, e.capacity) > slices.Max(e.busyRates)*minUpgradeFactor {
+		e.busyRates = nil
+	}
+	e.busyRates = append(e.busyRates[max(len(e.busyRates)+1-busyRateCount, 0):], rate)
+	e.capacity = max(slices.Sorted(slices.Values(e.busyRates))[len(e.busyRates)*3/4], minCapacity)
 }
 
 // measureRate returns the delivery rate since start, or false if the samples cover too little.

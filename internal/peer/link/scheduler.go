@@ -11,7 +11,7 @@ import (
 
 const (
 	// burstDuration is how long unused capacity is kept. It covers a late timer on busy cores.
-	burstDuration = 30 * time.Millisecond
+	burstDuration = 20 * time.Millisecond
 	// roundByteWeight is what a byte of the round takes from the capacity for Spare. Above 1, the
 	// round displaces Spare also while the capacity is overestimated.
 	roundByteWeight = 4
