@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"sync"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
@@ -33,8 +34,7 @@ type Source struct {
 	Peer        int
 	Path        string
 	Connections ConnectionRange
-	// ReportProgress, if set, is called concurrently with the size of each read from the peer.
-	// While it blocks, that connection is not read.
+	// ReportProgress, if set, is called concurrently after each read from the peer, with the size of the new bytes.
 	ReportProgress func(size int64)
 }
 
@@ -50,7 +50,11 @@ type download struct {
 	Range
 	file *File
 	// isClaimed says, for each piece up to the end of the file, whether its index has arrived.
-	isClaimed []atomic.Bool
+	isClaimed    []atomic.Bool
+	startHedging func()
+
+	mutex  sync.Mutex
+	latest arrival
 }
 
 // Download completes the file from source. It does not check the content.
@@ -61,10 +65,19 @@ func (f *File) Download(ctx context.Context, source Source) error {
 // DownloadPart completes the range that LocatePart gives for index and partCount. Downloads
 // of one file may run concurrently and overlap: each byte comes from the first that receives it.
 func (f *File) DownloadPart(ctx context.Context, source Source, index, partCount int) error {
-	missing := f.getMissingRange(LocatePart(f.Size, index, partCount))
-	d := &download{source, missing, f, make([]atomic.Bool, Range{missing.Start, f.Size}.countPieces())}
+	return f.downloadRange(ctx, source, f.getMissingRange(LocatePart(f.Size, index, partCount)))
+}
+
+func (f *File) downloadRange(ctx context.Context, source Source, missing Range) error {
+	d := &download{Source: source, Range: missing, file: f, isClaimed: make([]atomic.Bool, Range{missing.Start, f.Size}.countPieces())}
 	path := fmt.Sprintf("%s?"+queryFormat+"&%s=%d", source.Path, d.Start, rand.Text(), endParameter, d.End)
 	requests, ctx := errgroup.WithContext(ctx)
+	d.startHedging = sync.OnceFunc(func() {
+		requests.Go(func() error {
+			d.hedgeLatePieces(ctx)
+			return nil
+		})
+	})
 	requests.Go(func() error { return cmp.Or(f.waitForRange(ctx, missing), errComplete) })
 	for i := range min(source.Connections.Count, d.countPieces()) {
 		requests.Go(func() error { return d.receivePieces(ctx, source.Connections.First+i, path) })
@@ -83,13 +96,13 @@ func blameSource(peer int, err error) error {
 	return fmt.Errorf("%w: operator %d: %w", ErrSourceFailed, peer, err)
 }
 
-// OpenPath returns the body of peer's successful answer to a request for path.
-func OpenPath(ctx context.Context, client Client, peer, connection int, path string) (io.ReadCloser, error) {
+// OpenPath returns peer's successful answer to a request for path.
+func OpenPath(ctx context.Context, client Client, peer, connection int, path string) (*http.Response, error) {
 	response, err := client.Get(ctx, peer, connection, path)
 	if err != nil {
 		return nil, blameSource(peer, err)
 	} else if response.StatusCode == http.StatusOK {
-		return response.Body, nil
+		return response, nil
 	}
 	response.Body.Close()
 	if response.StatusCode == http.StatusInternalServerError {
@@ -99,13 +112,16 @@ func OpenPath(ctx context.Context, client Client, peer, connection int, path str
 }
 
 func (d *download) receivePieces(ctx context.Context, connection int, path string) error {
-	body, err := OpenPath(ctx, d.Client, d.Peer, connection, path)
+	response, err := OpenPath(ctx, d.Client, d.Peer, connection, path)
 	if err != nil {
 		return err
 	}
-	defer body.Close()
+	defer response.Body.Close()
+	if d.Connections.Count > 1 && response.Header.Get(endHeader) != "" {
+		d.startHedging()
+	}
 	for err == nil {
-		err = d.receivePiece(body)
+		err = d.receivePiece(response.Body, connection)
 	}
 	if err == errPastEnd {
 		// The request stays open, so that the source does not start again for a later one.
@@ -115,7 +131,7 @@ func (d *download) receivePieces(ctx context.Context, connection int, path strin
 	return err
 }
 
-func (d *download) receivePiece(body io.Reader) error {
+func (d *download) receivePiece(body io.Reader, connection int) error {
 	buffer := pieceBuffers.Get().(*pieceBuffer)
 	defer pieceBuffers.Put(buffer)
 	if _, err := io.ReadFull(body, buffer[:pieceHeaderSize]); err != nil {
@@ -133,12 +149,14 @@ func (d *download) receivePiece(body io.Reader) error {
 		if err != nil {
 			return blameSource(d.Peer, err)
 		}
-		if err := d.file.storeBytes(buffer[:size], offset); err != nil {
+		newSize, err := d.file.storeBytes(buffer[:size], offset)
+		if err != nil {
 			return err
 		}
 		if offset += int64(size); d.ReportProgress != nil {
-			d.ReportProgress(int64(size))
+			d.ReportProgress(int64(newSize))
 		}
 	}
+	d.recordArrival(index, connection)
 	return nil
 }

@@ -105,26 +105,26 @@ func (f *File) WaitForSize(ctx context.Context, size int64) error {
 
 // storeBytes writes what is not yet held of data, which lies inside one piece. The earlier
 // bytes of that piece must be held.
-func (f *File) storeBytes(data []byte, offset int64) error {
+func (f *File) storeBytes(data []byte, offset int64) (newSize int, err error) {
 	mutex := &f.pieceMutexes[offset/pieceSize%int64(len(f.pieceMutexes))]
 	mutex.Lock()
 	defer mutex.Unlock()
 	missing := f.getMissingRange(Range{offset, offset + int64(len(data))})
 	if data = data[missing.Start-offset:]; len(data) == 0 {
-		return nil
+		return 0, nil
 	}
 	storage, err := f.getStorage()
 	if err != nil {
-		return err
+		return 0, err
 	}
 	if _, err := storage.WriteAt(data, missing.Start); err != nil {
-		return err
+		return 0, err
 	}
 	f.addBytes(missing.Start, len(data))
 	if !f.isHashedOnDemand {
 		f.startHashing(missing)
 	}
-	return nil
+	return len(data), nil
 }
 
 // Write appends data, which becomes readable piece by piece. A file has one writer.
@@ -136,7 +136,7 @@ func (f *File) Write(data []byte) (count int, err error) {
 	}
 	for index := range written.countPieces() {
 		start, end := written.locatePiece(index)
-		if err := f.storeBytes(data[start-offset:end-offset], start); err != nil {
+		if _, err := f.storeBytes(data[start-offset:end-offset], start); err != nil {
 			return int(start - offset), err
 		}
 	}

@@ -11,6 +11,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"golang.org/x/sync/errgroup"
@@ -132,7 +133,7 @@ func TestOfferCoversOneCopyForOnePeer(t *testing.T) {
 					count++
 				}
 			}}, request.WithContext(link.WithFlow(request.Context(), flow)))
-		}), 3)
+		}), 1)
 		if err := newStore(t).Open(testName, size).Download(t.Context(), source); err != nil {
 			t.Fatal(err)
 		}
@@ -175,5 +176,39 @@ func TestReservedFilesAreTakenAndCutToSize(t *testing.T) {
 	}
 	if entries, _ := os.ReadDir(store.directory); len(entries) != 2 || len(store.memory.free) != 3*minReservedSize/segmentSize {
 		t.Errorf("files %v and %d free segments, expected no spare file and the reserved memory", entries, len(store.memory.free))
+	}
+}
+
+// stalledResponse accepts no byte until its request ends.
+type stalledResponse struct {
+	http.ResponseWriter
+	ctx       context.Context
+	isStalled chan struct{}
+}
+
+func (r stalledResponse) Write([]byte) (int, error) {
+	close(r.isStalled)
+	<-r.ctx.Done()
+	return 0, r.ctx.Err()
+}
+
+func TestPieceOfAStalledConnectionIsRequestedAgain(t *testing.T) {
+	for _, size := range []int{3 * pieceSize, 50 * pieceSize} {
+		data, origin, file := drawBytes(size), newStore(t), newStore(t).Open(testName, int64(size))
+		origin.Open(testName, file.Size).Write(data)
+		var requestCount atomic.Int64
+		isStalled := make(chan struct{})
+		err := file.Download(t.Context(), newSource(t, http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+			if requestCount.Add(1) == 1 {
+				response = stalledResponse{response, request.Context(), isStalled}
+			} else {
+				<-isStalled
+			}
+			origin.ServeHTTP(response, request)
+		}), 3))
+		if err != nil {
+			t.Fatal(err)
+		}
+		expectContent(t, file, data)
 	}
 }

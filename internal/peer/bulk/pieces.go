@@ -16,6 +16,8 @@ const (
 	// endParameter may follow it, with the offset at which the download ends. Release 0.2.0
 	// reads it as part of the ID, and sends the rest of the file.
 	endParameter = "end"
+	// endHeader, in a response, repeats that offset. It shows that the server honours it.
+	endHeader = "Petrel-End"
 )
 
 // pieceBuffer holds a piece and its header.

@@ -76,6 +76,7 @@ func (u *Uploader) servePieces(response http.ResponseWriter, request *http.Reque
 	shared, leave := u.joinUpload(request.URL.RequestURI())
 	defer leave()
 	response.Header().Set("Content-Type", "application/octet-stream")
+	response.Header().Set(endHeader, strconv.FormatInt(part.End, 10))
 	for {
 		index := int(shared.nextPiece.Add(1) - 1)
 		if index >= part.countPieces() {

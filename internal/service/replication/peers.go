@@ -68,12 +68,12 @@ func (s *Service) tryPeers(round uint64, fetch func(source) error) error {
 
 // readPath returns the first maxSize bytes of peer's answer to a request for path.
 func (s *Service) readPath(ctx context.Context, peer int, path string, maxSize int64) ([]byte, error) {
-	body, err := bulk.OpenPath(ctx, s.config.Client, peer, bulk.CatchUpConnections.First, path)
+	response, err := bulk.OpenPath(ctx, s.config.Client, peer, bulk.CatchUpConnections.First, path)
 	if err != nil {
 		return nil, err
 	}
-	defer body.Close()
-	return io.ReadAll(io.LimitReader(body, maxSize))
+	defer response.Body.Close()
+	return io.ReadAll(io.LimitReader(response.Body, maxSize))
 }
 
 // runRequest cancels request after the source's timeout, and then returns errSlowPeer.

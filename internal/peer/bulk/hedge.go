@@ -1,0 +1,73 @@
+package bulk
+
+import (
+	"context"
+	"sync"
+	"time"
+)
+
+// After packet loss, TCP can pace one connection at a hundredth of the others. Its pieces
+// then hold back the whole prefix, so a download requests them again on a connection that moves.
+const (
+	hedgeInterval = 50 * time.Millisecond
+	// A piece is late once overtakingCount later ones have arrived for each connection, or the
+	// download has completed no piece for stallDuration although that piece should exist.
+	overtakingCount = 3
+	stallDuration   = 150 * time.Millisecond
+	// A download repeats at most minHedgeCount pieces, and one more for every hedgeDivisor.
+	minHedgeCount = 3
+	hedgeDivisor  = 12
+)
+
+// hedgeLatePieces runs until ctx is done.
+func (d *download) hedgeLatePieces(ctx context.Context) {
+	var requests sync.WaitGroup
+	defer requests.Wait()
+	isHedged, previousEnd := map[int]bool{}, 0
+	for ticks := time.Tick(hedgeInterval); ; {
+		select {
+		case <-ticks:
+		case <-ctx.Done():
+			return
+		}
+		latest := d.getLatestArrival()
+		lateEnd := previousEnd - overtakingCount*d.Connections.Count
+		if previousEnd = latest.endIndex; latest.endIndex > 0 && time.Since(latest.time) > stallDuration {
+			// The last pieces have no later one to show that they exist.
+			if lateEnd = latest.endIndex; d.countPieces()-lateEnd <= minHedgeCount {
+				lateEnd = d.countPieces()
+			}
+		}
+		for index := int(d.file.getMissingRange(d.Range).Start/pieceSize - d.Start/pieceSize); index < lateEnd; index++ {
+			start, end := d.locatePiece(index)
+			missing := d.file.getMissingRange(Range{start, end})
+			if missing.countPieces() == 0 || isHedged[index] || len(isHedged) >= minHedgeCount+latest.endIndex/hedgeDivisor {
+				continue
+			}
+			source := d.Source
+			source.Connections, isHedged[index] = ConnectionRange{latest.connection, 1}, true
+			requests.Go(func() { d.file.downloadRange(ctx, source, missing) }) // After a failure, the first request goes on.
+		}
+	}
+}
+
+// arrival describes the piece with the highest index that a download has completed.
+type arrival struct {
+	endIndex   int // That index plus one.
+	connection int
+	time       time.Time
+}
+
+func (d *download) recordArrival(index, connection int) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if index >= d.latest.endIndex {
+		d.latest = arrival{index + 1, connection, time.Now()}
+	}
+}
+
+func (d *download) getLatestArrival() arrival {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.latest
+}
