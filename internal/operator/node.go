@@ -26,6 +26,9 @@ import (
 // workName is the entry of the data directory for the files of unpublished rounds.
 const workName = "work"
 
+// backfillNiceness puts the verification of old transcripts behind all work of a round.
+const backfillNiceness = 19
+
 // node is the replica, its open store, its peer connections and its services.
 type node struct {
 	*Operator
@@ -172,6 +175,7 @@ func (n *node) startServices() (err error) {
 		Client:        n.transport,
 		IsBusy:        func() bool { return len(n.status.Load().Rounds) > 0 && n.status.Load().HasQuorum },
 		GetFreeBytes:  n.getBackfillBytes,
+		Niceness:      backfillNiceness,
 		GetQueueDelay: n.transport.GetScheduler().GetIncomingDelay,
 		Logger:        n.logger,
 	})

@@ -31,7 +31,7 @@ func (c *Committee) combineSegments(ctx context.Context, rows *layout, shares []
 	if err != nil {
 		return err
 	}
-	commonFactor, coefficients := computeCoefficients(c.countOperators(), operators)
+	commonFactor, coefficients := computeCoefficients(c.CountOperators(), operators)
 	return rows.writeSegments(ctx, output, func(segment *segment) ([]byte, error) {
 		for _, share := range shares {
 			if share.SkipsProofs {

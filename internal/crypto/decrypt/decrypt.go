@@ -66,11 +66,12 @@ func NewCommittee(operatorCount int, commitments [elgamal.KeyCount][]*ristretto2
 // GetPublicKey returns the joint public key.
 func (c *Committee) GetPublicKey() *elgamal.PublicKey { return c.publicKey }
 
-func (c *Committee) countOperators() int { return len(c.getPublicShares) }
+// CountOperators returns the size of the roster.
+func (c *Committee) CountOperators() int { return len(c.getPublicShares) }
 
 func (c *Committee) checkOperator(operator int) error {
-	if operator < 1 || operator > c.countOperators() {
-		return fmt.Errorf("decrypt: operator is %d, expected 1 to %d", operator, c.countOperators())
+	if operator < 1 || operator > c.CountOperators() {
+		return fmt.Errorf("decrypt: operator is %d, expected 1 to %d", operator, c.CountOperators())
 	}
 	return nil
 }
@@ -111,7 +112,7 @@ func (c *Committee) NewKeyShare(operator int, secrets [elgamal.KeyCount]*ristret
 		return nil, err
 	}
 	share := &KeyShare{committee: c, operator: operator, secrets: new([elgamal.KeyCount]group.Scalar)}
-	scale := computeShareScale(c.countOperators(), operator)
+	scale := computeShareScale(c.CountOperators(), operator)
 	for j, publicShare := range c.getPublicShares[operator-1]() {
 		share.secrets[j].Multiply(secrets[j], scale)
 		if batch.MultiplyGenerator(&share.secrets[j]).Equal(publicShare) != 1 {

@@ -59,13 +59,8 @@ func newFile(size int64, createStorage func() (storage, error)) *File {
 	return f
 }
 
-// NewFile returns an empty file for size bytes that writes to target, and hashes nothing in advance.
-// The caller closes target.
-func NewFile(target *os.File, size int64) *File {
-	f := newFile(size, func() (storage, error) { return newDiskStorage(target, size), nil })
-	f.isHashedOnDemand = true
-	return f
-}
+// DisableEarlyHashing leaves all hashing to ComputeHash. It must precede the first write.
+func (f *File) DisableEarlyHashing() { f.isHashedOnDemand = true }
 
 func (f *File) getStorage() (storage, error) {
 	f.storageMutex.Lock()

@@ -74,24 +74,10 @@ func (r *round) openFile(name cascade.File) *workFile {
 		file.writer = r.WrapOutput(name, file.File)
 	}
 	if kind.columnCount > 0 {
-		file.columns = elgamal.NewColumns(prefixReader{r.ctx, file.File}, name.RowCount, kind.columnCount)
+		file.columns = elgamal.NewColumns(file.NewReader(r.ctx), name.RowCount, kind.columnCount)
 	}
 	r.files[name] = file
 	return file
-}
-
-// prefixReader blocks until all bytes up to the end of a read have arrived. Package msm
-// requires that, although a peer can send the pieces of a file in any order.
-type prefixReader struct {
-	ctx  context.Context
-	file *bulk.File
-}
-
-func (r prefixReader) ReadAt(buffer []byte, offset int64) (int, error) {
-	if err := r.file.WaitForSize(r.ctx, offset+int64(len(buffer))); err != nil {
-		return 0, err
-	}
-	return r.file.NewReader(r.ctx).ReadAt(buffer, offset)
 }
 
 func (r *round) openFiles(names []cascade.File) (files []*workFile) {

@@ -52,6 +52,7 @@ func (m *Mixer) startPrecompute(rowCount int) {
 	// These calls fail only when cancelled, and the round then does what is left.
 	m.workers.Go(func() {
 		m.pool.Grow(ctx, rowCount)
+		m.reserveFiles(ctx, rowCount)
 		switch {
 		case ctx.Err() != nil:
 		case m.hasFullCache(rowCount):

@@ -22,8 +22,6 @@ const (
 	backfillReserveFactor = 4
 	// maxOpenFiles bounds the descriptors of the download of one transcript.
 	maxOpenFiles = 8
-	// backfillNiceness puts verification behind all work of a round.
-	backfillNiceness = 19
 )
 
 // backfillLimits holds what the concurrent downloads of transcripts share.
@@ -73,7 +71,7 @@ func (s *Service) adoptTranscript(header protocol.Header) error {
 		s.waitUntilIdle()
 		s.backfill.verifyMutex.Lock()
 		defer s.backfill.verifyMutex.Unlock()
-		err := s.config.Archive.InstallTranscript(parallel.WithNiceness(s.ctx, backfillNiceness), header.Round, target.directory)
+		err := s.config.Archive.InstallTranscript(parallel.WithNiceness(s.ctx, s.config.Niceness), header.Round, target.directory)
 		if err == nil {
 			s.config.Logger.Info("verified a peer's transcript", "round", header.Round, "peer", peer.peer)
 		}

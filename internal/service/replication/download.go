@@ -56,7 +56,8 @@ func (d download) downloadParts(ctx context.Context, file *stagedFile) error {
 		return err
 	}
 	defer handle.Close()
-	target, partCount := bulk.NewFile(handle, file.Size), len(file.isPartHeld)
+	target, partCount := bulk.WrapFile(handle, file.Size), len(file.isPartHeld)
+	target.DisableEarlyHashing()
 	requests, ctx := errgroup.WithContext(ctx)
 	for index, isHeld := range file.isPartHeld {
 		if isHeld {

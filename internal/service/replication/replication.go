@@ -18,7 +18,7 @@ import (
 	"petrel.example/petrel/protocol"
 )
 
-// Config holds the dependencies of a Service. Every field is required, and every function
+// Config holds the dependencies of a Service. Every function is required, and
 // must be safe for concurrent use.
 type Config struct {
 	Archive *archive.Archive
@@ -32,7 +32,9 @@ type Config struct {
 	GetQueueDelay func() time.Duration
 	// GetFreeBytes returns the space on the archive's file system that backfill may use.
 	GetFreeBytes func() (uint64, error)
-	Logger       *slog.Logger
+	// Niceness is the nice value of the threads that verify transcripts.
+	Niceness int
+	Logger   *slog.Logger
 }
 
 // Service is the archive.Repairer of one operator. Its methods are safe for concurrent use.
