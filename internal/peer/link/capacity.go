@@ -12,8 +12,8 @@ const (
 
 	// SampleInterval is the time between two measurements of a link that is in use.
 	SampleInterval = 50 * time.Millisecond
-	// The link counts as busy while its queue delay exceeds busyDelay.
-	busyDelay = 25 * time.Millisecond
+	// BusyDelay is the queue delay above which the link counts as busy.
+	BusyDelay = 25 * time.Millisecond
 	// A delivery rate is measured over a duration in this range, since acknowledgements arrive in bursts.
 	minRateDuration = 150 * time.Millisecond
 	maxRateDuration = time.Second
@@ -56,13 +56,14 @@ type capacityEstimator struct {
 }
 
 func newCapacityEstimator() *capacityEstimator {
-	return &capacityEstimator{capacity: initialCapacity, gain: 1}
+	// The first three rates cannot outweigh the initial one.
+	return &capacityEstimator{busyRates: []float64{initialCapacity}, capacity: initialCapacity, gain: 1}
 }
 
 // addSample returns the rate of admission until the next sample.
 func (e *capacityEstimator) addSample(next sample) float64 {
 	e.samples = append(slices.DeleteFunc(e.samples, func(old sample) bool { return next.time.Sub(old.time) > maxRateDuration }), next)
-	if next.queueDelay > busyDelay {
+	if next.queueDelay > BusyDelay {
 		// A packet that has waited for some time proves that the link was sending for as long.
 		if start := next.time.Add(-next.queueDelay); e.busySince.IsZero() || start.Before(e.busySince) {
 			e.busySince = start
@@ -71,9 +72,9 @@ func (e *capacityEstimator) addSample(next sample) float64 {
 			e.addBusyRate(rate)
 		}
 		e.gain, e.stepCount = drainGain, 0
-		return e.capacity * max(drainGain-float64(next.queueDelay-busyDelay)/float64(drainDuration), minGain)
+		return e.capacity * max(drainGain-float64(next.queueDelay-BusyDelay)/float64(drainDuration), minGain)
 	}
-	if e.busySince = (time.Time{}); next.isLimited && (next.queueDelay < busyDelay/2 || e.gain < 1) {
+	if e.busySince = (time.Time{}); next.isLimited && (next.queueDelay < BusyDelay/2 || e.gain < 1) {
 		e.stepCount++
 		rate := e.capacity * min(e.gain*(1+gainStep*float64(e.stepCount)), maxGain)
 		if delivered, isKnown := e.measureRate(next.time.Add(-2 * minRateDuration)); isKnown {

@@ -15,8 +15,8 @@ const (
 	// clockConnection carries nothing else, so that a reading waits only in the network.
 	clockConnection = BulkConnectionCount - 1
 	clockTimeout    = 3 * time.Second
-	// The peers' clocks are read at each measurement that follows minActiveSize bytes of traffic
-	// within activeDuration, and otherwise every idleClockInterval.
+	// The peers' clocks are read at each measurement that follows minActiveSize bytes of traffic,
+	// or a delay, within activeDuration, and otherwise every idleClockInterval.
 	minActiveSize     = 64 << 10
 	activeDuration    = 250 * time.Millisecond
 	idleClockInterval = time.Second
@@ -30,6 +30,7 @@ type linkMeter struct {
 
 func (t *Transport) measureLink() (measurement link.Measurement) {
 	var trafficSize uint64
+	var isDelayed bool
 	for _, p := range t.peers {
 		p.mutex.Lock()
 		for s := range p.sockets {
@@ -40,10 +41,11 @@ func (t *Transport) measureLink() (measurement link.Measurement) {
 			measurement.DisconnectedCount++
 		} else if isKnown {
 			measurement.Delays = append(measurement.Delays, delay)
+			isDelayed = isDelayed || delay.Outgoing > link.BusyDelay
 		}
 		trafficSize += p.bytesSent.Load() + p.bytesReceived.Load()
 	}
-	if trafficSize-t.meter.trafficSize+uint64(measurement.AcknowledgedSize) >= minActiveSize {
+	if isDelayed || trafficSize-t.meter.trafficSize+uint64(measurement.AcknowledgedSize) >= minActiveSize {
 		t.meter.activeAt = time.Now()
 	}
 	if t.meter.trafficSize = trafficSize; time.Since(t.meter.activeAt) < activeDuration || time.Since(t.meter.clocksReadAt) >= idleClockInterval {
