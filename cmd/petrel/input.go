@@ -9,6 +9,7 @@ import (
 	"io"
 	"os"
 	"runtime/debug"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -114,6 +115,9 @@ func (f inputFile) readPayloads() (payloads []protocol.Payload, lineNumbers []in
 	err = f.readLines("payloads", func(lineNumber int, line []byte) error {
 		if len(line) == base64.StdEncoding.EncodedLen(protocol.SubmissionSize) && bytes.HasSuffix(line, []byte("=")) {
 			return fmt.Errorf("a base64 submission, expected a payload of %d bytes in hexadecimal; send it with \"petrel submit --encrypted\"", protocol.PayloadSize)
+		}
+		if len(payloads) == cap(payloads) { // append grows a large slice by a quarter, which copies the input five times.
+			payloads = slices.Grow(payloads, len(payloads)+1)
 		}
 		payloads, lineNumbers = append(payloads, protocol.Payload{}), append(lineNumbers, lineNumber)
 		return textfile.DecodeHex(payloads[len(payloads)-1][:], line)
