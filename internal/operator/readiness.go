@@ -122,9 +122,14 @@ func countReadyPeers(status *replica.Status) (count int) {
 	return count
 }
 
-// getHealth lets the operator act as an entry whenever a quorum can finish a round, with or without it.
+// getHealth makes an unready operator refuse submissions. The exception is one that reaches a quorum
+// whose members claim not to hear each other: malicious peers could claim that to every operator.
 func (n *node) getHealth() admission.Health {
 	status := n.status.Load()
 	isRunning := !n.isStopped() && !status.IsHalted
-	return admission.Health{IsRecovering: isRunning && status.IsRecovering, HasQuorum: isRunning && status.HasQuorum}
+	health := admission.Health{IsRecovering: isRunning && status.IsRecovering, HasQuorum: isRunning && status.HasQuorum && !n.isStale(status)}
+	if current := n.getReadiness(); current.state != wire.StateNoQuorum {
+		health.UnreadyReason = current.reason
+	}
+	return health
 }

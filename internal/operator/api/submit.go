@@ -2,24 +2,18 @@ package api
 
 import (
 	"bytes"
-	"context"
 	"encoding/base64"
 	"errors"
 	"io"
 	"net/http"
-	"time"
 
 	"petrel.example/petrel/client/wire"
 	"petrel.example/petrel/internal/platform/textfile"
 	"petrel.example/petrel/protocol"
 )
 
-const (
-	// submitTimeout is how long a request waits for a quorum of acks.
-	submitTimeout = 15 * time.Second
-	// maxBufferedUploadSize limits the bytes of all batch requests in progress.
-	maxBufferedUploadSize = 64 << 20
-)
+// maxBufferedUploadSize limits the bytes of all batch requests in progress.
+const maxBufferedUploadSize = 64 << 20
 
 func (s *Server) serveSubmission(writer http.ResponseWriter, request *http.Request) error {
 	body, err := readBody(request, request.Body, wire.MaxSubmissionBodySize)
@@ -62,9 +56,7 @@ func (s *Server) submitAll(request *http.Request, submissions [][]byte) []wire.S
 	if len(parsed) == 0 {
 		return results
 	}
-	ctx, cancel := context.WithTimeout(request.Context(), submitTimeout)
-	defer cancel()
-	for i, result := range s.backend.Submit(ctx, parsed) {
+	for i, result := range s.backend.Submit(request.Context(), parsed) {
 		if result.Problem != nil {
 			problem := *result.Problem
 			problem.SubmissionID = (*protocol.Submission)(parsed[i]).ID(s.config.Network.ID).String()

@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"petrel.example/petrel/client/wire"
 	"petrel.example/petrel/internal/machine"
 	"petrel.example/petrel/internal/machine/intake"
 	"petrel.example/petrel/internal/roundrecord"
@@ -30,6 +31,8 @@ type Store interface {
 type Health struct {
 	IsRecovering bool
 	HasQuorum    bool
+	// UnreadyReason is any other reason for which the operator is not ready.
+	UnreadyReason wire.UnreadyReason
 }
 
 // Config connects a Service to its operator. Every field is required, and every
@@ -72,8 +75,8 @@ type Service struct {
 	refusals refusalCache
 
 	requests *fairQueue[requestClass, *request]
-	// unackedCount is the number of submissions in this process's batches that await acks.
-	unackedCount atomic.Int64
+	// lanes maps a label to its *ownLane. Only the batcher changes it.
+	lanes sync.Map
 
 	received *fairQueue[int, receivedBatch]
 	// receiveBudgets[peer] bounds the submissions from peer that await verification.
@@ -106,6 +109,7 @@ func New(config Config) (*Service, error) {
 		s.workers.Go(func() { s.runSender(queue) })
 	}
 	s.workers.Go(s.runBatcher)
+	s.workers.Go(s.runBacklogMonitor)
 	s.workers.Go(s.runReceiver)
 	return s, nil
 }

@@ -125,10 +125,13 @@ func TestRefusalsStoreNothing(t *testing.T) {
 		"past midpoint": {1, setElapsed(45 * time.Second), wire.NewProblem(wire.CodeExpired, "intake for label 1 has closed")},
 		"sealed": {1, func(_ *cluster, n *node) { n.runStep(func(m *intake.Machine) { m.StopAcks(2) }) },
 			wire.NewProblem(wire.CodeExpired, "intake for label 1 has closed")},
-		"recovering":    {1, func(_ *cluster, n *node) { n.health.Store(&Health{IsRecovering: true}) }, problemRecovering},
-		"no quorum":     {1, func(_ *cluster, n *node) { n.health.Store(&Health{}) }, problemNoQuorum},
-		"stopping":      {1, func(_ *cluster, n *node) { n.Service.Close() }, problemStopping},
-		"unacked limit": {1, func(_ *cluster, n *node) { n.unackedCount.Store(maxUnackedCount) }, problemUnacked},
+		"recovering": {1, func(_ *cluster, n *node) { n.health.Store(&Health{IsRecovering: true}) }, problemRecovering},
+		"no quorum":  {1, func(_ *cluster, n *node) { n.health.Store(&Health{}) }, problemNoQuorum},
+		"stopping":   {1, func(_ *cluster, n *node) { n.Service.Close() }, problemStopping},
+		"abstaining": {1, func(_ *cluster, n *node) {
+			n.health.Store(&Health{HasQuorum: true, UnreadyReason: wire.UnreadyAbstaining})
+		},
+			wire.NewProblem(wire.CodeRecovering, "the operator is not ready: abstaining")},
 		"overdue round": {8, setElapsed(211 * time.Second), problemBehind},
 		"backlog": {3, func(c *cluster, n *node) {
 			for label := uint64(1); label <= maxBacklogLabels; label++ {

@@ -1,7 +1,6 @@
 package admission
 
 import (
-	"maps"
 	"math/rand/v2"
 	"time"
 	"weak"
@@ -21,6 +20,8 @@ const (
 	passSize = 2048
 	// maxBatchSize lets peers verify one batch of a pass while the next is in transit.
 	maxBatchSize = 1024
+	// maxQueueDelay is how long a request may wait for a pass while others wait too.
+	maxQueueDelay = 500 * time.Millisecond
 )
 
 // batcher is the state of the only goroutine that extends this operator's lanes.
@@ -29,11 +30,10 @@ type batcher struct {
 	*Service
 	// laneID is random, so that it is new also after the loss of the disk.
 	laneID uint64
-	lanes  map[uint64]*pacedLane
 }
 
 func (s *Service) runBatcher() {
-	b := batcher{s, rand.Uint64(), map[uint64]*pacedLane{}}
+	b := batcher{s, rand.Uint64()}
 	for {
 		requests := s.requests.waitForItems(s.ctx, passSize)
 		if requests == nil {
@@ -50,12 +50,18 @@ func (s *Service) runBatcher() {
 
 func (b *batcher) processRequests(requests []*request) {
 	current := b.getConditions()
-	maps.DeleteFunc(b.lanes, func(label uint64, _ *pacedLane) bool { return label < current.window.ClosedRound })
+	b.deleteLanesBelow(current.window.ClosedRound)
+	// A pass that empties the queue refuses nothing for its age, because that would help no other request.
+	isOverloaded := !b.requests.isEmpty()
 
 	var unverified []*candidate
 	for _, queued := range requests {
 		if queued.ctx.Err() != nil {
 			refuseAll(queued.candidates, problemTimeout)
+			continue
+		}
+		if isOverloaded && time.Since(queued.startTime) > maxQueueDelay {
+			refuseAll(queued.candidates, problemQueueFull)
 			continue
 		}
 		for _, c := range queued.candidates {
@@ -100,8 +106,8 @@ func (b *batcher) processRequests(requests []*request) {
 }
 
 // applyCapacity returns the candidates to batch, and refuses the other new ones.
-// A copy makes no new promise, so only the quota of this source limits it. Beyond
-// that quota it keeps the entry that it has.
+// A copy makes no new promise, so only the quota and the backlog of this source limit it.
+// Beyond those it keeps the entry that it has.
 func (b *batcher) applyCapacity(current conditions, label uint64, candidates []*candidate) (accepted []*candidate) {
 	capacity, problem := b.getCapacity(current, label)
 	var copies []*candidate
@@ -114,6 +120,9 @@ func (b *batcher) applyCapacity(current conditions, label uint64, candidates []*
 		default:
 			c.problem = problem
 		}
+	}
+	if b.isBackedUp(label) {
+		return accepted
 	}
 	ownCount, _ := b.index.countOwn(label)
 	quota := current.window.Configuration.Settings(label).MaxRoundSize - ownCount - len(accepted)

@@ -55,6 +55,8 @@ type cluster struct {
 	directories []string
 	nodes       []atomic.Pointer[node] // Indexed by operator. Nil while stopped.
 	elapsed     atomic.Int64
+	// skippedUptime is added to the monotonic clock of every machine.
+	skippedUptime atomic.Int64
 }
 
 func newCluster(t testing.TB, operatorCount int, options ...func(*protocol.NetworkProposal)) *cluster {
@@ -131,7 +133,7 @@ func (c *cluster) runMachine(n *node, env *machine.Env, m *intake.Machine) {
 		case <-n.ctx.Done():
 			return
 		}
-		env.Wall, env.Uptime = c.getTime(), time.Since(start)
+		env.Wall, env.Uptime = c.getTime(), time.Since(start)+time.Duration(c.skippedUptime.Load())
 		env.Monotonic = env.Uptime
 		step(m)
 		m.Tick()

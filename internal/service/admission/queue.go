@@ -56,6 +56,12 @@ func (q *fairQueue[Key, Item]) pushItem(key Key, item Item, weight, sharedLimit 
 	return true
 }
 
+func (q *fairQueue[Key, Item]) isEmpty() bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return len(q.order) == 0
+}
+
 // waitForItems returns at least one item, and stops taking more once they weigh
 // targetWeight. It returns nil when ctx is done.
 func (q *fairQueue[Key, Item]) waitForItems(ctx context.Context, targetWeight int) []Item {

@@ -9,8 +9,6 @@ import (
 )
 
 const (
-	// maxUnackedCount bounds the submissions that this entry has batched and no quorum has acked.
-	maxUnackedCount = 1 << 15
 	// maxPublicationDelay is the promised time from cutoff to publication. While a
 	// round is later than that, the operator makes no new promises.
 	maxPublicationDelay = 180 * time.Second
@@ -27,7 +25,7 @@ var (
 	problemStopping   = wire.NewProblem(wire.CodeRecovering, "the operator is shutting down")
 	problemNoQuorum   = wire.NewProblem(wire.CodeNoQuorum, "the operator is not connected to a quorum")
 	problemQueueFull  = wire.NewProblem(wire.CodeOverloaded, "the verification queue is full")
-	problemUnacked    = wire.NewProblem(wire.CodeOverloaded, "%d submissions are waiting for acks", maxUnackedCount)
+	problemBackedUp   = wire.NewProblem(wire.CodeOverloaded, "earlier batches of this operator wait too long for acks")
 	problemPaced      = wire.NewProblem(wire.CodeOverloaded, "earlier batches of this operator are still in transit")
 	problemTimeout    = wire.NewProblem(wire.CodeOverloaded, "the request timed out before a quorum acked the submission")
 	problemBehind     = wire.NewProblem(wire.CodeOverloaded, "publication is behind").WithRetryAfter(backlogRetryDelay)
@@ -57,6 +55,8 @@ func (c conditions) checkLabel(label uint64) *wire.Problem {
 			WithRetryAfter(c.window.GetOpenTime(label).Sub(c.now))
 	case !c.health.HasQuorum:
 		return problemNoQuorum
+	case c.health.UnreadyReason != "":
+		return wire.NewProblem(wire.CodeRecovering, "the operator is not ready: %s", c.health.UnreadyReason)
 	case !c.window.CanStore(label):
 		return problemBehind
 	}
@@ -90,9 +90,9 @@ func (s *Service) getCapacity(c conditions, label uint64) (capacity int, problem
 	}
 	diskRowCount := int((int64(freeBytes) - reservedDiskBytes) / rowSize)
 	applyLimit(diskRowCount-lateCount-s.index.countIDs(firstUnpublished, protocol.MaxRound), problemDiskFull)
-	// No submission is acked before it has cover.
-	_, minCover := c.window.GetCover(label)
-	applyLimit(max(maxUnackedCount, minCover)-int(s.unackedCount.Load()), problemUnacked)
+	if s.isBackedUp(label) {
+		applyLimit(0, problemBackedUp)
+	}
 	return max(capacity, 0), problem
 }
 

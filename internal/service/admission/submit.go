@@ -13,6 +13,8 @@ import (
 )
 
 const (
+	// replyTimeout leaves half a second of the promised 3 s for scheduling and for sending the reply.
+	replyTimeout = 2500 * time.Millisecond
 	// maxQueuedCount is the number of unverified submissions that all clients share.
 	maxQueuedCount = 1 << 15
 	// rebatchDelay is how long a copy waits for the acks of another source's batch.
@@ -37,6 +39,8 @@ type requestClass struct {
 type request struct {
 	ctx        context.Context
 	candidates []*candidate
+	// startTime is when the candidates were first queued.
+	startTime time.Time
 	// isRebatch puts copies into this operator's lane unless they are there already.
 	isRebatch bool
 	// isVerified says that an earlier request has verified the candidates.
@@ -48,7 +52,7 @@ type request struct {
 // It keeps no reference to submissions. When ctx is done, it refuses the rest with
 // a retryable code.
 func (s *Service) Submit(ctx context.Context, submissions [][]byte) []wire.SubmitResult {
-	ctx, cancel := context.WithTimeout(ctx, intake.AckTimeout)
+	ctx, cancel := context.WithTimeout(ctx, replyTimeout)
 	defer cancel()
 
 	current := s.getConditions()
@@ -63,7 +67,12 @@ func (s *Service) Submit(ctx context.Context, submissions [][]byte) []wire.Submi
 		c := newCandidate(submission, submission.ID(s.config.Network.ID))
 		candidates[i] = c
 		// Copies and known invalid bytes use no queue space.
-		if c.problem = current.checkLabel(c.id.Label); c.problem == nil && !s.applyCachedVerdict(c) {
+		if c.problem = current.checkLabel(c.id.Label); c.problem != nil || s.applyCachedVerdict(c) {
+			continue
+		}
+		if s.isBackedUp(c.id.Label) {
+			c.problem = problemBackedUp
+		} else {
 			unverified = append(unverified, c)
 		}
 	}
@@ -82,21 +91,21 @@ func (s *Service) Submit(ctx context.Context, submissions [][]byte) []wire.Submi
 
 // batchCandidates returns once each of candidates has an entry or a problem. It overwrites candidates.
 func (s *Service) batchCandidates(ctx context.Context, candidates []*candidate, isRebatch bool) {
+	startTime := time.Now()
 	for isVerified := isRebatch; len(candidates) > 0; isVerified = true {
-		s.runRequest(ctx, candidates, isRebatch, isVerified)
+		s.runRequest(&request{ctx: ctx, startTime: startTime, isRebatch: isRebatch, isVerified: isVerified, isDone: make(chan struct{})}, candidates)
 		// The batcher's interval separates the attempts.
 		candidates = slices.DeleteFunc(candidates, func(c *candidate) bool { return c.problem != problemPaced })
 	}
 }
 
-// runRequest passes candidates to the batcher once.
-func (s *Service) runRequest(ctx context.Context, candidates []*candidate, isRebatch, isVerified bool) {
+// runRequest passes candidates to the batcher once, in queued.
+func (s *Service) runRequest(queued *request, candidates []*candidate) {
 	// The batcher works on copies, because it can outlive this call.
-	queued := &request{ctx: ctx, isRebatch: isRebatch, isVerified: isVerified, isDone: make(chan struct{})}
 	for _, c := range candidates {
 		queued.candidates = append(queued.candidates, &candidate{submission: new(*c.submission), id: c.id, digest: c.digest})
 	}
-	class := requestClass{s.config.GetClientKey(ctx), len(candidates) > 1}
+	class := requestClass{s.config.GetClientKey(queued.ctx), len(candidates) > 1}
 	if !s.requests.pushItem(class, queued, len(candidates), maxQueuedCount) {
 		refuseAll(candidates, problemQueueFull)
 		return
@@ -106,7 +115,7 @@ func (s *Service) runRequest(ctx context.Context, candidates []*candidate, isReb
 		for i, c := range queued.candidates {
 			candidates[i].entry, candidates[i].problem = c.entry, c.problem
 		}
-	case <-ctx.Done():
+	case <-queued.ctx.Done():
 		refuseAll(candidates, problemTimeout)
 	case <-s.ctx.Done():
 		refuseAll(candidates, problemStopping)
@@ -125,8 +134,8 @@ func (s *Service) waitForAcks(ctx context.Context, waiting []*candidate) {
 		}
 		var previous *indexedBatch
 		for _, c := range waiting {
-			if batch := c.entry.batch; batch != previous && s.index.claimAckRequest(batch, minAckRequestInterval) {
-				s.config.Deliver(intake.ReceiptRequested{Tip: batch.tip, Nonce: rand.Uint64()})
+			if c.entry.batch != previous {
+				s.requestAcks(c.entry.batch)
 			}
 			previous = c.entry.batch
 		}
@@ -139,6 +148,13 @@ func (s *Service) waitForAcks(ctx context.Context, waiting []*candidate) {
 		case <-s.ctx.Done():
 			refuseAll(waiting, problemStopping)
 		}
+	}
+}
+
+// requestAcks has the machine collect the acks of batch, unless it has just begun to.
+func (s *Service) requestAcks(batch *indexedBatch) {
+	if s.index.claimAckRequest(batch, minAckRequestInterval) {
+		s.config.Deliver(intake.ReceiptRequested{Tip: batch.tip, Nonce: rand.Uint64()})
 	}
 }
 
@@ -155,7 +171,7 @@ func (s *Service) retryOverdue(ctx context.Context, waiting []*candidate, elapse
 			continue
 		}
 		count, minCount := current.window.GetCover(c.id.Label)
-		if count < minCount && elapsed >= awaitingTimeout {
+		if !s.hasCover(current.window, c.id.Label) && elapsed >= awaitingTimeout {
 			c.problem = wire.NewAwaitingSubmissionsProblem(current.window.GetTarget(c.id.Label), count, minCount)
 		} else if max(count, s.CountSubmissions(current.window.GetTarget(c.id.Label))) >= minCount && c.entry.batch.header.Source != s.config.Self {
 			// The batches of a source beyond its quota are cover only once they are rebatched.

@@ -15,7 +15,7 @@ import (
 type flow struct {
 	sender, recipient int
 	dialler           int
-	isBulk            bool
+	isBulk, isData    bool
 }
 
 // linkState is how a proxy treats a flow.
@@ -23,9 +23,12 @@ type linkState int
 
 const (
 	linkOpen      linkState = iota
+	linkThrottled           // throttledSize bytes pass every clustertest.PollInterval.
 	linkTrickling           // One byte passes every clustertest.PollInterval.
 	linkBlocked             // No byte passes, and neither end is told.
 )
+
+const throttledSize = 1024
 
 // proxies relays every connection between two operators, through --peer.
 type proxies struct {
@@ -37,8 +40,8 @@ type proxies struct {
 func (c *Cluster) startProxies() *proxies {
 	p := &proxies{ctx: c.T.Context()}
 	p.healLinks()
-	for _, dialler := range allOperators {
-		for _, target := range listOthers(dialler) {
+	for _, dialler := range allOperators[:c.Network.OperatorCount()] {
+		for _, target := range listOthers(dialler)[:c.Network.OperatorCount()-1] {
 			listener, err := net.Listen("tcp", "127.0.0.1:0")
 			c.RequireSuccess(err)
 			c.T.Cleanup(func() { listener.Close() })
@@ -74,9 +77,9 @@ func (p *proxies) relayConnection(accepted net.Conn, dialler, target int, addres
 	// The TLS ClientHello names the ALPN protocol in plain text.
 	hello := make([]byte, 4096)
 	size, _ := accepted.Read(hello)
-	isBulk := bytes.Contains(hello, []byte("petrel-bulk"))
-	go p.relayFlow(flow{target, dialler, dialler, isBulk}, dialled, accepted, nil)
-	p.relayFlow(flow{dialler, target, dialler, isBulk}, accepted, dialled, hello[:size])
+	isBulk, isData := bytes.Contains(hello, []byte("petrel-bulk")), bytes.Contains(hello, []byte("petrel-data"))
+	go p.relayFlow(flow{target, dialler, dialler, isBulk, isData}, dialled, accepted, nil)
+	p.relayFlow(flow{dialler, target, dialler, isBulk, isData}, accepted, dialled, hello[:size])
 }
 
 // relayFlow copies pending and then source to destination, and closes destination.
@@ -91,6 +94,8 @@ func (p *proxies) relayFlow(f flow, source, destination net.Conn, pending []byte
 			continue
 		}
 		switch size = len(pending); (*p.getState.Load())(f) {
+		case linkThrottled:
+			size = min(size, throttledSize)
 		case linkTrickling:
 			size = 1
 		case linkBlocked:

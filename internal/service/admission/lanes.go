@@ -1,0 +1,184 @@
+package admission
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"petrel.example/petrel/internal/machine/intake"
+	"petrel.example/petrel/internal/roundrecord"
+)
+
+const (
+	// deliveryTime is how long a batch counts as in transit while its label lacks cover,
+	// and so gets no acks.
+	deliveryTime = 200 * time.Millisecond
+	// backlogCheckInterval is how often each lane's backlog is assessed.
+	backlogCheckInterval = 20 * time.Millisecond
+)
+
+// ownLane is this process's lane of one label, with the batches that wait for acks.
+type ownLane struct {
+	*intake.Lane // Used only by the batcher.
+	// isBackedUp makes the entry refuse new submissions of the label.
+	isBackedUp atomic.Bool
+
+	mutex   sync.Mutex
+	unacked []sentBatch // Oldest first.
+	// lastQuietTime is when the label last lacked cover. No peer owed an ack until then.
+	lastQuietTime time.Time
+	recentAcks    []ackSample // Oldest first.
+}
+
+type sentBatch struct {
+	*indexedBatch
+	// strongTree keeps the weak tree of the batch for its first receipts.
+	strongTree               *roundrecord.Tree
+	sendTime, transitEndTime time.Time
+}
+
+type ackSample struct {
+	time            time.Time
+	submissionCount int
+}
+
+func (l *ownLane) addBatch(batch sentBatch) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.unacked = append(l.unacked, batch)
+}
+
+// countInTransit returns the number of submissions that other entries may not have counted yet.
+func (l *ownLane) countInTransit(now time.Time) (count int) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for _, batch := range l.unacked {
+		if now.Before(batch.transitEndTime) && !batch.isAcked() {
+			count += batch.header.Count
+		}
+	}
+	return count
+}
+
+// assessBacklog sets isBackedUp, and returns the newest batch if it is true. A lane is backed up
+// if its oldest batch has waited for maxDelay, or if a new one would wait nearly that long.
+func (l *ownLane) assessBacklog(now time.Time, isAckDue bool, maxDelay time.Duration) (newest *indexedBatch) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	rateInterval := maxDelay / 4
+	ackedCount := l.removeAcked(now, rateInterval)
+	if !isAckDue {
+		l.lastQuietTime = now
+	}
+	if len(l.unacked) > 0 {
+		delay := min(now.Sub(l.unacked[0].sendTime), now.Sub(l.lastQuietTime))
+		// Peers had batches to ack throughout rateInterval, so ackedCount is their capacity in it.
+		// A backlog of less than one full batch says nothing about a rate.
+		if delay > maxDelay || delay > rateInterval && countSubmissions(l.unacked) > max(3*ackedCount, maxBatchSize) {
+			newest = l.unacked[len(l.unacked)-1].indexedBatch
+		}
+	}
+	l.isBackedUp.Store(newest != nil)
+	return newest
+}
+
+// removeAcked removes the batches that a quorum holds, which include the ancestors of each
+// acked one. It returns the number of submissions removed during the last interval.
+func (l *ownLane) removeAcked(now time.Time, interval time.Duration) (count int) {
+	for index, batch := range slices.Backward(l.unacked) {
+		if batch.isAcked() {
+			l.recentAcks = append(l.recentAcks, ackSample{now, countSubmissions(l.unacked[:index+1])})
+			l.unacked = slices.Delete(l.unacked, 0, index+1)
+			break
+		}
+	}
+	l.recentAcks = slices.DeleteFunc(l.recentAcks, func(sample ackSample) bool { return now.Sub(sample.time) > interval })
+	for _, sample := range l.recentAcks {
+		count += sample.submissionCount
+	}
+	return count
+}
+
+func countSubmissions(batches []sentBatch) (count int) {
+	for _, batch := range batches {
+		count += batch.header.Count
+	}
+	return count
+}
+
+func (s *Service) findLane(label uint64) *ownLane {
+	stored, _ := s.lanes.Load(label)
+	lane, _ := stored.(*ownLane)
+	return lane
+}
+
+func (s *Service) isBackedUp(label uint64) bool {
+	lane := s.findLane(label)
+	return lane != nil && lane.isBackedUp.Load()
+}
+
+// runBacklogMonitor assesses each lane, also while no request arrives.
+func (s *Service) runBacklogMonitor() {
+	// A round trip takes twice max_message_delay. The lower bound allows for a batch's
+	// verification, and the upper one keeps the wait below replyTimeout.
+	maxDelay := min(max(2*s.config.Network.MaxMessageDelay, time.Second), 2*time.Second)
+	for ticks := time.Tick(backlogCheckInterval); ; {
+		select {
+		case <-ticks:
+		case <-s.ctx.Done():
+			return
+		}
+		for key, lane := range s.lanes.Range {
+			label, window := key.(uint64), s.window.Load()
+			isAckDue := s.hasCover(window, label) && !window.IsExpired(label, s.config.GetTime())
+			if newest := lane.(*ownLane).assessBacklog(time.Now(), isAckDue, maxDelay); newest != nil {
+				s.requestAcks(newest) // The machine gives up after intake.AckTimeout.
+			}
+		}
+	}
+}
+
+// hasCover reports whether a peer that holds this operator's batches of label can ack them.
+// It also counts those that window lacks because they wait for the disk.
+func (s *Service) hasCover(window *intake.Window, label uint64) bool {
+	count, minCount := window.GetCover(label)
+	ownCount, _ := s.index.countOwn(label)
+	return count >= minCount || ownCount >= minCount && window.GetTarget(label) == label
+}
+
+// getTransitCapacity returns how many submissions of label may be batched now. An entry stops at
+// max_round_size of the IDs that it knows, so the label exceeds that by what the others
+// have in transit. The limit makes that half of max_round_size, which leaves the other
+// half for an entry that lags the quorum.
+func (b *batcher) getTransitCapacity(current conditions, label uint64) int {
+	if _, batchCount := b.index.countOwn(label); batchCount >= current.window.GetPacedBatchCount(label, current.now) {
+		return 0
+	}
+	limit := max(1, current.window.Configuration.Settings(label).MaxRoundSize/(2*b.config.Network.OperatorCount()))
+	return max(0, limit-b.openLane(label).countInTransit(time.Now()))
+}
+
+func (b *batcher) openLane(label uint64) *ownLane {
+	if b.findLane(label) == nil {
+		b.lanes.Store(label, &ownLane{Lane: intake.NewLane(label, b.config.Self, b.laneID)})
+	}
+	return b.findLane(label)
+}
+
+func (b *batcher) deleteLanesBelow(firstLabel uint64) {
+	for label := range b.lanes.Range {
+		if label.(uint64) < firstLabel {
+			b.lanes.Delete(label)
+		}
+	}
+}
+
+// trackAcks adds batch, which is indexed, to the backlog of its lane.
+func (b *batcher) trackAcks(current conditions, batch *indexedBatch, tree *roundrecord.Tree) {
+	now, transitTimeout := time.Now(), intake.AckTimeout
+	if coverCount, minCount := current.window.GetCover(batch.tip.Label); coverCount+batch.header.Count < minCount {
+		transitTimeout = deliveryTime
+	}
+	b.openLane(batch.tip.Label).addBatch(sentBatch{batch, tree, now, now.Add(transitTimeout)})
+}

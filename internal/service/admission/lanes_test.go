@@ -1,0 +1,80 @@
+package admission
+
+import (
+	"testing"
+	"time"
+
+	"petrel.example/petrel/client/wire"
+	"petrel.example/petrel/internal/machine/intake"
+	"petrel.example/petrel/protocol"
+)
+
+// Peers ack in order at a fixed rate, after a fixed latency. The clock is virtual.
+func TestBacklogLimitsDelayAndKeepsThroughput(t *testing.T) {
+	const duration, maxDelay = time.Minute, 2 * time.Second
+	for name, test := range map[string]struct {
+		offeredRate, ackRate int
+		latency              time.Duration
+	}{
+		"below capacity":          {30_000, 40_000, 100 * time.Millisecond},
+		"slow disks at low load":  {100, 40_000, 1900 * time.Millisecond},
+		"twice a high capacity":   {40_000, 20_000, 100 * time.Millisecond},
+		"twice a low capacity":    {1500, 750, 100 * time.Millisecond},
+		"four times the capacity": {20_000, 5000, 100 * time.Millisecond},
+	} {
+		var lane ownLane
+		var maxWait time.Duration
+		start, batchSize := time.Now(), test.offeredRate/int(time.Second/backlogCheckInterval)
+		idleTime, ackTimes, acceptedCount := start, map[*indexedBatch]time.Time{}, 0
+		for now := start; now.Sub(start) < duration; now = now.Add(backlogCheckInterval) {
+			for batch, ackTime := range ackTimes {
+				if !now.Before(ackTime) {
+					close(batch.hasAcks)
+					delete(ackTimes, batch)
+				}
+			}
+			if lane.assessBacklog(now, true, maxDelay) != nil {
+				continue
+			}
+			batch := newIndexedBatch(protocol.BatchHeader{Count: batchSize}, nil, nil)
+			lane.addBatch(sentBatch{indexedBatch: batch, sendTime: now})
+			idleTime = now.Add(max(idleTime.Sub(now), 0) + time.Duration(batchSize)*time.Second/time.Duration(test.ackRate))
+			ackTimes[batch] = idleTime.Add(test.latency)
+			acceptedCount, maxWait = acceptedCount+batchSize, max(maxWait, ackTimes[batch].Sub(now))
+		}
+		if expected := min(test.offeredRate, test.ackRate) * int(duration/time.Second); acceptedCount < expected || maxWait > replyTimeout {
+			t.Errorf("%s: %d accepted and a wait of %v, expected at least %d and at most %v", name, acceptedCount, maxWait, expected, replyTimeout)
+		}
+	}
+}
+
+func TestWaitForMinimumIsNoBacklog(t *testing.T) {
+	var lane ownLane
+	start := time.Now()
+	lane.addBatch(sentBatch{indexedBatch: newIndexedBatch(protocol.BatchHeader{Count: 50_000}, nil, nil), sendTime: start})
+	coverTime := start.Add(5 * time.Minute)
+	if lane.assessBacklog(coverTime, false, time.Second) != nil || lane.assessBacklog(coverTime.Add(backlogCheckInterval), true, time.Second) != nil {
+		t.Error("the lane is backed up by its wait for cover")
+	}
+	if lane.assessBacklog(coverTime.Add(2*time.Second), true, time.Second) == nil {
+		t.Error("the lane is not backed up 2 s after it got cover")
+	}
+}
+
+func TestBackedUpEntryRefusesAndRecoversWithoutRequests(t *testing.T) {
+	c := newCluster(t, 3)
+	c.getNode(2).stop()
+	c.getNode(3).stop()
+	n, submissions := c.getNode(1), c.network.GenerateSubmissions(1, 2)
+	c.checkSubmit(1, wire.CodeOverloaded, submissions[0])
+	c.waitUntil("the entry is backed up", func() bool { return n.isBackedUp(1) })
+	if problem := n.Submit(t.Context(), encodeAll(submissions[1:]))[0].Problem; problem != problemBackedUp || n.CountSubmissions(1) != 1 {
+		t.Errorf("refusal %v with %d stored submissions, expected %v with 1", problem, n.CountSubmissions(1), problemBackedUp)
+	}
+
+	c.skippedUptime.Add(int64(intake.AckTimeout))
+	n.runStep((*intake.Machine).Tick)
+	c.startNode(2)
+	c.waitUntil("the entry has recovered", func() bool { return !n.isBackedUp(1) })
+	c.checkSubmit(1, codeReceipt, submissions...)
+}
