@@ -47,6 +47,7 @@ rates and a --history file. Then pass all the files to "petrel loadgen check".`,
 	flags.IntSliceVar(&workload.BusyEntries, "busy-entries", workload.BusyEntries, "operators that get most requests")
 	flags.Float64Var(&workload.BusyShare, "busy-share", workload.BusyShare, "fraction of the requests for the busy entries; the rest go to any operator")
 	flags.Float64Var(&workload.CopyShare, "copy-share", workload.CopyShare, "fraction of the requests that are also sent to a second entry")
+	flags.BoolVar(&workload.IsSingleAttempt, "single-attempt", false, "send each request to its entry once, without failover or retries")
 	flags.Uint64Var(&config.Seed, "seed", 0, "seed of the send times and entries (default: random)")
 	flags.DurationVar(&config.Timeout, "timeout", 5*time.Minute, "how long after the last cutoff to wait for publication")
 	historyPath := flags.String("history", "", "write the history to `FILE` as JSON Lines")
@@ -145,12 +146,18 @@ func printLoadReport(command *cobra.Command, report loadgen.Report) error {
 	for _, outcome := range slices.Sorted(maps.Keys(report.Outcomes)) {
 		fmt.Fprintf(output, ", %q %d", outcome, report.Outcomes[outcome])
 	}
-	latency := report.ReceiptLatency
-	fmt.Fprintf(output, "\nTime to a receipt: p50 %.0f ms, p90 %.0f ms, p99 %.0f ms, p99.9 %.0f ms, max %.0f ms\n",
-		1000*latency.P50Seconds, 1000*latency.P90Seconds, 1000*latency.P99Seconds, 1000*latency.P999Seconds, 1000*latency.MaxSeconds)
+	fmt.Fprintln(output, "\nTime to a receipt:", formatLatency(report.ReceiptLatency))
+	if report.FailureLatency.Count > 0 {
+		fmt.Fprintln(output, "Time to a refusal or error:", formatLatency(report.FailureLatency))
+	}
 	fmt.Fprintf(output, "Violations of P1 to P6: %d\n", report.ViolationCount)
 	for _, violation := range report.Violations {
 		fmt.Fprintf(output, "  %s: %s\n", violation.Promise, violation.Detail)
 	}
 	return output.Flush()
+}
+
+func formatLatency(latency loadgen.Latency) string {
+	return fmt.Sprintf("p50 %.0f ms, p90 %.0f ms, p99 %.0f ms, p99.9 %.0f ms, max %.0f ms",
+		1000*latency.P50Seconds, 1000*latency.P90Seconds, 1000*latency.P99Seconds, 1000*latency.P999Seconds, 1000*latency.MaxSeconds)
 }

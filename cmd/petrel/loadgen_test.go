@@ -38,3 +38,16 @@ func TestTwoLoadGeneratorsOutliveTheBusyEntries(t *testing.T) {
 		t.Errorf("report %+v and error %v, expected 240 receipts and inputs", report, err)
 	}
 }
+
+func TestSingleAttemptsDoNotFailOver(t *testing.T) {
+	t.Parallel()
+	cluster, s := startOperatorProcesses(t, 3, 4*time.Second)
+	cluster.GetProcess(1).Kill()
+	commandLine := "loadgen KEY --single-attempt --seed 1 --batch-size 2 --burst-rate 80 --burst-duration 1s --cutoff-margin 3s --busy-entries 1 --busy-share 0.3 --json"
+	var report loadgen.Report
+	err := json.Unmarshal([]byte(s.runCommand("", commandLine).expectExit(0)), &report)
+	failureCount := report.Outcomes[loadgen.OutcomeNoResponse]
+	if err != nil || failureCount == 0 || report.ReceiptLatency.Count == 0 || report.FailureLatency.Count != 80-report.ReceiptLatency.Count {
+		t.Errorf("report %+v and error %v, expected 80 receipts and unanswered submissions in all", report, err)
+	}
+}

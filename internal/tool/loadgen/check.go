@@ -37,6 +37,7 @@ type findings struct {
 	submissionCount        int
 	outcomes, copyOutcomes map[string]int
 	latenciesByLabel       map[uint64][]time.Duration
+	failureLatencies       []time.Duration
 	violations             []Violation
 	violationCounts        map[string]int // By promise.
 }
@@ -83,7 +84,7 @@ func (h *History) compactBefore(round uint64) {
 func (h *History) checkSubmissions(lastRound uint64) *checker {
 	c := &checker{History: h, findings: h.compacted, sent: map[protocol.SubmissionID]sentSubmission{}}
 	c.outcomes, c.copyOutcomes, c.latenciesByLabel = maps.Clone(c.outcomes), maps.Clone(c.copyOutcomes), maps.Clone(c.latenciesByLabel)
-	c.violations, c.violationCounts = slices.Clone(c.violations), maps.Clone(c.violationCounts)
+	c.violations, c.violationCounts, c.failureLatencies = slices.Clone(c.violations), maps.Clone(c.violationCounts), slices.Clone(c.failureLatencies)
 	c.rounds = slices.DeleteFunc(h.listRounds(), func(round uint64) bool { return round <= c.checkedRound || round > lastRound })
 	c.checkedRound = lastRound
 	for _, request := range h.Requests {

@@ -98,7 +98,7 @@ func TestCorrectHistoryIsMeasured(t *testing.T) {
 	expected := Report{
 		SubmissionCount: 4, Outcomes: map[string]int{OutcomeReceipt: 3, "no_quorum": 1}, CopyOutcomes: map[string]int{},
 		ReceiptLatency: latency, Rounds: []RoundReport{{1, 2, 5, 9, new(5.0), latency}, {2, 2, 5, 9, new(5.0), Latency{}}},
-		Violations: []Violation{},
+		FailureLatency: Latency{1, 4, 4, 4, 4, 4}, Violations: []Violation{},
 	}
 	whole, first, second := s.encodeFile(s.submissions), s.encodeFile(s.submissions[:1]), s.encodeFile(s.submissions[1:])
 	for name, files := range map[string][][]byte{

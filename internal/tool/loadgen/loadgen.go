@@ -27,6 +27,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"petrel.example/petrel/client"
+	"petrel.example/petrel/client/wire"
 	"petrel.example/petrel/protocol"
 )
 
@@ -238,13 +239,7 @@ func (g *generator) sendLoad(ctx context.Context, load roundLoad, requests *errg
 }
 
 func (g *generator) sendRequest(ctx context.Context, record RequestRecord, submissions []*protocol.Submission, payloadHashes []protocol.Hash) {
-	var results []client.Result
-	if g.Workload.BatchSize == 1 {
-		_, err := g.clients[record.Entry].Submit(ctx, submissions[0])
-		results = []client.Result{{ID: submissions[0].ID(g.Network.ID), Err: err}}
-	} else {
-		results = g.clients[record.Entry].SubmitAll(ctx, submissions)
-	}
+	results := g.submitToEntry(ctx, record.Entry, submissions)
 	record.CompletedAt = time.Now()
 	for i, result := range results {
 		outcome := OutcomeReceipt
@@ -254,6 +249,29 @@ func (g *generator) sendRequest(ctx context.Context, record RequestRecord, submi
 		record.Submissions = append(record.Submissions, SubmissionRecord{result.ID, payloadHashes[i], outcome})
 	}
 	g.recordLine(line{Request: &record})
+}
+
+func (g *generator) submitToEntry(ctx context.Context, entry int, submissions []*protocol.Submission) []client.Result {
+	var responses []wire.SubmitResult
+	var err error
+	switch sender, isBatch := g.clients[entry], g.Workload.BatchSize > 1; {
+	case g.Workload.IsSingleAttempt && isBatch:
+		responses, err = sender.GetOperator(entry).SubmitBatch(ctx, submissions)
+	case g.Workload.IsSingleAttempt:
+		_, err = sender.GetOperator(entry).Submit(ctx, submissions[0])
+	case isBatch:
+		return sender.SubmitAll(ctx, submissions)
+	default:
+		_, err = sender.Submit(ctx, submissions[0])
+	}
+	results := make([]client.Result, len(submissions))
+	for i, submission := range submissions {
+		results[i] = client.Result{ID: submission.ID(g.Network.ID), Err: err}
+		if responses != nil && responses[i].Problem != nil {
+			results[i].Err = responses[i].Problem
+		}
+	}
+	return results
 }
 
 // sleepFor returns false as soon as ctx is done.

@@ -14,8 +14,10 @@ type Report struct {
 	Outcomes       map[string]int `json:"outcomes"`
 	CopyOutcomes   map[string]int `json:"copy_outcomes"`
 	ReceiptLatency Latency        `json:"receipt_latency"`
-	Rounds         []RoundReport  `json:"rounds"`
-	ViolationCount int            `json:"violation_count"`
+	// FailureLatency covers the submissions that got no receipt.
+	FailureLatency Latency       `json:"failure_latency"`
+	Rounds         []RoundReport `json:"rounds"`
+	ViolationCount int           `json:"violation_count"`
 	// Violations lists the first few violations of each promise.
 	Violations []Violation `json:"violations"`
 }
@@ -35,8 +37,8 @@ type RoundReport struct {
 	ReceiptLatency Latency `json:"receipt_latency"`
 }
 
-// Latency summarizes the times from the scheduled send to the verified receipt,
-// for each submission that got one. Copies are excluded.
+// Latency summarizes the times from the scheduled send to the verified receipt, or to the
+// final error. Copies are excluded.
 type Latency struct {
 	Count       int     `json:"count"`
 	P50Seconds  float64 `json:"p50_seconds"`
@@ -69,6 +71,8 @@ func (f *findings) addMeasurement(request RequestRecord, submission SubmissionRe
 	f.outcomes[submission.Outcome]++
 	if label := submission.ID.Label; submission.Outcome == OutcomeReceipt {
 		f.latenciesByLabel[label] = append(f.latenciesByLabel[label], request.CompletedAt.Sub(request.ScheduledAt))
+	} else {
+		f.failureLatencies = append(f.failureLatencies, request.CompletedAt.Sub(request.ScheduledAt))
 	}
 }
 
@@ -78,6 +82,7 @@ func (c *checker) buildReport() Report {
 		report.ViolationCount += count
 	}
 	report.ReceiptLatency = summarizeLatency(slices.Concat(slices.Collect(maps.Values(c.latenciesByLabel))...))
+	report.FailureLatency = summarizeLatency(c.failureLatencies)
 	for _, round := range c.rounds {
 		delays := c.listPublicationDelays(round)
 		summary := RoundReport{Round: round, ShuffleCount: c.countShufflers(round), OperatorCount: len(delays), ReceiptLatency: summarizeLatency(c.latenciesByLabel[round])}

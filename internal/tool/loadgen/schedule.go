@@ -32,6 +32,9 @@ type Workload struct {
 	BusyShare   float64
 	// CopyShare is the fraction of the requests that also go to a random second entry.
 	CopyShare float64
+	// IsSingleAttempt sends each request to its entry once, without failover, hedging or
+	// retries, so that the offered rate stays as given under overload.
+	IsSingleAttempt bool
 }
 
 // NewDefaultWorkload returns 60,000 submissions in the last 20 seconds of each
