@@ -137,3 +137,20 @@ func TestOfferThatOnlyItsOperatorHoldsIsLeftAtOnce(t *testing.T) {
 	defer cancel()
 	requireValue(newClient(t, cluster, client.Options{HedgeDelay: time.Hour}).GetVerifiedOutputs(ctx, rare.Header.Header))
 }
+
+func TestFastestOperatorDoesNotChooseTheTranscript(t *testing.T) {
+	t.Parallel()
+	cluster := apitest.Start(t, 3)
+	invalid := publishSubmissions(cluster, 1, 2).Clone()
+	invalid.Files[protocol.OutputsFile] = make([]byte, 2*protocol.PayloadSize)
+	cluster.SetFaults(apitest.Faults{Intercept: func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
+		time.Sleep(50 * time.Millisecond) // The distance of the honest operators.
+		honest.ServeHTTP(writer, request)
+	}})
+	cluster.SetFaults(apitest.Faults{Transcript: invalid.Publish()}, 1)
+	c, directory := newClient(t, cluster, client.Options{}), t.TempDir()
+	options := client.ExportOptions{OnRejection: func(err error) { t.Errorf("one operator would stop an auditor: %v", err) }}
+	requireValue(c.VerifyRound(t.Context(), invalid.Header.Header, options)).Close()
+	requireValue(c.Export(t.Context(), 1, directory, options))
+	requireValue(verify.Transcript(t.Context(), c.Network(), os.DirFS(directory)))
+}

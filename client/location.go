@@ -48,8 +48,7 @@ func isDownloadFailure(err error) bool {
 	if failure, isFailure := errors.AsType[*verify.Failure](err); isFailure {
 		return failure.Class == verify.ClassFileContent
 	}
-	isCause := func(cause error) bool { return errors.Is(err, cause) }
-	return isOperatorFault(err) || GetProblemCode(err) != "" || slices.ContainsFunc([]error{errOtherFile, errRareOffer, errOfferTimeout, context.DeadlineExceeded}, isCause)
+	return isOperatorFault(err) || GetProblemCode(err) != ""
 }
 
 // saveFromDirectory saves a private copy of the transcript in directory. The verifier reads

@@ -61,8 +61,9 @@ func (c *Client) fetchOffers(ctx context.Context, header protocol.Header, operat
 
 // saveFromOperators saves the transcripts that operators offer, until one is accepted.
 //
-// The first download takes the first offer, in pieces from all operators. If it
-// fails, each file comes whole from one operator, so that a false file identifies its sender.
+// The first download takes the first offer, in pieces from all operators. One operator can make it
+// fail, so any failure only starts the passes over all offers, the most widely held first. There each
+// file comes whole from one operator, so that a false file identifies its sender.
 // An operator can offer files that no other holds and send them slowly, so each download has
 // a timeout. It doubles with each pass, for a client on a slow link.
 func (e *export) saveFromOperators(ctx context.Context, header protocol.Header) error {
@@ -70,11 +71,7 @@ func (e *export) saveFromOperators(ctx context.Context, header protocol.Header) 
 	e.expectedHeader = &header
 	timeout := offerTimeoutFactor*c.options.HedgeDelay + time.Duration(header.InputCount)*offerTimeoutPerInput
 	firstManifest, firstErr := e.saveFirstOffer(ctx, header, timeout)
-	isInvalid := isRejection(firstErr) && !isDownloadFailure(firstErr)
-	if isInvalid {
-		e.reportRejection(firstErr)
-	}
-	if (!isInvalid && !isDownloadFailure(firstErr)) || firstManifest.Round == 0 || ctx.Err() != nil {
+	if firstErr == nil || firstManifest.Round == 0 || ctx.Err() != nil {
 		return firstErr
 	}
 	for ; ; timeout *= 2 {
@@ -83,12 +80,12 @@ func (e *export) saveFromOperators(ctx context.Context, header protocol.Header) 
 			return err
 		}
 		err = c.tryOffers(ctx, offers, func(manifest protocol.Manifest) error {
-			if isInvalid && isSameTranscript(manifest, firstManifest) {
-				return firstErr
+			err := firstErr
+			if !isSameTranscript(manifest, firstManifest) || !isRejection(err) || isDownloadFailure(err) {
+				err = e.saveTranscript(ctx, manifest, transfer{timeout: timeout, saveWholeFile: func(ctx context.Context, index int, entry protocol.ManifestEntry) error {
+					return e.saveFromHolder(ctx, offers, index, entry)
+				}})
 			}
-			err := e.saveTranscript(ctx, manifest, transfer{timeout: timeout, saveWholeFile: func(ctx context.Context, index int, entry protocol.ManifestEntry) error {
-				return e.saveFromHolder(ctx, offers, index, entry)
-			}})
 			e.reportRejection(err)
 			return err
 		})
@@ -101,18 +98,22 @@ func (e *export) saveFromOperators(ctx context.Context, header protocol.Header) 
 // saveFirstOffer returns the manifest that it tried, which is zero if no operator offered one.
 func (e *export) saveFirstOffer(ctx context.Context, header protocol.Header, timeout time.Duration) (protocol.Manifest, error) {
 	c, endpoints := e.client, e.client.rankedEndpoints
-	offers, err := c.fetchOffers(ctx, header, e.options.Operator, 1)
+	offerCount := 1
+	if !e.shouldVerify { // Nothing would reject a false transcript, so take the most widely held one.
+		offerCount = len(endpoints)
+	}
+	offers, err := c.fetchOffers(ctx, header, e.options.Operator, offerCount)
 	if err != nil {
 		return protocol.Manifest{}, err
 	}
-	first := offers[0]
+	first := c.sortOffers(offers)[0]
 	var comparison sync.WaitGroup
 	defer comparison.Wait()
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	if e.options.Operator != 0 {
 		endpoints = []*Endpoint{first.endpoint}
-	} else {
+	} else if e.shouldVerify {
 		comparison.Go(func() { cancelOnError(cancel, c.checkOfferIsShared(ctx, header, first.value)) })
 	}
 	return first.value, e.saveTranscript(ctx, first.value, transfer{timeout: timeout, sources: c.listOperatorSources(first, endpoints)})
@@ -158,9 +159,7 @@ func (e *export) reportRejection(err error) {
 // tryOffers calls tryManifest for each distinct list of files until it succeeds. If
 // none does and any timed out, it returns errOfferTimeout.
 func (c *Client) tryOffers(ctx context.Context, offers []offer, tryManifest func(protocol.Manifest) error) error {
-	remaining := slices.SortedStableFunc(slices.Values(offers), func(a, b offer) int {
-		return cmp.Compare(c.sumUnsharedSizes(offers, a.value), c.sumUnsharedSizes(offers, b.value))
-	})
+	remaining := c.sortOffers(offers)
 	var err, timeoutErr error
 	for rejectedCount := 0; len(remaining) > 0; {
 		manifest, previousCount := remaining[0].value, len(remaining)
@@ -180,6 +179,13 @@ func (c *Client) tryOffers(ctx context.Context, offers []offer, tryManifest func
 		}
 	}
 	return cmp.Or(timeoutErr, err)
+}
+
+// sortOffers returns offers with the most widely held first.
+func (c *Client) sortOffers(offers []offer) []offer {
+	return slices.SortedStableFunc(slices.Values(offers), func(a, b offer) int {
+		return cmp.Compare(c.sumUnsharedSizes(offers, a.value), c.sumUnsharedSizes(offers, b.value))
+	})
 }
 
 // sumUnsharedSizes returns the size of the files of manifest that less than a quorum
