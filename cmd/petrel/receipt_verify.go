@@ -3,6 +3,7 @@ package main
 import (
 	"bytes"
 	"cmp"
+	"encoding/json"
 	"errors"
 	"fmt"
 
@@ -39,7 +40,7 @@ func newReceiptVerifyCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "verify [RECEIPTS]",
 		Short: "Check receipts offline",
-		Long:  "Checks JSON receipts against the network file. They may be one a line, indented,\nin an array, or in a response of the batch API.",
+		Long:  "Checks JSON receipts against the network file. They may be one a line, indented,\nin an array, or in a response of the batch API, and wrapped or quoted by mail.",
 		Args:  cobra.MaximumNArgs(1),
 	}
 	loadNetwork, isJSON := addNetworkFlag(command), addJSONFlag(command)
@@ -94,7 +95,10 @@ func verifyReceipts(input inputFile, network *protocol.Network) (*receiptReport,
 		err := parallel.ForBlocks(input.command.Context(), len(chunk), len(chunk)/64+1, func(_, start, end int) error {
 			for i := start; i < end; i++ {
 				var document receiptDocument
-				if chunk[i].parseErr = textfile.UnmarshalJSON(chunk[i].text, chunk[i].lineNumber, &document); chunk[i].parseErr == nil {
+				if json.Unmarshal(chunk[i].text, &document) != nil {
+					chunk[i].parseErr = textfile.UnmarshalJSON(textfile.UnwrapMailedJSON(chunk[i].text), chunk[i].lineNumber, &document)
+				}
+				if chunk[i].parseErr == nil {
 					chunk[i].verdicts = document.verifyReceipts(verifier)
 				}
 			}
@@ -126,7 +130,9 @@ func verifyReceipts(input inputFile, network *protocol.Network) (*receiptReport,
 		}
 		return chunkErr
 	})
-	if err := cmp.Or(chunkErr, readErr); err != nil {
+	if errors.Is(readErr, textfile.ErrNotAnObject) {
+		return nil, fmt.Errorf("%w; remove any text around the receipts, such as a mail's greeting or signature, and check that each has its first {", readErr)
+	} else if err := cmp.Or(chunkErr, readErr); err != nil {
 		return nil, err
 	}
 	return report, verifyChunk()

@@ -87,7 +87,7 @@ input are separate submissions.`,
 		_, err = sender.SubmitOnce(command.Context(), submittedJob)
 		progress.clearLine()
 		if errors.Is(err, client.ErrInvalidState) {
-			return newUsageError("%w; pass another --state FILE, or --again to replace it", err)
+			return newUsageError("%w; its submissions may still be published. Use another --state FILE, or --again to replace it, only for payloads that were never sent or that your payout loop has reported as expired", err)
 		}
 		return err
 	}
@@ -123,7 +123,7 @@ func generatePayloads(count int) (payloads []protocol.Payload, lineNumbers []int
 // a receipt or is already published.
 func printSubmitReport(command *cobra.Command, report *client.Report, lineNumbers []int, shouldWait bool) error {
 	if report.SavedReceiptCount == len(report.Results) {
-		command.PrintErrf("This input was already submitted; these are the receipts saved in %s. Pass --again to submit it a second time.\n", report.StatePath)
+		command.PrintErrf("This input was already submitted; these are the receipts saved in %s. With --again, every payload would be published a second time.\n", report.StatePath)
 	} else if report.IsResumed {
 		command.PrintErrf("Resumed the unfinished run in %s, with the same encrypted bytes.\n", report.StatePath)
 	}
@@ -146,7 +146,7 @@ func printSubmitReport(command *cobra.Command, report *client.Report, lineNumber
 			}
 		case lookup.Status == wire.StatusExpired:
 			failures = append(failures, result.Err)
-			command.PrintErrf("line %d: %s has a verified expiry proof; its payload can be encrypted anew\n", lineNumbers[i], result.ID)
+			command.PrintErrf("line %d: %s has a verified expiry proof\n", lineNumbers[i], result.ID)
 		case lookup.Status != wire.StatusPublished:
 			isUndecided = true
 			if failures = append(failures, result.Err); len(failures) <= maxFailureLineCount && len(report.Results) > 1 {
@@ -169,7 +169,8 @@ func printSubmitReport(command *cobra.Command, report *client.Report, lineNumber
 func printFailureAdvice(command *cobra.Command, report *client.Report, isUndecided bool, failures []error) {
 	switch {
 	case !isUndecided:
-		command.PrintErrln("Submit only the expired lines again. If those are all lines, pass --again; otherwise that would publish the others twice.")
+		command.PrintErrln("Submit a line again only after your payout loop has reported it as expired: after a fork, operators can prove the expiry of a payload that was paid. " +
+			"Then put only such lines in the input, and pass --again only if they are all of its lines.")
 	case report.IsFinished: // Only the second lookup failed.
 		command.PrintErrln("To see the outcome of each line, run the command without --again.")
 	default:

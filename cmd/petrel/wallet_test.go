@@ -43,7 +43,7 @@ func TestRerunOfAFailedSubmitAgainPublishesOnce(t *testing.T) {
 	}
 	s.runCommand(payloads, commandLine).expectExit(0, "Resumed", "published in round 1")
 	// The third run encrypts anew, for the label that this network has already closed.
-	s.runCommand(payloads, commandLine).expectExit(exitFailure, "Submit only the expired lines")
+	s.runCommand(payloads, commandLine).expectExit(exitFailure, "only after your payout loop has reported it as expired")
 }
 
 func TestSubmitAgainThatFailsWhileItWaitsPublishesOnce(t *testing.T) {
@@ -182,7 +182,7 @@ func TestReceiptsAreReadInEveryJSONLayout(t *testing.T) {
 	results[1] = wire.SubmitResult{Problem: wire.NewProblem(wire.CodeExpired, "closed")}
 	s.runCommand(indent(wire.BatchResponse{Results: results}), "receipt verify").expectExit(exitFailure, "a refusal instead of a receipt: expired", "1 valid, 1 invalid")
 	for input, expectedText := range map[string]string{
-		first + strings.Replace(second, `"version"`, "“version”", 1): "line 2: invalid character '“' (U+201C)",
+		first + strings.Replace(second, `"version"`, "‘version’", 1): "line 2: invalid character '‘' (U+2018)",
 		first + second[:100] + "\n" + first:                          "line 2",
 		"[" + first + ",":                                            "truncated",
 		"[]":                                                         "holds no receipts",

@@ -10,9 +10,13 @@ import (
 	"unicode/utf8"
 )
 
+// ErrNotAnObject marks other text between the objects of ReadJSONObjects.
+var ErrNotAnObject = errors.New("expected a JSON object")
+
 // ReadJSONObjects calls handleObject with the text of each JSON object in source and
 // the number of its first line. The objects may have any layout, and may follow each
-// other or be the elements of arrays. text is valid only during the call.
+// other or be the elements of arrays. text is valid only during the call. The marks
+// that UnwrapMailedJSON removes are skipped between objects, and kept inside them.
 //
 // It only finds where each object ends, so that callers can parse them on all cores
 // with UnmarshalJSON. A json.Decoder would parse all of the input on one.
@@ -57,8 +61,8 @@ func (s *objectSplitter) splitObject(data []byte, isAtEOF bool) (advance int, ob
 			s.arrayDepth++
 		case character == ']' && s.arrayDepth > 0:
 			s.arrayDepth--
-		case character != ',' && !isSpace(character):
-			return 0, nil, cmp.Or(checkText(data), fmt.Errorf("invalid character %s, expected a JSON object", QuoteCharacter(data, advance)))
+		case character != ',' && character != '>' && character != '=' && !isSpace(character):
+			return 0, nil, cmp.Or(checkText(data), fmt.Errorf("invalid character %s, %w", QuoteCharacter(data, advance), ErrNotAnObject))
 		}
 		advance += size
 	}
