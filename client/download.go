@@ -132,7 +132,7 @@ func (s *downloadSet) checkHash(file *downloadFile) error {
 		return s.markLocalFailure(err)
 	}
 	if file.isVerified = hash == file.entry.Hash; !file.isVerified {
-		return newInvalidResponseError("the content does not match its hash in the manifest")
+		return newInvalidResponseError("%w", ErrDamagedFile)
 	}
 	return nil
 }

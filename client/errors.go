@@ -16,6 +16,8 @@ var (
 	ErrUnreachable = errors.New("unreachable")
 	// ErrInvalidResponse marks a response that is malformed or fails verification.
 	ErrInvalidResponse = errors.New("invalid response")
+	// ErrDamagedFile marks a file that does not have its expected hash. It comes with ErrInvalidResponse.
+	ErrDamagedFile = errors.New("the content does not match its hash in the manifest")
 )
 
 func newInvalidResponseError(format string, arguments ...any) error {
@@ -28,7 +30,8 @@ type localError struct{ error }
 
 func (e *localError) Unwrap() error { return e.error }
 
-func isLocal(err error) bool {
+// IsLocalFailure reports whether this machine or its proxy caused err, and not an operator.
+func IsLocalFailure(err error) bool {
 	_, isLocal := errors.AsType[*localError](err)
 	return isLocal
 }

@@ -56,7 +56,7 @@ func (s *attemptState) isFinal() bool {
 }
 
 // isFatal reports whether asking any other operator would fail in the same way.
-func (s *attemptState) isFatal() bool { return isLocal(s.err) && s.isFinal() }
+func (s *attemptState) isFatal() bool { return IsLocalFailure(s.err) && s.isFinal() }
 
 type attemptResult[T any] struct {
 	state *attemptState
@@ -142,7 +142,7 @@ func (g *attemptGroup[T]) newError(interruption error) *RequestError {
 	for _, state := range g.states {
 		if state.isFatal() {
 			return &RequestError{Interruption: state.err}
-		} else if isLocal(state.err) {
+		} else if IsLocalFailure(state.err) {
 			localErr = state.err
 		} else if state.err != nil {
 			requestError.Failures = append(requestError.Failures, Failure{state.endpoint.index, state.err})

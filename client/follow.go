@@ -84,7 +84,7 @@ func (c *Client) RetryDuringOutage(ctx context.Context, request func() error) er
 	for {
 		err := request()
 		code := GetProblemCode(err)
-		isOutage := isOperatorFault(err) || errors.Is(err, ErrSuccessorUnavailable) || (code != "" && code != wire.CodePruned)
+		isOutage := isOperatorFault(err) || errors.Is(err, ErrSuccessorUnavailable) || (code != "" && !c.isPruned(err))
 		if !isOutage || ctx.Err() != nil {
 			return err
 		}
@@ -93,6 +93,15 @@ func (c *Client) RetryDuringOutage(ctx context.Context, request func() error) er
 			return err
 		}
 	}
+}
+
+// isPruned reports whether err is a refusal with wire.CodePruned that a retry cannot change. One
+// from fewer operators than a quorum can be false, and the others that failed may hold the data.
+func (c *Client) isPruned(err error) bool {
+	if failed, isRequestError := errors.AsType[*RequestError](err); isRequestError && GetProblemCode(err) == wire.CodePruned {
+		return len(failed.groupOperators()[string(wire.CodePruned)]) >= min(c.network.Quorum(), len(failed.Failures))
+	}
+	return GetProblemCode(err) == wire.CodePruned
 }
 
 // OutputID is the stable identity of an output. Equal payloads have different IDs.

@@ -50,13 +50,13 @@ func (c *Client) GetVerifiedOutputs(ctx context.Context, header protocol.Header)
 func (c *Client) findValidTranscript(ctx context.Context, header protocol.Header) (*Transcript, error) {
 	if c.options.Mirror != "" {
 		transcript, err := c.verifyLocation(ctx, wire.FormatRoundLocation(c.locateMirror(ctx), header.Round), &header, ExportOptions{})
-		if err == nil || isLocal(err) || ctx.Err() != nil {
+		if err == nil || IsLocalFailure(err) || ctx.Err() != nil {
 			return transcript, err
 		}
 		c.reportRetry(fmt.Errorf("the mirror has no valid transcript of round %d, so the operators are asked: %w", header.Round, err))
 	}
 	transcript, err := c.VerifyRound(ctx, header, ExportOptions{OnRejection: c.reportRetry})
-	if err != nil && !isLocal(err) {
+	if err != nil && !IsLocalFailure(err) {
 		err = fmt.Errorf("no valid transcript: %w", err)
 	}
 	return transcript, err
