@@ -42,13 +42,7 @@ func TestVerifyHoldsReceiptsAgainstRounds(t *testing.T) {
 func TestMirrorKeepsOnlyValidTranscriptsAndServesThem(t *testing.T) {
 	cluster, s := startMockNetwork(t)
 	cluster.AddSubmissions(cluster.GenerateSubmissions(1, 2))
-	forged := cluster.PublishRound().Clone()
-	forged.TruncateChain(1)
-	stage, input := forged.GetNextStage(3)
-	forged.AppendShuffle(stage, testnet.Shuffle{List: input, Prove: cluster.ShuffleList(input).Prove})
-	forged.ProveChain()
-	forged.DecryptChain([]int{1, 2})
-	cluster.SetFaults(apitest.Faults{Transcript: forged.Publish()})
+	cluster.SetFaults(apitest.Faults{Transcript: cluster.ForgeShuffle(cluster.PublishRound())})
 	directory := filepath.Join(t.TempDir(), "mirror")
 	s.runCommand("", "verify --round 1").expectExit(exitFailure, "shuffle", "operator 3")
 	s.runCommand("", "mirror --to 1 --out", directory).expectExit(exitFailure, "Rejected a transcript")
@@ -77,7 +71,8 @@ func TestMirrorKeepsOnlyValidTranscriptsAndServesThem(t *testing.T) {
 	os.Rename(directory+"/rounds/1", directory+"/rounds/3")
 	s.runCommand("", "verify --round 3 --mirror", server.URL).expectExit(exitFailure, "is of round 1, expected round 3")
 	os.CopyFS(directory+"/rounds/1", cluster.NewTranscript(testnet.RoundPlan{}).Publish())
-	s.runCommand("", "verify --from 1 --to 2 --mirror", server.URL).expectExit(exitFailure, "fork")
+	report := s.runCommand("", "verify --from 1 --to 2 --json --mirror", server.URL).expectExit(exitFailure, "fork")
+	s.runCommand("", "verify --evidence", s.writeFile(report)).expectExit(0, "Valid evidence: fork in round 2")
 }
 
 func TestMirrorAndAuditorFollowTheSuccessor(t *testing.T) {

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"os"
 	"strconv"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -33,8 +34,8 @@ func bindClientFlags(command *cobra.Command, options *client.Options) (newClient
 		if err != nil {
 			return nil, err
 		}
-		if options.RetryTimeout <= 0 {
-			return nil, newUsageError("--timeout %v: expected a positive duration", options.RetryTimeout)
+		if err := checkPositiveDuration("timeout", options.RetryTimeout); err != nil {
+			return nil, err
 		}
 		for _, index := range options.PreferredEntries {
 			if err := checkOperatorIndex(network, "prefer", index); err != nil {
@@ -104,6 +105,13 @@ func checkLocation(location string) error {
 		return newUsageError("%s is not a directory", location)
 	}
 	return markUsageError(err)
+}
+
+func checkPositiveDuration(flagName string, duration time.Duration) error {
+	if duration <= 0 {
+		return newUsageError("--%s %v: expected a positive duration", flagName, duration)
+	}
+	return nil
 }
 
 func checkOperatorIndex(network *protocol.Network, flagName string, index int) error {

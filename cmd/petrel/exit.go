@@ -19,6 +19,7 @@ const (
 	exitFailure     = 1 // A check failed or a request was refused.
 	exitUsage       = 2 // Bad usage or a bad input file.
 	exitUnreachable = 3 // The network is unreachable, or a timeout expired.
+	exitUnchecked   = 4 // The monitor found no fault, but could not check every round.
 )
 
 // systemFailures are the errors that say nothing about the arguments or the configuration.

@@ -22,7 +22,7 @@ until interrupted. A rerun resumes. Anyone can then check a round with
 		Args: cobra.NoArgs,
 	}
 	var options client.Options
-	newClient, isJSON := bindClientFlags(command, &options), addJSONFlag(command)
+	newClient, isJSON, serveMetrics := bindClientFlags(command, &options), addJSONFlag(command), addMetricsFlag(command)
 	directory := addRequiredFlag(command, "out", "the mirror's `DIR`")
 	first := addRoundFlag(command, "from", "start at round `A` (default the latest mirrored round, or 1)")
 	last := addRoundFlag(command, "to", "stop after round `B`")
@@ -32,8 +32,14 @@ until interrupted. A rerun resumes. Anyone can then check a round with
 		if err := errors.Join(err, checkRoundRange(*first, *last)); err != nil {
 			return err
 		}
+		metrics := new(audit.MirrorMetrics)
+		stopServer, err := serveMetrics(metrics)
+		if err != nil {
+			return err
+		}
+		defer stopServer()
 		err = audit.Mirror{
-			Client: source, Directory: *directory, FirstRound: *first, LastRound: *last,
+			Client: source, Directory: *directory, FirstRound: *first, LastRound: *last, Metrics: metrics,
 			HandleRejection: func(err error) { command.PrintErrln("Rejected a transcript:", err) },
 			HandleRound: func(report *verify.Report) error {
 				if *isJSON {

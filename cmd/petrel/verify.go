@@ -49,7 +49,7 @@ and are removed afterwards.`,
 	flags.StringVar(&selection.transcript, "transcript", "", "verify the transcript in `DIR`, offline, or under a URL")
 	flags.StringVar(&selection.mirror, "mirror", "", "read the rounds from the mirror at this `URL` or directory, not from the operators")
 	flags.StringVar(&selection.receipts, "receipts", "", "also check that each receipt in `FILE` was honoured")
-	flags.StringVar(&selection.evidence, "evidence", "", "check the evidence of misbehaviour in `FILE`, or at the URL of an operator's /v1/evidence")
+	flags.StringVar(&selection.evidence, "evidence", "", "check the fork report or the evidence of misbehaviour in `FILE`, or at the URL of an operator's /v1/evidence")
 	flags.BoolVar(&selection.shouldFollow, "follow", false, "continue with each round as it is published, by default from the latest")
 	command.MarkFlagsOneRequired("round", "transcript", "from", "follow", "evidence")
 	for _, names := range [][]string{

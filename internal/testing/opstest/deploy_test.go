@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"net/url"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -37,7 +36,7 @@ func TestPromtoolAcceptsTheRules(t *testing.T) {
 	requirePrograms(t, "promtool")
 	s := &shell{T: t, directory: "."}
 	s.runCommand("promtool check config ../../../deploy/prometheus.yml")
-	s.runCommand("promtool test rules testdata/alerts_test.yml")
+	s.runCommand("promtool test rules testdata/alerts_test.yml testdata/auditor_alerts_test.yml")
 }
 
 func TestQuorumAlertIsDeliveredWhenFourOperatorsStop(t *testing.T) {
@@ -54,10 +53,7 @@ func TestQuorumAlertIsDeliveredWhenFourOperatorsStop(t *testing.T) {
 	n.startCommand("prometheus.log", "prometheus --config.file=prometheus.yml --storage.tsdb.path=tsdb --web.listen-address=%s", n.getAddress(spareOffset))
 	waitForCount := func(expectedCount int, series string) {
 		t.Helper()
-		query := url.QueryEscape(fmt.Sprintf("count(%s) or vector(0)", series))
-		n.waitForText(fmt.Sprintf(`,"%d"]`, expectedCount), func() string {
-			return fetchText("http://" + n.getAddress(spareOffset) + "/api/v1/query?query=" + query)
-		})
+		n.waitForSeriesCount(n.getAddress(spareOffset), expectedCount, series)
 	}
 	n.submitPayload()
 	waitForCount(1, `sum(petrel_submissions_total{result="receipt"}) > 0`)
@@ -73,7 +69,7 @@ func TestQuorumAlertIsDeliveredWhenFourOperatorsStop(t *testing.T) {
 	waitForCount(5, `ALERTS{alertname="PetrelShufflesNearMinimum", alertstate="firing"}`)
 	waitForCount(4, `ALERTS{alertname="PetrelOperatorDown"}`)
 	n.waitForOutput("5 of 9 operators are ready, and a quorum is 5: 0 more may fail", "petrel status")
-	n.checkMetricNames(fetchText("http://" + targets[0] + "/metrics"))
+	n.checkMetricNames("alerts.yml", "operations.md", fetchText("http://"+targets[0]+"/metrics"))
 	n.checkDashboard("http://"+n.getAddress(spareOffset), targets[0])
 	n.waitForText("PetrelQuorumAtRisk firing", getDeliveries)
 	n.checkError(n.StartOperator(9))
@@ -81,23 +77,25 @@ func TestQuorumAlertIsDeliveredWhenFourOperatorsStop(t *testing.T) {
 	n.waitForText("PetrelQuorumAtRisk resolved", getDeliveries)
 }
 
-// checkMetricNames holds the alert rules and the manual against one scrape.
-func (n *network) checkMetricNames(response string) {
-	lint := n.newCommand("promtool check metrics")
-	lint.Stdin = strings.NewReader(strings.TrimPrefix(response, "200 OK\n"))
-	if output, err := lint.CombinedOutput(); err != nil {
-		n.Errorf("promtool check metrics: %v\n%s", err, output)
+// checkMetricNames holds the installed alert rules and a page in docs/ against one scrape of each process.
+func (s *shell) checkMetricNames(rulesName, manualName string, responses ...string) {
+	for _, response := range responses {
+		lint := s.newCommand("promtool check metrics")
+		lint.Stdin = strings.NewReader(strings.TrimPrefix(response, "200 OK\n"))
+		if output, err := lint.CombinedOutput(); err != nil {
+			s.Errorf("promtool check metrics: %v\n%s", err, output)
+		}
 	}
-	n.installFile("docs/operations.md")
-	rules, manual := n.readFile("alerts.yml"), n.readFile("operations.md")
+	s.installFile("docs/" + manualName)
+	rules, manual, response := s.readFile("%s", rulesName), s.readFile("%s", manualName), strings.Join(responses, "")
 	for _, name := range regexp.MustCompile(`petrel_\w+`).FindAllString(rules+manual, -1) {
 		if !strings.Contains(response, "# TYPE "+name+" ") && !strings.HasPrefix(name, "petrel_tls_") {
-			n.Errorf("the operator exports no metric %s", name)
+			s.Errorf("no process exports the metric %s", name)
 		}
 	}
 	for _, match := range regexp.MustCompile(`(?:# TYPE|alert:) ([Pp]etrel\w+)`).FindAllStringSubmatch(response+rules, -1) {
 		if !strings.Contains(manual, "`"+match[1]+"`") {
-			n.Errorf("docs/operations.md does not describe %s", match[1])
+			s.Errorf("docs/%s does not describe %s", manualName, match[1])
 		}
 	}
 }

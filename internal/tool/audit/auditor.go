@@ -50,8 +50,7 @@ type Auditor struct {
 	Receipts    *ReceiptSet
 	HandleRound func(RoundResult) error
 
-	chain      *verify.HeaderChain
-	chainOwner *client.Client
+	lastHeader protocol.SignedHeader
 	lastReport *verify.Report
 }
 
@@ -146,7 +145,7 @@ func (a *Auditor) verifyPublishedRound(ctx context.Context, source *client.Clien
 	if err != nil {
 		return err
 	}
-	if err := a.addHeader(source, round.SignedHeader); err != nil {
+	if err := a.addHeader(round.SignedHeader); err != nil {
 		return err
 	}
 	// An auditor reports the first invalid transcript, where a payout worker takes another.
@@ -168,16 +167,29 @@ func (a *Auditor) verifyLocation(ctx context.Context, source *client.Client, loc
 	if !wire.IsURL(location) {
 		report, err := verify.Transcript(ctx, source.Network(), os.DirFS(location))
 		if err != nil {
-			return err
+			return checkMarkerRound(err, number)
 		}
 		return a.reportRound(source, os.DirFS(location), start, RoundResult{Round: number, Report: report})
 	}
 	transcript, err := source.VerifyLocation(ctx, location, a.Export)
 	if err != nil {
-		return fmt.Errorf("%s: %w", location, err)
+		return fmt.Errorf("%s: %w", location, checkMarkerRound(err, number))
 	}
 	defer transcript.Close()
 	return a.reportRound(source, transcript, start, RoundResult{Round: number, Report: transcript.Report})
+}
+
+// checkMarkerRound returns err, unless that is an unknown marker in a transcript of a later
+// round than expectedRound. Such a transcript does not show that expectedRound needs an upgrade.
+func checkMarkerRound(err error, expectedRound uint64) error {
+	if failure, isFailure := errors.AsType[*verify.Failure](err); isFailure && failure.Class == verify.ClassUnknownMarker && expectedRound != 0 && failure.Round > expectedRound {
+		return newWrongRoundError(failure.Round, expectedRound)
+	}
+	return err
+}
+
+func newWrongRoundError(round, expectedRound uint64) error {
+	return fmt.Errorf("%w: the transcript is of round %d, expected round %d", ErrWrongRound, round, expectedRound)
 }
 
 // reportRound completes result, whose Round is the expected round or 0, and reports it.
@@ -186,9 +198,9 @@ func (a *Auditor) reportRound(source *client.Client, files fs.FS, start time.Tim
 	header := result.Header
 	a.lastReport = result.Report
 	if result.Round != 0 && result.Round != header.Round {
-		return fmt.Errorf("%w: the transcript is of round %d, expected round %d", ErrWrongRound, header.Round, result.Round)
+		return newWrongRoundError(header.Round, result.Round)
 	}
-	if err := a.addHeader(source, header); err != nil {
+	if err := a.addHeader(header); err != nil {
 		return err
 	}
 	result.IsValid = true
@@ -207,10 +219,16 @@ func (a *Auditor) reportRound(source *client.Client, files fs.FS, start time.Tim
 	return a.Receipts.AddRound(header.Round, inputIDs)
 }
 
-// addHeader adds header to the chain of its network.
-func (a *Auditor) addHeader(source *client.Client, header protocol.SignedHeader) error {
-	if a.chainOwner != source {
-		a.chain, a.chainOwner = verify.NewHeaderChain(source.Network()), source
+// addHeader returns a *client.ForkError if header, which is verified, conflicts with the one before it.
+func (a *Auditor) addHeader(header protocol.SignedHeader) error {
+	previous := a.lastHeader
+	switch a.lastHeader = header; {
+	case previous.NetworkID != header.NetworkID:
+		return nil
+	case previous.Round == header.Round:
+		return client.CheckHeadersEqual(previous, header)
+	case previous.Round+1 == header.Round:
+		return client.CheckHeaderLink(previous, header)
 	}
-	return a.chain.AddHeader(header)
+	return nil
 }

@@ -24,17 +24,12 @@ var ErrEvidenceFile = errors.New("bad evidence file")
 // VerifyEvidence checks each item of evidence at location and passes the valid
 // ones to handleEvidence. location is the URL of an operator's /v1/evidence, or
 // a file with that document or one of its items, in one directory with the files that
-// the evidence names by hash.
+// the evidence names by hash. The file can also be the output of a command that found a fork.
 func VerifyEvidence(ctx context.Context, source *client.Client, location string, handleEvidence func(protocol.Evidence) error) error {
-	verifyItems := func(items []protocol.Evidence, files fs.FS) (failures error) {
-		for index, evidence := range items {
-			if err := verify.Evidence(ctx, source.Network(), evidence, files); err != nil {
-				failures = errors.Join(failures, fmt.Errorf("item %d: %w", index+1, err))
-			} else if err := handleEvidence(evidence); err != nil {
-				return err
-			}
-		}
-		return failures
+	verifyItems := func(items []protocol.Evidence, files fs.FS) error {
+		return verifyEach(items, handleEvidence, func(evidence protocol.Evidence) (protocol.Evidence, error) {
+			return evidence, verify.Evidence(ctx, source.Network(), evidence, files)
+		})
 	}
 	if wire.IsURL(location) {
 		return source.ReadEvidence(ctx, location, verifyItems)
@@ -43,11 +38,30 @@ func VerifyEvidence(ctx context.Context, source *client.Client, location string,
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrEvidenceFile, err)
 	}
-	items, err := parseEvidence(text)
+	forks, err := parseForkReports(text)
 	if err != nil {
 		return fmt.Errorf("%w: %s: %w", ErrEvidenceFile, location, err)
+	} else if len(forks) > 0 {
+		return verifyEach(forks, handleEvidence, func(pair headerPair) (protocol.Evidence, error) { return verifyFork(ctx, source, pair) })
+	}
+	items, err := parseEvidence(text)
+	if err != nil {
+		return fmt.Errorf("%w: %s holds neither a fork report nor an operator's evidence: %w", ErrEvidenceFile, location, err)
 	}
 	return verifyItems(items, os.DirFS(filepath.Dir(location)))
+}
+
+// verifyEach passes the valid items to handleEvidence, and returns the failures of the others.
+func verifyEach[T any](items []T, handleEvidence func(protocol.Evidence) error, verifyItem func(T) (protocol.Evidence, error)) error {
+	var failures []error
+	for index, item := range items {
+		if evidence, err := verifyItem(item); err != nil {
+			failures = append(failures, fmt.Errorf("item %d: %w", index+1, err))
+		} else if err := handleEvidence(evidence); err != nil {
+			return err
+		}
+	}
+	return errors.Join(failures...)
 }
 
 // parseEvidence parses a list of evidence or a single item.

@@ -22,7 +22,7 @@ const headerTimeout = 30 * time.Second
 func fetchLatestHeader(ctx context.Context, network *protocol.Network, root string) (protocol.SignedHeader, error) {
 	location := strings.TrimRight(root, "/") + "/" + wire.MirrorLatestHeaderFile
 	if !wire.IsURL(root) {
-		return readHeader(network, location)
+		return ReadHeader(network, location)
 	}
 	ctx, cancel := context.WithTimeout(ctx, headerTimeout)
 	defer cancel()
@@ -43,7 +43,8 @@ func fetchLatestHeader(ctx context.Context, network *protocol.Network, root stri
 	return decodeHeader(network, location, response.Body)
 }
 
-func readHeader(network *protocol.Network, path string) (protocol.SignedHeader, error) {
+// ReadHeader returns the verified header in the file at path.
+func ReadHeader(network *protocol.Network, path string) (protocol.SignedHeader, error) {
 	file, err := os.Open(path)
 	if err != nil {
 		return protocol.SignedHeader{}, err

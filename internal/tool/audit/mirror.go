@@ -42,6 +42,7 @@ type Mirror struct {
 	HandleRound func(*verify.Report) error
 	// HandleRejection receives the failure of each invalid transcript. Another operator's is tried next.
 	HandleRejection func(error)
+	Metrics         *MirrorMetrics
 }
 
 // CopyRounds runs until LastRound is mirrored, a fork shows, ctx is done or the last network ends.
@@ -58,6 +59,7 @@ func (m Mirror) CopyRounds(ctx context.Context) error {
 		return fmt.Errorf("%s: %w", directory, ErrMirrorLocked)
 	}
 	defer lock.Close()
+	m.Metrics.setLatestRound(directory, current.Network(), latest)
 	if m.FirstRound == 0 {
 		m.FirstRound = latest // Reading it again links the new rounds to the mirrored ones.
 	}
@@ -77,6 +79,7 @@ func (m Mirror) CopyRounds(ctx context.Context) error {
 		if round.Round >= latest {
 			err = writeLatestRound(directory, source.Configuration(), round.SignedHeader)
 		}
+		m.Metrics.setLatestRound(directory, source.Network(), max(round.Round, latest))
 		if err == nil && m.LastRound != 0 && round.Round >= m.LastRound {
 			return errLastRoundMirrored
 		}
@@ -129,7 +132,7 @@ func openMirrorDirectory(network *protocol.Network, directory string) (latest ui
 	if err := durable.WriteFile(networkPath, network.Encode(), 0o644); err != nil {
 		return 0, err
 	}
-	header, err := readHeader(network, filepath.Join(directory, wire.MirrorLatestHeaderFile))
+	header, err := ReadHeader(network, filepath.Join(directory, wire.MirrorLatestHeaderFile))
 	if errors.Is(err, fs.ErrNotExist) {
 		return 0, nil
 	}
@@ -140,7 +143,7 @@ func openMirrorDirectory(network *protocol.Network, directory string) (latest ui
 // unless it is there already.
 func (m Mirror) copyRound(ctx context.Context, source *client.Client, header protocol.SignedHeader, directory string) error {
 	destination, staging := wire.FormatRoundLocation(directory, header.Round), filepath.Join(directory, stagingDirectory)
-	if mirrored, err := readHeader(source.Network(), filepath.Join(destination, protocol.HeaderFile)); err == nil {
+	if mirrored, err := ReadHeader(source.Network(), filepath.Join(destination, protocol.HeaderFile)); err == nil {
 		return client.CheckHeadersEqual(mirrored, header)
 	} else if !errors.Is(err, fs.ErrNotExist) {
 		return err
@@ -150,7 +153,10 @@ func (m Mirror) copyRound(ctx context.Context, source *client.Client, header pro
 	}
 	var report *verify.Report
 	err := source.RetryDuringOutage(ctx, func() (err error) {
-		report, err = source.ExportVerified(ctx, header.Header, staging, client.ExportOptions{OnRejection: m.HandleRejection})
+		report, err = source.ExportVerified(ctx, header.Header, staging, client.ExportOptions{OnRejection: func(err error) {
+			m.Metrics.countRejection()
+			m.HandleRejection(err)
+		}})
 		return err
 	})
 	if err != nil {

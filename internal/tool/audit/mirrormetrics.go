@@ -1,0 +1,53 @@
+package audit
+
+import (
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
+
+	"petrel.example/petrel/protocol"
+)
+
+// MirrorMetrics is the prometheus.Collector of a Mirror. The zero value is ready to use.
+type MirrorMetrics struct {
+	mutex          sync.Mutex
+	directory      string
+	network        *protocol.Network // Nil until the mirror's directory is open.
+	latestRound    uint64
+	rejectionCount int
+}
+
+func (m *MirrorMetrics) setLatestRound(directory string, network *protocol.Network, round uint64) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.directory, m.network, m.latestRound = directory, network, round
+}
+
+func (m *MirrorMetrics) countRejection() {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.rejectionCount++
+}
+
+// Describe implements prometheus.Collector. It sends nothing, because the set of metrics varies.
+func (m *MirrorMetrics) Describe(chan<- *prometheus.Desc) {}
+
+// Collect implements prometheus.Collector.
+func (m *MirrorMetrics) Collect(metrics chan<- prometheus.Metric) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	addMetric := func(name string, valueType prometheus.ValueType, value float64, help string) {
+		metrics <- prometheus.MustNewConstMetric(prometheus.NewDesc("petrel_mirror_"+name, help, nil, nil), valueType, value)
+	}
+	addMetric("rejected_transcripts_total", prometheus.CounterValue, float64(m.rejectionCount), "Invalid transcripts that this process has rejected.")
+	if m.network == nil {
+		return
+	}
+	addMetric("latest_round", prometheus.GaugeValue, float64(m.latestRound), "The latest mirrored round.")
+	addMetric("missing_round_age_seconds", prometheus.GaugeValue, max(time.Since(m.network.Cutoff(m.latestRound+1)), 0).Seconds(), "Time since the cutoff of the next round to mirror, or 0.")
+	if usage, err := vfs.Default.GetDiskUsage(m.directory); err == nil {
+		addMetric("disk_free_bytes", prometheus.GaugeValue, float64(usage.AvailBytes), "Free space on the mirror's file system.")
+	}
+}

@@ -1,0 +1,97 @@
+package monitor
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"petrel.example/petrel/client/wire"
+	"petrel.example/petrel/protocol"
+)
+
+// updateAmendments fetches and reports the amendments that the last saved header commits to.
+// An operator cannot hide one, because the list must have the header's configuration hash.
+func (m *Monitor) updateAmendments(ctx context.Context, n *followedNetwork) error {
+	round := n.getLastSavedRound()
+	if round == 0 {
+		return nil
+	}
+	header, err := m.directory.readHeader(n.client.Network(), round)
+	if err != nil {
+		return err
+	}
+	if n.client.Configuration().Hash(round) != header.Configuration {
+		ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+		defer cancel()
+		err = n.client.RefreshConfiguration(ctx)
+	}
+	configuration := n.client.Configuration()
+	if configuration.Hash(round) != header.Configuration {
+		return fmt.Errorf("amendments of round %d: %w", round, cmp.Or(err, protocol.ErrConfigurationMismatch))
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.recordAmendments(n, configuration, header)
+}
+
+// recordAmendments adopts configuration, which header commits to, and reports the new amendments. It requires m.mutex.
+func (m *Monitor) recordAmendments(n *followedNetwork, configuration *protocol.Configuration, header protocol.SignedHeader) error {
+	if n.Amendments.Header == nil || header.Round > n.Amendments.Header.Round {
+		document := wire.Amendments{Amendments: configuration.Amendments(header.Round), Header: &header}
+		if err := n.client.AdoptAmendments(&document); err != nil {
+			return err
+		}
+		n.Amendments = document
+	}
+	for amendments := n.client.Configuration().Amendments(protocol.MaxRound); n.ReportedAmendmentCount < len(amendments); n.ReportedAmendmentCount++ {
+		adopted := amendments[n.ReportedAmendmentCount]
+		event := Event{Kind: EventAmendment, NetworkID: n.ID, Round: adopted.Round, Amendment: &adopted.Amendment, AddedIssuers: adopted.Amendment.AddIssuers,
+			Message: fmt.Sprintf("an amendment applies from round %d", adopted.Round+protocol.AmendmentDelay)}
+		if err := m.reportEvent(event); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// followSuccessor adds the successor of n as soon as an amendment names one and its file is
+// available, which is before its first round. It reports a successor that admits more senders.
+func (m *Monitor) followSuccessor(ctx context.Context, n *followedNetwork) error {
+	settings, start := n.getSettings(), time.Now()
+	if settings.Successor.IsZero() {
+		return nil
+	}
+	requestContext, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	successor, err := n.client.FindNetwork(requestContext, settings.Successor)
+	if ctx.Err() != nil {
+		return ctx.Err()
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	hasEnded := settings.IsAfterFinalRound(n.latestRound)
+	if n.isSuccessorMissing = err != nil; hasEnded {
+		m.checkDeadline(n, start, "the successor's network file is unavailable")
+	}
+	if err != nil && hasEnded {
+		return err
+	} else if err != nil {
+		return nil // The operators need not serve the file yet.
+	}
+	network := successor.Network()
+	if err := m.directory.writeNetwork(network); err != nil {
+		return err
+	}
+	event := Event{Kind: EventAmendment, NetworkID: network.ID, Round: 1, Message: "the successor network admits other senders than its predecessor",
+		AddedIssuers:   slices.DeleteFunc(slices.Clone(network.Issuers), func(issuer protocol.PublicKey) bool { return slices.Contains(settings.Issuers, issuer) }),
+		OpensAdmission: network.OpenAdmission && !settings.OpenAdmission}
+	if len(event.AddedIssuers) > 0 || event.OpensAdmission {
+		if err := m.reportEvent(event); err != nil {
+			return err
+		}
+	}
+	m.appendNetwork(network, 1)
+	return nil
+}
