@@ -211,3 +211,10 @@ func TestFloodsAreNotFetchedWhileSealWaits(t *testing.T) {
 		n.startAgreement(1)
 	}
 }
+
+func TestDecisionsFarAheadOfPublicationOpenNoLabel(t *testing.T) {
+	window := Window{Configuration: protocol.NewConfiguration(getTestNetwork().Network), ConfiguredLabel: 150, ClosedRound: 147, PublishedRound: 3}
+	if lastLabel := window.PublishedRound + maxUnpublishedLabels; !window.CanStore(lastLabel) || window.CanStore(lastLabel+1) {
+		t.Errorf("expected label %d to be the last that is stored", lastLabel)
+	}
+}

@@ -10,6 +10,10 @@ import (
 // clients whose clocks run ahead.
 const maxEarlyAdmission = 5 * time.Second
 
+// maxUnpublishedLabels bounds the stored batches, and stops new receipts, when rounds are
+// decided faster than they are published.
+const maxUnpublishedLabels = 16
+
 // Window is an immutable snapshot of which labels an operator stores and acks.
 type Window struct {
 	Configuration *protocol.Configuration
@@ -24,7 +28,7 @@ type Window struct {
 
 // CanStore reports whether batches of label are accepted for storage.
 func (w Window) CanStore(label uint64) bool {
-	return label >= getFirstRetainedLabel(w.PublishedRound) && label <= w.ConfiguredLabel &&
+	return label >= getFirstRetainedLabel(w.PublishedRound) && label <= min(w.ConfiguredLabel, w.PublishedRound+maxUnpublishedLabels) &&
 		!w.Configuration.Settings(label).IsAfterFinalRound(label)
 }
 
