@@ -41,11 +41,17 @@ func newDecryption(shared *components, c *chain) *decryption {
 	return d
 }
 
-// requestFiles has requests waiting at the peers for the moment their gates open.
-func (d *decryption) requestFiles() {
+// planBeforeGate has requests waiting at the peers for the moment their gates open. It combines
+// this operator's slice if a quorum of peers has released shares, so that nobody waits for the
+// slowest verifier. That reveals nothing: those peers serve their shares to every operator.
+func (d *decryption) planBeforeGate() {
 	for _, s := range d.slices {
 		if s.getCombiner() != d.env.Self {
 			d.downloads.requestFromProducer(s.getFile(PlaintextFile, s.getCombiner()))
+			continue
+		}
+		if d.selectSharers(s) != 0 {
+			d.planCombination(s, s.getFile(PlaintextFile, d.env.Self))
 			continue
 		}
 		for _, operator := range d.chain.order {
@@ -114,9 +120,7 @@ func (d *decryption) planSlice(s *sliceRun) (File, []roundrecord.CheckShare) {
 		})
 	}
 	combiner, own := s.getCombiner(), s.getFile(PlaintextFile, d.env.Self)
-	if combiner == d.env.Self {
-		d.work.offerFile(own, UrgencyPlaintext, listRosterRing(d.env, d.number)...)
-	} else if !d.work.isHeld(own) {
+	if combiner != d.env.Self && !d.work.isHeld(own) {
 		received := s.getFile(PlaintextFile, combiner)
 		d.downloads.requestFromProducer(received)
 		shares, isWrong := d.planCheck(s, received)

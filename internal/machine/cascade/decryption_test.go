@@ -134,3 +134,36 @@ func TestVerdictOnOtherFilesOpensNoGate(t *testing.T) {
 		t.Errorf("error %v, expected %v", err, gate.ErrUnverified)
 	}
 }
+
+// receiveShares delivers the share records of sharers for s.
+func (r *testRun) receiveShares(s *slice, sharers ...int) {
+	for _, operator := range sharers {
+		share := roundrecord.Share{Round: testRound, Chain: s.chain.id, Slice: s.Slice, Operator: operator, File: getTestHash(ShareFile, operator)}
+		share.Signature = machinetest.Sign(operator, share.Statement())
+		r.receiveRecords(Record{Share: &share})
+	}
+	r.fixture.runJobs()
+}
+
+// newCombinerRound returns an unreleased round with a verified chain, and the slice that operator 1 combines.
+func newCombinerRound() (*testRun, *slice) {
+	r := newDecidedRound(1)
+	r.receiveRecords(newChainRecords(decidedInput, 2, 3, 4, 5, 6, 1).Records...)
+	c := r.log.chains[1]
+	r.work.openFile(c.getFile(ListFile)).hash = c.OutputList
+	r.work.openFile(c.getChainFile(ProofFile, 1)).hash = getTestHash(ProofFile, 1)
+	r.fixture.runJobs()
+	return r, c.slices[5]
+}
+
+func TestCombinerBehindAClosedGateUsesOnlyItsPeersShares(t *testing.T) {
+	r, own := newCombinerRound()
+	if r.receiveShares(own, 2, 3, 4, 5); countJobs[CombineSlice](r.fixture) != 0 {
+		t.Error("the shares of four operators were combined")
+	}
+	r.receiveShares(own, 6)
+	combinationCount, shareCount := countJobs[CombineSlice](r.fixture), countJobs[CreateShare](r.fixture)+countJobs[CreateCheckShare](r.fixture)
+	if combinationCount != 1 || shareCount != 0 {
+		t.Errorf("%d combinations and %d own shares, expected 1 and 0", combinationCount, shareCount)
+	}
+}

@@ -134,10 +134,12 @@ type CreateShare struct {
 	Output File
 }
 
-// CombineSlice verifies a quorum of shares and writes the plaintexts of a slice.
+// CombineSlice verifies a quorum of shares and writes the plaintexts of a slice of List, which
+// is the output of Last. It does not use the key share, and so needs no GatedList.
 type CombineSlice struct {
 	Task
-	List   GatedList
+	Last   roundrecord.Stage
+	List   File
 	Slice  roundrecord.Slice
 	Shares []File
 	Output File

@@ -102,7 +102,7 @@ func (r *round) planChain(c *chain) {
 	}
 	list, err := r.openGate(c)
 	if err != nil {
-		run.decryption.requestFiles()
+		run.decryption.planBeforeGate()
 	} else if output := run.decryption.plan(list, !r.hasOutput); output != nil {
 		r.hasOutput, r.outputRoot = true, output.OutputRoot
 		r.env.Start(*output)

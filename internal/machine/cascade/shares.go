@@ -94,8 +94,12 @@ func (d *decryption) planCombination(s *sliceRun, output File) {
 	}
 	if s.sharers != 0 {
 		d.work.planTask(key, func(t *task) Job {
-			t.inputs, t.outputs = append(slices.Clone(shares), d.list.file), []File{output}
-			return CombineSlice{Task: t.Task, List: d.list, Slice: s.Slice, Shares: shares, Output: output}
+			list := d.chain.getFile(ListFile)
+			t.inputs, t.outputs = append(slices.Clone(shares), list), []File{output}
+			if s.getCombiner() == d.env.Self {
+				d.work.offerFile(output, UrgencyPlaintext, listRosterRing(d.env, d.number)...)
+			}
+			return CombineSlice{Task: t.Task, Last: d.chain.Stage, List: list, Slice: s.Slice, Shares: shares, Output: output}
 		})
 	}
 }

@@ -11,13 +11,13 @@ import (
 )
 
 func (r *round) combineSlice(job cascade.CombineSlice) work {
-	list, files, output := r.openFile(job.List.GetFile()), r.openFiles(job.Shares), r.openFile(job.Output)
+	list, files, output := r.openFile(job.List), r.openFiles(job.Shares), r.openFile(job.Output)
 	return func(ctx context.Context) (cascade.Done, error) {
 		shares := make([]decrypt.Share, len(files))
 		for i, name := range job.Shares {
 			shares[i] = decrypt.Share{Operator: name.Operator, Data: files[i].NewReader(ctx), SkipsProofs: job.SkipsProofs || name.Operator == job.Output.Operator}
 		}
-		if err := r.Committee.CombineSlice(ctx, job.List.GetStage().GetSlice(r.NetworkID, job.Slice), list.columns, shares, output.writer); err != nil {
+		if err := r.Committee.CombineSlice(ctx, job.Last.GetSlice(r.NetworkID, job.Slice), list.columns, shares, output.writer); err != nil {
 			return cascade.Done{}, rejectInvalidShare(err)
 		}
 		return r.finishFiles(ctx, output)

@@ -401,7 +401,7 @@ func (p *process) combineSlice(job cascade.CombineSlice) machine.Result {
 			return cascade.Rejected{Task: job.Task, Operator: share.Operator}
 		}
 	}
-	hash := p.decryptSlice(job.List.GetStage().OutputList, job.Slice)
+	hash := p.decryptSlice(job.Last.OutputList, job.Slice)
 	if p.drawCheat(sendWrongPlaintexts) {
 		hash = p.newHash()
 	}
