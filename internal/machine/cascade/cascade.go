@@ -55,6 +55,8 @@ type host struct {
 	decisions  gate.Decisions
 	topology   topology
 	stragglers stragglers
+	// invalidSharers have sent an invalid share in any round. Their shares are verified before use.
+	invalidSharers machine.OperatorSet
 }
 
 // Cascade schedules the shuffles and the decryption of every unpublished round.

@@ -132,7 +132,14 @@ func (d *decryption) planSlice(s *sliceRun) (File, []roundrecord.CheckShare) {
 	}
 	d.planCombination(s, own)
 	shares, isWrong := d.planCheck(s, own)
-	if isWrong { // Verified shares give the right plaintexts, so this machine has a fault.
+	// Peers that have other plaintexts may never answer the check row of these.
+	isContested := shares == nil && d.work.isHeld(own) &&
+		slices.ContainsFunc(s.checkShares, func(share roundrecord.CheckShare) bool { return share.Plaintexts != d.work.getHash(own) })
+	if s.hasSkippedProofs && (isWrong || isContested) {
+		s.isInDoubt = true
+		d.work.dropFile(own)
+		d.planCombination(s, own)
+	} else if isWrong { // Verified shares give the right plaintexts, so this machine has a fault.
 		d.work.dropFile(own)
 		d.work.delayJobs()
 	}

@@ -167,3 +167,28 @@ func TestCombinerBehindAClosedGateUsesOnlyItsPeersShares(t *testing.T) {
 		t.Errorf("%d combinations and %d own shares, expected 1 and 0", combinationCount, shareCount)
 	}
 }
+
+func TestSharesAreVerifiedOnceTheirPlaintextsAreInDoubt(t *testing.T) {
+	for name, raiseDoubt := range map[string]func(*testRun, *slice){
+		"failed check row": func(r *testRun, own *slice) {
+			r.fixture.HandleResult(Rejected{Task: r.work.taskByKey[taskKey{kind: checkSliceTask, file: own.getFile(PlaintextFile, 1)}].Task})
+		},
+		"answers for other plaintexts": func(r *testRun, own *slice) { r.receiveCheckShares([]*slice{own}, protocol.Hash{99}) },
+	} {
+		r, own := newCombinerRound()
+		r.fixture.Release(testRound)
+		r.receiveShares(own, 2, 3, 4, 5, 6)
+		r.finishTask(combineTask, own.getFile(PlaintextFile, 1), getTestHash(PlaintextFile, 1))
+		raiseDoubt(r, own)
+		r.fixture.runJobs()
+		var skipsProofs []bool
+		for _, job := range r.fixture.jobs {
+			if combination, ok := job.(CombineSlice); ok {
+				skipsProofs = append(skipsProofs, combination.SkipsProofs)
+			}
+		}
+		if !slices.Equal(skipsProofs, []bool{true, false}) {
+			t.Errorf("%s: SkipsProofs was %v, expected true and then false", name, skipsProofs)
+		}
+	}
+}

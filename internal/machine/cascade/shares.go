@@ -16,6 +16,8 @@ type combination struct {
 	// rejectedSharers sent an invalid share. It may be a splice of two valid ones
 	// from before and after a restart, so they are asked again as a last resort.
 	rejectedSharers machine.OperatorSet
+	// hasSkippedProofs is set if the latest combination left the shares to the check row. After isInDoubt, none does.
+	hasSkippedProofs, isInDoubt bool
 }
 
 // spareSharerCount keeps the operator whose gate opens last from delaying other combiners.
@@ -99,7 +101,8 @@ func (d *decryption) planCombination(s *sliceRun, output File) {
 			if s.getCombiner() == d.env.Self {
 				d.work.offerFile(output, UrgencyPlaintext, listRosterRing(d.env, d.number)...)
 			}
-			return CombineSlice{Task: t.Task, Last: d.chain.Stage, List: list, Slice: s.Slice, Shares: shares, Output: output}
+			s.hasSkippedProofs = s.getCombiner() == d.env.Self && !s.isInDoubt && s.sharers&d.invalidSharers == 0
+			return CombineSlice{Task: t.Task, Last: d.chain.Stage, List: list, Slice: s.Slice, Shares: shares, Output: output, SkipsProofs: s.hasSkippedProofs}
 		})
 	}
 }
@@ -139,6 +142,7 @@ func (d *decryption) reviewCombination(s *sliceRun, combining *task) {
 	}
 	if combining.isRejected() {
 		s.rejectedSharers.Add(combining.rejectedOperator)
+		d.invalidSharers.Add(combining.rejectedOperator)
 	}
 	for operator := range s.sharers.All() {
 		if d.hasSharerFailed(s, operator) {

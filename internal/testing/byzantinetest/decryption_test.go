@@ -2,11 +2,13 @@ package byzantinetest
 
 import (
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 
 	"petrel.example/petrel/internal/crypto/cryptotest"
 	"petrel.example/petrel/internal/crypto/elgamal"
+	"petrel.example/petrel/internal/machine"
 	"petrel.example/petrel/internal/machine/cascade"
 	"petrel.example/petrel/internal/testing/testnet"
 	"petrel.example/petrel/protocol"
@@ -18,9 +20,17 @@ var dropCheckShares = newRecordRewriter(func(record cascade.Record) cascade.Reco
 	return record
 })
 
-// closeRoundUntilEvidence holds back the honest check shares until each honest operator has evidence.
-func (c *cluster) closeRoundUntilEvidence() {
-	c.setRewriter(c.honest, dropCheckShares)
+// dropPublicationMessages delays a round after its decryption.
+func dropPublicationMessages(message machine.Message) machine.Message {
+	if strings.HasPrefix(message.MessageKind(), "publish/") {
+		return nil
+	}
+	return message
+}
+
+// closeRoundUntilEvidence passes the honest messages through delayRound until each honest operator has evidence.
+func (c *cluster) closeRoundUntilEvidence(delayRound func(machine.Message) machine.Message) {
+	c.setRewriter(c.honest, delayRound)
 	c.closeRound(1)
 	c.waitForEach(c.honest, "evidence", func(index int) bool { return c.getStatus(index).EvidenceCount > 0 })
 	c.setRewriter(c.honest, nil)
@@ -32,7 +42,8 @@ func TestBadSharesAreReplaced(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			c := startAlternatingCluster(t)
 			c.alterFiles(cascade.ShareFile, alterAt(0, alter))
-			c.closeRoundUntilEvidence()
+			// A combiner finds a bad share once its own plaintexts have failed their check row.
+			c.closeRoundUntilEvidence(dropPublicationMessages)
 			c.expectShufflers(testnet.ListOperators(operatorCount))
 			c.verifyEvidence(protocol.EvidenceBadSliceShare)
 		})
@@ -51,7 +62,7 @@ func TestBadCheckSharesAreReplaced(t *testing.T) {
 		return cascade.Record{CheckShare: &share}
 	}))
 	// The bad shares arrive first, so that every honest operator tries them.
-	c.closeRoundUntilEvidence()
+	c.closeRoundUntilEvidence(dropCheckShares)
 	if decrypters := c.expectShufflers(testnet.ListOperators(operatorCount)).Decrypters; !slices.Equal(decrypters, c.honest) {
 		t.Errorf("decrypters %v, expected %v", decrypters, c.honest)
 	}

@@ -396,12 +396,15 @@ func (p *process) checkEvidence(job cascade.CheckEvidence) machine.Result {
 }
 
 func (p *process) combineSlice(job cascade.CombineSlice) machine.Result {
+	hash := p.decryptSlice(job.Last.OutputList, job.Slice)
 	for _, share := range job.Shares {
-		if p.contents[p.files[share].hash].isInvalid && share.Operator != p.index {
+		if !p.contents[p.files[share].hash].isInvalid || share.Operator == p.index {
+			continue
+		} else if !job.SkipsProofs {
 			return cascade.Rejected{Task: job.Task, Operator: share.Operator}
 		}
+		hash = p.newHash()
 	}
-	hash := p.decryptSlice(job.Last.OutputList, job.Slice)
 	if p.drawCheat(sendWrongPlaintexts) {
 		hash = p.newHash()
 	}
