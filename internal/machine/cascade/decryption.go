@@ -84,7 +84,7 @@ func (d *decryption) plan(list GatedList, needsOutput bool) *SetMix {
 		return nil
 	}
 	// Sorting overlaps the checks. The key ties its result to the plaintexts that it read.
-	sorted := d.work.planTask(taskKey{kind: sortTask, file: File{Scope: sha256.Sum256(hashes)}}, func(t *task) Job {
+	sorted := d.work.planTask(taskKey{kind: sortTask, content: sha256.Sum256(hashes)}, func(t *task) Job {
 		t.inputs = files
 		return SortOutputs{t.Task, files}
 	})
@@ -123,6 +123,11 @@ func (d *decryption) planSlice(s *sliceRun) (File, []roundrecord.CheckShare) {
 	if combiner != d.env.Self && !d.work.isHeld(own) {
 		received := s.getFile(PlaintextFile, combiner)
 		d.downloads.requestFromProducer(received)
+		// A check share needs only the hash of the plaintexts, which the combiner's own one announces.
+		// Only its first hash counts, so that it cannot make this operator reach the record limit.
+		if index := findCheckShare(s.checkShares, combiner); index >= 0 {
+			d.planCheckShare(s, Plaintexts{List: d.list, Slice: s.Slice, Hash: s.checkShares[index].Plaintexts})
+		}
 		shares, isWrong := d.planCheck(s, received)
 		isLost := !d.work.isHeld(received) && d.unreachable.Contains(combiner)
 		s.isTakenOver = s.isTakenOver || isWrong || isLost || d.areCombinersLate
@@ -200,8 +205,8 @@ func (d *decryption) planCheckShare(s *sliceRun, plaintexts Plaintexts) {
 	}) {
 		return
 	}
-	answered := d.work.planTask(taskKey{kind: checkShareTask, file: plaintexts.File}, func(t *task) Job {
-		t.inputs = []File{d.list.file, plaintexts.File}
+	answered := d.work.planTask(taskKey{kind: checkShareTask, file: s.getFile(PlaintextFile, 0), content: plaintexts.Hash}, func(t *task) Job {
+		t.inputs = []File{d.list.file}
 		return CreateCheckShare{t.Task, plaintexts}
 	})
 	if answered.isDone() {

@@ -192,3 +192,23 @@ func TestSharesAreVerifiedOnceTheirPlaintextsAreInDoubt(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyTheFirstAnnouncedHashIsAnsweredAndOnlyThroughTheGate(t *testing.T) {
+	r, own := newCombinerRound()
+	s := own.chain.slices[0]
+	countAnswers := func() int {
+		return len(slices.DeleteFunc(slices.Clone(s.checkShares), func(share roundrecord.CheckShare) bool {
+			return share.Operator != 1 || share.Plaintexts[0] != 99
+		}))
+	}
+	for i := range byte(10) {
+		r.receiveCheckShares([]*slice{s}, protocol.Hash{99, i})
+	}
+	if count := countAnswers(); count != 0 {
+		t.Errorf("%d answers before the release, expected 0", count)
+	}
+	r.fixture.Release(testRound)
+	if r.passChecks(); countAnswers() != 1 {
+		t.Errorf("%d answers to ten announced hashes, expected 1", countAnswers())
+	}
+}

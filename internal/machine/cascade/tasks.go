@@ -6,6 +6,7 @@ import (
 
 	"petrel.example/petrel/internal/machine"
 	"petrel.example/petrel/internal/roundrecord"
+	"petrel.example/petrel/protocol"
 )
 
 const (
@@ -36,8 +37,9 @@ const (
 
 // taskKey says what a job is for. At most one job exists for a key.
 type taskKey struct {
-	kind taskKind
-	file File
+	kind    taskKind
+	file    File
+	content protocol.Hash // Of the plaintexts that the job is for.
 	// operators are those whose shares a check uses, or whom evidence accuses.
 	operators machine.OperatorSet
 }

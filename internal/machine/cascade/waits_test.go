@@ -71,7 +71,7 @@ func TestNothingRefillsABudget(t *testing.T) {
 	r.fixture.HandleMessage(7, Status{Round: testRound, Complaint: r.attempt.last.id})
 	list := r.attempt.lists[5]
 	r.finishTask(fetchTask, list, getTestHash(ListFile, 6))
-	r.fixture.HandleResult(Done{Task: r.work.taskByKey[taskKey{evidenceTask, list, newOperatorSet(6)}].Task})
+	r.fixture.HandleResult(Done{Task: r.work.taskByKey[taskKey{kind: evidenceTask, file: list, operators: newOperatorSet(6)}].Task})
 	r.runFor(r.timing.getBudget() * 2 / 5)
 	r.receiveRecords(signAccusation(9, 9))
 	if r.runFor(r.timing.getBudget() / 5); r.hasAccused(7) {
