@@ -23,7 +23,7 @@ type attempt struct {
 
 // getChain returns the attempt's chain once all its stages are signed, and otherwise nil.
 func (a *attempt) getChain() *chain {
-	if len(a.last.getLineage()) < len(a.order) {
+	if a.last == nil || a.last.Position < len(a.order) {
 		return nil
 	}
 	return a.last.chain
@@ -44,6 +44,9 @@ func (r *round) updateAttempt() {
 	var scopes []protocol.Hash
 	for _, list := range a.lists {
 		scopes = append(scopes, list.Scope)
+	}
+	if previous := r.attempt.getChain(); previous != nil && !r.isViable(previous) {
+		r.openRun(previous).isAbandoned = true
 	}
 	for _, c := range r.log.chains {
 		if r.isViable(c) || c.path == a.lists[len(a.order)].Scope {

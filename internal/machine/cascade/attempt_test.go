@@ -169,3 +169,13 @@ func TestLeaderCanChangeTheRingOnlyByLeavingIt(t *testing.T) {
 		t.Error("a leader that started the roster's ring and then signed another was not accused")
 	}
 }
+
+func TestProofAfterAnExclusionRevivesNoChain(t *testing.T) {
+	r, records := newOpenedRound(1), newChainRecords(decidedInput, rosterOrder[:8]...).Records
+	r.receiveRecords(append(slices.Clone(records[:len(records)-1]), signAccusation(1, 1))...)
+	abandoned := r.attempt.getChain()
+	r.receiveRecords(signAccusation(9, 9))
+	if r.receiveRecords(records...); r.getSource(abandoned.getChainFile(ProofFile, 2)) != 0 {
+		t.Error("a deleted file of the abandoned chain is fetched again")
+	}
+}

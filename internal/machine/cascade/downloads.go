@@ -16,6 +16,7 @@ type download struct {
 	// first, and may still be receiving the file itself.
 	origin, relay int
 	isPrivate     bool // No other operator fetches the file.
+	isOptional    bool // The current attempt does not need it.
 }
 
 // supply says where the bytes of a file came from.
@@ -75,7 +76,8 @@ func (l *downloader) planFetches(peers []int) (hasDroppedFile bool) {
 		if !hasHashMismatch && (!state.hash.IsZero() || state.writer != nil && state.writer.key.kind != fetchTask) {
 			continue
 		}
-		request := sources.Request{Hash: d.hash, Origin: d.origin, Relay: d.relay, Holders: l.statuses.listHolders(d.hash, peers), IsBroadcast: !d.isPrivate}
+		request := sources.Request{Hash: d.hash, Origin: d.origin, Relay: d.relay, Holders: l.statuses.listHolders(d.hash, peers),
+			IsBroadcast: !d.isPrivate, IsOptional: d.isOptional}
 		if hasHashMismatch {
 			l.selector.ObserveMismatch(d.file, request, state.supply.classify(d.hash))
 			l.work.dropFile(d.file)

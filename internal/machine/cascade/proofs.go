@@ -12,8 +12,10 @@ import (
 // chainRun is how far this operator has come with a chain.
 type chainRun struct {
 	isRejected bool
-	verified   *gate.VerifiedChain // Nil until all proofs have been verified.
-	decryption *decryption
+	// isAbandoned is set once the chain's files are deleted. A late proof must not make everybody fetch them again.
+	isAbandoned bool
+	verified    *gate.VerifiedChain // Nil until all proofs have been verified.
+	decryption  *decryption
 }
 
 func (r *round) openRun(c *chain) *chainRun {
@@ -31,7 +33,8 @@ func (r *round) isViable(c *chain) bool {
 			return false
 		}
 	}
-	return !r.openRun(c).isRejected && c.InputRoot == r.input.InputRoot && c.RowCount == r.input.RowCount && c.lineage[0].InputList == r.input.List
+	run := r.openRun(c)
+	return !run.isRejected && !run.isAbandoned && c.InputRoot == r.input.InputRoot && c.RowCount == r.input.RowCount && c.lineage[0].InputList == r.input.List
 }
 
 // listHeldProvers returns the shufflers of c all of whose files are held.
@@ -81,10 +84,14 @@ func (r *round) planOwnProof(c *chain, own *stage) {
 
 // planChain fetches and verifies c, and decrypts it once its gate is open.
 func (r *round) planChain(c *chain) {
-	isListHeld, heldProvers := r.downloads.request(r.getLastListDownload(c)) == sources.Held, r.listHeldProvers(c)
+	requestFile := func(d download) sources.State {
+		d.isOptional = c != r.attempt.getChain()
+		return r.downloads.request(d)
+	}
+	isListHeld, heldProvers := requestFile(r.getLastListDownload(c)) == sources.Held, r.listHeldProvers(c)
 	for index, s := range c.lineage {
 		for _, d := range c.listProofFiles(index) {
-			if r.downloads.request(d); d.file.Kind == ColumnBFile {
+			if requestFile(d); d.file.Kind == ColumnBFile {
 				r.work.planPreload(d.file)
 			}
 		}

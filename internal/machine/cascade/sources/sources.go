@@ -39,13 +39,18 @@ type Timing struct {
 
 // Request says where a file can be had.
 type Request struct {
-	// Hash comes from a signed record. While it is zero, the file is not due, and no source is timed.
+	// Hash comes from a signed record, and is zero until then.
 	Hash protocol.Hash
 	// Origin must serve the file. Relay, if not 0, is asked first, and may still be receiving it.
 	Origin, Relay int
 	Holders       []int // The peers that say they have the file, in order of preference.
 	IsBroadcast   bool  // All operators fetch the file.
+	// IsOptional is set if the round can finish without the file. Honest peers may then have deleted it.
+	IsOptional bool
 }
+
+// isDue reports whether the sources of the file are timed.
+func (r Request) isDue() bool { return !r.Hash.IsZero() && !r.IsOptional }
 
 type download struct {
 	Request
@@ -171,7 +176,7 @@ func (s *Selector[File]) ObserveProgress(file File, fraction float64) {
 // the file is due, that is no fault: an honest shuffler replaces its list if its input changes.
 func (s *Selector[File]) ObserveError(file File, request Request) {
 	d := s.updateDownload(file, request)
-	if d.retryAt = s.now + retryDelay; !d.Hash.IsZero() {
+	if d.retryAt = s.now + retryDelay; d.isDue() {
 		s.addDelay(d, s.timing.Stall)
 	}
 }
@@ -234,7 +239,7 @@ func (s *Selector[File]) GetFailedPeers() machine.OperatorSet {
 
 func (s *Selector[File]) isSourceBehind(d *download) bool {
 	isQueued := d.IsBroadcast && (d.source == d.Origin || d.source == d.Relay)
-	return d.source != 0 && !d.Hash.IsZero() && s.isBehind(d, d.assignedAt, isQueued)
+	return d.source != 0 && d.isDue() && s.isBehind(d, d.assignedAt, isQueued)
 }
 
 // isBehind compares the progress of d with the schedule that begins at start.
