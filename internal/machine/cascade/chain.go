@@ -84,6 +84,8 @@ func (c *chain) getChainFile(kind FileKind, operator int) File {
 	return File{Kind: kind, RowCount: c.RowCount, Scope: c.id, Operator: operator}
 }
 
+func (c *chain) getHintFile() File { return c.getChainFile(HintFile, c.order[0]) }
+
 func (c *chain) findSlice(rows roundrecord.Slice) *slice {
 	if index := slices.IndexFunc(c.slices, func(s *slice) bool { return s.Slice == rows }); index >= 0 {
 		return c.slices[index]

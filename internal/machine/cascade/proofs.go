@@ -69,6 +69,10 @@ func (r *round) planOwnProof(c *chain, own *stage) {
 			job.ColumnB = files[1].file
 			t.outputs = append(t.outputs, job.ColumnB)
 		}
+		if own.Position == 1 {
+			job.Hint = c.getHintFile()
+			t.outputs = append(t.outputs, job.Hint)
+		}
 		for _, file := range t.outputs {
 			r.work.offerFile(file, UrgencyProof, r.attempt.predecessors...)
 		}
@@ -100,6 +104,9 @@ func (r *round) planChain(c *chain) {
 		}
 	}
 	run := r.openRun(c)
+	if run.verified == nil && !run.isRejected { // Nobody waits for the hint, and nobody is blamed for it.
+		r.downloads.requestFromProducer(c.getHintFile())
+	}
 	if !isListHeld || run.isRejected {
 		return
 	}
@@ -134,7 +141,7 @@ func (r *round) openGate(c *chain) (GatedList, error) {
 func (r *round) planVerification(c *chain, heldProvers machine.OperatorSet) {
 	t := r.work.planTask(taskKey{kind: verifyTask, file: c.getChainFile(ProofFile, 0)}, func(t *task) Job {
 		t.inputs = []File{r.getInputFile(), c.getFile(ListFile)}
-		return VerifyChain{Task: t.Task, Last: c.Stage, FirstList: t.inputs[0], LastList: t.inputs[1]}
+		return VerifyChain{Task: t.Task, Last: c.Stage, FirstList: t.inputs[0], LastList: t.inputs[1], Hint: c.getHintFile()}
 	})
 	if r.openRun(c).isRejected = t.isRejected(); t.isDone() {
 		r.acceptVerdict(c, t)

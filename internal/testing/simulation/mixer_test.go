@@ -352,6 +352,9 @@ func (p *process) proveShuffle(job cascade.Prove) machine.Result {
 		p.writeFile(job.ColumnB, done.Output.B)
 	}
 	done.Hashes = []protocol.Hash{p.writeFile(job.Proof, p.createContent(content{isInvalid: isInvalid, prover: p})), done.Output.B}
+	if job.Position == 1 {
+		done.Hashes = append(done.Hashes, p.writeFile(job.Hint, p.newHash()))
+	}
 	return done
 }
 
