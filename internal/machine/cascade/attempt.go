@@ -141,11 +141,15 @@ func (r *round) planOwnStage() {
 func (r *round) planOwnInput(input File, parent *stage) bool {
 	d := download{file: input, origin: input.Operator, isPrivate: true}
 	if parent != nil {
-		if d.hash = parent.OutputList; r.work.getHash(input) != d.hash && r.downloads.selector.GetFailedPeers().Contains(d.origin) {
+		failed := r.downloads.selector.GetFailedPeers()
+		if d.hash = parent.OutputList; r.work.getHash(input) != d.hash && failed.Contains(d.origin) {
 			r.statuses.complaint = parent.id
 		}
 		if r.statuses.complaint == parent.id {
-			d.relay, d.isPrivate = r.findRelay(0, d.origin), false
+			// Once a peer has the list, it charges this operator, whose budget has no turn for a relay.
+			if d.isPrivate = false; newOperatorSet(r.statuses.listHolders(d.hash, r.attempt.predecessors)...)&^failed == 0 {
+				d.relay = r.findRelay(0, d.origin)
+			}
 		}
 	}
 	return r.downloads.request(d) == sources.Held

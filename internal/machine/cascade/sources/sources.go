@@ -56,17 +56,27 @@ type download struct {
 	Request
 	isRequested bool // Since the last Prune.
 	isWrong     bool
-	dueAt       time.Duration
+	due         start   // Of the schedule of the whole file.
 	fraction    float64 // Of the file that is held.
 
-	source     int
-	assignedAt time.Duration // The start of the source's schedule.
-	retryAt    time.Duration
+	source   int
+	assigned start // Of the source's schedule.
+	retryAt  time.Duration
 }
 
-// isRelayed reports whether a delay of the source may be that of any operator before it on the ring.
-func (d *download) isRelayed() bool {
-	return d.source != d.Origin && !slices.Contains(d.Holders, d.source)
+// start is the beginning of a schedule, which covers what was missing then.
+type start struct {
+	time     time.Duration
+	fraction float64
+}
+
+func (d *download) usesRelay() bool {
+	return d.source != 0 && d.source == d.Relay && d.source != d.Origin
+}
+
+// isChargedToSource is false for a relay that lacks the file, since any operator before it can be the cause.
+func (d *download) isChargedToSource() bool {
+	return d.source == d.Origin || slices.Contains(d.Holders, d.source)
 }
 
 // Selector chooses the sources of one round's files.
@@ -92,9 +102,13 @@ func (s *Selector[File]) Advance(now time.Duration, timing Timing, unreachable m
 	var lateSources machine.OperatorSet
 	lateRelay := 0
 	for _, d := range s.downloads {
-		if isBehind := s.isSourceBehind(d); isBehind && d.isRelayed() {
+		if !s.isSourceBehind(d) {
+			continue
+		}
+		if d.usesRelay() {
 			lateRelay = max(lateRelay, d.source)
-		} else if isBehind {
+		}
+		if d.isChargedToSource() {
 			lateSources.Add(d.source)
 		}
 	}
@@ -130,7 +144,7 @@ func (s *Selector[File]) ChooseSource(file File, request Request) int {
 	best := slices.MinFunc(candidates, func(a, b int) int { return cmp.Compare(s.getRank(a), s.getRank(b)) })
 	// If all sources are slow, the factor 2 lengthens their turns until one suffices.
 	if !slices.Contains(candidates, d.source) || s.delays[d.source] >= 2*s.getRank(best)+s.timing.Stall {
-		d.source, d.assignedAt = best, s.now
+		d.source, d.assigned = best, start{s.now, d.fraction}
 	}
 	return d.source
 }
@@ -150,7 +164,7 @@ func (s *Selector[File]) updateDownload(file File, request Request) *download {
 		s.downloads[file] = d
 	}
 	if d.Hash != request.Hash || d.Origin != request.Origin {
-		d.dueAt, d.assignedAt, d.isWrong = s.now, s.now, false
+		d.due, d.assigned, d.isWrong = start{time: s.now}, start{time: s.now}, false
 	}
 	d.Request, d.isRequested = request, true
 	return d
@@ -195,19 +209,20 @@ const (
 func (s *Selector[File]) ObserveMismatch(file File, request Request, supply Supply) {
 	d := s.updateDownload(file, request)
 	if supply != SeveralSources {
-		s.addDelay(d, s.now-d.assignedAt)
+		s.addDelay(d, s.now-d.assigned.time)
 	}
 	if supply == AfterSignature {
 		s.addDelay(d, s.timing.Stall)
 		d.isWrong, d.retryAt = d.isWrong || d.source == d.Origin, s.now+retryDelay
 	}
-	d.fraction, d.assignedAt = 0, s.now
+	d.fraction, d.assigned = 0, start{time: s.now}
 }
 
 func (s *Selector[File]) addDelay(d *download, delay time.Duration) {
-	if !d.isRelayed() {
+	if d.isChargedToSource() {
 		s.delays[d.source] += delay
-	} else if d.source != 0 {
+	}
+	if d.usesRelay() {
 		s.relayDelay, s.delayedRelay = s.relayDelay+delay, d.source
 	}
 }
@@ -220,7 +235,7 @@ func (s *Selector[File]) GetState(file File, hash protocol.Hash, origin int) Sta
 		return Pending
 	case d.isWrong:
 		return Wrong
-	case d.source == origin && s.isSourceBehind(d), s.GetFailedPeers().Contains(origin) && s.isBehind(d, d.dueAt, d.IsBroadcast):
+	case d.source == origin && s.isSourceBehind(d), s.GetFailedPeers().Contains(origin) && s.isBehind(d, d.due, d.IsBroadcast):
 		return Overdue
 	}
 	return Pending
@@ -239,13 +254,15 @@ func (s *Selector[File]) GetFailedPeers() machine.OperatorSet {
 
 func (s *Selector[File]) isSourceBehind(d *download) bool {
 	isQueued := d.IsBroadcast && (d.source == d.Origin || d.source == d.Relay)
-	return d.source != 0 && d.isDue() && s.isBehind(d, d.assignedAt, isQueued)
+	return d.source != 0 && d.isDue() && s.isBehind(d, d.assigned, isQueued)
 }
 
-// isBehind compares the progress of d with the schedule that begins at start.
-func (s *Selector[File]) isBehind(d *download, start time.Duration, isQueued bool) bool {
+// isBehind compares the progress of d with the schedule that begins at from.
+func (s *Selector[File]) isBehind(d *download, from start, isQueued bool) bool {
+	missing := 1 - from.fraction
+	allowed := max(d.fraction-from.fraction, missing/2) * float64(s.timing.Transfer)
 	if isQueued {
-		start += s.timing.Queue
+		allowed += missing * float64(s.timing.Queue)
 	}
-	return s.now > start+time.Duration(max(d.fraction, 0.5)*float64(s.timing.Transfer))
+	return s.now > from.time+time.Duration(allowed)
 }

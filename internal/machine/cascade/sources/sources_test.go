@@ -96,3 +96,14 @@ func TestOnlySignedContentFromTheOriginIsWrong(t *testing.T) {
 		}
 	}
 }
+
+func TestNextSourceGetsOnlyTheTimeForTheRest(t *testing.T) {
+	f := newFixture()
+	for f.ChooseSource("list", signedRequest) != 4 {
+		f.ObserveProgress("list", 0.99)
+		f.Advance(f.now+timeStep, testTiming, 0)
+	}
+	if limit := testTiming.Transfer + 2*testTiming.Stall + 10*timeStep; f.now > limit {
+		t.Errorf("two sources withheld the last byte for %v, expected at most %v", f.now, limit)
+	}
+}
