@@ -198,8 +198,7 @@ type DropFile struct {
 // Precompute prepares shuffle secrets for RowCount rows. It has no result.
 type Precompute struct{ RowCount int }
 
-// WarmUp prepares connections for a round. Lists will come from Peers[0], and
-// smaller files from all. It has no result.
+// WarmUp prepares the connections for lists from each of Peers in turn. It has no result.
 type WarmUp struct{ Peers []int }
 
 // Probe downloads Size bytes of padding from Peer while it uploads UploadSize bytes

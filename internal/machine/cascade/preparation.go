@@ -68,15 +68,24 @@ func (c *Cascade) prepareCutoff() {
 		if isSlow { // One sample can be disturbed.
 			c.env.Start(measurement)
 		}
-		c.warmUpPredecessor(open)
+		c.warmUpPredecessors(open)
 	}
 }
 
-// warmUpPredecessor prepares the connections on which lists will arrive. A slow link needs no warm-up.
-func (c *Cascade) warmUpPredecessor(round uint64) {
-	peers := listPredecessors(c.topology.listShortRing(round), c.env.Self)
-	peers = slices.DeleteFunc(peers, func(peer int) bool { return c.peers.IsSuspected(peer) || c.IsStraggler(peer) })
-	if len(peers) > 0 && c.stragglers.probes.linkRate > defaultLinkRate {
-		c.env.Start(WarmUp{peers[:1]})
+// warmUpPredecessors prepares the connections on which lists will arrive, also after one exclusion.
+// A slow link needs no warm-up.
+func (c *Cascade) warmUpPredecessors(round uint64) {
+	listSenders := func(ring []int, count int) []int {
+		peers := slices.DeleteFunc(listPredecessors(ring, c.env.Self), func(peer int) bool { return c.peers.IsSuspected(peer) || c.IsStraggler(peer) })
+		return peers[:min(count, len(peers))]
+	}
+	var peers []int
+	for _, peer := range slices.Concat(listSenders(c.topology.listShortRing(round), 2), listSenders(listRosterRing(c.env, round), 1)) {
+		if len(peers) == 0 || !slices.Contains(peers, peer) && c.topology.getRoundTrip(c.env.Self, peer) > roundTripTolerance {
+			peers = append(peers, peer)
+		}
+	}
+	if c.stragglers.probes.linkRate > defaultLinkRate {
+		c.env.Start(WarmUp{peers})
 	}
 }

@@ -3,12 +3,10 @@ package bulk
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"net/http"
 	"strconv"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -16,11 +14,9 @@ import (
 
 const (
 	// warmUpSize takes a connection through TCP's slow start.
-	warmUpSize = 2 << 20
+	warmUpSize = 4 << 20
 	// warmUpTimeout ends a warm-up on a slow link, which needs none, before the cutoff.
 	warmUpTimeout = 2 * time.Second
-	// After a timeout, this many warm-ups are left out: on a slow link they only delay receipts.
-	warmUpBackoffCount = 10
 )
 
 // paddingName stands for as many zeros as a request asks for. They warm up or measure a connection.
@@ -53,23 +49,17 @@ type DuplexClient interface {
 
 // PaddingClient exchanges zeros with peers, to warm up or to measure the connections.
 type PaddingClient struct {
-	Client             DuplexClient
-	skippedWarmUpCount atomic.Int64 // The warm-ups still to leave out.
+	Client DuplexClient
 }
 
-// WarmUp prepares the SingleSourceConnections to peers[0], and then the MultiSourceConnections to
-// all peers. BBR paces a connection at the rate that it has last seen, and raises that only slowly.
-// After a failure, the next downloads start cold.
+// WarmUp prepares the SingleSourceConnections to each of peers. It gives each the link to itself,
+// because BBR paces a connection at the rate that it has last seen, and raises that only slowly.
 func (c *PaddingClient) WarmUp(ctx context.Context, peers []int) {
-	if len(peers) == 0 || c.skippedWarmUpCount.Add(-1) >= 0 {
-		return
-	}
 	ctx, cancel := context.WithTimeout(ctx, warmUpTimeout)
 	defer cancel()
-	if errors.Is(c.receivePadding(ctx, peers[:1], SingleSourceConnections, 2*warmUpSize), context.DeadlineExceeded) {
-		c.skippedWarmUpCount.Store(warmUpBackoffCount)
+	for _, peer := range peers {
+		c.receivePadding(ctx, peer, SingleSourceConnections, warmUpSize) // After a failure, the next download starts cold.
 	}
-	c.receivePadding(ctx, peers[1:], MultiSourceConnections, warmUpSize)
 }
 
 // Probe downloads downloadSize bytes from peer, and at the same time uploads uploadSize bytes to it.
@@ -86,7 +76,7 @@ func (c *PaddingClient) Probe(ctx context.Context, peer int, downloadSize, uploa
 			return response.Body.Close()
 		})
 	}
-	return cmp.Or(c.receivePadding(ctx, []int{peer}, connections, downloadSize/int64(connections.Count)), uploads.Wait())
+	return cmp.Or(c.receivePadding(ctx, peer, connections, downloadSize/int64(connections.Count)), uploads.Wait())
 }
 
 type zeroReader struct{}
@@ -96,21 +86,19 @@ func (zeroReader) Read(buffer []byte) (int, error) {
 	return len(buffer), nil
 }
 
-// receivePadding downloads size bytes on each of connections to each of peers.
-func (c *PaddingClient) receivePadding(ctx context.Context, peers []int, connections ConnectionRange, size int64) error {
+// receivePadding downloads size bytes on each of connections to peer.
+func (c *PaddingClient) receivePadding(ctx context.Context, peer int, connections ConnectionRange, size int64) error {
 	var requests errgroup.Group
-	for _, peer := range peers {
-		for i := range connections.Count {
-			requests.Go(func() error {
-				response, err := c.Client.Get(ctx, peer, connections.First+i, fmt.Sprintf("%s?%d", paddingName.FormatPath(), size))
-				if err != nil {
-					return err
-				}
-				defer response.Body.Close()
-				_, err = io.CopyN(io.Discard, response.Body, size)
+	for i := range connections.Count {
+		requests.Go(func() error {
+			response, err := c.Client.Get(ctx, peer, connections.First+i, fmt.Sprintf("%s?%d", paddingName.FormatPath(), size))
+			if err != nil {
 				return err
-			})
-		}
+			}
+			defer response.Body.Close()
+			_, err = io.CopyN(io.Discard, response.Body, size)
+			return err
+		})
 	}
 	return requests.Wait()
 }
