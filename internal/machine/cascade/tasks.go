@@ -88,8 +88,8 @@ type workspace struct {
 	offers         map[Offer]bool
 	filesCheckedAt progressTime
 
-	// longestJob is this machine's time for a shuffle or a proof. No peer influences it.
-	longestJob time.Duration
+	// shuffleTime and proofTime are this machine's times for that work. No peer influences them.
+	shuffleTime, proofTime time.Duration
 	// cheaters are the shufflers against which a job has found evidence.
 	cheaters machine.OperatorSet
 }
@@ -182,7 +182,7 @@ func (w *workspace) handleResult(result taskResult) (hasDamagedFiles bool) {
 	}
 	switch result := result.(type) {
 	case Done:
-		w.longestJob = max(w.longestJob, decodesPerStep*result.DecodeTime)
+		w.shuffleTime = max(w.shuffleTime, decodesPerStep*result.DecodeTime)
 		t.state, t.Done = taskDone, result
 		w.releaseOutputs(t)
 		for i, file := range t.outputs {
@@ -208,11 +208,15 @@ func (w *workspace) handleResult(result taskResult) (hasDamagedFiles bool) {
 	return false
 }
 
-// observeJobDurations extends longestJob while local jobs are slow.
+// observeJobDurations extends shuffleTime and proofTime while local jobs are slow.
 func (w *workspace) observeJobDurations() {
 	for _, t := range w.tasks {
-		if t.state == taskRunning && (t.key.kind == proveTask || t.key.kind == preloadTask && t.key.file.Operator == 0) {
-			w.longestJob = max(w.longestJob, w.env.Uptime-t.startedAt)
+		switch elapsed := w.env.Uptime - t.startedAt; {
+		case t.state != taskRunning:
+		case t.key.kind == proveTask:
+			w.proofTime = max(w.proofTime, elapsed)
+		case t.key.kind == preloadTask && t.key.file.Operator == 0:
+			w.shuffleTime = max(w.shuffleTime, elapsed)
 		}
 	}
 }

@@ -10,13 +10,15 @@ const (
 	// The stall timeout and the shortest step are these fractions of the failure detector's timeout.
 	stallDivisor   = 4
 	minStepDivisor = 6
+	// proofStepCount is the time for a proof, which shares the cores with the verification.
+	proofStepCount = 2
 	// minBudgetTurnCount keeps the budgets of a small roster long enough for a busy machine.
 	minBudgetTurnCount = 5
 )
 
 // timing holds the two durations from which every wait of a round is derived.
 type timing struct {
-	// step is the time for one list to cross a link, or for one shuffle or proof, whichever is longer.
+	// step is the time for one list to cross a link, or for one shuffle, whichever is longer.
 	step time.Duration
 	// stall is the total delay after which a source of downloads is replaced.
 	stall         time.Duration
@@ -38,12 +40,12 @@ func (t timing) getQueueTime() time.Duration { return time.Duration(t.maxFaultCo
 // network gets long waits, and no minority can extend them.
 func (r *round) updateTiming() {
 	timeout, growth := max(r.peers.GetTimeout(), r.env.Network.MaxMessageDelay), time.Duration(r.exclusions.epoch+1)
-	step := max(timeout/minStepDivisor, r.stragglers.probes.getListTime(r.input.RowCount), r.work.longestJob)
+	step := max(timeout/minStepDivisor, r.stragglers.probes.getListTime(r.input.RowCount), r.work.shuffleTime, r.work.proofTime/proofStepCount)
 	r.timing = timing{step: growth * step, stall: growth * timeout / stallDivisor, maxFaultCount: getMaxFaultCount(r.env)}
 
 	// A restart repeats the round's work, so a large round cannot afford the detector's whole timeout.
 	r.unreachable = selectOperators(r.env, func(operator int) bool {
-		return r.peers.IsSuspected(operator) || operator != r.env.Self && r.peers.GetIdleTime(operator) > max(2*r.timing.stall, r.timing.step)
+		return r.peers.IsSuspected(operator) || operator != r.env.Self && r.peers.GetIdleTime(operator) > max(2*r.timing.stall, r.timing.step/2)
 	})
 	if r.input.RowCount < minProbedRowCount || r.unreachable.Len() > r.timing.maxFaultCount {
 		r.unreachable = selectOperators(r.env, r.peers.IsSuspected)

@@ -56,7 +56,7 @@ func (r *round) awaitProofs(c *chain) {
 			r.budgets.awaitOverdueWork(s.Operator)
 		}
 		if c.proofs[index] == nil {
-			r.budgets.awaitWork(s.Operator, c.id, r.timing.step)
+			r.budgets.awaitWork(s.Operator, c.id, proofStepCount*r.timing.step)
 		}
 		for _, d := range c.listProofFiles(index) {
 			r.awaitFile(d)
