@@ -162,7 +162,7 @@ func (c *Cascade) HandleMessage(sender int, message machine.Message) {
 	case ClockOffsets:
 		c.topology.setOffsets(sender, message.Offsets)
 	case Status:
-		c.stragglers.setRowDecodeTime(sender, message.RowDecodeTime)
+		c.stragglers.setSpeed(sender, message.Speed)
 		if r := c.findRound(message.Round); r != nil && r.statuses.handleStatus(sender, message, r.log) {
 			c.plan()
 		}
@@ -173,10 +173,11 @@ func (c *Cascade) HandleMessage(sender int, message machine.Message) {
 func (c *Cascade) HandleResult(result machine.Result) {
 	switch result := result.(type) {
 	case ProbeEnded:
-		c.stragglers.probes.handleResult(result)
+		if receiveTime := c.stragglers.probes.handleResult(result); receiveTime > 0 {
+			c.stragglers.reportSpeed(Speed{ReceiveTime: receiveTime})
+		}
 	case SpeedMeasured:
-		c.stragglers.setRowDecodeTime(c.env.Self, result.RowDecodeTime)
-		c.env.Broadcast(Status{RowDecodeTime: result.RowDecodeTime})
+		c.stragglers.reportSpeed(Speed{DecodeTime: result.RowDecodeTime})
 	case Progress:
 		if r := c.findRound(result.Task.Round); r != nil {
 			r.downloads.observeProgress(result)

@@ -61,8 +61,13 @@ func (c *Cascade) prepareCutoff() {
 	if takeStep(&p.measuredRound, speedLead, minSpeedLead, isSlow) {
 		c.env.Start(measurement)
 	}
-	if takeStep(&p.probedRound, probeLead, minProbeLead, c.stragglers.probes.slowPeers != 0) {
-		c.stragglers.probes.start(rowCount, isUseful && remaining > minProbeLead)
+	hasSlowDownlink := c.stragglers.hasSlowDownlink(c.env.Self, rowCount)
+	if takeStep(&p.probedRound, probeLead, minProbeLead, hasSlowDownlink || c.stragglers.probes.slowPeers != 0) {
+		if hasSlowDownlink {
+			c.stragglers.probes.start(max(rowCount, minProbedRowCount), true)
+		} else {
+			c.stragglers.probes.start(rowCount, isUseful && remaining > minProbeLead)
+		}
 	}
 	if takeStep(&p.warmedRound, warmUpLead, minWarmUpLead, false) {
 		if isSlow { // One sample can be disturbed.

@@ -1,6 +1,7 @@
 package cascade
 
 import (
+	"cmp"
 	"time"
 
 	"petrel.example/petrel/internal/machine"
@@ -16,8 +17,9 @@ const (
 	// On a slow link, the probes shrink until they need probeDuration together.
 	probeDuration = probeTimeout / 3
 
-	// Rates are in bytes a second. A list may cross a link at half of the probed rate.
-	defaultLinkRate = 170e6 / 8
+	// Rates are in bytes a second. A list may cross a link at minRateFraction of the probed rate.
+	minRateFraction = 2.0 / 3
+	defaultLinkRate = 128e6 / 8
 	maxLinkRate     = 1e9 / 8
 )
 
@@ -37,15 +39,15 @@ type probeRun struct {
 	startedAt          time.Duration
 	size               int64
 	pending, completed machine.OperatorSet
-	// A small probe says nothing about the rate, and one beside a running round nothing against a peer.
-	measuresRate, judgesPeers bool
-	quorumTime                time.Duration
-	rate                      float64
-	batchSizes                map[int]int64 // By sender: the bytes that arrived beside the probes.
+	// A small probe says nothing about the rate, and one beside a running round nothing against an operator.
+	measuresRate, isConclusive bool
+	quorumTime                 time.Duration
+	rate                       float64
+	batchSizes                 map[int]int64 // By sender: the bytes that arrived beside the probes.
 }
 
 // start probes all peers with their part of a round of rowCount rows, and the slow ones in both directions.
-func (p *linkProbes) start(rowCount int, judgesPeers bool) {
+func (p *linkProbes) start(rowCount int, isConclusive bool) {
 	if p.running.pending != 0 {
 		return
 	}
@@ -54,7 +56,7 @@ func (p *linkProbes) start(rowCount int, judgesPeers bool) {
 		size = min(size, int64(p.linkRate*probeDuration.Seconds())/int64(p.env.OperatorCount()-1))
 	}
 	isLarge := rowCount >= minProbedRowCount
-	p.running = probeRun{startedAt: p.env.Uptime, size: size, measuresRate: isLarge, judgesPeers: isLarge && judgesPeers, batchSizes: map[int]int64{},
+	p.running = probeRun{startedAt: p.env.Uptime, size: size, measuresRate: isLarge, isConclusive: isLarge && isConclusive, batchSizes: map[int]int64{},
 		pending: selectOperators(p.env, func(operator int) bool { return operator != p.env.Self })}
 	for peer := range p.running.pending.All() {
 		job := Probe{Peer: peer, Size: size, Timeout: probeTimeout}
@@ -71,29 +73,34 @@ func (p *linkProbes) measureUnknownRate(rowCount int) {
 	}
 }
 
-func (p *linkProbes) handleResult(result ProbeEnded) {
-	run, elapsed := &p.running, max(p.env.Uptime-p.running.startedAt, time.Millisecond)
-	run.pending.Remove(result.Peer)
-	if result.IsComplete {
-		run.completed.Add(result.Peer)
-		if count := run.completed.Len(); count+1 >= p.env.Quorum() {
-			run.rate = max(run.rate, float64(int64(count)*run.size)/elapsed.Seconds())
-			if run.quorumTime == 0 {
-				run.quorumTime = elapsed
-			}
-		}
-	}
+// handleResult returns Speed.ReceiveTime at the end of a run before a large round, and otherwise 0.
+func (p *linkProbes) handleResult(result ProbeEnded) time.Duration {
+	run := &p.running
+	run.addResult(result, max(p.env.Uptime-run.startedAt, time.Millisecond), p.env.Quorum()-1)
 	if run.hasPassed(result.Peer) {
 		p.slowPeers.Remove(result.Peer)
-	}
-	if run.pending == 0 && run.rate == 0 && elapsed > probeTimeout/2 {
-		run.rate = float64(int64(p.env.Quorum()-1)*run.size) / probeTimeout.Seconds() // A quorum did not reach this.
 	}
 	if run.measuresRate && run.rate > 0 {
 		p.linkRate = min(run.rate, maxLinkRate)
 	}
-	if run.pending == 0 && run.judgesPeers && run.quorumTime > 0 && run.quorumTime <= probeTimeout/2 {
+	if run.pending != 0 || !run.isConclusive || run.rate == 0 {
+		return 0
+	}
+	if run.quorumTime > 0 && run.quorumTime <= probeTimeout/2 {
 		p.slowPeers = selectOperators(p.env, func(peer int) bool { return peer != p.env.Self && !run.hasPassed(peer) })
+	}
+	return getTransferTime(1, p.linkRate)
+}
+
+// addResult updates the rate once peerCount peers have completed their probes.
+func (r *probeRun) addResult(result ProbeEnded, elapsed time.Duration, peerCount int) {
+	if r.pending.Remove(result.Peer); result.IsComplete {
+		r.completed.Add(result.Peer)
+	}
+	if count := r.completed.Len(); count >= peerCount {
+		r.rate, r.quorumTime = max(r.rate, float64(int64(count)*r.size)/elapsed.Seconds()), cmp.Or(r.quorumTime, elapsed)
+	} else if r.pending == 0 && elapsed > probeTimeout/2 {
+		r.rate = float64(int64(peerCount)*r.size) / probeTimeout.Seconds() // It was not reached.
 	}
 }
 
@@ -111,9 +118,9 @@ func (c *Cascade) ObserveBatch(sender, submissionCount int) {
 
 // getListTime returns how long a list of rowCount rows may take to cross a link.
 func (p *linkProbes) getListTime(rowCount int) time.Duration {
-	rate := p.linkRate
-	if rate == 0 {
-		rate = defaultLinkRate
-	}
-	return time.Duration(float64(rowCount) * protocol.CiphertextSize / (rate / 2) * float64(time.Second))
+	return getTransferTime(rowCount, minRateFraction*cmp.Or(p.linkRate, defaultLinkRate))
+}
+
+func getTransferTime(rowCount int, rate float64) time.Duration {
+	return time.Duration(float64(rowCount) * protocol.CiphertextSize / rate * float64(time.Second))
 }

@@ -22,8 +22,8 @@ type Status struct {
 	Requests  []ShareRequest
 	// FailedSources are the peers from which the sender cannot download.
 	FailedSources machine.OperatorSet `cbor:",omitempty"`
-	// RowDecodeTime is the sender's latest SpeedMeasured. A Status for round 0 carries nothing else.
-	RowDecodeTime time.Duration `cbor:",omitempty"`
+	// Speed is all that a Status for round 0 carries.
+	Speed Speed
 }
 
 // MessageKind implements machine.Message.
@@ -59,7 +59,7 @@ func newStatusExchange(env *machine.Env) *statusExchange {
 func (r *round) sendStatus() {
 	e, shufflers := r.statuses, newOperatorSet(r.attempt.order...)
 	status := Status{Round: r.number, RecordIDs: slices.Clip(r.log.recordIDs), Files: r.work.listHashes(), Complaint: e.complaint, Requests: e.requests,
-		FailedSources: r.downloads.selector.GetFailedPeers() &^ newOperatorSet(r.env.Self), RowDecodeTime: r.stragglers.rowDecodeTimes[r.env.Self]}
+		FailedSources: r.downloads.selector.GetFailedPeers() &^ newOperatorSet(r.env.Self), Speed: r.stragglers.speeds[r.env.Self]}
 	sent, interval := e.byPeer[r.env.Self], statusInterval
 	if len(status.Files) > len(sent.Files) && slices.ContainsFunc(r.attempt.order, func(peer int) bool { return e.byPeer[peer].FailedSources&shufflers != 0 }) {
 		interval = planInterval

@@ -1,8 +1,8 @@
 package cascade
 
 import (
+	"cmp"
 	"math/bits"
-	"slices"
 	"time"
 
 	"petrel.example/petrel/internal/machine"
@@ -11,20 +11,24 @@ import (
 const (
 	// maxBackoffRounds bounds the rounds for which a repeatedly late operator is left out.
 	maxBackoffRounds = 15
-	// A processor is too slow if it needs maxSlowdown times as long as a quorum's, and
-	// more than maxStepTime for one shuffle or proof of the round.
-	maxSlowdown = 5
-	maxStepTime = time.Second
+	// A processor or link is too slow if it needs more than maxStepTime for one list of the round, and
+	// this many times as long as a quorum's. The portable kernel needs four times as long as the fastest.
+	maxProcessorSlowdown = 5
+	maxLinkSlowdown      = 4
+	maxStepTime          = time.Second
 )
 
-// stragglers is what this operator has itself observed of its peers' speed before a round.
+// Speed is what an operator has last measured of itself, for one row of a list. A zero field is unknown.
+type Speed struct{ DecodeTime, ReceiveTime time.Duration }
+
+// stragglers is what this operator knows of its peers' speed before a round.
 // It accuses a slow peer at the start of the round, which excludes that peer only if a
 // quorum has observed the same.
 type stragglers struct {
-	env            *machine.Env
-	probes         linkProbes
-	debts          []debt          // By roster index.
-	rowDecodeTimes []time.Duration // By roster index. Each operator reports its own, or 0.
+	env    *machine.Env
+	probes linkProbes
+	debts  []debt  // By roster index.
+	speeds []Speed // By roster index. Each operator reports its own.
 }
 
 // debt covers what probes miss, such as a peer that is fast only while it is probed.
@@ -36,12 +40,13 @@ type debt struct {
 
 func newStragglers(env *machine.Env) stragglers {
 	count := env.OperatorCount() + 1
-	return stragglers{env: env, probes: linkProbes{env: env}, debts: make([]debt, count), rowDecodeTimes: make([]time.Duration, count)}
+	return stragglers{env: env, probes: linkProbes{env: env}, debts: make([]debt, count), speeds: make([]Speed, count)}
 }
 
 // contains reports whether peer is expected to delay round, which has rowCount rows.
 func (s *stragglers) contains(peer int, round uint64, rowCount int) bool {
-	return peer != s.env.Self && (s.probes.slowPeers.Contains(peer) || round <= s.debts[peer].backoffEndRound || s.hasSlowProcessor(peer, rowCount))
+	return peer != s.env.Self && (s.probes.slowPeers.Contains(peer) || round <= s.debts[peer].backoffEndRound ||
+		s.hasSlowProcessor(peer, rowCount) || s.hasSlowDownlink(peer, rowCount))
 }
 
 // addDebt records that peer spent its budget in round, and was left out. It must now pass a probe.
@@ -56,15 +61,30 @@ func (s *stragglers) reduceDebt(peer int) {
 	s.debts[peer] = debt{lateCount: max(s.debts[peer].lateCount-1, 0)}
 }
 
-func (s *stragglers) setRowDecodeTime(operator int, reported time.Duration) {
-	s.rowDecodeTimes[operator] = min(max(reported, 0), time.Second)
+func (s *stragglers) setSpeed(operator int, reported Speed) {
+	clamp := func(rowTime time.Duration) time.Duration { return min(max(rowTime, 0), time.Second) }
+	s.speeds[operator] = Speed{clamp(reported.DecodeTime), clamp(reported.ReceiveTime)}
+}
+
+// reportSpeed tells the peers the non-zero fields of measured.
+func (s *stragglers) reportSpeed(measured Speed) {
+	own := &s.speeds[s.env.Self]
+	*own = Speed{cmp.Or(measured.DecodeTime, own.DecodeTime), cmp.Or(measured.ReceiveTime, own.ReceiveTime)}
+	s.env.Broadcast(Status{Speed: *own})
 }
 
 func (s *stragglers) hasSlowProcessor(operator, rowCount int) bool {
-	own := s.rowDecodeTimes[operator]
-	if decodesPerStep*time.Duration(rowCount)*own <= maxStepTime {
-		return false
-	}
-	reported := slices.DeleteFunc(slices.Sorted(slices.Values(s.rowDecodeTimes)), func(reported time.Duration) bool { return reported == 0 })
-	return len(reported) >= s.env.Quorum() && own > maxSlowdown*reported[s.env.Quorum()-1]
+	return s.isOutlier(operator, rowCount, maxProcessorSlowdown, func(speed Speed) time.Duration { return decodesPerStep * speed.DecodeTime })
+}
+
+func (s *stragglers) hasSlowDownlink(operator, rowCount int) bool {
+	return s.isOutlier(operator, rowCount, maxLinkSlowdown, func(speed Speed) time.Duration { return speed.ReceiveTime })
+}
+
+func (s *stragglers) isOutlier(operator, rowCount int, maxSlowdown time.Duration, getRowTime func(Speed) time.Duration) bool {
+	rowTime := getRowTime(s.speeds[operator])
+	return time.Duration(rowCount)*rowTime > maxStepTime && selectOperators(s.env, func(other int) bool {
+		otherTime := getRowTime(s.speeds[other])
+		return otherTime > 0 && maxSlowdown*otherTime < rowTime
+	}).Len() >= s.env.Quorum()
 }

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"petrel.example/petrel/protocol"
 )
 
 const probedRowCount = 60_000
@@ -69,7 +71,7 @@ func TestDebtLeavesAQuorumOfShufflers(t *testing.T) {
 	}
 }
 
-func TestSlowProcessorIsComparedWithAQuorum(t *testing.T) {
+func TestReportedSpeedIsComparedWithAQuorum(t *testing.T) {
 	const usual, slow = 600 * time.Nanosecond, 6 * time.Microsecond
 	for name, test := range map[string]struct {
 		others    []time.Duration // From operator 3 on.
@@ -81,12 +83,29 @@ func TestSlowProcessorIsComparedWithAQuorum(t *testing.T) {
 		"four fast lies": {[]time.Duration{1, 1, 1, 1, slow, slow, slow}, probedRowCount, false},
 		"few reports":    {[]time.Duration{usual, usual, usual}, probedRowCount, false},
 	} {
-		f := newFixture()
-		for i, reported := range append([]time.Duration{slow}, test.others...) {
-			f.HandleMessage(2+i, Status{RowDecodeTime: reported})
+		for _, newSpeed := range []func(time.Duration) Speed{
+			func(rowTime time.Duration) Speed { return Speed{DecodeTime: rowTime} },
+			func(rowTime time.Duration) Speed { return Speed{ReceiveTime: decodesPerStep * rowTime} },
+		} {
+			f := newFixture()
+			for i, reported := range append([]time.Duration{slow}, test.others...) {
+				f.HandleMessage(2+i, Status{Speed: newSpeed(reported)})
+			}
+			if isAccused := f.decideRound(test.rowCount).hasAccused(2); isAccused != test.isAccused {
+				t.Errorf("%s, %+v: accused is %t, expected %t", name, newSpeed(slow), isAccused, test.isAccused)
+			}
 		}
-		if isAccused := f.decideRound(test.rowCount).hasAccused(2); isAccused != test.isAccused {
-			t.Errorf("%s: accused is %t, expected %t", name, isAccused, test.isAccused)
-		}
+	}
+}
+
+func TestBusyEntryPassesItsProbe(t *testing.T) {
+	f := newFixture()
+	f.stragglers.probes.start(probedRowCount, true)
+	f.ObserveBatch(3, maxProbeSize/protocol.SubmissionSize)
+	for peer := 2; peer <= 9; peer++ {
+		f.HandleResult(ProbeEnded{peer, peer > 3})
+	}
+	if actual := selectOperators(f.env, f.IsStraggler); actual != newOperatorSet(2) {
+		t.Errorf("stragglers %09b, expected only operator 2", actual)
 	}
 }

@@ -313,9 +313,9 @@ func (l *liarTactics) falsifyMessage(sender, recipient int, message machine.Mess
 
 func (l *liarTactics) falsifyStatus(sender int, status cascade.Status, claims func(subject string) bool) cascade.Status {
 	if claims("slowProcessor") {
-		status.RowDecodeTime = time.Second
+		status.Speed = cascade.Speed{DecodeTime: time.Second, ReceiveTime: time.Second}
 	} else if claims("fastProcessor") {
-		status.RowDecodeTime = 1
+		status.Speed = cascade.Speed{DecodeTime: 1, ReceiveTime: 1}
 	}
 	if claims("failedSources") {
 		status.FailedSources = l.drawSubset(allOperators)
