@@ -1,0 +1,47 @@
+package mixer_test
+
+import (
+	"testing"
+
+	"petrel.example/petrel/internal/crypto/contenthash"
+	"petrel.example/petrel/internal/crypto/prooftest"
+	"petrel.example/petrel/internal/machine/cascade"
+	"petrel.example/petrel/internal/roundrecord"
+	"petrel.example/petrel/protocol"
+)
+
+// In a chain of one stage, nothing but the own proof connects the two lists.
+func TestOwnProofIsSkippedOnlyForItsChainAndFirstList(t *testing.T) {
+	f, input := newFixture(t), encryptList()
+	output := f.shuffleList(input)
+	prove := f.newProveJob(linkStages(input, output))
+	prove.Position = 1
+	own, stage := expectResult[cascade.Done](f, prove), prove.Stages[0]
+	listJobs := func(last roundrecord.Stage, firstList []byte) []cascade.Job {
+		task := f.newTask()
+		return []cascade.Job{
+			cascade.VerifyChain{Task: task, Last: last, FirstList: f.putFile(cascade.ListFile, 0, firstList), LastList: f.putFile(cascade.ListFile, self, output)},
+			cascade.AddProof{Task: task, Proof: prove.Proof, Record: roundrecord.ShuffleProof{Round: 1, Chain: stage.ID(), Position: 1, Operator: self, Proof: own.Hashes[0]}},
+		}
+	}
+	expectResult[cascade.Done](f, listJobs(stage, input)...)
+	expectResult[cascade.Rejected](f, listJobs(stage, encryptList())...)
+	otherStage := stage
+	otherStage.Epoch++
+	expectResult[cascade.Rejected](f, listJobs(otherStage, input)...)
+}
+
+// The gate compares these hashes with the signed ones.
+func TestVerdictNamesTheFilesThatWereRead(t *testing.T) {
+	f, input := newFixture(t), encryptList()
+	shuffled := prooftest.StageProver{Key: keys.Committee.GetPublicKey()}.Shuffle(input)
+	last, task := linkStages([]byte("claimed input"), []byte("claimed output"))[0], f.newTask()
+	proof := shuffled.Prove(last.GetChain(protocol.Hash{}), 1, 1).Proof
+	verdict := expectResult[cascade.Done](f,
+		cascade.VerifyChain{Task: task, Last: last, FirstList: f.putFile(cascade.ListFile, 0, input), LastList: f.putFile(cascade.ListFile, 1, shuffled.Output)},
+		cascade.AddProof{Task: task, Proof: f.putFile(cascade.ProofFile, 1, proof), Record: roundrecord.ShuffleProof{Position: 1, Operator: 1}},
+	).Verdict
+	if verdict.FirstList != contenthash.Sum(input) || verdict.LastList != contenthash.Sum(shuffled.Output) || verdict.Proofs[0].Proof != contenthash.Sum(proof) {
+		t.Errorf("verdict %+v, expected the hashes of the files", verdict)
+	}
+}
