@@ -139,38 +139,18 @@ func (r *round) planOwnStage() {
 // planOwnInput fetches the list that this operator shuffles, and reports whether it
 // is the one that parent signed. parent is nil until then.
 func (r *round) planOwnInput(input File, parent *stage) bool {
-	d := download{file: input, origin: input.Operator, isPrivate: true}
+	d, failed := download{file: input, origin: input.Operator, isPrivate: true}, r.downloads.selector.GetFailedPeers()
 	if parent != nil {
-		failed := r.downloads.selector.GetFailedPeers()
 		if d.hash = parent.OutputList; r.work.getHash(input) != d.hash && failed.Contains(d.origin) {
 			r.statuses.complaint = parent.id
 		}
-		if r.statuses.complaint == parent.id {
-			// Once a peer has the list, it charges this operator, whose budget has no turn for a relay.
-			if d.isPrivate = false; newOperatorSet(r.statuses.listHolders(d.hash, r.attempt.predecessors)...)&^failed == 0 {
-				d.relay = r.findRelay(0, d.origin)
-			}
-		}
+		d.isPrivate = r.statuses.complaint != parent.id
+	}
+	// Once a peer has the list, it charges this operator, whose budget has no turn for a relay.
+	if newOperatorSet(r.statuses.listHolders(d.hash, r.attempt.predecessors)...)&^failed == 0 {
+		d.relay = r.findBypass(d.origin, r.env.Self)
 	}
 	return r.downloads.request(d) == sources.Held
-}
-
-// findRelay returns the nearest usable predecessor on the ring, or 0 for none. A list that every
-// operator takes from its relay crosses each link once. In a dispute, opponent is no relay, and
-// neither is a peer that may not have heard its complaint.
-func (r *round) findRelay(origin, opponent int) int {
-	if r.input.RowCount < r.options.MinRelayedRowCount {
-		return 0
-	}
-	failed := r.downloads.selector.GetFailedPeers()
-	for _, peer := range r.attempt.predecessors {
-		failedAtPeer := r.statuses.byPeer[peer].FailedSources
-		canRelay := peer != opponent && !r.attempt.excluded.Contains(peer) && !failedAtPeer.Contains(origin) && !failedAtPeer.Contains(opponent)
-		if !failed.Contains(peer) && (peer == origin || canRelay) {
-			return peer
-		}
-	}
-	return 0
 }
 
 // planPrefetch starts the transfers and computations that need no signed chain.
@@ -178,6 +158,7 @@ func (r *round) planPrefetch() {
 	a, stages := &r.attempt, r.attempt.last.getLineage()
 	last := a.lists[len(a.order)]
 	r.downloads.request(download{file: last, origin: last.Operator, relay: r.findRelay(last.Operator, 0)})
+	r.planBypasses()
 	r.work.planPreload(a.lists[0])
 	r.work.planPreload(last)
 	// A shuffler's link is free for its column A once its successor has signed.

@@ -111,3 +111,21 @@ func TestOnlyLargeRoundAccusesAfterHalfTheTimeout(t *testing.T) {
 		}
 	}
 }
+
+func TestFailedLinkIsBypassedBeforeItsStageIsSigned(t *testing.T) {
+	// Operator 6 cannot download from its predecessor, and neither can operator 7.
+	for self, expected := range map[int]int{6: 8, 7: 0, 8: 5, 9: 0} {
+		r := newFixtureAt(self).decideRound(defaultMinRelayedRowCount)
+		r.finishInput()
+		for _, operator := range []int{6, 7} {
+			if operator == self {
+				r.fixture.suspected.Add(5)
+			} else {
+				r.fixture.HandleMessage(operator, Status{Round: testRound, FailedSources: newOperatorSet(5)})
+			}
+		}
+		if r.runFor(2 * planInterval); r.getSource(r.attempt.lists[4]) != expected {
+			t.Errorf("operator %d fetches the list from %d, expected %d", self, r.getSource(r.attempt.lists[4]), expected)
+		}
+	}
+}
