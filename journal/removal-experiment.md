@@ -98,3 +98,25 @@ others. The wait of empty rounds was enforced in both the replica and the cascad
 
 The seeds reach neither threshold, six confirmations or eight early commits. Only unit tests hold those, and they check the
 number, not the fork.
+
+## The gate of release 0.3.0
+
+Each of 31 checks was disabled alone, through `go test -overlay`, and the tests of the cascade's packages or of the mixer were run. The
+simulation was not.
+
+| Removed | Failing test |
+|---|---|
+| Not halted; decided; that root; that row count; only the first decision counts; the minimum size; released | `gate.TestGateNeedsEveryCondition` |
+| The chain starts at the released input | the same |
+| Stage signatures; proof signatures; five shuffles, not four; linked stages; distinct shufflers; linked projections | the same |
+| The verdict covers that chain; its first list; its last list; all its proofs | the same |
+| A zero `ReleasedInput` opens nothing | `gate.TestZeroValuesOpenNoGate` |
+| The planner obeys a closed gate | `cascade.TestPeersCannotRequestDecryption` |
+| A proof is skipped only if it is this operator's own (0.2.0's `IsOwn`, always true) | `mixer.TestOwnStageHidesNoInvalidNeighbor` |
+| Its name on the record does not suffice; the whole record must match | `mixer.TestOwnNameOnAnotherProofIsNotTrusted` |
+| It was made for this last list | `mixer.TestOwnProofIsSkippedOnlyForItsLastList` |
+| It was made for this first list; for this chain | `mixer.TestOwnProofIsSkippedOnlyForItsChainAndFirstList` |
+| The secrets belong to the stage's input; to its output; the proved stages are linked | `mixer.TestSecretsProveOnlyTheirOwnStage` |
+| The verdict has the hashes of the proof files that were read; of the last list | `mixer.TestVerdictNamesTheFilesThatWereRead` |
+
+At first, four removals failed nothing: the first list and the chain of the own proof, and both hashes of the verdict. Their two tests were written for them.
