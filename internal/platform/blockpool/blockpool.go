@@ -65,6 +65,9 @@ func addToReserve(idle *block) bool {
 // Reserve makes the process keep size bytes of idle blocks from now on, and takes the page
 // faults of those that it lacks. Finished work survives cancellation.
 func Reserve(ctx context.Context, size int) error {
+	if ctx.Err() != nil {
+		return ctx.Err()
+	}
 	setLimit(func(int) int { return size / BlockSize })
 	for ctx.Err() == nil {
 		idle := overflow.Get().(*block)

@@ -21,6 +21,8 @@ const (
 	gatherSize = 2 << 20
 )
 
+var gatherBuffers = sync.Pool{New: func() any { return new([gatherSize]byte) }}
+
 // List is the submissions of an input set in ID order. It refers to the bodies of
 // their batches, and so keeps those in memory.
 type List struct {
@@ -96,32 +98,48 @@ func (l *List) getRow(row int) *protocol.Submission {
 // WriteColumns writes the first list of the cascade. Column j holds point j of each ciphertext.
 func (l *List) WriteColumns(output io.Writer) error {
 	defer l.set.setColumnsWritten()
-	return l.writeFields(output, columnCount, pointSize, func(submission *protocol.Submission, j int) []byte {
-		return submission.Ciphertext()[j*pointSize:]
-	})
+	for column := range columnCount {
+		err := l.writeRows(output, pointSize, func(target []byte, rows []*protocol.Submission) {
+			for i, row := range rows {
+				*(*protocol.Point)(target[i*pointSize:]) = protocol.Point(row.Ciphertext()[column*pointSize:])
+			}
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (l *List) writeSubmissions(output io.Writer) error {
-	return l.writeFields(output, 1, protocol.SubmissionSize, func(submission *protocol.Submission, _ int) []byte { return submission[:] })
+	return l.writeRows(output, protocol.SubmissionSize, func(target []byte, rows []*protocol.Submission) {
+		for i, row := range rows {
+			copy(target[i*protocol.SubmissionSize:], row[:])
+		}
+	})
 }
 
-// writeFields writes fieldSize bytes of field 0 of all rows, then of field 1, and so on.
-func (l *List) writeFields(output io.Writer, fieldCount, fieldSize int, getField func(*protocol.Submission, int) []byte) error {
-	rowsPerWrite := min(gatherSize/fieldSize, len(l.positions))
-	buffer := make([]byte, rowsPerWrite*fieldSize)
-	for field := range fieldCount {
-		for firstRow := 0; firstRow < len(l.positions); firstRow += rowsPerWrite {
-			rowCount := min(rowsPerWrite, len(l.positions)-firstRow)
-			// Neither the context nor the callback can fail.
-			_ = parallel.ForBlocks(context.Background(), rowCount, 512, func(_, start, end int) error {
-				for i := start; i < end; i++ {
-					copy(buffer[i*fieldSize:][:fieldSize], getField(l.getRow(firstRow+i), field))
-				}
-				return nil
-			})
-			if _, err := output.Write(buffer[:rowCount*fieldSize]); err != nil {
-				return err
+// writeRows writes rowSize bytes for each row, which copyRows takes from some consecutive rows at a time.
+func (l *List) writeRows(output io.Writer, rowSize int, copyRows func(target []byte, rows []*protocol.Submission)) error {
+	const rowsPerTask = 512
+	rowsPerWrite := min(gatherSize/rowSize, len(l.positions))
+	buffer := gatherBuffers.Get().(*[gatherSize]byte)
+	defer gatherBuffers.Put(buffer)
+	rowsByWorker := make([][rowsPerTask]*protocol.Submission, parallel.CountWorkers(rowsPerWrite))
+	for firstRow := 0; firstRow < len(l.positions); firstRow += rowsPerWrite {
+		rowCount := min(rowsPerWrite, len(l.positions)-firstRow)
+		// Neither the context nor the callback can fail.
+		_ = parallel.ForBlocks(context.Background(), rowCount, rowsPerTask, func(worker, start, end int) error {
+			// Two short loops let the cache misses of many rows overlap.
+			rows := rowsByWorker[worker][:end-start]
+			for i := range rows {
+				rows[i] = l.getRow(firstRow + start + i)
 			}
+			copyRows(buffer[start*rowSize:], rows)
+			return nil
+		})
+		if _, err := output.Write(buffer[:rowCount*rowSize]); err != nil {
+			return err
 		}
 	}
 	return nil

@@ -20,7 +20,7 @@ const (
 
 	// What a round takes from the block pool after the cutoff, with a full cache and with the last list alone.
 	fullCacheReserveRowSize = 2300
-	lastListReserveRowSize  = 640
+	lastListReserveRowSize  = 900
 )
 
 // maxIdleReserveSize limits the blocks that are kept between rounds. It suffices for 72,000 rows.
@@ -60,9 +60,16 @@ func (m *Mixer) startPrecompute(rowCount int) {
 			// Spare pads serve a second attempt at once, or else the next round.
 			m.pool.Grow(ctx, 2*rowCount)
 		case hasLastListCache(rowCount):
-			blockpool.Reserve(ctx, rowCount*lastListReserveRowSize)
+			blockpool.Reserve(ctx, rowCount*lastListReserveRowSize/2) // completeReserve adds the rest.
 		}
 	})
+}
+
+// completeReserve uses the seconds in which a large round's first column passes through the cascade.
+func (r *round) completeReserve(ctx context.Context, rowCount int) {
+	if !r.hasFullCache(rowCount) && hasLastListCache(rowCount) {
+		blockpool.Reserve(ctx, rowCount*lastListReserveRowSize)
+	}
 }
 
 // isKeptInMemory reports whether a file stays off the disk. No such file enters a transcript.

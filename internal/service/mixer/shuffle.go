@@ -6,11 +6,10 @@ import (
 	"fmt"
 	"io"
 
-	"golang.org/x/sync/errgroup"
-
 	"petrel.example/petrel/internal/crypto/elgamal"
 	"petrel.example/petrel/internal/crypto/shuffle"
 	"petrel.example/petrel/internal/machine/cascade"
+	"petrel.example/petrel/internal/platform/parallel"
 	"petrel.example/petrel/protocol"
 )
 
@@ -37,11 +36,14 @@ func (r *round) shuffleList(job cascade.Shuffle) work {
 		if err != nil {
 			return done, err
 		}
-		columns := input.columns
+		// All operators wait for the first shuffler's columns, so its proof's preparation yields to them.
+		columns, precomputeCtx := input.columns, parallel.WithNiceness(r.ctx, backgroundNiceness)
 		if job.Input.Operator != 0 {
 			// No other job decodes a predecessor's list, and its reads must end with this one.
 			columns = elgamal.NewColumns(input.NewReader(ctx), job.Input.RowCount, elgamal.ColumnCount)
+			precomputeCtx = r.ctx
 		}
+		r.workers.Go(func() { shuffler.Precompute(precomputeCtx) }) // Optional work.
 		var inputList protocol.Hash
 		if err = shuffleColumns(ctx, shuffler, columns, output.writer, columnA.writer); err == nil {
 			done, err = r.finishFiles(ctx, output, columnA)
@@ -57,8 +59,6 @@ func (r *round) shuffleList(job cascade.Shuffle) work {
 			return done, err
 		}
 		r.secrets = &stageSecrets{shuffler, inputList, done.Hashes[0]}
-		// This prepares the proof while the later shufflers work.
-		r.workers.Go(func() { shuffler.Precompute(r.ctx) })
 		return done, nil
 	}
 }
@@ -66,25 +66,17 @@ func (r *round) shuffleList(job cascade.Shuffle) work {
 // shuffleColumns writes each output column once it is complete. Any earlier, the
 // order of its bytes would show the permutation.
 func shuffleColumns(ctx context.Context, shuffler *shuffle.Shuffler, input *elgamal.Columns, output, columnA io.Writer) error {
-	steps, ctx := errgroup.WithContext(ctx)
-	steps.Go(func() error {
-		shuffler.Precompute(ctx) // Optional work.
-		return nil
-	})
-	steps.Go(func() error {
-		for index := range elgamal.ColumnCount {
-			column, err := shuffler.ShuffleColumn(ctx, index, input)
-			if err == nil {
-				_, err = output.Write(column)
-			}
-			if err == nil && index == 0 {
-				_, err = columnA.Write(column)
-			}
-			if err != nil {
-				return err
-			}
+	for index := range elgamal.ColumnCount {
+		column, err := shuffler.ShuffleColumn(ctx, index, input)
+		if err == nil {
+			_, err = output.Write(column)
 		}
-		return nil
-	})
-	return steps.Wait()
+		if err == nil && index == 0 {
+			_, err = columnA.Write(column)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
