@@ -9,4 +9,6 @@
 //
 //	go test ./internal/testing/simulation -run TestSeeds -first-seed 0 -seed-count 100000 -timeout 0
 //	go test ./internal/testing/simulation -run TestSeeds -first-seed 1234 -seed-count 1 -print-events
+//
+// TestSearch looks for the slowest round in a model of link rates and CPU time: see docs/testing.md.
 package simulation

@@ -21,6 +21,8 @@ type family struct {
 	fixesFaults bool
 	// drawExtraFault, if set, lets a variation add faults.
 	drawExtraFault func(*planner) fault
+	// isExpensive leaves the family out unless -search-seeds is given.
+	isExpensive bool
 }
 
 const (
@@ -45,13 +47,16 @@ var families = []family{
 		p.RoundCount = 3
 		p.addSlowdown(p.drawOperators(allOperators, 1), 50, 0.1*referenceCoreCount)
 	}},
-	{name: "four-in-turn", maxFromCutoff: 10 * time.Second, draw: func(p *planner) {
-		for index, offset := range p.random.Perm(operatorCount)[:maxFaultCount] {
-			f := p.drawTrigger(p.drawFault(drawItem(p.world, failureKinds...), newSet(offset+1)), mixingPhases)
-			if f.ExclusionCount = p.random.IntN(index + 1); index > 0 && p.drawBool(50) {
-				f.Phase, f.ExclusionCount = cascade.EventSkipped, index
-			}
-			p.addFault(f)
+	{name: "any-slowdown", maxFromDecision: maxLiarDelay, draw: func(p *planner) {
+		f := p.drawFault(drawItem(p.world, "slowLink", "slowCPU"), p.drawOperators(allOperators, 1))
+		p.addFault(drawItem(p.world, f, p.drawTrigger(f, allPhases)))
+	}},
+	{name: "four-in-turn", maxFromCutoff: 10 * time.Second, draw: (*planner).addFailuresInTurn},
+	{name: "large-round", maxFromCutoff: 150 * time.Second, isExpensive: true, draw: func(p *planner) {
+		p.RowCount = 2_000_000
+		p.addFailuresInTurn()
+		for index := range p.Faults {
+			p.Faults[index].Start *= 20
 		}
 	}},
 	{name: "down-before", maxFromCutoff: 21500 * time.Millisecond, fixesFaults: true, draw: func(p *planner) {
@@ -134,8 +139,21 @@ func (p *planner) drawInterval(f fault) fault {
 	return f
 }
 
+func (p *planner) addFailuresInTurn() {
+	for index, offset := range p.random.Perm(operatorCount)[:maxFaultCount] {
+		f := p.drawTrigger(p.drawFault(drawItem(p.world, failureKinds...), newSet(offset+1)), mixingPhases)
+		if f.ExclusionCount = p.random.IntN(index + 1); p.drawBool(75) { // This spoils the attempt that follows the previous failure.
+			f.Phase, f.ExclusionCount = cascade.EventSkipped, index
+		}
+		if f.Phase == cascade.EventSkipped && index == 0 {
+			f.Phase = "released"
+		}
+		p.addFault(f)
+	}
+}
+
 func (p *planner) addSlowdown(actors machine.OperatorSet, megabits, coreCount float64) {
-	f := drawItem(p.world, fault{Kind: "slowLink", Subjects: faultKinds["slowLink"].subjects, Amount: megabits}, fault{Kind: "slowCPU", Amount: coreCount})
+	f := drawItem(p.world, fault{Kind: "slowLink", Subjects: p.drawSubjects(directions), Amount: megabits}, fault{Kind: "slowCPU", Amount: coreCount})
 	f.Actors, f.Round, f.Start = operatorDigits{actors}, 1, fromTheStart
 	p.addFault(f)
 }

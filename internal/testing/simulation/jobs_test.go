@@ -159,40 +159,20 @@ func (p *process) buildInputSet(job intake.BuildInputSet) {
 	}
 }
 
-// downloadRounds publishes the rounds of headers, after it has downloaded the transcripts that p lacks.
+// downloadRounds publishes the rounds of headers, after it has downloaded what p lacks of the last one.
 func (p *process) downloadRounds(headers []protocol.SignedHeader) {
 	last := headers[len(headers)-1]
-	if p.disk.transcript == last.HeaderHash || p.getPublishedRound() >= last.Round {
+	isSource := func(peer *node) bool { return peer.getPublishedRound() >= last.Round && p.canDownloadFrom(peer) }
+	switch {
+	case p.disk.transcript == last.HeaderHash || p.getPublishedRound() >= last.Round:
 		p.publishRounds(headers)
-		return
-	}
-	sources := slices.DeleteFunc(slices.Clone(p.nodes), func(peer *node) bool { return peer.getPublishedRound() < last.Round || !p.canDownloadFrom(peer) })
-	failure := publish.RoundsPublished{Round: last.Round, Err: errNoSource}
-	if len(sources) == 0 {
-		p.replica.HandleResult(failure)
-		return
-	} else if !p.hasResourceModel {
+	case p.hasResourceModel:
+		p.fetchOutputs(headers, p.listCatchUpSources(last.Round))
+	case slices.ContainsFunc(p.nodes, isSource):
 		p.publishRounds(headers)
-		return
+	default:
+		p.replica.HandleResult(publish.RoundsPublished{Round: last.Round, Err: errNoSource})
 	}
-	hasFailed := false
-	t := transfer{source: drawItem(p.world, sources...).process, priority: backgroundPriority,
-		isCancelled: func() bool { return hasFailed }, onDone: func() { p.publishRounds(headers) }}
-	for _, header := range headers {
-		t.size += transcriptBytesPerRow * int64(header.InputCount)
-	}
-	p.receive(t)
-	var watchConnection func()
-	watchConnection = func() {
-		if p.getPublishedRound() >= last.Round {
-			return
-		} else if hasFailed = t.source.hasCrashed || !p.canDownloadFrom(t.source.node); hasFailed {
-			p.replica.HandleResult(failure)
-		} else {
-			p.scheduleStep(time.Second, watchConnection)
-		}
-	}
-	watchConnection()
 }
 
 func (p *process) publishRounds(headers []protocol.SignedHeader) {

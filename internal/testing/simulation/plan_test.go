@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"math"
@@ -14,8 +15,11 @@ import (
 
 // This file runs a plan: a list of faults on the reference cluster, which the search varies.
 
-// planLead is how long before the first cutoff the operators start.
-const planLead = 30 * time.Second
+// The operators start planLead before the first cutoff, and as much earlier for each rowsPerLead rows.
+const (
+	planLead    = 30 * time.Second
+	rowsPerLead = 500_000
+)
 
 // operatorDigits is an operator set whose text has one digit for each member.
 type operatorDigits struct{ machine.OperatorSet }
@@ -71,6 +75,7 @@ type plan struct {
 	Family     string
 	Seed       uint64
 	RoundCount uint64
+	RowCount   int            `json:",omitzero"` // 0 means referenceRowCount.
 	Liars      operatorDigits `json:",omitzero"`
 	Faults     []fault
 }
@@ -106,7 +111,9 @@ type planRun struct {
 }
 
 func runPlan(p plan) (result outcome) {
+	rowCount := cmp.Or(p.RowCount, referenceRowCount)
 	w := newReferenceWorld(p.Seed, func(network *protocol.Network) {
+		network.MaxRoundSize = max(network.MaxRoundSize, rowCount)
 		if p.RoundCount == 1 {
 			network.RoundDuration = protocol.NewDefaultParameters().RoundDuration
 		}
@@ -116,7 +123,7 @@ func runPlan(p plan) (result outcome) {
 			result.err = fmt.Errorf("panic: %v\n%s", cause, debug.Stack())
 		}
 	}()
-	w.now, w.coalition.members = w.getCutoff(1)-planLead, p.Liars.OperatorSet
+	w.now, w.coalition.members = w.getCutoff(1)-planLead*time.Duration(1+rowCount/rowsPerLead), p.Liars.OperatorSet
 	r := &planRun{world: w, plan: p, tactics: installLiarTactics(w), healthy: w.getHonest(),
 		isTriggered: make([]bool, len(p.Faults)), decidedAt: map[uint64]time.Duration{}}
 	w.observeEvent = r.handleEvent
@@ -132,7 +139,7 @@ func runPlan(p plan) (result outcome) {
 	}
 	w.runFor(2 * timeStep) // The length of a burst depends on the link rates.
 	for round := uint64(1); round <= p.RoundCount; round++ {
-		w.scheduleBurst(round, referenceRowCount, r.healthy)
+		w.scheduleBurst(round, rowCount, r.healthy)
 	}
 	for round := uint64(1); round <= p.RoundCount && w.err == nil; round++ {
 		r.fromCutoff = max(r.fromCutoff, w.measurePublication(round))

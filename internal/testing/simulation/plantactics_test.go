@@ -24,8 +24,8 @@ const maxDelaySeconds = 200
 
 var (
 	recordSubjects = []string{"ring", "stage", "proof", "share", "checkShare"}
-	// uploadSubjects is indexed by cascade.FileKind. Padding has no kind.
-	uploadSubjects  = []string{"padding", "list", "columnA", "columnB", "proof", "share", "plaintexts", "other"}
+	// uploadSubjects is indexed by cascade.FileKind. Padding has no kind, and the last one is archivedFile.
+	uploadSubjects  = []string{"padding", "list", "columnA", "columnB", "proof", "share", "plaintexts", "hint", "archive"}
 	jobSubjects     = []string{"Shuffle", "Prove", "CreateShare", "CombineSlice", "CreateCheckShare"}
 	messageSubjects = []string{"cascade/status", "cascade/records", "release/confirmations", "publish/endorsement", "liveness/heartbeat"}
 	closingSubjects = []string{"agreement/close", "agreement/update", "agreement/decided", "intake/ack", "liveness/heartbeat"}
@@ -39,7 +39,8 @@ var (
 // liarTactics applies the active tactics to all that liars send.
 type liarTactics struct {
 	*coalition
-	active [operatorCount + 1][]*fault // By actor.
+	active        [operatorCount + 1][]*fault            // By actor.
+	failedSources [operatorCount + 1]machine.OperatorSet // By sender, for the log.
 
 	// The liars know every record as soon as it is sent.
 	isKnown    map[cascade.Record]bool
@@ -95,7 +96,7 @@ var mixingTactics = map[string]faultKind{
 	"delayUploads":  {uploadSubjects, 0.2, maxDelaySeconds, activateTactic},
 	"delayLastByte": {uploadSubjects, 0.2, maxDelaySeconds, activateTactic},
 	// Amount is the time in seconds for a whole file.
-	"trickleUploads": {uploadSubjects, 0.2, 20, activateTactic},
+	"trickleUploads": {uploadSubjects, 0.2, 40, activateTactic},
 	"alterUploads":   {subjects: uploadSubjects[1:], inject: activateTactic},
 	// Peers get another record than the rest.
 	"equivocate": {subjects: []string{"stage", "proof", "share", "checkShare"}, inject: activateTactic},
@@ -114,6 +115,7 @@ var mixingTactics = map[string]faultKind{
 	"signRingOrder":  {nil, 0.5, maxDelaySeconds, repeatAction((*liarTactics).signRingOrder)},
 	"repeatRecords":  {nil, 0.5, 5, repeatAction((*liarTactics).repeatRecords)},
 	"floodRecords":   {nil, 2, maxDelaySeconds, repeatAction((*liarTactics).floodRecords)},
+	"claimOffers":    {nil, 0.5, maxDelaySeconds, repeatAction((*liarTactics).claimOffers)},
 	"floodDownloads": {nil, 1, 2, repeatAction((*liarTactics).floodDownloads)},
 }
 
@@ -129,8 +131,10 @@ var agreementTactics = map[string]faultKind{
 	"nameMissingBatch": {inject: changeStrategy(func(s *strategy, f fault) { s.namesMissingBatchTo |= f.Peers.OperatorSet })},
 	"completeCloses":   {inject: changeStrategy(func(s *strategy, f fault) { s.completesClosesOf |= f.Peers.OperatorSet })},
 	// Amount is the interval in seconds.
-	"submitPrivately": {nil, 2, 20, repeatAction(func(l *liarTactics, f fault, _ *node) {
-		l.submitPrivately(drawItem(l.world, l.listNodes(f.Peers.OperatorSet)...), f.Round)
+	"submitPrivately": {nil, 0.7, 3, repeatAction(func(l *liarTactics, f fault, _ *node) {
+		if (l.now - l.getCutoff(f.Round)).Abs() < 2*time.Second { // Earlier batches would only enlarge the round.
+			l.submitPrivately(drawItem(l.world, l.listNodes(f.Peers.OperatorSet)...), f.Round)
+		}
 	})},
 }
 
@@ -197,6 +201,9 @@ func (l *liarTactics) interceptMessage(sender, recipient int, message machine.Me
 	records, isRecords := message.(cascade.Records)
 	if isRecords {
 		l.learnRecords(records)
+	} else if status, isStatus := message.(cascade.Status); isStatus && status.FailedSources != l.failedSources[sender] {
+		l.failedSources[sender] = status.FailedSources
+		l.logf("operator %d has failed sources %09b", sender, status.FailedSources)
 	}
 	if !l.members.Contains(sender) {
 		return true
@@ -418,5 +425,25 @@ func (l *liarTactics) floodRecords(f fault, actor *node) {
 func (l *liarTactics) floodDownloads(f fault, actor *node) {
 	for _, peer := range l.listNodes(f.Peers.OperatorSet &^ l.members) {
 		actor.process.exchangePadding(cascade.Probe{Peer: peer.index, Size: 1 << 30, Timeout: f.getDelay()}, func(bool) {})
+	}
+}
+
+// claimOffers downloads at once all the complete files that the Peers have offered to actor and not yet sent.
+func (l *liarTactics) claimOffers(f fault, actor *node) {
+	for _, peer := range l.listNodes(f.Peers.OperatorSet &^ l.members) {
+		source := peer.process
+		var keys []offerKey
+		for key, offered := range source.offers {
+			if key.peer == actor.index && offered != backgroundPriority && source.openFile(key.file).available == 1 {
+				keys = append(keys, key)
+			}
+		}
+		slices.SortFunc(keys, func(a, b offerKey) int { return strings.Compare(fmt.Sprint(a), fmt.Sprint(b)) })
+		for _, key := range keys {
+			file := source.openFile(key.file)
+			actor.process.receive(transfer{source: source, size: getFileSize(key.file), priority: source.offers[key],
+				isCancelled: func() bool { return file.available < 1 }, onDone: func() {}})
+			source.offers[key] = backgroundPriority
+		}
 	}
 }

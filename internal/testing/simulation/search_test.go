@@ -4,22 +4,28 @@ import (
 	"cmp"
 	"encoding/json"
 	"flag"
+	"fmt"
 	"math/rand/v2"
+	"os"
 	"runtime"
 	"runtime/debug"
 	"slices"
+	"strings"
 	"testing"
 
 	"golang.org/x/sync/errgroup"
 )
 
 var (
-	searchSeedCount = flag.Uint64("search-seeds", 0, "number of plans that TestSearch draws for each family, from -first-seed on")
-	searchStepCount = flag.Int("search-steps", 2, "number of variations of each plan in TestSearch")
+	searchSeedCount = flag.Uint64("search-seeds", 0, "number of plans that TestSearch draws for each family, from -first-seed on (default 4)")
+	searchStepCount = flag.Int("search-steps", 1, "number of variations of each plan in TestSearch")
 	replayedPlan    = flag.String("plan", "", "JSON text of the plan that TestReplayPlan runs")
 )
 
-const maxReportedPlans = 8
+const (
+	quickSeedCount   = 4
+	maxReportedPlans = 8
+)
 
 // finding is a plan with its outcome.
 type finding struct {
@@ -90,13 +96,13 @@ func runInParallel(count int, run func(index int)) {
 
 // TestSearch looks for the slowest round of each family.
 func TestSearch(t *testing.T) {
-	if *searchSeedCount == 0 {
-		t.Skip("needs -search-seeds")
-	}
 	defer debug.SetGCPercent(debug.SetGCPercent(800))
 	for _, family := range families {
 		t.Run(family.name, func(t *testing.T) {
-			findings := make([]finding, *searchSeedCount)
+			if *searchSeedCount == 0 && (family.isExpensive || testing.Short()) {
+				t.Skip("needs -search-seeds")
+			}
+			findings := make([]finding, cmp.Or(*searchSeedCount, quickSeedCount))
 			runInParallel(len(findings), func(index int) { findings[index] = searchSeed(family, *firstSeed+uint64(index), *searchStepCount) })
 			slices.SortStableFunc(findings, func(a, b finding) int { return cmp.Compare(b.getScore(), a.getScore()) })
 			var worst outcome
@@ -109,9 +115,7 @@ func TestSearch(t *testing.T) {
 			}
 			t.Logf("%d of %d seeds miss a goal, and %d leave out a healthy operator; at most %v from cutoff (median %v) and %v from decision",
 				missCount, len(findings), leftOutCount, worst.fromCutoff, findings[len(findings)/2].fromCutoff, worst.fromDecision)
-			if missCount == 0 {
-				t.Logf("slowest: %v\n-plan '%v'", findings[0].outcome, findings[0].plan)
-			}
+			t.Logf("slowest: %v\n-plan '%v'", findings[0].outcome, findings[0].plan)
 			// The reported plans are spread over all misses, because the worst ones tend to have one cause.
 			reported := make([]finding, min(missCount, maxReportedPlans))
 			runInParallel(len(reported), func(index int) { reported[index] = shrinkFinding(findings[index*missCount/len(reported)]) })
@@ -131,6 +135,19 @@ func expectPlanMeetsGoals(t *testing.T, text string) {
 	f := evaluatePlan(p)
 	if t.Log(f.outcome); f.getScore() > 1 {
 		t.Errorf("the plan misses a goal of family %s", p.Family)
+	}
+}
+
+func TestFoundPlans(t *testing.T) {
+	text, err := os.ReadFile("testdata/plans.jsonl")
+	if err != nil {
+		t.Fatal(err)
+	}
+	for index, line := range slices.Collect(strings.Lines(string(text))) {
+		t.Run(fmt.Sprint("line ", index+1), func(t *testing.T) {
+			t.Parallel()
+			expectPlanMeetsGoals(t, line)
+		})
 	}
 }
 

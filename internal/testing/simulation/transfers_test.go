@@ -19,7 +19,6 @@ const (
 	// coreSecondsPerByte covers TLS, the kernel, the disk and hashing, at each end of a transfer.
 	coreSecondsPerByte = 12e-9
 
-	transcriptBytesPerRow  = 2170
 	activityReportInterval = 100 * time.Millisecond
 )
 

@@ -1,0 +1,64 @@
+package simulation
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"petrel.example/petrel/internal/machine/cascade"
+	"petrel.example/petrel/internal/machine/publish"
+	"petrel.example/petrel/protocol"
+)
+
+// This file models how package replication fetches the outputs of a round that was
+// certified without this operator, if world.hasResourceModel. The rest of the transcript
+// follows only between rounds, and is not modelled.
+
+const (
+	// archivedFile stands for the outputs in an uploadFault.
+	archivedFile cascade.FileKind = math.MaxUint8
+
+	catchUpPartSize    = 1 << 20
+	catchUpPartTimeout = 2 * time.Second
+)
+
+// listCatchUpSources puts the malicious operators first, because they can claim to hold any round.
+func (p *process) listCatchUpSources(round uint64) []*node {
+	honest := slices.DeleteFunc(p.listNodes(p.getHonest()), func(peer *node) bool { return peer.getPublishedRound() < round })
+	p.random.Shuffle(len(honest), func(a, b int) { honest[a], honest[b] = honest[b], honest[a] })
+	return slices.DeleteFunc(append(p.listNodes(p.coalition.members), honest...), func(peer *node) bool { return peer == p.node || !p.canDownloadFrom(peer) })
+}
+
+// fetchOutputs tries sources in order, and then publishes the rounds of headers.
+func (p *process) fetchOutputs(headers []protocol.SignedHeader, sources []*node) {
+	last := headers[len(headers)-1]
+	if len(sources) == 0 {
+		p.replica.HandleResult(publish.RoundsPublished{Round: last.Round, Err: errNoSource})
+		return
+	}
+	var hasEnded bool
+	var fraction, checkedFraction float64
+	source, size := sources[0], int64(last.InputCount)*protocol.PayloadSize
+	p.receive(transfer{source: source.process, size: size, priority: backgroundPriority, offeredFile: cascade.File{Kind: archivedFile},
+		isCancelled: func() bool { return hasEnded },
+		onArrival:   func(arrived float64) { fraction = arrived },
+		onDone: func() {
+			if hasEnded = true; p.getUploadFault != nil && p.getUploadFault(source.index, p.index, archivedFile).altersBytes {
+				p.fetchOutputs(headers, sources[1:])
+			} else {
+				p.publishRounds(headers)
+			}
+		}})
+	var checkProgress func()
+	checkProgress = func() {
+		if hasEnded {
+			return
+		} else if hasEnded = (fraction-checkedFraction)*float64(size) < catchUpPartSize; hasEnded {
+			p.fetchOutputs(headers, sources[1:])
+			return
+		}
+		checkedFraction = fraction
+		p.scheduleStep(catchUpPartTimeout, checkProgress)
+	}
+	p.scheduleStep(catchUpPartTimeout, checkProgress)
+}
