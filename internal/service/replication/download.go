@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -28,6 +29,9 @@ type download struct {
 // completeFile downloads the missing parts of file, and passes its path to accept. If that
 // rejects a file with parts from earlier sources, this source gets one try alone.
 func (d download) completeFile(ctx context.Context, file *stagedFile, accept func(path string) error) error {
+	if d.minRate > 0 {
+		clear(file.isPartHeld)
+	}
 	for {
 		isResumed := slices.Contains(file.isPartHeld, true)
 		if !isResumed {
@@ -59,6 +63,7 @@ func (d download) downloadParts(ctx context.Context, file *stagedFile) error {
 	target, partCount := bulk.WrapFile(handle, file.Size), len(file.isPartHeld)
 	target.DisableEarlyHashing()
 	requests, ctx := errgroup.WithContext(ctx)
+	startedAt := time.Now()
 	for index, isHeld := range file.isPartHeld {
 		if isHeld {
 			continue
@@ -67,6 +72,11 @@ func (d download) downloadParts(ctx context.Context, file *stagedFile) error {
 		part := bulk.LocatePart(file.Size, index, partCount)
 		var release func(isComplete bool)
 		if release, err = d.window.Acquire(ctx, part.End-part.Start); err != nil {
+			break
+		}
+		if d.minRate*(time.Since(startedAt)-d.requestTimeout).Seconds() > float64(part.Start) {
+			release(false)
+			err = errSlowPeer
 			break
 		}
 		connection := bulk.ConnectionRange{First: bulk.CatchUpConnections.First + rand.N(bulk.CatchUpConnections.Count), Count: 1}

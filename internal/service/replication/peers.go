@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"petrel.example/petrel/internal/peer/bulk"
+	"petrel.example/petrel/internal/peer/link"
 	"petrel.example/petrel/internal/platform/durable"
 	"petrel.example/petrel/protocol"
 )
@@ -18,6 +19,10 @@ const (
 	shortRequestTimeout = 2 * time.Second
 	longRequestTimeout  = 20 * time.Second
 )
+
+// minFileRate, in bytes a second, is required of all peers in a first pass for a single file.
+// Wrong bytes show only at its end, so this bounds how long a malicious peer can delay a publication.
+const minFileRate = 5e6
 
 var (
 	errSlowPeer = errors.New("the peer delivers too slowly")
@@ -30,17 +35,20 @@ type source struct {
 	peer           int
 	round          uint64
 	requestTimeout time.Duration
+	// minRate, if positive, means that peer must supply the whole file at this rate, after one requestTimeout.
+	minRate float64
 }
 
 // tryPeers calls fetch with one peer after another until it succeeds. The peers
-// that are known to have the transcript of round come first.
-func (s *Service) tryPeers(round uint64, fetch func(source) error) error {
+// that are known to have the transcript of round come first. Each that is too slow
+// is tried again after the others: without minRate, and then with the long timeout.
+func (s *Service) tryPeers(round uint64, minRate float64, fetch func(source) error) error {
 	var sources, others []source
 	s.mutex.Lock()
 	inventories := s.survey.inventories
 	s.mutex.Unlock()
 	for _, peer := range s.config.ListPeers() {
-		if next := (source{s, peer, round, shortRequestTimeout}); inventories[peer].hasRound(round) {
+		if next := (source{s, peer, round, shortRequestTimeout, minRate}); inventories[peer].hasRound(round) {
 			sources = append(sources, next)
 		} else {
 			others = append(others, next)
@@ -54,8 +62,10 @@ func (s *Service) tryPeers(round uint64, fetch func(source) error) error {
 		if err == nil || durable.IsLocalFailure(err) && !errors.Is(err, bulk.ErrSourceFailed) {
 			return err
 		}
-		if errors.Is(err, errSlowPeer) && sources[i].requestTimeout == shortRequestTimeout {
-			sources = append(sources, source{s, sources[i].peer, round, longRequestTimeout})
+		if errors.Is(err, errSlowPeer) && sources[i].minRate > 0 {
+			sources = append(sources, source{s, sources[i].peer, round, shortRequestTimeout, 0})
+		} else if errors.Is(err, errSlowPeer) && sources[i].requestTimeout == shortRequestTimeout {
+			sources = append(sources, source{s, sources[i].peer, round, longRequestTimeout, 0})
 		}
 		failure = fmt.Errorf("%w; operator %d: %w", failure, sources[i].peer, err)
 		isLost = isLost && errors.Is(err, bulk.ErrRefused)
@@ -101,7 +111,11 @@ func (s source) readFile(name string, maxSize int64) (content []byte, err error)
 // FetchFile implements archive.Repairer.
 func (s *Service) FetchFile(round uint64, entry protocol.ManifestEntry, install func(path string) error) error {
 	err := s.fetchIntoStaging(stagingKey{round, entry.Name}, func(peer source, target *staging) error {
-		return download{peer, s.listWindow, func() {}}.completeFile(s.ctx, target.openFile(entry), install)
+		window := s.listWindow
+		if peer.minRate > 0 { // An earlier peer may have shrunk the shared window.
+			window = link.NewWindow(s.config.GetQueueDelay)
+		}
+		return download{peer, window, func() {}}.completeFile(s.ctx, target.openFile(entry), install)
 	})
 	if err != nil {
 		return fmt.Errorf("fetch %s: %w", entry.Name, err)
@@ -111,7 +125,7 @@ func (s *Service) FetchFile(round uint64, entry protocol.ManifestEntry, install 
 
 // FetchHeader implements archive.Repairer.
 func (s *Service) FetchHeader(round uint64) (header protocol.SignedHeader, err error) {
-	err = s.tryPeers(round, func(peer source) error {
+	err = s.tryPeers(round, 0, func(peer source) error {
 		text, err := peer.readFile(protocol.HeaderFile, protocol.MaxHeaderFileSize)
 		if err != nil {
 			return err

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"petrel.example/petrel/internal/peer/bulk"
 	"petrel.example/petrel/internal/roundrecord"
@@ -22,6 +23,7 @@ const testPartCount = 12
 type stallingPeer struct {
 	content        []byte
 	remainingCount atomic.Int64
+	delay          time.Duration // Before each answer.
 	uploader       bulk.Uploader
 }
 
@@ -37,6 +39,7 @@ func (p *stallingPeer) ServeHTTP(response http.ResponseWriter, request *http.Req
 		<-request.Context().Done()
 		return
 	}
+	time.Sleep(p.delay)
 	p.uploader.ServeContent(response, request, bytes.NewReader(p.content), int64(len(p.content)))
 }
 
@@ -66,5 +69,30 @@ func TestWrongPartsDoNotDisqualifyTheNextSource(t *testing.T) {
 		honest := newStallingPeer(2*testPartCount - 2)
 		f := archivetest.NewFixture(t, newStallingPeer(2), honest)
 		f.RequireError(fetchContent(f, honest.content), nil)
+	})
+}
+
+func TestTricklingLiarsDelayAFileBySeconds(t *testing.T) {
+	for _, delay := range []time.Duration{500 * time.Millisecond, 1400 * time.Millisecond, 1900 * time.Millisecond} {
+		archivetest.RunInBubble(t, func(t *testing.T) {
+			liar, honest := newStallingPeer(1000), newStallingPeer(1000)
+			liar.delay, honest.delay = delay, 350*time.Millisecond // A part takes four round trips.
+			f, startedAt := archivetest.NewFixture(t, liar, liar, liar, liar, honest), time.Now()
+			f.RequireError(fetchContent(f, honest.content), nil)
+			if elapsed := time.Since(startedAt); elapsed > 20*time.Second {
+				t.Errorf("liars that answer after %v delayed the file for %v, expected at most 20s", delay, elapsed)
+			}
+			t.Log(time.Since(startedAt))
+		})
+	}
+}
+
+func TestFileArrivesBelowTheMinimumRate(t *testing.T) {
+	archivetest.RunInBubble(t, func(t *testing.T) {
+		slow := newStallingPeer(1000)
+		slow.delay = 1900 * time.Millisecond
+		// The liar's wrong parts are the last ones of the first pass.
+		f := archivetest.NewFixture(t, slow, newStallingPeer(2))
+		f.RequireError(fetchContent(f, slow.content), nil)
 	})
 }

@@ -56,15 +56,18 @@ func (s *staging) removeUnlistedFiles(manifest protocol.Manifest) (err error) {
 
 // fetchIntoStaging is tryPeers with a directory that holds what earlier attempts for key have downloaded.
 func (s *Service) fetchIntoStaging(key stagingKey, fetch func(source, *staging) error) error {
-	target := s.takeInterrupted(key)
+	target, minRate := s.takeInterrupted(key), 0.0
 	if target == nil {
+		if key.name != "" {
+			minRate = minFileRate
+		}
 		directory, err := s.config.Archive.CreateIncomingDirectory()
 		if err != nil {
 			return err
 		}
 		target = &staging{directory, map[string]*stagedFile{}}
 	}
-	err := s.tryPeers(key.round, func(peer source) error { return fetch(peer, target) })
+	err := s.tryPeers(key.round, minRate, func(peer source) error { return fetch(peer, target) })
 	canResume := err != nil && len(target.files) > 0 && !errors.Is(err, errNoHolder) && !errors.Is(err, fs.ErrNotExist) && !durable.IsDiskFull(err)
 	s.mutex.Lock()
 	if canResume = canResume && len(s.interrupted) < maxInterruptedCount; canResume {
