@@ -20,6 +20,7 @@ const (
 
 	catchUpPartSize    = 1 << 20
 	catchUpPartTimeout = 2 * time.Second
+	minCatchUpRate     = 5e6 // In bytes a second, for the first pass over the sources.
 )
 
 // listCatchUpSources puts the malicious operators first, because they can claim to hold any round.
@@ -30,9 +31,12 @@ func (p *process) listCatchUpSources(round uint64) []*node {
 }
 
 // fetchOutputs tries sources in order, and then publishes the rounds of headers.
-func (p *process) fetchOutputs(headers []protocol.SignedHeader, sources []*node) {
+func (p *process) fetchOutputs(headers []protocol.SignedHeader, sources []*node, minRate float64) {
 	last := headers[len(headers)-1]
-	if len(sources) == 0 {
+	if len(sources) == 0 && minRate > 0 {
+		p.fetchOutputs(headers, p.listCatchUpSources(last.Round), 0)
+		return
+	} else if len(sources) == 0 {
 		p.replica.HandleResult(publish.RoundsPublished{Round: last.Round, Err: errNoSource})
 		return
 	}
@@ -44,17 +48,18 @@ func (p *process) fetchOutputs(headers []protocol.SignedHeader, sources []*node)
 		onArrival:   func(arrived float64) { fraction = arrived },
 		onDone: func() {
 			if hasEnded = true; p.getUploadFault != nil && p.getUploadFault(source.index, p.index, archivedFile).altersBytes {
-				p.fetchOutputs(headers, sources[1:])
+				p.fetchOutputs(headers, sources[1:], minRate)
 			} else {
 				p.publishRounds(headers)
 			}
 		}})
+	dueAt := p.now + 2*catchUpPartTimeout // A part may be requested one timeout late, and then takes another.
 	var checkProgress func()
 	checkProgress = func() {
 		if hasEnded {
 			return
-		} else if hasEnded = (fraction-checkedFraction)*float64(size) < catchUpPartSize; hasEnded {
-			p.fetchOutputs(headers, sources[1:])
+		} else if hasEnded = (fraction-checkedFraction)*float64(size) < catchUpPartSize || fraction*float64(size) < minRate*(p.now-dueAt).Seconds(); hasEnded {
+			p.fetchOutputs(headers, sources[1:], minRate)
 			return
 		}
 		checkedFraction = fraction

@@ -167,7 +167,7 @@ func (p *process) downloadRounds(headers []protocol.SignedHeader) {
 	case p.disk.transcript == last.HeaderHash || p.getPublishedRound() >= last.Round:
 		p.publishRounds(headers)
 	case p.hasResourceModel:
-		p.fetchOutputs(headers, p.listCatchUpSources(last.Round))
+		p.fetchOutputs(headers, p.listCatchUpSources(last.Round), minCatchUpRate)
 	case slices.ContainsFunc(p.nodes, isSource):
 		p.publishRounds(headers)
 	default:
