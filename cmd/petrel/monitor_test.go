@@ -115,6 +115,7 @@ func TestVerifyChecksTheForkReportOfEachCommand(t *testing.T) {
 	verifyHeaders(second, first).expectExit(exitFailure, "can be in one chain")
 	verifyHeaders(other, cluster.PublishRound().Header).expectExit(exitFailure, "can be in one chain")
 	verifyHeaders(other).expectExit(exitUsage, "incomplete")
+	s.runCommand("", "verify --evidence", s.writeFile(strings.Repeat("{", 1<<20))).expectExit(exitUsage, "more than 100000 JSON objects")
 	other.Signatures = other.Signatures[:1]
 	verifyHeaders(first, other).expectExit(exitFailure, "header 2")
 	foreign, _ := startMockNetwork(t)

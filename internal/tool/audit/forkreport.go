@@ -15,8 +15,12 @@ import (
 // evidenceFork is the kind under which VerifyEvidence reports a fork.
 const evidenceFork protocol.EvidenceKind = "fork"
 
-// maxForkCount limits the distinct forks in one file, since each can cause a search for its network.
-const maxForkCount = 64
+const (
+	// maxForkCount limits the distinct forks in one file, since each can cause a search for its network.
+	maxForkCount = 64
+	// maxObjectCount is above the number of events that fit in maxEvidenceFileSize.
+	maxObjectCount = 100_000
+)
 
 // headerPair is the claim that two headers cannot be in one chain.
 type headerPair [2]protocol.SignedHeader
@@ -24,8 +28,12 @@ type headerPair [2]protocol.SignedHeader
 // parseForkReports returns the distinct forks in the saved output of a command. A fork is a
 // JSON object with two "headers", or two consecutive signed headers. Other output is ignored.
 func parseForkReports(text []byte) (pairs []headerPair, err error) {
+	objects, err := findJSONObjects(text)
+	if err != nil {
+		return nil, err
+	}
 	var headers []protocol.SignedHeader
-	for _, object := range findJSONObjects(text) {
+	for _, object := range objects {
 		var report struct {
 			protocol.SignedHeader
 			Headers []protocol.SignedHeader `json:"headers"`
@@ -56,22 +64,23 @@ func parseForkReports(text []byte) (pairs []headerPair, err error) {
 }
 
 // findJSONObjects returns the outermost well-formed JSON objects in text, in linear time.
-func findJSONObjects(text []byte) (objects []json.RawMessage) {
-	for {
+func findJSONObjects(text []byte) (objects []json.RawMessage, err error) {
+	for range maxObjectCount + 1 {
 		start := bytes.IndexByte(text, '{')
 		if start < 0 {
-			return objects
+			return objects, nil
 		}
 		var object json.RawMessage
 		err := json.NewDecoder(bytes.NewReader(text[start:])).Decode(&object)
 		if syntaxError, isSyntaxError := errors.AsType[*json.SyntaxError](err); isSyntaxError {
 			text = text[start+max(int(syntaxError.Offset)-1, 1):]
 		} else if err != nil {
-			return objects
+			return objects, nil
 		} else {
 			objects, text = append(objects, object), text[start+len(object):]
 		}
 	}
+	return nil, fmt.Errorf("more than %d JSON objects", maxObjectCount)
 }
 
 // verifyFork returns the evidence if a quorum signed both headers, and they conflict.
