@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"os"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -145,6 +146,7 @@ func (n *node) listenForPeers() (err error) {
 
 func (n *node) startServices() (err error) {
 	n.inputSets = inputset.New(inputset.Config{
+		CreateFile:   func(path string, size int64) (*os.File, error) { return n.mixer.Files.CreateFile(path, size) },
 		Records:      n.store,
 		ReadInputIDs: func(round uint64) ([]protocol.SubmissionID, error) { return n.archive.ReadInputIDs(round) },
 		Deliver:      n.results.addResult,

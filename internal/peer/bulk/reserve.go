@@ -68,6 +68,11 @@ func (s *spareFiles) extendFile(directory string, index int, size int64) (bool, 
 	return step.End == size, errors.Join(err, file.Close())
 }
 
+// CreateFile creates or replaces a file outside the store, for size bytes. It uses reserved pages if it can.
+func (s *Store) CreateFile(path string, size int64) (*os.File, error) {
+	return s.spares.createFile(path, size)
+}
+
 // createFile returns a new file for size bytes at path. It is the spare file of the closest size, if one is within a factor of two.
 func (s *spareFiles) createFile(path string, size int64) (*os.File, error) {
 	s.mutex.Lock()

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"path/filepath"
 	"slices"
 	"sync"
 
@@ -21,7 +20,10 @@ import (
 
 const writeBufferSize = 1 << 20
 
-func (s *inputSet) writeFiles(ctx context.Context, directory string) ([]protocol.ManifestEntry, error) {
+// fileCreator creates the named file of a transcript, for size bytes.
+type fileCreator func(name string, size int64) (*os.File, error)
+
+func (s *inputSet) writeFiles(ctx context.Context, create fileCreator) ([]protocol.ManifestEntry, error) {
 	batchesSize := 0
 	for _, header := range s.batches {
 		batchesSize += roundrecord.GetBatchRecordSize(header)
@@ -46,7 +48,7 @@ func (s *inputSet) writeFiles(ctx context.Context, directory string) ([]protocol
 	var writers errgroup.Group
 	for i, file := range files {
 		writers.Go(func() (err error) {
-			entries[i], err = writeFile(ctx, directory, file.name, file.size, file.writeContent)
+			entries[i], err = writeFile(ctx, create, file.name, file.size, file.writeContent)
 			return err
 		})
 	}
@@ -57,8 +59,8 @@ func (s *inputSet) writeFiles(ctx context.Context, directory string) ([]protocol
 }
 
 // writeFile hashes the file through its checksums, so the manifest never vouches for bytes that the disk has changed.
-func writeFile(ctx context.Context, directory, name string, size int, writeContent func(io.Writer) error) (entry protocol.ManifestEntry, err error) {
-	handle, err := os.Create(filepath.Join(directory, name))
+func writeFile(ctx context.Context, create fileCreator, name string, size int, writeContent func(io.Writer) error) (entry protocol.ManifestEntry, err error) {
+	handle, err := create(name, int64(size))
 	if err != nil {
 		return entry, err
 	}

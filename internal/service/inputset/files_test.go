@@ -13,9 +13,10 @@ import (
 func TestManifestNeverHasTheHashOfADamagedFile(t *testing.T) {
 	const content = "content"
 	for _, stored := range []string{content, "", "c\x00ntent"} {
-		directory := t.TempDir()
-		entry, err := writeFile(t.Context(), directory, protocol.InputsFile, len(content), func(output io.Writer) error {
-			defer os.WriteFile(filepath.Join(directory, protocol.InputsFile), []byte(stored), 0o600)
+		path := filepath.Join(t.TempDir(), protocol.InputsFile)
+		create := func(string, int64) (*os.File, error) { return os.Create(path) }
+		entry, err := writeFile(t.Context(), create, protocol.InputsFile, len(content), func(output io.Writer) error {
+			defer os.WriteFile(path, []byte(stored), 0o600)
 			_, err := io.WriteString(output, content)
 			return err
 		})

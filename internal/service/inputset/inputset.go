@@ -8,6 +8,8 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"os"
+	"path/filepath"
 	"slices"
 	"sync"
 	"time"
@@ -34,13 +36,15 @@ var (
 	errPreviousRoot = errors.New("the previous round's input IDs do not match its input root")
 )
 
-// Config connects a Service to its operator. Every field is required.
+// Config connects a Service to its operator. Every field but CreateFile is required.
 type Config struct {
 	Records intake.Records
 	// ReadInputIDs returns the input set of a published round.
 	ReadInputIDs func(round uint64) ([]protocol.SubmissionID, error)
 	// Deliver receives the result of each job, from any goroutine.
 	Deliver func(machine.Result)
+	// CreateFile creates or replaces a transcript file, which will have size bytes.
+	CreateFile func(path string, size int64) (*os.File, error)
 }
 
 // Service runs intake.BuildInputSet jobs and keeps their results until Forget.
@@ -62,6 +66,9 @@ type Service struct {
 
 // New returns a service without input sets.
 func New(config Config) *Service {
+	if config.CreateFile == nil {
+		config.CreateFile = func(path string, _ int64) (*os.File, error) { return os.Create(path) }
+	}
 	ctx, cancel := context.WithCancel(context.Background())
 	s := &Service{config: config, source: newBatchSource(config.Records), buffers: newPreallocation(), sums: newIntakeSums(), ctx: ctx, cancel: cancel}
 	s.workers.Go(func() { s.buffers.growBuffers(ctx) })
@@ -201,7 +208,9 @@ func (s *Service) WriteFiles(round uint64, digest protocol.Hash, directory strin
 	case <-time.After(time.Duration(set.Count) * columnTimeoutPerRow):
 	case <-s.ctx.Done():
 	}
-	entries, err := set.writeFiles(s.ctx, directory)
+	entries, err := set.writeFiles(s.ctx, func(name string, size int64) (*os.File, error) {
+		return s.config.CreateFile(filepath.Join(directory, name), size)
+	})
 	if err == nil && set.columnsWritten.Err() != nil {
 		s.source.evictBatches(0, set.tips) // The round's later steps reuse this memory.
 	}

@@ -33,7 +33,7 @@ func (m *Mixer) reserveFiles(ctx context.Context, rowCount int) {
 			diskSizes = append(diskSizes, size)
 		}
 	}
-	diskSizes = append(diskSizes, int64(rowCount)*protocol.PayloadSize)
+	diskSizes = append(diskSizes, int64(rowCount)*protocol.PayloadSize, int64(rowCount)*protocol.SubmissionSize)
 	// parallel.For applies the niceness of ctx. After an error, the round takes the faults itself.
 	parallel.For(ctx, 1, func(int, int) error { return m.Files.Reserve(ctx, diskSizes, memorySize) })
 }
