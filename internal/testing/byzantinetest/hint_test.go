@@ -1,0 +1,27 @@
+package byzantinetest
+
+import (
+	"sync/atomic"
+	"testing"
+
+	"petrel.example/petrel/internal/machine/cascade"
+	"petrel.example/petrel/internal/testing/testnet"
+)
+
+func TestWrongHintCostsNoShuffle(t *testing.T) {
+	c := startClusterWith(t, []int{1, 2, 3, 4})
+	var isAltered atomic.Bool
+	c.setMaliciousBehaviour(func(int) behaviour {
+		return behaviour{alterFile: func(kind cascade.FileKind, _ int, data []byte) {
+			if kind == cascade.HintFile {
+				tagPoint(data)
+				isAltered.Store(true)
+			}
+		}}
+	})
+	c.closeRound(1)
+	if round := c.expectShufflers(testnet.ListOperators(operatorCount)); !isAltered.Load() || len(round.Shufflers) != operatorCount {
+		t.Errorf("isAltered is %t and the shufflers are %v, expected a wrong hint and all operators", isAltered.Load(), round.Shufflers)
+	}
+	c.expectNoEvidence()
+}
