@@ -63,10 +63,11 @@ var getCommitmentTable = sync.OnceValue(func() *group.BaseTable {
 })
 
 // PrecomputeConstants derives the generators for rowCount rows and the prover's
-// tables ahead of time. It is optional. Finished work survives cancellation.
+// tables ahead of time, and reserves the memory of its sums. It is optional. Finished work survives cancellation.
 func PrecomputeConstants(ctx context.Context, rowCount int) error {
 	getCommitmentTable()
 	getInterpolationMatrix()
+	msm.Reserve(ctx, getVectorLength(rowCount), ColumnCount)
 	_, err := generators.GetVector(ctx, getVectorLength(rowCount))
 	return err
 }

@@ -3,6 +3,8 @@ package group
 import (
 	"fmt"
 	"sync"
+
+	"petrel.example/petrel/internal/crypto/field"
 )
 
 // maxBatchPointCount bounds the points that an Accumulator buffers, at 120 bytes each.
@@ -22,7 +24,7 @@ type Accumulator struct {
 	columnCount, scalarBits int
 	// packCapacity is the number of packs of each column in a full batch.
 	packCapacity int
-	// batch comes from batchPool, and is nil when no row is buffered.
+	// batch comes from acquireBatch, and is nil when no row is buffered.
 	batch *batch
 	// sums is one row: the sums of all earlier batches.
 	sums Matrix
@@ -36,6 +38,10 @@ type batch struct {
 	packCapacity int
 	// scalars has one scalar for each buffered lane, with zero for unused lanes.
 	scalars []Scalar
+
+	// A reserved batch also holds the memory for its buckets.
+	isReserved bool
+	records    field.Table
 }
 
 // getAddends returns the entries from those of firstColumn on.
@@ -79,7 +85,7 @@ func (a *Accumulator) VarTimeAdd(m *Matrix, scalars []Scalar) {
 // bufferRows appends up to laneCount rows of the affine matrix m to the batch.
 func (a *Accumulator) bufferRows(w *workspace, m *Matrix, firstRow int, scalars []Scalar) {
 	if a.batch == nil {
-		a.batch = batchPool.Get().(*batch)
+		a.batch = acquireBatch(a.columnCount, a.packCapacity)
 		a.batch.packCapacity = a.packCapacity
 		resizeBuffer(&a.batch.addends, a.columnCount*a.packCapacity)
 		a.batch.scalars = resizeBuffer(&a.batch.scalars, a.packCapacity*laneCount)[:0]
@@ -123,7 +129,14 @@ func (w *workspace) transposeColumns(rows []affineAddend, m *Matrix, firstRow, f
 }
 
 func (a *Accumulator) flushBatch(w *workspace) {
+	if a.batch.isReserved {
+		w.records, a.batch.records = a.batch.records, w.records
+	}
 	w.addProducts(&a.sums, a.batch, a.scalarBits, a.IsPublic)
+	if a.batch.isReserved {
+		w.records.Resize(0, packElementCount)
+		w.records, a.batch.records = a.batch.records, w.records
+	}
 	a.Discard()
 }
 
@@ -146,7 +159,7 @@ func (a *Accumulator) Discard() {
 		clear(a.batch.addends)
 	}
 	a.batch.addends = a.batch.addends[:0]
-	batchPool.Put(a.batch)
+	releaseBatch(a.batch)
 	a.batch = nil
 }
 

@@ -229,3 +229,20 @@ func TestPooledMemoryIsWiped(t *testing.T) {
 		points.MultiplyByKeys(&column, scalars)
 	}
 }
+
+func TestReservedBatchGivesTheSameSumAndIsWiped(t *testing.T) {
+	const rowCount = minReservedPackCount * laneCount
+	s := newSampler(t)
+	var m Matrix
+	m.SetUniformBytes(s.drawBytes(rowCount*UniformSize), 1)
+	scalars := s.drawUniformScalars(rowCount, ShortScalarBits)
+	expected := m.VarTimeSumRows(scalars)
+	ReserveAccumulators(t.Context(), rowCount)
+	accumulator := NewAccumulator(1, ShortScalarBits, rowCount)
+	accumulator.VarTimeAdd(&m, scalars)
+	used := accumulator.batch
+	if checkSums(t, accumulator.VarTimeSum(), expected); !used.isReserved {
+		t.Error("the accumulator took no reserved batch")
+	}
+	fieldtest.ExpectWiped(t, used)
+}

@@ -62,6 +62,14 @@ func (c *AddendColumn) Reset(rowCount int) {
 	c.addends = slices.Grow(c.addends[:0], countPacks(rowCount))[:countPacks(rowCount)]
 }
 
+// Reserve takes in advance the page faults of a Reset for rowCount points.
+func (c *AddendColumn) Reserve(rowCount int) {
+	if cap(c.addends) < countPacks(rowCount) {
+		c.Reset(rowCount)
+		clear(c.addends)
+	}
+}
+
 // Slice returns rows [start, end), where start is a multiple of 8. It shares c's memory.
 func (c *AddendColumn) Slice(start, end int) AddendColumn {
 	requireEqual("start modulo 8", start%laneCount, 0)

@@ -40,6 +40,23 @@ var segmentBuffers = func() chan *segmentBuffer {
 	return buffers
 }()
 
+// Reserve takes in advance the page faults of all public sums, and of VarTimeAccumulate for
+// spanRowCount rows of columnCount columns, unless those are few. Finished work survives cancellation.
+func Reserve(ctx context.Context, spanRowCount, columnCount int) {
+	if spanRowCount < 8*minSpanRowCount {
+		return
+	}
+	for range cap(segmentBuffers) {
+		select {
+		case buffer := <-segmentBuffers:
+			buffer.addends.Reserve(maxSegmentPointCount + 10*group.BlockPointCount) // Each column is padded to whole blocks.
+			segmentBuffers <- buffer
+		case <-ctx.Done():
+		}
+	}
+	group.ReserveAccumulators(ctx, columnCount*min(spanRowCount, maxSpanRowCount))
+}
+
 // publicSum is one call of VarTimeSumColumns or VarTimeSumRows.
 type publicSum struct {
 	readers          []ColumnReader

@@ -24,9 +24,14 @@ func ExpectWipedPool(t *testing.T, pool *sync.Pool) {
 			t.Errorf("the pool of %T was not used", newObject())
 		}
 		for _, object := range objects {
-			checkWiped(t, reflect.TypeOf(object).String(), reflect.ValueOf(object))
+			ExpectWiped(t, object)
 		}
 	})
+}
+
+// ExpectWiped fails t if an array or slice in object is not zero up to its capacity.
+func ExpectWiped(t *testing.T, object any) {
+	checkWiped(t, reflect.TypeOf(object).String(), reflect.ValueOf(object))
 }
 
 func checkWiped(t *testing.T, path string, value reflect.Value) {
