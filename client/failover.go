@@ -15,6 +15,8 @@ import (
 const (
 	// maxRetryAfter caps a retry hint, which comes from one untrusted operator.
 	maxRetryAfter = 5 * time.Second
+	// firstAnswerTimeout keeps one operator that trickles from holding askAll while the others are down.
+	firstAnswerTimeout = time.Minute
 	// After these delays from its first and from its quorum-th valid answer,
 	// askAll stops waiting for the other operators.
 	firstAnswerGracePeriod = 3 * time.Second
@@ -276,7 +278,7 @@ func askSome[T any](ctx context.Context, c *Client, enoughCount int, attempt att
 	g := startAllAttempts(ctx, c, attempt)
 	defer g.stopAttempts()
 	var answers []answer[T]
-	var gracePeriodEnd <-chan time.Time
+	gracePeriodEnd := time.After(firstAnswerTimeout)
 	isAwaited := func(state attemptState) bool {
 		return state.isRunning && (len(answers) < c.network.Quorum() || state.endpoint.health.isHealthy())
 	}
@@ -286,6 +288,9 @@ func askSome[T any](ctx context.Context, c *Client, enoughCount int, attempt att
 			return nil, g.newError(ctx.Err())
 		case now := <-gracePeriodEnd:
 			g.markSlowOperators(now, (*health).recordFailure)
+			if len(answers) == 0 {
+				return nil, g.newError(newUnreachableError(errStalled))
+			}
 			return answers, nil
 		case result := <-g.results:
 			if g.recordResult(result); result.err != nil {

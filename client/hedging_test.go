@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
 	"errors"
 	"io"
@@ -84,4 +85,28 @@ func TestBusyClientLeavesAFaultyEntry(t *testing.T) {
 			}
 		})
 	}
+}
+
+// trickleReader delivers spaces just above the client's minimum rate.
+type trickleReader struct{ ctx context.Context }
+
+func (r trickleReader) Read(buffer []byte) (int, error) {
+	time.Sleep(100 * time.Millisecond)
+	return copy(buffer, bytes.Repeat([]byte(" "), 500)), r.ctx.Err()
+}
+
+func TestTricklingOperatorDoesNotHoldAComparison(t *testing.T) {
+	network := testnet.New(3)
+	synctest.Test(t, func(t *testing.T) {
+		start := time.Now()
+		_, _, err := client.New(network.Network, client.Options{Transport: roundTripFunc(func(request *http.Request) (*http.Response, error) {
+			if !strings.HasPrefix(request.URL.String(), network.Operators[0].APIURL) {
+				return nil, errors.New("connection refused")
+			}
+			return &http.Response{StatusCode: http.StatusOK, Body: io.NopCloser(trickleReader{request.Context()})}, nil
+		})}).CompareRound(t.Context(), 1)
+		if expectError(t, err, client.ErrUnreachable, "stalled"); time.Since(start) > 61*time.Second {
+			t.Errorf("the request took %v, expected a minute", time.Since(start))
+		}
+	})
 }
