@@ -239,6 +239,9 @@ func askAny[T any](ctx context.Context, c *Client, plan failoverPlan, attempt at
 					// Many requests are overdue, so new ones avoid the operator until it answers.
 					g.markSlowOperators(time.Now(), (*health).recordFailure)
 				default:
+					if plan.credit != nil { // Few hedges test the operator now, so its late answers must not bring the load back.
+						g.markSlowOperators(time.Now(), func(h *health) { h.suspendFor(plan.hedgeDelay) })
+					}
 					minDelay = hedgeRecheckInterval
 					continue
 				}

@@ -47,12 +47,16 @@ func (h *health) recordFailure() { h.setHealthy(false) }
 
 // recordOvertaken notes that another operator answered a request first, although it was asked later.
 func (h *health) recordOvertaken() {
-	h.recordFailure()
+	if h.recordFailure(); !h.overtakenLimit.Allow() {
+		h.suspendFor(suspensionDuration)
+	}
+}
+
+// suspendFor makes the operator unhealthy for at least duration, whatever it answers meanwhile.
+func (h *health) suspendFor(duration time.Duration) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	if !h.overtakenLimit.Allow() {
-		h.suspendedUntil = time.Now().Add(suspensionDuration)
-	}
+	h.suspendedUntil = time.Now().Add(max(duration, time.Until(h.suspendedUntil)))
 }
 
 func (h *health) setHealthy(isHealthy bool) {

@@ -30,7 +30,7 @@ func TestBusyClientLeavesAFaultyEntry(t *testing.T) {
 	network := testnet.New(3)
 	submissions := network.GenerateSubmissions(1, 1)
 	receipt := requireValue(json.Marshal(network.NewReceipts(network.NewBatch(1, submissions))[0]))
-	for _, fault := range []string{"none", "dead", "frozen", "throttled", "all slow"} {
+	for _, fault := range []string{"none", "dead", "frozen", "throttled", "always throttled", "all slow"} {
 		synctest.Test(t, func(t *testing.T) {
 			start, random := time.Now(), rand.New(rand.NewPCG(1, 2))
 			var mutex sync.Mutex
@@ -41,14 +41,14 @@ func TestBusyClientLeavesAFaultyEntry(t *testing.T) {
 				defer mutex.Unlock()
 				latency, now := 170*time.Millisecond+time.Duration(random.IntN(30))*time.Millisecond, time.Since(start)
 				switch {
-				case now+latency < faultTime:
+				case now+latency < faultTime && fault != "always throttled":
 				case fault == "all slow":
 					return 3 * latency
 				case fault == "dead" && isEntry:
 					return 0
 				case fault == "frozen" && isEntry:
 					return time.Hour
-				case fault == "throttled" && isEntry:
+				case strings.HasSuffix(fault, "throttled") && isEntry:
 					queueEnd = max(queueEnd, now) + 4*interval
 					return queueEnd - now + latency
 				}
@@ -78,6 +78,9 @@ func TestBusyClientLeavesAFaultyEntry(t *testing.T) {
 				time.Sleep(interval)
 			}
 			calls.Wait()
+			if fault == "always throttled" { // Nothing can show the fault before the first request is overdue.
+				latencies = latencies[client.DefaultHedgeDelay/interval:]
+			}
 			slices.Sort(latencies)
 			p99, extraCount := latencies[callCount*99/100], requestCount.Load()-callCount
 			if t.Logf("%s: p99 %v, %d extra requests", fault, p99, extraCount); (p99 > 450*time.Millisecond && fault != "all slow") || extraCount > callCount/8 {
