@@ -65,6 +65,34 @@ encryption, 19% in Ed25519 signing, 15% in parsing responses and 6% in printing.
 token bucket was only reasoned about: with four frozen operators its tokens go to different requests, and none reaches the fifth operator.
 Leaving an operator that has failed and answers nothing needs no slot, so the first successful hedge frees all other calls.
 
+## Leaving a faulty entry
+
+With a frozen entry, the receipt p99 was 821 ms. The budget of eight hedges was the suspect, but the delay mattered too: no request left before
+400 ms or three average latencies, and new requests kept going to that entry until a hedge had won. Three changes were measured together:
+
+- The delay is 1.25 times the upper quartile of that entry's latencies over 16 s. A moving average would follow a growing queue and never fire.
+- Receipts earn credit for hedges beyond the eight, which remain, so four frozen operators are still passed. In virtual time, with every operator slow, hedges add 10%.
+- An entry that many hedges overtake is suspended for 30 s, because a throttled one passes every probe.
+
+Receipt p99 on nine machines at 3,000 a second for 20 s, with over 40% at the faulty entry, one round each. Only the last row's builds ran on the same hosts.
+
+| Entry | 0.2.0 | Now |
+|---|---|---|
+| Healthy | Not run | 176 ms |
+| Killed 8 s before the cutoff | Not run | 226 ms |
+| Frozen 8 s before the cutoff | 821 ms | 280 ms |
+| A tenth of the CPU from the start | 1,973 ms | 597 ms |
+
+The last row misses 450 ms, and a stall of the cluster's links may have disturbed it. A new client has neither latencies nor credit, and each late
+answer brought the load back. A denied hedge now suspends the entry for one hedge delay. That was measured only in virtual time, where it took the p99 from
+2,040 to 976 ms. The rest are the requests of the first 400 ms.
+
+## Commands at 600,000 in release 0.3.0
+
+Of the 111 core-seconds of `submit`, encryption takes 42, signing 22 and parsing responses 15, and the operators limit the sending. Two serial steps were changed,
+both timed on a busy machine. Doubling the payload buffer took reading the input from 2.5, 2.1 and 2.6 s to 1.7, 1.6 and 2.2 s. Decoding saved
+receipts on all cores took one rerun from 17.4 to 14.9 s. Neither shows beside the differences between hosts: `submit` took 34 s on the reference cluster.
+
 ## The load generator
 
 - **Repeated violations.** Each generator records the same responses, so merged histories counted one fork once for each
