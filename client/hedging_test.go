@@ -82,7 +82,7 @@ func TestBusyClientLeavesAFaultyEntry(t *testing.T) {
 				latencies = latencies[client.DefaultHedgeDelay/interval:]
 			}
 			slices.Sort(latencies)
-			p99, extraCount := latencies[callCount*99/100], requestCount.Load()-callCount
+			p99, extraCount := latencies[len(latencies)*99/100], requestCount.Load()-callCount
 			if t.Logf("%s: p99 %v, %d extra requests", fault, p99, extraCount); (p99 > 450*time.Millisecond && fault != "all slow") || extraCount > callCount/8 {
 				t.Errorf("%s: expected a p99 of at most 450 ms, and at most %d extra requests", fault, callCount/8)
 			}
