@@ -23,6 +23,7 @@ import (
 //
 // If every H_i is P_i, that is the claim. Otherwise it fixes the value of Σ w_i·(H_i - P_i),
 // and holds with probability at most 2^-128, because H, x and E do not depend on w.
+// Every weight must stay secret: with one w_i, a prover can solve (W1) for H_i, whatever E is.
 
 // InputSumRowCount is the number of terms from which AddTerms is efficient.
 const InputSumRowCount = 2048
@@ -50,6 +51,7 @@ func NewInputSummer() *InputSummer {
 }
 
 // AddTerms adds or subtracts each row, times its weight. After an error, the sum is unchanged.
+// The weights index memory, so each row of the first list must be a term only once.
 func (s *InputSummer) AddTerms(ctx context.Context, terms []InputTerm) error {
 	partialSums := make([][]*group.Point, parallel.CountBlocks(len(terms), 2*InputSumRowCount))
 	err := batch.ForEachTask(ctx, len(partialSums), func(space *batch.Workspace, task int) (err error) {

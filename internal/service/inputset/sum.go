@@ -4,12 +4,14 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"slices"
 	"sync"
 
 	"petrel.example/petrel/internal/crypto/shuffle"
 	"petrel.example/petrel/internal/machine/intake"
 	"petrel.example/petrel/internal/platform/parallel"
 	"petrel.example/petrel/internal/roundrecord"
+	"petrel.example/petrel/protocol"
 )
 
 // This file computes each round's shuffle.InputSum while its batches arrive. The sum is
@@ -20,8 +22,8 @@ const sumNiceness = 9
 
 var errNoSum = errors.New("too few rows of the input set were summed during intake")
 
-// labelSum is the sum of batches of one label. It includes every copy of a submission,
-// because only the input set shows which to subtract.
+// labelSum is the sum of batches of one label. It skips copies of a submission: a weight indexes
+// memory, and copies would let a malicious entry repeat a measurement of it.
 type labelSum struct {
 	// intakeSums.mutex guards these.
 	pending         []intake.IndexBatch
@@ -29,7 +31,15 @@ type labelSum struct {
 
 	mutex  sync.Mutex // Held while rows are summed.
 	summer *shuffle.InputSummer
-	summed []intake.IndexBatch
+	summed []summedBatch
+	// idPrefixes has those of all rows so far. A collision only leaves a row to listCorrections.
+	idPrefixes map[[8]byte]bool
+}
+
+// summedBatch is a batch whose submissions are in a labelSum, except where isCopy is set.
+type summedBatch struct {
+	intake.IndexBatch
+	isCopy []bool
 }
 
 // intakeSums holds the sum of each label until its round takes it.
@@ -53,7 +63,7 @@ func (s *intakeSums) addBatch(job intake.IndexBatch) {
 	if label <= s.takenLabel {
 		return
 	} else if s.byLabel[label] == nil {
-		s.byLabel[label] = &labelSum{summer: shuffle.NewInputSummer()}
+		s.byLabel[label] = &labelSum{summer: shuffle.NewInputSummer(), idPrefixes: map[[8]byte]bool{}}
 	}
 	sum := s.byLabel[label]
 	sum.pending = append(sum.pending, intake.IndexBatch{Header: job.Header, IDs: job.IDs, Body: job.Body})
@@ -85,18 +95,28 @@ func (s *intakeSums) sumBatches(ctx context.Context, sum *labelSum) {
 	sum.pending, sum.pendingRowCount = nil, 0
 	s.mutex.Unlock()
 	var terms []shuffle.InputTerm
-	for _, batch := range batches {
+	summed := make([]summedBatch, len(batches))
+	for i, batch := range batches {
+		summed[i] = summedBatch{batch, make([]bool, batch.Header.Count)}
 		for index := range batch.Header.Count {
-			terms = append(terms, newTerm(batch, index))
+			term := summed[i].newTerm(index)
+			prefix := [8]byte(term.Key[:])
+			if summed[i].isCopy[index] = sum.idPrefixes[prefix]; !summed[i].isCopy[index] {
+				terms, sum.idPrefixes[prefix] = append(terms, term), true
+			}
 		}
 	}
 	if sum.summer.AddTerms(ctx, terms) == nil {
-		sum.summed = append(sum.summed, batches...)
+		sum.summed = append(sum.summed, summed...)
 	}
 }
 
-func newTerm(batch intake.IndexBatch, index int) shuffle.InputTerm {
-	return shuffle.InputTerm{Key: idTable{batch.IDs}.getID(idLocation{index: int32(index)}).Hash, Row: getSubmission(batch.Body, index).Ciphertext()}
+func (b *summedBatch) getID(index int) protocol.SubmissionID {
+	return idTable{b.IDs}.getID(idLocation{index: int32(index)})
+}
+
+func (b *summedBatch) newTerm(index int) shuffle.InputTerm {
+	return shuffle.InputTerm{Key: b.getID(index).Hash, Row: getSubmission(b.Body, index).Ciphertext()}
 }
 
 // takeSum drops the sums of the labels up to label, and returns that of label or nil.
@@ -133,7 +153,8 @@ func (l *List) TakeSum(ctx context.Context) (*shuffle.InputSum, error) {
 }
 
 // listCorrections returns the terms that turn the sum of the batches summed into that of l.
-func (l *List) listCorrections(summed []intake.IndexBatch) (terms []shuffle.InputTerm) {
+// No weight of a row of l occurs in both.
+func (l *List) listCorrections(summed []summedBatch) (terms []shuffle.InputTerm) {
 	rowsByTip := make(map[roundrecord.Tip][]int32, len(l.set.tips))
 	for index, tip := range l.set.tips {
 		rowsByTip[tip] = l.set.rows[index]
@@ -141,11 +162,16 @@ func (l *List) listCorrections(summed []intake.IndexBatch) (terms []shuffle.Inpu
 	isSummed := make([]bool, l.set.Count)
 	for _, batch := range summed {
 		rows := rowsByTip[roundrecord.NewTip(batch.Header)]
-		for index := range batch.Header.Count {
-			if index < len(rows) && rows[index] != noRow && !isSummed[rows[index]] {
+		for index, isCopy := range batch.isCopy {
+			if isCopy {
+				continue
+			}
+			if index < len(rows) && rows[index] != noRow {
 				isSummed[rows[index]] = true
+			} else if row, isInput := slices.BinarySearchFunc(l.set.ids, batch.getID(index), protocol.SubmissionID.Compare); isInput {
+				isSummed[row] = true // The set takes this submission from another batch.
 			} else {
-				terms = append(terms, newTerm(batch, index))
+				terms = append(terms, batch.newTerm(index))
 				terms[len(terms)-1].IsSubtracted = true
 			}
 		}

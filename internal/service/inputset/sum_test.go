@@ -8,6 +8,7 @@ import (
 	"petrel.example/petrel/internal/crypto/cryptotest"
 	"petrel.example/petrel/internal/crypto/elgamal"
 	"petrel.example/petrel/internal/crypto/shuffle"
+	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/internal/testing/testnet"
 	"petrel.example/petrel/protocol"
 )
@@ -59,4 +60,24 @@ func TestIntakeSumIsCorrectedToTheInputSet(t *testing.T) {
 	if _, err := list.TakeSum(t.Context()); set.Count != 10 || !errors.Is(err, errNoSum) {
 		t.Errorf("%d inputs, expected 10; the second TakeSum returned %v, expected errNoSum", set.Count, err)
 	}
+}
+
+// A weight indexes memory, and one known weight would let the first shuffler prove any list. So a
+// malicious entry must not be able to repeat a measurement of it by sending copies of a submission.
+func TestCopiesDoNotRepeatAWeight(t *testing.T) {
+	f := newFixture(t)
+	service, submissions := f.startService(nil), f.network.GenerateSubmissions(1, 3)
+	var tips []roundrecord.Tip
+	for _, entry := range []int{3, 2, 1} {
+		tips = append(tips, f.storeBatches(f.network.NewBatch(entry, submissions))...)
+		service.Start(f.jobs[len(f.jobs)-1])
+		service.sums.sumBatches(t.Context(), service.sums.byLabel[1])
+	}
+	set := cryptotest.Must(service.getOrBuildSet(f.intake.NewBuildInputSet(1, protocol.Hash{}, protocol.Hash{}, tips)))
+	list, columns := cryptotest.Must(service.OpenList(1, set.Root)), new(bytes.Buffer)
+	if corrections := list.listCorrections(service.sums.byLabel[1].summed); len(corrections) != 0 {
+		t.Errorf("%d corrections, expected each of the %d weights to have been used exactly once", len(corrections), set.Count)
+	}
+	requireNoError(t, list.WriteColumns(columns))
+	checkSum(t, f.network.Committee.GetPublicKey(), columns.Bytes(), cryptotest.Must(list.TakeSum(t.Context())))
 }
