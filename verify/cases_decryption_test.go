@@ -4,11 +4,9 @@ import (
 	"fmt"
 	"slices"
 
-	"petrel.example/petrel/internal/crypto/batch"
 	"petrel.example/petrel/internal/crypto/contenthash"
 	"petrel.example/petrel/internal/crypto/cryptotest"
 	"petrel.example/petrel/internal/crypto/decrypt"
-	"petrel.example/petrel/internal/crypto/group"
 	"petrel.example/petrel/internal/crypto/prooftest"
 	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/internal/testing/testnet"
@@ -149,19 +147,13 @@ func (c *transcriptCases) addPlaintextCases() {
 		last, _ := t.GetLastStage()
 		setPlaintexts(t, func(m []byte) {
 			weights := prooftest.DeriveCheckWeights(last.GetSlice(c.network.ID, roundrecord.Slice{End: last.RowCount}), contenthash.Sum(m))
-			addCancellingErrors(m, &weights[0], m[plaintextRowSize:], &weights[1])
+			cryptotest.AddCancellingErrors(m, &weights[0], m[plaintextRowSize:], &weights[1])
 		})
 	})
 	c.addCase("plaintexts: errors that cancel under the projection", expected, wrong, func(t *testnet.Transcript) {
 		weights := deriveProjectionWeights(t)
-		setPlaintexts(t, func(m []byte) { addCancellingErrors(m, weights[0], m[32:], weights[1]) })
+		setPlaintexts(t, func(m []byte) { cryptotest.AddCancellingErrors(m, weights[0], m[32:], weights[1]) })
 	})
-}
-
-// addCancellingErrors alters two encoded points, and keeps their weighted sum.
-func addCancellingErrors(first []byte, firstWeight *group.Scalar, second []byte, secondWeight *group.Scalar) {
-	cryptotest.AddToPoint(first, batch.MultiplyGenerator(secondWeight))
-	cryptotest.AddToPoint(second, batch.MultiplyGenerator(new(group.Scalar).Negate(firstWeight)))
 }
 
 func (c *transcriptCases) addOutputCases() {

@@ -75,7 +75,7 @@ func (c *transcriptCases) addCheatingShufflerCases() {
 	c.addCase(name, expectShuffleFailure(verify.ClassShuffleProof, last), "fails equation", func(t *testnet.Transcript) {
 		weights := deriveProjectionWeights(t)
 		runStageProver(t, last, prooftest.StageProver{AlterOutput: func(list []byte) {
-			addCancellingErrors(prooftest.GetPoint(list, 0, 1), weights[0], prooftest.GetPoint(list, 0, 2), weights[1])
+			cryptotest.AddCancellingErrors(prooftest.GetPoint(list, 0, 1), weights[0], prooftest.GetPoint(list, 0, 2), weights[1])
 		}})
 	})
 }

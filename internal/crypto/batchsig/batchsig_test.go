@@ -2,6 +2,7 @@ package batchsig
 
 import (
 	"crypto/ed25519"
+	"crypto/sha512"
 	"encoding/hex"
 	"encoding/json"
 	"fmt"
@@ -115,5 +116,30 @@ func TestBatchEquationWithBothSums(t *testing.T) {
 		if varTimeCheckBatch(publicKey, batch) {
 			t.Errorf("%d entries pass with an invalid last one", count)
 		}
+	}
+}
+
+// Operators form different batches, so a verdict that depended on the batch would split them.
+func TestBatchAcceptsCommitmentsWithTorsion(t *testing.T) {
+	secret := setReduced(new(edwards25519.Scalar), [64]byte{7})
+	publicKey := [32]byte(new(edwards25519.Point).ScalarBaseMult(secret).Bytes())
+	// The point with y = 3, times the group order, has order 8.
+	point := cryptotest.Must(new(edwards25519.Point).SetBytes((&[32]byte{3})[:]))
+	minusOne := new(edwards25519.Scalar).Negate(setReduced(new(edwards25519.Scalar), [64]byte{1}))
+	generator, torsion := new(edwards25519.Point).ScalarMult(minusOne, point), edwards25519.NewIdentityPoint()
+	generator.Add(generator, point)
+	var entries []Entry
+	for i := range 130 {
+		if isIdentity := torsion.Equal(edwards25519.NewIdentityPoint()) == 1; isIdentity != (i%8 == 0) {
+			t.Fatalf("multiple %d of the generator is the identity: %t", i, isIdentity)
+		}
+		nonce := setReduced(new(edwards25519.Scalar), [64]byte{byte(i / 16)})
+		commitment := new(edwards25519.Point).Add(torsion, new(edwards25519.Point).ScalarBaseMult(nonce)).Bytes()
+		challenge := setReduced(new(edwards25519.Scalar), sha512.Sum512(slices.Concat(commitment, publicKey[:])))
+		entries = append(entries, Entry{Signature: [64]byte(slices.Concat(commitment, nonce.MultiplyAdd(challenge, secret, nonce).Bytes()))})
+		if !ed25519consensus.Verify(publicKey[:], nil, entries[i].Signature[:]) || !varTimeCheckBatch(publicKey, entries) {
+			t.Fatalf("entry %d fails alone, or in a batch with the earlier ones", i)
+		}
+		torsion.Add(torsion, generator)
 	}
 }

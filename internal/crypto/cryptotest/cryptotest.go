@@ -110,9 +110,13 @@ func AddToPoint(data []byte, offset *group.Point) {
 // AddOppositeErrors adds G to the point at the start of first, and -G to the
 // one at the start of second. The errors cancel in an unweighted sum.
 func AddOppositeErrors(first, second []byte) {
-	one := batch.NewScalar(1)
-	AddToPoint(first, batch.MultiplyGenerator(one))
-	AddToPoint(second, batch.MultiplyGenerator(one.Negate(one)))
+	AddCancellingErrors(first, batch.NewScalar(1), second, batch.NewScalar(1))
+}
+
+// AddCancellingErrors changes the points at the start of first and second, but not their weighted sum.
+func AddCancellingErrors(first []byte, firstWeight *group.Scalar, second []byte, secondWeight *group.Scalar) {
+	AddToPoint(first, batch.MultiplyGenerator(secondWeight))
+	AddToPoint(second, batch.MultiplyGenerator(new(group.Scalar).Negate(firstWeight)))
 }
 
 // AddGroupOrder makes the scalar at the start of data non-canonical, with the same value.

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"testing"
 
-	"petrel.example/petrel/internal/crypto/batch"
 	"petrel.example/petrel/internal/crypto/contenthash"
 	"petrel.example/petrel/internal/crypto/cryptotest"
 	"petrel.example/petrel/internal/crypto/decrypt"
@@ -74,8 +73,7 @@ func TestCheckRowCatchesEachCheatingCombiner(t *testing.T) {
 	// These cancel if the weights do not depend on the plaintexts.
 	weights := prooftest.DeriveCheckWeights(f.slice, contenthash.Sum(honest))
 	checkRejected("errors for predicted weights", func(m []byte) {
-		cryptotest.AddToPoint(m, batch.MultiplyGenerator(&weights[1]))
-		cryptotest.AddToPoint(m[rowSize:], batch.MultiplyGenerator(new(group.Scalar).Negate(&weights[0])))
+		cryptotest.AddCancellingErrors(m, &weights[0], m[rowSize:], &weights[1])
 	})
 }
 

@@ -11,3 +11,8 @@ func (s *Shuffler) GetFirstRandomizer() *group.Scalar { return &s.getRandomizers
 func (s *Shuffler) GetPoint(row, column int) *group.CompactPoint {
 	return &s.getPoints(column, row, row+1)[0]
 }
+
+// GetWeight returns the secret weight of a row.
+func (s *InputSum) GetWeight(row int) *group.Scalar {
+	return new(s.seed.DeriveKeyedWeight(s.getKey(row)))
+}

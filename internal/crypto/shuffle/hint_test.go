@@ -105,3 +105,24 @@ func TestHintHidesNoTag(t *testing.T) {
 		}
 	}
 }
+
+// The cheater has learned the weights of one sum, and chooses two tags that cancel under them.
+func TestLeakedWeightsPassNoOtherCheck(t *testing.T) {
+	first := drawList(9)
+	verifyTags := func(leaked, checking *shuffle.InputSum) error {
+		tagged := bytes.Clone(first)
+		cryptotest.AddCancellingErrors(prooftest.GetPoint(tagged, 2, 1), leaked.GetWeight(2), prooftest.GetPoint(tagged, 8, 1), leaked.GetWeight(8))
+		lists, stage, column := proveWithHint(t, first, tagged)
+		return verifyWithHint(newVerifier(lists), stage, &shuffle.Hint{Column: openColumn(column), Sum: checking}, 0)
+	}
+	leaked := sumList(t, first)
+	weight := leaked.GetWeight(2)
+	requireBlame(t, verifyTags(leaked, sumList(t, first)), 1, bayergroth.ErrInputClaim)
+	if err := verifyTags(leaked, leaked); err != nil {
+		t.Fatalf("error %v, expected the tags to cancel under the leaked weights", err)
+	}
+	requireBlame(t, verifyTags(leaked, leaked), 1, bayergroth.ErrInputClaim)
+	if weight.Equal(leaked.GetWeight(2)) == 1 {
+		t.Error("the seed was not wiped after its check")
+	}
+}

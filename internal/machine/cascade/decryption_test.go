@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 	"testing"
+	"time"
 
 	"petrel.example/petrel/internal/crypto/decrypt"
 	"petrel.example/petrel/internal/machine"
@@ -181,13 +182,7 @@ func TestSharesAreVerifiedOnceTheirPlaintextsAreInDoubt(t *testing.T) {
 		r.finishTask(combineTask, own.getFile(PlaintextFile, 1), getTestHash(PlaintextFile, 1))
 		raiseDoubt(r, own)
 		r.fixture.runJobs()
-		var skipsProofs []bool
-		for _, job := range r.fixture.jobs {
-			if combination, ok := job.(CombineSlice); ok {
-				skipsProofs = append(skipsProofs, combination.SkipsProofs)
-			}
-		}
-		if !slices.Equal(skipsProofs, []bool{true, false}) {
+		if skipsProofs := r.listSkipsProofs(); !slices.Equal(skipsProofs, []bool{true, false}) {
 			t.Errorf("%s: SkipsProofs was %v, expected true and then false", name, skipsProofs)
 		}
 	}
@@ -211,4 +206,46 @@ func TestOnlyTheFirstAnnouncedHashIsAnsweredAndOnlyThroughTheGate(t *testing.T) 
 	if r.passChecks(); countAnswers() != 1 {
 		t.Errorf("%d answers to ten announced hashes, expected 1", countAnswers())
 	}
+}
+
+// A list's name does not bind its content. Here a malicious source replaces a damaged last list by the input list.
+func TestVerifiedChainGetsNoShareOfAReplacedList(t *testing.T) {
+	r := newDecidedRound(1)
+	r.receiveRecords(newChainRecords(decidedInput, 2, 3, 4, 5, 6).Records...)
+	r.fixture.HandleMessage(2, Status{Round: testRound, Requests: []ShareRequest{{r.log.chains[0].id, 0}}})
+	r.fixture.runJobs()
+	list := r.log.chains[0].getFile(ListFile)
+	r.work.dropFile(list)
+	r.fixture.Release(testRound)
+	r.finishTask(fetchTask, list, decidedInput.List)
+	r.fixture.jobs = r.env.TakeEffects().Jobs
+	if count := countJobs[CreateShare](r.fixture) + countJobs[CreateCheckShare](r.fixture); count != 0 {
+		t.Fatalf("%d shares of a list that is incomplete or has another hash, expected 0", count)
+	}
+	r.runFor(time.Second)
+	if r.fixture.runJobs(); countJobs[CreateShare](r.fixture) == 0 {
+		t.Error("no share after the signed list was fetched again")
+	}
+}
+
+func TestSharesOfAnEarlierCheaterAreVerifiedFirst(t *testing.T) {
+	earlier, own := newCombinerRound()
+	earlier.receiveShares(own, 2, 3, 4, 5, 6)
+	earlier.fixture.HandleResult(Rejected{Task: earlier.work.taskByKey[taskKey{kind: combineTask, file: own.getFile(PlaintextFile, 1)}].Task, Operator: 3})
+	r, own := newCombinerRound()
+	r.invalidSharers = earlier.invalidSharers
+	r.receiveShares(own, 2, 3, 4, 5, 6)
+	if skipsProofs := r.listSkipsProofs(); !slices.Equal(skipsProofs, []bool{false}) {
+		t.Errorf("SkipsProofs was %v, expected false", skipsProofs)
+	}
+}
+
+// listSkipsProofs returns that field of each CombineSlice so far.
+func (r *testRun) listSkipsProofs() (skipsProofs []bool) {
+	for _, job := range r.fixture.jobs {
+		if combination, ok := job.(CombineSlice); ok {
+			skipsProofs = append(skipsProofs, combination.SkipsProofs)
+		}
+	}
+	return skipsProofs
 }

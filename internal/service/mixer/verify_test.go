@@ -45,3 +45,15 @@ func TestVerdictNamesTheFilesThatWereRead(t *testing.T) {
 		t.Errorf("verdict %+v, expected the hashes of the files", verdict)
 	}
 }
+
+// The verifier reads the own proof's points after a later Shuffle has recycled the blocks of its secrets.
+func TestOwnProjectionsOutliveTheirSecrets(t *testing.T) {
+	f := newFixture(t)
+	listJobs := func(cheater int) []cascade.Job {
+		defer f.shuffleList(encryptList())
+		return f.runChain(cheater)
+	}
+	expectResult[cascade.Done](f, listJobs(0)...)
+	expectResult[cascade.Rejected](f, listJobs(1)...)
+	expectResult[cascade.Rejected](f, listJobs(3)...)
+}

@@ -6,8 +6,11 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"petrel.example/petrel/internal/crypto/contenthash"
 	"petrel.example/petrel/internal/crypto/cryptotest"
+	"petrel.example/petrel/internal/crypto/decrypt"
 	"petrel.example/petrel/internal/crypto/elgamal"
+	"petrel.example/petrel/internal/crypto/prooftest"
 	"petrel.example/petrel/internal/machine"
 	"petrel.example/petrel/internal/machine/cascade"
 	"petrel.example/petrel/internal/testing/testnet"
@@ -111,4 +114,29 @@ func TestEqualFalsePlaintextsAreNotPublished(t *testing.T) {
 	c.closeRound(1)
 	c.expectShufflers(testnet.ListOperators(operatorCount))
 	c.expectNoEvidence()
+}
+
+// Each malicious combiner announces the true plaintexts, so every operator answers their check
+// row. It then serves false ones that have the same sum under the weights of that row.
+func TestAnswersToAnAnnouncedHashAcceptNoOtherPlaintexts(t *testing.T) {
+	c := startAlternatingCluster(t)
+	var falseFileCount atomic.Int64
+	c.setMaliciousBehaviour(func(int) behaviour {
+		return behaviour{serveFile: func(file cascade.File, _ int, content []byte) bool {
+			if file.Kind != cascade.PlaintextFile || file.RowCount < 2 {
+				return true
+			}
+			records := c.listRecords()
+			last := records[slices.IndexFunc(records, func(r cascade.Record) bool { return r.Stage != nil && r.Stage.Stage.ID() == file.Scope })].Stage.Stage
+			slice := last.GetSlice(c.network.ID, cascade.ListSlices(last.RowCount, last.Position)[file.Slice])
+			weights := prooftest.DeriveCheckWeights(slice, contenthash.Sum(content))
+			cryptotest.AddCancellingErrors(content, &weights[0], content[decrypt.PlaintextRowSize:], &weights[1])
+			falseFileCount.Add(1)
+			return true
+		}}
+	})
+	c.closeRound(1)
+	if c.expectShufflers(testnet.ListOperators(operatorCount)); falseFileCount.Load() == 0 {
+		t.Error("no false plaintexts were sent")
+	}
 }

@@ -1,0 +1,24 @@
+package mixer
+
+import (
+	"testing"
+
+	"petrel.example/petrel/internal/crypto/cryptotest"
+	"petrel.example/petrel/internal/crypto/shuffle"
+	"petrel.example/petrel/internal/peer/bulk"
+)
+
+// The check of a hint branches on the secret weights, so the first shuffler must not choose a byte after it has begun.
+func TestHintIsCheckedOnlyWhenComplete(t *testing.T) {
+	const size = 64
+	store := cryptotest.Must(bulk.NewStore(t.TempDir()))
+	defer store.Close()
+	r, first, hint := &round{Mixer: new(Mixer)}, new(workFile), &workFile{File: store.OpenInMemory(bulk.Name{Round: 1}, size)}
+	first.inputSum.Store(new(shuffle.InputSum))
+	for heldSize := 1; heldSize <= size; heldSize++ {
+		cryptotest.Must(hint.Write([]byte{0}))
+		if isFound := r.findHint(first, hint) != nil; isFound != (heldSize == size) {
+			t.Fatalf("isFound is %t with %d of %d bytes", isFound, heldSize, size)
+		}
+	}
+}
