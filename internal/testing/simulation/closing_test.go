@@ -89,17 +89,50 @@ func TestOperatorThatClosesEarlyDoesNotSealEarly(t *testing.T) {
 		w.coalition.steppedOperator, w.coalition.confirmsClockTo = 1, newSet(1)
 		w.coalition.closingTactics = closingTactics{withholdsClosesFrom: allOperators, completesClosesOf: recipients}
 		w.runUntil(w.getCutoff(1)-delta/5, nil)
-		var target uint64
-		w.filterLink = func(sender, _ int, message machine.Message) bool {
-			if ack, isAck := message.(intake.Ack); isAck && sender == 9 {
-				target = ack.Target
-			}
-			return true
-		}
+		target := w.watchAckTarget(9)
 		private := w.coalition.deliverBatch(w.getNode(9), w.newSubmissionIDs(1, 1))
-		w.waitUntil("an ack", delta, func() bool { return target != 0 })
-		w.expectRound(private.ids[0], target)
+		w.waitUntil("an ack", delta, func() bool { return *target != 0 })
+		w.expectRound(private.ids[0], *target)
 	}
+}
+
+// watchAckTarget returns a pointer to the target of the latest ack that signer has sent.
+func (w *world) watchAckTarget(signer int) *uint64 {
+	var target uint64
+	w.filterLink = func(sender, _ int, message machine.Message) bool {
+		if ack, isAck := message.(intake.Ack); isAck && sender == signer {
+			target = ack.Target
+		}
+		return true
+	}
+	return &target
+}
+
+func TestOperatorGivesNoAckWhileItAbstains(t *testing.T) {
+	w := startScenario(t, 1)
+	w.applyToNodes(newSet(8, 9), (*node).crash)
+	w.getNode(9).wipeDisk()
+	w.getNode(9).start()
+	w.waitUntil("the abstention", roundDuration/2, func() bool { return w.getNode(9).getStatus().AbstainThroughRound > 0 })
+	target := w.watchAckTarget(9)
+	w.submitForReceipt(1)
+	w.runFor(2 * delta)
+	w.expect(*target == 0, "operator 9 acked for round %d", *target)
+}
+
+// Operator 9 gets no message about round 1 but its decision.
+func TestDecisionClosesRound(t *testing.T) {
+	w := startScenario(t, 1)
+	w.filterLink = func(_, recipient int, message machine.Message) bool {
+		_, isDecided := message.(agreement.Decided)
+		return recipient != 9 || isDecided
+	}
+	w.measureDecision(9, 1)
+	w.blockLinks(allOperators, newSet(9))
+	target := w.watchAckTarget(9)
+	w.getNode(9).process.scheduleResult(0, w.appendBatch(intake.NewLane(1, 1, 1), 1, w.newSubmissionIDs(1, 1)).newResult(1))
+	w.runFor(delta)
+	w.expect(*target == 2, "operator 9 acked for round %d, expected 2", *target)
 }
 
 // The liars claim to hold a long lane that ends in a receipt, and answer no request for it.
