@@ -136,8 +136,13 @@ func TestDecisionClosesRound(t *testing.T) {
 }
 
 // The liars claim to hold a long lane that ends in a receipt, and answer no request for it.
-// They also push every other batch of it, and send duplicates, which suggest congestion.
+// They also push every other batch of it, and may send duplicates, which suggest congestion.
 func TestLiarsDoNotStallFetchBeyondBatchTimeout(t *testing.T) {
+	runStalledFetch(t, false)
+	runStalledFetch(t, true)
+}
+
+func runStalledFetch(t *testing.T, sendsDuplicates bool) {
 	w, victims := startScenario(t, 1, setLongBatchTimeout), newSet(1, 6, 7, 8)
 	w.runUntil(w.getCutoff(1)-delta/5, nil)
 	w.omitSeals(1, newSet(9))
@@ -148,7 +153,9 @@ func TestLiarsDoNotStallFetchBeyondBatchTimeout(t *testing.T) {
 	lane, copies := intake.NewLane(1, 2, 1), w.newSubmissionIDs(1, 512)
 	for index := range w.network.MaxRoundSize / len(copies) {
 		deliverResult(newSet(9)|victims*machine.OperatorSet(index%2), 0, w.appendBatch(lane, 2, copies).newResult(2))
-		deliverResult(victims, time.Duration(index)*delta, intake.DuplicatesReceived{})
+		if sendsDuplicates {
+			deliverResult(victims, time.Duration(index)*delta, intake.DuplicatesReceived{})
+		}
 	}
 	last := w.appendBatch(lane, 2, w.newSubmissionIDs(1, 1))
 	deliverResult(newSet(9), 0, last.newResult(2))
