@@ -45,6 +45,7 @@ one more message delay. Four equivocating leaders in turn delayed a round of rea
 honest operator acked reaches the rest. We first sealed the final round at its cutoff, and a receipt was lost in the simulation: four
 malicious acks completed a receipt, and a malicious leader left out the one honest seal that listed it. Acks still stop at the
 cutoff, and the seal follows after half a round or 30 s, whichever is shorter. So batches of the final label must arrive within that time.
+[Closes](on-time-rounds.md) replace this delay once a network has marker 2.
 
 **An absent leader has a shorter timeout.** A view lasts `5Δ + 2 s`. A leader with a slow disk still sends heartbeats, so it is
 not suspected, and four of them cost four whole views. A timely leader answers the view proof within 2Δ, so from view 1 on an operator

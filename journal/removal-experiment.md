@@ -120,3 +120,48 @@ simulation was not.
 | The verdict has the hashes of the proof files that were read; of the last list | `mixer.TestVerdictNamesTheFilesThatWereRead` |
 
 At first, four removals failed nothing: the first list and the chain of the own proof, and both hashes of the verdict. Their two tests were written for them.
+
+## The on-time rules
+
+These runs were at commit 69a8fd6: the tests of the changed package, the scenarios of [these rules](on-time-rounds.md), and seeds 0 to 119.
+
+| Removed | Test of the package | Scenario | First failing seed |
+|---|---|---|---|
+| No reserve | `TestOnTimeReceiptsAreInTheirRoundAtEveryLabelsMinimum` | `TestReceiptWithOneHonestAckIsInItsOwnRound` | 1: not in its round |
+| The greater minimum of both labels | `TestMinInputCountIsTheGreaterMinimumOfBothLabels` | `TestListReachesMinimumOfItsLabelAcrossChange` | 26: a short list |
+| A late ack targets the next round | `TestReceiptNeedsFiveAcksWithOneTarget` | `TestLateSubmissionWaitsForCover` | 60: P1 |
+| One target in a receipt | the same | none | none |
+| The entry acks last | the same | `TestQueueOfSlowEntryDelaysNoSeal` | none |
+| Published IDs are no cover | none | `TestLateCopiesGetReceiptsAndAreNoCover` | none |
+| A batch of published IDs is acked | none | the same | none |
+| The earlier label is cover | none | `TestLateSubmissionWaitsForCover` | none |
+| No ack while abstaining, in intake | `TestAbstainingOperatorGivesNoAck` | none | none |
+| The same, in the replica | none | `TestOperatorGivesNoAckWhileItAbstains` | none |
+| Counted batches are under the closing tips | none | `TestCountedBatchIsInEveryHonestSeal` | none |
+| So are all batches after a restart | `TestEveryQuorumOfSealsCoversEveryReceipt` | `TestReceiptWithOneHonestAckIsInItsOwnRound` | 116: not in its round |
+| The wait before the seal | `TestSealWaitsForClosingTips` | the same | 3: not in its round |
+| The batch timeout, cut to the silence timeout | the same | the same | none |
+| The Δ beyond it | the same | none | none |
+| The wait starts at the forwarding | the same | none | none |
+| Closes have 2Δ, not Δ | the same | none | none |
+| No wait for a silent peer | the same | `TestNoCrashOrCutCostsBatchTimeout` | none |
+| No wait for a peer that does not hear this operator | the same | the same | none |
+| Five closes close the round | `TestOnlyFiveValidClosesCloseRoundAndAreForwarded` | none | none |
+| A decision closes it | none | `TestDecisionClosesRound` | none |
+| View timers start at the seal | `TestViewTimerStartsAtSealAndGrowsAfterBatchTimeout` | none | none |
+| They grow only after the batch timeout | the same | none | none |
+| The commit without a wait | `TestCommitSkipsWaitOnlyIfAllOthersAreSilent` | `TestReleaseLatencyWithOperatorsDown` | none |
+| Its early commits are of this view | the same | none | none |
+| The length of silence | none | `TestRoundFinishesAgainstFourMaliciousLeaders` | none |
+| A pause restarts it | `TestSilenceNeedsUninterruptedListening` | none | none |
+| It needs four peers heard | the same | none | none |
+| Seven confirmations release only near the cutoff | `TestOnlyAllConfirmationsReleaseLongAfterCutoff` | `TestRegionThatReturnsAmongLiarsDecryptsNoSecondInputSet` | none |
+| Any number of rounds share a release wait | none | `TestOverdueRoundsShareOneReleaseWait` | none |
+| Queued heartbeats are stale | `TestHeartbeatsQueuedDuringPauseShowNoPeerAsUp` | none | none |
+| The marker waits for all operators | none | `TestMarkerWaitsForAllOperatorsOrFiveApprovals` | none |
+| An unknown marker stops the operator | none | `TestOperatorsStopAtAdoptedUnknownMarker` | none |
+| Each of the three rules for fetching closing tips | none | `TestLiarsDoNotStallFetchBeyondBatchTimeout` | none |
+| No excess for seals before the own seal | `TestFloodsAreNotFetchedWhileSealWaits` | none | none |
+
+At first, three removals failed nothing: abstention in the replica, the decision as a close, and asking the fastest holder. The first two got their scenarios, and the
+fetch scenario a second case. Thirteen rules fail only a unit test, which checks the rule and not the harm. The seeds reach five.
