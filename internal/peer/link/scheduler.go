@@ -3,6 +3,7 @@ package link
 import (
 	"cmp"
 	"context"
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -17,6 +18,8 @@ const (
 	roundByteWeight = 4
 	// Spare may send one byte for every spareShareDivisor of the other classes, so it never starves.
 	spareShareDivisor = 64
+	// From firstLimitedClass on, a write yields when its receiver's link is full. The lists come before it.
+	firstLimitedClass = Round + 2
 )
 
 // Config describes one operator's link.
@@ -32,7 +35,7 @@ type Measurement struct {
 	// AcknowledgedSize counts the bytes that peers have acknowledged since the last measurement.
 	AcknowledgedSize int64
 	// Delays has an entry for each peer whose delay is known.
-	Delays []Delay
+	Delays map[int]Delay
 	// DisconnectedCount counts the peers that are known to be faulty because they cannot be reached.
 	DisconnectedCount int
 }
@@ -51,6 +54,7 @@ type Scheduler struct {
 	tokens, spareTokens, spareCredit float64
 	refilledAt                       time.Time
 	timer                            *time.Timer
+	receivers                        []receiverLimit // By peer.
 	queues                           [Spare + 1]classQueue
 	deliveredSize                    int64 // Acknowledged by peers, or admitted for Public.
 }
@@ -69,19 +73,24 @@ type classQueue struct {
 	admittedAt time.Time
 }
 
-// findNextPeer returns the peer whose turn it is, or false if the queue is empty.
-func (q *classQueue) findNextPeer() (int, bool) {
+// findNextPeer returns the peer whose turn it is in class, or false if none can take a write.
+func (s *Scheduler) findNextPeer(class Class) (int, bool) {
+	q := &s.queues[class]
 	for distance := range q.writes {
-		if peer := (q.lastPeer + 1 + distance) % len(q.writes); len(q.writes[peer]) > 0 {
+		peer := (q.lastPeer + 1 + distance) % len(q.writes)
+		if len(q.writes[peer]) == 0 {
+			continue
+		} else if class < firstLimitedClass || !s.receivers[peer].isExhausted() {
 			return peer, true
 		}
+		s.timer.Reset(burstDuration / 4)
 	}
 	return 0, false
 }
 
 // NewScheduler returns a scheduler that assumes initialCapacity until MeasureCapacity runs.
 func NewScheduler(config Config) *Scheduler {
-	s := &Scheduler{config: config, openWriteCounts: make([]atomic.Int64, config.OperatorCount+1), rate: initialCapacity}
+	s := &Scheduler{config: config, openWriteCounts: make([]atomic.Int64, config.OperatorCount+1), receivers: make([]receiverLimit, config.OperatorCount+1), rate: initialCapacity}
 	for class := range s.queues {
 		s.queues[class] = classQueue{writes: make([][]pendingWrite, config.OperatorCount+1), lastPeer: config.Self}
 	}
@@ -134,11 +143,11 @@ func (s *Scheduler) getBalance(class Class) float64 {
 func (s *Scheduler) findNextWrite() (Class, int, bool) {
 	for class := range Spare + 1 {
 		if class == Round && s.spareCredit > 0 {
-			if peer, isFound := s.queues[Spare].findNextPeer(); isFound {
+			if peer, isFound := s.findNextPeer(Spare); isFound {
 				return Spare, peer, true
 			}
 		}
-		if peer, isFound := s.queues[class].findNextPeer(); isFound {
+		if peer, isFound := s.findNextPeer(class); isFound {
 			return class, peer, true
 		}
 	}
@@ -149,6 +158,9 @@ func (s *Scheduler) findNextWrite() (Class, int, bool) {
 // The caller holds the mutex.
 func (s *Scheduler) admitPendingWrites() {
 	now := time.Now()
+	for peer := range s.receivers {
+		s.receivers[peer].refillTokens(now.Sub(s.refilledAt))
+	}
 	refill := s.rate * now.Sub(s.refilledAt).Seconds()
 	s.tokens, s.spareTokens, s.refilledAt = min(s.tokens+refill, s.getBurstSize()), min(s.spareTokens+refill, s.getBurstSize()), now
 	for class, peer, isFound := s.findNextWrite(); isFound; class, peer, isFound = s.findNextWrite() {
@@ -161,6 +173,9 @@ func (s *Scheduler) admitPendingWrites() {
 		write := queue.writes[peer][0]
 		queue.writes[peer], queue.lastPeer, queue.admittedAt = queue.writes[peer][1:], peer, now
 		s.chargeWrite(class, float64(write.size))
+		if class >= firstLimitedClass {
+			s.receivers[peer].chargeWrite(float64(write.size))
+		}
 		if peer == Public {
 			s.deliveredSize += int64(write.size)
 		}
@@ -197,6 +212,9 @@ func (s *Scheduler) MeasureCapacity(ctx context.Context) {
 		s.deliveredSize += measurement.AcknowledgedSize
 		s.rate = estimator.addSample(sample{time.Now(), s.deliveredSize, delay.Outgoing, s.isLimited})
 		s.incomingDelay, s.isLimited = delay.Incoming, false
+		for peer := range s.receivers {
+			s.receivers[peer].addSample(measurement.Delays[peer].Outgoing-delay.Outgoing, s.rate)
+		}
 		s.admitPendingWrites()
 		s.mutex.Unlock()
 	}
@@ -212,7 +230,7 @@ func (s *Scheduler) GetIncomingDelay() time.Duration {
 // findSharedDelay returns the delays that more peers show than can be faulty. They are those of
 // this operator's own link, whatever a minority of slow or lying peers shows.
 func (s *Scheduler) findSharedDelay(measurement Measurement) (shared Delay) {
-	delays, maxFaultCount := measurement.Delays, (s.config.OperatorCount-1)/2
+	delays, maxFaultCount := slices.Collect(maps.Values(measurement.Delays)), (s.config.OperatorCount-1)/2
 	if len(delays) == 0 || len(delays)+measurement.DisconnectedCount <= maxFaultCount {
 		return Delay{}
 	}

@@ -35,7 +35,8 @@ func runOnLink(t *testing.T, capacity float64, test func(*testLink)) {
 			delay := l.queueBytes(0)
 			time.AfterFunc(delay+testRoundTrip, func() { l.reportedDelay.Store(int64(delay)) })
 			// Four peers report a delay that is not there.
-			return Measurement{AcknowledgedSize: l.acknowledgedSize.Swap(0), Delays: slices.Repeat([]Delay{{Outgoing: time.Duration(l.reportedDelay.Load())}, {Outgoing: time.Minute}}, 4)}
+			actual, claimed := Delay{Outgoing: time.Duration(l.reportedDelay.Load())}, Delay{Outgoing: time.Minute}
+			return Measurement{AcknowledgedSize: l.acknowledgedSize.Swap(0), Delays: map[int]Delay{2: actual, 3: actual, 6: actual, 7: actual, 4: claimed, 5: claimed, 8: claimed, 9: claimed}}
 		}})
 		go l.MeasureCapacity(t.Context())
 		test(l)

@@ -29,6 +29,7 @@ type linkMeter struct {
 }
 
 func (t *Transport) measureLink() (measurement link.Measurement) {
+	measurement.Delays = map[int]link.Delay{}
 	var trafficSize uint64
 	var isDelayed bool
 	for _, p := range t.peers {
@@ -40,7 +41,7 @@ func (t *Transport) measureLink() (measurement link.Measurement) {
 		if delay, isKnown := p.delayMeter.CollectDelay(time.Since(t.startTime) - clockTimeout); !p.getStatus().IsConnected {
 			measurement.DisconnectedCount++
 		} else if isKnown {
-			measurement.Delays = append(measurement.Delays, delay)
+			measurement.Delays[p.index] = delay
 			isDelayed = isDelayed || delay.Outgoing > link.BusyDelay
 		}
 		trafficSize += p.bytesSent.Load() + p.bytesReceived.Load()
