@@ -46,16 +46,20 @@ func NewWindow(getQueueDelay func() time.Duration) *Window {
 // Acquire waits, in the order of the calls, until a request for size bytes fits the window.
 // The caller calls release when the request has ended.
 func (w *Window) Acquire(ctx context.Context, size int64) (release func(isComplete bool), err error) {
+	// Small requests may overtake, into an extra half stream. In turn with large ones, each would leave the link idle.
+	if size = min(max(size, minRequestSize), PacedStreamWindow); size <= PacedStreamWindow/4 {
+		if release = w.tryAcquire(size, PacedStreamWindow/2); release != nil {
+			return release, nil
+		}
+	}
 	select {
 	case w.turn <- struct{}{}:
 		defer func() { <-w.turn }()
 	case <-ctx.Done():
 	}
-	size = min(max(size, minRequestSize), PacedStreamWindow)
 	for ctx.Err() == nil {
-		if w.tryAcquire(size) {
-			startedAt := time.Now()
-			return func(isComplete bool) { w.releaseRequest(size, time.Since(startedAt), isComplete) }, nil
+		if release = w.tryAcquire(size, 0); release != nil {
+			return release, nil
 		}
 		select {
 		case <-w.released:
@@ -65,14 +69,16 @@ func (w *Window) Acquire(ctx context.Context, size int64) (release func(isComple
 	return nil, ctx.Err()
 }
 
-func (w *Window) tryAcquire(size int64) bool {
+// tryAcquire returns nil unless size bytes fit the window plus extraSize.
+func (w *Window) tryAcquire(size, extraSize int64) (release func(isComplete bool)) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if w.usedSize+size > w.size {
-		return false
+	if w.usedSize+size > w.size+extraSize {
+		return nil
 	}
 	w.usedSize += size
-	return true
+	startedAt := time.Now()
+	return func(isComplete bool) { w.releaseRequest(size, time.Since(startedAt), isComplete) }
 }
 
 func (w *Window) releaseRequest(size int64, duration time.Duration, isComplete bool) {
