@@ -50,9 +50,7 @@ func (f *Flow) Write(ctx context.Context, writer io.Writer, data []byte) (count 
 		if err := f.Scheduler.admitWrite(ctx, f.Class, f.Peer, len(chunk)); err != nil {
 			return count, err
 		}
-		f.Scheduler.openWriteCounts[f.Peer].Add(1)
 		size, err := writer.Write(chunk)
-		f.Scheduler.openWriteCounts[f.Peer].Add(-1)
 		if count += size; err != nil {
 			return count, err
 		}

@@ -6,7 +6,6 @@ import (
 	"maps"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 )
 
@@ -42,8 +41,7 @@ type Measurement struct {
 
 // Scheduler orders the writes to one link. It is safe for concurrent use.
 type Scheduler struct {
-	config          Config
-	openWriteCounts []atomic.Int64 // By peer: the admitted writes that have not returned.
+	config Config
 
 	mutex         sync.Mutex
 	rate          float64 // In bytes a second.
@@ -90,7 +88,7 @@ func (s *Scheduler) findNextPeer(class Class) (int, bool) {
 
 // NewScheduler returns a scheduler that assumes initialCapacity until MeasureCapacity runs.
 func NewScheduler(config Config) *Scheduler {
-	s := &Scheduler{config: config, openWriteCounts: make([]atomic.Int64, config.OperatorCount+1), receivers: make([]receiverLimit, config.OperatorCount+1), rate: initialCapacity}
+	s := &Scheduler{config: config, receivers: make([]receiverLimit, config.OperatorCount+1), rate: initialCapacity}
 	for class := range s.queues {
 		s.queues[class] = classQueue{writes: make([][]pendingWrite, config.OperatorCount+1), lastPeer: config.Self}
 	}
