@@ -36,6 +36,7 @@ type Window struct {
 	mutex          sync.Mutex
 	size, usedSize int64
 	decreasedAt    time.Time
+	hasFilledLink  bool
 }
 
 // NewWindow returns a window for two requests.
@@ -69,6 +70,13 @@ func (w *Window) Acquire(ctx context.Context, size int64) (release func(isComple
 	return nil, ctx.Err()
 }
 
+// HasFilledLink reports whether a request has ended while this operator's own link had a queue.
+func (w *Window) HasFilledLink() bool {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return w.hasFilledLink
+}
+
 // tryAcquire returns nil unless size bytes fit the window plus extraSize.
 func (w *Window) tryAcquire(size, extraSize int64) (release func(isComplete bool)) {
 	w.mutex.Lock()
@@ -85,6 +93,7 @@ func (w *Window) releaseRequest(size int64, duration time.Duration, isComplete b
 	queueDelay := w.getQueueDelay()
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
+	w.hasFilledLink = w.hasFilledLink || queueDelay > maxQueueDelay/2
 	switch isCongested := queueDelay > maxQueueDelay || duration > maxRequestTime; {
 	case isCongested && time.Since(w.decreasedAt) > decreaseInterval:
 		w.size, w.decreasedAt = max(w.size/2, PacedStreamWindow), time.Now()

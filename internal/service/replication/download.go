@@ -74,7 +74,8 @@ func (d download) downloadParts(ctx context.Context, file *stagedFile) error {
 		if release, err = d.window.Acquire(ctx, part.End-part.Start); err != nil {
 			break
 		}
-		if d.minRate*(time.Since(startedAt)-d.requestTimeout).Seconds() > float64(part.Start) {
+		// On a slow local link, no other source would be faster.
+		if !d.window.HasFilledLink() && d.minRate*(time.Since(startedAt)-d.requestTimeout).Seconds() > float64(part.Start) {
 			release(false)
 			err = errSlowPeer
 			break

@@ -96,3 +96,15 @@ func TestFileArrivesBelowTheMinimumRate(t *testing.T) {
 		f.RequireError(fetchContent(f, slow.content), nil)
 	})
 }
+
+func TestSlowLocalLinkFetchesEachPartOnce(t *testing.T) {
+	archivetest.RunInBubble(t, func(t *testing.T) {
+		peer := newStallingPeer(testPartCount)
+		peer.delay = time.Second
+		f := archivetest.NewFixture(t, peer, peer)
+		f.ReopenArchive(func(config *archivetest.Config) {
+			config.Replication.GetQueueDelay = func() time.Duration { return 100 * time.Millisecond }
+		})
+		f.RequireError(fetchContent(f, peer.content), nil)
+	})
+}

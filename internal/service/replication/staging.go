@@ -58,7 +58,7 @@ func (s *staging) removeUnlistedFiles(manifest protocol.Manifest) (err error) {
 func (s *Service) fetchIntoStaging(key stagingKey, fetch func(source, *staging) error) error {
 	target, minRate := s.takeInterrupted(key), 0.0
 	if target == nil {
-		if key.name != "" {
+		if key.name != "" && key.round > s.config.Archive.GetLatestRound() { // A publication waits for the file.
 			minRate = minFileRate
 		}
 		directory, err := s.config.Archive.CreateIncomingDirectory()
