@@ -13,9 +13,11 @@ import (
 // evictionSampleSize is the number of connections that one eviction compares.
 const evictionSampleSize = 32
 
-// capToDescriptorLimit allows for two descriptors for each connection: its socket, and the file that it reads.
+// capToDescriptorLimit keeps descriptors for the files that connections read: one each, but at most
+// one for every download slot and as many again for stored documents.
 func capToDescriptorLimit(connectionCount int) int {
-	return min(connectionCount, descriptors.GetShares().PublicAPI/2)
+	share := descriptors.GetShares().PublicAPI
+	return min(connectionCount, share-min(share/2, 4*maxDownloadsPerPool))
 }
 
 // connectionTable bounds the open connections. At the limit it evicts an old
