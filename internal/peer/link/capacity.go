@@ -12,8 +12,8 @@ const (
 
 	// SampleInterval is the time between two measurements of a link that is in use.
 	SampleInterval = 50 * time.Millisecond
-	// BusyDelay is the queue delay above which the link counts as busy.
-	BusyDelay = 25 * time.Millisecond
+	// busyDelay is the queue delay above which the link counts as busy.
+	busyDelay = 25 * time.Millisecond
 	// A delivery rate is measured over a duration in this range, since acknowledgements arrive in bursts.
 	minRateDuration = 150 * time.Millisecond
 	maxRateDuration = time.Second
@@ -63,7 +63,7 @@ func newCapacityEstimator() *capacityEstimator {
 // addSample returns the rate of admission until the next sample.
 func (e *capacityEstimator) addSample(next sample) float64 {
 	e.samples = append(slices.DeleteFunc(e.samples, func(old sample) bool { return next.time.Sub(old.time) > maxRateDuration }), next)
-	if next.queueDelay > BusyDelay {
+	if next.queueDelay > busyDelay {
 		// A packet that has waited for some time proves that the link was sending for as long.
 		if start := next.time.Add(-next.queueDelay); e.busySince.IsZero() || start.Before(e.busySince) {
 			e.busySince = start
@@ -72,9 +72,9 @@ func (e *capacityEstimator) addSample(next sample) float64 {
 			e.addBusyRate(rate)
 		}
 		e.gain, e.stepCount = drainGain, 0
-		return e.capacity * max(drainGain-float64(next.queueDelay-BusyDelay)/float64(drainDuration), minGain)
+		return e.capacity * max(drainGain-float64(next.queueDelay-busyDelay)/float64(drainDuration), minGain)
 	}
-	if e.busySince = (time.Time{}); next.isLimited && (next.queueDelay < BusyDelay/2 || e.gain < 1) {
+	if e.busySince = (time.Time{}); next.isLimited && (next.queueDelay < busyDelay/2 || e.gain < 1) {
 		e.stepCount++
 		rate := e.capacity * min(e.gain*(1+gainStep*float64(e.stepCount)), maxGain)
 		if delivered, isKnown := e.measureRate(next.time.Add(-2 * minRateDuration)); isKnown {

@@ -15,8 +15,8 @@ const (
 	// clockConnection carries nothing else, so that a reading waits only in the network.
 	clockConnection = BulkConnectionCount - 1
 	clockTimeout    = 3 * time.Second
-	// The peers' clocks are read at each measurement that follows minActiveSize bytes of traffic,
-	// or a delay, within activeDuration, and otherwise every idleClockInterval.
+	// The peers' clocks are read at each measurement that follows minActiveSize bytes of traffic
+	// within activeDuration, and otherwise every idleClockInterval, which only finds the lowest round-trip time.
 	minActiveSize     = 64 << 10
 	activeDuration    = 250 * time.Millisecond
 	idleClockInterval = time.Second
@@ -31,7 +31,6 @@ type linkMeter struct {
 func (t *Transport) measureLink() (measurement link.Measurement) {
 	measurement.Delays = map[int]link.Delay{}
 	var trafficSize uint64
-	var isDelayed bool
 	for _, p := range t.peers {
 		p.mutex.Lock()
 		for s := range p.sockets {
@@ -40,13 +39,12 @@ func (t *Transport) measureLink() (measurement link.Measurement) {
 		p.mutex.Unlock()
 		if delay, isKnown := p.delayMeter.CollectDelay(time.Since(t.startTime) - clockTimeout); !p.getStatus().IsConnected {
 			measurement.DisconnectedCount++
-		} else if isKnown {
+		} else if isKnown && time.Since(t.meter.activeAt) < activeDuration {
 			measurement.Delays[p.index] = delay
-			isDelayed = isDelayed || delay.Outgoing > link.BusyDelay
 		}
 		trafficSize += p.bytesSent.Load() + p.bytesReceived.Load()
 	}
-	if isDelayed || trafficSize-t.meter.trafficSize+uint64(measurement.AcknowledgedSize) >= minActiveSize {
+	if trafficSize-t.meter.trafficSize+uint64(measurement.AcknowledgedSize) >= minActiveSize {
 		t.meter.activeAt = time.Now()
 	}
 	if t.meter.trafficSize = trafficSize; time.Since(t.meter.activeAt) < activeDuration || time.Since(t.meter.clocksReadAt) >= idleClockInterval {
