@@ -6,10 +6,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
-	"syscall"
 	"time"
-
-	"golang.org/x/sys/unix"
 
 	"petrel.example/petrel/internal/peer/link"
 )
@@ -28,6 +25,8 @@ const (
 	// maxPeerRequests bounds the open requests of one peer on all its connections.
 	// An honest peer has under 100 for each chain.
 	maxPeerRequests = 1024
+	// maxUnsentSize is what a bulk connection may buffer beyond its bytes in flight.
+	maxUnsentSize = 128 << 10
 )
 
 // Bulk requests are HTTP/2 streams. A waiting request then occupies no connection,
@@ -187,12 +186,4 @@ func (l *bulkListener) Accept() (net.Conn, error) {
 	case <-l.done:
 		return nil, net.ErrClosed
 	}
-}
-
-// limitUnsentBytes makes writes to accepted connections block once little is waiting
-// to be sent. A slow connection then takes a small part of a download.
-func limitUnsentBytes(_, _ string, listener syscall.RawConn) error {
-	return listener.Control(func(descriptor uintptr) {
-		unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, 64<<10) // A failure costs only time.
-	})
 }

@@ -2,7 +2,11 @@ package transport
 
 import (
 	"net/http"
+	"slices"
+	"syscall"
 	"testing"
+
+	"golang.org/x/sys/unix"
 )
 
 // Each request whose response the peer does not read holds a goroutine and a buffer.
@@ -26,5 +30,29 @@ func TestOpenRequestsOfOnePeerAreBounded(t *testing.T) {
 	}
 	if index, err := nodes[2].fetchPeerIndex(1); index != "1" {
 		t.Errorf("another peer got the answer %q with error %v", index, err)
+	}
+}
+
+// An option of Go's Multipath TCP listener does not reach the plain TCP connections that it accepts.
+func TestBulkConnectionsBufferFewUnsentBytes(t *testing.T) {
+	t.Parallel()
+	nodes := startNodes(t, newConfigs(2))
+	nodes[0].serveOwnIndex()
+	if _, err := nodes[1].fetchPeerIndex(1); err != nil {
+		t.Fatal(err)
+	}
+	p := nodes[0].peers[2]
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	var limits []int
+	for s := range p.sockets {
+		raw, _ := s.Conn.(syscall.Conn).SyscallConn()
+		raw.Control(func(descriptor uintptr) {
+			limit, _ := unix.GetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT)
+			limits = append(limits, limit)
+		})
+	}
+	if !slices.Contains(limits, maxUnsentSize) {
+		t.Errorf("the sockets have the limits %v, expected %d among them", limits, maxUnsentSize)
 	}
 }

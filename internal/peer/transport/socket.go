@@ -4,6 +4,8 @@ import (
 	"net"
 	"sync/atomic"
 	"syscall"
+
+	"golang.org/x/sys/unix"
 )
 
 // socket is a TCP connection that, once admitted, counts its bytes for a peer.
@@ -15,20 +17,32 @@ type socket struct {
 	acknowledgedSize int64
 }
 
+// useDescriptor calls use, unless s is closed.
+func (s *socket) useDescriptor(use func(descriptor int)) {
+	if raw, err := s.Conn.(syscall.Conn).SyscallConn(); err == nil {
+		raw.Control(func(descriptor uintptr) { use(int(descriptor)) })
+	}
+}
+
+// limitUnsentBytes makes writes block once little is waiting to be sent. A slow connection then
+// takes a small part of a download, and the kernel holds few bytes that the scheduler cannot reorder.
+func (s *socket) limitUnsentBytes() {
+	s.useDescriptor(func(descriptor int) {
+		unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsentSize) // A failure costs only time.
+	})
+}
+
 // collectAcknowledgedBytes returns how many bytes the peer has acknowledged since the last call.
 func (s *socket) collectAcknowledgedBytes() (count int64) {
 	outstandingSize := s.writtenSize.Load() - s.acknowledgedSize
 	if outstandingSize == 0 {
 		return 0
 	}
-	// These calls fail only for a closed socket, which delivers nothing more.
-	if raw, err := s.Conn.(syscall.Conn).SyscallConn(); err == nil {
-		raw.Control(func(descriptor uintptr) {
-			if size, err := countUnacknowledgedBytes(int(descriptor)); err == nil {
-				count = max(outstandingSize-int64(size), 0)
-			}
-		})
-	}
+	s.useDescriptor(func(descriptor int) {
+		if size, err := countUnacknowledgedBytes(descriptor); err == nil {
+			count = max(outstandingSize-int64(size), 0)
+		}
+	})
 	s.acknowledgedSize += count
 	return count
 }

@@ -140,6 +140,7 @@ func (t *Transport) serveConnection(p *peer, instance instanceID, connection *tl
 		if err := p.admitSocket(s, instance, false); err != nil {
 			return err
 		}
+		s.limitUnsentBytes()
 		return t.bulk.addConnection(p, connection)
 	default:
 		return fmt.Errorf("unknown ALPN protocol %q", protocol)

@@ -122,7 +122,7 @@ func Listen(config Config) (*Transport, error) {
 	if err != nil {
 		return nil, err
 	}
-	listener, err := (&net.ListenConfig{Control: limitUnsentBytes}).Listen(context.Background(), "tcp", config.ListenAddress)
+	listener, err := net.Listen("tcp", config.ListenAddress)
 	if err != nil {
 		return nil, fmt.Errorf("open peer listener: %w", err)
 	}
