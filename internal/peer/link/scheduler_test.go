@@ -22,6 +22,7 @@ type testLink struct {
 	t                *testing.T
 	acknowledgedSize atomic.Int64
 	reportedDelay    atomic.Int64
+	receiverDelay    atomic.Int64 // What peers 4, 5, 8 and 9 add to reportedDelay.
 
 	routerMutex sync.Mutex
 	capacity    float64
@@ -34,9 +35,9 @@ func runOnLink(t *testing.T, capacity float64, test func(*testLink)) {
 		l.Scheduler = NewScheduler(Config{Self: 1, OperatorCount: 9, Measure: func() Measurement {
 			delay := l.queueBytes(0)
 			time.AfterFunc(delay+testRoundTrip, func() { l.reportedDelay.Store(int64(delay)) })
-			// Four peers report a delay that is not there.
-			actual, claimed := Delay{Outgoing: time.Duration(l.reportedDelay.Load())}, Delay{Outgoing: time.Minute}
-			return Measurement{AcknowledgedSize: l.acknowledgedSize.Swap(0), Delays: map[int]Delay{2: actual, 3: actual, 6: actual, 7: actual, 4: claimed, 5: claimed, 8: claimed, 9: claimed}}
+			own := Delay{Outgoing: time.Duration(l.reportedDelay.Load())}
+			longer := Delay{Outgoing: own.Outgoing + time.Duration(l.receiverDelay.Load())}
+			return Measurement{AcknowledgedSize: l.acknowledgedSize.Swap(0), Delays: map[int]Delay{2: own, 3: own, 6: own, 7: own, 4: longer, 5: longer, 8: longer, 9: longer}}
 		}})
 		go l.MeasureCapacity(t.Context())
 		test(l)
@@ -148,5 +149,24 @@ func TestRateFollowsTheCapacityAndKeepsTheRouterQueueShort(t *testing.T) {
 				l.t.Errorf("the router's queue takes %v at %g bytes a second", delay, capacity)
 			}
 		}
+	})
+}
+
+func TestOnlyListsGoAtFullRateToACongestedReceiver(t *testing.T) {
+	runOnLink(t, gigabit, func(l *testLink) {
+		l.receiverDelay.Store(int64(2 * maxReceiverDelay))
+		columns := l.startTransfers(firstLimitedClass, 3, gigabit, 4)
+		l.expectShare(columns, 0, 0.5/maxReceiverDivisor)
+		if size := columns.Load(); size > gigabit/2 {
+			l.t.Errorf("the receiver got %d bytes in 3 s, expected under a sixth of the capacity", size)
+		}
+		l.expectShare(l.startTransfers(Round, 6, 2*gigabit, 4), testRoundTrip, 0.9)
+	})
+}
+
+func TestMinorityCannotLowerTheRateByItsDelays(t *testing.T) {
+	runOnLink(t, gigabit, func(l *testLink) {
+		l.receiverDelay.Store(int64(time.Minute))
+		l.expectShare(l.startTransfers(Spare, 3, 2*gigabit, 2), 5*time.Second, 0.9)
 	})
 }
