@@ -85,6 +85,17 @@ func TestInterruptedDemoLeavesNothing(t *testing.T) {
 	process.expectDemoCleanup(network)
 }
 
+func TestKilledDemoLeavesNothing(t *testing.T) {
+	process := startProcess(t, "demo", "--submissions", "10")
+	process.WaitForOutput("the operators are running")
+	network := process.loadDemoNetwork()
+	syscall.Kill(-process.GetPID(), syscall.SIGKILL)
+	process.WaitUntil("the removal of the directory", func() bool {
+		entries, err := os.ReadDir(process.temporaryDirectory)
+		return err == nil && len(entries) == 0 && countListeningOperators(network) == 0
+	})
+}
+
 func TestOperatorsExitWhenClusterUpIsKilled(t *testing.T) {
 	basePort, reservation, err := localcluster.ReservePorts()
 	if err != nil {

@@ -88,15 +88,16 @@ func Run(ctx context.Context, options Options) error {
 }
 
 func (d *demo) runCluster(ctx context.Context, options Options, roundDuration time.Duration) (err error) {
-	directory, err := os.MkdirTemp("", "petrel-demo-")
+	directory, err := localcluster.CreateScratchDirectory()
 	if err != nil {
 		return err
 	}
-	defer os.RemoveAll(directory)
+	defer func() { err = errors.Join(err, directory.Remove()) }()
 
 	d.printHeading("\n1. Generate the key")
 	d.cluster, err = localcluster.Open(ctx, localcluster.Options{
-		Directory: directory, OperatorCount: operatorCount, Parameters: newParameters(options.SubmissionCount, roundDuration),
+		Directory: directory.Path, InheritedFiles: []*os.File{directory.Lease},
+		OperatorCount: operatorCount, Parameters: newParameters(options.SubmissionCount, roundDuration),
 	})
 	if err != nil {
 		return err

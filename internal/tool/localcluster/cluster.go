@@ -10,6 +10,7 @@ import (
 	"io"
 	"maps"
 	"net/http"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"sync"
@@ -26,8 +27,9 @@ type Cluster struct {
 	Network   *protocol.Network
 	IssuerKey ed25519.PrivateKey
 
-	executable  string
-	reservation io.Closer // Nil if the caller chose the ports.
+	executable     string
+	inheritedFiles []*os.File
+	reservation    io.Closer // Nil if the caller chose the ports.
 
 	mutex     sync.Mutex
 	processes map[int]*Process
@@ -65,7 +67,9 @@ func (c *Cluster) StartOperator(operator int, flags ...string) error {
 
 func (c *Cluster) startSubcommand(operator int, subcommand string, arguments ...string) error {
 	arguments = append([]string{"operator", subcommand, "--dir", c.GetOperatorDirectory(operator)}, arguments...)
-	return c.StartCommand(operator, exec.Command(c.executable, arguments...))
+	command := exec.Command(c.executable, arguments...)
+	command.ExtraFiles = c.inheritedFiles
+	return c.StartCommand(operator, command)
 }
 
 // StartCommand starts command as the process of operator.

@@ -34,6 +34,8 @@ type Options struct {
 	// Parameters gets the current time if GenesisTime is zero, and the cluster's
 	// own issuer key in addition to Issuers.
 	Parameters protocol.Parameters
+	// InheritedFiles stay open in each operator process until it exits.
+	InheritedFiles []*os.File
 }
 
 // Validate checks the options for a new cluster.
@@ -69,7 +71,7 @@ func IsInitialized(directory string) bool {
 // the directory is initialized, it first creates the operators and runs or resumes
 // key generation. The caller must call Close.
 func Open(ctx context.Context, options Options) (_ *Cluster, err error) {
-	c := &Cluster{Directory: options.Directory, executable: options.Executable, processes: map[int]*Process{}}
+	c := &Cluster{Directory: options.Directory, executable: options.Executable, inheritedFiles: options.InheritedFiles, processes: map[int]*Process{}}
 	defer func() {
 		if err != nil {
 			c.Close()

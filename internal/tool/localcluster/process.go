@@ -19,10 +19,12 @@ const supervisedVariable = "PETREL_EXIT_WITH_PARENT"
 const stopTimeout = 10 * time.Second
 
 // ExitWithParent makes a process that StartProcess started exit when its parent
-// does, even by SIGKILL. The main function of a child must call it. It does
-// nothing in any other process.
+// does, even by SIGKILL. The main function of a child must call it. In the child of
+// a ScratchDirectory it does not return. It does nothing in any other process.
 func ExitWithParent() {
-	if os.Getenv(supervisedVariable) == "" {
+	if os.Getenv(scratchOwnerVariable) != "" {
+		runScratchOwner()
+	} else if os.Getenv(supervisedVariable) == "" {
 		return
 	}
 	go func() {
