@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
@@ -56,12 +57,20 @@ func (s *downloadSet) createFile(entry protocol.ManifestEntry) (*downloadFile, e
 	if s.directory != "" {
 		parent = filepath.Join(s.directory, partialDirectory)
 	}
-	storage, err := os.CreateTemp(parent, "petrel-"+entry.Name+"-")
+	// Windows renames or removes an open file only if it was opened with FILE_SHARE_DELETE,
+	// which os.Root sets and os.OpenFile does not.
+	root, err := os.OpenRoot(parent)
+	if err != nil {
+		return nil, s.markLocalFailure(err)
+	}
+	defer root.Close()
+	name := "petrel-" + entry.Name + "-" + rand.Text()
+	storage, err := root.OpenFile(name, os.O_RDWR|os.O_CREATE|os.O_EXCL, 0o600)
 	if err != nil {
 		return nil, s.markLocalFailure(err)
 	}
 	if s.directory == "" {
-		os.Remove(storage.Name())
+		root.Remove(name)
 	}
 	return &downloadFile{storage: storage, entry: entry, temporaryPath: storage.Name()}, nil
 }
@@ -109,7 +118,7 @@ func (s *downloadSet) resumeFile(entry protocol.ManifestEntry) bool {
 	if s.getFile(entry.Name) != nil || s.directory == "" {
 		return s.getFile(entry.Name) != nil
 	}
-	storage, err := os.Open(filepath.Join(s.directory, entry.Name))
+	storage, err := os.OpenInRoot(s.directory, entry.Name) // As in createFile.
 	if err != nil {
 		return false
 	}
