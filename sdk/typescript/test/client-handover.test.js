@@ -2,7 +2,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { runPayoutLoop } from "../dist/payout/index.js";
 import { createRoundVerifier } from "../dist/verify/index.js";
-import { decodePayload, dropConnection, holdRequest, limitToPaths, startNetwork, startServer } from "./support/network.js";
+import { advanceClock, decodePayload, dropConnection, holdRequest, limitToPaths, refuseWith, startNetwork, startServer } from "./support/network.js";
 
 async function startEndedNetwork(t) {
   const net = await startNetwork(t, 3);
@@ -17,12 +17,11 @@ async function startEndedNetwork(t) {
 
 test("a successor's operators prove the handover once the old ones are gone", async (t) => {
   const { net, successor, beforeClosing, proof, findSuccessor } = await startEndedNetwork(t);
-  const serveProof = (document, operators) => successor.setFault(limitToPaths(new RegExp(`^/v1/predecessors/${net.network.network_id}$`), () => Response.json(document)), operators);
   const options = { successors: [successor.network] };
   net.setFault(dropConnection);
-  serveProof({ ...proof, header: beforeClosing.header });
+  successor.setFault(limitToPaths(/predecessors/, () => Response.json({ ...proof, header: beforeClosing.header })));
   await assert.rejects(findSuccessor(options), { code: "unreachable" });
-  serveProof(proof, [3]);
+  successor.setFault(undefined, [3]);
   await findSuccessor(options);
   net.setFault(() => Response.json(beforeClosing), [1]); // The last old operator hides the closing amendment.
   await findSuccessor(options);
@@ -36,30 +35,116 @@ test("a successor's operators prove the handover once the old ones are gone", as
 });
 
 test("a successor that has taken over the old addresses needs no option", async (t) => {
-  const { net, successor, proof, findSuccessor } = await startEndedNetwork(t);
-  net.setFault(({ path }) => (path.includes("predecessors") ? Response.json(proof) : fetch(successor.directUrls[0] + path)));
+  const { net, successor, findSuccessor } = await startEndedNetwork(t);
+  net.setFault(({ path }) => fetch(successor.directUrls[0] + path));
   await findSuccessor();
 });
 
-test("a payout worker finishes an ended network from a mirror", async (t) => {
-  const { net, successor } = await startEndedNetwork(t);
-  const mirroredPaths = [];
-  const mirror = await startServer(t, async ({ url }, response) => {
-    mirroredPaths.push(url);
+/** Serves the layout of a mirror from the real API. `intercept(url, response)` returns true for a request that it handles. */
+function startMirror(t, { net, successor }, intercept = () => false) {
+  return startServer(t, async ({ url }, response) => {
+    if (intercept(url, response)) return;
     const path = url.replace("/successor", "").replace(/^(\/\w+)\.json/, "$1").replace(/rounds\/\d+/, "$&/transcript");
     const answer = await fetch(`${(url.startsWith("/successor") ? successor : net).directUrls[0]}/v1${path}`);
     response.writeHead(answer.status).end(Buffer.from(await answer.arrayBuffer()));
   });
-  net.setFault(dropConnection);
-  const [paid, stop] = [[], new Error("both outputs are paid")];
-  let checkpoint;
+}
+
+/** Runs a worker until it has consumed a round of the successor. The timeout is below that of a stalled request, so a held request counts as one that trickles for ever. */
+async function expectPayments(handover, expected, client) {
+  const [paid, stop] = [[], new Error("every output is paid")];
   async function commit(settle) {
-    const settlement = settle(checkpoint, []);
-    checkpoint = settlement.checkpoint;
-    if (paid.push(...settlement.outputs.map(decodePayload)) === 2) throw stop;
+    const { checkpoint, outputs, header } = settle(handover.checkpoint, []);
+    handover.checkpoint = checkpoint;
+    paid.push(...outputs.map(decodePayload));
+    if (header.network_id === handover.successor.network.network_id) throw stop;
   }
-  const options = { verifyRound: createRoundVerifier(), allowAnyIssuer: true, allowUnchargedInputs: true };
-  await assert.rejects(runPayoutLoop(net.createClient({ mirror, onRetry: assert.ifError }), { loadCheckpoint: async () => checkpoint, commit }, options), stop);
-  assert.deepEqual(paid, ["old", "new"]);
-  assert.ok(mirroredPaths.includes("/successor/rounds/1/manifest.json"));
+  const options = { verifyRound: createRoundVerifier(), allowAnyIssuer: true, allowUnchargedInputs: true, signal: AbortSignal.timeout(19_000) };
+  await assert.rejects(runPayoutLoop(client, { loadCheckpoint: async () => handover.checkpoint, commit }, options), stop);
+  assert.deepEqual(paid, expected);
+}
+
+/** Returns a fault that applies `fault` to the first `count` requests. */
+function limitToCount(count, fault) {
+  return (request) => (count-- > 0 ? fault(request) : request.forward());
+}
+
+/** Leaves one old operator, which denies every round, and returns a mirror that is unavailable for the first request. */
+function hideHandover(t, handover) {
+  handover.net.setFault(dropConnection);
+  handover.net.setFault(({ path }) => (path.endsWith("amendments") ? Response.json({}) : refuseWith(404, "not_found")()), [1]);
+  let requestCount = 0;
+  return startMirror(t, handover, (_, response) => requestCount++ === 0 && response.destroy());
+}
+
+test("a payout worker finishes an ended network from a mirror, which also serves the successor's file", async (t) => {
+  const handover = await startEndedNetwork(t);
+  const { net, successor } = handover;
+  const options = { mirror: await startMirror(t, handover), onRetry: assert.ifError };
+  net.setFault(dropConnection);
+  successor.setFault(limitToPaths(/transcript/, refuseWith(410, "pruned")));
+  await expectPayments(handover, ["old", "new"], net.createClient(options));
+  await successor.publishRound(["second"]);
+  await expectPayments(handover, ["second"], successor.createClient(options));
+  await successor.publishRound(["third"]);
+  await expectPayments(handover, ["third"], net.createClient({ ...options, successors: [successor.network] }));
+  successor.setFault(undefined);
+  await successor.publishRound(["fourth"]);
+  await expectPayments(handover, ["fourth"], net.createClient({ successors: [successor.network] }));
+});
+
+test("no single server holds a worker", { concurrency: true }, (t) => Promise.all(Object.entries({
+  async "a mirror that stalls a transcript or a list"(t, { net }) {
+    const client = net.createClient({ mirror: await startServer(t, () => {}), hedgeDelayMs: 40 });
+    const options = { signal: AbortSignal.timeout(19_000) };
+    await client.refreshConfiguration(options);
+    const [header] = await Promise.all([client.waitForRound(1, options), client.getRound(1, options)]);
+    const [outputs] = await Promise.all([client.getOutputs(header, options), createRoundVerifier()(client, header, options)]);
+    assert.deepEqual(outputs.map(decodePayload), ["old"]);
+  },
+  async "an old operator that hides the end"(t, handover) {
+    await expectPayments(handover, ["old", "new"], handover.net.createClient({ mirror: await hideHandover(t, handover), retryTimeoutMs: 1000 }));
+  },
+  async "an old operator that denies a consumed handover"(t, handover) {
+    await expectPayments(handover, ["old", "new"], handover.net.createClient());
+    await handover.successor.publishRound(["second"]);
+    await expectPayments(handover, ["second"], handover.net.createClient({ mirror: await hideHandover(t, handover) }));
+  },
+  async "an old operator that stalls the comparison of a mirrored header"(t, handover) {
+    const client = handover.net.createClient({ mirror: await startMirror(t, handover) });
+    handover.net.setFault(holdRequest);
+    await client.refreshConfiguration();
+    assert.equal((await client.waitForRound(1, { signal: AbortSignal.timeout(19_000) })).round, 1);
+  },
+  async "a successor's operator that stalls the proof during an outage"(_, { net, successor }) {
+    net.setFault(limitToCount(3, dropConnection));
+    successor.setFault(holdRequest);
+    const [client, options] = [net.createClient({ successors: [successor.network] }), { signal: AbortSignal.timeout(19_000) }];
+    await client.retryDuringOutage(() => client.refreshConfiguration(options), options);
+    assert.equal(client.configuration.getSettings(Infinity).successor, successor.network.network_id);
+  },
+  async "an operator that stalls after the others have failed"(_, { net }) {
+    const header = await net.createClient().getRound(1);
+    for (const [count, fault] of [[1, refuseWith(404, "not_found")], [2, dropConnection]]) {
+      for (const operator of [1, 2]) net.setFault(limitToCount(count, fault), [operator]);
+      net.setFault(holdRequest, [3]);
+      assert.equal((await net.createClient({ hedgeDelayMs: 40, retryTimeoutMs: 1500 }).getOutputs(header, { signal: AbortSignal.timeout(19_000) })).length, 1);
+    }
+  },
+}).map(([name, runTest]) => t.test(name, async (t) => runTest(t, await startEndedNetwork(t))))));
+
+test("a long poll asks again the operators whose answers were invalid", async (t) => {
+  const { net } = await startEndedNetwork(t);
+  advanceClock(t, net, 2);
+  net.setFault(limitToCount(2, () => new Response("", { status: 404 })));
+  net.setFault(refuseWith(404, "not_found"), [3]);
+  assert.equal((await net.createClient({ hedgeDelayMs: 400 }).waitForRound(1, { signal: AbortSignal.timeout(19_000) })).round, 1);
+});
+
+test("a comparison ends after a minute without a valid answer", async (t) => {
+  const net = await startNetwork(t, 3);
+  const getTime = performance.now.bind(performance);
+  net.setFault(holdRequest);
+  net.setFault(() => dropConnection(t.mock.method(performance, "now", () => getTime() + 60_000)), [1]);
+  await assert.rejects(net.createClient().getLatestRound({ signal: AbortSignal.timeout(19_000) }), { code: "unreachable" });
 });

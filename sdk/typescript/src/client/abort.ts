@@ -32,6 +32,13 @@ export async function waitForTimeout(delayMs: number, signal: AbortSignal | unde
   throwIfAborted(signal);
 }
 
+/** Settles as the first of the tasks that `startTasks` returns, and then aborts the others. */
+export async function raceTasks<T>(signal: AbortSignal | undefined, startTasks: (signal: AbortSignal) => Promise<T>[]): Promise<T> {
+  throwIfAborted(signal);
+  const controller = new AbortController();
+  return waitForPromise(Promise.race(startTasks(controller.signal)), signal).finally(() => controller.abort());
+}
+
 /** Waits for a promise that several callers share. An aborted signal ends only this caller's wait. */
 export async function waitForPromise<T>(promise: Promise<T>, signal: AbortSignal | undefined): Promise<T> {
   if (signal) await waitForTimeout(Infinity, signal, (endWait) => void promise.then(endWait, endWait));

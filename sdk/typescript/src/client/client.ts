@@ -6,7 +6,7 @@ import {
   splitSubmission, SUBMISSION_ID_SIZE, type SubmissionId, verifyReceipt, ZERO_HASH,
 } from "../protocol/index.js";
 import { hex32, int } from "../protocol/json.js";
-import { type RequestOptions, waitForPromise, waitForTimeout } from "./abort.js";
+import { raceTasks, type RequestOptions, waitForPromise, waitForTimeout } from "./abort.js";
 import type { SendAttempt } from "./attempts.js";
 import { checkIssuer, checkLabel, prepareMessage, setAuthorization } from "./authorize.js";
 import { Batcher } from "./batcher.js";
@@ -14,7 +14,8 @@ import { fetchNetworkTime } from "./clock.js";
 import { encryptPayload } from "./encrypt.js";
 import { Endpoints, type RoundList } from "./endpoints.js";
 import { ForkError, ignoreRequestError, RequestError, SuccessorError } from "./errors.js";
-import { Failover, type FailoverPlan } from "./failover.js";
+import { Failover, type FailoverPlan, FIRST_ANSWER_GRACE_PERIOD_MS } from "./failover.js";
+import { fetchWithFallback } from "./fallback.js";
 import { type FollowOptions, followOutputs, followRounds, type Output, type PublishedRound } from "./follow.js";
 import { Handover, type HandoverOptions } from "./handover.js";
 import { joinLocation } from "./http.js";
@@ -22,6 +23,7 @@ import { type Destination, encryptOnce, type SavedSubmission } from "./saved.js"
 import type { SubmissionStore } from "./store.js";
 
 const OUTAGE_RETRY_DELAY_MS = 1000;
+const DEFAULT_RETRY_TIMEOUT_MS = 60_000;
 
 export interface ClientOptions extends HandoverOptions {
   /** The roster indexes of the operators to try first, in order. The others follow in random order. */
@@ -76,7 +78,7 @@ export class Client {
     readonly network: Network,
     options: ClientOptions = {},
   ) {
-    const { preferredEntries = [], hedgeDelayMs = 400, retryTimeoutMs = 60_000 } = options;
+    const { preferredEntries = [], hedgeDelayMs = 400, retryTimeoutMs = DEFAULT_RETRY_TIMEOUT_MS } = options;
     this.#options = options;
     this.#endpoints = new Endpoints(network);
     this.#failover = new Failover(network.operators.length, network.threshold, preferredEntries, retryTimeoutMs);
@@ -202,9 +204,11 @@ export class Client {
 
   /** Throws a ForkError if an operator serves another quorum-signed header for the round of `header`. */
   async #compareHeader(header: Header, signal: AbortSignal | undefined, isSufficient?: () => boolean): Promise<void> {
-    const fetchHeader: SendAttempt<Header> = (operator, signal) => this.#endpoints.fetchHeader(operator, signal, header.round, 0, header);
-    const conflicting = (await this.#failover.askAll(signal, fetchHeader, isSufficient)).find((other) => other.header_hash !== header.header_hash);
-    if (conflicting) this.#fork ??= new ForkError(header, conflicting);
+    const compareAnswer: SendAttempt<void> = async (operator, signal) => {
+      const other = await this.#endpoints.fetchHeader(operator, signal, header.round, 0, header);
+      if (other.header_hash !== header.header_hash) this.#fork ??= new ForkError(header, other);
+    };
+    await this.#failover.askAll(signal, compareAnswer, isSufficient);
     if (this.#fork) throw this.#fork;
   }
 
@@ -225,8 +229,8 @@ export class Client {
   /** Returns the verified header of `round`. If it is not published yet, the error's code is `not_found`. */
   async getRound(round: number, { signal }: RequestOptions = {}): Promise<Header> {
     checkRound(round);
-    const mirrored = await this.#handover.fetchMirroredHeader(round, signal);
-    return mirrored ?? this.#askAny({ signal }, (operator, signal) => this.#endpoints.fetchHeader(operator, signal, round));
+    const askOperators = (signal: AbortSignal): Promise<Header> => this.#askAny({ signal }, (operator, signal) => this.#endpoints.fetchHeader(operator, signal, round));
+    return fetchWithFallback(FIRST_ANSWER_GRACE_PERIOD_MS, signal, (signal) => this.#handover.fetchMirroredHeader(round, signal), askOperators);
   }
 
   /** Like getRound, for the highest round that any responsive operator has published. */
@@ -243,17 +247,28 @@ export class Client {
     checkRound(round);
     // The cap keeps a slow device clock from leaving the request with one silent operator.
     const longPollUntil = Math.min(getCutoffTime(this.network, round), Date.now() + 1000 * this.network.round_duration_seconds);
-    const mirrored = await this.#handover.fetchMirroredHeader(round, signal);
-    if (mirrored) {
-      await this.#compareHeader(mirrored, signal).catch(ignoreRequestError);
-      return mirrored;
-    }
-    const header = await this.#askAny({ signal, longPollUntil }, (operator, signal) => this.#endpoints.waitForHeader(operator, signal, round)).catch(async (error: unknown) => {
-      // If the network has ended meanwhile, the next call uses the mirror.
-      if (this.mirror && error instanceof RequestError) await this.refreshConfiguration({ signal });
-      throw error;
-    });
-    await this.#compareHeader(header, signal);
+    const compareMirrored = async (header: Header, signal: AbortSignal): Promise<Header> => {
+      // The operators may be gone, so they get only a grace period to show a fork.
+      await raceTasks(signal, (signal) => [this.#compareHeader(header, signal).catch(ignoreRequestError), waitForTimeout(FIRST_ANSWER_GRACE_PERIOD_MS, signal)]);
+      if (this.#fork) throw this.#fork;
+      return header;
+    };
+    const pollOperators = async (signal: AbortSignal): Promise<Header> => {
+      const header = await this.#askAny({ signal, longPollUntil }, (operator, signal) => this.#endpoints.waitForHeader(operator, signal, round)).catch(async (error: unknown) => {
+        // If the network has ended meanwhile, the next call uses the mirror.
+        if (this.mirror && error instanceof RequestError) await this.refreshConfiguration({ signal });
+        throw error;
+      });
+      await this.#compareHeader(header, signal);
+      return header;
+    };
+    const pollIntervalMs = Math.max(this.#options.retryTimeoutMs ?? DEFAULT_RETRY_TIMEOUT_MS, OUTAGE_RETRY_DELAY_MS);
+    const pollMirror = async (signal: AbortSignal): Promise<Header> => compareMirrored(await this.#handover.waitForMirroredHeader(round, pollIntervalMs, signal), signal);
+    const header = await fetchWithFallback(
+      FIRST_ANSWER_GRACE_PERIOD_MS, signal,
+      (signal) => this.#handover.fetchMirroredHeader(round, signal).then((mirrored) => mirrored && compareMirrored(mirrored, signal)),
+      (signal) => raceTasks(signal, (signal) => [pollOperators(signal), pollMirror(signal)]),
+    );
     if (this.configuration.computeHash(round) !== header.configuration_hash) {
       await this.#askAny({ signal }, (operator, signal) => this.#endpoints.adoptAmendments(operator, signal, header));
     }
@@ -274,8 +289,9 @@ export class Client {
 
   async #fetchList(list: RoundList, signal: AbortSignal | undefined): Promise<Uint8Array[]> {
     const hedgeDelayMs = this.#hedgeDelayMs + (list.count * list.rowSize) / 2000; // The download time at 2 MB/s.
-    const mirrored = await this.#handover.fetchMirroredList(list, signal);
-    return mirrored ?? this.#askAny({ signal, hedgeDelayMs, isExhaustive: true }, (operator, signal) => this.#endpoints.fetchList(operator, signal, list));
+    const askOperators = (signal: AbortSignal): Promise<Uint8Array[]> =>
+      this.#askAny({ signal, hedgeDelayMs, isExhaustive: true }, (operator, signal) => this.#endpoints.fetchList(operator, signal, list));
+    return fetchWithFallback(FIRST_ANSWER_GRACE_PERIOD_MS + hedgeDelayMs, signal, (signal) => this.#handover.fetchMirroredList(list, signal), askOperators);
   }
 
   /**

@@ -1,10 +1,13 @@
 // Which operator gets a request, and when: the retry rules of docs/http-api.md.
 import { type Attempt, AttemptGroup, type SendAttempt } from "./attempts.js";
+import { OperatorError } from "./errors.js";
 import { OperatorHealth, orderByHealth } from "./health.js";
 
+/** Keeps one operator that trickles from holding askAll while the others are down. */
+const FIRST_ANSWER_TIMEOUT_MS = 60_000;
 // After these delays from its first and from its quorum-th valid answer, askAll
 // stops waiting for the other operators.
-const FIRST_ANSWER_GRACE_PERIOD_MS = 3000;
+export const FIRST_ANSWER_GRACE_PERIOD_MS = 3000;
 const QUORUM_GRACE_PERIOD_MS = 500;
 const MAX_HEDGE_DOUBLING_COUNT = 3;
 /** The hedge budget. When this machine or the whole network is slow, hedging every request would multiply the load. */
@@ -53,8 +56,10 @@ export class Failover {
       for (let newest: Attempt | undefined, budgetRetryTime = 0; ; ) {
         const runningCount = group.listRunning().length;
         if (runningCount < 2) this.#hedgedRequests.delete(group);
+        // Retries go on beside such an attempt, or an operator that trickles would outlast them.
+        const hasEarlyAttempt = group.listRunning().some(({ startedAt }) => startedAt < retryDeadline);
         const [next] = group.attempts
-          .filter((attempt) => !attempt.controller && !attempt.error?.isFinal && attempt.retryAt < retryDeadline)
+          .filter((attempt) => !attempt.controller && allowsRetry(plan, attempt) && (attempt.retryAt < retryDeadline || hasEarlyAttempt))
           .sort((a, b) => a.retryAt - b.retryAt);
         if (!next && runningCount === 0) throw group.createError(true);
 
@@ -103,7 +108,7 @@ export class Failover {
     const group = new AttemptGroup(this.#operators, sendAttempt, signal);
     const answers: T[] = [];
     const sufficientCount = isSufficient ? Infinity : this.quorum;
-    let deadline = Infinity;
+    let deadline = performance.now() + FIRST_ANSWER_TIMEOUT_MS;
     try {
       for (const attempt of group.attempts) group.startAttempt(attempt);
       while (!isSufficient?.(answers) && group.listRunning().some(({ health }) => answers.length < sufficientCount || health.isHealthy)) {
@@ -117,12 +122,21 @@ export class Failover {
         if (answers.length === 1) deadline = performance.now() + FIRST_ANSWER_GRACE_PERIOD_MS;
         if (answers.length === sufficientCount) deadline = performance.now() + QUORUM_GRACE_PERIOD_MS;
       }
-      if (answers.length === 0) throw group.createError(false);
-      return answers;
+      if (answers.length > 0) return answers;
+      for (const attempt of group.listRunning()) attempt.error = new OperatorError("unreachable", "the response stalled");
+      throw group.createError(false);
     } finally {
       group.abortAttempts();
     }
   }
+}
+
+/**
+ * An operator lacks data that exists only until it has published the round. A long poll gives up no
+ * operator, or one that denies the round could hold it for ever after the others have failed once.
+ */
+function allowsRetry(plan: FailoverPlan, { error }: Attempt): boolean {
+  return !error?.isFinal || plan.longPollUntil !== undefined || (plan.isExhaustive === true && error.code === "not_found");
 }
 
 /** Returns the earliest time for another attempt beside `newest`. */

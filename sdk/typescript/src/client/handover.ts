@@ -1,10 +1,11 @@
 // What a client needs from a network that has ended, when its operators may be gone: "After a handover" in docs/integration.md.
 import { computeFingerprint, type Header, type Hex, type Network } from "../protocol/index.js";
-import { throwIfAborted, waitForPromise } from "./abort.js";
+import { throwIfAborted, waitForPromise, waitForTimeout } from "./abort.js";
 import type { SendAttempt } from "./attempts.js";
 import { type Endpoints, fetchNetwork, type RoundList } from "./endpoints.js";
 import { ignoreRequestError, SuccessorError } from "./errors.js";
-import type { Failover } from "./failover.js";
+import { type Failover, FIRST_ANSWER_GRACE_PERIOD_MS } from "./failover.js";
+import { fetchWithFallback, type ReadMirror } from "./fallback.js";
 import { joinLocation } from "./http.js";
 
 export interface HandoverOptions {
@@ -31,16 +32,30 @@ export class Handover {
     if (endpoints.hasEnded) return;
     const controller = new AbortController();
     const answers = this.failover.askAll(controller.signal, (operator, signal) => endpoints.adoptAmendments(operator, signal));
+    let hasProof = false;
     const proofs = this.#listProofUrls().map(async (url) => {
       await endpoints.adoptAmendmentsAt(url, controller.signal);
-      if (endpoints.finalRound === 0) throw new Error("the document has no closing amendment");
+      hasProof = endpoints.finalRound !== 0;
     });
     // A minority of the old operators could hide the closing amendment, and a proof from before the last round can lack later ones.
-    const sufficientAnswers = [
-      answers.then<unknown>(({ length }) => length >= endpoints.network.threshold || Promise.allSettled(proofs)),
-      ...proofs.map((proof) => proof.then<unknown>(() => endpoints.hasEnded || answers.catch(ignoreRequestError))),
-    ];
-    await waitForPromise<unknown>(Promise.any(sufficientAnswers).catch(() => answers), signal).finally(() => controller.abort());
+    async function waitForAnswers(): Promise<void> {
+      if (((await answers.catch(ignoreRequestError))?.length ?? 0) >= endpoints.network.threshold) return;
+      await Promise.race([Promise.allSettled(proofs), waitForTimeout(FIRST_ANSWER_GRACE_PERIOD_MS, controller.signal)]);
+      if (!hasProof) await answers;
+    }
+    const answered = waitForAnswers();
+    const finalProofs = proofs.map((proof) => proof.then(() => (endpoints.hasEnded ? undefined : answered), () => answered));
+    await waitForPromise(Promise.race([answered, ...finalProofs]), signal).finally(() => controller.abort());
+  }
+
+  /** Resolves once the mirror proves that the network has ended and serves `round`. Any old operator can deny both. */
+  async waitForMirroredHeader(round: number, pollIntervalMs: number, signal: AbortSignal): Promise<Header> {
+    for (;;) {
+      await waitForTimeout(this.options.mirror === undefined ? Infinity : pollIntervalMs, signal);
+      if (!this.endpoints.hasEnded) await this.#askMirror("amendments.json", signal, (url, signal) => this.endpoints.adoptAmendmentsAt(url, signal));
+      const header = await this.fetchMirroredHeader(round, signal);
+      if (header) return header;
+    }
   }
 
   #listProofUrls(): string[] {
@@ -59,14 +74,19 @@ export class Handover {
       const fetchPath = (path: string): Promise<Network> => fetchNetwork(this.endpoints.formatUrl(operator, path), networkId, { signal });
       return fetchPath("successor").catch(() => fetchPath("network")); // An operator of the successor can take over the address.
     };
-    const files = (await this.failover.askAll(signal, fetchFile).catch(ignoreRequestError)) ?? [];
-    const fingerprints = files.map(computeFingerprint);
     const { threshold } = this.endpoints.network;
-    const network =
-      files.find((_, index) => fingerprints.filter((other) => other === fingerprints[index]).length >= threshold) ??
-      (await this.#askMirror("successor/network.json", signal, (url, signal) => fetchNetwork(url, networkId, { signal })));
-    if (!network) throw new SuccessorError("successor_unavailable", `fewer than ${threshold} operators serve the same file for network ${networkId}`);
-    return network;
+    const askOperators = async (signal: AbortSignal | undefined): Promise<Network> => {
+      const files = (await this.failover.askAll(signal, fetchFile).catch(ignoreRequestError)) ?? [];
+      const fingerprints = files.map(computeFingerprint);
+      const network = files.find((_, index) => fingerprints.filter((other) => other === fingerprints[index]).length >= threshold);
+      if (!network) throw new SuccessorError("successor_unavailable", `fewer than ${threshold} operators serve the same file for network ${networkId}`);
+      return network;
+    };
+    const readMirror: ReadMirror<Network> = (signal) => this.#askMirror("successor/network.json", signal, (url, signal) => fetchNetwork(url, networkId, { signal }));
+    return askOperators(signal).catch((error: unknown) => {
+      if (this.options.mirror === undefined || !(error instanceof SuccessorError)) throw error;
+      return fetchWithFallback(FIRST_ANSWER_GRACE_PERIOD_MS, signal, readMirror, askOperators);
+    });
   }
 
   /** Returns the mirror's header of a round of a network that has ended, or undefined. */

@@ -1,7 +1,7 @@
 // Pays each published withdrawal once, and refunds each other one once. Both follow from one chain of headers, whose end is stored with them.
 import type { RequestOptions } from "../client/abort.js";
 import type { Client } from "../client/client.js";
-import { ForkError } from "../client/errors.js";
+import { ForkError, SuccessorError } from "../client/errors.js";
 import type { Output, RoundVerifier } from "../client/follow.js";
 import { describeUntrustedIssuer, parseTrustedIssuers } from "../client/trusted-issuers.js";
 import { check, type Header, headerSchema, type Hex, type SubmissionId } from "../protocol/index.js";
@@ -59,9 +59,17 @@ export async function runPayoutLoop(client: Client, store: PayoutStore, options:
     if (after && !checkpoint.network_id && !checkpoint.closed?.[after.network_id]) checkpoint = { ...checkpoint, network_id: after.network_id, header: after };
     const networkId = selectNetwork(checkpoint, client.network.network_id);
     if (networkId === undefined) return;
-    const source = await client.retryDuringOutage(() => client.findNetwork(networkId, options), options);
+    const source = await client.retryDuringOutage(() => findRecordedNetwork(client, networkId, options), options);
     await followNetwork(source, store, checkpoint, trustedKeys, options);
   }
+}
+
+/** The checkpoint shows that the network exists, so operators that deny its handover are only an outage. */
+function findRecordedNetwork(client: Client, networkId: Hex, options: RequestOptions): Promise<Client> {
+  return client.findNetwork(networkId, options).catch((error: unknown) => {
+    if (!(error instanceof SuccessorError && error.code === "no_successor")) throw error;
+    throw new SuccessorError("successor_unavailable", `no source proves the handover to ${networkId} that the checkpoint records`);
+  });
 }
 
 /** Consumes rounds until the network has ended or another process has committed. */

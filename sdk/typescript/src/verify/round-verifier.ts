@@ -5,6 +5,7 @@ import { throwIfAborted } from "../client/abort.js";
 import { formatApiUrl } from "../client/endpoints.js";
 import { ForkError, OperatorError, RequestError } from "../client/errors.js";
 import { Failover } from "../client/failover.js";
+import { fetchWithFallback, type ReadMirror } from "../client/fallback.js";
 import type { RoundVerifier } from "../client/follow.js";
 import { joinLocation } from "../client/http.js";
 import { describeUntrustedIssuer, parseTrustedIssuers } from "../client/trusted-issuers.js";
@@ -34,16 +35,18 @@ export interface RoundVerifierOptions extends VerifyOptions {
 export function createRoundVerifier({ mirror, trustedIssuers, ...options }: RoundVerifierOptions = {}): RoundVerifier {
   const trustedKeys = trustedIssuers && parseTrustedIssuers(trustedIssuers);
   async function verifyRound(source: Parameters<RoundVerifier>[0], header: Header, signal: AbortSignal): Promise<VerifiedRound> {
-    const location = mirror === undefined ? source.mirror : await locateNetworkInMirror(source.network, mirror, signal);
-    if (location !== undefined) {
-      const mirrored = await verifyMirroredRound(source.network, location, header.round, options, signal).catch((error: unknown) => {
+    const askOperators = (signal: AbortSignal): Promise<VerifiedRound> => verifyPublishedRound(source, header, options, signal);
+    const root = mirror ?? source.mirror;
+    if (root === undefined) return askOperators(signal);
+    const readMirror: ReadMirror<VerifiedRound> = async (signal, onDownloaded) => {
+      const location = await locateNetworkInMirror(source.network, root, signal);
+      return verifyMirroredRound(source.network, location, header.round, { ...options, onDownloaded }, signal).catch((error: unknown) => {
         throwIfAborted(signal);
         throwIfUpgradeNeeded(error, header);
-        options.onProgress?.(`the mirror has no valid transcript of round ${header.round}, so the operators are asked: ${String(error)}`);
+        return void options.onProgress?.(`the mirror has no valid transcript of round ${header.round}, so the operators are asked: ${String(error)}`);
       });
-      if (mirrored) return checkSameHeader(header, mirrored);
-    }
-    return verifyPublishedRound(source, header, options, signal);
+    };
+    return checkSameHeader(header, await fetchWithFallback(getHedgeDelayMs(header), signal, readMirror, askOperators));
   }
   return async (source, header, { signal = new AbortController().signal }) => {
     const verified = await verifyRound(source, header, signal);
@@ -51,6 +54,10 @@ export function createRoundVerifier({ mirror, trustedIssuers, ...options }: Roun
     if (refusal) throw new AuditError("untrusted_issuer", refusal);
     return verified;
   };
+}
+
+function getHedgeDelayMs({ input_count }: Header): number {
+  return HEDGE_DELAY_MS + HEDGE_DELAY_PER_INPUT_MS * input_count;
 }
 
 /** No other source can help with an unknown marker. One in the transcript of a later round says nothing about this round. */
@@ -68,20 +75,27 @@ function checkRound(round: number, verified: VerifiedRound): VerifiedRound {
   return verified;
 }
 
+interface LocationOptions extends VerifyOptions {
+  /** Is called once all files are on this machine. */
+  onDownloaded?: () => void;
+}
+
 /** Verifies the transcript in a directory or under a URL. It contacts no operator. */
-export async function verifyLocation(network: Network, location: string, options: VerifyOptions, signal: AbortSignal): Promise<VerifiedRound> {
+export async function verifyLocation(network: Network, location: string, { onDownloaded, ...options }: LocationOptions, signal: AbortSignal): Promise<VerifiedRound> {
   if (!isUrl(location)) {
     if (!existsSync(location)) throw new OperatorError("not_found", "the directory of the transcript does not exist");
+    onDownloaded?.();
     return verifyTranscript(network, location, options);
   }
   const { input_count } = await runCheck({ class: "header" }, () => readHeader(network, joinLocation(location, "header.json"), signal));
   return useTemporaryDirectory(async (parentDirectory) => {
     const directory = await runCheck({ class: "manifest" }, () => downloadTranscript(network, location, input_count, parentDirectory, signal));
+    onDownloaded?.();
     return verifyTranscript(network, directory, options);
   });
 }
 
-export async function verifyMirroredRound(network: Network, mirror: string, round: number, options: VerifyOptions, signal: AbortSignal): Promise<VerifiedRound> {
+export async function verifyMirroredRound(network: Network, mirror: string, round: number, options: LocationOptions, signal: AbortSignal): Promise<VerifiedRound> {
   return checkRound(round, await verifyLocation(network, joinLocation(mirror, `rounds/${round}`), options, signal));
 }
 
@@ -94,7 +108,7 @@ export async function verifyPublishedRound(
 ): Promise<VerifiedRound> {
   const { network } = source;
   const failover = new Failover(network.operators.length, network.threshold, [], RETRY_TIMEOUT_MS);
-  const plan = { signal, hedgeDelayMs: HEDGE_DELAY_MS + HEDGE_DELAY_PER_INPUT_MS * header.input_count, isExhaustive: true };
+  const plan = { signal, hedgeDelayMs: getHedgeDelayMs(header), isExhaustive: true };
   const rejections = new Map<number, Error>();
 
   async function verifyNextTranscript(parentDirectory: string): Promise<VerifiedRound | undefined> {
