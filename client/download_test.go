@@ -10,6 +10,7 @@ import (
 	"os"
 	"path"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -153,4 +154,35 @@ func TestFastestOperatorDoesNotChooseTheTranscript(t *testing.T) {
 	requireValue(c.VerifyRound(t.Context(), invalid.Header.Header, options)).Close()
 	requireValue(c.Export(t.Context(), 1, directory, options))
 	requireValue(verify.Transcript(t.Context(), c.Network(), os.DirFS(directory)))
+}
+
+// The first operator to answer signs a manifest in which one file is false.
+func TestFalseFileInTheFirstOfferChangesNoOutput(t *testing.T) {
+	t.Parallel()
+	cluster := apitest.Start(t, 3)
+	published := publishSubmissions(cluster, 1, 2)
+	for name, content := range published.Files {
+		if len(content) == 0 {
+			continue
+		}
+		for _, falseContent := range [][]byte{{}, content[1:], flipLastBit(bytes.Clone(content))} {
+			forged := published.Clone()
+			forged.Files[name] = falseContent
+			download, markStarted := context.WithCancel(t.Context())
+			cluster.SetFaults(apitest.Faults{Intercept: func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
+				<-download.Done()
+				honest.ServeHTTP(writer, request)
+			}})
+			cluster.SetFaults(apitest.Faults{Transcript: forged.Publish(), Intercept: func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
+				if request.URL.RawQuery == "" { // The requests for an offer have a query.
+					markStarted()
+				}
+				honest.ServeHTTP(writer, request)
+			}}, 1)
+			outputs, err := client.New(cluster.Network.Network, client.Options{}).GetVerifiedOutputs(t.Context(), published.Header.Header)
+			if markStarted(); err != nil || !bytes.Equal(slices.Concat(outputs[0].Payload, outputs[1].Payload), published.Files[protocol.OutputsFile]) {
+				t.Errorf("%s with %d of %d bytes: error %v, expected the published outputs", name, len(falseContent), len(content), err)
+			}
+		}
+	}
 }

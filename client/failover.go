@@ -60,6 +60,11 @@ func (s *attemptState) isFinal() bool {
 // isFatal reports whether asking any other operator would fail in the same way.
 func (s *attemptState) isFatal() bool { return IsLocalFailure(s.err) && s.isFinal() }
 
+// allowsRetry also asks again for data that exists, which an operator can lack only until it has published the round.
+func (p failoverPlan) allowsRetry(state *attemptState) bool {
+	return !state.isFinal() || (p.isExhaustive && GetProblemCode(state.err) == wire.CodeNotFound)
+}
+
 type attemptResult[T any] struct {
 	state *attemptState
 	value T
@@ -168,7 +173,7 @@ func (g *attemptGroup[T]) scheduleAttempt(plan failoverPlan) (next *attemptState
 		}
 		if state.isRunning {
 			runningCount++
-		} else if !state.isFinal() && (next == nil || state.retryAt.Before(next.retryAt)) {
+		} else if plan.allowsRetry(state) && (next == nil || state.retryAt.Before(next.retryAt)) {
 			next = state
 		}
 	}
@@ -218,10 +223,12 @@ func askAny[T any](ctx context.Context, c *Client, plan failoverPlan, attempt at
 	isInProgress := func(state attemptState) bool {
 		return state.isRunning && !state.endpoint.health.isSilent(plan.hedgeDelay)
 	}
+	// Retries go on beside such an attempt, or an operator that trickles would outlast them.
+	isStartedBeforeDeadline := func(state attemptState) bool { return state.isRunning && state.startedAt.Before(retryDeadline) }
 	for {
 		timer.Stop()
 		next, startAt := g.scheduleAttempt(plan)
-		if next != nil && (next.err == nil || next.retryAt.Before(retryDeadline) || !plan.longPollUntil.IsZero()) {
+		if next != nil && (next.err == nil || next.retryAt.Before(retryDeadline) || !plan.longPollUntil.IsZero() || slices.ContainsFunc(g.states, isStartedBeforeDeadline)) {
 			timer.Reset(max(time.Until(startAt), minDelay))
 		} else if !slices.ContainsFunc(g.states, func(state attemptState) bool { return state.isRunning }) {
 			return value, g.newError(context.DeadlineExceeded)

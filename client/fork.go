@@ -52,10 +52,10 @@ func CheckHeadersEqual(first, second protocol.SignedHeader) error {
 // headerLog holds the verified headers that a client has seen, from any response,
 // so that it never acts on two histories. It is safe for concurrent use.
 type headerLog struct {
-	mutex       sync.Mutex
-	headers     map[uint64]protocol.SignedHeader // By round modulo maxLoggedRounds.
-	latestRound uint64
-	fork        error // The first *ForkError. It is never cleared.
+	mutex   sync.Mutex
+	headers map[uint64]protocol.SignedHeader // By round modulo maxLoggedRounds.
+	latest  protocol.Header
+	fork    error // The first *ForkError. It is never cleared.
 }
 
 func (l *headerLog) addHeader(header protocol.SignedHeader) {
@@ -72,7 +72,9 @@ func (l *headerLog) addHeader(header protocol.SignedHeader) {
 			l.fork = CheckHeadersEqual(known, header)
 		}
 	}
-	l.headers[header.Round%maxLoggedRounds], l.latestRound = header, max(l.latestRound, header.Round)
+	if l.headers[header.Round%maxLoggedRounds] = header; header.Round > l.latest.Round {
+		l.latest = header.Header
+	}
 }
 
 func (l *headerLog) getFork() error {
@@ -81,11 +83,14 @@ func (l *headerLog) getFork() error {
 	return l.fork
 }
 
-func (l *headerLog) getLatestRound() uint64 {
+// getLatestHeader returns the zero header if the log is empty.
+func (l *headerLog) getLatestHeader() protocol.Header {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return l.latestRound
+	return l.latest
 }
+
+func (l *headerLog) getLatestRound() uint64 { return l.getLatestHeader().Round }
 
 // verifyHeader checks the signatures of header and logs it.
 func (c *Client) verifyHeader(header protocol.SignedHeader) error {

@@ -1,7 +1,6 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -26,9 +25,10 @@ var (
 )
 
 // hasEnded reports whether the client has verified the network's last header, which is
-// that of the round after final_round. The configuration cannot change after it.
+// that of the round after final_round, and all of its amendments. The configuration cannot change after it.
 func (c *Client) hasEnded() bool {
-	return c.Configuration().LatestSettings().IsAfterFinalRound(c.headers.getLatestRound())
+	configuration, latest := c.Configuration(), c.headers.getLatestHeader()
+	return configuration.LatestSettings().IsAfterFinalRound(latest.Round) && configuration.Hash(latest.Round) == latest.Configuration
 }
 
 func (c *Client) hasSuccessor() bool { return !c.Configuration().LatestSettings().Successor.IsZero() }
@@ -223,21 +223,14 @@ func (c *Client) fetchSuccessorNetwork(ctx context.Context, successorID protocol
 			return network, nil
 		}
 	}
-	mirrored, err := c.readMirroredSuccessor(ctx, successorID)
-	if err != nil {
-		return c.fetchAgreedSuccessor(ctx, successorID)
-	}
-	ctx, cancel := context.WithTimeout(ctx, firstAnswerGracePeriod)
-	defer cancel()
-	agreed, _ := c.fetchAgreedSuccessor(ctx, successorID)
-	return cmp.Or(agreed, mirrored), nil
-}
-
-func (c *Client) readMirroredSuccessor(ctx context.Context, successorID protocol.Hash) (*protocol.Network, error) {
+	askOperators := func(ctx context.Context) (*protocol.Network, error) { return c.fetchAgreedSuccessor(ctx, successorID) }
 	if c.options.Mirror == "" {
-		return nil, ErrSuccessorUnavailable
+		return askOperators(ctx)
 	}
-	return fetchNetwork(ctx, c.httpClient, c.locateMirror(ctx)+"/"+wire.MirrorSuccessorDirectory+"/"+wire.MirrorNetworkFile, successorID)
+	network, err, _ := fetchWithFallback(ctx, firstAnswerGracePeriod, askOperators, func(ctx context.Context) (*protocol.Network, error) {
+		return fetchNetwork(ctx, c.httpClient, c.locateMirror(ctx)+"/"+wire.MirrorSuccessorDirectory+"/"+wire.MirrorNetworkFile, successorID)
+	})
+	return network, err
 }
 
 func (c *Client) fetchAgreedSuccessor(ctx context.Context, successorID protocol.Hash) (*protocol.Network, error) {

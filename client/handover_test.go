@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"petrel.example/petrel/client"
+	"petrel.example/petrel/client/wire"
 	"petrel.example/petrel/internal/operator/api"
 	"petrel.example/petrel/internal/operator/api/apitest"
 	"petrel.example/petrel/protocol"
@@ -53,4 +54,36 @@ func TestListedSuccessorTakesNoSubmissionsWithoutAProof(t *testing.T) {
 	cluster.SetFaults(apitest.Faults{Intercept: apitest.DropConnection})
 	_, err := newClient(t, cluster, client.Options{Successors: []*protocol.Network{unapproved.Network.Network}}).FindOpenNetwork(t.Context())
 	expectError(t, err, client.ErrUnreachable, "")
+}
+
+// An amendment follows the closing one. A server proves the closing one, and then shows the last header without the later one.
+func TestLastHeaderAloneDoesNotEndTheSearchForAmendments(t *testing.T) {
+	t.Parallel()
+	cluster := apitest.Start(t, 3)
+	closing := cluster.PublishRound(protocol.Amendment{FinalRound: 1 + protocol.AmendmentDelay})
+	last := cluster.PublishRound(protocol.Amendment{MaxRoundSize: cluster.MaxRoundSize - 1})
+	for range protocol.AmendmentDelay {
+		last = cluster.PublishRound()
+	}
+	c := newClient(t, cluster, client.Options{})
+	for _, header := range []protocol.SignedHeader{closing.Header, last.Header} {
+		c.AdoptAmendments(&wire.Amendments{Amendments: closing.Configuration.Amendments(1), Header: &header})
+	}
+	if err := c.RefreshConfiguration(t.Context()); err != nil || c.Configuration().Hash(last.Header.Round) != last.Header.Configuration {
+		t.Errorf("%d amendments and error %v, expected 2", len(c.Configuration().Amendments(protocol.MaxRound)), err)
+	}
+}
+
+// A mirror publishes the amendments that its client has adopted.
+func TestAmendmentWithFalseApprovalsIsNotAdopted(t *testing.T) {
+	t.Parallel()
+	cluster := apitest.Start(t, 3)
+	published := cluster.PublishRound(protocol.Amendment{FinalRound: 9})
+	adopted := published.Configuration.Amendments(1)[0]
+	adopted.Amendment.Approvals = []protocol.Signature{{Operator: -1}}
+	c := newClient(t, cluster, client.Options{})
+	err := c.AdoptAmendments(&wire.Amendments{Amendments: []protocol.AdoptedAmendment{adopted}, Header: &published.Header})
+	if err == nil || len(c.Configuration().Amendments(1)) != 0 {
+		t.Errorf("error %v, expected a refusal", err)
+	}
 }

@@ -48,20 +48,19 @@ func (c *Client) locateMirror(ctx context.Context) string {
 // operators. Before the network's end it may not, because only they can reveal a fork.
 func (c *Client) canMirrorReplaceOperators() bool { return c.options.Mirror != "" && c.hasEnded() }
 
-// askOperatorsOrMirror returns the result of askOperators. If that fails for a network that
-// has ended, it tries readMirror, which comes first once every operator has failed.
-func askOperatorsOrMirror[T any](ctx context.Context, c *Client, askOperators, readMirror func() (T, error)) (T, error) {
-	if c.canMirrorReplaceOperators() && !slices.ContainsFunc(c.endpoints, func(endpoint *Endpoint) bool { return endpoint.health.isHealthy() }) {
-		if value, err := readMirror(); err == nil {
-			return value, nil
+// askOperatorsOrMirror returns the result of askOperators. For a network that has ended, it
+// falls back to readMirror, which comes first once every operator has failed. size is that of the response in bytes.
+func askOperatorsOrMirror[T any](ctx context.Context, c *Client, size int64, askOperators, readMirror fetchFunc[T]) (value T, err error) {
+	if !c.canMirrorReplaceOperators() {
+		if value, err = askOperators(ctx); !c.shouldAskMirror(ctx, err) {
+			return value, err
 		}
-		return askOperators()
 	}
-	value, err := askOperators()
-	if c.shouldAskMirror(ctx, err) {
-		if value, err := readMirror(); err == nil {
-			return value, nil
-		}
+	hedgeDelay := firstAnswerGracePeriod + c.planDownload(nil, size).hedgeDelay
+	if err == nil && slices.ContainsFunc(c.endpoints, func(endpoint *Endpoint) bool { return endpoint.health.isHealthy() }) {
+		value, err, _ = fetchWithFallback(ctx, hedgeDelay, askOperators, readMirror)
+	} else {
+		value, _, err = fetchWithFallback(ctx, hedgeDelay, readMirror, askOperators)
 	}
 	return value, err
 }
@@ -70,6 +69,8 @@ func askOperatorsOrMirror[T any](ctx context.Context, c *Client, askOperators, r
 // failed with err. If they are down, it first checks whether the network has ended.
 func (c *Client) shouldAskMirror(ctx context.Context, err error) bool {
 	if isOperatorFault(err) && c.options.Mirror != "" && !c.hasEnded() {
+		ctx, cancel := context.WithTimeout(ctx, stallTimeout)
+		defer cancel()
 		c.adoptAmendmentsAt(ctx, c.locateMirror(ctx)+"/"+wire.MirrorAmendmentsFile)
 	}
 	return (isOperatorFault(err) || GetProblemCode(err) != "") && c.canMirrorReplaceOperators()

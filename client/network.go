@@ -83,6 +83,8 @@ func (c *Client) adoptAmendments(document *wire.Amendments, header *protocol.Hea
 	configuration, err := protocol.VerifyConfiguration(c.network, document.Amendments, *header)
 	if err != nil {
 		return 0, err
+	} else if err := configuration.VerifyApprovals(c.verifier); err != nil { // A mirror publishes them.
+		return 0, err
 	}
 	for {
 		current := c.Configuration()

@@ -39,6 +39,10 @@ func (e *Endpoint) formatTranscriptURL(round uint64) string {
 	return e.formatURL("/v1/rounds/%d/transcript", round)
 }
 
+func (c *Client) getTranscriptTimeout(header protocol.Header) time.Duration {
+	return offerTimeoutFactor*c.options.HedgeDelay + time.Duration(header.InputCount)*offerTimeoutPerInput
+}
+
 // fetchOffers returns the manifest of operator, or if that is 0 of the first enoughCount responsive operators.
 func (c *Client) fetchOffers(ctx context.Context, header protocol.Header, operator, enoughCount int) ([]offer, error) {
 	fetchOffer := func(ctx context.Context, endpoint *Endpoint) (protocol.Manifest, error) {
@@ -69,7 +73,7 @@ func (c *Client) fetchOffers(ctx context.Context, header protocol.Header, operat
 func (e *export) saveFromOperators(ctx context.Context, header protocol.Header) error {
 	c := e.client
 	e.expectedHeader = &header
-	timeout := offerTimeoutFactor*c.options.HedgeDelay + time.Duration(header.InputCount)*offerTimeoutPerInput
+	timeout := c.getTranscriptTimeout(header)
 	firstManifest, firstErr := e.saveFirstOffer(ctx, header, timeout)
 	if firstErr == nil || firstManifest.Round == 0 || ctx.Err() != nil {
 		return firstErr

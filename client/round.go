@@ -3,7 +3,9 @@ package client
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
+	"time"
 
 	"petrel.example/petrel/client/wire"
 	"petrel.example/petrel/internal/roundrecord"
@@ -13,28 +15,47 @@ import (
 // GetRound returns a published round with a verified header. If it is not
 // published yet, GetProblemCode of the error is wire.CodeNotFound.
 func (c *Client) GetRound(ctx context.Context, number uint64) (*wire.Round, error) {
-	return askOperatorsOrMirror(ctx, c, func() (*wire.Round, error) {
+	return askOperatorsOrMirror(ctx, c, 0, func(ctx context.Context) (*wire.Round, error) {
 		return askAny(ctx, c, c.planQuery(), func(ctx context.Context, endpoint *Endpoint) (*wire.Round, error) {
 			return endpoint.GetRound(ctx, number)
 		})
-	}, func() (*wire.Round, error) { return c.readMirroredRound(ctx, number) })
+	}, func(ctx context.Context) (*wire.Round, error) { return c.readMirroredRound(ctx, number) })
 }
 
 // WaitForRound is like GetRound, but waits until the round is published. It
 // fails if ctx is done or all operators have failed.
 func (c *Client) WaitForRound(ctx context.Context, number uint64) (*wire.Round, error) {
-	if c.canMirrorReplaceOperators() {
-		if round, err := c.GetRound(ctx, number); err == nil {
-			return round, nil
+	for {
+		if c.canMirrorReplaceOperators() {
+			if round, err := c.GetRound(ctx, number); err == nil {
+				return round, nil
+			}
+		}
+		round, err := c.pollOperators(ctx, number)
+		if c.shouldAskMirror(ctx, err) && err != errRoundOverdue {
+			return c.GetRound(ctx, number)
+		} else if err != errRoundOverdue {
+			return round, err
 		}
 	}
+}
+
+var errRoundOverdue = newUnreachableError(errors.New("the round is overdue"))
+
+// pollOperators returns errRoundOverdue once every operator has had Options.RetryTimeout after the
+// cutoff. Otherwise one that denies the round could hold the call for ever after the others have failed once.
+func (c *Client) pollOperators(ctx context.Context, number uint64) (*wire.Round, error) {
 	plan := c.planQuery()
 	plan.longPollUntil = c.network.Cutoff(number).Add(-c.getClockOffset())
+	timeout := c.options.RetryTimeout + time.Duration(len(c.endpoints))*plan.hedgeDelay
+	deadline := slices.MaxFunc([]time.Time{time.Now(), plan.longPollUntil}, time.Time.Compare).Add(timeout)
+	ctx, cancel := context.WithDeadlineCause(ctx, deadline, errRoundOverdue)
+	defer cancel()
 	round, err := askAny(ctx, c, plan, func(ctx context.Context, endpoint *Endpoint) (*wire.Round, error) {
 		return endpoint.WaitForRound(ctx, number)
 	})
-	if c.shouldAskMirror(ctx, err) {
-		return c.GetRound(ctx, number)
+	if err != nil && context.Cause(ctx) == errRoundOverdue {
+		return nil, errRoundOverdue
 	}
 	return round, err
 }
@@ -57,10 +78,10 @@ func (c *Client) GetLatestRound(ctx context.Context) (*wire.Round, error) {
 // *ForkError if two serve different quorum-signed headers, and otherwise also
 // the sorted roster indexes of the operators that served the header.
 func (c *Client) CompareRound(ctx context.Context, number uint64) (round *wire.Round, operators []int, err error) {
-	round, err = askOperatorsOrMirror(ctx, c, func() (round *wire.Round, err error) {
+	round, err = askOperatorsOrMirror(ctx, c, 0, func(ctx context.Context) (round *wire.Round, err error) {
 		round, operators, err = c.compareOperatorRounds(ctx, number)
 		return round, err
-	}, func() (*wire.Round, error) { return c.readMirroredRound(ctx, number) })
+	}, func(ctx context.Context) (*wire.Round, error) { return c.readMirroredRound(ctx, number) })
 	return round, operators, err
 }
 
@@ -86,12 +107,12 @@ func (c *Client) compareOperatorRounds(ctx context.Context, number uint64) (roun
 // which must be verified, as the header of a round from this package is. It checks
 // no proof: before paying, call GetVerifiedOutputs instead.
 func (c *Client) GetOutputs(ctx context.Context, header protocol.Header) ([][]byte, error) {
-	plan := c.planDownload(c.rankedEndpoints, int64(header.InputCount)*protocol.PayloadSize)
-	return askOperatorsOrMirror(ctx, c, func() ([][]byte, error) {
-		return askAny(ctx, c, plan, func(ctx context.Context, endpoint *Endpoint) ([][]byte, error) {
+	size := int64(header.InputCount) * protocol.PayloadSize
+	return askOperatorsOrMirror(ctx, c, size, func(ctx context.Context) ([][]byte, error) {
+		return askAny(ctx, c, c.planDownload(c.rankedEndpoints, size), func(ctx context.Context, endpoint *Endpoint) ([][]byte, error) {
 			return endpoint.GetOutputs(ctx, header)
 		})
-	}, func() ([][]byte, error) {
+	}, func(ctx context.Context) ([][]byte, error) {
 		records, err := c.readMirroredRecords(ctx, header, protocol.OutputsFile, protocol.PayloadSize, header.OutputRoot)
 		return splitPayloads(records), err
 	})
@@ -99,12 +120,12 @@ func (c *Client) GetOutputs(ctx context.Context, header protocol.Header) ([][]by
 
 // GetInputIDs is GetOutputs for the round's sorted input IDs.
 func (c *Client) GetInputIDs(ctx context.Context, header protocol.Header) ([]protocol.SubmissionID, error) {
-	plan := c.planDownload(c.rankedEndpoints, int64(header.InputCount)*protocol.SubmissionIDSize)
-	return askOperatorsOrMirror(ctx, c, func() ([]protocol.SubmissionID, error) {
-		return askAny(ctx, c, plan, func(ctx context.Context, endpoint *Endpoint) ([]protocol.SubmissionID, error) {
+	size := int64(header.InputCount) * protocol.SubmissionIDSize
+	return askOperatorsOrMirror(ctx, c, size, func(ctx context.Context) ([]protocol.SubmissionID, error) {
+		return askAny(ctx, c, c.planDownload(c.rankedEndpoints, size), func(ctx context.Context, endpoint *Endpoint) ([]protocol.SubmissionID, error) {
 			return endpoint.GetInputIDs(ctx, header)
 		})
-	}, func() ([]protocol.SubmissionID, error) {
+	}, func(ctx context.Context) ([]protocol.SubmissionID, error) {
 		records, err := c.readMirroredRecords(ctx, header, protocol.InputsFile, protocol.SubmissionIDSize, header.InputRoot)
 		if err != nil {
 			return nil, err

@@ -21,7 +21,7 @@ var ErrUntrustedIssuer = errors.New("untrusted issuer")
 // a submission that an issuer signed, and Options.TrustedIssuers limits who that can
 // be. header must be verified, as the header of a round from this package is.
 //
-// The transcript comes from Options.Mirror if that has a valid one, and otherwise
+// The transcript comes from Options.Mirror if that soon delivers a valid one, and otherwise
 // from the operators, as in VerifyRound. With Options.SignaturesOnly, the outputs
 // are checked only against header.
 func (c *Client) GetVerifiedOutputs(ctx context.Context, header protocol.Header) ([]Output, error) {
@@ -31,35 +31,52 @@ func (c *Client) GetVerifiedOutputs(ctx context.Context, header protocol.Header)
 		payloads, err := c.GetOutputs(ctx, header)
 		return NewOutputs(header, payloads), err
 	}
-	transcript, err := c.findValidTranscript(ctx, header)
+	verified, err := c.fetchVerifiedOutputs(ctx, header)
 	if err != nil {
 		return nil, fmt.Errorf("cannot verify the outputs of round %d: %w", header.Round, err)
-	}
-	defer transcript.Close()
-	if err := c.checkTrustedIssuers(transcript.Configuration, header.Round); err != nil {
+	} else if err := c.checkTrustedIssuers(verified.configuration, header.Round); err != nil {
 		return nil, err
 	}
-	records, err := fs.ReadFile(transcript, protocol.OutputsFile)
-	if err != nil {
-		return nil, err
-	}
-	return NewOutputs(header, splitPayloads(records)), nil
+	return NewOutputs(header, splitPayloads(verified.records)), nil
 }
 
-// findValidTranscript tries Options.Mirror, and then the operators.
-func (c *Client) findValidTranscript(ctx context.Context, header protocol.Header) (*Transcript, error) {
-	if c.options.Mirror != "" {
-		transcript, err := c.verifyLocation(ctx, wire.FormatRoundLocation(c.locateMirror(ctx), header.Round), &header, ExportOptions{})
-		if err == nil || IsLocalFailure(err) || ctx.Err() != nil {
-			return transcript, err
+// verifiedOutputs is what GetVerifiedOutputs needs of a valid transcript.
+type verifiedOutputs struct {
+	records       []byte
+	configuration *protocol.Configuration
+}
+
+// extractOutputs takes the results of a verification, and closes transcript.
+func extractOutputs(transcript *Transcript, err error) (verifiedOutputs, error) {
+	if err != nil {
+		return verifiedOutputs{}, err
+	}
+	defer transcript.Close()
+	records, err := fs.ReadFile(transcript, protocol.OutputsFile)
+	return verifiedOutputs{records, transcript.Configuration}, err
+}
+
+// fetchVerifiedOutputs prefers Options.Mirror to the operators.
+func (c *Client) fetchVerifiedOutputs(ctx context.Context, header protocol.Header) (verifiedOutputs, error) {
+	askOperators := func(ctx context.Context) (verifiedOutputs, error) {
+		verified, err := extractOutputs(c.VerifyRound(ctx, header, ExportOptions{OnRejection: c.reportRetry}))
+		if err != nil && !IsLocalFailure(err) {
+			err = fmt.Errorf("no valid transcript: %w", err)
 		}
-		c.reportRetry(fmt.Errorf("the mirror has no valid transcript of round %d, so the operators are asked: %w", header.Round, err))
+		return verified, err
 	}
-	transcript, err := c.VerifyRound(ctx, header, ExportOptions{OnRejection: c.reportRetry})
-	if err != nil && !IsLocalFailure(err) {
-		err = fmt.Errorf("no valid transcript: %w", err)
+	if c.options.Mirror == "" {
+		return askOperators(ctx)
 	}
-	return transcript, err
+	readMirror := func(ctx context.Context) (verifiedOutputs, error) {
+		verified, err := extractOutputs(c.verifyLocation(ctx, wire.FormatRoundLocation(c.locateMirror(ctx), header.Round), &header, ExportOptions{}))
+		if err != nil && !IsLocalFailure(err) && ctx.Err() == nil {
+			c.reportRetry(fmt.Errorf("the mirror has no valid transcript of round %d, so the operators are asked: %w", header.Round, err))
+		}
+		return verified, err
+	}
+	verified, _, err := fetchWithFallback(ctx, c.getTranscriptTimeout(header), readMirror, askOperators)
+	return verified, err
 }
 
 // checkTrustedIssuers applies Options.TrustedIssuers to both labels that round can publish.

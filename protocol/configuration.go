@@ -77,6 +77,17 @@ func VerifyConfiguration(network *Network, amendments []AdoptedAmendment, header
 	return RestoreConfiguration(network, amendments)
 }
 
+// VerifyApprovals checks the approvals of every amendment. The configuration hash does
+// not cover them, so call it before passing on a result of VerifyConfiguration to others.
+func (c *Configuration) VerifyApprovals(verifier Verifier) error {
+	for i, adopted := range c.amendments {
+		if err := adopted.Amendment.Verify(verifier); err != nil {
+			return fmt.Errorf("amendment at index %d: %w", i, err)
+		}
+	}
+	return nil
+}
+
 func hashConfiguration(networkID Hash, amendments []AdoptedAmendment) Hash {
 	e := canonical.NewEncoder("petrel/v1/configuration").Append32(networkID).AppendInt(len(amendments))
 	for _, adopted := range amendments {

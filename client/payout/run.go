@@ -85,7 +85,9 @@ func (w *worker) followNetwork(ctx context.Context) error {
 	}
 	var source *client.Client
 	connect := func() (err error) {
-		if source, err = w.root.FindNetwork(ctx, networkID); err != nil {
+		if source, err = w.root.FindNetwork(ctx, networkID); errors.Is(err, client.ErrNoSuccessor) {
+			return fmt.Errorf("%w: no source proves the handover to %s that the checkpoint records", client.ErrSuccessorUnavailable, networkID)
+		} else if err != nil {
 			return err
 		}
 		return w.compareCheckpoint(ctx, source)

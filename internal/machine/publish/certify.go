@@ -97,18 +97,11 @@ func (p *Publisher) appendHeader(header protocol.SignedHeader, amendments []prot
 
 func (p *Publisher) adoptAmendments(header protocol.Header, amendments []protocol.AdoptedAmendment) bool {
 	configuration, err := protocol.VerifyConfiguration(p.env.Network, amendments, header)
-	if err != nil {
+	if err != nil || configuration.VerifyApprovals(p.env.Keys) != nil { // Transcripts need the approvals.
 		return false
 	}
-	// The configuration hash does not cover the approvals, which transcripts need.
-	amendments = configuration.Amendments(header.Round)
-	for _, adopted := range amendments {
-		if adopted.Amendment.Verify(p.env.Keys) != nil {
-			return false
-		}
-	}
 	p.configuration = configuration
-	p.env.Put(amendmentsKey, amendments)
+	p.env.Put(amendmentsKey, configuration.Amendments(header.Round))
 	return true
 }
 

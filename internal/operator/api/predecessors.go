@@ -54,6 +54,8 @@ func parseHandover(text []byte, successor *protocol.Network) (Handover, error) {
 		return Handover{}, err
 	} else if configuration.LatestSettings().Successor != successor.ID {
 		return Handover{}, fmt.Errorf("no amendment names the successor %s", successor.ID)
+	} else if err := configuration.VerifyApprovals(network); err != nil {
+		return Handover{}, err
 	}
 	return NewHandover(configuration, *document.Header)
 }

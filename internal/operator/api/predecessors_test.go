@@ -22,12 +22,14 @@ func TestOnlyAProvenHandoverIsStored(t *testing.T) {
 	}
 	closing := protocol.Amendment{FinalRound: 9, Successor: successor.ID}
 	beforeClosing, earlier, later := encodeProof(old.PublishRound()), encodeProof(old.PublishRound(closing)), encodeProof(old.PublishRound())
-	var unsigned wire.Predecessor
+	var unsigned, unapproved wire.Predecessor
+	json.Unmarshal(later, &unapproved)
+	unapproved.Amendments.Amendments[0].Amendment.Approvals[0].Operator = -1 // No hash covers it, and the TypeScript client cannot parse it.
 	json.Unmarshal(later, &unsigned)
 	unsigned.Header.Signatures = unsigned.Header.Signatures[:1]
 
 	url := wire.FormatPredecessorURL(successor.Servers[0].URL, old.ID)
-	for _, body := range [][]byte{nil, []byte("{}"), beforeClosing, encodeProof(unrelated.PublishRound(closing)), cryptotest.Must(json.Marshal(unsigned))} {
+	for _, body := range [][]byte{nil, []byte("{}"), beforeClosing, encodeProof(unrelated.PublishRound(closing)), cryptotest.Must(json.Marshal(unsigned)), cryptotest.Must(json.Marshal(unapproved))} {
 		expectProblem(t, sendRequest(t, http.MethodPut, url, body), http.StatusBadRequest, wire.CodeInvalidRequest)
 	}
 	expectProblem(t, sendRequest(t, http.MethodPut, wire.FormatPredecessorURL(rival.Servers[0].URL, old.ID), later), http.StatusBadRequest, wire.CodeInvalidRequest)
