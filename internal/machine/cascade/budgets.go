@@ -21,8 +21,8 @@ type budgets struct {
 	charges []time.Duration // By roster index.
 
 	waits []wait // Of the latest pass.
-	// waitedTimes adds up over passes, so a wait that ends and begins again gets no new allowance.
-	waitedTimes map[waitKey]time.Duration
+	// totals add up over passes, so a wait that ends and begins again gets no new allowance.
+	totals map[waitKey]waitTotal
 }
 
 // waitKey names a piece of a peer's work.
@@ -36,8 +36,13 @@ type wait struct {
 	allowance time.Duration
 }
 
+type waitTotal struct {
+	waited time.Duration
+	excess time.Duration // The most by which waited has exceeded the allowance, which can grow.
+}
+
 func newBudgets(operatorCount int) *budgets {
-	return &budgets{charges: make([]time.Duration, operatorCount+1), waitedTimes: map[waitKey]time.Duration{}}
+	return &budgets{charges: make([]time.Duration, operatorCount+1), totals: map[waitKey]waitTotal{}}
 }
 
 func (b *budgets) setEpoch(epoch uint64) {
@@ -58,12 +63,22 @@ func (b *budgets) awaitWork(peer int, scope protocol.Hash, allowance time.Durati
 func (b *budgets) awaitOverdueWork(peer int) { b.awaitWork(peer, protocol.Hash{}, 0) }
 
 // advance charges a peer once for elapsed, however many of its waits run at the same time.
-func (b *budgets) advance(elapsed time.Duration) {
+// It charges nobody while more than maxFaultCount operators are late, since a quorum needs that time.
+func (b *budgets) advance(elapsed time.Duration, maxFaultCount int) {
 	b.now += progressTime(elapsed)
-	previous := slices.Clone(b.charges)
+	increases := map[int]time.Duration{}
 	for _, w := range b.waits {
-		b.waitedTimes[w.waitKey] += elapsed
-		b.charges[w.peer] = max(b.charges[w.peer], previous[w.peer]+min(elapsed, b.waitedTimes[w.waitKey]-w.allowance))
+		total := b.totals[w.waitKey]
+		if total.waited += elapsed; total.waited-w.allowance > total.excess {
+			increases[w.peer] = max(increases[w.peer], min(elapsed, total.waited-w.allowance-total.excess))
+			total.excess = total.waited - w.allowance
+		}
+		b.totals[w.waitKey] = total
+	}
+	for peer, increase := range increases {
+		if len(increases) <= maxFaultCount {
+			b.charges[peer] += increase
+		}
 	}
 }
 

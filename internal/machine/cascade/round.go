@@ -67,7 +67,7 @@ func (r *round) getInputFile() File {
 func (r *round) advanceTime(elapsed time.Duration, hasGraceEnded bool) {
 	hasQuorum := selectOperators(r.env, r.peers.IsSuspected).Len() <= getMaxFaultCount(r.env)
 	if hasGraceEnded && hasQuorum && r.decisions.IsDecided(r.number) && !r.input.List.IsZero() {
-		r.budgets.advance(elapsed)
+		r.budgets.advance(elapsed, getMaxFaultCount(r.env))
 	}
 	r.work.observeJobDurations()
 	// Budgets for an unknown link rate are long, so a late round measures it.

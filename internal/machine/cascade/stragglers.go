@@ -3,6 +3,7 @@ package cascade
 import (
 	"cmp"
 	"math/bits"
+	"slices"
 	"time"
 
 	"petrel.example/petrel/internal/machine"
@@ -11,6 +12,8 @@ import (
 const (
 	// maxBackoffRounds bounds the rounds for which a repeatedly late operator is left out.
 	maxBackoffRounds = 15
+	// decodesPerShuffle is the cost of a shuffle with precomputed pads, in decodings of one list.
+	decodesPerShuffle = 4
 	// A processor or link is too slow if it needs more than maxStepTime for one list of the round, and
 	// this many times as long as a quorum's. The portable kernel needs four times as long as the fastest.
 	maxProcessorSlowdown = 5
@@ -71,6 +74,12 @@ func (s *stragglers) reportSpeed(measured Speed) {
 	own := &s.speeds[s.env.Self]
 	*own = Speed{cmp.Or(measured.DecodeTime, own.DecodeTime), cmp.Or(measured.ReceiveTime, own.ReceiveTime)}
 	s.env.Broadcast(Status{Speed: *own})
+}
+
+// getQuorumShuffleTime covers operators that share their cores, because all measure at the same time.
+func (s *stragglers) getQuorumShuffleTime(rowCount int) time.Duration {
+	speeds := slices.SortedFunc(slices.Values(s.speeds[1:]), func(a, b Speed) int { return cmp.Compare(a.DecodeTime, b.DecodeTime) })
+	return decodesPerShuffle * time.Duration(rowCount) * speeds[getMaxFaultCount(s.env)].DecodeTime
 }
 
 func (s *stragglers) hasSlowProcessor(operator, rowCount int) bool {

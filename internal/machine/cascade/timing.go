@@ -40,12 +40,13 @@ func (t timing) getQueueTime() time.Duration { return time.Duration(t.maxFaultCo
 // network gets long waits, and no minority can extend them.
 func (r *round) updateTiming() {
 	timeout, growth := max(r.peers.GetTimeout(), r.env.Network.MaxMessageDelay), time.Duration(r.exclusions.epoch+1)
-	step := max(timeout/minStepDivisor, r.stragglers.probes.getListTime(r.input.RowCount), r.work.shuffleTime, r.work.proofTime/proofStepCount)
+	step := max(timeout/minStepDivisor, r.stragglers.probes.getListTime(r.input.RowCount), r.stragglers.getQuorumShuffleTime(r.input.RowCount),
+		r.work.shuffleTime, r.work.proofTime/proofStepCount)
 	r.timing = timing{step: growth * step, stall: growth * timeout / stallDivisor, maxFaultCount: getMaxFaultCount(r.env)}
 
 	// A restart repeats the round's work, so a large round cannot afford the detector's whole timeout.
 	r.unreachable = selectOperators(r.env, func(operator int) bool {
-		return r.peers.IsSuspected(operator) || operator != r.env.Self && r.peers.GetIdleTime(operator) > max(2*r.timing.stall, r.timing.step/2)
+		return r.peers.IsSuspected(operator) || operator != r.env.Self && r.peers.GetIdleTime(operator) > max(2*r.timing.stall, r.timing.step)
 	})
 	if r.input.RowCount < minProbedRowCount || r.unreachable.Len() > r.timing.maxFaultCount {
 		r.unreachable = selectOperators(r.env, r.peers.IsSuspected)

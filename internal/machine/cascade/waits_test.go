@@ -129,3 +129,28 @@ func TestFailedLinkIsBypassedBeforeItsStageIsSigned(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyALateMinorityIsCharged(t *testing.T) {
+	for lateCount, expected := range map[int]time.Duration{4: time.Second, 5: 0} {
+		b := newBudgets(9)
+		for peer := 1; peer <= lateCount; peer++ {
+			b.awaitOverdueWork(peer)
+		}
+		if b.advance(time.Second, 4); b.getLargestCharge() != expected {
+			t.Errorf("%d late peers were charged %v, expected %v", lateCount, b.getLargestCharge(), expected)
+		}
+	}
+}
+
+// The allowance for a proof follows this operator's own proof, one tick behind.
+func TestProofsAsSlowAsTheOwnAreNotCharged(t *testing.T) {
+	b := newBudgets(9)
+	for allowance := time.Duration(0); allowance < time.Minute; allowance += planInterval {
+		b.endWaits()
+		b.awaitWork(2, protocol.Hash{1}, allowance)
+		b.advance(planInterval, 4)
+	}
+	if b.hasSpent(2, planInterval) {
+		t.Errorf("the peer was charged %v, expected at most %v", b.charges[2], planInterval)
+	}
+}
