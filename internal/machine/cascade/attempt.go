@@ -155,16 +155,17 @@ func (r *round) planOwnInput(input File, parent *stage) bool {
 
 // planPrefetch starts the transfers and computations that need no signed chain.
 func (r *round) planPrefetch() {
-	a, stages := &r.attempt, r.attempt.last.getLineage()
+	a := &r.attempt
 	last := a.lists[len(a.order)]
 	r.downloads.request(download{file: last, origin: last.Operator, relay: r.findRelay(last.Operator, 0)})
 	r.planBypasses()
 	r.work.planPreload(a.lists[0])
 	r.work.planPreload(last)
-	// A shuffler's link is free for its column A once its successor has signed.
-	for _, s := range stages[:max(len(stages)-1, 0)] {
-		r.downloads.request(download{file: s.getFile(ColumnAFile), origin: s.Operator})
-		r.work.planPreload(s.getFile(ColumnAFile))
+	// Each shuffler's link sends its column A only while the list leaves it idle.
+	for _, column := range a.lists[1:len(a.order)] {
+		column.Kind = ColumnAFile
+		r.downloads.requestFromProducer(column)
+		r.work.planPreload(column)
 	}
 	for index, rows := range ListSlices(last.RowCount, len(a.order)) {
 		if r.isDefaultSharer(a.order, index, r.env.Self) {
