@@ -1,5 +1,7 @@
 # Scheduling the projected cascade
 
+This entry describes release 0.2.0. [wait-budgets.md](wait-budgets.md) replaces its timeout and its treatment of stragglers.
+
 In a pipeline, a shuffler must know its predecessor before any stage is signed, and one missing proof voids the whole chain. So 0.1.0's
 rule, "extend the best chain that you know" (`serial-cascade.md`), no longer works: operators need one order in advance, and one answer
 to who has failed.

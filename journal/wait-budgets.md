@@ -1,0 +1,49 @@
+# One wait budget for each peer
+
+## Problem
+
+Release 0.2.0 ([cascade.md](cascade.md)) had twelve separate waits, each a multiple of one timeout, and every attempt started them again.
+Nobody could derive a bound from them. In the simulation, four slow liars held a round for 261 s and repeated ring orders for 326 s. Two
+proof records and one crash stopped it for good. On real machines, one operator at 50 Mbit/s cost 18.3 s, and 13.7 s again three rounds later.
+
+The records, the exclusions and the file names had to stay, so that both releases compute the same attempt. Only the local decision to
+accuse could change.
+
+## One budget cannot meet every goal
+
+An honest shuffler may have to try four lying sources, because a wrong list shows only at its last byte. That needs a budget of about 4 s. A
+round with one slow or frozen operator has 5 s in all, of which the restart takes 3. So the budget cannot be what finds ordinary faults.
+
+| Option | Verdict |
+|---|---|
+| A budget of 1 s, charged at a fifth of the rate during a complaint | Not built. Liars always complain, so their bound is the same, and a busy test machine stalls for longer than that. |
+| Judging the first hops against a fixed link rate | Not built. One link at 50 Mbit/s and all at 100 differ by too little, too late. |
+| A long budget, probes before the cutoff for slow operators, and a shorter silence for crashed ones | Chosen |
+| Carrying part of an unspent charge into the next round | Not built. Liars can charge an honest receiver in every round. |
+
+The probes replaced most of the warm-up, which already moved as many bytes. Each operator reports its own processor time and received rate.
+A liar gains only its budget from a false report.
+
+## Disputed lists are relayed whole
+
+The plan was that each operator fetches one part of a disputed list and passes it on. A part cannot be checked against the signed hash, so one
+liar spoils the result unnamed, and everybody then needs the whole list anyway. The list therefore streams around the ring, and comes from its
+origin once a relay has stalled. Disputes are the largest term of [the bound](../docs/security.md#how-long-malicious-operators-can-delay-a-round).
+Parts with signed chunk hashes would cut one from three steps to about one.
+
+Two stages or proofs for one slot cause an accusation, but no stored evidence: an honest operator can sign both across a restart.
+
+## Faults in the first version
+
+| Found by | Fault | Fix |
+|---|---|---|
+| The model at 100 Mbit/s | The two busiest entries failed their probes, because batches go before padding. Rounds had seven shuffles. | Batches that arrive during a probe count. |
+| The model | A slow operator cost 2.7 s, but 9.8 s in the round that it led. | Agreement suspects it as a leader. |
+| The search | A proof that arrived after its prover's exclusion made everybody fetch the deleted chain again: 8.5 s for one cut. | A chain whose files were deleted is not revived. |
+| The search | Liars that withheld a last byte got a whole turn each, also as relays, and an honest receiver was excluded. | A source gets the time for the missing bytes only. A receiver drops its relay once a holder exists. |
+| The search | An operator whose downlink alone was slow passed every probe: 9.4 s. | It reports its own received rate. |
+| The search, at 2,000,000 rows | A cut link cost a whole list transfer in each attempt. | A third shuffler relays the list while it is made. |
+| Nine operators on one machine | The allowance for a proof followed the operator's own proof one tick late, so all peers were charged 2 to 4.5 s, and one was left out. | A wait is charged by its largest excess, and not at all while five operators are late. |
+| A freeze on nine machines | The restart sent the list over cold connections, in 1.2 s. | The warm-up covers the links that one exclusion would use. |
+
+We had also guessed that a list may take twice its time at the probed rate. `TestStressSlowLiars` then took 42.5 s, and with 1.5 times it takes 36.9 s.
