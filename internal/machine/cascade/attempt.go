@@ -56,6 +56,9 @@ func (r *round) updateAttempt() {
 			}
 		}
 	}
+	if r.attempt.order != nil { // A peer that stayed in the old attempt would blame this operator for the deleted files.
+		r.statuses.sendMissingRecords(r.log, a.predecessors)
+	}
 	r.attempt = a
 	r.budgets.setEpoch(id.epoch)
 	r.work.dropFilesExcept(scopes)

@@ -133,7 +133,8 @@ func (d *decryption) hasSharerFailed(s *sliceRun, operator int) bool {
 // reviewCombination ends a combination with a lost, late or invalid share.
 func (d *decryption) reviewCombination(s *sliceRun, combining *task) {
 	elapsed := s.sinceStart.getElapsed(d.budgets.now)
-	s.isRacing = s.isRacing || elapsed > d.timing.getQueueTime()+d.timing.getTurn()
+	hasTooFewSources := (d.downloads.selector.GetFailedPeers() &^ newOperatorSet(d.env.Self)).Len() > d.timing.maxFaultCount
+	s.isRacing = s.isRacing || hasTooFewSources || elapsed > d.timing.getQueueTime()+d.timing.getTurn()
 	if elapsed > 2*d.timing.getBudget() && s.sharers == 0 {
 		for operator := range s.rejectedSharers.All() {
 			d.work.dropFile(s.getFile(ShareFile, operator))

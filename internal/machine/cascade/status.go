@@ -79,9 +79,17 @@ func (e *statusExchange) handleStatus(sender int, status Status, log *recordLog)
 		e.env.Send(sender, Records{status.Round, missing})
 	}
 	previous := e.byPeer[sender]
-	status.RecordIDs = nil
 	e.byPeer[sender] = status
 	return !status.hasSameNeeds(previous)
+}
+
+// sendMissingRecords does not wait for the peers' next Status.
+func (e *statusExchange) sendMissingRecords(log *recordLog, peers []int) {
+	for _, peer := range peers {
+		if missing := log.listMissingRecords(e.byPeer[peer].RecordIDs); len(missing) > 0 {
+			e.env.Send(peer, Records{log.round, missing})
+		}
+	}
 }
 
 // listHolders returns those of peers that say they have the file with hash.

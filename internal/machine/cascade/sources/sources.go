@@ -59,9 +59,10 @@ type download struct {
 	due         start   // Of the schedule of the whole file.
 	fraction    float64 // Of the file that is held.
 
-	source   int
-	assigned start // Of the source's schedule.
-	retryAt  time.Duration
+	source       int
+	assigned     start // Of the source's schedule.
+	brokenSource int   // The one whose transfer broke, if no bytes have arrived since.
+	retryAt      time.Duration
 }
 
 // start is the beginning of a schedule, which covers what was missing then.
@@ -182,17 +183,16 @@ func (s *Selector[File]) Prune() {
 // ObserveProgress records that fraction of file is held.
 func (s *Selector[File]) ObserveProgress(file File, fraction float64) {
 	if d := s.downloads[file]; d != nil {
-		d.fraction = fraction
+		d.fraction, d.brokenSource = fraction, 0
 	}
 }
 
-// ObserveError records that the source of file has refused or broken the transfer. Before
-// the file is due, that is no fault: an honest shuffler replaces its list if its input changes.
+// ObserveError records that the source of file has refused or broken the transfer. It is
+// behind until more bytes arrive. The error itself is no fault: an honest peer deletes a file
+// if its input changes, or if it learns of an exclusion a moment earlier.
 func (s *Selector[File]) ObserveError(file File, request Request) {
 	d := s.updateDownload(file, request)
-	if d.retryAt = s.now + retryDelay; d.isDue() {
-		s.addDelay(d, s.timing.Stall)
-	}
+	d.brokenSource, d.retryAt = d.source, s.now+retryDelay
 }
 
 // Supply says who sent the bytes of a file.
@@ -254,7 +254,7 @@ func (s *Selector[File]) GetFailedPeers() machine.OperatorSet {
 
 func (s *Selector[File]) isSourceBehind(d *download) bool {
 	isQueued := d.IsBroadcast && (d.source == d.Origin || d.source == d.Relay)
-	return d.source != 0 && d.isDue() && s.isBehind(d, d.assigned, isQueued)
+	return d.source != 0 && d.isDue() && (d.source == d.brokenSource || s.isBehind(d, d.assigned, isQueued))
 }
 
 // isBehind compares the progress of d with the schedule that begins at from.

@@ -107,3 +107,14 @@ func TestNextSourceGetsOnlyTheTimeForTheRest(t *testing.T) {
 		t.Errorf("two sources withheld the last byte for %v, expected at most %v", f.now, limit)
 	}
 }
+
+func TestOnlyALastingErrorFailsASource(t *testing.T) {
+	f := newFixture()
+	f.fetchFor(timeStep, "list", signedRequest, 0)
+	f.ObserveError("list", signedRequest)
+	if f.Advance(f.now+timeStep, testTiming, 0); f.GetFailedPeers() != 0 {
+		t.Error("one error has failed the source")
+	}
+	f.Advance(f.now+testTiming.Stall, testTiming, 0)
+	expectSources(t, []int{f.ChooseSource("list", signedRequest)}, 3)
+}
