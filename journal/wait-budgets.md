@@ -43,6 +43,8 @@ Two stages or proofs for one slot cause an accusation, but no stored evidence: a
 | The search | Liars that withheld a last byte got a whole turn each, also as relays, and an honest receiver was excluded. | A source gets the time for the missing bytes only. A receiver drops its relay once a holder exists. |
 | The search | An operator whose downlink alone was slow passed every probe: 9.4 s. | It reports its own received rate. |
 | The search, at 2,000,000 rows | A cut link cost a whole list transfer in each attempt. | A third shuffler relays the list while it is made. |
+| The search | A peer that learned of an exclusion 20 ms earlier deleted its files, and counted as a failed source from then on: 5.4 s for one freeze. | A broken transfer counts by its duration, and a new attempt is announced at once. |
+| The search | Liars certified a round with one honest operator, whose shares the others still needed. | A published round keeps answering requests. |
 | Nine operators on one machine | The allowance for a proof followed the operator's own proof one tick late, so all peers were charged 2 to 4.5 s, and one was left out. | A wait is charged by its largest excess, and not at all while five operators are late. |
 | A freeze on nine machines | The restart sent the list over cold connections, in 1.2 s. | The warm-up covers the links that one exclusion would use. |
 

@@ -63,7 +63,8 @@ type host struct {
 // It stores nothing: after a restart it learns the round from its peers.
 type Cascade struct {
 	host
-	rounds         []*round // In ascending order.
+	rounds         []*round        // In ascending order.
+	published      *publishedRound // Nil unless peers may still need it.
 	forgottenRound uint64
 	newestRound    uint64
 	lastTickAt     time.Duration
@@ -123,11 +124,13 @@ func (c *Cascade) Forget(lastRound uint64) {
 	if r := c.findActiveRound(); r != nil && r.number <= lastRound {
 		c.graceEndsAt, c.preparation.previousRowCount = c.env.Uptime+r.timing.getBudget(), r.input.RowCount
 		r.settleDebts()
+		c.keepPublishedRound(r)
 	}
 	c.forgottenRound, c.newestRound = lastRound, max(c.newestRound, lastRound)
 	c.rounds = slices.DeleteFunc(c.rounds, func(r *round) bool { return r.number <= lastRound })
-	c.decisions.Forget(lastRound)
-	c.env.Start(Discard{lastRound})
+	if c.published == nil {
+		c.discardPublishedRounds()
+	}
 	c.plan()
 }
 
@@ -163,6 +166,9 @@ func (c *Cascade) HandleMessage(sender int, message machine.Message) {
 		c.topology.setOffsets(sender, message.Offsets)
 	case Status:
 		c.stragglers.setSpeed(sender, message.Speed)
+		if c.published != nil && c.published.number == message.Round {
+			c.published.lastStatusAt = c.env.Uptime
+		}
 		if r := c.findRound(message.Round); r != nil && r.statuses.handleStatus(sender, message, r.log) {
 			c.plan()
 		}
@@ -206,6 +212,9 @@ func (c *Cascade) Tick() {
 }
 
 func (c *Cascade) plan() {
+	if c.published != nil {
+		c.planPublishedRound()
+	}
 	if r := c.findActiveRound(); r != nil && !c.IsHalted() {
 		r.planRound()
 	}
@@ -230,6 +239,8 @@ func (c *Cascade) searchRounds(number uint64) (int, bool) {
 func (c *Cascade) findRound(number uint64) *round {
 	if index, ok := c.searchRounds(number); ok {
 		return c.rounds[index]
+	} else if c.published != nil && c.published.number == number {
+		return c.published.round
 	}
 	return nil
 }

@@ -249,3 +249,29 @@ func (r *testRun) listSkipsProofs() (skipsProofs []bool) {
 	}
 	return skipsProofs
 }
+
+func TestPublishedRoundServesSharesOnlyThroughTheGateAndWhileAsked(t *testing.T) {
+	for name, test := range map[string]struct {
+		prepare  func(*testRun)
+		expected int
+	}{
+		"at once":       {func(*testRun) {}, 1},
+		"after a fork":  {func(r *testRun) { r.fixture.Halt() }, 0},
+		"replaced list": {func(r *testRun) { r.work.openFile(r.log.chains[0].getFile(ListFile)).hash[0]++ }, 0},
+		"while a peer works": {func(r *testRun) {
+			for range 10 {
+				r.runFor(statusInterval)
+				r.fixture.HandleMessage(7, Status{Round: testRound})
+			}
+		}, 1},
+		"too late": {func(r *testRun) { r.runFor(r.fixture.GetTimeout()) }, 0},
+	} {
+		r := newGatedRound()
+		r.fixture.Forget(testRound)
+		test.prepare(r)
+		r.fixture.HandleMessage(7, Status{Round: testRound, Requests: []ShareRequest{{r.log.chains[0].id, 0}}})
+		if r.fixture.runJobs(); countJobs[CreateShare](r.fixture) != test.expected {
+			t.Errorf("%s: %d shares, expected %d", name, countJobs[CreateShare](r.fixture), test.expected)
+		}
+	}
+}

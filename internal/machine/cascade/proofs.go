@@ -130,7 +130,7 @@ func (r *round) openGate(c *chain) (GatedList, error) {
 		return GatedList{}, err
 	}
 	verified := r.openRun(c).verified
-	if verified == nil {
+	if verified == nil || r.work.getHash(c.getFile(ListFile)) != c.OutputList {
 		return GatedList{}, gate.ErrUnverified
 	}
 	list, err := gate.Open(input, *verified)

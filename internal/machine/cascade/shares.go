@@ -30,6 +30,14 @@ func (c *components) isDefaultSharer(order []int, index, operator int) bool {
 	return position >= 0 && (index-position+len(order))%len(order) < c.env.Quorum()+spareSharerCount
 }
 
+// planRequestedShares is the part of plan that peers can still need after publication.
+func (d *decryption) planRequestedShares(list GatedList) {
+	d.list = list
+	for _, s := range d.slices {
+		d.planRequestedShare(s)
+	}
+}
+
 // planRequestedShare makes this operator's share of s if any operator needs it.
 func (d *decryption) planRequestedShare(s *sliceRun) {
 	file, recipients := s.getFile(ShareFile, d.env.Self), d.statuses.listRequesters(ShareRequest{d.chain.id, s.index})

@@ -1,0 +1,46 @@
+package cascade
+
+import "time"
+
+// maxAssistanceBudgets bounds, in budgets, how long a published round is kept for peers.
+const maxAssistanceBudgets = 3
+
+// publishedRound is the latest published round, while a peer may still be decrypting it. Malicious
+// operators can certify a round with one honest one, and leave the others without shares.
+type publishedRound struct {
+	*round
+	lastStatusAt, endsAt time.Duration
+}
+
+// keepPublishedRound ends all work on r, except for what peers ask of it.
+func (c *Cascade) keepPublishedRound(r *round) {
+	c.published = &publishedRound{r, c.env.Uptime, c.env.Uptime + maxAssistanceBudgets*r.timing.getBudget()}
+	r.statuses.sentAt = -statusInterval // The last Status names all files.
+	r.sendStatus()
+}
+
+// planRequestedShares replaces planRound after publication.
+func (r *round) planRequestedShares() {
+	for _, c := range r.log.chains {
+		if list, err := r.openGate(c); err == nil {
+			r.openRun(c).decryption.planRequestedShares(list)
+		}
+	}
+	r.work.cancelUnplannedTasks()
+}
+
+// planPublishedRound discards the published round once no peer needs it, or the next one needs its memory.
+func (c *Cascade) planPublishedRound() {
+	p := c.published
+	if c.findActiveRound() == nil && c.env.Uptime < min(p.endsAt, p.lastStatusAt+c.peers.GetTimeout()) {
+		p.planRequestedShares()
+	} else {
+		c.discardPublishedRounds()
+	}
+}
+
+func (c *Cascade) discardPublishedRounds() {
+	c.published = nil
+	c.decisions.Forget(c.forgottenRound)
+	c.env.Start(Discard{c.forgottenRound})
+}
