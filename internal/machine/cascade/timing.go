@@ -12,6 +12,8 @@ const (
 	minStepDivisor = 6
 	// proofStepCount is the time for a proof, which shares the cores with the verification.
 	proofStepCount = 2
+	// From minCostlyRestartRowCount rows on, an idle peer is given up before it is suspected.
+	minCostlyRestartRowCount = 30_000
 	// minBudgetTurnCount keeps the budgets of a small roster long enough for a busy machine.
 	minBudgetTurnCount = 5
 )
@@ -40,15 +42,17 @@ func (t timing) getQueueTime() time.Duration { return time.Duration(t.maxFaultCo
 // network gets long waits, and no minority can extend them.
 func (r *round) updateTiming() {
 	timeout, growth := max(r.peers.GetTimeout(), r.env.Network.MaxMessageDelay), time.Duration(r.exclusions.epoch+1)
-	step := max(timeout/minStepDivisor, r.stragglers.probes.getListTime(r.input.RowCount), r.stragglers.getQuorumShuffleTime(r.input.RowCount),
-		r.work.shuffleTime, r.work.proofTime/proofStepCount)
+	quorumShuffleTime := r.stragglers.getQuorumShuffleTime(r.input.RowCount)
+	step := max(timeout/minStepDivisor, r.stragglers.probes.getListTime(r.input.RowCount), quorumShuffleTime, r.work.shuffleTime, r.work.proofTime/proofStepCount)
 	r.timing = timing{step: growth * step, stall: growth * timeout / stallDivisor, maxFaultCount: getMaxFaultCount(r.env)}
 
 	// A restart repeats the round's work, so a large round cannot afford the detector's whole timeout.
+	// Operators that share their cores pause for longer.
+	idleTimeout := max(2*r.timing.stall, r.timing.step, 2*quorumShuffleTime)
 	r.unreachable = selectOperators(r.env, func(operator int) bool {
-		return r.peers.IsSuspected(operator) || operator != r.env.Self && r.peers.GetIdleTime(operator) > max(2*r.timing.stall, r.timing.step)
+		return r.peers.IsSuspected(operator) || operator != r.env.Self && r.peers.GetIdleTime(operator) > idleTimeout
 	})
-	if r.input.RowCount < minProbedRowCount || r.unreachable.Len() > r.timing.maxFaultCount {
+	if r.input.RowCount < minCostlyRestartRowCount || r.unreachable.Len() > r.timing.maxFaultCount {
 		r.unreachable = selectOperators(r.env, r.peers.IsSuspected)
 	}
 	avoided := r.unreachable

@@ -101,8 +101,9 @@ func TestOnlyLargeRoundAccusesAfterHalfTheTimeout(t *testing.T) {
 	for _, test := range []struct {
 		rowCount, idleCount int
 		isAccused           bool
-	}{{minProbedRowCount, 1, true}, {minProbedRowCount - 1, 1, false}, {minProbedRowCount, 5, false}} {
+	}{{minCostlyRestartRowCount, 1, true}, {minCostlyRestartRowCount - 1, 1, false}, {minCostlyRestartRowCount, 5, false}} {
 		r := newFixture().decideRound(test.rowCount)
+		r.stragglers.probes.linkRate = maxLinkRate
 		for i := range test.idleCount {
 			r.fixture.idleTimes[2+i] = 800 * time.Millisecond
 		}
