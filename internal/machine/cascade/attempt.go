@@ -171,7 +171,7 @@ func (r *round) planPrefetch() {
 		r.work.planPreload(column)
 	}
 	for index, rows := range ListSlices(last.RowCount, len(a.order)) {
-		if r.isDefaultSharer(a.order, index, r.env.Self) {
+		if r.defaultSharers.listSharers(a.order, index).Contains(r.env.Self) {
 			r.work.planTask(taskKey{kind: prepareShareTask, file: File{Scope: last.Scope, Slice: index}}, func(t *task) Job {
 				t.inputs = []File{last}
 				return PrepareShare{t.Task, last, rows}

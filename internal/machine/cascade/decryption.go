@@ -55,7 +55,7 @@ func (d *decryption) planBeforeGate() {
 			continue
 		}
 		for _, operator := range d.chain.order {
-			if d.isDefaultSharer(d.chain.order, s.index, operator) {
+			if d.defaultSharers.listSharers(d.chain.order, s.index).Contains(operator) {
 				d.downloads.requestFromProducer(s.getFile(ShareFile, operator))
 			}
 		}

@@ -19,6 +19,8 @@ type components struct {
 	budgets   *budgets
 	timeline  *timeline
 
+	defaultSharers sharerChoice
+
 	// updateTiming sets these.
 	timing      timing
 	unreachable machine.OperatorSet
@@ -53,6 +55,7 @@ func (r *round) setInput(root protocol.Hash, rowCount int) {
 			r.log.announceRecord(Record{Ring: order}, nil)
 		}
 	}
+	r.defaultSharers = newSharerChoice(r.env, r.stragglers.speeds)
 	r.work.cancelUnplannedTasks()
 	r.work.dropFilesExcept(nil)
 	r.input, r.attempt = roundrecord.ChainInput{Round: r.number, InputRoot: root, RowCount: rowCount}, attempt{}

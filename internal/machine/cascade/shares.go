@@ -20,16 +20,6 @@ type combination struct {
 	hasSkippedProofs, isInDoubt bool
 }
 
-// spareSharerCount keeps the operator whose gate opens last from delaying other combiners.
-const spareSharerCount = 1
-
-// isDefaultSharer reports whether operator is the combiner of the slice at index or
-// one of the shufflers just before it. So all shufflers make equally many shares.
-func (c *components) isDefaultSharer(order []int, index, operator int) bool {
-	position := slices.Index(order, operator)
-	return position >= 0 && (index-position+len(order))%len(order) < c.env.Quorum()+spareSharerCount
-}
-
 // planRequestedShares is the part of plan that peers can still need after publication.
 func (d *decryption) planRequestedShares(list GatedList) {
 	d.list = list
@@ -41,7 +31,7 @@ func (d *decryption) planRequestedShares(list GatedList) {
 // planRequestedShare makes this operator's share of s if any operator needs it.
 func (d *decryption) planRequestedShare(s *sliceRun) {
 	file, recipients := s.getFile(ShareFile, d.env.Self), d.statuses.listRequesters(ShareRequest{d.chain.id, s.index})
-	if d.isDefaultSharer(d.chain.order, s.index, d.env.Self) {
+	if d.defaultSharers.listSharers(d.chain.order, s.index).Contains(d.env.Self) {
 		recipients = append(recipients, s.getCombiner())
 	}
 	for _, recipient := range recipients {
@@ -88,7 +78,7 @@ func (d *decryption) planCombination(s *sliceRun, output File) {
 	defaultCount := 0
 	for operator := 1; operator <= d.env.OperatorCount(); operator++ {
 		file := s.getFile(ShareFile, operator)
-		isDefault := d.isDefaultSharer(d.chain.order, s.index, operator) && !d.hasSharerFailed(s, operator)
+		isDefault := d.defaultSharers.listSharers(d.chain.order, s.index).Contains(operator) && !d.hasSharerFailed(s, operator)
 		if isDefault {
 			defaultCount++
 		}
@@ -121,7 +111,7 @@ func (d *decryption) selectSharers(s *sliceRun) (sharers machine.OperatorSet) {
 	for preference := range 3 {
 		for _, share := range s.shares {
 			isHeld := d.work.isHeld(s.getFile(ShareFile, share.Operator))
-			isEligible := [...]bool{isHeld, d.isDefaultSharer(d.chain.order, s.index, share.Operator), true}[preference]
+			isEligible := [...]bool{isHeld, d.defaultSharers.listSharers(d.chain.order, s.index).Contains(share.Operator), true}[preference]
 			if isEligible && !d.hasSharerFailed(s, share.Operator) {
 				if sharers.Add(share.Operator); sharers.Len() == d.env.Quorum() {
 					return sharers

@@ -1,0 +1,31 @@
+package cascade
+
+import (
+	"testing"
+	"time"
+
+	"petrel.example/petrel/internal/machine/machinetest"
+)
+
+func TestOnlyTheSlowestQuarterIsExemptFromShares(t *testing.T) {
+	all := []int{1, 2, 3, 4, 5, 6, 7, 8, 9}
+	for name, test := range map[string]struct {
+		decodeTimes     [9]time.Duration
+		order, expected []int // expected are the sharers of the last slice.
+	}{
+		"equal speeds":        {[9]time.Duration{9, 9, 9, 9, 9, 9, 9, 10, 11}, all, []int{4, 5, 6, 7, 8, 9}},
+		"one slow":            {[9]time.Duration{9, 9, 9, 9, 9, 9, 9, 9, 20}, all, []int{4, 5, 6, 7, 8}},
+		"four claim slowness": {[9]time.Duration{9, 9, 9, 9, 9, 20, 30, 40, 20}, all, []int{3, 4, 5, 6, 9}},
+		"a missing report":    {[9]time.Duration{0, 9, 9, 9, 9, 9, 9, 9, 20}, all, []int{4, 5, 6, 7, 8, 9}},
+		"five shufflers":      {[9]time.Duration{9, 9, 9, 9, 9, 9, 9, 9, 20}, all[4:], all[4:]},
+	} {
+		speeds := []Speed{{}}
+		for _, decodeTime := range test.decodeTimes {
+			speeds = append(speeds, Speed{DecodeTime: decodeTime})
+		}
+		actual := newSharerChoice(machinetest.NewEnv(1, 9), speeds).listSharers(test.order, len(test.order)-1)
+		if actual != newOperatorSet(test.expected...) {
+			t.Errorf("%s: sharers %09b, expected %v", name, actual, test.expected)
+		}
+	}
+}
