@@ -42,7 +42,7 @@ type probeRun struct {
 	// A small probe says nothing about the rate, and one beside a running round nothing against an operator.
 	measuresRate, isConclusive bool
 	quorumTime                 time.Duration
-	rate                       float64
+	previousLinkRate, rate     float64
 	batchSizes                 map[int]int64 // By sender: the bytes that arrived beside the probes.
 }
 
@@ -56,7 +56,8 @@ func (p *linkProbes) start(rowCount int, isConclusive bool) {
 		size = min(size, int64(p.linkRate*probeDuration.Seconds())/int64(p.env.OperatorCount()-1))
 	}
 	isLarge := rowCount >= minProbedRowCount
-	p.running = probeRun{startedAt: p.env.Uptime, size: size, measuresRate: isLarge, isConclusive: isLarge && isConclusive, batchSizes: map[int]int64{},
+	p.running = probeRun{startedAt: p.env.Uptime, size: size, previousLinkRate: p.linkRate,
+		measuresRate: isLarge, isConclusive: isLarge && isConclusive, batchSizes: map[int]int64{},
 		pending: selectOperators(p.env, func(operator int) bool { return operator != p.env.Self })}
 	for peer := range p.running.pending.All() {
 		job := Probe{Peer: peer, Size: size, Timeout: probeTimeout}
@@ -81,7 +82,7 @@ func (p *linkProbes) handleResult(result ProbeEnded) time.Duration {
 		p.slowPeers.Remove(result.Peer)
 	}
 	if run.measuresRate && run.rate > 0 {
-		p.linkRate = min(run.rate, maxLinkRate)
+		p.linkRate = min(run.estimateLinkRate(p.env.OperatorCount()-1), maxLinkRate)
 	}
 	if run.pending != 0 || !run.isConclusive || run.rate == 0 {
 		return 0
@@ -102,6 +103,16 @@ func (r *probeRun) addResult(result ProbeEnded, elapsed time.Duration, peerCount
 	} else if r.pending == 0 && elapsed > probeTimeout/2 {
 		r.rate = float64(int64(peerCount)*r.size) / probeTimeout.Seconds() // It was not reached.
 	}
+}
+
+// estimateLinkRate covers peers that sent their padding late or never. They may still have fetched theirs, and so have
+// used up to their share of every link. Within that range it keeps the previous rate, or takes the middle.
+func (r *probeRun) estimateLinkRate(peerCount int) float64 {
+	if r.quorumTime == 0 {
+		return r.rate
+	}
+	maxRate := float64(int64(peerCount)*r.size) / r.quorumTime.Seconds()
+	return min(max(cmp.Or(r.previousLinkRate, (r.rate+maxRate)/2), r.rate), maxRate)
 }
 
 // hasPassed accepts a busy entry too, since batches go before padding on its link.

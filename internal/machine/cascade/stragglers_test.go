@@ -109,3 +109,12 @@ func TestBusyEntryPassesItsProbe(t *testing.T) {
 		t.Errorf("stragglers %09b, expected only operator 2", actual)
 	}
 }
+
+func TestWithheldPaddingDoesNotLowerTheLinkRate(t *testing.T) {
+	f := newFixture()
+	f.runProbes(1, 800*time.Millisecond)
+	expected := f.stragglers.probes.linkRate
+	if f.runProbes(2, 800*time.Millisecond, 2, 3, 4, 5); f.stragglers.probes.linkRate != expected {
+		t.Errorf("link rate %.0f, expected %.0f", f.stragglers.probes.linkRate, expected)
+	}
+}

@@ -158,7 +158,7 @@ func TestStressSlowLiars(t *testing.T) {
 		step, budget time.Duration
 	}{
 		{referenceRowsPerID, 200 * time.Millisecond, 2900 * time.Millisecond},
-		{referenceRowCount, 450 * time.Millisecond, 4200 * time.Millisecond},
+		{referenceRowCount, 350 * time.Millisecond, 3600 * time.Millisecond},
 	} {
 		for _, spoilsChains := range []bool{false, true} {
 			t.Run(fmt.Sprintf("%d rows, spoiling %t", test.rowCount, spoilsChains), func(t *testing.T) {
