@@ -215,7 +215,9 @@ func (w *workspace) observeJobDurations() {
 		case t.state != taskRunning:
 		case t.key.kind == proveTask:
 			w.proofTime = max(w.proofTime, elapsed)
-		case t.key.kind == preloadTask && t.key.file.Operator == 0:
+		case t.key.kind == shuffleTask && !w.isHeld(t.inputs[0]):
+			t.startedAt = w.env.Uptime // Until then, its pace is the sender's.
+		case t.key.kind == shuffleTask, t.key.kind == preloadTask && t.key.file.Operator == 0, t.key.kind == evidenceTask && t.key.file.Kind == ListFile:
 			w.shuffleTime = max(w.shuffleTime, elapsed)
 		}
 	}
