@@ -7,7 +7,7 @@ import (
 
 const (
 	// Below minProbedRowCount, no slow link or processor delays a round much. Above
-	// maxProbedRowCount, intake is too busy before the cutoff for a fair measurement.
+	// maxProbedRowCount, intake is too busy before the cutoff for a fair probe of the links.
 	minProbedRowCount = 8192
 	maxProbedRowCount = 200_000
 
@@ -58,7 +58,7 @@ func (c *Cascade) prepareCutoff() {
 	}
 	isSlow := c.stragglers.hasSlowProcessor(c.env.Self, max(rowCount, maxProbedRowCount))
 	measurement := MeasureSpeed{min(max(rowCount, minProbedRowCount), maxMeasuredRowCount)}
-	if takeStep(&p.measuredRound, speedLead, minSpeedLead, isSlow) {
+	if takeStep(&p.measuredRound, speedLead, minSpeedLead, isSlow || p.rowCount > maxProbedRowCount && c.findActiveRound() == nil) {
 		c.env.Start(measurement)
 	}
 	hasSlowDownlink := c.stragglers.hasSlowDownlink(c.env.Self, rowCount)

@@ -22,11 +22,11 @@ type sharerChoice struct {
 	reporters, exempt machine.OperatorSet
 }
 
-// newSharerChoice exempts at most a quarter of the operators.
+// newSharerChoice exempts at most a third of the operators.
 func newSharerChoice(env *machine.Env, speeds []Speed) sharerChoice {
 	choice := sharerChoice{quorum: env.Quorum(), reporters: selectOperators(env, func(operator int) bool { return speeds[operator].DecodeTime > 0 })}
 	ranking := slices.SortedStableFunc(choice.reporters.All(), func(a, b int) int { return cmp.Compare(speeds[b].DecodeTime, speeds[a].DecodeTime) })
-	for _, operator := range ranking[:len(ranking)/4] {
+	for _, operator := range ranking[:len(ranking)/3] {
 		if median := speeds[ranking[len(ranking)/2]].DecodeTime; speeds[operator].DecodeTime > time.Duration(exemptSlowdown*float64(median)) {
 			choice.exempt.Add(operator)
 		}
