@@ -162,13 +162,18 @@ func (r *round) planPrefetch() {
 	last := a.lists[len(a.order)]
 	r.downloads.request(download{file: last, origin: last.Operator, relay: r.findRelay(last.Operator, 0)})
 	r.planBypasses()
-	r.work.planPreload(a.lists[0])
-	r.work.planPreload(last)
+	files := []File{a.lists[0], last}
 	// Each shuffler's link sends its column A only while the list leaves it idle.
 	for _, column := range a.lists[1:len(a.order)] {
 		column.Kind = ColumnAFile
 		r.downloads.requestFromProducer(column)
-		r.work.planPreload(column)
+		files = append(files, column)
+	}
+	if r.isProving() {
+		return
+	}
+	for _, file := range files {
+		r.work.planPreload(file)
 	}
 	for index, rows := range ListSlices(last.RowCount, len(a.order)) {
 		if r.defaultSharers.listSharers(a.order, index).Contains(r.env.Self) {

@@ -86,6 +86,12 @@ func (r *round) planOwnProof(c *chain, own *stage) {
 	}
 }
 
+// isProving reports whether the own proof is being computed. Every operator waits
+// for it, so no preloading, share or verification runs beside it.
+func (r *round) isProving() bool {
+	return slices.ContainsFunc(r.work.tasks, func(t *task) bool { return t.key.kind == proveTask && t.state == taskRunning })
+}
+
 // planChain fetches and verifies c, and decrypts it once its gate is open.
 func (r *round) planChain(c *chain) {
 	requestFile := func(d download) sources.State {
@@ -95,7 +101,7 @@ func (r *round) planChain(c *chain) {
 	isListHeld, heldProvers := requestFile(r.getLastListDownload(c)) == sources.Held, r.listHeldProvers(c)
 	for index, s := range c.lineage {
 		for _, d := range c.listProofFiles(index) {
-			if requestFile(d); d.file.Kind == ColumnBFile {
+			if requestFile(d); d.file.Kind == ColumnBFile && !r.isProving() {
 				r.work.planPreload(d.file)
 			}
 		}
@@ -111,7 +117,7 @@ func (r *round) planChain(c *chain) {
 		return
 	}
 	r.timeline.record(EventListReceived, c.Operator, c.id)
-	if run.verified == nil {
+	if run.verified == nil && (c != r.attempt.getChain() || !r.isProving()) {
 		r.planVerification(c, heldProvers)
 	}
 	list, err := r.openGate(c)
