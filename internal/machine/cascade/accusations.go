@@ -27,7 +27,8 @@ func (r *round) accuseFailedOperators() {
 		hasCheated := r.work.cheaters.Contains(operator) || r.exclusions.isEquivocator(operator)
 		// This operator suspects itself while it cannot finish a round.
 		isDown := hasQuorum && r.unreachable.Contains(operator) && (operator != r.env.Self || r.attempt.epoch == 0)
-		if hasCheated || r.isBudgetSpent(operator) || isDown && !r.holdsProofOf(operator) {
+		lacksOneAccuser := r.exclusions.getAccusers(operator).Len() >= r.env.Quorum()-1
+		if hasCheated || r.isBudgetSpent(operator) || isDown && (lacksOneAccuser || !r.holdsProofOf(operator)) {
 			r.accuseOperator(operator)
 		}
 	}

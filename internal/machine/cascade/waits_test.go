@@ -95,6 +95,10 @@ func TestHeldProofDelaysAnAccusationByOneBudget(t *testing.T) {
 	if r.runFor(4 * planInterval); !r.hasAccused(4) {
 		t.Error("the suspected shuffler was not accused after one budget")
 	}
+	r.fixture.suspected.Add(5)
+	if r.receiveRecords(signAccusation(6, 5), signAccusation(7, 5), signAccusation(8, 5), signAccusation(9, 5)); !r.hasAccused(5) {
+		t.Error("the fifth accusation of a suspected shuffler was delayed")
+	}
 }
 
 func TestOnlyLargeRoundAccusesAfterHalfTheTimeout(t *testing.T) {
