@@ -183,7 +183,7 @@ func (c *Cascade) HandleResult(result machine.Result) {
 			c.stragglers.reportSpeed(Speed{ReceiveTime: receiveTime})
 		}
 	case SpeedMeasured:
-		c.stragglers.reportSpeed(Speed{DecodeTime: result.RowDecodeTime})
+		c.stragglers.endMeasurement(result)
 	case Progress:
 		if r := c.findRound(result.Task.Round); r != nil {
 			r.downloads.observeProgress(result)

@@ -11,8 +11,8 @@ const (
 	minProbedRowCount = 8192
 	maxProbedRowCount = 200_000
 
-	// maxMeasuredRowCount takes about 50 ms on eight cores, and so outlasts the burst that a CPU quota permits.
-	maxMeasuredRowCount = 60_000
+	// measuredRowCount takes about 50 ms on eight cores, and so outlasts the burst that a CPU quota permits.
+	measuredRowCount = 60_000
 
 	// Each step starts at its lead before the cutoff, or as soon as the round is large enough, but not after its minimum lead.
 	speedLead, minSpeedLead   = 5 * time.Second, time.Second
@@ -57,9 +57,9 @@ func (c *Cascade) prepareCutoff() {
 		return isDue
 	}
 	isSlow := c.stragglers.hasSlowProcessor(c.env.Self, max(rowCount, maxProbedRowCount))
-	measurement := MeasureSpeed{min(max(rowCount, minProbedRowCount), maxMeasuredRowCount)}
+	c.stragglers.reportRunningMeasurement()
 	if takeStep(&p.measuredRound, speedLead, minSpeedLead, isSlow || p.rowCount > maxProbedRowCount && c.findActiveRound() == nil) {
-		c.env.Start(measurement)
+		c.stragglers.startMeasurement()
 	}
 	hasSlowDownlink := c.stragglers.hasSlowDownlink(c.env.Self, rowCount)
 	if takeStep(&p.probedRound, probeLead, minProbeLead, hasSlowDownlink || c.stragglers.probes.slowPeers != 0) {
@@ -71,7 +71,7 @@ func (c *Cascade) prepareCutoff() {
 	}
 	if takeStep(&p.warmedRound, warmUpLead, minWarmUpLead, false) {
 		if isSlow { // One sample can be disturbed.
-			c.env.Start(measurement)
+			c.stragglers.startMeasurement()
 		}
 		c.warmUpPredecessors(open)
 	}

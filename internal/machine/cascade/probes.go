@@ -52,10 +52,12 @@ func (p *linkProbes) start(rowCount int, isConclusive bool) {
 		return
 	}
 	size := min(probeBytesPerRow*int64(rowCount), maxProbeSize)
-	if p.linkRate > 0 {
+	isLarge := rowCount >= minProbedRowCount
+	if isLarge && p.linkRate == 0 {
+		size = maxProbeSize // On cold connections, a smaller probe measures only the slow start.
+	} else if p.linkRate > 0 {
 		size = min(size, int64(p.linkRate*probeDuration.Seconds())/int64(p.env.OperatorCount()-1))
 	}
-	isLarge := rowCount >= minProbedRowCount
 	p.running = probeRun{startedAt: p.env.Uptime, size: size, previousLinkRate: p.linkRate,
 		measuresRate: isLarge, isConclusive: isLarge && isConclusive, batchSizes: map[int]int64{},
 		pending: selectOperators(p.env, func(operator int) bool { return operator != p.env.Self })}

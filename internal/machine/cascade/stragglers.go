@@ -32,6 +32,9 @@ type stragglers struct {
 	probes linkProbes
 	debts  []debt  // By roster index.
 	speeds []Speed // By roster index. Each operator reports its own.
+
+	isMeasuring                        bool
+	measurementStartedAt, nextReportAt time.Duration
 }
 
 // debt covers what probes miss, such as a peer that is fast only while it is probed.
@@ -74,6 +77,26 @@ func (s *stragglers) reportSpeed(measured Speed) {
 	own := &s.speeds[s.env.Self]
 	*own = Speed{cmp.Or(measured.DecodeTime, own.DecodeTime), cmp.Or(measured.ReceiveTime, own.ReceiveTime)}
 	s.env.Broadcast(Status{Speed: *own})
+}
+
+func (s *stragglers) startMeasurement() {
+	if !s.isMeasuring {
+		s.isMeasuring, s.measurementStartedAt, s.nextReportAt = true, s.env.Uptime, s.env.Uptime+statusInterval
+		s.env.Start(MeasureSpeed{measuredRowCount})
+	}
+}
+
+// reportRunningMeasurement reports the time so far, because an overloaded machine may not finish before the cutoff.
+func (s *stragglers) reportRunningMeasurement() {
+	if s.isMeasuring && s.env.Uptime >= s.nextReportAt {
+		s.nextReportAt = s.env.Uptime + statusInterval
+		s.reportSpeed(Speed{DecodeTime: (s.env.Uptime - s.measurementStartedAt) / measuredRowCount})
+	}
+}
+
+func (s *stragglers) endMeasurement(result SpeedMeasured) {
+	s.isMeasuring = false
+	s.reportSpeed(Speed{DecodeTime: result.RowDecodeTime})
 }
 
 // getQuorumShuffleTime covers operators that share their cores, because all measure at the same time.

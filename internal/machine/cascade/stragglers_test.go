@@ -118,3 +118,14 @@ func TestWithheldPaddingDoesNotLowerTheLinkRate(t *testing.T) {
 		t.Errorf("link rate %.0f, expected %.0f", f.stragglers.probes.linkRate, expected)
 	}
 }
+
+func TestUnfinishedMeasurementIsReported(t *testing.T) {
+	f := newFixture()
+	f.stragglers.startMeasurement()
+	f.env.Uptime += 600 * time.Millisecond
+	f.Tick()
+	messages := f.env.TakeEffects().Messages
+	if len(messages) != 1 || messages[0].Message.(Status).Speed.DecodeTime != 10*time.Microsecond {
+		t.Errorf("messages %+v, expected a Status with 10 µs a row", messages)
+	}
+}

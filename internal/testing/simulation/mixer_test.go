@@ -217,6 +217,8 @@ func (p *process) runCascadeJob(job machine.Job) {
 			p.compute(getDecodeCost(cascade.File{Kind: cascade.ListFile, RowCount: job.RowCount}), func() {
 				p.replica.HandleResult(cascade.SpeedMeasured{RowDecodeTime: (p.now - startedAt) / time.Duration(job.RowCount)})
 			})
+		} else {
+			p.scheduleResult(0, cascade.SpeedMeasured{})
 		}
 	case cascade.CheckFiles:
 		p.runTask(job, func() machine.Result { return newDone(job.Task) })
