@@ -16,7 +16,7 @@ type download struct {
 	// first, and may still be receiving the file itself.
 	origin, relay int
 	isPrivate     bool // No other operator fetches the file.
-	isOptional    bool // The current attempt does not need it.
+	isOptional    bool // The current attempt does not need it, or not yet.
 }
 
 // supply says where the bytes of a file came from.
@@ -77,7 +77,7 @@ func (l *downloader) planFetches(peers []int) (hasDroppedFile bool) {
 			continue
 		}
 		request := sources.Request{Hash: d.hash, Origin: d.origin, Relay: d.relay, Holders: l.statuses.listHolders(d.hash, peers),
-			IsBroadcast: !d.isPrivate, IsOptional: d.isOptional}
+			IsBroadcast: !d.isPrivate, IsList: d.file.Kind == ListFile, IsOptional: d.isOptional}
 		if hasHashMismatch {
 			l.selector.ObserveMismatch(d.file, request, state.supply.classify(d.hash))
 			l.work.dropFile(d.file)

@@ -95,7 +95,9 @@ func (r *round) isProving() bool {
 // planChain fetches and verifies c, and decrypts it once its gate is open.
 func (r *round) planChain(c *chain) {
 	requestFile := func(d download) sources.State {
-		d.isOptional = c != r.attempt.getChain()
+		// The last shuffler sends its proof after its list, of which it may have to send every copy.
+		isBehindList := d.origin == c.Operator && d.file.Kind == ProofFile && r.work.getHash(c.getFile(ListFile)) != c.OutputList
+		d.isOptional = c != r.attempt.getChain() || isBehindList
 		return r.downloads.request(d)
 	}
 	isListHeld, heldProvers := requestFile(r.getLastListDownload(c)) == sources.Held, r.listHeldProvers(c)

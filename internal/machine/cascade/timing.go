@@ -57,5 +57,6 @@ func (r *round) updateTiming() {
 	}
 	avoided := r.unreachable
 	avoided.Add(r.env.Self)
-	r.downloads.selector.Advance(r.env.Uptime, sources.Timing{Transfer: r.timing.step, Queue: r.timing.getQueueTime(), Stall: r.timing.stall}, avoided)
+	r.downloads.selector.Advance(r.env.Uptime, sources.Timing{Transfer: r.timing.step, Queue: r.timing.getQueueTime(), Stall: r.timing.stall,
+		ListBroadcast: time.Duration(minRateFraction * float64(r.env.OperatorCount()-1) * float64(r.timing.step))}, avoided)
 }

@@ -13,8 +13,12 @@ import (
 	"petrel.example/petrel/protocol"
 )
 
-// retryDelay separates two requests for a file after an error.
-const retryDelay = 100 * time.Millisecond
+const (
+	// retryDelay separates two requests for a file after an error.
+	retryDelay = 100 * time.Millisecond
+	// wrongContentDelay ranks a source of wrong bytes behind every slow one.
+	wrongContentDelay = time.Minute
+)
 
 // State is all that the planner learns of a download.
 type State uint8
@@ -33,6 +37,8 @@ type Timing struct {
 	Transfer time.Duration
 	// Queue precedes Transfer if the file goes to all operators at once.
 	Queue time.Duration
+	// ListBroadcast is the time in which an origin can send a list to every peer itself.
+	ListBroadcast time.Duration
 	// Stall is the total delay after which a source has failed.
 	Stall time.Duration
 }
@@ -45,6 +51,7 @@ type Request struct {
 	Origin, Relay int
 	Holders       []int // The peers that say they have the file, in order of preference.
 	IsBroadcast   bool  // All operators fetch the file.
+	IsList        bool
 	// IsOptional is set if the round can finish without the file. Honest peers may then have deleted it.
 	IsOptional bool
 }
@@ -212,7 +219,7 @@ func (s *Selector[File]) ObserveMismatch(file File, request Request, supply Supp
 		s.addDelay(d, s.now-d.assigned.time)
 	}
 	if supply == AfterSignature {
-		s.addDelay(d, s.timing.Stall)
+		s.addDelay(d, wrongContentDelay)
 		d.isWrong, d.retryAt = d.isWrong || d.source == d.Origin, s.now+retryDelay
 	}
 	d.fraction, d.assigned = 0, start{time: s.now}
@@ -231,7 +238,7 @@ func (s *Selector[File]) addDelay(d *download, delay time.Duration) {
 func (s *Selector[File]) GetState(file File, hash protocol.Hash, origin int) State {
 	d := s.downloads[file]
 	switch {
-	case d == nil || hash.IsZero() || d.Hash != hash || d.Origin != origin:
+	case d == nil || !d.isDue() || d.Hash != hash || d.Origin != origin:
 		return Pending
 	case d.isWrong:
 		return Wrong
@@ -263,6 +270,9 @@ func (s *Selector[File]) isBehind(d *download, from start, isQueued bool) bool {
 	allowed := max(d.fraction-from.fraction, missing/2) * float64(s.timing.Transfer)
 	if isQueued {
 		allowed += missing * float64(s.timing.Queue)
+	}
+	if isQueued && d.IsList && d.source == d.Origin {
+		allowed = max(allowed, (d.fraction-from.fraction)*float64(s.timing.ListBroadcast))
 	}
 	return s.now > from.time+time.Duration(allowed)
 }

@@ -11,7 +11,7 @@ import (
 
 const timeStep = 10 * time.Millisecond
 
-var testTiming = Timing{Transfer: time.Second, Queue: 2 * time.Second, Stall: 400 * time.Millisecond}
+var testTiming = Timing{Transfer: time.Second, Queue: 2 * time.Second, ListBroadcast: 5 * time.Second, Stall: 400 * time.Millisecond}
 
 type fixture struct {
 	*Selector[string]
@@ -117,4 +117,13 @@ func TestOnlyALastingErrorFailsASource(t *testing.T) {
 	}
 	f.Advance(f.now+testTiming.Stall, testTiming, 0)
 	expectSources(t, []int{f.ChooseSource("list", signedRequest)}, 3)
+}
+
+func TestOriginHasTimeToSendEveryCopyOfAList(t *testing.T) {
+	f, request := newFixture(), signedRequest
+	request.IsBroadcast, request.IsList = true, true
+	expectSources(t, f.fetchFor(testTiming.ListBroadcast*9/10, "list", request, 1.05/testTiming.ListBroadcast.Seconds()), 2)
+	if state := f.GetState("list", request.Hash, 2); state != Pending {
+		t.Errorf("state %d, expected %d", state, Pending)
+	}
 }
