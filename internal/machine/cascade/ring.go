@@ -12,6 +12,7 @@ import (
 )
 
 const (
+	unknownRoundTrip     = time.Hour
 	clockOffsetsInterval = 5 * time.Second
 	// Round trips that differ by less count as equal, so that noise does not reorder the ring.
 	roundTripTolerance = 25 * time.Millisecond
@@ -95,9 +96,23 @@ func (t *topology) sampleClockOffsets() {
 
 func (t *topology) getRoundTrip(a, b int) time.Duration {
 	if t.offsets[a] == nil || t.offsets[b] == nil || t.peers.IsSuspected(a) || t.peers.IsSuspected(b) {
-		return time.Hour
+		return unknownRoundTrip
 	}
-	return min(max(-t.offsets[a][b-1]-t.offsets[b][a-1], 0), time.Hour)
+	return min(max(-t.offsets[a][b-1]-t.offsets[b][a-1], 0), unknownRoundTrip)
+}
+
+// getQuorumRoundTrip returns the round trip time within which a quorum can be reached, or 0 if that is unknown.
+func (t *topology) getQuorumRoundTrip() time.Duration {
+	var roundTrips []time.Duration
+	for peer := range t.offsets {
+		if roundTrip := t.getRoundTrip(t.env.Self, peer); peer != t.env.Self && roundTrip < unknownRoundTrip {
+			roundTrips = append(roundTrips, roundTrip)
+		}
+	}
+	if slices.Sort(roundTrips); len(roundTrips) < t.env.Quorum()-1 {
+		return 0
+	}
+	return roundTrips[t.env.Quorum()-2]
 }
 
 // listRosterRing returns all operators in roster order, from the round's first
@@ -114,7 +129,7 @@ func listRosterRing(env *machine.Env, number uint64) []int {
 func (t *topology) listShortRing(number uint64) []int {
 	ring := listRosterRing(t.env, number)
 	for i := 1; i < len(ring); i++ {
-		shortest := time.Hour
+		shortest := unknownRoundTrip
 		for _, operator := range ring[i:] {
 			shortest = min(shortest, t.getRoundTrip(ring[i-1], operator))
 		}

@@ -30,6 +30,7 @@ type components struct {
 type round struct {
 	components
 	input      roundrecord.ChainInput // List is zero until OpenInput is done.
+	roundTrip  time.Duration          // To a quorum, as measured before the round.
 	exclusions *exclusions
 	attempt    attempt
 	runs       map[*chain]*chainRun
@@ -55,6 +56,7 @@ func (r *round) setInput(root protocol.Hash, rowCount int) {
 			r.log.announceRecord(Record{Ring: order}, nil)
 		}
 	}
+	r.roundTrip = min(r.topology.getQuorumRoundTrip(), 2*r.env.Network.MaxMessageDelay)
 	r.defaultSharers = newSharerChoice(r.env, r.stragglers.speeds)
 	r.work.cancelUnplannedTasks()
 	r.work.dropFilesExcept(nil)

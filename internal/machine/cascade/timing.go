@@ -41,7 +41,7 @@ func (t timing) getQueueTime() time.Duration { return time.Duration(t.maxFaultCo
 // updateTiming uses only what a quorum has achieved, or this operator itself. So an evenly slow
 // network gets long waits, and no minority can extend them.
 func (r *round) updateTiming() {
-	timeout, growth := max(r.peers.GetTimeout(), r.env.Network.MaxMessageDelay), time.Duration(r.exclusions.epoch+1)
+	timeout, growth := max(r.peers.GetTimeout(), r.env.Network.MaxMessageDelay, stallDivisor*r.roundTrip), time.Duration(r.exclusions.epoch+1)
 	quorumShuffleTime := r.stragglers.getQuorumShuffleTime(r.input.RowCount)
 	step := max(timeout/minStepDivisor, r.stragglers.probes.getListTime(r.input.RowCount), quorumShuffleTime, r.work.shuffleTime, r.work.proofTime/proofStepCount)
 	r.timing = timing{step: growth * step, stall: growth * timeout / stallDivisor, maxFaultCount: getMaxFaultCount(r.env)}
