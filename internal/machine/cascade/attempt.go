@@ -158,16 +158,15 @@ func (r *round) planOwnInput(input File, parent *stage) bool {
 
 // planPrefetch starts the transfers and computations that need no signed chain.
 func (r *round) planPrefetch() {
-	a := &r.attempt
+	a, stages := &r.attempt, r.attempt.last.getLineage()
 	last := a.lists[len(a.order)]
 	r.downloads.request(download{file: last, origin: last.Operator, relay: r.findRelay(last.Operator, 0)})
 	r.planBypasses()
 	files := []File{a.lists[0], last}
-	// Each shuffler's link sends its column A only while the list leaves it idle.
-	for _, column := range a.lists[1:len(a.order)] {
-		column.Kind = ColumnAFile
-		r.downloads.requestFromProducer(column)
-		files = append(files, column)
+	// A shuffler's link is free for its column A once its successor has signed.
+	for _, s := range stages[:max(len(stages)-1, 0)] {
+		r.downloads.requestFromProducer(s.getFile(ColumnAFile))
+		files = append(files, s.getFile(ColumnAFile))
 	}
 	if r.isProving() {
 		return
