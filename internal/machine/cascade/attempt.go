@@ -147,7 +147,6 @@ func (r *round) planOwnInput(input File, parent *stage) bool {
 		if d.hash = parent.OutputList; r.work.getHash(input) != d.hash && failed.Contains(d.origin) {
 			r.statuses.complaint = parent.id
 		}
-		d.isPrivate = r.statuses.complaint != parent.id
 	}
 	// Once a peer has the list, it charges this operator, whose budget has no turn for a relay.
 	if newOperatorSet(r.statuses.listHolders(d.hash, r.attempt.predecessors)...)&^failed == 0 {

@@ -15,7 +15,7 @@ type download struct {
 	// origin is the operator that must serve the file. relay, if not 0, is asked
 	// first, and may still be receiving the file itself.
 	origin, relay int
-	isPrivate     bool // No other operator fetches the file.
+	isPrivate     bool // The origin sends it to this operator first.
 	isOptional    bool // The current attempt does not need it, or not yet.
 }
 

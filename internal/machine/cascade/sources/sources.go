@@ -151,7 +151,7 @@ func (s *Selector[File]) ChooseSource(file File, request Request) int {
 	}
 	best := slices.MinFunc(candidates, func(a, b int) int { return cmp.Compare(s.getRank(a), s.getRank(b)) })
 	// If all sources are slow, the factor 2 lengthens their turns until one suffices.
-	if !slices.Contains(candidates, d.source) || s.delays[d.source] >= 2*s.getRank(best)+s.timing.Stall {
+	if !slices.Contains(candidates, d.source) || s.isSourceBehind(d) && s.delays[d.source] >= 2*s.getRank(best)+s.timing.Stall {
 		d.source, d.assigned = best, start{s.now, d.fraction}
 	}
 	return d.source
@@ -222,7 +222,7 @@ func (s *Selector[File]) ObserveMismatch(file File, request Request, supply Supp
 		s.addDelay(d, wrongContentDelay)
 		d.isWrong, d.retryAt = d.isWrong || d.source == d.Origin, s.now+retryDelay
 	}
-	d.fraction, d.assigned = 0, start{time: s.now}
+	d.fraction, d.source = 0, 0
 }
 
 func (s *Selector[File]) addDelay(d *download, delay time.Duration) {
@@ -260,7 +260,7 @@ func (s *Selector[File]) GetFailedPeers() machine.OperatorSet {
 }
 
 func (s *Selector[File]) isSourceBehind(d *download) bool {
-	isQueued := d.IsBroadcast && (d.source == d.Origin || d.source == d.Relay)
+	isQueued := d.usesRelay() || d.IsBroadcast && d.source == d.Origin
 	return d.source != 0 && d.isDue() && (d.source == d.brokenSource || s.isBehind(d, d.assigned, isQueued))
 }
 
