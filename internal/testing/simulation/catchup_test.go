@@ -47,7 +47,7 @@ func (p *process) fetchOutputs(headers []protocol.SignedHeader, sources []*node,
 		isCancelled: func() bool { return hasEnded },
 		onArrival:   func(arrived float64) { fraction = arrived },
 		onDone: func() {
-			if hasEnded = true; p.getUploadFault != nil && p.getUploadFault(source.index, p.index, archivedFile).altersBytes {
+			if hasEnded = true; p.getUploadFault != nil && p.getUploadFault(source.index, p.index, cascade.File{Kind: archivedFile}).altersBytes {
 				p.fetchOutputs(headers, sources[1:], minRate)
 			} else {
 				p.publishRounds(headers)

@@ -21,6 +21,8 @@ type family struct {
 	fixesFaults bool
 	// drawExtraFault, if set, lets a variation add faults.
 	drawExtraFault func(*planner) fault
+	// seeksExclusion makes the search raise outcome.healthyCharge, and not the time.
+	seeksExclusion bool
 	// isExpensive leaves the family out unless -search-seeds is given.
 	isExpensive bool
 }
@@ -69,14 +71,19 @@ var families = []family{
 	{name: "evenly-slow", fixesFaults: true, draw: func(p *planner) {
 		p.RoundCount = 2
 		p.addSlowdown(allOperators, p.drawLogarithmic(100, 400), p.drawLogarithmic(1, 4))
+		p.varyHosts()
 	}},
 	{name: "mixed-failures", maxFromDecision: maxLiarDelay, drawExtraFault: (*planner).drawBenignFault, draw: func(p *planner) {
 		for range 2 + p.random.IntN(6) {
 			p.addFault(p.drawBenignFault())
 		}
+		p.varyHosts()
 	}},
 	{name: "mixing-liars", maxFromDecision: maxLiarDelay, drawExtraFault: (*planner).drawMixingTactic, draw: func(p *planner) {
 		p.RoundCount = drawItem[uint64](p.world, 1, 1, 1, 3)
+		p.addLiars((*planner).drawMixingTactic)
+	}},
+	{name: "framing-liars", maxFromDecision: maxLiarDelay, seeksExclusion: true, drawExtraFault: (*planner).drawMixingTactic, draw: func(p *planner) {
 		p.addLiars((*planner).drawMixingTactic)
 	}},
 	{name: "liars", maxFromDecision: maxLiarDelay, drawExtraFault: (*planner).drawAnyTactic, draw: func(p *planner) {
@@ -158,15 +165,25 @@ func (p *planner) addSlowdown(actors machine.OperatorSet, megabits, coreCount fl
 	p.addFault(f)
 }
 
-func (p *planner) getActors() (actors machine.OperatorSet) {
+// varyHosts gives half of the plans unequal hosts.
+func (p *planner) varyHosts() {
+	if p.drawBool(50) {
+		p.addFault(p.drawFault("unequalCPUs", allOperators))
+	}
+}
+
+// getFaultyOperators omits the faults that all operators have.
+func (p plan) getFaultyOperators() (actors machine.OperatorSet) {
 	for _, f := range p.Faults {
-		actors |= f.Actors.OperatorSet
+		if f.Actors.OperatorSet != allOperators {
+			actors |= f.Actors.OperatorSet
+		}
 	}
 	return actors
 }
 
 func (p *planner) drawBenignFault() fault {
-	candidates := p.getActors()
+	candidates := p.getFaultyOperators()
 	if candidates.Len() < maxFaultCount {
 		candidates = allOperators
 	}
@@ -177,9 +194,44 @@ func (p *planner) drawBenignFault() fault {
 func (p *planner) addLiars(drawTactic func(*planner) fault) {
 	p.Liars.OperatorSet = drawItem(p.world, firstLeaders, p.drawOperators(allOperators, maxFaultCount), p.drawOperators(allOperators, maxFaultCount))
 	p.addFault(fault{Kind: "accusePeers", Actors: p.Liars, Amount: 10, Round: 1, Start: fromTheStart})
-	for range 1 + p.random.IntN(7) {
+	for range 1 + p.random.IntN(5) {
 		p.addFault(drawTactic(p))
 	}
+	p.varyHosts()
+	for _, combination := range combinations {
+		if victims := p.drawFault("cut", 0).Peers; p.drawBool(35) {
+			for _, f := range combination {
+				f.Actors, f.Peers, f.Round, f.Start = p.Liars, victims, 1, fromTheStart
+				p.addFault(f)
+			}
+		}
+	}
+}
+
+// combinations are tactics that gain little alone, so that single variations rarely reach them.
+var combinations = [][]fault{
+	{ // Each liar spoils one attempt at its end, and slows the earlier ones.
+		{Kind: "delayLastByte", Subjects: []string{"proof"}, Amount: maxDelaySeconds, InTurn: true},
+		{Kind: "delayJobs", Subjects: []string{"Shuffle", "Prove"}, Amount: 0.7},
+	},
+	{ // Both links of each liar are disputed.
+		{Kind: "falsifyStatus", Subjects: []string{"complaint", "allFiles"}},
+		{Kind: "delayLastByte", Subjects: []string{"list"}, Amount: 1.5},
+	},
+	{ // The victims cannot decrypt, and must fetch the certified outputs.
+		{Kind: "delayUploads", Subjects: []string{"share", "plaintexts"}, Amount: maxDelaySeconds},
+		{Kind: "trickleUploads", Subjects: []string{"archive"}, Amount: 7},
+		{Kind: "alterUploads", Subjects: []string{"archive"}},
+	},
+	{ // Relays and holders fail, so that everybody needs an honest origin at once.
+		{Kind: "falsifyStatus", Subjects: []string{"complaint", "allFiles"}},
+		{Kind: "alterUploads", Subjects: []string{honestFiles}},
+		{Kind: "claimOffers", Amount: 0.5},
+	},
+	{ // Slow probes lengthen every wait.
+		{Kind: "floodDownloads", Amount: 1},
+		{Kind: "trickleUploads", Subjects: []string{"padding"}, Amount: 2},
+	},
 }
 
 func (p *planner) drawTactic(kinds []string) fault {
@@ -215,7 +267,7 @@ func (p *planner) varyPlan() {
 		p.Seed = uint64(p.random.Uint32())
 	case choice < 3 && family.drawExtraFault != nil:
 		p.addFault(family.drawExtraFault(p))
-	case choice == 3 && p.Liars.Len() > 0: // The same tactic, by other liars and with another amount.
+	case choice == 3 && p.Liars.Len() > 0 && f.Actors.OperatorSet != allOperators: // The same tactic, by other liars and with another amount.
 		redrawn.Actors.OperatorSet, redrawn.Peers, redrawn.Subjects = p.drawSubset(p.Liars.OperatorSet), f.Peers, f.Subjects
 		p.Faults = slices.Insert(p.Faults, index, redrawn)
 	case choice == 4:

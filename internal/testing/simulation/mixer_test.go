@@ -133,6 +133,7 @@ func (p *process) dropFile(name cascade.File) {
 	file := p.openFile(name)
 	*file = workFile{waiters: file.waiters, dropCount: file.dropCount + 1}
 	delete(p.preparations, preparationKey{file: name})
+	p.renewOffers(name)
 }
 
 // alterContent returns the hash of other bytes than those with hash.

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"math"
+	"reflect"
 	"runtime/debug"
 	"time"
 
@@ -90,13 +91,15 @@ type outcome struct {
 	fromCutoff, fromDecision time.Duration
 	// leftOut are the operators without a fault that were excluded from an attempt.
 	leftOut machine.OperatorSet
-	err     error
+	// healthyCharge is the most that one of those has taken from another's wait budget.
+	healthyCharge time.Duration
+	err           error
 }
 
 func (o outcome) String() string {
 	leftOut, _ := operatorDigits{o.leftOut}.MarshalText()
-	return fmt.Sprintf("%.2f s from cutoff, %.2f s from decision, healthy operators left out [%s], error %v",
-		o.fromCutoff.Seconds(), o.fromDecision.Seconds(), leftOut, o.err)
+	return fmt.Sprintf("%.2f s from cutoff, %.2f s from decision, healthy operators left out [%s] and charged %.2f s, error %v",
+		o.fromCutoff.Seconds(), o.fromDecision.Seconds(), leftOut, o.healthyCharge.Seconds(), o.err)
 }
 
 // planRun is the state of a running plan.
@@ -124,15 +127,12 @@ func runPlan(p plan) (result outcome) {
 		}
 	}()
 	w.now, w.coalition.members = w.getCutoff(1)-planLead*time.Duration(1+rowCount/rowsPerLead), p.Liars.OperatorSet
-	r := &planRun{world: w, plan: p, tactics: installLiarTactics(w), healthy: w.getHonest(),
+	r := &planRun{world: w, plan: p, tactics: installLiarTactics(w), healthy: w.getHonest() &^ p.getFaultyOperators(),
 		isTriggered: make([]bool, len(p.Faults)), decidedAt: map[uint64]time.Duration{}}
 	w.observeEvent = r.handleEvent
 	w.startNodes()
 	w.runFor(time.Second)
 	for _, f := range p.Faults {
-		if f.Actors.OperatorSet != allOperators {
-			r.healthy &^= f.Actors.OperatorSet
-		}
 		if f.Phase == "" {
 			r.scheduleFault(f, w.getCutoff(f.Round)-w.now)
 		}
@@ -159,6 +159,9 @@ func (r *planRun) handleEvent(n *node, event machine.Event) {
 	if event.Name == cascade.EventSkipped && r.healthy.Contains(n.index) && uint64(len(r.checker.headers)) < event.Round {
 		r.leftOut |= r.healthy & newSet(event.Operator)
 	}
+	if (event.Name == cascade.EventSkipped || event.Name == cascade.EventChainVerified) && r.healthy.Contains(n.index) {
+		r.healthyCharge = max(r.healthyCharge, readLargestCharge(n, r.healthy))
+	}
 	for index, f := range r.Faults {
 		isOwnEvent := event.Operator == 0 || event.Operator == n.index || event.Name == cascade.EventSkipped
 		if f.Phase == event.Name && f.Round == event.Round && isOwnEvent && !r.isTriggered[index] &&
@@ -167,6 +170,20 @@ func (r *planRun) handleEvent(n *node, event machine.Event) {
 			r.scheduleFault(f, 0)
 		}
 	}
+}
+
+// readLargestCharge reads the cascade's private budgets. An exclusion is too rare to guide the search.
+func readLargestCharge(n *node, peers machine.OperatorSet) (largest time.Duration) {
+	rounds := reflect.ValueOf(n.process.replica).Elem().FieldByName("cascade").Elem().FieldByName("rounds")
+	for _, round := range rounds.Seq2() {
+		charges := round.Elem().FieldByName("budgets").Elem().FieldByName("charges")
+		for peer := range peers.All() {
+			if peer != n.index {
+				largest = max(largest, time.Duration(charges.Index(peer).Int()))
+			}
+		}
+	}
+	return largest
 }
 
 func (r *planRun) scheduleFault(f fault, triggerDelay time.Duration) {
@@ -220,6 +237,10 @@ var faultKinds = map[string]faultKind{
 			}
 			return scaleRate(&actor.downlink, f.Amount/referenceMegabits)
 		})
+	}},
+	// Each actor's CPU is up to Amount times slower. The hosts of the reference cluster differ by 1.5.
+	"unequalCPUs": {minAmount: 1.1, maxAmount: 1.5, inject: func(r *planRun, f fault, actor *node) func() {
+		return scaleRate(&actor.cpu, 1/drawItem(r.world, 1, 1, (1+f.Amount)/2, f.Amount))
 	}},
 	// Amount is the number of cores.
 	"slowCPU": {minAmount: 0.2, maxAmount: 4, inject: func(_ *planRun, f fault, actor *node) func() {

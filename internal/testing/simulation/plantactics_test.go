@@ -22,10 +22,13 @@ import (
 // maxDelaySeconds is in effect forever.
 const maxDelaySeconds = 200
 
+// honestFiles is the upload subject for all that liars relay of honest operators. It replaces the kinds of those files.
+const honestFiles = "honestFiles"
+
 var (
 	recordSubjects = []string{"ring", "stage", "proof", "share", "checkShare"}
 	// uploadSubjects is indexed by cascade.FileKind. Padding has no kind, and the last one is archivedFile.
-	uploadSubjects  = []string{"padding", "list", "columnA", "columnB", "proof", "share", "plaintexts", "hint", "archive"}
+	uploadSubjects  = []string{"padding", "list", "columnA", "columnB", "proof", "share", "plaintexts", "hint", honestFiles, "archive"}
 	jobSubjects     = []string{"Shuffle", "Prove", "CreateShare", "CombineSlice", "CreateCheckShare"}
 	messageSubjects = []string{"cascade/status", "cascade/records", "release/confirmations", "publish/endorsement", "liveness/heartbeat"}
 	closingSubjects = []string{"agreement/close", "agreement/update", "agreement/decided", "intake/ack", "liveness/heartbeat"}
@@ -36,11 +39,18 @@ var (
 		"badSeals": proposeBadSeals, "secondValue": certifySecondValue}
 )
 
+// claim is an offer that a liar has begun to use up.
+type claim struct {
+	source *process
+	offerKey
+}
+
 // liarTactics applies the active tactics to all that liars send.
 type liarTactics struct {
 	*coalition
 	active        [operatorCount + 1][]*fault            // By actor.
 	failedSources [operatorCount + 1]machine.OperatorSet // By sender, for the log.
+	isClaiming    map[claim]bool
 
 	// The liars know every record as soon as it is sent.
 	isKnown    map[cascade.Record]bool
@@ -51,7 +61,7 @@ type liarTactics struct {
 }
 
 func installLiarTactics(w *world) *liarTactics {
-	l := &liarTactics{coalition: w.coalition}
+	l := &liarTactics{coalition: w.coalition, isClaiming: map[claim]bool{}}
 	w.filterLink, w.getUploadFault, w.getJobDelay = l.interceptMessage, l.findUploadFault, l.findJobDelay
 	return l
 }
@@ -183,11 +193,14 @@ func getUploadSubject(kind cascade.FileKind) string {
 	return uploadSubjects[min(int(kind), len(uploadSubjects)-1)]
 }
 
-func (l *liarTactics) findUploadFault(source, recipient int, kind cascade.FileKind) uploadFault {
+func (l *liarTactics) findUploadFault(source, recipient int, file cascade.File) uploadFault {
 	if len(l.active[source]) == 0 {
 		return uploadFault{}
 	}
-	subject := getUploadSubject(kind)
+	subject := getUploadSubject(file.Kind)
+	if file.Operator != 0 && !l.members.Contains(file.Operator) && slices.ContainsFunc(l.active[source], func(f *fault) bool { return slices.Contains(f.Subjects, honestFiles) }) {
+		subject = honestFiles
+	}
 	return uploadFault{
 		firstByteDelay: l.findDelay("delayUploads", source, recipient, subject),
 		lastByteDelay:  l.findDelay("delayLastByte", source, recipient, subject),
@@ -433,17 +446,18 @@ func (l *liarTactics) claimOffers(f fault, actor *node) {
 	for _, peer := range l.listNodes(f.Peers.OperatorSet &^ l.members) {
 		source := peer.process
 		var keys []offerKey
-		for key, offered := range source.offers {
-			if key.peer == actor.index && offered != backgroundPriority && source.openFile(key.file).available == 1 {
+		for key := range source.offers {
+			if key.peer == actor.index && !l.isClaiming[claim{source, key}] && source.getOfferedPriority(key) != backgroundPriority && source.openFile(key.file).available == 1 {
 				keys = append(keys, key)
 			}
 		}
 		slices.SortFunc(keys, func(a, b offerKey) int { return strings.Compare(fmt.Sprint(a), fmt.Sprint(b)) })
 		for _, key := range keys {
 			file := source.openFile(key.file)
-			actor.process.receive(transfer{source: source, size: getFileSize(key.file), priority: source.offers[key],
+			l.isClaiming[claim{source, key}] = true
+			size := (maxOfferedCopies - source.sentCopies[key]) * float64(getFileSize(key.file))
+			actor.process.receive(transfer{source: source, size: int64(size), offeredFile: key.file,
 				isCancelled: func() bool { return file.available < 1 }, onDone: func() {}})
-			source.offers[key] = backgroundPriority
 		}
 	}
 }

@@ -19,7 +19,7 @@ import (
 var (
 	searchSeedCount = flag.Uint64("search-seeds", 0, "number of plans that TestSearch draws for each family, from -first-seed on (default 4)")
 	searchStepCount = flag.Int("search-steps", 1, "number of variations of each plan in TestSearch")
-	replayedPlan    = flag.String("plan", "", "JSON text of the plan that TestReplayPlan runs")
+	replayedPlan    = flag.String("plan", "", "JSON text of the plan that TestReplayPlan runs, and from which TestSearch starts in its family")
 )
 
 const (
@@ -40,6 +40,9 @@ func (f finding) getScore() float64 {
 	family := findFamily(f.Family)
 	score := max(float64(f.fromCutoff)/float64(cmp.Or(family.maxFromCutoff, publicationDeadline)),
 		float64(f.fromDecision)/float64(cmp.Or(family.maxFromDecision, publicationDeadline)))
+	if family.seeksExclusion && score <= 1 {
+		score = min(float64(f.healthyCharge)/float64(maxLiarDelay), 1)
+	}
 	if f.leftOut != 0 {
 		score++
 	}
@@ -49,10 +52,12 @@ func (f finding) getScore() float64 {
 	return score
 }
 
-// searchSeed draws a plan, and keeps each of stepCount variations that is slower.
-func searchSeed(family family, seed uint64, stepCount int) finding {
+// searchSeed starts from a drawn plan or from start, if that is of family. It keeps each of stepCount variations that is slower.
+func searchSeed(family family, seed uint64, stepCount int, start plan) finding {
 	p := planner{&world{random: rand.New(rand.NewPCG(seed, 1)), nodes: newWorld(seed).nodes}, plan{Family: family.name, Seed: seed, RoundCount: 1}}
-	family.draw(&p)
+	if family.draw(&p); start.Family == family.name {
+		p.plan = start
+	}
 	worst := evaluatePlan(p.plan)
 	for step := 0; step < stepCount && worst.err == nil; step++ {
 		p.plan = worst.plan
@@ -97,13 +102,16 @@ func runInParallel(count int, run func(index int)) {
 // TestSearch looks for the slowest round of each family.
 func TestSearch(t *testing.T) {
 	defer debug.SetGCPercent(debug.SetGCPercent(800))
+	start := parsePlan(t, cmp.Or(*replayedPlan, "{}"))
 	for _, family := range families {
 		t.Run(family.name, func(t *testing.T) {
 			if *searchSeedCount == 0 && (family.isExpensive || testing.Short()) {
 				t.Skip("needs -search-seeds")
 			}
 			findings := make([]finding, cmp.Or(*searchSeedCount, quickSeedCount))
-			runInParallel(len(findings), func(index int) { findings[index] = searchSeed(family, *firstSeed+uint64(index), *searchStepCount) })
+			runInParallel(len(findings), func(index int) {
+				findings[index] = searchSeed(family, *firstSeed+uint64(index), *searchStepCount, start)
+			})
 			slices.SortStableFunc(findings, func(a, b finding) int { return cmp.Compare(b.getScore(), a.getScore()) })
 			var worst outcome
 			var missCount, leftOutCount int
@@ -126,15 +134,18 @@ func TestSearch(t *testing.T) {
 	}
 }
 
-func expectPlanMeetsGoals(t *testing.T, text string) {
-	t.Helper()
-	var p plan
+func parsePlan(t *testing.T, text string) (p plan) {
 	if err := json.Unmarshal([]byte(text), &p); err != nil {
 		t.Fatal(err)
 	}
-	f := evaluatePlan(p)
+	return p
+}
+
+func expectPlanMeetsGoals(t *testing.T, text string) {
+	t.Helper()
+	f := evaluatePlan(parsePlan(t, text))
 	if t.Log(f.outcome); f.getScore() > 1 {
-		t.Errorf("the plan misses a goal of family %s", p.Family)
+		t.Errorf("the plan misses a goal of family %s", f.Family)
 	}
 }
 

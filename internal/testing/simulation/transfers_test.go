@@ -19,6 +19,7 @@ const (
 	// coreSecondsPerByte covers TLS, the kernel, the disk and hashing, at each end of a transfer.
 	coreSecondsPerByte = 12e-9
 
+	maxOfferedCopies       = 1.25
 	activityReportInterval = 100 * time.Millisecond
 )
 
@@ -42,20 +43,34 @@ type offerKey struct {
 // linkState is what a process sends in the resource model.
 type linkState struct {
 	frameState
-	// offers holds backgroundPriority for a copy that has been sent.
-	offers map[offerKey]priority
+	offers     map[offerKey]priority
+	sentCopies map[offerKey]float64 // In units of the file's size.
 }
 
 func newLinkState() linkState {
-	return linkState{frameState: newFrameState(), offers: map[offerKey]priority{}}
+	return linkState{frameState: newFrameState(), offers: map[offerKey]priority{}, sentCopies: map[offerKey]float64{}}
 }
 
 func (p *process) offerFile(job cascade.Offer) {
 	for peer := 1; peer <= operatorCount && p.hasResourceModel; peer++ {
 		key, offered := offerKey{job.File, peer}, offerPriority+priority(job.Urgency)
-		if previous := p.offers[key]; job.Peers.Contains(peer) && previous != backgroundPriority {
+		if previous := p.offers[key]; job.Peers.Contains(peer) {
 			p.offers[key] = min(cmp.Or(previous, offered), offered)
 		}
+	}
+}
+
+// getOfferedPriority returns the priority of the next bytes of a peer's copy.
+func (l *linkState) getOfferedPriority(key offerKey) priority {
+	if l.sentCopies[key] >= maxOfferedCopies {
+		return backgroundPriority
+	}
+	return cmp.Or(l.offers[key], backgroundPriority)
+}
+
+func (l *linkState) renewOffers(file cascade.File) {
+	for peer := 1; peer <= operatorCount && len(l.sentCopies) > 0; peer++ {
+		delete(l.sentCopies, offerKey{file, peer})
 	}
 }
 
@@ -139,12 +154,12 @@ func (p *process) receive(t transfer) {
 		if limit <= f.fraction || p.now < startAt || p.pauseCount+source.pauseCount+forward.blockCount > 0 || backward.blockCount > 0 && !t.isPushed {
 			return 0
 		}
-		if f.priority == backgroundPriority && t.offeredFile.Kind != 0 {
-			f.priority = cmp.Or(source.offers[offerKey{t.offeredFile, p.index}], f.priority)
+		if t.offeredFile.Kind != 0 {
+			f.priority = source.getOfferedPriority(offerKey{t.offeredFile, p.index})
 		}
 		if p.getUploadFault != nil && !t.isPushed {
 			elapsed += timeStep
-			limit = min(limit, p.getUploadFault(source.index, p.index, t.offeredFile.Kind).getLimit(elapsed))
+			limit = min(limit, p.getUploadFault(source.index, p.index, t.offeredFile).getLimit(elapsed))
 		}
 		if forward.maxRate > 0 {
 			return min(limit, f.fraction+forward.maxRate*timeStep.Seconds()/f.size)
@@ -152,7 +167,12 @@ func (p *process) receive(t transfer) {
 		return limit
 	}
 	var arrivalAt time.Duration
+	var sentFraction float64
 	f.onProgress = func(fraction float64) {
+		if t.offeredFile.RowCount > 0 && f.priority != backgroundPriority {
+			source.sentCopies[offerKey{t.offeredFile, p.index}] += (fraction - sentFraction) * f.size / float64(getFileSize(t.offeredFile))
+		}
+		sentFraction = fraction
 		arrivalAt = max(arrivalAt, p.now+source.getDelay(p.node))
 		if p.now >= forward.nextActivityReportAt && !t.isPushed {
 			forward.nextActivityReportAt = p.now + activityReportInterval
@@ -203,10 +223,9 @@ func (p *process) streamFile(job cascade.Fetch) {
 	source := p.getNode(job.Source).process
 	local, remote := p.openFile(job.File), source.openFile(job.File)
 	offset, dropCount, isAltered := min(local.available, maxIncompleteFraction), remote.dropCount, source.drawCheat(serveOtherBytes)
-	isAltered = isAltered || p.getUploadFault != nil && p.getUploadFault(source.index, p.index, job.File.Kind).altersBytes
+	isAltered = isAltered || p.getUploadFault != nil && p.getUploadFault(source.index, p.index, job.File).altersBytes
 	size := getFileSize(job.File)
 	t := transfer{source: source, size: int64((1 - offset) * float64(size)), priority: backgroundPriority, offeredFile: job.File}
-	t.onSent = func() { source.offers[offerKey{job.File, p.index}] = backgroundPriority }
 	t.isCancelled = func() bool { return p.tasks[job.Task] == nil || remote.dropCount != dropCount }
 	t.getAvailable = func() float64 {
 		if remote.available <= offset || source.deniesDownloadsTo(p.node) {

@@ -77,7 +77,7 @@ type world struct {
 	observeJob func(*node, machine.Job)
 	// getJobDelay and getUploadFault, if set, slow down an operator in the resource model.
 	getJobDelay    func(*node, machine.Job) time.Duration
-	getUploadFault func(source, recipient int, kind cascade.FileKind) uploadFault
+	getUploadFault func(source, recipient int, file cascade.File) uploadFault
 	// usesCodec passes every message through the wire encoding.
 	usesCodec    bool
 	printsEvents bool
