@@ -36,6 +36,8 @@ func decodeProof(ctx context.Context, source io.ReaderAt, n int) (*decodedProof,
 	}
 	for vector := range proof.vectors {
 		proof.vectors[vector] = make([]group.Scalar, n)
+		// One core takes the page faults. Workers that share a fresh page would all wait for it.
+		clear(proof.vectors[vector])
 	}
 	const blockLength = 1024
 	blockCount := parallel.CountBlocks(n, blockLength)

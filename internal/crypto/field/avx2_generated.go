@@ -4,6 +4,8 @@
 
 package field
 
+import "unsafe"
+
 func multiplyAVX2(z, a, b, _, _ *Element) {
 	multiplyHalfAVX2(getHalf(z, 0), getHalf(a, 0), getHalf(b, 0))
 	multiplyHalfAVX2(getHalf(z, 1), getHalf(a, 1), getHalf(b, 1))
@@ -341,53 +343,271 @@ func addAndSubtractHalfAVX2(sum, difference, a, b *halfLimbs) {
 }
 
 func gatherAVX2(t *Table, record []Element, indices *Indices) {
-	limbs := asLimbs(record)
-	for lane := 0; lane < LaneCount; lane += halfLaneCount {
-		first0 := &t.lines[int(indices[lane+0])*t.linesPerRecord]
-		first1 := &t.lines[int(indices[lane+1])*t.linesPerRecord]
-		first2 := &t.lines[int(indices[lane+2])*t.linesPerRecord]
-		first3 := &t.lines[int(indices[lane+3])*t.linesPerRecord]
-		for start := 0; start < len(limbs); start += halfLaneCount {
-			offset := min(start, len(limbs)-halfLaneCount)
-			limb := &limbs[offset]
-			v0 := *getBlock(first0, offset)
-			v1 := *getBlock(first1, offset)
-			v2 := *getBlock(first2, offset)
-			v3 := *getBlock(first3, offset)
+	switch len(record) {
+	case 3:
+		limbs := (*[15]cacheLine)(unsafe.Pointer(&record[0]))
+		records := unsafe.Slice((*[2]cacheLine)(unsafe.Pointer(&t.lines[0])), uint32(len(t.lines))/2)
+		var v0, v1, v2, v3 uint64x4
+		for lane := 0; lane < LaneCount; lane += halfLaneCount {
+			stored0 := &records[indices[lane+0]][0]
+			stored1 := &records[indices[lane+1]][0]
+			stored2 := &records[indices[lane+2]][0]
+			stored3 := &records[indices[lane+3]][0]
+			half := (*cacheLine)(unsafe.Pointer(&limbs[0][lane]))
+			v0 = *getBlock(stored0, 0)
+			v1 = *getBlock(stored1, 0)
+			v2 = *getBlock(stored2, 0)
+			v3 = *getBlock(stored3, 0)
 			v0, v1 = v0.InterleaveLoGrouped(v1), v0.InterleaveHiGrouped(v1)
 			v2, v3 = v2.InterleaveLoGrouped(v3), v2.InterleaveHiGrouped(v3)
 			v0, v2 = joinLowPairs(v0, v2), joinHighPairs(v0, v2)
 			v1, v3 = joinLowPairs(v1, v3), joinHighPairs(v1, v3)
-			*getBlock(limb, 0*LaneCount+lane) = v0
-			*getBlock(limb, 1*LaneCount+lane) = v1
-			*getBlock(limb, 2*LaneCount+lane) = v2
-			*getBlock(limb, 3*LaneCount+lane) = v3
+			*getBlock(half, (0+0)*LaneCount) = v0
+			*getBlock(half, (0+1)*LaneCount) = v1
+			*getBlock(half, (0+2)*LaneCount) = v2
+			*getBlock(half, (0+3)*LaneCount) = v3
+			v0 = *getBlock(stored0, 4)
+			v1 = *getBlock(stored1, 4)
+			v2 = *getBlock(stored2, 4)
+			v3 = *getBlock(stored3, 4)
+			v0, v1 = v0.InterleaveLoGrouped(v1), v0.InterleaveHiGrouped(v1)
+			v2, v3 = v2.InterleaveLoGrouped(v3), v2.InterleaveHiGrouped(v3)
+			v0, v2 = joinLowPairs(v0, v2), joinHighPairs(v0, v2)
+			v1, v3 = joinLowPairs(v1, v3), joinHighPairs(v1, v3)
+			*getBlock(half, (4+0)*LaneCount) = v0
+			*getBlock(half, (4+1)*LaneCount) = v1
+			*getBlock(half, (4+2)*LaneCount) = v2
+			*getBlock(half, (4+3)*LaneCount) = v3
+			v0 = *getBlock(stored0, 8)
+			v1 = *getBlock(stored1, 8)
+			v2 = *getBlock(stored2, 8)
+			v3 = *getBlock(stored3, 8)
+			v0, v1 = v0.InterleaveLoGrouped(v1), v0.InterleaveHiGrouped(v1)
+			v2, v3 = v2.InterleaveLoGrouped(v3), v2.InterleaveHiGrouped(v3)
+			v0, v2 = joinLowPairs(v0, v2), joinHighPairs(v0, v2)
+			v1, v3 = joinLowPairs(v1, v3), joinHighPairs(v1, v3)
+			*getBlock(half, (8+0)*LaneCount) = v0
+			*getBlock(half, (8+1)*LaneCount) = v1
+			*getBlock(half, (8+2)*LaneCount) = v2
+			*getBlock(half, (8+3)*LaneCount) = v3
+			v0 = *getBlock(stored0, 12)
+			v1 = *getBlock(stored1, 12)
+			v2 = *getBlock(stored2, 12)
+			v3 = *getBlock(stored3, 12)
+			v0, v1 = v0.InterleaveLoGrouped(v1), v0.InterleaveHiGrouped(v1)
+			v2, v3 = v2.InterleaveLoGrouped(v3), v2.InterleaveHiGrouped(v3)
+			v0, v2 = joinLowPairs(v0, v2), joinHighPairs(v0, v2)
+			v1, v3 = joinLowPairs(v1, v3), joinHighPairs(v1, v3)
+			*getBlock(half, (11+0)*LaneCount) = v0
+			*getBlock(half, (11+1)*LaneCount) = v1
+			*getBlock(half, (11+2)*LaneCount) = v2
+			*getBlock(half, (11+3)*LaneCount) = v3
+		}
+	case 4:
+		limbs := (*[20]cacheLine)(unsafe.Pointer(&record[0]))
+		records := unsafe.Slice((*[3]cacheLine)(unsafe.Pointer(&t.lines[0])), uint32(len(t.lines))/3)
+		var v0, v1, v2, v3 uint64x4
+		for lane := 0; lane < LaneCount; lane += halfLaneCount {
+			stored0 := &records[indices[lane+0]][0]
+			stored1 := &records[indices[lane+1]][0]
+			stored2 := &records[indices[lane+2]][0]
+			stored3 := &records[indices[lane+3]][0]
+			half := (*cacheLine)(unsafe.Pointer(&limbs[0][lane]))
+			v0 = *getBlock(stored0, 0)
+			v1 = *getBlock(stored1, 0)
+			v2 = *getBlock(stored2, 0)
+			v3 = *getBlock(stored3, 0)
+			v0, v1 = v0.InterleaveLoGrouped(v1), v0.InterleaveHiGrouped(v1)
+			v2, v3 = v2.InterleaveLoGrouped(v3), v2.InterleaveHiGrouped(v3)
+			v0, v2 = joinLowPairs(v0, v2), joinHighPairs(v0, v2)
+			v1, v3 = joinLowPairs(v1, v3), joinHighPairs(v1, v3)
+			*getBlock(half, (0+0)*LaneCount) = v0
+			*getBlock(half, (0+1)*LaneCount) = v1
+			*getBlock(half, (0+2)*LaneCount) = v2
+			*getBlock(half, (0+3)*LaneCount) = v3
+			v0 = *getBlock(stored0, 4)
+			v1 = *getBlock(stored1, 4)
+			v2 = *getBlock(stored2, 4)
+			v3 = *getBlock(stored3, 4)
+			v0, v1 = v0.InterleaveLoGrouped(v1), v0.InterleaveHiGrouped(v1)
+			v2, v3 = v2.InterleaveLoGrouped(v3), v2.InterleaveHiGrouped(v3)
+			v0, v2 = joinLowPairs(v0, v2), joinHighPairs(v0, v2)
+			v1, v3 = joinLowPairs(v1, v3), joinHighPairs(v1, v3)
+			*getBlock(half, (4+0)*LaneCount) = v0
+			*getBlock(half, (4+1)*LaneCount) = v1
+			*getBlock(half, (4+2)*LaneCount) = v2
+			*getBlock(half, (4+3)*LaneCount) = v3
+			v0 = *getBlock(stored0, 8)
+			v1 = *getBlock(stored1, 8)
+			v2 = *getBlock(stored2, 8)
+			v3 = *getBlock(stored3, 8)
+			v0, v1 = v0.InterleaveLoGrouped(v1), v0.InterleaveHiGrouped(v1)
+			v2, v3 = v2.InterleaveLoGrouped(v3), v2.InterleaveHiGrouped(v3)
+			v0, v2 = joinLowPairs(v0, v2), joinHighPairs(v0, v2)
+			v1, v3 = joinLowPairs(v1, v3), joinHighPairs(v1, v3)
+			*getBlock(half, (8+0)*LaneCount) = v0
+			*getBlock(half, (8+1)*LaneCount) = v1
+			*getBlock(half, (8+2)*LaneCount) = v2
+			*getBlock(half, (8+3)*LaneCount) = v3
+			v0 = *getBlock(stored0, 12)
+			v1 = *getBlock(stored1, 12)
+			v2 = *getBlock(stored2, 12)
+			v3 = *getBlock(stored3, 12)
+			v0, v1 = v0.InterleaveLoGrouped(v1), v0.InterleaveHiGrouped(v1)
+			v2, v3 = v2.InterleaveLoGrouped(v3), v2.InterleaveHiGrouped(v3)
+			v0, v2 = joinLowPairs(v0, v2), joinHighPairs(v0, v2)
+			v1, v3 = joinLowPairs(v1, v3), joinHighPairs(v1, v3)
+			*getBlock(half, (12+0)*LaneCount) = v0
+			*getBlock(half, (12+1)*LaneCount) = v1
+			*getBlock(half, (12+2)*LaneCount) = v2
+			*getBlock(half, (12+3)*LaneCount) = v3
+			v0 = *getBlock(stored0, 16)
+			v1 = *getBlock(stored1, 16)
+			v2 = *getBlock(stored2, 16)
+			v3 = *getBlock(stored3, 16)
+			v0, v1 = v0.InterleaveLoGrouped(v1), v0.InterleaveHiGrouped(v1)
+			v2, v3 = v2.InterleaveLoGrouped(v3), v2.InterleaveHiGrouped(v3)
+			v0, v2 = joinLowPairs(v0, v2), joinHighPairs(v0, v2)
+			v1, v3 = joinLowPairs(v1, v3), joinHighPairs(v1, v3)
+			*getBlock(half, (16+0)*LaneCount) = v0
+			*getBlock(half, (16+1)*LaneCount) = v1
+			*getBlock(half, (16+2)*LaneCount) = v2
+			*getBlock(half, (16+3)*LaneCount) = v3
 		}
 	}
 }
 
 func scatterAVX2(t *Table, record []Element, indices *Indices) {
-	limbs := asLimbs(record)
-	for lane := 0; lane < LaneCount; lane += halfLaneCount {
-		first0 := &t.lines[int(indices[lane+0])*t.linesPerRecord]
-		first1 := &t.lines[int(indices[lane+1])*t.linesPerRecord]
-		first2 := &t.lines[int(indices[lane+2])*t.linesPerRecord]
-		first3 := &t.lines[int(indices[lane+3])*t.linesPerRecord]
-		for start := 0; start < len(limbs); start += halfLaneCount {
-			offset := min(start, len(limbs)-halfLaneCount)
-			limb := &limbs[offset]
-			v0 := *getBlock(limb, 0*LaneCount+lane)
-			v1 := *getBlock(limb, 1*LaneCount+lane)
-			v2 := *getBlock(limb, 2*LaneCount+lane)
-			v3 := *getBlock(limb, 3*LaneCount+lane)
+	switch len(record) {
+	case 3:
+		limbs := (*[15]cacheLine)(unsafe.Pointer(&record[0]))
+		records := unsafe.Slice((*[2]cacheLine)(unsafe.Pointer(&t.lines[0])), uint32(len(t.lines))/2)
+		var v0, v1, v2, v3 uint64x4
+		for lane := 0; lane < LaneCount; lane += halfLaneCount {
+			stored0 := &records[indices[lane+0]][0]
+			stored1 := &records[indices[lane+1]][0]
+			stored2 := &records[indices[lane+2]][0]
+			stored3 := &records[indices[lane+3]][0]
+			half := (*cacheLine)(unsafe.Pointer(&limbs[0][lane]))
+			v0 = *getBlock(half, (0+0)*LaneCount)
+			v1 = *getBlock(half, (0+1)*LaneCount)
+			v2 = *getBlock(half, (0+2)*LaneCount)
+			v3 = *getBlock(half, (0+3)*LaneCount)
 			v0, v1 = v0.InterleaveLoGrouped(v1), v0.InterleaveHiGrouped(v1)
 			v2, v3 = v2.InterleaveLoGrouped(v3), v2.InterleaveHiGrouped(v3)
 			v0, v2 = joinLowPairs(v0, v2), joinHighPairs(v0, v2)
 			v1, v3 = joinLowPairs(v1, v3), joinHighPairs(v1, v3)
-			*getBlock(first0, offset) = v0
-			*getBlock(first1, offset) = v1
-			*getBlock(first2, offset) = v2
-			*getBlock(first3, offset) = v3
+			*getBlock(stored0, 0) = v0
+			*getBlock(stored1, 0) = v1
+			*getBlock(stored2, 0) = v2
+			*getBlock(stored3, 0) = v3
+			v0 = *getBlock(half, (4+0)*LaneCount)
+			v1 = *getBlock(half, (4+1)*LaneCount)
+			v2 = *getBlock(half, (4+2)*LaneCount)
+			v3 = *getBlock(half, (4+3)*LaneCount)
+			v0, v1 = v0.InterleaveLoGrouped(v1), v0.InterleaveHiGrouped(v1)
+			v2, v3 = v2.InterleaveLoGrouped(v3), v2.InterleaveHiGrouped(v3)
+			v0, v2 = joinLowPairs(v0, v2), joinHighPairs(v0, v2)
+			v1, v3 = joinLowPairs(v1, v3), joinHighPairs(v1, v3)
+			*getBlock(stored0, 4) = v0
+			*getBlock(stored1, 4) = v1
+			*getBlock(stored2, 4) = v2
+			*getBlock(stored3, 4) = v3
+			v0 = *getBlock(half, (8+0)*LaneCount)
+			v1 = *getBlock(half, (8+1)*LaneCount)
+			v2 = *getBlock(half, (8+2)*LaneCount)
+			v3 = *getBlock(half, (8+3)*LaneCount)
+			v0, v1 = v0.InterleaveLoGrouped(v1), v0.InterleaveHiGrouped(v1)
+			v2, v3 = v2.InterleaveLoGrouped(v3), v2.InterleaveHiGrouped(v3)
+			v0, v2 = joinLowPairs(v0, v2), joinHighPairs(v0, v2)
+			v1, v3 = joinLowPairs(v1, v3), joinHighPairs(v1, v3)
+			*getBlock(stored0, 8) = v0
+			*getBlock(stored1, 8) = v1
+			*getBlock(stored2, 8) = v2
+			*getBlock(stored3, 8) = v3
+			v0 = *getBlock(half, (11+0)*LaneCount)
+			v1 = *getBlock(half, (11+1)*LaneCount)
+			v2 = *getBlock(half, (11+2)*LaneCount)
+			v3 = *getBlock(half, (11+3)*LaneCount)
+			v0, v1 = v0.InterleaveLoGrouped(v1), v0.InterleaveHiGrouped(v1)
+			v2, v3 = v2.InterleaveLoGrouped(v3), v2.InterleaveHiGrouped(v3)
+			v0, v2 = joinLowPairs(v0, v2), joinHighPairs(v0, v2)
+			v1, v3 = joinLowPairs(v1, v3), joinHighPairs(v1, v3)
+			*getBlock(stored0, 12) = v0
+			*getBlock(stored1, 12) = v1
+			*getBlock(stored2, 12) = v2
+			*getBlock(stored3, 12) = v3
+		}
+	case 4:
+		limbs := (*[20]cacheLine)(unsafe.Pointer(&record[0]))
+		records := unsafe.Slice((*[3]cacheLine)(unsafe.Pointer(&t.lines[0])), uint32(len(t.lines))/3)
+		var v0, v1, v2, v3 uint64x4
+		for lane := 0; lane < LaneCount; lane += halfLaneCount {
+			stored0 := &records[indices[lane+0]][0]
+			stored1 := &records[indices[lane+1]][0]
+			stored2 := &records[indices[lane+2]][0]
+			stored3 := &records[indices[lane+3]][0]
+			half := (*cacheLine)(unsafe.Pointer(&limbs[0][lane]))
+			v0 = *getBlock(half, (0+0)*LaneCount)
+			v1 = *getBlock(half, (0+1)*LaneCount)
+			v2 = *getBlock(half, (0+2)*LaneCount)
+			v3 = *getBlock(half, (0+3)*LaneCount)
+			v0, v1 = v0.InterleaveLoGrouped(v1), v0.InterleaveHiGrouped(v1)
+			v2, v3 = v2.InterleaveLoGrouped(v3), v2.InterleaveHiGrouped(v3)
+			v0, v2 = joinLowPairs(v0, v2), joinHighPairs(v0, v2)
+			v1, v3 = joinLowPairs(v1, v3), joinHighPairs(v1, v3)
+			*getBlock(stored0, 0) = v0
+			*getBlock(stored1, 0) = v1
+			*getBlock(stored2, 0) = v2
+			*getBlock(stored3, 0) = v3
+			v0 = *getBlock(half, (4+0)*LaneCount)
+			v1 = *getBlock(half, (4+1)*LaneCount)
+			v2 = *getBlock(half, (4+2)*LaneCount)
+			v3 = *getBlock(half, (4+3)*LaneCount)
+			v0, v1 = v0.InterleaveLoGrouped(v1), v0.InterleaveHiGrouped(v1)
+			v2, v3 = v2.InterleaveLoGrouped(v3), v2.InterleaveHiGrouped(v3)
+			v0, v2 = joinLowPairs(v0, v2), joinHighPairs(v0, v2)
+			v1, v3 = joinLowPairs(v1, v3), joinHighPairs(v1, v3)
+			*getBlock(stored0, 4) = v0
+			*getBlock(stored1, 4) = v1
+			*getBlock(stored2, 4) = v2
+			*getBlock(stored3, 4) = v3
+			v0 = *getBlock(half, (8+0)*LaneCount)
+			v1 = *getBlock(half, (8+1)*LaneCount)
+			v2 = *getBlock(half, (8+2)*LaneCount)
+			v3 = *getBlock(half, (8+3)*LaneCount)
+			v0, v1 = v0.InterleaveLoGrouped(v1), v0.InterleaveHiGrouped(v1)
+			v2, v3 = v2.InterleaveLoGrouped(v3), v2.InterleaveHiGrouped(v3)
+			v0, v2 = joinLowPairs(v0, v2), joinHighPairs(v0, v2)
+			v1, v3 = joinLowPairs(v1, v3), joinHighPairs(v1, v3)
+			*getBlock(stored0, 8) = v0
+			*getBlock(stored1, 8) = v1
+			*getBlock(stored2, 8) = v2
+			*getBlock(stored3, 8) = v3
+			v0 = *getBlock(half, (12+0)*LaneCount)
+			v1 = *getBlock(half, (12+1)*LaneCount)
+			v2 = *getBlock(half, (12+2)*LaneCount)
+			v3 = *getBlock(half, (12+3)*LaneCount)
+			v0, v1 = v0.InterleaveLoGrouped(v1), v0.InterleaveHiGrouped(v1)
+			v2, v3 = v2.InterleaveLoGrouped(v3), v2.InterleaveHiGrouped(v3)
+			v0, v2 = joinLowPairs(v0, v2), joinHighPairs(v0, v2)
+			v1, v3 = joinLowPairs(v1, v3), joinHighPairs(v1, v3)
+			*getBlock(stored0, 12) = v0
+			*getBlock(stored1, 12) = v1
+			*getBlock(stored2, 12) = v2
+			*getBlock(stored3, 12) = v3
+			v0 = *getBlock(half, (16+0)*LaneCount)
+			v1 = *getBlock(half, (16+1)*LaneCount)
+			v2 = *getBlock(half, (16+2)*LaneCount)
+			v3 = *getBlock(half, (16+3)*LaneCount)
+			v0, v1 = v0.InterleaveLoGrouped(v1), v0.InterleaveHiGrouped(v1)
+			v2, v3 = v2.InterleaveLoGrouped(v3), v2.InterleaveHiGrouped(v3)
+			v0, v2 = joinLowPairs(v0, v2), joinHighPairs(v0, v2)
+			v1, v3 = joinLowPairs(v1, v3), joinHighPairs(v1, v3)
+			*getBlock(stored0, 16) = v0
+			*getBlock(stored1, 16) = v1
+			*getBlock(stored2, 16) = v2
+			*getBlock(stored3, 16) = v3
 		}
 	}
 }

@@ -66,7 +66,7 @@ func permuteWords(x uint64x4, indices archsimd.Uint32x8) uint64x4 {
 
 // A stored record holds the limbs of one lane consecutively, so Gather and Scatter
 // are 4x4 transpositions. If the limb count is not a multiple of four, the last
-// block overlaps the one before it.
+// block repeats limbs of the one before it.
 
 // getBlock returns the four words from first[offset] on, which may be in later
 // lines. A table holds whole records, so the bounds check of first covers them.

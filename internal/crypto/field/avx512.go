@@ -103,16 +103,5 @@ func getWordsAVX512(z *Element, words *Words) {
 }
 
 // A stored record holds eight consecutive limbs of one lane in each cache line,
-// so Gather and Scatter are 8x8 transpositions. If the limb count is not a
-// multiple of eight, the last line overlaps the one before it.
-
-// getLineLimbs returns the limbs that belong to one line of a stored record.
-func getLineLimbs(limbs []cacheLine, line int) *[LaneCount]cacheLine {
-	return (*[LaneCount]cacheLine)(limbs[min(line*LaneCount, len(limbs)-LaneCount):])
-}
-
-// getLine returns a line of the stored record that starts at first. A table holds
-// whole records, so the bounds check of first covers all lines of its record.
-func getLine(first *cacheLine, line int) *cacheLine {
-	return (*cacheLine)(unsafe.Add(unsafe.Pointer(first), uintptr(line)*unsafe.Sizeof(*first)))
-}
+// so Gather and Scatter are 8x8 transpositions. If four limbs are left for the last
+// line, it holds them in its even words. Otherwise it overlaps the line before it.

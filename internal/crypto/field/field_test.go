@@ -169,7 +169,7 @@ func TestTable(t *testing.T) {
 		return indices
 	}
 	var table Table
-	for elementCount := 2; elementCount <= 5; elementCount++ {
+	for elementCount := 3; elementCount <= 4; elementCount++ {
 		record, model := slices.Repeat([]Element{*One}, elementCount), make([][]*big.Int, elementCount)
 		table.Resize(recordCount, elementCount)
 		table.Fill(record)

@@ -13,9 +13,12 @@ type Table struct {
 // Indices holds one record index for each lane.
 type Indices [LaneCount]uint32
 
-// Resize makes room for recordCount records of elementCount >= 2 elements, reusing
+// Resize makes room for recordCount records of 3 or 4 elements, reusing
 // the table's memory. A change of size wipes the records.
 func (t *Table) Resize(recordCount, elementCount int) {
+	if elementCount != 3 && elementCount != 4 {
+		panic("field: elementCount must be 3 or 4")
+	}
 	t.linesPerRecord = (elementCount*limbCount + LaneCount - 1) / LaneCount
 	lineCount := recordCount * t.linesPerRecord
 	if lineCount != len(t.lines) {

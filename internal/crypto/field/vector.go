@@ -35,10 +35,6 @@ func fillVector[Lane, Vector any](vector *Vector, values ...Lane) {
 	}
 }
 
-func asLimbs(record []Element) []cacheLine {
-	return unsafe.Slice(&record[0].lines[0], len(record)*limbCount)
-}
-
 func copyLaneVector(z *Element, lane int, source *Element, sourceLane int) {
 	for i := range limbCount {
 		z.lines[i][lane] = source.lines[i][sourceLane]

@@ -114,27 +114,32 @@ func (g *generator) emitAVX2Sums(name string, results, methods []string) {
 	g.emitLine("}")
 }
 
-// emitAVX2Transposition emits a function that, for each block of a stored record,
-// loads four vectors from source, transposes them and stores them to target.
-func (g *generator) emitAVX2Transposition(name, source, target string) {
+// emitAVX2Transposition emits the body of a Gather or Scatter for records of count limbs.
+func (g *generator) emitAVX2Transposition(count int, isGather bool) {
 	const blockSize = laneCount / 2
-	g.emitLine("\nfunc %s(t *Table, record []Element, indices *Indices) {", name)
-	g.emitLine("limbs := asLimbs(record)\nfor lane := 0; lane < LaneCount; lane += halfLaneCount {")
-	g.emitRepeated(blockSize, "first# := &t.lines[int(indices[lane+#])*t.linesPerRecord]")
-	g.emitLine("for start := 0; start < len(limbs); start += halfLaneCount {")
-	g.emitLine("offset := min(start, len(limbs)-halfLaneCount)\nlimb := &limbs[offset]")
-	g.emitRepeated(blockSize, "v# := *"+source)
-	for i := 0; i < blockSize; i += 2 {
-		g.emitLine("v%d, v%d = v%[1]d.InterleaveLoGrouped(v%[2]d), v%[1]d.InterleaveHiGrouped(v%[2]d)", i, i+1)
+	g.emitLine("var v0, v1, v2, v3 uint64x4\nfor lane := 0; lane < LaneCount; lane += halfLaneCount {")
+	g.emitRepeated(blockSize, "stored# := &records[indices[lane+#]][0]")
+	g.emitLine("half := (*cacheLine)(unsafe.Pointer(&limbs[0][lane]))")
+	for start := 0; start < count; start += blockSize {
+		offset := min(start, count-blockSize)
+		source, target := fmt.Sprintf("getBlock(half, (%d+#)*LaneCount)", offset), fmt.Sprintf("getBlock(stored#, %d)", start)
+		if isGather {
+			source, target = target, source
+		}
+		g.emitRepeated(blockSize, "v# = *"+source)
+		for i := 0; i < blockSize; i += 2 {
+			g.emitLine("v%d, v%d = v%[1]d.InterleaveLoGrouped(v%[2]d), v%[1]d.InterleaveHiGrouped(v%[2]d)", i, i+1)
+		}
+		for i := range 2 {
+			g.emitLine("v%d, v%d = joinLowPairs(v%[1]d, v%[2]d), joinHighPairs(v%[1]d, v%[2]d)", i, i+2)
+		}
+		g.emitRepeated(blockSize, "*"+target+" = v#")
 	}
-	for i := range 2 {
-		g.emitLine("v%d, v%d = joinLowPairs(v%[1]d, v%[2]d), joinHighPairs(v%[1]d, v%[2]d)", i, i+2)
-	}
-	g.emitRepeated(blockSize, "*"+target+" = v#")
-	g.emitLine("}\n}\n}")
+	g.emitLine("}")
 }
 
 func (g *generator) emitAVX2() {
+	g.emitLine("import \"unsafe\"")
 	g.startHalfFunction("multiply", 2, "z", "a", "b")
 	g.emitAVX2Product(false)
 	g.startHalfFunction("square", 1, "z", "a")
@@ -142,7 +147,5 @@ func (g *generator) emitAVX2() {
 	g.emitAVX2Sums("add", []string{"z"}, []string{"Add"})
 	g.emitAVX2Sums("subtract", []string{"z"}, []string{"Sub"})
 	g.emitAVX2Sums("addAndSubtract", []string{"sum", "difference"}, []string{"Add", "Sub"})
-	const stored, inLanes = "getBlock(first#, offset)", "getBlock(limb, #*LaneCount+lane)"
-	g.emitAVX2Transposition("gatherAVX2", stored, inLanes)
-	g.emitAVX2Transposition("scatterAVX2", inLanes, stored)
+	g.emitTranspositions("AVX2", g.emitAVX2Transposition)
 }

@@ -143,28 +143,52 @@ func (g *generator) emitAVX512LimbwiseFunctions() {
 	g.emitLine("}\n}")
 }
 
-// emitTransposition emits a function that, for each line of a stored record, loads
-// eight vectors from source, transposes them and stores them to target.
-func (g *generator) emitTransposition(name, source, target string) {
-	g.emitLine("\nfunc %s(t *Table, record []Element, indices *Indices) {", name)
-	g.emitLine("allLimbs := asLimbs(record)")
-	g.emitRepeated(laneCount, "first# := &t.lines[int(indices[#])*t.linesPerRecord]")
-	g.emitLine("even, odd := avx512Constants.evenPairs, avx512Constants.oddPairs")
-	g.emitLine("for line := range t.linesPerRecord {\nlimbs := getLineLimbs(allLimbs, line)")
-	g.emitRepeated(laneCount, "v# := *asInt64x8("+source+")")
-	for distance := 1; distance < laneCount; distance *= 2 {
-		exchange := "v%d, v%d = v%[1]d.ConcatPermute(v%[2]d, even), v%[1]d.ConcatPermute(v%[2]d, odd)"
-		if distance == 1 {
-			exchange = "v%d, v%d = v%[1]d.InterleaveLoGrouped(v%[2]d), v%[1]d.InterleaveHiGrouped(v%[2]d)"
-		}
-		for i := range laneCount {
-			if i&distance == 0 {
-				g.emitLine(exchange, i, i+distance)
-			}
+// emitExchanges emits one step of an 8x8 transposition, for the vectors whose index is a multiple of stride.
+func (g *generator) emitExchanges(distance, stride int) {
+	exchange := "v%d, v%d = v%[1]d.ConcatPermute(v%[2]d, even), v%[1]d.ConcatPermute(v%[2]d, odd)"
+	if distance == 1 {
+		exchange = "v%d, v%d = v%[1]d.InterleaveLoGrouped(v%[2]d), v%[1]d.InterleaveHiGrouped(v%[2]d)"
+	}
+	for i := 0; i < laneCount; i += stride {
+		if i&distance == 0 {
+			g.emitLine(exchange, i, i+distance)
 		}
 	}
-	g.emitRepeated(laneCount, "*asInt64x8("+target+") = v#")
-	g.emitLine("}\n}")
+}
+
+// emitAVX512Transposition emits the body of a Gather or Scatter for records of count limbs.
+func (g *generator) emitAVX512Transposition(count int, isGather bool) {
+	g.emitRepeated(laneCount, "stored# := &records[indices[#]]")
+	g.emitLine("even, odd := avx512Constants.evenPairs, avx512Constants.oddPairs\nvar v0, v1, v2, v3, v4, v5, v6, v7 int64x8")
+	for line := 0; line*laneCount < count; line++ {
+		firstLimb, stride := min(line*laneCount, count-laneCount), 1
+		if count-line*laneCount == laneCount/2 {
+			firstLimb, stride = line*laneCount, 2
+		}
+		stored := fmt.Sprintf("*asInt64x8(&stored#[%d])", line)
+		emitLimbs := func(template string) {
+			for i := 0; i < laneCount; i += stride {
+				g.emitLine(template, i, firstLimb+i/stride)
+			}
+		}
+		if isGather {
+			g.emitRepeated(laneCount, "v# = "+stored)
+			g.emitExchanges(1, 1)
+			g.emitExchanges(2, stride)
+			g.emitExchanges(4, stride)
+			emitLimbs("*asInt64x8(&limbs[%[2]d]) = v%[1]d")
+			continue
+		}
+		emitLimbs("v%d = *asInt64x8(&limbs[%d])")
+		g.emitExchanges(2, stride)
+		if g.emitExchanges(4, stride); stride == 1 {
+			g.emitExchanges(1, 1)
+		}
+		for i := 0; stride == 2 && i < laneCount; i += stride {
+			g.emitLine("v%d = v%d.InterleaveHiGrouped(v%[2]d)", i+1, i)
+		}
+		g.emitRepeated(laneCount, stored+" = v#")
+	}
 }
 
 func (g *generator) emitAVX512() {
@@ -175,6 +199,5 @@ func (g *generator) emitAVX512() {
 		"c# := asAVX512Limbs(c)[#]\nasAVX512Limbs(sum)[#] = c#.Add(r)\nasAVX512Limbs(difference)[#] = c#.Sub(r)")
 	g.emitAVX512Product("squareAVX512(z, a, aAlias *Element)", "a", listSquareTerms(), store)
 	g.emitAVX512LimbwiseFunctions()
-	g.emitTransposition("gatherAVX512", "getLine(first#, line)", "&limbs[#]")
-	g.emitTransposition("scatterAVX512", "&limbs[#]", "getLine(first#, line)")
+	g.emitTranspositions("AVX512", g.emitAVX512Transposition)
 }
