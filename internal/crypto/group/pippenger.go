@@ -116,7 +116,6 @@ func (w *workspace) fillBuckets(layout windowLayout, addends []affineAddend, sca
 	w.records.Fill(identity.asRecord())
 	var readers [laneCount]digitReader
 	var firstRecords field.Indices
-	bucket := &w.first
 	for pass := range layout.countPasses() {
 		for lane := range readers {
 			window := (pass + lane) % layout.countPasses()
@@ -130,9 +129,7 @@ func (w *workspace) fillBuckets(layout windowLayout, addends []affineAddend, sca
 				absolute, signBit := readers[lane].readDigit(&rows[lane])
 				indices[lane], signBits = firstRecords[lane]+absolute, 2*signBits+signBit
 			}
-			w.records.Gather(bucket.asRecord(), &indices)
-			w.addAffine(bucket, bucket, &addends[i], field.Mask(signBits))
-			w.records.Scatter(bucket.asRecord(), &indices)
+			w.addToBuckets(&indices, &addends[i], field.Mask(signBits))
 		}
 	}
 }

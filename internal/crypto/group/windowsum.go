@@ -19,8 +19,19 @@ const maxSharedBucketWidth = 11
 type DigitTable struct {
 	layout    windowLayout
 	packCount int
-	digits    [][laneCount]int16 // By window, and then by pack.
+	digits    []packDigits // By window, and then by pack.
 }
+
+// packDigits holds the digits of eight rows, prepared once for all columns.
+type packDigits struct {
+	buckets    [laneCount]uint16 // The absolute values.
+	isNegative field.Mask
+	// hasConflict is set if two lanes may select the same bucket.
+	hasConflict bool
+}
+
+// bucketUses holds the last step that selected each bucket. A stale match only costs time.
+type bucketUses [1<<(maxSharedBucketWidth-1) + 1]uint16
 
 // Reset makes room for rowCount scalars below 2^scalarBits, with unspecified digits.
 func (t *DigitTable) Reset(rowCount, scalarBits int) {
@@ -41,16 +52,26 @@ func (t *DigitTable) SetRows(firstRow int, scalars []Scalar) {
 	w := acquireWorkspace()
 	defer releaseWorkspace(w)
 	biased := w.biasScalars(t.layout, scalars)
+	var lastUses bucketUses
+	var step uint16
 	for window := range t.layout.count {
 		reader, digits := t.layout.newDigitReader(window), t.getWindow(window)[firstRow/laneCount:][:countPacks(len(scalars))]
-		clear(digits)
-		for row := range uint(len(biased)) {
-			digits[row/laneCount][row%laneCount] = int16(reader.readSignedDigit(&biased[row]))
+		for i := range digits {
+			var signBits uint32
+			step, digits[i] = step+1, packDigits{}
+			for lane := range min(laneCount, len(biased)-i*laneCount) {
+				absolute, signBit := reader.readDigit(&biased[i*laneCount+lane])
+				if lastUses[absolute] == step {
+					digits[i].hasConflict = true
+				}
+				lastUses[absolute], digits[i].buckets[lane], signBits = step, uint16(absolute), signBits|signBit<<lane
+			}
+			digits[i].isNegative = field.Mask(signBits)
 		}
 	}
 }
 
-func (t *DigitTable) getWindow(window int) [][laneCount]int16 {
+func (t *DigitTable) getWindow(window int) []packDigits {
 	return t.digits[window*t.packCount:][:t.packCount:t.packCount]
 }
 
@@ -126,27 +147,34 @@ func (s *WindowSums) VarTimeAdd(window int, points AddendColumn, digits *DigitTa
 // fillSharedBuckets adds each point to the bucket of its digit. If several lanes of a
 // pack select one bucket, all but one use bucket 0, which is never summed, and the pack
 // is repeated for them.
-func (w *workspace) fillSharedBuckets(addends []affineAddend, digits [][laneCount]int16) {
-	var lastUses [1<<(maxSharedBucketWidth-1) + 1]uint16 // A stale match only repeats a pack.
+func (w *workspace) fillSharedBuckets(addends []affineAddend, digits []packDigits) {
+	var lastUses bucketUses
 	var step uint16
-	bucket := &w.first
 	for i := range addends {
 		prefetchAddends(addends, i)
-		for pending := digits[i]; pending != [laneCount]int16{}; {
+		if b := &digits[i].buckets; !digits[i].hasConflict {
+			indices := field.Indices{uint32(b[0]), uint32(b[1]), uint32(b[2]), uint32(b[3]), uint32(b[4]), uint32(b[5]), uint32(b[6]), uint32(b[7])}
+			w.addToBuckets(&indices, &addends[i], digits[i].isNegative)
+			continue
+		}
+		for pending := digits[i].buckets; pending != [laneCount]uint16{}; {
 			step++
 			var indices field.Indices
-			var signBits uint32
-			for lane := laneCount - 1; lane >= 0; lane-- {
-				absolute, signBit := splitDigit(uint32(pending[lane]))
-				if signBits = 2*signBits + signBit; lastUses[absolute] != step {
-					lastUses[absolute], indices[lane], pending[lane] = step, absolute, 0
+			for lane, bucket := range pending {
+				if lastUses[bucket] != step {
+					lastUses[bucket], indices[lane], pending[lane] = step, uint32(bucket), 0
 				}
 			}
-			w.records.Gather(bucket.asRecord(), &indices)
-			w.addAffine(bucket, bucket, &addends[i], field.Mask(signBits))
-			w.records.Scatter(bucket.asRecord(), &indices)
+			w.addToBuckets(&indices, &addends[i], digits[i].isNegative)
 		}
 	}
+}
+
+func (w *workspace) addToBuckets(indices *field.Indices, addend *affineAddend, isNegative field.Mask) {
+	bucket := &w.first
+	w.records.Gather(bucket.asRecord(), indices)
+	w.addAffine(bucket, bucket, addend, isNegative)
+	w.records.Scatter(bucket.asRecord(), indices)
 }
 
 // VarTimeFinish returns the whole sum. s must not be used again.
