@@ -173,7 +173,12 @@ func (g *generator) emitAVX512Transposition(count int, isGather bool) {
 		}
 		if isGather {
 			g.emitRepeated(laneCount, "v# = "+stored)
-			g.emitExchanges(1, 1)
+			if stride == 1 {
+				g.emitExchanges(1, 1)
+			}
+			for i := 0; stride == 2 && i < laneCount; i += stride {
+				g.emitLine("v%d = v%[1]d.InterleaveLoGrouped(v%d)", i, i+1)
+			}
 			g.emitExchanges(2, stride)
 			g.emitExchanges(4, stride)
 			emitLimbs("*asInt64x8(&limbs[%[2]d]) = v%[1]d")
