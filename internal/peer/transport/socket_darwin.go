@@ -6,3 +6,9 @@ import "golang.org/x/sys/unix"
 func countUnacknowledgedBytes(descriptor int) (int, error) {
 	return unix.GetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_NWRITE)
 }
+
+// restartBBR does nothing, because macOS has no BBR.
+func restartBBR(int) {}
+
+// growReceiveBuffer leaves the buffer to autotuning.
+func growReceiveBuffer(int, int) {}

@@ -6,3 +6,22 @@ import "golang.org/x/sys/unix"
 func countUnacknowledgedBytes(descriptor int) (int, error) {
 	return unix.IoctlGetInt(descriptor, unix.SIOCOUTQ)
 }
+
+// restartBBR puts a TCP socket that uses BBR back into its startup phase, with its current
+// congestion window. Otherwise BBR limits the window to four packets for over 200 ms in every
+// 10 s, and paces a burst of frames at the rate of earlier ones. Both delay receipts.
+func restartBBR(descriptor int) {
+	if name, _ := unix.GetsockoptString(descriptor, unix.IPPROTO_TCP, unix.TCP_CONGESTION); name == "bbr" {
+		// Only a change of the algorithm resets it. Every process may choose Reno and the system's default.
+		unix.SetsockoptString(descriptor, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "reno")
+		unix.SetsockoptString(descriptor, unix.IPPROTO_TCP, unix.TCP_CONGESTION, name)
+	}
+}
+
+// growReceiveBuffer lets the receive window of a TCP socket reach size bytes without waiting
+// for autotuning, which takes several round trips. SO_RCVBUF would turn autotuning off, and has a
+// lower limit. Linux keeps the buffer that it has grown for a low-water mark.
+func growReceiveBuffer(descriptor, size int) {
+	unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_RCVLOWAT, size)
+	unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_RCVLOWAT, 1)
+}

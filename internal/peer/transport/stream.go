@@ -31,7 +31,13 @@ var (
 	queueLimits     = [streamCount]int{Control: 2 * MaxFrameSize, Data: 4 * MaxFrameSize}
 )
 
-const streamBufferSize = 64 << 10
+const (
+	streamBufferSize = 64 << 10
+	// dataWindowSize is what a busy entry sends to one peer in a round trip, with a margin.
+	dataWindowSize = 2 << 20
+	// bbrRestartInterval is below the interval at which any version of BBR probes the round-trip time.
+	bbrRestartInterval = 4 * time.Second
+)
 
 // maintainStream keeps one outgoing stream to p open, until Close.
 func (t *Transport) maintainStream(p *peer, stream Stream) {
@@ -138,6 +144,9 @@ func (t *Transport) receiveStream(p *peer, instance instanceID, stream Stream, c
 		previous.Close()
 	}
 	p.redial[stream].notify()
+	if stream == Data {
+		s.useDescriptor(func(descriptor int) { growReceiveBuffer(descriptor, dataWindowSize) })
+	}
 	select {
 	case p.receiveLocks[stream] <- struct{}{}:
 		defer func() { <-p.receiveLocks[stream] }()
@@ -183,14 +192,16 @@ func (t *Transport) exchangeFrames(p *peer, connection *tls.Conn, version int, q
 }
 
 // writeStream writes keepalives, the frames of queue as flow admits them, and admittedFrames, until it fails.
-func writeStream(ctx context.Context, connection net.Conn, flow link.Flow, queue *frameQueue, admittedFrames <-chan []byte) (err error) {
+func writeStream(ctx context.Context, connection *tls.Conn, flow link.Flow, queue *frameQueue, admittedFrames <-chan []byte) (err error) {
 	scheduled, direct := bufio.NewWriterSize(flow.NewWriter(ctx, connection), streamBufferSize), bufio.NewWriter(connection)
-	for keepalive := time.Tick(keepaliveInterval); err == nil; {
+	for keepalive, bbrRestart := time.Tick(keepaliveInterval), time.Tick(bbrRestartInterval); err == nil; {
 		select {
 		case <-queue.ready:
 			err = writeFrames(scheduled, queue.popAll()...)
 		case frame := <-admittedFrames:
 			err = writeFrames(direct, frame)
+		case <-bbrRestart:
+			connection.NetConn().(*socket).useDescriptor(restartBBR)
 		case <-keepalive:
 			err = writeFrames(direct, []byte{})
 		case <-ctx.Done():
