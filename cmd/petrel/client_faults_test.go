@@ -134,6 +134,7 @@ func TestKilledSubmitPublishesOnceOnOperators(t *testing.T) {
 			operator.ServeHTTP(writer, request)
 			return
 		}
+		request.Header.Del("Accept-Encoding")
 		reply := httptest.NewRecorder()
 		if operator.ServeHTTP(reply, request); strings.Contains(reply.Body.String(), `"receipt"`) {
 			hasReceipts.Store(true)

@@ -73,6 +73,23 @@ func TestBatchReturnsResultForEachLine(t *testing.T) {
 	expectProblem(t, submit(strings.Repeat("AAAA\n", wire.MaxBatchCount+1)), 413, wire.CodeTooLarge)
 }
 
+func TestBatchResponseIsCompressedOnlyOnRequest(t *testing.T) {
+	cluster, url := startOperator(t)
+	var body []byte
+	for _, submission := range cluster.GenerateSubmissions(1, 50) {
+		body = append(base64.StdEncoding.AppendEncode(body, submission[:]), '\n')
+	}
+	for accepted, expected := range map[string]string{"identity": "", "gzip": "gzip"} {
+		result := sendRequest(t, http.MethodPost, url+"/v1/submissions/batch", body, "Accept-Encoding", accepted)
+		if encoding := result.Header.Get("Content-Encoding"); encoding != expected {
+			t.Errorf("Accept-Encoding %q gets Content-Encoding %q, expected %q", accepted, encoding, expected)
+		}
+		if results := decodeBody[wire.BatchResponse](t, result, http.StatusOK).Results; len(results) != 50 || results[49].Receipt.Verify(cluster) != nil {
+			t.Errorf("results %+v, expected 50 receipts", results)
+		}
+	}
+}
+
 func TestRoundsAndDownloads(t *testing.T) {
 	cluster, url := startOperator(t)
 	for _, path := range []string{"1", "latest", "1?wait=10ms", "1/outputs", "1/inputs", "1/transcript/manifest.json"} {

@@ -2,6 +2,7 @@ package api_test
 
 import (
 	"bytes"
+	"compress/gzip"
 	"encoding/json"
 	"io"
 	"maps"
@@ -50,6 +51,11 @@ func sendRequest(t *testing.T, method, url string, body []byte, headerPairs ...s
 		t.Fatal(err)
 	}
 	defer result.Body.Close()
+	if result.Header.Get("Content-Encoding") == "gzip" {
+		if result.Body, err = gzip.NewReader(result.Body); err != nil {
+			t.Fatal(err)
+		}
+	}
 	if result.body, err = io.ReadAll(result.Body); err != nil {
 		t.Fatal(err)
 	}

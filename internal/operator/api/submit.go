@@ -2,10 +2,13 @@ package api
 
 import (
 	"bytes"
+	"compress/gzip"
 	"encoding/base64"
 	"errors"
 	"io"
 	"net/http"
+
+	"github.com/klauspost/compress/gzhttp"
 
 	"petrel.example/petrel/client/wire"
 	"petrel.example/petrel/internal/platform/textfile"
@@ -14,6 +17,10 @@ import (
 
 // maxBufferedUploadSize limits the bytes of all batch requests in progress.
 const maxBufferedUploadSize = 64 << 20
+
+// compressResponse applies gzip if the client accepts it. The receipts of one request share
+// their acks and most of their paths, so they shrink to a tenth and take fewer round trips.
+var compressResponse, _ = gzhttp.NewWrapper(gzhttp.CompressionLevel(gzip.BestSpeed), gzhttp.EnableZstd(false))
 
 func (s *Server) serveSubmission(writer http.ResponseWriter, request *http.Request) error {
 	body, err := readBody(request, request.Body, wire.MaxSubmissionBodySize)
@@ -38,7 +45,9 @@ func (s *Server) serveBatch(writer http.ResponseWriter, request *http.Request) e
 	if err != nil {
 		return err
 	}
-	return writeJSON(writer, wire.BatchResponse{Results: s.submitAll(request, submissions)})
+	response := wire.BatchResponse{Results: s.submitAll(request, submissions)}
+	compressResponse(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) { err = writeJSON(writer, response) }))(writer, request)
+	return err
 }
 
 // submitAll returns a result for each submission. Only those that parse reach the backend.

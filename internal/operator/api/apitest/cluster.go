@@ -231,6 +231,7 @@ func RewriteBody(pattern string, rewrite func(body []byte) []byte) Interceptor {
 			honest.ServeHTTP(writer, request)
 			return
 		}
+		request.Header.Del("Accept-Encoding")
 		recorder := httptest.NewRecorder()
 		honest.ServeHTTP(recorder, request)
 		maps.Copy(writer.Header(), recorder.Header())

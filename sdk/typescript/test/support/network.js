@@ -95,7 +95,7 @@ async function startProxy(t, targetUrl) {
         return Response.json({ ...status, time: new Date(Date.parse(status.time) + proxy.clockOffsetMs) });
       };
       const answer = await (proxy.fault?.({ path, body, forward }) ?? forward());
-      const answerHeaders = [...answer.headers].filter(([name]) => name !== "content-length");
+      const answerHeaders = [...answer.headers].filter(([name]) => !["content-length", "content-encoding"].includes(name));
       response.writeHead(answer.status, { "access-control-allow-origin": "*", ...Object.fromEntries(answerHeaders) });
       for await (const chunk of answer.body ?? []) response.write(chunk);
       response.end();
