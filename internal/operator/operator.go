@@ -107,6 +107,7 @@ func New(options Options) (_ *Operator, err error) {
 // It must be called once. After a storage failure it returns ErrNeedsRestart.
 func (o *Operator) Run(ctx context.Context) error {
 	o.logStart()
+	descriptors.GrowTable()
 	current, err := o.openNode(o.options.Store)
 	if err != nil {
 		return err

@@ -2,7 +2,11 @@
 // multiply. The remainder is for peer connections and the files of rounds.
 package descriptors
 
-import "syscall"
+import (
+	"syscall"
+
+	"golang.org/x/sys/unix"
+)
 
 // RecommendedLimit is the limit from which no share is reduced.
 const RecommendedLimit = 65536
@@ -27,4 +31,12 @@ func GetShares() Shares {
 		shares.PublicAPI = limit / 2
 	}
 	return shares
+}
+
+// GrowTable makes the process's table hold GetLimit descriptors. Linux doubles it on demand,
+// and each time blocks every accept and open until an RCU grace period has passed.
+func GrowTable() {
+	if last, err := unix.FcntlInt(uintptr(unix.Stderr), unix.F_DUPFD_CLOEXEC, GetLimit()-1); err == nil {
+		unix.Close(last)
+	}
 }

@@ -28,6 +28,7 @@ import (
 
 	"petrel.example/petrel/client"
 	"petrel.example/petrel/client/wire"
+	"petrel.example/petrel/internal/platform/descriptors"
 	"petrel.example/petrel/protocol"
 )
 
@@ -101,6 +102,7 @@ func Run(ctx context.Context, config Config) (*History, error) {
 	if err := config.Validate(); err != nil {
 		return nil, err
 	}
+	descriptors.GrowTable()
 	config.Progress = cmp.Or(config.Progress, io.Discard)
 	g := &generator{Config: config, clients: []*client.Client{client.New(config.Network, client.Options{})}}
 	g.history = NewHistory(config.Network)
