@@ -18,6 +18,13 @@ const (
 	maxGarbageSize             = 256 << 20
 )
 
+// A small heap may have minGarbageSize of garbage, up to smallHeapGCPercent. It would otherwise
+// be collected dozens of times a second at the start of a burst, which delays receipts.
+const (
+	smallHeapGCPercent = 400
+	minGarbageSize     = 64 << 20
+)
+
 // tuneRuntime sets up the scheduler and the garbage collector of an operator.
 func tuneRuntime(ctx context.Context) {
 	// Under a cgroup's CPU limit, more threads would spend each period's quota early,
@@ -35,9 +42,14 @@ func adjustGCPercent(ctx context.Context) {
 	liveSize, percent := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}, maxGCPercent
 	for ticks := time.Tick(time.Second); ctx.Err() == nil; <-ticks {
 		metrics.Read(liveSize)
-		if target := min(max(int(100*maxGarbageSize/(1+liveSize[0].Value.Uint64())), minGCPercent), maxGCPercent); target != percent {
+		if target := chooseGCPercent(liveSize[0].Value.Uint64()); target != percent {
 			percent = target
 			debug.SetGCPercent(percent)
 		}
 	}
+}
+
+func chooseGCPercent(liveSize uint64) int {
+	getPercent := func(garbageSize uint64) int { return int(100 * garbageSize / (1 + liveSize)) }
+	return max(minGCPercent, min(getPercent(maxGarbageSize), maxGCPercent), min(getPercent(minGarbageSize), smallHeapGCPercent))
 }
