@@ -7,6 +7,8 @@ import (
 	"net/http"
 	"sync"
 
+	"golang.org/x/sync/errgroup"
+
 	"petrel.example/petrel/internal/platform/descriptors"
 )
 
@@ -25,6 +27,8 @@ func capToDescriptorLimit(connectionCount int) int {
 // could lock out all others by holding connections open.
 type connectionTable struct {
 	capacity int
+	// closes runs each Close, which waits until the connection's goroutine has been scheduled.
+	closes errgroup.Group
 
 	mutex        sync.Mutex
 	entries      map[net.Conn]connectionEntry
@@ -37,7 +41,9 @@ type connectionEntry struct {
 }
 
 func newConnectionTable(capacity int) *connectionTable {
-	return &connectionTable{capacity: capacity, entries: map[net.Conn]connectionEntry{}, clientCounts: map[string]int{}}
+	t := &connectionTable{capacity: capacity, entries: map[net.Conn]connectionEntry{}, clientCounts: map[string]int{}}
+	t.closes.SetLimit(1 + capacity/8)
+	return t
 }
 
 // getRawConnection removes TLS. Closing a tls.Conn writes an alert, which could block the accept loop.
@@ -78,7 +84,7 @@ func (t *connectionTable) updateState(connection net.Conn, state http.ConnState)
 		if len(t.entries) == t.capacity {
 			evicted := t.selectEviction()
 			t.removeEntry(evicted)
-			evicted.Close()
+			t.closes.Go(evicted.Close)
 		}
 		t.addEntry(connection, formatClientKey(parseRemoteAddress(connection.RemoteAddr().String())))
 	case !isOpen:

@@ -111,6 +111,7 @@ func TestConnectionFloodEvictsOnlyItsOwnConnections(t *testing.T) {
 			table.updateState(connection, http.StateIdle)
 		}
 	}
+	table.closes.Wait()
 	var openCounts [4]int
 	for _, connection := range connections {
 		if !connection.isClosed {
