@@ -73,6 +73,7 @@ type Service struct {
 	window   atomic.Pointer[intake.Window]
 	index    *index
 	refusals refusalCache
+	passes   passSchedule
 
 	requests *fairQueue[requestClass, *request]
 	// lanes maps a label to its *ownLane. Only the batcher changes it.
@@ -93,6 +94,7 @@ func New(config Config) (*Service, error) {
 		index:    newIndex(config.Self),
 		requests: newFairQueue[requestClass, *request](),
 		received: newFairQueue[int, receivedBatch](),
+		passes:   passSchedule{receivePassEnded: make(chan struct{}, 1)},
 	}
 	if err := s.index.loadBatches(config.Store); err != nil {
 		return nil, err
@@ -109,9 +111,20 @@ func New(config Config) (*Service, error) {
 		s.workers.Go(func() { s.runSender(queue) })
 	}
 	s.workers.Go(s.runBatcher)
-	s.workers.Go(s.runBacklogMonitor)
+	s.workers.Go(s.runLoadMonitor)
 	s.workers.Go(s.runReceiver)
 	return s, nil
+}
+
+const loadCheckInterval = 20 * time.Millisecond
+
+// runLoadMonitor watches the queues, also while no request arrives and while a pass takes long.
+func (s *Service) runLoadMonitor() {
+	for ticks := time.Tick(loadCheckInterval); s.ctx.Err() == nil; <-ticks {
+		s.passes.sampleRate(loadCheckInterval)
+		s.refuseOverdueRequests()
+		s.assessBacklogs()
+	}
 }
 
 // Close stops the service. Running and later Submit calls return refusals.

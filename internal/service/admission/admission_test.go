@@ -227,7 +227,7 @@ func TestEntryWaitsForItsBatchBudget(t *testing.T) {
 	n.index.mutex.Lock()
 	n.index.labels[1].ownBatchCount = n.window.Load().GetPacedBatchCount(1, c.getTime())
 	n.index.mutex.Unlock()
-	ctx, cancel := context.WithTimeout(t.Context(), 20*batchInterval)
+	ctx, cancel := context.WithTimeout(t.Context(), 20*minBatchInterval)
 	defer cancel()
 	submissions := c.network.GenerateSubmissions(1, 1)
 	if counts := c.submitAll(ctx, 1, submissions); counts[wire.CodeOverloaded] != 1 || n.CountSubmissions(1) != 1 {

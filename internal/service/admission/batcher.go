@@ -13,14 +13,9 @@ import (
 )
 
 const (
-	// batchInterval is the shortest time between two passes of the batcher. It bounds
-	// the rate of syncs and signatures. A submission at an idle entry does not wait.
-	batchInterval = 4 * time.Millisecond
-	// passSize is the number of submissions after which a verification pass takes no more.
-	passSize = 2048
 	// maxBatchSize lets peers verify one batch of a pass while the next is in transit.
 	maxBatchSize = 1024
-	// maxQueueDelay is how long a request may wait for a pass while others wait too.
+	// maxQueueDelay is how long a request may wait while more than one pass is queued.
 	maxQueueDelay = 500 * time.Millisecond
 )
 
@@ -35,33 +30,38 @@ type batcher struct {
 func (s *Service) runBatcher() {
 	b := batcher{s, rand.Uint64()}
 	for {
-		requests := s.requests.waitForItems(s.ctx, passSize)
+		requests := s.requests.waitForItems(s.ctx, s.passes.waitForBatcherShare(s.ctx))
 		if requests == nil {
 			return
 		}
-		nextPassTime := time.Now().Add(batchInterval)
+		startTime, submissionCount := time.Now(), 0
 		b.processRequests(requests)
 		for _, processed := range requests {
+			submissionCount += len(processed.candidates)
 			close(processed.isDone)
 		}
-		time.Sleep(time.Until(nextPassTime))
+		time.Sleep(s.passes.getBatchInterval(submissionCount/len(requests)) - time.Since(startTime))
+	}
+}
+
+// refuseOverdueRequests ends the requests that have waited for maxQueueDelay. It leaves a queue
+// that fits into one pass, because a refusal there would speed up no other request.
+func (s *Service) refuseOverdueRequests() {
+	oldestStartTime := time.Now().Add(-maxQueueDelay)
+	for _, overdue := range s.requests.removeExcess(passSize, func(r *request) bool { return r.startTime.Before(oldestStartTime) }) {
+		refuseAll(overdue.candidates, problemQueueFull)
+		close(overdue.isDone)
 	}
 }
 
 func (b *batcher) processRequests(requests []*request) {
 	current := b.getConditions()
 	b.deleteLanesBelow(current.window.ClosedRound)
-	// A pass that empties the queue refuses nothing for its age, because that would help no other request.
-	isOverloaded := !b.requests.isEmpty()
 
 	var unverified []*candidate
 	for _, queued := range requests {
 		if queued.ctx.Err() != nil {
 			refuseAll(queued.candidates, problemTimeout)
-			continue
-		}
-		if isOverloaded && time.Since(queued.startTime) > maxQueueDelay {
-			refuseAll(queued.candidates, problemQueueFull)
 			continue
 		}
 		for _, c := range queued.candidates {
@@ -142,7 +142,8 @@ func (b *batcher) appendBatch(current conditions, label uint64, candidates []*ca
 	signed := b.openLane(label).Append(b.config.Signer, len(ids), tree.Root(), contenthash.Sum(body))
 
 	batch := newIndexedBatch(signed.Header, roundrecord.EncodeIDs(ids), digests)
-	batch.tree, batch.ackRequestTime = weak.Make(tree), time.Now()
+	batch.tree = weak.Make(tree)
+	batch.ackRequestTime.Store(new(time.Now()))
 	b.index.addBatch(batch)
 	for i, c := range candidates {
 		c.entry = entry{batch, i}

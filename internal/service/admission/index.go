@@ -4,6 +4,7 @@ import (
 	"hash/maphash"
 	"maps"
 	"sync"
+	"sync/atomic"
 	"time"
 	"weak"
 
@@ -23,8 +24,8 @@ type indexedBatch struct {
 	// hasAcks is closed once acks holds a quorum.
 	hasAcks chan struct{}
 	acks    []protocol.Signature
-	// ackRequestTime is when the machine last began to collect acks. The index's mutex guards it.
-	ackRequestTime time.Time
+	// ackRequestTime is when the machine last began to collect acks.
+	ackRequestTime atomic.Pointer[time.Time]
 
 	treeMutex sync.Mutex
 	// tree is weak because after the first receipts only a copy needs it.
@@ -63,6 +64,13 @@ func (b *indexedBatch) isAcked() bool {
 	default:
 		return false
 	}
+}
+
+// claimAckRequest reports whether the caller should request the acks of b.
+// It does so at most once for each interval, however many copies arrive.
+func (b *indexedBatch) claimAckRequest(interval time.Duration) bool {
+	last := b.ackRequestTime.Load()
+	return (last == nil || time.Since(*last) >= interval) && b.ackRequestTime.CompareAndSwap(last, new(time.Now()))
 }
 
 // entry locates a verified submission. The zero value means "not found".
@@ -198,6 +206,20 @@ func (x *index) getLabel(label uint64) labelIndex {
 func (x *index) findEntry(id protocol.SubmissionID) entry {
 	x.mutex.RLock()
 	defer x.mutex.RUnlock()
+	return x.findEntryLocked(id)
+}
+
+// tryFindEntry is findEntry for the goroutine of a request, and fails instead of waiting. A writer
+// waits until every reader that has waited before has been scheduled, which takes long among thousands.
+func (x *index) tryFindEntry(id protocol.SubmissionID) (found entry, hasSearched bool) {
+	if !x.mutex.TryRLock() {
+		return entry{}, false
+	}
+	defer x.mutex.RUnlock()
+	return x.findEntryLocked(id), true
+}
+
+func (x *index) findEntryLocked(id protocol.SubmissionID) entry {
 	label := x.getLabel(id.Label)
 	location, isFound := label.entries[maphash.Comparable(x.seed, id.Hash)]
 	if !isFound || label.batchList[location.batchIndex].getIDHash(int(location.index)) != id.Hash {
@@ -255,18 +277,6 @@ func (x *index) setAcks(tip roundrecord.Tip, acks []protocol.Signature) {
 		batch.acks = acks
 		close(batch.hasAcks)
 	}
-}
-
-// claimAckRequest reports whether the caller should request the acks of batch.
-// It does so at most once for each interval, however many copies arrive.
-func (x *index) claimAckRequest(batch *indexedBatch, interval time.Duration) bool {
-	x.mutex.Lock()
-	defer x.mutex.Unlock()
-	if time.Since(batch.ackRequestTime) < interval {
-		return false
-	}
-	batch.ackRequestTime = time.Now()
-	return true
 }
 
 func (x *index) deleteLabelsBelow(firstLabel uint64) {

@@ -10,13 +10,9 @@ import (
 	"petrel.example/petrel/internal/roundrecord"
 )
 
-const (
-	// deliveryTime is how long a batch counts as in transit while its label lacks cover,
-	// and so gets no acks.
-	deliveryTime = 200 * time.Millisecond
-	// backlogCheckInterval is how often each lane's backlog is assessed.
-	backlogCheckInterval = 20 * time.Millisecond
-)
+// deliveryTime is how long a batch counts as in transit while its label lacks cover,
+// and so gets no acks.
+const deliveryTime = 200 * time.Millisecond
 
 // ownLane is this process's lane of one label, with the batches that wait for acks.
 type ownLane struct {
@@ -118,23 +114,16 @@ func (s *Service) isBackedUp(label uint64) bool {
 	return lane != nil && lane.isBackedUp.Load()
 }
 
-// runBacklogMonitor assesses each lane, also while no request arrives.
-func (s *Service) runBacklogMonitor() {
+// assessBacklogs updates isBackedUp of each lane.
+func (s *Service) assessBacklogs() {
 	// A round trip takes twice max_message_delay. The lower bound allows for a batch's
 	// verification, and the upper one keeps the wait below replyTimeout.
 	maxDelay := min(max(2*s.config.Network.MaxMessageDelay, time.Second), 2*time.Second)
-	for ticks := time.Tick(backlogCheckInterval); ; {
-		select {
-		case <-ticks:
-		case <-s.ctx.Done():
-			return
-		}
-		for key, lane := range s.lanes.Range {
-			label, window := key.(uint64), s.window.Load()
-			isAckDue := s.hasCover(window, label) && !window.IsExpired(label, s.config.GetTime())
-			if newest := lane.(*ownLane).assessBacklog(time.Now(), isAckDue, maxDelay); newest != nil {
-				s.requestAcks(newest) // The machine gives up after intake.AckTimeout.
-			}
+	for key, lane := range s.lanes.Range {
+		label, window := key.(uint64), s.window.Load()
+		isAckDue := s.hasCover(window, label) && !window.IsExpired(label, s.config.GetTime())
+		if newest := lane.(*ownLane).assessBacklog(time.Now(), isAckDue, maxDelay); newest != nil {
+			s.requestAcks(newest) // The machine gives up after intake.AckTimeout.
 		}
 	}
 }

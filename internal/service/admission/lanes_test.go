@@ -24,9 +24,9 @@ func TestBacklogLimitsDelayAndKeepsThroughput(t *testing.T) {
 	} {
 		var lane ownLane
 		var maxWait time.Duration
-		start, batchSize := time.Now(), test.offeredRate/int(time.Second/backlogCheckInterval)
+		start, batchSize := time.Now(), test.offeredRate/int(time.Second/loadCheckInterval)
 		idleTime, ackTimes, acceptedCount := start, map[*indexedBatch]time.Time{}, 0
-		for now := start; now.Sub(start) < duration; now = now.Add(backlogCheckInterval) {
+		for now := start; now.Sub(start) < duration; now = now.Add(loadCheckInterval) {
 			for batch, ackTime := range ackTimes {
 				if !now.Before(ackTime) {
 					close(batch.hasAcks)
@@ -53,7 +53,7 @@ func TestWaitForMinimumIsNoBacklog(t *testing.T) {
 	start := time.Now()
 	lane.addBatch(sentBatch{indexedBatch: newIndexedBatch(protocol.BatchHeader{Count: 50_000}, nil, nil), sendTime: start})
 	coverTime := start.Add(5 * time.Minute)
-	if lane.assessBacklog(coverTime, false, time.Second) != nil || lane.assessBacklog(coverTime.Add(backlogCheckInterval), true, time.Second) != nil {
+	if lane.assessBacklog(coverTime, false, time.Second) != nil || lane.assessBacklog(coverTime.Add(loadCheckInterval), true, time.Second) != nil {
 		t.Error("the lane is backed up by its wait for cover")
 	}
 	if lane.assessBacklog(coverTime.Add(2*time.Second), true, time.Second) == nil {

@@ -17,10 +17,6 @@ const (
 	maxUnverifiedPerPeer = 2 * protocol.MaxBatchSize
 	maxFrameSize         = protocol.MaxBatchSize*protocol.SubmissionSize + 1024
 
-	// receiveInterval is the shortest time between two verification passes over peers'
-	// batches. A pass has a fixed cost of a dozen submissions, and causes a sync.
-	receiveInterval = 2 * time.Millisecond
-
 	// maxUnsyncedSize keeps a link that is faster than the disk from filling the memory with batches.
 	maxUnsyncedSize = 32 << 20
 
@@ -128,24 +124,31 @@ func (s *Service) runReceiver() {
 		if batches == nil {
 			return
 		}
-		nextPassTime := time.Now().Add(receiveInterval)
+		nextPassTime := time.Now().Add(s.passes.getReceiveInterval())
 		var candidates []*candidate
 		for _, received := range batches {
 			candidates = append(candidates, received.candidates...)
 		}
 		s.verifyCandidates(s.window.Load().Configuration, candidates)
+		validCount, waitingPeerCount := 0, 0
 		for _, received := range batches {
 			verified := received.verified
 			header := verified.Batch.Header
 			if received.isValid() {
 				s.config.Deliver(verified)
 				unsyncedSize += len(received.body)
+				validCount += header.Count
 			} else if header.Label > lastAccusedLabels[header.Source] && roundrecord.IsBatchProvablyInvalid(header, s.config.Network, received.body) {
 				lastAccusedLabels[header.Source] = header.Label
 				s.config.ReportEvidence(roundrecord.NewInvalidBatchEvidence(verified.Batch), received.body)
 			}
 			s.receiveBudgets[verified.Sender].Release(int64(header.Count))
 		}
+		// Invalid batches do not count, so that a flood of them does not slow this operator's clients.
+		if validCount >= passSize {
+			waitingPeerCount = s.received.countKeys()
+		}
+		s.passes.endReceivePass(waitingPeerCount)
 		if unsyncedSize >= maxUnsyncedSize {
 			s.config.WaitForSync()
 			unsyncedSize = 0

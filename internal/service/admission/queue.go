@@ -2,6 +2,7 @@ package admission
 
 import (
 	"context"
+	"slices"
 	"sync"
 )
 
@@ -56,10 +57,37 @@ func (q *fairQueue[Key, Item]) pushItem(key Key, item Item, weight, sharedLimit 
 	return true
 }
 
-func (q *fairQueue[Key, Item]) isEmpty() bool {
+// countKeys returns the number of keys with queued items.
+func (q *fairQueue[Key, Item]) countKeys() int {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	return len(q.order) == 0
+	return len(q.order)
+}
+
+// removeExcess removes and returns the items that isRemoved selects, if all items together weigh more than maxWeight.
+func (q *fairQueue[Key, Item]) removeExcess(maxWeight int, isRemoved func(Item) bool) (removed []Item) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	for _, queue := range q.queues {
+		maxWeight -= queue.totalWeight
+	}
+	if maxWeight >= 0 {
+		return nil
+	}
+	for key, queue := range q.queues {
+		queue.items = slices.DeleteFunc(queue.items, func(queued weightedItem[Item]) bool {
+			if !isRemoved(queued.item) {
+				return false
+			}
+			removed, queue.totalWeight = append(removed, queued.item), queue.totalWeight-queued.weight
+			return true
+		})
+		if len(queue.items) == 0 {
+			delete(q.queues, key)
+		}
+	}
+	q.order = slices.DeleteFunc(q.order, func(key Key) bool { return q.queues[key] == nil })
+	return removed
 }
 
 // waitForItems returns at least one item, and stops taking more once they weigh

@@ -66,11 +66,12 @@ func (s *Service) Submit(ctx context.Context, submissions [][]byte) []wire.Submi
 		}
 		c := newCandidate(submission, submission.ID(s.config.Network.ID))
 		candidates[i] = c
-		// Copies and known invalid bytes use no queue space.
-		if c.problem = current.checkLabel(c.id.Label); c.problem != nil || s.applyCachedVerdict(c) {
+		// Copies and known invalid bytes use no queue space. The batcher repeats a failed search.
+		found, hasSearched := s.index.tryFindEntry(c.id)
+		if c.problem = current.checkLabel(c.id.Label); c.problem != nil || s.applyCachedVerdict(c, found) {
 			continue
 		}
-		if s.isBackedUp(c.id.Label) {
+		if hasSearched && s.isBackedUp(c.id.Label) {
 			c.problem = problemBackedUp
 		} else {
 			unverified = append(unverified, c)
@@ -153,7 +154,7 @@ func (s *Service) waitForAcks(ctx context.Context, waiting []*candidate) {
 
 // requestAcks has the machine collect the acks of batch, unless it has just begun to.
 func (s *Service) requestAcks(batch *indexedBatch) {
-	if s.index.claimAckRequest(batch, minAckRequestInterval) {
+	if batch.claimAckRequest(minAckRequestInterval) {
 		s.config.Deliver(intake.ReceiptRequested{Tip: batch.tip, Nonce: rand.Uint64()})
 	}
 }

@@ -50,9 +50,9 @@ func (c *refusalCache) addProblem(digest protocol.Hash, problem *wire.Problem) {
 }
 
 // applyCachedVerdict sets the entry or the problem of c if its exact bytes have
-// been verified before, and reports whether they have.
-func (s *Service) applyCachedVerdict(c *candidate) bool {
-	if found := s.index.findEntry(c.id); found.hasDigest(c.digest) {
+// been verified before, and reports whether they have. found is the entry of its ID.
+func (s *Service) applyCachedVerdict(c *candidate, found entry) bool {
+	if found.hasDigest(c.digest) {
 		c.entry = found
 		return true
 	}
@@ -66,11 +66,12 @@ func (s *Service) verifyCandidates(configuration *protocol.Configuration, candid
 	var submissions []*protocol.Submission
 	indexByDigest := make(map[protocol.Hash]int, len(candidates))
 	for _, c := range candidates {
-		if _, isListed := indexByDigest[c.digest]; !isListed && !s.applyCachedVerdict(c) {
+		if _, isListed := indexByDigest[c.digest]; !isListed && !s.applyCachedVerdict(c, s.index.findEntry(c.id)) {
 			indexByDigest[c.digest] = len(submissions)
 			submissions = append(submissions, c.submission)
 		}
 	}
+	s.passes.verifiedCount.Add(int64(len(submissions)))
 	verdicts := configuration.VerifySubmissions(submissions)
 	for _, c := range candidates {
 		index, isListed := indexByDigest[c.digest]

@@ -1,0 +1,69 @@
+package admission
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+)
+
+// A pass verifies the submissions that have arrived since the last one. This file decides
+// how often passes run, and how the batcher and the receiver share the cores.
+const (
+	// passSize is the number of submissions after which a pass takes no more.
+	passSize = 2048
+
+	// Each batch costs every operator two packets and two signature operations, and each pass as
+	// much as a dozen submissions and a sync. So the shortest time between two passes of the batcher
+	// grows with the network's load, until busyRate submissions a second. A submission at an
+	// idle operator does not wait.
+	minBatchInterval = 4 * time.Millisecond
+	maxBatchInterval = 20 * time.Millisecond
+	busyRate         = 25_000
+)
+
+// passSchedule is safe for concurrent use.
+type passSchedule struct {
+	verifiedCount atomic.Int64 // Since the last sampleRate.
+	rate          atomic.Int64 // A moving average of the submissions verified in a second.
+	// waitingPeerCount is the number of peers whose batches did not fit into the last pass.
+	waitingPeerCount atomic.Int64
+	receivePassEnded chan struct{}
+}
+
+// sampleRate is called once in every interval.
+func (p *passSchedule) sampleRate(interval time.Duration) {
+	rate := p.rate.Load()
+	p.rate.Store(rate + (p.verifiedCount.Swap(0)*int64(time.Second/interval)-rate)/4)
+}
+
+// getBatchInterval takes the mean number of submissions in a request, since large requests make few batches anyway.
+func (p *passSchedule) getBatchInterval(requestSize int) time.Duration {
+	return min(max(maxBatchInterval*time.Duration(p.rate.Load()/int64(requestSize))/busyRate, minBatchInterval), maxBatchInterval)
+}
+
+func (p *passSchedule) getReceiveInterval() time.Duration {
+	return max(p.getBatchInterval(1)/4, minBatchInterval/2)
+}
+
+func (p *passSchedule) endReceivePass(waitingPeerCount int) {
+	p.waitingPeerCount.Store(int64(waitingPeerCount))
+	select {
+	case p.receivePassEnded <- struct{}{}:
+	default:
+	}
+}
+
+// waitForBatcherShare returns the size of the batcher's next pass. While batches arrive faster
+// than this operator verifies them, its own clients get the share of one peer. Clients can go to
+// another entry, whereas the round waits for an operator that has fallen behind.
+func (p *passSchedule) waitForBatcherShare(ctx context.Context) int {
+	peerCount := int(p.waitingPeerCount.Load())
+	if peerCount == 0 {
+		return passSize
+	}
+	select {
+	case <-p.receivePassEnded:
+	case <-ctx.Done():
+	}
+	return passSize / peerCount
+}

@@ -1,0 +1,59 @@
+package admission
+
+import (
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+func TestBatchIntervalFollowsTheLoad(t *testing.T) {
+	var passes passSchedule
+	for _, test := range []struct {
+		rate        int64
+		requestSize int
+		expected    time.Duration
+	}{{3000, 1, minBatchInterval}, {30_000, 1, maxBatchInterval}, {30_000, 100, minBatchInterval}, {0, 1, minBatchInterval}} {
+		for range 50 {
+			passes.verifiedCount.Add(test.rate / 50)
+			passes.sampleRate(time.Second / 50)
+		}
+		if actual := passes.getBatchInterval(test.requestSize); actual != test.expected {
+			t.Errorf("the interval after 1 s at %d a second is %v, expected %v", test.rate, actual, test.expected)
+		}
+	}
+}
+
+func TestLaggingOperatorGivesItsClientsOnePeersShare(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		passes := passSchedule{receivePassEnded: make(chan struct{}, 1)}
+		passes.endReceivePass(8)
+		if size := passes.waitForBatcherShare(t.Context()); size != passSize/8 {
+			t.Errorf("the share beside 8 waiting peers is %d, expected %d", size, passSize/8)
+		}
+		start := time.Now()
+		time.AfterFunc(time.Second, func() { passes.endReceivePass(0) })
+		if passes.waitForBatcherShare(t.Context()); time.Since(start) != time.Second {
+			t.Errorf("the second share came after %v, expected after the receiver's pass of 1 s", time.Since(start))
+		}
+		if size := passes.waitForBatcherShare(t.Context()); size != passSize {
+			t.Errorf("the share without waiting peers is %d, expected %d", size, passSize)
+		}
+	})
+}
+
+func TestOverdueRequestIsRefusedOnlyFromALongQueue(t *testing.T) {
+	s := &Service{requests: newFairQueue[requestClass, *request]()}
+	overdue := &request{candidates: []*candidate{{}}, startTime: time.Now().Add(-2 * maxQueueDelay), isDone: make(chan struct{})}
+	s.requests.pushItem(requestClass{clientKey: "first"}, overdue, 1, maxQueuedCount)
+	if s.refuseOverdueRequests(); overdue.candidates[0].problem != nil {
+		t.Error("the only queued request was refused")
+	}
+	recent := &request{startTime: time.Now().Add(time.Hour)}
+	s.requests.pushItem(requestClass{clientKey: "second"}, recent, passSize, maxQueuedCount)
+	s.refuseOverdueRequests()
+	<-overdue.isDone
+	if problem, queued := overdue.candidates[0].problem, s.requests.popItems(maxQueuedCount); problem != problemQueueFull || !slices.Equal(queued, []*request{recent}) {
+		t.Errorf("refusal %v and queue %v, expected %v and the recent request", problem, queued, problemQueueFull)
+	}
+}
