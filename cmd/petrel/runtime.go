@@ -23,6 +23,8 @@ const (
 const (
 	smallHeapGCPercent = 400
 	minGarbageSize     = 64 << 20
+	// A collection costs time for each byte that it scans, as in the stacks of thousands of requests.
+	garbagePerScannedByte = 8
 )
 
 // tuneRuntime sets up the scheduler and the garbage collector of an operator.
@@ -39,17 +41,18 @@ func tuneRuntime(ctx context.Context) {
 }
 
 func adjustGCPercent(ctx context.Context) {
-	liveSize, percent := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}, maxGCPercent
-	for ticks := time.Tick(time.Second); ctx.Err() == nil; <-ticks {
-		metrics.Read(liveSize)
-		if target := chooseGCPercent(liveSize[0].Value.Uint64()); target != percent {
+	sizes, percent := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/total:bytes"}}, maxGCPercent
+	for ticks := time.Tick(200 * time.Millisecond); ctx.Err() == nil; <-ticks {
+		metrics.Read(sizes)
+		if target := chooseGCPercent(sizes[0].Value.Uint64(), sizes[1].Value.Uint64()); target != percent {
 			percent = target
 			debug.SetGCPercent(percent)
 		}
 	}
 }
 
-func chooseGCPercent(liveSize uint64) int {
+func chooseGCPercent(liveSize, scannedSize uint64) int {
 	getPercent := func(garbageSize uint64) int { return int(100 * garbageSize / (1 + liveSize)) }
-	return max(minGCPercent, min(getPercent(maxGarbageSize), maxGCPercent), min(getPercent(minGarbageSize), smallHeapGCPercent))
+	floorSize := min(max(minGarbageSize, garbagePerScannedByte*scannedSize), maxGarbageSize)
+	return max(minGCPercent, min(getPercent(maxGarbageSize), maxGCPercent), min(getPercent(floorSize), smallHeapGCPercent))
 }

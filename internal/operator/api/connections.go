@@ -42,7 +42,7 @@ type connectionEntry struct {
 
 func newConnectionTable(capacity int) *connectionTable {
 	t := &connectionTable{capacity: capacity, entries: map[net.Conn]connectionEntry{}, clientCounts: map[string]int{}}
-	t.closes.SetLimit(1 + capacity/8)
+	t.closes.SetLimit(1 + capacity/32)
 	return t
 }
 
