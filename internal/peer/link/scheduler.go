@@ -15,6 +15,10 @@ const (
 	// roundByteWeight is what a byte of the round takes from the capacity for Spare. Above 1, the
 	// round displaces Spare also while the capacity is overestimated.
 	roundByteWeight = 4
+	// Until intakeIdleTime after a batch, Spare leaves part of the capacity unused. A probe at
+	// the full rate builds a queue in the routers, which delays receipts.
+	spareShareDuringIntake = 0.85
+	intakeIdleTime         = 200 * time.Millisecond
 	// Spare may send one byte for every spareShareDivisor of the other classes, so it never starves.
 	spareShareDivisor = 64
 	// From firstLimitedClass on, a write yields when its receiver's link is full. The lists come before it.
@@ -185,6 +189,8 @@ func (s *Scheduler) chargeWrite(class Class, size float64) {
 	weight := 1.0
 	if class >= Round && class < Spare {
 		weight = roundByteWeight
+	} else if class == Spare && s.refilledAt.Sub(s.queues[Batches].admittedAt) < intakeIdleTime {
+		weight = 1 / spareShareDuringIntake
 	}
 	minTokens := -2 * (maxWriteSize + s.getBurstSize())
 	s.tokens, s.spareTokens = max(s.tokens-size, minTokens), max(s.spareTokens-weight*size, minTokens)
