@@ -15,8 +15,9 @@ import (
 const (
 	// maxBatchSize lets peers verify one batch of a pass while the next is in transit.
 	maxBatchSize = 1024
-	// maxQueueDelay is how long a request may wait while more than one pass is queued.
-	maxQueueDelay = 500 * time.Millisecond
+	// maxQueueDelay is how long a request may wait while more than shortQueueSize submissions do.
+	maxQueueDelay  = 500 * time.Millisecond
+	shortQueueSize = 256
 )
 
 // batcher is the state of the only goroutine that extends this operator's lanes.
@@ -44,11 +45,11 @@ func (s *Service) runBatcher() {
 	}
 }
 
-// refuseOverdueRequests ends the requests that have waited for maxQueueDelay. It leaves a queue
-// that fits into one pass, because a refusal there would speed up no other request.
+// refuseOverdueRequests ends the requests that have waited for maxQueueDelay. It leaves a short
+// queue, because a refusal there would hardly speed up another request.
 func (s *Service) refuseOverdueRequests() {
 	oldestStartTime := time.Now().Add(-maxQueueDelay)
-	for _, overdue := range s.requests.removeExcess(passSize, func(r *request) bool { return r.startTime.Before(oldestStartTime) }) {
+	for _, overdue := range s.requests.removeExcess(shortQueueSize, func(r *request) bool { return r.startTime.Before(oldestStartTime) }) {
 		refuseAll(overdue.candidates, problemQueueFull)
 		close(overdue.isDone)
 	}
