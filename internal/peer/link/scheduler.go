@@ -174,9 +174,6 @@ func (s *Scheduler) admitPendingWrites() {
 		queue := &s.queues[class]
 		write := queue.writes[peer][0]
 		queue.writes[peer], queue.lastPeer, queue.admittedAt = queue.writes[peer][1:], peer, now
-		if class > Round && class < Spare {
-			queue.lastPeer = s.config.Self // The nearest peer after this operator always goes first.
-		}
 		s.chargeWrite(class, float64(write.size))
 		if class >= firstLimitedClass {
 			s.receivers[peer].chargeWrite(float64(write.size))
