@@ -50,3 +50,33 @@ Median of 100 publications of a three-row round on ext4, three runs each. The mi
 The gain is about 4 ms here, where a sync takes half a millisecond; it is nine syncs on any disk. The first step syncs two files and their
 directory at once, so a restart checks what survived. The second serves the record from memory, since the publish machine has already
 synced the header and repeats the job after a crash. Such a crash can change `published_at` and lose the timeline, but no signed byte.
+
+## Pacing and resuming (0.3.0)
+
+Backfill kept up to 64 MiB in flight, which is 18 s of a 30 Mbit/s link, and restarted a file after each timeout. A sender's scheduler cannot know that the
+bytes are unimportant to a third party's batches, so the receiver paces them. Reading slowly does not work, since HTTP/2 grants each stream 8 MB at once.
+The connections for catch-up therefore grant 256 KiB, and `link.Window` sets the number of streams by the incoming queue delay.
+
+Parts of 1 MiB are kept across sources and attempts. A liar can leave wrong parts for an honest source to complete, so a source whose resumed file fails
+gets one try alone. Small requests overtake large ones: in turn with them, a transcript of 180 rows took 13 s.
+
+Three operators on one machine, the third behind an emulated link of 30 Mbit/s, 80 ms, 2% loss each way and a queue of 300 ms. It starts with an empty disk and
+fetches 145 MB, while the SDK sends it 20 submissions a second. A median under 10 ms means that the SDK has moved to the other operators. Runs overlapped in time.
+
+| | 0.2.0 | Paced |
+|---|---|---|
+| Seconds until the archive is complete | 66, 56, 58 | 81, 86, 76 |
+| MB sent into the link, in the whole run | 231, 201, 219 | 186, 189, 190 |
+| Median time to a receipt, in ms; 172 without backfill | 6, 8, 7 | 171, 9, 169 |
+| p99, in ms; 490 for 0.2.0 and 280 for the new build without backfill | 408, 730, 691 | 291, 406, 239 |
+
+Pacing costs a third more time. On nine machines, an operator that was paused for three rounds of 20,000 and resumed on such a link was ready after 40 s with 0.2.0
+and after 23 s with pacing, and receipts had a p99 of 2,409 and 720 ms. That was one run each, and neither had all transcripts when it ended.
+
+## Local failures (0.3.0)
+
+Under a limit of 1,024 descriptors, the API allowed 512 connections, but a download holds a file too. The archive took every failed read for damage. Four places then
+acted on that: they replaced a record, queued a download, wrote an endorsed transcript again, or published from a new empty record. One predicate now excludes a lack of
+descriptors, memory, space and permissions. We listed those causes, and not the kinds of damage, because an unknown error should still lead to a repair.
+
+`archive` keeps every check of content and takes a `Repairer`. The other split, with `replication` editing records, would have exported most of the record's methods.

@@ -47,7 +47,22 @@ We expected a gain, since a stripe waits for its slowest connection. It is a tie
 delays one piece, not a sixth of the file; that benefit was not measured. Its first runs took 5 to 10 s, which we blamed on the code until we
 found one overloaded host and replaced it.
 
-## Left
+## Each byte's way (0.3.0)
 
-- Nothing limits the rate at which one peer downloads files or padding.
-- Every read checks a CRC, so that damaged bytes are never signed. Its cost was not timed by itself.
+| Step | 0.2.0 | Now |
+|---|---|---|
+| Receiving: kernel, TLS, HTTP/2 frame and stream buffers, piece buffer | Five copies | The same |
+| Storing | One write and CRC, into fresh pages | The same into reserved pages, or one copy into reused memory |
+| Content hash | One read of the whole file after its last byte | One read of each chunk as it completes |
+| A decoder's unaligned read of 8 kB | Three system calls and two allocations | One system call |
+| Sending, for each peer | One read and CRC, and two writes a piece | One read, CRC and write |
+
+We expected the copies to matter. In a profile of the first 60 s of a round of 2,000,000 rows, with 327 core-seconds, all reads of work files took 3.5, hashing chunks 3.9,
+and TLS with its system calls 6. Writing work files took 25, because the first write to a page costs 4.2 s a GiB on these virtual machines and a later one 0.2 to 0.4.
+
+`O_DIRECT` avoids those faults, but would send eight uploads and every small read to a disk that may be much slower elsewhere. Writing zeros in advance doubles the
+disk traffic while receipts wait for syncs. `Store.Reserve` instead reads sparse files before the cutoff, which caches zero pages without any disk traffic: the write then
+took 0.4 s a GiB. It moves the work and does not remove it. At 60,000 rows no gain showed: the median operator used 14.5 to 16.1 core-seconds without it and 14.6 to 16.3 with it,
+in five alternating rounds whose load came in the last 5 s. It was not timed by itself on a large round.
+
+`link-scheduler.md` has the limits on what a peer downloads, and the fault that made the limit on unsent bytes in the table above ineffective.

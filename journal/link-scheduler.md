@@ -1,0 +1,89 @@
+# One scheduler for each link
+
+## Problem
+
+TCP shares a link equally among connections. In 0.2.0, a list on six connections competed with columns `A` on 24, and four peers that downloaded
+on 60 could have an honest operator left out. At 100 Mbit/s a round took 18 s for 8.4 s of bytes: a trace showed operators writing 30 to 70 MB/s
+into a link of 12.5, and then idle links while lost packets waited for retransmission timeouts.
+
+Times are seconds from cutoff to publication of 60,000 rows on nine machines in three regions, one figure for each round. The variants of one row of a
+table ran alternately on the same machines. Rows are not comparable, since the hosts and the rest of the code differed. The links of these machines
+queue about 50 ms and then drop, their MTU is 60,000 bytes, and they use BBR.
+
+## Where priority can act
+
+The queue is in a router, so three cheap designs were rejected on paper:
+
+- **Send a lower class only while no higher write is blocked.** One slow receiver then stops everything. This is the holding back that failed in 0.2.0.
+- **A fixed number of write slots.** A write into an empty socket buffer returns at once, so one slot feeds any number of connections.
+- **Socket priorities or a queueing discipline.** They need privileges, and act only where the host itself is the bottleneck.
+
+So the scheduler admits writes at the link's capacity, and orders the queue that then forms in the process. Everything depends on that rate.
+
+## Finding the capacity
+
+| Variants at 100 Mbit/s | Without | With |
+|---|---|---|
+| No pacing, against a maximum filter over acknowledged rates (8492aed) | 18.2 | 20.2 |
+| One-way delay (67e6e2b), against a configured rate of 11.8 MB/s | 14.1, 18.1 | 11.4, 13.3 |
+| With the upper quartile of the rates: late pieces requested again (ab16bd5) | 17.4, 14.0, 19.9 | 14.1, 17.1, 12.9 |
+| A limit for each congested receiver (63648d3) | 15.8, 14.4, 13.5 | 16.8, 11.8, 12.4 |
+| Release 0.2.0, against all of this with the limit on unsent bytes and the other changes of 0.3.0 | 20.6, 18.0, 20.2 | 12.7, 14.3, 12.3 |
+
+The second rounds of the first row (24.7 and 33.8) overlapped the next variant's load.
+
+**The maximum filter failed,** although it passed its simulation. It let old rates expire only while writes to most peers were blocked. Real writes
+seldom blocked, since 24 initial windows hold 14 MB, and the cascade sends to one peer. It never seemed to leave its initial 1 Gbit/s.
+
+**One-way delay** replaced it. A packet that waited 200 ms proves that the link was sending for 200 ms, so the bytes acknowledged in that time give the capacity.
+Round-trip times would not do: a full incoming link would lower the outgoing rate without end. The delay is the one that five of eight peers show.
+
+**Single rates were up to 60% too low,** because a lost packet holds back the cumulative acknowledgement. Hence the upper quartile, which was not timed by itself.
+
+**One connection can hold back a list.** In the round of 18.1 s, a prefix advanced by one column every 0.75 s, until 3.5 s after its sender had finished writing.
+We guessed a collapsed BBR rate. Socket statistics later showed retransmission timeouts of up to 8 s, and 1.9 MB unsent on one socket. The limit of 64 KiB
+had never been in effect: 0.2.0 set it on the listener, which Go opens as Multipath TCP, and accepted connections did not inherit it (f2bc4ae).
+That probably explains why free assignment of pieces was only a tie in `bulk-transfer.md`.
+
+**Senders that each keep to their capacity still overflow one receiver,** for example with a list and a column `A`. The delay to that peer, less the shared delay,
+shows it. Slowing all but the lists for that peer moved the median last stage from 7.2 to 5.3 s.
+
+## Peers that download all they can
+
+Four operators fetched padding from one honest operator, on 15 connections each, from 6 s before each cutoff until 7 s after it. Links had 1 Gbit/s.
+
+| Scheduler | Rounds | Rounds without the honest operator |
+|---|---|---|
+| Off | 3.6, 8.5, 9.4 | 2 of 3 |
+| On | 3.9, 3.4, 3.1 | None |
+
+The design says that no peer gets more bytes than it has cause to fetch. We serve the excess in the last class instead of refusing it. An honest peer fetches again
+after a restart or a disk fault, or turns to any holder, and it would blame a sender that refuses. The sender sets the urgency, since a receiver would claim the highest.
+
+## At 1 Gbit/s
+
+| Variants | Without | With |
+|---|---|---|
+| The scheduler with the maximum filter | 4.35, 4.02, 3.79, 3.40, 3.61 | 3.74, 3.93, 3.74, 3.46, 3.58 |
+| Each file to one peer after another, in an order that rotates with the sender (same run) | 3.74, 3.93, 3.74, 3.46, 3.58 | 4.22, 3.98, 4.36, 4.29, 3.54 |
+| One-way delay | 5.13, 4.29, 4.86, 4.57, 3.65 | 5.53, 4.51, 4.75, 4.94, 4.91 |
+| The same with the receiver limit, before the limit on unsent bytes worked | 5.66, 3.33, 3.56, 3.57, 5.02, 3.85 | 4.27, 3.72, 5.91, 6.09, 4.36, 7.17 |
+| The scheduler with the limit on unsent bytes | 3.06, 3.45, 2.99, 3.77, 4.91, 4.35 | 3.94, 3.13, 2.75, 3.45, 4.04, 3.22 |
+| The receiver limit on top of that (same run) | 3.94, 3.13, 2.75, 3.45, 4.04, 3.22 | 4.55, 3.03, 3.22, 3.28, 3.63, 2.73 |
+| All three, at 360,000 rows | 17.1, 17.9, 15.8 | 16.9, 13.5, 13.4 |
+
+The rotating order lost, presumably because three connections cannot fill the link to the last peer. The commit "Send each file of the round to one peer
+after another" has it, and the next one, "Let peers take turns in every class again", removes it. In the fourth row, each round above 5.9 s had a list relayed after one hop ran at about 20 MB/s.
+
+So the scheduler gained nothing at this rate, and may have lost, while the kernel could buffer a whole list behind it. With that fixed, the median last stage moved from
+1.78 to 1.36 s, and at 360,000 rows from 7.3 to 5.4 s. In the traces, the rest of a round waits for the cores of the slowest hosts. Lists run at 70 to 100 MB/s, and
+more slowly on the last hops, whose receivers also take columns `A`.
+
+## Left
+
+- The first round after a start on a slow link can take 2 to 4 s longer. Its probes are written before any rate is known, and arrive until after the cutoff.
+- At 100 Mbit/s, receipts had a p99 of 1,332, 781 and 708 ms, against 1,112, 393 and 378 ms with 0.2.0. We suspect the probes, which now precede every round.
+- A router that drops without queueing, or queues each connection apart, shows no delay. The rate then rises until it limits nothing, and only the weight of
+  `roundByteWeight` keeps spare traffic back. That was not measured, and neither was CUBIC.
+- Public downloads count as delivered when they are admitted, and a peer can acknowledge bytes early. Both can only raise the estimate.
+- Reading the peers' clocks takes 160 small requests a second while the link is in use. Its CPU time was not measured by itself.
