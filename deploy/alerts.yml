@@ -1,4 +1,4 @@
-# Prometheus alert rules. The "Alerts" section of docs/operations.md says what to do for each.
+# Prometheus alert rules. The "Alerts" section of docs/monitoring.md says what to do for each.
 groups:
   - name: petrel
     rules:

@@ -69,7 +69,7 @@ func TestQuorumAlertIsDeliveredWhenFourOperatorsStop(t *testing.T) {
 	waitForCount(5, `ALERTS{alertname="PetrelShufflesNearMinimum", alertstate="firing"}`)
 	waitForCount(4, `ALERTS{alertname="PetrelOperatorDown"}`)
 	n.waitForOutput("5 of 9 operators are ready, and a quorum is 5: 0 more may fail", "petrel status")
-	n.checkMetricNames("alerts.yml", "operations.md", fetchText("http://"+targets[0]+"/metrics"))
+	n.checkMetricNames("alerts.yml", "monitoring.md", fetchText("http://"+targets[0]+"/metrics"))
 	n.checkDashboard("http://"+n.getAddress(spareOffset), targets[0])
 	n.waitForText("PetrelQuorumAtRisk firing", getDeliveries)
 	n.checkError(n.StartOperator(9))
