@@ -133,7 +133,7 @@ paths:
   /v1/rounds/{round}/transcript/{file}:
     get:
       operationId: getTranscriptFile
-      summary: Get a file of this operator's transcript. `manifest.json` lists the others. 410 `pruned` past retention.
+      summary: Get a file of this operator's transcript. `manifest.json` lists the others. The answer is 410 `pruned` if the transcript is older than the operator's retention.
       parameters:
         - {$ref: "#/components/parameters/Round"}
         - {name: file, in: path, required: true, schema: {type: string}}
@@ -225,7 +225,7 @@ paths:
   /readyz:
     get:
       operationId: getReadiness
-      summary: Check that the operator is caught up and in a quorum.
+      summary: Check that the operator can vote, mix and sign.
       responses:
         "200": {$ref: "#/components/responses/OK"}
         "503": {$ref: "#/components/responses/Retry"}
@@ -531,12 +531,12 @@ components:
       properties:
         missing_count: {type: integer, description: "Missing or damaged here."}
         backfill_count: {type: integer, description: "The part of missing_count that is being fetched. No reachable peer has the rest. Neither count is below the number of rounds, pruned ones included, whose header, input IDs or outputs are being fetched."}
-        sole_copy_count: {type: integer, description: "Held only here."}
-        under_replicated_count: {type: integer, description: "With a copy, but fewer than a quorum and fewer than the operators that retain them."}
+        sole_copy_count: {type: integer, description: "The number of transcripts that only this operator holds."}
+        under_replicated_count: {type: integer, description: "The number of transcripts that have at least one copy, but fewer copies than a quorum and than the number of operators that should retain them."}
         under_replicated:
           type: array
           maxItems: 16
-          description: Those rounds and the rounds without a copy, fewest copies first.
+          description: The under-replicated rounds and the rounds without a copy, fewest copies first.
           items:
             type: object
             required: [first_round, last_round, copy_count]
@@ -552,7 +552,7 @@ components:
         is_heard: {type: boolean}
         is_suspected: {type: boolean}
         is_recovering: {type: boolean}
-        is_ready: {type: boolean, description: "Heard, not suspected, and able to vote, mix and sign."}
+        is_ready: {type: boolean, description: "True if this operator hears the peer and does not suspect it, and the peer can vote, mix and sign."}
         reason: {type: string, description: "The reason that the peer last gave for not being ready, or partly_connected if it lacks a link to another ready operator."}
         clock_offset_seconds: {type: number, description: "The peer's clock minus this operator's."}
     RoundProgress:
