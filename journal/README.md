@@ -1,0 +1,115 @@
+# Journal
+
+Each entry records one design decision: the problem, the options that were tried with their figures, and what failed. An entry describes the
+code of its time, so the [manual](../README.md#documentation) takes precedence. Language models wrote all entries and made all reviews.
+
+## Intake, agreement and recovery
+
+| Entry | Subject |
+|---|---|
+| [intake](intake.md) | Accepting submissions, and building the input set |
+| [on-time-rounds](on-time-rounds.md) | Publishing every submission with a receipt before the cutoff in that round |
+| [markers](markers.md) | Changing the rules of a running network |
+| [flood-quotas](flood-quotas.md) | What malicious operators can make a peer store |
+| [agreement](agreement.md) | Deciding one input set with four faulty operators |
+| [release-rule](release-rule.md) | When it is safe to decrypt |
+| [recovery](recovery.md) | Returning with an old or empty disk |
+| [readiness](readiness.md) | When an operator counts as ready |
+| [amendments](amendments.md) | Changing settings, and successor networks |
+| [handover-proof](handover-proof.md) | Finding a successor after the old operators have stopped |
+
+## Scheduling, transfers and storage
+
+| Entry | Subject |
+|---|---|
+| [wait-budgets](wait-budgets.md) | Bounding the time that a round waits for each peer |
+| [link-scheduler](link-scheduler.md) | Sending the most urgent bytes first |
+| [bulk-transfer](bulk-transfer.md) | Moving files that are still being written |
+| [transport](transport.md) | Connections between operators |
+| [storage](storage.md) | Keeping confirmed writes, and detecting their loss |
+| [publication](publication.md) | Signing headers and storing transcripts |
+| [backfill](backfill.md) | Fetching missed transcripts |
+| [performance](performance.md) | Finding the bottleneck of a round |
+
+## Cryptography and formats
+
+| Entry | Subject |
+|---|---|
+| [group-and-ciphertext](group-and-ciphertext.md) | The choice of the group and the ciphertext |
+| [projected-shuffle](projected-shuffle.md) | Proving shuffles on two columns |
+| [threshold-decryption](threshold-decryption.md) | Making, proving and combining decryption shares |
+| [key-generation](key-generation.md) | The ceremony |
+| [kernel](kernel.md), [kernel-avx2](kernel-avx2.md) | Arithmetic with AVX-512 and with AVX2 |
+| [formats](formats.md) | The encodings of receipts, headers and transcripts |
+| [second-verifier](second-verifier.md) | A verifier written from the specification alone |
+
+## Clients, auditors and deployment
+
+| Entry | Subject |
+|---|---|
+| [client](client.md) | The Go client, the commands and the load generator |
+| [public-api](public-api.md) | Which Go names are public |
+| [wallet-clients](wallet-clients.md) | The TypeScript client and the example wallet |
+| [typescript-backend](typescript-backend.md) | 3,000 submissions a second from Node.js |
+| [expiry-and-refunds](expiry-and-refunds.md) | When a refund is safe, and how amounts are proved |
+| [payout-loop](payout-loop.md) | Paying or refunding each withdrawal once |
+| [verified-outputs](verified-outputs.md) | Checking proofs before printing outputs |
+| [streamed-verification](streamed-verification.md) | Verifying a transcript while it downloads |
+| [monitor](monitor.md) | An auditor that keeps state between runs |
+| [explorer](explorer.md) | The explorer's verdicts and times |
+| [api-limits](api-limits.md) | Sharing the public API among clients |
+| [deployment](deployment.md) | Backups, proxies and releases |
+| [manual-readability](manual-readability.md) | Sentences of the manual that needed a second reading |
+
+## Testing
+
+| Entry | Subject |
+|---|---|
+| [simulation](simulation.md) | Testing with malicious operators |
+| [resource-model](resource-model.md) | Link rates and CPU time in the simulation |
+| [slowest-round-search](slowest-round-search.md) | Searching for the faults that delay a round most |
+| [removal-experiment](removal-experiment.md) | Whether a test fails when each safety rule is removed |
+| [promise-check](promise-check.md) | Checking the promises with independent code |
+
+## Reviews
+
+| Entry | Question |
+|---|---|
+| [cryptography-review](cryptography-review.md) | Does the cryptographic code match the specification? |
+| [mix-argument-review](mix-argument-review.md) | Does the security argument for the mix hold? |
+| [integrity-review](integrity-review.md) | Can a wrong output pass a verifier? |
+| [privacy-review](privacy-review.md) | Can four operators trace a row? |
+| [savings-review](savings-review.md) | Do the optimizations of release 0.3.0 weaken the gate? |
+| [assumptions-review](assumptions-review.md) | Do the state machines' assumptions hold? |
+| [operations-review](operations-review.md) | Can a procedure of the manual halt a network or lose data? |
+| [wallet-review](wallet-review.md), [payout-review](payout-review.md) | Can a wallet pay twice, or both pay and refund? |
+| [structure-review](structure-review.md) | Do the code, the commands and the manual agree? |
+
+## Replaced designs
+
+| Entry | Design | Replaced by |
+|---|---|---|
+| [serial-cascade](serial-cascade.md) | The scheduler of release 0.1.0 | [cascade](cascade.md) |
+| [cascade](cascade.md) | The scheduler of release 0.2.0 | [wait-budgets](wait-budgets.md), for its timeouts |
+| [minimum-round-size](minimum-round-size.md) | Holding submissions back for the next round, in release 0.2.0 | [on-time-rounds](on-time-rounds.md) |
+| [shuffle-proof](shuffle-proof.md) | The proof of transcript format 1 | [projected-shuffle](projected-shuffle.md) |
+| [hashed-chunk-transfer](hashed-chunk-transfer.md) | The file transfer of release 0.1.0 | [bulk-transfer](bulk-transfer.md) |
+| [performance-0.1](performance-0.1.md) | The bottlenecks of release 0.1.0 | [performance](performance.md) |
+
+## Goal numbers
+
+Entries name the performance goals by number. Unless stated otherwise, a goal concerns a round of 60,000 submissions on the
+[reference cluster](../docs/performance.md#method).
+
+| Goal | What is measured |
+|---|---|
+| G1 | The time from the cutoff to publication, with nine shuffles |
+| G2 | The same time when operators are down, slow or fail during the round |
+| G3 | The time and memory for millions of submissions |
+| G4 | The time to a receipt at 3,000 submissions a second |
+| G5 | The time to a receipt when the busiest operator fails |
+| G6 | The time to a receipt at 30,000 submissions a second |
+| G7 | The time to verify a transcript |
+| G8 | G1 with all nine operators on one 8-core machine |
+| G9 | One operator's CPU time and received bytes in G1 |
+| G10 | G1 with slower CPUs, slower links or more operators |
