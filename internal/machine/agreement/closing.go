@@ -115,7 +115,7 @@ func (i *instance) awaitClosingTips() (hasEnded, isComplete bool) {
 			i.missingTips[peer] = i.missingTips[peer][1:]
 		}
 		// In each of these cases, this operator and peer are not both honest, intact and timely.
-		isExempt := i.abstainers[peer] || i.host.IsSilent(peer) || i.host.IsSilentTo(peer)
+		isExempt := i.isAbstaining(peer) || i.host.IsSilent(peer) || i.host.IsSilentTo(peer)
 		if len(i.missingTips[peer]) > 0 {
 			isComplete = false
 			if !isExempt {

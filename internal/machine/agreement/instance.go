@@ -32,6 +32,7 @@ type instance struct {
 	requests     []*Request
 	inView       machine.OperatorSet // The operators that have sent their lock in this view.
 	abstainers   []bool
+	updateTimes  []time.Duration // When each peer's latest update arrived.
 
 	isActive     bool // The round is closed and in the window.
 	isSealed     bool // This process has signed or restored its seal.
@@ -76,6 +77,7 @@ func newInstance(m *Machine, round uint64) *instance {
 		earlyCommits: commitTally{protocol.TypeEarlyCommit, m.env.OperatorCount(), make([]*Commit, size)},
 		requests:     make([]*Request, size),
 		abstainers:   make([]bool, size),
+		updateTimes:  make([]time.Duration, size),
 	}
 }
 
@@ -111,7 +113,13 @@ func (i *instance) getLeader(view uint64) int {
 
 // isAvailable reports whether operator can be expected to seal and to propose.
 func (i *instance) isAvailable(operator int) bool {
-	return !i.abstainers[operator] && !i.host.IsSuspected(operator)
+	return !i.isAbstaining(operator) && !i.host.IsSuspected(operator)
+}
+
+// isAbstaining reports whether peer has recently said that it may not sign. It repeats that while
+// the round is active. An older update can precede the round, and its correction can have been lost.
+func (i *instance) isAbstaining(peer int) bool {
+	return i.abstainers[peer] && i.env.Uptime < i.updateTimes[peer]+i.env.GetSilenceTimeout()
 }
 
 // isWaitingOutside reports whether an available peer is absent from operators.

@@ -18,7 +18,7 @@ func (i *instance) receive(sender int, update *Update) {
 	if len(update.Seals) > maxSealsPerUpdate || len(state.Proposals) > 2 {
 		return
 	}
-	i.abstainers[sender] = update.IsAbstaining
+	i.abstainers[sender], i.updateTimes[sender] = update.IsAbstaining, i.env.Uptime
 	for index := range update.Seals {
 		i.receiveSeal(&update.Seals[index])
 	}

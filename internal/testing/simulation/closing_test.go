@@ -7,6 +7,7 @@ import (
 	"petrel.example/petrel/internal/machine"
 	"petrel.example/petrel/internal/machine/agreement"
 	"petrel.example/petrel/internal/machine/intake"
+	"petrel.example/petrel/internal/machine/recovery"
 	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/protocol"
 )
@@ -239,4 +240,55 @@ func (w *world) skipTo(deadline time.Duration) {
 	w.runUntil(deadline-time.Second, nil)
 	w.startNodes()
 	w.runUntil(deadline, nil)
+}
+
+// Operator 9 is recovering when it answers the queries of its restarted peers, and a liar has
+// made it track round 2. The update that it sends on resuming is lost, long before that round opens.
+func TestEarlierAbstentionDoesNotEndWaitForClosingTips(t *testing.T) {
+	w, peers := startScenario(t, 1, setLongBatchTimeout), newSet(1, 2, 7, 8)
+	w.filterLink = func(_, recipient int, message machine.Message) bool {
+		_, isReply := message.(recovery.Reply)
+		return !isReply || recipient != 9
+	}
+	w.applyToNodes(peers|newSet(9), (*node).crash)
+	w.applyToNodes(peers|newSet(9), (*node).start)
+	w.coalition.deliver(w.getNode(3), newSet(9), 0, agreement.Close{Round: 2})
+	w.runFor(time.Second)
+	w.filterLink = func(sender, _ int, message machine.Message) bool {
+		_, isUpdate := message.(agreement.Update)
+		return !isUpdate || sender != 9
+	}
+	w.runFor(time.Second)
+	w.filterLink = nil
+
+	w.runUntil(w.getCutoff(2)-delta, nil)
+	w.omitSeals(2, newSet(9))
+	w.updateLinks(newSet(9), peers, func(l *link) { l.delay = delta / 2 })
+	private := w.coalition.deliverBatch(w.getNode(9), w.newSubmissionIDs(2, 1))
+	w.withholdBatch(private, 3*time.Second)
+	w.expectRound(private.ids[0], 2)
+}
+
+func TestLongestMaliciousViewsMeetDecisionBound(t *testing.T) {
+	w := startScenario(t, 1, setDefaultTimeouts)
+	w.skipTo(w.getCutoff(1) - 5*time.Second)
+	w.coalition.members, w.timely = firstLeaders, allOperators&^firstLeaders
+	w.coalition.strategy = strategy{isSilent: true, closingTactics: closingTactics{namesMissingBatchTo: allOperators, completesClosesOf: allOperators}}
+	w.observeEvent = func(n *node, event machine.Event) {
+		if event.Name == "sealed" && !n.isMalicious() {
+			w.coalition.leaderTactics = []leaderTactic{conflictBeforeCommit}
+		}
+	}
+	// A leader that does not confirm its view is replaced sooner.
+	w.filterLink = func(sender, recipient int, message machine.Message) bool {
+		if update, isUpdate := message.(agreement.Update); isUpdate && firstLeaders.Contains(recipient) {
+			w.coalition.deliver(w.getNode(recipient), newSet(sender), 0, agreement.Update{State: agreement.State{Round: 1, View: update.State.View}})
+		}
+		return true
+	}
+	latency := w.measureDecision(1, 1)
+	t.Logf("decided %v after cutoff", latency)
+	bound := w.network.BatchTimeout() + 33*w.network.MaxMessageDelay + 8*time.Second
+	w.expect(latency <= bound, "decided %v after cutoff, expected at most %v", latency, bound)
+	w.expectPublicationWithin(w.timely, 1, publicationDeadline)
 }
