@@ -1,6 +1,7 @@
 package agreement
 
 import (
+	"slices"
 	"time"
 
 	"petrel.example/petrel/internal/roundrecord"
@@ -9,6 +10,10 @@ import (
 
 // viewTimeoutMargin is the part of the view timeout that is left for fetching batches.
 const viewTimeoutMargin = 2 * time.Second
+
+// maxUsualTipCount is the number of tips that a voter requests at once. Only malicious
+// operators can make a seal longer, and its batches may then take more than a view to fetch.
+const maxUsualTipCount = 256
 
 // advance takes each protocol step whose conditions hold, then stores and sends the result.
 func (i *instance) advance() {
@@ -91,9 +96,9 @@ func (i *instance) propose() {
 	i.env.RecordEvent(i.Round, "proposed", i.env.Self)
 }
 
-// chooseValue returns the digest of the locked value or, without a lock, of all
-// seals whose batches are held. In a round without closes, whose seals differ, it waits up to
-// Δ/4 for seals beyond a quorum.
+// chooseValue returns the digest of the locked value or, without a lock, of the seals whose
+// batches are held. It omits the long ones that a quorum does not need. It waits up to Δ/4 for
+// more seals if a long one remains, or in a round without closes, whose seals differ.
 func (i *instance) chooseValue() (protocol.Hash, bool) {
 	if i.Lock != nil {
 		return i.Lock.Proposal.Digest, i.values[i.Lock.Proposal.Digest] != nil
@@ -106,7 +111,7 @@ func (i *instance) chooseValue() (protocol.Hash, bool) {
 			i.heldSealers.Add(operator)
 		}
 	}
-	if i.heldSealers.Len() < i.env.Quorum() || !i.usesCloses() && i.isWaitingOutside(i.heldSealers) && i.env.Uptime < i.sealQuorumAt+i.delta/4 {
+	if i.heldSealers.Len() < i.env.Quorum() {
 		return protocol.Hash{}, false
 	}
 	var seals []roundrecord.Seal
@@ -114,6 +119,14 @@ func (i *instance) chooseValue() (protocol.Hash, bool) {
 		if i.heldSealers.Contains(operator) {
 			seals = append(seals, *seal)
 		}
+	}
+	slices.SortStableFunc(seals, func(a, b roundrecord.Seal) int { return len(b.Tips) - len(a.Tips) })
+	for len(seals) > i.env.Quorum() && len(seals[0].Tips) > maxUsualTipCount {
+		seals = seals[1:]
+	}
+	needsMoreSeals := !i.usesCloses() || len(seals[0].Tips) > maxUsualTipCount
+	if needsMoreSeals && i.isWaitingOutside(i.heldSealers) && i.env.Uptime < i.sealQuorumAt+i.delta/4 {
+		return protocol.Hash{}, false
 	}
 	proposed := roundrecord.NewValue(seals)
 	digest := proposed.Digest()

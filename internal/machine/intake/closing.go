@@ -55,6 +55,16 @@ func (m *Machine) isAwaitingClosingTips() bool {
 	return m.progress.ClosedRound == m.env.GetDecidedRound()+1 && m.sealedRound < m.progress.ClosedRound
 }
 
+// mayDisplaceClosingTips reports whether peer has named the batch of pending only in a seal or
+// proposal, while its closing tips may be missing. Such a batch can be excess, which is not
+// stored before this operator's seal, so the request would be repeated until the batch timeout.
+func (m *Machine) mayDisplaceClosingTips(pending *fetch, peer int) bool {
+	account, round := getGossipAccount(peer), m.progress.ClosedRound
+	hasFetches := func(label uint64) bool { return m.labels[label] != nil && m.labels[label].fetchCounts[account] > 0 }
+	return m.isAwaitingClosingTips() && !m.isAbstaining && !pending.isCertified && !slices.Contains(pending.accounts, account) &&
+		(hasFetches(round-1) || hasFetches(round))
+}
+
 // AdoptClosingTips endorses or fetches the closing tips of peer, within the quotas of its
 // gossip. It returns those that are not held yet.
 func (m *Machine) AdoptClosingTips(peer int, tips []roundrecord.Tip) (missing []roundrecord.Tip) {
@@ -64,8 +74,8 @@ func (m *Machine) AdoptClosingTips(peer int, tips []roundrecord.Tip) (missing []
 			continue
 		}
 		missing = append(missing, tip)
-		if pending := m.fetchTip(getGossipAccount(peer), tip, fetchDelay); pending != nil && !pending.isClosing {
-			pending.isClosing, pending.unansweredCount = true, 0
+		if pending := m.fetchTip(getGossipAccount(peer), tip, fetchDelay); pending != nil {
+			pending.raisePriority(closingPriority)
 			pending.deferralDeadline = min(pending.deferralDeadline, m.env.Uptime+maxClosingDeferral)
 		}
 	}

@@ -13,8 +13,7 @@ import (
 )
 
 const (
-	maxGossipInterval     = 500 * time.Millisecond
-	maxCongestionInterval = 3 * time.Second
+	maxGossipInterval = 500 * time.Millisecond
 
 	// A tip travels on the control stream and often overtakes its batch. So a fetch
 	// starts after fetchDelay, and while sources are still pushing batches of the
@@ -37,9 +36,9 @@ const (
 
 	// maxStoredHashes limits FetchRequest.Stored. Omitting one only lengthens the reply.
 	maxStoredHashes = 128
-	// maxFetchesPerAccount bounds, for each label, the requests that a peer causes by
+	// MaxFetchesPerAccount bounds, for each label, the requests that a peer causes by
 	// naming tips that do not exist.
-	maxFetchesPerAccount = 256
+	MaxFetchesPerAccount = 256
 
 	never = time.Duration(math.MaxInt64)
 )
@@ -53,8 +52,7 @@ type fetch struct {
 	accounts []int
 	// isCertified says that the batch is under a certified or decided value.
 	isCertified bool
-	// isClosing says that it is under closing tips, and so must arrive within the batch timeout.
-	isClosing bool
+	priority    fetchPriority
 
 	dueTime          time.Duration
 	deferralDeadline time.Duration
@@ -74,7 +72,17 @@ func getWeight(header protocol.BatchHeader) int { return header.Count + batchWei
 // storage quota of holder. The caller repeats the call until tips are held.
 func (m *Machine) Fetch(holder int, tips []roundrecord.Tip) {
 	for _, tip := range tips {
-		m.fetchTip(holder, tip, fetchDelay)
+		isRoundWaiting := max(tip.Label, m.progress.PublishedRound+1) <= m.progress.ClosedRound
+		if pending := m.fetchTip(holder, tip, fetchDelay); pending != nil && isRoundWaiting {
+			pending.raisePriority(agreementPriority)
+		}
+	}
+}
+
+// raisePriority also ends the backoff that a peer has caused by naming the batch early.
+func (f *fetch) raisePriority(priority fetchPriority) {
+	if priority > f.priority {
+		f.priority, f.unansweredCount = priority, 0
 	}
 }
 
@@ -92,7 +100,7 @@ func (m *Machine) fetchTip(account int, tip roundrecord.Tip, delay time.Duration
 	}
 	label := m.getOrCreateLabel(tip.Label)
 	missing, isFound := label.findMissing(tip.Hash)
-	if !isFound || label.fetchCounts[account] >= maxFetchesPerAccount {
+	if !isFound || label.fetchCounts[account] >= MaxFetchesPerAccount {
 		return nil
 	}
 	pending := label.fetches[missing]
@@ -151,13 +159,12 @@ func (m *Machine) advanceRange(label *labelState, pending *fetch, stored *batch,
 		return
 	}
 	pending.dueTime += time.Duration(getWeight(stored.Batch.Header)) * timeoutPerWeight
-	for arrived := stored; arrived != nil && pending.remainingWeight > 0; arrived = label.batches[arrived.Batch.Header.Parent] {
+	isComplete := false
+	for arrived := stored; arrived != nil && !isComplete; arrived = label.batches[arrived.Batch.Header.Parent] {
 		pending.remainingWeight -= getWeight(arrived.Batch.Header)
-		if arrived.isHeld || arrived != stored && !pending.isRangeContiguous() {
-			pending.remainingWeight = 0 // The reply ends here.
-		}
+		isComplete = pending.remainingWeight <= 0 || arrived.isHeld || arrived != stored && !pending.isRangeContiguous()
 	}
-	if pending.remainingWeight > 0 {
+	if !isComplete {
 		return
 	}
 	supplier := pending.lastRecipient
@@ -165,15 +172,14 @@ func (m *Machine) advanceRange(label *labelState, pending *fetch, stored *batch,
 		supplier = sender
 	}
 	pending.replyDurations[supplier] = m.env.Uptime - pending.requestTime
-	if pending.isClosing {
-		m.nextClosingTimes[supplier], m.nextClosingTimes[pending.lastRecipient] = 0, 0
-	}
+	m.creditReply(pending, supplier, rangeWeight-pending.remainingWeight)
+	pending.remainingWeight = 0
 }
 
 // inheritRequest continues the fetch of a descendant as f.
 func (f *fetch) inheritRequest(finished *fetch) {
-	if finished.isClosing {
-		f.isClosing, f.dueTime, f.unansweredCount = true, 0, 0
+	if finished.priority != backgroundPriority {
+		f.priority, f.dueTime, f.unansweredCount = max(f.priority, finished.priority), 0, 0
 	}
 	f.lastRecipient = finished.lastRecipient
 	maps.Copy(f.replyDurations, finished.replyDurations)
@@ -219,8 +225,10 @@ func (m *Machine) sendDueFetches() {
 }
 
 // isRangeContiguous reports whether a reply includes stored batches that are not held. The source
-// of a lane under closing tips could otherwise push every other batch, and so shorten each reply to one.
-func (f *fetch) isRangeContiguous() bool { return f.isClosing && f.deferralDeadline == 0 }
+// of a lane that a round waits for could otherwise push every other batch, and so shorten each reply to one.
+func (f *fetch) isRangeContiguous() bool {
+	return f.priority != backgroundPriority && f.deferralDeadline == 0
+}
 
 // listRangeEnds returns FetchRequest.Stored for the fetch of hash. An operator that
 // lags hears many tips of one lane, and each reply would repeat their common
@@ -254,38 +262,31 @@ func (m *Machine) sendFetchRequest(pending *fetch, request FetchRequest) {
 	if canAskAnyPeer {
 		candidateCount = m.env.OperatorCount()
 	}
-	nextTimes := &m.nextRequestTimes
-	if pending.isClosing {
-		nextTimes = &m.nextClosingTimes
-	}
+	limits := &m.requestLimits[pending.priority]
 	recipient, resumeTime := 0, m.congestionEndTime
 	for offset := range m.env.OperatorCount() {
 		switch peer := (pending.lastRecipient+offset)%m.env.OperatorCount() + 1; {
 		case peer == m.env.Self || !pending.holders.Contains(peer) && !canAskAnyPeer:
-		case m.env.Uptime < min(m.congestionEndTime, nextTimes[peer]):
-			resumeTime = min(resumeTime, nextTimes[peer])
+		case m.mayDisplaceClosingTips(pending, peer):
+		case m.isLimitActive(&limits[peer]) && limits[peer].credit == 0:
+			resumeTime = min(resumeTime, limits[peer].nextTime)
 		case recipient == 0 || pending.replyDurations[peer] < pending.replyDurations[recipient]:
 			recipient = peer
 		}
 	}
 	if recipient == 0 {
-		if !pending.isClosing {
+		if pending.priority == backgroundPriority {
 			pending.dueTime = resumeTime
 		}
 		return
 	}
 	m.env.Send(recipient, request)
-	pending.lastRecipient, nextTimes[recipient] = recipient, m.env.Uptime+m.getCongestionInterval()
+	m.chargeRequest(&limits[recipient])
+	pending.lastRecipient = recipient
 	pending.requestTime, pending.replyDurations[recipient] = m.env.Uptime, never
 	pending.dueTime = m.env.Uptime + fetchTimeout<<min(pending.unansweredCount/candidateCount, maxTimeoutDoublings)
 	pending.unansweredCount++
 	pending.remainingWeight = rangeWeight
-}
-
-// getCongestionInterval returns how long duplicates count as congestion, and the
-// time between two requests to one peer while they do.
-func (m *Machine) getCongestionInterval() time.Duration {
-	return min(maxCongestionInterval, m.env.Network.RoundDuration/16)
 }
 
 func (m *Machine) handleFetchRequest(sender int, request FetchRequest) {

@@ -55,3 +55,29 @@ func TestDuplicatesLimitRequestsToEachPeer(t *testing.T) {
 		}
 	}
 }
+
+// Peer 3 lists tips of the seal of peer 2 as its closing tips. They exceed a quota, so no reply is stored.
+func TestSealTipsDoNotDisplaceClosingTipsOfSamePeer(t *testing.T) {
+	network := testnet.New(3)
+	closing := New(&machine.Env{Self: 1, Network: network.Network, Keys: network.GetKeys(1),
+		Configuration: protocol.NewConfiguration(network.Network), ConfiguredLabel: 3})
+	var excessTips []roundrecord.Tip
+	for index := range byte(32) {
+		excessTips = append(excessTips, roundrecord.Tip{Label: 1, Hash: protocol.Hash{1, index}})
+	}
+	ackedTip := roundrecord.Tip{Label: 1, Hash: protocol.Hash{2}}
+	closing.Close(1)
+	closing.Fetch(2, excessTips)
+	closing.AdoptClosingTips(3, excessTips)
+	closing.AdoptClosingTips(2, []roundrecord.Tip{ackedTip})
+	for ; closing.env.Uptime < network.BatchTimeout()/2; closing.env.Uptime += fetchDelay {
+		closing.HandleResult(DuplicatesReceived{})
+		closing.Tick()
+		for _, envelope := range closing.env.TakeEffects().Messages {
+			if request, isRequest := envelope.Message.(FetchRequest); isRequest && request.Tip == ackedTip {
+				return
+			}
+		}
+	}
+	t.Errorf("no request for the closing tip of peer 2 in %v", closing.env.Uptime)
+}

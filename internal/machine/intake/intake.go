@@ -44,10 +44,7 @@ type Machine struct {
 	nextAckRequestTime time.Duration
 	nextFetchTime      time.Duration
 	congestionEndTime  time.Duration
-	nextRequestTimes   [protocol.MaxOperatorCount + 1]time.Duration // By peer, during congestion.
-	// nextClosingTimes is nextRequestTimes for closing tips. Malicious operators can cause
-	// duplicates at will, so here a complete reply permits the next request.
-	nextClosingTimes [protocol.MaxOperatorCount + 1]time.Duration
+	requestLimits      [fetchPriorityCount][protocol.MaxOperatorCount + 1]requestLimit
 }
 
 // New returns a machine without batches.

@@ -169,8 +169,8 @@ func TestUnknownTipsCostBoundedState(t *testing.T) {
 		n.Fetch(2, newUnknownTips(label, roundrecord.MaxSealTips))
 		n.HandleMessage(2, TipGossip{newUnknownTips(label, roundrecord.MaxSealTips)})
 	}
-	if len(n.labels) != 1 || len(n.labels[1].fetches) > 2*maxFetchesPerAccount {
-		t.Errorf("%d labels and %d fetches, expected 1 and at most %d", len(n.labels), len(n.labels[1].fetches), 2*maxFetchesPerAccount)
+	if len(n.labels) != 1 || len(n.labels[1].fetches) > 2*MaxFetchesPerAccount {
+		t.Errorf("%d labels and %d fetches, expected 1 and at most %d", len(n.labels), len(n.labels[1].fetches), 2*MaxFetchesPerAccount)
 	}
 }
 

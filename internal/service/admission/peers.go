@@ -21,7 +21,7 @@ const (
 	maxUnsyncedSize = 32 << 20
 
 	maxQueuedBroadcasts = 4096
-	maxQueuedReplies    = 32
+	maxQueuedReplies    = intake.MaxFetchesPerAccount
 	duplicateReportSize = 1 << 20
 )
 

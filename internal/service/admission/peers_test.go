@@ -32,3 +32,19 @@ func TestBatchesDoNotQueueUpBehindASlowDisk(t *testing.T) {
 	}
 	c.waitUntil("all batches are delivered", func() bool { return deliveredCount.Load() == int64(frameCount) })
 }
+
+// A peer requests each missing tip separately, and repeats a dropped request only after seconds.
+func TestBurstOfFetchRequestsIsAnswered(t *testing.T) {
+	c := newCluster(t, 3)
+	holder, isQueued := c.getNode(1), make(chan struct{})
+	var sentCount atomic.Int64
+	holder.config.SendFrame = func(int, []byte, bool) {
+		<-isQueued
+		sentCount.Add(1)
+	}
+	for range intake.MaxFetchesPerAccount {
+		holder.Start(intake.SendBatches{Recipient: 2, Frame: []byte{1}})
+	}
+	close(isQueued)
+	c.waitUntil("a reply to each request", func() bool { return sentCount.Load() == intake.MaxFetchesPerAccount })
+}
