@@ -80,6 +80,7 @@ code of its time, so the [manual](../README.md#documentation) takes precedence. 
 | [integrity-review](integrity-review.md) | Can a wrong output pass a verifier? |
 | [privacy-review](privacy-review.md) | Can four operators trace a row? |
 | [savings-review](savings-review.md) | Do the optimizations of release 0.3.0 weaken the gate? |
+| [on-time-review](on-time-review.md) | Can a submission with a receipt before the cutoff miss its round? |
 | [assumptions-review](assumptions-review.md) | Do the state machines' assumptions hold? |
 | [operations-review](operations-review.md) | Can a procedure of the manual halt a network or lose data? |
 | [wallet-review](wallet-review.md), [payout-review](payout-review.md) | Can a wallet pay twice, or both pay and refund? |

@@ -103,3 +103,18 @@ A limit on the distinct IDs that each operator acks bounds receipts by 9/5 of it
 so nobody would get a receipt while all 1,800 were published. An entry now keeps at most `max_round_size / 2n` in transit, and the
 rest of a request waits. In 40 runs of that burst, on eight threads and on two, it gave 220 to 277 receipts. An entry that receives no
 batches for a long time, but does receive acks, can still add a whole `max_round_size`.
+
+## The largest flood in release 0.3.0
+
+[The security page](../docs/security.md#floods-by-malicious-operators) gives the results of this calculation.
+
+- Quotas bound what malicious operators can make a peer store. One quota is `max_round_size` submissions. Four that collude can fill 202
+  over the five labels that are stored at once, and put 144 into one round. Part of that allowance doubles for each 180 s that a round stays
+  undecided. With the default limit, such a flood took 1.9 GiB of memory in the largest batches. In the smallest it needs about 3.3 GiB,
+  extrapolated from a quarter of the size. `BenchmarkFlood` in `internal/testing/floodtest` measures this without the cascade.
+- Before it seals, an operator needs at most 16 quotas of a label from its honest peers, one for each pair of an honest peer and a malicious source.
+  With the default limit that is 1.6 GB. By calculation it takes 13 s at 1 Gbit/s, or 26 s if the malicious operators take half of the link.
+  If they also send duplicates, an operator requests replies of over 2 MB from each peer one at a time, which adds up to 200 round trips for a label.
+  A higher `max_round_size`, a slower link, long round trips or rounds under four minutes use up the margin, and a flood can then exceed the batch timeout.
+- The largest flood uses nearly all of P4's 180 s, by the same extrapolation: a round's 144 quotas are 14 GB. All 202 need up to 60 GB of disk
+  while that round's transcript is written.
