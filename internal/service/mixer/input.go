@@ -46,7 +46,7 @@ func (r *round) openInput(job cascade.OpenInput) work {
 				output.inputSum.Store(sum)
 			}
 		})
-		r.workers.Go(func() { r.completeReserve(r.ctx, job.Output.RowCount) })
+		r.startAtLowPriority(r.ctx, func() { r.completeReserve(r.ctx, job.Output.RowCount) })
 		decodeTime := elgamal.ColumnCount * estimateDecodeTime(sample, job.Output.RowCount)
 		done, err = r.finishFiles(ctx, output)
 		done.DecodeTime = decodeTime

@@ -50,7 +50,7 @@ func (m *Mixer) startPrecompute(rowCount int) {
 	ctx, cancel := context.WithCancel(parallel.WithNiceness(m.ctx, backgroundNiceness))
 	m.cancelPrecompute = cancel
 	// These calls fail only when cancelled, and the round then does what is left.
-	m.workers.Go(func() {
+	m.startAtLowPriority(ctx, func() {
 		m.pool.Grow(ctx, rowCount)
 		m.reserveFiles(ctx, rowCount)
 		switch {
@@ -62,6 +62,16 @@ func (m *Mixer) startPrecompute(rowCount int) {
 		case hasLastListCache(rowCount):
 			blockpool.Reserve(ctx, rowCount*lastListReserveRowSize/2) // completeReserve adds the rest.
 		}
+	})
+}
+
+// startAtLowPriority runs task on a background thread, unless ctx is done.
+func (m *Mixer) startAtLowPriority(ctx context.Context, task func()) {
+	m.workers.Go(func() {
+		parallel.For(parallel.WithNiceness(ctx, backgroundNiceness), 1, func(int, int) error {
+			task()
+			return nil
+		})
 	})
 }
 

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"petrel.example/petrel/internal/machine/cascade"
-	"petrel.example/petrel/internal/platform/parallel"
 	"petrel.example/petrel/protocol"
 )
 
@@ -34,6 +33,5 @@ func (m *Mixer) reserveFiles(ctx context.Context, rowCount int) {
 		}
 	}
 	diskSizes = append(diskSizes, int64(rowCount)*protocol.PayloadSize, int64(rowCount)*protocol.SubmissionSize)
-	// parallel.For applies the niceness of ctx. After an error, the round takes the faults itself.
-	parallel.For(ctx, 1, func(int, int) error { return m.Files.Reserve(ctx, diskSizes, memorySize) })
+	m.Files.Reserve(ctx, diskSizes, memorySize) // After an error, the round takes the faults itself.
 }
