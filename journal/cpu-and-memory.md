@@ -58,12 +58,12 @@ share of the profile above, before and after.
 
 | Change | Effect |
 |---|---|
-| Blocks and sum buffers reserved before the cutoff, slices combined 64 rows at a time, and reserved files | Page clearing 2.3 → 0.6 core-seconds. The first two alone: 1.6. |
+| Blocks and sum buffers reserved before the cutoff, slices combined 64 rows at a time, and reserved files | Page clearing 2.3 → 0.6 core-seconds. With only the blocks and the 64 rows: 1.6. |
 | The hint for the first list | Eight fewer decodings and sums a row: about 0.8 core-seconds, from the costs of those steps. Intake pays as much, at low priority. |
 | The verifier takes its own two projections from the prover | Decoding 77.8 → 66.4 µs a row in `BenchmarkCascade` (median of five, on a host that is four times as slow) |
 | The prover hashes the consumed column `A` | One square root and one fixed-base product a row, 0.9% of the profile |
 | Combining without share proofs | 6.1% → 3.0% |
-| Unrolled gathers and scatters, and bucket conflicts found once for all columns | `BenchmarkSums`, median of 31 alternating runs: public 1,532 → 1,377 ns a term, secret 1,810 → 1,721. With AVX2: 2,629 → 2,568 and 3,340 → 3,421. The two were not separable on a busy machine. |
+| Unrolled gathers and scatters, and bucket conflicts found once for all columns | `BenchmarkSums`, median of 31 alternating runs: public 1,532 → 1,377 ns a term, secret 1,810 → 1,721. With AVX2: 2,629 → 2,568 and 3,340 → 3,421. Their separate gains were lost in the noise. |
 | Issuer signatures on the vector kernel | `BenchmarkBatchSizes`, 100 signatures: 17.5 → 6.8 µs each; AVX2 20.3 → 6.7; portable unchanged |
 | The input list streamed from cached batches | At 2,000,000 rows it opens after 2.4 s in place of 4.7, and the first hop starts at 1.0 s |
 | Garbage limited to 256 MiB, and the smaller arrays above | 6.0 to 6.2 GiB at 2,000,000 rows, in place of 8.0 |
@@ -89,7 +89,7 @@ The input list is not kept sorted during intake. Sorting 2,000,000 IDs and hashi
 | Rows sorted by bucket, with one table for all cores | 1,550 ns a term against 1,260. Gathering was 38%: the cores of a virtual machine need not share a cache. | 512c696 |
 | The same, with each core sorting its own 8,192 rows | 1,150 against 1,240 in the benchmark, and a tie in operators. Huge pages, touching the next records early and other segment sizes gained nothing. | 6a4d3d2, removed in 61ca8b1 |
 | Operand conversions shared by an addition's last four products, and a squaring loop inside the kernel | 4% fewer vector operations. Decoding 580 → 582 ns and key products 3,143 → 3,182, in 21 alternating runs. | cfa632e, removed in 4ffb628 |
-| Gathering the input list in two short loops | 177 → 168 ns a point. Page-table walks are the likely limit. Kept, since it is no longer. | 215af1e |
+| Gathering the input list in two short loops | 177 → 168 ns a point. Page-table walks are the likely limit. Kept, since the code is no longer than before. | 215af1e |
 
 Only counted: eight columns in the lanes for the last list and the check rows (1.6%), combs with five teeth (0.6%), and not decoding one's own share
 and plaintexts (0.7%). Nothing else of a proof can precede the weights, because its first challenge binds both projections.
