@@ -21,8 +21,9 @@ type download struct {
 
 // supply says where the bytes of a file came from.
 type supply struct {
-	sources machine.OperatorSet
-	hash    protocol.Hash // The signed hash at the time of the first request.
+	sources  machine.OperatorSet
+	hash     protocol.Hash // The signed hash at the time of the first request.
+	hasBytes bool
 }
 
 func (s supply) classify(signedHash protocol.Hash) sources.Supply {
@@ -82,6 +83,10 @@ func (l *downloader) planFetches(peers []int) (hasDroppedFile bool) {
 			l.selector.ObserveMismatch(d.file, request, state.supply.classify(d.hash))
 			l.work.dropFile(d.file)
 			hasDroppedFile = true
+		} else if d.hash.IsZero() && state.supply.hasBytes && l.work.taskByKey[taskKey{kind: fetchTask, file: d.file}].isRejected() {
+			// The source has probably replaced the file, and a resumed download would mix two versions.
+			l.work.dropFile(d.file)
+			hasDroppedFile = true
 		}
 		l.planFetch(state, request)
 	}
@@ -118,6 +123,7 @@ func (l *downloader) planFetch(state *fileState, request sources.Request) {
 
 func (l *downloader) observeProgress(progress Progress) {
 	if t := l.work.findTask(progress.Task); t != nil {
+		l.work.openFile(t.key.file).supply.hasBytes = true
 		l.selector.ObserveProgress(t.key.file, float64(progress.HeldSize)/float64(progress.Size))
 	}
 }

@@ -32,8 +32,8 @@ func (r *round) planPublication(sender *stage, receiver int) bool {
 
 // awaitList reports whether the list of s is held. Its origin is in dispute with opponent.
 func (r *round) awaitList(s *stage, origin, opponent int) bool {
-	// Liars could claim a more urgent offer later, and starve the proofs with it.
-	r.work.offerFile(s.getFile(ListFile), UrgencyPlaintext, r.attempt.predecessors...)
+	// The other operators share what all offers leave. Liars could save up offers to them, and starve honest transfers later.
+	r.work.offerFile(s.getFile(ListFile), UrgencyProof, opponent)
 	return r.awaitFile(download{file: s.getFile(ListFile), hash: s.OutputList, origin: origin, relay: r.findRelay(origin, opponent)})
 }
 

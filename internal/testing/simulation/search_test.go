@@ -52,7 +52,7 @@ func (f finding) getScore() float64 {
 	return score
 }
 
-// searchSeed starts from a drawn plan or from start, if that is of family. It keeps each of stepCount variations that is slower.
+// searchSeed starts from a drawn plan or from start, if that is of family. It keeps each of stepCount variations that is not better.
 func searchSeed(family family, seed uint64, stepCount int, start plan) finding {
 	p := planner{&world{random: rand.New(rand.NewPCG(seed, 1)), nodes: newWorld(seed).nodes}, plan{Family: family.name, Seed: seed, RoundCount: 1}}
 	if family.draw(&p); start.Family == family.name {
@@ -64,7 +64,7 @@ func searchSeed(family family, seed uint64, stepCount int, start plan) finding {
 		for range drawItem(p.world, 1, 1, 2, 3) {
 			p.varyPlan()
 		}
-		if varied := evaluatePlan(p.plan); varied.getScore() > worst.getScore() {
+		if varied := evaluatePlan(p.plan); varied.getScore() >= worst.getScore() {
 			worst = varied
 		}
 	}

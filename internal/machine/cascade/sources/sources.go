@@ -63,8 +63,10 @@ type download struct {
 	Request
 	isRequested bool // Since the last Prune.
 	isWrong     bool
-	due         start   // Of the schedule of the whole file.
-	fraction    float64 // Of the file that is held.
+	// hasOriginFailed is set once the origin has been replaced for its delay with this file, or has served any wrong file.
+	hasOriginFailed bool
+	due             start   // Of the schedule of the whole file.
+	fraction        float64 // Of the file that is held.
 
 	source       int
 	assigned     start // Of the source's schedule.
@@ -150,11 +152,23 @@ func (s *Selector[File]) ChooseSource(file File, request Request) int {
 		return 0
 	}
 	best := slices.MinFunc(candidates, func(a, b int) int { return cmp.Compare(s.getRank(a), s.getRank(b)) })
+	// Other sources alone can make a file late, so its origin is blamed only after a turn of its own.
+	isOriginsTurn := !d.hasOriginFailed && d.source != d.Origin && slices.Contains(candidates, d.Origin) && d.isDue() && s.isBehind(d, d.due, d.IsBroadcast)
+	if isOriginsTurn && d.IsBroadcast && (d.source == 0 || !d.usesRelay() && s.isSourceBehind(d)) {
+		d.source, d.assigned = d.Origin, start{s.now, d.fraction}
+	}
 	// If all sources are slow, the factor 2 lengthens their turns until one suffices.
-	if !slices.Contains(candidates, d.source) || s.isSourceBehind(d) && s.delays[d.source] >= 2*s.getRank(best)+s.timing.Stall {
+	if !slices.Contains(candidates, d.source) || s.isSourceBehind(d) && s.delays[d.source] >= 2*s.getRank(best)+s.timing.Stall && !s.isOriginBusy(d) {
+		d.hasOriginFailed = d.hasOriginFailed || d.source == d.Origin
 		d.source, d.assigned = best, start{s.now, d.fraction}
 	}
 	return d.source
+}
+
+// isOriginBusy reports whether a list arrives from its origin at half the rate of a broadcast or more.
+// An honest origin can be that slow while it sends more urgent files too.
+func (s *Selector[File]) isOriginBusy(d *download) bool {
+	return d.source == d.Origin && d.IsList && d.IsBroadcast && s.now < d.assigned.time+time.Duration((d.fraction-d.assigned.fraction)*2*float64(s.timing.ListBroadcast))
 }
 
 // getRank is 0 for all peers that have not failed, and otherwise their delay.
@@ -173,8 +187,10 @@ func (s *Selector[File]) updateDownload(file File, request Request) *download {
 	}
 	if d.Hash != request.Hash || d.Origin != request.Origin {
 		d.due, d.assigned, d.isWrong = start{time: s.now}, start{time: s.now}, false
+		d.hasOriginFailed, d.brokenSource = false, 0
 	}
 	d.Request, d.isRequested = request, true
+	d.hasOriginFailed = d.hasOriginFailed || s.delays[d.Origin] >= wrongContentDelay
 	return d
 }
 
@@ -242,7 +258,7 @@ func (s *Selector[File]) GetState(file File, hash protocol.Hash, origin int) Sta
 		return Pending
 	case d.isWrong:
 		return Wrong
-	case d.source == origin && s.isSourceBehind(d), s.GetFailedPeers().Contains(origin) && s.isBehind(d, d.due, d.IsBroadcast):
+	case d.source == origin && s.isSourceBehind(d), (d.hasOriginFailed || s.unreachable.Contains(origin)) && s.isBehind(d, d.due, d.IsBroadcast):
 		return Overdue
 	}
 	return Pending

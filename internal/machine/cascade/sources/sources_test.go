@@ -127,3 +127,42 @@ func TestOriginHasTimeToSendEveryCopyOfAList(t *testing.T) {
 		t.Errorf("state %d, expected %d", state, Pending)
 	}
 }
+
+func TestOriginIsOverdueOnlyAfterItsTurnWithThatFile(t *testing.T) {
+	f, request := newFixture(), signedRequest
+	f.fetchFor(testTiming.Transfer, "earlier", request, 0)
+	request.IsBroadcast, request.Holders = true, []int{3, 4, 5, 6}
+	// The holders use up the file's time. The origin has failed before, and is asked only then.
+	expectSources(t, f.fetchFor(testTiming.Queue+testTiming.Transfer, "list", request, 0), 3, 4, 5, 2)
+	if state := f.GetState("list", request.Hash, 2); state != Pending {
+		t.Errorf("state %d at the start of the origin's turn, expected Pending", state)
+	}
+	chosen := f.fetchFor(testTiming.Queue+testTiming.Transfer/2, "list", request, 0)
+	if state := f.GetState("list", request.Hash, 2); state != Overdue || chosen[len(chosen)-1] == 2 {
+		t.Errorf("state %d with sources %v, expected Overdue although the origin was replaced", state, chosen)
+	}
+}
+
+func TestBusyOriginOfAListIsKept(t *testing.T) {
+	request := signedRequest
+	request.IsBroadcast, request.IsList = true, true
+	broadcastRate := 1 / testTiming.ListBroadcast.Seconds()
+	expectSources(t, newFixture().fetchFor(testTiming.ListBroadcast, "list", request, 0.6*broadcastRate), 2)
+	expectSources(t, newFixture().fetchFor(3*time.Second, "list", request, 0.4*broadcastRate), 2, 3)
+}
+
+func TestOriginOfWrongBytesGetsNoTurnBeforeASlowHolder(t *testing.T) {
+	f, request := newFixture(), Request{Hash: protocol.Hash{1}, Origin: 2, Holders: []int{3}, IsBroadcast: true}
+	f.fetchFor(timeStep, "list", request, 0)
+	f.ObserveMismatch("list", request, AfterSignature)
+	expectSources(t, f.fetchFor(10*time.Second, "list", request, 0.01), 0, 3)
+}
+
+func TestErrorBeforeTheSignatureIsForgotten(t *testing.T) {
+	f := newFixture()
+	f.fetchFor(timeStep, "list", Request{Origin: 2}, 0)
+	f.ObserveError("list", Request{Origin: 2})
+	if f.fetchFor(testTiming.Transfer/4, "list", signedRequest, 0); f.GetState("list", signedRequest.Hash, 2) != Pending {
+		t.Error("the file is overdue before its schedule has begun")
+	}
+}
