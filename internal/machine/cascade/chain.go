@@ -162,6 +162,8 @@ func ListSlices(rowCount, shufflerCount int) []roundrecord.Slice {
 	return rows
 }
 
+func (s *slice) getCombiner() int { return s.chain.order[s.index] }
+
 func (s *slice) getFile(kind FileKind, operator int) File {
 	return File{Kind: kind, RowCount: s.End - s.Start, Scope: s.chain.id, Operator: operator, Slice: s.index}
 }

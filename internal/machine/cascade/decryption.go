@@ -46,8 +46,8 @@ func newDecryption(shared *components, c *chain) *decryption {
 // slowest verifier. That reveals nothing: those peers serve their shares to every operator.
 func (d *decryption) planBeforeGate() {
 	for _, s := range d.slices {
-		if d.getCombiner(s) != d.env.Self {
-			d.downloads.requestFromProducer(s.getFile(PlaintextFile, d.getCombiner(s)))
+		if s.getCombiner() != d.env.Self {
+			d.downloads.requestFromProducer(s.getFile(PlaintextFile, s.getCombiner()))
 			continue
 		}
 		if d.selectSharers(s) != 0 {
@@ -119,7 +119,7 @@ func (d *decryption) planSlice(s *sliceRun) (File, []roundrecord.CheckShare) {
 			return roundrecord.NewBadCheckShareEvidence(d.chain.listStages(), share)
 		})
 	}
-	combiner, own := d.getCombiner(s), s.getFile(PlaintextFile, d.env.Self)
+	combiner, own := s.getCombiner(), s.getFile(PlaintextFile, d.env.Self)
 	if combiner != d.env.Self && !d.work.isHeld(own) {
 		received := s.getFile(PlaintextFile, combiner)
 		d.downloads.requestFromProducer(received)
@@ -151,16 +151,14 @@ func (d *decryption) planSlice(s *sliceRun) (File, []roundrecord.CheckShare) {
 	return own, shares
 }
 
-func (d *decryption) getCombiner(s *sliceRun) int {
-	return d.defaultSharers.getCombiner(d.chain.order, s.index)
-}
-
-// isCombiningForPeers reports whether a slice of this operator lacks only computation.
+// isCombiningForPeers reports whether this operator's own slice lacks only computation.
 func (d *decryption) isCombiningForPeers() bool {
-	return slices.ContainsFunc(d.work.tasks, func(t *task) bool {
-		return t.key.kind == combineTask && t.state == taskRunning && t.key.file.Scope == d.chain.id && d.getCombiner(d.slices[t.key.file.Slice]) == d.env.Self &&
-			!slices.ContainsFunc(t.inputs, func(file File) bool { return !d.work.isHeld(file) })
-	})
+	index := slices.Index(d.chain.order[:len(d.slices)], d.env.Self)
+	if index < 0 {
+		return false
+	}
+	t := d.work.taskByKey[taskKey{kind: combineTask, file: d.slices[index].getFile(PlaintextFile, d.env.Self)}]
+	return t != nil && t.state == taskRunning && !slices.ContainsFunc(t.inputs, func(file File) bool { return !d.work.isHeld(file) })
 }
 
 // planCheck answers the check row of a held plaintext file, and verifies a quorum of

@@ -91,7 +91,7 @@ func (r *testRun) receiveCheckShares(targets []*slice, plaintexts protocol.Hash)
 	for _, s := range targets {
 		share := roundrecord.CheckShare{Round: testRound, Chain: s.chain.id, Slice: s.Slice, Plaintexts: plaintexts, Data: make([]byte, decrypt.CheckShareSize)}
 		if plaintexts.IsZero() {
-			share.Plaintexts = getTestHash(PlaintextFile, s.chain.order[s.index])
+			share.Plaintexts = getTestHash(PlaintextFile, s.getCombiner())
 		}
 		for _, share.Operator = range []int{2, 3, 4, 5} {
 			share.Signature = machinetest.Sign(share.Operator, share.Statement())

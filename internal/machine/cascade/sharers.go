@@ -20,7 +20,6 @@ const (
 type sharerChoice struct {
 	quorum            int
 	reporters, exempt machine.OperatorSet
-	ranking           []int // The reporters, slowest first.
 }
 
 // newSharerChoice exempts at most a third of the operators.
@@ -32,36 +31,19 @@ func newSharerChoice(env *machine.Env, speeds []Speed) sharerChoice {
 			choice.exempt.Add(operator)
 		}
 	}
-	choice.ranking = ranking
 	return choice
-}
-
-// getExempt returns the exempt ones of shufflers. Release 0.2.0 reports no speed, and exempts nobody.
-func (c sharerChoice) getExempt(shufflers machine.OperatorSet) machine.OperatorSet {
-	if (shufflers&^c.exempt).Len() < c.quorum || shufflers&^c.reporters != 0 {
-		return 0
-	}
-	return shufflers & c.exempt
-}
-
-// getCombiner returns the shuffler at index. The fastest operator replaces the slowest, and so on.
-func (c sharerChoice) getCombiner(order []int, index int) int {
-	if shufflers := newOperatorSet(order...); c.getExempt(shufflers).Contains(order[index]) {
-		if substitute := c.ranking[len(c.ranking)-1-slices.Index(c.ranking, order[index])]; shufflers.Contains(substitute) {
-			return substitute
-		}
-	}
-	return order[index]
 }
 
 // listSharers returns the combiner of the slice at index and the shufflers just before it, without the exempt ones.
 func (c sharerChoice) listSharers(order []int, index int) (sharers machine.OperatorSet) {
-	exempt, count := c.getExempt(newOperatorSet(order...)), c.quorum
-	if exempt == 0 {
-		count += spareSharerCount
+	shufflers := newOperatorSet(order...)
+	eligible, count := shufflers&^c.exempt, c.quorum
+	// Release 0.2.0 reports no speed, and exempts nobody.
+	if eligible == shufflers || eligible.Len() < count || shufflers&^c.reporters != 0 {
+		eligible, count = shufflers, c.quorum+spareSharerCount
 	}
 	for distance := 0; distance < len(order) && sharers.Len() < count; distance++ {
-		if operator := order[(index-distance+len(order))%len(order)]; !exempt.Contains(operator) {
+		if operator := order[(index-distance+len(order))%len(order)]; eligible.Contains(operator) {
 			sharers.Add(operator)
 		}
 	}

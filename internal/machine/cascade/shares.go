@@ -32,7 +32,7 @@ func (d *decryption) planRequestedShares(list GatedList) {
 func (d *decryption) planRequestedShare(s *sliceRun) {
 	file, recipients := s.getFile(ShareFile, d.env.Self), d.statuses.listRequesters(ShareRequest{d.chain.id, s.index})
 	if d.defaultSharers.listSharers(d.chain.order, s.index).Contains(d.env.Self) {
-		recipients = append(recipients, d.getCombiner(s))
+		recipients = append(recipients, s.getCombiner())
 	}
 	for _, recipient := range recipients {
 		d.work.offerFile(file, UrgencyShare, recipient)
@@ -96,10 +96,10 @@ func (d *decryption) planCombination(s *sliceRun, output File) {
 		d.work.planTask(key, func(t *task) Job {
 			list := d.chain.getFile(ListFile)
 			t.inputs, t.outputs = append(slices.Clone(shares), list), []File{output}
-			if d.getCombiner(s) == d.env.Self {
+			if s.getCombiner() == d.env.Self {
 				d.work.offerFile(output, UrgencyPlaintext, listRosterRing(d.env, d.number)...)
 			}
-			s.hasSkippedProofs = d.getCombiner(s) == d.env.Self && !s.isInDoubt && s.sharers&d.invalidSharers == 0
+			s.hasSkippedProofs = s.getCombiner() == d.env.Self && !s.isInDoubt && s.sharers&d.invalidSharers == 0
 			return CombineSlice{Task: t.Task, Last: d.chain.Stage, List: list, Slice: s.Slice, Shares: shares, Output: output, SkipsProofs: s.hasSkippedProofs}
 		})
 	}
