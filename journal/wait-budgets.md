@@ -48,6 +48,7 @@ Two stages or proofs for one slot cause an accusation, but no stored evidence: a
 | The search | Liars that fetched padding and served none halved the measured rate, and so doubled the step: 51 s. | The previous rate stays if their shares can explain the difference. |
 | The search | Liars corrupted the relayed last list, so its honest origin sent eight copies in each attempt. We had allowed for five, and it was excluded. | An origin has the time for all copies. |
 | The search | Liars claimed old disputed lists during the proofs, so honest sources fell behind. A receiver then left one in mid-transfer, and was excluded. | Disputed lists have the lowest urgency, and only a source that is behind is replaced. |
+| The search | After one corrupt list, each later shuffler resumed its predecessor's replaced list, and had to fetch it twice. | A partial file is deleted if its transfer breaks before it is signed. |
 | Nine operators on one machine | The allowance for a proof followed the operator's own proof one tick late, so all peers were charged 2 to 4.5 s, and one was left out. | A wait is charged by its largest excess, and not at all while five operators are late. |
 | Nine operators on two cores, 10,000 rows | Four operators accused a healthy one that had paused for 0.83 s. A fifth would have excluded it. | The shorter silence starts at 30,000 rows, and is at least two shuffles of the median machine. |
 | A tenth of the processor, on nine machines | The first round took 19.7 s, and later ones 3.2 s. The slow operator was 8 s behind in intake and was not accused at the start. Our reading: the first samples were sized by the few rows so far. | Samples have a fixed size, and an unfinished one is reported. |

@@ -179,3 +179,14 @@ func TestProofAfterAnExclusionRevivesNoChain(t *testing.T) {
 		t.Error("a deleted file of the abandoned chain is fetched again")
 	}
 }
+
+func TestBrokenUnsignedListIsShuffledAgainFromItsStart(t *testing.T) {
+	r := newOpenedRound(3)
+	fetch, key := r.work.openFile(r.attempt.lists[1]).writer, taskKey{kind: shuffleTask, file: r.attempt.lists[2]}
+	first := r.work.taskByKey[key]
+	r.fixture.HandleResult(Progress{fetch.Task, 9, 10})
+	r.fixture.HandleResult(Rejected{Task: fetch.Task})
+	if r.runFor(statusInterval); r.work.taskByKey[key] == first || r.getSource(r.attempt.lists[1]) != 2 {
+		t.Error("the shuffle and the download of the partial list were not started again")
+	}
+}
