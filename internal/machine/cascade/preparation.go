@@ -7,7 +7,7 @@ import (
 
 const (
 	// Below minProbedRowCount, no slow link or processor delays a round much. Above
-	// maxProbedRowCount, intake is too busy before the cutoff for a fair probe of the links.
+	// maxProbedRowCount, intake is too busy before the cutoff for a fair measurement.
 	minProbedRowCount = 8192
 	maxProbedRowCount = 200_000
 
@@ -58,7 +58,7 @@ func (c *Cascade) prepareCutoff() {
 	}
 	isSlow := c.stragglers.hasSlowProcessor(c.env.Self, max(rowCount, maxProbedRowCount))
 	c.stragglers.reportRunningMeasurement()
-	if takeStep(&p.measuredRound, speedLead, minSpeedLead, isSlow || p.rowCount > maxProbedRowCount && c.findActiveRound() == nil) {
+	if takeStep(&p.measuredRound, speedLead, minSpeedLead, isSlow) {
 		c.stragglers.startMeasurement()
 	}
 	hasSlowDownlink := c.stragglers.hasSlowDownlink(c.env.Self, rowCount)
