@@ -55,3 +55,33 @@ Two stages or proofs for one slot cause an accusation, but no stored evidence: a
 | A freeze on nine machines | The restart sent the list over cold connections, in 1.2 s. | The warm-up covers the links that one exclusion would use. |
 
 We had also guessed that a list may take twice its time at the probed rate. `TestStressSlowLiars` then took 42.5 s, and with 1.5 times it takes 36.9 s.
+
+## Results
+
+These are rounds of 60,000 rows on nine machines in three regions, in seconds from the cutoff. Each row is one run of the build of that moment.
+
+| Fault | Seconds |
+|---|---|
+| One operator runs a tenth of the time, four rounds | 3.3, 3.2, 2.9, 3.2 |
+| The first shuffler freezes 1.15 to 1.35 s after the cutoff, before its proof is out | 5.4, 4.7, 4.6, 4.6 |
+| Four freeze in turn, each as the first shuffler | 8.8 |
+
+The 5.4 s was a network's first round, before the probes had their full size. It was not measured again.
+
+## Savings in the schedule
+
+Builds alternated on the same machines, for five or six rounds each. Rounds varied by 0.5 s, so only the phases support a conclusion.
+
+| Change | Median before and after | Verdict |
+|---|---|---|
+| Combining before the own gate opens (673044d) | 3.70, 3.62; from the gate to the last slice 1.15, 1.03 | Kept |
+| Verifying shares only in doubt (7b8eea0) | 3.62, 3.58; that phase 1.03, 0.97 | Kept. One false check share makes a combiner verify after all. |
+| Answering a check row from the announced hash (7ed62e1) | 3.58, 3.78; from the last slice to its check 0.06, 0.07 | No gain measured. Kept, since it takes one message delay off the path when the check row is quick. |
+| Requesting all columns A at once (101b48a, removed in 8a616ef) | 3.03, 3.18; last stage at 1.26, 1.51 | Lost. A sender's priorities do not protect the receiver's link. |
+| No shares from the slowest third (eaff13b) | 3.39, 3.19; last proof at 2.48, 2.22 | Kept |
+| Nothing beside the own proof (741d2c5) | 3.19, 3.17; last proof at 2.22, 2.00 | Kept, because it shortens the time in which a crash spoils the attempt |
+| The fastest combine the slices of the slowest (153b0c1, removed again) | 3.17, 3.21 | Lost. At 2,000,000 rows, sending two slices took 10 s. |
+
+At 40,000 submissions a second, two fast entries measured as slow, and slower machines made their shares. So processors are not measured above
+200,000 rows. Encrypted shares before the gate were not built: a trace leaves them about 0.17 s, and they add a second way out for share data.
+Slices of unequal size were not built either, because release 0.2.0 drops records for any other tiling.
