@@ -14,8 +14,8 @@ are model-labelled, and include some clear sentences that changed together with 
 | Page | Marked sentences |
 |---|---|
 | `docs/operations.md` | 175 |
-| `docs/architecture.md` | 74 |
-| `docs/security.md` | 66 |
+| `docs/architecture.md` | 75 |
+| `docs/security.md` | 72 |
 | `docs/cli.md` | 54 |
 | `CHANGELOG.md` | 40 |
 | `docs/http-api.md` | 39 |
@@ -28,7 +28,7 @@ are model-labelled, and include some clear sentences that changed together with 
 | `docs/integration.md` | 4 |
 | `docs/explorer.md` | 1 |
 | `docs/spec-shuffle.md`, `docs/spec-format-1.md` | 0 |
-| All | 519 |
+| All | 526 |
 
 Only the changelog's section for 0.3.0 was marked, and `docs/performance.md` was left out. The descriptions in `docs/openapi.yaml` were read after some of the code.
 In the specification, a sentence was not marked if only its mathematics was hard.
@@ -37,11 +37,11 @@ Each passage was given one kind of problem:
 
 | Kind | Sentences | Example |
 |---|---|---|
-| Several facts in one sentence, or a missing step of the reasoning | 233 | "Four replaced at once are then five faults, and rounds stop." |
-| A missing subject or an ambiguous pronoun | 95 | "It signs a seal over its own and those that its peers named." |
+| Several facts in one sentence, or a missing step of the reasoning | 237 | "Four replaced at once are then five faults, and rounds stop." |
+| A missing subject or an ambiguous pronoun | 97 | "It signs a seal over its own and those that its peers named." |
 | An undefined term | 62 | "The new rule starts three labels later." |
 | A fragment, often in a table cell | 90 | "8 KiB, then 431; within 5 s" |
-| Outdated, doubled, or belonging in the journal | 39 | "They are published after the second cutoff." |
+| Outdated, doubled, or belonging in the journal | 40 | "They are published after the second cutoff." |
 
 The guides for wallets, auditors and the explorer had just been rewritten, and needed few changes.
 
