@@ -61,7 +61,9 @@ In a demo on an overloaded machine, one operator received 407 MB of frames for 3
 hears a different tip of the same lane from each peer, and each fetch returned everything down to its stored tip. A first
 request now ends where another fetch starts, and a test counts each batch sent once. The demo was not measured again.
 
-## The tail at high rates is not explained
+## The tail at high rates
+
+[receipt-latency.md](receipt-latency.md) has the causes, which were found after this section was written.
 
 On nine machines in three regions, before these changes, 3,000 single submissions a second had a p99 of 329 ms and a
 maximum of 1.2 s. After them, and with mixing on threads of lower priority, a steady 3,000 a second had a p99 of 236 ms.
@@ -76,6 +78,8 @@ causes are plausible and neither is confirmed: precomputation for the shuffle ho
 data stream's TCP window must grow when the rate steps up from zero.
 
 ## Overload
+
+[overload.md](overload.md) has the limits on delay.
 
 Queues are bounded for each client address and served by deficit round robin. Single submissions have their own queue, so
 a flood of batches through a shared proxy does not delay them. Exact copies and known invalid bytes are answered from a
