@@ -8,6 +8,8 @@ code of its time, so the [manual](../README.md#documentation) takes precedence. 
 | Entry | Subject |
 |---|---|
 | [intake](intake.md) | Accepting submissions, and building the input set |
+| [overload](overload.md) | Refusing submissions when unready or overloaded |
+| [receipt-latency](receipt-latency.md) | The slowest times to a receipt |
 | [on-time-rounds](on-time-rounds.md) | Publishing every submission with a receipt before the cutoff in that round |
 | [markers](markers.md) | Changing the rules of a running network |
 | [flood-quotas](flood-quotas.md) | What malicious operators can make a peer store |
