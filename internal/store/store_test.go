@@ -201,18 +201,23 @@ func FuzzCheckIdentity(f *testing.F) {
 	})
 }
 
-func TestVersion1OpensIntactAndIsRaised(t *testing.T) {
+func TestEarlierVersionsOpenIntactAndAreRaised(t *testing.T) {
+	checkVersionIsRaised(t, 1) // Release 0.1.0.
+	checkVersionIsRaised(t, 2) // Release 0.2.0.
+}
+
+func checkVersionIsRaised(t *testing.T, version uint32) {
 	directory := t.TempDir()
 	requireNoError(t, Create(directory))
 	path := filepath.Join(directory, identityName)
-	identity, err := computeIdentity(path, 1)
+	identity, err := computeIdentity(path, version)
 	requireNoError(t, errors.Join(err, os.WriteFile(path, identity, 0)))
 	for range 2 {
 		store, err := Open(directory, Options{})
 		requireNoError(t, err)
 		requireNoError(t, store.Close())
-		if recorded, _ := os.ReadFile(path); store.GetLoss() != LossNone || recorded[3] != FormatVersion {
-			t.Errorf("loss %q and identity %x, expected no loss and version %d", store.GetLoss(), recorded, FormatVersion)
+		if recorded, _ := os.ReadFile(path); store.GetLoss() != LossNone || recorded[3] != FormatVersion || FormatVersion <= version {
+			t.Errorf("loss %q and identity %x, expected no loss and version %d, above %d", store.GetLoss(), recorded, FormatVersion, version)
 		}
 	}
 }

@@ -118,6 +118,24 @@ func TestOutputProjectionIsThatOfTheSentList(t *testing.T) {
 	}
 }
 
+// Column A of the input projection is the consumed one, so the error reaches the proof and not the projection.
+func TestCorruptedPadOfColumnAInvalidatesItsStage(t *testing.T) {
+	const rowCount = 9
+	c := runCascade(t, drawList(rowCount), 1)
+	for position := 2; position <= 3; position++ {
+		shuffler := newShuffler(t, newFullPool(t, rowCount), rowCount)
+		if position == 2 {
+			*shuffler.GetPoint(3, 0) = *group.CompactIdentity
+		}
+		c.shufflers, c.lists = append(c.shufflers, shuffler), append(c.lists, shuffleList(shuffler, c.lists[position-1]))
+	}
+	stages := c.proveStages()
+	if stages[1].Output != projectList(newChain(c.lists), c.lists[2]) {
+		t.Error("the output projection is not that of the sent list")
+	}
+	requireBlame(t, verifyStages(newVerifier(c.lists), stages), 2, nil)
+}
+
 func TestEveryProofHasFreshRandomness(t *testing.T) {
 	const rowCount = 30
 	c := runCascade(t, drawList(rowCount), 2)

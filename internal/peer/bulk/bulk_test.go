@@ -142,6 +142,20 @@ func TestMalformedRequestsAreRefused(t *testing.T) {
 	}
 }
 
+func FuzzParseRange(f *testing.F) {
+	const size = 100
+	for _, bounds := range [][2]int{{0, size}, {-1, size}, {0, size + 1}, {2, 1}} {
+		f.Add(fmt.Sprintf(queryFormat+"&%s=%d", bounds[0], "a", endParameter, bounds[1]))
+	}
+	f.Fuzz(func(t *testing.T, query string) {
+		request := httptest.NewRequest(http.MethodGet, "/", nil)
+		request.URL.RawQuery = query
+		if part, isValid := parseRange(request, size); isValid && (part.Start < 0 || part.Start > part.End || part.End > size) {
+			t.Errorf("query %q gives the range %+v, expected one inside %d bytes", query, part, size)
+		}
+	})
+}
+
 func TestDeletedFileIsStillExported(t *testing.T) {
 	store, data, path := newStore(t), drawBytes(100), filepath.Join(t.TempDir(), "copy")
 	file := store.Open(testName, 100)
