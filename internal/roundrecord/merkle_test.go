@@ -49,7 +49,7 @@ func TestSortOutputsMatchesPlainSort(t *testing.T) {
 			// Zero prefixes of every length give ties in the sort keys, and equal payloads.
 			clear(payloads[i][:i%(protocol.PayloadSize+1)])
 		}
-		outputs, root := roundrecord.SortOutputs(payloads)
+		outputs, root := testnet.SortOutputs(payloads)
 		reference := testonly.New(rfc6962.DefaultHasher)
 		var expected []byte
 		for _, payload := range cryptotest.SortPayloads(payloads) {
@@ -67,7 +67,7 @@ func BenchmarkSortOutputs(b *testing.B) {
 		b.Run(strconv.Itoa(count), func(b *testing.B) {
 			payloads := testnet.GeneratePayloads(count)
 			for b.Loop() {
-				roundrecord.SortOutputs(payloads)
+				testnet.SortOutputs(payloads)
 			}
 		})
 	}

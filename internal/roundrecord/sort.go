@@ -13,13 +13,6 @@ import (
 	"petrel.example/petrel/protocol"
 )
 
-// SortOutputs is WriteOutputs for payloads and a result in memory.
-func SortOutputs(payloads []protocol.Payload) (outputs []byte, root protocol.Hash) {
-	file := bytes.NewBuffer(make([]byte, 0, len(payloads)*protocol.PayloadSize))
-	root, _ = WriteOutputs(file, len(payloads), func(index int) *protocol.Payload { return &payloads[index] }) // A Buffer returns no error.
-	return file.Bytes(), root
-}
-
 // outputsPerWrite gives writes of 4 MiB.
 const outputsPerWrite = 1 << 14
 

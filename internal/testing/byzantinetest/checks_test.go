@@ -37,7 +37,7 @@ func (c *cluster) expectOutputs(round uint64, payloads []protocol.Payload) *veri
 	c.requireNoError(err)
 	report.Report, err = verify.Transcript(c.Context(), c.network.Network, os.DirFS(directory))
 	c.requireNoError(err)
-	if _, root := roundrecord.SortOutputs(payloads); report.Header.OutputRoot != root {
+	if _, root := testnet.SortOutputs(payloads); report.Header.OutputRoot != root {
 		c.Fatalf("the %d outputs of round %d are not the %d expected payloads", report.Header.InputCount, round, len(payloads))
 	}
 	for _, index := range c.honest {

@@ -76,6 +76,13 @@ func (t *Transcript) SetSlices(decrypted []roundrecord.DecryptedSlice) {
 			payloads = append(payloads, elgamal.ExtractPayload(row))
 		}
 	}
-	outputs, _ := roundrecord.SortOutputs(payloads)
+	outputs, _ := SortOutputs(payloads)
 	t.SetOutputs(outputs)
+}
+
+// SortOutputs is roundrecord.WriteOutputs for payloads and a result in memory.
+func SortOutputs(payloads []protocol.Payload) (outputs []byte, root protocol.Hash) {
+	file := bytes.NewBuffer(make([]byte, 0, len(payloads)*protocol.PayloadSize))
+	root, _ = roundrecord.WriteOutputs(file, len(payloads), func(index int) *protocol.Payload { return &payloads[index] }) // A Buffer returns no error.
+	return file.Bytes(), root
 }
