@@ -165,3 +165,21 @@ These runs were at commit 69a8fd6: the tests of the changed package, the scenari
 
 At first, three removals failed nothing: abstention in the replica, the decision as a close, and asking the fastest holder. The first two got their scenarios, and the
 fetch scenario a second case. Thirteen rules fail only a unit test, which checks the rule and not the harm. The seeds reach five.
+
+### The transition and the verifier
+
+The [test review](test-review.md) found these rules missing above. They were removed just before commit 3670656, and only the tests that concern each were run.
+
+| Removed | Failing test |
+|---|---|
+| An ack waits for the cover of its target | `intake.TestAcksWaitForDistinctIDs` |
+| That cover is the greater minimum of both labels | `simulation.TestListReachesMinimumOfItsLabelAcrossChange` |
+| No target after the final round | `intake.TestFinalRoundEndsAcks` |
+| The rules need both markers | `protocol.TestOnTimeRulesStartThreeLabelsAfterBothMarkers` |
+| The first new round takes the previous decision's tips; below the minimum, it publishes the old label alone | `verify.TestActivationVectors` |
+| The verifier stops at an unknown marker | `verify.TestLaterReleaseVectors` |
+| Previous inputs ascend | `verify.TestTranscriptVectors` |
+| The data version exceeds that of 0.2.0 | `store.TestEarlierVersionsOpenIntactAndAreRaised`, extended for this |
+| The transport refuses a peer below the required version | `transport.TestRequiredVersionRefusesEarlierRelease` |
+
+Only `TestRollingUpgradeUnderLoad` checks that an operator requires that version after the marker. It needs a 0.2.0 binary, so CI skips it.
