@@ -173,11 +173,15 @@ func (n *network) submitPayload() (id protocol.SubmissionID, publishedRound uint
 		SubmissionID   protocol.SubmissionID `json:"submission_id"`
 		PublishedRound uint64                `json:"published_round"`
 	}
-	// A busy machine can miss a short label. Like a wallet, retry only after an expiry proof.
+	// A busy machine can miss a short label. The submission then expires with a proof, or is
+	// published without a receipt. Only those two outcomes lead to another payload.
 	n.WaitUntil(func() error {
 		output, err := n.newCommand("petrel submit --random 1 --wait").Output()
 		if exit, isExit := errors.AsType[*exec.ExitError](err); isExit && !strings.Contains(string(exit.Stderr), "has a verified expiry proof") {
 			n.Fatalf("petrel submit: %v\n%s", err, exit.Stderr)
+		}
+		if err == nil && len(output) == 0 {
+			return errors.New("petrel submit printed no receipt")
 		}
 		n.writeFile("receipts.jsonl", string(output))
 		return err
