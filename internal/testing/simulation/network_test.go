@@ -20,8 +20,7 @@ type link struct {
 	lossPercent int // Also the percentage of duplicates.
 	blockCount  int
 
-	// maxRate, if positive, limits each transfer of the resource model, in bytes a second.
-	maxRate              float64
+	// These serve the resource model.
 	flowCount            int
 	nextActivityReportAt time.Duration
 }

@@ -161,9 +161,6 @@ func (p *process) receive(t transfer) {
 			elapsed += timeStep
 			limit = min(limit, p.getUploadFault(source.index, p.index, t.offeredFile).getLimit(elapsed))
 		}
-		if forward.maxRate > 0 {
-			return min(limit, f.fraction+forward.maxRate*timeStep.Seconds()/f.size)
-		}
 		return limit
 	}
 	var arrivalAt time.Duration
