@@ -65,8 +65,9 @@ type download struct {
 	isWrong     bool
 	// hasOriginFailed is set once the origin has been replaced for its delay with this file, or has served any wrong file.
 	hasOriginFailed bool
-	due             start   // Of the schedule of the whole file.
-	fraction        float64 // Of the file that is held.
+	stalledSources  machine.OperatorSet // Only for an optional file.
+	due             start               // Of the schedule of the whole file.
+	fraction        float64             // Of the file that is held.
 
 	source       int
 	assigned     start // Of the source's schedule.
@@ -151,6 +152,9 @@ func (s *Selector[File]) ChooseSource(file File, request Request) int {
 		d.source = 0
 		return 0
 	}
+	if d.IsOptional && !d.Hash.IsZero() {
+		candidates = s.skipStalledSources(d, candidates)
+	}
 	best := slices.MinFunc(candidates, func(a, b int) int { return cmp.Compare(s.getRank(a), s.getRank(b)) })
 	// Other sources alone can make a file late, so its origin is blamed only after a turn of its own.
 	isOriginsTurn := !d.hasOriginFailed && d.source != d.Origin && slices.Contains(candidates, d.Origin) && d.isDue() && s.isBehind(d, d.due, d.IsBroadcast)
@@ -163,6 +167,19 @@ func (s *Selector[File]) ChooseSource(file File, request Request) int {
 		d.source, d.assigned = best, start{s.now, d.fraction}
 	}
 	return d.source
+}
+
+// skipStalledSources removes the candidates that have fallen behind with the optional file of d,
+// unless all have. That adds nothing to their delays.
+func (s *Selector[File]) skipStalledSources(d *download, candidates []int) []int {
+	if d.source != 0 && s.isBehind(d, start{d.assigned.time + s.timing.Stall, d.assigned.fraction}, d.IsBroadcast) {
+		d.stalledSources.Add(d.source)
+	}
+	if remaining := slices.DeleteFunc(slices.Clone(candidates), d.stalledSources.Contains); len(remaining) > 0 {
+		return remaining
+	}
+	d.stalledSources, d.assigned = 0, start{s.now, d.fraction}
+	return candidates
 }
 
 // isOriginBusy reports whether a list arrives from its origin at half the rate of a broadcast or more.

@@ -166,3 +166,11 @@ func TestErrorBeforeTheSignatureIsForgotten(t *testing.T) {
 		t.Error("the file is overdue before its schedule has begun")
 	}
 }
+
+func TestStalledSourceOfAnOptionalFileIsReplacedWithoutBlame(t *testing.T) {
+	f, request := newFixture(), signedRequest
+	request.IsOptional = true
+	if expectSources(t, f.fetchFor(2*time.Second, "proof", request, 0), 2, 3, 4); f.GetFailedPeers() != 0 {
+		t.Errorf("failed peers %09b, expected none", f.GetFailedPeers())
+	}
+}
