@@ -20,8 +20,8 @@ one-way cut that took 12.0 s on real machines, and it could not express a slow l
 Each operator has an uplink, a downlink and a CPU. A flow is a transfer or a computation. In each step, the flows that can advance share their
 resources by max-min fairness. A file has an available fraction, so a shuffle follows its input, and a relay sends what it has received.
 
-- A transfer uses both links, and 12 ns of CPU a byte at each end. That figure is the kernel's part of a round of 2,000,000 rows, less what intake caused.
-- Priorities are strict at the sender only. The first version ordered the receiver's link too, which no operator can do.
+- A transfer uses both links, and 12 ns of CPU a byte at each end. That is an estimate. In a round of 2,000,000 rows, all kernel time came to 17 ns a byte.
+- Priorities are strict at the sender only. The first version ordered the receiver's link too, which no operator can do. Peers share a priority equally, however many requests they open.
 - The cost of each job comes from the benchmarks in `projected-shuffle.md` and `threshold-decryption.md`. Those of building and opening the input
   list, sorting and checking evidence are estimates.
 - A saturated link adds 40 ms. That is a guess, and was not varied.

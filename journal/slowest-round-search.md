@@ -20,7 +20,7 @@ round gets slower or loses a healthy shuffler. It then removes the faults that d
 
 ## Findings
 
-All are in the rebuilt scheduler of `wait-budgets.md`, or near it. `testdata/plans.jsonl` in the simulation has their plans. Times are seconds from the cutoff, in the model.
+All are in the rebuilt scheduler of `wait-budgets.md`, or near it. `testdata/plans.jsonl` in the simulation has most of their plans. Times are seconds from the cutoff, in the model.
 
 | | Faults | Before | Cause | After |
 |---|---|---|---|---|
@@ -32,3 +32,38 @@ All are in the rebuilt scheduler of `wait-budgets.md`, or near it. `testdata/pla
 | 6 | The leader freezes. | 5.4 | Peers that saw the exclusion 20 ms earlier deleted their files, and so counted as failed sources for the rest of the round. | 4.0 |
 | 7 | Liars certify a round with one honest operator, and deny the others their plaintexts. | 36, after the next fix | An operator that had published made no more shares. | 7.1 |
 | 8 | They then serve wrong outputs at 1 MiB in 1.9 s. | 120 | Catch-up limited each request, not the file. With the real code, four liars cost 93 s, and now cost 18 s. | 36 |
+| 9 | Liars fetch the probe's padding but serve none, flood peers with downloads, and withhold their lists. | 51 | Honest operators measured half of their link rate, which doubled every wait. | 37 |
+| 10 | Four fail in turn. | 11.3 | The fifth accuser alone held an old chain, and waited a whole budget. | 6.5 |
+| 11 | Lying relays corrupt the last list. | The honest last shuffler is excluded | Eight copies from the origin took longer than its allowance. | Nobody is |
+| 12 | Liars complain, and fetch the disputed lists later. | An honest receiver is excluded; 48 | Those offers starved honest proofs, and old delays made a receiver leave a transfer that was on schedule. | 23, and nobody is |
+| 13 | Seven variations of 11 and 12 | Honest operators are excluded; up to 58 | See the next section. | 13 to 29, and nobody is |
+| 14 | A liar withholds a proof from one operator, and the others publish that chain after a new attempt has begun. | 51 | The files of an earlier attempt were not timed, so their source was never replaced. | 19 |
+
+## Getting honest operators excluded
+
+An exclusion is rare, and until it happens it gives the search no direction. The family `framing-liars` therefore raises the largest charge between two honest
+operators. From drawn plans it found one exclusion in 120 searches. From the plans of findings 11 and 12, which had just been fixed, it found ten in 16. So start from old findings.
+
+The table has the changes in order, each on top of the earlier ones. A budget is about 3.9 s.
+
+| Change | Plans with an exclusion, of seven | Largest charge |
+|---|---|---|
+| None | 7 | 5.2 |
+| A partial file is dropped when its transfer breaks before the hash is signed. | 2 | 4.0 |
+| An origin is charged only after its own turn with that file. A busy origin is kept. The receiver of a disputed list gets it first. | 1 | 3.9 |
+| Everybody is offered the last list too, so that saved offers of disputed lists do not outrank it. | 0, but four of eight new searches found one | 3.4 |
+| Neither list is offered to everybody (chosen). | 0, and none of six new searches | 1.6, and 3.4 in those searches |
+
+## Our errors
+
+- The first version of the origin's turn returned to an origin that had served wrong bytes, again and again, and the round never finished. The search found that within 100 plans, before it was committed.
+- One exclusion came mostly from the model, which did not renew an offer when a file was replaced. The product does.
+- A round of 100 s came from a model of catch-up without timeouts. Reading the real timeouts led to finding 8.
+
+## Open
+
+**A slow honest operator can still be excluded from an attempt.** Liars send invalid shares and withhold plaintexts, so honest operators combine several slices each. One liar then
+gets itself excluded, and the proofs of the new attempt compete with that work. On a host that is 1.36 times slower, the proof took 5.3 s. The earlier chain, which had that operator's shuffle, was
+certified 0.1 s later, 9.3 s after the cutoff. Pausing the earlier chain while proving would cancel shares that peers are reading, so we left it.
+
+    {"Family":"mixing-liars","Seed":4155123116,"RoundCount":3,"Liars":"3478","Faults":[{"Kind":"accusePeers","Actors":"3478","Amount":10,"Round":1,"Start":-1000},{"Kind":"unequalCPUs","Actors":"123456789","Amount":1.358,"Round":1,"Start":-1000},{"Kind":"delayUploads","Actors":"3478","Peers":"1259","Subjects":["share","plaintexts"],"Amount":200,"Round":1,"Start":-1000},{"Kind":"repeatRecords","Actors":"4","Peers":"1","Amount":0.843,"Round":2,"Start":-0.081},{"Kind":"delayMessages","Actors":"4","Peers":"12569","Subjects":["cascade/records","cascade/status","release/confirmations","publish/endorsement","liveness/heartbeat"],"Amount":199.179,"Round":2,"Start":-0.202,"Duration":2.576},{"Kind":"cheat","Actors":"3478","Peers":"19","Subjects":["invalidShare"],"Round":1,"Start":-1000}]}
