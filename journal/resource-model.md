@@ -62,3 +62,6 @@ The model is nearly always too fast, because all its hosts are equal and a real 
 
 The model has no packet loss for transfers, no slow start, no disk, no memory limit, no CPU time for control messages, and no bytes for them.
 So it says nothing about floods of messages, or about 1% loss.
+
+The costs of jobs were not measured again after the arithmetic became faster. With the rebuilt scheduler, the model gives 2.8 s for 60,000 rows and 61 s for 2,000,000.
+Real hosts, of which the slowest were 1.5 times slower than the fastest, gave about 3.6 s and 74 to 80 s at that time.

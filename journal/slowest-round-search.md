@@ -60,7 +60,35 @@ The table has the changes in order, each on top of the earlier ones. A budget is
 - One exclusion came mostly from the model, which did not renew an offer when a file was replaced. The product does.
 - A round of 100 s came from a model of catch-up without timeouts. Reading the real timeouts led to finding 8.
 
+## The last search
+
+It ran on d7009a5 from seed 10000, and led to finding 14. We did not repeat it after that fix, but replayed `plans.jsonl`. Real rounds take longer than the model's.
+
+| Family | Plans × variations | Slowest from the cutoff | Limit | Searches that missed |
+|---|---|---|---|---|
+| `one-failure` | 96 × 10 | 4.9 | 5 | 0 |
+| `one-slow` | 48 × 2 | 2.9 | 5 | 0 |
+| `any-slowdown` | 48 × 2 | 11.3 | | 0 |
+| `four-in-turn` | 96 × 10 | 10.5 | 10 | 1 |
+| `large-round` | 24 × 1 | 162 | 150 | 1 |
+| `down-before` | 48 × 2 | 21.4 | 21.5 | 0 |
+| `evenly-slow` | 48 × 2 | 14.6 | | 0 |
+| `mixed-failures` | 48 × 2 | 19.0 | | 0 |
+| `mixing-liars` | 40 × 20 | 50.8 (finding 14) | 45 from the decision | 2, of which one is open |
+| `framing-liars` | 40 × 20 | 25.3 | 45 from the decision | 0 |
+| `liars` | 40 × 20 | 112, and 44.1 from the decision | 180, and 45 | 0 |
+
+A directed plan took 131 s: a missing batch, four leaders that propose unavailable batches, and finding 9. So these searches are too short to find the worst case by themselves.
+
 ## Open
+
+**Partial cuts after other failures miss two goals.** In the first plan below (10.0 s), a freeze is answered only after 5.9 s. Operator 7 had opened its gate, so we suspect
+that it withheld its accusation for a whole budget. We did not analyse the second plan (163 s).
+
+    {"Family":"four-in-turn","Seed":10093,"RoundCount":1,"Faults":[{"Kind":"freeze","Actors":"8","Round":1,"Phase":"released"},{"Kind":"cut","Actors":"3","Peers":"24569","Subjects":["outbound","inbound"],"Round":1,"Phase":"skipped","ExclusionCount":1},{"Kind":"freeze","Actors":"5","Round":1,"Phase":"skipped","ExclusionCount":2,"Start":0.087}]}
+    {"Family":"large-round","Seed":10008,"RoundCount":1,"RowCount":2000000,"Faults":[{"Kind":"cut","Actors":"9","Peers":"1234678","Subjects":["inbound","outbound"],"Round":1,"Phase":"released","Start":4.42},{"Kind":"cut","Actors":"2","Peers":"135789","Subjects":["inbound","outbound"],"Round":1,"Phase":"skipped","ExclusionCount":1,"Start":1.7199999999999998},{"Kind":"cut","Actors":"6","Peers":"378","Subjects":["outbound","inbound"],"Round":1,"Phase":"skipped","ExclusionCount":2}]}
+
+**An operator that becomes slow after the probes** costs up to 11 s, and 16 s in a longer search of an earlier commit.
 
 **A slow honest operator can still be excluded from an attempt.** Liars send invalid shares and withhold plaintexts, so honest operators combine several slices each. One liar then
 gets itself excluded, and the proofs of the new attempt compete with that work. On a host that is 1.36 times slower, the proof took 5.3 s. The earlier chain, which had that operator's shuffle, was
