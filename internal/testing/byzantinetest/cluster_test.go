@@ -19,6 +19,7 @@ import (
 	"petrel.example/petrel/internal/operator"
 	"petrel.example/petrel/internal/operator/operatordir"
 	"petrel.example/petrel/internal/platform/keyfile"
+	"petrel.example/petrel/internal/platform/parallel"
 	"petrel.example/petrel/internal/store"
 	"petrel.example/petrel/internal/testing/clustertest"
 	"petrel.example/petrel/internal/testing/testnet"
@@ -36,6 +37,13 @@ const (
 
 // The malicious operators lead views 0 to 3 of round 1 and views 0 to 2 of round 2.
 var malicious, honest = []int{2, 3, 4, 5}, []int{1, 6, 7, 8, 9}
+
+// TestMain sets up the scheduler as "petrel operator run" does. On a busy machine, workers with
+// a nice value would otherwise hold every processor, and delay the heartbeats of honest operators.
+func TestMain(m *testing.M) {
+	parallel.AddProcessors()
+	m.Run()
+}
 
 // cluster is nine running operators. They share a clock that only closeRound advances
 // past a cutoff.
