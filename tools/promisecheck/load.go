@@ -28,16 +28,16 @@ func (r *recorder) sendLabel(label int) error {
 	// A label near min_round_size has none, so that its size is exact, and takes a quarter of the round.
 	cutoff, duration := r.network.getCutoff(label), r.network.getRoundDuration()
 	count := r.submissionCounts[(label-r.firstLabel)%len(r.submissionCounts)]
-	lateCount, sendInterval := max(10, count/200), time.Second/time.Duration(r.rate)
+	lateCount, overrun, sendInterval := max(10, count/200), r.overrun, time.Second/time.Duration(r.rate)
 	if count <= 2*r.network.MinRoundSize {
-		lateCount, sendInterval = 0, duration/4/time.Duration(count)
+		lateCount, overrun, sendInterval = 0, 0, duration/4/time.Duration(count)
 	}
 	submissions, bodies, err := r.encryptPayloads(label, count+lateCount)
 	if err != nil {
 		return err
 	}
 	for index, s := range submissions {
-		offset := time.Duration(index-count) * sendInterval
+		offset := overrun + time.Duration(index-count)*sendInterval
 		isLate := index >= count
 		if isLate {
 			fraction := float64(index-count) / float64(lateCount)

@@ -34,7 +34,7 @@ type options struct {
 	petrelPath, networkPath, issuerKeyPath, logPath string
 	roundCount, rate, verifyInterval                int
 	submissionCounts                                []int
-	catchUpTimeout                                  time.Duration
+	overrun, catchUpTimeout                         time.Duration
 }
 
 // recorder fills a record from a running network.
@@ -66,6 +66,7 @@ func main() {
 		return json.Unmarshal([]byte("["+text+"]"), &o.submissionCounts)
 	})
 	flag.IntVar(&o.rate, "rate", 3000, "submissions a second in a burst")
+	flag.DurationVar(&o.overrun, "overrun", time.Second, "time from the cutoff to the end of a burst")
 	flag.IntVar(&o.verifyInterval, "verify-every", 1, "run petrel verify on one round in this many")
 	flag.DurationVar(&o.catchUpTimeout, "catch-up-timeout", 10*time.Minute, "time after the last cutoff for all operators to serve all rounds")
 	flag.Parse()
