@@ -46,7 +46,7 @@ func (f *Flow) Write(ctx context.Context, writer io.Writer, data []byte) (count 
 	if f.Scheduler == nil {
 		return writer.Write(data)
 	}
-	for chunk := range slices.Chunk(data, maxWriteSize) {
+	for chunk := range slices.Chunk(data, f.Scheduler.getWriteSize(f.Class, f.Peer)) {
 		if err := f.Scheduler.admitWrite(ctx, f.Class, f.Peer, len(chunk)); err != nil {
 			return count, err
 		}

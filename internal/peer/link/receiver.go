@@ -34,8 +34,8 @@ func (l *receiverLimit) addSample(delay time.Duration, linkRate float64) {
 	}
 }
 
-func (l *receiverLimit) refillTokens(elapsed time.Duration) {
-	l.tokens = min(l.tokens+l.rate*elapsed.Seconds(), max(l.rate*burstDuration.Seconds(), maxWriteSize))
+func (l *receiverLimit) refillTokens(elapsed time.Duration, writeSize float64) {
+	l.tokens = min(l.tokens+l.rate*elapsed.Seconds(), max(l.rate*burstDuration.Seconds(), writeSize))
 }
 
 func (l *receiverLimit) chargeWrite(size float64) {

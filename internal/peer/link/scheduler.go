@@ -39,6 +39,8 @@ type Measurement struct {
 	AcknowledgedSize int64
 	// Delays has an entry for each peer whose delay is known.
 	Delays map[int]Delay
+	// Deliveries counts by peer, since the last measurement.
+	Deliveries map[int]Delivery
 	// DisconnectedCount counts the peers that are known to be faulty because they cannot be reached.
 	DisconnectedCount int
 }
@@ -59,6 +61,10 @@ type Scheduler struct {
 	receivers                        []receiverLimit // By peer.
 	queues                           [Spare + 1]classQueue
 	deliveredSize                    int64 // Acknowledged by peers, or admitted for Public.
+
+	slowLinks        []slowLinkLimit // By peer.
+	slowLinkCount    int
+	isSlowPeerNeeded bool
 }
 
 // pendingWrite's admitted is closed when it may proceed.
@@ -82,6 +88,8 @@ func (s *Scheduler) findNextPeer(class Class) (int, bool) {
 		peer := (q.lastPeer + 1 + distance) % len(q.writes)
 		if len(q.writes[peer]) == 0 {
 			continue
+		} else if limit := s.getSlowLinkLimit(class, peer); limit != nil && limit.isExhausted() {
+			limit.hasDelayedWrite = true
 		} else if class < firstLimitedClass || !s.receivers[peer].isExhausted() {
 			return peer, true
 		}
@@ -93,6 +101,7 @@ func (s *Scheduler) findNextPeer(class Class) (int, bool) {
 // NewScheduler returns a scheduler that assumes initialCapacity until MeasureCapacity runs.
 func NewScheduler(config Config) *Scheduler {
 	s := &Scheduler{config: config, receivers: make([]receiverLimit, config.OperatorCount+1), rate: initialCapacity}
+	s.slowLinks = make([]slowLinkLimit, config.OperatorCount+1)
 	for class := range s.queues {
 		s.queues[class] = classQueue{writes: make([][]pendingWrite, config.OperatorCount+1), lastPeer: config.Self}
 	}
@@ -161,7 +170,8 @@ func (s *Scheduler) findNextWrite() (Class, int, bool) {
 func (s *Scheduler) admitPendingWrites() {
 	now := time.Now()
 	for peer := range s.receivers {
-		s.receivers[peer].refillTokens(now.Sub(s.refilledAt))
+		s.receivers[peer].refillTokens(now.Sub(s.refilledAt), maxWriteSize)
+		s.slowLinks[peer].refillTokens(now.Sub(s.refilledAt), slowWriteSize)
 	}
 	refill := s.rate * now.Sub(s.refilledAt).Seconds()
 	s.tokens, s.spareTokens, s.refilledAt = min(s.tokens+refill, s.getBurstSize()), min(s.spareTokens+refill, s.getBurstSize()), now
@@ -177,6 +187,9 @@ func (s *Scheduler) admitPendingWrites() {
 		s.chargeWrite(class, float64(write.size))
 		if class >= firstLimitedClass {
 			s.receivers[peer].chargeWrite(float64(write.size))
+		}
+		if limit := s.getSlowLinkLimit(class, peer); limit != nil {
+			limit.chargeWrite(float64(write.size))
 		}
 		if peer == Public {
 			s.deliveredSize += int64(write.size)
@@ -219,6 +232,7 @@ func (s *Scheduler) MeasureCapacity(ctx context.Context) {
 		for peer := range s.receivers {
 			s.receivers[peer].addSample(measurement.Delays[peer].Outgoing-delay.Outgoing, s.rate)
 		}
+		s.updateSlowLinks(measurement, delay.Outgoing)
 		s.admitPendingWrites()
 		s.mutex.Unlock()
 	}

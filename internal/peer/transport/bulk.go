@@ -25,7 +25,7 @@ const (
 	// maxPeerRequests bounds the open requests of one peer on all its connections.
 	// An honest peer has under 100 for each chain.
 	maxPeerRequests = 1024
-	// maxUnsentSize is what a bulk connection may buffer beyond its bytes in flight.
+	// maxUnsentSize is what a bulk or data connection may buffer beyond its bytes in flight.
 	maxUnsentSize = 128 << 10
 )
 

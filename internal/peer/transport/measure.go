@@ -29,14 +29,17 @@ type linkMeter struct {
 }
 
 func (t *Transport) measureLink() (measurement link.Measurement) {
-	measurement.Delays = map[int]link.Delay{}
+	measurement.Delays, measurement.Deliveries = map[int]link.Delay{}, map[int]link.Delivery{}
 	var trafficSize uint64
 	for _, p := range t.peers {
+		var delivery link.Delivery
 		p.mutex.Lock()
 		for s := range p.sockets {
-			measurement.AcknowledgedSize += s.collectAcknowledgedBytes()
+			s.collectDelivery(&delivery)
 		}
 		p.mutex.Unlock()
+		measurement.AcknowledgedSize += delivery.AcknowledgedSize
+		measurement.Deliveries[p.index] = delivery
 		if delay, isKnown := p.delayMeter.CollectDelay(time.Since(t.startTime) - clockTimeout); !p.getStatus().IsConnected {
 			measurement.DisconnectedCount++
 		} else if isKnown && time.Since(t.meter.activeAt) < activeDuration {
@@ -44,7 +47,7 @@ func (t *Transport) measureLink() (measurement link.Measurement) {
 		}
 		trafficSize += p.bytesSent.Load() + p.bytesReceived.Load()
 	}
-	if trafficSize-t.meter.trafficSize+uint64(measurement.AcknowledgedSize) >= minActiveSize {
+	if trafficSize-t.meter.trafficSize+uint64(measurement.AcknowledgedSize) >= minActiveSize || t.scheduler.HasSlowLink() {
 		t.meter.activeAt = time.Now()
 	}
 	if t.meter.trafficSize = trafficSize; time.Since(t.meter.activeAt) < activeDuration || time.Since(t.meter.clocksReadAt) >= idleClockInterval {

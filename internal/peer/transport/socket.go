@@ -6,6 +6,8 @@ import (
 	"syscall"
 
 	"golang.org/x/sys/unix"
+
+	"petrel.example/petrel/internal/peer/link"
 )
 
 // socket is a TCP connection that, once admitted, counts its bytes for a peer.
@@ -13,8 +15,8 @@ type socket struct {
 	net.Conn
 	peer        atomic.Pointer[peer]
 	writtenSize atomic.Int64
-	// acknowledgedSize belongs to the caller of collectAcknowledgedBytes.
-	acknowledgedSize int64
+	// Both belong to the caller of collectDelivery.
+	acknowledgedSize, retransmittedSize int64
 }
 
 // useDescriptor calls use, unless s is closed.
@@ -32,19 +34,23 @@ func (s *socket) limitUnsentBytes() {
 	})
 }
 
-// collectAcknowledgedBytes returns how many bytes the peer has acknowledged since the last call.
-func (s *socket) collectAcknowledgedBytes() (count int64) {
+// collectDelivery adds to delivery the bytes that were acknowledged and retransmitted since the last call.
+func (s *socket) collectDelivery(delivery *link.Delivery) {
 	outstandingSize := s.writtenSize.Load() - s.acknowledgedSize
 	if outstandingSize == 0 {
-		return 0
+		return
 	}
 	s.useDescriptor(func(descriptor int) {
 		if size, err := countUnacknowledgedBytes(descriptor); err == nil {
-			count = max(outstandingSize-int64(size), 0)
+			count := max(outstandingSize-int64(size), 0)
+			s.acknowledgedSize += count
+			delivery.AcknowledgedSize += count
+		}
+		if size := countRetransmittedBytes(descriptor); size > s.retransmittedSize {
+			delivery.RetransmittedSize += size - s.retransmittedSize
+			s.retransmittedSize = size
 		}
 	})
-	s.acknowledgedSize += count
-	return count
 }
 
 func (s *socket) Read(buffer []byte) (int, error) {

@@ -7,6 +7,9 @@ func countUnacknowledgedBytes(descriptor int) (int, error) {
 	return unix.GetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_NWRITE)
 }
 
+// countRetransmittedBytes returns 0. Without BBR, TCP itself yields to loss.
+func countRetransmittedBytes(int) int64 { return 0 }
+
 // restartBBR does nothing, because macOS has no BBR.
 func restartBBR(int) {}
 

@@ -7,6 +7,15 @@ func countUnacknowledgedBytes(descriptor int) (int, error) {
 	return unix.IoctlGetInt(descriptor, unix.SIOCOUTQ)
 }
 
+// countRetransmittedBytes returns the bytes that a TCP socket has sent again, or 0 if that is unknown.
+func countRetransmittedBytes(descriptor int) int64 {
+	info, err := unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO)
+	if err != nil {
+		return 0
+	}
+	return int64(info.Bytes_retrans)
+}
+
 // restartBBR puts a TCP socket that uses BBR back into its startup phase, with its current
 // congestion window. Otherwise BBR limits the window to four packets for over 200 ms in every
 // 10 s, and paces a burst of frames at the rate of earlier ones. Both delay receipts.

@@ -118,6 +118,8 @@ func (t *Transport) sendStream(p *peer, stream Stream, connection *tls.Conn) err
 		if t.config.OnConnect != nil {
 			t.config.OnConnect(p.index)
 		}
+	} else {
+		connection.NetConn().(*socket).limitUnsentBytes()
 	}
 	return t.exchangeFrames(p, connection, version, p.queues[stream], 0, nil)
 }
