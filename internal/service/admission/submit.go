@@ -13,16 +13,14 @@ import (
 )
 
 const (
-	// replyTimeout leaves half a second of the promised 3 s for scheduling and for sending the reply.
-	replyTimeout = 2500 * time.Millisecond
+	// replyTimeout is just above the delay limit. It leaves the rest of the promised 3 s for connecting, scheduling and sending the reply.
+	replyTimeout = 2100 * time.Millisecond
 	// maxQueuedCount is the number of unverified submissions that all clients share.
 	maxQueuedCount = 1 << 15
 	// rebatchDelay is how long a copy waits for the acks of another source's batch.
 	// That source may have crashed while sending it, or exceeded its quota, so this
 	// operator then puts the submission into its own lane.
 	rebatchDelay = 400 * time.Millisecond
-	// awaitingTimeout is how long a request waits for its target round to reach the minimum size.
-	awaitingTimeout = 2 * time.Second
 	// minAckRequestInterval limits the ack requests that copies cause for one batch.
 	minAckRequestInterval = time.Second
 )
@@ -126,7 +124,7 @@ func (s *Service) runRequest(queued *request, candidates []*candidate) {
 // waitForAcks returns once each of waiting has a problem or an acked batch. It
 // overwrites waiting.
 func (s *Service) waitForAcks(ctx context.Context, waiting []*candidate) {
-	startTime, ticker := time.Now(), time.NewTicker(rebatchDelay)
+	ticker := time.NewTicker(rebatchDelay)
 	defer ticker.Stop()
 	for {
 		waiting = slices.DeleteFunc(waiting, func(c *candidate) bool { return c.problem != nil || c.entry.batch.isAcked() })
@@ -143,9 +141,9 @@ func (s *Service) waitForAcks(ctx context.Context, waiting []*candidate) {
 		select {
 		case <-previous.hasAcks:
 		case <-ticker.C:
-			s.retryOverdue(ctx, waiting, time.Since(startTime))
+			s.retryOverdue(ctx, waiting)
 		case <-ctx.Done():
-			refuseAll(waiting, problemTimeout)
+			s.refuseUnacked(waiting)
 		case <-s.ctx.Done():
 			refuseAll(waiting, problemStopping)
 		}
@@ -159,9 +157,9 @@ func (s *Service) requestAcks(batch *indexedBatch) {
 	}
 }
 
-// retryOverdue refuses the unacked candidates whose label has closed meanwhile or
-// still lacks cover, and rebatches those that depend on another source.
-func (s *Service) retryOverdue(ctx context.Context, waiting []*candidate, elapsed time.Duration) {
+// retryOverdue refuses the unacked candidates whose label has closed
+// meanwhile, and rebatches those that depend on another source.
+func (s *Service) retryOverdue(ctx context.Context, waiting []*candidate) {
 	current := s.getConditions()
 	var copies []*candidate
 	for _, c := range waiting {
@@ -172,14 +170,27 @@ func (s *Service) retryOverdue(ctx context.Context, waiting []*candidate, elapse
 			continue
 		}
 		count, minCount := current.window.GetCover(c.id.Label)
-		if !s.hasCover(current.window, c.id.Label) && elapsed >= awaitingTimeout {
-			c.problem = wire.NewAwaitingSubmissionsProblem(current.window.GetTarget(c.id.Label), count, minCount)
-		} else if max(count, s.CountSubmissions(current.window.GetTarget(c.id.Label))) >= minCount && c.entry.batch.header.Source != s.config.Self {
+		if max(count, s.CountSubmissions(current.window.GetTarget(c.id.Label))) >= minCount && c.entry.batch.header.Source != s.config.Self {
 			// The batches of a source beyond its quota are cover only once they are rebatched.
 			copies = append(copies, c)
 		}
 	}
 	s.batchCandidates(ctx, copies, true)
+}
+
+// refuseUnacked ends the wait of a request that has timed out. A refusal says so if its label still lacks cover.
+func (s *Service) refuseUnacked(waiting []*candidate) {
+	current := s.getConditions()
+	for _, c := range waiting {
+		switch label := c.id.Label; {
+		case c.entry.batch.isAcked():
+		case s.hasCover(current.window, label):
+			c.problem = problemTimeout
+		default:
+			count, minCount := current.window.GetCover(label)
+			c.problem = wire.NewAwaitingSubmissionsProblem(current.window.GetTarget(label), count, minCount)
+		}
+	}
 }
 
 func refuseAll(candidates []*candidate, problem *wire.Problem) {
