@@ -6,14 +6,14 @@ const (
 	// A peer's link counts as slow after minLossyPeriodCount lossy periods in a row. In a lossy period,
 	// it acknowledges from minSlowRate/2 to maxSlowRate/2, so it is neither cut off nor fast. And TCP resends
 	// at least minLossSize bytes, and a tenth as many as were acknowledged.
-	lossPeriod          = time.Second
-	minLossyPeriodCount = 2
-	minLossSize         = 16 << 10
+	lossPeriod          = 500 * time.Millisecond
+	minLossyPeriodCount = 3
+	minLossSize         = 4 << 10
 	// The limit stays above minSlowRate. It ends above maxSlowRate, or after slowLinkLifetime without a queue.
-	minSlowRate      = 64 << 10
+	minSlowRate      = 32 << 10
 	maxSlowRate      = 8 << 20
-	slowLinkLifetime = 10 * time.Second
-	// A sample with a queue multiplies the rate by slowBackoff. Any other in which the limit has delayed a write
+	slowLinkLifetime = 20 * time.Second
+	// A sample with a queue or a loss multiplies the rate by slowBackoff. Any other in which the limit has delayed a write
 	// adds slowIncrement, and the fraction slowGrowth of the rate for each second of such samples.
 	slowBackoff   = 0.8
 	slowGrowth    = 0.01
@@ -46,7 +46,7 @@ func (l *slowLinkLimit) addSample(delay time.Duration, delivery Delivery) {
 	l.idleDuration += SampleInterval
 	switch {
 	case !l.isActive():
-	case delay > maxReceiverDelay:
+	case delay > maxReceiverDelay || delivery.RetransmittedSize >= minLossSize: // Loss also stalls the readings of the delay.
 		l.reduceRate(slowBackoff * l.rate)
 	case l.rate > maxSlowRate || l.idleDuration > slowLinkLifetime:
 		l.rate = 0
@@ -94,9 +94,9 @@ func (s *Scheduler) updateSlowLinks(measurement Measurement, sharedDelay time.Du
 }
 
 // getSlowLinkLimit returns the limit on writes of class to peer, or nil. If no quorum remains
-// without the slow peers, the round takes their whole links. The caller holds the mutex.
+// without the slow peers, batches and the round take their whole links. The caller holds the mutex.
 func (s *Scheduler) getSlowLinkLimit(class Class, peer int) *slowLinkLimit {
-	if limit := &s.slowLinks[peer]; limit.isActive() && (class == Spare || class >= Round && !s.isSlowPeerNeeded) {
+	if limit := &s.slowLinks[peer]; limit.isActive() && (class == Spare || class != Control && !s.isSlowPeerNeeded) {
 		return limit
 	}
 	return nil
@@ -107,6 +107,16 @@ func (s *Scheduler) HasSlowLink() bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return s.slowLinkCount > 0
+}
+
+// GetPacingRate returns the rate at which TCP may send the bytes that were admitted for peer, or 0 for any rate.
+func (s *Scheduler) GetPacingRate(peer int) int {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if limit := s.getSlowLinkLimit(Round, peer); limit != nil {
+		return int(limit.rate)
+	}
+	return 0
 }
 
 // getWriteSize returns the most that one admission of class to peer may cover.

@@ -32,10 +32,11 @@ func (t *Transport) measureLink() (measurement link.Measurement) {
 	measurement.Delays, measurement.Deliveries = map[int]link.Delay{}, map[int]link.Delivery{}
 	var trafficSize uint64
 	for _, p := range t.peers {
-		var delivery link.Delivery
+		delivery, pacingRate := link.Delivery{}, t.scheduler.GetPacingRate(p.index)
 		p.mutex.Lock()
 		for s := range p.sockets {
 			s.collectDelivery(&delivery)
+			s.paceBacklog(pacingRate)
 		}
 		p.mutex.Unlock()
 		measurement.AcknowledgedSize += delivery.AcknowledgedSize

@@ -15,8 +15,9 @@ type socket struct {
 	net.Conn
 	peer        atomic.Pointer[peer]
 	writtenSize atomic.Int64
-	// Both belong to the caller of collectDelivery.
+	// These belong to the caller of collectDelivery and paceBacklog.
 	acknowledgedSize, retransmittedSize int64
+	pacingRate                          int
 }
 
 // useDescriptor calls use, unless s is closed.
@@ -51,6 +52,17 @@ func (s *socket) collectDelivery(delivery *link.Delivery) {
 			s.retransmittedSize = size
 		}
 	})
+}
+
+// paceBacklog limits s to rate bytes a second while it has a backlog, which the scheduler can no longer hold back. 0 means no limit.
+func (s *socket) paceBacklog(rate int) {
+	if s.writtenSize.Load()-s.acknowledgedSize < maxUnsentSize {
+		rate = 0
+	}
+	if rate != s.pacingRate {
+		s.pacingRate = rate
+		s.useDescriptor(func(descriptor int) { setPacingRate(descriptor, rate) })
+	}
 }
 
 func (s *socket) Read(buffer []byte) (int, error) {

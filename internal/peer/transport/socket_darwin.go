@@ -10,6 +10,9 @@ func countUnacknowledgedBytes(descriptor int) (int, error) {
 // countRetransmittedBytes returns 0. Without BBR, TCP itself yields to loss.
 func countRetransmittedBytes(int) int64 { return 0 }
 
+// setPacingRate does nothing, because no link counts as slow without countRetransmittedBytes.
+func setPacingRate(int, int) {}
+
 // restartBBR does nothing, because macOS has no BBR.
 func restartBBR(int) {}
 

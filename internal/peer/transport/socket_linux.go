@@ -1,6 +1,10 @@
 package transport
 
-import "golang.org/x/sys/unix"
+import (
+	"cmp"
+
+	"golang.org/x/sys/unix"
+)
 
 // countUnacknowledgedBytes returns the bytes written to a TCP socket that its peer has not acknowledged.
 func countUnacknowledgedBytes(descriptor int) (int, error) {
@@ -14,6 +18,11 @@ func countRetransmittedBytes(descriptor int) int64 {
 		return 0
 	}
 	return int64(info.Bytes_retrans)
+}
+
+// setPacingRate limits a TCP socket to rate bytes a second, retransmissions included. 0 means no limit.
+func setPacingRate(descriptor, rate int) {
+	unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_MAX_PACING_RATE, cmp.Or(rate, -1)) // A failure costs only time.
 }
 
 // restartBBR puts a TCP socket that uses BBR back into its startup phase, with its current
