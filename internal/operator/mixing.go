@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"petrel.example/petrel/client/wire"
 	"petrel.example/petrel/internal/peer/bulk"
 	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/internal/service/mixer"
@@ -32,7 +33,8 @@ func (n *node) startMixer(workPath string) error {
 	if n.options.WrapFileServer != nil {
 		fileServer = n.options.WrapFileServer(files)
 	}
-	n.transport.Handle(bulk.Pattern, fileServer)
+	// A recovering operator takes no part in the round, and the peers' probes could overflow its link.
+	n.transport.Handle(bulk.Pattern, bulk.RefusePadding(fileServer, func() bool { return n.getReadiness().state == wire.StateRecovering }))
 	n.transport.Handle(bulk.PaddingPattern, http.HandlerFunc(bulk.DiscardPadding))
 	n.mixer = mixer.New(mixer.Config{
 		NetworkID: n.network.ID,

@@ -33,6 +33,17 @@ func servePadding(response http.ResponseWriter, request *http.Request) {
 	}
 }
 
+// RefusePadding wraps next, and refuses downloads of padding while isRefusing reports true.
+func RefusePadding(next http.Handler, isRefusing func() bool) http.Handler {
+	return http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		if request.URL.Path == paddingName.FormatPath() && isRefusing() {
+			response.WriteHeader(http.StatusServiceUnavailable)
+			return
+		}
+		next.ServeHTTP(response, request)
+	})
+}
+
 // PaddingPattern is the http.ServeMux pattern of DiscardPadding on the peer listener.
 const PaddingPattern = "POST /work/0/padding"
 
