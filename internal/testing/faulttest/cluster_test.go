@@ -4,6 +4,8 @@ import (
 	"runtime"
 	"testing"
 
+	"golang.org/x/sync/semaphore"
+
 	"petrel.example/petrel/internal/testing/clustertest"
 	"petrel.example/petrel/protocol"
 )
@@ -11,13 +13,25 @@ import (
 // OperatorCount is the size of a cluster, unless a test says otherwise.
 const OperatorCount = 9
 
-// clusterSlots allows one running cluster for every two cores.
-var clusterSlots = make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2))
+// operatorsPerCore follows from the CPU time of an operator under the default load: a quarter to a third of a core.
+const operatorsPerCore = 4
+
+// operatorSlots limits the operators of all running clusters. A cluster that lacks
+// CPU time falls behind its cutoffs, and then has more rounds to publish.
+var operatorSlots = semaphore.NewWeighted(int64(max(OperatorCount, operatorsPerCore*runtime.GOMAXPROCS(0))))
+
+// acquireSlots waits for operatorCount slots, and holds them until t ends.
+func acquireSlots(t *testing.T, operatorCount int) {
+	if err := operatorSlots.Acquire(t.Context(), int64(operatorCount)); err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { operatorSlots.Release(int64(operatorCount)) })
+}
 
 // Cluster adds fault injection to the harness.
 type Cluster struct{ *clustertest.Cluster }
 
-// NewCluster waits for a free slot, runs key generation and starts no operator.
+// NewCluster waits for free slots, runs key generation and starts no operator.
 func NewCluster(t *testing.T, parameters protocol.Parameters) *Cluster {
 	t.Helper()
 	return newClusterOfSize(t, OperatorCount, parameters)
@@ -25,7 +39,6 @@ func NewCluster(t *testing.T, parameters protocol.Parameters) *Cluster {
 
 func newClusterOfSize(t *testing.T, operatorCount int, parameters protocol.Parameters) *Cluster {
 	t.Helper()
-	clusterSlots <- struct{}{}
-	t.Cleanup(func() { <-clusterSlots })
+	acquireSlots(t, operatorCount)
 	return &Cluster{clustertest.NewCluster(t, operatorCount, parameters)}
 }

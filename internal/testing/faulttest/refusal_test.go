@@ -12,6 +12,7 @@ import (
 	"petrel.example/petrel/internal/testing/clustertest"
 )
 
+// The tests of these limits are not parallel, so that no other cluster competes for the cores.
 const (
 	maxReplyTime   = 3 * time.Second
 	maxRefusalTime = time.Second
@@ -29,7 +30,6 @@ func (c *Cluster) postWithin(timeLimit time.Duration, operator int, submission t
 }
 
 func TestBackedUpEntryRefusesAndStaysReady(t *testing.T) {
-	t.Parallel()
 	parameters := clustertest.NewParameters()
 	parameters.RoundDuration, parameters.GenesisTime = time.Hour, time.Now()
 	c := newClusterOfSize(t, 3, parameters)
@@ -53,7 +53,6 @@ func TestBackedUpEntryRefusesAndStaysReady(t *testing.T) {
 
 // With operator 5 absent, operator 1 also abstains for some time after it has caught up.
 func TestEmptyDiskOnThrottledLinkRefusesAtOnce(t *testing.T) {
-	t.Parallel()
 	c := newClusterOfSize(t, 5, clustertest.NewParameters())
 	links := c.startProxies()
 	c.StartOperators(1, 2, 3, 4)

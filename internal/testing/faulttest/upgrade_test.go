@@ -27,6 +27,7 @@ func openOldCluster(t *testing.T) *Cluster {
 	if testing.Short() {
 		t.Skip("runs operator processes")
 	}
+	acquireSlots(t, 4)
 	directory, basePort := t.TempDir(), clustertest.ReservePorts(t)
 	cryptotest.Must(exec.Command("tar", "-C", directory, "-xzf", "testdata/cluster-0.1.0.tar.gz").Output())
 	for _, pattern := range []string{"network.json", "*/network.json", "*/config.toml"} {
