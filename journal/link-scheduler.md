@@ -79,6 +79,24 @@ So the scheduler gained nothing at this rate, and may have lost, while the kerne
 1.78 to 1.36 s, and at 360,000 rows from 7.3 to 5.4 s. In the traces, the rest of a round waits for the cores of the slowest hosts. Lists run at 70 to 100 MB/s, and
 more slowly on the last hops, whose receivers also take columns `A`.
 
+## A receiver that is far slower than its peers
+
+The [promise check](promise-check.md) restarted an operator with an empty disk behind 30 Mbit/s and 2% loss. During bursts of 3,000 submissions a second, it got 1,300
+requests a second. It was unready, yet a tenth of them timed out after 6 s. Its peers' busiest catch-up sockets had resent up to 40% of their bytes, so the requests were lost
+in front of its link. The receiver limit has a floor of 31 Mbit/s for each of eight senders, BBR does not yield to loss, and `link.Window` does not cover replies with batches.
+
+| Build | Requests to that operator that timed out, of about 26,000 in one burst |
+|---|---|
+| Before | 1,931 and 2,126 |
+| `slowLinkLimit` for the round and spare traffic, starting after 2 s of loss and ending after 10 s without a queue | 693 |
+| Also for batches, with TCP's backlog paced, a backoff on loss, a start after 1.5 s and an end after 20 s | 5 |
+
+That is one run each, and the changes of the last row were not measured apart. Our wrong guess was that new batches need no limit: by calculation, they and the clients' requests
+alone take over 80% of that link. Two of the last five timeouts came 4 s before the cutoff, when the operator served its peers' probes at an assumed 1 Gbit/s. A recovering
+operator now refuses those.
+
+Lowering the receiver limit's floor would have been simpler. We did not, because busy cores look like a queue too, and would then stop catch-up. Only loss starts the new limit.
+
 ## Left
 
 - The first round after a start on a slow link can take 2 to 4 s longer. Its probes are written before any rate is known, and arrive until after the cutoff.

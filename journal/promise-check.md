@@ -13,7 +13,7 @@ P1 to P6 are [the promises](../docs/security.md#promises).
 
 For each label:
 
-- An open-loop burst of single submissions that ends at the cutoff. Two entries, which rotate, get over 80% of the first attempts.
+- An open-loop burst of single submissions that ends a second after the cutoff; up to release 0.2.0 it ended at the cutoff. Two entries, which rotate, get over 80% of the first attempts.
   Two payloads are equal, and recur in every round. The others are random.
 - Up to 12 attempts with the same bytes, one operator after another. After a second of silence the next attempt starts while the
   earlier one stays open, so a paused operator finds old requests when it resumes.
@@ -67,6 +67,8 @@ round's outputs are, as a multiset, the payloads of its input IDs. Both lists mu
 | No receipt without a quorum that is up | A client sees five signatures, not when they were made. P1 still binds every receipt. |
 | No client address is logged beside a submission | Logs are not served. |
 | The README's speeds; readiness reasons and the failure margin; the upgrade from 0.1.0 | The tool prints delays and receipt latencies, but faults are meant to raise them. The others need the fault schedule or an old network. |
+| An unready operator refuses at once | The tool reports only a timeout, or a reply after 3 s. The times below come from its request log. |
+| The payout loop pays or refunds once; a client uses its proxy or fails | These are client code, which the tool does not use. It checks the expiry proofs on which refunds rest. |
 | Refusal of invalid submissions, request limits, fairness; amendments, successors, mirrors, key generation; reruns of `submit` | Observable, but outside this workload. `docs/testing.md` names the tests. |
 
 ## Mistakes in the recorder
