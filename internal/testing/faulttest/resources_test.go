@@ -67,6 +67,17 @@ func (c *Cluster) measureResources(operator int, profileName string) map[string]
 	return metrics
 }
 
+// measureBaseline returns the lowest values of several measurements, which are those between two rounds.
+func (c *Cluster) measureBaseline(operator int) map[string]float64 {
+	lowest := c.measureResources(operator, "before.pprof")
+	for range 4 {
+		for name, value := range c.measureResources(operator, "before.pprof") {
+			lowest[name] = min(lowest[name], value)
+		}
+	}
+	return lowest
+}
+
 // checkGrowth waits until no metric of operator exceeds before by more than its limit.
 // A round in progress exceeds them briefly, and a leak permanently.
 func (c *Cluster) checkGrowth(operator int, before, limits map[string]float64) {
@@ -97,12 +108,7 @@ func TestResourcesStayLevel(t *testing.T) {
 	c.StartOperators(2, 3)
 	load := c.StartLoad(clustertest.NewWorkload())
 	firstRound := c.WaitForRound(1, c.Client.GetOpenRound()+warmUpRoundCount).Round
-	before := c.measureResources(1, "before.pprof")
-	for range 4 { // The lowest values are those between two rounds.
-		for name, value := range c.measureResources(1, "before.pprof") {
-			before[name] = min(before[name], value)
-		}
-	}
+	before := c.measureBaseline(1)
 	c.WaitForRound(1, firstRound+roundCount)
 	c.checkGrowth(1, before, map[string]float64{"go_goroutines": roundCount / 2, descriptorMetric: roundCount / 2, heapMetric: 1 << 20})
 	load.Finish()
@@ -117,12 +123,20 @@ func TestSustainedOverload(t *testing.T) {
 	c.StartOperators(listOthers(1)...)
 	c.WaitForReadiness(1)
 	// Every round is offered ten times its capacity.
-	load := c.StartLoad(loadgen.Workload{BaseRate: 500, BatchSize: 20, BusyEntries: []int{1}, BusyShare: 0.5})
-	firstRound := c.waitForMixedRound(1).Round
-	before := c.measureResources(1, "before.pprof")
-	c.WaitForRound(1, firstRound+5)
+	workload := loadgen.Workload{BaseRate: 500, BatchSize: 20, BusyEntries: []int{1}, BusyShare: 0.5}
+	// Both measurements are taken without load. A running round holds up to 35 MB of
+	// buffers, and on a busy machine each round starts before those of the last are freed.
+	warmUp := c.StartLoad(workload)
+	c.waitForMixedRound(1)
+	outcomes := warmUp.Finish().Outcomes
+	before := c.measureBaseline(1)
+	load := c.StartLoad(workload)
+	c.WaitForRound(1, c.waitForMixedRound(1).Round+5)
+	for outcome, count := range load.Finish().Outcomes {
+		outcomes[outcome] += count
+	}
 	c.checkGrowth(1, before, map[string]float64{heapMetric: 4 << 20})
-	if outcomes := load.Finish().Outcomes; outcomes[loadgen.OutcomeNoResponse] > 0 ||
+	if outcomes[loadgen.OutcomeNoResponse] > 0 ||
 		outcomes[string(wire.CodeRoundFull)]+outcomes[string(wire.CodeExpired)] < outcomes[loadgen.OutcomeReceipt] {
 		t.Errorf("outcomes %v, expected an answer to every submission and mostly refusals", outcomes)
 	}
