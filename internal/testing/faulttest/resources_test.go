@@ -124,18 +124,20 @@ func TestSustainedOverload(t *testing.T) {
 	c.WaitForReadiness(1)
 	// Every round is offered ten times its capacity.
 	workload := loadgen.Workload{BaseRate: 500, BatchSize: 20, BusyEntries: []int{1}, BusyShare: 0.5}
-	// Both measurements are taken without load. A running round holds up to 35 MB of
-	// buffers, and on a busy machine each round starts before those of the last are freed.
+	// On a busy machine, each round starts before the buffers of the last one are freed.
+	// So only measurements without load can agree within maxGrowthSize.
+	const maxGrowthSize, roundBufferSize = 4 << 20, 35 << 20
 	warmUp := c.StartLoad(workload)
 	c.waitForMixedRound(1)
 	outcomes := warmUp.Finish().Outcomes
 	before := c.measureBaseline(1)
 	load := c.StartLoad(workload)
 	c.WaitForRound(1, c.waitForMixedRound(1).Round+5)
+	c.checkGrowth(1, before, map[string]float64{heapMetric: maxGrowthSize + roundBufferSize})
 	for outcome, count := range load.Finish().Outcomes {
 		outcomes[outcome] += count
 	}
-	c.checkGrowth(1, before, map[string]float64{heapMetric: 4 << 20})
+	c.checkGrowth(1, before, map[string]float64{heapMetric: maxGrowthSize})
 	if outcomes[loadgen.OutcomeNoResponse] > 0 ||
 		outcomes[string(wire.CodeRoundFull)]+outcomes[string(wire.CodeExpired)] < outcomes[loadgen.OutcomeReceipt] {
 		t.Errorf("outcomes %v, expected an answer to every submission and mostly refusals", outcomes)
