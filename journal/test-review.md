@@ -1,6 +1,6 @@
 # Review of the changed tests
 
-A model that wrote none of the code compared the Go and TypeScript tests of 0.3.0 with those of 0.2.0 (f20d607), and those with 0.1.0 (803f90f).
+A model that wrote none of the code compared the Go and TypeScript tests of 0.3.0 (6b5d37c) with those of 0.2.0 (f20d607), and those with 0.1.0 (803f90f).
 A changed test must be as strict as before, or follow a deliberate change of the design. [structure-review.md](structure-review.md) has the earlier verdicts.
 
 **Method.** It matched test functions by name across moved files, and read every change to an existing test or fixture since 0.2.0. Before 0.2.0, it read
@@ -61,6 +61,9 @@ their successors by name. Renames, added cases and new function signatures are n
 | `TestLostReceiptNeedsReceiptAndExpiry` | Deleted. Its six cases are vectors, which both verifiers run. |
 | The example wallet's tests | They follow the [payout loop](payout-loop.md), with the same balances. |
 | The explorer's limit of 20 items | As strict. It now uses 21 IDs, since unrecognized lines count as one item. |
+| `TestSustainedOverload` | **Looser under load.** It compared two samples under load within 4 MiB, but such samples vary from 14 to 46 MB. That limit now applies between idle samples, and the heap under load may exceed the idle one by 39 MiB. |
+| `opstest`'s `submitPayload` | It also retries a payload that was published without a receipt, which is a documented outcome. It still needs a receipt to finish. |
+| The scheduling of `faulttest` and `byzantinetest` | As strict. Fewer clusters run at once, and in-process operators get the production scheduler. No limit changed. |
 | `TestGateNeedsEveryCondition`, `TestReleaseLatencyWithOperatorsDown`, `TestSealsThatOmitAckedBatchesLoseNoReceipt`, and the simulation's checker | Stricter |
 
 ## Structure
