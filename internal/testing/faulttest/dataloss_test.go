@@ -95,6 +95,20 @@ func TestReplacedDataDirectories(t *testing.T) {
 	load.Finish(recordReceipts(submission))
 }
 
+// waitForIntake waits until operators no longer refuse submissions as recovering.
+// After a start, that is one disk sync later than the status leaves StateRecovering.
+func (c *Cluster) waitForIntake(operators ...int) {
+	c.T.Helper()
+	for _, operator := range operators {
+		c.WaitUntil(func() error {
+			if answer := c.postNewSubmission(operator); answer.code == wire.CodeRecovering {
+				return fmt.Errorf("operator %d answers %s", operator, answer.body)
+			}
+			return nil
+		})
+	}
+}
+
 func TestEmptyDiskDoesNotJoinUninformedOperators(t *testing.T) {
 	c := newParallelCluster(t)
 	defer c.checkFailureMargin()
@@ -109,6 +123,8 @@ func TestEmptyDiskDoesNotJoinUninformedOperators(t *testing.T) {
 	for operator := 5; operator <= 9; operator++ {
 		c.RequireSuccess(c.StartCommand(operator, c.NewCommand(operator)))
 	}
+	c.waitForState(wire.StateNoQuorum, 6, 7, 8, 9)
+	c.waitForIntake(6, 7, 8, 9)
 	c.checkNoQuorum(6, 7, 8, 9)
 	c.sleepUntilCutoff(c.Client.GetOpenRound()+1, 0)
 	c.checkRefusal(c.postSubmission(5, c.encryptSubmission(c.Client.GetOpenRound())), http.StatusServiceUnavailable, wire.CodeRecovering)
