@@ -24,6 +24,10 @@ const (
 	heapMetric       = "live_heap_bytes" // Derived from the heap profile.
 	profileRate      = 2048
 	descriptorMetric = "process_open_fds"
+
+	// roundBufferSize is the heap of a running round. On a busy machine, each round starts before
+	// the buffers of the last one are freed, so only measurements without load can omit it.
+	roundBufferSize = 35 << 20
 )
 
 var liveBytesPattern = regexp.MustCompile(`(?m)^([1-9]\d*): (\d+) \[`)
@@ -106,12 +110,16 @@ func TestResourcesStayLevel(t *testing.T) {
 	c := newClusterOfSize(t, 3, parameters)
 	c.startProfiledOperator(1)
 	c.StartOperators(2, 3)
+	warmUp := c.StartLoad(clustertest.NewWorkload())
+	c.WaitForRound(1, c.Client.GetOpenRound()+warmUpRoundCount)
+	loaded := c.measureBaseline(1)
+	warmUp.Finish()
+	idle := c.measureBaseline(1)
 	load := c.StartLoad(clustertest.NewWorkload())
-	firstRound := c.WaitForRound(1, c.Client.GetOpenRound()+warmUpRoundCount).Round
-	before := c.measureBaseline(1)
-	c.WaitForRound(1, firstRound+roundCount)
-	c.checkGrowth(1, before, map[string]float64{"go_goroutines": roundCount / 2, descriptorMetric: roundCount / 2, heapMetric: 1 << 20})
+	c.WaitForRound(1, c.Client.GetOpenRound()+roundCount)
+	c.checkGrowth(1, loaded, map[string]float64{"go_goroutines": roundCount / 2, descriptorMetric: roundCount / 2, heapMetric: roundBufferSize})
 	load.Finish()
+	c.checkGrowth(1, idle, map[string]float64{heapMetric: 1 << 20})
 }
 
 func TestSustainedOverload(t *testing.T) {
@@ -124,9 +132,7 @@ func TestSustainedOverload(t *testing.T) {
 	c.WaitForReadiness(1)
 	// Every round is offered ten times its capacity.
 	workload := loadgen.Workload{BaseRate: 500, BatchSize: 20, BusyEntries: []int{1}, BusyShare: 0.5}
-	// On a busy machine, each round starts before the buffers of the last one are freed.
-	// So only measurements without load can agree within maxGrowthSize.
-	const maxGrowthSize, roundBufferSize = 4 << 20, 35 << 20
+	const maxGrowthSize = 4 << 20
 	warmUp := c.StartLoad(workload)
 	c.waitForMixedRound(1)
 	outcomes := warmUp.Finish().Outcomes
