@@ -8,9 +8,12 @@ NODE_MODULES := $(SDK)/node_modules/.package-lock.json
 
 # Packages run one at a time, because several start whole clusters, which starve each other.
 TEST_FLAGS := -p 1 -timeout 120m
+# -p 1 would also compile one package at a time, so this command first fills the build cache.
+COMPILE_TESTS := go list -test -deps -export -f '{{""}}'
 # Instrumented arithmetic is too slow for short rounds. GOFLAGS also reaches the operators that tests build.
 ARITHMETIC_PACKAGES := petrel.example/petrel/internal/crypto/field filippo.io/edwards25519/... crypto/internal/fips140/edwards25519/...
-RACE_TEST := $(VECTOR_ENV) CGO_ENABLED=1 GOFLAGS="$(GOFLAGS) $(ARITHMETIC_PACKAGES:%=-gcflags=%=-race=false)" go test -race $(TEST_FLAGS)
+RACE_ENV := $(VECTOR_ENV) CGO_ENABLED=1 GOFLAGS="$(GOFLAGS) $(ARITHMETIC_PACKAGES:%=-gcflags=%=-race=false)"
+RACE_TEST := $(RACE_ENV) go test -race $(TEST_FLAGS)
 RACE_PACKAGES := ./...
 
 .PHONY: build demo test test-go test-race test-race-quick test-toolchains test-typescript lint explorer release clean
@@ -26,14 +29,17 @@ test: test-go test-typescript
 # The tests of field and group rerun themselves with every kernel that the CPU supports.
 # The second command tests the build that has only the portable kernel.
 test-go:
+	$(VECTOR_ENV) $(COMPILE_TESTS) ./...
 	$(VECTOR_ENV) go test $(TEST_FLAGS) ./...
 	CGO_ENABLED=0 go test ./internal/crypto/... ./internal/roundrecord ./protocol ./verify
 
 # A seed of the simulation runs on one goroutine. One instrumented cluster fills eight cores.
 test-race:
+	$(RACE_ENV) $(COMPILE_TESTS) -race $(RACE_PACKAGES)
 	$(RACE_TEST) -parallel 1 -skip '^TestSeeds$$' $(RACE_PACKAGES)
 
 test-race-quick:
+	$(RACE_ENV) $(COMPILE_TESTS) -race ./internal/peer/... ./internal/service/... ./internal/testing/byzantinetest
 	$(RACE_TEST) ./internal/peer/... ./internal/service/mixer ./internal/service/archive ./internal/service/replication ./internal/operator/api ./client
 	$(RACE_TEST) -run 'Concurrent|StagesMayComeInAnyOrder|StalledPreload|DuringBlockRecycling' ./internal/crypto/shuffle ./internal/crypto/elgamal ./internal/service/admission
 	$(RACE_TEST) -run 'UnsignedListCausesRedo|BadSharesAreReplaced' ./internal/testing/byzantinetest
