@@ -42,7 +42,7 @@ test-race-quick:
 	$(RACE_ENV) $(COMPILE_TESTS) -race ./internal/peer/... ./internal/service/... ./internal/testing/byzantinetest
 	$(RACE_TEST) ./internal/peer/... ./internal/service/mixer ./internal/service/archive ./internal/service/replication ./internal/operator/api ./client
 	$(RACE_TEST) -run 'Concurrent|StagesMayComeInAnyOrder|StalledPreload|DuringBlockRecycling' ./internal/crypto/shuffle ./internal/crypto/elgamal ./internal/service/admission
-	$(RACE_TEST) -run 'UnsignedListCausesRedo|BadSharesAreReplaced' ./internal/testing/byzantinetest
+	$(RACE_TEST) -parallel 1 -run 'UnsignedListCausesRedo|BadSharesAreReplaced' ./internal/testing/byzantinetest
 
 test-toolchains:
 	for toolchain in $(KERNEL_TOOLCHAINS); do GOTOOLCHAIN=$$toolchain $(VECTOR_ENV) go test -timeout 60m ./internal/crypto/... || exit; done
