@@ -72,6 +72,7 @@ code of its time, so the [manual](../README.md#documentation) takes precedence. 
 | [resource-model](resource-model.md) | Link rates and CPU time in the simulation |
 | [slowest-round-search](slowest-round-search.md) | Searching for the faults that delay a round most |
 | [removal-experiment](removal-experiment.md) | Whether a test fails when each safety rule is removed |
+| [fault-suite-load](fault-suite-load.md) | How many clusters the fault tests run at once |
 | [promise-check](promise-check.md) | Checking the promises with independent code |
 
 ## Reviews
