@@ -186,8 +186,16 @@ func TestFalseProjectionsAreLeftOut(t *testing.T) {
 // Operator 3 sends a tagged list to everybody, and the others only to their successors. All sign the true one.
 func TestUnsignedListCausesRedoWithFreshSecrets(t *testing.T) {
 	c := startAlternatingCluster(t)
+	isWrittenList := func(file *observedFile) bool { return file.Kind == cascade.ListFile && len(file.written) > 0 }
 	c.setMaliciousBehaviour(func(index int) behaviour {
-		return behaviour{serveFile: func(file cascade.File, requester int, content []byte) bool {
+		// With the signed hash of operator 5, operator 6 could reject the tagged list before shuffling any of it.
+		delayStage := newRecordRewriter(func(record cascade.Record) cascade.Record {
+			if record.Stage != nil && record.Stage.Stage.Operator == 5 && c.nodes[6].findFile(isWrittenList) == nil {
+				return cascade.Record{}
+			}
+			return record
+		})
+		return behaviour{rewriteMessage: delayStage, serveFile: func(file cascade.File, requester int, content []byte) bool {
 			if file.Kind == cascade.ListFile && file.Operator == index && (requester == 0 || index == 3) {
 				tagPoint(content[9*columnSize:])
 			}
@@ -201,7 +209,7 @@ func TestUnsignedListCausesRedoWithFreshSecrets(t *testing.T) {
 	// The two inputs of a redo differ in one point, so a pad that is used twice gives one output point twice.
 	isSent, listCount := map[string]bool{}, 0
 	c.nodes[6].findFile(func(file *observedFile) bool {
-		if file.Kind == cascade.ListFile && len(file.written) > 0 {
+		if isWrittenList(file) {
 			listCount++
 			for point := range slices.Chunk(file.written, elgamal.PointSize) {
 				if isSent[string(point)] {
