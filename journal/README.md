@@ -90,6 +90,7 @@ code of its time, so the [manual](../README.md#documentation) takes precedence. 
 | [wallet-review](wallet-review.md), [payout-review](payout-review.md) | Can a wallet pay twice, or both pay and refund? |
 | [structure-review](structure-review.md) | Do the code, the commands and the manual agree? |
 | [test-review](test-review.md) | Is every changed test as strict as it was? |
+| [test-reliability](test-reliability.md) | Which tests depend on luck or on an idle machine? |
 
 ## Replaced designs
 

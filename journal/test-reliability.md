@@ -1,0 +1,82 @@
+# Test reliability
+
+`make test` had failed from a fresh clone, on a quiet machine and on an overloaded one. We repeated the suites on 8-core virtual
+machines to find the tests that depend on luck. Some hosts took up to 29% of the CPU time away, so times from different machines do not compare.
+The machines lacked nginx, Prometheus, skopeo and the SQL drivers. No run below covers the seven `opstest` tests that need those programs,
+`examples/`, `client/payout`, the TypeScript tests or the upgrade from a 0.2.0 binary.
+
+## Runs
+
+**Two busy cores** means `taskset` with two cores that also run one busy loop. The runs were split by package or test name, and most were made once.
+
+| Run | Commit | Result |
+|---|---|---|
+| `TestDeletedFilesStopCountingAsCopies`, 200 times | b414bf8 | All passed. The test already waited for the running scan before it removed the directory. |
+| `byzantinetest` on two busy cores | b414bf8 | Passed. |
+| Every other Go package on two busy cores | d6c7afa | Passed: `faulttest` in 1,415 s, `simulation` in 887 s, `opstest` in 267 s, `cmd/petrel` in 134 s. |
+| `faulttest` on eight cores | d6c7afa | `TestSustainedOverload` failed; 479 s. |
+| `opstest` and `cmd/petrel` on eight cores | about fcb9980 | Passed in 88 s and 81 s. |
+| `make test-race`, split over four machines | d6c7afa to 6b5d37c | No data race. `TestResourcesStayLevel` and one case of `TestFourStragglers` failed. |
+
+## Honest operators skipped in `byzantinetest`
+
+On a machine with a load average near 100, several tests reported a skipped honest operator. We suspected the wait budgets, and printed the
+cause of every accusation. That guess was wrong: in each accusation between honest operators that we read, the failure detector suspected the accused,
+and its charge was far below the budget. Where four malicious operators accuse everybody, one such suspicion completes a quorum.
+
+The test binary runs its operators in one process, with one Go processor for each core. A worker with a nice value keeps its processor while
+the system runs other programs, so heartbeats waited for a processor. `petrel operator run` prevents that with `parallel.AddProcessors`, and the harness
+had left that call out.
+
+| Four tests that check for skips, repeated | Rounds finished | Accusations between operators 2, 4, 6 and 8, which are honest |
+|---|---|---|
+| Two cores beside 3 busy loops, 130 s: unchanged | 5 | 0 in the first 80 s |
+| The same without nice values | 9 | 0 in the first 80 s |
+| The same with `AddProcessors` in `init` | 0 | Many. That also raised `-parallel` from 2 to 8, so the call belongs in `TestMain`. |
+| Four cores beside 12 busy loops, 170 s: unchanged | 3 | 12 |
+| The same with `AddProcessors` in `TestMain` (kept) | 9 | 0 |
+
+Each row is one run. A machine that stops one operator for longer than the detector's timeout, at least 1.5 s, can still fail these tests.
+
+## `TestRestoreFromBackupUnderLoad`
+
+A submission can miss its receipt and still be published. `petrel submit --wait` then exits with 0 and prints no receipt, and the helper parsed
+the empty output. We found this from the log and the code, and did not reproduce it. The helper now sends another payload, as it did after an expiry proof.
+
+## The two heap tests
+
+`TestSustainedOverload` failed in 2 of 6 runs (18 to 43 MB, and 32 to 41 MB, with a limit of 4 MB). With the race detector, `TestResourcesStayLevel`
+failed too (13 to 20 MB, with a limit of 1 MB). We suspected the pools that a process keeps for good. The profiles of the first test showed the scratch
+memory of the running round and of response compression instead. Under load, samples ranged from 13 to 46 MB, and a busy cluster has no instant between rounds.
+So a low first sample failed the test, and a high one would have hidden a leak of 30 MB.
+
+| Option | Result |
+|---|---|
+| Leave the samples of `sync.Pool`, compression and arithmetic out. | The rest still ranged from 9 to 17 MB. |
+| Measure between two loads, with the same limit. | The first sample is 10.6 to 11.7 MB. The heap settles 0.4 MB higher after 11 rounds, and 1.1 MB after 52. This misses a backlog that drains. |
+| The same, and a bound under load that adds 35 MB for one round (kept). | It covers both, but sees only a large backlog. |
+
+After the change, `TestSustainedOverload` passed 3 of 3 runs, and `TestResourcesStayLevel` 7 of 7, on one to eight cores and once with the race detector.
+
+## `make test-race-quick`
+
+Its last command ran three instrumented clusters in one process. Beside other tests, a round took 57 s or more, and honest operators suspected each other.
+With `-parallel 1`, rounds took 6 to 21 s, with no such suspicion in 19 repetitions.
+
+One of those 19 failed for another reason. `TestUnsignedListCausesRedoWithFreshSecrets` expects operator 6 to shuffle twice, but that operator rejected
+the tagged list before it had written a column. Its malicious predecessor now withholds its stage record until then. It then passed 57 of 57 runs, and 7 of 7 with the race detector.
+
+## Open: `TestFourStragglers/at_a_tenth_of_the_speed`
+
+The test waits until `petrel_shuffle_turn_seconds_total` is positive for each straggler. In the one run with the race detector, it stayed 0 for one of them.
+Stragglers were being skipped in that run, and an operator that is skipped in every round has no turn to measure. Without the race detector, 18 of 18 runs passed.
+Accepting the skip metric instead would weaken the test, so we left it.
+
+## The time of `.ci/run`
+
+- `-p 1` also made the compiler work on one package at a time. The Makefile now compiles first, in parallel. From an empty cache, the race build of
+  `faulttest` went from about 282 s to 148 s (one run each; the second at low priority beside a cluster). A warm cache gains less.
+- `faulttest` took 351, 510, 779 and 396 s on one machine within 45 minutes, so we did not bisect a suspected slowdown. Its profile is flat: 13% page faults,
+  12% the event loop and 10% the check of plaintext slices. A cluster that falls behind its 2 s rounds gets more rounds, which multiplies any loss of CPU time.
+- The cascade's planning pass is 60% of `TestSeeds`, spread over many map lookups. We left it unchanged.
+- Running the small packages side by side was not tried. Several have timing checks.
