@@ -88,11 +88,11 @@ in front of its link. The receiver limit has a floor of 31 Mbit/s for each of ei
 | Build | Requests to that operator that timed out, of about 26,000 in one burst |
 |---|---|
 | Before | 1,931 and 2,126 |
-| `slowLinkLimit` for the round and spare traffic, starting after 2 s of loss and ending after 10 s without a queue | 693 |
-| Also for batches, with TCP's backlog paced, a backoff on loss, a start after 1.5 s and an end after 20 s | 5 |
+| `slowLinkLimit` for the round and spare traffic, starting after 2 s of loss and ending after 10 s without a queue | 680 |
+| Also for batches, with TCP's backlog paced, a backoff on loss, a start after 1.5 s and an end after 20 s | 6 |
 
 That is one run each, and the changes of the last row were not measured apart. Our wrong guess was that new batches need no limit: by calculation, they and the clients' requests
-alone take over 80% of that link. Two of the last five timeouts came 4 s before the cutoff, when the operator served its peers' probes at an assumed 1 Gbit/s. A recovering
+alone take over 80% of that link. Two of the last six timeouts came 4 s before the cutoff, when the operator served its peers' probes at an assumed 1 Gbit/s. A recovering
 operator now refuses those.
 
 Lowering the receiver limit's floor would have been simpler. We did not, because busy cores look like a queue too, and would then stop catch-up. Only loss starts the new limit.

@@ -120,4 +120,72 @@ ready in 60 of 62 rounds, of which the slowest took 11.6 s.
 
 **The run fails, with three reports of one kind:** operator 4 answered `/readyz` with 503, but let a submission time out without a retry hint. They
 concern labels 47 to 49. It had just been given an empty disk, and was fetching old transcripts when we limited its link to 30 Mbit/s with 2% loss.
-We suspect that backfill filled the link, but have not reproduced it. Every other check passed. The run must be repeated after a fix.
+We suspected that backfill had filled the link, which was only part of the cause. Every other check passed.
+
+## Release 0.3.0 on nine machines
+
+**Both runs fail, on reply times of throttled operators. No other check failed:** no receipt was lost or repeated, and every round was out within 27 s.
+
+The machines had 8 cores and 1 Gbit/s, in three regions 80 ms apart: operators 1-3, 4-6 and 7-9. Each network was made by release 0.2.0, with a minimum of 100 and rounds
+of 30 s. Operators 3, 6 and 9 had a `retention` of 300 s. Labels had 60,300 submissions at 3,000/s, of which 3,300 came after the cutoff. The exceptions were labels 4, 7, 27
+and 48 with 2 each; 15-18 with 3, 40, 99 and 1; 38-41 with 3, 1, 100 and 101; and 55-56 with 5 and 99.
+
+The model that ran the checks had written none of Petrel before the first run. It wrote the fixes between the runs, so for those it is not independent.
+
+| | First run | Second run |
+|---|---|---|
+| Commit | 5e17b46 | 5ed04ad |
+| Loaded rounds | 22 | 60 |
+| Receipts, and outputs | 963,139 and 963,178 | 2,750,327 and 2,753,276 |
+| Receipts before the cutoff under marker 2, all in their own round | 617,544 | 2,292,489 |
+| Non-empty transcripts verified | 21 | 57 |
+| Smallest non-empty round | 131 | 100 |
+| Slowest round with a ready quorum, and without | 14.7 s and 23.0 s | 22.8 s and 26.7 s |
+| Peak resident memory of an operator | 1.3 GiB | 1.4 GiB |
+| Distinct reports: P4's retry hint, and a reply within 3 s | 6 and 141 | 2 and 320 |
+| Operator 4, empty disk on a throttled link: requests over 3 s, and timeouts among them | 7,348 and 4,401 | 17 and 2, of about 61,700 |
+| Operators 2 and 8, slowed from 545 s: the same | 591 and 101 | 0 |
+| Operator 7, throttled while ready and backfilling: the same | Not run | 2,941 and 1,069 |
+
+In both runs, round 4 adopted marker 2, no operator exited by itself or served evidence, and all nine served every round at the end. Beside the second run,
+`petrel monitor` verified every round and reported only the amendment. No operator lacked a transcript afterwards.
+
+### Fault schedule
+
+Times are seconds since genesis, so cutoffs are at multiples of 30. The first run had the faults before 660 s.
+
+| Fault | Operators, start time and (duration) |
+|---|---|
+| Upgrade from 0.2.0 | 1 to 9 in turn, every 8 s from 35 |
+| `SIGKILL` | 2 at 121 (12); 3, 7 at 180.5 (14); 9 at 330.3 (15); 1, 7 at 601 (35); 5 at 690.8 (10); 6 at 750.2 (0); 2, 8 at 781.5 (20); 3 at 1021 (10); 1, 2, 5, 8, 9 at 1255 (25); all at 1320.5 (3); 4 at 1530.4 (60); 5 at 1561 (20); 1, 9 at 1741 (10) |
+| Power loss | 6 at 648 (7); 3 at 1203 (12); 9 at 1205 (12) |
+| `SIGSTOP` | 6 at 145 (15); 1, 9 at 225 (25); 2 at 271.5 (12); 3, 4 at 719.5 (8); 9 at 808 (70); 1 at 842 (5); 4, 5, 6 at 1079 (35); 2, 3, 7, 8 at 1471 (20); 7 at 1710 (4) |
+| Killed, and restarted with an empty disk | 4 at 295 (3); 2 at 601 (20); 7 at 925 (3); 9 at 1410.5 (5); 6, 8 at 1620.3 (5) |
+| Killed to copy its data, and later restarted on that copy | 8 at 198 and 365 (5); 1 at 740 and 895 (5) |
+| The same in place, with `--restored` | 5 at 204 and 601 (20); 2 at 1065 and 1410.5 (5) |
+| Cut off from all other operators | 3 at 256 (25); 2, 7 at 420 (25); 1 at 787 (20); 1, 3, 5, 7 at 1135 (35); 7, 8, 9 at 1337 (22); 3, 8 at 1670 (25), also from the client |
+| Other partitions | Three regions apart at 476 (25); 1 from 4, 5, 6 at 1500 (45) |
+| One-way partition | 5, 9 cannot send at 511 (32); 4 cannot receive at 835 (25); 2 cannot send at 1585 (25) |
+| 30 Mbit/s, and 2% of sent packets lost | 4 at 289 (125); 7 at 940 (120) |
+| Other slow links | 8 at 549 (40), with 50 Mbit/s and 200 ms more delay; 5, 8 at 1430 (32), with 100 Mbit/s |
+| A disk of 100 operations and 10 MiB a second | 3 at 551 (40); 5 at 873 (40) |
+| A tenth of the CPU | 2 at 545 (35); 1, 6 at 1365 (35) |
+
+### Fixed between the runs
+
+- The failure of 0.2.0 recurred although backfill was paced. The peers together overflowed the operator's incoming link, so its clients' requests were dropped.
+  [The link scheduler's journal](link-scheduler.md#a-receiver-that-is-far-slower-than-its-peers) has the cause and the attempts.
+- An operator refused a submission with late acks after 2.5 s. With a tenth of the CPU, or 280 ms away, that reached the client after more than 3 s. It now refuses after 2.1 s.
+  We tried 2 s, but the backlog limit admits waits of 2.04 s.
+
+### Still open
+
+- **A ready entry whose link drops to 30 Mbit/s during a burst breaks the 3 s limit for the rest of that burst.** Operator 7 was offered 1,300 submissions a second, and sending
+  those to eight peers takes 44 Mbit/s. It stayed ready for 27 s. Once it was unready, one of 31,930 refusals took over 3 s, and none timed out. We suspect its outgoing link, but did not measure that.
+- **An unready operator on that link still lost two requests.** The slow requests came just after its own restart, and just after a peer returned from one. We infer that they
+  fall in the 1.5 s of loss that a sender needs to notice a slow link.
+- On that link, neither operator caught up under this load, which is twenty times the average of the design. They were ready 12 and 20 s after the link was restored.
+  Before the limit for slow links, operator 4 took 9 s.
+- An operator that returns can report `job_failed` in place of `catching_up`, because its first download finds no connected peer. After the pause of 70 s, operator 9 logged the state
+  `halted` at level `ERROR`, and was ready 4 s later.
+- One operator with a slow disk stays ready, and rounds took 10 to 15 s meanwhile, against the usual 3 to 5 s under this load. That is within P4.
