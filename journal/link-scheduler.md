@@ -97,6 +97,10 @@ operator now refuses those.
 
 Lowering the receiver limit's floor would have been simpler. We did not, because busy cores look like a queue too, and would then stop catch-up. Only loss starts the new limit.
 
+We wrongly expected the limit to be inert on links without injected loss. With every link at 100 Mbit/s, rounds took 52.3 and 48.7 s, against 12.1 to 12.9 s on the commit
+before it. The limit now applies only while the sender's own rate is at least 24 MiB a second, and four rounds on two clusters then took 12.4, 12.5, 12.6 and 14.2 s.
+The case of the table above was not run again on real machines after this change. Its model, `TestEightSendersLeaveRoomOnASlowLink`, still passes.
+
 ## Left
 
 - The first round after a start on a slow link can take 2 to 4 s longer. Its probes are written before any rate is known, and arrive until after the cutoff.

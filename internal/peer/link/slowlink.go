@@ -13,6 +13,8 @@ const (
 	minSlowRate      = 32 << 10
 	maxSlowRate      = 8 << 20
 	slowLinkLifetime = 20 * time.Second
+	// Below minFastRate, this operator's own link is about as slow, and may be the one that loses the packets.
+	minFastRate = 3 * maxSlowRate
 	// A sample with a queue or a loss multiplies the rate by slowBackoff. Any other in which the limit has delayed a write
 	// adds slowIncrement, and the fraction slowGrowth of the rate for each second of such samples.
 	slowBackoff   = 0.8
@@ -93,10 +95,10 @@ func (s *Scheduler) updateSlowLinks(measurement Measurement, sharedDelay time.Du
 	s.isSlowPeerNeeded = s.slowLinkCount+measurement.DisconnectedCount > (s.config.OperatorCount-1)/2
 }
 
-// getSlowLinkLimit returns the limit on writes of class to peer, or nil. If no quorum remains
+// getSlowLinkLimit returns the limit on writes of class to peer, or nil. A sender below minFastRate has none. If no quorum remains
 // without the slow peers, batches and the round take their whole links. The caller holds the mutex.
 func (s *Scheduler) getSlowLinkLimit(class Class, peer int) *slowLinkLimit {
-	if limit := &s.slowLinks[peer]; limit.isActive() && (class == Spare || class != Control && !s.isSlowPeerNeeded) {
+	if limit := &s.slowLinks[peer]; limit.isActive() && s.rate >= minFastRate && (class == Spare || class != Control && !s.isSlowPeerNeeded) {
 		return limit
 	}
 	return nil

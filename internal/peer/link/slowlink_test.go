@@ -115,3 +115,16 @@ func TestOnlyLastingLossAtALowRateStartsTheLimit(t *testing.T) {
 		}
 	}
 }
+
+func TestEvenlySlowNetworkLimitsNoPeer(t *testing.T) {
+	for ownRate, isLimitExpected := range map[float64]bool{gigabit: true, 0.1 * gigabit: false} {
+		scheduler := NewScheduler(Config{Self: 1, OperatorCount: slowPeer})
+		scheduler.rate = ownRate
+		for range 2 * time.Second / SampleInterval {
+			scheduler.updateSlowLinks(Measurement{Deliveries: map[int]Delivery{slowPeer: {20e3, 10e3}}}, 0)
+		}
+		if rate := scheduler.GetPacingRate(slowPeer); (rate > 0) != isLimitExpected {
+			t.Errorf("own rate %g: the peer's rate is %d, expected a limit = %t", ownRate, rate, isLimitExpected)
+		}
+	}
+}
