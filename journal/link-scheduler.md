@@ -98,7 +98,8 @@ operator now refuses those.
 Lowering the receiver limit's floor would have been simpler. We did not, because busy cores look like a queue too, and would then stop catch-up. Only loss starts the new limit.
 
 We wrongly expected the limit to be inert on links without injected loss. With every link at 100 Mbit/s, rounds took 52.3 and 48.7 s, against 12.1 to 12.9 s on the commit
-before it. The limit now applies only while the sender's own rate is at least 24 MiB a second, and four rounds on two clusters then took 12.4, 12.5, 12.6 and 14.2 s.
+before it. We first applied the limit only while the sender's own rate is at least 24 MiB a second. That gave 12.4 to 14.2 s, but 9.2 to 11.5 s at 200 Mbit/s, where the rate of
+admission can reach twice the capacity. The threshold is now 48 MiB a second, which gives 11.9 to 13.0 s at 100 Mbit/s and 6.0 to 7.1 s at 200 (three rounds each).
 The case of the table above was not run again on real machines after this change. Its model, `TestEightSendersLeaveRoomOnASlowLink`, still passes.
 
 ## Left

@@ -14,7 +14,7 @@ const (
 	maxSlowRate      = 8 << 20
 	slowLinkLifetime = 20 * time.Second
 	// Below minFastRate, this operator's own link is about as slow, and may be the one that loses the packets.
-	minFastRate = 3 * maxSlowRate
+	minFastRate = 6 * maxSlowRate
 	// A sample with a queue or a loss multiplies the rate by slowBackoff. Any other in which the limit has delayed a write
 	// adds slowIncrement, and the fraction slowGrowth of the rate for each second of such samples.
 	slowBackoff   = 0.8

@@ -117,7 +117,7 @@ func TestOnlyLastingLossAtALowRateStartsTheLimit(t *testing.T) {
 }
 
 func TestEvenlySlowNetworkLimitsNoPeer(t *testing.T) {
-	for ownRate, isLimitExpected := range map[float64]bool{gigabit: true, 0.1 * gigabit: false} {
+	for ownRate, isLimitExpected := range map[float64]bool{gigabit: true, 0.1 * gigabit: false, maxGain * 0.2 * gigabit: false} {
 		scheduler := NewScheduler(Config{Self: 1, OperatorCount: slowPeer})
 		scheduler.rate = ownRate
 		for range 2 * time.Second / SampleInterval {
