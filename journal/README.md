@@ -101,7 +101,8 @@ code of its time, so the [manual](../README.md#documentation) takes precedence. 
 | [minimum-round-size](minimum-round-size.md) | Holding submissions back for the next round, in release 0.2.0 | [on-time-rounds](on-time-rounds.md) |
 | [shuffle-proof](shuffle-proof.md) | The proof of transcript format 1 | [projected-shuffle](projected-shuffle.md) |
 | [hashed-chunk-transfer](hashed-chunk-transfer.md) | The file transfer of release 0.1.0 | [bulk-transfer](bulk-transfer.md) |
-| [performance-0.1](performance-0.1.md) | The bottlenecks of release 0.1.0 | [performance](performance.md) |
+| [performance-0.1](performance-0.1.md) | The bottlenecks of release 0.1.0 | [performance-0.2](performance-0.2.md) |
+| [performance-0.2](performance-0.2.md) | The bottlenecks of release 0.2.0 | [performance](performance.md) |
 
 ## Goal numbers
 

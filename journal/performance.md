@@ -1,88 +1,84 @@
-# Following the bottleneck of the projected cascade
+# The bottleneck of a round in release 0.3.0
 
-Times are seconds from cutoff to publication on the reference cluster, one figure for each round. Rounds of one build vary by about
-0.5 s, and sets of machines by as much. `docs/performance.md` has the final figures, and `performance-0.1.md` the work on the serial cascade.
+[The manual](../docs/performance.md) has the method, and [performance-0.2.md](performance-0.2.md) the work before this release. Times are seconds from the cutoff
+until the load generator has seen five operators serve the round. That is about 0.1 s later than the operators' own timelines say.
 
-## Steps at 60,000 rows
+## Results against the goals
 
-Each row includes the kept changes above it.
+A ratio compares medians with release 0.2.0 (f20d607) on the same machines. Its networks had a minimum size of 1, so that it held no reserve back.
+Rounds of the two builds alternated unless the row says otherwise. **Bold** misses its goal.
 
-| Change | Rounds | Verdict |
-|---|---|---|
-| 0.1.0 | 9.6 to 11.0, at 28 to 33 core-seconds | |
-| Pipelined columns, projections, Bayer-Groth, slices and the fast decision | 3.95 to 4.2, at 16 core-seconds; the very first run took 4.9 to 5.7 | Kept |
-| A ring ordered by round trips, and a warm-up (`bulk-transfer.md`) | 3.75, 3.67, 3.36, 3.18 | Kept |
-| Columns `A` spread late | 4.33, 3.29, 3.68, 3.75 | Dropped |
-| Two priorities for mixing threads | 3.42, 3.28, 3.59, 3.49 | Within the noise |
-| `GOGC=200` | 3.24 to 3.39, with 2.2 GiB in place of 1 | Dropped |
-| A spare sharer for each slice | 3.53, 3.59, 3.64 | No gain without faults |
-| Faster sums (`projected-shuffle.md`) | 3.00, 2.98, 2.71, 2.99; on other machines 3.48, 3.33, 3.17, 3.32, 3.06; 12.5 core-seconds | Kept |
-| Pieces on whichever connection is free | 2.87 to 3.82 | A tie; kept |
-| Nothing else on the link until `L_m` has arrived (47d19a3) | 3.43 to 4.75 | Reverted in 1330316 |
+| | Case | Goal | Build | Median (worst) | 0.2.0 | Ratio |
+|---|---|---|---|---|---|---|
+| G1 | Ten rounds | 2.3 (2.6) | c3dcbb1 | **3.08 (3.33)** | 3.46 (4.00) | 0.89 |
+| G2 | One down | 2.6 | 57de94a | **2.84 (2.99)** | 3.57 (3.62) | 0.80 |
+| | Four down, by the operators' clocks | 21.5 | 3670656 | 21.04 (21.12) | | |
+| | One at 50 Mbit/s, 20 rounds | 5 | c3dcbb1 | 3.6 (**5.8**; the other 19 under 5) | | |
+| | The same before the limit for slow receivers, ten rounds on other machines | 5 | c37c794 | 3.2 (4.3) | | |
+| | One with a tenth of the CPU, 20 rounds | 5 | 57de94a | 3.6 (**10.7**; the other 19 at most 4.1) | | |
+| | Killed / frozen just before its proof | 5 | 57de94a | **5.1 (5.4) / 6.1 (6.9)** | | |
+| | Cut off from two peers | 5 | 3670656 | 3.9 (4.96) | | |
+| | Four in turn; the fourth had already proved | 10 | 57de94a | 9.1 (9.2) | | |
+| G3 | 2,000,000, in the order old, old, new, old, new, new | 50, 7 GiB | c3dcbb1 | **70.7 (83.4)**, 6.4 GiB | 87.8 (91.7) | 0.80 |
+| | The same with four in turn, one run | 150 | d6c7afa | **173** | | |
+| | 5,000,000, one run on each build | 130, 16 GiB | c3dcbb1, 98c2d89 | **161, 167**; 15.05 GiB | | |
+| G4 | p99 in ms: two runs of [receipt-latency.md](receipt-latency.md), whose entries were remote, and one with near entries | 230 | The last on c3dcbb1 | **263, 266**, 217 | 284, one run | |
+| G5 | p99 in ms: killed / frozen / a tenth of the CPU | 450 | 57de94a | 263 (273) / 262 (285) / 268 (378) | | |
+| G9 | Core-seconds; MB | 10.5; 100 | c3dcbb1 | **11.9 (12.7); 101** | 14.3; 99 | 0.84 |
+| G10 | AVX2 | 3.7 | 57de94a | **5.9 (6.0)** | 6.4 (6.4) | 0.93 |
+| | 100 Mbit/s, three rounds | 13 | fd85704 | 11.95 (12.97); one of four on the commit before took **14.2** | | |
 
-The five parts of the second row replaced one scheduler together, so they were not timed apart on the cluster. The timelines separate their
-effects. Medians over the operators, in one round of each release on the same machines:
+[receipt-latency.md](receipt-latency.md) has G6, and [cpu-and-memory.md](cpu-and-memory.md) has G7 and G8. These were not measured: ten-minute rounds, a roster whose
+every hop crosses regions, rosters of other sizes than nine, and G8's ratio to 75b4d10.
 
-| Event | 0.1.0 | 0.2.0 |
-|---|---|---|
-| Input set built | 0.20 | 0.21 |
-| Last list received | 6.76 | 1.37 |
-| All proofs received | 6.60 | 2.11 |
-| Chain verified | 7.21 | 2.28 |
-| Decrypted | 9.97 | 3.13 |
-| Published | 10.13 | 3.17 |
+The scaling curves draw these rounds, besides those above. With 1% loss on every link (c37c794), rounds took 3.19, 3.42, 3.42, 3.73 and 3.65 s.
 
-## The misses
+| Change | Rounds |
+|---|---|
+| 1,000 / 10,000 / 200,000 rows | 1.27, 0.96, 0.91 / 2.82, 1.09, 1.13 / 9.32, 8.26, 8.96 |
+| Four / two cores | 4.98, 4.29, 4.43 / 6.88, 6.56, 8.06 |
+| 300 / 200 Mbit/s | 4.81, 4.50, 4.27 / 7.10, 6.55, 5.98 |
 
-**60,000 rows (G1, G8, G9).** The phases are a chain of about 1.1 s for nine hops, 0.9 s for proofs and 0.9 s for decryption. Each waits for
-its slowest operator or connection, and the cores are busy for half of the time. In a profile of 16 core-seconds, sums took 6.3, decryption 4.0
-and decoding 1.9. The faster sums removed about 3. Nine operators on one machine need 9 × 13 core-seconds, which is 14.6 s of eight
-cores before any waiting, so G8 needs less arithmetic. `projected-shuffle.md` and `threshold-decryption.md` list what was tried and what is left.
+## Finding the critical path
 
-**2,000,000 and 5,000,000 rows (G3).** The limit is CPU time: 200 µs a row, where the roofline has 159, or 52 s of eight cores at 2,000,000. The
-first 25 to 30 s are the cascade, which the link limits and which little other work can overlap, since the projections need its last hash.
+The event timeline could not tell an idle link from a busy core. So each operator now records its jobs, and samples its CPU time and traffic every 25 ms, and
+`petrel trace` merges the nine records. Go's execution tracer was the alternative, but it needs each operator's private admin port, and shows goroutines where we
+wanted files and peers. The records stay in memory, because they have no use once a round is old. We checked the file with tests and drew it with a plotting library; we have
+not opened it in Perfetto itself.
 
-| Attempt | Seconds | Core-seconds |
-|---|---|---|
-| First run. Sums 192, decoding 57, shares 36, file writes 28, the hop 28, projections 25, diagonals 24. | 86.5 | 454 |
-| Faster sums, and a decoded last list | 79.1, 69.6 | 403 to 429 |
-| Nothing else on the link during the cascade | 76.1 | |
+Our wrong guess was that small rounds only wait. In the first trace, the cores were about three quarters busy from 0.1 to 2.2 s, before counting the tunnels. And the tail was one
+host: eight slices had arrived at 2.75 s, and the ninth at 3.1 to 3.2 s, from the operator that finished verifying last. The first CPU savings therefore hardly showed
+(80 and 81 s at 2,000,000 rows). Letting the proof run alone and taking no shares from the slowest hosts followed from those traces.
+[wait-budgets.md](wait-budgets.md), [link-scheduler.md](link-scheduler.md) and [cpu-and-memory.md](cpu-and-memory.md) time each attempt by itself.
 
-The first round of 5,000,000 took 191.8 s with eight shuffles. An operator had stalled for 10 s while Go cleared one large buffer, which
-cannot be preempted (fixed in f62a1ba). In the final run of 219.8 s, the eighth hop alone took 48 s, against 2 to 6 s for the others.
-We were copying a new build to all machines at about that time, but have not shown that to be the cause.
+| Event, at the median operator | 60,000: 0.2.0 | Now | Budget | 2,000,000: 0.2.0 | Now | Budget |
+|---|---|---|---|---|---|---|
+| Input list open | 0.17 | 0.20 | 0.15 | 4.4 | 2.4 | 1 |
+| Last stage signed | 1.30 | 1.15 | 0.95 | 27.6 | 31.9 | 15 |
+| All proofs held | 2.13 | 1.81 | 1.55 | 55.1 | 47.4 | 26 |
+| Chain verified | 2.45 | 2.16 | 1.7 | 64.2 | 55.9 | 36 |
+| All slices received | 3.20 | 2.82 | 2.2 | 78.8 | 67.6 | 45 |
+| Header certified | 3.32 | 2.95 | 2.3 | 81.3 | 70.5 | 50 |
 
-**100 Mbit/s (G10).** Each operator receives 100 MB, which is 8 s, but the links are busy in turn: a column takes 0.15 s for each hop before
-the lists fill the ring, and proofs and slices follow. Holding back the columns `A` gave 22.8 to 30.4 s in place of 17.1 to 23.5. Leaving
-out warm-ups after one has timed out helps from the second round on: 20.2 s, then 15.8 and 18.8.
+The small rounds are medians of ten, and the large ones are one round of each build. This is the new one:
 
-**One operator at 50 Mbit/s (G2).** An earlier build gave 9.33, 4.69, 4.09 and 3.25 s, and the final one 22.04, 3.38, 11.07 and 4.34. The first
-round pays for finding the straggler, and probably more when it is early in the ring. In the round of 11.07 s it was the first leader, and the
-input set took 7.8 s. Exclusion applies to the cascade only, so it still leads one round in nine. That is not fixed. `cascade.md` has the
-two designs of the probe.
+![Busy cores, link rates and jobs during a round of 2,000,000](images/large-round-trace.png)
 
-**A cut to two peers only (G2)** took 12.0 s when it began 0.5 s after the cutoff. No quorum suspects that operator, so its list probably waited for a timeout
-and then a relay: the last stage was signed at 9.6 s. The simulation had predicted 5.2 s. Nothing has been tried yet.
+## The misses, and what is left to try
 
-**A frozen entry (G5)** costs more than in 0.1.0. We suspect the SDK's new budget for hedged requests. Nothing has been tried yet.
-
-**30,000 submissions a second (G6).** p50 is 130 ms, and operators use 2.5 to 4 cores: half of it verifies submissions, in equal parts proofs and issuer
-signatures. So throughput is not the limit, and we have not located the tail. `intake.md` has four attempts, of which one helped.
-
-**The first verified output** comes 5.0 to 5.7 s after publication, against an aim of 4. Downloading 130 MB takes 3.3 to 4.3 s and verifying it 1.1 s,
-one after the other.
+- **60,000 rows.** Decryption still takes 0.8 s after the gate opens. Sending encrypted shares before the gate, and only their keys through it, has not been tried.
+- **2,000,000 rows.** The cascade takes 32 s for a list that crosses one link in under 6, and it was 4 s slower than in 0.2.0 in the rounds above. In an earlier trace, column 0 alone needed 15 s
+  around the ring, at 20 to 50 MB/s in the first seconds of each hop. This is the largest gap. Check rows also start only once a slice is complete, which costs about 3 s.
+- **A failure just before the proof** costs the first attempt, about a second to notice it, and a whole second attempt. In the worst round, decryption then took 1.9 s, for a reason that we have not found.
+  At 2,000,000 rows each restart repeats the cascade.
+- **The first round with a slow CPU.** The operator was not found before the cutoff, and spent its whole budget, 6.7 s. An operator measures its speed only if it holds 8,192 rows
+  one second before the cutoff or the last round had that many. This burst lasted only 4 s, so we suspect that the slow operator held too few. With a burst of 20 s, three first rounds took 3.1 to 3.7 s.
+- **The round of 5.8 s at 50 Mbit/s** was not traced.
 
 ## Disturbed runs
 
-- Several runs began after their first cutoff because of a late start of ours, had no load, and were repeated.
-- One client machine was lost with the results of most of the G5 runs, which were repeated on other machines.
-- In three runs of four failures in turn (11.86, 9.81, 11.87 s), the chain was complete before the last two struck. We repeated them with earlier times.
-  An earlier build took 14.45 s.
-- One of the one-way cuts began 5 s before the cutoff. It counts among the results.
-- We stopped the generator before its final verdict in the ten-minute run, two of the five runs of 2,000,000, and those of 5,000,000. Their
-  output counts match the submissions, but their payloads were not compared.
-- The fastest round of 2,000,000 (71.2 s) had a receipt p99 of 11.8 s. We launched it late, and suspect the generator.
-- No figure includes 67d2060, which rereads the input files of the transcript while the round mixes.
-- Some figures come from 11cec1b, which lacks only the last warm-up rule and the smaller batch quota of 40c0a09: ten-minute rounds, CUBIC, two and four down,
-  the sweep of kills and freezes, 5 and 15 operators, 200,000 rows, four failures at 2,000,000, and the first runs of G6 to G8 and of 5,000,000. G1 took
-  3.3 s there (2.99 to 3.84, eight rounds), against 3.5 s (3.13 to 3.87) afterwards.
+- Our time limit stopped the generator before its check of the payloads in the run with four down and in the round of 83.4 s. Their times come from the operators, and their output counts match.
+  We do not know why that round was 13 s slower than the next slowest.
+- One round of 2,000,000 never started, because the previous run still held the ports.
+- Three kills at 1.5 s came after the victim's proof, and cost nothing (3.3 to 3.5 s). We repeated them at 1.25 s.
+- The first run at 100 Mbit/s took 52 s a round. That was a real fault, which [link-scheduler.md](link-scheduler.md) describes.

@@ -64,7 +64,7 @@ The first such run for 0.2.0 failed on six seeds. Both causes were checks that r
 | 11782, 16366, 20326, 61978, 80674 | A lost receipt | Beside four liars, an honest operator acked a batch and then left. The checker added the liars' possible acks. That is five faults. | In that scenario alone, the absent operator's acks count once an entry issues a receipt. |
 | 56366 | A margin of 0 while stuck | The observer had resumed from a pause 2.3 s earlier, behind a partition, and was still within the failure detector's timeout. | The observer must have run for 6.5 s. |
 
-Seeds 0 to 99,999 then passed on fb19cbc, and again on 40c0a09.
+Seeds 0 to 99,999 then passed on fb19cbc, and again on 40c0a09. For release 0.3.0 they passed on 57de94a, with the invariants of the on-time rules, at about 0.5 core-seconds each.
 
 ## The race detector
 
