@@ -50,7 +50,7 @@ func (p *Prover) encryptDiagonals(ctx context.Context, key *group.Point, witness
 	sum, err := sumRanges(ctx, len(p.permutation), func(start, end int) (sum group.Scalar) {
 		var term group.Scalar
 		for row := start; row < end; row++ {
-			sum.Add(&sum, term.Multiply(witness.GetRandomizer(row), &p.exponents[row/p.n][row%p.n]))
+			sum.Add(&sum, term.Multiply(new(witness.GetRandomizer(row)), &p.exponents[row/p.n][row%p.n]))
 		}
 		return sum
 	})

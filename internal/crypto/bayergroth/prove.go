@@ -21,7 +21,7 @@ type Witness struct {
 	// GetOutput returns a point of C', without padding. It is called concurrently.
 	GetOutput func(row, column int) *group.CompactPoint
 	// GetRandomizer returns ρ of an output row. It is called concurrently.
-	GetRandomizer func(row int) *group.Scalar
+	GetRandomizer func(row int) group.Scalar
 }
 
 // Prover holds the randomness and memory of exactly one proof, about 140 bytes a

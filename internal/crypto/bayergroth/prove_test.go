@@ -16,7 +16,7 @@ import (
 func TestProveConsumesAndWipesTheProver(t *testing.T) {
 	cancelled, cancel := context.WithCancel(t.Context())
 	cancel()
-	witness := Witness{GetOutput: func(int, int) *group.CompactPoint { return group.CompactIdentity }, GetRandomizer: func(int) *group.Scalar { return one }}
+	witness := Witness{GetOutput: func(int, int) *group.CompactPoint { return group.CompactIdentity }, GetRandomizer: func(int) group.Scalar { return *one }}
 	for _, ctx := range []context.Context{t.Context(), cancelled} {
 		prover, err := NewProver(t.Context(), []uint32{2, 0, 1})
 		if err != nil {

@@ -206,10 +206,10 @@ func (c *Columns) decodeRows(rows *group.Matrix, buffer *batch.Buffer, start, en
 	return locateInvalidRow(rows.Decode(rowMajorData, columnCount), start)
 }
 
-// ReadFirstColumn sets points to the rows of column 0 from start on, and encodings to the
-// bytes from which it has decoded them. Its errors are those of ReadRows.
-func (c *Columns) ReadFirstColumn(points *group.Matrix, encodings []byte, start int) error {
-	if err := c.readEncodings(encodings, 0, start); err != nil {
+// DecodeColumn sets points to the rows of one column from start on, and encodings to the bytes
+// from which it has decoded them. It bypasses the cache. Its errors are those of ReadRows.
+func (c *Columns) DecodeColumn(points *group.Matrix, encodings []byte, column, start int) error {
+	if err := c.readEncodings(encodings, column, start); err != nil {
 		return err
 	}
 	return locateInvalidRow(points.Decode(encodings, 1), start)

@@ -49,9 +49,7 @@ func (m *Matrix) decodeAll(data []byte, columnCount int, reportInvalid func(inde
 		var isCanonical [field.ChainCount]field.Mask
 		for i := range packs {
 			var encodings field.Words
-			for lane, index := range m.listIndices(start+i, &indices) {
-				encodings.SetBytes(lane, data[index*PointSize:])
-			}
+			m.readEncodings(&encodings, data, start+i)
 			isCanonical[i] = w.startDecoding(&packs[i], &w.roots[i], &encodings)
 		}
 		wasSquare := w.inverter.InvertSqrt(w.roots[:len(packs)])
@@ -66,6 +64,14 @@ func (m *Matrix) decodeAll(data []byte, columnCount int, reportInvalid func(inde
 				}
 			}
 		}
+	}
+}
+
+// readEncodings sets the used lanes of encodings from the positions in data of the points of one pack.
+func (m *Matrix) readEncodings(encodings *field.Words, data []byte, packIndex int) {
+	var indices [laneCount]int
+	for lane, index := range m.listIndices(packIndex, &indices) {
+		encodings.SetBytes(lane, data[index*PointSize:])
 	}
 }
 

@@ -70,38 +70,49 @@ func (m *Matrix) writeEncodings(out []byte, packIndex int, s *field.Element) {
 // For 2p = (e/g, h/f), the radicand of Encode is (a-d) times a known square, so
 // one inversion, shared by many points, replaces the square root.
 func (m *Matrix) EncodeDoubled(out []byte) {
+	m.encodeWithoutRoots(out, func(w *workspace, i int, double *jacobiPack) {
+		w.startDoubling(&m.packs[i])
+		double.e = w.e
+		double.f = w.f
+		double.g = w.g
+		double.h = w.h
+	}, nil)
+}
+
+// jacobiPack is the point (e/g, h/f), with f^2 - h^2 = (a-d)*e^2, z = f*g and t = e*h.
+// The magnitudes of e, f, g and h are at most 3, 4, 2 and 2.
+type jacobiPack struct{ e, f, g, h, z, t field.Element }
+
+// encodeWithoutRoots encodes a matrix with the shape of m, for which setPack sets e, f, g and h
+// of pack i. Unless affine is nil, it receives the points with z = 1.
+func (m *Matrix) encodeWithoutRoots(out []byte, setPack func(w *workspace, i int, p *jacobiPack), affine []pack) {
 	requireEqual("len(out)", len(out), m.rowCount*m.columnCount*PointSize)
 	w := acquireWorkspace()
 	defer releaseWorkspace(w)
 	for start := 0; start < len(m.packs); start += inversionPackCount {
-		doubles := resizeBuffer(&w.doubles, min(inversionPackCount, len(m.packs)-start))
+		packs := resizeBuffer(&w.jacobiPacks, min(inversionPackCount, len(m.packs)-start))
 		// A denominator is zero exactly for the identity. Its inverse is then
 		// zero too, which gives the identity's encoding, 0.
-		inverses := w.invertAll(len(doubles), func(i int, denominator *field.Element) {
-			w.startDoubling(&m.packs[start+i])
-			double := &doubles[i]
-			double.t.Multiply(&w.e, &w.h)
-			double.z.Multiply(&w.f, &w.g)
-			double.e = w.e
-			double.f = w.f
-			double.g = w.g
-			double.h = w.h
-			denominator.Multiply(&double.t, &double.z)
+		inverses := w.invertAll(len(packs), func(i int, denominator *field.Element) {
+			p := &packs[i]
+			setPack(w, start+i, p)
+			p.t.Multiply(&p.e, &p.h)
+			p.z.Multiply(&p.f, &p.g)
+			denominator.Multiply(&p.t, &p.z)
 		})
-		for i := range doubles {
-			w.finishEncodingDoubled(&inverses[i], &doubles[i])
+		for i := range packs {
+			if affine != nil {
+				w.setAffineFromJacobi(&affine[start+i], &packs[i], &inverses[i])
+			}
+			w.finishJacobiEncoding(&inverses[i], &packs[i])
 			m.writeEncodings(out, start+i, &inverses[i])
 		}
 	}
 }
 
-// doubledPack is the point (e/g, h/f), with z = f*g and t = e*h. The magnitudes
-// of e, f, g and h are 3, 4, 2 and 2.
-type doubledPack struct{ e, f, g, h, z, t field.Element }
-
-// finishEncodingDoubled replaces s = 1/(p.z * p.t) by the encoding of p, up to
+// finishJacobiEncoding replaces s = 1/(p.z * p.t) by the encoding of p, up to
 // sign. It overwrites p.
-func (w *workspace) finishEncodingDoubled(s *field.Element, p *doubledPack) {
+func (w *workspace) finishJacobiEncoding(s *field.Element, p *jacobiPack) {
 	zInverse, tInverse, factor := &w.a, &w.b, &w.c
 	zInverse.Multiply(&p.t, s)
 	tInverse.Multiply(&p.z, s)

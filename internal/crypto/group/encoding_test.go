@@ -35,6 +35,33 @@ func TestEncodeAndStore(t *testing.T) {
 	t.Run("several inversions", func(t *testing.T) { check(t, newSampler(t), inversionPackCount+1, 9) })
 }
 
+func TestAddDoubledAndEncode(t *testing.T) {
+	check := func(t *testing.T, s sampler, rowCount, columnCount int) {
+		m, halves := s.drawMatrix(rowCount, columnCount)
+		var data []byte
+		sums := s.drawPoints(len(halves))
+		for i, point := range sums {
+			// Equal and opposite operands are the exceptions of incomplete addition laws.
+			double := new(Point).Add(halves[i], halves[i])
+			point = []*Point{point, point, double, new(Point).Negate(double)}[s.IntN(4)]
+			data, sums[i] = append(data, point.Bytes()...), new(Point).Add(point, double)
+		}
+		var decoded Matrix
+		if err := decoded.Decode(data, columnCount); err != nil {
+			t.Fatal(err)
+		}
+		m.AddDoubledAndEncode(data, &decoded, data, m)
+		checkEncodings(t, data, len(sums), func(i int) *Point { return sums[i] })
+
+		// A further addition exposes coordinates that encode correctly but are not on the curve.
+		offsets, offsetPoints := s.drawMatrix(rowCount, columnCount)
+		m.Add(m, offsets)
+		checkEncodings(t, encodeMatrix(m), len(sums), func(i int) *Point { return new(Point).Add(sums[i], offsetPoints[i]) })
+	}
+	runShapes(t, check)
+	t.Run("several inversions", func(t *testing.T) { check(t, newSampler(t), inversionPackCount+1, 9) })
+}
+
 func TestSetUniformBytes(t *testing.T) {
 	runShapes(t, func(t *testing.T, s sampler, rowCount, columnCount int) {
 		data := s.drawBytes(rowCount * columnCount * UniformSize)

@@ -16,7 +16,7 @@ type workspace struct {
 	*registers
 	denominators, inverses []field.Element
 	packs                  []pack
-	doubles                []doubledPack
+	jacobiPacks            []jacobiPack
 	addends                []addend
 	affineAddends          []affineAddend
 	biased                 []biasedScalar
@@ -46,7 +46,7 @@ func releaseWorkspace(w *workspace) {
 	resizeBuffer(&w.denominators, 0)
 	resizeBuffer(&w.inverses, 0)
 	resizeBuffer(&w.packs, 0)
-	resizeBuffer(&w.doubles, 0)
+	resizeBuffer(&w.jacobiPacks, 0)
 	resizeBuffer(&w.addends, 0)
 	resizeBuffer(&w.affineAddends, 0)
 	resizeBuffer(&w.biased, 0)

@@ -6,7 +6,7 @@ import "petrel.example/petrel/internal/crypto/group"
 
 func (s *Shuffler) GetDestinations() []uint32         { return s.destinations }
 func (s *Shuffler) GetSources() []uint32              { return s.proofState.sources }
-func (s *Shuffler) GetFirstRandomizer() *group.Scalar { return &s.getRandomizers(0, 1)[0] }
+func (s *Shuffler) GetFirstRandomizer() *group.Scalar { return &s.getHalfRandomizers(0, 1)[0] }
 
 func (s *Shuffler) GetPoint(row, column int) *group.CompactPoint {
 	return &s.getPoints(column, row, row+1)[0]

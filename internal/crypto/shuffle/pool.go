@@ -20,11 +20,11 @@ const chunkRowCount = group.BlockPointCount
 type padChunk struct {
 	rowCount int
 
-	mutex       sync.Mutex // Held by fillColumn and wipe.
-	isWiped     bool
-	randomizers []group.Scalar // s_i. Nil until a column is filled.
-	// columns[j] is nil, then holds the pads s_i·K_j, and then their sums with the
-	// input. Output points in input order are secret too: they reveal the permutation.
+	mutex           sync.Mutex // Held by fillColumn and wipe.
+	isWiped         bool
+	halfRandomizers []group.Scalar // s_i/2. Nil until a column is filled.
+	// columns[j] is nil, then holds half of each pad s_i·K_j, and then the output points. Adding a
+	// double saves a square root. Output points in input order are secret too: they reveal the permutation.
 	columns [elgamal.ColumnCount][]group.CompactPoint
 }
 
@@ -35,10 +35,10 @@ func (c *padChunk) fillColumn(points *group.Matrix, table *group.BaseTable, colu
 	if c.isWiped || c.columns[column] != nil {
 		return
 	}
-	if c.randomizers == nil {
-		c.randomizers = batch.DrawScalars(c.rowCount)
+	if c.halfRandomizers == nil {
+		c.halfRandomizers = batch.DrawScalars(c.rowCount)
 	}
-	points.VarTimeMultiplyBases(table.Slice(column, column+1), c.randomizers)
+	points.VarTimeMultiplyBases(table.Slice(column, column+1), c.halfRandomizers)
 	c.columns[column] = blockpool.Acquire[group.CompactPoint]()
 	points.Store(c.columns[column][:c.rowCount])
 }
@@ -47,7 +47,7 @@ func (c *padChunk) wipe() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.isWiped = true
-	clear(c.randomizers)
+	clear(c.halfRandomizers)
 	for _, block := range c.columns {
 		if block != nil {
 			clear(block[:c.rowCount])

@@ -125,13 +125,12 @@ func (s *Shuffler) provePrepared(ctx context.Context, request ProofRequest) (_ *
 	}()
 	output := &DecodedProjection{[...]*pointColumn{s.outputA, outputB}}
 
-	// One core builds the table of Y_c/2 while the others start on the projection.
-	getHalfKeyTable := sync.OnceValue(func() *group.BaseTable {
-		halfKey := batch.MultiplyPoint(group.HalveScalar(new(group.Scalar), batch.NewScalar(1)), chain.projectedKey)
-		return group.NewBaseTable([]*group.Point{halfKey}, s.rowCount)
+	// One core builds the table of Y_c while the others start on the projection.
+	getKeyTable := sync.OnceValue(func() *group.BaseTable {
+		return group.NewBaseTable([]*group.Point{chain.projectedKey}, s.rowCount)
 	})
 	if request.Position > 1 || request.PublishHint != nil {
-		go getHalfKeyTable()
+		go getKeyTable()
 	}
 	if err := s.projectOutput(ctx, chain.weights, columnB, outputB); err != nil {
 		return nil, err
@@ -145,13 +144,13 @@ func (s *Shuffler) provePrepared(ctx context.Context, request ProofRequest) (_ *
 	tasks.Go(func() (err error) {
 		if request.Position > 1 {
 			inputB := newPointColumn(s.rowCount)
-			if err := s.recoverInputB(ctx, getHalfKeyTable(), outputB, inputB); err != nil {
+			if err := s.recoverInputB(ctx, getKeyTable(), outputB, inputB); err != nil {
 				return err
 			}
 			proof.Input = Projection{A: s.inputHashA, B: contenthash.Sum(s.getInputBuffer())}
 			proof.InputPoints = &DecodedProjection{[...]*pointColumn{s.inputA, inputB}}
 		} else if request.PublishHint != nil {
-			if err := s.recoverInputB(ctx, getHalfKeyTable(), outputB, nil); err != nil {
+			if err := s.recoverInputB(ctx, getKeyTable(), outputB, nil); err != nil {
 				return err
 			}
 			tasks.Go(func() error { return request.PublishHint(s.getInputBuffer()) })
@@ -161,9 +160,10 @@ func (s *Shuffler) provePrepared(ctx context.Context, request ProofRequest) (_ *
 		}
 		proof.Data, err = prover.Prove(ctx, chain.newStatement(request.Position, request.Operator, proof.Input, proof.Output), bayergroth.Witness{
 			GetOutput: output.getPoint,
-			GetRandomizer: func(row int) *group.Scalar {
+			GetRandomizer: func(row int) (randomizer group.Scalar) {
 				source := int(state.sources[row])
-				return &s.getRandomizers(source, source+1)[0]
+				half := &s.getHalfRandomizers(source, source+1)[0]
+				return *randomizer.Add(half, half)
 			},
 		})
 		return err
@@ -192,7 +192,7 @@ func (s *Shuffler) projectOutput(ctx context.Context, weights *weights, columnB 
 
 // recoverInputB computes column B of the input projection, B_i = B'_destination(i) - s_i·Y_c, from
 // the halves of B'. It writes the encodings to the input buffer, and the points to inputB unless that is nil.
-func (s *Shuffler) recoverInputB(ctx context.Context, halfKeyTable *group.BaseTable, halves, inputB *pointColumn) error {
+func (s *Shuffler) recoverInputB(ctx context.Context, keyTable *group.BaseTable, halves, inputB *pointColumn) error {
 	encodings := s.getInputBuffer()
 	return batch.ForEachBlock(ctx, s.rowCount, func(space *batch.Workspace, start, end int) error {
 		// A loop of plain copies lets the cache misses overlap.
@@ -200,7 +200,7 @@ func (s *Shuffler) recoverInputB(ctx context.Context, halfKeyTable *group.BaseTa
 			space.Block[i] = *halves.At(int(destination))
 		}
 		space.Points.Load(space.Block[:end-start], 1)
-		space.Operand.VarTimeMultiplyBases(halfKeyTable, s.getRandomizers(start, end))
+		space.Operand.VarTimeMultiplyBases(keyTable, s.getHalfRandomizers(start, end))
 		space.Points.Subtract(&space.Points, &space.Operand)
 		space.Points.EncodeDoubled(encodings.getRows(start, end))
 		if inputB != nil {

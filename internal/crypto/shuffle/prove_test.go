@@ -99,6 +99,7 @@ func TestOutputProjectionIsThatOfTheSentList(t *testing.T) {
 			return shuffler.GetPoint(index/elgamal.ColumnCount, index%elgamal.ColumnCount)
 		}
 		pads.LoadEach(rowCount, elgamal.ColumnCount, getPoint)
+		pads.Double(&pads) // A shuffler stores half of each pad.
 		consumed := bytes.Clone(signed)
 		disturb(shuffler, consumed)
 		sent := shuffleList(shuffler, consumed)

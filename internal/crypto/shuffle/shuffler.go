@@ -137,28 +137,24 @@ func (s *Shuffler) addPads(ctx context.Context, column int, input *elgamal.Colum
 		return err
 	}
 	table, output := s.pool.key.GetBaseTable(s.rowCount), s.getColumnBuffer()
-	readInput := func(space *batch.Workspace, start, end int) error {
-		return input.ReadRows(&space.Operand, &space.Buffer, start, end, column, column+1)
-	}
 	if column == 0 {
 		s.inputA, s.outputA = newPointColumn(s.rowCount), newPointColumn(s.rowCount)
-		// The proof names the hash of column A, which must be that of exactly the consumed bytes.
-		consumed := s.getInputBuffer()
-		readInput = func(space *batch.Workspace, start, end int) error {
-			return input.ReadFirstColumn(&space.Operand, consumed.getRows(start, end), start)
-		}
 	}
+	consumed := s.getInputBuffer()
 	err := batch.ForEachBlock(ctx, s.rowCount, func(space *batch.Workspace, start, end int) error {
 		s.chunks[start/chunkRowCount].fillColumn(&space.Points, table, column)
-		if err := readInput(space, start, end); err != nil {
+		points, encodings := s.getPoints(column, start, end), space.Buffer.Resize((end-start)*group.PointSize)
+		if err := input.DecodeColumn(&space.Operand, encodings, column, start); err != nil {
 			return err
 		}
+		if column == 0 {
+			// The proof names the hash of column A, which must be that of exactly the consumed bytes.
+			copy(consumed.getRows(start, end), encodings)
+		}
 		s.hasUsedPad.Store(true)
-		points, encodings := s.getPoints(column, start, end), space.Buffer.Resize((end-start)*group.PointSize)
 		space.Points.Load(points, 1)
-		space.Points.Add(&space.Points, &space.Operand)
+		space.Points.AddDoubledAndEncode(encodings, &space.Operand, encodings, &space.Points)
 		space.Points.Store(points)
-		space.Points.Encode(encodings)
 		output.scatterRows(encodings, s.destinations[start:end])
 		if column == 0 {
 			space.Operand.Store(s.inputA.Slice(start, end))
@@ -176,14 +172,14 @@ func (s *Shuffler) addPads(ctx context.Context, column int, input *elgamal.Colum
 	return nil
 }
 
-// getPoints returns the pads or output points of input rows [start, end), which lie in one chunk.
+// getPoints returns the halved pads or output points of input rows [start, end), which lie in one chunk.
 func (s *Shuffler) getPoints(column, start, end int) []group.CompactPoint {
 	return s.chunks[start/chunkRowCount].columns[column][start%chunkRowCount:][:end-start]
 }
 
-// getRandomizers returns s_i for input rows [start, end), which lie in one chunk.
-func (s *Shuffler) getRandomizers(start, end int) []group.Scalar {
-	return s.chunks[start/chunkRowCount].randomizers[start%chunkRowCount:][:end-start]
+// getHalfRandomizers returns s_i/2 for input rows [start, end), which lie in one chunk.
+func (s *Shuffler) getHalfRandomizers(start, end int) []group.Scalar {
+	return s.chunks[start/chunkRowCount].halfRandomizers[start%chunkRowCount:][:end-start]
 }
 
 // Discard wipes the secrets, but returns the pads to the pool if none was used. It
