@@ -27,11 +27,26 @@ const maxLimb = limbMask + 19<<(63-limbBits)
 //     accumulations) by a relative 2^-53, and q is truncated: |c - q*2^51| < 1850.
 //   - The largest carry is |19*q[4]| < 19 * 5 * 12 + 1 = 1141.
 //
-// The total is below 2991, and the limit is 4096. Every floating-point value is
-// zero or at least 2^-51, so no subnormal number can affect the timing.
+// The total is below 2991, and the limit is 4096. A squaring works exactly so.
+//
+// A multiplication has too many products to also scale its floats on the two multiplier
+// ports. It adds each column to columnBias, where a float64 is a multiple of 2^61, and reads
+// q[i] / 2^10 from the mantissa. As |c[i]| < 925 * 2^102 < 2^112, the exponent never changes.
+// Each rounding there is at most 512 units:
+//
+//   - Column 0 adds the bias last, which gives 2991 + 512 = 3503.
+//   - The others start from it. Their terms sum to at most (2 + 3*19) * 12 * maxLimb^2, with
+//     three relative roundings, and their carry is below 925: 532 + 5*512 + 925 = 4017.
+//
+// Every floating-point value is zero or at least 2^-51, so no subnormal number can affect the timing.
 //
 // The generated functions take each operand twice. The compiler cannot tell that
 // the pointers are equal, so it reloads limbs instead of spilling them.
+
+const (
+	quotientShift = 10
+	columnBias    = 1.5 * (1 << (52 + limbBits + quotientShift))
+)
 
 type int64x8 = archsimd.Int64x8
 
@@ -39,15 +54,18 @@ type int64x8 = archsimd.Int64x8
 var avx512Constants = newAVX512Constants()
 
 type avx512ConstantTable struct {
-	limbMask, nineteen         int64x8
-	floatScale, scaledNineteen archsimd.Float64x8
-	evenPairs, oddPairs        archsimd.Uint64x8
+	limbMask, nineteen, shiftedNineteen             int64x8
+	floatScale, scaledNineteen, floatNineteen, bias archsimd.Float64x8
+	evenPairs, oddPairs                             archsimd.Uint64x8
 }
 
 func newAVX512Constants() *avx512ConstantTable {
 	k := new(avx512ConstantTable)
 	fillVector(&k.limbMask, int64(limbMask))
 	fillVector(&k.nineteen, int64(19))
+	fillVector(&k.shiftedNineteen, int64(19<<quotientShift))
+	fillVector(&k.floatNineteen, 19.0)
+	fillVector(&k.bias, columnBias)
 	fillVector(&k.floatScale, 1.0/(1<<limbBits))
 	fillVector(&k.scaledNineteen, 19.0/(1<<limbBits))
 	fillVector[uint64](&k.evenPairs, 0, 1, 4, 5, 8, 9, 12, 13)

@@ -24,6 +24,20 @@ func TestAVX512LimbBoundProof(t *testing.T) {
 	if bound := maxRemainder + maxCarry; bound >= 2991*radix || bound >= math.MaxInt64 {
 		t.Fatalf("|t[i]| can reach %g * 2^51", bound/radix)
 	}
+
+	// A multiplication rounds to multiples of biasSpacing.
+	const (
+		biasSpacing = radix << quotientShift
+		maxColumn   = (1+4*19)*maxProduct*(1+relativeError) + limbCount*biasSpacing
+		firstBound  = maxRemainder + biasSpacing/2 + maxCarry + 19*limbCount*biasSpacing/radix
+		otherBound  = (2+3*19)*maxProduct*3/(1<<53-3) + limbCount*biasSpacing/2 + maxColumn/radix
+	)
+	if math.Nextafter(columnBias, 0) != columnBias-biasSpacing || maxColumn >= columnBias/3 {
+		t.Errorf("a column of %g is not rounded to a multiple of %d at columnBias", maxColumn, biasSpacing)
+	}
+	if firstBound >= 3503*radix || otherBound >= 4017*radix {
+		t.Errorf("|t[0]| can reach %g * 2^51, and another |t[i]| %g * 2^51", firstBound/radix, otherBound/radix)
+	}
 }
 
 // TestAVX2LimbBoundProof evaluates the bounds that avx2.go derives, with the

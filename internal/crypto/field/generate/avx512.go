@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 )
 
@@ -20,11 +21,11 @@ func newTerm(left, right, factor int) term {
 	return term{left, right, factor}
 }
 
-// listProductTerms orders the terms by left limb, so that only one left limb is
-// live, and each right limb is dead once its multiple of 19 exists.
+// listProductTerms orders the terms by left limb, so that only one left limb is live. The
+// multiples of 19 come first, because each right limb is dead once its multiple exists.
 func listProductTerms() (terms []term) {
 	for left := range limbCount {
-		for right := range limbCount {
+		for right := limbCount - 1; right >= 0; right-- {
 			terms = append(terms, newTerm(left, right, 1))
 		}
 	}
@@ -55,16 +56,16 @@ func (g *generator) loadLimb(operand string, index int, isFloat bool) string {
 	return g.defineOnce(name, "asAVX512Limbs(%sAlias)[%d]", operand, index)
 }
 
-// loadMultiple returns factor times a limb. A float is also divided by 2^51.
-func (g *generator) loadMultiple(operand string, index, factor int, isFloat bool) string {
-	name, scaledName := g.loadLimb(operand, index, isFloat), fmt.Sprint(operand, index, "Scaled")
-	switch {
-	case isFloat && factor%19 == 0:
-		name = g.defineOnce(scaledName+"x19", "%s.Mul(scaledNineteen)", name)
-	case isFloat:
-		name = g.defineOnce(scaledName, "%s.Mul(scale)", name)
-	case factor%19 == 0:
-		name = g.defineOnce(name+"x19", "%s.Mul(nineteen)", name)
+// loadConstant loads a constant once. Of repeated loads, Go 1.26 may keep the last, and delay all uses.
+func (g *generator) loadConstant(name string) string { return g.defineOnce(name, "k.%s", name) }
+
+// loadMultiple returns factor times the variable name. one and nineteen name the constants
+// that stand for those factors. one is empty if it is exactly 1.
+func (g *generator) loadMultiple(name string, factor int, one, nineteen string) string {
+	if factor%19 == 0 {
+		name = g.defineOnce(name+"x19", "%s.Mul(%s)", name, g.loadConstant(nineteen))
+	} else if one != "" {
+		name = g.defineOnce(name+"x1", "%s.Mul(%s)", name, g.loadConstant(one))
 	}
 	if factor%2 == 0 {
 		name = g.defineOnce(name+"x2", "%s.Add(%[1]s)", name)
@@ -72,34 +73,63 @@ func (g *generator) loadMultiple(operand string, index, factor int, isFloat bool
 	return name
 }
 
-// emitAVX512Product emits a multiplication. store handles limb # of the product, which is in r.
-func (g *generator) emitAVX512Product(signature, rightOperand string, terms []term, store string) {
-	g.isDefined = map[string]bool{}
-	g.emitLine("\nfunc %s {\nk := avx512Constants", signature)
-
-	g.emitLine("\n// q[i] estimates column i divided by 2^51.")
-	g.emitLine("scale := k.floatScale")
-	g.emitLine("scaledNineteen := k.scaledNineteen")
-	for _, t := range terms {
-		left, right := g.loadLimb("a", t.left, true), g.loadMultiple(rightOperand, t.right, t.factor, true)
+// emitFloatColumns adds each term to sum<column>, which it defines if necessary.
+// one and nineteen are as for loadMultiple.
+func (g *generator) emitFloatColumns(rightOperand string, terms []term, one, nineteen string) {
+	for i, t := range terms {
+		left, right := g.loadLimb("a", t.left, true), g.loadMultiple(g.loadLimb(rightOperand, t.right, true), t.factor, one, nineteen)
+		// MulAdd overwrites its receiver, which costs a move unless that is its last use.
+		if slices.ContainsFunc(terms[i+1:], func(later term) bool { return later.left == t.left }) &&
+			!slices.ContainsFunc(terms[i+1:], func(later term) bool { return later.right == t.right && later.factor%t.factor == 0 }) {
+			left, right = right, left
+		}
 		if sum := fmt.Sprint("sum", t.getColumn()); g.isDefined[sum] {
 			g.emitLine("%s = %s.MulAdd(%s, %[1]s)", sum, left, right)
 		} else {
 			g.defineOnce(sum, "%s.Mul(%s)", left, right)
 		}
 	}
-	for i := range limbCount {
-		g.emitLine("q%d := sum%[1]d.ConvertToInt64()", i)
-	}
+}
 
-	g.emitLine("\n// t[i] = column i - q[i]*2^51 + q[i-1], modulo 2^64.")
-	g.emitLine("nineteen := k.nineteen")
-	g.emitLine("t0 := q4.Mul(nineteen).Sub(q0.ShiftAllLeft(limbBits))")
+// emitConvertedQuotients defines each t<i> as q[i-1] - q[i]*2^51, for a squaring.
+func (g *generator) emitConvertedQuotients() {
+	g.emitLine("\n// q[i] estimates column i divided by 2^51.")
+	g.emitFloatColumns("a", listSquareTerms(), "floatScale", "scaledNineteen")
+	g.emitRepeated(limbCount, "q# := sum#.ConvertToInt64()")
+	g.emitLine("t0 := q4.Mul(%s).Sub(q0.ShiftAllLeft(limbBits))", g.loadConstant("nineteen"))
 	for i := 1; i < limbCount; i++ {
 		g.emitLine("t%d := q%d.Sub(q%[1]d.ShiftAllLeft(limbBits))", i, i-1)
 	}
+}
+
+// emitBiasedQuotients is emitConvertedQuotients for a multiplication.
+func (g *generator) emitBiasedQuotients() {
+	g.emitLine("\n// n[i] estimates column i divided by 2^61, and q[i] = n[i] * 2^10.")
+	for i := 1; i < limbCount; i++ {
+		g.defineOnce(fmt.Sprint("sum", i), "k.bias")
+	}
+	g.emitFloatColumns("b", listProductTerms(), "", "floatNineteen")
+	g.emitLine("sum0 = sum0.Add(k.bias)")
+	g.emitRepeated(limbCount, "n# := sum#.AsInt64x8().Sub(k.bias.AsInt64x8())")
+	g.emitLine("t0 := n4.Mul(k.shiftedNineteen).Sub(n0.ShiftAllLeft(limbBits + quotientShift))")
+	for i := 1; i < limbCount; i++ {
+		g.emitLine("t%d := n%d.ShiftAllLeft(quotientShift).Sub(n%[1]d.ShiftAllLeft(limbBits + quotientShift))", i, i-1)
+	}
+}
+
+// emitAVX512Product emits a multiplication or a squaring. store handles limb # of the result, which is in r.
+func (g *generator) emitAVX512Product(signature string, isSquare bool, store string) {
+	g.isDefined = map[string]bool{}
+	g.emitLine("\nfunc %s {\nk := avx512Constants", signature)
+	rightOperand, terms, emitQuotients := "b", listProductTerms(), g.emitBiasedQuotients
+	if isSquare {
+		rightOperand, terms, emitQuotients = "a", listSquareTerms(), g.emitConvertedQuotients
+	}
+	emitQuotients()
+
+	g.emitLine("\n// t[i] = column i - q[i]*2^51 + q[i-1], modulo 2^64.")
 	for _, t := range terms {
-		left, right := g.loadLimb("a", t.left, false), g.loadMultiple(rightOperand, t.right, t.factor, false)
+		left, right := g.loadLimb("a", t.left, false), g.loadMultiple(g.loadLimb(rightOperand, t.right, false), t.factor, "", "nineteen")
 		g.emitLine("t%d = t%[1]d.Add(%s.Mul(%s))", t.getColumn(), left, right)
 	}
 
@@ -199,10 +229,10 @@ func (g *generator) emitAVX512Transposition(count int, isGather bool) {
 func (g *generator) emitAVX512() {
 	g.emitLine("import (\n\"simd/archsimd\"\n\"unsafe\"\n)")
 	const store = "asAVX512Limbs(z)[#] = r"
-	g.emitAVX512Product("multiplyAVX512(z, a, b, aAlias, bAlias *Element)", "b", listProductTerms(), store)
-	g.emitAVX512Product("addAndSubtractProductAVX512(sum, difference, c, a, b, aAlias, bAlias *Element)", "b", listProductTerms(),
+	g.emitAVX512Product("multiplyAVX512(z, a, b, aAlias, bAlias *Element)", false, store)
+	g.emitAVX512Product("addAndSubtractProductAVX512(sum, difference, c, a, b, aAlias, bAlias *Element)", false,
 		"c# := asAVX512Limbs(c)[#]\nasAVX512Limbs(sum)[#] = c#.Add(r)\nasAVX512Limbs(difference)[#] = c#.Sub(r)")
-	g.emitAVX512Product("squareAVX512(z, a, aAlias *Element)", "a", listSquareTerms(), store)
+	g.emitAVX512Product("squareAVX512(z, a, aAlias *Element)", true, store)
 	g.emitAVX512LimbwiseFunctions()
 	g.emitTranspositions("AVX512", g.emitAVX512Transposition)
 }
