@@ -393,6 +393,36 @@ func negateIfAVX512(z, a *Element, condition Mask) {
 	asAVX512Limbs(z)[4] = asAVX512Limbs(a)[4].Xor(mask).Sub(mask)
 }
 
+func swapAndNegateIfAVX512(z, a *[3]Element, condition Mask) {
+	mask := archsimd.Mask64x8FromBits(uint8(condition))
+	var x, y, zero int64x8
+	x, y = asAVX512Limbs(&a[0])[0], asAVX512Limbs(&a[1])[0]
+	asAVX512Limbs(&z[0])[0] = y.Merge(x, mask)
+	asAVX512Limbs(&z[1])[0] = x.Merge(y, mask)
+	x = asAVX512Limbs(&a[2])[0]
+	asAVX512Limbs(&z[2])[0] = zero.Sub(x).Merge(x, mask)
+	x, y = asAVX512Limbs(&a[0])[1], asAVX512Limbs(&a[1])[1]
+	asAVX512Limbs(&z[0])[1] = y.Merge(x, mask)
+	asAVX512Limbs(&z[1])[1] = x.Merge(y, mask)
+	x = asAVX512Limbs(&a[2])[1]
+	asAVX512Limbs(&z[2])[1] = zero.Sub(x).Merge(x, mask)
+	x, y = asAVX512Limbs(&a[0])[2], asAVX512Limbs(&a[1])[2]
+	asAVX512Limbs(&z[0])[2] = y.Merge(x, mask)
+	asAVX512Limbs(&z[1])[2] = x.Merge(y, mask)
+	x = asAVX512Limbs(&a[2])[2]
+	asAVX512Limbs(&z[2])[2] = zero.Sub(x).Merge(x, mask)
+	x, y = asAVX512Limbs(&a[0])[3], asAVX512Limbs(&a[1])[3]
+	asAVX512Limbs(&z[0])[3] = y.Merge(x, mask)
+	asAVX512Limbs(&z[1])[3] = x.Merge(y, mask)
+	x = asAVX512Limbs(&a[2])[3]
+	asAVX512Limbs(&z[2])[3] = zero.Sub(x).Merge(x, mask)
+	x, y = asAVX512Limbs(&a[0])[4], asAVX512Limbs(&a[1])[4]
+	asAVX512Limbs(&z[0])[4] = y.Merge(x, mask)
+	asAVX512Limbs(&z[1])[4] = x.Merge(y, mask)
+	x = asAVX512Limbs(&a[2])[4]
+	asAVX512Limbs(&z[2])[4] = zero.Sub(x).Merge(x, mask)
+}
+
 func permuteAVX512(results, firsts, seconds []Element, sources *Permutation) {
 	indices := *(*archsimd.Uint64x8)(unsafe.Pointer(sources))
 	for i := range results {
@@ -410,161 +440,29 @@ func gatherAVX512(t *Table, record []Element, indices *Indices) {
 	case 3:
 		limbs := (*[15]cacheLine)(unsafe.Pointer(&record[0]))
 		records := unsafe.Slice((*[2]cacheLine)(unsafe.Pointer(&t.lines[0])), uint32(len(t.lines))/2)
-		stored0 := &records[indices[0]]
-		stored1 := &records[indices[1]]
-		stored2 := &records[indices[2]]
-		stored3 := &records[indices[3]]
-		stored4 := &records[indices[4]]
-		stored5 := &records[indices[5]]
-		stored6 := &records[indices[6]]
-		stored7 := &records[indices[7]]
-		even, odd := avx512Constants.evenPairs, avx512Constants.oddPairs
-		var v0, v1, v2, v3, v4, v5, v6, v7 int64x8
-		v0 = *asInt64x8(&stored0[0])
-		v1 = *asInt64x8(&stored1[0])
-		v2 = *asInt64x8(&stored2[0])
-		v3 = *asInt64x8(&stored3[0])
-		v4 = *asInt64x8(&stored4[0])
-		v5 = *asInt64x8(&stored5[0])
-		v6 = *asInt64x8(&stored6[0])
-		v7 = *asInt64x8(&stored7[0])
-		v0, v1 = v0.InterleaveLoGrouped(v1), v0.InterleaveHiGrouped(v1)
-		v2, v3 = v2.InterleaveLoGrouped(v3), v2.InterleaveHiGrouped(v3)
-		v4, v5 = v4.InterleaveLoGrouped(v5), v4.InterleaveHiGrouped(v5)
-		v6, v7 = v6.InterleaveLoGrouped(v7), v6.InterleaveHiGrouped(v7)
-		v0, v2 = v0.ConcatPermute(v2, even), v0.ConcatPermute(v2, odd)
-		v1, v3 = v1.ConcatPermute(v3, even), v1.ConcatPermute(v3, odd)
-		v4, v6 = v4.ConcatPermute(v6, even), v4.ConcatPermute(v6, odd)
-		v5, v7 = v5.ConcatPermute(v7, even), v5.ConcatPermute(v7, odd)
-		v0, v4 = v0.ConcatPermute(v4, even), v0.ConcatPermute(v4, odd)
-		v1, v5 = v1.ConcatPermute(v5, even), v1.ConcatPermute(v5, odd)
-		v2, v6 = v2.ConcatPermute(v6, even), v2.ConcatPermute(v6, odd)
-		v3, v7 = v3.ConcatPermute(v7, even), v3.ConcatPermute(v7, odd)
-		*asInt64x8(&limbs[0]) = v0
-		*asInt64x8(&limbs[1]) = v1
-		*asInt64x8(&limbs[2]) = v2
-		*asInt64x8(&limbs[3]) = v3
-		*asInt64x8(&limbs[4]) = v4
-		*asInt64x8(&limbs[5]) = v5
-		*asInt64x8(&limbs[6]) = v6
-		*asInt64x8(&limbs[7]) = v7
-		v0 = *asInt64x8(&stored0[1])
-		v1 = *asInt64x8(&stored1[1])
-		v2 = *asInt64x8(&stored2[1])
-		v3 = *asInt64x8(&stored3[1])
-		v4 = *asInt64x8(&stored4[1])
-		v5 = *asInt64x8(&stored5[1])
-		v6 = *asInt64x8(&stored6[1])
-		v7 = *asInt64x8(&stored7[1])
-		v0, v1 = v0.InterleaveLoGrouped(v1), v0.InterleaveHiGrouped(v1)
-		v2, v3 = v2.InterleaveLoGrouped(v3), v2.InterleaveHiGrouped(v3)
-		v4, v5 = v4.InterleaveLoGrouped(v5), v4.InterleaveHiGrouped(v5)
-		v6, v7 = v6.InterleaveLoGrouped(v7), v6.InterleaveHiGrouped(v7)
-		v0, v2 = v0.ConcatPermute(v2, even), v0.ConcatPermute(v2, odd)
-		v1, v3 = v1.ConcatPermute(v3, even), v1.ConcatPermute(v3, odd)
-		v4, v6 = v4.ConcatPermute(v6, even), v4.ConcatPermute(v6, odd)
-		v5, v7 = v5.ConcatPermute(v7, even), v5.ConcatPermute(v7, odd)
-		v0, v4 = v0.ConcatPermute(v4, even), v0.ConcatPermute(v4, odd)
-		v1, v5 = v1.ConcatPermute(v5, even), v1.ConcatPermute(v5, odd)
-		v2, v6 = v2.ConcatPermute(v6, even), v2.ConcatPermute(v6, odd)
-		v3, v7 = v3.ConcatPermute(v7, even), v3.ConcatPermute(v7, odd)
-		*asInt64x8(&limbs[7]) = v0
-		*asInt64x8(&limbs[8]) = v1
-		*asInt64x8(&limbs[9]) = v2
-		*asInt64x8(&limbs[10]) = v3
-		*asInt64x8(&limbs[11]) = v4
-		*asInt64x8(&limbs[12]) = v5
-		*asInt64x8(&limbs[13]) = v6
-		*asInt64x8(&limbs[14]) = v7
+		gather15LimbsAVX512(limbs,
+			&records[indices[0]],
+			&records[indices[1]],
+			&records[indices[2]],
+			&records[indices[3]],
+			&records[indices[4]],
+			&records[indices[5]],
+			&records[indices[6]],
+			&records[indices[7]],
+		)
 	case 4:
 		limbs := (*[20]cacheLine)(unsafe.Pointer(&record[0]))
 		records := unsafe.Slice((*[3]cacheLine)(unsafe.Pointer(&t.lines[0])), uint32(len(t.lines))/3)
-		stored0 := &records[indices[0]]
-		stored1 := &records[indices[1]]
-		stored2 := &records[indices[2]]
-		stored3 := &records[indices[3]]
-		stored4 := &records[indices[4]]
-		stored5 := &records[indices[5]]
-		stored6 := &records[indices[6]]
-		stored7 := &records[indices[7]]
-		even, odd := avx512Constants.evenPairs, avx512Constants.oddPairs
-		var v0, v1, v2, v3, v4, v5, v6, v7 int64x8
-		v0 = *asInt64x8(&stored0[0])
-		v1 = *asInt64x8(&stored1[0])
-		v2 = *asInt64x8(&stored2[0])
-		v3 = *asInt64x8(&stored3[0])
-		v4 = *asInt64x8(&stored4[0])
-		v5 = *asInt64x8(&stored5[0])
-		v6 = *asInt64x8(&stored6[0])
-		v7 = *asInt64x8(&stored7[0])
-		v0, v1 = v0.InterleaveLoGrouped(v1), v0.InterleaveHiGrouped(v1)
-		v2, v3 = v2.InterleaveLoGrouped(v3), v2.InterleaveHiGrouped(v3)
-		v4, v5 = v4.InterleaveLoGrouped(v5), v4.InterleaveHiGrouped(v5)
-		v6, v7 = v6.InterleaveLoGrouped(v7), v6.InterleaveHiGrouped(v7)
-		v0, v2 = v0.ConcatPermute(v2, even), v0.ConcatPermute(v2, odd)
-		v1, v3 = v1.ConcatPermute(v3, even), v1.ConcatPermute(v3, odd)
-		v4, v6 = v4.ConcatPermute(v6, even), v4.ConcatPermute(v6, odd)
-		v5, v7 = v5.ConcatPermute(v7, even), v5.ConcatPermute(v7, odd)
-		v0, v4 = v0.ConcatPermute(v4, even), v0.ConcatPermute(v4, odd)
-		v1, v5 = v1.ConcatPermute(v5, even), v1.ConcatPermute(v5, odd)
-		v2, v6 = v2.ConcatPermute(v6, even), v2.ConcatPermute(v6, odd)
-		v3, v7 = v3.ConcatPermute(v7, even), v3.ConcatPermute(v7, odd)
-		*asInt64x8(&limbs[0]) = v0
-		*asInt64x8(&limbs[1]) = v1
-		*asInt64x8(&limbs[2]) = v2
-		*asInt64x8(&limbs[3]) = v3
-		*asInt64x8(&limbs[4]) = v4
-		*asInt64x8(&limbs[5]) = v5
-		*asInt64x8(&limbs[6]) = v6
-		*asInt64x8(&limbs[7]) = v7
-		v0 = *asInt64x8(&stored0[1])
-		v1 = *asInt64x8(&stored1[1])
-		v2 = *asInt64x8(&stored2[1])
-		v3 = *asInt64x8(&stored3[1])
-		v4 = *asInt64x8(&stored4[1])
-		v5 = *asInt64x8(&stored5[1])
-		v6 = *asInt64x8(&stored6[1])
-		v7 = *asInt64x8(&stored7[1])
-		v0, v1 = v0.InterleaveLoGrouped(v1), v0.InterleaveHiGrouped(v1)
-		v2, v3 = v2.InterleaveLoGrouped(v3), v2.InterleaveHiGrouped(v3)
-		v4, v5 = v4.InterleaveLoGrouped(v5), v4.InterleaveHiGrouped(v5)
-		v6, v7 = v6.InterleaveLoGrouped(v7), v6.InterleaveHiGrouped(v7)
-		v0, v2 = v0.ConcatPermute(v2, even), v0.ConcatPermute(v2, odd)
-		v1, v3 = v1.ConcatPermute(v3, even), v1.ConcatPermute(v3, odd)
-		v4, v6 = v4.ConcatPermute(v6, even), v4.ConcatPermute(v6, odd)
-		v5, v7 = v5.ConcatPermute(v7, even), v5.ConcatPermute(v7, odd)
-		v0, v4 = v0.ConcatPermute(v4, even), v0.ConcatPermute(v4, odd)
-		v1, v5 = v1.ConcatPermute(v5, even), v1.ConcatPermute(v5, odd)
-		v2, v6 = v2.ConcatPermute(v6, even), v2.ConcatPermute(v6, odd)
-		v3, v7 = v3.ConcatPermute(v7, even), v3.ConcatPermute(v7, odd)
-		*asInt64x8(&limbs[8]) = v0
-		*asInt64x8(&limbs[9]) = v1
-		*asInt64x8(&limbs[10]) = v2
-		*asInt64x8(&limbs[11]) = v3
-		*asInt64x8(&limbs[12]) = v4
-		*asInt64x8(&limbs[13]) = v5
-		*asInt64x8(&limbs[14]) = v6
-		*asInt64x8(&limbs[15]) = v7
-		v0 = *asInt64x8(&stored0[2])
-		v1 = *asInt64x8(&stored1[2])
-		v2 = *asInt64x8(&stored2[2])
-		v3 = *asInt64x8(&stored3[2])
-		v4 = *asInt64x8(&stored4[2])
-		v5 = *asInt64x8(&stored5[2])
-		v6 = *asInt64x8(&stored6[2])
-		v7 = *asInt64x8(&stored7[2])
-		v0 = v0.InterleaveLoGrouped(v1)
-		v2 = v2.InterleaveLoGrouped(v3)
-		v4 = v4.InterleaveLoGrouped(v5)
-		v6 = v6.InterleaveLoGrouped(v7)
-		v0, v2 = v0.ConcatPermute(v2, even), v0.ConcatPermute(v2, odd)
-		v4, v6 = v4.ConcatPermute(v6, even), v4.ConcatPermute(v6, odd)
-		v0, v4 = v0.ConcatPermute(v4, even), v0.ConcatPermute(v4, odd)
-		v2, v6 = v2.ConcatPermute(v6, even), v2.ConcatPermute(v6, odd)
-		*asInt64x8(&limbs[16]) = v0
-		*asInt64x8(&limbs[17]) = v2
-		*asInt64x8(&limbs[18]) = v4
-		*asInt64x8(&limbs[19]) = v6
+		gather20LimbsAVX512(limbs,
+			&records[indices[0]],
+			&records[indices[1]],
+			&records[indices[2]],
+			&records[indices[3]],
+			&records[indices[4]],
+			&records[indices[5]],
+			&records[indices[6]],
+			&records[indices[7]],
+		)
 	}
 }
 
@@ -573,160 +471,348 @@ func scatterAVX512(t *Table, record []Element, indices *Indices) {
 	case 3:
 		limbs := (*[15]cacheLine)(unsafe.Pointer(&record[0]))
 		records := unsafe.Slice((*[2]cacheLine)(unsafe.Pointer(&t.lines[0])), uint32(len(t.lines))/2)
-		stored0 := &records[indices[0]]
-		stored1 := &records[indices[1]]
-		stored2 := &records[indices[2]]
-		stored3 := &records[indices[3]]
-		stored4 := &records[indices[4]]
-		stored5 := &records[indices[5]]
-		stored6 := &records[indices[6]]
-		stored7 := &records[indices[7]]
-		even, odd := avx512Constants.evenPairs, avx512Constants.oddPairs
-		var v0, v1, v2, v3, v4, v5, v6, v7 int64x8
-		v0 = *asInt64x8(&limbs[0])
-		v1 = *asInt64x8(&limbs[1])
-		v2 = *asInt64x8(&limbs[2])
-		v3 = *asInt64x8(&limbs[3])
-		v4 = *asInt64x8(&limbs[4])
-		v5 = *asInt64x8(&limbs[5])
-		v6 = *asInt64x8(&limbs[6])
-		v7 = *asInt64x8(&limbs[7])
-		v0, v2 = v0.ConcatPermute(v2, even), v0.ConcatPermute(v2, odd)
-		v1, v3 = v1.ConcatPermute(v3, even), v1.ConcatPermute(v3, odd)
-		v4, v6 = v4.ConcatPermute(v6, even), v4.ConcatPermute(v6, odd)
-		v5, v7 = v5.ConcatPermute(v7, even), v5.ConcatPermute(v7, odd)
-		v0, v4 = v0.ConcatPermute(v4, even), v0.ConcatPermute(v4, odd)
-		v1, v5 = v1.ConcatPermute(v5, even), v1.ConcatPermute(v5, odd)
-		v2, v6 = v2.ConcatPermute(v6, even), v2.ConcatPermute(v6, odd)
-		v3, v7 = v3.ConcatPermute(v7, even), v3.ConcatPermute(v7, odd)
-		v0, v1 = v0.InterleaveLoGrouped(v1), v0.InterleaveHiGrouped(v1)
-		v2, v3 = v2.InterleaveLoGrouped(v3), v2.InterleaveHiGrouped(v3)
-		v4, v5 = v4.InterleaveLoGrouped(v5), v4.InterleaveHiGrouped(v5)
-		v6, v7 = v6.InterleaveLoGrouped(v7), v6.InterleaveHiGrouped(v7)
-		*asInt64x8(&stored0[0]) = v0
-		*asInt64x8(&stored1[0]) = v1
-		*asInt64x8(&stored2[0]) = v2
-		*asInt64x8(&stored3[0]) = v3
-		*asInt64x8(&stored4[0]) = v4
-		*asInt64x8(&stored5[0]) = v5
-		*asInt64x8(&stored6[0]) = v6
-		*asInt64x8(&stored7[0]) = v7
-		v0 = *asInt64x8(&limbs[7])
-		v1 = *asInt64x8(&limbs[8])
-		v2 = *asInt64x8(&limbs[9])
-		v3 = *asInt64x8(&limbs[10])
-		v4 = *asInt64x8(&limbs[11])
-		v5 = *asInt64x8(&limbs[12])
-		v6 = *asInt64x8(&limbs[13])
-		v7 = *asInt64x8(&limbs[14])
-		v0, v2 = v0.ConcatPermute(v2, even), v0.ConcatPermute(v2, odd)
-		v1, v3 = v1.ConcatPermute(v3, even), v1.ConcatPermute(v3, odd)
-		v4, v6 = v4.ConcatPermute(v6, even), v4.ConcatPermute(v6, odd)
-		v5, v7 = v5.ConcatPermute(v7, even), v5.ConcatPermute(v7, odd)
-		v0, v4 = v0.ConcatPermute(v4, even), v0.ConcatPermute(v4, odd)
-		v1, v5 = v1.ConcatPermute(v5, even), v1.ConcatPermute(v5, odd)
-		v2, v6 = v2.ConcatPermute(v6, even), v2.ConcatPermute(v6, odd)
-		v3, v7 = v3.ConcatPermute(v7, even), v3.ConcatPermute(v7, odd)
-		v0, v1 = v0.InterleaveLoGrouped(v1), v0.InterleaveHiGrouped(v1)
-		v2, v3 = v2.InterleaveLoGrouped(v3), v2.InterleaveHiGrouped(v3)
-		v4, v5 = v4.InterleaveLoGrouped(v5), v4.InterleaveHiGrouped(v5)
-		v6, v7 = v6.InterleaveLoGrouped(v7), v6.InterleaveHiGrouped(v7)
-		*asInt64x8(&stored0[1]) = v0
-		*asInt64x8(&stored1[1]) = v1
-		*asInt64x8(&stored2[1]) = v2
-		*asInt64x8(&stored3[1]) = v3
-		*asInt64x8(&stored4[1]) = v4
-		*asInt64x8(&stored5[1]) = v5
-		*asInt64x8(&stored6[1]) = v6
-		*asInt64x8(&stored7[1]) = v7
+		scatter15LimbsAVX512(limbs,
+			&records[indices[0]],
+			&records[indices[1]],
+			&records[indices[2]],
+			&records[indices[3]],
+			&records[indices[4]],
+			&records[indices[5]],
+			&records[indices[6]],
+			&records[indices[7]],
+		)
 	case 4:
 		limbs := (*[20]cacheLine)(unsafe.Pointer(&record[0]))
 		records := unsafe.Slice((*[3]cacheLine)(unsafe.Pointer(&t.lines[0])), uint32(len(t.lines))/3)
-		stored0 := &records[indices[0]]
-		stored1 := &records[indices[1]]
-		stored2 := &records[indices[2]]
-		stored3 := &records[indices[3]]
-		stored4 := &records[indices[4]]
-		stored5 := &records[indices[5]]
-		stored6 := &records[indices[6]]
-		stored7 := &records[indices[7]]
-		even, odd := avx512Constants.evenPairs, avx512Constants.oddPairs
-		var v0, v1, v2, v3, v4, v5, v6, v7 int64x8
-		v0 = *asInt64x8(&limbs[0])
-		v1 = *asInt64x8(&limbs[1])
-		v2 = *asInt64x8(&limbs[2])
-		v3 = *asInt64x8(&limbs[3])
-		v4 = *asInt64x8(&limbs[4])
-		v5 = *asInt64x8(&limbs[5])
-		v6 = *asInt64x8(&limbs[6])
-		v7 = *asInt64x8(&limbs[7])
-		v0, v2 = v0.ConcatPermute(v2, even), v0.ConcatPermute(v2, odd)
-		v1, v3 = v1.ConcatPermute(v3, even), v1.ConcatPermute(v3, odd)
-		v4, v6 = v4.ConcatPermute(v6, even), v4.ConcatPermute(v6, odd)
-		v5, v7 = v5.ConcatPermute(v7, even), v5.ConcatPermute(v7, odd)
-		v0, v4 = v0.ConcatPermute(v4, even), v0.ConcatPermute(v4, odd)
-		v1, v5 = v1.ConcatPermute(v5, even), v1.ConcatPermute(v5, odd)
-		v2, v6 = v2.ConcatPermute(v6, even), v2.ConcatPermute(v6, odd)
-		v3, v7 = v3.ConcatPermute(v7, even), v3.ConcatPermute(v7, odd)
-		v0, v1 = v0.InterleaveLoGrouped(v1), v0.InterleaveHiGrouped(v1)
-		v2, v3 = v2.InterleaveLoGrouped(v3), v2.InterleaveHiGrouped(v3)
-		v4, v5 = v4.InterleaveLoGrouped(v5), v4.InterleaveHiGrouped(v5)
-		v6, v7 = v6.InterleaveLoGrouped(v7), v6.InterleaveHiGrouped(v7)
-		*asInt64x8(&stored0[0]) = v0
-		*asInt64x8(&stored1[0]) = v1
-		*asInt64x8(&stored2[0]) = v2
-		*asInt64x8(&stored3[0]) = v3
-		*asInt64x8(&stored4[0]) = v4
-		*asInt64x8(&stored5[0]) = v5
-		*asInt64x8(&stored6[0]) = v6
-		*asInt64x8(&stored7[0]) = v7
-		v0 = *asInt64x8(&limbs[8])
-		v1 = *asInt64x8(&limbs[9])
-		v2 = *asInt64x8(&limbs[10])
-		v3 = *asInt64x8(&limbs[11])
-		v4 = *asInt64x8(&limbs[12])
-		v5 = *asInt64x8(&limbs[13])
-		v6 = *asInt64x8(&limbs[14])
-		v7 = *asInt64x8(&limbs[15])
-		v0, v2 = v0.ConcatPermute(v2, even), v0.ConcatPermute(v2, odd)
-		v1, v3 = v1.ConcatPermute(v3, even), v1.ConcatPermute(v3, odd)
-		v4, v6 = v4.ConcatPermute(v6, even), v4.ConcatPermute(v6, odd)
-		v5, v7 = v5.ConcatPermute(v7, even), v5.ConcatPermute(v7, odd)
-		v0, v4 = v0.ConcatPermute(v4, even), v0.ConcatPermute(v4, odd)
-		v1, v5 = v1.ConcatPermute(v5, even), v1.ConcatPermute(v5, odd)
-		v2, v6 = v2.ConcatPermute(v6, even), v2.ConcatPermute(v6, odd)
-		v3, v7 = v3.ConcatPermute(v7, even), v3.ConcatPermute(v7, odd)
-		v0, v1 = v0.InterleaveLoGrouped(v1), v0.InterleaveHiGrouped(v1)
-		v2, v3 = v2.InterleaveLoGrouped(v3), v2.InterleaveHiGrouped(v3)
-		v4, v5 = v4.InterleaveLoGrouped(v5), v4.InterleaveHiGrouped(v5)
-		v6, v7 = v6.InterleaveLoGrouped(v7), v6.InterleaveHiGrouped(v7)
-		*asInt64x8(&stored0[1]) = v0
-		*asInt64x8(&stored1[1]) = v1
-		*asInt64x8(&stored2[1]) = v2
-		*asInt64x8(&stored3[1]) = v3
-		*asInt64x8(&stored4[1]) = v4
-		*asInt64x8(&stored5[1]) = v5
-		*asInt64x8(&stored6[1]) = v6
-		*asInt64x8(&stored7[1]) = v7
-		v0 = *asInt64x8(&limbs[16])
-		v2 = *asInt64x8(&limbs[17])
-		v4 = *asInt64x8(&limbs[18])
-		v6 = *asInt64x8(&limbs[19])
-		v0, v2 = v0.ConcatPermute(v2, even), v0.ConcatPermute(v2, odd)
-		v4, v6 = v4.ConcatPermute(v6, even), v4.ConcatPermute(v6, odd)
-		v0, v4 = v0.ConcatPermute(v4, even), v0.ConcatPermute(v4, odd)
-		v2, v6 = v2.ConcatPermute(v6, even), v2.ConcatPermute(v6, odd)
-		v1 = v0.InterleaveHiGrouped(v0)
-		v3 = v2.InterleaveHiGrouped(v2)
-		v5 = v4.InterleaveHiGrouped(v4)
-		v7 = v6.InterleaveHiGrouped(v6)
-		*asInt64x8(&stored0[2]) = v0
-		*asInt64x8(&stored1[2]) = v1
-		*asInt64x8(&stored2[2]) = v2
-		*asInt64x8(&stored3[2]) = v3
-		*asInt64x8(&stored4[2]) = v4
-		*asInt64x8(&stored5[2]) = v5
-		*asInt64x8(&stored6[2]) = v6
-		*asInt64x8(&stored7[2]) = v7
+		scatter20LimbsAVX512(limbs,
+			&records[indices[0]],
+			&records[indices[1]],
+			&records[indices[2]],
+			&records[indices[3]],
+			&records[indices[4]],
+			&records[indices[5]],
+			&records[indices[6]],
+			&records[indices[7]],
+		)
 	}
+}
+
+func gather15LimbsAVX512(limbs *[15]cacheLine,
+	stored0 *[2]cacheLine,
+	stored1 *[2]cacheLine,
+	stored2 *[2]cacheLine,
+	stored3 *[2]cacheLine,
+	stored4 *[2]cacheLine,
+	stored5 *[2]cacheLine,
+	stored6 *[2]cacheLine,
+	stored7 *[2]cacheLine,
+) {
+	even, odd := avx512Constants.evenPairs, avx512Constants.oddPairs
+	var v0, v1, v2, v3, v4, v5, v6, v7 int64x8
+	v0 = *asInt64x8(&stored0[0])
+	v1 = *asInt64x8(&stored1[0])
+	v2 = *asInt64x8(&stored2[0])
+	v3 = *asInt64x8(&stored3[0])
+	v4 = *asInt64x8(&stored4[0])
+	v5 = *asInt64x8(&stored5[0])
+	v6 = *asInt64x8(&stored6[0])
+	v7 = *asInt64x8(&stored7[0])
+	v0, v1 = v0.InterleaveLoGrouped(v1), v0.InterleaveHiGrouped(v1)
+	v2, v3 = v2.InterleaveLoGrouped(v3), v2.InterleaveHiGrouped(v3)
+	v4, v5 = v4.InterleaveLoGrouped(v5), v4.InterleaveHiGrouped(v5)
+	v6, v7 = v6.InterleaveLoGrouped(v7), v6.InterleaveHiGrouped(v7)
+	v0, v2 = v0.ConcatPermute(v2, even), v0.ConcatPermute(v2, odd)
+	v1, v3 = v1.ConcatPermute(v3, even), v1.ConcatPermute(v3, odd)
+	v4, v6 = v4.ConcatPermute(v6, even), v4.ConcatPermute(v6, odd)
+	v5, v7 = v5.ConcatPermute(v7, even), v5.ConcatPermute(v7, odd)
+	v0, v4 = v0.ConcatPermute(v4, even), v0.ConcatPermute(v4, odd)
+	v1, v5 = v1.ConcatPermute(v5, even), v1.ConcatPermute(v5, odd)
+	v2, v6 = v2.ConcatPermute(v6, even), v2.ConcatPermute(v6, odd)
+	v3, v7 = v3.ConcatPermute(v7, even), v3.ConcatPermute(v7, odd)
+	*asInt64x8(&limbs[0]) = v0
+	*asInt64x8(&limbs[1]) = v1
+	*asInt64x8(&limbs[2]) = v2
+	*asInt64x8(&limbs[3]) = v3
+	*asInt64x8(&limbs[4]) = v4
+	*asInt64x8(&limbs[5]) = v5
+	*asInt64x8(&limbs[6]) = v6
+	*asInt64x8(&limbs[7]) = v7
+	v0 = *asInt64x8(&stored0[1])
+	v1 = *asInt64x8(&stored1[1])
+	v2 = *asInt64x8(&stored2[1])
+	v3 = *asInt64x8(&stored3[1])
+	v4 = *asInt64x8(&stored4[1])
+	v5 = *asInt64x8(&stored5[1])
+	v6 = *asInt64x8(&stored6[1])
+	v7 = *asInt64x8(&stored7[1])
+	v0, v1 = v0.InterleaveLoGrouped(v1), v0.InterleaveHiGrouped(v1)
+	v2, v3 = v2.InterleaveLoGrouped(v3), v2.InterleaveHiGrouped(v3)
+	v4, v5 = v4.InterleaveLoGrouped(v5), v4.InterleaveHiGrouped(v5)
+	v6, v7 = v6.InterleaveLoGrouped(v7), v6.InterleaveHiGrouped(v7)
+	v0, v2 = v0.ConcatPermute(v2, even), v0.ConcatPermute(v2, odd)
+	v1, v3 = v1.ConcatPermute(v3, even), v1.ConcatPermute(v3, odd)
+	v4, v6 = v4.ConcatPermute(v6, even), v4.ConcatPermute(v6, odd)
+	v5, v7 = v5.ConcatPermute(v7, even), v5.ConcatPermute(v7, odd)
+	v0, v4 = v0.ConcatPermute(v4, even), v0.ConcatPermute(v4, odd)
+	v1, v5 = v1.ConcatPermute(v5, even), v1.ConcatPermute(v5, odd)
+	v2, v6 = v2.ConcatPermute(v6, even), v2.ConcatPermute(v6, odd)
+	v3, v7 = v3.ConcatPermute(v7, even), v3.ConcatPermute(v7, odd)
+	*asInt64x8(&limbs[7]) = v0
+	*asInt64x8(&limbs[8]) = v1
+	*asInt64x8(&limbs[9]) = v2
+	*asInt64x8(&limbs[10]) = v3
+	*asInt64x8(&limbs[11]) = v4
+	*asInt64x8(&limbs[12]) = v5
+	*asInt64x8(&limbs[13]) = v6
+	*asInt64x8(&limbs[14]) = v7
+}
+
+func scatter15LimbsAVX512(limbs *[15]cacheLine,
+	stored0 *[2]cacheLine,
+	stored1 *[2]cacheLine,
+	stored2 *[2]cacheLine,
+	stored3 *[2]cacheLine,
+	stored4 *[2]cacheLine,
+	stored5 *[2]cacheLine,
+	stored6 *[2]cacheLine,
+	stored7 *[2]cacheLine,
+) {
+	even, odd := avx512Constants.evenPairs, avx512Constants.oddPairs
+	var v0, v1, v2, v3, v4, v5, v6, v7 int64x8
+	v0 = *asInt64x8(&limbs[0])
+	v1 = *asInt64x8(&limbs[1])
+	v2 = *asInt64x8(&limbs[2])
+	v3 = *asInt64x8(&limbs[3])
+	v4 = *asInt64x8(&limbs[4])
+	v5 = *asInt64x8(&limbs[5])
+	v6 = *asInt64x8(&limbs[6])
+	v7 = *asInt64x8(&limbs[7])
+	v0, v2 = v0.ConcatPermute(v2, even), v0.ConcatPermute(v2, odd)
+	v1, v3 = v1.ConcatPermute(v3, even), v1.ConcatPermute(v3, odd)
+	v4, v6 = v4.ConcatPermute(v6, even), v4.ConcatPermute(v6, odd)
+	v5, v7 = v5.ConcatPermute(v7, even), v5.ConcatPermute(v7, odd)
+	v0, v4 = v0.ConcatPermute(v4, even), v0.ConcatPermute(v4, odd)
+	v1, v5 = v1.ConcatPermute(v5, even), v1.ConcatPermute(v5, odd)
+	v2, v6 = v2.ConcatPermute(v6, even), v2.ConcatPermute(v6, odd)
+	v3, v7 = v3.ConcatPermute(v7, even), v3.ConcatPermute(v7, odd)
+	v0, v1 = v0.InterleaveLoGrouped(v1), v0.InterleaveHiGrouped(v1)
+	v2, v3 = v2.InterleaveLoGrouped(v3), v2.InterleaveHiGrouped(v3)
+	v4, v5 = v4.InterleaveLoGrouped(v5), v4.InterleaveHiGrouped(v5)
+	v6, v7 = v6.InterleaveLoGrouped(v7), v6.InterleaveHiGrouped(v7)
+	*asInt64x8(&stored0[0]) = v0
+	*asInt64x8(&stored1[0]) = v1
+	*asInt64x8(&stored2[0]) = v2
+	*asInt64x8(&stored3[0]) = v3
+	*asInt64x8(&stored4[0]) = v4
+	*asInt64x8(&stored5[0]) = v5
+	*asInt64x8(&stored6[0]) = v6
+	*asInt64x8(&stored7[0]) = v7
+	v0 = *asInt64x8(&limbs[7])
+	v1 = *asInt64x8(&limbs[8])
+	v2 = *asInt64x8(&limbs[9])
+	v3 = *asInt64x8(&limbs[10])
+	v4 = *asInt64x8(&limbs[11])
+	v5 = *asInt64x8(&limbs[12])
+	v6 = *asInt64x8(&limbs[13])
+	v7 = *asInt64x8(&limbs[14])
+	v0, v2 = v0.ConcatPermute(v2, even), v0.ConcatPermute(v2, odd)
+	v1, v3 = v1.ConcatPermute(v3, even), v1.ConcatPermute(v3, odd)
+	v4, v6 = v4.ConcatPermute(v6, even), v4.ConcatPermute(v6, odd)
+	v5, v7 = v5.ConcatPermute(v7, even), v5.ConcatPermute(v7, odd)
+	v0, v4 = v0.ConcatPermute(v4, even), v0.ConcatPermute(v4, odd)
+	v1, v5 = v1.ConcatPermute(v5, even), v1.ConcatPermute(v5, odd)
+	v2, v6 = v2.ConcatPermute(v6, even), v2.ConcatPermute(v6, odd)
+	v3, v7 = v3.ConcatPermute(v7, even), v3.ConcatPermute(v7, odd)
+	v0, v1 = v0.InterleaveLoGrouped(v1), v0.InterleaveHiGrouped(v1)
+	v2, v3 = v2.InterleaveLoGrouped(v3), v2.InterleaveHiGrouped(v3)
+	v4, v5 = v4.InterleaveLoGrouped(v5), v4.InterleaveHiGrouped(v5)
+	v6, v7 = v6.InterleaveLoGrouped(v7), v6.InterleaveHiGrouped(v7)
+	*asInt64x8(&stored0[1]) = v0
+	*asInt64x8(&stored1[1]) = v1
+	*asInt64x8(&stored2[1]) = v2
+	*asInt64x8(&stored3[1]) = v3
+	*asInt64x8(&stored4[1]) = v4
+	*asInt64x8(&stored5[1]) = v5
+	*asInt64x8(&stored6[1]) = v6
+	*asInt64x8(&stored7[1]) = v7
+}
+
+func gather20LimbsAVX512(limbs *[20]cacheLine,
+	stored0 *[3]cacheLine,
+	stored1 *[3]cacheLine,
+	stored2 *[3]cacheLine,
+	stored3 *[3]cacheLine,
+	stored4 *[3]cacheLine,
+	stored5 *[3]cacheLine,
+	stored6 *[3]cacheLine,
+	stored7 *[3]cacheLine,
+) {
+	even, odd := avx512Constants.evenPairs, avx512Constants.oddPairs
+	var v0, v1, v2, v3, v4, v5, v6, v7 int64x8
+	v0 = *asInt64x8(&stored0[0])
+	v1 = *asInt64x8(&stored1[0])
+	v2 = *asInt64x8(&stored2[0])
+	v3 = *asInt64x8(&stored3[0])
+	v4 = *asInt64x8(&stored4[0])
+	v5 = *asInt64x8(&stored5[0])
+	v6 = *asInt64x8(&stored6[0])
+	v7 = *asInt64x8(&stored7[0])
+	v0, v1 = v0.InterleaveLoGrouped(v1), v0.InterleaveHiGrouped(v1)
+	v2, v3 = v2.InterleaveLoGrouped(v3), v2.InterleaveHiGrouped(v3)
+	v4, v5 = v4.InterleaveLoGrouped(v5), v4.InterleaveHiGrouped(v5)
+	v6, v7 = v6.InterleaveLoGrouped(v7), v6.InterleaveHiGrouped(v7)
+	v0, v2 = v0.ConcatPermute(v2, even), v0.ConcatPermute(v2, odd)
+	v1, v3 = v1.ConcatPermute(v3, even), v1.ConcatPermute(v3, odd)
+	v4, v6 = v4.ConcatPermute(v6, even), v4.ConcatPermute(v6, odd)
+	v5, v7 = v5.ConcatPermute(v7, even), v5.ConcatPermute(v7, odd)
+	v0, v4 = v0.ConcatPermute(v4, even), v0.ConcatPermute(v4, odd)
+	v1, v5 = v1.ConcatPermute(v5, even), v1.ConcatPermute(v5, odd)
+	v2, v6 = v2.ConcatPermute(v6, even), v2.ConcatPermute(v6, odd)
+	v3, v7 = v3.ConcatPermute(v7, even), v3.ConcatPermute(v7, odd)
+	*asInt64x8(&limbs[0]) = v0
+	*asInt64x8(&limbs[1]) = v1
+	*asInt64x8(&limbs[2]) = v2
+	*asInt64x8(&limbs[3]) = v3
+	*asInt64x8(&limbs[4]) = v4
+	*asInt64x8(&limbs[5]) = v5
+	*asInt64x8(&limbs[6]) = v6
+	*asInt64x8(&limbs[7]) = v7
+	v0 = *asInt64x8(&stored0[1])
+	v1 = *asInt64x8(&stored1[1])
+	v2 = *asInt64x8(&stored2[1])
+	v3 = *asInt64x8(&stored3[1])
+	v4 = *asInt64x8(&stored4[1])
+	v5 = *asInt64x8(&stored5[1])
+	v6 = *asInt64x8(&stored6[1])
+	v7 = *asInt64x8(&stored7[1])
+	v0, v1 = v0.InterleaveLoGrouped(v1), v0.InterleaveHiGrouped(v1)
+	v2, v3 = v2.InterleaveLoGrouped(v3), v2.InterleaveHiGrouped(v3)
+	v4, v5 = v4.InterleaveLoGrouped(v5), v4.InterleaveHiGrouped(v5)
+	v6, v7 = v6.InterleaveLoGrouped(v7), v6.InterleaveHiGrouped(v7)
+	v0, v2 = v0.ConcatPermute(v2, even), v0.ConcatPermute(v2, odd)
+	v1, v3 = v1.ConcatPermute(v3, even), v1.ConcatPermute(v3, odd)
+	v4, v6 = v4.ConcatPermute(v6, even), v4.ConcatPermute(v6, odd)
+	v5, v7 = v5.ConcatPermute(v7, even), v5.ConcatPermute(v7, odd)
+	v0, v4 = v0.ConcatPermute(v4, even), v0.ConcatPermute(v4, odd)
+	v1, v5 = v1.ConcatPermute(v5, even), v1.ConcatPermute(v5, odd)
+	v2, v6 = v2.ConcatPermute(v6, even), v2.ConcatPermute(v6, odd)
+	v3, v7 = v3.ConcatPermute(v7, even), v3.ConcatPermute(v7, odd)
+	*asInt64x8(&limbs[8]) = v0
+	*asInt64x8(&limbs[9]) = v1
+	*asInt64x8(&limbs[10]) = v2
+	*asInt64x8(&limbs[11]) = v3
+	*asInt64x8(&limbs[12]) = v4
+	*asInt64x8(&limbs[13]) = v5
+	*asInt64x8(&limbs[14]) = v6
+	*asInt64x8(&limbs[15]) = v7
+	v0 = *asInt64x8(&stored0[2])
+	v1 = *asInt64x8(&stored1[2])
+	v2 = *asInt64x8(&stored2[2])
+	v3 = *asInt64x8(&stored3[2])
+	v4 = *asInt64x8(&stored4[2])
+	v5 = *asInt64x8(&stored5[2])
+	v6 = *asInt64x8(&stored6[2])
+	v7 = *asInt64x8(&stored7[2])
+	v0 = v0.InterleaveLoGrouped(v1)
+	v2 = v2.InterleaveLoGrouped(v3)
+	v4 = v4.InterleaveLoGrouped(v5)
+	v6 = v6.InterleaveLoGrouped(v7)
+	v0, v2 = v0.ConcatPermute(v2, even), v0.ConcatPermute(v2, odd)
+	v4, v6 = v4.ConcatPermute(v6, even), v4.ConcatPermute(v6, odd)
+	v0, v4 = v0.ConcatPermute(v4, even), v0.ConcatPermute(v4, odd)
+	v2, v6 = v2.ConcatPermute(v6, even), v2.ConcatPermute(v6, odd)
+	*asInt64x8(&limbs[16]) = v0
+	*asInt64x8(&limbs[17]) = v2
+	*asInt64x8(&limbs[18]) = v4
+	*asInt64x8(&limbs[19]) = v6
+}
+
+func scatter20LimbsAVX512(limbs *[20]cacheLine,
+	stored0 *[3]cacheLine,
+	stored1 *[3]cacheLine,
+	stored2 *[3]cacheLine,
+	stored3 *[3]cacheLine,
+	stored4 *[3]cacheLine,
+	stored5 *[3]cacheLine,
+	stored6 *[3]cacheLine,
+	stored7 *[3]cacheLine,
+) {
+	even, odd := avx512Constants.evenPairs, avx512Constants.oddPairs
+	var v0, v1, v2, v3, v4, v5, v6, v7 int64x8
+	v0 = *asInt64x8(&limbs[0])
+	v1 = *asInt64x8(&limbs[1])
+	v2 = *asInt64x8(&limbs[2])
+	v3 = *asInt64x8(&limbs[3])
+	v4 = *asInt64x8(&limbs[4])
+	v5 = *asInt64x8(&limbs[5])
+	v6 = *asInt64x8(&limbs[6])
+	v7 = *asInt64x8(&limbs[7])
+	v0, v2 = v0.ConcatPermute(v2, even), v0.ConcatPermute(v2, odd)
+	v1, v3 = v1.ConcatPermute(v3, even), v1.ConcatPermute(v3, odd)
+	v4, v6 = v4.ConcatPermute(v6, even), v4.ConcatPermute(v6, odd)
+	v5, v7 = v5.ConcatPermute(v7, even), v5.ConcatPermute(v7, odd)
+	v0, v4 = v0.ConcatPermute(v4, even), v0.ConcatPermute(v4, odd)
+	v1, v5 = v1.ConcatPermute(v5, even), v1.ConcatPermute(v5, odd)
+	v2, v6 = v2.ConcatPermute(v6, even), v2.ConcatPermute(v6, odd)
+	v3, v7 = v3.ConcatPermute(v7, even), v3.ConcatPermute(v7, odd)
+	v0, v1 = v0.InterleaveLoGrouped(v1), v0.InterleaveHiGrouped(v1)
+	v2, v3 = v2.InterleaveLoGrouped(v3), v2.InterleaveHiGrouped(v3)
+	v4, v5 = v4.InterleaveLoGrouped(v5), v4.InterleaveHiGrouped(v5)
+	v6, v7 = v6.InterleaveLoGrouped(v7), v6.InterleaveHiGrouped(v7)
+	*asInt64x8(&stored0[0]) = v0
+	*asInt64x8(&stored1[0]) = v1
+	*asInt64x8(&stored2[0]) = v2
+	*asInt64x8(&stored3[0]) = v3
+	*asInt64x8(&stored4[0]) = v4
+	*asInt64x8(&stored5[0]) = v5
+	*asInt64x8(&stored6[0]) = v6
+	*asInt64x8(&stored7[0]) = v7
+	v0 = *asInt64x8(&limbs[8])
+	v1 = *asInt64x8(&limbs[9])
+	v2 = *asInt64x8(&limbs[10])
+	v3 = *asInt64x8(&limbs[11])
+	v4 = *asInt64x8(&limbs[12])
+	v5 = *asInt64x8(&limbs[13])
+	v6 = *asInt64x8(&limbs[14])
+	v7 = *asInt64x8(&limbs[15])
+	v0, v2 = v0.ConcatPermute(v2, even), v0.ConcatPermute(v2, odd)
+	v1, v3 = v1.ConcatPermute(v3, even), v1.ConcatPermute(v3, odd)
+	v4, v6 = v4.ConcatPermute(v6, even), v4.ConcatPermute(v6, odd)
+	v5, v7 = v5.ConcatPermute(v7, even), v5.ConcatPermute(v7, odd)
+	v0, v4 = v0.ConcatPermute(v4, even), v0.ConcatPermute(v4, odd)
+	v1, v5 = v1.ConcatPermute(v5, even), v1.ConcatPermute(v5, odd)
+	v2, v6 = v2.ConcatPermute(v6, even), v2.ConcatPermute(v6, odd)
+	v3, v7 = v3.ConcatPermute(v7, even), v3.ConcatPermute(v7, odd)
+	v0, v1 = v0.InterleaveLoGrouped(v1), v0.InterleaveHiGrouped(v1)
+	v2, v3 = v2.InterleaveLoGrouped(v3), v2.InterleaveHiGrouped(v3)
+	v4, v5 = v4.InterleaveLoGrouped(v5), v4.InterleaveHiGrouped(v5)
+	v6, v7 = v6.InterleaveLoGrouped(v7), v6.InterleaveHiGrouped(v7)
+	*asInt64x8(&stored0[1]) = v0
+	*asInt64x8(&stored1[1]) = v1
+	*asInt64x8(&stored2[1]) = v2
+	*asInt64x8(&stored3[1]) = v3
+	*asInt64x8(&stored4[1]) = v4
+	*asInt64x8(&stored5[1]) = v5
+	*asInt64x8(&stored6[1]) = v6
+	*asInt64x8(&stored7[1]) = v7
+	v0 = *asInt64x8(&limbs[16])
+	v2 = *asInt64x8(&limbs[17])
+	v4 = *asInt64x8(&limbs[18])
+	v6 = *asInt64x8(&limbs[19])
+	v0, v2 = v0.ConcatPermute(v2, even), v0.ConcatPermute(v2, odd)
+	v4, v6 = v4.ConcatPermute(v6, even), v4.ConcatPermute(v6, odd)
+	v0, v4 = v0.ConcatPermute(v4, even), v0.ConcatPermute(v4, odd)
+	v2, v6 = v2.ConcatPermute(v6, even), v2.ConcatPermute(v6, odd)
+	v1 = v0.InterleaveHiGrouped(v0)
+	v3 = v2.InterleaveHiGrouped(v2)
+	v5 = v4.InterleaveHiGrouped(v4)
+	v7 = v6.InterleaveHiGrouped(v6)
+	*asInt64x8(&stored0[2]) = v0
+	*asInt64x8(&stored1[2]) = v1
+	*asInt64x8(&stored2[2]) = v2
+	*asInt64x8(&stored3[2]) = v3
+	*asInt64x8(&stored4[2]) = v4
+	*asInt64x8(&stored5[2]) = v5
+	*asInt64x8(&stored6[2]) = v6
+	*asInt64x8(&stored7[2]) = v7
 }

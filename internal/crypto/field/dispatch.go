@@ -13,6 +13,7 @@ var (
 	squareLanes                = selectFunction(squareAVX512, squareAVX2, squarePortable)
 	selectLanes                = selectFunction(selectAVX512, selectAVX2, selectPortable)
 	negateIfLanes              = selectFunction(negateIfAVX512, negateIfAVX2, negateIfPortable)
+	swapAndNegateIfLanes       = selectFunction(swapAndNegateIfAVX512, swapAndNegateIfGeneric, swapAndNegateIfGeneric)
 )
 
 func selectFunction[Function any](avx512, avx2, portable Function) Function {
@@ -76,6 +77,16 @@ func (z *Element) Select(a, b *Element, condition Mask) { selectLanes(z, a, b, c
 
 // NegateIf sets z to -a in the lanes of condition, and to a in the others.
 func (z *Element) NegateIf(a *Element, condition Mask) { negateIfLanes(z, a, condition) }
+
+// SwapAndNegateIf sets z to (a[1], a[0], -a[2]) in the lanes of condition, and to a in
+// the others. z must not alias a.
+func SwapAndNegateIf(z, a *[3]Element, condition Mask) { swapAndNegateIfLanes(z, a, condition) }
+
+func swapAndNegateIfGeneric(z, a *[3]Element, condition Mask) {
+	z[0].Select(&a[1], &a[0], condition)
+	z[1].Select(&a[0], &a[1], condition)
+	z[2].NegateIf(&a[2], condition)
+}
 
 // CopyLane sets one lane of z to lane sourceLane of source.
 func (z *Element) CopyLane(lane int, source *Element, sourceLane int) {

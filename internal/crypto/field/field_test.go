@@ -87,6 +87,12 @@ func TestArithmetic(t *testing.T) {
 			checkLanes(t, test.name+" with aliasing", &z, test.getExpected)
 		}
 		checkLanes(t, "AddAndSubtract", &sum, getSum)
+
+		var swapped [3]Element
+		SwapAndNegateIf(&swapped, &[3]Element{a, b, sum}, condition)
+		checkLanes(t, "SwapAndNegateIf, z[0]", &swapped[0], func(i int) *big.Int { return choose(i, y[i], x[i]) })
+		checkLanes(t, "SwapAndNegateIf, z[1]", &swapped[1], func(i int) *big.Int { return choose(i, x[i], y[i]) })
+		checkLanes(t, "SwapAndNegateIf, z[2]", &swapped[2], func(i int) *big.Int { return choose(i, new(big.Int).Neg(getSum(i)), getSum(i)) })
 	}
 }
 

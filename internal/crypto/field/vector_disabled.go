@@ -24,6 +24,7 @@ var (
 	squareAVX512, squareAVX2                                   func(z, a, aAlias *Element)
 	selectAVX512, selectAVX2                                   func(z, a, b *Element, condition Mask)
 	negateIfAVX512, negateIfAVX2                               func(z, a *Element, condition Mask)
+	swapAndNegateIfAVX512                                      func(z, a *[3]Element, condition Mask)
 	permuteAVX512, permuteAVX2                                 func(z, a, b []Element, sources *Permutation)
 	gatherAVX512, gatherAVX2, scatterAVX512, scatterAVX2       func(t *Table, record []Element, indices *Indices)
 )

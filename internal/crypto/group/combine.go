@@ -82,14 +82,18 @@ func (m *Matrix) VarTimeCombine(coefficients []*big.Int, terms []*Matrix) {
 		sum := &m.packs[i]
 		*sum = *identity
 		for _, step := range steps {
-			if isAffine[step.multiple] {
-				w.varTimeAddAffine(sum, &multiples[step.multiple].affineAddend, step.signBit)
+			if multiple := &multiples[step.multiple]; isAffine[step.multiple] {
+				w.varTimeStartAffineAddition(sum, &multiple.affineAddend, step.signBit)
 			} else {
-				w.varTimeAdd(sum, &multiples[step.multiple], step.signBit)
+				w.d.Multiply(&sum.z, &multiple.twiceZ)
+				w.varTimeStartAddition(sum, &multiple.affineAddend, step.signBit)
 			}
-			if step.doublingCount > 0 {
-				w.doublePack(sum, sum, step.doublingCount)
+			if step.doublingCount == 0 {
+				w.storeExtended(sum)
+				continue
 			}
+			w.storeProjective(sum)
+			w.doublePack(sum, sum, step.doublingCount)
 		}
 	}
 }

@@ -30,7 +30,7 @@ type affineAddend struct {
 // addend is the second operand of an addition.
 type addend struct {
 	affineAddend
-	z field.Element
+	twiceZ field.Element // [2]
 }
 
 const (
@@ -76,18 +76,16 @@ func (q *affineAddend) setPack(p *pack) {
 
 func (q *addend) setPack(p *pack) {
 	q.affineAddend.setPack(p)
-	q.z = p.z
+	q.twiceZ.Add(&p.z, &p.z)
 }
 
 // negateIf sets q to -source in the lanes of condition, and to source in the
 // others. q must not alias source.
 func (q *affineAddend) negateIf(source *affineAddend, condition field.Mask) {
-	q.sum.Select(&source.difference, &source.sum, condition)
-	q.difference.Select(&source.sum, &source.difference, condition)
-	q.product.NegateIf(&source.product, condition)
+	field.SwapAndNegateIf((*[affineElementCount]field.Element)(unsafe.Pointer(q)), (*[affineElementCount]field.Element)(unsafe.Pointer(source)), condition)
 }
 
-// addAffine is addSigned for q.z = 1, with seven multiplications.
+// addAffine is addSigned for an affine q, with seven multiplications.
 func (w *workspace) addAffine(r, p *pack, q *affineAddend, isNegative field.Mask) {
 	w.signed.negateIf(q, isNegative)
 	w.d.Add(&p.z, &p.z) // [2]
@@ -97,16 +95,14 @@ func (w *workspace) addAffine(r, p *pack, q *affineAddend, isNegative field.Mask
 // addSigned sets r = p - q in the lanes of isNegative, and r = p + q in the
 // others, with eight multiplications.
 func (w *workspace) addSigned(r, p *pack, q *addend, isNegative field.Mask) {
-	w.d.Multiply(&p.z, &q.z)
+	w.d.Multiply(&p.z, &q.twiceZ)
 	w.signed.negateIf(&q.affineAddend, isNegative)
-	w.d.Add(&w.d, &w.d) // [2]
 	w.finishAddition(r, p, &w.signed)
 }
 
 // addUnsigned sets r = p + q with eight multiplications.
 func (w *workspace) addUnsigned(r, p *pack, q *addend) {
-	w.d.Add(&p.z, &p.z) // [2]
-	w.d.Multiply(&w.d, &q.z)
+	w.d.Multiply(&p.z, &q.twiceZ)
 	w.finishAddition(r, p, &q.affineAddend)
 }
 
@@ -118,43 +114,46 @@ func (w *workspace) addPacks(r, p, q *pack) {
 	w.finishAddition(r, p, &w.signed)
 }
 
-// varTimeAddAffine sets p = p + q if signBit is 0, and p = p - q if it is 1. It
-// is faster than addAffine because signBit indexes memory.
-func (w *workspace) varTimeAddAffine(p *pack, q *affineAddend, signBit uint32) {
+// varTimeStartAffineAddition is startAddition for p + q if signBit is 0, and for p - q if
+// it is 1. It is faster than negating q, because signBit indexes memory.
+func (w *workspace) varTimeStartAffineAddition(p *pack, q *affineAddend, signBit uint32) {
 	w.d.Add(&p.z, &p.z) // [2]
-	w.varTimeFinishAddition(p, q, signBit)
+	w.varTimeStartAddition(p, q, signBit)
 }
 
-// varTimeAdd is varTimeAddAffine for any q.z.
-func (w *workspace) varTimeAdd(p *pack, q *addend, signBit uint32) {
-	w.d.Add(&p.z, &p.z) // [2]
-	w.d.Multiply(&w.d, &q.z)
-	w.varTimeFinishAddition(p, &q.affineAddend, signBit)
-}
-
-// varTimeFinishAddition sets p = p ± q, given w.d = 2 * p.z * q.z.
-func (w *workspace) varTimeFinishAddition(p *pack, q *affineAddend, signBit uint32) {
+// varTimeStartAddition is varTimeStartAffineAddition for any q, given w.d = 2 * p.z * q.z.
+func (w *workspace) varTimeStartAddition(p *pack, q *affineAddend, signBit uint32) {
 	// Negating q swaps its sum and difference, and negates c, which swaps f and g.
 	factors, outputs := [2]*field.Element{&q.sum, &q.difference}, [2]*field.Element{&w.g, &w.f}
-	w.evaluateAddition(p, p, factors[signBit], factors[1-signBit], &q.product, outputs[signBit], outputs[1-signBit])
+	w.startAddition(p, factors[signBit], factors[1-signBit], &q.product, outputs[signBit], outputs[1-signBit])
 }
 
 // finishAddition sets r = p + q, given w.d = 2 * p.z * q.z.
 func (w *workspace) finishAddition(r, p *pack, q *affineAddend) {
-	w.evaluateAddition(r, p, &q.sum, &q.difference, &q.product, &w.g, &w.f)
+	w.startAddition(p, &q.sum, &q.difference, &q.product, &w.g, &w.f)
+	w.storeExtended(r)
 }
 
-// evaluateAddition takes the addend's fields. With c = p.t * product,
-// dPlusC and dMinusC are w.g and w.f, in either order.
-func (w *workspace) evaluateAddition(r, p *pack, sum, difference, product, dPlusC, dMinusC *field.Element) {
-	field.AddAndSubtract(&w.b, &w.a, &p.y, &p.x) // [2], [2]
-	w.b.Multiply(&w.b, sum)
-	field.AddAndSubtractProduct(&w.h, &w.e, &w.b, &w.a, difference)   // [2], [2]
+// startAddition sets w.e, w.f, w.g and w.h so that the sum of p and an addend with the given
+// fields is (e/g, h/f). With c = p.t * product, dPlusC and dMinusC are w.g and w.f, in either order.
+func (w *workspace) startAddition(p *pack, sum, difference, product, dPlusC, dMinusC *field.Element) {
+	field.AddAndSubtract(&w.b, &w.a, &p.y, &p.x)                      // [2], [2]
 	field.AddAndSubtractProduct(dPlusC, dMinusC, &w.d, &p.t, product) // [3], [3]
-	r.t.Multiply(&w.e, &w.h)
-	r.x.Multiply(&w.e, &w.f)
-	r.y.Multiply(&w.g, &w.h)
+	w.b.Multiply(&w.b, sum)
+	field.AddAndSubtractProduct(&w.h, &w.e, &w.b, &w.a, difference) // [2], [2]
+}
+
+// storeProjective sets r = (w.e/w.g, w.h/w.f), except for r.t, which a doubling does not read.
+func (w *workspace) storeProjective(r *pack) {
 	r.z.Multiply(&w.f, &w.g)
+	r.y.Multiply(&w.h, &w.g)
+	r.x.Multiply(&w.e, &w.f)
+}
+
+// storeExtended sets r = (w.e/w.g, w.h/w.f).
+func (w *workspace) storeExtended(r *pack) {
+	w.storeProjective(r)
+	r.t.Multiply(&w.e, &w.h)
 }
 
 // startDoubling sets w.e, w.f, w.g and w.h so that 2p = (e/g, h/f).
@@ -162,21 +161,19 @@ func (w *workspace) startDoubling(p *pack) {
 	w.e.Add(&p.x, &p.y) // [2]
 	w.a.Square(&p.x)
 	w.b.Square(&p.y)
-	w.e.Square(&w.e)
 	w.c.Square(&p.z)
+	w.e.Square(&w.e)
 	field.AddAndSubtract(&w.h, &w.g, &w.b, &w.a) // [2], [2]
-	w.e.Subtract(&w.e, &w.h)                     // [3]
 	w.c.Add(&w.c, &w.c)                          // [2]
 	w.f.Subtract(&w.c, &w.g)                     // [4]
+	w.e.Subtract(&w.e, &w.h)                     // [3]
 }
 
 // doublePack sets r = 2^count * p, for count >= 1.
 func (w *workspace) doublePack(r, p *pack, count int) {
 	for range count {
 		w.startDoubling(p)
-		r.y.Multiply(&w.g, &w.h)
-		r.x.Multiply(&w.e, &w.f)
-		r.z.Multiply(&w.f, &w.g)
+		w.storeProjective(r)
 		p = r
 	}
 	r.t.Multiply(&w.e, &w.h)

@@ -66,7 +66,8 @@ func (w *workspace) sumWithColumnLanes(rows []affineAddend, scalars []Scalar, sc
 				buckets[absolute].varTimeSetAddend(&rows[row], signBit)
 				isEmpty[absolute] = false
 			} else {
-				w.varTimeAddAffine(&buckets[absolute], &rows[row], signBit)
+				w.varTimeStartAffineAddition(&buckets[absolute], &rows[row], signBit)
+				w.storeExtended(&buckets[absolute])
 			}
 		}
 		w.sumBuckets(&windowSums[window], maxDigit, func(digit int) *pack {

@@ -165,6 +165,10 @@ func (g *generator) emitAVX512LimbwiseFunctions() {
 		"asAVX512Limbs(z)[#] = asAVX512Limbs(a)[#].Merge(asAVX512Limbs(b)[#], mask)")
 	g.emitLimbwise("negateIfAVX512(z, a *Element, condition Mask)", loadMask+".ToInt64x8()",
 		"asAVX512Limbs(z)[#] = asAVX512Limbs(a)[#].Xor(mask).Sub(mask)")
+	g.emitLimbwise("swapAndNegateIfAVX512(z, a *[3]Element, condition Mask)", loadMask+"\nvar x, y, zero int64x8",
+		"x, y = asAVX512Limbs(&a[0])[#], asAVX512Limbs(&a[1])[#]\n"+
+			"asAVX512Limbs(&z[0])[#] = y.Merge(x, mask)\nasAVX512Limbs(&z[1])[#] = x.Merge(y, mask)\n"+
+			"x = asAVX512Limbs(&a[2])[#]\nasAVX512Limbs(&z[2])[#] = zero.Sub(x).Merge(x, mask)")
 
 	g.emitLine("\nfunc permuteAVX512(results, firsts, seconds []Element, sources *Permutation) {")
 	g.emitLine("indices := *(*archsimd.Uint64x8)(unsafe.Pointer(sources))")
@@ -186,9 +190,26 @@ func (g *generator) emitExchanges(distance, stride int) {
 	}
 }
 
-// emitAVX512Transposition emits the body of a Gather or Scatter for records of count limbs.
+func formatTranspositionName(count int, isGather bool) string {
+	if isGather {
+		return fmt.Sprintf("gather%dLimbsAVX512", count)
+	}
+	return fmt.Sprintf("scatter%dLimbsAVX512", count)
+}
+
+func (g *generator) emitAVX512TranspositionCall(count int, isGather bool) {
+	g.emitLine("%s(limbs,", formatTranspositionName(count, isGather))
+	g.emitRepeated(laneCount, "&records[indices[#]],")
+	g.emitLine(")")
+}
+
+// emitAVX512Transposition emits a Gather or Scatter for records of count limbs. Their addresses
+// are parameters, because the compiler would otherwise recompute one for each cache line.
 func (g *generator) emitAVX512Transposition(count int, isGather bool) {
-	g.emitRepeated(laneCount, "stored# := &records[indices[#]]")
+	g.emitLine("\nfunc %s(limbs *[%d]cacheLine,", formatTranspositionName(count, isGather), count)
+	g.emitRepeated(laneCount, fmt.Sprintf("stored# *[%d]cacheLine,", (count+laneCount-1)/laneCount))
+	g.emitLine(") {")
+	defer g.emitLine("}")
 	g.emitLine("even, odd := avx512Constants.evenPairs, avx512Constants.oddPairs\nvar v0, v1, v2, v3, v4, v5, v6, v7 int64x8")
 	for line := 0; line*laneCount < count; line++ {
 		firstLimb, stride := min(line*laneCount, count-laneCount), 1
@@ -234,5 +255,9 @@ func (g *generator) emitAVX512() {
 		"c# := asAVX512Limbs(c)[#]\nasAVX512Limbs(sum)[#] = c#.Add(r)\nasAVX512Limbs(difference)[#] = c#.Sub(r)")
 	g.emitAVX512Product("squareAVX512(z, a, aAlias *Element)", true, store)
 	g.emitAVX512LimbwiseFunctions()
-	g.emitTranspositions("AVX512", g.emitAVX512Transposition)
+	g.emitTranspositions("AVX512", g.emitAVX512TranspositionCall)
+	for _, elementCount := range recordElementCounts {
+		g.emitAVX512Transposition(elementCount*limbCount, true)
+		g.emitAVX512Transposition(elementCount*limbCount, false)
+	}
 }

@@ -16,6 +16,8 @@ const (
 	laneCount = 8
 )
 
+var recordElementCounts = []int{3, 4}
+
 var emittersByFileName = map[string]func(*generator){
 	"avx512_generated.go": (*generator).emitAVX512,
 	"avx2_generated.go":   (*generator).emitAVX2,
@@ -51,7 +53,7 @@ func (g *generator) defineOnce(name, template string, arguments ...any) string {
 func (g *generator) emitTranspositions(kernel string, emitBody func(limbCount int, isGather bool)) {
 	for _, name := range []string{"gather", "scatter"} {
 		g.emitLine("\nfunc %s%s(t *Table, record []Element, indices *Indices) {\nswitch len(record) {", name, kernel)
-		for _, elementCount := range []int{3, 4} {
+		for _, elementCount := range recordElementCounts {
 			count := elementCount * limbCount
 			g.emitLine("case %d:\nlimbs := (*[%d]cacheLine)(unsafe.Pointer(&record[0]))", elementCount, count)
 			g.emitLine("records := unsafe.Slice((*[%d]cacheLine)(unsafe.Pointer(&t.lines[0])), uint32(len(t.lines))/%[1]d)", (count+laneCount-1)/laneCount)
