@@ -17,9 +17,9 @@ func prefetchAddends(addends []affineAddend, index int) {
 // keeps the compiler from removing the reads.
 //
 //go:noinline
-func readCacheLines(addends []affineAddend) (checksum byte) {
+func readCacheLines[T any](values []T) (checksum byte) {
 	const cacheLineSize = 64
-	data := unsafe.Slice((*byte)(unsafe.Pointer(&addends[0])), len(addends)*int(unsafe.Sizeof(addends[0])))
+	data := unsafe.Slice((*byte)(unsafe.Pointer(&values[0])), len(values)*int(unsafe.Sizeof(values[0])))
 	for offset := 0; offset < len(data); offset += cacheLineSize {
 		checksum += data[offset]
 	}

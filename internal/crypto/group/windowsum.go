@@ -123,37 +123,49 @@ func NewWindowSums(digits *DigitTable) *WindowSums {
 	return &WindowSums{digits.layout, packs[:len(packs)/2], packs[len(packs)/2:]}
 }
 
-// VarTimeAdd adds each of points, times its digit, to the sum of one window. digits may
-// have more rows than points. Calls for different windows may be concurrent.
-func (s *WindowSums) VarTimeAdd(window int, points AddendColumn, digits *DigitTable) {
+// VarTimeAdd adds each of points, times its digit, to the sum of each window in [firstWindow, endWindow).
+// It reads points once, and needs cache for the buckets of all those windows. digits may have
+// more rows than points. Calls for different windows may be concurrent.
+func (s *WindowSums) VarTimeAdd(firstWindow, endWindow int, points AddendColumn, digits *DigitTable) {
 	requireEqual("window count", digits.layout.count, s.layout.count)
 	w := acquireWorkspace()
 	defer releaseWorkspace(w)
-	bucketPackCount := countPacks(s.layout.getMaxDigit(window))
-	w.records.Resize(bucketPackCount*laneCount+1, packElementCount)
+	stride := countPacks(s.layout.getMaxDigit(firstWindow))*laneCount + 1 // No later window is wider.
+	w.records.Resize((endWindow-firstWindow)*stride, packElementCount)
 	w.records.Fill(identity.asRecord())
-	w.fillSharedBuckets(points.addends, digits.getWindow(window))
+	for start := 0; start < len(points.addends); start += prefetchPackCount {
+		addends := points.addends[start:min(start+prefetchPackCount, len(points.addends))]
+		readCacheLines(addends)
+		for window := firstWindow; window < endWindow; window++ {
+			w.fillSharedBuckets(uint32((window-firstWindow)*stride), addends, digits.getWindow(window)[start:])
+		}
+	}
 
 	sum := &resizeBuffer(&w.packs, 1)[0]
-	plainSum := w.sumBuckets(sum, bucketPackCount, func(k int) *pack {
-		indices := listSpacedIndices(k*laneCount, -1)
-		w.records.Gather(w.first.asRecord(), &indices)
-		return &w.first
-	})
-	w.addPacks(&s.weighted[window], &s.weighted[window], sum)
-	w.addPacks(&s.plain[window], &s.plain[window], plainSum)
+	for window := firstWindow; window < endWindow; window++ {
+		plainSum := w.sumBuckets(sum, countPacks(s.layout.getMaxDigit(window)), func(k int) *pack {
+			indices := listSpacedIndices((window-firstWindow)*stride+k*laneCount, -1)
+			w.records.Gather(w.first.asRecord(), &indices)
+			return &w.first
+		})
+		w.addPacks(&s.weighted[window], &s.weighted[window], sum)
+		w.addPacks(&s.plain[window], &s.plain[window], plainSum)
+	}
 }
 
-// fillSharedBuckets adds each point to the bucket of its digit. If several lanes of a
-// pack select one bucket, all but one use bucket 0, which is never summed, and the pack
-// is repeated for them.
-func (w *workspace) fillSharedBuckets(addends []affineAddend, digits []packDigits) {
+// fillSharedBuckets adds each point to the bucket of its digit, counted from firstRecord. If
+// several lanes of a pack select one bucket, all but one use record 0, which is never summed,
+// and the pack is repeated for them.
+func (w *workspace) fillSharedBuckets(firstRecord uint32, addends []affineAddend, digits []packDigits) {
+	readCacheLines(digits[:len(addends)])
 	var lastUses bucketUses
 	var step uint16
 	for i := range addends {
-		prefetchAddends(addends, i)
-		if b := &digits[i].buckets; !digits[i].hasConflict {
-			indices := field.Indices{uint32(b[0]), uint32(b[1]), uint32(b[2]), uint32(b[3]), uint32(b[4]), uint32(b[5]), uint32(b[6]), uint32(b[7])}
+		if b, first := &digits[i].buckets, firstRecord; !digits[i].hasConflict {
+			indices := field.Indices{
+				first + uint32(b[0]), first + uint32(b[1]), first + uint32(b[2]), first + uint32(b[3]),
+				first + uint32(b[4]), first + uint32(b[5]), first + uint32(b[6]), first + uint32(b[7]),
+			}
 			w.addToBuckets(&indices, &addends[i], digits[i].isNegative)
 			continue
 		}
@@ -162,7 +174,7 @@ func (w *workspace) fillSharedBuckets(addends []affineAddend, digits []packDigit
 			var indices field.Indices
 			for lane, bucket := range pending {
 				if lastUses[bucket] != step {
-					lastUses[bucket], indices[lane], pending[lane] = step, uint32(bucket), 0
+					lastUses[bucket], indices[lane], pending[lane] = step, firstRecord+uint32(bucket), 0
 				}
 			}
 			w.addToBuckets(&indices, &addends[i], digits[i].isNegative)

@@ -147,10 +147,32 @@ func (s *publicSum) addColumns(ctx context.Context, buffer *segmentBuffer, first
 	if err != nil {
 		return err
 	}
-	windowCount := buffer.digits.CountWindows()
-	return parallel.For(ctx, columnCount*windowCount, func(_, task int) error {
-		column, window := task/windowCount, task%windowCount
-		s.windowSums[firstReader*s.columnsPerReader+column].VarTimeAdd(window, buffer.addends.Slice(column*stride, column*stride+rowCount), &buffer.digits)
+	tasks := planWindowTasks(columnCount, buffer.digits.CountWindows())
+	return parallel.For(ctx, len(tasks), func(_, index int) error {
+		task := tasks[index]
+		points := buffer.addends.Slice(task.column*stride, task.column*stride+rowCount)
+		s.windowSums[firstReader*s.columnsPerReader+task.column].VarTimeAdd(task.firstWindow, task.endWindow, points, &buffer.digits)
 		return nil
 	})
+}
+
+// windowTask is one pass over a column.
+type windowTask struct{ column, firstWindow, endWindow int }
+
+// planWindowTasks covers each window of each column once. Two windows in a task halve the reads
+// from main memory, and three overflow the L2 cache. The last tasks have one, so that the workers finish together.
+func planWindowTasks(columnCount, windowCount int) (tasks []windowTask) {
+	remainingCount := columnCount * windowCount
+	singleCount := parallel.CountWorkers(remainingCount) * 3 / 2
+	for column := range columnCount {
+		for window := 0; window < windowCount; {
+			count := 1
+			if remainingCount > singleCount+1 {
+				count = min(2, windowCount-window)
+			}
+			tasks = append(tasks, windowTask{column, window, window + count})
+			window, remainingCount = window+count, remainingCount-count
+		}
+	}
+	return tasks
 }
