@@ -110,20 +110,35 @@ func (w *workspace) sumWithRowLanes(b *batch, firstColumn, columnCount, scalarBi
 // countPasses returns the window count, padded so that each lane has its own window.
 func (l windowLayout) countPasses() int { return max(l.count, laneCount) }
 
-// fillBuckets sets each bucket to the signed sum of the points that select it. In
-// pass k, lane i works on window (k + i) modulo the pass count. So two lanes never
-// share a bucket, whatever the scalars are. Digit 0 selects a bucket that is never summed.
+// fillBuckets sets each bucket to the signed sum of the points that select it. Digit 0 selects a
+// bucket that is never summed. It reads the points from memory once for each group of at least eight windows.
 func (w *workspace) fillBuckets(layout windowLayout, addends []affineAddend, scalars []biasedScalar) {
 	w.records.Fill(identity.asRecord())
-	var readers [laneCount]digitReader
-	var firstRecords field.Indices
-	for pass := range layout.countPasses() {
-		for lane := range readers {
-			window := (pass + lane) % layout.countPasses()
-			readers[lane], firstRecords[lane] = layout.newDigitReader(window), uint32(window*layout.countWindowRecords())
+	windowCount := layout.countPasses()
+	groupCount := windowCount / laneCount
+	for group := range groupCount {
+		for start := 0; start < len(addends); start += prefetchPackCount {
+			end := min(start+prefetchPackCount, len(addends))
+			w.fillWindowGroup(layout, group*windowCount/groupCount, (group+1)*windowCount/groupCount, addends[start:end], scalars[start*laneCount:end*laneCount])
 		}
+	}
+}
+
+// fillWindowGroup adds the points to their buckets in the windows [firstWindow, endWindow). In pass k, lane i
+// works on window (k + i) modulo their count. So two lanes never share a bucket, whatever the scalars are.
+func (w *workspace) fillWindowGroup(layout windowLayout, firstWindow, endWindow int, addends []affineAddend, scalars []biasedScalar) {
+	readCacheLines(addends)
+	readCacheLines(scalars)
+	// Entry j is for window j modulo the count, which is below 2*laneCount.
+	var allReaders [3 * laneCount]digitReader
+	var allFirstRecords [len(allReaders)]uint32
+	for j := range allReaders {
+		window := firstWindow + j%(endWindow-firstWindow)
+		allReaders[j], allFirstRecords[j] = layout.newDigitReader(window), uint32(window*layout.countWindowRecords())
+	}
+	for pass := range endWindow - firstWindow {
+		readers, firstRecords := [laneCount]digitReader(allReaders[pass:]), field.Indices(allFirstRecords[pass:])
 		for i := range addends {
-			prefetchAddends(addends, i)
 			var indices field.Indices
 			rows, signBits := (*[laneCount]biasedScalar)(scalars[i*laneCount:]), uint32(0)
 			for lane := laneCount - 1; lane >= 0; lane-- {

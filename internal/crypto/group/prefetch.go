@@ -2,16 +2,9 @@ package group
 
 import "unsafe"
 
-// prefetchPackCount is the number of packs that are brought into the cache at once.
+// prefetchPackCount is the number of packs that are brought into the cache at once. An addition
+// is too long for the CPU to overlap its cache misses with the next, so sums take them in bursts.
 const prefetchPackCount = 64
-
-// prefetchAddends is called before each index of a pass over addends. An addition is too
-// long for the CPU to overlap its cache misses with the next, so this takes them in bursts.
-func prefetchAddends(addends []affineAddend, index int) {
-	if index%prefetchPackCount == 0 {
-		readCacheLines(addends[index:min(index+prefetchPackCount, len(addends))])
-	}
-}
 
 // readCacheLines stands in for a prefetch instruction, which Go lacks. Its result only
 // keeps the compiler from removing the reads.
