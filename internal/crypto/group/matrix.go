@@ -145,12 +145,18 @@ func (m *Matrix) SubtractFromColumns(firstColumn int, b *Matrix) {
 	requireEqual("column count", firstColumn+b.columnCount, m.columnCount)
 	w := acquireWorkspace()
 	defer releaseWorkspace(w)
-	padded := &w.normalized
-	padded.setShapeForCopy(m.rowCount, m.columnCount, b.isAffine)
-	fillWithIdentity(padded.packs[:countPacks(firstColumn*m.rowCount)])
-	copyPoints(padded.packs, firstColumn*m.rowCount, b.packs, 0, b.rowCount*b.columnCount)
-	m.Subtract(m, padded)
-	w.normalizePacks(m.packs, m.packs)
+	if !m.isAffine {
+		w.normalizePacks(m.packs, m.packs)
+	}
+	offset, pointCount := firstColumn*m.rowCount, m.rowCount*m.columnCount
+	for i := offset / laneCount; i < len(m.packs); i++ {
+		start, end := max(i*laneCount, offset), min((i+1)*laneCount, pointCount)
+		fillWithIdentity(resizeBuffer(&w.packs, 1))
+		copyPoints(w.packs, start%laneCount, b.packs, start-offset, end-start)
+		w.addSignedPack(&m.packs[i], &m.packs[i], &w.packs[0], b.isAffine, field.AllLanes)
+	}
+	changed := m.packs[offset/laneCount:]
+	w.normalizePacks(changed, changed)
 	m.isAffine = true
 }
 
@@ -161,12 +167,17 @@ func (m *Matrix) addSigned(a, b *Matrix, isNegative field.Mask) {
 	isOperandAffine := b.isAffine
 	m.setShape(a.rowCount, a.columnCount, false)
 	for i := range m.packs {
-		w.operand.setPack(&b.packs[i])
-		if isOperandAffine {
-			w.addAffine(&m.packs[i], &a.packs[i], &w.operand.affineAddend, isNegative)
-		} else {
-			w.addSigned(&m.packs[i], &a.packs[i], &w.operand, isNegative)
-		}
+		w.addSignedPack(&m.packs[i], &a.packs[i], &b.packs[i], isOperandAffine, isNegative)
+	}
+}
+
+// addSignedPack is addSigned for a pack q, which has z = 1 if isAffine.
+func (w *workspace) addSignedPack(r, p, q *pack, isAffine bool, isNegative field.Mask) {
+	w.operand.setPack(q)
+	if isAffine {
+		w.addAffine(r, p, &w.operand.affineAddend, isNegative)
+	} else {
+		w.addSigned(r, p, &w.operand, isNegative)
 	}
 }
 
