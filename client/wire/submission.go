@@ -1,6 +1,10 @@
 package wire
 
-import "petrel.example/petrel/protocol"
+import (
+	"encoding/json"
+
+	"petrel.example/petrel/protocol"
+)
 
 // Limits of the submission endpoints.
 const (
@@ -22,6 +26,23 @@ type SubmitResult struct {
 // body is one base64 submission a line.
 type BatchResponse struct {
 	Results []SubmitResult `json:"results"` // In request order.
+}
+
+// AppendJSON appends the JSON text of r, using protocol.Receipt.AppendJSON.
+func (r BatchResponse) AppendJSON(text []byte) []byte {
+	text = append(text, `{"results":[`...)
+	for i, result := range r.Results {
+		if i > 0 {
+			text = append(text, ',')
+		}
+		if result.Receipt != nil && result.Problem == nil {
+			text = append(result.Receipt.AppendJSON(append(text, `{"receipt":`...)), '}')
+		} else {
+			refusal, _ := json.Marshal(result) // Strings and integers always encode.
+			text = append(text, refusal...)
+		}
+	}
+	return append(text, "]}"...)
 }
 
 // SubmissionStatus is the state of a submission ID.

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"net/http"
 	"strconv"
+	"sync"
 	"syscall"
 	"time"
 
@@ -58,6 +59,16 @@ func writeJSON(writer http.ResponseWriter, document any) error {
 	}
 	writeBody(writer, http.StatusOK, jsonContentType, append(body, '\n'))
 	return nil
+}
+
+var responseBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
+// writeAppendedJSON is writeJSON without reflection or garbage, for receipts.
+func writeAppendedJSON(writer http.ResponseWriter, appendJSON func([]byte) []byte) {
+	buffer := responseBuffers.Get().(*[]byte)
+	defer responseBuffers.Put(buffer)
+	*buffer = append(appendJSON((*buffer)[:0]), '\n')
+	writeBody(writer, http.StatusOK, jsonContentType, *buffer)
 }
 
 // writeStoredDocument writes the result of load, which may read the disk. Each client

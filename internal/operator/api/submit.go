@@ -31,7 +31,8 @@ func (s *Server) serveSubmission(writer http.ResponseWriter, request *http.Reque
 	if result.Problem != nil {
 		return result.Problem
 	}
-	return writeJSON(writer, result.Receipt)
+	writeAppendedJSON(writer, result.Receipt.AppendJSON)
+	return nil
 }
 
 func (s *Server) serveBatch(writer http.ResponseWriter, request *http.Request) error {
@@ -46,8 +47,8 @@ func (s *Server) serveBatch(writer http.ResponseWriter, request *http.Request) e
 		return err
 	}
 	response := wire.BatchResponse{Results: s.submitAll(request, submissions)}
-	compressResponse(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) { err = writeJSON(writer, response) }))(writer, request)
-	return err
+	compressResponse(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) { writeAppendedJSON(writer, response.AppendJSON) }))(writer, request)
+	return nil
 }
 
 // submitAll returns a result for each submission. Only those that parse reach the backend.
