@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"crypto/sha256"
 	"errors"
 	"fmt"
 
@@ -18,6 +19,17 @@ type InputLeaf struct {
 	Path         []Hash       `json:"path"`
 }
 
+// nodeHasher is an RFC 6962 hasher with one allocation for each node instead of four.
+type nodeHasher struct{ *rfc6962.Hasher }
+
+var treeHasher = nodeHasher{rfc6962.DefaultHasher}
+
+// HashChildren returns SHA-256(0x01 || left || right).
+func (nodeHasher) HashChildren(left, right []byte) []byte {
+	hash := sha256.Sum256(append(append(append(make([]byte, 0, 1+2*sha256.Size), rfc6962.RFC6962NodeHashPrefix), left...), right...))
+	return hash[:]
+}
+
 // VerifyPath checks that l is a leaf of the tree with leafCount leaves and root.
 func (l InputLeaf) VerifyPath(leafCount int, root Hash) error {
 	const maxPathLength = 64
@@ -26,8 +38,8 @@ func (l InputLeaf) VerifyPath(leafCount int, root Hash) error {
 		for i := range l.Path {
 			nodes[i] = l.Path[i][:]
 		}
-		leafHash := rfc6962.DefaultHasher.HashLeaf(l.SubmissionID.AppendTo(nil))
-		if proof.VerifyInclusion(rfc6962.DefaultHasher, uint64(l.Index), uint64(leafCount), leafHash, nodes, root[:]) == nil {
+		leafHash := treeHasher.HashLeaf(l.SubmissionID.AppendTo(make([]byte, 0, SubmissionIDSize)))
+		if proof.VerifyInclusion(treeHasher, uint64(l.Index), uint64(leafCount), leafHash, nodes, root[:]) == nil {
 			return nil
 		}
 	}
