@@ -19,6 +19,8 @@ import (
 
 const (
 	maxInputLineSize = 64 << 10
+	// maxReservedPayloadCount limits the memory that is reserved before any line has been checked.
+	maxReservedPayloadCount = 1 << 20
 	// The heap of a large input has few pointers, so frequent collections cost little
 	// and keep the peak memory near the size of the live data.
 	largeInputItemCount = 100_000
@@ -112,6 +114,9 @@ func (r interruptibleReader) Read(buffer []byte) (int, error) {
 
 // readPayloads reads one hexadecimal payload a line.
 func (f inputFile) readPayloads() (payloads []protocol.Payload, lineNumbers []int, err error) {
+	if info, err := os.Stat(f.path); err == nil && f.path != "-" { // Growing the slice would double its page faults.
+		payloads = make([]protocol.Payload, 0, min(info.Size()/(2*protocol.PayloadSize), maxReservedPayloadCount))
+	}
 	err = f.readLines("payloads", func(lineNumber int, line []byte) error {
 		if len(line) == base64.StdEncoding.EncodedLen(protocol.SubmissionSize) && bytes.HasSuffix(line, []byte("=")) {
 			return fmt.Errorf("a base64 submission, expected a payload of %d bytes in hexadecimal; send it with \"petrel submit --encrypted\"", protocol.PayloadSize)

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"encoding/base64"
 	"encoding/json"
@@ -9,6 +10,7 @@ import (
 	"sync"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/term"
 
 	"petrel.example/petrel/internal/platform/parallel"
@@ -18,8 +20,9 @@ import (
 // printLines writes one line for each item, in order. It formats on all cores,
 // and each write ends at the end of a line.
 func printLines[T any](command *cobra.Command, items []T, appendItem func(text []byte, item T) ([]byte, error)) error {
-	const blockSize, blockCount = 256, 64
-	var blocks [blockCount][]byte
+	const blockSize, blockCount = 256, 32
+	var blocks, spareBlocks [blockCount][]byte
+	var writer errgroup.Group // It writes one chunk while the next is formatted.
 	for chunk := range slices.Chunk(items, blockSize*blockCount) {
 		// An interrupt does not cut the output short: it can hold receipts.
 		err := parallel.ForBlocks(context.Background(), len(chunk), blockSize, func(_, start, end int) (err error) {
@@ -33,16 +36,20 @@ func printLines[T any](command *cobra.Command, items []T, appendItem func(text [
 			blocks[start/blockSize] = text
 			return nil
 		})
-		if err != nil {
+		if err := cmp.Or(writer.Wait(), err); err != nil {
 			return err
 		}
-		for _, text := range blocks[:parallel.CountBlocks(len(chunk), blockSize)] {
-			if _, err := command.OutOrStdout().Write(text); err != nil {
-				return err
+		blocks, spareBlocks = spareBlocks, blocks
+		writer.Go(func() error {
+			for _, text := range spareBlocks[:parallel.CountBlocks(len(chunk), blockSize)] {
+				if _, err := command.OutOrStdout().Write(text); err != nil {
+					return err
+				}
 			}
-		}
+			return nil
+		})
 	}
-	return nil
+	return writer.Wait()
 }
 
 func printJSONLines[T any](command *cobra.Command, items []T) error {

@@ -2,12 +2,12 @@ package main
 
 import (
 	"bytes"
-	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
 
 	"petrel.example/petrel/client/wire"
 	"petrel.example/petrel/internal/platform/parallel"
@@ -21,6 +21,13 @@ var errInvalidReceipt = errors.New("invalid receipt")
 type receiptLine struct {
 	*protocol.Receipt
 	PublishedRound uint64 `json:"published_round,omitempty"`
+}
+
+func appendReceiptLine(text []byte, line receiptLine) ([]byte, error) {
+	if text = line.AppendJSON(text); line.PublishedRound != 0 {
+		text = fmt.Appendf(bytes.TrimSuffix(text, []byte("}")), `,"published_round":%d}`, line.PublishedRound)
+	}
+	return text, nil
 }
 
 // receiptReport is the verdict on a file of receipts.
@@ -79,9 +86,9 @@ type receiptVerdict struct {
 	err error
 }
 
-// verifyReceipts checks the receipts in input on all cores, and holds only one chunk of them.
+// verifyReceipts checks the receipts in input on all cores, one chunk while it reads the next.
 func verifyReceipts(input inputFile, network *protocol.Network) (*receiptReport, error) {
-	const maxObjectSize, maxChunkSize = 16 << 20, 32 << 20
+	const maxObjectSize, maxChunkSize = 16 << 20, 16 << 20
 	type object struct {
 		lineNumber int
 		text       []byte
@@ -90,7 +97,7 @@ func verifyReceipts(input inputFile, network *protocol.Network) (*receiptReport,
 	}
 	var chunk []object
 	chunkSize, report, verifier := 0, &receiptReport{Invalid: []invalidReceipt{}}, protocol.NewCachingVerifier(network)
-	verifyChunk := func() error {
+	verifyChunk := func(chunk []object) error {
 		// Adjacent receipts share a batch, and so their signature checks.
 		err := parallel.ForBlocks(input.command.Context(), len(chunk), len(chunk)/64+1, func(_, start, end int) error {
 			for i := start; i < end; i++ {
@@ -118,24 +125,31 @@ func verifyReceipts(input inputFile, network *protocol.Network) (*receiptReport,
 				}
 			}
 		}
-		report.ValidCount, chunk, chunkSize = len(report.validIDs), chunk[:0], 0
+		report.ValidCount = len(report.validIDs)
 		return err
 	}
-	var chunkErr error
+	var verification errgroup.Group
 	readErr := input.readItems(textfile.ReadJSONObjects, maxObjectSize, "receipts", func(lineNumber int, text []byte) error {
 		chunk = append(chunk, object{lineNumber: lineNumber, text: bytes.Clone(text)})
 		// Tiny objects count as 1 kB, because their decoded form is that large.
 		if chunkSize += max(len(text), 1<<10); chunkSize >= maxChunkSize {
-			chunkErr = verifyChunk()
+			if err := verification.Wait(); err != nil {
+				return err
+			}
+			fullChunk := chunk
+			verification.Go(func() error { return verifyChunk(fullChunk) })
+			chunk, chunkSize = nil, 0
 		}
-		return chunkErr
+		return nil
 	})
-	if errors.Is(readErr, textfile.ErrNotAnObject) {
-		return nil, fmt.Errorf("%w; remove any text around the receipts, such as a mail's greeting or signature, and check that each has its first {", readErr)
-	} else if err := cmp.Or(chunkErr, readErr); err != nil {
+	if err := verification.Wait(); err != nil {
 		return nil, err
+	} else if errors.Is(readErr, textfile.ErrNotAnObject) {
+		return nil, fmt.Errorf("%w; remove any text around the receipts, such as a mail's greeting or signature, and check that each has its first {", readErr)
+	} else if readErr != nil {
+		return nil, readErr
 	}
-	return report, verifyChunk()
+	return report, verifyChunk(chunk)
 }
 
 // receiptDocument is a receipt, a wire.BatchResponse or one of its results. Unknown

@@ -162,7 +162,7 @@ func printSubmitReport(command *cobra.Command, report *client.Report, lineNumber
 		printFailureAdvice(command, report, isUndecided, failures)
 		sendErr = fmt.Errorf("%d of %d submissions have no receipt: %w", len(failures), len(report.Results), failures[0])
 	}
-	return cmp.Or(printJSONLines(command, receipts), errors.Join(brokenReceipts...), sendErr, lookupErr)
+	return cmp.Or(printLines(command, receipts, appendReceiptLine), errors.Join(brokenReceipts...), sendErr, lookupErr)
 }
 
 // printFailureAdvice says what to do next. isUndecided means that a failed submission has no verified outcome.

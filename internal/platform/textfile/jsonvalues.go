@@ -76,6 +76,7 @@ func (s *objectSplitter) splitObject(data []byte, isAtEOF bool) (advance int, ob
 
 // scanObject returns the size of the object at the start of data, or 0 if it continues.
 func (s *objectSplitter) scanObject(data []byte) int {
+	const maxRunSize = 256 // Keeps the time linear in a string of many escapes.
 	index := s.scannedSize
 	for ; index < len(data); index++ {
 		switch character := data[index]; {
@@ -83,7 +84,10 @@ func (s *objectSplitter) scanObject(data []byte) int {
 			s.isInString = !s.isInString
 		case character == '\\':
 			index++
-		case s.isInString:
+		case s.isInString: // Most of a receipt is in long strings, which IndexByte crosses faster than this loop.
+			run, _, _ := bytes.Cut(data[index:min(index+maxRunSize, len(data))], []byte(`"`))
+			run, _, _ = bytes.Cut(run, []byte(`\`))
+			index += len(run) - 1
 		case character == '{':
 			s.objectDepth++
 		case character == '}':

@@ -83,8 +83,15 @@ func ReadLines(source io.Reader, maxLineSize int, handleLine func(lineNumber int
 
 // splitLine is bufio.ScanLines, except that a lone carriage return also ends a line.
 func splitLine(data []byte, isAtEOF bool) (advance int, line []byte, err error) {
-	if end := bytes.IndexAny(data, "\r\n"); end >= 0 && data[end] == '\r' && end+1 < len(data) && data[end+1] != '\n' {
-		return end + 1, data[:end], nil
+	const windowSize = 1024 // Keeps the time linear in a file that has only one kind of line ending.
+	for start := 0; start < len(data); start += windowSize {
+		window, _, hasLineFeed := bytes.Cut(data[start:min(start+windowSize, len(data))], []byte("\n"))
+		offset := bytes.IndexByte(window, '\r')
+		if end := start + offset; offset >= 0 && end+1 < len(data) && data[end+1] != '\n' {
+			return end + 1, data[:end], nil
+		} else if hasLineFeed {
+			break
+		}
 	}
 	return bufio.ScanLines(data, isAtEOF)
 }
