@@ -9,6 +9,9 @@ import (
 	"petrel.example/petrel/protocol"
 )
 
+// encryptionChunkSize bounds the encryptor's intermediate copy.
+const encryptionChunkSize = 16384
+
 // ErrWrongLabel marks a submission whose label is not close to the expected round.
 var ErrWrongLabel = errors.New("wrong label")
 
@@ -43,9 +46,8 @@ func (c *Client) Encrypt(label uint64, payloads []protocol.Payload, issuerKey cr
 	if err != nil {
 		return nil, err
 	}
-	const chunkSize = 16384 // Bounds the encryptor's intermediate copy.
 	submissions := make([]*protocol.Submission, 0, len(payloads))
-	for chunk := range slices.Chunk(payloads, chunkSize) {
+	for chunk := range slices.Chunk(payloads, encryptionChunkSize) {
 		submissions = append(submissions, encryptor.Encrypt(label, chunk)...)
 	}
 	if !isKeyAbsent(issuerKey) {

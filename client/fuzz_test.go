@@ -29,7 +29,9 @@ func (f transportFunc) RoundTrip(request *http.Request) (*http.Response, error) 
 func FuzzParseState(f *testing.F) {
 	network, path := testnet.New(3), filepath.Join(f.TempDir(), "state")
 	submissions := network.GenerateSubmissions(1, 1)
-	writeState(path, stateHeader{NetworkID: network.ID}, submissions)
+	writeState(path, stateHeader{NetworkID: network.ID, SubmissionCount: len(submissions)}, func(start, end int) ([]*protocol.Submission, error) {
+		return submissions[start:end], nil
+	})
 	header, _ := os.ReadFile(path)
 	receipts, _ := cbor.Marshal(network.NewReceipts(network.NewBatch(1, submissions)))
 	for _, tail := range [][]byte{nil, receipts, receipts[:50], {0x81, 0xf6}, {0x9b, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff}} {

@@ -140,17 +140,24 @@ type jobRun struct {
 
 func (r *jobRun) createState(ctx context.Context) (err error) {
 	r.submissions, r.isRepeat, r.isConcluded = r.job.Submissions, r.job.EncryptAgain, false
+	getRange := func(start, end int) ([]*protocol.Submission, error) { return r.submissions[start:end], nil }
 	if len(r.job.Payloads) == 0 {
 		r.Client.RefreshConfiguration(ctx) // It finds operators that have moved. Sending reports an outage.
 	} else if r.Client, err = r.Client.FindOpenNetwork(ctx); err != nil {
 		return err
 	} else if label := r.Client.GetOpenRound(); isKeyAbsent(r.job.IssuerKey) && !r.Client.Configuration().Settings(label).OpenAdmission {
 		return protocol.ErrUnsigned
-	} else if r.submissions, err = r.Client.Encrypt(label, r.job.Payloads, r.job.IssuerKey); err != nil {
-		return err
+	} else {
+		r.submissions = make([]*protocol.Submission, 0, len(r.job.Payloads))
+		getRange = func(start, end int) ([]*protocol.Submission, error) {
+			encrypted, err := r.Client.Encrypt(label, r.job.Payloads[start:end], r.job.IssuerKey)
+			r.submissions = append(r.submissions, encrypted...)
+			return encrypted, cmp.Or(err, ctx.Err())
+		}
 	}
-	r.Results = make([]Result, len(r.submissions))
-	r.stateSize, err = writeState(r.StatePath, stateHeader{InputDigest: r.inputDigest, NetworkID: r.Client.network.ID, IsRepeat: r.job.EncryptAgain}, r.submissions)
+	r.Results = make([]Result, len(r.job.Payloads)+len(r.job.Submissions))
+	header := stateHeader{InputDigest: r.inputDigest, NetworkID: r.Client.network.ID, IsRepeat: r.job.EncryptAgain, SubmissionCount: len(r.Results)}
+	r.stateSize, err = writeState(r.StatePath, header, getRange)
 	return err
 }
 

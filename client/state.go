@@ -1,10 +1,12 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"hash"
 	"io"
 	"io/fs"
 	"os"
@@ -15,6 +17,7 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 	"github.com/gofrs/flock"
+	"golang.org/x/sync/errgroup"
 
 	"petrel.example/petrel/internal/crypto/contenthash"
 	"petrel.example/petrel/internal/platform/durable"
@@ -52,12 +55,18 @@ func (h *stateHeader) computeChecksum(submissions []*protocol.Submission) protoc
 		submissionsHash := contenthash.Sum(h.Submissions)
 		return sha256.Sum256(slices.Concat(submissionsHash[:], h.InputDigest[:], h.NetworkID[:]))
 	}
-	checksum := sha256.New()
-	fmt.Fprintln(checksum, h.InputDigest, h.NetworkID, h.IsRepeat, h.SubmissionCount)
+	checksum := h.startChecksum()
 	for _, submission := range submissions {
 		checksum.Write(submission[:])
 	}
 	return protocol.Hash(checksum.Sum(nil))
+}
+
+// startChecksum returns the hash to which the caller writes the submissions.
+func (h *stateHeader) startChecksum() hash.Hash {
+	checksum := sha256.New()
+	fmt.Fprintln(checksum, h.InputDigest, h.NetworkID, h.IsRepeat, h.SubmissionCount)
+	return checksum
 }
 
 // savedReceipt is a receipt that omits Batch and Signatures if they equal those of its predecessor in the array.
@@ -159,23 +168,37 @@ func lockState(ctx context.Context, path string) (*flock.Flock, error) {
 	return lock, err
 }
 
-// writeState atomically replaces the state file at path and returns its size.
-func writeState(path string, header stateHeader, submissions []*protocol.Submission) (int64, error) {
-	header.Version, header.SubmissionCount = stateVersion, len(submissions)
-	header.Checksum = header.computeChecksum(submissions)
-	reader, writer := io.Pipe()
-	defer reader.Close()
-	go func() {
-		encoder := cbor.NewEncoder(writer)
-		err := encoder.Encode(header)
-		for chunk := range slices.Chunk(submissions, stateChunkSize) {
-			if err == nil {
-				err = encoder.Encode(roundrecord.JoinSubmissions(chunk))
+// writeState atomically replaces the state file at path and returns its size. It takes the
+// header.SubmissionCount submissions from getRange in order, and writes one range during the next call.
+func writeState(path string, header stateHeader, getRange func(start, end int) ([]*protocol.Submission, error)) (int64, error) {
+	header.Version = stateVersion
+	durable.RemoveLeftoversOf(path) // Nothing in them was sent, so a failure costs only disk space.
+	err := durable.WriteContent(path, 0o600, func(file io.WriteSeeker) error {
+		encoder, checksum := cbor.NewEncoder(file), header.startChecksum()
+		var writer errgroup.Group
+		writer.Go(func() error { return encoder.Encode(header) })
+		for start := 0; start < header.SubmissionCount; start += encryptionChunkSize {
+			submissions, err := getRange(start, min(start+encryptionChunkSize, header.SubmissionCount))
+			if err := cmp.Or(writer.Wait(), err); err != nil {
+				return err
 			}
+			writer.Go(func() (err error) {
+				for chunk := range slices.Chunk(submissions, stateChunkSize) {
+					encoded := roundrecord.JoinSubmissions(chunk)
+					checksum.Write(encoded)
+					err = cmp.Or(err, encoder.Encode(encoded))
+				}
+				return err
+			})
 		}
-		writer.CloseWithError(err)
-	}()
-	if err := durable.WriteStream(path, reader, 0o600); err != nil {
+		if err := writer.Wait(); err != nil {
+			return err
+		}
+		header.Checksum = protocol.Hash(checksum.Sum(nil)) // This does not change the header's size.
+		_, err := file.Seek(0, io.SeekStart)
+		return cmp.Or(err, encoder.Encode(header))
+	})
+	if err != nil {
 		return 0, err
 	}
 	info, err := os.Stat(path)

@@ -40,10 +40,17 @@ var processToken = rand.Text()[:8]
 
 // RemoveLeftoverFiles deletes the temporary files that writes of other processes have left in
 // directory, which need not exist. No other process may be writing there.
-func RemoveLeftoverFiles(directory string) (err error) {
+func RemoveLeftoverFiles(directory string) error { return removeLeftovers(directory, ".") }
+
+// RemoveLeftoversOf is RemoveLeftoverFiles for the writes of one path. Other processes may write other files.
+func RemoveLeftoversOf(path string) error {
+	return removeLeftovers(filepath.Dir(path), "."+filepath.Base(path)+temporaryInfix)
+}
+
+func removeLeftovers(directory, namePrefix string) (err error) {
 	names, _ := fs.Glob(os.DirFS(directory), ".*"+temporaryInfix+"*") // The pattern is valid.
 	for _, name := range names {
-		if !strings.Contains(name, temporaryInfix+processToken) {
+		if strings.HasPrefix(name, namePrefix) && !strings.Contains(name, temporaryInfix+processToken) {
 			err = errors.Join(err, os.RemoveAll(filepath.Join(directory, name)))
 		}
 	}
@@ -58,7 +65,12 @@ func WriteFile(path string, data []byte, mode fs.FileMode) error {
 
 // WriteStream is WriteFile for content that is not in one piece of memory.
 func WriteStream(path string, content io.Reader, mode fs.FileMode) error {
-	if err := installFile(path, content, mode, renameSynced); err != nil {
+	return WriteContent(path, mode, newCopier(content))
+}
+
+// WriteContent is WriteFile for the bytes that writeContent writes. After an error, path is unchanged.
+func WriteContent(path string, mode fs.FileMode, writeContent func(io.WriteSeeker) error) error {
+	if err := installFile(path, writeContent, mode, renameSynced); err != nil {
 		return err
 	}
 	return SyncDirectory(filepath.Dir(path))
@@ -66,7 +78,7 @@ func WriteStream(path string, content io.Reader, mode fs.FileMode) error {
 
 // CreateFile is like WriteFile, but fails with fs.ErrExist if path exists.
 func CreateFile(path string, data []byte, mode fs.FileMode) error {
-	err := installFile(path, bytes.NewReader(data), mode, func(source, target string) error {
+	err := installFile(path, newCopier(bytes.NewReader(data)), mode, func(source, target string) error {
 		if err := syncPath(source); err != nil {
 			return err
 		}
@@ -83,7 +95,7 @@ func CreateFile(path string, data []byte, mode fs.FileMode) error {
 // WriteUnsynced creates or replaces the file at path, atomically for readers. Power
 // loss can damage it until the caller has passed path and its directory to SyncPaths.
 func WriteUnsynced(path string, data []byte, mode fs.FileMode) error {
-	return installFile(path, bytes.NewReader(data), mode, os.Rename)
+	return installFile(path, newCopier(bytes.NewReader(data)), mode, os.Rename)
 }
 
 // LinkOrCopy atomically creates or replaces target with the synced content of the
@@ -102,18 +114,24 @@ func LinkOrCopy(source, target string) error {
 	if err != nil {
 		return err
 	}
-	return installFile(target, file, info.Mode(), renameSynced)
+	return installFile(target, newCopier(file), info.Mode(), renameSynced)
 }
 
-// installFile writes content to a temporary file and gives it the name path with install.
-func installFile(path string, content io.Reader, mode fs.FileMode, install func(source, target string) error) error {
+func newCopier(content io.Reader) func(io.WriteSeeker) error {
+	return func(file io.WriteSeeker) error {
+		_, err := io.Copy(file, content)
+		return err
+	}
+}
+
+// installFile has writeContent fill a temporary file, and gives that the name path with install.
+func installFile(path string, writeContent func(io.WriteSeeker) error, mode fs.FileMode, install func(source, target string) error) error {
 	file, err := os.CreateTemp(filepath.Dir(path), "."+filepath.Base(path)+temporaryInfix+processToken)
 	if err != nil {
 		return &fs.PathError{Op: "create", Path: path, Err: errors.Unwrap(err)}
 	}
 	defer os.Remove(file.Name()) // The name no longer exists after a rename.
-	_, err = io.Copy(file, content)
-	if err := errors.Join(err, file.Chmod(mode), file.Close()); err != nil {
+	if err := errors.Join(writeContent(file), file.Chmod(mode), file.Close()); err != nil {
 		return err
 	}
 	return install(file.Name(), path)
