@@ -21,6 +21,23 @@ const followRetryDelay = time.Second
 // It returns the error of handleRound or ctx, a *ForkError, or nil after the last
 // round of a network without a successor.
 func (c *Client) FollowRounds(ctx context.Context, first uint64, handleRound func(source *Client, round *wire.Round) error) error {
+	return c.followRounds(ctx, first, nil, handleRound)
+}
+
+// FollowVerifiedRounds is FollowRounds for a caller that needs the outputs. getOutputs is
+// GetVerifiedOutputs for round, but returns sooner, because its download has begun while the
+// header was compared across operators. It is valid only in the goroutine and the call of handleRound.
+func (c *Client) FollowVerifiedRounds(ctx context.Context, first uint64, handleRound func(source *Client, round *wire.Round, getOutputs func() ([]Output, error)) error) error {
+	prefetch := new(outputPrefetch)
+	defer prefetch.discardOutputs()
+	return c.followRounds(ctx, first, prefetch, func(source *Client, round *wire.Round) error {
+		defer prefetch.discardOutputs()
+		return handleRound(source, round, func() ([]Output, error) { return prefetch.takeOutputs(ctx, source, round.Header) })
+	})
+}
+
+// followRounds starts prefetch, unless it is nil, for each round.
+func (c *Client) followRounds(ctx context.Context, first uint64, prefetch *outputPrefetch, handleRound func(*Client, *wire.Round) error) error {
 	// The network may have ended before first, which would then never be published.
 	if err := c.RetryDuringOutage(ctx, func() error { return c.RefreshConfiguration(ctx) }); err != nil {
 		return err
@@ -30,7 +47,7 @@ func (c *Client) FollowRounds(ctx context.Context, first uint64, handleRound fun
 	for number := max(first, 1); !c.Configuration().LatestSettings().IsAfterFinalRound(number - 1); number++ {
 		var round *wire.Round
 		err := c.RetryDuringOutage(ctx, func() (err error) {
-			round, err = c.receiveRound(ctx, number)
+			round, err = c.receiveRound(ctx, number, prefetch)
 			return err
 		})
 		if err == nil && previous != nil {
@@ -54,14 +71,18 @@ func (c *Client) FollowRounds(ctx context.Context, first uint64, handleRound fun
 	} else if err != nil {
 		return err
 	}
-	return successor.FollowRounds(ctx, 1, handleRound)
+	return successor.followRounds(ctx, 1, prefetch, handleRound)
 }
 
 // receiveRound waits for a round, compares it across operators and adopts its amendments.
-func (c *Client) receiveRound(ctx context.Context, number uint64) (*wire.Round, error) {
+func (c *Client) receiveRound(ctx context.Context, number uint64, prefetch *outputPrefetch) (*wire.Round, error) {
 	round, err := c.WaitForRound(ctx, number)
 	if err != nil {
 		return nil, err
+	}
+	// An amendment that is not adopted yet can change the operators' addresses.
+	if prefetch != nil && c.Configuration().Hash(number) == round.Configuration {
+		prefetch.startDownload(ctx, c, round.Header)
 	}
 	compared, _, err := c.CompareRound(ctx, number)
 	if err != nil {
@@ -131,7 +152,7 @@ func (c *Client) FollowOutputs(ctx context.Context, start OutputID, handleOutput
 	if err != nil {
 		return err
 	}
-	return first.FollowRounds(ctx, start.Round, func(source *Client, round *wire.Round) error {
+	return first.FollowVerifiedRounds(ctx, start.Round, func(source *Client, round *wire.Round, getOutputs func() ([]Output, error)) error {
 		firstIndex := 0
 		if source == first && round.Round == start.Round {
 			firstIndex = max(start.Index, 0)
@@ -141,7 +162,7 @@ func (c *Client) FollowOutputs(ctx context.Context, start OutputID, handleOutput
 		}
 		var outputs []Output
 		err := source.RetryDuringOutage(ctx, func() (err error) {
-			outputs, err = source.GetVerifiedOutputs(ctx, round.Header)
+			outputs, err = getOutputs()
 			return err
 		})
 		if err != nil {

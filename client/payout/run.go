@@ -101,10 +101,10 @@ func (w *worker) followNetwork(ctx context.Context) error {
 	if err != nil || firstRound > stopRound {
 		return err
 	}
-	err = source.FollowRounds(ctx, firstRound, func(publisher *client.Client, round *wire.Round) error {
+	err = source.FollowVerifiedRounds(ctx, firstRound, func(publisher *client.Client, round *wire.Round, getOutputs outputSource) error {
 		if publisher != source {
 			return errOtherAmendments
-		} else if err := w.consumeRound(ctx, source, round.SignedHeader); err != nil || round.Round < stopRound {
+		} else if err := w.consumeRound(ctx, source, round.SignedHeader, getOutputs); err != nil || round.Round < stopRound {
 			return err
 		}
 		return errCaughtUp
@@ -148,13 +148,16 @@ func fetchLatestRound(ctx context.Context, source *client.Client) (uint64, error
 	return latest.Round, nil
 }
 
+// outputSource returns the verified outputs of one round.
+type outputSource = func() ([]client.Output, error)
+
 // consumeRound verifies and commits the round after the checkpoint.
-func (w *worker) consumeRound(ctx context.Context, source *client.Client, header protocol.SignedHeader) error {
+func (w *worker) consumeRound(ctx context.Context, source *client.Client, header protocol.SignedHeader, getOutputs outputSource) error {
 	next, err := w.checkpoint.appendRound(header, source.Configuration())
 	if err != nil {
 		return err
 	}
-	outputs, isInput, err := fetchRound(ctx, source, header.Header)
+	outputs, isInput, err := fetchRound(ctx, source, header.Header, getOutputs)
 	if err != nil {
 		return err
 	}
@@ -180,7 +183,7 @@ func (w *worker) consumeRound(ctx context.Context, source *client.Client, header
 	return nil
 }
 
-func fetchRound(ctx context.Context, source *client.Client, header protocol.Header) (outputs []client.Output, isInput map[protocol.SubmissionID]bool, err error) {
+func fetchRound(ctx context.Context, source *client.Client, header protocol.Header, getOutputs outputSource) (outputs []client.Output, isInput map[protocol.SubmissionID]bool, err error) {
 	if header.InputCount == 0 {
 		return nil, nil, nil
 	}
@@ -191,7 +194,7 @@ func fetchRound(ctx context.Context, source *client.Client, header protocol.Head
 			inputIDs, err = source.GetInputIDs(ctx, header)
 			return err
 		})
-		outputs, err = source.GetVerifiedOutputs(ctx, header)
+		outputs, err = getOutputs()
 		return cmp.Or(err, inputs.Wait())
 	})
 	isInput = make(map[protocol.SubmissionID]bool, len(inputIDs))
