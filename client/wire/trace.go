@@ -16,10 +16,20 @@ type Span struct {
 	Start time.Time `json:"start"`
 	End   time.Time `json:"end"`
 	// Source is the peer of a download, and otherwise 0.
-	Source int `json:"source,omitempty"`
-	// Outcome is "done", "rejected", "failed" or "cancelled".
-	Outcome string `json:"outcome"`
+	Source  int         `json:"source,omitempty"`
+	Outcome SpanOutcome `json:"outcome"`
 }
+
+// SpanOutcome says how a job ended.
+type SpanOutcome string
+
+// The outcomes of a job.
+const (
+	SpanDone      SpanOutcome = "done"      // The job succeeded.
+	SpanRejected  SpanOutcome = "rejected"  // A peer's data was invalid or did not arrive.
+	SpanFailed    SpanOutcome = "failed"    // The job had a local error.
+	SpanCancelled SpanOutcome = "cancelled" // The job was stopped, or was still running at publication.
+)
 
 // UsageSample is what an operator's process consumed from a round's cutoff until Time.
 type UsageSample struct {

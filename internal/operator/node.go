@@ -58,7 +58,6 @@ type node struct {
 	// sampledOpenRound belongs to the event loop. It follows the local clock, and is 0 before the first tick.
 	sampledOpenRound uint64
 
-	timelines  *timelines
 	status     atomic.Pointer[replica.Status]
 	disk       atomic.Pointer[diskStatus]
 	syncStart  atomic.Pointer[time.Time] // Nil unless a write is being synced.
@@ -79,7 +78,6 @@ func (o *Operator) openNode(options store.Options) (_ *node, err error) {
 		results:    newResultQueue(),
 		steps:      make(chan step, maxQueuedSteps),
 		peerLimits: newPeerLimits(o.network.OperatorCount()),
-		timelines:  newTimelines(),
 	}
 	n.disk.Store(&diskStatus{})
 	n.ctx, n.cancel = context.WithCancel(context.Background())

@@ -84,7 +84,7 @@ func (n *node) getPublicStatus() wire.Status {
 	}
 	for _, round := range status.Rounds {
 		if round.Round > public.LatestRound {
-			timeline := n.timelines.getEvents(round.Round)
+			timeline := n.traces.GetEvents(round.Round)
 			public.Rounds = append(public.Rounds, wire.RoundProgress{
 				Round: round.Round, Phase: getPhase(round, timeline), InputCount: round.InputCount, Timeline: timeline,
 			})

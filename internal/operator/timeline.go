@@ -1,10 +1,7 @@
 package operator
 
 import (
-	"maps"
 	"runtime"
-	"slices"
-	"sync"
 	"syscall"
 	"time"
 
@@ -13,44 +10,9 @@ import (
 	"petrel.example/petrel/internal/machine/agreement"
 )
 
-// maxTimelineEvents bounds the timeline of a round that stays unpublished for long.
-const maxTimelineEvents = 1024
-
-// timelines holds the events of unpublished rounds.
-type timelines struct {
-	mutex  sync.Mutex
-	events map[uint64][]wire.Event
-}
-
-func newTimelines() *timelines { return &timelines{events: make(map[uint64][]wire.Event)} }
-
-func (t *timelines) addEvent(event machine.Event) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if events := t.events[event.Round]; len(events) < maxTimelineEvents {
-		t.events[event.Round] = append(events, wire.Event{Name: event.Name, Operator: event.Operator, Time: event.Time.UTC()})
-	}
-}
-
-// getEvents returns the events of round so far. The result must not be modified.
-func (t *timelines) getEvents(round uint64) []wire.Event {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if events := t.events[round]; events != nil {
-		return slices.Clip(events)
-	}
-	return []wire.Event{}
-}
-
-func (t *timelines) forgetThrough(lastRound uint64) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	maps.DeleteFunc(t.events, func(round uint64, _ []wire.Event) bool { return round <= lastRound })
-}
-
 func (n *node) recordEvents(events []machine.Event) {
 	for _, event := range events {
-		n.timelines.addEvent(event)
+		n.traces.AddEvent(event.Round, wire.Event{Name: event.Name, Operator: event.Operator, Time: event.Time.UTC()})
 		n.logger.Debug("round event", "round", event.Round, "event", event.Name, "operator", event.Operator)
 		if event.Name == agreement.EventSealDelayed {
 			peer := n.getOperatorName(event.Operator)
@@ -79,11 +41,10 @@ func (n *node) measureUsage() wire.Usage {
 }
 
 func (n *node) describeRound(round uint64) ([]wire.Event, *wire.Usage) {
-	return n.timelines.getEvents(round), n.traces.MeasureRound(round, n.options.GetTime(), n.measureUsage())
+	return n.traces.GetEvents(round), n.traces.AppendSample(round, n.options.GetTime(), n.measureUsage())
 }
 
 func (n *node) reportRound(round *wire.Round) {
-	n.timelines.forgetThrough(round.Round)
 	n.traces.FinishThrough(round.Round, round.PublishedAt)
 	delay := round.PublishedAt.Sub(n.network.Cutoff(round.Round))
 	n.metrics.observeRound(round, delay)

@@ -6,7 +6,6 @@ import (
 	"petrel.example/petrel/client/wire"
 	"petrel.example/petrel/internal/machine"
 	"petrel.example/petrel/internal/machine/cascade"
-	"petrel.example/petrel/internal/operator/roundtrace"
 	"petrel.example/petrel/internal/service/mixer"
 )
 
@@ -25,7 +24,7 @@ func (n *node) sampleUsage() {
 func (n *node) traceJob(job machine.Job) {
 	switch job := job.(type) {
 	case cascade.Cancel:
-		n.traces.EndSpan(job.Round, job.ID, n.options.GetTime(), roundtrace.OutcomeCancelled)
+		n.traces.EndSpan(job.Round, job.ID, n.options.GetTime(), wire.SpanCancelled)
 	case interface{ GetTask() cascade.Task }:
 		span := wire.Span{Name: reflect.TypeOf(job).Name(), Start: n.options.GetTime().UTC()}
 		if fetch, isFetch := job.(cascade.Fetch); isFetch {
@@ -39,11 +38,11 @@ func (n *node) traceJob(job machine.Job) {
 func (n *node) deliverMixerResult(result machine.Result) {
 	switch result := result.(type) {
 	case cascade.Done:
-		n.traces.EndSpan(result.Round, result.ID, n.options.GetTime(), "done")
+		n.traces.EndSpan(result.Round, result.ID, n.options.GetTime(), wire.SpanDone)
 	case cascade.Rejected:
-		n.traces.EndSpan(result.Round, result.ID, n.options.GetTime(), "rejected")
+		n.traces.EndSpan(result.Round, result.ID, n.options.GetTime(), wire.SpanRejected)
 	case cascade.Failed:
-		n.traces.EndSpan(result.Round, result.ID, n.options.GetTime(), "failed")
+		n.traces.EndSpan(result.Round, result.ID, n.options.GetTime(), wire.SpanFailed)
 	}
 	n.results.addResult(result)
 }

@@ -1,8 +1,8 @@
-// Package roundtrace keeps the jobs and the resource usage of an operator's recent rounds in memory.
+// Package roundtrace keeps the events, the jobs and the resource usage of an operator's recent rounds in memory.
 package roundtrace
 
 import (
-	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -10,20 +10,24 @@ import (
 )
 
 const (
-	maxRoundCount = 32
+	maxTraceCount = 32
+	maxEventCount = 1024
 	maxSpanCount  = 2048
 	// At maxSampleCount, a round keeps every second sample and doubles its sample interval.
 	maxSampleCount    = 512
 	minSampleInterval = 25 * time.Millisecond
 )
 
-// OutcomeCancelled is the outcome of a job that was stopped, or was still running at publication.
-const OutcomeCancelled = "cancelled"
-
 // Recorder is safe for concurrent use. The zero value is ready.
 type Recorder struct {
 	mutex  sync.Mutex
-	rounds map[uint64]*roundTrace
+	rounds map[uint64]roundRecord
+}
+
+// roundRecord has events, a trace, or both.
+type roundRecord struct {
+	events []wire.Event // Kept until publication, when the archive stores them.
+	trace  *roundTrace  // Nil unless the round's cutoff is recent, and passed while this process ran.
 }
 
 type roundTrace struct {
@@ -34,33 +38,66 @@ type roundTrace struct {
 	isFinished     bool // Trace is then immutable.
 }
 
-// StartRound begins the trace of a round at its cutoff, and deletes the oldest one at the limit.
-func (r *Recorder) StartRound(round uint64, now time.Time, usage wire.Usage) {
+// setRecord replaces the record of round, or deletes it if record is empty. The caller holds the mutex.
+func (r *Recorder) setRecord(round uint64, record roundRecord) {
+	if record.events == nil && record.trace == nil {
+		delete(r.rounds, round)
+		return
+	}
+	if r.rounds == nil {
+		r.rounds = map[uint64]roundRecord{}
+	}
+	r.rounds[round] = record
+}
+
+// AddEvent appends event to the timeline of round, which needs no trace.
+func (r *Recorder) AddEvent(round uint64, event wire.Event) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if r.rounds == nil {
-		r.rounds = map[uint64]*roundTrace{}
-	}
-	// Later rounds exist only if the clock was set back.
-	maps.DeleteFunc(r.rounds, func(other uint64, _ *roundTrace) bool { return other >= round || other+maxRoundCount <= round })
-	r.rounds[round] = &roundTrace{
-		Trace:        wire.Trace{Spans: []wire.Span{}, Samples: []wire.UsageSample{{Time: now.UTC()}}},
-		runningSpans: map[uint64]int{}, usageAtCutoff: usage, sampleInterval: minSampleInterval,
+	if record := r.rounds[round]; len(record.events) < maxEventCount {
+		record.events = append(record.events, event)
+		r.setRecord(round, record)
 	}
 }
 
-// updateRound calls update if round is being recorded.
-func (r *Recorder) updateRound(round uint64, update func(*roundTrace)) {
+// GetEvents returns the timeline of an unpublished round. The result is not nil, and must not be modified.
+func (r *Recorder) GetEvents(round uint64) []wire.Event {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if trace := r.rounds[round]; trace != nil && !trace.isFinished {
+	if events := r.rounds[round].events; events != nil {
+		return slices.Clip(events)
+	}
+	return []wire.Event{}
+}
+
+// StartRound begins the trace of a round at its cutoff, and deletes the oldest trace at the limit.
+func (r *Recorder) StartRound(round uint64, now time.Time, usage wire.Usage) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for other, record := range r.rounds {
+		// Later rounds have a trace only if the clock was set back.
+		if other > round || other+maxTraceCount <= round {
+			r.setRecord(other, roundRecord{events: record.events})
+		}
+	}
+	r.setRecord(round, roundRecord{events: r.rounds[round].events, trace: &roundTrace{
+		Trace:        wire.Trace{Spans: []wire.Span{}, Samples: []wire.UsageSample{{Time: now.UTC()}}},
+		runningSpans: map[uint64]int{}, usageAtCutoff: usage, sampleInterval: minSampleInterval,
+	}})
+}
+
+// updateTrace calls update if round has an unfinished trace.
+func (r *Recorder) updateTrace(round uint64, update func(*roundTrace)) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if trace := r.rounds[round].trace; trace != nil && !trace.isFinished {
 		update(trace)
 	}
 }
 
 // StartSpan records the start of a job.
 func (r *Recorder) StartSpan(round, jobID uint64, span wire.Span) {
-	r.updateRound(round, func(trace *roundTrace) {
+	r.updateTrace(round, func(trace *roundTrace) {
 		if _, isRunning := trace.runningSpans[jobID]; !isRunning && len(trace.Spans) < maxSpanCount {
 			trace.runningSpans[jobID], trace.Spans = len(trace.Spans), append(trace.Spans, span)
 		}
@@ -68,11 +105,11 @@ func (r *Recorder) StartSpan(round, jobID uint64, span wire.Span) {
 }
 
 // EndSpan records the end of a job.
-func (r *Recorder) EndSpan(round, jobID uint64, now time.Time, outcome string) {
-	r.updateRound(round, func(trace *roundTrace) { trace.endSpan(jobID, now, outcome) })
+func (r *Recorder) EndSpan(round, jobID uint64, now time.Time, outcome wire.SpanOutcome) {
+	r.updateTrace(round, func(trace *roundTrace) { trace.endSpan(jobID, now, outcome) })
 }
 
-func (t *roundTrace) endSpan(jobID uint64, now time.Time, outcome string) {
+func (t *roundTrace) endSpan(jobID uint64, now time.Time, outcome wire.SpanOutcome) {
 	if index, isRunning := t.runningSpans[jobID]; isRunning {
 		t.Spans[index].End, t.Spans[index].Outcome = now.UTC(), outcome
 		delete(t.runningSpans, jobID)
@@ -84,8 +121,8 @@ func (r *Recorder) SampleUsage(now time.Time, measureUsage func() wire.Usage) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	measureUsage = sync.OnceValue(measureUsage)
-	for _, trace := range r.rounds {
-		if !trace.isFinished && now.Sub(trace.Samples[len(trace.Samples)-1].Time) >= trace.sampleInterval {
+	for _, record := range r.rounds {
+		if trace := record.trace; trace != nil && !trace.isFinished && now.Sub(trace.Samples[len(trace.Samples)-1].Time) >= trace.sampleInterval {
 			trace.addSample(now, measureUsage())
 		}
 	}
@@ -108,27 +145,31 @@ func (t *roundTrace) addSample(now time.Time, total wire.Usage) wire.UsageSample
 	return sample
 }
 
-// MeasureRound returns the part of total that followed the cutoff of round, or nil if
-// that round is not being recorded.
-func (r *Recorder) MeasureRound(round uint64, now time.Time, total wire.Usage) (usage *wire.Usage) {
-	r.updateRound(round, func(trace *roundTrace) {
+// AppendSample adds a sample to the trace of round, regardless of the sample interval. It returns the
+// part of total that followed the cutoff, or nil if round has no unfinished trace.
+func (r *Recorder) AppendSample(round uint64, now time.Time, total wire.Usage) (usage *wire.Usage) {
+	r.updateTrace(round, func(trace *roundTrace) {
 		sample := trace.addSample(now, total)
 		usage = &wire.Usage{CPUSeconds: sample.CPUSeconds, BytesReceived: sample.BytesReceived, BytesSent: sample.BytesSent, PeakRSSBytes: total.PeakRSSBytes}
 	})
 	return usage
 }
 
-// FinishThrough ends the traces of all rounds up to lastRound.
+// FinishThrough ends the traces of all rounds up to lastRound, and deletes their events.
 func (r *Recorder) FinishThrough(lastRound uint64, now time.Time) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	for round, trace := range r.rounds {
-		if round <= lastRound {
+	for round, record := range r.rounds {
+		if round > lastRound {
+			continue
+		}
+		if trace := record.trace; trace != nil {
 			for jobID := range trace.runningSpans {
-				trace.endSpan(jobID, now, OutcomeCancelled)
+				trace.endSpan(jobID, now, wire.SpanCancelled)
 			}
 			trace.isFinished = true
 		}
+		r.setRecord(round, roundRecord{trace: record.trace})
 	}
 }
 
@@ -136,7 +177,7 @@ func (r *Recorder) FinishThrough(lastRound uint64, now time.Time) {
 func (r *Recorder) GetTrace(round uint64) *wire.Trace {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if trace := r.rounds[round]; trace != nil && trace.isFinished {
+	if trace := r.rounds[round].trace; trace != nil && trace.isFinished {
 		return &trace.Trace
 	}
 	return nil

@@ -15,19 +15,19 @@ func TestTraceHasEachJobAndTheUsageSinceTheCutoff(t *testing.T) {
 	recorder.StartRound(7, cutoff, wire.Usage{CPUSeconds: 10, BytesSent: 100})
 	recorder.StartSpan(7, 1, wire.Span{Name: "Shuffle", Start: cutoff})
 	recorder.StartSpan(7, 2, wire.Span{Name: "Fetch", Start: cutoff, Source: 3})
-	recorder.EndSpan(7, 1, cutoff.Add(time.Second), "done")
+	recorder.EndSpan(7, 1, cutoff.Add(time.Second), wire.SpanDone)
 	if recorder.GetTrace(7) != nil {
 		t.Error("an unfinished trace is served")
 	}
 	end := cutoff.Add(2 * time.Second)
-	if usage := recorder.MeasureRound(7, end, wire.Usage{CPUSeconds: 12, BytesSent: 150, PeakRSSBytes: 9}); *usage != (wire.Usage{CPUSeconds: 2, BytesSent: 50, PeakRSSBytes: 9}) {
+	if usage := recorder.AppendSample(7, end, wire.Usage{CPUSeconds: 12, BytesSent: 150, PeakRSSBytes: 9}); *usage != (wire.Usage{CPUSeconds: 2, BytesSent: 50, PeakRSSBytes: 9}) {
 		t.Errorf("usage %+v", usage)
 	}
 	recorder.FinishThrough(7, end)
 	recorder.StartSpan(7, 3, wire.Span{Name: "Prove"})
 	expected := []wire.Span{
-		{Name: "Shuffle", Start: cutoff, End: cutoff.Add(time.Second), Outcome: "done"},
-		{Name: "Fetch", Start: cutoff, End: end, Source: 3, Outcome: OutcomeCancelled},
+		{Name: "Shuffle", Start: cutoff, End: cutoff.Add(time.Second), Outcome: wire.SpanDone},
+		{Name: "Fetch", Start: cutoff, End: end, Source: 3, Outcome: wire.SpanCancelled},
 	}
 	if spans := recorder.GetTrace(7).Spans; !slices.Equal(spans, expected) {
 		t.Errorf("spans %v, expected %v", spans, expected)
@@ -47,10 +47,27 @@ func TestMemoryIsBoundedInALongOutage(t *testing.T) {
 	}
 	recorder.FinishThrough(100, now)
 	trace := recorder.GetTrace(100)
-	if len(recorder.rounds) != maxRoundCount || len(trace.Spans) != maxSpanCount || len(trace.Samples) > maxSampleCount {
+	if len(recorder.rounds) != maxTraceCount || len(trace.Spans) != maxSpanCount || len(trace.Samples) > maxSampleCount {
 		t.Errorf("%d rounds, %d spans and %d samples", len(recorder.rounds), len(trace.Spans), len(trace.Samples))
 	}
 	if first, last := trace.Samples[0].Time, trace.Samples[len(trace.Samples)-1].Time; first != cutoff || now.Sub(last) > time.Second {
 		t.Errorf("samples cover %v to %v, expected %v to %v", first, last, cutoff, now)
+	}
+}
+
+func TestEventsAreKeptUntilPublicationWithOrWithoutATrace(t *testing.T) {
+	var recorder Recorder
+	for range maxEventCount + 1 {
+		recorder.AddEvent(1, wire.Event{Name: "sealed"})
+	}
+	for round := range uint64(2 * maxTraceCount) {
+		recorder.StartRound(round+1, cutoff, wire.Usage{})
+	}
+	if count := len(recorder.GetEvents(1)); count != maxEventCount {
+		t.Errorf("unpublished round 1 has %d events, expected %d", count, maxEventCount)
+	}
+	recorder.FinishThrough(1, cutoff)
+	if events := recorder.GetEvents(1); events == nil || len(events) > 0 || len(recorder.rounds) != maxTraceCount {
+		t.Errorf("events %v and %d rounds after publication, expected an empty slice and %d", events, len(recorder.rounds), maxTraceCount)
 	}
 }

@@ -128,7 +128,7 @@ func (b *backend) GetRound(number uint64) (*wire.Round, error) {
 
 func (b *backend) GetTrace(uint64) *wire.Trace {
 	now := time.Now()
-	return &wire.Trace{Spans: []wire.Span{{Name: "Shuffle", Start: now, End: now, Outcome: "done"}}, Samples: []wire.UsageSample{{Time: now}}}
+	return &wire.Trace{Spans: []wire.Span{{Name: "Shuffle", Start: now, End: now, Outcome: wire.SpanDone}}, Samples: []wire.UsageSample{{Time: now}}}
 }
 
 func (b *backend) OpenInputIDs(round uint64) (api.File, error) {
