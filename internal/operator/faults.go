@@ -4,12 +4,14 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"os"
 	"slices"
 	"sync"
 	"syscall"
 
 	"petrel.example/petrel/client/wire"
 	"petrel.example/petrel/internal/platform/durable"
+	"petrel.example/petrel/internal/service/archive"
 )
 
 // fault is a reason why the operator is not ready. The zero value is no fault.
@@ -29,12 +31,19 @@ func convertToFault(reason wire.UnreadyReason, action string, err error) fault {
 	switch {
 	case err == nil:
 		return fault{}
+	case errors.Is(err, archive.ErrNoSource) && !isFileError(err):
+		return newFault(wire.UnreadyCatchingUp, "cannot %s until a peer supplies its files", action)
 	case !hasErrno:
 		return newFault(reason, "cannot %s; the operator's log has the cause", action)
 	case durable.IsDiskFull(err):
 		reason = wire.UnreadyDiskFull
 	}
 	return newFault(reason, "cannot %s: %v", action, errno)
+}
+
+// isFileError reports whether err includes the failure of an operation on a local file.
+func isFileError(err error) bool {
+	return errors.As(err, new(*os.PathError)) || errors.As(err, new(*os.LinkError))
 }
 
 // jobFaults holds the kinds of job whose last run has failed. It is safe for concurrent use.
@@ -63,11 +72,14 @@ func (j *jobFaults) clearFaults() {
 	clear(j.faultByJob)
 }
 
-func (j *jobFaults) getFault() fault {
+// getFault returns one of the faults. It prefers a local failure to a wait for peers.
+func (j *jobFaults) getFault() (result fault) {
 	j.mutex.Lock()
 	defer j.mutex.Unlock()
-	if len(j.faultByJob) == 0 {
-		return fault{}
+	for _, job := range slices.Sorted(maps.Keys(j.faultByJob)) {
+		if result = j.faultByJob[job]; result.reason != wire.UnreadyCatchingUp {
+			break
+		}
 	}
-	return j.faultByJob[slices.Min(slices.Collect(maps.Keys(j.faultByJob)))]
+	return result
 }

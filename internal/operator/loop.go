@@ -12,6 +12,7 @@ import (
 	"petrel.example/petrel/internal/machine"
 	"petrel.example/petrel/internal/machine/cascade"
 	"petrel.example/petrel/internal/machine/intake"
+	"petrel.example/petrel/internal/machine/liveness"
 	"petrel.example/petrel/internal/machine/publish"
 	"petrel.example/petrel/internal/machine/release"
 	"petrel.example/petrel/internal/machine/replica"
@@ -181,6 +182,9 @@ func (n *node) releaseStep(synced step) {
 	}
 	for _, job := range synced.Jobs {
 		n.startJob(job)
+	}
+	if status := synced.status; status != nil {
+		n.isCatchUpSynced.Store(!status.IsRecovering && status.Cause != liveness.CauseCatchingUp)
 	}
 	for _, waiter := range synced.waiters {
 		close(waiter)

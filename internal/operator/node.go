@@ -62,6 +62,8 @@ type node struct {
 	disk       atomic.Pointer[diskStatus]
 	syncStart  atomic.Pointer[time.Time] // Nil unless a write is being synced.
 	probeStart atomic.Pointer[time.Time] // Nil unless measureDisk is running.
+	// isCatchUpSynced is true if the replica was caught up at the last tick whose jobs have started.
+	isCatchUpSynced atomic.Bool
 	// progressTime is the last time at which a round was published or none could be.
 	progressTime     atomic.Pointer[time.Time]
 	jobFaults        jobFaults

@@ -63,7 +63,12 @@ func (n *node) getReadiness() readiness {
 	if hasExceeded(&n.progressTime, maxRoundTime) {
 		local = cmp.Or(local, newFault(wire.UnreadyRoundStalled, "round %d is unpublished after %v with a quorum", status.PublishedRound+1, maxRoundTime))
 	}
-	return assessReadiness(status, local, n.network.Quorum())
+	result := assessReadiness(status, local, n.network.Quorum())
+	// status is ahead of the disk, whereas admission learns of the open labels only after the sync.
+	if result.state == wire.StateReady && !n.isCatchUpSynced.Load() {
+		return assessReadiness(status, newFault(wire.UnreadyCatchingUp, "the operator is storing what it missed"), n.network.Quorum())
+	}
+	return result
 }
 
 // assessReadiness combines the replica's state with the local fault, if any.
@@ -82,6 +87,8 @@ func assessReadiness(status *replica.Status, local fault, quorum int) readiness 
 	case local.reason == wire.UnreadyRoundStalled && status.Cause == "":
 		// No peer is ahead, so the peers cannot finish the round either.
 		result.failureMargin = min(result.failureMargin, -1)
+	case local.reason == wire.UnreadyCatchingUp:
+		result.state = wire.StateRecovering
 	case local != fault{}:
 	case status.Cause == liveness.CauseAbstaining:
 		result.state, result.fault = wire.StateRecovering, newFault(wire.UnreadyAbstaining, "the operator may not vote yet after a loss of data")

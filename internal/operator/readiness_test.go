@@ -3,6 +3,8 @@ package operator
 import (
 	"errors"
 	"io/fs"
+	"net"
+	"os"
 	"strings"
 	"syscall"
 	"testing"
@@ -11,12 +13,42 @@ import (
 	"petrel.example/petrel/client/wire"
 	"petrel.example/petrel/internal/machine/liveness"
 	"petrel.example/petrel/internal/machine/replica"
+	"petrel.example/petrel/internal/service/archive"
 	"petrel.example/petrel/internal/testing/testnet"
 )
+
+func newReadyNode(t *testing.T, operator *Operator) (*node, *replica.Status) {
+	peer := liveness.PeerStatus{IsHeard: true, IsAvailable: true}
+	n, status := &node{Operator: operator, ctx: t.Context(), startTime: time.Now()}, &replica.Status{HasQuorum: true, Peers: []liveness.PeerStatus{peer, peer}}
+	n.status.Store(status)
+	n.disk.Store(&diskStatus{})
+	n.releaseStep(step{status: status})
+	return n, status
+}
+
+// The step that ends a catch-up has the job that opens admission.
+func TestReadinessWaitsForTheSyncThatEndsACatchUp(t *testing.T) {
+	n, current := newReadyNode(t, &Operator{network: testnet.New(3).Network})
+	for _, previous := range []*replica.Status{{IsRecovering: true}, {Cause: liveness.CauseCatchingUp}} {
+		n.releaseStep(step{status: previous})
+		if actual := n.getReadiness(); actual.state != wire.StateRecovering || actual.reason != wire.UnreadyCatchingUp || actual.failureMargin != 0 {
+			t.Errorf("readiness %+v before the sync, expected catching_up and margin 0", actual)
+		}
+		n.releaseStep(step{status: current})
+		if actual := n.getReadiness(); actual.state != wire.StateReady {
+			t.Errorf("readiness %+v after the sync, expected ready", actual)
+		}
+	}
+}
 
 func TestEachConditionHasItsReasonAndLeavesTheMargin(t *testing.T) {
 	operator, anHourAgo := &Operator{network: testnet.New(3).Network}, time.Now().Add(-time.Hour)
 	noSpace := &fs.PathError{Op: "write", Path: "/private/path", Err: syscall.ENOSPC}
+	failDownload := func(cause error) func(*node, *replica.Status) {
+		return func(n *node, _ *replica.Status) {
+			n.jobFaults.reportResult("publish a round", errors.Join(archive.ErrNoSource, cause))
+		}
+	}
 	for _, test := range []struct {
 		state  wire.State
 		reason wire.UnreadyReason
@@ -43,11 +75,16 @@ func TestEachConditionHasItsReasonAndLeavesTheMargin(t *testing.T) {
 			n.jobFaults.reportResult("mix a round", errors.New("/private/path"))
 			n.jobFaults.reportResult("publish a round", nil)
 		}},
+		{wire.StateRecovering, wire.UnreadyCatchingUp, 0, failDownload(nil)}, // No peer is connected.
+		{wire.StateRecovering, wire.UnreadyCatchingUp, 0, failDownload(&net.OpError{Op: "dial", Err: syscall.ECONNREFUSED})},
+		{wire.StateHalted, wire.UnreadyJobFailed, 0, failDownload(&fs.PathError{Op: "write", Path: "/private/path", Err: syscall.EIO})},
+		{wire.StateHalted, wire.UnreadyJobFailed, 0, failDownload(&os.LinkError{Op: "rename", Old: "/private/path", Err: syscall.EISDIR})},
+		{wire.StateHalted, wire.UnreadyDiskFull, 0, func(n *node, s *replica.Status) {
+			failDownload(nil)(n, s)
+			n.jobFaults.reportResult("store a transcript", noSpace)
+		}},
 	} {
-		peer := liveness.PeerStatus{IsHeard: true, IsAvailable: true}
-		n, status := &node{Operator: operator, ctx: t.Context(), startTime: time.Now()}, &replica.Status{HasQuorum: true, Peers: []liveness.PeerStatus{peer, peer}}
-		n.status.Store(status)
-		n.disk.Store(&diskStatus{})
+		n, status := newReadyNode(t, operator)
 		test.apply(n, status)
 		actual := n.getReadiness()
 		if actual.state != test.state || actual.reason != test.reason || actual.failureMargin != test.margin || strings.Contains(actual.detail, "private") {

@@ -47,6 +47,8 @@ var (
 	// ErrUnavailable means that published data is missing or damaged here. The
 	// archive has begun to fetch it from peers.
 	ErrUnavailable = errors.New("data is being fetched from other operators")
+	// ErrNoSource means that a download failed with every connected peer. A Repairer wraps it with the error of each.
+	ErrNoSource = errors.New("no peer supplied it")
 	// ErrPruned means that a transcript is older than Config.Retention.
 	ErrPruned = errors.New("transcript is past retention")
 	// ErrUnobtainable means that a transcript is missing here, and that the peers have pruned or lost it.

@@ -87,6 +87,16 @@ func TestFullDiskBlamesNoPeer(t *testing.T) {
 	})
 }
 
+func TestPublicationWithoutAPeerReportsNoSource(t *testing.T) {
+	archivetest.RunInBubble(t, func(t *testing.T) {
+		f := archivetest.NewFixture(t)
+		var reported error
+		f.ReopenArchive(func(config *archivetest.Config) { config.ReportResult = func(_ string, err error) { reported = err } })
+		f.RequireError(f.RunPublishJob(archivetest.GetRounds()[0]), archive.ErrNoSource)
+		f.RequireError(reported, archive.ErrNoSource)
+	})
+}
+
 func TestScratchFilesDoNotOutliveACrash(t *testing.T) {
 	archivetest.RunInBubble(t, func(t *testing.T) {
 		f := archivetest.NewCompleteFixture(t)

@@ -10,6 +10,7 @@ import (
 	"petrel.example/petrel/internal/peer/bulk"
 	"petrel.example/petrel/internal/peer/link"
 	"petrel.example/petrel/internal/platform/durable"
+	"petrel.example/petrel/internal/service/archive"
 	"petrel.example/petrel/protocol"
 )
 
@@ -55,7 +56,7 @@ func (s *Service) tryPeers(round uint64, minRate float64, fetch func(source) err
 		}
 	}
 	sources = append(sources, others...)
-	failure, isLost := errors.New("no peer supplied it"), len(sources)+1 >= s.config.Network.Quorum()
+	failure, isLost := archive.ErrNoSource, len(sources)+1 >= s.config.Network.Quorum()
 	for i := 0; i < len(sources) && s.ctx.Err() == nil; i++ {
 		err := fetch(sources[i])
 		// A firewall can deny the connection to one peer only.
