@@ -118,6 +118,18 @@ func TestRemovedFileFailsItsReadersAndDownloads(t *testing.T) {
 	}
 }
 
+// The mixer takes any other error for damage, and its operator then stops being ready.
+func TestRemovalDuringAReadOrWriteGivesErrRemoved(t *testing.T) {
+	file := newStore(t).Open(testName, 2)
+	file.Write([]byte{1})
+	storage := file.storage // A read or write holds this without a lock.
+	storage.remove()
+	_, readErr := storage.ReadAt(make([]byte, 1), 0)
+	if _, writeErr := storage.WriteAt([]byte{2}, 1); !errors.Is(readErr, ErrRemoved) || !errors.Is(writeErr, ErrRemoved) {
+		t.Errorf("read error %v and write error %v, expected ErrRemoved", readErr, writeErr)
+	}
+}
+
 func TestSourceCannotRewriteOrExceedTheFile(t *testing.T) {
 	data := drawBytes(pieceSize)
 	for _, index := range []uint32{0, 2, math.MaxUint32} {

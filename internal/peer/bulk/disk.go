@@ -38,6 +38,9 @@ func WrapFile(handle *os.File, size int64) *File {
 // WriteAt implements io.WriterAt. offset is the start of a block, or the end of the last write to it.
 func (f *diskStorage) WriteAt(data []byte, offset int64) (int, error) {
 	count, err := f.File.WriteAt(data, offset)
+	if errors.Is(err, os.ErrClosed) {
+		return count, ErrRemoved
+	}
 	for err == nil && len(data) > 0 {
 		block, start := &f.blocks[offset/blockSize], offset%blockSize
 		size, checksum := min(int64(len(data)), blockSize-start), uint32(0)
@@ -62,6 +65,8 @@ func (f *diskStorage) ReadAt(buffer []byte, offset int64) (count int, err error)
 		}
 		if err == io.EOF {
 			err = ErrDamaged // The file has been truncated.
+		} else if errors.Is(err, os.ErrClosed) {
+			err = ErrRemoved
 		}
 		if err != nil {
 			return 0, fmt.Errorf("read %s at offset %d: %w", f.Name(), position, err)
