@@ -34,6 +34,8 @@ type Peers interface {
 	IsSuspected(operator int) bool
 	// GetIdleTime returns how long ago anything arrived from operator.
 	GetIdleTime(operator int) time.Duration
+	// HasStopped reports whether operator was sending frequent heartbeats, and no operator receives them any more.
+	HasStopped(operator int) bool
 	// GetTimeout returns the idle time after which a peer is suspected. It grows with the load.
 	GetTimeout() time.Duration
 	// GetClockOffset returns the operator's clock minus the local one, less the message delay.

@@ -23,12 +23,15 @@ type fixture struct {
 	*Cascade
 	jobs      []machine.Job
 	suspected machine.OperatorSet
+	stopped   machine.OperatorSet
 	idleTimes [10]time.Duration
 }
 
 func (f *fixture) IsSuspected(operator int) bool { return f.suspected.Contains(operator) }
 
 func (f *fixture) GetIdleTime(operator int) time.Duration { return f.idleTimes[operator] }
+
+func (f *fixture) HasStopped(operator int) bool { return f.stopped.Contains(operator) }
 
 func (*fixture) GetTimeout() time.Duration { return 1500 * time.Millisecond }
 

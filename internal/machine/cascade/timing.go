@@ -12,8 +12,6 @@ const (
 	minStepDivisor = 6
 	// proofStepCount is the time for a proof, which shares the cores with the verification.
 	proofStepCount = 2
-	// From minCostlyRestartRowCount rows on, an idle peer is given up before it is suspected.
-	minCostlyRestartRowCount = 30_000
 	// minBudgetTurnCount keeps the budgets of a small roster long enough for a busy machine.
 	minBudgetTurnCount = 5
 )
@@ -46,15 +44,7 @@ func (r *round) updateTiming() {
 	step := max(timeout/minStepDivisor, r.stragglers.probes.getListTime(r.input.RowCount), quorumShuffleTime, r.work.shuffleTime, r.work.proofTime/proofStepCount)
 	r.timing = timing{step: growth * step, stall: growth * timeout / stallDivisor, maxFaultCount: getMaxFaultCount(r.env)}
 
-	// A restart repeats the round's work, so a large round cannot afford the detector's whole timeout.
-	// Operators that share their cores pause for longer.
-	idleTimeout := max(2*r.timing.stall, r.timing.step, 2*quorumShuffleTime)
-	r.unreachable = selectOperators(r.env, func(operator int) bool {
-		return r.peers.IsSuspected(operator) || operator != r.env.Self && r.peers.GetIdleTime(operator) > idleTimeout
-	})
-	if r.input.RowCount < minCostlyRestartRowCount || r.unreachable.Len() > r.timing.maxFaultCount {
-		r.unreachable = selectOperators(r.env, r.peers.IsSuspected)
-	}
+	r.updateUnreachable()
 	avoided := r.unreachable
 	avoided.Add(r.env.Self)
 	r.downloads.selector.Advance(r.env.Uptime, sources.Timing{Transfer: r.timing.step, Queue: r.timing.getQueueTime(), Stall: r.timing.stall,

@@ -159,3 +159,13 @@ func TestProofsAsSlowAsTheOwnAreNotCharged(t *testing.T) {
 		t.Errorf("the peer was charged %v, expected at most %v", b.charges[2], planInterval)
 	}
 }
+
+func TestStoppedPeerIsAccusedAfterOneStallTimeout(t *testing.T) {
+	r := newFixture().decideRound(probedRowCount)
+	r.stragglers.probes.linkRate = maxLinkRate
+	r.fixture.stopped = newOperatorSet(2, 3)
+	r.fixture.idleTimes = [10]time.Duration{2: 400 * time.Millisecond, 3: 300 * time.Millisecond, 4: 400 * time.Millisecond}
+	if r.runFor(planInterval); selectOperators(r.env, r.hasAccused) != newOperatorSet(2) {
+		t.Errorf("accused %09b, expected only operator 2", selectOperators(r.env, r.hasAccused))
+	}
+}

@@ -20,7 +20,7 @@ const (
 	minTimeout = 1500 * time.Millisecond
 	maxTimeout = 6 * time.Second
 	gapFactor  = 4
-	// gapDecay is the fraction of its peak gap that a peer loses with each heartbeat.
+	// gapDecay is the fraction of its peak gap that a peer loses in each heartbeatInterval.
 	gapDecay = 32
 
 	// startupGrace is added to the first timeout, while connections are opened.
@@ -36,6 +36,10 @@ type Heartbeat struct {
 	Missing machine.OperatorSet
 	// Marker is the last marker whose rules the sender's release implements. Release 0.2.0 omits it.
 	Marker protocol.Marker
+	// IsFrequent says that the next heartbeat follows after frequentHeartbeatInterval.
+	IsFrequent bool `cbor:",omitempty"`
+	// Idle holds the peers from which the sender has received nothing for minIdleTime.
+	Idle machine.OperatorSet `cbor:",omitempty"`
 }
 
 // MessageKind implements machine.Message.
@@ -50,7 +54,7 @@ type peer struct {
 	reportedAt  time.Duration // When the latest heartbeat arrived.
 	heardAt     time.Duration // When the latest heartbeat or bulk data arrived.
 	receivedAt  time.Duration // When anything last arrived.
-	peakGap     time.Duration
+	peakGap     time.Duration // As if every heartbeat had heartbeatInterval.
 	// resumeClock is the peer's estimated clock at the end of the last long pause of this process.
 	resumeClock time.Time
 
@@ -59,6 +63,8 @@ type peer struct {
 
 	// From the latest heartbeat.
 	isHealthy   bool
+	isFrequent  bool
+	idle        machine.OperatorSet
 	heard       machine.OperatorSet
 	missing     machine.OperatorSet
 	marker      protocol.Marker
@@ -73,6 +79,7 @@ type Detector struct {
 	peers       []peer // Indexed by roster index. Entries 0 and env.Self are unused.
 	timeout     time.Duration
 	cause       Cause
+	isFrequent  bool
 	nextSendAt  time.Duration
 	ownRound    uint64 // The last round whose cutoff the local clock has passed.
 	closedRound uint64
@@ -97,7 +104,7 @@ func (d *Detector) Tick() {
 		return
 	}
 	d.ownRound = ownRound
-	d.nextSendAt = d.env.Uptime + heartbeatInterval
+	d.nextSendAt = d.env.Uptime + getHeartbeatInterval(d.isFrequent)
 	d.updateTimeout()
 	d.updateClosedRound()
 	d.env.BroadcastHeartbeat(Heartbeat{
@@ -106,6 +113,8 @@ func (d *Detector) Tick() {
 		Cause:           d.cause,
 		Missing:         d.selectPeers(d.isMissing),
 		Marker:          protocol.LastKnownMarker,
+		IsFrequent:      d.isFrequent,
+		Idle:            d.selectPeers(d.isIdle),
 	})
 }
 
@@ -115,14 +124,16 @@ func (d *Detector) HandleHeartbeat(sender int, heartbeat Heartbeat) {
 	if !d.isHeard(sender) {
 		d.nextSendAt = 0
 	}
-	state.peakGap -= state.peakGap / gapDecay
+	interval := getHeartbeatInterval(state.isFrequent)
+	state.peakGap -= state.peakGap / (gapDecay * heartbeatInterval / interval)
 	// A gap above maxTimeout is an outage, which says nothing about load.
 	if gap := now - state.reportedAt; state.hasReported && gap < maxTimeout {
-		state.peakGap = max(state.peakGap, gap)
+		state.peakGap = max(state.peakGap, gap-interval+heartbeatInterval)
 	}
 	state.hasReported, state.reportedAt = true, now
 	state.heard, state.cause = heartbeat.Heard, heartbeat.Cause.sanitize()
 	state.missing, state.marker = heartbeat.Missing, heartbeat.Marker
+	state.isFrequent, state.idle = heartbeat.IsFrequent, heartbeat.Idle
 	state.clock = time.Unix(0, heartbeat.UnixNanoseconds)
 	state.clockOffset = state.clock.Sub(d.env.Wall)
 	state.isHealthy = state.cause != CauseRecovering && heartbeat.Heard.Contains(d.env.Self) && heartbeat.Heard.Len() >= d.env.Quorum()-1

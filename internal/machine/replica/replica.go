@@ -215,6 +215,7 @@ func (r *Replica) dispatchResult(result machine.Result) {
 // Tick implements machine.Machine.
 func (r *Replica) Tick() {
 	r.recovery.Tick()
+	r.detector.SetFrequentHeartbeats(r.cascade.NeedsFrequentHeartbeats())
 	r.detector.Tick()
 	r.witness.Tick()
 	r.agreement.Tick()
