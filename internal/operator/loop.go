@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"sync"
 	"time"
 
@@ -17,6 +18,7 @@ import (
 	"petrel.example/petrel/internal/machine/release"
 	"petrel.example/petrel/internal/machine/replica"
 	"petrel.example/petrel/internal/peer/transport"
+	"petrel.example/petrel/internal/platform/parallel"
 	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/internal/store"
 )
@@ -76,6 +78,7 @@ func (n *node) runEventLoop(ctx context.Context) error {
 			for range len(n.inputs) {
 				(<-n.inputs)()
 			}
+			n.reportUsage()
 			n.replica.Tick()
 			next.status = n.updateStatus()
 		}
@@ -98,6 +101,16 @@ func (n *node) runEventLoop(ctx context.Context) error {
 			}
 		}
 	}
+}
+
+func (n *node) reportUsage() {
+	totals := n.measureUsage()
+	usage := cascade.Usage{SentSize: totals.BytesSent, ReceivedSize: totals.BytesReceived,
+		BusyTime: time.Duration(totals.CPUSeconds*float64(time.Second)) / time.Duration(parallel.CountWorkers(math.MaxInt))}
+	if start := n.syncStart.Load(); start != nil {
+		usage.SyncTime = time.Since(*start)
+	}
+	n.replica.ObserveUsage(usage)
 }
 
 func (n *node) handleResults() {

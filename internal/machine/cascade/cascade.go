@@ -57,6 +57,7 @@ type host struct {
 	decisions  gate.Decisions
 	topology   topology
 	stragglers stragglers
+	diagnoser  diagnoser
 	// invalidSharers have sent an invalid share in any round. Their shares are verified before use.
 	invalidSharers machine.OperatorSet
 }
@@ -78,7 +79,7 @@ type Cascade struct {
 // New returns a cascade with no rounds.
 func New(env *machine.Env, peers Peers, options Options) *Cascade {
 	options.MinRelayedRowCount = cmp.Or(options.MinRelayedRowCount, defaultMinRelayedRowCount)
-	return &Cascade{host: host{env: env, peers: peers, options: options, topology: newTopology(env, peers), stragglers: newStragglers(env)}}
+	return &Cascade{host: host{env: env, peers: peers, options: options, topology: newTopology(env, peers), stragglers: newStragglers(env), diagnoser: newDiagnoser(env)}}
 }
 
 // Propose starts shuffling an input set that is not decided yet. Only a round's
@@ -150,8 +151,9 @@ func (c *Cascade) IsHalted() bool { return c.decisions.IsHalted() }
 // IsStraggler reports whether this operator will accuse operator at the start of the next round.
 // It is false once that round is late, so that a minority's opinion cannot replace leaders for ever.
 func (c *Cascade) IsStraggler(operator int) bool {
-	next := c.forgottenRound + 1
-	return c.env.Wall.Sub(c.env.Network.Cutoff(next)) < c.peers.GetTimeout() && c.stragglers.contains(operator, next, c.preparation.getExpectedRowCount())
+	next, rowCount := c.forgottenRound+1, c.getExpectedRowCount()
+	return c.env.Wall.Sub(c.env.Network.Cutoff(next)) < c.peers.GetTimeout() && c.stragglers.contains(operator, next, rowCount) ||
+		c.diagnoser.getElapsed() < c.peers.GetTimeout() && operator != c.env.Self && c.diagnoser.findBottlenecks(next, rowCount).Contains(operator)
 }
 
 // Restore implements machine.Machine. The cascade has no records.
@@ -166,6 +168,8 @@ func (c *Cascade) HandleMessage(sender int, message machine.Message) {
 		}
 	case ClockOffsets:
 		c.topology.setOffsets(sender, message.Offsets)
+	case Diagnosis:
+		c.handleDiagnosis(sender, message)
 	case Status:
 		c.stragglers.setSpeed(sender, message.Speed)
 		if c.published != nil && c.published.number == message.Round {
@@ -181,11 +185,17 @@ func (c *Cascade) HandleMessage(sender int, message machine.Message) {
 func (c *Cascade) HandleResult(result machine.Result) {
 	switch result := result.(type) {
 	case ProbeEnded:
-		if receiveTime := c.stragglers.probes.handleResult(result); receiveTime > 0 {
+		if result.DiagnosedRound != 0 {
+			c.diagnoser.handleProbe(result)
+		} else if receiveTime := c.stragglers.probes.handleResult(result); receiveTime > 0 {
 			c.stragglers.reportSpeed(Speed{ReceiveTime: receiveTime})
 		}
 	case SpeedMeasured:
-		c.stragglers.endMeasurement(result)
+		if result.DiagnosedRound != 0 {
+			c.diagnoser.handleSpeed(result)
+		} else {
+			c.stragglers.endMeasurement(result)
+		}
 	case Progress:
 		if r := c.findRound(result.Task.Round); r != nil {
 			r.downloads.observeProgress(result)
@@ -209,6 +219,7 @@ func (c *Cascade) Tick() {
 	if r := c.findActiveRound(); r != nil {
 		r.advanceTime(elapsed, c.env.Uptime >= c.graceEndsAt)
 	}
+	c.diagnoseLateRound()
 	c.plan()
 	c.prepareCutoff()
 }
@@ -260,6 +271,10 @@ func (c *Cascade) openRound(number uint64) *round {
 }
 
 func getMaxFaultCount(env *machine.Env) int { return env.OperatorCount() - env.Quorum() }
+
+func selectPeers(env *machine.Env) machine.OperatorSet {
+	return selectOperators(env, func(operator int) bool { return operator != env.Self })
+}
 
 // selectOperators returns the operators of the roster for which matches is true.
 func selectOperators(env *machine.Env, matches func(operator int) bool) (operators machine.OperatorSet) {

@@ -29,4 +29,9 @@ func (r *round) updateUnreachable() {
 	if r.input.RowCount >= minCostlyRestartRowCount && (r.unreachable|idle).Len() <= r.timing.maxFaultCount {
 		r.unreachable |= idle
 	}
+	// A later epoch has run out of shufflers, and needs the slow ones too.
+	slow := r.diagnoser.findBottlenecks(r.number, r.input.RowCount) & selectPeers(r.env)
+	if r.exclusions.epoch == 0 && (r.exclusions.excluded|r.unreachable|slow).Len() <= r.timing.maxFaultCount {
+		r.unreachable |= slow
+	}
 }

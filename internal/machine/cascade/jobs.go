@@ -208,19 +208,28 @@ type Probe struct {
 	Size       int64
 	Timeout    time.Duration
 	UploadSize int64
+	// DiagnosedRound, which the result repeats, is 0 unless the job belongs to a Diagnosis.
+	DiagnosedRound uint64
 }
 
 // ProbeEnded is the result of a Probe.
 type ProbeEnded struct {
-	Peer       int
-	IsComplete bool
+	Peer           int
+	IsComplete     bool
+	DiagnosedRound uint64
 }
 
 // MeasureSpeed decodes as many points as a list of RowCount rows has, on all cores, and reports SpeedMeasured.
-type MeasureSpeed struct{ RowCount int }
+type MeasureSpeed struct {
+	RowCount       int
+	DiagnosedRound uint64 // As in Probe.
+}
 
 // SpeedMeasured is the result of MeasureSpeed: its duration, divided by its rows.
-type SpeedMeasured struct{ RowDecodeTime time.Duration }
+type SpeedMeasured struct {
+	RowDecodeTime  time.Duration
+	DiagnosedRound uint64
+}
 
 // Discard cancels the jobs and releases the files of all rounds up to LastRound.
 type Discard struct{ LastRound uint64 }
@@ -276,4 +285,6 @@ const (
 	EventSliceReceived  = "slice_received"
 	EventSlicesChecked  = "slices_checked"
 	EventDecrypted      = "decrypted"
+
+	EventDiagnosisStarted = "diagnosis_started"
 )

@@ -28,7 +28,14 @@ type preparation struct {
 	measuredRound, probedRound, warmedRound uint64
 }
 
-func (p *preparation) getExpectedRowCount() int { return max(p.rowCount, p.previousRowCount) }
+func isProbedSize(rowCount int) bool {
+	return rowCount >= minProbedRowCount && rowCount <= maxProbedRowCount
+}
+
+// getExpectedRowCount also uses the peers' reports, because a slow operator holds few rows before the cutoff.
+func (c *Cascade) getExpectedRowCount() int {
+	return max(c.preparation.rowCount, c.preparation.previousRowCount, c.stragglers.reportedRowCount)
+}
 
 // Prepare uses idle time before cutoff. rowCount is the open round's size so far.
 func (c *Cascade) Prepare(rowCount int) {
@@ -47,7 +54,8 @@ func (c *Cascade) Prepare(rowCount int) {
 // delayed a round. An operator that counts as slow is measured before every cutoff, so that it can return.
 func (c *Cascade) prepareCutoff() {
 	p, open := &c.preparation, c.env.Network.OpenRound(c.env.Wall)
-	rowCount, remaining := p.getExpectedRowCount(), c.env.Network.Cutoff(open).Sub(c.env.Wall)
+	c.stragglers.speeds[c.env.Self].RowCount = max(p.rowCount, p.previousRowCount)
+	rowCount, remaining := c.getExpectedRowCount(), c.env.Network.Cutoff(open).Sub(c.env.Wall)
 	isUseful := rowCount >= minProbedRowCount && p.rowCount <= maxProbedRowCount && c.findActiveRound() == nil
 	takeStep := func(latestRound *uint64, lead, minLead time.Duration, isRequired bool) bool {
 		isDue := *latestRound != open && remaining <= lead && (isRequired || isUseful && remaining > minLead)

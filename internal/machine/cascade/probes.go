@@ -59,8 +59,7 @@ func (p *linkProbes) start(rowCount int, isConclusive bool) {
 		size = min(size, int64(p.linkRate*probeDuration.Seconds())/int64(p.env.OperatorCount()-1))
 	}
 	p.running = probeRun{startedAt: p.env.Uptime, size: size, previousLinkRate: p.linkRate,
-		measuresRate: isLarge, isConclusive: isLarge && isConclusive, batchSizes: map[int]int64{},
-		pending: selectOperators(p.env, func(operator int) bool { return operator != p.env.Self })}
+		measuresRate: isLarge, isConclusive: isLarge && isConclusive, batchSizes: map[int]int64{}, pending: selectPeers(p.env)}
 	for peer := range p.running.pending.All() {
 		job := Probe{Peer: peer, Size: size, Timeout: probeTimeout}
 		if p.slowPeers.Contains(peer) {

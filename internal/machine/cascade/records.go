@@ -31,7 +31,9 @@ type Records struct {
 func (Records) MessageKind() string { return "cascade/records" }
 
 // Messages returns one value of each message type.
-func Messages() []machine.Message { return []machine.Message{Records{}, Status{}, ClockOffsets{}} }
+func Messages() []machine.Message {
+	return []machine.Message{Records{}, Status{}, ClockOffsets{}, Diagnosis{}}
+}
 
 // recordID is a hash of a statement and its signer. A collision between two records
 // of one malicious signer only keeps one of them from being relayed.

@@ -35,6 +35,8 @@ type round struct {
 	attempt    attempt
 	runs       map[*chain]*chainRun
 
+	lastProgress progressMark
+
 	hasOutput  bool
 	outputRoot protocol.Hash
 }

@@ -22,7 +22,11 @@ const (
 )
 
 // Speed is what an operator has last measured of itself, for one row of a list. A zero field is unknown.
-type Speed struct{ DecodeTime, ReceiveTime time.Duration }
+type Speed struct {
+	DecodeTime, ReceiveTime time.Duration
+	// RowCount is the size that the operator expected of the round, without the reports of its peers.
+	RowCount int
+}
 
 // stragglers is what this operator knows of its peers' speed before a round.
 // It accuses a slow peer at the start of the round, which excludes that peer only if a
@@ -32,6 +36,8 @@ type stragglers struct {
 	probes linkProbes
 	debts  []debt  // By roster index.
 	speeds []Speed // By roster index. Each operator reports its own.
+	// reportedRowCount is the highest Speed.RowCount that more operators have reported than can be malicious.
+	reportedRowCount int
 
 	isMeasuring                        bool
 	measurementStartedAt, nextReportAt time.Duration
@@ -69,20 +75,22 @@ func (s *stragglers) reduceDebt(peer int) {
 
 func (s *stragglers) setSpeed(operator int, reported Speed) {
 	clamp := func(rowTime time.Duration) time.Duration { return min(max(rowTime, 0), time.Second) }
-	s.speeds[operator] = Speed{clamp(reported.DecodeTime), clamp(reported.ReceiveTime)}
+	s.speeds[operator] = Speed{clamp(reported.DecodeTime), clamp(reported.ReceiveTime), reported.RowCount}
+	speeds := slices.SortedFunc(slices.Values(s.speeds[1:]), func(a, b Speed) int { return cmp.Compare(b.RowCount, a.RowCount) })
+	s.reportedRowCount = speeds[getMaxFaultCount(s.env)].RowCount
 }
 
 // reportSpeed tells the peers the non-zero fields of measured.
 func (s *stragglers) reportSpeed(measured Speed) {
 	own := &s.speeds[s.env.Self]
-	*own = Speed{cmp.Or(measured.DecodeTime, own.DecodeTime), cmp.Or(measured.ReceiveTime, own.ReceiveTime)}
+	own.DecodeTime, own.ReceiveTime = cmp.Or(measured.DecodeTime, own.DecodeTime), cmp.Or(measured.ReceiveTime, own.ReceiveTime)
 	s.env.Broadcast(Status{Speed: *own})
 }
 
 func (s *stragglers) startMeasurement() {
 	if !s.isMeasuring {
 		s.isMeasuring, s.measurementStartedAt, s.nextReportAt = true, s.env.Uptime, s.env.Uptime+statusInterval
-		s.env.Start(MeasureSpeed{measuredRowCount})
+		s.env.Start(MeasureSpeed{RowCount: measuredRowCount})
 	}
 }
 

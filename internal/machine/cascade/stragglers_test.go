@@ -20,7 +20,7 @@ func (f *fixture) runProbes(round uint64, duration time.Duration, slowPeers ...i
 	for _, job := range f.env.TakeEffects().Jobs {
 		if probe, ok := job.(Probe); ok {
 			if probes = append(probes, probe); !slices.Contains(slowPeers, probe.Peer) {
-				f.HandleResult(ProbeEnded{probe.Peer, true})
+				f.HandleResult(ProbeEnded{Peer: probe.Peer, IsComplete: true})
 			}
 		}
 	}
@@ -103,7 +103,7 @@ func TestBusyEntryPassesItsProbe(t *testing.T) {
 	f.stragglers.probes.start(probedRowCount, true)
 	f.ObserveBatch(3, maxProbeSize/protocol.SubmissionSize)
 	for peer := 2; peer <= 9; peer++ {
-		f.HandleResult(ProbeEnded{peer, peer > 3})
+		f.HandleResult(ProbeEnded{Peer: peer, IsComplete: peer > 3})
 	}
 	if actual := selectOperators(f.env, f.IsStraggler); actual != newOperatorSet(2) {
 		t.Errorf("stragglers %09b, expected only operator 2", actual)

@@ -3,6 +3,7 @@ package replica
 import (
 	"time"
 
+	"petrel.example/petrel/internal/machine/cascade"
 	"petrel.example/petrel/internal/machine/liveness"
 )
 
@@ -21,6 +22,9 @@ func (r *Replica) SetImpairment(cause liveness.Cause) {
 // ObserveActivity reports that bulk data has arrived from the authenticated peer sender.
 // The peer is then not suspected while its heartbeats wait behind that data.
 func (r *Replica) ObserveActivity(sender int) { r.detector.ObserveActivity(sender) }
+
+// ObserveUsage supplies the counters from which the cascade tells a slow operator from a busy one. It precedes each Tick.
+func (r *Replica) ObserveUsage(usage cascade.Usage) { r.cascade.ObserveUsage(usage) }
 
 func (r *Replica) reportCause() {
 	// The next round needs the input set and the decision of the highest one, and its

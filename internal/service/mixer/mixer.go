@@ -150,7 +150,7 @@ func (m *Mixer) Start(job cascade.Job) {
 	case cascade.WarmUp:
 		m.startWarmUp(job.Peers)
 	case cascade.MeasureSpeed:
-		m.startSpeedMeasurement(job.RowCount)
+		m.startSpeedMeasurement(job)
 	case cascade.Probe:
 		m.startProbe(job)
 	case cascade.Discard:

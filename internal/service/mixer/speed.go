@@ -10,14 +10,14 @@ import (
 )
 
 // startSpeedMeasurement decodes the identity, which takes as long as any other point.
-func (m *Mixer) startSpeedMeasurement(rowCount int) {
+func (m *Mixer) startSpeedMeasurement(job cascade.MeasureSpeed) {
 	m.workers.Go(func() {
 		encodings, startedAt := make([]byte, group.BlockPointCount*group.PointSize), time.Now()
-		err := batch.ForEachBlock(m.ctx, rowCount*elgamal.ColumnCount, func(space *batch.Workspace, start, end int) error {
+		err := batch.ForEachBlock(m.ctx, job.RowCount*elgamal.ColumnCount, func(space *batch.Workspace, start, end int) error {
 			return space.Points.Decode(encodings[:(end-start)*group.PointSize], 1)
 		})
 		if err == nil {
-			m.Deliver(cascade.SpeedMeasured{RowDecodeTime: time.Since(startedAt) / time.Duration(rowCount)})
+			m.Deliver(cascade.SpeedMeasured{RowDecodeTime: time.Since(startedAt) / time.Duration(job.RowCount), DiagnosedRound: job.DiagnosedRound})
 		}
 	})
 }

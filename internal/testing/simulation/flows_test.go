@@ -14,6 +14,7 @@ const allocationPassCount = 12
 // resource is one direction of a link, in bytes, or a CPU, in core-seconds.
 type resource struct {
 	rate float64 // Units a second.
+	used float64 // Units since the start.
 
 	remaining     float64  // Of the current time step.
 	claimed       float64  // The weighted usage of the current allocation pass.
@@ -137,6 +138,7 @@ func allocateCapacity(runnable []*flow) {
 		for index, f := range flows {
 			f.demand -= amounts[index]
 			for _, u := range f.usages {
+				u.used += amounts[index] * u.factor
 				u.remaining, u.claimed = u.remaining-amounts[index]*u.factor, 0
 			}
 		}

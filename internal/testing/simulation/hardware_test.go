@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"petrel.example/petrel/internal/machine"
+	"petrel.example/petrel/internal/machine/cascade"
 	"petrel.example/petrel/protocol"
 )
 
@@ -32,7 +33,10 @@ const (
 )
 
 // hardware is the capacity of a node. It applies only if world.hasResourceModel.
-type hardware struct{ uplink, downlink, cpu resource }
+type hardware struct {
+	uplink, downlink, cpu resource
+	coreCount             float64 // A fault can grant the process fewer, as cpu.rate.
+}
 
 func convertMegabits(megabits float64) (bytesPerSecond float64) {
 	return megabits * 1e6 / 8 * goodputFraction
@@ -43,7 +47,15 @@ func (h *hardware) setLinkRate(megabits float64) {
 	h.uplink.rate, h.downlink.rate = convertMegabits(megabits), convertMegabits(megabits)
 }
 
-func (h *hardware) setCoreCount(coreCount float64) { h.cpu.rate = coreCount }
+func (h *hardware) setCoreCount(coreCount float64) { h.cpu.rate, h.coreCount = coreCount, coreCount }
+
+func (p *process) measureUsage() cascade.Usage {
+	usage := cascade.Usage{SentSize: uint64(p.uplink.used), ReceivedSize: uint64(p.downlink.used), BusyTime: scaleCost(time.Second, p.cpu.used/max(p.coreCount, 1))}
+	if p.isSyncing {
+		usage.SyncTime = p.now - p.syncStartedAt
+	}
+	return usage
+}
 
 // newReferenceWorld returns the reference cluster with default parameters, except for
 // rounds of one minute, before its operators start. Operators 1 to 3, 4 to 6 and 7 to 9 form the regions.

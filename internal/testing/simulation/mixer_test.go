@@ -206,20 +206,20 @@ func (p *process) runCascadeJob(job machine.Job) {
 	case cascade.Probe:
 		if p.hasResourceModel {
 			p.exchangePadding(job, func(isComplete bool) {
-				p.replica.HandleResult(cascade.ProbeEnded{Peer: job.Peer, IsComplete: isComplete})
+				p.replica.HandleResult(cascade.ProbeEnded{DiagnosedRound: job.DiagnosedRound, Peer: job.Peer, IsComplete: isComplete})
 			})
 			return
 		}
 		peer := p.getNode(job.Peer)
 		duration := peer.drawJobDuration()
-		p.scheduleResult(min(duration, job.Timeout), cascade.ProbeEnded{Peer: job.Peer, IsComplete: duration < job.Timeout && p.canDownloadFrom(peer)})
+		p.scheduleResult(min(duration, job.Timeout), cascade.ProbeEnded{DiagnosedRound: job.DiagnosedRound, Peer: job.Peer, IsComplete: duration < job.Timeout && p.canDownloadFrom(peer)})
 	case cascade.MeasureSpeed:
 		if startedAt := p.now; p.hasResourceModel {
 			p.compute(getDecodeCost(cascade.File{Kind: cascade.ListFile, RowCount: job.RowCount}), func() {
-				p.replica.HandleResult(cascade.SpeedMeasured{RowDecodeTime: (p.now - startedAt) / time.Duration(job.RowCount)})
+				p.replica.HandleResult(cascade.SpeedMeasured{RowDecodeTime: (p.now - startedAt) / time.Duration(job.RowCount), DiagnosedRound: job.DiagnosedRound})
 			})
 		} else {
-			p.scheduleResult(0, cascade.SpeedMeasured{})
+			p.scheduleResult(0, cascade.SpeedMeasured{DiagnosedRound: job.DiagnosedRound})
 		}
 	case cascade.CheckFiles:
 		p.runTask(job, func() machine.Result { return newDone(job.Task) })

@@ -73,8 +73,9 @@ type process struct {
 	hasCrashed bool
 	backlog    []event // The events that arrived during a pause.
 
-	unsynced  []machine.Effects
-	isSyncing bool
+	unsynced      []machine.Effects
+	isSyncing     bool
+	syncStartedAt time.Duration
 
 	lastBuild *inputSetBuild
 	window    intake.Window
@@ -156,6 +157,7 @@ func (p *process) handleEvent(e event) {
 		return
 	}
 	p.replica.SetTime(p.getClock(), p.now-p.startedAt)
+	p.replica.ObserveUsage(p.measureUsage())
 	if e.message != nil {
 		p.replica.HandleMessage(e.sender.index, e.message)
 	} else {
@@ -191,7 +193,7 @@ func (p *process) startSync() {
 	if p.isSyncing || count == 0 {
 		return
 	}
-	p.isSyncing = true
+	p.isSyncing, p.syncStartedAt = true, p.now
 	p.scheduleStep(p.drawDuration(maxSyncDuration+p.extraSyncDelay), func() {
 		for _, effects := range p.unsynced[:count] {
 			p.writeToDisk(effects.Writes)
