@@ -14,7 +14,7 @@ func (c *Cascade) NeedsFrequentHeartbeats() bool {
 // getStopTimeout returns the idle time after which a peer that no operator hears is unreachable.
 // Slow links queue its heartbeats for longer, and operators that share their cores pause for longer.
 func (r *round) getStopTimeout() time.Duration {
-	return max(r.timing.stall, r.stragglers.probes.getListTime(r.input.RowCount), 2*r.stragglers.getQuorumShuffleTime(r.input.RowCount))
+	return max(r.timing.stall, r.stragglers.probes.getListTime(r.input.RowCount)/2, r.stragglers.getQuorumShuffleTime(r.input.RowCount))
 }
 
 // updateUnreachable chooses the operators that the round does not wait for. A restart repeats
@@ -22,9 +22,10 @@ func (r *round) getStopTimeout() time.Duration {
 func (r *round) updateUnreachable() {
 	r.unreachable = selectOperators(r.env, r.peers.IsSuspected)
 	stopTimeout := r.getStopTimeout()
+	idleTimeout := max(2*stopTimeout, r.timing.step)
 	idle := selectOperators(r.env, func(operator int) bool {
 		idleTime := r.peers.GetIdleTime(operator)
-		return operator != r.env.Self && idleTime > stopTimeout && (idleTime > max(2*r.timing.stall, r.timing.step) || r.peers.HasStopped(operator))
+		return operator != r.env.Self && (idleTime > idleTimeout || idleTime > stopTimeout && r.peers.HasStopped(operator))
 	})
 	if r.input.RowCount >= minCostlyRestartRowCount && (r.unreachable|idle).Len() <= r.timing.maxFaultCount {
 		r.unreachable |= idle

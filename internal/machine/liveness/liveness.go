@@ -78,6 +78,7 @@ type Detector struct {
 	env         *machine.Env
 	peers       []peer // Indexed by roster index. Entries 0 and env.Self are unused.
 	timeout     time.Duration
+	medianGap   time.Duration // Of the peers' peak gaps.
 	cause       Cause
 	isFrequent  bool
 	nextSendAt  time.Duration
@@ -179,9 +180,10 @@ func (d *Detector) updateTimeout() {
 			gaps = append(gaps, state.peakGap)
 		}
 	}
-	d.timeout = minTimeout
+	d.medianGap = 0
 	if len(gaps) > 0 {
 		slices.Sort(gaps)
-		d.timeout = min(max(gapFactor*gaps[(len(gaps)-1)/2], minTimeout), maxTimeout)
+		d.medianGap = gaps[(len(gaps)-1)/2]
 	}
+	d.timeout = min(max(gapFactor*d.medianGap, minTimeout), maxTimeout)
 }

@@ -9,6 +9,8 @@ const (
 	frequentHeartbeatInterval = 50 * time.Millisecond
 	// minIdleTime is the time without a heartbeat or bulk data after which Heartbeat.Idle names a peer.
 	minIdleTime = 4 * frequentHeartbeatInterval
+	// stopGapFactor is gapFactor for frequent heartbeats.
+	stopGapFactor = 3
 )
 
 // SetFrequentHeartbeats chooses between frequentHeartbeatInterval and heartbeatInterval.
@@ -29,7 +31,8 @@ func getHeartbeatInterval(isFrequent bool) time.Duration {
 // HasStopped reports whether the frequent heartbeats of operator have stopped, here and at every
 // peer whose own still arrive. A malicious peer can make it false, but cannot make it true.
 func (d *Detector) HasStopped(operator int) bool {
-	return d.peers[operator].isFrequent && d.isIdle(operator) && d.selectPeers(func(observer int) bool {
+	timeout := stopGapFactor * (d.medianGap - heartbeatInterval + frequentHeartbeatInterval)
+	return d.peers[operator].isFrequent && d.GetIdleTime(operator) > max(timeout, minIdleTime) && d.selectPeers(func(observer int) bool {
 		return d.peers[observer].isFrequent && !d.isIdle(observer) && !d.peers[observer].idle.Contains(operator)
 	}) == 0
 }
