@@ -101,6 +101,8 @@ type Selector[File comparable] struct {
 	// relayDelay is the total delay of all relays. delayedRelay added to it last.
 	relayDelay   time.Duration
 	delayedRelay int
+	// onceUnreachable lets each operator explain the delay of other relays only once.
+	onceUnreachable machine.OperatorSet
 }
 
 // New returns a selector that has no downloads.
@@ -131,9 +133,11 @@ func (s *Selector[File]) Advance(now time.Duration, timing Timing, unreachable m
 	if lateRelay != 0 {
 		s.relayDelay, s.delayedRelay = s.relayDelay+now-s.now, lateRelay
 	}
-	if unreachable.Contains(s.delayedRelay) { // The cause is known, and the ring closes around it.
+	// A lost operator stalls every relay after it. The cause is then known, and the ring closes around it.
+	if unreachable.Contains(s.delayedRelay) || unreachable&^s.onceUnreachable != 0 && s.relayDelay < wrongContentDelay {
 		s.relayDelay, s.delayedRelay = 0, 0
 	}
+	s.onceUnreachable |= unreachable
 	s.now, s.timing, s.unreachable = now, timing, unreachable
 }
 
