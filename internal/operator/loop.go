@@ -217,7 +217,7 @@ func (n *node) startJob(job machine.Job) {
 		n.admission.Start(job)
 	case intake.BuildInputSet, intake.SubtractInputSet:
 		n.inputSets.Start(job)
-	case cascade.PrepareShare, cascade.CreateShare, cascade.CreateCheckShare:
+	case cascade.PrepareShare, cascade.EncryptShare, cascade.CreateShare, cascade.CreateCheckShare:
 		if !n.shareKey.isDestroyed.Load() {
 			n.mixer.Start(job.(cascade.Job))
 		}

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"slices"
 
+	"petrel.example/petrel/internal/crypto/decrypt"
 	"petrel.example/petrel/internal/machine"
 	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/protocol"
@@ -31,12 +32,13 @@ type sliceRun struct {
 	// isTakenOver is set once this operator no longer relies on the combiner.
 	isTakenOver bool
 	combination
+	shareForms
 }
 
 func newDecryption(shared *components, c *chain) *decryption {
 	d := &decryption{components: shared, chain: c}
 	for _, s := range c.slices {
-		d.slices = append(d.slices, &sliceRun{slice: s})
+		d.slices = append(d.slices, &sliceRun{slice: s, shareForms: shareForms{keys: map[int]decrypt.TransferKey{}}})
 	}
 	return d
 }
@@ -50,13 +52,13 @@ func (d *decryption) planBeforeGate() {
 			d.downloads.requestFromProducer(s.getFile(PlaintextFile, s.getCombiner()))
 			continue
 		}
-		if d.selectSharers(s) != 0 {
+		if d.updateShareForms(s); d.selectSharers(s) != 0 {
 			d.planCombination(s, s.getFile(PlaintextFile, d.env.Self))
 			continue
 		}
 		for _, operator := range d.chain.order {
-			if d.defaultSharers.listSharers(d.chain.order, s.index).Contains(operator) {
-				d.downloads.requestFromProducer(s.getFile(ShareFile, operator))
+			if d.isDefaultSharer(s, operator) {
+				d.requestShare(s, operator)
 			}
 		}
 	}
@@ -113,7 +115,7 @@ func (d *decryption) newTranscript(decrypted []roundrecord.DecryptedSlice, outpu
 // planSlice returns the most promising plaintext file of s, and the shares of its
 // check row once it has passed the check.
 func (d *decryption) planSlice(s *sliceRun) (File, []roundrecord.CheckShare) {
-	d.planRequestedShare(s)
+	d.planRequestedShare(s, d.planOwnKey(s))
 	for _, share := range s.invalidCheckShares {
 		d.work.planEvidence(s.getFile(ShareFile, 0), share.Operator, func() roundrecord.Evidence {
 			return roundrecord.NewBadCheckShareEvidence(d.chain.listStages(), share)

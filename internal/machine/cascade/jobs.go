@@ -3,6 +3,7 @@ package cascade
 import (
 	"time"
 
+	"petrel.example/petrel/internal/crypto/decrypt"
 	"petrel.example/petrel/internal/machine/cascade/gate"
 	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/protocol"
@@ -27,13 +28,14 @@ type FileKind uint8
 
 // The kinds of files that operators exchange.
 const (
-	ListFile      FileKind = iota + 1 // Ten columns: L_k.
-	ColumnAFile                       // The first column of L_k, and so of its projection.
-	ColumnBFile                       // The second column of the projection of L_k.
-	ProofFile                         // A proof of shuffle.
-	ShareFile                         // A decryption share of one slice.
-	PlaintextFile                     // The plaintext points of one slice.
-	HintFile                          // The second column of the projection of L_0. It is optional and unsigned.
+	ListFile           FileKind = iota + 1 // Ten columns: L_k.
+	ColumnAFile                            // The first column of L_k, and so of its projection.
+	ColumnBFile                            // The second column of the projection of L_k.
+	ProofFile                              // A proof of shuffle.
+	ShareFile                              // A decryption share of one slice.
+	PlaintextFile                          // The plaintext points of one slice.
+	HintFile                               // The second column of the projection of L_0. It is optional and unsigned.
+	EncryptedShareFile                     // A ShareFile under a decrypt.TransferKey. It is unsigned.
 )
 
 // File names a file before its content is known, so that a request for it can be
@@ -117,6 +119,16 @@ type PrepareShare struct {
 	Slice roundrecord.Slice
 }
 
+// EncryptShare writes this operator's share of a slice of List, which is the output of Last,
+// under a fresh key. It needs no GatedList, because it returns the key as Done.LockedKey.
+type EncryptShare struct {
+	Task
+	Last   roundrecord.Stage
+	List   File
+	Slice  roundrecord.Slice
+	Output File
+}
+
 // GatedList is a list that has passed the gate, with the name of its file.
 type GatedList struct {
 	gate.List
@@ -142,6 +154,7 @@ type CombineSlice struct {
 	List   File
 	Slice  roundrecord.Slice
 	Shares []File
+	Keys   map[int]decrypt.TransferKey // By operator, for each EncryptedShareFile in Shares.
 	Output File
 	// SkipsProofs leaves the shares' proofs unchecked. If the plaintexts then fail their
 	// check row, a CombineSlice without it names the author of the wrong share.
@@ -252,7 +265,8 @@ type Done struct {
 	DecodeTime time.Duration
 	// Input and Output, from Prove, are the hashes of the two projections.
 	Input, Output roundrecord.Projection
-	Verdict       gate.Verdict // From VerifyChain.
+	Verdict       gate.Verdict   // From VerifyChain.
+	LockedKey     gate.LockedKey // From EncryptShare.
 	CheckShare    []byte
 	OutputRoot    protocol.Hash
 }

@@ -124,6 +124,9 @@ func (r *round) planChain(c *chain) {
 	}
 	list, err := r.openGate(c)
 	if err != nil {
+		if c == r.attempt.getChain() && !r.isProving() {
+			run.decryption.planEncryptedShares()
+		}
 		run.decryption.planBeforeGate()
 	} else if output := run.decryption.plan(list, !r.hasOutput); output != nil {
 		r.hasOutput, r.outputRoot = true, output.OutputRoot

@@ -98,7 +98,7 @@ func (r *round) planRound() {
 
 // planTasks lists every job, download and wait that should be running now.
 func (r *round) planTasks() {
-	r.statuses.requests = nil
+	r.statuses.requests, r.statuses.shareKeys = nil, nil
 	r.updateAttempt()
 	r.accuseFailedOperators()
 	r.budgets.endWaits()

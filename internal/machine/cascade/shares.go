@@ -1,6 +1,7 @@
 package cascade
 
 import (
+	"maps"
 	"slices"
 
 	"petrel.example/petrel/internal/machine"
@@ -24,21 +25,21 @@ type combination struct {
 func (d *decryption) planRequestedShares(list GatedList) {
 	d.list = list
 	for _, s := range d.slices {
-		d.planRequestedShare(s)
+		d.planRequestedShare(s, d.findEncryption(s).isDone())
 	}
 }
 
-// planRequestedShare makes this operator's share of s if any operator needs it.
-func (d *decryption) planRequestedShare(s *sliceRun) {
+// planRequestedShare makes this operator's plain share of s if any operator needs it.
+func (d *decryption) planRequestedShare(s *sliceRun, hasEncryptedShare bool) {
 	file, recipients := s.getFile(ShareFile, d.env.Self), d.statuses.listRequesters(ShareRequest{d.chain.id, s.index})
-	if d.defaultSharers.listSharers(d.chain.order, s.index).Contains(d.env.Self) {
+	if d.isDefaultSharer(s, d.env.Self) && !hasEncryptedShare {
 		recipients = append(recipients, s.getCombiner())
 	}
 	for _, recipient := range recipients {
 		d.work.offerFile(file, UrgencyShare, recipient)
 	}
 	// A share that has been started is finished, so that requests cannot repeat the work.
-	if len(recipients) == 0 && !s.sharers.Contains(d.env.Self) && d.work.fileByKey[file] == nil {
+	if len(recipients) == 0 && !(s.sharers & s.plainSharers).Contains(d.env.Self) && d.work.fileByKey[file] == nil {
 		return
 	}
 	created := d.work.planTask(taskKey{kind: shareTask, file: file}, func(t *task) Job {
@@ -71,22 +72,25 @@ func (d *decryption) planCombination(s *sliceRun, output File) {
 		return
 	}
 	key := taskKey{kind: combineTask, file: output}
+	d.updateShareForms(s)
 	if d.reviewCombination(s, d.work.taskByKey[key]); s.sharers == 0 {
 		s.sharers = d.selectSharers(s)
 	}
 	var shares []File
 	defaultCount := 0
 	for operator := 1; operator <= d.env.OperatorCount(); operator++ {
-		file := s.getFile(ShareFile, operator)
-		isDefault := d.defaultSharers.listSharers(d.chain.order, s.index).Contains(operator) && !d.hasSharerFailed(s, operator)
+		isWithdrawn := s.plainSharers.Contains(operator) && !s.isShareAnnounced(operator)
+		isDefault := d.isDefaultSharer(s, operator) && !isWithdrawn && !d.hasSharerFailed(s, operator)
 		if isDefault {
 			defaultCount++
 		}
 		if s.sharers.Contains(operator) {
-			shares = append(shares, file)
+			if shares = append(shares, s.getShareFile(operator)); !s.hasKey(operator) {
+				s.usePlainShare(operator)
+			}
 		}
 		if s.sharers.Contains(operator) || s.sharers == 0 && (isDefault || s.isRacing) {
-			d.downloads.requestFromProducer(file)
+			d.requestShare(s, operator)
 		}
 	}
 	if s.isRacing || s.rejectedSharers != 0 || defaultCount < d.env.Quorum() {
@@ -100,7 +104,8 @@ func (d *decryption) planCombination(s *sliceRun, output File) {
 				d.work.offerFile(output, UrgencyPlaintext, listRosterRing(d.env, d.number)...)
 			}
 			s.hasSkippedProofs = s.getCombiner() == d.env.Self && !s.isInDoubt && s.sharers&d.invalidSharers == 0
-			return CombineSlice{Task: t.Task, Last: d.chain.Stage, List: list, Slice: s.Slice, Shares: shares, Output: output, SkipsProofs: s.hasSkippedProofs}
+			return CombineSlice{Task: t.Task, Last: d.chain.Stage, List: list, Slice: s.Slice, Shares: shares, Keys: maps.Clone(s.keys),
+				Output: output, SkipsProofs: s.hasSkippedProofs}
 		})
 	}
 }
@@ -109,11 +114,10 @@ func (d *decryption) planCombination(s *sliceRun, output File) {
 // It prefers the shares that are held, and then the default sharers.
 func (d *decryption) selectSharers(s *sliceRun) (sharers machine.OperatorSet) {
 	for preference := range 3 {
-		for _, share := range s.shares {
-			isHeld := d.work.isHeld(s.getFile(ShareFile, share.Operator))
-			isEligible := [...]bool{isHeld, d.defaultSharers.listSharers(d.chain.order, s.index).Contains(share.Operator), true}[preference]
-			if isEligible && !d.hasSharerFailed(s, share.Operator) {
-				if sharers.Add(share.Operator); sharers.Len() == d.env.Quorum() {
+		for operator := range selectOperators(d.env, s.isShareAnnounced).All() {
+			isEligible := [...]bool{d.work.isHeld(s.getShareFile(operator)), d.isDefaultSharer(s, operator), true}[preference]
+			if isEligible && !d.hasSharerFailed(s, operator) {
+				if sharers.Add(operator); sharers.Len() == d.env.Quorum() {
 					return sharers
 				}
 			}
@@ -122,10 +126,19 @@ func (d *decryption) selectSharers(s *sliceRun) (sharers machine.OperatorSet) {
 	return 0
 }
 
+func (d *decryption) isDefaultSharer(s *sliceRun, operator int) bool {
+	return d.defaultSharers.listSharers(d.chain.order, s.index).Contains(operator)
+}
+
+// isShareAnnounced reports whether operator has announced the key of an encrypted share, or a plain share.
+func (s *sliceRun) isShareAnnounced(operator int) bool {
+	return s.hasKey(operator) || slices.ContainsFunc(s.shares, func(share roundrecord.Share) bool { return share.Operator == operator })
+}
+
 // hasSharerFailed reports whether the share of operator is invalid, or is missing and not worth waiting for.
 func (d *decryption) hasSharerFailed(s *sliceRun, operator int) bool {
 	isSlow := s.isRacing || operator != d.env.Self && d.downloads.selector.GetFailedPeers().Contains(operator)
-	return s.rejectedSharers.Contains(operator) || isSlow && !d.work.isHeld(s.getFile(ShareFile, operator))
+	return s.rejectedSharers.Contains(operator) || isSlow && !d.work.isHeld(s.getShareFile(operator))
 }
 
 // reviewCombination ends a combination with a lost, late or invalid share.
@@ -142,9 +155,11 @@ func (d *decryption) reviewCombination(s *sliceRun, combining *task) {
 	if combining.isRejected() {
 		s.rejectedSharers.Add(combining.rejectedOperator)
 		d.invalidSharers.Add(combining.rejectedOperator)
+		s.usePlainShare(combining.rejectedOperator)
 	}
 	for operator := range s.sharers.All() {
-		if d.hasSharerFailed(s, operator) {
+		hasChangedForm := combining != nil && !slices.Contains(combining.inputs, s.getShareFile(operator))
+		if hasChangedForm || d.hasSharerFailed(s, operator) {
 			s.sharers = 0
 			d.work.removeTask(combining)
 		}

@@ -22,6 +22,9 @@ type Status struct {
 	Requests  []ShareRequest
 	// FailedSources are the peers from which the sender cannot download.
 	FailedSources machine.OperatorSet `cbor:",omitempty"`
+	// ReadsEncryptedShares is false in release 0.2.0.
+	ReadsEncryptedShares bool       `cbor:",omitempty"`
+	ShareKeys            []ShareKey `cbor:",omitempty"` // They have passed the sender's gate.
 	// Speed is all that a Status for round 0 carries.
 	Speed Speed
 }
@@ -30,7 +33,8 @@ type Status struct {
 func (Status) MessageKind() string { return "cascade/status" }
 
 func (s Status) hasSameNeeds(other Status) bool {
-	return s.Complaint == other.Complaint && s.FailedSources == other.FailedSources && slices.Equal(s.Requests, other.Requests)
+	return s.Complaint == other.Complaint && s.FailedSources == other.FailedSources && slices.Equal(s.Requests, other.Requests) &&
+		slices.Equal(s.ShareKeys, other.ShareKeys)
 }
 
 // ShareRequest asks all peers for their shares of a slice. It opens no gate.
@@ -48,6 +52,7 @@ type statusExchange struct {
 
 	complaint protocol.Hash
 	requests  []ShareRequest // Rebuilt by each pass.
+	shareKeys []ShareKey     // Rebuilt by each pass.
 }
 
 func newStatusExchange(env *machine.Env) *statusExchange {
@@ -59,6 +64,7 @@ func newStatusExchange(env *machine.Env) *statusExchange {
 func (r *round) sendStatus() {
 	e, shufflers := r.statuses, newOperatorSet(r.attempt.order...)
 	status := Status{Round: r.number, RecordIDs: slices.Clip(r.log.recordIDs), Files: r.work.listHashes(), Complaint: e.complaint, Requests: e.requests,
+		ReadsEncryptedShares: true, ShareKeys: e.shareKeys,
 		FailedSources: r.downloads.selector.GetFailedPeers() &^ newOperatorSet(r.env.Self), Speed: r.stragglers.speeds[r.env.Self]}
 	sent, interval := e.byPeer[r.env.Self], statusInterval
 	if len(status.Files) > len(sent.Files) && slices.ContainsFunc(r.attempt.order, func(peer int) bool { return e.byPeer[peer].FailedSources&shufflers != 0 }) {
@@ -72,7 +78,7 @@ func (r *round) sendStatus() {
 
 // handleStatus answers a Status from log, and reports whether the sender's needs have changed.
 func (e *statusExchange) handleStatus(sender int, status Status, log *recordLog) bool {
-	if max(len(status.Files), len(status.Requests)) > log.getRecordLimit()*e.env.OperatorCount() {
+	if max(len(status.Files), len(status.Requests), len(status.ShareKeys)) > log.getRecordLimit()*e.env.OperatorCount() {
 		return false
 	}
 	if missing := log.listMissingRecords(status.RecordIDs); len(missing) > 0 && e.replies.AllowReply(sender, e.env.Uptime, statusInterval) {

@@ -53,6 +53,8 @@ var fileKinds = map[cascade.FileKind]struct {
 	cascade.ProofFile:     {"proof", shuffle.GetProofSize, 0, true},
 	cascade.ShareFile:     {"share", decrypt.GetShareSize, 0, false},
 	cascade.PlaintextFile: {"plaintexts", getColumnsSize(elgamal.KeyCount), 0, true},
+
+	cascade.EncryptedShareFile: {"encrypted-share", decrypt.GetShareSize, 0, false},
 }
 
 // GetFileName returns the name of a file of round in every operator's store.

@@ -85,7 +85,7 @@ func (r *round) completeReserve(ctx context.Context, rowCount int) {
 // isKeptInMemory reports whether a file stays off the disk. No such file enters a transcript.
 func (m *Mixer) isKeptInMemory(file cascade.File) bool {
 	isInputList := file.Kind == cascade.ListFile && file.Operator == 0
-	return (isInputList || file.Kind == cascade.HintFile || file.Kind == cascade.ShareFile) && m.hasFullCache(file.RowCount)
+	return (isInputList || file.Kind == cascade.HintFile || file.Kind == cascade.ShareFile || file.Kind == cascade.EncryptedShareFile) && m.hasFullCache(file.RowCount)
 }
 
 // preloadFile reports no decoding error: the job that uses the file finds it again, and names its author.

@@ -127,6 +127,8 @@ func (m *Mixer) Start(job cascade.Job) {
 		startTask(m, job, (*round).checkFiles)
 	case cascade.PrepareShare:
 		startTask(m, job, (*round).prepareShare)
+	case cascade.EncryptShare:
+		startTask(m, job, (*round).encryptShare)
 	case cascade.CreateShare:
 		startTask(m, job, (*round).createShare)
 	case cascade.CombineSlice:

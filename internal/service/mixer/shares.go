@@ -8,14 +8,16 @@ import (
 	"petrel.example/petrel/internal/crypto/decrypt"
 	"petrel.example/petrel/internal/crypto/elgamal"
 	"petrel.example/petrel/internal/machine/cascade"
+	"petrel.example/petrel/internal/machine/cascade/gate"
 	"petrel.example/petrel/internal/roundrecord"
 )
 
 // This file has all the code in an operator that applies the key share. Whatever
-// can leave the process is computed only for a cascade.GatedList.
+// can leave the process is computed only for a cascade.GatedList, or is encrypted
+// under a key that only such a list unlocks.
 
 // preparedShare is the arithmetic of one slice's share, done before the gate opens.
-// It stays in memory, and only createShare reads it.
+// It stays in memory, and only createShare or encryptShare reads it.
 type preparedShare struct {
 	mutex   sync.Mutex
 	share   *decrypt.PreparedShare
@@ -49,6 +51,26 @@ func (r *round) prepareShare(job cascade.PrepareShare) work {
 				prepared.share, _ = r.KeyShare.PrepareShare(ctx, list.columns, job.Slice.Start, job.Slice.End)
 			}
 		})
+	}
+}
+
+func (r *round) encryptShare(job cascade.EncryptShare) work {
+	list, output := r.openFile(job.List), r.openFile(job.Output)
+	prepared := list.openPreparedShare(job.Slice)
+	return func(ctx context.Context) (cascade.Done, error) {
+		listHash, err := list.getHash(ctx)
+		if err != nil {
+			return cascade.Done{}, err
+		}
+		share := prepared.take()
+		defer r.workers.Go(share.Discard)
+		key, err := r.KeyShare.WriteEncryptedShare(ctx, job.Last.GetSlice(r.NetworkID, job.Slice), list.columns, share, output.writer)
+		if err != nil {
+			return cascade.Done{}, err
+		}
+		done, err := r.finishFiles(ctx, output)
+		done.LockedKey = gate.LockKey(key, job.Last, listHash)
+		return done, err
 	}
 }
 

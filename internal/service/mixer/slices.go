@@ -16,6 +16,9 @@ func (r *round) combineSlice(job cascade.CombineSlice) work {
 		shares := make([]decrypt.Share, len(files))
 		for i, name := range job.Shares {
 			shares[i] = decrypt.Share{Operator: name.Operator, Data: files[i].NewReader(ctx), SkipsProofs: job.SkipsProofs || name.Operator == job.Output.Operator}
+			if name.Kind == cascade.EncryptedShareFile {
+				shares[i].Data = job.Keys[name.Operator].NewReader(shares[i].Data)
+			}
 		}
 		if err := r.Committee.CombineSlice(ctx, job.Last.GetSlice(r.NetworkID, job.Slice), list.columns, shares, output.writer); err != nil {
 			return cascade.Done{}, rejectInvalidShare(err)

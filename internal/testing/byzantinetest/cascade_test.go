@@ -53,6 +53,8 @@ func (c *cluster) alterFiles(kind cascade.FileKind, alter func(offset int, data 
 		cheater := behaviour{alterFile: func(fileKind cascade.FileKind, offset int, data []byte) {
 			if fileKind == kind {
 				alter(offset, data)
+			} else if kind == cascade.ShareFile && fileKind == cascade.EncryptedShareFile {
+				data[0] ^= 1 // No point has an odd encoding, so the combiner asks for the plain share.
 			}
 		}}
 		if kind != cascade.ShareFile {

@@ -41,12 +41,16 @@ func (c *cluster) closeRoundUntilEvidence(delayRound func(machine.Message) machi
 
 func TestBadSharesAreReplaced(t *testing.T) {
 	t.Parallel()
-	for name, alter := range map[string]func([]byte){"altered point": tagPoint, "non-canonical point": cryptotest.SetHighBit} {
+	for name, alter := range map[string]func([]byte){"altered point": tagPoint, "non-canonical point": cryptotest.SetHighBit, "encrypted share": tagPoint} {
 		t.Run(name, func(t *testing.T) {
 			c := startAlternatingCluster(t)
 			c.alterFiles(cascade.ShareFile, alterAt(0, alter))
+			selectForm := newRewriter(func(status cascade.Status) machine.Message {
+				status.ReadsEncryptedShares = name == "encrypted share"
+				return status
+			})
 			// A combiner finds a bad share once its own plaintexts have failed their check row.
-			c.closeRoundUntilEvidence(dropPublicationMessages)
+			c.closeRoundUntilEvidence(func(message machine.Message) machine.Message { return dropPublicationMessages(selectForm(message)) })
 			c.expectShufflers(testnet.ListOperators(operatorCount))
 			c.verifyEvidence(protocol.EvidenceBadSliceShare)
 		})

@@ -203,6 +203,7 @@ func TestUndecidedSetGetsNoShare(t *testing.T) {
 	if count := byteCount.Load(); count > 0 {
 		t.Errorf("%d bytes of shares were fetched before the decision", count)
 	}
+	c.expectUnreadableShares(chain)
 	c.setRewriter(all, nil)
 	c.expectOutputs(1, c.payloads) // It fails for a share that precedes the decision.
 	c.waitUntil("the bytes of a share", func() bool { return byteCount.Load() > 0 })

@@ -15,10 +15,14 @@ import (
 )
 
 // listSharedChains returns the ID of each chain for which message releases a share by
-// operator: of a slice, as bytes or as a record, or of a check row.
+// operator: of a slice, as bytes, a key or a record, or of a check row.
 func listSharedChains(message machine.Message, operator int) (chains []protocol.Hash) {
 	if write, ok := message.(shareWrite); ok {
 		return []protocol.Hash{write.chain}
+	}
+	status, _ := message.(cascade.Status)
+	for _, key := range status.ShareKeys {
+		chains = append(chains, key.Chain)
 	}
 	records, _ := message.(cascade.Records)
 	for _, record := range records.Records {

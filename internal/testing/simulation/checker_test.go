@@ -5,6 +5,7 @@ import (
 
 	"petrel.example/petrel/internal/machine"
 	"petrel.example/petrel/internal/machine/agreement"
+	"petrel.example/petrel/internal/machine/cascade"
 	"petrel.example/petrel/internal/machine/intake"
 	"petrel.example/petrel/internal/machine/machinetest"
 	"petrel.example/petrel/internal/machine/publish"
@@ -117,6 +118,13 @@ func (c *checker) observeMessage(sender *node, message machine.Message) {
 	case release.Confirmations:
 		for _, signature := range message.Signatures {
 			c.observeSignature(signature.Operator, message.Statement())
+		}
+	case cascade.Status:
+		for _, key := range message.ShareKeys {
+			if share := c.contents[protocol.Hash(key.Key)]; share.sharedStage != nil {
+				c.observeShare(sender, *share.sharedStage)
+				c.contents[protocol.Hash(key.Key)] = content{isInvalid: share.isInvalid}
+			}
 		}
 	case publish.Endorsement:
 		c.observeEndorsement(sender.index, message.Header.Statement())

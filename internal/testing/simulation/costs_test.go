@@ -133,8 +133,9 @@ func (p *process) planComputation(job taskJob) (c computation) {
 		c.cost, c.preparation = getSliceCost(prepareShareCost, job.Slice), preparationKey{job.List, job.Slice}
 		c.inputs = []streamedFile{{p.openFile(job.List), firstColumn}}
 	case cascade.CreateShare:
-		c.cost = getSliceCost(finishShareCost, job.Slice) +
-			p.takePreparation(preparationKey{job.List.GetFile(), job.Slice}, getSliceCost(prepareShareCost, job.Slice))
+		c.cost = p.takeShareCost(job.List.GetFile(), job.Slice)
+	case cascade.EncryptShare:
+		c.cost = p.takeShareCost(job.List, job.Slice)
 	case cascade.CombineSlice:
 		c.cost = getSliceCost(combineCost, job.Slice)
 	case cascade.CreateCheckShare:
@@ -160,6 +161,10 @@ func (p *process) takePreparation(key preparationKey, cost time.Duration) time.D
 	}
 	prepared.size = 0
 	return scaleCost(cost, 1-prepared.fraction)
+}
+
+func (p *process) takeShareCost(list cascade.File, slice roundrecord.Slice) time.Duration {
+	return getSliceCost(finishShareCost, slice) + p.takePreparation(preparationKey{list, slice}, getSliceCost(prepareShareCost, slice))
 }
 
 func (p *process) takeDecoding(file cascade.File) time.Duration {

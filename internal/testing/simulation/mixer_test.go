@@ -21,12 +21,13 @@ const downloadRetryInterval = 100 * time.Millisecond
 // content describes a file or a check share. An input list has the hash of its input
 // root, and so has a correct output.
 type content struct {
-	prover     *process      // Of a proof.
-	isInvalid  bool          // A list does not decode, or a proof does not hold.
-	plaintexts protocol.Hash // Of a list or a slice: the input root, unless rows were altered.
-	shufflers  machine.OperatorSet
-	verifiers  machine.OperatorSet // The operators that have verified a chain to this list.
-	parent     protocol.Hash       // The list that was really shuffled.
+	prover      *process           // Of a proof.
+	sharedStage *roundrecord.Stage // Of an encrypted share whose key has not been sent.
+	isInvalid   bool               // A list does not decode, or a proof does not hold.
+	plaintexts  protocol.Hash      // Of a list or a slice: the input root, unless rows were altered.
+	shufflers   machine.OperatorSet
+	verifiers   machine.OperatorSet // The operators that have verified a chain to this list.
+	parent      protocol.Hash       // The list that was really shuffled.
 }
 
 // mixerState is the part of a process that runs cascade jobs.
@@ -272,6 +273,8 @@ func (p *process) runCascadeJob(job machine.Job) {
 		p.runTask(job, func() machine.Result {
 			return newDone(job.Task, p.writeFile(job.Output, p.createContent(content{isInvalid: p.drawCheat(sendInvalidShare)})))
 		})
+	case cascade.EncryptShare:
+		p.runTask(job, func() machine.Result { return p.encryptShare(job) })
 	case cascade.CombineSlice:
 		p.runTask(job, func() machine.Result { return p.combineSlice(job) }, job.Shares...)
 	case cascade.CreateCheckShare:
@@ -401,10 +404,20 @@ func (p *process) checkEvidence(job cascade.CheckEvidence) machine.Result {
 	return cascade.Rejected{Task: job.Task, Operator: e.Operator}
 }
 
+// encryptShare takes the file's hash as its key.
+func (p *process) encryptShare(job cascade.EncryptShare) machine.Result {
+	hash := p.createContent(content{isInvalid: p.drawCheat(sendInvalidShare), sharedStage: &job.Last})
+	done := newDone(job.Task, p.writeFile(job.Output, hash))
+	done.LockedKey = gate.LockKey(decrypt.TransferKey(hash), job.Last, p.openFile(job.List).hash)
+	return done
+}
+
 func (p *process) combineSlice(job cascade.CombineSlice) machine.Result {
 	hash := p.decryptSlice(job.Last.OutputList, job.Slice)
 	for _, share := range job.Shares {
-		if !p.contents[p.files[share].hash].isInvalid || share.Operator == p.index {
+		if share.Kind == cascade.EncryptedShareFile && protocol.Hash(job.Keys[share.Operator]) != p.files[share].hash {
+			return cascade.Rejected{Task: job.Task, Operator: share.Operator} // It does not decode.
+		} else if !p.contents[p.files[share].hash].isInvalid || share.Operator == p.index {
 			continue
 		} else if !job.SkipsProofs {
 			return cascade.Rejected{Task: job.Task, Operator: share.Operator}

@@ -159,6 +159,15 @@ func (l *liarTactics) falsifyStatus(sender int, status cascade.Status, claims fu
 	if claims("noRecords") {
 		status.RecordIDs = nil
 	}
+	status.ReadsEncryptedShares = !claims("plainShares")
+	if claims("noKeys") {
+		status.ShareKeys = nil
+	} else if claims("wrongKeys") {
+		status.ShareKeys = slices.Clone(status.ShareKeys)
+		for i := range status.ShareKeys {
+			status.ShareKeys[i].Key = [32]byte(l.newHash())
+		}
+	}
 	if claims("allShares") {
 		status.Requests = nil
 		for index := range latest.Position {

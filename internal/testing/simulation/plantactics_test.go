@@ -109,7 +109,7 @@ var mixingTactics = map[string]faultKind{
 	// Peers get another record than the rest.
 	"equivocate": {subjects: []string{"stage", "proof", "share", "checkShare"}, inject: activateTactic},
 	"falsifyStatus": {subjects: []string{"complaint", "allFiles", "noFiles", "noRecords", "allShares", "hearsNobody", "notHeard", "nearby",
-		"failedSources", "slowProcessor", "fastProcessor"},
+		"failedSources", "slowProcessor", "fastProcessor", "plainShares", "noKeys", "wrongKeys"},
 		inject: activateTactic},
 	"cheat": {subjects: slices.Sorted(maps.Keys(cheatSubjects)), inject: func(_ *planRun, f fault, actor *node) func() {
 		return injectForSubjects(f, func(subject string) func() {
@@ -184,10 +184,16 @@ func (l *liarTactics) findJobDelay(n *node, job machine.Job) time.Duration {
 	if _, isTask := job.(taskJob); !isTask || len(l.active[n.index]) == 0 {
 		return 0
 	}
+	if _, isShare := job.(cascade.EncryptShare); isShare {
+		job = cascade.CreateShare{}
+	}
 	return l.findDelay("delayJobs", n.index, n.index, strings.TrimPrefix(fmt.Sprintf("%T", job), "cascade."))
 }
 
 func getUploadSubject(kind cascade.FileKind) string {
+	if kind == cascade.EncryptedShareFile {
+		kind = cascade.ShareFile
+	}
 	return uploadSubjects[min(int(kind), len(uploadSubjects)-1)]
 }
 

@@ -81,7 +81,7 @@ func getFileSize(file cascade.File) int64 {
 		return elgamal.ColumnCount * columnSize
 	case cascade.ProofFile:
 		return shuffle.GetProofSize(file.RowCount)
-	case cascade.ShareFile:
+	case cascade.ShareFile, cascade.EncryptedShareFile:
 		return decrypt.GetShareSize(file.RowCount)
 	case cascade.PlaintextFile:
 		return elgamal.KeyCount * columnSize

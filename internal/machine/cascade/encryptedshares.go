@@ -1,0 +1,114 @@
+package cascade
+
+import (
+	"slices"
+
+	"petrel.example/petrel/internal/crypto/decrypt"
+	"petrel.example/petrel/internal/machine"
+	"petrel.example/petrel/protocol"
+)
+
+// A default sharer sends its share encrypted while the chain is being verified, so that only the key
+// has to travel once the gate opens. Plain shares serve release 0.2.0, every ShareRequest, and evidence.
+
+// ShareKey decrypts the sender's EncryptedShareFile of a slice.
+type ShareKey struct {
+	Chain protocol.Hash
+	Slice int
+	Key   decrypt.TransferKey
+}
+
+// shareForms says which form of each operator's share of a slice this operator uses. The
+// change to the plain form is final, so that no Status can restart a combination repeatedly.
+type shareForms struct {
+	keys         map[int]decrypt.TransferKey // By operator, for the encrypted form.
+	plainSharers machine.OperatorSet
+}
+
+func (f *shareForms) usePlainShare(operator int) {
+	f.plainSharers.Add(operator)
+	delete(f.keys, operator)
+}
+
+func (f *shareForms) hasKey(operator int) bool {
+	_, hasKey := f.keys[operator]
+	return hasKey
+}
+
+// getShareFile returns the file from which a combination would now read the share of operator.
+func (s *sliceRun) getShareFile(operator int) File {
+	if s.hasKey(operator) {
+		return s.getFile(EncryptedShareFile, operator)
+	}
+	return s.getFile(ShareFile, operator)
+}
+
+func (d *decryption) areSharesEncrypted() bool {
+	return !slices.ContainsFunc(d.chain.order, func(operator int) bool { return !d.statuses.byPeer[operator].ReadsEncryptedShares })
+}
+
+// requestShare downloads the share of operator, in the form that it has announced or is expected to announce.
+func (d *decryption) requestShare(s *sliceRun, operator int) {
+	file := s.getShareFile(operator)
+	if !s.isShareAnnounced(operator) && !s.plainSharers.Contains(operator) && d.isDefaultSharer(s, operator) && d.areSharesEncrypted() {
+		file.Kind = EncryptedShareFile
+	}
+	d.downloads.requestFromProducer(file)
+}
+
+// planEncryptedShares requires that the chain's last list is held.
+func (d *decryption) planEncryptedShares() {
+	for _, s := range d.slices {
+		if d.findEncryption(s) != nil || d.isDefaultSharer(s, d.env.Self) && d.areSharesEncrypted() {
+			d.planEncryption(s)
+		}
+	}
+}
+
+func (d *decryption) findEncryption(s *sliceRun) *task {
+	return d.work.taskByKey[taskKey{kind: shareTask, file: s.getFile(EncryptedShareFile, d.env.Self)}]
+}
+
+func (d *decryption) planEncryption(s *sliceRun) {
+	list, file := d.chain.getFile(ListFile), s.getFile(EncryptedShareFile, d.env.Self)
+	d.work.planTask(taskKey{kind: shareTask, file: file}, func(t *task) Job {
+		t.inputs, t.outputs = []File{list}, []File{file}
+		d.work.offerFile(file, UrgencyShare, s.getCombiner())
+		return EncryptShare{Task: t.Task, Last: d.chain.Stage, List: list, Slice: s.Slice, Output: file}
+	})
+}
+
+// planOwnKey finishes an encrypted share of s that has been started, and announces its key.
+// It reports whether that spares the combiner's plain share.
+func (d *decryption) planOwnKey(s *sliceRun) bool {
+	encryption := d.findEncryption(s)
+	if encryption == nil {
+		return false
+	}
+	if d.planEncryption(s); !encryption.isDone() {
+		return true
+	}
+	key, isUnlocked := d.list.UnlockKey(encryption.LockedKey)
+	if isUnlocked {
+		d.statuses.shareKeys = append(d.statuses.shareKeys, ShareKey{d.chain.id, s.index, key})
+		d.timeline.record(EventShared, d.env.Self, d.chain.id)
+	}
+	return isUnlocked
+}
+
+// updateShareForms follows the keys that the operators announce for s.
+func (d *decryption) updateShareForms(s *sliceRun) {
+	for operator := 1; operator <= d.env.OperatorCount(); operator++ {
+		announced := d.statuses.byPeer[operator].ShareKeys
+		if operator == d.env.Self {
+			announced = d.statuses.shareKeys
+		}
+		index := slices.IndexFunc(announced, func(key ShareKey) bool { return key.Slice == s.index && key.Chain == d.chain.id })
+		switch key, hasKey := s.keys[operator]; {
+		case !hasKey && index >= 0 && !s.plainSharers.Contains(operator):
+			s.keys[operator] = announced[index].Key
+		case hasKey && (index < 0 || announced[index].Key != key) && !d.work.isHeld(s.getShareFile(operator)):
+			s.usePlainShare(operator) // The operator has lost the file, as in a restart.
+		}
+	}
+}

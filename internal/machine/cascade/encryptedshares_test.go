@@ -1,0 +1,69 @@
+package cascade
+
+import (
+	"testing"
+
+	"petrel.example/petrel/internal/crypto/decrypt"
+	"petrel.example/petrel/internal/machine/cascade/gate"
+	"petrel.example/petrel/protocol"
+)
+
+// newEncryptingRound returns an unreleased round whose own chain is verified, and whose encrypted shares are written.
+func newEncryptingRound(upgradedPeers ...int) *testRun {
+	r := newOpenedRound(1)
+	for _, peer := range upgradedPeers {
+		r.fixture.HandleMessage(peer, Status{Round: testRound, ReadsEncryptedShares: true})
+	}
+	records := newChainRecords(decidedInput, rosterOrder...).Records
+	r.receiveRecords(records[:8]...)
+	r.finishShuffle()
+	proving := r.work.taskByKey[taskKey{kind: proveTask, file: r.attempt.getChain().getChainFile(ProofFile, 1)}]
+	r.fixture.HandleResult(Done{Task: proving.Task, Hashes: []protocol.Hash{records[17].Proof.Proof}, Input: records[17].Proof.Input})
+	r.receiveRecords(records[9:17]...)
+	r.fixture.runJobs()
+	for _, job := range r.fixture.jobs {
+		if job, ok := job.(EncryptShare); ok {
+			r.fixture.HandleResult(Done{Task: job.Task, Hashes: []protocol.Hash{{9}}, LockedKey: gate.LockKey(decrypt.TransferKey{7}, job.Last, job.Last.OutputList)})
+		}
+	}
+	return r
+}
+
+func TestKeysLeaveOnlyThroughTheGate(t *testing.T) {
+	release := func(r *testRun) { r.fixture.Release(testRound) }
+	for name, test := range map[string]struct {
+		upgradedPeers []int
+		proceed       func(*testRun)
+		expected      [3]int // Encrypted shares, keys and plain shares.
+	}{
+		"released":      {rosterOrder[:8], release, [3]int{6, 6, 0}},
+		"unreleased":    {rosterOrder[:8], func(r *testRun) { r.runFor(statusInterval) }, [3]int{6, 0, 0}},
+		"after a fork":  {rosterOrder[:8], func(r *testRun) { r.fixture.Halt(); release(r) }, [3]int{6, 0, 0}},
+		"replaced list": {rosterOrder[:8], func(r *testRun) { r.work.openFile(r.attempt.lists[9]).hash[0]++; release(r) }, [3]int{6, 0, 0}},
+		"release 0.2.0": {rosterOrder[:7], release, [3]int{0, 0, 6}},
+	} {
+		r := newEncryptingRound(test.upgradedPeers...)
+		test.proceed(r)
+		r.fixture.jobs = append(r.fixture.jobs, r.env.TakeEffects().Jobs...)
+		if actual := [3]int{countJobs[EncryptShare](r.fixture), len(r.statuses.byPeer[1].ShareKeys), countJobs[CreateShare](r.fixture)}; actual != test.expected {
+			t.Errorf("%s: %v encrypted shares, keys and plain shares, expected %v", name, actual, test.expected)
+		}
+	}
+}
+
+func TestChangingKeyRestartsACombinationAtMostOnce(t *testing.T) {
+	r, own := newCombinerRound()
+	announceKey := func(sharer int, key byte) {
+		r.fixture.HandleMessage(sharer, Status{Round: testRound, ShareKeys: []ShareKey{{own.chain.id, own.index, decrypt.TransferKey{key}}}})
+	}
+	r.receiveShares(own, 2, 3, 4, 5)
+	announceKey(2, 1)
+	announceKey(6, 1)
+	for key := range byte(10) {
+		announceKey(2, key%2)
+		r.fixture.runJobs()
+	}
+	if count := countJobs[CombineSlice](r.fixture); count != 2 || r.runs[own.chain].decryption.slices[own.index].sharers.Len() != r.env.Quorum() {
+		t.Errorf("%d combinations, expected one with the encrypted share of operator 2, and a running one with its plain share", count)
+	}
+}
