@@ -176,14 +176,16 @@ func TestNonCanonicalEncodingsAreRejected(t *testing.T) {
 }
 
 func TestVerdictsAcrossBlocks(t *testing.T) {
-	encryptions := encryptRandomPayloads(600)
+	encryptions := encryptRandomPayloads(2100)
 	expected := make([]error, len(encryptions))
-	for _, index := range []int{0, 63, 64, 511, 512, 599} {
+	for _, index := range []int{0, 63, 64, 511, 512, 599, 2047, 2048, 2099} {
 		encryptions[index].Label++
 		expected[index] = elgamal.ErrInvalidProof
 	}
-	cryptotest.SetHighBit(encryptions[65].Ciphertext[:])
-	expected[65] = elgamal.ErrInvalidEncoding
+	for _, index := range []int{65, 127, 128, 1100} {
+		cryptotest.SetHighBit(encryptions[index].Ciphertext[:])
+		expected[index] = elgamal.ErrInvalidEncoding
+	}
 	if verdicts := elgamal.VerifyBatch(networkID, encryptions); !slices.Equal(verdicts, expected) {
 		t.Fatalf("got %v, expected %v", verdicts, expected)
 	}

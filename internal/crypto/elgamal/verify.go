@@ -23,17 +23,22 @@ const (
 	// minBatchSize is the number of proofs from which one weighted sum is faster
 	// than checking each.
 	minBatchSize = 4
-	// retryBatchSize is the size of the parts into which a failing batch is
-	// divided. The proofs of a failing part are checked one by one.
-	retryBatchSize = 32
+	// maxBatchSize is the number of proofs in one weighted sum.
+	maxBatchSize = 2048
+	// decodingBlockSize is the number of encryptions that are decoded together, in 266 kB.
+	decodingBlockSize = 128
 )
+
+// retryBatchSizes are the sizes of the parts into which a failing batch is divided, in turn.
+// The proofs of a failing part of the last size are checked one by one.
+var retryBatchSizes = [...]int{512, 32}
 
 // VerifyBatch checks all encodings and proofs, and returns one verdict for each
 // encryption: nil, ErrInvalidEncoding or ErrInvalidProof.
 func VerifyBatch(networkID [32]byte, encryptions []Encryption) []error {
 	verdicts := make([]error, len(encryptions))
 	// The callback returns no error.
-	_ = parallel.ForBlocks(context.Background(), len(encryptions), blockSize, func(_, start, end int) error {
+	_ = parallel.ForBlocks(context.Background(), len(encryptions), maxBatchSize, func(_, start, end int) error {
 		decodeProofs(&networkID, encryptions[start:end], verdicts[start:end]).markInvalid(0, end-start)
 		return nil
 	})
@@ -60,20 +65,7 @@ type proofTerms struct {
 
 // decodeProofs also sets the verdict of each encryption with an invalid encoding.
 func decodeProofs(networkID *[32]byte, encryptions []Encryption, verdicts []error) *proofTerms {
-	const columnCount = ColumnCount + proofPointsSize/PointSize // A, A', W, W', B_1, ..., B_9.
 	count := len(encryptions)
-	space := workspaces.Get().(*workspace)
-	defer workspaces.Put(space)
-	data := space.buffer.Resize(count * columnCount * PointSize)[:0]
-	for i := range encryptions {
-		data = append(data, encryptions[i].Ciphertext[:PointSize]...)
-		data = append(data, encryptions[i].Proof[:proofPointsSize]...)
-		data = append(data, encryptions[i].Ciphertext[PointSize:]...)
-	}
-	points, pairs := &space.points, &space.pairs
-	isValid := make([]bool, count*columnCount)
-	points.DecodeEach(data, columnCount, isValid)
-
 	terms := &proofTerms{
 		statements:  make([]group.CompactPoint, 2*count),
 		commitments: make([]group.CompactPoint, 2*count),
@@ -84,15 +76,14 @@ func decodeProofs(networkID *[32]byte, encryptions []Encryption, verdicts []erro
 		encryptions: encryptions,
 		verdicts:    verdicts,
 	}
-	pairs.SetColumns(points, 0, 2)
-	pairs.Store(terms.statements)
-	pairs.SetColumns(points, 2, 4)
-	pairs.Store(terms.commitments)
+	for start := 0; start < count; start += decodingBlockSize {
+		terms.decodePoints(start, min(start+decodingBlockSize, count))
+	}
 	seed := fiatshamir.NewRandomSeed()
 	for i := range encryptions {
 		var response group.Scalar
 		_, err := response.SetCanonicalBytes(encryptions[i].Proof[proofPointsSize:])
-		if err != nil || slices.Contains(isValid[i*columnCount:][:columnCount], false) {
+		if err != nil || verdicts[i] != nil {
 			verdicts[i] = ErrInvalidEncoding
 			continue
 		}
@@ -103,16 +94,42 @@ func decodeProofs(networkID *[32]byte, encryptions []Encryption, verdicts []erro
 	return terms
 }
 
+// decodePoints sets the points of encryptions [start, end), and the verdict of each with an invalid point.
+func (t *proofTerms) decodePoints(start, end int) {
+	const columnCount = ColumnCount + proofPointsSize/PointSize // A, A', W, W', B_1, ..., B_9.
+	space := workspaces.Get().(*workspace)
+	defer workspaces.Put(space)
+	data := space.buffer.Resize((end - start) * columnCount * PointSize)[:0]
+	for i := start; i < end; i++ {
+		data = append(data, t.encryptions[i].Ciphertext[:PointSize]...)
+		data = append(data, t.encryptions[i].Proof[:proofPointsSize]...)
+		data = append(data, t.encryptions[i].Ciphertext[PointSize:]...)
+	}
+	isValid := make([]bool, (end-start)*columnCount)
+	space.points.DecodeEach(data, columnCount, isValid)
+	for i := range end - start {
+		if slices.Contains(isValid[i*columnCount:][:columnCount], false) {
+			t.verdicts[start+i] = ErrInvalidEncoding
+		}
+	}
+	space.pairs.SetColumns(&space.points, 0, 2)
+	space.pairs.Store(t.statements[2*start : 2*end])
+	space.pairs.SetColumns(&space.points, 2, 4)
+	space.pairs.Store(t.commitments[2*start : 2*end])
+}
+
 // markInvalid sets the verdict of each invalid proof in [start, end).
 func (t *proofTerms) markInvalid(start, end int) {
 	if end-start >= minBatchSize && t.checkSums(start, end) {
 		return
 	}
-	if end-start > retryBatchSize {
-		for ; start < end; start += retryBatchSize {
-			t.markInvalid(start, min(start+retryBatchSize, end))
+	for _, partSize := range retryBatchSizes {
+		if end-start > partSize {
+			for ; start < end; start += partSize {
+				t.markInvalid(start, min(start+partSize, end))
+			}
+			return
 		}
-		return
 	}
 	for i := start; i < end; i++ {
 		if t.verdicts[i] == nil {
