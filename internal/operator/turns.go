@@ -10,35 +10,26 @@ import (
 	"petrel.example/petrel/internal/machine/cascade"
 )
 
-// newTurnCounter returns the metric that names operators that are slow, but not slow enough to be skipped.
+// newTurnCounter returns the metric that names slow operators, whether or not they are skipped.
 func newTurnCounter(registry prometheus.Registerer) *prometheus.CounterVec {
 	return promauto.With(registry).NewCounterVec(prometheus.CounterOpts{
-		Name: "petrel_shuffle_turn_seconds_total", Help: "Time that rounds waited for the named operator to sign its stage and its proof.",
+		Name: "petrel_shuffle_turn_seconds_total", Help: "Time that rounds waited for the named operator to sign its stage and its proof, or to be skipped.",
 	}, []string{"peer"})
 }
 
-// measureTurns returns how long each shuffler took: from its predecessor's stage to
-// its own, and from the last stage to its proof.
+// measureTurns returns how long the round waited for each operator: from the latest
+// stage or exclusion until that operator's stage, its proof or its own exclusion.
 func measureTurns(round *wire.Round) map[int]time.Duration {
-	shuffledAt, provedAt := map[int]time.Time{}, map[int]time.Time{}
+	durations := map[int]time.Duration{}
+	var turnStart time.Time
 	for _, event := range round.Timeline {
-		switch event.Name {
-		case cascade.EventInputOpened, cascade.EventShuffled:
-			shuffledAt[event.Operator] = event.Time
-		case cascade.EventProved:
-			provedAt[event.Operator] = event.Time
+		endsTurn := event.Name == cascade.EventShuffled || event.Name == cascade.EventSkipped
+		if (endsTurn || event.Name == cascade.EventProved) && !turnStart.IsZero() && event.Time.After(turnStart) {
+			durations[event.Operator] += event.Time.Sub(turnStart)
 		}
-	}
-	durations, predecessor := map[int]time.Duration{}, 0
-	addWait := func(operator int, start, end time.Time) {
-		if !start.IsZero() && end.After(start) {
-			durations[operator] += end.Sub(start)
+		if endsTurn || event.Name == cascade.EventInputOpened {
+			turnStart = event.Time
 		}
-	}
-	for _, operator := range round.Shufflers {
-		addWait(operator, shuffledAt[predecessor], shuffledAt[operator])
-		addWait(operator, shuffledAt[round.Shufflers[len(round.Shufflers)-1]], provedAt[operator])
-		predecessor = operator
 	}
 	return durations
 }
