@@ -21,6 +21,8 @@ const (
 	minRateFraction = 2.0 / 3
 	defaultLinkRate = 128e6 / 8
 	maxLinkRate     = 1e9 / 8
+	// minProbeRate stops the shrinking, because a tiny probe cannot show that a link has recovered.
+	minProbeRate = defaultLinkRate / 2
 )
 
 // linkProbes measures the links before a round. All operators download padding from all
@@ -56,7 +58,7 @@ func (p *linkProbes) start(rowCount int, isConclusive bool) {
 	if isLarge && p.linkRate == 0 {
 		size = maxProbeSize // On cold connections, a smaller probe measures only the slow start.
 	} else if p.linkRate > 0 {
-		size = min(size, int64(p.linkRate*probeDuration.Seconds())/int64(p.env.OperatorCount()-1))
+		size = min(size, int64(max(p.linkRate, minProbeRate)*probeDuration.Seconds())/int64(p.env.OperatorCount()-1))
 	}
 	p.running = probeRun{startedAt: p.env.Uptime, size: size, previousLinkRate: p.linkRate,
 		measuresRate: isLarge, isConclusive: isLarge && isConclusive, batchSizes: map[int]int64{}, pending: selectPeers(p.env)}

@@ -129,3 +129,14 @@ func TestUnfinishedMeasurementIsReported(t *testing.T) {
 		t.Errorf("messages %+v, expected a Status with 10 µs a row", messages)
 	}
 }
+
+func TestLinkRateRecoversAtOnceAfterManyFailedProbes(t *testing.T) {
+	const failedRoundCount = 20
+	f := newFixture()
+	for round := range uint64(failedRoundCount) {
+		f.runProbes(round+1, time.Second, 2, 3, 4, 5, 6, 7, 8, 9)
+	}
+	if f.runProbes(failedRoundCount+1, 200*time.Millisecond); f.stragglers.probes.linkRate < maxLinkRate/maxLinkSlowdown {
+		t.Errorf("link rate %.0f, expected at least %.0f", f.stragglers.probes.linkRate, maxLinkRate/maxLinkSlowdown)
+	}
+}
