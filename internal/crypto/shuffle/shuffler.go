@@ -44,7 +44,8 @@ type Shuffler struct {
 	// These are column A of both lists. They are fixed once shuffledCount is 1.
 	inputA, outputA         *pointColumn
 	inputHashA, outputHashA [32]byte
-	// These return the memory for the encodings of one column of each list.
+	// These return the memory for the encodings of one column of each list. Between column A
+	// and the proof, the input buffer holds every second output column.
 	getInputBuffer, getColumnBuffer func() encodedColumn
 
 	proofMutex sync.Mutex // Held while proofState is in use.
@@ -104,7 +105,7 @@ func (s *Shuffler) Precompute(ctx context.Context) error {
 }
 
 // ShuffleColumn re-encrypts and permutes one column of input, on all cores and as
-// its points arrive. The result is valid until the next ShuffleColumn.
+// its points arrive. The result stays valid during the next ShuffleColumn, but no longer.
 //
 // It returns only whole columns, since the order in which rows become ready is the
 // permutation. It accepts each column once, since two outputs with the same pads
@@ -124,11 +125,19 @@ func (s *Shuffler) ShuffleColumn(ctx context.Context, column int, input *elgamal
 	if err != nil {
 		return nil, err
 	}
-	return s.getColumnBuffer(), nil
+	return s.getOutputBuffer(column), nil
+}
+
+// getOutputBuffer alternates between two buffers, so that a column can be stored while the next one is computed.
+func (s *Shuffler) getOutputBuffer(column int) encodedColumn {
+	if column%2 == 0 {
+		return s.getColumnBuffer()
+	}
+	return s.getInputBuffer()
 }
 
 // addPads replaces the pads of one column by their sums with the input, and writes
-// those to the column buffer in output order.
+// those to its output buffer in output order.
 func (s *Shuffler) addPads(ctx context.Context, column int, input *elgamal.Columns) error {
 	if count := int(s.shuffledCount.Load()); column != count || column == elgamal.ColumnCount {
 		return fmt.Errorf("%w: column is %d after %d columns", ErrColumnOrder, column, count)
@@ -136,7 +145,7 @@ func (s *Shuffler) addPads(ctx context.Context, column int, input *elgamal.Colum
 	if err := input.CheckShape(s.rowCount, elgamal.ColumnCount); err != nil {
 		return err
 	}
-	table, output := s.pool.key.GetBaseTable(s.rowCount), s.getColumnBuffer()
+	table, output := s.pool.key.GetBaseTable(s.rowCount), s.getOutputBuffer(column)
 	if column == 0 {
 		s.inputA, s.outputA = newPointColumn(s.rowCount), newPointColumn(s.rowCount)
 	}
@@ -202,7 +211,7 @@ func (s *Shuffler) Discard() {
 		s.pool.returnChunks(s.chunks)
 	}
 	if s.hasFailed.Load() {
-		clear(s.getColumnBuffer()) // A partial column shows where the first input rows went.
+		clear(s.getOutputBuffer(int(s.shuffledCount.Load()))) // A partial column shows where the first input rows went.
 		if s.shuffledCount.Load() == 0 {
 			s.outputA.Discard()
 		}

@@ -1,10 +1,13 @@
 package mixer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
+
+	"golang.org/x/sync/errgroup"
 
 	"petrel.example/petrel/internal/crypto/elgamal"
 	"petrel.example/petrel/internal/crypto/shuffle"
@@ -66,17 +69,21 @@ func (r *round) shuffleList(job cascade.Shuffle) work {
 // shuffleColumns writes each output column once it is complete. Any earlier, the
 // order of its bytes would show the permutation.
 func shuffleColumns(ctx context.Context, shuffler *shuffle.Shuffler, input *elgamal.Columns, output, columnA io.Writer) error {
+	var writes errgroup.Group
 	for index := range elgamal.ColumnCount {
 		column, err := shuffler.ShuffleColumn(ctx, index, input)
-		if err == nil {
-			_, err = output.Write(column)
-		}
-		if err == nil && index == 0 {
-			_, err = columnA.Write(column)
-		}
-		if err != nil {
+		// The next column reuses the buffer of the previous one.
+		if err := cmp.Or(writes.Wait(), err); err != nil {
 			return err
 		}
+		writer := output
+		if index == 0 {
+			writer = io.MultiWriter(output, columnA)
+		}
+		writes.Go(func() error {
+			_, err := writer.Write(column)
+			return err
+		})
 	}
-	return nil
+	return writes.Wait()
 }
