@@ -155,6 +155,16 @@ func (r *round) planOwnInput(input File, parent *stage) bool {
 	return r.downloads.request(d) == sources.Held
 }
 
+// From minLongListRowCount rows on, the columns A of several senders outlast a router's queue.
+const minLongListRowCount = 200_000
+
+// isReceivingLongList reports whether other downloads would cost the list that this operator
+// shuffles its share of the link, and lost packets.
+func (r *round) isReceivingLongList() bool {
+	index := slices.Index(r.attempt.order, r.env.Self)
+	return r.input.RowCount >= minLongListRowCount && index > 0 && !r.work.isHeld(r.attempt.lists[index])
+}
+
 // planPrefetch starts the transfers and computations that need no signed chain.
 func (r *round) planPrefetch() {
 	a, stages := &r.attempt, r.attempt.last.getLineage()
@@ -164,7 +174,9 @@ func (r *round) planPrefetch() {
 	files := []File{a.lists[0], last}
 	// A shuffler's link is free for its column A once its successor has signed.
 	for _, s := range stages[:max(len(stages)-1, 0)] {
-		r.downloads.requestFromProducer(s.getFile(ColumnAFile))
+		if !r.isReceivingLongList() {
+			r.downloads.requestFromProducer(s.getFile(ColumnAFile))
+		}
 		files = append(files, s.getFile(ColumnAFile))
 	}
 	if r.isProving() {
