@@ -2,6 +2,7 @@ package transport
 
 import (
 	"context"
+	"crypto/tls"
 	"io"
 	"log/slog"
 	"net"
@@ -40,7 +41,7 @@ var bulkProtocols = func() *http.Protocols {
 
 var bulkConfig = &http.HTTP2Config{
 	MaxConcurrentStreams:      512,
-	MaxReadFrameSize:          64 << 10,
+	MaxReadFrameSize:          65 << 10, // A piece of a file with its index.
 	MaxReceiveBufferPerStream: 8 << 20,
 	// These close a connection that a partition has left in TCP's exponential backoff.
 	SendPingTimeout:  idleTimeout,
@@ -159,7 +160,21 @@ func (r scheduledResponse) Unwrap() http.ResponseWriter { return r.ResponseWrite
 // connection whose ALPN protocol it does not know.
 type bulkConnection struct {
 	net.Conn
-	peer *peer
+	socket *socket
+	peer   *peer
+}
+
+// maxRecordSize is the most that one TLS record holds.
+const maxRecordSize = 16 << 10
+
+// Write sends the TLS records of data together. Each would otherwise pass through the
+// network stacks of both machines, and wake the receiver, by itself.
+func (c bulkConnection) Write(data []byte) (int, error) {
+	if len(data) > maxRecordSize {
+		c.socket.useDescriptor(func(descriptor int) { setCork(descriptor, 1) })
+		defer c.socket.useDescriptor(func(descriptor int) { setCork(descriptor, 0) })
+	}
+	return c.Conn.Write(data)
 }
 
 // bulkListener yields the connections of the peer listener that selected bulkProtocol.
@@ -169,10 +184,10 @@ type bulkListener struct {
 	done        <-chan struct{}
 }
 
-func (l *bulkListener) addConnection(p *peer, connection net.Conn) error {
+func (l *bulkListener) addConnection(p *peer, connection *tls.Conn) error {
 	connection.SetDeadline(time.Time{})
 	select {
-	case l.connections <- bulkConnection{connection, p}:
+	case l.connections <- bulkConnection{connection, connection.NetConn().(*socket), p}:
 		return nil
 	case <-l.done:
 		return net.ErrClosed
