@@ -138,35 +138,6 @@ func (f *File) Write(data []byte) (count int, err error) {
 	return len(data), nil
 }
 
-// NewReader returns a reader whose reads block until all bytes up to their end are held, or ctx
-// is done. A read of bytes that have changed on disk fails with ErrDamaged.
-func (f *File) NewReader(ctx context.Context) io.ReaderAt {
-	return io.NewSectionReader(prefixReader{ctx, f}, 0, f.Size)
-}
-
-type prefixReader struct {
-	ctx  context.Context
-	file *File
-}
-
-func (r prefixReader) ReadAt(buffer []byte, offset int64) (int, error) {
-	if err := r.file.WaitForSize(r.ctx, offset+int64(len(buffer))); err != nil {
-		return 0, err
-	}
-	return heldReader{r.file}.ReadAt(buffer, offset)
-}
-
-// heldReader reads ranges that its caller knows to be held.
-type heldReader struct{ file *File }
-
-func (r heldReader) ReadAt(buffer []byte, offset int64) (int, error) {
-	storage, err := r.file.getStorage()
-	if err != nil {
-		return 0, err
-	}
-	return storage.ReadAt(buffer, offset)
-}
-
 // Sync makes a complete file on disk durable. A failure is permanent, because the system
 // may have dropped the unwritten pages.
 func (f *File) Sync() error { return f.syncOnce() }

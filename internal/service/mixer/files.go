@@ -76,10 +76,15 @@ func (r *round) openFile(name cascade.File) *workFile {
 		file.writer = r.WrapOutput(name, file.File)
 	}
 	if kind.columnCount > 0 {
-		file.columns = elgamal.NewColumns(file.NewReader(r.ctx), name.RowCount, kind.columnCount)
+		file.columns = file.openColumns(r.ctx, name)
 	}
 	r.files[name] = file
 	return file
+}
+
+// openColumns returns a decoder of the list or column f, whose reads end with ctx.
+func (f *workFile) openColumns(ctx context.Context, name cascade.File) *elgamal.Columns {
+	return elgamal.NewColumns(f.NewColumnReader(ctx, getColumnsSize(1)(name.RowCount)), name.RowCount, fileKinds[name.Kind].columnCount)
 }
 
 func (r *round) openFiles(names []cascade.File) (files []*workFile) {

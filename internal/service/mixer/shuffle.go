@@ -43,7 +43,7 @@ func (r *round) shuffleList(job cascade.Shuffle) work {
 		columns, precomputeCtx := input.columns, parallel.WithNiceness(r.ctx, backgroundNiceness)
 		if job.Input.Operator != 0 {
 			// No other job decodes a predecessor's list, and its reads must end with this one.
-			columns = elgamal.NewColumns(input.NewReader(ctx), job.Input.RowCount, elgamal.ColumnCount)
+			columns = input.openColumns(ctx, job.Input)
 			precomputeCtx = r.ctx
 		}
 		r.workers.Go(func() { shuffler.Precompute(precomputeCtx) }) // Optional work.
