@@ -32,7 +32,7 @@ func newDiskStorage(file *os.File, size int64) *diskStorage {
 
 // WrapFile returns a File outside any store, which writes to the empty file handle. The caller closes handle.
 func WrapFile(handle *os.File, size int64) *File {
-	return newFile(size, func() (storage, error) { return newDiskStorage(handle, size), nil })
+	return newFile(size, func(bool) (storage, error) { return newDiskStorage(handle, size), nil })
 }
 
 // WriteAt implements io.WriterAt. offset is the start of a block, or the end of the last write to it.

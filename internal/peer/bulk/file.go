@@ -22,6 +22,8 @@ type storage interface {
 	Sync() error
 	// link makes path another name of the bytes.
 	link(path string) error
+	// evictPrefix removes the first size bytes from the page cache.
+	evictPrefix(size int64)
 	remove() error
 }
 
@@ -30,6 +32,7 @@ type storage interface {
 type File struct {
 	Size int64
 	coverage
+	eviction
 	chunks           []chunk
 	isHashedOnDemand bool
 	syncOnce         func() error
@@ -38,11 +41,11 @@ type File struct {
 	pieceMutexes [16]sync.Mutex
 
 	storageMutex  sync.Mutex
-	createStorage func() (storage, error)
+	createStorage func(isEvicted bool) (storage, error)
 	storage       storage // Nil before the first write.
 }
 
-func newFile(size int64, createStorage func() (storage, error)) *File {
+func newFile(size int64, createStorage func(isEvicted bool) (storage, error)) *File {
 	f := &File{
 		Size:          size,
 		coverage:      coverage{removed: make(chan struct{}), heldSizes: make([]int32, size/pieceSize+1)},
@@ -71,7 +74,7 @@ func (f *File) getStorage() (storage, error) {
 	default:
 	}
 	if f.storage == nil {
-		storage, err := f.createStorage()
+		storage, err := f.createStorage(Reader(f.lastReader.Load()) == ContentReader)
 		if err != nil {
 			return nil, err
 		}

@@ -42,6 +42,7 @@ func (f *File) hashChunk(index int) error {
 		return err
 	}
 	c.hash, c.isHashed = sha256.Sum256(buffer[:length]), true
+	f.observeRead(HashReader, offset)
 	return nil
 }
 

@@ -131,6 +131,8 @@ func (*memoryStorage) Sync() error { return nil }
 
 func (*memoryStorage) link(string) error { return errors.ErrUnsupported }
 
+func (*memoryStorage) evictPrefix(int64) {}
+
 func (m *memoryStorage) remove() error {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()

@@ -45,6 +45,7 @@ func (r columnReader) ReadAt(buffer []byte, offset int64) (int, error) {
 			return 0, err
 		}
 	}
+	r.file.observeRead(ContentReader, offset)
 	return heldReader{r.file}.ReadAt(buffer, offset)
 }
 

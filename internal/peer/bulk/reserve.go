@@ -68,8 +68,11 @@ func (s *spareFiles) extendFile(directory string, index int, size int64) (bool, 
 	return step.End == size, errors.Join(err, file.Close())
 }
 
-// CreateFile creates or replaces a file outside the store, for size bytes. It uses reserved pages if it can.
+// CreateFile creates or replaces a file outside the store, for size bytes. The caller enables its eviction.
 func (s *Store) CreateFile(path string, size int64) (*os.File, error) {
+	if size >= MinEvictedSize {
+		return openSized(path, 0)
+	}
 	return s.spares.createFile(path, size)
 }
 

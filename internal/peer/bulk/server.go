@@ -39,6 +39,7 @@ func (s *Store) ServeHTTP(response http.ResponseWriter, request *http.Request) {
 			err := file.waitForRange(ctx, Range{r.Start, r.Start + 1})
 			size, flow := file.CountHeldBytes(r), link.GetFlow(ctx)
 			flow.Class = s.chargeOffer(offerKey{name, flow.Peer}, size, file.Size)
+			file.observeRead(ContentReader, r.Start)
 			return size, err
 		}})
 		return

@@ -64,20 +64,24 @@ func (s *Store) signalChange() {
 
 // Open returns the named file, adding an empty one on disk for size bytes if needed. It does no I/O.
 func (s *Store) Open(name Name, size int64) *File {
-	return s.openFile(name, size, func() (storage, error) {
-		file, err := s.spares.createFile(filepath.Join(s.directory, fmt.Sprintf("%d-%s-%.8s", name.Round, name.Key, rand.Text())), size)
+	return s.openFile(name, size, func(isEvicted bool) (storage, error) {
+		createFile := s.spares.createFile
+		if isEvicted {
+			createFile = s.CreateFile
+		}
+		file, err := createFile(filepath.Join(s.directory, fmt.Sprintf("%d-%s-%.8s", name.Round, name.Key, rand.Text())), size)
 		return newDiskStorage(file, size), err
 	})
 }
 
 // OpenInMemory is like Open, but a file that it adds stays in memory.
 func (s *Store) OpenInMemory(name Name, size int64) *File {
-	return s.openFile(name, size, func() (storage, error) {
+	return s.openFile(name, size, func(bool) (storage, error) {
 		return &memoryStorage{pool: &s.memory, segments: map[int64][]byte{}}, nil
 	})
 }
 
-func (s *Store) openFile(name Name, size int64, createStorage func() (storage, error)) *File {
+func (s *Store) openFile(name Name, size int64, createStorage func(isEvicted bool) (storage, error)) *File {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.files[name] == nil {

@@ -66,6 +66,7 @@ func writeFile(ctx context.Context, create fileCreator, name string, size int, w
 	}
 	defer func() { err = errors.Join(err, handle.Close()) }()
 	file := bulk.WrapFile(handle, int64(size))
+	file.EnableEviction(bulk.HashReader)
 	if err := errors.Join(writeContent(file), file.Sync()); err != nil {
 		return entry, err
 	}

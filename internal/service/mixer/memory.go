@@ -92,6 +92,9 @@ func (m *Mixer) isKeptInMemory(file cascade.File) bool {
 func (r *round) preloadFile(job cascade.Preload) work {
 	file := r.openFile(job.File)
 	isLastList := job.File.Kind == cascade.ListFile && job.File.Operator != 0
+	if isLastList {
+		file.DisableEviction()
+	}
 	if isLastList && hasLastListCache(job.File.RowCount) {
 		file.columns.EnableLargeCache()
 		context.AfterFunc(r.ctx, file.releaseColumns) // The round may have released its files already.

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"petrel.example/petrel/internal/machine/cascade"
+	"petrel.example/petrel/internal/peer/bulk"
 	"petrel.example/petrel/protocol"
 )
 
@@ -15,11 +16,16 @@ func (m *Mixer) reserveFiles(ctx context.Context, rowCount int) {
 	listFiles := func(kind cascade.FileKind, rowCount, count int) []cascade.File {
 		return slices.Repeat([]cascade.File{{Kind: kind, RowCount: rowCount, Operator: 1}}, count)
 	}
+	// A file that is evicted while it is written reuses its own pages.
+	listCount := 3 // The predecessor's list, this operator's, and the last one.
+	if fileKinds[cascade.ListFile].getSize(rowCount) >= bulk.MinEvictedSize {
+		listCount = 1
+	}
 	var diskSizes []int64
 	var memorySize int64
 	for _, file := range slices.Concat(
 		[]cascade.File{{Kind: cascade.ListFile, RowCount: rowCount}},
-		listFiles(cascade.ListFile, rowCount, 3), // The predecessor's list, this operator's, and the last one.
+		listFiles(cascade.ListFile, rowCount, listCount),
 		listFiles(cascade.ColumnAFile, rowCount, operatorCount-1),
 		listFiles(cascade.ColumnBFile, rowCount, operatorCount-1),
 		listFiles(cascade.ProofFile, rowCount, operatorCount),
@@ -32,6 +38,9 @@ func (m *Mixer) reserveFiles(ctx context.Context, rowCount int) {
 			diskSizes = append(diskSizes, size)
 		}
 	}
-	diskSizes = append(diskSizes, int64(rowCount)*protocol.PayloadSize, int64(rowCount)*protocol.SubmissionSize)
+	diskSizes = append(diskSizes, int64(rowCount)*protocol.PayloadSize)
+	if size := int64(rowCount) * protocol.SubmissionSize; size < bulk.MinEvictedSize {
+		diskSizes = append(diskSizes, size)
+	}
 	m.Files.Reserve(ctx, diskSizes, memorySize) // After an error, the round takes the faults itself.
 }

@@ -12,6 +12,7 @@ import (
 	"petrel.example/petrel/internal/crypto/elgamal"
 	"petrel.example/petrel/internal/crypto/shuffle"
 	"petrel.example/petrel/internal/machine/cascade"
+	"petrel.example/petrel/internal/peer/bulk"
 	"petrel.example/petrel/internal/platform/parallel"
 	"petrel.example/petrel/protocol"
 )
@@ -27,6 +28,10 @@ func (r *round) discardSecrets() {
 func (r *round) shuffleList(job cascade.Shuffle) work {
 	input, output, columnA := r.openFile(job.Input), r.openFile(job.Output), r.openFile(job.ColumnA)
 	r.shuffledFile = job.Input
+	if job.Input.Operator != 0 {
+		input.EnableEviction(bulk.ContentReader)
+	}
+	output.EnableEviction(bulk.ContentReader)
 	return func(ctx context.Context) (done cascade.Done, err error) {
 		r.secretsMutex.Lock()
 		defer r.secretsMutex.Unlock()
