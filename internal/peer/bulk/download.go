@@ -1,6 +1,7 @@
 package bulk
 
 import (
+	"bufio"
 	"cmp"
 	"context"
 	"crypto/rand"
@@ -120,8 +121,12 @@ func (d *download) receivePieces(ctx context.Context, connection int, path strin
 	if d.Connections.Count > 1 && response.Header.Get(endHeader) != "" {
 		d.startHedging()
 	}
+	body := io.Reader(response.Body)
+	if d.getRunLength() > 1 {
+		body = bufio.NewReaderSize(body, maxRunSize) // HTTP/2 answers each read with a packet.
+	}
 	for err == nil {
-		err = d.receivePiece(response.Body, connection)
+		err = d.receivePiece(body, connection)
 	}
 	if err == errPastEnd {
 		// The request stays open, so that the source does not start again for a later one.

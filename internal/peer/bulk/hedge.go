@@ -10,11 +10,11 @@ import (
 // then hold back the whole prefix, so a download requests them again on a connection that moves.
 const (
 	hedgeInterval = 50 * time.Millisecond
-	// A piece is late once overtakingCount later ones have arrived for each connection, or the
+	// A piece is late once overtakingCount later runs have arrived for each connection, or the
 	// download has completed no piece for stallDuration although that piece should exist.
 	overtakingCount = 3
 	stallDuration   = 150 * time.Millisecond
-	// A download repeats at most minHedgeCount pieces, and one more for every hedgeDivisor.
+	// A download repeats at most minHedgeCount runs, and one more piece for every hedgeDivisor.
 	minHedgeCount = 3
 	hedgeDivisor  = 12
 )
@@ -23,7 +23,7 @@ const (
 func (d *download) hedgeLatePieces(ctx context.Context) {
 	var requests sync.WaitGroup
 	defer requests.Wait()
-	isHedged, previousEnd := map[int]bool{}, 0
+	isHedged, previousEnd, runLength := map[int]bool{}, 0, d.getRunLength()
 	for ticks := time.Tick(hedgeInterval); ; {
 		select {
 		case <-ticks:
@@ -31,17 +31,17 @@ func (d *download) hedgeLatePieces(ctx context.Context) {
 			return
 		}
 		latest := d.getLatestArrival()
-		lateEnd := previousEnd - overtakingCount*d.Connections.Count
+		lateEnd := previousEnd - overtakingCount*d.Connections.Count*runLength
 		if previousEnd = latest.endIndex; latest.endIndex > 0 && time.Since(latest.time) > stallDuration {
 			// The last pieces have no later one to show that they exist.
-			if lateEnd = latest.endIndex; d.countPieces()-lateEnd <= minHedgeCount {
+			if lateEnd = latest.endIndex; d.countPieces()-lateEnd <= minHedgeCount*runLength {
 				lateEnd = d.countPieces()
 			}
 		}
-		for index := int(d.file.getMissingRange(d.Range).Start/pieceSize - d.Start/pieceSize); index < lateEnd; index++ {
+		for index := d.findPiece(d.file.getMissingRange(d.Range).Start); index < lateEnd; index++ {
 			start, end := d.locatePiece(index)
 			missing := d.file.getMissingRange(Range{start, end})
-			if missing.countPieces() == 0 || isHedged[index] || len(isHedged) >= minHedgeCount+latest.endIndex/hedgeDivisor {
+			if missing.countPieces() == 0 || isHedged[index] || len(isHedged) >= minHedgeCount*runLength+latest.endIndex/hedgeDivisor {
 				continue
 			}
 			source := d.Source

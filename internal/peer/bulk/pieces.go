@@ -25,6 +25,18 @@ type pieceBuffer [pieceHeaderSize + pieceSize]byte
 
 var pieceBuffers = sync.Pool{New: func() any { return new(pieceBuffer) }}
 
+// A run is the consecutive pieces that one connection takes at a time. Each write wakes about ten
+// goroutines on the two machines, so long runs save CPU time. They also balance the connections
+// less well, which matters only at the end of a download.
+const (
+	maxRunLength = 4
+	maxRunSize   = maxRunLength * (pieceHeaderSize + pieceSize)
+	// A download has at least minRunCount runs, unless each is one piece.
+	minRunCount = 150
+)
+
+var runBuffers = sync.Pool{New: func() any { return new([maxRunSize]byte) }}
+
 // Range is the bytes of a file from offset Start up to End.
 type Range struct{ Start, End int64 }
 
@@ -41,6 +53,12 @@ func (r Range) countPieces() int {
 	}
 	return int((r.End-1)/pieceSize-r.Start/pieceSize) + 1
 }
+
+// getRunLength returns the number of pieces in each run of a download of r.
+func (r Range) getRunLength() int { return min(max(r.countPieces()/minRunCount, 1), maxRunLength) }
+
+// findPiece returns the index of the piece that contains offset.
+func (r Range) findPiece(offset int64) int { return int(offset/pieceSize - r.Start/pieceSize) }
 
 // locatePiece splits the file at multiples of pieceSize, also after a resumption, so that no two pieces share a checksum.
 func (r Range) locatePiece(index int) (start, end int64) {

@@ -37,7 +37,7 @@ func (s *Store) ServeHTTP(response http.ResponseWriter, request *http.Request) {
 		}
 		file.uploader.servePieces(response, request, content{heldReader{file}, file.Size, func(r Range) (int64, error) {
 			err := file.waitForRange(ctx, Range{r.Start, r.Start + 1})
-			size, flow := file.CountHeldBytes(r), link.GetFlow(ctx)
+			size, flow := file.getMissingRange(r).Start-r.Start, link.GetFlow(ctx)
 			flow.Class = s.chargeOffer(offerKey{name, flow.Peer}, size, file.Size)
 			file.observeRead(ContentReader, r.Start)
 			return size, err

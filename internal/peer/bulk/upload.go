@@ -28,7 +28,6 @@ type content struct {
 	io.ReaderAt
 	size int64
 	// waitForBytes returns how many bytes at the start of a range can be sent, once there are any.
-	// The range lies inside one piece.
 	waitForBytes func(Range) (int64, error)
 }
 
@@ -77,37 +76,52 @@ func (u *Uploader) servePieces(response http.ResponseWriter, request *http.Reque
 	defer leave()
 	response.Header().Set("Content-Type", "application/octet-stream")
 	response.Header().Set(endHeader, strconv.FormatInt(part.End, 10))
-	for {
-		index := int(shared.nextPiece.Add(1) - 1)
+	for runLength := part.getRunLength(); ; {
+		index := int(shared.nextPiece.Add(int64(runLength))) - runLength
 		if index >= part.countPieces() {
 			<-request.Context().Done()
 			return
 		}
-		if file.sendPiece(response, part, index) != nil {
+		start, _ := part.locatePiece(index)
+		_, end := part.locatePiece(index + runLength - 1)
+		if file.sendRun(response, part, Range{start, end}) != nil {
 			return
 		}
 	}
 }
 
-// sendPiece sends each byte once it is available, since a column can end inside a piece.
-func (c content) sendPiece(response http.ResponseWriter, part Range, index int) error {
-	headerSize := pieceHeaderSize
-	for offset, end := part.locatePiece(index); offset < end; headerSize = 0 {
-		size, err := c.waitForBytes(Range{offset, end})
+// sendRun sends each byte of run once it is available, since a column can end inside a piece.
+func (c content) sendRun(response http.ResponseWriter, part, run Range) error {
+	for run.Start < run.End {
+		size, err := c.waitForBytes(run)
+		if err == nil {
+			err = c.sendBytes(response, part, Range{run.Start, run.Start + size})
+		}
 		if err != nil {
 			return err
 		}
-		// One write of header and bytes passes the response's buffer without a copy.
-		buffer := pieceBuffers.Get().(*pieceBuffer)
-		binary.BigEndian.PutUint32(buffer[:], uint32(index))
-		if _, err = io.ReadFull(io.NewSectionReader(c, offset, size), buffer[headerSize:][:size]); err == nil {
-			_, err = response.Write(buffer[:int64(headerSize)+size])
-		}
-		pieceBuffers.Put(buffer)
-		if err := cmp.Or(err, http.NewResponseController(response).Flush()); err != nil {
-			return err
-		}
-		offset += size
+		run.Start += size
 	}
 	return nil
+}
+
+// sendBytes sends held, with the header of each piece of part that starts in it.
+func (c content) sendBytes(response http.ResponseWriter, part, held Range) (err error) {
+	buffer := runBuffers.Get().(*[maxRunSize]byte)
+	defer runBuffers.Put(buffer)
+	data := buffer[:0]
+	for index := 0; index < held.countPieces() && err == nil; index++ {
+		start, end := held.locatePiece(index)
+		if start == part.Start || start%pieceSize == 0 {
+			data = binary.BigEndian.AppendUint32(data, uint32(part.findPiece(start)))
+		}
+		payload := buffer[len(data):][:end-start]
+		_, err = io.ReadFull(io.NewSectionReader(c, start, end-start), payload)
+		data = buffer[:len(data)+len(payload)]
+	}
+	if err == nil {
+		// One write passes the response's buffer without a copy.
+		_, err = response.Write(data)
+	}
+	return cmp.Or(err, http.NewResponseController(response).Flush())
 }

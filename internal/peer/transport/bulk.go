@@ -41,7 +41,7 @@ var bulkProtocols = func() *http.Protocols {
 
 var bulkConfig = &http.HTTP2Config{
 	MaxConcurrentStreams:      512,
-	MaxReadFrameSize:          65 << 10, // A piece of a file with its index.
+	MaxReadFrameSize:          257 << 10, // Four pieces of a file with their headers.
 	MaxReceiveBufferPerStream: 8 << 20,
 	// These close a connection that a partition has left in TCP's exponential backoff.
 	SendPingTimeout:  idleTimeout,
