@@ -251,3 +251,16 @@ func TestWrongRowCountsAndPositionsAreRefused(t *testing.T) {
 		t.Errorf("Prove before the shuffle returned %v, expected ErrColumnOrder", err)
 	}
 }
+
+func TestColumnStaysValidDuringTheNextOne(t *testing.T) {
+	const rowCount = 5
+	shuffler, input := newShuffler(t, newFullPool(t, rowCount), rowCount), cryptotest.OpenColumns(make([]byte, rowCount*elgamal.RowSize))
+	var previous, expected []byte
+	for index := range elgamal.ColumnCount {
+		column := cryptotest.Must(shuffler.ShuffleColumn(t.Context(), index, input))
+		if !bytes.Equal(previous, expected) {
+			t.Errorf("column %d has overwritten column %d", index, index-1)
+		}
+		previous, expected = column, bytes.Clone(column)
+	}
+}

@@ -190,3 +190,21 @@ func TestBrokenUnsignedListIsShuffledAgainFromItsStart(t *testing.T) {
 		t.Error("the shuffle and the download of the partial list were not started again")
 	}
 }
+
+func TestColumnsAWaitOnlyForALongInputList(t *testing.T) {
+	for rowCount, expected := range map[int]bool{minLongListRowCount - 1: true, minLongListRowCount: false} {
+		r, input := newFixtureAt(6).decideRound(rowCount), decidedInput
+		input.RowCount = rowCount
+		r.finishInput()
+		r.receiveRecords(newChainRecords(input, 2, 3).Records[:2]...)
+		isFetching := func() bool {
+			return r.work.taskByKey[taskKey{kind: fetchTask, file: r.attempt.last.getLineage()[0].getFile(ColumnAFile)}] != nil
+		}
+		if isFetching() != expected {
+			t.Errorf("rowCount %d: fetching is %t before the list is held, expected %t", rowCount, !expected, expected)
+		}
+		if r.finishShuffle(); !isFetching() {
+			t.Errorf("rowCount %d: column A is not fetched after the list", rowCount)
+		}
+	}
+}
