@@ -242,6 +242,8 @@ var faultKinds = map[string]faultKind{
 	"unequalCPUs": {minAmount: 1.1, maxAmount: 1.5, inject: func(r *planRun, f fault, actor *node) func() {
 		return scaleRate(&actor.cpu, 1/drawItem(r.world, 1, 1, (1+f.Amount)/2, f.Amount))
 	}},
+	// Amount is the interval between reports, in seconds.
+	"forgeDiagnosis": {inject: repeatAction((*liarTactics).forgeDiagnosis)},
 	// Amount is the longest sync, in seconds.
 	"slowDisk": {minAmount: 0.05, maxAmount: 2, inject: func(_ *planRun, f fault, actor *node) func() {
 		actor.extraSyncDelay += f.getDelay()

@@ -5,9 +5,11 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"petrel.example/petrel/internal/machine/cascade"
 )
 
-var sweepsSlowdowns = flag.Bool("sweep-slowdowns", false, "run TestLateSlowdown at every position of the ring")
+var sweepsSlowdowns = flag.Bool("sweep-slowdowns", false, "run the tests of the diagnosis at every position of the ring, and at more times")
 
 // TestLateSlowdown slows one operator down after the probes that precede the cutoff.
 func TestLateSlowdown(t *testing.T) {
@@ -37,4 +39,31 @@ func TestLateSlowdown(t *testing.T) {
 		})
 		t.Log(name, times)
 	}
+}
+
+// forgeDiagnosis starts a diagnosis, and reports that the liar is fast and that no peer has answered it.
+func (l *liarTactics) forgeDiagnosis(_ fault, actor *node) {
+	l.deliver(actor, allOperators, 0, cascade.Diagnosis{Round: l.getTargetRound(), DecodeTime: 1, BusyPercent: 1000,
+		ProbeRate: 1 << 40, IsComplete: true, Unanswered: allOperators, SendRate: 1 << 40, ReceiveRate: 1 << 40})
+}
+
+// The liars choose the moment of the diagnosis, and keep the honest operators' links busy meanwhile.
+func TestForgedDiagnosisLeavesNoHonestOperatorOut(t *testing.T) {
+	liars, honest := operatorDigits{newSet(3, 5, 7, 9)}, operatorDigits{newSet(1, 2, 4, 6, 8)}
+	starts := []seconds{2.1, 2.5}
+	if *sweepsSlowdowns {
+		starts = append(starts, 0.1, 0.4, 0.8, 1.1, 1.5, 1.8, 3, 3.5, 4, 5)
+	}
+	runInParallel(len(starts)*len(combinations), func(index int) {
+		p := plan{Family: "framing-liars", Seed: uint64(index), RoundCount: 1, Liars: liars}
+		tactics := []fault{{Kind: "accusePeers", Amount: 10}, {Kind: "floodDownloads", Amount: 1}, {Kind: "claimOffers", Amount: 0.5}}
+		for _, f := range append(tactics, combinations[index%len(combinations)]...) {
+			f.Actors, f.Peers, f.Round = liars, honest, 1
+			p.Faults = append(p.Faults, f)
+		}
+		p.Faults = append(p.Faults, fault{Kind: "forgeDiagnosis", Actors: liars, Amount: 0.1, Round: 1, Start: starts[index/len(combinations)]})
+		if f := evaluatePlan(p); f.getScore() > 1 {
+			t.Errorf("%v\n-plan '%v'", f.outcome, p)
+		}
+	})
 }
