@@ -246,3 +246,22 @@ func TestReservedBatchGivesTheSameSumAndIsWiped(t *testing.T) {
 	}
 	fieldtest.ExpectWiped(t, used)
 }
+
+func TestSubtractFromColumns(t *testing.T) {
+	runShapes(t, func(t *testing.T, s sampler, rowCount, columnCount int) {
+		for firstColumn := range columnCount {
+			m, points := s.drawMatrix(rowCount, columnCount)
+			b, subtrahends := s.drawMatrix(rowCount, columnCount-firstColumn)
+			m.SubtractFromColumns(firstColumn, b)
+			compact := make([]CompactPoint, len(points))
+			m.Store(compact) // Reads only x and y of an affine matrix.
+			m.Load(compact, columnCount)
+			checkEncodings(t, encodeMatrix(m), len(points), func(i int) *Point {
+				if row, column := i/columnCount, i%columnCount-firstColumn; column >= 0 {
+					return new(Point).Subtract(points[i], subtrahends[row*b.columnCount+column])
+				}
+				return points[i]
+			})
+		}
+	})
+}

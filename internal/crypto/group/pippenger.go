@@ -8,7 +8,7 @@ import "petrel.example/petrel/internal/crypto/field"
 // each lane, and each lane gathers and scatters its own bucket.
 
 const (
-	// These widths limit the buckets in use to 660 kB and 400 kB, which fit the L2 cache.
+	// These widths limit the buckets in use to 660 kB and, for full scalars, 490 kB. Both fit the L2 cache.
 	maxColumnLaneWidth, maxRowLaneWidth = 10, 9
 	// The field multiplications that add a point to a bucket, and that sum one bucket.
 	additionCost, bucketCost = 7, 17
