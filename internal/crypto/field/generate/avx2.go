@@ -31,18 +31,24 @@ func (g *generator) startHalfFunction(name string, aliasCount int, elements ...s
 	g.emitLine("}\n\nfunc %sHalfAVX2(%s *halfLimbs) {\nk := avx2Constants", name, parameters)
 }
 
+func (g *generator) loadHalfLimb(index int) string {
+	return g.defineOnce(fmt.Sprint("a", index), "a[%d]", 2*index)
+}
+
 // emitColumn defines high<column> and low<column>, which are H and L of the column.
 func (g *generator) emitColumn(column int, isSquare bool) {
-	g.emitLine("\n// Column %d.\nh = k.three", column)
-	weight, high := 0, "h.Sub(k.three)"
+	g.emitLine("\n// Column %d.\nh = three", column)
+	weight, high := 0, "h.Sub(three)"
 	for i, t := range listColumnTerms(column, isSquare) {
 		if weight += t.factor; weight > maxChainWeight {
 			weight, high = t.factor, "h.Add("+g.defineOnce(fmt.Sprint("chain", column), "h")+")"
 			g.emitLine("h = k.minusThree")
 		}
-		left, right := fmt.Sprintf("a[%d]", 2*t.left), fmt.Sprintf("b[%d]", 2*t.right)
+		left, right := g.loadHalfLimb(t.left), fmt.Sprintf("b[%d]", 2*t.right)
 		if isSquare {
-			right = fmt.Sprintf("a[%d]", 2*t.right)
+			right = g.loadHalfLimb(t.right)
+		} else {
+			right = g.defineOnce(fmt.Sprintf("b%dColumn%d", t.right, column), "%s", right)
 		}
 		if t.factor == 2 {
 			left = g.defineOnce(fmt.Sprint("doubled", t.left), "%s.Add(%[1]s)", left)
@@ -61,7 +67,7 @@ func (g *generator) emitColumn(column int, isSquare bool) {
 func (g *generator) emitCarries(result string) {
 	g.emitLine("%s[0] = c4.MulAdd(k.nineteenUnits, r0)", result)
 	for i := 1; i < limbCount; i++ {
-		g.emitLine("%s[%d] = c%d.MulAdd(k.unit, r%d)", result, 2*i, i-1, i)
+		g.emitLine("%s[%d] = c%d.MulAdd(%s, r%d)", result, 2*i, i-1, g.loadConstant("unit"), i)
 	}
 }
 
@@ -82,14 +88,16 @@ func (g *generator) emitReduction(i int, isSquare bool) {
 func (g *generator) emitAVX2Product(isSquare bool) {
 	const lastColumn = 2*limbCount - 2
 	g.emitLine("var h, previous float64x4")
+	g.loadConstant("three")
 	g.emitColumn(lastColumn, isSquare)
 	g.emitLine("t9 := high8")
+	g.loadConstant("radix")
 	for i := lastColumn; i >= 0; i-- {
 		if i > 0 {
 			g.emitColumn(i-1, isSquare)
-			g.emitLine("t%d := low%[1]d.MulAdd(k.radix, high%d)", i, i-1)
+			g.emitLine("t%d := low%[1]d.MulAdd(radix, high%d)", i, i-1)
 		} else {
-			g.emitLine("t0 := low0.Mul(k.radix)")
+			g.emitLine("t0 := low0.Mul(radix)")
 		}
 		if i < limbCount {
 			g.emitReduction(i, isSquare)
@@ -102,6 +110,7 @@ func (g *generator) emitAVX2Product(isSquare bool) {
 // emitAVX2Sums emits a function that sets each result to a.Add(b) or a.Sub(b).
 func (g *generator) emitAVX2Sums(name string, results, methods []string) {
 	g.startHalfFunction(name, 0, append(results, "a", "b")...)
+	g.loadConstant("unit")
 	for index, result := range results {
 		g.emitLine("{")
 		for i := range limbCount {

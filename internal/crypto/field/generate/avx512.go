@@ -56,9 +56,6 @@ func (g *generator) loadLimb(operand string, index int, isFloat bool) string {
 	return g.defineOnce(name, "asAVX512Limbs(%sAlias)[%d]", operand, index)
 }
 
-// loadConstant loads a constant once. Of repeated loads, Go 1.26 may keep the last, and delay all uses.
-func (g *generator) loadConstant(name string) string { return g.defineOnce(name, "k.%s", name) }
-
 // loadMultiple returns factor times the variable name. one and nineteen name the constants
 // that stand for those factors. one is empty if it is exactly 1.
 func (g *generator) loadMultiple(name string, factor int, one, nineteen string) string {

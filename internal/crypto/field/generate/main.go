@@ -48,6 +48,9 @@ func (g *generator) defineOnce(name, template string, arguments ...any) string {
 	return name
 }
 
+// loadConstant loads a constant once. Of repeated loads, Go 1.26 may keep the last, and delay all uses.
+func (g *generator) loadConstant(name string) string { return g.defineOnce(name, "k.%s", name) }
+
 // emitTranspositions emits a kernel's Gather and Scatter, unrolled for both record sizes.
 // In a loop, computing addresses took more instructions than moving the limbs.
 func (g *generator) emitTranspositions(kernel string, emitBody func(limbCount int, isGather bool)) {
