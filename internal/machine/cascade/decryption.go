@@ -19,9 +19,11 @@ type decryption struct {
 	chain  *chain
 	list   GatedList // Set by plan.
 	slices []*sliceRun
+	// gatedOperators accumulates listGatedOperators, so that no Status can reduce it.
+	gatedOperators machine.OperatorSet
 
-	sinceGated, sinceMostChecked stopwatch
-	areCombinersLate             bool
+	sinceGated, sinceSharersGated, sinceMostChecked stopwatch
+	areCombinersLate                                bool
 }
 
 // sliceRun is how far this operator has come with a slice.
@@ -47,6 +49,7 @@ func newDecryption(shared *components, c *chain) *decryption {
 // this operator's slice if a quorum of peers has released shares, so that nobody waits for the
 // slowest verifier. That reveals nothing: those peers serve their shares to every operator.
 func (d *decryption) planBeforeGate() {
+	d.gatedOperators |= d.listGatedOperators()
 	for _, s := range d.slices {
 		if s.getCombiner() != d.env.Self {
 			d.downloads.requestFromProducer(s.getFile(PlaintextFile, s.getCombiner()))
@@ -55,6 +58,9 @@ func (d *decryption) planBeforeGate() {
 		if d.updateShareForms(s); d.selectSharers(s) != 0 {
 			d.planCombination(s, s.getFile(PlaintextFile, d.env.Self))
 			continue
+		}
+		if d.areSharersLate() {
+			d.requestAllShares(s)
 		}
 		for _, operator := range d.chain.order {
 			if d.isDefaultSharer(s, operator) {
@@ -67,6 +73,7 @@ func (d *decryption) planBeforeGate() {
 // plan decrypts all slices of list. If needsOutput is set, it returns the round's transcript once they have passed their checks.
 func (d *decryption) plan(list GatedList, needsOutput bool) *SetMix {
 	d.list = list
+	d.gatedOperators |= d.listGatedOperators()
 	d.timeline.record(EventGateOpened, 0, d.chain.id)
 	var files []File
 	var hashes []byte
@@ -115,7 +122,7 @@ func (d *decryption) newTranscript(decrypted []roundrecord.DecryptedSlice, outpu
 // planSlice returns the most promising plaintext file of s, and the shares of its
 // check row once it has passed the check.
 func (d *decryption) planSlice(s *sliceRun) (File, []roundrecord.CheckShare) {
-	d.planRequestedShare(s, d.planOwnKey(s))
+	d.planRequestedShare(s, d.planOwnKey(s), d.listKeyReaders())
 	for _, share := range s.invalidCheckShares {
 		d.work.planEvidence(s.getFile(ShareFile, 0), share.Operator, func() roundrecord.Evidence {
 			return roundrecord.NewBadCheckShareEvidence(d.chain.listStages(), share)

@@ -275,3 +275,18 @@ func TestPublishedRoundServesSharesOnlyThroughTheGateAndWhileAsked(t *testing.T)
 		}
 	}
 }
+
+func TestCombinerAsksEverybodyAfterOneStallTimeout(t *testing.T) {
+	for _, isReleased := range []bool{false, true} {
+		r, own := newCombinerRound()
+		if isReleased {
+			r.fixture.Release(testRound)
+		}
+		r.receiveShares(own.chain.slices[0], 2, 3, 4, 5, 6)
+		r.runFor(r.timing.stall - planInterval)
+		earlyCount := len(r.statuses.requests)
+		if r.runFor(2 * planInterval); earlyCount != 0 || len(r.statuses.requests) != 1 {
+			t.Errorf("isReleased %t: %d and then %d requests, expected 0 and 1", isReleased, earlyCount, len(r.statuses.requests))
+		}
+	}
+}

@@ -116,6 +116,9 @@ type progressMark struct {
 // operator's cores were mostly free and no shuffler seems to have crashed.
 func (r *round) isStalled() bool {
 	now := progressMark{len(r.timeline.isRecorded) + r.exclusions.excluded.Len(), r.budgets.now, r.diagnoser.usage.BusyTime}
+	if c := r.attempt.getChain(); c != nil { // The fastest verifier has no other events while it waits for a quorum.
+		now.eventCount += r.openRun(c).decryption.gatedOperators.Len()
+	}
 	elapsed := now.at.since(r.lastProgress.at)
 	isOverdue := elapsed > max(r.timing.stall, r.stragglers.probes.getListTime(r.input.RowCount))
 	if now.eventCount != r.lastProgress.eventCount || r.hasOutput || isOverdue && now.busyTime-r.lastProgress.busyTime > elapsed/2 {

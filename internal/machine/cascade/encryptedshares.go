@@ -9,7 +9,7 @@ import (
 )
 
 // A default sharer sends its share encrypted while the chain is being verified, so that only the key
-// has to travel once the gate opens. Plain shares serve release 0.2.0, every ShareRequest, and evidence.
+// has to travel once the gate opens. Plain shares serve release 0.2.0, the other sharers, and evidence.
 
 // ShareKey decrypts the sender's EncryptedShareFile of a slice.
 type ShareKey struct {
@@ -45,6 +45,14 @@ func (s *sliceRun) getShareFile(operator int) File {
 
 func (d *decryption) areSharesEncrypted() bool {
 	return !slices.ContainsFunc(d.chain.order, func(operator int) bool { return !d.statuses.byPeer[operator].ReadsEncryptedShares })
+}
+
+// listKeyReaders returns the operators that can use this operator's encrypted shares.
+func (d *decryption) listKeyReaders() machine.OperatorSet {
+	return selectOperators(d.env, func(operator int) bool {
+		status := &d.statuses.byPeer[operator]
+		return status.ReadsEncryptedShares && !status.PlainSharers.Contains(d.env.Self)
+	})
 }
 
 // requestShare downloads the share of operator, in the form that it has announced or is expected to announce.
@@ -104,10 +112,12 @@ func (d *decryption) updateShareForms(s *sliceRun) {
 			announced = d.statuses.shareKeys
 		}
 		index := slices.IndexFunc(announced, func(key ShareKey) bool { return key.Slice == s.index && key.Chain == d.chain.id })
-		switch key, hasKey := s.keys[operator]; {
+		key, hasKey := s.keys[operator]
+		isWithdrawn := index < 0 && s.isRacing || index >= 0 && announced[index].Key != key
+		switch {
 		case !hasKey && index >= 0 && !s.plainSharers.Contains(operator):
 			s.keys[operator] = announced[index].Key
-		case hasKey && (index < 0 || announced[index].Key != key) && !d.work.isHeld(s.getShareFile(operator)):
+		case hasKey && isWithdrawn && !d.work.isHeld(s.getShareFile(operator)):
 			s.usePlainShare(operator) // The operator has lost the file, as in a restart.
 		}
 	}

@@ -31,6 +31,13 @@ func newEncryptingRound(upgradedPeers ...int) *testRun {
 
 func TestKeysLeaveOnlyThroughTheGate(t *testing.T) {
 	release := func(r *testRun) { r.fixture.Release(testRound) }
+	requestShare := func(plainSharers ...int) func(*testRun) {
+		return func(r *testRun) {
+			release(r)
+			r.fixture.HandleMessage(2, Status{Round: testRound, ReadsEncryptedShares: true, PlainSharers: newOperatorSet(plainSharers...),
+				Requests: []ShareRequest{{r.attempt.getChain().id, 0}}})
+		}
+	}
 	for name, test := range map[string]struct {
 		upgradedPeers []int
 		proceed       func(*testRun)
@@ -40,6 +47,8 @@ func TestKeysLeaveOnlyThroughTheGate(t *testing.T) {
 		"unreleased":    {rosterOrder[:8], func(r *testRun) { r.runFor(statusInterval) }, [3]int{6, 0, 0}},
 		"after a fork":  {rosterOrder[:8], func(r *testRun) { r.fixture.Halt(); release(r) }, [3]int{6, 0, 0}},
 		"replaced list": {rosterOrder[:8], func(r *testRun) { r.work.openFile(r.attempt.lists[9]).hash[0]++; release(r) }, [3]int{6, 0, 0}},
+		"request":       {rosterOrder[:8], requestShare(3), [3]int{6, 6, 0}},
+		"plain request": {rosterOrder[:8], requestShare(1), [3]int{6, 6, 1}},
 		"release 0.2.0": {rosterOrder[:7], release, [3]int{0, 0, 6}},
 	} {
 		r := newEncryptingRound(test.upgradedPeers...)

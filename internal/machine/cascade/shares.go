@@ -25,14 +25,21 @@ type combination struct {
 func (d *decryption) planRequestedShares(list GatedList) {
 	d.list = list
 	for _, s := range d.slices {
-		d.planRequestedShare(s, d.findEncryption(s).isDone())
+		// No Status repeats the key after publication, so every requester gets the plain share.
+		d.planRequestedShare(s, d.findEncryption(s).isDone(), 0)
 	}
 }
 
-// planRequestedShare makes this operator's plain share of s if any operator needs it.
-func (d *decryption) planRequestedShare(s *sliceRun, hasEncryptedShare bool) {
+// planRequestedShare makes this operator's plain share of s if any operator needs it. The
+// requests of keyReaders are answered by the encrypted share, if there is one.
+func (d *decryption) planRequestedShare(s *sliceRun, hasEncryptedShare bool, keyReaders machine.OperatorSet) {
 	file, recipients := s.getFile(ShareFile, d.env.Self), d.statuses.listRequesters(ShareRequest{d.chain.id, s.index})
-	if d.isDefaultSharer(s, d.env.Self) && !hasEncryptedShare {
+	if hasEncryptedShare {
+		for reader := range (newOperatorSet(recipients...) & keyReaders).All() {
+			d.work.offerFile(s.getFile(EncryptedShareFile, d.env.Self), UrgencyShare, reader)
+		}
+		recipients = slices.DeleteFunc(recipients, keyReaders.Contains)
+	} else if d.isDefaultSharer(s, d.env.Self) {
 		recipients = append(recipients, s.getCombiner())
 	}
 	for _, recipient := range recipients {
@@ -93,8 +100,8 @@ func (d *decryption) planCombination(s *sliceRun, output File) {
 			d.requestShare(s, operator)
 		}
 	}
-	if s.isRacing || s.rejectedSharers != 0 || defaultCount < d.env.Quorum() {
-		d.statuses.requests = append(d.statuses.requests, ShareRequest{d.chain.id, s.index})
+	if s.isRacing || s.rejectedSharers != 0 || defaultCount < d.env.Quorum() || s.sharers == 0 && d.areSharersLate() {
+		d.requestAllShares(s)
 	}
 	if s.sharers != 0 {
 		d.work.planTask(key, func(t *task) Job {
@@ -108,6 +115,24 @@ func (d *decryption) planCombination(s *sliceRun, output File) {
 				Output: output, SkipsProofs: s.hasSkippedProofs}
 		})
 	}
+}
+
+func (d *decryption) requestAllShares(s *sliceRun) {
+	d.statuses.requests = append(d.statuses.requests, ShareRequest{d.chain.id, s.index})
+	d.statuses.plainSharers |= s.plainSharers
+}
+
+// listGatedOperators returns the operators that have announced a share of any slice.
+func (d *decryption) listGatedOperators() machine.OperatorSet {
+	return selectOperators(d.env, func(operator int) bool {
+		return slices.ContainsFunc(d.statuses.byPeer[operator].ShareKeys, func(key ShareKey) bool { return key.Chain == d.chain.id }) ||
+			slices.ContainsFunc(d.slices, func(s *sliceRun) bool { return s.isShareAnnounced(operator) })
+	})
+}
+
+// areSharersLate reports whether a stall timeout has passed since a quorum opened their gates.
+func (d *decryption) areSharersLate() bool {
+	return d.gatedOperators.Len() >= d.env.Quorum() && d.sinceSharersGated.getElapsed(d.budgets.now) > d.timing.stall
 }
 
 // selectSharers returns a quorum of operators that have announced a share, or none.

@@ -25,6 +25,8 @@ type Status struct {
 	// ReadsEncryptedShares is false in release 0.2.0.
 	ReadsEncryptedShares bool       `cbor:",omitempty"`
 	ShareKeys            []ShareKey `cbor:",omitempty"` // They have passed the sender's gate.
+	// PlainSharers must answer Requests with plain shares, even if they have encrypted ones.
+	PlainSharers machine.OperatorSet `cbor:",omitempty"`
 	// Speed is all that a Status for round 0 carries.
 	Speed Speed
 }
@@ -34,7 +36,7 @@ func (Status) MessageKind() string { return "cascade/status" }
 
 func (s Status) hasSameNeeds(other Status) bool {
 	return s.Complaint == other.Complaint && s.FailedSources == other.FailedSources && slices.Equal(s.Requests, other.Requests) &&
-		slices.Equal(s.ShareKeys, other.ShareKeys)
+		slices.Equal(s.ShareKeys, other.ShareKeys) && s.PlainSharers == other.PlainSharers
 }
 
 // ShareRequest asks all peers for their shares of a slice. It opens no gate.
@@ -50,9 +52,10 @@ type statusExchange struct {
 	sentAt  time.Duration
 	replies machine.ReplyLimiter
 
-	complaint protocol.Hash
-	requests  []ShareRequest // Rebuilt by each pass.
-	shareKeys []ShareKey     // Rebuilt by each pass.
+	complaint    protocol.Hash
+	plainSharers machine.OperatorSet
+	requests     []ShareRequest // Rebuilt by each pass.
+	shareKeys    []ShareKey     // Rebuilt by each pass.
 }
 
 func newStatusExchange(env *machine.Env) *statusExchange {
@@ -64,7 +67,7 @@ func newStatusExchange(env *machine.Env) *statusExchange {
 func (r *round) sendStatus() {
 	e, shufflers := r.statuses, newOperatorSet(r.attempt.order...)
 	status := Status{Round: r.number, RecordIDs: slices.Clip(r.log.recordIDs), Files: r.work.listHashes(), Complaint: e.complaint, Requests: e.requests,
-		ReadsEncryptedShares: true, ShareKeys: e.shareKeys,
+		ReadsEncryptedShares: true, ShareKeys: e.shareKeys, PlainSharers: e.plainSharers,
 		FailedSources: r.downloads.selector.GetFailedPeers() &^ newOperatorSet(r.env.Self), Speed: r.stragglers.speeds[r.env.Self]}
 	sent, interval := e.byPeer[r.env.Self], statusInterval
 	if len(status.Files) > len(sent.Files) && slices.ContainsFunc(r.attempt.order, func(peer int) bool { return e.byPeer[peer].FailedSources&shufflers != 0 }) {
