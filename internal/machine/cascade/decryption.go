@@ -135,7 +135,10 @@ func (d *decryption) planSlice(s *sliceRun) (File, []roundrecord.CheckShare) {
 		// A check share needs only the hash of the plaintexts, which the combiner's own one announces.
 		// Only its first hash counts, so that it cannot make this operator reach the record limit.
 		if index := findCheckShare(s.checkShares, combiner); index >= 0 {
-			d.planCheckShare(s, Plaintexts{List: d.list, Slice: s.Slice, Hash: s.checkShares[index].Plaintexts})
+			announced := Plaintexts{d.list, s.Slice, received, s.checkShares[index].Plaintexts}
+			if d.planCheckShare(s, announced); !d.work.isHeld(received) {
+				d.planCheckRow(announced)
+			}
 		}
 		shares, isWrong := d.planCheck(s, received)
 		isLost := !d.work.isHeld(received) && d.unreachable.Contains(combiner)
@@ -183,20 +186,11 @@ func (d *decryption) planCheck(s *sliceRun, file File) (shares []roundrecord.Che
 		d.timeline.record(EventSliceReceived, file.Operator, d.chain.id)
 	}
 	d.planCheckShare(s, plaintexts)
-	if d.isCombiningForPeers() && d.work.taskByKey[taskKey{kind: checkSliceTask, file: file}] == nil {
-		return nil, false // Only this operator waits for its checks.
-	}
-	planCheckSlice := func(checkers machine.OperatorSet, shares []roundrecord.CheckShare) *task {
-		return d.work.planTask(taskKey{kind: checkSliceTask, file: file, operators: checkers}, func(t *task) Job {
-			t.inputs = []File{d.list.file, file}
-			return CheckSlice{t.Task, plaintexts, shares}
-		})
-	}
 	checkers, shares := s.selectCheckShares(plaintexts.Hash, d.env.Quorum())
-	if row := planCheckSlice(0, nil); !row.isDone() || len(shares) < d.env.Quorum() {
+	if row := d.planCheckRow(plaintexts); !row.isDone() || len(shares) < d.env.Quorum() {
 		return nil, row.isRejected()
 	}
-	checked := planCheckSlice(checkers, shares)
+	checked := d.planCheckSlice(plaintexts, checkers, shares)
 	switch {
 	case checked.isDone():
 		return shares, false
@@ -205,6 +199,22 @@ func (d *decryption) planCheck(s *sliceRun, file File) (shares []roundrecord.Che
 		return nil, false
 	}
 	return nil, checked.isRejected()
+}
+
+// planCheckRow sums the check row while the plaintexts arrive. The task's key has their claimed
+// hash, so planCheck finds the result only if the complete file has that hash.
+func (d *decryption) planCheckRow(plaintexts Plaintexts) *task {
+	if d.work.taskByKey[taskKey{kind: checkSliceTask, file: plaintexts.File, content: plaintexts.Hash}] == nil && d.isCombiningForPeers() {
+		return nil // Only this operator waits for its checks.
+	}
+	return d.planCheckSlice(plaintexts, 0, nil)
+}
+
+func (d *decryption) planCheckSlice(plaintexts Plaintexts, checkers machine.OperatorSet, shares []roundrecord.CheckShare) *task {
+	return d.work.planTask(taskKey{kind: checkSliceTask, file: plaintexts.File, content: plaintexts.Hash, operators: checkers}, func(t *task) Job {
+		t.inputs = []File{d.list.file, plaintexts.File}
+		return CheckSlice{t.Task, plaintexts, shares}
+	})
 }
 
 // planCheckShare signs this operator's share of the check row of plaintexts, once.

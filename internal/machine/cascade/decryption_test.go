@@ -172,7 +172,8 @@ func TestCombinerBehindAClosedGateUsesOnlyItsPeersShares(t *testing.T) {
 func TestSharesAreVerifiedOnceTheirPlaintextsAreInDoubt(t *testing.T) {
 	for name, raiseDoubt := range map[string]func(*testRun, *slice){
 		"failed check row": func(r *testRun, own *slice) {
-			r.fixture.HandleResult(Rejected{Task: r.work.taskByKey[taskKey{kind: checkSliceTask, file: own.getFile(PlaintextFile, 1)}].Task})
+			key := taskKey{kind: checkSliceTask, file: own.getFile(PlaintextFile, 1), content: getTestHash(PlaintextFile, 1)}
+			r.fixture.HandleResult(Rejected{Task: r.work.taskByKey[key].Task})
 		},
 		"answers for other plaintexts": func(r *testRun, own *slice) { r.receiveCheckShares([]*slice{own}, protocol.Hash{99}) },
 	} {
@@ -287,6 +288,31 @@ func TestCombinerAsksEverybodyAfterOneStallTimeout(t *testing.T) {
 		earlyCount := len(r.statuses.requests)
 		if r.runFor(2 * planInterval); earlyCount != 0 || len(r.statuses.requests) != 1 {
 			t.Errorf("isReleased %t: %d and then %d requests, expected 0 and 1", isReleased, earlyCount, len(r.statuses.requests))
+		}
+	}
+}
+
+func TestCheckRowOfAnAnnouncedHashServesOnlyThatFile(t *testing.T) {
+	announced, other := protocol.Hash{99}, protocol.Hash{98}
+	for received, expected := range map[protocol.Hash][]protocol.Hash{announced: {announced}, other: {announced, other}} {
+		r, own := newCombinerRound()
+		s := own.chain.slices[0]
+		file := s.getFile(PlaintextFile, s.getCombiner())
+		r.work.dropFile(file)
+		r.fixture.Release(testRound)
+		share := roundrecord.CheckShare{Round: testRound, Chain: s.chain.id, Slice: s.Slice, Plaintexts: announced, Operator: file.Operator, Data: make([]byte, decrypt.CheckShareSize)}
+		share.Signature = machinetest.Sign(share.Operator, share.Statement())
+		r.receiveRecords(Record{CheckShare: &share})
+		r.passChecks()
+		r.finishTask(fetchTask, file, received)
+		var summed []protocol.Hash
+		for _, job := range r.env.TakeEffects().Jobs {
+			if check, ok := job.(CheckSlice); ok && check.File == file {
+				summed = append(summed, check.Hash)
+			}
+		}
+		if !slices.Equal(summed, expected) {
+			t.Errorf("check rows for %v, expected %v", summed, expected)
 		}
 	}
 }

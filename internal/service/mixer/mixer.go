@@ -29,7 +29,9 @@ const fileRetention = 30 * time.Second
 // Arithmetic yields to receipts and transfers. Work that is done ahead of its use
 // also yields to the work that peers are waiting for.
 const (
+	combinerNiceness   = 1 // Every peer needs this operator's slice.
 	criticalNiceness   = 3
+	verifierNiceness   = 7 // The peers need only a quorum of gates.
 	backgroundNiceness = 9
 )
 
@@ -69,6 +71,8 @@ type Mixer struct {
 	// backgroundMutex runs short background jobs in turn. Together, their threads
 	// would outweigh those of a critical job.
 	backgroundMutex sync.Mutex
+	// shareMutex writes shares in turn. Together, their threads would take all of GOMAXPROCS, and stop every transfer.
+	shareMutex sync.Mutex
 	// wasHintMissing is set if the last verified chain had no hint, as when its first shuffler runs release 0.2.0.
 	wasHintMissing atomic.Bool
 	padding        bulk.PaddingClient

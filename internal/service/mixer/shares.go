@@ -64,6 +64,8 @@ func (r *round) encryptShare(job cascade.EncryptShare) work {
 		}
 		share := prepared.take()
 		defer r.workers.Go(share.Discard)
+		r.shareMutex.Lock()
+		defer r.shareMutex.Unlock()
 		key, err := r.KeyShare.WriteEncryptedShare(ctx, job.Last.GetSlice(r.NetworkID, job.Slice), list.columns, share, output.writer)
 		if err != nil {
 			return cascade.Done{}, err
@@ -88,6 +90,8 @@ func (r *round) createShare(job cascade.CreateShare) work {
 	return func(ctx context.Context) (cascade.Done, error) {
 		share := prepared.take()
 		defer r.workers.Go(share.Discard)
+		r.shareMutex.Lock()
+		defer r.shareMutex.Unlock()
 		if err := r.KeyShare.WriteShare(ctx, slice, list.columns, share, output.writer); err != nil {
 			return cascade.Done{}, err
 		}

@@ -7,12 +7,14 @@ import (
 
 	"petrel.example/petrel/internal/crypto/decrypt"
 	"petrel.example/petrel/internal/machine/cascade"
+	"petrel.example/petrel/internal/platform/parallel"
 	"petrel.example/petrel/internal/roundrecord"
 )
 
 func (r *round) combineSlice(job cascade.CombineSlice) work {
 	list, files, output := r.openFile(job.List), r.openFiles(job.Shares), r.openFile(job.Output)
 	return func(ctx context.Context) (cascade.Done, error) {
+		ctx = parallel.WithNiceness(ctx, combinerNiceness)
 		shares := make([]decrypt.Share, len(files))
 		for i, name := range job.Shares {
 			shares[i] = decrypt.Share{Operator: name.Operator, Data: files[i].NewReader(ctx), SkipsProofs: job.SkipsProofs || name.Operator == job.Output.Operator}
@@ -39,8 +41,7 @@ func (r *round) checkSlice(job cascade.CheckSlice) work {
 	return func(ctx context.Context) (_ cascade.Done, err error) {
 		row := plaintexts.checkRow.Load()
 		if row == nil || len(job.Shares) == 0 {
-			row, err = decrypt.ComputeCheckRow(ctx, job.List.GetStage().GetSlice(r.NetworkID, job.Slice), list.columns, plaintexts.NewReader(ctx), job.Hash)
-			plaintexts.checkRow.Store(row)
+			row, err = r.computeCheckRow(ctx, job.Plaintexts, list, plaintexts)
 		}
 		if err == nil && len(job.Shares) > 0 {
 			err = r.Committee.VerifyCheckRow(row, roundrecord.DecryptedSlice{Shares: job.Shares}.ListShareData())
@@ -50,4 +51,20 @@ func (r *round) checkSlice(job cascade.CheckSlice) work {
 		}
 		return cascade.Done{}, rejectInvalidShare(err)
 	}
+}
+
+// computeCheckRow may start before file is complete. It keeps the row only if file then has the claimed hash.
+func (r *round) computeCheckRow(ctx context.Context, claimed cascade.Plaintexts, list, file *workFile) (*decrypt.CheckRow, error) {
+	row, err := decrypt.ComputeCheckRow(ctx, claimed.List.GetStage().GetSlice(r.NetworkID, claimed.Slice), list.columns, file.NewReader(ctx), claimed.Hash)
+	if err != nil {
+		return nil, err
+	}
+	hash, err := file.getHash(ctx)
+	if err != nil {
+		return nil, err
+	} else if hash != claimed.Hash {
+		return nil, fmt.Errorf("%w: their hash is %s, expected the announced %s", decrypt.ErrWrongPlaintexts, hash, claimed.Hash)
+	}
+	file.checkRow.Store(row)
+	return row, nil
 }

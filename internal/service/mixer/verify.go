@@ -13,6 +13,7 @@ import (
 	"petrel.example/petrel/internal/crypto/shuffle"
 	"petrel.example/petrel/internal/machine/cascade"
 	"petrel.example/petrel/internal/machine/cascade/gate"
+	"petrel.example/petrel/internal/platform/parallel"
 	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/protocol"
 )
@@ -43,6 +44,7 @@ func (r *round) verifyChain(job cascade.VerifyChain) work {
 	r.startSync(last)
 	r.prepareOutputsFile(job.Last.RowCount)
 	return func(ctx context.Context) (cascade.Done, error) {
+		ctx = parallel.WithNiceness(ctx, verifierNiceness)
 		firstList, firstErr := first.getHash(ctx)
 		lastList, lastErr := last.getHash(ctx)
 		if err := cmp.Or(firstErr, lastErr); err != nil {

@@ -283,7 +283,7 @@ func (p *process) runCascadeJob(job machine.Job) {
 			return cascade.Done{Task: job.Task, CheckShare: p.createCheckShare(p.drawCheat(sendInvalidShare))}
 		})
 	case cascade.CheckSlice:
-		p.runTask(job, func() machine.Result { return p.checkSlice(job) })
+		p.runTask(job, func() machine.Result { return p.checkSlice(job) }, job.File)
 	case cascade.SortOutputs:
 		p.runTask(job, func() machine.Result { return p.sortOutputs(job) })
 	default:
