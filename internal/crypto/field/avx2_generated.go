@@ -16,103 +16,53 @@ func multiplyHalfAVX2(z, a, b *halfLimbs) {
 	var h, previous float64x4
 	three := k.three
 
-	// Column 8.
-	h = three
-	a4 := a[8]
-	b4Column8 := b[8]
-	previous, h = h, b4Column8.MulAdd(a4, h)
-	low8 := b4Column8.MulAdd(a4, previous.Sub(h))
-	high8 := h.Sub(three)
-	t9 := high8
-	radix := k.radix
-
-	// Column 7.
-	h = three
-	a3 := a[6]
-	b4Column7 := b[8]
-	previous, h = h, b4Column7.MulAdd(a3, h)
-	low7 := b4Column7.MulAdd(a3, previous.Sub(h))
-	b3Column7 := b[6]
-	previous, h = h, b3Column7.MulAdd(a4, h)
-	low7 = low7.Add(b3Column7.MulAdd(a4, previous.Sub(h)))
-	high7 := h.Sub(three)
-	t8 := low8.MulAdd(radix, high7)
-
-	// Column 6.
-	h = three
-	a2 := a[4]
-	b4Column6 := b[8]
-	previous, h = h, b4Column6.MulAdd(a2, h)
-	low6 := b4Column6.MulAdd(a2, previous.Sub(h))
-	b3Column6 := b[6]
-	previous, h = h, b3Column6.MulAdd(a3, h)
-	low6 = low6.Add(b3Column6.MulAdd(a3, previous.Sub(h)))
-	b2Column6 := b[4]
-	previous, h = h, b2Column6.MulAdd(a4, h)
-	low6 = low6.Add(b2Column6.MulAdd(a4, previous.Sub(h)))
-	high6 := h.Sub(three)
-	t7 := low7.MulAdd(radix, high6)
-
-	// Column 5.
-	h = three
-	a1 := a[2]
-	b4Column5 := b[8]
-	previous, h = h, b4Column5.MulAdd(a1, h)
-	low5 := b4Column5.MulAdd(a1, previous.Sub(h))
-	b3Column5 := b[6]
-	previous, h = h, b3Column5.MulAdd(a2, h)
-	low5 = low5.Add(b3Column5.MulAdd(a2, previous.Sub(h)))
-	b2Column5 := b[4]
-	previous, h = h, b2Column5.MulAdd(a3, h)
-	low5 = low5.Add(b2Column5.MulAdd(a3, previous.Sub(h)))
-	chain5 := h
-	h = k.minusThree
-	b1Column5 := b[2]
-	previous, h = h, b1Column5.MulAdd(a4, h)
-	low5 = low5.Add(b1Column5.MulAdd(a4, previous.Sub(h)))
-	high5 := h.Add(chain5)
-	t6 := low6.MulAdd(radix, high5)
-
 	// Column 4.
 	h = three
-	a0 := a[0]
 	b4Column4 := b[8]
-	previous, h = h, b4Column4.MulAdd(a0, h)
-	low4 := b4Column4.MulAdd(a0, previous.Sub(h))
+	previous, h = h, b4Column4.MulAdd(a[0], h)
+	low4 := b4Column4.MulAdd(a[0], previous.Sub(h))
 	b3Column4 := b[6]
-	previous, h = h, b3Column4.MulAdd(a1, h)
-	low4 = low4.Add(b3Column4.MulAdd(a1, previous.Sub(h)))
+	previous, h = h, b3Column4.MulAdd(a[2], h)
+	low4 = low4.Add(b3Column4.MulAdd(a[2], previous.Sub(h)))
 	b2Column4 := b[4]
-	previous, h = h, b2Column4.MulAdd(a2, h)
-	low4 = low4.Add(b2Column4.MulAdd(a2, previous.Sub(h)))
+	previous, h = h, b2Column4.MulAdd(a[4], h)
+	low4 = low4.Add(b2Column4.MulAdd(a[4], previous.Sub(h)))
 	chain4 := h
 	h = k.minusThree
 	b1Column4 := b[2]
-	previous, h = h, b1Column4.MulAdd(a3, h)
-	low4 = low4.Add(b1Column4.MulAdd(a3, previous.Sub(h)))
+	previous, h = h, b1Column4.MulAdd(a[6], h)
+	low4 = low4.Add(b1Column4.MulAdd(a[6], previous.Sub(h)))
 	b0Column4 := b[0]
-	previous, h = h, b0Column4.MulAdd(a4, h)
-	low4 = low4.Add(b0Column4.MulAdd(a4, previous.Sub(h)))
+	previous, h = h, b0Column4.MulAdd(a[8], h)
+	low4 = low4.Add(b0Column4.MulAdd(a[8], previous.Sub(h)))
 	high4 := h.Add(chain4)
-	t5 := low5.MulAdd(radix, high4)
+
+	// Column 8.
+	h = three
+	b4Column8 := b[8]
+	previous, h = h, b4Column8.MulAdd(a[8], h)
+	low8 := b4Column8.MulAdd(a[8], previous.Sub(h))
+	high8 := h.Sub(three)
+	t9 := high8
 
 	// Column 3.
 	h = three
 	b3Column3 := b[6]
-	previous, h = h, b3Column3.MulAdd(a0, h)
-	low3 := b3Column3.MulAdd(a0, previous.Sub(h))
+	previous, h = h, b3Column3.MulAdd(a[0], h)
+	low3 := b3Column3.MulAdd(a[0], previous.Sub(h))
 	b2Column3 := b[4]
-	previous, h = h, b2Column3.MulAdd(a1, h)
-	low3 = low3.Add(b2Column3.MulAdd(a1, previous.Sub(h)))
+	previous, h = h, b2Column3.MulAdd(a[2], h)
+	low3 = low3.Add(b2Column3.MulAdd(a[2], previous.Sub(h)))
 	b1Column3 := b[2]
-	previous, h = h, b1Column3.MulAdd(a2, h)
-	low3 = low3.Add(b1Column3.MulAdd(a2, previous.Sub(h)))
+	previous, h = h, b1Column3.MulAdd(a[4], h)
+	low3 = low3.Add(b1Column3.MulAdd(a[4], previous.Sub(h)))
 	chain3 := h
 	h = k.minusThree
 	b0Column3 := b[0]
-	previous, h = h, b0Column3.MulAdd(a3, h)
-	low3 = low3.Add(b0Column3.MulAdd(a3, previous.Sub(h)))
+	previous, h = h, b0Column3.MulAdd(a[6], h)
+	low3 = low3.Add(b0Column3.MulAdd(a[6], previous.Sub(h)))
 	high3 := h.Add(chain3)
+	radix := k.radix
 	t4 := low4.MulAdd(radix, high3)
 	integerPart := roundToInteger(t4)
 	t4 = t4.Sub(integerPart)
@@ -120,40 +70,85 @@ func multiplyHalfAVX2(z, a, b *halfLimbs) {
 	r4 := t4.Sub(t9.MulAdd(k.minusNineteen, c4))
 	c4 = c4.Add(integerPart)
 
+	// Column 7.
+	h = three
+	b4Column7 := b[8]
+	previous, h = h, b4Column7.MulAdd(a[6], h)
+	low7 := b4Column7.MulAdd(a[6], previous.Sub(h))
+	b3Column7 := b[6]
+	previous, h = h, b3Column7.MulAdd(a[8], h)
+	low7 = low7.Add(b3Column7.MulAdd(a[8], previous.Sub(h)))
+	high7 := h.Sub(three)
+	t8 := low8.MulAdd(radix, high7)
+
 	// Column 2.
 	h = three
 	b2Column2 := b[4]
-	previous, h = h, b2Column2.MulAdd(a0, h)
-	low2 := b2Column2.MulAdd(a0, previous.Sub(h))
+	previous, h = h, b2Column2.MulAdd(a[0], h)
+	low2 := b2Column2.MulAdd(a[0], previous.Sub(h))
 	b1Column2 := b[2]
-	previous, h = h, b1Column2.MulAdd(a1, h)
-	low2 = low2.Add(b1Column2.MulAdd(a1, previous.Sub(h)))
+	previous, h = h, b1Column2.MulAdd(a[2], h)
+	low2 = low2.Add(b1Column2.MulAdd(a[2], previous.Sub(h)))
 	b0Column2 := b[0]
-	previous, h = h, b0Column2.MulAdd(a2, h)
-	low2 = low2.Add(b0Column2.MulAdd(a2, previous.Sub(h)))
+	previous, h = h, b0Column2.MulAdd(a[4], h)
+	low2 = low2.Add(b0Column2.MulAdd(a[4], previous.Sub(h)))
 	high2 := h.Sub(three)
 	t3 := low3.MulAdd(radix, high2)
 	c3 := roundToInteger(k.nineteen.MulAdd(t8, t3))
 	r3 := t3.Sub(t8.MulAdd(k.minusNineteen, c3))
 
+	// Column 6.
+	h = three
+	b4Column6 := b[8]
+	previous, h = h, b4Column6.MulAdd(a[4], h)
+	low6 := b4Column6.MulAdd(a[4], previous.Sub(h))
+	b3Column6 := b[6]
+	previous, h = h, b3Column6.MulAdd(a[6], h)
+	low6 = low6.Add(b3Column6.MulAdd(a[6], previous.Sub(h)))
+	b2Column6 := b[4]
+	previous, h = h, b2Column6.MulAdd(a[8], h)
+	low6 = low6.Add(b2Column6.MulAdd(a[8], previous.Sub(h)))
+	high6 := h.Sub(three)
+	t7 := low7.MulAdd(radix, high6)
+
 	// Column 1.
 	h = three
 	b1Column1 := b[2]
-	previous, h = h, b1Column1.MulAdd(a0, h)
-	low1 := b1Column1.MulAdd(a0, previous.Sub(h))
+	previous, h = h, b1Column1.MulAdd(a[0], h)
+	low1 := b1Column1.MulAdd(a[0], previous.Sub(h))
 	b0Column1 := b[0]
-	previous, h = h, b0Column1.MulAdd(a1, h)
-	low1 = low1.Add(b0Column1.MulAdd(a1, previous.Sub(h)))
+	previous, h = h, b0Column1.MulAdd(a[2], h)
+	low1 = low1.Add(b0Column1.MulAdd(a[2], previous.Sub(h)))
 	high1 := h.Sub(three)
 	t2 := low2.MulAdd(radix, high1)
 	c2 := roundToInteger(k.nineteen.MulAdd(t7, t2))
 	r2 := t2.Sub(t7.MulAdd(k.minusNineteen, c2))
 
+	// Column 5.
+	h = three
+	b4Column5 := b[8]
+	previous, h = h, b4Column5.MulAdd(a[2], h)
+	low5 := b4Column5.MulAdd(a[2], previous.Sub(h))
+	b3Column5 := b[6]
+	previous, h = h, b3Column5.MulAdd(a[4], h)
+	low5 = low5.Add(b3Column5.MulAdd(a[4], previous.Sub(h)))
+	b2Column5 := b[4]
+	previous, h = h, b2Column5.MulAdd(a[6], h)
+	low5 = low5.Add(b2Column5.MulAdd(a[6], previous.Sub(h)))
+	chain5 := h
+	h = k.minusThree
+	b1Column5 := b[2]
+	previous, h = h, b1Column5.MulAdd(a[8], h)
+	low5 = low5.Add(b1Column5.MulAdd(a[8], previous.Sub(h)))
+	high5 := h.Add(chain5)
+	t6 := low6.MulAdd(radix, high5)
+	t5 := low5.MulAdd(radix, high4)
+
 	// Column 0.
 	h = three
 	b0Column0 := b[0]
-	previous, h = h, b0Column0.MulAdd(a0, h)
-	low0 := b0Column0.MulAdd(a0, previous.Sub(h))
+	previous, h = h, b0Column0.MulAdd(a[0], h)
+	low0 := b0Column0.MulAdd(a[0], previous.Sub(h))
 	high0 := h.Sub(three)
 	t1 := low1.MulAdd(radix, high0)
 	c1 := roundToInteger(k.nineteen.MulAdd(t6, t1))
@@ -161,12 +156,12 @@ func multiplyHalfAVX2(z, a, b *halfLimbs) {
 	t0 := low0.Mul(radix)
 	c0 := roundToInteger(k.nineteen.MulAdd(t5, t0))
 	r0 := t0.Sub(t5.MulAdd(k.minusNineteen, c0))
-	z[0] = c4.MulAdd(k.nineteenUnits, r0)
 	unit := k.unit
 	z[2] = c0.MulAdd(unit, r1)
 	z[4] = c1.MulAdd(unit, r2)
 	z[6] = c2.MulAdd(unit, r3)
 	z[8] = c3.MulAdd(unit, r4)
+	z[0] = c4.MulAdd(k.nineteenUnits, r0)
 }
 
 func squareAVX2(z, a, _ *Element) {
@@ -186,7 +181,6 @@ func squareHalfAVX2(z, a *halfLimbs) {
 	low8 := a4.MulAdd(a4, previous.Sub(h))
 	high8 := h.Sub(three)
 	t9 := high8
-	radix := k.radix
 
 	// Column 7.
 	h = three
@@ -195,6 +189,7 @@ func squareHalfAVX2(z, a *halfLimbs) {
 	previous, h = h, a4.MulAdd(doubled3, h)
 	low7 := a4.MulAdd(doubled3, previous.Sub(h))
 	high7 := h.Sub(three)
+	radix := k.radix
 	t8 := low8.MulAdd(radix, high7)
 
 	// Column 6.
@@ -280,12 +275,12 @@ func squareHalfAVX2(z, a *halfLimbs) {
 	t0 := low0.Mul(radix)
 	c0 := roundToInteger(k.nineteen.MulAdd(t5, t0))
 	r0 := t0.Sub(t5.MulAdd(k.minusNineteen, c0))
-	z[0] = c4.MulAdd(k.nineteenUnits, r0)
 	unit := k.unit
 	z[2] = c0.MulAdd(unit, r1)
 	z[4] = c1.MulAdd(unit, r2)
 	z[6] = c2.MulAdd(unit, r3)
 	z[8] = c3.MulAdd(unit, r4)
+	z[0] = c4.MulAdd(k.nineteenUnits, r0)
 }
 
 func addAVX2(z, a, b *Element) {
@@ -307,11 +302,11 @@ func addHalfAVX2(z, a, b *halfLimbs) {
 		c2, r2 := roundToInteger(s2), s2.Sub(roundToInteger(s2))
 		c3, r3 := roundToInteger(s3), s3.Sub(roundToInteger(s3))
 		c4, r4 := roundToInteger(s4), s4.Sub(roundToInteger(s4))
-		z[0] = c4.MulAdd(k.nineteenUnits, r0)
 		z[2] = c0.MulAdd(unit, r1)
 		z[4] = c1.MulAdd(unit, r2)
 		z[6] = c2.MulAdd(unit, r3)
 		z[8] = c3.MulAdd(unit, r4)
+		z[0] = c4.MulAdd(k.nineteenUnits, r0)
 	}
 }
 
@@ -334,11 +329,11 @@ func subtractHalfAVX2(z, a, b *halfLimbs) {
 		c2, r2 := roundToInteger(s2), s2.Sub(roundToInteger(s2))
 		c3, r3 := roundToInteger(s3), s3.Sub(roundToInteger(s3))
 		c4, r4 := roundToInteger(s4), s4.Sub(roundToInteger(s4))
-		z[0] = c4.MulAdd(k.nineteenUnits, r0)
 		z[2] = c0.MulAdd(unit, r1)
 		z[4] = c1.MulAdd(unit, r2)
 		z[6] = c2.MulAdd(unit, r3)
 		z[8] = c3.MulAdd(unit, r4)
+		z[0] = c4.MulAdd(k.nineteenUnits, r0)
 	}
 }
 
@@ -361,11 +356,11 @@ func addAndSubtractHalfAVX2(sum, difference, a, b *halfLimbs) {
 		c2, r2 := roundToInteger(s2), s2.Sub(roundToInteger(s2))
 		c3, r3 := roundToInteger(s3), s3.Sub(roundToInteger(s3))
 		c4, r4 := roundToInteger(s4), s4.Sub(roundToInteger(s4))
-		sum[0] = c4.MulAdd(k.nineteenUnits, r0)
 		sum[2] = c0.MulAdd(unit, r1)
 		sum[4] = c1.MulAdd(unit, r2)
 		sum[6] = c2.MulAdd(unit, r3)
 		sum[8] = c3.MulAdd(unit, r4)
+		sum[0] = c4.MulAdd(k.nineteenUnits, r0)
 	}
 	{
 		s0 := a[0].Sub(b[0])
@@ -378,11 +373,11 @@ func addAndSubtractHalfAVX2(sum, difference, a, b *halfLimbs) {
 		c2, r2 := roundToInteger(s2), s2.Sub(roundToInteger(s2))
 		c3, r3 := roundToInteger(s3), s3.Sub(roundToInteger(s3))
 		c4, r4 := roundToInteger(s4), s4.Sub(roundToInteger(s4))
-		difference[0] = c4.MulAdd(k.nineteenUnits, r0)
 		difference[2] = c0.MulAdd(unit, r1)
 		difference[4] = c1.MulAdd(unit, r2)
 		difference[6] = c2.MulAdd(unit, r3)
 		difference[8] = c3.MulAdd(unit, r4)
+		difference[0] = c4.MulAdd(k.nineteenUnits, r0)
 	}
 }
 

@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 )
 
@@ -44,9 +45,9 @@ func (g *generator) emitColumn(column int, isSquare bool) {
 			weight, high = t.factor, "h.Add("+g.defineOnce(fmt.Sprint("chain", column), "h")+")"
 			g.emitLine("h = k.minusThree")
 		}
-		left, right := g.loadHalfLimb(t.left), fmt.Sprintf("b[%d]", 2*t.right)
+		left, right := fmt.Sprintf("a[%d]", 2*t.left), fmt.Sprintf("b[%d]", 2*t.right)
 		if isSquare {
-			right = g.loadHalfLimb(t.right)
+			left, right = g.loadHalfLimb(t.left), g.loadHalfLimb(t.right)
 		} else {
 			right = g.defineOnce(fmt.Sprintf("b%dColumn%d", t.right, column), "%s", right)
 		}
@@ -65,10 +66,10 @@ func (g *generator) emitColumn(column int, isSquare bool) {
 
 // emitCarries stores the limbs that result from the remainders r# and the carries c#.
 func (g *generator) emitCarries(result string) {
-	g.emitLine("%s[0] = c4.MulAdd(k.nineteenUnits, r0)", result)
 	for i := 1; i < limbCount; i++ {
 		g.emitLine("%s[%d] = c%d.MulAdd(%s, r%d)", result, 2*i, i-1, g.loadConstant("unit"), i)
 	}
+	g.emitLine("%s[0] = c4.MulAdd(k.nineteenUnits, r0)", result)
 }
 
 // emitReduction defines c<i> and r<i> from t<i> and t<i+5>.
@@ -84,23 +85,38 @@ func (g *generator) emitReduction(i int, isSquare bool) {
 	}
 }
 
-// emitAVX2Product emits the columns in descending order, which measured fastest.
+// emitUnreducedLimb defines t<i>, and reduces it once the limb five positions away exists too.
+func (g *generator) emitUnreducedLimb(i int, isSquare bool) {
+	switch name := fmt.Sprint("t", i); i {
+	case 0:
+		g.defineOnce(name, "low0.Mul(%s)", g.loadConstant("radix"))
+	case 2*limbCount - 1:
+		g.defineOnce(name, "high%d", i-1)
+	default:
+		g.defineOnce(name, "low%d.MulAdd(%s, high%d)", i, g.loadConstant("radix"), i-1)
+	}
+	if g.isDefined[fmt.Sprint("t", (i+limbCount)%(2*limbCount))] {
+		g.emitReduction(i%limbCount, isSquare)
+	}
+}
+
+// emitAVX2Product emits the columns in the order that measured fastest. In a multiplication,
+// that pairs the columns that are reduced together, so fewer values are spilled.
 func (g *generator) emitAVX2Product(isSquare bool) {
-	const lastColumn = 2*limbCount - 2
+	columns := []int{4, 8, 3, 7, 2, 6, 1, 5, 0}
+	if isSquare {
+		columns = []int{8, 7, 6, 5, 4, 3, 2, 1, 0}
+	}
 	g.emitLine("var h, previous float64x4")
 	g.loadConstant("three")
-	g.emitColumn(lastColumn, isSquare)
-	g.emitLine("t9 := high8")
-	g.loadConstant("radix")
-	for i := lastColumn; i >= 0; i-- {
-		if i > 0 {
-			g.emitColumn(i-1, isSquare)
-			g.emitLine("t%d := low%[1]d.MulAdd(radix, high%d)", i, i-1)
-		} else {
-			g.emitLine("t0 := low0.Mul(radix)")
+	for index, column := range columns {
+		g.emitColumn(column, isSquare)
+		// t<i> needs the columns i-1 and i.
+		if !slices.Contains(columns[index:], column+1) {
+			g.emitUnreducedLimb(column+1, isSquare)
 		}
-		if i < limbCount {
-			g.emitReduction(i, isSquare)
+		if !slices.Contains(columns[index:], column-1) {
+			g.emitUnreducedLimb(column, isSquare)
 		}
 	}
 	g.emitCarries("z")
