@@ -14,6 +14,8 @@ const (
 	// measuredRowCount takes about 50 ms on eight cores, and so outlasts the burst that a CPU quota permits.
 	measuredRowCount = 60_000
 
+	precomputeInterval = time.Second
+
 	// Each step starts at its lead before the cutoff, or as soon as the round is large enough, but not after its minimum lead.
 	speedLead, minSpeedLead   = 5 * time.Second, time.Second
 	probeLead, minProbeLead   = 4 * time.Second, probeTimeout - 500*time.Millisecond
@@ -24,6 +26,7 @@ const (
 type preparation struct {
 	rowCount, previousRowCount int // Of the open round so far, and of the last published one with rows.
 	precomputedRowCount        int
+	nextPrecomputeAt           time.Duration
 	// These are the latest rounds for which each step has run.
 	measuredRound, probedRound, warmedRound uint64
 }
@@ -39,9 +42,13 @@ func (c *Cascade) getExpectedRowCount() int {
 
 // Prepare uses idle time before cutoff. rowCount is the open round's size so far.
 func (c *Cascade) Prepare(rowCount int) {
-	c.topology.sampleClockOffsets()
 	p := &c.preparation
-	if p.rowCount = rowCount; rowCount == 0 || c.findActiveRound() != nil {
+	if p.rowCount = rowCount; c.env.Uptime < p.nextPrecomputeAt {
+		return
+	}
+	p.nextPrecomputeAt = c.env.Uptime + precomputeInterval
+	c.topology.sampleClockOffsets()
+	if rowCount == 0 || c.findActiveRound() != nil {
 		p.precomputedRowCount = 0
 	} else if growth := rowCount - p.precomputedRowCount; growth != 0 {
 		// The margin covers the submissions that arrive before the next call.
@@ -77,7 +84,8 @@ func (c *Cascade) prepareCutoff() {
 			c.stragglers.probes.start(rowCount, isUseful && remaining > minProbeLead)
 		}
 	}
-	if takeStep(&p.warmedRound, warmUpLead, minWarmUpLead, false) {
+	awaitsLinkRate := c.stragglers.probes.linkRate == 0 && c.stragglers.probes.running.pending != 0
+	if !awaitsLinkRate && takeStep(&p.warmedRound, warmUpLead, minWarmUpLead, false) {
 		if isSlow { // One sample can be disturbed.
 			c.stragglers.startMeasurement()
 		}

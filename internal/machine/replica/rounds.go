@@ -19,7 +19,6 @@ const (
 	// concurrentRoundCount is how many overdue rounds are in agreement at once, and how many the
 	// cascade knows. Any number can wait for their release between the two.
 	concurrentRoundCount = 16
-	prepareInterval      = time.Second
 	// maxFinalSealDelay keeps the final round well within the 180 s from cutoff to publication.
 	maxFinalSealDelay = 30 * time.Second
 )
@@ -44,7 +43,6 @@ type progress struct {
 	fetchedRound   uint64                          // The last round whose decided batches were requested.
 	isForkReported bool
 	finalSealAt    time.Duration // When the final round may be sealed; 0 until its cutoff.
-	nextPrepareAt  time.Duration
 }
 
 // inputSetBuild is the latest BuildInputSet job and, once isDone is set, its result.
@@ -286,10 +284,6 @@ func (r *Replica) checkForks() {
 }
 
 func (r *Replica) prepareCascade() {
-	if r.env.Uptime < r.nextPrepareAt {
-		return
-	}
-	r.nextPrepareAt = r.env.Uptime + prepareInterval
 	// Between cutoff and the input set, the next round to shuffle is not the open one.
 	round := min(r.env.Network.OpenRound(r.env.Wall), r.inputRound+1)
 	r.cascade.Prepare(r.intake.GetSubmissionCount(round))
