@@ -43,6 +43,9 @@ const (
 // target. Only peers exchange it.
 const TypeClose StatementType = 32
 
+// TypeClosingTips names the batches for which its signer's peers wait before they seal. Only peers exchange it.
+const TypeClosingTips StatementType = 33
+
 // Statement is the message behind every operator signature in a running network.
 type Statement struct {
 	Type   StatementType `json:"type"`

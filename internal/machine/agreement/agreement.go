@@ -179,7 +179,7 @@ func (m *Machine) Restore(key string, encoded []byte) error {
 		if err := machine.Decode(encoded, &decision); err != nil {
 			return err
 		}
-		m.decisions = append(m.decisions, decided{&decision, decision.Value.Digest()})
+		m.decisions = append(m.decisions, decided{Decision: &decision, digest: decision.Value.Digest()})
 	case strings.HasPrefix(key, instancePrefix):
 		var stored instanceRecord
 		if err := machine.Decode(encoded, &stored); err != nil {

@@ -71,7 +71,8 @@ func newFixture(t *testing.T, self int) *fixture {
 }
 
 func newClose(operator int, tips ...roundrecord.Tip) Close {
-	return Close{round, tips, []protocol.Signature{machinetest.Sign(operator, Close{Round: round}.Statement())}}
+	return Close{Round: round, Tips: tips, Signatures: []protocol.Signature{machinetest.Sign(operator, Close{Round: round}.Statement())},
+		TipsSignature: machinetest.Sign(operator, SignedTips{Tips: tips}.Statement(round))}
 }
 
 func (f *fixture) deliverCloses(operators ...int) {

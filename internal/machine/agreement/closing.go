@@ -35,6 +35,8 @@ type closingState struct {
 	tipSenders               machine.OperatorSet // The peers whose closing tips have arrived.
 	reportedPeers            machine.OperatorSet // Those named in an EventSealDelayed.
 
+	tipsSignature protocol.Signature // Of this operator's closing tips.
+
 	isClosed    bool
 	isForwarded bool // This operator has sent a quorum of closes.
 	forwardedAt time.Duration
@@ -51,14 +53,20 @@ func (c Close) Statement() protocol.Statement {
 }
 
 func (i *instance) receiveClose(sender int, message Close) {
-	hasOtherLabel := func(tip roundrecord.Tip) bool { return tip.Label != i.Round && tip.Label != i.Round-1 }
-	if len(message.Signatures) > i.env.Quorum() || len(message.Tips) > roundrecord.MaxSealTips/i.env.OperatorCount() ||
-		slices.ContainsFunc(message.Tips, hasOtherLabel) {
+	if len(message.Signatures) > i.env.Quorum() {
 		return
 	}
 	for _, signature := range message.Signatures {
 		if i.needsCloseOf(signature.Operator) && i.env.Keys.Verify(message.Statement(), signature) == nil {
 			i.addClose(signature)
+		}
+	}
+	if !i.recordSignedTips(SignedTips{message.Tips, message.TipsSignature}) || message.TipsSignature.Operator != sender {
+		return
+	}
+	for _, relayed := range message.RelayedTips[:min(len(message.RelayedTips), maxTipVersionCount*i.env.OperatorCount())] {
+		if !i.recordSignedTips(relayed) {
+			return
 		}
 	}
 	// Later tips replace earlier ones, whose batches may have been lost with the sender's disk.
@@ -90,6 +98,7 @@ func (i *instance) closeRound() {
 	if !i.isClosed {
 		i.isClosed, i.nextCloseAt = true, 0
 		i.closingTips[self] = i.host.Close(i.Round)
+		i.tipsSignature = i.env.Keys.Sign(SignedTips{Tips: i.closingTips[self]}.Statement(i.Round))
 		if i.needsCloseOf(self) {
 			i.addClose(i.env.Keys.Sign(Close{Round: i.Round}.Statement()))
 		}
@@ -98,9 +107,9 @@ func (i *instance) closeRound() {
 	if !i.isForwarded && len(i.closes) == i.env.Quorum() {
 		i.isForwarded, i.forwardedAt, i.nextCloseAt = true, i.env.Uptime, 0
 	}
-	if i.env.Uptime >= i.nextCloseAt {
+	if relayed := i.takeRelayedTips(); i.env.Uptime >= i.nextCloseAt || len(relayed) > 0 {
 		i.nextCloseAt = i.env.Uptime + resendInterval
-		i.env.Broadcast(Close{i.Round, i.closingTips[self], slices.Clip(i.closes)})
+		i.env.Broadcast(Close{i.Round, i.closingTips[self], slices.Clip(i.closes), i.tipsSignature, relayed})
 	}
 }
 

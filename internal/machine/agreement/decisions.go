@@ -12,7 +12,8 @@ import (
 // decided is a decision and the digest of its value.
 type decided struct {
 	*roundrecord.Decision
-	digest protocol.Hash
+	digest   protocol.Hash
+	delayers machine.OperatorSet // Not stored.
 }
 
 // maxReportTips limits the decisions in a Report to about 6 MB, so that it fits a
@@ -140,7 +141,10 @@ func (m *Machine) recordFork(fork Fork) {
 // decide stores and forwards the first decision of its round.
 func (m *Machine) decide(decision *roundrecord.Decision, digest protocol.Hash) {
 	index, _ := m.findDecision(decision.Round)
-	m.decisions = slices.Insert(m.decisions, index, decided{decision, digest})
+	m.decisions = slices.Insert(m.decisions, index, decided{Decision: decision, digest: digest})
+	if instanceIndex, ok := m.findInstance(decision.Round); ok {
+		m.decisions[index].delayers = m.instances[instanceIndex].delayers
+	}
 	m.env.Put(machine.FormatRoundKey(decisionPrefix, decision.Round), decision)
 	m.closeInstance(decision.Round)
 	m.env.Broadcast(Decided{*decision})

@@ -15,6 +15,7 @@ type instance struct {
 	*Machine
 	State
 	closingState
+	delayerState
 	// entryLock is the lock at the moment of entering the view. Votes are checked
 	// against it, not against Lock: a certificate that malicious operators withhold
 	// until after the proposal would otherwise defeat every honest leader.

@@ -69,6 +69,10 @@ type Close struct {
 	Tips []roundrecord.Tip
 	// Signatures holds the closes that the sender has gathered, up to a quorum.
 	Signatures []protocol.Signature
+	// TipsSignature is the sender's signature of Tips, as SignedTips.
+	TipsSignature protocol.Signature
+	// RelayedTips holds closing tips of other operators, if the round is slow to be decided.
+	RelayedTips []SignedTips `cbor:",omitempty"`
 }
 
 // Decided forwards a decision.

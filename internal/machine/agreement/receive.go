@@ -76,13 +76,14 @@ func (i *instance) getRequestStatement(view uint64) protocol.Statement {
 }
 
 func (i *instance) enterView(view uint64, proof []Request) {
+	i.checkLeaderOfFailedView()
 	i.View, i.ViewProof = view, proof
 	i.Proposals, i.Justification, i.Vote = nil, nil, nil
 	i.entryLock = i.Lock
 	clear(i.votes)
 	i.inView = 0
 	i.inView.Add(i.env.Self)
-	i.viewStartAt = i.env.Uptime
+	i.viewStartAt, i.viewEnteredAt = i.env.Uptime, i.env.Uptime
 	i.isChanged = true
 	i.env.RecordEvent(i.Round, "view_changed", i.getLeader(view))
 }

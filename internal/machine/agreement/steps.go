@@ -37,6 +37,7 @@ func (i *instance) advance() {
 		i.seal()
 		i.propose()
 	}
+	i.checkSignedTips()
 	i.checkProposedBatches()
 	if maySign {
 		i.vote()
@@ -189,7 +190,7 @@ func (i *instance) requestView() {
 		if !i.maySealsBeDelayed() {
 			i.timeoutCount++
 		}
-	} else if !i.hasConflict() && (len(i.Proposals) > 0 || i.isAvailable(i.getLeader(i.View))) {
+	} else if !i.hasConflict() && !i.isLeaderDistrusted() && (len(i.Proposals) > 0 || i.isAvailable(i.getLeader(i.View))) {
 		// A leader that has proposed has no further role, so its failure changes nothing.
 		return
 	}
@@ -202,12 +203,15 @@ func (i *instance) requestView() {
 	i.addRequest(i.Request)
 }
 
+// GetViewTimeout returns how long a view may last without a certificate, if Δ is delta.
+func GetViewTimeout(delta time.Duration) time.Duration { return 5*delta + viewTimeoutMargin }
+
 // getViewDeadline returns the time by which an honest leader's view has a
 // certificate (Δ of skew, 2Δ for locks, Δ each for proposal and votes) or, after
 // that, a decision. The timeout grows only once more views have timed out than
 // faulty leaders can explain.
 func (i *instance) getViewDeadline() time.Duration {
-	start, timeout := i.viewStartAt, 5*i.delta+viewTimeoutMargin
+	start, timeout := i.viewStartAt, GetViewTimeout(i.delta)
 	if i.isLockedInView() {
 		start = max(start, i.lockedAt)
 	} else if i.View > 0 && len(i.Proposals) == 0 && !i.inView.Contains(i.getLeader(i.View)) {

@@ -28,13 +28,16 @@ func (r *round) accuseFailedOperators() {
 		// This operator suspects itself while it cannot finish a round.
 		isDown := hasQuorum && r.unreachable.Contains(operator) && (operator != r.env.Self || r.attempt.epoch == 0)
 		lacksOneAccuser := r.exclusions.getAccusers(operator).Len() >= r.env.Quorum()-1
-		if hasCheated || r.isBudgetSpent(operator) || isDown && (lacksOneAccuser || !r.holdsProofOf(operator)) {
+		// An earlier chain may lack a quorum of sharers, so it holds up the current attempt only briefly.
+		blocksAttempt := r.attempt.getChain() == nil && r.budgets.hasSpent(operator, r.timing.getTurn())
+		if hasCheated || r.isBudgetSpent(operator) || isDown && (lacksOneAccuser || blocksAttempt || !r.holdsProofOf(operator)) {
 			r.accuseOperator(operator)
 		}
 	}
 	// A later epoch has run out of shufflers, and needs the slow ones too.
 	for _, operator := range r.attempt.order {
-		if hasQuorum && r.attempt.epoch == 0 && r.stragglers.contains(operator, r.number, r.input.RowCount) && !r.holdsProofOf(operator) &&
+		isSlow := r.stragglers.contains(operator, r.number, r.input.RowCount) && !r.holdsProofOf(operator) || r.timing.isLate && r.delayers.Contains(operator)
+		if hasQuorum && r.attempt.epoch == 0 && isSlow &&
 			(r.exclusions.excluded|r.unreachable|selectOperators(r.env, r.hasAccused)).Len() < r.timing.maxFaultCount {
 			r.accuseOperator(operator)
 		}

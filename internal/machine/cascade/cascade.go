@@ -175,7 +175,7 @@ func (c *Cascade) HandleMessage(sender int, message machine.Message) {
 		if c.published != nil && c.published.number == message.Round {
 			c.published.lastStatusAt = c.env.Uptime
 		}
-		if r := c.findRound(message.Round); r != nil && r.statuses.handleStatus(sender, message, r.log) {
+		if r := c.findRound(message.Round); r != nil && r.statuses.handleStatus(sender, message, r.log, r.timing.getStatusInterval()) {
 			c.plan()
 		}
 	}

@@ -141,9 +141,11 @@ func (d *decryption) planSlice(s *sliceRun) (File, []roundrecord.CheckShare) {
 			}
 		}
 		shares, isWrong := d.planCheck(s, received)
-		isLost := !d.work.isHeld(received) && d.unreachable.Contains(combiner)
+		lacksSharers := d.statuses.byPeer[combiner].FailedSources.Len() > d.timing.maxFaultCount
+		isLost := !d.work.isHeld(received) && (d.unreachable.Contains(combiner) || lacksSharers)
 		s.isTakenOver = s.isTakenOver || isWrong || isLost || d.areCombinersLate
-		if shares != nil || !s.isTakenOver {
+		// Peers charge this operator for its proof of a later attempt, so that goes first.
+		if shares != nil || !s.isTakenOver || d.isProving() {
 			return received, shares
 		}
 	}

@@ -69,12 +69,13 @@ func (l *downloader) requestFromProducer(file File) {
 	}
 }
 
-// planFetches ends a pass. It prefers holders in the order of peers, and reports whether it deleted a wrong file.
+// planFetches ends a pass. It prefers holders in the order of peers, and reports whether it deleted a file.
 func (l *downloader) planFetches(peers []int) (hasDroppedFile bool) {
 	for _, d := range l.requests {
 		state := l.work.openFile(d.file)
 		hasHashMismatch := !state.hash.IsZero() && !d.hash.IsZero() && state.hash != d.hash
-		if !hasHashMismatch && (!state.hash.IsZero() || state.writer != nil && state.writer.key.kind != fetchTask) {
+		isProducedHere := state.writer != nil && state.writer.key.kind != fetchTask && state.writer.key.kind != copyTask
+		if !hasHashMismatch && (!state.hash.IsZero() || isProducedHere) {
 			continue
 		}
 		request := sources.Request{Hash: d.hash, Origin: d.origin, Relay: d.relay, Holders: l.statuses.listHolders(d.hash, peers),
@@ -88,18 +89,20 @@ func (l *downloader) planFetches(peers []int) (hasDroppedFile bool) {
 			l.work.dropFile(d.file)
 			hasDroppedFile = true
 		}
-		l.planFetch(state, request)
+		if !l.planCopies(d, request) && l.planFetch(state, request) {
+			hasDroppedFile = true
+		}
 	}
 	l.requests = l.requests[:0]
 	l.selector.Prune()
 	return hasDroppedFile
 }
 
-func (l *downloader) planFetch(state *fileState, request sources.Request) {
+func (l *downloader) planFetch(state *fileState, request sources.Request) (hasDroppedFile bool) {
 	key := taskKey{kind: fetchTask, file: state.File}
 	running := l.work.taskByKey[key]
 	if running == nil && l.work.areJobsDelayed() {
-		return // No source is timed for a local failure.
+		return false // No source is timed for a local failure.
 	}
 	if running.isRejected() {
 		l.selector.ObserveError(state.File, request)
@@ -109,7 +112,11 @@ func (l *downloader) planFetch(state *fileState, request sources.Request) {
 		l.work.removeTask(running)
 	}
 	if source == 0 {
-		return
+		return false
+	}
+	if hasDroppedFile = state.supply.sources&^newOperatorSet(source) != 0 && !l.selector.MayMixSources(request); hasDroppedFile {
+		l.work.dropFile(state.File)
+		l.selector.ObserveRestart(state.File)
 	}
 	l.work.planTask(key, func(t *task) Job {
 		if state.supply.sources == 0 {
@@ -119,6 +126,7 @@ func (l *downloader) planFetch(state *fileState, request sources.Request) {
 		t.outputs, t.source = []File{state.File}, source
 		return Fetch{Task: t.Task, File: state.File, Source: source}
 	})
+	return hasDroppedFile
 }
 
 func (l *downloader) observeProgress(progress Progress) {

@@ -47,6 +47,14 @@ type File struct {
 	Scope    protocol.Hash
 	Operator int // The producer, or 0 for the input list.
 	Slice    int // The index of the slice.
+	// Holder, if not 0, makes this a private copy of the file, with only the bytes of that peer.
+	Holder int
+}
+
+// GetOriginal returns the name under which peers serve f.
+func (f File) GetOriginal() File {
+	f.Holder = 0
+	return f
 }
 
 // OpenInput writes the ciphertexts of the input set with root Output.Scope.
@@ -60,6 +68,12 @@ type Fetch struct {
 	Task
 	File   File
 	Source int
+}
+
+// CopyFile writes the content of Input to Output.
+type CopyFile struct {
+	Task
+	Input, Output File
 }
 
 // Preload decodes a list or a column in the background, ahead of its use.

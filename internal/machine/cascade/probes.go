@@ -31,6 +31,8 @@ type linkProbes struct {
 	env *machine.Env
 	// linkRate is what this operator has received together with a quorum, or 0 if unknown.
 	linkRate float64
+	// highestLinkRate is what linkRate would be if the peers that sent no padding had still fetched theirs.
+	highestLinkRate float64
 	// slowPeers have failed their latest probe, or have been in debt since.
 	slowPeers machine.OperatorSet
 	running   probeRun
@@ -86,6 +88,7 @@ func (p *linkProbes) handleResult(result ProbeEnded) time.Duration {
 	}
 	if run.measuresRate && run.rate > 0 {
 		p.linkRate = min(run.estimateLinkRate(p.env.OperatorCount()-1), maxLinkRate)
+		p.highestLinkRate = min(run.getHighestRate(p.env.OperatorCount()-1), maxLinkRate)
 	}
 	if run.pending != 0 || !run.isConclusive || run.rate == 0 {
 		return 0
@@ -111,11 +114,15 @@ func (r *probeRun) addResult(result ProbeEnded, elapsed time.Duration, peerCount
 // estimateLinkRate covers peers that sent their padding late or never. They may still have fetched theirs, and so have
 // used up to their share of every link. Within that range it keeps the previous rate, or takes the middle.
 func (r *probeRun) estimateLinkRate(peerCount int) float64 {
+	maxRate := r.getHighestRate(peerCount)
+	return min(max(cmp.Or(r.previousLinkRate, (r.rate+maxRate)/2), r.rate), maxRate)
+}
+
+func (r *probeRun) getHighestRate(peerCount int) float64 {
 	if r.quorumTime == 0 {
 		return r.rate
 	}
-	maxRate := float64(int64(peerCount)*r.size) / r.quorumTime.Seconds()
-	return min(max(cmp.Or(r.previousLinkRate, (r.rate+maxRate)/2), r.rate), maxRate)
+	return float64(int64(peerCount)*r.size) / r.quorumTime.Seconds()
 }
 
 // hasPassed accepts a busy entry too, since batches go before padding on its link.
@@ -133,6 +140,11 @@ func (c *Cascade) ObserveBatch(sender, submissionCount int) {
 // getListTime returns how long a list of rowCount rows may take to cross a link.
 func (p *linkProbes) getListTime(rowCount int) time.Duration {
 	return getTransferTime(rowCount, minRateFraction*cmp.Or(p.linkRate, defaultLinkRate))
+}
+
+// getShortestListTime is getListTime without the part that peers can have added by withholding their padding.
+func (p *linkProbes) getShortestListTime(rowCount int) time.Duration {
+	return getTransferTime(rowCount, minRateFraction*cmp.Or(p.highestLinkRate, defaultLinkRate))
 }
 
 func getTransferTime(rowCount int, rate float64) time.Duration {

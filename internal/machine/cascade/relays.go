@@ -2,11 +2,15 @@ package cascade
 
 import "slices"
 
+func (r *round) usesRelays() bool {
+	return r.input.RowCount >= r.options.MinRelayedRowCount && !r.timing.isLate
+}
+
 // findRelay returns the nearest usable predecessor on the ring, or 0 for none. A list that every
 // operator takes from its relay crosses each link once. In a dispute, opponent is no relay, and
 // neither is a peer that may not have heard its complaint.
 func (r *round) findRelay(origin, opponent int) int {
-	if r.input.RowCount < r.options.MinRelayedRowCount {
+	if !r.usesRelays() {
 		return 0
 	}
 	failed := r.downloads.selector.GetFailedPeers()
@@ -23,7 +27,7 @@ func (r *round) findRelay(origin, opponent int) int {
 // findBypass returns the shuffler that relays the list of sender to receiver, or 0 unless the link between them has failed.
 func (r *round) findBypass(sender, receiver int) int {
 	failedAtReceiver := r.statuses.byPeer[receiver].FailedSources
-	if r.input.RowCount < r.options.MinRelayedRowCount || !failedAtReceiver.Contains(sender) {
+	if !r.usesRelays() || !failedAtReceiver.Contains(sender) {
 		return 0
 	}
 	for _, peer := range slices.Backward(listPredecessors(r.attempt.order, receiver)) {

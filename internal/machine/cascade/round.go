@@ -33,6 +33,7 @@ type round struct {
 	roundTrip  time.Duration          // To a quorum, as measured before the round.
 	exclusions *exclusions
 	attempt    attempt
+	delayers   machine.OperatorSet // See ReportDelayers.
 	runs       map[*chain]*chainRun
 
 	lastProgress progressMark
@@ -90,7 +91,7 @@ func (r *round) planRound() {
 	for hasChanged := true; hasChanged; {
 		recordCount := len(r.log.records)
 		r.planTasks()
-		hasChanged = r.downloads.planFetches(r.attempt.predecessors) || recordCount != len(r.log.records)
+		hasChanged = r.downloads.planFetches(r.listEligibleHolders()) || recordCount != len(r.log.records)
 		r.work.cancelUnplannedTasks()
 	}
 	r.sendStatus()
@@ -111,8 +112,7 @@ func (r *round) planTasks() {
 	r.planPrefetch()
 	current := r.attempt.getChain()
 	if current != nil {
-		r.planChain(current)
-		r.awaitProofs(current)
+		r.planCurrentChain(current)
 	} else {
 		r.awaitStage()
 	}

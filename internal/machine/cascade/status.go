@@ -69,7 +69,7 @@ func (r *round) sendStatus() {
 	status := Status{Round: r.number, RecordIDs: slices.Clip(r.log.recordIDs), Files: r.work.listHashes(), Complaint: e.complaint, Requests: e.requests,
 		ReadsEncryptedShares: true, ShareKeys: e.shareKeys, PlainSharers: e.plainSharers,
 		FailedSources: r.downloads.selector.GetFailedPeers() &^ newOperatorSet(r.env.Self), Speed: r.stragglers.speeds[r.env.Self]}
-	sent, interval := e.byPeer[r.env.Self], statusInterval
+	sent, interval := e.byPeer[r.env.Self], r.timing.getStatusInterval()
 	if len(status.Files) > len(sent.Files) && slices.ContainsFunc(r.attempt.order, func(peer int) bool { return e.byPeer[peer].FailedSources&shufflers != 0 }) {
 		interval = planInterval
 	}
@@ -80,11 +80,11 @@ func (r *round) sendStatus() {
 }
 
 // handleStatus answers a Status from log, and reports whether the sender's needs have changed.
-func (e *statusExchange) handleStatus(sender int, status Status, log *recordLog) bool {
+func (e *statusExchange) handleStatus(sender int, status Status, log *recordLog, replyInterval time.Duration) bool {
 	if max(len(status.Files), len(status.Requests), len(status.ShareKeys)) > log.getRecordLimit()*e.env.OperatorCount() {
 		return false
 	}
-	if missing := log.listMissingRecords(status.RecordIDs); len(missing) > 0 && e.replies.AllowReply(sender, e.env.Uptime, statusInterval) {
+	if missing := log.listMissingRecords(status.RecordIDs); len(missing) > 0 && e.replies.AllowReply(sender, e.env.Uptime, replyInterval) {
 		e.env.Send(sender, Records{status.Round, missing})
 	}
 	previous := e.byPeer[sender]

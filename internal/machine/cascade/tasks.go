@@ -21,6 +21,7 @@ type taskKind uint8
 const (
 	openTask taskKind = iota
 	fetchTask
+	copyTask
 	preloadTask
 	shuffleTask
 	proveTask
@@ -88,8 +89,11 @@ type workspace struct {
 	offers         map[Offer]bool
 	filesCheckedAt progressTime
 
-	// shuffleTime and proofTime are this machine's times for that work. No peer influences them.
+	// shuffleTime and proofTime are this machine's times for that work. Work that peers cause can lengthen them.
 	shuffleTime, proofTime time.Duration
+	// initialStep is getStep until a proof has finished. No verification or decryption runs by then.
+	initialStep time.Duration
+	hasProved   bool
 	// cheaters are the shufflers against which a job has found evidence.
 	cheaters machine.OperatorSet
 }
@@ -183,6 +187,7 @@ func (w *workspace) handleResult(result taskResult) (hasDamagedFiles bool) {
 	switch result := result.(type) {
 	case Done:
 		w.shuffleTime = max(w.shuffleTime, decodesPerStep*result.DecodeTime)
+		w.hasProved = w.hasProved || t.key.kind == proveTask
 		t.state, t.Done = taskDone, result
 		w.releaseOutputs(t)
 		for i, file := range t.outputs {
@@ -221,7 +226,13 @@ func (w *workspace) observeJobDurations() {
 			w.shuffleTime = max(w.shuffleTime, elapsed)
 		}
 	}
+	if !w.hasProved {
+		w.initialStep = w.getStep()
+	}
 }
+
+// getStep returns the step that this machine's own jobs have needed.
+func (w *workspace) getStep() time.Duration { return max(w.shuffleTime, w.proofTime/proofStepCount) }
 
 // planEvidence checks evidence once its files are held, and reports whether it has been
 // refuted. file tells the evidence apart from other evidence against operator.

@@ -23,6 +23,28 @@ type timing struct {
 	// stall is the total delay after which a source of downloads is replaced.
 	stall         time.Duration
 	maxFaultCount int
+	isLate        bool // See late.go.
+}
+
+func (t timing) getStatusInterval() time.Duration {
+	if t.isLate {
+		return lateStatusInterval
+	}
+	return statusInterval
+}
+
+// getImplicitComplaintCharge returns the charge above which a shuffler counts as complaining. One of
+// release 0.2.0 complains late, and a malicious one may complain to only some operators.
+func (t timing) getImplicitComplaintCharge() time.Duration {
+	if t.isLate {
+		return 0
+	}
+	return t.getBudget() / 2
+}
+
+// getBroadcastTime returns the time for copyCount copies of a list at the measured link rate.
+func (t timing) getBroadcastTime(copyCount int) time.Duration {
+	return time.Duration(minRateFraction * float64(copyCount) * float64(t.step))
 }
 
 // getTurn returns the longest time that one faulty source can waste.
@@ -41,12 +63,17 @@ func (t timing) getQueueTime() time.Duration { return time.Duration(t.maxFaultCo
 func (r *round) updateTiming() {
 	timeout, growth := max(r.peers.GetTimeout(), r.env.Network.MaxMessageDelay, stallDivisor*r.roundTrip), time.Duration(r.exclusions.epoch+1)
 	quorumShuffleTime := r.stragglers.getQuorumShuffleTime(r.input.RowCount)
-	step := max(timeout/minStepDivisor, r.stragglers.probes.getListTime(r.input.RowCount), quorumShuffleTime, r.work.shuffleTime, r.work.proofTime/proofStepCount)
-	r.timing = timing{step: growth * step, stall: growth * timeout / stallDivisor, maxFaultCount: getMaxFaultCount(r.env)}
+	minStep := max(timeout/minStepDivisor, quorumShuffleTime, r.work.initialStep)
+	step, copyCount := max(minStep, r.stragglers.probes.getListTime(r.input.RowCount), r.work.getStep()), r.env.OperatorCount()-1
+	isLate := r.isLate(minStep)
+	if isLate {
+		step, copyCount = min(step, MaxLateStep), copyCount-r.exclusions.excluded.Len()
+	}
+	r.timing = timing{step: growth * step, stall: growth * timeout / stallDivisor, maxFaultCount: getMaxFaultCount(r.env), isLate: isLate}
 
 	r.updateUnreachable()
 	avoided := r.unreachable
 	avoided.Add(r.env.Self)
 	r.downloads.selector.Advance(r.env.Uptime, sources.Timing{Transfer: r.timing.step, Queue: r.timing.getQueueTime(), Stall: r.timing.stall,
-		ListBroadcast: time.Duration(minRateFraction * float64(r.env.OperatorCount()-1) * float64(r.timing.step))}, avoided)
+		ListBroadcast: r.timing.getBroadcastTime(copyCount), IsLate: isLate}, avoided)
 }

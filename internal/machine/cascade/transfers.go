@@ -17,6 +17,7 @@ const (
 	UrgencyProof                    // Column B and the proof.
 	UrgencyShare                    // A share, for its combiner.
 	UrgencyPlaintext                // The plaintexts of a slice.
+	UrgencyLateCopy                 // In a late round, any other file that all shufflers need.
 )
 
 // Offer says that Peers have cause to fetch File from this operator. Each gets one copy with

@@ -14,8 +14,7 @@ func (r *round) awaitStage() {
 	a := &r.attempt
 	sender, position := a.last, len(a.last.getLineage())+1
 	receiver := a.order[position-1]
-	// A receiver of release 0.2.0 complains late, so half of its budget counts as a complaint.
-	if sender != nil && (r.statuses.byPeer[receiver].Complaint == sender.id || r.budgets.hasSpent(receiver, r.timing.getBudget()/2)) {
+	if sender != nil && (r.statuses.byPeer[receiver].Complaint == sender.id || r.budgets.hasSpent(receiver, r.timing.getImplicitComplaintCharge())) {
 		a.disputedStage = sender
 	}
 	if sender == nil || sender != a.disputedStage || r.planPublication(sender, receiver) {
@@ -39,6 +38,7 @@ func (r *round) awaitList(s *stage, origin, opponent int) bool {
 
 // awaitFile reports whether the file of d is held, and otherwise holds its origin responsible.
 func (r *round) awaitFile(d download) bool {
+	r.offerLateFile(d.file)
 	state := r.downloads.request(d)
 	if state == sources.Overdue {
 		r.budgets.awaitOverdueWork(d.origin)
@@ -48,9 +48,7 @@ func (r *round) awaitFile(d download) bool {
 	return state == sources.Held
 }
 
-// awaitProofs waits for the last list of the current chain, and for all its proofs.
-func (r *round) awaitProofs(c *chain) {
-	r.awaitFile(r.getLastListDownload(c))
+func (r *round) awaitProofRecords(c *chain) {
 	for index, s := range c.lineage {
 		// Peers may need more of a shuffler than this operator does, so that knowledge lasts for one budget.
 		if r.unreachable.Contains(s.Operator) {
@@ -59,6 +57,13 @@ func (r *round) awaitProofs(c *chain) {
 		if c.proofs[index] == nil {
 			r.budgets.awaitWork(s.Operator, c.id, proofStepCount*r.timing.step)
 		}
+	}
+}
+
+// awaitProofFiles waits for the last list of the current chain, and for the files of its proofs.
+func (r *round) awaitProofFiles(c *chain) {
+	r.awaitFile(r.getLastListDownload(c))
+	for index := range c.lineage {
 		for _, d := range c.listProofFiles(index) {
 			r.awaitFile(d)
 		}
@@ -66,6 +71,20 @@ func (r *round) awaitProofs(c *chain) {
 			r.resolveDispute(c, index)
 		}
 	}
+}
+
+// planCurrentChain fetches and verifies the chain of the current attempt. A dispute ends that attempt,
+// so a late round then leaves its links to the first disputed list.
+func (r *round) planCurrentChain(c *chain) {
+	r.awaitProofRecords(c)
+	for index := range c.lineage {
+		if r.timing.isLate && c.isDisputed(index) {
+			r.resolveDispute(c, index)
+			return
+		}
+	}
+	r.planChain(c)
+	r.awaitProofFiles(c)
 }
 
 // resolveDispute handles two neighbors that give different projections of the list

@@ -238,6 +238,7 @@ func (r *Replica) feedCascade() {
 		r.cascadeRound++
 		set := r.inputSets[r.cascadeRound]
 		r.cascade.Decide(set.Round, set.Root, set.Count, roundrecord.GetMinInputCount(r.env.Configuration, set.Round, set.LastLabel))
+		r.cascade.ReportDelayers(set.Round, r.agreement.GetDelayers(set.Round))
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"petrel.example/petrel/internal/machine/replica"
 	"petrel.example/petrel/internal/operator/operatordir"
 	"petrel.example/petrel/internal/platform/textfile"
 	"petrel.example/petrel/protocol"
@@ -96,7 +97,7 @@ func ListProposalWarnings(proposal *protocol.NetworkProposal, now time.Time) (wa
 		proposal.RoundDuration, proposal.ReleaseDelay)
 	timingErr := CheckTiming(proposal.Parameters)
 	addWarning(timingErr != nil, "key generation will refuse this proposal: %v", timingErr)
-	addWarning(timingErr == nil && estimateReleaseTime(proposal.Parameters)+proposal.BatchTimeout() > maxReleaseTime,
+	addWarning(timingErr == nil && replica.GetRoundBound(proposal.Parameters) > publicationDeadline,
 		"with release_delay %v and max_message_delay %v, malicious operators may delay a round beyond %g s", proposal.ReleaseDelay, proposal.MaxMessageDelay, publicationDeadline.Seconds())
 	addWarning(proposal.MinRoundSize == 1, "min_round_size 1 lets a lone submission be published, which links it to its sender")
 	for _, operator := range proposal.Operators {

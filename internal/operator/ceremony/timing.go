@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"petrel.example/petrel/internal/machine/agreement"
 	"petrel.example/petrel/protocol"
 )
 
@@ -20,7 +21,7 @@ const (
 // rule then waits twice release_delay.
 func estimateReleaseTime(parameters protocol.Parameters) time.Duration {
 	delta := parameters.MaxMessageDelay
-	return 4*(5*delta+2*time.Second) + 7*delta + 2*parameters.ReleaseDelay
+	return 4*agreement.GetViewTimeout(delta) + 7*delta + 2*parameters.ReleaseDelay
 }
 
 // CheckTiming refuses valid parameters under which a network cannot promise to publish within

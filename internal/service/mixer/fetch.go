@@ -17,7 +17,7 @@ func (r *round) fetchFile(job cascade.Fetch) work {
 	source := bulk.Source{
 		Client:      r.Client,
 		Peer:        job.Source,
-		Path:        GetFileName(r.number, job.File).FormatPath(),
+		Path:        GetFileName(r.number, job.File.GetOriginal()).FormatPath(),
 		Connections: bulk.MultiSourceConnections,
 		ReportProgress: func(int64) {
 			hasProgress.Store(true)

@@ -59,7 +59,11 @@ var fileKinds = map[cascade.FileKind]struct {
 
 // GetFileName returns the name of a file of round in every operator's store.
 func GetFileName(round uint64, file cascade.File) bulk.Name {
-	return bulk.Name{Round: round, Key: fmt.Sprintf("%s-%d-%d-%s", fileKinds[file.Kind].name, file.Operator, file.Slice, file.Scope)}
+	key := fmt.Sprintf("%s-%d-%d-%s", fileKinds[file.Kind].name, file.Operator, file.Slice, file.Scope)
+	if file.Holder != 0 {
+		key += fmt.Sprintf("-from-%d", file.Holder)
+	}
+	return bulk.Name{Round: round, Key: key}
 }
 
 // openFile returns nil for the zero name. The caller holds Mixer.mutex.
@@ -107,6 +111,16 @@ func (r *round) dropFile(name cascade.File) {
 		}
 		file.releaseColumns()
 	})
+}
+
+func (r *round) copyFile(job cascade.CopyFile) work {
+	input, output := r.openFile(job.Input), r.openFile(job.Output)
+	return func(ctx context.Context) (cascade.Done, error) {
+		if _, err := io.Copy(output.File, io.NewSectionReader(input.NewReader(ctx), 0, input.Size)); err != nil {
+			return cascade.Done{}, err
+		}
+		return r.finishFiles(ctx, output)
+	}
 }
 
 func (f *workFile) releaseColumns() {

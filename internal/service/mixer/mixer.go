@@ -113,6 +113,8 @@ func (m *Mixer) Start(job cascade.Job) {
 		m.cancelPrecompute()
 		m.lastRowCount = job.Output.RowCount
 		startTask(m, job, (*round).openInput)
+	case cascade.CopyFile:
+		startTask(m, job, (*round).copyFile)
 	case cascade.Fetch:
 		startTask(m, job, (*round).fetchFile)
 	case cascade.Preload:

@@ -296,3 +296,14 @@ func TestUngatedListGetsNoShare(t *testing.T) {
 		}
 	}
 }
+
+func TestCopyFromHolderBecomesTheFile(t *testing.T) {
+	f, content := newFixture(t), encryptList()
+	holderCopy := f.newFile(cascade.ListFile, 1)
+	holderCopy.Holder = 3
+	cryptotest.Must(f.store.Open(mixer.GetFileName(1, holderCopy), int64(len(content))).Write(content))
+	done := expectResult[cascade.Done](f, cascade.CopyFile{Task: f.newTask(), Input: holderCopy, Output: holderCopy.GetOriginal()})
+	if expected := protocol.Hash(contenthash.Sum(content)); done.Hashes[0] != expected {
+		t.Errorf("hash %v, expected %v", done.Hashes[0], expected)
+	}
+}

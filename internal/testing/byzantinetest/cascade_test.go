@@ -4,6 +4,7 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"petrel.example/petrel/internal/crypto/batch"
 	"petrel.example/petrel/internal/crypto/contenthash"
@@ -288,6 +289,20 @@ func TestWithheldProofsSkipNoHonestOperator(t *testing.T) {
 	})
 	c.closeRound(1)
 	c.expectShufflers(c.honest)
+	c.expectNoEvidence()
+}
+
+func TestLateRoundTakesWithheldProofFromItsHolders(t *testing.T) {
+	c := startClusterWith(t, []int{3})
+	c.nodes[3].setBehaviour(behaviour{serveFile: func(file cascade.File, requester int, _ []byte) bool {
+		return file.Kind != cascade.ProofFile || requester == 0
+	}})
+	c.clockOffset.Store(int64(time.Until(c.network.Cutoff(1)) + cascade.LateRoundAge))
+	c.expectShufflers(testnet.ListOperators(operatorCount))
+	isCopy := func(file *observedFile) bool { return file.Holder != 0 }
+	if !slices.ContainsFunc(c.honest, func(index int) bool { return c.nodes[index].findFile(isCopy) != nil }) {
+		t.Error("no operator has downloaded a copy from a holder")
+	}
 	c.expectNoEvidence()
 }
 

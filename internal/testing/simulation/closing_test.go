@@ -8,6 +8,7 @@ import (
 	"petrel.example/petrel/internal/machine/agreement"
 	"petrel.example/petrel/internal/machine/intake"
 	"petrel.example/petrel/internal/machine/recovery"
+	"petrel.example/petrel/internal/machine/replica"
 	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/protocol"
 )
@@ -252,7 +253,7 @@ func TestEarlierAbstentionDoesNotEndWaitForClosingTips(t *testing.T) {
 	}
 	w.applyToNodes(peers|newSet(9), (*node).crash)
 	w.applyToNodes(peers|newSet(9), (*node).start)
-	w.coalition.deliver(w.getNode(3), newSet(9), 0, agreement.Close{Round: 2})
+	w.coalition.deliver(w.getNode(3), newSet(9), 0, w.coalition.falsifyClosingTips(3, w.getNode(9), agreement.Close{Round: 2}))
 	w.runFor(time.Second)
 	w.filterLink = func(sender, _ int, message machine.Message) bool {
 		_, isUpdate := message.(agreement.Update)
@@ -279,16 +280,10 @@ func TestLongestMaliciousViewsMeetDecisionBound(t *testing.T) {
 			w.coalition.leaderTactics = []leaderTactic{conflictBeforeCommit}
 		}
 	}
-	// A leader that does not confirm its view is replaced sooner.
-	w.filterLink = func(sender, recipient int, message machine.Message) bool {
-		if update, isUpdate := message.(agreement.Update); isUpdate && firstLeaders.Contains(recipient) {
-			w.coalition.deliver(w.getNode(recipient), newSet(sender), 0, agreement.Update{State: agreement.State{Round: 1, View: update.State.View}})
-		}
-		return true
-	}
+	w.filterLink = w.coalition.confirmViews
 	latency := w.measureDecision(1, 1)
 	t.Logf("decided %v after cutoff", latency)
-	bound := w.network.BatchTimeout() + 33*w.network.MaxMessageDelay + 8*time.Second
+	bound := replica.GetDecisionBound(w.network.Parameters, true, 0)
 	w.expect(latency <= bound, "decided %v after cutoff, expected at most %v", latency, bound)
 	w.expectPublicationWithin(w.timely, 1, publicationDeadline)
 }

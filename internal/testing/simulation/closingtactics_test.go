@@ -19,17 +19,20 @@ type closingTactics struct {
 	namesMissingBatchTo machine.OperatorSet
 	// completesClosesOf get all members' closes as soon as they send their own.
 	completesClosesOf machine.OperatorSet
+	// truthfulClosers are members, not victims: those that name no missing batch.
+	truthfulClosers machine.OperatorSet
 }
 
 func (c *coalition) drawClosingTactics() closingTactics {
 	drawVictims := func() machine.OperatorSet { return drawItem(c.world, 0, 0, allOperators, c.drawSubset(allOperators)) }
-	return closingTactics{drawVictims(), drawVictims(), drawVictims()}
+	return closingTactics{drawVictims(), drawVictims(), drawVictims(), 0}
 }
 
-func (c *coalition) falsifyClosingTips(recipient *node, message agreement.Close) agreement.Close {
-	if c.namesMissingBatchTo.Contains(recipient.index) {
+func (c *coalition) falsifyClosingTips(sender int, recipient *node, message agreement.Close) agreement.Close {
+	if c.namesMissingBatchTo.Contains(recipient.index) && !c.truthfulClosers.Contains(sender) {
 		message.Tips = []roundrecord.Tip{{Label: message.Round, Hash: protocol.Hash{1}}}
 	}
+	message.TipsSignature, message.RelayedTips = machinetest.Sign(sender, agreement.SignedTips{Tips: message.Tips}.Statement(message.Round)), nil
 	return message
 }
 
@@ -38,9 +41,9 @@ func (c *coalition) completeCloses(sender *node, sent agreement.Close) {
 	if !(c.completesClosesOf | c.rewritesHistoryFor).Contains(sender.index) || len(sent.Signatures) == quorum {
 		return
 	}
-	message := c.falsifyClosingTips(sender, agreement.Close{Round: sent.Round, Signatures: machinetest.SignAll(c.members, sent.Statement())})
+	message := agreement.Close{Round: sent.Round, Signatures: machinetest.SignAll(c.members, sent.Statement())}
 	for _, member := range c.listNodes(c.members) {
-		c.deliver(member, newSet(sender.index), 0, message)
+		c.deliver(member, newSet(sender.index), 0, c.falsifyClosingTips(member.index, sender, message))
 	}
 }
 

@@ -98,7 +98,7 @@ func (c *coalition) rewriteMessage(recipient *node, message machine.Message) mac
 		if c.isSilent || c.withholdsClosesFrom.Contains(recipient.index) {
 			return nil
 		}
-		return c.falsifyClosingTips(recipient, message)
+		return c.falsifyClosingTips(message.TipsSignature.Operator, recipient, message)
 	case recovery.Reply:
 		return recovery.Reply{Nonce: message.Nonce, IsIntact: true}
 	case recovery.Query:

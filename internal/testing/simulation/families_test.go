@@ -89,6 +89,7 @@ var families = []family{
 	{name: "liars", maxFromDecision: maxLiarDelay, drawExtraFault: (*planner).drawAnyTactic, draw: func(p *planner) {
 		p.addLiars((*planner).drawAnyTactic)
 	}},
+	{name: "disputing-liars", isExpensive: true, drawExtraFault: (*planner).drawAnyTactic, draw: (*planner).addDisputingLiars},
 }
 
 func findFamily(name string) family {
@@ -205,6 +206,32 @@ func (p *planner) addLiars(drawTactic func(*planner) fault) {
 				p.addFault(f)
 			}
 		}
+	}
+}
+
+// addDisputingLiars follows the derivation of the bound, and exceeds maxLiarDelay. Liars between honest operators
+// have both of their links disputed in every attempt, use those allowances, and spoil one attempt each.
+func (p *planner) addDisputingLiars() {
+	p.Liars.OperatorSet = newSet(2, 4, 6, 8)
+	for liar := range p.Liars.All() {
+		p.addFault(fault{Kind: "delayUploads", Actors: operatorDigits{newSet(liar)}, Peers: operatorDigits{newSet(liar + 1)},
+			Subjects: []string{"list"}, Amount: maxDelaySeconds, Round: 1, Start: fromTheStart})
+	}
+	for _, f := range []fault{
+		{Kind: "accusePeers", Amount: 10},
+		{Kind: "falsifyStatus", Subjects: []string{"complaint"}},
+		{Kind: "repeatStatus", Amount: 0.1},
+		{Kind: "delayRecords", Subjects: []string{"proof"}, Amount: maxDelaySeconds, InTurn: true},
+		{Kind: "delayJobs", Subjects: []string{"Shuffle"}, Amount: p.drawLogarithmic(1, 2)},
+		{Kind: "trickleUploads", Subjects: []string{"list"}, Amount: p.drawLogarithmic(1, 2)},
+		{Kind: "delayUploads", Subjects: []string{honestFiles}, Amount: maxDelaySeconds},
+		{Kind: "floodDownloads", Amount: 1},
+	} {
+		f.Actors, f.Peers.OperatorSet, f.Round, f.Start = p.Liars, allOperators&^p.Liars.OperatorSet, 1, fromTheStart
+		p.addFault(f)
+	}
+	if p.drawBool(50) {
+		p.addFault(p.drawFault("nameMissingBatch", newSet(2)))
 	}
 }
 

@@ -241,6 +241,8 @@ func (p *process) runCascadeJob(job machine.Job) {
 			}
 			return done
 		})
+	case cascade.CopyFile:
+		p.runTask(job, func() machine.Result { return newDone(job.Task, p.writeFile(job.Output, p.openFile(job.Input).hash)) })
 	case cascade.Fetch:
 		if p.tasks[job.Task] = new(task); p.hasResourceModel {
 			p.streamFile(job)
@@ -304,9 +306,9 @@ func (p *process) downloadFile(job cascade.Fetch) {
 		p.continueTask(job.Task, downloadRetryInterval, func() { p.downloadFile(job) })
 		return
 	}
-	source.waitForFiles([]cascade.File{job.File}, func() {
+	source.waitForFiles([]cascade.File{job.File.GetOriginal()}, func() {
 		isAnswered = true
-		hash := source.files[job.File].hash
+		hash := source.files[job.File.GetOriginal()].hash
 		if source.drawCheat(serveOtherBytes) {
 			hash = p.alterContent(job.File, hash)
 		}

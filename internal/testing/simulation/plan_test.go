@@ -93,13 +93,15 @@ type outcome struct {
 	leftOut machine.OperatorSet
 	// healthyCharge is the most that one of those has taken from another's wait budget.
 	healthyCharge time.Duration
-	err           error
+	// lateStep is the longest step that one of those has used after cascade.LateRoundAge.
+	lateStep time.Duration
+	err      error
 }
 
 func (o outcome) String() string {
 	leftOut, _ := operatorDigits{o.leftOut}.MarshalText()
-	return fmt.Sprintf("%.2f s from cutoff, %.2f s from decision, healthy operators left out [%s] and charged %.2f s, error %v",
-		o.fromCutoff.Seconds(), o.fromDecision.Seconds(), leftOut, o.healthyCharge.Seconds(), o.err)
+	return fmt.Sprintf("%.2f s from cutoff, %.2f s from decision, healthy operators left out [%s] and charged %.2f s, late step %.2f s, error %v",
+		o.fromCutoff.Seconds(), o.fromDecision.Seconds(), leftOut, o.healthyCharge.Seconds(), o.lateStep.Seconds(), o.err)
 }
 
 // planRun is the state of a running plan.
@@ -160,7 +162,7 @@ func (r *planRun) handleEvent(n *node, event machine.Event) {
 		r.leftOut |= r.healthy & newSet(event.Operator)
 	}
 	if (event.Name == cascade.EventSkipped || event.Name == cascade.EventChainVerified) && r.healthy.Contains(n.index) {
-		r.healthyCharge = max(r.healthyCharge, readLargestCharge(n, r.healthy))
+		r.readCascadeState(n)
 	}
 	for index, f := range r.Faults {
 		isOwnEvent := event.Operator == 0 || event.Operator == n.index || event.Name == cascade.EventSkipped
@@ -172,18 +174,20 @@ func (r *planRun) handleEvent(n *node, event machine.Event) {
 	}
 }
 
-// readLargestCharge reads the cascade's private budgets. An exclusion is too rare to guide the search.
-func readLargestCharge(n *node, peers machine.OperatorSet) (largest time.Duration) {
+// readCascadeState reads the cascade's private budgets and timing. An exclusion is too rare to guide the search.
+func (r *planRun) readCascadeState(n *node) {
 	rounds := reflect.ValueOf(n.process.replica).Elem().FieldByName("cascade").Elem().FieldByName("rounds")
 	for _, round := range rounds.Seq2() {
+		if r.now > r.getCutoff(round.Elem().FieldByName("number").Uint())+cascade.LateRoundAge+time.Second {
+			r.lateStep = max(r.lateStep, time.Duration(round.Elem().FieldByName("timing").FieldByName("step").Int()))
+		}
 		charges := round.Elem().FieldByName("budgets").Elem().FieldByName("charges")
-		for peer := range peers.All() {
+		for peer := range r.healthy.All() {
 			if peer != n.index {
-				largest = max(largest, time.Duration(charges.Index(peer).Int()))
+				r.healthyCharge = max(r.healthyCharge, time.Duration(charges.Index(peer).Int()))
 			}
 		}
 	}
-	return largest
 }
 
 func (r *planRun) scheduleFault(f fault, triggerDelay time.Duration) {

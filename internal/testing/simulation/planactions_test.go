@@ -72,6 +72,15 @@ func (l *liarTactics) repeatRecords(f fault, actor *node) {
 	l.sendRecords(actor, f.Peers.OperatorSet, records...)
 }
 
+// repeatStatus makes false claims and complaints take effect without the replica's delay.
+func (l *liarTactics) repeatStatus(f fault, actor *node) {
+	for peer := range (f.Peers.OperatorSet &^ l.members).All() {
+		if status := l.statuses[actor.index]; status.Round > actor.getPublishedRound() {
+			l.deliver(actor, newSet(peer), 0, l.falsifyMessage(actor.index, peer, status))
+		}
+	}
+}
+
 // floodRecords gives each of the Peers its own valid records of no use. Together they can reach the record limit.
 func (l *liarTactics) floodRecords(f fault, actor *node) {
 	for _, peer := range l.listNodes(f.Peers.OperatorSet &^ l.members) {

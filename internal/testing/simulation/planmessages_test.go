@@ -13,6 +13,8 @@ import (
 
 // This file delays and alters the messages of the liars' replicas.
 
+const claimInterval = 150 * time.Millisecond
+
 // interceptMessage is a world.filterLink that replaces each message of a liar.
 func (l *liarTactics) interceptMessage(sender, recipient int, message machine.Message) (isDelivered bool) {
 	records, isRecords := message.(cascade.Records)
@@ -33,6 +35,9 @@ func (l *liarTactics) interceptMessage(sender, recipient int, message machine.Me
 		} else {
 			transmit()
 		}
+	}
+	if status, isStatus := message.(cascade.Status); isStatus && status.Round > 0 {
+		l.statuses[sender] = status
 	}
 	if !isRecords {
 		send(0, l.falsifyMessage(sender, recipient, message))
@@ -151,9 +156,11 @@ func (l *liarTactics) falsifyStatus(sender int, status cascade.Status, claims fu
 	if claims("complaint") && latest.Operator != sender {
 		status.Complaint = latest.ID()
 	}
-	if claims("allFiles") {
+	// With alternatingFiles, each liar withdraws its claim before a download from it can fall behind.
+	isClaimant := int(l.now/claimInterval)%l.members.Len() == slices.Index(slices.Collect(l.members.All()), sender)
+	if claims("allFiles") || claims("alternatingFiles") && isClaimant {
 		status.Files = slices.Clip(l.fileHashes)
-	} else if claims("noFiles") {
+	} else if claims("noFiles") || claims("alternatingFiles") {
 		status.Files = nil
 	}
 	if claims("noRecords") {

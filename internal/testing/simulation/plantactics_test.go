@@ -48,6 +48,7 @@ type liarTactics struct {
 	*coalition
 	active        [operatorCount + 1][]*fault            // By actor.
 	failedSources [operatorCount + 1]machine.OperatorSet // By sender, for the log.
+	statuses      [operatorCount + 1]cascade.Status      // The latest of each liar's replica.
 	isClaiming    map[claim]bool
 
 	// The liars know every record as soon as it is sent.
@@ -108,7 +109,7 @@ var mixingTactics = map[string]faultKind{
 	"alterUploads":   {subjects: uploadSubjects[1:], inject: activateTactic},
 	// Peers get another record than the rest.
 	"equivocate": {subjects: []string{"stage", "proof", "share", "checkShare"}, inject: activateTactic},
-	"falsifyStatus": {subjects: []string{"complaint", "allFiles", "noFiles", "noRecords", "allShares", "hearsNobody", "notHeard", "nearby",
+	"falsifyStatus": {subjects: []string{"complaint", "allFiles", "alternatingFiles", "noFiles", "noRecords", "allShares", "hearsNobody", "notHeard", "nearby",
 		"failedSources", "slowProcessor", "fastProcessor", "plainShares", "noKeys", "wrongKeys"},
 		inject: activateTactic},
 	"cheat": {subjects: slices.Sorted(maps.Keys(cheatSubjects)), inject: func(_ *planRun, f fault, actor *node) func() {
@@ -122,6 +123,7 @@ var mixingTactics = map[string]faultKind{
 	"accuseSelf":     {nil, 1, maxDelaySeconds, repeatAction((*liarTactics).accuseSelf)},
 	"signRingOrder":  {nil, 0.5, maxDelaySeconds, repeatAction((*liarTactics).signRingOrder)},
 	"repeatRecords":  {nil, 0.5, 5, repeatAction((*liarTactics).repeatRecords)},
+	"repeatStatus":   {nil, 0.03, 0.5, repeatAction((*liarTactics).repeatStatus)},
 	"floodRecords":   {nil, 2, maxDelaySeconds, repeatAction((*liarTactics).floodRecords)},
 	"claimOffers":    {nil, 0.5, maxDelaySeconds, repeatAction((*liarTactics).claimOffers)},
 	"floodDownloads": {nil, 1, 2, repeatAction((*liarTactics).floodDownloads)},
@@ -135,9 +137,11 @@ var agreementTactics = map[string]faultKind{
 			s.leaderTactics = append(s.leaderTactics, leaderSubjects[subject])
 		}
 	})},
-	"revealDecisions":  {inject: changeStrategy(func(s *strategy, _ fault) { s.revealPercent = 100 })},
-	"nameMissingBatch": {inject: changeStrategy(func(s *strategy, f fault) { s.namesMissingBatchTo |= f.Peers.OperatorSet })},
-	"completeCloses":   {inject: changeStrategy(func(s *strategy, f fault) { s.completesClosesOf |= f.Peers.OperatorSet })},
+	"revealDecisions": {inject: changeStrategy(func(s *strategy, _ fault) { s.revealPercent = 100 })},
+	"nameMissingBatch": {inject: changeStrategy(func(s *strategy, f fault) {
+		s.namesMissingBatchTo, s.truthfulClosers = s.namesMissingBatchTo|f.Peers.OperatorSet, allOperators&^f.Actors.OperatorSet
+	})},
+	"completeCloses": {inject: changeStrategy(func(s *strategy, f fault) { s.completesClosesOf |= f.Peers.OperatorSet })},
 	// Amount is the interval in seconds.
 	"submitPrivately": {nil, 0.7, 3, repeatAction(func(l *liarTactics, f fault, _ *node) {
 		if (l.now - l.getCutoff(f.Round)).Abs() < 2*time.Second { // Earlier batches would only enlarge the round.

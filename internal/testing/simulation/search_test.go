@@ -14,12 +14,16 @@ import (
 	"testing"
 
 	"golang.org/x/sync/errgroup"
+
+	"petrel.example/petrel/internal/machine/replica"
+	"petrel.example/petrel/protocol"
 )
 
 var (
-	searchSeedCount = flag.Uint64("search-seeds", 0, "number of plans that TestSearch draws for each family, from -first-seed on (default 4)")
-	searchStepCount = flag.Int("search-steps", 1, "number of variations of each plan in TestSearch")
-	replayedPlan    = flag.String("plan", "", "JSON text of the plan that TestReplayPlan runs, and from which TestSearch starts in its family")
+	searchSeedCount      = flag.Uint64("search-seeds", 0, "number of plans that TestSearch draws for each family, from -first-seed on (default 4)")
+	searchStepCount      = flag.Int("search-steps", 1, "number of variations of each plan in TestSearch")
+	startsFromFoundPlans = flag.Bool("from-found-plans", false, "start TestSearch from the plans of testdata/plans.jsonl, in each family that has one")
+	replayedPlan         = flag.String("plan", "", "JSON text of the plan that TestReplayPlan runs, and from which TestSearch starts in its family")
 )
 
 const (
@@ -38,12 +42,12 @@ func evaluatePlan(p plan) finding { return finding{p, runPlan(p)} }
 // getScore exceeds 1 if the outcome misses a goal of the plan's family.
 func (f finding) getScore() float64 {
 	family := findFamily(f.Family)
-	score := max(float64(f.fromCutoff)/float64(cmp.Or(family.maxFromCutoff, publicationDeadline)),
+	score := max(float64(f.fromCutoff)/float64(cmp.Or(family.maxFromCutoff, replica.GetRoundBound(protocol.NewDefaultParameters()))),
 		float64(f.fromDecision)/float64(cmp.Or(family.maxFromDecision, publicationDeadline)))
 	if family.seeksExclusion && score <= 1 {
 		score = min(float64(f.healthyCharge)/float64(maxLiarDelay), 1)
 	}
-	if f.leftOut != 0 {
+	if f.leftOut != 0 || f.Liars.Len() > 0 && f.lateStep > replica.BoundAssumptions.Step {
 		score++
 	}
 	if f.err != nil {
@@ -52,11 +56,11 @@ func (f finding) getScore() float64 {
 	return score
 }
 
-// searchSeed starts from a drawn plan or from start, if that is of family. It keeps each of stepCount variations that is not better.
-func searchSeed(family family, seed uint64, stepCount int, start plan) finding {
+// searchSeed starts from a drawn plan or, if there are any, from one of starts. It keeps each of stepCount variations that is not better.
+func searchSeed(family family, seed uint64, stepCount int, starts []plan) finding {
 	p := planner{&world{random: rand.New(rand.NewPCG(seed, 1)), nodes: newWorld(seed).nodes}, plan{Family: family.name, Seed: seed, RoundCount: 1}}
-	if family.draw(&p); start.Family == family.name {
-		p.plan = start
+	if family.draw(&p); len(starts) > 0 {
+		p.plan = starts[seed%uint64(len(starts))]
 	}
 	worst := evaluatePlan(p.plan)
 	for step := 0; step < stepCount && worst.err == nil; step++ {
@@ -102,15 +106,19 @@ func runInParallel(count int, run func(index int)) {
 // TestSearch looks for the slowest round of each family.
 func TestSearch(t *testing.T) {
 	defer debug.SetGCPercent(debug.SetGCPercent(800))
-	start := parsePlan(t, cmp.Or(*replayedPlan, "{}"))
+	starts := []plan{parsePlan(t, cmp.Or(*replayedPlan, "{}"))}
+	if *startsFromFoundPlans {
+		starts = append(starts, readFoundPlans(t)...)
+	}
 	for _, family := range families {
 		t.Run(family.name, func(t *testing.T) {
 			if *searchSeedCount == 0 && (family.isExpensive || testing.Short()) {
 				t.Skip("needs -search-seeds")
 			}
+			starts := slices.DeleteFunc(slices.Clone(starts), func(p plan) bool { return p.Family != family.name })
 			findings := make([]finding, cmp.Or(*searchSeedCount, quickSeedCount))
 			runInParallel(len(findings), func(index int) {
-				findings[index] = searchSeed(family, *firstSeed+uint64(index), *searchStepCount, start)
+				findings[index] = searchSeed(family, *firstSeed+uint64(index), *searchStepCount, starts)
 			})
 			slices.SortStableFunc(findings, func(a, b finding) int { return cmp.Compare(b.getScore(), a.getScore()) })
 			var worst outcome
@@ -141,23 +149,30 @@ func parsePlan(t *testing.T, text string) (p plan) {
 	return p
 }
 
-func expectPlanMeetsGoals(t *testing.T, text string) {
+func expectPlanMeetsGoals(t *testing.T, p plan) {
 	t.Helper()
-	f := evaluatePlan(parsePlan(t, text))
+	f := evaluatePlan(p)
 	if t.Log(f.outcome); f.getScore() > 1 {
 		t.Errorf("the plan misses a goal of family %s", f.Family)
 	}
 }
 
-func TestFoundPlans(t *testing.T) {
+func readFoundPlans(t *testing.T) (plans []plan) {
 	text, err := os.ReadFile("testdata/plans.jsonl")
 	if err != nil {
 		t.Fatal(err)
 	}
-	for index, line := range slices.Collect(strings.Lines(string(text))) {
+	for line := range strings.Lines(string(text)) {
+		plans = append(plans, parsePlan(t, line))
+	}
+	return plans
+}
+
+func TestFoundPlans(t *testing.T) {
+	for index, found := range readFoundPlans(t) {
 		t.Run(fmt.Sprint("line ", index+1), func(t *testing.T) {
 			t.Parallel()
-			expectPlanMeetsGoals(t, line)
+			expectPlanMeetsGoals(t, found)
 		})
 	}
 }
@@ -166,5 +181,5 @@ func TestReplayPlan(t *testing.T) {
 	if *replayedPlan == "" {
 		t.Skip("needs -plan")
 	}
-	expectPlanMeetsGoals(t, *replayedPlan)
+	expectPlanMeetsGoals(t, parsePlan(t, *replayedPlan))
 }

@@ -218,11 +218,11 @@ func (p *process) exchangePadding(job cascade.Probe, onEnd func(isComplete bool)
 // streamFile downloads the rest of a file while its source is still writing or receiving it.
 func (p *process) streamFile(job cascade.Fetch) {
 	source := p.getNode(job.Source).process
-	local, remote := p.openFile(job.File), source.openFile(job.File)
+	local, remote := p.openFile(job.File), source.openFile(job.File.GetOriginal())
 	offset, dropCount, isAltered := min(local.available, maxIncompleteFraction), remote.dropCount, source.drawCheat(serveOtherBytes)
 	isAltered = isAltered || p.getUploadFault != nil && p.getUploadFault(source.index, p.index, job.File).altersBytes
 	size := getFileSize(job.File)
-	t := transfer{source: source, size: int64((1 - offset) * float64(size)), priority: backgroundPriority, offeredFile: job.File}
+	t := transfer{source: source, size: int64((1 - offset) * float64(size)), priority: backgroundPriority, offeredFile: job.File.GetOriginal()}
 	t.isCancelled = func() bool { return p.tasks[job.Task] == nil || remote.dropCount != dropCount }
 	t.getAvailable = func() float64 {
 		if remote.available <= offset || source.deniesDownloadsTo(p.node) {

@@ -41,6 +41,8 @@ type Timing struct {
 	ListBroadcast time.Duration
 	// Stall is the total delay after which a source has failed.
 	Stall time.Duration
+	// IsLate keeps each broadcast file at its origin, and has ListParallelSources name its holders.
+	IsLate bool
 }
 
 // Request says where a file can be had.
@@ -66,11 +68,13 @@ type download struct {
 	// hasOriginFailed is set once the origin has been replaced for its delay with this file, or has served any wrong file.
 	hasOriginFailed bool
 	stalledSources  machine.OperatorSet // Only for an optional file.
-	due             start               // Of the schedule of the whole file.
-	fraction        float64             // Of the file that is held.
+	parallelSources machine.OperatorSet
+	due             start   // Of the schedule of the whole file.
+	fraction        float64 // Of the file that is held.
 
 	source       int
 	assigned     start // Of the source's schedule.
+	isFromHolder bool  // The source has said that it has the file. It cannot withdraw that.
 	brokenSource int   // The one whose transfer broke, if no bytes have arrived since.
 	retryAt      time.Duration
 }
@@ -87,7 +91,11 @@ func (d *download) usesRelay() bool {
 
 // isChargedToSource is false for a relay that lacks the file, since any operator before it can be the cause.
 func (d *download) isChargedToSource() bool {
-	return d.source == d.Origin || slices.Contains(d.Holders, d.source)
+	return d.source == d.Origin || d.isFromHolder
+}
+
+func (d *download) assignSource(source int, now time.Duration) {
+	d.source, d.assigned, d.isFromHolder = source, start{now, d.fraction}, slices.Contains(d.Holders, source)
 }
 
 // Selector chooses the sources of one round's files.
@@ -96,6 +104,8 @@ type Selector[File comparable] struct {
 	timing      Timing
 	unreachable machine.OperatorSet
 	downloads   map[File]*download
+	// listOrigins are sending this operator a list of their own that is due.
+	listOrigins machine.OperatorSet
 
 	delays []time.Duration // By roster index: the peer's total delay as an origin or holder.
 	// relayDelay is the total delay of all relays. delayedRelay added to it last.
@@ -103,6 +113,8 @@ type Selector[File comparable] struct {
 	delayedRelay int
 	// onceUnreachable lets each operator explain the delay of other relays only once.
 	onceUnreachable machine.OperatorSet
+	// hasMixedWrongBytes is set once a file from several sources has had the wrong hash.
+	hasMixedWrongBytes bool
 }
 
 // New returns a selector that has no downloads.
@@ -114,7 +126,11 @@ func New[File comparable](operatorCount int) *Selector[File] {
 func (s *Selector[File]) Advance(now time.Duration, timing Timing, unreachable machine.OperatorSet) {
 	var lateSources machine.OperatorSet
 	lateRelay := 0
+	s.listOrigins = 0
 	for _, d := range s.downloads {
+		if d.IsList && d.isDue() && d.source == d.Origin && !d.hasOriginFailed {
+			s.listOrigins.Add(d.Origin)
+		}
 		if !s.isSourceBehind(d) {
 			continue
 		}
@@ -147,13 +163,21 @@ func (s *Selector[File]) ChooseSource(file File, request Request) int {
 	if s.now < d.retryAt {
 		return 0
 	}
-	candidates := slices.Concat([]int{d.Relay, d.Origin}, d.Holders)
+	candidates := slices.Concat([]int{d.Relay, d.Origin}, s.listIdleHolders(d))
 	if s.relayDelay >= s.timing.Stall {
 		candidates = candidates[1:]
 	}
+	if s.usesParallelSources(request) {
+		candidates = []int{d.Origin}
+	} else if d.isFromHolder && d.isDue() { // Holders could otherwise take turns, and never fall behind.
+		candidates = append(candidates, d.source)
+	}
+	if s.unreachable.Contains(d.source) && d.isDue() && (s.timing.IsLate || d.isFromHolder && d.source != d.Origin) {
+		s.delays[d.source] = max(s.delays[d.source], s.timing.Stall) // They could also take turns at seeming unreachable.
+	}
 	candidates = slices.DeleteFunc(candidates, func(peer int) bool { return peer == 0 || s.unreachable.Contains(peer) })
 	if len(candidates) == 0 {
-		d.source = 0
+		d.assignSource(0, s.now)
 		return 0
 	}
 	if d.IsOptional && !d.Hash.IsZero() {
@@ -163,14 +187,25 @@ func (s *Selector[File]) ChooseSource(file File, request Request) int {
 	// Other sources alone can make a file late, so its origin is blamed only after a turn of its own.
 	isOriginsTurn := !d.hasOriginFailed && d.source != d.Origin && slices.Contains(candidates, d.Origin) && d.isDue() && s.isBehind(d, d.due, d.IsBroadcast)
 	if isOriginsTurn && d.IsBroadcast && (d.source == 0 || !d.usesRelay() && s.isSourceBehind(d)) {
-		d.source, d.assigned = d.Origin, start{s.now, d.fraction}
+		d.assignSource(d.Origin, s.now)
 	}
+	// A shuffler's budget has no second turn for a failed source, even if that is on schedule.
+	hasBetterSource := s.timing.IsLate && d.isDue() && s.getRank(d.source) > 0 && s.getRank(best) == 0
 	// If all sources are slow, the factor 2 lengthens their turns until one suffices.
-	if !slices.Contains(candidates, d.source) || s.isSourceBehind(d) && s.delays[d.source] >= 2*s.getRank(best)+s.timing.Stall && !s.isOriginBusy(d) {
+	if !slices.Contains(candidates, d.source) || hasBetterSource || s.isSourceBehind(d) && s.delays[d.source] >= 2*s.getRank(best)+s.timing.Stall && !s.isOriginBusy(d) {
 		d.hasOriginFailed = d.hasOriginFailed || d.source == d.Origin
-		d.source, d.assigned = best, start{s.now, d.fraction}
+		d.assignSource(best, s.now)
 	}
 	return d.source
+}
+
+// listIdleHolders omits listOrigins for a broadcast file. It would share their rate with their
+// own list, so malicious operators could make an honest origin late by giving only it their files.
+func (s *Selector[File]) listIdleHolders(d *download) []int {
+	if !d.IsBroadcast {
+		return d.Holders
+	}
+	return slices.DeleteFunc(slices.Clone(d.Holders), s.listOrigins.Contains)
 }
 
 // skipStalledSources removes the candidates that have fallen behind with the optional file of d,
@@ -208,9 +243,10 @@ func (s *Selector[File]) updateDownload(file File, request Request) *download {
 	}
 	if d.Hash != request.Hash || d.Origin != request.Origin {
 		d.due, d.assigned, d.isWrong = start{time: s.now}, start{time: s.now}, false
-		d.hasOriginFailed, d.brokenSource = false, 0
+		d.hasOriginFailed, d.isFromHolder, d.brokenSource = false, false, 0
 	}
 	d.Request, d.isRequested = request, true
+	d.isFromHolder = d.isFromHolder || slices.Contains(d.Holders, d.source)
 	d.hasOriginFailed = d.hasOriginFailed || s.delays[d.Origin] >= wrongContentDelay
 	return d
 }
@@ -254,12 +290,15 @@ func (s *Selector[File]) ObserveMismatch(file File, request Request, supply Supp
 	d := s.updateDownload(file, request)
 	if supply != SeveralSources {
 		s.addDelay(d, s.now-d.assigned.time)
+	} else {
+		s.hasMixedWrongBytes = true
 	}
 	if supply == AfterSignature {
 		s.addDelay(d, wrongContentDelay)
 		d.isWrong, d.retryAt = d.isWrong || d.source == d.Origin, s.now+retryDelay
 	}
-	d.fraction, d.source = 0, 0
+	d.fraction = 0
+	d.assignSource(0, s.now)
 }
 
 func (s *Selector[File]) addDelay(d *download, delay time.Duration) {

@@ -174,3 +174,36 @@ func TestStalledSourceOfAnOptionalFileIsReplacedWithoutBlame(t *testing.T) {
 		t.Errorf("failed peers %09b, expected none", f.GetFailedPeers())
 	}
 }
+
+func TestHolderCannotWithdrawItsClaim(t *testing.T) {
+	f, request := newFixture(), signedRequest
+	f.unreachable.Add(2)
+	for turn := range 5 {
+		request.Holders = []int{3 + turn%2, 5}
+		f.fetchFor(testTiming.Transfer/5, "list", request, 0)
+	}
+	if !f.GetFailedPeers().Contains(3) {
+		t.Error("two holders that take turns have wasted a second, and the first has not failed")
+	}
+}
+
+func TestShufflerMixesSourcesUntilFirstMismatch(t *testing.T) {
+	f := newFixture()
+	for _, expected := range []bool{true, false} {
+		if actual := f.MayMixSources(signedRequest); actual != expected {
+			t.Errorf("MayMixSources is %t, expected %t", actual, expected)
+		}
+		f.ObserveMismatch("list", signedRequest, SeveralSources)
+	}
+}
+
+func TestHolderThatWasUnreachableDuringItsTurnStaysFailed(t *testing.T) {
+	f := newFixture()
+	for _, peer := range []int{2, 3} {
+		f.unreachable.Add(peer)
+		f.fetchFor(2*timeStep, "list", signedRequest, 0)
+	}
+	if f.Advance(f.now, testTiming, 0); !slices.Equal(slices.Collect(f.GetFailedPeers().All()), []int{3}) {
+		t.Errorf("failed peers %09b, expected only holder 3", f.GetFailedPeers())
+	}
+}

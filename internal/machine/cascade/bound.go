@@ -1,0 +1,53 @@
+package cascade
+
+import "time"
+
+// These are assumed times of honest work, in steps. No timer depends on them.
+const (
+	verificationStepCount = 2 // To verify a chain whose files are held, or to find its invalid proof.
+	sliceStepCount        = 4 // To share, combine, send and check a slice.
+)
+
+// MixAssumptions are the conditions under which GetMixBound holds.
+type MixAssumptions struct {
+	Quorum int
+	// Step and Stall are the longest that an honest operator uses in a late round.
+	Step, Stall  time.Duration
+	MessageDelay time.Duration
+}
+
+// MixBound holds the terms of the time from the decision of a late round to its publication.
+// docs/security.md derives each.
+type MixBound struct {
+	Stages, Disputes, Proofs, Budgets, Sources, Ending time.Duration
+}
+
+// GetTotal returns the sum of the terms.
+func (b MixBound) GetTotal() time.Duration {
+	return b.Stages + b.Disputes + b.Proofs + b.Budgets + b.Sources + b.Ending
+}
+
+// GetMixBound returns the bound for a first attempt with a quorum of honest shufflers and liarCount malicious ones.
+func GetMixBound(assumed MixAssumptions, liarCount int) (bound MixBound) {
+	t := timing{step: assumed.Step, stall: assumed.Stall, maxFaultCount: assumed.Quorum - 1, isLate: true}
+	gossipTime := t.getStatusInterval() + 2*assumed.MessageDelay
+	proofTime, fileTime, verificationTime := proofStepCount*t.step, t.getQueueTime()+t.step, verificationStepCount*t.step
+	for count := liarCount; count > 0; count-- {
+		shufflerCount := assumed.Quorum + count
+		broadcastTime := max(t.getBroadcastTime(shufflerCount-1), fileTime)
+		bound.Stages += time.Duration(shufflerCount) * t.step
+		bound.Disputes += time.Duration(count) * (2*broadcastTime + t.step/2 + 2*gossipTime)
+		bound.Proofs += 3*gossipTime + max(
+			proofTime+2*broadcastTime+t.step,                    // Two neighbors disagree on a projection.
+			proofTime+fileTime+broadcastTime+2*verificationTime) // A proof is invalid.
+		bound.Budgets += t.getBudget()
+		bound.Sources += time.Duration(assumed.Quorum) * t.getTurn()
+	}
+	// Either an attempt without malicious shufflers follows, or the last one counted above is valid.
+	// Each operator then combines the slice of its malicious shuffler again.
+	sliceTime := sliceStepCount * t.step
+	honestAttempt := time.Duration(assumed.Quorum)*t.step + max(t.getBroadcastTime(assumed.Quorum-1), fileTime) + fileTime + verificationTime
+	delayedSliceTime := sliceTime + t.getQueueTime() + t.getTurn() + time.Duration(t.maxFaultCount)*t.step/2
+	bound.Ending = 4*assumed.MessageDelay + max(honestAttempt+sliceTime, 2*delayedSliceTime+t.getTurn()-verificationTime)
+	return bound
+}

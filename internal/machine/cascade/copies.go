@@ -1,0 +1,33 @@
+package cascade
+
+import "petrel.example/petrel/internal/machine/cascade/sources"
+
+// Wrong content shows only at a file's last byte, so each malicious holder could waste the time of a
+// whole broadcast. A late round therefore downloads an overdue file from all its holders at once.
+
+// planCopies downloads a private copy of the file of d from each parallel source. Once one has the
+// signed hash, it writes that copy to the file itself, and reports true.
+func (l *downloader) planCopies(d download, request sources.Request) (hasSignedCopy bool) {
+	for _, state := range l.work.files {
+		if state.Holder != 0 && state.GetOriginal() == d.file && state.hash == d.hash && !d.hash.IsZero() {
+			l.work.removeTask(l.work.taskByKey[taskKey{kind: fetchTask, file: d.file}])
+			l.work.planTask(taskKey{kind: copyTask, file: d.file}, func(t *task) Job {
+				t.inputs, t.outputs = []File{state.File}, []File{d.file}
+				return CopyFile{t.Task, state.File, d.file}
+			})
+			return true
+		}
+	}
+	for _, holder := range l.selector.ListParallelSources(d.file, request) {
+		key := taskKey{kind: fetchTask, file: d.file}
+		key.file.Holder = holder
+		if broken := l.work.taskByKey[key]; broken.isRejected() && l.work.env.Uptime >= broken.startedAt+retryDelay {
+			l.work.removeTask(broken)
+		}
+		l.work.planTask(key, func(t *task) Job {
+			t.outputs, t.source = []File{key.file}, holder
+			return Fetch{Task: t.Task, File: key.file, Source: holder}
+		})
+	}
+	return false
+}

@@ -1,0 +1,38 @@
+package sources
+
+import "slices"
+
+// This file keeps the bytes of different sources apart, so that wrong content names its source.
+
+func (s *Selector[File]) usesParallelSources(request Request) bool {
+	return s.timing.IsLate && request.IsBroadcast && request.isDue()
+}
+
+// ListParallelSources returns the holders from which the incomplete file should be downloading now, each
+// into a copy of its own. There are none while the origin has not failed and has time left.
+func (s *Selector[File]) ListParallelSources(file File, request Request) []int {
+	d, allowance := s.updateDownload(file, request), s.timing.Queue+s.timing.Transfer
+	if d.IsList {
+		allowance = max(allowance, s.timing.ListBroadcast)
+	}
+	if s.usesParallelSources(request) && (s.GetFailedPeers().Contains(d.Origin) || s.now > d.due.time+allowance) {
+		for _, holder := range s.listIdleHolders(d) {
+			d.parallelSources.Add(holder)
+		}
+		d.hasOriginFailed = d.hasOriginFailed || s.now > d.due.time+allowance
+		return slices.Collect(d.parallelSources.All())
+	}
+	return nil
+}
+
+// MayMixSources reports whether a download may keep the bytes of its previous source. If such a
+// file is wrong, no source can be blamed, and a shuffler's budget has room for that only once.
+func (s *Selector[File]) MayMixSources(request Request) bool {
+	return !request.isDue() || !s.timing.IsLate && (request.IsBroadcast || !s.hasMixedWrongBytes)
+}
+
+// ObserveRestart records that the held part of file was deleted for its new source.
+func (s *Selector[File]) ObserveRestart(file File) {
+	d := s.downloads[file]
+	d.fraction, d.assigned = 0, start{time: s.now}
+}
