@@ -186,6 +186,5 @@ Times are seconds since genesis, so cutoffs are at multiples of 30. The first ru
   fall in the 1.5 s of loss that a sender needs to notice a slow link.
 - On that link, neither operator caught up under this load, which is twenty times the average of the design. They were ready 12 and 20 s after the link was restored.
   Before the limit for slow links, operator 4 took 9 s.
-- An operator that returns can report `job_failed` in place of `catching_up`, because its first download finds no connected peer. After the pause of 70 s, operator 9 logged the state
-  `halted` at level `ERROR`, and was ready 4 s later.
+- After the pause of 70 s, operator 9 reported `job_failed` for 4 s, because its first download found no connected peer. That is [now fixed](test-reliability.md#faults-of-the-system).
 - One operator with a slow disk stays ready, and rounds took 10 to 15 s meanwhile, against the usual 3 to 5 s under this load. That is within P4.
