@@ -38,6 +38,14 @@ had left that call out.
 
 Each row is one run. A machine that stops one operator for longer than the detector's timeout, at least 1.5 s, can still fail these tests.
 
+## Faults of the system
+
+| Fault | Cause | Fix |
+|---|---|---|
+| `TestLargeRoundLeavesOutATaggingShuffler` skipped an honest operator, which had logged one damaged file on an intact disk. | Before it blames a peer, the mixer checks its files, while the cascade may be removing that peer's files. A disk read that overlaps a removal failed with `os.ErrClosed`, which counted as damage. We inferred this from the log, and reproduced the error in `bulk` alone. | Such a read or write returns `ErrRemoved`, as it does for a file in memory. |
+| `/readyz` answered 200 one sync before admission opened. | Readiness used the replica's newest state, but admission gets its window only after that step is synced. | The operator reports `catching_up` until that step's jobs have started. |
+| A returning operator reported `job_failed`. | Its publication job found no peer to download the lists from. | That error gives `catching_up`, unless an operation on a local file failed. Peers do not count the operator in either case. |
+
 ## `TestRestoreFromBackupUnderLoad`
 
 A submission can miss its receipt and still be published. `petrel submit --wait` then exits with 0 and prints no receipt, and the helper parsed
@@ -57,6 +65,15 @@ So a low first sample failed the test, and a high one would have hidden a leak o
 | The same, and a bound under load that adds 35 MB for one round (kept). | It covers both, but sees only a large backlog. |
 
 After the change, `TestSustainedOverload` passed 3 of 3 runs, and `TestResourcesStayLevel` 7 of 7, on one to eight cores and once with the race detector.
+
+That left both tests weaker under load than in 0.2.0, so we added two checks. The **retained heap** takes each allocation site's lowest value over several
+samples, and sums those. The buffers of a round are missing from some sample even when rounds overlap, whereas a backlog is in every sample.
+
+| Option | Result |
+|---|---|
+| `TestResourcesStayLevel` applies the old 1 MiB to the retained heap under load (kept). | On an overloaded machine, it went from 14.7 to 9.3 MB. Its baseline is never above the one that 0.2.0 would take from the same five samples. |
+| `TestSustainedOverload` applies the old 4 MiB to the retained heap, against the idle one. | It failed: 10.5 to 17.7 MB after 180 s. Under overload, some requests and their compressors are always running. 0.2.0 hid them in its baseline, which was one sample under load. |
+| `TestOverloadLeavesNoBacklogInTheOpenRound` measures between requests, in a full round that stays open (kept). | 3,000 refused submissions add 2 to 50 kB, with a limit of 256 KiB. An operator that we changed to keep 128 bytes of each fails it. The old 4 MiB over 5,000 submissions allowed 800 bytes each. |
 
 ## `make test-race-quick`
 

@@ -61,7 +61,7 @@ their successors by name. Renames, added cases and new function signatures are n
 | `TestLostReceiptNeedsReceiptAndExpiry` | Deleted. Its six cases are vectors, which both verifiers run. |
 | The example wallet's tests | They follow the [payout loop](payout-loop.md), with the same balances. |
 | The explorer's limit of 20 items | As strict. It now uses 21 IDs, since unrecognized lines count as one item. |
-| `TestSustainedOverload` | **Looser under load.** It compared two samples under load within 4 MiB, but such samples vary from 14 to 46 MB. That limit now applies between idle samples, and the heap under load may exceed the idle one by 39 MiB. |
+| `TestSustainedOverload` | **Looser under load.** It compared two samples under load within 4 MiB, but such samples vary from 14 to 46 MB. That limit now applies between idle samples, and the heap under load may exceed the idle one by 39 MiB. [Two later checks](test-reliability.md#the-two-heap-tests) look for a backlog with smaller limits. |
 | `opstest`'s `submitPayload` | It also retries a payload that was published without a receipt, which is a documented outcome. It still needs a receipt to finish. |
 | The scheduling of `faulttest` and `byzantinetest` | As strict. Fewer clusters run at once, and in-process operators get the production scheduler. No limit changed. |
 | `TestGateNeedsEveryCondition`, `TestReleaseLatencyWithOperatorsDown`, `TestSealsThatOmitAckedBatchesLoseNoReceipt`, and the simulation's checker | Stricter |

@@ -2,109 +2,22 @@ package faulttest
 
 import (
 	"fmt"
-	"math"
 	"net/http"
 	"os"
-	"path/filepath"
-	"regexp"
-	"strconv"
-	"strings"
 	"testing"
 	"time"
 
 	"petrel.example/petrel/client/wire"
-	"petrel.example/petrel/internal/crypto/cryptotest"
 	"petrel.example/petrel/internal/operator/operatordir"
 	"petrel.example/petrel/internal/testing/clustertest"
 	"petrel.example/petrel/internal/tool/loadgen"
 	"petrel.example/petrel/protocol"
 )
 
-const (
-	heapMetric       = "live_heap_bytes" // Derived from the heap profile.
-	profileRate      = 2048
-	descriptorMetric = "process_open_fds"
-
-	// roundBufferSize is the heap of a running round. On a busy machine, each round starts before
-	// the buffers of the last one are freed, so only measurements without load can omit it.
-	roundBufferSize = 35 << 20
-)
-
-var liveBytesPattern = regexp.MustCompile(`(?m)^([1-9]\d*): (\d+) \[`)
-
-// startProfiledOperator starts operator with the sampling rate that measureResources requires.
-func (c *Cluster) startProfiledOperator(operator int) {
-	command := c.NewCommand(operator)
-	command.Env = append(command.Env, "GODEBUG=memprofilerate="+strconv.Itoa(profileRate))
-	c.RequireSuccess(c.StartCommand(operator, command))
-}
-
-// measureResources returns the metrics of operator after garbage collection, and
-// saves its heap profile as an artifact.
-func (c *Cluster) measureResources(operator int, profileName string) map[string]float64 {
-	for range 2 { // The second collection empties each sync.Pool.
-		profile := c.getAdminPath(operator, "/debug/pprof/heap?gc=1")
-		c.RequireSuccess(os.WriteFile(filepath.Join(c.T.ArtifactDir(), profileName), profile, 0o644))
-	}
-	// Work files stay open for slower peers. Their number follows the recent load.
-	workFiles, err := os.ReadDir(c.getDataPath(operator, "work"))
-	c.RequireSuccess(err)
-	metrics := c.readMetrics(operator)
-	// Pebble's memory tables and cache have fixed limits, which small rounds take long to reach.
-	// The profile has the live objects of one instant. The runtime's heap metric would add
-	// the garbage of whatever has run since, which is megabytes on a busy machine.
-	profile := string(c.getAdminPath(operator, "/debug/pprof/heap?debug=1"))
-	if !strings.Contains(profile, fmt.Sprintf("@ heap/%d\n", 2*profileRate)) {
-		c.T.Fatalf("operator %d does not sample its heap every %d bytes", operator, profileRate)
-	}
-	for sample := range strings.SplitSeq(profile, "\n\n") {
-		if match := liveBytesPattern.FindStringSubmatch(sample); match != nil && !strings.Contains(sample, "cockroachdb/pebble") {
-			objectCount, byteCount := cryptotest.Must(strconv.ParseFloat(match[1], 64)), cryptotest.Must(strconv.ParseFloat(match[2], 64))
-			samplingProbability := 1 - math.Exp(-byteCount/objectCount/profileRate)
-			metrics[heapMetric] += byteCount / samplingProbability
-		}
-	}
-	if metrics[heapMetric] == 0 {
-		c.T.Fatal("no sample of the heap profile matches liveBytesPattern")
-	}
-	metrics[descriptorMetric] -= float64(len(workFiles))
-	return metrics
-}
-
-// measureBaseline returns the lowest values of several measurements, which are those between two rounds.
-func (c *Cluster) measureBaseline(operator int) map[string]float64 {
-	lowest := c.measureResources(operator, "before.pprof")
-	for range 4 {
-		for name, value := range c.measureResources(operator, "before.pprof") {
-			lowest[name] = min(lowest[name], value)
-		}
-	}
-	return lowest
-}
-
-// checkGrowth waits until no metric of operator exceeds before by more than its limit.
-// A round in progress exceeds them briefly, and a leak permanently.
-func (c *Cluster) checkGrowth(operator int, before, limits map[string]float64) {
-	c.T.Helper()
-	var after map[string]float64
-	c.WaitUntil(func() error {
-		after = c.measureResources(operator, "after.pprof")
-		for name, limit := range limits {
-			if before[name] == 0 || after[name] > before[name]+limit {
-				return fmt.Errorf("%s grew from %.0f to %.0f, expected at most %.0f more", name, before[name], after[name], limit)
-			}
-		}
-		return nil
-	})
-	for name := range limits {
-		c.T.Logf("%s went from %.0f to %.0f", name, before[name], after[name])
-	}
-}
-
 func TestResourcesStayLevel(t *testing.T) {
 	t.Parallel()
 	// The warm-up outlasts the 30 s for which the mixer keeps a round's files.
-	const warmUpRoundCount, roundCount = 66, 100
+	const warmUpRoundCount, roundCount, maxGrowthSize = 66, 100, 1 << 20
 	parameters := clustertest.NewParameters()
 	parameters.RoundDuration = 500 * time.Millisecond
 	c := newClusterOfSize(t, 3, parameters)
@@ -117,9 +30,9 @@ func TestResourcesStayLevel(t *testing.T) {
 	idle := c.measureBaseline(1)
 	load := c.StartLoad(clustertest.NewWorkload())
 	c.WaitForRound(1, c.Client.GetOpenRound()+roundCount)
-	c.checkGrowth(1, loaded, map[string]float64{"go_goroutines": roundCount / 2, descriptorMetric: roundCount / 2, heapMetric: roundBufferSize})
+	c.checkGrowth(1, loaded, map[string]float64{"go_goroutines": roundCount / 2, descriptorMetric: roundCount / 2, heapMetric: roundBufferSize, retainedHeapMetric: maxGrowthSize})
 	load.Finish()
-	c.checkGrowth(1, idle, map[string]float64{heapMetric: 1 << 20})
+	c.checkGrowth(1, idle, map[string]float64{heapMetric: maxGrowthSize})
 }
 
 func TestSustainedOverload(t *testing.T) {
@@ -148,6 +61,39 @@ func TestSustainedOverload(t *testing.T) {
 		outcomes[string(wire.CodeRoundFull)]+outcomes[string(wire.CodeExpired)] < outcomes[loadgen.OutcomeReceipt] {
 		t.Errorf("outcomes %v, expected an answer to every submission and mostly refusals", outcomes)
 	}
+}
+
+// In TestSustainedOverload, running rounds and requests could hide a backlog. Here none is
+// running at the measurements, and no cutoff has passed that would free a backlog.
+func TestOverloadLeavesNoBacklogInTheOpenRound(t *testing.T) {
+	t.Parallel()
+	const roundSize, refusedRequestCount, maxGrowthSize = 100, 30, 256 << 10
+	parameters := clustertest.NewParameters()
+	parameters.RoundDuration, parameters.MaxRoundSize = time.Hour, roundSize
+	c := steppedCluster{newClusterOfSize(t, 3, parameters)}
+	c.startProfiledOperator(1)
+	c.StartOperators(2, 3)
+	c.WaitForReadiness(1)
+	label := c.Client.GetOpenRound()
+	c.checkReceipts(1, c.encryptBatch(label, roundSize))
+	isRoundFull := func(result wire.SubmitResult) bool {
+		return result.Problem != nil && result.Problem.Code == wire.CodeRoundFull
+	}
+	// A backlog grows in every attempt, whereas the tables that are precomputed for the round grow once.
+	before := c.measureBaseline(1)
+	for range 3 {
+		for range refusedRequestCount {
+			c.submitUntil(1, c.encryptBatch(label, roundSize), isRoundFull)
+		}
+		after := c.measureBaseline(1)
+		growthSize := after.metrics[heapMetric] - before.metrics[heapMetric]
+		t.Logf("the heap grew by %.0f bytes; by site: %v", growthSize, after.listGrownSites(before))
+		if growthSize <= maxGrowthSize {
+			return
+		}
+		before = after
+	}
+	t.Errorf("the heap grew by over %d bytes in every attempt", maxGrowthSize)
 }
 
 func TestRetention(t *testing.T) {
