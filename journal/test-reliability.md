@@ -38,6 +38,10 @@ had left that call out.
 
 Each row is one run. A machine that stops one operator for longer than the detector's timeout, at least 1.5 s, can still fail these tests.
 
+Later, both of two runs on eight cores failed beside a simulation at idle priority, one of them through [a fault of the system](#faults-of-the-system).
+Eight clusters ran at once, and rounds of 12 rows took up to 14 s. The suite now runs one cluster for every three cores. With three clusters on only six cores and the
+same competition, it passed twice in 81 s each, against 68 and 87 s before, and no round took over 8.6 s.
+
 ## Faults of the system
 
 | Fault | Cause | Fix |

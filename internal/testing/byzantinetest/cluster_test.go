@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"maps"
 	"os"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -38,6 +39,10 @@ const (
 // The malicious operators lead views 0 to 3 of round 1 and views 0 to 2 of round 2.
 var malicious, honest = []int{2, 3, 4, 5}, []int{1, 6, 7, 8, 9}
 
+// clusterSlots gives each running cluster about three cores. With less, ticks and heartbeats
+// take most of the CPU time, and honest operators are skipped for being slow.
+var clusterSlots = make(chan struct{}, (runtime.GOMAXPROCS(0)+2)/3)
+
 // TestMain sets up the scheduler as "petrel operator run" does. On a busy machine, workers with
 // a nice value would otherwise hold every processor, and delay the heartbeats of honest operators.
 func TestMain(m *testing.M) {
@@ -68,6 +73,8 @@ func startCluster(t *testing.T) *cluster { return startClusterWith(t, malicious)
 // startClusterWith is startCluster with other malicious operators.
 func startClusterWith(t *testing.T, malicious []int) *cluster {
 	t.Parallel()
+	clusterSlots <- struct{}{}
+	t.Cleanup(func() { <-clusterSlots })
 	c := &cluster{T: t, malicious: malicious}
 	c.honest = slices.DeleteFunc(testnet.ListOperators(operatorCount), func(index int) bool { return slices.Contains(malicious, index) })
 	basePort := clustertest.ReservePorts(t)
