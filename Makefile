@@ -6,17 +6,31 @@ COMMIT := $(shell git describe --always --dirty --abbrev=40 --exclude='*' 2>/dev
 SDK := sdk/typescript
 NODE_MODULES := $(SDK)/node_modules/.package-lock.json
 
-# Packages run one at a time, because several start whole clusters, which starve each other.
-TEST_FLAGS := -p 1 -timeout 120m
-# -p 1 would also compile one package at a time, so this command first fills the build cache.
+# These packages start whole clusters, which starve each other, so they run one at a time.
+CLUSTER_PACKAGES := ./cmd/petrel ./examples/... ./internal/testing/byzantinetest ./internal/testing/opstest ./internal/testing/faulttest
+# No test of these packages depends on real time, so they may run at any priority. The slowest come first.
+SIMULATION_PACKAGE := ./internal/testing/simulation
+COMPUTE_PACKAGES := ./verify ./internal/crypto/... ./internal/machine/... ./internal/roundrecord ./protocol
+SERVICE_PACKAGES = $(filter-out $(shell go list $(CLUSTER_PACKAGES) $(SIMULATION_PACKAGE) $(COMPUTE_PACKAGES)),$(shell go list ./...))
+# Tests with timeouts get about three cores for each running package.
+SERVICE_PARALLELISM := $(shell echo $$(( ($$(nproc 2>/dev/null || echo 1) + 2) / 3 )))
+
+# The timeout is part of the key of Go's test cache, so every command uses the same one.
+TEST_FLAGS := -timeout 120m
+# -p also limits the compiler, so this command first fills the build cache.
 COMPILE_TESTS := go list -test -deps -export -f '{{""}}'
 # Instrumented arithmetic is too slow for short rounds. GOFLAGS also reaches the operators that tests build.
-ARITHMETIC_PACKAGES := petrel.example/petrel/internal/crypto/field filippo.io/edwards25519/... crypto/internal/fips140/edwards25519/...
+ARITHMETIC_PACKAGES := petrel.example/petrel/internal/crypto/field filippo.io/edwards25519/... crypto/internal/fips140/edwards25519/... golang.org/x/crypto/scrypt
 RACE_ENV := $(VECTOR_ENV) CGO_ENABLED=1 GOFLAGS="$(GOFLAGS) $(ARITHMETIC_PACKAGES:%=-gcflags=%=-race=false)"
 RACE_TEST := $(RACE_ENV) go test -race $(TEST_FLAGS)
-RACE_PACKAGES := ./...
+RACE_PACKAGES := $(CLUSTER_PACKAGES)
+RUN_AT_LOW_PRIORITY := $(if $(shell command -v chrt),chrt --idle 0,nice -n 19)
+QUICK_RACE_PACKAGES := ./client ./internal/service/archive ./internal/peer/... ./internal/operator/api ./internal/service/replication ./internal/service/mixer
+QUICK_RACE_SUBSET_PACKAGES := ./internal/crypto/shuffle ./internal/crypto/elgamal ./internal/service/admission
 
-.PHONY: build demo test test-go test-race test-race-quick test-toolchains test-typescript lint explorer release clean
+.PHONY: build demo explorer release clean lint lint-go lint-typescript compile-tests compile-race-quick
+.PHONY: test test-go test-simulation test-compute test-services test-clusters test-toolchains test-typescript
+.PHONY: test-race test-race-compute test-race-timed test-race-serial test-race-quick
 
 build:
 	$(VECTOR_ENV) go build -trimpath -ldflags "-X petrel.example/petrel/internal/platform/buildinfo.commit=$(COMMIT)" -o bin/petrel ./cmd/petrel
@@ -26,37 +40,69 @@ demo: build
 
 test: test-go test-typescript
 
+test-go: test-services test-compute test-simulation test-clusters
+
+compile-tests:
+	$(VECTOR_ENV) $(COMPILE_TESTS) ./...
+
+test-services: compile-tests
+	$(VECTOR_ENV) go test $(TEST_FLAGS) -p $(SERVICE_PARALLELISM) $(SERVICE_PACKAGES)
+
 # The tests of field and group rerun themselves with every kernel that the CPU supports.
 # The second command tests the build that has only the portable kernel.
-test-go:
-	$(VECTOR_ENV) $(COMPILE_TESTS) ./...
-	$(VECTOR_ENV) go test $(TEST_FLAGS) ./...
-	CGO_ENABLED=0 go test ./internal/crypto/... ./internal/roundrecord ./protocol ./verify
+test-compute:
+	$(VECTOR_ENV) go test $(TEST_FLAGS) $(COMPUTE_PACKAGES)
+	CGO_ENABLED=0 GOEXPERIMENT= go test $(TEST_FLAGS) ./verify ./internal/crypto/... ./internal/roundrecord ./protocol
 
-# A seed of the simulation runs on one goroutine. One instrumented cluster fills eight cores.
+# The live heap of the simulation is small, so the default GOGC would collect constantly.
+test-simulation:
+	$(VECTOR_ENV) GOGC=400 go test $(TEST_FLAGS) $(SIMULATION_PACKAGE)
+
+# The test cache does not track the sources of the programs that these tests build.
+test-clusters: compile-tests
+	$(VECTOR_ENV) go test $(TEST_FLAGS) -p 1 -count 1 $(CLUSTER_PACKAGES)
+
 test-race:
-	$(RACE_ENV) $(COMPILE_TESTS) -race $(RACE_PACKAGES)
-	$(RACE_TEST) -parallel 1 -skip '^TestSeeds$$' $(RACE_PACKAGES)
+	$(RACE_ENV) $(COMPILE_TESTS) -race ./...
+	$(MAKE) --jobs 2 test-race-compute test-race-timed
 
-test-race-quick:
-	$(RACE_ENV) $(COMPILE_TESTS) -race ./internal/peer/... ./internal/service/... ./internal/testing/byzantinetest
-	$(RACE_TEST) ./internal/peer/... ./internal/service/mixer ./internal/service/archive ./internal/service/replication ./internal/operator/api ./client
-	$(RACE_TEST) -run 'Concurrent|StagesMayComeInAnyOrder|StalledPreload|DuringBlockRecycling' ./internal/crypto/shuffle ./internal/crypto/elgamal ./internal/service/admission
+# A seed of the simulation runs on one goroutine.
+test-race-compute:
+	$(RUN_AT_LOW_PRIORITY) env $(RACE_TEST) -p 2 -parallel 4 -skip '^TestSeeds$$' $(SIMULATION_PACKAGE) $(COMPUTE_PACKAGES)
+
+test-race-timed: test-race-serial
+	$(RACE_TEST) -p $(SERVICE_PARALLELISM) $(SERVICE_PACKAGES)
+
+# One instrumented cluster fills eight cores.
+test-race-serial:
+	$(RACE_ENV) $(COMPILE_TESTS) -race $(RACE_PACKAGES)
+	$(RACE_TEST) -p 1 -parallel 1 -count 1 $(RACE_PACKAGES)
+
+compile-race-quick:
+	$(RACE_ENV) $(COMPILE_TESTS) -race $(QUICK_RACE_PACKAGES) $(QUICK_RACE_SUBSET_PACKAGES) ./internal/testing/byzantinetest
+
+test-race-quick: compile-race-quick
+	$(RACE_TEST) -p $(SERVICE_PARALLELISM) $(QUICK_RACE_PACKAGES)
+	$(RACE_TEST) -p $(SERVICE_PARALLELISM) -run 'Concurrent|StagesMayComeInAnyOrder|StalledPreload|DuringBlockRecycling' $(QUICK_RACE_SUBSET_PACKAGES)
 	$(RACE_TEST) -parallel 1 -run 'UnsignedListCausesRedo|BadSharesAreReplaced' ./internal/testing/byzantinetest
 
 test-toolchains:
-	for toolchain in $(KERNEL_TOOLCHAINS); do GOTOOLCHAIN=$$toolchain $(VECTOR_ENV) go test -timeout 60m ./internal/crypto/... || exit; done
+	for toolchain in $(KERNEL_TOOLCHAINS); do GOTOOLCHAIN=$$toolchain $(VECTOR_ENV) go test $(TEST_FLAGS) ./internal/crypto/... || exit; done
 
 test-typescript: build $(NODE_MODULES)
 	cd $(SDK) && $(VECTOR_ENV) npm test
 
-lint: $(NODE_MODULES)
+lint: lint-go lint-typescript
+
+lint-go:
 	test -z "$$(gofmt -l $$(git ls-files '*.go') | tee /dev/stderr)"
 	$(VECTOR_ENV) go vet ./...
 	$(VECTOR_ENV) go tool staticcheck ./...
 	CGO_ENABLED=0 go vet ./internal/crypto/...
 	CGO_ENABLED=0 go tool staticcheck ./internal/crypto/...
 	GOOS=windows CGO_ENABLED=0 go build ./client/... ./protocol ./verify
+
+lint-typescript: $(NODE_MODULES)
 	cd $(SDK) && npm run lint
 
 # The explorer's bundle is committed, so that a build needs only Go.

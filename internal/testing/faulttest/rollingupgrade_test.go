@@ -15,7 +15,7 @@ import (
 	"petrel.example/petrel/protocol"
 )
 
-var previousExecutable = flag.String("previous-executable", "", "the petrel binary of release 0.2.0, for TestRollingUpgradeUnderLoad")
+var previousExecutable = flag.String("previous-executable", os.Getenv("PETREL_PREVIOUS_EXECUTABLE"), "the petrel binary of release 0.2.0, for TestRollingUpgradeUnderLoad")
 
 // runCommand returns the standard output of executable.
 func (c *Cluster) runCommand(executable string, arguments ...string) ([]byte, error) {
@@ -65,10 +65,13 @@ func (c *Cluster) waitForOnTimeMarker() (onTimeRound uint64) {
 
 func TestRollingUpgradeUnderLoad(t *testing.T) {
 	if *previousExecutable == "" {
-		t.Skip("needs -previous-executable")
+		t.Skip("needs -previous-executable or PETREL_PREVIOUS_EXECUTABLE")
 	}
+	t.Parallel()
 	for _, ninth := range []string{"upgrades", "is gone", "upgrades late"} {
 		t.Run("the ninth operator "+ninth, func(t *testing.T) {
+			t.Parallel()
+			acquireSlots(t, OperatorCount)
 			parameters := clustertest.NewParameters()
 			parameters.RoundDuration, parameters.MinRoundSize = 3*time.Second, 5
 			c := &Cluster{clustertest.OpenCluster(t, localcluster.Options{
