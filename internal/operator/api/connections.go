@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/http"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -30,18 +31,22 @@ type connectionTable struct {
 	// closes runs each Close, which waits until the connection's goroutine has been scheduled.
 	closes errgroup.Group
 
+	// entriesByConnection has the same content as entries. A request reads it without the mutex, for
+	// which thousands of them would queue ahead of the accept loop.
+	entriesByConnection sync.Map
+
 	mutex        sync.Mutex
-	entries      map[net.Conn]connectionEntry
+	entries      map[net.Conn]*connectionEntry
 	clientCounts map[string]int // Connections by client key.
 }
 
 type connectionEntry struct {
-	clientKey string
-	isIdle    bool
+	clientKey atomic.Pointer[string] // Changed only under the mutex.
+	isIdle    atomic.Bool
 }
 
 func newConnectionTable(capacity int) *connectionTable {
-	t := &connectionTable{capacity: capacity, entries: map[net.Conn]connectionEntry{}, clientCounts: map[string]int{}}
+	t := &connectionTable{capacity: capacity, entries: map[net.Conn]*connectionEntry{}, clientCounts: map[string]int{}}
 	t.closes.SetLimit(1 + capacity/32)
 	return t
 }
@@ -66,33 +71,44 @@ func withConnection(ctx context.Context, connection net.Conn) context.Context {
 func (t *connectionTable) assignClient(ctx context.Context) {
 	connection, _ := ctx.Value(connectionContextKey{}).(net.Conn)
 	clientKey := GetClientKey(ctx)
+	if entry := t.findEntry(connection); entry == nil || *entry.clientKey.Load() == clientKey {
+		return
+	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if entry, isOpen := t.entries[connection]; isOpen && entry.clientKey != clientKey {
-		t.removeEntry(connection)
+	if t.removeEntry(connection) {
 		t.addEntry(connection, clientKey)
 	}
+}
+
+// findEntry returns nil for a connection that is closed or evicted.
+func (t *connectionTable) findEntry(connection net.Conn) *connectionEntry {
+	stored, _ := t.entriesByConnection.Load(connection)
+	entry, _ := stored.(*connectionEntry)
+	return entry
 }
 
 // updateState is the http.Server.ConnState hook.
 func (t *connectionTable) updateState(connection net.Conn, state http.ConnState) {
 	connection = getRawConnection(connection)
+	if state != http.StateNew && state != http.StateClosed {
+		if entry := t.findEntry(connection); entry != nil {
+			entry.isIdle.Store(state == http.StateIdle)
+		}
+		return
+	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	switch entry, isOpen := t.entries[connection]; {
-	case state == http.StateNew:
-		if len(t.entries) == t.capacity {
-			evicted := t.selectEviction()
-			t.removeEntry(evicted)
-			t.closes.Go(evicted.Close)
-		}
-		t.addEntry(connection, formatClientKey(parseRemoteAddress(connection.RemoteAddr().String())))
-	case !isOpen:
-	case state == http.StateClosed:
+	if state == http.StateClosed {
 		t.removeEntry(connection)
-	default:
-		t.entries[connection] = connectionEntry{entry.clientKey, state == http.StateIdle}
+		return
 	}
+	if len(t.entries) == t.capacity {
+		evicted := t.selectEviction()
+		t.removeEntry(evicted)
+		t.closes.Go(evicted.Close)
+	}
+	t.addEntry(connection, formatClientKey(parseRemoteAddress(connection.RemoteAddr().String())))
 }
 
 // selectEviction returns, from a random sample, a connection of the client that
@@ -100,8 +116,8 @@ func (t *connectionTable) updateState(connection net.Conn, state http.ConnState)
 func (t *connectionTable) selectEviction() (selected net.Conn) {
 	highestScore, sampleCount := 0, 0
 	for connection, entry := range t.entries {
-		score := 2 * t.clientCounts[entry.clientKey]
-		if entry.isIdle {
+		score := 2 * t.clientCounts[*entry.clientKey.Load()]
+		if entry.isIdle.Load() {
 			score++
 		}
 		if score > highestScore {
@@ -115,11 +131,19 @@ func (t *connectionTable) selectEviction() (selected net.Conn) {
 }
 
 func (t *connectionTable) addEntry(connection net.Conn, clientKey string) {
-	t.entries[connection] = connectionEntry{clientKey: clientKey}
+	entry := new(connectionEntry)
+	entry.clientKey.Store(&clientKey)
+	t.entries[connection] = entry
+	t.entriesByConnection.Store(connection, entry)
 	t.clientCounts[clientKey]++
 }
 
-func (t *connectionTable) removeEntry(connection net.Conn) {
-	subtractCount(t.clientCounts, t.entries[connection].clientKey, 1)
-	delete(t.entries, connection)
+func (t *connectionTable) removeEntry(connection net.Conn) (wasOpen bool) {
+	entry, wasOpen := t.entries[connection]
+	if wasOpen {
+		subtractCount(t.clientCounts, *entry.clientKey.Load(), 1)
+		delete(t.entries, connection)
+		t.entriesByConnection.Delete(connection)
+	}
+	return wasOpen
 }

@@ -6,6 +6,7 @@ package admission
 import (
 	"context"
 	"log/slog"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -68,6 +69,8 @@ type Service struct {
 	ctx     context.Context
 	cancel  context.CancelFunc
 	workers sync.WaitGroup
+	// stopSignals are all closed with ctx. Thousands of requests would contend for the lock of one channel.
+	stopSignals [256]chan struct{}
 
 	// window is nil until the machine has started.
 	window   atomic.Pointer[intake.Window]
@@ -100,6 +103,10 @@ func New(config Config) (*Service, error) {
 		return nil, err
 	}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
+	for i := range s.stopSignals {
+		s.stopSignals[i] = make(chan struct{})
+		context.AfterFunc(s.ctx, func() { close(s.stopSignals[i]) })
+	}
 	for recipient := range config.Network.OperatorCount() + 1 {
 		capacity := maxQueuedReplies
 		if recipient == machine.AllPeers {
@@ -115,6 +122,8 @@ func New(config Config) (*Service, error) {
 	s.workers.Go(s.runReceiver)
 	return s, nil
 }
+
+func (s *Service) getStopSignal() <-chan struct{} { return s.stopSignals[rand.N(len(s.stopSignals))] }
 
 const loadCheckInterval = 20 * time.Millisecond
 

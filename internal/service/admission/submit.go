@@ -76,7 +76,9 @@ func (s *Service) Submit(ctx context.Context, submissions [][]byte) []wire.Submi
 		}
 	}
 	s.batchCandidates(ctx, unverified, false)
-	s.waitForAcks(ctx, slices.Clone(candidates))
+	if slices.ContainsFunc(candidates, (*candidate).lacksAcks) {
+		s.waitForAcks(ctx, slices.Clone(candidates))
+	}
 
 	results := make([]wire.SubmitResult, len(candidates))
 	for i, c := range candidates {
@@ -116,7 +118,7 @@ func (s *Service) runRequest(queued *request, candidates []*candidate) {
 		}
 	case <-queued.ctx.Done():
 		refuseAll(candidates, problemTimeout)
-	case <-s.ctx.Done():
+	case <-s.getStopSignal():
 		refuseAll(candidates, problemStopping)
 	}
 }
@@ -127,7 +129,7 @@ func (s *Service) waitForAcks(ctx context.Context, waiting []*candidate) {
 	ticker := time.NewTicker(rebatchDelay)
 	defer ticker.Stop()
 	for {
-		waiting = slices.DeleteFunc(waiting, func(c *candidate) bool { return c.problem != nil || c.entry.batch.isAcked() })
+		waiting = slices.DeleteFunc(waiting, func(c *candidate) bool { return !c.lacksAcks() })
 		if len(waiting) == 0 {
 			return
 		}
@@ -144,7 +146,7 @@ func (s *Service) waitForAcks(ctx context.Context, waiting []*candidate) {
 			s.retryOverdue(ctx, waiting)
 		case <-ctx.Done():
 			s.refuseUnacked(waiting)
-		case <-s.ctx.Done():
+		case <-s.getStopSignal():
 			refuseAll(waiting, problemStopping)
 		}
 	}

@@ -28,6 +28,9 @@ func newCandidate(submission *protocol.Submission, id protocol.SubmissionID) *ca
 	return &candidate{submission: submission, id: id, digest: sha256.Sum256(submission[:])}
 }
 
+// lacksAcks reports whether c, which has an entry or a problem, is still waiting.
+func (c *candidate) lacksAcks() bool { return c.problem == nil && !c.entry.batch.isAcked() }
+
 // refusalCache holds recent negative verdicts by digest.
 type refusalCache struct {
 	mutex    sync.RWMutex
