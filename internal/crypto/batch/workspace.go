@@ -2,7 +2,6 @@ package batch
 
 import (
 	"context"
-	"sync"
 
 	"petrel.example/petrel/internal/crypto/group"
 	"petrel.example/petrel/internal/platform/parallel"
@@ -39,7 +38,7 @@ func (w *Workspace) wipe() {
 	clear(w.Block[:])
 }
 
-var workspaces = sync.Pool{New: func() any { return new(Workspace) }}
+var workspaces = parallel.Pool{New: func() any { return new(Workspace) }}
 
 // ForEachTask is parallel.For with a Workspace for each worker. It wipes the
 // workspaces at the end, so run may leave secrets in them.

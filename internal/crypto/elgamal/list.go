@@ -91,7 +91,7 @@ type workspace struct {
 	buffer        batch.Buffer
 }
 
-var workspaces = sync.Pool{New: func() any { return new(workspace) }}
+var workspaces = parallel.Pool{New: func() any { return new(workspace) }}
 
 // setCache has the effect of Preload. blocks must be the decoding of the whole
 // list, which takes ownership of them.

@@ -2,9 +2,9 @@ package group
 
 import (
 	"fmt"
-	"sync"
 
 	"petrel.example/petrel/internal/crypto/field"
+	"petrel.example/petrel/internal/platform/parallel"
 )
 
 // maxBatchPointCount bounds the points that an Accumulator buffers, at 120 bytes each.
@@ -49,7 +49,7 @@ func (b *batch) getAddends(firstColumn int) []affineAddend {
 	return b.addends[firstColumn*b.packCapacity:]
 }
 
-var batchPool = sync.Pool{New: func() any { return new(batch) }}
+var batchPool = parallel.Pool{New: func() any { return new(batch) }}
 
 // NewAccumulator returns an accumulator for scalars below 2^scalarBits, with
 // scalarBits in [1, FullScalarBits]. expectedRowCount estimates the number of rows

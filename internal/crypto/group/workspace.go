@@ -2,9 +2,9 @@ package group
 
 import (
 	"slices"
-	"sync"
 
 	"petrel.example/petrel/internal/crypto/field"
+	"petrel.example/petrel/internal/platform/parallel"
 )
 
 // inversionPackCount is the number of packs that share one inversion: enough to
@@ -36,7 +36,7 @@ type registers struct {
 	inverter               field.Inverter
 }
 
-var workspacePool = sync.Pool{New: func() any { return &workspace{registers: new(registers)} }}
+var workspacePool = parallel.Pool{New: func() any { return &workspace{registers: new(registers)} }}
 
 func acquireWorkspace() *workspace { return workspacePool.Get().(*workspace) }
 

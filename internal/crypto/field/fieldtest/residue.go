@@ -4,20 +4,24 @@ import (
 	"reflect"
 	"sync"
 	"testing"
+
+	"petrel.example/petrel/internal/platform/parallel"
 )
 
 // ExpectWipedPool empties pool, and fails t at its end if an array or slice in an
 // object of the pool is not zero up to its capacity. t must not be parallel.
-func ExpectWipedPool(t *testing.T, pool *sync.Pool) {
+func ExpectWipedPool(t *testing.T, pool *parallel.Pool) {
 	var mutex sync.Mutex
 	var objects []any
 	newObject := pool.New
-	*pool = sync.Pool{New: func() any {
+	for pool.New = func() any { return nil }; pool.Get() != nil; {
+	}
+	pool.New = func() any {
 		mutex.Lock()
 		defer mutex.Unlock()
 		objects = append(objects, newObject())
 		return objects[len(objects)-1]
-	}}
+	}
 	t.Cleanup(func() {
 		pool.New = newObject
 		if len(objects) == 0 {
