@@ -160,7 +160,7 @@ func verifyProofs(networkID Hash, submissions []*Submission, verdicts []error) {
 
 // verifyIssuers checks the issuer fields of the submissions whose verdict is still nil.
 func (c *Configuration) verifyIssuers(submissions []*Submission, verdicts []error) {
-	indexesByIssuer := map[PublicKey][]int{}
+	indexesByIssuer, issuerIDs := map[PublicKey][]int{}, map[PublicKey][issuerIDSize]byte{}
 	for i, s := range submissions {
 		if verdicts[i] != nil {
 			continue
@@ -173,7 +173,12 @@ func (c *Configuration) verifyIssuers(submissions []*Submission, verdicts []erro
 			continue
 		}
 		issuerID := [issuerIDSize]byte(s[issuerOffset:])
-		issuerIndex := slices.IndexFunc(settings.Issuers, func(key PublicKey) bool { return computeIssuerID(key) == issuerID })
+		issuerIndex := slices.IndexFunc(settings.Issuers, func(key PublicKey) bool {
+			if _, isCached := issuerIDs[key]; !isCached {
+				issuerIDs[key] = computeIssuerID(key)
+			}
+			return issuerIDs[key] == issuerID
+		})
 		if issuerIndex < 0 {
 			verdicts[i] = ErrUnknownIssuer
 			continue

@@ -131,7 +131,12 @@ func (d *database) Apply(writes []machine.Write) error {
 }
 
 func (d *database) commitWrites(writes []machine.Write) (err error) {
-	batch := d.pebble.NewBatch()
+	const recordOverhead = 32
+	size := 4 * recordOverhead
+	for _, write := range writes {
+		size += len(write.Key) + len(write.Value) + recordOverhead
+	}
+	batch := d.pebble.NewBatchWithSize(size)
 	for _, write := range writes {
 		if write.IsPrefixDelete {
 			lower, upper := getPrefixBounds(write.Key)

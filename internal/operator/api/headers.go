@@ -15,6 +15,14 @@ const (
 	cacheForever = "public, max-age=31536000, immutable"
 )
 
+// commonHeader starts every response. Responses share its values, which Header.Set and Header.Add never overwrite.
+var commonHeader = http.Header{
+	"Access-Control-Allow-Origin":   {"*"},
+	"Access-Control-Expose-Headers": {"Retry-After, Content-Range, Accept-Ranges, ETag"},
+	"X-Content-Type-Options":        {"nosniff"},
+	"Cache-Control":                 {cacheNever},
+}
+
 // measureHeaderSize returns the bytes of the request line and the header fields.
 // http.Server.MaxHeaderBytes alone admits up to two read buffers more.
 func measureHeaderSize(request *http.Request) int {

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"net"
 	"net/http"
 	"net/netip"
@@ -182,10 +183,7 @@ func (s *Server) addRoutes(routes ...route) {
 // authority, so it is open to every origin.
 func (s *Server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	header := writer.Header()
-	header.Set("Access-Control-Allow-Origin", "*")
-	header.Set("Access-Control-Expose-Headers", "Retry-After, Content-Range, Accept-Ranges, ETag")
-	header.Set("X-Content-Type-Options", "nosniff")
-	header.Set("Cache-Control", cacheNever)
+	maps.Copy(header, commonHeader)
 	if measureHeaderSize(request) > maxHeaderSize {
 		header.Set("Connection", "close")
 		http.Error(writer, fmt.Sprintf("the request line and headers exceed %d bytes", maxHeaderSize), http.StatusRequestHeaderFieldsTooLarge)

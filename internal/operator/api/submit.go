@@ -101,10 +101,15 @@ func parseBatch(body []byte) ([][]byte, error) {
 // readBody reads the body of request from source. Its errors are problems.
 func readBody(request *http.Request, source io.Reader, maxSize int64) ([]byte, error) {
 	if request.ContentLength <= maxSize {
+		var body []byte
+		var err error
 		// Only a small body gets its memory before it has arrived.
-		buffer := bytes.NewBuffer(make([]byte, 0, min(max(request.ContentLength, 0), wire.MaxSubmissionBodySize)+bytes.MinRead))
-		_, err := buffer.ReadFrom(io.LimitReader(source, maxSize+1))
-		body := buffer.Bytes()
+		if size := request.ContentLength; size >= 0 && size <= wire.MaxSubmissionBodySize {
+			body = make([]byte, size)
+			_, err = io.ReadFull(source, body)
+		} else {
+			body, err = io.ReadAll(io.LimitReader(source, maxSize+1))
+		}
 		if problem, isProblem := errors.AsType[*wire.Problem](err); isProblem {
 			return nil, problem
 		} else if err != nil {
