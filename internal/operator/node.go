@@ -68,7 +68,8 @@ type node struct {
 	progressTime     atomic.Pointer[time.Time]
 	jobFaults        jobFaults
 	latestInputCount atomic.Int64 // Of the latest non-empty round that this process has worked on.
-	loggedReadiness  readiness    // Used only by the event loop.
+	requestLoad      requestLoad
+	loggedReadiness  readiness // Used only by the event loop.
 }
 
 // openNode opens the data directory and makes the result the current node.

@@ -11,6 +11,7 @@ import (
 	"petrel.example/petrel/internal/machine/liveness"
 	"petrel.example/petrel/internal/machine/replica"
 	"petrel.example/petrel/internal/platform/buildinfo"
+	"petrel.example/petrel/internal/platform/parallel"
 	"petrel.example/petrel/internal/store"
 )
 
@@ -37,6 +38,7 @@ func (n *node) updateStatus() *replica.Status {
 		}
 	}
 	n.sampleUsage()
+	parallel.SetServingMode(n.requestLoad.shouldPreferRequests(time.Now(), n.admission.CountRequests(), len(status.Rounds) > 0))
 	return status
 }
 

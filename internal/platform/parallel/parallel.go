@@ -33,8 +33,16 @@ func For(ctx context.Context, taskCount int, run func(worker, index int) error) 
 		failure     error
 		workers     sync.WaitGroup
 	)
+	niceness, _ := ctx.Value(nicenessKey{}).(int)
+	firstWorkerEnded := make(chan struct{})
 	runWorker := func(worker int) {
+		if worker == 0 {
+			defer close(firstWorkerEnded)
+		}
 		for {
+			if niceness > 0 && worker > 0 {
+				waitWhileServing(firstWorkerEnded)
+			}
 			index := int(nextIndex.Add(1) - 1)
 			if index >= taskCount {
 				return
@@ -53,7 +61,6 @@ func For(ctx context.Context, taskCount int, run func(worker, index int) error) 
 			}
 		}
 	}
-	niceness, _ := ctx.Value(nicenessKey{}).(int)
 	for worker := CountWorkers(taskCount) - 1; worker >= 0; worker-- {
 		switch {
 		case niceness > 0:

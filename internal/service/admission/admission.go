@@ -78,7 +78,8 @@ type Service struct {
 	refusals refusalCache
 	passes   passSchedule
 
-	requests *fairQueue[requestClass, *request]
+	runningRequestCount atomic.Int64
+	requests            *fairQueue[requestClass, *request]
 	// lanes maps a label to its *ownLane. Only the batcher changes it.
 	lanes sync.Map
 
@@ -173,6 +174,9 @@ func (s *Service) Start(job machine.Job) {
 func (s *Service) IsPending(id protocol.SubmissionID) bool {
 	return s.index.findEntry(id).batch != nil
 }
+
+// CountRequests returns the number of Submit calls in progress.
+func (s *Service) CountRequests() int { return int(s.runningRequestCount.Load()) }
 
 // CountSubmissions returns the number of distinct IDs that this operator has for label.
 func (s *Service) CountSubmissions(label uint64) int { return s.index.countIDs(label, label) }

@@ -52,6 +52,8 @@ type request struct {
 func (s *Service) Submit(ctx context.Context, submissions [][]byte) []wire.SubmitResult {
 	ctx, cancel := context.WithTimeout(ctx, replyTimeout)
 	defer cancel()
+	s.runningRequestCount.Add(1)
+	defer s.runningRequestCount.Add(-1)
 
 	current := s.getConditions()
 	candidates := make([]*candidate, len(submissions))
