@@ -1,0 +1,50 @@
+package client
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"os"
+	"path/filepath"
+	"reflect"
+	"testing"
+
+	"petrel.example/petrel/protocol"
+)
+
+func TestStateOfSeveralChunksIsWrittenWholeOrNotAtAll(t *testing.T) {
+	submissions := make([]*protocol.Submission, encryptionChunkSize+stateChunkSize+1)
+	for i := range submissions {
+		submissions[i] = &protocol.Submission{protocol.FormatVersion}
+		binary.BigEndian.PutUint64(submissions[i][1:], uint64(i+1))
+	}
+	directory, header := t.TempDir(), stateHeader{SubmissionCount: len(submissions)}
+	path := filepath.Join(directory, "state")
+	const leftoverName, otherJobName = ".state.tmp-KILLED001", ".other.tmp-RUNNING01"
+	for _, name := range []string{leftoverName, otherJobName} {
+		os.WriteFile(filepath.Join(directory, name), nil, 0o600)
+	}
+	size, err := writeState(path, header, func(start, end int) ([]*protocol.Submission, error) { return submissions[start:end], nil })
+	if err != nil {
+		t.Fatal(err)
+	}
+
+	signerErr := errors.New("the signer failed")
+	_, err = writeState(path, header, func(start, end int) ([]*protocol.Submission, error) {
+		if start > 0 {
+			return nil, signerErr
+		}
+		return submissions[1 : end+1], nil
+	})
+	if !errors.Is(err, signerErr) {
+		t.Errorf("got error %v, expected that of the second chunk", err)
+	}
+
+	content, _ := os.ReadFile(path)
+	if state, err := readState(bytes.NewReader(content)); err != nil || state.intactSize != size || !reflect.DeepEqual(state.submissions, submissions) {
+		t.Errorf("the file does not hold the first call's submissions (error %v)", err)
+	}
+	if entries, _ := os.ReadDir(directory); len(entries) != 2 || entries[0].Name() != otherJobName {
+		t.Errorf("the directory holds %v, expected the state and the other job's file", entries)
+	}
+}
