@@ -120,7 +120,7 @@ func (r *round) isStalled() bool {
 		now.eventCount += r.openRun(c).decryption.gatedOperators.Len()
 	}
 	elapsed := now.at.since(r.lastProgress.at)
-	isOverdue := elapsed > max(r.timing.stall, r.stragglers.probes.getListTime(r.input.RowCount))
+	isOverdue := elapsed > max(r.timing.stall, r.stragglers.probes.getListTime(r.input.RowCount), r.stragglers.getQuorumShuffleTime(r.input.RowCount)/2)
 	if now.eventCount != r.lastProgress.eventCount || r.hasOutput || isOverdue && now.busyTime-r.lastProgress.busyTime > elapsed/2 {
 		r.lastProgress = now
 		return false
