@@ -46,7 +46,6 @@ func (r *round) openInput(job cascade.OpenInput) work {
 				output.inputSum.Store(sum)
 			}
 		})
-		r.startAtLowPriority(r.ctx, func() { r.completeReserve(r.ctx, job.Output.RowCount) })
 		decodeTime := elgamal.ColumnCount * estimateDecodeTime(sample, job.Output.RowCount)
 		done, err = r.finishFiles(ctx, output)
 		done.DecodeTime = decodeTime

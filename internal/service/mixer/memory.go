@@ -60,7 +60,7 @@ func (m *Mixer) startPrecompute(rowCount int) {
 			// Spare pads serve a second attempt at once, or else the next round.
 			m.pool.Grow(ctx, 2*rowCount)
 		case hasLastListCache(rowCount):
-			blockpool.Reserve(ctx, rowCount*lastListReserveRowSize/2) // completeReserve adds the rest.
+			blockpool.Reserve(ctx, rowCount*lastListReserveRowSize)
 		}
 	})
 }
@@ -73,13 +73,6 @@ func (m *Mixer) startAtLowPriority(ctx context.Context, task func()) {
 			return nil
 		})
 	})
-}
-
-// completeReserve uses the seconds in which a large round's first column passes through the cascade.
-func (r *round) completeReserve(ctx context.Context, rowCount int) {
-	if !r.hasFullCache(rowCount) && hasLastListCache(rowCount) {
-		blockpool.Reserve(ctx, rowCount*lastListReserveRowSize)
-	}
 }
 
 // isKeptInMemory reports whether a file stays off the disk. No such file enters a transcript.
