@@ -128,6 +128,9 @@ func (r *round) planOwnStage() {
 	shuffled := r.work.planTask(key, func(t *task) Job {
 		t.inputs, t.outputs = []File{input}, []File{output, columnA}
 		r.timeline.record(EventShuffleStarted, r.env.Self, output.Scope)
+		if r.isReceivingLongList() { // Intake has left no time for it before the cutoff.
+			r.env.Start(WarmUp{[]int{input.Operator}})
+		}
 		return Shuffle{t.Task, input, output, columnA}
 	})
 	if isInputSigned && shuffled.isDone() {
