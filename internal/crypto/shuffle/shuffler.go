@@ -89,15 +89,21 @@ func (s *Shuffler) useSecrets(ctx context.Context, run func(ctx context.Context)
 	return run(ctx)
 }
 
-// Precompute does all work that needs no further input: the pads that the pool
-// lacked, in column order, and the part of the next proof that does not depend on
-// the chain. It is optional, and may run concurrently with ShuffleColumn.
-func (s *Shuffler) Precompute(ctx context.Context) error {
+// PrecomputePads computes the pads that the pool lacked, in column order. It is optional,
+// and may run concurrently with ShuffleColumn.
+func (s *Shuffler) PrecomputePads(ctx context.Context) error {
 	return s.useSecrets(ctx, func(ctx context.Context) error {
 		s.getColumnBuffer()
-		if err := fillChunks(ctx, s.pool.key.GetBaseTable(s.rowCount), s.chunks); err != nil {
-			return err
-		}
+		return fillChunks(ctx, s.pool.key.GetBaseTable(s.rowCount), s.chunks)
+	})
+}
+
+// Precompute is PrecomputePads, followed by the part of the next proof that does not depend on the chain.
+func (s *Shuffler) Precompute(ctx context.Context) error {
+	if err := s.PrecomputePads(ctx); err != nil {
+		return err
+	}
+	return s.useSecrets(ctx, func(ctx context.Context) error {
 		s.proofMutex.Lock()
 		defer s.proofMutex.Unlock()
 		return s.prepareProof(ctx)

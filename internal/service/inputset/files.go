@@ -14,6 +14,7 @@ import (
 
 	"petrel.example/petrel/internal/machine/intake"
 	"petrel.example/petrel/internal/peer/bulk"
+	"petrel.example/petrel/internal/platform/parallel"
 	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/protocol"
 )
@@ -41,7 +42,7 @@ func (s *inputSet) writeFiles(ctx context.Context, create fileCreator) ([]protoc
 			if err != nil {
 				return err
 			}
-			return list.writeSubmissions(file)
+			return list.writeSubmissions(parallel.WithNiceness(ctx, backgroundNiceness), file)
 		}},
 	}
 	entries := make([]protocol.ManifestEntry, len(files))

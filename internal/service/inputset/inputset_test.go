@@ -132,7 +132,7 @@ func (f *fixture) checkColumns(service *Service, round uint64, root protocol.Has
 	list, err := service.OpenList(round, root)
 	requireNoError(f.t, err)
 	var actual, expected bytes.Buffer
-	requireNoError(f.t, list.WriteColumns(&actual))
+	requireNoError(f.t, list.WriteColumns(f.t.Context(), &actual))
 	for j := range columnCount {
 		for _, submission := range inputs {
 			expected.Write(submission.Ciphertext()[j*pointSize:][:pointSize])
@@ -321,7 +321,7 @@ func BenchmarkInputSet(b *testing.B) {
 				set, err = service.getOrBuildSet(f.intake.NewBuildInputSet(1, protocol.Hash{}, protocol.Hash{}, f.intake.GetTips(1)))
 				return err
 			})
-			runStage("columns", func() error { return cryptotest.Must(service.OpenList(1, set.Root)).WriteColumns(io.Discard) })
+			runStage("columns", func() error { return cryptotest.Must(service.OpenList(1, set.Root)).WriteColumns(b.Context(), io.Discard) })
 			directory := b.TempDir()
 			runStage("files", func() error { _, err := service.WriteFiles(1, set.Digest, directory); return err })
 		})

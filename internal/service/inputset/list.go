@@ -96,10 +96,10 @@ func (l *List) getRow(row int) *protocol.Submission {
 }
 
 // WriteColumns writes the first list of the cascade. Column j holds point j of each ciphertext.
-func (l *List) WriteColumns(output io.Writer) error {
+func (l *List) WriteColumns(ctx context.Context, output io.Writer) error {
 	defer l.set.setColumnsWritten()
 	for column := range columnCount {
-		err := l.writeRows(output, pointSize, func(target []byte, rows []*protocol.Submission) {
+		err := l.writeRows(ctx, output, pointSize, func(target []byte, rows []*protocol.Submission) {
 			for i, row := range rows {
 				*(*protocol.Point)(target[i*pointSize:]) = protocol.Point(row.Ciphertext()[column*pointSize:])
 			}
@@ -111,8 +111,8 @@ func (l *List) WriteColumns(output io.Writer) error {
 	return nil
 }
 
-func (l *List) writeSubmissions(output io.Writer) error {
-	return l.writeRows(output, protocol.SubmissionSize, func(target []byte, rows []*protocol.Submission) {
+func (l *List) writeSubmissions(ctx context.Context, output io.Writer) error {
+	return l.writeRows(ctx, output, protocol.SubmissionSize, func(target []byte, rows []*protocol.Submission) {
 		for i, row := range rows {
 			copy(target[i*protocol.SubmissionSize:], row[:])
 		}
@@ -120,7 +120,7 @@ func (l *List) writeSubmissions(output io.Writer) error {
 }
 
 // writeRows writes rowSize bytes for each row, which copyRows takes from some consecutive rows at a time.
-func (l *List) writeRows(output io.Writer, rowSize int, copyRows func(target []byte, rows []*protocol.Submission)) error {
+func (l *List) writeRows(ctx context.Context, output io.Writer, rowSize int, copyRows func(target []byte, rows []*protocol.Submission)) error {
 	const rowsPerTask = 512
 	rowsPerWrite := min(gatherSize/rowSize, len(l.positions))
 	buffer := gatherBuffers.Get().(*[gatherSize]byte)
@@ -128,8 +128,7 @@ func (l *List) writeRows(output io.Writer, rowSize int, copyRows func(target []b
 	rowsByWorker := make([][rowsPerTask]*protocol.Submission, parallel.CountWorkers(rowsPerWrite))
 	for firstRow := 0; firstRow < len(l.positions); firstRow += rowsPerWrite {
 		rowCount := min(rowsPerWrite, len(l.positions)-firstRow)
-		// Neither the context nor the callback can fail.
-		_ = parallel.ForBlocks(context.Background(), rowCount, rowsPerTask, func(worker, start, end int) error {
+		err := parallel.ForBlocks(ctx, rowCount, rowsPerTask, func(worker, start, end int) error {
 			// Two short loops let the cache misses of many rows overlap.
 			rows := rowsByWorker[worker][:end-start]
 			for i := range rows {
@@ -138,7 +137,10 @@ func (l *List) writeRows(output io.Writer, rowSize int, copyRows func(target []b
 			copyRows(buffer[start*rowSize:], rows)
 			return nil
 		})
-		if _, err := output.Write(buffer[:rowCount*rowSize]); err != nil {
+		if err == nil {
+			_, err = output.Write(buffer[:rowCount*rowSize])
+		}
+		if err != nil {
 			return err
 		}
 	}

@@ -17,8 +17,8 @@ import (
 // This file computes each round's shuffle.InputSum while its batches arrive. The sum is
 // optional: without it, or if it covers other rows, the verifier reads all ten columns.
 
-// sumNiceness lets receipts and the running round go first.
-const sumNiceness = 9
+// backgroundNiceness lets receipts and the running round go first.
+const backgroundNiceness = 9
 
 var errNoSum = errors.New("too few rows of the input set were summed during intake")
 
@@ -80,7 +80,7 @@ func (s *intakeSums) sumPending(ctx context.Context) {
 	for {
 		select {
 		case sum := <-s.ready:
-			s.sumBatches(parallel.WithNiceness(ctx, sumNiceness), sum)
+			s.sumBatches(parallel.WithNiceness(ctx, backgroundNiceness), sum)
 		case <-ctx.Done():
 			return
 		}

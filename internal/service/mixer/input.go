@@ -22,7 +22,7 @@ const (
 // InputList is the ciphertexts of an input set, in ID order.
 type InputList interface {
 	// WriteColumns writes the list column by column.
-	WriteColumns(io.Writer) error
+	WriteColumns(context.Context, io.Writer) error
 	// TakeSum returns the list's sum with secret weights, if it has one.
 	TakeSum(context.Context) (*shuffle.InputSum, error)
 }
@@ -30,9 +30,14 @@ type InputList interface {
 func (r *round) openInput(job cascade.OpenInput) work {
 	output := r.openFile(job.Output)
 	return func(ctx context.Context) (done cascade.Done, err error) {
+		if !r.hasFullCache(job.Output.RowCount) { // The first column then arrives while this job runs.
+			ctx = parallel.WithNiceness(ctx, backgroundNiceness)
+		} else {
+			ctx = parallel.WithNiceness(ctx, 0)
+		}
 		list, err := r.OpenInputList(r.number, job.Output.Scope)
 		if err == nil {
-			err = list.WriteColumns(output)
+			err = list.WriteColumns(ctx, output)
 		}
 		sample := make([]byte, min(job.Output.RowCount, calibrationPointCount)*group.PointSize)
 		if err == nil {

@@ -44,14 +44,12 @@ func (r *round) shuffleList(job cascade.Shuffle) work {
 		if err != nil {
 			return done, err
 		}
-		// All operators wait for the first shuffler's columns, so its proof's preparation yields to them.
-		columns, precomputeCtx := input.columns, parallel.WithNiceness(r.ctx, backgroundNiceness)
+		columns := input.columns
 		if job.Input.Operator != 0 {
 			// No other job decodes a predecessor's list, and its reads must end with this one.
 			columns = input.openColumns(ctx, job.Input)
-			precomputeCtx = r.ctx
 		}
-		r.workers.Go(func() { shuffler.Precompute(precomputeCtx) }) // Optional work.
+		r.workers.Go(func() { r.precomputeSecrets(shuffler, job.Input) })
 		var inputList protocol.Hash
 		if err = shuffleColumns(ctx, shuffler, columns, output.writer, columnA.writer); err == nil {
 			done, err = r.finishFiles(ctx, output, columnA)
@@ -69,6 +67,19 @@ func (r *round) shuffleList(job cascade.Shuffle) work {
 		r.secrets = &stageSecrets{shuffler, inputList, done.Hashes[0]}
 		return done, nil
 	}
+}
+
+// precomputeSecrets is optional work. All operators wait for the first shuffler's columns, so it
+// yields to those. In a large round, the proof's part is still running when the first column arrives.
+func (r *round) precomputeSecrets(shuffler *shuffle.Shuffler, input cascade.File) {
+	ctx := r.ctx
+	if input.Operator != 0 {
+		shuffler.PrecomputePads(ctx)
+	}
+	if input.Operator == 0 || !r.hasFullCache(input.RowCount) {
+		ctx = parallel.WithNiceness(ctx, backgroundNiceness)
+	}
+	shuffler.Precompute(ctx)
 }
 
 // shuffleColumns writes each output column once it is complete. Any earlier, the

@@ -91,7 +91,7 @@ func runFlood(t testing.TB, maxRoundSize, batchSize int, report func(phase strin
 		f.inputSets.Start(f.intake.NewBuildInputSet(floodedRound, digest, roundrecord.EmptyRoot(), f.roundTips))
 	})
 	built := (<-f.built).(intake.InputSetBuilt)
-	if cryptotest.Must(f.inputSets.OpenList(floodedRound, built.Root)).WriteColumns(io.Discard); built.Count != 2*batchSize {
+	if cryptotest.Must(f.inputSets.OpenList(floodedRound, built.Root)).WriteColumns(t.Context(), io.Discard); built.Count != 2*batchSize {
 		t.Errorf("the round has %d rows, expected %d", built.Count, 2*batchSize)
 	}
 	report("input-set", f.quotaCount)
