@@ -26,11 +26,14 @@ func startWithNiceness(niceness int, task func()) {
 	select {
 	case pool.tasks <- task:
 	default:
-		go func() {
-			for setNiceness(niceness); task != nil; task = pool.waitForTask() {
-				task()
-			}
-		}()
+		go pool.runThread(niceness, task)
+	}
+}
+
+// runThread takes task as a parameter, because a captured one would keep its memory alive while the thread is idle.
+func (p *threadPool) runThread(niceness int, task func()) {
+	for setNiceness(niceness); task != nil; task = p.waitForTask() {
+		task()
 	}
 }
 

@@ -321,7 +321,9 @@ func BenchmarkInputSet(b *testing.B) {
 				set, err = service.getOrBuildSet(f.intake.NewBuildInputSet(1, protocol.Hash{}, protocol.Hash{}, f.intake.GetTips(1)))
 				return err
 			})
-			runStage("columns", func() error { return cryptotest.Must(service.OpenList(1, set.Root)).WriteColumns(b.Context(), io.Discard) })
+			runStage("columns", func() error {
+				return cryptotest.Must(service.OpenList(1, set.Root)).WriteColumns(b.Context(), io.Discard)
+			})
 			directory := b.TempDir()
 			runStage("files", func() error { _, err := service.WriteFiles(1, set.Digest, directory); return err })
 		})
