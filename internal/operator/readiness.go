@@ -138,5 +138,6 @@ func (n *node) getHealth() admission.Health {
 	if current := n.getReadiness(); current.state != wire.StateNoQuorum {
 		health.UnreadyReason = current.reason
 	}
+	health.IsLinkCongested = n.transport.GetScheduler().IsCongested()
 	return health
 }

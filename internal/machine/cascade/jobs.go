@@ -228,10 +228,12 @@ type Precompute struct{ RowCount int }
 // WarmUp prepares the connections for lists from each of Peers in turn. It has no result.
 type WarmUp struct{ Peers []int }
 
-// Probe downloads Size bytes of padding from Peer while it uploads UploadSize bytes
+// Probe downloads Size bytes of padding from Peer, then uploads UploadSize bytes
 // to it, and reports ProbeEnded by Timeout.
 type Probe struct {
-	Peer       int
+	Peer int
+	// LinkShare, unless it is 0, paces the download at this fraction of the rate that intake leaves.
+	LinkShare  float64
 	Size       int64
 	Timeout    time.Duration
 	UploadSize int64

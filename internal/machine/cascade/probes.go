@@ -65,7 +65,7 @@ func (p *linkProbes) start(rowCount int, isConclusive bool) {
 	p.running = probeRun{startedAt: p.env.Uptime, size: size, previousLinkRate: p.linkRate,
 		measuresRate: isLarge, isConclusive: isLarge && isConclusive, batchSizes: map[int]int64{}, pending: selectPeers(p.env)}
 	for peer := range p.running.pending.All() {
-		job := Probe{Peer: peer, Size: size, Timeout: probeTimeout}
+		job := Probe{Peer: peer, Size: size, Timeout: probeTimeout, LinkShare: 1 / float64(p.env.OperatorCount()-1)}
 		if p.slowPeers.Contains(peer) {
 			job.UploadSize = size
 		}

@@ -204,6 +204,7 @@ func (s *Server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 
 // Serve accepts connections on listener. It returns nil after Shutdown.
 func (s *Server) Serve(listener net.Listener) error {
+	listener = meteredListener{listener, s.config.Scheduler}
 	var err error
 	if s.config.TLS != nil {
 		err = s.httpServer.ServeTLS(listener, "", "")

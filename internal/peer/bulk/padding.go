@@ -1,7 +1,6 @@
 package bulk
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -10,6 +9,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"petrel.example/petrel/internal/peer/transport"
 )
 
 const (
@@ -69,15 +70,19 @@ func (c *PaddingClient) WarmUp(ctx context.Context, peers []int) {
 	ctx, cancel := context.WithTimeout(ctx, warmUpTimeout)
 	defer cancel()
 	for _, peer := range peers {
-		c.receivePadding(ctx, peer, SingleSourceConnections, warmUpSize) // After a failure, the next download starts cold.
+		c.receivePadding(ctx, peer, SingleSourceConnections, warmUpSize, 1) // After a failure, the next download starts cold.
 	}
 }
 
-// Probe downloads downloadSize bytes from peer, and at the same time uploads uploadSize bytes to it.
+// Probe downloads downloadSize bytes from peer, with the fraction linkShare of the available rate, or at any rate if
+// that is 0. Only then does it upload uploadSize bytes, which would overflow the link of a peer that is still slow.
 // Release 0.2.0 answers an upload without reading it, so only its download is measured.
-func (c *PaddingClient) Probe(ctx context.Context, peer int, downloadSize, uploadSize int64) error {
-	var uploads errgroup.Group
+func (c *PaddingClient) Probe(ctx context.Context, peer int, downloadSize, uploadSize int64, linkShare float64) error {
 	connections := MultiSourceConnections
+	if err := c.receivePadding(ctx, peer, connections, downloadSize/int64(connections.Count), linkShare); err != nil {
+		return err
+	}
+	var uploads errgroup.Group
 	for i := 0; i < connections.Count && uploadSize > 0; i++ {
 		uploads.Go(func() error {
 			response, err := c.Client.Post(ctx, peer, connections.First+i, paddingName.FormatPath(), io.LimitReader(zeroReader{}, uploadSize/int64(connections.Count)))
@@ -87,7 +92,7 @@ func (c *PaddingClient) Probe(ctx context.Context, peer int, downloadSize, uploa
 			return response.Body.Close()
 		})
 	}
-	return cmp.Or(c.receivePadding(ctx, peer, connections, downloadSize/int64(connections.Count)), uploads.Wait())
+	return uploads.Wait()
 }
 
 type zeroReader struct{}
@@ -98,7 +103,8 @@ func (zeroReader) Read(buffer []byte) (int, error) {
 }
 
 // receivePadding downloads size bytes on each of connections to peer.
-func (c *PaddingClient) receivePadding(ctx context.Context, peer int, connections ConnectionRange, size int64) error {
+func (c *PaddingClient) receivePadding(ctx context.Context, peer int, connections ConnectionRange, size int64, linkShare float64) error {
+	ctx = transport.WithLinkShare(ctx, linkShare/float64(connections.Count))
 	var requests errgroup.Group
 	for i := range connections.Count {
 		requests.Go(func() error {

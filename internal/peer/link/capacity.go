@@ -24,15 +24,20 @@ const (
 	busyRateCount = 48
 	// A rate that exceeds all of those by minUpgradeFactor, after the capacity has grown as much, replaces them.
 	minUpgradeFactor = 1.25
+	// So does the rate of a link that drops packets, if the capacity exceeds it by minDowngradeFactor.
+	minDowngradeFactor = 3
 
 	// The rate of admission is a gain times the capacity. On a busy link the gain is at most
-	// drainGain, and low enough to empty the router's queue within drainDuration.
+	// drainGain less the loss, and low enough to empty the router's queue within drainDuration.
 	drainGain     = 0.95
 	drainDuration = time.Second
 	// While writes wait and the router has no queue, the nth sample multiplies the gain by 1 + n·gainStep.
 	gainStep = 0.003
 	minGain  = 0.5
 	maxGain  = 2
+	// These replace drainGain and gainStep while the link needs headroom.
+	headroomGain     = 0.7
+	headroomGainStep = gainStep / 5
 )
 
 // sample is the state of the outgoing link at one time.
@@ -40,8 +45,11 @@ type sample struct {
 	time          time.Time
 	deliveredSize int64
 	queueDelay    time.Duration
+	lossFraction  float64 // 0 unless the paths to most peers are lossy.
 	// isLimited says that a write has waited for the rate of admission since the last sample.
 	isLimited bool
+	// needsHeadroom says that a lost packet costs more than unused capacity.
+	needsHeadroom bool
 }
 
 // capacityEstimator measures a link by what it delivers while its router has a queue. Idle
@@ -63,20 +71,27 @@ func newCapacityEstimator() *capacityEstimator {
 // addSample returns the rate of admission until the next sample.
 func (e *capacityEstimator) addSample(next sample) float64 {
 	e.samples = append(slices.DeleteFunc(e.samples, func(old sample) bool { return next.time.Sub(old.time) > maxRateDuration }), next)
+	busyGain, step := drainGain, gainStep
+	if next.needsHeadroom {
+		busyGain, step = headroomGain, headroomGainStep
+	}
 	if next.queueDelay > busyDelay {
 		// A packet that has waited for some time proves that the link was sending for as long.
 		if start := next.time.Add(-next.queueDelay); e.busySince.IsZero() || start.Before(e.busySince) {
 			e.busySince = start
 		}
 		if rate, isKnown := e.measureRate(e.busySince); isKnown {
+			if next.lossFraction > 0 && rate*minDowngradeFactor < e.capacity {
+				e.busyRates = nil
+			}
 			e.addBusyRate(rate)
 		}
-		e.gain, e.stepCount = drainGain, 0
-		return e.capacity * max(drainGain-float64(next.queueDelay-busyDelay)/float64(drainDuration), minGain)
+		e.gain, e.stepCount = max(min(e.gain, busyGain-next.lossFraction), minGain), 0
+		return e.capacity * max(e.gain-float64(next.queueDelay-busyDelay)/float64(drainDuration), minGain)
 	}
 	if e.busySince = (time.Time{}); next.isLimited && (next.queueDelay < busyDelay/2 || e.gain < 1) {
 		e.stepCount++
-		rate := e.capacity * min(e.gain*(1+gainStep*float64(e.stepCount)), maxGain)
+		rate := e.capacity * min(e.gain*(1+step*float64(e.stepCount)), maxGain)
 		if delivered, isKnown := e.measureRate(next.time.Add(-2 * minRateDuration)); isKnown {
 			e.capacity = max(e.capacity, min(delivered, rate))
 		}
@@ -99,4 +114,9 @@ func (e *capacityEstimator) measureRate(start time.Time) (float64, bool) {
 	last := e.samples[len(e.samples)-1]
 	size, duration := last.deliveredSize-first.deliveredSize, last.time.Sub(first.time)
 	return float64(size) / duration.Seconds(), size >= minBusySize && duration >= minRateDuration
+}
+
+// updateAverageRate adds the size bytes of one sample to a moving average over about four.
+func updateAverageRate(rate, size float64) float64 {
+	return 0.75*rate + 0.25*size/SampleInterval.Seconds()
 }

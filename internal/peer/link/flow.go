@@ -7,9 +7,11 @@
 package link
 
 import (
+	"cmp"
 	"context"
 	"io"
 	"slices"
+	"time"
 )
 
 // Class is the priority of a write. A lower value goes first.
@@ -31,14 +33,25 @@ const (
 // Public is the Flow.Peer of all clients of the public API. Together they get one peer's share.
 const Public = 0
 
-// maxWriteSize is the most that one admission covers.
-const maxWriteSize = 65 << 10
+// One admission covers what a link sends in writeDuration, within these sizes. So one write of every sender fits a router's queue.
+const (
+	minWriteSize  = 8 << 10
+	maxWriteSize  = 65 << 10
+	writeDuration = 8 * time.Millisecond
+)
+
+func getWriteSize(rate float64) int {
+	return min(max(int(rate*writeDuration.Seconds()), minWriteSize), maxWriteSize)
+}
 
 // Flow is a sequence of writes to one receiver. Class may change between two writes.
 type Flow struct {
 	Scheduler *Scheduler // If nil, no write waits.
 	Peer      int
 	Class     Class
+	MaxRate   float64 // In bytes a second, or 0 for any rate.
+
+	nextWriteTime time.Time
 }
 
 // Write passes data to writer as the scheduler admits it.
@@ -46,8 +59,8 @@ func (f *Flow) Write(ctx context.Context, writer io.Writer, data []byte) (count 
 	if f.Scheduler == nil {
 		return writer.Write(data)
 	}
-	for chunk := range slices.Chunk(data, f.Scheduler.getWriteSize(f.Class, f.Peer)) {
-		if err := f.Scheduler.admitWrite(ctx, f.Class, f.Peer, len(chunk)); err != nil {
+	for chunk := range slices.Chunk(data, min(f.Scheduler.getWriteSize(f.Peer), getWriteSize(cmp.Or(f.MaxRate, initialCapacity)))) {
+		if err := f.waitForAdmission(ctx, len(chunk)); err != nil {
 			return count, err
 		}
 		size, err := writer.Write(chunk)
@@ -56,6 +69,23 @@ func (f *Flow) Write(ctx context.Context, writer io.Writer, data []byte) (count 
 		}
 	}
 	return count, nil
+}
+
+func (f *Flow) waitForAdmission(ctx context.Context, size int) error {
+	if f.MaxRate > 0 {
+		delay := max(time.Until(f.nextWriteTime), -burstDuration)
+		f.nextWriteTime = time.Now().Add(delay + getTransferTime(float64(size), f.MaxRate))
+		select {
+		case <-time.After(delay):
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return f.Scheduler.admitWrite(ctx, f.Class, f.Peer, size)
+}
+
+func getTransferTime(size, rate float64) time.Duration {
+	return time.Duration(size / rate * float64(time.Second))
 }
 
 // NewWriter returns a writer that calls Write with ctx and writer.

@@ -1,11 +1,10 @@
 package link
 
 import (
-	"cmp"
 	"context"
-	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -37,9 +36,11 @@ type Config struct {
 type Measurement struct {
 	// AcknowledgedSize counts the bytes that peers have acknowledged since the last measurement.
 	AcknowledgedSize int64
+	// ReceivedBatchSize counts the bytes of batches that have arrived in the same time.
+	ReceivedBatchSize int64
 	// Delays has an entry for each peer whose delay is known.
 	Delays map[int]Delay
-	// Deliveries counts by peer, since the last measurement.
+	// Deliveries has an entry for each connected peer.
 	Deliveries map[int]Delivery
 	// DisconnectedCount counts the peers that are known to be faulty because they cannot be reached.
 	DisconnectedCount int
@@ -47,24 +48,27 @@ type Measurement struct {
 
 // Scheduler orders the writes to one link. It is safe for concurrent use.
 type Scheduler struct {
-	config Config
+	config      Config
+	isCongested atomic.Bool
+	replySize   atomic.Int64 // Sent to clients without admission, since the last sample.
 
-	mutex         sync.Mutex
-	rate          float64 // In bytes a second.
-	isLimited     bool    // A write has waited for tokens since the last sample.
-	incomingDelay time.Duration
+	mutex             sync.Mutex
+	rate              float64 // In bytes a second.
+	isLimited         bool    // A write has waited for tokens since the last sample.
+	incomingDelay     time.Duration
+	replyRate         float64
+	receivedBatchRate float64
+	estimator         *capacityEstimator
+	congestedAt       time.Time
 	// A write is admitted while tokens is positive, and a Spare one needs spareTokens too.
 	// spareCredit is the guaranteed share of Spare. All three count bytes.
 	tokens, spareTokens, spareCredit float64
 	refilledAt                       time.Time
 	timer                            *time.Timer
-	receivers                        []receiverLimit // By peer.
+	peerLimits                       []peerLimit // By peer.
+	lossMeters                       []lossMeter // By peer.
 	queues                           [Spare + 1]classQueue
 	deliveredSize                    int64 // Acknowledged by peers, or admitted for Public.
-
-	slowLinks        []slowLinkLimit // By peer.
-	slowLinkCount    int
-	isSlowPeerNeeded bool
 }
 
 // pendingWrite's admitted is closed when it may proceed.
@@ -88,11 +92,12 @@ func (s *Scheduler) findNextPeer(class Class) (int, bool) {
 		peer := (q.lastPeer + 1 + distance) % len(q.writes)
 		if len(q.writes[peer]) == 0 {
 			continue
-		} else if limit := s.getSlowLinkLimit(class, peer); limit != nil && limit.isExhausted() {
-			limit.hasDelayedWrite = true
-		} else if class < firstLimitedClass || !s.receivers[peer].isExhausted() {
+		}
+		limit := &s.peerLimits[peer]
+		if !limit.appliesTo(class) || !limit.isExhausted() {
 			return peer, true
 		}
+		limit.hasDelayedWrite = true
 		s.timer.Reset(burstDuration / 4)
 	}
 	return 0, false
@@ -100,8 +105,8 @@ func (s *Scheduler) findNextPeer(class Class) (int, bool) {
 
 // NewScheduler returns a scheduler that assumes initialCapacity until MeasureCapacity runs.
 func NewScheduler(config Config) *Scheduler {
-	s := &Scheduler{config: config, receivers: make([]receiverLimit, config.OperatorCount+1), rate: initialCapacity}
-	s.slowLinks = make([]slowLinkLimit, config.OperatorCount+1)
+	s := &Scheduler{config: config, peerLimits: make([]peerLimit, config.OperatorCount+1), rate: initialCapacity, estimator: newCapacityEstimator()}
+	s.lossMeters = make([]lossMeter, config.OperatorCount+1)
 	for class := range s.queues {
 		s.queues[class] = classQueue{writes: make([][]pendingWrite, config.OperatorCount+1), lastPeer: config.Self}
 	}
@@ -134,13 +139,20 @@ func (s *Scheduler) admitWrite(ctx context.Context, class Class, peer, size int)
 
 func (s *Scheduler) getBurstSize() float64 { return s.rate * burstDuration.Seconds() }
 
+// getWriteSize returns the most that one admission to peer may cover.
+func (s *Scheduler) getWriteSize(peer int) int {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.peerLimits[peer].getWriteSize(s.rate)
+}
+
 // getBalance returns the tokens for a write of class, which waits unless they are positive.
 func (s *Scheduler) getBalance(class Class) float64 {
 	switch {
 	case class == Control:
 		return 1
 	case class == Batches:
-		return s.tokens + maxWriteSize + s.getBurstSize()
+		return s.tokens + float64(getWriteSize(s.rate)) + s.getBurstSize()
 	case class == Spare && s.spareCredit <= 0:
 		return min(s.tokens, s.spareTokens)
 	case class < Spare && slices.ContainsFunc(s.queues[Round:class], func(q classQueue) bool { return s.refilledAt.Sub(q.admittedAt) < burstDuration }):
@@ -169,30 +181,27 @@ func (s *Scheduler) findNextWrite() (Class, int, bool) {
 // The caller holds the mutex.
 func (s *Scheduler) admitPendingWrites() {
 	now := time.Now()
-	for peer := range s.receivers {
-		s.receivers[peer].refillTokens(now.Sub(s.refilledAt), maxWriteSize)
-		s.slowLinks[peer].refillTokens(now.Sub(s.refilledAt), slowWriteSize)
+	for peer := range s.peerLimits {
+		s.peerLimits[peer].refillTokens(now.Sub(s.refilledAt), s.rate)
 	}
 	refill := s.rate * now.Sub(s.refilledAt).Seconds()
 	s.tokens, s.spareTokens, s.refilledAt = min(s.tokens+refill, s.getBurstSize()), min(s.spareTokens+refill, s.getBurstSize()), now
 	for class, peer, isFound := s.findNextWrite(); isFound; class, peer, isFound = s.findNextWrite() {
 		if balance := s.getBalance(class); balance <= 0 {
 			s.isLimited = s.isLimited || class != Spare || s.tokens <= maxWriteSize
-			s.timer.Reset(max(time.Duration(-balance/s.rate*float64(time.Second)), time.Millisecond))
+			s.timer.Reset(max(getTransferTime(-balance, s.rate), time.Millisecond))
 			return
 		}
 		queue := &s.queues[class]
 		write := queue.writes[peer][0]
 		queue.writes[peer], queue.lastPeer, queue.admittedAt = queue.writes[peer][1:], peer, now
 		s.chargeWrite(class, float64(write.size))
-		if class >= firstLimitedClass {
-			s.receivers[peer].chargeWrite(float64(write.size))
-		}
-		if limit := s.getSlowLinkLimit(class, peer); limit != nil {
+		if limit := &s.peerLimits[peer]; limit.appliesTo(class) {
 			limit.chargeWrite(float64(write.size))
 		}
 		if peer == Public {
 			s.deliveredSize += int64(write.size)
+			s.replySize.Add(-int64(write.size))
 		}
 		close(write.admitted)
 	}
@@ -216,26 +225,43 @@ func (s *Scheduler) chargeWrite(class Class, size float64) {
 
 // MeasureCapacity keeps the rate of admission at the capacity of the link, until ctx is done.
 func (s *Scheduler) MeasureCapacity(ctx context.Context) {
-	estimator := newCapacityEstimator()
 	for ticks := time.Tick(SampleInterval); ; {
 		select {
 		case <-ticks:
+			s.addMeasurement(s.config.Measure())
 		case <-ctx.Done():
 			return
 		}
-		measurement := s.config.Measure()
-		delay := s.findSharedDelay(measurement)
-		s.mutex.Lock()
-		s.deliveredSize += measurement.AcknowledgedSize
-		s.rate = estimator.addSample(sample{time.Now(), s.deliveredSize, delay.Outgoing, s.isLimited})
-		s.incomingDelay, s.isLimited = delay.Incoming, false
-		for peer := range s.receivers {
-			s.receivers[peer].addSample(measurement.Delays[peer].Outgoing-delay.Outgoing, s.rate)
-		}
-		s.updateSlowLinks(measurement, delay.Outgoing)
-		s.admitPendingWrites()
-		s.mutex.Unlock()
 	}
+}
+
+func (s *Scheduler) addMeasurement(measurement Measurement) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	delay := Delay{
+		findSharedValue(s, measurement, measurement.Delays, func(d Delay) time.Duration { return d.Outgoing }),
+		findSharedValue(s, measurement, measurement.Delays, func(d Delay) time.Duration { return d.Incoming }),
+	}
+	paths := map[int]pathState{}
+	for peer, delivery := range measurement.Deliveries {
+		paths[peer] = s.lossMeters[peer].addSample(delivery, measurement.Delays[peer].Outgoing)
+	}
+	lossFraction := findSharedValue(s, measurement, paths, func(path pathState) float64 { return path.lossFraction })
+	replySize := max(s.replySize.Swap(0), 0)
+	s.deliveredSize += measurement.AcknowledgedSize + int64((1-lossFraction)*float64(replySize))
+	s.receivedBatchRate = updateAverageRate(s.receivedBatchRate, float64(measurement.ReceivedBatchSize))
+	s.replyRate = updateAverageRate(s.replyRate, float64(replySize))
+	s.rate = s.estimator.addSample(sample{time.Now(), s.deliveredSize, delay.Outgoing, lossFraction, s.isLimited, time.Since(s.congestedAt) < headroomDuration})
+	s.rate -= min(s.replyRate, maxReplyShare*s.rate)
+	s.incomingDelay, s.isLimited = delay.Incoming, false
+	for peer := range s.peerLimits {
+		s.peerLimits[peer].addSample(paths[peer], pathState{delay: delay.Outgoing, lossFraction: lossFraction}, s.rate)
+	}
+	s.isCongested.Store(s.getBatchDelay(measurement) > maxBatchDelay)
+	if s.IsCongested() {
+		s.congestedAt = time.Now()
+	}
+	s.admitPendingWrites()
 }
 
 // GetIncomingDelay returns how long packets from peers wait at this operator's link.
@@ -243,19 +269,4 @@ func (s *Scheduler) GetIncomingDelay() time.Duration {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return s.incomingDelay
-}
-
-// findSharedDelay returns the delays that more peers show than can be faulty. They are those of
-// this operator's own link, whatever a minority of slow or lying peers shows.
-func (s *Scheduler) findSharedDelay(measurement Measurement) (shared Delay) {
-	delays, maxFaultCount := slices.Collect(maps.Values(measurement.Delays)), (s.config.OperatorCount-1)/2
-	if len(delays) == 0 || len(delays)+measurement.DisconnectedCount <= maxFaultCount {
-		return Delay{}
-	}
-	index := max(len(delays)-1-maxFaultCount, 0)
-	slices.SortFunc(delays, func(a, b Delay) int { return cmp.Compare(a.Outgoing, b.Outgoing) })
-	shared.Outgoing = delays[index].Outgoing
-	slices.SortFunc(delays, func(a, b Delay) int { return cmp.Compare(a.Incoming, b.Incoming) })
-	shared.Incoming = delays[index].Incoming
-	return shared
 }

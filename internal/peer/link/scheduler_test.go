@@ -1,13 +1,14 @@
 package link
 
 import (
-	"context"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"golang.org/x/sync/semaphore"
 )
 
 const (
@@ -33,15 +34,27 @@ func runOnLink(t *testing.T, capacity float64, test func(*testLink)) {
 	synctest.Test(t, func(t *testing.T) {
 		l := &testLink{t: t, capacity: capacity}
 		l.Scheduler = NewScheduler(Config{Self: 1, OperatorCount: 9, Measure: func() Measurement {
-			delay := l.queueBytes(0)
-			time.AfterFunc(delay+testRoundTrip, func() { l.reportedDelay.Store(int64(delay)) })
-			own := Delay{Outgoing: time.Duration(l.reportedDelay.Load())}
+			own := l.measureDelay()
 			longer := Delay{Outgoing: own.Outgoing + time.Duration(l.receiverDelay.Load())}
-			return Measurement{AcknowledgedSize: l.acknowledgedSize.Swap(0), Delays: map[int]Delay{2: own, 3: own, 6: own, 7: own, 4: longer, 5: longer, 8: longer, 9: longer}}
+			return Measurement{AcknowledgedSize: l.acknowledgedSize.Swap(0), Delays: map[int]Delay{2: own, 3: own, 6: own, 7: own, 4: longer, 5: longer, 8: longer, 9: longer},
+				Deliveries: map[int]Delivery{2: {}, 3: {}, 4: {}, 5: {}, 6: {}, 7: {}, 8: {}, 9: {}}}
 		}})
 		go l.MeasureCapacity(t.Context())
 		test(l)
 	})
+}
+
+// measureDelay sends a request for a peer's clock, and returns the result of the latest reply.
+func (l *testLink) measureDelay() Delay {
+	delay := l.queueBytes(0)
+	time.AfterFunc(delay+testRoundTrip, func() { l.reportedDelay.Store(int64(delay)) })
+	return Delay{Outgoing: time.Duration(l.reportedDelay.Load())}
+}
+
+func (l *testLink) setCapacity(capacity float64) {
+	l.routerMutex.Lock()
+	defer l.routerMutex.Unlock()
+	l.capacity = capacity
 }
 
 // queueBytes returns how long the router takes until it has sent size more bytes.
@@ -52,23 +65,21 @@ func (l *testLink) queueBytes(size int) time.Duration {
 	return time.Until(l.idleAt)
 }
 
-// testConnection has a fixed window of unacknowledged writes.
+// testConnection has a fixed window of unacknowledged bytes.
 type testConnection struct {
 	link          *testLink
-	window        chan struct{}
+	window        *semaphore.Weighted
 	deliveredSize *atomic.Int64
 }
 
 func (c testConnection) Write(data []byte) (int, error) {
-	select {
-	case c.window <- struct{}{}:
-	case <-c.link.t.Context().Done():
-		return 0, context.Canceled
+	if err := c.window.Acquire(c.link.t.Context(), int64(len(data))); err != nil {
+		return 0, err
 	}
 	time.AfterFunc(c.link.queueBytes(len(data))+testRoundTrip, func() {
 		c.link.acknowledgedSize.Add(int64(len(data)))
 		c.deliveredSize.Add(int64(len(data)))
-		<-c.window
+		c.window.Release(int64(len(data)))
 	})
 	return len(data), nil
 }
@@ -79,7 +90,7 @@ func (l *testLink) startTransfers(class Class, connectionCount int, maxRate floa
 	deliveredSize, data := new(atomic.Int64), make([]byte, testWriteSize)
 	windowLength := int(maxRate*testRoundTrip.Seconds())/testWriteSize/connectionCount + 1
 	for _, peer := range slices.Repeat(peers, connectionCount) {
-		flow, connection := Flow{l.Scheduler, peer, class}, testConnection{l, make(chan struct{}, windowLength), deliveredSize}
+		flow, connection := Flow{Scheduler: l.Scheduler, Peer: peer, Class: class}, testConnection{l, semaphore.NewWeighted(int64(windowLength) * testWriteSize), deliveredSize}
 		go func() {
 			for l.t.Context().Err() == nil {
 				flow.Write(l.t.Context(), connection, data)
@@ -140,9 +151,7 @@ func TestRateFollowsTheCapacityAndKeepsTheRouterQueueShort(t *testing.T) {
 	runOnLink(t, gigabit, func(l *testLink) {
 		transfers := l.startTransfers(Round, 3, gigabit/4, 2, 3, 4, 5, 6, 7, 8, 9)
 		for _, capacity := range []float64{gigabit / 10, gigabit, gigabit / 4} {
-			l.routerMutex.Lock()
-			l.capacity = capacity
-			l.routerMutex.Unlock()
+			l.setCapacity(capacity)
 			l.expectShare(transfers, 6*time.Second, 0.95)
 			// A control message waits only in the router.
 			if delay := l.queueBytes(0); delay > 3*maxQueueDelay {
@@ -154,9 +163,9 @@ func TestRateFollowsTheCapacityAndKeepsTheRouterQueueShort(t *testing.T) {
 
 func TestOnlyListsGoAtFullRateToACongestedReceiver(t *testing.T) {
 	runOnLink(t, gigabit, func(l *testLink) {
-		l.receiverDelay.Store(int64(2 * maxReceiverDelay))
+		l.receiverDelay.Store(int64(2 * maxPeerDelay))
 		columns := l.startTransfers(firstLimitedClass, 3, gigabit, 4)
-		l.expectShare(columns, 0, 0.5/maxReceiverDivisor)
+		l.expectShare(columns, 0, 0.5/maxPeerDivisor)
 		if size := columns.Load(); size > gigabit/2 {
 			l.t.Errorf("the receiver got %d bytes in 3 s, expected under a sixth of the capacity", size)
 		}

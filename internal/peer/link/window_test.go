@@ -4,6 +4,8 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"golang.org/x/sync/semaphore"
 )
 
 func TestWindowUsesMostOfTheLinkWithoutALongQueue(t *testing.T) {
@@ -17,13 +19,11 @@ func TestWindowUsesMostOfTheLinkWithoutALongQueue(t *testing.T) {
 						return
 					}
 					go func() {
-						stream, data := testConnection{l, make(chan struct{}, PacedStreamWindow/testWriteSize), deliveredSize}, make([]byte, testWriteSize)
-						for range 4 * cap(stream.window) {
+						stream, data := testConnection{l, semaphore.NewWeighted(PacedStreamWindow), deliveredSize}, make([]byte, testWriteSize)
+						for range 4 * PacedStreamWindow / testWriteSize {
 							stream.Write(data)
 						}
-						for range cap(stream.window) {
-							stream.Write(nil) // This waits for the last bytes.
-						}
+						stream.window.Acquire(l.t.Context(), PacedStreamWindow) // This waits for the last bytes.
 						release(true)
 					}()
 				}

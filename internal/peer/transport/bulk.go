@@ -83,6 +83,7 @@ func (t *Transport) sendRequest(ctx context.Context, method string, index, conne
 	if err != nil {
 		return nil, err
 	}
+	t.setMaxRate(request)
 	return t.GetHTTPClient(index, connection).Do(request)
 }
 
@@ -140,7 +141,7 @@ func (t *Transport) serveBulkRequest(response http.ResponseWriter, request *http
 		return
 	}
 	// A handler can give its response another class, through link.GetFlow.
-	flow := &link.Flow{Scheduler: t.scheduler, Peer: p.index, Class: link.Spare}
+	flow := &link.Flow{Scheduler: t.scheduler, Peer: p.index, Class: link.Spare, MaxRate: parseMaxRate(request)}
 	ctx := link.WithFlow(request.Context(), flow)
 	t.mux.ServeHTTP(scheduledResponse{response, flow.NewWriter(ctx, response)}, request.WithContext(ctx))
 }

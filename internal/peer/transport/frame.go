@@ -5,19 +5,25 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
+	"iter"
+	"slices"
 )
 
 // MaxFrameSize is the largest frame in bytes, on either stream.
 const MaxFrameSize = 16 << 20
 
 // writeFrames writes each frame after its length as a big-endian uint32, and flushes.
-func writeFrames(writer *bufio.Writer, frames ...[]byte) error {
-	for _, frame := range frames {
+func writeFrames(writer *bufio.Writer, frames iter.Seq[[]byte]) error {
+	for frame := range frames {
 		// A bufio.Writer keeps its first error, and Flush returns it.
 		writer.Write(binary.BigEndian.AppendUint32(writer.AvailableBuffer(), uint32(len(frame))))
 		writer.Write(frame)
 	}
 	return writer.Flush()
+}
+
+func writeFrame(writer *bufio.Writer, frame []byte) error {
+	return writeFrames(writer, slices.Values([][]byte{frame}))
 }
 
 // readFrame reads one frame. It checks the length against limit before it allocates.

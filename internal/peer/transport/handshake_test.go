@@ -120,7 +120,7 @@ func dialScriptedPeer(t *testing.T, reply any) *node {
 				return
 			}
 			readHello(connection, MinProtocolVersion)
-			writeFrames(bufio.NewWriter(connection), frame)
+			writeFrame(bufio.NewWriter(connection), frame)
 			connection.Close()
 		}
 	}()

@@ -66,7 +66,7 @@ func writeHello(writer io.Writer, isDuplicateRefusal bool, minVersion int) error
 	if err != nil {
 		return err
 	}
-	return writeFrames(bufio.NewWriter(writer), frame)
+	return writeFrame(bufio.NewWriter(writer), frame)
 }
 
 // readHello returns the peer's hello and the negotiated protocol version.

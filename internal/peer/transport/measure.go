@@ -30,25 +30,32 @@ type linkMeter struct {
 
 func (t *Transport) measureLink() (measurement link.Measurement) {
 	measurement.Delays, measurement.Deliveries = map[int]link.Delay{}, map[int]link.Delivery{}
+	measurement.ReceivedBatchSize = t.receivedBatchSize.Swap(0)
 	var trafficSize uint64
 	for _, p := range t.peers {
-		delivery, pacingRate := link.Delivery{}, t.scheduler.GetPacingRate(p.index)
+		delivery, pacingRate := link.Delivery{BatchBacklogSize: int64(p.queues[Data].getSize())}, t.scheduler.GetPacingRate(p.index)
 		p.mutex.Lock()
 		for s := range p.sockets {
-			s.collectDelivery(&delivery)
-			s.paceBacklog(pacingRate)
+			if s.collectDelivery(&delivery); s.carriesBatches.Load() {
+				delivery.BatchBacklogSize += s.getBacklogSize()
+			}
+		}
+		for s := range p.sockets {
+			s.paceBacklog(pacingRate, delivery.BacklogSize)
 		}
 		p.mutex.Unlock()
 		measurement.AcknowledgedSize += delivery.AcknowledgedSize
-		measurement.Deliveries[p.index] = delivery
-		if delay, isKnown := p.delayMeter.CollectDelay(time.Since(t.startTime) - clockTimeout); !p.getStatus().IsConnected {
+		trafficSize += p.bytesSent.Load() + p.bytesReceived.Load()
+		if !p.getStatus().IsConnected {
 			measurement.DisconnectedCount++
-		} else if isKnown && time.Since(t.meter.activeAt) < activeDuration {
+			continue
+		}
+		measurement.Deliveries[p.index] = delivery
+		if delay, isKnown := p.delayMeter.CollectDelay(time.Since(t.startTime) - clockTimeout); isKnown && time.Since(t.meter.activeAt) < activeDuration {
 			measurement.Delays[p.index] = delay
 		}
-		trafficSize += p.bytesSent.Load() + p.bytesReceived.Load()
 	}
-	if trafficSize-t.meter.trafficSize+uint64(measurement.AcknowledgedSize) >= minActiveSize || t.scheduler.HasSlowLink() {
+	if trafficSize-t.meter.trafficSize+uint64(measurement.AcknowledgedSize) >= minActiveSize || t.scheduler.HasSlowPeer() {
 		t.meter.activeAt = time.Now()
 	}
 	if t.meter.trafficSize = trafficSize; time.Since(t.meter.activeAt) < activeDuration || time.Since(t.meter.clocksReadAt) >= idleClockInterval {

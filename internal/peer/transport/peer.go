@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"petrel.example/petrel/internal/peer/link"
@@ -104,6 +105,7 @@ func (p *peer) admitSocket(s *socket, instance instanceID, isDialled bool) error
 	p.lastHeard = time.Now()
 	p.sockets[s] = struct{}{}
 	s.peer.Store(p)
+	link.LimitBackoff(s.Conn.(syscall.Conn))
 	return nil
 }
 

@@ -1,6 +1,9 @@
 package transport
 
-import "sync"
+import (
+	"slices"
+	"sync"
+)
 
 // frameOverhead is the memory charged for a queued frame beyond its bytes.
 const frameOverhead = 64
@@ -44,11 +47,27 @@ func (q *frameQueue) push(frame []byte) bool {
 	return true
 }
 
-// popAll removes and returns all frames, oldest first.
-func (q *frameQueue) popAll() [][]byte {
+// getSize returns the bytes that count against the limit.
+func (q *frameQueue) getSize() int {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	frames := q.frames
-	q.frames, q.size = nil, 0
-	return frames
+	return q.size
 }
+
+// drainFrames yields the frames that are queued now, oldest first. Each counts in getSize until it is yielded.
+func (q *frameQueue) drainFrames(yield func([]byte) bool) {
+	q.mutex.Lock()
+	frames := q.frames
+	q.frames = nil
+	q.mutex.Unlock()
+	isYielding := true
+	for _, frame := range frames {
+		q.mutex.Lock()
+		q.size -= len(frame) + frameOverhead
+		q.mutex.Unlock()
+		isYielding = isYielding && yield(frame)
+	}
+}
+
+// popAll removes and returns all frames, oldest first.
+func (q *frameQueue) popAll() [][]byte { return slices.Collect(q.drainFrames) }

@@ -13,8 +13,9 @@ import (
 // socket is a TCP connection that, once admitted, counts its bytes for a peer.
 type socket struct {
 	net.Conn
-	peer        atomic.Pointer[peer]
-	writtenSize atomic.Int64
+	peer           atomic.Pointer[peer]
+	writtenSize    atomic.Int64
+	carriesBatches atomic.Bool
 	// These belong to the caller of collectDelivery and paceBacklog.
 	acknowledgedSize, retransmittedSize int64
 	pacingRate                          int
@@ -35,29 +36,41 @@ func (s *socket) limitUnsentBytes() {
 	})
 }
 
-// collectDelivery adds to delivery the bytes that were acknowledged and retransmitted since the last call.
+// sendState is what TCP knows about the bytes written to a socket.
+type sendState struct {
+	// undeliveredSize counts the bytes that the peer has not acknowledged, cumulatively or selectively.
+	undeliveredSize int64
+	// retransmittedSize counts from the start of the connection.
+	retransmittedSize int64
+}
+
+// collectDelivery adds to delivery the backlog of s, and its counts since the last call.
 func (s *socket) collectDelivery(delivery *link.Delivery) {
-	outstandingSize := s.writtenSize.Load() - s.acknowledgedSize
-	if outstandingSize == 0 {
+	previousBacklogSize := s.getBacklogSize()
+	if previousBacklogSize == 0 {
 		return
 	}
 	s.useDescriptor(func(descriptor int) {
-		if size, err := countUnacknowledgedBytes(descriptor); err == nil {
-			count := max(outstandingSize-int64(size), 0)
-			s.acknowledgedSize += count
-			delivery.AcknowledgedSize += count
+		state, err := getSendState(descriptor)
+		if err != nil {
+			return
 		}
-		if size := countRetransmittedBytes(descriptor); size > s.retransmittedSize {
-			delivery.RetransmittedSize += size - s.retransmittedSize
-			s.retransmittedSize = size
-		}
+		size := max(previousBacklogSize-state.undeliveredSize, 0)
+		delivery.AcknowledgedSize += size
+		delivery.RetransmittedSize += state.retransmittedSize - s.retransmittedSize
+		delivery.BacklogSize += previousBacklogSize - size
+		s.acknowledgedSize, s.retransmittedSize = s.acknowledgedSize+size, state.retransmittedSize
 	})
 }
 
-// paceBacklog limits s to rate bytes a second while it has a backlog, which the scheduler can no longer hold back. 0 means no limit.
-func (s *socket) paceBacklog(rate int) {
-	if s.writtenSize.Load()-s.acknowledgedSize < maxUnsentSize {
-		rate = 0
+func (s *socket) getBacklogSize() int64 { return s.writtenSize.Load() - s.acknowledgedSize }
+
+// paceBacklog gives s its share of peerRate while it has a backlog, which the scheduler can no longer hold back.
+// peerBacklogSize is the backlog of all connections to the peer. A peerRate of 0 means no limit.
+func (s *socket) paceBacklog(peerRate float64, peerBacklogSize int64) {
+	rate := 0
+	if size := s.getBacklogSize(); size >= link.MinBacklogSize {
+		rate = int(peerRate * float64(size) / float64(max(peerBacklogSize, size)))
 	}
 	if rate != s.pacingRate {
 		s.pacingRate = rate

@@ -2,15 +2,13 @@ package transport
 
 import "golang.org/x/sys/unix"
 
-// countUnacknowledgedBytes returns the bytes in the send buffer of a TCP socket.
-func countUnacknowledgedBytes(descriptor int) (int, error) {
-	return unix.GetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_NWRITE)
+// getSendState counts no retransmission. Without BBR, TCP itself yields to loss.
+func getSendState(descriptor int) (sendState, error) {
+	bufferedSize, err := unix.GetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_NWRITE)
+	return sendState{undeliveredSize: int64(bufferedSize)}, err
 }
 
-// countRetransmittedBytes returns 0. Without BBR, TCP itself yields to loss.
-func countRetransmittedBytes(int) int64 { return 0 }
-
-// setPacingRate does nothing, because no link counts as slow without countRetransmittedBytes.
+// setPacingRate does nothing, because only retransmissions lead to a pacing rate.
 func setPacingRate(int, int) {}
 
 // restartBBR does nothing, because macOS has no BBR.

@@ -6,22 +6,23 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// countUnacknowledgedBytes returns the bytes written to a TCP socket that its peer has not acknowledged.
-func countUnacknowledgedBytes(descriptor int) (int, error) {
-	return unix.IoctlGetInt(descriptor, unix.SIOCOUTQ)
-}
-
-// countRetransmittedBytes returns the bytes that a TCP socket has sent again, or 0 if that is unknown.
-func countRetransmittedBytes(descriptor int) int64 {
+// getSendState estimates the selectively acknowledged bytes from their share of the segments.
+func getSendState(descriptor int) (sendState, error) {
 	info, err := unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO)
 	if err != nil {
-		return 0
+		return sendState{}, err
 	}
-	return int64(info.Bytes_retrans)
+	bufferedSize, err := unix.IoctlGetInt(descriptor, unix.SIOCOUTQ)
+	sentSize := int64(bufferedSize) - int64(info.Notsent_bytes)
+	return sendState{int64(bufferedSize) - sentSize*int64(info.Sacked)/int64(max(info.Unacked, 1)), int64(info.Bytes_retrans)}, err
 }
 
 // setPacingRate limits a TCP socket to rate bytes a second, retransmissions included. 0 means no limit.
 func setPacingRate(descriptor, rate int) {
+	// A higher rate takes effect only after the pause that follows a segment, so that pause must be short.
+	if segmentSize, err := unix.GetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_MAXSEG); err == nil && rate > 0 {
+		rate = max(rate, 2*segmentSize)
+	}
 	unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_MAX_PACING_RATE, cmp.Or(rate, -1)) // A failure costs only time.
 }
 

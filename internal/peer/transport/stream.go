@@ -119,7 +119,9 @@ func (t *Transport) sendStream(p *peer, stream Stream, connection *tls.Conn) err
 			t.config.OnConnect(p.index)
 		}
 	} else {
-		connection.NetConn().(*socket).limitUnsentBytes()
+		s := connection.NetConn().(*socket)
+		s.limitUnsentBytes()
+		s.carriesBatches.Store(true)
 	}
 	return t.exchangeFrames(p, connection, version, p.queues[stream], 0, nil)
 }
@@ -156,6 +158,9 @@ func (t *Transport) receiveStream(p *peer, instance instanceID, stream Stream, c
 		return errors.New("the replaced stream is still delivering a frame")
 	}
 	return t.exchangeFrames(p, connection, version, newFrameQueue(0), MaxFrameSize, func(frame []byte) {
+		if stream == Data {
+			t.receivedBatchSize.Add(int64(len(frame)))
+		}
 		t.config.Receive(p.index, stream, frame)
 	})
 }
@@ -199,13 +204,13 @@ func writeStream(ctx context.Context, connection *tls.Conn, flow link.Flow, queu
 	for keepalive, bbrRestart := time.Tick(keepaliveInterval), time.Tick(bbrRestartInterval); err == nil; {
 		select {
 		case <-queue.ready:
-			err = writeFrames(scheduled, queue.popAll()...)
+			err = writeFrames(scheduled, queue.drainFrames)
 		case frame := <-admittedFrames:
-			err = writeFrames(direct, frame)
+			err = writeFrame(direct, frame)
 		case <-bbrRestart:
 			connection.NetConn().(*socket).useDescriptor(restartBBR)
 		case <-keepalive:
-			err = writeFrames(direct, []byte{})
+			err = writeFrame(direct, []byte{})
 		case <-ctx.Done():
 			err = ctx.Err()
 		}

@@ -124,7 +124,7 @@ func TestOversizedFrameClosesTheConnection(t *testing.T) {
 	}
 	connection.SetDeadline(time.Now().Add(testTimeout))
 	writeHello(connection, false, MinProtocolVersion)
-	writeFrames(bufio.NewWriter(connection), make([]byte, MaxFrameSize+1))
+	writeFrame(bufio.NewWriter(connection), make([]byte, MaxFrameSize+1))
 	if _, err := io.Copy(io.Discard, connection); errors.Is(err, os.ErrDeadlineExceeded) || len(recipient.deliveries) > 0 {
 		t.Errorf("read error %v with %d deliveries, expected a closed connection and none", err, len(recipient.deliveries))
 	}
@@ -145,7 +145,7 @@ func FuzzReadFrame(f *testing.F) {
 			return
 		}
 		var encoded bytes.Buffer
-		writeFrames(bufio.NewWriter(&encoded), frame)
+		writeFrame(bufio.NewWriter(&encoded), frame)
 		if len(frame) > maxHelloSize || !bytes.HasPrefix(input, encoded.Bytes()) {
 			t.Errorf("frame %x does not encode to its input", frame)
 		}

@@ -34,6 +34,8 @@ type Health struct {
 	HasQuorum    bool
 	// UnreadyReason is any other reason for which the operator is not ready.
 	UnreadyReason wire.UnreadyReason
+	// IsLinkCongested says that the outgoing link has no room for another batch. The operator stays ready.
+	IsLinkCongested bool
 }
 
 // Config connects a Service to its operator. Every field is required, and every

@@ -122,7 +122,7 @@ func (b *batcher) applyCapacity(current conditions, label uint64, candidates []*
 			c.problem = problem
 		}
 	}
-	if b.isBackedUp(label) {
+	if b.hasBacklog(current, label) {
 		return accepted
 	}
 	ownCount, _ := b.index.countOwn(label)

@@ -114,6 +114,11 @@ func (s *Service) isBackedUp(label uint64) bool {
 	return lane != nil && lane.isBackedUp.Load()
 }
 
+// hasBacklog reports whether a new batch of label would wait too long, for the link or for acks.
+func (s *Service) hasBacklog(current conditions, label uint64) bool {
+	return current.health.IsLinkCongested || s.isBackedUp(label)
+}
+
 // assessBacklogs updates isBackedUp of each lane.
 func (s *Service) assessBacklogs() {
 	// A round trip takes twice max_message_delay. The lower bound allows for a batch's

@@ -78,3 +78,27 @@ func TestBackedUpEntryRefusesAndRecoversWithoutRequests(t *testing.T) {
 	c.waitUntil("the entry has recovered", func() bool { return !n.isBackedUp(1) })
 	c.checkSubmit(1, codeReceipt, submissions...)
 }
+
+func TestCongestedLinkRefusesNewAndWaitingSubmissions(t *testing.T) {
+	c := newCluster(t, 3)
+	n, submissions := c.getNode(1), c.network.GenerateSubmissions(1, 3)
+	c.checkSubmit(1, codeReceipt, submissions[0])
+	c.getNode(2).stop()
+	c.getNode(3).stop()
+	waiting := make(chan *wire.Problem)
+	go func() { waiting <- n.Submit(t.Context(), encodeAll(submissions[1:2]))[0].Problem }()
+	c.waitUntil("the second submission is stored", func() bool { return n.CountSubmissions(1) == 2 })
+
+	n.health.Store(&Health{HasQuorum: true, IsLinkCongested: true})
+	if problem := n.Submit(t.Context(), encodeAll(submissions[2:]))[0].Problem; problem != problemBackedUp || n.CountSubmissions(1) != 2 {
+		t.Errorf("refusal %v with %d stored submissions, expected %v with 2", problem, n.CountSubmissions(1), problemBackedUp)
+	}
+	if problem := <-waiting; problem != problemCongested {
+		t.Errorf("the waiting submission got %v, expected %v", problem, problemCongested)
+	}
+	c.checkSubmit(1, codeReceipt, submissions[0])
+
+	n.health.Store(&Health{HasQuorum: true})
+	c.startNode(2)
+	c.waitUntil("the refused submissions have receipts", func() bool { return n.Submit(t.Context(), encodeAll(submissions))[2].Problem == nil })
+}

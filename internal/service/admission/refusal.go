@@ -28,6 +28,7 @@ var (
 	problemBackedUp   = wire.NewProblem(wire.CodeOverloaded, "earlier batches of this operator wait too long for acks")
 	problemPaced      = wire.NewProblem(wire.CodeOverloaded, "earlier batches of this operator are still in transit")
 	problemTimeout    = wire.NewProblem(wire.CodeOverloaded, "the request timed out before a quorum acked the submission")
+	problemCongested  = wire.NewProblem(wire.CodeOverloaded, "the operator's link is congested, and no quorum has acked the submission yet")
 	problemBehind     = wire.NewProblem(wire.CodeOverloaded, "publication is behind").WithRetryAfter(backlogRetryDelay)
 	problemDiskFull   = wire.NewProblem(wire.CodeOverloaded, "the disk has no space for a larger transcript").WithRetryAfter(backlogRetryDelay)
 )
@@ -90,7 +91,7 @@ func (s *Service) getCapacity(c conditions, label uint64) (capacity int, problem
 	}
 	diskRowCount := int((int64(freeBytes) - reservedDiskBytes) / rowSize)
 	applyLimit(diskRowCount-lateCount-s.index.countIDs(firstUnpublished, protocol.MaxRound), problemDiskFull)
-	if s.isBackedUp(label) {
+	if s.hasBacklog(c, label) {
 		applyLimit(0, problemBackedUp)
 	}
 	return max(capacity, 0), problem

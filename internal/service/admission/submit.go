@@ -15,6 +15,8 @@ import (
 const (
 	// replyTimeout is just above the delay limit. It leaves the rest of the promised 3 s for connecting, scheduling and sending the reply.
 	replyTimeout = 2100 * time.Millisecond
+	// congestedReplyTimeout applies on a congested link, where the handshake and the reply may need several retransmissions.
+	congestedReplyTimeout = 2 * rebatchDelay
 	// maxQueuedCount is the number of unverified submissions that all clients share.
 	maxQueuedCount = 1 << 15
 	// rebatchDelay is how long a copy waits for the acks of another source's batch.
@@ -71,7 +73,7 @@ func (s *Service) Submit(ctx context.Context, submissions [][]byte) []wire.Submi
 		if c.problem = current.checkLabel(c.id.Label); c.problem != nil || s.applyCachedVerdict(c, found) {
 			continue
 		}
-		if hasSearched && s.isBackedUp(c.id.Label) {
+		if hasSearched && s.hasBacklog(current, c.id.Label) {
 			c.problem = problemBackedUp
 		} else {
 			unverified = append(unverified, c)
@@ -128,7 +130,7 @@ func (s *Service) runRequest(queued *request, candidates []*candidate) {
 // waitForAcks returns once each of waiting has a problem or an acked batch. It
 // overwrites waiting.
 func (s *Service) waitForAcks(ctx context.Context, waiting []*candidate) {
-	ticker := time.NewTicker(rebatchDelay)
+	startTime, ticker := time.Now(), time.NewTicker(rebatchDelay)
 	defer ticker.Stop()
 	for {
 		waiting = slices.DeleteFunc(waiting, func(c *candidate) bool { return !c.lacksAcks() })
@@ -145,9 +147,13 @@ func (s *Service) waitForAcks(ctx context.Context, waiting []*candidate) {
 		select {
 		case <-previous.hasAcks:
 		case <-ticker.C:
-			s.retryOverdue(ctx, waiting)
+			if time.Since(startTime) >= congestedReplyTimeout && s.config.GetHealth().IsLinkCongested {
+				s.refuseUnacked(waiting, problemCongested)
+			} else {
+				s.retryOverdue(ctx, waiting)
+			}
 		case <-ctx.Done():
-			s.refuseUnacked(waiting)
+			s.refuseUnacked(waiting, problemTimeout)
 		case <-s.getStopSignal():
 			refuseAll(waiting, problemStopping)
 		}
@@ -183,13 +189,13 @@ func (s *Service) retryOverdue(ctx context.Context, waiting []*candidate) {
 }
 
 // refuseUnacked ends the wait of a request that has timed out. A refusal says so if its label still lacks cover.
-func (s *Service) refuseUnacked(waiting []*candidate) {
+func (s *Service) refuseUnacked(waiting []*candidate, problem *wire.Problem) {
 	current := s.getConditions()
 	for _, c := range waiting {
 		switch label := c.id.Label; {
 		case c.entry.batch.isAcked():
 		case s.hasCover(current.window, label):
-			c.problem = problemTimeout
+			c.problem = problem
 		default:
 			count, minCount := current.window.GetCover(label)
 			c.problem = wire.NewAwaitingSubmissionsProblem(current.window.GetTarget(label), count, minCount)

@@ -77,6 +77,6 @@ func (m *Mixer) startProbe(job cascade.Probe) {
 	m.workers.Go(func() {
 		ctx, cancel := context.WithTimeout(m.ctx, job.Timeout)
 		defer cancel()
-		m.Deliver(cascade.ProbeEnded{Peer: job.Peer, IsComplete: m.padding.Probe(ctx, job.Peer, job.Size, job.UploadSize) == nil, DiagnosedRound: job.DiagnosedRound})
+		m.Deliver(cascade.ProbeEnded{Peer: job.Peer, IsComplete: m.padding.Probe(ctx, job.Peer, job.Size, job.UploadSize, job.LinkShare) == nil, DiagnosedRound: job.DiagnosedRound})
 	})
 }

@@ -1,0 +1,38 @@
+package api
+
+import (
+	"io"
+	"net"
+	"syscall"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"petrel.example/petrel/internal/crypto/cryptotest"
+	"petrel.example/petrel/internal/peer/link"
+)
+
+func TestRepliesCountAgainstTheLinkAndAreResentWithoutBackoff(t *testing.T) {
+	scheduler := link.NewScheduler(link.Config{Self: 1, OperatorCount: 3, Measure: func() link.Measurement { return link.Measurement{} }})
+	go scheduler.MeasureCapacity(t.Context())
+	listener := meteredListener{cryptotest.Must(net.Listen("tcp", "127.0.0.1:0")), scheduler}
+	defer listener.Close()
+	client := cryptotest.Must(net.Dial("tcp", listener.Addr().String()))
+	defer client.Close()
+	go io.Copy(io.Discard, client)
+	connection := cryptotest.Must(listener.Accept())
+	defer connection.Close()
+
+	cryptotest.Must(connection.(syscall.Conn).SyscallConn()).Control(func(descriptor uintptr) {
+		if value, err := unix.GetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_THIN_LINEAR_TIMEOUTS); value != 1 {
+			t.Errorf("TCP_THIN_LINEAR_TIMEOUTS is %d with error %v, expected 1", value, err)
+		}
+	})
+	connection.SetDeadline(time.Now().Add(10 * time.Second))
+	for idleRate := scheduler.GetAvailableRate(); scheduler.GetAvailableRate() == idleRate; {
+		if _, err := connection.Write(make([]byte, 1024)); err != nil {
+			t.Fatalf("the available rate stays %g, expected less: %v", idleRate, err)
+		}
+	}
+}

@@ -1,0 +1,56 @@
+package link
+
+import (
+	"cmp"
+	"slices"
+	"time"
+)
+
+const (
+	// The link is congested while the unacknowledged batches occupy it for more than maxBatchDelay.
+	maxBatchDelay = 300 * time.Millisecond
+	// For headroomDuration after that, replies to clients need room on the link.
+	headroomDuration = time.Second
+	// Replies to clients never wait. They take at most maxReplyShare of the rate from the other writes, so that a flood of requests stops no round.
+	maxReplyShare = 0.5
+	// GetAvailableRate is within these fractions of the capacity.
+	minAvailableShare, maxAvailableShare = 0.05, 0.8
+)
+
+// IsCongested reports whether a new batch would wait for the link, or displace a reply to a client. It does not block.
+func (s *Scheduler) IsCongested() bool { return s.isCongested.Load() }
+
+// GetAvailableRate returns the bytes a second that can arrive beside intake without a queue. It assumes
+// that the incoming link is as fast as the outgoing one, and at most as fast as initialCapacity.
+func (s *Scheduler) GetAvailableRate() float64 {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	// The replies stand in for the requests, which are about as large.
+	capacity := min(s.estimator.capacity, initialCapacity)
+	return max(maxAvailableShare*capacity-s.replyRate-s.receivedBatchRate, minAvailableShare*capacity)
+}
+
+// CountPublicBytes records size bytes sent to a client, admitted or not. It does not block.
+func (s *Scheduler) CountPublicBytes(size int) { s.replySize.Add(int64(size)) }
+
+// getBatchDelay returns how long the link needs until a quorum has all batches. Peers take
+// turns, so the longer backlogs of slow peers add nothing. The caller holds the mutex.
+func (s *Scheduler) getBatchDelay(measurement Measurement) time.Duration {
+	size := findSharedValue(s, measurement, measurement.Deliveries, func(d Delivery) int64 { return d.BatchBacklogSize })
+	return getTransferTime(float64(size)*float64(len(measurement.Deliveries)), s.rate)
+}
+
+// findSharedValue returns the highest value that more peers reach than can be faulty. It is that of
+// this operator's own link, whatever a minority of slow or lying peers shows.
+func findSharedValue[Entry any, Value cmp.Ordered](s *Scheduler, measurement Measurement, entriesByPeer map[int]Entry, getValue func(Entry) Value) (shared Value) {
+	var values []Value
+	for _, entry := range entriesByPeer {
+		values = append(values, getValue(entry))
+	}
+	maxFaultCount := (s.config.OperatorCount - 1) / 2
+	if len(values) == 0 || len(values)+measurement.DisconnectedCount <= maxFaultCount {
+		return shared
+	}
+	slices.Sort(values)
+	return values[max(len(values)-1-maxFaultCount, 0)]
+}

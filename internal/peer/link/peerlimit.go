@@ -1,0 +1,160 @@
+package link
+
+import "time"
+
+// Rates are in bytes a second. journal/link-scheduler.md has the reasons for these values.
+const (
+	// A peer's incoming link counts as full above maxPeerDelay, and while it is lossy.
+	maxPeerDelay = 25 * time.Millisecond
+	// Each sample multiplies the rate to a peer by peerBackoff if its link is full, and otherwise by at most maxPeerGrowth.
+	peerBackoff   = 0.88
+	maxPeerGrowth = 1.15
+	// For a slow peer, the nth sample in a row that raises the rate multiplies it by 1 + n·step. Each time
+	// that this leads to a queue, which confirms that the peer is slow, the step is quartered.
+	maxGrowthStep = 0.006
+	minGrowthStep = maxGrowthStep / 16
+	// Delay can lower the rate to the peer's capacity divided by maxPeerDivisor.
+	maxPeerDivisor = 32
+	minPeerRate    = 16 << 10
+	// A peer is slow if its path overflows below this operator's rate divided by slowPeerDivisor. That ends
+	// when it takes more, or after slowPeerLifetime without a queue.
+	slowPeerDivisor  = 16
+	slowPeerLifetime = 20 * time.Second
+	// A path overflows if it stays lossy for minOverflowDuration. Time with a backlog counts backlogWeight times.
+	minOverflowDuration = 600 * time.Millisecond
+	backlogWeight       = 4
+	// overflowSenderCount is the number of senders that are assumed to share a link that overflows.
+	overflowSenderCount = 4
+)
+
+// MinBacklogSize is more than the small messages to one peer have in flight.
+const MinBacklogSize = 64 << 10
+
+// peerLimit is the token bucket for the writes to one peer. Several senders can fill that peer's
+// incoming link together, and BBR does not yield to loss. The lost packets would stall their
+// connections for seconds, and those of the peer's clients too.
+type peerLimit struct {
+	rate, tokens float64 // No limit applies while rate is 0.
+	// slowCapacity is 0 unless the peer is slow. Otherwise its link is assumed to equal this operator's.
+	slowCapacity float64
+	// overflowDuration is how long the path has been lossy, since the last reaction to that.
+	overflowDuration time.Duration
+
+	// admittedRate is a moving average, and admittedSize counts the bytes since the last sample.
+	admittedRate, admittedSize float64
+	hasDelayedWrite            bool // Since the last sample.
+	// Both count from the last decrease of rate.
+	sinceDecrease time.Duration
+	growthCount   int
+	growthStep    float64
+}
+
+func (l *peerLimit) isSlow() bool { return l.slowCapacity > 0 }
+
+// appliesTo exempts batches and lists unless the peer is slow. The other classes then make room for them.
+func (l *peerLimit) appliesTo(class Class) bool {
+	return class >= firstLimitedClass || class != Control && l.isSlow()
+}
+
+// addSample adapts the rate. own is the part of path that is due to this operator's link.
+func (l *peerLimit) addSample(path, own pathState, linkRate float64) {
+	l.admittedRate, l.admittedSize = updateAverageRate(l.admittedRate, l.admittedSize), 0
+	l.sinceDecrease += SampleInterval
+	// The rate of admission relieves this operator's link, except of what TCP already holds.
+	hasBacklog := l.isSlow() && isBacklog(path.backlogSize, l.rate)
+	if hasBacklog {
+		own = pathState{}
+	}
+	// Loss also stalls the readings of the delay.
+	isFull := path.delay-own.delay > maxPeerDelay || path.lossFraction-own.lossFraction >= minLossFraction && path.hasNewLoss || l.isSlow() && path.hasNewLoss
+	switch {
+	case path.lossFraction == 0:
+		l.overflowDuration = 0
+	case isBacklog(path.backlogSize, path.deliveredRate) && !l.isSlow():
+		l.overflowDuration += backlogWeight * SampleInterval
+	default:
+		l.overflowDuration += SampleInterval
+	}
+	switch {
+	case l.overflowDuration >= minOverflowDuration && path.deliveredRate < linkRate/slowPeerDivisor:
+		if !l.isSlow() {
+			l.growthStep, l.growthCount = maxGrowthStep, 0
+		}
+		l.slowCapacity, l.overflowDuration = overflowSenderCount*path.deliveredRate, 0
+		l.decreaseRate(path.deliveredRate/2, linkRate)
+	case isFull && l.rate == 0:
+		l.decreaseRate(max(peerBackoff*l.admittedRate, 4*linkRate/maxPeerDivisor), linkRate)
+	case isFull:
+		l.decreaseRate(peerBackoff*l.rate, linkRate)
+	case !l.isSlow():
+		if l.rate *= maxPeerGrowth; l.rate > linkRate {
+			l.rate = 0
+		}
+	case l.rate > linkRate/slowPeerDivisor && !hasBacklog || l.rate > linkRate || l.sinceDecrease > slowPeerLifetime:
+		l.slowCapacity = 0
+	case (l.hasDelayedWrite || hasBacklog) && l.rate < 2*max(path.deliveredRate, minPeerRate): // A stalled connection tests no rate.
+		l.growthCount++
+		l.rate *= min(1+l.growthStep*float64(l.growthCount), maxPeerGrowth)
+	}
+	l.hasDelayedWrite = false
+}
+
+// isBacklog reports whether size unacknowledged bytes are more than a round trip at rate explains.
+func isBacklog(size int64, rate float64) bool {
+	return float64(size) > max(rate*lossDuration.Seconds(), MinBacklogSize)
+}
+
+func (l *peerLimit) decreaseRate(rate, linkRate float64) {
+	if l.rate == 0 {
+		l.tokens = 0
+	} else {
+		rate = min(rate, l.rate)
+	}
+	if l.isSlow() {
+		linkRate = l.slowCapacity
+	}
+	if l.growthCount > lossSampleCount {
+		l.growthStep = max(l.growthStep/4, minGrowthStep)
+	}
+	l.rate, l.sinceDecrease, l.growthCount = max(rate, linkRate/maxPeerDivisor, minPeerRate), 0, 0
+}
+
+// getWriteSize returns the most that one admission may cover on a link of linkRate.
+func (l *peerLimit) getWriteSize(linkRate float64) int {
+	if l.isSlow() {
+		linkRate = min(linkRate, l.rate)
+	}
+	return getWriteSize(linkRate)
+}
+
+func (l *peerLimit) refillTokens(elapsed time.Duration, linkRate float64) {
+	l.tokens = min(l.tokens+l.rate*elapsed.Seconds(), max(l.rate*burstDuration.Seconds(), float64(l.getWriteSize(linkRate))))
+}
+
+func (l *peerLimit) chargeWrite(size float64) {
+	l.tokens, l.admittedSize = l.tokens-size, l.admittedSize+size
+}
+
+func (l *peerLimit) isExhausted() bool { return l.rate > 0 && l.tokens <= 0 }
+
+// HasSlowPeer reports whether some peer is slow, which needs its delay in every Measurement.
+func (s *Scheduler) HasSlowPeer() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for peer := range s.peerLimits {
+		if s.peerLimits[peer].isSlow() {
+			return true
+		}
+	}
+	return false
+}
+
+// GetPacingRate returns the rate at which TCP may send the bytes that were admitted for peer, or 0 for any rate.
+func (s *Scheduler) GetPacingRate(peer int) float64 {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if limit := &s.peerLimits[peer]; limit.isSlow() {
+		return limit.rate
+	}
+	return 0
+}
