@@ -50,6 +50,7 @@ type sample struct {
 	isLimited bool
 	// needsHeadroom says that a lost packet costs more than unused capacity.
 	needsHeadroom bool
+	backlogSize   int64 // Unacknowledged by all peers, if each had the backlog that most have.
 }
 
 // capacityEstimator measures a link by what it delivers while its router has a queue. Idle
@@ -61,6 +62,8 @@ type capacityEstimator struct {
 	capacity  float64
 	gain      float64
 	stepCount int // The samples that have raised gain since the link was last busy.
+	// isDraining says that TCP still holds the backlog from before the capacity fell.
+	isDraining bool
 }
 
 func newCapacityEstimator() *capacityEstimator {
@@ -71,6 +74,7 @@ func newCapacityEstimator() *capacityEstimator {
 // addSample returns the rate of admission until the next sample.
 func (e *capacityEstimator) addSample(next sample) float64 {
 	e.samples = append(slices.DeleteFunc(e.samples, func(old sample) bool { return next.time.Sub(old.time) > maxRateDuration }), next)
+	e.isDraining = e.isDraining && isBacklog(next.backlogSize, e.capacity)
 	busyGain, step := drainGain, gainStep
 	if next.needsHeadroom {
 		busyGain, step = headroomGain, headroomGainStep
@@ -82,7 +86,7 @@ func (e *capacityEstimator) addSample(next sample) float64 {
 		}
 		if rate, isKnown := e.measureRate(e.busySince); isKnown {
 			if next.lossFraction > 0 && rate*minDowngradeFactor < e.capacity {
-				e.busyRates = nil
+				e.busyRates, e.isDraining = nil, true
 			}
 			e.addBusyRate(rate)
 		}

@@ -1,10 +1,6 @@
 package link
 
-import (
-	"cmp"
-	"slices"
-	"time"
-)
+import "time"
 
 const (
 	// The link is congested while the unacknowledged batches occupy it for more than maxBatchDelay.
@@ -38,19 +34,4 @@ func (s *Scheduler) CountPublicBytes(size int) { s.replySize.Add(int64(size)) }
 func (s *Scheduler) getBatchDelay(measurement Measurement) time.Duration {
 	size := findSharedValue(s, measurement, measurement.Deliveries, func(d Delivery) int64 { return d.BatchBacklogSize })
 	return getTransferTime(float64(size)*float64(len(measurement.Deliveries)), s.rate)
-}
-
-// findSharedValue returns the highest value that more peers reach than can be faulty. It is that of
-// this operator's own link, whatever a minority of slow or lying peers shows.
-func findSharedValue[Entry any, Value cmp.Ordered](s *Scheduler, measurement Measurement, entriesByPeer map[int]Entry, getValue func(Entry) Value) (shared Value) {
-	var values []Value
-	for _, entry := range entriesByPeer {
-		values = append(values, getValue(entry))
-	}
-	maxFaultCount := (s.config.OperatorCount - 1) / 2
-	if len(values) == 0 || len(values)+measurement.DisconnectedCount <= maxFaultCount {
-		return shared
-	}
-	slices.Sort(values)
-	return values[max(len(values)-1-maxFaultCount, 0)]
 }

@@ -30,6 +30,7 @@ type lossMeter []Delivery
 type pathState struct {
 	delay         time.Duration
 	deliveredRate float64 // In bytes a second.
+	totalRate     float64 // The peer's Report.ReceivedRate, or 0 if unknown.
 	lossFraction  float64 // Of the bytes sent. It is 0 unless the path is lossy.
 	hasNewLoss    bool    // Of minLossSize, in the latest sample.
 	backlogSize   int64
@@ -48,7 +49,7 @@ func (m *lossMeter) addSample(next Delivery, delay time.Duration) pathState {
 	}
 	path := pathState{delay: delay, deliveredRate: acknowledgedSize / float64(len(*m)) / SampleInterval.Seconds(), hasNewLoss: next.RetransmittedSize >= minLossSize, backlogSize: next.BacklogSize}
 	sentSize := acknowledgedSize + retransmittedSize
-	if path.deliveredRate >= minPeerRate && lossySampleCount >= minLossySampleCount && retransmittedSize >= max(minLossSize, minLossFraction*sentSize) {
+	if path.deliveredRate >= minPeerRate/2 && lossySampleCount >= minLossySampleCount && retransmittedSize >= max(minLossSize, minLossFraction*sentSize) {
 		path.lossFraction = retransmittedSize / sentSize
 	}
 	return path

@@ -13,18 +13,16 @@ const (
 	// that this leads to a queue, which confirms that the peer is slow, the step is quartered.
 	maxGrowthStep = 0.006
 	minGrowthStep = maxGrowthStep / 16
-	// Delay can lower the rate to the peer's capacity divided by maxPeerDivisor.
+	// The rate stays above this operator's divided by maxPeerDivisor, or for a slow peer above minPeerRate.
 	maxPeerDivisor = 32
-	minPeerRate    = 16 << 10
-	// A peer is slow if its path overflows below this operator's rate divided by slowPeerDivisor. That ends
-	// when it takes more, or after slowPeerLifetime without a queue.
-	slowPeerDivisor  = 16
+	minPeerRate    = 32 << 10
+	// A peer is slow if its path overflows while all senders together deliver less than a quorum's capacity
+	// divided by slowPeerDivisor. That ends when they deliver more, or after slowPeerLifetime without a queue.
+	slowPeerDivisor  = 4
 	slowPeerLifetime = 20 * time.Second
 	// A path overflows if it stays lossy for minOverflowDuration. Time with a backlog counts backlogWeight times.
 	minOverflowDuration = 600 * time.Millisecond
 	backlogWeight       = 4
-	// overflowSenderCount is the number of senders that are assumed to share a link that overflows.
-	overflowSenderCount = 4
 )
 
 // MinBacklogSize is more than the small messages to one peer have in flight.
@@ -35,8 +33,7 @@ const MinBacklogSize = 64 << 10
 // connections for seconds, and those of the peer's clients too.
 type peerLimit struct {
 	rate, tokens float64 // No limit applies while rate is 0.
-	// slowCapacity is 0 unless the peer is slow. Otherwise its link is assumed to equal this operator's.
-	slowCapacity float64
+	isSlow       bool
 	// overflowDuration is how long the path has been lossy, since the last reaction to that.
 	overflowDuration time.Duration
 
@@ -49,50 +46,45 @@ type peerLimit struct {
 	growthStep    float64
 }
 
-func (l *peerLimit) isSlow() bool { return l.slowCapacity > 0 }
-
 // appliesTo exempts batches and lists unless the peer is slow. The other classes then make room for them.
 func (l *peerLimit) appliesTo(class Class) bool {
-	return class >= firstLimitedClass || class != Control && l.isSlow()
+	return class >= firstLimitedClass || class != Control && l.isSlow
 }
 
 // addSample adapts the rate. own is the part of path that is due to this operator's link.
-func (l *peerLimit) addSample(path, own pathState, linkRate float64) {
+func (l *peerLimit) addSample(path, own pathState, linkRate, quorumCapacity float64) {
 	l.admittedRate, l.admittedSize = updateAverageRate(l.admittedRate, l.admittedSize), 0
 	l.sinceDecrease += SampleInterval
-	// The rate of admission relieves this operator's link, except of what TCP already holds.
-	hasBacklog := l.isSlow() && isBacklog(path.backlogSize, l.rate)
-	if hasBacklog {
-		own = pathState{}
+	receivesLittle := path.totalRate > 0 && path.totalRate < quorumCapacity/slowPeerDivisor
+	if l.isSlow && (!receivesLittle || l.sinceDecrease > slowPeerLifetime) {
+		l.isSlow, l.rate = false, 0
 	}
 	// Loss also stalls the readings of the delay.
-	isFull := path.delay-own.delay > maxPeerDelay || path.lossFraction-own.lossFraction >= minLossFraction && path.hasNewLoss || l.isSlow() && path.hasNewLoss
+	isFull := path.delay-own.delay > maxPeerDelay || path.lossFraction-own.lossFraction >= minLossFraction && path.hasNewLoss || l.isSlow && path.hasNewLoss
 	switch {
 	case path.lossFraction == 0:
 		l.overflowDuration = 0
-	case isBacklog(path.backlogSize, path.deliveredRate) && !l.isSlow():
+	case isBacklog(path.backlogSize, path.deliveredRate) && !l.isSlow:
 		l.overflowDuration += backlogWeight * SampleInterval
 	default:
 		l.overflowDuration += SampleInterval
 	}
 	switch {
-	case l.overflowDuration >= minOverflowDuration && path.deliveredRate < linkRate/slowPeerDivisor:
-		if !l.isSlow() {
+	case l.overflowDuration >= minOverflowDuration && receivesLittle:
+		if !l.isSlow {
 			l.growthStep, l.growthCount = maxGrowthStep, 0
 		}
-		l.slowCapacity, l.overflowDuration = overflowSenderCount*path.deliveredRate, 0
+		l.isSlow, l.overflowDuration = true, 0
 		l.decreaseRate(path.deliveredRate/2, linkRate)
 	case isFull && l.rate == 0:
 		l.decreaseRate(max(peerBackoff*l.admittedRate, 4*linkRate/maxPeerDivisor), linkRate)
 	case isFull:
 		l.decreaseRate(peerBackoff*l.rate, linkRate)
-	case !l.isSlow():
+	case !l.isSlow:
 		if l.rate *= maxPeerGrowth; l.rate > linkRate {
 			l.rate = 0
 		}
-	case l.rate > linkRate/slowPeerDivisor && !hasBacklog || l.rate > linkRate || l.sinceDecrease > slowPeerLifetime:
-		l.slowCapacity = 0
-	case (l.hasDelayedWrite || hasBacklog) && l.rate < 2*max(path.deliveredRate, minPeerRate): // A stalled connection tests no rate.
+	case (l.hasDelayedWrite || isBacklog(path.backlogSize, l.rate)) && l.rate < 2*max(path.deliveredRate, minPeerRate): // A stalled connection tests no rate.
 		l.growthCount++
 		l.rate *= min(1+l.growthStep*float64(l.growthCount), maxPeerGrowth)
 	}
@@ -110,18 +102,18 @@ func (l *peerLimit) decreaseRate(rate, linkRate float64) {
 	} else {
 		rate = min(rate, l.rate)
 	}
-	if l.isSlow() {
-		linkRate = l.slowCapacity
+	if !l.isSlow {
+		rate = max(rate, linkRate/maxPeerDivisor)
 	}
 	if l.growthCount > lossSampleCount {
 		l.growthStep = max(l.growthStep/4, minGrowthStep)
 	}
-	l.rate, l.sinceDecrease, l.growthCount = max(rate, linkRate/maxPeerDivisor, minPeerRate), 0, 0
+	l.rate, l.sinceDecrease, l.growthCount = max(rate, minPeerRate), 0, 0
 }
 
 // getWriteSize returns the most that one admission may cover on a link of linkRate.
 func (l *peerLimit) getWriteSize(linkRate float64) int {
-	if l.isSlow() {
+	if l.isSlow {
 		linkRate = min(linkRate, l.rate)
 	}
 	return getWriteSize(linkRate)
@@ -142,7 +134,7 @@ func (s *Scheduler) HasSlowPeer() bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for peer := range s.peerLimits {
-		if s.peerLimits[peer].isSlow() {
+		if s.peerLimits[peer].isSlow {
 			return true
 		}
 	}
@@ -153,8 +145,10 @@ func (s *Scheduler) HasSlowPeer() bool {
 func (s *Scheduler) GetPacingRate(peer int) float64 {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if limit := &s.peerLimits[peer]; limit.isSlow() {
+	if limit := &s.peerLimits[peer]; limit.isSlow {
 		return limit.rate
+	} else if s.estimator.isDraining {
+		return headroomGain * s.rate / float64(s.config.OperatorCount-1)
 	}
 	return 0
 }

@@ -49,6 +49,15 @@ func (c *lossyConnection) sendPacket(size int) {
 	})
 }
 
+// newReports returns the reports of slowPeer, and of others whose links have capacity.
+func newReports(capacity, receivedRate float64) map[int]Report {
+	reports := map[int]Report{slowPeer: {uint64(receivedRate), uint64(receivedRate)}}
+	for peer := 2; peer < slowPeer; peer++ {
+		reports[peer] = Report{uint64(capacity), 1}
+	}
+	return reports
+}
+
 // startSenders lets eight operators with fast links send to slowPeer without end. It returns the count of delivered bytes.
 func (l *testLink) startSenders(class Class) *atomic.Int64 {
 	deliveredSize, data := new(atomic.Int64), make([]byte, testWriteSize)
@@ -58,6 +67,7 @@ func (l *testLink) startSenders(class Class) *atomic.Int64 {
 			return Measurement{
 				Delays:     map[int]Delay{slowPeer: l.measureDelay()},
 				Deliveries: map[int]Delivery{slowPeer: connection.collectDelivery()},
+				Reports:    newReports(gigabit, l.getCapacity()),
 			}
 		}})
 		go scheduler.MeasureCapacity(l.t.Context())
@@ -94,49 +104,49 @@ func TestEightSendersLeaveRoomOnASlowLink(t *testing.T) {
 	}
 }
 
-func TestOnlyLastingLossAtALowRateMakesAPeerSlow(t *testing.T) {
+// addSamples repeats one delivery to slowPeer for duration, and reports whether its lists are then limited.
+func addSamples(scheduler *Scheduler, duration time.Duration, delivery Delivery, reports map[int]Report) bool {
+	for range duration / SampleInterval {
+		scheduler.addMeasurement(Measurement{Deliveries: map[int]Delivery{slowPeer: delivery}, Delays: map[int]Delay{slowPeer: {Outgoing: testQueueLimit}}, Reports: reports})
+	}
+	return scheduler.GetPacingRate(slowPeer) > 0 || scheduler.peerLimits[slowPeer].appliesTo(Round)
+}
+
+var lossyDelivery = Delivery{AcknowledgedSize: 20e3, RetransmittedSize: 10e3, BacklogSize: 1e6}
+
+func TestOnlyLastingLossAtALowRateStartsTheLimit(t *testing.T) {
 	for _, test := range []struct {
-		name                                             string
-		acknowledgedSize, retransmittedSize, backlogSize int64 // In each sample.
-		linkRate                                         float64
-		duration                                         time.Duration
-		isSlow                                           bool
+		name         string
+		delivery     Delivery // In each sample.
+		receivedRate float64
+		duration     time.Duration
+		isSlow       bool
 	}{
-		{"slow and lossy", 20e3, 10e3, 1e6, gigabit, 500 * time.Millisecond, true},
-		{"brief loss", 20e3, 10e3, 1e6, gigabit, 200 * time.Millisecond, false},
-		{"brief loss without a backlog", 20e3, 10e3, 50e3, gigabit, 600 * time.Millisecond, false},
-		{"lasting loss without a backlog", 20e3, 10e3, 50e3, gigabit, time.Second, true},
-		{"delay without loss", 20e3, 0, 1e6, gigabit, time.Minute, false},
-		{"random loss", 100e3, 2e3, 1e6, gigabit, time.Minute, false},
-		{"fast and lossy", 1e6, 2e5, 1e7, gigabit, time.Minute, false},
-		{"cut off", 0, 10e3, 1e6, gigabit, time.Minute, false},
-		{"an equal share of 100 Mbit/s", 75e3, 40e3, 1e6, 0.1 * gigabit, time.Minute, false},
-		{"an equal share of 200 Mbit/s", 160e3, 80e3, 2e6, maxGain * 0.2 * gigabit, time.Minute, false},
+		{"slow and lossy", lossyDelivery, 3e6, 300 * time.Millisecond, true},
+		{"brief loss", lossyDelivery, 3e6, 200 * time.Millisecond, false},
+		{"brief loss without a backlog", Delivery{20e3, 10e3, 50e3, 0}, 3e6, 600 * time.Millisecond, false},
+		{"lasting loss without a backlog", Delivery{20e3, 10e3, 50e3, 0}, 3e6, time.Second, true},
+		{"delay without loss", Delivery{20e3, 0, 1e6, 0}, 3e6, time.Minute, false},
+		{"random loss", Delivery{100e3, 2e3, 1e6, 0}, 3e6, time.Minute, false},
+		{"cut off", Delivery{0, 10e3, 1e6, 0}, 3e6, time.Minute, false},
+		{"a fast link that other senders fill", lossyDelivery, gigabit, time.Minute, false},
+		{"no report", lossyDelivery, 0, time.Minute, false},
 	} {
-		var limit peerLimit
-		var meter lossMeter
-		delivery := Delivery{AcknowledgedSize: test.acknowledgedSize, RetransmittedSize: test.retransmittedSize, BacklogSize: test.backlogSize}
-		for range test.duration / SampleInterval {
-			limit.addSample(meter.addSample(delivery, testQueueLimit), pathState{}, test.linkRate)
+		scheduler := NewScheduler(Config{Self: 1, OperatorCount: slowPeer})
+		if isSlow := addSamples(scheduler, test.duration, test.delivery, newReports(gigabit, test.receivedRate)); isSlow != test.isSlow {
+			t.Errorf("%s: isSlow is %t, expected %t", test.name, isSlow, test.isSlow)
 		}
-		if limit.isSlow() != test.isSlow || limit.appliesTo(Round) != test.isSlow {
-			t.Errorf("%s: the limit's rate is %g, expected isSlow = %t", test.name, limit.rate, test.isSlow)
+		if addSamples(scheduler, SampleInterval, test.delivery, newReports(gigabit, gigabit)) {
+			t.Errorf("%s: the peer is slow after it has reported a high rate", test.name)
 		}
 	}
 }
 
-func TestFastPeerRecoversSoonFromABriefOverflow(t *testing.T) {
-	for _, linkRate := range []float64{0.1 * gigabit, gigabit} {
-		var limit peerLimit
-		for !limit.isSlow() {
-			limit.addSample(pathState{deliveredRate: linkRate / 100, lossFraction: 0.5}, pathState{}, linkRate)
-		}
-		for range 1600 * time.Millisecond / SampleInterval {
-			limit.hasDelayedWrite = true
-			limit.addSample(pathState{deliveredRate: 0.6 * limit.rate}, pathState{}, linkRate)
-		}
-		if limit.isSlow() {
-			t.Errorf("link rate %g: lists are limited to %g after 1.6 s without a queue, expected no limit", linkRate, limit.rate)
+func TestEvenlySlowNetworkLimitsNoPeer(t *testing.T) {
+	for capacity, expected := range map[float64]bool{gigabit: true, 0.1 * gigabit: false, 0.2 * gigabit: false} {
+		scheduler := NewScheduler(Config{Self: 1, OperatorCount: slowPeer})
+		if isSlow := addSamples(scheduler, 2*time.Second, lossyDelivery, newReports(capacity, 0.08*gigabit)); isSlow != expected {
+			t.Errorf("a quorum has the capacity %g: isSlow is %t, expected %t", capacity, isSlow, expected)
 		}
 	}
 }
@@ -146,7 +156,7 @@ func TestSlowSenderYieldsToTheLossOfASlowPeer(t *testing.T) {
 	const linkRate = 0.03 * gigabit
 	var limit peerLimit
 	for range time.Second / SampleInterval {
-		limit.addSample(pathState{deliveredRate: linkRate / 2, lossFraction: 0.25, hasNewLoss: true}, pathState{}, linkRate)
+		limit.addSample(pathState{deliveredRate: linkRate / 2, lossFraction: 0.25, hasNewLoss: true}, pathState{}, linkRate, linkRate)
 	}
 	if limit.rate != linkRate/maxPeerDivisor {
 		t.Errorf("the limit's rate is %g, expected %g", limit.rate, linkRate/maxPeerDivisor)

@@ -32,34 +32,21 @@ type Config struct {
 	Measure func() Measurement
 }
 
-// Measurement is what TCP knows about the link.
-type Measurement struct {
-	// AcknowledgedSize counts the bytes that peers have acknowledged since the last measurement.
-	AcknowledgedSize int64
-	// ReceivedBatchSize counts the bytes of batches that have arrived in the same time.
-	ReceivedBatchSize int64
-	// Delays has an entry for each peer whose delay is known.
-	Delays map[int]Delay
-	// Deliveries has an entry for each connected peer.
-	Deliveries map[int]Delivery
-	// DisconnectedCount counts the peers that are known to be faulty because they cannot be reached.
-	DisconnectedCount int
-}
-
 // Scheduler orders the writes to one link. It is safe for concurrent use.
 type Scheduler struct {
 	config      Config
 	isCongested atomic.Bool
 	replySize   atomic.Int64 // Sent to clients without admission, since the last sample.
 
-	mutex             sync.Mutex
-	rate              float64 // In bytes a second.
-	isLimited         bool    // A write has waited for tokens since the last sample.
-	incomingDelay     time.Duration
-	replyRate         float64
-	receivedBatchRate float64
-	estimator         *capacityEstimator
-	congestedAt       time.Time
+	mutex                          sync.Mutex
+	rate                           float64 // In bytes a second.
+	isLimited                      bool    // A write has waited for tokens since the last sample.
+	incomingDelay                  time.Duration
+	replyRate                      float64
+	receivedBatchRate              float64
+	receivedRate, peakReceivedRate float64
+	estimator                      *capacityEstimator
+	congestedAt                    time.Time
 	// A write is admitted while tokens is positive, and a Spare one needs spareTokens too.
 	// spareCredit is the guaranteed share of Spare. All three count bytes.
 	tokens, spareTokens, spareCredit float64
@@ -221,52 +208,4 @@ func (s *Scheduler) chargeWrite(class Class, size float64) {
 	} else if s.spareCredit > 0 {
 		s.spareCredit -= size
 	}
-}
-
-// MeasureCapacity keeps the rate of admission at the capacity of the link, until ctx is done.
-func (s *Scheduler) MeasureCapacity(ctx context.Context) {
-	for ticks := time.Tick(SampleInterval); ; {
-		select {
-		case <-ticks:
-			s.addMeasurement(s.config.Measure())
-		case <-ctx.Done():
-			return
-		}
-	}
-}
-
-func (s *Scheduler) addMeasurement(measurement Measurement) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	delay := Delay{
-		findSharedValue(s, measurement, measurement.Delays, func(d Delay) time.Duration { return d.Outgoing }),
-		findSharedValue(s, measurement, measurement.Delays, func(d Delay) time.Duration { return d.Incoming }),
-	}
-	paths := map[int]pathState{}
-	for peer, delivery := range measurement.Deliveries {
-		paths[peer] = s.lossMeters[peer].addSample(delivery, measurement.Delays[peer].Outgoing)
-	}
-	lossFraction := findSharedValue(s, measurement, paths, func(path pathState) float64 { return path.lossFraction })
-	replySize := max(s.replySize.Swap(0), 0)
-	s.deliveredSize += measurement.AcknowledgedSize + int64((1-lossFraction)*float64(replySize))
-	s.receivedBatchRate = updateAverageRate(s.receivedBatchRate, float64(measurement.ReceivedBatchSize))
-	s.replyRate = updateAverageRate(s.replyRate, float64(replySize))
-	s.rate = s.estimator.addSample(sample{time.Now(), s.deliveredSize, delay.Outgoing, lossFraction, s.isLimited, time.Since(s.congestedAt) < headroomDuration})
-	s.rate -= min(s.replyRate, maxReplyShare*s.rate)
-	s.incomingDelay, s.isLimited = delay.Incoming, false
-	for peer := range s.peerLimits {
-		s.peerLimits[peer].addSample(paths[peer], pathState{delay: delay.Outgoing, lossFraction: lossFraction}, s.rate)
-	}
-	s.isCongested.Store(s.getBatchDelay(measurement) > maxBatchDelay)
-	if s.IsCongested() {
-		s.congestedAt = time.Now()
-	}
-	s.admitPendingWrites()
-}
-
-// GetIncomingDelay returns how long packets from peers wait at this operator's link.
-func (s *Scheduler) GetIncomingDelay() time.Duration {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return s.incomingDelay
 }

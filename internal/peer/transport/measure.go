@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// clockPath answers with the time since Start, as big-endian nanoseconds. Release 0.2.0 lacks it.
+	// clockPath answers with the time since Start, in nanoseconds, and a link.Report, all big-endian. Release 0.2.0 lacks it.
 	clockPath = "/clock"
 	// clockConnection carries nothing else, so that a reading waits only in the network.
 	clockConnection = BulkConnectionCount - 1
@@ -22,16 +22,22 @@ const (
 	idleClockInterval = time.Second
 )
 
+type clockReply struct {
+	Time   time.Duration
+	Report link.Report
+}
+
 // linkMeter belongs to the goroutine that calls measureLink.
 type linkMeter struct {
-	trafficSize            uint64
-	activeAt, clocksReadAt time.Time
+	trafficSize, receivedSize uint64
+	activeAt, clocksReadAt    time.Time
 }
 
 func (t *Transport) measureLink() (measurement link.Measurement) {
 	measurement.Delays, measurement.Deliveries = map[int]link.Delay{}, map[int]link.Delivery{}
 	measurement.ReceivedBatchSize = t.receivedBatchSize.Swap(0)
-	var trafficSize uint64
+	measurement.Reports = map[int]link.Report{}
+	var trafficSize, receivedSize uint64
 	for _, p := range t.peers {
 		delivery, pacingRate := link.Delivery{BatchBacklogSize: int64(p.queues[Data].getSize())}, t.scheduler.GetPacingRate(p.index)
 		p.mutex.Lock()
@@ -46,15 +52,20 @@ func (t *Transport) measureLink() (measurement link.Measurement) {
 		p.mutex.Unlock()
 		measurement.AcknowledgedSize += delivery.AcknowledgedSize
 		trafficSize += p.bytesSent.Load() + p.bytesReceived.Load()
+		receivedSize += p.bytesReceived.Load()
 		if !p.getStatus().IsConnected {
 			measurement.DisconnectedCount++
 			continue
 		}
 		measurement.Deliveries[p.index] = delivery
+		if report := p.report.Load(); report != nil {
+			measurement.Reports[p.index] = *report
+		}
 		if delay, isKnown := p.delayMeter.CollectDelay(time.Since(t.startTime) - clockTimeout); isKnown && time.Since(t.meter.activeAt) < activeDuration {
 			measurement.Delays[p.index] = delay
 		}
 	}
+	measurement.ReceivedSize, t.meter.receivedSize = int64(receivedSize-t.meter.receivedSize), receivedSize
 	if trafficSize-t.meter.trafficSize+uint64(measurement.AcknowledgedSize) >= minActiveSize || t.scheduler.HasSlowPeer() {
 		t.meter.activeAt = time.Now()
 	}
@@ -79,13 +90,14 @@ func (t *Transport) readClock(p *peer) {
 		return
 	}
 	defer response.Body.Close()
-	var peerTime time.Duration
-	if response.StatusCode == http.StatusOK && binary.Read(response.Body, binary.BigEndian, &peerTime) == nil {
-		p.delayMeter.AddReading(sentAt, peerTime, time.Since(t.startTime))
+	var reply clockReply
+	if response.StatusCode == http.StatusOK && binary.Read(response.Body, binary.BigEndian, &reply) == nil {
+		p.report.Store(&reply.Report)
+		p.delayMeter.AddReading(sentAt, reply.Time, time.Since(t.startTime))
 	}
 }
 
 func (t *Transport) serveClock(response http.ResponseWriter, request *http.Request) {
 	link.GetFlow(request.Context()).Class = link.Control
-	binary.Write(response, binary.BigEndian, time.Since(t.startTime)) // After an error, the peer has gone.
+	binary.Write(response, binary.BigEndian, clockReply{time.Since(t.startTime), t.scheduler.GetReport()}) // After an error, the peer has gone.
 }

@@ -52,6 +52,7 @@ type peer struct {
 	// receiveLocks keep a stream from being read before its predecessor has ended.
 	receiveLocks [streamCount]chan struct{}
 	inbound      [streamCount]atomic.Pointer[socket]
+	report       atomic.Pointer[link.Report]
 	delayMeter   link.DelayMeter
 
 	// loggedError belongs to the goroutine of the outgoing control stream.
