@@ -138,6 +138,7 @@ func (n *node) getHealth() admission.Health {
 	if current := n.getReadiness(); current.state != wire.StateNoQuorum {
 		health.UnreadyReason = current.reason
 	}
-	health.IsLinkCongested = n.transport.GetScheduler().IsCongested()
+	scheduler := n.transport.GetScheduler()
+	health.IsLinkCongested, health.MayLoseReplies = scheduler.IsCongested(), scheduler.NeedsHeadroom()
 	return health
 }

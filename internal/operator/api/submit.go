@@ -66,7 +66,9 @@ func (s *Server) submitAll(request *http.Request, submissions [][]byte) []wire.S
 	if len(parsed) == 0 {
 		return results
 	}
-	for i, result := range s.backend.Submit(request.Context(), parsed) {
+	ctx, cancel := withReplyTimeout(request.Context())
+	defer cancel()
+	for i, result := range s.backend.Submit(ctx, parsed) {
 		if result.Problem != nil {
 			problem := *result.Problem
 			problem.SubmissionID = (*protocol.Submission)(parsed[i]).ID(s.config.Network.ID).String()

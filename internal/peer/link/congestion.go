@@ -6,7 +6,7 @@ const (
 	// The link is congested while the unacknowledged batches occupy it for more than maxBatchDelay.
 	maxBatchDelay = 300 * time.Millisecond
 	// For headroomDuration after that, replies to clients need room on the link.
-	headroomDuration = time.Second
+	headroomDuration = 3 * time.Second
 	// Replies to clients never wait. They take at most maxReplyShare of the rate from the other writes, so that a flood of requests stops no round.
 	maxReplyShare = 0.5
 	// GetAvailableRate is within these fractions of the capacity.
@@ -15,6 +15,9 @@ const (
 
 // IsCongested reports whether a new batch would wait for the link, or displace a reply to a client. It does not block.
 func (s *Scheduler) IsCongested() bool { return s.isCongested.Load() }
+
+// NeedsHeadroom reports whether the link has been congested within headroomDuration. It does not block.
+func (s *Scheduler) NeedsHeadroom() bool { return s.needsHeadroom.Load() }
 
 // GetAvailableRate returns the bytes a second that can arrive beside intake without a queue. It assumes
 // that the incoming link is as fast as the outgoing one, and at most as fast as initialCapacity.

@@ -14,7 +14,7 @@ const peakDecay = 0.93
 // receiver can tell a slow link from a fast one that other senders fill.
 type Report struct {
 	Capacity     uint64 // Of the outgoing link.
-	ReceivedRate uint64 // The recent peak, from all peers together.
+	ReceivedRate uint64 // The recent peak, from all peers together. It is at least 1.
 }
 
 // Measurement is what the transport knows about the link.
@@ -72,11 +72,11 @@ func (s *Scheduler) addMeasurement(measurement Measurement) {
 	s.receivedRate = updateAverageRate(s.receivedRate, float64(measurement.ReceivedSize))
 	s.peakReceivedRate = max(s.receivedRate, peakDecay*s.peakReceivedRate)
 	s.replyRate = updateAverageRate(s.replyRate, float64(replySize))
-	s.rate = s.estimator.addSample(sample{time.Now(), s.deliveredSize, delay.Outgoing, lossFraction, s.isLimited, time.Since(s.congestedAt) < headroomDuration, backlogSize})
+	s.rate = s.estimator.addSample(sample{time.Now(), s.deliveredSize, delay.Outgoing, lossFraction, s.isLimited, s.NeedsHeadroom(), backlogSize})
 	s.rate -= min(s.replyRate, maxReplyShare*s.rate)
 	s.incomingDelay, s.isLimited = delay.Incoming, false
 
-	quorumCapacity := min(s.estimator.capacity, findSharedValue(s, measurement, measurement.Reports, func(r Report) float64 { return float64(r.Capacity) }))
+	quorumCapacity := findSharedValue(s, measurement, measurement.Reports, func(r Report) float64 { return float64(r.Capacity) })
 	for peer := range s.peerLimits {
 		s.peerLimits[peer].addSample(paths[peer], pathState{delay: delay.Outgoing, lossFraction: lossFraction}, s.rate, quorumCapacity)
 	}
@@ -84,6 +84,7 @@ func (s *Scheduler) addMeasurement(measurement Measurement) {
 	if s.IsCongested() {
 		s.congestedAt = time.Now()
 	}
+	s.needsHeadroom.Store(time.Since(s.congestedAt) < headroomDuration)
 	s.admitPendingWrites()
 }
 

@@ -9,20 +9,20 @@ const (
 	// Each sample multiplies the rate to a peer by peerBackoff if its link is full, and otherwise by at most maxPeerGrowth.
 	peerBackoff   = 0.88
 	maxPeerGrowth = 1.15
-	// For a slow peer, the nth sample in a row that raises the rate multiplies it by 1 + n·step. Each time
-	// that this leads to a queue, which confirms that the peer is slow, the step is quartered.
-	maxGrowthStep = 0.006
-	minGrowthStep = maxGrowthStep / 16
+	// For a slow peer, the nth sample in a row that raises the rate multiplies it by 1 + n·slowGrowthStep.
+	slowGrowthStep = 0.0005
 	// The rate stays above this operator's divided by maxPeerDivisor, or for a slow peer above minPeerRate.
 	maxPeerDivisor = 32
 	minPeerRate    = 32 << 10
 	// A peer is slow if its path overflows while all senders together deliver less than a quorum's capacity
-	// divided by slowPeerDivisor. That ends when they deliver more, or after slowPeerLifetime without a queue.
-	slowPeerDivisor  = 4
-	slowPeerLifetime = 20 * time.Second
+	// divided by slowPeerDivisor. That ends when they deliver more, or after a lifetime without a queue.
+	slowPeerDivisor = 4
+	// Each decrease adds lifetimeStep to that lifetime. So the brief loss at the end of a partition is soon forgotten.
+	minSlowLifetime, maxSlowLifetime = time.Second, 20 * time.Second
+	lifetimeStep                     = 250 * time.Millisecond
 	// A path overflows if it stays lossy for minOverflowDuration. Time with a backlog counts backlogWeight times.
-	minOverflowDuration = 600 * time.Millisecond
-	backlogWeight       = 4
+	minOverflowDuration = 300 * time.Millisecond
+	backlogWeight       = 3
 )
 
 // MinBacklogSize is more than the small messages to one peer have in flight.
@@ -43,7 +43,7 @@ type peerLimit struct {
 	// Both count from the last decrease of rate.
 	sinceDecrease time.Duration
 	growthCount   int
-	growthStep    float64
+	extraLifetime time.Duration
 }
 
 // appliesTo exempts batches and lists unless the peer is slow. The other classes then make room for them.
@@ -56,13 +56,16 @@ func (l *peerLimit) addSample(path, own pathState, linkRate, quorumCapacity floa
 	l.admittedRate, l.admittedSize = updateAverageRate(l.admittedRate, l.admittedSize), 0
 	l.sinceDecrease += SampleInterval
 	receivesLittle := path.totalRate > 0 && path.totalRate < quorumCapacity/slowPeerDivisor
-	if l.isSlow && (!receivesLittle || l.sinceDecrease > slowPeerLifetime) {
+	if l.isSlow && (!receivesLittle || l.sinceDecrease > min(minSlowLifetime+l.extraLifetime, maxSlowLifetime)) {
 		l.isSlow, l.rate = false, 0
+	}
+	if !receivesLittle {
+		l.extraLifetime = 0
 	}
 	// Loss also stalls the readings of the delay.
 	isFull := path.delay-own.delay > maxPeerDelay || path.lossFraction-own.lossFraction >= minLossFraction && path.hasNewLoss || l.isSlow && path.hasNewLoss
 	switch {
-	case path.lossFraction == 0:
+	case path.lossFraction == 0 || own.lossFraction > 0:
 		l.overflowDuration = 0
 	case isBacklog(path.backlogSize, path.deliveredRate) && !l.isSlow:
 		l.overflowDuration += backlogWeight * SampleInterval
@@ -71,9 +74,6 @@ func (l *peerLimit) addSample(path, own pathState, linkRate, quorumCapacity floa
 	}
 	switch {
 	case l.overflowDuration >= minOverflowDuration && receivesLittle:
-		if !l.isSlow {
-			l.growthStep, l.growthCount = maxGrowthStep, 0
-		}
 		l.isSlow, l.overflowDuration = true, 0
 		l.decreaseRate(path.deliveredRate/2, linkRate)
 	case isFull && l.rate == 0:
@@ -86,7 +86,7 @@ func (l *peerLimit) addSample(path, own pathState, linkRate, quorumCapacity floa
 		}
 	case (l.hasDelayedWrite || isBacklog(path.backlogSize, l.rate)) && l.rate < 2*max(path.deliveredRate, minPeerRate): // A stalled connection tests no rate.
 		l.growthCount++
-		l.rate *= min(1+l.growthStep*float64(l.growthCount), maxPeerGrowth)
+		l.rate *= min(1+slowGrowthStep*float64(l.growthCount), maxPeerGrowth)
 	}
 	l.hasDelayedWrite = false
 }
@@ -102,11 +102,10 @@ func (l *peerLimit) decreaseRate(rate, linkRate float64) {
 	} else {
 		rate = min(rate, l.rate)
 	}
-	if !l.isSlow {
+	if l.isSlow {
+		l.extraLifetime += lifetimeStep
+	} else {
 		rate = max(rate, linkRate/maxPeerDivisor)
-	}
-	if l.growthCount > lossSampleCount {
-		l.growthStep = max(l.growthStep/4, minGrowthStep)
 	}
 	l.rate, l.sinceDecrease, l.growthCount = max(rate, minPeerRate), 0, 0
 }

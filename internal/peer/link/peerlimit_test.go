@@ -99,7 +99,7 @@ func TestEightSendersLeaveRoomOnASlowLink(t *testing.T) {
 			}
 			l.expectShare(deliveredSize, 0, 0.5)
 			l.setCapacity(gigabit)
-			l.expectShare(deliveredSize, slowPeerLifetime, 0.7)
+			l.expectShare(deliveredSize, maxSlowLifetime, 0.7)
 		})
 	}
 }
@@ -123,8 +123,8 @@ func TestOnlyLastingLossAtALowRateStartsTheLimit(t *testing.T) {
 		isSlow       bool
 	}{
 		{"slow and lossy", lossyDelivery, 3e6, 300 * time.Millisecond, true},
-		{"brief loss", lossyDelivery, 3e6, 200 * time.Millisecond, false},
-		{"brief loss without a backlog", Delivery{20e3, 10e3, 50e3, 0}, 3e6, 600 * time.Millisecond, false},
+		{"brief loss", lossyDelivery, 3e6, 150 * time.Millisecond, false},
+		{"brief loss without a backlog", Delivery{20e3, 10e3, 50e3, 0}, 3e6, 300 * time.Millisecond, false},
 		{"lasting loss without a backlog", Delivery{20e3, 10e3, 50e3, 0}, 3e6, time.Second, true},
 		{"delay without loss", Delivery{20e3, 0, 1e6, 0}, 3e6, time.Minute, false},
 		{"random loss", Delivery{100e3, 2e3, 1e6, 0}, 3e6, time.Minute, false},
@@ -139,6 +139,17 @@ func TestOnlyLastingLossAtALowRateStartsTheLimit(t *testing.T) {
 		if addSamples(scheduler, SampleInterval, test.delivery, newReports(gigabit, gigabit)) {
 			t.Errorf("%s: the peer is slow after it has reported a high rate", test.name)
 		}
+	}
+}
+
+func TestBriefOverflowIsSoonForgotten(t *testing.T) {
+	scheduler, reports := NewScheduler(Config{Self: 1, OperatorCount: slowPeer}), newReports(gigabit, 3e6)
+	wasSlow := addSamples(scheduler, lossDuration, lossyDelivery, reports)
+	for range 2 * time.Second / SampleInterval {
+		scheduler.addMeasurement(Measurement{Deliveries: map[int]Delivery{slowPeer: {}}, Reports: reports})
+	}
+	if !wasSlow || scheduler.HasSlowPeer() {
+		t.Errorf("isSlow is %t after the loss and %t 2 s later, expected true and false", wasSlow, scheduler.HasSlowPeer())
 	}
 }
 

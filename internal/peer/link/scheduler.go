@@ -34,9 +34,9 @@ type Config struct {
 
 // Scheduler orders the writes to one link. It is safe for concurrent use.
 type Scheduler struct {
-	config      Config
-	isCongested atomic.Bool
-	replySize   atomic.Int64 // Sent to clients without admission, since the last sample.
+	config                     Config
+	isCongested, needsHeadroom atomic.Bool
+	replySize                  atomic.Int64 // Sent to clients without admission, since the last sample.
 
 	mutex                          sync.Mutex
 	rate                           float64 // In bytes a second.

@@ -55,6 +55,9 @@ func (t *Transport) measureLink() (measurement link.Measurement) {
 		receivedSize += p.bytesReceived.Load()
 		if !p.getStatus().IsConnected {
 			measurement.DisconnectedCount++
+			if p.report.Load() != nil { // Catch-up can overflow the peer's link before its next report arrives.
+				p.report.Store(&link.Report{Capacity: p.report.Load().Capacity, ReceivedRate: 1})
+			}
 			continue
 		}
 		measurement.Deliveries[p.index] = delivery

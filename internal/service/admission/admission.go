@@ -36,6 +36,8 @@ type Health struct {
 	UnreadyReason wire.UnreadyReason
 	// IsLinkCongested says that the outgoing link has no room for another batch. The operator stays ready.
 	IsLinkCongested bool
+	// MayLoseReplies says that the link is congested, or has just been.
+	MayLoseReplies bool
 }
 
 // Config connects a Service to its operator. Every field is required, and every

@@ -89,7 +89,7 @@ func TestCongestedLinkRefusesNewAndWaitingSubmissions(t *testing.T) {
 	go func() { waiting <- n.Submit(t.Context(), encodeAll(submissions[1:2]))[0].Problem }()
 	c.waitUntil("the second submission is stored", func() bool { return n.CountSubmissions(1) == 2 })
 
-	n.health.Store(&Health{HasQuorum: true, IsLinkCongested: true})
+	n.health.Store(&Health{HasQuorum: true, IsLinkCongested: true, MayLoseReplies: true})
 	if problem := n.Submit(t.Context(), encodeAll(submissions[2:]))[0].Problem; problem != problemBackedUp || n.CountSubmissions(1) != 2 {
 		t.Errorf("refusal %v with %d stored submissions, expected %v with 2", problem, n.CountSubmissions(1), problemBackedUp)
 	}

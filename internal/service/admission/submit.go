@@ -147,7 +147,7 @@ func (s *Service) waitForAcks(ctx context.Context, waiting []*candidate) {
 		select {
 		case <-previous.hasAcks:
 		case <-ticker.C:
-			if time.Since(startTime) >= congestedReplyTimeout && s.config.GetHealth().IsLinkCongested {
+			if time.Since(startTime) >= congestedReplyTimeout && s.config.GetHealth().MayLoseReplies {
 				s.refuseUnacked(waiting, problemCongested)
 			} else {
 				s.retryOverdue(ctx, waiting)

@@ -19,3 +19,14 @@ func LimitBackoff(connection syscall.Conn) {
 		})
 	}
 }
+
+// HasRetransmitted reports whether a TCP connection has resent a packet, its handshake included.
+func HasRetransmitted(connection syscall.Conn) (hasRetransmitted bool) {
+	if raw, err := connection.SyscallConn(); err == nil {
+		raw.Control(func(descriptor uintptr) {
+			info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO)
+			hasRetransmitted = err == nil && info.Total_retrans > 0
+		})
+	}
+	return hasRetransmitted
+}

@@ -4,3 +4,6 @@ import "syscall"
 
 // LimitBackoff does nothing, because macOS has no socket option for the retransmission timeout.
 func LimitBackoff(syscall.Conn) {}
+
+// HasRetransmitted reports false, since no retransmission is counted on macOS.
+func HasRetransmitted(syscall.Conn) bool { return false }

@@ -29,10 +29,25 @@ func TestRepliesCountAgainstTheLinkAndAreResentWithoutBackoff(t *testing.T) {
 			t.Errorf("TCP_THIN_LINEAR_TIMEOUTS is %d with error %v, expected 1", value, err)
 		}
 	})
+	if connection.(*meteredConnection).isRequestLate.Load() {
+		t.Error("a handshake without loss counts as retransmitted")
+	}
 	connection.SetDeadline(time.Now().Add(10 * time.Second))
 	for idleRate := scheduler.GetAvailableRate(); scheduler.GetAvailableRate() == idleRate; {
 		if _, err := connection.Write(make([]byte, 1024)); err != nil {
 			t.Fatalf("the available rate stays %g, expected less: %v", idleRate, err)
 		}
+	}
+}
+
+func TestRetransmittedHandshakeShortensOnlyTheFirstWait(t *testing.T) {
+	connection := new(meteredConnection)
+	connection.isRequestLate.Store(true)
+	for _, expected := range []bool{true, false} {
+		ctx, cancel := withReplyTimeout(withConnection(t.Context(), connection))
+		if _, hasDeadline := ctx.Deadline(); hasDeadline != expected {
+			t.Errorf("hasDeadline is %t, expected %t", hasDeadline, expected)
+		}
+		cancel()
 	}
 }
