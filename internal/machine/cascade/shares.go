@@ -130,9 +130,10 @@ func (d *decryption) listGatedOperators() machine.OperatorSet {
 	})
 }
 
-// areSharersLate reports whether a stall timeout has passed since a quorum opened their gates.
+// areSharersLate reports whether a stall timeout has passed since a quorum opened their gates. A large
+// round waits half a step, because the requested shares would not be ready sooner.
 func (d *decryption) areSharersLate() bool {
-	return d.gatedOperators.Len() >= d.env.Quorum() && d.sinceSharersGated.getElapsed(d.budgets.now) > d.timing.stall
+	return d.gatedOperators.Len() >= d.env.Quorum() && d.sinceSharersGated.getElapsed(d.budgets.now) > max(d.timing.stall, d.timing.step/2)
 }
 
 // selectSharers returns a quorum of operators that have announced a share, or none.
