@@ -43,6 +43,7 @@ code of its time, so the [manual](../README.md#documentation) takes precedence. 
 | [threshold-decryption](threshold-decryption.md) | Making, proving and combining decryption shares |
 | [key-generation](key-generation.md) | The ceremony |
 | [kernel](kernel.md), [kernel-avx2](kernel-avx2.md) | Arithmetic with AVX-512 and with AVX2 |
+| [kernel-reencoding](kernel-reencoding.md), [kernel-ports](kernel-ports.md) | A hop with half the square roots, and the limits of ports and memory |
 | [encrypted-shares](encrypted-shares.md) | Sending decryption shares before the gate opens |
 | [cpu-and-memory](cpu-and-memory.md) | An operator's CPU time, page faults and memory in release 0.3.0 |
 | [formats](formats.md) | The encodings of receipts, headers and transcripts |

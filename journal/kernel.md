@@ -48,6 +48,7 @@ thread of the core is busy. The machine has no performance counters to confirm i
 
 A squaring is 97 vector operations and takes 15-20 ns, so decoding is at that limit. A multiplication is 130 operations, or 20 ns,
 and takes 23-30. The two were 72% of the profile of an operator's steps. So only fewer instructions help, and scheduling does not.
+[Later measurements](kernel-ports.md) found four instructions a cycle on an idle core, where scheduling does help.
 
 ## Changes, each by itself
 
