@@ -100,4 +100,16 @@ Accepting the skip metric instead would weaken the test, so we left it.
 - `faulttest` took 351, 510, 779 and 396 s on one machine within 45 minutes, so we did not bisect a suspected slowdown. Its profile is flat: 13% page faults,
   12% the event loop and 10% the check of plaintext slices. A cluster that falls behind its 2 s rounds gets more rounds, which multiplies any loss of CPU time.
 - The cascade's planning pass is 60% of `TestSeeds`, spread over many map lookups. We left it unchanged.
-- Running the small packages side by side was not tried. Several have timing checks.
+
+The serial script took 23 minutes and 104 core-minutes on eight cores, with the small packages cached and the rolling upgrade skipped. We then made these changes together.
+
+| Change | Observation |
+|---|---|
+| Tests that need no real time run at idle priority beside the others. | The cores were 93% busy, against 56%. `byzantinetest` needed fewer clusters, as described above. |
+| The small packages run three at a time. | They took 56 s with their compilation, and the quick race tests 174 s, against over 256 s. |
+| The simulation has `GOGC=400`. | Its stress and failure tests took 59 core-seconds, against 74 (one run each, on a busy machine). |
+| All builds use `-trimpath`, and all tests one timeout. | They can share cached packages and results. We did not time this alone. |
+| The rolling upgrade from 0.2.0 runs in `faulttest`. | That package took 467 s with it. |
+
+One run without cached test results then took 17 minutes and 127 core-minutes. It lacked TypeScript (2 minutes), `staticcheck`, the second Go version and the tests that need other programs.
+So CPU time now bounds the script, and no schedule reaches 15 minutes on eight cores. The simulation and `faulttest` are the largest parts.
