@@ -174,7 +174,7 @@ func TestFalseFileInTheFirstOfferChangesNoOutput(t *testing.T) {
 				honest.ServeHTTP(writer, request)
 			}})
 			cluster.SetFaults(apitest.Faults{Transcript: forged.Publish(), Intercept: func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
-				if request.URL.RawQuery == "" { // The requests for an offer have a query.
+				if request.URL.Query().Get("wait") != "1s" { // The requests for an offer wait that long.
 					markStarted()
 				}
 				honest.ServeHTTP(writer, request)

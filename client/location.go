@@ -31,7 +31,7 @@ func (e *export) saveFromURL(ctx context.Context, url string) error {
 		return err
 	}
 	fetchPiece := func(ctx context.Context, p piece) (*bytes.Buffer, error) {
-		return e.client.fetchPiece(ctx, url, p, http.Header{})
+		return e.client.fetchPiece(ctx, url+"/"+p.entry.Name, p, http.Header{})
 	}
 	err = e.saveTranscript(ctx, manifest, transfer{sources: slices.Repeat([]pieceSource{{readPiece: fetchPiece}}, connectionsPerMirror)})
 	if !isDownloadFailure(err) || ctx.Err() != nil {

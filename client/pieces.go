@@ -25,6 +25,9 @@ const (
 	// A connection carries one piece for each round trip, and 1 Gbit/s over 80 ms needs 10 MB in flight.
 	connectionsPerOperator = 6
 	connectionsPerMirror   = 32
+	// pieceWaitQuery covers the usual time between the first operator's publication and the last one's.
+	// The most urgent pieces would otherwise all move to the first operator.
+	pieceWaitQuery = "?wait=200ms"
 )
 
 // piece is a range of one transcript file.
@@ -173,13 +176,13 @@ func (p piece) collectBytes(writeContent func(io.Writer) error) (*bytes.Buffer, 
 	return buffer, err
 }
 
-// fetchPiece requests p from the transcript under url. It adds to header.
+// fetchPiece requests p from the file at url. It adds to header.
 func (c *Client) fetchPiece(ctx context.Context, url string, p piece, header http.Header) (*bytes.Buffer, error) {
 	if p.size < p.entry.Size {
 		header.Set("Range", fmt.Sprintf("bytes=%d-%d", p.offset, p.offset+p.size-1))
 	}
 	return p.collectBytes(func(destination io.Writer) error {
-		return sendRequest(ctx, c.httpClient, httpRequest{url: url + "/" + p.entry.Name, header: header, maxSize: p.size}, destination)
+		return sendRequest(ctx, c.httpClient, httpRequest{url: url, header: header, maxSize: p.size}, destination)
 	})
 }
 
@@ -198,7 +201,7 @@ func (c *Client) listOperatorSources(offered offer, endpoints []*Endpoint) (sour
 				if endpoint != offered.endpoint {
 					header.Set("If-Match", `"`+p.entry.Hash.String()+`"`)
 				}
-				buffer, err := c.fetchPiece(ctx, endpoint.formatTranscriptURL(offered.value.Round), p, header)
+				buffer, err := c.fetchPiece(ctx, endpoint.formatTranscriptURL(offered.value.Round)+"/"+p.entry.Name+pieceWaitQuery, p, header)
 				if err == nil {
 					latency.addSample(time.Since(start))
 				}
