@@ -111,3 +111,29 @@ func TestWithheldTranscriptDoesNotStallOutputs(t *testing.T) {
 	}}, 1)
 	requireValue(newClient(t, cluster, client.Options{HedgeDelay: 10 * time.Millisecond}).GetVerifiedOutputs(t.Context(), transcript.Header.Header))
 }
+
+func TestTranscriptDownloadsWhileHeadersAreCompared(t *testing.T) {
+	cluster := apitest.Start(t, 3)
+	publishSubmissions(cluster, 1, 2)
+	download, markStarted := context.WithTimeout(t.Context(), 15*time.Second)
+	defer markStarted()
+	cluster.SetFaults(apitest.Faults{Intercept: func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
+		if strings.Contains(request.URL.Path, protocol.OutputsFile) {
+			markStarted()
+		} else if request.RequestURI == "/v1/rounds/1" {
+			<-download.Done()
+		}
+		honest.ServeHTTP(writer, request)
+	}})
+	err := newClient(t, cluster, client.Options{}).FollowVerifiedRounds(t.Context(), 1, func(_ *client.Client, _ *wire.Round, getOutputs func() ([]client.Output, error)) error {
+		for range 2 { // The second call downloads again.
+			if outputs, err := getOutputs(); len(outputs) != 2 {
+				t.Errorf("%d outputs and error %v, expected 2", len(outputs), err)
+			}
+		}
+		return errStopFollowing
+	})
+	if !errors.Is(err, errStopFollowing) || download.Err() != context.Canceled {
+		t.Errorf("following ended with %v, and the wait for the download with %v", err, download.Err())
+	}
+}
