@@ -43,6 +43,22 @@ From the fifth operator's publication to the first line of `outputs --follow`, i
 Release 0.2.0 was faster on these hosts than on those of its own figures. Its rounds here were 30 s apart, so connections stayed open; after ten
 minutes, opening them adds about 0.2 s. The client's cores now limit the time, so further gains must come from the verifier's arithmetic.
 
+## Starting before the headers are compared
+
+A follower compared the header across all operators, which takes a round trip, before it asked for a manifest. Each run alternated two builds on one
+cluster. These hosts were faster than those above, and so was the verifier's arithmetic.
+
+| Run | Variant | Seconds from the fifth publication to the first line |
+|---|---|---|
+| 1 | Compare, then download | 1.71, 1.79, 1.75 |
+| | Download during the comparison | 1.82, 1.89, 1.92 |
+| 2 | Compare, then download | 1.82, 1.66, 1.65, 2.10 |
+| | Download during the comparison, and requests for pieces wait up to 0.2 s for the round (kept) | 1.68, 1.70, 1.66, 1.62 |
+
+Starting earlier was slower at first. Our explanation, which no trace confirmed, is that the comparison had given the other operators time to publish.
+Without it they refused the first pieces, and the most urgent ones all went to the one operator that had made the offer. With the wait, the best rounds
+are no faster than before, and the gain rests on two slow rounds of four. The follower uses 8.4 core-seconds for each round, 90% of them in the verifier's loops.
+
 ## Scratch files
 
 A directory that the next run removes leaves gigabytes behind until that run. The Go client instead unlinks each file as it creates it. The
