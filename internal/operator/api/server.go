@@ -12,10 +12,7 @@ import (
 	"net/http"
 	"net/netip"
 	"strings"
-	"sync"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"petrel.example/petrel/client/wire"
 	"petrel.example/petrel/internal/operator/explorer"
@@ -38,9 +35,6 @@ const (
 	idleTimeout       = 60 * time.Second
 	maxHeaderSize     = 8 << 10
 )
-
-// acceptLoopCount is above 1 because every request needs a new connection at the start of a burst.
-const acceptLoopCount = 4
 
 // Config configures a Server. Network and Backend are required.
 type Config struct {
@@ -211,23 +205,6 @@ func (s *Server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 // Serve accepts connections on listener. It returns nil after Shutdown.
 func (s *Server) Serve(listener net.Listener) error {
 	listener = meteredListener{listener, s.config.Scheduler}
-	shared := sharedListener{listener, sync.OnceValue(listener.Close)}
-	var loops errgroup.Group
-	for range acceptLoopCount {
-		loops.Go(func() error { return s.runAcceptLoop(shared) })
-	}
-	return loops.Wait()
-}
-
-// sharedListener lets each accept loop close the listener, which also ends the others.
-type sharedListener struct {
-	net.Listener
-	closeOnce func() error
-}
-
-func (l sharedListener) Close() error { return l.closeOnce() }
-
-func (s *Server) runAcceptLoop(listener net.Listener) error {
 	var err error
 	if s.config.TLS != nil {
 		err = s.httpServer.ServeTLS(listener, "", "")
