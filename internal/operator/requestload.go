@@ -12,7 +12,7 @@ const (
 // requestLoad decides when the operator uses parallel.SetServingMode.
 type requestLoad struct{ busyUntil time.Time }
 
-// shouldPreferRequests is false while a round is running, so that no client can slow one down.
+// shouldPreferRequests is false while a round is running, so that no client can take its workers away.
 func (l *requestLoad) shouldPreferRequests(now time.Time, runningRequestCount int, isRoundRunning bool) bool {
 	if runningRequestCount >= busyRequestCount {
 		l.busyUntil = now.Add(busyHoldTime)
