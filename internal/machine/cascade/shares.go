@@ -195,6 +195,13 @@ func (d *decryption) reviewCombination(s *sliceRun, combining *task) {
 // planShareEvidence completes the download of each invalid share, to keep it as evidence.
 func (d *decryption) planShareEvidence(s *sliceRun) {
 	for operator := range s.rejectedSharers.All() {
+		// One slice suffices. Checking each would occupy the cores for longer than a wait budget.
+		if slices.ContainsFunc(d.work.tasks, func(t *task) bool {
+			isShareEvidence := t.key.kind == evidenceTask && t.key.file.Kind == ShareFile && t.key.file.Operator == operator
+			return isShareEvidence && t.key.file != s.getFile(ShareFile, operator) && !t.isDone()
+		}) {
+			continue
+		}
 		file := s.getFile(ShareFile, operator)
 		d.downloads.requestFromProducer(file)
 		if share := d.findShareRecord(s, operator); share != nil {
