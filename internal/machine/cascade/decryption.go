@@ -144,8 +144,7 @@ func (d *decryption) planSlice(s *sliceRun) (File, []roundrecord.CheckShare) {
 		lacksSharers := d.statuses.byPeer[combiner].FailedSources.Len() > d.timing.maxFaultCount
 		isLost := !d.work.isHeld(received) && (d.unreachable.Contains(combiner) || lacksSharers)
 		s.isTakenOver = s.isTakenOver || isWrong || isLost || d.areCombinersLate
-		// Peers charge this operator for its proof of a later attempt, so that goes first.
-		if shares != nil || !s.isTakenOver || d.isProving() {
+		if shares != nil || !s.isTakenOver {
 			return received, shares
 		}
 	}

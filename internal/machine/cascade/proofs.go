@@ -88,8 +88,8 @@ func (r *round) planOwnProof(c *chain, own *stage) {
 
 // isProving reports whether the own proof is being computed. Every operator waits
 // for it, so no preloading, share or verification runs beside it.
-func (c *components) isProving() bool {
-	return slices.ContainsFunc(c.work.tasks, func(t *task) bool { return t.key.kind == proveTask && t.state == taskRunning })
+func (r *round) isProving() bool {
+	return slices.ContainsFunc(r.work.tasks, func(t *task) bool { return t.key.kind == proveTask && t.state == taskRunning })
 }
 
 // planChain fetches and verifies c, and decrypts it once its gate is open.
