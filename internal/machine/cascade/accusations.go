@@ -28,9 +28,7 @@ func (r *round) accuseFailedOperators() {
 		// This operator suspects itself while it cannot finish a round.
 		isDown := hasQuorum && r.unreachable.Contains(operator) && (operator != r.env.Self || r.attempt.epoch == 0)
 		lacksOneAccuser := r.exclusions.getAccusers(operator).Len() >= r.env.Quorum()-1
-		// An earlier chain may lack a quorum of sharers, so it holds up the current attempt only briefly.
-		blocksAttempt := r.attempt.getChain() == nil && r.budgets.hasSpent(operator, r.timing.getTurn())
-		if hasCheated || r.isBudgetSpent(operator) || isDown && (lacksOneAccuser || blocksAttempt || !r.holdsProofOf(operator)) {
+		if hasCheated || r.isBudgetSpent(operator) || isDown && (lacksOneAccuser || !r.holdsProofOf(operator)) {
 			r.accuseOperator(operator)
 		}
 	}
@@ -49,9 +47,10 @@ func (r *round) isBudgetSpent(operator int) bool {
 }
 
 // holdsProofOf reports whether, as far as this operator knows, no more is needed of operator to verify a chain.
+// An earlier chain may lack a quorum of sharers, so it counts only until operator has been charged one turn.
 func (r *round) holdsProofOf(operator int) bool {
 	current := r.attempt.getChain()
-	return current != nil && r.listHeldProvers(current).Contains(operator) ||
+	return current != nil && r.listHeldProvers(current).Contains(operator) || !r.budgets.hasSpent(operator, r.timing.getTurn()) &&
 		slices.ContainsFunc(r.log.chains, func(c *chain) bool { return r.isViable(c) && r.listHeldProvers(c).Len() == c.Position })
 }
 
