@@ -114,7 +114,8 @@ func (l *downloader) planFetch(state *fileState, request sources.Request) (hasDr
 	if source == 0 {
 		return false
 	}
-	if hasDroppedFile = state.supply.sources&^newOperatorSet(source) != 0 && !l.selector.MayMixSources(request); hasDroppedFile {
+	previousSources := state.supply.sources &^ newOperatorSet(source)
+	if hasDroppedFile = previousSources != 0 && !l.selector.MayMixSources(request, previousSources); hasDroppedFile {
 		l.work.dropFile(state.File)
 		l.selector.ObserveRestart(state.File)
 	}

@@ -38,6 +38,8 @@ type round struct {
 
 	lastProgress progressMark
 
+	sinceCompetingDecryption stopwatch // See awaitComputation.
+
 	hasOutput  bool
 	outputRoot protocol.Hash
 }

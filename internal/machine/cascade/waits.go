@@ -1,11 +1,15 @@
 package cascade
 
 import (
+	"slices"
+	"time"
+
 	"petrel.example/petrel/internal/machine/cascade/sources"
 	"petrel.example/petrel/internal/roundrecord"
+	"petrel.example/petrel/protocol"
 )
 
-// This file says whom the current attempt is waiting for. It tests no timeout.
+// This file says whom the current attempt is waiting for.
 
 // awaitStage waits for the attempt's next stage. Nobody else sees the link between its
 // shuffler, the receiver, and the sender before it. So after a complaint, everybody
@@ -18,7 +22,18 @@ func (r *round) awaitStage() {
 		a.disputedStage = sender
 	}
 	if sender == nil || sender != a.disputedStage || r.planPublication(sender, receiver) {
-		r.budgets.awaitWork(receiver, a.lists[position].Scope, r.timing.step)
+		r.awaitComputation(receiver, a.lists[position].Scope, r.timing.step)
+	}
+}
+
+// awaitComputation waits for a stage or a proof. Decrypting an earlier chain can occupy an honest
+// peer's cores, so a round that is not late spares reachable peers for one budget of that time.
+func (r *round) awaitComputation(peer int, scope protocol.Hash, allowance time.Duration) {
+	isDecrypting := slices.ContainsFunc(r.log.chains, func(c *chain) bool {
+		return c != r.attempt.getChain() && r.openRun(c).verified != nil && r.decisions.IsReleased(r.number)
+	})
+	if !isDecrypting || r.sinceCompetingDecryption.getElapsed(r.budgets.now) > r.timing.getBudget() || r.timing.isLate || r.unreachable.Contains(peer) {
+		r.budgets.awaitWork(peer, scope, allowance)
 	}
 }
 
@@ -55,7 +70,7 @@ func (r *round) awaitProofRecords(c *chain) {
 			r.budgets.awaitOverdueWork(s.Operator)
 		}
 		if c.proofs[index] == nil {
-			r.budgets.awaitWork(s.Operator, c.id, proofStepCount*r.timing.step)
+			r.awaitComputation(s.Operator, c.id, proofStepCount*r.timing.step)
 		}
 	}
 }

@@ -1,8 +1,16 @@
 package sources
 
-import "slices"
+import (
+	"slices"
+	"time"
+
+	"petrel.example/petrel/internal/machine"
+)
 
 // This file keeps the bytes of different sources apart, so that wrong content names its source.
+
+// maxCheapTransfer is the longest Timing.Transfer for which a shuffler rather repeats a download than resumes it.
+const maxCheapTransfer = time.Second
 
 func (s *Selector[File]) usesParallelSources(request Request) bool {
 	return s.timing.IsLate && request.IsBroadcast && request.isDue()
@@ -25,10 +33,11 @@ func (s *Selector[File]) ListParallelSources(file File, request Request) []int {
 	return nil
 }
 
-// MayMixSources reports whether a download may keep the bytes of its previous source. If such a
-// file is wrong, no source can be blamed, and a shuffler's budget has room for that only once.
-func (s *Selector[File]) MayMixSources(request Request) bool {
-	return !request.isDue() || !s.timing.IsLate && (request.IsBroadcast || !s.hasMixedWrongBytes)
+// MayMixSources reports whether a download may keep the bytes of previousSources. If such a file is
+// wrong, no source can be blamed, and a shuffler has used up its prioritized copy from the last one.
+func (s *Selector[File]) MayMixSources(request Request, previousSources machine.OperatorSet) bool {
+	isWorthRisk := !s.hasMixedWrongBytes && (previousSources&^s.unreachable == 0 || s.timing.Transfer > maxCheapTransfer)
+	return !request.isDue() || !s.timing.IsLate && (request.IsBroadcast || isWorthRisk)
 }
 
 // ObserveRestart records that the held part of file was deleted for its new source.
