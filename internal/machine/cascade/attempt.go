@@ -165,14 +165,14 @@ const minLongListRowCount = 200_000
 // shuffles its share of the link, and lost packets.
 func (r *round) isReceivingLongList() bool {
 	index := slices.Index(r.attempt.order, r.env.Self)
-	return r.input.RowCount >= minLongListRowCount && index > 0 && !r.work.isHeld(r.attempt.lists[index])
+	return r.input.RowCount >= minLongListRowCount && index >= max(len(r.attempt.last.getLineage()), 1) && !r.work.isHeld(r.attempt.lists[index])
 }
 
 // planPrefetch starts the transfers and computations that need no signed chain.
 func (r *round) planPrefetch() {
 	a, stages := &r.attempt, r.attempt.last.getLineage()
 	last := a.lists[len(a.order)]
-	r.downloads.request(download{file: last, origin: last.Operator, relay: r.findRelay(last.Operator, 0)})
+	r.downloads.request(download{file: last, origin: last.Operator, relay: r.findRelay(last.Operator, 0), isFirstColumnOnly: r.isReceivingLongList()})
 	r.planBypasses()
 	files := []File{a.lists[0], last}
 	// A shuffler's link is free for its column A once its successor has signed.

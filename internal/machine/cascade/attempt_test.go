@@ -191,20 +191,22 @@ func TestBrokenUnsignedListIsShuffledAgainFromItsStart(t *testing.T) {
 	}
 }
 
-func TestColumnsAWaitOnlyForALongInputList(t *testing.T) {
+func TestOtherDownloadsWaitOnlyForALongInputList(t *testing.T) {
 	for rowCount, expected := range map[int]bool{minLongListRowCount - 1: true, minLongListRowCount: false} {
 		r, input := newFixtureAt(6).decideRound(rowCount), decidedInput
 		input.RowCount = rowCount
 		r.finishInput()
 		r.receiveRecords(newChainRecords(input, 2, 3).Records[:2]...)
-		isFetching := func() bool {
-			return r.work.taskByKey[taskKey{kind: fetchTask, file: r.attempt.last.getLineage()[0].getFile(ColumnAFile)}] != nil
+		checkDownloads := func(expected bool) {
+			t.Helper()
+			hasColumnA := r.work.taskByKey[taskKey{kind: fetchTask, file: r.attempt.last.getLineage()[0].getFile(ColumnAFile)}] != nil
+			hasLastList := !r.work.taskByKey[taskKey{kind: fetchTask, file: r.attempt.lists[9]}].isFirstColumnOnly
+			if hasColumnA != expected || hasLastList != expected {
+				t.Errorf("rowCount %d: fetching column A is %t and the whole last list %t, expected %t", rowCount, hasColumnA, hasLastList, expected)
+			}
 		}
-		if isFetching() != expected {
-			t.Errorf("rowCount %d: fetching is %t before the list is held, expected %t", rowCount, !expected, expected)
-		}
-		if r.finishShuffle(); !isFetching() {
-			t.Errorf("rowCount %d: column A is not fetched after the list", rowCount)
-		}
+		checkDownloads(expected)
+		r.finishShuffle()
+		checkDownloads(true)
 	}
 }

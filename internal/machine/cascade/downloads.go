@@ -17,6 +17,8 @@ type download struct {
 	origin, relay int
 	isPrivate     bool // The origin sends it to this operator first.
 	isOptional    bool // The current attempt does not need it, or not yet.
+	// isFirstColumnOnly postpones the rest of a list.
+	isFirstColumnOnly bool
 }
 
 // supply says where the bytes of a file came from.
@@ -89,7 +91,7 @@ func (l *downloader) planFetches(peers []int) (hasDroppedFile bool) {
 			l.work.dropFile(d.file)
 			hasDroppedFile = true
 		}
-		if !l.planCopies(d, request) && l.planFetch(state, request) {
+		if !l.planCopies(d, request) && l.planFetch(state, request, d.isFirstColumnOnly) {
 			hasDroppedFile = true
 		}
 	}
@@ -98,7 +100,7 @@ func (l *downloader) planFetches(peers []int) (hasDroppedFile bool) {
 	return hasDroppedFile
 }
 
-func (l *downloader) planFetch(state *fileState, request sources.Request) (hasDroppedFile bool) {
+func (l *downloader) planFetch(state *fileState, request sources.Request, isFirstColumnOnly bool) (hasDroppedFile bool) {
 	key := taskKey{kind: fetchTask, file: state.File}
 	running := l.work.taskByKey[key]
 	if running == nil && l.work.areJobsDelayed() {
@@ -108,7 +110,7 @@ func (l *downloader) planFetch(state *fileState, request sources.Request) (hasDr
 		l.selector.ObserveError(state.File, request)
 	}
 	source := l.selector.ChooseSource(state.File, request)
-	if running != nil && (running.isRejected() || running.source != source) {
+	if running != nil && (running.isRejected() || running.source != source || running.isFirstColumnOnly && !isFirstColumnOnly) {
 		l.work.removeTask(running)
 	}
 	if source == 0 {
@@ -124,8 +126,8 @@ func (l *downloader) planFetch(state *fileState, request sources.Request) (hasDr
 			state.supply.hash = request.Hash
 		}
 		state.supply.sources.Add(source)
-		t.outputs, t.source = []File{state.File}, source
-		return Fetch{Task: t.Task, File: state.File, Source: source}
+		t.outputs, t.source, t.isFirstColumnOnly = []File{state.File}, source, isFirstColumnOnly
+		return Fetch{Task: t.Task, File: state.File, Source: source, IsFirstColumnOnly: isFirstColumnOnly}
 	})
 	return hasDroppedFile
 }

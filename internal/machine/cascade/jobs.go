@@ -68,6 +68,8 @@ type Fetch struct {
 	Task
 	File   File
 	Source int
+	// IsFirstColumnOnly stops the download after column A. The job then runs until it is cancelled.
+	IsFirstColumnOnly bool
 }
 
 // CopyFile writes the content of Input to Output.

@@ -63,8 +63,9 @@ type task struct {
 	startedAt       time.Duration
 	isPlanned       bool
 	// rejectedOperator is Rejected.Operator.
-	rejectedOperator int
-	source           int // Of a fetchTask.
+	rejectedOperator  int
+	source            int  // Of a fetchTask.
+	isFirstColumnOnly bool // Of a fetchTask.
 	// addedProvers are the operators whose proofs a verifyTask has been given.
 	addedProvers machine.OperatorSet
 }

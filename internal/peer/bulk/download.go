@@ -69,6 +69,12 @@ func (f *File) DownloadPart(ctx context.Context, source Source, index, partCount
 	return f.downloadRange(ctx, source, f.getMissingRange(LocatePart(f.Size, index, partCount)))
 }
 
+// DownloadPrefix completes the pieces that hold the first size bytes. Release 0.2.0 sends only whole ones.
+func (f *File) DownloadPrefix(ctx context.Context, source Source, size int64) error {
+	end := min(int64(Range{End: size}.countPieces())*pieceSize, f.Size)
+	return f.downloadRange(ctx, source, f.getMissingRange(Range{End: end}))
+}
+
 func (f *File) downloadRange(ctx context.Context, source Source, missing Range) error {
 	d := &download{Source: source, Range: missing, file: f, isClaimed: make([]atomic.Bool, Range{missing.Start, f.Size}.countPieces())}
 	path := fmt.Sprintf("%s?"+queryFormat+"&%s=%d", source.Path, d.Start, rand.Text(), endParameter, d.End)

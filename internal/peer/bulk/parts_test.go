@@ -57,6 +57,21 @@ func TestPartsAreRelayedAndJoined(t *testing.T) {
 	}
 }
 
+func TestPrefixDownloadStopsAndResumes(t *testing.T) {
+	data, origin := drawBytes(9*pieceSize), newStore(t)
+	origin.Open(testName, 9*pieceSize).Write(data)
+	for _, handler := range []http.Handler{origin, ignoreEndParameter(origin)} {
+		file, source := newStore(t).Open(testName, 9*pieceSize), newSource(t, handler, 2)
+		if err := file.DownloadPrefix(t.Context(), source, 2*pieceSize+32); err != nil || file.CountHeldBytes(Range{End: file.Size}) != 3*pieceSize {
+			t.Fatalf("%d bytes are held with error %v, expected three pieces", file.CountHeldBytes(Range{End: file.Size}), err)
+		}
+		if err := file.Download(t.Context(), source); err != nil {
+			t.Fatal(err)
+		}
+		expectContent(t, file, data)
+	}
+}
+
 func TestOverlappingDownloadsWriteNoByteTwice(t *testing.T) {
 	const size = 40 * pieceSize
 	file := newStore(t).Open(testName, size)

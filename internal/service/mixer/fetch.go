@@ -29,12 +29,23 @@ func (r *round) fetchFile(job cascade.Fetch) work {
 	}
 	return func(ctx context.Context) (cascade.Done, error) {
 		stopReports := r.startProgressReports(job.Task, file, &hasProgress)
-		err := file.Download(ctx, source)
+		err := downloadFile(ctx, job, file, source)
 		if stopReports(); err != nil {
 			return cascade.Done{}, err
 		}
 		return r.finishFiles(ctx, file)
 	}
+}
+
+func downloadFile(ctx context.Context, job cascade.Fetch, file *workFile, source bulk.Source) error {
+	if !job.IsFirstColumnOnly {
+		return file.Download(ctx, source)
+	}
+	if err := file.DownloadPrefix(ctx, source, getColumnsSize(1)(job.File.RowCount)); err != nil {
+		return err
+	}
+	<-ctx.Done()
+	return ctx.Err()
 }
 
 // startProgressReports delivers a cascade.Progress after each interval in which hasProgress was set.
