@@ -103,6 +103,9 @@ func (r *round) planOwnStage() {
 	successor := a.order[(index+1)%len(a.order)]
 	r.work.offerFile(output, UrgencyCascade, successor)
 	r.work.offerFile(a.lists[len(a.order)], UrgencyLastList, successor)
+	if r.input.RowCount >= minLongListRowCount { // Its column A gives the idle cores of all later shufflers their shares to prepare.
+		r.work.offerFile(a.lists[len(a.order)], UrgencyCascade, successor)
+	}
 	r.work.offerFile(columnA, UrgencyColumn, a.predecessors...)
 
 	key := taskKey{kind: shuffleTask, file: output}
