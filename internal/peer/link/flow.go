@@ -38,10 +38,12 @@ const (
 	minWriteSize  = 8 << 10
 	maxWriteSize  = 65 << 10
 	writeDuration = 8 * time.Millisecond
+	// On a fast link, it covers at least minWriteDuration, which saves CPU time. That exceeds maxWriteSize above 210 Mbit/s.
+	minWriteDuration = 2500 * time.Microsecond
 )
 
 func getWriteSize(rate float64) int {
-	return min(max(int(rate*writeDuration.Seconds()), minWriteSize), maxWriteSize)
+	return max(min(int(rate*writeDuration.Seconds()), maxWriteSize), minWriteSize, int(rate*minWriteDuration.Seconds()))
 }
 
 // Flow is a sequence of writes to one receiver. Class may change between two writes.
