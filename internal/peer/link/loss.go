@@ -21,6 +21,8 @@ type Delivery struct {
 	BacklogSize int64
 	// BatchBacklogSize counts the unacknowledged batches, written or not.
 	BatchBacklogSize int64
+	// HasRestarted says that a new process of the peer has connected since the last measurement.
+	HasRestarted bool
 }
 
 // lossMeter holds the last lossSampleCount deliveries to one peer. Unlike delay, loss is not caused by busy cores.

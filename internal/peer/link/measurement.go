@@ -62,6 +62,9 @@ func (s *Scheduler) addMeasurement(measurement Measurement) {
 		path := s.lossMeters[peer].addSample(delivery, measurement.Delays[peer].Outgoing)
 		path.totalRate = float64(measurement.Reports[peer].ReceivedRate)
 		paths[peer] = path
+		if delivery.HasRestarted { // It asks all peers at once for what it has missed.
+			s.peerLimits[peer].rate, s.peerLimits[peer].tokens = minPeerRate, 0
+		}
 	}
 	lossFraction := findSharedValue(s, measurement, paths, func(path pathState) float64 { return path.lossFraction })
 	backlogSize := findSharedValue(s, measurement, paths, func(path pathState) int64 { return path.backlogSize }) * int64(len(paths))

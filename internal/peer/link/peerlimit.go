@@ -11,7 +11,8 @@ const (
 	maxPeerGrowth = 1.15
 	// For a slow peer, the nth sample in a row that raises the rate multiplies it by 1 + n·slowGrowthStep.
 	slowGrowthStep = 0.0005
-	// The rate stays above this operator's divided by maxPeerDivisor, or for a slow peer above minPeerRate.
+	// The floor of the rate is this operator's divided by maxPeerDivisor. The rate to a slow peer
+	// can fall to minPeerRate, and that to a restarted one grows from there.
 	maxPeerDivisor = 32
 	minPeerRate    = 32 << 10
 	// A peer is slow if its path overflows while all senders together deliver less than a quorum's capacity
@@ -62,8 +63,7 @@ func (l *peerLimit) addSample(path, own pathState, linkRate, quorumCapacity floa
 	if !receivesLittle {
 		l.extraLifetime = 0
 	}
-	// Loss also stalls the readings of the delay.
-	isFull := path.delay-own.delay > maxPeerDelay || path.lossFraction-own.lossFraction >= minLossFraction && path.hasNewLoss || l.isSlow && path.hasNewLoss
+	isFull := l.isLinkFull(path, own, linkRate)
 	switch {
 	case path.lossFraction == 0 || own.lossFraction > 0:
 		l.overflowDuration = 0
@@ -91,28 +91,44 @@ func (l *peerLimit) addSample(path, own pathState, linkRate, quorumCapacity floa
 	l.hasDelayedWrite = false
 }
 
+// isLinkFull reports whether the rate must fall. It considers loss, which stalls the readings of the delay.
+func (l *peerLimit) isLinkFull(path, own pathState, linkRate float64) bool {
+	hasQueue := path.delay-own.delay > maxPeerDelay
+	switch {
+	case l.isSlow:
+		return hasQueue || path.hasNewLoss
+	case l.isBelowFloor(linkRate): // After a restart. The delay of busy cores must not stop catch-up.
+		return path.hasNewLoss
+	}
+	return hasQueue || path.hasNewLoss && path.lossFraction-own.lossFraction >= minLossFraction
+}
+
+func (l *peerLimit) isBelowFloor(linkRate float64) bool {
+	return l.rate > 0 && l.rate < linkRate/maxPeerDivisor
+}
+
 // isBacklog reports whether size unacknowledged bytes are more than a round trip at rate explains.
 func isBacklog(size int64, rate float64) bool {
 	return float64(size) > max(rate*lossDuration.Seconds(), MinBacklogSize)
 }
 
 func (l *peerLimit) decreaseRate(rate, linkRate float64) {
-	if l.rate == 0 {
-		l.tokens = 0
-	} else {
-		rate = min(rate, l.rate)
-	}
 	if l.isSlow {
 		l.extraLifetime += lifetimeStep
 	} else {
 		rate = max(rate, linkRate/maxPeerDivisor)
+	}
+	if l.rate == 0 {
+		l.tokens = 0
+	} else {
+		rate = min(rate, l.rate)
 	}
 	l.rate, l.sinceDecrease, l.growthCount = max(rate, minPeerRate), 0, 0
 }
 
 // getWriteSize returns the most that one admission may cover on a link of linkRate.
 func (l *peerLimit) getWriteSize(linkRate float64) int {
-	if l.isSlow {
+	if l.isSlow || l.isBelowFloor(linkRate) {
 		linkRate = min(linkRate, l.rate)
 	}
 	return getWriteSize(linkRate)

@@ -124,11 +124,11 @@ func TestOnlyLastingLossAtALowRateStartsTheLimit(t *testing.T) {
 	}{
 		{"slow and lossy", lossyDelivery, 3e6, 300 * time.Millisecond, true},
 		{"brief loss", lossyDelivery, 3e6, 150 * time.Millisecond, false},
-		{"brief loss without a backlog", Delivery{20e3, 10e3, 50e3, 0}, 3e6, 300 * time.Millisecond, false},
-		{"lasting loss without a backlog", Delivery{20e3, 10e3, 50e3, 0}, 3e6, time.Second, true},
-		{"delay without loss", Delivery{20e3, 0, 1e6, 0}, 3e6, time.Minute, false},
-		{"random loss", Delivery{100e3, 2e3, 1e6, 0}, 3e6, time.Minute, false},
-		{"cut off", Delivery{0, 10e3, 1e6, 0}, 3e6, time.Minute, false},
+		{"brief loss without a backlog", Delivery{20e3, 10e3, 50e3, 0, false}, 3e6, 300 * time.Millisecond, false},
+		{"lasting loss without a backlog", Delivery{20e3, 10e3, 50e3, 0, false}, 3e6, time.Second, true},
+		{"delay without loss", Delivery{20e3, 0, 1e6, 0, false}, 3e6, time.Minute, false},
+		{"random loss", Delivery{100e3, 2e3, 1e6, 0, false}, 3e6, time.Minute, false},
+		{"cut off", Delivery{0, 10e3, 1e6, 0, false}, 3e6, time.Minute, false},
 		{"a fast link that other senders fill", lossyDelivery, gigabit, time.Minute, false},
 		{"no report", lossyDelivery, 0, time.Minute, false},
 	} {
@@ -150,6 +150,17 @@ func TestBriefOverflowIsSoonForgotten(t *testing.T) {
 	}
 	if !wasSlow || scheduler.HasSlowPeer() {
 		t.Errorf("isSlow is %t after the loss and %t 2 s later, expected true and false", wasSlow, scheduler.HasSlowPeer())
+	}
+}
+
+func TestCatchUpAfterARestartStartsSlowlyAndIgnoresBusyCores(t *testing.T) {
+	scheduler := NewScheduler(Config{Self: 1, OperatorCount: slowPeer})
+	limit := &scheduler.peerLimits[slowPeer]
+	if addSamples(scheduler, SampleInterval, Delivery{HasRestarted: true}, nil) || limit.rate == 0 || limit.rate > 2*minPeerRate {
+		t.Errorf("the limit is %+v, expected about %d for all but batches and lists", limit, minPeerRate)
+	}
+	if addSamples(scheduler, 2*time.Second, Delivery{}, nil); limit.rate < gigabit/maxPeerDivisor {
+		t.Errorf("the rate is %g after 2 s of delay without loss, expected at least %g", limit.rate, gigabit/maxPeerDivisor)
 	}
 }
 

@@ -55,13 +55,14 @@ func (t *Transport) measureLink() (measurement link.Measurement) {
 		receivedSize += p.bytesReceived.Load()
 		if !p.getStatus().IsConnected {
 			measurement.DisconnectedCount++
-			if p.report.Load() != nil { // Catch-up can overflow the peer's link before its next report arrives.
-				p.report.Store(&link.Report{Capacity: p.report.Load().Capacity, ReceivedRate: 1})
-			}
 			continue
 		}
+		delivery.HasRestarted = p.hasRestarted.Swap(false)
 		measurement.Deliveries[p.index] = delivery
 		if report := p.report.Load(); report != nil {
+			if delivery.HasRestarted { // Catch-up can overflow its link before its next report arrives.
+				report.ReceivedRate = 1
+			}
 			measurement.Reports[p.index] = *report
 		}
 		if delay, isKnown := p.delayMeter.CollectDelay(time.Since(t.startTime) - clockTimeout); isKnown && time.Since(t.meter.activeAt) < activeDuration {

@@ -22,3 +22,12 @@ func TestResponseKeepsToTheRequestedShareOfTheLink(t *testing.T) {
 		t.Errorf("%d bytes in %v with error %v, expected %d in %.2f s", count, time.Since(startTime), err, size, expectedSeconds)
 	}
 }
+
+func TestPeersLearnEachOthersReport(t *testing.T) {
+	t.Parallel()
+	nodes := startNodes(t, newConfigs(2))
+	nodes[0].readClock(nodes[0].peers[2])
+	if report := nodes[0].peers[2].report.Load(); report == nil || report.Capacity != nodes[1].scheduler.GetReport().Capacity || report.ReceivedRate == 0 {
+		t.Errorf("the report is %+v, expected about %+v", report, nodes[1].scheduler.GetReport())
+	}
+}

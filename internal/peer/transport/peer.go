@@ -53,6 +53,7 @@ type peer struct {
 	receiveLocks [streamCount]chan struct{}
 	inbound      [streamCount]atomic.Pointer[socket]
 	report       atomic.Pointer[link.Report]
+	hasRestarted atomic.Bool
 	delayMeter   link.DelayMeter
 
 	// loggedError belongs to the goroutine of the outgoing control stream.
@@ -98,6 +99,7 @@ func (p *peer) admitSocket(s *socket, instance instanceID, isDialled bool) error
 			return ErrDuplicateInstance
 		}
 		p.closeSockets()
+		p.hasRestarted.Store(p.instance != "")
 		p.instance = instance
 	}
 	if len(p.sockets) >= maxPeerConnections {
