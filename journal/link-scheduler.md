@@ -100,7 +100,51 @@ Lowering the receiver limit's floor would have been simpler. We did not, because
 We wrongly expected the limit to be inert on links without injected loss. With every link at 100 Mbit/s, rounds took 52.3 and 48.7 s, against 12.1 to 12.9 s on the commit
 before it. We first applied the limit only while the sender's own rate is at least 24 MiB a second. That gave 12.4 to 14.2 s, but 9.2 to 11.5 s at 200 Mbit/s, where the rate of
 admission can reach twice the capacity. The threshold is now 48 MiB a second, which gives 11.9 to 13.0 s at 100 Mbit/s and 6.0 to 7.1 s at 200 (three rounds each).
-The case of the table above was not run again on real machines after this change. Its model, `TestEightSendersLeaveRoomOnASlowLink`, still passes.
+The case of the table above was not run again on real machines after this change. Its model, `TestEightSendersLeaveRoomOnASlowLink`, still passes. The next sections replace this second controller.
+
+## A throttled entry
+
+The workload is `tools/promisecheck` with bursts of 45,000 at 3,000 a second, of which 1,300 a second go to the throttled operator. Its link drops to 30 Mbit/s with 2% loss
+inside a burst. Each row is one run of two or three bursts, with a log of the scheduler's samples.
+
+That log showed where requests waited: **in the retransmission timeouts of their replies.** Batches for eight peers and receipts need 63 Mbit/s. The outgoing delay sat at the router's limit
+of 50 ms, the incoming one stayed under 10 ms, and about half of the bytes were resent. Three things kept it so:
+
+- The estimate fell within 0.6 s, but only to what the peers acknowledged. Replies were not counted, and TCP's backlog got no time to drain.
+- Admission refused nothing for 6 s. It needs the acks of only four peers, and some four connections were always outside a timeout.
+- Losses inflate TCP's estimate of the round trip, and Linux caches that for each address. We saw cached values of 3 and 5 s, though not for the client's address.
+
+| Build | Ready entry: replies over 3 s, and timeouts | A second throttled operator, restarted with an empty disk inside a burst |
+|---|---|---|
+| b801b3f | 1,794 and 681 of 32,583 | Not run |
+| Replies count, loss lowers the capacity at once, and an entry with 0.3 s of batches refuses | 477 and 129 of 39,489 | Not run |
+| Headroom while congested, paced probes, and no exponential backoff | 3 and 0 of 48,856 | 974 and 541 of 43,987 |
+| Loss counts as a full link, and the receiver's report (26c21c1) | 0 of 44,092; slowest 2.0 s | 140 and 43 of 23,700 |
+| Slow senders limit too, less evidence is needed, and the limit grows slowly (44275e4) | 0 of 44,042; slowest 2.7 s | 5 and 0 of 23,293 |
+
+The changes inside a row were not measured apart on machines. In `TestThrottledEntryLeavesRoomForReplies`, the headroom alone cut dropped replies from 9.7% to 0.1%, and accepted submissions from 42% to 32%.
+
+In the second row, the onset took 0.25 s to notice and cost three replies. The rest came when the incoming link overflowed: first with the operator's own probe, and then whenever the peers' limits overshot.
+In the third row, seven senders sat at their lowest rate while the other throttled operator filled the link. It had exempted itself as equally slow, and loss had stalled its readings of the delay.
+
+## One limit for each peer
+
+`peerLimit` replaces `receiverLimit`, `slowLinkLimit`, `minFastRate` and the count of slow peers. It has one rate and one token bucket.
+
+| Who decides that a peer is slow | All links at 100 Mbit/s | At 200 Mbit/s |
+|---|---|---|
+| The sender: loss, a backlog, and under 1/16 of its own rate (nearly a91fda8) | 27.6, 27.1, 29.2 | 20.9 |
+| The same loss, while the receiver reports a total of under 1/4 of a quorum's capacity (26c21c1) | 12.8, 13.5, 12.5 | 6.7, 6.7 |
+
+Our wrong guess was that a ratio could do what `minFastRate` did. A column that competes with a list on a full link gets as little, with as much loss, as on a slow link. Only the receiver knows
+the difference. A quarter is what eight senders deliver at the ordinary floor. A lying peer can slow only its own traffic, and four can at most turn the protection off.
+
+We also considered letting the receiver grant each sender a rate. It would have replaced the tuned behaviour at 1 Gbit/s, and a receiver sees delay, which busy cores cause too, more easily than loss. It was not built.
+
+## Probes beside receipts
+
+During a probe, the rate of admission stood at 155 MB/s, because it grows until a queue forms. So the 85% that spare traffic may take still filled the link, with queues of 38 ms out and 24 ms in. Now the
+receiver asks for a rate: 80% of its capacity less its intake, split among its peers. That also keeps the probe of a throttled entry small. The upload to a peer that failed its last probe now waits until the download has passed.
 
 ## Left
 
