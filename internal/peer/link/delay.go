@@ -52,12 +52,20 @@ func (m *DelayMeter) AddReading(sentAt, peerTime, receivedAt time.Duration) {
 	m.peak, m.hasNewReading = Delay{max(m.peak.Outgoing, outgoing), max(m.peak.Incoming, total-outgoing)}, true
 }
 
+// HasReadingAfter reports whether a reading has been received after minTime.
+func (m *DelayMeter) HasReadingAfter(minTime time.Duration) bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.updatedAt > max(minTime, 0)
+}
+
 // CollectDelay returns the highest delays since its last call, or else the latest ones.
 // It returns false if no reading has been received after minTime.
 func (m *DelayMeter) CollectDelay(minTime time.Duration) (Delay, bool) {
+	isKnown := m.HasReadingAfter(minTime)
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	delay := m.peak
 	m.peak, m.hasNewReading = m.latest, false
-	return delay, m.updatedAt > max(minTime, 0)
+	return delay, isKnown
 }

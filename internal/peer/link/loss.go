@@ -23,6 +23,8 @@ type Delivery struct {
 	BatchBacklogSize int64
 	// HasRestarted says that a new process of the peer has connected since the last measurement.
 	HasRestarted bool
+	// IsClockStalled says that the readings of the peer's clock are overdue.
+	IsClockStalled bool
 }
 
 // lossMeter holds the last lossSampleCount deliveries to one peer. Unlike delay, loss is not caused by busy cores.
@@ -30,12 +32,13 @@ type lossMeter []Delivery
 
 // pathState describes the path to one peer.
 type pathState struct {
-	delay         time.Duration
-	deliveredRate float64 // In bytes a second.
-	totalRate     float64 // The peer's Report.ReceivedRate, or 0 if unknown.
-	lossFraction  float64 // Of the bytes sent. It is 0 unless the path is lossy.
-	hasNewLoss    bool    // Of minLossSize, in the latest sample.
-	backlogSize   int64
+	delay          time.Duration
+	deliveredRate  float64 // In bytes a second.
+	totalRate      float64 // The peer's Report.ReceivedRate, or 0 if unknown.
+	lossFraction   float64 // Of the bytes sent. It is 0 unless the path is lossy.
+	hasNewLoss     bool    // Of minLossSize, in the latest sample.
+	isClockStalled bool
+	backlogSize    int64
 }
 
 // addSample reports no loss for a peer that acknowledges almost nothing, since that one is cut off.
@@ -49,7 +52,7 @@ func (m *lossMeter) addSample(next Delivery, delay time.Duration) pathState {
 			lossySampleCount++
 		}
 	}
-	path := pathState{delay: delay, deliveredRate: acknowledgedSize / float64(len(*m)) / SampleInterval.Seconds(), hasNewLoss: next.RetransmittedSize >= minLossSize, backlogSize: next.BacklogSize}
+	path := pathState{delay: delay, deliveredRate: acknowledgedSize / float64(len(*m)) / SampleInterval.Seconds(), hasNewLoss: next.RetransmittedSize >= minLossSize, backlogSize: next.BacklogSize, isClockStalled: next.IsClockStalled}
 	sentSize := acknowledgedSize + retransmittedSize
 	if path.deliveredRate >= minPeerRate/2 && lossySampleCount >= minLossySampleCount && retransmittedSize >= max(minLossSize, minLossFraction*sentSize) {
 		path.lossFraction = retransmittedSize / sentSize

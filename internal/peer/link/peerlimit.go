@@ -16,14 +16,14 @@ const (
 	maxPeerDivisor = 32
 	minPeerRate    = 32 << 10
 	// A peer is slow if its path overflows while all senders together deliver less than a quorum's capacity
-	// divided by slowPeerDivisor. That ends when they deliver more, or after a lifetime without a queue.
-	slowPeerDivisor = 4
-	// Each decrease adds lifetimeStep to that lifetime. So the brief loss at the end of a partition is soon forgotten.
-	minSlowLifetime, maxSlowLifetime = time.Second, 20 * time.Second
-	lifetimeStep                     = 250 * time.Millisecond
-	// A path overflows if it stays lossy for minOverflowDuration. Time with a backlog counts backlogWeight times.
+	// divided by slowPeerDivisor. That ends when they deliver more, or after slowPeerLifetime without a queue.
+	slowPeerDivisor  = 8
+	slowPeerLifetime = 20 * time.Second
+	// A path overflows if it has loss and a queue for minOverflowDuration. Time with a backlog counts backlogWeight times.
 	minOverflowDuration = 300 * time.Millisecond
 	backlogWeight       = 3
+	// For partitionResendDuration after a peer has acknowledged nothing, retransmissions are no overflow.
+	partitionResendDuration = time.Second
 )
 
 // MinBacklogSize is more than the small messages to one peer have in flight.
@@ -35,16 +35,15 @@ const MinBacklogSize = 64 << 10
 type peerLimit struct {
 	rate, tokens float64 // No limit applies while rate is 0.
 	isSlow       bool
-	// overflowDuration is how long the path has been lossy, since the last reaction to that.
+	// overflowDuration is how long the path has had loss and a queue, since the last reaction to that.
 	overflowDuration time.Duration
 
 	// admittedRate is a moving average, and admittedSize counts the bytes since the last sample.
 	admittedRate, admittedSize float64
 	hasDelayedWrite            bool // Since the last sample.
-	// Both count from the last decrease of rate.
-	sinceDecrease time.Duration
-	growthCount   int
-	extraLifetime time.Duration
+	growthCount                int  // Since the last decrease of rate.
+	sinceQueue                 time.Duration
+	resendDuration             time.Duration // What remains of partitionResendDuration.
 }
 
 // appliesTo exempts batches and lists unless the peer is slow. The other classes then make room for them.
@@ -55,25 +54,19 @@ func (l *peerLimit) appliesTo(class Class) bool {
 // addSample adapts the rate. own is the part of path that is due to this operator's link.
 func (l *peerLimit) addSample(path, own pathState, linkRate, quorumCapacity float64) {
 	l.admittedRate, l.admittedSize = updateAverageRate(l.admittedRate, l.admittedSize), 0
-	l.sinceDecrease += SampleInterval
+	hasQueue := path.delay-own.delay > maxPeerDelay
 	receivesLittle := path.totalRate > 0 && path.totalRate < quorumCapacity/slowPeerDivisor
-	if l.isSlow && (!receivesLittle || l.sinceDecrease > min(minSlowLifetime+l.extraLifetime, maxSlowLifetime)) {
+	// Loss stalls the readings of the delay. Without either sign of a queue, a fast path has dropped the end of a burst.
+	isQueueLikely := hasQueue || path.isClockStalled && path.lossFraction > 0
+	if l.sinceQueue += SampleInterval; isQueueLikely {
+		l.sinceQueue = 0
+	}
+	if l.isSlow && (!receivesLittle || l.sinceQueue > slowPeerLifetime) {
 		l.isSlow, l.rate = false, 0
 	}
-	if !receivesLittle {
-		l.extraLifetime = 0
-	}
-	isFull := l.isLinkFull(path, own, linkRate)
-	switch {
-	case path.lossFraction == 0 || own.lossFraction > 0:
-		l.overflowDuration = 0
-	case isBacklog(path.backlogSize, path.deliveredRate) && !l.isSlow:
-		l.overflowDuration += backlogWeight * SampleInterval
-	default:
-		l.overflowDuration += SampleInterval
-	}
-	switch {
-	case l.overflowDuration >= minOverflowDuration && receivesLittle:
+	isOverflowing := l.detectOverflow(path, own, isQueueLikely)
+	switch isFull := l.isLinkFull(path, own, hasQueue, linkRate); {
+	case isOverflowing && receivesLittle:
 		l.isSlow, l.overflowDuration = true, 0
 		l.decreaseRate(path.deliveredRate/2, linkRate)
 	case isFull && l.rate == 0:
@@ -91,9 +84,24 @@ func (l *peerLimit) addSample(path, own pathState, linkRate, quorumCapacity floa
 	l.hasDelayedWrite = false
 }
 
-// isLinkFull reports whether the rate must fall. It considers loss, which stalls the readings of the delay.
-func (l *peerLimit) isLinkFull(path, own pathState, linkRate float64) bool {
-	hasQueue := path.delay-own.delay > maxPeerDelay
+func (l *peerLimit) detectOverflow(path, own pathState, hasQueue bool) bool {
+	if l.resendDuration = max(l.resendDuration-SampleInterval, 0); path.deliveredRate == 0 && path.backlogSize > minLossSize {
+		l.resendDuration = partitionResendDuration
+	}
+	switch {
+	case path.lossFraction == 0 || own.lossFraction > 0 || l.resendDuration > 0:
+		l.overflowDuration = 0
+	case !hasQueue:
+	case isBacklog(path.backlogSize, path.deliveredRate) && !l.isSlow:
+		l.overflowDuration += backlogWeight * SampleInterval
+	default:
+		l.overflowDuration += SampleInterval
+	}
+	return l.overflowDuration >= minOverflowDuration
+}
+
+// isLinkFull reports whether the rate must fall.
+func (l *peerLimit) isLinkFull(path, own pathState, hasQueue bool, linkRate float64) bool {
 	switch {
 	case l.isSlow:
 		return hasQueue || path.hasNewLoss
@@ -113,9 +121,7 @@ func isBacklog(size int64, rate float64) bool {
 }
 
 func (l *peerLimit) decreaseRate(rate, linkRate float64) {
-	if l.isSlow {
-		l.extraLifetime += lifetimeStep
-	} else {
+	if !l.isSlow {
 		rate = max(rate, linkRate/maxPeerDivisor)
 	}
 	if l.rate == 0 {
@@ -123,7 +129,7 @@ func (l *peerLimit) decreaseRate(rate, linkRate float64) {
 	} else {
 		rate = min(rate, l.rate)
 	}
-	l.rate, l.sinceDecrease, l.growthCount = max(rate, minPeerRate), 0, 0
+	l.rate, l.growthCount = max(rate, minPeerRate), 0
 }
 
 // getWriteSize returns the most that one admission may cover on a link of linkRate.

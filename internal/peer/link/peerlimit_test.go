@@ -99,7 +99,7 @@ func TestEightSendersLeaveRoomOnASlowLink(t *testing.T) {
 			}
 			l.expectShare(deliveredSize, 0, 0.5)
 			l.setCapacity(gigabit)
-			l.expectShare(deliveredSize, maxSlowLifetime, 0.7)
+			l.expectShare(deliveredSize, slowPeerLifetime, 0.7)
 		})
 	}
 }
@@ -112,7 +112,24 @@ func addSamples(scheduler *Scheduler, duration time.Duration, delivery Delivery,
 	return scheduler.GetPacingRate(slowPeer) > 0 || scheduler.peerLimits[slowPeer].appliesTo(Round)
 }
 
-var lossyDelivery = Delivery{AcknowledgedSize: 20e3, RetransmittedSize: 10e3, BacklogSize: 1e6}
+func newDelivery(acknowledgedSize, retransmittedSize, backlogSize int64) Delivery {
+	return Delivery{AcknowledgedSize: acknowledgedSize, RetransmittedSize: retransmittedSize, BacklogSize: backlogSize}
+}
+
+var lossyDelivery = newDelivery(20e3, 10e3, 1e6)
+
+func TestLossWithoutAQueueMakesNoPeerSlow(t *testing.T) {
+	for _, isClockStalled := range []bool{false, true} {
+		scheduler, delivery := NewScheduler(Config{Self: 1, OperatorCount: slowPeer}), lossyDelivery
+		delivery.IsClockStalled = isClockStalled
+		for range time.Second / SampleInterval {
+			scheduler.addMeasurement(Measurement{Deliveries: map[int]Delivery{slowPeer: delivery}, Reports: newReports(gigabit, 3e6)})
+		}
+		if scheduler.HasSlowPeer() != isClockStalled {
+			t.Errorf("IsClockStalled is %t, but HasSlowPeer is %t", isClockStalled, !isClockStalled)
+		}
+	}
+}
 
 func TestOnlyLastingLossAtALowRateStartsTheLimit(t *testing.T) {
 	for _, test := range []struct {
@@ -124,11 +141,11 @@ func TestOnlyLastingLossAtALowRateStartsTheLimit(t *testing.T) {
 	}{
 		{"slow and lossy", lossyDelivery, 3e6, 300 * time.Millisecond, true},
 		{"brief loss", lossyDelivery, 3e6, 150 * time.Millisecond, false},
-		{"brief loss without a backlog", Delivery{20e3, 10e3, 50e3, 0, false}, 3e6, 300 * time.Millisecond, false},
-		{"lasting loss without a backlog", Delivery{20e3, 10e3, 50e3, 0, false}, 3e6, time.Second, true},
-		{"delay without loss", Delivery{20e3, 0, 1e6, 0, false}, 3e6, time.Minute, false},
-		{"random loss", Delivery{100e3, 2e3, 1e6, 0, false}, 3e6, time.Minute, false},
-		{"cut off", Delivery{0, 10e3, 1e6, 0, false}, 3e6, time.Minute, false},
+		{"brief loss without a backlog", newDelivery(20e3, 10e3, 50e3), 3e6, 300 * time.Millisecond, false},
+		{"lasting loss without a backlog", newDelivery(20e3, 10e3, 50e3), 3e6, time.Second, true},
+		{"delay without loss", newDelivery(20e3, 0, 1e6), 3e6, time.Minute, false},
+		{"random loss", newDelivery(100e3, 2e3, 1e6), 3e6, time.Minute, false},
+		{"cut off", newDelivery(0, 10e3, 1e6), 3e6, time.Minute, false},
 		{"a fast link that other senders fill", lossyDelivery, gigabit, time.Minute, false},
 		{"no report", lossyDelivery, 0, time.Minute, false},
 	} {
@@ -142,14 +159,13 @@ func TestOnlyLastingLossAtALowRateStartsTheLimit(t *testing.T) {
 	}
 }
 
-func TestBriefOverflowIsSoonForgotten(t *testing.T) {
+func TestEndOfAPartitionIsNoOverflow(t *testing.T) {
 	scheduler, reports := NewScheduler(Config{Self: 1, OperatorCount: slowPeer}), newReports(gigabit, 3e6)
-	wasSlow := addSamples(scheduler, lossDuration, lossyDelivery, reports)
-	for range 2 * time.Second / SampleInterval {
-		scheduler.addMeasurement(Measurement{Deliveries: map[int]Delivery{slowPeer: {}}, Reports: reports})
+	if addSamples(scheduler, time.Second, newDelivery(0, 10e3, 1e6), reports) || addSamples(scheduler, partitionResendDuration, lossyDelivery, reports) {
+		t.Error("the peer is slow while TCP resends what the partition has dropped")
 	}
-	if !wasSlow || scheduler.HasSlowPeer() {
-		t.Errorf("isSlow is %t after the loss and %t 2 s later, expected true and false", wasSlow, scheduler.HasSlowPeer())
+	if !addSamples(scheduler, lossDuration, lossyDelivery, reports) {
+		t.Error("the peer is not slow although the loss has continued")
 	}
 }
 

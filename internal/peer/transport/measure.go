@@ -13,8 +13,9 @@ const (
 	// clockPath answers with the time since Start, in nanoseconds, and a link.Report, all big-endian. Release 0.2.0 lacks it.
 	clockPath = "/clock"
 	// clockConnection carries nothing else, so that a reading waits only in the network.
-	clockConnection = BulkConnectionCount - 1
-	clockTimeout    = 3 * time.Second
+	clockConnection   = BulkConnectionCount - 1
+	clockTimeout      = 3 * time.Second
+	clockStallTimeout = 3 * link.SampleInterval
 	// The peers' clocks are read at each measurement that follows minActiveSize bytes of traffic
 	// within activeDuration, and otherwise every idleClockInterval, which only finds the lowest round-trip time.
 	minActiveSize     = 64 << 10
@@ -58,6 +59,7 @@ func (t *Transport) measureLink() (measurement link.Measurement) {
 			continue
 		}
 		delivery.HasRestarted = p.hasRestarted.Swap(false)
+		delivery.IsClockStalled = !p.delayMeter.HasReadingAfter(time.Since(t.startTime) - clockStallTimeout)
 		measurement.Deliveries[p.index] = delivery
 		if report := p.report.Load(); report != nil {
 			if delivery.HasRestarted { // Catch-up can overflow its link before its next report arrives.
