@@ -191,6 +191,9 @@ func (r *round) planPrefetch() {
 	for _, file := range files {
 		r.work.planPreload(file)
 	}
+	if c := a.getChain(); c != nil && r.work.isHeld(last) && r.openRun(c).decryption.areSharesEncrypted() {
+		return // EncryptShare would wait for a preparation at its low priority.
+	}
 	for index, rows := range ListSlices(last.RowCount, len(a.order)) {
 		if r.defaultSharers.listSharers(a.order, index).Contains(r.env.Self) {
 			r.work.planTask(taskKey{kind: prepareShareTask, file: File{Scope: last.Scope, Slice: index}}, func(t *task) Job {

@@ -63,7 +63,7 @@ func (d *decryption) planBeforeGate() {
 			d.requestAllShares(s)
 		}
 		for _, operator := range d.chain.order {
-			if d.isDefaultSharer(s, operator) {
+			if d.isShareExpected(s, operator) {
 				d.requestShare(s, operator)
 			}
 		}

@@ -10,11 +10,16 @@ import (
 
 // newEncryptingRound returns an unreleased round whose own chain is verified, and whose encrypted shares are written.
 func newEncryptingRound(upgradedPeers ...int) *testRun {
-	r := newOpenedRound(1)
+	return newEncryptingRoundOfSize(testRowCount, upgradedPeers)
+}
+
+func newEncryptingRoundOfSize(rowCount int, upgradedPeers []int) *testRun {
+	r := newFixture().decideRound(rowCount)
+	r.finishInput()
 	for _, peer := range upgradedPeers {
 		r.fixture.HandleMessage(peer, Status{Round: testRound, ReadsEncryptedShares: true})
 	}
-	records := newChainRecords(decidedInput, rosterOrder...).Records
+	records := newChainRecords(r.input, rosterOrder...).Records
 	r.receiveRecords(records[:8]...)
 	r.finishShuffle()
 	proving := r.work.taskByKey[taskKey{kind: proveTask, file: r.attempt.getChain().getChainFile(ProofFile, 1)}]
@@ -74,5 +79,39 @@ func TestChangingKeyRestartsACombinationAtMostOnce(t *testing.T) {
 	}
 	if count := countJobs[CombineSlice](r.fixture); count != 2 || r.runs[own.chain].decryption.slices[own.index].sharers.Len() != r.env.Quorum() {
 		t.Errorf("%d combinations, expected one with the encrypted share of operator 2, and a running one with its plain share", count)
+	}
+}
+
+func TestOnlyTheFirstQuorumOfGatesSharesEverySlice(t *testing.T) {
+	for name, test := range map[string]struct {
+		rowCount                 int
+		earlierPeers, laterPeers []int  // Their gates open before and after this operator's.
+		expected                 [2]int // Started and cancelled shares beyond the six default ones.
+	}{
+		"fifth gate":  {minProbedRowCount, []int{2, 3, 4, 5}, nil, [2]int{3, 0}},
+		"sixth gate":  {minProbedRowCount, []int{2, 3, 5, 7, 9}, nil, [2]int{0, 0}},
+		"overtaken":   {minProbedRowCount, nil, rosterOrder[:8], [2]int{3, 3}},
+		"small round": {minProbedRowCount - 1, nil, nil, [2]int{0, 0}},
+	} {
+		r := newEncryptingRoundOfSize(test.rowCount, rosterOrder[:8])
+		openGates := func(peers []int) {
+			for _, peer := range peers {
+				r.fixture.HandleMessage(peer, Status{Round: testRound, ReadsEncryptedShares: true, ShareKeys: []ShareKey{{Chain: r.attempt.getChain().id}}})
+			}
+		}
+		openGates(test.earlierPeers)
+		r.fixture.Release(testRound)
+		openGates(test.laterPeers)
+		var actual [2]int
+		for _, job := range r.env.TakeEffects().Jobs {
+			if job, ok := job.(EncryptShare); ok {
+				if actual[0]++; r.work.findTask(job.Task) == nil {
+					actual[1]++
+				}
+			}
+		}
+		if actual != test.expected {
+			t.Errorf("%s: %v started and cancelled shares, expected %v", name, actual, test.expected)
+		}
 	}
 }

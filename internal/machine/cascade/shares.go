@@ -96,7 +96,7 @@ func (d *decryption) planCombination(s *sliceRun, output File) {
 				s.usePlainShare(operator)
 			}
 		}
-		if s.sharers.Contains(operator) || s.sharers == 0 && (isDefault || s.isRacing) {
+		if s.sharers.Contains(operator) || s.sharers == 0 && (d.isShareExpected(s, operator) && !d.hasSharerFailed(s, operator) || s.isRacing) {
 			d.requestShare(s, operator)
 		}
 	}
