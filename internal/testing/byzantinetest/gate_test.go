@@ -61,6 +61,7 @@ func (c *cluster) requestShares(chain protocol.Hash, rewrite func(machine.Messag
 		everybody.Add(index)
 	}
 	addRequests := newRewriter(func(status cascade.Status) machine.Message {
+		status.PlainSharers = everybody
 		for slice := range operatorCount {
 			status.Requests = append(slices.Clip(status.Requests), cascade.ShareRequest{Chain: chain, Slice: slice})
 		}
@@ -204,7 +205,8 @@ func TestUndecidedSetGetsNoShare(t *testing.T) {
 		t.Errorf("%d bytes of shares were fetched before the decision", count)
 	}
 	c.expectUnreadableShares(chain)
-	c.setRewriter(all, nil)
+	c.requestShares(chain, func(message machine.Message) machine.Message { return message })
+	c.setRewriter(c.honest, nil)
 	c.expectOutputs(1, c.payloads) // It fails for a share that precedes the decision.
 	c.waitUntil("the bytes of a share", func() bool { return byteCount.Load() > 0 })
 	c.expectNoEvidence()
