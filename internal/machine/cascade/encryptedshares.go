@@ -93,7 +93,7 @@ func (d *decryption) planEncryption(s *sliceRun) {
 	d.work.planTask(taskKey{kind: shareTask, file: file}, func(t *task) Job {
 		t.inputs, t.outputs = []File{list}, []File{file}
 		d.work.offerFile(file, UrgencyShare, s.getCombiner())
-		return EncryptShare{Task: t.Task, Last: d.chain.Stage, List: list, Slice: s.Slice, Output: file}
+		return EncryptShare{Task: t.Task, Last: d.chain.Stage, List: list, Slice: s.Slice, Output: file, IsUrgent: d.list != GatedList{}}
 	})
 }
 

@@ -143,6 +143,8 @@ type EncryptShare struct {
 	List   File
 	Slice  roundrecord.Slice
 	Output File
+	// IsUrgent is set if a combiner may be waiting for the share.
+	IsUrgent bool
 }
 
 // GatedList is a list that has passed the gate, with the name of its file.

@@ -29,7 +29,7 @@ const fileRetention = 30 * time.Second
 // Arithmetic yields to receipts and transfers. Work that is done ahead of its use
 // also yields to the work that peers are waiting for.
 const (
-	combinerNiceness   = 1 // Every peer needs this operator's slice.
+	combinerNiceness   = 1 // For a slice, and a share that delays one. Every peer needs them.
 	criticalNiceness   = 3
 	verifierNiceness   = 7 // The peers need only a quorum of gates.
 	backgroundNiceness = 9

@@ -9,6 +9,7 @@ import (
 	"petrel.example/petrel/internal/crypto/elgamal"
 	"petrel.example/petrel/internal/machine/cascade"
 	"petrel.example/petrel/internal/machine/cascade/gate"
+	"petrel.example/petrel/internal/platform/parallel"
 	"petrel.example/petrel/internal/roundrecord"
 )
 
@@ -58,6 +59,9 @@ func (r *round) encryptShare(job cascade.EncryptShare) work {
 	list, output := r.openFile(job.List), r.openFile(job.Output)
 	prepared := list.openPreparedShare(job.Slice)
 	return func(ctx context.Context) (cascade.Done, error) {
+		if job.IsUrgent {
+			ctx = parallel.WithNiceness(ctx, combinerNiceness)
+		}
 		listHash, err := list.getHash(ctx)
 		if err != nil {
 			return cascade.Done{}, err
@@ -92,7 +96,7 @@ func (r *round) createShare(job cascade.CreateShare) work {
 		defer r.workers.Go(share.Discard)
 		r.shareMutex.Lock()
 		defer r.shareMutex.Unlock()
-		if err := r.KeyShare.WriteShare(ctx, slice, list.columns, share, output.writer); err != nil {
+		if err := r.KeyShare.WriteShare(parallel.WithNiceness(ctx, combinerNiceness), slice, list.columns, share, output.writer); err != nil {
 			return cascade.Done{}, err
 		}
 		return r.finishFiles(ctx, output)
