@@ -13,14 +13,10 @@ import (
 	"petrel.example/petrel/internal/crypto/fiatshamir"
 	"petrel.example/petrel/internal/crypto/group"
 	"petrel.example/petrel/internal/crypto/msm"
-	"petrel.example/petrel/internal/platform/parallel"
 )
 
 // CheckShareSize is the size in bytes of the share of a check row: a segment of one row.
 const CheckShareSize = shareRowSize + proofSize
-
-// A check row is summed in parts, each as soon as its plaintexts have arrived. Shorter parts cost more for each row.
-const maxCheckPartCount, minCheckPartRowCount = 3, 2048
 
 // ErrWrongPlaintexts says that a plaintext file is not the decryption of its slice.
 var ErrWrongPlaintexts = errors.New("the plaintexts are not the decryption of the slice")
@@ -154,27 +150,16 @@ func (c claim) sumFirstColumn(ctx context.Context, list *elgamal.Columns) (*layo
 // columns, and takes the row indices of the whole list.
 func (c claim) sumRows(ctx context.Context, columnCount int, readBlock msm.ColumnReader) (*layout, error) {
 	rowCount, seed := c.slice.End-c.slice.Start, c.newState("petrel/v2/check-row").DeriveSeed("rows")
-	partRowCount := rowCount
-	if columnCount > 1 {
-		partRowCount = max(minCheckPartRowCount, parallel.CountBlocks(rowCount, maxCheckPartCount))
+	readRows := func(rows *group.Matrix, buffer *batch.Buffer, start, end int) error {
+		return readBlock(rows, buffer, c.slice.Start+start, c.slice.Start+end)
 	}
-	var sums []*group.Point
-	for first := 0; first < rowCount; first += partRowCount {
-		readRows := func(rows *group.Matrix, buffer *batch.Buffer, start, end int) error {
-			return readBlock(rows, buffer, c.slice.Start+first+start, c.slice.Start+first+end)
+	sums, err := msm.VarTimeSumRows(ctx, readRows, rowCount, columnCount, group.ShortScalarBits, func(weights []group.Scalar, start int) {
+		for i := range weights {
+			weights[i] = seed.DeriveWeight(start + i)
 		}
-		partSums, err := msm.VarTimeSumRows(ctx, readRows, min(partRowCount, rowCount-first), columnCount, group.ShortScalarBits, func(weights []group.Scalar, start int) {
-			for i := range weights {
-				weights[i] = seed.DeriveWeight(first + start + i)
-			}
-		})
-		if err != nil {
-			return nil, err
-		}
-		for j, sum := range sums {
-			partSums[j].Add(partSums[j], sum)
-		}
-		sums = partSums
+	})
+	if err != nil {
+		return nil, err
 	}
 	return &layout{
 		end: 1, segmentRowCount: 1,

@@ -125,19 +125,3 @@ func TestCheckShareBindsEveryField(t *testing.T) {
 		}
 	}
 }
-
-func TestCheckRowCoversEveryPartOfALongSlice(t *testing.T) {
-	f := newFixture(3, 4110)
-	f.slice.Start = 10
-	honest := f.decryptSlice(1, 2)
-	if err := f.checkPlaintexts(honest, 3, 1); err != nil {
-		t.Fatalf("the honest plaintexts are rejected: %v", err)
-	}
-	for _, row := range []int{0, 2047, 2048, 4095, 4096, 4099} {
-		plaintexts := slices.Clone(honest)
-		cryptotest.AddToPoint(plaintexts[row*decrypt.PlaintextRowSize:], f.Commitments[0][0])
-		if err := f.checkPlaintexts(plaintexts, 3, 1); !errors.Is(err, decrypt.ErrWrongPlaintexts) {
-			t.Errorf("row %d: got %v, expected ErrWrongPlaintexts", row, err)
-		}
-	}
-}

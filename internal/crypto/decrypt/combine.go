@@ -22,12 +22,7 @@ func (c *Committee) CombineSlice(ctx context.Context, slice Slice, list *elgamal
 	if err := slice.checkList(list); err != nil {
 		return err
 	}
-	rows := slice.newLayout(list)
-	if !slices.ContainsFunc(shares, func(share Share) bool { return !share.SkipsProofs }) {
-		// The segments of a small slice all finish at its end. In parts, the first plaintexts leave at once.
-		rows.partRowCount = 2 * blockRowCount
-	}
-	return c.combineSegments(ctx, rows, shares, output)
+	return c.combineSegments(ctx, slice.newLayout(list), shares, output)
 }
 
 // combineSegments makes one call of output.Write for each segment.
@@ -47,8 +42,8 @@ func (c *Committee) combineSegments(ctx context.Context, rows *layout, shares []
 			}
 		}
 		encodings := segment.output.Resize(segment.getElementsSize())
-		for start, end := segment.start, 0; start < segment.end; start = end {
-			end = min(start+blockRowCount, segment.end, rows.getSegmentEnd(start))
+		for start := segment.start; start < segment.end; start += blockRowCount {
+			end := min(start+blockRowCount, segment.end)
 			terms, err := segment.readTerms(shares, start, end)
 			if err == nil {
 				err = rows.readRows(&segment.rows, &segment.buffer, start, end, elgamal.ColumnCount)
@@ -74,7 +69,7 @@ func (s *segment) readTerms(shares []Share, start, end int) ([]*group.Matrix, er
 		s.terms = append(s.terms, new(group.Matrix))
 	}
 	for k, share := range shares {
-		data, err := s.buffer.Read(share.Data, s.layout.getOffset(start), (end-start)*shareRowSize)
+		data, err := s.buffer.Read(share.Data, s.getOffset()+int64(start-s.start)*shareRowSize, (end-start)*shareRowSize)
 		if err != nil {
 			return nil, &ShareReadError{Operator: share.Operator, Cause: err}
 		}

@@ -1,7 +1,6 @@
 package decrypt
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -35,8 +34,6 @@ func computeShareSize(rowCount, segmentRowCount int) int64 {
 // layout divides the rows [start, end) of a list into the segments of a share.
 type layout struct {
 	start, end, segmentRowCount int
-	// partRowCount, if not 0, is the number of rows that a worker takes in place of a segment. It cannot use proofs then.
-	partRowCount int
 	// newState returns the Fiat-Shamir state that identifies the segment [start, end).
 	newState func(start, end int) *fiatshamir.State
 	// readRows reads the first columnCount columns, which is 1 or all, of the rows [start, end).
@@ -57,14 +54,12 @@ type segment struct {
 
 var segmentPool = sync.Pool{New: func() any { return new(segment) }}
 
-func (l *layout) getTaskRowCount() int { return cmp.Or(l.partRowCount, l.segmentRowCount) }
-
 // forEachSegment calls run for each segment on all cores, in ascending order of start.
 func (l *layout) forEachSegment(ctx context.Context, run func(*segment) error) error {
-	return parallel.ForBlocks(ctx, l.end-l.start, l.getTaskRowCount(), func(_, start, end int) error {
+	return parallel.ForBlocks(ctx, l.end-l.start, l.segmentRowCount, func(_, start, end int) error {
 		s := segmentPool.Get().(*segment)
 		defer func() { s.layout = nil; segmentPool.Put(s) }()
-		s.layout, s.index, s.start, s.end = l, start/l.getTaskRowCount(), l.start+start, l.start+end
+		s.layout, s.index, s.start, s.end = l, start/l.segmentRowCount, l.start+start, l.start+end
 		return run(s)
 	})
 }
@@ -76,7 +71,7 @@ var errEarlierSegment = errors.New("decrypt: an earlier segment failed")
 // results to output in order. It writes nothing from the first failure on.
 func (l *layout) writeSegments(ctx context.Context, output io.Writer, encode func(*segment) ([]byte, error)) error {
 	// canWrite[i] receives whether all segments before i have been written.
-	canWrite := make([]chan bool, parallel.CountBlocks(l.end-l.start, l.getTaskRowCount())+1)
+	canWrite := make([]chan bool, parallel.CountBlocks(l.end-l.start, l.segmentRowCount)+1)
 	for i := range canWrite {
 		canWrite[i] = make(chan bool, 1)
 	}
@@ -105,14 +100,9 @@ func (s *segment) readFirstColumn() error {
 	return s.layout.readRows(&s.firstColumn, &s.buffer, s.start, s.end, 1)
 }
 
-// getOffset returns the offset in a share of the elements of row.
-func (l *layout) getOffset(row int) int64 {
-	return int64(row-l.start)*shareRowSize + int64((row-l.start)/l.segmentRowCount)*proofSize
-}
-
-// getSegmentEnd returns the first row after row that a proof precedes.
-func (l *layout) getSegmentEnd(row int) int {
-	return row - (row-l.start)%l.segmentRowCount + l.segmentRowCount
+// getOffset returns the segment's offset in a share.
+func (s *segment) getOffset() int64 {
+	return computeShareSize(s.start-s.layout.start, s.layout.segmentRowCount)
 }
 
 // getElementsSize returns the size in bytes of nine points for each row.

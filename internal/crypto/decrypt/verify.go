@@ -77,7 +77,7 @@ func (c *Committee) verifySegment(segment *segment, share Share) error {
 		return err
 	}
 	elements, elementsSize := &segment.result, segment.getElementsSize()
-	data, err := segment.buffer.Read(share.Data, segment.layout.getOffset(segment.start), elementsSize+proofSize)
+	data, err := segment.buffer.Read(share.Data, segment.getOffset(), elementsSize+proofSize)
 	if err != nil {
 		return &ShareReadError{Operator: share.Operator, Cause: err}
 	}
