@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"slices"
 
-	"petrel.example/petrel/internal/machine"
 	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/protocol"
 )
@@ -68,8 +67,6 @@ type chain struct {
 	order  []int
 	proofs []*roundrecord.ShuffleProof // By position, from 0. Nil until announced.
 	slices []*slice
-	// firstProvers are the quorum of shufflers whose proof records reached this operator first.
-	firstProvers machine.OperatorSet
 }
 
 func newChain(last *stage) *chain {

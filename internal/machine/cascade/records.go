@@ -254,9 +254,6 @@ func (l *recordLog) addProof(proof roundrecord.ShuffleProof) {
 		return
 	}
 	c.proofs[s.Position-1] = &proof
-	if c.firstProvers.Len() < l.env.Quorum() {
-		c.firstProvers.Add(s.Operator)
-	}
 	l.timeline.record(EventProved, s.Operator, c.id)
 }
 

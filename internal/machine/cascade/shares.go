@@ -153,9 +153,6 @@ func (d *decryption) selectSharers(s *sliceRun) (sharers machine.OperatorSet) {
 }
 
 func (d *decryption) isDefaultSharer(s *sliceRun, operator int) bool {
-	if d.hasEarlySharers() {
-		return d.chain.firstProvers.Contains(operator)
-	}
 	return d.defaultSharers.listSharers(d.chain.order, s.index).Contains(operator)
 }
 
