@@ -19,8 +19,9 @@ type decryption struct {
 	chain  *chain
 	list   GatedList // Set by plan.
 	slices []*sliceRun
-	// gatedOperators accumulates listGatedOperators, so that no Status can reduce it.
+	// gatedOperators are the announcers of all slices.
 	gatedOperators machine.OperatorSet
+	extraSlice     *sliceRun // Whose extra share is being made, or nil.
 
 	sinceGated, sinceSharersGated, sinceMostChecked stopwatch
 	areCombinersLate                                bool
@@ -33,6 +34,7 @@ type sliceRun struct {
 	invalidCheckShares []roundrecord.CheckShare
 	// isTakenOver is set once this operator no longer relies on the combiner.
 	isTakenOver bool
+	announcers  machine.OperatorSet // They have released a share of the slice.
 	combination
 	shareForms
 }
@@ -49,7 +51,7 @@ func newDecryption(shared *components, c *chain) *decryption {
 // this operator's slice if a quorum of peers has released shares, so that nobody waits for the
 // slowest verifier. That reveals nothing: those peers serve their shares to every operator.
 func (d *decryption) planBeforeGate() {
-	d.gatedOperators |= d.listGatedOperators()
+	d.updateAnnouncers()
 	for _, s := range d.slices {
 		if s.getCombiner() != d.env.Self {
 			d.downloads.requestFromProducer(s.getFile(PlaintextFile, s.getCombiner()))
@@ -73,7 +75,8 @@ func (d *decryption) planBeforeGate() {
 // plan decrypts all slices of list. If needsOutput is set, it returns the round's transcript once they have passed their checks.
 func (d *decryption) plan(list GatedList, needsOutput bool) *SetMix {
 	d.list = list
-	d.gatedOperators |= d.listGatedOperators()
+	d.updateAnnouncers()
+	d.planExtraShare()
 	d.timeline.record(EventGateOpened, 0, d.chain.id)
 	var files []File
 	var hashes []byte

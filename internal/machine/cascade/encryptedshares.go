@@ -47,17 +47,6 @@ func (d *decryption) areSharesEncrypted() bool {
 	return !slices.ContainsFunc(d.chain.order, func(operator int) bool { return !d.statuses.byPeer[operator].ReadsEncryptedShares })
 }
 
-// hasEarlySharers reports whether each operator whose gate opens before a quorum's makes a share of every
-// slice. It is idle then, and the last default sharer of some slice is among the slowest verifiers.
-func (d *decryption) hasEarlySharers() bool {
-	return d.chain.RowCount >= minProbedRowCount && d.areSharesEncrypted()
-}
-
-// isShareExpected reports whether operator may make a share of s without a request.
-func (d *decryption) isShareExpected(s *sliceRun, operator int) bool {
-	return d.isDefaultSharer(s, operator) || d.hasEarlySharers() && slices.Contains(d.chain.order, operator)
-}
-
 // listKeyReaders returns the operators that can use this operator's encrypted shares.
 func (d *decryption) listKeyReaders() machine.OperatorSet {
 	return selectOperators(d.env, func(operator int) bool {
@@ -97,16 +86,12 @@ func (d *decryption) planEncryption(s *sliceRun) {
 	})
 }
 
-// planOwnKey finishes the encrypted share of s, or starts it at an early sharer, and announces its key.
+// planOwnKey finishes an encrypted share of s that is still of use, and announces its key.
 // It reports whether that spares the combiner's plain share.
 func (d *decryption) planOwnKey(s *sliceRun) bool {
 	encryption := d.findEncryption(s)
-	if isEarly := d.hasEarlySharers() && d.gatedOperators.Len() < d.env.Quorum(); encryption == nil && !isEarly {
+	if encryption == nil || !encryption.isDone() && s != d.extraSlice && !d.isDefaultSharer(s, d.env.Self) {
 		return false
-	}
-	defaults := d.defaultSharers.listSharers(d.chain.order, s.index)
-	if !encryption.isDone() && !defaults.Contains(d.env.Self) && (defaults&d.gatedOperators).Len() >= d.env.Quorum() {
-		return false // The default sharers have caught up.
 	}
 	if d.planEncryption(s); !encryption.isDone() {
 		return true

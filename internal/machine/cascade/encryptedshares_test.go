@@ -82,16 +82,17 @@ func TestChangingKeyRestartsACombinationAtMostOnce(t *testing.T) {
 	}
 }
 
-func TestOnlyTheFirstQuorumOfGatesSharesEverySlice(t *testing.T) {
+func TestExtraShareIsMadeOnlyWhileASliceLacksAQuorum(t *testing.T) {
 	for name, test := range map[string]struct {
 		rowCount                 int
-		earlierPeers, laterPeers []int  // Their gates open before and after this operator's.
-		expected                 [2]int // Started and cancelled shares beyond the six default ones.
+		earlierPeers, laterPeers []int // Their gates open before and after this operator's.
+		isStarted                bool
+		runningCount             int
 	}{
-		"fifth gate":  {minProbedRowCount, []int{2, 3, 4, 5}, nil, [2]int{3, 0}},
-		"sixth gate":  {minProbedRowCount, []int{2, 3, 5, 7, 9}, nil, [2]int{0, 0}},
-		"overtaken":   {minProbedRowCount, nil, rosterOrder[:8], [2]int{3, 3}},
-		"small round": {minProbedRowCount - 1, nil, nil, [2]int{0, 0}},
+		"fifth gate":  {minProbedRowCount, []int{2, 3, 4, 5}, nil, true, 1},
+		"eighth gate": {minProbedRowCount, rosterOrder[:7], nil, false, 0},
+		"overtaken":   {minProbedRowCount, nil, rosterOrder[:8], true, 0},
+		"small round": {minProbedRowCount - 1, nil, nil, false, 0},
 	} {
 		r := newEncryptingRoundOfSize(test.rowCount, rosterOrder[:8])
 		openGates := func(peers []int) {
@@ -102,16 +103,16 @@ func TestOnlyTheFirstQuorumOfGatesSharesEverySlice(t *testing.T) {
 		openGates(test.earlierPeers)
 		r.fixture.Release(testRound)
 		openGates(test.laterPeers)
-		var actual [2]int
+		var startedCount, runningCount int
 		for _, job := range r.env.TakeEffects().Jobs {
 			if job, ok := job.(EncryptShare); ok {
-				if actual[0]++; r.work.findTask(job.Task) == nil {
-					actual[1]++
+				if startedCount++; r.work.findTask(job.Task) != nil {
+					runningCount++
 				}
 			}
 		}
-		if actual != test.expected {
-			t.Errorf("%s: %v started and cancelled shares, expected %v", name, actual, test.expected)
+		if (startedCount > 0) != test.isStarted || runningCount != test.runningCount {
+			t.Errorf("%s: %d started and %d running extra shares, expected %+v", name, startedCount, runningCount, test)
 		}
 	}
 }

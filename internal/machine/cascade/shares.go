@@ -122,14 +122,6 @@ func (d *decryption) requestAllShares(s *sliceRun) {
 	d.statuses.plainSharers |= s.plainSharers
 }
 
-// listGatedOperators returns the operators that have announced a share of any slice.
-func (d *decryption) listGatedOperators() machine.OperatorSet {
-	return selectOperators(d.env, func(operator int) bool {
-		return slices.ContainsFunc(d.statuses.byPeer[operator].ShareKeys, func(key ShareKey) bool { return key.Chain == d.chain.id }) ||
-			slices.ContainsFunc(d.slices, func(s *sliceRun) bool { return s.isShareAnnounced(operator) })
-	})
-}
-
 // areSharersLate reports whether a stall timeout has passed since a quorum opened their gates. A large
 // round waits half a step, because the requested shares would not be ready sooner.
 func (d *decryption) areSharersLate() bool {

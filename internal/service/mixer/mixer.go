@@ -31,7 +31,7 @@ const fileRetention = 30 * time.Second
 const (
 	combinerNiceness   = 1 // For a slice, and a share that delays one. Every peer needs them.
 	criticalNiceness   = 3
-	verifierNiceness   = 7 // The peers need only a quorum of gates.
+	verifierNiceness   = 7 // For a chain or a check row. The peers need only a quorum of those results.
 	backgroundNiceness = 9
 )
 

@@ -41,7 +41,7 @@ func (r *round) checkSlice(job cascade.CheckSlice) work {
 	return func(ctx context.Context) (_ cascade.Done, err error) {
 		row := plaintexts.checkRow.Load()
 		if row == nil || len(job.Shares) == 0 {
-			row, err = r.computeCheckRow(ctx, job.Plaintexts, list, plaintexts)
+			row, err = r.computeCheckRow(parallel.WithNiceness(ctx, verifierNiceness), job.Plaintexts, list, plaintexts)
 		}
 		if err == nil && len(job.Shares) > 0 {
 			err = r.Committee.VerifyCheckRow(row, roundrecord.DecryptedSlice{Shares: job.Shares}.ListShareData())
