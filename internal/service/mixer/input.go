@@ -30,14 +30,13 @@ type InputList interface {
 func (r *round) openInput(job cascade.OpenInput) work {
 	output := r.openFile(job.Output)
 	return func(ctx context.Context) (done cascade.Done, err error) {
-		if !r.hasFullCache(job.Output.RowCount) { // The first column then arrives while this job runs.
-			ctx = parallel.WithNiceness(ctx, backgroundNiceness)
-		} else {
-			ctx = parallel.WithNiceness(ctx, 0)
+		niceness := 0
+		if !r.hasFullCache(job.Output.RowCount) { // The cascade's first column then arrives during this job.
+			niceness = backgroundNiceness
 		}
 		list, err := r.OpenInputList(r.number, job.Output.Scope)
 		if err == nil {
-			err = list.WriteColumns(ctx, output)
+			err = list.WriteColumns(parallel.WithNiceness(ctx, niceness), output)
 		}
 		sample := make([]byte, min(job.Output.RowCount, calibrationPointCount)*group.PointSize)
 		if err == nil {
