@@ -32,6 +32,17 @@ func (s *Scheduler) GetAvailableRate() float64 {
 // CountPublicBytes records size bytes sent to a client, admitted or not. It does not block.
 func (s *Scheduler) CountPublicBytes(size int) { s.replySize.Add(int64(size)) }
 
+// updateCongestion sets the results of IsCongested and NeedsHeadroom. The caller holds the mutex.
+func (s *Scheduler) updateCongestion(measurement Measurement, quorumCapacity float64) {
+	// If most links have become as slow, clients have no better entry.
+	isJustThrottled := s.estimator.isDraining && s.estimator.capacity < quorumCapacity/slowPeerDivisor
+	s.isCongested.Store(isJustThrottled || s.getBatchDelay(measurement) > maxBatchDelay)
+	if s.IsCongested() {
+		s.congestedAt = time.Now()
+	}
+	s.needsHeadroom.Store(time.Since(s.congestedAt) < headroomDuration)
+}
+
 // getBatchDelay returns how long the link needs until a quorum has all batches. Peers take
 // turns, so the longer backlogs of slow peers add nothing. The caller holds the mutex.
 func (s *Scheduler) getBatchDelay(measurement Measurement) time.Duration {

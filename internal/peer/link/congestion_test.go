@@ -100,3 +100,29 @@ func TestMinorityCannotMakeTheLinkCongested(t *testing.T) {
 		}
 	}
 }
+
+func TestBacklogFromBeforeAThrottleIsPacedAndCongestsOnlyAnOutlier(t *testing.T) {
+	const capacity = 0.03 * gigabit
+	for peerCapacity, isCongestionExpected := range map[float64]bool{gigabit: true, capacity: false} {
+		synctest.Test(t, func(t *testing.T) {
+			scheduler := NewScheduler(Config{Self: 1, OperatorCount: 9})
+			repeatSample := func(delivery Delivery, delay time.Duration) {
+				measurement := Measurement{AcknowledgedSize: 8 * delivery.AcknowledgedSize, Deliveries: map[int]Delivery{}, Delays: map[int]Delay{}, Reports: newReports(peerCapacity, peerCapacity)}
+				for peer := 2; peer <= 9; peer++ {
+					measurement.Deliveries[peer], measurement.Delays[peer] = delivery, Delay{Outgoing: delay}
+				}
+				for range lossSampleCount {
+					time.Sleep(SampleInterval)
+					scheduler.addMeasurement(measurement)
+				}
+			}
+			repeatSample(lossyDelivery, testQueueLimit)
+			if rate := scheduler.GetPacingRate(2); rate == 0 || 8*rate > capacity || scheduler.IsCongested() != isCongestionExpected {
+				t.Errorf("peers of capacity %g: pacing rate %g and IsCongested %t, expected a share of %g and %t", peerCapacity, rate, scheduler.IsCongested(), capacity, isCongestionExpected)
+			}
+			if repeatSample(Delivery{}, 0); scheduler.GetPacingRate(2) != 0 || scheduler.IsCongested() {
+				t.Errorf("peers of capacity %g: the link is paced or congested without a backlog", peerCapacity)
+			}
+		})
+	}
+}

@@ -83,11 +83,7 @@ func (s *Scheduler) addMeasurement(measurement Measurement) {
 	for peer := range s.peerLimits {
 		s.peerLimits[peer].addSample(paths[peer], pathState{delay: delay.Outgoing, lossFraction: lossFraction}, s.rate, quorumCapacity)
 	}
-	s.isCongested.Store(s.getBatchDelay(measurement) > maxBatchDelay)
-	if s.IsCongested() {
-		s.congestedAt = time.Now()
-	}
-	s.needsHeadroom.Store(time.Since(s.congestedAt) < headroomDuration)
+	s.updateCongestion(measurement, quorumCapacity)
 	s.admitPendingWrites()
 }
 
