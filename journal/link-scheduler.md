@@ -120,12 +120,24 @@ of 50 ms, the incoming one stayed under 10 ms, and about half of the bytes were 
 | Replies count, loss lowers the capacity at once, and an entry with 0.3 s of batches refuses | 477 and 129 of 39,489 | Not run |
 | Headroom while congested, paced probes, and no exponential backoff | 3 and 0 of 48,856 | 974 and 541 of 43,987 |
 | Loss counts as a full link, and the receiver's report (26c21c1) | 0 of 44,092; slowest 2.0 s | 140 and 43 of 23,700 |
-| Slow senders limit too, less evidence is needed, and the limit grows slowly (44275e4) | 0 of 44,042; slowest 2.7 s | 5 and 0 of 23,293 |
+| Slow senders limit too, less evidence is needed, and the limit grows slowly (44275e4) | 0 of 44,042; slowest 2.7 s | 5 and 0 of 23,293; slowest 5.6 s |
 
 The changes inside a row were not measured apart on machines. In `TestThrottledEntryLeavesRoomForReplies`, the headroom alone cut dropped replies from 9.7% to 0.1%, and accepted submissions from 42% to 32%.
 
 In the second row, the onset took 0.25 s to notice and cost three replies. The rest came when the incoming link overflowed: first with the operator's own probe, and then whenever the peers' limits overshot.
 In the third row, seven senders sat at their lowest rate while the other throttled operator filled the link. It had exempted itself as equally slow, and loss had stalled its readings of the delay.
+
+One more run (2cf767f) had a slow start for restarted peers, and throttles at other moments. **The checker reported two broken replies,** both in the second row. It excuses time in which `/readyz` was late too.
+
+| Fault | Replies over 3 s |
+|---|---|
+| An empty disk behind 30 Mbit/s and 2% loss, restarted inside a burst | 3, of 3.1 s. Three requests that were open when it was killed timed out. |
+| A busy entry drops to that link 0.9 s before the cutoff, after its probes | 8, of 3.8 s |
+| An entry drops to that link inside a round | 2, of 3.1 and 3.3 s |
+| A busy entry drops to 50 Mbit/s with 200 ms more delay, just before its probes | None |
+
+In each case the link drops about half of the incoming packets for 1 to 2 s, until all peers have noticed. We infer that these requests waited in the client's own retransmissions. The slow start gains little,
+because new batches and the clients' requests alone fill that link. Since 675a362, a newly throttled entry also refuses until TCP's backlog has drained. That was not run under a throttle of one operator.
 
 ## One limit for each peer
 
@@ -137,7 +149,17 @@ In the third row, seven senders sat at their lowest rate while the other throttl
 | The same loss, while the receiver reports a total of under 1/4 of a quorum's capacity (26c21c1) | 12.8, 13.5, 12.5 | 6.7, 6.7 |
 
 Our wrong guess was that a ratio could do what `minFastRate` did. A column that competes with a list on a full link gets as little, with as much loss, as on a slow link. Only the receiver knows
-the difference. A quarter is what eight senders deliver at the ordinary floor. A lying peer can slow only its own traffic, and four can at most turn the protection off.
+the difference. A lying peer can slow only its own traffic, and four can at most turn the protection off.
+
+That version still erred at 1 Gbit/s. One path between two neighbouring hosts dropped a third of a burst without any delay, and delivered 15 to 30 MB/s. Its sender limited a list in two of six rounds:
+
+| Alternating rounds | Without injected loss | With 1% loss |
+|---|---|---|
+| Before a91fda8 | 2.64, 2.60, 2.74 | 2.94, 3.21, 3.23 |
+| 44275e4 | 2.57, 2.73, **3.39** | 3.14, **5.64**, 3.00 |
+
+So loss now counts only with a queue or stalled clock readings, and the threshold is 1/8 (2cf767f). We also tried ending the slow state after 1 s unless more queues confirm it (44275e4).
+A sender that left early then took the whole link, and the model dropped up to 3.5% of the requests in place of under 1%. 2cf767f removes that.
 
 We also considered letting the receiver grant each sender a rate. It would have replaced the tuned behaviour at 1 Gbit/s, and a receiver sees delay, which busy cores cause too, more easily than loss. It was not built.
 
@@ -146,10 +168,21 @@ We also considered letting the receiver grant each sender a rate. It would have 
 During a probe, the rate of admission stood at 155 MB/s, because it grows until a queue forms. So the 85% that spare traffic may take still filled the link, with queues of 38 ms out and 24 ms in. Now the
 receiver asks for a rate: 80% of its capacity less its intake, split among its peers. That also keeps the probe of a throttled entry small. The upload to a peer that failed its last probe now waits until the download has passed.
 
+The table gives the p99 of receipts in milliseconds, by the time from the cutoff at which they were requested. The load was 3,000 single submissions a second, in three alternating rounds of each build.
+
+| Build | Probe, -4 to -3.5 s | Warm-up, -2.5 to -1.5 s | Other half-seconds from -11.5 s | -0.5 to 0.5 s | Mixing, 0.5 to 3 s |
+|---|---|---|---|---|---|
+| Before a91fda8 | 393 | 209-224 | 180-277 | 436-528 | 220-241 |
+| 2cf767f | 211 | 197-199 | 185-212 | 419-521 | 227-365 |
+
+The peak at the cutoff is the same in both. By the code, an ack after the close waits for the next round's cover, which is known only after the decision, and acks with mixed targets wait 300 to 600 ms for a repeated request.
+
 ## Left
 
 - The first round after a start on a slow link can take 2 to 4 s longer. Its probes are written before any rate is known, and arrive until after the cutoff.
-- At 100 Mbit/s, receipts had a p99 of 1,332, 781 and 708 ms, against 1,112, 393 and 378 ms with 0.2.0. We suspect the probes, which now precede every round.
+- At 100 and 200 Mbit/s and 6,000 a second, receipts have a p99 of 454 ms, and of 660 ms during the probes.
+- A probe is paced by the capacity of the outgoing link. An operator with a faster incoming link measures the slower one, and one whose throttle has ended can measure the old rate once more.
+- Resending without backoff may deepen a collapse when an entry's cores are overloaded: one run of each gave 59,000 receipts with it and 73,000 on b801b3f.
 - A router that drops without queueing, or queues each connection apart, shows no delay. The rate then rises until it limits nothing, and only the weight of
   `roundByteWeight` keeps spare traffic back. That was not measured, and neither was CUBIC.
 - Public downloads count as delivered when they are admitted, and a peer can acknowledge bytes early. Both can only raise the estimate.

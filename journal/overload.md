@@ -59,3 +59,5 @@ not repeated after the exemption shrank to 256.
 `TestEmptyDiskOnThrottledLinkRefusesAtOnce` passes with these changes, but it throttles only the peers' connections. On real machines clients share the
 link, and the case still failed: eight peers overflowed the incoming link with catch-up traffic, so requests never reached admission. That part of
 the fault is in the transport.
+
+A ready entry on such a link needed a third kind of backlog, that of its own link. [The link scheduler's journal](link-scheduler.md#a-throttled-entry) has it.
