@@ -18,6 +18,8 @@ const (
 	maxDiagnosisProbeSize = 2 << 20
 	// syncDelayPeriod is the time constant of the moving average Diagnosis.SyncDelay.
 	syncDelayPeriod = 2 * time.Second
+	// receiveRatePeriod is that of diagnoser.receiveRate.
+	receiveRatePeriod = 250 * time.Millisecond
 )
 
 // Usage is a sample of the shell's counters.
@@ -58,9 +60,10 @@ type diagnoser struct {
 	env     *machine.Env
 	reports []Diagnosis // By roster index.
 
-	usage     Usage
-	sampledAt time.Duration // Times are values of Env.Monotonic, because a pause is slowness too.
-	syncDelay time.Duration
+	usage       Usage
+	sampledAt   time.Duration // Times are values of Env.Monotonic, because a pause is slowness too.
+	syncDelay   time.Duration
+	receiveRate float64 // A moving average, in bytes a second.
 
 	startedAt   time.Duration
 	startUsage  Usage
@@ -84,7 +87,9 @@ func (d *diagnoser) sendReport() { d.env.BroadcastHeartbeat(*d.getOwnReport()) }
 // ObserveUsage must be called before each Tick.
 func (c *Cascade) ObserveUsage(usage Usage) {
 	d := &c.diagnoser
-	weight := min(float64(d.env.Monotonic-d.sampledAt)/float64(syncDelayPeriod), 1)
+	elapsed := d.env.Monotonic - d.sampledAt
+	d.receiveRate = (d.receiveRate*receiveRatePeriod.Seconds() + float64(usage.ReceivedSize-d.usage.ReceivedSize)) / (receiveRatePeriod + elapsed).Seconds()
+	weight := min(float64(elapsed)/float64(syncDelayPeriod), 1)
 	d.syncDelay += time.Duration(weight * float64(usage.SyncTime-d.syncDelay))
 	d.usage, d.sampledAt = usage, d.env.Monotonic
 }
@@ -144,6 +149,10 @@ func (c *Cascade) startDiagnosis(round uint64) {
 	}
 	rate := cmp.Or(c.stragglers.probes.linkRate, maxLinkRate)
 	d.probes = probeRun{size: min(int64(rate*diagnosisProbeTime.Seconds())/int64(c.env.OperatorCount()-1), maxDiagnosisProbeSize), pending: selectPeers(c.env)}
+	// The padding would slow down the list that everybody awaits, and a downlink at this rate passes anyway.
+	if r := c.findActiveRound(); r != nil && r.isOwnStageNext() && getTransferTime(r.input.RowCount, max(d.receiveRate, 1)) < maxStepTime {
+		d.probes.pending = 0
+	}
 	d.startedAt, d.startUsage, d.isMeasuring = c.env.Monotonic, d.usage, true
 	*d.getOwnReport() = Diagnosis{Round: round, SyncDelay: max(d.syncDelay, 1)}
 	d.sendReport()
@@ -152,6 +161,10 @@ func (c *Cascade) startDiagnosis(round uint64) {
 	for peer := range d.probes.pending.All() {
 		c.env.Start(Probe{Peer: peer, Size: d.probes.size, Timeout: diagnosisTimeout, DiagnosedRound: round})
 	}
+}
+
+func (r *round) isOwnStageNext() bool {
+	return slices.Index(r.attempt.order, r.env.Self) == len(r.attempt.last.getLineage())
 }
 
 func (d *diagnoser) handleProbe(result ProbeEnded) {

@@ -81,3 +81,16 @@ func TestOperatorWithoutRowsMeasuresItselfBesideAQuorum(t *testing.T) {
 		}
 	}
 }
+
+func TestAwaitedShufflerDownloadsPaddingOnlyIfLittleArrives(t *testing.T) {
+	for receivedSize, expected := range map[uint64]int{5e6: 8, 30e6: 0} {
+		r := newClosedRound()
+		r.receiveRecords(newChainRecords(r.input, rosterOrder...).Records[:len(rosterOrder)-1]...)
+		r.env.Monotonic += time.Second
+		r.fixture.ObserveUsage(Usage{ReceivedSize: receivedSize})
+		r.fixture.HandleMessage(2, healthyReport)
+		if r.fixture.jobs = r.env.TakeEffects().Jobs; countJobs[Probe](r.fixture) != expected {
+			t.Errorf("%d probes after %d bytes in a second, expected %d", countJobs[Probe](r.fixture), receivedSize, expected)
+		}
+	}
+}
