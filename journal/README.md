@@ -45,6 +45,7 @@ code of its time, so the [manual](../README.md#documentation) takes precedence. 
 | [kernel](kernel.md), [kernel-avx2](kernel-avx2.md) | Arithmetic with AVX-512 and with AVX2 |
 | [kernel-reencoding](kernel-reencoding.md), [kernel-ports](kernel-ports.md) | A hop with half the square roots, and the limits of ports and memory |
 | [encrypted-shares](encrypted-shares.md) | Sending decryption shares before the gate opens |
+| [small-rounds](small-rounds.md) | The waits between the gate and the header |
 | [cpu-and-memory](cpu-and-memory.md) | An operator's CPU time, page faults and memory in release 0.3.0 |
 | [large-rounds](large-rounds.md) | The cascade, the transfers and the page cache at 2,000,000 rows and more |
 | [formats](formats.md) | The encodings of receipts, headers and transcripts |
