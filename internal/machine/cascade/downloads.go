@@ -117,7 +117,7 @@ func (l *downloader) planFetch(state *fileState, request sources.Request, isFirs
 		return false
 	}
 	previousSources := state.supply.sources &^ newOperatorSet(source)
-	if hasDroppedFile = previousSources != 0 && !l.selector.MayMixSources(request, previousSources); hasDroppedFile {
+	if hasDroppedFile = previousSources != 0 && !l.selector.MayMixSources(state.File, request, previousSources); hasDroppedFile {
 		l.work.dropFile(state.File)
 		l.selector.ObserveRestart(state.File)
 	}

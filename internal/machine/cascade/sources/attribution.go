@@ -12,6 +12,9 @@ import (
 // maxCheapTransfer is the longest Timing.Transfer for which a shuffler rather repeats a download than resumes it.
 const maxCheapTransfer = time.Second
 
+// minResumedFraction leaves a whole prioritized copy, since an offer covers a file and a quarter.
+const minResumedFraction = 0.75
+
 func (s *Selector[File]) usesParallelSources(request Request) bool {
 	return s.timing.IsLate && request.IsBroadcast && request.isDue()
 }
@@ -33,10 +36,11 @@ func (s *Selector[File]) ListParallelSources(file File, request Request) []int {
 	return nil
 }
 
-// MayMixSources reports whether a download may keep the bytes of previousSources. If such a file is
+// MayMixSources reports whether the download of file may keep the bytes of previousSources. If such a file is
 // wrong, no source can be blamed, and a shuffler has used up its prioritized copy from the last one.
-func (s *Selector[File]) MayMixSources(request Request, previousSources machine.OperatorSet) bool {
-	isWorthRisk := !s.hasMixedWrongBytes && (previousSources&^s.unreachable == 0 || s.timing.Transfer > maxCheapTransfer)
+func (s *Selector[File]) MayMixSources(file File, request Request, previousSources machine.OperatorSet) bool {
+	isNearlyComplete := s.updateDownload(file, request).fraction >= minResumedFraction
+	isWorthRisk := !s.hasMixedWrongBytes && (isNearlyComplete || previousSources&^s.unreachable == 0 || s.timing.Transfer > maxCheapTransfer)
 	return !request.isDue() || !s.timing.IsLate && (request.IsBroadcast || isWorthRisk)
 }
 

@@ -189,12 +189,12 @@ func TestHolderCannotWithdrawItsClaim(t *testing.T) {
 
 func TestShufflerKeepsBytesOfUnreachableSourceUntilFirstMismatch(t *testing.T) {
 	f := newFixture()
-	if f.unreachable.Add(2); f.MayMixSources(signedRequest, f.unreachable) {
+	if f.unreachable.Add(2); f.MayMixSources("list", signedRequest, f.unreachable) {
 		t.Error("the bytes of a reachable source are kept")
 	}
 	f.Advance(timeStep, testTiming, f.unreachable)
 	for _, expected := range []bool{true, false} {
-		if actual := f.MayMixSources(signedRequest, f.unreachable); actual != expected {
+		if actual := f.MayMixSources("list", signedRequest, f.unreachable); actual != expected {
 			t.Errorf("MayMixSources is %t, expected %t", actual, expected)
 		}
 		f.ObserveMismatch("list", signedRequest, SeveralSources)
