@@ -9,14 +9,20 @@ import (
 
 // This file keeps the bytes of different sources apart, so that wrong content names its source.
 
-// maxCheapTransfer is the longest Timing.Transfer for which a shuffler rather repeats a download than resumes it.
-const maxCheapTransfer = time.Second
+// Below a Timing.Transfer of minCostlyTransfer, repeating a download is better than risking mixed bytes.
+const minCostlyTransfer = time.Second
 
 // minResumedFraction leaves a whole prioritized copy, since an offer covers a file and a quarter.
 const minResumedFraction = 0.75
 
+// isStrict reports whether no download uses a relay or mixes sources, and each broadcast file stays
+// at its origin. Outside a late round, that starts once a source has provably served wrong content.
+func (s *Selector[File]) isStrict() bool {
+	return s.timing.IsLate || s.timing.Transfer < minCostlyTransfer && s.hasSeenWrongContent
+}
+
 func (s *Selector[File]) usesParallelSources(request Request) bool {
-	return s.timing.IsLate && request.IsBroadcast && request.isDue()
+	return s.isStrict() && request.IsBroadcast && request.isDue()
 }
 
 // ListParallelSources returns the holders from which the incomplete file should be downloading now, each
@@ -40,8 +46,8 @@ func (s *Selector[File]) ListParallelSources(file File, request Request) []int {
 // wrong, no source can be blamed, and a shuffler has used up its prioritized copy from the last one.
 func (s *Selector[File]) MayMixSources(file File, request Request, previousSources machine.OperatorSet) bool {
 	isNearlyComplete := s.updateDownload(file, request).fraction >= minResumedFraction
-	isWorthRisk := !s.hasMixedWrongBytes && (isNearlyComplete || previousSources&^s.unreachable == 0 || s.timing.Transfer > maxCheapTransfer)
-	return !request.isDue() || !s.timing.IsLate && (request.IsBroadcast || isWorthRisk)
+	isWorthRisk := !s.hasMixedWrongBytes && (isNearlyComplete || previousSources&^s.unreachable == 0 || s.timing.Transfer >= minCostlyTransfer)
+	return !request.isDue() || !s.isStrict() && (request.IsBroadcast || isWorthRisk)
 }
 
 // ObserveRestart records that the held part of file was deleted for its new source.

@@ -41,7 +41,7 @@ type Timing struct {
 	ListBroadcast time.Duration
 	// Stall is the total delay after which a source has failed.
 	Stall time.Duration
-	// IsLate keeps each broadcast file at its origin, and has ListParallelSources name its holders.
+	// IsLate applies the rules of isStrict before any source has served wrong content.
 	IsLate bool
 }
 
@@ -115,6 +115,8 @@ type Selector[File comparable] struct {
 	onceUnreachable machine.OperatorSet
 	// hasMixedWrongBytes is set once a file from several sources has had the wrong hash.
 	hasMixedWrongBytes bool
+	// hasSeenWrongContent is set once a single source has served other bytes than the signed ones.
+	hasSeenWrongContent bool
 }
 
 // New returns a selector that has no downloads.
@@ -164,7 +166,7 @@ func (s *Selector[File]) ChooseSource(file File, request Request) int {
 		return 0
 	}
 	candidates := slices.Concat([]int{d.Relay, d.Origin}, s.listIdleHolders(d))
-	if s.relayDelay >= s.timing.Stall {
+	if s.relayDelay >= s.timing.Stall || s.isStrict() {
 		candidates = candidates[1:]
 	}
 	if s.usesParallelSources(request) {
@@ -172,7 +174,7 @@ func (s *Selector[File]) ChooseSource(file File, request Request) int {
 	} else if d.isFromHolder && d.isDue() { // Holders could otherwise take turns, and never fall behind.
 		candidates = append(candidates, d.source)
 	}
-	if s.unreachable.Contains(d.source) && d.isDue() && (s.timing.IsLate || d.isFromHolder && d.source != d.Origin) {
+	if s.unreachable.Contains(d.source) && d.isDue() && (s.isStrict() || d.isFromHolder && d.source != d.Origin) {
 		s.delays[d.source] = max(s.delays[d.source], s.timing.Stall) // They could also take turns at seeming unreachable.
 	}
 	candidates = slices.DeleteFunc(candidates, func(peer int) bool { return peer == 0 || s.unreachable.Contains(peer) })
@@ -190,7 +192,7 @@ func (s *Selector[File]) ChooseSource(file File, request Request) int {
 		d.assignSource(d.Origin, s.now)
 	}
 	// A shuffler's budget has no second turn for a failed source, even if that is on schedule.
-	hasBetterSource := s.timing.IsLate && d.isDue() && s.getRank(d.source) > 0 && s.getRank(best) == 0
+	hasBetterSource := s.isStrict() && d.isDue() && s.getRank(d.source) > 0 && s.getRank(best) == 0
 	// If all sources are slow, the factor 2 lengthens their turns until one suffices.
 	if !slices.Contains(candidates, d.source) || hasBetterSource || s.isSourceBehind(d) && s.delays[d.source] >= 2*s.getRank(best)+s.timing.Stall && !s.isOriginBusy(d) {
 		d.hasOriginFailed = d.hasOriginFailed || d.source == d.Origin
@@ -294,6 +296,7 @@ func (s *Selector[File]) ObserveMismatch(file File, request Request, supply Supp
 		s.hasMixedWrongBytes = true
 	}
 	if supply == AfterSignature {
+		s.hasSeenWrongContent = true
 		s.addDelay(d, wrongContentDelay)
 		d.isWrong, d.retryAt = d.isWrong || d.source == d.Origin, s.now+retryDelay
 	}

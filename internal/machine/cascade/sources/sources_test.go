@@ -13,6 +13,8 @@ const timeStep = 10 * time.Millisecond
 
 var testTiming = Timing{Transfer: time.Second, Queue: 2 * time.Second, ListBroadcast: 5 * time.Second, Stall: 400 * time.Millisecond}
 
+var shortTiming = Timing{Transfer: minCostlyTransfer / 2, Stall: testTiming.Stall}
+
 type fixture struct {
 	*Selector[string]
 	unreachable machine.OperatorSet
@@ -189,10 +191,11 @@ func TestHolderCannotWithdrawItsClaim(t *testing.T) {
 
 func TestShufflerKeepsBytesOfUnreachableSourceUntilFirstMismatch(t *testing.T) {
 	f := newFixture()
+	f.Advance(0, shortTiming, 0)
 	if f.unreachable.Add(2); f.MayMixSources("list", signedRequest, f.unreachable) {
 		t.Error("the bytes of a reachable source are kept")
 	}
-	f.Advance(timeStep, testTiming, f.unreachable)
+	f.Advance(timeStep, shortTiming, f.unreachable)
 	for _, expected := range []bool{true, false} {
 		if actual := f.MayMixSources("list", signedRequest, f.unreachable); actual != expected {
 			t.Errorf("MayMixSources is %t, expected %t", actual, expected)
@@ -210,4 +213,12 @@ func TestHolderThatWasUnreachableDuringItsTurnStaysFailed(t *testing.T) {
 	if f.Advance(f.now, testTiming, 0); !slices.Equal(slices.Collect(f.GetFailedPeers().All()), []int{3}) {
 		t.Errorf("failed peers %09b, expected only holder 3", f.GetFailedPeers())
 	}
+}
+
+func TestWrongContentEndsRelayingOfShortFiles(t *testing.T) {
+	f, request := newFixture(), Request{Hash: protocol.Hash{1}, Origin: 2, Relay: 5, Holders: []int{3, 4}, IsBroadcast: true}
+	f.Advance(0, shortTiming, 0)
+	f.ChooseSource("first", signedRequest)
+	f.ObserveMismatch("first", signedRequest, AfterSignature)
+	expectSources(t, append(f.ListParallelSources("second", request), f.ChooseSource("second", request)), 3, 4, 2)
 }
