@@ -51,5 +51,5 @@ A second restart does not preserve the report of finding 4, because the peers' r
 - By reading, one honest operator that seals early lets four malicious ones choose the view at the end of the wait.
   So their four views can follow it in any round, if their roster indexes are consecutive.
 - By calculation, four full quotas in replies just above half a range need about 200 round trips under duplicates. `docs/security.md` states it.
-- `ceremony.CheckTiming` matches the constants for crashes. Its warning about malicious operators counts 27Δ where they can cause 33Δ.
+- `ceremony.CheckTiming` matches the constants for crashes. Its warning about malicious operators counted 27Δ where they can cause 33Δ, and now uses [the bound](round-bound.md).
   The exact sum is 121 s for the defaults, one more than the warning's limit, so it was left alone.

@@ -38,6 +38,13 @@ All are in the rebuilt scheduler of `wait-budgets.md`, or near it. `testdata/pla
 | 12 | Liars complain, and fetch the disputed lists later. | An honest receiver is excluded; 48 | Those offers starved honest proofs, and old delays made a receiver leave a transfer that was on schedule. | 23, and nobody is |
 | 13 | Seven variations of 11 and 12 | Honest operators are excluded; up to 58 | See the next section. | 13 to 29, and nobody is |
 | 14 | A liar withholds a proof from one operator, and the others publish that chain after a new attempt has begun. | 51 | The files of an earlier attempt were not timed, so their source was never replaced. | 19 |
+| 15 | A cut and two freezes | 10.0; 11.2 in a variation | An earlier chain with too few sharers left spared a frozen shuffler for a whole budget. It now does so for one turn. | 5.9; 8.2 |
+| 16 | 2,000,000 rows and three partial cuts | 163 | A combiner reached only three sharers, and peers waited a turn of 60 s. They now read its failed sources. | 109 |
+| 17 | Liars send an invalid share for every slice, and one gets itself excluded. | A slower honest host is excluded | Evidence was checked for each slice and liar, beside the new attempt's proof. One share of each liar is now checked. | Nobody is |
+| 18 | The same, with the exclusion timed to the repeated combining | Charges of 2.0 to 3.4 | An earlier chain's decryption delays honest stages. They are now spared for one budget. | 0.3 in the plan that had 2.0 |
+| 19 | Liars give their files only to the honest last shuffler. | It is excluded | Peers fetched those files from it beside its own list. | Nobody is |
+| 20 | Liars alter the first bytes of lists that others then complete. | An honest receiver or origin is excluded | Each spoiled download used up an offer or the origin's time. Sources are now kept apart after the first wrong file. | Nobody is |
+| 21 | A cut just before the last stage | 5.7 | Operators verified and decrypted two chains at once. | 4.9 |
 
 ## Getting honest operators excluded
 
@@ -58,40 +65,40 @@ The table has the changes in order, each on top of the earlier ones. A budget is
 
 - The first version of the origin's turn returned to an origin that had served wrong bytes, again and again, and the round never finished. The search found that within 100 plans, before it was committed.
 - One exclusion came mostly from the model, which did not renew an offer when a file was replaced. The product does.
+- We took finding 17 for competing combinations, and paused them during the own proof (f2b28ab). The plan no longer failed on that day's code anyway. On d7009a5, where it did, the pause changed nothing, so we removed it.
+- The first fix of finding 20 repeated a shuffler's input even if 99% was held, and one partial cut went from 4.3 s to 5.9 s.
+- The 45 s limit seemed to hold for as long as liars spoiled attempts by withholding a proof's file, which the other liars' replicas then served. They must withhold the record.
 - A round of 100 s came from a model of catch-up without timeouts. Reading the real timeouts led to finding 8.
 
-## The last search
+## The last searches
 
-It ran on d7009a5 from seed 10000, and led to finding 14. We did not repeat it after that fix, but replayed `plans.jsonl`. Real rounds take longer than the model's.
+Real rounds take longer than the model's. Rows with an asterisk started from `plans.jsonl`. The rows for f2b28ab were not repeated after findings 17, 18, 20 and 21 were fixed.
 
-| Family | Plans × variations | Slowest from the cutoff | Limit | Searches that missed |
-|---|---|---|---|---|
-| `one-failure` | 96 × 10 | 4.9 | 5 | 0 |
-| `one-slow` | 48 × 2 | 2.9 | 5 | 0 |
-| `any-slowdown` | 48 × 2 | 11.3 | | 0 |
-| `four-in-turn` | 96 × 10 | 10.5 | 10 | 1 |
-| `large-round` | 24 × 1 | 162 | 150 | 1 |
-| `down-before` | 48 × 2 | 21.4 | 21.5 | 0 |
-| `evenly-slow` | 48 × 2 | 14.6 | | 0 |
-| `mixed-failures` | 48 × 2 | 19.0 | | 0 |
-| `mixing-liars` | 40 × 20 | 50.8 (finding 14) | 45 from the decision | 2, of which one is open |
-| `framing-liars` | 40 × 20 | 25.3 | 45 from the decision | 0 |
-| `liars` | 40 × 20 | 112, and 44.1 from the decision | 180, and 45 | 0 |
-
-A directed plan took 131 s: a missing batch, four leaders that propose unavailable batches, and finding 9. So these searches are too short to find the worst case by themselves.
+| Family | Code | Plans × variations | Slowest from the cutoff | Limit | Searches that missed |
+|---|---|---|---|---|---|
+| `one-failure` | f2b28ab | 48 × 3 | 4.7 | 5 | 0 |
+| `one-failure`* | After finding 21 | 40 × 20 | 5.4 | 5 | 10 |
+| `one-slow` | f2b28ab | 48 × 3 | 2.7 | 5 | 0 |
+| `any-slowdown` | f2b28ab | 48 × 3 | 5.8 | | 0 |
+| `four-in-turn`* | After finding 21 | 40 × 20 | 10.03 | 10 | 1 |
+| `large-round`* | f2b28ab | 8 × 6 | 132 | 150 | 0 |
+| `down-before` | f2b28ab | 48 × 3 | 21.2 | 21.5 | 0 |
+| `evenly-slow` | f2b28ab | 48 × 3 | 22.3 | | 0 |
+| `mixed-failures` | f2b28ab | 48 × 3 | 22.9 | | 0 |
+| `mixing-liars`* | After all findings | 24 × 15 | 38.2 | 45 from the decision | 0 |
+| `framing-liars`* | After all findings | 24 × 15 | 29.7 | 45 from the decision | 0 |
+| `liars`* | f2b28ab | 16 × 25 | 96, and 32.4 from the decision | The bound, and 45 | 0 |
+| `disputing-liars` | f2b28ab | 16 × 25 | 117, and 61.5 from the decision | The bound | 0 |
 
 ## Open
 
-**Partial cuts after other failures miss two goals.** In the first plan below (10.0 s), a freeze is answered only after 5.9 s. Operator 7 had opened its gate, so we suspect
-that it withheld its accusation for a whole budget. We did not analyse the second plan (163 s).
+**Liars can exceed 45 s from the decision.** The plans of `disputing-liars` follow [the derivation of the bound](round-bound.md), and no drawn plan had come near them. One took 71 s on b801b3f.
+Twenty disputes each allow for up to eight copies of a list, which an honest origin really needs. Only a cheaper way to publish a list would remove that.
 
-    {"Family":"four-in-turn","Seed":10093,"RoundCount":1,"Faults":[{"Kind":"freeze","Actors":"8","Round":1,"Phase":"released"},{"Kind":"cut","Actors":"3","Peers":"24569","Subjects":["outbound","inbound"],"Round":1,"Phase":"skipped","ExclusionCount":1},{"Kind":"freeze","Actors":"5","Round":1,"Phase":"skipped","ExclusionCount":2,"Start":0.087}]}
-    {"Family":"large-round","Seed":10008,"RoundCount":1,"RowCount":2000000,"Faults":[{"Kind":"cut","Actors":"9","Peers":"1234678","Subjects":["inbound","outbound"],"Round":1,"Phase":"released","Start":4.42},{"Kind":"cut","Actors":"2","Peers":"135789","Subjects":["inbound","outbound"],"Round":1,"Phase":"skipped","ExclusionCount":1,"Start":1.7199999999999998},{"Kind":"cut","Actors":"6","Peers":"378","Subjects":["outbound","inbound"],"Round":1,"Phase":"skipped","ExclusionCount":2}]}
+**One partial cut can take 5.4 s.** A cut operator that one peer still hears is accused only after a second, and the attempt then starts again. That is our reading of a neighbouring plan.
 
-**An operator that becomes slow after the probes** costs up to 11 s, and 16 s in a longer search of an earlier commit.
+    {"Family":"one-failure","Seed":53,"RoundCount":1,"Faults":[{"Kind":"cut","Actors":"3","Peers":"1245679","Subjects":["inbound"],"Round":1,"Phase":"input_opened","Start":0.909}]}
 
-**A slow honest operator can still be excluded from an attempt.** Liars send invalid shares and withhold plaintexts, so honest operators combine several slices each. One liar then
-gets itself excluded, and the proofs of the new attempt compete with that work. On a host that is 1.36 times slower, the proof took 5.3 s. The earlier chain, which had that operator's shuffle, was
-certified 0.1 s later, 9.3 s after the cutoff. Pausing the earlier chain while proving would cancel shares that peers are reading, so we left it.
+**Two cuts, a crash and a freeze in turn took 10.03 s,** in a variation of the plan with seed 202.
 
-    {"Family":"mixing-liars","Seed":4155123116,"RoundCount":3,"Liars":"3478","Faults":[{"Kind":"accusePeers","Actors":"3478","Amount":10,"Round":1,"Start":-1000},{"Kind":"unequalCPUs","Actors":"123456789","Amount":1.358,"Round":1,"Start":-1000},{"Kind":"delayUploads","Actors":"3478","Peers":"1259","Subjects":["share","plaintexts"],"Amount":200,"Round":1,"Start":-1000},{"Kind":"repeatRecords","Actors":"4","Peers":"1","Amount":0.843,"Round":2,"Start":-0.081},{"Kind":"delayMessages","Actors":"4","Peers":"12569","Subjects":["cascade/records","cascade/status","release/confirmations","publish/endorsement","liveness/heartbeat"],"Amount":199.179,"Round":2,"Start":-0.202,"Duration":2.576},{"Kind":"cheat","Actors":"3478","Peers":"19","Subjects":["invalidShare"],"Round":1,"Start":-1000}]}
+**More exclusions probably remain.** Three of five searches of `framing-liars` found a new one, and the last reached a charge of 4.0 s.
