@@ -44,7 +44,6 @@ All are in the rebuilt scheduler of `wait-budgets.md`, or near it. `testdata/pla
 | 18 | The same, with the exclusion timed to the repeated combining | Charges of 2.0 to 3.4 | An earlier chain's decryption delays honest stages. They are now spared for one budget. | 0.3 in the plan that had 2.0 |
 | 19 | Liars give their files only to the honest last shuffler. | It is excluded | Peers fetched those files from it beside its own list. | Nobody is |
 | 20 | Liars alter the first bytes of lists that others then complete. | An honest receiver or origin is excluded | Each spoiled download used up an offer or the origin's time. Sources are now kept apart after the first wrong file. | Nobody is |
-| 21 | A cut just before the last stage | 5.7 | Operators verified and decrypted two chains at once. | 4.9 |
 
 ## Getting honest operators excluded
 
@@ -72,15 +71,15 @@ The table has the changes in order, each on top of the earlier ones. A budget is
 
 ## The last searches
 
-Real rounds take longer than the model's. Rows with an asterisk started from `plans.jsonl`. The rows for f2b28ab were not repeated after findings 17, 18, 20 and 21 were fixed.
+Real rounds take longer than the model's. Rows with an asterisk started from `plans.jsonl`. The rows for f2b28ab were not repeated after findings 17, 18 and 20 were fixed.
 
 | Family | Code | Plans × variations | Slowest from the cutoff | Limit | Searches that missed |
 |---|---|---|---|---|---|
 | `one-failure` | f2b28ab | 48 × 3 | 4.7 | 5 | 0 |
-| `one-failure`* | After finding 21 | 40 × 20 | 5.4 | 5 | 10 |
+| `one-failure`* | d253655 | 40 × 20 | 5.9, of which 5.7 remains | 5 | 9 |
 | `one-slow` | f2b28ab | 48 × 3 | 2.7 | 5 | 0 |
 | `any-slowdown` | f2b28ab | 48 × 3 | 5.8 | | 0 |
-| `four-in-turn`* | After finding 21 | 40 × 20 | 10.03 | 10 | 1 |
+| `four-in-turn`* | d253655 | 40 × 20 | 9.995 | 10 | 0 |
 | `large-round`* | f2b28ab | 8 × 6 | 132 | 150 | 0 |
 | `down-before` | f2b28ab | 48 × 3 | 21.2 | 21.5 | 0 |
 | `evenly-slow` | f2b28ab | 48 × 3 | 22.3 | | 0 |
@@ -95,10 +94,9 @@ Real rounds take longer than the model's. Rows with an asterisk started from `pl
 **Liars can exceed 45 s from the decision.** The plans of `disputing-liars` follow [the derivation of the bound](round-bound.md), and no drawn plan had come near them. One took 71 s on b801b3f.
 Twenty disputes each allow for up to eight copies of a list, which an honest origin really needs. Only a cheaper way to publish a list would remove that.
 
-**One partial cut can take 5.4 s.** A cut operator that one peer still hears is accused only after a second, and the attempt then starts again. That is our reading of a neighbouring plan.
+**One partial cut can take 5.7 s,** because operators verify and decrypt two chains at once. Giving up the earlier, unverified chain took this plan to 4.9 s and the search to 5.4 s.
+We removed that again: an invalid earlier chain then left no evidence, and a valid one got no shares.
 
-    {"Family":"one-failure","Seed":53,"RoundCount":1,"Faults":[{"Kind":"cut","Actors":"3","Peers":"1245679","Subjects":["inbound"],"Round":1,"Phase":"input_opened","Start":0.909}]}
-
-**Two cuts, a crash and a freeze in turn took 10.03 s,** in a variation of the plan with seed 202.
+    {"Family":"one-failure","Seed":53,"RoundCount":1,"Faults":[{"Kind":"cut","Actors":"3","Peers":"1245679","Subjects":["inbound"],"Round":1,"Phase":"input_opened","Start":0.754}]}
 
 **More exclusions probably remain.** Three of five searches of `framing-liars` found a new one, and the last reached a charge of 4.0 s.

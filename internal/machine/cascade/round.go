@@ -120,9 +120,7 @@ func (r *round) planTasks() {
 	}
 	for _, c := range r.log.chains {
 		// A chain with all its proofs may have passed a peer's gate, whoever was excluded since.
-		// It only competes with a current chain that has all its proofs too, unless it is verified already.
-		isOvertaken := current != nil && r.isViable(current) && r.openRun(c).verified == nil
-		if c != current && r.isViable(c) && !isOvertaken {
+		if c != current && r.isViable(c) {
 			r.planChain(c)
 		}
 		r.planProofEvidence(c)
