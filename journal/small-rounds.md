@@ -42,7 +42,8 @@ operators compute shares that arrived too late to be used, so a large round wait
 
 The seven rounds of the last row took 2.53, 2.56, 2.60, 2.64, 2.70, 2.78 and 4.35 s, against a goal of 2.3 s and at worst 2.6.
 
-- In the round of 4.35 s, and in one of 3.73 s without extra shares, one hop between regions ran at 30 to 40 MB/s from its first byte, with idle cores. We did not find the cause.
+- In the round of 4.35 s, and in one of 3.73 s without extra shares, one hop between regions ran at 30 to 40 MB/s from its first byte, with idle cores. In the latter,
+  the sender had handed the whole list to its sockets after 0.53 s, and it arrived at 1.61 s. Both rounds used the same two machines, 8 s apart, so we suspect that path. We did not confirm it.
 - From the last stage to the header, the cores are the limit. The whole machine was 80% to 90% busy during the proofs and their verification, with about two cores in the kernel.
 - Sorting takes 45 ms after the last slice. Syncing and signing take about 10 ms, and certifying one message delay, so the publisher was left as it was.
 - The totals include the offset of the client's clock. It saw each operator's round a constant time after that operator's own timestamp: 35, 95 and 96 ms in its own region, in every round.
