@@ -116,3 +116,25 @@ func TestExtraShareIsMadeOnlyWhileASliceLacksAQuorum(t *testing.T) {
 		}
 	}
 }
+
+// A sharer that restarts announces a new key, while the combiner may still hold the file of the old one.
+func TestValidPlainShareReplacesAStaleEncryptedOneAtOnce(t *testing.T) {
+	for _, isValid := range []bool{false, true} {
+		r, own := newCombinerRound()
+		r.fixture.Release(testRound)
+		r.receiveShares(own, 3, 4, 5, 6)
+		r.fixture.HandleMessage(2, Status{Round: testRound, ShareKeys: []ShareKey{{Chain: own.chain.id, Slice: own.index}}})
+		combination := taskKey{kind: combineTask, file: own.getFile(PlaintextFile, 1)}
+		r.fixture.HandleResult(Rejected{Task: r.work.taskByKey[combination].Task, Operator: 2})
+		r.receiveShares(own, 2)
+		evidence := r.work.taskByKey[taskKey{kind: evidenceTask, file: own.getFile(ShareFile, 2), operators: newOperatorSet(2)}].Task
+		if isValid {
+			r.fixture.HandleResult(Done{Task: evidence})
+		} else {
+			r.fixture.HandleResult(Rejected{Task: evidence, Operator: 2})
+		}
+		if isCombining := r.work.taskByKey[combination] != nil; isCombining != isValid {
+			t.Errorf("isCombining is %t, expected %t", isCombining, isValid)
+		}
+	}
+}

@@ -14,9 +14,11 @@ type combination struct {
 	sinceStart stopwatch
 	// isRacing is set once a share is late. All shares are then fetched, and the first complete ones are used.
 	isRacing bool
-	// rejectedSharers sent an invalid share. It may be a splice of two valid ones
-	// from before and after a restart, so they are asked again as a last resort.
+	// rejectedSharers sent an invalid share. It may join the bytes or the key of two valid
+	// ones from before and after a restart, so they are asked again as a last resort.
 	rejectedSharers machine.OperatorSet
+	// readmittedSharers were rejected until their signed share proved valid. That happens once for each.
+	readmittedSharers machine.OperatorSet
 	// hasSkippedProofs is set if the latest combination left the shares to the check row. After isInDoubt, none does.
 	hasSkippedProofs, isInDoubt bool
 }
@@ -185,6 +187,7 @@ func (d *decryption) reviewCombination(s *sliceRun, combining *task) {
 }
 
 // planShareEvidence completes the download of each invalid share, to keep it as evidence.
+// If that evidence is refuted, the signed share is valid, and the next combination may use it.
 func (d *decryption) planShareEvidence(s *sliceRun) {
 	for operator := range s.rejectedSharers.All() {
 		// One slice suffices. Checking each would occupy the cores for longer than a wait budget.
@@ -196,8 +199,11 @@ func (d *decryption) planShareEvidence(s *sliceRun) {
 		}
 		file := s.getFile(ShareFile, operator)
 		d.downloads.requestFromProducer(file)
-		if share := d.findShareRecord(s, operator); share != nil {
-			d.work.planEvidence(file, operator, func() roundrecord.Evidence { return roundrecord.NewBadSliceShareEvidence(d.chain.listStages(), *share) })
+		share := d.findShareRecord(s, operator)
+		newEvidence := func() roundrecord.Evidence { return roundrecord.NewBadSliceShareEvidence(d.chain.listStages(), *share) }
+		if share != nil && d.work.planEvidence(file, operator, newEvidence) && !s.readmittedSharers.Contains(operator) {
+			s.readmittedSharers.Add(operator)
+			s.rejectedSharers &^= newOperatorSet(operator)
 		}
 	}
 }
