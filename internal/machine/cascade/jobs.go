@@ -137,6 +137,7 @@ type PrepareShare struct {
 
 // EncryptShare writes this operator's share of a slice of List, which is the output of Last,
 // under a fresh key. It needs no GatedList, because it returns the key as Done.LockedKey.
+// Rejected means that List does not decode, and so its chain will never pass the gate.
 type EncryptShare struct {
 	Task
 	Last   roundrecord.Stage

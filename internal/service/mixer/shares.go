@@ -72,7 +72,7 @@ func (r *round) encryptShare(job cascade.EncryptShare) work {
 		defer r.shareMutex.Unlock()
 		key, err := r.KeyShare.WriteEncryptedShare(ctx, job.Last.GetSlice(r.NetworkID, job.Slice), list.columns, share, output.writer)
 		if err != nil {
-			return cascade.Done{}, err
+			return cascade.Done{}, rejectInvalidList(err, job.List)
 		}
 		done, err := r.finishFiles(ctx, output)
 		done.LockedKey = gate.LockKey(key, job.Last, listHash)

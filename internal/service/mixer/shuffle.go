@@ -59,14 +59,19 @@ func (r *round) shuffleList(job cascade.Shuffle) work {
 		}
 		if err != nil {
 			shuffler.Discard()
-			if invalid, ok := errors.AsType[*elgamal.InvalidRowError](err); ok && job.Input.Operator != 0 {
-				err = rejection{fmt.Errorf("list from operator %d: %w", job.Input.Operator, invalid), job.Input.Operator}
-			}
-			return done, err
+			return done, rejectInvalidList(err, job.Input)
 		}
 		r.secrets = &stageSecrets{shuffler, inputList, done.Hashes[0]}
 		return done, nil
 	}
+}
+
+// rejectInvalidList blames a row that does not decode on the shuffler that made list.
+func rejectInvalidList(err error, list cascade.File) error {
+	if invalid, ok := errors.AsType[*elgamal.InvalidRowError](err); ok && list.Operator != 0 {
+		return rejection{fmt.Errorf("list from operator %d: %w", list.Operator, invalid), list.Operator}
+	}
+	return err
 }
 
 // precomputeSecrets is optional work. All operators wait for the first shuffler's columns, so it

@@ -133,7 +133,7 @@ func (c *cluster) createOperator(index int, directory *operatordir.Directory) *o
 	c.nodes[index].dataPath = directory.GetPath(operatordir.DataName)
 	created, err := operator.New(operator.Options{
 		Directory:         directory,
-		Logger:            slog.New(slog.NewTextHandler(c.Output(), &slog.HandlerOptions{Level: slog.LevelWarn})).With("self", index),
+		Logger:            c.newLogger(index),
 		GetTime:           func() time.Time { return time.Now().Add(time.Duration(c.clockOffset.Load())) },
 		WrapSender:        c.nodes[index].wrapSender,
 		MaxCachedRowCount: largeRowCount - 1,
@@ -143,6 +143,18 @@ func (c *cluster) createOperator(index int, directory *operatordir.Directory) *o
 	})
 	c.requireNoError(err)
 	return created
+}
+
+// newLogger fails the test if an honest operator logs a failed job. That makes
+// the operator unready and delays its other jobs, so no peer may cause it.
+func (c *cluster) newLogger(index int) *slog.Logger {
+	checkMessage := func(_ []string, attribute slog.Attr) slog.Attr {
+		if attribute.Equal(slog.String(slog.MessageKey, "cascade job failed")) && slices.Contains(c.honest, index) {
+			c.Errorf("a job of the honest operator %d has failed", index)
+		}
+		return attribute
+	}
+	return slog.New(slog.NewTextHandler(c.Output(), &slog.HandlerOptions{Level: slog.LevelWarn, ReplaceAttr: checkMessage})).With("self", index)
 }
 
 func (c *cluster) requireNoError(err error) {

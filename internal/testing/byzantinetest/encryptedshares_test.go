@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"petrel.example/petrel/internal/crypto/cryptotest"
 	"petrel.example/petrel/internal/crypto/group"
 	"petrel.example/petrel/internal/machine"
 	"petrel.example/petrel/internal/machine/cascade"
@@ -63,4 +64,15 @@ func TestBadTransferKeysAreReplaced(t *testing.T) {
 			}
 		})
 	}
+}
+
+// Without the last shuffler's proof, no verifier reads its list, so only the encrypted shares find the invalid point.
+func TestUndecodableLastListFailsNoHonestJob(t *testing.T) {
+	c := startClusterWith(t, []int{1})
+	c.alterFiles(cascade.ListFile, alterAt(0, cryptotest.SetHighBit))
+	cheater := c.nodes[1].getBehaviour()
+	cheater.rewriteMessage = ignoreProofsAndComplaints
+	c.nodes[1].setBehaviour(cheater)
+	c.closeRound(1)
+	c.expectShufflers(c.honest)
 }

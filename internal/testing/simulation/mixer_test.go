@@ -408,6 +408,9 @@ func (p *process) checkEvidence(job cascade.CheckEvidence) machine.Result {
 
 // encryptShare takes the file's hash as its key.
 func (p *process) encryptShare(job cascade.EncryptShare) machine.Result {
+	if p.contents[p.openFile(job.List).hash].isInvalid {
+		return cascade.Rejected{Task: job.Task, Operator: job.List.Operator}
+	}
 	hash := p.createContent(content{isInvalid: p.drawCheat(sendInvalidShare), sharedStage: &job.Last})
 	done := newDone(job.Task, p.writeFile(job.Output, hash))
 	done.LockedKey = gate.LockKey(decrypt.TransferKey(hash), job.Last, p.openFile(job.List).hash)
