@@ -41,7 +41,7 @@ func (key TransferKey) newStream(offset int64) cipher.Stream {
 	return stream
 }
 
-// inPlaceEncrypter overwrites the segment buffers that it is given, so that no pooled buffer keeps the share.
+// inPlaceEncrypter overwrites the segment buffers that it is given, which saves a copy.
 type inPlaceEncrypter struct {
 	stream cipher.Stream
 	output io.Writer

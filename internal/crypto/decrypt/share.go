@@ -59,7 +59,10 @@ func (k *KeyShare) encodeElements(segment *segment, elements []byte) {
 // and E = Σ e_i A_i: T_1 = wG, T_2 = wE, s = w + cx.
 func (k *KeyShare) proveSegment(segment *segment, elements, proof []byte) {
 	challenger := segment.newChallenger(k.operator, k.committee.getPublicShares[k.operator-1](), elements)
-	base := segment.firstColumn.VarTimeSumRows(challenger.rowWeights)[0]
+	// The weights of an encrypted share are secret, so they must select no branch and no window size.
+	sum := group.NewAccumulator(1, group.ShortScalarBits, len(challenger.rowWeights))
+	sum.VarTimeAdd(&segment.firstColumn, challenger.rowWeights)
+	base := sum.VarTimeSum()[0]
 	nonces := batch.DrawScalars(1)
 	response := &nonces[0] // w, until it is overwritten with s.
 	copy(proof, batch.EncodePoints(batch.MultiplyGenerator(response), batch.MultiplyPoint(response, base)))
