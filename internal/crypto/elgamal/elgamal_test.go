@@ -191,6 +191,20 @@ func TestVerdictsAcrossBlocks(t *testing.T) {
 	}
 }
 
+// Weights that repeated from one decoding block or part to the next would let these errors cancel.
+func TestOppositeErrorsInDifferentBlocksAreRejected(t *testing.T) {
+	valid := encryptRandomPayloads(2048)
+	for _, distance := range []int{32, 128, 512, 1024} {
+		encryptions, expected := slices.Clone(valid), make([]error, len(valid))
+		for index, sign := range map[int]int{len(valid) - 1: 1, len(valid) - 1 - distance: -1} {
+			encryptions[index], expected[index] = encryptWithError(32, sign), elgamal.ErrInvalidProof
+		}
+		if !slices.Equal(elgamal.VerifyBatch(networkID, encryptions), expected) {
+			t.Errorf("distance %d: expected exactly the two invalid proofs to be rejected", distance)
+		}
+	}
+}
+
 func TestDegeneratePublicKeysAreRejected(t *testing.T) {
 	for expected, point := range map[string]*group.Point{
 		"elgamal: public key point 9 is the identity":  ristretto255.NewIdentityElement(),

@@ -62,6 +62,48 @@ func TestAddDoubledAndEncode(t *testing.T) {
 	t.Run("several inversions", func(t *testing.T) { check(t, newSampler(t), inversionPackCount+1, 9) })
 }
 
+// listExtremePoints returns the points whose encodings are near zero, a limb boundary or the modulus.
+func listExtremePoints() (points []*Point) {
+	for exponent := uint(0); exponent <= 255; exponent += 51 {
+		for offset := int64(-40); offset <= 40; offset++ {
+			value := new(big.Int).Lsh(big.NewInt(1), exponent)
+			encoding := value.Add(value, big.NewInt(offset)).FillBytes(make([]byte, PointSize))
+			slices.Reverse(encoding)
+			if point, err := new(Point).SetCanonicalBytes(encoding); err == nil {
+				points = append(points, point)
+			}
+		}
+	}
+	return points
+}
+
+// A malicious predecessor chooses the input. Each extreme point also occurs as the pad and as the sum.
+func TestAddDoubledAndEncodeExtremePoints(t *testing.T) {
+	var inputs []byte
+	var halves, sums []*Point
+	points, oneHalf := listExtremePoints(), new(Scalar).Invert(newPowerOfTwo(1))
+	halfPoints := make([]*Point, len(points))
+	for i, point := range points {
+		halfPoints[i] = new(Point).ScalarMult(oneHalf, point)
+	}
+	for i, input := range points {
+		inputs = append(inputs, bytes.Repeat(input.Bytes(), 2*len(points))...)
+		for j, other := range points {
+			halves = append(halves, halfPoints[j], new(Point).Subtract(halfPoints[j], halfPoints[i]))
+			sums = append(sums, new(Point).Add(input, other), other)
+		}
+	}
+	var m, decoded Matrix
+	if err := decoded.Decode(inputs, 1); err != nil {
+		t.Fatal(err)
+	}
+	m.SetPoints(halves, 1)
+	m.AddDoubledAndEncode(inputs, &decoded, inputs, &m)
+	for _, encodings := range [][]byte{inputs, encodeMatrix(&m)} {
+		checkEncodings(t, encodings, len(sums), func(i int) *Point { return sums[i] })
+	}
+}
+
 func TestSetUniformBytes(t *testing.T) {
 	runShapes(t, func(t *testing.T, s sampler, rowCount, columnCount int) {
 		data := s.drawBytes(rowCount * columnCount * UniformSize)

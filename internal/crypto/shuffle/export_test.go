@@ -8,6 +8,8 @@ func (s *Shuffler) GetDestinations() []uint32         { return s.destinations }
 func (s *Shuffler) GetSources() []uint32              { return s.proofState.sources }
 func (s *Shuffler) GetFirstRandomizer() *group.Scalar { return &s.getHalfRandomizers(0, 1)[0] }
 
+func (s *Shuffler) GetOutputBuffer(column int) []byte { return s.getOutputBuffer(column) }
+
 func (s *Shuffler) GetPoint(row, column int) *group.CompactPoint {
 	return &s.getPoints(column, row, row+1)[0]
 }

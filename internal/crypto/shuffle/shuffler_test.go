@@ -226,6 +226,23 @@ func TestDiscardWipesTheSecrets(t *testing.T) {
 	}
 }
 
+// A malicious predecessor chooses the row at which a column fails, and so which output rows have been written.
+func TestDiscardWipesAPartialColumn(t *testing.T) {
+	const rowCount = 2 * group.BlockPointCount
+	for failedColumn := range 3 {
+		shuffler, list := newShuffler(t, shuffle.NewPool(publicKey), rowCount), make([]byte, rowCount*elgamal.RowSize)
+		cryptotest.SetHighBit(list[((failedColumn+1)*rowCount-1)*elgamal.PointSize:])
+		for column := range failedColumn + 1 {
+			shuffler.ShuffleColumn(t.Context(), column, cryptotest.OpenColumns(list))
+		}
+		partial := shuffler.GetOutputBuffer(failedColumn)
+		wasWritten := slices.Max(partial) != 0
+		if shuffler.Discard(); !wasWritten || slices.Max(partial) != 0 {
+			t.Errorf("column %d: wasWritten is %t, expected a partial column that Discard wipes", failedColumn, wasWritten)
+		}
+	}
+}
+
 func TestWrongRowCountsAndPositionsAreRefused(t *testing.T) {
 	pool := shuffle.NewPool(publicKey)
 	for _, rowCount := range []int{-1, 0, math.MaxInt} {

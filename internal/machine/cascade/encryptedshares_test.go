@@ -1,6 +1,7 @@
 package cascade
 
 import (
+	"slices"
 	"testing"
 
 	"petrel.example/petrel/internal/crypto/decrypt"
@@ -136,5 +137,38 @@ func TestValidPlainShareReplacesAStaleEncryptedOneAtOnce(t *testing.T) {
 		if isCombining := r.work.taskByKey[combination] != nil; isCombining != isValid {
 			t.Errorf("isCombining is %t, expected %t", isCombining, isValid)
 		}
+	}
+}
+
+func TestOnlyAKeyForTheOwnSliceAndChainCompletesAQuorum(t *testing.T) {
+	r, own := newCombinerRound()
+	r.receiveShares(own, 3, 4, 5, 6)
+	valid := ShareKey{Chain: own.chain.id, Slice: own.index}
+	for _, test := range []struct {
+		name     string
+		keys     []ShareKey
+		expected int
+	}{
+		{"other chain", []ShareKey{{Chain: r.log.chains[0].id, Slice: own.index}}, 0},
+		{"other slices", []ShareKey{{Chain: own.chain.id, Slice: -1}, {Chain: own.chain.id}, {Chain: own.chain.id, Slice: len(own.chain.slices)}}, 0},
+		{"too many keys", slices.Repeat([]ShareKey{valid}, r.log.getRecordLimit()*r.env.OperatorCount()+1), 0},
+		{"valid key", []ShareKey{valid}, 1},
+	} {
+		r.fixture.HandleMessage(2, Status{Round: testRound, ShareKeys: test.keys})
+		if r.fixture.runJobs(); countJobs[CombineSlice](r.fixture) != test.expected {
+			t.Errorf("%s: %d combinations, expected %d", test.name, countJobs[CombineSlice](r.fixture), test.expected)
+		}
+	}
+}
+
+func TestListThatIsFetchedAgainGetsNewEncryptedShares(t *testing.T) {
+	r := newEncryptingRound(rosterOrder[:8]...)
+	firstCount := countJobs[EncryptShare](r.fixture)
+	list := r.attempt.getChain().getFile(ListFile)
+	r.work.dropFile(list)
+	r.work.openFile(list).hash = r.attempt.getChain().OutputList
+	r.openRun(r.attempt.getChain()).decryption.planEncryptedShares()
+	if r.fixture.runJobs(); countJobs[EncryptShare](r.fixture) != 2*firstCount {
+		t.Errorf("%d encrypted shares, expected %d", countJobs[EncryptShare](r.fixture), 2*firstCount)
 	}
 }

@@ -31,15 +31,17 @@ var keys = cryptotest.DealKeys(3)
 // fixture runs the jobs of round 1 on a real mixer and store, one at a time.
 type fixture struct {
 	*testing.T
-	mixer   *mixer.Mixer
-	store   *bulk.Store
-	results chan machine.Result
-	written map[cascade.File]*bytes.Buffer // What peers can fetch of each job's outputs.
-	lastID  uint64
+	mixer     *mixer.Mixer
+	store     *bulk.Store
+	directory string // Of store.
+	results   chan machine.Result
+	written   map[cascade.File]*bytes.Buffer // What peers can fetch of each job's outputs.
+	lastID    uint64
 }
 
 func newFixture(t *testing.T) *fixture {
-	f := &fixture{T: t, store: cryptotest.Must(bulk.NewStore(t.TempDir())), results: make(chan machine.Result, 1), written: map[cascade.File]*bytes.Buffer{}}
+	directory := t.TempDir()
+	f := &fixture{T: t, directory: directory, store: cryptotest.Must(bulk.NewStore(directory)), results: make(chan machine.Result, 1), written: map[cascade.File]*bytes.Buffer{}}
 	f.mixer = mixer.New(mixer.Config{
 		Committee: keys.Committee, KeyShare: keys.Shares[self-1], Files: f.store,
 		Deliver:       func(result machine.Result) { f.results <- result },
