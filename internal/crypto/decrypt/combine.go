@@ -59,8 +59,19 @@ func (c *Committee) combineSegments(ctx context.Context, rows *layout, shares []
 			segment.result.Subtract(&segment.result, sum)
 			segment.result.Encode(segment.getRows(encodings, start, end))
 		}
-		return encodings, nil
+		return encodings, segment.waitForProofs(shares)
 	})
+}
+
+// waitForProofs returns once each of shares has arrived up to the end of s. An author could
+// otherwise spoil the plaintexts, and withhold the skipped proof whose verification would name it.
+func (s *segment) waitForProofs(shares []Share) error {
+	for _, share := range shares {
+		if _, err := s.buffer.Read(share.Data, s.getOffset()+int64(s.getElementsSize()), proofSize); err != nil {
+			return &ShareReadError{Operator: share.Operator, Cause: err}
+		}
+	}
+	return nil
 }
 
 // readTerms returns D_ij of each share, for the rows [start, end) of s.

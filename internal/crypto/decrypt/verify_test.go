@@ -102,6 +102,19 @@ func TestNoPlaintextIsWrittenFromAnInvalidSegmentOn(t *testing.T) {
 	}
 }
 
+// A cheater alters its last segment and withholds the last byte, so that no later verification can name it.
+func TestUnverifiedShareCompletesNoPlaintextsWithoutItsProofs(t *testing.T) {
+	f := newFixture(1, 8*64)
+	data := f.createShareData(1)
+	cryptotest.AddToPoint(data[len(data)/8*7:], f.Commitments[0][0])
+	var plaintexts bytes.Buffer
+	shares := []decrypt.Share{{Operator: 1, Data: bytes.NewReader(data[:len(data)-1]), SkipsProofs: true}}
+	err := f.Committee.CombineSlice(t.Context(), f.slice, cryptotest.OpenColumns(f.list), shares, &plaintexts)
+	if !errors.As(err, new(*decrypt.ShareReadError)) || plaintexts.Len() != 7*64*decrypt.PlaintextRowSize {
+		t.Errorf("error %v after %d bytes, expected a ShareReadError after seven segments", err, plaintexts.Len())
+	}
+}
+
 func TestNonCanonicalEncodingsAreRejected(t *testing.T) {
 	f := newFixture(1, 2)
 	original := f.createShareData(1)
