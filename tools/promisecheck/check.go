@@ -213,6 +213,19 @@ func (r *record) getResponsiveTime(a attempt) time.Duration {
 	return 0
 }
 
+// isRecoveringThroughout reports whether each probe of a's operator had the code recovering, from the last that ended
+// before a to the first that started after it.
+func (r *record) isRecoveringThroughout(a attempt) bool {
+	probes := r.probes[a.operator]
+	first, _ := slices.BinarySearchFunc(probes, a.start, compareProbeEnd)
+	for index := first - 1; index >= 0 && index < len(probes) && probes[index].code == "recovering"; index++ {
+		if probes[index].start.After(a.end) {
+			return true
+		}
+	}
+	return false
+}
+
 func (r *record) checkAttempts(label int) {
 	for _, a := range r.rounds[label].attempts {
 		if elapsed := a.end.Sub(a.start); elapsed > replyLimit && a.status != statusConnectionError && r.getResponsiveTime(a) > replyLimit {
@@ -220,7 +233,12 @@ func (r *record) checkAttempts(label int) {
 				a.operator, label, elapsed.Round(10*time.Millisecond), a.status)
 		}
 		switch a.status {
-		case http.StatusOK, statusConnectionError:
+		case statusConnectionError:
+		case http.StatusOK:
+			// Release 0.2.0 accepts submissions while it recovers, and can be in the network until the on-time rules start.
+			if r.hasOnTimeRules(label) && r.isRecoveringThroughout(a) {
+				r.addViolation("unready", "operator %d gave a receipt for label %d while /readyz answered recovering", a.operator, label)
+			}
 		case statusTimeout:
 			if r.hasOnlyStatuses(a.operator, a.start, a.end, http.StatusServiceUnavailable) {
 				r.addViolation("P4", "operator %d answered /readyz with 503, but let a submission with label %d time out", a.operator, label)

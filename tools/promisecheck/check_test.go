@@ -68,7 +68,7 @@ func newValidRecord() *record {
 	r := newRecord(n, 1, 3, io.Discard)
 	for operator := 1; operator <= 3; operator++ {
 		n.Operators = append(n.Operators, rosterEntry{Key: hash(deriveKey(operator).Public().(ed25519.PublicKey))})
-		r.probes[operator] = []probe{{n.GenesisTime, n.GenesisTime, http.StatusOK}}
+		r.probes[operator] = []probe{{start: n.GenesisTime, end: n.GenesisTime, status: http.StatusOK}}
 	}
 	var h header
 	for index, id := range []submissionID{firstID, carriedID, expiredID} {
@@ -90,7 +90,7 @@ func TestBrokenRecordNamesItsPromise(t *testing.T) {
 	cutoff := newValidRecord().network.getCutoff(1)
 	delayRound := func(r *record) { r.rounds[1].headerTimes[2] = cutoff.Add(publicationLimit + time.Second) }
 	addUnreadyProbe := func(r *record, operator int, offset time.Duration) {
-		r.probes[operator] = append(r.probes[operator], probe{cutoff.Add(offset), cutoff.Add(offset), http.StatusServiceUnavailable})
+		r.probes[operator] = append(r.probes[operator], probe{start: cutoff.Add(offset), end: cutoff.Add(offset), status: http.StatusServiceUnavailable})
 	}
 	addAwaiting := func(r *record, p problem) {
 		r.rounds[1].attempts = []attempt{{status: http.StatusTooManyRequests, hasRetryAfter: true, sentCounts: [3]int{1: 1}, awaiting: &p}}
@@ -102,7 +102,13 @@ func TestBrokenRecordNamesItsPromise(t *testing.T) {
 	addSlowReply := func(r *record, duration, probeDuration time.Duration) {
 		end := cutoff.Add(duration)
 		r.rounds[1].attempts = []attempt{{operator: 1, status: http.StatusOK, start: cutoff, end: end, sentCounts: [3]int{1: 1}}}
-		r.probes[1] = append(r.probes[1], probe{cutoff, cutoff.Add(probeDuration), http.StatusOK}, probe{end, end, http.StatusOK})
+		r.probes[1] = append(r.probes[1], probe{start: cutoff, end: cutoff.Add(probeDuration), status: http.StatusOK}, probe{start: end, end: end, status: http.StatusOK})
+	}
+	addReceiptBetweenProbes := func(r *record, codeBefore, codeAfter string) {
+		setOnTimeRules(r)
+		before, after := cutoff.Add(-pollInterval), cutoff.Add(pollInterval)
+		r.rounds[1].attempts = []attempt{{operator: 1, status: http.StatusOK, start: cutoff, end: cutoff, sentCounts: [3]int{1: 1}}}
+		r.probes[1] = []probe{{start: before, end: before, code: codeBefore}, {start: after, end: after, code: codeAfter}}
 	}
 	for _, test := range []struct {
 		name, promise string
@@ -149,6 +155,9 @@ func TestBrokenRecordNamesItsPromise(t *testing.T) {
 		{"reply at the limit", "", func(r *record) { addSlowReply(r, replyLimit, 0) }},
 		{"slow reply", "reply", func(r *record) { addSlowReply(r, replyLimit+time.Millisecond, pollInterval) }},
 		{"slow reply of a paused operator", "", func(r *record) { addSlowReply(r, 4*time.Second, 2*time.Second) }},
+		{"receipt during recovery", "unready", func(r *record) { addReceiptBetweenProbes(r, "recovering", "recovering") }},
+		{"receipt before recovery", "", func(r *record) { addReceiptBetweenProbes(r, "ok", "recovering") }},
+		{"receipt after recovery", "", func(r *record) { addReceiptBetweenProbes(r, "recovering", "ok") }},
 		{"unknown amendment", "configuration", func(r *record) { r.learnMarker(header{Round: 3}) }},
 		{"receipt below the minimum", "minimum", func(r *record) { r.rounds[1].attempts = []attempt{{status: http.StatusOK}} }},
 		{"awaiting submissions", "", func(r *record) { addAwaiting(r, problem{Code: "overloaded", MinRoundSize: 1}) }},

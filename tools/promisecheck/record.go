@@ -75,6 +75,7 @@ type problem struct {
 type probe struct {
 	start, end time.Time
 	status     int
+	code       string // Of a problem document.
 }
 
 type lookup struct {

@@ -19,7 +19,7 @@ func (r *recorder) pollReadiness(e *endpoint) {
 		result := e.roundTrip(http.MethodGet, "/readyz", nil, probeTimeout)
 		r.logRequest(result, "/readyz")
 		r.runLocked(func() {
-			r.probes[e.operator] = append(r.probes[e.operator], probe{result.start, result.end, result.status})
+			r.probes[e.operator] = append(r.probes[e.operator], probe{result.start, result.end, result.status, result.code})
 		})
 		return result.status == http.StatusOK
 	}
