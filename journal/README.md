@@ -10,6 +10,7 @@ code of its time, so the [manual](../README.md#documentation) takes precedence. 
 | [intake](intake.md) | Accepting submissions, and building the input set |
 | [overload](overload.md) | Refusing submissions when unready or overloaded |
 | [receipt-latency](receipt-latency.md) | The slowest times to a receipt |
+| [busy-entry](busy-entry.md) | An entry under 13,000 single requests a second |
 | [on-time-rounds](on-time-rounds.md) | Publishing every submission with a receipt before the cutoff in that round |
 | [markers](markers.md) | Changing the rules of a running network |
 | [flood-quotas](flood-quotas.md) | What malicious operators can make a peer store |

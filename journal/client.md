@@ -93,6 +93,23 @@ Of the 111 core-seconds of `submit`, encryption takes 42, signing 22 and parsing
 both timed on a busy machine. Doubling the payload buffer took reading the input from 2.5, 2.1 and 2.6 s to 1.7, 1.6 and 2.2 s. Decoding saved
 receipts on all cores took one rerun from 17.4 to 14.9 s. Neither shows beside the differences between hosts: `submit` took 34 s on the reference cluster.
 
+A timeline on the reference cluster then showed that one core worked alone for a third of that time. Fresh pages cost about 4 ms a megabyte there.
+One run before and two after, in seconds. They did not alternate, and the last was on other hosts.
+
+| Step of `submit` | Before | After | Change |
+|---|---|---|---|
+| Reading payloads | 3.8 | 0.6, 0.8 | The buffer is sized from the file, and lines are split with `IndexByte`. |
+| Encrypting, signing and saving | 10.2 | 8.8, 9.4 | The state file is written during encryption, and its header again at the end. |
+| Sending | 11.7 | 11.0, 10.6 | None. An operator uses six cores at this rate, 40% of them to prepare the round. |
+| Printing 1.1 GB of receipts | 5.8 | 5.2, 5.6 | Formatting takes 1.2 core-seconds in place of 7.5 and overlaps the writes, but those alone take over 4 s. |
+| All of `submit` | 31.5 | 25.6, 26.4 | |
+| `submit`, run again | 9.8 | 9.0, 8.3 | |
+| `receipt verify` | 7.6 | 5.4, 5.3 | It reads one chunk while it checks another. |
+
+Sending during encryption could save up to 8 s more. It was not built, because a job is safe to repeat only while all its ciphertexts are synced before any is sent.
+Parsing a receipt takes 32 µs with `encoding/json`, 16 with the coming version 2, and 8 or 9 with two libraries that rely on `unsafe`. That gain was not worth a new parser of
+untrusted input in every wallet.
+
 ## The load generator
 
 - **Repeated violations.** Each generator records the same responses, so merged histories counted one fork once for each

@@ -57,7 +57,7 @@ also differed in the rate that the busy entries passed on.
 
 These runs ended before their round was published. An earlier one with `--single-attempt` had a p99 of 339 ms, and published all 600,003 inputs.
 
-**With 80% of the requests at two entries, the goal is missed.** Each of them gets 13,300 requests a second, and then the process takes five cores and the tunnels
+**With 80% of the requests at two entries, these versions missed the goal.** [busy-entry.md](busy-entry.md) has the later work. Each of them gets 13,300 requests a second, and then the process takes five cores and the tunnels
 two. Any delay makes the clients open more connections, which costs more still. Bursts of 8 s with `--single-attempt`, one run each:
 
 | Version, each including those above it | p50, ms | p99, s | Without a receipt, of 240,000 |
