@@ -19,11 +19,14 @@ const (
 	minSlowSyncDelay = 100 * time.Millisecond
 	// reportTimeout is how long after diagnosisTimeout a report may arrive.
 	reportTimeout = 300 * time.Millisecond
+	// diagnosisLifetime ends the results, which have led to their accusations by then. Nobody downloads
+	// from a slow operator meanwhile, and the round needs its shares if malicious operators withhold theirs.
+	diagnosisLifetime = 10 * time.Second
 )
 
 // findBottlenecks returns the operators that the diagnosis of round, which has rowCount rows, has shown to be slow.
 func (d *diagnoser) findBottlenecks(round uint64, rowCount int) machine.OperatorSet {
-	if d.getOwnReport().Round != round || !isProbedSize(rowCount) {
+	if d.getOwnReport().Round != round || d.getElapsed() > diagnosisLifetime || !isProbedSize(rowCount) {
 		return 0
 	}
 	return selectOperators(d.env, func(operator int) bool {
@@ -55,8 +58,9 @@ func (d *diagnoser) hasSlowDisk(report Diagnosis) bool {
 }
 
 // hasSlowLink counts a missing report as one of no traffic, because a slow link also delays its report.
+// That excepts release 0.2.0, which reports no speed either.
 func (d *diagnoser) hasSlowLink(operator int, report Diagnosis, rowCount int) bool {
-	if !report.IsComplete && d.getElapsed() < diagnosisTimeout+reportTimeout {
+	if !report.IsComplete && d.getElapsed() < diagnosisTimeout+reportTimeout || report.Round == 0 && d.speeds[operator] == (Speed{}) {
 		return false
 	}
 	return d.isConfirmed(func(witness int, other Diagnosis) bool {

@@ -79,7 +79,8 @@ type Cascade struct {
 // New returns a cascade with no rounds.
 func New(env *machine.Env, peers Peers, options Options) *Cascade {
 	options.MinRelayedRowCount = cmp.Or(options.MinRelayedRowCount, defaultMinRelayedRowCount)
-	return &Cascade{host: host{env: env, peers: peers, options: options, topology: newTopology(env, peers), stragglers: newStragglers(env), diagnoser: newDiagnoser(env)}}
+	stragglers := newStragglers(env)
+	return &Cascade{host: host{env: env, peers: peers, options: options, topology: newTopology(env, peers), stragglers: stragglers, diagnoser: newDiagnoser(env, stragglers.speeds)}}
 }
 
 // Propose starts shuffling an input set that is not decided yet. Only a round's

@@ -59,6 +59,7 @@ func (Diagnosis) MessageKind() string { return "cascade/diagnosis" }
 type diagnoser struct {
 	env     *machine.Env
 	reports []Diagnosis // By roster index.
+	speeds  []Speed     // Shared with stragglers, which writes it.
 
 	usage       Usage
 	sampledAt   time.Duration // Times are values of Env.Monotonic, because a pause is slowness too.
@@ -71,8 +72,8 @@ type diagnoser struct {
 	isMeasuring bool
 }
 
-func newDiagnoser(env *machine.Env) diagnoser {
-	return diagnoser{env: env, reports: make([]Diagnosis, env.OperatorCount()+1)}
+func newDiagnoser(env *machine.Env, speeds []Speed) diagnoser {
+	return diagnoser{env: env, reports: make([]Diagnosis, env.OperatorCount()+1), speeds: speeds}
 }
 
 func (d *diagnoser) getOwnReport() *Diagnosis { return &d.reports[d.env.Self] }

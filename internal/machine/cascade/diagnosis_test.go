@@ -94,3 +94,17 @@ func TestAwaitedShufflerDownloadsPaddingOnlyIfLittleArrives(t *testing.T) {
 		}
 	}
 }
+
+// Release 0.2.0 reports neither its speed nor a diagnosis, and may just be busy.
+func TestMissingReportCountsOnlyAfterSpeedReport(t *testing.T) {
+	r, witnessReport := newClosedRound(), healthyReport
+	witnessReport.Unanswered = newOperatorSet(2, 3)
+	r.fixture.HandleMessage(3, Status{Speed: Speed{DecodeTime: time.Microsecond}})
+	for witness := 4; witness <= 8; witness++ {
+		r.fixture.HandleMessage(witness, witnessReport)
+	}
+	r.env.Monotonic += diagnosisTimeout + reportTimeout
+	if slow := r.diagnoser.findBottlenecks(testRound, probedRowCount); slow != newOperatorSet(3) {
+		t.Errorf("slow operators %09b, expected only operator 3", slow)
+	}
+}

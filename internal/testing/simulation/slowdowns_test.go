@@ -67,3 +67,14 @@ func TestForgedDiagnosisLeavesNoHonestOperatorOut(t *testing.T) {
 		}
 	})
 }
+
+// The liars withhold their shares, so the round needs those of operator 4, whose disk was slow during the diagnosis.
+func TestRoundUsesSharesOfDiagnosedOperator(t *testing.T) {
+	liars, honest := operatorDigits{newSet(3, 5, 7, 9)}, operatorDigits{newSet(1, 2, 4, 6, 8)}
+	expectPlanMeetsGoals(t, plan{Family: "mixing-liars", Seed: 1, RoundCount: 1, Liars: liars, Faults: []fault{
+		{Kind: "delayUploads", Actors: liars, Peers: honest, Subjects: []string{"share", "plaintexts"}, Amount: maxDelaySeconds, Round: 1},
+		{Kind: "delayRecords", Actors: liars, Peers: honest, Subjects: []string{"checkShare"}, Amount: maxDelaySeconds, Round: 1},
+		{Kind: "slowDisk", Actors: operatorDigits{newSet(4)}, Amount: 0.8, Round: 1, Start: -3, Duration: 4},
+		{Kind: "forgeDiagnosis", Actors: liars, Amount: maxDelaySeconds, Round: 1, Start: 0.5},
+	}})
+}
