@@ -1,6 +1,7 @@
 package agreement
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -34,7 +35,9 @@ type delayerState struct {
 	distrustedLeaders machine.OperatorSet
 	tipVersions       [protocol.MaxOperatorCount + 1][]SignedTips
 	unrelayedTips     []SignedTips
-	// tipsHeldAt is when checkSignedTips first found no delayer, or 0.
+	// timelySigners have tips that arrived before getTipsTimeout. No seal waits for the first tips of the others.
+	timelySigners machine.OperatorSet
+	// tipsHeldAt is the time since which this operator has held all tips for which a seal can wait, or 0.
 	tipsHeldAt    time.Duration
 	viewEnteredAt time.Duration // Unlike viewStartAt, a seal does not change it.
 }
@@ -61,6 +64,9 @@ func (i *instance) recordSignedTips(signed SignedTips) bool {
 	}
 	if len(i.tipVersions[signer]) < maxTipVersionCount && signer != i.env.Self {
 		i.tipVersions[signer], i.unrelayedTips = append(i.tipVersions[signer], signed), append(i.unrelayedTips, signed)
+		if !i.areTipsOverdue() {
+			i.timelySigners.Add(signer)
+		}
 	}
 	return true
 }
@@ -73,18 +79,26 @@ func (i *instance) takeRelayedTips() (relayed []SignedTips) {
 	return relayed
 }
 
+func (i *instance) areTipsOverdue() bool {
+	return i.isForwarded && i.env.Uptime >= i.forwardedAt+getTipsTimeout(i.delta)
+}
+
 // checkSignedTips names each peer for whose closing tips an honest operator may still be waiting after getTipsTimeout.
+// It runs until the decision, because a peer can replace its tips at any operator that has not sealed.
 func (i *instance) checkSignedTips() {
-	if !i.isForwarded || i.tipsHeldAt != 0 || i.env.Uptime < i.forwardedAt+getTipsTimeout(i.delta) {
+	if !i.areTipsOverdue() {
 		return
 	}
-	i.tipsHeldAt = i.env.Uptime
+	i.tipsHeldAt = cmp.Or(i.tipsHeldAt, i.env.Uptime)
 	for peer, versions := range i.tipVersions {
-		if len(versions) == maxTipVersionCount || len(versions) == 1 && !i.host.AreHeld(versions[0].Tips) {
-			if !i.delayers.Contains(peer) {
-				i.distrustedLeaders.Add(peer)
-			}
-			i.delayers.Add(peer)
+		hasReplacedTips := len(versions) == maxTipVersionCount
+		if len(versions) == 0 || !hasReplacedTips && i.host.AreHeld(versions[0].Tips) {
+			continue
+		}
+		if !i.delayers.Contains(peer) {
+			i.distrustedLeaders.Add(peer)
+		}
+		if i.delayers.Add(peer); hasReplacedTips || i.timelySigners.Contains(peer) {
 			i.tipsHeldAt = 0
 		}
 	}

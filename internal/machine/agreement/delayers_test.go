@@ -104,3 +104,25 @@ func TestDelayerOfSealsLosesOneView(t *testing.T) {
 		}
 	}
 }
+
+// A peer can time its tips so that they reach some operators before getTipsTimeout, and the others after it.
+func TestClosingTipsAfterTimeoutNameTheirSigner(t *testing.T) {
+	for name, test := range map[string]struct {
+		first    Close
+		expected []int
+	}{
+		"first tips, for which no seal waits":    {Close{Round: round}, []int{3, 9}},
+		"second tips, for which a seal can wait": {newClose(9), []int{9}},
+	} {
+		f := newClosingFixture(t, 1)
+		f.missingTip = newTip(9)
+		f.deliver(9, test.first)
+		f.deliverCloses(2, 3, 4, 5, 6, 7, 8)
+		f.advanceTime(getTipsTimeout(delta))
+		f.deliver(2, newRelayingClose(2, newClose(9, newTip(9))))
+		f.advanceTime(12*delta - f.env.Uptime)
+		f.deliver(4, newViewUpdate(1))
+		f.deliver(4, newViewUpdate(2))
+		f.expectDelayers(name, test.expected...)
+	}
+}
