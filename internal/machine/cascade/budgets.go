@@ -14,7 +14,7 @@ func (t progressTime) since(start progressTime) time.Duration { return time.Dura
 
 // budgets holds one wait budget for each peer of a round. It is the only cause of an
 // accusation for lateness. A peer is charged while the round waits for it beyond the
-// allowance for that work. Nothing lowers a charge, except a new epoch.
+// allowance for that work. Nothing lowers a charge, except a new epoch and scaleCharges.
 type budgets struct {
 	now     progressTime
 	epoch   uint64
@@ -49,6 +49,13 @@ func (b *budgets) setEpoch(epoch uint64) {
 	if epoch > b.epoch {
 		b.epoch = epoch
 		clear(b.charges)
+	}
+}
+
+// scaleCharges keeps the spent fraction of each budget when a late round multiplies the budgets by factor.
+func (b *budgets) scaleCharges(factor float64) {
+	for peer, charge := range b.charges {
+		b.charges[peer] = time.Duration(factor * float64(charge))
 	}
 }
 

@@ -80,3 +80,14 @@ func TestLateShufflerTakesItsWholeInputFromOneSource(t *testing.T) {
 		t.Errorf("the input has bytes from %09b, expected only from operator 5", sources)
 	}
 }
+
+// Malicious operators can lengthen the step, and then waste a turn each of an honest shuffler.
+func TestShorterStepOfLateRoundSpendsNoBudget(t *testing.T) {
+	r := newOpenedRound(1)
+	r.work.hasProved, r.work.shuffleTime = true, 2*MaxLateStep
+	r.runFor(planInterval)
+	r.budgets.charges[5] = 4 * r.timing.getTurn()
+	if r.makeLate(); !r.timing.isLate || r.hasAccused(5) || !r.budgets.hasSpent(5, 3*r.timing.getTurn()) {
+		t.Errorf("charge %v with timing %+v, expected four turns of a late round and no accusation", r.budgets.charges[5], r.timing)
+	}
+}

@@ -69,7 +69,11 @@ func (r *round) updateTiming() {
 	if isLate {
 		step, copyCount = min(step, MaxLateStep), copyCount-r.exclusions.excluded.Len()
 	}
+	previous := r.timing
 	r.timing = timing{step: growth * step, stall: growth * timeout / stallDivisor, maxFaultCount: getMaxFaultCount(r.env), isLate: isLate}
+	if isLate && !previous.isLate && previous.getTurn() > r.timing.getTurn() {
+		r.budgets.scaleCharges(float64(r.timing.getTurn()) / float64(previous.getTurn()))
+	}
 
 	r.updateUnreachable()
 	avoided := r.unreachable
