@@ -26,10 +26,12 @@ func GetFailedViewBound(delta, messageDelay time.Duration) time.Duration {
 	return GetViewTimeout(delta) + 2*delta + 3*messageDelay
 }
 
-// GetVotingBound returns the time from GetSealBound to the decision, without the views whose leaders are
-// named as delayers. It covers the time until leaders are named, one failed view that began by then, that of a
-// distrusted leader, and an honest view. The last fetches batches for getFetchTime, less the time for which they were locked.
+// GetVotingBound returns the time from GetSealBound until the decided batches are held, without the views whose
+// leaders are named as delayers. It covers the time until leaders are named, one failed view that began by then,
+// that of a distrusted leader, and the view that decides. The leader of the last is not named, and can take as long
+// as for a failed view. Batches are then missing only if no earlier view had a lock, which has saved 2Δ.
 func GetVotingBound(delta, messageDelay time.Duration) time.Duration {
-	honestView := 2*delta + (getFetchTime(delta) - 2*delta) + 2*delta + 4*messageDelay
-	return getFetchTime(delta) - 2*delta + GetFailedViewBound(delta, messageDelay) + 3*messageDelay + honestView
+	remainingFetchTime := getFetchTime(delta) - 2*delta
+	decidingView := GetFailedViewBound(delta, messageDelay) + max(remainingFetchTime-2*delta, 0)
+	return remainingFetchTime + GetFailedViewBound(delta, messageDelay) + 3*messageDelay + decidingView
 }

@@ -19,12 +19,12 @@ type MixAssumptions struct {
 // MixBound holds the terms of the time from the decision of a late round to its publication.
 // docs/security.md derives each.
 type MixBound struct {
-	Stages, Disputes, Proofs, Budgets, Sources, Ending time.Duration
+	Preparation, Stages, Disputes, Proofs, Budgets, Sources, Ending time.Duration
 }
 
 // GetTotal returns the sum of the terms.
 func (b MixBound) GetTotal() time.Duration {
-	return b.Stages + b.Disputes + b.Proofs + b.Budgets + b.Sources + b.Ending
+	return b.Preparation + b.Stages + b.Disputes + b.Proofs + b.Budgets + b.Sources + b.Ending
 }
 
 // GetMixBound returns the bound for a first attempt with a quorum of honest shufflers and liarCount malicious ones.
@@ -32,6 +32,7 @@ func GetMixBound(assumed MixAssumptions, liarCount int) (bound MixBound) {
 	t := timing{step: assumed.Step, stall: assumed.Stall, maxFaultCount: assumed.Quorum - 1, isLate: true}
 	gossipTime := t.getStatusInterval() + 2*assumed.MessageDelay
 	proofTime, fileTime, verificationTime := proofStepCount*t.step, t.getQueueTime()+t.step, verificationStepCount*t.step
+	bound.Preparation = t.step // Of the input list and of the transcript.
 	for count := liarCount; count > 0; count-- {
 		shufflerCount := assumed.Quorum + count
 		broadcastTime := max(t.getBroadcastTime(shufflerCount-1), fileTime)
@@ -40,8 +41,8 @@ func GetMixBound(assumed MixAssumptions, liarCount int) (bound MixBound) {
 		bound.Proofs += 3*gossipTime + max(
 			proofTime+2*broadcastTime+t.step,                    // Two neighbors disagree on a projection.
 			proofTime+fileTime+broadcastTime+2*verificationTime) // A proof is invalid.
-		bound.Budgets += t.getBudget()
-		bound.Sources += time.Duration(assumed.Quorum) * t.getTurn()
+		bound.Budgets += t.getBudget() + planInterval
+		bound.Sources += time.Duration(assumed.Quorum) * (t.getTurn() + planInterval)
 	}
 	// Either an attempt without malicious shufflers follows, or the last one counted above is valid.
 	// Each operator then combines the slice of its malicious shuffler again.

@@ -14,7 +14,7 @@ const (
 	// LateRoundAge is the time from the cutoff after which a round is late.
 	LateRoundAge = 20 * time.Second
 	// MaxLateStep limits the step of a late round, which peers could lengthen by slowing probes and causing work.
-	MaxLateStep = 500 * time.Millisecond
+	MaxLateStep = 470 * time.Millisecond
 	// lateStatusInterval replaces statusInterval in a late round.
 	lateStatusInterval = 100 * time.Millisecond
 )

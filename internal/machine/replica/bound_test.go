@@ -27,7 +27,8 @@ func TestDocumentedBoundFollowsFromConstants(t *testing.T) {
 		t.Errorf("the documented cases give %v, but another gives %v", longer, bound)
 	}
 	for term, times := range map[string][2]time.Duration{
-		"Decision": {early, late}, "Stages": {four.Stages, three.Stages}, "Disputes": {four.Disputes, three.Disputes},
+		"Decision": {early, late}, "Preparation": {four.Preparation, three.Preparation},
+		"Stages": {four.Stages, three.Stages}, "Disputes": {four.Disputes, three.Disputes},
 		"Proofs": {four.Proofs, three.Proofs}, "Budgets": {four.Budgets, three.Budgets}, "Sources": {four.Sources, three.Sources},
 		"Ending": {four.Ending, three.Ending}, "Total": {early + four.GetTotal(), late + three.GetTotal()},
 	} {

@@ -42,6 +42,8 @@ const (
 	// conflictBeforeCommit lets all honest operators lock just before their timeout, which restarts
 	// it, and shows a second value just before their commits. It needs short links, and is never drawn.
 	conflictBeforeCommit
+	// proposeBeforeTimeout is conflictBeforeCommit without the second value, so its view decides.
+	proposeBeforeTimeout
 )
 
 // roundPlan is the coalition's part in the agreement of one round.
@@ -175,14 +177,16 @@ func (r *roundPlan) leadView(view *viewPlan) {
 		r.delaysCertificates = r.delaysCertificates || view.tactic == certifyAfterNextProposal
 		// Honest operators relay the value, so only a late proposal misses some of them.
 		r.propose(view, r.drawOperators(honest, honestCount), 4*r.delta+2*time.Second-r.drawDuration(r.delta))
-	case conflictBeforeCommit:
+	case conflictBeforeCommit, proposeBeforeTimeout:
 		delay := 4*r.delta + 2*time.Second + r.delta/4 // The view began Δ/2 ago.
 		if r.withheld == nil {
 			r.propose(view, honest, delay)
 		} else {
 			r.sendProposal(view, honest, delay, r.withheld.Proposal.Digest, r.withheld)
 		}
-		r.propose(view, honest, delay+2*r.delta)
+		if view.tactic == conflictBeforeCommit {
+			r.propose(view, honest, delay+2*r.delta)
+		}
 	case proposeFewestBatches, proposeBadSeals:
 		r.propose(view, honest, 0)
 	case certifySecondValue:
