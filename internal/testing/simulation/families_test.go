@@ -89,6 +89,7 @@ var families = []family{
 	{name: "liars", maxFromDecision: maxLiarDelay, drawExtraFault: (*planner).drawAnyTactic, draw: func(p *planner) {
 		p.addLiars((*planner).drawAnyTactic)
 	}},
+	{name: "liars-and-failures", drawExtraFault: (*planner).drawAnyTactic, draw: (*planner).addLiarsAndFailures},
 	{name: "disputing-liars", isExpensive: true, drawExtraFault: (*planner).drawAnyTactic, draw: (*planner).addDisputingLiars},
 }
 
@@ -207,6 +208,25 @@ func (p *planner) addLiars(drawTactic func(*planner) fault) {
 			}
 		}
 	}
+}
+
+// addLiarsAndFailures divides four faults between liars and failures. The liars
+// give no help with decryption, so the round needs every other operator.
+func (p *planner) addLiarsAndFailures() {
+	faulty := p.drawOperators(allOperators, maxFaultCount)
+	p.Liars.OperatorSet = p.drawOperators(faulty, 1+p.random.IntN(maxFaultCount-1))
+	for operator := range (faulty &^ p.Liars.OperatorSet).All() {
+		p.addFault(p.drawInterval(p.drawFault(drawItem(p.world, slices.Concat(benignKinds, []string{"slowDisk"})...), newSet(operator))))
+	}
+	for _, f := range append([]fault{
+		{Kind: "accusePeers", Amount: 10},
+		{Kind: "delayUploads", Subjects: []string{"share", "plaintexts"}, Amount: maxDelaySeconds},
+		{Kind: "delayRecords", Subjects: []string{"checkShare"}, Amount: maxDelaySeconds},
+	}, drawItem(p.world, combinations...)...) {
+		f.Actors, f.Peers.OperatorSet, f.Round, f.Start = p.Liars, allOperators&^p.Liars.OperatorSet, 1, fromTheStart
+		p.addFault(f)
+	}
+	p.addFault(p.drawAnyTactic())
 }
 
 // addDisputingLiars follows the derivation of the bound, and exceeds maxLiarDelay. Liars between honest operators
