@@ -17,8 +17,9 @@ type attempt struct {
 	predecessors []int  // All peers, also the excluded ones, going backward on the ring.
 	lists        []File // lists[k] is L_k, from the input list to the last one.
 
-	last          *stage // The last signed stage of order, or nil.
-	disputedStage *stage // The latest one whose list everybody has had to fetch.
+	last           *stage    // The last signed stage of order, or nil.
+	disputedStage  *stage    // The latest one whose list everybody has had to fetch.
+	sinceLastStage stopwatch // Of a late round.
 }
 
 // getChain returns the attempt's chain once all its stages are signed, and otherwise nil.
@@ -74,7 +75,7 @@ func (r *round) followStages() {
 			return
 		}
 		recipient := machine.AllPeers
-		if a.last = next; next.Position < len(a.order) {
+		if a.last, a.sinceLastStage = next, (stopwatch{}); next.Position < len(a.order) {
 			recipient = a.order[next.Position]
 		}
 		if operator != r.env.Self && recipient != r.env.Self {

@@ -17,6 +17,8 @@ const (
 	MaxLateStep = 470 * time.Millisecond
 	// lateStatusInterval replaces statusInterval in a late round.
 	lateStatusInterval = 100 * time.Millisecond
+	// No stage takes maxStageBudgetCount budgets under the assumptions of GetMixBound.
+	maxStageBudgetCount = 5
 )
 
 // isLate exempts a round for which MaxLateStep is too short even at the full measured speed. Large rounds
@@ -42,8 +44,9 @@ func (r *round) offerLateFile(file File) {
 }
 
 // listEligibleHolders returns the peers that may be asked for another operator's file, in order of preference.
+// An excluded operator can be the only honest holder. It then accuses nobody, so it is asked in the end.
 func (r *round) listEligibleHolders() []int {
-	if !r.timing.isLate {
+	if !r.timing.isLate || r.attempt.sinceLastStage.getElapsed(r.budgets.now) > maxStageBudgetCount*r.timing.getBudget() {
 		return r.attempt.predecessors
 	}
 	return slices.DeleteFunc(slices.Clone(r.attempt.predecessors), r.attempt.excluded.Contains)
