@@ -27,6 +27,7 @@ code of its time, so the [manual](../README.md#documentation) takes precedence. 
 |---|---|
 | [wait-budgets](wait-budgets.md) | Bounding the time that a round waits for each peer |
 | [round-bound](round-bound.md) | Deriving the 180 s promise against four malicious operators |
+| [stall-review](stall-review.md) | An independent review of stalls, wrong exclusions and that bound |
 | [link-scheduler](link-scheduler.md) | Sending the most urgent bytes first |
 | [bulk-transfer](bulk-transfer.md) | Moving files that are still being written |
 | [transport](transport.md) | Connections between operators |
