@@ -66,7 +66,7 @@ func (l *peerLimit) addSample(path, own pathState, linkRate, quorumCapacity floa
 	}
 	isOverflowing := l.detectOverflow(path, own, isQueueLikely)
 	switch isFull := l.isLinkFull(path, own, hasQueue, linkRate); {
-	case isOverflowing && receivesLittle:
+	case isOverflowing && receivesLittle && path.deliveredRate < quorumCapacity/(2*slowPeerDivisor): // The report may be stale.
 		l.isSlow, l.overflowDuration = true, 0
 		l.decreaseRate(path.deliveredRate/2, linkRate)
 	case isFull && l.rate == 0:

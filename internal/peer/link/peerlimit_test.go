@@ -147,6 +147,7 @@ func TestOnlyLastingLossAtALowRateStartsTheLimit(t *testing.T) {
 		{"random loss", newDelivery(100e3, 2e3, 1e6), 3e6, time.Minute, false},
 		{"cut off", newDelivery(0, 10e3, 1e6), 3e6, time.Minute, false},
 		{"a fast link that other senders fill", lossyDelivery, gigabit, time.Minute, false},
+		{"fast and lossy, with a stale report", newDelivery(1e6, 2e5, 1e7), 3e6, time.Minute, false},
 		{"no report", lossyDelivery, 0, time.Minute, false},
 	} {
 		scheduler := NewScheduler(Config{Self: 1, OperatorCount: slowPeer})
