@@ -10,6 +10,9 @@ import (
 // peakDecay is the factor by which Report.ReceivedRate can fall in one sample. It quarters the rate in a second.
 const peakDecay = 0.93
 
+// A link that receives recoveryFactor times its outgoing capacity has probably become faster.
+const recoveryFactor = 2
+
 // Report is what an operator tells its peers about its link, in bytes a second. Only the
 // receiver can tell a slow link from a fast one that other senders fill.
 type Report struct {
@@ -74,6 +77,7 @@ func (s *Scheduler) addMeasurement(measurement Measurement) {
 	s.receivedBatchRate = updateAverageRate(s.receivedBatchRate, float64(measurement.ReceivedBatchSize))
 	s.receivedRate = updateAverageRate(s.receivedRate, float64(measurement.ReceivedSize))
 	s.peakReceivedRate = max(s.receivedRate, peakDecay*s.peakReceivedRate)
+	s.mayHaveRecovered = s.receivedRate > recoveryFactor*s.estimator.capacity || s.mayHaveRecovered && !(s.isLimited && delay.Outgoing > busyDelay)
 	s.replyRate = updateAverageRate(s.replyRate, float64(replySize))
 	s.rate = s.estimator.addSample(sample{time.Now(), s.deliveredSize, delay.Outgoing, lossFraction, s.isLimited, s.NeedsHeadroom(), backlogSize})
 	s.rate -= min(s.replyRate, maxReplyShare*s.rate)

@@ -38,9 +38,12 @@ type Scheduler struct {
 	isCongested, needsHeadroom atomic.Bool
 	replySize                  atomic.Int64 // Sent to clients without admission, since the last sample.
 
-	mutex                          sync.Mutex
-	rate                           float64 // In bytes a second.
-	isLimited                      bool    // A write has waited for tokens since the last sample.
+	mutex     sync.Mutex
+	rate      float64 // In bytes a second.
+	isLimited bool    // A write has waited for tokens since the last sample.
+	// mayHaveRecovered lets Spare raise the capacity also during intake, until the link is next busy. An operator
+	// that was left out for its slow link sends little else, and would otherwise fail every later probe.
+	mayHaveRecovered               bool
 	incomingDelay                  time.Duration
 	replyRate                      float64
 	receivedBatchRate              float64
@@ -175,7 +178,7 @@ func (s *Scheduler) admitPendingWrites() {
 	s.tokens, s.spareTokens, s.refilledAt = min(s.tokens+refill, s.getBurstSize()), min(s.spareTokens+refill, s.getBurstSize()), now
 	for class, peer, isFound := s.findNextWrite(); isFound; class, peer, isFound = s.findNextWrite() {
 		if balance := s.getBalance(class); balance <= 0 {
-			s.isLimited = s.isLimited || class != Spare || s.tokens <= maxWriteSize
+			s.isLimited = s.isLimited || class != Spare || s.tokens <= maxWriteSize || s.mayHaveRecovered
 			s.timer.Reset(max(getTransferTime(-balance, s.rate), time.Millisecond))
 			return
 		}

@@ -185,3 +185,14 @@ func TestMinorityCannotLowerTheRateByItsDelays(t *testing.T) {
 		l.expectShare(l.startTransfers(Spare, 3, 2*gigabit, 2), 5*time.Second, 0.9)
 	})
 }
+
+func TestProbesDuringIntakeRaiseTheCapacityOfARecoveredLink(t *testing.T) {
+	runOnLink(t, gigabit, func(l *testLink) {
+		l.mutex.Lock()
+		l.estimator.capacity, l.estimator.busyRates = gigabit/20, []float64{gigabit / 20}
+		l.mutex.Unlock()
+		l.addMeasurement(Measurement{ReceivedSize: int64(gigabit * SampleInterval.Seconds())})
+		l.startTransfers(Batches, 1, 0, 2)
+		l.expectShare(l.startTransfers(Spare, 3, gigabit, 2, 3, 4, 5), 5*time.Second, 0.6)
+	})
+}
