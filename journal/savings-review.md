@@ -107,7 +107,8 @@ We removed 25 guards, one at a time, and ran the tests of each one's package. Ni
 Every file size comes from the signed row count. A prepared share is compared with the list point by point, so a column `A` that is fetched early cannot substitute another.
 
 **Extra shares.** They start only behind an open gate, and their keys take the same path. False announcements can only suppress them, and no `Status` can restart one.
-They begin at 8,192 rows, so no test with real malicious operators reaches them.
+They begin at 8,192 rows, so no test of `byzantinetest` reaches them. We ran that cluster once with 8,212 rows against each of two attacks: four operators
+that announce wrong keys for every slice, and a last shuffler that tags its list. Both rounds passed its checks. The two cases took 32 s, and were not kept.
 
 **The addition law.** We derived its completeness again: `f3 = 0` would make `-d` a square, and `g3² = f3² + d e3²`. A zero denominator occurs only for the four
 representatives of the identity. `group.TestAddDoubledAndEncodeExtremePoints` compares 6,272 sums with `gtank/ristretto255`. Their inputs, pads and results have
