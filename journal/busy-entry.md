@@ -86,6 +86,7 @@ of 100 (p99 359 ms), it took 20.6 s, and 18.3 s in a run that ended during its c
 
 Operators began to open the input 0.3 to 0.5 s after the cutoff. The main entries in a profile of the first 5 s include no pad, weighted sum or compaction, not even at a busy entry. The median operator
 then needs 102 to 113 core-seconds, which is 13 to 14 s on eight cores. In the two slower rounds, the same hop also ran at 30 to 40 MB/s for about 6 s while the others waited.
+We suspected two recent changes to transfers, but in one alternating pair of rounds only the build without them had the slow hop. Its cause is unknown.
 
 The one leftover of intake is the search for IDs that the input set lacks, which takes one core-second beside the cascade. Dividing the set by a prefix of the ID took
 that from 0.84, 0.98 and 0.83 s to 0.59, 0.57 and 0.60 s on a busy machine. That is a quarter of a percent of the round's CPU time, so it was not kept.
