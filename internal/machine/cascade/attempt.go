@@ -130,6 +130,9 @@ func (r *round) planOwnStage() {
 	// If the input turns out to differ from the signed list, dropping it removes this
 	// task. So a finished task has consumed exactly the bytes that are held.
 	shuffled := r.work.planTask(key, func(t *task) Job {
+		if last := r.work.fileByKey[a.lists[len(a.order)]]; last != nil && last.supply.hasBytes {
+			r.work.dropFile(last.File) // Those bytes derive from the output that this job replaces.
+		}
 		t.inputs, t.outputs = []File{input}, []File{output, columnA}
 		r.timeline.record(EventShuffleStarted, r.env.Self, output.Scope)
 		if r.isReceivingLongList() { // Intake has left no time for it before the cutoff.

@@ -210,3 +210,13 @@ func TestOtherDownloadsWaitOnlyForALongInputList(t *testing.T) {
 		checkDownloads(true)
 	}
 }
+
+func TestRepeatedShuffleDropsThePartialLastList(t *testing.T) {
+	r := newOpenedRound(4)
+	last := r.attempt.lists[len(rosterOrder)]
+	r.fixture.HandleResult(Progress{Task: r.work.taskByKey[taskKey{kind: fetchTask, file: last}].Task, HeldSize: 1, Size: 2})
+	r.work.dropFile(r.attempt.lists[2])
+	if r.runFor(planInterval); r.work.fileByKey[last].supply.hasBytes || r.getSource(last) == 0 {
+		t.Error("the download of the last list did not start again")
+	}
+}
