@@ -26,6 +26,7 @@ code of its time, so the [manual](../README.md#documentation) takes precedence. 
 | Entry | Subject |
 |---|---|
 | [wait-budgets](wait-budgets.md) | Bounding the time that a round waits for each peer |
+| [failover](failover.md) | Leaving out a failed or slow operator sooner |
 | [round-bound](round-bound.md) | Deriving the 180 s promise against four malicious operators |
 | [stall-review](stall-review.md) | An independent review of stalls, wrong exclusions and that bound |
 | [link-scheduler](link-scheduler.md) | Sending the most urgent bytes first |

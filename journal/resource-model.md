@@ -49,6 +49,22 @@ Commit 45e1047 has the model with the scheduler of release 0.2.0. Seconds from c
 
 The model is nearly always too fast, because all its hosts are equal and a real round waits for the slowest. Add about 15% to its times.
 
+### With the present scheduler
+
+The 28% above belongs to a round that the slow operator led, which no longer happens. We changed no cost and compared again, with the runs of [failover.md](failover.md).
+
+| Case | Real | Model | Error |
+|---|---|---|---|
+| One operator at 50 Mbit/s: medians of two runs | 2.81, 2.45 | 2.55 | -9%, +4% |
+| Their first rounds | 3.26, 2.93 | 2.5 | -23%, -15% |
+| Their worst rounds | 5.34, 4.82 | 2.7 | **-49%, -44%** |
+| 50 Mbit/s from 0.5 s before the cutoff | 3.96 | 3.8 to 4.0, by direction | -4% to +1% |
+| A one-way cut to two peers: median; worst | 3.71; 4.22 | 4.0; 4.4 | +8%; +4% |
+| A tenth of the leader's CPU from -0.4 s; from 0.5 s | 4.61; 4.97, 4.70 | 4.0; 5.2 | -13%; +5%, +11% |
+| Two cores | 7.01 | 7.3 | +4% |
+
+The model is within 25% of 38 of the 40 rounds with a slow link. It has no TCP, and so misses the rounds in which one hop between healthy operators is slow.
+
 ## Wrong guesses
 
 - **Batches as parallel transfers.** The first version ran for six minutes in place of twenty seconds. All batches to a slow peer shared its link, so
@@ -60,7 +76,7 @@ The model is nearly always too fast, because all its hosts are equal and a real 
 
 ## Left out
 
-The model has no packet loss for transfers, no slow start, no disk, no memory limit, no CPU time for control messages, and no bytes for them.
+The model has no packet loss for transfers, no slow start, no disk except the duration of a sync, no memory limit, no CPU time for control messages, and no bytes for them.
 So it says nothing about floods of messages, or about 1% loss.
 
 The costs of jobs were not measured again after the arithmetic became faster. With the rebuilt scheduler, the model gives 2.8 s for 60,000 rows and 61 s for 2,000,000.

@@ -87,11 +87,11 @@ With `-parallel 1`, rounds took 6 to 21 s, with no such suspicion in 19 repetiti
 One of those 19 failed for another reason. `TestUnsignedListCausesRedoWithFreshSecrets` expects operator 6 to shuffle twice, but that operator rejected
 the tagged list before it had written a column. Its malicious predecessor now withholds its stage record until then. It then passed 57 of 57 runs, and 7 of 7 with the race detector.
 
-## Open: `TestFourStragglers/at_a_tenth_of_the_speed`
+## `TestFourStragglers/at_a_tenth_of_the_speed`
 
 The test waits until `petrel_shuffle_turn_seconds_total` is positive for each straggler. In the one run with the race detector, it stayed 0 for one of them.
 Stragglers were being skipped in that run, and an operator that is skipped in every round has no turn to measure. Without the race detector, 18 of 18 runs passed.
-Accepting the skip metric instead would weaken the test, so we left it.
+Accepting the skip metric instead would weaken the test. The metric itself was wrong, and [failover.md](failover.md) has the fix.
 
 ## The time of `.ci/run`
 
