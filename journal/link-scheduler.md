@@ -161,6 +161,19 @@ That version still erred at 1 Gbit/s. One path between two neighbouring hosts dr
 So loss now counts only with a queue or stalled clock readings, and the threshold is 1/8 (2cf767f). We also tried ending the slow state after 1 s unless more queues confirm it (44275e4).
 A sender that left early then took the whole link, and the model dropped up to 3.5% of the requests in place of under 1%. 2cf767f removes that.
 
+| Links | Build | Rounds |
+|---|---|---|
+| All at 100 Mbit/s | 675a362 | 12.0, 13.8, 12.5 |
+| All at 200 Mbit/s | 675a362 | 6.6 |
+| One at 50 Mbit/s, which is left out | 675a362 | 3.5, 2.8 |
+| 1 Gbit/s; then with 1% loss | 675a362 | 2.90, 3.92, 3.07, 3.13; 4.41, 4.54, 3.45, 3.43 |
+| The same, six minutes later | 94b28ed | 2.57, 2.57, 3.01; 3.14, 2.85 |
+| Alternating with that | Without pacing the warm-up | 3.00, 2.98, 2.74; 2.91, 2.87 |
+| Alternating with that | Without any paced padding, and without loss as a sign of a full link | 2.65, 2.98, 2.92; 2.97, 2.88 |
+
+In seven of the eight rounds of the fourth row, the hop to one operator took 0.3 to 0.6 s. We suspected the pacing, but the next three rows show no difference. An earlier log shows that path dropping
+packets without delay at 30 to 45 MB/s. One other hop of 2 s is unexplained. No peer counted as slow in the rounds of the fifth row; the fourth has no such log.
+
 We also considered letting the receiver grant each sender a rate. It would have replaced the tuned behaviour at 1 Gbit/s, and a receiver sees delay, which busy cores cause too, more easily than loss. It was not built.
 
 ## Probes beside receipts
