@@ -94,4 +94,4 @@ anybody in three rounds of 30,000 rows with all nine operators on two cores.
 - One hop between healthy operators sometimes runs at a third of the link's rate, also in rounds without a fault. We do not know why. In the round of 4.82 s, its receiver changed
   the source, which discards the partial list, so that a liar's wrong prefix cannot frame it. All later shuffles began again, and a stale part of the last list cost another 0.9 s.
   A repeated shuffle now drops that part. We did not time this change.
-- A process that stops for 1.5 s is still suspected. With four liars, one such suspicion excludes it. It happened once in about five runs of `byzantinetest` at a load average of 75.
+- A process that stops for 1.5 s is still suspected. With four liars, one such suspicion excludes it. It happened once in six runs of `byzantinetest` at a load average of 75.
