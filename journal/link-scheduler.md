@@ -194,7 +194,7 @@ The peak at the cutoff is the same in both. By the code, an ack after the close 
 
 - The first round after a start on a slow link can take 2 to 4 s longer. Its probes are written before any rate is known, and arrive until after the cutoff.
 - At 100 and 200 Mbit/s and 6,000 a second, receipts have a p99 of 454 ms, and of 660 ms during the probes.
-- A probe is paced by the capacity of the outgoing link. An operator with a faster incoming link measures the slower one, and one whose throttle has ended can measure the old rate once more.
+- A probe is paced by the capacity of the outgoing link. An operator with a faster incoming link measures the slower one, and one whose throttle has ended measures the old rate until its estimate has grown. We expected that to take one round, but before 4d0bebe one operator stayed out for all 11 that followed.
 - Resending without backoff may deepen a collapse when an entry's cores are overloaded: one run of each gave 59,000 receipts with it and 73,000 on b801b3f.
 - A router that drops without queueing, or queues each connection apart, shows no delay. The rate then rises until it limits nothing, and only the weight of
   `roundByteWeight` keeps spare traffic back. That was not measured, and neither was CUBIC.
