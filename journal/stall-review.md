@@ -26,6 +26,7 @@ We considered keeping the step, and arguing that the first shuffler fetches no i
 | 600 with one to four liars, and failures of the others. With four liars, one honest operator fails for up to 6 s. | The stall of the late round |
 | 150 of the new family `liars-and-failures`, with three variations each | No miss; at most 84 s from the cutoff |
 | 281 with four liars and one or two brief failures, after the fixes | Two misses, both beyond the assumptions |
+| 16 each of `liars` and `disputing-liars`, with five variations and the step of 0.47 s | No miss; at most 107 s from the cutoff, and 62 s from the decision |
 
 In one of those two, the only honest signer of a receipt was down during the close. In the other, an operator's CPU was 16 times slower for 2 s. It kept that step
 for the whole round, and each liar's exclusion waited about 35 s for its accusation. We left that: the round still advances.
@@ -43,3 +44,29 @@ Release 0.2.0 never receives a close, and ignores the diagnosis message.
 - A late ring order gives no free attempt, because it makes the leader an equivocator.
 - One liar can start a diagnosis in every round, use up the only one, switch off encrypted shares, and veto the short crash timeout. Each costs a bounded time once in a round.
 
+## Honest operators skipped under load
+
+`TestFalseComplaintsSkipNoHonestOperator` and `TestUnsignedListCausesRedoWithFreshSecrets` had each skipped an honest operator once. Their rounds are too small for
+a diagnosis or the short crash timeout. We ran both on real sockets without the limit on clusters, with six old and six new clusters on the same four cores at once.
+
+| Failures in 21 runs | b801b3f | This review's last commit |
+|---|---|---|
+| False complaints | 2 | 1 |
+| Unsigned list | 0 | 0 |
+
+That shows no regression, though the sample is small. With four lying accusers, one honest operator's timeout suffices, so the first test can still fail on an overloaded machine.
+Our first comparison alternated the builds, and gave 2 and 6 failures in 50. It was invalid: other jobs started during one batch of the new build, which had five of the six.
+
+## Changed tests
+
+We read every change to an existing test in `internal/machine` and `internal/testing`, up to eb5f670. No assertion is weaker. These changes alter what a test exercises:
+
+| Change | Assessment |
+|---|---|
+| `byzantinetest` runs one cluster for three cores. | The load is lighter. The comparison above found nothing that it hides. |
+| The liars' tactics on share records do not affect encrypted shares. | `noKeys`, `wrongKeys` and `plainShares` replace them. No stored plan of b801b3f used them. |
+| `nameMissingBatch` applies only to its actors. | No stored plan of b801b3f used it, and the search still draws all four. |
+| `TestBadSharesAreReplaced` forces plain shares in its old cases. | They test the same path as before, and a new case has encrypted shares. |
+| The decision bound of `TestLongestMaliciousViewsMeetDecisionBound` comes from the code. | It fell from 101 s to 79.4 s, and our correction raised it to 82.3 s. The test measures 72.2 s. |
+
+`TestRollingUpgradeUnderLoad` passed its three cases against the binary of release 0.2.0 with these fixes.
