@@ -7,7 +7,7 @@ A round of 2,000,000 rows took 71 s, against a goal of 50. Its cascade took 26 t
 Each figure below is one round on the same nine machines, in seconds after the cutoff by the operators' clocks. A round occupies them for three minutes, so the builds
 ran one after another and did not alternate. The fastest host needed about 300 core-seconds for a round, and the slowest about 500. Which hosts were slow changed between
 runs, and that alone moves publication by several seconds. So each change is judged by its own phase, or by its share of a `perf record -a` profile.
-Our time limit stopped the load generator before it had compared the payloads, unless a row says otherwise.
+Our time limit stopped the load generator before it had compared the payloads, except where the results say otherwise.
 
 ## The limits
 
@@ -34,7 +34,7 @@ A sender's priorities cannot prevent that, because the competing bytes come from
 | Only column `A` of the last list is fetched before the own input (ff96869) | A loss by itself. That column now waited behind the lists, so late shufflers began their shares up to 5.8 s after it existed. | 14.9, 15.0 | 62.8, 58.1 |
 | That column is as urgent as the lists (74907dd) | 0.7 s for both changes | 14.2 | 58.6 |
 
-In the last three rounds, three or four hosts were slow, and one slice waited 4 to 5 s for its fifth share. Holding back the columns `A` had lost in release 0.2.0, for
+In the last three rounds, three or four hosts were slow, and one slice began 3 to 6 s after the first, for lack of its fifth share. Holding back the columns `A` had lost in release 0.2.0, for
 60,000 rows at 100 Mbit/s. Large rounds on slow links were not measured.
 
 ## Transfers
@@ -48,7 +48,7 @@ With the cascade shortened, the cores were 96% busy until the gate opened. Trans
 | Four pieces in each write and read (df823c0, a5b6c28) | 15.2 | 12.1 | 4.4 | 13.2 |
 
 A second machine went from 67.2 to 61.5 and 54.2 in total. We had expected 18 core-seconds from the cork alone, and 6 from waking readers less often.
-The second gain was not visible. Most of the scheduler's time follows the goroutines of HTTP/2, and not the workers.
+The second gain was not visible.
 
 ## The page cache
 
@@ -65,10 +65,33 @@ cutoff. In the first run, four hosts had not, and the slowest took about 5 GiB o
 
 ## Disk space
 
-The peak did not fall. Of 3.9 kB a row, the transcript takes 2.17, the store 0.5, three lists 0.96 and the shares 0.35. These options were rejected on paper:
+The peak stayed at 3.78 kB a row for 2,000,000 rows. For 5,000,000 it rose from 4.07 to 4.23 kB, in a build whose first five gates shared every slice.
+The transcript takes 2.17 kB, three lists 0.96, and the shares 0.35 or more. The rest is mostly the store. These options were rejected on paper:
 
 | Option | Saves | Why not |
 |---|---|---|
-| Read the input list from the submissions file | 0.29 kB | A new first shuffler would read 15 times the bytes, from the disk, at each restart. |
+| Read the input list from the submissions file | 0.29 kB | A new first shuffler would read that whole file for each column, at each restart. |
 | Delete the input list and the own output once a chain is verified | 0.54 kB | Peers that lack the chain can still start another attempt, which needs both. |
-| Keep shares in memory | 0.35 kB | A round of 5,000,000 would exceed 16 GiB. |
+| Keep shares in memory | 0.35 kB | They would take 1.6 to 2.5 GiB of the 2.1 that a round of 5,000,000 has left. |
+
+## Results
+
+These builds include the work on [the kernel](kernel.md) and on decryption.
+
+| Case | Goal | Build | Published | Peak memory |
+|---|---|---|---|---|
+| 2,000,000 | 50, 7 GiB | 3a7291b | **57.9** | 6.25 GiB |
+| The same, with all payloads compared | | 60f1e95 | **53.9, 54.3** | 6.3 GiB |
+| 2,000,000, while the first shuffler is killed or frozen after 21, 44, 66 and 87 s | 150 | Like c5cac32 | 140.0 | 6.6 GiB |
+| 5,000,000 | 130, 16 GiB | a5b6c28, with shares from the first five gates | **140.8** | 13.9 GiB |
+| 500,000, with every second operator on release 0.2.0 and all payloads compared | | 3a7291b | 17.5 | 2.7 GiB |
+
+The four failures came 2 to 6 s into proofs that take about 9 s. At the last possible moment, they would have cost about 15 s more, and so missed the goal.
+
+The changes that also apply to small rounds cost them nothing. Six alternating rounds of 60,000 each took a median of 2.65 s with and without them, and receipt p99 was 207 and 206 ms.
+
+## Left
+
+- The last slice begins 4 to 6 s after the first, because its fifth share comes from a slow host. At 5,000,000 rows, most cores were idle for about 5 s for the same reason.
+- Sorting and storing the outputs begins after the last slice, and takes 1 to 1.8 s, or 3 s at 5,000,000 rows. Doing it for each slice as it arrives might save half of that.
+- In the round of 57.9 s, one hop between regions seems to have run at about 70 MB/s. We did not find the cause.
