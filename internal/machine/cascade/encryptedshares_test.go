@@ -172,22 +172,3 @@ func TestListThatIsFetchedAgainGetsNewEncryptedShares(t *testing.T) {
 		t.Errorf("%d encrypted shares, expected %d", countJobs[EncryptShare](r.fixture), 2*firstCount)
 	}
 }
-
-func TestLongExtraSharesPrecedeTheOwnCombination(t *testing.T) {
-	for rowCount, expected := range map[int]int{minLongListRowCount - 1: 0, minLongListRowCount: 3} {
-		r := newEncryptingRoundOfSize(rowCount, rosterOrder[:8])
-		r.fixture.Release(testRound)
-		d := r.openRun(r.attempt.getChain()).decryption
-		for _, peer := range rosterOrder[4:8] {
-			r.fixture.HandleMessage(peer, Status{Round: testRound, ReadsEncryptedShares: true, ShareKeys: []ShareKey{{Chain: d.chain.id, Slice: 8}}})
-		}
-		shareCount := 0
-		for ; r.work.taskByKey[taskKey{kind: combineTask, file: d.slices[8].getFile(PlaintextFile, 1)}] == nil; shareCount++ {
-			r.fixture.HandleResult(Done{Task: d.findEncryption(d.extraSlice).Task, Hashes: []protocol.Hash{{9}},
-				LockedKey: gate.LockKey(decrypt.TransferKey{7}, d.chain.Stage, d.chain.OutputList)})
-		}
-		if shareCount != expected {
-			t.Errorf("rowCount %d: the combination started after %d extra shares, expected %d", rowCount, shareCount, expected)
-		}
-	}
-}

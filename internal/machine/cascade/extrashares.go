@@ -62,13 +62,3 @@ func (d *decryption) planExtraShare() {
 		d.planEncryption(d.extraSlice)
 	}
 }
-
-// isMakingLongExtraShare reports whether a new combination should wait. Another combination
-// follows the extra share, so that share is on the longer path.
-func (d *decryption) isMakingLongExtraShare() bool {
-	if d.extraSlice == nil || d.chain.RowCount < minLongListRowCount {
-		return false
-	}
-	encryption := d.findEncryption(d.extraSlice)
-	return encryption != nil && encryption.state == taskRunning
-}

@@ -105,7 +105,7 @@ func (d *decryption) planCombination(s *sliceRun, output File) {
 	if s.isRacing || s.rejectedSharers != 0 || defaultCount < d.env.Quorum() || s.sharers == 0 && d.areSharersLate() {
 		d.requestAllShares(s)
 	}
-	if s.sharers != 0 && (d.work.taskByKey[key] != nil || !d.isMakingLongExtraShare()) {
+	if s.sharers != 0 {
 		d.work.planTask(key, func(t *task) Job {
 			list := d.chain.getFile(ListFile)
 			t.inputs, t.outputs = append(slices.Clone(shares), list), []File{output}
