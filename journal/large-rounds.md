@@ -86,12 +86,13 @@ These builds include the work on [the kernel](kernel.md) and on decryption.
 | 5,000,000 | 130, 16 GiB | a5b6c28, with shares from the first five gates | **140.8** | 13.9 GiB |
 | 500,000, with every second operator on release 0.2.0 and all payloads compared | | 3a7291b | 17.5 | 2.7 GiB |
 
-The four failures came 2 to 6 s into proofs that take about 9 s. At the last possible moment, they would have cost about 15 s more, and so missed the goal.
+The four failures came 2 to 6 s into proofs that take about 9 s. At the last possible moment, we estimate 15 s more, which would miss the goal.
 
 The changes that also apply to small rounds cost them nothing. Six alternating rounds of 60,000 each took a median of 2.65 s with and without them, and receipt p99 was 207 and 206 ms.
 
 ## Left
 
 - The last slice begins 4 to 6 s after the first, because its fifth share comes from a slow host. At 5,000,000 rows, most cores were idle for about 5 s for the same reason.
+  We let extra shares precede the own combination (fa864f7, removed in bef1dbf). The slices then began within 3.1 s, but the round took 54.6 s, because the cores were the limit.
 - Sorting and storing the outputs begins after the last slice, and takes 1 to 1.8 s, or 3 s at 5,000,000 rows. Doing it for each slice as it arrives might save half of that.
 - In the round of 57.9 s, one hop between regions seems to have run at about 70 MB/s. We did not find the cause.
