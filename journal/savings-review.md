@@ -70,7 +70,7 @@ Both were found by reading, and were not timed.
 
 ## Second review: encrypted shares, the addition law and recycled buffers
 
-A model that wrote none of this code read the changes after b801b3f with one question. How does a share, a key to one, a permutation, a pad or a
+A model that wrote none of this code read the changes from b801b3f to 4f5db4d with one question. How does a share, a key to one, a permutation, a pad or a
 secret weight get out before the gate, or a wrong list or plaintext get through it? It found no way to get a wrong list or plaintext through, and
 no way to read a secret. It found three ways to delay a round, one timing channel, and tests that proved less than they seemed to.
 
