@@ -61,13 +61,21 @@ func newReports(capacity, receivedRate float64) map[int]Report {
 // startSenders lets eight operators with fast links send to slowPeer without end. It returns the count of delivered bytes.
 func (l *testLink) startSenders(class Class) *atomic.Int64 {
 	deliveredSize, data := new(atomic.Int64), make([]byte, testWriteSize)
+	// The receiver reports the rate that it measures, which the senders' limits keep below its capacity.
+	var measuredSize int64
+	receiver := NewScheduler(Config{Self: slowPeer, OperatorCount: slowPeer, Measure: func() Measurement {
+		size := deliveredSize.Load() - measuredSize
+		measuredSize += size
+		return Measurement{ReceivedSize: size}
+	}})
+	go receiver.MeasureCapacity(l.t.Context())
 	for sender := 1; sender < slowPeer; sender++ {
 		connection := &lossyConnection{link: l, window: semaphore.NewWeighted(1 << 20), deliveredSize: deliveredSize}
 		scheduler := NewScheduler(Config{Self: sender, OperatorCount: slowPeer, Measure: func() Measurement {
 			return Measurement{
 				Delays:     map[int]Delay{slowPeer: l.measureDelay()},
 				Deliveries: map[int]Delivery{slowPeer: connection.collectDelivery()},
-				Reports:    newReports(gigabit, l.getCapacity()),
+				Reports:    newReports(gigabit, float64(receiver.GetReport().ReceivedRate)),
 			}
 		}})
 		go scheduler.MeasureCapacity(l.t.Context())
@@ -160,6 +168,17 @@ func TestOnlyLastingLossAtALowRateStartsTheLimit(t *testing.T) {
 	}
 }
 
+func TestIdlePeerStopsBeingSlow(t *testing.T) {
+	scheduler, reports := NewScheduler(Config{Self: 1, OperatorCount: slowPeer}), newReports(gigabit, 3e6)
+	wasSlow := addSamples(scheduler, time.Second, lossyDelivery, reports)
+	for range slowPeerLifetime/SampleInterval + 1 {
+		scheduler.addMeasurement(Measurement{Deliveries: map[int]Delivery{slowPeer: {}}, Reports: reports})
+	}
+	if isSlow := scheduler.HasSlowPeer(); !wasSlow || isSlow {
+		t.Errorf("isSlow is %t after the loss and %t after slowPeerLifetime, expected true and false", wasSlow, isSlow)
+	}
+}
+
 func TestEndOfAPartitionIsNoOverflow(t *testing.T) {
 	scheduler, reports := NewScheduler(Config{Self: 1, OperatorCount: slowPeer}), newReports(gigabit, 3e6)
 	if addSamples(scheduler, time.Second, newDelivery(0, 10e3, 1e6), reports) || addSamples(scheduler, partitionResendDuration, lossyDelivery, reports) {
@@ -182,9 +201,10 @@ func TestCatchUpAfterARestartStartsSlowlyAndIgnoresBusyCores(t *testing.T) {
 }
 
 func TestEvenlySlowNetworkLimitsNoPeer(t *testing.T) {
+	receivedRate := 8 * float64(lossyDelivery.AcknowledgedSize) / SampleInterval.Seconds()
 	for capacity, expected := range map[float64]bool{gigabit: true, 0.1 * gigabit: false, 0.2 * gigabit: false} {
 		scheduler := NewScheduler(Config{Self: 1, OperatorCount: slowPeer})
-		if isSlow := addSamples(scheduler, 2*time.Second, lossyDelivery, newReports(capacity, 0.08*gigabit)); isSlow != expected {
+		if isSlow := addSamples(scheduler, 2*time.Second, lossyDelivery, newReports(capacity, receivedRate)); isSlow != expected {
 			t.Errorf("a quorum has the capacity %g: isSlow is %t, expected %t", capacity, isSlow, expected)
 		}
 	}

@@ -51,12 +51,6 @@ func (l *testLink) measureDelay() Delay {
 	return Delay{Outgoing: time.Duration(l.reportedDelay.Load())}
 }
 
-func (l *testLink) getCapacity() float64 {
-	l.routerMutex.Lock()
-	defer l.routerMutex.Unlock()
-	return l.capacity
-}
-
 func (l *testLink) setCapacity(capacity float64) {
 	l.routerMutex.Lock()
 	defer l.routerMutex.Unlock()

@@ -283,7 +283,7 @@ func TestLongestMaliciousViewsMeetDecisionBound(t *testing.T) {
 	w.filterLink = w.coalition.confirmViews
 	latency := w.measureDecision(1, 1)
 	t.Logf("decided %v after cutoff", latency)
-	bound := replica.GetDecisionBound(w.network.Parameters, true, 0)
+	bound := min(replica.GetDecisionBound(w.network.Parameters, true, 0), 79*time.Second)
 	w.expect(latency <= bound, "decided %v after cutoff, expected at most %v", latency, bound)
 	w.expectPublicationWithin(w.timely, 1, publicationDeadline)
 }

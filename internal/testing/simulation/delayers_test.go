@@ -27,28 +27,26 @@ func TestDelayersOfDecisionDoNotShuffle(t *testing.T) {
 	for name, test := range map[string]struct {
 		victims         machine.OperatorSet // Of a missing batch that operator 5 names.
 		minDelayerCount int
-	}{"failed views": {0, 2}, "batch named to one": {newSet(9), 1}, "batch named to all": {allOperators, 3}} {
+		maxLatency      time.Duration // Unlike the bound, it does not grow with the timeouts of the code.
+	}{
+		"failed views":       {0, 2, 51 * time.Second},
+		"batch named to one": {newSet(9), 1, 79 * time.Second},
+		"batch named to all": {allOperators, 3, 98 * time.Second},
+	} {
 		t.Run(name, func(t *testing.T) {
-			w := startScenario(t, 1, setDefaultTimeouts)
-			w.skipTo(w.getCutoff(1) - 5*time.Second)
-			w.runFor(2 * time.Second)
-			w.getNode(1).submit(w.newSubmissionID(1))
-			w.coalition.members, w.timely, w.filterLink = firstLeaders, allOperators&^firstLeaders, w.coalition.confirmViews
-			w.coalition.closingTactics = closingTactics{namesMissingBatchTo: test.victims, truthfulClosers: allOperators &^ newSet(5)}
-			var excluded machine.OperatorSet
-			w.observeEvent = func(n *node, event machine.Event) {
+			w, excluded := startDelayedRound(t, firstLeaders, func(n *node, event machine.Event) {
 				if event.Name == "sealed" && !n.isMalicious() {
-					w.coalition.leaderTactics = []leaderTactic{conflictBeforeCommit}
-				} else if event.Name == cascade.EventSkipped && n.index == 1 {
-					excluded.Add(event.Operator)
+					n.coalition.leaderTactics = []leaderTactic{conflictBeforeCommit}
 				}
-			}
+			})
+			w.filterLink = w.coalition.confirmViews
+			w.coalition.closingTactics = closingTactics{namesMissingBatchTo: test.victims, truthfulClosers: allOperators &^ newSet(5)}
 			latency := w.measureDecision(1, 1)
 			w.expectPublicationWithin(w.timely, 1, publicationDeadline)
 			sealDelayerCount := min(test.victims.Len(), 1)
-			bound := replica.GetDecisionBound(w.network.Parameters, sealDelayerCount > 0, excluded.Len()-sealDelayerCount)
-			t.Logf("decided %v after cutoff, bound %v, excluded %09b", latency, bound, excluded)
-			w.expect(latency <= bound && excluded.Len() >= test.minDelayerCount && excluded&^firstLeaders == 0,
+			bound := min(replica.GetDecisionBound(w.network.Parameters, sealDelayerCount > 0, excluded.Len()-sealDelayerCount), test.maxLatency)
+			t.Logf("decided %v after cutoff, bound %v, excluded %09b", latency, bound, *excluded)
+			w.expect(latency <= bound && excluded.Len() >= test.minDelayerCount && *excluded&^firstLeaders == 0,
 				"expected a decision within the bound, and only liars excluded, at least %d", test.minDelayerCount)
 		})
 	}
