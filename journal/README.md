@@ -28,7 +28,8 @@ code of its time, so the [manual](../README.md#documentation) takes precedence. 
 | [wait-budgets](wait-budgets.md) | Bounding the time that a round waits for each peer |
 | [failover](failover.md) | Leaving out a failed or slow operator sooner |
 | [round-bound](round-bound.md) | Deriving the 180 s promise against four malicious operators |
-| [stall-review](stall-review.md) | An independent review of stalls, wrong exclusions and that bound |
+| [small-rounds](small-rounds.md) | The waits between the gate and the header |
+| [large-rounds](large-rounds.md) | The cascade, the transfers and the page cache at 2,000,000 rows and more |
 | [link-scheduler](link-scheduler.md) | Sending the most urgent bytes first |
 | [bulk-transfer](bulk-transfer.md) | Moving files that are still being written |
 | [transport](transport.md) | Connections between operators |
@@ -46,11 +47,10 @@ code of its time, so the [manual](../README.md#documentation) takes precedence. 
 | [threshold-decryption](threshold-decryption.md) | Making, proving and combining decryption shares |
 | [key-generation](key-generation.md) | The ceremony |
 | [kernel](kernel.md), [kernel-avx2](kernel-avx2.md) | Arithmetic with AVX-512 and with AVX2 |
-| [kernel-reencoding](kernel-reencoding.md), [kernel-ports](kernel-ports.md) | A hop with half the square roots, and the limits of ports and memory |
+| [kernel-reencoding](kernel-reencoding.md) | Encoding a shuffled point without a square root |
+| [kernel-ports](kernel-ports.md) | How the CPU's execution ports and memory limit the kernels |
 | [encrypted-shares](encrypted-shares.md) | Sending decryption shares before the gate opens |
-| [small-rounds](small-rounds.md) | The waits between the gate and the header |
 | [cpu-and-memory](cpu-and-memory.md) | An operator's CPU time, page faults and memory in release 0.3.0 |
-| [large-rounds](large-rounds.md) | The cascade, the transfers and the page cache at 2,000,000 rows and more |
 | [formats](formats.md) | The encodings of receipts, headers and transcripts |
 | [second-verifier](second-verifier.md) | A verifier written from the specification alone |
 
@@ -92,6 +92,7 @@ code of its time, so the [manual](../README.md#documentation) takes precedence. 
 | [integrity-review](integrity-review.md) | Can a wrong output pass a verifier? |
 | [privacy-review](privacy-review.md) | Can four operators trace a row? |
 | [savings-review](savings-review.md) | Do the optimizations of release 0.3.0 weaken the gate? |
+| [stall-review](stall-review.md) | Can a round stall, exceed its bound or exclude an honest operator? |
 | [on-time-review](on-time-review.md) | Can a submission with a receipt before the cutoff miss its round? |
 | [assumptions-review](assumptions-review.md) | Do the state machines' assumptions hold? |
 | [operations-review](operations-review.md) | Can a procedure of the manual halt a network or lose data? |

@@ -52,8 +52,8 @@ same competition, it passed twice in 81 s each, against 68 and 87 s before, and 
 
 ## `TestRestoreFromBackupUnderLoad`
 
-A submission can miss its receipt and still be published. `petrel submit --wait` then exits with 0 and prints no receipt, and the helper parsed
-the empty output. We found this from the log and the code, and did not reproduce it. The helper now sends another payload, as it did after an expiry proof.
+A submission can miss its receipt and still be published. `petrel submit --wait` then exits with 0 and prints no receipt, and `submitPayload` parsed
+the empty output. We found this from the log and the code, and did not reproduce it. That function now sends another payload, as it did after an expiry proof.
 
 ## The two heap tests
 

@@ -66,6 +66,22 @@ their successors by name. Renames, added cases and new function signatures are n
 | The scheduling of `faulttest` and `byzantinetest` | As strict. Fewer clusters run at once, and in-process operators get the production scheduler. No limit changed. |
 | `TestGateNeedsEveryCondition`, `TestReleaseLatencyWithOperatorsDown`, `TestSealsThatOmitAckedBatchesLoseNoReceipt`, and the simulation's checker | Stricter |
 
+## Changes from b801b3f to 4f5db4d
+
+Another model read every changed test in `client`, `internal/peer`, `internal/service`, `internal/operator` and `tools`, and the last three below. No test in `cmd` changed.
+[stall-review.md](stall-review.md#changed-tests) covers the state machines and the suites.
+
+| Test | Verdict |
+|---|---|
+| `TestEightSendersLeaveRoomOnASlowLink` | **Weaker, and restored.** The receiver reported its true capacity, so the limits ended as soon as the link recovered. A real receiver reports only the rate that those limits allow, as the test's now does. It passes with the same thresholds. |
+| `TestEvenlySlowNetworkLimitsNoPeer` | **Weaker, and restored.** The peer reported 80 Mbit/s, although eight senders deliver 25.6 Mbit/s. It now reports that rate, which is just above the threshold of 25 Mbit/s for links of 200 Mbit/s. |
+| `TestOnlyLastingLossAtALowRateStartsTheLimit` | It follows the [faster detection](link-scheduler.md): the limit must start within 0.3 s in place of 2 s, so the loss that must not start it lasts 0.15 s in place of 1 s. Four cases are new. No test covered the end of the limit for an idle peer, which `TestIdlePeerStopsBeingSlow` now does. |
+| The test connections of `link` | As strict. Their windows count bytes in place of writes, since writes now vary in size. |
+| `TestFalseFileInTheFirstOfferChangesNoOutput` | As strict. Requests for pieces now have a query too, so it recognizes an offer by the query's value. The honest operators still answer only once the false download has begun. |
+| The other tests of those packages | As strict: new signatures, new names and added cases |
+| `fieldtest.ExpectWipedPool` | As strict. It drains the pool in place of replacing it, still checks every object created, and still fails if there is none. |
+| `TestLongestMaliciousViewsMeetDecisionBound`, `TestDelayersOfDecisionDoNotShuffle` | Their limits came from the code's own bound, and grew by 2.9 s when that was corrected. Each case now also has a fixed limit, the earlier value rounded down. |
+
 ## Structure
 
 The review followed a submission through `admission`, and a column through `cascade`, `mixer` and `shuffle`. No import points up the layers.
