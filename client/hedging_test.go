@@ -8,6 +8,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"net/http"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -27,6 +28,8 @@ func (f roundTripFunc) RoundTrip(request *http.Request) (*http.Response, error) 
 // A client sends 500 submissions a second to operator 1, in virtual time. A receipt takes 170 to 200 ms until the fault.
 func TestBusyClientLeavesAFaultyEntry(t *testing.T) {
 	const interval, callCount, faultTime = 2 * time.Millisecond, 10_000, 12 * time.Second
+	// With -race, all timers of a bubble share one detector context. Go 1.26.8 can crash if two threads fire due timers at once.
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	network := testnet.New(3)
 	submissions := network.GenerateSubmissions(1, 1)
 	receipt := requireValue(json.Marshal(network.NewReceipts(network.NewBatch(1, submissions))[0]))
