@@ -40,7 +40,7 @@ func For(ctx context.Context, taskCount int, run func(worker, index int) error) 
 			defer close(firstWorkerEnded)
 		}
 		for {
-			if niceness > 0 && worker > 0 {
+			if niceness >= BackgroundNiceness && worker > 0 {
 				waitWhileServing(firstWorkerEnded)
 			}
 			index := int(nextIndex.Add(1) - 1)

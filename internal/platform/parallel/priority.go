@@ -28,7 +28,8 @@ var servingModeEnded atomic.Pointer[chan struct{}]
 // SetServingMode tunes the process for thousands of short requests, or back for long loops. Requests
 // would occupy every added processor, and the system would then suspend the threads that hold locks
 // or that all requests wait for. The collector also takes a quarter of the processors, which is then
-// every core. So this mode gives up most added processors, and runs each loop with a nice value on one worker.
+// every core. So this mode gives up most added processors, and runs each loop with a nice value of
+// BackgroundNiceness or more on one worker. Other loops keep their workers, since peers compare their speed.
 //
 // Calls must not overlap. One that changes the mode pauses the process briefly.
 func SetServingMode(isEnabled bool) {
@@ -52,6 +53,9 @@ func waitWhileServing(interrupt <-chan struct{}) {
 		}
 	}
 }
+
+// BackgroundNiceness is the nice value of work that is done ahead of its use.
+const BackgroundNiceness = 9
 
 type nicenessKey struct{}
 

@@ -5,6 +5,7 @@ import (
 	"runtime"
 	"sync"
 	"testing"
+	"time"
 )
 
 func TestServingModeLimitsLoopsUntilItEnds(t *testing.T) {
@@ -14,7 +15,7 @@ func TestServingModeLimitsLoopsUntilItEnds(t *testing.T) {
 	if count := runtime.GOMAXPROCS(0); count != getCoreCount()+backgroundLoopCount {
 		t.Errorf("GOMAXPROCS is %d in the serving mode", count)
 	}
-	background := WithNiceness(t.Context(), 1)
+	background := WithNiceness(t.Context(), BackgroundNiceness)
 	err := For(background, 1000, func(worker, _ int) error {
 		if runtime.Gosched(); worker != 0 {
 			return fmt.Errorf("worker %d ran in the serving mode", worker)
@@ -39,4 +40,23 @@ func TestServingModeLimitsLoopsUntilItEnds(t *testing.T) {
 	if count := runtime.GOMAXPROCS(0); count != processorMultiplier*getCoreCount() {
 		t.Errorf("GOMAXPROCS is %d after the serving mode", count)
 	}
+}
+
+// A speed measurement on one worker would make a busy entry report a slow processor.
+func TestServingModeKeepsAllWorkersAboveBackgroundPriority(t *testing.T) {
+	defer runtime.GOMAXPROCS(getCoreCount())
+	AddProcessors()
+	SetServingMode(true)
+	timeout := time.AfterFunc(10*time.Second, func() { SetServingMode(false) })
+	var arrivals sync.WaitGroup
+	arrivals.Add(getCoreCount())
+	For(WithNiceness(t.Context(), BackgroundNiceness-1), getCoreCount(), func(int, int) error {
+		arrivals.Done()
+		arrivals.Wait()
+		return nil
+	})
+	if !timeout.Stop() {
+		t.Fatal("the workers ran at once only after the serving mode had ended")
+	}
+	SetServingMode(false)
 }

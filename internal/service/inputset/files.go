@@ -42,7 +42,7 @@ func (s *inputSet) writeFiles(ctx context.Context, create fileCreator) ([]protoc
 			if err != nil {
 				return err
 			}
-			return list.writeSubmissions(parallel.WithNiceness(ctx, backgroundNiceness), file)
+			return list.writeSubmissions(parallel.WithNiceness(ctx, parallel.BackgroundNiceness), file)
 		}},
 	}
 	entries := make([]protocol.ManifestEntry, len(files))

@@ -17,9 +17,6 @@ import (
 // This file computes each round's shuffle.InputSum while its batches arrive. The sum is
 // optional: without it, or if it covers other rows, the verifier reads all ten columns.
 
-// backgroundNiceness lets receipts and the running round go first.
-const backgroundNiceness = 9
-
 var errNoSum = errors.New("too few rows of the input set were summed during intake")
 
 // labelSum is the sum of batches of one label. It skips copies of a submission: a weight indexes
@@ -80,7 +77,7 @@ func (s *intakeSums) sumPending(ctx context.Context) {
 	for {
 		select {
 		case sum := <-s.ready:
-			s.sumBatches(parallel.WithNiceness(ctx, backgroundNiceness), sum)
+			s.sumBatches(parallel.WithNiceness(ctx, parallel.BackgroundNiceness), sum)
 		case <-ctx.Done():
 			return
 		}

@@ -32,7 +32,7 @@ const (
 	combinerNiceness   = 1 // For a slice, and a share that delays one. Every peer needs them.
 	criticalNiceness   = 3
 	verifierNiceness   = 7 // For a chain or a check row. The peers need only a quorum of those results.
-	backgroundNiceness = 9
+	backgroundNiceness = parallel.BackgroundNiceness
 )
 
 // Config holds the dependencies of a Mixer. All fields but WrapOutput and MaxCachedRowCount are required.
