@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"sync"
 	"time"
 
@@ -18,7 +17,6 @@ import (
 	"petrel.example/petrel/internal/machine/release"
 	"petrel.example/petrel/internal/machine/replica"
 	"petrel.example/petrel/internal/peer/transport"
-	"petrel.example/petrel/internal/platform/parallel"
 	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/internal/store"
 )
@@ -101,16 +99,6 @@ func (n *node) runEventLoop(ctx context.Context) error {
 			}
 		}
 	}
-}
-
-func (n *node) reportUsage() {
-	totals := n.measureUsage()
-	usage := cascade.Usage{SentSize: totals.BytesSent, ReceivedSize: totals.BytesReceived,
-		BusyTime: time.Duration(totals.CPUSeconds*float64(time.Second)) / time.Duration(parallel.CountWorkers(math.MaxInt))}
-	if start := n.syncStart.Load(); start != nil {
-		usage.SyncTime = time.Since(*start)
-	}
-	n.replica.ObserveUsage(usage)
 }
 
 func (n *node) handleResults() {

@@ -1,8 +1,6 @@
 package operator
 
 import (
-	"runtime"
-	"syscall"
 	"time"
 
 	"petrel.example/petrel/client/wire"
@@ -20,24 +18,6 @@ func (n *node) recordEvents(events []machine.Event) {
 			n.logger.Warn("the seal is delayed by a batch that a peer has named and not supplied", "round", event.Round, "peer", peer)
 		}
 	}
-}
-
-// measureUsage returns the CPU time and peak memory of the process, and the node's peer traffic.
-func (n *node) measureUsage() wire.Usage {
-	var resources syscall.Rusage
-	syscall.Getrusage(syscall.RUSAGE_SELF, &resources) // It fails only for invalid arguments.
-	usage := wire.Usage{
-		CPUSeconds:   time.Duration(resources.Utime.Nano() + resources.Stime.Nano()).Seconds(),
-		PeakRSSBytes: uint64(resources.Maxrss),
-	}
-	if runtime.GOOS == "linux" {
-		usage.PeakRSSBytes *= 1024
-	}
-	for _, peer := range n.transport.GetPeerStatuses() {
-		usage.BytesReceived += peer.BytesReceived
-		usage.BytesSent += peer.BytesSent
-	}
-	return usage
 }
 
 func (n *node) describeRound(round uint64) ([]wire.Event, *wire.Usage) {

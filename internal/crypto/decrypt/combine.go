@@ -64,7 +64,7 @@ func (c *Committee) combineSegments(ctx context.Context, rows *layout, shares []
 }
 
 // waitForProofs returns once each of shares has arrived up to the end of s. An author could
-// otherwise spoil the plaintexts, and withhold the skipped proof whose verification would name it.
+// otherwise corrupt the plaintexts, and withhold the skipped proof whose verification would name it.
 func (s *segment) waitForProofs(shares []Share) error {
 	for _, share := range shares {
 		if _, err := s.buffer.Read(share.Data, s.getOffset()+int64(s.getElementsSize()), proofSize); err != nil {

@@ -10,8 +10,8 @@ import (
 	"petrel.example/petrel/protocol"
 )
 
-// A delayer is an operator that has held up a decision, by naming a batch that it does not supply
-// or by wasting its view. All honest operators name it, so the cascade can exclude it before it delays
+// A delayer is an operator that has delayed a decision, by naming a batch that it does not supply
+// or by leading a view that fails. All honest operators name it, so the cascade can exclude it before it delays
 // the mix too. No seal, vote or commit depends on this file, so a wrong name costs only a view and a shuffler.
 
 // maxTipVersionCount different closing tips of one operator make it a delayer.

@@ -27,13 +27,13 @@ func (b MixBound) GetTotal() time.Duration {
 	return b.Preparation + b.Stages + b.Disputes + b.Proofs + b.Budgets + b.Sources + b.Ending
 }
 
-// GetMixBound returns the bound for a first attempt with a quorum of honest shufflers and liarCount malicious ones.
-func GetMixBound(assumed MixAssumptions, liarCount int) (bound MixBound) {
+// GetMixBound returns the bound for a first attempt with a quorum of honest shufflers and maliciousCount malicious ones.
+func GetMixBound(assumed MixAssumptions, maliciousCount int) (bound MixBound) {
 	t := timing{step: assumed.Step, stall: assumed.Stall, maxFaultCount: assumed.Quorum - 1, isLate: true}
 	gossipTime := t.getStatusInterval() + 2*assumed.MessageDelay
 	proofTime, fileTime, verificationTime := proofStepCount*t.step, t.getQueueTime()+t.step, verificationStepCount*t.step
 	bound.Preparation = t.step // Of the input list and of the transcript.
-	for count := liarCount; count > 0; count-- {
+	for count := maliciousCount; count > 0; count-- {
 		shufflerCount := assumed.Quorum + count
 		broadcastTime := max(t.getBroadcastTime(shufflerCount-1), fileTime)
 		bound.Stages += time.Duration(shufflerCount) * t.step

@@ -2,7 +2,7 @@ package cascade
 
 import "time"
 
-// From minCostlyRestartRowCount rows on, an idle peer is given up before it is suspected.
+// From minCostlyRestartRowCount rows on, an idle peer counts as unreachable before it is suspected.
 const minCostlyRestartRowCount = 30_000
 
 // NeedsFrequentHeartbeats reports whether peers can use them to detect a crash of this operator earlier.
@@ -18,7 +18,7 @@ func (r *round) getStopTimeout() time.Duration {
 }
 
 // updateUnreachable chooses the operators that the round does not wait for. A restart repeats
-// the round's work, so a large round cannot afford the failure detector's whole timeout.
+// the round's work, so a large round does not wait for the failure detector's whole timeout.
 func (r *round) updateUnreachable() {
 	r.unreachable = selectOperators(r.env, r.peers.IsSuspected)
 	stopTimeout := r.getStopTimeout()

@@ -87,7 +87,7 @@ func (d *decryption) planEncryption(s *sliceRun) {
 }
 
 // planOwnKey finishes an encrypted share of s that is still of use, and announces its key.
-// It reports whether that spares the combiner's plain share.
+// It reports whether that replaces the plain share for the combiner.
 func (d *decryption) planOwnKey(s *sliceRun) bool {
 	encryption := d.findEncryption(s)
 	if encryption == nil || !encryption.isDone() && s != d.extraSlice && !d.isDefaultSharer(s, d.env.Self) {

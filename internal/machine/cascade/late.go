@@ -7,8 +7,8 @@ import (
 	"petrel.example/petrel/internal/machine"
 )
 
-// Relays and resumed downloads make the usual round fast, but malicious operators can waste time with
-// them unnamed. A late round does without them, so that GetMixBound holds.
+// Relays and resumed downloads make the usual round fast, but malicious operators can use them to cause
+// delays that are attributed to nobody. A late round disables both, so that GetMixBound holds.
 
 const (
 	// LateRoundAge is the time from the cutoff after which a round is late.
@@ -28,7 +28,7 @@ func (r *round) isLate(minStep time.Duration) bool {
 	return r.exclusions.epoch == 0 && minRateFraction*float64(step) <= float64(MaxLateStep) && r.env.Wall.Sub(r.env.Network.Cutoff(r.number)) >= LateRoundAge
 }
 
-// ReportDelayers names the operators that have held up the agreement on a round. If that round
+// ReportDelayers names the operators that have delayed the agreement on a round. If that round
 // is late, they are accused, so that no operator can delay both its decision and its mix.
 func (c *Cascade) ReportDelayers(number uint64, delayers machine.OperatorSet) {
 	if r := c.findRound(number); r != nil {

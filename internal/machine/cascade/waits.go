@@ -27,7 +27,7 @@ func (r *round) awaitStage() {
 }
 
 // awaitComputation waits for a stage or a proof. Decrypting an earlier chain can occupy an honest
-// peer's cores, so a round that is not late spares reachable peers for one budget of that time.
+// peer's cores, so a round that is not late does not charge reachable peers for one budget of that time.
 func (r *round) awaitComputation(peer int, scope protocol.Hash, allowance time.Duration) {
 	isDecrypting := slices.ContainsFunc(r.log.chains, func(c *chain) bool {
 		return c != r.attempt.getChain() && r.openRun(c).verified != nil && r.decisions.IsReleased(r.number)
@@ -46,7 +46,7 @@ func (r *round) planPublication(sender *stage, receiver int) bool {
 
 // awaitList reports whether the list of s is held. Its origin is in dispute with opponent.
 func (r *round) awaitList(s *stage, origin, opponent int) bool {
-	// The other operators share what all offers leave. Liars could save up offers to them, and starve honest transfers later.
+	// The other operators share what all offers leave. Malicious operators could accumulate offers to them, and starve honest transfers later.
 	r.work.offerFile(s.getFile(ListFile), UrgencyProof, opponent)
 	return r.awaitFile(download{file: s.getFile(ListFile), hash: s.OutputList, origin: origin, relay: r.findRelay(origin, opponent)})
 }

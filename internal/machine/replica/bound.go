@@ -21,9 +21,9 @@ func GetDecisionBound(parameters protocol.Parameters, hasSealDelayer bool, faile
 
 // GetRoundBound returns the longest time from a cutoff to publication with four malicious operators, under BoundAssumptions.
 func GetRoundBound(parameters protocol.Parameters) (bound time.Duration) {
-	maxLiarCount := BoundAssumptions.Quorum - 1
-	for delayerCount := range maxLiarCount + 1 {
-		mix := cascade.GetMixBound(BoundAssumptions, maxLiarCount-delayerCount)
+	maxMaliciousCount := BoundAssumptions.Quorum - 1
+	for delayerCount := range maxMaliciousCount + 1 {
+		mix := cascade.GetMixBound(BoundAssumptions, maxMaliciousCount-delayerCount)
 		decisionTime := max(GetDecisionBound(parameters, false, delayerCount), cascade.LateRoundAge)
 		if delayerCount > 0 {
 			decisionTime = max(decisionTime, GetDecisionBound(parameters, true, delayerCount-1))

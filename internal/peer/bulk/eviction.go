@@ -3,7 +3,7 @@ package bulk
 import "sync/atomic"
 
 // A write to fresh pages of the page cache can cost eight times as much as one to pages that were
-// just freed. So a large file that is read once gives its pages back behind its reader.
+// just freed. So a large file that is read once frees the pages that its reader has passed.
 
 const (
 	// MinEvictedSize is the size of the smallest file that EnableEviction affects.
@@ -12,12 +12,12 @@ const (
 	evictionStep = 8 << 20
 )
 
-// Reader says which reads of a file are its last ones.
-type Reader int32
+// ReaderKind says which reads of a file are its last ones.
+type ReaderKind int32
 
 const (
 	// ContentReader is a peer's download, or a reader of NewColumnReader.
-	ContentReader Reader = iota + 1
+	ContentReader ReaderKind = iota + 1
 	// HashReader is the hashing that follows each write.
 	HashReader
 	// noReader keeps the file cached.
@@ -32,7 +32,7 @@ type eviction struct {
 
 // EnableEviction removes bytes from the page cache once lastReader has passed them, unless
 // DisableEviction was called. Later reads get them from the disk.
-func (e *eviction) EnableEviction(lastReader Reader) {
+func (e *eviction) EnableEviction(lastReader ReaderKind) {
 	e.lastReader.CompareAndSwap(0, int32(lastReader))
 }
 
@@ -40,9 +40,9 @@ func (e *eviction) EnableEviction(lastReader Reader) {
 func (e *eviction) DisableEviction() { e.lastReader.Store(int32(noReader)) }
 
 // observeRead records that reader has reached offset.
-func (f *File) observeRead(reader Reader, offset int64) {
+func (f *File) observeRead(reader ReaderKind, offset int64) {
 	previous, stepCount := f.stepCount.Load(), offset/evictionStep-1
-	if f.Size < MinEvictedSize || Reader(f.lastReader.Load()) != reader || stepCount <= previous || !f.stepCount.CompareAndSwap(previous, stepCount) {
+	if f.Size < MinEvictedSize || ReaderKind(f.lastReader.Load()) != reader || stepCount <= previous || !f.stepCount.CompareAndSwap(previous, stepCount) {
 		return
 	}
 	if storage, err := f.getStorage(); err == nil {

@@ -74,7 +74,7 @@ func (f *File) getStorage() (storage, error) {
 	default:
 	}
 	if f.storage == nil {
-		storage, err := f.createStorage(Reader(f.lastReader.Load()) == ContentReader)
+		storage, err := f.createStorage(ReaderKind(f.lastReader.Load()) == ContentReader)
 		if err != nil {
 			return nil, err
 		}

@@ -58,7 +58,7 @@ func (r *evictionRecorder) evictPrefix(size int64)                   { r.evicted
 func TestEvictionFollowsOnlyTheLastReader(t *testing.T) {
 	for _, test := range []struct {
 		size              int64
-		lastReader        Reader
+		lastReader        ReaderKind
 		isDisabled        bool
 		expectedStepCount int64
 	}{

@@ -24,7 +24,7 @@ func (s *Scheduler) NeedsHeadroom() bool { return s.needsHeadroom.Load() }
 func (s *Scheduler) GetAvailableRate() float64 {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	// The replies stand in for the requests, which are about as large.
+	// replyRate estimates the rate of the requests, which are about as large.
 	capacity := min(s.estimator.capacity, initialCapacity)
 	return max(maxAvailableShare*capacity-s.replyRate-s.receivedBatchRate, minAvailableShare*capacity)
 }
@@ -35,8 +35,8 @@ func (s *Scheduler) CountPublicBytes(size int) { s.replySize.Add(int64(size)) }
 // updateCongestion sets the results of IsCongested and NeedsHeadroom. The caller holds the mutex.
 func (s *Scheduler) updateCongestion(measurement Measurement, quorumCapacity float64) {
 	// If most links have become as slow, clients have no better entry.
-	isJustThrottled := s.estimator.isDraining && s.estimator.capacity < quorumCapacity/slowPeerDivisor
-	s.isCongested.Store(isJustThrottled || s.getBatchDelay(measurement) > maxBatchDelay)
+	isNewlyThrottled := s.estimator.isDraining && s.estimator.capacity < quorumCapacity/slowPeerDivisor
+	s.isCongested.Store(isNewlyThrottled || s.getBatchDelay(measurement) > maxBatchDelay)
 	if s.IsCongested() {
 		s.congestedAt = time.Now()
 	}

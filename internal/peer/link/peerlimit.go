@@ -55,18 +55,18 @@ func (l *peerLimit) appliesTo(class Class) bool {
 func (l *peerLimit) addSample(path, own pathState, linkRate, quorumCapacity float64) {
 	l.admittedRate, l.admittedSize = updateAverageRate(l.admittedRate, l.admittedSize), 0
 	hasQueue := path.delay-own.delay > maxPeerDelay
-	receivesLittle := path.totalRate > 0 && path.totalRate < quorumCapacity/slowPeerDivisor
+	hasLowTotalRate := path.totalRate > 0 && path.totalRate < quorumCapacity/slowPeerDivisor
 	// Loss stalls the readings of the delay. Without either sign of a queue, a fast path has dropped the end of a burst.
 	isQueueLikely := hasQueue || path.isClockStalled && path.lossFraction > 0
 	if l.sinceQueue += SampleInterval; isQueueLikely {
 		l.sinceQueue = 0
 	}
-	if l.isSlow && (!receivesLittle || l.sinceQueue > slowPeerLifetime) {
+	if l.isSlow && (!hasLowTotalRate || l.sinceQueue > slowPeerLifetime) {
 		l.isSlow, l.rate = false, 0
 	}
 	isOverflowing := l.detectOverflow(path, own, isQueueLikely)
 	switch isFull := l.isLinkFull(path, own, hasQueue, linkRate); {
-	case isOverflowing && receivesLittle && path.deliveredRate < quorumCapacity/(2*slowPeerDivisor): // The report may be stale.
+	case isOverflowing && hasLowTotalRate && path.deliveredRate < quorumCapacity/(2*slowPeerDivisor): // The report may be stale.
 		l.isSlow, l.overflowDuration = true, 0
 		l.decreaseRate(path.deliveredRate/2, linkRate)
 	case isFull && l.rate == 0:

@@ -11,8 +11,8 @@ import (
 // RecommendedLimit is the limit from which no share is reduced.
 const RecommendedLimit = 65536
 
-// roundShare is the remainder above which the public API gets more than half of the limit.
-const roundShare = 4096
+// reservedCount descriptors are kept for peer connections and round files if the public API gets more than half of the limit.
+const reservedCount = 4096
 
 // Shares holds the most descriptors that each use may have open.
 type Shares struct {
@@ -31,7 +31,7 @@ func GetShares() Shares {
 	limit := GetLimit()
 	shares := Shares{PublicAPI: limit / 4, Database: min(limit/8, 1000), PeerHandshakes: limit / 16, PeerDownloads: limit / 16}
 	if limit >= RecommendedLimit/8 {
-		shares.PublicAPI = max(limit/2, limit-shares.PeerHandshakes-shares.PeerDownloads-shares.Database-roundShare)
+		shares.PublicAPI = max(limit/2, limit-shares.PeerHandshakes-shares.PeerDownloads-shares.Database-reservedCount)
 	}
 	return shares
 }

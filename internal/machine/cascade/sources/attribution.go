@@ -46,8 +46,8 @@ func (s *Selector[File]) ListParallelSources(file File, request Request) []int {
 // wrong, no source can be blamed, and a shuffler has used up its prioritized copy from the last one.
 func (s *Selector[File]) MayMixSources(file File, request Request, previousSources machine.OperatorSet) bool {
 	isNearlyComplete := s.updateDownload(file, request).fraction >= minResumedFraction
-	isWorthRisk := !s.hasMixedWrongBytes && (isNearlyComplete || previousSources&^s.unreachable == 0 || s.timing.Transfer >= minCostlyTransfer)
-	return !request.isDue() || !s.isStrict() && (request.IsBroadcast || isWorthRisk)
+	shouldResume := !s.hasMixedWrongBytes && (isNearlyComplete || previousSources&^s.unreachable == 0 || s.timing.Transfer >= minCostlyTransfer)
+	return !request.isDue() || !s.isStrict() && (request.IsBroadcast || shouldResume)
 }
 
 // ObserveRestart records that the held part of file was deleted for its new source.

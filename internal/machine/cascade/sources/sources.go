@@ -31,20 +31,6 @@ const (
 	Wrong         // The origin has served other bytes than it signed for.
 )
 
-// Timing holds the durations that make up the schedule of a download.
-type Timing struct {
-	// Transfer is the time for a whole file. Each fraction of it is due in proportion, and nothing in the first half.
-	Transfer time.Duration
-	// Queue precedes Transfer if the file goes to all operators at once.
-	Queue time.Duration
-	// ListBroadcast is the time in which an origin can send a list to every peer itself.
-	ListBroadcast time.Duration
-	// Stall is the total delay after which a source has failed.
-	Stall time.Duration
-	// IsLate applies the rules of isStrict before any source has served wrong content.
-	IsLate bool
-}
-
 // Request says where a file can be had.
 type Request struct {
 	// Hash comes from a signed record, and is zero until then.
@@ -77,12 +63,6 @@ type download struct {
 	isFromHolder bool  // The source has said that it has the file. It cannot withdraw that.
 	brokenSource int   // The one whose transfer broke, if no bytes have arrived since.
 	retryAt      time.Duration
-}
-
-// start is the beginning of a schedule, which covers what was missing then.
-type start struct {
-	time     time.Duration
-	fraction float64
 }
 
 func (d *download) usesRelay() bool {
@@ -223,12 +203,6 @@ func (s *Selector[File]) skipStalledSources(d *download, candidates []int) []int
 	return candidates
 }
 
-// isOriginBusy reports whether a list arrives from its origin at half the rate of a broadcast or more.
-// An honest origin can be that slow while it sends more urgent files too.
-func (s *Selector[File]) isOriginBusy(d *download) bool {
-	return d.source == d.Origin && d.IsList && d.IsBroadcast && s.now < d.assigned.time+time.Duration((d.fraction-d.assigned.fraction)*2*float64(s.timing.ListBroadcast))
-}
-
 // getRank is 0 for all peers that have not failed, and otherwise their delay.
 func (s *Selector[File]) getRank(peer int) time.Duration {
 	if s.delays[peer] < s.timing.Stall {
@@ -313,20 +287,6 @@ func (s *Selector[File]) addDelay(d *download, delay time.Duration) {
 	}
 }
 
-// GetState returns the state of a file that is not held.
-func (s *Selector[File]) GetState(file File, hash protocol.Hash, origin int) State {
-	d := s.downloads[file]
-	switch {
-	case d == nil || !d.isDue() || d.Hash != hash || d.Origin != origin:
-		return Pending
-	case d.isWrong:
-		return Wrong
-	case d.source == origin && s.isSourceBehind(d), (d.hasOriginFailed || s.unreachable.Contains(origin)) && s.isBehind(d, d.due, d.IsBroadcast):
-		return Overdue
-	}
-	return Pending
-}
-
 // GetFailedPeers returns the peers that are unreachable, or whose delay has reached Timing.Stall.
 func (s *Selector[File]) GetFailedPeers() machine.OperatorSet {
 	failed := s.unreachable
@@ -336,22 +296,4 @@ func (s *Selector[File]) GetFailedPeers() machine.OperatorSet {
 		}
 	}
 	return failed
-}
-
-func (s *Selector[File]) isSourceBehind(d *download) bool {
-	isQueued := d.usesRelay() || d.IsBroadcast && d.source == d.Origin
-	return d.source != 0 && d.isDue() && (d.source == d.brokenSource || s.isBehind(d, d.assigned, isQueued))
-}
-
-// isBehind compares the progress of d with the schedule that begins at from.
-func (s *Selector[File]) isBehind(d *download, from start, isQueued bool) bool {
-	missing := 1 - from.fraction
-	allowed := max(d.fraction-from.fraction, missing/2) * float64(s.timing.Transfer)
-	if isQueued {
-		allowed += missing * float64(s.timing.Queue)
-	}
-	if isQueued && d.IsList && d.source == d.Origin {
-		allowed = max(allowed, (d.fraction-from.fraction)*float64(s.timing.ListBroadcast))
-	}
-	return s.now > from.time+time.Duration(allowed)
 }

@@ -1,0 +1,67 @@
+package sources
+
+import (
+	"time"
+
+	"petrel.example/petrel/protocol"
+)
+
+// This file compares the progress of a download with its schedule.
+
+// Timing holds the durations that make up the schedule of a download.
+type Timing struct {
+	// Transfer is the time for a whole file. Each fraction of it is due in proportion, and nothing in the first half.
+	Transfer time.Duration
+	// Queue precedes Transfer if the file goes to all operators at once.
+	Queue time.Duration
+	// ListBroadcast is the time in which an origin can send a list to every peer itself.
+	ListBroadcast time.Duration
+	// Stall is the total delay after which a source has failed.
+	Stall time.Duration
+	// IsLate applies the rules of isStrict before any source has served wrong content.
+	IsLate bool
+}
+
+// start is the beginning of a schedule, which covers what was missing then.
+type start struct {
+	time     time.Duration
+	fraction float64
+}
+
+// GetState returns the state of a file that is not held.
+func (s *Selector[File]) GetState(file File, hash protocol.Hash, origin int) State {
+	d := s.downloads[file]
+	switch {
+	case d == nil || !d.isDue() || d.Hash != hash || d.Origin != origin:
+		return Pending
+	case d.isWrong:
+		return Wrong
+	case d.source == origin && s.isSourceBehind(d), (d.hasOriginFailed || s.unreachable.Contains(origin)) && s.isBehind(d, d.due, d.IsBroadcast):
+		return Overdue
+	}
+	return Pending
+}
+
+func (s *Selector[File]) isSourceBehind(d *download) bool {
+	isQueued := d.usesRelay() || d.IsBroadcast && d.source == d.Origin
+	return d.source != 0 && d.isDue() && (d.source == d.brokenSource || s.isBehind(d, d.assigned, isQueued))
+}
+
+// isBehind compares the progress of d with the schedule that begins at from.
+func (s *Selector[File]) isBehind(d *download, from start, isQueued bool) bool {
+	missing := 1 - from.fraction
+	allowed := max(d.fraction-from.fraction, missing/2) * float64(s.timing.Transfer)
+	if isQueued {
+		allowed += missing * float64(s.timing.Queue)
+	}
+	if isQueued && d.IsList && d.source == d.Origin {
+		allowed = max(allowed, (d.fraction-from.fraction)*float64(s.timing.ListBroadcast))
+	}
+	return s.now > from.time+time.Duration(allowed)
+}
+
+// isOriginBusy reports whether a list arrives from its origin at half the rate of a broadcast or more.
+// An honest origin can be that slow while it sends more urgent files too.
+func (s *Selector[File]) isOriginBusy(d *download) bool {
+	return d.source == d.Origin && d.IsList && d.IsBroadcast && s.now < d.assigned.time+time.Duration((d.fraction-d.assigned.fraction)*2*float64(s.timing.ListBroadcast))
+}
