@@ -99,3 +99,24 @@ one at a time again. That run also showed that `TestListsOfPrunedRoundsCountAsBa
 
 The race detector reported nothing in `bulk`, `transport`, `mixer`, `archive`, `api`, `client` and two tests of `byzantinetest`.
 This review did not run `make test-race` whole.
+
+## The optimizations for 0.3.0
+
+A third model read every change from b801b3f to fc572a2 in Go code, except tests and generated kernels. It also searched for repeated lines, and for names that
+only their declaration uses. It found no dead code, and only declarations and generated kernels were repeated.
+
+**One bug came from two changes that were each correct.** The [serving mode](busy-entry.md) ran every loop with a nice value on one worker. The speed measurement before
+the cutoff is such a loop. An entry with 500 requests in progress would so report a processor up to eight times slower than it has, and five times suffices to be left out of the shuffles.
+Clients could have removed honest shufflers in that way. The mode now limits only background loops. `TestServingModeKeepsAllWorkersAboveBackgroundPriority` failed before that change.
+We did not reproduce the exclusion on a cluster, and did not measure what the restored workers cost a busy entry's receipts.
+
+| Finding | Result |
+|---|---|
+| Three files had two jobs. | `cascade/combination.go` left `shares.go`, `sources/schedule.go` left `sources.go`, and `parallel/servingmode.go` left `priority.go`. |
+| The operator's usage was measured in `timeline.go` and reported in `loop.go`. | Both functions are in `usage.go`. |
+| Two packages each set the nice value of background work. | `parallel.BackgroundNiceness` |
+| `liarCount`, `isWorthRisk`, `receivesLittle`, `roundShare`, and `bulk.Reader`, which reads nothing | `maliciousCount`, `shouldResume`, `hasLowTotalRate`, `reservedCount` and `ReaderKind` |
+| The changelog compared with unreleased commits, and gave an outdated descriptor limit. | It compares with 0.2.0. |
+| The manual used "default sharer", "relay" and "closing tips" without a definition. | They are in the glossary. |
+| `Receipt.AppendJSON` repeats the receipt's JSON tags. | Kept for its speed. A test compares it with `json.Marshal`. |
+| `connectionTable` holds its entries in two maps. | Kept. Requests read one without a lock, and eviction samples the other. |
