@@ -27,8 +27,20 @@ import (
 // workName is the entry of the data directory for the files of unpublished rounds.
 const workName = "work"
 
-// backfillNiceness puts the verification of old transcripts behind all work of a round.
-const backfillNiceness = 19
+// The verification of a large transcript can last far into the next round, so it yields to all other
+// work. That of a small one needs milliseconds of CPU time, and keeps a share of busy cores.
+const (
+	minLargeBackfillInputCount = 2048
+	smallBackfillNiceness      = 9
+	largeBackfillNiceness      = 19
+)
+
+func chooseBackfillNiceness(inputCount int) int {
+	if inputCount < minLargeBackfillInputCount {
+		return smallBackfillNiceness
+	}
+	return largeBackfillNiceness
+}
 
 // node is the replica, its open store, its peer connections and its services.
 type node struct {
@@ -178,7 +190,7 @@ func (n *node) startServices() (err error) {
 		Client:        n.transport,
 		IsBusy:        func() bool { return len(n.status.Load().Rounds) > 0 && n.status.Load().HasQuorum },
 		GetFreeBytes:  n.getBackfillBytes,
-		Niceness:      backfillNiceness,
+		GetNiceness:   chooseBackfillNiceness,
 		GetQueueDelay: n.transport.GetScheduler().GetIncomingDelay,
 		Logger:        n.logger,
 	})

@@ -71,7 +71,7 @@ func (s *Service) adoptTranscript(header protocol.Header) error {
 		s.waitUntilIdle()
 		s.backfill.verifyMutex.Lock()
 		defer s.backfill.verifyMutex.Unlock()
-		err := s.config.Archive.InstallTranscript(parallel.WithNiceness(s.ctx, s.config.Niceness), header.Round, target.directory)
+		err := s.config.Archive.InstallTranscript(parallel.WithNiceness(s.ctx, s.config.GetNiceness(header.InputCount)), header.Round, target.directory)
 		if err == nil {
 			s.config.Logger.Info("verified a peer's transcript", "round", header.Round, "peer", peer.peer)
 		}

@@ -32,9 +32,9 @@ type Config struct {
 	GetQueueDelay func() time.Duration
 	// GetFreeBytes returns the space on the archive's file system that backfill may use.
 	GetFreeBytes func() (uint64, error)
-	// Niceness is the nice value of the threads that verify transcripts.
-	Niceness int
-	Logger   *slog.Logger
+	// GetNiceness returns the nice value of the threads that verify a transcript with inputCount inputs.
+	GetNiceness func(inputCount int) int
+	Logger      *slog.Logger
 }
 
 // Service is the archive.Repairer of one operator. Its methods are safe for concurrent use.

@@ -86,6 +86,7 @@ func NewFixture(t *testing.T, peers ...http.Handler) *Fixture {
 			return RequestPath(ctx, peers[peer-1], path), ctx.Err()
 		}),
 		IsBusy:        func() bool { return false },
+		GetNiceness:   func(int) int { return 0 },
 		GetFreeBytes:  func() (uint64, error) { return 1 << 30, nil },
 		GetQueueDelay: func() time.Duration { return 0 },
 		Logger:        logger,
