@@ -74,6 +74,8 @@ The transcript takes 2.17 kB, three lists 0.96, and the shares 0.35 or more. The
 | Delete the input list and the own output once a chain is verified | 0.54 kB | Peers that lack the chain can still start another attempt, which needs both. |
 | Keep shares in memory | 0.35 kB | They would take 1.6 to 2.5 GiB of the 2.1 that a round of 5,000,000 has left. |
 
+Admission's reservation of disk space had omitted the shares, so it was below these peaks. It now includes 0.58 kB a row for them.
+
 ## Results
 
 These builds include the work on [the kernel](kernel.md) and on decryption.

@@ -200,6 +200,13 @@ func TestSimultaneousEntriesStayWithinTwiceMaxRoundSize(t *testing.T) {
 	}
 }
 
+func TestDiskReservationCoversTheMeasuredPeak(t *testing.T) {
+	const peakBytesPerRow = 3780 // Nine operators and 2,000,000 rows, in journal/large-rounds.md.
+	if reserved := protocol.SubmissionSize + estimateDiskBytesPerRow(9); reserved < peakBytesPerRow {
+		t.Errorf("a stored submission and its reservation take %d bytes, expected at least %d", reserved, peakBytesPerRow)
+	}
+}
+
 func TestDiskReservationCountsEachRowOnce(t *testing.T) {
 	c := newCluster(t, 3)
 	n, rowSize := c.getNode(1), uint64(estimateDiskBytesPerRow(3))

@@ -105,7 +105,9 @@ func estimateDiskBytesPerRow(operatorCount int) int64 {
 		transcriptBytes = protocol.SubmissionSize + 3*protocol.SubmissionIDSize + 2*protocol.CiphertextSize - 32 + protocol.PayloadSize
 		// Each shuffler adds a projection of two points, and its proof.
 		shufflerBytes = 2*32 + 20
-		workFileBytes = 3 * protocol.CiphertextSize
+		listBytes     = 3 * protocol.CiphertextSize
+		// The operator may make a share of every slice, and receive every operator's share of its own.
+		shareBytes = 2 * (protocol.CiphertextSize - 32)
 	)
-	return transcriptBytes + int64(operatorCount)*shufflerBytes + workFileBytes
+	return transcriptBytes + int64(operatorCount)*shufflerBytes + listBytes + shareBytes
 }
