@@ -201,7 +201,7 @@ func TestSimultaneousEntriesStayWithinTwiceMaxRoundSize(t *testing.T) {
 }
 
 func TestDiskReservationCoversTheMeasuredPeak(t *testing.T) {
-	const peakBytesPerRow = 3780 // Nine operators and 2,000,000 rows, in journal/large-rounds.md.
+	const peakBytesPerRow = 4230 // Nine operators and 5,000,000 rows, in journal/large-rounds.md.
 	if reserved := protocol.SubmissionSize + estimateDiskBytesPerRow(9); reserved < peakBytesPerRow {
 		t.Errorf("a stored submission and its reservation take %d bytes, expected at least %d", reserved, peakBytesPerRow)
 	}
