@@ -73,6 +73,10 @@ fetches 145 MB, while the SDK sends it 20 submissions a second. A median under 1
 Pacing costs a third more time. On nine machines, an operator that was paused for three rounds of 20,000 and resumed on such a link was ready after 40 s with 0.2.0
 and after 23 s with pacing, and receipts had a p99 of 2,409 and 720 ms. That was one run each, and neither had all transcripts when it ended.
 
+A window reacts only after its bytes are on their way. In the [promise check](promise-check.md) of 4f5db4d, a ready entry was backfilling at full rate when its link dropped to 30 Mbit/s, and 503 replies
+took over 3 s. A full window of 16 MiB takes 4.5 s on that link, so transcripts now get 2 MiB. By calculation, a transcript of 60,000 rows from another region then takes 5 s.
+Input IDs and outputs keep the large window, because the operator is unready until it has them.
+
 ## Local failures (0.3.0)
 
 Under a limit of 1,024 descriptors, the API allowed 512 connections, but a download holds a file too. The archive took every failed read for damage. Four places then

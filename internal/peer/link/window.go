@@ -10,11 +10,17 @@ import (
 // HTTP/2 flow control enforces it, on the connections for such requests.
 const PacedStreamWindow = 256 << 10
 
+// The limits of a Window. If the link suddenly slows down, clients' requests wait behind that many bytes.
+const (
+	// UrgentWindowSize fills 1 Gbit/s over a round trip of 130 ms.
+	UrgentWindowSize = 64 * PacedStreamWindow
+	// BackgroundWindowSize crosses a link of 30 Mbit/s in 0.6 s.
+	BackgroundWindowSize = 8 * PacedStreamWindow
+)
+
 const (
 	// The window shrinks above maxQueueDelay, and grows below half of it.
 	maxQueueDelay = 50 * time.Millisecond
-	// maxWindowSize fills 1 Gbit/s over a round trip of 130 ms.
-	maxWindowSize = 64 * PacedStreamWindow
 	// minRequestSize is what a smaller request counts as.
 	minRequestSize = 4 << 10
 	// A request that takes longer than maxRequestTime signals congestion that TCP does not show, as behind a proxy.
@@ -29,6 +35,7 @@ const (
 // bounds their bytes in flight, and halves that bound when the link's queue delay rises.
 // It is safe for concurrent use.
 type Window struct {
+	maxSize       int64
 	getQueueDelay func() time.Duration
 	turn          chan struct{} // Held by the first waiter.
 	released      chan struct{}
@@ -39,9 +46,9 @@ type Window struct {
 	hasFilledLink  bool
 }
 
-// NewWindow returns a window for two requests.
-func NewWindow(getQueueDelay func() time.Duration) *Window {
-	return &Window{getQueueDelay: getQueueDelay, turn: make(chan struct{}, 1), released: make(chan struct{}, 1), size: 2 * PacedStreamWindow}
+// NewWindow returns a window for two requests, which can grow to maxSize bytes.
+func NewWindow(maxSize int64, getQueueDelay func() time.Duration) *Window {
+	return &Window{maxSize: maxSize, getQueueDelay: getQueueDelay, turn: make(chan struct{}, 1), released: make(chan struct{}, 1), size: 2 * PacedStreamWindow}
 }
 
 // Acquire waits, in the order of the calls, until a request for size bytes fits the window.
@@ -99,9 +106,9 @@ func (w *Window) releaseRequest(size int64, duration time.Duration, isComplete b
 		w.size, w.decreasedAt = max(w.size/2, PacedStreamWindow), time.Now()
 	case isCongested || !isComplete || queueDelay > maxQueueDelay/2 || 2*w.usedSize < w.size:
 	case w.decreasedAt.IsZero():
-		w.size = min(w.size+size, maxWindowSize)
+		w.size = min(w.size+size, w.maxSize)
 	default:
-		w.size = min(w.size+size/slowGrowthDivisor, maxWindowSize)
+		w.size = min(w.size+size/slowGrowthDivisor, w.maxSize)
 	}
 	w.usedSize -= size
 	select {

@@ -11,7 +11,7 @@ import (
 func TestWindowUsesMostOfTheLinkWithoutALongQueue(t *testing.T) {
 	for _, capacity := range []float64{gigabit * 0.03, gigabit / 10, gigabit} {
 		runOnLink(t, capacity, func(l *testLink) {
-			window, deliveredSize := NewWindow(func() time.Duration { return time.Duration(l.reportedDelay.Load()) }), new(atomic.Int64)
+			window, deliveredSize := NewWindow(UrgentWindowSize, func() time.Duration { return time.Duration(l.reportedDelay.Load()) }), new(atomic.Int64)
 			go func() {
 				for {
 					release, err := window.Acquire(l.t.Context(), 4*PacedStreamWindow)
@@ -35,5 +35,22 @@ func TestWindowUsesMostOfTheLinkWithoutALongQueue(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+func TestBackgroundWindowDrainsQuicklyOnAThrottledLink(t *testing.T) {
+	window, requestCount := NewWindow(BackgroundWindowSize, func() time.Duration { return 0 }), 0
+	for range 10 { // Each pass fills the window and completes its requests, which lets it grow.
+		var releases []func(bool)
+		for release := window.tryAcquire(PacedStreamWindow, 0); release != nil; release = window.tryAcquire(PacedStreamWindow, 0) {
+			releases = append(releases, release)
+		}
+		for _, release := range releases {
+			release(true)
+		}
+		requestCount = len(releases)
+	}
+	if drainTime := getTransferTime(float64(requestCount*PacedStreamWindow), 0.03*gigabit); requestCount <= 2 || drainTime > 600*time.Millisecond {
+		t.Errorf("%d requests in flight take %v at 30 Mbit/s, expected more than 2 and at most 600ms", requestCount, drainTime)
 	}
 }

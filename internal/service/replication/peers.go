@@ -114,7 +114,7 @@ func (s *Service) FetchFile(round uint64, entry protocol.ManifestEntry, install 
 	err := s.fetchIntoStaging(stagingKey{round, entry.Name}, func(peer source, target *staging) error {
 		window := s.listWindow
 		if peer.minRate > 0 { // An earlier peer may have shrunk the shared window.
-			window = link.NewWindow(s.config.GetQueueDelay)
+			window = link.NewWindow(link.UrgentWindowSize, s.config.GetQueueDelay)
 		}
 		return download{peer, window, func() {}}.completeFile(s.ctx, target.openFile(entry), install)
 	})

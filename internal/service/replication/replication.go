@@ -65,8 +65,8 @@ func Start(config Config) *Service {
 		config:           config,
 		listQueue:        newRepairQueue(),
 		transcriptQueue:  newRepairQueue(),
-		listWindow:       link.NewWindow(config.GetQueueDelay),
-		transcriptWindow: link.NewWindow(config.GetQueueDelay),
+		listWindow:       link.NewWindow(link.UrgentWindowSize, config.GetQueueDelay),
+		transcriptWindow: link.NewWindow(link.BackgroundWindowSize, config.GetQueueDelay),
 		interrupted:      map[stagingKey]*staging{},
 	}
 	for range config.Network.OperatorCount() + 1 {
