@@ -42,6 +42,38 @@ Later, both of two runs on eight cores failed beside a simulation at idle priori
 Eight clusters ran at once, and rounds of 12 rows took up to 14 s. The suite now runs one cluster for every three cores. With three clusters on only six cores and the
 same competition, it passed twice in 81 s each, against 68 and 87 s before, and no round took over 8.6 s.
 
+`TestFalseComplaintsSkipNoHonestOperator` still failed in about one of 15 runs under overload. We guessed at priority inversion again, and ran five copies
+on two cores beside two busy loops, which is five times the suite's own load. Each variant ran for about three minutes.
+
+| Variant | Failures | Pauses of an event loop above 1 s, for each finished run |
+|---|---|---|
+| Unchanged (kept) | 0 of 39 | 3 |
+| Nine times the Go processors, as nine processes would have | 1 of 17 | 10 |
+| No nice values | 1 of 22 | 9 |
+| `GOGC=800` | 1 of 16 | 8 |
+
+None helped. We logged seven accusations between honest operators. In each, nothing had arrived from the accused for the detector's whole timeout, 1.5 to 3.0 s, and
+its charge was at most 6% of the budget. Beside four malicious operators, that silence is a fifth fault. Only a longer timeout or a weaker assertion would
+accept it, so we changed neither the system nor the test, which can still fail under such a load.
+
+## Backfill on busy cores
+
+With two busy loops on the two cores, `TestCatchUpAfterManyRounds` and `TestReplacedDataDirectories` each waited 180 s for a transcript, while rounds were still published.
+Backfill verified transcripts on threads with nice value 19. Their `schedstat` files showed that most waited for a core over 100 times as long as they ran.
+A transcript of about 27 rows took 7 to 16 s. Peers also suspected the operators that were backfilling, probably because a waiting thread keeps its Go processor
+and delays the collector's pauses.
+
+| Nice value | `TestReplacedDataDirectories` | `TestCatchUpAfterManyRounds` |
+|---|---|---|
+| 19 (4f5db4d) | Failed once, and passed once in 291 s | Passed in 140 and 158 s |
+| 9 | Passed in 84 s, with about 0.2 s for a transcript | Not run |
+| 9 below 2,048 inputs, and otherwise 19 (44999c8, kept) | Passed in 118, 98 and 83 s | Passed in 184 and 148 s |
+
+We did not reproduce the failure of `TestCatchUpAfterManyRounds`, and infer its cause from the same error in the same wait. The fix has no test of its own, because the fault needs saturated cores.
+
+The verification of a large transcript can last far into a round, where nice value 9 would take CPU time from the proofs. So it keeps 19, and is still slow
+if other programs fill the cores. We did not build a pause inside the verification: a round could then wait for a lock that the paused thread holds.
+
 ## Faults of the system
 
 | Fault | Cause | Fix |
@@ -87,6 +119,10 @@ With `-parallel 1`, rounds took 6 to 21 s, with no such suspicion in 19 repetiti
 One of those 19 failed for another reason. `TestUnsignedListCausesRedoWithFreshSecrets` expects operator 6 to shuffle twice, but that operator rejected
 the tagged list before it had written a column. Its malicious predecessor now withholds its stage record until then. It then passed 57 of 57 runs, and 7 of 7 with the race detector.
 
+`TestBusyClientLeavesAFaultyEntry` once crashed the Go 1.26.8 runtime in `timer.maybeRunChan`. With the race detector, all timers of a `synctest` bubble share one detector context,
+and a `select` on a timer that is already due fires it on the calling thread. Every request of the client begins with such a timer, so two threads can use that context at once.
+The test now sets `GOMAXPROCS` to 1. It runs in virtual time, with the same load and limits. A second model checked this against the runtime's source.
+
 ## `TestFourStragglers/at_a_tenth_of_the_speed`
 
 The test waits until `petrel_shuffle_turn_seconds_total` is positive for each straggler. In the one run with the race detector, it stayed 0 for one of them.
@@ -113,3 +149,15 @@ The serial script took 23 minutes and 104 core-minutes on eight cores, with the 
 
 One run without cached test results then took 17 minutes and 127 core-minutes. It lacked TypeScript (2 minutes), `staticcheck`, the second Go version and the tests that need other programs.
 So CPU time now bounds the script, and no schedule reaches 15 minutes on eight cores. The simulation and `faulttest` are the largest parts.
+
+A complete run on 574801b took 24 minutes and 140 core-minutes, on eight cores that other work shared. Its only failure was the crash of the runtime described above.
+We then checked whether the job at idle priority can make the script fail:
+
+| Risk | Finding |
+|---|---|
+| A starved test times out. | No test of its packages sleeps or sets a deadline. The slowest package, the simulation, took 22 minutes of its limit of 120. |
+| The job ends late. | It ended 64 s after the last foreground target. It has every core from then on, and the TypeScript tests wait for it. |
+| The linters read `node_modules` while `npm ci` writes it. | `go.mod` ignores that directory. |
+| It slows the clusters. | It can, because idle priority still has a small share of the CPU time. `faulttest` took 635 s and `byzantinetest` 107 s, and both passed. |
+
+On two cores, 140 core-minutes would take at least 70 minutes. We did not run the script there.
