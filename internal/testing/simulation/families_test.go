@@ -31,6 +31,8 @@ const (
 	// fromTheStart is a fault.Start that precedes the run.
 	fromTheStart seconds = -1000
 	maxLiarDelay         = 45 * time.Second
+	// maxDisputeDelay guards against regressions in the one family that exceeds maxLiarDelay.
+	maxDisputeDelay = 80 * time.Second
 )
 
 var (
@@ -90,7 +92,7 @@ var families = []family{
 		p.addLiars((*planner).drawAnyTactic)
 	}},
 	{name: "liars-and-failures", drawExtraFault: (*planner).drawAnyTactic, draw: (*planner).addLiarsAndFailures},
-	{name: "disputing-liars", isExpensive: true, drawExtraFault: (*planner).drawAnyTactic, draw: (*planner).addDisputingLiars},
+	{name: "disputing-liars", maxFromDecision: maxDisputeDelay, isExpensive: true, drawExtraFault: (*planner).drawAnyTactic, draw: (*planner).addDisputingLiars},
 }
 
 func findFamily(name string) family {
@@ -233,6 +235,10 @@ func (p *planner) addLiarsAndFailures() {
 // have both of their links disputed in every attempt, use those allowances, and spoil one attempt each.
 func (p *planner) addDisputingLiars() {
 	p.Liars.OperatorSet = newSet(2, 4, 6, 8)
+	if p.Seed%2 == 1 {
+		p.addAdaptiveLiars()
+		return
+	}
 	for liar := range p.Liars.All() {
 		p.addFault(fault{Kind: "delayUploads", Actors: operatorDigits{newSet(liar)}, Peers: operatorDigits{newSet(liar + 1)},
 			Subjects: []string{"list"}, Amount: maxDelaySeconds, Round: 1, Start: fromTheStart})
@@ -252,6 +258,28 @@ func (p *planner) addDisputingLiars() {
 	}
 	if p.drawBool(50) {
 		p.addFault(p.drawFault("nameMissingBatch", newSet(2)))
+	}
+}
+
+// addAdaptiveLiars replaces the fixed delays of addDisputingLiars by useAllowances.
+func (p *planner) addAdaptiveLiars() {
+	honest := allOperators &^ p.Liars.OperatorSet
+	for liar := range p.Liars.All() {
+		p.addFault(fault{Kind: useAllowances, Actors: operatorDigits{newSet(liar)}, Peers: operatorDigits{p.drawOperators(honest&^newSet(liar+1), 1)},
+			Subjects: []string{"list", "stage"}, Round: 1, Start: fromTheStart})
+	}
+	for _, f := range []fault{
+		{Kind: "accusePeers", Amount: 10},
+		{Kind: "falsifyStatus", Subjects: []string{"complaint", drawItem(p.world, "allFiles", "noFiles")}},
+		{Kind: "repeatStatus", Amount: 0.1},
+		{Kind: "delayRecords", Subjects: []string{"proof"}, Amount: maxDelaySeconds, InTurn: true},
+		{Kind: "delayJobs", Subjects: []string{"Shuffle"}, Amount: 0.3}, // The time for a complaint.
+		{Kind: "delayUploads", Subjects: []string{honestFiles}, Amount: maxDelaySeconds},
+		{Kind: "floodDownloads", Amount: 1},
+		{Kind: "ignoreMessages", Subjects: ignoredSubjects},
+	} {
+		f.Actors, f.Peers.OperatorSet, f.Round, f.Start = p.Liars, honest, 1, fromTheStart
+		p.addFault(f)
 	}
 }
 

@@ -24,7 +24,9 @@ func (l *liarTactics) interceptMessage(sender, recipient int, message machine.Me
 		l.failedSources[sender] = status.FailedSources
 		l.logf("operator %d has failed sources %09b", sender, status.FailedSources)
 	}
-	if !l.members.Contains(sender) {
+	if l.findTactic("ignoreMessages", recipient, recipient, message.MessageKind()) != nil {
+		return false
+	} else if !l.members.Contains(sender) {
 		return true
 	}
 	kind, p := message.MessageKind(), l.getNode(sender).process
@@ -51,6 +53,13 @@ func (l *liarTactics) interceptMessage(sender, recipient int, message machine.Me
 				record = signSecondRecord(record)
 			}
 			delay := l.findDelay("delayRecords", signer, recipient, subject)
+			if witness := l.findWitness(signer, subject); witness != nil && !l.members.Contains(recipient) && !l.isReleased[record.Stage.Stage] {
+				l.sendOnceCharged(signer, witness, func() {
+					l.isReleased[record.Stage.Stage] = true
+					send(delay, cascade.Records{Round: records.Round, Records: []cascade.Record{record}})
+				})
+				continue
+			}
 			recordsByDelay[delay] = append(recordsByDelay[delay], record)
 		}
 	}

@@ -30,6 +30,8 @@ var (
 	jobSubjects     = []string{"Shuffle", "Prove", "CreateShare", "CombineSlice", "CreateCheckShare"}
 	messageSubjects = []string{"cascade/status", "cascade/records", "release/confirmations", "publish/endorsement", "liveness/heartbeat"}
 	closingSubjects = []string{"agreement/close", "agreement/update", "agreement/decided", "intake/ack", "liveness/heartbeat"}
+	// A leader that ignores the round trips keeps the ring in the roster's order.
+	ignoredSubjects = []string{cascade.ClockOffsets{}.MessageKind()}
 	cheatSubjects   = map[string]mixTactic{"tagColumn": tagColumn, "undecodableList": signUndecodableList, "falseInput": claimFalseInput,
 		"falseOutput": claimFalseOutput, "invalidShare": sendInvalidShare, "wrongPlaintexts": sendWrongPlaintexts}
 	leaderSubjects = map[string]leaderTactic{"nothing": proposeNothing, "twoValues": proposeTwoValues, "timerEdges": proposeAtTimerEdges,
@@ -50,6 +52,7 @@ type liarTactics struct {
 	failedSources [operatorCount + 1]machine.OperatorSet // By sender, for the log.
 	statuses      [operatorCount + 1]cascade.Status      // The latest of each liar's replica.
 	isClaiming    map[claim]bool
+	isReleased    map[roundrecord.Stage]bool // By useAllowances.
 
 	// The liars know every record as soon as it is sent.
 	isKnown    map[cascade.Record]bool
@@ -60,7 +63,7 @@ type liarTactics struct {
 }
 
 func installLiarTactics(w *world) *liarTactics {
-	l := &liarTactics{coalition: w.coalition, isClaiming: map[claim]bool{}}
+	l := &liarTactics{coalition: w.coalition, isClaiming: map[claim]bool{}, isReleased: map[roundrecord.Stage]bool{}}
 	w.filterLink, w.getUploadFault, w.getJobDelay = l.interceptMessage, l.findUploadFault, l.findJobDelay
 	return l
 }
@@ -107,6 +110,8 @@ var mixingTactics = map[string]faultKind{
 	// Amount is the time in seconds for a whole file.
 	"trickleUploads": {uploadSubjects, 0.2, 40, activateTactic},
 	"alterUploads":   {subjects: uploadSubjects[1:], inject: activateTactic},
+	useAllowances:    {subjects: []string{"list", "stage"}, inject: activateTactic},
+	"ignoreMessages": {subjects: ignoredSubjects, inject: activateTactic},
 	// Peers get another record than the rest.
 	"equivocate": {subjects: []string{"stage", "proof", "share", "checkShare"}, inject: activateTactic},
 	"falsifyStatus": {subjects: []string{"complaint", "allFiles", "alternatingFiles", "noFiles", "noRecords", "allShares", "hearsNobody", "notHeard", "nearby",
@@ -208,6 +213,13 @@ func (l *liarTactics) findUploadFault(source, recipient int, file cascade.File) 
 	subject := getUploadSubject(file.Kind)
 	if file.Operator != 0 && !l.members.Contains(file.Operator) && slices.ContainsFunc(l.active[source], func(f *fault) bool { return slices.Contains(f.Subjects, honestFiles) }) {
 		subject = honestFiles
+	}
+	if witness := l.findWitness(file.Operator, subject); witness != nil && !l.members.Contains(recipient) {
+		upload := uploadFault{withheldFraction: 1 - getDueFraction(l.getNode(recipient), file)}
+		if recipient != witness.index || source != file.Operator {
+			upload.lastByteDelay = maxDelaySeconds * time.Second
+		}
+		return upload
 	}
 	return uploadFault{
 		firstByteDelay: l.findDelay("delayUploads", source, recipient, subject),

@@ -114,12 +114,13 @@ type transfer struct {
 type uploadFault struct {
 	firstByteDelay, lastByteDelay time.Duration
 	duration                      time.Duration // From the first byte to the last.
+	withheldFraction              float64
 	altersBytes                   bool
 }
 
 // getLimit returns the fraction of the file that the source has sent after elapsed.
 func (u uploadFault) getLimit(elapsed time.Duration) float64 {
-	limit := min(float64(elapsed-u.firstByteDelay)/float64(max(u.duration, 1)), 1)
+	limit := min(float64(elapsed-u.firstByteDelay)/float64(max(u.duration, 1)), 1-u.withheldFraction)
 	if elapsed < u.lastByteDelay {
 		return min(limit, maxIncompleteFraction)
 	}
