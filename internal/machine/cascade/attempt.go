@@ -115,6 +115,8 @@ func (r *round) planOwnStage() {
 			r.accuseOperator(r.env.Self) // A restart or a damaged file has made the stage unprovable.
 		} else if c := a.getChain(); c != nil {
 			r.planOwnProof(c, stages[index])
+		} else {
+			r.offerToWitnesses(stages[index])
 		}
 		return
 	}

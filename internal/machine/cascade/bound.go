@@ -37,7 +37,9 @@ func GetMixBound(assumed MixAssumptions, maliciousCount int) (bound MixBound) {
 		shufflerCount := assumed.Quorum + count
 		broadcastTime := max(t.getBroadcastTime(shufflerCount-1), fileTime)
 		bound.Stages += time.Duration(shufflerCount) * t.step
-		bound.Disputes += time.Duration(count) * (2*broadcastTime + t.step/2 + 2*gossipTime)
+		// A witness waits this long for a shuffler's input and output together, unless that output is the last list.
+		pairTime := t.getBroadcastTime(shufflerCount-1) + 2*t.step
+		bound.Disputes += time.Duration(count-1)*pairTime + 2*broadcastTime + time.Duration(count)*(t.step/2+2*gossipTime)
 		bound.Proofs += 3*gossipTime + max(
 			proofTime+2*broadcastTime+t.step,                    // Two neighbors disagree on a projection.
 			proofTime+fileTime+broadcastTime+2*verificationTime) // A proof is invalid.

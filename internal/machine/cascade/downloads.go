@@ -19,6 +19,7 @@ type download struct {
 	isOptional    bool // The current attempt does not need it, or not yet.
 	// isFirstColumnOnly postpones the rest of a list.
 	isFirstColumnOnly bool
+	earlierCopyCount  int // See sources.Request.
 }
 
 // supply says where the bytes of a file came from.
@@ -81,7 +82,7 @@ func (l *downloader) planFetches(peers []int) (hasDroppedFile bool) {
 			continue
 		}
 		request := sources.Request{Hash: d.hash, Origin: d.origin, Relay: d.relay, Holders: l.statuses.listHolders(d.hash, peers),
-			IsBroadcast: !d.isPrivate, IsList: d.file.Kind == ListFile, IsOptional: d.isOptional}
+			IsBroadcast: !d.isPrivate, IsList: d.file.Kind == ListFile, IsOptional: d.isOptional, EarlierCopyCount: d.earlierCopyCount}
 		if hasHashMismatch {
 			l.selector.ObserveMismatch(d.file, request, state.supply.classify(d.hash))
 			l.work.dropFile(d.file)

@@ -34,6 +34,7 @@ type round struct {
 	exclusions *exclusions
 	attempt    attempt
 	delayers   machine.OperatorSet // See ReportDelayers.
+	disputants machine.OperatorSet // See detectDispute.
 	runs       map[*chain]*chainRun
 
 	lastProgress progressMark

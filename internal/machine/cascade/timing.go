@@ -79,5 +79,5 @@ func (r *round) updateTiming() {
 	avoided := r.unreachable
 	avoided.Add(r.env.Self)
 	r.downloads.selector.Advance(r.env.Uptime, sources.Timing{Transfer: r.timing.step, Queue: r.timing.getQueueTime(), Stall: r.timing.stall,
-		ListBroadcast: r.timing.getBroadcastTime(copyCount), IsLate: isLate}, avoided)
+		ListCopy: r.timing.getBroadcastTime(1), ListBroadcast: r.timing.getBroadcastTime(copyCount), IsLate: isLate}, avoided)
 }

@@ -11,13 +11,14 @@ type Urgency uint8
 
 // The urgencies, in the order in which a round needs the files.
 const (
-	UrgencyCascade   Urgency = iota // A list that a shuffler waits for.
-	UrgencyLastList                 // The relay of L_m.
-	UrgencyColumn                   // Column A.
-	UrgencyProof                    // Column B and the proof.
-	UrgencyShare                    // A share, for its combiner.
-	UrgencyPlaintext                // The plaintexts of a slice.
-	UrgencyLateCopy                 // In a late round, any other file that all shufflers need.
+	UrgencyCascade   Urgency              = iota // A list that a shuffler waits for.
+	UrgencyLastList                              // The relay of L_m.
+	UrgencyColumn                                // Column A.
+	UrgencyProof                                 // Column B and the proof.
+	UrgencyShare                                 // A share, for its combiner.
+	UrgencyPlaintext                             // The plaintexts of a slice.
+	UrgencyWitness                               // A disputed list, for its first witness. Each further one has the next value.
+	UrgencyLateCopy  = UrgencyWitness + 7        // In a late round, any other file that all shufflers need.
 )
 
 // Offer says that Peers have cause to fetch File from this operator. Each gets one copy with

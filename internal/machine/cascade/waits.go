@@ -18,7 +18,7 @@ func (r *round) awaitStage() {
 	a := &r.attempt
 	sender, position := a.last, len(a.last.getLineage())+1
 	receiver := a.order[position-1]
-	if sender != nil && (r.statuses.byPeer[receiver].Complaint == sender.id || r.budgets.hasSpent(receiver, r.timing.getImplicitComplaintCharge())) {
+	if sender != nil && r.detectDispute(sender, receiver) {
 		a.disputedStage = sender
 	}
 	if sender == nil || sender != a.disputedStage || r.planPublication(sender, receiver) {
@@ -48,7 +48,11 @@ func (r *round) planPublication(sender *stage, receiver int) bool {
 func (r *round) awaitList(s *stage, origin, opponent int) bool {
 	// The other operators share what all offers leave. Malicious operators could accumulate offers to them, and starve honest transfers later.
 	r.work.offerFile(s.getFile(ListFile), UrgencyProof, opponent)
-	return r.awaitFile(download{file: s.getFile(ListFile), hash: s.OutputList, origin: origin, relay: r.findRelay(origin, opponent)})
+	d := download{file: s.getFile(ListFile), hash: s.OutputList, origin: origin, relay: r.findRelay(origin, opponent)}
+	if origin == s.Operator {
+		d.earlierCopyCount = r.countEarlierCopies(s)
+	}
+	return r.awaitFile(d)
 }
 
 // awaitFile reports whether the file of d is held, and otherwise holds its origin responsible.

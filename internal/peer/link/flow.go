@@ -27,7 +27,7 @@ const (
 	Round
 	// Spare traffic gets the capacity that the other classes leave: catch-up, public downloads,
 	// padding, and files that their receiver was not expected to fetch.
-	Spare Class = 15
+	Spare Class = 16
 )
 
 // Public is the Flow.Peer of all clients of the public API. Together they get one peer's share.

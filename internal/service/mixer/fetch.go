@@ -70,6 +70,9 @@ func (r *round) startProgressReports(task cascade.Task, file *workFile, hasProgr
 	}
 }
 
+// This fails to compile unless every urgency has a class before link.Spare.
+const _ = link.Spare - 1 - link.Round - link.Class(cascade.UrgencyLateCopy)
+
 func (m *Mixer) offerFile(job cascade.Offer) {
 	name := GetFileName(job.Round, job.File)
 	for peer := 1; job.Peers != 0; peer++ {

@@ -9,8 +9,8 @@ import (
 
 // This file keeps the bytes of different sources apart, so that wrong content names its source.
 
-// Below a Timing.Transfer of minCostlyTransfer, repeating a download is better than risking mixed bytes.
-const minCostlyTransfer = time.Second
+// MinCostlyTransfer is the Timing.Transfer below which repeating a download is better than risking mixed bytes.
+const MinCostlyTransfer = time.Second
 
 // minResumedFraction leaves a whole prioritized copy, since an offer covers a file and a quarter.
 const minResumedFraction = 0.75
@@ -18,18 +18,26 @@ const minResumedFraction = 0.75
 // isStrict reports whether no download uses a relay or mixes sources, and each broadcast file stays
 // at its origin. Outside a late round, that starts once a source has provably served wrong content.
 func (s *Selector[File]) isStrict() bool {
-	return s.timing.IsLate || s.timing.Transfer < minCostlyTransfer && s.hasSeenWrongContent
+	return s.timing.IsLate || s.timing.Transfer < MinCostlyTransfer && s.hasSeenWrongContent
+}
+
+// isQueuedAtOrigin reports whether the copy of a short list waits for its turn at the origin.
+// A relay would save little, and a malicious one would delay the start of the origin's schedule.
+func (s *Selector[File]) isQueuedAtOrigin(request Request) bool {
+	return request.EarlierCopyCount > 0 && s.timing.Transfer < MinCostlyTransfer
 }
 
 func (s *Selector[File]) usesParallelSources(request Request) bool {
-	return s.isStrict() && request.IsBroadcast && request.isDue()
+	return (s.isStrict() || s.isQueuedAtOrigin(request)) && request.IsBroadcast && request.isDue()
 }
 
 // ListParallelSources returns the holders from which the incomplete file should be downloading now, each
 // into a copy of its own. There are none while the origin has not failed and has time left.
 func (s *Selector[File]) ListParallelSources(file File, request Request) []int {
 	d, allowance := s.updateDownload(file, request), s.timing.Queue+s.timing.Transfer
-	if d.IsList {
+	if d.EarlierCopyCount > 0 {
+		allowance = s.getQueueTime(d) + s.timing.Transfer
+	} else if d.IsList {
 		allowance = max(allowance, s.timing.ListBroadcast)
 	}
 	if s.usesParallelSources(request) && (s.GetFailedPeers().Contains(d.Origin) || s.now > d.due.time+allowance) {
@@ -46,7 +54,7 @@ func (s *Selector[File]) ListParallelSources(file File, request Request) []int {
 // wrong, no source can be blamed, and a shuffler has used up its prioritized copy from the last one.
 func (s *Selector[File]) MayMixSources(file File, request Request, previousSources machine.OperatorSet) bool {
 	isNearlyComplete := s.updateDownload(file, request).fraction >= minResumedFraction
-	shouldResume := !s.hasMixedWrongBytes && (isNearlyComplete || previousSources&^s.unreachable == 0 || s.timing.Transfer >= minCostlyTransfer)
+	shouldResume := !s.hasMixedWrongBytes && (isNearlyComplete || previousSources&^s.unreachable == 0 || s.timing.Transfer >= MinCostlyTransfer)
 	return !request.isDue() || !s.isStrict() && (request.IsBroadcast || shouldResume)
 }
 

@@ -14,8 +14,8 @@ type Timing struct {
 	Transfer time.Duration
 	// Queue precedes Transfer if the file goes to all operators at once.
 	Queue time.Duration
-	// ListBroadcast is the time in which an origin can send a list to every peer itself.
-	ListBroadcast time.Duration
+	// ListCopy and ListBroadcast are the times in which an origin can send a list to one peer, and to every peer.
+	ListCopy, ListBroadcast time.Duration
 	// Stall is the total delay after which a source has failed.
 	Stall time.Duration
 	// IsLate applies the rules of isStrict before any source has served wrong content.
@@ -47,15 +47,23 @@ func (s *Selector[File]) isSourceBehind(d *download) bool {
 	return d.source != 0 && d.isDue() && (d.source == d.brokenSource || s.isBehind(d, d.assigned, isQueued))
 }
 
+// getQueueTime returns the time for the earlier copies of d. The last copy is due after Timing.ListBroadcast.
+func (s *Selector[File]) getQueueTime(d *download) time.Duration {
+	return min(time.Duration(d.EarlierCopyCount)*s.timing.ListCopy, s.timing.ListBroadcast-s.timing.Transfer)
+}
+
 // isBehind compares the progress of d with the schedule that begins at from.
 func (s *Selector[File]) isBehind(d *download, from start, isQueued bool) bool {
 	missing := 1 - from.fraction
 	allowed := max(d.fraction-from.fraction, missing/2) * float64(s.timing.Transfer)
-	if isQueued {
+	switch isListFromOrigin := d.IsList && d.source == d.Origin; {
+	case !isQueued:
+	case isListFromOrigin && d.EarlierCopyCount > 0:
+		allowed += float64(s.getQueueTime(d))
+	case isListFromOrigin:
+		allowed = max(allowed+missing*float64(s.timing.Queue), (d.fraction-from.fraction)*float64(s.timing.ListBroadcast))
+	default:
 		allowed += missing * float64(s.timing.Queue)
-	}
-	if isQueued && d.IsList && d.source == d.Origin {
-		allowed = max(allowed, (d.fraction-from.fraction)*float64(s.timing.ListBroadcast))
 	}
 	return s.now > from.time+time.Duration(allowed)
 }

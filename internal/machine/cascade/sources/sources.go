@@ -42,6 +42,8 @@ type Request struct {
 	IsList        bool
 	// IsOptional is set if the round can finish without the file. Honest peers may then have deleted it.
 	IsOptional bool
+	// EarlierCopyCount, if not 0, is how many copies of a broadcast list its origin may send before this one.
+	EarlierCopyCount int
 }
 
 // isDue reports whether the sources of the file are timed.

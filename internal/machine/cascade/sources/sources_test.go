@@ -13,7 +13,7 @@ const timeStep = 10 * time.Millisecond
 
 var testTiming = Timing{Transfer: time.Second, Queue: 2 * time.Second, ListBroadcast: 5 * time.Second, Stall: 400 * time.Millisecond}
 
-var shortTiming = Timing{Transfer: minCostlyTransfer / 2, Stall: testTiming.Stall}
+var shortTiming = Timing{Transfer: MinCostlyTransfer / 2, Stall: testTiming.Stall}
 
 type fixture struct {
 	*Selector[string]

@@ -1,0 +1,74 @@
+package cascade
+
+import (
+	"testing"
+
+	"petrel.example/petrel/protocol"
+)
+
+func TestEachWitnessExpectsItsRankInTheSendersOffers(t *testing.T) {
+	for _, position := range []int{3, 4} {
+		sender := newOpenedRound(rosterOrder[position-1])
+		sender.receiveRecords(newChainRecords(decidedInput, rosterOrder...).Records[:position-1]...)
+		sender.finishShuffle()
+		witnessCount := 0
+		for offer := range sender.work.offers {
+			if offer.File != sender.attempt.lists[position] || offer.Urgency < UrgencyWitness {
+				continue
+			}
+			for peer := range offer.Peers.All() {
+				witnessCount++
+				if count, expected := newOpenedRound(peer).countEarlierCopies(sender.attempt.last), int(offer.Urgency-UrgencyWitness)+1; count != expected {
+					t.Errorf("position %d: operator %d counts %d earlier copies, expected %d", position, peer, count, expected)
+				}
+			}
+		}
+		if witnessCount != 7 {
+			t.Errorf("position %d: offers to %d witnesses, expected 7", position, witnessCount)
+		}
+	}
+}
+
+// GetMixBound relies on this sum.
+func TestWitnessWaitsForEightCopiesOfAdjacentLists(t *testing.T) {
+	for _, self := range []int{1, 2, 3, 7, 8, 9} {
+		r := newOpenedRound(self)
+		input, output := new(stage), new(stage)
+		input.Position, output.Position = 3, 4
+		if count := r.countEarlierCopies(input) + r.countEarlierCopies(output); count != 8 {
+			t.Errorf("operator %d counts %d earlier copies, expected 8", self, count)
+		}
+	}
+}
+
+func TestOnlyFirstWitnessChargesSenderAfterTwoSteps(t *testing.T) {
+	for self, isCharged := range map[int]bool{4: true, 1: false} {
+		r := newOpenedRound(self)
+		r.receiveRecords(newChainRecords(decidedInput, rosterOrder...).Records[0])
+		r.fixture.HandleMessage(3, Status{Round: testRound, Complaint: r.attempt.last.id})
+		if r.runFor(2 * r.timing.step); r.budgets.hasSpent(2, 0) != isCharged {
+			t.Errorf("operator %d has charged the sender %v, expected a charge: %t", self, r.budgets.charges[2], isCharged)
+		}
+	}
+}
+
+func TestOnlyListsOfDisputantsAreFetchedWithoutComplaint(t *testing.T) {
+	r, records := newWitnessRound(), newChainRecords(decidedInput, rosterOrder...).Records
+	r.fixture.HandleMessage(7, Status{Round: testRound, Complaint: r.attempt.last.id})
+	for index, expected := range []int{7, 0} {
+		r.receiveRecords(records[5+index])
+		if source := r.getSource(r.attempt.lists[6+index]); source != expected {
+			t.Errorf("the list of operator %d has source %d, expected %d", 7+index, source, expected)
+		}
+	}
+}
+
+// Release 0.2.0 sends all copies at once, and would miss the schedule of an early witness.
+func TestWitnessesHaveNoOrderBeforeOnTimeMarker(t *testing.T) {
+	r := newWitnessRound()
+	r.env.Network.CeremonyID = protocol.NewCeremonyID(protocol.Hash{}, protocol.MinSizeMarker)
+	r.env.Configuration = protocol.NewConfiguration(r.env.Network)
+	if witnesses := r.listWitnesses(r.attempt.last); witnesses != nil {
+		t.Errorf("witnesses %v, expected none", witnesses)
+	}
+}
