@@ -13,10 +13,9 @@ import (
 type chainRun struct {
 	isRejected bool
 	// isAbandoned is set once the chain's files are deleted. A late proof must not make everybody fetch them again.
-	isAbandoned    bool
-	verified       *gate.VerifiedChain // Nil until all proofs have been verified.
-	decryption     *decryption
-	sincePostponed stopwatch
+	isAbandoned bool
+	verified    *gate.VerifiedChain // Nil until all proofs have been verified.
+	decryption  *decryption
 }
 
 func (r *round) openRun(c *chain) *chainRun {
@@ -36,18 +35,6 @@ func (r *round) isViable(c *chain) bool {
 	}
 	run := r.openRun(c)
 	return !run.isRejected && !run.isAbandoned && c.InputRoot == r.input.InputRoot && c.RowCount == r.input.RowCount && c.lineage[0].InputList == r.input.List
-}
-
-// isPostponed reports whether the earlier, unverified chain c leaves the cores to the current one. It does so for at most
-// one budget, and only if c alone has a failed shuffler. That discards its verification so far, which must be cheap.
-func (r *round) isPostponed(c *chain) bool {
-	current, run := r.attempt.getChain(), r.openRun(c)
-	if current == nil || run.verified != nil || r.timing.isLate || r.timing.step >= sources.MinCostlyTransfer {
-		return false
-	}
-	failed := r.downloads.selector.GetFailedPeers() &^ newOperatorSet(r.env.Self)
-	return failed&newOperatorSet(c.order...) != 0 && failed&newOperatorSet(current.order...) == 0 &&
-		run.sincePostponed.getElapsed(r.budgets.now) < r.timing.getBudget()
 }
 
 // listHeldProvers returns the shufflers of c all of whose files are held.

@@ -121,7 +121,7 @@ func (r *round) planTasks() {
 	}
 	for _, c := range r.log.chains {
 		// A chain with all its proofs may have passed a peer's gate, whoever was excluded since.
-		if c != current && r.isViable(c) && !r.isPostponed(c) {
+		if c != current && r.isViable(c) {
 			r.planChain(c)
 		}
 		r.planProofEvidence(c)
