@@ -13,15 +13,24 @@ import (
 // maxWitnessRank keeps the urgencies within the link's classes. All later witnesses share it.
 const maxWitnessRank = int(UrgencyLateCopy - UrgencyWitness - 1)
 
-// detectDispute reports whether this operator must fetch the list of sender. A short list
-// needs no complaint if one of its two operators has been in a dispute in this round.
+// One faulty operator can be in dispute with both of its neighbors.
+const maxSingleFaultDisputantCount = 3
+
+// detectDispute reports whether this operator must fetch the list of sender. With expectsDisputes,
+// that needs no complaint if one of its two operators has been in a dispute in this round.
 func (r *round) detectDispute(sender *stage, receiver int) bool {
 	parties := newOperatorSet(sender.Operator, receiver)
 	if r.statuses.byPeer[receiver].Complaint == sender.id || r.budgets.hasSpent(receiver, r.timing.getImplicitComplaintCharge()) {
 		r.disputants |= parties
 		return true
 	}
-	return r.disputants&parties != 0 && r.countEarlierCopies(sender) > 0 && r.timing.step < sources.MinCostlyTransfer
+	return r.disputants&parties != 0 && r.expectsDisputes() && r.countEarlierCopies(sender) > 0
+}
+
+// expectsDisputes reports whether witnesses wait for neither complaints nor relays. After a single
+// fault, and with costly lists, their direct downloads would delay the round more than those waits.
+func (r *round) expectsDisputes() bool {
+	return r.timing.isLate || r.disputants.Len() > maxSingleFaultDisputantCount && r.timing.step < sources.MinCostlyTransfer
 }
 
 // listWitnesses returns the witnesses of the list of s in the order in which they are served.

@@ -1,6 +1,7 @@
 package cascade
 
 import (
+	"slices"
 	"testing"
 
 	"petrel.example/petrel/protocol"
@@ -52,13 +53,22 @@ func TestOnlyFirstWitnessChargesSenderAfterTwoSteps(t *testing.T) {
 	}
 }
 
-func TestOnlyListsOfDisputantsAreFetchedWithoutComplaint(t *testing.T) {
-	r, records := newWitnessRound(), newChainRecords(decidedInput, rosterOrder...).Records
-	r.fixture.HandleMessage(7, Status{Round: testRound, Complaint: r.attempt.last.id})
-	for index, expected := range []int{7, 0} {
-		r.receiveRecords(records[5+index])
-		if source := r.getSource(r.attempt.lists[6+index]); source != expected {
-			t.Errorf("the list of operator %d has source %d, expected %d", 7+index, source, expected)
+func TestListsOfDisputantsNeedNoComplaintAfterTwoFaults(t *testing.T) {
+	for _, test := range []struct {
+		complainers     []int
+		expectedSources [2]int // Of the lists of operators 7 and 8.
+	}{{[]int{6, 7}, [2]int{0, 0}}, {[]int{3, 7}, [2]int{7, 0}}} {
+		r := newOpenedRound(1)
+		var actualSources [2]int
+		for index, record := range newChainRecords(decidedInput, rosterOrder...).Records[:7] {
+			r.receiveRecords(record)
+			if receiver := rosterOrder[index+1]; slices.Contains(test.complainers, receiver) {
+				r.fixture.HandleMessage(receiver, Status{Round: testRound, Complaint: r.attempt.last.id})
+			}
+			actualSources = [2]int{actualSources[1], r.getSource(r.attempt.lists[index+1])}
+		}
+		if actualSources != test.expectedSources {
+			t.Errorf("%+v: sources %v", test, actualSources)
 		}
 	}
 }

@@ -52,6 +52,9 @@ func (r *round) awaitList(s *stage, origin, opponent int) bool {
 	if origin == s.Operator {
 		d.earlierCopyCount = r.countEarlierCopies(s)
 	}
+	if d.earlierCopyCount > 0 && r.expectsDisputes() {
+		d.relay = 0
+	}
 	return r.awaitFile(d)
 }
 

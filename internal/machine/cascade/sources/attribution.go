@@ -21,14 +21,8 @@ func (s *Selector[File]) isStrict() bool {
 	return s.timing.IsLate || s.timing.Transfer < MinCostlyTransfer && s.hasSeenWrongContent
 }
 
-// isQueuedAtOrigin reports whether the copy of a short list waits for its turn at the origin.
-// A relay would save little, and a malicious one would delay the start of the origin's schedule.
-func (s *Selector[File]) isQueuedAtOrigin(request Request) bool {
-	return request.EarlierCopyCount > 0 && s.timing.Transfer < MinCostlyTransfer
-}
-
 func (s *Selector[File]) usesParallelSources(request Request) bool {
-	return (s.isStrict() || s.isQueuedAtOrigin(request)) && request.IsBroadcast && request.isDue()
+	return s.isStrict() && request.IsBroadcast && request.isDue()
 }
 
 // ListParallelSources returns the holders from which the incomplete file should be downloading now, each
