@@ -16,20 +16,30 @@ func (d *decryption) planRequestedShares(list GatedList) {
 	}
 }
 
+// offerShare gives priority only to the combiner's copy while this operator must still send the last list.
+// Malicious operators could otherwise request every share, and so make that list late.
+func (d *decryption) offerShare(s *sliceRun, kind FileKind, recipient int) {
+	isSendingList := d.chain.Operator == d.env.Self &&
+		newOperatorSet(d.chain.order...)&^d.unreachable&^newOperatorSet(d.statuses.listHolders(d.chain.OutputList, d.chain.order)...) != 0
+	if !isSendingList || recipient == s.getCombiner() {
+		d.work.offerFile(s.getFile(kind, d.env.Self), UrgencyShare, recipient)
+	}
+}
+
 // planRequestedShare makes this operator's plain share of s if any operator needs it. The
 // requests of keyReaders are answered by the encrypted share, if there is one.
 func (d *decryption) planRequestedShare(s *sliceRun, hasEncryptedShare bool, keyReaders machine.OperatorSet) {
 	file, recipients := s.getFile(ShareFile, d.env.Self), d.statuses.listRequesters(ShareRequest{d.chain.id, s.index})
 	if hasEncryptedShare {
 		for reader := range (newOperatorSet(recipients...) & keyReaders).All() {
-			d.work.offerFile(s.getFile(EncryptedShareFile, d.env.Self), UrgencyShare, reader)
+			d.offerShare(s, EncryptedShareFile, reader)
 		}
 		recipients = slices.DeleteFunc(recipients, keyReaders.Contains)
 	} else if d.isDefaultSharer(s, d.env.Self) {
 		recipients = append(recipients, s.getCombiner())
 	}
 	for _, recipient := range recipients {
-		d.work.offerFile(file, UrgencyShare, recipient)
+		d.offerShare(s, ShareFile, recipient)
 	}
 	// A share that has been started is finished, so that requests cannot repeat the work.
 	if len(recipients) == 0 && !(s.sharers & s.plainSharers).Contains(d.env.Self) && d.work.fileByKey[file] == nil {
