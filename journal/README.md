@@ -28,6 +28,7 @@ code of its time, so the [manual](../README.md#documentation) takes precedence. 
 | [wait-budgets](wait-budgets.md) | Bounding the time that a round waits for each peer |
 | [failover](failover.md) | Leaving out a failed or slow operator sooner |
 | [round-bound](round-bound.md) | Deriving the 180 s promise against four malicious operators |
+| [dispute-order](dispute-order.md) | Serving a disputed list in order, and why four liars still exceed 45 s |
 | [small-rounds](small-rounds.md) | The waits between the gate and the header |
 | [large-rounds](large-rounds.md) | The cascade, the transfers and the page cache at 2,000,000 rows and more |
 | [link-scheduler](link-scheduler.md) | Sending the most urgent bytes first |

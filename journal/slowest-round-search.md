@@ -93,6 +93,7 @@ Real rounds take longer than the model's. Rows with an asterisk started from `pl
 
 **Liars can exceed 45 s from the decision.** The plans of `disputing-liars` follow [the derivation of the bound](round-bound.md), and no drawn plan had come near them. One took 71 s on b801b3f.
 Twenty disputes each allow for up to eight copies of a list, which an honest origin really needs. Only a cheaper way to publish a list would remove that.
+[Cheaper disputes](dispute-order.md) has the later work on all three open items.
 
 **One partial cut can take 5.7 s,** because operators verify and decrypt two chains at once. Giving up the earlier, unverified chain took this plan to 4.9 s and the search to 5.4 s.
 We removed that again: an invalid earlier chain then left no evidence, and a valid one got no shares.

@@ -31,7 +31,7 @@ const (
 	// fromTheStart is a fault.Start that precedes the run.
 	fromTheStart seconds = -1000
 	maxLiarDelay         = 45 * time.Second
-	// maxDisputeDelay guards against regressions in the one family that exceeds maxLiarDelay.
+	// maxDisputeDelay makes the one family that exceeds maxLiarDelay maximize the time from the decision.
 	maxDisputeDelay = 80 * time.Second
 )
 
