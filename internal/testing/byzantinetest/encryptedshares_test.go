@@ -57,11 +57,13 @@ func TestBadTransferKeysAreReplaced(t *testing.T) {
 				status.ShareKeys = alterKeys(slices.Clone(status.ShareKeys))
 				return status
 			}))
+			// The honest operators could otherwise publish before a malicious one has opened its gate.
+			c.setRewriter(c.honest, dropPublicationMessages)
 			c.closeRound(1)
+			c.waitUntil("an altered key", func() bool { return keyCount.Load() > 0 })
+			c.setRewriter(c.honest, nil)
 			c.expectShufflers(testnet.ListOperators(operatorCount))
-			if c.expectNoEvidence(); keyCount.Load() == 0 {
-				t.Error("no key was altered")
-			}
+			c.expectNoEvidence()
 		})
 	}
 }
