@@ -3,7 +3,7 @@
 `make test` had failed from a fresh clone, on a quiet machine and on an overloaded one. We repeated the suites on 8-core virtual
 machines to find the tests that depend on luck. Some hosts took up to 29% of the CPU time away, so times from different machines do not compare.
 The machines lacked nginx, Prometheus, skopeo and the SQL drivers. No run below covers the seven `opstest` tests that need those programs,
-`examples/`, `client/payout`, the TypeScript tests or the upgrade from a 0.2.0 binary.
+the TypeScript tests or the upgrade from a 0.2.0 binary, unless it says so. Only the last two rows of the next table cover `examples/` and `client/payout`.
 
 ## Runs
 
@@ -17,6 +17,8 @@ The machines lacked nginx, Prometheus, skopeo and the SQL drivers. No run below 
 | `faulttest` on eight cores | d6c7afa | `TestSustainedOverload` failed; 479 s. |
 | `opstest` and `cmd/petrel` on eight cores | about fcb9980 | Passed in 88 s and 81 s. |
 | `make test-race`, split over four machines | d6c7afa to 6b5d37c | No data race. `TestResourcesStayLevel` and one case of `TestFourStragglers` failed. |
+| `make test-race`, whole, on eight cores | about 06819c3 | Passed in 63 minutes. |
+| The commands of `make test-go`, split over four pairs of cores with two busy loops each | 44999c8 | Every package passed except `simulation`, which we stopped after 74 tests had passed and none had failed. `faulttest` took 2,903 s in ten parts. |
 
 ## Honest operators skipped in `byzantinetest`
 
@@ -43,7 +45,8 @@ Eight clusters ran at once, and rounds of 12 rows took up to 14 s. The suite now
 same competition, it passed twice in 81 s each, against 68 and 87 s before, and no round took over 8.6 s.
 
 `TestFalseComplaintsSkipNoHonestOperator` still failed in about one of 15 runs under overload. We guessed at priority inversion again, and ran five copies
-on two cores beside two busy loops, which is five times the suite's own load. Each variant ran for about three minutes.
+on two cores beside two busy loops, which is five times the suite's own load. Each variant ran for about three minutes. Only the first shared a scheduler
+autogroup with the loops, which gave it more CPU time. So the table does not show that the others are worse.
 
 | Variant | Failures | Pauses of an event loop above 1 s, for each finished run |
 |---|---|---|
@@ -52,7 +55,7 @@ on two cores beside two busy loops, which is five times the suite's own load. Ea
 | No nice values | 1 of 22 | 9 |
 | `GOGC=800` | 1 of 16 | 8 |
 
-None helped. We logged seven accusations between honest operators. In each, nothing had arrived from the accused for the detector's whole timeout, 1.5 to 3.0 s, and
+No variant prevented the failure. We logged seven accusations between honest operators. In each, nothing had arrived from the accused for the detector's whole timeout, 1.5 to 3.0 s, and
 its charge was at most 6% of the budget. Beside four malicious operators, that silence is a fifth fault. Only a longer timeout or a weaker assertion would
 accept it, so we changed neither the system nor the test, which can still fail under such a load.
 
@@ -68,6 +71,9 @@ and delays the collector's pauses.
 | 19 (4f5db4d) | Failed once, and passed once in 291 s | Passed in 140 and 158 s |
 | 9 | Passed in 84 s, with about 0.2 s for a transcript | Not run |
 | 9 below 2,048 inputs, and otherwise 19 (44999c8, kept) | Passed in 118, 98 and 83 s | Passed in 184 and 148 s |
+
+That comparison had a flaw. Only the first row shared a scheduler autogroup with the busy loops, and nice values apply within such a group.
+We repeated the last row with autogroups off, and the two tests passed in 75 and 123 s.
 
 We did not reproduce the failure of `TestCatchUpAfterManyRounds`, and infer its cause from the same error in the same wait. The fix has no test of its own, because the fault needs saturated cores.
 
