@@ -5,7 +5,7 @@ pass. `tools/promisecheck` was written, by a model, from the README and `docs/` 
 the standard library, and runs the `petrel` binary for `encrypt` and `verify`. Its own submission IDs, receipts, headers, Merkle
 trees, lookup proofs and shuffle records agreed with the operators on the first run, so `docs/spec.md` sufficed for those.
 
-The checks for marker 2 and for reply times were added by a model that had read the implementation.
+The checks for marker 2, for reply times and for receipts during recovery were added by models that had read parts of the implementation.
 
 P1 to P6 are [the promises](../docs/security.md#promises).
 
@@ -50,6 +50,7 @@ round's outputs are, as a multiset, the payloads of its input IDs. Both lists mu
 | On time means this round | From marker 2 on, an ID whose receipt arrived before its cutoff is in that round's list. |
 | No receipt below the minimum | No receipt arrives before `min_round_size` distinct submissions of its label were sent. From marker 2 on, those of one neighbouring label count too, unless an earlier round published them. |
 | A reply within 3 s | No submit request takes longer, apart from the time in which its operator also failed to answer `/readyz` within 0.5 s. |
+| An unready operator takes no submission | From marker 2 on, no request gets a receipt if all probes from just before it to just after it say `recovering`. |
 | `awaiting_submissions` | It is a 429 `overloaded` with `Retry-After`, the network's minimum, and a count that is below it and at most the number sent. A small label gets at least one while all operators are ready. |
 | Lookups | Every proof is verified. `expired` is never said of a published or receipted ID, and `published` names the actual round. At the end every operator must give a final status for two IDs of each label. |
 | An operator with an old or empty disk recovers, and is ready only when caught up | A ready operator may not lack the newest round that it has served. After the last round, each must be ready and serve all headers, inputs and outputs again. |
@@ -67,7 +68,10 @@ round's outputs are, as a multiset, the payloads of its input IDs. Both lists mu
 | No receipt without a quorum that is up | A client sees five signatures, not when they were made. P1 still binds every receipt. |
 | No client address is logged beside a submission | Logs are not served. |
 | The README's speeds; readiness reasons and the failure margin; the upgrade from 0.1.0 | The tool prints delays and receipt latencies, but faults are meant to raise them. The others need the fault schedule or an old network. |
-| An unready operator refuses at once | The tool reports only a timeout, or a reply after 3 s. The times below come from its request log. |
+| An unready operator refuses at once | The tool reports only a receipt during recovery, a timeout, or a reply after 3 s. The times below come from its request log. |
+| Load never makes an operator unready; a slow or frozen operator is left out of the shuffles | These need the fault schedule. |
+| An operator answers within 3 s of *receiving* a submission | A client cannot see that instant. The tool checks the stricter time from sending. |
+| A restored operator gets every transcript back; the monitor raises no false alarm | The tool samples one transcript of each round. We read `petrel_transcripts_missing` afterwards, and ran the monitor beside it. |
 | The payout loop pays or refunds once; a client uses its proxy or fails | These are client code, which the tool does not use. It checks the expiry proofs on which refunds rest. |
 | Refusal of invalid submissions, request limits, fairness; amendments, successors, mirrors, key generation; reruns of `submit` | Observable, but outside this workload. `docs/testing.md` names the tests. |
 
@@ -81,6 +85,9 @@ round's outputs are, as a multiset, the payloads of its input IDs. Both lists mu
   from an empty disk. It now requests the round that the operator served earlier.
 - After the change to format 2, the check for repeated points still looked for files named `*-list.bin`. It matched none, and compared
   the submissions only with each other.
+- **Not fixed:** a paused operator can be reported for slow replies. One loop sends the `/readyz` probes and the three requests that check for lost rounds. If a pause
+  begins during those requests, their timeouts keep the loop from probing for up to 12 s, so no failed probe excuses the pause. We infer this from the code and from three of the pauses in the last two runs below.
+  The probes need a loop of their own. That removes reports, so we did not change it during the runs that it would have improved.
 
 ## Results
 
@@ -122,7 +129,7 @@ ready in 60 of 62 rounds, of which the slowest took 11.6 s.
 concern labels 47 to 49. It had just been given an empty disk, and was fetching old transcripts when we limited its link to 30 Mbit/s with 2% loss.
 We suspected that backfill had filled the link, which was only part of the cause. Every other check passed.
 
-## Release 0.3.0 on nine machines
+## Early builds of 0.3.0 on nine machines
 
 **Both runs fail, on reply times of throttled operators. No other check failed:** no receipt was lost or repeated, and every round was out within 27 s.
 
@@ -178,7 +185,7 @@ Times are seconds since genesis, so cutoffs are at multiples of 30. The first ru
 - An operator refused a submission with late acks after 2.5 s. With a tenth of the CPU, or 280 ms away, that reached the client after more than 3 s. It now refuses after 2.1 s.
   We tried 2 s, but the backlog limit admits waits of 2.04 s.
 
-### Still open
+### Open after these runs
 
 - **A ready entry whose link drops to 30 Mbit/s during a burst breaks the 3 s limit for the rest of that burst.** Operator 7 was offered 1,300 submissions a second, and sending
   those to eight peers takes 44 Mbit/s. It stayed ready for 27 s. Once it was unready, one of 31,930 refusals took over 3 s, and none timed out. We suspect its outgoing link, but did not measure that.
@@ -188,3 +195,92 @@ Times are seconds since genesis, so cutoffs are at multiples of 30. The first ru
   Before the limit for slow links, operator 4 took 9 s.
 - After the pause of 70 s, operator 9 reported `job_failed` for 4 s, because its first download found no connected peer. That is [now fixed](test-reliability.md#faults-of-the-system).
 - One operator with a slow disk stays ready, and rounds took 10 to 15 s meanwhile, against the usual 3 to 5 s under this load. That is within P4.
+
+## Release 0.3.0 on nine machines
+
+**Both runs fail on the 3 s limit for a reply, at entries that have a slow link. No other check failed:** no receipt was lost or repeated, and every round was out within 29 s.
+
+The machines, the network's parameters and the bursts were as in the previous section. Operators 2, 6 and 7 had a `retention` of 300 s, and 3 and 9 of 900 s. The small labels were
+3, 8 and 33 with 2 submissions each; 23-26 with 3, 40, 99 and 1; 45-48 with 1, 3, 100 and 101; 53 with 1; and 56-57 with 5 and 99.
+The model that ran the checks wrote none of the system. It fixed the schedule before the first run, and added one check to the tool.
+
+A rehearsal on fbf63f9 tested the fault scripts, and had no report in the seven rounds that we read. We stopped the first run after 46 rounds because the system had changed, so it lacks the final check of catch-up.
+
+| | First run | Second run |
+|---|---|---|
+| Commit | 4f5db4d | f6c25dd |
+| Loaded rounds | 46 | 60 |
+| Receipts, and outputs | 2,191,117 and 2,204,197 | 2,732,406 and 2,746,745 |
+| Receipts before the cutoff under marker 2 | 1,707,084 | 2,213,545 |
+| Non-empty transcripts verified | 43 | 57 |
+| Smallest non-empty round | 138 | 100 |
+| Slowest round with a ready quorum, and without | 23.6 s and 28.8 s | 26.8 s and 28.9 s |
+| Peak resident memory of an operator | 1.5 GiB | 1.4 GiB |
+| Distinct reports: P4's retry hint, and a reply within 3 s | 0 and 335 | 0 and 386 |
+
+In both runs, round 5 adopted marker 2 and no operator exited by itself. After the second, all nine served every round, and none served evidence or lacked a transcript.
+Beside it, `petrel monitor` verified every round and reported only the amendment. Every change to unready that we sampled, twice a second, followed an injected fault.
+
+### Replies over 3 s
+
+These counts come from the request log, and include requests that the tool excuses because a probe was late too. A **throttled** link has 30 Mbit/s and loses 2% of sent packets.
+
+| Case | First run | Second run |
+|---|---|---|
+| Operator 5 recovers an empty disk on a throttled link | 0 | 0 |
+| Operator 8, ready and busy, is throttled in mid-burst | 0 | 0 |
+| Operator 4, ready, busy and backfilling, is throttled in mid-burst | 503, with 79 timeouts at 6 s | 0; the slowest took 2.9 s |
+| Operator 9, ready and busy, is throttled 1.4 s before a cutoff | 280, of up to 5.3 s | 179, with 5 timeouts |
+| Operator 4 has 50 Mbit/s and 200 ms more delay at a cutoff | 15, of up to 3.5 s | 249, of up to 4.7 s |
+| Operator 7 has 100 Mbit/s at a cutoff, and four others are paused | Not reached | 89, of up to 5.8 s |
+| Operator 9, 3 s after its throttle has ended, as the regions are split | 1, of 3.04 s | 2, of up to 3.3 s |
+| A busy entry has a tenth of the CPU | 1, of 3.05 s | 8, of up to 3.1 s |
+
+Other reports concern operators that could not reply. Three pauses were reported through [a mistake in the recorder](#mistakes-in-the-recorder): that of operator 8 at 842 s in the first run, and
+those of 4 at 300.8 s and 7 at 659.6 s in the second. Two requests were in flight when we killed the throttled operator 5, and timed out, presumably because their resets were lost.
+
+On the slow links, the excess is spent outside admission. In the second run we sampled each operator's `petrel_submit_request_seconds` every 2 s. It exceeded 2.5 s only across a pause, and for 36 requests
+with a tenth of the CPU. The histogram has no bound at 3 s. We infer that requests and replies wait for TCP's retransmissions while the link overflows, but we captured no packets.
+
+### The smaller backfill window
+
+Between the runs, backfill was limited to 2 MiB in flight in place of 16 MiB. The third row above is its gain, and this table is its cost. Each figure is one measurement, from the restart until the last old transcript
+was verified, under load and further faults. The commits also differ in other ways.
+
+| Empty disk | First run | Second run |
+|---|---|---|
+| Operator 5: 10 rounds, throttled for the first 120 s | 163 s | 201 s |
+| Operator 9: 20 rounds | 55 s | 92 s |
+| Operator 4: 27 rounds, throttled for 120 s | 211 s | 398 s |
+| Operator 1: 41 rounds | 99 s | 265 s |
+| Operator 8: 53 rounds | Not reached | 243 s |
+
+### Fault schedule of these runs
+
+Times are seconds since genesis. The first run had the faults before 1,400 s.
+
+| Fault | Operators, start time and (duration) |
+|---|---|
+| Upgrade from 0.2.0 | 7, 2, 5, 9, 1, 4, 8, 3, 6 at 38, 50, 60.4, 75, 90.6, 103, 114, 131, 140 |
+| `SIGKILL` | 2 at 120.7 (6); 4, 9 at 210.6 (14); 1 at 360.3 (15); 3, 8 at 601 (35); 2 at 630.9 (0); 1, 6 at 811.4 (20); 5 at 870.2 (0); 2 at 991 (10); 1, 3, 4, 6, 7 at 1195 (25); all at 1261.2 (3); 4 at 1409.8 (10); 6 at 1500.4 (60); 2 at 1531 (20); 5, 7 at 1771.8 (10) |
+| Power loss | 7 at 450 (8); 2, 3, 6, 7, 9 in turn from 1138, all restarted by 1159; 9 at 1318 (12) |
+| `SIGSTOP` | 5 at 152 (15); 2, 6 at 238 (25); 4 at 300.8 (12); 5, 7 at 659.6 (8); 3 at 748 (70); 8 at 842 (5); 7, 8, 9 at 1019 (35); 1 at 1112 (6); 1, 4, 5, 9 at 1469 (20); 6 at 1740.3 (4) |
+| Killed, and restarted with an empty disk | 5 at 314 (3); 9 at 601 (20); 4 at 835 (3); 1 at 1230.5 (5); 7, 8 at 1620.3 (5) |
+| Killed to copy its data, and later restarted on that copy | 1 at 195 and 395 (5); 8 at 725 and 900.6 (5) |
+| The same in place, with `--restored` | 4 at 245 and 601 (20); 3 at 965 and 1230.5 (9) |
+| Cut off from all other operators | 3 at 262 (25); 1, 6 at 412 (25); 1 at 787 (20); 2, 4, 6, 9 at 1075 (35); 4, 5, 6 at 1283 (22); 3, 5 at 1640 (25), also from the client |
+| Other partitions | Three regions apart at 508 (25); 8 from 1, 2, 3 at 1492 (45) |
+| One-way partition | 6, 7 cannot send at 540 (32); 2 cannot receive at 826 (25); 3 cannot send at 1606 (25) |
+| Throttled | 8 at 169 (120); 5 at 307 (130); 9 at 478.6 (25); 4 at 856 (120) |
+| Other slow links | 4 at 550 (40), with 50 Mbit/s and 200 ms more delay; 1, 7 at 1455 (32), with 100 Mbit/s |
+| A disk of 100 operations and 10 MiB a second | 3 at 549 (40); 6 at 912 (40) |
+| A tenth of the CPU | 2 at 548 (35); 5, 9 at 1715 (35) |
+
+### Still open
+
+- **An entry with a slow link breaks the 3 s limit for about 4 s around a cutoff.** The manual promises the limit only from the arrival of a request, and says that a congested network adds to it.
+- Round 19 took 13.1 s in the first run and 26.8 s in the second. Operators 2, 3 and 4 had a slow CPU, disk and link, and 6 and 7 returned from a partition 2 s after the cutoff. In the second run all nine shuffled,
+  which took 22 s. That is within P4, but we did not find out why the final chain kept the slow operators.
+- A throttled operator falls behind under this load, and does not catch up. Operators 8, 5 and 4 were ready 13 to 25 s after their links were restored.
+- When it resumes from a pause, an operator can log a false `halted` at level `ERROR`, with the reason `storage_failed` or `wrong_clock`. The one that we timed lasted 7 ms.
+- After the pause of 70 s in the first run, operator 3 was ready for 2 s while it lacked the two newest rounds. It had served neither before, so the tool has no report for that.
