@@ -68,8 +68,8 @@ worse: the receiver changed its source, everybody fetched the list, and a shuffl
 
 ![The round of 4.46 s](images/slow-hop-trace.png)
 
-**Five of ten rounds with four failures in turn are omitted.** They kept seven to nine shuffles and took 2.6 to 4.0 s, so their failures came too late to spoil each attempt. Later failures that do spoil all four cost up to
-9.3 s ([failover.md](failover.md)).
+**Five of ten rounds with four failures in turn are omitted.** They kept seven to nine shuffles and took 2.6 to 4.0 s, so their failures came too late to spoil each attempt. The manual adds the three rounds of
+[failover.md](failover.md), which took up to 9.3 s on an earlier build.
 
 **The clocks differed by up to 0.13 s** until we set them, before these runs. The client of the small rounds had been about 0.1 s ahead, which the totals in the files on each attempt include.
 Some machines of the rosters of 15 and 25 were not set.
