@@ -22,20 +22,25 @@ import (
 // testLedger is a wallet that writes one row for each debit, payment and refund.
 type testLedger struct {
 	*sqlstore.Store
-	t       *testing.T
-	db      *sql.DB
-	dialect sqlstore.Dialect
-	cluster *apitest.Cluster
+	t          *testing.T
+	db         *sql.DB
+	dialect    sqlstore.Dialect
+	cluster    *apitest.Cluster
+	dataSource string
 }
 
 // runOnEachDatabase runs each test with an empty database of each dialect.
 func runOnEachDatabase(t *testing.T, testsByName map[string]func(*testing.T, *testLedger)) {
-	runTests := func(t *testing.T, dialect sqlstore.Dialect, openDatabase func(name string) (*sql.DB, error)) {
+	runTests := func(t *testing.T, dialect sqlstore.Dialect, driverName string, formatDataSource func(name string) string) {
 		for name, runTest := range testsByName {
 			t.Run(name, func(t *testing.T) {
 				t.Parallel()
-				l := &testLedger{t: t, db: cryptotest.Must(openDatabase(name)), dialect: dialect, cluster: apitest.Start(t, 3)}
+				l := &testLedger{t: t, dialect: dialect, cluster: apitest.Start(t, 3), dataSource: formatDataSource(name)}
+				l.db = cryptotest.Must(sql.Open(driverName, l.dataSource))
 				defer l.db.Close()
+				if dialect == sqlstore.PostgreSQL {
+					cryptotest.Must(l.db.Exec("CREATE SCHEMA " + name))
+				}
 				cryptotest.Must(l.db.Exec("CREATE TABLE entries (kind TEXT, subject TEXT)"))
 				l.Store = l.openStore(recordSettlement)
 				runTest(t, l)
@@ -43,16 +48,12 @@ func runOnEachDatabase(t *testing.T, testsByName map[string]func(*testing.T, *te
 		}
 	}
 	t.Run("SQLite", func(t *testing.T) {
-		runTests(t, sqlstore.SQLite, func(name string) (*sql.DB, error) {
-			return sql.Open("sqlite", filepath.Join(t.TempDir(), name))
-		})
+		runTests(t, sqlstore.SQLite, "sqlite", func(name string) string { return filepath.Join(t.TempDir(), name) })
 	})
 	t.Run("PostgreSQL", func(t *testing.T) {
 		url := postgrestest.Start(t)
-		runTests(t, sqlstore.PostgreSQL, func(name string) (*sql.DB, error) {
-			db := cryptotest.Must(sql.Open("pgx", url+"&default_transaction_isolation=serializable&search_path="+name))
-			_, err := db.Exec("CREATE SCHEMA " + name)
-			return db, err
+		runTests(t, sqlstore.PostgreSQL, "pgx", func(name string) string {
+			return url + "&default_transaction_isolation=serializable&search_path=" + name
 		})
 	})
 }

@@ -10,6 +10,8 @@ type Dialect struct {
 	isolation sql.IsolationLevel
 	// hasSingleWriter queues this process's transactions, which would otherwise poll for the lock.
 	hasSingleWriter bool
+	// continuesAfterError says that the database runs the statements that follow a failed one.
+	continuesAfterError bool
 	// The statements below can be empty.
 	prepareConnection string
 	lockSchema        string // Excludes other calls of Open.
@@ -24,10 +26,11 @@ const acquireSQLiteWriteLock = "DELETE FROM petrel_checkpoint WHERE id = 0"
 // The supported database systems.
 var (
 	SQLite = Dialect{
-		hasSingleWriter:   true,
-		prepareConnection: "PRAGMA busy_timeout = 60000; PRAGMA synchronous = EXTRA",
-		lockCheckpoint:    acquireSQLiteWriteLock,
-		lockChargesShared: acquireSQLiteWriteLock,
+		hasSingleWriter:     true,
+		continuesAfterError: true,
+		prepareConnection:   "PRAGMA busy_timeout = 60000; PRAGMA synchronous = EXTRA",
+		lockCheckpoint:      acquireSQLiteWriteLock,
+		lockChargesShared:   acquireSQLiteWriteLock,
 	}
 	PostgreSQL = Dialect{
 		isolation:         sql.LevelReadCommitted, // Each statement must see what was committed before a lock was granted.
@@ -38,8 +41,8 @@ var (
 	}
 )
 
-// RunTransaction commits the writes of update unless it fails. No network is closed
-// meanwhile, so update can call AddChargeTx.
+// RunTransaction commits the writes of update unless it or one of its statements fails.
+// No network is closed meanwhile, so update can call AddChargeTx.
 func (s *Store) RunTransaction(ctx context.Context, update func(*sql.Tx) error) error {
 	return s.runLocked(ctx, s.dialect.lockChargesShared, update)
 }
@@ -71,7 +74,12 @@ func (s *Store) runLocked(ctx context.Context, lockStatement string, update func
 			return err
 		}
 	}
-	if err := update(tx); err != nil {
+	if s.dialect.continuesAfterError {
+		err = runGuarded(ctx, tx, update)
+	} else {
+		err = update(tx)
+	}
+	if err != nil {
 		return err
 	}
 	return tx.Commit()

@@ -3,15 +3,59 @@
 export type SqlValue = string | number | bigint | Uint8Array | null;
 export type SqlRow = Record<string, unknown>;
 
-/** Runs one statement of a transaction, with `values` for $1, $2 and so on, and returns its rows. */
+/** Runs one statement of a transaction, with `values` for $1, $2 and so on, and returns its rows. After a failed statement, it runs only ROLLBACK TO. */
 export type SqlQuery = (statement: string, values?: SqlValue[]) => Promise<SqlRow[]>;
 
 /** A result of wrapSqlite or wrapPostgres. */
 export interface SqlDatabase {
-  /** Commits the statements of `update` unless it throws. */
+  /** Commits the statements of `update` unless it throws or one of them fails. */
   runTransaction<T>(update: (query: SqlQuery) => Promise<T>): Promise<T>;
   /** Absent if transactions never overlap. `charges` follows `checkpoint`, and excludes `chargesShared`. */
   lockStatements?: Record<"schema" | "checkpoint" | "chargesShared" | "charges", string>;
+}
+
+const SAVEPOINT_ROLLBACK_PATTERN = /^\s*ROLLBACK\s+((TRANSACTION|WORK)\s+)?TO\s/i;
+const SQLITE_BUSY = 5;
+const SQLITE_LOCK_TIMEOUT_MS = 60_000;
+const SQLITE_POLL_INTERVAL_MS = 5;
+
+/**
+ * Calls `update` with a query that runs one statement at a time, and none after a failed one or after the end of `update`. Either
+ * could be committed on its own, because the transaction may be over: SQLite rolls it back by itself after errors such as a full disk.
+ * Settles once no statement is running, and throws the first failure even if `update` ignores it.
+ */
+async function runGuarded<T>(execute: SqlQuery, update: (query: SqlQuery) => Promise<T>): Promise<T> {
+  let failure: { error: unknown } | undefined;
+  let lateStatementError: Error | undefined;
+  let hasEnded = false;
+  let lastStatement: Promise<unknown> = Promise.resolve();
+  const runStatement: SqlQuery = async (statement, values) => {
+    // A full rollback deletes all savepoints, so a ROLLBACK TO that succeeds proves that the transaction is still open.
+    if (failure && !SAVEPOINT_ROLLBACK_PATTERN.test(statement)) throw failure.error;
+    try {
+      const rows = await execute(statement, values);
+      failure = undefined;
+      return rows;
+    } catch (error) {
+      failure ??= { error };
+      throw failure.error;
+    }
+  };
+  let result: T;
+  try {
+    result = await update((statement, values) => {
+      if (hasEnded) return Promise.reject((lateStatementError ??= new Error("query was called after its callback had ended; await every statement in the callback")));
+      const rows = lastStatement.then(() => runStatement(statement, values));
+      lastStatement = rows.catch(ignoreError);
+      return rows;
+    });
+  } finally {
+    hasEnded = true;
+    await lastStatement;
+  }
+  if (failure) throw failure.error;
+  if (lateStatementError) throw lateStatementError;
+  return result;
 }
 
 interface SqliteConnection {
@@ -19,13 +63,32 @@ interface SqliteConnection {
   prepare(statement: string): { all(values: Record<string, SqlValue>): SqlRow[] };
 }
 
+/** Polls for the write lock. SQLite's own wait blocks the event loop, which another connection of this process may need to release the lock. */
+async function beginSqliteTransaction(connection: SqliteConnection): Promise<void> {
+  await new Promise((resolve) => setImmediate(resolve)); // The caller of the previous transaction resumes first, and may write through another connection.
+  const deadline = performance.now() + SQLITE_LOCK_TIMEOUT_MS;
+  for (;;) {
+    try {
+      connection.exec("PRAGMA busy_timeout = 0; BEGIN IMMEDIATE");
+      return;
+    } catch (error) {
+      const { errcode = 0 } = error as { errcode?: number };
+      if ((errcode & 0xff) !== SQLITE_BUSY || performance.now() > deadline) throw error;
+    } finally {
+      connection.exec(`PRAGMA busy_timeout = ${SQLITE_LOCK_TIMEOUT_MS}`);
+    }
+    await new Promise((resolve) => setTimeout(resolve, SQLITE_POLL_INTERVAL_MS));
+  }
+}
+
 /** `connection` is a DatabaseSync of "node:sqlite". Use it only through the result, because any other statement could become part of an open transaction. */
 export function wrapSqlite(connection: SqliteConnection): SqlDatabase {
-  connection.exec("PRAGMA busy_timeout = 60000; PRAGMA synchronous = EXTRA");
+  connection.exec(`PRAGMA busy_timeout = ${SQLITE_LOCK_TIMEOUT_MS}; PRAGMA synchronous = EXTRA`);
+  const execute: SqlQuery = async (statement, values = []) => connection.prepare(statement).all(Object.fromEntries(values.map((value, index) => [index + 1, value])));
   async function runExclusively<T>(update: (query: SqlQuery) => Promise<T>): Promise<T> {
-    connection.exec("BEGIN IMMEDIATE");
+    await beginSqliteTransaction(connection);
     try {
-      const result = await update(async (statement, values = []) => connection.prepare(statement).all(Object.fromEntries(values.map((value, index) => [index + 1, value]))));
+      const result = await runGuarded(execute, update);
       connection.exec("COMMIT");
       return result;
     } catch (error) {
@@ -48,6 +111,7 @@ export function wrapSqlite(connection: SqliteConnection): SqlDatabase {
 }
 
 interface PostgresPool {
+  on(event: "error", listener: () => void): unknown;
   connect(): Promise<{
     query(statement: string, values?: SqlValue[]): Promise<{ rows: SqlRow[]; command: string }>;
     on(event: "error", listener: () => void): unknown;
@@ -58,6 +122,7 @@ interface PostgresPool {
 
 /** `pool` is a Pool of the package "pg". */
 export function wrapPostgres(pool: PostgresPool): SqlDatabase {
+  pool.on("error", ignoreError); // The pool has dropped the idle connection that failed. Without a listener, the event ends the process.
   return {
     lockStatements: {
       schema: "SELECT pg_advisory_xact_lock(hashtext('petrel_checkpoint'))",
@@ -72,7 +137,7 @@ export function wrapPostgres(pool: PostgresPool): SqlDatabase {
       try {
         // Each statement must see what was committed before a lock was granted.
         await connection.query("BEGIN ISOLATION LEVEL READ COMMITTED");
-        const result = await update(async (statement, values) => (await connection.query(statement, values)).rows);
+        const result = await runGuarded(async (statement, values) => (await connection.query(statement, values)).rows, update);
         if ((await connection.query("COMMIT")).command !== "COMMIT") throw new Error("PostgreSQL rolled the transaction back, because one of its statements failed");
         return result;
       } catch (error) {
