@@ -78,6 +78,7 @@ type Client struct {
 	lastRefresh    atomic.Pointer[refreshResult]
 	refreshMutex   sync.Mutex
 	successors     sync.Map // From network ID to *Client.
+	predecessorIDs atomic.Pointer[[]protocol.Hash]
 	mirrorLocation atomic.Pointer[string]
 	headers        headerLog
 	clockOffset    atomic.Int64 // A time.Duration.

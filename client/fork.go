@@ -77,6 +77,13 @@ func (l *headerLog) addHeader(header protocol.SignedHeader) {
 	}
 }
 
+func (l *headerLog) getHeader(round uint64) (header protocol.SignedHeader, isLogged bool) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	header, isLogged = l.headers[round%maxLoggedRounds]
+	return header, isLogged && header.Round == round
+}
+
 func (l *headerLog) getFork() error {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()

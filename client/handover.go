@@ -139,6 +139,24 @@ func (c *Client) FindOpenNetwork(ctx context.Context) (*Client, error) {
 	return successor.FindOpenNetwork(ctx)
 }
 
+// findSubmissionNetwork returns the client of the network that submission is encrypted for, which only
+// its proof shows. It returns c if the proof is valid in no network, so that the operators refuse it.
+func (c *Client) findSubmissionNetwork(ctx context.Context, submission *protocol.Submission) (*Client, error) {
+	for candidate := c; ; {
+		refreshErr := candidate.RefreshConfiguration(ctx) // It also finds operators that have moved.
+		if protocol.VerifySubmissionProofs(candidate.network.ID, []*protocol.Submission{submission})[0] == nil {
+			return candidate, nil // Sending reports an outage.
+		}
+		successor, err := candidate.openSuccessor(ctx)
+		if errors.Is(err, ErrNoSuccessor) {
+			return c, refreshErr
+		} else if err != nil {
+			return nil, fmt.Errorf("the submissions are not for network %s, which has a successor: %w", candidate.network.ID, err)
+		}
+		candidate = successor
+	}
+}
+
 // FindNetwork returns the client of the network with the ID networkID, which is
 // the network of c or one in its chain of successors. It sends nothing if
 // Options.Successors holds that chain.
@@ -199,14 +217,21 @@ func (c *Client) openSuccessor(ctx context.Context) (*Client, error) {
 	successorID := c.Configuration().LatestSettings().Successor
 	if successorID.IsZero() {
 		return nil, ErrNoSuccessor
-	} else if successor, isOpen := c.successors.Load(successorID); isOpen {
-		return successor.(*Client), nil
+	} else if successor := c.getOpenedSuccessor(); successor != nil {
+		return successor, nil
 	}
 	network, err := c.fetchSuccessorNetwork(ctx, successorID)
 	if err != nil {
 		return nil, err
 	}
 	return c.getSuccessorClient(network), nil
+}
+
+// getOpenedSuccessor returns the client of the named successor, or nil if there is none yet.
+func (c *Client) getOpenedSuccessor() *Client {
+	stored, _ := c.successors.Load(c.Configuration().LatestSettings().Successor)
+	successor, _ := stored.(*Client)
+	return successor
 }
 
 // getSuccessorClient returns the same client for each call with one network.

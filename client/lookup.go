@@ -58,8 +58,14 @@ func (c *Client) WaitForPublication(ctx context.Context, ids []protocol.Submissi
 	return c.lookUpAcrossNetworks(ctx, ids, true)
 }
 
-func (c *Client) lookUpAcrossNetworks(ctx context.Context, ids []protocol.SubmissionID, shouldWait bool) ([]LookupResult, error) {
-	lookups, err := c.lookUpInNetwork(ctx, ids, minListLookupCount, shouldWait)
+// LookupInNetwork is LookupAll, or with shouldWait WaitForPublication, for a caller that knows
+// that the submissions were encrypted for the client's network. It searches no other network.
+func (c *Client) LookupInNetwork(ctx context.Context, ids []protocol.SubmissionID, shouldWait bool) ([]LookupResult, error) {
+	return c.lookUpWithForkCheck(ctx, ids, minListLookupCount, shouldWait)
+}
+
+func (c *Client) lookUpWithForkCheck(ctx context.Context, ids []protocol.SubmissionID, minListCount int, shouldWait bool) ([]LookupResult, error) {
+	lookups, err := c.lookUpInNetwork(ctx, ids, minListCount, shouldWait)
 	// A mirror has no lookup proofs, but it has the input lists.
 	if c.shouldAskMirror(ctx, err) {
 		lookups, err = c.lookUpInNetwork(ctx, ids, 1, shouldWait)
@@ -71,9 +77,20 @@ func (c *Client) lookUpAcrossNetworks(ctx context.Context, ids []protocol.Submis
 		return nil, cmp.Or(c.headers.getFork(), err)
 	}
 	results := make([]LookupResult, len(ids))
-	var expiredIndexes []int
 	for i, lookup := range lookups {
-		if results[i] = (LookupResult{lookup, c.network.ID}); lookup.Status == wire.StatusExpired {
+		results[i] = LookupResult{lookup, c.network.ID}
+	}
+	return results, nil
+}
+
+func (c *Client) lookUpAcrossNetworks(ctx context.Context, ids []protocol.SubmissionID, shouldWait bool) ([]LookupResult, error) {
+	results, err := c.LookupInNetwork(ctx, ids, shouldWait)
+	if err != nil {
+		return nil, err
+	}
+	var expiredIndexes []int
+	for i, result := range results {
+		if result.Status == wire.StatusExpired {
 			expiredIndexes = append(expiredIndexes, i)
 		}
 	}
@@ -185,7 +202,7 @@ func (c *Client) resolveLabel(ctx context.Context, label uint64, pending []*wire
 	var previous *wire.Round
 	isAfterEnd := c.hasEnded() && c.Configuration().LatestSettings().IsAfterFinalRound(label)
 	for number := label; number <= label+1 && len(pending) > 0 && !isAfterEnd; number++ {
-		round, err := c.GetRound(ctx, number)
+		round, err := c.recallRound(ctx, number)
 		if GetProblemCode(err) == wire.CodeNotFound {
 			if err := c.RefreshConfiguration(ctx); err != nil {
 				return err

@@ -24,6 +24,10 @@ func fetchNetwork(ctx context.Context, httpClient *http.Client, location string,
 	if err != nil {
 		return nil, err
 	}
+	return parseExpectedNetwork(text, expectedID)
+}
+
+func parseExpectedNetwork(text []byte, expectedID protocol.Hash) (*protocol.Network, error) {
 	network, err := protocol.ParseNetwork(text)
 	if err != nil {
 		return nil, newInvalidResponseError("network file: %w", err)

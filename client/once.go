@@ -8,7 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
 	"path/filepath"
 
 	"petrel.example/petrel/client/wire"
@@ -25,14 +24,17 @@ type Job struct {
 	// Submissions are signed submissions to send instead of Payloads.
 	Submissions []*protocol.Submission
 
-	// StatePath is the state file. If it is empty, the file is in StateDirectory
-	// and is named by a hash of the network ID and the payloads. Whoever reads it
-	// can test a guess of the payloads, so its mode is 0600.
+	// StatePath is the state file, and identifies the job: another file is another job,
+	// whatever its payloads. If it is empty, the file is in StateDirectory and is named by
+	// a hash of the network ID and the payloads. A job that shares only some payloads with an
+	// earlier one there is refused with a *RepeatedPayloadsError. Whoever reads these
+	// files can test a guess of the payloads, so their mode is 0600.
 	StatePath, StateDirectory string
-	// EncryptAgain replaces an existing state file. Payloads that the earlier run
-	// submitted are then published a second time. If that run also had EncryptAgain,
+	// EncryptAgain replaces an existing state file, and allows payloads of other jobs. Those that
+	// the earlier run submitted are then published a second time. If that run also had EncryptAgain,
 	// it is resumed instead, so that a retry adds nothing, unless all of its submissions
-	// have expired, or all have succeeded and OnReport has too.
+	// have expired, or all have succeeded and OnReport has too. If it is unfinished and has
+	// other payloads or another network file, the job is refused with ErrInvalidState.
 	EncryptAgain bool
 	// OnProgress, if set, is called concurrently with the size of each finished batch.
 	OnProgress func(submissionCount int)
@@ -72,24 +74,18 @@ func (c *Client) SubmitOnce(ctx context.Context, job Job) (*Report, error) {
 		return nil, errors.New("expected Job.StatePath or Job.StateDirectory")
 	}
 	run := &jobRun{job: job, inputDigest: job.computeDigest(c.network.ID), Report: Report{Client: c}}
-	run.StatePath = job.formatStatePath(run.inputDigest)
-	lock, err := lockState(ctx, run.StatePath)
+	statePath, err := resolveStatePath(job.formatStatePath(run.inputDigest))
+	if err != nil {
+		return nil, err
+	}
+	lock, err := lockState(ctx, statePath)
 	if err != nil {
 		return nil, err
 	}
 	defer lock.Close()
 
-	statePath := run.StatePath
-	if err := run.restoreState(ctx); err != nil && !(job.EncryptAgain && errors.Is(err, ErrInvalidState)) {
-		return nil, err
-	}
-	if !run.IsResumed || (job.EncryptAgain && run.isConcluded) {
-		run.Report = Report{Client: c, StatePath: statePath}
-		err = run.createState(ctx)
-	} else {
-		err = run.signRemainder()
-	}
-	if err != nil {
+	run.StatePath = statePath
+	if err := run.openState(ctx); err != nil {
 		return nil, err
 	}
 	log, err := openReceiptLog(statePath, run.stateSize)
@@ -97,18 +93,30 @@ func (c *Client) SubmitOnce(ctx context.Context, job Job) (*Report, error) {
 		return nil, err
 	}
 	run.sendRemainder(ctx, log)
-	var expiredCount int
-	run.IsFinished, expiredCount = run.lookUpOutcomes(ctx)
-	run.IsFinished = run.IsFinished || run.isConcluded
+	outcome, _ := run.lookUpOutcome(ctx, false) // After an error the run is unfinished.
+	run.IsFinished = outcome.isFinished || run.isConcluded
 	if !run.isRepeat || run.isConcluded {
 		// Nothing more is written, so other runs need not wait for OnReport.
 		return &run.Report, errors.Join(log.Close(), lock.Close(), run.deliverReport())
 	}
-	err = run.deliverReport()
-	if expiredCount == len(run.Results) || (run.IsFinished && expiredCount == 0 && err == nil) {
-		log.markConcluded()
+	return &run.Report, run.concludeRepeat(ctx, log, outcome)
+}
+
+// concludeRepeat delivers the report, records whether Job.EncryptAgain may replace the run, and closes log.
+func (r *jobRun) concludeRepeat(ctx context.Context, log *receiptLog, outcome runOutcome) error {
+	err := r.deliverReport()
+	if !outcome.isFinished && r.job.OnReport != nil { // OnReport can have waited for the outcome.
+		var lookupErr error
+		outcome, lookupErr = r.lookUpOutcome(ctx, true)
+		r.IsFinished, err = outcome.isFinished, cmp.Or(err, lookupErr)
 	}
-	return &run.Report, errors.Join(err, log.Close())
+	switch {
+	case outcome.expiredCount == len(r.Results) || (outcome.isFinished && outcome.expiredCount == 0 && err == nil):
+		return errors.Join(err, log.closeWithMark([]savedReceipt{}))
+	case outcome.expiredCount > 0:
+		return errors.Join(err, log.closeWithMark(true))
+	}
+	return errors.Join(err, log.Close())
 }
 
 func (j Job) formatStatePath(inputDigest protocol.Hash) string {
@@ -138,16 +146,50 @@ type jobRun struct {
 	isConcluded bool // Job.EncryptAgain may replace this repeat.
 }
 
-func (r *jobRun) createState(ctx context.Context) (err error) {
-	r.submissions, r.isRepeat, r.isConcluded = r.job.Submissions, r.job.EncryptAgain, false
-	getRange := func(start, end int) ([]*protocol.Submission, error) { return r.submissions[start:end], nil }
-	if len(r.job.Payloads) == 0 {
-		r.Client.RefreshConfiguration(ctx) // It finds operators that have moved. Sending reports an outage.
-	} else if r.Client, err = r.Client.FindOpenNetwork(ctx); err != nil {
+// openState resumes the run in the state file, or creates that file, or refuses the job.
+func (r *jobRun) openState(ctx context.Context) error {
+	state, err := loadState(r.StatePath, func(stateHeader) bool { return true })
+	if errors.Is(err, fs.ErrNotExist) || (r.job.EncryptAgain && errors.Is(err, errDamagedState)) {
+		return r.createState(ctx, nil)
+	} else if err != nil {
 		return err
-	} else if label := r.Client.GetOpenRound(); isKeyAbsent(r.job.IssuerKey) && !r.Client.Configuration().Settings(label).OpenAdmission {
-		return protocol.ErrUnsigned
+	}
+	isSameInput := state.InputDigest == r.inputDigest
+	if isSameInput && !(r.job.EncryptAgain && state.allowsRepeat(true)) {
+		if err := r.restoreState(ctx, state); err != nil {
+			return err
+		}
+		r.indexResumedRun()
+		return r.signRemainder()
+	} else if !r.job.EncryptAgain {
+		return fmt.Errorf("%s: %w: it belongs to other payloads or another network file", r.StatePath, ErrInvalidState)
+	}
+	return r.createState(ctx, state)
+}
+
+// createState writes the state file. replaced is its earlier content, or nil.
+func (r *jobRun) createState(ctx context.Context, replaced *savedState) (err error) {
+	root := r.Client
+	if len(r.job.Payloads) == 0 {
+		r.Client, err = root.findSubmissionNetwork(ctx, r.job.Submissions[0])
 	} else {
+		r.Client, err = root.FindOpenNetwork(ctx)
+	}
+	// The digest also differs for the same input with another network file, so only a shorter input counts as another.
+	inputCount := len(r.job.Payloads) + len(r.job.Submissions)
+	if err != nil {
+		return err
+	} else if replaced != nil && !replaced.allowsRepeat(inputCount >= replaced.SubmissionCount) {
+		return fmt.Errorf("%s: %w: it holds an unfinished repeat, which only its own payloads and network file resume", r.StatePath, ErrInvalidState)
+	} else if err := r.checkEarlierRuns(ctx, root); err != nil {
+		return err
+	}
+	r.submissions, r.isRepeat = r.job.Submissions, r.job.EncryptAgain
+	getRange := func(start, end int) ([]*protocol.Submission, error) { return r.submissions[start:end], nil }
+	if label := r.Client.GetOpenRound(); len(r.job.Payloads) > 0 {
+		if isKeyAbsent(r.job.IssuerKey) && !r.Client.Configuration().Settings(label).OpenAdmission {
+			return protocol.ErrUnsigned
+		}
 		r.submissions = make([]*protocol.Submission, 0, len(r.job.Payloads))
 		getRange = func(start, end int) ([]*protocol.Submission, error) {
 			encrypted, err := r.Client.Encrypt(label, r.job.Payloads[start:end], r.job.IssuerKey)
@@ -155,32 +197,15 @@ func (r *jobRun) createState(ctx context.Context) (err error) {
 			return encrypted, cmp.Or(err, ctx.Err())
 		}
 	}
-	r.Results = make([]Result, len(r.job.Payloads)+len(r.job.Submissions))
-	header := stateHeader{InputDigest: r.inputDigest, NetworkID: r.Client.network.ID, IsRepeat: r.job.EncryptAgain, SubmissionCount: len(r.Results)}
+	r.Results = make([]Result, inputCount)
+	header := stateHeader{InputDigest: r.inputDigest, NetworkID: r.Client.network.ID, Predecessor: r.Client.network.Predecessor,
+		IsRepeat: r.job.EncryptAgain, SubmissionCount: len(r.Results)}
 	r.stateSize, err = writeState(r.StatePath, header, getRange)
 	return err
 }
 
-// restoreState sets IsResumed if the state file holds a run that the job can continue.
-func (r *jobRun) restoreState(ctx context.Context) error {
-	// An empty file, as mktemp makes, was never written here: writing is atomic.
-	if info, err := os.Stat(r.StatePath); errors.Is(err, fs.ErrNotExist) || (err == nil && info.Size() == 0) {
-		return r.checkPredecessorState()
-	}
-	file, err := os.Open(r.StatePath)
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	state, err := readState(file)
-	if err == nil && state.InputDigest != r.inputDigest {
-		err = fmt.Errorf("%w: it belongs to other payloads or another network", ErrInvalidState)
-	}
-	if err != nil {
-		return fmt.Errorf("%s: %w", r.StatePath, err)
-	} else if r.job.EncryptAgain && !state.IsRepeat {
-		return nil
-	}
+// restoreState continues the run in state.
+func (r *jobRun) restoreState(ctx context.Context, state *savedState) (err error) {
 	if r.Client, err = r.Client.FindNetwork(ctx, state.NetworkID); err != nil {
 		return err
 	}
@@ -201,29 +226,10 @@ func (r *jobRun) restoreState(ctx context.Context) error {
 	})
 	_, remainder := listRemainder(r.submissions, r.Results)
 	r.IsResumed, r.isRepeat, r.isConcluded, r.SavedReceiptCount = true, state.IsRepeat, state.isConcluded, len(r.submissions)-len(remainder)
+	if len(remainder) > 0 {
+		r.Client.RefreshConfiguration(ctx) // It finds moved operators and an amended min_round_size. Sending reports an outage.
+	}
 	return err
-}
-
-// checkPredecessorState refuses a job that was started with the predecessor's network
-// file, whose default state file has another name.
-func (r *jobRun) checkPredecessorState() error {
-	predecessor := r.Client.network.Predecessor
-	if predecessor.IsZero() || r.job.StatePath != "" {
-		return nil
-	}
-	file, err := os.Open(r.job.formatStatePath(r.job.computeDigest(predecessor)))
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	} else if err != nil {
-		return err
-	}
-	defer file.Close()
-	if r.job.EncryptAgain {
-		if state, err := readState(file); errors.Is(err, ErrInvalidState) || (err == nil && (!state.IsRepeat || state.isConcluded)) {
-			return nil
-		}
-	}
-	return fmt.Errorf("%s: %w: this input was submitted with the file of the predecessor network %s, and only that file resumes it", file.Name(), ErrInvalidState, predecessor)
 }
 
 // signRemainder lets a replaced issuer key finish the job: the ID does not cover
@@ -255,30 +261,42 @@ func (r *jobRun) sendRemainder(ctx context.Context, log *receiptLog) {
 	}
 }
 
-// lookUpOutcomes reports whether every submission has a receipt, is published or has
-// expired, and if so how many have expired.
-func (r *jobRun) lookUpOutcomes(ctx context.Context) (isFinished bool, expiredCount int) {
+// runOutcome is zero unless every submission has a receipt, is published or has expired.
+type runOutcome struct {
+	isFinished   bool
+	expiredCount int
+}
+
+// lookUpOutcome looks up the submissions whose intake has closed. After the report it adds those that
+// awaited a larger round, and reads input lists, so that it sees every round that OnReport has seen.
+func (r *jobRun) lookUpOutcome(ctx context.Context, isAfterReport bool) (runOutcome, error) {
 	var ids []protocol.SubmissionID
 	for _, result := range r.Results {
-		if GetProblemCode(result.Err) == wire.CodeExpired {
+		if GetProblemCode(result.Err) == wire.CodeExpired || (isAfterReport && GetAwaitingProblem(result.Err) != nil) {
 			ids = append(ids, result.ID)
 		} else if result.Err != nil {
-			return false, 0
+			return runOutcome{}, nil
 		}
 	}
+	outcome, minListCount := runOutcome{isFinished: true}, minListLookupCount
 	if len(ids) == 0 {
-		return true, 0
+		return outcome, nil
+	} else if isAfterReport {
+		minListCount = 1
 	}
-	lookups, err := r.Client.LookupAll(ctx, ids)
+	lookups, err := r.Client.lookUpWithForkCheck(ctx, ids, minListCount, false)
+	if err != nil {
+		return runOutcome{}, err
+	}
 	for _, lookup := range lookups {
 		switch lookup.Status {
 		case wire.StatusPending:
-			return false, 0
+			return runOutcome{}, nil
 		case wire.StatusExpired:
-			expiredCount++
+			outcome.expiredCount++
 		}
 	}
-	return err == nil, expiredCount
+	return outcome, nil
 }
 
 func (r *jobRun) deliverReport() error {

@@ -22,6 +22,16 @@ func (c *Client) GetRound(ctx context.Context, number uint64) (*wire.Round, erro
 	}, func(ctx context.Context) (*wire.Round, error) { return c.readMirroredRound(ctx, number) })
 }
 
+// recallRound is GetRound, but a header that the client has verified before counts
+// although most operators still lack it. Only the signed fields of the result are set then.
+func (c *Client) recallRound(ctx context.Context, number uint64) (*wire.Round, error) {
+	round, err := c.GetRound(ctx, number)
+	if header, isLogged := c.headers.getHeader(number); isLogged && GetProblemCode(err) == wire.CodeNotFound {
+		return &wire.Round{SignedHeader: header}, nil
+	}
+	return round, err
+}
+
 // WaitForRound is like GetRound, but waits until the round is published. It
 // fails if ctx is done or all operators have failed.
 func (c *Client) WaitForRound(ctx context.Context, number uint64) (*wire.Round, error) {

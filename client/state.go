@@ -9,6 +9,7 @@ import (
 	"hash"
 	"io"
 	"io/fs"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -30,6 +31,9 @@ import (
 // payloads. It is never replaced implicitly, because its submissions may be published.
 var ErrInvalidState = errors.New("invalid state file")
 
+// errDamagedState marks a file that has the header of a state file, but not its submissions.
+var errDamagedState = fmt.Errorf("%w: it is damaged", ErrInvalidState)
+
 const (
 	stateVersion = 2
 	// stateChunkSize is the number of submissions in one item of a state file.
@@ -39,11 +43,13 @@ const (
 // stateHeader is the first item of a state file, which is a CBOR sequence. Byte
 // strings with the submissions follow it. These items are written atomically before
 // anything is sent. Each later item is an array of savedReceipt. Those are verified
-// when read, and a torn one is only sent again. An empty array marks a concluded repeat.
+// when read, and a torn one is only sent again. An empty array marks a concluded repeat,
+// and the value true one that has reported the expiry of some submissions and the success of the others.
 type stateHeader struct {
 	Version         int
 	InputDigest     protocol.Hash
 	NetworkID       protocol.Hash // The network that the submissions are encrypted for.
+	Predecessor     protocol.Hash // That of the network. Releases before 0.4.0 omit it, so the checksum does too.
 	IsRepeat        bool          // Job.EncryptAgain started the run.
 	SubmissionCount int
 	Submissions     []byte `cbor:",omitempty"` // Version 1 has them here, and no SubmissionCount.
@@ -81,21 +87,61 @@ type savedReceipt struct {
 // savedState is the content of a state file.
 type savedState struct {
 	stateHeader
-	submissions []*protocol.Submission
-	receipts    []*protocol.Receipt // Unverified.
-	isConcluded bool
-	intactSize  int64 // The size in bytes of the prefix that parses.
+	submissions     []*protocol.Submission
+	receipts        []*protocol.Receipt // Unverified.
+	isConcluded     bool
+	isPartlyExpired bool
+	intactSize      int64 // The size in bytes of the prefix that parses.
+}
+
+// allowsRepeat reports whether Job.EncryptAgain may encrypt payloads of this run anew. That
+// flag is also in the retry of a failed repeat, so it does not apply until the repeat has ended.
+func (s *savedState) allowsRepeat(isSameInput bool) bool {
+	return !s.IsRepeat || s.isConcluded || (s.isPartlyExpired && !isSameInput)
+}
+
+// loadState reads the state file at path, but only its header unless needsContent holds for that.
+func loadState(path string, needsContent func(stateHeader) bool) (*savedState, error) {
+	// An empty file, as mktemp makes, was never written here: writing is atomic.
+	if info, err := os.Stat(path); err == nil && info.Size() == 0 {
+		return nil, fs.ErrNotExist
+	}
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	state, err := readStateHeader(cbor.NewDecoder(file))
+	if err == nil && needsContent(state.stateHeader) {
+		state, err = readState(io.NewSectionReader(file, 0, math.MaxInt64))
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return state, nil
+}
+
+func readStateHeader(decoder *cbor.Decoder) (*savedState, error) {
+	state := &savedState{}
+	err := decoder.Decode(&state.stateHeader)
+	if _, isReadError := errors.AsType[*fs.PathError](err); isReadError {
+		return nil, err
+	} else if err != nil || state.Checksum.IsZero() {
+		return nil, fmt.Errorf("%w: it does not start with the header of a state file", ErrInvalidState)
+	} else if state.Version < 1 || state.Version > stateVersion {
+		return nil, fmt.Errorf("%w: version %d, expected at most %d", ErrInvalidState, state.Version, stateVersion)
+	}
+	return state, nil
 }
 
 // readState returns ErrInvalidState unless the header and all submissions are intact.
 func readState(source io.Reader) (*savedState, error) {
-	state, decoder := &savedState{}, cbor.NewDecoder(source)
-	err := decoder.Decode(&state.stateHeader)
-	if err == nil && (state.Version < 1 || state.Version > stateVersion) {
-		return nil, fmt.Errorf("%w: version %d, expected at most %d", ErrInvalidState, state.Version, stateVersion)
-	} else if err == nil {
-		state.submissions, err = roundrecord.SplitSubmissions(state.Submissions)
+	decoder := cbor.NewDecoder(source)
+	state, err := readStateHeader(decoder)
+	if err != nil {
+		return nil, err
 	}
+	state.submissions, err = roundrecord.SplitSubmissions(state.Submissions)
 	for err == nil && len(state.submissions) < state.SubmissionCount {
 		var encoded []byte
 		var chunk []*protocol.Submission
@@ -107,9 +153,9 @@ func readState(source io.Reader) (*savedState, error) {
 	if _, isReadError := errors.AsType[*fs.PathError](err); isReadError {
 		return nil, err
 	} else if err != nil {
-		return nil, fmt.Errorf("%w: it is truncated or has another format", ErrInvalidState)
+		return nil, fmt.Errorf("%w: its submissions are truncated or malformed", errDamagedState)
 	} else if state.Checksum != state.computeChecksum(state.submissions) {
-		return nil, fmt.Errorf("%w: checksum mismatch", ErrInvalidState)
+		return nil, fmt.Errorf("%w: checksum mismatch", errDamagedState)
 	}
 	state.intactSize = int64(decoder.NumBytesRead())
 	for state.readRecords(decoder) {
@@ -131,10 +177,11 @@ func (s *savedState) readRecords(decoder *cbor.Decoder) (hasMore bool) {
 		return err
 	})
 	for index, receipts := range records {
-		if receipts == nil {
+		if receipts != nil {
+			s.receipts, s.isConcluded = append(s.receipts, receipts...), s.isConcluded || len(receipts) == 0
+		} else if cbor.Unmarshal(encoded[index], &s.isPartlyExpired) != nil {
 			return false
 		}
-		s.receipts, s.isConcluded = append(s.receipts, receipts...), s.isConcluded || len(receipts) == 0
 		s.intactSize += int64(len(encoded[index]))
 	}
 	return true
@@ -157,13 +204,49 @@ func decodeReceipts(encoded []byte) ([]*protocol.Receipt, error) {
 	return receipts, nil
 }
 
+// resolveStatePath follows symbolic links, also to a file that does not exist yet, which
+// filepath.EvalSymlinks cannot do. Otherwise the rename in writeState would replace the link.
+func resolveStatePath(path string) (string, error) {
+	if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() {
+		return "", fmt.Errorf("%s: %w: it is not a regular file", path, ErrInvalidState)
+	} else if err != nil && !errors.Is(err, fs.ErrNotExist) { // This includes a cycle of links.
+		return "", err
+	}
+	if info, err := os.Lstat(path); err != nil || info.Mode()&fs.ModeSymlink == 0 {
+		return path, nil
+	}
+	target, err := os.Readlink(path)
+	if err != nil {
+		return "", err
+	}
+	if linkDirectory, _ := filepath.Split(path); !filepath.IsAbs(target) {
+		target = linkDirectory + target // filepath.Join would remove ".." without regard to links.
+	}
+	// A missing directory can be a volume that is not mounted, so it is not created.
+	directory, name := filepath.Split(target)
+	if directory, err = filepath.EvalSymlinks(directory + "."); err != nil {
+		return "", fmt.Errorf("resolve the symbolic link %s: %w", path, err)
+	}
+	return resolveStatePath(filepath.Join(directory, name))
+}
+
+// newStateLock uses a second file, because the state file is replaced by renaming.
+func newStateLock(path string) *flock.Flock { return flock.New(path + ".lock") }
+
+// isStateLocked reports whether a run holds the lock of lockState.
+func isStateLocked(path string) (bool, error) {
+	lock := newStateLock(path)
+	defer lock.Close()
+	isFree, err := lock.TryRLock()
+	return !isFree, err
+}
+
 // lockState waits until no other process or goroutine uses the state file at path.
 func lockState(ctx context.Context, path string) (*flock.Flock, error) {
 	if err := durable.MakeDirectory(filepath.Dir(path), 0o700); err != nil {
 		return nil, err
 	}
-	// The state file itself is replaced by renaming, so it cannot carry the lock.
-	lock := flock.New(path + ".lock")
+	lock := newStateLock(path)
 	_, err := lock.TryLockContext(ctx, 50*time.Millisecond)
 	return lock, err
 }
@@ -211,8 +294,16 @@ func writeState(path string, header stateHeader, getRange func(start, end int) (
 // receiptLog appends receipts to a state file. It is safe for concurrent use.
 type receiptLog struct {
 	mutex sync.Mutex
-	file  *os.File
+	file  logFile
 	err   error
+}
+
+// logFile is the part of *os.File that a receiptLog uses.
+type logFile interface {
+	io.WriteSeeker
+	io.Closer
+	Sync() error
+	Truncate(size int64) error
 }
 
 // openReceiptLog drops what follows the first intactSize bytes of the state file.
@@ -247,11 +338,27 @@ func (l *receiptLog) appendReceipts(results []Result) {
 	}
 }
 
-func (l *receiptLog) markConcluded() { l.appendRecord([]savedReceipt{}) }
+// closeWithMark syncs the receipts, and then appends and syncs mark. After an error the
+// file lacks the mark, so that the retry of the failed run resumes it.
+func (l *receiptLog) closeWithMark(mark any) error {
+	defer l.file.Close() // After a sync, its error would say nothing about the data.
+	size, err := l.file.Seek(0, io.SeekCurrent)
+	if err := errors.Join(err, l.err, l.file.Sync()); err != nil {
+		return err
+	}
+	l.appendRecord(mark)
+	if err := errors.Join(l.err, l.file.Sync()); err != nil {
+		if l.file.Truncate(size) != nil && l.err == nil {
+			return nil // The mark stays readable, so the run must not ask for a retry.
+		}
+		return errors.Join(err, l.file.Sync())
+	}
+	return nil
+}
 
 // appendRecord keeps its first error for Close.
-func (l *receiptLog) appendRecord(receipts []savedReceipt) {
-	record, err := cbor.Marshal(receipts)
+func (l *receiptLog) appendRecord(item any) {
+	record, err := cbor.Marshal(item)
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if l.err = errors.Join(l.err, err); l.err == nil {

@@ -7,8 +7,10 @@ import (
 	"os"
 	"path/filepath"
 	"reflect"
+	"syscall"
 	"testing"
 
+	"petrel.example/petrel/internal/crypto/cryptotest"
 	"petrel.example/petrel/protocol"
 )
 
@@ -46,5 +48,32 @@ func TestStateOfSeveralChunksIsWrittenWholeOrNotAtAll(t *testing.T) {
 	}
 	if entries, _ := os.ReadDir(directory); len(entries) != 2 || entries[0].Name() != otherJobName {
 		t.Errorf("the directory holds %v, expected the state and the other job's file", entries)
+	}
+}
+
+// failingSyncFile fails the sync with the number failingSync, from 1.
+type failingSyncFile struct {
+	logFile
+	failingSync int
+}
+
+func (f *failingSyncFile) Sync() error {
+	if f.failingSync--; f.failingSync == 0 {
+		return syscall.ENOSPC
+	}
+	return f.logFile.Sync()
+}
+
+func TestRepeatIsConcludedOnlyIfItsSyncsSucceed(t *testing.T) {
+	for failingSync := 1; failingSync <= 3; failingSync++ {
+		path := filepath.Join(t.TempDir(), "state")
+		size := cryptotest.Must(writeState(path, stateHeader{IsRepeat: true}, nil))
+		log := cryptotest.Must(openReceiptLog(path, size))
+		log.file = &failingSyncFile{log.file, failingSync}
+		err := log.closeWithMark([]savedReceipt{})
+		state := cryptotest.Must(loadState(path, func(stateHeader) bool { return true }))
+		if isExpected := failingSync == 3; state.isConcluded != isExpected || (err == nil) != isExpected {
+			t.Errorf("failure of sync %d: isConcluded is %t after error %v", failingSync, state.isConcluded, err)
+		}
 	}
 }

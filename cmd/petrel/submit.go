@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -28,7 +29,8 @@ with failover, and prints the verified receipts as JSON Lines, in order.
 The encrypted bytes are synced to a state file before they are sent, so running
 the command again with the same payloads is always safe: an unfinished run
 resumes, and a finished one prints its receipts again. Equal lines within one
-input are separate submissions.`,
+input are separate submissions. An input that shares only some lines with an
+earlier one is refused. A new --state FILE starts a new run, whatever its lines.`,
 		Args: cobra.MaximumNArgs(1),
 	}
 	newClient, loadIssuerKey := addClientFlags(command), addIssuerKeyFlag(command)
@@ -62,6 +64,7 @@ input are separate submissions.`,
 			err = newUsageError("--random takes no input file")
 		case flags.Changed("random"):
 			job.Payloads, lineNumbers, err = generatePayloads(*randomCount)
+			job.StatePath = cmp.Or(job.StatePath, filepath.Join(job.StateDirectory, rand.Text()+".state")) // They need no index.
 		case *isEncrypted:
 			job.Submissions, lineNumbers, err = input.readSubmissions()
 		default:
@@ -84,14 +87,49 @@ input are separate submissions.`,
 		}
 		submittedJob := job
 		job = client.Job{} // This reference would keep the input in memory while the receipts arrive.
-		_, err = sender.SubmitOnce(command.Context(), submittedJob)
+		isRepeat := submittedJob.EncryptAgain
+		report, err := sender.SubmitOnce(command.Context(), submittedJob)
 		progress.clearLine()
-		if errors.Is(err, client.ErrInvalidState) {
-			return newUsageError("%w; its submissions may still be published. Use another --state FILE, or --again to replace it, only for payloads that were never sent or that your payout loop has reported as expired", err)
+		const condition = "payloads that you mean to pay again, that were never sent, or that your payout loop has reported as expired"
+		if repeated, isRepeated := errors.AsType[*client.RepeatedPayloadsError](err); isRepeated {
+			remedy := "Pass --again"
+			if isRepeat {
+				remedy = "That run is unfinished, so --again does not apply. Use a new --state FILE"
+			}
+			return newUsageError("%w: %s. Nothing was sent. Run that input unchanged to resume it, and submit new lines as an input of their own. %s only for %s",
+				err, formatLineRanges(repeated.Indexes, lineNumbers), remedy, condition)
+		} else if errors.Is(err, client.ErrInvalidState) {
+			return newUsageError("%w. Nothing was sent. Submissions of an earlier run may still be published, so use a new --state FILE only for %s", err, condition)
+		} else if report == nil && isRepeat {
+			command.PrintErrln("This run saved and sent nothing. Keep --again when you retry it.")
 		}
 		return err
 	}
 	return command
+}
+
+// formatLineRanges names the lines of the items at the sorted indexes, such as "lines 1-99, 101".
+func formatLineRanges(indexes, lineNumbers []int) string {
+	if len(indexes) == 1 {
+		return fmt.Sprint("line ", lineNumbers[indexes[0]])
+	}
+	const maxRangeCount = 50
+	var ranges []string
+	for len(indexes) > 0 && len(ranges) < maxRangeCount {
+		count := 1
+		for count < len(indexes) && indexes[count] == indexes[0]+count {
+			count++
+		}
+		text := fmt.Sprint(lineNumbers[indexes[0]])
+		if count > 1 {
+			text += fmt.Sprint("-", lineNumbers[indexes[count-1]])
+		}
+		ranges, indexes = append(ranges, text), indexes[count:]
+	}
+	if len(indexes) > 0 {
+		ranges = append(ranges, fmt.Sprintf("and %d more", len(indexes)))
+	}
+	return "lines " + strings.Join(ranges, ", ")
 }
 
 // getStateDirectory follows the XDG Base Directory Specification.
@@ -170,7 +208,7 @@ func printFailureAdvice(command *cobra.Command, report *client.Report, isUndecid
 	switch {
 	case !isUndecided:
 		command.PrintErrln("Submit a line again only after your payout loop has reported it as expired: after a fork, operators can prove the expiry of a payload that was paid. " +
-			"Then put only such lines in the input, and pass --again only if they are all of its lines.")
+			"Then put only such lines in the input, and pass --again.")
 	case report.IsFinished: // Only the second lookup failed.
 		command.PrintErrln("To see the outcome of each line, run the command without --again.")
 	default:
@@ -191,12 +229,10 @@ func lookUpResults(command *cobra.Command, report *client.Report, shouldWait boo
 			ids = append(ids, result.ID)
 		}
 	}
-	lookUpAll := report.Client.LookupAll
 	if shouldWait && len(ids) > 0 {
 		command.PrintErrf("Waiting for round %d, whose cutoff is %s.\n", ids[0].Label, formatClockTime(report.Client.Network().Cutoff(ids[0].Label)))
-		lookUpAll = report.Client.WaitForPublication
 	}
-	lookups, err := lookUpAll(command.Context(), ids)
+	lookups, err := report.Client.LookupInNetwork(command.Context(), ids, shouldWait)
 	lookupsByID := make(map[protocol.SubmissionID]wire.Lookup, len(lookups))
 	for _, lookup := range lookups {
 		lookupsByID[lookup.SubmissionID] = lookup.Lookup
