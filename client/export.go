@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
@@ -13,7 +12,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"petrel.example/petrel/internal/platform/durable"
+	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/protocol"
 	"petrel.example/petrel/verify"
 )
@@ -41,11 +40,14 @@ type ExportOptions struct {
 
 // Export downloads the transcript of a published round into directory, taking
 // pieces in parallel from all operators that hold them. Every file is checked
-// against one operator's signed manifest; checking the proofs is the job of
-// package verify. The manifest is written last, and a repeated call keeps the
-// files that are intact. A directory with another round's manifest is refused
-// with fs.ErrExist.
+// against one operator's signed manifest. The proofs are checked only to choose among
+// transcripts that no quorum holds, so pass the result to package verify.
+//
+// The manifest is written last, and a repeated call keeps the files that are intact.
+// The error is fs.ErrExist if directory has another round's manifest, or if the call
+// would replace a file that no export has written.
 func (c *Client) Export(ctx context.Context, number uint64, directory string, options ExportOptions) (protocol.Manifest, error) {
+	c.RefreshConfiguration(ctx) // Operators can have moved. The next request reports an outage.
 	round, _, err := c.CompareRound(ctx, number)
 	if err != nil {
 		return protocol.Manifest{}, err
@@ -82,6 +84,8 @@ type export struct {
 	options ExportOptions
 	// shouldVerify runs verify.Transcript during the download.
 	shouldVerify bool
+	// isOfferUnconfirmed does the same without shouldVerify, for an offer that possibly no honest operator holds.
+	isOfferUnconfirmed bool
 	// expectedHeader, if set, is the header that a verified transcript must have.
 	expectedHeader *protocol.Header
 
@@ -104,9 +108,12 @@ type transfer struct {
 // saveTranscript gets each file of manifest that e lacks, and then writes the manifest.
 func (e *export) saveTranscript(ctx context.Context, manifest protocol.Manifest, method transfer) error {
 	if e.files.directory != "" {
+		if err := checkFileNames(manifest); err != nil {
+			return err
+		}
 		defer os.RemoveAll(filepath.Join(e.files.directory, partialDirectory))
 		if err := e.prepareDirectory(manifest); err != nil {
-			return err
+			return &localError{err}
 		}
 	}
 	// The first error is the cause, and the other task fails only because it is cancelled.
@@ -114,7 +121,7 @@ func (e *export) saveTranscript(ctx context.Context, manifest protocol.Manifest,
 	defer cancel(nil)
 	var verification errgroup.Group
 	startVerification := func() {
-		if e.shouldVerify {
+		if e.shouldVerify || e.isOfferUnconfirmed {
 			verification.Go(func() error { return cancelOnError(cancel, e.verifyFiles(ctx, manifest)) })
 		}
 	}
@@ -128,7 +135,20 @@ func (e *export) saveTranscript(ctx context.Context, manifest protocol.Manifest,
 		return err
 	}
 	e.manifest = manifest
-	return e.publishManifest()
+	return e.files.markLocalFailure(e.publishManifest())
+}
+
+// checkFileNames returns the verdict against a manifest whose names no valid transcript has.
+func checkFileNames(manifest protocol.Manifest) error {
+	return newManifestFailure(manifest, verify.ClassFileSet, roundrecord.CheckFileNames(manifest))
+}
+
+// newManifestFailure attributes err, which can be nil, to the signer of manifest.
+func newManifestFailure(manifest protocol.Manifest, class verify.Class, err error) error {
+	if err == nil {
+		return nil
+	}
+	return &verify.Failure{Class: class, Err: err, Location: verify.Location{Round: manifest.Round, Stage: verify.StagePublication, Operator: manifest.Signature.Operator}}
 }
 
 // cancelOnError returns err.
@@ -197,7 +217,9 @@ func (e *export) verifyFiles(ctx context.Context, manifest protocol.Manifest) er
 		return e.files.markLocalFailure(err)
 	}
 	report, err := verify.Transcript(ctx, e.client.network, e.files)
-	if err != nil {
+	if errors.Is(err, protocol.ErrUnknownMarker) && !e.shouldVerify {
+		return nil // A later release can verify the saved files.
+	} else if err != nil {
 		return err
 	}
 	if e.client.headers.addHeader(report.Header); e.expectedHeader != nil && report.Header.Header != *e.expectedHeader {
@@ -205,60 +227,4 @@ func (e *export) verifyFiles(ctx context.Context, manifest protocol.Manifest) er
 	}
 	e.report = report
 	return nil
-}
-
-// prepareDirectory removes the files of an earlier export that manifest does not
-// list, and makes manifest the pending one.
-func (e *export) prepareDirectory(manifest protocol.Manifest) error {
-	directory := e.files.directory
-	var staleNames []string
-	for _, name := range []string{protocol.ManifestFile, pendingManifestFile} {
-		text, err := os.ReadFile(filepath.Join(directory, name))
-		if err != nil {
-			continue
-		}
-		earlier, err := protocol.ParseManifest(e.client.network, text)
-		if name == protocol.ManifestFile && (err != nil || earlier.Round != manifest.Round) {
-			return fmt.Errorf("%s holds a %s that is not for round %d of this network: %w", directory, name, manifest.Round, fs.ErrExist)
-		}
-		staleNames = append(staleNames, name)
-		for _, file := range earlier.Files {
-			if _, isListed := manifest.FindFile(file.Name); !isListed {
-				staleNames = append(staleNames, file.Name)
-			}
-		}
-	}
-	for _, name := range staleNames {
-		if err := os.Remove(filepath.Join(directory, name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return err
-		}
-	}
-	if err := durable.MakeDirectory(filepath.Join(directory, partialDirectory), 0o755); err != nil {
-		return err
-	}
-	return durable.WriteUnsynced(filepath.Join(directory, pendingManifestFile), manifest.Encode(), 0o644)
-}
-
-func (e *export) syncFiles(manifest protocol.Manifest) error {
-	directory := e.files.directory
-	if directory == "" || e.options.IsTemporary {
-		return nil
-	}
-	paths := []string{directory, filepath.Join(directory, pendingManifestFile)}
-	for _, file := range manifest.Files {
-		paths = append(paths, filepath.Join(directory, file.Name))
-	}
-	return durable.SyncPaths(paths...)
-}
-
-func (e *export) publishManifest() error {
-	directory := e.files.directory
-	if directory == "" {
-		return nil
-	}
-	err := os.Rename(filepath.Join(directory, pendingManifestFile), filepath.Join(directory, protocol.ManifestFile))
-	if err != nil || e.options.IsTemporary {
-		return err
-	}
-	return durable.SyncDirectory(directory)
 }

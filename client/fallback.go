@@ -40,7 +40,7 @@ func fetchWithFallback[T any](ctx context.Context, hedgeDelay time.Duration, fet
 			timers[1] = nil
 			startSource(1)
 		case r := <-results:
-			if _, isFork := errors.AsType[*ForkError](r.err); r.err == nil || isFork || (IsLocalFailure(r.err) && !errors.Is(r.err, ErrUnreachable)) {
+			if _, isFork := errors.AsType[*ForkError](r.err); r.err == nil || isFork || isFatalLocalFailure(r.err) {
 				return r.value, r.err, r.err
 			}
 			if r.index == 0 && timers[1] != nil {
@@ -50,4 +50,9 @@ func fetchWithFallback[T any](ctx context.Context, hedgeDelay time.Duration, fet
 		}
 	}
 	return value, failures[0], failures[1]
+}
+
+// isFatalLocalFailure reports whether err is a failure of this machine that no other source avoids.
+func isFatalLocalFailure(err error) bool {
+	return IsLocalFailure(err) && !errors.Is(err, ErrUnreachable)
 }

@@ -66,7 +66,7 @@ func (c *Client) fetchOffers(ctx context.Context, header protocol.Header, operat
 // saveFromOperators saves the transcripts that operators offer, until one is accepted.
 //
 // The first download takes the first offer, in pieces from all operators. One operator can make it
-// fail, so any failure only starts the passes over all offers, the most widely held first. There each
+// fail, so any failure but a local one only starts the passes over all offers, the most widely held first. There each
 // file comes whole from one operator, so that a false file identifies its sender.
 // An operator can offer files that no other holds and send them slowly, so each download has
 // a timeout. It doubles with each pass, for a client on a slow link.
@@ -75,7 +75,7 @@ func (e *export) saveFromOperators(ctx context.Context, header protocol.Header) 
 	e.expectedHeader = &header
 	timeout := c.getTranscriptTimeout(header)
 	firstManifest, firstErr := e.saveFirstOffer(ctx, header, timeout)
-	if firstErr == nil || firstManifest.Round == 0 || ctx.Err() != nil {
+	if firstErr == nil || firstManifest.Round == 0 || ctx.Err() != nil || isFatalLocalFailure(firstErr) {
 		return firstErr
 	}
 	for ; ; timeout *= 2 {
@@ -86,7 +86,7 @@ func (e *export) saveFromOperators(ctx context.Context, header protocol.Header) 
 		err = c.tryOffers(ctx, offers, func(manifest protocol.Manifest) error {
 			err := firstErr
 			if !isSameTranscript(manifest, firstManifest) || !isRejection(err) || isDownloadFailure(err) {
-				err = e.saveTranscript(ctx, manifest, transfer{timeout: timeout, saveWholeFile: func(ctx context.Context, index int, entry protocol.ManifestEntry) error {
+				err = e.saveOffer(ctx, offers, manifest, transfer{timeout: timeout, saveWholeFile: func(ctx context.Context, index int, entry protocol.ManifestEntry) error {
 					return e.saveFromHolder(ctx, offers, index, entry)
 				}})
 			}
@@ -103,7 +103,7 @@ func (e *export) saveFromOperators(ctx context.Context, header protocol.Header) 
 func (e *export) saveFirstOffer(ctx context.Context, header protocol.Header, timeout time.Duration) (protocol.Manifest, error) {
 	c, endpoints := e.client, e.client.rankedEndpoints
 	offerCount := 1
-	if !e.shouldVerify { // Nothing would reject a false transcript, so take the most widely held one.
+	if !e.shouldVerify { // A transcript that a quorum holds needs no verification.
 		offerCount = len(endpoints)
 	}
 	offers, err := c.fetchOffers(ctx, header, e.options.Operator, offerCount)
@@ -120,7 +120,17 @@ func (e *export) saveFirstOffer(ctx context.Context, header protocol.Header, tim
 	} else if e.shouldVerify {
 		comparison.Go(func() { cancelOnError(cancel, c.checkOfferIsShared(ctx, header, first.value)) })
 	}
-	return first.value, e.saveTranscript(ctx, first.value, transfer{timeout: timeout, sources: c.listOperatorSources(first, endpoints)})
+	return first.value, e.saveOffer(ctx, offers, first.value, transfer{timeout: timeout, sources: c.listOperatorSources(first, endpoints)})
+}
+
+// saveOffer saves the transcript of manifest, which is among offers.
+func (e *export) saveOffer(ctx context.Context, offers []offer, manifest protocol.Manifest, method transfer) error {
+	if err := checkFileNames(manifest); err != nil {
+		return err
+	}
+	equalOffers := slices.DeleteFunc(slices.Clone(offers), func(other offer) bool { return !isSameTranscript(other.value, manifest) })
+	e.isOfferUnconfirmed = e.options.Operator == 0 && len(equalOffers) < e.client.network.Quorum()
+	return e.saveTranscript(ctx, manifest, method)
 }
 
 // checkOfferIsShared returns errRareOffer if much more of manifest depends on a minority
@@ -185,10 +195,15 @@ func (c *Client) tryOffers(ctx context.Context, offers []offer, tryManifest func
 	return cmp.Or(timeoutErr, err)
 }
 
-// sortOffers returns offers with the most widely held first.
+// sortOffers returns offers with the most widely held first: by the size of the files that a quorum
+// holds, so that omitting a file gains nothing. Neither does a fast answer or a small JSON file.
 func (c *Client) sortOffers(offers []offer) []offer {
-	return slices.SortedStableFunc(slices.Values(offers), func(a, b offer) int {
-		return cmp.Compare(c.sumUnsharedSizes(offers, a.value), c.sumUnsharedSizes(offers, b.value))
+	return slices.SortedFunc(slices.Values(offers), func(a, b offer) int {
+		unsharedA, unsharedB := c.sumUnsharedSizes(offers, a.value), c.sumUnsharedSizes(offers, b.value)
+		return cmp.Or(
+			cmp.Compare(b.value.SumFileSizes()-unsharedB, a.value.SumFileSizes()-unsharedA),
+			cmp.Compare(max(unsharedA, maxToleratedUnsharedSize), max(unsharedB, maxToleratedUnsharedSize)),
+			cmp.Compare(slices.Index(c.rankedEndpoints, a.endpoint), slices.Index(c.rankedEndpoints, b.endpoint)))
 	})
 }
 
