@@ -17,17 +17,16 @@ func newMirrorCommand() *cobra.Command {
 		Use:   "mirror --out DIR",
 		Short: "Follow the network into a directory that any web server can serve",
 		Long: `Verifies each round as it is published and adds its transcript to DIR/rounds/N,
-until interrupted. A rerun resumes. Anyone can then check a round with
+until interrupted. A rerun resumes, and fills gaps. Anyone can check a round with
 "petrel verify --transcript URL/rounds/N" or "petrel verify --mirror URL".`,
 		Args: cobra.NoArgs,
 	}
 	var options client.Options
 	newClient, isJSON, serveMetrics := bindClientFlags(command, &options), addJSONFlag(command), addMetricsFlag(command)
 	directory := addRequiredFlag(command, "out", "the mirror's `DIR`")
-	first := addRoundFlag(command, "from", "start at round `A` (default the latest mirrored round, or 1)")
+	first := addRoundFlag(command, "from", "start at round `A` of --network, and check the hashes of mirrored rounds from there (default the latest mirrored round, or 1)")
 	last := addRoundFlag(command, "to", "stop after round `B`")
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		options.Mirror = *directory // A rerun passes the networks whose operators have shut down.
 		source, err := newClient()
 		if err := errors.Join(err, checkRoundRange(*first, *last)); err != nil {
 			return err
@@ -39,8 +38,9 @@ until interrupted. A rerun resumes. Anyone can then check a round with
 		}
 		defer stopServer()
 		err = audit.Mirror{
-			Client: source, Directory: *directory, FirstRound: *first, LastRound: *last, Metrics: metrics,
+			Network: source.Network(), ClientOptions: options, Directory: *directory, FirstRound: *first, LastRound: *last, Metrics: metrics,
 			HandleRejection: func(err error) { command.PrintErrln("Rejected a transcript:", err) },
+			HandleGap:       func(err error) { command.PrintErrln("Warning:", err) },
 			HandleRound: func(report *verify.Report) error {
 				if *isJSON {
 					return printJSON(command, report)

@@ -222,13 +222,21 @@ func (a *Auditor) reportRound(source *client.Client, files fs.FS, start time.Tim
 // addHeader returns a *client.ForkError if header, which is verified, conflicts with the one before it.
 func (a *Auditor) addHeader(header protocol.SignedHeader) error {
 	previous := a.lastHeader
-	switch a.lastHeader = header; {
-	case previous.NetworkID != header.NetworkID:
+	a.lastHeader = header
+	return checkHeaderPair(previous, header)
+}
+
+// checkHeaderPair returns a *client.ForkError if two verified headers conflict.
+func checkHeaderPair(known, header protocol.SignedHeader) error {
+	switch {
+	case known.NetworkID != header.NetworkID:
 		return nil
-	case previous.Round == header.Round:
-		return client.CheckHeadersEqual(previous, header)
-	case previous.Round+1 == header.Round:
-		return client.CheckHeaderLink(previous, header)
+	case known.Round == header.Round:
+		return client.CheckHeadersEqual(known, header)
+	case known.Round+1 == header.Round:
+		return client.CheckHeaderLink(known, header)
+	case known.Round == header.Round+1:
+		return client.CheckHeaderLink(header, known)
 	}
 	return nil
 }

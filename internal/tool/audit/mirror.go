@@ -1,169 +1,221 @@
 package audit
 
 import (
+	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
+	"sync"
+	"time"
 
-	"github.com/gofrs/flock"
+	"golang.org/x/sync/errgroup"
 
 	"petrel.example/petrel/client"
 	"petrel.example/petrel/client/wire"
-	"petrel.example/petrel/internal/platform/durable"
 	"petrel.example/petrel/protocol"
 	"petrel.example/petrel/verify"
 )
 
-// The private entries of a mirror's directory.
-const (
-	stagingDirectory = ".staging"
-	lockFile         = ".lock"
-)
+// errStopFollowing ends client.FollowRounds without a failure.
+var errStopFollowing = errors.New("the last round is mirrored")
 
-// ErrMirrorLocked means that another process is writing the mirror.
-var ErrMirrorLocked = errors.New("another process is writing this mirror")
-
-var errLastRoundMirrored = errors.New("the last round is mirrored")
-
-// Mirror copies verified transcripts into a directory that a static web server
-// can serve. All fields but the round numbers are required.
+// Mirror copies verified transcripts into a directory that a static web server can serve.
+// All fields but ClientOptions and the round numbers are required. No two calls of the handlers are concurrent.
 type Mirror struct {
-	Client    *client.Client
-	Directory string
-	// FirstRound is where to start. 0 resumes at the latest mirrored round, or round 1.
+	// Network is any network in the mirror, or the successor of the last one.
+	Network       *protocol.Network
+	ClientOptions client.Options
+	Directory     string
+	// FirstRound is the round of Network at which to start. 0 resumes at the latest mirrored round, or round 1.
 	FirstRound uint64
-	// LastRound is where to stop. 0 follows the network and its successors.
+	// LastRound is where to stop, in the first network from Network on that has it. 0 follows all successors.
 	LastRound uint64
 	// HandleRound receives each round that is added.
 	HandleRound func(*verify.Report) error
 	// HandleRejection receives the failure of each invalid transcript. Another operator's is tried next.
 	HandleRejection func(error)
-	Metrics         *MirrorMetrics
+	// HandleGap receives the reason why rounds before the latest one stay missing or incomplete.
+	HandleGap func(error)
+	Metrics   *MirrorMetrics
+}
+
+// mirrorRun is the state of one call of CopyRounds. One goroutine adds new rounds. Another for each
+// network repairs the earlier ones, so that a round which is no longer available delays no new one.
+type mirrorRun struct {
+	Mirror
+	directories  []*mirrorDirectory // The locked ones, from the top.
+	handlerMutex sync.Mutex
+	repairs      errgroup.Group
+	abort        context.CancelCauseFunc
+	followingEnd chan struct{} // Closed once no new round will be added.
 }
 
 // CopyRounds runs until LastRound is mirrored, a fork shows, ctx is done or the last network ends.
 func (m Mirror) CopyRounds(ctx context.Context) error {
-	current, directory := m.Client, m.Directory
-	latest, err := openMirrorDirectory(current.Network(), directory)
+	runContext, abort := context.WithCancelCause(ctx)
+	defer abort(nil)
+	r := &mirrorRun{Mirror: m, abort: abort, followingEnd: make(chan struct{})}
+	defer func() {
+		for _, directory := range r.directories {
+			directory.lock.Close()
+		}
+	}()
+	if err := r.followNetworks(runContext); err != nil {
+		abort(err)
+	}
+	close(r.followingEnd)
+	repairErr := r.repairs.Wait()
+	return cmp.Or(ctx.Err(), context.Cause(runContext), repairErr)
+}
+
+func (r *mirrorRun) followNetworks(ctx context.Context) error {
+	r.Metrics.setRejectionTime(readRejectionTime(r.Directory))
+	directory, err := r.openFirstDirectory()
 	if err != nil {
 		return err
 	}
-	lock := flock.New(filepath.Join(directory, lockFile))
-	if isLocked, err := lock.TryLock(); err != nil {
-		return err
-	} else if !isLocked {
-		return fmt.Errorf("%s: %w", directory, ErrMirrorLocked)
+	options := r.ClientOptions
+	options.Mirror = r.Directory // A rerun passes the networks whose operators have shut down.
+	isPredecessor := directory.network.ID != r.Network.ID
+	if isPredecessor {
+		options.Successors = append(slices.Clip(options.Successors), r.Network)
 	}
-	defer lock.Close()
-	m.Metrics.setLatestRound(directory, current.Network(), latest)
-	if m.FirstRound == 0 {
-		m.FirstRound = latest // Reading it again links the new rounds to the mirrored ones.
+	source := client.New(directory.network, options)
+	defer source.Close()
+	if isPredecessor {
+		if err := source.RetryDuringOutage(ctx, func() error { return source.RefreshConfiguration(ctx) }); err != nil {
+			return err
+		} else if source.Configuration().LatestSettings().Successor != r.Network.ID {
+			return newOtherNetworkError(directory.path, directory.network)
+		}
 	}
-	err = m.Client.FollowRounds(ctx, m.FirstRound, func(source *client.Client, round *wire.Round) (err error) {
-		if source != current {
-			current, directory = source, filepath.Join(directory, wire.MirrorSuccessorDirectory)
-			if latest, err = openMirrorDirectory(source.Network(), directory); err != nil {
-				return err
-			}
-		}
-		if err := m.copyRound(ctx, source, round.SignedHeader, directory); err != nil {
-			return err
-		}
-		if err := prepareSuccessorDirectory(ctx, source, round.Round, directory); err != nil {
-			return err
-		}
-		if round.Round >= latest {
-			err = writeLatestRound(directory, source.Configuration(), round.SignedHeader)
-		}
-		m.Metrics.setLatestRound(directory, source.Network(), max(round.Round, latest))
-		if err == nil && m.LastRound != 0 && round.Round >= m.LastRound {
-			return errLastRoundMirrored
-		}
-		return err
-	})
-	if errors.Is(err, errLastRoundMirrored) {
-		return nil
+	for source != nil && err == nil {
+		source, err = r.followNetwork(ctx, source, r.directories[len(r.directories)-1])
 	}
 	return err
 }
 
-// prepareSuccessorDirectory saves the successor's network file if round is the last one of
-// source, so that readers can follow the handover before the successor's first round.
-func prepareSuccessorDirectory(ctx context.Context, source *client.Client, round uint64, directory string) error {
-	settings := source.Configuration().LatestSettings()
-	if !settings.IsAfterFinalRound(round) || settings.Successor.IsZero() {
-		return nil
+// openFirstDirectory locks the directories from the top down to that of r.Network. It ends
+// at the predecessor's if that can still lack rounds, unless r.FirstRound skips those.
+func (r *mirrorRun) openFirstDirectory() (directory *mirrorDirectory, err error) {
+	predecessors, err := listMirroredPredecessors(r.Directory, r.Network)
+	if err != nil {
+		return nil, err
 	}
-	return source.RetryDuringOutage(ctx, func() error {
-		successor, err := source.FindNetwork(ctx, settings.Successor)
-		if err == nil {
-			_, err = openMirrorDirectory(successor.Network(), filepath.Join(directory, wire.MirrorSuccessorDirectory))
+	for _, network := range predecessors {
+		if directory, err = r.openNextDirectory(network); err != nil {
+			return nil, err
+		}
+	}
+	if directory != nil && r.FirstRound == 0 && !directory.hasSuccessorRounds() {
+		return directory, nil
+	}
+	return r.openNextDirectory(r.Network)
+}
+
+// openNextDirectory opens the top directory, or that of the successor of the last open one.
+func (r *mirrorRun) openNextDirectory(network *protocol.Network) (*mirrorDirectory, error) {
+	path := r.Directory
+	if count := len(r.directories); count > 0 {
+		path = filepath.Join(r.directories[count-1].path, wire.MirrorSuccessorDirectory)
+	}
+	directory, err := openMirrorDirectory(network, path)
+	if err == nil {
+		r.directories = append(r.directories, directory)
+		r.Metrics.setLatestRound(path, network, directory.initialLatestRound)
+	}
+	return directory, err
+}
+
+// followNetwork adds the rounds of source. If the run continues with a successor, it opens
+// that network's directory and returns its client.
+func (r *mirrorRun) followNetwork(ctx context.Context, source *client.Client, directory *mirrorDirectory) (successor *client.Client, err error) {
+	first, last, latest := r.FirstRound, r.LastRound, directory.initialLatestRound
+	if directory.network.ID != r.Network.ID {
+		first = 0
+	}
+	if directory.network.ID == r.Network.Predecessor {
+		last = 0
+	}
+	if latest != 0 && first > latest+1 {
+		r.reportGap(directory.newGapError(roundGap{latest + 1, first - 1}, errors.New("--from skips them, and a run without it fetches those that are not pruned")))
+	}
+	r.repairs.Go(func() error { return r.repairRounds(ctx, source, directory, first, min(latest, cmp.Or(last, latest))) })
+	// Reading the latest round again links the new rounds to the mirrored ones.
+	err = source.FollowRounds(ctx, cmp.Or(first, latest), func(current *client.Client, round *wire.Round) (err error) {
+		if current != source { // The network has ended before first.
+			successor, err = r.openSuccessor(ctx, source)
+			return cmp.Or(err, errStopFollowing)
+		}
+		if err = directory.checkHeader(round.SignedHeader); err == nil && round.Round > latest && directory.checkRound(round.Round, true) != nil {
+			err = source.RetryDuringOutage(ctx, func() error { return r.copyRound(ctx, source, round.Header, directory, stagingDirectory) })
+		}
+		hasEnded := source.Configuration().LatestSettings().IsAfterFinalRound(round.Round)
+		if err == nil && hasEnded {
+			successor, err = r.openSuccessor(ctx, source)
+		}
+		if err == nil && round.Round >= latest {
+			if err = directory.writeLatestRound(source.Configuration(), round.SignedHeader); successor == nil {
+				r.Metrics.setLatestRound(directory.path, directory.network, round.Round)
+			}
+		}
+		if err == nil && last != 0 && round.Round >= last {
+			successor, err = nil, errStopFollowing
+		} else if err == nil && hasEnded {
+			err = errStopFollowing
 		}
 		return err
 	})
+	if errors.Is(err, errStopFollowing) {
+		return successor, nil
+	}
+	return nil, err
 }
 
-// writeLatestRound records header as the mirror's latest, with the amendments that it authenticates.
-func writeLatestRound(directory string, configuration *protocol.Configuration, header protocol.SignedHeader) error {
-	text, err := json.Marshal(wire.Amendments{Amendments: append([]protocol.AdoptedAmendment{}, configuration.Amendments(header.Round)...), Header: &header})
-	if err != nil {
-		return err
-	} else if err := durable.WriteFile(filepath.Join(directory, wire.MirrorAmendmentsFile), text, 0o644); err != nil {
-		return err
+// openSuccessor saves the network file of the successor of source, so that readers can follow
+// the handover before that network's first round. It returns nil if there is no successor.
+func (r *mirrorRun) openSuccessor(ctx context.Context, source *client.Client) (successor *client.Client, err error) {
+	successorID := source.Configuration().LatestSettings().Successor
+	if successorID.IsZero() {
+		return nil, nil
 	}
-	return durable.WriteFile(filepath.Join(directory, wire.MirrorLatestHeaderFile), header.Encode(), 0o644)
-}
-
-// openMirrorDirectory creates or checks the mirror of network and returns its latest round, or 0.
-func openMirrorDirectory(network *protocol.Network, directory string) (latest uint64, err error) {
-	networkPath := filepath.Join(directory, wire.MirrorNetworkFile)
-	if existing, err := protocol.LoadNetwork(networkPath); err == nil && existing.ID != network.ID {
-		return 0, fmt.Errorf("%w: %s mirrors network %s", protocol.ErrWrongNetwork, directory, existing.ID)
-	} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return 0, err
-	}
-	if err := durable.MakeDirectory(filepath.Join(directory, wire.MirrorRoundsDirectory), 0o755); err != nil {
-		return 0, err
-	}
-	if err := durable.WriteFile(networkPath, network.Encode(), 0o644); err != nil {
-		return 0, err
-	}
-	header, err := ReadHeader(network, filepath.Join(directory, wire.MirrorLatestHeaderFile))
-	if errors.Is(err, fs.ErrNotExist) {
-		return 0, nil
-	}
-	return header.Round, err
-}
-
-// copyRound adds the round of header to the mirror in directory with one rename,
-// unless it is there already.
-func (m Mirror) copyRound(ctx context.Context, source *client.Client, header protocol.SignedHeader, directory string) error {
-	destination, staging := wire.FormatRoundLocation(directory, header.Round), filepath.Join(directory, stagingDirectory)
-	if mirrored, err := ReadHeader(source.Network(), filepath.Join(destination, protocol.HeaderFile)); err == nil {
-		return client.CheckHeadersEqual(mirrored, header)
-	} else if !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	if err := os.RemoveAll(staging); err != nil {
-		return err
-	}
-	var report *verify.Report
-	err := source.RetryDuringOutage(ctx, func() (err error) {
-		report, err = source.ExportVerified(ctx, header.Header, staging, client.ExportOptions{OnRejection: func(err error) {
-			m.Metrics.countRejection()
-			m.HandleRejection(err)
-		}})
+	err = source.RetryDuringOutage(ctx, func() (err error) {
+		successor, err = source.FindNetwork(ctx, successorID)
 		return err
 	})
+	if err == nil {
+		_, err = r.openNextDirectory(successor.Network())
+	}
+	return successor, err
+}
+
+// copyRound downloads the round of header into the subdirectory stagingName, and then adds it with one rename.
+func (r *mirrorRun) copyRound(ctx context.Context, source *client.Client, header protocol.Header, directory *mirrorDirectory, stagingName string) error {
+	staging := filepath.Join(directory.path, stagingName)
+	report, err := source.ExportVerified(ctx, header, staging, client.ExportOptions{OnRejection: r.recordRejection})
+	if err == nil {
+		defer os.RemoveAll(staging)
+		err = directory.installRound(header.Round, staging)
+	}
 	if err != nil {
 		return fmt.Errorf("round %d: %w", header.Round, err)
 	}
-	if err := errors.Join(os.Rename(staging, destination), durable.SyncDirectory(filepath.Dir(destination))); err != nil {
-		return err
+	r.handlerMutex.Lock()
+	defer r.handlerMutex.Unlock()
+	return r.HandleRound(report)
+}
+
+func (r *mirrorRun) recordRejection(rejection error) {
+	r.handlerMutex.Lock()
+	defer r.handlerMutex.Unlock()
+	now := time.Now()
+	r.Metrics.countRejection()
+	r.Metrics.setRejectionTime(now)
+	if err := writeRejectionTime(r.Directory, now); err != nil {
+		r.abort(err)
 	}
-	return m.HandleRound(report)
+	r.HandleRejection(rejection)
 }

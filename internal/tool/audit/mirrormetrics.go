@@ -12,11 +12,25 @@ import (
 
 // MirrorMetrics is the prometheus.Collector of a Mirror. The zero value is ready to use.
 type MirrorMetrics struct {
-	mutex          sync.Mutex
-	directory      string
-	network        *protocol.Network // Nil until the mirror's directory is open.
-	latestRound    uint64
-	rejectionCount int
+	mutex                sync.Mutex
+	directory            string
+	network              *protocol.Network // Nil until the mirror's directory is open.
+	latestRound          uint64
+	rejectionCount       int
+	rejectionTime        time.Time
+	incompleteRoundCount int
+}
+
+func (m *MirrorMetrics) setRejectionTime(rejectionTime time.Time) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.rejectionTime = rejectionTime
+}
+
+func (m *MirrorMetrics) addIncompleteRounds(count int) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.incompleteRoundCount += count
 }
 
 func (m *MirrorMetrics) setLatestRound(directory string, network *protocol.Network, round uint64) {
@@ -45,6 +59,8 @@ func (m *MirrorMetrics) Collect(metrics chan<- prometheus.Metric) {
 	if m.network == nil {
 		return
 	}
+	addMetric("last_rejection_timestamp_seconds", prometheus.GaugeValue, float64(max(m.rejectionTime.Unix(), 0)), "When the last invalid transcript was rejected, or 0.")
+	addMetric("incomplete_rounds", prometheus.GaugeValue, float64(m.incompleteRoundCount), "Rounds between mirrored ones that are missing or incomplete.")
 	addMetric("latest_round", prometheus.GaugeValue, float64(m.latestRound), "The latest mirrored round.")
 	addMetric("missing_round_age_seconds", prometheus.GaugeValue, max(time.Since(m.network.Cutoff(m.latestRound+1)), 0).Seconds(), "Time since the cutoff of the next round to mirror, or 0.")
 	if usage, err := vfs.Default.GetDiskUsage(m.directory); err == nil {
