@@ -9,6 +9,12 @@ groups:
         annotations:
           summary: The admin listener of {{ $labels.instance }} does not answer.
 
+      - alert: PetrelOperatorRestarting
+        expr: changes(process_start_time_seconds{job="petrel"}[15m]) >= 4
+        labels: {severity: critical}
+        annotations:
+          summary: The operator at {{ $labels.instance }} has restarted {{ $value }} times in 15 minutes.
+
       - alert: PetrelOperatorHalted
         expr: petrel_state{state="halted"} == 1
         for: 15s
@@ -19,7 +25,7 @@ groups:
           reason: &reason '{{ range printf "petrel_unready{instance=%q}" $labels.instance | query }}{{ .Labels.reason }}{{ end }}'
 
       - alert: PetrelRecoveryStalled
-        expr: petrel_state{state="recovering"} == 1
+        expr: last_over_time(petrel_state{state="recovering"}[3m]) == 1
         for: 5m
         labels: {severity: critical}
         annotations:
@@ -47,7 +53,7 @@ groups:
           summary: The operator reaches fewer operators than a quorum.
 
       - alert: PetrelShufflesNearMinimum
-        expr: petrel_last_round_shuffles <= petrel_quorum + 1 and petrel_last_round_shuffles < petrel_operators
+        expr: last_over_time(petrel_last_round_shuffles[1d]) <= petrel_quorum + 1 and last_over_time(petrel_last_round_shuffles[1d]) < petrel_operators
         labels: {severity: warning}
         annotations:
           summary: The last non-empty round had only {{ $value }} shuffles.
@@ -74,7 +80,7 @@ groups:
           summary: "{{ $value }} transcripts are still being fetched. Replace no other disk."
 
       - alert: PetrelDiskRunningOut
-        expr: petrel_disk_remaining_seconds < 14 * 86400
+        expr: last_over_time(petrel_disk_remaining_seconds[3m]) < 14 * 86400
         for: 30m
         labels: {severity: warning}
         annotations:
@@ -88,7 +94,7 @@ groups:
           summary: The disk has {{ $value | humanize }}B free.
 
       - alert: PetrelPeerSuspected
-        expr: petrel_peer_suspected == 1 or petrel_peer_ready == 0
+        expr: last_over_time(petrel_peer_suspected[3m]) == 1 or last_over_time(petrel_peer_ready[3m]) == 0
         for: 15m
         labels: {severity: warning}
         annotations:
@@ -101,7 +107,7 @@ groups:
           summary: Peer {{ $labels.peer }} delayed a round by naming a batch that it did not supply.
 
       - alert: PetrelClockOffset
-        expr: abs(quantile without (peer) (0.5, petrel_peer_clock_offset_seconds)) > 2
+        expr: abs(quantile without (peer) (0.5, last_over_time(petrel_peer_clock_offset_seconds[3m]))) > 2
         for: 5m
         labels: {severity: warning}
         annotations:

@@ -1,5 +1,6 @@
 # Prometheus alert rules for "petrel monitor" and "petrel mirror".
 # The "Alerts" section of docs/auditing.md says what to do for each.
+# One failed scrape would restart the delay of a rule, so those with "for" use last_over_time.
 groups:
   - name: petrel-monitor
     rules:
@@ -10,19 +11,19 @@ groups:
           summary: A quorum has signed two conflicting headers. Stop paying out.
 
       - alert: PetrelMonitorInvalidTranscript
-        expr: time() - petrel_monitor_last_invalid_timestamp_seconds < 86400
+        expr: time() - max_over_time(petrel_monitor_last_invalid_timestamp_seconds[1d]) < 86400
         labels: {severity: critical}
         annotations:
           summary: An operator served an invalid transcript {{ $value | humanizeDuration }} ago.
 
       - alert: PetrelMonitorNewIssuer
-        expr: time() - petrel_monitor_last_new_issuer_timestamp_seconds < 86400
+        expr: time() - max_over_time(petrel_monitor_last_new_issuer_timestamp_seconds[1d]) < 86400
         labels: {severity: critical}
         annotations:
           summary: The network or its successor admits a new issuer.
 
       - alert: PetrelMonitorAmendment
-        expr: time() - petrel_monitor_last_amendment_timestamp_seconds < 86400
+        expr: time() - max_over_time(petrel_monitor_last_amendment_timestamp_seconds[1d]) < 86400
         labels: {severity: warning}
         annotations:
           summary: The network has adopted an amendment.
@@ -34,21 +35,21 @@ groups:
           summary: A round is unpublished {{ $value | humanizeDuration }} after its cutoff.
 
       - alert: PetrelMonitorRoundUnverified
-        expr: petrel_monitor_unverified_round_age_seconds > 600
+        expr: last_over_time(petrel_monitor_unverified_round_age_seconds[3m]) > 600
         for: 10m
         labels: {severity: critical}
         annotations:
           summary: A published round is not verified {{ $value | humanizeDuration }} after its cutoff.
 
       - alert: PetrelMonitorOperatorsUnreachable
-        expr: petrel_monitor_reachable_operators < petrel_monitor_quorum and petrel_monitor_fork == 0
+        expr: last_over_time(petrel_monitor_reachable_operators[3m]) < last_over_time(petrel_monitor_quorum[3m]) and last_over_time(petrel_monitor_fork[3m]) == 0
         for: 5m
         labels: {severity: warning}
         annotations:
           summary: The monitor reaches only {{ $value }} operators.
 
       - alert: PetrelMonitorLocalFailure
-        expr: petrel_monitor_local_failure == 1
+        expr: last_over_time(petrel_monitor_local_failure[3m]) == 1
         for: 1m
         labels: {severity: critical}
         annotations:
@@ -60,8 +61,14 @@ groups:
         annotations:
           summary: The network has adopted rules that only a later release can verify.
 
+      - alert: PetrelMonitorRestarting
+        expr: changes(process_start_time_seconds{job="petrel-monitor"}[15m]) >= 4
+        labels: {severity: critical}
+        annotations:
+          summary: The monitor at {{ $labels.instance }} has restarted {{ $value }} times in 15 minutes.
+
       - alert: PetrelMonitorDown
-        # An average also covers a process that keeps exiting and being restarted.
+        # An average also covers a process that exits soon after each start.
         expr: avg_over_time(up{job="petrel-monitor"}[3m]) < 0.5
         for: 1m
         labels: {severity: critical}
@@ -71,24 +78,37 @@ groups:
   - name: petrel-mirror
     rules:
       - alert: PetrelMirrorStale
-        expr: petrel_mirror_missing_round_age_seconds > 600
+        expr: last_over_time(petrel_mirror_missing_round_age_seconds[3m]) > 600
         for: 5m
         labels: {severity: warning}
         annotations:
           summary: The mirror lacks a round that closed {{ $value | humanizeDuration }} ago.
 
       - alert: PetrelMirrorRejectedTranscript
-        expr: petrel_mirror_rejected_transcripts_total > 0 unless petrel_mirror_rejected_transcripts_total == petrel_mirror_rejected_transcripts_total offset 1d
+        expr: time() - max_over_time(petrel_mirror_last_rejection_timestamp_seconds[1d]) < 86400
         labels: {severity: warning}
         annotations:
           summary: The mirror has rejected an invalid transcript within the last day.
 
       - alert: PetrelMirrorDiskRunningOut
-        expr: petrel_mirror_disk_free_bytes < 5e9 or predict_linear(petrel_mirror_disk_free_bytes[1d], 14 * 86400) < 0
+        expr: last_over_time(petrel_mirror_disk_free_bytes[3m]) < 5e9 or predict_linear(petrel_mirror_disk_free_bytes[1d], 14 * 86400) < 0
         for: 30m
         labels: {severity: warning}
         annotations:
           summary: The mirror's disk has under 5 GB free, or is full within 14 days.
+
+      - alert: PetrelMirrorIncomplete
+        expr: max_over_time(petrel_mirror_incomplete_rounds[3m]) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} rounds between mirrored ones are missing or incomplete."
+
+      - alert: PetrelMirrorRestarting
+        expr: changes(process_start_time_seconds{job="petrel-mirror"}[15m]) >= 4
+        labels: {severity: critical}
+        annotations:
+          summary: The mirror process at {{ $labels.instance }} has restarted {{ $value }} times in 15 minutes.
 
       - alert: PetrelMirrorDown
         expr: avg_over_time(up{job="petrel-mirror"}[3m]) < 0.5

@@ -29,3 +29,23 @@ tests:
           - {labels: '{alertname="PetrelMirrorDown"}', value: 1}
           - {labels: '{alertname="PetrelMirrorStale"}', value: 1}
           - {labels: '{alertname="PetrelMirrorDiskRunningOut"}', value: 1}
+
+  # Both processes restart every three minutes, and miss one scrape each time.
+  - interval: 1m
+    input_series:
+      - {series: 'process_start_time_seconds{job="petrel-monitor"}', values: &starts 0 0 stale 180 180 stale 360 360 stale 540 540 stale 720 720 stale 900 900 stale 1080 1080 stale}
+      - {series: 'process_start_time_seconds{job="petrel-mirror"}', values: *starts}
+      - {series: petrel_monitor_unverified_round_age_seconds, values: &interrupted 700 700 stale 700 700 stale 700 700 stale 700 700 stale 700 700 stale 700 700 stale 700 700 stale}
+      - {series: petrel_mirror_missing_round_age_seconds, values: *interrupted}
+      - {series: petrel_mirror_incomplete_rounds, values: *interrupted}
+      - {series: petrel_mirror_last_rejection_timestamp_seconds, values: *interrupted}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples:
+          - {labels: '{alertname="PetrelMonitorRestarting"}', value: 1}
+          - {labels: '{alertname="PetrelMonitorRoundUnverified"}', value: 1}
+          - {labels: '{alertname="PetrelMirrorRestarting"}', value: 1}
+          - {labels: '{alertname="PetrelMirrorStale"}', value: 1}
+          - {labels: '{alertname="PetrelMirrorIncomplete"}', value: 1}
+          - {labels: '{alertname="PetrelMirrorRejectedTranscript"}', value: 1}
