@@ -41,7 +41,7 @@ func (r *mirrorRun) repairRounds(ctx context.Context, source *client.Client, dir
 			} else if first != 0 || client.GetProblemCode(err) != wire.CodePruned {
 				result = err
 			}
-r.reportGap(err)
+			r.reportGap(err)
 		}
 		gaps = slices.DeleteFunc(gaps, func(gap roundGap) bool { return gap.last < gap.first })
 		select {
