@@ -41,7 +41,7 @@ func startHandover(t *testing.T) *handover {
 	h.successor = h.old.StartSuccessor(t)
 	h.publishInSuccessor(1)
 	directory := t.TempDir()
-	mirror := audit.Mirror{Client: client.New(h.old.Network.Network, client.Options{}), Directory: directory, Metrics: new(audit.MirrorMetrics), HandleRound: func(report *verify.Report) error {
+	mirror := audit.Mirror{Network: h.old.Network.Network, Directory: directory, Metrics: new(audit.MirrorMetrics), HandleRound: func(report *verify.Report) error {
 		if report.Header.NetworkID == h.successor.ID {
 			return context.Canceled
 		}
