@@ -36,8 +36,9 @@ const (
 // step is the output of one pass through the event loop.
 type step struct {
 	machine.Effects
-	status  *replica.Status // Set after a tick.
-	waiters []chan struct{} // Closed once the step is synced.
+	status    *replica.Status // Set after a tick.
+	waiters   []chan struct{} // Closed once the step is synced.
+	isRunning bool            // The result of Replica.IsRunning after the step.
 }
 
 // run drives the replica until ctx is done or the node fails. It then closes the node.
@@ -84,6 +85,7 @@ func (n *node) runEventLoop(ctx context.Context) error {
 			return err
 		}
 		next.Effects, next.waiters, n.syncWaiters = n.replica.TakeEffects(), n.syncWaiters, nil
+		next.isRunning = n.replica.IsRunning()
 		next.Messages = n.peerLimits.admitMessages(next.Messages)
 		n.recordEvents(next.Events)
 		if start := n.syncStart.Load(); start == nil || time.Since(*start) < maxSyncTime {
@@ -142,17 +144,14 @@ func (n *node) runCommitLoop(ctx context.Context) error {
 			return err
 		}
 		for _, synced := range steps {
-			n.releaseStep(synced)
-			if synced.status == nil {
-				continue
-			}
-			if isLossRecorded && !synced.status.IsRecovering {
+			if isLossRecorded && synced.isRunning {
 				isLossRecorded = false
 				if err := n.store.MarkRecovered(); err != nil {
 					return fmt.Errorf("%w: %w", store.ErrFailed, err)
 				}
 			}
-			if publishedRound != synced.status.PublishedRound {
+			n.releaseStep(synced)
+			if synced.status != nil && publishedRound != synced.status.PublishedRound {
 				publishedRound = synced.status.PublishedRound
 				n.inputSets.Forget(publishedRound)
 			}
@@ -230,6 +229,10 @@ func (n *node) runHousekeeping(ctx context.Context) error {
 		case <-time.After(housekeepingInterval):
 		}
 		n.measureDisk()
+		if n.store.IsReadableAgain() {
+			n.logger.Info("the data directory is readable again")
+			return ErrNeedsRestart
+		}
 		for _, peer := range n.getSettings().Operators {
 			n.transport.SetAddress(peer.Index, peer.PeerAddress)
 		}

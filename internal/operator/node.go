@@ -27,6 +27,9 @@ import (
 // workName is the entry of the data directory for the files of unpublished rounds.
 const workName = "work"
 
+// lastDataPrefix and the start of the network ID name store.Options.LastUsedPath in the operator's directory.
+const lastDataPrefix = ".last-data-"
+
 // The verification of a large transcript can last far into the next round, so it yields to all other
 // work. That of a small one needs milliseconds of CPU time, and keeps a share of busy cores.
 const (
@@ -96,6 +99,7 @@ func (o *Operator) openNode(options store.Options) (_ *node, err error) {
 	}
 	n.disk.Store(&diskStatus{})
 	n.ctx, n.cancel = context.WithCancel(context.Background())
+	options.LastUsedPath = o.options.Directory.GetPath(fmt.Sprintf("%s%.16s", lastDataPrefix, o.network.ID.String()))
 	if n.store, err = store.Open(o.getDataPath(), options); err != nil {
 		return nil, err
 	}
@@ -119,7 +123,7 @@ func (n *node) restoreReplica() error {
 		Network:      n.network,
 		Keys:         n.keys,
 		IsDataLost:   loss != store.LossNone,
-		IsDataCopied: loss == store.LossCopied,
+		IsDataCopied: loss == store.LossCopied || loss == store.LossUnreadable,
 		Nonce:        rand.Uint64(),
 		Cascade:      n.options.Cascade,
 	})

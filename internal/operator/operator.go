@@ -132,7 +132,7 @@ func (o *Operator) Run(ctx context.Context) error {
 
 	err = current.run(nodeContext)
 	if errors.Is(err, store.ErrFailed) {
-		o.logger.Error("storage failed: signing has stopped until the disk has space for a restart", "required_free_bytes", minFreeBytes, "error", err)
+		o.logger.Error("storage failed: signing has stopped until the disk works and has space for a restart", "required_free_bytes", minFreeBytes, "error", err)
 		err = current.waitForFreeSpace(nodeContext)
 	}
 	if errors.Is(err, context.Canceled) {

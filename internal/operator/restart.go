@@ -9,6 +9,8 @@ import (
 	"strings"
 	"syscall"
 	"time"
+
+	"petrel.example/petrel/internal/store"
 )
 
 // minFreeBytes is enough for the store to flush the longest log that it can replay.
@@ -18,8 +20,8 @@ const minFreeBytes = 160 << 20
 // A failed database cannot be closed, so only a new process may open it.
 var ErrNeedsRestart = errors.New("the operator must restart after a storage failure")
 
-// waitForFreeSpace returns ErrNeedsRestart once minFreeBytes are free. Meanwhile
-// the archive of the stopped node goes on serving published rounds.
+// waitForFreeSpace returns ErrNeedsRestart once minFreeBytes are free and a write can
+// be synced. Meanwhile the archive of the stopped node goes on serving published rounds.
 func (n *node) waitForFreeSpace(ctx context.Context) error {
 	for {
 		select {
@@ -27,7 +29,7 @@ func (n *node) waitForFreeSpace(ctx context.Context) error {
 			return context.Cause(ctx)
 		case <-time.After(housekeepingInterval):
 		}
-		if n.measureDisk() >= minFreeBytes {
+		if n.measureDisk() >= minFreeBytes && store.ProbeSync(n.getDataPath(probeName)) == nil {
 			return ErrNeedsRestart
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -19,6 +20,8 @@ import (
 const (
 	// commitCountKey sorts before every record key and holds the number of commits.
 	commitCountKey = "\x00"
+	// commitSumKey holds the number of commits too, as the sum of one merge operand from each.
+	commitSumKey = "\x00sum"
 	// firstRecordKey is the lower bound of the record keys.
 	firstRecordKey = "\x01"
 	// counterName is the file that repeats the commit count outside Pebble's log.
@@ -43,6 +46,9 @@ var (
 // and drops both silently. So each commit stores its number, and the same number
 // goes to the counter file after the sync. The file is never synced: it can lag
 // behind the database, but is ahead only if a synced commit has disappeared.
+//
+// Pebble also opens without a log or a table that it no longer finds. The latest
+// commit then has the right number, but the sum under commitSumKey is too low.
 type database struct {
 	pebble    *pebble.DB
 	counter   vfs.File
@@ -54,24 +60,44 @@ type database struct {
 
 	commitMutex sync.Mutex
 	commitCount uint64
+	summedCount uint64     // The value of commitSumKey, which format versions 1 to 3 lack.
+	tag         *commitTag // Nil while the data counts as lost.
 }
 
 func openDatabase(filesystem vfs.FS, path string, canCreate bool) (_ *database, err error) {
 	d := &database{hasFailed: make(chan struct{})}
-	if d.pebble, err = d.openPebble(filesystem, path, canCreate); err != nil {
+	options := d.newPebbleOptions(filesystem)
+	options.ErrorIfNotExists = !canCreate
+	if d.pebble, err = d.openPebble(path, options); err != nil {
 		return nil, err
 	}
 	if d.counter, err = filesystem.OpenReadWrite(filesystem.PathJoin(path, counterName), vfs.WriteCategoryUnspecified); err != nil {
 		return nil, errors.Join(err, d.pebble.Close())
 	}
-	if err := d.verifyRecords(); err != nil {
+	if err := d.loadCommitCount(filesystem, path); err != nil {
 		return nil, errors.Join(err, d.pebble.Close(), d.counter.Close())
 	}
 	return d, nil
 }
 
-// isDamage distinguishes an error caused by the stored bytes from one caused by
-// the environment, such as a full disk or a missing permission.
+// verifyDatabase reads every record, which makes Pebble verify its checksum, and looks
+// for missing commits. It changes no file, so no failed write can pass for damage.
+func verifyDatabase(filesystem vfs.FS, path string) (err error) {
+	d := &database{hasFailed: make(chan struct{})}
+	options := d.newPebbleOptions(filesystem)
+	options.ReadOnly = true
+	if d.pebble, err = d.openPebble(path, options); err != nil {
+		return err
+	}
+	defer d.pebble.Close()
+	if err := d.Scan("", func(string, []byte) error { return nil }); err != nil {
+		return err
+	}
+	return d.loadCommitCount(filesystem, path)
+}
+
+// isDamage distinguishes an error of verifyDatabase that the stored bytes can cause from one
+// caused by the environment, such as a full disk or a missing permission.
 func isDamage(err error) bool {
 	if errno, ok := errors.AsType[syscall.Errno](err); ok {
 		return errno == syscall.ENOENT || isUnreadable(err)
@@ -79,25 +105,33 @@ func isDamage(err error) bool {
 	return err != nil
 }
 
-// isUnreadable reports a bad sector, or a failed checksum of the file system.
+// isUnreadable reports a bad sector, a failed checksum of the file system, or an outage of the device.
 func isUnreadable(err error) bool {
 	return errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EBADMSG)
 }
 
-// verifyRecords reads every record, which makes Pebble verify its checksum, and
-// compares the commit count with the counter file.
-func (d *database) verifyRecords() error {
-	if err := d.Scan("", func(string, []byte) error { return nil }); err != nil {
-		return err
+// loadCommitCount reads the commit count, and compares it with the sum and the counter file.
+func (d *database) loadCommitCount(filesystem vfs.FS, path string) error {
+	for key, count := range map[string]*uint64{commitCountKey: &d.commitCount, commitSumKey: &d.summedCount} {
+		stored, err := d.Get(key)
+		if err != nil && !errors.Is(err, ErrNotFound) {
+			return err
+		}
+		*count, _ = binary.Uvarint(stored)
 	}
-	stored, err := d.Get(commitCountKey)
-	if err != nil && !errors.Is(err, ErrNotFound) {
-		return err
+	if d.summedCount != 0 && d.summedCount != d.commitCount {
+		return fmt.Errorf("%w: found %d, expected %d", errLostCommits, d.summedCount, d.commitCount)
 	}
-	d.commitCount, _ = binary.Uvarint(stored)
 
+	file, err := filesystem.Open(filesystem.PathJoin(path, counterName))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	defer file.Close()
 	counter := encodeCounter(0)
-	length, err := d.counter.ReadAt(counter, 0)
+	length, err := file.ReadAt(counter, 0)
 	if err != nil && err != io.EOF {
 		return err
 	}
@@ -152,11 +186,20 @@ func (d *database) commitWrites(writes []machine.Write) (err error) {
 	if err := batch.Set([]byte(commitCountKey), binary.AppendUvarint(nil, d.commitCount), nil); err != nil {
 		return err
 	}
+	if err := batch.Merge([]byte(commitSumKey), binary.AppendUvarint(nil, d.commitCount-d.summedCount), nil); err != nil {
+		return err
+	}
+	d.summedCount = d.commitCount
 	if err := batch.Commit(pebble.Sync); err != nil {
 		return err
 	}
 	if _, err := d.counter.WriteAt(encodeCounter(d.commitCount), 0); err != nil {
 		return err
+	}
+	if d.tag != nil {
+		if err := d.tag.setCommitCount(d.commitCount); err != nil {
+			return err
+		}
 	}
 	return batch.Close()
 }

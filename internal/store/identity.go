@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
@@ -13,22 +14,62 @@ import (
 	"petrel.example/petrel/internal/platform/durable"
 )
 
+// firstTaggedVersion is the first format version with a commit tag.
+const firstTaggedVersion = 4
+
+// origin holds the attributes of a file that no copy can set.
+type origin struct {
+	inode             uint64
+	birthNanoseconds  int64 // 0 on a file system that does not record it.
+	changeNanoseconds int64
+}
+
 // computeIdentity returns the content that the identity file at path must have:
 //
-//	u32be(version) || inode and birth time of the directory and of the file || SHA-256 of all that
+//	u32be(version) || inode and birth time of the directory and of the file || readTagOrigins || SHA-256 of all that
 //
 // Copying changes both pairs. Replacing only the directory's entries changes the second.
 func computeIdentity(path string, version uint32) ([]byte, error) {
 	identity := binary.BigEndian.AppendUint32(nil, version)
 	for _, name := range []string{filepath.Dir(path), path} {
-		inode, birthNanoseconds, err := statOrigin(name)
+		file, err := statOrigin(name)
 		if err != nil {
 			return nil, fmt.Errorf("stat %s: %w", name, err)
 		}
-		identity = binary.BigEndian.AppendUint64(identity, inode)
-		identity = binary.BigEndian.AppendUint64(identity, uint64(birthNanoseconds))
+		identity = appendOrigin(identity, file.inode, file.birthNanoseconds)
 	}
-	return appendChecksum(identity), nil
+	if version < firstTaggedVersion {
+		return appendChecksum(identity), nil
+	}
+	origins, err := readTagOrigins(filepath.Dir(path))
+	return appendChecksum(append(identity, origins...)), err
+}
+
+// readTagOrigins returns the inode and birth time of the file in each commit tag. Inode
+// numbers are reused, so the change time stands in for a birth time that is not recorded.
+func readTagOrigins(directory string) (origins []byte, err error) {
+	commitCounts, err := listCommitTags(directory)
+	for _, commitCount := range commitCounts {
+		path := filepath.Join(getCommitTagPath(directory, commitCount), originName)
+		file, err := statOrigin(path)
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return nil, fmt.Errorf("stat %s: %w", path, err)
+		}
+		origins = appendOrigin(origins, file.inode, cmp.Or(file.birthNanoseconds, file.changeNanoseconds))
+	}
+	return origins, err
+}
+
+func appendOrigin(data []byte, inode uint64, nanoseconds int64) []byte {
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(data, inode), uint64(nanoseconds))
+}
+
+// renewIdentity declares that directory is current, and that its database has commitCount commits.
+func renewIdentity(directory string, commitCount uint64) error {
+	if err := replaceCommitTags(directory, commitCount); err != nil {
+		return err
+	}
+	return writeIdentity(directory)
 }
 
 // writeIdentity atomically replaces the identity file. The file is created before
@@ -52,34 +93,52 @@ func writeIdentity(directory string) error {
 	return durable.SyncDirectory(directory)
 }
 
-// checkIdentity compares directory with its identity file, and raises the version of a matching one.
-func checkIdentity(directory string) (Loss, error) {
+// checkIdentity compares directory with its identity file, and returns that file's version, or 0.
+func checkIdentity(directory string) (_ Loss, version uint32, err error) {
 	path := filepath.Join(directory, identityName)
 	recorded, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
-		return LossMissing, nil
-	} else if isUnreadable(err) {
-		return LossDamaged, nil
+		return LossMissing, 0, nil
 	} else if err != nil {
-		return LossNone, err
+		return LossNone, 0, err
 	}
 	content, ok := stripChecksum(recorded)
 	if !ok || len(content) < 4 {
-		return LossDamaged, nil
+		return LossDamaged, 0, nil
 	}
-	version := binary.BigEndian.Uint32(content)
+	version = binary.BigEndian.Uint32(content)
 	if version < 1 || version > FormatVersion {
-		return LossNone, fmt.Errorf("%w %d, expected 1 to %d", ErrFormatVersion, version, FormatVersion)
+		return LossNone, 0, fmt.Errorf("%w %d, expected 1 to %d", ErrFormatVersion, version, FormatVersion)
 	}
-	switch expected, err := computeIdentity(path, version); {
-	case err != nil:
+	expected, err := computeIdentity(path, version)
+	if err == nil && !bytes.Equal(recorded, expected) {
+		return LossCopied, version, nil
+	}
+	return LossNone, version, err
+}
+
+// checkLastUsed returns LossCopied if the file at lastUsedPath identifies another data directory.
+func checkLastUsed(directory, lastUsedPath string) (Loss, error) {
+	recorded, err := os.ReadFile(lastUsedPath)
+	if errors.Is(err, fs.ErrNotExist) {
+		return LossNone, nil
+	} else if err != nil {
 		return LossNone, err
-	case !bytes.Equal(recorded, expected):
-		return LossCopied, nil
-	case version < FormatVersion:
-		return LossNone, writeIdentity(directory)
 	}
-	return LossNone, nil
+	origins, err := readTagOrigins(directory)
+	if err == nil && !bytes.Equal(recorded, origins) {
+		return LossCopied, nil
+	}
+	return LossNone, err
+}
+
+// recordLastUsed makes the file at lastUsedPath identify directory.
+func recordLastUsed(directory, lastUsedPath string) error {
+	origins, err := readTagOrigins(directory)
+	if recorded, _ := os.ReadFile(lastUsedPath); err != nil || lastUsedPath == "" || bytes.Equal(recorded, origins) {
+		return err
+	}
+	return durable.WriteFile(lastUsedPath, origins, 0o644)
 }
 
 func appendChecksum(content []byte) []byte {

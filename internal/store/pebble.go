@@ -16,11 +16,11 @@ import (
 // backgroundRetryDelay throttles Pebble, which repeats a failed flush at once and without limit.
 const backgroundRetryDelay = 100 * time.Millisecond
 
-// openPebble opens the database at path and reports its background errors to d.
-func (d *database) openPebble(filesystem vfs.FS, path string, canCreate bool) (*pebble.DB, error) {
+// newPebbleOptions returns options that report background errors to d.
+func (d *database) newPebbleOptions(filesystem vfs.FS) *pebble.Options {
 	options := &pebble.Options{
 		FS:                 orderedMarkerFS{filesystem},
-		ErrorIfNotExists:   !canCreate,
+		Merger:             sumMerger,
 		FormatMajorVersion: pebble.FormatValueSeparation,
 		MaxOpenFiles:       descriptors.GetShares().Database,
 		Logger:             pebbleLogger{},
@@ -40,7 +40,10 @@ func (d *database) openPebble(filesystem vfs.FS, path string, canCreate bool) (*
 	}
 	// Ciphertexts, hashes and signatures are incompressible.
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
+	return options
+}
 
+func (d *database) openPebble(path string, options *pebble.Options) (*pebble.DB, error) {
 	// pebble.Open waits for the flush of the replayed log, so on a full disk it never returns.
 	var opened *pebble.DB
 	result := make(chan error)

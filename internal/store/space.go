@@ -37,3 +37,13 @@ func checkFreeSpace(directory string) error {
 	}
 	return err
 }
+
+// ProbeSync writes a file at path, syncs it with both calls that the database uses, and removes it.
+func ProbeSync(path string) error {
+	file, err := vfs.Default.Create(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write([]byte{0})
+	return errors.Join(err, file.SyncData(), file.Sync(), file.Close(), os.Remove(path))
+}

@@ -6,8 +6,10 @@
 //
 //	lock           held while a process uses the directory
 //	identity       format version, inode numbers and birth times
+//	commit-N/      the commit tag, whose name has the database's commit count
 //	lost           present from the detection of a loss until MarkRecovered
 //	state/         the Pebble database and its commit counter
+//	unreadable/    a database with read errors; every Open tries it again, until MarkRecovered
 //	damaged-TIME/  a database that failed its checks; never read again
 package store
 
@@ -19,6 +21,8 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -29,13 +33,15 @@ import (
 
 // FormatVersion is the version of the data directory's layout and records. Open
 // raises a lower one to it, so that a release that lacks today's rules refuses the data.
-const FormatVersion = 3
+const FormatVersion = 4
 
 const (
 	lockName     = "lock"
 	identityName = "identity"
 	lossName     = "lost"
 	databaseName = "state"
+	// unreadableName exists only while the database under databaseName has signed nothing.
+	unreadableName = "unreadable"
 )
 
 // Loss is the reason why the data may lack something that the operator signed.
@@ -48,6 +54,8 @@ const (
 	LossDamaged  Loss = "damaged"
 	LossCopied   Loss = "copied"
 	LossRestored Loss = "restored"
+	// LossUnreadable lasts only as long as the read errors do.
+	LossUnreadable Loss = "unreadable"
 )
 
 var (
@@ -63,14 +71,20 @@ type Options struct {
 	IsTrusted bool
 	// IsRestored declares that the directory was rolled back to a snapshot.
 	IsRestored bool
+	// LastUsedPath, if set, is a file outside the data directory that identifies the one last used.
+	// An earlier data directory that comes back, as by a late mount, then counts as LossCopied.
+	LastUsedPath string
 }
 
 // Store is an open data directory. Its methods are safe for concurrent use.
 type Store struct {
 	*database
-	directory string
-	lock      *flock.Flock
-	loss      Loss
+	directory    string
+	lastUsedPath string
+	lock         *flock.Flock
+	loss         Loss
+	isRecovered  atomic.Bool
+	filesystem   vfs.FS // Of the database.
 }
 
 // Create initializes directory for an operator that has signed nothing yet. It
@@ -94,18 +108,22 @@ func Create(directory string) error {
 	if err := created.close(); err != nil {
 		return err
 	}
-	return writeIdentity(directory)
+	return renewIdentity(directory, created.commitCount)
 }
 
 // Open locks directory, verifies the checksum of every record and opens the
-// store. Missing or damaged data yields an empty store, and copied or restored
-// data is kept. GetLoss reports all four cases.
+// store. Missing, damaged or unreadable data yields an empty store, and copied or
+// restored data is kept. GetLoss reports all these cases.
 func Open(directory string, options Options) (*Store, error) {
+	return openStore(vfs.Default, directory, options)
+}
+
+func openStore(filesystem vfs.FS, directory string, options Options) (*Store, error) {
 	lock, err := lockDirectory(directory)
 	if err != nil {
 		return nil, err
 	}
-	store := &Store{directory: directory, lock: lock}
+	store := &Store{directory: directory, lastUsedPath: options.LastUsedPath, lock: lock, filesystem: filesystem}
 	if err := store.openData(options); err != nil {
 		lock.Close()
 		return nil, fmt.Errorf("open data directory %s: %w", directory, err)
@@ -113,53 +131,156 @@ func Open(directory string, options Options) (*Store, error) {
 	return store, nil
 }
 
-func (s *Store) openData(options Options) (err error) {
+func (s *Store) getPath(name string) string { return filepath.Join(s.directory, name) }
+
+func (s *Store) openData(options Options) error {
+	loss, version, err := s.readLoss()
+	if isUnreadable(err) {
+		loss = LossUnreadable
+	} else if err != nil {
+		return err
+	}
+	if loss != LossCopied || !options.IsTrusted {
+		s.loss = loss
+	}
+	if err := s.reinstateUnreadableDatabase(); err != nil {
+		return err
+	}
 	if err := checkFreeSpace(s.directory); err != nil {
 		return err
-	}
-	if s.loss, err = checkIdentity(s.directory); err != nil {
-		return err
-	}
-	if s.loss == LossCopied && options.IsTrusted {
-		s.loss = LossNone
-		if err := writeIdentity(s.directory); err != nil {
-			return err
-		}
 	}
 	if options.IsRestored {
 		if err := s.recordLoss(LossRestored); err != nil {
 			return err
 		}
 	}
-	if recorded, err := os.ReadFile(filepath.Join(s.directory, lossName)); err == nil || isUnreadable(err) {
-		s.loss = parseLoss(recorded)
-	} else if !errors.Is(err, fs.ErrNotExist) {
+	if err := s.setAsideUnusableDatabase(); err != nil {
 		return err
 	}
-
-	path := filepath.Join(s.directory, databaseName)
-	if _, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) {
-		if err := s.recordLoss(LossMissing); err != nil {
-			return err
-		}
-	} else if s.database, err = openDatabase(vfs.Default, path, false); !isDamage(err) {
-		return err
-	} else if err := s.quarantineDatabase(path, err); err != nil {
+	if s.database, err = openDatabase(s.filesystem, s.getPath(databaseName), s.loss != LossNone); err != nil {
 		return err
 	}
-	s.database, err = openDatabase(vfs.Default, path, true)
-	return err
+	if err := s.openCommitTag(loss == LossCopied || version < FormatVersion); err != nil {
+		return errors.Join(err, s.close())
+	}
+	return nil
 }
 
-// quarantineDatabase records the loss and then renames the database at path. In
+// readLoss returns the loss that the files other than the database show, and the format version.
+func (s *Store) readLoss() (loss Loss, version uint32, err error) {
+	if loss, version, err = checkIdentity(s.directory); err == nil && loss == LossNone {
+		loss, err = checkLastUsed(s.directory, s.lastUsedPath)
+	}
+	if err != nil {
+		return LossNone, 0, err
+	}
+	recorded, err := os.ReadFile(s.getPath(lossName))
+	if errors.Is(err, fs.ErrNotExist) {
+		return loss, version, nil
+	}
+	return parseLoss(recorded), version, err
+}
+
+// setAsideUnusableDatabase reports a loss unless the database is complete, and then frees its name.
+func (s *Store) setAsideUnusableDatabase() error {
+	path := s.getPath(databaseName)
+	if _, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) {
+		return s.recordLoss(LossMissing)
+	}
+	switch err := verifyDatabase(s.filesystem, path); {
+	case isUnreadable(err):
+		s.loss = LossUnreadable
+		slog.Error("database is unreadable, and will be recovered from peers unless it becomes readable first", "cause", err.Error())
+		return s.renameEntry(databaseName, unreadableName)
+	case isDamage(err):
+		return s.quarantineDatabase(err)
+	default:
+		return err
+	}
+}
+
+// quarantineDatabase records the loss and then renames the database. In
 // the opposite order, a crash could leave an empty database that looks intact.
-func (s *Store) quarantineDatabase(path string, cause error) error {
+func (s *Store) quarantineDatabase(cause error) error {
 	if err := s.recordLoss(LossDamaged); err != nil {
 		return err
 	}
-	destination := filepath.Join(s.directory, "damaged-"+time.Now().UTC().Format("20060102T150405.000000000Z"))
-	slog.Error("database is damaged and will be recovered from peers", "cause", cause.Error(), "moved_to", destination)
-	return os.Rename(path, destination)
+	name := formatDamagedName()
+	slog.Error("database is damaged and will be recovered from peers", "cause", cause.Error(), "moved_to", s.getPath(name))
+	return s.renameEntry(databaseName, name)
+}
+
+func formatDamagedName() string {
+	return "damaged-" + time.Now().UTC().Format("20060102T150405.000000000Z")
+}
+
+func (s *Store) renameEntry(oldName, newName string) error {
+	if err := os.Rename(s.getPath(oldName), s.getPath(newName)); err != nil {
+		return err
+	}
+	return durable.SyncDirectory(s.directory)
+}
+
+// reinstateUnreadableDatabase gives a database that had read errors its name back.
+func (s *Store) reinstateUnreadableDatabase() error {
+	if _, err := os.Stat(s.getPath(unreadableName)); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	if err := os.RemoveAll(s.getPath(databaseName)); err != nil {
+		return err
+	}
+	return s.renameEntry(unreadableName, databaseName)
+}
+
+// IsReadableAgain reports whether the read errors behind LossUnreadable have ended
+// before MarkRecovered. The next Open then finds the data as it was.
+func (s *Store) IsReadableAgain() bool {
+	if s.loss != LossUnreadable || s.isRecovered.Load() {
+		return false
+	}
+	if _, _, err := s.readLoss(); err != nil {
+		return false
+	}
+	_, err := os.Stat(s.getPath(unreadableName))
+	return errors.Is(err, fs.ErrNotExist) || verifyDatabase(s.filesystem, s.getPath(unreadableName)) == nil
+}
+
+// openCommitTag records a loss if the database is older than the tag. Without any
+// loss, it has each commit rename the tag.
+func (s *Store) openCommitTag(needsIdentity bool) error {
+	taggedCounts, err := listCommitTags(s.directory)
+	if err != nil || s.loss != LossNone {
+		return err
+	}
+	taggedCount := slices.Max(append(taggedCounts, 0))
+	if taggedCount > s.commitCount {
+		return s.recordLoss(LossRestored)
+	} else if needsIdentity {
+		return s.markCurrent()
+	}
+	s.attachCommitTag(taggedCount)
+	return nil
+}
+
+// markCurrent gives the directory an identity that matches its present files.
+func (s *Store) markCurrent() error {
+	s.commitMutex.Lock()
+	defer s.commitMutex.Unlock()
+	err := renewIdentity(s.directory, s.commitCount)
+	if err == nil {
+		s.attachCommitTag(s.commitCount)
+	}
+	return err
+}
+
+func (s *Store) attachCommitTag(taggedCount uint64) {
+	s.tag = &commitTag{s.directory, taggedCount}
+	// Only the data directory has to be writable.
+	if err := recordLastUsed(s.directory, s.lastUsedPath); err != nil {
+		slog.Warn("cannot record which data directory is in use", "error", err)
+	}
 }
 
 func (s *Store) recordLoss(loss Loss) error {
@@ -175,15 +296,20 @@ func parseLoss(recorded []byte) Loss {
 }
 
 // GetLoss returns the loss that Open found, or LossNone. Every later Open
-// reports a loss too, until MarkRecovered is called.
+// reports a loss too, until MarkRecovered is called or IsReadableAgain is true.
 func (s *Store) GetLoss() Loss { return s.loss }
 
-// MarkRecovered records that the state lost before Open has been recovered from peers.
+// MarkRecovered records that the state lost before Open has been recovered from
+// peers. After a loss, it must return before a signature leaves the process.
 func (s *Store) MarkRecovered() error {
 	if s.loss == LossNone {
 		return nil
 	}
-	if err := writeIdentity(s.directory); err != nil {
+	s.isRecovered.Store(true)
+	if err := s.renameEntry(unreadableName, formatDamagedName()); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if err := s.markCurrent(); err != nil {
 		return err
 	}
 	if err := os.RemoveAll(filepath.Join(s.directory, lossName)); err != nil {

@@ -123,7 +123,7 @@ func TestLossIsReportedUntilRecovered(t *testing.T) {
 		"deleted database":  {Options{IsTrusted: true}, removeEntry(databaseName), LossMissing, 0},
 		"deleted identity":  {Options{}, removeEntry(identityName), LossMissing, recordCount},
 		"copied directory":  {Options{}, restoreCopy(""), LossCopied, recordCount},
-		"copied entries":    {Options{}, restoreCopy(lockName, identityName, databaseName), LossCopied, recordCount},
+		"copied entries":    {Options{}, restoreCopy(lockName, identityName, databaseName, getCommitTagPath("", recordCount)), LossCopied, recordCount},
 		"trusted copy":      {Options{IsTrusted: true}, restoreCopy(""), LossNone, recordCount},
 		"declared restore":  {Options{IsRestored: true}, func(*testing.T, string) {}, LossRestored, recordCount},
 		"damaged identity": {Options{}, func(t *testing.T, directory string) {
@@ -195,7 +195,7 @@ func FuzzCheckIdentity(f *testing.F) {
 			content = appendChecksum(bytes.Clone(content))
 		}
 		requireNoError(t, os.WriteFile(filepath.Join(directory, identityName), content, 0o600))
-		if loss, err := checkIdentity(directory); loss == LossNone && !errors.Is(err, ErrFormatVersion) {
+		if loss, _, err := checkIdentity(directory); loss == LossNone && !errors.Is(err, ErrFormatVersion) {
 			t.Errorf("identity %x was accepted: %v", content, err)
 		}
 	})

@@ -92,8 +92,8 @@ type Config struct {
 	Nonce uint64
 	// IsDataLost is set if the data directory is missing, damaged, copied or restored.
 	IsDataLost bool
-	// IsDataCopied says that the loss is only a copy. That is not stored, because every
-	// start finds it again unless the administrator then declares the copy current.
+	// IsDataCopied says that the loss is only a copy or a read error. That is not stored, because
+	// every start finds it again unless the error has ended or the administrator declares the copy current.
 	IsDataCopied bool
 }
 

@@ -55,6 +55,9 @@ type RoundStatus struct {
 	InputCount int
 }
 
+// IsRunning reports whether recovery has let the replica resume. Until then it signs nothing.
+func (r *Replica) IsRunning() bool { return !r.recovery.IsRecovering() }
+
 // GetStatus returns a snapshot of the replica.
 func (r *Replica) GetStatus() Status {
 	status := Status{

@@ -6,10 +6,12 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"syscall"
 	"testing"
 	"time"
 
 	"petrel.example/petrel/client/wire"
+	"petrel.example/petrel/internal/crypto/cryptotest"
 	"petrel.example/petrel/internal/store"
 	"petrel.example/petrel/internal/testing/clustertest"
 )
@@ -39,6 +41,18 @@ func (c *Cluster) replaceDirectory(path, replacement string) {
 	c.RequireSuccess(os.Rename(replacement, path))
 }
 
+// takeSnapshot returns a function that rolls the database of a stopped operator back to its present
+// state. Like a snapshot of the disk, it keeps the inodes that the identity covers.
+func (c *Cluster) takeSnapshot(operator int) (restore func()) {
+	findCommitTag := func() string { return cryptotest.Must(filepath.Glob(c.getDataPath(operator, "commit-*")))[0] }
+	path, tagPath := c.getDataPath(operator, "state"), findCommitTag()
+	snapshot := c.copyDirectory(path)
+	return func() {
+		c.replaceDirectory(path, snapshot)
+		c.RequireSuccess(syscall.Rename(findCommitTag(), tagPath))
+	}
+}
+
 // checkCatchUp starts operator, which must name no latest round before expectedRound.
 func (c *Cluster) checkCatchUp(operator int, expectedRound uint64, flags ...string) {
 	c.T.Helper()
@@ -60,11 +74,7 @@ func TestReplacedDataDirectories(t *testing.T) {
 	load := c.startUnderLoad()
 	firstRound := c.waitForFullCascade().Round
 	c.KillOperators(copiedBack, restored, rolledBack, moved)
-	// A snapshot keeps the inode of data/, as does replacing only the database in it.
-	snapshots := map[string]string{}
-	for _, path := range []string{c.getDataPath(copiedBack), c.getDataPath(restored, "state"), c.getDataPath(rolledBack, "state")} {
-		snapshots[path] = c.copyDirectory(path)
-	}
+	backup, snapshots := c.copyDirectory(c.getDataPath(copiedBack)), []func(){c.takeSnapshot(restored), c.takeSnapshot(rolledBack)}
 	c.replaceDirectory(c.getDataPath(moved), c.copyDirectory(c.getDataPath(moved)))
 	c.StartOperators(copiedBack, restored, rolledBack)
 	c.checkCatchUp(moved, firstRound, "--trust-data")
@@ -74,8 +84,9 @@ func TestReplacedDataDirectories(t *testing.T) {
 	submission := c.obtainReceipt(emptied)
 	c.KillOperators(emptied, copiedBack, restored, rolledBack)
 	c.RequireSuccess(os.RemoveAll(c.getDataPath(emptied)))
-	for path, snapshot := range snapshots {
-		c.replaceDirectory(path, snapshot)
+	c.replaceDirectory(c.getDataPath(copiedBack), backup)
+	for _, restore := range snapshots {
+		restore()
 	}
 	// Only its peers can tell this operator that it has forgotten its signatures.
 	c.checkCatchUp(rolledBack, lastRound)

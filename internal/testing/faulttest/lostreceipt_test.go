@@ -20,11 +20,10 @@ func (c *Cluster) loseReceipt() (trackedSubmission, error) {
 		c.WaitForRound(operator, publishedRound)
 	}
 	c.KillOperators(4, 5)
-	snapshots := map[string]string{}
+	var snapshots []func()
 	for _, operator := range []int{2, 3} {
-		path := c.getDataPath(operator, "state")
 		c.RequireSuccess(c.GetProcess(operator).Pause())
-		snapshots[path] = c.copyDirectory(path)
+		snapshots = append(snapshots, c.takeSnapshot(operator))
 		c.RequireSuccess(c.GetProcess(operator).Resume())
 	}
 	submission := c.obtainReceipt(1)
@@ -34,8 +33,8 @@ func (c *Cluster) loseReceipt() (trackedSubmission, error) {
 		return submission, errors.New("another round has closed, so the rollback would also lose votes")
 	}
 	c.RequireSuccess(c.GetProcess(1).Pause())
-	for path, snapshot := range snapshots {
-		c.replaceDirectory(path, snapshot)
+	for _, restore := range snapshots {
+		restore()
 	}
 	c.StartOperators(2, 3, 4, 5)
 	return submission, nil

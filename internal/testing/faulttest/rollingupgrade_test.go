@@ -105,6 +105,7 @@ func TestRollingUpgradeUnderLoad(t *testing.T) {
 				upgradeOperator(9)
 			}
 			load.Finish()
+			c.checkNoLoss(allOperators...)
 			for round := uint64(1); round <= onTimeRound+1; round++ {
 				c.VerifyTranscript(1, round)
 			}
@@ -113,7 +114,7 @@ func TestRollingUpgradeUnderLoad(t *testing.T) {
 
 			c.RequireSuccess(c.GetProcess(1).Stop())
 			c.RequireSuccess(c.StartOperator(1))
-			c.WaitForLog("unsupported data format version 3", 1)
+			c.WaitForLog("unsupported data format version 4", 1)
 			<-c.GetProcess(1).Done()
 		})
 	}
