@@ -51,16 +51,32 @@ func TestBadTransferKeysAreReplaced(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := startAlternatingCluster(t)
-			var keyCount atomic.Int64
-			c.setRewriter(c.malicious, newRewriter(func(status cascade.Status) machine.Message {
-				keyCount.Add(int64(len(status.ShareKeys)))
-				status.ShareKeys = alterKeys(slices.Clone(status.ShareKeys))
-				return status
-			}))
-			// The honest operators could otherwise publish before a malicious one has opened its gate.
-			c.setRewriter(c.honest, dropPublicationMessages)
+			// An operator encrypts shares only while its gate is closed, and otherwise has no key to alter.
+			c.setRewriter(testnet.ListOperators(operatorCount), dropCommits)
 			c.closeRound(1)
-			c.waitUntil("an altered key", func() bool { return keyCount.Load() > 0 })
+			c.waitForEach(c.malicious, "an encrypted share and a verified chain", func(index int) bool {
+				return c.hasVerifiedChain(index) && c.nodes[index].findFile(func(file *observedFile) bool { return file.Kind == cascade.EncryptedShareFile }) != nil
+			})
+			// Without honest signatures on the header, the malicious operators stay in the round until their gates open.
+			c.setRewriter(c.honest, func(message machine.Message) machine.Message { return dropPublicationMessages(dropCommits(message)) })
+			var hasAlteredKey [operatorCount + 1]atomic.Bool
+			var areCommitsSent atomic.Bool
+			c.setMaliciousBehaviour(func(index int) behaviour {
+				alterStatus := newRewriter(func(status cascade.Status) machine.Message {
+					hasAlteredKey[index].CompareAndSwap(false, len(status.ShareKeys) > 0)
+					status.ShareKeys = alterKeys(slices.Clone(status.ShareKeys))
+					return status
+				})
+				return behaviour{rewriteMessage: func(message machine.Message) machine.Message {
+					if !areCommitsSent.Load() {
+						message = dropCommits(message)
+					}
+					return alterStatus(message)
+				}}
+			})
+			areCommitsSent.Store(true)
+			c.setRewriter(c.honest, dropPublicationMessages)
+			c.waitForEach(c.malicious, "an altered key", func(index int) bool { return hasAlteredKey[index].Load() })
 			c.setRewriter(c.honest, nil)
 			c.expectShufflers(testnet.ListOperators(operatorCount))
 			c.expectNoEvidence()

@@ -182,20 +182,24 @@ func TestOnlyGatedChainGetsShares(t *testing.T) {
 	}
 }
 
+// dropCommits delays the decision, and so keeps every gate closed.
+var dropCommits = newRewriter(func(update agreement.Update) machine.Message {
+	update.State.Commit, update.State.EarlyCommit = nil, nil
+	return update
+})
+
+func (c *cluster) hasVerifiedChain(index int) bool {
+	rounds := c.getStatus(index).Rounds
+	return len(rounds) > 0 && slices.ContainsFunc(rounds[0].Timeline, func(event wire.Event) bool { return event.Name == cascade.EventChainVerified })
+}
+
 func TestUndecidedSetGetsNoShare(t *testing.T) {
 	c := startCluster(t)
 	all := testnet.ListOperators(operatorCount)
 	// Commits are delayed, so the cascade runs to its end on the proposed input set.
-	dropCommits := newRewriter(func(update agreement.Update) machine.Message {
-		update.State.Commit, update.State.EarlyCommit = nil, nil
-		return update
-	})
 	c.setRewriter(all, dropCommits)
 	c.closeRound(1)
-	c.waitForEach(c.honest, "a verified chain over the proposed input set", func(index int) bool {
-		rounds := c.getStatus(index).Rounds
-		return len(rounds) > 0 && slices.ContainsFunc(rounds[0].Timeline, func(event wire.Event) bool { return event.Name == cascade.EventChainVerified })
-	})
+	c.waitForEach(c.honest, "a verified chain over the proposed input set", c.hasVerifiedChain)
 	records := c.listRecords()
 	chain := records[slices.IndexFunc(records, func(record cascade.Record) bool { return record.Proof != nil })].Proof.Chain
 	c.requestShares(chain, dropCommits)
