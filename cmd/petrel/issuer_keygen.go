@@ -23,6 +23,9 @@ func newIssuerKeygenCommand() *cobra.Command {
 		if err != nil {
 			return markUsageError(err)
 		}
+		if err := keyfile.EraseLeftovers(*path); err != nil {
+			return err
+		}
 		generateErr := keyfile.Generate(*path, keyfile.Issuer, passphrase)
 		key, err := keyfile.ReadSigningKey(*path, keyfile.Issuer)
 		switch {

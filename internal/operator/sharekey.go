@@ -88,11 +88,13 @@ func (k *shareKey) destroyFile(logger *slog.Logger) {
 	k.isFileHandled = true
 }
 
-func (k *shareKey) eraseFile() error {
+func (k *shareKey) eraseFile() (err error) {
 	if err := durable.WriteFile(k.directory.GetPath(destroyedMarkerName), []byte(k.networkID.String()), 0o644); err != nil {
 		return err
 	}
 	path := k.directory.GetPath(operatordir.ShareKeyName)
+	leftoverErr := keyfile.EraseLeftovers(path)
+	defer func() { err = errors.Join(err, leftoverErr) }()
 	if err := k.checkOwnership(path); errors.Is(err, fs.ErrNotExist) {
 		return nil // The key is gone, or is a systemd credential.
 	} else if err != nil {

@@ -61,3 +61,15 @@ func TestOnlyTheEndedNetworksShareKeyIsErased(t *testing.T) {
 		}
 	}
 }
+
+func TestErasureLeavesNoTemporaryCopyOfTheShareKey(t *testing.T) {
+	key := shareKey{directory: &operatordir.Directory{Path: t.TempDir()}}
+	leftoverPath := key.directory.GetPath(".share.key.tmp-KILLED001")
+	if err := keyfile.Generate(leftoverPath, keyfile.Share, ""); err != nil {
+		t.Fatal(err)
+	}
+	key.destroyFile(slog.New(slog.DiscardHandler))
+	if _, err := os.Stat(leftoverPath); !os.IsNotExist(err) {
+		t.Errorf("the copy remains: %v", err)
+	}
+}

@@ -42,6 +42,7 @@ type Directory struct {
 }
 
 // Open reads the configuration and the identity key in the directory at path.
+// It erases the temporary copies of keys that killed commands have left.
 func Open(path string) (*Directory, error) {
 	d := &Directory{Path: path}
 	text, err := textfile.ReadFile(d.GetPath(ConfigName), maxFileSize)
@@ -53,6 +54,8 @@ func Open(path string) (*Directory, error) {
 	if d.Config, err = parseConfig(text); err != nil {
 		return nil, fmt.Errorf("%s: %w", d.GetPath(ConfigName), err)
 	}
+	// A read-only directory must still open. The erasure of share.key reports what remains.
+	_ = keyfile.EraseLeftovers(d.GetPath(IdentityKeyName), d.GetPath(ShareKeyName))
 	if d.IdentityKey, err = keyfile.ReadSigningKey(d.GetSecretPath(IdentityKeyName), keyfile.Identity); err != nil {
 		return nil, err
 	}
@@ -106,4 +109,23 @@ func (d *Directory) LoadNetwork() (*protocol.Network, error) {
 // SaveSuccessor replaces successor.json, which the operator serves to clients.
 func (d *Directory) SaveSuccessor(successor *protocol.Network) error {
 	return durable.WriteFile(d.GetPath(SuccessorName), successor.Encode(), 0o644)
+}
+
+func (d *Directory) formatApprovedSuccessorPath(id protocol.Hash) string {
+	return d.GetPath("successor-" + id.String() + ".json")
+}
+
+// SaveApprovedSuccessor keeps the file of a successor for the time when a round adopts its amendment.
+func (d *Directory) SaveApprovedSuccessor(successor *protocol.Network) error {
+	return durable.WriteFile(d.formatApprovedSuccessorPath(successor.ID), successor.Encode(), 0o644)
+}
+
+// LoadApprovedSuccessor reads the file that SaveApprovedSuccessor has written for the network ID id.
+func (d *Directory) LoadApprovedSuccessor(id protocol.Hash) (*protocol.Network, error) {
+	path := d.formatApprovedSuccessorPath(id)
+	successor, err := protocol.LoadNetwork(path)
+	if err == nil && successor.ID != id {
+		return nil, fmt.Errorf("%s: %w: %s", path, protocol.ErrWrongNetwork, successor.ID)
+	}
+	return successor, err
 }

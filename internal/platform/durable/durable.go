@@ -40,19 +40,29 @@ var processToken = rand.Text()[:8]
 
 // RemoveLeftoverFiles deletes the temporary files that writes of other processes have left in
 // directory, which need not exist. No other process may be writing there.
-func RemoveLeftoverFiles(directory string) error { return removeLeftovers(directory, ".") }
+func RemoveLeftoverFiles(directory string) error { return removePaths(listLeftovers(directory, ".")) }
 
 // RemoveLeftoversOf is RemoveLeftoverFiles for the writes of one path. Other processes may write other files.
-func RemoveLeftoversOf(path string) error {
-	return removeLeftovers(filepath.Dir(path), "."+filepath.Base(path)+temporaryInfix)
+func RemoveLeftoversOf(path string) error { return removePaths(ListLeftoversOf(path)) }
+
+// ListLeftoversOf returns the paths that RemoveLeftoversOf deletes.
+func ListLeftoversOf(path string) []string {
+	return listLeftovers(filepath.Dir(path), "."+filepath.Base(path)+temporaryInfix)
 }
 
-func removeLeftovers(directory, namePrefix string) (err error) {
+func listLeftovers(directory, namePrefix string) (paths []string) {
 	names, _ := fs.Glob(os.DirFS(directory), ".*"+temporaryInfix+"*") // The pattern is valid.
 	for _, name := range names {
 		if strings.HasPrefix(name, namePrefix) && !strings.Contains(name, temporaryInfix+processToken) {
-			err = errors.Join(err, os.RemoveAll(filepath.Join(directory, name)))
+			paths = append(paths, filepath.Join(directory, name))
 		}
+	}
+	return paths
+}
+
+func removePaths(paths []string) (err error) {
+	for _, path := range paths {
+		err = errors.Join(err, os.RemoveAll(path))
 	}
 	return err
 }
@@ -71,6 +81,20 @@ func WriteStream(path string, content io.Reader, mode fs.FileMode) error {
 // WriteContent is WriteFile for the bytes that writeContent writes. After an error, path is unchanged.
 func WriteContent(path string, mode fs.FileMode, writeContent func(io.WriteSeeker) error) error {
 	if err := installFile(path, writeContent, mode, renameSynced); err != nil {
+		return err
+	}
+	return SyncDirectory(filepath.Dir(path))
+}
+
+// WriteOwnedFile is WriteFile for a file that belongs to userID from the moment that it has its name.
+func WriteOwnedFile(path string, data []byte, mode fs.FileMode, userID int) error {
+	err := installFile(path, newCopier(bytes.NewReader(data)), mode, func(source, target string) error {
+		if err := os.Lchown(source, userID, -1); err != nil {
+			return err
+		}
+		return renameSynced(source, target)
+	})
+	if err != nil {
 		return err
 	}
 	return SyncDirectory(filepath.Dir(path))

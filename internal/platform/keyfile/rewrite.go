@@ -5,7 +5,6 @@ package keyfile
 import (
 	"bytes"
 	"fmt"
-	"os"
 	"path/filepath"
 	"syscall"
 
@@ -55,12 +54,13 @@ func replaceFile(path string, text []byte) (hasOtherLinks bool, err error) {
 	if path, err = filepath.EvalSymlinks(path); err != nil {
 		return false, err
 	}
+	if err := EraseLeftovers(path); err != nil {
+		return false, err
+	}
 	var status syscall.Stat_t
 	if err := syscall.Stat(path, &status); err != nil {
 		return false, err
 	}
-	if err := durable.WriteFile(path, text, 0o600); err != nil {
-		return false, err
-	}
-	return status.Nlink > 1, os.Chown(path, int(status.Uid), -1) // The service's user must still read it after root has run this.
+	// The service's user must be able to read the key at any moment while root runs this.
+	return status.Nlink > 1, durable.WriteOwnedFile(path, text, 0o600, int(status.Uid))
 }
