@@ -169,6 +169,24 @@ func TestNetworkFileCompletesAnUnfinishedOperator(t *testing.T) {
 	}
 }
 
+func TestKeyGenerationRerunsAfterAFailureInItsLastWrite(t *testing.T) {
+	t.Parallel()
+	c := prepareCeremony(t, nil)
+	var processes []*backgroundProcess
+	for operator := 1; operator <= 3; operator++ {
+		// A dangling link reads as a missing file, and cannot be created.
+		if err := os.Symlink("missing", c.getPath(operator, "network.json")); err != nil {
+			t.Fatal(err)
+		}
+		processes = append(processes, c.startOperator(operator))
+	}
+	for offset, process := range processes {
+		process.WaitForExit(exitFailure)
+		os.Remove(c.getPath(offset+1, "network.json"))
+	}
+	c.finishCeremony()
+}
+
 // moveAPIListener makes operator listen on the API port of the operator with index portOwner.
 func (c *testCeremony) moveAPIListener(operator, portOwner int) {
 	path := c.getPath(operator, "config.toml")

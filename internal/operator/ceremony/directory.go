@@ -94,10 +94,11 @@ func installNetwork(directory *operatordir.Directory, network *protocol.Network)
 	if err := store.Create(dataPath); err != nil {
 		return err
 	}
-	if err := archive.RecordNetwork(dataPath, network.ID); err != nil {
+	if err := durable.CreateFile(directory.GetPath(operatordir.NetworkName), network.Encode(), 0o644); err != nil {
 		return err
 	}
-	if err := durable.CreateFile(directory.GetPath(operatordir.NetworkName), network.Encode(), 0o644); err != nil {
+	// Until network.json exists, a rerun can end with another network ID.
+	if err := archive.RecordNetwork(dataPath, network.ID); err != nil {
 		return err
 	}
 	return removeRecord(directory)
