@@ -73,19 +73,30 @@ func newAmendedClient(network *protocol.Network, amendmentsPath string) (*client
 	if amendmentsPath == "" {
 		return client.New(network, client.Options{}), nil
 	}
-	text, err := textfile.ReadFile(amendmentsPath, protocol.MaxNetworkFileSize)
+	document, err := readAmendments(amendmentsPath)
 	if err != nil {
-		return nil, markUsageError(err)
+		return nil, err
 	}
-	var document wire.Amendments
 	offline := client.New(network, client.Options{Transport: offlineTransport{}})
-	if err = textfile.DecodeJSON(text, &document); err == nil {
-		err = offline.AdoptAmendments(&document)
-	}
-	if err != nil {
+	if err := offline.AdoptAmendments(&document); err != nil {
 		return nil, newUsageError("%s: %w", amendmentsPath, err)
 	}
 	return offline, nil
+}
+
+// readAmendments parses a saved copy of /v1/amendments, without verifying it.
+func readAmendments(path string) (document wire.Amendments, err error) {
+	text, err := textfile.ReadFile(path, protocol.MaxNetworkFileSize)
+	if err != nil {
+		return document, markUsageError(err)
+	}
+	if err := textfile.DecodeJSON(text, &document); err != nil {
+		return document, newUsageError("%s: %w", path, err)
+	}
+	if document.Header == nil && len(document.Amendments) > 0 {
+		return document, newUsageError("%s: it lists amendments without the header that proves them", path)
+	}
+	return document, nil
 }
 
 // offlineTransport sends nothing.

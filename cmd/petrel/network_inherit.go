@@ -1,11 +1,14 @@
 package main
 
 import (
+	"cmp"
+	"context"
 	"fmt"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"petrel.example/petrel/client"
 	"petrel.example/petrel/internal/operator/ceremony"
 	"petrel.example/petrel/protocol"
 )
@@ -20,11 +23,11 @@ func inheritParameters(command *cobra.Command, parameters *protocol.Parameters, 
 	defer source.Close()
 	hasFlag := command.Flags().Changed
 	hasAdmissionFlag := hasFlag("issuer") || hasFlag("open-admission")
-	if amendmentsPath == "" && !(hasAdmissionFlag && hasFlag("min-round-size") && hasFlag("max-round-size")) {
-		if err := source.RefreshConfiguration(command.Context()); err != nil && !hasAdmissionFlag {
-			return fmt.Errorf("the predecessor's current issuers are unknown; pass --issuer, or --amendments with a saved /v1/amendments: %w", err)
+	if !(hasAdmissionFlag && hasFlag("min-round-size") && hasFlag("max-round-size")) {
+		if err := checkAmendmentsAreCurrent(command.Context(), source, amendmentsPath); err != nil && !hasAdmissionFlag {
+			return fmt.Errorf("the predecessor's current issuers are unknown; pass --issuer, or --amendments with a recent copy of /v1/amendments: %w", err)
 		} else if err != nil {
-			command.PrintErrf("Warning: inherited size limits come from the predecessor's network file, because its amendments are unavailable: %v.\n", err)
+			command.PrintErrf("Warning: inherited size limits may be outdated: the predecessor may have changed them, and its amendments are unavailable: %v.\n", err)
 		}
 	}
 	settings := source.Configuration().LatestSettings()
@@ -38,6 +41,27 @@ func inheritParameters(command *cobra.Command, parameters *protocol.Parameters, 
 		parameters.MaxRoundSize = settings.MaxRoundSize
 	}
 	inheritDurations(command, parameters, predecessor)
+	return nil
+}
+
+// checkAmendmentsAreCurrent fails if source may lack an amendment that is in force. Without
+// amendmentsPath, it first asks the operators.
+func checkAmendmentsAreCurrent(ctx context.Context, source *client.Client, amendmentsPath string) error {
+	if amendmentsPath == "" {
+		latest, err := source.FetchLatestRound(ctx)
+		return cmp.Or(err, latest.UnconfirmedErr)
+	}
+	document, err := readAmendments(amendmentsPath)
+	if err != nil {
+		return err
+	}
+	var round uint64
+	if document.Header != nil {
+		round = document.Header.Round
+	}
+	if openRound := source.GetOpenRound(); openRound > round+protocol.AmendmentDelay {
+		return fmt.Errorf("%s covers the rounds up to %d, expected at least round %d", amendmentsPath, round, openRound-protocol.AmendmentDelay)
+	}
 	return nil
 }
 

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"encoding/json"
 	"fmt"
 	"io"
 	"net/http"
@@ -12,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"petrel.example/petrel/client/wire"
 	"petrel.example/petrel/internal/crypto/cryptotest"
 	"petrel.example/petrel/internal/operator/api/apitest"
 	"petrel.example/petrel/internal/testing/testnet"
@@ -80,4 +82,24 @@ func TestSuccessorInheritsCurrentParameters(t *testing.T) {
 	checkProposal("--round-duration 1m --max-round-size 9 --amendments "+amendmentsPath, "")
 	expected.MinRoundSize = old.MinRoundSize
 	checkProposal("--round-duration 1m --max-round-size 9 --issuer "+issuer.String(), "its amendments are unavailable")
+}
+
+func TestSuccessorInheritsNoIssuerFromAStaleSource(t *testing.T) {
+	t.Parallel()
+	c, old := prepareCeremony(t, nil), apitest.Start(t, 3, apitest.WithOpenRound(9))
+	old.PublishRound(protocol.Amendment{MaxRoundSize: 5000})
+	flags := fmt.Sprintf("--predecessor %s --final-round 50 ", saveProposalInput(t, old.Encode()))
+	response := cryptotest.Must(http.Get(old.Operators[0].APIURL + "/v1/amendments"))
+	defer response.Body.Close()
+	saved := cryptotest.Must(io.ReadAll(response.Body))
+	expectProcessFailure(t, exitUsage, "covers the rounds up to 1", c.getProposeArguments(flags+"--amendments "+saveProposalInput(t, saved))...)
+
+	var document wire.Amendments
+	json.Unmarshal(saved, &document)
+	document.Header = nil
+	withoutHeader := saveProposalInput(t, cryptotest.Must(json.Marshal(document)))
+	expectProcessFailure(t, exitUsage, "without the header", c.getProposeArguments(flags+"--amendments "+withoutHeader)...)
+
+	old.SetFaults(apitest.Faults{Intercept: apitest.DropConnection}, 1, 2)
+	expectProcessFailure(t, exitUsage, "current issuers are unknown", c.getProposeArguments(flags)...)
 }
