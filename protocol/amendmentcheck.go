@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"fmt"
+	"slices"
 
 	"petrel.example/petrel/internal/platform/canonical"
 )
@@ -42,4 +43,16 @@ func (s Settings) checkIssuerChanges(amendment Amendment) error {
 		return fmt.Errorf("%w: it revokes the last issuer of a network without open_admission; add another issuer in the same amendment", ErrAmendmentInapplicable)
 	}
 	return nil
+}
+
+// ListRevokedIssuers returns the keys that an adopted amendment has revoked, and no later one has added.
+func (c *Configuration) ListRevokedIssuers() (revoked []PublicKey) {
+	for _, adopted := range c.amendments {
+		for _, issuer := range adopted.Amendment.RevokeIssuers {
+			if !slices.Contains(c.LatestSettings().Issuers, issuer) && !slices.Contains(revoked, issuer) {
+				revoked = append(revoked, issuer)
+			}
+		}
+	}
+	return revoked
 }

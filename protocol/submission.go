@@ -91,6 +91,11 @@ func (s *Submission) IsSigned() bool {
 	return issuerFields(s[issuerOffset:]) != issuerFields{}
 }
 
+// NamesIssuer reports whether the issuer key ID is that of issuer. It verifies no signature.
+func (s *Submission) NamesIssuer(issuer PublicKey) bool {
+	return [issuerIDSize]byte(s[issuerOffset:]) == computeIssuerID(issuer)
+}
+
 // Authorize signs the submission in place. The issuer checks the label and calls
 // VerifySubmissionProofs first.
 func (s *Submission) Authorize(networkID Hash, issuerKey ed25519.PrivateKey) {

@@ -85,7 +85,7 @@ of the operators has run "petrel operator approve" on the same draft.`,
 		if err := cmp.Or(ceremony.CheckAmendedSettings(genesis.LatestSettings(), amendment), genesis.CheckAmendment(amendment.ExpiryRound, amendment)); err != nil {
 			command.PrintErrf("Warning: unless an earlier amendment has changed the network file's settings, the operators will refuse this one: %v.\n", err)
 		}
-		draft := ceremony.Draft{Version: protocol.FormatVersion, NetworkID: network.ID, Amendment: amendment}
+		draft := ceremony.NewDraft(network.ID, amendment)
 		var deadline string
 		if amendment.Marker() == 0 {
 			deadline = fmt.Sprintf(" before round %d closes at %s", amendment.ExpiryRound, network.Cutoff(amendment.ExpiryRound).Format(time.RFC3339))

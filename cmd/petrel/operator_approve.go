@@ -64,12 +64,18 @@ To read a draft without approving it, run "petrel network inspect AMENDMENT".`,
 		if err != nil {
 			return markUsageError(err)
 		}
+		if successor != nil {
+			if err := directory.SaveApprovedSuccessor(successor); err != nil {
+				return err
+			}
+		}
 		ctx, cancel := context.WithTimeout(command.Context(), approvalTimeout)
 		defer cancel()
 		approval, err := operator.Approve(ctx, directory, network, draft)
-		if err == nil && successor != nil {
+		if err == nil && successor != nil && approval.AdoptedRound != 0 {
 			err = directory.SaveSuccessor(successor)
 		}
+		printWarnings(command, approval.Warnings)
 		switch {
 		case errors.Is(err, operator.ErrNotRunning):
 			return &exitError{err, exitUnreachable}

@@ -2,6 +2,7 @@ package operator
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -18,7 +19,8 @@ import (
 )
 
 const (
-	approvalsPath = "/approvals"
+	// approvalsPath is unknown to releases before 0.4.0, which would sign without this release's checks.
+	approvalsPath = "/v2/approvals"
 	// MaxAmendmentFileSize is the size in bytes of the largest amendment in JSON.
 	MaxAmendmentFileSize = 1 << 20
 )
@@ -30,6 +32,8 @@ type Approval struct {
 	Quorum    int           `json:"quorum"`
 	// AdoptedRound is the round that adopted the amendment, or 0.
 	AdoptedRound uint64 `json:"adopted_round"`
+	// Warnings name the settings that a handover will not carry over.
+	Warnings []string `json:"warnings,omitempty"`
 }
 
 // Approve signs a draft for network with the identity key in directory, and passes the
@@ -63,6 +67,9 @@ func Approve(ctx context.Context, directory *operatordir.Directory, network *pro
 	if body, err = io.ReadAll(io.LimitReader(response.Body, MaxAmendmentFileSize)); err != nil {
 		return approval, err
 	}
+	if response.StatusCode == http.StatusNotFound {
+		return approval, errors.New("the running operator is of another release than this command, and has approved nothing: restart its service, and approve again")
+	}
 	if response.StatusCode != http.StatusOK {
 		return approval, fmt.Errorf("the operator refused the approval: %.400q", bytes.TrimSpace(body))
 	}
@@ -82,24 +89,35 @@ func (o *Operator) handleApproval(response http.ResponseWriter, request *http.Re
 		return
 	}
 	amendment.Approvals = nil
-	status, err := o.node.Load().approveAmendment(amendment)
+	var successor *protocol.Network
+	if !amendment.Successor.IsZero() {
+		var err error
+		if successor, err = o.options.Directory.LoadApprovedSuccessor(amendment.Successor); err != nil {
+			http.Error(response, err.Error(), http.StatusConflict)
+			return
+		}
+	}
+	status, err := o.node.Load().approveAmendment(amendment, successor)
 	if err != nil && !errors.Is(err, protocol.ErrAmendmentAdopted) {
 		http.Error(response, err.Error(), http.StatusConflict)
 		return
 	}
 	response.Header().Set("Content-Type", "application/json")
-	json.NewEncoder(response).Encode(describeApproval(status, amendment.Digest()))
+	approval := describeApproval(status, amendment.Digest())
+	approval.Warnings = listHandoverWarnings(status, amendment, successor)
+	json.NewEncoder(response).Encode(approval)
 }
 
-// approveAmendment returns the replica's status once the approval is synced.
-func (n *node) approveAmendment(amendment protocol.Amendment) (replica.Status, error) {
+// approveAmendment returns the replica's status once the approval is synced. successor is
+// the network that amendment names, or nil.
+func (n *node) approveAmendment(amendment protocol.Amendment, successor *protocol.Network) (replica.Status, error) {
 	var status replica.Status
 	var err error
 	synced := make(chan struct{})
 	n.queueInput(func() {
 		configuration := n.replica.GetStatus().Configuration
 		if !errors.Is(configuration.CheckAmendment(amendment.ExpiryRound, amendment), protocol.ErrAmendmentAdopted) {
-			err = ceremony.CheckAmendedSettings(configuration.LatestSettings(), amendment)
+			err = cmp.Or(ceremony.CheckAmendedSettings(configuration.LatestSettings(), amendment), checkSuccessorIssuers(configuration, successor))
 		}
 		if err == nil {
 			err = n.replica.ApproveAmendment(amendment)
@@ -129,4 +147,12 @@ func describeApproval(status replica.Status, digest protocol.Hash) Approval {
 	}
 	slices.Sort(approval.Approvers)
 	return approval
+}
+
+// logDroppedAmendments must be called by the event loop.
+func (n *node) logDroppedAmendments() {
+	for _, dropped := range n.replica.TakeDroppedAmendments() {
+		draft := ceremony.Draft{NetworkID: n.network.ID, Amendment: dropped.Amendment}
+		n.logger.Warn("an approved amendment is dropped, because no round can adopt it", "digest", draft.Digest(), "error", dropped.Cause)
+	}
 }

@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -233,10 +234,11 @@ func (n *node) runHousekeeping(ctx context.Context) error {
 			n.logger.Info("the data directory is readable again")
 			return ErrNeedsRestart
 		}
-		for _, peer := range n.getSettings().Operators {
+		status := n.status.Load()
+		for _, peer := range cmp.Or(status.HighestConfiguration, status.Configuration).Settings(n.network.OpenRound(n.options.GetTime())).Operators {
 			n.transport.SetAddress(peer.Index, peer.PeerAddress)
 		}
-		if hasNetworkEnded(n.status.Load()) {
+		if hasNetworkEnded(status) {
 			n.shareKey.destroyFile(n.logger)
 		}
 	}

@@ -45,9 +45,16 @@ func (o *Operator) startServers(fail func(error)) (stopServers func(), err error
 	if o.tls != nil {
 		config.TLS = &tls.Config{GetCertificate: o.tls.getCertificate}
 	}
+	successor := &successorBackend{backend: backend{o}}
+	if !o.network.Predecessor.IsZero() {
+		config.Backend = successor
+	}
 	apiServer := api.New(config)
+	successor.server = apiServer
 	adminServer := &http.Server{Handler: o.newAdminHandler(), ReadHeaderTimeout: 10 * time.Second}
 	var servers sync.WaitGroup
+	followContext, stopFollowing := context.WithCancel(context.Background())
+	servers.Go(func() { successor.followPredecessors(followContext) })
 	servers.Go(func() {
 		if err := apiServer.Serve(apiListener); err != nil {
 			fail(fmt.Errorf("serve the API: %w", err))
@@ -61,6 +68,7 @@ func (o *Operator) startServers(fail func(error)) (stopServers func(), err error
 	o.logger.Info("listening", "api", apiListener.Addr().String(), "https", o.tls != nil,
 		"peer", o.node.Load().transport.GetListenAddress(), "admin", adminListener.Addr().String())
 	return sync.OnceFunc(func() {
+		stopFollowing()
 		ctx, cancel := context.WithTimeout(context.Background(), shutdownTimeout)
 		defer cancel()
 		if err := errors.Join(apiServer.Shutdown(ctx), adminServer.Close()); err != nil {

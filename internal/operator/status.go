@@ -22,6 +22,7 @@ func (n *node) updateStatus() *replica.Status {
 	status := new(n.replica.GetStatus())
 	previous := n.status.Swap(status)
 	n.refuseOutdatedPeers(status.Configuration)
+	n.logDroppedAmendments()
 	if len(status.Rounds) == 0 || status.PublishedRound != previous.PublishedRound || status.IsRecovering || !status.HasQuorum {
 		n.progressTime.Store(new(time.Now()))
 	}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"petrel.example/petrel/client"
@@ -26,20 +27,32 @@ const (
 // to the successor's operators, which serve it to clients after this network has shut down.
 func (o *Operator) runHandover(ctx context.Context) {
 	var successor *protocol.Network
+	attemptCount := 0
 	o.pollHandoverStep(ctx, "cannot fetch the successor's network file yet; if this lasts, supply it with: petrel operator approve --successor FILE",
 		func(configuration *protocol.Configuration, _ uint64) (isDone bool, err error) {
-			successor, err = o.fetchSuccessorFile(ctx, configuration.LatestSettings().Successor)
+			attemptCount++
+			successor, err = o.fetchSuccessorFile(ctx, configuration, attemptCount > earlyFetchAttemptCount)
 			return err == nil, err
 		})
 	if ctx.Err() != nil {
 		return
 	}
+	source := client.New(successor, client.Options{})
+	defer source.Close()
 	var deliveries sync.WaitGroup
-	for _, recipient := range successor.Operators {
+	var deliveredCount atomic.Int64
+	for offset := range successor.Operators {
 		deliveries.Go(func() {
 			o.pollHandoverStep(ctx, "cannot deliver the proof of the handover yet", func(configuration *protocol.Configuration, latestRound uint64) (isDone bool, err error) {
-				return o.deliverHandovers(ctx, recipient, configuration, latestRound)
+				if isDone, err = o.deliverHandovers(ctx, successor.Operators[offset], configuration, latestRound); err == nil || source.RefreshConfiguration(ctx) != nil {
+					return isDone, err
+				}
+				return o.deliverHandovers(ctx, source.Configuration().LatestSettings().Operators[offset], configuration, latestRound)
 			})
+			// The other operators of the successor copy the proof from these.
+			if ctx.Err() == nil && deliveredCount.Add(1) == int64(successor.Quorum()) {
+				o.logger.Info("a quorum of the successor has the final proof of the handover")
+			}
 		})
 	}
 	if deliveries.Wait(); ctx.Err() == nil {
@@ -76,21 +89,6 @@ func (o *Operator) pollHandoverStep(ctx context.Context, failureMessage string, 
 			retry = time.After(delay)
 		}
 	}
-}
-
-// fetchSuccessorFile returns the saved file of the successor with the ID id, or else saves it from a quorum of
-// the operators. Clients need a quorum to serve it, so it must outlast the failure of an operator that approved it.
-func (o *Operator) fetchSuccessorFile(ctx context.Context, id protocol.Hash) (*protocol.Network, error) {
-	if saved, err := client.FetchNetwork(ctx, o.options.Directory.GetPath(operatordir.SuccessorName), id); err == nil {
-		return saved, nil
-	}
-	source := client.New(o.network, client.Options{})
-	defer source.Close()
-	successor, err := source.FindNetwork(ctx, id)
-	if err != nil {
-		return nil, err
-	}
-	return successor.Network(), o.options.Directory.SaveSuccessor(successor.Network())
 }
 
 // deliverHandovers sends recipient this network's proof as of latestRound, and then those of its predecessors.

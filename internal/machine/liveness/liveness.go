@@ -162,10 +162,15 @@ func (d *Detector) IsSuspected(operator int) bool {
 
 // IsAnnouncedByAll reports whether every peer, once recovered, has announced a release that implements marker.
 func (d *Detector) IsAnnouncedByAll(marker protocol.Marker) bool {
+	return d.CountAnnouncers(marker) == d.env.OperatorCount()
+}
+
+// CountAnnouncers counts this operator, and the recovered peers that have announced a release that implements marker.
+func (d *Detector) CountAnnouncers(marker protocol.Marker) int {
 	hasAnnounced := func(operator int) bool {
 		return d.peers[operator].marker >= marker && d.peers[operator].cause != CauseRecovering
 	}
-	return d.selectPeers(hasAnnounced).Len() == d.env.OperatorCount()-1
+	return d.selectPeers(hasAnnounced).Len() + 1
 }
 
 func (d *Detector) isHeard(operator int) bool {

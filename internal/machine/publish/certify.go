@@ -11,6 +11,8 @@ const (
 	maxHeadersPerMessage = 32
 	// maxCertifiedCount bounds the headers that wait for the archive.
 	maxCertifiedCount = 1024
+	// maxNewAmendmentCount bounds the hashing that precedes any check of a message's amendments.
+	maxNewAmendmentCount = 4096
 )
 
 // SendStatus sends the latest certified round to recipient, which may be machine.AllPeers.
@@ -119,7 +121,7 @@ func (p *Publisher) findHeader(round uint64) *protocol.SignedHeader {
 }
 
 func (p *Publisher) handleStatus(sender int, status Status) {
-	p.peerRounds[sender] = status.Round
+	p.peerRounds[sender], p.statusReceivedAt[sender] = status.Round, p.env.Uptime
 	if status.NeedsReply {
 		p.SendStatus(sender)
 	}
@@ -163,7 +165,8 @@ func (p *Publisher) sendHeaders(recipient int, headers []protocol.SignedHeader) 
 }
 
 func (p *Publisher) handleHeaders(sender int, message Headers) {
-	if len(message.Headers) > maxHeadersPerMessage || p.isForked {
+	newAmendmentCount := len(message.Amendments) - len(p.configuration.Amendments(protocol.MaxRound))
+	if len(message.Headers) > maxHeadersPerMessage || newAmendmentCount > maxNewAmendmentCount || p.isForked {
 		return
 	}
 	initialRound := p.GetCertifiedRound()
@@ -186,6 +189,7 @@ func (p *Publisher) handleHeaders(sender int, message Headers) {
 			break
 		}
 	}
+	p.adoptHighestAmendments(message.Amendments)
 	if p.GetCertifiedRound() == initialRound {
 		return
 	}

@@ -77,6 +77,9 @@ type Publisher struct {
 	graceStart   time.Duration // When certified[0] became the next round to publish.
 	publishAt    time.Duration
 	statusAt     time.Duration
+
+	statusReceivedAt     []time.Duration         // By roster index.
+	highestConfiguration *protocol.Configuration // As of highest, or an earlier header.
 }
 
 // New returns the publisher of an operator that has published nothing.
@@ -88,6 +91,9 @@ func New(env *machine.Env) *Publisher {
 		endorsements:  make([]Endorsement, env.OperatorCount()+1),
 		peerRounds:    make(map[int]uint64),
 		isReading:     make([]bool, env.OperatorCount()+1),
+
+		statusReceivedAt:     make([]time.Duration, env.OperatorCount()+1),
+		highestConfiguration: protocol.NewConfiguration(env.Network),
 	}
 }
 
@@ -195,6 +201,7 @@ func (p *Publisher) Tick() {
 	if p.env.Uptime >= p.statusAt {
 		p.statusAt = p.env.Uptime + statusInterval
 		p.SendStatus(machine.AllPeers)
+		p.sendAddressesToSilentPeers()
 		if own := p.endorsements[p.env.Self]; own.Header.Round > p.GetCertifiedRound() {
 			p.env.Broadcast(own)
 		}

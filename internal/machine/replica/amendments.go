@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -44,8 +45,14 @@ func (r *Replica) ApproveAmendment(amendment protocol.Amendment) error {
 	if err := pool.checkAdoptable(amendment); err != nil {
 		return err
 	}
-	if pool.find(amendment.Digest()) < 0 && !pool.hasCapacity(r.env.Self) {
+	index := pool.find(amendment.Digest())
+	if index < 0 && !pool.hasCapacity(r.env.Self) {
 		return ErrTooManyApprovals
+	}
+	if index < 0 || !isApprovedBy(pool.pending[index], r.env.Self) {
+		if err := cmp.Or(r.checkMarkerSupport(amendment.Marker()), pool.checkOrder(amendment)); err != nil {
+			return err
+		}
 	}
 	amendment.Approvals = []protocol.Signature{r.env.Keys.Sign(amendment.Statement())}
 	pool.receive(amendment)
@@ -57,7 +64,20 @@ func (r *Replica) ApproveAmendment(amendment protocol.Amendment) error {
 type amendmentPool struct {
 	env          *machine.Env
 	pending      []protocol.Amendment // Each has at least one approval, and all are verified.
+	dropped      []DroppedAmendment
 	nextGossipAt time.Duration
+}
+
+// DroppedAmendment is an amendment that this operator has approved, and that no round can adopt any more.
+type DroppedAmendment struct {
+	Amendment protocol.Amendment
+	Cause     error
+}
+
+// TakeDroppedAmendments returns those since the last call.
+func (r *Replica) TakeDroppedAmendments() (dropped []DroppedAmendment) {
+	dropped, r.amendments.dropped = r.amendments.dropped, nil
+	return dropped
 }
 
 func (p *amendmentPool) restore(key string, value []byte) error {
@@ -75,10 +95,26 @@ func (p *amendmentPool) restore(key string, value []byte) error {
 // checkAdoptable returns nil if the next undecided round could adopt amendment,
 // and it keeps the rules of the network file.
 func (p *amendmentPool) checkAdoptable(amendment protocol.Amendment) error {
+	return p.checkWithSettings(p.env.Configuration.LatestSettings(), amendment)
+}
+
+// checkPending is checkAdoptable, but also passes an amendment that only waits for protocol.OnTimeMarker.
+func (p *amendmentPool) checkPending(amendment protocol.Amendment) error {
+	settings := p.env.Configuration.LatestSettings()
+	settings.IsOnTimeEnforced = true
+	return p.checkWithSettings(settings, amendment)
+}
+
+func (p *amendmentPool) checkWithSettings(settings protocol.Settings, amendment protocol.Amendment) error {
 	if err := p.env.Configuration.CheckAmendment(p.env.GetDecidedRound()+1, amendment); err != nil {
 		return err
 	}
-	return p.env.Configuration.LatestSettings().CheckNewAmendment(amendment)
+	for _, issuer := range p.env.Configuration.ListRevokedIssuers() {
+		if slices.Contains(amendment.AddIssuers, issuer) {
+			return fmt.Errorf("%w: it adds the revoked issuer %s; create a new key", protocol.ErrAmendmentInapplicable, issuer)
+		}
+	}
+	return settings.CheckNewAmendment(amendment)
 }
 
 func (p *amendmentPool) find(digest protocol.Hash) int {
@@ -101,7 +137,7 @@ func (p *amendmentPool) hasCapacity(approver int) bool {
 
 // receive merges the valid approvals of an untrusted amendment into the pool.
 func (p *amendmentPool) receive(received protocol.Amendment) {
-	if len(received.Approvals) > p.env.OperatorCount() || p.checkAdoptable(received) != nil {
+	if len(received.Approvals) > p.env.OperatorCount() || p.checkPending(received) != nil {
 		return
 	}
 	statement, merged := received.Statement(), received
@@ -137,8 +173,11 @@ func (p *amendmentPool) tick() {
 	p.nextGossipAt = p.env.Uptime + amendmentGossipInterval
 	var remaining []protocol.Amendment
 	for _, amendment := range p.pending {
-		if p.checkAdoptable(amendment) != nil {
+		if err := p.checkPending(amendment); err != nil {
 			p.env.DeletePrefix(amendmentPrefix + amendment.Digest().String())
+			if isApprovedBy(amendment, p.env.Self) && !errors.Is(err, protocol.ErrAmendmentAdopted) {
+				p.dropped = append(p.dropped, DroppedAmendment{amendment, err})
+			}
 			continue
 		}
 		remaining = append(remaining, amendment)

@@ -38,6 +38,10 @@ type Status struct {
 	CertifiedRound uint64
 	PublishedRound uint64
 
+	// HighestConfiguration is that of a certified header beyond CertifiedRound, or nil. It has the
+	// addresses at which peers serve the headers in between.
+	HighestConfiguration *protocol.Configuration
+
 	Configuration     *protocol.Configuration
 	PendingAmendments []protocol.Amendment
 	Peers             []liveness.PeerStatus
@@ -76,6 +80,7 @@ func (r *Replica) GetStatus() Status {
 		PendingAmendments:   slices.Clone(r.amendments.pending),
 		Peers:               r.detector.GetPeers(),
 	}
+	status.HighestConfiguration = r.publisher.GetHighestConfiguration()
 	lastRound := min(max(status.ClosedRound, r.decidedRound), r.publishedRound+concurrentRoundCount, r.getLastRound())
 	for round := r.publishedRound + 1; round <= lastRound; round++ {
 		status.Rounds = append(status.Rounds, r.getRoundStatus(round))

@@ -1,6 +1,23 @@
 package replica
 
-import "petrel.example/petrel/protocol"
+import (
+	"errors"
+	"fmt"
+
+	"petrel.example/petrel/protocol"
+)
+
+// ErrMarkerUnsupported is an error of ApproveAmendment that ends once enough operators have upgraded.
+var ErrMarkerUnsupported = errors.New("too few operators run a release that knows the marker")
+
+// checkMarkerSupport refuses marker while the operators that would ignore it could form a quorum.
+// Every release that can connect implements protocol.MinSizeMarker.
+func (r *Replica) checkMarkerSupport(marker protocol.Marker) error {
+	if count := r.detector.CountAnnouncers(marker); marker > protocol.MinSizeMarker && count < r.env.Quorum() {
+		return fmt.Errorf("%w: %d have announced marker %d, expected %d", ErrMarkerUnsupported, count, marker, r.env.Quorum())
+	}
+	return nil
+}
 
 // approveMarkers approves each marker of this release until a round has adopted it. If the
 // format of the seals started the new rules instead, one operator could postpone them for ever.

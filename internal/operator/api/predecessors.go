@@ -26,13 +26,15 @@ type Handover struct {
 	// IsFinal says that the header is the network's last, so no better proof exists.
 	IsFinal bool
 	Text    []byte
+	// RevokedIssuers are the keys that the network has revoked up to Round.
+	RevokedIssuers []protocol.PublicKey
 }
 
 // NewHandover encodes the proof that consists of a verified header and the configuration that matches it.
 func NewHandover(configuration *protocol.Configuration, header protocol.SignedHeader) (Handover, error) {
 	amendments := wire.Amendments{Amendments: configuration.Amendments(header.Round), Header: &header}
 	text, err := json.Marshal(wire.Predecessor{Network: configuration.Network().Encode(), Amendments: amendments})
-	return Handover{configuration.Network(), header.Round, configuration.LatestSettings().IsAfterFinalRound(header.Round), text}, err
+	return Handover{configuration.Network(), header.Round, configuration.LatestSettings().IsAfterFinalRound(header.Round), text, configuration.ListRevokedIssuers()}, err
 }
 
 // parseHandover returns the proof in text if it shows that the predecessor of successor has handed over to it.

@@ -1,0 +1,42 @@
+package main
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+
+	"petrel.example/petrel/internal/testing/clustertest"
+)
+
+// startPreviousRelease starts a command of release 0.2.0.
+func startPreviousRelease(t *testing.T, arguments ...string) *clustertest.Process {
+	executable := os.Getenv("PETREL_PREVIOUS_EXECUTABLE")
+	if executable == "" {
+		t.Skip("needs PETREL_PREVIOUS_EXECUTABLE")
+	}
+	return clustertest.StartProcess(t, exec.Command(executable, arguments...), filepath.Join(t.TempDir(), "output.log"))
+}
+
+func TestKeyGenerationNamesAnOutdatedRelease(t *testing.T) {
+	t.Parallel()
+	c := prepareCeremony(t, nil)
+	outdated := startPreviousRelease(t, c.getArguments(3, c.getProposalPath())...)
+	first, second := c.startOperator(1), c.startOperator(2)
+	first.WaitForOutput("protocol version")
+	outdated.Kill()
+	c.finishCeremony(first, second)
+}
+
+func TestOutdatedOperatorApprovesNoMarker(t *testing.T) {
+	t.Parallel()
+	root := t.TempDir()
+	startPreviousRelease(t, "cluster", "init", "--dir", root, "--operators", "3", "--base-port", fmt.Sprint(clustertest.ReservePorts(t))).WaitForExit(0)
+	directory := filepath.Join(root, "operator-1")
+	startPreviousRelease(t, "operator", "run", "--dir", directory).WaitForOutput("listening")
+	draft, _ := runProcess(t, 0, "network", "amend", "--network", filepath.Join(root, "network.json"), "--marker", "2")
+	approve := []string{"operator", "approve", "--dir", directory, saveProposalInput(t, []byte(draft))}
+	expectProcessFailure(t, exitFailure, "restart its service", approve...)
+	startPreviousRelease(t, approve...).WaitForExit(exitUsage)
+}
