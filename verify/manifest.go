@@ -2,10 +2,17 @@ package verify
 
 import (
 	"errors"
+	"sync"
 
 	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/protocol"
 )
+
+// Parsing takes several times a document's size, so concurrent checks parse
+// one document above largeDocumentSize at a time.
+const largeDocumentSize = 4 << 20
+
+var largeDocumentMutex sync.Mutex
 
 func (c *transcriptCheck) checkManifest() error {
 	location := Location{Stage: StagePublication}
@@ -52,6 +59,10 @@ func parseDocument[T any](c *transcriptCheck, name string, maxSize int64, parse 
 	}
 	if err != nil {
 		return document, location.classifyFileError(ClassFileContent, err)
+	}
+	if entry.Size > largeDocumentSize {
+		largeDocumentMutex.Lock()
+		defer largeDocumentMutex.Unlock()
 	}
 	text, err := readPrefix(c.files.opened[name], maxSize)
 	if err != nil {

@@ -36,6 +36,9 @@ func (r TranscriptRecords) Encode() []byte { return canonical.EncodeJSON(r) }
 
 // ParseTranscriptRecords parses the content of RecordsFile. The caller verifies the result.
 func ParseTranscriptRecords(text []byte) (TranscriptRecords, error) {
+	if err := checkArraySizes(text); err != nil && len(text) <= protocol.MaxRecordsFileSize {
+		return TranscriptRecords{}, canonical.NewMalformedError("%s: %w", protocol.RecordsFile, err)
+	}
 	return canonical.DecodeJSON[TranscriptRecords](protocol.RecordsFile, text, protocol.MaxRecordsFileSize, protocol.TranscriptVersion)
 }
 
