@@ -101,13 +101,7 @@ func verifyReceipts(input inputFile, network *protocol.Network) (*receiptReport,
 		// Adjacent receipts share a batch, and so their signature checks.
 		err := parallel.ForBlocks(input.command.Context(), len(chunk), len(chunk)/64+1, func(_, start, end int) error {
 			for i := start; i < end; i++ {
-				var document receiptDocument
-				if json.Unmarshal(chunk[i].text, &document) != nil {
-					chunk[i].parseErr = textfile.UnmarshalJSON(textfile.UnwrapMailedJSON(chunk[i].text), chunk[i].lineNumber, &document)
-				}
-				if chunk[i].parseErr == nil {
-					chunk[i].verdicts = document.verifyReceipts(verifier)
-				}
+				chunk[i].verdicts, chunk[i].parseErr = verifyReceiptText(chunk[i].text, chunk[i].lineNumber, verifier)
 			}
 			return nil
 		})
@@ -152,6 +146,23 @@ func verifyReceipts(input inputFile, network *protocol.Network) (*receiptReport,
 	return report, verifyChunk(chunk)
 }
 
+// verifyReceiptText returns the verdicts on one JSON object, which starts at lineNumber.
+func verifyReceiptText(text []byte, lineNumber int, verifier protocol.Verifier) ([]receiptVerdict, error) {
+	var document receiptDocument
+	if json.Unmarshal(text, &document) != nil {
+		text = textfile.UnwrapMailedJSON(text)
+		if err := textfile.UnmarshalJSON(text, lineNumber, &document); err != nil {
+			return nil, err
+		}
+	}
+	if !bytes.Equal(text, document.AppendJSON(nil)) { // The comparison is much faster than the check.
+		if err := textfile.CheckDistinctNames(text); err != nil {
+			return []receiptVerdict{{document.SubmissionID, err}}, nil
+		}
+	}
+	return document.verifyReceipts(verifier), nil
+}
+
 // receiptDocument is a receipt, a wire.BatchResponse or one of its results. Unknown
 // fields, such as published_round, are ignored.
 type receiptDocument struct {
@@ -184,6 +195,11 @@ func (d *receiptDocument) verifyReceipts(verifier protocol.Verifier) (verdicts [
 	}
 	if len(verdicts) == 0 {
 		return []receiptVerdict{{err: errNotAReceipt}}
+	}
+	for i, verdict := range verdicts {
+		if verdict.err == nil && d.SubmissionID != (protocol.SubmissionID{}) && verdict.id != d.SubmissionID {
+			verdicts[i] = receiptVerdict{d.SubmissionID, fmt.Errorf("the receipt inside is for submission %s", verdict.id)}
+		}
 	}
 	return verdicts
 }

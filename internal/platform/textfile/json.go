@@ -23,7 +23,7 @@ func DecodeJSON(text []byte, target any) error {
 	case err == nil && len(trimSpace(text[decoder.InputOffset():])) > 0:
 		return errors.New("unexpected text after the JSON value")
 	case err == nil:
-		return checkMemberNames(json.NewDecoder(bytes.NewReader(text)))
+		return checkMemberNames(json.NewDecoder(bytes.NewReader(text)), true)
 	}
 	return explainJSONError(err, text, 1)
 }
@@ -58,10 +58,17 @@ func explainJSONError(err error, text []byte, firstLine int) error {
 	return err
 }
 
-// checkMemberNames reads one valid value, and refuses a name that is repeated or not
-// lower-case ASCII. Package json matches names in any case and lets the last one win,
+// CheckDistinctNames refuses a valid JSON text in which an object has two names that package json takes for the same.
+func CheckDistinctNames(text []byte) error {
+	decoder := json.NewDecoder(bytes.NewReader(text))
+	decoder.UseNumber()
+	return checkMemberNames(decoder, false)
+}
+
+// checkMemberNames reads one valid value, and refuses a name that is repeated in any letter case or,
+// with isStrict, not lower-case ASCII. Package json matches names in any case and lets the last one win,
 // so a file could show one "network_id" to a person or to jq, and load as another.
-func checkMemberNames(decoder *json.Decoder) error {
+func checkMemberNames(decoder *json.Decoder, isStrict bool) error {
 	opening, err := decoder.Token()
 	if _, isContainer := opening.(json.Delim); !isContainer {
 		return err
@@ -71,14 +78,15 @@ func checkMemberNames(decoder *json.Decoder) error {
 		if opening == json.Delim('{') {
 			token, _ := decoder.Token() // Valid JSON has a name here.
 			name, _ := token.(string)
-			if strings.ContainsFunc(name, func(r rune) bool { return r > unicode.MaxASCII || unicode.IsUpper(r) }) {
+			foldedName := strings.ToUpper(strings.ToLower(name))
+			if isStrict && strings.ContainsFunc(name, func(r rune) bool { return r > unicode.MaxASCII || unicode.IsUpper(r) }) {
 				return fmt.Errorf("json: unknown field %+.80q", name)
-			} else if isSeen[name] {
+			} else if isSeen[foldedName] {
 				return fmt.Errorf("JSON field %.80q is repeated", name)
 			}
-			isSeen[name] = true
+			isSeen[foldedName] = true
 		}
-		if err := checkMemberNames(decoder); err != nil {
+		if err := checkMemberNames(decoder, isStrict); err != nil {
 			return err
 		}
 	}
