@@ -101,10 +101,18 @@ func (s *downloadSet) getFile(name string) *downloadFile {
 
 // retainFiles discards all files but the verified ones among entries.
 func (s *downloadSet) retainFiles(entries []protocol.ManifestEntry) {
+	s.discardFiles(func(file *downloadFile) bool { return !file.isVerified || !slices.Contains(entries, file.entry) })
+}
+
+func (s *downloadSet) discardUnverifiedFiles() {
+	s.discardFiles(func(file *downloadFile) bool { return !file.isVerified })
+}
+
+func (s *downloadSet) discardFiles(shouldDiscard func(*downloadFile) bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for name, file := range s.files {
-		if !file.isVerified || !slices.Contains(entries, file.entry) {
+		if shouldDiscard(file) {
 			discardFile(file)
 			delete(s.files, name)
 		}

@@ -11,6 +11,7 @@ import (
 	"petrel.example/petrel/client/wire"
 	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/protocol"
+	"petrel.example/petrel/verify"
 )
 
 // ExportEvidence returns the evidence at url, an operator's /v1/evidence, and
@@ -35,6 +36,17 @@ func (c *Client) ReadEvidence(ctx context.Context, url string, useEvidence func(
 		return err
 	}
 	return useEvidence(items, files)
+}
+
+// VerifySavedEvidence runs verify.Evidence on private copies of the files in directory,
+// so that a writer cannot change them between their hash and their use.
+func (c *Client) VerifySavedEvidence(ctx context.Context, item protocol.Evidence, directory string) error {
+	files := locationCopy{ctx, c, directory, new(downloadSet), func(string) (int64, error) {
+		evidence, err := roundrecord.DecodeEvidence(item)
+		return evidence.GetMaxFileSize(), err
+	}}
+	defer files.files.closeFiles()
+	return verify.Evidence(ctx, c.network, item, files)
 }
 
 func (c *Client) downloadEvidence(ctx context.Context, url string, files *downloadSet) ([]protocol.Evidence, error) {

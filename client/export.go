@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
@@ -216,7 +217,11 @@ func (e *export) verifyFiles(ctx context.Context, manifest protocol.Manifest) er
 	if _, err := file.storage.Write(manifest.Encode()); err != nil {
 		return e.files.markLocalFailure(err)
 	}
-	report, err := verify.Transcript(ctx, e.client.network, e.files)
+	return e.runVerifier(ctx, e.files)
+}
+
+func (e *export) runVerifier(ctx context.Context, files fs.FS) error {
+	report, err := verify.Transcript(ctx, e.client.network, files)
 	if errors.Is(err, protocol.ErrUnknownMarker) && !e.shouldVerify {
 		return nil // A later release can verify the saved files.
 	} else if err != nil {

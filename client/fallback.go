@@ -3,8 +3,12 @@ package client
 import (
 	"context"
 	"errors"
+	"fmt"
+	"io/fs"
 	"sync"
 	"time"
+
+	"petrel.example/petrel/client/wire"
 )
 
 // fetchFunc gets verified data from one source: the operators, or a mirror.
@@ -55,4 +59,15 @@ func fetchWithFallback[T any](ctx context.Context, hedgeDelay time.Duration, fet
 // isFatalLocalFailure reports whether err is a failure of this machine that no other source avoids.
 func isFatalLocalFailure(err error) bool {
 	return IsLocalFailure(err) && !errors.Is(err, ErrUnreachable)
+}
+
+// combineSourceErrors returns the error of a request that the operators and the mirror have both
+// answered or failed. The operators' refusal or invalid transcript is not final during an outage of the mirror.
+func combineSourceErrors(operatorErr, mirrorErr error) error {
+	_, isFileError := errors.AsType[*fs.PathError](mirrorErr)
+	isOutage := errors.Is(mirrorErr, ErrUnreachable) || (isFileError && !errors.Is(mirrorErr, fs.ErrNotExist))
+	if isOutage && (GetProblemCode(operatorErr) == wire.CodePruned || isRejection(operatorErr)) {
+		return fmt.Errorf("%v; the mirror is %w: %v", operatorErr, ErrUnreachable, mirrorErr)
+	}
+	return operatorErr
 }

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"maps"
 	"mime"
 	"net"
@@ -155,6 +156,8 @@ func parseErrorResponse(response *http.Response) error {
 		return fmt.Errorf("%w: HTTP %d", ErrUnreachable, status)
 	case status >= 300 && status < 400:
 		return newInvalidResponseError("HTTP %d: redirects are not followed", status)
+	case status == http.StatusNotFound:
+		return newInvalidResponseError("HTTP %d: %w", status, fs.ErrNotExist)
 	default:
 		return newInvalidResponseError("HTTP %d", status)
 	}

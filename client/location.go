@@ -7,8 +7,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"net/http"
-	"os"
 	"slices"
 	"strings"
 
@@ -23,9 +23,35 @@ import (
 // concurrentCopyCount is the number of pieces that are copied from a directory at once.
 const concurrentCopyCount = 4
 
+var (
+	// errBadManifest marks a complete manifest or header that fails a check.
+	errBadManifest = errors.New("bad manifest or header")
+	// errNoTranscript marks a directory that does not exist, or a URL with neither a manifest nor a header.
+	errNoTranscript = errors.New("no transcript")
+)
+
+func trimTranscriptURL(url string) string {
+	return strings.TrimRight(strings.TrimSuffix(url, "/"+protocol.ManifestFile), "/")
+}
+
+// saveFromLocation saves and verifies the transcript under a URL or in a directory. A download stops at any false
+// or missing file, so the verifier then runs again to name the first check that fails.
+func (e *export) saveFromLocation(ctx context.Context, location string) (err error) {
+	if wire.IsURL(location) {
+		location = trimTranscriptURL(location)
+		err = e.saveFromURL(ctx, location)
+	} else {
+		err = e.saveFromDirectory(ctx, location)
+	}
+	if (errors.Is(err, ErrInvalidResponse) || errors.Is(err, fs.ErrNotExist)) && !errors.Is(err, errNoTranscript) && err != errOtherHeader && !IsLocalFailure(err) {
+		return e.verifyCopy(ctx, location)
+	}
+	return err
+}
+
 // saveFromURL saves the transcript whose files are under url.
 func (e *export) saveFromURL(ctx context.Context, url string) error {
-	url = strings.TrimRight(strings.TrimSuffix(url, "/"+protocol.ManifestFile), "/")
+	url = trimTranscriptURL(url)
 	manifest, _, err := e.client.fetchManifest(ctx, url, "")
 	if err != nil {
 		return err
@@ -58,26 +84,12 @@ func (e *export) saveFromDirectory(ctx context.Context, directory string) error 
 	if err != nil {
 		return err
 	}
-	readPiece := func(_ context.Context, p piece) (*bytes.Buffer, error) {
+	readPiece := func(ctx context.Context, p piece) (*bytes.Buffer, error) {
 		return p.collectBytes(func(destination io.Writer) error {
-			return copyFileRange(destination, directory+"/"+p.entry.Name, p.offset, p.size)
+			return copyFileRange(ctx, destination, directory+"/"+p.entry.Name, p.offset, p.getRequestSize())
 		})
 	}
 	return e.saveTranscript(ctx, manifest, transfer{sources: slices.Repeat([]pieceSource{{readPiece: readPiece}}, concurrentCopyCount)})
-}
-
-// copyFileRange copies up to size bytes of a regular file. Opening any other kind could block.
-func copyFileRange(destination io.Writer, path string, offset, size int64) error {
-	if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() {
-		return fmt.Errorf("%s is not a regular file", path)
-	}
-	file, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	_, err = io.Copy(destination, io.NewSectionReader(file, offset, size))
-	return err
 }
 
 // readLocation returns the content of a URL or a file. The result exceeds maxSize by at most one byte.
@@ -86,7 +98,7 @@ func readLocation(ctx context.Context, httpClient *http.Client, location string,
 		return fetchBody(ctx, httpClient, httpRequest{url: location, maxSize: maxSize})
 	}
 	var content bytes.Buffer
-	err := copyFileRange(&content, location, 0, maxSize+1)
+	err := copyFileRange(ctx, &content, location, 0, maxSize+1)
 	return content.Bytes(), err
 }
 
@@ -105,7 +117,11 @@ func (c *Client) fetchManifest(ctx context.Context, location, query string) (pro
 		})
 	}
 	if requests.Wait() != nil {
-		return protocol.Manifest{}, protocol.Header{}, cmp.Or(failures[:]...)
+		err := cmp.Or(failures[:]...)
+		if errors.Is(failures[0], fs.ErrNotExist) && errors.Is(failures[1], fs.ErrNotExist) && (wire.IsURL(location) || isPathAbsent(ctx, location)) {
+			err = fmt.Errorf("%w: %w", errNoTranscript, err)
+		}
+		return protocol.Manifest{}, protocol.Header{}, err
 	}
 	manifest, manifestErr := protocol.ParseManifest(c.network, texts[0])
 	header, headerErr := protocol.ParseSignedHeader(texts[1])
@@ -114,7 +130,7 @@ func (c *Client) fetchManifest(ctx context.Context, location, query string) (pro
 		err = c.checkManifest(manifest, header)
 	}
 	if err != nil {
-		return protocol.Manifest{}, protocol.Header{}, newInvalidResponseError("%w", err)
+		return protocol.Manifest{}, protocol.Header{}, newInvalidResponseError("%w: %w", errBadManifest, err)
 	}
 	return manifest, header.Header, nil
 }

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"petrel.example/petrel/client/wire"
+	"petrel.example/petrel/internal/platform/secret"
 	"petrel.example/petrel/protocol"
 )
 
@@ -57,12 +58,13 @@ func askOperatorsOrMirror[T any](ctx context.Context, c *Client, size int64, ask
 		}
 	}
 	hedgeDelay := firstAnswerGracePeriod + c.planDownload(nil, size).hedgeDelay
+	var mirrorErr error
 	if err == nil && slices.ContainsFunc(c.endpoints, func(endpoint *Endpoint) bool { return endpoint.health.isHealthy() }) {
-		value, err, _ = fetchWithFallback(ctx, hedgeDelay, askOperators, readMirror)
+		value, err, mirrorErr = fetchWithFallback(ctx, hedgeDelay, askOperators, readMirror)
 	} else {
-		value, _, err = fetchWithFallback(ctx, hedgeDelay, readMirror, askOperators)
+		value, mirrorErr, err = fetchWithFallback(ctx, hedgeDelay, readMirror, askOperators)
 	}
-	return value, err
+	return value, combineSourceErrors(err, mirrorErr)
 }
 
 // shouldAskMirror reports whether Options.Mirror may answer a request that the operators
@@ -87,7 +89,7 @@ func (c *Client) readHeader(ctx context.Context, location string) (*wire.Round, 
 		err = c.verifyHeader(header)
 	}
 	if err != nil {
-		return nil, fmt.Errorf("%s: %w", location, err)
+		return nil, fmt.Errorf("%s: %w", secret.RedactURLs(location), err)
 	}
 	return &wire.Round{SignedHeader: header, Cutoff: c.network.Cutoff(header.Round)}, nil
 }

@@ -63,14 +63,41 @@ func (c *Client) fetchOffers(ctx context.Context, header protocol.Header, operat
 	return []offer{{endpoint, manifest}}, err
 }
 
-// saveFromOperators saves the transcripts that operators offer, until one is accepted.
+// saveFromOperators is saveAnyOffer, but returns the verifier's verdict if the selected
+// operator or a quorum serves a manifest or a file that is complete and false.
+func (e *export) saveFromOperators(ctx context.Context, header protocol.Header) error {
+	err := e.saveAnyOffer(ctx, header)
+	failed, isRequestError := errors.AsType[*RequestError](err)
+	if !isRequestError || !e.shouldVerify {
+		return err
+	}
+	damaged := slices.DeleteFunc(slices.Clone(failed.Failures), func(failure Failure) bool {
+		isDamaged := errors.Is(failure.Err, ErrDamagedFile) || errors.Is(failure.Err, errBadManifest)
+		return !isDamaged && (e.options.Operator == 0 || !errors.Is(failure.Err, ErrInvalidResponse))
+	})
+	if len(damaged) == 0 || (e.options.Operator == 0 && len(damaged) < e.client.network.Quorum()) {
+		return err
+	}
+	transcript, verdict := e.client.verifyLocation(ctx, e.client.GetOperator(damaged[0].Operator).formatTranscriptURL(header.Round), &header, ExportOptions{})
+	if verdict == nil {
+		transcript.Close()
+	}
+	// A successor's operators can have taken over the URLs.
+	if !isRejection(verdict) || (e.options.Operator == 0 && errors.Is(verdict, protocol.ErrWrongNetwork)) {
+		return err
+	}
+	e.reportRejection(verdict)
+	return verdict
+}
+
+// saveAnyOffer saves the transcripts that operators offer, until one is accepted.
 //
 // The first download takes the first offer, in pieces from all operators. One operator can make it
 // fail, so any failure but a local one only starts the passes over all offers, the most widely held first. There each
 // file comes whole from one operator, so that a false file identifies its sender.
 // An operator can offer files that no other holds and send them slowly, so each download has
 // a timeout. It doubles with each pass, for a client on a slow link.
-func (e *export) saveFromOperators(ctx context.Context, header protocol.Header) error {
+func (e *export) saveAnyOffer(ctx context.Context, header protocol.Header) error {
 	c := e.client
 	e.expectedHeader = &header
 	timeout := c.getTranscriptTimeout(header)

@@ -36,6 +36,14 @@ type piece struct {
 	offset, size int64
 }
 
+// getRequestSize adds one byte to a file's last piece, which reveals a file that is longer than its entry.
+func (p piece) getRequestSize() int64 {
+	if p.offset+p.size == p.entry.Size {
+		return p.size + 1
+	}
+	return p.size
+}
+
 // pieceSource is one connection's part in a download.
 type pieceSource struct {
 	// readPiece returns bytes that nothing has verified, in a buffer from pieceBuffers.
@@ -179,7 +187,7 @@ func (p piece) collectBytes(writeContent func(io.Writer) error) (*bytes.Buffer, 
 // fetchPiece requests p from the file at url. It adds to header.
 func (c *Client) fetchPiece(ctx context.Context, url string, p piece, header http.Header) (*bytes.Buffer, error) {
 	if p.size < p.entry.Size {
-		header.Set("Range", fmt.Sprintf("bytes=%d-%d", p.offset, p.offset+p.size-1))
+		header.Set("Range", fmt.Sprintf("bytes=%d-%d", p.offset, p.offset+p.getRequestSize()-1))
 	}
 	return p.collectBytes(func(destination io.Writer) error {
 		return sendRequest(ctx, c.httpClient, httpRequest{url: url, header: header, maxSize: p.size}, destination)

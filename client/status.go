@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"encoding/json"
 	"sync"
 	"time"
 
@@ -32,6 +33,10 @@ func (c *Client) GetStatus(ctx context.Context) []OperatorStatus {
 		group.Go(func() {
 			start := time.Now()
 			status, err := c.endpoints[i].GetStatus(ctx)
+			// Package time parses some values that it refuses to print.
+			if _, encodingErr := json.Marshal(status); encodingErr != nil {
+				status, err = nil, newInvalidResponseError("%w", encodingErr)
+			}
 			statuses[i] = OperatorStatus{Operator: operator, Status: status, Err: err, RoundTrip: time.Since(start)}
 			if err == nil {
 				statuses[i].ClockOffset = status.Time.Sub(start.Add(statuses[i].RoundTrip / 2))

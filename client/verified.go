@@ -75,8 +75,8 @@ func (c *Client) fetchVerifiedOutputs(ctx context.Context, header protocol.Heade
 		}
 		return verified, err
 	}
-	verified, _, err := fetchWithFallback(ctx, c.getTranscriptTimeout(header), readMirror, askOperators)
-	return verified, err
+	verified, mirrorErr, err := fetchWithFallback(ctx, c.getTranscriptTimeout(header), readMirror, askOperators)
+	return verified, combineSourceErrors(err, mirrorErr)
 }
 
 // checkTrustedIssuers applies Options.TrustedIssuers to both labels that round can publish.
@@ -123,10 +123,8 @@ func (c *Client) VerifyLocation(ctx context.Context, location string, options Ex
 
 func (c *Client) verifyLocation(ctx context.Context, location string, expectedHeader *protocol.Header, options ExportOptions) (*Transcript, error) {
 	return c.verifyDownload(options, func(e *export) error {
-		if e.expectedHeader = expectedHeader; wire.IsURL(location) {
-			return e.saveFromURL(ctx, location)
-		}
-		return e.saveFromDirectory(ctx, location)
+		e.expectedHeader = expectedHeader
+		return e.saveFromLocation(ctx, location)
 	})
 }
 

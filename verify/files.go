@@ -74,7 +74,9 @@ func (s *fileSet) openEntry(entry protocol.ManifestEntry) error {
 	if err != nil {
 		return err
 	}
-	if file.Size() != entry.Size {
+	if file.Size() > entry.Size { // A private copy ends one byte after entry.Size.
+		return fmt.Errorf("%w: %s has at least %d bytes, expected %d", errFileContent, entry.Name, file.Size(), entry.Size)
+	} else if file.Size() < entry.Size {
 		return fmt.Errorf("%w: %s has %d bytes, expected %d", errFileContent, entry.Name, file.Size(), entry.Size)
 	}
 	return nil

@@ -50,14 +50,18 @@ func TestRelease020Vectors(t *testing.T) {
 	}
 }
 
-func evaluateTranscript(file *transcriptVectors, input transcriptInput) (transcriptResult, error) {
+func buildCaseDirectory(file *transcriptVectors, input transcriptInput) fstest.MapFS {
 	directory := fstest.MapFS{}
 	if input.Base != "" {
 		directory = newDirectory(file.GetInput(input.Base).Files)
 	}
 	maps.DeleteFunc(directory, func(name string, _ *fstest.MapFile) bool { return slices.Contains(input.Removed, name) })
 	maps.Copy(directory, newDirectory(input.Files))
-	report, err := verify.Transcript(context.Background(), file.Network, directory)
+	return directory
+}
+
+func evaluateTranscript(file *transcriptVectors, input transcriptInput) (transcriptResult, error) {
+	report, err := verify.Transcript(context.Background(), file.Network, buildCaseDirectory(file, input))
 	if failure, isFailure := errors.AsType[*verify.Failure](err); isFailure {
 		return transcriptResult{Class: failure.Class, Position: failure.Position, Operator: failure.Operator}, err
 	} else if err != nil {

@@ -27,6 +27,8 @@ until it restarts; older rounds show only their events.`,
 		if err != nil {
 			return err
 		}
+		// Amendments can move operators. If none can be fetched, the warnings below show why.
+		source.RefreshConfiguration(command.Context())
 		getRound := source.GetLatestRound
 		if *number != 0 {
 			getRound = func(ctx context.Context) (*wire.Round, error) { return source.GetRound(ctx, *number) }
@@ -35,8 +37,6 @@ until it restarts; older rounds show only their events.`,
 		if err != nil {
 			return err
 		}
-		// Amendments can move operators. If none can be fetched, the warnings below show why.
-		source.RefreshConfiguration(command.Context())
 		records := perfetto.FetchRecords(command.Context(), source, round.Round)
 		for _, record := range records {
 			if record.Err != nil {

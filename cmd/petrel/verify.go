@@ -27,8 +27,8 @@ func newVerifyCommand() *cobra.Command {
 		Use:   "verify (--round N | --from A | --follow | --transcript DIR | --evidence FILE)",
 		Short: "Check every proof of published rounds",
 		Long: `Checks every proof and every byte of a round's transcript, trusting only the
-network file. A failure names the stage and the operator. Downloads go to $TMPDIR
-and are removed afterwards.`,
+network file. A failure names the stage and the operator. Each transcript is
+copied to $TMPDIR, and removed afterwards.`,
 		Example: `  petrel verify --round 7
   petrel verify --transcript round-7
   petrel verify --mirror https://mirror.example --from 1
@@ -119,11 +119,10 @@ func (f verifyFlags) verifyRounds(command *cobra.Command, auditor *audit.Auditor
 	if err := f.runAuditor(command.Context(), auditor); err != nil {
 		return err
 	}
-	operators := auditor.Client
-	if f.transcript != "" || f.mirror != "" {
-		operators = nil
+	if f.transcript == "" && f.mirror == "" {
+		err = auditor.VerifyReceiptRounds(command.Context())
 	}
-	if err := auditor.Receipts.CheckRemainder(command.Context(), operators); err != nil {
+	if err := cmp.Or(err, auditor.Receipts.CheckRemainder()); err != nil {
 		return err
 	}
 	return f.printResult(command, map[string]int{"honoured_receipt_count": report.ValidCount}, "Receipts honoured: %[1]d of %[1]d.", report.ValidCount)
@@ -136,20 +135,16 @@ func (f verifyFlags) runAuditor(ctx context.Context, auditor *audit.Auditor) err
 	first, last := cmp.Or(*f.round, *f.first), cmp.Or(*f.round, *f.last)
 	if last == 0 && f.mirror != "" {
 		return auditor.VerifyMirror(ctx, first)
-	} else if last == 0 {
-		var err error
-		if last, err = auditor.FindLatestRound(ctx); err != nil {
-			return err
-		}
-	}
-	if f.shouldFollow {
-		err := auditor.FollowRounds(ctx, cmp.Or(first, last))
+	} else if f.shouldFollow {
+		err := auditor.FollowRounds(ctx, first)
 		if f.receipts == "" && isInterrupt(ctx, err) {
 			return nil
 		}
 		return err
+	} else if last == 0 {
+		return auditor.VerifyToLatest(ctx, first)
 	}
-	return auditor.VerifyRange(ctx, first, max(first, last))
+	return auditor.VerifyRange(ctx, first, last)
 }
 
 func (f verifyFlags) verifyEvidence(command *cobra.Command, source *client.Client) error {

@@ -26,6 +26,7 @@ type failureLine struct {
 // classesByError names the failures that package verify does not report.
 var classesByError = map[error]verify.Class{
 	audit.ErrWrongRound:       "wrong_round",
+	audit.ErrBadHeaderFile:    verify.ClassHeader,
 	audit.ErrStaleMirror:      "stale_mirror",
 	errInvalidReceipt:         "invalid_receipt",
 	audit.ErrReceiptBroken:    "receipt_broken",

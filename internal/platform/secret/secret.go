@@ -19,12 +19,19 @@ var (
 	markedKeyPattern = regexp.MustCompile(`(?is)petrel-[a-z-]+-key-v\d+:\s*[0-9a-z+/=]+|AGE-SECRET-KEY-[0-9a-z-]+|-+BEGIN [a-z ]*PRIVATE KEY.*`)
 	// bareKeyPattern matches 32 to 96 bytes in hexadecimal or base64, alone or after "NAME=".
 	bareKeyPattern = regexp.MustCompile(`^(?:[\w-]+=)*?["'\s]*(?:(?:0[xX])?([[:xdigit:]]{60,192})|([0-9A-Za-z+/]{42,128}={1,2}|MC4CAQAw[0-9A-Za-z+/]{56}))["'\s]*$`)
+	// userInfoPattern also matches a password with characters that a URL must escape.
+	userInfoPattern = regexp.MustCompile(`(?i)\b(https?://)\S+@`)
 )
+
+// RedactURLs returns message without the user name and password of any HTTP URL.
+func RedactURLs(message string) string {
+	return userInfoPattern.ReplaceAllString(message, "${1}"+Placeholder+"@")
+}
 
 // ContainsKey reports whether text contains a private key that names its own format.
 func ContainsKey(text string) bool { return markedKeyPattern.MatchString(text) }
 
-// Redact returns message without key material. inputs are the values that the
+// Redact returns message without key material and URL passwords. inputs are the values that the
 // user supplied. A bare key looks like a hash or a public key, so every input
 // of that form is removed, also if message truncates it or changes its case.
 func Redact(message string, inputs ...string) string {
@@ -38,7 +45,7 @@ func Redact(message string, inputs ...string) string {
 		start := regexp.MustCompile("(?i)" + regexp.QuoteMeta(key[:minEchoSize]) + "[0-9a-z+/=]*")
 		message = start.ReplaceAllStringFunc(message, func(echo string) string { return Placeholder + echo[min(len(key), len(echo)):] })
 	}
-	return message
+	return RedactURLs(message)
 }
 
 // RedactError returns err with Redact applied to its message. It returns nil if err is nil.
@@ -58,7 +65,7 @@ type redactedError struct {
 }
 
 func (e *redactedError) Error() string {
-	if errors.Is(e.cause, fs.ErrNotExist) {
+	if errors.Is(e.cause, fs.ErrNotExist) && e.message != RedactURLs(e.cause.Error()) {
 		return e.message + "; the value looks like a private key, expected the path of a file"
 	}
 	return e.message

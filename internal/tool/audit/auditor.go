@@ -9,7 +9,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
 	"strings"
 	"time"
 
@@ -59,20 +58,16 @@ func (a *Auditor) VerifyTranscript(ctx context.Context, location string) error {
 	return a.verifyLocation(ctx, a.Client, location, 0)
 }
 
-// FindLatestRound returns the latest round of the mirror or the operators. It is 0
-// if the operators have published none.
-func (a *Auditor) FindLatestRound(ctx context.Context) (uint64, error) {
-	if a.Mirror != "" {
-		header, err := fetchLatestHeader(ctx, a.Client.Network(), a.Mirror)
-		return header.Round, err
+// VerifyToLatest verifies the operators' rounds from first on. It then fails if too few
+// operators answer to rule out a later round.
+func (a *Auditor) VerifyToLatest(ctx context.Context, first uint64) error {
+	latest, err := a.Client.FetchLatestRound(ctx)
+	if err != nil {
+		return err
+	} else if first > latest.Number && latest.UnconfirmedErr != nil {
+		return latest.UnconfirmedErr
 	}
-	latest, err := a.Client.GetLatestRound(ctx)
-	if client.GetProblemCode(err) == wire.CodeNotFound {
-		return 0, nil
-	} else if err != nil {
-		return 0, err
-	}
-	return latest.Round, nil
+	return cmp.Or(a.VerifyRange(ctx, first, max(first, latest.Number)), latest.UnconfirmedErr)
 }
 
 // VerifyRange verifies the rounds first to last and their header chain.
@@ -93,36 +88,41 @@ func (a *Auditor) VerifyRange(ctx context.Context, first, last uint64) (err erro
 // VerifyMirror verifies the mirror's rounds from first on, and then those of each successor
 // network. It fails with ErrStaleMirror if the mirror ends too early.
 func (a *Auditor) VerifyMirror(ctx context.Context, first uint64) error {
-	last, err := a.FindLatestRound(ctx)
+	readTime := time.Now()
+	latest, err := fetchLatestHeader(ctx, a.Client.Network(), a.Mirror)
+	last := latest.Round
 	if err != nil {
 		return err
 	} else if first > last {
 		return fmt.Errorf("%w: it ends at round %d, before --from %d", ErrStaleMirror, last, first)
 	} else if err := a.VerifyRange(ctx, first, last); err != nil {
 		return err
+	} else if err := a.addHeader(latest); err != nil {
+		return err
 	}
 	settings := a.lastReport.Configuration.LatestSettings()
 	if !settings.IsAfterFinalRound(last) {
-		return checkFreshness(a.Client.Network(), last)
+		return checkFreshness(a.Client.Network(), last, readTime)
 	} else if settings.Successor.IsZero() {
 		return nil
 	}
 	next := Auditor{Export: a.Export, Mirror: strings.TrimRight(a.Mirror, "/") + "/" + wire.MirrorSuccessorDirectory, HandleRound: a.HandleRound}
 	network, err := client.FetchNetwork(ctx, next.Mirror+"/"+wire.MirrorNetworkFile, settings.Successor)
-	if err != nil {
+	if errors.Is(err, client.ErrUnreachable) {
+		return fmt.Errorf("%s: %w", next.Mirror, err)
+	} else if err != nil {
 		return fmt.Errorf("%w: it lacks the successor network %s: %w", ErrStaleMirror, settings.Successor, err)
 	}
 	next.Client = client.New(network, client.Options{})
 	defer next.Client.Close()
-	if _, err := next.FindLatestRound(ctx); errors.Is(err, fs.ErrNotExist) {
-		return checkFreshness(network, 0)
+	if _, err := fetchLatestHeader(ctx, network, next.Mirror); errors.Is(err, fs.ErrNotExist) {
+		return checkFreshness(network, 0, time.Now())
 	}
 	return next.VerifyMirror(ctx, 1)
 }
 
-// checkFreshness returns ErrStaleMirror if, by the clock, a mirror should hold a round after latest.
-func checkFreshness(network *protocol.Network, latest uint64) error {
-	now := time.Now()
+// checkFreshness returns ErrStaleMirror if, at the time now, a mirror should hold a round after latest.
+func checkFreshness(network *protocol.Network, latest uint64, now time.Time) error {
 	lag := now.Sub(network.Cutoff(latest + 1))
 	// A network with short rounds cannot keep taking minutes for each.
 	if lag <= network.RoundDuration+min(maxMirrorDelay, 5*network.RoundDuration+2*network.ReleaseDelay) {
@@ -133,8 +133,18 @@ func checkFreshness(network *protocol.Network, latest uint64) error {
 }
 
 // FollowRounds verifies each round from first on as the operators publish it,
-// until a check fails, ctx is done or the last network ends.
+// until a check fails, ctx is done or the last network ends. If first is 0, it starts at the latest round.
 func (a *Auditor) FollowRounds(ctx context.Context, first uint64) error {
+	if first == 0 {
+		err := a.Client.RetryDuringOutage(ctx, func() error {
+			latest, err := a.Client.FetchLatestRound(ctx)
+			first = latest.Number
+			return err
+		})
+		if err != nil {
+			return err
+		}
+	}
 	return a.Client.FollowRounds(ctx, first, func(source *client.Client, round *wire.Round) error {
 		return source.RetryDuringOutage(ctx, func() error { return a.verifyPublishedRound(ctx, source, round.Round) })
 	})
@@ -164,13 +174,6 @@ func (a *Auditor) verifyPublishedRound(ctx context.Context, source *client.Clien
 // verifyLocation expects source's transcript of round number, or of any round if that is 0.
 func (a *Auditor) verifyLocation(ctx context.Context, source *client.Client, location string, number uint64) error {
 	start := time.Now()
-	if !wire.IsURL(location) {
-		report, err := verify.Transcript(ctx, source.Network(), os.DirFS(location))
-		if err != nil {
-			return checkMarkerRound(err, number)
-		}
-		return a.reportRound(source, os.DirFS(location), start, RoundResult{Round: number, Report: report})
-	}
 	transcript, err := source.VerifyLocation(ctx, location, a.Export)
 	if err != nil {
 		return fmt.Errorf("%s: %w", location, checkMarkerRound(err, number))

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
 	"path/filepath"
 
 	"petrel.example/petrel/client"
@@ -48,7 +47,9 @@ func VerifyEvidence(ctx context.Context, source *client.Client, location string,
 	if err != nil {
 		return fmt.Errorf("%w: %s holds neither a fork report nor an operator's evidence: %w", ErrEvidenceFile, location, err)
 	}
-	return verifyItems(items, os.DirFS(filepath.Dir(location)))
+	return verifyEach(items, handleEvidence, func(evidence protocol.Evidence) (protocol.Evidence, error) {
+		return evidence, source.VerifySavedEvidence(ctx, evidence, filepath.Dir(location))
+	})
 }
 
 // verifyEach passes the valid items to handleEvidence, and returns the failures of the others.

@@ -2,6 +2,7 @@ package audit
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"io/fs"
@@ -17,6 +18,9 @@ import (
 )
 
 const headerTimeout = 30 * time.Second
+
+// ErrBadHeaderFile marks a file that was read whole, and holds no valid header of the network.
+var ErrBadHeaderFile = errors.New("bad header file")
 
 // fetchLatestHeader returns the verified latest.json of the mirror at root, a directory or a URL.
 func fetchLatestHeader(ctx context.Context, network *protocol.Network, root string) (protocol.SignedHeader, error) {
@@ -37,6 +41,8 @@ func fetchLatestHeader(ctx context.Context, network *protocol.Network, root stri
 	defer response.Body.Close()
 	if response.StatusCode == http.StatusNotFound {
 		return protocol.SignedHeader{}, fmt.Errorf("%s: HTTP status 404: %w", location, fs.ErrNotExist)
+	} else if response.StatusCode >= http.StatusInternalServerError || response.StatusCode == http.StatusTooManyRequests {
+		return protocol.SignedHeader{}, fmt.Errorf("%s: %w: HTTP status %d", location, client.ErrUnreachable, response.StatusCode)
 	} else if response.StatusCode != http.StatusOK {
 		return protocol.SignedHeader{}, fmt.Errorf("%s: HTTP status %d", location, response.StatusCode)
 	}
@@ -56,14 +62,14 @@ func ReadHeader(network *protocol.Network, path string) (protocol.SignedHeader, 
 // decodeHeader parses and verifies the header in source. Its errors name location.
 func decodeHeader(network *protocol.Network, location string, source io.Reader) (header protocol.SignedHeader, err error) {
 	text, err := io.ReadAll(io.LimitReader(source, protocol.MaxHeaderFileSize+1))
-	if err == nil {
-		header, err = protocol.ParseSignedHeader(text)
+	if err != nil {
+		return header, fmt.Errorf("%s: %w", location, err)
 	}
-	if err == nil {
+	if header, err = protocol.ParseSignedHeader(text); err == nil {
 		err = header.Verify(network)
 	}
 	if err != nil {
-		return protocol.SignedHeader{}, fmt.Errorf("%s: %w", location, err)
+		return protocol.SignedHeader{}, fmt.Errorf("%s: %w: %w", location, ErrBadHeaderFile, err)
 	}
 	return header, nil
 }

@@ -7,7 +7,6 @@ import (
 	"maps"
 	"slices"
 
-	"petrel.example/petrel/client"
 	"petrel.example/petrel/client/wire"
 	"petrel.example/petrel/protocol"
 )
@@ -36,7 +35,7 @@ func NewReceiptSet(ids []protocol.SubmissionID) *ReceiptSet {
 	return set
 }
 
-// AddRound takes the sorted, verified input IDs of round. Rounds are added in ascending order.
+// AddRound takes the sorted, verified input IDs of round.
 func (s *ReceiptSet) AddRound(round uint64, inputIDs []protocol.SubmissionID) error {
 	s.isRoundAdded[round] = true
 	for _, label := range []uint64{round - 1, round} {
@@ -51,26 +50,36 @@ func (s *ReceiptSet) AddRound(round uint64, inputIDs []protocol.SubmissionID) er
 	return nil
 }
 
-// CheckRemainder returns nil if every receipt was honoured. It asks source about
-// those that the added rounds did not decide, unless source is nil.
-func (s *ReceiptSet) CheckRemainder(ctx context.Context, source *client.Client) error {
-	undecided := slices.Concat(slices.Collect(maps.Values(s.unpublishedByLabel))...)
-	slices.SortFunc(undecided, protocol.SubmissionID.Compare)
-	if source != nil {
-		lookups, err := source.LookupAll(ctx, undecided)
-		if err != nil {
-			return err
-		}
-		undecided = nil
-		for _, lookup := range lookups {
-			if lookup.Status == wire.StatusExpired {
-				return newBrokenReceiptError(lookup.SubmissionID)
-			} else if lookup.Status != wire.StatusPublished {
-				undecided = append(undecided, lookup.SubmissionID)
-			}
+func (s *ReceiptSet) listUndecided() []protocol.SubmissionID {
+	return slices.SortedFunc(slices.Values(slices.Concat(slices.Collect(maps.Values(s.unpublishedByLabel))...)), protocol.SubmissionID.Compare)
+}
+
+// VerifyReceiptRounds asks the operators about the receipts that are still undecided, and verifies the
+// rounds that have published them. A lookup alone shows an input, but not that its payload is an output.
+func (a *Auditor) VerifyReceiptRounds(ctx context.Context) error {
+	lookups, err := a.Client.LookupAll(ctx, a.Receipts.listUndecided())
+	if err != nil {
+		return err
+	}
+	rounds := map[uint64]bool{}
+	for _, lookup := range lookups {
+		if lookup.Status == wire.StatusExpired {
+			return newBrokenReceiptError(lookup.SubmissionID)
+		} else if lookup.Status == wire.StatusPublished && !a.Receipts.isRoundAdded[lookup.Round] {
+			rounds[lookup.Round] = true
 		}
 	}
-	if len(undecided) > 0 {
+	for _, round := range slices.Sorted(maps.Keys(rounds)) {
+		if err := a.verifyPublishedRound(ctx, a.Client, round); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// CheckRemainder returns nil if the added rounds have honoured every receipt.
+func (s *ReceiptSet) CheckRemainder() error {
+	if undecided := s.listUndecided(); len(undecided) > 0 {
 		id := undecided[0]
 		return fmt.Errorf("%d %w: submission %s needs rounds %d and %d, which are not both published and checked",
 			len(undecided), ErrReceiptUndecided, id, id.Label, id.Label+1)

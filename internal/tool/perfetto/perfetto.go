@@ -19,6 +19,9 @@ import (
 // requestTimeout bounds the wait for an operator that does not answer.
 const requestTimeout = 5 * time.Second
 
+// maxTimelineLength bounds the output for one operator. An honest one records far fewer events.
+const maxTimelineLength = 8192
+
 // Record is what one operator reports about a round.
 type Record struct {
 	Operator protocol.Operator
@@ -110,7 +113,7 @@ func (p *process) addTrack(name string) int {
 
 func (p *process) addTimeline(round *wire.Round) {
 	track := p.addTrack("events")
-	for _, point := range round.Timeline {
+	for _, point := range round.Timeline[:min(len(round.Timeline), maxTimelineLength)] {
 		p.addEvent(point.Time, event{Name: point.Name, Phase: phaseInstant, Track: track, Arguments: map[string]any{"operator": cmp.Or(point.Operator, p.operator)}})
 	}
 	p.addEvent(round.PublishedAt, event{Name: "published", Phase: phaseInstant, Track: track})
