@@ -529,6 +529,9 @@ components:
       description: Copies, here and at reachable peers, of the transcripts within this operator's retention.
       required: [missing_count, backfill_count, sole_copy_count, under_replicated_count, under_replicated]
       properties:
+        first_retained_round: {type: integer, description: "The first round that this operator has not pruned."}
+        sole_evidence_count: {type: integer, description: "The number of items of evidence that only this operator holds. Absent if 0."}
+        awaiting_peers_count: {type: integer, description: "The part of under_replicated_count that only unreachable operators lack. Absent if 0."}
         missing_count: {type: integer, description: "Missing or damaged here."}
         backfill_count: {type: integer, description: "The part of missing_count that is being fetched. No reachable peer has the rest. Neither count is below the number of rounds, pruned ones included, whose header, input IDs or outputs are being fetched."}
         sole_copy_count: {type: integer, description: "The number of transcripts that only this operator holds."}

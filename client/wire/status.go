@@ -74,6 +74,8 @@ type Status struct {
 // TranscriptStatus describes the copies of the transcripts within an operator's
 // retention. It counts the operator's own, and those that reachable peers report.
 type TranscriptStatus struct {
+	// FirstRetainedRound is the first round that the operator has not pruned. It is 0 before release 0.4.0.
+	FirstRetainedRound uint64 `json:"first_retained_round,omitempty"`
 	// MissingCount is the number of transcripts that are missing or damaged at this operator.
 	MissingCount uint64 `json:"missing_count"`
 	// BackfillCount is the part of MissingCount that the operator is fetching. No
@@ -82,10 +84,14 @@ type TranscriptStatus struct {
 	BackfillCount uint64 `json:"backfill_count"`
 	// SoleCopyCount is the number of transcripts that only this operator has.
 	SoleCopyCount uint64 `json:"sole_copy_count"`
+	// SoleEvidenceCount is the number of items of evidence that only this operator has.
+	SoleEvidenceCount uint64 `json:"sole_evidence_count,omitempty"`
 	// UnderReplicatedCount is the number of transcripts that have a copy, but fewer than
 	// a quorum and fewer than the operators whose retention covers them.
 	UnderReplicatedCount uint64 `json:"under_replicated_count"`
-	// UnderReplicated lists those rounds and the rounds without any copy, in ascending
+	// AwaitingPeersCount is the part of UnderReplicatedCount that only unreachable operators lack.
+	AwaitingPeersCount uint64 `json:"awaiting_peers_count,omitempty"`
+	// UnderReplicated lists the under-replicated rounds and the rounds without any copy, in ascending
 	// order of copies and then of rounds. It is cut off after MaxUnderReplicatedRanges.
 	UnderReplicated []RoundCopies `json:"under_replicated"`
 }

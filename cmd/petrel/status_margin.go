@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 
 	"petrel.example/petrel/client/wire"
 )
@@ -50,16 +51,38 @@ type diskReplacement struct {
 	IsSafe bool `json:"is_safe"`
 	// Obstacle says what to wait for, unless IsSafe is set.
 	Obstacle string `json:"obstacle,omitempty"`
-	// SoleHolders have transcripts that no other operator has. IsSafe does not cover them.
-	SoleHolders     []int              `json:"sole_holders,omitempty"`
-	UnderReplicated []wire.RoundCopies `json:"under_replicated,omitempty"`
+	// SoleHolders have transcripts or evidence that no other operator has. IsSafe does not cover them.
+	SoleHolders []int `json:"sole_holders,omitempty"`
+	// PossibleSoleHolders are unreachable, and may have transcripts that no reachable operator has. IsSafe does not cover them.
+	PossibleSoleHolders []int              `json:"possible_sole_holders,omitempty"`
+	UnderReplicated     []wire.RoundCopies `json:"under_replicated,omitempty"`
+}
+
+func hasAllTranscripts(operator operatorStatus) bool {
+	return operator.Status != nil && operator.Status.Transcripts != nil && operator.Status.Transcripts.FirstRetainedRound == 1 && operator.Status.Transcripts.MissingCount == 0
+}
+
+// isReportedRecovering reports whether one of operators hears that the operator with index is recovering.
+func isReportedRecovering(operators []operatorStatus, index int) bool {
+	return slices.ContainsFunc(operators, func(operator operatorStatus) bool {
+		return operator.Status != nil && slices.ContainsFunc(operator.Status.Peers, func(peer wire.PeerStatus) bool {
+			return peer.Operator == index && peer.IsHeard && peer.IsRecovering
+		})
+	})
 }
 
 func assessDiskReplacement(operators []operatorStatus, failureMargin int) (result diskReplacement) {
 	var incomplete []int
-	var underReplicatedCount uint64
+	var underReplicatedCount, repairableCount uint64
+	isArchiveComplete := slices.ContainsFunc(operators, hasAllTranscripts)
 	for _, operator := range operators {
 		if operator.Status == nil {
+			if !isArchiveComplete {
+				result.PossibleSoleHolders = append(result.PossibleSoleHolders, operator.Index)
+			}
+			if isReportedRecovering(operators, operator.Index) {
+				incomplete = append(incomplete, operator.Index)
+			}
 			continue
 		}
 		transcripts := operator.Status.Transcripts
@@ -70,9 +93,11 @@ func assessDiskReplacement(operators []operatorStatus, failureMargin int) (resul
 		if transcripts.BackfillCount > 0 || operator.State == wire.StateRecovering {
 			incomplete = append(incomplete, operator.Index)
 		}
-		if transcripts.SoleCopyCount > 0 {
+		if transcripts.SoleCopyCount > 0 || transcripts.SoleEvidenceCount > 0 {
 			result.SoleHolders = append(result.SoleHolders, operator.Index)
 		}
+		// An operator that is gone for good must not block every replacement.
+		repairableCount = max(repairableCount, transcripts.UnderReplicatedCount-min(transcripts.AwaitingPeersCount, transcripts.UnderReplicatedCount))
 		// The operator with the longest retention reports the most rounds.
 		listed := transcripts.UnderReplicated[:min(len(transcripts.UnderReplicated), wire.MaxUnderReplicatedRanges)]
 		if cmp.Or(cmp.Compare(transcripts.UnderReplicatedCount, underReplicatedCount), len(listed)-len(result.UnderReplicated)) > 0 {
@@ -82,8 +107,8 @@ func assessDiskReplacement(operators []operatorStatus, failureMargin int) (resul
 	switch {
 	case len(incomplete) > 0:
 		result.Obstacle = fmt.Sprintf("operators %v are still recovering or fetching transcripts", incomplete)
-	case underReplicatedCount > 0:
-		result.Obstacle = fmt.Sprintf("%d transcripts have too few copies", underReplicatedCount)
+	case repairableCount > 0:
+		result.Obstacle = fmt.Sprintf("%d transcripts have too few copies", repairableCount)
 	case failureMargin < 1:
 		result.Obstacle = "no quorum would be left to restore it from"
 	}
@@ -92,11 +117,18 @@ func assessDiskReplacement(operators []operatorStatus, failureMargin int) (resul
 }
 
 func (r diskReplacement) printAdvice(output io.Writer) {
+	var exceptions []string
+	if len(r.SoleHolders) > 0 {
+		exceptions = append(exceptions, fmt.Sprintf("at operators %v, which have the only copy of some transcripts or evidence", r.SoleHolders))
+	}
+	if len(r.PossibleSoleHolders) > 0 {
+		exceptions = append(exceptions, fmt.Sprintf("at operators %v, which are unreachable and may have the only copy of some transcripts", r.PossibleSoleHolders))
+	}
 	switch {
 	case !r.IsSafe:
 		fmt.Fprintf(output, "Do not replace another disk yet: %s.\n", r.Obstacle)
-	case len(r.SoleHolders) > 0:
-		fmt.Fprintf(output, "The next disk may be replaced, except at operators %v, which have the only copy of some transcripts.\n", r.SoleHolders)
+	case len(exceptions) > 0:
+		fmt.Fprintf(output, "The next disk may be replaced, except %s.\n", strings.Join(exceptions, ", and "))
 	default:
 		fmt.Fprintln(output, "The next disk may be replaced.")
 	}

@@ -42,6 +42,8 @@ func TestDiskReplacementAdvice(t *testing.T) {
 		{nil, 4, "yet: the release of operator 3"},
 		{&wire.TranscriptStatus{BackfillCount: 1}, 4, "yet: operators [3] are still"},
 		{&wire.TranscriptStatus{SoleCopyCount: 1}, 4, "except at operators [3]"},
+		{&wire.TranscriptStatus{SoleEvidenceCount: 1}, 4, "except at operators [3]"},
+		{&wire.TranscriptStatus{UnderReplicatedCount: 1, AwaitingPeersCount: 1}, 3, "The next disk may be replaced.\n"},
 		{&wire.TranscriptStatus{UnderReplicatedCount: 2, UnderReplicated: []wire.RoundCopies{{FirstRound: 5, LastRound: 6, CopyCount: 2}}}, 4,
 			"yet: 2 transcripts have too few copies.\nReachable copies of the transcripts of rounds 5 to 6: 2."},
 		{&wire.TranscriptStatus{MissingCount: 1, UnderReplicated: []wire.RoundCopies{{FirstRound: 1, LastRound: 1}}}, 4,
@@ -51,6 +53,26 @@ func TestDiskReplacementAdvice(t *testing.T) {
 		operators[2].Status.Transcripts = test.transcripts
 		var advice strings.Builder
 		if assessDiskReplacement(operators, test.failureMargin).printAdvice(&advice); !strings.Contains(advice.String(), test.expected) {
+			t.Errorf("advice %q, expected %q", advice.String(), test.expected)
+		}
+	}
+}
+
+func TestDiskReplacementAdviceWithAnUnreachableOperator(t *testing.T) {
+	for _, test := range []struct {
+		transcripts wire.TranscriptStatus
+		peer        wire.PeerStatus
+		expected    string
+	}{
+		{wire.TranscriptStatus{FirstRetainedRound: 1}, wire.PeerStatus{}, "The next disk may be replaced.\n"},
+		{wire.TranscriptStatus{FirstRetainedRound: 2}, wire.PeerStatus{}, "except at operators [3], which are unreachable"},
+		{wire.TranscriptStatus{FirstRetainedRound: 1, MissingCount: 1}, wire.PeerStatus{}, "except at operators [3], which are unreachable"},
+		{wire.TranscriptStatus{FirstRetainedRound: 1}, wire.PeerStatus{Operator: 3, IsHeard: true, IsRecovering: true}, "yet: operators [3] are still"},
+	} {
+		operators := newReadyOperators()
+		operators[0].Status.Transcripts, operators[0].Status.Peers, operators[2].Status = &test.transcripts, []wire.PeerStatus{test.peer}, nil
+		var advice strings.Builder
+		if assessDiskReplacement(operators, 3).printAdvice(&advice); !strings.Contains(advice.String(), test.expected) {
 			t.Errorf("advice %q, expected %q", advice.String(), test.expected)
 		}
 	}

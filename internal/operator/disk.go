@@ -65,6 +65,10 @@ func (n *node) measureDisk() uint64 {
 			disk.daysLeft = &days
 		}
 	}
+	// A disk can be mounted at any time. The probes have reported any other error.
+	if errors.Is(archive.RecordNetwork(n.getDataPath(), n.network.ID), protocol.ErrWrongNetwork) {
+		disk.fault = newFault(wire.UnreadyStorageFailed, "%s holds files of another network", operatordir.DataName)
+	}
 	previous := n.disk.Swap(&disk)
 	// A failed job normally counts until one of its kind succeeds, but an idle network runs
 	// none. So a test takes its place when the repair of a disk explains it, and when the network

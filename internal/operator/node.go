@@ -30,21 +30,6 @@ const workName = "work"
 // lastDataPrefix and the start of the network ID name store.Options.LastUsedPath in the operator's directory.
 const lastDataPrefix = ".last-data-"
 
-// The verification of a large transcript can last far into the next round, so it yields to all other
-// work. That of a small one needs milliseconds of CPU time, and keeps a share of busy cores.
-const (
-	minLargeBackfillInputCount = 2048
-	smallBackfillNiceness      = 9
-	largeBackfillNiceness      = 19
-)
-
-func chooseBackfillNiceness(inputCount int) int {
-	if inputCount < minLargeBackfillInputCount {
-		return smallBackfillNiceness
-	}
-	return largeBackfillNiceness
-}
-
 // node is the replica, its open store, its peer connections and its services.
 type node struct {
 	*Operator
@@ -87,8 +72,7 @@ type node struct {
 	loggedReadiness  readiness // Used only by the event loop.
 }
 
-// openNode opens the data directory and makes the result the current node.
-func (o *Operator) openNode(options store.Options) (_ *node, err error) {
+func (o *Operator) newNode() *node {
 	n := &node{
 		Operator:   o,
 		startTime:  time.Now(),
@@ -99,6 +83,12 @@ func (o *Operator) openNode(options store.Options) (_ *node, err error) {
 	}
 	n.disk.Store(&diskStatus{})
 	n.ctx, n.cancel = context.WithCancel(context.Background())
+	return n
+}
+
+// openNode opens the data directory and makes the result the current node.
+func (o *Operator) openNode(options store.Options) (_ *node, err error) {
+	n := o.newNode()
 	options.LastUsedPath = o.options.Directory.GetPath(fmt.Sprintf("%s%.16s", lastDataPrefix, o.network.ID.String()))
 	if n.store, err = store.Open(o.getDataPath(), options); err != nil {
 		return nil, err
@@ -139,7 +129,9 @@ func (n *node) logLoss(reason store.Loss) {
 	n.logger.Warn("the data directory counts as lost: waiting for a quorum of peers with intact data", "reason", reason)
 }
 
-func (n *node) listenForPeers() (err error) {
+func (n *node) listenForPeers() error { return n.listenForFrames(n.receiveFrame) }
+
+func (n *node) listenForFrames(receiveFrame func(int, transport.Stream, []byte)) (err error) {
 	n.transport, err = transport.Listen(transport.Config{
 		Self:          n.keys.Operator(),
 		PrivateKey:    n.options.Directory.IdentityKey,
@@ -147,7 +139,7 @@ func (n *node) listenForPeers() (err error) {
 		Scope:         n.network.ID,
 		ListenAddress: n.options.Directory.Config.PeerListen,
 		Overrides:     n.options.PeerOverrides,
-		Receive:       n.receiveFrame,
+		Receive:       receiveFrame,
 		Logger:        n.logger,
 	})
 	if err != nil {
@@ -161,7 +153,8 @@ func (n *node) listenForPeers() (err error) {
 	return nil
 }
 
-func (n *node) startServices() (err error) {
+// startArchive starts the archive with the services that write its files.
+func (n *node) startArchive(listPeers func() []int) (err error) {
 	n.inputSets = inputset.New(inputset.Config{
 		CreateFile:   func(path string, size int64) (*os.File, error) { return n.mixer.Files.CreateFile(path, size) },
 		Records:      n.store,
@@ -171,18 +164,20 @@ func (n *node) startServices() (err error) {
 	n.closers = append(n.closers, n.inputSets.Close)
 
 	n.archive, err = archive.Open(archive.Config{
-		Directory:        n.getDataPath(),
-		Network:          n.network,
-		Signer:           n.keys,
-		PublishedRound:   n.status.Load().PublishedRound,
-		Retention:        n.options.Directory.Config.Retention.Duration,
-		WriteInputFiles:  n.inputSets.WriteFiles,
-		LinkCascadeFiles: func(round uint64, path string) (mixer.Transcript, error) { return n.mixer.LinkFiles(round, path) },
-		DescribeRound:    n.describeRound,
-		ReportRound:      n.reportRound,
-		ReportResult:     n.jobFaults.reportResult,
-		Deliver:          n.results.addResult,
-		Logger:           n.logger,
+		Directory:           n.getDataPath(),
+		Network:             n.network,
+		Signer:              n.keys,
+		PublishedRound:      n.status.Load().PublishedRound,
+		Retention:           n.options.Directory.Config.Retention.Duration,
+		CheckMirror:         n.newMirrorCheck(),
+		ShouldPruneLastCopy: n.options.Directory.Config.ShouldPruneLastCopy,
+		WriteInputFiles:     n.inputSets.WriteFiles,
+		LinkCascadeFiles:    func(round uint64, path string) (mixer.Transcript, error) { return n.mixer.LinkFiles(round, path) },
+		DescribeRound:       n.describeRound,
+		ReportRound:         n.reportRound,
+		ReportResult:        n.jobFaults.reportResult,
+		Deliver:             n.results.addResult,
+		Logger:              n.logger,
 	})
 	if err != nil {
 		return err
@@ -190,17 +185,22 @@ func (n *node) startServices() (err error) {
 	n.replication = replication.Start(replication.Config{
 		Archive:       n.archive,
 		Network:       n.network,
-		ListPeers:     n.listPeers,
+		ListPeers:     listPeers,
 		Client:        n.transport,
 		IsBusy:        func() bool { return len(n.status.Load().Rounds) > 0 && n.status.Load().HasQuorum },
 		GetFreeBytes:  n.getBackfillBytes,
-		GetNiceness:   chooseBackfillNiceness,
 		GetQueueDelay: n.transport.GetScheduler().GetIncomingDelay,
 		Logger:        n.logger,
 	})
 	n.closers = append(n.closers, n.archive.Close, n.replication.Close)
 	n.transport.Handle(replication.PeerPattern, n.replication)
+	return nil
+}
 
+func (n *node) startServices() (err error) {
+	if err := n.startArchive(n.listPeers); err != nil {
+		return err
+	}
 	if err := n.startMixer(n.getDataPath(workName)); err != nil {
 		return err
 	}

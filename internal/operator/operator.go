@@ -109,6 +109,12 @@ func (o *Operator) Run(ctx context.Context) error {
 	o.logStart()
 	descriptors.GrowTable()
 	current, err := o.openNode(o.options.Store)
+	if errors.Is(err, store.ErrDiskFull) && o.options.Directory.Config.Retention.Duration > 0 {
+		if pruneErr := o.pruneFullDisk(ctx); pruneErr != nil {
+			return errors.Join(err, pruneErr)
+		}
+		current, err = o.openNode(o.options.Store)
+	}
 	if err != nil {
 		return err
 	}
@@ -146,6 +152,9 @@ func (o *Operator) logStart() {
 	o.logger.Info("starting", "operator", self.Index, "name", self.Name, "network_id", o.network.ID,
 		"version", buildinfo.GetVersion(), "kernel", field.GetKernelName(),
 		"gomaxprocs", runtime.GOMAXPROCS(0), "gomemlimit", debug.SetMemoryLimit(-1))
+	if config := o.options.Directory.Config; config.Retention.Duration > 0 {
+		o.logger.Info("transcripts will be pruned", "retention", config.Retention.Duration, "prune_last_copy", config.ShouldPruneLastCopy)
+	}
 	for _, warning := range o.options.Directory.ListWarnings() {
 		o.logger.Warn(warning)
 	}

@@ -51,7 +51,7 @@ var (
 // commit then has the right number, but the sum under commitSumKey is too low.
 type database struct {
 	pebble    *pebble.DB
-	counter   vfs.File
+	counter   vfs.File // Nil if the database is read-only.
 	failure   atomic.Pointer[error]
 	hasFailed chan struct{} // Closed once failure is set.
 
@@ -80,13 +80,19 @@ func openDatabase(filesystem vfs.FS, path string, canCreate bool) (_ *database, 
 	return d, nil
 }
 
-// verifyDatabase reads every record, which makes Pebble verify its checksum, and looks
-// for missing commits. It changes no file, so no failed write can pass for damage.
-func verifyDatabase(filesystem vfs.FS, path string) (err error) {
-	d := &database{hasFailed: make(chan struct{})}
+func openReadOnlyDatabase(filesystem vfs.FS, path string) (d *database, err error) {
+	d = &database{hasFailed: make(chan struct{})}
 	options := d.newPebbleOptions(filesystem)
 	options.ReadOnly = true
-	if d.pebble, err = d.openPebble(path, options); err != nil {
+	d.pebble, err = d.openPebble(path, options)
+	return d, err
+}
+
+// verifyDatabase reads every record, which makes Pebble verify its checksum, and looks
+// for missing commits. It changes no file, so no failed write can pass for damage.
+func verifyDatabase(filesystem vfs.FS, path string) error {
+	d, err := openReadOnlyDatabase(filesystem, path)
+	if err != nil {
 		return err
 	}
 	defer d.pebble.Close()
@@ -293,6 +299,9 @@ func (d *database) close() error {
 		return ErrClosed
 	}
 	d.isClosed = true
+	if d.counter == nil {
+		return d.pebble.Close()
+	}
 	if failure := d.failure.Load(); failure != nil {
 		// Pebble may have panicked with a mutex held, so closing it could deadlock.
 		return errors.Join(*failure, d.counter.Close())

@@ -21,9 +21,9 @@ func GetFreeBytes(path string) (uint64, error) {
 	return usage.AvailBytes, err
 }
 
-// checkFreeSpace returns ErrDiskFull unless the database in the data directory can
+// CheckFreeSpace returns ErrDiskFull unless the database in the data directory can
 // be opened. Pebble panics on its own goroutine if space runs out at the wrong write.
-func checkFreeSpace(directory string) error {
+func CheckFreeSpace(directory string) error {
 	requiredBytes := uint64(minOpenBytes)
 	entries, _ := os.ReadDir(filepath.Join(directory, databaseName)) // Opening it reports any error.
 	for _, entry := range entries {

@@ -131,6 +131,19 @@ func openStore(filesystem vfs.FS, directory string, options Options) (*Store, er
 	return store, nil
 }
 
+// OpenReadOnly locks directory and opens its records, which takes no free space. It looks for no loss.
+func OpenReadOnly(directory string) (*Store, error) {
+	lock, err := lockDirectory(directory)
+	if err != nil {
+		return nil, err
+	}
+	records, err := openReadOnlyDatabase(vfs.Default, filepath.Join(directory, databaseName))
+	if err != nil {
+		return nil, errors.Join(err, lock.Close())
+	}
+	return &Store{database: records, directory: directory, lock: lock}, nil
+}
+
 func (s *Store) getPath(name string) string { return filepath.Join(s.directory, name) }
 
 func (s *Store) openData(options Options) error {
@@ -146,7 +159,7 @@ func (s *Store) openData(options Options) error {
 	if err := s.reinstateUnreadableDatabase(); err != nil {
 		return err
 	}
-	if err := checkFreeSpace(s.directory); err != nil {
+	if err := CheckFreeSpace(s.directory); err != nil {
 		return err
 	}
 	if options.IsRestored {

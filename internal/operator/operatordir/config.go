@@ -22,17 +22,19 @@ const configVersion = 1
 
 // Config is config.toml: the settings that are local to one operator.
 type Config struct {
-	Version        int            `toml:"version"`
-	APIListen      string         `toml:"api_listen" comment:"HOST:PORT on which to serve the public API. An empty HOST means every interface."`
-	PeerListen     string         `toml:"peer_listen" comment:"HOST:PORT on which to accept the other operators."`
-	AdminListen    string         `toml:"admin_listen" comment:"HOST:PORT for metrics and pprof. It has no authentication: keep it private."`
-	TLSCertificate string         `toml:"tls_certificate" comment:"PEM files for serving the public API over HTTPS, relative to this directory.\nLeave both empty for plain HTTP, such as behind a reverse proxy."`
-	TLSKey         string         `toml:"tls_key"`
-	TrustedProxies []AddressRange `toml:"trusted_proxies" comment:"Reverse proxies on other hosts whose X-Forwarded-For names the client, such as ['10.0.0.0/24'].\nOne on loopback is always trusted."`
-	Retention      Retention      `toml:"retention" comment:"How long to keep transcripts, such as '720h'. '0s' keeps them all.\nHeaders, input IDs and outputs are always kept."`
-	LogLevel       slog.Level     `toml:"log_level" comment:"DEBUG, INFO, WARN or ERROR."`
-	LogFormat      string         `toml:"log_format" comment:"'text' for key=value lines, or 'json'."`
-	Peers          []string       `toml:"peers" comment:"Addresses to dial instead of the roster's, such as ['3=10.0.0.3:7200']."`
+	Version             int            `toml:"version"`
+	APIListen           string         `toml:"api_listen" comment:"HOST:PORT on which to serve the public API. An empty HOST means every interface."`
+	PeerListen          string         `toml:"peer_listen" comment:"HOST:PORT on which to accept the other operators."`
+	AdminListen         string         `toml:"admin_listen" comment:"HOST:PORT for metrics and pprof. It has no authentication: keep it private."`
+	TLSCertificate      string         `toml:"tls_certificate" comment:"PEM files for serving the public API over HTTPS, relative to this directory.\nLeave both empty for plain HTTP, such as behind a reverse proxy."`
+	TLSKey              string         `toml:"tls_key"`
+	TrustedProxies      []AddressRange `toml:"trusted_proxies" comment:"Reverse proxies on other hosts whose X-Forwarded-For names the client, such as ['10.0.0.0/24'].\nOne on loopback is always trusted."`
+	Retention           Retention      `toml:"retention" comment:"How long to keep transcripts, such as '720h'. '0s' keeps them all.\nHeaders, input IDs and outputs are always kept."`
+	Mirror              string         `toml:"mirror" comment:"URL or directory of a mirror. A transcript is pruned only once that has it.\nWithout a mirror, an operator that keeps all transcripts must have it."`
+	ShouldPruneLastCopy bool           `toml:"prune_last_copy" comment:"true prunes without either check. Rounds can then become unverifiable for good."`
+	LogLevel            slog.Level     `toml:"log_level" comment:"DEBUG, INFO, WARN or ERROR."`
+	LogFormat           string         `toml:"log_format" comment:"'text' for key=value lines, or 'json'."`
+	Peers               []string       `toml:"peers" comment:"Addresses to dial instead of the roster's, such as ['3=10.0.0.3:7200']."`
 }
 
 // AddressRange is an IP prefix that may also be written as a single address.
@@ -56,6 +58,9 @@ func (r Retention) MarshalText() ([]byte, error) { return []byte(r.String()), ni
 
 // UnmarshalText implements encoding.TextUnmarshaler.
 func (r *Retention) UnmarshalText(text []byte) (err error) {
+	if bytes.ContainsRune(text, 'M') {
+		return fmt.Errorf("retention %q: M could mean months or minutes; write '720h' for a month, or m for minutes", text)
+	}
 	if r.Duration, err = time.ParseDuration(strings.ToLower(string(text))); err != nil || r.Duration < 0 {
 		return fmt.Errorf("retention %q: expected a number and a unit of s, m or h, such as '720h'", text)
 	}
@@ -100,6 +105,9 @@ func (c Config) validate() error {
 	}
 	if (c.TLSCertificate == "") != (c.TLSKey == "") {
 		return errors.New("tls_certificate and tls_key must be set together")
+	}
+	if c.ShouldPruneLastCopy && c.Mirror != "" {
+		return errors.New("mirror and prune_last_copy exclude each other; set only one")
 	}
 	if format := strings.ToLower(c.LogFormat); format != "" && format != "text" && format != "json" {
 		return fmt.Errorf("log_format %q: expected 'text' or 'json'", c.LogFormat)

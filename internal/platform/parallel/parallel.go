@@ -34,12 +34,13 @@ func For(ctx context.Context, taskCount int, run func(worker, index int) error) 
 		workers     sync.WaitGroup
 	)
 	niceness, _ := ctx.Value(nicenessKey{}).(int)
+	getWorkerLimit, _ := ctx.Value(workerLimitKey{}).(func() int)
 	firstWorkerEnded := make(chan struct{})
 	runWorker := func(worker int) {
 		if worker == 0 {
 			defer close(firstWorkerEnded)
 		}
-		for {
+		for worker == 0 || getWorkerLimit == nil || worker < getWorkerLimit() {
 			if niceness >= BackgroundNiceness && worker > 0 {
 				waitWhileServing(firstWorkerEnded)
 			}

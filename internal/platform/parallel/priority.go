@@ -29,3 +29,11 @@ type nicenessKey struct{}
 func WithNiceness(ctx context.Context, niceness int) context.Context {
 	return context.WithValue(ctx, nicenessKey{}, niceness)
 }
+
+type workerLimitKey struct{}
+
+// WithWorkerLimit returns a context whose loops use at most getLimit() workers, and
+// at least one. A loop calls getLimit between tasks, and does not restart a worker.
+func WithWorkerLimit(ctx context.Context, getLimit func() int) context.Context {
+	return context.WithValue(ctx, workerLimitKey{}, getLimit)
+}

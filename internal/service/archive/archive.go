@@ -6,6 +6,7 @@
 //
 //	rounds/N/         the transcript files of round N
 //	rounds/N/.record  the header and the hash of each file that the round holds
+//	rounds/.network   the ID of the network, as in the entry network
 //	rounds/.incoming/ downloads that are not verified yet
 //	evidence/         proofs of misbehaviour and the files that they name
 //
@@ -21,7 +22,6 @@ import (
 	"path/filepath"
 	"strconv"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"petrel.example/petrel/client/wire"
@@ -65,6 +65,10 @@ type Config struct {
 	PublishedRound uint64
 	// Retention is how long transcripts are kept. Zero keeps them all.
 	Retention time.Duration
+	// CheckMirror is optional, and returns nil if a mirror has the transcript of round. Pruning waits
+	// for that, or without CheckMirror for a peer that keeps all transcripts, unless ShouldPruneLastCopy is set.
+	CheckMirror         func(ctx context.Context, round uint64) error
+	ShouldPruneLastCopy bool
 
 	// WriteInputFiles writes and syncs the files that follow from the decided value with digest.
 	WriteInputFiles func(round uint64, digest protocol.Hash, directory string) ([]protocol.ManifestEntry, error)
@@ -92,8 +96,8 @@ type Archive struct {
 
 	chunkHashes   chunkHashCache
 	recordMutexes [2 * maxConcurrentRecords]sync.Mutex
-	// pendingRecord is the record of the latest round while it is served but not yet synced.
-	pendingRecord atomic.Pointer[record]
+	// readErrorTimes maps each round whose record has read errors to the time.Time of the first.
+	readErrorTimes sync.Map
 
 	// These fields belong to the ordered jobs.
 	prepared        preparedFiles
@@ -110,6 +114,10 @@ type Archive struct {
 	missingRounds  map[uint64]bool
 	unscannedRound uint64
 	contents       *Contents // Nil after a change of what it derives from.
+	// firstRetainedRound starts at what the retention allows. The first scan lowers it to the oldest stored transcript.
+	firstRetainedRound uint64
+	prunableBytes      map[uint64]int64 // By round. Empty without a retention.
+	isPruningBlocked   bool
 
 	evidence evidenceSet
 }
@@ -124,7 +132,9 @@ func Open(config Config) (*Archive, error) {
 		loggedAt:       make(map[string]time.Time),
 		missingRounds:  make(map[uint64]bool),
 		unscannedRound: config.PublishedRound,
+		prunableBytes:  make(map[uint64]int64),
 	}
+	a.firstRetainedRound = a.latestRound - min(a.latestRound, a.countRetainedRounds()) + 1
 	close(a.lastJobDone)
 	if err := os.RemoveAll(a.getPath(incomingName)); err != nil {
 		return nil, err

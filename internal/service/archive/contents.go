@@ -14,6 +14,8 @@ type Contents struct {
 	UnscannedRound uint64
 	// MissingRounds lists the rounds with a missing or damaged file, in ascending order.
 	MissingRounds []uint64
+	// IsPermanent means that the archive has no retention.
+	IsPermanent bool
 }
 
 // GetContents returns the same pointer for as long as the contents do not change.
@@ -21,8 +23,7 @@ func (a *Archive) GetContents() *Contents {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	if a.contents == nil {
-		firstRetainedRound := a.latestRound - min(a.latestRound, a.countRetainedRounds()) + 1
-		a.contents = &Contents{a.latestRound, firstRetainedRound, a.unscannedRound, slices.Sorted(maps.Keys(a.missingRounds))}
+		a.contents = &Contents{a.latestRound, a.firstRetainedRound, a.unscannedRound, slices.Sorted(maps.Keys(a.missingRounds)), a.config.Retention == 0}
 	}
 	return a.contents
 }

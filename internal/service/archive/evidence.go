@@ -22,6 +22,43 @@ type evidenceSet struct {
 	items      atomic.Pointer[[]roundrecord.Evidence]
 }
 
+// EvidenceKey identifies an item of stored evidence.
+type EvidenceKey struct {
+	Kind     protocol.EvidenceKind `json:"kind"`
+	Round    uint64                `json:"round"`
+	Operator int                   `json:"operator"`
+}
+
+// NewEvidenceKey returns the key of evidence.
+func NewEvidenceKey(evidence roundrecord.Evidence) EvidenceKey {
+	return EvidenceKey{evidence.Kind, evidence.Round, evidence.Operator}
+}
+
+// FormatName returns the item's file name.
+func (k EvidenceKey) FormatName() string {
+	return fmt.Sprintf("%020d-%s-%d.json", k.Round, k.Kind, k.Operator)
+}
+
+// IsCoveredBy reports whether an archive with storedKeys has the item, or enough of its kind.
+func (k EvidenceKey) IsCoveredBy(storedKeys []EvidenceKey) bool {
+	similarCount := 0
+	for _, stored := range storedKeys {
+		if stored.Kind == k.Kind && stored.Operator == k.Operator {
+			similarCount++
+		}
+	}
+	// Each lost receipt is a new loss, and its evidence is small.
+	return similarCount >= maxEvidencePerKind && k.Kind != protocol.EvidenceLostReceipt || slices.Contains(storedKeys, k)
+}
+
+// ListEvidenceKeys returns the keys of the stored evidence.
+func (a *Archive) ListEvidenceKeys() (keys []EvidenceKey) {
+	for _, item := range a.GetEvidence() {
+		keys = append(keys, NewEvidenceKey(item))
+	}
+	return keys
+}
+
 // GetEvidence returns the stored evidence. The result must not be modified.
 func (a *Archive) GetEvidence() []roundrecord.Evidence { return *a.evidence.items.Load() }
 
@@ -61,15 +98,8 @@ func (a *Archive) SaveBatchEvidence(evidence roundrecord.Evidence, body []byte) 
 func (a *Archive) storeEvidence(evidence roundrecord.Evidence, createFile func(hash protocol.Hash, path string) error) error {
 	a.evidence.writeMutex.Lock()
 	defer a.evidence.writeMutex.Unlock()
-	items := a.GetEvidence()
-	var provenRounds []uint64
-	for _, item := range items {
-		if item.Kind == evidence.Kind && item.Operator == evidence.Operator {
-			provenRounds = append(provenRounds, item.Round)
-		}
-	}
-	// Each lost receipt is a new loss, and its evidence is small.
-	if len(provenRounds) >= maxEvidencePerKind && evidence.Kind != protocol.EvidenceLostReceipt || slices.Contains(provenRounds, evidence.Round) {
+	items, key := a.GetEvidence(), NewEvidenceKey(evidence)
+	if key.IsCoveredBy(a.ListEvidenceKeys()) {
 		return nil
 	}
 	a.config.Logger.Error("found proof of misbehaviour", "kind", evidence.Kind, "accused", evidence.Operator, "round", evidence.Round)
@@ -81,8 +111,7 @@ func (a *Archive) storeEvidence(evidence roundrecord.Evidence, createFile func(h
 	if err := durable.SyncDirectory(a.getPath(evidenceName)); err != nil {
 		return err
 	}
-	name := fmt.Sprintf("%020d-%s-%d.json", evidence.Round, evidence.Kind, evidence.Operator)
-	if err := writeEnvelope(a.getPath(evidenceName, name), evidence, durable.WriteFile); err != nil {
+	if err := writeEnvelope(a.getPath(evidenceName, key.FormatName()), evidence, durable.WriteFile); err != nil {
 		return err
 	}
 	items = append(slices.Clip(items), evidence)

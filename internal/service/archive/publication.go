@@ -16,8 +16,7 @@ const maxConcurrentRecords = 32
 // lists are needed to take part in the next round, so the lists of earlier
 // rounds, and all missing transcripts, are left to the background.
 //
-// The last round is served before its record is synced. The publish machine has
-// synced headers already, and repeats this job after a crash.
+// A round is served only once its record is synced, so that no crash changes its publication time.
 func (a *Archive) publishRounds(headers []protocol.SignedHeader) error {
 	records, last := make([]*record, len(headers)), len(headers)-1
 	for i, header := range headers {
@@ -44,23 +43,20 @@ func (a *Archive) publishRounds(headers []protocol.SignedHeader) error {
 		if err := a.addHeader(records[i], headers[i]); err != nil {
 			return err
 		}
-		if i == last {
-			a.pendingRecord.Store(records[last].clone())
-			for _, stored := range records {
-				a.serveRound(stored)
-			}
-		}
 		return a.writeRecord(records[i])
 	}
 	var writers errgroup.Group
 	writers.SetLimit(maxConcurrentRecords)
-	for i := range last {
+	for i := range records {
 		writers.Go(func() error { return storeRecord(i) })
 	}
 	if err := writers.Wait(); err != nil {
 		return err
 	}
-	return storeRecord(last)
+	for _, stored := range records {
+		a.serveRound(stored)
+	}
+	return nil
 }
 
 func (a *Archive) addMissingLists(stored *record) error {
@@ -131,9 +127,6 @@ func (a *Archive) serveRound(stored *record) {
 		a.recordGrowth(stored)
 	} else {
 		a.repairer.QueueRound(round)
-	}
-	if count := a.countRetainedRounds(); round > count {
-		a.repairer.QueueRound(round - count)
 	}
 	a.config.ReportRound(&stored.Round)
 }

@@ -49,9 +49,9 @@ func (a *Archive) requestRepair(round uint64) error {
 	return fmt.Errorf("round %d: %w", round, ErrUnavailable)
 }
 
-// handleReadError requests a repair of round if err shows damage, and returns the error for its reader.
+// handleReadError requests a repair of round if err shows that it is no valid copy, and returns the error for its reader.
 func (a *Archive) handleReadError(round uint64, err error) error {
-	if isDamage(err) {
+	if isDamage(err) || errors.Is(err, errUnusable) {
 		return a.requestRepair(round)
 	}
 	return err

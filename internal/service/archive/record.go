@@ -5,9 +5,12 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"slices"
 	"sync"
+	"syscall"
+	"time"
 
 	"petrel.example/petrel/client/wire"
 	"petrel.example/petrel/internal/platform/durable"
@@ -19,13 +22,27 @@ const (
 	// recordName has a leading dot, so that no transcript file can have this name.
 	recordName    = ".record"
 	formatVersion = 1
+	// readErrorTimeout is how long a record must be unreadable to count as a bad sector.
+	readErrorTimeout = 30 * time.Second
 )
 
-var errDamaged = errors.New("content does not match its hash")
+var (
+	errDamaged = errors.New("content does not match its hash")
+	// errUnusable marks a record of another network or release, or one whose read errors may pass.
+	errUnusable = errors.New("the stored round cannot be used, and is left unchanged")
+)
 
 // isDamage reports whether err says that stored bytes are missing or wrong. A lack of space,
 // descriptors or permissions says nothing about them, and must never start a replacement.
-func isDamage(err error) bool { return err != nil && !durable.IsLocalFailure(err) }
+func isDamage(err error) bool {
+	return err != nil && !durable.IsLocalFailure(err) && !errors.Is(err, errUnusable)
+}
+
+// isReadError reports whether a device or a file system has failed to deliver a file that may exist.
+func isReadError(err error) bool {
+	_, isSystemError := errors.AsType[syscall.Errno](err)
+	return isSystemError && isDamage(err) && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, syscall.ENOTDIR)
+}
 
 // record describes what the archive holds of one round. Between the writing of
 // the transcript and publication, its header has no signatures.
@@ -35,6 +52,8 @@ type record struct {
 	Files []protocol.ManifestEntry `json:"files"`
 	// TranscriptVersion is the version of the records file. Release 0.1.0 stored none, which means 1.
 	TranscriptVersion int `json:"transcript_version,omitempty"`
+	// IsEndorsed means that this operator wrote the transcript before the round was published.
+	IsEndorsed bool `json:"is_endorsed,omitempty"`
 
 	// unsyncedPaths are the files of addFile that the next write of the record syncs.
 	unsyncedPaths []string
@@ -44,13 +63,6 @@ func newRecord(header protocol.Header) *record {
 	return &record{Round: wire.Round{SignedHeader: roundrecord.NewSignedHeader(header, nil)}}
 }
 
-// clone returns a copy whose lists of files can be changed.
-func (r *record) clone() *record {
-	copied := *r
-	copied.Files, copied.unsyncedPaths = slices.Clone(r.Files), slices.Clone(r.unsyncedPaths)
-	return &copied
-}
-
 func (r *record) findFile(name string) (protocol.ManifestEntry, bool) {
 	return protocol.Manifest{Files: r.Files}.FindFile(name)
 }
@@ -58,6 +70,10 @@ func (r *record) findFile(name string) (protocol.ManifestEntry, bool) {
 func (r *record) hasFile(name string) bool {
 	_, isFound := r.findFile(name)
 	return isFound
+}
+
+func (r *record) hasLists() bool {
+	return r.hasFile(protocol.InputsFile) && r.hasFile(protocol.OutputsFile)
 }
 
 func (r *record) removeFile(name string) {
@@ -129,16 +145,27 @@ func readEnvelope(path string, target any) error {
 }
 
 func (a *Archive) readRecord(round uint64) (*record, error) {
-	if pending := a.pendingRecord.Load(); pending != nil && pending.Round.Round == round {
-		return pending.clone(), nil
-	}
 	path := a.getFilePath(round, recordName)
 	var stored record
-	if err := readEnvelope(path, &stored); err != nil {
-		return nil, err
+	err := readEnvelope(path, &stored)
+	if !isReadError(err) {
+		a.readErrorTimes.Delete(round)
+	} else if since, _ := a.readErrorTimes.LoadOrStore(round, time.Now()); time.Since(since.(time.Time)) < readErrorTimeout {
+		return nil, fmt.Errorf("%w: %w", errUnusable, err)
 	}
-	if header := stored.Round.Header; header.Round != round || header.NetworkID != a.config.Network.ID {
-		return nil, fmt.Errorf("%s describes round %d of network %s", path, header.Round, header.NetworkID)
+	networkID := stored.Round.NetworkID
+	if err != nil {
+		networkID = readHeaderNetworkID(a.getRoundDirectory(round))
+	}
+	switch {
+	case !networkID.IsZero() && networkID != a.config.Network.ID:
+		return nil, fmt.Errorf("%w: %s belongs to network %s", errUnusable, a.getRoundDirectory(round), networkID)
+	case errors.Is(err, protocol.ErrUnsupportedVersion):
+		return nil, fmt.Errorf("%w: %w", errUnusable, err)
+	case err != nil:
+		return nil, err
+	case stored.Round.Round != round:
+		return nil, fmt.Errorf("%s describes round %d", path, stored.Round.Round)
 	}
 	return &stored, nil
 }
@@ -159,13 +186,7 @@ func (a *Archive) writeRecord(stored *record) error {
 			return err
 		}
 	}
-	if err := writeEnvelope(a.getFilePath(round, recordName), stored, durable.WriteFile); err != nil {
-		return err
-	}
-	if pending := a.pendingRecord.Load(); pending != nil && pending.Round.Round == round {
-		a.pendingRecord.CompareAndSwap(pending, nil)
-	}
-	return nil
+	return writeEnvelope(a.getFilePath(round, recordName), stored, durable.WriteFile)
 }
 
 // updateRecord applies change to the record of round and stores the result.

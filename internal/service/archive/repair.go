@@ -21,6 +21,10 @@ type Repairer interface {
 	IsQueued(round uint64) bool
 	// IsUnobtainable reports whether no peer can be expected to supply the transcript of round.
 	IsUnobtainable(round uint64) bool
+	// HasPermanentHolder reports whether a peer without a retention has the transcript of round.
+	HasPermanentHolder(round uint64) bool
+	// MayPeersHold reports false only if a quorum has answered, and none of it has the transcript of round.
+	MayPeersHold(round uint64) bool
 	// FetchHeader returns the header of round, with its certificate verified.
 	FetchHeader(round uint64) (protocol.SignedHeader, error)
 	// FetchFile calls install with the path of a synced, unchecked copy of a file, until one call
@@ -107,10 +111,10 @@ func (a *Archive) restoreFile(round uint64, entry protocol.ManifestEntry, check 
 	})
 }
 
-// restoreList replaces a list with a copy that has its Merkle root in header.
+// restoreList returns the entry of a list that has its Merkle root in header. It replaces a stored file that has not.
 func (a *Archive) restoreList(header protocol.Header, list list) (protocol.ManifestEntry, error) {
 	entry := protocol.ManifestEntry{Name: list.name, Size: int64(header.InputCount) * int64(list.recordSize)}
-	err := a.restoreFile(header.Round, entry, func(path string) error {
+	check := func(path string) error {
 		file, err := os.Open(path)
 		if err != nil {
 			return err
@@ -123,7 +127,11 @@ func (a *Archive) restoreList(header protocol.Header, list list) (protocol.Manif
 		}
 		_, entry.Hash, _, err = hashFile(path)
 		return err
-	})
+	}
+	if path := a.getFilePath(header.Round, list.name); check(path) == nil && CheckFile(path, entry) == nil {
+		return entry, durable.SyncPaths(path, a.getRoundDirectory(header.Round))
+	}
+	err := a.restoreFile(header.Round, entry, check)
 	return entry, err
 }
 
@@ -151,7 +159,7 @@ func (a *Archive) RepairTranscript(ctx context.Context, round uint64, adopt func
 // manifest stays valid. It fails if no peer's transcript shares such a file.
 func (a *Archive) restoreFiles(ctx context.Context, stored *record) error {
 	if !stored.hasFile(protocol.ManifestFile) {
-		return ErrUnavailable
+		return a.relistTranscript(stored.Round.Round)
 	}
 	for _, entry := range stored.Files {
 		if ctx.Err() != nil {
@@ -172,6 +180,42 @@ func (a *Archive) restoreFiles(ctx context.Context, stored *record) error {
 		}
 	}
 	return nil
+}
+
+// relistTranscript adds to the record of round the files that its stored manifest names, if all are intact.
+func (a *Archive) relistTranscript(round uint64) error {
+	text, err := os.ReadFile(a.getFilePath(round, protocol.ManifestFile))
+	if err != nil {
+		return err
+	}
+	manifest, err := protocol.ParseManifest(a.config.Network, text)
+	if err != nil {
+		return err
+	} else if manifest.Round != round {
+		return fmt.Errorf("%s is of round %d, expected %d", protocol.ManifestFile, manifest.Round, round)
+	}
+	for _, entry := range manifest.Files {
+		if err := CheckFile(a.getFilePath(round, entry.Name), entry); err != nil && entry.Name != protocol.HeaderFile {
+			return err // addManifest writes the header again.
+		}
+	}
+	if text, err = os.ReadFile(a.getFilePath(round, protocol.RecordsFile)); err != nil {
+		return err
+	}
+	records, err := roundrecord.ParseTranscriptRecords(text)
+	if err != nil {
+		return err
+	}
+	// Only this operator's own signature shows that it has checked the proofs.
+	if a.config.Signer.Sign(manifest.Statement()) != manifest.Signature {
+		if _, err := verify.Transcript(a.ctx, a.config.Network, os.DirFS(a.getRoundDirectory(round))); err != nil {
+			return err
+		}
+	}
+	return a.updateRecord(round, func(stored *record) error {
+		stored.Files, stored.TranscriptVersion, stored.Round.Shufflers = manifest.Files, manifest.Version, records.ListShufflers()
+		return a.addManifest(stored)
+	})
 }
 
 // CreateIncomingDirectory returns a new directory from which files can be renamed into a

@@ -1,11 +1,26 @@
 package archive
 
 import (
+	"errors"
+	"fmt"
+	"io/fs"
 	"math"
+	"os"
 	"time"
 
 	"petrel.example/petrel/protocol"
 )
+
+const (
+	pruneInterval = time.Second
+	// mirrorRetryInterval replaces pruneInterval while the mirror lacks a round.
+	mirrorRetryInterval = 10 * time.Second
+	// Pruning counts as blocked once it has failed for pruneTimeout. The warning is repeated every pruneWarningInterval.
+	pruneTimeout         = 30 * time.Second
+	pruneWarningInterval = time.Hour
+)
+
+var errLastCopy = errors.New("no peer without retention has the transcript; set mirror or prune_last_copy in config.toml")
 
 // countRetainedRounds converts the retention to rounds. Expiry follows the
 // published rounds and not the clock, so that a clock jump deletes nothing.
@@ -16,63 +31,133 @@ func (a *Archive) countRetainedRounds() uint64 {
 	return uint64((a.config.Retention-1)/a.config.Network.RoundDuration) + 1
 }
 
-// isExpired reports whether the transcript of a published round is past retention.
+func (a *Archive) getFirstRetainedRound() uint64 {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return a.firstRetainedRound
+}
+
+// isExpired reports whether the archive has given up the transcript of a published round.
+// Only pruneRound may give up one that is still on disk, so such a round is retained again.
 func (a *Archive) isExpired(round uint64) bool {
-	return a.GetLatestRound()-round >= a.countRetainedRounds()
+	if round >= a.getFirstRetainedRound() {
+		return false
+	}
+	defer a.lockRecord(round).Unlock()
+	isStored, err := a.hasTranscriptFiles(round)
+	if isStored {
+		a.mutex.Lock()
+		defer a.mutex.Unlock()
+		a.firstRetainedRound, a.contents = min(a.firstRetainedRound, round), nil
+	}
+	return !isStored && err == nil
+}
+
+// hasTranscriptFiles does not rely on the record of round, which may have been lost.
+func (a *Archive) hasTranscriptFiles(round uint64) (bool, error) {
+	for _, name := range []string{protocol.ManifestFile, protocol.RecordsFile} {
+		if _, err := os.Stat(a.getFilePath(round, name)); !errors.Is(err, fs.ErrNotExist) {
+			return err == nil, err
+		}
+	}
+	return false, nil
+}
+
+// runPruning prunes rounds in ascending order until the archive is closed. All rounds must have been scanned.
+func (a *Archive) runPruning() {
+	var warnedAt time.Time
+	for succeededAt, delay := time.Now(), time.Duration(0); a.sleep(delay); {
+		round := a.getFirstRetainedRound()
+		isPruned, err := a.pruneRound(round)
+		if delay = pruneInterval; isPruned {
+			delay = 0
+		}
+		if err == nil {
+			succeededAt = time.Now()
+		} else if a.config.CheckMirror != nil {
+			delay = mirrorRetryInterval
+		}
+		isBlocked := time.Since(succeededAt) >= pruneTimeout
+		a.mutex.Lock()
+		a.isPruningBlocked = isBlocked
+		a.mutex.Unlock()
+		if isBlocked && time.Since(warnedAt) >= pruneWarningInterval {
+			warnedAt = time.Now()
+			a.logFailure("pruning has stopped at a transcript that is past retention", round, err)
+		}
+	}
+}
+
+// pruneRound gives up the first retained round if it is past retention and has a copy elsewhere.
+func (a *Archive) pruneRound(round uint64) (isPruned bool, err error) {
+	latestRound := a.GetLatestRound()
+	if round > latestRound || latestRound-round < a.countRetainedRounds() {
+		return false, nil
+	}
+	isStored, err := a.hasTranscriptFiles(round)
+	if err != nil {
+		return false, err
+	}
+	if isStored {
+		if stored, err := a.readPublishedRecord(round); err != nil || latestRound < a.getExpiryRound(stored) {
+			return false, err
+		}
+	}
+	// A transcript that only pruning peers have is fetched, or their disk replacements would lose it.
+	if isStored || a.repairer.MayPeersHold(round) {
+		if err := a.checkPermanentCopy(round); err != nil {
+			return false, err
+		}
+	}
+	if !isStored {
+		a.advanceRetention(round)
+		a.repairer.QueueRound(round)
+		return true, nil
+	}
+	err = a.pruneTranscript(round)
+	return err == nil, err
+}
+
+// getExpiryRound returns the first round whose cutoff is a whole retention after the publication of
+// stored. It returns 0 if PublishedAt is that of a catch-up, or of a clock that was ahead.
+func (a *Archive) getExpiryRound(stored *record) uint64 {
+	if !stored.IsEndorsed || stored.Round.PublishedAt.After(time.Now()) {
+		return 0
+	}
+	return a.config.Network.OpenRound(stored.Round.PublishedAt.Add(a.config.Retention))
+}
+
+// checkPermanentCopy returns nil if the transcript of round is safe from the pruning of all operators.
+func (a *Archive) checkPermanentCopy(round uint64) error {
+	switch {
+	case a.config.ShouldPruneLastCopy:
+		return nil
+	case a.config.CheckMirror != nil:
+		return a.config.CheckMirror(a.ctx, round)
+	case !a.repairer.HasPermanentHolder(round):
+		return errLastCopy
+	}
+	return nil
+}
+
+func (a *Archive) advanceRetention(prunedRound uint64) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	delete(a.prunableBytes, prunedRound)
+	if a.firstRetainedRound == prunedRound {
+		a.firstRetainedRound, a.contents = prunedRound+1, nil
+	}
 }
 
 // pruneTranscript deletes all files of round but its lists. The record changes
 // last, so the next start repeats a pruning that was interrupted.
 func (a *Archive) pruneTranscript(round uint64) error {
 	return a.updateRecord(round, func(stored *record) error {
+		if !stored.hasLists() {
+			return fmt.Errorf("the lists of round %d: %w", round, ErrUnavailable)
+		}
+		a.advanceRetention(round)
 		stored.keepOnlyLists()
 		return a.removeUnlistedFiles(stored)
 	})
-}
-
-// growthEstimate holds the sizes of recent rounds, indexed by round modulo its
-// length, which is one day at the default round duration.
-type growthEstimate [144]struct {
-	round                 uint64
-	totalBytes, listBytes int64
-}
-
-func (a *Archive) recordGrowth(stored *record) {
-	const blockSize = 4096 // An estimate of what the file system adds to each file.
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	sample := &a.growth[stored.Round.Round%uint64(len(a.growth))]
-	if sample.round > stored.Round.Round {
-		return
-	}
-	sample.round, sample.totalBytes = stored.Round.Round, 0
-	sample.listBytes = int64(stored.Round.InputCount)*(protocol.SubmissionIDSize+protocol.PayloadSize) + 4*blockSize
-	for _, entry := range stored.Files {
-		sample.totalBytes += entry.Size + blockSize
-	}
-}
-
-// EstimateDaysLeft returns when rounds of the recent mean size use up freeBytes,
-// given the retention. It returns false before the first transcript is stored.
-func (a *Archive) EstimateDaysLeft(freeBytes uint64) (days float64, isKnown bool) {
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	var sampleCount, totalBytes, listBytes float64
-	for _, sample := range &a.growth {
-		if sample.round != 0 {
-			sampleCount++
-			totalBytes += float64(sample.totalBytes)
-			listBytes += float64(sample.listBytes)
-		}
-	}
-	if sampleCount == 0 {
-		return 0, false
-	}
-	meanTotalBytes, meanListBytes := totalBytes/sampleCount, listBytes/sampleCount
-	// Once pruning has begun, each round adds only its lists.
-	roundCount := float64(freeBytes) / meanTotalBytes
-	if roundsUntilPruning := max(0, float64(a.countRetainedRounds())-float64(a.latestRound)); roundCount > roundsUntilPruning+1 {
-		roundCount = roundsUntilPruning + 1 + (roundCount-roundsUntilPruning-1)*meanTotalBytes/meanListBytes
-	}
-	return roundCount * float64(a.config.Network.RoundDuration) / float64(24*time.Hour), true
 }

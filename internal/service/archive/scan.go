@@ -32,6 +32,9 @@ func (a *Archive) scanRounds() {
 		a.unscannedRound, a.contents = round-1, nil
 		a.mutex.Unlock()
 	}
+	if a.config.Retention > 0 {
+		a.workers.Go(a.runPruning)
+	}
 	for round := uint64(0); a.sleep(scanInterval); {
 		latestRound := a.GetLatestRound()
 		// A new loss does not count against scanRoundCount, so a wiped disk is found in one pass.
@@ -66,7 +69,7 @@ func (a *Archive) inspectRound(round uint64) error {
 	if hasTranscript {
 		a.recordGrowth(stored)
 	}
-	if hasTranscript == a.isExpired(round) || !stored.hasFile(protocol.InputsFile) || !stored.hasFile(protocol.OutputsFile) {
+	if hasTranscript == a.isExpired(round) || !stored.hasLists() {
 		return a.requestRepair(round)
 	}
 	return a.handleReadError(round, a.checkPresence(round, stored.Files))

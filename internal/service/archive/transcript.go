@@ -76,7 +76,7 @@ func (a *Archive) writeTranscript(job publish.WriteTranscript) error {
 		return err
 	}
 	staged := newRecord(job.Header)
-	staged.Files = slices.Clone(a.prepared.files)
+	staged.Files, staged.IsEndorsed = slices.Clone(a.prepared.files), true
 	if err := a.removeUnlistedFiles(staged); err != nil {
 		return err
 	}

@@ -1,7 +1,9 @@
 package replication
 
 import (
+	"context"
 	"fmt"
+	"math"
 	"os"
 	"path/filepath"
 	"sync"
@@ -27,7 +29,7 @@ const (
 // backfillLimits holds what the concurrent downloads of transcripts share.
 type backfillLimits struct {
 	pendingBytes atomic.Int64 // The size of the transcripts that are being downloaded.
-	// verifyMutex serializes verifications, each of which uses all cores, to bound memory.
+	// verifyMutex serializes verifications, each of which uses several cores, to bound memory.
 	verifyMutex sync.Mutex
 	idleMutex   sync.Mutex
 	busySince   time.Time
@@ -53,6 +55,17 @@ func (s *Service) waitUntilIdle() {
 	limits.busySince = time.Time{}
 }
 
+// newVerificationContext limits a verification to half of the cores, and to one during a round. A nice value would
+// not do: the garbage collector stops all goroutines until each thread has run, which on busy cores takes seconds.
+func (s *Service) newVerificationContext() context.Context {
+	return parallel.WithWorkerLimit(s.ctx, func() int {
+		if s.config.IsBusy() {
+			return 1
+		}
+		return parallel.CountWorkers(math.MaxInt) / 2
+	})
+}
+
 func (s *Service) repairTranscript(round uint64) error {
 	s.waitUntilIdle()
 	err := s.config.Archive.RepairTranscript(s.ctx, round, s.adoptTranscript)
@@ -71,7 +84,7 @@ func (s *Service) adoptTranscript(header protocol.Header) error {
 		s.waitUntilIdle()
 		s.backfill.verifyMutex.Lock()
 		defer s.backfill.verifyMutex.Unlock()
-		err := s.config.Archive.InstallTranscript(parallel.WithNiceness(s.ctx, s.config.GetNiceness(header.InputCount)), header.Round, target.directory)
+		err := s.config.Archive.InstallTranscript(s.newVerificationContext(), header.Round, target.directory)
 		if err == nil {
 			s.config.Logger.Info("verified a peer's transcript", "round", header.Round, "peer", peer.peer)
 		}

@@ -21,6 +21,7 @@ import (
 func checkStatus(f *archivetest.Fixture, expected wire.TranscriptStatus, underReplicated ...wire.RoundCopies) {
 	f.T.Helper()
 	expected.UnderReplicated = append([]wire.RoundCopies{}, underReplicated...)
+	expected.FirstRetainedRound = 1
 	if status := f.GetTranscriptStatus(); !reflect.DeepEqual(status, expected) {
 		f.T.Errorf("status %+v, expected %+v", status, expected)
 	}
@@ -48,7 +49,7 @@ func TestBackfillOverlapsRoundTrips(t *testing.T) {
 func TestRoundThatPeersHavePrunedIsGone(t *testing.T) {
 	archivetest.RunInBubble(t, func(t *testing.T) {
 		pruner := archivetest.NewCompleteFixture(t)
-		pruner.ReopenArchive(func(config *archivetest.Config) { config.Retention = config.Network.RoundDuration })
+		pruner.ReopenArchive(archivetest.KeepOnlyLatestRound)
 		keeper, returnTime := archivetest.NewCompleteFixture(t), time.Now().Add(time.Minute/2)
 		f := archivetest.NewFixture(t, pruner, http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
 			if time.Now().Before(returnTime) {
@@ -94,7 +95,7 @@ func TestListsOfPrunedRoundsCountAsBackfill(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			archivetest.RunInBubble(t, func(t *testing.T) {
 				peer, resumeTime := archivetest.NewCompleteFixture(t), time.Now().Add(10*replication.SurveyInterval)
-				peer.ReopenArchive(func(config *archivetest.Config) { config.Retention = config.Network.RoundDuration })
+				peer.ReopenArchive(archivetest.KeepOnlyLatestRound)
 				f := archivetest.NewFixture(t, http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
 					if request.PathValue("round") == "1" {
 						time.Sleep(time.Until(resumeTime))

@@ -93,5 +93,8 @@ func (d download) downloadParts(ctx context.Context, file *stagedFile) error {
 	if err := cmp.Or(requests.Wait(), err); err != nil {
 		return err
 	}
-	return handle.Sync()
+	if err = handle.Sync(); err != nil {
+		clear(file.isPartHeld) // A second sync can succeed although the data is gone.
+	}
+	return err
 }

@@ -4,6 +4,8 @@ import (
 	"context"
 	"encoding/json"
 	"io"
+	"maps"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -19,13 +21,19 @@ const (
 	surveyTimeout  = 5 * time.Second
 	// An inventory that a peer receives is cut off after maxInventoryRanges, which
 	// understates the sender's copies and bounds the time to count replicas.
-	maxInventoryRanges = 1024
-	maxInventorySize   = 128 * maxInventoryRanges
+	maxInventoryRanges   = 1024
+	maxInventoryEvidence = 768
+	maxInventorySize     = 128 * maxInventoryRanges
 )
 
 // GetTranscriptStatus counts the copies of the retained transcripts. This operator's
 // own are current, and its peers' are about surveyInterval old.
-func (s *Service) GetTranscriptStatus() wire.TranscriptStatus { return s.getReplicaCounts().status }
+func (s *Service) GetTranscriptStatus() wire.TranscriptStatus {
+	copies := s.getReplicaCounts()
+	status := copies.status
+	status.SoleEvidenceCount = countSoleEvidence(s.config.Archive.ListEvidenceKeys(), copies.survey)
+	return status
+}
 
 func (s *Service) getReplicaCounts() *replicaCounts {
 	s.mutex.Lock()
@@ -52,7 +60,7 @@ func (s *Service) countPendingLists(contents *archive.Contents) uint64 {
 }
 
 func buildInventory(contents *archive.Contents) inventory {
-	own := inventory{FirstRetainedRound: contents.FirstRetainedRound}
+	own := inventory{FirstRetainedRound: contents.FirstRetainedRound, UnscannedRound: contents.UnscannedRound, IsPermanent: contents.IsPermanent}
 	first := max(own.FirstRetainedRound, contents.UnscannedRound+1)
 	for _, missing := range append(slices.Clip(contents.MissingRounds), contents.LatestRound+1) {
 		if missing > first {
@@ -65,8 +73,10 @@ func buildInventory(contents *archive.Contents) inventory {
 
 // runSurveys keeps the peers' inventories current until Close.
 func (s *Service) runSurveys() {
+	retainedCounts := map[int]uint64{}
 	for lastRound := s.config.Archive.GetLatestRound(); s.ctx.Err() == nil; {
 		next := survey{inventories: s.fetchInventories()}
+		next.absentFirstRounds = estimateAbsentRetention(retainedCounts, next.inventories, lastRound)
 		// With fewer answers than a quorum, this operator is cut off and cannot count copies.
 		if len(next.inventories)+1 >= s.config.Network.Quorum() {
 			next.lastRound = lastRound
@@ -81,6 +91,33 @@ func (s *Service) runSurveys() {
 	}
 }
 
+// estimateAbsentRetention updates retainedCounts, the number of rounds that each peer retained at
+// its last answer. It returns the first retained round of each such peer that is not in inventories.
+func estimateAbsentRetention(retainedCounts map[int]uint64, inventories map[int]inventory, latestRound uint64) (firstRounds []uint64) {
+	for peer, report := range inventories {
+		if retainedCounts[peer] = latestRound + 1 - min(report.FirstRetainedRound, latestRound+1); report.IsPermanent {
+			retainedCounts[peer] = math.MaxUint64
+		}
+	}
+	for peer, retainedCount := range retainedCounts {
+		if _, hasAnswered := inventories[peer]; !hasAnswered {
+			firstRounds = append(firstRounds, latestRound+1-min(retainedCount, latestRound))
+		}
+	}
+	return firstRounds
+}
+
+func (s *Service) getSurvey() survey {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.survey
+}
+
+// hasInventory reports whether isMatch accepts the answer of any peer.
+func (s survey) hasInventory(isMatch func(inventory) bool) bool {
+	return slices.ContainsFunc(slices.Collect(maps.Values(s.inventories)), isMatch)
+}
+
 // fetchInventories returns the inventory of each peer that answers within surveyTimeout.
 func (s *Service) fetchInventories() map[int]inventory {
 	ctx, cancel := context.WithTimeout(s.ctx, surveyTimeout)
@@ -92,7 +129,7 @@ func (s *Service) fetchInventories() map[int]inventory {
 		requests.Go(func() {
 			text, err := s.readPath(ctx, peer, inventoryPath, maxInventorySize)
 			var report inventory
-			if err == nil && json.Unmarshal(text, &report) == nil && len(report.Held) <= maxInventoryRanges {
+			if err == nil && json.Unmarshal(text, &report) == nil && len(report.Held) <= maxInventoryRanges && len(report.Evidence) <= maxInventoryEvidence {
 				mutex.Lock()
 				defer mutex.Unlock()
 				inventories[peer] = report
@@ -106,5 +143,7 @@ func (s *Service) fetchInventories() map[int]inventory {
 func (s *Service) writeInventory(output io.Writer) {
 	own := s.getReplicaCounts().own
 	own.Held = own.Held[:min(len(own.Held), maxInventoryRanges)]
+	own.Evidence = s.config.Archive.ListEvidenceKeys()
+	own.Evidence = own.Evidence[:min(len(own.Evidence), maxInventoryEvidence)]
 	json.NewEncoder(output).Encode(own) // The peer asks again after a failed write.
 }

@@ -45,9 +45,7 @@ type source struct {
 // is tried again after the others: without minRate, and then with the long timeout.
 func (s *Service) tryPeers(round uint64, minRate float64, fetch func(source) error) error {
 	var sources, others []source
-	s.mutex.Lock()
-	inventories := s.survey.inventories
-	s.mutex.Unlock()
+	inventories := s.getSurvey().inventories
 	for _, peer := range s.config.ListPeers() {
 		if next := (source{s, peer, round, shortRequestTimeout, minRate}); inventories[peer].hasRound(round) {
 			sources = append(sources, next)

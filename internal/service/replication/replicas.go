@@ -6,6 +6,7 @@ import (
 
 	"petrel.example/petrel/client/wire"
 	"petrel.example/petrel/internal/machine"
+	"petrel.example/petrel/internal/service/archive"
 )
 
 // roundRange is the rounds from First to Last, both included.
@@ -25,6 +26,12 @@ type inventory struct {
 	FirstRetainedRound uint64 `json:"first_retained_round"`
 	// Held lists the rounds with a complete transcript, in ascending order.
 	Held []roundRange `json:"held"`
+	// UnscannedRound is the last round that the operator has not looked at since its start.
+	UnscannedRound uint64 `json:"unscanned_round,omitempty"`
+	// IsPermanent means that the operator has no retention. Releases before 0.4.0 do not say so.
+	IsPermanent bool `json:"is_permanent,omitempty"`
+	// Evidence is set only in the reports of peers.
+	Evidence []archive.EvidenceKey `json:"evidence,omitempty"`
 }
 
 func (i inventory) hasRound(round uint64) bool {
@@ -38,6 +45,8 @@ type segment struct {
 	isHeld        bool                // This operator has the transcripts.
 	holders       machine.OperatorSet // The peers that have them.
 	retainerCount int                 // The operators whose retention covers them, this one included.
+	scanningCount int                 // The peers that do not know yet whether they have them. They are not in retainerCount.
+	absentCount   int                 // The peers that would be in retainerCount, but have stopped answering.
 }
 
 func (s segment) countCopies() int {
@@ -52,6 +61,8 @@ type survey struct {
 	inventories map[int]inventory // By roster index.
 	// lastRound is the last round that peers had time to publish before they answered.
 	lastRound uint64
+	// absentFirstRounds estimates FirstRetainedRound for each peer that has stopped answering.
+	absentFirstRounds []uint64
 }
 
 // replicaCounts says who has the transcript of each round that this operator retains. It is immutable.
@@ -65,8 +76,9 @@ type replicaCounts struct {
 // newReplicaCounts takes time in proportion to the number of ranges, not of rounds.
 func newReplicaCounts(own inventory, latestRound uint64, peers survey, quorum int) *replicaCounts {
 	starts := []uint64{own.FirstRetainedRound, peers.lastRound + 1, latestRound + 1}
+	starts = append(starts, peers.absentFirstRounds...)
 	addStarts := func(report inventory) {
-		starts = append(starts, report.FirstRetainedRound)
+		starts = append(starts, report.FirstRetainedRound, report.UnscannedRound+1)
 		for _, held := range report.Held {
 			starts = append(starts, held.First, held.Last+1)
 		}
@@ -86,8 +98,15 @@ func newReplicaCounts(own inventory, latestRound uint64, peers survey, quorum in
 			if report.hasRound(first) {
 				next.holders.Add(peer)
 			}
-			if first >= report.FirstRetainedRound {
+			if first <= report.UnscannedRound {
+				next.scanningCount++
+			} else if first >= report.FirstRetainedRound {
 				next.retainerCount++
+			}
+		}
+		for _, firstRetainedRound := range peers.absentFirstRounds {
+			if first >= firstRetainedRound {
+				next.absentCount++
 			}
 		}
 		c.segments = append(c.segments, next)
@@ -105,7 +124,7 @@ func (c *replicaCounts) findSegment(round uint64) segment {
 }
 
 func (c *replicaCounts) summarizeSegments(quorum int) wire.TranscriptStatus {
-	var status wire.TranscriptStatus
+	status := wire.TranscriptStatus{FirstRetainedRound: c.own.FirstRetainedRound}
 	listed := []wire.RoundCopies{}
 	for _, s := range c.segments {
 		roundCount, copyCount, isSurveyed := s.Last-s.First+1, s.countCopies(), s.Last <= c.survey.lastRound
@@ -118,11 +137,14 @@ func (c *replicaCounts) summarizeSegments(quorum int) wire.TranscriptStatus {
 		if isSurveyed && s.isHeld && copyCount == 1 {
 			status.SoleCopyCount += roundCount
 		}
-		if !isSurveyed || copyCount >= min(quorum, s.retainerCount) {
+		if !isSurveyed || copyCount >= min(quorum, s.retainerCount+s.absentCount) {
 			continue
 		}
 		if copyCount > 0 {
 			status.UnderReplicatedCount += roundCount
+		}
+		if copyCount >= s.retainerCount {
+			status.AwaitingPeersCount += roundCount
 		}
 		if last := len(listed) - 1; last >= 0 && listed[last].LastRound+1 == s.First && listed[last].CopyCount == copyCount {
 			listed[last].LastRound = s.Last
@@ -139,5 +161,5 @@ func (c *replicaCounts) summarizeSegments(quorum int) wire.TranscriptStatus {
 // round. No peer that answered has it, and either all answered or some have pruned it.
 func (c *replicaCounts) isUnobtainable(round uint64, operatorCount int) bool {
 	s, answerCount := c.findSegment(round), len(c.survey.inventories)+1
-	return round <= c.survey.lastRound && s.holders.Len() == 0 && (answerCount == operatorCount || s.retainerCount < answerCount)
+	return round <= c.survey.lastRound && s.holders.Len() == 0 && s.scanningCount == 0 && (answerCount == operatorCount || s.retainerCount < answerCount)
 }

@@ -43,7 +43,7 @@ func TestReplicaCountsMatchACountOfEachRound(t *testing.T) {
 		}
 		own := inventories[0]
 		delete(inventories, 0)
-		copies := newReplicaCounts(own, latestRound, survey{inventories, latestRound}, quorum)
+		copies := newReplicaCounts(own, latestRound, survey{inventories: inventories, lastRound: latestRound}, quorum)
 		var expectedCount uint64
 		for round := own.FirstRetainedRound; round <= latestRound; round++ {
 			if count := copies.findSegment(round).countCopies(); count != copyCounts[round] {

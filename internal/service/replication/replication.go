@@ -32,9 +32,7 @@ type Config struct {
 	GetQueueDelay func() time.Duration
 	// GetFreeBytes returns the space on the archive's file system that backfill may use.
 	GetFreeBytes func() (uint64, error)
-	// GetNiceness returns the nice value of the threads that verify a transcript with inputCount inputs.
-	GetNiceness func(inputCount int) int
-	Logger      *slog.Logger
+	Logger       *slog.Logger
 }
 
 // Service is the archive.Repairer of one operator. Its methods are safe for concurrent use.
@@ -77,6 +75,7 @@ func Start(config Config) *Service {
 	s.workers.Go(func() { s.runRepairs(s.listQueue, s.repairLists) })
 	s.workers.Go(func() { s.runRepairs(s.transcriptQueue, s.repairTranscript) })
 	s.workers.Go(s.runSurveys)
+	s.workers.Go(s.runEvidenceDownloads)
 	return s
 }
 
@@ -97,6 +96,17 @@ func (s *Service) IsQueued(round uint64) bool {
 // IsUnobtainable implements archive.Repairer.
 func (s *Service) IsUnobtainable(round uint64) bool {
 	return s.transcriptQueue.hasFailed(round) && s.getReplicaCounts().isUnobtainable(round, s.config.Network.OperatorCount())
+}
+
+// HasPermanentHolder implements archive.Repairer.
+func (s *Service) HasPermanentHolder(round uint64) bool {
+	return s.getSurvey().hasInventory(func(report inventory) bool { return report.IsPermanent && report.hasRound(round) })
+}
+
+// MayPeersHold implements archive.Repairer.
+func (s *Service) MayPeersHold(round uint64) bool {
+	peers := s.getSurvey()
+	return round > peers.lastRound || peers.hasInventory(func(report inventory) bool { return round <= report.UnscannedRound || report.hasRound(round) })
 }
 
 // CountPendingRepairs returns the number of queued checks and downloads of rounds.

@@ -39,6 +39,9 @@ func (s *Service) serveFile(response http.ResponseWriter, request *http.Request)
 		return err
 	}
 	defer slots.Release(1)
+	if request.PathValue("round") == evidenceSegment {
+		return s.serveEvidence(response, request.PathValue("name"))
+	}
 	round, _ := strconv.ParseUint(request.PathValue("round"), 10, 64)
 	name, isWholeFile := request.PathValue("name"), request.URL.RawQuery == ""
 	if name == protocol.HeaderFile && isWholeFile {

@@ -112,13 +112,13 @@ func TestRetention(t *testing.T) {
 	c.StartOperators(pruningLater)
 
 	for _, operator := range []int{pruning, pruningLater} {
-		c.checkRefusal(c.getPath(operator, "/v1/rounds/%d/transcript/%s", round.Round, protocol.ManifestFile), http.StatusGone, wire.CodePruned)
 		c.WaitUntil(func() error {
 			if entries, err := os.ReadDir(c.getDataPath(operator, "rounds", fmt.Sprint(round.Round))); len(entries) != 3 {
 				return fmt.Errorf("operator %d keeps %v (error %v), expected the record, input IDs and outputs", operator, entries, err)
 			}
 			return nil
 		})
+		c.checkRefusal(c.getPath(operator, "/v1/rounds/%d/transcript/%s", round.Round, protocol.ManifestFile), http.StatusGone, wire.CodePruned)
 		// The client checks each of these against the signed header.
 		endpoint, header := c.Client.GetOperator(operator), c.WaitForRound(operator, round.Round).Header
 		_, err := endpoint.GetOutputs(t.Context(), header)

@@ -86,7 +86,6 @@ func NewFixture(t *testing.T, peers ...http.Handler) *Fixture {
 			return RequestPath(ctx, peers[peer-1], path), ctx.Err()
 		}),
 		IsBusy:        func() bool { return false },
-		GetNiceness:   func(int) int { return 0 },
 		GetFreeBytes:  func() (uint64, error) { return 1 << 30, nil },
 		GetQueueDelay: func() time.Duration { return 0 },
 		Logger:        logger,
@@ -174,6 +173,11 @@ func (f *Fixture) ReopenArchive(edit func(*Config)) {
 	f.Config.PublishedRound = f.GetLatestRound()
 	edit(&f.Config)
 	f.startServices()
+}
+
+// KeepOnlyLatestRound is an edit for ReopenArchive that prunes all other rounds, whoever has a copy.
+func KeepOnlyLatestRound(config *Config) {
+	config.Retention, config.ShouldPruneLastCopy = config.Network.RoundDuration, true
 }
 
 // GetRoundDirectory returns the directory of round.

@@ -1,0 +1,83 @@
+package operator
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"petrel.example/petrel/client"
+	"petrel.example/petrel/client/wire"
+	"petrel.example/petrel/internal/peer/transport"
+	"petrel.example/petrel/internal/store"
+)
+
+const (
+	mirrorTimeout = 20 * time.Second
+	// fullDiskPruneTimeout is how long a start on a full disk waits for pruning to make progress.
+	fullDiskPruneTimeout = 40 * time.Second
+)
+
+// newMirrorCheck returns archive.Config.CheckMirror.
+func (n *node) newMirrorCheck() func(context.Context, uint64) error {
+	location := strings.TrimSpace(n.options.Directory.Config.Mirror)
+	if location == "" {
+		return nil
+	} else if !wire.IsURL(location) {
+		location = n.options.Directory.GetPath(location)
+	}
+	mirror := client.New(n.network, client.Options{Mirror: location})
+	n.closers = append(n.closers, mirror.Close)
+	return func(ctx context.Context, round uint64) error {
+		ctx, cancel := context.WithTimeout(ctx, mirrorTimeout)
+		defer cancel()
+		if _, err := mirror.GetMirroredRound(ctx, round); err != nil {
+			return fmt.Errorf("the mirror does not show the transcript: %w", err)
+		}
+		return nil
+	}
+}
+
+// pruneFullDisk runs only the archive, until the store has room to open or pruning stops. It signs no
+// statement of a round, and connects to the peers only to learn which transcripts they hold.
+func (o *Operator) pruneFullDisk(ctx context.Context) (err error) {
+	o.logger.Warn("the disk is too full to open the database: pruning first")
+	n := o.newNode()
+	if n.store, err = store.OpenReadOnly(o.getDataPath()); err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, n.close()) }()
+	if err := n.restoreReplica(); err != nil {
+		return err
+	}
+	if err := n.listenForFrames(func(int, transport.Stream, []byte) {}); err != nil {
+		return err
+	}
+	var peers []int
+	for _, peer := range o.network.Operators {
+		if peer.Index != o.keys.Operator() {
+			peers = append(peers, peer.Index)
+		}
+	}
+	if err := n.startArchive(func() []int { return peers }); err != nil {
+		return err
+	}
+	n.transport.Start()
+
+	contents, progressTime := n.archive.GetContents(), time.Now()
+	for time.Since(progressTime) < fullDiskPruneTimeout {
+		select {
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		case <-time.After(housekeepingInterval):
+		}
+		if store.CheckFreeSpace(o.getDataPath()) == nil {
+			break
+		}
+		if current := n.archive.GetContents(); current.UnscannedRound != contents.UnscannedRound || current.FirstRetainedRound != contents.FirstRetainedRound {
+			contents, progressTime = current, time.Now()
+		}
+	}
+	return nil
+}

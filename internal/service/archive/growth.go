@@ -1,0 +1,69 @@
+package archive
+
+import (
+	"time"
+
+	"petrel.example/petrel/protocol"
+)
+
+// growthEstimate holds the sizes of recent rounds, indexed by round modulo its
+// length, which is one day at the default round duration.
+type growthEstimate [144]struct {
+	round                 uint64
+	totalBytes, listBytes int64
+}
+
+func (a *Archive) recordGrowth(stored *record) {
+	const blockSize = 4096 // An estimate of what the file system adds to each file.
+	var totalBytes int64
+	for _, entry := range stored.Files {
+		totalBytes += entry.Size + blockSize
+	}
+	round, listBytes := stored.Round.Round, int64(stored.Round.InputCount)*(protocol.SubmissionIDSize+protocol.PayloadSize)+4*blockSize
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if a.config.Retention > 0 {
+		a.prunableBytes[round] = totalBytes - listBytes
+	}
+	if sample := &a.growth[round%uint64(len(a.growth))]; sample.round <= round {
+		sample.round, sample.totalBytes, sample.listBytes = round, totalBytes, listBytes
+	}
+}
+
+// EstimateDaysLeft returns when rounds of the recent mean size use up freeBytes,
+// given the retention. It returns false before the first transcript is stored.
+func (a *Archive) EstimateDaysLeft(freeBytes uint64) (days float64, isKnown bool) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	var sampleCount, totalBytes, listBytes float64
+	for _, sample := range &a.growth {
+		if sample.round != 0 {
+			sampleCount++
+			totalBytes += float64(sample.totalBytes)
+			listBytes += float64(sample.listBytes)
+		}
+	}
+	if sampleCount == 0 {
+		return 0, false
+	}
+	roundCount := a.countRoundsUntilFull(float64(freeBytes), totalBytes/sampleCount, listBytes/sampleCount)
+	return roundCount * float64(a.config.Network.RoundDuration) / float64(24*time.Hour), true
+}
+
+// countRoundsUntilFull assumes new rounds of totalBytes, of which pruning leaves listBytes. The caller holds a.mutex.
+func (a *Archive) countRoundsUntilFull(freeBytes, totalBytes, listBytes float64) float64 {
+	roundCount := max(1, float64(a.firstRetainedRound)+float64(a.countRetainedRounds())-float64(a.latestRound))
+	if a.isPruningBlocked || freeBytes < roundCount*totalBytes {
+		return freeBytes / totalBytes
+	}
+	// Each further round replaces a stored transcript, which may be much smaller.
+	freeBytes -= roundCount * totalBytes
+	for round := a.firstRetainedRound; round <= a.latestRound; round++ {
+		if freeBytes += float64(a.prunableBytes[round]); freeBytes < totalBytes {
+			return roundCount + freeBytes/totalBytes
+		}
+		freeBytes -= totalBytes
+		roundCount++
+	}
+	return roundCount + freeBytes/listBytes
+}

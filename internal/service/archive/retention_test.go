@@ -1,0 +1,80 @@
+package archive_test
+
+import (
+	"context"
+	"io/fs"
+	"os"
+	"testing"
+	"time"
+
+	"petrel.example/petrel/internal/service/archive"
+	"petrel.example/petrel/internal/service/archive/archivetest"
+	"petrel.example/petrel/protocol"
+)
+
+func setShortRetention(config *archivetest.Config) {
+	config.Retention = config.Network.RoundDuration / 2
+}
+
+func TestRetentionCountsFromPublication(t *testing.T) {
+	for name, delayRoundCount := range map[string]uint64{"on time": 0, "after an outage": 2} {
+		t.Run(name, func(t *testing.T) {
+			archivetest.RunInBubble(t, func(t *testing.T) {
+				network := archivetest.GetRounds()[0].Network
+				time.Sleep(time.Until(network.Cutoff(1 + delayRoundCount)))
+				f := archivetest.NewFixture(t)
+				f.ReopenArchive(archivetest.KeepOnlyLatestRound)
+				for _, round := range archivetest.GetRounds() {
+					time.Sleep(time.Until(network.Cutoff(round.Header.Round)) + time.Second)
+					f.RequireError(f.RunWriteJob(round), nil)
+					f.RequireError(f.RunPublishJob(round), nil)
+				}
+				for range 2 {
+					if f.VerifyAfterRepairs(2, 3); delayRoundCount == 0 {
+						f.RequireOpenError(1, protocol.ManifestFile, archive.ErrPruned)
+					} else {
+						f.VerifyAfterRepairs(1)
+					}
+					f.ReopenArchive(archivetest.KeepOnlyLatestRound)
+				}
+			})
+		})
+	}
+}
+
+func TestLastCopiesAreNotPruned(t *testing.T) {
+	archivetest.RunInBubble(t, func(t *testing.T) {
+		peer := archivetest.NewCompleteFixture(t)
+		peer.ReopenArchive(setShortRetention)
+		f := archivetest.NewCompleteFixture(t, peer)
+		f.ReopenArchive(setShortRetention)
+		f.VerifyAfterRepairs(1, 2, 3)
+		peer.VerifyAfterRepairs(1, 2, 3)
+
+		replaced := archivetest.NewFixture(t, peer, f)
+		replaced.ReopenArchive(setShortRetention)
+		replaced.RequireError(replaced.RunPublishJob(archivetest.GetRounds()...), nil)
+		replaced.VerifyAfterRepairs(1, 2, 3)
+	})
+}
+
+func TestPruningFollowsTheMirror(t *testing.T) {
+	archivetest.RunInBubble(t, func(t *testing.T) {
+		// The peer keeps everything, but its claim does not replace the mirror.
+		f, resumeTime := archivetest.NewCompleteFixture(t, archivetest.NewCompleteFixture(t)), time.Now().Add(3*time.Minute)
+		f.ReopenArchive(func(config *archivetest.Config) {
+			setShortRetention(config)
+			config.CheckMirror = func(_ context.Context, round uint64) error {
+				if round > 1 && time.Now().Before(resumeTime) {
+					return fs.ErrNotExist
+				}
+				return nil
+			}
+			f.RequireError(os.Remove(f.GetFilePath(2, archive.RecordName)), nil)
+		})
+		f.VerifyAfterRepairs(2, 3)
+		f.RequireOpenError(1, protocol.ManifestFile, archive.ErrPruned)
+		f.VerifyAfterRepairs(3)
+		f.RequireOpenError(2, protocol.ManifestFile, archive.ErrPruned)
+	})
+}

@@ -1,0 +1,155 @@
+package replication
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"io/fs"
+	"net/url"
+	"os"
+	"path/filepath"
+	"time"
+
+	"petrel.example/petrel/internal/peer/bulk"
+	"petrel.example/petrel/internal/platform/canonical"
+	"petrel.example/petrel/internal/platform/durable"
+	"petrel.example/petrel/internal/roundrecord"
+	"petrel.example/petrel/internal/service/archive"
+	"petrel.example/petrel/protocol"
+	"petrel.example/petrel/verify"
+)
+
+const (
+	// evidenceSegment stands for the round in PeerPattern. The name is that of an item, or the hash of a file.
+	evidenceSegment = "evidence"
+	evidencePath    = "/archive/" + evidenceSegment + "/"
+	maxEvidenceSize = 128 << 10
+	// minEvidenceRate, in bytes a second, sets the timeout for a file of evidence.
+	minEvidenceRate = 1 << 20
+)
+
+// countSoleEvidence returns the number of ownKeys that no peer has reported.
+func countSoleEvidence(ownKeys []archive.EvidenceKey, peers survey) (count uint64) {
+	for _, key := range ownKeys {
+		if !peers.hasInventory(func(report inventory) bool { return key.IsCoveredBy(report.Evidence) }) {
+			count++
+		}
+	}
+	return count
+}
+
+// serveEvidence returns an error only before it has written a response.
+func (s *Service) serveEvidence(output io.Writer, name string) error {
+	for _, item := range s.config.Archive.GetEvidence() {
+		if archive.NewEvidenceKey(item).FormatName() == name {
+			json.NewEncoder(output).Encode(item) // The peer asks again after a failed write.
+			return nil
+		}
+		for _, hash := range item.Files() {
+			if hash.String() != name {
+				continue
+			}
+			file, err := s.config.Archive.OpenEvidenceFile(hash)
+			if err == nil {
+				io.Copy(output, file) // A short body fails the peer's check.
+				file.Close()
+			}
+			return err
+		}
+	}
+	return fs.ErrNotExist
+}
+
+// evidenceBackoff describes the last failed download from one peer.
+type evidenceBackoff struct {
+	failedAt  time.Time
+	delay     time.Duration
+	nextIndex int // The item after the failed one, so that a damaged item blocks no other.
+}
+
+// runEvidenceDownloads copies the evidence that peers list and the archive lacks, until Close.
+// The backoff is by peer, so that a malicious one cannot keep it busy.
+func (s *Service) runEvidenceDownloads() {
+	backoffs := map[int]evidenceBackoff{}
+	for {
+		select {
+		case <-s.ctx.Done():
+			return
+		case <-time.After(surveyInterval):
+		}
+		for peer, report := range s.getSurvey().inventories {
+			backoff := backoffs[peer]
+			for offset := range report.Evidence {
+				index := (backoff.nextIndex + offset) % len(report.Evidence)
+				key := report.Evidence[index]
+				if time.Since(backoff.failedAt) < backoff.delay || key.IsCoveredBy(s.config.Archive.ListEvidenceKeys()) {
+					continue
+				}
+				if err := s.adoptEvidence(peer, key); err != nil && s.ctx.Err() == nil {
+					s.config.Logger.Warn("cannot copy a peer's evidence yet", "peer", peer, "round", key.Round, "error", err)
+					backoffs[peer] = evidenceBackoff{time.Now(), min(max(2*backoff.delay, minRetryDelay), maxRetryDelay), index + 1}
+					break
+				}
+			}
+		}
+	}
+}
+
+// adoptEvidence downloads, verifies and stores one item of peer.
+func (s *Service) adoptEvidence(peer int, key archive.EvidenceKey) error {
+	evidence, err := s.fetchEvidenceRecords(peer, key)
+	if err != nil {
+		return err
+	}
+	directory, err := s.config.Archive.CreateIncomingDirectory()
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(directory)
+	for _, hash := range evidence.Files() {
+		s.waitUntilIdle()
+		if err := s.downloadEvidenceFile(peer, hash, evidence.GetMaxFileSize(), directory); err != nil {
+			return err
+		}
+	}
+	s.backfill.verifyMutex.Lock()
+	defer s.backfill.verifyMutex.Unlock()
+	if err := verify.Evidence(s.newVerificationContext(), s.config.Network, evidence.Encode(), os.DirFS(directory)); err != nil {
+		return err
+	}
+	return s.config.Archive.SaveEvidence(evidence, directory)
+}
+
+// fetchEvidenceRecords returns the item of key once it has passed VerifyRecords.
+func (s *Service) fetchEvidenceRecords(peer int, key archive.EvidenceKey) (evidence roundrecord.Evidence, err error) {
+	ctx, cancel := context.WithTimeout(s.ctx, longRequestTimeout)
+	defer cancel()
+	text, err := s.readPath(ctx, peer, evidencePath+url.PathEscape(key.FormatName()), maxEvidenceSize)
+	if err != nil {
+		return evidence, err
+	}
+	if err := json.Unmarshal(text, &evidence); err != nil {
+		return evidence, err
+	}
+	if archive.NewEvidenceKey(evidence) != key || len(canonical.EncodeJSON(evidence)) > maxEvidenceSize {
+		return evidence, fmt.Errorf("%w: the item does not match its name, or exceeds %d bytes", protocol.ErrInvalidEvidence, maxEvidenceSize)
+	}
+	return evidence, evidence.VerifyRecords(s.config.Network)
+}
+
+func (s *Service) downloadEvidenceFile(peer int, hash protocol.Hash, maxSize int64, directory string) error {
+	freeBytes, err := s.config.GetFreeBytes()
+	if err != nil {
+		return err
+	}
+	maxSize = min(maxSize, int64(freeBytes/backfillReserveFactor)) // A file that is cut off fails its hash.
+	ctx, cancel := context.WithTimeout(s.ctx, longRequestTimeout+time.Duration(maxSize/minEvidenceRate)*time.Second)
+	defer cancel()
+	response, err := bulk.OpenPath(ctx, s.config.Client, peer, bulk.CatchUpConnections.First, evidencePath+hash.String())
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	return durable.WriteStream(filepath.Join(directory, hash.String()), io.LimitReader(response.Body, maxSize), 0o644)
+}

@@ -1,0 +1,34 @@
+package replication_test
+
+import (
+	"bytes"
+	"testing"
+	"time"
+
+	"petrel.example/petrel/internal/roundrecord"
+	"petrel.example/petrel/internal/service/archive/archivetest"
+	"petrel.example/petrel/protocol"
+)
+
+func TestValidEvidenceIsCopiedFromPeers(t *testing.T) {
+	archivetest.RunInBubble(t, func(t *testing.T) {
+		network, peer := archivetest.GetRounds()[0].Network, archivetest.NewFixture(t)
+		submissions := network.GenerateSubmissions(2, 1)
+		for _, label := range []uint64{2, 1} { // The batch with label 2 is valid, so its evidence is false.
+			batch := network.CompleteBatch(protocol.BatchHeader{Label: label, Source: 3}, submissions)
+			peer.SaveBatchEvidence(roundrecord.NewInvalidBatchEvidence(batch.SignedBatchHeader), submissions[0][:])
+		}
+		if count := peer.GetTranscriptStatus().SoleEvidenceCount; count != 2 {
+			t.Errorf("SoleEvidenceCount is %d without peers, expected 2", count)
+		}
+		f := archivetest.NewFixture(t, peer)
+		time.Sleep(time.Minute)
+		items := f.GetEvidence()
+		if len(items) != 1 || items[0].Round != 1 || f.GetTranscriptStatus().SoleEvidenceCount != 0 {
+			t.Fatalf("evidence %+v and status %+v, expected a second copy of only the item of round 1", items, f.GetTranscriptStatus())
+		}
+		if !bytes.Equal(f.ReadFile(f.OpenEvidenceFile(items[0].Files()[0])), submissions[0][:]) {
+			t.Error("the copied file differs from the batch's body")
+		}
+	})
+}

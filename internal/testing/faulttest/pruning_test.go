@@ -1,0 +1,46 @@
+package faulttest
+
+import (
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"petrel.example/petrel/client/wire"
+	"petrel.example/petrel/internal/operator/operatordir"
+	"petrel.example/petrel/protocol"
+)
+
+func TestStartOnAFullDiskPrunesWhatHasACopy(t *testing.T) {
+	const withPeer, withMirror = 1, 2
+	// The filler stands for a transcript that takes up the rest of the disk.
+	const fillScript = `cat /dev/zero >"$0/rounds/1/filler" 2>/dev/null; exec "$@"`
+	requireNamespaces(t)
+	c := newSmallCluster(t)
+	c.StartOperators(1, 2, 3)
+	for _, operator := range []int{withPeer, withMirror} {
+		c.VerifyTranscript(operator, 1)
+		c.VerifyTranscript(operator, 2)
+	}
+	mirror, lastRound := t.TempDir(), c.Client.GetOpenRound()
+	c.RequireSuccess(os.CopyFS(filepath.Join(mirror, "rounds", "1"), os.DirFS(c.getDataPath(withMirror, "rounds", "1"))))
+
+	for _, operator := range []int{withPeer, withMirror} {
+		c.WaitForRound(operator, lastRound+1)
+		c.KillOperators(operator)
+		c.EditConfig(c.GetOperatorDirectory(operator), func(config *operatordir.Config) {
+			if config.Retention.Duration = time.Millisecond; operator == withMirror {
+				config.Mirror = mirror
+			}
+		})
+		path := c.getDataPath(operator)
+		command := exec.Command("sh", append([]string{"-c", fillScript, path}, c.NewCommand(operator, "--trust-data").Args...)...)
+		c.RequireSuccess(c.StartCommand(operator, wrapWithSmallDisk(path, command)))
+		c.WaitForReadiness(operator)
+		c.checkRefusal(c.getPath(operator, "/v1/rounds/1/transcript/%s", protocol.ManifestFile), http.StatusGone, wire.CodePruned)
+	}
+	c.VerifyTranscript(withMirror, 2)
+	c.checkNoLoss(1, 2, 3)
+}
