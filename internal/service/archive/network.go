@@ -60,9 +60,10 @@ func CheckNetwork(directory string, networkID protocol.Hash) error {
 		}
 		return fmt.Errorf("%w: %s belongs to network %s, but network.json is network %s; each network needs its own %s", protocol.ErrWrongNetwork, path, id, networkID, advice)
 	}
+	roundsID := readRoundsNetworkID(directory)
 	return cmp.Or(
-		checkID(directory, readNetworkID(directory, networkName), "operator directory"),
-		checkID(filepath.Join(directory, RoundsName), readRoundsNetworkID(directory), "operator directory and directory of rounds"),
+		checkID(directory, cmp.Or(readNetworkID(directory, networkName), roundsID), "operator directory"),
+		checkID(filepath.Join(directory, RoundsName), roundsID, "directory of rounds"),
 	)
 }
 
