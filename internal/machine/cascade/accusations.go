@@ -69,7 +69,7 @@ func (r *round) settleDebts() {
 func (r *round) planProofEvidence(c *chain) {
 	for index, s := range c.lineage {
 		if r.openRun(c).isRejected && c.isLinked(index) {
-			r.work.planEvidence(c.getChainFile(ProofFile, s.Operator), s.Operator, func() roundrecord.Evidence {
+			r.work.planEvidence(c.getChainFile(ProofFile, s.Operator), s.Operator, c.listVerifierInputs(index, r.getInputFile()), func() roundrecord.Evidence {
 				return roundrecord.NewBadShuffleProofEvidence(c.listStages(), *c.proofs[index])
 			})
 		}

@@ -161,7 +161,7 @@ func (r *round) planOwnInput(input File, parent *stage) bool {
 		}
 	}
 	// Once a peer has the list, it charges this operator, whose budget has no turn for a relay.
-	if newOperatorSet(r.statuses.listHolders(d.hash, r.attempt.predecessors)...)&^failed == 0 {
+	if newOperatorSet(r.statuses.listHolders(input, d.hash, r.attempt.predecessors)...)&^failed == 0 {
 		d.relay = r.findBypass(d.origin, r.env.Self)
 	}
 	return r.downloads.request(d) == sources.Held

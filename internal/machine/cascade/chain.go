@@ -17,6 +17,8 @@ type stage struct {
 	path    protocol.Hash
 	lineage []*stage // From position 1 to this stage.
 	chain   *chain   // The chain that ends here. Nil below a quorum.
+	// columnA is the hash from the stage's first proof record. All chains through the stage share that file.
+	columnA protocol.Hash
 }
 
 // findStage returns the stage of operator among s and its ancestors, or nil.
@@ -133,6 +135,34 @@ func (c *chain) listProofFiles(index int) []download {
 		return files[:1]
 	}
 	return files
+}
+
+// listProjectionFiles returns the columns A and B of the output projection at index, which is not the last.
+func (c *chain) listProjectionFiles(index int) []File {
+	return []File{c.lineage[index].getFile(ColumnAFile), c.getChainFile(ColumnBFile, c.order[index])}
+}
+
+// listVerifierInputs returns the input, the output and the proof of the stage at index. firstList is the input of c.
+func (c *chain) listVerifierInputs(index int, firstList File) []File {
+	input, output := []File{firstList}, []File{c.getFile(ListFile)}
+	if index > 0 {
+		input = c.listProjectionFiles(index - 1)
+	}
+	if index+1 < c.Position {
+		output = c.listProjectionFiles(index)
+	}
+	return slices.Concat(input, output, []File{c.getChainFile(ProofFile, c.order[index])})
+}
+
+// listTranscriptFiles returns the files of c and then plaintexts, in the order of roundrecord.Mix.ListFiles.
+func (c *chain) listTranscriptFiles(plaintexts []File) []File {
+	files := []File{c.getFile(ListFile)}
+	for index, operator := range c.order {
+		if files = append(files, c.getChainFile(ProofFile, operator)); index+1 < c.Position {
+			files = append(files, c.listProjectionFiles(index)...)
+		}
+	}
+	return append(files, plaintexts...)
 }
 
 // isLinked reports whether the proof at index starts where its predecessor's ends.

@@ -141,7 +141,7 @@ func (d *decryption) planShareEvidence(s *sliceRun) {
 		d.downloads.requestFromProducer(file)
 		share := d.findShareRecord(s, operator)
 		newEvidence := func() roundrecord.Evidence { return roundrecord.NewBadSliceShareEvidence(d.chain.listStages(), *share) }
-		if share != nil && d.work.planEvidence(file, operator, newEvidence) && !s.readmittedSharers.Contains(operator) {
+		if share != nil && d.work.planEvidence(file, operator, []File{d.chain.getFile(ListFile), file}, newEvidence) && !s.readmittedSharers.Contains(operator) {
 			s.readmittedSharers.Add(operator)
 			s.rejectedSharers &^= newOperatorSet(operator)
 		}

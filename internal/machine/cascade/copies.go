@@ -24,6 +24,15 @@ func (l *downloader) planCopies(d download, request sources.Request) (hasSignedC
 		if broken := l.work.taskByKey[key]; broken.isRejected() && l.work.env.Uptime >= broken.startedAt+retryDelay {
 			l.work.removeTask(broken)
 		}
+		// An honest holder can have served wrong bytes too, so it is asked again.
+		state := l.work.openFile(key.file)
+		if !state.hash.IsZero() {
+			l.work.dropFile(key.file)
+			state.retryAt = l.work.env.Uptime + retryDelay
+		}
+		if l.work.env.Uptime < state.retryAt {
+			continue
+		}
 		l.work.planTask(key, func(t *task) Job {
 			t.outputs, t.source = []File{key.file}, holder
 			return Fetch{Task: t.Task, File: key.file, Source: holder}

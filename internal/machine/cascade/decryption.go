@@ -106,17 +106,17 @@ func (d *decryption) plan(list GatedList, needsOutput bool) *SetMix {
 	if d.timeline.record(EventSlicesChecked, 0, d.chain.id); !sorted.isDone() {
 		return nil
 	}
-	return d.newTranscript(decrypted, sorted.OutputRoot)
+	return d.newTranscript(decrypted, files, sorted.OutputRoot)
 }
 
 // newTranscript returns nil if a file of the transcript is missing.
-func (d *decryption) newTranscript(decrypted []roundrecord.DecryptedSlice, outputRoot protocol.Hash) *SetMix {
+func (d *decryption) newTranscript(decrypted []roundrecord.DecryptedSlice, plaintexts []File, outputRoot protocol.Hash) *SetMix {
 	mix := roundrecord.Mix{Stages: d.chain.listSignedStages(), Proofs: d.chain.listProofs(), Slices: decrypted}
 	var hashes []protocol.Hash
 	for _, entry := range mix.ListFiles() {
 		hashes = append(hashes, entry.Hash)
 	}
-	if files := d.work.findFiles(hashes); files != nil {
+	if files := d.chain.listTranscriptFiles(plaintexts); d.work.holdsFiles(files, hashes) {
 		return &SetMix{d.number, mix, files, outputRoot}
 	}
 	return nil
@@ -127,7 +127,7 @@ func (d *decryption) newTranscript(decrypted []roundrecord.DecryptedSlice, outpu
 func (d *decryption) planSlice(s *sliceRun) (File, []roundrecord.CheckShare) {
 	d.planRequestedShare(s, d.planOwnKey(s), d.listKeyReaders())
 	for _, share := range s.invalidCheckShares {
-		d.work.planEvidence(s.getFile(ShareFile, 0), share.Operator, func() roundrecord.Evidence {
+		d.work.planEvidence(s.getFile(ShareFile, 0), share.Operator, []File{d.list.file}, func() roundrecord.Evidence {
 			return roundrecord.NewBadCheckShareEvidence(d.chain.listStages(), share)
 		})
 	}

@@ -27,6 +27,8 @@ type supply struct {
 	sources  machine.OperatorSet
 	hash     protocol.Hash // The signed hash at the time of the first request.
 	hasBytes bool
+	// isRelayed is set if the first request went to a peer that was neither the origin nor a holder.
+	isRelayed bool
 }
 
 func (s supply) classify(signedHash protocol.Hash) sources.Supply {
@@ -35,6 +37,8 @@ func (s supply) classify(signedHash protocol.Hash) sources.Supply {
 		return sources.SeveralSources
 	case s.hash != signedHash:
 		return sources.BeforeSignature
+	case s.isRelayed:
+		return sources.FromRelay
 	}
 	return sources.AfterSignature
 }
@@ -81,7 +85,7 @@ func (l *downloader) planFetches(peers []int) (hasDroppedFile bool) {
 		if !hasHashMismatch && (!state.hash.IsZero() || isProducedHere) {
 			continue
 		}
-		request := sources.Request{Hash: d.hash, Origin: d.origin, Relay: d.relay, Holders: l.statuses.listHolders(d.hash, peers),
+		request := sources.Request{Hash: d.hash, Origin: d.origin, Relay: d.relay, Holders: l.statuses.listHolders(d.file, d.hash, peers),
 			IsBroadcast: !d.isPrivate, IsList: d.file.Kind == ListFile, IsOptional: d.isOptional, EarlierCopyCount: d.earlierCopyCount}
 		if hasHashMismatch {
 			l.selector.ObserveMismatch(d.file, request, state.supply.classify(d.hash))
@@ -124,7 +128,7 @@ func (l *downloader) planFetch(state *fileState, request sources.Request, isFirs
 	}
 	l.work.planTask(key, func(t *task) Job {
 		if state.supply.sources == 0 {
-			state.supply.hash = request.Hash
+			state.supply.hash, state.supply.isRelayed = request.Hash, source != request.Origin && !slices.Contains(request.Holders, source)
 		}
 		state.supply.sources.Add(source)
 		t.outputs, t.source, t.isFirstColumnOnly = []File{state.File}, source, isFirstColumnOnly

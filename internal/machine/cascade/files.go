@@ -1,6 +1,8 @@
 package cascade
 
 import (
+	"crypto/sha256"
+	"encoding/binary"
 	"slices"
 	"time"
 
@@ -10,15 +12,23 @@ import (
 // fileState is what this operator has of a file.
 type fileState struct {
 	File
+	nameID protocol.Hash
 	hash   protocol.Hash // Zero until the file is complete.
 	writer *task         // The running job that produces or downloads it.
 	supply supply        // Of the bytes that have been downloaded.
+	// retryAt is the Env.Uptime before which a private copy that had wrong content is not downloaded again.
+	retryAt time.Duration
+}
+
+// getNameID returns the value that stands for f in Status.FileNames.
+func (f File) getNameID() protocol.Hash {
+	return sha256.Sum256(binary.BigEndian.AppendUint64(append(f.Scope[:], byte(f.Kind), byte(f.Operator), byte(f.Slice)), uint64(f.RowCount)))
 }
 
 func (w *workspace) openFile(file File) *fileState {
 	state := w.fileByKey[file]
 	if state == nil {
-		state = &fileState{File: file}
+		state = &fileState{File: file, nameID: file.getNameID()}
 		w.files, w.fileByKey[file] = append(w.files, state), state
 	}
 	return state
@@ -34,16 +44,9 @@ func (w *workspace) getHash(file File) protocol.Hash {
 
 func (w *workspace) isHeld(file File) bool { return !w.getHash(file).IsZero() }
 
-// findFiles returns a held file for each of hashes, or nil if one is missing.
-func (w *workspace) findFiles(hashes []protocol.Hash) (files []File) {
-	for _, hash := range hashes {
-		index := slices.IndexFunc(w.files, func(state *fileState) bool { return state.hash == hash })
-		if index < 0 || hash.IsZero() {
-			return nil
-		}
-		files = append(files, w.files[index].File)
-	}
-	return files
+// holdsFiles reports whether each of files is complete, and has the hash at its index in hashes.
+func (w *workspace) holdsFiles(files []File, hashes []protocol.Hash) bool {
+	return slices.EqualFunc(files, hashes, func(file File, hash protocol.Hash) bool { return !hash.IsZero() && w.getHash(file) == hash })
 }
 
 // dropFile deletes the content of a file, and removes the tasks that read or write it.
@@ -84,14 +87,14 @@ func (w *workspace) offerFile(file File, urgency Urgency, peers ...int) {
 	}
 }
 
-// listHashes returns the hashes of the complete files.
-func (w *workspace) listHashes() (hashes []protocol.Hash) {
+// listServedFiles returns the name IDs and the hashes of the complete files that peers can request.
+func (w *workspace) listServedFiles() (nameIDs, hashes []protocol.Hash) {
 	for _, state := range w.files {
-		if !state.hash.IsZero() {
-			hashes = append(hashes, state.hash)
+		if !state.hash.IsZero() && state.Holder == 0 {
+			nameIDs, hashes = append(nameIDs, state.nameID), append(hashes, state.hash)
 		}
 	}
-	return hashes
+	return nameIDs, hashes
 }
 
 func (w *workspace) planPreload(file File) {

@@ -210,7 +210,7 @@ type SortOutputs struct {
 	Plaintexts []File
 }
 
-// SetMix fixes the round's transcript. It has no result.
+// SetMix fixes the round's transcript, which keeps the content of Files even after a DropFile. It has no result.
 type SetMix struct {
 	Round      uint64
 	Mix        roundrecord.Mix

@@ -60,8 +60,11 @@ func TestLateRoundDownloadsOverdueListFromAllHolders(t *testing.T) {
 	wrongCopy, signedCopy := list, list
 	wrongCopy.Holder, signedCopy.Holder = 4, 5
 	r.finishTask(fetchTask, wrongCopy, protocol.Hash{1})
-	if r.runFor(2 * retryDelay); !slices.Equal(r.listSources(list), []int{2, 5, 6}) {
-		t.Fatalf("sources %v after a wrong copy from operator 4", r.listSources(list))
+	if r.runFor(retryDelay - planInterval); !slices.Equal(r.listSources(list), []int{2, 5, 6}) || r.work.isHeld(wrongCopy) {
+		t.Fatalf("sources %v after a wrong copy from operator 4, which is held: %t", r.listSources(list), r.work.isHeld(wrongCopy))
+	}
+	if r.runFor(planInterval); !slices.Equal(r.listSources(list), []int{2, 4, 5, 6}) {
+		t.Fatalf("sources %v, expected operator 4 again after retryDelay", r.listSources(list))
 	}
 	r.finishTask(fetchTask, signedCopy, signedHash)
 	r.runFor(planInterval)

@@ -1,6 +1,7 @@
 package cascade
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"slices"
@@ -249,7 +250,8 @@ func (l *recordLog) addProof(proof roundrecord.ShuffleProof) {
 	if s == nil || s.Position != proof.Position || !isWellFormedProof(proof, c.Position) {
 		return
 	}
-	if c.proofs[s.Position-1] != nil {
+	s.columnA = cmp.Or(s.columnA, proof.Output.A)
+	if c.proofs[s.Position-1] != nil || s != c.stage && proof.Output.A != s.columnA {
 		l.exclusions.markEquivocator(decodeRingID(s.Epoch).epoch, s.Operator)
 		return
 	}

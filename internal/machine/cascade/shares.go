@@ -20,7 +20,7 @@ func (d *decryption) planRequestedShares(list GatedList) {
 // Malicious operators could otherwise request every share, and so make that list late.
 func (d *decryption) offerShare(s *sliceRun, kind FileKind, recipient int) {
 	isSendingList := d.chain.Operator == d.env.Self &&
-		newOperatorSet(d.chain.order...)&^d.unreachable&^newOperatorSet(d.statuses.listHolders(d.chain.OutputList, d.chain.order)...) != 0
+		newOperatorSet(d.chain.order...)&^d.unreachable&^newOperatorSet(d.statuses.listHolders(d.chain.getFile(ListFile), d.chain.OutputList, d.chain.order)...) != 0
 	if !isSendingList || recipient == s.getCombiner() {
 		d.work.offerFile(s.getFile(kind, d.env.Self), UrgencyShare, recipient)
 	}

@@ -17,6 +17,8 @@ type Status struct {
 	Round     uint64
 	RecordIDs []byte
 	Files     []protocol.Hash // Of the complete files.
+	// FileNames is parallel to Files. Releases before 0.4.0 omit it, and their hashes count for every name.
+	FileNames []protocol.Hash `cbor:",omitempty"`
 	// Complaint is the ID of the stage whose list the sender must shuffle and cannot get.
 	Complaint protocol.Hash
 	Requests  []ShareRequest
@@ -37,6 +39,16 @@ func (Status) MessageKind() string { return "cascade/status" }
 func (s Status) hasSameNeeds(other Status) bool {
 	return s.Complaint == other.Complaint && s.FailedSources == other.FailedSources && slices.Equal(s.Requests, other.Requests) &&
 		slices.Equal(s.ShareKeys, other.ShareKeys) && s.PlainSharers == other.PlainSharers
+}
+
+// hasFile compares the name too, because a malicious operator can put one content under several names.
+func (s *Status) hasFile(file File, hash protocol.Hash) bool {
+	for index := range s.Files {
+		if s.Files[index] == hash && (index >= len(s.FileNames) || s.FileNames[index] == file.getNameID()) {
+			return true
+		}
+	}
+	return false
 }
 
 // ShareRequest asks all peers for their shares of a slice. It opens no gate.
@@ -66,9 +78,10 @@ func newStatusExchange(env *machine.Env) *statusExchange {
 // it has a new file while a shuffler may be looking for another source.
 func (r *round) sendStatus() {
 	e, shufflers := r.statuses, newOperatorSet(r.attempt.order...)
-	status := Status{Round: r.number, RecordIDs: slices.Clip(r.log.recordIDs), Files: r.work.listHashes(), Complaint: e.complaint, Requests: e.requests,
+	status := Status{Round: r.number, RecordIDs: slices.Clip(r.log.recordIDs), Complaint: e.complaint, Requests: e.requests,
 		ReadsEncryptedShares: true, ShareKeys: e.shareKeys, PlainSharers: e.plainSharers,
 		FailedSources: r.downloads.selector.GetFailedPeers() &^ newOperatorSet(r.env.Self), Speed: r.stragglers.speeds[r.env.Self]}
+	status.FileNames, status.Files = r.work.listServedFiles()
 	sent, interval := e.byPeer[r.env.Self], r.timing.getStatusInterval()
 	if len(status.Files) > len(sent.Files) && slices.ContainsFunc(r.attempt.order, func(peer int) bool { return e.byPeer[peer].FailedSources&shufflers != 0 }) {
 		interval = planInterval
@@ -81,7 +94,7 @@ func (r *round) sendStatus() {
 
 // handleStatus answers a Status from log, and reports whether the sender's needs have changed.
 func (e *statusExchange) handleStatus(sender int, status Status, log *recordLog, replyInterval time.Duration) bool {
-	if max(len(status.Files), len(status.Requests), len(status.ShareKeys)) > log.getRecordLimit()*e.env.OperatorCount() {
+	if max(len(status.Files), len(status.FileNames), len(status.Requests), len(status.ShareKeys)) > log.getRecordLimit()*e.env.OperatorCount() {
 		return false
 	}
 	if missing := log.listMissingRecords(status.RecordIDs); len(missing) > 0 && e.replies.AllowReply(sender, e.env.Uptime, replyInterval) {
@@ -101,10 +114,10 @@ func (e *statusExchange) sendMissingRecords(log *recordLog, peers []int) {
 	}
 }
 
-// listHolders returns those of peers that say they have the file with hash.
-func (e *statusExchange) listHolders(hash protocol.Hash, peers []int) (holders []int) {
+// listHolders returns those of peers that say they have file, with the content hash.
+func (e *statusExchange) listHolders(file File, hash protocol.Hash, peers []int) (holders []int) {
 	for _, peer := range peers {
-		if !hash.IsZero() && slices.Contains(e.byPeer[peer].Files, hash) {
+		if !hash.IsZero() && e.byPeer[peer].hasFile(file, hash) {
 			holders = append(holders, peer)
 		}
 	}

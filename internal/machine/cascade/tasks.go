@@ -235,14 +235,13 @@ func (w *workspace) observeJobDurations() {
 // getStep returns the step that this machine's own jobs have needed.
 func (w *workspace) getStep() time.Duration { return max(w.shuffleTime, w.proofTime/proofStepCount) }
 
-// planEvidence checks evidence once its files are held, and reports whether it has been
-// refuted. file tells the evidence apart from other evidence against operator.
-func (w *workspace) planEvidence(file File, operator int, newEvidence func() roundrecord.Evidence) bool {
+// planEvidence checks evidence once inputs, which are parallel to its Files, are held, and reports
+// whether it has been refuted. file tells the evidence apart from other evidence against operator.
+func (w *workspace) planEvidence(file File, operator int, inputs []File, newEvidence func() roundrecord.Evidence) bool {
 	key := taskKey{kind: evidenceTask, file: file, operators: newOperatorSet(operator)}
-	var job CheckEvidence
+	job := CheckEvidence{Files: inputs}
 	if w.taskByKey[key] == nil {
-		job.Evidence = newEvidence()
-		if job.Files = w.findFiles(job.Evidence.Files()); job.Files == nil {
+		if job.Evidence = newEvidence(); !w.holdsFiles(inputs, job.Evidence.Files()) {
 			return false
 		}
 	}

@@ -41,7 +41,7 @@ func (r *round) awaitComputation(peer int, scope protocol.Hash, allowance time.D
 func (r *round) planPublication(sender *stage, receiver int) bool {
 	list := sender.getFile(ListFile)
 	return r.awaitList(sender, sender.Operator, receiver) &&
-		r.work.planEvidence(list, sender.Operator, func() roundrecord.Evidence { return roundrecord.NewBadListEvidence(sender.record) })
+		r.work.planEvidence(list, sender.Operator, []File{list}, func() roundrecord.Evidence { return roundrecord.NewBadListEvidence(sender.record) })
 }
 
 // awaitList reports whether the list of s is held. Its origin is in dispute with opponent.
@@ -117,11 +117,11 @@ func (r *round) resolveDispute(c *chain, index int) {
 	if !r.awaitList(sender, receiver, sender.Operator) {
 		return
 	}
-	projection := c.getChainFile(ColumnBFile, sender.Operator)
-	r.work.planEvidence(projection, sender.Operator, func() roundrecord.Evidence {
+	projection, inputs := c.getChainFile(ColumnBFile, sender.Operator), []File{sender.getFile(ListFile)}
+	r.work.planEvidence(projection, sender.Operator, inputs, func() roundrecord.Evidence {
 		return roundrecord.NewBadOutputProjectionEvidence(c.listStages(), *c.proofs[index-1])
 	})
-	r.work.planEvidence(projection, receiver, func() roundrecord.Evidence {
+	r.work.planEvidence(projection, receiver, inputs, func() roundrecord.Evidence {
 		return roundrecord.NewBadInputProjectionEvidence(c.listStages(), *c.proofs[index])
 	})
 }

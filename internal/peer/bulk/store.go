@@ -91,7 +91,7 @@ func (s *Store) openFile(name Name, size int64, createStorage func(isEvicted boo
 	return s.files[name]
 }
 
-// Detach takes the named file out of the store. The caller then calls its Remove.
+// Detach takes the named file out of the store. The caller then calls its Remove, or Retain.
 func (s *Store) Detach(name Name) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -102,6 +102,13 @@ func (s *Store) Detach(name Name) {
 			offer.sentSize = 0
 		}
 	}
+}
+
+// Retain adds a detached file under a name that no peer can guess. RemoveThrough deletes it with round.
+func (s *Store) Retain(round uint64, file *File) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.files[Name{round, rand.Text()}] = file
 }
 
 // RemoveThrough deletes the files of all rounds up to lastRound. Hard links to them stay valid.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"slices"
 	"sync/atomic"
 
 	"petrel.example/petrel/internal/crypto/contenthash"
@@ -105,6 +106,11 @@ func (r *round) dropFile(name cascade.File) {
 	}
 	delete(r.files, name)
 	r.Files.Detach(GetFileName(r.number, name))
+	if r.transcript != nil && slices.Contains(r.transcript.files, file) {
+		r.Files.Retain(r.number, file.File)
+		r.workers.Go(file.releaseColumns)
+		return
+	}
 	r.workers.Go(func() {
 		if err := file.Remove(); err != nil {
 			r.Logger.Warn("cannot remove a work file", "round", r.number, "error", err)
@@ -170,13 +176,16 @@ func (r *round) listFiles() map[cascade.File]*workFile {
 }
 
 func (r *round) listDamagedFiles() (damaged []cascade.File) {
-	for name, file := range r.listFiles() {
+	files := r.listFiles()
+	for name, file := range files {
 		if !file.isIntact(r.ctx) {
 			damaged = append(damaged, name)
 		}
 	}
-	// The cascade has no name for the outputs. It sorts them again once one of their inputs is dropped.
-	if t := r.findTranscript(r.number); t != nil && !t.files[len(t.files)-1].isIntact(r.ctx) {
+	// The cascade has no name for the outputs or for a dropped file. It repeats SortOutputs and SetMix once plaintexts are dropped.
+	namedFiles := slices.Collect(maps.Values(files))
+	isUnnamedAndDamaged := func(file *workFile) bool { return !slices.Contains(namedFiles, file) && !file.isIntact(r.ctx) }
+	if t := r.findTranscript(r.number); t != nil && slices.ContainsFunc(t.files, isUnnamedAndDamaged) {
 		damaged = append(damaged, t.plaintexts)
 	}
 	return damaged

@@ -3,7 +3,6 @@ package mixer
 import (
 	"fmt"
 	"path/filepath"
-	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -28,7 +27,7 @@ type transcript struct {
 func (r *round) setMix(job cascade.SetMix) {
 	outputs := r.outputs[job.OutputRoot]
 	entries := append(job.Mix.ListFiles(), protocol.ManifestEntry{Name: protocol.OutputsFile, Size: outputs.Size, Hash: *outputs.hash.Load()})
-	plaintexts := job.Files[slices.IndexFunc(job.Files, func(file cascade.File) bool { return file.Kind == cascade.PlaintextFile })]
+	plaintexts := job.Files[len(job.Files)-1]
 	r.transcript = &transcript{Transcript{job.Mix, entries}, append(r.openFiles(job.Files), outputs), plaintexts}
 }
 

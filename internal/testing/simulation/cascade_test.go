@@ -30,6 +30,8 @@ func TestFourLiarsGetNoHonestOperatorSkipped(t *testing.T) {
 		"invalid shares":                     {newMixStrategy(sendInvalidShare), true},
 		"wrong plaintexts":                   {newMixStrategy(sendWrongPlaintexts), false},
 		"other bytes than the signed ones":   {newMixStrategy(serveOtherBytes), false},
+		"content of other files":             {newMixStrategy(serveOtherFile), false},
+		"input as output":                    {newMixStrategy(signInputAsOutput), false},
 		"false complaints":                   {newMixStrategy(), false},
 		"false complaints, and then no list": {newMixStrategy(withholdStage), false},
 		"withheld proof":                     {newMixStrategy(withholdProof), false},

@@ -35,6 +35,7 @@ type mixerState struct {
 	tasks        map[cascade.Task]*task
 	files        map[cascade.File]*workFile
 	shuffledList protocol.Hash // The output of the shuffle whose secrets are held.
+	provedList   protocol.Hash // The output of the latest proved shuffle that has a projection.
 	preparedWork
 
 	// What an all-knowing coalition reads of the process's attempt.
@@ -191,7 +192,9 @@ func (p *process) runCascadeJob(job machine.Job) {
 		return
 	}
 	switch job := job.(type) {
-	case cascade.WarmUp, cascade.SetMix:
+	case cascade.WarmUp:
+	case cascade.SetMix:
+		p.checkTranscriptFiles(job)
 	case cascade.Offer:
 		p.offerFile(job)
 	case cascade.Precompute:
@@ -299,6 +302,15 @@ func (p *process) expectFile(name cascade.File, hash protocol.Hash) {
 	}
 }
 
+func (p *process) checkTranscriptFiles(job cascade.SetMix) {
+	for index, entry := range job.Mix.ListFiles() {
+		file, isSlice := job.Files[index], index >= len(job.Files)-len(job.Mix.Slices)
+		if p.expectFile(file, entry.Hash); file.Holder != 0 || file.Kind == cascade.HintFile || (file.Kind == cascade.PlaintextFile) != isSlice {
+			p.failf("operator %d uses %+v as %s", p.index, file, entry.Name)
+		}
+	}
+}
+
 func (p *process) downloadFile(job cascade.Fetch) {
 	peer := p.getNode(job.Source)
 	source, isAnswered := peer.process, false
@@ -306,9 +318,10 @@ func (p *process) downloadFile(job cascade.Fetch) {
 		p.continueTask(job.Task, downloadRetryInterval, func() { p.downloadFile(job) })
 		return
 	}
-	source.waitForFiles([]cascade.File{job.File.GetOriginal()}, func() {
+	served := source.chooseServedFile(job.File.GetOriginal())
+	source.waitForFiles([]cascade.File{served}, func() {
 		isAnswered = true
-		hash := source.files[job.File.GetOriginal()].hash
+		hash := source.files[served].hash
 		if source.drawCheat(serveOtherBytes) {
 			hash = p.alterContent(job.File, hash)
 		}
@@ -337,6 +350,9 @@ func (p *process) shuffleInput(job cascade.Shuffle) machine.Result {
 		return cascade.Rejected{Task: job.Task}
 	}
 	p.shuffledList = p.shuffleList(input, p.index, p.drawCheat(tagColumn), p.drawCheat(signUndecodableList))
+	if p.drawCheat(signInputAsOutput) {
+		p.shuffledList = input
+	}
 	return newDone(job.Task, p.writeFile(job.Output, p.shuffledList), p.writeFile(job.ColumnA, projectList(p.shuffledList, roundrecord.Stage{}).A))
 }
 
@@ -357,6 +373,10 @@ func (p *process) proveShuffle(job cascade.Prove) machine.Result {
 		if done.Output = projectList(p.shuffledList, last); p.drawCheat(claimFalseOutput) {
 			done.Output.B, isInvalid = p.newHash(), false
 		}
+		if p.provedList == p.shuffledList && p.drawCheat(signOtherColumnA) {
+			done.Output.A = p.newHash()
+		}
+		p.provedList = p.shuffledList
 		p.writeFile(job.ColumnB, done.Output.B)
 	}
 	done.Hashes = []protocol.Hash{p.writeFile(job.Proof, p.createContent(content{isInvalid: isInvalid, prover: p})), done.Output.B}

@@ -1,6 +1,10 @@
 package simulation
 
 import (
+	"bytes"
+	"cmp"
+	"slices"
+
 	"petrel.example/petrel/internal/machine"
 	"petrel.example/petrel/internal/machine/agreement"
 	"petrel.example/petrel/internal/machine/cascade"
@@ -27,6 +31,12 @@ const (
 	// complainFalsely also accuses every honest operator.
 	complainFalsely
 	signTwoRecords
+	// serveOtherFile answers a request with the content of another file of the same size.
+	serveOtherFile
+	// signInputAsOutput gives two lists one hash.
+	signInputAsOutput
+	// signOtherColumnA gives one column two hashes, in the proof records of two chains.
+	signOtherColumnA
 	mixTacticCount
 )
 
@@ -55,6 +65,23 @@ func signStage(stage roundrecord.Stage) cascade.Record {
 func signProof(proof roundrecord.ShuffleProof) cascade.Record {
 	proof.Signature = machinetest.Sign(proof.Operator, proof.Statement())
 	return cascade.Record{Proof: &proof}
+}
+
+// chooseServedFile returns the file whose content p sends for a request of requested.
+func (p *process) chooseServedFile(requested cascade.File) cascade.File {
+	if !p.drawCheat(serveOtherFile) {
+		return requested
+	}
+	candidates := []cascade.File{requested}
+	for name, file := range p.files {
+		if name != requested && !file.hash.IsZero() && name.RowCount > 0 && getFileSize(name) == getFileSize(requested) {
+			candidates = append(candidates, name)
+		}
+	}
+	slices.SortFunc(candidates, func(a, b cascade.File) int {
+		return cmp.Or(bytes.Compare(a.Scope[:], b.Scope[:]), cmp.Compare(a.Kind, b.Kind), a.Operator-b.Operator, a.Slice-b.Slice, a.Holder-b.Holder)
+	})
+	return drawItem(p.world, candidates...)
 }
 
 // rewriteCascadeMessage returns what a member sends in place of message.

@@ -168,7 +168,7 @@ func (l *liarTactics) falsifyStatus(sender int, status cascade.Status, claims fu
 	// With alternatingFiles, each liar withdraws its claim before a download from it can fall behind.
 	isClaimant := int(l.now/claimInterval)%l.members.Len() == slices.Index(slices.Collect(l.members.All()), sender)
 	if claims("allFiles") || claims("alternatingFiles") && isClaimant {
-		status.Files = slices.Clip(l.fileHashes)
+		status.Files, status.FileNames = slices.Clip(l.fileHashes), nil
 	} else if claims("noFiles") || claims("alternatingFiles") {
 		status.Files = nil
 	}

@@ -33,7 +33,8 @@ var (
 	// A leader that ignores the round trips keeps the ring in the roster's order.
 	ignoredSubjects = []string{cascade.ClockOffsets{}.MessageKind()}
 	cheatSubjects   = map[string]mixTactic{"tagColumn": tagColumn, "undecodableList": signUndecodableList, "falseInput": claimFalseInput,
-		"falseOutput": claimFalseOutput, "invalidShare": sendInvalidShare, "wrongPlaintexts": sendWrongPlaintexts}
+		"falseOutput": claimFalseOutput, "invalidShare": sendInvalidShare, "wrongPlaintexts": sendWrongPlaintexts,
+		"otherFile": serveOtherFile, "inputAsOutput": signInputAsOutput, "otherColumnA": signOtherColumnA}
 	leaderSubjects = map[string]leaderTactic{"nothing": proposeNothing, "twoValues": proposeTwoValues, "timerEdges": proposeAtTimerEdges,
 		"atViewChange": certifyAtViewChange, "afterNextProposal": certifyAfterNextProposal, "fewestBatches": proposeFewestBatches,
 		"badSeals": proposeBadSeals, "secondValue": certifySecondValue}

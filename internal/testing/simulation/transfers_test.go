@@ -219,7 +219,7 @@ func (p *process) exchangePadding(job cascade.Probe, onEnd func(isComplete bool)
 // streamFile downloads the rest of a file while its source is still writing or receiving it.
 func (p *process) streamFile(job cascade.Fetch) {
 	source := p.getNode(job.Source).process
-	local, remote := p.openFile(job.File), source.openFile(job.File.GetOriginal())
+	local, remote := p.openFile(job.File), source.openFile(source.chooseServedFile(job.File.GetOriginal()))
 	offset, dropCount, isAltered := min(local.available, maxIncompleteFraction), remote.dropCount, source.drawCheat(serveOtherBytes)
 	isAltered = isAltered || p.getUploadFault != nil && p.getUploadFault(source.index, p.index, job.File).altersBytes
 	size := getFileSize(job.File)

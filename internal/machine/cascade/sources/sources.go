@@ -261,17 +261,19 @@ const (
 	SeveralSources  Supply = iota
 	BeforeSignature        // One source, which was asked before the hash was signed.
 	AfterSignature         // One source, which was asked for the signed content.
+	FromRelay              // Like AfterSignature, but the source may have passed on bytes that it had not checked.
 )
 
 // ObserveMismatch records that the complete file had another hash than request.Hash, and was deleted.
 func (s *Selector[File]) ObserveMismatch(file File, request Request, supply Supply) {
 	d := s.updateDownload(file, request)
+	d.isFromHolder = d.isFromHolder && supply != FromRelay
 	if supply != SeveralSources {
 		s.addDelay(d, s.now-d.assigned.time)
 	} else {
 		s.hasMixedWrongBytes = true
 	}
-	if supply == AfterSignature {
+	if supply == AfterSignature || supply == FromRelay {
 		s.hasSeenWrongContent = true
 		s.addDelay(d, wrongContentDelay)
 		d.isWrong, d.retryAt = d.isWrong || d.source == d.Origin, s.now+retryDelay

@@ -1,0 +1,32 @@
+package mixer_test
+
+import (
+	"bytes"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"petrel.example/petrel/internal/crypto/cryptotest"
+	"petrel.example/petrel/internal/crypto/decrypt"
+	"petrel.example/petrel/internal/machine/cascade"
+	"petrel.example/petrel/internal/roundrecord"
+)
+
+func TestTranscriptKeepsDroppedFile(t *testing.T) {
+	f, content, directory := newFixture(t), encryptList(), t.TempDir()
+	list, plaintexts := f.putFile(cascade.ListFile, 1, content), f.putFile(cascade.PlaintextFile, 1, make([]byte, rowCount*decrypt.PlaintextRowSize))
+	sorted := expectResult[cascade.Done](f, cascade.SortOutputs{Task: f.newTask(), Plaintexts: []cascade.File{plaintexts}})
+	mix := roundrecord.Mix{Stages: []roundrecord.SignedStage{{Stage: linkStages(nil, content)[0]}}, Slices: []roundrecord.DecryptedSlice{{Slice: roundrecord.Slice{End: rowCount}}}}
+	f.mixer.Start(cascade.SetMix{Round: 1, Mix: mix, Files: []cascade.File{list, plaintexts}, OutputRoot: sorted.OutputRoot})
+	f.mixer.Start(cascade.DropFile{Round: 1, File: list})
+	f.mixer.Close() // It waits for the deletion.
+	if _, err := f.mixer.LinkFiles(1, directory); err != nil {
+		t.Fatal(err)
+	}
+	if err := f.store.RemoveThrough(1); err != nil || len(cryptotest.Must(os.ReadDir(f.directory))) > 0 {
+		t.Errorf("work files remain after RemoveThrough, with error %v", err)
+	}
+	if !bytes.Equal(cryptotest.Must(os.ReadFile(filepath.Join(directory, roundrecord.ListFile))), content) {
+		t.Error("the transcript has another list than that of SetMix")
+	}
+}
