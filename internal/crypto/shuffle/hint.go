@@ -43,15 +43,24 @@ type InputSummer struct {
 
 // NewInputSummer returns an empty sum with fresh weights.
 func NewInputSummer() *InputSummer {
-	s := &InputSummer{seed: new(fiatshamir.NewRandomSeed())}
+	return &InputSummer{seed: new(fiatshamir.NewRandomSeed()), sums: newIdentityRow()}
+}
+
+func newIdentityRow() (row []*group.Point) {
 	for range elgamal.ColumnCount {
-		s.sums = append(s.sums, batch.AddPoints())
+		row = append(row, batch.AddPoints())
 	}
-	return s
+	return row
+}
+
+func addRow(sums, row []*group.Point) {
+	for column, sum := range sums {
+		sum.Add(sum, row[column])
+	}
 }
 
 // AddTerms adds or subtracts each row, times its weight. After an error, the sum is unchanged.
-// The weights index memory, so each row of the first list must be a term only once.
+// Its time and its memory accesses do not depend on the weights.
 func (s *InputSummer) AddTerms(ctx context.Context, terms []InputTerm) error {
 	partialSums := make([][]*group.Point, parallel.CountBlocks(len(terms), 2*InputSumRowCount))
 	err := batch.ForEachTask(ctx, len(partialSums), func(space *batch.Workspace, task int) (err error) {
@@ -62,16 +71,13 @@ func (s *InputSummer) AddTerms(ctx context.Context, terms []InputTerm) error {
 		return err
 	}
 	for _, partial := range partialSums {
-		for column, sum := range s.sums {
-			sum.Add(sum, partial[column])
-		}
+		addRow(s.sums, partial)
 	}
 	return nil
 }
 
 func (s *InputSummer) sumTerms(space *batch.Workspace, terms []InputTerm) ([]*group.Point, error) {
-	accumulator := group.NewAccumulator(elgamal.ColumnCount, group.ShortScalarBits, (len(terms)+1)/2)
-	defer accumulator.Discard()
+	sums := newIdentityRow()
 	for len(terms) > 0 {
 		// The terms of a block have one sign.
 		isSubtracted, count, rows := terms[0].IsSubtracted, 0, space.Buffer.Resize(len(space.Scalars)*elgamal.RowSize)
@@ -86,10 +92,10 @@ func (s *InputSummer) sumTerms(space *batch.Workspace, terms []InputTerm) ([]*gr
 			space.Operand.Reset(count, elgamal.ColumnCount)
 			space.Points.Subtract(&space.Operand, &space.Points)
 		}
-		accumulator.VarTimeAdd(&space.Points, space.Scalars[:count])
+		addRow(sums, space.Points.SumRows(space.Scalars[:count], group.ShortScalarBits))
 		terms = terms[count:]
 	}
-	return accumulator.VarTimeSum(), nil
+	return sums, nil
 }
 
 // Finish consumes s. getKey returns the key of each row of the first list, and is called
