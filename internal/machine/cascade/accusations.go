@@ -22,24 +22,30 @@ func (r *round) hasAccused(operator int) bool {
 
 // accuseFailedOperators has every cause for which this operator accuses a peer.
 func (r *round) accuseFailedOperators() {
-	hasQuorum := r.unreachable.Len() <= r.timing.maxFaultCount
+	hasQuorum, down := r.unreachable.Len() <= r.timing.maxFaultCount, r.unreachable&^r.listAwaitedPeers()
 	for _, operator := range r.attempt.order {
 		hasCheated := r.work.cheaters.Contains(operator) || r.exclusions.isEquivocator(operator)
 		// This operator suspects itself while it cannot finish a round.
-		isDown := hasQuorum && r.unreachable.Contains(operator) && (operator != r.env.Self || r.attempt.epoch == 0)
+		isDown := hasQuorum && down.Contains(operator) && (operator != r.env.Self || r.attempt.epoch == 0)
 		lacksOneAccuser := r.exclusions.getAccusers(operator).Len() >= r.env.Quorum()-1
 		if hasCheated || r.isBudgetSpent(operator) || isDown && (lacksOneAccuser || !r.holdsProofOf(operator)) {
 			r.accuseOperator(operator)
 		}
 	}
-	// A later epoch has run out of shufflers, and needs the slow ones too.
 	for _, operator := range r.attempt.order {
-		isSlow := r.stragglers.contains(operator, r.number, r.input.RowCount) && !r.holdsProofOf(operator) || r.timing.isLate && r.delayers.Contains(operator)
-		if hasQuorum && r.attempt.epoch == 0 && isSlow &&
-			(r.exclusions.excluded|r.unreachable|selectOperators(r.env, r.hasAccused)).Len() < r.timing.maxFaultCount {
+		if hasQuorum && r.isKnownSlow(operator) &&
+			(r.exclusions.excluded|r.unreachable|selectOperators(r.env, r.hasAccused)|newOperatorSet(operator)).Len() <= r.timing.maxFaultCount {
 			r.accuseOperator(operator)
 		}
 	}
+}
+
+// isKnownSlow reports whether operator is expected to delay the current epoch. The accusations of the first epoch enter the history.
+func (r *round) isKnownSlow(operator int) bool {
+	if r.attempt.epoch > 0 {
+		return r.history.latePeers.Contains(operator)
+	}
+	return r.stragglers.contains(operator, r.number, r.input.RowCount) && !r.holdsProofOf(operator) || r.timing.isLate && r.delayers.Contains(operator)
 }
 
 func (r *round) isBudgetSpent(operator int) bool {

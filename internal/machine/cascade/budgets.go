@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"petrel.example/petrel/internal/machine"
 	"petrel.example/petrel/protocol"
 )
 
@@ -60,6 +61,10 @@ func (b *budgets) scaleCharges(factor float64) {
 }
 
 func (b *budgets) endWaits() { b.waits = b.waits[:0] }
+
+func (b *budgets) endWaitsFor(peers machine.OperatorSet) {
+	b.waits = slices.DeleteFunc(b.waits, func(w wait) bool { return peers.Contains(w.peer) })
+}
 
 // awaitWork says that the round cannot advance without the work of peer that scope names.
 func (b *budgets) awaitWork(peer int, scope protocol.Hash, allowance time.Duration) {

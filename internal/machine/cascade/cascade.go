@@ -126,7 +126,7 @@ func (c *Cascade) Forget(lastRound uint64) {
 		return
 	}
 	if r := c.findActiveRound(); r != nil && r.number <= lastRound {
-		c.graceEndsAt, c.preparation.previousRowCount = c.env.Uptime+r.timing.getBudget(), r.input.RowCount
+		c.graceEndsAt, c.preparation.previousRowCount = c.env.Uptime+r.timing.getBudget()/r.history.growth, r.input.RowCount
 		r.settleDebts()
 		c.keepPublishedRound(r)
 	}

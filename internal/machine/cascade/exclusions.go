@@ -45,6 +45,10 @@ func (e *exclusions) getAccusers(accused int) machine.OperatorSet {
 	return e.accusers[exclusionKey{e.epoch, accused}]
 }
 
+func (e *exclusions) isExcludedBy(accused int, accusers machine.OperatorSet) bool {
+	return accusers.Len() >= e.env.Quorum() || accusers.Contains(accused)
+}
+
 // countAccusation records that accuser has accused an operator in epoch.
 func (e *exclusions) countAccusation(epoch uint64, accused, accuser int) {
 	accusers := e.accusers[exclusionKey{epoch, accused}]
@@ -52,7 +56,7 @@ func (e *exclusions) countAccusation(epoch uint64, accused, accuser int) {
 	e.accusers[exclusionKey{epoch, accused}] = accusers
 	for {
 		for operator := 1; operator <= e.env.OperatorCount(); operator++ {
-			if accusers := e.getAccusers(operator); !e.excluded.Contains(operator) && (accusers.Len() >= e.env.Quorum() || accusers.Contains(operator)) {
+			if !e.excluded.Contains(operator) && e.isExcludedBy(operator, e.getAccusers(operator)) {
 				e.excluded.Add(operator)
 				e.env.RecordEvent(e.round, EventSkipped, operator)
 			}

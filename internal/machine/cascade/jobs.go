@@ -250,6 +250,7 @@ type Probe struct {
 type ProbeEnded struct {
 	Peer           int
 	IsComplete     bool
+	ReceivedSize   int64 // The bytes of padding that have arrived.
 	DiagnosedRound uint64
 }
 

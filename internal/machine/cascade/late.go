@@ -25,7 +25,7 @@ const (
 // and slow networks reach LateRoundAge without a fault, and need relays. Peers cannot lengthen minStep.
 func (r *round) isLate(minStep time.Duration) bool {
 	step := max(minStep, r.stragglers.probes.getShortestListTime(r.input.RowCount))
-	return r.exclusions.epoch == 0 && minRateFraction*float64(step) <= float64(MaxLateStep) && r.env.Wall.Sub(r.env.Network.Cutoff(r.number)) >= LateRoundAge
+	return r.history.growth == 1 && minRateFraction*float64(step) <= float64(MaxLateStep) && r.env.Wall.Sub(r.env.Network.Cutoff(r.number)) >= LateRoundAge
 }
 
 // ReportDelayers names the operators that have delayed the agreement on a round. If that round

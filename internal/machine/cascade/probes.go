@@ -23,6 +23,10 @@ const (
 	maxLinkRate     = 1e9 / 8
 	// minProbeRate stops the shrinking, because a tiny probe cannot show that a link has recovered.
 	minProbeRate = defaultLinkRate / 2
+	// minLinkRate limits the waits that follow from a run which a cut has ended early.
+	minLinkRate = 4e6 / 8
+	// minProbeInterval precedes the first repetition of an unreliable measurement, and doubles with each further one.
+	minProbeInterval = 2 * probeTimeout
 )
 
 // linkProbes measures the links before a round. All operators download padding from all
@@ -36,6 +40,10 @@ type linkProbes struct {
 	// slowPeers have failed their latest probe, or have been in debt since.
 	slowPeers machine.OperatorSet
 	running   probeRun
+	// isRateUnreliable is set if the probes of a quorum were incomplete, or linkRate has fallen by half.
+	// A fault that has ended since may be the cause.
+	isRateUnreliable bool
+	repeatInterval   time.Duration
 }
 
 // probeRun is one Probe of each peer.
@@ -43,6 +51,11 @@ type probeRun struct {
 	startedAt          time.Duration
 	size               int64
 	pending, completed machine.OperatorSet
+	// senders have sent any padding, and receivedSize bytes together.
+	senders      machine.OperatorSet
+	receivedSize int64
+	// isBesideRound is set if the round's files go before the padding, so that the link can be faster than it seems.
+	isBesideRound bool
 	// A small probe says nothing about the rate, and one beside a running round nothing against an operator.
 	measuresRate, isConclusive bool
 	quorumTime                 time.Duration
@@ -62,6 +75,7 @@ func (p *linkProbes) start(rowCount int, isConclusive bool) {
 	} else if p.linkRate > 0 {
 		size = min(size, int64(max(p.linkRate, minProbeRate)*probeDuration.Seconds())/int64(p.env.OperatorCount()-1))
 	}
+	p.repeatInterval = minProbeInterval
 	p.running = probeRun{startedAt: p.env.Uptime, size: size, previousLinkRate: p.linkRate,
 		measuresRate: isLarge, isConclusive: isLarge && isConclusive, batchSizes: map[int]int64{}, pending: selectPeers(p.env)}
 	for peer := range p.running.pending.All() {
@@ -73,9 +87,13 @@ func (p *linkProbes) start(rowCount int, isConclusive bool) {
 	}
 }
 
-func (p *linkProbes) measureUnknownRate(rowCount int) {
-	if p.linkRate == 0 {
+// measureDuringRound repeats an unreliable measurement. It measures an unknown rate only if the round isDelayed.
+func (p *linkProbes) measureDuringRound(rowCount int, isDelayed bool) {
+	interval := max(p.repeatInterval, minProbeInterval)
+	isDue := p.running.pending == 0 && p.env.Uptime >= p.running.startedAt+p.repeatInterval
+	if isDue && (p.isRateUnreliable || p.linkRate == 0 && isDelayed) {
 		p.start(rowCount, false)
+		p.running.isBesideRound, p.repeatInterval = true, 2*interval
 	}
 }
 
@@ -87,8 +105,7 @@ func (p *linkProbes) handleResult(result ProbeEnded) time.Duration {
 		p.slowPeers.Remove(result.Peer)
 	}
 	if run.measuresRate && run.rate > 0 {
-		p.linkRate = min(run.estimateLinkRate(p.env.OperatorCount()-1), maxLinkRate)
-		p.highestLinkRate = min(run.getHighestRate(p.env.OperatorCount()-1), maxLinkRate)
+		p.updateLinkRate()
 	}
 	if run.pending != 0 || !run.isConclusive || run.rate == 0 {
 		return 0
@@ -99,15 +116,29 @@ func (p *linkProbes) handleResult(result ProbeEnded) time.Duration {
 	return getTransferTime(1, p.linkRate)
 }
 
-// addResult updates the rate once peerCount peers have completed their probes.
+func (p *linkProbes) updateLinkRate() {
+	run, minRate := &p.running, minLinkRate
+	if run.isBesideRound {
+		minRate = cmp.Or(run.previousLinkRate, minProbeRate)
+	}
+	p.linkRate = min(max(run.estimateLinkRate(p.env.OperatorCount()-1), minRate), maxLinkRate)
+	p.highestLinkRate = min(max(run.getHighestRate(p.env.OperatorCount()-1), minRate), maxLinkRate)
+	p.isRateUnreliable = run.quorumTime == 0 || p.linkRate < run.previousLinkRate/2
+}
+
+// addResult updates the rate once peerCount peers have completed their probes. If that many have
+// sent only a part, the bytes give the rate. If fewer have sent anything, the run has measured nothing.
 func (r *probeRun) addResult(result ProbeEnded, elapsed time.Duration, peerCount int) {
 	if r.pending.Remove(result.Peer); result.IsComplete {
 		r.completed.Add(result.Peer)
 	}
+	if r.receivedSize += result.ReceivedSize; result.ReceivedSize > 0 {
+		r.senders.Add(result.Peer)
+	}
 	if count := r.completed.Len(); count >= peerCount {
 		r.rate, r.quorumTime = max(r.rate, float64(int64(count)*r.size)/elapsed.Seconds()), cmp.Or(r.quorumTime, elapsed)
-	} else if r.pending == 0 && elapsed > probeTimeout/2 {
-		r.rate = float64(int64(peerCount)*r.size) / probeTimeout.Seconds() // It was not reached.
+	} else if r.pending == 0 && elapsed > probeTimeout/2 && r.senders.Len() >= peerCount {
+		r.rate = float64(r.receivedSize) / elapsed.Seconds()
 	}
 }
 

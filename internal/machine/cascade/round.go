@@ -32,6 +32,7 @@ type round struct {
 	input      roundrecord.ChainInput // List is zero until OpenInput is done.
 	roundTrip  time.Duration          // To a quorum, as measured before the round.
 	exclusions *exclusions
+	history    epochHistory
 	attempt    attempt
 	delayers   machine.OperatorSet // See ReportDelayers.
 	disputants machine.OperatorSet // See detectDispute.
@@ -47,7 +48,7 @@ type round struct {
 
 func newRound(h *host, number uint64) *round {
 	events, work, statuses := newTimeline(h.env, number), newWorkspace(h.env, number), newStatusExchange(h.env)
-	r := &round{exclusions: newExclusions(h.env, number), runs: map[*chain]*chainRun{}}
+	r := &round{exclusions: newExclusions(h.env, number), history: newEpochHistory(h.env.OperatorCount()), runs: map[*chain]*chainRun{}}
 	r.components = components{host: h, number: number, log: newRecordLog(h.env, number, r.exclusions, events), statuses: statuses,
 		work: work, downloads: newDownloader(work, statuses), budgets: newBudgets(h.env.OperatorCount()), timeline: events}
 	return r
@@ -78,12 +79,15 @@ func (r *round) getInputFile() File {
 func (r *round) advanceTime(elapsed time.Duration, hasGraceEnded bool) {
 	hasQuorum := selectOperators(r.env, r.peers.IsSuspected).Len() <= getMaxFaultCount(r.env)
 	if hasGraceEnded && hasQuorum && r.decisions.IsDecided(r.number) && !r.input.List.IsZero() {
+		r.budgets.endWaitsFor(r.listAwaitedPeers())
 		r.budgets.advance(elapsed, getMaxFaultCount(r.env))
 	}
+	for peer := range r.unreachable.All() {
+		r.history.outageTimes[peer] += elapsed
+	}
 	r.work.observeJobDurations()
-	// Budgets for an unknown link rate are long, so a late round measures it.
-	if r.input.RowCount >= minProbedRowCount && r.budgets.getLargestCharge() > r.timing.stall {
-		r.stragglers.probes.measureUnknownRate(r.input.RowCount)
+	if r.input.RowCount >= minProbedRowCount && hasQuorum {
+		r.stragglers.probes.measureDuringRound(r.input.RowCount, r.budgets.getLargestCharge() > r.timing.stall)
 	}
 }
 
@@ -104,6 +108,7 @@ func (r *round) planRound() {
 func (r *round) planTasks() {
 	r.statuses.requests, r.statuses.shareKeys = nil, nil
 	r.updateAttempt()
+	r.updateHistory()
 	r.accuseFailedOperators()
 	r.budgets.endWaits()
 	isInputHeld := r.planInput()

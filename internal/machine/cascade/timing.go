@@ -61,7 +61,7 @@ func (t timing) getQueueTime() time.Duration { return time.Duration(t.maxFaultCo
 // updateTiming uses only what a quorum has achieved, or this operator itself. So an evenly slow
 // network gets long waits, and no minority can extend them.
 func (r *round) updateTiming() {
-	timeout, growth := max(r.peers.GetTimeout(), r.env.Network.MaxMessageDelay, stallDivisor*r.roundTrip), time.Duration(r.exclusions.epoch+1)
+	timeout, growth := max(r.peers.GetTimeout(), r.env.Network.MaxMessageDelay, stallDivisor*r.roundTrip), r.history.growth
 	quorumShuffleTime := r.stragglers.getQuorumShuffleTime(r.input.RowCount)
 	minStep := max(timeout/minStepDivisor, quorumShuffleTime, r.work.initialStep)
 	step, copyCount := max(minStep, r.stragglers.probes.getListTime(r.input.RowCount), r.work.getStep()), r.env.OperatorCount()-1

@@ -6,6 +6,7 @@ import (
 	"io"
 	"net/http"
 	"strconv"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -77,10 +78,10 @@ func (c *PaddingClient) WarmUp(ctx context.Context, peers []int) {
 // Probe downloads downloadSize bytes from peer, with the fraction linkShare of the available rate, or at any rate if
 // that is 0. Only then does it upload uploadSize bytes, which would overflow the link of a peer that is still slow.
 // Release 0.2.0 answers an upload without reading it, so only its download is measured.
-func (c *PaddingClient) Probe(ctx context.Context, peer int, downloadSize, uploadSize int64, linkShare float64) error {
+func (c *PaddingClient) Probe(ctx context.Context, peer int, downloadSize, uploadSize int64, linkShare float64) (receivedSize int64, err error) {
 	connections := MultiSourceConnections
-	if err := c.receivePadding(ctx, peer, connections, downloadSize/int64(connections.Count), linkShare); err != nil {
-		return err
+	if receivedSize, err = c.receivePadding(ctx, peer, connections, downloadSize/int64(connections.Count), linkShare); err != nil {
+		return receivedSize, err
 	}
 	var uploads errgroup.Group
 	for i := 0; i < connections.Count && uploadSize > 0; i++ {
@@ -92,7 +93,7 @@ func (c *PaddingClient) Probe(ctx context.Context, peer int, downloadSize, uploa
 			return response.Body.Close()
 		})
 	}
-	return uploads.Wait()
+	return receivedSize, uploads.Wait()
 }
 
 type zeroReader struct{}
@@ -102,10 +103,11 @@ func (zeroReader) Read(buffer []byte) (int, error) {
 	return len(buffer), nil
 }
 
-// receivePadding downloads size bytes on each of connections to peer.
-func (c *PaddingClient) receivePadding(ctx context.Context, peer int, connections ConnectionRange, size int64, linkShare float64) error {
+// receivePadding downloads size bytes on each of connections to peer. It returns the total size, also with an error.
+func (c *PaddingClient) receivePadding(ctx context.Context, peer int, connections ConnectionRange, size int64, linkShare float64) (int64, error) {
 	ctx = transport.WithLinkShare(ctx, linkShare/float64(connections.Count))
 	var requests errgroup.Group
+	var receivedSize atomic.Int64
 	for i := range connections.Count {
 		requests.Go(func() error {
 			response, err := c.Client.Get(ctx, peer, connections.First+i, fmt.Sprintf("%s?%d", paddingName.FormatPath(), size))
@@ -113,9 +115,11 @@ func (c *PaddingClient) receivePadding(ctx context.Context, peer int, connection
 				return err
 			}
 			defer response.Body.Close()
-			_, err = io.CopyN(io.Discard, response.Body, size)
+			copiedSize, err := io.CopyN(io.Discard, response.Body, size)
+			receivedSize.Add(copiedSize)
 			return err
 		})
 	}
-	return requests.Wait()
+	err := requests.Wait()
+	return receivedSize.Load(), err
 }

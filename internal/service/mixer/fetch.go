@@ -91,6 +91,7 @@ func (m *Mixer) startProbe(job cascade.Probe) {
 	m.workers.Go(func() {
 		ctx, cancel := context.WithTimeout(m.ctx, job.Timeout)
 		defer cancel()
-		m.Deliver(cascade.ProbeEnded{Peer: job.Peer, IsComplete: m.padding.Probe(ctx, job.Peer, job.Size, job.UploadSize, job.LinkShare) == nil, DiagnosedRound: job.DiagnosedRound})
+		receivedSize, err := m.padding.Probe(ctx, job.Peer, job.Size, job.UploadSize, job.LinkShare)
+		m.Deliver(cascade.ProbeEnded{Peer: job.Peer, IsComplete: err == nil, ReceivedSize: receivedSize, DiagnosedRound: job.DiagnosedRound})
 	})
 }

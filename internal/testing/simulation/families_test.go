@@ -81,6 +81,7 @@ var families = []family{
 		}
 		p.varyHosts()
 	}},
+	{name: "moving-faults", maxFromCutoff: publicationDeadline, fixesFaults: true, draw: (*planner).addMovingFaults},
 	{name: "mixing-liars", maxFromDecision: maxLiarDelay, drawExtraFault: (*planner).drawMixingTactic, draw: func(p *planner) {
 		p.RoundCount = drawItem[uint64](p.world, 1, 1, 1, 3)
 		p.addLiars((*planner).drawMixingTactic)

@@ -209,9 +209,7 @@ func (p *process) runCascadeJob(job machine.Job) {
 		}
 	case cascade.Probe:
 		if p.hasResourceModel {
-			p.exchangePadding(job, func(isComplete bool) {
-				p.replica.HandleResult(cascade.ProbeEnded{DiagnosedRound: job.DiagnosedRound, Peer: job.Peer, IsComplete: isComplete})
-			})
+			p.exchangePadding(job, func(result cascade.ProbeEnded) { p.replica.HandleResult(result) })
 			return
 		}
 		peer := p.getNode(job.Peer)

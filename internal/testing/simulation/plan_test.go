@@ -67,6 +67,7 @@ type fault struct {
 	ExclusionCount int     `json:",omitzero"`
 	Start          seconds `json:",omitzero"`
 	Duration       seconds `json:",omitzero"` // 0 means that it never ends.
+	Period         seconds `json:",omitzero"` // The time after which it begins again, or 0.
 }
 
 func (f fault) getDelay() time.Duration { return seconds(f.Amount).toDuration() }
@@ -111,7 +112,8 @@ type planRun struct {
 	outcome
 	tactics     *liarTactics
 	healthy     machine.OperatorSet
-	isTriggered []bool // Parallel to Faults.
+	isTriggered []bool                           // Parallel to Faults.
+	faultEndsAt [operatorCount + 1]time.Duration // Of each operator's latest fault with a Period.
 	decidedAt   map[uint64]time.Duration
 }
 
@@ -141,7 +143,7 @@ func runPlan(p plan) (result outcome) {
 	}
 	w.runFor(2 * timeStep) // The length of a burst depends on the link rates.
 	for round := uint64(1); round <= p.RoundCount; round++ {
-		w.scheduleBurst(round, rowCount, r.healthy)
+		w.scheduleBurst(round, rowCount, cmp.Or(r.healthy, w.getHonest()))
 	}
 	for round := uint64(1); round <= p.RoundCount && w.err == nil; round++ {
 		r.fromCutoff = max(r.fromCutoff, w.measurePublication(round))
@@ -192,6 +194,11 @@ func (r *planRun) readCascadeState(n *node) {
 
 func (r *planRun) scheduleFault(f fault, triggerDelay time.Duration) {
 	r.schedule(triggerDelay+f.Start.toDuration(), func() {
+		if f.Period > 0 {
+			if r.scheduleFault(f, (f.Period - f.Start).toDuration()); !r.reserveFaultSlot(f) {
+				return
+			}
+		}
 		r.logf("fault %s of %09b begins", f.Kind, f.Actors.OperatorSet)
 		for _, actor := range r.listNodes(f.Actors.OperatorSet) {
 			if repair := faultKinds[f.Kind].inject(r, f, actor); f.Duration > 0 {

@@ -95,7 +95,7 @@ func (l *liarTactics) floodRecords(f fault, actor *node) {
 // floodDownloads keeps the links of the Peers busy with requests for which they have no Offer.
 func (l *liarTactics) floodDownloads(f fault, actor *node) {
 	for _, peer := range l.listNodes(f.Peers.OperatorSet &^ l.members) {
-		actor.process.exchangePadding(cascade.Probe{Peer: peer.index, Size: 1 << 30, Timeout: f.getDelay()}, func(bool) {})
+		actor.process.exchangePadding(cascade.Probe{Peer: peer.index, Size: 1 << 30, Timeout: f.getDelay()}, func(cascade.ProbeEnded) {})
 	}
 }
 

@@ -198,20 +198,22 @@ func (p *process) receive(t transfer) {
 }
 
 // exchangePadding runs a Probe, and calls onEnd by its timeout.
-func (p *process) exchangePadding(job cascade.Probe, onEnd func(isComplete bool)) {
+func (p *process) exchangePadding(job cascade.Probe, onEnd func(cascade.ProbeEnded)) {
+	var receivedSize int64
 	peer, pendingCount := p.getNode(job.Peer).process, 2
 	isCancelled := func() bool { return pendingCount <= 0 }
 	end := func(count int, isComplete bool) {
 		if pendingCount > 0 {
 			if pendingCount -= count; pendingCount <= 0 {
-				onEnd(isComplete)
+				onEnd(cascade.ProbeEnded{DiagnosedRound: job.DiagnosedRound, Peer: job.Peer, IsComplete: isComplete, ReceivedSize: receivedSize})
 			}
 		}
 	}
 	onDone := func() { p.scheduleStep(0, func() { end(1, true) }) }
 	p.scheduleStep(job.Timeout, func() { end(pendingCount, false) })
 	if !peer.deniesDownloadsTo(p.node) {
-		p.receive(transfer{source: peer, size: job.Size, priority: backgroundPriority, isCancelled: isCancelled, onDone: onDone})
+		p.receive(transfer{source: peer, size: job.Size, priority: backgroundPriority, isCancelled: isCancelled, onDone: onDone,
+			onArrival: func(fraction float64) { receivedSize = int64(fraction * float64(job.Size)) }})
 		peer.receive(transfer{source: p, size: job.UploadSize, priority: backgroundPriority, isPushed: true, isCancelled: isCancelled, onDone: onDone})
 	}
 }

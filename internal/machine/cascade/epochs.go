@@ -1,0 +1,90 @@
+package cascade
+
+import (
+	"slices"
+	"time"
+
+	"petrel.example/petrel/internal/machine"
+)
+
+// A new epoch readmits everybody. Five exclusions need no five faults, because an operator stays excluded after
+// a pause or a restart. So each operator keeps a score of each peer, and accuses the late ones again at once.
+
+const (
+	// latenessScore is added for an epoch in which a peer was late although it was reachable. Any other exclusion
+	// adds 1, unless this operator repeated its accusation. So the scores of the others catch up with a wrong judgment.
+	latenessScore = 4
+	// The outage allowance is minOutageAllowance times the epoch, up to maxOutageAllowance.
+	minOutageAllowance, maxOutageAllowance = 5 * time.Second, 30 * time.Second
+)
+
+// epochObservations is what the signed records of an epoch do not show. A restart loses it.
+type epochObservations struct {
+	interrupted machine.OperatorSet // They were unreachable before this operator had accused them.
+	charged     machine.OperatorSet // They have spent half of their budgets.
+	repeated    machine.OperatorSet // They were epochHistory.latePeers.
+}
+
+// epochHistory is what this operator has learned of its peers in the epochs of a round.
+type epochHistory struct {
+	observations []epochObservations // By epoch.
+	outageTimes  []time.Duration     // By roster index: how long the peer has been unreachable in this epoch.
+	// latePeers have been later in the ended epochs than a quorum has failed in any way.
+	latePeers machine.OperatorSet
+	// growth multiplies all waits. It rises once more operators have been late than can be faulty.
+	growth time.Duration
+}
+
+func newEpochHistory(operatorCount int) epochHistory {
+	return epochHistory{observations: make([]epochObservations, 1), outageTimes: make([]time.Duration, operatorCount+1), growth: 1}
+}
+
+// updateHistory follows the exclusions into a new epoch, and records this operator's observations.
+func (r *round) updateHistory() {
+	h := &r.history
+	if uint64(len(h.observations)) <= r.exclusions.epoch {
+		for uint64(len(h.observations)) <= r.exclusions.epoch {
+			h.scoreEndedEpochs(r.exclusions)
+			h.observations = append(h.observations, epochObservations{repeated: h.latePeers})
+		}
+		r.updateTiming()
+		for peer := range (selectPeers(r.env) &^ r.unreachable).All() {
+			h.outageTimes[peer] = 0
+		}
+	}
+	current := &h.observations[r.exclusions.epoch]
+	current.interrupted |= r.unreachable &^ selectOperators(r.env, r.hasAccused)
+	current.charged |= selectOperators(r.env, func(operator int) bool { return r.budgets.hasSpent(operator, r.timing.getBudget()/2) })
+}
+
+// scoreEndedEpochs sets latePeers and growth from all of h.observations.
+func (h *epochHistory) scoreEndedEpochs(e *exclusions) {
+	lateness, scores := make([]int, e.env.OperatorCount()+1), make([]int, e.env.OperatorCount()+1)
+	for epoch, observed := range h.observations {
+		for operator := 1; operator < len(scores); operator++ {
+			accusers := e.accusers[exclusionKey{uint64(epoch), operator}]
+			isBlamed := accusers.Contains(e.env.Self) || observed.charged.Contains(operator) && !accusers.Contains(operator) && e.isExcludedBy(operator, accusers)
+			switch {
+			case observed.repeated.Contains(operator):
+			case isBlamed && operator != e.env.Self && !observed.interrupted.Contains(operator):
+				lateness[operator] += latenessScore
+				scores[operator] += latenessScore
+			case e.isExcludedBy(operator, accusers):
+				scores[operator]++
+			}
+		}
+	}
+	quorumScore := slices.Sorted(slices.Values(scores[1:]))[e.env.Quorum()-1]
+	h.latePeers = selectOperators(e.env, func(operator int) bool { return lateness[operator] > quorumScore })
+	h.growth = time.Duration(1 + quorumScore/latenessScore)
+}
+
+// listAwaitedPeers returns the unreachable peers that are neither accused nor charged yet. Excluding at once is
+// best against crashes, and waiting is best against pauses that follow each other closely. So the epochs alternate.
+func (r *round) listAwaitedPeers() machine.OperatorSet {
+	if r.exclusions.epoch%2 == 0 {
+		return 0
+	}
+	allowance := min(time.Duration(r.exclusions.epoch)*minOutageAllowance, maxOutageAllowance)
+	return r.unreachable & selectOperators(r.env, func(peer int) bool { return r.history.outageTimes[peer] < allowance })
+}

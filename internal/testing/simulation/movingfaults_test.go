@@ -1,0 +1,93 @@
+package simulation
+
+import (
+	"testing"
+	"time"
+)
+
+// This file has faults that move from operator to operator, with at most four at a time.
+
+// addMovingFaults gives some operators a lasting fault. The other ones fail in turn, in the remaining fault slots.
+func (p *planner) addMovingFaults() {
+	lasting := p.drawOperators(allOperators, p.random.IntN(maxFaultCount))
+	if lasting != 0 {
+		p.addFault(newBlockedUploads(operatorDigits{lasting}))
+	}
+	var victims []int
+	for _, offset := range p.random.Perm(operatorCount) {
+		if !lasting.Contains(offset + 1) {
+			victims = append(victims, offset+1)
+		}
+	}
+	kind, duration := drawItem(p.world, "crash", "freeze", "cut"), seconds(p.drawLogarithmic(1, 30))
+	interval := (duration + 0.5) / seconds(drawItem(p.world, maxFaultCount-lasting.Len(), 1+p.random.IntN(maxFaultCount-lasting.Len())))
+	p.RowCount = drawItem(p.world, referenceRowsPerID, referenceRowCount, referenceRowCount)
+	p.Faults = append(p.Faults, listFaultsInTurn(kind, victims, duration, seconds(roundToThousandths(float64(interval))))...)
+}
+
+// newBlockedUploads returns the fault of operators whose messages arrive, and whose files do not.
+func newBlockedUploads(actors operatorDigits) fault {
+	return fault{Kind: "delayUploads", Actors: actors, Peers: operatorDigits{allOperators}, Subjects: uploadSubjects, Amount: maxDelaySeconds, Round: 1}
+}
+
+// listFaultsInTurn starts a fault of the next of victims after each interval, from the cutoff to the deadline.
+func listFaultsInTurn(kind string, victims []int, duration, interval seconds) (faults []fault) {
+	for index, victim := range victims {
+		faults = append(faults, fault{Kind: kind, Actors: operatorDigits{newSet(victim)}, Peers: operatorDigits{allOperators &^ newSet(victim)},
+			Subjects: faultKinds[kind].subjects, Round: 1, Start: seconds(index) * interval, Duration: duration, Period: seconds(len(victims)) * interval})
+	}
+	return faults
+}
+
+// reserveFaultSlot reports whether the periodic fault f may begin. An operator is faulty until it is ready again.
+func (r *planRun) reserveFaultSlot(f fault) bool {
+	faulty := f.Actors.OperatorSet | r.Liars.OperatorSet
+	for _, other := range r.Faults {
+		for _, n := range r.listNodes(other.Actors.OperatorSet) {
+			if other.Period == 0 || r.now <= r.faultEndsAt[n.index] || n.getStatus().Cause != "" {
+				faulty.Add(n.index)
+			}
+		}
+	}
+	if faulty.Len() > maxFaultCount {
+		return false
+	}
+	for actor := range f.Actors.All() {
+		r.faultEndsAt[actor] = r.now + f.Duration.toDuration()
+	}
+	return true
+}
+
+func expectPlanWithin(t *testing.T, rowCount int, limit time.Duration, faults ...fault) {
+	t.Helper()
+	result := runPlan(plan{Seed: 1, RoundCount: 1, RowCount: rowCount, Faults: faults})
+	if t.Log(result); result.err != nil || result.fromCutoff > limit || result.leftOut != 0 {
+		t.Errorf("expected a round with every healthy operator within %v", limit)
+	}
+}
+
+func TestShortPausesDoNotReadmitBlockedOperators(t *testing.T) {
+	t.Parallel()
+	expectPlanWithin(t, referenceRowsPerID, time.Minute, append(listFaultsInTurn("freeze", []int{6, 8}, 3, 5), newBlockedUploads(operatorDigits{newSet(3, 5, 7)}))...)
+}
+
+// The operators that were cut off during the probes are needed to exclude the straggler.
+func TestCutDuringProbesLengthensNoBudget(t *testing.T) {
+	t.Parallel()
+	for _, start := range []seconds{-10, -3.9} {
+		cut := fault{Kind: "cut", Actors: operatorDigits{newSet(6, 7, 8, 9)}, Peers: operatorDigits{allOperators}, Subjects: directions, Round: 1, Start: start, Duration: -start - 0.8}
+		expectPlanWithin(t, referenceRowCount, 45*time.Second, cut, newBlockedUploads(operatorDigits{newSet(5)}))
+	}
+}
+
+func TestLinksTooSlowForAnyProbeExcludeNobody(t *testing.T) {
+	t.Parallel()
+	w := startReferenceScenario(t, 1)
+	for range referenceRowCount / referenceRowsPerID {
+		drawItem(w, w.nodes...).submit(w.newSubmissionID(1))
+	}
+	w.runUntil(w.getCutoff(1)-10*time.Second, nil)
+	w.applyToNodes(allOperators, func(n *node) { n.setLinkRate(10) })
+	t.Log(w.measurePublication(1))
+	w.expectShufflers(1, allOperators)
+}
