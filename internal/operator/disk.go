@@ -70,11 +70,8 @@ func (n *node) measureDisk() uint64 {
 		disk.fault = newFault(wire.UnreadyStorageFailed, "%s holds files of another network", operatordir.DataName)
 	}
 	previous := n.disk.Swap(&disk)
-	// A failed job normally counts until one of its kind succeeds, but an idle network runs
-	// none. So a test takes its place when the repair of a disk explains it, and when the network
-	// would otherwise refuse the submissions that lead to the next attempt.
 	isRepaired := previous != nil && previous.fault != fault{} && disk.fault == fault{}
-	if status := n.status.Load(); isRepaired || len(status.Rounds) == 0 && countReadyPeers(status) < n.network.Quorum() {
+	if isRepaired || n.isRetestDue() {
 		n.retestFailedJobs()
 	}
 	return disk.freeBytes

@@ -7,7 +7,9 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
+	"time"
 
 	"petrel.example/petrel/client/wire"
 	"petrel.example/petrel/internal/platform/durable"
@@ -50,6 +52,8 @@ func isFileError(err error) bool {
 type jobFaults struct {
 	mutex      sync.Mutex
 	faultByJob map[string]fault
+	// failureTime is that of the latest failed job or storage test.
+	failureTime atomic.Pointer[time.Time]
 }
 
 // reportResult records the result of a job. job completes the phrase "cannot ...".
@@ -60,6 +64,7 @@ func (j *jobFaults) reportResult(job string, err error) {
 		delete(j.faultByJob, job)
 		return
 	}
+	j.failureTime.Store(new(time.Now()))
 	if j.faultByJob == nil {
 		j.faultByJob = make(map[string]fault)
 	}

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"strconv"
+	"time"
 
 	"petrel.example/petrel/internal/platform/durable"
 	"petrel.example/petrel/internal/service/archive"
@@ -15,6 +16,19 @@ import (
 
 const storageTestName = ".storage-test"
 
+// retestDelay exceeds the interval at which a failed job is retried, so no test overrides a job that keeps failing.
+const retestDelay = 10 * time.Second
+
+// isRetestDue reports whether a test should take the place of the failed jobs. Those count until one of their kind
+// succeeds, but an empty round runs none. A network that needs this operator for its quorum does not wait for retestDelay.
+func (n *node) isRetestDue() bool {
+	status, failureTime := n.status.Load(), n.jobFaults.failureTime.Load()
+	if failureTime == nil || len(status.Rounds) > 0 && status.Rounds[0].InputCount > 0 {
+		return false
+	}
+	return time.Since(*failureTime) >= retestDelay || len(status.Rounds) == 0 && countReadyPeers(status) < n.network.Quorum()
+}
+
 // retestFailedJobs forgets the failed jobs if the storage operations of a round succeed now.
 func (n *node) retestFailedJobs() {
 	if n.jobFaults.getFault() == (fault{}) {
@@ -22,6 +36,7 @@ func (n *node) retestFailedJobs() {
 	}
 	if err := n.testStorage(); err != nil {
 		n.logger.Warn("storage test failed", "error", err)
+		n.jobFaults.failureTime.Store(new(time.Now()))
 		return
 	}
 	n.jobFaults.clearFaults()
@@ -36,7 +51,15 @@ func (n *node) testStorage() error {
 		return err
 	}
 	defer os.Remove(source)
-	if err := durable.WriteStream(source, io.LimitReader(rand.Reader, max(1, n.latestInputCount.Load())*protocol.CiphertextSize), 0o600); err != nil {
+	size := max(1, n.latestInputCount.Load()) * protocol.CiphertextSize
+	file, err := n.mixer.Files.CreateFile(source, size)
+	if err != nil {
+		return err
+	}
+	if _, err = io.CopyN(file, rand.Reader, size); err == nil {
+		err = file.Sync()
+	}
+	if err := errors.Join(err, file.Close()); err != nil {
 		return err
 	}
 	return errors.Join(durable.LinkOrCopy(source, target), os.Remove(target), durable.SyncDirectory(directory))

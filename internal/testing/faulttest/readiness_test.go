@@ -86,20 +86,32 @@ func TestOperatorsThatCannotFinishARoundAreNotCounted(t *testing.T) {
 	load.Finish()
 }
 
-// Without the failed operator there is no quorum, so no job would run again before the next cutoff.
-func TestFailedJobCountsUntilItsCauseIsGone(t *testing.T) {
+// startClusterWithFailedJob returns three idle operators. Operator 1 cannot store a round until obstacle is removed.
+func startClusterWithFailedJob(t *testing.T) (_ *Cluster, obstacle string) {
 	t.Parallel()
 	parameters := clustertest.NewParameters()
 	parameters.RoundDuration, parameters.GenesisTime = time.Hour, time.Now().Add(-time.Hour)
 	c := newClusterOfSize(t, 3, parameters)
 	// Round 1 can be published but not written here, and round 2 can be neither.
 	c.RequireSuccess(os.MkdirAll(c.getDataPath(1, "rounds", "1", protocol.SubmissionsFile, "obstacle"), 0o755))
-	obstacle := c.blockPath(c.getDataPath(1, "rounds", "2"))
+	obstacle = c.blockPath(c.getDataPath(1, "rounds", "2"))
 	for operator := 1; operator <= 3; operator++ {
 		c.RequireSuccess(c.StartCommand(operator, c.NewCommand(operator)))
 	}
 	c.WaitForRound(1, 1)
 	c.waitForReason(1, wire.UnreadyJobFailed)
+	return c, obstacle
+}
+
+func TestFailedJobIsRetestedWhilePeersHaveAQuorum(t *testing.T) {
+	c, obstacle := startClusterWithFailedJob(t)
+	c.RequireSuccess(os.Remove(obstacle))
+	c.waitForMargin(2, 1)
+}
+
+// Without the failed operator there is no quorum, so no job would run again before the next cutoff.
+func TestFailedJobCountsUntilItsCauseIsGone(t *testing.T) {
+	c, obstacle := startClusterWithFailedJob(t)
 	c.KillOperators(3)
 	c.WaitUntil(func() error {
 		if c.GetStatus(1).State == wire.StateReady {
