@@ -7,6 +7,8 @@ import (
 	"sync"
 
 	"golang.org/x/sys/unix"
+
+	"petrel.example/petrel/internal/platform/memorylimit"
 )
 
 // segmentSize is the unit in which files take memory. It is a multiple of pieceSize.
@@ -32,8 +34,11 @@ func (p *segmentPool) takeSegment() ([]byte, error) {
 	return segment, nil
 }
 
-// reserveSegments adds resident segments until count are free or ctx is done.
+// reserveSegments adds resident segments until count are free or ctx is done. A count of 0 releases the free ones.
 func (p *segmentPool) reserveSegments(ctx context.Context, count int) error {
+	if count == 0 {
+		return p.unmapSegments()
+	}
 	p.mutex.Lock()
 	count -= len(p.free)
 	p.mutex.Unlock()
@@ -53,6 +58,7 @@ func mapSegment() ([]byte, error) {
 	if err != nil {
 		return nil, fmt.Errorf("bulk: map %d bytes of memory: %w", segmentSize, err)
 	}
+	memorylimit.AddExternalSize(segmentSize)
 	return segment, nil
 }
 
@@ -71,6 +77,7 @@ func (p *segmentPool) unmapSegments() (err error) {
 	for _, segment := range segments {
 		err = errors.Join(err, unix.Munmap(segment))
 	}
+	memorylimit.AddExternalSize(-segmentSize * int64(len(segments)))
 	return err
 }
 

@@ -4,12 +4,12 @@ import (
 	"context"
 	"fmt"
 	"maps"
-	"runtime/debug"
 	"slices"
 	"sync"
 	"sync/atomic"
 
 	"petrel.example/petrel/internal/machine/intake"
+	"petrel.example/petrel/internal/platform/memorylimit"
 	"petrel.example/petrel/internal/platform/parallel"
 	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/protocol"
@@ -21,7 +21,7 @@ func getMaxCachedBodySize(maxRoundSize int) int {
 	return min(max(128<<20, maxRoundSize*protocol.SubmissionSize*5/4), int(getMemoryLimit()/4))
 }
 
-var getMemoryLimit = sync.OnceValue(func() int64 { return debug.SetMemoryLimit(-1) })
+var getMemoryLimit = sync.OnceValue(memorylimit.GetLimit)
 
 // maxLookupCount is the number of uncached batches of a label above which a scan of the
 // whole label replaces lookups.

@@ -2,11 +2,11 @@ package mixer
 
 import (
 	"context"
-	"runtime/debug"
 
 	"petrel.example/petrel/internal/crypto/elgamal"
 	"petrel.example/petrel/internal/machine/cascade"
 	"petrel.example/petrel/internal/platform/blockpool"
+	"petrel.example/petrel/internal/platform/memorylimit"
 	"petrel.example/petrel/internal/platform/parallel"
 )
 
@@ -29,7 +29,7 @@ const maxIdleReserveSize = 160 << 20
 // fitsMemoryLimit reports whether rowCount rows may each take rowSize more bytes than they require.
 func fitsMemoryLimit(rowCount, rowSize int) bool {
 	const baseSize = 400 << 20
-	return baseSize+int64(rowCount)*int64(requiredRowSize+rowSize) <= debug.SetMemoryLimit(-1)
+	return baseSize+int64(rowCount)*int64(requiredRowSize+rowSize) <= memorylimit.GetLimit()
 }
 
 func (m *Mixer) hasFullCache(rowCount int) bool {
