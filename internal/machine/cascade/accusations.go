@@ -22,13 +22,12 @@ func (r *round) hasAccused(operator int) bool {
 
 // accuseFailedOperators has every cause for which this operator accuses a peer.
 func (r *round) accuseFailedOperators() {
-	hasQuorum, down := r.unreachable.Len() <= r.timing.maxFaultCount, r.unreachable&^r.listAwaitedPeers()
+	hasQuorum, down := r.unreachable.Len() <= r.timing.maxFaultCount, r.unreachable&^r.listAwaitedPeers()&^r.history.falselyAccused
 	for _, operator := range r.attempt.order {
 		hasCheated := r.work.cheaters.Contains(operator) || r.exclusions.isEquivocator(operator)
 		// This operator suspects itself while it cannot finish a round.
 		isDown := hasQuorum && down.Contains(operator) && (operator != r.env.Self || r.attempt.epoch == 0)
-		lacksOneAccuser := r.exclusions.getAccusers(operator).Len() >= r.env.Quorum()-1
-		if hasCheated || r.isBudgetSpent(operator) || isDown && (lacksOneAccuser || !r.holdsProofOf(operator)) {
+		if hasCheated || r.isBudgetSpent(operator) || isDown && (r.exclusions.lacksOneAccuser(operator) || !r.holdsProofOf(operator)) {
 			r.accuseOperator(operator)
 		}
 	}

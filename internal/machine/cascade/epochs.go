@@ -1,6 +1,7 @@
 package cascade
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -33,10 +34,14 @@ type epochHistory struct {
 	latePeers machine.OperatorSet
 	// growth multiplies all waits. It rises once more operators have been late than can be faulty.
 	growth time.Duration
+	// falselyAccused have stayed reachable although they lacked only one accuser. A delay
+	// of their heartbeats at one honest operator must not exclude them, so only their budgets count.
+	falselyAccused machine.OperatorSet
+	accusedAt      map[exclusionKey]time.Duration // The Env.Uptime from which the peer has lacked only one accuser.
 }
 
 func newEpochHistory(operatorCount int) epochHistory {
-	return epochHistory{observations: make([]epochObservations, 1), outageTimes: make([]time.Duration, operatorCount+1), growth: 1}
+	return epochHistory{observations: make([]epochObservations, 1), outageTimes: make([]time.Duration, operatorCount+1), growth: 1, accusedAt: map[exclusionKey]time.Duration{}}
 }
 
 // updateHistory follows the exclusions into a new epoch, and records this operator's observations.
@@ -47,6 +52,7 @@ func (r *round) updateHistory() {
 			h.scoreEndedEpochs(r.exclusions)
 			h.observations = append(h.observations, epochObservations{repeated: h.latePeers})
 		}
+		h.falselyAccused = 0
 		r.updateTiming()
 		for peer := range (selectPeers(r.env) &^ r.unreachable).All() {
 			h.outageTimes[peer] = 0
@@ -55,6 +61,13 @@ func (r *round) updateHistory() {
 	current := &h.observations[r.exclusions.epoch]
 	current.interrupted |= r.unreachable &^ selectOperators(r.env, r.hasAccused)
 	current.charged |= selectOperators(r.env, func(operator int) bool { return r.budgets.hasSpent(operator, r.timing.getBudget()/2) })
+	for peer := range (selectOperators(r.env, r.exclusions.lacksOneAccuser) & selectPeers(r.env) &^ current.interrupted &^ r.unreachable).All() {
+		key := exclusionKey{r.exclusions.epoch, peer}
+		// The accusers of a real failure can be ahead of this operator, but not by half the timeout.
+		if h.accusedAt[key] = cmp.Or(h.accusedAt[key], r.env.Uptime); r.env.Uptime-h.accusedAt[key] > r.peers.GetTimeout()/2 && !r.exclusions.excluded.Contains(peer) {
+			h.falselyAccused.Add(peer)
+		}
+	}
 }
 
 // scoreEndedEpochs sets latePeers and growth from all of h.observations.

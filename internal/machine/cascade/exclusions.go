@@ -45,6 +45,10 @@ func (e *exclusions) getAccusers(accused int) machine.OperatorSet {
 	return e.accusers[exclusionKey{e.epoch, accused}]
 }
 
+func (e *exclusions) lacksOneAccuser(accused int) bool {
+	return e.getAccusers(accused).Len() >= e.env.Quorum()-1
+}
+
 func (e *exclusions) isExcludedBy(accused int, accusers machine.OperatorSet) bool {
 	return accusers.Len() >= e.env.Quorum() || accusers.Contains(accused)
 }

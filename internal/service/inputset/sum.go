@@ -19,8 +19,7 @@ import (
 
 var errNoSum = errors.New("too few rows of the input set were summed during intake")
 
-// labelSum is the sum of batches of one label. It skips copies of a submission: a weight indexes
-// memory, and copies would let a malicious entry repeat a measurement of it.
+// labelSum is the sum of batches of one label. It skips copies of a submission.
 type labelSum struct {
 	// intakeSums.mutex guards these.
 	pending         []intake.IndexBatch

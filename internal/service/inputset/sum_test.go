@@ -62,7 +62,7 @@ func TestIntakeSumIsCorrectedToTheInputSet(t *testing.T) {
 	}
 }
 
-// A weight indexes memory, and one known weight would let the first shuffler prove any list. So a
+// One known weight would let the first shuffler prove any list. So a
 // malicious entry must not be able to repeat a measurement of it by sending copies of a submission.
 func TestCopiesDoNotRepeatAWeight(t *testing.T) {
 	f := newFixture(t)

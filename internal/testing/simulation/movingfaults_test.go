@@ -91,3 +91,14 @@ func TestLinksTooSlowForAnyProbeExcludeNobody(t *testing.T) {
 	t.Log(w.measurePublication(1))
 	w.expectShufflers(1, allOperators)
 }
+
+func TestFalselyAccusedOperatorSurvivesAShortPause(t *testing.T) {
+	t.Parallel()
+	const victim = 6
+	w := startScenario(t, 1)
+	w.submitForReceipt(1)
+	w.coalition.members, w.coalition.strategy = alternateShufflers, newMixStrategy(withholdStage)
+	w.schedule(w.getCutoff(1)+3*time.Second-w.now, func() { w.schedule(2*time.Second, w.faults.pauseNode(w.getNode(victim))) })
+	w.waitForPublication(w.getHonest(), 1)
+	w.expect(!w.getNode(victim).process.excluded[1].Contains(victim), "operator %d was excluded", victim)
+}
