@@ -67,3 +67,5 @@ A search of `liars-and-failures` from the found plans missed a goal in 6 of 8 ru
 which the bound's assumptions exclude. The fifth exclusion starts a new epoch, which readmits the liars, has longer budgets and is never late. One plan then excludes a second honest operator, and this one is not published within 180 s:
 
     {"Family":"liars-and-failures","Seed":1,"RoundCount":1,"Liars":"1478","Faults":[{"Kind":"crash","Actors":"6","Round":1,"Phase":"shuffled","Duration":1},{"Kind":"delayLastByte","Actors":"1478","Peers":"23569","Subjects":["list","archive","proof","honestFiles","columnA","hint","columnB","padding","share","plaintexts"],"Amount":200,"Round":1},{"Kind":"nameMissingBatch","Actors":"78","Peers":"23569","Round":1,"Start":-1000},{"Kind":"completeCloses","Actors":"7","Peers":"5","Round":1,"Start":-1000}]}
+
+That plan [now passes](bug-liars-and-one-restart.md).

@@ -81,7 +81,8 @@ var families = []family{
 		}
 		p.varyHosts()
 	}},
-	{name: "moving-faults", maxFromCutoff: publicationDeadline, fixesFaults: true, draw: (*planner).addMovingFaults},
+	{name: "moving-faults", maxFromCutoff: publicationDeadline, fixesFaults: true, draw: func(p *planner) { p.addMovingFaults("freeze", "cut") }},
+	{name: "moving-restarts", maxFromCutoff: publicationDeadline, fixesFaults: true, isExpensive: true, draw: func(p *planner) { p.addMovingFaults("crash") }},
 	{name: "mixing-liars", maxFromDecision: maxLiarDelay, drawExtraFault: (*planner).drawMixingTactic, draw: func(p *planner) {
 		p.RoundCount = drawItem[uint64](p.world, 1, 1, 1, 3)
 		p.addLiars((*planner).drawMixingTactic)

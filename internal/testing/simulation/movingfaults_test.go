@@ -8,7 +8,7 @@ import (
 // This file has faults that move from operator to operator, with at most four at a time.
 
 // addMovingFaults gives some operators a lasting fault. The other ones fail in turn, in the remaining fault slots.
-func (p *planner) addMovingFaults() {
+func (p *planner) addMovingFaults(kinds ...string) {
 	lasting := p.drawOperators(allOperators, p.random.IntN(maxFaultCount))
 	if lasting != 0 {
 		p.addFault(newBlockedUploads(operatorDigits{lasting}))
@@ -19,7 +19,7 @@ func (p *planner) addMovingFaults() {
 			victims = append(victims, offset+1)
 		}
 	}
-	kind, duration := drawItem(p.world, "crash", "freeze", "cut"), seconds(p.drawLogarithmic(1, 30))
+	kind, duration := drawItem(p.world, kinds...), seconds(p.drawLogarithmic(1, 30))
 	interval := (duration + 0.5) / seconds(drawItem(p.world, maxFaultCount-lasting.Len(), 1+p.random.IntN(maxFaultCount-lasting.Len())))
 	p.RowCount = drawItem(p.world, referenceRowsPerID, referenceRowCount, referenceRowCount)
 	p.Faults = append(p.Faults, listFaultsInTurn(kind, victims, duration, seconds(roundToThousandths(float64(interval))))...)
