@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"slices"
+	"time"
 
 	"petrel.example/petrel/client"
 	"petrel.example/petrel/protocol"
@@ -26,7 +28,36 @@ type Checkpoint struct {
 	Header *protocol.SignedHeader `json:"header,omitempty"`
 	// Closed holds the networks of which no further round is ever consumed.
 	Closed map[protocol.Hash]Closure `json:"closed,omitempty"`
+	// StartedAfter holds the round of Options.After, or 0, for each network that no handover led to.
+	StartedAfter map[protocol.Hash]uint64 `json:"started_after,omitempty"`
+	// Exceptions lists the rounds that were consumed only because Options named them.
+	Exceptions []Exception `json:"exceptions,omitempty"`
+	// NoHandover is a period in which the consumed rounds rule out a submission to a successor of NetworkID.
+	NoHandover Period `json:"no_handover,omitzero"`
 }
+
+// Period is a half-open interval, in milliseconds since the Unix epoch.
+type Period struct {
+	Start int64 `json:"start"`
+	End   int64 `json:"end"`
+}
+
+// Exception records how a round was consumed that would otherwise have stopped Run.
+type Exception struct {
+	NetworkID protocol.Hash `json:"network_id"`
+	Round     uint64        `json:"round"`
+	Kind      ExceptionKind `json:"kind"`
+}
+
+// ExceptionKind names the option behind an Exception.
+type ExceptionKind string
+
+// The kinds for Options.SkipRounds, Options.PayUnchargedRounds and Options.PayPrunedRounds.
+const (
+	ExceptionSkipped       ExceptionKind = "skipped"
+	ExceptionPaidUncharged ExceptionKind = "paid_uncharged"
+	ExceptionPaidPruned    ExceptionKind = "paid_pruned"
+)
 
 // Closure says how a network was closed.
 type Closure struct {
@@ -39,6 +70,27 @@ type Closure struct {
 // Only the rounds label and label+1 can.
 func (c Checkpoint) IsDecided(networkID protocol.Hash, label uint64) bool {
 	return c.isClosed(networkID) || label < c.getLastRound(networkID)
+}
+
+// CheckReachable returns protocol.ErrWrongNetwork if a network that takes submissions at the
+// time now is neither the checkpoint's nor a successor of it, so that no worker settles its charges.
+func (c Checkpoint) CheckReachable(networkID protocol.Hash, now time.Time) error {
+	if c.Header == nil || networkID == c.NetworkID || now.UnixMilli() < c.NoHandover.Start || now.UnixMilli() >= c.NoHandover.End {
+		return nil
+	}
+	return fmt.Errorf("%w: the store follows network %s, which has not handed over to %s", protocol.ErrWrongNetwork, c.NetworkID, networkID)
+}
+
+func (c *Checkpoint) addException(header protocol.Header, kind ExceptionKind) {
+	c.Exceptions = append(slices.Clip(c.Exceptions), Exception{header.NetworkID, header.Round, kind})
+}
+
+// startNetwork chooses the network of a checkpoint that has none. after may be nil.
+func (c *Checkpoint) startNetwork(networkID protocol.Hash, after *protocol.SignedHeader) {
+	c.NetworkID, c.Header = networkID, after
+	startedAfter := map[protocol.Hash]uint64{networkID: c.getLastRound(networkID)}
+	maps.Copy(startedAfter, c.StartedAfter)
+	c.StartedAfter = startedAfter
 }
 
 func (c Checkpoint) isClosed(networkID protocol.Hash) bool {
@@ -65,7 +117,7 @@ func (c Checkpoint) checkVersion() error {
 func (c Checkpoint) createNext() Checkpoint {
 	closed := map[protocol.Hash]Closure{}
 	maps.Copy(closed, c.Closed)
-	return Checkpoint{checkpointVersion, c.Sequence + 1, c.NetworkID, c.Header, closed}
+	return Checkpoint{checkpointVersion, c.Sequence + 1, c.NetworkID, c.Header, closed, c.StartedAfter, c.Exceptions, c.NoHandover}
 }
 
 func (c *Checkpoint) closeNetwork(networkID protocol.Hash, closure Closure) {
@@ -100,14 +152,22 @@ func (c Checkpoint) appendRound(header protocol.SignedHeader, known *protocol.Co
 			return c, err
 		}
 	}
+	return c.advanceTo(header, known)
+}
+
+// advanceTo is appendRound without the check of the chain.
+func (c Checkpoint) advanceTo(header protocol.SignedHeader, known *protocol.Configuration) (Checkpoint, error) {
 	configuration, err := protocol.VerifyConfiguration(known.Network(), known.Amendments(header.Round), header.Header)
 	if err != nil {
 		return c, errOtherAmendments
 	}
 	next := c.createNext()
-	next.NetworkID, next.Header = header.NetworkID, &header
+	next.NetworkID, next.Header, next.NoHandover = header.NetworkID, &header, Period{}
 	if settings := configuration.LatestSettings(); settings.IsAfterFinalRound(header.Round) {
 		next.closeNetwork(header.NetworkID, Closure{Successor: settings.Successor})
+	} else if settings.Successor.IsZero() {
+		// A later amendment has a final round after this period, and a label is signed at most one round early.
+		next.NoHandover = Period{known.Network().Cutoff(header.Round).UnixMilli(), known.Network().Cutoff(header.Round + protocol.AmendmentDelay).UnixMilli()}
 	}
 	return next, nil
 }

@@ -31,31 +31,36 @@ type testLedger struct {
 
 // runOnEachDatabase runs each test with an empty database of each dialect.
 func runOnEachDatabase(t *testing.T, testsByName map[string]func(*testing.T, *testLedger)) {
-	runTests := func(t *testing.T, dialect sqlstore.Dialect, driverName string, formatDataSource func(name string) string) {
-		for name, runTest := range testsByName {
-			t.Run(name, func(t *testing.T) {
-				t.Parallel()
-				l := &testLedger{t: t, dialect: dialect, cluster: apitest.Start(t, 3), dataSource: formatDataSource(name)}
-				l.db = cryptotest.Must(sql.Open(driverName, l.dataSource))
-				defer l.db.Close()
-				if dialect == sqlstore.PostgreSQL {
-					cryptotest.Must(l.db.Exec("CREATE SCHEMA " + name))
-				}
-				cryptotest.Must(l.db.Exec("CREATE TABLE entries (kind TEXT, subject TEXT)"))
-				l.Store = l.openStore(recordSettlement)
-				runTest(t, l)
-			})
-		}
-	}
-	t.Run("SQLite", func(t *testing.T) {
-		runTests(t, sqlstore.SQLite, "sqlite", func(name string) string { return filepath.Join(t.TempDir(), name) })
+	t.Run("SQLite", func(t *testing.T) { runOnSQLite(t, testsByName) })
+	t.Run("PostgreSQL", func(t *testing.T) { runOnPostgreSQL(t, testsByName) })
+}
+
+func runOnSQLite(t *testing.T, testsByName map[string]func(*testing.T, *testLedger)) {
+	runLedgerTests(t, testsByName, sqlstore.SQLite, "sqlite", func(name string) string { return filepath.Join(t.TempDir(), name) })
+}
+
+func runOnPostgreSQL(t *testing.T, testsByName map[string]func(*testing.T, *testLedger)) {
+	url := postgrestest.Start(t)
+	runLedgerTests(t, testsByName, sqlstore.PostgreSQL, "pgx", func(name string) string {
+		return url + "&default_transaction_isolation=serializable&search_path=" + name
 	})
-	t.Run("PostgreSQL", func(t *testing.T) {
-		url := postgrestest.Start(t)
-		runTests(t, sqlstore.PostgreSQL, "pgx", func(name string) string {
-			return url + "&default_transaction_isolation=serializable&search_path=" + name
+}
+
+func runLedgerTests(t *testing.T, testsByName map[string]func(*testing.T, *testLedger), dialect sqlstore.Dialect, driverName string, formatDataSource func(name string) string) {
+	for name, runTest := range testsByName {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			l := &testLedger{t: t, dialect: dialect, cluster: apitest.Start(t, 3), dataSource: formatDataSource(name)}
+			l.db = cryptotest.Must(sql.Open(driverName, l.dataSource))
+			defer l.db.Close()
+			if dialect == sqlstore.PostgreSQL {
+				cryptotest.Must(l.db.Exec("CREATE SCHEMA " + name))
+			}
+			cryptotest.Must(l.db.Exec("CREATE TABLE entries (kind TEXT, subject TEXT)"))
+			l.Store = l.openStore(recordSettlement)
+			runTest(t, l)
 		})
-	})
+	}
 }
 
 func addEntry(tx *sql.Tx, kind string, subject any) error {

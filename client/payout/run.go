@@ -5,8 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-
-	"golang.org/x/sync/errgroup"
+	"time"
 
 	"petrel.example/petrel/client"
 	"petrel.example/petrel/client/wire"
@@ -35,8 +34,20 @@ type Options struct {
 	// After is the last round that an earlier program has paid. A store without a
 	// checkpoint starts after it, and by default at round 1.
 	After *protocol.SignedHeader
+	// AllowEarlierInputs turns off ErrEarlierInput. It confirms that the earlier program has paid
+	// every round up to After, so those charges become published without a payment or a refund.
+	AllowEarlierInputs bool
+	// SkipRounds lists rounds of which nothing is paid, such as a trial. It applies only to a round
+	// in which no input has a charge. This list and the next two hold round numbers of the network
+	// that is passed to Run, and Checkpoint.Exceptions records each use.
+	SkipRounds []uint64
+	// PayUnchargedRounds lists rounds that are paid in full even if inputs have no charge.
+	PayUnchargedRounds []uint64
+	// PayPrunedRounds lists rounds that are paid without their proofs if their transcripts are
+	// pruned. A quorum of stolen identity keys can then replace their outputs.
+	PayPrunedRounds []uint64
 	// StopAtLatest makes Run return once it has consumed the latest published round.
-	// An outage at the start is then an error.
+	// An outage at the start is then an error, and so is an answer of too few operators to rule out a later round.
 	StopAtLatest bool
 }
 
@@ -46,8 +57,8 @@ type Options struct {
 //
 // It returns nil after the last round of a network without a successor. These errors
 // need a person: a *client.ForkError, protocol.ErrConfigurationMismatch,
-// client.ErrUntrustedIssuer, ErrUnchargedInput and ErrAbandoned. Calling Run again is
-// safe after any error, even if the store could not tell whether it has committed.
+// client.ErrUntrustedIssuer, ErrUnchargedInput, ErrEarlierInput, ErrAbandoned and wire.CodePruned.
+// Calling Run again is safe after any error, even if the store could not tell whether it has committed.
 func Run(ctx context.Context, network *protocol.Network, store Store, options Options) error {
 	if !options.AllowAnyIssuer && len(options.Client.TrustedIssuers) == 0 {
 		if network.OpenAdmission {
@@ -55,7 +66,7 @@ func Run(ctx context.Context, network *protocol.Network, store Store, options Op
 		}
 		options.Client.TrustedIssuers = network.Issuers
 	}
-	w := &worker{root: client.New(network, options.Client), store: store, options: options}
+	w := &worker{root: client.New(network, options.Client), store: store, options: options, earlierRounds: map[protocol.SubmissionID]uint64{}}
 	defer w.root.Close()
 	for {
 		if err := w.followNetwork(ctx); errors.Is(err, errCaughtUp) {
@@ -72,6 +83,8 @@ type worker struct {
 	store      Store
 	options    Options
 	checkpoint Checkpoint // The last one that this worker loaded or committed.
+	// earlierRounds holds the unread round that published a submission, or 0 if none did.
+	earlierRounds map[protocol.SubmissionID]uint64
 }
 
 // followNetwork loads the checkpoint and consumes the later rounds of its network.
@@ -82,6 +95,8 @@ func (w *worker) followNetwork(ctx context.Context) error {
 	networkID, err := w.checkpoint.selectNetwork(w.root.Network().ID)
 	if err != nil || networkID.IsZero() {
 		return err
+	} else if w.checkpoint.NetworkID.IsZero() {
+		w.checkpoint.startNetwork(networkID, nil)
 	}
 	var source *client.Client
 	connect := func() (err error) {
@@ -92,22 +107,25 @@ func (w *worker) followNetwork(ctx context.Context) error {
 		}
 		return w.compareCheckpoint(ctx, source)
 	}
-	firstRound, stopRound := w.checkpoint.getLastRound(networkID)+1, uint64(protocol.MaxRound)
+	firstRound, latest := w.checkpoint.getLastRound(networkID)+1, client.LatestRound{Number: protocol.MaxRound}
 	if !w.options.StopAtLatest {
 		err = w.root.RetryDuringOutage(ctx, connect)
 	} else if err = connect(); err == nil {
-		stopRound, err = fetchLatestRound(ctx, source)
+		latest, err = source.FetchLatestRound(ctx)
 	}
-	if err != nil || firstRound > stopRound {
-		return err
+	if err == nil {
+		err = w.closeEndedNetwork(ctx, source)
+	}
+	if err != nil || firstRound > latest.Number {
+		return cmp.Or(err, latest.UnconfirmedErr)
 	}
 	err = source.FollowVerifiedRounds(ctx, firstRound, func(publisher *client.Client, round *wire.Round, getOutputs outputSource) error {
 		if publisher != source {
 			return errOtherAmendments
-		} else if err := w.consumeRound(ctx, source, round.SignedHeader, getOutputs); err != nil || round.Round < stopRound {
+		} else if err := w.consumeRound(ctx, source, round.SignedHeader, getOutputs); err != nil || round.Round < latest.Number {
 			return err
 		}
-		return errCaughtUp
+		return cmp.Or(latest.UnconfirmedErr, errCaughtUp)
 	})
 	// Only a consumed header may end a network, but FollowRounds believes any signed one.
 	return cmp.Or(err, errOtherAmendments)
@@ -118,7 +136,7 @@ func (w *worker) loadCheckpoint(ctx context.Context) (err error) {
 		return err
 	}
 	if after := w.options.After; after != nil && w.checkpoint.NetworkID.IsZero() && !w.checkpoint.isClosed(after.NetworkID) {
-		w.checkpoint.NetworkID, w.checkpoint.Header = after.NetworkID, after
+		w.checkpoint.startNetwork(after.NetworkID, after)
 	}
 	return w.checkpoint.checkVersion()
 }
@@ -137,19 +155,22 @@ func (w *worker) compareCheckpoint(ctx context.Context, source *client.Client) e
 	return client.CheckHeadersEqual(*w.checkpoint.Header, served.SignedHeader)
 }
 
-// fetchLatestRound returns 0 before the first publication.
-func fetchLatestRound(ctx context.Context, source *client.Client) (uint64, error) {
-	latest, err := source.GetLatestRound(ctx)
-	if client.GetProblemCode(err) == wire.CodeNotFound {
-		return 0, nil
-	} else if err != nil {
-		return 0, err
+// closeEndedNetwork commits the end of the network if Options.After is its last round.
+func (w *worker) closeEndedNetwork(ctx context.Context, source *client.Client) error {
+	header := w.checkpoint.Header
+	if header == nil || !source.Configuration().LatestSettings().IsAfterFinalRound(header.Round) {
+		return nil
 	}
-	return latest.Round, nil
+	next, err := w.checkpoint.advanceTo(*header, source.Configuration())
+	if err != nil || !next.isClosed(header.NetworkID) {
+		return err
+	}
+	return w.commitSettlement(ctx, source, func(pending []Charge) (*Settlement, error) {
+		settlement := &Settlement{ClosesNetwork: true, Checkpoint: next}
+		settlement.classifyCharges(pending, nil)
+		return settlement, nil
+	})
 }
-
-// outputSource returns the verified outputs of one round.
-type outputSource = func() ([]client.Output, error)
 
 // consumeRound verifies and commits the round after the checkpoint.
 func (w *worker) consumeRound(ctx context.Context, source *client.Client, header protocol.SignedHeader, getOutputs outputSource) error {
@@ -157,49 +178,58 @@ func (w *worker) consumeRound(ctx context.Context, source *client.Client, header
 	if err != nil {
 		return err
 	}
-	outputs, isInput, err := fetchRound(ctx, source, header.Header, getOutputs)
+	round, err := w.fetchRound(ctx, source, header, getOutputs)
 	if err != nil {
 		return err
 	}
-	closesNetwork := next.isClosed(header.NetworkID)
-	err = w.store.Commit(ctx, func(stored Checkpoint, pending []Charge) (*Settlement, error) {
-		if stored.Sequence != w.checkpoint.Sequence {
-			return nil, errReloadCheckpoint
-		}
-		settlement := &Settlement{Header: &header, Outputs: outputs, ClosesNetwork: closesNetwork, Checkpoint: next}
-		settlement.classifyCharges(pending, isInput)
-		if count := header.InputCount - len(settlement.Published); count > 0 && !w.options.AllowUnchargedInputs {
-			return nil, fmt.Errorf("%w: %d of the %d inputs of round %d have no charge in this store; to pay them anyway, set Options.AllowUnchargedInputs",
-				ErrUnchargedInput, count, header.InputCount, header.Round)
-		}
-		return settlement, nil
-	})
-	if err != nil {
-		return err
-	} else if closesNetwork {
-		return errReloadCheckpoint
-	}
-	w.checkpoint = next
-	return nil
+	return w.commitSettlement(ctx, source, func(pending []Charge) (*Settlement, error) { return w.settleRound(round, next, pending) })
 }
 
-func fetchRound(ctx context.Context, source *client.Client, header protocol.Header, getOutputs outputSource) (outputs []client.Output, isInput map[protocol.SubmissionID]bool, err error) {
-	if header.InputCount == 0 {
-		return nil, nil, nil
-	}
-	var inputIDs []protocol.SubmissionID
-	err = source.RetryDuringOutage(ctx, func() (err error) {
-		var inputs errgroup.Group
-		inputs.Go(func() (err error) {
-			inputIDs, err = source.GetInputIDs(ctx, header)
-			return err
+// commitSettlement commits the result of settle, unless another process has committed since w.checkpoint.
+func (w *worker) commitSettlement(ctx context.Context, source *client.Client, settle func(pending []Charge) (*Settlement, error)) error {
+	for {
+		var settlement *Settlement
+		var charges []Charge
+		err := w.store.Commit(ctx, func(stored Checkpoint, pending []Charge) (_ *Settlement, err error) {
+			if charges = pending; stored.Sequence != w.checkpoint.Sequence {
+				return nil, errReloadCheckpoint
+			} else if settlement, err = settle(pending); err != nil {
+				return nil, err
+			}
+			return settlement, w.excludeEarlierInputs(settlement)
 		})
-		outputs, err = getOutputs()
-		return cmp.Or(err, inputs.Wait())
-	})
-	isInput = make(map[protocol.SubmissionID]bool, len(inputIDs))
-	for _, id := range inputIDs {
-		isInput[id] = true
+		switch unchecked, isUnchecked := errors.AsType[uncheckedChargesError](err); {
+		case isUnchecked:
+			if err := w.searchUnreadRounds(ctx, source, unchecked); err != nil {
+				return err
+			}
+		case errors.Is(err, ErrStoreBusy):
+			w.reportProblem(err)
+		case err != nil:
+			return err
+		case settlement.ClosesNetwork:
+			return errReloadCheckpoint
+		default:
+			w.checkpoint = settlement.Checkpoint
+			w.reportUnreachableCharge(charges)
+			return nil
+		}
 	}
-	return outputs, isInput, err
+}
+
+// reportUnreachableCharge reports a charge that the store accepted while the worker was behind.
+func (w *worker) reportUnreachableCharge(pending []Charge) {
+	now := time.Now()
+	for _, charge := range pending {
+		if err := w.checkpoint.CheckReachable(charge.NetworkID, now); err != nil {
+			w.reportProblem(fmt.Errorf("the charge of %s stays pending until its network is abandoned: %w", charge.SubmissionID, err))
+			return
+		}
+	}
+}
+
+func (w *worker) reportProblem(err error) {
+	if w.options.Client.OnRetry != nil {
+		w.options.Client.OnRetry(err)
+	}
 }

@@ -12,15 +12,24 @@ package payout
 
 import (
 	"context"
+	"errors"
+	"maps"
+	"slices"
 
 	"petrel.example/petrel/client"
 	"petrel.example/petrel/protocol"
 )
 
+// ErrStoreBusy is an error of Store.Commit: it has stored nothing, because its wait for
+// another transaction timed out. Run passes it to Options.Client.OnRetry and tries again.
+var ErrStoreBusy = errors.New("another transaction holds the store's lock")
+
 // Store holds the checkpoint and the charges, in the database of the wallet's balances.
 //
 // A store also needs a way to add a charge. That transaction must do nothing for a
-// charge that exists, and must refuse a new one for which Checkpoint.IsDecided is true.
+// charge that exists, and must refuse a new one for which Checkpoint.IsDecided is true
+// or Checkpoint.CheckReachable fails. It must not report an expiry of a submission without
+// a charge if Checkpoint.IsBeforeStart is true.
 type Store interface {
 	// LoadCheckpoint returns the checkpoint of the last commit, or else the zero value.
 	LoadCheckpoint(ctx context.Context) (Checkpoint, error)
@@ -43,11 +52,15 @@ type Charge struct {
 	NetworkID    protocol.Hash // Labels restart in each network.
 	SubmissionID protocol.SubmissionID
 	Account      string // Any text that tells the wallet whom to refund.
+	// WithdrawalKey is optional. An account has at most one unexpired charge with each key, so a device that has
+	// lost its storage cannot repeat a withdrawal. It must not depend on the payload. Settlements leave it empty.
+	WithdrawalKey string
 }
 
 // Settlement is the content of one transaction.
 type Settlement struct {
-	// Header is that of the consumed round. It is nil if Abandon made the settlement.
+	// Header is that of the consumed round. It is nil if Abandon made the settlement, or if
+	// the settlement only closes a network whose last round is Options.After.
 	Header *protocol.SignedHeader
 	// Outputs are the payloads to pay. Equal payloads are separate withdrawals.
 	Outputs []client.Output
@@ -55,19 +68,35 @@ type Settlement struct {
 	Published []Charge
 	// Expired lists the charges to refund. No settlement ever pays their submissions.
 	Expired []Charge
+	// OtherPublications lists the paid inputs that have no charge, and the charges that a round up
+	// to Options.After published. The store records each as published. The wallet does nothing.
+	OtherPublications []Publication
 	// ClosesNetwork says that the network has ended or is abandoned.
 	ClosesNetwork bool
 	// Checkpoint replaces the stored one.
 	Checkpoint Checkpoint
 }
 
-// classifyCharges sets Published and Expired. isInput is the input set of s.Header.
-func (s *Settlement) classifyCharges(pending []Charge, isInput map[protocol.SubmissionID]bool) {
+// Publication says which round had a submission among its inputs.
+type Publication struct {
+	NetworkID    protocol.Hash
+	SubmissionID protocol.SubmissionID
+	Round        uint64
+}
+
+// classifyCharges sets Published and Expired. It returns those inputIDs, of s.Header, that are not in pending.
+func (s *Settlement) classifyCharges(pending []Charge, inputIDs []protocol.SubmissionID) []protocol.SubmissionID {
+	isUnmatched := make(map[protocol.SubmissionID]bool, len(inputIDs))
+	for _, id := range inputIDs {
+		isUnmatched[id] = true
+	}
 	for _, charge := range pending {
-		if isInput[charge.SubmissionID] { // The hash in an ID covers the network.
+		if isUnmatched[charge.SubmissionID] { // The hash in an ID covers the network.
 			s.Published = append(s.Published, charge)
+			delete(isUnmatched, charge.SubmissionID)
 		} else if s.Checkpoint.IsDecided(charge.NetworkID, charge.SubmissionID.Label) {
 			s.Expired = append(s.Expired, charge)
 		}
 	}
+	return slices.Collect(maps.Keys(isUnmatched))
 }

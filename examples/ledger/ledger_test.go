@@ -62,6 +62,7 @@ func TestEachWithdrawalIsPaidOrRefundedOnce(t *testing.T) {
 	s.writeFile("network.json", first.Encode())
 	s.sendWithdrawals(first, 1, true)
 	first.PublishRound()
+	s.failEachTable()
 	s.payUnderKills(first, 1)
 
 	// A handover.
@@ -141,6 +142,15 @@ func (s *scenario) killDuringCommit() {
 	})
 	s.killProgram(worker)
 	cryptotest.Must(s.db.Exec("DROP TRIGGER stall"))
+}
+
+// failEachTable makes SQLite roll a settlement back at a write to each table, as a full disk would.
+func (s *scenario) failEachTable() {
+	for _, event := range []string{"INSERT ON entries WHEN (SELECT count(*) FROM entries WHERE coins > 0) = 3", "UPDATE ON petrel_charges", "INSERT ON petrel_checkpoint"} {
+		cryptotest.Must(s.db.Exec("CREATE TRIGGER fault AFTER " + event + " BEGIN SELECT RAISE(ROLLBACK, 'injected fault'); END"))
+		s.expectFailure("pay", "injected fault")
+		cryptotest.Must(s.db.Exec("DROP TRIGGER fault"))
+	}
 }
 
 // payUnderKills runs two workers at a time, and kills them ever later, until they have consumed a round.

@@ -10,6 +10,7 @@ import (
 	"bufio"
 	"context"
 	"database/sql"
+	"flag"
 	"fmt"
 	"log"
 	"os"
@@ -27,15 +28,17 @@ func main() {
 	db := requireValue(sql.Open("sqlite", "ledger.db?_pragma=busy_timeout(60000)"))
 	requireValue(db.Exec("CREATE TABLE IF NOT EXISTS entries (account TEXT, coins INTEGER)"))
 	store := requireValue(sqlstore.Open(ctx, db, sqlstore.SQLite, applySettlement))
-	switch os.Args[len(os.Args)-1] {
+	options := payout.Options{Client: client.Options{OnRetry: func(err error) { log.Print(err) }}, SkipRounds: []uint64{0}}
+	flag.Uint64Var(&options.SkipRounds[0], "skip-round", 0, "the round of the network's trial, of which nothing is paid")
+	switch flag.Parse(); flag.Arg(0) {
 	case "charge":
 		chargeSubmissions(ctx, client.New(network, client.Options{}), store)
 	case "pay":
-		requireSuccess(payout.Run(ctx, network, store, payout.Options{}))
+		requireSuccess(payout.Run(ctx, network, store, options))
 	case "abandon":
 		requireSuccess(payout.Abandon(ctx, store, network.ID))
 	default:
-		log.Fatal("usage: ledger charge|pay|abandon")
+		log.Fatal("usage: ledger [-skip-round NUMBER] charge|pay|abandon")
 	}
 }
 

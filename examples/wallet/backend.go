@@ -31,9 +31,9 @@ type issuedToken struct {
 	Latest *payout.Charge // The last submission that was authorized for the token.
 }
 
-func runBackend(_ context.Context, petrel *client.Client, db *database) error {
+func runBackend(ctx context.Context, petrel *client.Client, db *database) error {
 	issuerKey, keyErr := client.LoadIssuerKey(cmp.Or(*issuerKeyPath, os.Getenv("PETREL_ISSUER_KEY")))
-	tokens, tokenErr := loadTokenAuthority()
+	tokens, tokenErr := loadTokenAuthority(ctx, db)
 	b := &backend{petrel: petrel, db: db, issuerKey: issuerKey, tokens: tokens}
 	if err := errors.Join(keyErr, tokenErr, readJSONFile("-deposits", *depositsPath, &b.deposits)); err != nil {
 		return err
@@ -77,6 +77,8 @@ func (b *backend) issueToken(ctx context.Context, login string, order tokenOrder
 		key := formatTokenKey(login, order.tokenRequest)
 		if tx.readValue(key, &issuedToken{}) {
 			return nil
+		} else if tx.hasTokenRequest(key) { // The worker would pay only one of the two equal tokens.
+			return errors.New("another account has bought the token of this seed, -id and -to; pass another -id")
 		}
 		tx.writeValue(key, issuedToken{Backup: order.Backup})
 		return b.debitAccount(tx, login, order.Amount)
@@ -92,7 +94,7 @@ func (b *backend) authorizeSubmission(ctx context.Context, login string, request
 	if err := petrel.Authorize(petrel.GetOpenRound(), []*protocol.Submission{submission}, b.issuerKey); err != nil {
 		return nil, err
 	}
-	charge := payout.Charge{NetworkID: request.NetworkID, SubmissionID: submission.ID(request.NetworkID), Account: formatAccountKey(login)}
+	charge := payout.Charge{NetworkID: request.NetworkID, SubmissionID: submission.ID(request.NetworkID), Account: formatAccountKey(login), WithdrawalKey: request.WithdrawalKey}
 	return submission[:], b.db.updateRecords(ctx, func(tx *transaction) error {
 		if isNew, err := b.db.AddChargeTx(ctx, tx.Tx, charge); err != nil || !isNew {
 			return err
@@ -112,7 +114,7 @@ func (b *backend) assignToToken(ctx context.Context, tx *transaction, key string
 	case token == nil:
 		return errors.New("no token was issued for this request")
 	case outcome.Status != wire.StatusExpired:
-		return fmt.Errorf("the token's previous submission is %s, expected expired", outcome.Status)
+		return fmt.Errorf("%w: the token's previous submission is %s, expected expired", sqlstore.ErrRepeatedWithdrawal, outcome.Status)
 	}
 	tx.writeValue(key, issuedToken{token.Backup, &charge})
 	return nil

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
@@ -23,9 +24,10 @@ const (
 
 // attempt is one encryption of a withdrawal, and all that the back end sees of it.
 type attempt struct {
-	NetworkID    protocol.Hash `json:"network_id"`
-	Submission   []byte        `json:"submission"`
-	TokenRequest tokenRequest  `json:"token_request,omitzero"`
+	NetworkID     protocol.Hash `json:"network_id"`
+	Submission    []byte        `json:"submission"`
+	TokenRequest  tokenRequest  `json:"token_request,omitzero"`
+	WithdrawalKey string        `json:"withdrawal_key,omitempty"`
 }
 
 // parseSubmission also returns the client of the submission's network, which may
@@ -56,6 +58,8 @@ type device struct {
 	seed            seed      // Zero without tokens.
 	maxAttemptCount int
 	progress        io.Writer
+	// withdrawalKey lets the back end recognize a withdrawal without a token that this device has forgotten.
+	withdrawalKey string
 }
 
 func openDevice(petrel *client.Client, db *database) (d device, err error) {
@@ -72,6 +76,8 @@ func runWithdrawal(ctx context.Context, petrel *client.Client, db *database) err
 		return err
 	} else if *withdrawalID == "" {
 		return errors.New("the flag -id is required")
+	} else if d.pinnedKeys == nil {
+		d.withdrawalKey = fmt.Sprintf("%x", sha256.Sum256([]byte(*withdrawalID)))
 	}
 	payment, err := d.createInstruction(*withdrawalID, *recipient, *amount)
 	if err != nil {
@@ -81,7 +87,9 @@ func runWithdrawal(ctx context.Context, petrel *client.Client, db *database) err
 }
 
 func printOutcome(round uint64, err error) error {
-	if err != nil {
+	if errors.Is(err, sqlstore.ErrRepeatedWithdrawal) {
+		return fmt.Errorf("the account has already been charged for a withdrawal with this -id, and a new one needs another -id: %w", err)
+	} else if err != nil {
 		return fmt.Errorf("the withdrawal is unfinished, and the same command resumes it: %w", err)
 	} else if round == 0 {
 		_, err = fmt.Println("expired; the account is not charged")
@@ -157,7 +165,7 @@ func (d device) startAttempt(ctx context.Context, saved *withdrawal) error {
 	if err != nil {
 		return err
 	}
-	saved.NetworkID, saved.Submission = petrel.Network().ID, submissions[0][:]
+	saved.NetworkID, saved.Submission, saved.WithdrawalKey = petrel.Network().ID, submissions[0][:], d.withdrawalKey
 	saved.AttemptCount++
 	return d.db.updateRecords(ctx, func(tx *transaction) error {
 		if stored := (withdrawal{}); tx.readValue(saved.formatKey(), &stored) && stored.AttemptCount >= saved.AttemptCount {
@@ -176,6 +184,8 @@ func (d device) completeAttempt(ctx context.Context, saved attempt) (uint64, err
 	defer stopSending()
 	if authorizeErr == nil {
 		go d.sendUntilReceipt(sendContext, signed)
+	} else if errors.Is(authorizeErr, sqlstore.ErrRepeatedWithdrawal) && d.pinnedKeys == nil {
+		return 0, authorizeErr
 	}
 	for ; ; time.Sleep(pollInterval) {
 		var outcome sqlstore.Outcome
@@ -184,6 +194,8 @@ func (d device) completeAttempt(ctx context.Context, saved attempt) (uint64, err
 			return 0, err
 		case outcome.Status == wire.StatusPublished || outcome.Status == wire.StatusExpired:
 			return outcome.Round, nil
+		case outcome.Status == wire.StatusUnknown && errors.Is(authorizeErr, sqlstore.ErrRepeatedWithdrawal):
+			return d.completeAttempt(ctx, saved) // The lost device's submission has expired since the refusal.
 		case authorizeErr != nil && (outcome.Status != wire.StatusPending || !errors.Is(authorizeErr, errRefused)):
 			return 0, authorizeErr // A refusal with a pending outcome means that a lost device has submitted the token.
 		}

@@ -80,15 +80,21 @@ func (w *testWallet) generateKeys(t *testing.T, name string) tokenKeys {
 // serverProcess is a program behind a reverse proxy, which keeps its URL across restarts.
 type serverProcess struct {
 	*clustertest.Process
-	wallet         *testWallet
-	arguments, url string
-	target         atomic.Pointer[url.URL] // Nil while the program is down.
+	wallet            *testWallet
+	arguments, url    string
+	target            atomic.Pointer[url.URL] // Nil while the program is down.
+	hasOutcomeRequest atomic.Bool
 }
 
 func (w *testWallet) startServer(t *testing.T, arguments string) *serverProcess {
 	s := &serverProcess{wallet: w, arguments: arguments + " -listen 127.0.0.1:0"}
 	proxy := httptest.NewServer(&httputil.ReverseProxy{
-		Rewrite:   func(request *httputil.ProxyRequest) { request.SetURL(cmp.Or(s.target.Load(), &url.URL{})) },
+		Rewrite: func(request *httputil.ProxyRequest) {
+			request.SetURL(cmp.Or(s.target.Load(), &url.URL{}))
+			if request.In.URL.Path == "/outcome" {
+				s.hasOutcomeRequest.Store(true)
+			}
+		},
 		Transport: &http.Transport{MaxIdleConnsPerHost: 1000},
 		ErrorLog:  log.New(io.Discard, "", 0),
 	})
@@ -117,7 +123,7 @@ func (w *testWallet) startServers(t *testing.T, flags string, deposits map[strin
 
 // newDevice returns a device in this process, and writes its seed to the file "seed".
 func (w *testWallet) newDevice(t *testing.T, backend service, pinnedKeys tokenKeys) device {
-	d := device{client.New(w.network, client.Options{Transport: backend.transport}), openTestDatabase(t, t.TempDir()), backend, pinnedKeys, seed{}, 1, io.Discard}
+	d := device{client.New(w.network, client.Options{Transport: backend.transport}), openTestDatabase(t, t.TempDir()), backend, pinnedKeys, seed{}, 1, io.Discard, ""}
 	rand.Read(d.seed[:])
 	w.writeFile("seed", fmt.Appendf(nil, "\ufeff%X\r\n", d.seed))
 	return d

@@ -12,6 +12,8 @@ import (
 	"os"
 	"strings"
 	"time"
+
+	"petrel.example/petrel/client/payout/sqlstore"
 )
 
 const (
@@ -85,6 +87,8 @@ func (s service) postJSON(ctx context.Context, path string, value, result any) e
 	defer response.Body.Close()
 	if body, err = io.ReadAll(io.LimitReader(response.Body, maxResponseSize)); err != nil {
 		return err
+	} else if detail, isRepeated := strings.CutPrefix(string(body), sqlstore.ErrRepeatedWithdrawal.Error()+": "); isRepeated {
+		return fmt.Errorf("POST %s: %w: %w: %q", path, errRefused, sqlstore.ErrRepeatedWithdrawal, strings.TrimSpace(detail))
 	} else if response.StatusCode == http.StatusConflict {
 		return fmt.Errorf("POST %s: %w: %q", path, errRefused, bytes.TrimSpace(body))
 	} else if response.StatusCode != http.StatusOK {

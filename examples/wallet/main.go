@@ -17,10 +17,14 @@ import (
 	"context"
 	"errors"
 	"flag"
+	"fmt"
 	"log"
 	"os"
+	"strconv"
+	"strings"
 
 	"petrel.example/petrel/client"
+	"petrel.example/petrel/client/payout"
 	"petrel.example/petrel/protocol"
 )
 
@@ -32,7 +36,7 @@ var (
 
 	backendURL      = flag.String("backend", "http://127.0.0.1:7080", "withdraw, recover: `URL` of the back end")
 	loginToken      = flag.String("token", "", "withdraw, recover: the account's secret login token")
-	withdrawalID    = flag.String("id", "", "withdraw: local name of the withdrawal; the same name resumes it")
+	withdrawalID    = flag.String("id", "", "withdraw: name of the withdrawal within the account; the same name resumes it")
 	recipient       = flag.String("to", "", "withdraw: a fresh recipient, 1 to 64 lower-case letters, digits and hyphens")
 	amount          = flag.Int("amount", 1, "withdraw: the number of coins, which must be a denomination")
 	seedPath        = flag.String("seed", "", "withdraw, recover: `file` with the user's secret seed of 64 hexadecimal digits; only with -token-keys")
@@ -55,7 +59,31 @@ var clientOptions = client.Options{OnRetry: func(err error) { log.Print(err) }}
 // addedIssuers holds the values of -trusted-issuer.
 var addedIssuers []protocol.PublicKey
 
+// payoutOptions holds the values of the flags that name rounds.
+var payoutOptions = payout.Options{Client: clientOptions}
+
+// maxRoundRangeLength bounds the memory that one FIRST-LAST range takes.
+const maxRoundRangeLength = 1_000_000
+
+func defineRoundsFlag(rounds *[]uint64, name, usage string) {
+	flag.Func(name, "payout: "+usage+" (NUMBER or FIRST-LAST, repeatable)", func(text string) error {
+		bounds := strings.SplitN(text, "-", 2)
+		first, firstErr := strconv.ParseUint(strings.TrimSpace(bounds[0]), 10, 63)
+		last, lastErr := strconv.ParseUint(strings.TrimSpace(bounds[len(bounds)-1]), 10, 63)
+		if firstErr != nil || lastErr != nil || last < first || last-first >= maxRoundRangeLength {
+			return fmt.Errorf("expected a round number, or an ascending range of at most %d rounds such as 18-25", maxRoundRangeLength)
+		}
+		for round := first; round <= last; round++ {
+			*rounds = append(*rounds, round)
+		}
+		return nil
+	})
+}
+
 func main() {
+	defineRoundsFlag(&payoutOptions.SkipRounds, "skip-rounds", "pay nothing of these `rounds` if none of their inputs has a charge")
+	defineRoundsFlag(&payoutOptions.PayUnchargedRounds, "pay-uncharged-rounds", "pay these `rounds` even if inputs have no charge")
+	defineRoundsFlag(&payoutOptions.PayPrunedRounds, "pay-pruned-rounds", "pay these `rounds` without their proofs if their transcripts are pruned")
 	flag.Func("trusted-issuer", "payout: the public `key` of an issuer of yours that the network file lacks (repeatable)", func(text string) error {
 		addedIssuers = append(addedIssuers, protocol.PublicKey{})
 		return addedIssuers[len(addedIssuers)-1].UnmarshalText([]byte(text))

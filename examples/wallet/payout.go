@@ -3,10 +3,12 @@ package main
 import (
 	"context"
 	"database/sql"
+	"errors"
 	"fmt"
 	"os"
 	"runtime"
 	"slices"
+	"strings"
 	"sync"
 
 	"petrel.example/petrel/client"
@@ -23,7 +25,7 @@ type payoutWorker struct {
 
 func openPayoutWorker(ctx context.Context, db *database) (w *payoutWorker, err error) {
 	w = &payoutWorker{}
-	if w.tokens, err = loadTokenAuthority(); err == nil {
+	if w.tokens, err = loadTokenAuthority(ctx, db); err == nil {
 		w.Store, err = sqlstore.Open(ctx, db.connections, sqlstore.SQLite, w.applySettlement)
 	}
 	return w, err
@@ -34,15 +36,21 @@ func runPayout(ctx context.Context, petrel *client.Client, db *database) error {
 	if err != nil {
 		return err
 	}
-	options := payout.Options{Client: clientOptions}
+	options := payoutOptions
 	if worker.tokens != nil { // A token proves its own value, so no issuer can create coins.
 		options.AllowAnyIssuer, options.AllowUnchargedInputs = true, true
 	} else {
 		options.Client.TrustedIssuers = append(addedIssuers, petrel.Network().Issuers...)
 	}
 	fmt.Println("following network", petrel.Network().ID)
-	return payout.Run(ctx, petrel.Network(), worker, options)
+	if err := payout.Run(ctx, petrel.Network(), worker, options); err != nil {
+		return errors.New(optionToFlagReplacer.Replace(err.Error()))
+	}
+	return nil
 }
+
+// optionToFlagReplacer adapts the advice in the errors of payout.Run.
+var optionToFlagReplacer = strings.NewReplacer("Options.SkipRounds", "-skip-rounds", "Options.PayUnchargedRounds", "-pay-uncharged-rounds", "Options.PayPrunedRounds", "-pay-pruned-rounds")
 
 func runAbandonment(ctx context.Context, petrel *client.Client, db *database) error {
 	worker, err := openPayoutWorker(ctx, db)

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"crypto/rand"
 	"encoding"
 	"encoding/json"
@@ -8,6 +9,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"reflect"
 
 	"github.com/cloudflare/circl/oprf"
 	"github.com/cloudflare/circl/zk/dleq"
@@ -131,21 +133,29 @@ func (keys tokenKeys) obtainToken(amount int, input, encodedBlind []byte, sendRe
 // tokenAuthority holds the private key of each denomination. It is nil in a wallet without tokens.
 type tokenAuthority map[int]oprf.VerifiableServer
 
-func loadTokenAuthority() (tokenAuthority, error) {
+// loadTokenAuthority refuses any keys but the first ones that were used with db. A worker
+// with other keys than the back end would take each token for a forgery.
+func loadTokenAuthority(ctx context.Context, db *database) (tokenAuthority, error) {
 	keys, err := loadTokenKeys(privateKeyKind)
 	if keys == nil {
 		return nil, err
 	}
-	authority := tokenAuthority{}
+	authority, publicKeys := tokenAuthority{}, tokenKeys{}
 	for denomination, encoded := range keys {
 		key := &oprf.PrivateKey{}
 		if err := key.UnmarshalBinary(tokenSuite, encoded); err != nil {
 			return nil, fmt.Errorf("-token-keys: denomination %d: %w", denomination, err)
 		}
-		key.Public() // It caches its result without a lock, so call it before concurrent use.
+		publicKeys[denomination] = encodeBinary(key.Public()) // Public caches its result without a lock, so call it before concurrent use.
 		authority[denomination] = oprf.NewVerifiableServer(tokenSuite, key)
 	}
-	return authority, nil
+	return authority, db.updateRecords(ctx, func(tx *transaction) error {
+		if stored := (tokenKeys{}); tx.readValue("token-keys", &stored) && !reflect.DeepEqual(stored, publicKeys) {
+			return errors.New("-token-keys: the -data directory was first used with other token keys")
+		}
+		tx.writeValue("token-keys", publicKeys)
+		return nil
+	})
 }
 
 func (a tokenAuthority) evaluateRequest(request tokenRequest) (tokenResponse, error) {

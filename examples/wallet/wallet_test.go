@@ -21,14 +21,18 @@ import (
 func TestWallet(t *testing.T) {
 	executable := clustertest.BuildOutsideCheckout(t)
 	for name, runTest := range map[string]func(*testing.T, string){
-		"refunds follow the paid chain":             testRefundsFollowThePaidChain,
-		"an added issuer is not paid":               testAddedIssuerIsNotPaid,
-		"labels after the final round are refunded": testLabelsAfterTheFinalRoundAreRefunded,
-		"forged, repeated and copied tokens":        testInvalidTokensAreNotPaid,
-		"resubmission waits for the payout loop":    testResubmissionWaitsForThePayoutLoop,
-		"a lost device loses no coins":              testLostDeviceLosesNoCoins,
-		"tokens balance under faults":               func(t *testing.T, executable string) { testBalanceUnderFaults(t, executable, true) },
-		"single coins balance under faults":         func(t *testing.T, executable string) { testBalanceUnderFaults(t, executable, false) },
+		"refunds follow the paid chain":                     testRefundsFollowThePaidChain,
+		"an added issuer is not paid":                       testAddedIssuerIsNotPaid,
+		"labels after the final round are refunded":         testLabelsAfterTheFinalRoundAreRefunded,
+		"forged, repeated and copied tokens":                testInvalidTokensAreNotPaid,
+		"resubmission waits for the payout loop":            testResubmissionWaitsForThePayoutLoop,
+		"a lost device loses no coins":                      testLostDeviceLosesNoCoins,
+		"recovery outlasts a lost submission":               testRecoveryOutlastsLostSubmission,
+		"no unpayable token is sold":                        testNoUnpayableTokenIsSold,
+		"a device without its storage is not debited again": testDeviceWithoutStorageIsNotDebitedAgain,
+		"a trial round is skipped":                          testTrialRoundIsSkipped,
+		"tokens balance under faults":                       func(t *testing.T, executable string) { testBalanceUnderFaults(t, executable, true) },
+		"single coins balance under faults":                 func(t *testing.T, executable string) { testBalanceUnderFaults(t, executable, false) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -38,7 +42,7 @@ func TestWallet(t *testing.T) {
 }
 
 func encryptAttempt(cluster *apitest.Cluster, payment instruction, request tokenRequest) attempt {
-	return attempt{cluster.ID, cluster.Encryptor.Encrypt(1, []protocol.Payload{payment.encodePayload()})[0][:], request}
+	return attempt{cluster.ID, cluster.Encryptor.Encrypt(1, []protocol.Payload{payment.encodePayload()})[0][:], request, ""}
 }
 
 func requestAuthorization(t *testing.T, backend *serverProcess, login string, request attempt) error {

@@ -1,12 +1,15 @@
 package sqlstore
 
 import (
+	"cmp"
 	"context"
 	"database/sql"
 	"errors"
 	"fmt"
 	"slices"
 	"strings"
+	"time"
+	"unicode/utf8"
 
 	"petrel.example/petrel/client/payout"
 	"petrel.example/petrel/client/wire"
@@ -19,9 +22,15 @@ var (
 	ErrExpired = errors.New("the submission has expired")
 	// ErrOtherAccount means that another account was charged for the submission.
 	ErrOtherAccount = errors.New("the submission belongs to another account")
+	// ErrRepeatedWithdrawal means that another submission with the same account and withdrawal key is pending or published.
+	ErrRepeatedWithdrawal = errors.New("the withdrawal has another submission")
 )
 
-// updateBatchSize is the number of charges in one UPDATE statement.
+// ErrBeforeStart means that the store cannot know the outcome of a submission: it has no
+// charge, and a round up to payout.Options.After can have published it.
+var ErrBeforeStart = errors.New("the submission is older than the store's first round, so only the earlier program knows its outcome")
+
+// updateBatchSize is the number of charges in one statement.
 const updateBatchSize = 1000
 
 // Outcome is the state of a submission by the rounds that the store has consumed.
@@ -37,37 +46,105 @@ type Outcome struct {
 // pending or published it does neither, so a device can repeat its request. Release
 // the submission's signature only after AddCharge has returned nil.
 func (s *Store) AddCharge(ctx context.Context, charge payout.Charge, debit func(*sql.Tx) error) error {
-	return s.RunTransaction(ctx, func(tx *sql.Tx) error {
-		if isNew, err := s.AddChargeTx(ctx, tx, charge); err != nil || !isNew {
+	var expiry error
+	err := s.RunTransaction(ctx, func(tx *sql.Tx) error {
+		if isNew, err := s.AddChargeTx(ctx, tx, charge); errors.Is(err, ErrExpired) {
+			expiry = err // The commit makes this answer durable.
+			return nil
+		} else if err != nil || !isNew {
 			return err
 		}
 		return debit(tx)
 	})
+	return cmp.Or(err, expiry)
 }
 
 // AddChargeTx is AddCharge inside a transaction of RunTransaction. The caller debits the account if isNew is true.
 func (s *Store) AddChargeTx(ctx context.Context, tx *sql.Tx, charge payout.Charge) (isNew bool, err error) {
-	id := charge.SubmissionID.String()
-	if outcome, err := s.GetOutcomeTx(ctx, tx, charge.NetworkID, charge.SubmissionID); err != nil {
+	if !utf8.ValidString(charge.Account) { // A TypeScript worker would read another text from SQLite.
+		return false, errors.New("the account of the charge is not valid UTF-8")
+	}
+	// The row precedes the read of the checkpoint, so that GetOutcomeTx waits for this transaction.
+	if isNew, err = insertCharge(ctx, tx, charge); err != nil {
 		return false, err
-	} else if outcome.Status == wire.StatusExpired {
-		return false, ErrExpired
+	} else if !isNew {
+		return false, s.checkRepeatedCharge(ctx, tx, charge)
 	}
+	checkpoint, err := readCheckpoint(ctx, tx)
+	if err != nil {
+		return false, err
+	}
+	otherID, otherStatus, err := claimWithdrawalKey(ctx, tx, charge)
+	switch isDecided := checkpoint.IsDecided(charge.NetworkID, charge.SubmissionID.Label); {
+	case err != nil:
+		return false, err
+	case otherID != "":
+		err = fmt.Errorf("%w: %s is %s", ErrRepeatedWithdrawal, otherID, otherStatus)
+	case isDecided && checkpoint.IsBeforeStart(charge.NetworkID, charge.SubmissionID.Label):
+		err = ErrBeforeStart
+	case isDecided:
+		err = ErrExpired
+	default:
+		err = checkpoint.CheckReachable(charge.NetworkID, time.Now())
+	}
+	if err != nil {
+		return false, cmp.Or(deleteCharge(ctx, tx, charge.SubmissionID), err)
+	}
+	return true, nil
+}
+
+// insertCharge waits for any other transaction that has inserted the same submission.
+func insertCharge(ctx context.Context, tx *sql.Tx, charge payout.Charge) (isNew bool, err error) {
+	result, err := tx.ExecContext(ctx, "INSERT INTO petrel_charges VALUES ($1, $2, $3, 'pending', 0) ON CONFLICT DO NOTHING",
+		charge.SubmissionID.String(), charge.NetworkID.String(), charge.Account)
+	if err != nil {
+		return false, err
+	}
+	rowCount, err := result.RowsAffected()
+	return rowCount > 0, err
+}
+
+func deleteCharge(ctx context.Context, tx *sql.Tx, id protocol.SubmissionID) error {
+	_, err := tx.ExecContext(ctx, "DELETE FROM petrel_charges WHERE submission_id = $1", id.String())
+	return err
+}
+
+func (s *Store) checkRepeatedCharge(ctx context.Context, tx *sql.Tx, charge payout.Charge) error {
 	var account string
-	err = tx.QueryRowContext(ctx, "INSERT INTO petrel_charges VALUES ($1, $2, $3, 'pending', 0) ON CONFLICT DO NOTHING RETURNING account",
-		id, charge.NetworkID.String(), charge.Account).Scan(&account)
-	if !errors.Is(err, sql.ErrNoRows) {
-		return err == nil, err
+	var status wire.SubmissionStatus
+	id := charge.SubmissionID.String()
+	if err := executeUnlessEmpty(ctx, tx, s.dialect.rewriteCharge, id); err != nil {
+		return err
+	} else if err := tx.QueryRowContext(ctx, "SELECT account, status FROM petrel_charges WHERE submission_id = $1", id).Scan(&account, &status); err != nil {
+		return err
+	} else if status == wire.StatusExpired {
+		return ErrExpired
+	} else if account != charge.Account {
+		return ErrOtherAccount
 	}
-	err = tx.QueryRowContext(ctx, "SELECT account FROM petrel_charges WHERE submission_id = $1", id).Scan(&account)
-	if err == nil && account != charge.Account {
-		err = ErrOtherAccount
+	return nil
+}
+
+// claimWithdrawalKey assigns the key of charge to its submission, or returns the unexpired submission that has it.
+func claimWithdrawalKey(ctx context.Context, tx *sql.Tx, charge payout.Charge) (otherID, otherStatus string, err error) {
+	if charge.WithdrawalKey == "" {
+		return "", "", nil
 	}
-	return false, err
+	id, holderID := charge.SubmissionID.String(), ""
+	err = tx.QueryRowContext(ctx, `INSERT INTO petrel_withdrawals VALUES ($1, $2, $3)
+		ON CONFLICT (account, withdrawal_key) DO UPDATE SET account = excluded.account RETURNING submission_id`, charge.Account, charge.WithdrawalKey, id).Scan(&holderID)
+	if err != nil || holderID == id {
+		return "", "", err
+	}
+	err = tx.QueryRowContext(ctx, "SELECT submission_id, status FROM petrel_charges WHERE submission_id = $1 AND status <> 'expired'", holderID).Scan(&otherID, &otherStatus)
+	if errors.Is(err, sql.ErrNoRows) {
+		_, err = tx.ExecContext(ctx, "UPDATE petrel_withdrawals SET submission_id = $1 WHERE account = $2 AND withdrawal_key = $3", id, charge.Account, charge.WithdrawalKey)
+	}
+	return otherID, otherStatus, err
 }
 
 // GetOutcome returns the state of a submission. A device may encrypt its payload
-// again once the status is wire.StatusExpired.
+// again once the status is wire.StatusExpired. It fails with ErrBeforeStart if the store cannot know.
 func (s *Store) GetOutcome(ctx context.Context, networkID protocol.Hash, id protocol.SubmissionID) (outcome Outcome, err error) {
 	err = s.runLocked(ctx, "", func(tx *sql.Tx) error {
 		outcome, err = s.GetOutcomeTx(ctx, tx, networkID, id)
@@ -83,13 +160,38 @@ func (s *Store) GetOutcomeTx(ctx context.Context, tx *sql.Tx, networkID protocol
 	if err != nil {
 		return outcome, err
 	}
-	err = tx.QueryRowContext(ctx, "SELECT status, round FROM petrel_charges WHERE submission_id = $1", id.String()).Scan(&outcome.Status, &outcome.Round)
-	if !errors.Is(err, sql.ErrNoRows) {
-		return outcome, err
-	} else if checkpoint.IsDecided(networkID, id.Label) {
-		return Outcome{Status: wire.StatusExpired}, nil
+	outcome, err = readOutcome(ctx, tx, id)
+	if err == nil && outcome.Status == wire.StatusUnknown && checkpoint.IsDecided(networkID, id.Label) {
+		if checkpoint.IsBeforeStart(networkID, id.Label) {
+			return Outcome{}, ErrBeforeStart
+		}
+		outcome, err = s.confirmUnchargedExpiry(ctx, tx, networkID, id)
 	}
-	return Outcome{Status: wire.StatusUnknown}, nil
+	if err == nil && outcome.Status == wire.StatusExpired {
+		err = executeUnlessEmpty(ctx, tx, s.dialect.rewriteCharge, id.String())
+	}
+	return outcome, err
+}
+
+func readOutcome(ctx context.Context, tx *sql.Tx, id protocol.SubmissionID) (outcome Outcome, err error) {
+	err = tx.QueryRowContext(ctx, "SELECT status, round FROM petrel_charges WHERE submission_id = $1", id.String()).Scan(&outcome.Status, &outcome.Round)
+	if errors.Is(err, sql.ErrNoRows) {
+		return Outcome{Status: wire.StatusUnknown}, nil
+	}
+	return outcome, err
+}
+
+// confirmUnchargedExpiry returns the outcome of a submission with a decided label and no visible
+// charge. An open transaction may have added one under an earlier checkpoint, so it waits for that.
+func (s *Store) confirmUnchargedExpiry(ctx context.Context, tx *sql.Tx, networkID protocol.Hash, id protocol.SubmissionID) (Outcome, error) {
+	if s.dialect.hasSingleWriter {
+		return Outcome{Status: wire.StatusExpired}, nil
+	} else if isNew, err := insertCharge(ctx, tx, payout.Charge{NetworkID: networkID, SubmissionID: id}); err != nil {
+		return Outcome{}, err
+	} else if !isNew {
+		return readOutcome(ctx, tx, id)
+	}
+	return Outcome{Status: wire.StatusExpired}, deleteCharge(ctx, tx, id)
 }
 
 func listPendingCharges(ctx context.Context, tx *sql.Tx) (charges []payout.Charge, err error) {
@@ -119,6 +221,23 @@ func writeOutcome(ctx context.Context, tx *sql.Tx, charges []payout.Charge, outc
 			placeholders = append(placeholders, fmt.Sprint("$", len(arguments)))
 		}
 		statement := "UPDATE petrel_charges SET status = $1, round = $2 WHERE submission_id IN (" + strings.Join(placeholders, ", ") + ")"
+		if _, err := tx.ExecContext(ctx, statement, arguments...); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// writePublications gives a submission without a charge a row with an empty account.
+func writePublications(ctx context.Context, tx *sql.Tx, publications []payout.Publication) error {
+	for batch := range slices.Chunk(publications, updateBatchSize/3) {
+		var arguments []any
+		var rows []string
+		for index, publication := range batch {
+			arguments = append(arguments, publication.SubmissionID.String(), publication.NetworkID.String(), publication.Round)
+			rows = append(rows, fmt.Sprintf("($%d, $%d, '', 'published', $%d)", 3*index+1, 3*index+2, 3*index+3))
+		}
+		statement := "INSERT INTO petrel_charges VALUES " + strings.Join(rows, ", ") + " ON CONFLICT (submission_id) DO UPDATE SET status = excluded.status, round = excluded.round"
 		if _, err := tx.ExecContext(ctx, statement, arguments...); err != nil {
 			return err
 		}

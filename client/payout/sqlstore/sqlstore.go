@@ -1,9 +1,10 @@
 // Package sqlstore is a payout.Store in the wallet's own SQLite or PostgreSQL
-// database. It imports no driver. The TypeScript package uses the same two tables, so
+// database. It imports no driver. The TypeScript package uses the same tables, so
 // the back end and the payout worker can be in different languages.
 package sqlstore
 
 import (
+	"cmp"
 	"context"
 	"database/sql"
 	"encoding/json"
@@ -15,15 +16,9 @@ import (
 	"petrel.example/petrel/client/wire"
 )
 
-var schema = []string{
-	"CREATE TABLE IF NOT EXISTS petrel_checkpoint (id INTEGER PRIMARY KEY, checkpoint TEXT NOT NULL)",
-	`CREATE TABLE IF NOT EXISTS petrel_charges (
-		submission_id TEXT PRIMARY KEY, network_id TEXT NOT NULL, account TEXT NOT NULL, status TEXT NOT NULL, round BIGINT NOT NULL)`,
-	"CREATE INDEX IF NOT EXISTS petrel_pending_charges ON petrel_charges (status) WHERE status = 'pending'",
-}
-
 // ApplyFunc pays the Outputs of a settlement and refunds its Expired charges. It must
-// act only through tx, because the transaction can still fail after it returns.
+// act only through tx, because the transaction can still fail after it returns. A failed
+// statement fails the whole transaction, unless ROLLBACK TO returns to an earlier savepoint.
 type ApplyFunc func(ctx context.Context, tx *sql.Tx, settlement *payout.Settlement) error
 
 // Store is safe for concurrent use, also by several processes on one database.
@@ -34,21 +29,14 @@ type Store struct {
 	writerSlot *semaphore.Weighted
 }
 
-// Open creates the tables petrel_checkpoint and petrel_charges unless they exist.
+// Open creates the tables petrel_checkpoint, petrel_charges and petrel_withdrawals unless they exist.
 // apply may be nil in a process that only adds charges.
 func Open(ctx context.Context, db *sql.DB, dialect Dialect, apply ApplyFunc) (*Store, error) {
 	if dialect == (Dialect{}) {
 		return nil, errors.New("dialect is the zero value, expected sqlstore.SQLite or sqlstore.PostgreSQL")
 	}
 	s := &Store{db, dialect, apply, semaphore.NewWeighted(1)}
-	return s, s.runLocked(ctx, dialect.lockSchema, func(tx *sql.Tx) error {
-		for _, statement := range schema {
-			if _, err := tx.ExecContext(ctx, statement); err != nil {
-				return err
-			}
-		}
-		return nil
-	})
+	return s, s.runLocked(ctx, dialect.lockSchema, func(tx *sql.Tx) error { return s.createSchema(ctx, tx) })
 }
 
 // LoadCheckpoint implements payout.Store.
@@ -65,21 +53,38 @@ func (s *Store) Commit(ctx context.Context, settle payout.SettleFunc) error {
 	if s.apply == nil {
 		return errors.New("the store was opened with a nil apply function, so it can neither pay nor refund")
 	}
-	return s.runLocked(ctx, s.dialect.lockCheckpoint, func(tx *sql.Tx) error {
-		settlement, err := computeSettlement(ctx, tx, settle)
-		if err == nil && settlement.ClosesNetwork && s.dialect.lockCharges != "" {
+	var refusal error
+	err := s.runLocked(ctx, s.dialect.lockCheckpoint, func(tx *sql.Tx) (err error) {
+		var settlement *payout.Settlement
+		computeSettlement := func() error {
+			checkpoint, err := readCheckpoint(ctx, tx)
+			if err != nil {
+				return err
+			}
+			pending, err := listPendingCharges(ctx, tx)
+			if err == nil {
+				settlement, refusal = settle(checkpoint, pending)
+			}
+			return err
+		}
+		if err = computeSettlement(); err == nil && refusal == nil && settlement.ClosesNetwork && s.dialect.lockCharges != "" {
 			// No later round would refund a charge that is being added now, so wait for those.
-			if _, err = tx.ExecContext(ctx, s.dialect.lockCharges); err == nil {
-				settlement, err = computeSettlement(ctx, tx, settle)
+			if err = acquireLock(ctx, tx, s.dialect.lockCharges); err == nil {
+				err = computeSettlement()
 			}
 		}
 		if err != nil {
+			return err
+		} else if refusal != nil { // A repeated Abandon takes its refusal for a success.
+			return executeUnlessEmpty(ctx, tx, s.dialect.rewriteCheckpoint)
+		} else if err := executeUnlessEmpty(ctx, tx, s.dialect.extendIdleTimeout, len(settlement.Outputs)+len(settlement.Expired)); err != nil {
 			return err
 		} else if err := s.apply(ctx, tx, settlement); err != nil {
 			return err
 		}
 		return writeSettlement(ctx, tx, settlement)
 	})
+	return cmp.Or(err, refusal)
 }
 
 func readCheckpoint(ctx context.Context, tx *sql.Tx) (checkpoint payout.Checkpoint, err error) {
@@ -92,18 +97,6 @@ func readCheckpoint(ctx context.Context, tx *sql.Tx) (checkpoint payout.Checkpoi
 	return checkpoint, err
 }
 
-func computeSettlement(ctx context.Context, tx *sql.Tx, settle payout.SettleFunc) (*payout.Settlement, error) {
-	checkpoint, err := readCheckpoint(ctx, tx)
-	if err != nil {
-		return nil, err
-	}
-	pending, err := listPendingCharges(ctx, tx)
-	if err != nil {
-		return nil, err
-	}
-	return settle(checkpoint, pending)
-}
-
 func writeSettlement(ctx context.Context, tx *sql.Tx, settlement *payout.Settlement) error {
 	if settlement.Header != nil {
 		if err := writeOutcome(ctx, tx, settlement.Published, Outcome{wire.StatusPublished, settlement.Header.Round}); err != nil {
@@ -111,6 +104,9 @@ func writeSettlement(ctx context.Context, tx *sql.Tx, settlement *payout.Settlem
 		}
 	}
 	if err := writeOutcome(ctx, tx, settlement.Expired, Outcome{Status: wire.StatusExpired}); err != nil {
+		return err
+	}
+	if err := writePublications(ctx, tx, settlement.OtherPublications); err != nil {
 		return err
 	}
 	text, err := json.Marshal(settlement.Checkpoint)

@@ -3,6 +3,10 @@ package sqlstore
 import (
 	"context"
 	"database/sql"
+	"errors"
+	"fmt"
+
+	"petrel.example/petrel/client/payout"
 )
 
 // Dialect holds what differs between database systems. Use SQLite or PostgreSQL.
@@ -13,15 +17,33 @@ type Dialect struct {
 	// continuesAfterError says that the database runs the statements that follow a failed one.
 	continuesAfterError bool
 	// The statements below can be empty.
-	prepareConnection string
-	lockSchema        string // Excludes other calls of Open.
-	lockCheckpoint    string // Excludes other commits.
-	lockChargesShared string // Excludes lockCharges.
-	lockCharges       string // Follows lockCheckpoint, and excludes lockChargesShared.
+	prepareConnection  string
+	lockSchema         string // Excludes other calls of Open.
+	lockCheckpoint     string // Excludes other commits.
+	lockChargesShared  string // Excludes lockCharges.
+	lockCharges        string // Follows lockCheckpoint, and excludes lockChargesShared.
+	prepareTransaction string
+	extendIdleTimeout  string // Gives an ApplyFunc time for $1 payments and refunds.
+	selectSchema       string // Limits the transaction to the schema of an existing store.
+	findRelation       string // Returns whether the table or index $1 exists.
+	// A row can be visible before a synchronous standby has it, and only a transaction that writes waits
+	// for the standby. These statements write what a transaction has read, so that its answer survives a failover.
+	rewriteCheckpoint string
+	rewriteCharge     string
 }
 
 // acquireSQLiteWriteLock changes nothing. A transaction that reads first cannot wait for the lock.
 const acquireSQLiteWriteLock = "DELETE FROM petrel_checkpoint WHERE id = 0"
+
+// preparePostgreSQLTransaction makes the commit durable and bounds each wait. It keeps the timeouts that
+// the wallet has set. The TCP settings release the locks of a host that has failed after a minute.
+const preparePostgreSQLTransaction = `SELECT set_config(name, value, true) FROM (VALUES
+	('synchronous_commit', 'on', '^(off|local)$'), ('lock_timeout', '1min', '^0$'), ('idle_in_transaction_session_timeout', '1min', '^0$'),
+	('tcp_keepalives_idle', '30', ''), ('tcp_keepalives_interval', '10', ''), ('tcp_keepalives_count', '3', ''), ('tcp_user_timeout', '1min', '')
+	) AS settings (name, value, replaced_pattern) WHERE current_setting(name, true) ~ replaced_pattern`
+
+// lockNotAvailableState is the SQLSTATE of an expired lock_timeout.
+const lockNotAvailableState = "55P03"
 
 // The supported database systems.
 var (
@@ -33,11 +55,18 @@ var (
 		lockChargesShared:   acquireSQLiteWriteLock,
 	}
 	PostgreSQL = Dialect{
-		isolation:         sql.LevelReadCommitted, // Each statement must see what was committed before a lock was granted.
-		lockSchema:        "SELECT pg_advisory_xact_lock(hashtext('petrel_checkpoint'))",
-		lockCheckpoint:    "LOCK TABLE petrel_checkpoint IN EXCLUSIVE MODE",
-		lockChargesShared: "LOCK TABLE petrel_charges IN ROW EXCLUSIVE MODE",
-		lockCharges:       "LOCK TABLE petrel_charges IN EXCLUSIVE MODE",
+		isolation:          sql.LevelReadCommitted, // Each statement must see what was committed before a lock was granted.
+		lockSchema:         "SELECT pg_advisory_xact_lock(hashtext('petrel_checkpoint'))",
+		lockCheckpoint:     "LOCK TABLE petrel_checkpoint IN EXCLUSIVE MODE",
+		lockChargesShared:  "LOCK TABLE petrel_charges IN ROW EXCLUSIVE MODE",
+		lockCharges:        "LOCK TABLE petrel_charges IN EXCLUSIVE MODE",
+		prepareTransaction: preparePostgreSQLTransaction,
+		extendIdleTimeout: `SELECT set_config('idle_in_transaction_session_timeout', (60000 + 5 * $1::bigint)::text, true)
+			WHERE current_setting('idle_in_transaction_session_timeout') = '1min'`,
+		selectSchema:      "SELECT set_config('search_path', relnamespace::regnamespace::text, true) FROM pg_class WHERE oid = to_regclass('petrel_checkpoint')",
+		findRelation:      "SELECT to_regclass($1) IS NOT NULL",
+		rewriteCheckpoint: "UPDATE petrel_checkpoint SET id = id",
+		rewriteCharge:     "UPDATE petrel_charges SET round = round WHERE submission_id = $1",
 	}
 )
 
@@ -69,10 +98,10 @@ func (s *Store) runLocked(ctx context.Context, lockStatement string, update func
 		return err
 	}
 	defer tx.Rollback()
-	if lockStatement != "" {
-		if _, err := tx.ExecContext(ctx, lockStatement); err != nil {
-			return err
-		}
+	if err := executeUnlessEmpty(ctx, tx, s.dialect.prepareTransaction); err != nil {
+		return err
+	} else if err := acquireLock(ctx, tx, lockStatement); err != nil {
+		return err
 	}
 	if s.dialect.continuesAfterError {
 		err = runGuarded(ctx, tx, update)
@@ -83,4 +112,25 @@ func (s *Store) runLocked(ctx context.Context, lockStatement string, update func
 		return err
 	}
 	return tx.Commit()
+}
+
+func executeUnlessEmpty(ctx context.Context, tx *sql.Tx, statement string, arguments ...any) (err error) {
+	if statement != "" {
+		_, err = tx.ExecContext(ctx, statement, arguments...)
+	}
+	return err
+}
+
+// stateError is the error type of the PostgreSQL drivers.
+type stateError interface {
+	error
+	SQLState() string
+}
+
+func acquireLock(ctx context.Context, tx *sql.Tx, lockStatement string) error {
+	err := executeUnlessEmpty(ctx, tx, lockStatement)
+	if failure, hasState := errors.AsType[stateError](err); hasState && failure.SQLState() == lockNotAvailableState {
+		return fmt.Errorf("%w: %w", payout.ErrStoreBusy, err)
+	}
+	return err
 }

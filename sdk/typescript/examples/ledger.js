@@ -7,12 +7,13 @@
 import { readFileSync } from "node:fs";
 import { createInterface } from "node:readline";
 import { DatabaseSync } from "node:sqlite";
+import { parseArgs } from "node:util";
 import { Client, parseIssuerKey, parseNetwork } from "petrel-sdk";
 import { ThreadedIssuer } from "petrel-sdk/node";
 import { abandonNetwork, runPayoutLoop, SqlStore, wrapSqlite } from "petrel-sdk/payout";
 import { createRoundVerifier } from "petrel-sdk/verify";
 
-const client = new Client(parseNetwork(readFileSync("network.json", "utf8")));
+const client = new Client(parseNetwork(readFileSync("network.json", "utf8")), { onRetry: (error) => console.error(error.message) });
 const connection = new DatabaseSync("ledger.db", { timeout: 60_000 });
 connection.exec("CREATE TABLE IF NOT EXISTS entries (account TEXT, coins INTEGER)");
 
@@ -35,8 +36,9 @@ async function chargeSubmissions() {
   }
 }
 
-const command = process.argv[2];
+// --skip-round names the round of the network's trial, of which nothing is paid.
+const { positionals: [command], values } = parseArgs({ allowPositionals: true, options: { "skip-round": { type: "string", multiple: true } } });
 if (command === "charge") await chargeSubmissions();
-else if (command === "pay") await runPayoutLoop(client, store, { verifyRound: createRoundVerifier() });
+else if (command === "pay") await runPayoutLoop(client, store, { verifyRound: createRoundVerifier(), skipRounds: values["skip-round"]?.map(Number) });
 else if (command === "abandon") await abandonNetwork(store, client.network.network_id);
-else throw new Error("usage: node ledger.js charge|pay|abandon");
+else throw new Error("usage: node ledger.js [--skip-round NUMBER] charge|pay|abandon");

@@ -316,10 +316,15 @@ export class Client {
         return await sendRequest();
       } catch (error) {
         if (!(error instanceof RequestError || (error instanceof SuccessorError && error.code === "successor_unavailable"))) throw error;
-        this.#options.onRetry?.(error);
+        this.reportRetry(error);
       }
       await waitForTimeout(OUTAGE_RETRY_DELAY_MS, signal);
     }
+  }
+
+  /** Passes `error` to the option `onRetry`. */
+  reportRetry(error: Error): void {
+    this.#options.onRetry?.(error);
   }
 
   /** Adopts the latest amendments that any responsive operator can prove. Later requests use the amended addresses. */

@@ -1,5 +1,6 @@
+import type { Client } from "../client/client.js";
 import { checkHeaderLink } from "../client/follow.js";
-import { checkRange, type Configuration, type Header, type Hex, ZERO_HASH } from "../protocol/index.js";
+import { AMENDMENT_DELAY, checkRange, type Configuration, getCutoffTime, type Header, type Hex, ZERO_HASH } from "../protocol/index.js";
 import { PayoutError } from "./errors.js";
 
 const CHECKPOINT_VERSION = 1;
@@ -15,6 +16,19 @@ export interface Checkpoint {
   header?: Header;
   /** The networks of which no further round is ever consumed. */
   closed?: Record<Hex, Closure | undefined>;
+  /** The round of the option `after`, or 0, for each network that no handover led to. */
+  started_after?: Record<Hex, number | undefined>;
+  /** The rounds that were consumed only because an option named them. */
+  exceptions?: Exception[];
+  /** A half-open interval, in milliseconds since the Unix epoch, in which the consumed rounds rule out a submission to a successor of `network_id`. */
+  no_handover?: { start: number; end: number };
+}
+
+/** Records how a round was consumed that would otherwise have stopped the loop. */
+export interface Exception {
+  network_id: Hex;
+  round: number;
+  kind: "skipped" | "paid_uncharged" | "paid_pruned";
 }
 
 export interface Closure {
@@ -40,6 +54,28 @@ export function isLabelDecided(checkpoint: Checkpoint | undefined, networkId: He
   return checkpoint !== undefined && (checkpoint.closed?.[networkId] !== undefined || label < getLastRound(checkpoint, networkId));
 }
 
+/** Returns a text if a network that takes submissions at `time` is neither the checkpoint's nor a successor of it, so that no worker settles its charges. */
+export function describeUnreachableNetwork(checkpoint: Checkpoint | undefined, networkId: Hex, time: number): string | undefined {
+  const period = checkpoint?.header && checkpoint.no_handover;
+  if (!period || networkId === checkpoint.network_id || time < period.start || time >= period.end) return undefined;
+  return `the store follows network ${checkpoint.network_id}, which has not handed over to ${networkId}`;
+}
+
+/** Chooses the network of a checkpoint that has none. */
+export function startNetwork(checkpoint: Checkpoint, networkId: Hex, after?: Header): Checkpoint {
+  return { ...checkpoint, network_id: networkId, header: after, started_after: { ...checkpoint.started_after, [networkId]: after?.round ?? 0 } };
+}
+
+export function addException(checkpoint: Checkpoint, { network_id, round }: Header, kind: Exception["kind"]): Checkpoint {
+  return { ...checkpoint, exceptions: [...(checkpoint.exceptions ?? []), { network_id, round, kind }] };
+}
+
+/** Reports whether `round` is the empty one that follows the network's final round. */
+export function isLastRound(configuration: Configuration, round: number): boolean {
+  const { final_round } = configuration.getSettings(round);
+  return final_round !== 0 && round > final_round;
+}
+
 /** Returns the checkpoint of the commit that closes a network. */
 export function closeNetwork(checkpoint: Checkpoint, networkId: Hex, closure: Closure): Checkpoint {
   const next = { ...checkpoint, sequence: checkpoint.sequence + 1, closed: { ...checkpoint.closed, [networkId]: closure } };
@@ -47,14 +83,18 @@ export function closeNetwork(checkpoint: Checkpoint, networkId: Hex, closure: Cl
 }
 
 /** Returns the checkpoint after `header`, which must continue the chain. `configuration` holds at least the amendments up to that round. */
-export function appendRound(checkpoint: Checkpoint, header: Header, configuration: Configuration): Checkpoint {
+export function appendRound(checkpoint: Checkpoint, header: Header, { network, configuration }: Client): Checkpoint {
   const { network_id, round } = header;
   checkHeaderLink(checkpoint.header, header);
   if (configuration.computeHash(round) !== header.configuration_hash) {
     throw new PayoutError("conflicting_amendments", "fork: a quorum signed amendments that are not those of the consumed rounds");
   }
-  const { final_round, successor } = configuration.getSettings(round);
-  if (final_round === 0 || round <= final_round) return { ...checkpoint, sequence: checkpoint.sequence + 1, network_id, header };
+  const { successor } = configuration.getSettings(round + AMENDMENT_DELAY);
+  if (!isLastRound(configuration, round)) {
+    // A later amendment has a final round after this period, and a label is signed at most one round early.
+    const period = { start: getCutoffTime(network, round), end: getCutoffTime(network, round + AMENDMENT_DELAY) };
+    return { ...checkpoint, sequence: checkpoint.sequence + 1, network_id, header, no_handover: successor === ZERO_HASH ? period : undefined };
+  }
   // The rounds of a closed network are paid or refunded already.
   const hasSuccessor = successor !== ZERO_HASH && successor !== network_id && !checkpoint.closed?.[successor];
   return closeNetwork({ ...checkpoint, network_id }, network_id, { last_round: round, ...(hasSuccessor && { successor }) });

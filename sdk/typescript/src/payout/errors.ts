@@ -3,8 +3,11 @@ export class PayoutError extends Error {
   override name = "PayoutError";
 
   constructor(
-    /** `expired` and `other_account` refuse one charge. The others need a person; see docs/integration.md. */
-    readonly code: "abandoned" | "wrong_network" | "untrusted_issuer" | "uncharged_input" | "conflicting_amendments" | "expired" | "other_account",
+    /** The first row stops the loop, the second concerns one submission, and the loop retries after `store_busy`. See docs/integration.md. */
+    readonly code:
+      | "abandoned" | "wrong_network" | "untrusted_issuer" | "uncharged_input" | "earlier_input" | "conflicting_amendments"
+      | "expired" | "other_account" | "repeated_withdrawal" | "before_start"
+      | "store_busy",
     message: string,
   ) {
     super(`${code}: ${message}`);

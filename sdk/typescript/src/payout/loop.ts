@@ -2,29 +2,15 @@
 import type { RequestOptions } from "../client/abort.js";
 import type { Client } from "../client/client.js";
 import { ForkError, SuccessorError } from "../client/errors.js";
-import type { Output, RoundVerifier } from "../client/follow.js";
 import { describeUntrustedIssuer, parseTrustedIssuers } from "../client/trusted-issuers.js";
-import { check, type Header, headerSchema, type Hex, type SubmissionId } from "../protocol/index.js";
+import { check, type Header, headerSchema, type Hex } from "../protocol/index.js";
 import { hex32 } from "../protocol/json.js";
-import { appendRound, type Checkpoint, closeNetwork, getLastRound, restoreCheckpoint, selectNetwork } from "./checkpoint.js";
+import { appendRound, type Checkpoint, closeNetwork, describeUnreachableNetwork, getLastRound, isLastRound, restoreCheckpoint, selectNetwork, startNetwork } from "./checkpoint.js";
 import { PayoutError } from "./errors.js";
-import { classifyCharges, type PayoutStore, type Settle } from "./store.js";
-
-export interface PayoutOptions extends RequestOptions {
-  /**
-   * `createRoundVerifier()` of "petrel-sdk/verify" checks every proof of a round before it is paid.
-   * With "signatures-only", a quorum of stolen identity keys can replace the outputs with their own.
-   */
-  verifyRound: RoundVerifier | "signatures-only";
-  /** The loop stops at a round that admits any other issuer. The default is the issuers in the client's network file. */
-  trustedIssuers?: readonly Hex[];
-  /** Removes that default. Set it only if each payload proves its own value, as a token does. */
-  allowAnyIssuer?: boolean;
-  /** Turns off the error `uncharged_input`. A stolen issuer key can then create outputs, and a store that was emptied pays every round again. */
-  allowUnchargedInputs?: boolean;
-  /** The last round that an earlier program has paid. A store without a checkpoint starts after it, and by default at round 1. */
-  after?: Header;
-}
+import type { PayoutOptions } from "./options.js";
+import { fetchRound, settleRound } from "./round.js";
+import { type Charge, classifyCharges, type PayoutStore, type Settle, type Settlement } from "./store.js";
+import { type EarlierRounds, excludeEarlierInputs, searchUnreadRounds, UncheckedCharges } from "./unread.js";
 
 /** Aborts a commit whose work another process has done. */
 class CommitConflict extends Error {}
@@ -56,11 +42,13 @@ export async function runPayoutLoop(client: Client, store: PayoutStore, options:
   const trustedKeys = trustedIssuers && parseTrustedIssuers(trustedIssuers);
   for (;;) {
     let checkpoint = restoreCheckpoint(await store.loadCheckpoint());
-    if (after && !checkpoint.network_id && !checkpoint.closed?.[after.network_id]) checkpoint = { ...checkpoint, network_id: after.network_id, header: after };
+    if (after && !checkpoint.network_id && !checkpoint.closed?.[after.network_id]) checkpoint = startNetwork(checkpoint, after.network_id, after);
     const networkId = selectNetwork(checkpoint, client.network.network_id);
     if (networkId === undefined) return;
+    if (!checkpoint.network_id) checkpoint = startNetwork(checkpoint, networkId);
     const source = await client.retryDuringOutage(() => findRecordedNetwork(client, networkId, options), options);
-    await followNetwork(source, store, checkpoint, trustedKeys, options);
+    const isSuccessor = networkId !== client.network.network_id;
+    await followNetwork(source, store, checkpoint, trustedKeys, isSuccessor ? { ...options, skipRounds: [], payUnchargedRounds: [], payPrunedRounds: [] } : options);
   }
 }
 
@@ -81,31 +69,55 @@ async function followNetwork(source: Client, store: PayoutStore, start: Checkpoi
     const served = await waitForRound(start.header.round);
     if (served.header_hash !== start.header.header_hash) throw new ForkError(start.header, served);
   }
-  for (let previous = start; ; ) {
+  let previous = start;
+  const earlierRounds: EarlierRounds = new Map();
+  /** Commits the result of `settle`, and reports whether the loop can go on from it in this network. */
+  async function commitSettlement(settle: (pending: Charge[]) => Settlement): Promise<boolean> {
+    let settlement!: Settlement;
+    let charges: Charge[] = [];
+    for (;;) {
+      options.signal?.throwIfAborted();
+      try {
+        const isCommitted = await tryCommit(store, (stored, pending) => {
+          if (restoreCheckpoint(stored).sequence !== previous.sequence) throw new CommitConflict();
+          charges = pending;
+          return (settlement = excludeEarlierInputs(settle(pending), previous, earlierRounds, options.allowEarlierInputs));
+        });
+        if (!isCommitted || settlement.closesNetwork) return false;
+        previous = settlement.checkpoint;
+        reportUnreachableCharge(source, previous, charges);
+        return true;
+      } catch (error) {
+        if (error instanceof UncheckedCharges && previous.header) await searchUnreadRounds(source, previous.header, error.ids, earlierRounds, options);
+        else if (error instanceof PayoutError && error.code === "store_busy") source.reportRetry(error);
+        else throw error;
+      }
+    }
+  }
+  if (start.header && isLastRound(source.configuration, start.header.round)) {
+    const checkpoint = appendRound({ ...start, header: undefined }, start.header, source); // Only the option `after` can be such a header.
+    await commitSettlement((pending) => createClosingSettlement(pending, checkpoint));
+    return;
+  }
+  for (;;) {
     const header = await waitForRound(getLastRound(previous, network.network_id) + 1);
-    const checkpoint = appendRound(previous, header, source.configuration);
+    const checkpoint = appendRound(previous, header, source);
     const refusal = trustedKeys && header.input_count > 0 && describeUntrustedIssuer(network, source.configuration, header.round, trustedKeys);
     if (refusal) throw new PayoutError("untrusted_issuer", refusal);
-    const [outputs, inputIds] = await fetchRound(source, header, options);
-    const closesNetwork = checkpoint.network_id !== network.network_id;
-    const isCommitted = await tryCommit(store, (stored, pending) => {
-      if (restoreCheckpoint(stored).sequence + 1 !== checkpoint.sequence) throw new CommitConflict();
-      const { published, expired } = classifyCharges(pending, checkpoint, new Set(inputIds));
-      if (published.length < header.input_count && !options.allowUnchargedInputs) {
-        const finding = `${header.input_count - published.length} of the ${header.input_count} inputs of round ${header.round} have no charge in this store`;
-        throw new PayoutError("uncharged_input", `${finding}; to pay them anyway, set allowUnchargedInputs`);
-      }
-      return { header, outputs, published, expired, closesNetwork, checkpoint };
-    });
-    if (!isCommitted || closesNetwork) return;
-    previous = checkpoint;
+    const round = await fetchRound(source, header, options);
+    if (!(await commitSettlement((pending) => settleRound(round, checkpoint, pending, options)))) return;
   }
 }
 
-async function fetchRound(source: Client, header: Header, { verifyRound, signal }: PayoutOptions): Promise<[Output[], SubmissionId[]]> {
-  if (header.input_count === 0) return [[], []];
-  if (verifyRound !== "signatures-only") await source.retryDuringOutage(() => verifyRound(source, header, { signal }), { signal });
-  return source.retryDuringOutage(() => Promise.all([source.getOutputs(header, { signal }), source.getInputIds(header, { signal })]), { signal });
+/** Reports a charge that the store accepted while the worker was behind. */
+function reportUnreachableCharge(source: Client, checkpoint: Checkpoint, pending: Charge[]): void {
+  const charge = pending.find(({ networkId }) => networkId !== checkpoint.network_id);
+  const finding = charge && describeUnreachableNetwork(checkpoint, charge.networkId, Date.now());
+  if (finding) source.reportRetry(new PayoutError("wrong_network", `the charge of ${charge.id} stays pending until its network is abandoned: ${finding}`));
+}
+
+function createClosingSettlement(pending: Charge[], checkpoint: Checkpoint): Settlement {
+  return { outputs: [], ...classifyCharges(pending, checkpoint), otherPublications: [], closesNetwork: true, checkpoint };
 }
 
 /**
@@ -119,10 +131,10 @@ export async function abandonNetwork(store: PayoutStore, networkId: Hex): Promis
     const previous = restoreCheckpoint(stored);
     if (previous.closed?.[networkId]?.is_abandoned) throw new CommitConflict();
     const checkpoint = closeNetwork(previous, networkId, { last_round: getLastRound(previous, networkId), is_abandoned: true });
-    const charges = classifyCharges(pending, checkpoint);
-    if (networkId !== previous.network_id && !charges.expired.some((charge) => charge.networkId === networkId)) {
+    const settlement = createClosingSettlement(pending, checkpoint);
+    if (networkId !== previous.network_id && !settlement.expired.some((charge) => charge.networkId === networkId)) {
       throw new PayoutError("wrong_network", `network ${networkId} has no pending charge, and the checkpoint is in network ${previous.network_id ?? "(none)"}`);
     }
-    return { outputs: [], ...charges, closesNetwork: true, checkpoint };
+    return settlement;
   });
 }

@@ -10,7 +10,7 @@ export type SqlQuery = (statement: string, values?: SqlValue[]) => Promise<SqlRo
 export interface SqlDatabase {
   /** Commits the statements of `update` unless it throws or one of them fails. */
   runTransaction<T>(update: (query: SqlQuery) => Promise<T>): Promise<T>;
-  /** Absent if transactions never overlap. `charges` follows `checkpoint`, and excludes `chargesShared`. */
+  /** Absent in SQLite, whose transactions never overlap. `charges` follows `checkpoint`, and excludes `chargesShared`. */
   lockStatements?: Record<"schema" | "checkpoint" | "chargesShared" | "charges", string>;
 }
 
@@ -120,6 +120,15 @@ interface PostgresPool {
   }>;
 }
 
+/**
+ * Each statement must see what was committed before a lock was granted. The settings make the commit durable and bound each
+ * wait, but keep the timeouts that the wallet has set. Those of TCP release the locks of a host that has failed after a minute.
+ */
+const BEGIN_POSTGRES_TRANSACTION = `BEGIN ISOLATION LEVEL READ COMMITTED; SELECT set_config(name, value, true) FROM (VALUES
+  ('synchronous_commit', 'on', '^(off|local)$'), ('lock_timeout', '1min', '^0$'), ('idle_in_transaction_session_timeout', '1min', '^0$'),
+  ('tcp_keepalives_idle', '30', ''), ('tcp_keepalives_interval', '10', ''), ('tcp_keepalives_count', '3', ''), ('tcp_user_timeout', '1min', '')
+  ) AS settings (name, value, replaced_pattern) WHERE current_setting(name, true) ~ replaced_pattern`;
+
 /** `pool` is a Pool of the package "pg". */
 export function wrapPostgres(pool: PostgresPool): SqlDatabase {
   pool.on("error", ignoreError); // The pool has dropped the idle connection that failed. Without a listener, the event ends the process.
@@ -135,8 +144,7 @@ export function wrapPostgres(pool: PostgresPool): SqlDatabase {
       connection.on("error", ignoreError); // A lost connection also fails the next query.
       let isBroken = false;
       try {
-        // Each statement must see what was committed before a lock was granted.
-        await connection.query("BEGIN ISOLATION LEVEL READ COMMITTED");
+        await connection.query(BEGIN_POSTGRES_TRANSACTION);
         const result = await runGuarded(async (statement, values) => (await connection.query(statement, values)).rows, update);
         if ((await connection.query("COMMIT")).command !== "COMMIT") throw new Error("PostgreSQL rolled the transaction back, because one of its statements failed");
         return result;

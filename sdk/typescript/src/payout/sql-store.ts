@@ -1,34 +1,26 @@
 import type { SubmissionReference } from "../client/client.js";
 import { check, getLabel, parseSubmissionId } from "../protocol/index.js";
 import { hex32 } from "../protocol/json.js";
-import { type Checkpoint, isLabelDecided } from "./checkpoint.js";
+import { type Checkpoint, describeUnreachableNetwork, isLabelDecided } from "./checkpoint.js";
 import { PayoutError } from "./errors.js";
+import { claimWithdrawalKey, deleteCharge, insertCharge, listPendingCharges, type Outcome, readCharge, writeOutcome, writePublications } from "./sql-charges.js";
 import type { SqlDatabase, SqlQuery } from "./sql-database.js";
+import { createSchema } from "./sql-schema.js";
 import type { Charge, PayoutStore, Settle, Settlement } from "./store.js";
+import { isLabelBeforeStart } from "./unread.js";
 
-const SCHEMA = [
-  "CREATE TABLE IF NOT EXISTS petrel_checkpoint (id INTEGER PRIMARY KEY, checkpoint TEXT NOT NULL)",
-  `CREATE TABLE IF NOT EXISTS petrel_charges (
-    submission_id TEXT PRIMARY KEY, network_id TEXT NOT NULL, account TEXT NOT NULL, status TEXT NOT NULL, round BIGINT NOT NULL)`,
-  "CREATE INDEX IF NOT EXISTS petrel_pending_charges ON petrel_charges (status) WHERE status = 'pending'",
-];
-/** The number of charges in one UPDATE statement. */
-const UPDATE_BATCH_SIZE = 1000;
-
-/** The state of a submission by the rounds that the store has consumed. */
-export interface Outcome {
-  /** `unknown` is a submission that has no charge but can still get one. `published` and `expired` are final. */
-  status: "unknown" | "pending" | "published" | "expired";
-  /** The round that published the submission, or 0. */
-  round: number;
-}
+/** The SQLSTATE of an expired lock_timeout. */
+const LOCK_NOT_AVAILABLE = "55P03";
+/** Gives an ApplySettlement time for $1 payments and refunds. */
+const EXTEND_IDLE_TIMEOUT = `SELECT set_config('idle_in_transaction_session_timeout', (60000 + 5 * $1::bigint)::text, true)
+  WHERE current_setting('idle_in_transaction_session_timeout') = '1min'`;
 
 /** Pays the `outputs` of a settlement and refunds its `expired` charges. It must act only through `query`, because the transaction can still fail afterwards. */
 export type ApplySettlement = (query: SqlQuery, settlement: Settlement) => Promise<unknown>;
 
 /**
- * A PayoutStore in the wallet's own database, which several processes can share. It creates the tables petrel_checkpoint and
- * petrel_charges. The Go package uses the same two, so the back end and the payout worker can be in different languages.
+ * A PayoutStore in the wallet's own database, which several processes can share. It creates the tables petrel_checkpoint, petrel_charges and
+ * petrel_withdrawals. The Go package uses the same ones, so the back end and the payout worker can be in different languages.
  */
 export class SqlStore implements PayoutStore {
   private constructor(
@@ -38,10 +30,7 @@ export class SqlStore implements PayoutStore {
 
   /** A process that only adds charges needs no `applySettlement`. */
   static async open(database: SqlDatabase, applySettlement?: ApplySettlement): Promise<SqlStore> {
-    await database.runTransaction(async (query) => {
-      if (database.lockStatements) await query(database.lockStatements.schema);
-      for (const statement of SCHEMA) await query(statement);
-    });
+    await database.runTransaction((query) => createSchema(query, database));
     return new SqlStore(database, applySettlement);
   }
 
@@ -53,43 +42,87 @@ export class SqlStore implements PayoutStore {
   async commit(settle: Settle): Promise<void> {
     const { database: { lockStatements }, applySettlement } = this;
     check(applySettlement !== undefined, "the store was opened without applySettlement, so it can neither pay nor refund");
-    await this.database.runTransaction(async (query) => {
-      if (lockStatements) await query(lockStatements.checkpoint);
+    const refusal = await this.database.runTransaction(async (query) => {
+      if (lockStatements) await acquireLock(query, lockStatements.checkpoint);
       const stored = await readCheckpoint(query);
-      let settlement = settle(stored, await listPendingCharges(query));
-      if (settlement.closesNetwork && lockStatements) {
-        await query(lockStatements.charges); // No later round would refund a charge that is being added now, so wait for those.
-        settlement = settle(stored, await listPendingCharges(query));
+      const computeSettlement = async (): Promise<PromiseSettledResult<Settlement>> =>
+        (await Promise.allSettled([listPendingCharges(query).then((pending) => settle(stored, pending))]))[0];
+      let result = await computeSettlement();
+      if (result.status === "fulfilled" && result.value.closesNetwork && lockStatements) {
+        await acquireLock(query, lockStatements.charges); // No later round would refund a charge that is being added now, so wait for those.
+        result = await computeSettlement();
       }
-      await writeOutcome(query, settlement.published, { status: "published", round: settlement.header?.round ?? 0 });
-      await writeOutcome(query, settlement.expired, { status: "expired", round: 0 });
-      await query("INSERT INTO petrel_checkpoint VALUES (1, $1) ON CONFLICT (id) DO UPDATE SET checkpoint = excluded.checkpoint", [JSON.stringify(settlement.checkpoint)]);
-      await applySettlement(query, settlement);
+      if (result.status === "rejected") {
+        // As in rewriteCharge. A repeated abandonNetwork takes its refusal for a success.
+        if (lockStatements) await query("UPDATE petrel_checkpoint SET id = id");
+        return result;
+      }
+      const settlement = result.value;
+      const { header, outputs, published, expired, otherPublications, checkpoint } = settlement;
+      if (lockStatements) await query(EXTEND_IDLE_TIMEOUT, [outputs.length + expired.length]);
+      // The charges' rows are locked last, because a repeated addCharge waits for them.
+      await applySettlement(query, { ...settlement, published: [...published], expired: [...expired] });
+      await writeOutcome(query, published, { status: "published", round: header?.round ?? 0 });
+      await writeOutcome(query, expired, { status: "expired", round: 0 });
+      await writePublications(query, otherPublications);
+      await query("INSERT INTO petrel_checkpoint VALUES (1, $1) ON CONFLICT (id) DO UPDATE SET checkpoint = excluded.checkpoint", [JSON.stringify(checkpoint)]);
+      return undefined;
     });
+    if (refusal) throw refusal.reason;
   }
 
   /**
    * Records `charge` and calls `debit` in one transaction. For a charge that is pending or published it does neither, so a device can
-   * repeat its request. Release the submission's signature only after this has resolved. Throws a PayoutError: `expired` or `other_account`.
+   * repeat its request. Release the submission's signature only after this has resolved.
+   * Throws a PayoutError: `expired`, `other_account`, `repeated_withdrawal`, `before_start` or `wrong_network`.
    */
   async addCharge(charge: Charge, debit: (query: SqlQuery) => Promise<unknown>): Promise<void> {
-    const { networkId, id } = parseReference(charge);
-    check(typeof charge.account === "string", "account must be a string");
-    await this.database.runTransaction(async (query) => {
-      if (this.database.lockStatements) await query(this.database.lockStatements.chargesShared);
-      if ((await readOutcome(query, { networkId, id })).status === "expired") throw new PayoutError("expired", "the submission is never paid, and nothing is owed for it");
-      const inserted = await query("INSERT INTO petrel_charges VALUES ($1, $2, $3, 'pending', 0) ON CONFLICT DO NOTHING RETURNING account", [id, networkId, charge.account]);
-      if (inserted.length > 0) {
-        await debit(query);
-      } else if ((await query("SELECT account FROM petrel_charges WHERE submission_id = $1", [id]))[0].account !== charge.account) {
-        throw new PayoutError("other_account", "the submission belongs to another account");
-      }
+    charge = { ...parseReference(charge), account: parseText(charge.account, "account"), withdrawalKey: parseText(charge.withdrawalKey ?? "", "withdrawalKey") };
+    const refusal = await this.database.runTransaction(async (query) => {
+      if (this.database.lockStatements) await acquireLock(query, this.database.lockStatements.chargesShared);
+      // The row precedes the read of the checkpoint, so that getOutcome waits for this transaction.
+      if (!(await insertCharge(query, charge))) return this.findRepeatedChargeRefusal(query, charge);
+      const error = await findNewChargeRefusal(query, charge);
+      await (error ? deleteCharge(query, charge) : debit(query));
+      return error; // The commit makes a refusal durable too.
+    });
+    if (refusal) throw refusal;
+  }
+
+  /** A device may encrypt its payload again once the status is `expired`. Throws the PayoutError `before_start` if the store cannot know. */
+  async getOutcome(reference: SubmissionReference): Promise<Outcome> {
+    reference = parseReference(reference);
+    return this.database.runTransaction(async (query) => {
+      // In the other order, a charge that is added and published between the two reads would appear expired.
+      const checkpoint = await readCheckpoint(query);
+      let { outcome } = await readCharge(query, reference);
+      const refusal = outcome.status === "unknown" && findLabelRefusal(checkpoint, reference);
+      if (refusal && refusal.code !== "expired") throw refusal;
+      if (refusal) outcome = await this.confirmUnchargedExpiry(query, reference);
+      if (outcome.status === "expired") await this.rewriteCharge(query, reference);
+      return outcome;
     });
   }
 
-  /** A device may encrypt its payload again once the status is `expired`. */
-  getOutcome(reference: SubmissionReference): Promise<Outcome> {
-    return this.database.runTransaction((query) => readOutcome(query, parseReference(reference)));
+  private async findRepeatedChargeRefusal(query: SqlQuery, charge: Charge): Promise<PayoutError | undefined> {
+    await this.rewriteCharge(query, charge);
+    const { account, outcome } = await readCharge(query, charge);
+    if (outcome.status === "expired") return createExpiryError();
+    return account === charge.account ? undefined : new PayoutError("other_account", "the submission belongs to another account");
+  }
+
+  /** An open transaction may have added a charge for a decided label under an earlier checkpoint, so this waits for it. */
+  private async confirmUnchargedExpiry(query: SqlQuery, reference: SubmissionReference): Promise<Outcome> {
+    if (this.database.lockStatements) {
+      if (!(await insertCharge(query, { ...reference, account: "" }))) return (await readCharge(query, reference)).outcome;
+      await deleteCharge(query, reference);
+    }
+    return { status: "expired", round: 0 };
+  }
+
+  /** In PostgreSQL, a row can be visible before a synchronous standby has it, and only a transaction that writes waits for the standby. */
+  private async rewriteCharge(query: SqlQuery, { id }: SubmissionReference): Promise<void> {
+    if (this.database.lockStatements) await query("UPDATE petrel_charges SET round = round WHERE submission_id = $1", [id]);
   }
 }
 
@@ -103,22 +136,33 @@ async function readCheckpoint(query: SqlQuery): Promise<Checkpoint | undefined> 
   return row && JSON.parse(row.checkpoint as string);
 }
 
-async function listPendingCharges(query: SqlQuery): Promise<Charge[]> {
-  const rows = await query("SELECT submission_id, network_id, account FROM petrel_charges WHERE status = 'pending'");
-  return rows.map((row) => ({ networkId: row.network_id, id: row.submission_id, account: row.account }) as Charge);
+/** The drivers store a lone surrogate as U+FFFD, so the text would come back changed. */
+function parseText(text: string, name: string): string {
+  check(typeof text === "string" && !/\p{Surrogate}/u.test(text), `${name} must be a string without lone surrogates`);
+  return text;
 }
 
-async function readOutcome(query: SqlQuery, { networkId, id }: SubmissionReference): Promise<Outcome> {
-  // In the other order, a charge that is added and published between the two reads would appear expired.
+async function acquireLock(query: SqlQuery, lockStatement: string): Promise<void> {
+  await query(lockStatement).catch((error: Error & { code?: string }) => {
+    throw error.code === LOCK_NOT_AVAILABLE ? new PayoutError("store_busy", `another transaction holds the store's lock: ${error.message}`) : error;
+  });
+}
+
+function createExpiryError(): PayoutError {
+  return new PayoutError("expired", "the submission is never paid, and nothing is owed for it");
+}
+
+/** Returns the reason why the label of a submission takes no new charge. */
+function findLabelRefusal(checkpoint: Checkpoint | undefined, { networkId, id }: SubmissionReference): PayoutError | undefined {
+  if (!isLabelDecided(checkpoint, networkId, getLabel(id))) return undefined;
+  if (!isLabelBeforeStart(checkpoint, networkId, getLabel(id))) return createExpiryError();
+  return new PayoutError("before_start", "the submission is older than the store's first round, so only the earlier program knows its outcome");
+}
+
+async function findNewChargeRefusal(query: SqlQuery, charge: Charge): Promise<PayoutError | undefined> {
   const checkpoint = await readCheckpoint(query);
-  const [row] = await query("SELECT status, round FROM petrel_charges WHERE submission_id = $1", [id]);
-  if (row) return { status: row.status as Outcome["status"], round: Number(row.round) };
-  return { status: isLabelDecided(checkpoint, networkId, getLabel(id)) ? "expired" : "unknown", round: 0 };
-}
-
-async function writeOutcome(query: SqlQuery, charges: Charge[], { status, round }: Outcome): Promise<void> {
-  for (let start = 0; start < charges.length; start += UPDATE_BATCH_SIZE) {
-    const ids = charges.slice(start, start + UPDATE_BATCH_SIZE).map(({ id }) => id);
-    await query(`UPDATE petrel_charges SET status = $1, round = $2 WHERE submission_id IN (${ids.map((_, index) => `$${index + 3}`).join()})`, [status, round, ...ids]);
-  }
+  const holder = await claimWithdrawalKey(query, charge);
+  if (holder) return new PayoutError("repeated_withdrawal", `the withdrawal has another submission: ${holder}`);
+  const finding = describeUnreachableNetwork(checkpoint, charge.networkId, Date.now());
+  return findLabelRefusal(checkpoint, charge) ?? (finding ? new PayoutError("wrong_network", finding) : undefined);
 }

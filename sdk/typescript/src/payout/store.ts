@@ -7,11 +7,21 @@ import { type Checkpoint, isLabelDecided } from "./checkpoint.js";
 export interface Charge extends SubmissionReference {
   /** Any text that tells the wallet whom to refund. */
   account: string;
+  /**
+   * An account has at most one unexpired charge with each key, so a device that has lost its storage
+   * cannot repeat a withdrawal. It must not depend on the payload. Settlements leave it out.
+   */
+  withdrawalKey?: string;
+}
+
+/** Says which round had a submission among its inputs. */
+export interface Publication extends SubmissionReference {
+  round: number;
 }
 
 /** The content of one transaction. */
 export interface Settlement {
-  /** The header of the consumed round. It is absent if abandonNetwork made the settlement. */
+  /** The header of the consumed round. It is absent if abandonNetwork made the settlement, or if it only closes a network whose last round is the option `after`. */
   header?: Header;
   /** The payloads to pay. Equal payloads are separate withdrawals. */
   outputs: Output[];
@@ -19,6 +29,8 @@ export interface Settlement {
   published: Charge[];
   /** The charges to refund. No settlement ever pays their submissions. */
   expired: Charge[];
+  /** The paid inputs that have no charge, and the charges that a round up to `after` published. The store records each as published. The wallet does nothing. */
+  otherPublications: Publication[];
   /** The network has ended or is abandoned. */
   closesNetwork: boolean;
   /** Replaces the stored one. */
@@ -30,7 +42,8 @@ export type Settle = (stored: Checkpoint | undefined, pending: Charge[]) => Sett
 
 /**
  * Holds the checkpoint and the charges, in the database of the wallet's balances. A store also needs a way to add a charge.
- * That transaction must do nothing for a charge that exists, and must refuse a new one for which isLabelDecided is true.
+ * That transaction must do nothing for a charge that exists, and must refuse a new one for which isLabelDecided is true or
+ * describeUnreachableNetwork returns a text. It must not report an expiry of a submission without a charge if isLabelBeforeStart is true.
  */
 export interface PayoutStore {
   /** Returns the checkpoint of the last commit. */

@@ -1,0 +1,173 @@
+package payout_test
+
+import (
+	"context"
+	"database/sql"
+	"errors"
+	"testing"
+	"time"
+
+	"petrel.example/petrel/client"
+	"petrel.example/petrel/client/payout"
+	"petrel.example/petrel/client/payout/sqlstore"
+	"petrel.example/petrel/client/wire"
+	"petrel.example/petrel/internal/crypto/cryptotest"
+	"petrel.example/petrel/internal/testing/clustertest"
+)
+
+func TestPostgreSQL(t *testing.T) {
+	t.Parallel()
+	runOnPostgreSQL(t, map[string]func(*testing.T, *testLedger){
+		"TransactionSettings": testTransactionSettings,
+		"NewSchema":           testNewSchemaHidesNothing,
+		"OpenDuringCharge":    testOpenDuringCharge,
+		"OutcomeDuringCharge": testOutcomeDuringCharge,
+		"PausedWorker":        testPausedWorker,
+	})
+}
+
+// reopenWith returns the ledger on new connections. parameters is appended to their URL.
+func (l *testLedger) reopenWith(parameters string) *testLedger {
+	other := *l
+	other.db = cryptotest.Must(sql.Open("pgx", l.dataSource+parameters))
+	l.t.Cleanup(func() { other.db.Close() })
+	other.Store = other.openStore(recordSettlement)
+	return &other
+}
+
+// waitForSession returns once a session matches condition, or results holds a value.
+func (l *testLedger) waitForSession(condition string, results chan error) {
+	clustertest.WaitUntil(l.t, time.Millisecond, func() error {
+		if len(results) > 0 {
+			return nil
+		}
+		return l.db.QueryRow("SELECT 1 FROM pg_stat_activity WHERE " + condition).Scan(new(int))
+	})
+}
+
+func testTransactionSettings(t *testing.T, l *testLedger) {
+	expectSettings := func(tx *sql.Tx, expected string) error {
+		var actual string
+		err := tx.QueryRow("SELECT concat_ws(' ', current_setting('synchronous_commit'), current_setting('lock_timeout'), current_setting('idle_in_transaction_session_timeout'))").Scan(&actual)
+		if actual != expected {
+			t.Errorf("settings %q, expected %q", actual, expected)
+		}
+		return err
+	}
+	for parameters, expected := range map[string]string{
+		"&synchronous_commit=off":                            "on 1min 1min",
+		"&synchronous_commit=local":                          "on 1min 1min",
+		"&synchronous_commit=remote_apply&lock_timeout=5min": "remote_apply 5min 1min",
+	} {
+		expectError(t, l.reopenWith(parameters).RunTransaction(t.Context(), func(tx *sql.Tx) error { return expectSettings(tx, expected) }), nil)
+	}
+	l.chargeSubmissions(l.cluster, 1, 2)
+	store := l.openStore(func(_ context.Context, tx *sql.Tx, _ *payout.Settlement) error {
+		return expectSettings(tx, "on 1min 60010ms")
+	})
+	expectError(t, payout.Abandon(t.Context(), store, l.cluster.ID), nil)
+}
+
+// The role owns no table, and its own schema precedes that of the store.
+func testNewSchemaHidesNothing(t *testing.T, l *testLedger) {
+	charge := newCharge(l.cluster, l.chargeSubmissions(l.cluster, 1, 1)[0])
+	l.db.SetMaxOpenConns(1)
+	cryptotest.Must(l.db.Exec(`CREATE ROLE wallet; GRANT USAGE ON SCHEMA NewSchema TO wallet; GRANT ALL ON ALL TABLES IN SCHEMA NewSchema TO wallet;
+		CREATE SCHEMA AUTHORIZATION wallet; SET ROLE wallet; SET search_path = "$user", NewSchema`))
+	l.Store = l.openStore(recordSettlement)
+	expectError(t, l.debitAccount(charge), nil)
+	l.expectEntries(1, 0, 0)
+}
+
+func testOpenDuringCharge(t *testing.T, l *testLedger) {
+	expectError(t, l.AddCharge(t.Context(), newCharge(l.cluster, l.cluster.GenerateSubmissions(1, 1)[0]), func(*sql.Tx) error {
+		_, err := sqlstore.Open(t.Context(), l.db, l.dialect, nil)
+		return err
+	}), nil)
+}
+
+// Both rounds of a label are consumed while the transaction of its charge is open.
+func testOutcomeDuringCharge(t *testing.T, l *testLedger) {
+	charge, results := newCharge(l.cluster, l.cluster.GenerateSubmissions(1, 1)[0]), make(chan error, 1)
+	device := l.reopenWith("&application_name=device")
+	l.cluster.PublishRound()
+	l.cluster.PublishRound()
+	expectError(t, l.AddCharge(t.Context(), charge, func(*sql.Tx) error {
+		err := l.catchUp(l, payout.Options{})
+		go func() {
+			device.expectOutcome(charge, sqlstore.Outcome{Status: wire.StatusPending})
+			results <- err
+		}()
+		l.waitForSession("application_name = 'device' AND wait_event_type = 'Lock'", results)
+		return nil
+	}), nil)
+	expectError(t, <-results, nil)
+}
+
+// The first worker idles in its transaction until the second has reported the wait and has paid the round.
+func testPausedWorker(t *testing.T, l *testLedger) {
+	l.cluster.AddSubmissions(l.chargeSubmissions(l.cluster, 1, 1))
+	l.cluster.PublishRound()
+	standby := l.reopenWith("")
+	standby.db.SetMaxOpenConns(1)
+	cryptotest.Must(standby.db.Exec("SET lock_timeout = 50"))
+	var reported error
+	paused := l.openStore(func(ctx context.Context, tx *sql.Tx, settlement *payout.Settlement) error {
+		expectError(t, standby.catchUp(standby, payout.Options{Client: client.Options{OnRetry: func(err error) {
+			if reported == nil {
+				cryptotest.Must(tx.Exec("SET LOCAL idle_in_transaction_session_timeout = 1"))
+			}
+			reported = err
+		}}}), nil)
+		return recordSettlement(ctx, tx, settlement)
+	})
+	if l.catchUp(paused, payout.Options{}) == nil {
+		t.Error("the paused worker committed its settlement")
+	}
+	expectError(t, reported, payout.ErrStoreBusy)
+	l.expectEntries(1, 1, 0)
+}
+
+// No standby is connected, so each commit that waits for one waits until it is cancelled.
+func TestRepeatedCallsWaitForTheStandby(t *testing.T) {
+	t.Parallel()
+	runOnPostgreSQL(t, map[string]func(*testing.T, *testLedger){"Standby": func(t *testing.T, l *testLedger) {
+		submissions := l.chargeSubmissions(l.cluster, 1, 2)
+		published, expired := newCharge(l.cluster, submissions[0]), newCharge(l.cluster, submissions[1])
+		l.cluster.AddSubmissions(submissions[:1])
+		l.cluster.PublishRound()
+		expectError(t, errors.Join(l.catchUp(l, payout.Options{}), payout.Abandon(t.Context(), l, l.cluster.ID)), nil)
+		cryptotest.Must(l.db.Exec("ALTER SYSTEM SET synchronous_standby_names = '*'"))
+		cryptotest.Must(l.db.Exec("SELECT pg_reload_conf()"))
+		l.db.SetMaxIdleConns(0) // New sessions have the setting, and a late cancellation reaches no other call.
+		checkWaits := func(call func() error) error {
+			results, waitingCount := make(chan error, 1), 0
+			go func() { results <- call() }()
+			l.waitForSession("wait_event = 'SyncRep' AND backend_type = 'client backend'", results)
+			if len(results) > 0 {
+				return errors.New("the call returned without the standby")
+			}
+			expectError(t, l.db.QueryRow("SELECT count(pg_cancel_backend(pid)) FROM pg_stat_activity WHERE wait_event = 'SyncRep'").Scan(&waitingCount), nil)
+			<-results
+			return nil
+		}
+		clustertest.WaitUntil(t, time.Millisecond, func() error {
+			return checkWaits(func() error {
+				return l.RunTransaction(t.Context(), func(tx *sql.Tx) error { return addEntry(tx, "probe", "") })
+			})
+		})
+		for name, call := range map[string]func() error{
+			"AddCharge":         func() error { return l.debitAccount(published) },
+			"expired AddCharge": func() error { return l.debitAccount(expired) },
+			"Abandon":           func() error { return payout.Abandon(t.Context(), l, l.cluster.ID) },
+			"GetOutcome": func() error {
+				_, err := l.GetOutcome(t.Context(), expired.NetworkID, expired.SubmissionID)
+				return err
+			},
+		} {
+			if err := checkWaits(call); err != nil {
+				t.Errorf("%s: %v", name, err)
+			}
+		}
+	}})
+}

@@ -1,0 +1,108 @@
+package payout
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"petrel.example/petrel/client"
+	"petrel.example/petrel/protocol"
+)
+
+// ErrEarlierInput means that a pending charge was published in a round up to Options.After.
+var ErrEarlierInput = errors.New("earlier input")
+
+// IsBeforeStart reports whether a round up to Options.After, which the store has not consumed,
+// can have published a submission with label. Without a charge, its outcome is then not known.
+func (c Checkpoint) IsBeforeStart(networkID protocol.Hash, label uint64) bool {
+	return max(label, 1) <= c.getUnreadRoundCount(networkID)
+}
+
+// getUnreadRoundCount returns the round after which the store started in a network. Release 0.3.0 did not
+// store StartedAfter. Each of its commits consumed a round or abandoned a network, so the other rounds are unread.
+func (c Checkpoint) getUnreadRoundCount(networkID protocol.Hash) uint64 {
+	if round, isStored := c.StartedAfter[networkID]; isStored {
+		return round
+	}
+	stepCount, knownCount := c.getLastRound(c.NetworkID), c.Sequence
+	for _, closure := range c.Closed {
+		if closure.Successor == networkID {
+			return 0
+		} else if stepCount += closure.LastRound; closure.IsAbandoned {
+			stepCount++
+		}
+	}
+	for _, round := range c.StartedAfter {
+		knownCount += round
+	}
+	return min(stepCount-min(stepCount, knownCount), max(c.getLastRound(networkID), c.Closed[networkID].LastRound))
+}
+
+// uncheckedChargesError lists the charges that cannot expire before searchUnreadRounds has looked for them.
+type uncheckedChargesError []protocol.SubmissionID
+
+func (e uncheckedChargesError) Error() string {
+	return fmt.Sprintf("%d charges can be inputs of unread rounds", len(e))
+}
+
+// excludeEarlierInputs keeps a charge in settlement.Expired only if no unread round has published it.
+func (w *worker) excludeEarlierInputs(settlement *Settlement) error {
+	var unchecked uncheckedChargesError
+	var earlier []Publication
+	settlement.Expired = slices.DeleteFunc(settlement.Expired, func(charge Charge) bool {
+		round, isChecked := w.earlierRounds[charge.SubmissionID]
+		if round != 0 {
+			earlier = append(earlier, Publication{charge.NetworkID, charge.SubmissionID, round})
+		} else if !isChecked && w.checkpoint.IsBeforeStart(charge.NetworkID, charge.SubmissionID.Label) {
+			unchecked = append(unchecked, charge.SubmissionID)
+		}
+		return round != 0
+	})
+	if len(unchecked) > 0 {
+		return unchecked
+	} else if len(earlier) > 0 && !w.options.AllowEarlierInputs {
+		return fmt.Errorf("%w: %d pending charges were published before the store's first round, such as %s in round %d; "+
+			"if the earlier program has paid those rounds, set Options.AllowEarlierInputs, and otherwise lower Options.After",
+			ErrEarlierInput, len(earlier), earlier[0].SubmissionID, earlier[0].Round)
+	}
+	settlement.OtherPublications = append(settlement.OtherPublications, earlier...)
+	return nil
+}
+
+// searchUnreadRounds adds ids to w.earlierRounds. It follows the chain of headers backward from the checkpoint.
+func (w *worker) searchUnreadRounds(ctx context.Context, source *client.Client, ids []protocol.SubmissionID) error {
+	header, isCandidate := *w.checkpoint.Header, map[uint64]bool{}
+	lowestRound := header.Round
+	for _, id := range ids {
+		w.earlierRounds[id], isCandidate[id.Label], isCandidate[id.Label+1] = 0, true, true
+		lowestRound = max(min(lowestRound, id.Label), 1)
+	}
+	for round := header.Round; round >= lowestRound; round-- {
+		var inputIDs []protocol.SubmissionID
+		err := source.RetryDuringOutage(ctx, func() (err error) {
+			if header.Round > round {
+				previous, err := source.GetRound(ctx, round)
+				if err != nil {
+					return err
+				} else if err := client.CheckHeaderLink(previous.SignedHeader, header); err != nil {
+					return err
+				}
+				header = previous.SignedHeader
+			}
+			if isCandidate[round] && header.InputCount > 0 {
+				inputIDs, err = source.GetInputIDs(ctx, header.Header)
+			}
+			return err
+		})
+		if err != nil {
+			return err
+		}
+		for _, id := range inputIDs {
+			if _, isSearched := w.earlierRounds[id]; isSearched {
+				w.earlierRounds[id] = round
+			}
+		}
+	}
+	return nil
+}

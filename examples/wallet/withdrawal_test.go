@@ -1,0 +1,65 @@
+package main
+
+import (
+	"testing"
+
+	"petrel.example/petrel/internal/operator/api/apitest"
+)
+
+// The lost device's submission is authorized but never sent, and expires while the new device waits.
+func testRecoveryOutlastsLostSubmission(t *testing.T, executable string) {
+	cluster, w := startMockNetwork(t, executable, apitest.WithOpenRound(2))
+	pinnedKeys := w.generateKeys(t, "keys")
+	_, backend := w.startServers(t, "-token-keys keys/private.json", map[string]int{"alice": 100})
+	lost := w.newDevice(t, service{url: backend.url, login: "alice"}, pinnedKeys)
+	saved := requireValue(buyToken(t, lost, "1", "carol", 100))
+	requireSuccess(requestAuthorization(t, backend, "alice", encryptAttempt(cluster, saved.Instruction, saved.TokenRequest)))
+	recovery := w.startProcess(t, "recover -seed seed -data new-phone -token-keys keys/public.json -token alice -backend "+backend.url)
+	recovery.WaitUntil("a request for the outcome", backend.hasOutcomeRequest.Load)
+	cluster.PublishRound()
+	cluster.PublishRound()
+	recovery.WaitForOutput("receipt for")
+	cluster.PublishRound()
+	recovery.WaitForExit(0)
+	w.expectCounters(t, "balance/", map[string]int{"balance/carol": 100})
+}
+
+func testNoUnpayableTokenIsSold(t *testing.T, executable string) {
+	_, w := startMockNetwork(t, executable)
+	pinnedKeys := w.generateKeys(t, "keys")
+	w.generateKeys(t, "staging")
+	_, backend := w.startServers(t, "-token-keys keys/private.json", map[string]int{"alice": 10, "savings": 10})
+	if text := w.startProcess(t, "payout -data ledger -token-keys staging/private.json").WaitForMatch("other token keys|following"); text == "following" {
+		t.Error("the worker started with other token keys than the back end")
+	}
+	d := w.newDevice(t, service{url: backend.url, login: "alice"}, pinnedKeys)
+	requireValue(buyToken(t, d, "1", "carol", 10))
+	d.backend.login = "savings"
+	_, err := buyToken(t, d, "1", "carol", 10)
+	expectErrorText(t, err, "pass another -id")
+	requireValue(buyToken(t, d, "2", "carol", 1))
+	w.expectCounters(t, "spent/", map[string]int{formatAccountKey("alice"): 10, formatAccountKey("savings"): 1})
+}
+
+func testDeviceWithoutStorageIsNotDebitedAgain(t *testing.T, executable string) {
+	_, w := startMockNetwork(t, executable)
+	_, backend := w.startServers(t, "", map[string]int{"alice": 5})
+	for _, directory := range []string{"lost", "empty"} {
+		w.startProcess(t, "withdraw -token alice -id 1 -to carol -backend "+backend.url+" -data "+directory).WaitForMatch("receipt for|already been charged")
+	}
+	w.expectCounters(t, "spent/", map[string]int{formatAccountKey("alice"): 1})
+}
+
+func testTrialRoundIsSkipped(t *testing.T, executable string) {
+	cluster, w := startMockNetwork(t, executable)
+	worker, backend := w.startServers(t, "", map[string]int{"alice": 1})
+	cluster.AddSubmissions(cluster.GenerateSubmissions(1, 2))
+	cluster.PublishRound()
+	worker.WaitForOutput("list the round in -skip-rounds")
+	withdrawal := w.startProcess(t, "withdraw -data alice -token alice -id 1 -to carol -backend "+backend.url)
+	withdrawal.WaitForOutput("receipt for")
+	cluster.PublishRound()
+	w.startProcess(t, "payout -data ledger -skip-rounds 1-2")
+	withdrawal.WaitForExit(0)
+	w.expectCounters(t, "balance/", map[string]int{"balance/carol": 1})
+}

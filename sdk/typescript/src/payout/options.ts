@@ -1,0 +1,30 @@
+import type { RequestOptions } from "../client/abort.js";
+import type { RoundVerifier } from "../client/follow.js";
+import type { Header, Hex } from "../protocol/index.js";
+
+export interface PayoutOptions extends RequestOptions {
+  /**
+   * `createRoundVerifier()` of "petrel-sdk/verify" checks every proof of a round before it is paid.
+   * With "signatures-only", a quorum of stolen identity keys can replace the outputs with their own.
+   */
+  verifyRound: RoundVerifier | "signatures-only";
+  /** The loop stops at a round that admits any other issuer. The default is the issuers in the client's network file. */
+  trustedIssuers?: readonly Hex[];
+  /** Removes that default. Set it only if each payload proves its own value, as a token does. */
+  allowAnyIssuer?: boolean;
+  /** Turns off the error `uncharged_input`. A stolen issuer key can then create outputs, and a store that was emptied pays every round again. */
+  allowUnchargedInputs?: boolean;
+  /** The last round that an earlier program has paid. A store without a checkpoint starts after it, and by default at round 1. */
+  after?: Header;
+  /** Turns off the error `earlier_input`. It confirms that every round up to `after` is paid, so those charges become published without a payment or a refund. */
+  allowEarlierInputs?: boolean;
+  /**
+   * Rounds of which nothing is paid, such as a trial. It applies only to a round in which no input has a charge.
+   * This list and the next two hold round numbers of the client's own network, and the checkpoint's `exceptions` record each use.
+   */
+  skipRounds?: readonly number[];
+  /** Rounds that are paid in full even if inputs have no charge. */
+  payUnchargedRounds?: readonly number[];
+  /** Rounds that are paid without their proofs if their transcripts are pruned. A quorum of stolen identity keys can then replace their outputs. */
+  payPrunedRounds?: readonly number[];
+}
