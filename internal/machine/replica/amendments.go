@@ -186,9 +186,15 @@ func (p *amendmentPool) tick() {
 	p.pending = remaining
 }
 
-// listApproved returns the amendments for a seal.
+// listApproved returns the amendments for a seal. One that waits for protocol.OnTimeMarker may
+// follow it in the same seal, because both then apply from the same label.
 func (p *amendmentPool) listApproved() []protocol.Amendment {
-	return slices.DeleteFunc(slices.Clone(p.pending), func(amendment protocol.Amendment) bool {
-		return len(amendment.Approvals) < p.env.Quorum() || p.checkAdoptable(amendment) != nil
+	approved := slices.DeleteFunc(slices.Clone(p.pending), func(amendment protocol.Amendment) bool {
+		return len(amendment.Approvals) < p.env.Quorum() || p.checkPending(amendment) != nil
 	})
+	if index := slices.IndexFunc(approved, func(a protocol.Amendment) bool { return a.Marker() == protocol.OnTimeMarker }); index >= 0 {
+		approved[0], approved[index] = approved[index], approved[0] // A seal takes only the first ones.
+		return approved
+	}
+	return slices.DeleteFunc(approved, func(amendment protocol.Amendment) bool { return p.checkAdoptable(amendment) != nil })
 }

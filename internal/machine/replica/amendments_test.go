@@ -115,6 +115,10 @@ func TestApprovedChangeOfTheMinimumWaitsForTheMarker(t *testing.T) {
 	if r.decideAmendments(); len(r.amendments.listApproved()) > 0 {
 		t.Error("a seal before marker 2 has the amendment")
 	}
+	r.HandleMessage(2, Approvals{addApprovals(protocol.OnTimeMarker.Amendment(), 2, 3, 4, 5, 6)})
+	if approved := r.amendments.listApproved(); len(approved) != 2 || approved[0].Marker() != protocol.OnTimeMarker {
+		t.Errorf("the seal with marker 2 has %+v, expected the marker and then the amendment", approved)
+	}
 	if r.decideAmendments(protocol.OnTimeMarker.Amendment()); len(r.amendments.listApproved()) != 1 {
 		t.Error("a seal after marker 2 lacks the amendment")
 	}
