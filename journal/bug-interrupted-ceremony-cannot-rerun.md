@@ -12,4 +12,5 @@ Status: fixed
 
 **Cost.** None.
 
-**Test.** `petrel.TestKeyGenerationRerunsAfterAFailureInItsLastWrite`.
+**Test.** `petrel.TestKeyGenerationRerunsAfterAFailureInItsLastWrite`. The tester's control killed at the write of the ID, as the step before `network.json`.
+We reran it with the kill at the read of the ID, which now is that step.
