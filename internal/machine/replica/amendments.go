@@ -109,6 +109,10 @@ func (p *amendmentPool) checkWithSettings(settings protocol.Settings, amendment 
 	if err := p.env.Configuration.CheckAmendment(p.env.GetDecidedRound()+1, amendment); err != nil {
 		return err
 	}
+	if settings.IsAfterFinalRound(p.env.GetDecidedRound()) {
+		return fmt.Errorf("%w: the network has ended with round %d; if it has a successor, amend that with its own network file and operator directory",
+			protocol.ErrAmendmentInapplicable, settings.FinalRound)
+	}
 	for _, issuer := range p.env.Configuration.ListRevokedIssuers() {
 		if slices.Contains(amendment.AddIssuers, issuer) {
 			return fmt.Errorf("%w: it adds the revoked issuer %s; create a new key", protocol.ErrAmendmentInapplicable, issuer)

@@ -126,3 +126,16 @@ func TestApprovedChangeOfTheMinimumWaitsForTheMarker(t *testing.T) {
 		t.Error("the adopted amendment is pending, or reported as dropped")
 	}
 }
+
+func TestEndedNetworkApprovesNothing(t *testing.T) {
+	const finalRound = 1 + protocol.AmendmentDelay
+	r := newRunningReplica()
+	for r.decideAmendments(addApprovals(protocol.Amendment{FinalRound: finalRound})); r.decidedRound <= finalRound; r.decideAmendments() {
+		if err := r.ApproveAmendment(newAmendment(1)); err != nil {
+			t.Fatalf("before round %d: %v", r.decidedRound+1, err)
+		}
+	}
+	if err := r.ApproveAmendment(newAmendment(1)); !errors.Is(err, protocol.ErrAmendmentInapplicable) || len(r.TakeDroppedAmendments()) != 1 {
+		t.Errorf("error %v, expected ErrAmendmentInapplicable and a report of the earlier approval", err)
+	}
+}
