@@ -151,7 +151,7 @@ func loadTokenAuthority(ctx context.Context, db *database) (tokenAuthority, erro
 	}
 	return authority, db.updateRecords(ctx, func(tx *transaction) error {
 		if stored := (tokenKeys{}); tx.readValue("token-keys", &stored) && !reflect.DeepEqual(stored, publicKeys) {
-			return errors.New("-token-keys: the -data directory was first used with other token keys")
+			return errors.New("-token-keys: the -data directory was first used with other token keys; see \"Amounts\" in docs/integration.md")
 		}
 		tx.writeValue("token-keys", publicKeys)
 		return nil

@@ -1,0 +1,80 @@
+package payout_test
+
+import (
+	"context"
+	"database/sql"
+	"errors"
+	"fmt"
+	"testing"
+
+	"petrel.example/petrel/client/payout"
+	"petrel.example/petrel/client/payout/sqlstore"
+	"petrel.example/petrel/internal/crypto/cryptotest"
+	"petrel.example/petrel/internal/testing/knownbug"
+)
+
+func TestOpenBugs(t *testing.T) {
+	t.Parallel()
+	runOnSQLite(t, map[string]func(*testing.T, *testLedger){
+		"RestoredStore":           testRestoredStoreRefundsOnce,
+		"AbandonedHealthyNetwork": testAbandonedChargeIsPaidByNoStore,
+		"RefusedPayload":          testRefusedPayloadStopsNoOtherPayment,
+	})
+}
+
+func testRestoredStoreRefundsOnce(t *testing.T, l *testLedger) {
+	l.chargeSubmissions(l.cluster, 1, 1)
+	backup, refundCount := *l, 0
+	backup.dataSource += "-backup"
+	cryptotest.Must(l.db.Exec("VACUUM INTO $1", backup.dataSource))
+	backup.db = cryptotest.Must(sql.Open("sqlite", backup.dataSource))
+	defer backup.db.Close()
+	l.cluster.PublishRound()
+	l.cluster.PublishRound()
+	for _, ledger := range []*testLedger{l, &backup} {
+		expectError(t, ledger.catchUp(ledger.openStore(func(ctx context.Context, tx *sql.Tx, settlement *payout.Settlement) error {
+			refundCount += len(settlement.Expired)
+			return recordSettlement(ctx, tx, settlement)
+		}), payout.Options{}), nil)
+		ledger.expectEntries(1, 0, 1) // The balances inside the database stay right.
+	}
+	var violation error
+	if refundCount != 1 {
+		violation = fmt.Errorf("%d committed refunds of one charge, expected 1", refundCount)
+	}
+	knownbug.ExpectFailure(t, "store-rolled-back", violation)
+}
+
+func testAbandonedChargeIsPaidByNoStore(t *testing.T, l *testLedger) {
+	l.cluster.AddSubmissions(l.chargeSubmissions(l.cluster, 1, 1))
+	expectError(t, payout.Abandon(t.Context(), l, l.cluster.ID), nil)
+	l.cluster.PublishRound()
+	l.expectEntries(1, 0, 1)
+	db := cryptotest.Must(sql.Open("sqlite", l.dataSource+"-second"))
+	defer db.Close()
+	var violation error
+	second := cryptotest.Must(sqlstore.Open(t.Context(), db, l.dialect, func(_ context.Context, _ *sql.Tx, settlement *payout.Settlement) error {
+		if len(settlement.Outputs) > 0 {
+			violation = errors.New("a second store paid the refunded withdrawal")
+		}
+		return nil
+	}))
+	expectError(t, l.catchUp(second, payout.Options{AllowUnchargedInputs: true}), nil)
+	knownbug.ExpectFailure(t, "abandon-healthy-network", violation)
+}
+
+func testRefusedPayloadStopsNoOtherPayment(t *testing.T, l *testLedger) {
+	errMalformedPayload := errors.New("malformed payload")
+	l.cluster.AddSubmissions(l.chargeSubmissions(l.cluster, 1, 2))
+	l.cluster.PublishRound()
+	err := l.catchUp(l.openStore(func(ctx context.Context, tx *sql.Tx, settlement *payout.Settlement) error {
+		if len(settlement.Outputs) > 0 && settlement.Outputs[0].Index == 0 {
+			return errMalformedPayload
+		}
+		return recordSettlement(ctx, tx, settlement)
+	}), payout.Options{})
+	if err != nil {
+		expectError(t, err, errMalformedPayload)
+	}
+	knownbug.ExpectFailure(t, "bad-payload-stops-payouts", err)
+}
