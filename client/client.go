@@ -50,13 +50,14 @@ type Options struct {
 	// CPU time. It is off because a quorum of stolen identity keys could then invent
 	// outputs. Turn it on only where no money moves; see journal/verified-outputs.md.
 	SignaturesOnly bool
-	// TrustedIssuers, unless it is empty, makes GetVerifiedOutputs and FollowOutputs
-	// fail with ErrUntrustedIssuer for a round that admits any other issuer. Set it
-	// wherever an output is paid without a token: a quorum of stolen identity keys can
-	// add an issuer, or name a successor that has its own. It is off because each new
-	// issuer must be listed before it applies; see journal/wallet-review.md. It
-	// overrides SignaturesOnly.
+	// TrustedIssuers makes GetVerifiedOutputs and FollowOutputs fail with ErrUntrustedIssuer
+	// for a round that admits any other issuer: a quorum of stolen identity keys can add an
+	// issuer, or name a successor that has its own. List each new issuer before it applies.
+	// The default is the issuers of the network file and of Successors. If it is set, it overrides SignaturesOnly.
 	TrustedIssuers []protocol.PublicKey
+	// AllowAnyIssuer removes that default, as do SignaturesOnly and a network file with open
+	// admission. Set it only if no money moves, or each payload proves its own value, as a token does.
+	AllowAnyIssuer bool
 	// OnRetry receives each error after which following tries again, and each
 	// awaiting_submissions refusal. It can be called concurrently.
 	OnRetry func(error)
@@ -78,10 +79,16 @@ type Client struct {
 	lastRefresh    atomic.Pointer[refreshResult]
 	refreshMutex   sync.Mutex
 	successors     sync.Map // From network ID to *Client.
+	predecessors   sync.Map // From network ID to *Client.
 	predecessorIDs atomic.Pointer[[]protocol.Hash]
 	mirrorLocation atomic.Pointer[string]
 	headers        headerLog
 	clockOffset    atomic.Int64 // A time.Duration.
+
+	// confirmingClient is the predecessor's client if the network file is from a mirror, which can
+	// give false addresses. confirmedFile is the one that a quorum of its operators has served since.
+	confirmingClient atomic.Pointer[Client]
+	confirmedFile    atomic.Pointer[protocol.Network]
 
 	hedgeSlots                  *semaphore.Weighted
 	hedgeCredit                 hedgeCredit
@@ -98,6 +105,13 @@ func New(network *protocol.Network, options Options) *Client {
 	options.RetryTimeout = cmp.Or(options.RetryTimeout, DefaultRetryTimeout)
 	if options.Transport == nil {
 		options.Transport = newTransport()
+	}
+	options.AllowAnyIssuer = options.AllowAnyIssuer || options.SignaturesOnly || network.OpenAdmission
+	if len(options.TrustedIssuers) == 0 && !options.AllowAnyIssuer {
+		options.TrustedIssuers = network.Issuers
+		for _, successor := range options.Successors {
+			options.TrustedIssuers = slices.Concat(options.TrustedIssuers, successor.Issuers)
+		}
 	}
 	c := &Client{
 		network:      network,
@@ -129,6 +143,9 @@ func New(network *protocol.Network, options Options) *Client {
 
 // Network returns the network file.
 func (c *Client) Network() *protocol.Network { return c.network }
+
+// TrustedIssuers returns Options.TrustedIssuers or its default. It is empty if any issuer is allowed.
+func (c *Client) TrustedIssuers() []protocol.PublicKey { return slices.Clone(c.options.TrustedIssuers) }
 
 // GetOperator returns the endpoint of the operator with the roster index, or nil
 // if there is none.

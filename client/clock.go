@@ -27,8 +27,22 @@ func (c *Client) getClockOffset() time.Duration { return time.Duration(c.clockOf
 // that agree, of which at least one is honest. The local clock has no influence.
 // Without such a quorum the error is ErrUnreachable or a *RequestError.
 func (c *Client) FetchOpenRound(ctx context.Context) (uint64, error) {
+	urls := c.listBaseURLs()
+	round, err := c.fetchAgreedRound(ctx)
+	if err != nil {
+		if c.refreshIfStale(ctx); !slices.Equal(urls, c.listBaseURLs()) {
+			return c.fetchAgreedRound(ctx)
+		}
+	}
+	return round, err
+}
+
+// fetchAgreedRound is FetchOpenRound at the addresses that the client knows.
+func (c *Client) fetchAgreedRound(ctx context.Context) (uint64, error) {
 	quorum, tolerance := c.network.Quorum(), min(max(c.network.RoundDuration/4, minClockTolerance), maxClockTolerance)
 	g := startAllAttempts(ctx, c, func(ctx context.Context, endpoint *Endpoint) (time.Duration, error) {
+		ctx, cancel := context.WithTimeoutCause(ctx, stallTimeout, errStalled) // An answer that trickles has a stale time.
+		defer cancel()
 		status, err := endpoint.GetStatus(ctx)
 		if err != nil {
 			return 0, err
@@ -67,6 +81,12 @@ func (c *Client) FetchOpenRound(ctx context.Context) (uint64, error) {
 func (c *Client) estimateHighestOpenRound(ctx context.Context) uint64 {
 	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()
-	agreedRound, _ := c.FetchOpenRound(ctx) // It is 0 without a quorum.
+	agreedRound, _ := c.fetchAgreedRound(ctx) // It is 0 without a quorum.
 	return max(agreedRound, c.network.OpenRound(time.Now()), c.headers.getLatestRound()+1)
+}
+
+// estimateOpenRound prefers the operators' clocks to the local one.
+func (c *Client) estimateOpenRound(ctx context.Context) uint64 {
+	c.estimateHighestOpenRound(ctx) // It corrects GetOpenRound if a quorum agrees.
+	return max(c.GetOpenRound(), c.headers.getLatestRound()+1)
 }

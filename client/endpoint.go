@@ -2,12 +2,11 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/base64"
-	"encoding/json"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"petrel.example/petrel/client/wire"
@@ -28,27 +27,22 @@ type Endpoint struct {
 
 // formatURL returns the URL of a path at the operator's current address.
 func (e *Endpoint) formatURL(format string, arguments ...any) string {
-	operator := e.client.Configuration().Settings(e.client.GetOpenRound()).Operators[e.index-1]
-	return strings.TrimSuffix(operator.APIURL, "/") + fmt.Sprintf(format, arguments...)
+	return e.getBaseURL() + fmt.Sprintf(format, arguments...)
 }
 
-// fetchJSON ignores unknown fields, so that operators can be upgraded before clients.
+// fetchJSON applies maxDocumentSize unless request has a size limit.
 func fetchJSON[T any](ctx context.Context, e *Endpoint, request httpRequest) (*T, error) {
-	request.maxSize = maxDocumentSize
+	request.maxSize = cmp.Or(request.maxSize, maxDocumentSize)
 	body, err := fetchBody(ctx, e.client.httpClient, request)
 	if err != nil {
 		return nil, err
 	}
-	document := new(T)
-	if err := json.Unmarshal(body, document); err != nil {
-		return nil, newInvalidResponseError("%.200q", err)
-	}
-	return document, nil
+	return decodeDocument[T](body, request.maxSize)
 }
 
 // Submit sends one submission and returns its verified receipt.
 func (e *Endpoint) Submit(ctx context.Context, submission *protocol.Submission) (*protocol.Receipt, error) {
-	request := httpRequest{url: e.formatURL("/v1/submissions"), contentType: "application/octet-stream", body: submission[:]}
+	request := httpRequest{url: e.formatURL("/v1/submissions"), contentType: "application/octet-stream", body: submission[:], maxSize: maxReceiptSize}
 	receipt, err := fetchJSON[protocol.Receipt](ctx, e, request)
 	if err != nil {
 		return nil, err
@@ -62,11 +56,16 @@ func (e *Endpoint) Submit(ctx context.Context, submission *protocol.Submission) 
 // SubmitBatch sends up to wire.MaxBatchCount submissions in one request, and
 // returns a verified receipt or a refusal for each.
 func (e *Endpoint) SubmitBatch(ctx context.Context, submissions []*protocol.Submission) ([]wire.SubmitResult, error) {
+	return e.submitBatch(ctx, submissions, nil)
+}
+
+func (e *Endpoint) submitBatch(ctx context.Context, submissions []*protocol.Submission, onUpload func()) ([]wire.SubmitResult, error) {
 	body := make([]byte, 0, len(submissions)*(base64.StdEncoding.EncodedLen(protocol.SubmissionSize)+1))
 	for _, submission := range submissions {
 		body = append(base64.StdEncoding.AppendEncode(body, submission[:]), '\n')
 	}
-	request := httpRequest{url: e.formatURL("/v1/submissions/batch"), contentType: "text/plain", body: body}
+	request := httpRequest{url: e.formatURL("/v1/submissions/batch"), contentType: "text/plain", body: body,
+		maxSize: e.client.getMaxBatchResponseSize(len(submissions)), onUpload: onUpload}
 	response, err := fetchJSON[wire.BatchResponse](ctx, e, request)
 	if err != nil {
 		return nil, err
@@ -142,6 +141,7 @@ func (e *Endpoint) GetLatestRound(ctx context.Context) (*wire.Round, error) {
 }
 
 func (e *Endpoint) fetchRound(ctx context.Context, request httpRequest) (*wire.Round, error) {
+	request.maxSize = maxQuerySize
 	round, err := fetchJSON[wire.Round](ctx, e, request)
 	if err != nil {
 		return nil, err
@@ -201,7 +201,7 @@ func checkRecords(records []byte, recordSize, recordCount int, expectedRoot prot
 // expired are verified; unknown and pending are the operator's unsigned claim.
 // Unlike Client.Lookup, it does not check an expiry for a fork.
 func (e *Endpoint) Lookup(ctx context.Context, id protocol.SubmissionID) (wire.Lookup, error) {
-	claim, err := fetchJSON[wire.Lookup](ctx, e, httpRequest{url: e.formatURL("/v1/submissions/%s", id)})
+	claim, err := fetchJSON[wire.Lookup](ctx, e, httpRequest{url: e.formatURL("/v1/submissions/%s", id), maxSize: maxQuerySize})
 	if err != nil {
 		return wire.Lookup{}, err
 	}
@@ -226,7 +226,7 @@ func (e *Endpoint) Lookup(ctx context.Context, id protocol.SubmissionID) (wire.L
 
 // GetStatus returns the operator's unsigned view of the network.
 func (e *Endpoint) GetStatus(ctx context.Context) (*wire.Status, error) {
-	status, err := fetchJSON[wire.Status](ctx, e, httpRequest{url: e.formatURL("/v1/status")})
+	status, err := fetchJSON[wire.Status](ctx, e, httpRequest{url: e.formatURL("/v1/status"), maxSize: maxQuerySize})
 	if err == nil && (status.NetworkID != e.client.network.ID || status.Operator != e.index) {
 		return nil, newInvalidResponseError("the server is operator %d of network %s", status.Operator, status.NetworkID)
 	}

@@ -33,6 +33,8 @@ type failoverPlan struct {
 	hedgeDelay time.Duration
 	// getEntryDelay, if set, replaces hedgeDelay by its result for the first operator, unless that is 0.
 	getEntryDelay func(*Endpoint) time.Duration
+	// isLinkSaturated, if set, postpones hedges for as long as it returns true.
+	isLinkSaturated func() bool
 	// credit, if set, pays for the hedges that exceed maxHedgingRequests.
 	credit *hedgeCredit
 	// longPollUntil, if set, marks attempts that block until an event that is not
@@ -190,6 +192,15 @@ func (g *attemptGroup[T]) scheduleAttempt(plan failoverPlan) (next *attemptState
 	return next, slices.MaxFunc(limits, time.Time.Compare)
 }
 
+func (g *attemptGroup[T]) countFailures() (count int) {
+	for _, state := range g.states {
+		if state.err != nil {
+			count++
+		}
+	}
+	return count
+}
+
 // isExhausted reports whether the request cannot succeed: a quorum, and thus an
 // honest operator, refused it permanently, or all failed and none sent a retry hint.
 func (g *attemptGroup[T]) isExhausted(plan failoverPlan, quorum int) bool {
@@ -218,6 +229,10 @@ func askAny[T any](ctx context.Context, c *Client, plan failoverPlan, attempt at
 	retryDeadline := time.Now().Add(c.options.RetryTimeout)
 	timer := time.NewTimer(0)
 	defer timer.Stop()
+	// An answer that trickles can outlast any deadline, so it is not awaited for long once a quorum has failed.
+	trickleDeadline := retryDeadline.Add(stallTimeout)
+	trickleTimer := time.NewTimer(time.Until(trickleDeadline))
+	defer trickleTimer.Stop()
 	hasHedgeSlot, minDelay := false, time.Duration(0)
 	// An attempt at a silent operator is no load, so leaving it is failover and needs no slot.
 	isInProgress := func(state attemptState) bool {
@@ -226,6 +241,9 @@ func askAny[T any](ctx context.Context, c *Client, plan failoverPlan, attempt at
 	// Retries go on beside such an attempt, or an operator that trickles would outlast them.
 	isStartedBeforeDeadline := func(state attemptState) bool { return state.isRunning && state.startedAt.Before(retryDeadline) }
 	for {
+		if plan.longPollUntil.IsZero() && !plan.isExhaustive && !time.Now().Before(trickleDeadline) && g.countFailures() >= c.network.Quorum() {
+			return value, g.newError(context.DeadlineExceeded)
+		}
 		timer.Stop()
 		next, startAt := g.scheduleAttempt(plan)
 		if next != nil && (next.err == nil || next.retryAt.Before(retryDeadline) || !plan.longPollUntil.IsZero() || slices.ContainsFunc(g.states, isStartedBeforeDeadline)) {
@@ -237,7 +255,12 @@ func askAny[T any](ctx context.Context, c *Client, plan failoverPlan, attempt at
 		select {
 		case <-ctx.Done():
 			return value, g.newError(ctx.Err())
+		case <-trickleTimer.C:
 		case <-timer.C:
+			if plan.isLinkSaturated != nil && plan.isLinkSaturated() && slices.ContainsFunc(g.states, func(state attemptState) bool { return state.isRunning }) {
+				minDelay = hedgeRecheckInterval
+				continue
+			}
 			if !hasHedgeSlot && plan.longPollUntil.IsZero() && slices.ContainsFunc(g.states, isInProgress) {
 				switch hasHedgeSlot = c.hedgeSlots.TryAcquire(1); {
 				case hasHedgeSlot:
@@ -285,12 +308,17 @@ func askAll[T any](ctx context.Context, c *Client, attempt attemptFunc[T]) ([]an
 
 // askSome is askAll, but returns as soon as it has enoughCount valid answers.
 func askSome[T any](ctx context.Context, c *Client, enoughCount int, attempt attemptFunc[T]) ([]answer[T], error) {
+	return collectAnswers(ctx, c, enoughCount, false, attempt)
+}
+
+// collectAnswers is askSome. With awaitsFailed, the grace period also applies to operators that failed before.
+func collectAnswers[T any](ctx context.Context, c *Client, enoughCount int, awaitsFailed bool, attempt attemptFunc[T]) ([]answer[T], error) {
 	g := startAllAttempts(ctx, c, attempt)
 	defer g.stopAttempts()
 	var answers []answer[T]
 	gracePeriodEnd := time.After(firstAnswerTimeout)
 	isAwaited := func(state attemptState) bool {
-		return state.isRunning && (len(answers) < c.network.Quorum() || state.endpoint.health.isHealthy())
+		return state.isRunning && (awaitsFailed || len(answers) < c.network.Quorum() || state.endpoint.health.isHealthy())
 	}
 	for len(answers) < enoughCount && slices.ContainsFunc(g.states, isAwaited) {
 		select {

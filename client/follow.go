@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"petrel.example/petrel/client/wire"
@@ -99,8 +100,8 @@ func (c *Client) receiveRound(ctx context.Context, number uint64, prefetch *outp
 }
 
 // RetryDuringOutage repeats request, which uses this package, for as long as it
-// fails because of the operators. It returns at once on a local error, a fork or
-// a pruned transcript.
+// fails because of the operators, and looks for changed addresses in between. It returns
+// at once on a local error, a fork or a transcript that a quorum has pruned.
 func (c *Client) RetryDuringOutage(ctx context.Context, request func() error) error {
 	for {
 		err := request()
@@ -113,6 +114,7 @@ func (c *Client) RetryDuringOutage(ctx context.Context, request func() error) er
 		if err := sleepContext(ctx, followRetryDelay); err != nil {
 			return err
 		}
+		c.refreshAddresses(ctx)
 	}
 }
 
@@ -120,7 +122,7 @@ func (c *Client) RetryDuringOutage(ctx context.Context, request func() error) er
 // from fewer operators than a quorum can be false, and the others that failed may hold the data.
 func (c *Client) isPruned(err error) bool {
 	if failed, isRequestError := errors.AsType[*RequestError](err); isRequestError && GetProblemCode(err) == wire.CodePruned {
-		return len(failed.groupOperators()[string(wire.CodePruned)]) >= min(c.network.Quorum(), len(failed.Failures))
+		return len(failed.groupOperators()[string(wire.CodePruned)]) >= c.network.Quorum()
 	}
 	return GetProblemCode(err) == wire.CodePruned
 }
@@ -139,6 +141,8 @@ func (id OutputID) Next() OutputID { return OutputID{id.NetworkID, id.Round, id.
 type Output struct {
 	OutputID
 	Payload protocol.HexBytes `json:"payload"`
+	// HeaderHash is that of the round. FollowOutputsAfter needs it.
+	HeaderHash protocol.Hash `json:"header_hash"`
 }
 
 // FollowOutputs is FollowRounds with GetVerifiedOutputs: it calls handleOutputs
@@ -146,16 +150,48 @@ type Output struct {
 // Round numbers restart in a successor network, so start.NetworkID is required.
 //
 // Do not pay from it: use package payout. An ID names no header, so a fork between two
-// calls goes unnoticed and can repeat a payload.
+// calls can go unnoticed and repeat a payload. FollowOutputsAfter resumes safely.
 func (c *Client) FollowOutputs(ctx context.Context, start OutputID, handleOutputs func([]Output) error) error {
-	first, err := c.FindNetwork(ctx, start.NetworkID)
+	start.Index = max(start.Index, 0) - 1
+	return c.FollowOutputsAfter(ctx, Output{OutputID: start}, handleOutputs)
+}
+
+// ErrUnknownOutput means that a round does not have the output after which a caller resumes.
+// Unless the caller's record is wrong, the network has forked since it received that output.
+var ErrUnknownOutput = errors.New("the output to resume after is not in the published round, so its ID is wrong or the network has forked")
+
+// CheckHeader returns ErrUnknownOutput unless o can be from header, the verified header of its round.
+// Without o.HeaderHash it can check only the index.
+func (o Output) CheckHeader(header protocol.SignedHeader) error {
+	if !o.HeaderHash.IsZero() && o.HeaderHash != header.HeaderHash {
+		return fmt.Errorf("%w: round %d has the header %s, expected %s", ErrUnknownOutput, header.Round, header.HeaderHash, o.HeaderHash)
+	} else if o.Index >= header.InputCount {
+		return fmt.Errorf("%w: round %d has %d outputs, and none with index %d", ErrUnknownOutput, header.Round, header.InputCount, o.Index)
+	}
+	return nil
+}
+
+// FollowOutputsAfter is FollowOutputs from the output after last, whose payload it ignores.
+// It returns ErrUnknownOutput if the network no longer serves the header of last.
+func (c *Client) FollowOutputsAfter(ctx context.Context, last Output, handleOutputs func([]Output) error) error {
+	var first *Client
+	err := c.RetryDuringOutage(ctx, func() (err error) {
+		first, err = c.FindNetwork(ctx, last.NetworkID)
+		return err
+	})
 	if err != nil {
 		return err
 	}
-	return first.FollowVerifiedRounds(ctx, start.Round, func(source *Client, round *wire.Round, getOutputs func() ([]Output, error)) error {
+	isChecked := last.Index < 0 || last.Round == 0
+	return first.FollowVerifiedRounds(ctx, last.Round, func(source *Client, round *wire.Round, getOutputs func() ([]Output, error)) error {
 		firstIndex := 0
-		if source == first && round.Round == start.Round {
-			firstIndex = max(start.Index, 0)
+		if !isChecked {
+			if source != first {
+				return fmt.Errorf("%w: network %s ended before round %d", ErrUnknownOutput, last.NetworkID, last.Round)
+			} else if err := last.CheckHeader(round.SignedHeader); err != nil {
+				return err
+			}
+			firstIndex, isChecked = last.Index+1, true
 		}
 		if firstIndex >= round.InputCount {
 			return nil
@@ -174,9 +210,9 @@ func (c *Client) FollowOutputs(ctx context.Context, start OutputID, handleOutput
 
 // NewOutputs gives their IDs to payloads, the result of GetOutputs for header.
 func NewOutputs(header protocol.Header, payloads [][]byte) []Output {
-	outputs := make([]Output, len(payloads))
+	outputs, headerHash := make([]Output, len(payloads)), header.Hash()
 	for index, payload := range payloads {
-		outputs[index] = Output{OutputID{header.NetworkID, header.Round, index}, payload}
+		outputs[index] = Output{OutputID{header.NetworkID, header.Round, index}, payload, headerHash}
 	}
 	return outputs
 }

@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
@@ -37,6 +36,17 @@ func (c *Client) hasSuccessor() bool { return !c.Configuration().LatestSettings(
 // of each that answered. They may have shut down after a handover, so it also asks
 // Options.Successors and Options.Mirror. It succeeds as soon as isSufficient holds.
 func (c *Client) fetchConfigurations(ctx context.Context, isSufficient func() bool) ([]answer[uint64], error) {
+	for {
+		urls := c.listBaseURLs()
+		answers, err := c.askForConfigurations(ctx, isSufficient)
+		if len(answers) >= c.network.Quorum() || slices.Equal(urls, c.listBaseURLs()) {
+			return answers, err
+		}
+	}
+}
+
+// askForConfigurations is fetchConfigurations at the addresses that the client knows.
+func (c *Client) askForConfigurations(ctx context.Context, isSufficient func() bool) ([]answer[uint64], error) {
 	if isSufficient() {
 		return nil, nil
 	}
@@ -55,8 +65,20 @@ func (c *Client) fetchConfigurations(ctx context.Context, isSufficient func() bo
 	if c.options.Mirror != "" {
 		requests.Go(func() { adoptProof(c.locateMirror(ctx) + "/" + wire.MirrorAmendmentsFile) })
 	}
+	delay, endDelay := context.WithTimeout(ctx, formerURLDelay)
+	defer endDelay()
+	currentURLs := c.listBaseURLs()
+	for _, url := range c.listFormerURLs() {
+		requests.Go(func() {
+			<-delay.Done()
+			if _, err := c.adoptAmendmentsAt(ctx, url+"/v1/amendments"); err == nil && !slices.Equal(currentURLs, c.listBaseURLs()) {
+				cancel() // The caller starts again at the new addresses.
+			}
+		})
+	}
 	answers, err := askAll(ctx, c, c.fetchLatestConfiguration)
 	if len(answers) < c.network.Quorum() && !isSufficient() { // Those few can be stale.
+		endDelay()
 		defer time.AfterFunc(firstAnswerGracePeriod, cancel).Stop()
 		requests.Wait()
 	}
@@ -81,15 +103,15 @@ func (c *Client) listHandoverURLs() (urls []string) {
 
 // adoptAmendmentsAt verifies and adopts the wire.Amendments at location, and returns the round of its header.
 func (c *Client) adoptAmendmentsAt(ctx context.Context, location string) (round uint64, err error) {
-	text, err := readLocation(ctx, c.httpClient, location, maxDocumentSize)
+	text, err := readLocation(ctx, c.httpClient, location, maxAmendmentsSize)
 	if err != nil {
 		return 0, err
 	}
-	var document wire.Amendments
-	if err := json.Unmarshal(text, &document); err != nil {
+	document, err := decodeDocument[wire.Amendments](text, maxAmendmentsSize)
+	if err != nil {
 		return 0, err
 	}
-	return c.adoptAmendments(&document, nil)
+	return c.adoptAmendments(document, nil)
 }
 
 // fetchLatestConfiguration also works if an operator of a successor has taken over the URL of endpoint.
@@ -110,6 +132,7 @@ func (c *Client) FindOpenNetwork(ctx context.Context) (*Client, error) {
 	clockContext, cancelClock := context.WithCancel(ctx)
 	defer cancelClock()
 	hasHandedOver := func() bool { return c.hasEnded() && c.hasSuccessor() }
+	urls := c.listBaseURLs()
 	var refresh errgroup.Group
 	refresh.Go(func() error {
 		err := c.RefreshConfiguration(ctx)
@@ -118,9 +141,11 @@ func (c *Client) FindOpenNetwork(ctx context.Context) (*Client, error) {
 		}
 		return err
 	})
-	openRound, clockErr := c.FetchOpenRound(clockContext)
+	openRound, clockErr := c.fetchAgreedRound(clockContext)
 	if err := refresh.Wait(); err != nil {
 		return nil, err
+	} else if clockErr != nil && !slices.Equal(urls, c.listBaseURLs()) {
+		openRound, clockErr = c.fetchAgreedRound(clockContext)
 	}
 	if clockErr != nil || hasHandedOver() { // Most operators of a closed network may be gone. Then a header shows that it has closed.
 		openRound = c.headers.getLatestRound() + 1
@@ -166,8 +191,10 @@ func (c *Client) FindNetwork(ctx context.Context, networkID protocol.Hash) (*Cli
 			c = c.getSuccessorClient(network)
 			continue
 		}
-		_, err := c.fetchConfigurations(ctx, c.hasSuccessor)
-		if err == nil {
+		answers, err := c.fetchConfigurations(ctx, c.hasSuccessor)
+		if err == nil && c.Configuration().LatestSettings().FinalRound == 0 && len(answers) < c.network.Quorum() {
+			err = fmt.Errorf("%w: %d operators answered and named no successor, expected %d", ErrUnreachable, len(answers), c.network.Quorum())
+		} else if err == nil {
 			c, err = c.openSuccessor(ctx)
 		}
 		if err != nil {
@@ -190,24 +217,27 @@ func (c *Client) findListedSuccessor(networkID protocol.Hash) *protocol.Network 
 }
 
 // findActiveSuccessor returns the client of a successor that may have taken
-// submissions, allowing one round of clock error. It returns ErrNoSuccessor only
-// if operators that hide a closing amendment cannot be the cause.
+// submissions, allowing one round of clock error. It returns ErrNoSuccessor only if
+// a closing amendment that is hidden, or not adopted yet, cannot be the cause.
 func (c *Client) findActiveSuccessor(ctx context.Context) (*Client, error) {
-	answers, err := c.fetchConfigurations(ctx, c.hasEnded)
-	if err != nil {
+	if err := c.RefreshConfiguration(ctx); err != nil {
 		return nil, err
 	}
-	settings, openRound := c.Configuration().LatestSettings(), max(c.GetOpenRound(), c.headers.getLatestRound()+1)
-	if settings.FinalRound != 0 && !c.hasEnded() {
-		openRound = c.estimateHighestOpenRound(ctx)
-	}
-	if settings.IsAfterFinalRound(openRound + 1) {
-		return c.openSuccessor(ctx)
+	if settings := c.Configuration().LatestSettings(); settings.FinalRound != 0 {
+		if c.hasEnded() || settings.IsAfterFinalRound(c.estimateHighestOpenRound(ctx)+1) {
+			return c.openSuccessor(ctx)
+		}
+		return nil, ErrNoSuccessor
 	}
 	// An amendment that is later than a recent header cannot have closed the network yet.
-	isRecent := func(round answer[uint64]) bool { return round.value+protocol.AmendmentDelay >= openRound }
-	if len(answers) < c.network.Quorum() && !slices.ContainsFunc(answers, isRecent) {
-		return nil, fmt.Errorf("%w: %d operators answered without a recent header, expected %d", ErrUnreachable, len(answers), c.network.Quorum())
+	openRound, latestRound := c.estimateOpenRound(ctx), c.headers.getLatestRound()
+	for _, listed := range c.options.Successors {
+		if listed.Predecessor == c.network.ID && time.Now().Add(c.getClockOffset()).After(listed.GenesisTime) {
+			return c.getSuccessorClient(listed), nil
+		}
+	}
+	if latestRound+protocol.AmendmentDelay < openRound {
+		return nil, fmt.Errorf("%w: round %d is open, but the latest header that an operator serves is of round %d", ErrUnreachable, openRound, latestRound)
 	}
 	return nil, ErrNoSuccessor
 }
@@ -220,11 +250,7 @@ func (c *Client) openSuccessor(ctx context.Context) (*Client, error) {
 	} else if successor := c.getOpenedSuccessor(); successor != nil {
 		return successor, nil
 	}
-	network, err := c.fetchSuccessorNetwork(ctx, successorID)
-	if err != nil {
-		return nil, err
-	}
-	return c.getSuccessorClient(network), nil
+	return c.fetchSuccessor(ctx, successorID)
 }
 
 // getOpenedSuccessor returns the client of the named successor, or nil if there is none yet.
@@ -240,26 +266,37 @@ func (c *Client) getSuccessorClient(network *protocol.Network) *Client {
 	return successor.(*Client)
 }
 
-// fetchSuccessorNetwork prefers the sources whose addresses are more trustworthy:
+// fetchSuccessor prefers the sources whose addresses are more trustworthy:
 // Options.Successors, then a quorum of the operators, then Options.Mirror.
-func (c *Client) fetchSuccessorNetwork(ctx context.Context, successorID protocol.Hash) (*protocol.Network, error) {
+func (c *Client) fetchSuccessor(ctx context.Context, successorID protocol.Hash) (*Client, error) {
 	for _, network := range c.options.Successors {
 		if network.ID == successorID {
-			return network, nil
+			return c.getSuccessorClient(network), nil
 		}
 	}
 	askOperators := func(ctx context.Context) (*protocol.Network, error) { return c.fetchAgreedSuccessor(ctx, successorID) }
+	var network, mirrored *protocol.Network
+	var err error
 	if c.options.Mirror == "" {
-		return askOperators(ctx)
+		network, err = askOperators(ctx)
+	} else {
+		network, err, _ = fetchWithFallback(ctx, firstAnswerGracePeriod, askOperators, func(ctx context.Context) (_ *protocol.Network, err error) {
+			mirrored, err = fetchNetwork(ctx, c.httpClient, c.locateMirror(ctx)+"/"+wire.MirrorSuccessorDirectory+"/"+wire.MirrorNetworkFile, successorID)
+			return mirrored, err
+		})
 	}
-	network, err, _ := fetchWithFallback(ctx, firstAnswerGracePeriod, askOperators, func(ctx context.Context) (*protocol.Network, error) {
-		return fetchNetwork(ctx, c.httpClient, c.locateMirror(ctx)+"/"+wire.MirrorSuccessorDirectory+"/"+wire.MirrorNetworkFile, successorID)
-	})
-	return network, err
+	if err != nil {
+		return nil, err
+	}
+	successor := c.getSuccessorClient(network)
+	if network == mirrored {
+		successor.confirmingClient.Store(c)
+	}
+	return successor, nil
 }
 
 func (c *Client) fetchAgreedSuccessor(ctx context.Context, successorID protocol.Hash) (*protocol.Network, error) {
-	answers, _ := askAll(ctx, c, func(ctx context.Context, endpoint *Endpoint) (*protocol.Network, error) {
+	network, err := c.fetchAgreedNetwork(ctx, func(ctx context.Context, endpoint *Endpoint) (*protocol.Network, error) {
 		network, err := fetchNetwork(ctx, c.httpClient, endpoint.formatURL("/v1/successor"), successorID)
 		if err != nil && !errors.Is(err, ErrUnreachable) { // An operator of the successor may have taken over the URL.
 			if network, err := fetchNetwork(ctx, c.httpClient, endpoint.formatURL("/v1/network"), successorID); err == nil {
@@ -268,16 +305,8 @@ func (c *Client) fetchAgreedSuccessor(ctx context.Context, successorID protocol.
 		}
 		return network, err
 	})
-	if err := ctx.Err(); err != nil {
-		return nil, err
+	if network == nil && err == nil {
+		err = fmt.Errorf("%w: fewer than %d operators serve the same file for network %s", ErrSuccessorUnavailable, c.network.Quorum(), successorID)
 	}
-	// The ID does not cover addresses, so a quorum must agree on the fingerprint, which does.
-	countsByFingerprint := map[protocol.Hash]int{}
-	for _, answer := range answers {
-		fingerprint := answer.value.Fingerprint()
-		if countsByFingerprint[fingerprint]++; countsByFingerprint[fingerprint] == c.network.Quorum() {
-			return answer.value, nil
-		}
-	}
-	return nil, fmt.Errorf("%w: fewer than %d operators serve the same file for network %s", ErrSuccessorUnavailable, c.network.Quorum(), successorID)
+	return network, err
 }

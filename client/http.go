@@ -26,9 +26,9 @@ const (
 	stallTimeout = 20 * time.Second
 	// minBytesPerSecond ends a response that trickles.
 	minBytesPerSecond = 4 << 10
-	// maxDocumentSize limits a JSON response that has no limit of its own.
-	maxDocumentSize = 16 << 20
-	maxProblemSize  = 16 << 10
+	// maxUntrackedBodySize is the largest request body that net/http may send together with the headers.
+	maxUntrackedBodySize = 4 << 10
+	maxProblemSize       = 16 << 10
 )
 
 var (
@@ -40,6 +40,8 @@ var (
 func newTransport() *http.Transport {
 	return &http.Transport{
 		Proxy:               proxy.NewSelector(),
+		DialContext:         newDialLimiter().dialContext,
+		ForceAttemptHTTP2:   true,
 		MaxIdleConnsPerHost: 2048,             // HTTP/1.1 needs a connection for each request in progress.
 		IdleConnTimeout:     50 * time.Second, // Below the operators' idle timeout.
 		TLSHandshakeTimeout: stallTimeout,
@@ -62,6 +64,8 @@ type httpRequest struct {
 	body        []byte
 	wait        time.Duration // How long the server may hold a long poll.
 	maxSize     int64         // The size limit of the response body.
+	// onUpload, if set, is called whenever the connection has taken another part of a large body.
+	onUpload func()
 }
 
 // sendRequest copies the body of a successful response to destination. Apart from destination's errors,
@@ -86,7 +90,13 @@ func sendRequest(ctx context.Context, httpClient *http.Client, request httpReque
 		// An empty key is not sent, but lets net/http resend on a connection that was closed while idle.
 		outgoing.Header["Idempotency-Key"] = nil
 	}
-	response, err := httpClient.Do(outgoing)
+	if len(request.body) > maxUntrackedBodySize {
+		outgoing.GetBody = func() (io.ReadCloser, error) {
+			return io.NopCloser(&uploadReader{bytes.NewReader(request.body), watchdog, time.Now(), request.onUpload}), nil
+		}
+		outgoing.Body, _ = outgoing.GetBody()
+	}
+	response, err := httpClient.Do(outgoing.WithContext(context.WithValue(ctx, requestURLKey{}, outgoing.URL)))
 	if err != nil {
 		return classifyTransportError(err)
 	}
@@ -128,7 +138,7 @@ func classifyTransportError(err error) error {
 		return &localError{errors.Unwrap(err)} // The outer error holds the URL.
 	}
 	operation, isOperation := errors.AsType[*net.OpError](err)
-	if errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) || (isOperation && operation.Op == "proxyconnect") {
+	if errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) || (isOperation && operation.Op == "proxyconnect" && !errors.Is(err, errHostSilent)) {
 		return &localError{newUnreachableError(err)}
 	}
 	return newUnreachableError(err)
@@ -176,10 +186,31 @@ func (r *responseReader) Read(buffer []byte) (int, error) {
 	if r.size += int64(size); r.size > r.maxSize {
 		return 0, newInvalidResponseError("the body exceeds %d bytes", r.maxSize)
 	}
-	lag := time.Since(r.start) - time.Duration(r.size/minBytesPerSecond)*time.Second
-	r.watchdog.Reset(stallTimeout - max(lag, 0))
+	extendWatchdog(r.watchdog, r.start, r.size)
 	if err != nil && err != io.EOF {
 		err = newUnreachableError(err)
+	}
+	return size, err
+}
+
+// extendWatchdog restarts watchdog, less the time by which a transfer of size bytes since start is behind minBytesPerSecond.
+func extendWatchdog(watchdog *time.Timer, start time.Time, size int64) {
+	lag := time.Since(start) - time.Duration(size/minBytesPerSecond)*time.Second
+	watchdog.Reset(stallTimeout - max(lag, 0))
+}
+
+// uploadReader reports the progress of a request body.
+type uploadReader struct {
+	source   *bytes.Reader
+	watchdog *time.Timer
+	start    time.Time
+	onUpload func()
+}
+
+func (r *uploadReader) Read(buffer []byte) (int, error) {
+	size, err := r.source.Read(buffer)
+	if extendWatchdog(r.watchdog, r.start, r.source.Size()-int64(r.source.Len())); r.onUpload != nil {
+		r.onUpload()
 	}
 	return size, err
 }

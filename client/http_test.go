@@ -8,7 +8,6 @@ import (
 	"net/http/httptest"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 )
 
@@ -57,20 +56,17 @@ func TestDeadHTTP2ConnectionIsRedialled(t *testing.T) {
 }
 
 func TestBatchWindowFollowsLatency(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		window := newBatchWindow(2, 5)
-		for _, step := range []struct {
-			latency      time.Duration
-			expectedSize int
-		}{{time.Second, 5}, {2 * time.Second, 2}} {
-			for range 10 {
-				releaseSlot := window.acquireSlot()
-				time.Sleep(step.latency)
-				releaseSlot()
-			}
-			if len(window.freeSlots) != step.expectedSize {
-				t.Errorf("%d slots at latency %v, expected %d", len(window.freeSlots), step.latency, step.expectedSize)
-			}
+	const maxSize = minWindowSize + 3
+	window := newBatchWindow(1, maxSize)
+	for _, step := range []struct {
+		latency      time.Duration
+		expectedSize int
+	}{{time.Second, maxSize}, {2 * time.Second, minWindowSize}, {7 * time.Second, 1}, {2 * time.Second, minWindowSize}} {
+		for range 20 {
+			window.recordRequest(batchSize, step.latency, nil)
 		}
-	})
+		if window.size != step.expectedSize {
+			t.Errorf("%d slots at latency %v, expected %d", window.size, step.latency, step.expectedSize)
+		}
+	}
 }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"maps"
 	"slices"
 
@@ -25,8 +24,9 @@ var errNoProof = errors.New("the operator has no proof yet")
 // LookupResult is the state of a submission ID.
 type LookupResult struct {
 	wire.Lookup
-	// NetworkID is the network that Round and Proof refer to: the client's, or a successor.
-	NetworkID protocol.Hash `json:"network_id"`
+	// NetworkID is the network that Round and Proof refer to: the client's, a successor or a predecessor.
+	NetworkID     protocol.Hash `json:"network_id"`
+	IsPredecessor bool          `json:"is_predecessor,omitempty"`
 }
 
 // Lookup returns the state of id: published or expired, each with a verified
@@ -36,8 +36,9 @@ type LookupResult struct {
 // and waits up to three seconds for each. If two signed headers conflict, this and
 // every later call returns a *ForkError.
 //
-// An ID names no network, and labels restart in a successor network. So id counts
-// as expired only if no successor has published it or still can.
+// An ID names no network, and labels restart in a successor network. So id counts as expired
+// only if no predecessor or successor has published it or still can. If one of them cannot be
+// searched, the error is ErrNetworkNotSearched. A caller that knows the network uses LookupInNetwork.
 func (c *Client) Lookup(ctx context.Context, id protocol.SubmissionID) (LookupResult, error) {
 	results, err := c.LookupAll(ctx, []protocol.SubmissionID{id})
 	if err != nil {
@@ -53,7 +54,8 @@ func (c *Client) LookupAll(ctx context.Context, ids []protocol.SubmissionID) ([]
 }
 
 // WaitForPublication is like LookupAll, but waits until every ID is published or
-// expired. The results that it waited for have no Proof.
+// expired. The results that it waited for have no Proof. An ID stays pending if it has expired
+// in the client's network, and a successor does not accept its label yet.
 func (c *Client) WaitForPublication(ctx context.Context, ids []protocol.SubmissionID) ([]LookupResult, error) {
 	return c.lookUpAcrossNetworks(ctx, ids, true)
 }
@@ -65,6 +67,7 @@ func (c *Client) LookupInNetwork(ctx context.Context, ids []protocol.SubmissionI
 }
 
 func (c *Client) lookUpWithForkCheck(ctx context.Context, ids []protocol.SubmissionID, minListCount int, shouldWait bool) ([]LookupResult, error) {
+	c.refreshIfStale(ctx) // Operators may have moved, or a successor may have taken over their URLs.
 	lookups, err := c.lookUpInNetwork(ctx, ids, minListCount, shouldWait)
 	// A mirror has no lookup proofs, but it has the input lists.
 	if c.shouldAskMirror(ctx, err) {
@@ -78,44 +81,7 @@ func (c *Client) lookUpWithForkCheck(ctx context.Context, ids []protocol.Submiss
 	}
 	results := make([]LookupResult, len(ids))
 	for i, lookup := range lookups {
-		results[i] = LookupResult{lookup, c.network.ID}
-	}
-	return results, nil
-}
-
-func (c *Client) lookUpAcrossNetworks(ctx context.Context, ids []protocol.SubmissionID, shouldWait bool) ([]LookupResult, error) {
-	results, err := c.LookupInNetwork(ctx, ids, shouldWait)
-	if err != nil {
-		return nil, err
-	}
-	var expiredIndexes []int
-	for i, result := range results {
-		if result.Status == wire.StatusExpired {
-			expiredIndexes = append(expiredIndexes, i)
-		}
-	}
-	if len(expiredIndexes) == 0 {
-		return results, nil
-	}
-	successor, err := c.findActiveSuccessor(ctx)
-	if errors.Is(err, ErrNoSuccessor) {
-		return results, nil
-	} else if err != nil {
-		return nil, fmt.Errorf("cannot rule out publication by a successor network: %w", err)
-	}
-	// No issuer authorizes a label beyond the round after the open one.
-	maxLabel := successor.estimateHighestOpenRound(ctx) + 1
-	expiredIndexes = slices.DeleteFunc(expiredIndexes, func(index int) bool { return ids[index].Label > maxLabel })
-	expiredIDs := make([]protocol.SubmissionID, len(expiredIndexes))
-	for i, index := range expiredIndexes {
-		expiredIDs[i] = ids[index]
-	}
-	successorResults, err := successor.lookUpAcrossNetworks(ctx, expiredIDs, shouldWait)
-	if err != nil {
-		return nil, fmt.Errorf("successor network %s: %w", successor.network.ID, err)
-	}
-	for i, index := range expiredIndexes {
-		results[index] = successorResults[i]
+		results[i] = LookupResult{Lookup: lookup, NetworkID: c.network.ID}
 	}
 	return results, nil
 }
@@ -170,6 +136,10 @@ func (c *Client) lookUpInNetwork(ctx context.Context, ids []protocol.SubmissionI
 		for _, lookup := range pending {
 			group.Go(func() (err error) {
 				*lookup, err = c.fetchLookupProof(groupContext, lookup.SubmissionID)
+				if err == nil && lookup.Status == wire.StatusPending && (c.hasEnded() || c.headers.getLatestRound() > label) {
+					// The outcome is decided, so these servers lag or belong to another network.
+					return c.resolveLabel(groupContext, label, []*wire.Lookup{lookup}, false)
+				}
 				return err
 			})
 		}
@@ -204,14 +174,17 @@ func (c *Client) resolveLabel(ctx context.Context, label uint64, pending []*wire
 	for number := label; number <= label+1 && len(pending) > 0 && !isAfterEnd; number++ {
 		round, err := c.recallRound(ctx, number)
 		if GetProblemCode(err) == wire.CodeNotFound {
-			if err := c.RefreshConfiguration(ctx); err != nil {
+			if err = c.RefreshConfiguration(ctx); err != nil {
 				return err
 			} else if c.Configuration().LatestSettings().IsAfterFinalRound(label) {
 				break
+			} else if c.hasEnded() {
+				round, err = c.fetchPublishedRound(ctx, number)
 			} else if !shouldWait {
 				return nil
+			} else {
+				round, err = c.WaitForRound(ctx, number)
 			}
-			round, err = c.WaitForRound(ctx, number)
 		}
 		if err == nil && previous != nil {
 			err = CheckHeaderLink(previous.SignedHeader, round.SignedHeader)

@@ -28,6 +28,9 @@ func fetchNetwork(ctx context.Context, httpClient *http.Client, location string,
 }
 
 func parseExpectedNetwork(text []byte, expectedID protocol.Hash) (*protocol.Network, error) {
+	if err := checkValueCount(text, maxAmendmentsSize); err != nil {
+		return nil, err
+	}
 	network, err := protocol.ParseNetwork(text)
 	if err != nil {
 		return nil, newInvalidResponseError("network file: %w", err)
@@ -36,6 +39,31 @@ func parseExpectedNetwork(text []byte, expectedID protocol.Hash) (*protocol.Netw
 		return nil, newInvalidResponseError("%w: %s, expected %s", protocol.ErrWrongNetwork, network.ID, expectedID)
 	}
 	return network, nil
+}
+
+// fetchAgreedNetwork returns the network file that a quorum of the operators serves, or else nil and
+// the error of ctx. The ID does not cover addresses, so they must agree on the fingerprint, which does.
+func (c *Client) fetchAgreedNetwork(ctx context.Context, fetchFile attemptFunc[*protocol.Network]) (*protocol.Network, error) {
+	g := startAllAttempts(ctx, c, fetchFile)
+	defer g.stopAttempts()
+	countsByFingerprint, timeout := map[protocol.Hash]int{}, time.After(stallTimeout)
+	for range g.states {
+		select {
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		case <-timeout:
+			return nil, nil
+		case result := <-g.results:
+			if g.recordResult(result); result.err != nil {
+				continue
+			}
+			fingerprint := result.value.Fingerprint()
+			if countsByFingerprint[fingerprint]++; countsByFingerprint[fingerprint] == c.network.Quorum() {
+				return result.value, nil
+			}
+		}
+	}
+	return nil, nil
 }
 
 // Configuration returns the network file with the amendments that the client has verified so far.
@@ -64,7 +92,7 @@ func (c *Client) AdoptAmendments(document *wire.Amendments) error {
 // header, or if that is nil against the operator's latest, and adopts them. It
 // returns the round of that header, or 0 before the first.
 func (e *Endpoint) fetchConfiguration(ctx context.Context, header *protocol.Header) (round uint64, err error) {
-	document, err := fetchJSON[wire.Amendments](ctx, e, httpRequest{url: e.formatURL("/v1/amendments")})
+	document, err := fetchJSON[wire.Amendments](ctx, e, httpRequest{url: e.formatURL("/v1/amendments"), maxSize: maxAmendmentsSize})
 	if err != nil {
 		return 0, err
 	}

@@ -1,9 +1,11 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
+	"slices"
 
 	"petrel.example/petrel/client/wire"
 	"petrel.example/petrel/protocol"
@@ -11,7 +13,7 @@ import (
 
 // fetchPredecessor returns the operator's copy of the file of an earlier network.
 func (e *Endpoint) fetchPredecessor(ctx context.Context, networkID protocol.Hash) (*protocol.Network, error) {
-	document, err := fetchJSON[struct{ Network json.RawMessage }](ctx, e, httpRequest{url: wire.FormatPredecessorURL(e.formatURL(""), networkID)})
+	document, err := fetchJSON[struct{ Network json.RawMessage }](ctx, e, httpRequest{url: wire.FormatPredecessorURL(e.formatURL(""), networkID), maxSize: maxAmendmentsSize})
 	if err != nil {
 		return nil, err
 	}
@@ -35,4 +37,22 @@ func (c *Client) fetchPredecessorIDs(ctx context.Context) (ids []protocol.Hash, 
 	}
 	c.predecessorIDs.Store(&ids)
 	return ids, nil
+}
+
+// openPredecessor returns the client of an earlier network, which knows that network's final round.
+func (c *Client) openPredecessor(ctx context.Context, networkID protocol.Hash) (*Client, error) {
+	stored, isOpen := c.predecessors.Load(networkID)
+	if !isOpen {
+		network, err := c.fetchAgreedNetwork(ctx, func(ctx context.Context, endpoint *Endpoint) (*protocol.Network, error) {
+			return endpoint.fetchPredecessor(ctx, networkID)
+		})
+		if network == nil {
+			return nil, cmp.Or(err, fmt.Errorf("%w: fewer than %d operators serve the same file for it", ErrUnreachable, c.network.Quorum()))
+		}
+		options := c.options
+		options.Successors = append(slices.Clip(options.Successors), c.network) // Its operators prove the handover.
+		stored, _ = c.predecessors.LoadOrStore(networkID, New(network, options))
+	}
+	predecessor := stored.(*Client)
+	return predecessor, predecessor.RefreshConfiguration(ctx)
 }

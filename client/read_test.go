@@ -179,7 +179,10 @@ func TestLookupNeverExpiresASubmissionOfTheSuccessor(t *testing.T) {
 		}
 	}
 	checkStatus(sent, wire.StatusPending, successor.ID)
-	checkStatus(protocol.SubmissionID{Label: 3}, wire.StatusExpired, cluster.ID)
+	checkStatus(protocol.SubmissionID{Label: 3}, wire.StatusPending, successor.ID)
+	if results := requireValue(newClient(t, cluster, client.Options{}).LookupInNetwork(t.Context(), []protocol.SubmissionID{{Label: 3}}, false)); results[0].Status != wire.StatusExpired {
+		t.Errorf("status %s in the old network alone, expected expired", results[0].Status)
+	}
 	successor.PublishRound()
 	checkStatus(sent, wire.StatusPublished, successor.ID)
 	checkStatus(unsent, wire.StatusPending, successor.ID)
@@ -263,7 +266,7 @@ func TestFollowContinuesOnTheSuccessor(t *testing.T) {
 	}
 	expected := []client.OutputID{newOutputID(cluster, 1, 0), newOutputID(successor, 1, 0), newOutputID(successor, 1, 1)}
 	for i, start := range expected {
-		if ids, err := collectOutputIDs(t, newClient(t, cluster, client.Options{}), start, 9); err != nil || !slices.Equal(ids, expected[i:]) {
+		if ids, err := collectOutputIDs(t, newClient(t, cluster, client.Options{TrustedIssuers: slices.Concat(cluster.Issuers, successor.Issuers)}), start, 9); err != nil || !slices.Equal(ids, expected[i:]) {
 			t.Errorf("outputs %v and error %v, expected %v", ids, err, expected[i:])
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -28,6 +29,15 @@ func (c *Client) recallRound(ctx context.Context, number uint64) (*wire.Round, e
 	round, err := c.GetRound(ctx, number)
 	if header, isLogged := c.headers.getHeader(number); isLogged && GetProblemCode(err) == wire.CodeNotFound {
 		return &wire.Round{SignedHeader: header}, nil
+	}
+	return round, err
+}
+
+// fetchPublishedRound asks every operator for a round of a network that has ended.
+func (c *Client) fetchPublishedRound(ctx context.Context, number uint64) (*wire.Round, error) {
+	round, _, err := c.CompareRound(ctx, number)
+	if GetProblemCode(err) == wire.CodeNotFound {
+		return nil, fmt.Errorf("%w: network %s has ended, and no operator or mirror serves its round %d", ErrUnreachable, c.network.ID, number)
 	}
 	return round, err
 }
@@ -88,16 +98,28 @@ func (c *Client) GetLatestRound(ctx context.Context) (*wire.Round, error) {
 // *ForkError if two serve different quorum-signed headers, and otherwise also
 // the sorted roster indexes of the operators that served the header.
 func (c *Client) CompareRound(ctx context.Context, number uint64) (round *wire.Round, operators []int, err error) {
+	urls := c.listBaseURLs()
 	round, err = askOperatorsOrMirror(ctx, c, 0, func(ctx context.Context) (round *wire.Round, err error) {
 		round, operators, err = c.compareOperatorRounds(ctx, number)
 		return round, err
 	}, func(ctx context.Context) (*wire.Round, error) { return c.readMirroredRound(ctx, number) })
+	if len(operators) < len(urls) && (err == nil || GetProblemCode(err) != "") && c.lastRefresh.Load() == nil {
+		// Operators may have moved, or a successor may have taken over their URLs.
+		if c.refreshIfStale(ctx); !slices.Equal(urls, c.listBaseURLs()) || (err != nil && c.canMirrorReplaceOperators()) {
+			return c.CompareRound(ctx, number)
+		}
+	}
 	return round, operators, err
 }
 
 func (c *Client) compareOperatorRounds(ctx context.Context, number uint64) (round *wire.Round, operators []int, err error) {
-	answers, err := askAll(ctx, c, func(ctx context.Context, endpoint *Endpoint) (*wire.Round, error) {
-		return endpoint.GetRound(ctx, number)
+	// The other branch of a fork can be at the operators that are slow, have failed before, or publish later.
+	answers, err := collectAnswers(ctx, c, len(c.endpoints), true, func(ctx context.Context, endpoint *Endpoint) (*wire.Round, error) {
+		round, err := endpoint.GetRound(ctx, number)
+		if GetProblemCode(err) == wire.CodeNotFound {
+			endpoint.GetLatestRound(ctx) // It logs a valid header, and any other answer proves nothing.
+		}
+		return round, err
 	})
 	if err != nil {
 		return nil, nil, err

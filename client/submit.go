@@ -1,11 +1,13 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -17,11 +19,13 @@ import (
 
 const (
 	batchSize = 512
-	// The bounds of a batchWindow.
+	// The bounds of a batchWindow on a link that is not congested.
 	minWindowSize      = 16
 	maxBatchesPerEntry = 6
 	// batchHedgeFactor scales the hedge delay for a batch, which every operator must verify.
 	batchHedgeFactor = 8
+	// maxHedgePostponement bounds how long an operator that reads slowly can keep a batch from the others.
+	maxHedgePostponement = 40 * time.Second
 )
 
 // Submit sends a signed submission until an operator returns a valid receipt.
@@ -80,13 +84,11 @@ func (c *Client) submitBatches(ctx context.Context, submissions []*protocol.Subm
 	// Once a batch has timed out, those not yet started fail with its error, so
 	// that the timeouts of a long input do not add up.
 	group, timeoutContext := errgroup.WithContext(context.Background())
-	// No batch gets a receipt before its label has min_round_size submissions, so that
-	// many of each of two labels must be in flight together.
 	minRoundSize := max(c.Configuration().Settings(c.GetOpenRound()).MinRoundSize, c.Configuration().LatestSettings().MinRoundSize)
-	window := newBatchWindow(minWindowSize+2*minRoundSize/batchSize, maxBatchesPerEntry*c.preferredCount)
+	window := newBatchWindow(minRoundSize, maxBatchesPerEntry*c.preferredCount)
 	for start := 0; start < len(submissions); start += batchSize {
 		end := min(start+batchSize, len(submissions))
-		batch := &pendingBatch{submissions: submissions[start:end], results: results[start:end], refusals: map[refusalKey]*wire.Problem{}}
+		batch := &pendingBatch{window: window, submissions: submissions[start:end], results: results[start:end], refusals: map[refusalKey]*wire.Problem{}}
 		releaseSlot := window.acquireSlot()
 		group.Go(func() error {
 			defer releaseSlot()
@@ -94,7 +96,7 @@ func (c *Client) submitBatches(ctx context.Context, submissions []*protocol.Subm
 			if err == nil {
 				endpoints := moveToFront(c.rankedEndpoints, c.rankedEndpoints[start/batchSize%c.preferredCount])
 				hedgeDelay := c.batchLatency.getHedgeDelay(batchHedgeFactor * c.options.HedgeDelay * time.Duration(end-start) / batchSize)
-				_, err = askAny(ctx, c, failoverPlan{endpoints: endpoints, hedgeDelay: c.options.HedgeDelay + hedgeDelay}, batch.sendRemainder)
+				_, err = askAny(ctx, c, batch.planUpload(endpoints, c.options.HedgeDelay+hedgeDelay), batch.sendRemainder)
 			}
 			requestError, hasFailed := errors.AsType[*RequestError](err)
 			if hasFailed {
@@ -113,7 +115,9 @@ func (c *Client) submitBatches(ctx context.Context, submissions []*protocol.Subm
 
 // pendingBatch collects the receipts of one batch from concurrent attempts.
 type pendingBatch struct {
-	submissions []*protocol.Submission
+	submissions  []*protocol.Submission
+	window       *batchWindow
+	lastUploadAt atomic.Pointer[time.Time]
 
 	mutex    sync.Mutex
 	results  []Result
@@ -122,20 +126,44 @@ type pendingBatch struct {
 
 type refusalKey struct{ index, operator int }
 
-// sendRemainder sends the submissions that have no receipt yet. If some are
-// refused it returns one of the refusals, a retryable one if there is any.
-func (b *pendingBatch) sendRemainder(ctx context.Context, endpoint *Endpoint) (struct{}, error) {
+// planUpload counts hedgeDelay from the last progress of an upload. On a slow link, a hedge would only take its capacity.
+func (b *pendingBatch) planUpload(endpoints []*Endpoint, hedgeDelay time.Duration) failoverPlan {
+	start := time.Now()
+	return failoverPlan{endpoints: endpoints, hedgeDelay: hedgeDelay, isLinkSaturated: func() bool {
+		_, isFast := b.window.getLinkState()
+		lastUploadAt := b.lastUploadAt.Load()
+		return !isFast && lastUploadAt != nil && time.Since(*lastUploadAt) < hedgeDelay && time.Since(start) < maxHedgePostponement
+	}}
+}
+
+// sendRemainder sends the submissions that have no receipt yet, in several requests on a
+// slow link. If some are refused it returns one of the refusals, a retryable one if there is any.
+func (b *pendingBatch) sendRemainder(ctx context.Context, endpoint *Endpoint) (_ struct{}, refusal error) {
 	b.mutex.Lock()
 	indexes, remainder := listRemainder(b.submissions, b.results)
 	b.mutex.Unlock()
-	if len(remainder) == 0 {
-		return struct{}{}, nil
+	for len(remainder) > 0 {
+		requestSize, _ := b.window.getLinkState()
+		count, start := min(requestSize, len(remainder)), time.Now()
+		responses, requestErr := endpoint.submitBatch(ctx, remainder[:count], func() { b.lastUploadAt.Store(new(time.Now())) })
+		err := cmp.Or(requestErr, b.storeResponses(endpoint, indexes, responses))
+		if ctx.Err() == nil {
+			b.window.recordRequest(count, time.Since(start), err)
+		}
+		if requestErr != nil {
+			return struct{}{}, requestErr
+		} else if err == nil {
+			endpoint.client.batchLatency.addSample(time.Since(start))
+		} else if refusal == nil || GetProblemCode(err).IsRetryable() {
+			refusal = err
+		}
+		indexes, remainder = indexes[count:], remainder[count:]
 	}
-	start := time.Now()
-	responses, err := endpoint.SubmitBatch(ctx, remainder)
-	if err != nil {
-		return struct{}{}, err
-	}
+	return struct{}{}, refusal
+}
+
+// storeResponses returns a refusal among responses, a retryable one if there is any.
+func (b *pendingBatch) storeResponses(endpoint *Endpoint, indexes []int, responses []wire.SubmitResult) (err error) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	for i, response := range responses {
@@ -150,10 +178,7 @@ func (b *pendingBatch) sendRemainder(ctx context.Context, endpoint *Endpoint) (s
 			}
 		}
 	}
-	if err == nil {
-		endpoint.client.batchLatency.addSample(time.Since(start))
-	}
-	return struct{}{}, err
+	return err
 }
 
 // listRemainder returns the submissions whose result has no receipt, and their indexes.

@@ -13,6 +13,7 @@ It is refused rather than resumed, because the shared line can also be a second 
 **Limits.** A new `--state FILE` still starts a new run: that is how a caller names a payment. State files of earlier releases hold no hash of single payloads, so they enter the index when they are resumed.
 
 **Cost.** One more library, two more syncs for each run, which concurrent runs of a process share, and the index's disk space. Whoever can read the index can test single payloads, not only whole inputs.
+Entering 60,000 payloads took 0.2 to 0.9 s in three single runs on three busy cores, with up to 1.1 million earlier ones. The file then had 266 MiB.
 Resubmitting expired lines now needs `--again`.
 
 **Tests.** `TestEditedInputIsRefused` and its neighbours in `client/rerun_test.go`, and `TestSubmitNamesTheLinesOfAnEarlierInput`.

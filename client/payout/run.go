@@ -66,6 +66,7 @@ func Run(ctx context.Context, network *protocol.Network, store Store, options Op
 		}
 		options.Client.TrustedIssuers = network.Issuers
 	}
+	options.Client.AllowAnyIssuer = options.AllowAnyIssuer
 	w := &worker{root: client.New(network, options.Client), store: store, options: options, earlierRounds: map[protocol.SubmissionID]uint64{}}
 	defer w.root.Close()
 	for {

@@ -96,7 +96,7 @@ func TestMirrorAndAuditorFollowTheSuccessor(t *testing.T) {
 	defer server.Close()
 	for _, location := range []string{directory, server.URL} {
 		s.runCommand("", "verify --from 1 --mirror", location).expectExit(0, "Round 5 of successor network "+successor.ID.String())
-		s.runCommand("", "outputs --round 1 --follow --mirror", location).expectExit(0, successor.ID.String())
+		s.runCommand("", "outputs --round 1 --follow --allow-any-issuer --mirror", location).expectExit(0, successor.ID.String())
 		s.runCommand("", "lookup", receipts[0].SubmissionID.String(), "--mirror", location).expectExit(0, "published in round 1 of successor")
 	}
 	s.runCommand("", "mirror --out", directory).expectExit(0)

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"regexp"
 	"runtime/debug"
 	"slices"
 
@@ -26,6 +27,9 @@ const (
 	largeInputItemCount = 100_000
 	largeInputGCPercent = 25
 )
+
+// encodedItemPattern matches more hexadecimal digits than a key has, or a submission in base64.
+var encodedItemPattern = regexp.MustCompile(`(?:[[:xdigit:]][\s:]*){193}|[0-9A-Za-z+/]{700}`)
 
 // inputFile is a file of items, or standard input if path is "-".
 type inputFile struct {
@@ -62,7 +66,9 @@ func (f inputFile) readItems(splitItems func(io.Reader, int, itemHandler) error,
 	source := f.command.InOrStdin()
 	if f.path != "-" {
 		file, err := os.Open(f.path)
-		if err != nil {
+		if err != nil && encodedItemPattern.MatchString(f.path) { // The error would quote a payload.
+			return newUsageError("the argument is not a readable file, and looks like data; pass %s in a file or on standard input", itemName)
+		} else if err != nil {
 			return markUsageError(err)
 		}
 		defer file.Close()

@@ -5,12 +5,14 @@ import (
 	"context"
 	"encoding/base64"
 	"encoding/json"
+	"errors"
 	"os"
 	"slices"
 	"sync"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
 	"golang.org/x/term"
 
 	"petrel.example/petrel/internal/platform/parallel"
@@ -60,9 +62,35 @@ func printJSONLines[T any](command *cobra.Command, items []T) error {
 }
 
 func printSubmissions(command *cobra.Command, submissions []*protocol.Submission) error {
+	if err := checkOutputIsOpen(command); err != nil {
+		return err
+	}
 	return printLines(command, submissions, func(text []byte, submission *protocol.Submission) ([]byte, error) {
 		return base64.StdEncoding.AppendEncode(text, submission[:]), nil
 	})
+}
+
+// checkOutputIsOpen fails if the process was started with a closed standard output. Go's runtime then
+// opens the null device for reading and writing, so writes succeed. A shell's ">/dev/null" is write-only.
+func checkOutputIsOpen(command *cobra.Command) error {
+	output := command.OutOrStdout()
+	if checked, isChecked := output.(*checkedWriter); isChecked {
+		output = checked.destination
+	}
+	file, isFile := output.(*os.File)
+	if !isFile {
+		return nil
+	}
+	info, fileErr := file.Stat()
+	nullInfo, nullErr := os.Stat(os.DevNull)
+	if fileErr != nil || nullErr != nil || !os.SameFile(info, nullInfo) {
+		return fileErr
+	}
+	flags, err := unix.FcntlInt(file.Fd(), unix.F_GETFL, 0)
+	if err == nil && flags&unix.O_ACCMODE == unix.O_RDWR {
+		return errors.New(`standard output is closed; to discard the output, redirect it with ">/dev/null"`)
+	}
+	return err
 }
 
 func isTerminal(stream any) bool {

@@ -15,6 +15,7 @@ import (
 
 	"petrel.example/petrel/client"
 	"petrel.example/petrel/client/payout"
+	"petrel.example/petrel/client/wire"
 	"petrel.example/petrel/internal/platform/durable"
 	"petrel.example/petrel/internal/platform/textfile"
 	"petrel.example/petrel/protocol"
@@ -29,15 +30,16 @@ const (
 type outputsState struct {
 	Start      client.OutputID   `json:"start"` // The first output of the first run.
 	Checkpoint payout.Checkpoint `json:"checkpoint"`
-	// Printing is the round after the checkpoint, if a run may have printed a part of it.
+	// Printing is the round after the checkpoint, if a run may have printed a part of it, or --after names one.
 	Printing *protocol.SignedHeader `json:"printing,omitempty"`
 }
 
 // outputsPrinter is a payout.Store that prints the outputs and has no charges.
 type outputsPrinter struct {
-	command *cobra.Command
-	path    string
-	state   outputsState
+	command    *cobra.Command
+	path       string
+	state      outputsState
+	isFirstRun bool
 }
 
 func hasOutputsState(directory string) bool {
@@ -45,9 +47,11 @@ func hasOutputsState(directory string) bool {
 	return directory != "" && err == nil
 }
 
-// printOutputsAfterState runs "outputs --state". start applies only if directory has no state yet.
-func printOutputsAfterState(command *cobra.Command, source *client.Client, directory string, start client.OutputID, options payout.Options) error {
-	if err := durable.MakeDirectory(directory, 0o700); err != nil {
+// printOutputsAfterState runs "outputs --state". It starts after last, whose index can be -1, only if directory has no state yet.
+func printOutputsAfterState(command *cobra.Command, source *client.Client, directory string, last client.Output, options payout.Options) error {
+	if err := checkOutputIsOpen(command); err != nil {
+		return err
+	} else if err := durable.MakeDirectory(directory, 0o700); err != nil {
 		return markUsageError(err)
 	}
 	printer := &outputsPrinter{command: command, path: filepath.Join(directory, outputsStateFile)}
@@ -60,7 +64,16 @@ func printOutputsAfterState(command *cobra.Command, source *client.Client, direc
 	}
 	text, err := textfile.ReadFile(printer.path, maxOutputsStateSize)
 	if errors.Is(err, fs.ErrNotExist) {
-		if printer.state, err = createOutputsState(command.Context(), source, start); err != nil {
+		createState := func() (err error) {
+			printer.state, err = createOutputsState(command.Context(), source, last, !options.StopAtLatest)
+			return err
+		}
+		if printer.isFirstRun = true; options.StopAtLatest {
+			err = createState()
+		} else {
+			err = source.RetryDuringOutage(command.Context(), createState)
+		}
+		if err != nil {
 			return err
 		} else if err := printer.saveState(); err != nil {
 			return err
@@ -72,25 +85,55 @@ func printOutputsAfterState(command *cobra.Command, source *client.Client, direc
 	} else if printer.state.Start.Round == 0 {
 		return newUsageError(`%s: the member "start" is missing`, printer.path)
 	}
-	options.AllowAnyIssuer, options.AllowUnchargedInputs = true, true
+	options.Client.TrustedIssuers = source.TrustedIssuers()
+	options.AllowAnyIssuer, options.AllowUnchargedInputs = len(options.Client.TrustedIssuers) == 0, true
 	return payout.Run(command.Context(), source.Network(), printer, options)
 }
 
-// createOutputsState returns the state of a run that has consumed every round before that of start.
-func createOutputsState(ctx context.Context, source *client.Client, start client.OutputID) (outputsState, error) {
-	state := outputsState{Start: start, Checkpoint: payout.Checkpoint{NetworkID: start.NetworkID, Closed: map[protocol.Hash]payout.Closure{}}}
-	_, err := source.FindNetwork(ctx, start.NetworkID) // It adopts the closing amendment of each predecessor.
-	for err == nil && source.Network().ID != start.NetworkID {
-		settings := source.Configuration().LatestSettings()
-		state.Checkpoint.Closed[source.Network().ID] = payout.Closure{LastRound: settings.FinalRound + 1, Successor: settings.Successor}
-		source, err = source.FindNetwork(ctx, settings.Successor)
-	}
-	if err != nil || start.Round == 1 {
+// createOutputsState returns the state of a run that has printed every output up to last.
+func createOutputsState(ctx context.Context, source *client.Client, last client.Output, shouldWait bool) (outputsState, error) {
+	state := outputsState{Start: last.Next(), Checkpoint: payout.Checkpoint{NetworkID: last.NetworkID, Closed: map[protocol.Hash]payout.Closure{}}}
+	if _, err := source.FindNetwork(ctx, last.NetworkID); err != nil {
 		return state, err
 	}
-	previous, _, err := source.CompareRound(ctx, start.Round-1)
-	if err == nil {
-		state.Checkpoint.Header = &previous.SignedHeader
+	var settings protocol.Settings
+	for {
+		err := source.RefreshConfiguration(ctx)
+		if err != nil {
+			return state, err
+		} else if settings = source.Configuration().LatestSettings(); source.Network().ID == last.NetworkID {
+			break
+		} else if settings.Successor.IsZero() {
+			return state, fmt.Errorf("%w: no source proves a handover of network %s", client.ErrUnreachable, source.Network().ID)
+		}
+		state.Checkpoint.Closed[source.Network().ID] = payout.Closure{LastRound: settings.FinalRound + 1, Successor: settings.Successor}
+		if source, err = source.FindNetwork(ctx, settings.Successor); err != nil {
+			return state, err
+		}
+	}
+	fetchHeader := func(number uint64) (*protocol.SignedHeader, error) {
+		round, _, err := source.CompareRound(ctx, number)
+		if shouldWait && client.GetProblemCode(err) == wire.CodeNotFound {
+			round, err = source.WaitForRound(ctx, number)
+		}
+		if err != nil {
+			return nil, err
+		}
+		return &round.SignedHeader, nil
+	}
+	previousRound := last.Round - 1
+	var err error
+	if settings.IsAfterFinalRound(previousRound) && last.Index >= 0 {
+		return state, fmt.Errorf("%w: network %s ended before round %d", client.ErrUnknownOutput, last.NetworkID, last.Round)
+	} else if settings.IsAfterFinalRound(previousRound) {
+		previousRound = settings.FinalRound + 1
+	} else if last.Index >= 0 {
+		if state.Printing, err = fetchHeader(last.Round); err == nil {
+			err = last.CheckHeader(*state.Printing)
+		}
+	}
+	if err == nil && previousRound > 0 {
+		state.Checkpoint.Header, err = fetchHeader(previousRound)
 	}
 	return state, err
 }
@@ -105,12 +148,17 @@ func (p *outputsPrinter) Commit(_ context.Context, settle payout.SettleFunc) err
 	settlement, err := settle(p.state.Checkpoint, nil)
 	if err != nil {
 		return err
+	} else if settlement.Header == nil { // It only closes a network.
+		p.state.Checkpoint = settlement.Checkpoint
+		return p.saveState()
 	}
 	if interrupted := p.state.Printing; interrupted != nil {
 		if err := client.CheckHeadersEqual(*interrupted, *settlement.Header); err != nil {
 			return err
 		}
-		p.command.PrintErrf("The last run ended while it printed round %d. That round follows again, so skip the indexes that you have handled.\n", interrupted.Round)
+		if !p.isFirstRun {
+			p.command.PrintErrf("The last run ended while it printed round %d. That round follows again, so skip the indexes that you have handled.\n", interrupted.Round)
+		}
 	}
 	if start := p.state.Start; start.NetworkID == settlement.Header.NetworkID && start.Round == settlement.Header.Round {
 		settlement.Outputs = slices.DeleteFunc(settlement.Outputs, func(output client.Output) bool { return output.Index < start.Index })

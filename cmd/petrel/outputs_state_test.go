@@ -48,6 +48,8 @@ func TestOutputsStateResumesAndFindsAFork(t *testing.T) {
 	successor := cluster.StartSuccessor(t)
 	successor.AddSubmissions(successor.GenerateSubmissions(1, 2))
 	successor.PublishRound()
+	issuerFlags := fmt.Sprint(" --trusted-issuer ", cluster.Issuers[0], " --trusted-issuer ", successor.Issuers[0])
+	commandLine += issuerFlags
 	expectOutputIDs(t, s.runCommand("", commandLine).expectExit(0), "2:0", "2:1", "1:0", "1:1")
 	expectOutputIDs(t, s.runCommand("", commandLine).expectExit(0))
 
@@ -56,7 +58,7 @@ func TestOutputsStateResumesAndFindsAFork(t *testing.T) {
 		"--round 3":   {"1:0", "1:1"},
 		"--after " + successor.ID.String() + ":1:0": {"1:1"},
 	} {
-		commandLine := "outputs " + flags + " --state " + t.TempDir()
+		commandLine := "outputs " + flags + issuerFlags + " --state " + t.TempDir()
 		expectOutputIDs(t, s.runCommand("", commandLine).expectExit(0), expected...)
 		expectOutputIDs(t, s.runCommand("", commandLine).expectExit(0))
 	}

@@ -205,6 +205,9 @@ func printSubmitReport(command *cobra.Command, report *client.Report, lineNumber
 
 // printFailureAdvice says what to do next. isUndecided means that a failed submission has no verified outcome.
 func printFailureAdvice(command *cobra.Command, report *client.Report, isUndecided bool, failures []error) {
+	if settings := report.Client.Configuration().LatestSettings(); settings.IsAfterFinalRound(report.Results[0].ID.Label) && !settings.Successor.IsZero() {
+		command.PrintErrf("These submissions are for a network that has handed over after round %d. Encrypt with the file of its successor, network %s.\n", settings.FinalRound, settings.Successor)
+	}
 	switch {
 	case !isUndecided:
 		command.PrintErrln("Submit a line again only after your payout loop has reported it as expired: after a fork, operators can prove the expiry of a payload that was paid. " +

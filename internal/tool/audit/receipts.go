@@ -57,7 +57,7 @@ func (s *ReceiptSet) listUndecided() []protocol.SubmissionID {
 // VerifyReceiptRounds asks the operators about the receipts that are still undecided, and verifies the
 // rounds that have published them. A lookup alone shows an input, but not that its payload is an output.
 func (a *Auditor) VerifyReceiptRounds(ctx context.Context) error {
-	lookups, err := a.Client.LookupAll(ctx, a.Receipts.listUndecided())
+	lookups, err := a.Client.LookupInNetwork(ctx, a.Receipts.listUndecided(), false)
 	if err != nil {
 		return err
 	}

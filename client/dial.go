@@ -1,0 +1,98 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"net"
+	"net/url"
+	"sync"
+	"time"
+)
+
+const (
+	dialTimeout = 10 * time.Second
+	// Dials to a host fail at once while it has maxSilentDialCount
+	// pending ones, and has completed none for maxDialSilence.
+	maxSilentDialCount = 16
+	maxDialSilence     = time.Second
+)
+
+var errHostSilent = errors.New("the host answers no connection attempt")
+
+// requestURLKey is the context key of the *url.URL that a connection is for.
+type requestURLKey struct{}
+
+// dialLimiter bounds the sockets that a host costs if it is switched off or frozen.
+// net/http continues a dial and its TLS handshake after the request has been cancelled.
+type dialLimiter struct {
+	dial func(ctx context.Context, network, address string) (net.Conn, error)
+
+	mutex       sync.Mutex
+	dialsByHost map[string]*pendingDials
+}
+
+type pendingDials struct {
+	count          int
+	lastProgressAt time.Time
+}
+
+func newDialLimiter() *dialLimiter {
+	return &dialLimiter{dial: (&net.Dialer{Timeout: dialTimeout}).DialContext, dialsByHost: map[string]*pendingDials{}}
+}
+
+func (l *dialLimiter) dialContext(ctx context.Context, network, address string) (net.Conn, error) {
+	target, hasURL := ctx.Value(requestURLKey{}).(*url.URL) // address can be that of a proxy.
+	if !hasURL {
+		target = &url.URL{Host: address}
+	}
+	endDial, err := l.startDial(target.Host)
+	if err != nil {
+		return nil, err
+	}
+	connection, err := l.dial(ctx, network, address)
+	if err != nil || target.Scheme != "https" {
+		endDial(err == nil)
+		return connection, err
+	}
+	return &handshakingConn{Conn: connection, endDial: endDial}, nil
+}
+
+func (l *dialLimiter) startDial(host string) (endDial func(hasAnswered bool), err error) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	dials := l.dialsByHost[host]
+	if dials == nil {
+		dials = &pendingDials{lastProgressAt: time.Now()}
+		l.dialsByHost[host] = dials
+	} else if dials.count >= maxSilentDialCount && time.Since(dials.lastProgressAt) > maxDialSilence {
+		return nil, errHostSilent
+	}
+	dials.count++
+	return func(hasAnswered bool) {
+		l.mutex.Lock()
+		defer l.mutex.Unlock()
+		if dials.count--; dials.count == 0 {
+			delete(l.dialsByHost, host)
+		} else if hasAnswered {
+			dials.lastProgressAt = time.Now()
+		}
+	}, nil
+}
+
+// handshakingConn counts as a pending dial until it receives its first byte.
+type handshakingConn struct {
+	net.Conn
+	once    sync.Once
+	endDial func(hasAnswered bool)
+}
+
+func (c *handshakingConn) Read(buffer []byte) (int, error) {
+	size, err := c.Conn.Read(buffer)
+	c.once.Do(func() { c.endDial(size > 0) })
+	return size, err
+}
+
+func (c *handshakingConn) Close() error {
+	c.once.Do(func() { c.endDial(false) })
+	return c.Conn.Close()
+}
