@@ -115,6 +115,7 @@ func (n *node) restoreReplica() error {
 		IsDataLost:   loss != store.LossNone,
 		IsDataCopied: loss == store.LossCopied || loss == store.LossUnreadable,
 		Nonce:        rand.Uint64(),
+		Host:         n.describeHost(),
 		Cascade:      n.options.Cascade,
 	})
 	if err := n.store.Load(n.replica.Restore); err != nil {

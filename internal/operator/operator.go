@@ -36,6 +36,8 @@ type Options struct {
 	PeerOverrides map[int]string
 	Store         store.Options
 	Logger        *slog.Logger
+	// IsLossAccepted is recovery.Host.IsLossAccepted.
+	IsLossAccepted bool
 
 	// GetTime is the wall clock. The default is time.Now.
 	GetTime func() time.Time

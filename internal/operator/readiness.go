@@ -2,6 +2,7 @@ package operator
 
 import (
 	"cmp"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -82,6 +83,9 @@ func assessReadiness(status *replica.Status, local fault, quorum int) readiness 
 	case status.IsRecovering && status.IsDataLost:
 		result.state = wire.StateRecovering
 		result.fault = cmp.Or(local, newFault(wire.UnreadyDataLost, "the data is lost; waiting for %d peers with intact data", quorum))
+	case status.IsRecovering && status.AwaitedPeers != 0:
+		result.state = wire.StateRecovering
+		result.fault = cmp.Or(local, newFault(wire.UnreadyCatchingUp, "the machine has rebooted; waiting for one of operators %v to confirm that its data is no snapshot", slices.Collect(status.AwaitedPeers.All())))
 	case status.IsRecovering:
 		result.state, result.fault = wire.StateRecovering, cmp.Or(local, newFault(wire.UnreadyCatchingUp, "the operator is catching up"))
 	case local.reason == wire.UnreadyRoundStalled && status.Cause == "":

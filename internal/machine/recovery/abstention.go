@@ -34,6 +34,8 @@ func (m *Machine) startAbstention() {
 //     by quorum-1 peers, and a value with a forgotten vote has seals by as many. One of
 //     those is among the settled peers. So this operator holds the batch of each such
 //     receipt, and knows the decision of each round in which it can have voted.
+//
+// An administrator who accepts the loss replaces every peer in 2 by those that have answered.
 func (m *Machine) updateAbstention() {
 	for operator, peer := range m.peers {
 		if !peer.isReportComplete || !m.needsReply(operator) || slices.ContainsFunc(peer.tips, m.isTipMissing) {
@@ -44,7 +46,8 @@ func (m *Machine) updateAbstention() {
 			m.settled.Add(operator)
 		}
 	}
-	m.state.IsAbstaining = m.witness.finishedRound < m.state.TouchedRound && !m.isEveryPeer(m.caughtUp) && m.settled.Len() < m.env.Quorum()
+	m.state.IsAbstaining = m.witness.finishedRound < m.state.TouchedRound && !m.isEveryPeer(m.caughtUp) && m.settled.Len() < m.env.Quorum() &&
+		!(m.canAcceptLoss() && m.caughtUp == m.answered)
 }
 
 // isTipMissing reports whether a seal signed now could omit a batch under tip that the lost disk had acked.

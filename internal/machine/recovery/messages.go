@@ -6,6 +6,7 @@ import (
 	"petrel.example/petrel/internal/machine"
 	"petrel.example/petrel/internal/machine/agreement"
 	"petrel.example/petrel/internal/roundrecord"
+	"petrel.example/petrel/protocol"
 )
 
 // Query asks a peer what it knows that the sender's disk should hold.
@@ -25,7 +26,18 @@ type Reply struct {
 	Signatures []roundrecord.SignedStatement // By the recipient.
 	Tips       []roundrecord.Tip             // Of all labels that can still be published.
 	Agreement  agreement.Report
+	Checkpoint Checkpoint // The recipient's latest. Zero if there is none.
 }
+
+// Checkpoint proves that its sender's disk has reached Sequence. Only the sender can verify it.
+type Checkpoint struct {
+	Nonce    uint64 // As in Query.
+	Sequence uint64
+	MAC      protocol.Hash
+}
+
+// MessageKind implements machine.Message.
+func (Checkpoint) MessageKind() string { return "recovery/checkpoint" }
 
 // MessageKind implements machine.Message.
 func (Query) MessageKind() string { return "recovery/query" }
@@ -34,4 +46,4 @@ func (Query) MessageKind() string { return "recovery/query" }
 func (Reply) MessageKind() string { return "recovery/reply" }
 
 // Messages returns a zero value of each message type.
-func Messages() []machine.Message { return []machine.Message{Query{}, Reply{}} }
+func Messages() []machine.Message { return []machine.Message{Query{}, Reply{}, Checkpoint{}} }

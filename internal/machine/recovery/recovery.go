@@ -4,7 +4,8 @@
 //
 // With intact data, the operator resumes when all peers have answered, 2Δ after a
 // quorum of peers has, or after minorityTimeout if it forms a quorum with those that
-// have. With lost data it needs a quorum of peers with intact data, and then abstains
+// have. After a reboot, those must include a peer that it last ran with. With lost data
+// it needs a quorum of peers with intact data, and then abstains
 // from agreement until it cannot contradict anything that the lost disk signed.
 package recovery
 
@@ -70,6 +71,12 @@ type Machine struct {
 	nonce     uint64
 	replies   machine.ReplyLimiter
 
+	host             Host
+	isSuspected      func(operator int) bool
+	checkpoints      checkpointRecord
+	restoredSequence uint64 // checkpoints.Sequence at the start.
+	nextCheckpointAt time.Duration
+
 	state, storedState state
 	isRecovering       bool
 	// isLossRevocable is set while the only sign of a loss is that the data is a copy.
@@ -95,6 +102,9 @@ type Config struct {
 	// IsDataCopied says that the loss is only a copy or a read error. That is not stored, because
 	// every start finds it again unless the error has ended or the administrator declares the copy current.
 	IsDataCopied bool
+	Host         Host
+	// IsSuspected is required if Host has a BootID.
+	IsSuspected func(operator int) bool
 }
 
 // New returns a machine that is recovering.
@@ -107,6 +117,9 @@ func New(env *machine.Env, config Config) *Machine {
 		nonce:           config.Nonce,
 		state:           state{IsLost: config.IsDataLost},
 		isRecovering:    true,
+		host:            config.Host,
+		isSuspected:     config.IsSuspected,
+		checkpoints:     checkpointRecord{Secret: config.Host.Secret, Received: make([]Checkpoint, env.OperatorCount()+1)},
 		isLossRevocable: config.IsDataCopied,
 		peers:           make([]peer, env.OperatorCount()+1),
 	}
@@ -134,7 +147,9 @@ func (m *Machine) MaySign(round uint64) bool {
 
 // Restore implements machine.Machine.
 func (m *Machine) Restore(key string, value []byte) error {
-	if key != stateKey {
+	if key == checkpointKey {
+		return m.restoreCheckpoint(value)
+	} else if key != stateKey {
 		return nil
 	}
 	if err := machine.Decode(value, &m.storedState); err != nil {
@@ -155,11 +170,16 @@ func (m *Machine) HandleMessage(sender int, message machine.Message) {
 	case Reply:
 		m.adoptReply(sender, message)
 		m.advance()
+	case Checkpoint:
+		m.checkpoints.Received[sender] = message
 	}
 }
 
 // Tick implements machine.Machine.
 func (m *Machine) Tick() {
+	if !m.isRecovering && m.env.Uptime >= m.nextCheckpointAt {
+		m.issueCheckpoint()
+	}
 	if !m.isRecovering && !m.state.IsAbstaining && m.isEveryPeer(m.answered) {
 		return
 	}
@@ -193,6 +213,7 @@ func (m *Machine) answerQuery(sender int, query Query) {
 		OpenRound:   m.env.Network.OpenRound(m.env.Wall),
 		Signatures:  m.witness.getSignatures(sender),
 		Agreement:   m.agreement.GetReport(sender),
+		Checkpoint:  m.checkpoints.Received[sender],
 	}
 	for label := max(m.witness.finishedRound, 1); label <= m.env.ConfiguredLabel; label++ {
 		reply.Tips = append(reply.Tips, m.batches.GetTips(label)...)
@@ -206,6 +227,9 @@ func (m *Machine) adoptReply(sender int, reply Reply) {
 	}
 	for _, signed := range reply.Signatures {
 		m.adoptSignature(signed)
+	}
+	if m.isCheckpointMissing(reply.Checkpoint) {
+		m.declareLoss()
 	}
 	peer := &m.peers[sender]
 	peer.isReportComplete = m.agreement.AdoptReport(sender, reply.Agreement)
@@ -241,8 +265,12 @@ func (m *Machine) adoptSignature(signed roundrecord.SignedStatement) {
 		isExplained = isExplained && (m.state.IsAbstaining || statement.Round <= m.witness.finishedRound)
 	}
 	if !isExplained {
-		m.state.IsLost, m.isRecovering, m.isLossRevocable = true, true, false
+		m.declareLoss()
 	}
+}
+
+func (m *Machine) declareLoss() {
+	m.state.IsLost, m.isRecovering, m.isLossRevocable = true, true, false
 }
 
 // isMissing reports whether an intact disk would hold a record of statement and this one does not.
@@ -260,6 +288,8 @@ func (m *Machine) advance() {
 		m.isRecovering = false
 		if m.state.IsLost {
 			m.startAbstention()
+			m.checkpoints.Secret = m.host.Secret // The lost checkpoints no longer prove anything.
+			m.issueCheckpoint()
 		}
 	}
 	if m.state.IsAbstaining && !m.isRecovering {
@@ -276,9 +306,15 @@ func (m *Machine) advance() {
 func (m *Machine) canResume() bool {
 	quorum := m.env.Quorum()
 	if m.state.IsLost {
-		return m.intact.Len() >= quorum
+		return m.intact.Len() >= quorum || m.canAcceptLoss()
 	}
 	return m.isEveryPeer(m.answered) ||
 		m.answered.Len() >= quorum && m.env.Uptime >= m.quorumAt+2*m.env.Network.MaxMessageDelay ||
-		m.answered.Len() >= quorum-1 && m.env.Uptime >= minorityTimeout
+		m.answered.Len() >= quorum-1 && m.env.Uptime >= minorityTimeout && m.GetAwaitedPeers() == 0
+}
+
+// canAcceptLoss reports whether the peers that have answered may stand in for a quorum of intact
+// ones. Some history must have survived, or the network would publish round 1 again.
+func (m *Machine) canAcceptLoss() bool {
+	return m.host.IsLossAccepted && m.env.Uptime >= minorityTimeout && m.answered.Len() >= m.env.Quorum() && (m.intact != 0 || m.witness.finishedRound > 0)
 }

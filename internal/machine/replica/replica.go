@@ -35,6 +35,7 @@ type Config struct {
 	IsDataCopied bool
 	// Nonce is a random number that is drawn for each process.
 	Nonce   uint64
+	Host    recovery.Host
 	Cascade cascade.Options
 }
 
@@ -88,6 +89,8 @@ func New(config Config) *Replica {
 		Nonce:        config.Nonce,
 		IsDataLost:   config.IsDataLost,
 		IsDataCopied: config.IsDataCopied,
+		Host:         config.Host,
+		IsSuspected:  r.detector.IsSuspected,
 	})
 	return r
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"petrel.example/petrel/internal/machine"
 	"petrel.example/petrel/internal/machine/liveness"
 	"petrel.example/petrel/protocol"
 )
@@ -24,6 +25,8 @@ type Status struct {
 	IsRecovering bool
 	// IsDataLost is set while recovery waits for a quorum of peers with intact data.
 	IsDataLost bool
+	// AwaitedPeers is the result of recovery.Machine.GetAwaitedPeers.
+	AwaitedPeers machine.OperatorSet
 	// Cause says why this operator cannot finish a round. It is empty if it can.
 	Cause liveness.Cause
 	// HasQuorum is set while a quorum of operators can vote, mix and sign.
@@ -68,6 +71,7 @@ func (r *Replica) GetStatus() Status {
 		Monotonic:           r.env.Monotonic,
 		IsRecovering:        !r.isRunning || !r.publisher.IsCaughtUp(),
 		IsDataLost:          r.recovery.IsDataLost(),
+		AwaitedPeers:        r.recovery.GetAwaitedPeers(),
 		Cause:               r.getCause(),
 		HasQuorum:           r.detector.HasQuorum(),
 		IsHalted:            r.isHalted,

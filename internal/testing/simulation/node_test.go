@@ -10,6 +10,7 @@ import (
 	"petrel.example/petrel/internal/machine/cascade"
 	"petrel.example/petrel/internal/machine/intake"
 	"petrel.example/petrel/internal/machine/machinetest"
+	"petrel.example/petrel/internal/machine/recovery"
 	"petrel.example/petrel/internal/machine/replica"
 	"petrel.example/petrel/protocol"
 )
@@ -40,7 +41,8 @@ type node struct {
 	*world
 	index   int
 	disk    disk
-	process *process // The latest one, which may have crashed.
+	host    recovery.Host // Zero except in the scenarios of hosts_test.go.
+	process *process      // The latest one, which may have crashed.
 	hardware
 
 	cheatCounts    [mixTacticCount]int // Positive for the tactics that this malicious operator always uses.
@@ -91,6 +93,7 @@ func (n *node) start() {
 		Network:    n.network,
 		Keys:       machinetest.Keys{Self: n.index, RosterSize: operatorCount},
 		IsDataLost: n.disk.isLost,
+		Host:       n.host,
 		Nonce:      n.random.Uint64(),
 		Cascade:    cascade.Options{MinRelayedRowCount: 4}, // Simulated rounds are on both sides of this size.
 	})

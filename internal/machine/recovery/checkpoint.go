@@ -1,0 +1,88 @@
+package recovery
+
+import (
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/binary"
+	"time"
+
+	"petrel.example/petrel/internal/machine"
+	"petrel.example/petrel/protocol"
+)
+
+const (
+	checkpointKey      = "recovery/checkpoint"
+	checkpointInterval = 2 * time.Second
+)
+
+// Host describes the machine that the process runs on. With an empty BootID there are no checkpoints.
+type Host struct {
+	// BootID changes with each boot of the operating system.
+	BootID string
+	// Secret is a random key that is drawn for each process.
+	Secret protocol.Hash
+	// IsDataTrusted is the administrator's statement that the data is no snapshot.
+	IsDataTrusted bool
+	// IsLossAccepted is the administrator's decision to resume without a quorum of intact peers.
+	IsLossAccepted bool
+}
+
+// checkpointRecord exposes a snapshot to peers that saw none of the signatures which it lacks.
+// A peer that ran after the snapshot shows a later Checkpoint. One that did not is not in Peers.
+type checkpointRecord struct {
+	Secret   protocol.Hash // The key of Checkpoint.MAC. A loss replaces it.
+	Sequence uint64
+	BootID   string
+	// Peers were reachable when this operator last formed a quorum.
+	Peers machine.OperatorSet
+	// Received holds each peer's latest checkpoint, by roster index.
+	Received []Checkpoint
+}
+
+func (r *checkpointRecord) newCheckpoint(nonce, sequence uint64) Checkpoint {
+	mac := hmac.New(sha256.New, r.Secret[:])
+	mac.Write(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, nonce), sequence))
+	return Checkpoint{nonce, sequence, protocol.Hash(mac.Sum(nil))}
+}
+
+func (m *Machine) restoreCheckpoint(value []byte) error {
+	err := machine.Decode(value, &m.checkpoints)
+	m.restoredSequence = m.checkpoints.Sequence
+	return err
+}
+
+// issueCheckpoint stores the next checkpoint. Like every message, it leaves only after that write is synced.
+func (m *Machine) issueCheckpoint() {
+	if m.host.BootID == "" {
+		return
+	}
+	record := &m.checkpoints
+	record.Sequence++
+	var reachable machine.OperatorSet
+	for operator := 1; operator < len(m.peers); operator++ {
+		if operator != m.env.Self && m.answered.Contains(operator) && !m.isSuspected(operator) {
+			reachable.Add(operator)
+			m.env.Send(operator, record.newCheckpoint(m.nonce, record.Sequence))
+		}
+	}
+	if record.BootID = m.host.BootID; reachable.Len() >= m.env.Quorum()-1 {
+		record.Peers = reachable
+	}
+	m.env.Put(checkpointKey, record)
+	m.nextCheckpointAt = m.env.Uptime + checkpointInterval
+}
+
+// isCheckpointMissing reports whether an earlier process issued checkpoint after the last one on this disk.
+func (m *Machine) isCheckpointMissing(checkpoint Checkpoint) bool {
+	return checkpoint.Nonce != m.nonce && checkpoint.Sequence > m.restoredSequence && m.host.BootID != "" &&
+		checkpoint == m.checkpoints.newCheckpoint(checkpoint.Nonce, checkpoint.Sequence)
+}
+
+// GetAwaitedPeers returns the peers of which one must answer before this operator may
+// resume without a quorum of peers. It is empty unless the machine has booted since it last ran.
+func (m *Machine) GetAwaitedPeers() machine.OperatorSet {
+	if record := &m.checkpoints; record.BootID != m.host.BootID && !m.host.IsDataTrusted && record.Peers&m.answered == 0 {
+		return record.Peers
+	}
+	return 0
+}

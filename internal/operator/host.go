@@ -1,0 +1,17 @@
+package operator
+
+import (
+	"cmp"
+	"crypto/rand"
+	"os"
+
+	"petrel.example/petrel/internal/machine/recovery"
+)
+
+// describeHost returns the recovery.Host of this process. Only Linux has a boot ID.
+func (o *Operator) describeHost() recovery.Host {
+	bootID, _ := os.ReadFile("/proc/sys/kernel/random/boot_id")
+	host := recovery.Host{BootID: cmp.Or(string(bootID), "unknown"), IsDataTrusted: o.options.Store.IsTrusted, IsLossAccepted: o.options.IsLossAccepted}
+	rand.Read(host.Secret[:])
+	return host
+}

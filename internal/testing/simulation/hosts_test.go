@@ -1,0 +1,122 @@
+package simulation
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"petrel.example/petrel/internal/testing/knownbug"
+)
+
+// boot starts a crashed node after a reboot of its machine.
+func (n *node) boot() {
+	n.host.BootID = fmt.Sprint(n.random.Uint64())
+	binary.BigEndian.PutUint64(n.host.Secret[:], n.random.Uint64())
+	n.start()
+}
+
+func startScenarioOnHosts(t *testing.T, seed uint64) *world {
+	w := newScenario(t, seed)
+	w.applyToNodes(allOperators, (*node).crash)
+	w.applyToNodes(allOperators, (*node).boot)
+	w.runFor(3 * time.Second)
+	return w
+}
+
+// bootUndeclaredSnapshot has the victim publish round 1 with the informed operators, and meet only the uninformed
+// ones with a snapshot. It is taken snapshotOffset after the uninformed operators have crashed.
+func (w *world) bootUndeclaredSnapshot(snapshotOffset time.Duration) {
+	victim := w.getNode(victimIndex)
+	snapshot := victim.disk.clone()
+	w.runFor(max(0, -snapshotOffset))
+	w.applyToNodes(uninformed, (*node).crash)
+	if snapshotOffset > 0 {
+		w.runFor(snapshotOffset)
+		snapshot = victim.disk.clone()
+	}
+	w.submitForReceipt(1)
+	w.waitForPublication(informed, 1)
+	w.applyToNodes(informed|newSet(victimIndex), (*node).crash)
+	victim.replaceDisk(snapshot, false)
+	w.applyToNodes(uninformed|newSet(victimIndex), (*node).boot)
+	w.runFor(2 * time.Minute)
+}
+
+func TestBootedSnapshotWaitsForTheInformedOperators(t *testing.T) {
+	for _, snapshotOffset := range []time.Duration{-5 * time.Second, 10 * time.Second} {
+		w := startScenarioOnHosts(t, 1)
+		w.bootUndeclaredSnapshot(snapshotOffset)
+		w.expect(w.getNode(victimIndex).getStatus().IsRecovering, "the victim has resumed with a snapshot of offset %v", snapshotOffset)
+		w.applyToNodes(informed, (*node).boot)
+		w.waitForPublication(allOperators, w.getOpenRound())
+	}
+}
+
+func TestSnapshotFromTheMomentOfAnOutageForksNoRound(t *testing.T) {
+	w := startScenarioOnHosts(t, 1)
+	w.checker.isForkAllowed, w.checker.isSecondHeaderAllowed = true, true
+	w.bootUndeclaredSnapshot(0)
+	var violation error
+	if headers := w.getNode(victimIndex).disk.headers; len(headers) > 0 && headers[0].Header != w.getNode(1).disk.headers[0].Header {
+		violation = errors.New("round 1 has two headers")
+	}
+	knownbug.ExpectFailure(t, "undeclared-snapshot", violation)
+}
+
+func TestRebootsOfFourOperatorsDelayNoRoundAndShowNoLoss(t *testing.T) {
+	for seed := range uint64(20) {
+		w := startScenarioOnHosts(t, seed)
+		for range 4 {
+			stopped := w.drawOperators(allOperators, 4)
+			w.applyToNodes(stopped, (*node).crash)
+			w.waitForPublication(allOperators&^stopped, w.getOpenRound())
+			w.applyToNodes(stopped, (*node).boot)
+			w.runFor(time.Second + w.drawDuration(3*time.Second))
+		}
+		w.applyToNodes(allOperators, (*node).crash)
+		w.applyToNodes(allOperators, (*node).boot)
+		w.waitForPublication(allOperators, w.getOpenRound())
+		w.expect(w.checker.lossFinders == 0, "operators %09b found a loss", w.checker.lossFinders)
+	}
+}
+
+// loseDisks obtains a receipt from all operators, stops absentCount of them for good, and wipes so many that four are intact.
+func (w *world) loseDisks(absentCount int) {
+	w.waitForPublication(allOperators, 1)
+	w.submitForReceipt(9)
+	w.runFor(time.Second)
+	for index := 1; index <= 5; index++ {
+		n := w.getNode(index)
+		if n.crash(); index > absentCount {
+			n.wipeDisk()
+			n.boot()
+		}
+	}
+	w.runFor(publicationDeadline + roundDuration)
+}
+
+func TestAcceptedLossResumesTheNetwork(t *testing.T) {
+	for absentCount := range 4 {
+		w := startScenarioOnHosts(t, 1)
+		w.loseDisks(absentCount)
+		victim := w.getNode(victimIndex)
+		victim.crash()
+		victim.host.IsLossAccepted = true
+		victim.boot()
+		w.waitForPublication(uninformed|newSet(4, victimIndex), w.getOpenRound())
+		w.waitUntilReady(w.getNode(4))
+		w.expect(w.err != nil || victim.disk.headers[1].InputCount == 1, "round 2 lacks the submission with a receipt")
+	}
+}
+
+func TestRoundsContinueAfterFiveLostDisks(t *testing.T) {
+	w := startScenarioOnHosts(t, 1)
+	w.loseDisks(0)
+	var violation error
+	if w.getNode(9).getPublishedRound() < 2 {
+		violation = errors.New("round 2 is not published although all operators run")
+	}
+	knownbug.ExpectFailure(t, "five-lost-disks", violation)
+}
