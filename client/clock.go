@@ -90,3 +90,12 @@ func (c *Client) estimateOpenRound(ctx context.Context) uint64 {
 	c.estimateHighestOpenRound(ctx) // It corrects GetOpenRound if a quorum agrees.
 	return max(c.GetOpenRound(), c.headers.getLatestRound()+1)
 }
+
+// estimateCutoff returns the cutoff of a round by the local clock, but at most one round
+// from now. A later one can mean that this clock is behind, so it asks the operators for theirs.
+func (c *Client) estimateCutoff(ctx context.Context, round uint64) time.Time {
+	if round > c.GetOpenRound() {
+		c.estimateOpenRound(ctx)
+	}
+	return time.Now().Add(min(time.Until(c.network.Cutoff(round).Add(-c.getClockOffset())), c.network.RoundDuration))
+}

@@ -5,14 +5,15 @@ import (
 	"errors"
 	"net"
 	"net/url"
+	"os"
 	"sync"
 	"time"
 )
 
 const (
 	dialTimeout = 10 * time.Second
-	// Dials to a host fail at once while it has maxSilentDialCount
-	// pending ones, and has completed none for maxDialSilence.
+	// Dials to a host wait without a socket while it has maxSilentDialCount pending ones, and has
+	// completed none for maxDialSilence. They do not fail at once, because a stall of this process looks the same.
 	maxSilentDialCount = 16
 	maxDialSilence     = time.Second
 )
@@ -32,8 +33,9 @@ type dialLimiter struct {
 }
 
 type pendingDials struct {
-	count          int
-	lastProgressAt time.Time
+	count, waitingCount int
+	lastProgressAt      time.Time
+	dialEnded           chan struct{} // Closed and replaced whenever a dial ends.
 }
 
 func newDialLimiter() *dialLimiter {
@@ -51,7 +53,7 @@ func (l *dialLimiter) dialContext(ctx context.Context, network, address string) 
 	}
 	connection, err := l.dial(ctx, network, address)
 	if err != nil || target.Scheme != "https" {
-		endDial(err == nil)
+		endDial(!os.IsTimeout(err))
 		return connection, err
 	}
 	return &handshakingConn{Conn: connection, endDial: endDial}, nil
@@ -62,20 +64,35 @@ func (l *dialLimiter) startDial(host string) (endDial func(hasAnswered bool), er
 	defer l.mutex.Unlock()
 	dials := l.dialsByHost[host]
 	if dials == nil {
-		dials = &pendingDials{lastProgressAt: time.Now()}
+		dials = &pendingDials{lastProgressAt: time.Now(), dialEnded: make(chan struct{})}
 		l.dialsByHost[host] = dials
-	} else if dials.count >= maxSilentDialCount && time.Since(dials.lastProgressAt) > maxDialSilence {
-		return nil, errHostSilent
+	}
+	deadline := time.Now().Add(dialTimeout)
+	for dials.count >= maxSilentDialCount && time.Since(dials.lastProgressAt) > maxDialSilence {
+		if !time.Now().Before(deadline) {
+			return nil, errHostSilent
+		}
+		dialEnded := dials.dialEnded
+		dials.waitingCount++
+		l.mutex.Unlock()
+		select {
+		case <-dialEnded:
+		case <-time.After(time.Until(deadline)):
+		}
+		l.mutex.Lock()
+		dials.waitingCount--
 	}
 	dials.count++
 	return func(hasAnswered bool) {
 		l.mutex.Lock()
 		defer l.mutex.Unlock()
-		if dials.count--; dials.count == 0 {
+		if dials.count--; dials.count+dials.waitingCount == 0 {
 			delete(l.dialsByHost, host)
 		} else if hasAnswered {
 			dials.lastProgressAt = time.Now()
 		}
+		close(dials.dialEnded)
+		dials.dialEnded = make(chan struct{})
 	}, nil
 }
 

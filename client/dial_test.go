@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"petrel.example/petrel/internal/crypto/cryptotest"
@@ -48,4 +49,19 @@ func TestHostThatNeverAnswersCostsFewSockets(t *testing.T) {
 			t.Errorf("%s: 200 requests opened %d more sockets, expected at most %d", scheme, count, maxSilentDialCount)
 		}
 	}
+}
+
+func TestDialsSucceedAfterAShortStall(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		limiter := newDialLimiter()
+		var endDial func(bool)
+		for range maxSilentDialCount {
+			endDial = cryptotest.Must(limiter.startDial("host"))
+		}
+		time.Sleep(2 * maxDialSilence)
+		time.AfterFunc(time.Second, func() { endDial(true) })
+		if _, err := limiter.startDial("host"); err != nil {
+			t.Error(err)
+		}
+	})
 }

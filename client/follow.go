@@ -120,11 +120,14 @@ func (c *Client) RetryDuringOutage(ctx context.Context, request func() error) er
 
 // isPruned reports whether err is a refusal with wire.CodePruned that a retry cannot change. One
 // from fewer operators than a quorum can be false, and the others that failed may hold the data.
-func (c *Client) isPruned(err error) bool {
-	if failed, isRequestError := errors.AsType[*RequestError](err); isRequestError && GetProblemCode(err) == wire.CodePruned {
-		return len(failed.groupOperators()[string(wire.CodePruned)]) >= c.network.Quorum()
+func (c *Client) isPruned(err error) bool { return c.isRefusedByQuorum(err, wire.CodePruned) }
+
+// isRefusedByQuorum also holds for the refusal of a single operator that the caller has selected.
+func (c *Client) isRefusedByQuorum(err error, code wire.Code) bool {
+	if failed, isRequestError := errors.AsType[*RequestError](err); isRequestError && GetProblemCode(err) == code {
+		return len(failed.groupOperators()[string(code)]) >= c.network.Quorum()
 	}
-	return GetProblemCode(err) == wire.CodePruned
+	return GetProblemCode(err) == code
 }
 
 // OutputID is the stable identity of an output. Equal payloads have different IDs.

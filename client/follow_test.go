@@ -1,15 +1,20 @@
 package client_test
 
 import (
+	"encoding/json"
 	"errors"
 	"net/http"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"petrel.example/petrel/client"
 	"petrel.example/petrel/client/wire"
 	"petrel.example/petrel/internal/operator/api/apitest"
 	"petrel.example/petrel/internal/testing/knownbug"
+	"petrel.example/petrel/protocol"
 )
 
 func TestFollowerWaitsForTheSuccessorAtItsStart(t *testing.T) {
@@ -34,9 +39,7 @@ func TestOneClaimThatFilesArePrunedEndsNoFollower(t *testing.T) {
 			honest.ServeHTTP(writer, request)
 			return
 		}
-		writer.Header().Set("Content-Type", wire.ProblemContentType)
-		writer.WriteHeader(http.StatusGone)
-		writer.Write([]byte(`{"code":"pruned"}`))
+		writeProblem(writer, wire.CodePruned)
 	}}, 1)
 	c := newClient(t, cluster, client.Options{OnRetry: func(error) { cluster.SetFaults(apitest.Faults{}, 2, 3) }})
 	if err := followToFirstOutput(t, c, newOutputID(cluster, 1, 0)); err != nil {
@@ -87,4 +90,42 @@ func TestResumedFollowerFindsAFork(t *testing.T) {
 		violation = errors.New("a cursor without a header hash delivered the payload a second time")
 	}
 	knownbug.ExpectFailure(t, "outputs-after-repeats-across-fork", violation)
+}
+
+func TestSlowClockKeepsNoFollowerAtAStaleOperator(t *testing.T) {
+	t.Parallel()
+	cluster := apitest.Start(t, 3)
+	cluster.SetFaults(apitest.Faults{Intercept: rewriteDocument("/v1/status", func(status *wire.Status) { status.Time = status.Time.Add(2 * apitest.RoundDuration) })})
+	cluster.Fork(1)
+	cluster.PublishRound()
+	cluster.PublishRound()
+	if _, err := newClient(t, cluster, client.Options{}).WaitForRound(newTimeoutContext(t), 2); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestOneRefusalDoesNotDisableTheMirrorOfAnEndedNetwork(t *testing.T) {
+	t.Parallel()
+	cluster, mirror := apitest.Start(t, 3), t.TempDir()
+	last := cluster.PublishRound(protocol.Amendment{FinalRound: 1 + protocol.AmendmentDelay})
+	os.CopyFS(wire.FormatRoundLocation(mirror, 1), last.Publish())
+	for range protocol.AmendmentDelay + 1 {
+		last = cluster.PublishRound()
+	}
+	proof := requireValue(json.Marshal(wire.Amendments{Amendments: last.Configuration.Amendments(1), Header: &last.Header}))
+	os.WriteFile(filepath.Join(mirror, wire.MirrorAmendmentsFile), proof, 0o644)
+	cluster.SetFaults(apitest.Faults{Intercept: apitest.DropConnection})
+	for _, code := range []wire.Code{wire.CodeInternal, wire.CodeRecovering, wire.CodeNotFound} {
+		cluster.SetFaults(apitest.Faults{Intercept: func(writer http.ResponseWriter, _ *http.Request, _ http.Handler) { writeProblem(writer, code) }}, 1)
+		if _, err := newClient(t, cluster, client.Options{Mirror: mirror, RetryTimeout: time.Millisecond}).GetRound(t.Context(), 1); err != nil {
+			t.Errorf("refusal %s: %v", code, err)
+		}
+	}
+}
+
+func writeProblem(writer http.ResponseWriter, code wire.Code) {
+	problem := wire.NewProblem(code, "a false refusal")
+	writer.Header().Set("Content-Type", wire.ProblemContentType)
+	writer.WriteHeader(problem.Status)
+	json.NewEncoder(writer).Encode(problem)
 }

@@ -68,14 +68,15 @@ func askOperatorsOrMirror[T any](ctx context.Context, c *Client, size int64, ask
 }
 
 // shouldAskMirror reports whether Options.Mirror may answer a request that the operators
-// failed with err. If they are down, it first checks whether the network has ended.
+// failed with err. Unless a quorum has said that it lacks the data, it first checks whether the network has ended.
 func (c *Client) shouldAskMirror(ctx context.Context, err error) bool {
-	if isOperatorFault(err) && c.options.Mirror != "" && !c.hasEnded() {
+	hasFailed := isOperatorFault(err) || GetProblemCode(err) != ""
+	if hasFailed && c.options.Mirror != "" && !c.hasEnded() && !c.isRefusedByQuorum(err, wire.CodeNotFound) {
 		ctx, cancel := context.WithTimeout(ctx, stallTimeout)
 		defer cancel()
 		c.adoptAmendmentsAt(ctx, c.locateMirror(ctx)+"/"+wire.MirrorAmendmentsFile)
 	}
-	return (isOperatorFault(err) || GetProblemCode(err) != "") && c.canMirrorReplaceOperators()
+	return hasFailed && c.canMirrorReplaceOperators()
 }
 
 // readHeader returns the round of the verified header at location. Its unsigned fields other than Cutoff are zero.

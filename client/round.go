@@ -66,7 +66,7 @@ var errRoundOverdue = newUnreachableError(errors.New("the round is overdue"))
 // cutoff. Otherwise one that denies the round could hold the call for ever after the others have failed once.
 func (c *Client) pollOperators(ctx context.Context, number uint64) (*wire.Round, error) {
 	plan := c.planQuery()
-	plan.longPollUntil = c.network.Cutoff(number).Add(-c.getClockOffset())
+	plan.longPollUntil = c.estimateCutoff(ctx, number)
 	timeout := c.options.RetryTimeout + time.Duration(len(c.endpoints))*plan.hedgeDelay
 	deadline := slices.MaxFunc([]time.Time{time.Now(), plan.longPollUntil}, time.Time.Compare).Add(timeout)
 	ctx, cancel := context.WithDeadlineCause(ctx, deadline, errRoundOverdue)

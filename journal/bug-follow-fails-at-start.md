@@ -10,4 +10,4 @@ Independent model testers of auditing and network changes started `verify --foll
 
 **Cost.** None.
 
-**Test.** `TestFollowerWaitsForTheSuccessorAtItsStart`.
+**Test.** `TestFollowerWaitsForTheSuccessorAtItsStart`. The tester's script for `outputs` passed a made-up cursor into an empty round, which [is now refused](bug-outputs-after-repeats-across-fork.md). A copy that passes a real output's cursor was run instead.

@@ -11,4 +11,4 @@ A network in `--successor` that has opened is searched even without the amendmen
 
 **Cost.** A network that has stalled for more than three rounds reports no expiry without `--single-network`. Each expiry takes one more request to every operator.
 
-**Test.** `TestStalledNetworkCannotRuleOutASuccessor`.
+**Test.** `TestStalledNetworkCannotRuleOutASuccessor`. A successor now refuses submissions until it has the proof of the handover, so the tester's script cannot set up its case. A copy was run instead, with release 0.3.0 for everything but `lookup`.

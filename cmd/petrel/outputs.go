@@ -97,6 +97,11 @@ network, and stops on a fork.`,
 		if source, err = source.FindNetwork(ctx, start.NetworkID); err != nil {
 			return err
 		}
+		if options.Mirror != "" { // If the network has ended, no retry hint of a leftover server delays the mirror.
+			if err := source.RefreshConfiguration(ctx); err != nil {
+				return err
+			}
+		}
 		published, _, err := source.CompareRound(ctx, start.Round)
 		if err != nil {
 			return reportFork(command, err)

@@ -163,13 +163,13 @@ func verifyReceiptText(text []byte, lineNumber int, verifier protocol.Verifier) 
 	return document.verifyReceipts(verifier), nil
 }
 
-// receiptDocument is a receipt, a wire.BatchResponse or one of its results. Unknown
-// fields, such as published_round, are ignored.
+// receiptDocument is a receipt, a wire.BatchResponse or one of its results. Unknown fields are ignored.
 type receiptDocument struct {
 	protocol.Receipt
-	Results       []receiptDocument `json:"results"`
-	ResultReceipt *receiptDocument  `json:"receipt"`
-	ResultProblem *wire.Problem     `json:"problem"`
+	PublishedRound json.RawMessage   `json:"published_round"` // Unsigned.
+	Results        []receiptDocument `json:"results"`
+	ResultReceipt  *receiptDocument  `json:"receipt"`
+	ResultProblem  *wire.Problem     `json:"problem"`
 }
 
 var errNotAReceipt = errors.New("not a receipt: expected the fields version, submission_id and signatures")
@@ -193,7 +193,9 @@ func (d *receiptDocument) verifyReceipts(verifier protocol.Verifier) (verdicts [
 		id, _ := protocol.ParseSubmissionID(problem.SubmissionID) // Bytes that do not parse have no ID.
 		verdicts = append(verdicts, receiptVerdict{id, fmt.Errorf("a refusal instead of a receipt: %w", problem)})
 	}
-	if len(verdicts) == 0 {
+	if len(verdicts) == 0 && d.PublishedRound != nil {
+		return []receiptVerdict{{d.SubmissionID, errors.New(`a publication without a receipt; check it with "petrel lookup"`)}}
+	} else if len(verdicts) == 0 {
 		return []receiptVerdict{{err: errNotAReceipt}}
 	}
 	for i, verdict := range verdicts {

@@ -157,6 +157,19 @@ func generatePayloads(count int) (payloads []protocol.Payload, lineNumbers []int
 	return payloads, lineNumbers, nil
 }
 
+// submitLine is the output for one submission. It has no receipt if the submission was published without one.
+type submitLine struct {
+	receiptLine
+	id protocol.SubmissionID
+}
+
+func appendSubmitLine(text []byte, line submitLine) ([]byte, error) {
+	if line.Receipt == nil {
+		return fmt.Appendf(text, `{"submission_id":"%s","published_round":%d}`, line.id, line.PublishedRound), nil
+	}
+	return appendReceiptLine(text, line.receiptLine)
+}
+
 // printSubmitReport prints the receipts, and fails unless every submission has
 // a receipt or is already published.
 func printSubmitReport(command *cobra.Command, report *client.Report, lineNumbers []int, shouldWait bool) error {
@@ -168,7 +181,7 @@ func printSubmitReport(command *cobra.Command, report *client.Report, lineNumber
 	lookups, lookupErr := lookUpResults(command, report, shouldWait)
 
 	const maxFailureLineCount = 5
-	receipts, isUndecided := make([]receiptLine, 0, len(report.Results)), false
+	receipts, isUndecided := make([]submitLine, 0, len(report.Results)), false
 	var failures, brokenReceipts []error
 	countsByRound := map[uint64]int{}
 	for i, result := range report.Results {
@@ -178,14 +191,16 @@ func printSubmitReport(command *cobra.Command, report *client.Report, lineNumber
 		}
 		switch {
 		case result.Receipt != nil:
-			receipts = append(receipts, receiptLine{result.Receipt, lookup.Round})
+			receipts = append(receipts, submitLine{receiptLine{result.Receipt, lookup.Round}, result.ID})
 			if lookup.Status == wire.StatusExpired {
 				brokenReceipts = append(brokenReceipts, fmt.Errorf("line %d: %w", lineNumbers[i], audit.ErrReceiptBroken))
 			}
 		case lookup.Status == wire.StatusExpired:
 			failures = append(failures, result.Err)
 			command.PrintErrf("line %d: %s has a verified expiry proof\n", lineNumbers[i], result.ID)
-		case lookup.Status != wire.StatusPublished:
+		case lookup.Status == wire.StatusPublished:
+			receipts = append(receipts, submitLine{receiptLine{nil, lookup.Round}, result.ID})
+		default:
 			isUndecided = true
 			if failures = append(failures, result.Err); len(failures) <= maxFailureLineCount && len(report.Results) > 1 {
 				command.PrintErrf("line %d: %s: %v\n", lineNumbers[i], result.ID, result.Err)
@@ -200,7 +215,7 @@ func printSubmitReport(command *cobra.Command, report *client.Report, lineNumber
 		printFailureAdvice(command, report, isUndecided, failures)
 		sendErr = fmt.Errorf("%d of %d submissions have no receipt: %w", len(failures), len(report.Results), failures[0])
 	}
-	return cmp.Or(printLines(command, receipts, appendReceiptLine), errors.Join(brokenReceipts...), sendErr, lookupErr)
+	return cmp.Or(printLines(command, receipts, appendSubmitLine), errors.Join(brokenReceipts...), sendErr, lookupErr)
 }
 
 // printFailureAdvice says what to do next. isUndecided means that a failed submission has no verified outcome.

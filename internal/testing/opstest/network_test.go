@@ -181,6 +181,8 @@ func (n *network) submitPayload() (id protocol.SubmissionID, publishedRound uint
 			n.Fatalf("petrel submit: %v\n%s", err, exit.Stderr)
 		}
 		if err == nil && len(output) == 0 {
+			n.Fatalf("petrel submit succeeded and printed nothing")
+		} else if err == nil && !strings.Contains(string(output), `"signatures"`) {
 			return errors.New("petrel submit printed no receipt")
 		}
 		n.writeFile("receipts.jsonl", string(output))
