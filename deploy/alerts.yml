@@ -72,6 +72,17 @@ groups:
         annotations:
           summary: "{{ $value }} transcripts have too few copies. Replace no disk."
 
+      - alert: PetrelTranscriptsLost
+        # A loss can be permanent, so the alert covers what is less than a day old.
+        expr: >-
+          petrel_transcripts_missing - petrel_transcripts_backfilling > 0
+          unless petrel_transcripts_missing - petrel_transcripts_backfilling
+          <= max_over_time((petrel_transcripts_missing - petrel_transcripts_backfilling)[1h:5m] offset 1d)
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "No reachable operator has {{ $value }} of the transcripts that this one should keep."
+
       - alert: PetrelBackfillIncomplete
         expr: petrel_transcripts_backfilling > 0
         for: 1m

@@ -30,7 +30,10 @@ If data/ is missing, damaged or a copy, it recovers from them by itself.`,
 	command.MarkFlagsMutuallyExclusive("trust-data", "restored")
 	command.RunE = func(*cobra.Command, []string) (err error) {
 		signal.Ignore(syscall.SIGHUP) // An operator outlives its terminal.
-		if options.Directory, err = operatordir.Open(*path); err != nil {
+		if options.RestartKeys, err = operator.ReadRestartKeys(); err != nil {
+			return err
+		}
+		if options.Directory, err = operatordir.OpenWithKey(*path, options.RestartKeys.IdentityKey); err != nil {
 			return markUsageError(err)
 		}
 		if options.PeerOverrides, err = options.Directory.GetPeerOverrides(*peers); err != nil {

@@ -38,6 +38,7 @@ type Options struct {
 	Logger        *slog.Logger
 	// IsLossAccepted is recovery.Host.IsLossAccepted.
 	IsLossAccepted bool
+	RestartKeys    RestartKeys
 
 	// GetTime is the wall clock. The default is time.Now.
 	GetTime func() time.Time
@@ -94,7 +95,7 @@ func New(options Options) (_ *Operator, err error) {
 			return nil, fmt.Errorf("peer override for operator %d, expected an index from 1 to %d", index, o.network.OperatorCount())
 		}
 	}
-	if o.shareKey, err = loadShareKey(options.Directory, o.network, o.keys.Operator()); err != nil {
+	if o.shareKey, err = loadShareKey(options.Directory, o.network, o.keys.Operator(), options.RestartKeys); err != nil {
 		return nil, err
 	}
 	if o.tls, err = newCertificateLoader(options.Directory, o.logger); err != nil {

@@ -44,8 +44,9 @@ func (o *Operator) RunProcess(ctx context.Context) error {
 	// The store has recorded the rollback that --restored declares.
 	arguments := slices.DeleteFunc(slices.Clone(os.Args), func(argument string) bool { return strings.HasPrefix(argument, "--restored") })
 	executable, err := os.Executable()
-	if err == nil {
-		err = syscall.Exec(executable, arguments, os.Environ())
+	keysEntry, keysErr := o.writeRestartKeys()
+	if err = errors.Join(err, keysErr); err == nil {
+		err = syscall.Exec(executable, arguments, append(os.Environ(), keysEntry))
 	}
 	return fmt.Errorf("%w: %w", ErrNeedsRestart, err)
 }

@@ -2,6 +2,7 @@ package operator
 
 import (
 	"bytes"
+	"crypto/ecdh"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -36,6 +37,7 @@ type shareKey struct {
 	directory   *operatordir.Directory
 	networkID   protocol.Hash
 	publicKey   protocol.PublicKey
+	privateKey  *ecdh.PrivateKey  // The key in the file. Nil if keyShare is.
 	keyShare    *decrypt.KeyShare // Nil if an earlier process destroyed the key.
 	isDestroyed atomic.Bool
 	// fileHash is the SHA-256 of the file that keyShare came from. It identifies that file without its passphrase.
@@ -43,20 +45,26 @@ type shareKey struct {
 	isFileHandled bool
 }
 
-func loadShareKey(directory *operatordir.Directory, network *protocol.Network, self int) (*shareKey, error) {
+func loadShareKey(directory *operatordir.Directory, network *protocol.Network, self int, inherited RestartKeys) (*shareKey, error) {
 	key := &shareKey{directory: directory, networkID: network.ID, publicKey: network.Operators[self-1].ShareKey}
 	if marker, _ := os.ReadFile(directory.GetPath(destroyedMarkerName)); string(marker) == network.ID.String() {
 		key.isDestroyed.Store(true)
 		return key, nil
 	}
-	if content, err := os.ReadFile(directory.GetPath(operatordir.ShareKeyName)); err == nil {
-		key.fileHash = sha256.Sum256(content)
+	var err error
+	if inherited.ShareKey != nil {
+		key.fileHash = inherited.ShareFileHash
+		key.privateKey, err = ecdh.X25519().NewPrivateKey(inherited.ShareKey)
+	} else {
+		if content, err := os.ReadFile(directory.GetPath(operatordir.ShareKeyName)); err == nil {
+			key.fileHash = sha256.Sum256(content)
+		}
+		key.privateKey, err = directory.ReadShareKey()
 	}
-	privateKey, err := directory.ReadShareKey()
 	if err != nil {
 		return nil, err
 	}
-	key.keyShare, err = ceremony.RecoverKeyShare(network, self, privateKey)
+	key.keyShare, err = ceremony.RecoverKeyShare(network, self, key.privateKey)
 	return key, err
 }
 

@@ -43,8 +43,11 @@ type Directory struct {
 
 // Open reads the configuration and the identity key in the directory at path.
 // It erases the temporary copies of keys that killed commands have left.
-func Open(path string) (*Directory, error) {
-	d := &Directory{Path: path}
+func Open(path string) (*Directory, error) { return OpenWithKey(path, nil) }
+
+// OpenWithKey is Open with identityKey, unless that is nil, in place of the key in the directory.
+func OpenWithKey(path string, identityKey ed25519.PrivateKey) (*Directory, error) {
+	d := &Directory{Path: path, IdentityKey: identityKey}
 	text, err := textfile.ReadFile(d.GetPath(ConfigName), maxFileSize)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("%w; create an operator directory with \"petrel operator init\"", err)
@@ -56,6 +59,9 @@ func Open(path string) (*Directory, error) {
 	}
 	// A read-only directory must still open. The erasure of share.key reports what remains.
 	_ = keyfile.EraseLeftovers(d.GetPath(IdentityKeyName), d.GetPath(ShareKeyName))
+	if identityKey != nil {
+		return d, nil
+	}
 	if d.IdentityKey, err = keyfile.ReadSigningKey(d.GetSecretPath(IdentityKeyName), keyfile.Identity); err != nil {
 		return nil, err
 	}

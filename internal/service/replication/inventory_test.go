@@ -47,3 +47,11 @@ func TestAbsentHolderCountsAsAMissingCopy(t *testing.T) {
 		checkStatus(f, wire.TranscriptStatus{SoleCopyCount: 2, UnderReplicatedCount: 2, AwaitingPeersCount: 2}, wire.RoundCopies{FirstRound: 1, LastRound: 2, CopyCount: 1})
 	})
 }
+
+func TestOperatorWithoutPeersReportsSoleCopies(t *testing.T) {
+	archivetest.RunInBubble(t, func(t *testing.T) {
+		f := archivetest.NewCompleteFixture(t)
+		time.Sleep(3 * replication.SurveyInterval)
+		checkStatus(f, wire.TranscriptStatus{SoleCopyCount: 3})
+	})
+}

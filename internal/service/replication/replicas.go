@@ -134,7 +134,8 @@ func (c *replicaCounts) summarizeSegments(quorum int) wire.TranscriptStatus {
 				status.BackfillCount += roundCount
 			}
 		}
-		if isSurveyed && s.isHeld && copyCount == 1 {
+		// Without a quorum of answers nothing is surveyed, and nothing shows that another copy exists.
+		if (isSurveyed || len(c.survey.inventories)+1 < quorum) && s.isHeld && copyCount == 1 {
 			status.SoleCopyCount += roundCount
 		}
 		if !isSurveyed || copyCount >= min(quorum, s.retainerCount+s.absentCount) {

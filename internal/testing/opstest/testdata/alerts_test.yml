@@ -41,6 +41,18 @@ tests:
       - {expr: *firing, eval_time: 25h, exp_samples: []}
       - {expr: *firing, eval_time: 34h, exp_samples: [{labels: '{instance="faulty"}', value: 1}]}
 
+  # So do transcripts without any copy.
+  - interval: 5m
+    input_series:
+      - {series: 'petrel_transcripts_missing{instance="faulty"}', values: 5x400 6x10}
+      - {series: 'petrel_transcripts_backfilling{instance="faulty"}', values: 0x410}
+      - {series: 'petrel_transcripts_missing{instance="healthy"}', values: 0x410}
+      - {series: 'petrel_transcripts_backfilling{instance="healthy"}', values: 0x410}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 5m, exp_samples: [{labels: '{instance="faulty"}', value: 1}]}
+      - {expr: *firing, eval_time: 25h, exp_samples: []}
+      - {expr: *firing, eval_time: 34h, exp_samples: [{labels: '{instance="faulty"}', value: 1}]}
+
   # Alerts name the reason of their own instance, and say when to replace no disk.
   - interval: 5m
     input_series:
