@@ -52,6 +52,20 @@ func TestNewNetworkMustMeetTheDeadline(t *testing.T) {
 	expectProcessFailure(t, exitUsage, tooSlow, "operator", "dkg", "--dir", c.getPath(1, ""), "--expect", edited.Fingerprint().String(), saveProposalInput(t, edited.Encode()))
 }
 
+func TestKeyGenerationRefusesAnOldGenesisTime(t *testing.T) {
+	t.Parallel()
+	c := prepareCeremony(t, nil)
+	proposal := cryptotest.Must(protocol.ParseNetworkProposal(cryptotest.Must(os.ReadFile(c.getProposalPath()))))
+	proposal.GenesisTime = proposal.GenesisTime.AddDate(-1, 0, 0)
+	c.saveProposal(proposal.Encode())
+	arguments := c.getArguments(1, "--timeout", "1ms", c.getProposalPath())
+	expectProcessFailure(t, exitUsage, "too far in the past", arguments...)
+
+	// An operator that has signed must be able to finish, however late.
+	os.WriteFile(c.getPath(1, "ceremony.json"), fmt.Appendf(nil, `{"version":1,"signed_network_id":"%s"}`, protocol.Hash{1}), 0o644)
+	expectProcessFailure(t, exitUnreachable, "step 1 of 4", arguments...)
+}
+
 func TestSuccessorInheritsCurrentParameters(t *testing.T) {
 	t.Parallel()
 	c := prepareCeremony(t, nil)

@@ -50,7 +50,8 @@ of them as PROPOSAL.`,
 		printWarnings(command, directory.ListWarnings())
 		if network != nil {
 			err = ceremony.Complete(directory, network)
-		} else if err = cmp.Or(ceremony.CheckTiming(proposal.Parameters), ceremony.CheckRoster(proposal.Operators)); err != nil {
+		} else if err = cmp.Or(ceremony.CheckTiming(proposal.Parameters), ceremony.CheckRoster(proposal.Operators),
+			ceremony.CheckProposalAge(directory, proposal, time.Now())); err != nil {
 			return markUsageError(err)
 		} else {
 			ctx, cancel := context.WithTimeoutCause(command.Context(), *timeout,

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"time"
 
 	"petrel.example/petrel/internal/operator/operatordir"
 	"petrel.example/petrel/internal/platform/durable"
@@ -52,6 +53,17 @@ func loadParticipant(directory *operatordir.Directory, proposal *protocol.Networ
 	p.saveSignedID = func(id protocol.Hash) error { return writeSignedID(path, id) }
 	// Writing now detects an unwritable directory before the other operators deal.
 	return p, p.saveSignedID(p.signedID)
+}
+
+// CheckProposalAge is CheckGenesisTime, unless the operator in directory has signed the network already.
+func CheckProposalAge(directory *operatordir.Directory, proposal *protocol.NetworkProposal, now time.Time) error {
+	if _, err := os.Stat(directory.GetPath(operatordir.NetworkName)); err == nil {
+		return nil
+	}
+	if signedID, err := readSignedID(directory.GetPath(recordName)); err != nil || !signedID.IsZero() {
+		return err
+	}
+	return CheckGenesisTime(proposal.Parameters, now)
 }
 
 // readSignedID returns the network ID in the record at path, or zero if there is none.
