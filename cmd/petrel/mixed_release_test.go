@@ -22,6 +22,11 @@ func startPreviousRelease(t *testing.T, arguments ...string) *clustertest.Proces
 func TestKeyGenerationNamesAnOutdatedRelease(t *testing.T) {
 	t.Parallel()
 	c := prepareCeremony(t, nil)
+	// Release 0.2.0 refuses the later keys of config.toml.
+	config := fmt.Sprintf("version = 1\napi_listen = 'localhost:%d'\npeer_listen = 'localhost:%d'\nadmin_listen = 'localhost:%d'\n", c.basePort+13, c.basePort+3, c.basePort+23)
+	if err := os.WriteFile(c.getPath(3, "config.toml"), []byte(config), 0o644); err != nil {
+		t.Fatal(err)
+	}
 	outdated := startPreviousRelease(t, c.getArguments(3, c.getProposalPath())...)
 	first, second := c.startOperator(1), c.startOperator(2)
 	first.WaitForOutput("protocol version")
