@@ -183,9 +183,9 @@ func (s *downloadSet) saveFile(entry protocol.ManifestEntry, writeContent func(i
 }
 
 // downloadWholeFile saves one file under url, of at most entry.Size bytes, with one request.
-func (c *Client) downloadWholeFile(ctx context.Context, url string, entry protocol.ManifestEntry, files *downloadSet) error {
+func (c *Client) downloadWholeFile(ctx context.Context, url string, entry protocol.ManifestEntry, files *downloadSet, response meteredResponse) error {
 	return files.saveFile(entry, func(destination io.Writer) error {
-		return sendRequest(ctx, c.httpClient, httpRequest{url: url + "/" + entry.Name, maxSize: entry.Size}, destination)
+		return c.sendMeteredRequest(ctx, httpRequest{url: url + "/" + entry.Name, maxSize: entry.Size}, destination, response)
 	})
 }
 

@@ -66,7 +66,7 @@ func (c *Client) downloadEvidence(ctx context.Context, url string, files *downlo
 		}
 		for _, hash := range evidence.Files() {
 			file := protocol.ManifestEntry{Name: hash.String(), Size: evidence.GetMaxFileSize(), Hash: hash}
-			if err := c.downloadWholeFile(ctx, url+"/files", file, files); err != nil {
+			if err := c.downloadWholeFile(ctx, url+"/files", file, files, meteredResponse{}); err != nil {
 				return nil, err
 			}
 		}

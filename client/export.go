@@ -9,7 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"time"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -35,6 +35,9 @@ type ExportOptions struct {
 	// OnRejection, if set, receives the failure of each transcript that ExportVerified
 	// or VerifyRound rejects.
 	OnRejection func(error)
+	// OnPruned, if set, is called when a quorum has refused the round as pruned, possibly from another
+	// goroutine. The download goes on, but depends on operators that can all be faulty.
+	OnPruned func()
 	// IsTemporary skips syncing the files, for a directory that need not survive power loss.
 	IsTemporary bool
 }
@@ -89,6 +92,7 @@ type export struct {
 	isOfferUnconfirmed bool
 	// expectedHeader, if set, is the header that a verified transcript must have.
 	expectedHeader *protocol.Header
+	meter          *linkMeter // Set for a download from the operators.
 
 	manifest protocol.Manifest // Of the saved transcript.
 	report   *verify.Report    // Set if it was verified.
@@ -102,8 +106,8 @@ func (c *Client) newExport(directory string, options ExportOptions) *export {
 type transfer struct {
 	sources       []pieceSource
 	saveWholeFile func(ctx context.Context, index int, entry protocol.ManifestEntry) error
-	// timeout, unless it is 0, ends the download with errOfferTimeout. It does not limit verification.
-	timeout time.Duration
+	// timeout, if set, ends the download with errOfferTimeout. It does not limit verification.
+	timeout *offerTimeout
 }
 
 // saveTranscript gets each file of manifest that e lacks, and then writes the manifest.
@@ -162,10 +166,13 @@ func cancelOnError(cancel context.CancelCauseFunc, err error) error {
 
 // downloadFiles calls startReading as soon as every file of manifest can be opened.
 func (e *export) downloadFiles(ctx context.Context, manifest protocol.Manifest, method transfer, startReading func()) error {
-	if method.timeout > 0 {
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeoutCause(ctx, method.timeout, errOfferTimeout)
-		defer cancel()
+	if method.timeout != nil {
+		var timer sync.WaitGroup
+		defer timer.Wait()
+		var cancel context.CancelCauseFunc
+		ctx, cancel = context.WithCancelCause(ctx)
+		defer cancel(nil)
+		timer.Go(func() { cancel(e.meter.waitForTimeout(ctx, *method.timeout)) })
 	}
 	reportFile := func(entry protocol.ManifestEntry) {
 		if e.options.OnProgress != nil {

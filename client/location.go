@@ -57,7 +57,7 @@ func (e *export) saveFromURL(ctx context.Context, url string) error {
 		return err
 	}
 	fetchPiece := func(ctx context.Context, p piece) (*bytes.Buffer, error) {
-		return e.client.fetchPiece(ctx, url+"/"+p.entry.Name, p, http.Header{})
+		return e.client.fetchPiece(ctx, url+"/"+p.entry.Name, p, http.Header{}, meteredResponse{})
 	}
 	err = e.saveTranscript(ctx, manifest, transfer{sources: slices.Repeat([]pieceSource{{readPiece: fetchPiece}}, connectionsPerMirror)})
 	if !isDownloadFailure(err) || ctx.Err() != nil {
@@ -65,7 +65,7 @@ func (e *export) saveFromURL(ctx context.Context, url string) error {
 	}
 	// A static web server need not support ranges, or that many connections.
 	return e.saveTranscript(ctx, manifest, transfer{saveWholeFile: func(ctx context.Context, _ int, entry protocol.ManifestEntry) error {
-		return e.client.downloadWholeFile(ctx, url, entry, e.files)
+		return e.client.downloadWholeFile(ctx, url, entry, e.files, meteredResponse{})
 	}})
 }
 

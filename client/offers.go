@@ -7,14 +7,16 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"petrel.example/petrel/client/wire"
 	"petrel.example/petrel/protocol"
 	"petrel.example/petrel/verify"
 )
 
 // The first timeout of a transcript's download is a multiple of Options.HedgeDelay,
-// plus the time for its inputs at about 2 MB/s.
+// plus at most the time for its inputs at about 2 MB/s.
 const (
 	offerTimeoutFactor   = 25
 	offerTimeoutPerInput = time.Millisecond
@@ -43,12 +45,39 @@ func (c *Client) getTranscriptTimeout(header protocol.Header) time.Duration {
 	return offerTimeoutFactor*c.options.HedgeDelay + time.Duration(header.InputCount)*offerTimeoutPerInput
 }
 
-// fetchOffers returns the manifest of operator, or if that is 0 of the first enoughCount responsive operators.
-func (c *Client) fetchOffers(ctx context.Context, header protocol.Header, operator, enoughCount int) ([]offer, error) {
+// getTimeout returns nil if there is no other offer to change to.
+func (e *export) getTimeout(doublingCount int) *offerTimeout {
+	if e.options.Operator != 0 {
+		return nil
+	}
+	return &offerTimeout{e.client.getTranscriptTimeout(protocol.Header{}), e.client.getTranscriptTimeout(*e.expectedHeader), doublingCount}
+}
+
+// fetchOffers returns the manifest of options.Operator, or if that is 0 of the first enoughCount responsive
+// operators. Once a quorum has pruned the round, the others have only a grace period.
+func (e *export) fetchOffers(ctx context.Context, header protocol.Header, enoughCount int) ([]offer, error) {
+	c, operator := e.client, e.options.Operator
+	var prunedCount atomic.Int64
+	pruned, markPruned := context.WithCancel(context.Background())
+	defer markPruned()
 	fetchOffer := func(ctx context.Context, endpoint *Endpoint) (protocol.Manifest, error) {
+		ctx, cancel := context.WithCancelCause(ctx)
+		defer cancel(nil)
+		defer context.AfterFunc(pruned, func() {
+			gracePeriod := quorumGracePeriod
+			if endpoint.health.isHealthy() {
+				gracePeriod = firstAnswerGracePeriod
+			}
+			sleepContext(ctx, gracePeriod)
+			cancel(errStalled)
+		})()
 		manifest, transcriptHeader, err := c.fetchManifest(ctx, endpoint.formatTranscriptURL(header.Round), publicationWaitQuery)
 		if err == nil && transcriptHeader != header {
 			err = errOtherHeader
+		} else if GetProblemCode(err) == wire.CodePruned && prunedCount.Add(1) == int64(c.network.Quorum()) {
+			if markPruned(); e.options.OnPruned != nil {
+				e.options.OnPruned()
+			}
 		}
 		return manifest, err
 	}
@@ -60,6 +89,9 @@ func (c *Client) fetchOffers(ctx context.Context, header protocol.Header, operat
 		return nil, fmt.Errorf("operator %d: %w", operator, protocol.ErrUnknownOperator)
 	}
 	manifest, err := askAny(ctx, c, c.planDownload([]*Endpoint{endpoint}, 0), fetchOffer)
+	if problem, isProblem := errors.AsType[*wire.Problem](err); isProblem && problem.Code == wire.CodePruned {
+		err = fmt.Errorf("operator %d: %w", operator, problem) // As a *RequestError, it would need a quorum to be final.
+	}
 	return []offer{{endpoint, manifest}}, err
 }
 
@@ -96,26 +128,23 @@ func (e *export) saveFromOperators(ctx context.Context, header protocol.Header) 
 // fail, so any failure but a local one only starts the passes over all offers, the most widely held first. There each
 // file comes whole from one operator, so that a false file identifies its sender.
 // An operator can offer files that no other holds and send them slowly, so each download has
-// a timeout. It doubles with each pass, for a client on a slow link.
+// a timeout. It doubles with each pass, for a slow link to fewer operators than a quorum.
 func (e *export) saveAnyOffer(ctx context.Context, header protocol.Header) error {
 	c := e.client
-	e.expectedHeader = &header
-	timeout := c.getTranscriptTimeout(header)
-	firstManifest, firstErr := e.saveFirstOffer(ctx, header, timeout)
+	e.expectedHeader, e.meter = &header, newLinkMeter(c.network.Quorum())
+	firstManifest, firstErr := e.saveFirstOffer(ctx, header)
 	if firstErr == nil || firstManifest.Round == 0 || ctx.Err() != nil || isFatalLocalFailure(firstErr) {
 		return firstErr
 	}
-	for ; ; timeout *= 2 {
-		offers, err := c.fetchOffers(ctx, header, e.options.Operator, len(c.endpoints))
+	for doublingCount := 0; ; doublingCount++ {
+		offers, err := e.fetchOffers(ctx, header, len(c.endpoints))
 		if err != nil {
 			return err
 		}
 		err = c.tryOffers(ctx, offers, func(manifest protocol.Manifest) error {
 			err := firstErr
 			if !isSameTranscript(manifest, firstManifest) || !isRejection(err) || isDownloadFailure(err) {
-				err = e.saveOffer(ctx, offers, manifest, transfer{timeout: timeout, saveWholeFile: func(ctx context.Context, index int, entry protocol.ManifestEntry) error {
-					return e.saveFromHolder(ctx, offers, index, entry)
-				}})
+				err = e.saveWholeFiles(ctx, offers, manifest, doublingCount)
 			}
 			e.reportRejection(err)
 			return err
@@ -127,13 +156,13 @@ func (e *export) saveAnyOffer(ctx context.Context, header protocol.Header) error
 }
 
 // saveFirstOffer returns the manifest that it tried, which is zero if no operator offered one.
-func (e *export) saveFirstOffer(ctx context.Context, header protocol.Header, timeout time.Duration) (protocol.Manifest, error) {
+func (e *export) saveFirstOffer(ctx context.Context, header protocol.Header) (protocol.Manifest, error) {
 	c, endpoints := e.client, e.client.rankedEndpoints
 	offerCount := 1
 	if !e.shouldVerify { // A transcript that a quorum holds needs no verification.
 		offerCount = len(endpoints)
 	}
-	offers, err := c.fetchOffers(ctx, header, e.options.Operator, offerCount)
+	offers, err := e.fetchOffers(ctx, header, offerCount)
 	if err != nil {
 		return protocol.Manifest{}, err
 	}
@@ -145,9 +174,9 @@ func (e *export) saveFirstOffer(ctx context.Context, header protocol.Header, tim
 	if e.options.Operator != 0 {
 		endpoints = []*Endpoint{first.endpoint}
 	} else if e.shouldVerify {
-		comparison.Go(func() { cancelOnError(cancel, c.checkOfferIsShared(ctx, header, first.value)) })
+		comparison.Go(func() { cancelOnError(cancel, e.checkOfferIsShared(ctx, header, first.value)) })
 	}
-	return first.value, e.saveOffer(ctx, offers, first.value, transfer{timeout: timeout, sources: c.listOperatorSources(first, endpoints)})
+	return first.value, e.saveOffer(ctx, offers, first.value, transfer{timeout: e.getTimeout(0), sources: c.listOperatorSources(first, endpoints, e.meter)})
 }
 
 // saveOffer saves the transcript of manifest, which is among offers.
@@ -162,8 +191,9 @@ func (e *export) saveOffer(ctx context.Context, offers []offer, manifest protoco
 
 // checkOfferIsShared returns errRareOffer if much more of manifest depends on a minority
 // of the operators than of another offer.
-func (c *Client) checkOfferIsShared(ctx context.Context, header protocol.Header, manifest protocol.Manifest) error {
-	offers, _ := c.fetchOffers(ctx, header, 0, len(c.endpoints)) // Without other offers, manifest is the best.
+func (e *export) checkOfferIsShared(ctx context.Context, header protocol.Header, manifest protocol.Manifest) error {
+	c := e.client
+	offers, _ := e.fetchOffers(ctx, header, len(c.endpoints)) // Without other offers, manifest is the best.
 	for _, other := range offers {
 		if c.sumUnsharedSizes(offers, manifest) > 2*c.sumUnsharedSizes(offers, other.value)+maxToleratedUnsharedSize {
 			return errRareOffer
@@ -172,13 +202,21 @@ func (c *Client) checkOfferIsShared(ctx context.Context, header protocol.Header,
 	return nil
 }
 
+// saveWholeFiles is saveOffer with each file from one of its holders.
+func (e *export) saveWholeFiles(ctx context.Context, offers []offer, manifest protocol.Manifest, doublingCount int) error {
+	return e.saveOffer(ctx, offers, manifest, transfer{timeout: e.getTimeout(doublingCount), saveWholeFile: func(ctx context.Context, index int, entry protocol.ManifestEntry) error {
+		return e.saveFromHolder(ctx, offers, index, entry)
+	}})
+}
+
 // saveFromHolder gets a whole file from an operator whose manifest lists it. The
 // file's index in the manifest selects the first one, which spreads the load.
 func (e *export) saveFromHolder(ctx context.Context, offers []offer, index int, entry protocol.ManifestEntry) error {
 	holders := listHolders(offers, entry)
 	plan := e.client.planDownload(moveToFront(holders, holders[index%len(holders)]), entry.Size)
+	plan.isLinkSaturated = e.meter.isSaturated
 	_, err := askAny(ctx, e.client, plan, func(ctx context.Context, endpoint *Endpoint) (struct{}, error) {
-		return struct{}{}, e.client.downloadWholeFile(ctx, endpoint.formatTranscriptURL(offers[0].value.Round), entry, e.files)
+		return struct{}{}, e.client.downloadWholeFile(ctx, endpoint.formatTranscriptURL(offers[0].value.Round), entry, e.files, meteredResponse{meter: e.meter, endpoint: endpoint})
 	})
 	return err
 }

@@ -185,31 +185,31 @@ func (p piece) collectBytes(writeContent func(io.Writer) error) (*bytes.Buffer, 
 }
 
 // fetchPiece requests p from the file at url. It adds to header.
-func (c *Client) fetchPiece(ctx context.Context, url string, p piece, header http.Header) (*bytes.Buffer, error) {
+func (c *Client) fetchPiece(ctx context.Context, url string, p piece, header http.Header, response meteredResponse) (*bytes.Buffer, error) {
 	if p.size < p.entry.Size {
 		header.Set("Range", fmt.Sprintf("bytes=%d-%d", p.offset, p.offset+p.getRequestSize()-1))
 	}
 	return p.collectBytes(func(destination io.Writer) error {
-		return sendRequest(ctx, c.httpClient, httpRequest{url: url, header: header, maxSize: p.size}, destination)
+		return c.sendMeteredRequest(ctx, httpRequest{url: url, header: header, maxSize: p.size}, destination, response)
 	})
 }
 
 // listOperatorSources returns a source for each connection to one of endpoints. Each
 // starts at its own operator, so a faster operator serves more pieces.
-func (c *Client) listOperatorSources(offered offer, endpoints []*Endpoint) (sources []pieceSource) {
+func (c *Client) listOperatorSources(offered offer, endpoints []*Endpoint, meter *linkMeter) (sources []pieceSource) {
 	var latency latencyAverage
 	for connection := range connectionsPerOperator * max(len(endpoints), 2) {
 		// The operator that made the offer is the first fallback, because it alone is known to hold every file.
 		order := moveToFront(moveToFront(endpoints, offered.endpoint), endpoints[connection%len(endpoints)])
 		readPiece := func(ctx context.Context, p piece) (*bytes.Buffer, error) {
 			plan := c.planDownload(order, p.size)
-			plan.hedgeDelay = latency.getHedgeDelay(plan.hedgeDelay)
+			plan.hedgeDelay, plan.isLinkSaturated = latency.getHedgeDelay(plan.hedgeDelay), meter.isSaturated
 			return askAny(ctx, c, plan, func(ctx context.Context, endpoint *Endpoint) (*bytes.Buffer, error) {
 				start, header := time.Now(), http.Header{}
 				if endpoint != offered.endpoint {
 					header.Set("If-Match", `"`+p.entry.Hash.String()+`"`)
 				}
-				buffer, err := c.fetchPiece(ctx, endpoint.formatTranscriptURL(offered.value.Round)+"/"+p.entry.Name+pieceWaitQuery, p, header)
+				buffer, err := c.fetchPiece(ctx, endpoint.formatTranscriptURL(offered.value.Round)+"/"+p.entry.Name+pieceWaitQuery, p, header, meteredResponse{meter: meter, endpoint: endpoint})
 				if err == nil {
 					latency.addSample(time.Since(start))
 				}

@@ -1,0 +1,11 @@
+# A slow downlink multiplied each download
+
+Status: fixed
+
+An independent model tester of the wallet tools found it on release 0.3.0. At 6 to 10 Mbit/s, the payout loop received each transcript about five times.
+
+Hedging and the timeout of an offer both took a slow request for a slow operator. The copies slowed the link further, and the timeout then discarded every unfinished file.
+
+A download now tells the two apart. While a quorum of operators is sending, an honest one is among them, so the link is the limit. The same holds while the download keeps half the rate of those times. It then starts no hedge, and its timeout does not run. The timeout also grows only with the bytes that arrive, so an offer that sends nothing costs 10 s at any round size.
+
+Cost: the pieces of an operator that freezes during a download move to another only when the link has room (not measured). A slow link to fewer holders than a quorum still gets hedges. Test: `TestSlowDownlinkCarriesATranscriptOnce` in `client`.
