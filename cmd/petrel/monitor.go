@@ -24,8 +24,9 @@ each finding: verified, overdue, amendment, invalid or fork. It saves every head
 in DIR, so a rerun resumes, and notices a round that was rewritten in between.
 
 --once catches up and exits: with 1 after an invalid transcript or a fork, with 3
-if the operators are unreachable, and with 4 if anything else left a round
-unchecked, such as a full disk or rules that need a later release.`,
+if too few operators are reachable, with 4 if anything else left a round
+unchecked, such as a full disk or rules that need a later release, and
+otherwise with 5 if a round is overdue.`,
 		Example: `  petrel monitor --state monitor --json --metrics-listen 127.0.0.1:17300
   petrel monitor --state monitor --once`,
 		Args: cobra.NoArgs,
@@ -75,10 +76,15 @@ unchecked, such as a full disk or rules that need a later release.`,
 	return command
 }
 
+// exitOverdue is the exit code of a monitor whose only finding is an overdue round.
+const exitOverdue = 5
+
 // getMonitorExitCode reserves exitFailure for findings against the network.
 func getMonitorExitCode(err error) int {
 	if _, isFork := errors.AsType[*client.ForkError](err); isFork || errors.Is(err, monitor.ErrInvalidTranscript) {
 		return exitFailure
+	} else if errors.Is(err, monitor.ErrOverdue) {
+		return exitOverdue
 	} else if code := getExitCode(err); code != exitFailure && !errors.Is(err, monitor.ErrLocalFailure) {
 		return code
 	}

@@ -50,7 +50,7 @@ func TestMonitorResumesAndReportsOverdueRoundsAndIssuers(t *testing.T) {
 	expectEvents(t, s.runCommand("", monitorOnce+"--overdue-after 9h").expectExit(0), "")
 	cluster.AddSubmissions(cluster.GenerateSubmissions(1, 2))
 	cluster.PublishRound()
-	expectEvents(t, s.runCommand("", monitorOnce).expectExit(0, `"input_count":2`), "overdue 2, verified 1")
+	expectEvents(t, s.runCommand("", monitorOnce).expectExit(exitOverdue, `"input_count":2`), "overdue 2, verified 1")
 	cluster.SetFaults(apitest.Faults{Intercept: apitest.DropConnection})
 	expectEvents(t, s.runCommand("", monitorOnce).expectExit(exitUnreachable, "0 of 3 operators answer"), "overdue 2")
 
@@ -162,7 +162,7 @@ func TestOneLyingOperatorNeitherSilencesNorStopsTheMonitor(t *testing.T) {
 			if lie == "no rounds" {
 				cluster.Fork(1)
 			}
-			expectEvents(t, s.runCommand("", monitorOnce+"--prefer 1").expectExit(0), "overdue 3, amendment 1, verified 1, verified 2")
+			expectEvents(t, s.runCommand("", monitorOnce+"--prefer 1").expectExit(exitOverdue), "overdue 3, amendment 1, verified 1, verified 2")
 		})
 	}
 }
@@ -233,13 +233,13 @@ func TestMonitorFollowsTheSuccessor(t *testing.T) {
 	successor.AddSubmissions(successor.GenerateSubmissions(1, 2))
 	successor.PublishRound()
 	const allEvents = "amendment 1, amendment 1, overdue 2, verified 1, verified 2, verified 3, verified 4, verified 5, verified 1"
-	events := expectEvents(t, s.runCommand("", monitorOnce).expectExit(0, `"added_issuers":["`+successor.Issuers[0].String()), allEvents)
+	events := expectEvents(t, s.runCommand("", monitorOnce).expectExit(exitOverdue, `"added_issuers":["`+successor.Issuers[0].String()), allEvents)
 	if id := events[len(events)-1].NetworkID; id != successor.ID {
 		t.Errorf("the last event is of network %s, expected %s", id, successor.ID)
 	}
 	s.runCommand("", "mirror --to 5 --out", mirror).expectExit(0)
 	cluster.SetFaults(apitest.Faults{Intercept: apitest.DropConnection})
-	expectEvents(t, s.runCommand("", "monitor --once --json --mirror", mirror, "--state", t.TempDir()).expectExit(0), allEvents)
+	expectEvents(t, s.runCommand("", "monitor --once --json --mirror", mirror, "--state", t.TempDir()).expectExit(exitOverdue), allEvents)
 	successor.PublishRound()
 	successor.PublishRound()
 	successor.PublishRound()

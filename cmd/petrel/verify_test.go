@@ -130,6 +130,10 @@ func TestOneStaleOperatorMakesNoAuditSucceed(t *testing.T) {
 	s.runCommand("", "verify --from 1").expectExit(exitUnreachable, "Round 1 verified", "round 2 may be published")
 	s.runCommand("", "verify --from 2").expectExit(exitUnreachable, "round 2 may be published")
 	s.runCommand("", "verify --from 1 --to 1").expectExit(0)
+	expectEvents(t, s.runCommand("", monitorOnce+"--overdue-after 1h").expectExit(exitUnreachable, "round 2 may be published"), "verified 1")
+	cluster.PublishRound()
+	s.runCommand("", "verify --from 1").expectExit(0, "Round 2 verified")
+	expectEvents(t, s.runCommand("", monitorOnce).expectExit(0), "verified 2")
 }
 
 func TestVerifyFollowWaitsOutAnOutageAtItsStart(t *testing.T) {

@@ -22,11 +22,7 @@ func (m *Monitor) updateAmendments(ctx context.Context, n *followedNetwork) erro
 	if err != nil {
 		return err
 	}
-	if n.client.Configuration().Hash(round) != header.Configuration {
-		ctx, cancel := context.WithTimeout(ctx, requestTimeout)
-		defer cancel()
-		err = n.client.RefreshConfiguration(ctx)
-	}
+	err = n.fetchAmendments(ctx, header)
 	configuration := n.client.Configuration()
 	if configuration.Hash(round) != header.Configuration {
 		return fmt.Errorf("amendments of round %d: %w", round, cmp.Or(err, protocol.ErrConfigurationMismatch))
@@ -34,6 +30,16 @@ func (m *Monitor) updateAmendments(ctx context.Context, n *followedNetwork) erro
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	return m.recordAmendments(n, configuration, header)
+}
+
+// fetchAmendments asks for the amendments, unless the client has those that header commits to.
+func (n *followedNetwork) fetchAmendments(ctx context.Context, header protocol.SignedHeader) error {
+	if n.client.Configuration().Hash(header.Round) == header.Configuration {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	return n.client.RefreshConfiguration(ctx)
 }
 
 // recordAmendments adopts configuration, which header commits to, and reports the new amendments. It requires m.mutex.
@@ -51,9 +57,29 @@ func (m *Monitor) recordAmendments(n *followedNetwork, configuration *protocol.C
 			Message: fmt.Sprintf("an amendment applies from round %d", adopted.Round+protocol.AmendmentDelay)}
 		if err := m.reportEvent(event); err != nil {
 			return err
+		} else if err := m.reportRestoredIssuers(n, adopted.Amendment.RevokeIssuers); err != nil {
+			return err
 		}
 	}
 	return nil
+}
+
+// reportRestoredIssuers reports those of revokedIssuers that the successor of n admits, if the monitor follows it already.
+func (m *Monitor) reportRestoredIssuers(n *followedNetwork, revokedIssuers []protocol.PublicKey) error {
+	index := slices.Index(m.state.Networks, n) + 1
+	if index == len(m.state.Networks) {
+		return nil
+	}
+	successor := m.state.Networks[index].client.Network()
+	return m.reportSuccessorSenders(successor, slices.DeleteFunc(slices.Clone(revokedIssuers), func(issuer protocol.PublicKey) bool { return !slices.Contains(successor.Issuers, issuer) }), false)
+}
+
+func (m *Monitor) reportSuccessorSenders(successor *protocol.Network, addedIssuers []protocol.PublicKey, opensAdmission bool) error {
+	if len(addedIssuers) == 0 && !opensAdmission {
+		return nil
+	}
+	return m.reportEvent(Event{Kind: EventAmendment, NetworkID: successor.ID, Round: 1, AddedIssuers: addedIssuers, OpensAdmission: opensAdmission,
+		Message: "the successor network admits other senders than its predecessor"})
 }
 
 // followSuccessor adds the successor of n as soon as an amendment names one and its file is
@@ -84,13 +110,9 @@ func (m *Monitor) followSuccessor(ctx context.Context, n *followedNetwork) error
 	if err := m.directory.writeNetwork(network); err != nil {
 		return err
 	}
-	event := Event{Kind: EventAmendment, NetworkID: network.ID, Round: 1, Message: "the successor network admits other senders than its predecessor",
-		AddedIssuers:   slices.DeleteFunc(slices.Clone(network.Issuers), func(issuer protocol.PublicKey) bool { return slices.Contains(settings.Issuers, issuer) }),
-		OpensAdmission: network.OpenAdmission && !settings.OpenAdmission}
-	if len(event.AddedIssuers) > 0 || event.OpensAdmission {
-		if err := m.reportEvent(event); err != nil {
-			return err
-		}
+	addedIssuers := slices.DeleteFunc(slices.Clone(network.Issuers), func(issuer protocol.PublicKey) bool { return slices.Contains(settings.Issuers, issuer) })
+	if err := m.reportSuccessorSenders(network, addedIssuers, network.OpenAdmission && !settings.OpenAdmission); err != nil {
+		return err
 	}
 	m.appendNetwork(network, 1)
 	return nil

@@ -38,17 +38,20 @@ func isFork(err error) bool {
 	return isFork
 }
 
-// compareHeaders returns a *client.ForkError for the earliest of headers that differs from the saved one.
+func compareRounds(a, b protocol.SignedHeader) int { return cmp.Compare(a.Round, b.Round) }
+
+// compareHeaders returns a *client.ForkError for the earliest of headers that differs from the saved one,
+// or from another of headers. It also uses header files that the state does not cover, as after the loss of stateFile.
 func (m *Monitor) compareHeaders(n *followedNetwork, headers []protocol.SignedHeader) (readErr error) {
-	headers = slices.SortedFunc(slices.Values(headers), func(a, b protocol.SignedHeader) int { return cmp.Compare(a.Round, b.Round) })
-	for _, header := range slices.CompactFunc(headers, func(a, b protocol.SignedHeader) bool { return a.HeaderHash == b.HeaderHash }) {
-		if header.Round < n.FirstHeader || header.Round >= n.NextHeader {
-			continue
-		}
-		if saved, err := m.directory.readHeader(n.client.Network(), header.Round); err != nil {
+	headers = slices.SortedFunc(slices.Values(headers), compareRounds)
+	headers = slices.CompactFunc(headers, func(a, b protocol.SignedHeader) bool { return a.HeaderHash == b.HeaderHash })
+	for i, header := range headers {
+		if saved, err := m.directory.readHeader(n.client.Network(), header.Round); err == nil && saved.HeaderHash != header.HeaderHash {
+			return client.CheckHeadersEqual(saved, header)
+		} else if i > 0 && headers[i-1].Round == header.Round {
+			return client.CheckHeadersEqual(headers[i-1], header)
+		} else if err != nil && header.Round >= n.FirstHeader && header.Round < n.NextHeader {
 			readErr = err
-		} else if err := client.CheckHeadersEqual(saved, header); err != nil {
-			return err
 		}
 	}
 	return readErr
@@ -59,6 +62,8 @@ func (m *Monitor) extendChain(ctx context.Context, n *followedNetwork, knownHead
 	headers, fetchErr := n.fetchNextHeaders(ctx, knownHeaders)
 	if len(headers) == 0 {
 		return false, fetchErr
+	} else if err := m.compareHeaders(n, headers); err != nil {
+		return false, err
 	}
 	chain := headers
 	if round := n.getLastSavedRound(); round != 0 {

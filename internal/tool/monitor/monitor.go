@@ -1,7 +1,7 @@
 // Package monitor is the standing auditor behind "petrel monitor".
 //
-// Two loops share one state. The first polls every operator for signed headers and saves
-// them, which reveals overdue rounds, amendments and forks. The second verifies a transcript
+// Several loops share one state. The first polls every operator for signed headers and saves
+// them, which reveals overdue rounds, amendments and forks. The others verify a transcript
 // for each saved header. So a transcript that is slow, invalid or unreadable delays no other finding.
 //
 // A header is saved before any verdict on its round, and an event is reported before the state
@@ -25,6 +25,8 @@ import (
 var (
 	// ErrInvalidTranscript is the result of a run with Options.StopAtLatest that reported EventInvalid.
 	ErrInvalidTranscript = errors.New("an operator served an invalid transcript")
+	// ErrOverdue is the result of a run with Options.StopAtLatest whose only finding is an overdue round.
+	ErrOverdue = errors.New("a round is overdue")
 	// ErrLocalFailure marks a failure of this machine, such as a full disk.
 	ErrLocalFailure = errors.New("local failure, which is no fault of the operators")
 )
@@ -83,6 +85,8 @@ type followedNetwork struct {
 	reachableCount     int
 	hasBeenPolled      bool
 	isSuccessorMissing bool
+	// recentAttempts have verified their rounds, whose other transcripts are still unchecked.
+	recentAttempts []*attempt
 }
 
 // Open locks and loads options.StateDirectory, or creates it. network is the network of the
@@ -107,7 +111,7 @@ func (m *Monitor) Close() { m.directory.lock.Close() }
 // more, but does not return, so that the metrics stay available.
 //
 // With Options.StopAtLatest it returns the first that applies of a *client.ForkError,
-// ErrInvalidTranscript, the reason why a round is unchecked, and nil.
+// ErrInvalidTranscript, the reason why a round is unchecked, ErrOverdue, and nil.
 func (m *Monitor) Run(ctx context.Context) error {
 	loopContext, stopLoops := context.WithCancelCause(ctx)
 	defer stopLoops(nil)
@@ -117,7 +121,17 @@ func (m *Monitor) Run(ctx context.Context) error {
 	} else if !m.options.StopAtLatest {
 		var loops sync.WaitGroup
 		loops.Go(func() { m.repeatStep(loopContext, m.pollNetworks) })
-		loops.Go(func() { m.repeatStep(loopContext, m.verifyNextRounds) })
+		for _, verifyNetwork := range m.listVerificationSteps() {
+			loops.Go(func() {
+				m.repeatStep(loopContext, func(ctx context.Context) (hasMore bool, err error) {
+					for _, n := range m.listNetworks() {
+						hasMoreRounds, networkErr := verifyNetwork(ctx, n)
+						hasMore, err = hasMore || hasMoreRounds, errors.Join(err, networkErr)
+					}
+					return hasMore, err
+				})
+			})
+		}
 		loops.Wait()
 	} else if err := m.catchUp(loopContext); loopContext.Err() == nil {
 		return err
@@ -130,6 +144,17 @@ func (m *Monitor) Run(ctx context.Context) error {
 
 // stepFunc does a bounded amount of work, and reports whether more is ready.
 type stepFunc func(context.Context) (hasMore bool, err error)
+
+// networkStepFunc is a stepFunc for one network.
+type networkStepFunc func(context.Context, *followedNetwork) (hasMore bool, err error)
+
+// listVerificationSteps returns the step of each loop that verifies transcripts, in the order in which a round can reach them.
+func (m *Monitor) listVerificationSteps() (steps []networkStepFunc) {
+	for _, queue := range []roundQueue{newQueue, failedQueue, prunedQueue} {
+		steps = append(steps, func(ctx context.Context, n *followedNetwork) (bool, error) { return m.verifyNextRounds(ctx, n, queue) })
+	}
+	return append(steps, m.verifyOtherTranscripts)
+}
 
 func (m *Monitor) repeatStep(ctx context.Context, runStep stepFunc) {
 	for ctx.Err() == nil {
@@ -148,20 +173,30 @@ func (m *Monitor) repeatStep(ctx context.Context, runStep stepFunc) {
 
 func (m *Monitor) catchUp(ctx context.Context) error {
 	var firstErr error
-	for _, runStep := range []stepFunc{m.pollNetworks, m.verifyNextRounds} {
+	finishSteps := func(runStep stepFunc) {
 		for hasMore := true; hasMore && ctx.Err() == nil; {
 			var err error
 			hasMore, err = runStep(ctx)
 			firstErr = cmp.Or(firstErr, err)
 		}
 	}
+	finishSteps(m.pollNetworks)
+	for _, n := range m.listNetworks() {
+		for _, verifyNetwork := range m.listVerificationSteps() {
+			finishSteps(func(ctx context.Context) (bool, error) { return verifyNetwork(ctx, n) })
+		}
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
 	if m.hasInvalidTranscript {
 		return ErrInvalidTranscript
+	} else if firstErr == nil && m.getStatus(time.Now()).isOverdue {
+		return ErrOverdue
 	}
 	return firstErr
 }
 
-// stopAtFork ends both loops if err is a fork.
+// stopAtFork ends all loops if err is a fork.
 func (m *Monitor) stopAtFork(err error) {
 	if fork, isFork := errors.AsType[*client.ForkError](err); isFork {
 		m.stopLoops(fork)

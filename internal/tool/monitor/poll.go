@@ -34,6 +34,9 @@ func (m *Monitor) pollNetworks(ctx context.Context) (hasMore bool, err error) {
 			m.stopAtFork(pollErr)
 			hasMore, err = hasMore || hasMoreHeaders, errors.Join(err, pollErr)
 		}
+		if n.hasAllHeaders() && !n.isSuccessorMissing {
+			m.runLocked(func() { n.isOverdue = false })
+		}
 		if i == len(m.state.Networks)-1 && ctx.Err() == nil {
 			err = errors.Join(err, m.followSuccessor(ctx, n))
 		}
@@ -47,10 +50,18 @@ func (m *Monitor) pollNetworks(ctx context.Context) (hasMore bool, err error) {
 func (m *Monitor) pollNetwork(ctx context.Context, n *followedNetwork) (hasMore bool, err error) {
 	start, network := time.Now(), n.client.Network()
 	headers, failures := n.collectHeaders(ctx)
+	if network.OperatorCount()-len(failures) < network.Quorum() && n.findNewAmendments(ctx) {
+		headers, failures = n.collectHeaders(ctx)
+	}
 	reachableCount := network.OperatorCount() - len(failures)
 	if reachableCount < network.Quorum() && !n.hasAllHeaders() {
 		headers = append(headers, m.findHandover(ctx, n)...)
 	}
+	// The amendments of the latest header say whether the network has a next round.
+	if len(headers) > 0 {
+		n.fetchAmendments(ctx, slices.MaxFunc(headers, compareRounds)) // updateAmendments reports a failure.
+	}
+	hasLocalFailure := reachableCount < network.Quorum() && slices.ContainsFunc(failures, func(failure client.Failure) bool { return client.IsLocalFailure(failure.Err) })
 	if ctx.Err() != nil {
 		return false, ctx.Err()
 	}
@@ -59,7 +70,9 @@ func (m *Monitor) pollNetwork(ctx context.Context, n *followedNetwork) (hasMore 
 		for _, header := range headers {
 			n.latestRound = max(n.latestRound, header.Round)
 		}
-		m.checkDeadline(n, start, fmt.Sprintf("%d of %d operators answer", reachableCount, network.OperatorCount()))
+		if !hasLocalFailure {
+			m.checkDeadline(n, start, fmt.Sprintf("%d of %d operators answer", reachableCount, network.OperatorCount()))
+		}
 	})
 	// The first comparison names the rewritten round, where the new headers would show only a broken link.
 	if err := m.compareHeaders(n, headers); isFork(err) {
@@ -69,11 +82,14 @@ func (m *Monitor) pollNetwork(ctx context.Context, n *followedNetwork) (hasMore 
 	if err = errors.Join(err, m.compareHeaders(n, headers)); isFork(err) {
 		return false, err
 	}
+	err = errors.Join(err, m.updateAmendments(ctx, n))
 	// A successor's operators need not run before its genesis, or a predecessor's after its end.
 	if reachableCount == 0 && !n.hasAllHeaders() && (n == m.state.Networks[0] || start.After(network.GenesisTime)) {
 		err = errors.Join(err, classifyError(&client.RequestError{Failures: failures}))
+	} else if reachableCount < network.Quorum() && !n.hasAllHeaders() && n.getUnpublishedAge(start) > 0 {
+		err = errors.Join(err, fmt.Errorf("%w: round %d may be published, because only %d of %d operators answer", client.ErrUnreachable, n.latestRound+1, reachableCount, network.OperatorCount()))
 	}
-	return hasMore, errors.Join(err, m.updateAmendments(ctx, n))
+	return hasMore, err
 }
 
 // collectHeaders asks each operator for its latest header and for some saved rounds. It waits
@@ -119,15 +135,23 @@ func (n *followedNetwork) selectRoundsToCompare() (rounds []uint64) {
 	return append(rounds, n.FirstHeader+rand.N(savedCount))
 }
 
-// findHandover asks the mirror and the listed successors whether n has ended, and
-// returns its last header if the mirror has that.
+// findNewAmendments reports whether any source proves an unknown amendment, which can have moved the operators or ended n.
+func (n *followedNetwork) findNewAmendments(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	known := n.client.Configuration()
+	n.client.RefreshConfiguration(ctx) // The poll reports an outage.
+	return n.client.Configuration() != known
+}
+
+// findHandover returns the last header of n if it has ended and the mirror has that header.
 func (m *Monitor) findHandover(ctx context.Context, n *followedNetwork) []protocol.SignedHeader {
 	if m.options.Client.Mirror == "" && len(m.options.Client.Successors) == 0 {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	if n.client.RefreshConfiguration(ctx) != nil || n.getSettings().FinalRound == 0 {
+	if n.getSettings().FinalRound == 0 {
 		return nil
 	}
 	last, err := n.client.GetLatestRound(ctx)

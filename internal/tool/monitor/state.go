@@ -9,6 +9,7 @@ import (
 	"maps"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"github.com/gofrs/flock"
 
@@ -32,6 +33,8 @@ const (
 	stateVersion       = 1
 	maxConcurrentSyncs = 64
 	maxStateSize       = 64 << 20
+	// maxFirstRoundLead is how many rounds Options.FirstRound can be after the open round.
+	maxFirstRoundLead = 16
 )
 
 // savedState is the content of stateFile.
@@ -68,6 +71,10 @@ func (m *Monitor) loadState(network *protocol.Network) (err error) {
 		return err
 	}
 	firstRound := max(m.options.FirstRound, 1)
+	// The state keeps FirstRound, so a round of another network would end all verification.
+	if openRound := network.OpenRound(time.Now()); firstRound > openRound+maxFirstRoundLead {
+		return fmt.Errorf("cannot start at round %d: the open round of network %s is %d", firstRound, network.ID, openRound)
+	}
 	if m.state, err = m.directory.readState(); errors.Is(err, fs.ErrNotExist) {
 		m.state = savedState{Version: stateVersion}
 		m.appendNetwork(network, firstRound)

@@ -20,10 +20,10 @@ import (
 )
 
 const (
-	// One step tries at most this many new and failed rounds of a network, and then saves the state.
+	// One step tries at most this many new or failed rounds of a network, and then saves the state.
 	maxNewRoundCount, maxRetryCount = 64, 8
 	// Small rounds are limited by round trips, so several are verified at once. A round takes
-	// one more slot for each inputsPerSlot, which keeps a single large transcript in TMPDIR.
+	// one more slot for each inputsPerSlot, which keeps a single large transcript of each queue in TMPDIR.
 	slotCount, inputsPerSlot = 8, 1000
 	maxRetryDelay            = 10 * time.Minute
 	// The timeout of an attempt doubles with each that has timed out, for a monitor on a slow link.
@@ -31,9 +31,25 @@ const (
 	maxTimeoutDoublingCount                    = 4
 )
 
+// roundQueue selects the rounds of one loop, so that slow rounds of one kind delay none of another.
+type roundQueue int
+
+const (
+	// failedQueue has the unverified rounds whose first attempt is over.
+	failedQueue roundQueue = iota
+	// prunedQueue takes those of them that a quorum has pruned. One operator can prolong each of its attempts.
+	prunedQueue
+	// newQueue has the rounds from NextRound on. It uses neither the mirror nor a minority of the operators.
+	newQueue
+)
+
+// errDeferred ends an attempt whose round belongs in the next queue.
+var errDeferred = errors.New("the attempt is deferred")
+
 // roundFailure describes the failed attempts of this process to verify one round.
 type roundFailure struct {
-	err          error
+	queue        roundQueue
+	err          error // Nil before the first attempt in queue.
 	retryAt      time.Time
 	retryDelay   time.Duration
 	timeoutCount int
@@ -43,59 +59,71 @@ type roundFailure struct {
 
 // attempt is one try to verify a round. Its other fields are final once done is closed.
 type attempt struct {
-	round    uint64
-	failure  roundFailure // Of the earlier attempts.
-	done     chan struct{}
-	report   *verify.Report
-	err      error
-	duration time.Duration
+	round uint64
+	queue roundQueue
+	// isDeferred says that the operators of a network that has ended are gone.
+	isDeferred bool
+	failure    roundFailure // Of the earlier attempts.
+	done       chan struct{}
+	report     *verify.Report
+	err        error
+	duration   time.Duration
 	// rejections are the verdicts against single transcripts. Another one can still be valid.
 	rejections []error
 }
 
-// verifyNextRounds is the step of the second loop.
-func (m *Monitor) verifyNextRounds(ctx context.Context) (hasMore bool, err error) {
-	for _, n := range m.listNetworks() {
-		attempts, hasMoreRounds, markerErr := m.planAttempts(n)
-		var workers sync.WaitGroup
-		workers.Go(func() { m.startAttempts(ctx, n, attempts, &workers) })
-		for _, a := range attempts {
-			<-a.done
-			if m.stopAtFork(a.err); ctx.Err() == nil {
-				err = cmp.Or(err, m.recordAttempt(n, a))
-			}
+// verifyNextRounds is one step of the loop of queue.
+func (m *Monitor) verifyNextRounds(ctx context.Context, n *followedNetwork, queue roundQueue) (hasMore bool, err error) {
+	attempts, hasMore, err := m.planAttempts(n, queue)
+	var workers sync.WaitGroup
+	workers.Go(func() { m.startAttempts(ctx, n, attempts, &workers) })
+	for _, a := range attempts {
+		<-a.done
+		if m.stopAtFork(a.err); ctx.Err() == nil {
+			err = cmp.Or(err, m.recordAttempt(n, a))
 		}
-		workers.Wait()
-		hasMore, err = hasMore || hasMoreRounds, cmp.Or(markerErr, err)
+	}
+	workers.Wait()
+	if len(attempts) == 0 {
+		return hasMore, err
 	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	return hasMore, errors.Join(err, m.directory.writeState(m.state))
 }
 
-// planAttempts returns the new rounds, and then the failed rounds that are due. Its error
-// is protocol.ErrUnknownMarker if only a later release can verify the next round.
-func (m *Monitor) planAttempts(n *followedNetwork) (attempts []*attempt, hasMore bool, err error) {
+// planAttempts returns the rounds of queue that are due. Its error is
+// protocol.ErrUnknownMarker if only a later release can verify the next round.
+func (m *Monitor) planAttempts(n *followedNetwork, queue roundQueue) (attempts []*attempt, hasMore bool, err error) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	var newRounds []uint64
-	for round := n.NextRound; round < min(n.NextHeader, n.NextRound+maxNewRoundCount) && err == nil; round++ {
-		if err = n.client.Configuration().CheckMarkers(round); err == nil {
-			newRounds = append(newRounds, round)
+	addAttempt := func(round uint64) {
+		attempts = append(attempts, &attempt{round: round, queue: queue, failure: n.FailedRounds[round], done: make(chan struct{}),
+			isDeferred: queue == newQueue && n.hasAllHeaders() && n.hasBeenPolled && n.reachableCount < n.client.Network().Quorum()})
+	}
+	if queue == newQueue {
+		for round := n.NextRound; round < min(n.NextHeader, n.NextRound+maxNewRoundCount) && err == nil; round++ {
+			if err = n.client.Configuration().CheckMarkers(round); err == nil {
+				addAttempt(round)
+			}
 		}
+		return attempts, len(attempts) > 0, err
 	}
 	dueRounds := slices.DeleteFunc(slices.Collect(maps.Keys(n.FailedRounds)), func(round uint64) bool {
 		failure := n.FailedRounds[round]
-		return failure.err != nil && (m.options.StopAtLatest || time.Now().Before(failure.retryAt))
+		return failure.queue != queue || (failure.err != nil && (m.options.StopAtLatest || time.Now().Before(failure.retryAt)))
 	})
 	slices.SortFunc(dueRounds, func(a, b uint64) int {
 		return cmp.Or(n.FailedRounds[a].retryAt.Compare(n.FailedRounds[b].retryAt), cmp.Compare(a, b))
 	})
-	for _, round := range slices.Concat(newRounds, dueRounds[:min(len(dueRounds), maxRetryCount)]) {
-		attempts = append(attempts, &attempt{round: round, failure: n.FailedRounds[round], done: make(chan struct{})})
+	for i, round := range dueRounds[:min(len(dueRounds), maxNewRoundCount)] {
+		// A standing monitor pauses between retries, so that many pruned rounds do not load the operators.
+		if isFirstAttempt := n.FailedRounds[round].err == nil; isFirstAttempt || i < maxRetryCount {
+			addAttempt(round)
+			hasMore = hasMore || isFirstAttempt
+		}
 	}
-	// A standing monitor pauses between retries, so that many pruned rounds do not load the operators.
-	return attempts, len(newRounds) > 0 || (m.options.StopAtLatest && len(dueRounds) > 0), err
+	return attempts, hasMore, nil
 }
 
 // startAttempts starts each of attempts, in order, as slots become free.
@@ -121,32 +149,68 @@ func (m *Monitor) startAttempts(ctx context.Context, n *followedNetwork, attempt
 	}
 }
 
-// verifyRound asks the operators, and then the mirror. It adds to a.rejections.
+// verifyRound asks the mirror, unless a is in newQueue, and then the operators. It adds to a.rejections.
 func (m *Monitor) verifyRound(ctx context.Context, source *client.Client, header protocol.SignedHeader, a *attempt) (*verify.Report, error) {
-	timeout := (baseAttemptTimeout + time.Duration(header.InputCount)*attemptTimeoutPerInput) << min(a.failure.timeoutCount, maxTimeoutDoublingCount)
-	operatorContext, cancel := context.WithTimeout(ctx, timeout)
+	if a.isDeferred {
+		return nil, errDeferred
+	}
+	timeout := getAttemptTimeout(header) << min(a.failure.timeoutCount, maxTimeoutDoublingCount)
+	var mirrorErr error
+	if m.options.Client.Mirror != "" && a.queue != newQueue {
+		report, err := m.verifyAtMirror(ctx, source, header, timeout)
+		if mirrorErr = err; err == nil || isFork(err) {
+			return report, err
+		}
+	}
+	report, err := verifyAtOperators(ctx, source, header, timeout, a)
+	switch {
+	case err == nil || isFork(err):
+		return report, err
+	case m.options.Client.Mirror != "" && a.queue == newQueue:
+		return nil, errDeferred
+	case client.IsLocalFailure(mirrorErr):
+		return nil, classifyError(mirrorErr)
+	case mirrorErr != nil:
+		return nil, fmt.Errorf("%w; the mirror: %v", err, mirrorErr)
+	}
+	return nil, err
+}
+
+func getAttemptTimeout(header protocol.SignedHeader) time.Duration {
+	return baseAttemptTimeout + time.Duration(header.InputCount)*attemptTimeoutPerInput
+}
+
+func verifyAtOperators(ctx context.Context, source *client.Client, header protocol.SignedHeader, timeout time.Duration, a *attempt) (*verify.Report, error) {
+	ctx, deferAttempt := context.WithCancelCause(ctx)
+	defer deferAttempt(nil)
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	transcript, err := source.VerifyRound(operatorContext, header.Header, client.ExportOptions{OnRejection: func(err error) { a.rejections = append(a.rejections, err) }})
+	options := client.ExportOptions{OnRejection: func(err error) { a.rejections = append(a.rejections, err) }}
+	if a.queue != prunedQueue {
+		options.OnPruned = func() { deferAttempt(errDeferred) }
+	}
+	transcript, err := source.VerifyRound(ctx, header.Header, options)
 	if err == nil {
 		transcript.Close()
 		return transcript.Report, nil
+	} else if context.Cause(ctx) == errDeferred && !isFork(err) {
+		return nil, errDeferred
 	} else if errors.Is(err, client.ErrDamagedFile) {
 		a.rejections = append(a.rejections, &verify.Failure{Class: verify.ClassFileContent, Location: verify.Location{Round: header.Round}, Err: err})
 	}
-	if m.options.Client.Mirror == "" || isFork(err) {
-		return nil, classifyError(err)
-	}
-	mirrorContext, cancel := context.WithTimeout(ctx, timeout)
+	return nil, classifyError(err)
+}
+
+func (m *Monitor) verifyAtMirror(ctx context.Context, source *client.Client, header protocol.SignedHeader, timeout time.Duration) (*verify.Report, error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	mirror, _ := source.FindMirror(mirrorContext, m.options.Client.Mirror)
-	transcript, mirrorErr := source.VerifyLocation(mirrorContext, wire.FormatRoundLocation(mirror, header.Round), client.ExportOptions{})
-	if isFork(mirrorErr) || client.IsLocalFailure(mirrorErr) {
-		return nil, classifyError(mirrorErr)
-	} else if mirrorErr != nil {
-		return nil, fmt.Errorf("%w; the mirror: %v", classifyError(err), mirrorErr)
+	mirror, _ := source.FindMirror(ctx, m.options.Client.Mirror)
+	transcript, err := source.VerifyLocation(ctx, wire.FormatRoundLocation(mirror, header.Round), client.ExportOptions{})
+	if err != nil {
+		return nil, err
 	}
 	if transcript.Close(); transcript.Header.Round != header.Round {
-		return nil, fmt.Errorf("%w; the mirror serves round %d in its place", classifyError(err), transcript.Header.Round)
+		return nil, fmt.Errorf("it serves round %d in its place", transcript.Header.Round)
 	}
 	return transcript.Report, client.CheckHeadersEqual(header, transcript.Header)
 }
@@ -167,7 +231,13 @@ func (m *Monitor) recordAttempt(n *followedNetwork, a *attempt) error {
 	if err := m.reportRejections(n, a); err != nil {
 		return err
 	}
-	if failure := a.failure; a.err != nil {
+	if failure := a.failure; errors.Is(a.err, errDeferred) {
+		if failure.err, failure.retryAt = nil, (time.Time{}); a.queue == failedQueue {
+			failure.queue = prunedQueue
+		}
+		n.FailedRounds[a.round], n.NextRound = failure, max(n.NextRound, a.round+1)
+		return nil
+	} else if a.err != nil {
 		failure.err = fmt.Errorf("round %d is not verified: %w", a.round, a.err)
 		failure.retryDelay = min(max(2*failure.retryDelay, m.options.PollInterval), maxRetryDelay)
 		if failure.retryAt = time.Now().Add(failure.retryDelay); errors.Is(a.err, context.DeadlineExceeded) {
@@ -180,16 +250,20 @@ func (m *Monitor) recordAttempt(n *followedNetwork, a *attempt) error {
 	if err := m.recordAmendments(n, a.report.Configuration, header); err != nil {
 		return err
 	}
-	err := m.reportEvent(Event{Kind: EventVerified, NetworkID: n.ID, Round: a.round, Report: a.report,
-		HeaderHash: header.HeaderHash, InputCount: &header.InputCount, VerifySeconds: a.duration.Seconds()})
-	if err != nil {
+	if err := m.reportVerified(n, a); err != nil {
 		return err
 	}
+	n.queueOtherTranscripts(a)
 	delete(n.FailedRounds, a.round)
 	if n.NextRound = max(n.NextRound, a.round+1); header.InputCount < inputsPerSlot {
 		return nil // Verifying it again after a crash costs little more than a sync.
 	}
 	return m.directory.writeState(m.state)
+}
+
+func (m *Monitor) reportVerified(n *followedNetwork, a *attempt) error {
+	return m.reportEvent(Event{Kind: EventVerified, NetworkID: n.ID, Round: a.round, Report: a.report,
+		HeaderHash: a.report.Header.HeaderHash, InputCount: &a.report.Header.InputCount, VerifySeconds: a.duration.Seconds()})
 }
 
 func (m *Monitor) reportRejections(n *followedNetwork, a *attempt) error {
