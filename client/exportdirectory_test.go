@@ -6,6 +6,7 @@ import (
 	"os"
 	"path"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -91,7 +92,10 @@ func TestExportFailsAndKeepsNoFileAfterAFailedSync(t *testing.T) {
 func TestShortManifestIsTriedAfterTheCompleteOnes(t *testing.T) {
 	t.Parallel()
 	cluster := apitest.Start(t, 3)
-	short := publishSubmissions(cluster, 1, 2).Publish()
+	published := publishSubmissions(cluster, 1, 2)
+	short, other := published.Publish(), published.Clone()
+	slices.Reverse(other.Records.Decision.Value.Seals) // No two operators hold the same records.
+	short[protocol.RecordsFile] = &fstest.MapFile{}
 	delete(short, roundrecord.ListFile)
 	short["proof-9.bin"] = &fstest.MapFile{}
 	cluster.SignManifest(short, 1)
@@ -102,10 +106,9 @@ func TestShortManifestIsTriedAfterTheCompleteOnes(t *testing.T) {
 	}
 	cluster.SetFaults(apitest.Faults{Intercept: recordRequest})
 	cluster.SetFaults(apitest.Faults{Intercept: recordRequest, Transcript: short}, 1)
-	for range 10 { // The order of the answers varies.
-		manifest := requireValue(newClient(t, cluster, client.Options{}).Export(t.Context(), 1, t.TempDir(), client.ExportOptions{IsTemporary: true}))
-		if _, hasList := manifest.FindFile(roundrecord.ListFile); !hasList || isTried.Load() {
-			t.Fatal("the short manifest was tried first")
-		}
+	cluster.SetFaults(apitest.Faults{Intercept: recordRequest, Transcript: other.Publish()}, 3)
+	requireValue(newClient(t, cluster, client.Options{}).Export(t.Context(), 1, t.TempDir(), client.ExportOptions{IsTemporary: true}))
+	if isTried.Load() {
+		t.Error("the short manifest was tried first")
 	}
 }

@@ -9,3 +9,5 @@ Hedging and the timeout of an offer both took a slow request for a slow operator
 A download now tells the two apart. While a quorum of operators is sending, an honest one is among them, so the link is the limit. The same holds while the download keeps half the rate of those times. It then starts no hedge, and its timeout does not run. The timeout also grows only with the bytes that arrive, so an offer that sends nothing costs 10 s at any round size.
 
 Cost: the pieces of an operator that freezes during a download move to another only when the link has room (not measured). A slow link to fewer holders than a quorum still gets hedges. Test: `TestSlowDownlinkCarriesATranscriptOnce` in `client`.
+
+In one run of the tester's reproduction, a transcript of 22 MB took 24 MB and 32 s at 6 Mbit/s. The tester had measured 79 and 134 MB, in 109 and 182 s.
