@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"encoding/json"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -55,8 +54,8 @@ func (c *Client) downloadEvidence(ctx context.Context, url string, files *downlo
 	if err != nil {
 		return nil, err
 	}
-	var list wire.EvidenceList
-	if json.Unmarshal(text, &list) != nil || list.Evidence == nil {
+	list, err := decodeDocument[wire.EvidenceList](text, maxDocumentSize)
+	if err != nil || list.Evidence == nil {
 		return nil, newInvalidResponseError("expected the evidence list of /v1/evidence")
 	}
 	for _, item := range list.Evidence {

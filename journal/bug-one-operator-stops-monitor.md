@@ -9,3 +9,5 @@ New rounds and retries shared one loop, whose step waited for all of its attempt
 There are now three loops: for new rounds, for failed rounds, and for rounds that a quorum has pruned. An attempt in the first two moves on as soon as a quorum says `pruned`, so only the third waits for a minority. No round is given up.
 
 Cost: each loop can hold a transcript in `$TMPDIR`. The state's format is unchanged. Tests: `TestOnlyHolderOfAPrunedRoundDoesNotStopTheMonitor` and `TestMonitorVerifiesARoundThatOnlyAMinorityStillHolds` in `cmd/petrel`.
+
+The tester's reproduction passed with `prune_last_copy = true` added to its set-up, which operators now need before all of them prune a round.
