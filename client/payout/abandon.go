@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"petrel.example/petrel/protocol"
 )
@@ -24,7 +25,8 @@ func Abandon(ctx context.Context, store Store, networkID protocol.Hash) error {
 		settlement := &Settlement{ClosesNetwork: true, Checkpoint: stored.createNext()}
 		settlement.Checkpoint.closeNetwork(networkID, Closure{IsAbandoned: true})
 		settlement.classifyCharges(pending, nil)
-		if networkID.IsZero() || (networkID != stored.NetworkID && len(settlement.Expired) == 0) {
+		hasCharge := slices.ContainsFunc(pending, func(charge Charge) bool { return charge.NetworkID == networkID })
+		if networkID.IsZero() || (networkID != stored.NetworkID && !hasCharge) {
 			return nil, fmt.Errorf("%w: network %s has no pending charge, and the checkpoint is in network %s", protocol.ErrWrongNetwork, networkID, stored.NetworkID)
 		}
 		return settlement, stored.checkVersion()

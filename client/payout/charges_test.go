@@ -7,6 +7,7 @@ import (
 	"petrel.example/petrel/client"
 	"petrel.example/petrel/client/payout"
 	"petrel.example/petrel/client/payout/sqlstore"
+	"petrel.example/petrel/internal/crypto/cryptotest"
 	"petrel.example/petrel/internal/operator/api/apitest"
 	"petrel.example/petrel/protocol"
 )
@@ -14,9 +15,10 @@ import (
 func TestRefusedCharges(t *testing.T) {
 	t.Parallel()
 	runOnEachDatabase(t, map[string]func(*testing.T, *testLedger){
-		"RepeatedWithdrawal": testRepeatedWithdrawal,
-		"UnnamedSuccessor":   testUnnamedSuccessor,
-		"NamedSuccessor":     testNamedSuccessor,
+		"RepeatedWithdrawal":  testRepeatedWithdrawal,
+		"UnnamedSuccessor":    testUnnamedSuccessor,
+		"NamedSuccessor":      testNamedSuccessor,
+		"MistypedAbandonment": testMistypedAbandonment,
 	})
 }
 
@@ -71,4 +73,36 @@ func testNamedSuccessor(t *testing.T, l *testLedger) {
 	l.cluster.PublishRound(protocol.Amendment{FinalRound: 1 + protocol.AmendmentDelay, Successor: successor.ID})
 	expectError(t, l.catchUp(l, payout.Options{}), nil)
 	l.chargeSubmissions(successor, 1, 1)
+}
+
+// The pending charge has a decided label, like one whose transaction overlapped the last settlement.
+func testMistypedAbandonment(t *testing.T, l *testLedger) {
+	l.chargeSubmissions(l.cluster, 1, 1)
+	l.cluster.PublishRound()
+	l.cluster.PublishRound()
+	expectError(t, l.catchUp(l, payout.Options{}), nil)
+	cryptotest.Must(l.db.Exec("UPDATE petrel_charges SET status = 'pending'"))
+	expectError(t, payout.Abandon(t.Context(), l, protocol.Hash{1}), protocol.ErrWrongNetwork)
+}
+
+// SQLite syncs only a commit that has changed a page, and data_version counts those of other connections.
+func TestRepeatedCallsSyncSQLite(t *testing.T) {
+	t.Parallel()
+	runOnSQLite(t, map[string]func(*testing.T, *testLedger){"Sync": func(t *testing.T, l *testLedger) {
+		charge := newCharge(l.cluster, l.cluster.GenerateSubmissions(1, 1)[0])
+		observer := cryptotest.Must(l.db.Conn(t.Context()))
+		defer observer.Close()
+		for index, call := range []func() error{
+			func() error { return l.debitAccount(charge) },
+			func() error { return payout.Abandon(t.Context(), l, l.cluster.ID) },
+		} {
+			var versions [2]int
+			for attempt := range versions {
+				expectError(t, errors.Join(call(), observer.QueryRowContext(t.Context(), "PRAGMA data_version").Scan(&versions[attempt])), nil)
+			}
+			if versions[0] == versions[1] {
+				t.Errorf("the repeat of call %d wrote nothing", index)
+			}
+		}
+	}})
 }

@@ -52,7 +52,10 @@ func testEachStatementFails(t *testing.T, l *testLedger, replacement string) {
 		l.expectEntries(4, 0, 0)
 		l.expectOutcome(charge, sqlstore.Outcome{Status: wire.StatusUnknown})
 	})
-	injector.FailEachStatement(t, func() error { return l.catchUp(store, payout.Options{}) }, func() { l.expectEntries(5, 0, 0) })
+	expectError(t, l.catchUp(interceptedStore{store, func(commit func() error) error {
+		injector.FailEachStatement(t, commit, func() { l.expectEntries(5, 0, 0) })
+		return nil
+	}}, payout.Options{}), nil)
 	injector.FailEachStatement(t, func() error { return payout.Abandon(t.Context(), store, c.ID) }, func() { l.expectEntries(5, 3, 0) })
 	l.expectEntries(5, 3, 2)
 }

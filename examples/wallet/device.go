@@ -87,8 +87,8 @@ func runWithdrawal(ctx context.Context, petrel *client.Client, db *database) err
 }
 
 func printOutcome(round uint64, err error) error {
-	if errors.Is(err, sqlstore.ErrRepeatedWithdrawal) {
-		return fmt.Errorf("the account has already been charged for a withdrawal with this -id, and a new one needs another -id: %w", err)
+	if errors.Is(err, sqlstore.ErrRepeatedWithdrawal) || errors.Is(err, sqlstore.ErrOtherAccount) {
+		return fmt.Errorf("an account has already been charged for a withdrawal with this -id, and a new one needs another -id: %w", err)
 	} else if err != nil {
 		return fmt.Errorf("the withdrawal is unfinished, and the same command resumes it: %w", err)
 	} else if round == 0 {
@@ -184,7 +184,7 @@ func (d device) completeAttempt(ctx context.Context, saved attempt) (uint64, err
 	defer stopSending()
 	if authorizeErr == nil {
 		go d.sendUntilReceipt(sendContext, signed)
-	} else if errors.Is(authorizeErr, sqlstore.ErrRepeatedWithdrawal) && d.pinnedKeys == nil {
+	} else if errors.Is(authorizeErr, sqlstore.ErrOtherAccount) || (errors.Is(authorizeErr, sqlstore.ErrRepeatedWithdrawal) && d.pinnedKeys == nil) {
 		return 0, authorizeErr
 	}
 	for ; ; time.Sleep(pollInterval) {

@@ -24,6 +24,14 @@ const (
 // errRefused marks an error of the operation behind a handler.
 var errRefused = errors.New("refused")
 
+// refusalError is an errRefused that also matches the store's error behind it.
+type refusalError struct {
+	error
+	reason error
+}
+
+func (e refusalError) Unwrap() []error { return []error{e.error, e.reason} }
+
 // readJSONFile names flagName instead of path, where a user may have pasted the file's secret content.
 func readJSONFile(flagName, path string, destination any) error {
 	text, err := os.ReadFile(path)
@@ -87,9 +95,12 @@ func (s service) postJSON(ctx context.Context, path string, value, result any) e
 	defer response.Body.Close()
 	if body, err = io.ReadAll(io.LimitReader(response.Body, maxResponseSize)); err != nil {
 		return err
-	} else if detail, isRepeated := strings.CutPrefix(string(body), sqlstore.ErrRepeatedWithdrawal.Error()+": "); isRepeated {
-		return fmt.Errorf("POST %s: %w: %w: %q", path, errRefused, sqlstore.ErrRepeatedWithdrawal, strings.TrimSpace(detail))
 	} else if response.StatusCode == http.StatusConflict {
+		for _, reason := range []error{sqlstore.ErrRepeatedWithdrawal, sqlstore.ErrOtherAccount} {
+			if strings.HasPrefix(string(body), reason.Error()) {
+				return refusalError{fmt.Errorf("POST %s: %w: %q", path, errRefused, bytes.TrimSpace(body)), reason}
+			}
+		}
 		return fmt.Errorf("POST %s: %w: %q", path, errRefused, bytes.TrimSpace(body))
 	} else if response.StatusCode != http.StatusOK {
 		return fmt.Errorf("POST %s: %s: %q", path, response.Status, bytes.TrimSpace(body))

@@ -43,10 +43,11 @@ func testNoUnpayableTokenIsSold(t *testing.T, executable string) {
 
 func testDeviceWithoutStorageIsNotDebitedAgain(t *testing.T, executable string) {
 	_, w := startMockNetwork(t, executable)
-	_, backend := w.startServers(t, "", map[string]int{"alice": 5})
+	_, backend := w.startServers(t, "", map[string]int{"alice": 5, "savings": 5})
 	for _, directory := range []string{"lost", "empty"} {
 		w.startProcess(t, "withdraw -token alice -id 1 -to carol -backend "+backend.url+" -data "+directory).WaitForMatch("receipt for|already been charged")
 	}
+	w.startProcess(t, "withdraw -token savings -id 1 -to carol -data lost -backend "+backend.url).WaitForOutput("another account")
 	w.expectCounters(t, "spent/", map[string]int{formatAccountKey("alice"): 1})
 }
 

@@ -115,6 +115,8 @@ func (s *Store) checkRepeatedCharge(ctx context.Context, tx *sql.Tx, charge payo
 	id := charge.SubmissionID.String()
 	if err := executeUnlessEmpty(ctx, tx, s.dialect.rewriteCharge, id); err != nil {
 		return err
+	} else if err := executeUnlessEmpty(ctx, tx, s.dialect.forceSync); err != nil {
+		return err
 	} else if err := tx.QueryRowContext(ctx, "SELECT account, status FROM petrel_charges WHERE submission_id = $1", id).Scan(&account, &status); err != nil {
 		return err
 	} else if status == wire.StatusExpired {

@@ -76,7 +76,7 @@ func (s *Store) Commit(ctx context.Context, settle payout.SettleFunc) error {
 		if err != nil {
 			return err
 		} else if refusal != nil { // A repeated Abandon takes its refusal for a success.
-			return executeUnlessEmpty(ctx, tx, s.dialect.rewriteCheckpoint)
+			return executeUnlessEmpty(ctx, tx, cmp.Or(s.dialect.rewriteCheckpoint, s.dialect.forceSync))
 		} else if err := executeUnlessEmpty(ctx, tx, s.dialect.extendIdleTimeout, len(settlement.Outputs)+len(settlement.Expired)); err != nil {
 			return err
 		} else if err := s.apply(ctx, tx, settlement); err != nil {

@@ -26,6 +26,9 @@ type Dialect struct {
 	extendIdleTimeout  string // Gives an ApplyFunc time for $1 payments and refunds.
 	selectSchema       string // Limits the transaction to the schema of an existing store.
 	findRelation       string // Returns whether the table or index $1 exists.
+	// forceSync changes a page but no data. A killed process can leave a commit that is visible but
+	// not synced, and a call that repeats it syncs the file only if it writes.
+	forceSync string
 	// A row can be visible before a synchronous standby has it, and only a transaction that writes waits
 	// for the standby. These statements write what a transaction has read, so that its answer survives a failover.
 	rewriteCheckpoint string
@@ -48,6 +51,7 @@ const lockNotAvailableState = "55P03"
 // The supported database systems.
 var (
 	SQLite = Dialect{
+		forceSync:           "INSERT INTO petrel_checkpoint VALUES (0, ''); " + acquireSQLiteWriteLock,
 		hasSingleWriter:     true,
 		continuesAfterError: true,
 		prepareConnection:   "PRAGMA busy_timeout = 60000; PRAGMA synchronous = EXTRA",

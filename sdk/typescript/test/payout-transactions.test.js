@@ -102,3 +102,14 @@ test("SQLite connections of one process do not deadlock", { skip: sqliteSkipReas
   await Promise.all(databases.map((database) => database.runTransaction((query) => setImmediate().then(() => addEntry(query, "wrapped")))));
   assert.equal(direct.prepare("SELECT * FROM entries").all().length, 6);
 });
+
+// SQLite syncs only a commit that has changed a page, and data_version counts those of other connections.
+test("repeated calls sync SQLite", { skip: sqliteSkipReason }, async (t) => {
+  const path = join(await createTemporaryDirectory(t), "wallet.db");
+  const [store, observer] = [await SqlStore.open(wrapSqlite(new sqlite.DatabaseSync(path)), async () => {}), new sqlite.DatabaseSync(path)];
+  const charge = { networkId: "11".repeat(32), id: `1-${"22".repeat(32)}`, account: "a" };
+  const readVersion = () => observer.prepare("PRAGMA data_version").get().data_version;
+  for (const call of [() => store.addCharge(charge, async () => {}), () => abandonNetwork(store, charge.networkId)]) {
+    assert.notEqual(await call().then(readVersion), await call().then(readVersion));
+  }
+});

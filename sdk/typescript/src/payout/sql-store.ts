@@ -54,7 +54,7 @@ export class SqlStore implements PayoutStore {
       }
       if (result.status === "rejected") {
         // As in rewriteCharge. A repeated abandonNetwork takes its refusal for a success.
-        if (lockStatements) await query("UPDATE petrel_checkpoint SET id = id");
+        await (lockStatements ? query("UPDATE petrel_checkpoint SET id = id") : forceSqliteSync(query));
         return result;
       }
       const settlement = result.value;
@@ -105,7 +105,7 @@ export class SqlStore implements PayoutStore {
   }
 
   private async findRepeatedChargeRefusal(query: SqlQuery, charge: Charge): Promise<PayoutError | undefined> {
-    await this.rewriteCharge(query, charge);
+    await (this.database.lockStatements ? this.rewriteCharge(query, charge) : forceSqliteSync(query));
     const { account, outcome } = await readCharge(query, charge);
     if (outcome.status === "expired") return createExpiryError();
     return account === charge.account ? undefined : new PayoutError("other_account", "the submission belongs to another account");
@@ -146,6 +146,12 @@ async function acquireLock(query: SqlQuery, lockStatement: string): Promise<void
   await query(lockStatement).catch((error: Error & { code?: string }) => {
     throw error.code === LOCK_NOT_AVAILABLE ? new PayoutError("store_busy", `another transaction holds the store's lock: ${error.message}`) : error;
   });
+}
+
+/** Changes a page but no data. A killed process can leave a commit that is visible but not synced, and a call that repeats it syncs the file only if it writes. */
+async function forceSqliteSync(query: SqlQuery): Promise<void> {
+  await query("INSERT INTO petrel_checkpoint VALUES (0, '')");
+  await query("DELETE FROM petrel_checkpoint WHERE id = 0");
 }
 
 function createExpiryError(): PayoutError {

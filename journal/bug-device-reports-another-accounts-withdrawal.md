@@ -1,0 +1,13 @@
+# The example's device reported another account's withdrawal
+
+Status: fixed
+
+**Found by** an independent model tester of the clients, from reading. With the same `-data`, `-id` and `-to`, a second account got the first one's outcome, although it withdrew nothing.
+
+**Cause.** The device ignored the back end's refusal whenever the saved submission was pending or published.
+
+**Fix.** It stops at a refusal for another account, and asks for another `-id`.
+
+**Cost.** None.
+
+**Test.** `wallet.TestWallet`, "a device without its storage is not debited again".
