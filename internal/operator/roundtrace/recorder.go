@@ -16,12 +16,20 @@ const (
 	// At maxSampleCount, a round keeps every second sample and doubles its sample interval.
 	maxSampleCount    = 512
 	minSampleInterval = 25 * time.Millisecond
+	// minPauseDuration is the shortest interval between two calls of SampleUsage that counts as a pause.
+	minPauseDuration = 5 * time.Second
 )
+
+// EventResumed marks a round during which the process did not run for a while. Later times
+// of that timeline show when the operator caught up, not when the steps happened.
+const EventResumed = "resumed"
 
 // Recorder is safe for concurrent use. The zero value is ready.
 type Recorder struct {
 	mutex  sync.Mutex
 	rounds map[uint64]roundRecord
+	// sampledAt is the time of the last call of SampleUsage.
+	sampledAt time.Time
 }
 
 // roundRecord has events, a trace, or both.
@@ -117,13 +125,20 @@ func (t *roundTrace) endSpan(jobID uint64, now time.Time, outcome wire.SpanOutco
 }
 
 // SampleUsage adds a sample to each unfinished round whose sample interval has passed.
+// After a pause, it also adds EventResumed to those rounds.
 func (r *Recorder) SampleUsage(now time.Time, measureUsage func() wire.Usage) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	measureUsage = sync.OnceValue(measureUsage)
-	for _, record := range r.rounds {
+	wasPaused := !r.sampledAt.IsZero() && now.Sub(r.sampledAt) >= minPauseDuration
+	r.sampledAt = now
+	for round, record := range r.rounds {
 		if trace := record.trace; trace != nil && !trace.isFinished && now.Sub(trace.Samples[len(trace.Samples)-1].Time) >= trace.sampleInterval {
 			trace.addSample(now, measureUsage())
+			if wasPaused && len(record.events) < maxEventCount {
+				record.events = append(record.events, wire.Event{Name: EventResumed, Time: now.UTC()})
+				r.setRecord(round, record)
+			}
 		}
 	}
 }

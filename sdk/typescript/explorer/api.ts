@@ -61,6 +61,7 @@ export interface Snapshot {
 }
 
 const REQUEST_TIMEOUT_MILLISECONDS = 10_000;
+const CONFIRMATION_DELAY_MILLISECONDS = 3000;
 
 /** A problem document of the operator. */
 export class ProblemError extends Error {
@@ -87,9 +88,17 @@ async function fetchConfiguration(network: Network): Promise<Configuration> {
   return new Configuration(network, adoptedAmendmentsSchema.parse(amendments, "amendments"));
 }
 
+/** An operator that resumes after a pause is unready until it has heard its peers again, so a first such status is read again after a delay. */
+async function fetchStatus(previous: Snapshot | undefined): Promise<Status> {
+  const status = await fetchJson<Status>("v1/status");
+  if (status.state === "ready" || (previous && !previous.isStale && previous.status.state !== "ready")) return status;
+  await new Promise((resolve) => setTimeout(resolve, CONFIRMATION_DELAY_MILLISECONDS));
+  return fetchJson<Status>("v1/status");
+}
+
 /** Fetches the status, and whatever else has changed since `previous`. */
 export async function fetchSnapshot(previous: Snapshot | undefined): Promise<Snapshot> {
-  const status = await fetchJson<Status>("v1/status");
+  const status = await fetchStatus(previous);
   const clockOffset = Date.parse(status.time) - Date.now();
   const known = previous?.network.network_id === status.network_id ? previous : undefined;
   const network = known?.network ?? parseNetwork(await fetchJson("v1/network"));

@@ -13,7 +13,7 @@ const COUNTDOWN_INTERVAL_MILLISECONDS = 250;
 /** A load that takes less than this shows no placeholder, which avoids flicker. */
 const PLACEHOLDER_DELAY_MILLISECONDS = 300;
 
-const cache = new RoundCache();
+let cache = new RoundCache();
 let snapshot: Snapshot | undefined;
 let linkedRound: number | string | undefined;
 
@@ -41,12 +41,16 @@ async function updateRounds(): Promise<void> {
   await cache.loadRounds(snapshot, selectRounds(snapshot, parseRoute(location.hash), cache));
   clearTimeout(timer);
   renderRounds();
+  if (await cache.searchOlderRounds(snapshot, selectRounds(snapshot, parseRoute(location.hash), cache))) await updateRounds();
 }
 
 async function pollOperator(): Promise<void> {
   if (!document.hidden || !snapshot) {
     try {
-      snapshot = await fetchSnapshot(snapshot);
+      const current = await fetchSnapshot(snapshot);
+      // Round numbers restart when a successor network takes over the address.
+      if (current.network !== snapshot?.network) cache = new RoundCache();
+      snapshot = current;
       renderOverview(snapshot);
     } catch (error) {
       snapshot &&= { ...snapshot, isStale: true };

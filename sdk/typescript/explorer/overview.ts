@@ -62,7 +62,11 @@ function* createAlerts({ network, status, finalRound }: Snapshot): Generator<HTM
   }
   const { backfill_count = 0, under_replicated_count = 0 } = status.transcripts ?? {};
   if (backfill_count + under_replicated_count > 0) {
-    const counts = `${formatCount(under_replicated_count)} have few copies, and this operator is fetching ${formatCount(backfill_count)}.`;
+    const findings = [
+      under_replicated_count > 0 && `${formatCount(under_replicated_count)} ${under_replicated_count === 1 ? "has" : "have"} few copies`,
+      backfill_count > 0 && `this operator is fetching ${formatCount(backfill_count)}`,
+    ];
+    const counts = formatSentence(findings.filter(Boolean).join(", and "));
     yield createNotice("warning", "Transcripts are being copied.", `${counts} Withdrawals are not affected. Operators should replace no disk yet.`);
   }
   if (status.evidence_count > 0) {

@@ -46,6 +46,7 @@ export function createPhaseBadge(snapshot: Snapshot, { round, phase, timeline }:
 
 /** Reports whether this operator followed the round as it ran. Otherwise its `published_at` is the time at which it caught up. */
 export function wasPresent({ usage, timeline }: PublishedRound): boolean {
+  if (timeline.some(({ name }) => name === "resumed")) return false;
   return usage !== undefined && timeline.find(({ name }) => name === "decided" || name === "header_certified")?.name === "decided";
 }
 

@@ -26,9 +26,15 @@ function createDetail(snapshot: Snapshot, round: Round): HTMLElement[] {
   }
   if (round.input_count === 0) return [summary, createPlaceholder(describeEmptyRound(snapshot, round.round))];
   if (wasPresent(round) && shuffleCount > 0) return [summary, ...createTimeline(rows)];
-  const cause = wasPresent(round) ? "This operator did not finish the round itself." : "This operator was down or cut off, and received the round later.";
+  const cause = describeMissingTimes(snapshot, round);
   if (shuffleCount === 0) return [summary, createPlaceholder(`${cause} It does not hold the transcript that names the shufflers. Try another operator's page.`)];
-  return [summary, createShufflerList(snapshot, round), createNotice("warning", "No times here.", `${cause} Another operator's page has its times.`)];
+  return [summary, createShufflerList(snapshot, round), createNotice("warning", "No times here.", `${cause} Another operator's page may have its times.`)];
+}
+
+function describeMissingTimes({ status }: Snapshot, round: PublishedRound): string {
+  if (wasPresent(round)) return "This operator did not finish the round itself.";
+  const hasTakenPart = round.shufflers.includes(status.operator) && round.timeline.some(({ name }) => name === "shuffle_started" || name === "resumed");
+  return hasTakenPart ? "This operator took part in the round, but did not run for all of the time since its cutoff." : "This operator was down or cut off, and received the round later.";
 }
 
 function createShufflerList({ network }: Snapshot, { shufflers, skipped }: PublishedRound): HTMLElement {

@@ -4,6 +4,8 @@ import { fetchJson, ProblemError, type PublishedRound, type Round, type Snapshot
 import { getLastClosedRound } from "./progress.js";
 
 export const PAGE_SIZE = 12;
+/** Bounds the requests with which the default view searches an idle network for a round with inputs. */
+const MAX_SEARCHED_ROUND_COUNT = 1000;
 
 /** The URL fragment, such as #round=7&from=20. */
 export interface Route {
@@ -51,7 +53,8 @@ export function selectRounds(snapshot: Snapshot, route: Route, cache: RoundCache
     const round = cache.getRound(snapshot, number);
     return round && "input_count" in round && round.input_count > 0;
   });
-  return { route, newestRound, listedRounds, selectedRound: route.invalidValue === undefined ? (route.round ?? nonEmptyRound ?? from) : 0 };
+  const olderRound = route.from === undefined ? cache.newestNonEmptyRound : undefined;
+  return { route, newestRound, listedRounds, selectedRound: route.invalidValue === undefined ? (route.round ?? nonEmptyRound ?? olderRound ?? from) : 0 };
 }
 
 /** Holds the published rounds of the current selection. */
@@ -60,6 +63,11 @@ export class RoundCache {
 
   /** The selected round, and the `code` with which the operator refuses its transcript, if it does. */
   #transcript: { round: number; refusal?: string } = { round: 0 };
+
+  /** The highest round with inputs that was ever loaded. */
+  newestNonEmptyRound: number | undefined;
+  readonly #emptyRounds = new Set<number>();
+  #isSearching = false;
 
   getRound(snapshot: Snapshot, number: number): RoundResult {
     const { rounds, latest_round } = snapshot.status;
@@ -78,6 +86,26 @@ export class RoundCache {
     for (const number of this.#entries.keys()) if (!numbers.includes(number)) this.#entries.delete(number);
     const loads = numbers.map((number) => this.#loadRound(number, number === selection.selectedRound));
     await Promise.all([...loads, numbers.includes(selection.selectedRound) && this.#probeTranscript(selection.selectedRound)]);
+  }
+
+  /** Searches below a default list that has only empty rounds, and reports whether it has found a round with inputs. */
+  async searchOlderRounds({ status }: Snapshot, { route, newestRound }: Selection): Promise<boolean> {
+    if (this.#isSearching || Object.keys(route).length > 0) return false;
+    const known = this.newestNonEmptyRound;
+    this.#isSearching = true;
+    const lowestRound = Math.max(1, newestRound - MAX_SEARCHED_ROUND_COUNT + 1);
+    for (let round = Math.min(status.latest_round, newestRound - PAGE_SIZE); round >= lowestRound && round > (this.newestNonEmptyRound ?? 0); round--) {
+      if (!this.#emptyRounds.has(round) && !(await this.#fetchRound(round).catch(() => undefined))) break;
+    }
+    this.#isSearching = false;
+    return this.newestNonEmptyRound !== known;
+  }
+
+  async #fetchRound(number: number): Promise<PublishedRound> {
+    const round = await fetchJson<PublishedRound>(`v1/rounds/${number}`);
+    if (round.input_count === 0) this.#emptyRounds.add(number);
+    else this.newestNonEmptyRound = Math.max(this.newestNonEmptyRound ?? 0, number);
+    return round;
   }
 
   /** A transcript that is `not_found` can arrive later, so it is probed again. */
@@ -99,7 +127,7 @@ export class RoundCache {
     if (entry.isLoading || (loaded && !needsShufflers)) return;
     this.#entries.set(number, entry);
     entry.isLoading = true;
-    entry.result = await fetchJson<PublishedRound>(`v1/rounds/${number}`).catch((error: unknown) => loaded ?? (error as Error));
+    entry.result = await this.#fetchRound(number).catch((error: unknown) => loaded ?? (error as Error));
     entry.isLoading = false;
   }
 }

@@ -1,6 +1,6 @@
 // The verdict on one pasted item. Every final verdict comes from the checks of src/protocol, not from the operator's claim.
 
-import { getCutoffTime, getLabel, type Network, type ProvenStatus, type Receipt, type SubmissionId, verifyLookupProof, verifyReceipt } from "../src/protocol/index.js";
+import { getCutoffTime, getLabel, type Header, type Network, type ProvenStatus, type Receipt, type SubmissionId, verifyLookupProof, verifyReceipt } from "../src/protocol/index.js";
 import type { TextItem } from "../src/protocol/receipt-text.js";
 import { fetchJson, getTime, type Snapshot } from "./api.js";
 import { type Content, createElement, createNotice, type Tone } from "./dom.js";
@@ -22,6 +22,10 @@ export function createVerdict(network: Network, item: TextItem): Verdict {
   switch (item.kind) {
     case "id":
       return new SubmissionVerdict(item.id, undefined);
+    case "ambiguous_id":
+      return createAmbiguousVerdict(item.candidates);
+    case "inconsistent":
+      return describeInvalidReceipt("it has two values for one member, such as submission_id");
     case "receipt":
       try {
         const receipt = verifyReceipt(network, item.value);
@@ -53,6 +57,29 @@ function describeInvalidReceipt(cause: string): Verdict {
   return createFixedVerdict(message, formatSentence(cause));
 }
 
+/** The hash of an ID covers its label, so a candidate that the network holds is the ID that the writer meant. The absence of one proves nothing. */
+function createAmbiguousVerdict(candidates: SubmissionId[]): Verdict {
+  const verdicts = candidates.map((id) => new SubmissionVerdict(id, undefined));
+  const unresolved = createFixedVerdict(
+    ["warning", "Not a submission ID as it stands.", "The text does not show where the ID starts or ends, and this operator holds no submission that fits. Paste the ID alone, on one line."],
+    `Looked up: ${candidates.join(", ")}`,
+  );
+  const findVerdict = (...statuses: Lookup["status"][]): Verdict | undefined => verdicts.find(({ status }) => statuses.includes(status));
+  return {
+    refresh: async (snapshot) => void (await Promise.all(verdicts.map((verdict) => verdict.refresh(snapshot)))),
+    createElement: (snapshot) => (findVerdict("published") ?? findVerdict("loading", "failed", "invalid_proof") ?? findVerdict("pending") ?? unresolved).createElement(snapshot),
+  };
+}
+
+/** An absence proof exists for any ID with a past label, so it does not show that the user's submission has expired. */
+function describeAbsence(headers: Header[]): Message {
+  const [title, finding] = headers.length === 2
+    ? [`Not in rounds ${headers[0].round} and ${headers[1].round}.`, "these rounds of this network, the only ones that can publish this ID, lack it"]
+    : ["Not in this network.", "this network ends before the round in this ID"];
+  const causes = "The ID has a typing error, or belongs to an earlier, later or other network, or the submission has expired.";
+  return ["bad", title, `Signed headers prove that ${finding}. ${causes} Paste the receipt, if you have one.`];
+}
+
 class SubmissionVerdict implements Verdict {
   #lookup: Lookup = { status: "loading" };
   /** The operator's latest round when `#lookup` was requested. */
@@ -63,6 +90,10 @@ class SubmissionVerdict implements Verdict {
     private readonly id: SubmissionId,
     private readonly receipt: Receipt | undefined,
   ) {}
+
+  get status(): Lookup["status"] {
+    return this.#lookup.status;
+  }
 
   async refresh({ network, status: { latest_round } }: Snapshot): Promise<void> {
     const isCurrent = "proof" in this.#lookup || (this.#lookup.status === "pending" && this.#checkedRound === latest_round);
@@ -94,7 +125,7 @@ class SubmissionVerdict implements Verdict {
       }
       case "expired":
         if (this.receipt) return ["bad", "Not honoured.", "Signed headers prove that it was never published. Keep the receipt: it proves a broken promise."];
-        return ["bad", "Expired.", "Signed headers prove that this network did not publish it, and never will. If the ID is right, ask your wallet's provider to refund or repeat it."];
+        return describeAbsence(lookup.headers);
       default:
         return this.#describeWait(snapshot);
     }

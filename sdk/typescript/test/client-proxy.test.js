@@ -26,6 +26,9 @@ test("a request fails if Node.js would bypass the proxy", () => {
     ["http://a.operator.test", { ALL_PROXY: PROXY, NO_PROXY: "other.test, operator.test" }, true],
     ["https://operator.test", { HTTPS_PROXY: PROXY, https_proxy: "", NODE_USE_ENV_PROXY: "1" }, false],
     ["http://operator.test", { HTTP_PROXY: PROXY, HAS_RETRY_DISPATCHER: "1" }, false],
+    ["http://192.0.2.9", { HTTP_PROXY: PROXY, NO_PROXY: "2.9" }, false],
+    ["http://192.0.2.9", { HTTP_PROXY: PROXY, NO_PROXY: ".2.9", NODE_USE_ENV_PROXY: "1" }, false],
+    ["http://192.0.2.9:81", { HTTP_PROXY: PROXY, NO_PROXY: "192.0.2.9" }, true],
     ["http://127.0.0.1:1", { ALL_PROXY: PROXY }, true],
   ]) {
     const output = execFileSync(process.execPath, ["--no-warnings", "--input-type=module", "--eval", PROGRAM, url], { env, encoding: "utf8" });

@@ -62,7 +62,7 @@ describe("the explorer's states", { skip: browserSkipReason }, () => {
     await waitForText("#receipt-result", /^Not published yet.*Not received.*Not signed by this network. The receipt belongs to another network/);
     await net.publishRound();
     await net.publishRound();
-    await waitForText("#receipt-result", /^Not honoured.*Keep the receipt.*Expired/);
+    await waitForText("#receipt-result", /^Not honoured.*Keep the receipt.*Not in rounds 1 and 2\. Signed headers prove/);
   });
 
   test("shows the causes and the margin of the status", async () => {

@@ -19,8 +19,11 @@ export function checkProxyIsUsed(url: string): void {
   const variable = PROXY_VARIABLES.find(readVariable);
   if (variable === undefined) return;
   const { protocol, host, hostname } = new URL(url);
-  const isExempt = (entry: string): boolean => entry === "*" || [host, hostname].some((name) => `.${name}`.endsWith(entry.replace(/^\*?\.?/, ".")));
-  if (LOOPBACK_HOST_PATTERN.test(hostname) || readVariable("NO_PROXY").toLowerCase().match(/[^,\s]+/g)?.some(isExempt)) return;
+  const isAddress = /^[\d.]+$|^\[/.test(hostname);
+  const isSuffix = (entry: string): boolean => [host, hostname].some((name) => `.${name}`.endsWith(entry.replace(/^\*?\.?/, ".")));
+  const isExempt = (entry: string): boolean => entry === "*" || (isAddress ? [host, hostname].includes(entry) : isSuffix(entry));
+  const exemptions = readVariable("NO_PROXY").toLowerCase().match(/[^,\s]+/g) ?? [];
+  if (LOOPBACK_HOST_PATTERN.test(hostname) || exemptions.some(isExempt)) return;
   const dispatcherName = dispatcher?.constructor.name ?? "Agent";
   // For Node.js, a lower-case variable hides the upper-case one even if it is empty.
   const isSetForNode = (name: string): boolean => Boolean(process.env[name.toLowerCase()] ?? process.env[name]);
@@ -28,4 +31,6 @@ export function checkProxyIsUsed(url: string): void {
   if (!dispatcherName.includes("ProxyAgent") || (dispatcherName === "EnvHttpProxyAgent" && !hasSchemeProxy)) {
     throw new LocalError(`nothing was sent, because Node.js would bypass the proxy in ${variable}; set HTTP_PROXY and NODE_USE_ENV_PROXY=1 (Node.js 24)`);
   }
+  const suffix = dispatcherName === "EnvHttpProxyAgent" && exemptions.find(isSuffix);
+  if (suffix) throw new LocalError(`nothing was sent, because Node.js would bypass the proxy for an address that ends in the NO_PROXY entry ${suffix}; list whole addresses`);
 }

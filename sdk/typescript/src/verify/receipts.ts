@@ -14,6 +14,7 @@ export class ReceiptSet {
   constructor(network: Network, text: string) {
     try {
       for (const item of splitReceiptText(text)) {
+        check(item.kind !== "inconsistent", "it has two values for one member, such as submission_id");
         check(item.kind === "receipt", item.kind === "incomplete" ? "it is truncated or not JSON" : "it is not a receipt");
         this.#unpublishedIds.add(verifyReceipt(network, item.value).submission_id);
         this.receiptCount++;
