@@ -14,3 +14,4 @@ names an operator with the only copy as an exception, as happens while its peers
 **Cost.** Every operator stores all evidence, within the existing limit of four items of one kind against one operator, and so every operator's alert fires.
 
 **Tests.** `replication.TestValidEvidenceIsCopiedFromPeers`, and `TestDiskReplacementAdvice` in `cmd/petrel`.
+The tester's script got its evidence from a rollback that is now detected. It passes with that step replaced by a snapshot taken during the outage.

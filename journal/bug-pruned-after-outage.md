@@ -15,3 +15,4 @@ catch-up, and would make a restored operator keep up to twice as much.
 **Cost.** One more transcript is kept in normal operation. Pruning goes in order, so after a late publication it pauses for up to one retention.
 
 **Test.** `archive.TestRetentionCountsFromPublication`.
+The tester's script was run with `prune_last_copy = true`, since its operators would otherwise prune nothing.

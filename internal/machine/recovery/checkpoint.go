@@ -4,6 +4,7 @@ import (
 	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/binary"
+	"slices"
 	"time"
 
 	"petrel.example/petrel/internal/machine"
@@ -48,6 +49,7 @@ func (r *checkpointRecord) newCheckpoint(nonce, sequence uint64) Checkpoint {
 func (m *Machine) restoreCheckpoint(value []byte) error {
 	err := machine.Decode(value, &m.checkpoints)
 	m.restoredSequence = m.checkpoints.Sequence
+	m.mayBeSnapshot = m.checkpoints.BootID != m.host.BootID && !m.host.IsDataTrusted
 	return err
 }
 
@@ -81,8 +83,21 @@ func (m *Machine) isCheckpointMissing(checkpoint Checkpoint) bool {
 // GetAwaitedPeers returns the peers of which one must answer before this operator may
 // resume without a quorum of peers. It is empty unless the machine has booted since it last ran.
 func (m *Machine) GetAwaitedPeers() machine.OperatorSet {
-	if record := &m.checkpoints; record.BootID != m.host.BootID && !m.host.IsDataTrusted && record.Peers&m.answered == 0 {
-		return record.Peers
+	if m.mayBeSnapshot && m.checkpoints.Peers&m.answered == 0 {
+		return m.checkpoints.Peers
 	}
 	return 0
+}
+
+// fetchTipsAfterReboot asks for the batches of the peers that have answered. A snapshot may
+// have acked some of them, and a peer that stopped at once has no proof of that.
+func (m *Machine) fetchTipsAfterReboot() {
+	for operator := range m.answered.All() {
+		m.batches.Fetch(operator, m.peers[operator].tips)
+	}
+}
+
+// isAwaitingTips reports whether batches of fetchTipsAfterReboot are missing. A malicious peer may never supply its own.
+func (m *Machine) isAwaitingTips() bool {
+	return m.env.Uptime < m.tipDeadline && slices.ContainsFunc(m.peers, func(peer peer) bool { return slices.ContainsFunc(peer.tips, m.isTipMissing) })
 }

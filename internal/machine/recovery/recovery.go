@@ -76,6 +76,9 @@ type Machine struct {
 	checkpoints      checkpointRecord
 	restoredSequence uint64 // checkpoints.Sequence at the start.
 	nextCheckpointAt time.Duration
+	// mayBeSnapshot is set from a start after a reboot until this operator resumes.
+	mayBeSnapshot bool
+	tipDeadline   time.Duration
 
 	state, storedState state
 	isRecovering       bool
@@ -142,7 +145,7 @@ func (m *Machine) GetAbstentionRound() uint64 {
 
 // MaySign reports whether this operator may sign closes, seals, proposals, votes and commits in round.
 func (m *Machine) MaySign(round uint64) bool {
-	return !m.isRecovering && round > m.GetAbstentionRound()
+	return !m.isRecovering && round > m.GetAbstentionRound() && !m.isAwaitingTips()
 }
 
 // Restore implements machine.Machine.
@@ -177,6 +180,9 @@ func (m *Machine) HandleMessage(sender int, message machine.Message) {
 
 // Tick implements machine.Machine.
 func (m *Machine) Tick() {
+	if m.isAwaitingTips() {
+		m.fetchTipsAfterReboot()
+	}
 	if !m.isRecovering && m.env.Uptime >= m.nextCheckpointAt {
 		m.issueCheckpoint()
 	}
@@ -290,7 +296,10 @@ func (m *Machine) advance() {
 			m.startAbstention()
 			m.checkpoints.Secret = m.host.Secret // The lost checkpoints no longer prove anything.
 			m.issueCheckpoint()
+		} else if m.mayBeSnapshot {
+			m.tipDeadline = m.env.Uptime + catchUpTimeout
 		}
+		m.mayBeSnapshot = false
 	}
 	if m.state.IsAbstaining && !m.isRecovering {
 		m.updateAbstention()

@@ -54,6 +54,25 @@ func TestBootedSnapshotWaitsForTheInformedOperators(t *testing.T) {
 	}
 }
 
+// The other signers stop before they have stored any sign of the victim's ack.
+func TestBootedSnapshotFetchesTheBatchesThatItHadAcked(t *testing.T) {
+	for seed := range uint64(5) {
+		w := startScenarioOnHosts(t, seed)
+		w.applyToNodes(uninformed, (*node).crash)
+		w.runFor(10 * time.Second)
+		victim := w.getNode(victimIndex)
+		snapshot := victim.disk.clone()
+		w.submitForReceipt(1)
+		w.applyToNodes(informed|newSet(victimIndex), (*node).crash)
+		victim.replaceDisk(snapshot, false)
+		w.applyToNodes(uninformed|newSet(victimIndex), (*node).boot)
+		w.runFor(2 * time.Minute)
+		w.getNode(2).boot()
+		w.waitForPublication(newSet(victimIndex), 2)
+		w.expect(w.err != nil || victim.disk.headers[0].InputCount+victim.disk.headers[1].InputCount == 1, "the submission with a receipt has expired")
+	}
+}
+
 func TestSnapshotFromTheMomentOfAnOutageForksNoRound(t *testing.T) {
 	w := startScenarioOnHosts(t, 1)
 	w.checker.isForkAllowed, w.checker.isSecondHeaderAllowed = true, true
