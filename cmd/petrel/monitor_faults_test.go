@@ -139,3 +139,33 @@ func TestMonitorReportsARevokedIssuerThatTheSuccessorAdmits(t *testing.T) {
 	cluster.PublishRound(protocol.Amendment{RevokeIssuers: cluster.Issuers[:1]})
 	expectEvents(t, s.runCommand("", commandLine).expectExit(0, `"added_issuers":["`+cluster.Issuers[0].String()), "amendment 2, amendment 1, verified 2")
 }
+
+func TestMonitorTakesTheFileOfASuccessorThatItHasNotReached(t *testing.T) {
+	t.Parallel()
+	cluster, s := startMockNetwork(t)
+	s.runCommand("", monitorOnce).expectExit(0)
+	unnamed := apitest.Start(t, 3, func(proposal *protocol.NetworkProposal) { proposal.Predecessor = cluster.ID })
+	s.networkPath = s.writeFile(string(unnamed.Encode()))
+	s.runCommand("", monitorOnce).expectExit(exitUnchecked, "names it as the successor")
+
+	successor := cluster.StartSuccessor(t)
+	successor.PublishRound()
+	s.networkPath = s.writeFile(string(successor.Encode()))
+	s.runCommand("", monitorOnce+"--from 4").expectExit(exitUsage, "open round")
+	expectEvents(t, s.runCommand("", monitorOnce).expectExit(0), "amendment 1, amendment 1, verified 1, verified 2, verified 3, verified 4, verified 5, verified 1")
+}
+
+func TestLowerFirstRoundMakesTheMonitorVerifySkippedRounds(t *testing.T) {
+	t.Parallel()
+	for _, hasState := range []bool{false, true} {
+		cluster, s := startMockNetwork(t, apitest.WithOpenRound(4))
+		if hasState {
+			s.runCommand("", monitorOnce).expectExit(exitOverdue)
+		}
+		publishEmptyRounds(cluster, 3)
+		expectEvents(t, s.runCommand("", monitorOnce+"--from 3").expectExit(0), "verified 3")
+		expectEvents(t, s.runCommand("", monitorOnce).expectExit(0), "")
+		expectEvents(t, s.runCommand("", monitorOnce+"--from 2").expectExit(0), "verified 2, verified 3")
+		expectEvents(t, s.runCommand("", monitorOnce+"--from 2").expectExit(0), "")
+	}
+}

@@ -114,6 +114,8 @@ func (m *Monitor) followSuccessor(ctx context.Context, n *followedNetwork) error
 	if err := m.reportSuccessorSenders(network, addedIssuers, network.OpenAdmission && !settings.OpenAdmission); err != nil {
 		return err
 	}
-	m.appendNetwork(network, 1)
+	if m.appendNetwork(network, 1); m.awaitedNetwork != nil && m.awaitedNetwork.ID == network.ID {
+		m.awaitedNetwork = nil
+	}
 	return nil
 }

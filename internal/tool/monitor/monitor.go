@@ -53,6 +53,8 @@ type Options struct {
 type Monitor struct {
 	options   Options
 	stopLoops context.CancelCauseFunc
+	// awaitedNetwork is the network of Open until the state has reached it. Only the first loop uses it.
+	awaitedNetwork *protocol.Network
 
 	// mutex guards the fields below and the mutable fields of each followedNetwork.
 	mutex     sync.Mutex
@@ -70,6 +72,8 @@ type followedNetwork struct {
 	// The headers of the rounds FirstHeader to NextHeader-1 are saved, and form a chain.
 	FirstHeader uint64 `json:"first_header"`
 	NextHeader  uint64 `json:"next_header"`
+	// FirstRound is the last Options.FirstRound that was applied to a saved state.
+	FirstRound uint64 `json:"first_round,omitempty"`
 	// Each round before NextRound is verified, skipped by Options.FirstRound, or in FailedRounds.
 	NextRound    uint64                  `json:"next_round"`
 	FailedRounds map[uint64]roundFailure `json:"failed_rounds"`
@@ -90,7 +94,7 @@ type followedNetwork struct {
 }
 
 // Open locks and loads options.StateDirectory, or creates it. network is the network of the
-// first run, or a successor that the state has reached. The caller calls Close.
+// first run, a successor that the state has reached, or the next one. The caller calls Close.
 func Open(network *protocol.Network, options Options) (*Monitor, error) {
 	directory, err := lockStateDirectory(options.StateDirectory)
 	if err != nil {

@@ -41,6 +41,9 @@ func (m *Monitor) pollNetworks(ctx context.Context) (hasMore bool, err error) {
 			err = errors.Join(err, m.followSuccessor(ctx, n))
 		}
 	}
+	if awaited := m.awaitedNetwork; awaited != nil && !hasMore {
+		err = errors.Join(err, fmt.Errorf("network %s is not checked: no known amendment of network %s names it as the successor", awaited.ID, awaited.Predecessor))
+	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.pollErr = errors.Join(err, m.directory.writeState(m.state))

@@ -33,8 +33,8 @@ const (
 	stateVersion       = 1
 	maxConcurrentSyncs = 64
 	maxStateSize       = 64 << 20
-	// maxFirstRoundLead is how many rounds Options.FirstRound can be after the open round.
-	maxFirstRoundLead = 16
+	// maxFirstRoundLead is how many rounds Options.FirstRound can be after the open round, for a slow clock.
+	maxFirstRoundLead = 1
 )
 
 // savedState is the content of stateFile.
@@ -75,19 +75,21 @@ func (m *Monitor) loadState(network *protocol.Network) (err error) {
 	if openRound := network.OpenRound(time.Now()); firstRound > openRound+maxFirstRoundLead {
 		return fmt.Errorf("cannot start at round %d: the open round of network %s is %d", firstRound, network.ID, openRound)
 	}
-	if m.state, err = m.directory.readState(); errors.Is(err, fs.ErrNotExist) {
-		m.state = savedState{Version: stateVersion}
+	if m.state, err = m.directory.readState(); errors.Is(err, fs.ErrNotExist) || (err == nil && m.options.FirstRound != 0 && m.isNextNetwork(network)) {
+		m.state = savedState{Version: stateVersion, EventTimes: m.state.EventTimes}
 		m.appendNetwork(network, firstRound)
 		return m.directory.writeNetwork(network)
 	} else if err != nil {
 		return err
 	}
 	index := slices.IndexFunc(m.state.Networks, func(n *followedNetwork) bool { return n.ID == network.ID })
-	if index < 0 {
+	if m.isNextNetwork(network) {
+		m.awaitedNetwork, m.options.Client.Successors = network, append(slices.Clip(m.options.Client.Successors), network)
+	} else if index < 0 {
 		return fmt.Errorf("%w: %s belongs to network %s", protocol.ErrWrongNetwork, m.directory.path, m.state.Networks[0].ID)
 	} else if n := m.state.Networks[index]; m.options.FirstRound != 0 {
-		m.state.Networks, n.NextRound = m.state.Networks[index:], max(n.NextRound, firstRound)
-		maps.DeleteFunc(n.FailedRounds, func(round uint64, _ roundFailure) bool { return round < firstRound })
+		m.state.Networks = m.state.Networks[index:]
+		n.setFirstRound(firstRound)
 	}
 	for _, n := range m.state.Networks {
 		file := network
@@ -103,6 +105,26 @@ func (m *Monitor) loadState(network *protocol.Network) (err error) {
 		durable.RemoveLeftoverFiles(m.directory.getNetworkPath(n.ID, ""))
 	}
 	return nil
+}
+
+// isNextNetwork reports whether the last network of the state is the predecessor of network.
+func (m *Monitor) isNextNetwork(network *protocol.Network) bool {
+	return m.state.Networks[len(m.state.Networks)-1].ID == network.Predecessor
+}
+
+// setFirstRound gives up the rounds before firstRound. If an earlier run has
+// given up any later one, verification starts again at firstRound.
+func (n *followedNetwork) setFirstRound(firstRound uint64) {
+	if n.NextRound > n.NextHeader { // Release 0.3.0 did not save FirstRound.
+		n.FirstRound = n.NextRound
+	}
+	if firstRound < max(n.FirstRound, n.FirstHeader) || firstRound > n.NextRound {
+		n.NextRound = firstRound
+	}
+	if n.FirstRound = firstRound; firstRound < n.FirstHeader {
+		n.FirstHeader, n.NextHeader = firstRound, firstRound
+	}
+	maps.DeleteFunc(n.FailedRounds, func(round uint64, _ roundFailure) bool { return round < firstRound || round >= n.NextRound })
 }
 
 func (m *Monitor) appendNetwork(network *protocol.Network, firstRound uint64) {
