@@ -47,7 +47,20 @@ func (a *Archive) EstimateDaysLeft(freeBytes uint64) (days float64, isKnown bool
 		return 0, false
 	}
 	roundCount := a.countRoundsUntilFull(float64(freeBytes), totalBytes/sampleCount, listBytes/sampleCount)
+	// While traffic grows, the present net growth is the more cautious figure.
+	if netBytes := totalBytes/sampleCount - a.getMeanPrunedBytes(); a.firstRetainedRound > 1 && netBytes > 0 {
+		roundCount = min(roundCount, float64(freeBytes)/netBytes)
+	}
 	return roundCount * float64(a.config.Network.RoundDuration) / float64(24*time.Hour), true
+}
+
+// getMeanPrunedBytes returns what the pruning of each of the oldest retained rounds frees. The caller holds a.mutex.
+func (a *Archive) getMeanPrunedBytes() (meanBytes float64) {
+	roundCount := min(uint64(len(a.growth)), a.latestRound+1-a.firstRetainedRound)
+	for offset := range roundCount {
+		meanBytes += float64(a.prunableBytes[a.firstRetainedRound+offset]) / float64(roundCount)
+	}
+	return meanBytes
 }
 
 // countRoundsUntilFull assumes new rounds of totalBytes, of which pruning leaves listBytes. The caller holds a.mutex.

@@ -10,22 +10,28 @@ import (
 )
 
 func TestEstimateCountsWhatPruningWillFree(t *testing.T) {
-	const latestRound, retainedCount, busyCount, transcriptSize = 2000, 1000, 200, 100 << 20
+	const latestRound, retainedCount, transcriptSize = 2000, 1000, 100 << 20
 	network := new(protocol.Network)
 	network.RoundDuration = 24 * time.Hour
-	a := cryptotest.Must(Open(Config{Directory: t.TempDir(), Network: network, PublishedRound: latestRound, Retention: retainedCount * network.RoundDuration}))
-	defer a.Close()
-	for round := uint64(latestRound); round > latestRound-retainedCount; round-- {
-		stored := newRecord(protocol.Header{Round: round})
-		if round > latestRound-busyCount {
-			stored.Files = []protocol.ManifestEntry{{Size: transcriptSize}}
+	for name, test := range map[string]struct {
+		firstEmptyRound, lastEmptyRound, freeTranscriptCount uint64
+		expectedDays                                         float64
+	}{
+		"full before large rounds are pruned": {1001, 1800, 500, 500},
+		"at the present net growth":           {1001, 1800, 5000, 5000},
+		"empty rounds are pruned later":       {1201, 1800, 300, 500},
+	} {
+		a := cryptotest.Must(Open(Config{Directory: t.TempDir(), Network: network, PublishedRound: latestRound, Retention: retainedCount * network.RoundDuration}))
+		for round := uint64(latestRound); round > latestRound-retainedCount; round-- {
+			stored := newRecord(protocol.Header{Round: round})
+			if round < test.firstEmptyRound || round > test.lastEmptyRound {
+				stored.Files = []protocol.ManifestEntry{{Size: transcriptSize}}
+			}
+			a.recordGrowth(stored)
 		}
-		a.recordGrowth(stored)
-	}
-	if days, _ := a.EstimateDaysLeft(500 * transcriptSize); math.Abs(days-500) > 1 {
-		t.Errorf("%v days are left, expected 500: only empty rounds are pruned until then", days)
-	}
-	if days, _ := a.EstimateDaysLeft(900 * transcriptSize); days < 100*retainedCount {
-		t.Errorf("%v days are left, expected at least %d: a whole retention of large rounds fits", days, 100*retainedCount)
+		if days, _ := a.EstimateDaysLeft(test.freeTranscriptCount * transcriptSize); math.Abs(days-test.expectedDays) > 1 {
+			t.Errorf("%s: %v days are left, expected %v", name, days, test.expectedDays)
+		}
+		a.Close()
 	}
 }
