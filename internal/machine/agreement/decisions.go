@@ -113,6 +113,9 @@ func (m *Machine) receiveDecision(decision *roundrecord.Decision) {
 	if known == nil && !m.isTracked(decision.Round) && decision.Round != m.finishedRound || known != nil && m.fork != nil {
 		return
 	}
+	if !m.areWithinLimits(decision.Value.Seals) {
+		return
+	}
 	digest := decision.Value.Digest()
 	if known != nil && digest == knownDigest || decision.Verify(m.env.Keys) != nil {
 		return
@@ -126,8 +129,9 @@ func (m *Machine) receiveDecision(decision *roundrecord.Decision) {
 
 func (m *Machine) receiveFork(fork Fork) {
 	if m.fork == nil && fork.First.Round == fork.Second.Round &&
-		fork.First.Value.Digest() != fork.Second.Value.Digest() &&
-		fork.First.Verify(m.env.Keys) == nil && fork.Second.Verify(m.env.Keys) == nil {
+		m.areWithinLimits(fork.First.Value.Seals) && m.areWithinLimits(fork.Second.Value.Seals) &&
+		fork.First.Verify(m.env.Keys) == nil && fork.Second.Verify(m.env.Keys) == nil &&
+		fork.First.Value.Digest() != fork.Second.Value.Digest() {
 		m.recordFork(fork)
 	}
 }

@@ -15,7 +15,7 @@ const maxSealsPerUpdate = 2
 // receive adopts each valid part of update that is new. It signs nothing.
 func (i *instance) receive(sender int, update *Update) {
 	state := &update.State
-	if len(update.Seals) > maxSealsPerUpdate || len(state.Proposals) > 2 {
+	if len(update.Seals) > maxSealsPerUpdate || len(state.Proposals) > 2 || !i.areWithinLimits(update.Seals) {
 		return
 	}
 	i.abstainers[sender], i.updateTimes[sender] = update.IsAbstaining, i.env.Uptime
@@ -180,7 +180,7 @@ func (i *instance) receiveValue(proposed *roundrecord.Value) {
 		return
 	}
 	digest := i.findMissingValue()
-	if digest == nil || *digest != proposed.Digest() || proposed.Verify(i.env.Keys, i.Round) != nil {
+	if digest == nil || !i.areWithinLimits(proposed.Seals) || *digest != proposed.Digest() || proposed.Verify(i.env.Keys, i.Round) != nil {
 		return
 	}
 	i.values[*digest] = newValue(proposed)

@@ -149,7 +149,7 @@ func (m *Machine) Tick() {
 
 func (m *Machine) addConfirmations(confirmations Confirmations) {
 	r := m.openRound(confirmations.Round)
-	if r == nil {
+	if r == nil || len(confirmations.Signatures) > m.env.OperatorCount() {
 		return
 	}
 	for _, signature := range confirmations.Signatures {
