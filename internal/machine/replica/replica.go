@@ -225,6 +225,7 @@ func (r *Replica) Tick() {
 	r.publisher.Tick()
 	r.approveMarkers()
 	r.amendments.tick()
+	r.scheduleRefetch()
 	r.advance()
 	if r.isRunning {
 		r.intake.Tick()

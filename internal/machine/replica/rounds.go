@@ -21,6 +21,8 @@ const (
 	concurrentRoundCount = 16
 	// maxFinalSealDelay keeps the final round well within the 180 s from cutoff to publication.
 	maxFinalSealDelay = 30 * time.Second
+	// refetchInterval is the period at which the missing batches of a decision are requested.
+	refetchInterval = 500 * time.Millisecond
 )
 
 // progress says how far each stage of the pipeline has come. It is rebuilt after a
@@ -41,6 +43,7 @@ type progress struct {
 	build          inputSetBuild
 	inputSets      map[uint64]intake.InputSetBuilt // Of the unpublished rounds up to inputRound.
 	fetchedRound   uint64                          // The last round whose decided batches were requested.
+	nextRefetchAt  time.Duration
 	isForkReported bool
 	finalSealAt    time.Duration // When the final round may be sealed; 0 until its cutoff.
 }
@@ -222,6 +225,14 @@ func (r *Replica) startBuild(round uint64, digest protocol.Hash, tips []roundrec
 	} else if isDecided && r.fetchedRound != round {
 		r.fetchedRound = round
 		r.intake.FetchCertified(tips)
+	}
+}
+
+// scheduleRefetch makes the next advance request the decided batches again, because intake
+// drops a request for a label that it cannot store yet.
+func (r *Replica) scheduleRefetch() {
+	if r.env.Uptime >= r.nextRefetchAt {
+		r.fetchedRound, r.nextRefetchAt = 0, r.env.Uptime+refetchInterval
 	}
 }
 
