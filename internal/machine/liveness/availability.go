@@ -86,7 +86,7 @@ func (d *Detector) GetPeers() []PeerStatus {
 		}
 		statuses = append(statuses, PeerStatus{
 			Operator:     operator,
-			IsHeard:      d.isHeard(operator) && !d.isStale(operator),
+			IsHeard:      d.hasCurrentHeartbeat(operator),
 			IsSuspected:  d.IsSuspected(operator),
 			IsRecovering: state.cause == CauseRecovering,
 			IsAvailable:  connected.Contains(operator),
@@ -97,35 +97,12 @@ func (d *Detector) GetPeers() []PeerStatus {
 	return statuses
 }
 
-// findConnectedPeers returns available peers that all hear each other, so that any quorum
-// of them could go on alone. It drops the peer with the most broken links until none is left.
-func (d *Detector) findConnectedPeers() (connected machine.OperatorSet) {
-	for operator := range d.peers {
-		if operator != d.env.Self && d.isAvailable(operator) {
-			connected.Add(operator)
-		}
-	}
-	for {
-		worst, worstCount := 0, 0
-		for operator := range d.peers {
-			if count := d.countBrokenLinks(operator, connected); connected.Contains(operator) && count > worstCount {
-				worst, worstCount = operator, count
-			}
-		}
-		if worst == 0 {
-			return connected
-		}
-		connected.Remove(worst)
-	}
-}
-
-func (d *Detector) countBrokenLinks(operator int, others machine.OperatorSet) (count int) {
-	for other := range d.peers {
-		if other != operator && others.Contains(other) && !(d.peers[operator].heard.Contains(other) && d.peers[other].heard.Contains(operator)) {
-			count++
-		}
-	}
-	return count
+// findConnectedPeers returns the most available peers that all hear each other, so that any
+// quorum of them could go on alone.
+func (d *Detector) findConnectedPeers() machine.OperatorSet {
+	available := d.selectPeers(d.isAvailable)
+	available.Remove(d.env.Self)
+	return machine.FindLargestClique(available, func(operator, peer int) bool { return d.peers[operator].heard.Contains(peer) })
 }
 
 func (d *Detector) isAvailable(operator int) bool {

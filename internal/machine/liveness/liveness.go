@@ -40,6 +40,8 @@ type Heartbeat struct {
 	IsFrequent bool `cbor:",omitempty"`
 	// Idle holds the peers from which the sender has received nothing for minIdleTime.
 	Idle machine.OperatorSet `cbor:",omitempty"`
+	// HighestRound is the highest round that the sender knows to be certified. Release 0.3.0 omits it.
+	HighestRound uint64 `cbor:",omitempty"`
 }
 
 // MessageKind implements machine.Message.
@@ -55,22 +57,26 @@ type peer struct {
 	heardAt     time.Duration // When the latest heartbeat or bulk data arrived.
 	receivedAt  time.Duration // When anything last arrived.
 	peakGap     time.Duration // As if every heartbeat had heartbeatInterval.
-	// resumeClock is the peer's estimated clock at the end of the last long pause of this process.
+	// resumeClock is the peer's estimated clock at the end of the last interruption:
+	// a long pause of this process, or a time in which the peer was not heard.
 	resumeClock time.Time
+	resumedAt   time.Duration // The end of that interruption.
 
 	wasHealthy bool // At any time since the start.
 	healthyAt  time.Duration
 
 	// From the latest heartbeat.
-	isHealthy   bool
-	isFrequent  bool
-	idle        machine.OperatorSet
-	heard       machine.OperatorSet
-	missing     machine.OperatorSet
-	marker      protocol.Marker
-	cause       Cause
-	clock       time.Time
-	clockOffset time.Duration
+	isHealthy    bool
+	isFrequent   bool
+	idle         machine.OperatorSet
+	heard        machine.OperatorSet
+	missing      machine.OperatorSet
+	marker       protocol.Marker
+	cause        Cause
+	clock        time.Time
+	highestRound uint64
+
+	clockOffset time.Duration // From the latest heartbeat that was not stale.
 }
 
 // Detector is the failure detector of one operator.
@@ -86,7 +92,10 @@ type Detector struct {
 	closedRound uint64
 	// listeningSince is the end of the last pause, or of the last time with too few peers heard.
 	listeningSince time.Duration
-	resumedAt      time.Duration // The end of the last long pause.
+
+	publishedRound, highestRound uint64 // The arguments of SetRounds.
+	// mayHaveMissedRounds is set from a long pause or a lost quorum until isUpToDate.
+	mayHaveMissedRounds bool
 }
 
 // New returns a detector that suspects no peer yet.
@@ -116,6 +125,7 @@ func (d *Detector) Tick() {
 		Marker:          protocol.LastKnownMarker,
 		IsFrequent:      d.isFrequent,
 		Idle:            d.selectPeers(d.isIdle),
+		HighestRound:    d.highestRound,
 	})
 }
 
@@ -124,6 +134,8 @@ func (d *Detector) HandleHeartbeat(sender int, heartbeat Heartbeat) {
 	state, now := &d.peers[sender], d.env.Uptime
 	if !d.isHeard(sender) {
 		d.nextSendAt = 0
+		// A connection that has outlasted a partition delivers its old heartbeats first.
+		state.markInterruption(now, minTimeout)
 	}
 	interval := getHeartbeatInterval(state.isFrequent)
 	state.peakGap -= state.peakGap / (gapDecay * heartbeatInterval / interval)
@@ -136,7 +148,10 @@ func (d *Detector) HandleHeartbeat(sender int, heartbeat Heartbeat) {
 	state.missing, state.marker = heartbeat.Missing, heartbeat.Marker
 	state.isFrequent, state.idle = heartbeat.IsFrequent, heartbeat.Idle
 	state.clock = time.Unix(0, heartbeat.UnixNanoseconds)
-	state.clockOffset = state.clock.Sub(d.env.Wall)
+	state.highestRound = heartbeat.HighestRound
+	if !d.isStale(sender) {
+		state.clockOffset = state.clock.Sub(d.env.Wall)
+	}
 	state.isHealthy = state.cause != CauseRecovering && heartbeat.Heard.Contains(d.env.Self) && heartbeat.Heard.Len() >= d.env.Quorum()-1
 	d.ObserveActivity(sender)
 	if d.estimateClosedRound(sender) != d.closedRound {

@@ -33,6 +33,7 @@ func (r *Replica) reportCause() {
 	if highestRound := r.publisher.GetHighestRound(); hasPreviousDecision && r.inputRound >= highestRound && r.publishedRound+1 >= highestRound {
 		r.upToDateAt = r.env.Uptime
 	}
+	r.detector.SetRounds(r.publishedRound, r.publisher.GetHighestRound())
 	r.detector.SetCause(r.getCause())
 }
 
@@ -48,7 +49,7 @@ func (r *Replica) getCause() liveness.Cause {
 		return r.impairment
 	case r.detector.IsClockWrong():
 		return liveness.CauseWrongClock
-	case !r.publisher.IsCaughtUp() || r.env.Uptime-r.upToDateAt > maxLag:
+	case !r.publisher.IsCaughtUp() || r.detector.HasMissedRounds() || r.env.Uptime-r.upToDateAt > maxLag:
 		return liveness.CauseCatchingUp
 	}
 	return ""
