@@ -8,33 +8,23 @@ import (
 	"strings"
 
 	"petrel.example/petrel/client/wire"
+	"petrel.example/petrel/internal/machine"
 )
 
-// countConnected returns the size of a set of ready operators in which none suspects
+// countConnected returns the size of a largest set of ready operators in which none suspects
 // another. Any quorum within that set publishes, so it bounds the margin from below.
 // While none is ready, one that lacks only a quorum counts, so that a negative margin is the number that must return.
 func countConnected(operators []operatorStatus) int {
 	hasReadyOperator := slices.ContainsFunc(operators, func(operator operatorStatus) bool { return operator.State == wire.StateReady })
-	ready := slices.DeleteFunc(slices.Clone(operators), func(operator operatorStatus) bool {
-		return operator.State != wire.StateReady && (hasReadyOperator || operator.State != wire.StateNoQuorum)
-	})
-	for {
-		brokenLinkCounts := make([]int, len(ready))
-		for i, operator := range ready {
-			suspected := listSuspected(operator.Status)
-			for j, peer := range ready {
-				if slices.Contains(suspected, peer.Index) {
-					brokenLinkCounts[i]++
-					brokenLinkCounts[j]++
-				}
-			}
+	var ready machine.OperatorSet
+	suspected := map[int][]int{}
+	for _, operator := range operators {
+		if operator.State == wire.StateReady || !hasReadyOperator && operator.State == wire.StateNoQuorum {
+			ready.Add(operator.Index)
+			suspected[operator.Index] = listSuspected(operator.Status)
 		}
-		if len(ready) == 0 || slices.Max(brokenLinkCounts) == 0 {
-			return len(ready)
-		}
-		worst := slices.Index(brokenLinkCounts, slices.Max(brokenLinkCounts))
-		ready = slices.Delete(ready, worst, worst+1)
 	}
+	return machine.FindLargestClique(ready, func(operator, peer int) bool { return !slices.Contains(suspected[operator], peer) }).Len()
 }
 
 func listSuspected(status *wire.Status) (suspected []int) {
