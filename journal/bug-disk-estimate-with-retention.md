@@ -9,7 +9,7 @@ Status: fixed
 **Cause.** The estimate assumed that each pruned transcript is as large as a recent one.
 
 **Fix.** It now goes through the stored transcripts in the order of their pruning, with their real sizes. While pruning is blocked it assumes none.
-That alone still reported 17 days against a measured 3.2, because it counts on the traffic staying level. Once pruning has begun, the estimate is also limited by the present net growth.
+That alone still reported 17 days against a measured 3.2, because it counts on the traffic staying level. After the first retention period, the estimate is also limited by the present net growth.
 
 **Cost.** With a retention, one map entry for each retained round, read once a second.
 

@@ -48,7 +48,7 @@ func (a *Archive) EstimateDaysLeft(freeBytes uint64) (days float64, isKnown bool
 	}
 	roundCount := a.countRoundsUntilFull(float64(freeBytes), totalBytes/sampleCount, listBytes/sampleCount)
 	// While traffic grows, the present net growth is the more cautious figure.
-	if netBytes := totalBytes/sampleCount - a.getMeanPrunedBytes(); a.firstRetainedRound > 1 && netBytes > 0 {
+	if netBytes := totalBytes/sampleCount - a.getMeanPrunedBytes(); a.latestRound > a.countRetainedRounds() && netBytes > 0 {
 		roundCount = min(roundCount, float64(freeBytes)/netBytes)
 	}
 	return roundCount * float64(a.config.Network.RoundDuration) / float64(24*time.Hour), true
