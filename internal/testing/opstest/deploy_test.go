@@ -126,7 +126,7 @@ func TestNginxServesAMirrorThatVerifies(t *testing.T) {
 
 	name := fmt.Sprintf("mirror/rounds/%d/%s", round, protocol.OutputsFile)
 	n.writeFile(name, strings.Repeat("0", len(n.readFile("%s", name))))
-	n.expectOutput(1, "does not match its hash", "petrel verify --mirror %s --round %d", mirrorURL, round)
+	n.expectOutput(1, "missing or damaged file: outputs.bin has content hash", "petrel verify --mirror %s --round %d", mirrorURL, round)
 }
 
 func TestShellCompletionListsCommandsAndFlags(t *testing.T) {
