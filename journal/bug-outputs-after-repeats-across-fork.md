@@ -12,6 +12,6 @@ Any cursor fails if the round has no output with its index, which covers the tes
 **What remains.** A cursor without the hash still misses a fork whose round has enough outputs. No check can find that: both branches contain the cursor, and the operators serve only one.
 Refusing such cursors would stop every existing consumer, none of which has stored a hash, so the command warns instead.
 
-**Cost.** Each line of output is 81 bytes longer.
+**Cost.** Each line of output is 81 bytes longer. A made-up cursor into an empty round no longer works as a starting point; `--round` does.
 
 **Tests.** `TestOutputsAfterFindsAFork`, and `TestResumedFollowerFindsAFork`, whose last case is the expected failure.

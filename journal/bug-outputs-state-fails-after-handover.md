@@ -10,4 +10,4 @@ Independent model testers of wallets and upgrades found three cases: a start aft
 
 **Cost.** One more request to every operator for each network, in the first run.
 
-**Test.** `TestOutputsStateStartsAfterAHandover`.
+**Test.** `TestOutputsStateStartsAfterAHandover`. The tester's script passed a made-up cursor into an empty round, which [is now refused](bug-outputs-after-repeats-across-fork.md). A copy that passes a real output's cursor was run instead.
