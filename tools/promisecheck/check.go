@@ -25,7 +25,9 @@ func containsID(sortedIDs []submissionID, id submissionID) bool {
 
 func (r *record) checkAll() {
 	for number := 1; number < len(r.rounds); number++ {
-		r.checkRound(number)
+		if r.checkRound(number); number >= r.firstLabel {
+			r.checkDeadline(number)
+		}
 	}
 	r.checkLookups()
 }

@@ -6,6 +6,8 @@ import (
 	"io"
 	"maps"
 	"net/http"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -92,6 +94,16 @@ func TestBrokenRecordNamesItsPromise(t *testing.T) {
 	addUnreadyProbe := func(r *record, operator int, offset time.Duration) {
 		r.probes[operator] = append(r.probes[operator], probe{start: cutoff.Add(offset), end: cutoff.Add(offset), status: http.StatusServiceUnavailable})
 	}
+	addFaults := func(r *record, schedule string) {
+		path := filepath.Join(t.TempDir(), "faults")
+		err := os.WriteFile(path, []byte(schedule), 0o600)
+		if err == nil {
+			r.faults, err = readFaults(path, len(r.network.Operators))
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
 	addAwaiting := func(r *record, p problem) {
 		r.rounds[1].attempts = []attempt{{status: http.StatusTooManyRequests, hasRetryAfter: true, sentCounts: [3]int{1: 1}, awaiting: &p}}
 	}
@@ -127,7 +139,16 @@ func TestBrokenRecordNamesItsPromise(t *testing.T) {
 		{"broken chain", "P3", func(r *record) { r.rounds[3].header.Previous = hash{} }},
 		{"late round", "P4", delayRound},
 		{"unpublished round", "P4", func(r *record) { r.rounds[3] = roundRecord{} }},
-		{"late round without a ready quorum", "", func(r *record) {
+		{"late round after the loss of the quorum", "", func(r *record) {
+			delayRound(r)
+			addUnreadyProbe(r, 1, time.Second)
+			addUnreadyProbe(r, 2, time.Second)
+			addFaults(r, "1 590 602\r\n\r\n2 601 610.5\r\n")
+		}},
+		{"late round with faults in turn", "P4", func(r *record) { delayRound(r); addFaults(r, "1 600 650\n1 640 650\n2 650 700") }},
+		{"late round long after the loss of the quorum", "P4", func(r *record) { delayRound(r); addFaults(r, "1 500 600.5\n2 500 600.5") }},
+		{"loss of the quorum after the deadline", "P4", func(r *record) { delayRound(r); addFaults(r, "1 780 800\n2 780 800") }},
+		{"late round and unready operators without a fault", "P4", func(r *record) {
 			delayRound(r)
 			addUnreadyProbe(r, 1, time.Minute)
 			addUnreadyProbe(r, 2, time.Minute)

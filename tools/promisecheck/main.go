@@ -31,10 +31,10 @@ const (
 )
 
 type options struct {
-	petrelPath, networkPath, issuerKeyPath, logPath string
-	roundCount, rate, verifyInterval                int
-	submissionCounts                                []int
-	overrun, catchUpTimeout                         time.Duration
+	petrelPath, networkPath, issuerKeyPath, logPath, faultsPath string
+	roundCount, rate, verifyInterval                            int
+	submissionCounts                                            []int
+	overrun, catchUpTimeout                                     time.Duration
 }
 
 // recorder fills a record from a running network.
@@ -61,6 +61,7 @@ func main() {
 	flag.StringVar(&o.networkPath, "network", "network.json", "the network file")
 	flag.StringVar(&o.issuerKeyPath, "issuer-key", "issuer.key", "the issuer's key file")
 	flag.StringVar(&o.logPath, "log", "requests.log.gz", "the output file, with a line for each request, header and submission")
+	flag.StringVar(&o.faultsPath, "faults", os.DevNull, "the injected faults, read at the end: lines of OPERATOR START END, in Unix seconds")
 	flag.IntVar(&o.roundCount, "rounds", 30, "rounds with load; two more are checked after them")
 	flag.Func("submissions", "comma-separated `counts` of submissions for successive labels, repeated in a cycle (default 60000)", func(text string) error {
 		return json.Unmarshal([]byte("["+text+"]"), &o.submissionCounts)
@@ -129,9 +130,11 @@ func runCheck(o options) (exitCode int, err error) {
 	// Both mutexes stay locked, which stops the remaining goroutines from changing the record before the process exits.
 	r.mutex.Lock()
 	r.logMutex.Lock()
+	faults, faultsErr := readFaults(o.faultsPath, len(n.Operators))
+	r.faults = faults
 	r.checkAll()
 	r.writeOutcomes(r.requestLog)
-	return r.printSummary(isComplete), errors.Join(err, r.requestLog.Close(), logFile.Close())
+	return r.printSummary(isComplete), errors.Join(err, faultsErr, r.requestLog.Close(), logFile.Close())
 }
 
 // recordRounds returns when the load has ended and every operator has served every round.

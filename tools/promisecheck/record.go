@@ -19,8 +19,9 @@ type record struct {
 	rounds      []roundRecord // Indexed by round number or label; element 0 is unused.
 	submissions map[submissionID]*submission
 	lookups     []lookup
-	markerRound int                        // The round that adopted marker 2, or 0.
-	probes      map[int][]probe            // By operator, in time order.
+	markerRound int             // The round that adopted marker 2, or 0.
+	probes      map[int][]probe // By operator, in time order.
+	faults      []fault
 	violations  map[string]map[string]bool // The distinct messages for each promise.
 }
 

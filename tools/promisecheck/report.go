@@ -99,9 +99,6 @@ func (r *recorder) printSummary(isComplete bool) int {
 		delay, ready := r.getQuorumDelay(number, round.headerTimes), r.listStableOperators(number, http.StatusOK)
 		if len(ready) >= r.network.getQuorum() && delay > 0 {
 			stableCount, maxStableDelay = stableCount+1, max(maxStableDelay, delay)
-		} else if delay > publicationLimit {
-			fmt.Fprintf(r.output, "NOTE round %d took %.0f s; %v stayed ready and %v kept answering: compare with the injected faults\n",
-				number, delay.Seconds(), ready, r.listStableOperators(number, http.StatusOK, http.StatusServiceUnavailable))
 		}
 		if round.hasEarlyCommits {
 			earlyCount++

@@ -13,16 +13,22 @@ import (
 
 const pollInterval = 500 * time.Millisecond
 
-// pollReadiness probes /readyz until the process exits, and checks that a ready operator has lost no round.
+// pollReadiness probes /readyz until the process exits. It makes no other request, because
+// a gap between two probes would hide a pause of the operator.
 func (r *recorder) pollReadiness(e *endpoint) {
-	probeReadiness := func() bool {
+	go r.pollLatestRound(e)
+	for ; ; time.Sleep(pollInterval) {
 		result := e.roundTrip(http.MethodGet, "/readyz", nil, probeTimeout)
 		r.logRequest(result, "/readyz")
 		r.runLocked(func() {
 			r.probes[e.operator] = append(r.probes[e.operator], probe{result.start, result.end, result.status, result.code})
 		})
-		return result.status == http.StatusOK
 	}
+}
+
+// pollLatestRound checks that a ready operator has lost no round.
+func (r *recorder) pollLatestRound(e *endpoint) {
+	probeReadiness := func() bool { return e.roundTrip(http.MethodGet, "/readyz", nil, probeTimeout).status == http.StatusOK }
 	isMissing := func(round int) bool { // The second probe excludes a restart since the first.
 		path := fmt.Sprint("/v1/rounds/", round)
 		return round > 0 && e.roundTrip(http.MethodGet, path, nil, probeTimeout).status == http.StatusNotFound && probeReadiness()
