@@ -46,7 +46,7 @@ func (d *diagnoser) isConfirmed(matches func(witness int, witnessReport Diagnosi
 }
 
 func (d *diagnoser) hasSlowProcessor(report Diagnosis, rowCount int) bool {
-	return report.BusyPercent <= maxStarvedPercent && report.DecodeTime > maxStepTime/decodesPerStep/time.Duration(rowCount) &&
+	return report.BusyPercent <= maxStarvedPercent && report.DecodeTime > d.stragglers.getMaxStepTime(rowCount)/decodesPerStep/time.Duration(rowCount) &&
 		d.isConfirmed(func(_ int, other Diagnosis) bool {
 			return other.DecodeTime > 0 && other.DecodeTime < report.DecodeTime/minDiagnosedSlowdown && other.BusyPercent/minDiagnosedSlowdown > report.BusyPercent
 		})
@@ -60,12 +60,12 @@ func (d *diagnoser) hasSlowDisk(report Diagnosis) bool {
 // hasSlowLink counts a missing report as one of no traffic, because a slow link also delays its report.
 // That excepts release 0.2.0, which reports no speed either.
 func (d *diagnoser) hasSlowLink(operator int, report Diagnosis, rowCount int) bool {
-	if !report.IsComplete && d.getElapsed() < diagnosisTimeout+reportTimeout || report.Round == 0 && d.speeds[operator] == (Speed{}) {
+	if !report.IsComplete && d.getElapsed() < diagnosisTimeout+reportTimeout || report.Round == 0 && d.stragglers.speeds[operator] == (Speed{}) {
 		return false
 	}
 	return d.isConfirmed(func(witness int, other Diagnosis) bool {
 		isLow := func(rate uint64) bool {
-			return rate < other.ProbeRate/minDiagnosedSlowdown && getTransferTime(rowCount, float64(max(rate, 1))) > maxStepTime
+			return rate < other.ProbeRate/minDiagnosedSlowdown && getTransferTime(rowCount, float64(max(rate, 1))) > d.stragglers.getMaxStepTime(rowCount)
 		}
 		return other.Unanswered.Contains(operator) && isLow(report.SendRate) || report.Unanswered.Contains(witness) && isLow(report.ReceiveRate)
 	})

@@ -56,7 +56,7 @@ type host struct {
 	options    Options
 	decisions  gate.Decisions
 	topology   topology
-	stragglers stragglers
+	stragglers *stragglers
 	diagnoser  diagnoser
 	// invalidSharers have sent an invalid share in any round. Their shares are verified before use.
 	invalidSharers machine.OperatorSet
@@ -79,8 +79,8 @@ type Cascade struct {
 // New returns a cascade with no rounds.
 func New(env *machine.Env, peers Peers, options Options) *Cascade {
 	options.MinRelayedRowCount = cmp.Or(options.MinRelayedRowCount, defaultMinRelayedRowCount)
-	stragglers := newStragglers(env)
-	return &Cascade{host: host{env: env, peers: peers, options: options, topology: newTopology(env, peers), stragglers: stragglers, diagnoser: newDiagnoser(env, stragglers.speeds)}}
+	stragglers := new(newStragglers(env))
+	return &Cascade{host: host{env: env, peers: peers, options: options, topology: newTopology(env, peers), stragglers: stragglers, diagnoser: newDiagnoser(env, stragglers)}}
 }
 
 // Propose starts shuffling an input set that is not decided yet. Only a round's

@@ -57,9 +57,9 @@ func (Diagnosis) MessageKind() string { return "cascade/diagnosis" }
 
 // diagnoser runs this operator's part of the latest diagnosis, and collects the peers' reports.
 type diagnoser struct {
-	env     *machine.Env
-	reports []Diagnosis // By roster index.
-	speeds  []Speed     // Shared with stragglers, which writes it.
+	env        *machine.Env
+	reports    []Diagnosis // By roster index.
+	stragglers *stragglers
 
 	usage       Usage
 	sampledAt   time.Duration // Times are values of Env.Monotonic, because a pause is slowness too.
@@ -72,8 +72,8 @@ type diagnoser struct {
 	isMeasuring bool
 }
 
-func newDiagnoser(env *machine.Env, speeds []Speed) diagnoser {
-	return diagnoser{env: env, reports: make([]Diagnosis, env.OperatorCount()+1), speeds: speeds}
+func newDiagnoser(env *machine.Env, stragglers *stragglers) diagnoser {
+	return diagnoser{env: env, reports: make([]Diagnosis, env.OperatorCount()+1), stragglers: stragglers}
 }
 
 func (d *diagnoser) getOwnReport() *Diagnosis { return &d.reports[d.env.Self] }

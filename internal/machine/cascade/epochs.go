@@ -17,6 +17,8 @@ const (
 	latenessScore = 4
 	// The outage allowance is minOutageAllowance times the epoch, up to maxOutageAllowance.
 	minOutageAllowance, maxOutageAllowance = 5 * time.Second, 30 * time.Second
+	// maxSchedulingDelay is the longest silence that slow or shared processors explain.
+	maxSchedulingDelay = 6 * time.Second
 )
 
 // epochObservations is what the signed records of an epoch do not show. A restart loses it.
@@ -95,9 +97,14 @@ func (h *epochHistory) scoreEndedEpochs(e *exclusions) {
 // listAwaitedPeers returns the unreachable peers that are neither accused nor charged yet. Excluding at once is
 // best against crashes, and waiting is best against pauses that follow each other closely. So the epochs alternate.
 func (r *round) listAwaitedPeers() machine.OperatorSet {
-	if r.exclusions.epoch%2 == 0 {
-		return 0
-	}
-	allowance := min(time.Duration(r.exclusions.epoch)*minOutageAllowance, maxOutageAllowance)
-	return r.unreachable & selectOperators(r.env, func(peer int) bool { return r.history.outageTimes[peer] < allowance })
+	allowance := min(time.Duration(r.exclusions.epoch%2*r.exclusions.epoch)*minOutageAllowance, maxOutageAllowance)
+	return selectOperators(r.env, func(peer int) bool {
+		return peer != r.env.Self && r.unreachable.Contains(peer) && (r.history.outageTimes[peer] < allowance || r.mayBeDescheduled(peer))
+	})
+}
+
+// mayBeDescheduled reports whether the quorum's processors are slow enough to explain the silence of peer.
+func (r *round) mayBeDescheduled(peer int) bool {
+	silence := max(r.peers.GetIdleTime(peer), r.peers.GetTimeout()+r.history.outageTimes[peer])
+	return silence < min(r.stragglers.getQuorumShuffleTime(measuredRowCount), maxSchedulingDelay)
 }

@@ -113,6 +113,12 @@ func (s *stragglers) getQuorumShuffleTime(rowCount int) time.Duration {
 	return decodesPerShuffle * time.Duration(rowCount) * speeds[getMaxFaultCount(s.env)].DecodeTime
 }
 
+// getMaxStepTime returns the time for one list above which an operator can be a bottleneck. Operators
+// that share their cores starve each other for moments, which delays a slow round very little.
+func (s *stragglers) getMaxStepTime(rowCount int) time.Duration {
+	return max(maxStepTime, s.getQuorumShuffleTime(rowCount))
+}
+
 func (s *stragglers) hasSlowProcessor(operator, rowCount int) bool {
 	return s.isOutlier(operator, rowCount, maxProcessorSlowdown, func(speed Speed) time.Duration { return decodesPerStep * speed.DecodeTime })
 }
@@ -123,7 +129,7 @@ func (s *stragglers) hasSlowDownlink(operator, rowCount int) bool {
 
 func (s *stragglers) isOutlier(operator, rowCount int, maxSlowdown time.Duration, getRowTime func(Speed) time.Duration) bool {
 	rowTime := getRowTime(s.speeds[operator])
-	return time.Duration(rowCount)*rowTime > maxStepTime && selectOperators(s.env, func(other int) bool {
+	return time.Duration(rowCount)*rowTime > s.getMaxStepTime(rowCount) && selectOperators(s.env, func(other int) bool {
 		otherTime := getRowTime(s.speeds[other])
 		return otherTime > 0 && maxSlowdown*otherTime < rowTime
 	}).Len() >= s.env.Quorum()
