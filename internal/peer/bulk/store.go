@@ -91,10 +91,11 @@ func (s *Store) openFile(name Name, size int64, createStorage func(isEvicted boo
 	return s.files[name]
 }
 
-// Detach takes the named file out of the store. The caller then calls its Remove, or Retain.
-func (s *Store) Detach(name Name) {
+// Detach takes the named file out of the store, and reports whether it was there. The caller then calls its Remove, or Retain.
+func (s *Store) Detach(name Name) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	_, wasStored := s.files[name]
 	delete(s.files, name)
 	// A replacement has other bytes, which the peers must fetch again.
 	for key, offer := range s.offers {
@@ -102,6 +103,7 @@ func (s *Store) Detach(name Name) {
 			offer.sentSize = 0
 		}
 	}
+	return wasStored
 }
 
 // Retain adds a detached file under a name that no peer can guess. RemoveThrough deletes it with round.

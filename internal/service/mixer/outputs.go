@@ -3,6 +3,7 @@ package mixer
 import (
 	"context"
 	"crypto/rand"
+	"errors"
 	"sync"
 
 	"petrel.example/petrel/internal/crypto/decrypt"
@@ -16,6 +17,7 @@ import (
 
 // outputsFile is a file for a round's outputs that is being preallocated.
 type outputsFile struct {
+	name     bulk.Name
 	rowCount int
 	// take ends the preallocation and returns the file.
 	take func() *workFile
@@ -32,18 +34,18 @@ func (r *round) prepareOutputsFile(rowCount int) {
 	ctx, cancel := context.WithCancel(r.ctx)
 	var preallocation sync.WaitGroup
 	preallocation.Go(func() { file.Preallocate(ctx) })
-	r.outputsFile = outputsFile{rowCount, func() *workFile {
+	r.outputsFile = outputsFile{name, rowCount, func() *workFile {
 		cancel()
 		preallocation.Wait()
 		return file
 	}}
 }
 
-func (r *round) takeOutputsFile(rowCount int) func() *workFile {
+func (r *round) takeOutputsFile(rowCount int) outputsFile {
 	r.prepareOutputsFile(rowCount)
-	take := r.outputsFile.take
+	taken := r.outputsFile
 	r.outputsFile = outputsFile{}
-	return take
+	return taken
 }
 
 func (r *round) sortOutputs(job cascade.SortOutputs) work {
@@ -51,8 +53,13 @@ func (r *round) sortOutputs(job cascade.SortOutputs) work {
 	for _, name := range job.Plaintexts {
 		rowCount += name.RowCount
 	}
-	takeFile := r.takeOutputsFile(rowCount)
-	return func(ctx context.Context) (cascade.Done, error) {
+	prepared := r.takeOutputsFile(rowCount)
+	return func(ctx context.Context) (_ cascade.Done, err error) {
+		defer func() { // Each retry takes a new file, which would keep a full disk full.
+			if err != nil && r.Files.Detach(prepared.name) {
+				err = errors.Join(err, prepared.take().Remove())
+			}
+		}()
 		payloads, firstRow := blockpool.NewArray[elgamal.Payload](rowCount), 0
 		defer r.workers.Go(payloads.Discard)
 		// The checks read the same bytes, because a read of a file that has changed on disk fails.
@@ -63,7 +70,7 @@ func (r *round) sortOutputs(job cascade.SortOutputs) work {
 			}
 			firstRow += name.RowCount
 		}
-		output := takeFile()
+		output := prepared.take()
 		root, err := roundrecord.WriteOutputs(output, rowCount, payloads.At)
 		if err == nil {
 			_, err = r.finishFiles(ctx, output)

@@ -10,6 +10,7 @@ import (
 	"petrel.example/petrel/internal/crypto/decrypt"
 	"petrel.example/petrel/internal/machine/cascade"
 	"petrel.example/petrel/internal/roundrecord"
+	"petrel.example/petrel/internal/service/mixer"
 )
 
 func TestTranscriptKeepsDroppedFile(t *testing.T) {
@@ -28,5 +29,21 @@ func TestTranscriptKeepsDroppedFile(t *testing.T) {
 	}
 	if !bytes.Equal(cryptotest.Must(os.ReadFile(filepath.Join(directory, roundrecord.ListFile))), content) {
 		t.Error("the transcript has another list than that of SetMix")
+	}
+}
+
+func TestFailedSortLeavesNoFile(t *testing.T) {
+	f := newFixture(t)
+	content := make([]byte, rowCount*decrypt.PlaintextRowSize)
+	plaintexts := f.putFile(cascade.PlaintextFile, 1, content)
+	cryptotest.Must(f.store.Open(mixer.GetFileName(1, plaintexts), 0).ComputeHash(t.Context()))
+	if err := os.Truncate(cryptotest.Must(filepath.Glob(filepath.Join(f.directory, "*plaintexts*")))[0], 0); err != nil {
+		t.Fatal(err)
+	}
+	for range 20 {
+		expectResult[cascade.Failed](f, cascade.SortOutputs{Task: f.newTask(), Plaintexts: []cascade.File{plaintexts}})
+	}
+	if paths := cryptotest.Must(filepath.Glob(filepath.Join(f.directory, "*outputs*"))); len(paths) > 0 {
+		t.Errorf("%d files of outputs remain, expected none", len(paths))
 	}
 }
