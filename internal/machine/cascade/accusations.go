@@ -34,6 +34,9 @@ func (r *round) accuseFailedOperators() {
 	for _, operator := range r.attempt.order {
 		if hasQuorum && r.isKnownSlow(operator) &&
 			(r.exclusions.excluded|r.unreachable|selectOperators(r.env, r.hasAccused)|newOperatorSet(operator)).Len() <= r.timing.maxFaultCount {
+			if r.exclusions.epoch == 0 && !r.hasAccused(operator) && !r.delayers.Contains(operator) {
+				r.history.observations[0].predicted.Add(operator)
+			}
 			r.accuseOperator(operator)
 		}
 	}

@@ -30,9 +30,14 @@ func (r *round) updateUnreachable() {
 	if r.input.RowCount >= minCostlyRestartRowCount && (r.unreachable|idle).Len() <= r.timing.maxFaultCount {
 		r.unreachable |= idle
 	}
-	// A later epoch has run out of shufflers, and needs the slow ones too.
-	slow := r.diagnoser.findBottlenecks(r.number, r.input.RowCount) & selectPeers(r.env)
-	if r.exclusions.epoch == 0 && (r.exclusions.excluded|r.unreachable|slow).Len() <= r.timing.maxFaultCount {
+	if r.exclusions.epoch > 0 {
+		return // The history carries the diagnosis.
+	}
+	// Excluding a bottleneck is worth a new epoch, unless that would lack a quorum of fast operators too.
+	observed, slow := &r.history.observations[0], r.diagnoser.findBottlenecks(r.number, r.input.RowCount)&selectPeers(r.env)
+	late := r.exclusions.excluded & selectOperators(r.env, func(operator int) bool { return observed.getLateness(r.exclusions, 0, operator) > predictionScore })
+	if (late | r.unreachable | slow).Len() <= r.timing.maxFaultCount {
+		observed.diagnosed |= slow &^ r.unreachable &^ observed.interrupted
 		r.unreachable |= slow
 	}
 }

@@ -15,6 +15,8 @@ const (
 	// latenessScore is added for an epoch in which a peer was late although it was reachable. Any other exclusion
 	// adds 1, unless this operator repeated its accusation. So the scores of the others catch up with a wrong judgment.
 	latenessScore = 4
+	// A measurement says less than a spent budget, and one from before the cutoff may be outdated.
+	diagnosisScore, predictionScore = 3, 2
 	// The outage allowance is minOutageAllowance times the epoch, up to maxOutageAllowance.
 	minOutageAllowance, maxOutageAllowance = 5 * time.Second, 30 * time.Second
 	// maxSchedulingDelay is the longest silence that slow or shared processors explain.
@@ -26,6 +28,23 @@ type epochObservations struct {
 	interrupted machine.OperatorSet // They were unreachable before this operator had accused them.
 	charged     machine.OperatorSet // They have spent half of their budgets.
 	repeated    machine.OperatorSet // They were epochHistory.latePeers.
+	diagnosed   machine.OperatorSet // The round's diagnosis found them slow.
+	predicted   machine.OperatorSet // They were accused as stragglers.
+}
+
+// getLateness returns the score of operator for its lateness in epoch.
+func (o epochObservations) getLateness(e *exclusions, epoch uint64, operator int) int {
+	accusers := e.accusers[exclusionKey{epoch, operator}]
+	isBlamed := accusers.Contains(e.env.Self) || o.charged.Contains(operator) && !accusers.Contains(operator) && e.isExcludedBy(operator, accusers)
+	switch {
+	case o.diagnosed.Contains(operator):
+		return diagnosisScore
+	case !isBlamed || operator == e.env.Self || o.interrupted.Contains(operator):
+		return 0
+	case o.predicted.Contains(operator):
+		return predictionScore
+	}
+	return latenessScore
 }
 
 // epochHistory is what this operator has learned of its peers in the epochs of a round.
@@ -77,16 +96,14 @@ func (h *epochHistory) scoreEndedEpochs(e *exclusions) {
 	lateness, scores := make([]int, e.env.OperatorCount()+1), make([]int, e.env.OperatorCount()+1)
 	for epoch, observed := range h.observations {
 		for operator := 1; operator < len(scores); operator++ {
-			accusers := e.accusers[exclusionKey{uint64(epoch), operator}]
-			isBlamed := accusers.Contains(e.env.Self) || observed.charged.Contains(operator) && !accusers.Contains(operator) && e.isExcludedBy(operator, accusers)
-			switch {
-			case observed.repeated.Contains(operator):
-			case isBlamed && operator != e.env.Self && !observed.interrupted.Contains(operator):
-				lateness[operator] += latenessScore
-				scores[operator] += latenessScore
-			case e.isExcludedBy(operator, accusers):
-				scores[operator]++
+			if observed.repeated.Contains(operator) {
+				continue
 			}
+			score := observed.getLateness(e, uint64(epoch), operator)
+			if lateness[operator] += score; e.isExcludedBy(operator, e.accusers[exclusionKey{uint64(epoch), operator}]) {
+				score = max(score, 1)
+			}
+			scores[operator] += score
 		}
 	}
 	quorumScore := slices.Sorted(slices.Values(scores[1:]))[e.env.Quorum()-1]

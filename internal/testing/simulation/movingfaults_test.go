@@ -1,8 +1,11 @@
 package simulation
 
 import (
+	"fmt"
 	"testing"
 	"time"
+
+	"petrel.example/petrel/internal/testing/knownbug"
 )
 
 // This file has faults that move from operator to operator, with at most four at a time.
@@ -76,7 +79,7 @@ func TestCutDuringProbesLengthensNoBudget(t *testing.T) {
 	t.Parallel()
 	for _, start := range []seconds{-10, -3.9} {
 		cut := fault{Kind: "cut", Actors: operatorDigits{newSet(6, 7, 8, 9)}, Peers: operatorDigits{allOperators}, Subjects: directions, Round: 1, Start: start, Duration: -start - 0.8}
-		expectPlanWithin(t, referenceRowCount, 45*time.Second, cut, newBlockedUploads(operatorDigits{newSet(5)}))
+		expectPlanWithin(t, referenceRowCount, 15*time.Second, cut, newBlockedUploads(operatorDigits{newSet(5)}))
 	}
 }
 
@@ -101,4 +104,29 @@ func TestFalselyAccusedOperatorSurvivesAShortPause(t *testing.T) {
 	w.schedule(w.getCutoff(1)+3*time.Second-w.now, func() { w.schedule(2*time.Second, w.faults.pauseNode(w.getNode(victim))) })
 	w.waitForPublication(w.getHonest(), 1)
 	w.expect(!w.getNode(victim).process.excluded[1].Contains(victim), "operator %d was excluded", victim)
+}
+
+func TestShortPauseExcludesNoShuffler(t *testing.T) {
+	t.Parallel()
+	w := startScenario(t, 1)
+	w.submitForReceipt(1)
+	w.runUntil(w.getCutoff(1), nil)
+	w.schedule(3*time.Second, w.faults.pauseNode(w.getNode(6)))
+	w.waitForPublication(allOperators, 1)
+	var violation error
+	if shufflers := w.checker.getRound(1).shufflers; shufflers != allOperators {
+		violation = fmt.Errorf("round 1 was shuffled by %09b, expected all operators", shufflers)
+	}
+	knownbug.ExpectFailure(t, "honest-shuffler-excluded", violation)
+}
+
+// Three operators serve no files, and one of the others is restarting at most times.
+func TestRestartsInTurnMeetTheDeadline(t *testing.T) {
+	t.Parallel()
+	faults := append(listFaultsInTurn("crash", []int{7, 3, 4, 5, 6, 8}, 2, 2.5), newBlockedUploads(operatorDigits{newSet(1, 2, 9)}))
+	result := runPlan(plan{Seed: 1, RoundCount: 1, Faults: faults})
+	if result.err != nil && result.fromCutoff < publicationDeadline {
+		t.Fatal(result.err)
+	}
+	knownbug.ExpectFailure(t, "restarts-in-turn-block-round", result.err)
 }

@@ -1,0 +1,41 @@
+package cascade
+
+import (
+	"testing"
+	"time"
+)
+
+// newRoundOnSharedCores returns a round in which every operator needs about 10 s for a shuffle.
+func newRoundOnSharedCores() *testRun {
+	r := newClosedRound()
+	for peer := range selectPeers(r.env).All() {
+		r.fixture.HandleMessage(peer, Status{Speed: Speed{DecodeTime: 40 * time.Microsecond}})
+	}
+	return r
+}
+
+func TestLinkThatOutpacesTheShufflesIsNoBottleneck(t *testing.T) {
+	for sendRate, expected := range map[uint64]bool{10e6: false, 1e6: true} {
+		r, own, witnessReport := newRoundOnSharedCores(), healthyReport, healthyReport
+		own.SendRate, witnessReport.Unanswered = sendRate, newOperatorSet(2)
+		r.fixture.HandleMessage(2, own)
+		for witness := 3; witness <= 7; witness++ {
+			r.fixture.HandleMessage(witness, witnessReport)
+		}
+		if r.runFor(maxSchedulingDelay); r.hasAccused(2) != expected {
+			t.Errorf("%d bytes a second: accused is %t, expected %t", sendRate, r.hasAccused(2), expected)
+		}
+	}
+}
+
+func TestSharedCoresExplainAShortSilence(t *testing.T) {
+	r := newRoundOnSharedCores()
+	r.fixture.suspected = newOperatorSet(3, 4)
+	r.fixture.idleTimes = [10]time.Duration{3: 2 * time.Second, 4: maxSchedulingDelay}
+	if r.runFor(time.Second); r.hasAccused(3) || !r.hasAccused(4) {
+		t.Errorf("accused %09b, expected only operator 4", selectOperators(r.env, r.hasAccused))
+	}
+	if r.runFor(maxSchedulingDelay); !r.hasAccused(3) {
+		t.Error("operator 3 was not accused after maxSchedulingDelay")
+	}
+}

@@ -1,0 +1,19 @@
+# Honest operators are left out of the shuffles
+
+Status: open
+
+Model reviewers and the search for the slowest round found several ways. An independent model tester found one that needs no fault: on eight cores, `petrel demo --submissions 63419` had eight shuffles in 5 of 9 runs.
+
+**Fixed: shared cores.** We logged every accusation in three such demos on four cores. In one, the diagnosis excluded an operator that had moved 13 MB/s for half a second, although each shuffle
+took twenty seconds by the quorum's own measurement. In another, three operators accused one that had been silent for 1.5 s. Both limits ignored how slow the quorum itself was.
+An operator is now a bottleneck only if it needs longer for a list than the quorum needs for a shuffle. On such processors, a silence of up to 6 s is no cause for an accusation either, so a crash there takes that long to exclude.
+The tests are `TestLinkThatOutpacesTheShufflesIsNoBottleneck` and `TestSharedCoresExplainAShortSilence` in package `cascade`.
+
+**Fixed: blame for others' bytes,** in [the entry on private copies](bug-stale-private-copy.md), and **a late heartbeat after false accusations,** in [its own entry](bug-false-complaints-test-flaky.md).
+
+**Open: a pause.** An operator that is silent for 1.5 s, or for 0.4 s in a large round, is still left out of that round. Until it returns, a pause looks exactly like a crash. Any timeout only moves that limit, and
+delays every round with a real crash by as much, so we tried no longer one. Every chain still has five shufflers.
+
+**Open: the bound.** The 175 s are unchanged, and still assume the reference cluster. The burst on 25 operators that once excluded two of them has not been run again.
+
+`TestShortPauseExcludesNoShuffler` in the simulation is expected to fail.
