@@ -13,7 +13,7 @@ A probe now reports its bytes. A run in which fewer than four peers sent any mea
 a run early, so the operator probes again during the round after a failed run, or after the rate has halved. The grace period no longer grows with the epoch.
 
 That alone was not enough on real processes that shared four cores, where the processors make a budget last 100 s. The four operators that had failed their probes were still excluded, and so the diagnosis of
-the straggler was ignored. Now it counts, and the next epoch leaves out the straggler and readmits the four.
+the straggler was ignored. Now it counts, and the next epoch leaves out the straggler and readmits the four. On those cores, that round was then published after 147 s.
 
 The cost is up to 3 s of padding at the lowest priority, at intervals that double from 6 s, while the rate is in doubt. No format changes.
 

@@ -2,9 +2,12 @@ package simulation
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
+	"petrel.example/petrel/internal/machine"
+	"petrel.example/petrel/internal/machine/cascade"
 	"petrel.example/petrel/internal/testing/knownbug"
 )
 
@@ -120,13 +123,27 @@ func TestShortPauseExcludesNoShuffler(t *testing.T) {
 	knownbug.ExpectFailure(t, "honest-shuffler-excluded", violation)
 }
 
-// Three operators serve no files, and one of the others is restarting at most times.
+// Each operator restarts just after it has signed a stage, unless another one is down or four are not ready.
 func TestRestartsInTurnMeetTheDeadline(t *testing.T) {
 	t.Parallel()
-	faults := append(listFaultsInTurn("crash", []int{7, 3, 4, 5, 6, 8}, 2, 2.5), newBlockedUploads(operatorDigits{newSet(1, 2, 9)}))
-	result := runPlan(plan{Seed: 1, RoundCount: 1, Faults: faults})
-	if result.err != nil && result.fromCutoff < publicationDeadline {
-		t.Fatal(result.err)
+	w, isOneDown := startScenario(t, 1), false
+	w.submitForReceipt(1)
+	w.observeEvent = func(n *node, event machine.Event) {
+		if event.Name != cascade.EventShuffled || event.Operator != n.index || isOneDown {
+			return
+		}
+		unready := slices.DeleteFunc(slices.Clone(w.nodes), func(other *node) bool { return other.getStatus().Cause == "" })
+		if isOneDown = len(unready) < maxFaultCount; isOneDown {
+			w.schedule(0, n.crash)
+			w.schedule(delta, func() {
+				n.start()
+				isOneDown = false
+			})
+		}
 	}
-	knownbug.ExpectFailure(t, "restarts-in-turn-block-round", result.err)
+	var violation error
+	if !w.runUntil(w.getCutoff(1)+publicationDeadline, func() bool { return len(w.checker.headers) > 0 }) {
+		violation = fmt.Errorf("round 1 is unpublished %v after its cutoff", publicationDeadline)
+	}
+	knownbug.ExpectFailure(t, "restarts-in-turn-block-round", violation)
 }
