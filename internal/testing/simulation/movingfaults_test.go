@@ -123,13 +123,13 @@ func TestShortPauseExcludesNoShuffler(t *testing.T) {
 	knownbug.ExpectFailure(t, "honest-shuffler-excluded", violation)
 }
 
-// Each operator restarts just after it has signed a stage, unless another one is down or four are not ready.
+// Each operator restarts when it begins its proof, unless another one is down or four are not ready.
 func TestRestartsInTurnMeetTheDeadline(t *testing.T) {
 	t.Parallel()
 	w, isOneDown := startScenario(t, 1), false
 	w.submitForReceipt(1)
-	w.observeEvent = func(n *node, event machine.Event) {
-		if event.Name != cascade.EventShuffled || event.Operator != n.index || isOneDown {
+	w.observeJob = func(n *node, job machine.Job) {
+		if _, isProof := job.(cascade.Prove); !isProof || isOneDown {
 			return
 		}
 		unready := slices.DeleteFunc(slices.Clone(w.nodes), func(other *node) bool { return other.getStatus().Cause == "" })
