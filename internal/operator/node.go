@@ -27,8 +27,8 @@ import (
 // workName is the entry of the data directory for the files of unpublished rounds.
 const workName = "work"
 
-// lastDataPrefix and the start of the network ID name store.Options.LastUsedPath in the operator's directory.
-const lastDataPrefix = ".last-data-"
+// lastStorePrefix and the start of the network ID name store.Options.LastUsedPath in the operator's directory.
+const lastStorePrefix = ".last-store-"
 
 // node is the replica, its open store, its peer connections and its services.
 type node struct {
@@ -89,7 +89,7 @@ func (o *Operator) newNode() *node {
 // openNode opens the data directory and makes the result the current node.
 func (o *Operator) openNode(options store.Options) (_ *node, err error) {
 	n := o.newNode()
-	options.LastUsedPath = o.options.Directory.GetPath(fmt.Sprintf("%s%.16s", lastDataPrefix, o.network.ID.String()))
+	options.LastUsedPath = o.options.Directory.GetPath(fmt.Sprintf("%s%.16s", lastStorePrefix, o.network.ID.String()))
 	if n.store, err = store.Open(o.getDataPath(), options); err != nil {
 		return nil, err
 	}

@@ -30,8 +30,8 @@ type Config struct {
 	TLSKey              string         `toml:"tls_key"`
 	TrustedProxies      []AddressRange `toml:"trusted_proxies" comment:"Reverse proxies on other hosts whose X-Forwarded-For names the client, such as ['10.0.0.0/24'].\nOne on loopback is always trusted."`
 	Retention           Retention      `toml:"retention" comment:"How long to keep transcripts, such as '720h'. '0s' keeps them all.\nHeaders, input IDs and outputs are always kept."`
-	Mirror              string         `toml:"mirror" comment:"URL or directory of a mirror. A transcript is pruned only once that has it.\nWithout a mirror, an operator that keeps all transcripts must have it."`
-	ShouldPruneLastCopy bool           `toml:"prune_last_copy" comment:"true prunes without either check. Rounds can then become unverifiable for good."`
+	Mirror              string         `toml:"mirror,omitempty" comment:"URL or directory of a mirror. A transcript is pruned only once that has it.\nWithout a mirror, an operator that keeps all transcripts must have it."`
+	ShouldPruneLastCopy bool           `toml:"prune_last_copy,omitempty" comment:"true prunes without either check. Rounds can then become unverifiable for good."`
 	LogLevel            slog.Level     `toml:"log_level" comment:"DEBUG, INFO, WARN or ERROR."`
 	LogFormat           string         `toml:"log_format" comment:"'text' for key=value lines, or 'json'."`
 	Peers               []string       `toml:"peers" comment:"Addresses to dial instead of the roster's, such as ['3=10.0.0.3:7200']."`
