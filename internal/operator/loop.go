@@ -18,6 +18,7 @@ import (
 	"petrel.example/petrel/internal/machine/release"
 	"petrel.example/petrel/internal/machine/replica"
 	"petrel.example/petrel/internal/peer/transport"
+	"petrel.example/petrel/internal/platform/bootclock"
 	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/internal/store"
 )
@@ -49,6 +50,7 @@ func (n *node) run(ctx context.Context) error {
 	loops.Go(func() error { return n.runEventLoop(ctx) })
 	loops.Go(func() error { return n.runCommitLoop(ctx) })
 	loops.Go(func() error { return n.runHousekeeping(ctx) })
+	loops.Go(func() error { return n.runPauseChecks(ctx) })
 	err := loops.Wait()
 	if closeErr := n.close(); closeErr != nil && !errors.Is(err, store.ErrFailed) {
 		n.logger.Warn("cannot close the store", "error", closeErr)
@@ -89,7 +91,7 @@ func (n *node) runEventLoop(ctx context.Context) error {
 		next.isRunning = n.replica.IsRunning()
 		next.Messages = n.peerLimits.admitMessages(next.Messages)
 		n.recordEvents(next.Events)
-		if start := n.syncStart.Load(); start == nil || time.Since(*start) < maxSyncTime {
+		if !n.hasExceeded(&n.syncStart, maxSyncTime) {
 			for _, heartbeat := range next.Heartbeats {
 				n.sender.SendMessage(heartbeat)
 			}
@@ -123,7 +125,7 @@ func (n *node) waitForSync() {
 	}
 }
 
-func (n *node) setReplicaTime() { n.replica.SetTime(n.options.GetTime(), time.Since(n.startTime)) }
+func (n *node) setReplicaTime() { n.replica.SetTime(n.options.GetTime(), bootclock.Since(n.startTime)) }
 
 // runCommitLoop syncs the writes of all waiting steps at once, and only then
 // releases their messages and jobs. After a write error nothing is released.

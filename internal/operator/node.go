@@ -15,6 +15,7 @@ import (
 	"petrel.example/petrel/internal/operator/api"
 	"petrel.example/petrel/internal/operator/roundtrace"
 	"petrel.example/petrel/internal/peer/transport"
+	"petrel.example/petrel/internal/platform/bootclock"
 	"petrel.example/petrel/internal/service/admission"
 	"petrel.example/petrel/internal/service/archive"
 	"petrel.example/petrel/internal/service/inputset"
@@ -44,7 +45,7 @@ type node struct {
 	replication *replication.Service
 	closers     []func() // In order of creation.
 
-	startTime  time.Time
+	startTime  time.Time   // By bootclock.
 	inputs     chan func() // Peer messages and admin requests, for the event loop.
 	results    *resultQueue
 	steps      chan step
@@ -62,6 +63,8 @@ type node struct {
 	disk       atomic.Pointer[diskStatus]
 	syncStart  atomic.Pointer[time.Time] // Nil unless a write is being synced.
 	probeStart atomic.Pointer[time.Time] // Nil unless measureDisk is running.
+	// pauseCheckTime is the time of the latest deductPause.
+	pauseCheckTime atomic.Pointer[time.Time]
 	// isCatchUpSynced is true if the replica was caught up at the last tick whose jobs have started.
 	isCatchUpSynced atomic.Bool
 	// progressTime is the last time at which a round was published or none could be.
@@ -75,7 +78,7 @@ type node struct {
 func (o *Operator) newNode() *node {
 	n := &node{
 		Operator:   o,
-		startTime:  time.Now(),
+		startTime:  bootclock.Now(),
 		inputs:     make(chan func(), maxQueuedInputs),
 		results:    newResultQueue(),
 		steps:      make(chan step, maxQueuedSteps),

@@ -3,12 +3,12 @@ package operator
 import (
 	"cmp"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"petrel.example/petrel/client/wire"
 	"petrel.example/petrel/internal/machine/liveness"
 	"petrel.example/petrel/internal/machine/replica"
+	"petrel.example/petrel/internal/platform/bootclock"
 	"petrel.example/petrel/internal/service/admission"
 )
 
@@ -31,12 +31,7 @@ func (n *node) isStopped() bool { return n.ctx.Err() != nil }
 // isStale reports whether status no longer tells which peers are up: the event loop has
 // stopped, or has not run yet after a pause.
 func (n *node) isStale(status *replica.Status) bool {
-	return n.isStopped() || time.Since(n.startTime)-status.Monotonic > maxStatusAge
-}
-
-func hasExceeded(start *atomic.Pointer[time.Time], timeout time.Duration) bool {
-	startTime := start.Load()
-	return startTime != nil && time.Since(*startTime) > timeout
+	return n.isStopped() || bootclock.Since(n.startTime)-status.Monotonic > maxStatusAge
 }
 
 // getLocalFault returns what on this machine prevents finishing a round.
@@ -46,7 +41,7 @@ func (n *node) getLocalFault() fault {
 		return diskFault
 	case n.isStopped():
 		return newFault(wire.UnreadyStorageFailed, "signing has stopped after a failure of the database")
-	case hasExceeded(&n.syncStart, maxSyncTime) || hasExceeded(&n.probeStart, maxProbeTime):
+	case n.hasExceeded(&n.syncStart, maxSyncTime) || n.hasExceeded(&n.probeStart, maxProbeTime):
 		return newFault(wire.UnreadyStorageFailed, "a write to the disk does not return")
 	}
 	return n.jobFaults.getFault()
@@ -61,7 +56,7 @@ func (n *node) getReadiness() readiness {
 		status.Peers = nil
 	}
 	// This covers every cause that no other check knows.
-	if hasExceeded(&n.progressTime, maxRoundTime) {
+	if n.hasExceeded(&n.progressTime, maxRoundTime) {
 		local = cmp.Or(local, newFault(wire.UnreadyRoundStalled, "round %d is unpublished after %v with a quorum", status.PublishedRound+1, maxRoundTime))
 	}
 	result := assessReadiness(status, local, n.network.Quorum())
