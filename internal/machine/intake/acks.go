@@ -180,6 +180,8 @@ func (m *Machine) issueReceipts(tip roundrecord.Tip, acks []protocol.Signature) 
 	roundrecord.SortSignatures(acks)
 	m.env.Start(IssueReceipts{tip, acks})
 	if held := m.findHeld(tip); held != nil && held.Acks == nil {
-		held.Acks, m.unstoredAudits = acks, append(m.unstoredAudits, held)
+		// The receipts wait for this write, because the acks are the evidence if they are lost.
+		held.Acks = acks
+		m.storeHeader(held)
 	}
 }

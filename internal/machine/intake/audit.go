@@ -23,8 +23,8 @@ func (m *Machine) startAudit(label uint64) {
 	}
 }
 
-// storeAuditRecords writes the records whose IsAcked or Acks has changed. Only the audit
-// reads those, so no ack or receipt waits for this write.
+// storeAuditRecords writes the records whose IsAcked has changed. Only the audit's
+// warning depends on it, so no ack waits for this write.
 func (m *Machine) storeAuditRecords() {
 	for _, held := range m.unstoredAudits {
 		if m.labels[held.tip.Label] != nil {
