@@ -6,6 +6,7 @@ export { fetchNetwork } from "./client/endpoints.js";
 export { ClockError, type ErrorCode, type Failure, ForkError, LocalError, OperatorError, type ProblemCode, RequestError, SuccessorError } from "./client/errors.js";
 export type { FollowOptions, Output, PublishedRound, RoundVerifier } from "./client/follow.js";
 export { Issuer, type IssuerSigner } from "./client/issuer.js";
+export type { LatestRound } from "./client/latest.js";
 export type { SavedSubmission, SubmitOptions } from "./client/saved.js";
 export { IndexedDbStore, type SubmissionStore } from "./client/store.js";
 export { parseNetwork, PAYLOAD_SIZE, SUBMISSION_SIZE, VerificationError } from "./protocol/index.js";

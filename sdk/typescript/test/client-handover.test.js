@@ -1,8 +1,9 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { FileStore } from "../dist/node/index.js";
 import { runPayoutLoop } from "../dist/payout/index.js";
 import { createRoundVerifier } from "../dist/verify/index.js";
-import { advanceClock, decodePayload, dropConnection, holdRequest, limitToPaths, refuseWith, startNetwork, startServer } from "./support/network.js";
+import { advanceClock, createTemporaryDirectory, decodePayload, dropConnection, encodePayload, holdRequest, limitToPaths, refuseWith, startNetwork, startServer } from "./support/network.js";
 
 async function startEndedNetwork(t) {
   const net = await startNetwork(t, 3);
@@ -91,6 +92,63 @@ test("a payout worker finishes an ended network from a mirror, which also serves
   successor.setFault(undefined);
   await successor.publishRound(["fourth"]);
   await expectPayments(handover, ["fourth"], net.createClient({ successors: [successor.network] }));
+});
+
+test("a client turns to the mirror when the old operators stop between two calls", async (t) => {
+  const handover = await startEndedNetwork(t);
+  const options = { mirror: await startMirror(t, handover) };
+  const header = await handover.net.createClient().getRound(1);
+  handover.net.setFault(dropConnection);
+  assert.deepEqual((await handover.net.createClient(options).getOutputs(header)).map(decodePayload), ["old"]);
+  assert.equal((await handover.net.createClient(options).getRound(1)).header_hash, header.header_hash);
+  assert.equal((await handover.net.createClient(options).getLatestRound()).round, handover.proof.header.round);
+});
+
+test("a worker finds its network below the top directory of the mirror", async (t) => {
+  const handover = await startEndedNetwork(t);
+  const part = await startMirror(t, handover);
+  const mirror = await startServer(t, async ({ url }, response) => {
+    if (!url.startsWith("/successor")) return response.end(JSON.stringify({ network_id: "ab".repeat(32) }));
+    const answer = await fetch(part + url.replace("/successor", ""));
+    response.writeHead(answer.status).end(Buffer.from(await answer.arrayBuffer()));
+  });
+  handover.net.setFault(dropConnection);
+  await expectPayments(handover, ["old", "new"], handover.net.createClient({ mirror, onRetry: assert.ifError }));
+});
+
+test("a device finishes a withdrawal after a handover, with either network file", async (t) => {
+  const net = await startNetwork(t, 3);
+  const store = new FileStore(await createTemporaryDirectory(t));
+  const openWithdrawal = (client) => client.encryptOnce(store, "key", encodePayload("a"));
+  const saved = await openWithdrawal(net.createClient());
+  await saved.submit({ authorize: (unsigned) => net.createClient().authorize(unsigned, net.issuerKey) });
+  await net.publishRound(["b", "c", "d", "e"]);
+  const successor = await net.startSuccessor();
+  const options = { mirror: await startMirror(t, { net, successor }), onRetry: assert.ifError };
+  const withdraw = async (client) => {
+    const resumed = await openWithdrawal(client);
+    await resumed.submit();
+    return (await client.waitForPublication(resumed, { signal: AbortSignal.timeout(30_000) })).status;
+  };
+  net.setFault(dropConnection);
+  assert.equal(await withdraw(net.createClient(options)), "published");
+  assert.equal(await withdraw(successor.createClient(options)), "published");
+  await assert.rejects(withdraw(net.createClient({ successors: [successor.network], retryTimeoutMs: 0 })), /has ended, so set the option mirror/);
+  assert.equal((await openWithdrawal((await startNetwork(t, 3)).createClient())).id, saved.id);
+
+  net.setFault(() => Response.json({ status: "pending" }), [1]);
+  for (const [label, digit] of [[1, "0"], [1, "8"], [1, "f"], [99, "0"]]) {
+    assert.equal((await net.createClient(options).lookup({ networkId: saved.networkId, id: `${label}-${digit.repeat(64)}` })).status, "expired");
+  }
+});
+
+test("the old operators correct a successor's addresses that came from a mirror", async (t) => {
+  const handover = await startEndedNetwork(t);
+  const { net, successor } = handover;
+  successor.setFault(dropConnection); // successor.network has the addresses of the proxies, and the operators' copy the direct ones.
+  const mirror = await startMirror(t, handover, (url, response) => url === "/successor/network.json" && response.end(JSON.stringify(successor.network)));
+  net.setFault(limitToPaths(/successor/, dropConnection));
+  await expectPayments(handover, ["old", "new"], net.createClient({ mirror, onRetry: () => net.setFault(undefined) }));
 });
 
 test("no single server holds a worker", { concurrency: true }, (t) => Promise.all(Object.entries({

@@ -55,7 +55,7 @@ test("submit refuses a false answer and moves to the next operator", async (t) =
     [() => new Response("<p>Log in", { headers: { "Content-Type": "text/html; charset=utf-8" } }), "invalid_response", /HTML page/],
     [() => Response.redirect(redirectUrl, 307), "invalid_response", /redirects are not followed/],
     [() => Response.json(null), "invalid_response", /receipt.version is missing/],
-    [() => new Response(new Uint8Array(17 << 20)), "invalid_response", /exceeds 16777216 bytes/],
+    [() => new Response(new Uint8Array(17 << 20)), "invalid_response", /exceeds 65536 bytes/],
     [({ path, forward }) => forward(path, foreign), "invalid_response", /receipt's submission_id/],
     [removeSignature, "invalid_response", /number of ack signatures is 2/],
     [refuseWith(400, "expired"), "invalid_response", /HTTP 400/],

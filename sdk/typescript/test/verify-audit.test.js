@@ -1,22 +1,12 @@
 import assert from "node:assert/strict";
-import { execFile } from "node:child_process";
-import { cp, readFile, rm, writeFile } from "node:fs/promises";
+import { cp, rm, writeFile } from "node:fs/promises";
 import { join } from "node:path";
 import { test } from "node:test";
-import { promisify } from "node:util";
 import { computeMerkleRoot } from "../dist/protocol/index.js";
 import { createRoundVerifier, verifyEvidence } from "../dist/verify/index.js";
-import { petrelPath } from "./support/cluster.js";
-import { createTemporaryDirectory, decodePayload, dropConnection, encodePayload, limitToPaths, refuseWith, startNetwork, startServer } from "./support/network.js";
+import { createMirror, serveDirectory } from "./support/mirror.js";
+import { decodePayload, dropConnection, encodePayload, limitToPaths, refuseWith, startNetwork } from "./support/network.js";
 import { runVerifier } from "./support/transcripts.js";
-
-/** Copies rounds 1 to `lastRound` into a new mirror with the Go command, and returns its directory. */
-async function createMirror(t, net, lastRound) {
-  const directory = await createTemporaryDirectory(t);
-  await writeFile(join(directory, "network.json"), JSON.stringify(net.network));
-  await promisify(execFile)(petrelPath, ["mirror", "--network", join(directory, "network.json"), "--out", directory, "--to", String(lastRound)]);
-  return directory;
-}
 
 test("verifyRound yields only outputs that a transcript proves", async (t) => {
   const net = await startNetwork(t, 3);
@@ -77,9 +67,7 @@ test("petrel-verify audits operators and mirrors", async (t) => {
   await net.publishRound();
   const secondHeader = await net.publishRound([], [{ final_round: 5 }]);
   const mirror = await createMirror(t, net, 2);
-  const mirrorUrl = await startServer(t, (request, response) =>
-    readFile(join(mirror, request.url)).then((content) => response.end(content), () => response.writeHead(404).end()),
-  );
+  const mirrorUrl = await serveDirectory(t, mirror);
   async function writeReceipts(text) {
     await writeFile(join(mirror, "receipts"), text);
     return `--receipts ${join(mirror, "receipts")}`;
@@ -97,7 +85,7 @@ test("petrel-verify audits operators and mirrors", async (t) => {
   await t.test("downloads and receipts", async () => {
     const receipts = await writeReceipts(`\ufeff${JSON.stringify({ results: [{ receipt: honoured }] }, null, 2).replaceAll("\n", "\r\n")}`);
     await assertAudit(`--from 1 ${receipts}`, [1, 2, "1 honoured"]);
-    await assertAudit(`--round 2 ${receipts}`, [2, "1 honoured"]);
+    await assertAudit(`--round 2 ${receipts}`, [2, 1, "1 honoured"]);
     await assertAudit(`--from 1 --mirror ${mirrorUrl}/ ${receipts}`, [1, 2, "1 honoured"]);
     await assertAudit(`--transcript ${mirrorUrl}/rounds/2/manifest.json ${receipts}`, [2, "receipt_undecided"]);
     await assertAudit(`--round 2 ${await writeReceipts(JSON.stringify(honoured).slice(0, 99))}`, ["invalid_receipt"]);

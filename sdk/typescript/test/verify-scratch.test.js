@@ -6,14 +6,16 @@ import { join } from "node:path";
 import { test } from "node:test";
 import { Failover } from "../dist/client/failover.js";
 import { downloadTranscript } from "../dist/verify/download.js";
+import { expectFailure } from "./support/known-bug.js";
 
-test("the next run removes the temporary directory of a killed process", (context) => {
+test("the next run removes the temporary directory of a killed process", async (context) => {
   const directory = mkdtempSync(join(tmpdir(), "petrel-test-"));
   context.after(() => rmSync(directory, { recursive: true }));
   for (const [action, expectedCount] of [['process.kill(process.pid, "SIGKILL")', 1], ["0", 0]]) {
     const program = `import { useTemporaryDirectory } from "${new URL("../dist/verify/scratch.js", import.meta.url)}"; await useTemporaryDirectory(async () => ${action});`;
     spawnSync(process.execPath, ["--input-type=module", "--eval", program], { env: { TMPDIR: directory } });
     assert.equal(readdirSync(directory).length, expectedCount);
+    if (expectedCount > 0) await expectFailure("small-wrong-reports", () => assert.deepEqual(readdirSync(directory), []));
   }
 });
 

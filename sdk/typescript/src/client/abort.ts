@@ -41,6 +41,7 @@ export async function raceTasks<T>(signal: AbortSignal | undefined, startTasks: 
 
 /** Waits for a promise that several callers share. An aborted signal ends only this caller's wait. */
 export async function waitForPromise<T>(promise: Promise<T>, signal: AbortSignal | undefined): Promise<T> {
+  promise.catch(() => undefined); // Nothing else handles its rejection if the signal is aborted already.
   if (signal) await waitForTimeout(Infinity, signal, (endWait) => void promise.then(endWait, endWait));
   return promise;
 }

@@ -1,7 +1,7 @@
 import { ed25519 } from "@noble/curves/ed25519.js";
 import { bytesToHex } from "@noble/hashes/utils.js";
 import {
-  checkRange, computeIssuerId, computeSubmissionId, type Configuration, decodeSubmissionId, getCutoffTime, getLabel,
+  AMENDMENT_DELAY, checkRange, computeIssuerId, computeSubmissionId, type Configuration, decodeSubmissionId, getCutoffTime, getLabel,
   getOpenRound, type Header, type Hex, MAX_INTEGER, type Network, parseSubmissionId, PAYLOAD_SIZE, type ProvenStatus, type Receipt,
   splitSubmission, SUBMISSION_ID_SIZE, type SubmissionId, verifyReceipt, ZERO_HASH,
 } from "../protocol/index.js";
@@ -13,17 +13,22 @@ import { Batcher } from "./batcher.js";
 import { fetchNetworkTime } from "./clock.js";
 import { encryptPayload } from "./encrypt.js";
 import { Endpoints, type RoundList } from "./endpoints.js";
-import { ForkError, ignoreRequestError, RequestError, SuccessorError } from "./errors.js";
-import { Failover, type FailoverPlan, FIRST_ANSWER_GRACE_PERIOD_MS } from "./failover.js";
-import { fetchWithFallback } from "./fallback.js";
+import { ClockError, ignoreRequestError, OperatorError, RequestError, SuccessorError } from "./errors.js";
+import { type BroadcastPlan, Failover, type FailoverPlan, FIRST_ANSWER_GRACE_PERIOD_MS } from "./failover.js";
+import { fetchWithFallback, type ReadMirror } from "./fallback.js";
 import { type FollowOptions, followOutputs, followRounds, type Output, type PublishedRound } from "./follow.js";
 import { Handover, type HandoverOptions } from "./handover.js";
+import { HeaderLog } from "./header-log.js";
 import { joinLocation } from "./http.js";
+import { proveFromInputs } from "./input-lookup.js";
+import { fetchLatestRound, type LatestRound } from "./latest.js";
 import { type Destination, encryptOnce, type SavedSubmission } from "./saved.js";
+import { SharedTasks } from "./shared-tasks.js";
 import type { SubmissionStore } from "./store.js";
 
 const OUTAGE_RETRY_DELAY_MS = 1000;
 const DEFAULT_RETRY_TIMEOUT_MS = 60_000;
+const REFRESH_TIMEOUT_MS = 5000;
 
 export interface ClientOptions extends HandoverOptions {
   /** The roster indexes of the operators to try first, in order. The others follow in random order. */
@@ -68,8 +73,14 @@ export class Client {
   /** An exponential moving average of successful attempts. */
   #submitLatencyMs = 0;
   #successor: Client | undefined;
-  /** Kept, so that a retry does not succeed merely because the holder of the other header is then down. */
-  #fork: ForkError | undefined;
+  #predecessor: Client | undefined;
+  /** Set while the addresses in `network` are only a mirror's claim. */
+  #fetchAgreedFile: ((signal: AbortSignal | undefined) => Promise<Network>) | undefined;
+  readonly #headers = new HeaderLog();
+  /** A browser has six connections to an operator, which separate long polls would fill. */
+  readonly #roundWaits = new SharedTasks<number, Header>();
+  readonly #sourceRefreshes = new SharedTasks<undefined, unknown>();
+  #sourceRefreshTime = -Infinity;
   /** The latest request for amendments, which callers share during `round` and until `expiryTime`, a time of performance.now. */
   #refresh = { result: Promise.resolve(), round: 0, expiryTime: 0 };
 
@@ -92,7 +103,7 @@ export class Client {
     return this.#endpoints.configuration;
   }
 
-  /** The URL of this network's part of the mirror in the options. */
+  /** The URL of the mirror in the options, or of a part of it that contains this network's. */
   get mirror(): string | undefined {
     return this.#options.mirror;
   }
@@ -108,7 +119,7 @@ export class Client {
   }
 
   #fetchTime(signal: AbortSignal | undefined): Promise<number> {
-    return fetchNetworkTime(this.#failover, this.#endpoints, this.network.threshold, signal);
+    return this.#followMoves(signal, () => fetchNetworkTime(this.#failover, this.#endpoints, this.network.threshold, signal));
   }
 
   /** Like #fetchTime, but skips each network that has ended, because its operators may be gone. It refreshes the amendments. */
@@ -138,7 +149,8 @@ export class Client {
       const client = await this.#findOpenNetwork(time, { signal });
       return { client, label: client.getOpenRound(time) };
     };
-    return encryptOnce(this, store, key, payload, findDestination, { signal });
+    const findClient = async (networkId: Hex, options: RequestOptions): Promise<Client> => (await this.#searchChain(networkId, options)).findNetwork(networkId, options);
+    return encryptOnce(store, key, payload, findDestination, findClient, { signal });
   }
 
   /**
@@ -168,12 +180,13 @@ export class Client {
     const signed = { id: this.getSubmissionId(submission), bytes: new Uint8Array(submission) };
     // Well above the usual latency, so that hedging does not double the load on a network that is slow everywhere.
     const hedgeDelayMs = Math.max(this.#hedgeDelayMs, 3 * this.#submitLatencyMs);
-    return this.#askAny({ hedgeDelayMs, signal }, async (operator, signal) => {
+    const sendSubmission: SendAttempt<Receipt> = async (operator, signal) => {
       const start = performance.now();
       const receipt = await this.#batchers[operator - 1].sendSubmission(signed, signal);
       this.#submitLatencyMs += (performance.now() - start - this.#submitLatencyMs) / 8;
       return receipt;
-    });
+    };
+    return this.#followMoves(signal, () => this.#askAny({ hedgeDelayMs, signal }, sendSubmission));
   }
 
   /** Checks offline that a quorum signed for the `submission_id` of `receipt`, a result of JSON.parse. */
@@ -186,43 +199,62 @@ export class Client {
    * Before it reports an expiry it asks every operator, and throws a ForkError if one holds a conflicting header.
    */
   async lookup({ networkId, id }: SubmissionReference, { signal }: RequestOptions = {}): Promise<Lookup> {
-    return (await this.#resolveNetwork(networkId, { signal })).#fetchLookup(parseSubmissionId(id), { signal });
+    return (await this.#searchChain(networkId, { signal })).#fetchLookup(parseSubmissionId(id), { signal });
   }
 
   async #fetchLookup(id: SubmissionId, plan: Partial<FailoverPlan>): Promise<Lookup> {
-    let proven: ProvenStatus;
-    try {
-      proven = await this.#askAny(plan, (operator, signal) => this.#endpoints.fetchProvenStatus(operator, signal, id));
-    } catch (error) {
-      if (error instanceof RequestError && error.code === "not_found") return { status: "pending" };
-      throw error;
+    const { signal } = plan;
+    const endpoints = this.#endpoints;
+    const readMirror: ReadMirror<ProvenStatus> = async (signal) =>
+      this.mirror !== undefined && endpoints.hasEnded ? proveFromInputs(this, id, { signal }).catch(ignoreRequestError) : undefined;
+    const askOperators = (signal: AbortSignal): Promise<ProvenStatus> => this.#askAny({ ...plan, signal }, (operator, signal) => endpoints.fetchProvenStatus(operator, signal, id));
+    const proven = await this.#fetchFromAnySource(0, signal, readMirror, askOperators).catch((error: unknown) => {
+      if (!(error instanceof RequestError && error.code === "not_found")) throw error;
+      // An unsigned "pending" counts only while no verified header contradicts it.
+      return endpoints.hasEnded || endpoints.configurationRound > getLabel(id) ? proveFromInputs(this, id, { signal }) : undefined;
+    });
+    if (proven?.status === "expired") {
+      // An expiry leads to a refund, and the other side of a fork, whose operators may have moved, may have published the submission.
+      await this.#refreshSources(signal);
+      await Promise.all(proven.headers.map((header) => this.#compareHeader(header, signal, { isSufficient: () => false })));
     }
-    // An expiry leads to a refund, and the other side of a fork may have published the submission.
-    if (proven.status === "expired") await Promise.all(proven.headers.map((header) => this.#compareHeader(header, plan.signal, () => false)));
-    return proven;
+    return proven ?? { status: "pending" };
   }
 
-  /** Throws a ForkError if an operator serves another quorum-signed header for the round of `header`. */
-  async #compareHeader(header: Header, signal: AbortSignal | undefined, isSufficient?: () => boolean): Promise<void> {
-    const compareAnswer: SendAttempt<void> = async (operator, signal) => {
-      const other = await this.#endpoints.fetchHeader(operator, signal, header.round, 0, header);
-      if (other.header_hash !== header.header_hash) this.#fork ??= new ForkError(header, other);
+  /** Throws a ForkError if an operator serves a quorum-signed header that conflicts with `header` or with a recent one. */
+  async #compareHeader(header: Header, signal: AbortSignal | undefined, plan: BroadcastPlan<unknown> = { includesFailedOperators: true }): Promise<void> {
+    const compareAnswer: SendAttempt<unknown> = async (operator, signal) => {
+      const other = await this.#endpoints.fetchHeader(operator, signal, header.round, 0, header).catch(async (error: unknown) => {
+        // The operator may be on a branch that publishes each round later.
+        if (error instanceof OperatorError && error.code === "not_found") this.#headers.addHeader(await this.#endpoints.fetchLatestHeader(operator, signal));
+        throw error;
+      });
+      if (other.header_hash !== header.header_hash) this.#headers.recordFork(header, other);
     };
-    await this.#failover.askAll(signal, compareAnswer, isSufficient);
-    if (this.#fork) throw this.#fork;
+    const askOperators = (signal: AbortSignal | undefined): Promise<unknown> => this.#failover.askAll(signal, compareAnswer, plan);
+    if (!this.#endpoints.hasEnded) await askOperators(signal);
+    // The operators may be gone, so they get only a grace period to show a fork.
+    else await raceTasks(signal, (signal) => [askOperators(signal).catch(ignoreRequestError), waitForTimeout(FIRST_ANSWER_GRACE_PERIOD_MS, signal)]);
+    this.#headers.addHeader(header);
+    this.#headers.throwIfForked();
   }
 
-  /** Like lookup, but waits, also through outages, until `id` is published or expired. */
+  /**
+   * Like lookup, but waits, also through outages, until `id` is published or expired. If the network has
+   * ended and there is no mirror, its operators may be gone for good, so an outage ends it after `retryTimeoutMs`.
+   */
   async waitForPublication({ networkId, id }: SubmissionReference, { signal }: RequestOptions = {}): Promise<ProvenStatus> {
     id = parseSubmissionId(id);
     const label = getLabel(id);
-    const source = await this.retryDuringOutage(() => this.#resolveNetwork(networkId, { signal }), { signal });
+    const source = await this.retryDuringOutage(() => this.#searchChain(networkId, { signal }), { signal });
+    const deadline = performance.now() + (this.#options.retryTimeoutMs ?? DEFAULT_RETRY_TIMEOUT_MS);
+    const isFinal = (): boolean => source.#endpoints.hasEnded && source.mirror === undefined && performance.now() > deadline;
     for (let round = label; ; round++) {
       // Just after a round is published, only one operator may have the proof.
-      const lookup = await this.retryDuringOutage(() => source.#fetchLookup(id, { signal, isExhaustive: round > label }), { signal });
+      const lookup = await source.#retryRequest(() => source.#fetchLookup(id, { signal, isExhaustive: round > label }), signal, isFinal);
       if (lookup.status !== "pending") return lookup;
       if (round > label + 1) await waitForTimeout(OUTAGE_RETRY_DELAY_MS, signal);
-      else await this.retryDuringOutage(() => source.waitForRound(round, { signal }), { signal });
+      else await source.#retryRequest(() => source.waitForRound(round, { signal }), signal, isFinal);
     }
   }
 
@@ -230,13 +262,30 @@ export class Client {
   async getRound(round: number, { signal }: RequestOptions = {}): Promise<Header> {
     checkRound(round);
     const askOperators = (signal: AbortSignal): Promise<Header> => this.#askAny({ signal }, (operator, signal) => this.#endpoints.fetchHeader(operator, signal, round));
-    return fetchWithFallback(FIRST_ANSWER_GRACE_PERIOD_MS, signal, (signal) => this.#handover.fetchMirroredHeader(round, signal), askOperators);
+    return this.#fetchFromAnySource(0, signal, (signal) => this.#handover.fetchMirroredHeader(round, signal), askOperators);
   }
 
-  /** Like getRound, for the highest round that any responsive operator has published. */
-  async getLatestRound({ signal }: RequestOptions = {}): Promise<Header> {
-    const headers = await this.#failover.askAll(signal, (operator, signal) => this.#endpoints.fetchLatestHeader(operator, signal));
-    return headers.reduce((latest, header) => (header.round > latest.round ? header : latest));
+  /** Like getRound, for the highest published round. It fails if too few operators answer to rule out a later one. */
+  async getLatestRound(options: RequestOptions = {}): Promise<Header> {
+    const { header, unconfirmedError } = await this.fetchLatestRound(options);
+    if (unconfirmedError) throw unconfirmedError;
+    return header;
+  }
+
+  /** Like getLatestRound, for a job that handles the rounds that are served before it fails. */
+  async fetchLatestRound({ signal }: RequestOptions = {}): Promise<LatestRound> {
+    const endpoints = this.#endpoints;
+    let latest: LatestRound | undefined;
+    const fetchConfirmedRound = async (): Promise<LatestRound> => {
+      const lastHeader = endpoints.hasEnded && endpoints.configuration.proof?.header;
+      latest = lastHeader ? { header: lastHeader } : await fetchLatestRound(this.#failover, endpoints, signal);
+      if (latest.unconfirmedError) throw latest.unconfirmedError;
+      return latest;
+    };
+    return this.#followMoves(signal, fetchConfirmedRound).catch((error: unknown) => {
+      if (!latest || !(error instanceof RequestError)) throw error;
+      return latest;
+    });
   }
 
   /**
@@ -245,40 +294,45 @@ export class Client {
    */
   async waitForRound(round: number, { signal }: RequestOptions = {}): Promise<Header> {
     checkRound(round);
+    return this.#roundWaits.joinTask(round, signal, (signal) => this.#pollRound(round, signal));
+  }
+
+  async #pollRound(round: number, signal: AbortSignal): Promise<Header> {
     // The cap keeps a slow device clock from leaving the request with one silent operator.
-    const longPollUntil = Math.min(getCutoffTime(this.network, round), Date.now() + 1000 * this.network.round_duration_seconds);
-    const compareMirrored = async (header: Header, signal: AbortSignal): Promise<Header> => {
-      // The operators may be gone, so they get only a grace period to show a fork.
-      await raceTasks(signal, (signal) => [this.#compareHeader(header, signal).catch(ignoreRequestError), waitForTimeout(FIRST_ANSWER_GRACE_PERIOD_MS, signal)]);
-      if (this.#fork) throw this.#fork;
-      return header;
+    const expectedTime = Math.min(getCutoffTime(this.network, round), Date.now() + 1000 * this.network.round_duration_seconds);
+    const longPollUntil = round <= this.#endpoints.configurationRound ? 0 : expectedTime;
+    const pollOperators = (signal: AbortSignal): Promise<Header> =>
+      this.#askAny({ signal, longPollUntil }, (operator, signal) => this.#endpoints.waitForHeader(operator, signal, round));
+    const pollIntervalMs = Math.max(this.#options.retryTimeoutMs ?? DEFAULT_RETRY_TIMEOUT_MS, OUTAGE_RETRY_DELAY_MS);
+    // A server at an operator's old address can deny the round for ever, so no failure would lead to the new sources.
+    const pollSources = async (signal: AbortSignal): Promise<Header> => {
+      for (;;) {
+        await waitForTimeout(pollIntervalMs, signal);
+        await this.#refreshSources(signal);
+      }
     };
-    const pollOperators = async (signal: AbortSignal): Promise<Header> => {
-      const header = await this.#askAny({ signal, longPollUntil }, (operator, signal) => this.#endpoints.waitForHeader(operator, signal, round)).catch(async (error: unknown) => {
-        // If the network has ended meanwhile, the next call uses the mirror.
-        if (this.mirror && error instanceof RequestError) await this.refreshConfiguration({ signal });
+    const header = await this.#fetchFromAnySource(
+      0, signal,
+      (signal) => this.#handover.fetchMirroredHeader(round, signal),
+      (signal) => raceTasks(signal, (signal) => [pollOperators(signal), pollSources(signal), this.#handover.waitForMirroredHeader(round, pollIntervalMs, signal)]),
+    );
+    const matchesHeader = (): boolean => this.configuration.computeHash(round) === header.configuration_hash;
+    if (!matchesHeader() && this.#endpoints.configurationRound < round) {
+      await this.#askAny({ signal }, (operator, signal) => this.#endpoints.adoptAmendments(operator, signal, header)).catch(async (error: unknown) => {
+        await this.#compareHeader(header, signal);
         throw error;
       });
-      await this.#compareHeader(header, signal);
-      return header;
-    };
-    const pollIntervalMs = Math.max(this.#options.retryTimeoutMs ?? DEFAULT_RETRY_TIMEOUT_MS, OUTAGE_RETRY_DELAY_MS);
-    const pollMirror = async (signal: AbortSignal): Promise<Header> => compareMirrored(await this.#handover.waitForMirroredHeader(round, pollIntervalMs, signal), signal);
-    const header = await fetchWithFallback(
-      FIRST_ANSWER_GRACE_PERIOD_MS, signal,
-      (signal) => this.#handover.fetchMirroredHeader(round, signal).then((mirrored) => mirrored && compareMirrored(mirrored, signal)),
-      (signal) => raceTasks(signal, (signal) => [pollOperators(signal), pollMirror(signal)]),
-    );
-    if (this.configuration.computeHash(round) !== header.configuration_hash) {
-      await this.#askAny({ signal }, (operator, signal) => this.#endpoints.adoptAmendments(operator, signal, header));
     }
+    // Amendments that another signed header covers, and this one does not, show a fork.
+    if (!matchesHeader() && this.configuration.proof) this.#headers.recordFork(header, this.configuration.proof.header);
+    await this.#compareHeader(header, signal);
     return header;
   }
 
   /** Returns the sorted outputs of a round, checked against `header`, a result of getRound or waitForRound. It checks no proof. */
-  async getOutputs({ network_id, round, input_count, output_root }: Header, { signal }: RequestOptions = {}): Promise<Output[]> {
+  async getOutputs({ network_id, round, input_count, output_root, header_hash }: Header, { signal }: RequestOptions = {}): Promise<Output[]> {
     const payloads = await this.#fetchList({ round, name: "outputs", count: input_count, rowSize: PAYLOAD_SIZE, root: output_root }, signal);
-    return payloads.map((payload, index) => ({ id: `${network_id}:${round}:${index}`, round, index, payload }));
+    return payloads.map((payload, index) => ({ id: `${network_id}:${round}:${index}`, round, index, payload, headerHash: header_hash }));
   }
 
   /** Like getOutputs, for the sorted IDs of the round's submissions. */
@@ -291,14 +345,46 @@ export class Client {
     const hedgeDelayMs = this.#hedgeDelayMs + (list.count * list.rowSize) / 2000; // The download time at 2 MB/s.
     const askOperators = (signal: AbortSignal): Promise<Uint8Array[]> =>
       this.#askAny({ signal, hedgeDelayMs, isExhaustive: true }, (operator, signal) => this.#endpoints.fetchList(operator, signal, list));
-    return fetchWithFallback(FIRST_ANSWER_GRACE_PERIOD_MS + hedgeDelayMs, signal, (signal) => this.#handover.fetchMirroredList(list, signal), askOperators);
+    return this.#fetchFromAnySource(hedgeDelayMs, signal, (signal) => this.#handover.fetchMirroredList(list, signal), askOperators);
+  }
+
+  /** `downloadTimeMs` extends the time for which only the mirror is asked. */
+  #fetchFromAnySource<T>(downloadTimeMs: number, signal: AbortSignal | undefined, readMirror: ReadMirror<T>, askOperators: (signal: AbortSignal) => Promise<T>): Promise<T> {
+    return this.#followMoves(signal, () => fetchWithFallback(FIRST_ANSWER_GRACE_PERIOD_MS + downloadTimeMs, signal, readMirror, askOperators));
+  }
+
+  /** Repeats a failed request if the operators turn out to have moved, or the network to have ended. */
+  async #followMoves<T>(signal: AbortSignal | undefined, sendRequest: () => Promise<T>): Promise<T> {
+    const haveSourcesChanged = this.#endpoints.watchSources();
+    try {
+      return await sendRequest();
+    } catch (error) {
+      if (!(error instanceof ClockError || (error instanceof RequestError && this.#suggestsMove(error)))) throw error;
+      await this.#refreshSources(signal);
+      if (!haveSourcesChanged()) throw error;
+      return sendRequest();
+    }
+  }
+
+  /** A quorum's refusal is final, except that a successor at the same addresses denies this network's data. That is checked twice a round. */
+  #suggestsMove({ failures, code }: RequestError): boolean {
+    if (failures.filter(({ error }) => error.isRefusal).length < this.network.threshold) return true;
+    return code === "not_found" && performance.now() - this.#sourceRefreshTime > 500 * this.network.round_duration_seconds;
+  }
+
+  /** Refreshes the amendments as far as that succeeds within REFRESH_TIMEOUT_MS. */
+  async #refreshSources(signal: AbortSignal | undefined): Promise<void> {
+    await this.#sourceRefreshes.joinTask(undefined, signal, (signal) =>
+      raceTasks(signal, (signal) => [this.refreshConfiguration({ signal }).catch(ignoreRequestError), waitForTimeout(REFRESH_TIMEOUT_MS, signal)]),
+    );
+    this.#sourceRefreshTime = performance.now();
   }
 
   /**
    * Yields outputs in order as they are published. It waits out operator failures, follows
    * amendments and successor networks, and throws a ForkError on a fork. It ends after the last round
    * of a network without a successor. It checks the proofs only if `verifyRound` is set. Do not pay from it: use
-   * runPayoutLoop of "petrel-sdk/payout". An `id` names no header, so a fork between two calls goes unnoticed and can repeat a payload.
+   * runPayoutLoop of "petrel-sdk/payout". Unless `after` ends in `:HEADER_HASH`, a fork between two calls can go unnoticed and repeat a payload.
    */
   followOutputs(options: FollowOptions = {}): AsyncGenerator<Output, void> {
     return followOutputs(this, options);
@@ -310,16 +396,30 @@ export class Client {
   }
 
   /** Repeats `sendRequest` for as long as it fails because of the operators. */
-  async retryDuringOutage<T>(sendRequest: () => Promise<T>, { signal }: RequestOptions = {}): Promise<T> {
+  retryDuringOutage<T>(sendRequest: () => Promise<T>, { signal }: RequestOptions = {}): Promise<T> {
+    return this.#retryRequest(sendRequest, signal, () => false);
+  }
+
+  async #retryRequest<T>(sendRequest: () => Promise<T>, signal: AbortSignal | undefined, isFinal: () => boolean): Promise<T> {
     for (;;) {
       try {
         return await sendRequest();
       } catch (error) {
         if (!(error instanceof RequestError || (error instanceof SuccessorError && error.code === "successor_unavailable"))) throw error;
+        if (isFinal()) throw Object.assign(error, { message: `network ${this.network.network_id} has ended, so set the option mirror: ${error.message}` });
         this.reportRetry(error);
       }
-      await waitForTimeout(OUTAGE_RETRY_DELAY_MS, signal);
+      await Promise.all([waitForTimeout(OUTAGE_RETRY_DELAY_MS, signal), this.#refreshSources(signal), this.#confirmAddresses(signal)]);
     }
+  }
+
+  /** Replaces the addresses of a network file from a mirror by those on which the predecessor's operators agree. */
+  async #confirmAddresses(signal: AbortSignal | undefined): Promise<void> {
+    const fetchFile = this.#fetchAgreedFile;
+    const network = fetchFile && (await raceTasks(signal, (signal) => [fetchFile(signal).catch(() => undefined), waitForTimeout(REFRESH_TIMEOUT_MS, signal).then(() => undefined)]));
+    if (!network) return;
+    this.#endpoints.replaceNetwork(network);
+    this.#fetchAgreedFile = undefined;
   }
 
   /** Passes `error` to the option `onRetry`. */
@@ -370,16 +470,49 @@ export class Client {
 
   async #resolveNetwork(networkId: Hex, options: RequestOptions): Promise<Client> {
     if (hex32.parse(networkId, "networkId") === this.network.network_id) return this;
-    if (this.configuration.getSettings(Infinity).final_round === 0) await this.refreshConfiguration(options);
+    if (this.#endpoints.finalRound === 0) {
+      await this.refreshConfiguration(options);
+      const { finalRound, configurationRound } = this.#endpoints;
+      // An amendment after a recent header cannot have closed the network yet.
+      if (finalRound === 0 && configurationRound + AMENDMENT_DELAY < this.getOpenRound()) {
+        const finding = `the latest round that is served is ${configurationRound}, but round ${this.getOpenRound()} is open`;
+        throw new SuccessorError("successor_unavailable", `a successor of network ${this.network.network_id} cannot be ruled out: ${finding}`);
+      }
+    }
     return (await this.#openSuccessor(options)).#resolveNetwork(networkId, options);
+  }
+
+  /** Like #resolveNetwork, but also finds an earlier network, for a submission from before the network file was replaced. */
+  async #searchChain(networkId: Hex, options: RequestOptions): Promise<Client> {
+    networkId = hex32.parse(networkId, "networkId");
+    if (networkId === this.network.predecessor && networkId !== ZERO_HASH) return this.#openPredecessor(this, options);
+    return this.#resolveNetwork(networkId, options).catch(async (error: unknown) => {
+      const client = error instanceof SuccessorError && (await this.#searchPredecessors(this, networkId, options));
+      if (!client) throw error;
+      return client;
+    });
+  }
+
+  async #searchPredecessors(later: Client, networkId: Hex, options: RequestOptions): Promise<Client | undefined> {
+    if (later.network.predecessor === ZERO_HASH) return undefined;
+    const client = await this.#openPredecessor(later, options);
+    return client.network.network_id === networkId ? client : this.#searchPredecessors(client, networkId, options);
+  }
+
+  /** This network's operators supply the file, because those of `later` may be gone. */
+  async #openPredecessor(later: Client, { signal }: RequestOptions): Promise<Client> {
+    const options = { ...this.#options, successors: [this.network, ...(this.#options.successors ?? [])] };
+    return (later.#predecessor ??= new Client(await this.#handover.fetchPredecessor(later.network.predecessor, signal), options));
   }
 
   async #openSuccessor({ signal }: RequestOptions): Promise<Client> {
     if (this.#successor) return this.#successor;
     const { successor } = this.configuration.getSettings(Infinity);
     if (successor === ZERO_HASH) throw new SuccessorError("no_successor", `network ${this.network.network_id} has no successor`);
-    const network = await this.#handover.fetchSuccessor(successor, signal);
-    return (this.#successor ??= new Client(network, { ...this.#options, mirror: this.mirror && joinLocation(this.mirror, "successor") }));
+    const { network, isProvisional } = await this.#handover.fetchSuccessor(successor, signal);
+    const client = new Client(network, { ...this.#options, mirror: this.mirror && joinLocation(this.mirror, "successor") });
+    if (isProvisional) client.#fetchAgreedFile = (signal) => this.#handover.fetchAgreedSuccessor(successor, signal);
+    return (this.#successor ??= client);
   }
 
   #askAny<T>(plan: Partial<FailoverPlan>, sendAttempt: SendAttempt<T>): Promise<T> {

@@ -21,7 +21,7 @@ export async function fetchNetworkTime(failover: Failover, endpoints: Endpoints,
   const offsets = await failover.askAll(
     signal,
     (operator, signal) => endpoints.fetchClockOffset(operator, signal),
-    (offsets) => findAgreedOffset(offsets, quorum) !== undefined,
+    { isSufficient: (offsets) => findAgreedOffset(offsets, quorum) !== undefined },
   );
   const agreedOffset = findAgreedOffset(offsets, quorum);
   if (agreedOffset !== undefined) return Date.now() + agreedOffset;

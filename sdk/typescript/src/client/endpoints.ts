@@ -22,10 +22,14 @@ import {
 import { hex32, parseText, redactKeys } from "../protocol/json.js";
 import { waitForTimeout } from "./abort.js";
 import { OperatorError, parseProblem } from "./errors.js";
-import { fetchBody, fetchText, type HttpRequest } from "./http.js";
+import { fetchBody, fetchText, type HttpRequest, joinLocation } from "./http.js";
 
 const LONG_POLL_SECONDS = 30;
 const MIN_POLL_INTERVAL_MS = 1000;
+const MAX_RECEIPT_SIZE = 64 << 10;
+/** The limit for a round, a lookup or a status. */
+const MAX_DOCUMENT_SIZE = 1 << 20;
+const MAX_AMENDMENTS_SIZE = 8 << 20;
 
 /**
  * Downloads the network file at `url`, and accepts it only if its ID is `expectedId`. Anyone can
@@ -40,14 +44,14 @@ export async function fetchNetwork(url: string, expectedId: Hex, { signal = new 
   return network;
 }
 
-/** Returns the URL of `path` in the API of `operator`, at the address that the amendments give it now. */
+/** Returns the URL of `path` in the API of `operator`, at the address that the amendments give it now. A verified header overrules a slow clock. */
 export function formatApiUrl({ network, configuration }: { network: Network; configuration: Configuration }, operator: number, path: string): string {
-  const { operators } = configuration.getSettings(getOpenRound(network, Date.now()));
+  const { operators } = configuration.getSettings(Math.max(getOpenRound(network, Date.now()), (configuration.proof?.header.round ?? 0) + 1));
   return `${operators[operator - 1].api_url.replace(/\/$/, "")}/v1/${path}`;
 }
 
 async function fetchDocument(url: string, request: HttpRequest): Promise<Record<string, unknown>> {
-  return Object(parseText(await fetchText(url, request), "the response"));
+  return Object(parseText(await fetchText(url, { maxSize: MAX_DOCUMENT_SIZE, ...request }), "the response"));
 }
 
 export interface SignedSubmission {
@@ -67,11 +71,40 @@ export interface RoundList {
 export class Endpoints {
   /** The amendments verified so far. Requests go to the addresses that they set. */
   configuration: Configuration;
-  /** The round of the header that authenticates `configuration`. */
-  #configurationRound = 0;
 
-  constructor(readonly network: Network) {
+  constructor(public network: Network) {
     this.configuration = new Configuration(network);
+  }
+
+  /** The round of the header that authenticates `configuration`, or 0. */
+  get configurationRound(): number {
+    return this.configuration.proof?.header.round ?? 0;
+  }
+
+  /** Takes the addresses of another file of the same network. */
+  replaceNetwork(network: Network): void {
+    const { proof } = this.configuration;
+    this.network = network;
+    this.configuration = proof ? matchConfiguration(network, proof.header, proof.amendments) : new Configuration(network);
+  }
+
+  /** Returns a function that reports whether amendments have since changed where requests go. */
+  watchSources(): () => boolean {
+    const describeSources = (): string => [this.hasEnded, ...this.#listUrls("")].join();
+    const initial = describeSources();
+    return () => describeSources() !== initial;
+  }
+
+  #listUrls(path: string): string[] {
+    return this.network.operators.map(({ index }) => this.formatUrl(index, path));
+  }
+
+  /** Returns the URLs of `path` at the addresses of the file and the amendments that are not in use now. */
+  listUnusedUrls(path: string): string[] {
+    const addresses = [...this.network.operators, ...(this.configuration.proof?.amendments ?? []).flatMap(({ amendment }) => amendment.addresses)];
+    const urls = new Set(addresses.filter(({ api_url }) => api_url !== "").map(({ api_url }) => joinLocation(api_url, `v1/${path}`)));
+    for (const url of this.#listUrls(path)) urls.delete(url);
+    return [...urls];
   }
 
   /** The last label by the known amendments, or 0 for none. */
@@ -81,7 +114,7 @@ export class Endpoints {
 
   /** A verified header shows that the network has published its last round. */
   get hasEnded(): boolean {
-    return this.finalRound !== 0 && this.#configurationRound > this.finalRound;
+    return this.finalRound !== 0 && this.configurationRound > this.finalRound;
   }
 
   formatUrl(operator: number, path: string): string {
@@ -96,10 +129,11 @@ export class Endpoints {
   async postSubmissions(operator: number, signal: AbortSignal, submissions: readonly SignedSubmission[]): Promise<(Receipt | OperatorError)[]> {
     if (submissions.length === 1) {
       const [{ id, bytes }] = submissions;
-      return [this.#verifyReceipt(id, await this.#fetchDocument(operator, "submissions", { signal, body: bytes }))];
+      return [this.#verifyReceipt(id, await this.#fetchDocument(operator, "submissions", { signal, body: bytes, maxSize: MAX_RECEIPT_SIZE }))];
     }
     const body = utf8ToBytes(submissions.map(({ bytes }) => btoa(Reflect.apply(String.fromCharCode, undefined, bytes))).join("\n"));
-    const { results } = await this.#fetchDocument(operator, "submissions/batch", { signal, body });
+    const maxSize = MAX_RECEIPT_SIZE + submissions.length * (3072 + 256 * this.network.operators.length);
+    const { results } = await this.#fetchDocument(operator, "submissions/batch", { signal, body, maxSize });
     check(Array.isArray(results), "results must be a list");
     checkEqual("the number of results", results.length, submissions.length);
     return submissions.map(({ id }, index) => {
@@ -179,14 +213,20 @@ export class Endpoints {
     const isOwnNetwork = await this.adoptAmendmentsAt(this.formatUrl(operator, "amendments"), signal, header);
     if (isOwnNetwork) return;
     // An operator of a successor may have taken over the address.
-    await this.adoptAmendmentsAt(this.formatUrl(operator, `predecessors/${this.network.network_id}`), signal, header).catch((cause: unknown) => {
-      if (isOwnNetwork === false) throw new OperatorError("invalid_response", "the amendments are those of another network", { cause });
-    });
+    const isPredecessor = await this.adoptAmendmentsAt(this.formatUrl(operator, `predecessors/${this.network.network_id}`), signal, header).catch(() => false);
+    check(isPredecessor === true || isOwnNetwork === undefined, "the amendments are those of another network");
+  }
+
+  /** Returns the file of an earlier network, as the operator holds it. */
+  async fetchPredecessor(operator: number, signal: AbortSignal, networkId: Hex): Promise<Network> {
+    const network = parseNetwork(Object((await this.#fetchDocument(operator, `predecessors/${networkId}`, { signal, maxSize: MAX_AMENDMENTS_SIZE })).network));
+    checkEqual("the predecessor's network_id", network.network_id, networkId);
+    return network;
   }
 
   /** Reports whether the header in the document at `url` names this network. Before round 1 there is none, and the result is undefined. */
   async adoptAmendmentsAt(url: string, signal: AbortSignal, header?: Header): Promise<boolean | undefined> {
-    const document = await fetchDocument(url, { signal });
+    const document = await fetchDocument(url, { signal, maxSize: MAX_AMENDMENTS_SIZE });
     const isOwnNetwork = document.header ? Object(document.header).network_id === this.network.network_id : undefined;
     if (isOwnNetwork !== false) this.#adoptDocument(document, header);
     return isOwnNetwork;
@@ -194,12 +234,9 @@ export class Endpoints {
 
   #adoptDocument(document: Record<string, unknown>, header: Header | undefined): void {
     // A header that is absent or not newer can change nothing, so its signatures need no check.
-    if (!header && !(Object(document.header).round > this.#configurationRound)) return;
+    if (!header && !(Object(document.header).round > this.configurationRound)) return;
     header ??= verifyHeader(this.network, document.header);
     const configuration = matchConfiguration(this.network, header, document.amendments);
-    if (header.round > this.#configurationRound) {
-      this.configuration = configuration;
-      this.#configurationRound = header.round;
-    }
+    if (header.round > this.configurationRound) this.configuration = configuration;
   }
 }

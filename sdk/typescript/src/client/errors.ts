@@ -63,11 +63,22 @@ export class OperatorError extends Error {
     return [425, 429, 503].some((httpStatus) => isProblemCode(this.code, httpStatus));
   }
 
+  /** The operator refuses the request itself, for good. */
+  get isRefusal(): boolean {
+    return this.isFinal && !this.isOperatorFault && this.code !== "internal";
+  }
+
   /** Asking this operator again would get the same answer. */
   get isFinal(): boolean {
     return this.code !== "unreachable" && !this.isRetryable;
   }
 }
+
+/** A server that is no operator, such as a mirror, has no such file. */
+export class MissingFileError extends OperatorError {}
+
+/** A response is longer than its limit. */
+export class OversizeError extends OperatorError {}
 
 /** A failure of this machine, such as a full disk. It ends a request, and blames no operator. */
 export class LocalError extends Error {
@@ -154,7 +165,7 @@ export class SuccessorError extends Error {
   override name = "SuccessorError";
 
   constructor(
-    /** `no_successor`: no amendment names one. `successor_unavailable`: no quorum serves its network file. */
+    /** `no_successor`: no amendment names one. `successor_unavailable`: no quorum serves its network file, or the operators that answer cannot rule one out. */
     readonly code: "no_successor" | "successor_unavailable",
     message: string,
   ) {

@@ -9,6 +9,8 @@ const FIRST_ANSWER_TIMEOUT_MS = 60_000;
 // stops waiting for the other operators.
 export const FIRST_ANSWER_GRACE_PERIOD_MS = 3000;
 const QUORUM_GRACE_PERIOD_MS = 500;
+/** Once a quorum has failed, askAny ends this long after its retry timeout, even if an operator still trickles. */
+const LAST_ATTEMPT_TIMEOUT_MS = 20_000;
 const MAX_HEDGE_DOUBLING_COUNT = 3;
 /** The hedge budget. When this machine or the whole network is slow, hedging every request would multiply the load. */
 const MAX_HEDGED_REQUEST_COUNT = 4;
@@ -24,6 +26,15 @@ export interface FailoverPlan {
   /** Asks every operator even after a quorum has refused, for data that few operators may hold yet. */
   isExhaustive?: boolean;
   signal?: AbortSignal;
+}
+
+export interface BroadcastPlan<T> {
+  /** If it is given, only its verdict on the answers ends the wait early. */
+  isSufficient?: (answers: T[]) => boolean;
+  /** The wait after the first valid answer. */
+  gracePeriodMs?: number;
+  /** Gives the short period after a quorum of answers also to the operators that failed before. */
+  includesFailedOperators?: boolean;
 }
 
 export class Failover {
@@ -64,7 +75,10 @@ export class Failover {
         if (!next && runningCount === 0) throw group.createError(true);
 
         const hedgeTime = newest?.controller ? Math.max(getHedgeTime(plan, newest, runningCount), budgetRetryTime) : 0;
-        const result = await group.waitForResult(Math.max(next?.retryAt ?? Infinity, hedgeTime));
+        const hasQuorumFailed = group.attempts.filter(({ error }) => error).length >= this.quorum;
+        const endTime = hasQuorumFailed && !plan.isExhaustive ? retryDeadline + LAST_ATTEMPT_TIMEOUT_MS : Infinity;
+        const result = await group.waitForResult(Math.min(Math.max(next?.retryAt ?? Infinity, hedgeTime), endTime));
+        if (!result && performance.now() >= endTime) throw group.createError(true);
         if (result && !result.error) {
           if (!isLongPoll) group.markSlowOperators(result.attempt.startedAt);
           return result.value;
@@ -94,24 +108,24 @@ export class Failover {
 
   /** A quorum, and thus an honest operator, refused the request permanently, or all failed without a retry hint. */
   #isExhausted(attempts: readonly Attempt[], plan: FailoverPlan): boolean {
-    const refusalCount = attempts.filter(({ error }) => error?.isFinal && !error.isOperatorFault && error.code !== "internal").length;
+    const refusalCount = attempts.filter(({ error }) => error?.isRefusal).length;
     return (refusalCount >= this.quorum && !plan.isExhaustive) || attempts.every(({ error }) => error && !error.isRetryable);
   }
 
   /**
    * Asks every operator once and returns the valid answers in order of arrival. It waits a grace period
-   * for slow operators. After a quorum of answers that period is short, and omits those that failed before,
-   * unless `isSufficient` is given: then only its verdict on the answers ends the wait early.
+   * for slow operators. After a quorum of answers that period is short, and omits those that failed before.
    * Without any valid answer it throws a RequestError.
    */
-  async askAll<T>(signal: AbortSignal | undefined, sendAttempt: SendAttempt<T>, isSufficient?: (answers: T[]) => boolean): Promise<T[]> {
+  async askAll<T>(signal: AbortSignal | undefined, sendAttempt: SendAttempt<T>, plan: BroadcastPlan<T> = {}): Promise<T[]> {
+    const { isSufficient, gracePeriodMs = FIRST_ANSWER_GRACE_PERIOD_MS, includesFailedOperators } = plan;
     const group = new AttemptGroup(this.#operators, sendAttempt, signal);
     const answers: T[] = [];
     const sufficientCount = isSufficient ? Infinity : this.quorum;
     let deadline = performance.now() + FIRST_ANSWER_TIMEOUT_MS;
     try {
       for (const attempt of group.attempts) group.startAttempt(attempt);
-      while (!isSufficient?.(answers) && group.listRunning().some(({ health }) => answers.length < sufficientCount || health.isHealthy)) {
+      while (!isSufficient?.(answers) && group.listRunning().some(({ health }) => answers.length < sufficientCount || health.isHealthy || includesFailedOperators)) {
         const result = await group.waitForResult(deadline);
         if (!result) {
           group.markSlowOperators(Infinity);
@@ -119,7 +133,7 @@ export class Failover {
         }
         if (result.error) continue;
         answers.push(result.value);
-        if (answers.length === 1) deadline = performance.now() + FIRST_ANSWER_GRACE_PERIOD_MS;
+        if (answers.length === 1) deadline = performance.now() + gracePeriodMs;
         if (answers.length === sufficientCount) deadline = performance.now() + QUORUM_GRACE_PERIOD_MS;
       }
       if (answers.length > 0) return answers;

@@ -12,6 +12,8 @@ export interface Output {
   /** From 0. */
   index: number;
   payload: Uint8Array;
+  /** The `header_hash` of the round. */
+  headerHash: Hex;
 }
 
 export interface PublishedRound {
@@ -37,7 +39,8 @@ export type RoundVerifier = (source: Pick<RoundSource, "network" | "configuratio
 export interface FollowOptions<Cursor = string> extends RequestOptions {
   /**
    * The last item that was handled: an output's `id` for followOutputs, and a header for followRounds.
-   * Both name the network, because round numbers restart in a successor.
+   * Both name the network, because round numbers restart in a successor. Append a colon and the
+   * output's `headerHash` to its `id`, so that a fork since the last call is found.
    */
   after?: Cursor;
   /** The round to start with if `after` is undefined. Default 1. */
@@ -60,6 +63,8 @@ interface Position {
   round: number;
   index: number;
   previous?: Header;
+  /** The hash that the header of `round` had for the caller. */
+  headerHash?: Hex;
 }
 
 export async function* followOutputs(source: RoundSource, options: FollowOptions): AsyncGenerator<Output, void> {
@@ -75,9 +80,9 @@ export async function* followRounds(source: RoundSource, options: FollowOptions<
 
 /** Returns the position that follows the output `after`. */
 function parseCursor(after: string): Position {
-  const match = /^([0-9a-f]{64}):([1-9]\d{0,14}):(\d{1,9})$/i.exec(after.trim());
+  const match = /^([0-9a-f]{64}):([1-9]\d{0,14}):(\d{1,9})(?::([0-9a-f]{64}))?$/i.exec(after.trim());
   check(match !== null, `after is ${quoteText(after)}, expected an output's id: NETWORK_ID:ROUND:INDEX`);
-  return { networkId: match[1], round: Number(match[2]), index: Number(match[3]) + 1 };
+  return { networkId: match[1], round: Number(match[2]), index: Number(match[3]) + 1, headerHash: match[4]?.toLowerCase() };
 }
 
 async function* followNetworks(source: RoundSource, cursor: Position | undefined, options: FollowPlan): AsyncGenerator<PublishedRound, void> {
@@ -98,11 +103,18 @@ async function* followNetwork(source: RoundSource, start: Position, { verifyRoun
     const header = await retryRequest(() => source.waitForRound(round, { signal }));
     checkHeaderLink(previous, header);
     const startIndex = round === start.round ? start.index : 0;
+    if (startIndex > 0) checkCursor(start, header);
     const hasOutputs = startIndex < header.input_count;
     if (verifyRound && (hasOutputs || startIndex === 0)) await retryRequest(() => verifyRound(source, header, { signal }));
     yield { header, outputs: hasOutputs ? (await retryRequest(() => source.getOutputs(header, { signal }))).slice(startIndex) : [] };
     previous = header;
   }
+}
+
+function checkCursor({ index, headerHash }: Position, { round, input_count, header_hash }: Header): void {
+  const advice = "the cursor is damaged, or the network has forked";
+  check(index <= input_count, `after names output ${index - 1} of round ${round}, which has ${input_count} outputs: ${advice}`);
+  check((headerHash ?? header_hash) === header_hash, `after names header ${headerHash} of round ${round}, but the operators serve ${header_hash}: ${advice}`);
 }
 
 /** Throws a ForkError unless `header` continues the chain of `previous`, the header of the round before. */

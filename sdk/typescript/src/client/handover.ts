@@ -6,7 +6,13 @@ import { type Endpoints, fetchNetwork, type RoundList } from "./endpoints.js";
 import { ignoreRequestError, SuccessorError } from "./errors.js";
 import { type Failover, FIRST_ANSWER_GRACE_PERIOD_MS } from "./failover.js";
 import { fetchWithFallback, type ReadMirror } from "./fallback.js";
-import { joinLocation } from "./http.js";
+import { fetchText, joinLocation } from "./http.js";
+import { findMirrorPart } from "./mirror.js";
+
+/** The addresses that are not in use are asked for amendments if no quorum has answered by then. */
+const UNUSED_ADDRESS_DELAY_MS = 1000;
+/** Lets honest operators on a slow link deliver their network files after a false one has arrived. */
+const NETWORK_FILE_GRACE_PERIOD_MS = 20_000;
 
 export interface HandoverOptions {
   /**
@@ -19,33 +25,58 @@ export interface HandoverOptions {
 }
 
 export class Handover {
+  /** The URL of this network's part of the mirror, once its network file has matched. */
+  #mirrorPart: string | undefined;
+
   constructor(
     private readonly endpoints: Endpoints,
     private readonly failover: Failover,
     private readonly options: HandoverOptions,
   ) {}
 
-  /** Adopts the latest amendments. If no operator answers, a closing amendment from a successor or the mirror suffices. */
+  /** Adopts the latest amendments, also from the addresses that they name. */
   async refreshConfiguration(signal: AbortSignal | undefined): Promise<void> {
+    let haveSourcesChanged = this.endpoints.watchSources();
+    let isConfirmed = await this.#fetchAmendments(signal);
+    while (!isConfirmed && haveSourcesChanged()) {
+      haveSourcesChanged = this.endpoints.watchSources();
+      isConfirmed = (await this.#fetchAmendments(signal).catch(ignoreRequestError)) ?? false;
+    }
+  }
+
+  /** If no operator answers, a closing amendment or a new address from any other source suffices. Reports whether a quorum answered or the network has ended. */
+  async #fetchAmendments(signal: AbortSignal | undefined): Promise<boolean> {
     const { endpoints } = this;
     throwIfAborted(signal);
-    if (endpoints.hasEnded) return;
+    if (endpoints.hasEnded) return true;
     const controller = new AbortController();
+    const haveSourcesChanged = endpoints.watchSources();
     const answers = this.failover.askAll(controller.signal, (operator, signal) => endpoints.adoptAmendments(operator, signal));
+    const hasQuorum = answers.then(({ length }) => length >= endpoints.network.threshold, () => false);
     let hasProof = false;
-    const proofs = this.#listProofUrls().map(async (url) => {
+    const adoptProof = async (url: string): Promise<void> => {
       await endpoints.adoptAmendmentsAt(url, controller.signal);
-      hasProof = endpoints.finalRound !== 0;
-    });
+      hasProof = endpoints.finalRound !== 0 || haveSourcesChanged();
+    };
+    const proofs = this.#listProofUrls().map(adoptProof);
+    if (this.options.mirror !== undefined) proofs.push(this.#askMirror("amendments.json", controller.signal, adoptProof));
+    // After a mistaken change of addresses, only the former ones serve the correction.
+    const unusedUrls = endpoints.listUnusedUrls("amendments");
+    async function askUnusedAddresses(): Promise<void> {
+      if (!(await Promise.race([hasQuorum, waitForTimeout(UNUSED_ADDRESS_DELAY_MS, controller.signal)]))) await Promise.allSettled(unusedUrls.map(adoptProof));
+    }
+    if (unusedUrls.length > 0) proofs.push(askUnusedAddresses());
     // A minority of the old operators could hide the closing amendment, and a proof from before the last round can lack later ones.
-    async function waitForAnswers(): Promise<void> {
-      if (((await answers.catch(ignoreRequestError))?.length ?? 0) >= endpoints.network.threshold) return;
+    async function waitForAnswers(): Promise<boolean> {
+      await answers.catch(ignoreRequestError);
+      if (await hasQuorum) return true;
       await Promise.race([Promise.allSettled(proofs), waitForTimeout(FIRST_ANSWER_GRACE_PERIOD_MS, controller.signal)]);
       if (!hasProof) await answers;
+      return endpoints.hasEnded;
     }
     const answered = waitForAnswers();
-    const finalProofs = proofs.map((proof) => proof.then(() => (endpoints.hasEnded ? undefined : answered), () => answered));
-    await waitForPromise(Promise.race([answered, ...finalProofs]), signal).finally(() => controller.abort());
+    const finalProofs = proofs.map((proof) => proof.then(() => endpoints.hasEnded || answered, () => answered));
+    return waitForPromise(Promise.race([answered, ...finalProofs]), signal).finally(() => controller.abort());
   }
 
   /** Resolves once the mirror proves that the network has ended and serves `round`. Any old operator can deny both. */
@@ -60,33 +91,53 @@ export class Handover {
 
   #listProofUrls(): string[] {
     const { network_id } = this.endpoints.network;
-    const { successors = [], mirror } = this.options;
-    const operators = successors.filter((successor) => successor.network_id !== network_id).flatMap((successor) => successor.operators);
-    const urls = operators.map(({ api_url }) => joinLocation(api_url, `v1/predecessors/${network_id}`));
-    return mirror === undefined ? urls : [...urls, joinLocation(mirror, "amendments.json")];
+    const operators = (this.options.successors ?? []).filter((successor) => successor.network_id !== network_id).flatMap((successor) => successor.operators);
+    return operators.map(({ api_url }) => joinLocation(api_url, `v1/predecessors/${network_id}`));
   }
 
-  /** The ID does not cover addresses, so a quorum of operators must agree on the fingerprint, which does. The user has chosen the other sources. */
-  async fetchSuccessor(networkId: Hex, signal: AbortSignal | undefined): Promise<Network> {
+  /** A file from the mirror is provisional, because no operator has confirmed its addresses. */
+  async fetchSuccessor(networkId: Hex, signal: AbortSignal | undefined): Promise<{ network: Network; isProvisional: boolean }> {
     const listed = this.options.successors?.find(({ network_id }) => network_id === networkId);
-    if (listed) return listed;
-    const fetchFile: SendAttempt<Network> = (operator, signal) => {
-      const fetchPath = (path: string): Promise<Network> => fetchNetwork(this.endpoints.formatUrl(operator, path), networkId, { signal });
-      return fetchPath("successor").catch(() => fetchPath("network")); // An operator of the successor can take over the address.
-    };
-    const { threshold } = this.endpoints.network;
-    const askOperators = async (signal: AbortSignal | undefined): Promise<Network> => {
-      const files = (await this.failover.askAll(signal, fetchFile).catch(ignoreRequestError)) ?? [];
-      const fingerprints = files.map(computeFingerprint);
-      const network = files.find((_, index) => fingerprints.filter((other) => other === fingerprints[index]).length >= threshold);
-      if (!network) throw new SuccessorError("successor_unavailable", `fewer than ${threshold} operators serve the same file for network ${networkId}`);
-      return network;
-    };
-    const readMirror: ReadMirror<Network> = (signal) => this.#askMirror("successor/network.json", signal, (url, signal) => fetchNetwork(url, networkId, { signal }));
-    return askOperators(signal).catch((error: unknown) => {
+    let mirrored: Network | undefined;
+    const askOperators = (signal: AbortSignal | undefined): Promise<Network> => this.fetchAgreedSuccessor(networkId, signal);
+    const readMirror: ReadMirror<Network> = async (signal) =>
+      (mirrored = await this.#askMirror("successor/network.json", signal, (url, signal) => fetchNetwork(url, networkId, { signal })));
+    const network = listed ?? await askOperators(signal).catch((error: unknown) => {
       if (this.options.mirror === undefined || !(error instanceof SuccessorError)) throw error;
       return fetchWithFallback(FIRST_ANSWER_GRACE_PERIOD_MS, signal, readMirror, askOperators);
     });
+    return { network, isProvisional: network === mirrored };
+  }
+
+  fetchAgreedSuccessor(networkId: Hex, signal: AbortSignal | undefined): Promise<Network> {
+    return this.#fetchAgreedNetwork(networkId, signal, (operator, signal) => {
+      const fetchPath = (path: string): Promise<Network> => fetchNetwork(this.endpoints.formatUrl(operator, path), networkId, { signal });
+      return fetchPath("successor").catch(() => fetchPath("network")); // An operator of the successor can take over the address.
+    });
+  }
+
+  /** Returns the file of an earlier network, from the operators or else the mirror. */
+  async fetchPredecessor(networkId: Hex, signal = new AbortController().signal): Promise<Network> {
+    return this.#fetchAgreedNetwork(networkId, signal, (operator, signal) => this.endpoints.fetchPredecessor(operator, signal, networkId)).catch(async (error: unknown) => {
+      const part = this.options.mirror && (await findMirrorPart(this.options.mirror, networkId, (url) => fetchText(url, { signal })));
+      const network = part && (await fetchNetwork(joinLocation(part, "network.json"), networkId, { signal }).catch(() => undefined));
+      throwIfAborted(signal);
+      if (!network) throw error;
+      return network;
+    });
+  }
+
+  /** The ID does not cover addresses, so a quorum of operators must agree on the fingerprint, which does. */
+  async #fetchAgreedNetwork(networkId: Hex, signal: AbortSignal | undefined, fetchFile: SendAttempt<Network>): Promise<Network> {
+    const { threshold } = this.endpoints.network;
+    const findAgreedFile = (files: Network[]): Network | undefined => {
+      const fingerprints = files.map(computeFingerprint);
+      return files.find((_, index) => fingerprints.filter((other) => other === fingerprints[index]).length >= threshold);
+    };
+    const plan = { isSufficient: (files: Network[]) => findAgreedFile(files) !== undefined, gracePeriodMs: NETWORK_FILE_GRACE_PERIOD_MS };
+    const network = findAgreedFile((await this.failover.askAll(signal, fetchFile, plan).catch(ignoreRequestError)) ?? []);
+    if (!network) throw new SuccessorError("successor_unavailable", `fewer than ${threshold} operators serve the same file for network ${networkId}`);
+    return network;
   }
 
   /** Returns the mirror's header of a round of a network that has ended, or undefined. */
@@ -102,8 +153,11 @@ export class Handover {
   }
 
   /** Returns undefined if there is no mirror, or it has no valid answer. */
-  async #askMirror<T>(path: string, signal: AbortSignal | undefined, sendRequest: (url: string, signal: AbortSignal) => Promise<T>): Promise<T | undefined> {
-    if (this.options.mirror === undefined) return undefined;
-    return sendRequest(joinLocation(this.options.mirror, path), signal ?? new AbortController().signal).catch(() => void throwIfAborted(signal));
+  async #askMirror<T>(path: string, signal = new AbortController().signal, sendRequest: (url: string, signal: AbortSignal) => Promise<T>): Promise<T | undefined> {
+    const { mirror } = this.options;
+    if (mirror === undefined) return undefined;
+    const part = this.#mirrorPart ?? (await findMirrorPart(mirror, this.endpoints.network.network_id, (url) => fetchText(url, { signal })));
+    this.#mirrorPart ??= part;
+    return sendRequest(joinLocation(part ?? mirror, path), signal).catch(() => void throwIfAborted(signal));
   }
 }

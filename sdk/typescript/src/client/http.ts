@@ -1,7 +1,7 @@
 // One HTTP request to an operator, with limits on the response's size and rate.
 import { encodeField } from "../protocol/index.js";
 import { throwIfAborted } from "./abort.js";
-import { LocalError, OperatorError, parseProblem } from "./errors.js";
+import { LocalError, MissingFileError, OperatorError, OversizeError, parseProblem } from "./errors.js";
 import { checkProxyIsUsed } from "./proxy.js";
 
 /** A request that receives no byte for this long fails. */
@@ -9,6 +9,8 @@ const STALL_TIMEOUT_MS = 20_000;
 /** A response that falls STALL_TIMEOUT_MS behind this rate fails. */
 const MIN_BYTES_PER_SECOND = 4 << 10;
 const MAX_DOCUMENT_SIZE = 16 << 20;
+/** Bounds the objects that parsing a document creates. Honest documents of a size near their limit consist of hashes and signatures. */
+const MIN_BYTES_PER_VALUE = 32;
 const MAX_PROBLEM_SIZE = 16 << 10;
 
 export interface HttpRequest {
@@ -68,8 +70,12 @@ export async function fetchBody(url: string, request: HttpRequest): Promise<Uint
   }
 }
 
+/** Like fetchBody, for a JSON document. */
 export async function fetchText(url: string, request: HttpRequest): Promise<string> {
-  return new TextDecoder().decode(await fetchBody(url, request));
+  const text = new TextDecoder().decode(await fetchBody(url, request));
+  const maxValueCount = (request.maxSize ?? MAX_DOCUMENT_SIZE) / MIN_BYTES_PER_VALUE;
+  if (text.replace(/[^,[{]+/g, "").length > maxValueCount) throw new OperatorError("invalid_response", `the document has more than ${maxValueCount} values`);
+  return text;
 }
 
 function getMediaType(response: Response): string | undefined {
@@ -84,7 +90,7 @@ async function readBody(
   let size = 0;
   const addChunk = (chunk: Uint8Array): void => {
     size += chunk.length;
-    if (size > maxSize) throw new OperatorError("invalid_response", `the body exceeds ${maxSize} bytes`);
+    if (size > maxSize) throw new OversizeError("invalid_response", `the body exceeds ${maxSize} bytes`);
     if (writeChunk) writeChunk(chunk);
     else chunks.push(chunk);
     resetStallTimer(Math.min((1000 * size) / MIN_BYTES_PER_SECOND - (performance.now() - start), 0));
@@ -108,6 +114,7 @@ async function readProblem(response: Response, resetStallTimer: (extraMs: number
 
 function classifyStatus({ status, type }: Response): OperatorError {
   if (status >= 500 || status === 429) return new OperatorError("unreachable", `HTTP ${status}`);
+  if (status === 404 || status === 410) return new MissingFileError("invalid_response", `HTTP ${status}`);
   if (type === "opaqueredirect" || (status >= 300 && status < 400)) return new OperatorError("invalid_response", "redirects are not followed");
   return new OperatorError("invalid_response", status === 200 ? "HTTP 200 with an HTML page, probably from a proxy" : `HTTP ${status}`);
 }

@@ -1,19 +1,21 @@
 // Submissions that are saved before they are sent, so that a retry never encrypts again.
 import { abytes, bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
-import { check, checkEqual, hashMessage, type Hex, type Network, PAYLOAD_SIZE, type Receipt, type SubmissionId } from "../protocol/index.js";
+import { check, checkEqual, computeSubmissionId, hashMessage, type Hex, type Network, PAYLOAD_SIZE, type Receipt, splitSubmission, type SubmissionId } from "../protocol/index.js";
 import * as json from "../protocol/json.js";
 import type { RequestOptions } from "./abort.js";
+import { SuccessorError } from "./errors.js";
 import type { SubmissionStore } from "./store.js";
 
 /** The methods of Client that a saved submission uses. */
 export interface SubmissionClient {
   readonly network: Network;
-  findNetwork(networkId: Hex, options: RequestOptions): Promise<SubmissionClient>;
   encrypt(payload: Uint8Array, label: number): Uint8Array;
   getSubmissionId(submission: Uint8Array): SubmissionId;
   submit(submission: Uint8Array, options: RequestOptions): Promise<Receipt>;
   verifyReceipt(receipt: unknown): Receipt;
 }
+
+type FindClient = (networkId: Hex, options: RequestOptions) => Promise<SubmissionClient>;
 
 /** The network and the label for a new submission. */
 export interface Destination {
@@ -29,7 +31,7 @@ function computeChecksum(networkId: Hex, submission: Hex, payload: Uint8Array): 
 }
 
 export async function encryptOnce(
-  client: SubmissionClient, store: SubmissionStore, key: string, payload: Uint8Array, findDestination: () => Promise<Destination>, options: RequestOptions,
+  store: SubmissionStore, key: string, payload: Uint8Array, findDestination: () => Promise<Destination>, findClient: FindClient, options: RequestOptions,
 ): Promise<SavedSubmission> {
   check(typeof key === "string" && key !== "", "key must be a non-empty string");
   payload = new Uint8Array(abytes(payload, PAYLOAD_SIZE, "payload")); // The caller may reuse its buffer while this waits.
@@ -46,7 +48,11 @@ export async function encryptOnce(
   const { version, network_id, submission, checksum } = recordSchema.parse(json.parseText(text, name), name);
   checkEqual(`the version of ${name}`, version, 1);
   check(checksum === computeChecksum(network_id, submission, payload), `${name} is damaged or belongs to another payload`);
-  return new SavedSubmission(await client.findNetwork(network_id, options), hexToBytes(submission), store, key);
+  // The record of a network outside the chain, such as an abandoned one, still gives the ID with which the back end finds the outcome.
+  const client = await findClient(network_id, options).catch((error: unknown): undefined => {
+    if (!(error instanceof SuccessorError && error.code === "no_successor")) throw error;
+  });
+  return new SavedSubmission(network_id, client ? async () => client : findClient, hexToBytes(submission), store, key);
 }
 
 export interface SubmitOptions extends RequestOptions {
@@ -56,35 +62,35 @@ export interface SubmitOptions extends RequestOptions {
 
 /** The result of Client.encryptOnce. */
 export class SavedSubmission {
-  /** The network that was open at encryption, which may be a successor. */
-  readonly networkId: Hex;
   readonly id: SubmissionId;
 
   constructor(
-    private readonly client: SubmissionClient,
+    /** The network that was open at encryption, which may be a successor or a predecessor of the client's. */
+    readonly networkId: Hex,
+    private readonly findClient: FindClient,
     private readonly unsigned: Uint8Array,
     private readonly store: SubmissionStore,
     private readonly key: string,
   ) {
-    this.networkId = client.network.network_id;
-    this.id = client.getSubmissionId(unsigned);
+    this.id = computeSubmissionId({ network_id: networkId }, splitSubmission(unsigned));
   }
 
   /** Returns the saved receipt, or else authorizes, submits and saves the receipt. It is safe to repeat after any error. */
   async submit({ authorize = (unsigned) => unsigned, signal }: SubmitOptions = {}): Promise<Receipt> {
-    const savedReceipt = await this.#readReceipt();
+    const client = await this.findClient(this.networkId, { signal });
+    const savedReceipt = await this.#readReceipt(client);
     if (savedReceipt) return savedReceipt;
     const signed = await authorize(new Uint8Array(this.unsigned), this.networkId);
-    checkEqual("the ID of the authorized submission", this.client.getSubmissionId(signed), this.id);
-    const receipt = await this.client.submit(signed, { signal });
+    checkEqual("the ID of the authorized submission", client.getSubmissionId(signed), this.id);
+    const receipt = await client.submit(signed, { signal });
     await this.store.addRecord(`receipt/${this.key}`, JSON.stringify(receipt));
     return receipt;
   }
 
-  async #readReceipt(): Promise<Receipt | undefined> {
+  async #readReceipt(client: SubmissionClient): Promise<Receipt | undefined> {
     const text = await this.store.getRecord(`receipt/${this.key}`);
     try {
-      const receipt = text === undefined ? undefined : this.client.verifyReceipt(JSON.parse(text));
+      const receipt = text === undefined ? undefined : client.verifyReceipt(JSON.parse(text));
       return receipt?.submission_id === this.id ? receipt : undefined;
     } catch {
       return undefined; // A damaged receipt only causes the same bytes to be sent again.

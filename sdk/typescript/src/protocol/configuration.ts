@@ -36,8 +36,14 @@ function applyAmendment(settings: Settings, amendment: Amendment): Settings {
   };
 }
 
+function hashConfiguration({ network_id }: Network, entries: readonly { round: number; digest: Hex }[]): Hex {
+  return hashMessage("configuration", network_id, list(entries.map(({ round, digest }) => [u64(round), digest])));
+}
+
 /** A consistent list of adopted amendments. */
 export class Configuration {
+  /** The verified header that these amendments match. Only matchConfiguration sets it. */
+  proof: { header: Header; amendments: AdoptedAmendment[] } | undefined;
   readonly #network: Network;
   readonly #entries: { round: number; digest: Hex; settings: Settings }[] = [];
   readonly #digests = new Set<Hex>();
@@ -86,8 +92,7 @@ export class Configuration {
 
   /** Returns the configuration hash of `round`. */
   computeHash(round: number): Hex {
-    const entries = this.#entries.filter((entry) => entry.round <= round);
-    return hashMessage("configuration", this.#network.network_id, list(entries.map((entry) => [u64(entry.round), entry.digest])));
+    return hashConfiguration(this.#network, this.#entries.filter((entry) => entry.round <= round));
   }
 
   /** Requires the `configuration_hash` of `header`. */
@@ -101,9 +106,11 @@ export class Configuration {
  * Throws a VerificationError unless the list matches the header.
  */
 export function matchConfiguration(network: Network, header: Header, value: unknown): Configuration {
-  const amendments = adoptedAmendmentsSchema.parse(value, "amendments");
-  const endIndex = amendments.findIndex(({ round }) => round > header.round);
-  const configuration = new Configuration(network, endIndex < 0 ? amendments : amendments.slice(0, endIndex));
-  configuration.checkHeader(header);
-  return configuration;
+  const listed = adoptedAmendmentsSchema.parse(value, "amendments");
+  const endIndex = listed.findIndex(({ round }) => round > header.round);
+  const amendments = endIndex < 0 ? listed : listed.slice(0, endIndex);
+  // The hash comes first, because building the settings of a long false list takes quadratic time.
+  const entries = amendments.map(({ round, amendment }) => ({ round, digest: computeAmendmentDigest(amendment) }));
+  checkEqual(`the configuration hash of round ${header.round}`, hashConfiguration(network, entries), header.configuration_hash);
+  return Object.assign(new Configuration(network, amendments), { proof: { header, amendments } });
 }

@@ -40,3 +40,13 @@ export function verifyMerklePath(leaf: Field, index: number, count: number, path
   checkEqual("the length of the Merkle path", path.length, usedCount);
   checkEqual("the root of the Merkle path", bytesToHex(hash), root);
 }
+
+/** Returns the path of leaf `index`, from its sibling upward. */
+export function createMerklePath(leaves: readonly Field[], index: number): Hex[] {
+  const path: Hex[] = [];
+  for (let width = 1; width < leaves.length; width *= 2) {
+    const siblingStart = (Math.floor(index / width) ^ 1) * width;
+    if (siblingStart < leaves.length) path.push(computeMerkleRoot(leaves.slice(siblingStart, siblingStart + width)));
+  }
+  return path;
+}

@@ -3,14 +3,13 @@
 import { constants } from "node:os";
 import { Client } from "../client/client.js";
 import { type Network, parseNetwork, ZERO_HASH } from "../protocol/index.js";
-import { readText } from "./download.js";
+import { MAX_NETWORK_FILE_SIZE, readText } from "./download.js";
 import { TranscriptError } from "./failure.js";
 import { type Flags, parseFlags, USAGE } from "./flags.js";
 import { ReceiptSet } from "./receipts.js";
 import { type Report, reportFailure, reportReceipts, reportRound } from "./report.js";
 import { type AuditedRound, auditMirror, auditOperators, auditTranscript, followOperators } from "./sources.js";
 
-const MAX_NETWORK_FILE_SIZE = 16 * 2 ** 20;
 const MAX_RECEIPTS_FILE_SIZE = 500 * 2 ** 20;
 
 /** The round that is being verified, if it is known. */
@@ -23,9 +22,9 @@ function printReport({ result, text }: Report): void {
   else console.error(text);
 }
 
-async function readInputFile<T>(description: string, path: string, maxSize: number, parseContent: (text: string) => T): Promise<T> {
+async function readInputFile<T>(description: string, path: string, maxSize: number, parseContent: (text: string) => T, allowsUtf16 = false): Promise<T> {
   try {
-    return parseContent(await readText(path, maxSize, new AbortController().signal));
+    return parseContent(await readText(path, maxSize, new AbortController().signal, allowsUtf16));
   } catch (error) {
     throw new Error(`${description} ${path}: ${(error as Error).message}`, { cause: error });
   }
@@ -53,18 +52,32 @@ async function runAudit(flags: Flags): Promise<void> {
   const network = await readNetwork(flags.network);
   const successor = flags.successor === undefined ? undefined : await readNetwork(flags.successor);
   const receipts =
-    flags.receipts === undefined ? undefined : new ReceiptSet(network, await readInputFile("receipts file", flags.receipts, MAX_RECEIPTS_FILE_SIZE, String));
+    flags.receipts === undefined ? undefined : new ReceiptSet(network, await readInputFile("receipts file", flags.receipts, MAX_RECEIPTS_FILE_SIZE, String, true));
   const client = new Client(network, { onRetry: (error) => console.error(`retrying: ${error.message}`) });
-  currentRound = flags.first;
-  for await (const round of selectSource(client, flags)) {
-    if (successor) checkSuccessor(round, successor);
-    printReport(reportRound(round));
-    if (round.header.network_id === network.network_id) receipts?.addRound(round.header.round, await round.readInputIds());
-    currentRound = round.header.round + 1;
+  async function reportRounds(rounds: AsyncGenerator<AuditedRound>, expectedSuccessor?: Network): Promise<void> {
+    let lastRound: AuditedRound | undefined;
+    for await (const round of rounds) {
+      const isOwnRound = round.header.network_id === network.network_id;
+      const { final_round } = round.configuration.getSettings(Infinity);
+      if (isOwnRound) lastRound = round;
+      // In a range, the rounds before the closing amendment name no successor yet.
+      const isDecisive = final_round !== 0 || flags.transcript !== undefined || round.header.round === flags.last;
+      if (expectedSuccessor && isOwnRound && isDecisive) checkSuccessor(round, expectedSuccessor);
+      printReport(reportRound(round));
+      if (isOwnRound) receipts?.addRound(round.header.round, await round.readInputIds());
+      currentRound = round.header.round > (final_round || Infinity) ? 1 : round.header.round + 1;
+    }
+    currentRound = undefined;
+    if (expectedSuccessor && lastRound) checkSuccessor(lastRound, expectedSuccessor);
   }
-  currentRound = undefined;
+  currentRound = flags.first;
+  await reportRounds(selectSource(client, flags), successor);
   if (!receipts) return;
-  await receipts.checkRemainder((flags.transcript ?? flags.mirror) === undefined ? client : undefined);
+  for await (const round of (flags.transcript ?? flags.mirror) === undefined ? receipts.findPublishingRounds(client) : []) {
+    currentRound = round;
+    await reportRounds(auditOperators(client, { first: round, last: round }, { threadCount: flags.threadCount, onProgress: console.error }));
+  }
+  receipts.checkRemainder();
   printReport(reportReceipts(receipts.receiptCount));
 }
 

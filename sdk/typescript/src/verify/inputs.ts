@@ -30,22 +30,43 @@ function decodeBatchHeader(bytes: Buffer): Batch {
   };
 }
 
-/** Returns the batch records of batches.bin by batch hash. */
-function readBatches(network: Network, file: TranscriptFile): Map<Hex, Batch & { ids: Hex[] }> {
-  const batches = new Map<Hex, Batch & { ids: Hex[] }>();
+interface BatchRecord extends Batch {
+  hash: Hex;
+  /** The offset of the IDs in batches.bin. */
+  idOffset: number;
+}
+
+function* iterateBatches(network: Network, file: TranscriptFile): Generator<BatchRecord> {
   for (let offset = 0; offset < file.size; ) {
     const batch = decodeBatchHeader(readBytes(file, offset, BATCH_HEADER_SIZE));
     checkBatchHeader(network, batch);
-    const idBytes = readBytes(file, offset + BATCH_HEADER_SIZE, SUBMISSION_ID_SIZE * batch.count);
-    offset += BATCH_HEADER_SIZE + idBytes.length;
-    const ids = splitBytes(idBytes, SUBMISSION_ID_SIZE).map(decodeId);
-    const hash = computeBatchHash(batch);
-    check(ids.every((id) => decodeLabel(id) === batch.label), `batch ${hash} has an ID whose label is not ${batch.label}`);
-    checkEqual(`the root of the IDs in batch ${hash}`, computeMerkleRoot(ids), batch.root);
-    check(!batches.has(hash), `batch ${hash} appears twice`);
-    batches.set(hash, { ...batch, ids });
+    yield { ...batch, hash: computeBatchHash(batch), idOffset: offset + BATCH_HEADER_SIZE };
+    offset += BATCH_HEADER_SIZE + SUBMISSION_ID_SIZE * batch.count;
+  }
+}
+
+/** Returns the batch records by batch hash. The signed tips bound their number before any is kept. */
+function readBatches(network: Network, file: TranscriptFile, tipHashes: Hex[]): Map<Hex, BatchRecord> {
+  const unseenTips = new Set(tipHashes);
+  let [recordCount, maxRecordCount] = [0, 0];
+  for (const { hash, sequence } of iterateBatches(network, file)) {
+    recordCount++;
+    if (unseenTips.delete(hash)) maxRecordCount += Number(sequence) + 1;
+  }
+  check(recordCount <= maxRecordCount, `${file.name} has ${recordCount} batches, of which at most ${maxRecordCount} lead to a decided one`);
+  const batches = new Map<Hex, BatchRecord>();
+  for (const batch of iterateBatches(network, file)) {
+    check(!batches.has(batch.hash), `batch ${batch.hash} appears twice`);
+    batches.set(batch.hash, batch);
   }
   return batches;
+}
+
+function readBatchIds(file: TranscriptFile, { hash, idOffset, count, label, root }: BatchRecord): Hex[] {
+  const ids = splitBytes(readBytes(file, idOffset, SUBMISSION_ID_SIZE * count), SUBMISSION_ID_SIZE).map(decodeId);
+  check(ids.every((id) => decodeLabel(id) === label), `batch ${hash} has an ID whose label is not ${label}`);
+  checkEqual(`the root of the IDs in batch ${hash}`, computeMerkleRoot(ids), root);
+  return ids;
 }
 
 function isContinuation(child: Batch, parent: Batch): boolean {
@@ -55,9 +76,9 @@ function isContinuation(child: Batch, parent: Batch): boolean {
 
 /** Check 11. Returns the IDs in the decided batches. */
 export function readDecidedIds(network: Network, decision: Decision, previous: Decision | undefined, file: TranscriptFile): Hex[] {
-  const batches = readBatches(network, file);
   const carriedTips = previous?.value.seals.flatMap((seal) => seal.tips.filter(({ label }) => label === previous.round)) ?? [];
   const tips = [...decision.value.seals.flatMap((seal) => seal.tips), ...carriedTips];
+  const batches = readBatches(network, file, tips.map(({ hash }) => hash));
   for (const { label, hash } of tips) check(batches.get(hash)?.label === label, `the decided batch ${hash} with label ${label} is missing`);
   const referencedHashes = new Set(tips.map(({ hash }) => hash));
   for (const [hash, batch] of batches) {
@@ -69,7 +90,7 @@ export function readDecidedIds(network: Network, decision: Decision, previous: D
   }
   // A child has a higher sequence than its parent. So if every batch is a tip or a parent, each leads to a tip.
   for (const hash of batches.keys()) check(referencedHashes.has(hash), `batch ${hash} was not decided`);
-  return [...batches.values()].flatMap(({ ids }) => ids);
+  return [...batches.values()].flatMap((batch) => readBatchIds(file, batch));
 }
 
 /** Reads the IDs in `file`, and requires ascending order and the `input_count` and `input_root` of `header`. Without a header there are none. */

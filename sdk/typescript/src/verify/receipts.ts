@@ -34,15 +34,19 @@ export class ReceiptSet {
     }
   }
 
-  /** Throws unless every receipt was honoured. If there is a `client`, it looks up those that the added rounds did not decide. */
-  async checkRemainder(client: Client | undefined): Promise<void> {
+  /** Looks up the receipts that the added rounds did not decide, and yields each round that has published one. The caller verifies and adds it. */
+  async *findPublishingRounds(client: Client): AsyncGenerator<number> {
     for (const id of this.#unpublishedIds) {
-      const status = (await client?.lookup({ networkId: client.network.network_id, id }))?.status;
-      if (status === "expired") throw createBrokenReceiptError(id);
-      if (status !== "published") {
-        const rounds = `rounds ${getLabel(id)} and ${getLabel(id) + 1}`;
-        throw new AuditError("receipt_undecided", `submission ${id} needs ${rounds}, which are not both published and checked`);
-      }
+      const lookup = await client.lookup({ networkId: client.network.network_id, id });
+      if (lookup.status === "expired") throw createBrokenReceiptError(id);
+      if (lookup.status === "published") yield lookup.round;
+    }
+  }
+
+  /** Throws unless the added rounds have honoured every receipt. */
+  checkRemainder(): void {
+    for (const id of this.#unpublishedIds) {
+      throw new AuditError("receipt_undecided", `submission ${id} needs rounds ${getLabel(id)} and ${getLabel(id) + 1}, which are not both published and checked`);
     }
   }
 }

@@ -1,9 +1,8 @@
 // Verifies a round whose transcript is at the operators, in a mirror or under a URL.
 
-import { existsSync } from "node:fs";
 import { throwIfAborted } from "../client/abort.js";
 import { formatApiUrl } from "../client/endpoints.js";
-import { ForkError, OperatorError, RequestError } from "../client/errors.js";
+import { ForkError, LocalError, OperatorError, RequestError } from "../client/errors.js";
 import { Failover } from "../client/failover.js";
 import { fetchWithFallback, type ReadMirror } from "../client/fallback.js";
 import type { RoundVerifier } from "../client/follow.js";
@@ -11,15 +10,19 @@ import { joinLocation } from "../client/http.js";
 import { describeUntrustedIssuer, parseTrustedIssuers } from "../client/trusted-issuers.js";
 import type { Header, Hex, Network } from "../protocol/index.js";
 import { AuditError } from "./audit-error.js";
-import { downloadTranscript, isUrl, locateNetworkInMirror, readHeader } from "./download.js";
+import { copyTranscript, downloadTranscript, locateNetworkInMirror } from "./download.js";
+import type { Manifest } from "./manifest.js";
 import { useTemporaryDirectory } from "./scratch.js";
-import { runCheck, TranscriptError, UnknownMarkerError } from "./failure.js";
+import { TranscriptError, UnknownMarkerError } from "./failure.js";
 import { type VerifiedRound, type VerifyOptions, verifyTranscript } from "./transcript.js";
 
 /** A second download starts after this delay, plus HEDGE_DELAY_PER_INPUT_MS for each input. */
 const HEDGE_DELAY_MS = 3000;
 const HEDGE_DELAY_PER_INPUT_MS = 1;
 const RETRY_TIMEOUT_MS = 60_000;
+/** A file is unusually large above this size plus USUAL_SIZE_PER_INPUT for each input. Only a round with many unpublished submissions needs more. */
+const USUAL_FILE_SIZE = 8 << 20;
+const USUAL_SIZE_PER_INPUT = 1024;
 
 export interface RoundVerifierOptions extends VerifyOptions {
   /** The URL or directory of a mirror to try first, by default the client's. If it has no valid transcript of a round, the operators are asked. */
@@ -38,15 +41,26 @@ export function createRoundVerifier({ mirror, trustedIssuers, ...options }: Roun
     const askOperators = (signal: AbortSignal): Promise<VerifiedRound> => verifyPublishedRound(source, header, options, signal);
     const root = mirror ?? source.mirror;
     if (root === undefined) return askOperators(signal);
+    let mirrorOutage: OperatorError | undefined;
     const readMirror: ReadMirror<VerifiedRound> = async (signal, onDownloaded) => {
-      const location = await locateNetworkInMirror(source.network, root, signal);
-      return verifyMirroredRound(source.network, location, header.round, { ...options, onDownloaded }, signal).catch((error: unknown) => {
+      try {
+        const location = await locateNetworkInMirror(source.network, root, signal);
+        return await verifyMirroredRound(source.network, location, header.round, { ...options, onDownloaded }, signal);
+      } catch (error) {
         throwIfAborted(signal);
         throwIfUpgradeNeeded(error, header);
+        if (error instanceof OperatorError && !error.isFinal) mirrorOutage = error;
         return void options.onProgress?.(`the mirror has no valid transcript of round ${header.round}, so the operators are asked: ${String(error)}`);
-      });
+      }
     };
-    return checkSameHeader(header, await fetchWithFallback(getHedgeDelayMs(header), signal, readMirror, askOperators));
+    const verified = await fetchWithFallback(getHedgeDelayMs(header), signal, readMirror, askOperators).catch((error: unknown) => {
+      throwIfUpgradeNeeded(error, header);
+      if (!mirrorOutage || !(error instanceof AuditError || error instanceof TranscriptError)) throw error;
+      // The operators' verdict is final only once the mirror has answered. Index 0 stands for the mirror.
+      const message = `the mirror did not serve round ${header.round} (${mirrorOutage.message}), and the operators cannot: ${error.message}`;
+      throw Object.assign(new RequestError([{ operator: 0, error: mirrorOutage }], false), { message });
+    });
+    return checkSameHeader(header, verified);
   }
   return async (source, header, { signal = new AbortController().signal }) => {
     const verified = await verifyRound(source, header, signal);
@@ -82,16 +96,10 @@ interface LocationOptions extends VerifyOptions {
 
 /** Verifies the transcript in a directory or under a URL. It contacts no operator. */
 export async function verifyLocation(network: Network, location: string, { onDownloaded, ...options }: LocationOptions, signal: AbortSignal): Promise<VerifiedRound> {
-  if (!isUrl(location)) {
-    if (!existsSync(location)) throw new OperatorError("not_found", "the directory of the transcript does not exist");
+  return useTemporaryDirectory(async (directory) => {
+    await copyTranscript(network, location, directory, signal);
     onDownloaded?.();
-    return verifyTranscript(network, location, options);
-  }
-  const { input_count } = await runCheck({ class: "header" }, () => readHeader(network, joinLocation(location, "header.json"), signal));
-  return useTemporaryDirectory(async (parentDirectory) => {
-    const directory = await runCheck({ class: "manifest" }, () => downloadTranscript(network, location, input_count, parentDirectory, signal));
-    onDownloaded?.();
-    return verifyTranscript(network, directory, options);
+    return verifyTranscript(network, directory, { ...options, signal });
   });
 }
 
@@ -110,23 +118,50 @@ export async function verifyPublishedRound(
   const failover = new Failover(network.operators.length, network.threshold, [], RETRY_TIMEOUT_MS);
   const plan = { signal, hedgeDelayMs: getHedgeDelayMs(header), isExhaustive: true };
   const rejections = new Map<number, Error>();
+  /** The operators whose transcripts are unusually large. */
+  const largeOffers = new Set<number>();
+
+  function rejectOperator(operator: number, error: Error): void {
+    rejections.set(operator, error);
+    options.onProgress?.(`operator ${operator} served an invalid transcript of round ${header.round}: ${error.message}`);
+  }
+
+  function downloadAny(parentDirectory: string, allowsLargeOffers: boolean): Promise<{ operator: number; directory: string }> {
+    const download = failover.askAny(plan, async (operator, signal) => {
+      if (rejections.has(operator)) throw rejections.get(operator);
+      const url = formatApiUrl(source, operator, `rounds/${header.round}/transcript`);
+      const checkOffer = (manifest: Manifest): void => {
+        if (allowsLargeOffers || hasUsualSize(network, manifest, header)) return;
+        largeOffers.add(operator);
+        throw new OperatorError("invalid_response", `the transcript is unusually large for ${header.input_count} inputs`);
+      };
+      try {
+        return { operator, directory: await downloadTranscript(network, url, header.input_count, parentDirectory, signal, checkOffer) };
+      } catch (error) {
+        if (error instanceof TranscriptError && !signal.aborted) rejectOperator(operator, error);
+        throw error;
+      }
+    });
+    return download.catch((error: unknown) => {
+      if (!(error instanceof RequestError)) throw error;
+      throw [...rejections.values()][network.threshold - 1] ?? findPermanentCause(network, header, error);
+    });
+  }
 
   async function verifyNextTranscript(parentDirectory: string): Promise<VerifiedRound | undefined> {
-    const { operator, directory } = await failover
-      .askAny(plan, async (operator, signal) => {
-        if (rejections.has(operator)) throw rejections.get(operator);
-        const url = formatApiUrl(source, operator, `rounds/${header.round}/transcript`);
-        return { operator, directory: await downloadTranscript(network, url, header.input_count, parentDirectory, signal) };
-      })
-      .catch((error: unknown) => {
-        throw error instanceof RequestError ? findPermanentCause(network, header, error) : error;
+    // One operator can pad its transcript, so a large one is the last resort, and a disk that it fills is no reason to stop.
+    const { operator, directory } = await downloadAny(parentDirectory, false).catch((outage: unknown) => {
+      if (largeOffers.size === 0 || !(outage instanceof RequestError)) throw outage;
+      return downloadAny(parentDirectory, true).catch((error: unknown) => {
+        throw error instanceof LocalError && largeOffers.size < network.threshold ? outage : error;
       });
+    });
     try {
-      return checkRound(header.round, await verifyTranscript(network, directory, options));
+      return checkRound(header.round, await verifyTranscript(network, directory, { ...options, signal }));
     } catch (error) {
       throwIfUpgradeNeeded(error, header);
-      if (!(error instanceof TranscriptError || error instanceof AuditError) || rejections.set(operator, error).size >= network.threshold) throw error;
-      options.onProgress?.(`operator ${operator} served an invalid transcript of round ${header.round}: ${error.message}`);
+      if (!(error instanceof TranscriptError || error instanceof AuditError) || rejections.size + 1 >= network.threshold) throw error;
+      rejectOperator(operator, error);
       return undefined;
     }
   }
@@ -137,10 +172,15 @@ export async function verifyPublishedRound(
   }
 }
 
+function hasUsualSize({ operators }: Network, { files }: Manifest, { input_count }: Header): boolean {
+  const usualSize = USUAL_FILE_SIZE + USUAL_SIZE_PER_INPUT * input_count;
+  return files.every(({ size }) => size <= usualSize) && files.reduce((sum, { size }) => sum + size, 0) <= (operators.length + 1) * usualSize;
+}
+
 /** Returns the cause of a failed download if no retry can remove it, and otherwise `error`. */
 function findPermanentCause({ threshold }: Network, { round }: Header, error: RequestError): unknown {
   const errors = error.failures.map((failure) => failure.error);
-  if (errors.filter(({ code }) => code === "pruned").length >= threshold && errors.every(({ isFinal }) => isFinal)) {
+  if (errors.filter(({ code }) => code === "pruned").length >= threshold) {
     return new AuditError("pruned", `the operators have pruned the transcript of round ${round}: read it from a mirror`);
   }
   // An error of the local disk, such as ENOSPC, is no operator's fault.

@@ -2,14 +2,15 @@
 
 import { bytesToHex } from "@noble/hashes/utils.js";
 import type { Client } from "../client/client.js";
-import { RequestError } from "../client/errors.js";
+import { ForkError, OperatorError, RequestError } from "../client/errors.js";
 import { checkHeaderLink } from "../client/follow.js";
 import { joinLocation } from "../client/http.js";
 import {
-  checkEqual, computeMerkleRoot, decodeSubmissionId, getCutoffTime, type Header, type Network, splitBytes, SUBMISSION_ID_SIZE, type SubmissionId,
+  checkEqual, computeMerkleRoot, decodeSubmissionId, getCutoffTime, type Header, type Hex, type Network, parseNetwork, splitBytes, SUBMISSION_ID_SIZE,
+  type SubmissionId, ZERO_HASH,
 } from "../protocol/index.js";
 import { AuditError } from "./audit-error.js";
-import { locateNetworkInMirror, readContent, readHeader } from "./download.js";
+import { isMissingFile, locateNetworkInMirror, MAX_NETWORK_FILE_SIZE, readContent, readHeader, readText } from "./download.js";
 import { runCheck } from "./failure.js";
 import { verifyLocation, verifyMirroredRound, verifyPublishedRound } from "./round-verifier.js";
 import type { VerifiedRound, VerifyOptions } from "./transcript.js";
@@ -45,29 +46,61 @@ function getMaxMirrorLagMs({ round_duration_seconds, release_delay_seconds }: Ne
   return 1000 * (round_duration_seconds + Math.min(300, 5 * round_duration_seconds + 2 * release_delay_seconds));
 }
 
+/** Without `last`, it continues into the successor networks, and requires the newest one to be current. */
 export async function* auditMirror(network: Network, mirror: string, { first, last }: RoundRange, options: VerifyOptions): AsyncGenerator<AuditedRound> {
   mirror = await locateNetworkInMirror(network, mirror, signal);
-  const readTime = Date.now();
-  const latestRound = last ?? (await runCheck({ class: "header" }, () => readHeader(network, joinLocation(mirror, "latest.json"), signal))).round;
+  if (last !== undefined) return void (yield* auditMirrorRange(network, mirror, first, last, options));
+  for (let isSuccessor = false; ; isSuccessor = true, first = 1) {
+    const readTime = Date.now();
+    const latest = await runCheck({ class: "header" }, () => readHeader(network, joinLocation(mirror, "latest.json"), signal)).catch((error: unknown): undefined => {
+      if (!isSuccessor || !isMissingFile(error)) throw error;
+    });
+    if (!latest) return checkFreshness(network, 0, readTime);
+    const verified = yield* auditMirrorRange(network, mirror, first, latest.round, options);
+    if (!verified) throw new AuditError("stale_mirror", `the mirror is stale: it ends at round ${latest.round}, before round ${first}`);
+    if (verified.header.header_hash !== latest.header_hash) throw new ForkError(verified.header, latest);
+    const { final_round, successor } = verified.configuration.getSettings(Infinity);
+    if (latest.round <= (final_round || Infinity)) return checkFreshness(network, latest.round, readTime);
+    if (successor === ZERO_HASH) return;
+    mirror = joinLocation(mirror, "successor");
+    network = await readSuccessor(mirror, successor);
+  }
+}
+
+/** Returns the last round that it has yielded. */
+async function* auditMirrorRange(network: Network, mirror: string, first: number, last: number, options: VerifyOptions): AsyncGenerator<AuditedRound, VerifiedRound | undefined> {
   let previous: VerifiedRound | undefined;
-  for (let round = first; round <= latestRound; round++) {
+  for (let round = first; round <= last; round++) {
     const verified = await verifyMirroredRound(network, mirror, round, options, signal);
     checkHeaderLink(previous?.header, verified.header);
     yield addInputReader(joinLocation(mirror, `rounds/${round}`), verified);
     previous = verified;
   }
-  if (last !== undefined || latestRound >= (previous?.configuration.getSettings(Infinity).final_round || Infinity)) return;
-  const missingCutoff = getCutoffTime(network, latestRound + 1);
-  if (readTime > missingCutoff + getMaxMirrorLagMs(network)) {
-    const closure = `round ${latestRound + 1} closed at ${new Date(missingCutoff).toISOString()}`;
-    throw new AuditError("stale_mirror", `the mirror is stale: it ends at round ${latestRound}, but ${closure}. Pass --to ${latestRound} to accept that`);
+  return previous;
+}
+
+async function readSuccessor(mirror: string, networkId: Hex): Promise<Network> {
+  try {
+    const network = parseNetwork(await readText(joinLocation(mirror, "network.json"), MAX_NETWORK_FILE_SIZE, signal));
+    checkEqual("network_id", network.network_id, networkId);
+    return network;
+  } catch (error) {
+    if (error instanceof OperatorError && !error.isFinal) throw error;
+    throw new AuditError("stale_mirror", `the mirror is stale: it lacks the successor network ${networkId}: ${(error as Error).message}`);
   }
-  if (first > latestRound) throw new AuditError("wrong_round", `the mirror ends at round ${latestRound}, before round ${first}`);
+}
+
+function checkFreshness(network: Network, latestRound: number, readTime: number): void {
+  const missingCutoff = getCutoffTime(network, latestRound + 1);
+  if (readTime <= missingCutoff + getMaxMirrorLagMs(network)) return;
+  const closure = `round ${latestRound + 1} closed at ${new Date(missingCutoff).toISOString()}`;
+  throw new AuditError("stale_mirror", `the mirror is stale: in network ${network.network_id} it ends at round ${latestRound}, but ${closure}. Pass --to to accept that`);
 }
 
 export async function* auditOperators(client: Client, { first, last }: RoundRange, options: VerifyOptions): AsyncGenerator<AuditedRound> {
   await client.refreshConfiguration(); // Operators that have moved are compared too.
-  const lastRound = last ?? Math.max(first, (await client.getLatestRound()).round);
+  const latest = last === undefined ? await client.fetchLatestRound() : undefined;
+  const lastRound = last ?? Math.max(first, latest?.header.round ?? 0);
   let previous: Header | undefined;
   for (let round = first; round <= lastRound; round++) {
     await client.getRound(round); // It fails for an unpublished round, for which waitForRound would wait.
@@ -76,6 +109,7 @@ export async function* auditOperators(client: Client, { first, last }: RoundRang
     yield { ...(await verifyPublishedRound(client, header, options, signal)), readInputIds: () => client.getInputIds(header) };
     previous = header;
   }
+  if (latest?.unconfirmedError) throw latest.unconfirmedError;
 }
 
 /** Continues through outages and into successor networks. `first` defaults to the latest round. */
@@ -93,7 +127,7 @@ export async function* followOperators(client: Client, first: number | undefined
 
 async function findLatestRound(client: Client): Promise<number> {
   try {
-    return (await client.getLatestRound()).round;
+    return (await client.fetchLatestRound()).header.round;
   } catch (error) {
     if (error instanceof RequestError && error.code === "not_found") return 1;
     throw error;

@@ -1,6 +1,7 @@
 // "Verifying a transcript" in docs/spec.md: the 28 checks in order.
 
 import { availableParallelism } from "node:os";
+import { throwIfAborted, waitForPromise } from "../client/abort.js";
 import {
   adoptedAmendmentsSchema, check, checkEqual, type Configuration, type Header, headerSchema, LAST_KNOWN_MARKER, type Network, SUBMISSION_SIZE,
   verifyHeader, ZERO_HASH,
@@ -42,6 +43,8 @@ export interface VerifyOptions {
   rowsPerTask?: number;
   /** Called before each of the three long steps. */
   onProgress?: (description: string) => void;
+  /** Ends the checks of the proofs. The call then throws the signal's reason. */
+  signal?: AbortSignal;
 }
 
 export interface VerifiedRound {
@@ -57,7 +60,7 @@ export interface VerifiedRound {
 
 /** Verifies the transcript in `directory`. Rejects with a TranscriptError if it is invalid. */
 export async function verifyTranscript(network: Network, directory: string, options: VerifyOptions = {}): Promise<VerifiedRound> {
-  const { threadCount = availableParallelism(), rowsPerTask, onProgress } = options;
+  const { threadCount = availableParallelism(), rowsPerTask, onProgress, signal } = options;
   for (const [name, value] of Object.entries({ threadCount, rowsPerTask })) {
     if (value === undefined || (Number.isInteger(value) && value >= 1)) continue;
     throw new RangeError(`${name} is ${value}, expected a positive integer`);
@@ -104,12 +107,12 @@ export async function verifyTranscript(network: Network, directory: string, opti
 
   // Checks 15 to 27.
   const checkedRound = { network, publisher, header, files, onProgress };
+  throwIfAborted(signal);
   const pool = new WorkerPool(threadCount);
   let payloads: Uint8Array[];
   try {
     onProgress?.(`checking ${header.input_count} submissions`);
-    await verifySubmissionList(checkedRound, configuration, pool);
-    payloads = await mix.verify(checkedRound, pool, rowsPerTask);
+    payloads = await waitForPromise(verifySubmissionList(checkedRound, configuration, pool).then(() => mix.verify(checkedRound, pool, rowsPerTask)), signal);
   } finally {
     await pool.close();
   }

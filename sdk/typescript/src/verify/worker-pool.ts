@@ -8,12 +8,14 @@ export class WorkerPool {
   readonly #idleWorkers: Worker[] = [];
   readonly #queue: (() => void)[] = [];
   #runningCount = 0;
+  #isClosed = false;
 
   constructor(readonly threadCount: number) {}
 
   async run<Name extends keyof Tasks>(name: Name, ...parameters: Parameters<Tasks[Name]>): Promise<Awaited<ReturnType<Tasks[Name]>>> {
     if (this.#runningCount < this.threadCount) this.#runningCount++;
     else await new Promise<void>((resolve) => this.#queue.push(resolve));
+    if (this.#isClosed) return new Promise<never>(() => undefined);
     try {
       return unwrapResponse(await this.#execute({ name, parameters })) as Awaited<ReturnType<Tasks[Name]>>;
     } finally {
@@ -28,6 +30,7 @@ export class WorkerPool {
 
   /** Stops the threads. The promises of unfinished tasks never settle. */
   async close(): Promise<void> {
+    this.#isClosed = true;
     this.#queue.length = 0;
     await Promise.all(this.#workers.map((worker) => worker.terminate()));
   }
