@@ -11,3 +11,5 @@ An independent model tester of network changes gave all operators wrong URLs by 
 **Cost.** Each retry in an outage can take up to 5 s longer for each network. Former URLs receive requests for amendments, and no others.
 
 **Test.** `TestFollowerLearnsCorrectedURLsFromTheFormerOnes`.
+
+The TypeScript client also asks former addresses for amendments. Its test is in `sdk/typescript/test/client-sources.test.js`.

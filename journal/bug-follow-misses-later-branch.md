@@ -11,3 +11,5 @@ An independent model tester of wallets let four operators serve a second branch,
 **Cost.** While an operator is frozen, each comparison takes up to 500 ms longer. The transcript's download runs meanwhile.
 
 **Test.** `TestFollowerFindsABranchThatPublishesLater`.
+
+The TypeScript client also compares the latest header of an operator that lacks the round, at up to 500 ms a round beside a frozen operator. Its test is in `sdk/typescript/test/client-sources.test.js`.

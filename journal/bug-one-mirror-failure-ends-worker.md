@@ -1,6 +1,6 @@
 # One failure of the mirror ended the payout loop
 
-Status: open
+Status: fixed
 
 An independent model tester of recent changes found it on release 0.3.0. The operators had pruned a round, and the mirror answered one request with 503. The loops of both SDKs ended, and advised the mirror that they already had.
 
@@ -8,4 +8,4 @@ The mirror's error was discarded, and the operators' `pruned` is final. The Go c
 
 Cost: none. Test: `TestFollowerRetriesTheMirrorForAPrunedRound` in `cmd/petrel`.
 
-The TypeScript SDK still has the bug.
+The TypeScript `createRoundVerifier` follows the same rule. Its test is in `sdk/typescript/test/verify-sources.test.js`.

@@ -15,3 +15,5 @@ Refusing such cursors would stop every existing consumer, none of which has stor
 **Cost.** Each line of output is 81 bytes longer. A made-up cursor into an empty round no longer works as a starting point; `--round` does.
 
 **Tests.** `TestOutputsAfterFindsAFork`, and `TestResumedFollowerFindsAFork`, whose last case is the expected failure.
+
+The TypeScript `followOutputs` has the same checks and the same limit. Its test is in `sdk/typescript/test/client-sources.test.js`.

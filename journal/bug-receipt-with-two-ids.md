@@ -9,3 +9,5 @@ Go's JSON decoder matches names in any letter case, and the last one wins. An ob
 Both commands now call a receipt invalid if an object has two names that the decoder takes for the same, or if an outer ID differs from the inner one. Unknown members stay allowed.
 
 Cost: a second pass over each receipt that is not byte for byte an operator's text (not measured). Test: `TestReceiptThatShowsAnotherIDIsInvalid` in `cmd/petrel`.
+
+The explorer and `petrel-verify` refuse such a receipt too. The test is in `sdk/typescript/test/explorer-answers.test.js`.

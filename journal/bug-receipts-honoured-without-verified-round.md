@@ -9,3 +9,5 @@ Receipts that the selected rounds did not decide were decided by a lookup, which
 The command now verifies each round that a lookup names, and only a verified round honours a receipt. Calling such receipts undecided would have broken `--round L` for a submission that round `L+1` published.
 
 Cost: the verification of those rounds. Test: `TestChangedFileAtTheOperatorsGetsAVerdictAndHonoursNoReceipt` in `cmd/petrel`.
+
+`petrel-verify` also verifies each publishing round. The test is in `sdk/typescript/test/verify-audit.test.js`.

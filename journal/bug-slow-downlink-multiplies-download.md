@@ -11,3 +11,5 @@ A download now tells the two apart. While a quorum of operators is sending, an h
 Cost: the pieces of an operator that freezes during a download move to another only when the link has room (not measured). A slow link to fewer holders than a quorum still gets hedges. Test: `TestSlowDownlinkCarriesATranscriptOnce` in `client`.
 
 In one run of the tester's reproduction, a transcript of 22 MB took 24 MB and 32 s at 6 Mbit/s. The tester had measured 79 and 134 MB, in 109 and 182 s.
+
+The TypeScript verifier still hedges by time alone. It was not measured on a slow link.

@@ -11,3 +11,5 @@ Independent model testers of the documented limits and of auditing let a job rea
 **Cost.** One more request to every operator at the start of such a job. The time is not measured.
 
 **Test.** `TestLatestRoundNeedsAQuorumOrARecentHeader`.
+
+The TypeScript `getLatestRound` and `petrel-verify --from` follow the same rule. Its test is in `sdk/typescript/test/client-sources.test.js`.

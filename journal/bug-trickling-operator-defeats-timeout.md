@@ -11,3 +11,5 @@ An independent model tester of wallets let one operator send white space at 5 kB
 **Cost.** None.
 
 **Test.** `TestTricklingOperatorDoesNotDefeatTheTimeout`.
+
+The TypeScript client has the same limit. Its test is in `sdk/typescript/test/client-sources.test.js`.

@@ -9,3 +9,5 @@ The command read a directory in place. The verifier reads a file once for its ha
 A directory now takes the path of a URL: the command verifies a private copy, and reads the input IDs from that copy. The files of saved evidence are copied too. The copy used to stop at the listed size, which would have hidden appended bytes, so it now asks for one byte more.
 
 Cost: room for one transcript in `$TMPDIR`, and the time to copy it (not measured). Tests: `TestVerdictOnADirectoryIgnoresLaterWrites` in `cmd/petrel` and `TestAppendedByteIsNoticedInAFileOfSeveralPieces` in `verify`.
+
+`petrel-verify` also verifies a private copy of a transcript.
