@@ -366,9 +366,9 @@ export class Client {
     }
   }
 
-  /** A quorum's refusal is final, except that a successor at the same addresses denies this network's data. That is checked twice a round. */
+  /** A quorum's refusal rules out a move, except that a successor at the same addresses denies this network's data. That is checked twice a round. */
   #suggestsMove({ failures, code }: RequestError): boolean {
-    if (failures.filter(({ error }) => error.isRefusal).length < this.network.threshold) return true;
+    if (failures.filter(({ error }) => error.isRefusal || ["overloaded", "round_full", "too_early"].includes(error.code)).length < this.network.threshold) return true;
     return code === "not_found" && performance.now() - this.#sourceRefreshTime > 500 * this.network.round_duration_seconds;
   }
 
