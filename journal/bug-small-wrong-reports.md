@@ -8,6 +8,6 @@ The project's own journal recorded these four limits.
 
 **A crash could change `published_at`.** The archive served a round before its record was durable. The fix syncs the record first, for the about 3 ms that [the backfill's entry](backfill.md) measured. Test: `TestRoundIsServedOnlyWithADurableTime` in `internal/service/archive`.
 
-**A crash within 0.5 s turns the evidence of a lost receipt into a warning** (open).
+**A crash within 0.5 s turned the evidence of a lost receipt into a warning** (fixed). The entry now stores the acks before it issues the receipts, which adds one group commit to each reply (not measured). Test: `TestAcksOfReceiptAreStoredBeforeItIsIssued` in `internal/machine/intake`. By reading, a crash between a round's publication and the end of its audit still skips that audit. The receipt's holder can prove the loss regardless.
 
 **The TypeScript verifier's scratch directory outlives SIGKILL** until its next run removes it.
