@@ -10,4 +10,4 @@ The cost is one small record, written once a second during a wait. Also, an oper
 
 **Open for shorter lives.** A process that listens for less than `release_delay` need not receive anything from a slow honest peer. It cannot tell three operators that are down from three that decrypt another set with four liars. We prefer the delay to that leak.
 
-Tests: `TestResumedWaitNeedsFullWaitAndOneMessageDelay` in `internal/machine/release`, and `restarts_test.go` in `internal/testing/simulation`. That has three fork scenarios with restarts, and the expected failure `TestRestartsWithinReleaseDelayDoNotBlockRelease`. `TestForkWithRestartsDecryptsNoSecondInputSet` also passes if summaries void nothing, so only the unit test shows that rule.
+Tests: `TestResumedWaitNeedsFullWaitAndOneMessageDelay` in `internal/machine/release`, and `restarts_test.go` in `internal/testing/simulation`. That has three fork scenarios with restarts, and the expected failure `TestRestartsWithinReleaseDelayDoNotBlockRelease`. `TestForkWithRestartsDecryptsNoSecondInputSet` also passes if summaries void nothing, so `replica.TestDissentingSummaryVoidsStoredReleaseWait` covers that rule.
