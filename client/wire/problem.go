@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"encoding/json"
 	"fmt"
 	"net/http"
 	"time"
@@ -85,6 +86,18 @@ type Problem struct {
 	// MinRoundSize the number that it needs. ReasonAwaitingSubmissions sets both.
 	SubmissionCount int `json:"submission_count,omitempty"`
 	MinRoundSize    int `json:"min_round_size,omitempty"`
+}
+
+// MarshalJSON implements json.Marshaler. With ReasonAwaitingSubmissions, it also writes a SubmissionCount of 0.
+func (p Problem) MarshalJSON() ([]byte, error) {
+	type plainProblem Problem
+	if p.Reason != ReasonAwaitingSubmissions || p.SubmissionCount != 0 {
+		return json.Marshal(plainProblem(p))
+	}
+	return json.Marshal(struct {
+		plainProblem
+		SubmissionCount int `json:"submission_count"`
+	}{plainProblem: plainProblem(p)})
 }
 
 // NewAwaitingSubmissionsProblem returns the problem with ReasonAwaitingSubmissions.

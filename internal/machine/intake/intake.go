@@ -147,6 +147,9 @@ func (m *Machine) storeBatch(verified BatchVerified) {
 		label.unacked = append(label.unacked, held)
 	}
 	m.storeHeader(stored)
+	if verified.Sender == m.env.Self && m.isNearTipQuota(label) {
+		m.env.Put(machine.FormatRoundKey(lanePrefix, tip.Label), header)
+	}
 	m.sendFirstAcks(tip.Label)
 	m.continueFetch(label, stored, verified.Sender)
 }
@@ -157,7 +160,12 @@ func (m *Machine) storeHeader(stored *batch) {
 
 // SetAbstaining stops or resumes all acks. An operator that abstains signs no close, so
 // peers would not wait for the batches that it acks.
-func (m *Machine) SetAbstaining(isAbstaining bool) { m.isAbstaining = isAbstaining }
+func (m *Machine) SetAbstaining(isAbstaining bool) {
+	if isAbstaining && !m.isAbstaining {
+		m.env.DeletePrefix(lanePrefix) // The lost data may have held later batches of those lanes.
+	}
+	m.isAbstaining = isAbstaining
+}
 
 // GetTips returns the sorted tips of the endorsed batches of label.
 func (m *Machine) GetTips(label uint64) []roundrecord.Tip {
@@ -231,7 +239,7 @@ func (m *Machine) Forget(round uint64) {
 		}
 		if label < getFirstRetainedLabel(round) || label < round && m.labels[label].hasExcess {
 			delete(m.labels, label)
-			for _, prefix := range []string{headerPrefix, idsPrefix, bodyPrefix} {
+			for _, prefix := range []string{headerPrefix, idsPrefix, bodyPrefix, lanePrefix} {
 				m.env.DeletePrefix(machine.FormatRoundKey(prefix, label))
 			}
 		}
@@ -249,6 +257,7 @@ func (m *Machine) reportWindow() {
 			window.CoverCounts[offset] = m.countCover(target)
 		}
 	}
+	window.IsInputSetPending = m.inputRound < window.ClosedRound
 	if window != m.reportedWindow {
 		m.reportedWindow = window
 		m.env.Start(SetWindow{window})

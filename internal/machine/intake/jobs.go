@@ -3,6 +3,7 @@ package intake
 import (
 	"slices"
 
+	"petrel.example/petrel/internal/machine"
 	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/protocol"
 )
@@ -131,7 +132,7 @@ func (j SubtractInputSet) NewResult(inputIDs []protocol.SubmissionID) InputSetSu
 	return result
 }
 
-// Lane is the hash chain of the batches that one process creates for one label.
+// Lane is the hash chain of the batches that one source creates for one label.
 type Lane struct {
 	next protocol.BatchHeader
 }
@@ -139,6 +140,16 @@ type Lane struct {
 // NewLane returns an empty lane. laneID must differ after each restart of source.
 func NewLane(label uint64, source int, laneID uint64) *Lane {
 	return &Lane{protocol.BatchHeader{Label: label, Source: source, Lane: laneID}}
+}
+
+// ResumeLane returns the lane of label that an earlier process has recorded for continuation.
+// Without a readable record it returns NewLane, which is always safe.
+func ResumeLane(records Records, label uint64, source int, laneID uint64) *Lane {
+	var last protocol.BatchHeader
+	if value, err := records.Get(machine.FormatRoundKey(lanePrefix, label)); err != nil || machine.Decode(value, &last) != nil {
+		return NewLane(label, source, laneID)
+	}
+	return &Lane{protocol.BatchHeader{Label: label, Source: source, Lane: last.Lane, Sequence: last.Sequence + 1, Parent: last.Hash()}}
 }
 
 // Append signs the lane's next batch. The caller passes it to the machine in a

@@ -39,7 +39,7 @@ const sourceAccount = 0
 // The account of its seals and proposals is its roster index.
 func getGossipAccount(peer int) int { return -peer }
 
-// maxTipsPerSource allows for that many restarts of an entry during one label.
+// maxTipsPerSource allows for that many lanes of an entry during one label.
 const maxTipsPerSource = 32
 
 const (
@@ -79,6 +79,13 @@ func (m *Machine) isFlooding(label uint64, source int) bool {
 func (m *Machine) getMaxTipCount() int {
 	operatorCount := m.env.OperatorCount()
 	return min(maxTipsPerSource, roundrecord.MaxSealTips/(2*operatorCount*operatorCount))
+}
+
+// isNearTipQuota reports whether later processes must continue this operator's lane of label.
+// Until then each opens its own, which an unnoticed rollback of the disk cannot fork. The last
+// quarter of the quota is left for the lanes after losses of data.
+func (m *Machine) isNearTipQuota(label *labelState) bool {
+	return label.endorsedCounts[quotaKey{m.env.Self, m.env.Self}].tipCount >= m.getMaxTipCount()*3/4
 }
 
 // getQuotaCount returns how many quotas of the label and source of header account may store.

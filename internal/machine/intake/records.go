@@ -16,6 +16,8 @@ const (
 	headerPrefix = "intake/header/"
 	idsPrefix    = "intake/ids/"
 	bodyPrefix   = "intake/body/"
+	// lanePrefix holds, for each label, the last header of the lane that a later process continues.
+	lanePrefix = "intake/lane/"
 )
 
 // progressRecord is the stored part of the Window.

@@ -24,6 +24,8 @@ type Window struct {
 	PublishedRound uint64
 	// CoverCounts holds the cover, up to its minimum, of each target from ClosedRound on.
 	CoverCounts [protocol.AmendmentDelay + 1]int
+	// IsInputSetPending says that ClosedRound is undecided, so its late submissions are no cover yet.
+	IsInputSetPending bool
 }
 
 // CanStore reports whether batches of label are accepted for storage.
@@ -97,6 +99,13 @@ func (w Window) GetPacedBatchCount(label uint64, now time.Time) int {
 	openTime := w.GetOpenTime(label)
 	elapsedFraction := min(1, now.Sub(openTime).Seconds()/w.getExpiryTime(label).Sub(openTime).Seconds())
 	return int(float64(w.GetMaxBatchCount(label)) * (1 + elapsedFraction) / 2)
+}
+
+// GetPacingDelay returns how long after now GetPacedBatchCount first exceeds batchCount.
+func (w Window) GetPacingDelay(label uint64, batchCount int, now time.Time) time.Duration {
+	openTime := w.GetOpenTime(label)
+	elapsedFraction := 2*float64(batchCount+1)/float64(w.GetMaxBatchCount(label)) - 1
+	return openTime.Add(time.Duration(elapsedFraction * float64(w.getExpiryTime(label).Sub(openTime)))).Sub(now)
 }
 
 func (w Window) getExpiryTime(label uint64) time.Time {

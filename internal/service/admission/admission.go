@@ -84,6 +84,7 @@ type Service struct {
 
 	runningRequestCount atomic.Int64
 	requests            *fairQueue[requestClass, *request]
+	ackRequests         *fairQueue[requestClass, ackRequest]
 	// lanes maps a label to its *ownLane. Only the batcher changes it.
 	lanes sync.Map
 
@@ -98,11 +99,12 @@ type Service struct {
 // New indexes the stored batches and starts the service.
 func New(config Config) (*Service, error) {
 	s := &Service{
-		config:   config,
-		index:    newIndex(config.Self),
-		requests: newFairQueue[requestClass, *request](),
-		received: newFairQueue[int, receivedBatch](),
-		passes:   passSchedule{receivePassEnded: make(chan struct{}, 1)},
+		config:      config,
+		index:       newIndex(config.Self),
+		requests:    newFairQueue[requestClass, *request](),
+		ackRequests: newFairQueue[requestClass, ackRequest](),
+		received:    newFairQueue[int, receivedBatch](),
+		passes:      passSchedule{receivePassEnded: make(chan struct{}, 1)},
 	}
 	if err := s.index.loadBatches(config.Store); err != nil {
 		return nil, err
@@ -123,6 +125,7 @@ func New(config Config) (*Service, error) {
 		s.workers.Go(func() { s.runSender(queue) })
 	}
 	s.workers.Go(s.runBatcher)
+	s.workers.Go(s.runAckRequester)
 	s.workers.Go(s.runLoadMonitor)
 	s.workers.Go(s.runReceiver)
 	return s, nil

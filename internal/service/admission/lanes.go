@@ -155,7 +155,7 @@ func (b *batcher) getTransitCapacity(current conditions, label uint64) int {
 
 func (b *batcher) openLane(label uint64) *ownLane {
 	if b.findLane(label) == nil {
-		b.lanes.Store(label, &ownLane{Lane: intake.NewLane(label, b.config.Self, b.laneID)})
+		b.lanes.Store(label, &ownLane{Lane: intake.ResumeLane(b.config.Store, label, b.config.Self, b.laneID)})
 	}
 	return b.findLane(label)
 }

@@ -18,6 +18,8 @@ const (
 	reservedDiskBytes = 128 << 20
 	// backlogRetryDelay is the retry hint for conditions that outlast a burst.
 	backlogRetryDelay = 5 * time.Second
+	// maxPacingDelay is the longest wait for the batch quota that leaves time for acks within replyTimeout.
+	maxPacingDelay = 1500 * time.Millisecond
 )
 
 var (
@@ -29,9 +31,14 @@ var (
 	problemPaced      = wire.NewProblem(wire.CodeOverloaded, "earlier batches of this operator are still in transit")
 	problemTimeout    = wire.NewProblem(wire.CodeOverloaded, "the request timed out before a quorum acked the submission")
 	problemCongested  = wire.NewProblem(wire.CodeOverloaded, "the operator's link is congested, and no quorum has acked the submission yet")
+	problemBatchQuota = wire.NewProblem(wire.CodeOverloaded, "the operator has used its quota of batches for this part of the round")
 	problemBehind     = wire.NewProblem(wire.CodeOverloaded, "publication is behind").WithRetryAfter(backlogRetryDelay)
 	problemDiskFull   = wire.NewProblem(wire.CodeOverloaded, "the disk has no space for a larger transcript").WithRetryAfter(backlogRetryDelay)
 )
+
+func newUnreadyProblem(reason wire.UnreadyReason) *wire.Problem {
+	return wire.NewProblem(wire.CodeRecovering, "the operator is not ready: %s", reason)
+}
 
 // conditions is a snapshot of what decides whether a label is open at this entry.
 type conditions struct {
@@ -49,6 +56,8 @@ func (c conditions) checkLabel(label uint64) *wire.Problem {
 	switch {
 	case c.window == nil || c.health.IsRecovering:
 		return problemRecovering
+	case c.health.UnreadyReason == wire.UnreadyWrongClock: // The next two cases depend on the clock.
+		return newUnreadyProblem(c.health.UnreadyReason)
 	case c.window.IsExpired(label, c.now):
 		return wire.NewProblem(wire.CodeExpired, "intake for label %d has closed", label)
 	case c.now.Before(c.window.GetOpenTime(label)):
@@ -57,7 +66,7 @@ func (c conditions) checkLabel(label uint64) *wire.Problem {
 	case !c.health.HasQuorum:
 		return problemNoQuorum
 	case c.health.UnreadyReason != "":
-		return wire.NewProblem(wire.CodeRecovering, "the operator is not ready: %s", c.health.UnreadyReason)
+		return newUnreadyProblem(c.health.UnreadyReason)
 	case !c.window.CanStore(label):
 		return problemBehind
 	}
@@ -69,7 +78,7 @@ func (c conditions) checkLabel(label uint64) *wire.Problem {
 func (s *Service) getCapacity(c conditions, label uint64) (capacity int, problem *wire.Problem) {
 	maxRoundSize := c.window.Configuration.Settings(label).MaxRoundSize
 	// Peers ack at most max_round_size submissions of one source, rebatched copies included.
-	ownCount, _ := s.index.countOwn(label)
+	ownCount, batchCount := s.index.countOwn(label)
 	capacity = maxRoundSize - max(s.CountSubmissions(label), ownCount)
 	problem = wire.NewProblem(wire.CodeRoundFull, "label %d has reached max_round_size %d", label, maxRoundSize).
 		WithRetryAfter(backlogRetryDelay)
@@ -93,6 +102,9 @@ func (s *Service) getCapacity(c conditions, label uint64) (capacity int, problem
 	applyLimit(diskRowCount-lateCount-s.index.countIDs(firstUnpublished, protocol.MaxRound), problemDiskFull)
 	if s.hasBacklog(c, label) {
 		applyLimit(0, problemBackedUp)
+	}
+	if delay := c.window.GetPacingDelay(label, batchCount, c.now); delay > maxPacingDelay {
+		applyLimit(0, problemBatchQuota.WithRetryAfter(delay))
 	}
 	return max(capacity, 0), problem
 }

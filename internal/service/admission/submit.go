@@ -132,21 +132,19 @@ func (s *Service) runRequest(queued *request, candidates []*candidate) {
 func (s *Service) waitForAcks(ctx context.Context, waiting []*candidate) {
 	startTime, ticker := time.Now(), time.NewTicker(rebatchDelay)
 	defer ticker.Stop()
-	for {
+	for isRequestDue := true; ; {
 		waiting = slices.DeleteFunc(waiting, func(c *candidate) bool { return !c.lacksAcks() })
 		if len(waiting) == 0 {
 			return
 		}
-		var previous *indexedBatch
-		for _, c := range waiting {
-			if c.entry.batch != previous {
-				s.requestAcks(c.entry.batch)
-			}
-			previous = c.entry.batch
+		if isRequestDue {
+			isRequestDue = false
+			s.queueAckRequests(ctx, waiting)
 		}
 		select {
-		case <-previous.hasAcks:
+		case <-waiting[len(waiting)-1].entry.batch.hasAcks:
 		case <-ticker.C:
+			isRequestDue = true
 			if time.Since(startTime) >= congestedReplyTimeout && s.config.GetHealth().MayLoseReplies {
 				s.refuseUnacked(waiting, problemCongested)
 			} else {
@@ -161,10 +159,11 @@ func (s *Service) waitForAcks(ctx context.Context, waiting []*candidate) {
 }
 
 // requestAcks has the machine collect the acks of batch, unless it has just begun to.
-func (s *Service) requestAcks(batch *indexedBatch) {
-	if batch.claimAckRequest(minAckRequestInterval) {
+func (s *Service) requestAcks(batch *indexedBatch) (isRequested bool) {
+	if isRequested = batch.claimAckRequest(minAckRequestInterval); isRequested {
 		s.config.Deliver(intake.ReceiptRequested{Tip: batch.tip, Nonce: rand.Uint64()})
 	}
+	return isRequested
 }
 
 // retryOverdue refuses the unacked candidates whose label has closed
@@ -198,7 +197,13 @@ func (s *Service) refuseUnacked(waiting []*candidate, problem *wire.Problem) {
 			c.problem = problem
 		default:
 			count, minCount := current.window.GetCover(label)
-			c.problem = wire.NewAwaitingSubmissionsProblem(current.window.GetTarget(label), count, minCount)
+			target := current.window.GetTarget(label)
+			if current.window.IsInputSetPending && current.window.GetTarget(target-1) == target {
+				count += s.index.countLateIDs(target - 1)
+			}
+			if c.problem = problem; count < minCount {
+				c.problem = wire.NewAwaitingSubmissionsProblem(target, count, minCount)
+			}
 		}
 	}
 }
