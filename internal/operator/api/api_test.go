@@ -67,8 +67,9 @@ func TestBatchReturnsResultForEachLine(t *testing.T) {
 		t.Errorf("unexpected results %+v", results)
 	}
 	expectProblem(t, submit("\n"), 400, wire.CodeInvalidSubmission)
-	if problem := expectProblem(t, submit("AAAA\n!"), 400, wire.CodeInvalidSubmission); !strings.Contains(problem.Detail, "line 2") {
-		t.Errorf("detail %q does not name line 2", problem.Detail)
+	results = decodeBody[wire.BatchResponse](t, submit("AAAA\n!\n"+encode(valid[:])), http.StatusOK).Results
+	if len(results) != 3 || results[1].Problem.Code != wire.CodeInvalidSubmission || !strings.Contains(results[1].Problem.Detail, "not base64") || results[2].Receipt == nil {
+		t.Errorf("results %+v, expected a problem for line 2 and a receipt for line 3", results)
 	}
 	expectProblem(t, submit(strings.Repeat("AAAA\n", wire.MaxBatchCount+1)), 413, wire.CodeTooLarge)
 }

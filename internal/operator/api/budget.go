@@ -16,9 +16,14 @@ func newFairBudget(capacity int) *fairBudget {
 }
 
 func (b *fairBudget) tryAcquire(clientKey string, amount int) bool {
+	return b.tryAcquireWithMinimum(clientKey, amount, 0)
+}
+
+// tryAcquireWithMinimum is tryAcquire, but always succeeds for a client that holds less than minAmount.
+func (b *fairBudget) tryAcquireWithMinimum(clientKey string, amount, minAmount int) bool {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	if amount > 0 && b.heldAmounts[clientKey]+amount > b.freeAmount {
+	if held := b.heldAmounts[clientKey]; amount > 0 && held >= minAmount && held+amount > b.freeAmount {
 		return false
 	}
 	b.freeAmount -= amount

@@ -6,6 +6,8 @@ import (
 	"net/netip"
 	"slices"
 	"strings"
+
+	"petrel.example/petrel/internal/platform/fairness"
 )
 
 type clientKeyContextKey struct{}
@@ -31,7 +33,7 @@ func identifyClient(request *http.Request, trustedProxies []netip.Prefix) string
 		return slices.ContainsFunc(trustedProxies, func(proxies netip.Prefix) bool { return proxies.Contains(address.Unmap()) })
 	}
 	if !address.IsLoopback() && !isTrusted() {
-		return formatClientKey(address)
+		return fairness.FormatClientKey(address)
 	}
 	for _, text := range slices.Backward(strings.Split(strings.Join(request.Header.Values("X-Forwarded-For"), ","), ",")) {
 		forwarded, err := netip.ParseAddr(strings.TrimSpace(text))
@@ -42,20 +44,11 @@ func identifyClient(request *http.Request, trustedProxies []netip.Prefix) string
 			break
 		}
 	}
-	return formatClientKey(address)
+	return fairness.FormatClientKey(address)
 }
 
 // parseRemoteAddress returns the zero address for a connection that is not TCP.
 func parseRemoteAddress(remoteAddress string) netip.Addr {
 	addressPort, _ := netip.ParseAddrPort(remoteAddress)
 	return addressPort.Addr()
-}
-
-// formatClientKey returns an IPv4 address, or the /64 prefix of an IPv6 address,
-// because one host controls a whole prefix.
-func formatClientKey(address netip.Addr) string {
-	if address = address.Unmap(); address.Is6() {
-		return netip.PrefixFrom(address, 64).Masked().String()
-	}
-	return address.String()
 }

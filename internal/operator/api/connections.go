@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"petrel.example/petrel/internal/platform/descriptors"
+	"petrel.example/petrel/internal/platform/fairness"
 )
 
 // evictionSampleSize is the number of connections that one eviction compares.
@@ -43,6 +44,9 @@ type connectionTable struct {
 type connectionEntry struct {
 	clientKey atomic.Pointer[string] // Changed only under the mutex.
 	isIdle    atomic.Bool
+	// ctx is done once the server has closed or evicted the connection.
+	ctx    context.Context
+	cancel context.CancelFunc
 }
 
 func newConnectionTable(capacity int) *connectionTable {
@@ -76,8 +80,30 @@ func (t *connectionTable) assignClient(ctx context.Context) {
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if t.removeEntry(connection) {
-		t.addEntry(connection, clientKey)
+	if entry := t.entries[connection]; entry != nil {
+		subtractCount(t.clientCounts, *entry.clientKey.Swap(&clientKey), 1)
+		t.clientCounts[clientKey]++
+	}
+}
+
+// detachContext returns a context for the request with ctx that outlasts the end of the client's input.
+// net/http cancels ctx then, although a client that has closed only its sending side still reads.
+// Such a connection counts as idle, since its client may as well be gone. The caller must call stop.
+func (t *connectionTable) detachContext(ctx context.Context) (detached context.Context, stop func() bool) {
+	connection, _ := ctx.Value(connectionContextKey{}).(net.Conn)
+	entry := t.findEntry(connection)
+	if entry == nil {
+		return ctx, func() bool { return false }
+	}
+	return entry.ctx, context.AfterFunc(ctx, func() { entry.isIdle.Store(true) })
+}
+
+// cancelRequests cancels every context that detachContext has returned.
+func (t *connectionTable) cancelRequests() {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, entry := range t.entries {
+		entry.cancel()
 	}
 }
 
@@ -108,7 +134,7 @@ func (t *connectionTable) updateState(connection net.Conn, state http.ConnState)
 		t.removeEntry(evicted)
 		t.closes.Go(evicted.Close)
 	}
-	t.addEntry(connection, formatClientKey(parseRemoteAddress(connection.RemoteAddr().String())))
+	t.addEntry(connection, fairness.IdentifyConnection(connection))
 }
 
 // selectEviction returns, from a random sample, a connection of the client that
@@ -132,18 +158,18 @@ func (t *connectionTable) selectEviction() (selected net.Conn) {
 
 func (t *connectionTable) addEntry(connection net.Conn, clientKey string) {
 	entry := new(connectionEntry)
+	entry.ctx, entry.cancel = context.WithCancel(withConnection(context.Background(), connection))
 	entry.clientKey.Store(&clientKey)
 	t.entries[connection] = entry
 	t.entriesByConnection.Store(connection, entry)
 	t.clientCounts[clientKey]++
 }
 
-func (t *connectionTable) removeEntry(connection net.Conn) (wasOpen bool) {
-	entry, wasOpen := t.entries[connection]
-	if wasOpen {
+func (t *connectionTable) removeEntry(connection net.Conn) {
+	if entry := t.entries[connection]; entry != nil {
+		entry.cancel()
 		subtractCount(t.clientCounts, *entry.clientKey.Load(), 1)
 		delete(t.entries, connection)
 		t.entriesByConnection.Delete(connection)
 	}
-	return wasOpen
 }

@@ -93,6 +93,7 @@ func (s *Server) serveDownload(writer http.ResponseWriter, request *http.Request
 	closeFile := sync.OnceValue(file.Close)
 	defer closeFile()
 	var content io.ReadSeeker = file
+	normalizeSuffixRange(request.Header, file.Size())
 	if download.isHexLines {
 		content = io.NewSectionReader(&hexLineReader{payloads: file}, 0, file.Size()/protocol.PayloadSize*hexLineSize)
 	}
@@ -109,6 +110,7 @@ func (s *Server) serveDownload(writer http.ResponseWriter, request *http.Request
 
 	// The backend reads and hashes a whole chunk even for one byte. The slot is held
 	// until that is charged too, also if the client has disconnected.
+	resetWriteDeadline(writer)
 	http.NewResponseController(writer).Flush()
 	for size := int(min(file.Size(), contenthash.ChunkSize)); throttled.chargedSize < size; {
 		if throttled.chargeBytes(withClientKey(s.shutdownContext, clientKey), min(size-throttled.chargedSize, downloadChunkSize)) != nil {

@@ -1,6 +1,8 @@
 package api
 
 import (
+	"fmt"
+	"math"
 	"net/http"
 	"strings"
 )
@@ -43,6 +45,17 @@ func normalizeRange(header http.Header) {
 		header.Set("Range", "bytes="+ranges)
 	} else {
 		header.Del("Range")
+	}
+}
+
+// normalizeSuffixRange replaces a suffix range that selects no byte, for which http.ServeContent would
+// write an invalid Content-Range. An empty file is then served whole, and any other gets status 416.
+func normalizeSuffixRange(header http.Header, fileSize int64) {
+	length, isSuffix := strings.CutPrefix(strings.ReplaceAll(header.Get("Range"), " ", ""), "bytes=-")
+	if isSuffix && fileSize == 0 {
+		header.Del("Range")
+	} else if isSuffix && strings.Trim(length, "0") == "" {
+		header.Set("Range", fmt.Sprintf("bytes=%d-", int64(math.MaxInt64)))
 	}
 }
 

@@ -42,6 +42,11 @@ func (c *meteredConnection) Write(data []byte) (int, error) {
 	return size, err
 }
 
+func (c *meteredConnection) Close() error {
+	link.RestoreBackoff(c.TCPConn)
+	return c.TCPConn.Close()
+}
+
 // withReplyTimeout shortens the wait for receipts if the request of ctx is late.
 func withReplyTimeout(ctx context.Context) (context.Context, context.CancelFunc) {
 	if c, isMetered := ctx.Value(connectionContextKey{}).(*meteredConnection); isMetered && c.isRequestLate.Swap(false) {

@@ -23,7 +23,7 @@ func (s *Server) serveLookup(writer http.ResponseWriter, request *http.Request) 
 	if err != nil {
 		return err
 	}
-	return writeJSON(writer, lookup)
+	return s.writeJSON(writer, request, lookup)
 }
 
 func (s *Server) lookUpSubmission(ctx context.Context, id protocol.SubmissionID) (wire.Lookup, error) {

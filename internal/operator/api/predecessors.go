@@ -156,7 +156,7 @@ func (s *Server) storePredecessor(writer http.ResponseWriter, request *http.Requ
 	}
 	source := &budgetReader{source: request.Body, budget: s.uploadBudget, clientKey: GetClientKey(request.Context())}
 	defer source.releaseBudget()
-	text, err := readBody(request, source, maxPredecessorSize)
+	text, err := receiveBody(writer, request, source, maxPredecessorSize)
 	if err != nil {
 		return err
 	}
@@ -173,6 +173,7 @@ func (s *Server) storePredecessor(writer http.ResponseWriter, request *http.Requ
 			return err
 		}
 	}
+	resetWriteDeadline(writer)
 	writer.WriteHeader(http.StatusNoContent)
 	return nil
 }

@@ -21,7 +21,14 @@ const (
 	binaryContentType = "application/octet-stream"
 )
 
-var errNoSuchPath = wire.NewProblem(wire.CodeNotFound, "no such path")
+// maxUnsentDocumentSize limits the bytes of the documents that wait for their clients to read them.
+const maxUnsentDocumentSize = 32 << 20
+
+var (
+	errNoSuchPath      = wire.NewProblem(wire.CodeNotFound, "no such path")
+	errQueueTimeout    = wire.NewProblem(wire.CodeOverloaded, "the request timed out in a queue")
+	errUnreadResponses = wire.NewProblem(wire.CodeOverloaded, "too many responses to this client are unread")
+)
 
 // convertError returns the problem for a handler's error. It never discloses
 // the text of a backend error, which can hold file paths.
@@ -35,7 +42,7 @@ func (s *Server) convertError(route route, err error) *wire.Problem {
 	case errors.Is(err, fs.ErrNotExist):
 		return wire.NewProblem(wire.CodeNotFound, "this operator does not hold the resource")
 	case errors.Is(err, context.Canceled), errors.Is(err, context.DeadlineExceeded):
-		return wire.NewProblem(wire.CodeOverloaded, "the request timed out in a queue")
+		return errQueueTimeout
 	}
 	s.config.Logger.Error("API request failed", "route", route.path, "error", err)
 	if errno, hasErrno := errors.AsType[syscall.Errno](err); hasErrno && durable.IsLocalFailure(errno) {
@@ -52,11 +59,22 @@ func writeProblem(writer http.ResponseWriter, problem *wire.Problem) {
 	writeBody(writer, problem.Status, wire.ProblemContentType, append(body, '\n'))
 }
 
-func writeJSON(writer http.ResponseWriter, document any) error {
+func (s *Server) writeJSON(writer http.ResponseWriter, request *http.Request, document any) error {
 	body, err := json.Marshal(document)
 	if err != nil {
 		return err
 	}
+	return s.writeDocument(writer, request, body)
+}
+
+// writeDocument charges body to the client until it is written. A client
+// without an unread document is never refused, whatever the others hold.
+func (s *Server) writeDocument(writer http.ResponseWriter, request *http.Request, body []byte) error {
+	clientKey := GetClientKey(request.Context())
+	if !s.responseBudget.tryAcquireWithMinimum(clientKey, len(body), 1) {
+		return errUnreadResponses
+	}
+	defer s.responseBudget.release(clientKey, len(body))
 	writeBody(writer, http.StatusOK, jsonContentType, append(body, '\n'))
 	return nil
 }
@@ -74,19 +92,11 @@ func writeAppendedJSON(writer http.ResponseWriter, appendJSON func([]byte) []byt
 // writeStoredDocument writes the result of load, which may read the disk. Each client
 // loads one document at a time, so its requests occupy at most one core.
 func (s *Server) writeStoredDocument(writer http.ResponseWriter, request *http.Request, load func() ([]byte, error)) error {
-	body, err := func() ([]byte, error) {
-		release, err := s.documentLocks.acquire(request.Context())
-		if err != nil {
-			return nil, err
-		}
-		defer release() // Before the write, for which a slow reader can take long.
-		return load()
-	}()
+	body, err := runLocked(request.Context(), s.documentLocks, load)
 	if err != nil {
 		return err
 	}
-	writeBody(writer, http.StatusOK, jsonContentType, append(body, '\n'))
-	return nil
+	return s.writeDocument(writer, request, body)
 }
 
 func writeBody(writer http.ResponseWriter, status int, contentType string, body []byte) {

@@ -33,11 +33,13 @@ func (s *Server) serveTrace(writer http.ResponseWriter, request *http.Request) e
 	if err != nil {
 		return err
 	}
-	trace := s.backend.GetTrace(number)
-	if trace == nil {
-		return wire.NewProblem(wire.CodeNotFound, "this operator has no trace of round %d", number)
-	}
-	return s.writeStoredDocument(writer, request, func() ([]byte, error) { return json.Marshal(trace) })
+	return s.writeStoredDocument(writer, request, func() ([]byte, error) {
+		trace := s.backend.GetTrace(number)
+		if trace == nil {
+			return nil, wire.NewProblem(wire.CodeNotFound, "this operator has no trace of round %d", number)
+		}
+		return json.Marshal(trace)
+	})
 }
 
 func (s *Server) encodeRound(number uint64) ([]byte, error) {
@@ -77,8 +79,10 @@ func (s *Server) waitForRound(request *http.Request, number uint64) error {
 		ctx, cancel := context.WithTimeout(request.Context(), min(wait, wire.MaxWait))
 		defer cancel()
 		defer context.AfterFunc(s.shutdownContext, cancel)()
-		if s.backend.WaitForRound(ctx, number) == nil {
-			return nil
+		err = s.backend.WaitForRound(ctx, number)
+		// One publication ends thousands of long polls.
+		if yieldErr := s.runQueue.YieldProcessor(request.Context(), GetClientKey(ctx)); err == nil || yieldErr != nil {
+			return yieldErr
 		}
 	}
 	if number <= s.backend.GetLatestRound() {

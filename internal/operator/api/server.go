@@ -11,12 +11,14 @@ import (
 	"net"
 	"net/http"
 	"net/netip"
+	"runtime"
 	"strings"
 	"time"
 
 	"petrel.example/petrel/client/wire"
 	"petrel.example/petrel/internal/operator/explorer"
 	"petrel.example/petrel/internal/peer/link"
+	"petrel.example/petrel/internal/platform/fairness"
 	"petrel.example/petrel/protocol"
 )
 
@@ -71,7 +73,10 @@ type Server struct {
 
 	shutdownContext context.Context // Done once Shutdown is called.
 	connections     *connectionTable
-	documentLocks   clientLocks
+	runQueue        fairness.RunQueueLimiter
+	documentLocks   *fairLock
+	batchLocks      *fairLock // Held while a batch is parsed, or its response is encoded.
+	responseBudget  *fairBudget
 	uploadBudget    *fairBudget
 	resultDownloads *downloadPool
 	auditDownloads  *downloadPool
@@ -93,6 +98,10 @@ func New(config Config) *Server {
 		mux:             http.NewServeMux(),
 		shutdownContext: shutdownContext,
 		connections:     newConnectionTable(config.MaxConnections),
+		runQueue:        fairness.NewRunQueueLimiter(),
+		documentLocks:   newClientLocks(),
+		batchLocks:      &fairLock{fairness.NewSemaphore(int64(runtime.GOMAXPROCS(0)+1)/2, 2*int64(runtime.GOMAXPROCS(0)))},
+		responseBudget:  newFairBudget(maxUnsentDocumentSize),
 		uploadBudget:    newFairBudget(maxBufferedUploadSize),
 		resultDownloads: newDownloadPool(poolBytesPerSecond),
 		auditDownloads:  newDownloadPool(poolBytesPerSecond),
@@ -104,14 +113,16 @@ func New(config Config) *Server {
 		ConnState:         s.connections.updateState,
 		ConnContext:       withConnection,
 		Protocols:         new(http.Protocols),
-		TLSConfig:         config.TLS,
 		ReadHeaderTimeout: readHeaderTimeout,
 		ReadTimeout:       readTimeout,
-		WriteTimeout:      wire.MaxWait + writeTimeout,
+		WriteTimeout:      writeTimeout,
 		IdleTimeout:       idleTimeout,
 		MaxHeaderBytes:    maxHeaderSize,
 		// Anonymous clients can cause these messages at will, and they hold client addresses.
 		ErrorLog: slog.NewLogLogger(config.Logger.Handler(), slog.LevelDebug),
+	}
+	if config.TLS != nil {
+		s.httpServer.TLSConfig = s.runQueue.LimitHandshakes(config.TLS)
 	}
 	// Without HTTP/2 streams, the connection limit also bounds the requests in progress.
 	s.httpServer.Protocols.SetHTTP1(true)
@@ -184,6 +195,17 @@ func (s *Server) addRoutes(routes ...route) {
 func (s *Server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	header := writer.Header()
 	maps.Copy(header, commonHeader)
+	if request.ContentLength != 0 {
+		header.Set("Connection", "close") // See receiveBody.
+	}
+	ctx, stop := s.connections.detachContext(request.Context())
+	defer stop()
+	ctx = withClientKey(ctx, identifyClient(request, s.config.TrustedProxies))
+	s.connections.assignClient(ctx)
+	if s.runQueue.YieldProcessor(ctx, GetClientKey(ctx)) != nil {
+		writeProblem(writer, errQueueTimeout)
+		return
+	}
 	if measureHeaderSize(request) > maxHeaderSize {
 		header.Set("Connection", "close")
 		http.Error(writer, fmt.Sprintf("the request line and headers exceed %d bytes", maxHeaderSize), http.StatusRequestHeaderFieldsTooLarge)
@@ -197,8 +219,6 @@ func (s *Server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 		return
 	}
 	normalizeRange(request.Header)
-	ctx := withClientKey(request.Context(), identifyClient(request, s.config.TrustedProxies))
-	s.connections.assignClient(ctx)
 	s.mux.ServeHTTP(uncachedErrorWriter{writer}, request.WithContext(ctx))
 }
 
@@ -221,6 +241,7 @@ func (s *Server) Serve(listener net.Listener) error {
 // until ctx is done. It then closes all connections.
 func (s *Server) Shutdown(ctx context.Context) error {
 	if s.httpServer.Shutdown(ctx) != nil {
+		defer s.connections.cancelRequests()
 		return s.httpServer.Close()
 	}
 	return nil

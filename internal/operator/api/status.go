@@ -62,7 +62,7 @@ func (s *Server) getAmendments(lastRound uint64) []protocol.AdoptedAmendment {
 	return amendments
 }
 
-func (s *Server) serveStatus(writer http.ResponseWriter, _ *http.Request) error {
+func (s *Server) serveStatus(writer http.ResponseWriter, request *http.Request) error {
 	network, status := s.config.Network, s.backend.GetStatus()
 	status.NetworkID, status.Time = network.ID, time.Now().UTC()
 	status.OpenRound = network.OpenRound(status.Time)
@@ -72,15 +72,15 @@ func (s *Server) serveStatus(writer http.ResponseWriter, _ *http.Request) error 
 	for i := range status.Rounds {
 		status.Rounds[i].Timeline = replaceNil(status.Rounds[i].Timeline)
 	}
-	return writeJSON(writer, status)
+	return s.writeJSON(writer, request, status)
 }
 
-func (s *Server) serveEvidence(writer http.ResponseWriter, _ *http.Request) error {
+func (s *Server) serveEvidence(writer http.ResponseWriter, request *http.Request) error {
 	list := wire.EvidenceList{Evidence: []protocol.Evidence{}}
 	for _, evidence := range s.backend.GetEvidence() {
 		list.Evidence = append(list.Evidence, evidence.Encode())
 	}
-	return writeJSON(writer, list)
+	return s.writeJSON(writer, request, list)
 }
 
 func (s *Server) serveHealth(writer http.ResponseWriter, _ *http.Request) error {

@@ -3,10 +3,12 @@ package api
 import (
 	"bytes"
 	"compress/gzip"
+	"context"
 	"encoding/base64"
 	"errors"
 	"io"
 	"net/http"
+	"time"
 
 	"github.com/klauspost/compress/gzhttp"
 
@@ -18,16 +20,26 @@ import (
 // maxBufferedUploadSize limits the bytes of all batch requests in progress.
 const maxBufferedUploadSize = 64 << 20
 
+// minChargedLineSize is the size of a valid line of a batch. A shorter one has a result too, so it costs as much.
+const minChargedLineSize = protocol.SubmissionSize * 4 / 3
+
+// maxReplyDelay is just above the backend's own timeout for a submission.
+const maxReplyDelay = 2200 * time.Millisecond
+
+var errNotBase64 = wire.NewProblem(wire.CodeInvalidSubmission, "the line is not base64; expected one base64 submission a line")
+
 // compressResponse applies gzip if the client accepts it. The receipts of one request share
 // their acks and most of their paths, so they shrink to a tenth and take fewer round trips.
 var compressResponse, _ = gzhttp.NewWrapper(gzhttp.CompressionLevel(gzip.BestSpeed), gzhttp.EnableZstd(false))
 
 func (s *Server) serveSubmission(writer http.ResponseWriter, request *http.Request) error {
-	body, err := readBody(request, request.Body, wire.MaxSubmissionBodySize)
+	body, err := receiveBody(writer, request, request.Body, wire.MaxSubmissionBodySize)
 	if err != nil {
 		return err
 	}
-	result := s.submitAll(request, [][]byte{body})[0]
+	ctx, cancel := limitReplyTime(request.Context())
+	defer cancel()
+	result := s.submitAll(ctx, [][]byte{body})[0]
 	if result.Problem != nil {
 		return result.Problem
 	}
@@ -38,26 +50,57 @@ func (s *Server) serveSubmission(writer http.ResponseWriter, request *http.Reque
 func (s *Server) serveBatch(writer http.ResponseWriter, request *http.Request) error {
 	source := &budgetReader{source: request.Body, budget: s.uploadBudget, clientKey: GetClientKey(request.Context())}
 	defer source.releaseBudget()
-	body, err := readBody(request, source, wire.MaxBatchBodySize)
+	body, err := receiveBody(writer, request, source, wire.MaxBatchBodySize)
 	if err != nil {
 		return err
 	}
-	submissions, err := parseBatch(body)
+	ctx, cancel := limitReplyTime(request.Context())
+	defer cancel()
+	submissions, err := runLocked(ctx, s.batchLocks, func() ([][]byte, error) { return parseBatch(body) })
 	if err != nil {
 		return err
 	}
-	response := wire.BatchResponse{Results: s.submitAll(request, submissions)}
-	compressResponse(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) { writeAppendedJSON(writer, response.AppendJSON) }))(writer, request)
-	return nil
+	if err := source.chargeBytes(max(0, len(submissions)*minChargedLineSize-len(body))); err != nil {
+		return err
+	}
+	response := wire.BatchResponse{Results: s.submitAll(ctx, submissions)}
+	// The compressor has a megabyte of state, so it must not wait for a slow reader.
+	encoded, err := runLocked(request.Context(), s.batchLocks, func() ([]byte, error) {
+		buffered := &bufferedWriter{header: writer.Header()}
+		compressResponse(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) { writeAppendedJSON(writer, response.AppendJSON) }))(buffered, request)
+		return buffered.Bytes(), nil
+	})
+	if err == nil {
+		writeBody(writer, http.StatusOK, jsonContentType, encoded)
+	}
+	return err
+}
+
+// bufferedWriter collects the body of a response with status 200.
+type bufferedWriter struct {
+	bytes.Buffer
+	header http.Header
+}
+
+func (w *bufferedWriter) Header() http.Header { return w.header }
+func (w *bufferedWriter) WriteHeader(int)     {}
+
+// limitReplyTime starts the wait for receipts when a request has arrived, so that it includes every queue.
+func limitReplyTime(ctx context.Context) (context.Context, context.CancelFunc) {
+	ctx, cancelLate := withReplyTimeout(ctx)
+	ctx, cancel := context.WithTimeout(ctx, maxReplyDelay)
+	return ctx, func() { cancel(); cancelLate() }
 }
 
 // submitAll returns a result for each submission. Only those that parse reach the backend.
-func (s *Server) submitAll(request *http.Request, submissions [][]byte) []wire.SubmitResult {
+func (s *Server) submitAll(ctx context.Context, submissions [][]byte) []wire.SubmitResult {
 	results := make([]wire.SubmitResult, len(submissions))
 	var parsed [][]byte
 	var parsedIndexes []int
 	for index, encoded := range submissions {
-		if _, err := protocol.ParseSubmission(encoded); err != nil {
+		if encoded == nil {
+			results[index].Problem = errNotBase64
+		} else if _, err := protocol.ParseSubmission(encoded); err != nil {
 			results[index].Problem = wire.NewProblem(wire.CodeInvalidSubmission, "%v", err)
 		} else {
 			parsed, parsedIndexes = append(parsed, encoded), append(parsedIndexes, index)
@@ -66,8 +109,6 @@ func (s *Server) submitAll(request *http.Request, submissions [][]byte) []wire.S
 	if len(parsed) == 0 {
 		return results
 	}
-	ctx, cancel := withReplyTimeout(request.Context())
-	defer cancel()
 	for i, result := range s.backend.Submit(ctx, parsed) {
 		if result.Problem != nil {
 			problem := *result.Problem
@@ -79,7 +120,7 @@ func (s *Server) submitAll(request *http.Request, submissions [][]byte) []wire.S
 	return results
 }
 
-// parseBatch decodes one base64 submission a line. Its errors are problems.
+// parseBatch decodes one base64 submission a line, and returns nil for any other line. Its errors are problems.
 func parseBatch(body []byte) ([][]byte, error) {
 	var submissions [][]byte
 	err := textfile.ReadLines(bytes.NewReader(body), wire.MaxBatchBodySize, func(lineNumber int, line []byte) error {
@@ -87,8 +128,11 @@ func parseBatch(body []byte) ([][]byte, error) {
 			return wire.NewProblem(wire.CodeTooLarge, "the batch has more than %d submissions", wire.MaxBatchCount)
 		}
 		encoded, err := base64.StdEncoding.AppendDecode(nil, line)
+		if err != nil {
+			encoded = nil
+		}
 		submissions = append(submissions, encoded)
-		return err
+		return nil
 	})
 	if problem, isProblem := errors.AsType[*wire.Problem](err); isProblem {
 		return nil, problem
@@ -98,6 +142,16 @@ func parseBatch(body []byte) ([][]byte, error) {
 		return nil, wire.NewProblem(wire.CodeInvalidSubmission, "the batch is empty; expected one base64 submission a line")
 	}
 	return submissions, nil
+}
+
+// receiveBody is readBody, and permits the reuse of the connection if the body is complete. On a
+// reusable connection, net/http would hold a response back until the rest of the body has arrived.
+func receiveBody(writer http.ResponseWriter, request *http.Request, source io.Reader, maxSize int64) ([]byte, error) {
+	body, err := readBody(request, source, maxSize)
+	if err == nil {
+		writer.Header().Del("Connection")
+	}
+	return body, err
 }
 
 // readBody reads the body of request from source. Its errors are problems.
@@ -134,11 +188,18 @@ type budgetReader struct {
 
 func (r *budgetReader) Read(buffer []byte) (int, error) {
 	size, err := r.source.Read(buffer)
+	if err := r.chargeBytes(size); err != nil {
+		return 0, err
+	}
+	return size, err
+}
+
+func (r *budgetReader) chargeBytes(size int) error {
 	if !r.budget.tryAcquire(r.clientKey, size) {
-		return 0, wire.NewProblem(wire.CodeOverloaded, "too many batches are in progress")
+		return wire.NewProblem(wire.CodeOverloaded, "too many batches are in progress")
 	}
 	r.chargedSize += size
-	return size, err
+	return nil
 }
 
 func (r *budgetReader) releaseBudget() { r.budget.release(r.clientKey, r.chargedSize) }

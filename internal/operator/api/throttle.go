@@ -23,13 +23,13 @@ const (
 // downloads. Its active clients get equal shares of the rate.
 type downloadPool struct {
 	slots   *fairBudget
-	clients clientLocks // Held while a client waits for limiter.
+	clients *fairLock // Held while a client waits for limiter.
 	limiter *rate.Limiter
 }
 
 func newDownloadPool(bytesPerSecond float64) *downloadPool {
 	const burstSize = 4 * mixingRateDivisor * downloadChunkSize
-	return &downloadPool{slots: newFairBudget(maxDownloadsPerPool), limiter: rate.NewLimiter(rate.Limit(bytesPerSecond), burstSize)}
+	return &downloadPool{slots: newFairBudget(maxDownloadsPerPool), clients: newClientLocks(), limiter: rate.NewLimiter(rate.Limit(bytesPerSecond), burstSize)}
 }
 
 // throttledWriter writes at its client's share of the pool's rate, and fails if the client stops reading.

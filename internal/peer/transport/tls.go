@@ -12,7 +12,10 @@ import (
 	"fmt"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"petrel.example/petrel/internal/platform/descriptors"
+	"petrel.example/petrel/internal/platform/fairness"
 )
 
 // ErrScopeMismatch means that a peer runs another network or another proposal.
@@ -101,8 +104,9 @@ func (t *Transport) runHandshake(ctx context.Context, connection *tls.Conn) (*pe
 
 // acceptConnections authenticates each incoming connection and serves it, until Close.
 func (t *Transport) acceptConnections() {
-	config := t.newTLSConfig(streamProtocols[Control], streamProtocols[Data], bulkProtocol)
-	pending := make(chan struct{}, descriptors.GetShares().PeerHandshakes)
+	config := fairness.NewRunQueueLimiter().LimitHandshakes(t.newTLSConfig(streamProtocols[Control], streamProtocols[Data], bulkProtocol))
+	pending := newHandshakeTable(descriptors.GetShares().PeerHandshakes)
+	warnings := rate.Sometimes{Interval: time.Minute}
 	for t.context.Err() == nil {
 		tcp, err := t.listener.Accept()
 		if err != nil {
@@ -111,12 +115,19 @@ func (t *Transport) acceptConnections() {
 			}
 			continue
 		}
-		pending <- struct{}{}
+		handshake, evicted := pending.addHandshake(t.context, tcp)
+		if evicted != nil {
+			evicted.cancel()
+			evicted.connection.Close()
+			warnings.Do(func() {
+				t.config.Logger.Warn("too many unfinished handshakes on the peer port: closing those of the source with the most", "source", evicted.source.key)
+			})
+		}
 		t.tasks.Go(func() {
 			s := &socket{Conn: tcp}
 			connection := tls.Server(s, config)
-			p, instance, err := t.runHandshake(t.context, connection)
-			<-pending
+			p, instance, err := t.runHandshake(handshake.ctx, connection)
+			pending.removeHandshake(handshake)
 			if err == nil {
 				err = t.serveConnection(p, instance, connection, s)
 			}

@@ -52,7 +52,7 @@ func TestIdleEntryGivesReceiptsThroughoutALongRound(t *testing.T) {
 	n.index.mutex.Unlock()
 	var violation error
 	if problem := c.submitNew().Problem; problem != nil {
-		if expected := problemBatchQuota.WithRetryAfter(8 * time.Second); *problem != *expected || n.CountSubmissions(1) != 1 {
+		if expected := problemBatchQuota.WithRetryAfter(3 * time.Second); *problem != *expected || n.CountSubmissions(1) != 1 {
 			t.Fatalf("refusal %+v with %d stored submissions, expected %+v with 1", problem, n.CountSubmissions(1), expected)
 		}
 		violation = problem
