@@ -39,6 +39,9 @@ If data/ is missing, damaged or a copy, it recovers from them by itself.`,
 		if options.PeerOverrides, err = options.Directory.GetPeerOverrides(*peers); err != nil {
 			return markUsageError(err)
 		}
+		command.Root().SetErr(operator.NewLogWriter(command.ErrOrStderr(), func(lineCount int64) {
+			slog.Warn("dropped log lines, because standard error was not read", "line_count", lineCount)
+		}))
 		options.Logger = options.Directory.Config.NewLogger(command.ErrOrStderr())
 		slog.SetDefault(options.Logger)
 		tuneRuntime(command.Context())

@@ -55,6 +55,13 @@ func (o *Operator) startServers(fail func(error)) (stopServers func(), err error
 	var servers sync.WaitGroup
 	followContext, stopFollowing := context.WithCancel(context.Background())
 	servers.Go(func() { successor.followPredecessors(followContext) })
+	if o.tls != nil {
+		servers.Go(func() {
+			if o.tls.waitForStaleCredential(followContext) {
+				fail(errStaleCredential)
+			}
+		})
+	}
 	servers.Go(func() {
 		if err := apiServer.Serve(apiListener); err != nil {
 			fail(fmt.Errorf("serve the API: %w", err))
