@@ -9,7 +9,7 @@ import (
 
 const (
 	maxQueuedLogLines = 4096
-	logWriteTimeout   = 100 * time.Millisecond
+	logWriteTimeout   = 500 * time.Millisecond
 )
 
 // logWriter waits for each line, so that an exit loses none, unless its output has stalled.

@@ -51,3 +51,19 @@ func TestRetransmittedHandshakeShortensOnlyTheFirstWait(t *testing.T) {
 		cancel()
 	}
 }
+
+func TestClosedConnectionDeliversToAPausedReader(t *testing.T) {
+	t.Parallel()
+	listener := meteredListener{cryptotest.Must(net.Listen("tcp", "127.0.0.1:0")), link.NewScheduler(link.Config{Self: 1, OperatorCount: 3})}
+	defer listener.Close()
+	client := cryptotest.Must(net.Dial("tcp", listener.Addr().String()))
+	defer client.Close()
+	connection := cryptotest.Must(listener.Accept())
+	connection.SetWriteDeadline(time.Now().Add(500 * time.Millisecond))
+	writtenSize, _ := connection.Write(make([]byte, 1<<20))
+	connection.Close()
+	time.Sleep(4 * time.Second) // The pause under test.
+	if size, err := io.Copy(io.Discard, client); err != nil || size != int64(writtenSize) {
+		t.Errorf("read %d of %d bytes: %v", size, writtenSize, err)
+	}
+}
