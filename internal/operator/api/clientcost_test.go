@@ -99,3 +99,12 @@ func TestClientOnASlowLinkIsAnsweredWithinThreeSeconds(t *testing.T) {
 		knownbug.ExpectFailure(t, "replies-over-three-seconds", violation)
 	})
 }
+
+func TestSuffixRangeOfNoBytes(t *testing.T) {
+	cluster, url := startOperator(t)
+	cluster.AddSubmissions(cluster.GenerateSubmissions(1, 1))
+	cluster.PublishRound()
+	if result := sendRequest(t, http.MethodGet, url+"/v1/rounds/1/outputs", nil, "Range", "bytes=-0"); result.StatusCode != http.StatusRequestedRangeNotSatisfiable {
+		t.Errorf("status %d, expected 416", result.StatusCode)
+	}
+}

@@ -27,7 +27,7 @@ func startHoldingProxy(t *testing.T, oldAndNewTexts ...string) (sendText func(st
 	}})
 	n.writeCertificate()
 	n.startAPIProxy(n.getAddress(spareOffset), strings.TrimPrefix(cluster.Servers[0].URL, "http://"), "set_real_ip_from 127.0.0.1;", oldAndNewTexts...)
-	return func(text string) net.Conn {
+	sendText = func(text string) net.Conn {
 		connection, err := tls.DialWithDialer(&net.Dialer{Timeout: time.Minute}, "tcp", n.getAddress(spareOffset), &tls.Config{InsecureSkipVerify: true})
 		if err != nil {
 			return nil
@@ -36,7 +36,8 @@ func startHoldingProxy(t *testing.T, oldAndNewTexts ...string) (sendText func(st
 		connection.SetDeadline(time.Now().Add(time.Minute))
 		fmt.Fprint(connection, text)
 		return connection
-	}, func(count int) {
+	}
+	return sendText, func(count int) {
 		n.waitForText(fmt.Sprint(count), func() string { return fmt.Sprint(heldCount.Load()) })
 	}
 }
