@@ -1,0 +1,32 @@
+package simulation
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+
+	"petrel.example/petrel/internal/testing/knownbug"
+)
+
+// slowPlans exceed the maxFromCutoff of their family. One that meets it belongs in testdata/plans.jsonl.
+var slowPlans = []string{
+	`{"Family":"one-failure","Seed":53,"RoundCount":1,"Faults":[{"Kind":"cut","Actors":"3","Peers":"1245679","Subjects":["inbound"],"Round":1,"Phase":"input_opened","Start":0.754}]}`,
+	`{"Family":"one-failure","Seed":53,"RoundCount":1,"Faults":[{"Kind":"cut","Actors":"3","Peers":"1245679","Subjects":["inbound"],"Round":1,"Phase":"input_opened","Start":0.909}]}`,
+	`{"Family":"four-in-turn","Seed":202,"RoundCount":1,"Faults":[{"Kind":"cut","Actors":"4","Peers":"1235678","Subjects":["outbound","inbound"],"Round":1,"Phase":"released","Start":0.009},{"Kind":"cut","Actors":"5","Peers":"1246789","Subjects":["inbound"],"Round":1,"Phase":"skipped","ExclusionCount":1,"Start":0.514},{"Kind":"crash","Actors":"1","Round":1,"Phase":"skipped","ExclusionCount":2},{"Kind":"freeze","Actors":"2","Peers":"13456789","Round":1,"Phase":"skipped","ExclusionCount":3,"Start":0.595}]}`,
+}
+
+func TestSlowPlansMeetTheirLimits(t *testing.T) {
+	t.Parallel()
+	// A larger score is a new bug: a broken promise, an excluded healthy operator or a much slower round.
+	const maxKnownScore = 1.2
+	var violations []error
+	for index, text := range slowPlans {
+		f := evaluatePlan(parsePlan(t, text))
+		if f.getScore() > maxKnownScore {
+			t.Errorf("slowPlans[%d] has score %.2f, expected at most %v: %v", index, f.getScore(), maxKnownScore, f.outcome)
+		} else if f.getScore() > 1 {
+			violations = append(violations, fmt.Errorf("slowPlans[%d] took %v, expected at most %v", index, f.fromCutoff, findFamily(f.Family).maxFromCutoff))
+		}
+	}
+	knownbug.ExpectFailure(t, "loosened-tests", errors.Join(violations...))
+}

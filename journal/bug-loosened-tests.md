@@ -1,0 +1,36 @@
+# Tests were loosened after they failed
+
+Status: open
+
+A model's review of the journal, the manual and the history of 0.3.0 found tests whose limit, load or checker had changed after a failure, and failing
+simulation plans that the suite no longer ran. A passing suite therefore showed less than the manual's limits suggest.
+
+The removed plans run again. Three plans still miss their family's limit, by at most 0.14 s, and are the expected failure `simulation.TestSlowPlansMeetTheirLimits`.
+That test fails outright if one of them breaks a promise, leaves out a healthy operator, or exceeds its limit by over 20%. The eight plans add about nine core-seconds.
+Two earlier attempts to speed up the partial cut were reverted: one lost evidence against an invalid chain (1ab648d), and one slowed four failures in turn to 11.6 s (d6883f2).
+No further fix was tried.
+
+The table describes dc92257. Times are simulated. "Read" means that the test's source was read, and its old form was not run.
+
+| Case | What was verified | State |
+|---|---|---|
+| `one-failure`, seed 53, removed twice from `plans.jsonl` | Run: 5.135 s, and 5.055 s for its variation, against 5 s | Open, expected failure |
+| `four-in-turn`, 10.6 s against 10 s | That plan was not found. A search of 12 × 10 steps from the stored plans found one of 10.025 s. | Open, expected failure |
+| Five plans that 39893c3 replaced | Run: all meet their limits. | Back in `plans.jsonl` |
+| `disputing-liars` allows 80 s in place of 45 s | Read: still so, and skipped by default. `liars-and-failures` has no limit of 45 s either. | Open |
+| Heap limits of `TestSustainedOverload` and `TestResourcesStayLevel` | Read: both add `roundBufferSize` under load, and apply 4 MiB and 1 MiB when idle. The second has three operators, and limits the retained heap to 1 MiB under load. | Open |
+| Test load pauses at four unfinished rounds | Read: still so (`maxRunningGenerators`). | Open |
+| One malicious cluster for three cores | Read: still so (`clusterSlots`). | Open |
+| Evidence is expected only against cheaters whose proof was read | Read: still so, with at least one accused. | Open |
+| The fork test allows one decrypted input set | Read: it requires seven confirmations, and refuses a second set. | Follows the release rule |
+| The P1 checker ignores acks that no entry used | Read: `fifthFault` and `ignoresUnusedAcks` remain. | Open |
+| The margin check first ends faults that status cannot see | Read: `keepDetectableFaults` still precedes it. | Open |
+| `submitPayload` retried when `submit --wait` printed nothing | Read: that now fails the test. It still retries a proven expiry, and a publication without a receipt. | Partly restored |
+| `waitForIntake` waits out a `recovering` refusal | Read: one test still calls it. | Open |
+| `TestBadTransferKeysAreReplaced` holds publication back | Read: it still does, and now requires an altered key from every malicious operator. | Stricter than in 0.3.0 |
+| `TestBusyClientLeavesAFaultyEntry` uses one thread | Read: still so. | Open |
+| Public vectors are skipped without `PETREL_VECTORS_DIR` | Read: still so. `.ci/run` can set the variable. | Open |
+| Reply-time tests run alone, and packages in turn | Not yet examined | Open |
+| Unreproduced failures of `TestCatchUpAfterManyRounds` and `TestRestoreFromBackupUnderLoad`; the copy test's retries | Not yet examined | Open |
+| The forced order of the unsigned-list test; the later injection of `FuzzPeerMessage` | Not yet examined | Open |
+| Stale runs of 100,000 seeds and of the whole race suite; rules with only a unit test; Windows; the stolen-key procedure | Not yet examined | Open |
