@@ -3,6 +3,8 @@
 Each entry records one design decision: the problem, the options that were tried with their figures, and what failed. An entry describes the
 code of its time, so the [manual](../README.md#documentation) takes precedence. Language models wrote all entries and made all reviews.
 
+Each `bug-NAME.md` records one bug: its finder, symptom, cause, fix, cost and test, and whether it is fixed or [open](../README.md#known-issues).
+
 ## Intake, agreement and recovery
 
 | Entry | Subject |

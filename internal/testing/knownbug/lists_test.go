@@ -1,0 +1,59 @@
+package knownbug
+
+import (
+	"io/fs"
+	"os"
+	"path"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+)
+
+var (
+	markerPattern = regexp.MustCompile(`(?:knownbug\.ExpectFailure\([\w.]+,|await expectFailure\()\s*"([a-z0-9-]+)"`)
+	linkPattern   = regexp.MustCompile(`\(journal/bug-([a-z0-9-]+)\.md\)`)
+)
+
+func findNames(pattern *regexp.Regexp, text string) (names []string) {
+	for _, match := range pattern.FindAllStringSubmatch(text, -1) {
+		names = append(names, match[1])
+	}
+	return names
+}
+
+func TestEveryOpenBugHasATestAndAKnownIssue(t *testing.T) {
+	var tested, open, listed []string
+	repository := os.DirFS("../../..")
+	err := fs.WalkDir(repository, ".", func(name string, entry fs.DirEntry, err error) error {
+		if err == nil && entry.IsDir() && (entry.Name() == "node_modules" || name == ".git") {
+			return fs.SkipDir
+		} else if err != nil || !slices.Contains([]string{".go", ".js", ".md"}, path.Ext(name)) {
+			return err
+		}
+		content, err := fs.ReadFile(repository, name)
+		text := string(content)
+		switch bug, isBug := strings.CutPrefix(strings.TrimSuffix(name, ".md"), "journal/bug-"); {
+		case isBug && strings.Contains(text, "\nStatus: open\n"):
+			open = append(open, bug)
+		case isBug && !strings.Contains(text, "\nStatus: fixed\n"):
+			t.Errorf(`%s: expected a line "Status: fixed" or "Status: open"`, name)
+		case name == "README.md":
+			_, section, _ := strings.Cut(text, "\n## Known issues\n")
+			section, _, _ = strings.Cut(section, "\n## ")
+			listed = findNames(linkPattern, section)
+		case path.Ext(name) != ".md":
+			tested = append(tested, findNames(markerPattern, text)...)
+		}
+		return err
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, name := range slices.Compact(slices.Sorted(slices.Values(slices.Concat(tested, open, listed)))) {
+		isTested, isOpen, isListed := slices.Contains(tested, name), slices.Contains(open, name), slices.Contains(listed, name)
+		if !isTested || !isOpen || !isListed {
+			t.Errorf("%s: has an expected failure: %t; is open in the journal: %t; is in the README's known issues: %t", name, isTested, isOpen, isListed)
+		}
+	}
+}
