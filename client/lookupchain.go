@@ -5,17 +5,21 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"petrel.example/petrel/client/wire"
 	"petrel.example/petrel/protocol"
 )
+
+// pendingSearchTimeout limits the delay that an unreachable predecessor adds to the lookup of a new submission.
+const pendingSearchTimeout = 3 * time.Second
 
 // ErrNetworkNotSearched means that the client's network lacks a submission, and that a
 // predecessor or a successor could not be searched for it. LookupInNetwork needs neither.
 var ErrNetworkNotSearched = errors.New("cannot rule out publication")
 
 func (c *Client) lookUpAcrossNetworks(ctx context.Context, ids []protocol.SubmissionID, shouldWait bool) ([]LookupResult, error) {
-	results, isEarly, err := c.lookUpDueLabels(ctx, ids, shouldWait)
+	results, isEarly, err := c.lookUpDueLabels(ctx, ids, shouldWait, true)
 	if err != nil {
 		return nil, err
 	}
@@ -57,7 +61,8 @@ func isUnpublished(result *LookupResult) bool { return result.Status != wire.Sta
 
 // lookUpDueLabels is LookupInNetwork, but does not wait for a label that the operators do not
 // accept yet, which can be a year away if the ID is another network's. isEarly identifies those results.
-func (c *Client) lookUpDueLabels(ctx context.Context, ids []protocol.SubmissionID, shouldWait bool) (results []LookupResult, isEarly func(LookupResult) bool, err error) {
+// With shouldSearchPredecessors, it searches earlier networks for the other pending IDs before it waits.
+func (c *Client) lookUpDueLabels(ctx context.Context, ids []protocol.SubmissionID, shouldWait, shouldSearchPredecessors bool) (results []LookupResult, isEarly func(LookupResult) bool, err error) {
 	if results, err = c.LookupInNetwork(ctx, ids, false); err != nil {
 		return nil, nil, err
 	}
@@ -70,11 +75,21 @@ func (c *Client) lookUpDueLabels(ctx context.Context, ids []protocol.SubmissionI
 	}
 	var due []*LookupResult
 	for i, result := range results {
-		if shouldWait && result.Status == wire.StatusPending && !isEarly(result) {
+		if result.Status == wire.StatusPending && !isEarly(result) {
 			due = append(due, &results[i])
 		}
 	}
-	if len(due) == 0 {
+	if shouldSearchPredecessors {
+		searchContext, cancel := context.WithTimeout(ctx, pendingSearchTimeout)
+		defer cancel()
+		// A failed search leaves the IDs pending. It is repeated, and must succeed, before they count as expired.
+		err := c.searchPredecessors(searchContext, due, false)
+		if _, isFork := errors.AsType[*ForkError](err); isFork {
+			return nil, nil, err
+		}
+		due = slices.DeleteFunc(due, func(result *LookupResult) bool { return !isUnpublished(result) })
+	}
+	if !shouldWait || len(due) == 0 {
 		return results, isEarly, nil
 	}
 	awaited, err := c.lookUpWithForkCheck(ctx, listResultIDs(due), 1, true)
@@ -130,7 +145,7 @@ func (c *Client) updateResults(ctx context.Context, results []*LookupResult, sho
 	if len(results) == 0 {
 		return nil
 	}
-	answers, _, err := c.lookUpDueLabels(ctx, listResultIDs(results), shouldWait)
+	answers, _, err := c.lookUpDueLabels(ctx, listResultIDs(results), shouldWait, false)
 	if err != nil {
 		return err
 	}

@@ -70,6 +70,25 @@ func TestLookupFindsALateLabelOfThePredecessor(t *testing.T) {
 	}
 }
 
+func TestLookupFindsACurrentLabelInThePredecessor(t *testing.T) {
+	t.Parallel()
+	cluster := apitest.Start(t, 3, apitest.WithOpenRound(7))
+	oldID := addSubmission(cluster, 1)
+	cluster.PublishRound()
+	successor := cluster.StartSuccessor(t)
+	newID, c := addSubmission(successor, 1), newClient(t, successor, client.Options{})
+	expectLookup(t, c, oldID, wire.StatusPublished, cluster.ID)
+	expectLookup(t, c, newID, wire.StatusPending, successor.ID)
+	if t.Failed() {
+		return // WaitForPublication would block until its timeout.
+	}
+	if results := requireValue(c.WaitForPublication(newTimeoutContext(t), []protocol.SubmissionID{oldID})); !results[0].IsPredecessor {
+		t.Errorf("result %+v, expected a round of the predecessor", results[0])
+	}
+	cluster.SetFaults(apitest.Faults{Intercept: apitest.HoldRequest})
+	expectLookup(t, newClient(t, successor, client.Options{}), newID, wire.StatusPending, successor.ID)
+}
+
 func TestStalledNetworkCannotRuleOutASuccessor(t *testing.T) {
 	t.Parallel()
 	cluster := apitest.Start(t, 3, apitest.WithOpenRound(7))
