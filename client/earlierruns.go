@@ -52,7 +52,7 @@ func (r *jobRun) checkEarlierRuns(ctx context.Context, root *Client) error {
 			continue
 		}
 		path := r.job.formatStatePath(r.job.computeDigest(networkID))
-		if relation, err := r.getSavedRelation(path, chain, true); err != nil {
+		if relation, err := r.getSavedRelation(path, chain); err != nil {
 			return err
 		} else if relation == jobConflicting {
 			return fmt.Errorf("%s: %w: this input was submitted with the file of network %s, and only that file resumes it", path, ErrInvalidState, networkID)
@@ -65,7 +65,7 @@ func (r *jobRun) checkEarlierRuns(ctx context.Context, root *Client) error {
 		if err != nil {
 			return 0, err
 		}
-		relation, err := r.getSavedRelation(path, chain, false)
+		relation, err := r.getSavedRelation(path, chain)
 		if isRunning && relation != jobUnrelated {
 			relation = jobConflicting
 		}
@@ -89,7 +89,7 @@ func (r *jobRun) indexPayloads(getRelation func(inputDigest protocol.Hash) (jobR
 func (j Job) usesPayloadIndex() bool { return j.StatePath == "" && len(j.Payloads) > 0 }
 
 // getSavedRelation returns the relation of the job whose state file is at path.
-func (r *jobRun) getSavedRelation(path string, chain networkChain, isSameInput bool) (jobRelation, error) {
+func (r *jobRun) getSavedRelation(path string, chain networkChain) (jobRelation, error) {
 	state, err := loadState(path, func(header stateHeader) bool { return r.job.EncryptAgain && header.IsRepeat })
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
@@ -98,7 +98,7 @@ func (r *jobRun) getSavedRelation(path string, chain networkChain, isSameInput b
 		return 0, err
 	case err == nil && !chain.canInclude(state.stateHeader):
 		return jobUnrelated, nil
-	case err == nil && r.job.EncryptAgain && state.allowsRepeat(isSameInput):
+	case err == nil && r.job.EncryptAgain && state.allowsRepeat(r.job):
 		return jobRepeatable, nil
 	}
 	return jobConflicting, nil

@@ -34,7 +34,8 @@ type Job struct {
 	// the earlier run submitted are then published a second time. If that run also had EncryptAgain,
 	// it is resumed instead, so that a retry adds nothing, unless all of its submissions
 	// have expired, or all have succeeded and OnReport has too. If it is unfinished and has
-	// other payloads or another network file, the job is refused with ErrInvalidState.
+	// other payloads or another network file, the job is refused with ErrInvalidState. If it has
+	// reported the expiry of some payloads, a job with only those is accepted.
 	EncryptAgain bool
 	// OnProgress, if set, is called concurrently with the size of each finished batch.
 	OnProgress func(submissionCount int)
@@ -111,10 +112,10 @@ func (r *jobRun) concludeRepeat(ctx context.Context, log *receiptLog, outcome ru
 		r.IsFinished, err = outcome.isFinished, cmp.Or(err, lookupErr)
 	}
 	switch {
-	case outcome.expiredCount == len(r.Results) || (outcome.isFinished && outcome.expiredCount == 0 && err == nil):
+	case len(outcome.expiredIndexes) == len(r.Results) || (outcome.isFinished && len(outcome.expiredIndexes) == 0 && err == nil):
 		return errors.Join(err, log.closeWithMark([]savedReceipt{}))
-	case outcome.expiredCount > 0:
-		return errors.Join(err, log.closeWithMark(true))
+	case len(outcome.expiredIndexes) > 0:
+		return errors.Join(err, log.closeWithMark(newPartialExpiry(outcome.expiredIndexes, r.payloadKeys)))
 	}
 	return errors.Join(err, log.Close())
 }
@@ -141,6 +142,7 @@ type jobRun struct {
 	job         Job
 	inputDigest protocol.Hash
 	submissions []*protocol.Submission
+	payloadKeys []payloadKey // Those of Job.Payloads, if the run is a repeat.
 	stateSize   int64
 	isRepeat    bool // Job.EncryptAgain started the run.
 	isConcluded bool // Job.EncryptAgain may replace this repeat.
@@ -155,7 +157,7 @@ func (r *jobRun) openState(ctx context.Context) error {
 		return err
 	}
 	isSameInput := state.InputDigest == r.inputDigest
-	if isSameInput && !(r.job.EncryptAgain && state.allowsRepeat(true)) {
+	if isSameInput && !(r.job.EncryptAgain && state.allowsRepeat(r.job)) {
 		if err := r.restoreState(ctx, state); err != nil {
 			return err
 		}
@@ -175,11 +177,10 @@ func (r *jobRun) createState(ctx context.Context, replaced *savedState) (err err
 	} else {
 		r.Client, err = root.FindOpenNetwork(ctx)
 	}
-	// The digest also differs for the same input with another network file, so only a shorter input counts as another.
 	inputCount := len(r.job.Payloads) + len(r.job.Submissions)
 	if err != nil {
 		return err
-	} else if replaced != nil && !replaced.allowsRepeat(inputCount >= replaced.SubmissionCount) {
+	} else if replaced != nil && !replaced.allowsRepeat(r.job) {
 		return fmt.Errorf("%s: %w: it holds an unfinished repeat, which only its own payloads and network file resume", r.StatePath, ErrInvalidState)
 	} else if err := r.checkEarlierRuns(ctx, root); err != nil {
 		return err
@@ -250,6 +251,11 @@ func (r *jobRun) signRemainder() error {
 
 func (r *jobRun) sendRemainder(ctx context.Context, log *receiptLog) {
 	indexes, remainder := listRemainder(r.submissions, r.Results)
+	if r.isRepeat {
+		for index := range r.job.Payloads {
+			r.payloadKeys = append(r.payloadKeys, computePayloadKey(&r.job.Payloads[index]))
+		}
+	}
 	r.submissions, r.job.Submissions, r.job.Payloads = nil, nil, nil // The receipts can reuse their memory.
 	results := r.Client.submitBatches(ctx, remainder, func(batch []Result) {
 		if log.appendReceipts(batch); r.job.OnProgress != nil {
@@ -263,17 +269,18 @@ func (r *jobRun) sendRemainder(ctx context.Context, log *receiptLog) {
 
 // runOutcome is zero unless every submission has a receipt, is published or has expired.
 type runOutcome struct {
-	isFinished   bool
-	expiredCount int
+	isFinished     bool
+	expiredIndexes []int // Indexes in Report.Results.
 }
 
 // lookUpOutcome looks up the submissions whose intake has closed. After the report it adds those that
 // awaited a larger round, and reads input lists, so that it sees every round that OnReport has seen.
 func (r *jobRun) lookUpOutcome(ctx context.Context, isAfterReport bool) (runOutcome, error) {
 	var ids []protocol.SubmissionID
-	for _, result := range r.Results {
+	var indexes []int
+	for index, result := range r.Results {
 		if GetProblemCode(result.Err) == wire.CodeExpired || (isAfterReport && GetAwaitingProblem(result.Err) != nil) {
-			ids = append(ids, result.ID)
+			ids, indexes = append(ids, result.ID), append(indexes, index)
 		} else if result.Err != nil {
 			return runOutcome{}, nil
 		}
@@ -288,12 +295,12 @@ func (r *jobRun) lookUpOutcome(ctx context.Context, isAfterReport bool) (runOutc
 	if err != nil {
 		return runOutcome{}, err
 	}
-	for _, lookup := range lookups {
+	for i, lookup := range lookups {
 		switch lookup.Status {
 		case wire.StatusPending:
 			return runOutcome{}, nil
 		case wire.StatusExpired:
-			outcome.expiredCount++
+			outcome.expiredIndexes = append(outcome.expiredIndexes, indexes[i])
 		}
 	}
 	return outcome, nil

@@ -65,8 +65,15 @@ type indexUpdate struct {
 	err     error
 }
 
+type payloadKey [payloadKeySize]byte
+
+func computePayloadKey(payload *protocol.Payload) payloadKey {
+	hash := sha256.Sum256(payload[:])
+	return payloadKey(hash[:])
+}
+
 type indexEntry struct {
-	key          [payloadKeySize]byte
+	key          payloadKey
 	payloadIndex int
 }
 
@@ -82,8 +89,7 @@ var indexWriters sync.Map // From the path of an index to its *indexWriter.
 func (u *indexUpdate) commitUpdate() error {
 	u.entries = make([]indexEntry, len(u.job.Payloads))
 	for index := range u.entries {
-		hash := sha256.Sum256(u.job.Payloads[index][:])
-		u.entries[index] = indexEntry{[payloadKeySize]byte(hash[:]), index}
+		u.entries[index] = indexEntry{computePayloadKey(&u.job.Payloads[index]), index}
 	}
 	// bbolt splits nodes only at the commit, so unsorted insertion takes quadratic time.
 	slices.SortFunc(u.entries, func(a, b indexEntry) int { return bytes.Compare(a.key[:], b.key[:]) })

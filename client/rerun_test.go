@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -150,6 +151,39 @@ func TestExpiredPartOfARepeatCanBeRepeated(t *testing.T) {
 	job.Submissions = cluster.GenerateSubmissions(3, 1)
 	requireValue(runJob(t, cluster, job))
 	expectOutputCount(t, cluster, 1)
+}
+
+func TestPartlyExpiredRepeatAllowsOnlyItsExpiredPayloads(t *testing.T) {
+	t.Parallel()
+	const batchSize = 512
+	for _, createJob := range []func(*testing.T, *apitest.Cluster) client.Job{newDirectoryJob, newJob} {
+		cluster := apitest.Start(t, 3)
+		payloads, job := testnet.GeneratePayloads(batchSize+2), createJob(t, cluster)
+		job.Payloads, job.EncryptAgain = payloads[:batchSize+1], true
+		cluster.SetFaults(apitest.Faults{Intercept: apitest.InterceptSubmissions(func(writer http.ResponseWriter, request *http.Request, next http.Handler) {
+			if request.ContentLength < int64(2*len(protocol.Submission{})) { // The last batch has one submission.
+				apitest.DropConnection(writer, request, next)
+			} else {
+				next.ServeHTTP(writer, request)
+			}
+		})})
+		if report := requireValue(runJob(t, cluster, job)); report.Results[0].Err != nil || report.Results[batchSize].Err == nil {
+			t.Fatalf("errors %v and %v, expected only the last batch to fail", report.Results[0].Err, report.Results[batchSize].Err)
+		}
+		cluster.SetFaults(apitest.Faults{})
+		cluster.PublishRound()
+		cluster.PublishRound()
+		requireValue(runJob(t, cluster, job))
+		expired := payloads[batchSize : batchSize+1]
+		for _, job.Payloads = range [][]protocol.Payload{payloads, payloads[:batchSize], payloads[:1], slices.Repeat(expired, 2)} {
+			_, err := runJob(t, cluster, job)
+			expectError(t, err, client.ErrInvalidState, "")
+		}
+		job.Payloads = expired
+		if report := requireValue(runJob(t, cluster, job)); report.IsResumed || len(report.Results) != 1 {
+			t.Errorf("report %+v, expected a new run with only the expired payload", report)
+		}
+	}
 }
 
 func TestRerunWithAnyOtherFileOfTheChainIsRefused(t *testing.T) {

@@ -44,7 +44,7 @@ const (
 // strings with the submissions follow it. These items are written atomically before
 // anything is sent. Each later item is an array of savedReceipt. Those are verified
 // when read, and a torn one is only sent again. An empty array marks a concluded repeat,
-// and the value true one that has reported the expiry of some submissions and the success of the others.
+// and a partialExpiry one that has reported the expiry of some submissions and the success of the others.
 type stateHeader struct {
 	Version         int
 	InputDigest     protocol.Hash
@@ -87,17 +87,17 @@ type savedReceipt struct {
 // savedState is the content of a state file.
 type savedState struct {
 	stateHeader
-	submissions     []*protocol.Submission
-	receipts        []*protocol.Receipt // Unverified.
-	isConcluded     bool
-	isPartlyExpired bool
-	intactSize      int64 // The size in bytes of the prefix that parses.
+	submissions   []*protocol.Submission
+	receipts      []*protocol.Receipt // Unverified.
+	isConcluded   bool
+	partialExpiry partialExpiry
+	intactSize    int64 // The size in bytes of the prefix that parses.
 }
 
 // allowsRepeat reports whether Job.EncryptAgain may encrypt payloads of this run anew. That
 // flag is also in the retry of a failed repeat, so it does not apply until the repeat has ended.
-func (s *savedState) allowsRepeat(isSameInput bool) bool {
-	return !s.IsRepeat || s.isConcluded || (s.isPartlyExpired && !isSameInput)
+func (s *savedState) allowsRepeat(job Job) bool {
+	return !s.IsRepeat || s.isConcluded || s.partialExpiry.coversJob(job)
 }
 
 // loadState reads the state file at path, but only its header unless needsContent holds for that.
@@ -179,7 +179,7 @@ func (s *savedState) readRecords(decoder *cbor.Decoder) (hasMore bool) {
 	for index, receipts := range records {
 		if receipts != nil {
 			s.receipts, s.isConcluded = append(s.receipts, receipts...), s.isConcluded || len(receipts) == 0
-		} else if cbor.Unmarshal(encoded[index], &s.isPartlyExpired) != nil {
+		} else if cbor.Unmarshal(encoded[index], &s.partialExpiry) != nil {
 			return false
 		}
 		s.intactSize += int64(len(encoded[index]))
