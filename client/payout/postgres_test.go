@@ -23,6 +23,7 @@ func TestPostgreSQL(t *testing.T) {
 		"OpenDuringCharge":    testOpenDuringCharge,
 		"OutcomeDuringCharge": testOutcomeDuringCharge,
 		"PausedWorker":        testPausedWorker,
+		"OpenRepeatedCharge":  testOpenRepeatedChargeBlocksNoWorker,
 	})
 }
 
@@ -102,6 +103,18 @@ func testOutcomeDuringCharge(t *testing.T, l *testLedger) {
 		return nil
 	}), nil)
 	expectError(t, <-results, nil)
+}
+
+func testOpenRepeatedChargeBlocksNoWorker(t *testing.T, l *testLedger) {
+	submissions := l.chargeSubmissions(l.cluster, 1, 1)
+	l.cluster.AddSubmissions(submissions)
+	l.cluster.PublishRound()
+	worker := l.reopenWith("&lock_timeout=5s")
+	expectError(t, l.RunTransaction(t.Context(), func(tx *sql.Tx) error {
+		_, err := l.AddChargeTx(t.Context(), tx, newCharge(l.cluster, submissions[0]))
+		return errors.Join(err, worker.catchUp(worker, payout.Options{}))
+	}), nil)
+	l.expectEntries(1, 1, 0)
 }
 
 // The first worker idles in its transaction until the second has reported the wait and has paid the round.

@@ -11,6 +11,7 @@ import (
 	"petrel.example/petrel/client/payout/sqlstore"
 	"petrel.example/petrel/client/wire"
 	"petrel.example/petrel/internal/crypto/cryptotest"
+	"petrel.example/petrel/internal/testing/knownbug"
 	"petrel.example/petrel/internal/testing/sqlfault"
 )
 
@@ -71,9 +72,27 @@ func testSavepointResumesTransaction(t *testing.T, l *testLedger) {
 			t.Error("a prepared statement succeeded after a failed statement")
 		}
 		cryptotest.Must(tx.Exec("ROLLBACK TO output"))
+		tx.Exec("INSERT INTO missing_table VALUES (1)")
+		if _, err := tx.Exec("/* a */ SELECT 1; /* b */ ROLLBACK TO output"); err == nil {
+			t.Error("a statement between two comments succeeded after a failed statement")
+		} else if _, err := tx.Exec("/* wallet **/ -- retry\nROLLBACK TO output"); err != nil {
+			return err
+		}
 		return insert.QueryRow("payment").Scan(new(string))
 	}), nil)
 	l.expectEntries(1, 1, 0)
+}
+
+func TestSQLiteCallbackUsesPreparedStatement(t *testing.T) {
+	t.Parallel()
+	l := &testLedger{t: t, dialect: sqlstore.SQLite, db: cryptotest.Must(sql.Open("sqlite", t.TempDir()+"/wallet.db"))}
+	defer l.db.Close()
+	prepared := cryptotest.Must(l.db.Prepare("SELECT 1"))
+	defer prepared.Close()
+	knownbug.ExpectFailure(t, "sqlite-guard-breaks-callbacks", l.openStore(nil).RunTransaction(t.Context(), func(tx *sql.Tx) error {
+		_, err := tx.Stmt(prepared).Exec()
+		return err
+	}))
 }
 
 func TestFullSQLiteDatabaseStoresNothing(t *testing.T) {

@@ -140,9 +140,24 @@ func (b *backend) getOutcome(ctx context.Context, login string, request attempt)
 		if _, outcome, err = b.readToken(ctx, tx, formatTokenKey(login, request.TokenRequest)); err == nil && outcome.Status == wire.StatusExpired {
 			outcome, err = b.db.GetOutcomeTx(ctx, tx.Tx, request.NetworkID, submission.ID(request.NetworkID))
 		}
+		if err == nil && outcome.Status == wire.StatusExpired && request.WithdrawalKey != "" {
+			err = checkWithdrawalUncharged(ctx, tx, formatAccountKey(login), request.WithdrawalKey)
+		}
 		return err
 	})
 	return outcome, err
+}
+
+// checkWithdrawalUncharged returns sqlstore.ErrRepeatedWithdrawal if a pending or published
+// submission has withdrawalKey. The expiry of another submission is then not the withdrawal's outcome.
+func checkWithdrawalUncharged(ctx context.Context, tx *transaction, account, withdrawalKey string) error {
+	var isCharged bool
+	err := tx.QueryRowContext(ctx, `SELECT EXISTS (SELECT 1 FROM petrel_withdrawals JOIN petrel_charges USING (submission_id, account)
+		WHERE account = $1 AND withdrawal_key = $2 AND status <> 'expired')`, account, withdrawalKey).Scan(&isCharged)
+	if isCharged {
+		return sqlstore.ErrRepeatedWithdrawal
+	}
+	return err
 }
 
 // listBackups returns the backup of each token of the account that no round has published.

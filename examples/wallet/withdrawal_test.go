@@ -1,8 +1,13 @@
 package main
 
 import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
 	"testing"
 
+	"petrel.example/petrel/client/payout/sqlstore"
+	"petrel.example/petrel/client/wire"
 	"petrel.example/petrel/internal/operator/api/apitest"
 )
 
@@ -42,12 +47,27 @@ func testNoUnpayableTokenIsSold(t *testing.T, executable string) {
 }
 
 func testDeviceWithoutStorageIsNotDebitedAgain(t *testing.T, executable string) {
-	_, w := startMockNetwork(t, executable)
-	_, backend := w.startServers(t, "", map[string]int{"alice": 5, "savings": 5})
+	cluster, w := startMockNetwork(t, executable)
+	worker, backend := w.startServers(t, "", map[string]int{"alice": 5, "savings": 5})
 	for _, directory := range []string{"lost", "empty"} {
 		w.startProcess(t, "withdraw -token alice -id 1 -to carol -backend "+backend.url+" -data "+directory).WaitForMatch("receipt for|already been charged")
 	}
 	w.startProcess(t, "withdraw -token savings -id 1 -to carol -data lost -backend "+backend.url).WaitForOutput("another account")
+	for range 4 {
+		cluster.PublishRound()
+	}
+	// The attempt has an expired label and no charge, like one that the back end refused earlier.
+	refused := attempt{NetworkID: cluster.ID, Submission: cluster.GenerateSubmissions(1, 1)[0][:]}
+	alice := service{url: backend.url, login: "alice"}
+	var outcome sqlstore.Outcome
+	worker.WaitUntil("the expiry of the label", func() bool {
+		requireSuccess(alice.postJSON(t.Context(), "/outcome", refused, &outcome))
+		return outcome.Status == wire.StatusExpired
+	})
+	refused.WithdrawalKey = fmt.Sprintf("%x", sha256.Sum256([]byte("1")))
+	if err := alice.postJSON(t.Context(), "/outcome", refused, &outcome); !errors.Is(err, sqlstore.ErrRepeatedWithdrawal) {
+		t.Errorf("outcome %v and error %v for a paid withdrawal, expected ErrRepeatedWithdrawal", outcome, err)
+	}
 	w.expectCounters(t, "spent/", map[string]int{formatAccountKey("alice"): 1})
 }
 

@@ -113,7 +113,7 @@ func (s *Store) checkRepeatedCharge(ctx context.Context, tx *sql.Tx, charge payo
 	var account string
 	var status wire.SubmissionStatus
 	id := charge.SubmissionID.String()
-	if err := executeUnlessEmpty(ctx, tx, s.dialect.rewriteCharge, id); err != nil {
+	if err := executeUnlessEmpty(ctx, tx, s.dialect.rewriteCharge); err != nil {
 		return err
 	} else if err := executeUnlessEmpty(ctx, tx, s.dialect.forceSync); err != nil {
 		return err
@@ -170,7 +170,7 @@ func (s *Store) GetOutcomeTx(ctx context.Context, tx *sql.Tx, networkID protocol
 		outcome, err = s.confirmUnchargedExpiry(ctx, tx, networkID, id)
 	}
 	if err == nil && outcome.Status == wire.StatusExpired {
-		err = executeUnlessEmpty(ctx, tx, s.dialect.rewriteCharge, id.String())
+		err = executeUnlessEmpty(ctx, tx, s.dialect.rewriteCharge)
 	}
 	return outcome, err
 }

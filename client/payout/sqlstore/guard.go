@@ -10,7 +10,7 @@ import (
 	"regexp"
 )
 
-var savepointRollbackPattern = regexp.MustCompile(`(?i)^\s*ROLLBACK\s+(TRANSACTION\s+)?TO\s`)
+var savepointRollbackPattern = regexp.MustCompile(`(?i)^(\s|--[^\n]*\n|/\*[^*]*\*+([^/*][^*]*\*+)*/)*ROLLBACK\s+(TRANSACTION\s+)?TO\s`)
 
 // runGuarded calls update with a proxy of tx that runs no statement after a failed one,
 // and returns that failure even if update ignores it.

@@ -30,9 +30,9 @@ type Dialect struct {
 	// not synced, and a call that repeats it syncs the file only if it writes.
 	forceSync string
 	// A row can be visible before a synchronous standby has it, and only a transaction that writes waits
-	// for the standby. These statements write what a transaction has read, so that its answer survives a failover.
+	// for the standby. These statements write but change no data, so that an answer survives a failover.
 	rewriteCheckpoint string
-	rewriteCharge     string
+	rewriteCharge     string // Uses a temporary row, because a lock on a real charge can deadlock with Commit.
 }
 
 // acquireSQLiteWriteLock changes nothing. A transaction that reads first cannot wait for the lock.
@@ -70,7 +70,8 @@ var (
 		selectSchema:      "SELECT set_config('search_path', relnamespace::regnamespace::text, true) FROM pg_class WHERE oid = to_regclass('petrel_checkpoint')",
 		findRelation:      "SELECT to_regclass($1) IS NOT NULL",
 		rewriteCheckpoint: "UPDATE petrel_checkpoint SET id = id",
-		rewriteCharge:     "UPDATE petrel_charges SET round = round WHERE submission_id = $1",
+		rewriteCharge: `INSERT INTO petrel_charges VALUES ('sync-' || txid_current(), '', '', 'expired', 0);
+			DELETE FROM petrel_charges WHERE submission_id = 'sync-' || txid_current()`,
 	}
 )
 

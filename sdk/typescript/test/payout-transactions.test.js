@@ -73,6 +73,9 @@ testOnEachDatabase("transactions", {
       await addEntry(query, "refund a");
       await assert.rejects(query("INSERT INTO missing_table VALUES (1)"));
       await query("ROLLBACK TO output");
+      await assert.rejects(query("INSERT INTO missing_table VALUES (1)"));
+      await assert.rejects(query("/* a */ SELECT 1; /* b */ ROLLBACK TO output"));
+      await query("/* wallet **/ -- retry\nROLLBACK TO output");
       await addEntry(query, "pay a");
     });
     await ledger.expectEntries(["a"], []);

@@ -14,7 +14,7 @@ export interface SqlDatabase {
   lockStatements?: Record<"schema" | "checkpoint" | "chargesShared" | "charges", string>;
 }
 
-const SAVEPOINT_ROLLBACK_PATTERN = /^\s*ROLLBACK\s+((TRANSACTION|WORK)\s+)?TO\s/i;
+const SAVEPOINT_ROLLBACK_PATTERN = /^(\s|--[^\n]*\n|\/\*[^*]*\*+([^/*][^*]*\*+)*\/)*ROLLBACK\s+((TRANSACTION|WORK)\s+)?TO\s/i;
 const SQLITE_BUSY = 5;
 const SQLITE_LOCK_TIMEOUT_MS = 60_000;
 const SQLITE_POLL_INTERVAL_MS = 5;

@@ -99,13 +99,13 @@ export class SqlStore implements PayoutStore {
       const refusal = outcome.status === "unknown" && findLabelRefusal(checkpoint, reference);
       if (refusal && refusal.code !== "expired") throw refusal;
       if (refusal) outcome = await this.confirmUnchargedExpiry(query, reference);
-      if (outcome.status === "expired") await this.rewriteCharge(query, reference);
+      if (outcome.status === "expired") await this.rewriteCharge(query);
       return outcome;
     });
   }
 
   private async findRepeatedChargeRefusal(query: SqlQuery, charge: Charge): Promise<PayoutError | undefined> {
-    await (this.database.lockStatements ? this.rewriteCharge(query, charge) : forceSqliteSync(query));
+    await (this.database.lockStatements ? this.rewriteCharge(query) : forceSqliteSync(query));
     const { account, outcome } = await readCharge(query, charge);
     if (outcome.status === "expired") return createExpiryError();
     return account === charge.account ? undefined : new PayoutError("other_account", "the submission belongs to another account");
@@ -121,8 +121,11 @@ export class SqlStore implements PayoutStore {
   }
 
   /** In PostgreSQL, a row can be visible before a synchronous standby has it, and only a transaction that writes waits for the standby. */
-  private async rewriteCharge(query: SqlQuery, { id }: SubmissionReference): Promise<void> {
-    if (this.database.lockStatements) await query("UPDATE petrel_charges SET round = round WHERE submission_id = $1", [id]);
+  private async rewriteCharge(query: SqlQuery): Promise<void> {
+    if (!this.database.lockStatements) return;
+    // The row is temporary, because a lock on a real charge would block the worker.
+    await query("INSERT INTO petrel_charges VALUES ('sync-' || txid_current(), '', '', 'expired', 0)");
+    await query("DELETE FROM petrel_charges WHERE submission_id = 'sync-' || txid_current()");
   }
 }
 
