@@ -84,6 +84,8 @@ Each `bug-NAME.md` records one bug: its finder, symptom, cause, fix, cost and te
 | [slowest-round-search](slowest-round-search.md) | Searching for the faults that delay a round most |
 | [removal-experiment](removal-experiment.md) | Whether a test fails when each safety rule is removed |
 | [fault-suite-load](fault-suite-load.md) | How many clusters the fault tests run at once |
+| [fix-costs](fix-costs.md) | What the fixes of 0.4.0 cost |
+| [replaced-tests-review](replaced-tests-review.md) | Whether the changed tests are as strict as before |
 | [promise-check](promise-check.md) | Checking the promises with independent code |
 
 ## Reviews

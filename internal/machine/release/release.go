@@ -13,8 +13,6 @@
 //   - This process has forwarded its decision and then listened for twice the release
 //     delay. That is a round trip to the other side of a fork, which may have released
 //     at once. Its decision or header then arrives and halts this operator.
-//
-// resumption.go continues that wait after a restart.
 package release
 
 import (
@@ -61,19 +59,16 @@ type round struct {
 	inputRoot   protocol.Hash
 	isForwarded bool
 	forwardedAt time.Duration // A value of Env.Uptime.
-	earlierWait time.Duration // How long earlier processes have listened.
-	isDisputed  bool          // MarkDisputed was called.
 }
 
 // Machine applies the release rule to every unpublished round, so the waits of overdue
-// rounds run concurrently.
+// rounds run concurrently. It stores only signing records: a restart repeats the wait.
 type Machine struct {
 	env            *machine.Env
 	rounds         map[uint64]*round
 	forgottenRound uint64
 	isForked       bool
 	nextResendAt   time.Duration
-	storedWaits    []waitRecord
 }
 
 // New returns a machine with no rounds.
@@ -93,7 +88,6 @@ func (m *Machine) Decide(number uint64, inputRoot protocol.Hash) {
 		return
 	}
 	r.isDecided, r.inputRoot = true, inputRoot
-	r.earlierWait = m.getStoredWait(number)
 	own.Signatures = []protocol.Signature{signature}
 	m.addConfirmations(own)
 	m.env.Broadcast(own)
@@ -111,7 +105,7 @@ func (m *Machine) IsReleased(number uint64) bool {
 	maxFaultCount := (operatorCount - 1) / 2
 	isNearCutoff := m.env.Wall.Before(m.env.Network.Cutoff(number).Add(m.env.Network.ReleaseDelay))
 	return confirmationCount == operatorCount || isNearCutoff && 2*confirmationCount > operatorCount+maxFaultCount ||
-		r.isForwarded && (m.env.Uptime-r.forwardedAt >= 2*m.env.Network.ReleaseDelay || m.isResumedWaitComplete(r))
+		r.isForwarded && m.env.Uptime-r.forwardedAt >= 2*m.env.Network.ReleaseDelay
 }
 
 // IsForked reports whether Decide was given another root than the one that this
@@ -146,7 +140,6 @@ func (m *Machine) Tick() {
 		return
 	}
 	m.nextResendAt = m.env.Uptime + resendInterval
-	m.storeWaits()
 	for _, number := range slices.Sorted(maps.Keys(m.rounds)) {
 		if r := m.rounds[number]; r.isDecided && number <= m.forgottenRound+agreement.TrackedRoundCount {
 			m.env.Broadcast(Confirmations{number, r.inputRoot, slices.Clip(r.signatures[r.inputRoot])})

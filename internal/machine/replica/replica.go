@@ -126,7 +126,6 @@ func (r *Replica) Restore(key string, value []byte) error {
 		r.recovery.Restore(key, value),
 		r.intake.Restore(key, value),
 		r.agreement.Restore(key, value),
-		r.release.Restore(key, value),
 		r.cascade.Restore(key, value),
 		r.publisher.Restore(key, value),
 		r.amendments.restore(key, value),
@@ -166,10 +165,6 @@ func (r *Replica) HandleMessage(sender int, message machine.Message) {
 	case recovery.Query:
 		// The header precedes the reply, so the sender has it before it resumes.
 		r.publisher.SendLatestHeader(sender)
-	case agreement.Summary:
-		for _, round := range r.agreement.ListDisputedRounds(message) {
-			r.release.MarkDisputed(round)
-		}
 	case Approvals:
 		r.amendments.receive(message.Amendment)
 	}
@@ -279,8 +274,6 @@ func (r *Replica) followRecovery() {
 	}
 	// The release rule counts from the forwarding of a decision by this process.
 	r.agreement.ForwardDecisions()
-	// The previous process may have died with its answer to the other side of a fork in transit.
-	r.publisher.SendLatestHeader(machine.AllPeers)
 	for _, result := range r.deferredResults {
 		r.dispatchResult(result)
 	}

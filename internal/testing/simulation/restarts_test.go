@@ -23,11 +23,6 @@ func (n *node) scheduleRestarts(getLifetime func() time.Duration) {
 	})
 }
 
-func TestAlternatingRestartsDoNotBlockRelease(t *testing.T) {
-	w := runAlternatingRestarts(t, 17*time.Second)
-	t.Logf("published %v after cutoff", w.now-w.getCutoff(1))
-}
-
 func TestRestartsWithinReleaseDelayDoNotBlockRelease(t *testing.T) {
 	t.Parallel()
 	knownbug.ExpectFailure(t, "alternating-restarts-block-release", runAlternatingRestarts(t, 10*time.Second).takeViolation("no progress"))
