@@ -47,6 +47,8 @@ const (
 
 	resendInterval  = 500 * time.Millisecond
 	summaryInterval = time.Second
+	// SummaryPeriod is the interval between summaries, on which the release rule of peers relies.
+	SummaryPeriod = summaryInterval
 )
 
 // Store keys. Restore relies on their order: decisions come before instances.
