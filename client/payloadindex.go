@@ -166,7 +166,9 @@ func createMissingIndex(path string) error {
 	database, err := bbolt.Open(temporaryPath, 0o600, nil)
 	if err != nil {
 		return err
-	} else if err := database.Close(); err != nil {
+	}
+	err = database.Update(func(transaction *bbolt.Tx) error { return recordUnindexedRuns(transaction, filepath.Dir(path)) })
+	if err := errors.Join(err, database.Close()); err != nil {
 		return err
 	}
 	return errors.Join(os.Rename(temporaryPath, path), durable.SyncDirectory(filepath.Dir(path)))
@@ -201,10 +203,14 @@ func (u *indexUpdate) applyTo(bucket *bbolt.Bucket) error {
 		u.err = conflict
 		return nil
 	}
+	var unindexedRuns []byte
+	if unindexedRuns, u.err = u.checkUnindexedRuns(bucket); u.err != nil {
+		return nil
+	}
 	for i := range u.entries {
 		if err := bucket.Put(u.entries[i].key[:], values[i]); err != nil {
 			return err
 		}
 	}
-	return nil
+	return bucket.Put([]byte(unindexedRunsKey), unindexedRuns)
 }

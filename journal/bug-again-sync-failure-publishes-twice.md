@@ -8,8 +8,7 @@ An independent model tester of wallets made the last `fsync` of the state file f
 
 **Fix.** The receipts are synced first. If the mark's own sync fails, the mark is truncated before the error is returned. If that fails too, the run succeeds, so that nobody retries it.
 
-A process cannot write a mark and exit in one step. A kill between the two, after all receipts are printed, still leaves a finished run. That window is now one sync of one byte.
-Without that sync, a power loss after a successful run would make the next `--again` send nothing.
+A kill after that mark [remains open](bug-again-killed-at-exit.md).
 
 **Cost.** One more sync for each `--again` run.
 

@@ -1,0 +1,93 @@
+package client
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"go.etcd.io/bbolt"
+
+	"petrel.example/petrel/protocol"
+)
+
+// A state file that is older than the payload index holds no hash of a single payload, so any
+// new job may be an edited retry of its run. Such runs block new jobs while a retry is likely.
+const (
+	// unindexedRunsKey maps to their concatenated input digests. It is shorter than a payloadKey.
+	unindexedRunsKey   = "unindexed-runs"
+	maxUnindexedRunAge = 7 * 24 * time.Hour
+)
+
+// recordUnindexedRuns lists the state files of directory that await a retry in a new index.
+func recordUnindexedRuns(transaction *bbolt.Tx, directory string) error {
+	entries, err := os.ReadDir(directory)
+	if err != nil {
+		return err
+	}
+	var digests []byte
+	for _, entry := range entries {
+		var digest protocol.Hash
+		if name, isState := strings.CutSuffix(entry.Name(), ".state"); !isState || digest.UnmarshalText([]byte(name)) != nil {
+			continue
+		}
+		if isAwaiting, err := isAwaitingRetry(filepath.Join(directory, entry.Name())); err != nil {
+			return err
+		} else if isAwaiting {
+			digests = append(digests, digest[:]...)
+		}
+	}
+	bucket, err := transaction.CreateBucket([]byte(payloadIndexBucket))
+	if err != nil {
+		return err
+	}
+	return bucket.Put([]byte(unindexedRunsKey), digests)
+}
+
+// isAwaitingRetry reports whether the state file at path holds a recent run that encrypted payloads and lacks a receipt.
+func isAwaitingRetry(path string) (bool, error) {
+	if info, err := os.Stat(path); err == nil && time.Since(info.ModTime()) > maxUnindexedRunAge {
+		return false, nil
+	}
+	state, err := loadState(path, func(stateHeader) bool { return true })
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		return false, nil
+	case errors.Is(err, ErrInvalidState):
+		return true, nil
+	case err != nil:
+		return false, err
+	}
+	return len(state.receipts) < len(state.submissions) && !state.isConcluded &&
+		state.InputDigest != Job{Submissions: state.submissions}.computeDigest(state.NetworkID), nil
+}
+
+// checkUnindexedRuns refuses the job if it can be an edited retry of an unindexed run.
+// Otherwise it returns the value of unindexedRunsKey for the index that includes the job.
+func (u *indexUpdate) checkUnindexedRuns(bucket *bbolt.Bucket) (remaining []byte, err error) {
+	for encoded := range slices.Chunk(bucket.Get([]byte(unindexedRunsKey)), len(u.inputDigest)) {
+		digest := protocol.Hash(encoded)
+		if digest == u.inputDigest {
+			continue
+		}
+		relation, err := u.getRelation(digest)
+		if err != nil {
+			return nil, err
+		} else if relation == jobUnrelated || relation == jobRepeatable {
+			remaining = append(remaining, encoded...)
+			continue
+		}
+		path := u.job.formatStatePath(digest)
+		if isAwaiting, err := isAwaitingRetry(path); err != nil {
+			return nil, err
+		} else if isAwaiting {
+			return nil, fmt.Errorf("%s: %w: it holds an unfinished run of an earlier release, whose payloads cannot be compared with these; "+
+				"run its input unchanged once, or delete the file if no later input repeats its payloads", path, ErrInvalidState)
+		}
+	}
+	return remaining, nil
+}

@@ -1,0 +1,113 @@
+package client_test
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"petrel.example/petrel/client"
+	"petrel.example/petrel/internal/operator/api/apitest"
+	"petrel.example/petrel/internal/testing/knownbug"
+	"petrel.example/petrel/internal/testing/testnet"
+)
+
+func TestUnfinishedRunOfRelease030BlocksEditedInputs(t *testing.T) {
+	t.Parallel()
+	cluster := apitest.Start(t, 3)
+	job, added := newDirectoryJob(t, cluster), testnet.GeneratePayloads(1)
+	writeUnindexedState(t, cluster, job)
+	edited := job
+	edited.Payloads = slices.Concat(job.Payloads[1:], added)
+	for range 2 { // The first call creates the index.
+		_, err := runJob(t, cluster, edited)
+		expectError(t, err, client.ErrInvalidState, "unfinished run of an earlier release")
+	}
+
+	unrelated := apitest.Start(t, 3)
+	other := edited
+	other.IssuerKey = unrelated.IssuerKey
+	requireValue(runJob(t, unrelated, other))
+
+	requireValue(runJob(t, cluster, job))
+	_, err := runJob(t, cluster, edited)
+	expectError(t, err, client.ErrInvalidState, "already submitted")
+	edited.Payloads = added
+	requireValue(runJob(t, cluster, edited))
+	expectOutputCount(t, cluster, 4)
+}
+
+func TestUnindexedRunStopsBlockingNewInputs(t *testing.T) {
+	t.Parallel()
+	lastMonth := time.Now().AddDate(0, -1, 0)
+	for name, release := range map[string]func(path string, job *client.Job) error{
+		"deleted": func(path string, _ *client.Job) error { return os.Remove(path) },
+		"old":     func(path string, _ *client.Job) error { return os.Chtimes(path, lastMonth, lastMonth) },
+		"again":   func(_ string, job *client.Job) error { job.EncryptAgain = true; return nil },
+	} {
+		t.Run(name, func(t *testing.T) {
+			cluster := apitest.Start(t, 3)
+			job := newDirectoryJob(t, cluster)
+			writeUnindexedState(t, cluster, job)
+			path := requireValue(filepath.Glob(filepath.Join(job.StateDirectory, "*.state")))[0]
+			job.Payloads = testnet.GeneratePayloads(1)
+			_, err := runJob(t, cluster, job)
+			expectError(t, err, client.ErrInvalidState, path)
+			if err := release(path, &job); err != nil {
+				t.Fatal(err)
+			}
+			requireValue(runJob(t, cluster, job))
+			expectOutputCount(t, cluster, 1)
+		})
+	}
+}
+
+func TestFailedEncryptedRunBlocksNoPayloads(t *testing.T) {
+	t.Parallel()
+	cluster := apitest.Start(t, 3)
+	job := newDirectoryJob(t, cluster)
+	cluster.SetFaults(apitest.Faults{Intercept: apitest.InterceptSubmissions(apitest.DropConnection)})
+	if requireValue(runJob(t, cluster, client.Job{Submissions: cluster.GenerateSubmissions(1, 2), StateDirectory: job.StateDirectory})).IsFinished {
+		t.Fatal("the run finished without an operator")
+	}
+	cluster.SetFaults(apitest.Faults{})
+	requireValue(runJob(t, cluster, job))
+	expectOutputCount(t, cluster, 3)
+}
+
+func TestEditedInputOfAFinishedRunOfRelease030IsRefused(t *testing.T) {
+	t.Parallel()
+	cluster := apitest.Start(t, 3)
+	job := newDirectoryJob(t, cluster)
+	requireValue(runJob(t, cluster, job))
+	// Release 0.3.0 leaves the same state file, but no index.
+	if err := os.Remove(filepath.Join(job.StateDirectory, "payloads.index")); err != nil {
+		t.Fatal(err)
+	}
+	job.Payloads = append(job.Payloads, testnet.GeneratePayloads(1)...)
+	var violation error
+	if report, err := runJob(t, cluster, job); err != nil {
+		expectError(t, err, client.ErrInvalidState, "")
+	} else if !report.IsResumed {
+		violation = fmt.Errorf("all %d payloads were encrypted, expected at most the added one", len(report.Results))
+	}
+	knownbug.ExpectFailure(t, "edited-input-of-earlier-release", violation)
+}
+
+// The caller stands for a process that is killed between the return of SubmitOnce and its exit.
+func TestRepeatThatIsKilledAfterItsLastSyncIsResumed(t *testing.T) {
+	t.Parallel()
+	cluster := apitest.Start(t, 3)
+	job := newJob(t, cluster)
+	job.EncryptAgain = true
+	if !requireValue(runJob(t, cluster, job)).IsFinished {
+		t.Fatal("the first run is unfinished")
+	}
+	var violation error
+	if report := requireValue(runJob(t, cluster, job)); !report.IsResumed {
+		violation = fmt.Errorf("the retry encrypted %d payloads anew, expected none", len(report.Results))
+	}
+	knownbug.ExpectFailure(t, "again-killed-at-exit", violation)
+}
