@@ -105,6 +105,7 @@ Each `bug-NAME.md` records one bug: its finder, symptom, cause, fix, cost and te
 | [structure-review](structure-review.md) | Do the code, the commands and the manual agree? |
 | [test-review](test-review.md) | Is every changed test as strict as it was? |
 | [test-reliability](test-reliability.md) | Which tests depend on luck or on an idle machine? |
+| [limit-decisions](limit-decisions.md) | Which accepted limits of release 0.3.0 break a promise? |
 
 ## Replaced designs
 
