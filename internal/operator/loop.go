@@ -232,6 +232,7 @@ func (n *node) runHousekeeping(ctx context.Context) error {
 		case <-time.After(housekeepingInterval):
 		}
 		n.measureDisk()
+		n.store.UpdateLastUsed()
 		if n.store.IsReadableAgain() {
 			n.logger.Info("the data directory is readable again")
 			return ErrNeedsRestart

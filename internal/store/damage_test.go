@@ -99,3 +99,19 @@ func TestDatabaseReturnsWhenReadErrorsEnd(t *testing.T) {
 		}
 	}
 }
+
+func TestDamagedMetadataOfTheFileSystemIsALoss(t *testing.T) {
+	directory := createDirectory(t)
+	store, err := openStore(errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if _, err := os.Stat(filepath.Join(directory, unreadableName)); err != nil && operation.Kind == errorfs.OpOpen {
+			return errDamagedMetadata
+		}
+		return nil
+	})), directory, Options{})
+	requireNoError(t, err)
+	if store.GetLoss() != LossUnreadable {
+		t.Errorf("loss %q, expected %q", store.GetLoss(), LossUnreadable)
+	}
+	requireNoError(t, store.Close())
+	checkOpen(t, directory, Options{}, LossNone, recordCount)
+}

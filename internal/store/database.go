@@ -62,6 +62,8 @@ type database struct {
 	commitCount uint64
 	summedCount uint64     // The value of commitSumKey, which format versions 1 to 3 lack.
 	tag         *commitTag // Nil while the data counts as lost.
+
+	syncedCount atomic.Uint64 // commitCount without a commit that is running or has failed.
 }
 
 func openDatabase(filesystem vfs.FS, path string, canCreate bool) (_ *database, err error) {
@@ -111,9 +113,9 @@ func isDamage(err error) bool {
 	return err != nil
 }
 
-// isUnreadable reports a bad sector, a failed checksum of the file system, or an outage of the device.
+// isUnreadable reports a bad sector, damage that the file system has detected, or an outage of the device.
 func isUnreadable(err error) bool {
-	return errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EBADMSG)
+	return errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EBADMSG) || errors.Is(err, errDamagedMetadata)
 }
 
 // loadCommitCount reads the commit count, and compares it with the sum and the counter file.
@@ -125,6 +127,7 @@ func (d *database) loadCommitCount(filesystem vfs.FS, path string) error {
 		}
 		*count, _ = binary.Uvarint(stored)
 	}
+	d.syncedCount.Store(d.commitCount)
 	if d.summedCount != 0 && d.summedCount != d.commitCount {
 		return fmt.Errorf("%w: found %d, expected %d", errLostCommits, d.summedCount, d.commitCount)
 	}
@@ -199,6 +202,7 @@ func (d *database) commitWrites(writes []machine.Write) (err error) {
 	if err := batch.Commit(pebble.Sync); err != nil {
 		return err
 	}
+	d.syncedCount.Store(d.commitCount)
 	if _, err := d.counter.WriteAt(encodeCounter(d.commitCount), 0); err != nil {
 		return err
 	}

@@ -117,30 +117,6 @@ func checkIdentity(directory string) (_ Loss, version uint32, err error) {
 	return LossNone, version, err
 }
 
-// checkLastUsed returns LossCopied if the file at lastUsedPath identifies another data directory.
-func checkLastUsed(directory, lastUsedPath string) (Loss, error) {
-	recorded, err := os.ReadFile(lastUsedPath)
-	if errors.Is(err, fs.ErrNotExist) {
-		return LossNone, nil
-	} else if err != nil {
-		return LossNone, err
-	}
-	origins, err := readTagOrigins(directory)
-	if err == nil && !bytes.Equal(recorded, origins) {
-		return LossCopied, nil
-	}
-	return LossNone, err
-}
-
-// recordLastUsed makes the file at lastUsedPath identify directory.
-func recordLastUsed(directory, lastUsedPath string) error {
-	origins, err := readTagOrigins(directory)
-	if recorded, _ := os.ReadFile(lastUsedPath); err != nil || lastUsedPath == "" || bytes.Equal(recorded, origins) {
-		return err
-	}
-	return durable.WriteFile(lastUsedPath, origins, 0o644)
-}
-
 func appendChecksum(content []byte) []byte {
 	checksum := sha256.Sum256(content)
 	return append(content, checksum[:]...)

@@ -92,15 +92,30 @@ func TestCurrentDataIsNoLoss(t *testing.T) {
 
 // The fixture is from an operator of release 0.3.0 that was killed with a table, a log and pending receipts.
 func TestDirectoryOfRelease030OpensWhole(t *testing.T) {
-	const fixtureRecordCount = 24
-	directory := filepath.Join(t.TempDir(), "data")
-	requireNoError(t, exec.Command("tar", "-C", filepath.Dir(directory), "-xzf", "testdata/data-0.3.0.tar.gz").Run())
+	checkFixtureOpensWhole(t, "testdata/data-0.3.0.tar.gz", "data", 3, 24)
+}
+
+// Each release has read the expected number of records from its fixtures.
+func TestDirectoriesOfReleases010And020OpenWhole(t *testing.T) {
+	checkFixtureOpensWhole(t, "../testing/faulttest/testdata/cluster-0.1.0.tar.gz", "operator-1/data", 1, 20)
+	checkFixtureOpensWhole(t, "../testing/opstest/testdata/format-1.tar.gz", "operator-1/data", 1, 19)
+	checkFixtureOpensWhole(t, "../testing/opstest/testdata/format-2.tar.gz", "operator-1/data", 2, 17)
+}
+
+// checkFixtureOpensWhole opens the data directory at name in an archive as an upgrade in place does, without IsTrusted.
+func checkFixtureOpensWhole(t *testing.T, archivePath, name string, version byte, fixtureRecordCount int) {
+	root := t.TempDir()
+	directory := filepath.Join(root, name)
+	requireNoError(t, exec.Command("tar", "-C", root, "-xzf", archivePath).Run())
 
 	// Unpacking changes the inodes and birth times in the identity, but not its version and length.
 	path := filepath.Join(directory, identityName)
 	identity, err := os.ReadFile(path)
 	requireNoError(t, err)
 	content, _ := stripChecksum(identity)
+	if content[3] != version {
+		t.Fatalf("%s has version %d, expected %d", archivePath, content[3], version)
+	}
 	for index, name := range []string{directory, path} {
 		file, err := statOrigin(name)
 		requireNoError(t, err)

@@ -7,6 +7,7 @@
 //	lock           held while a process uses the directory
 //	identity       format version, inode numbers and birth times
 //	commit-N/      the commit tag, whose name has the database's commit count
+//	superseded     the content of a file at Options.LastUsedPath that could not be replaced
 //	lost           present from the detection of a loss until MarkRecovered
 //	state/         the Pebble database and its commit counter
 //	unreadable/    a database with read errors; every Open tries it again, until MarkRecovered
@@ -36,10 +37,11 @@ import (
 const FormatVersion = 4
 
 const (
-	lockName     = "lock"
-	identityName = "identity"
-	lossName     = "lost"
-	databaseName = "state"
+	lockName       = "lock"
+	identityName   = "identity"
+	lossName       = "lost"
+	supersededName = "superseded"
+	databaseName   = "state"
 	// unreadableName exists only while the database under databaseName has signed nothing.
 	unreadableName = "unreadable"
 )
@@ -72,19 +74,20 @@ type Options struct {
 	// IsRestored declares that the directory was rolled back to a snapshot.
 	IsRestored bool
 	// LastUsedPath, if set, is a file outside the data directory that identifies the one last used.
-	// An earlier data directory that comes back, as by a late mount, then counts as LossCopied.
+	// An earlier data directory that comes back, as by a late mount, then counts as LossCopied,
+	// and a snapshot that does not include the file as LossRestored.
 	LastUsedPath string
 }
 
 // Store is an open data directory. Its methods are safe for concurrent use.
 type Store struct {
 	*database
-	directory    string
-	lastUsedPath string
-	lock         *flock.Flock
-	loss         Loss
-	isRecovered  atomic.Bool
-	filesystem   vfs.FS // Of the database.
+	directory   string
+	lastUsed    lastUsedFile
+	lock        *flock.Flock
+	loss        Loss
+	isRecovered atomic.Bool
+	filesystem  vfs.FS // Of the database.
 }
 
 // Create initializes directory for an operator that has signed nothing yet. It
@@ -123,7 +126,7 @@ func openStore(filesystem vfs.FS, directory string, options Options) (*Store, er
 	if err != nil {
 		return nil, err
 	}
-	store := &Store{directory: directory, lastUsedPath: options.LastUsedPath, lock: lock, filesystem: filesystem}
+	store := &Store{directory: directory, lastUsed: lastUsedFile{path: options.LastUsedPath, openFile: os.OpenFile}, lock: lock, filesystem: filesystem}
 	if err := store.openData(options); err != nil {
 		lock.Close()
 		return nil, fmt.Errorf("open data directory %s: %w", directory, err)
@@ -182,7 +185,7 @@ func (s *Store) openData(options Options) error {
 // readLoss returns the loss that the files other than the database show, and the format version.
 func (s *Store) readLoss() (loss Loss, version uint32, err error) {
 	if loss, version, err = checkIdentity(s.directory); err == nil && loss == LossNone {
-		loss, err = checkLastUsed(s.directory, s.lastUsedPath)
+		loss, _, err = s.lastUsed.compareDirectory(s.directory)
 	}
 	if err != nil {
 		return LossNone, 0, err
@@ -260,41 +263,44 @@ func (s *Store) IsReadableAgain() bool {
 	return errors.Is(err, fs.ErrNotExist) || verifyDatabase(s.filesystem, s.getPath(unreadableName)) == nil
 }
 
-// openCommitTag records a loss if the database is older than the tag. Without any
-// loss, it has each commit rename the tag.
+// openCommitTag records a loss if the database is older than the tag or the file at
+// Options.LastUsedPath. Without any loss, it has each commit rename the tag.
 func (s *Store) openCommitTag(needsIdentity bool) error {
 	taggedCounts, err := listCommitTags(s.directory)
 	if err != nil || s.loss != LossNone {
 		return err
 	}
+	_, lastUsedCount, err := s.lastUsed.compareDirectory(s.directory)
+	if err != nil {
+		return err
+	}
 	taggedCount := slices.Max(append(taggedCounts, 0))
-	if taggedCount > s.commitCount {
+	if max(taggedCount, lastUsedCount) > s.commitCount {
 		return s.recordLoss(LossRestored)
 	} else if needsIdentity {
 		return s.markCurrent()
 	}
-	s.attachCommitTag(taggedCount)
-	return nil
+	return s.attachCommitTag(taggedCount)
 }
 
 // markCurrent gives the directory an identity that matches its present files.
 func (s *Store) markCurrent() error {
 	s.commitMutex.Lock()
 	defer s.commitMutex.Unlock()
-	err := renewIdentity(s.directory, s.commitCount)
-	if err == nil {
-		s.attachCommitTag(s.commitCount)
+	if err := renewIdentity(s.directory, s.commitCount); err != nil {
+		return err
 	}
-	return err
+	return s.attachCommitTag(s.commitCount)
 }
 
-func (s *Store) attachCommitTag(taggedCount uint64) {
+func (s *Store) attachCommitTag(taggedCount uint64) error {
 	s.tag = &commitTag{s.directory, taggedCount}
-	// Only the data directory has to be writable.
-	if err := recordLastUsed(s.directory, s.lastUsedPath); err != nil {
-		slog.Warn("cannot record which data directory is in use", "error", err)
-	}
+	return s.lastUsed.attachDirectory(s.directory, s.commitCount)
 }
+
+// UpdateLastUsed brings the file at Options.LastUsedPath up to date, as Open and Close do.
+// After a kill, only a snapshot from before the latest call counts as LossRestored.
+func (s *Store) UpdateLastUsed() { s.lastUsed.updateCommitCount(s.syncedCount.Load()) }
 
 func (s *Store) recordLoss(loss Loss) error {
 	s.loss = loss
@@ -333,7 +339,11 @@ func (s *Store) MarkRecovered() error {
 
 // Close waits for running calls, closes the database and unlocks the directory.
 func (s *Store) Close() error {
-	return errors.Join(s.close(), s.lock.Close())
+	err := s.close()
+	if !errors.Is(err, ErrClosed) {
+		s.UpdateLastUsed()
+	}
+	return errors.Join(err, s.lock.Close())
 }
 
 // lockDirectory creates directory if necessary and takes its exclusive lock,
