@@ -14,6 +14,8 @@ import (
 const (
 	checkpointKey      = "recovery/checkpoint"
 	checkpointInterval = 2 * time.Second
+	// checkpointStoreInterval limits the writes that the checkpoints of peers can cause.
+	checkpointStoreInterval = 500 * time.Millisecond
 )
 
 // Host describes the machine that the process runs on. With an empty BootID there are no checkpoints.
@@ -67,11 +69,19 @@ func (m *Machine) issueCheckpoint() {
 			m.env.Send(operator, record.newCheckpoint(m.nonce, record.Sequence))
 		}
 	}
-	if record.BootID = m.host.BootID; reachable.Len() >= m.env.Quorum()-1 {
+	if reachable.Len() >= m.env.Quorum()-1 {
 		record.Peers = reachable
 	}
-	m.env.Put(checkpointKey, record)
+	if !m.isAwaitingTips() { // Until then, the next process must fetch them too.
+		record.BootID = m.host.BootID
+	}
+	m.storeCheckpoints()
 	m.nextCheckpointAt = m.env.Uptime + checkpointInterval
+}
+
+func (m *Machine) storeCheckpoints() {
+	m.env.Put(checkpointKey, &m.checkpoints)
+	m.hasUnstoredCheckpoint, m.nextStoreAt = false, m.env.Uptime+checkpointStoreInterval
 }
 
 // isCheckpointMissing reports whether an earlier process issued checkpoint after the last one on this disk.

@@ -76,6 +76,9 @@ type Machine struct {
 	checkpoints      checkpointRecord
 	restoredSequence uint64 // checkpoints.Sequence at the start.
 	nextCheckpointAt time.Duration
+	// hasUnstoredCheckpoint says that checkpoints.Received has changed. It is stored at nextStoreAt.
+	hasUnstoredCheckpoint bool
+	nextStoreAt           time.Duration
 	// mayBeSnapshot is set from a start after a reboot until this operator resumes.
 	mayBeSnapshot bool
 	tipDeadline   time.Duration
@@ -174,7 +177,7 @@ func (m *Machine) HandleMessage(sender int, message machine.Message) {
 		m.adoptReply(sender, message)
 		m.advance()
 	case Checkpoint:
-		m.checkpoints.Received[sender] = message
+		m.checkpoints.Received[sender], m.hasUnstoredCheckpoint = message, true
 	}
 }
 
@@ -185,6 +188,8 @@ func (m *Machine) Tick() {
 	}
 	if !m.isRecovering && m.env.Uptime >= m.nextCheckpointAt {
 		m.issueCheckpoint()
+	} else if m.hasUnstoredCheckpoint && !m.isRecovering && m.env.Uptime >= m.nextStoreAt {
+		m.storeCheckpoints()
 	}
 	if !m.isRecovering && !m.state.IsAbstaining && m.isEveryPeer(m.answered) {
 		return

@@ -54,6 +54,18 @@ func TestBootedSnapshotWaitsForTheInformedOperators(t *testing.T) {
 	}
 }
 
+// Each seed starts the outage in another phase of the checkpoint interval.
+func TestOnlySnapshotsWithinSecondsOfAnOutagePass(t *testing.T) {
+	for _, snapshotOffset := range []time.Duration{-2500 * time.Millisecond, 3500 * time.Millisecond} {
+		for seed := range uint64(8) {
+			w := startScenarioOnHosts(t, seed)
+			w.runFor(time.Duration(seed) * 250 * time.Millisecond)
+			w.bootUndeclaredSnapshot(snapshotOffset)
+			w.expect(w.getNode(victimIndex).getStatus().IsRecovering, "the victim has resumed with a snapshot of offset %v", snapshotOffset)
+		}
+	}
+}
+
 // The other signers stop before they have stored any sign of the victim's ack.
 func TestBootedSnapshotFetchesTheBatchesThatItHadAcked(t *testing.T) {
 	for seed := range uint64(5) {
@@ -97,6 +109,29 @@ func TestRebootsOfFourOperatorsDelayNoRoundAndShowNoLoss(t *testing.T) {
 		w.applyToNodes(allOperators, (*node).crash)
 		w.applyToNodes(allOperators, (*node).boot)
 		w.waitForPublication(allOperators, w.getOpenRound())
+		w.expect(w.checker.lossFinders == 0, "operators %09b found a loss", w.checker.lossFinders)
+	}
+}
+
+// Four operators are down at all times: one crashes at the moment at which another is ready again.
+func TestRebootsAtABareQuorumWaitForNoAbsentPeer(t *testing.T) {
+	const maxStartTime = 15 * time.Second
+	for seed := range uint64(20) {
+		w := startScenarioOnHosts(t, seed)
+		stopped := w.drawOperators(allOperators, 4)
+		w.applyToNodes(stopped, (*node).crash)
+		for range 12 {
+			booted, crashed := w.drawOperators(stopped, 1), w.drawOperators(allOperators&^stopped, 1)
+			start := w.now
+			w.applyToNodes(booted, (*node).boot)
+			w.applyToNodes(booted, w.waitUntilReady)
+			w.expect(w.now-start <= maxStartTime, "operators %09b were ready after %v, expected at most %v", booted, w.now-start, maxStartTime)
+			w.applyToNodes(crashed, (*node).crash)
+			if stopped = stopped&^booted | crashed; w.random.IntN(3) == 0 {
+				w.waitForPublication(allOperators&^stopped, w.getOpenRound())
+			}
+		}
+		w.waitForPublication(allOperators&^stopped, w.getOpenRound())
 		w.expect(w.checker.lossFinders == 0, "operators %09b found a loss", w.checker.lossFinders)
 	}
 }

@@ -1,0 +1,45 @@
+package recovery
+
+import (
+	"testing"
+	"time"
+
+	"petrel.example/petrel/internal/machine/machinetest"
+	"petrel.example/petrel/internal/roundrecord"
+)
+
+func startFixtureOnHost(t *testing.T, disk machinetest.Store, bootID string, reply Reply) *fixture {
+	f := startFixtureWithConfig(t, disk, Config{Host: Host{BootID: bootID}, IsSuspected: func(int) bool { return false }})
+	f.deliverReplies(reply, 2, 3, 4, 5, 6, 7, 8, 9)
+	f.advanceTime(0)
+	return f
+}
+
+func TestCheckpointOfAPeerIsStoredSoonAndAtALimitedRate(t *testing.T) {
+	const step = 10 * time.Millisecond
+	f := startFixtureOnHost(t, machinetest.Store{}, "first", newReply())
+	writeCount := 0
+	for sequence := range uint64(checkpointStoreInterval / step) {
+		f.HandleMessage(2, Checkpoint{Sequence: sequence + 1})
+		writeCount += len(f.advanceTime(step).Writes)
+	}
+	f = startFixtureOnHost(t, f.disk, "first", newReply())
+	f.HandleMessage(2, Query{})
+	if shown := f.env.TakeEffects().Messages[0].Message.(Reply).Checkpoint; shown.Sequence == 0 || writeCount != 1 {
+		t.Errorf("showed checkpoint %d after %d writes, expected the latest after one", shown.Sequence, writeCount)
+	}
+}
+
+func TestRestartAfterARebootStillFetchesTheTips(t *testing.T) {
+	f, reply := startFixtureOnHost(t, machinetest.Store{}, "first", newReply()), newReply()
+	reply.Tips = []roundrecord.Tip{missingTip}
+	for start := range 2 {
+		if f = startFixtureOnHost(t, f.disk, "second", reply); f.MaySign(1) {
+			t.Errorf("start %d after the reboot may sign without the batch", start+1)
+		}
+	}
+	f.advanceTime(catchUpTimeout)
+	if f = startFixtureOnHost(t, f.disk, "second", reply); !f.MaySign(1) {
+		t.Error("a start after the timeout waits for the batch again")
+	}
+}
