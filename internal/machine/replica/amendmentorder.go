@@ -25,6 +25,42 @@ func (p *amendmentPool) checkOrder(amendment protocol.Amendment) error {
 	return nil
 }
 
+// revivalRoundCount is for how many rounds after the return of a revoked key its revocation is repeated.
+// It exceeds the number of rounds in agreement, and spares keys that earlier releases have added again.
+const revivalRoundCount = 2 * concurrentRoundCount
+
+// repeatRevocations approves a new revocation of each key that a round has added after its revocation.
+// checkOrder cannot prevent that: an addition can get its last approval together with the revocation,
+// or later from a malicious operator, who then seals it. All operators derive the same amendment.
+func (r *Replica) repeatRevocations() {
+	for _, revival := range r.listRevivals() {
+		r.approveOnce(protocol.Amendment{Version: protocol.FormatVersion, ExpiryRound: revival.round + revivalRoundCount, RevokeIssuers: []protocol.PublicKey{revival.issuer}})
+	}
+}
+
+// revival is the first addition of issuer after its latest revocation.
+type revival struct {
+	issuer protocol.PublicKey
+	round  uint64
+}
+
+func (r *Replica) listRevivals() (revivals []revival) {
+	isRevoked := map[protocol.PublicKey]bool{}
+	for _, adopted := range r.env.Configuration.Amendments(protocol.MaxRound) {
+		for _, issuer := range adopted.Amendment.AddIssuers {
+			if isRevoked[issuer] && adopted.Round+revivalRoundCount > r.decidedRound {
+				revivals = append(revivals, revival{issuer, adopted.Round})
+			}
+			isRevoked[issuer] = false
+		}
+		for _, issuer := range adopted.Amendment.RevokeIssuers {
+			isRevoked[issuer] = true
+			revivals = slices.DeleteFunc(revivals, func(earlier revival) bool { return earlier.issuer == issuer })
+		}
+	}
+	return revivals
+}
+
 func listChangedSettings(amendment protocol.Amendment) (settings []string) {
 	addSetting := func(isChanged bool, name string) {
 		if isChanged {

@@ -3,6 +3,7 @@ package replica
 import (
 	"cmp"
 	"errors"
+	"slices"
 	"testing"
 
 	"petrel.example/petrel/internal/machine"
@@ -137,5 +138,42 @@ func TestEndedNetworkApprovesNothing(t *testing.T) {
 	}
 	if err := r.ApproveAmendment(newAmendment(1)); !errors.Is(err, protocol.ErrAmendmentInapplicable) || len(r.TakeDroppedAmendments()) != 1 {
 		t.Errorf("error %v, expected ErrAmendmentInapplicable and a report of the earlier approval", err)
+	}
+}
+
+func TestRevivedIssuerIsRevokedAgain(t *testing.T) {
+	revived, _ := testnet.GenerateSigningKey()
+	current, _ := testnet.GenerateSigningKey()
+	addition := addApprovals(protocol.Amendment{AddIssuers: []protocol.PublicKey{revived}, ExpiryRound: 1000})
+	revocation := addApprovals(protocol.Amendment{AddIssuers: []protocol.PublicKey{current}, RevokeIssuers: addition.AddIssuers})
+	for addition.Digest().Compare(revocation.Digest()) < 0 {
+		revocation.ExpiryRound++
+	}
+	redundantAddition := addition
+	redundantAddition.ExpiryRound++
+	for name, test := range map[string]struct {
+		rounds        [][]protocol.Amendment
+		expectsRevoke bool
+	}{
+		"in one round":         {[][]protocol.Amendment{{addition, revocation}}, true},
+		"in a later round":     {[][]protocol.Amendment{{revocation}, nil, {addition}}, true},
+		"never revoked":        {[][]protocol.Amendment{{addition}, {redundantAddition}}, false},
+		"added again long ago": {slices.Concat([][]protocol.Amendment{{revocation}, {addition}}, make([][]protocol.Amendment, revivalRoundCount), [][]protocol.Amendment{{redundantAddition}}), false},
+	} {
+		r := newRunningReplica()
+		for _, amendments := range test.rounds {
+			r.decideAmendments(amendments...)
+		}
+		for range 2 {
+			r.env.Uptime += amendmentGossipInterval
+			r.Tick()
+			for _, pending := range r.amendments.pending {
+				r.HandleMessage(2, Approvals{addApprovals(pending, 2, 3, 4, 5)})
+			}
+			r.decideAmendments(r.amendments.listApproved()...)
+		}
+		if isRevoked := !slices.Contains(r.env.Configuration.LatestSettings().Issuers, revived); isRevoked != test.expectsRevoke || len(r.amendments.pending) > 0 {
+			t.Errorf("%s: revoked: %t, expected %t; pending amendments %+v, expected none", name, isRevoked, test.expectsRevoke, r.amendments.pending)
+		}
 	}
 }

@@ -224,6 +224,9 @@ func (r *Replica) Tick() {
 	r.agreement.Tick()
 	r.publisher.Tick()
 	r.approveMarkers()
+	if r.env.Uptime >= r.amendments.nextGossipAt {
+		r.repeatRevocations()
+	}
 	r.amendments.tick()
 	r.scheduleRefetch()
 	r.advance()

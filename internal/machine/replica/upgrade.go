@@ -24,17 +24,17 @@ func (r *Replica) checkMarkerSupport(marker protocol.Marker) error {
 func (r *Replica) approveMarkers() {
 	settings := r.env.Configuration.LatestSettings()
 	if !settings.IsMinSizeEnforced {
-		r.approveMarker(protocol.MinSizeMarker)
+		r.approveOnce(protocol.MinSizeMarker.Amendment())
 	}
 	// Release 0.2.0 would ignore this marker and compute other input sets. If an operator is
 	// gone for good, a quorum approves the marker by command.
 	if !settings.IsOnTimeEnforced && r.detector.IsAnnouncedByAll(protocol.OnTimeMarker) {
-		r.approveMarker(protocol.OnTimeMarker)
+		r.approveOnce(protocol.OnTimeMarker.Amendment())
 	}
 }
 
-func (r *Replica) approveMarker(marker protocol.Marker) {
-	amendment := marker.Amendment()
+// approveOnce approves an amendment that needs no administrator, unless that is done.
+func (r *Replica) approveOnce(amendment protocol.Amendment) {
 	if index := r.amendments.find(amendment.Digest()); index < 0 || !isApprovedBy(r.amendments.pending[index], r.env.Self) {
 		_ = r.ApproveAmendment(amendment) // Its errors are temporary, and the next tick repeats it.
 	}
