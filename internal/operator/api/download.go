@@ -86,7 +86,7 @@ func (s *Server) serveDownload(writer http.ResponseWriter, request *http.Request
 		return wire.NewProblem(wire.CodeOverloaded, "too many downloads are in progress")
 	}
 	defer download.pool.slots.release(clientKey, 1)
-	file, err := download.openFile()
+	file, err := runLocked(request.Context(), s.openFileLocks, download.openFile)
 	if err != nil {
 		return err
 	}

@@ -3,7 +3,6 @@ package api
 import (
 	"context"
 	"net/http"
-	"slices"
 	"time"
 
 	"petrel.example/petrel/client/wire"
@@ -36,9 +35,7 @@ func (s *Server) lookUpSubmission(ctx context.Context, id protocol.SubmissionID)
 
 	rounds, expiryProof := []uint64{id.Label, id.Label + 1}, &protocol.LookupProof{}
 	amendments := s.getAmendments(latest)
-	if slices.ContainsFunc(amendments, func(adopted protocol.AdoptedAmendment) bool {
-		return protocol.Settings{FinalRound: adopted.Amendment.FinalRound}.IsAfterFinalRound(id.Label)
-	}) {
+	if isAfterFinalRound(amendments, id.Label) {
 		rounds, expiryProof.Amendments = []uint64{latest}, amendments
 	}
 	for _, round := range rounds {

@@ -75,6 +75,7 @@ type Server struct {
 	connections     *connectionTable
 	runQueue        fairness.RunQueueLimiter
 	documentLocks   *fairLock
+	openFileLocks   *fairLock // The backend may queue an opening for hashing the whole file.
 	batchLocks      *fairLock // Held while a batch is parsed, or its response is encoded.
 	responseBudget  *fairBudget
 	uploadBudget    *fairBudget
@@ -100,6 +101,7 @@ func New(config Config) *Server {
 		connections:     newConnectionTable(config.MaxConnections),
 		runQueue:        fairness.NewRunQueueLimiter(),
 		documentLocks:   newClientLocks(),
+		openFileLocks:   newClientLocks(),
 		batchLocks:      &fairLock{fairness.NewSemaphore(int64(runtime.GOMAXPROCS(0)+1)/2, 2*int64(runtime.GOMAXPROCS(0)))},
 		responseBudget:  newFairBudget(maxUnsentDocumentSize),
 		uploadBudget:    newFairBudget(maxBufferedUploadSize),

@@ -3,6 +3,7 @@ package api
 import (
 	"encoding/json"
 	"net/http"
+	"slices"
 	"time"
 
 	"petrel.example/petrel/client/wire"
@@ -15,10 +16,23 @@ var errRecovering = wire.NewProblem(wire.CodeRecovering, "the operator is catchi
 // checkCaughtUp guards the answers that an old disk would make stale. Signed
 // headers and proofs stay true, so they are served during recovery too.
 func (s *Server) checkCaughtUp() error {
-	if status := s.backend.GetStatus(); status.State == wire.StateRecovering && status.Reason != wire.UnreadyAbstaining {
+	if status := s.backend.GetStatus(); status.State == wire.StateRecovering && status.Reason != wire.UnreadyAbstaining && !s.hasLastRound() {
 		return errRecovering
 	}
 	return nil
+}
+
+// hasLastRound reports whether the network has ended with the latest round. No peer can
+// then have anything newer, and the peers may be gone for good.
+func (s *Server) hasLastRound() bool {
+	latest := s.backend.GetLatestRound()
+	return isAfterFinalRound(s.getAmendments(latest), latest)
+}
+
+func isAfterFinalRound(amendments []protocol.AdoptedAmendment, round uint64) bool {
+	return slices.ContainsFunc(amendments, func(adopted protocol.AdoptedAmendment) bool {
+		return protocol.Settings{FinalRound: adopted.Amendment.FinalRound}.IsAfterFinalRound(round)
+	})
 }
 
 func (s *Server) serveNetwork(writer http.ResponseWriter, _ *http.Request) error {

@@ -94,8 +94,11 @@ type Archive struct {
 	cancel   context.CancelFunc
 	workers  sync.WaitGroup
 
-	chunkHashes   chunkHashCache
-	recordMutexes [2 * maxConcurrentRecords]sync.Mutex
+	chunkHashes chunkHashCache
+	// recentChunkHashes is for the files that a round or a lagging peer waits for. Downloads
+	// of older files neither delay nor evict them.
+	recentChunkHashes chunkHashCache
+	recordMutexes     [2 * maxConcurrentRecords]sync.Mutex
 	// readErrorTimes maps each round whose record has read errors to the time.Time of the first.
 	readErrorTimes sync.Map
 

@@ -126,5 +126,5 @@ func (a *Archive) OpenEvidenceFile(hash protocol.Hash) (*File, error) {
 	if err != nil {
 		return nil, err
 	}
-	return a.openFile(path, protocol.ManifestEntry{Size: info.Size(), Hash: hash}, func(err error) error { return err })
+	return a.chunkHashes.openFile(path, protocol.ManifestEntry{Size: info.Size(), Hash: hash}, func(err error) error { return err })
 }

@@ -1,5 +1,7 @@
 package archive
 
+import "petrel.example/petrel/protocol"
+
 const (
 	RecordName         = recordName
 	ScrubInterval      = scrubInterval
@@ -7,3 +9,20 @@ const (
 )
 
 var ErrDamaged = errDamaged
+
+// BlockHashingOfOldFiles acts as a download of an old file whose hashing lasts until unblock is called.
+func BlockHashingOfOldFiles(a *Archive) (unblock func()) {
+	a.chunkHashes.hashingMutex.Lock()
+	return a.chunkHashes.hashingMutex.Unlock
+}
+
+// OpenEntry opens and closes a file of round that its record does not list.
+func OpenEntry(a *Archive, round uint64, entry protocol.ManifestEntry) error {
+	stored := newRecord(protocol.Header{Round: round})
+	stored.setFile(entry)
+	file, err := a.openListedFile(stored, entry.Name)
+	if err != nil {
+		return err
+	}
+	return file.Close()
+}

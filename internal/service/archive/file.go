@@ -29,8 +29,8 @@ func (f *File) GetUncheckedReader() io.ReaderAt { return f.unchecked }
 
 // openFile opens the file at path, which must match entry. handleDamage turns
 // the cause of each failure into the error for the caller.
-func (a *Archive) openFile(path string, entry protocol.ManifestEntry, handleDamage func(error) error) (*File, error) {
-	chunkHashes, err := a.chunkHashes.loadHashes(path, entry)
+func (c *chunkHashCache) openFile(path string, entry protocol.ManifestEntry, handleDamage func(error) error) (*File, error) {
+	chunkHashes, err := c.loadHashes(path, entry)
 	if err != nil {
 		return nil, handleDamage(err)
 	}
@@ -127,6 +127,9 @@ func readChunkHashes(path string, entry protocol.ManifestEntry) ([]byte, error) 
 
 // maxCachedFiles bounds a chunkHashCache to 1 MB for rounds of 60,000 rows.
 const maxCachedFiles = 256
+
+// recentRoundCount is the number of published rounds that use Archive.recentChunkHashes.
+const recentRoundCount = 2
 
 // chunkHashCache holds the chunk hashes of recently opened files, by content hash.
 type chunkHashCache struct {

@@ -135,7 +135,11 @@ func (a *Archive) openListedFile(stored *record, name string) (*File, error) {
 	if !isFound {
 		return nil, a.requestRepair(round)
 	}
-	return a.openFile(a.getFilePath(round, name), entry, func(err error) error { return a.handleReadError(round, err) })
+	cache := &a.chunkHashes
+	if round+recentRoundCount > a.GetLatestRound() {
+		cache = &a.recentChunkHashes
+	}
+	return cache.openFile(a.getFilePath(round, name), entry, func(err error) error { return a.handleReadError(round, err) })
 }
 
 // ReadInputIDs returns the input set of a published round.
