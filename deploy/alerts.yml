@@ -10,10 +10,11 @@ groups:
           summary: The admin listener of {{ $labels.instance }} does not answer.
 
       - alert: PetrelOperatorRestarting
-        expr: changes(process_start_time_seconds{job="petrel"}[15m]) >= 4
+        # An hour also covers a crash at each cutoff.
+        expr: changes(process_start_time_seconds{job="petrel"}[1h]) >= 4
         labels: {severity: critical}
         annotations:
-          summary: The operator at {{ $labels.instance }} has restarted {{ $value }} times in 15 minutes.
+          summary: The operator at {{ $labels.instance }} has restarted {{ $value }} times in an hour.
 
       - alert: PetrelOperatorHalted
         expr: petrel_state{state="halted"} == 1

@@ -18,7 +18,7 @@ import (
 
 const (
 	// minReadyBytes is the free space that a ready operator has on each file system,
-	// besides the space for the open round. Admission refuses everything below it.
+	// besides the space for the open or the next round. Admission refuses everything below it.
 	minReadyBytes = 128 << 20
 	// maxProbeTime is how long a small unsynced write may take before the disk counts as hung.
 	maxProbeTime = 30 * time.Second
@@ -46,12 +46,12 @@ func (o *Operator) getDataPath(names ...string) string {
 func (n *node) measureDisk() uint64 {
 	n.probeStart.Store(new(time.Now()))
 	defer n.probeStart.Store(nil)
-	// No transcript is smaller than five lists. An upper bound would take
-	// operators out of service whose disks admission has filled exactly to its limit.
-	rowCount := n.admission.CountSubmissions(n.network.OpenRound(n.options.GetTime()))
-	requiredBytes := uint64(minReadyBytes + rowCount*5*protocol.CiphertextSize)
-	disk := diskStatus{freeBytes: math.MaxUint64, unpublishedBytes: measureUnpublishedFiles(n.getDataPath(), n.archive.GetLatestRound()+1)}
+	nextRound := n.archive.GetLatestRound() + 1
+	nextBytes, openBytes := n.estimateMinBytes(nextRound), n.estimateMinBytes(n.network.OpenRound(n.options.GetTime()))
+	disk := diskStatus{freeBytes: math.MaxUint64, unpublishedBytes: measureUnpublishedFiles(n.getDataPath(), nextRound)}
 	for _, name := range probedNames {
+		// The files that the next round has written count toward its space.
+		requiredBytes := minReadyBytes + max(openBytes, nextBytes-min(nextBytes, disk.unpublishedBytes[name]))
 		path, publicPath := n.getDataPath(name), filepath.Join(operatordir.DataName, name)
 		probeErr := probeDirectory(path)
 		freeBytes, err := store.GetFreeBytes(path)
@@ -75,6 +75,12 @@ func (n *node) measureDisk() uint64 {
 		n.retestFailedJobs()
 	}
 	return disk.freeBytes
+}
+
+// estimateMinBytes returns the size of five lists of the submissions of label. No transcript is smaller.
+// An upper bound would take operators out of service whose disks admission has filled exactly to its limit.
+func (n *node) estimateMinBytes(label uint64) uint64 {
+	return uint64(n.admission.CountSubmissions(label) * 5 * protocol.CiphertextSize)
 }
 
 // probeDirectory creates the directory at path if it was deleted, and writes and removes a file in it.

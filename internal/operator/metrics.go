@@ -181,7 +181,9 @@ func collectPeers(n *node, peers []wire.PeerStatus, samples chan<- prometheus.Me
 		w := sampleWriter{samples, prometheus.Labels{"peer": n.getOperatorName(peer.Operator)}}
 		w.writeFlag("petrel_peer_suspected", peer.IsSuspected, "1 if the peer is silent, recovering or poorly connected.")
 		w.writeFlag("petrel_peer_ready", peer.IsReady, "1 if the peer counts toward the margin.")
-		w.writeGauge("petrel_peer_clock_offset_seconds", peer.ClockOffsetSeconds, "The peer's clock minus this operator's.")
+		if peer.IsHeard {
+			w.writeGauge("petrel_peer_clock_offset_seconds", peer.ClockOffsetSeconds, "The peer's clock minus this operator's, while the peer is heard.")
+		}
 	}
 	for _, peer := range n.transport.GetPeerStatuses() {
 		w := sampleWriter{samples, prometheus.Labels{"peer": n.getOperatorName(peer.Index)}}

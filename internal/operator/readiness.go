@@ -61,7 +61,7 @@ func (n *node) getReadiness() readiness {
 	}
 	result := assessReadiness(status, local, n.network.Quorum())
 	// status is ahead of the disk, whereas admission learns of the open labels only after the sync.
-	if result.state == wire.StateReady && !n.isCatchUpSynced.Load() {
+	if (result.state == wire.StateReady || result.state == wire.StateNoQuorum) && !n.isCatchUpSynced.Load() {
 		return assessReadiness(status, newFault(wire.UnreadyCatchingUp, "the operator is storing what it missed"), n.network.Quorum())
 	}
 	return result

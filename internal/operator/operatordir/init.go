@@ -105,11 +105,30 @@ func Init(path string, options InitOptions) (protocol.Operator, error) {
 	if options.IdentityKey != nil && !options.IdentityKey.Equal(directory.IdentityKey) {
 		return protocol.Operator{}, fmt.Errorf("%w: %s has another identity key", ErrInitialized, path)
 	}
+	if err := checkSameSettings(directory, options.Config); err != nil {
+		return protocol.Operator{}, err
+	}
 	operator := protocol.Operator{
 		Name: options.Name, APIURL: options.APIURL, PeerAddress: options.PeerAddress,
 		IdentityKey: directory.GetPublicKey(), ShareKey: protocol.PublicKey(shareKey.PublicKey().Bytes()),
 	}
 	return operator, createOperatorFile(directory.GetPath(OperatorName), operator)
+}
+
+// checkSameSettings returns ErrInitialized if a listen address or a TLS file is set in requested, and differs in config.toml.
+func checkSameSettings(d *Directory, requested Config) error {
+	for _, setting := range []struct{ key, stored, requested string }{
+		{"api_listen", d.Config.APIListen, requested.APIListen},
+		{"peer_listen", d.Config.PeerListen, requested.PeerListen},
+		{"admin_listen", d.Config.AdminListen, requested.AdminListen},
+		{"tls_certificate", d.Config.TLSCertificate, requested.TLSCertificate},
+		{"tls_key", d.Config.TLSKey, requested.TLSKey},
+	} {
+		if setting.requested != "" && setting.requested != setting.stored {
+			return fmt.Errorf("%w: %s has %s %q, not %q; edit that file, or use a new directory", ErrInitialized, d.GetPath(ConfigName), setting.key, setting.stored, setting.requested)
+		}
+	}
+	return nil
 }
 
 func createPrivateFiles(d *Directory, options InitOptions) error {

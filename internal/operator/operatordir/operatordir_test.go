@@ -142,3 +142,24 @@ func FuzzParseOperator(f *testing.F) {
 		}
 	})
 }
+
+func TestInitRefusesSettingsThatItWouldIgnore(t *testing.T) {
+	path, options := t.TempDir(), newTestOptions()
+	options.APIURL, options.Config.PeerListen = "https://alpha.example", ":7300"
+	for range 2 {
+		if _, err := Init(path, options); err != nil {
+			t.Fatal(err)
+		}
+	}
+	for key, config := range map[string]Config{
+		"api_listen":      {Version: 1, APIListen: ":8081"},
+		"peer_listen":     {Version: 1, PeerListen: ":7301"},
+		"admin_listen":    {Version: 1, AdminListen: "127.0.0.1:9100"},
+		"tls_certificate": {Version: 1, TLSCertificate: "chain.pem", TLSKey: "key.pem"},
+	} {
+		options.Config = config
+		if _, err := Init(path, options); !errors.Is(err, ErrInitialized) || !strings.Contains(err.Error(), key) {
+			t.Errorf("error %v, expected ErrInitialized for %s", err, key)
+		}
+	}
+}

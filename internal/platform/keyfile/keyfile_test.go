@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"runtime"
 	"strings"
 	"testing"
 
@@ -105,6 +106,25 @@ func TestPassphraseMatchesInEitherUnicodeForm(t *testing.T) {
 		encrypted, _ := os.ReadFile(path)
 		if _, err := decryptText(encrypted, typed, ""); err != nil {
 			t.Errorf("%+q does not open a file with passphrase %+q: %v", typed, written, err)
+		}
+	}
+}
+
+func TestPassphraseFromAPipeServesSeveralKeys(t *testing.T) {
+	if runtime.GOOS == "windows" {
+		t.Skip("needs /dev/fd")
+	}
+	reader, writer, err := os.Pipe()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer reader.Close()
+	fmt.Fprintln(writer, "correct horse")
+	writer.Close()
+	t.Setenv(PassphraseVariable, fmt.Sprint("/dev/fd/", reader.Fd()))
+	for range 2 {
+		if passphrase, err := GetPassphrase(); err != nil || passphrase != "correct horse" {
+			t.Errorf("passphrase %q with error %v, expected the line in the pipe", passphrase, err)
 		}
 	}
 }

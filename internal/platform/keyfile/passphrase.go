@@ -61,9 +61,17 @@ var typedPassphrase struct {
 	text string
 }
 
+// pipedPassphrases maps the path of a pipe to the function that reads it once.
+var pipedPassphrases sync.Map
+
 func getPassphrase(prompts ...string) (_ string, err error) {
 	if path := cmp.Or(os.Getenv(PassphraseVariable), FindCredential(passphraseCredential)); path != "" {
-		return readPassphrase(path, PassphraseVariable)
+		readFile := func() (string, error) { return readPassphrase(path, PassphraseVariable) }
+		if info, err := os.Stat(path); err != nil || info.Mode().IsRegular() {
+			return readFile() // The passphrase in a regular file can change while an operator runs.
+		}
+		readPipe, _ := pipedPassphrases.LoadOrStore(path, sync.OnceValues(readFile))
+		return readPipe.(func() (string, error))()
 	}
 	typedPassphrase.Lock()
 	defer typedPassphrase.Unlock()

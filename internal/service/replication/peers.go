@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"petrel.example/petrel/internal/peer/bulk"
@@ -43,6 +44,7 @@ type source struct {
 // tryPeers calls fetch with one peer after another until it succeeds. The peers
 // that are known to have the transcript of round come first. Each that is too slow
 // is tried again after the others: without minRate, and then with the long timeout.
+// That can take minutes, so the peers whose request has failed first get one more try.
 func (s *Service) tryPeers(round uint64, minRate float64, fetch func(source) error) error {
 	var sources, others []source
 	inventories := s.getSurvey().inventories
@@ -55,7 +57,11 @@ func (s *Service) tryPeers(round uint64, minRate float64, fetch func(source) err
 	}
 	sources = append(sources, others...)
 	failure, isLost := archive.ErrNoSource, len(sources)+1 >= s.config.Network.Quorum()
-	for i := 0; i < len(sources) && s.ctx.Err() == nil; i++ {
+	var failedSources []source
+	for i, firstPassLength := 0, len(sources); i < len(sources) && s.ctx.Err() == nil; i++ {
+		if i == firstPassLength {
+			sources = slices.Insert(sources, i, failedSources...)
+		}
 		err := fetch(sources[i])
 		// A firewall can deny the connection to one peer only.
 		if err == nil || durable.IsLocalFailure(err) && !errors.Is(err, bulk.ErrSourceFailed) {
@@ -65,6 +71,8 @@ func (s *Service) tryPeers(round uint64, minRate float64, fetch func(source) err
 			sources = append(sources, source{s, sources[i].peer, round, shortRequestTimeout, 0})
 		} else if errors.Is(err, errSlowPeer) && sources[i].requestTimeout == shortRequestTimeout {
 			sources = append(sources, source{s, sources[i].peer, round, longRequestTimeout, 0})
+		} else if errors.Is(err, bulk.ErrSourceFailed) || errors.Is(err, bulk.ErrRefused) {
+			failedSources = append(failedSources, sources[i])
 		}
 		failure = fmt.Errorf("%w; operator %d: %w", failure, sources[i].peer, err)
 		isLost = isLost && errors.Is(err, bulk.ErrRefused)

@@ -108,3 +108,22 @@ func TestSlowLocalLinkFetchesEachPartOnce(t *testing.T) {
 		f.RequireError(fetchContent(f, peer.content), nil)
 	})
 }
+
+func TestOneFailedRequestDoesNotLeaveTheFileToASlowPeer(t *testing.T) {
+	archivetest.RunInBubble(t, func(t *testing.T) {
+		fast, slow := newStallingPeer(1000), newStallingPeer(1000)
+		slow.content, slow.delay = fast.content, 1900*time.Millisecond
+		startedAt := time.Now()
+		f := archivetest.NewFixture(t, http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+			if time.Since(startedAt) < time.Second && request.PathValue("name") == "large" {
+				http.Error(response, "", http.StatusServiceUnavailable)
+			} else {
+				fast.ServeHTTP(response, request)
+			}
+		}), slow)
+		f.RequireError(fetchContent(f, fast.content), nil)
+		if partCount := 1000 - fast.remainingCount.Load(); partCount < testPartCount {
+			t.Errorf("the fast peer got %d requests, expected %d", partCount, testPartCount)
+		}
+	})
+}

@@ -118,3 +118,18 @@ func TestClockJumpsOneDayAndBack(t *testing.T) {
 	c.KillOperators(2, 3, 4, 5)
 	load.Finish(recordReceipts(c.obtainReceipt(jumping)))
 }
+
+func TestAbsentPeerHasNoClockOffsetMetric(t *testing.T) {
+	c := newSmallCluster(t)
+	c.StartOperators(1, 2, 3)
+	c.KillOperators(3)
+	c.WaitUntil(func() error {
+		samples := c.readMetrics(1)
+		for _, peer := range c.Network.Operators[1:] {
+			if _, hasSample := samples[fmt.Sprintf("petrel_peer_clock_offset_seconds{peer=%q}", peer.Name)]; hasSample != (peer.Index == 2) {
+				return fmt.Errorf("operator %d has a clock offset: %t, expected one only for operator 2", peer.Index, hasSample)
+			}
+		}
+		return nil
+	})
+}

@@ -11,6 +11,7 @@ import (
 	"petrel.example/petrel/client"
 	"petrel.example/petrel/client/wire"
 	"petrel.example/petrel/internal/testing/clustertest"
+	"petrel.example/petrel/protocol"
 )
 
 // submitToAll sends submission to all operators at once, and follows retry hints.
@@ -77,5 +78,38 @@ func TestExactCopiesGiveOneOutput(t *testing.T) {
 	}
 	if lookup, err := c.Client.Lookup(c.NewContext(), early.record.ID); err != nil || lookup.Round != label {
 		t.Errorf("the lookup returned round %d and error %v, expected round %d", lookup.Round, err, label)
+	}
+}
+
+// The clocks move only when the test says so. So no label can expire early, and no step is repeated.
+func TestExactCopiesGiveOneOutputInTheFirstAttempt(t *testing.T) {
+	t.Parallel()
+	parameters := clustertest.NewParameters()
+	parameters.RoundDuration = time.Hour
+	c := steppedCluster{newClusterOfSize(t, 3, parameters)}
+	startOperators := func() {
+		for operator := 1; operator <= 3; operator++ {
+			c.RequireSuccess(c.StartCommand(operator, c.newSkewedCommand(operator, 0)))
+		}
+		c.WaitForReadiness(1, 2, 3)
+	}
+	submitCopies := func(submissions ...trackedSubmission) {
+		for operator := 1; operator <= 3; operator++ {
+			for _, submission := range submissions {
+				c.checkReceipts(operator, []*protocol.Submission{submission.Submission})
+			}
+		}
+	}
+	startOperators()
+	early, late := c.encryptSubmission(1), c.encryptSubmission(1)
+	submitCopies(early)
+	c.KillOperators(1, 2, 3)
+	startOperators()
+	submitCopies(early)
+	c.closeRound(1, 1)
+	submitCopies(early, late)
+	c.closeRound(2, 1)
+	for operator := 1; operator <= 3; operator++ {
+		c.checkRefusal(c.postSubmission(operator, early), http.StatusGone, wire.CodeExpired)
 	}
 }

@@ -42,12 +42,15 @@ func (c *Cluster) replaceDirectory(path, replacement string) {
 }
 
 // takeSnapshot returns a function that rolls the database of a stopped operator back to its present
-// state. Like a snapshot of the disk, it keeps the inodes that the identity covers.
+// state. Like a snapshot of the machine, it keeps the inodes that the identity covers, and includes .last-store-*.
 func (c *Cluster) takeSnapshot(operator int) (restore func()) {
 	findCommitTag := func() string { return cryptotest.Must(filepath.Glob(c.getDataPath(operator, "commit-*")))[0] }
 	path, tagPath := c.getDataPath(operator, "state"), findCommitTag()
 	snapshot := c.copyDirectory(path)
+	lastUsedPath := cryptotest.Must(filepath.Glob(filepath.Join(c.GetOperatorDirectory(operator), ".last-store-*")))[0]
+	lastUsed := cryptotest.Must(os.ReadFile(lastUsedPath))
 	return func() {
+		c.RequireSuccess(os.WriteFile(lastUsedPath, lastUsed, 0))
 		c.replaceDirectory(path, snapshot)
 		c.RequireSuccess(syscall.Rename(findCommitTag(), tagPath))
 	}
@@ -106,20 +109,6 @@ func TestReplacedDataDirectories(t *testing.T) {
 	load.Finish(recordReceipts(submission))
 }
 
-// waitForIntake waits until operators no longer refuse submissions as recovering.
-// After a start, that is one disk sync later than the status leaves StateRecovering.
-func (c *Cluster) waitForIntake(operators ...int) {
-	c.T.Helper()
-	for _, operator := range operators {
-		c.WaitUntil(func() error {
-			if answer := c.postNewSubmission(operator); answer.code == wire.CodeRecovering {
-				return fmt.Errorf("operator %d answers %s", operator, answer.body)
-			}
-			return nil
-		})
-	}
-}
-
 func TestEmptyDiskDoesNotJoinUninformedOperators(t *testing.T) {
 	c := newParallelCluster(t)
 	defer c.checkFailureMargin()
@@ -134,8 +123,6 @@ func TestEmptyDiskDoesNotJoinUninformedOperators(t *testing.T) {
 	for operator := 5; operator <= 9; operator++ {
 		c.RequireSuccess(c.StartCommand(operator, c.NewCommand(operator)))
 	}
-	c.waitForState(wire.StateNoQuorum, 6, 7, 8, 9)
-	c.waitForIntake(6, 7, 8, 9)
 	c.checkNoQuorum(6, 7, 8, 9)
 	c.sleepUntilCutoff(c.Client.GetOpenRound()+1, 0)
 	c.checkRefusal(c.postSubmission(5, c.encryptSubmission(c.Client.GetOpenRound())), http.StatusServiceUnavailable, wire.CodeRecovering)

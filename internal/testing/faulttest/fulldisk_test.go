@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"petrel.example/petrel/client/wire"
+	"petrel.example/petrel/internal/crypto/cryptotest"
+	"petrel.example/petrel/internal/store"
 	"petrel.example/petrel/internal/testing/clustertest"
 	"petrel.example/petrel/protocol"
 )
@@ -121,4 +123,37 @@ func TestFullDisksDuringBurst(t *testing.T) {
 	c.waitForFullCascade()
 	load.Finish(recordReceipts(receipted...))
 	c.checkNoLoss(allOperators...)
+}
+
+func TestDiskThatIsTooSmallForARoundStaysFullAfterItsCutoff(t *testing.T) {
+	const rowCount, minReadyBytes = 1000, 128 << 20
+	requireNamespaces(t)
+	t.Parallel()
+	c := steppedCluster{newClusterOfSize(t, 3, protocol.NewDefaultParameters())}
+	c.RequireSuccess(c.StartCommand(1, wrapWithSmallDisk(c.getDataPath(1), c.newSkewedCommand(1, 0))))
+	c.StartOperators(2, 3)
+	c.WaitForReadiness(1)
+	label := c.Client.GetOpenRound()
+	c.checkReceipts(2, c.encryptBatch(label, rowCount))
+	c.KillOperators(2, 3) // The round then writes no file.
+
+	fillerPath := c.fillDisk(1)
+	// checkReason also shows that the operator has measured its disk since the call.
+	checkReason := func(spareBytes int64) {
+		c.WaitUntil(func() error {
+			freeBytes := int64(cryptotest.Must(store.GetFreeBytes(fillerPath)))
+			c.RequireSuccess(os.Truncate(fillerPath, cryptotest.Must(os.Stat(fillerPath)).Size()+freeBytes-minReadyBytes-spareBytes))
+			status := c.GetStatus(1)
+			if excess := int64(status.DiskFreeBytes) - minReadyBytes; excess < spareBytes/2 || excess > 3*spareBytes/2 {
+				return fmt.Errorf("%d bytes above the minimum are free, expected %d", excess, spareBytes)
+			}
+			if status.Reason != wire.UnreadyDiskFull {
+				t.Errorf("reason %q with %d spare bytes, expected %q", status.Reason, spareBytes, wire.UnreadyDiskFull)
+			}
+			return nil
+		})
+	}
+	checkReason(100 << 10)
+	c.setClockOffset(1, time.Until(c.Network.Cutoff(label)))
+	checkReason(400 << 10)
 }

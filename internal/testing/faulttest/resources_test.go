@@ -98,9 +98,12 @@ func TestOverloadLeavesNoBacklogInTheOpenRound(t *testing.T) {
 
 func TestRetention(t *testing.T) {
 	const pruning, pruningLater, keeping = 1, 2, 3
+	// maxPruningDelay covers the survey that finds a peer's copy, and the next pass of pruning. Each runs once a second.
+	const maxPruningDelay = 10 * time.Second
 	c := newParallelCluster(t)
+	retention := 2 * c.Network.RoundDuration
 	setRetention := func(operator int) {
-		c.EditConfig(c.GetOperatorDirectory(operator), func(config *operatordir.Config) { config.Retention.Duration = 2 * c.Network.RoundDuration })
+		c.EditConfig(c.GetOperatorDirectory(operator), func(config *operatordir.Config) { config.Retention.Duration = retention })
 	}
 	setRetention(pruning)
 	load := c.startUnderLoad()
@@ -112,9 +115,16 @@ func TestRetention(t *testing.T) {
 	c.StartOperators(pruningLater)
 
 	for _, operator := range []int{pruning, pruningLater} {
+		c.WaitForRound(operator, c.Network.OpenRound(c.WaitForRound(operator, round.Round).PublishedAt.Add(retention)))
+		deadline := time.Now().Add(maxPruningDelay)
 		c.WaitUntil(func() error {
+			isLate := time.Now().After(deadline)
 			if entries, err := os.ReadDir(c.getDataPath(operator, "rounds", fmt.Sprint(round.Round))); len(entries) != 3 {
-				return fmt.Errorf("operator %d keeps %v (error %v), expected the record, input IDs and outputs", operator, entries, err)
+				err = fmt.Errorf("operator %d keeps %v (error %v), expected the record, input IDs and outputs", operator, entries, err)
+				if isLate {
+					t.Fatalf("%v after the end of the retention: %v", maxPruningDelay, err)
+				}
+				return err
 			}
 			return nil
 		})

@@ -31,6 +31,14 @@ tests:
         eval_time: 1h
         exp_samples: [{labels: '{instance="faulty"}', value: 11}]
 
+  # One operator crashes at each cutoff, and misses no scrape. The other restarts three times.
+  - interval: 5m
+    input_series:
+      - {series: 'process_start_time_seconds{job="petrel", instance="faulty"}', values: 0 0 600 600 1200 1200 1800 1800 2400 2400}
+      - {series: 'process_start_time_seconds{job="petrel", instance="healthy"}', values: 0 0 600 600 1200 1200 1800 1800 1800 1800}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 45m, exp_samples: [{labels: '{instance="faulty"}', value: 1}]}
+
   # Evidence fires at once, resolves after a day, and fires again with a second item.
   - interval: 5m
     input_series:
