@@ -7,7 +7,8 @@ import (
 
 	"petrel.example/petrel/internal/machine"
 	"petrel.example/petrel/internal/machine/agreement"
-	"petrel.example/petrel/internal/testing/knownbug"
+	"petrel.example/petrel/internal/machine/publish"
+	"petrel.example/petrel/protocol"
 )
 
 func (n *node) restartProcess() {
@@ -25,10 +26,12 @@ func (n *node) scheduleRestarts(getLifetime func() time.Duration) {
 
 func TestRestartsWithinReleaseDelayDoNotBlockRelease(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "alternating-restarts-block-release", runAlternatingRestarts(t, 10*time.Second).takeViolation("no progress"))
+	for _, lifetime := range []time.Duration{6 * time.Second, 10 * time.Second, 17 * time.Second} {
+		runAlternatingRestarts(t, lifetime)
+	}
 }
 
-func runAlternatingRestarts(t *testing.T, lifetime time.Duration) *world {
+func runAlternatingRestarts(t *testing.T, lifetime time.Duration) {
 	w := startScenario(t, 1, setDefaultTimeouts)
 	w.submitForReceipt(1)
 	w.skipTo(w.getCutoff(1) - 5*time.Second)
@@ -38,7 +41,7 @@ func runAlternatingRestarts(t *testing.T, lifetime time.Duration) *world {
 		w.runFor(lifetime / 2)
 	}
 	w.expectPublicationWithin(newSet(1, 2, 3, 4), 1, publicationDeadline)
-	return w
+	t.Logf("lifetime %v: published %v after the cutoff", lifetime, w.now-w.getCutoff(1))
 }
 
 // takeViolation returns and clears the run's violation if its text contains expected. Any other one still fails the test.
@@ -63,6 +66,16 @@ func (w *world) offerTwoValues(sides ...machine.OperatorSet) {
 		}
 		return true
 	}
+}
+
+// checkOneInputSetReleased is stricter than the checker's test of shares, because the
+// coalition completes no chain for an operator that has withdrawn after a restart.
+func (w *world) checkOneInputSetReleased(round uint64) {
+	roots := map[protocol.Hash]bool{}
+	for releaser := range (w.checker.getRound(round).releasers & w.getHonest()).All() {
+		roots[w.checker.signedDigests[signerSlot{releaser, machine.GetSlot(newStatement(protocol.TypeConfirmation, round, 0, protocol.Hash{}))}]] = true
+	}
+	w.expect(len(roots) <= 1, "P6: honest operators have released %d input sets of round %d", len(roots), round)
 }
 
 // The two sides are up to a release delay apart, by slow links or by cuts, and restart at
@@ -93,6 +106,7 @@ func TestForkWithRestartsDecryptsNoSecondInputSet(t *testing.T) {
 			n.scheduleRestarts(func() time.Duration { return releaseDelay + 7*delta + w.drawDuration(maxExtraLifetime) })
 		})
 		w.runUntil(w.getCutoff(1)+8*releaseDelay, nil)
+		w.checkOneInputSetReleased(1)
 		forkCount += len(w.checker.getRound(1).decidedValues) / 2
 	}
 	if t.Logf("%d forks", forkCount); forkCount == 0 {
@@ -110,6 +124,7 @@ func TestEquivocatingLeaderWithRestartsDecryptsNoSecondInputSet(t *testing.T) {
 			n.scheduleRestarts(func() time.Duration { return 6*delta + w.drawDuration(2*releaseDelay) })
 		})
 		w.runUntil(w.getCutoff(1)+8*releaseDelay, nil)
+		w.checkOneInputSetReleased(1)
 	}
 }
 
@@ -131,5 +146,42 @@ func TestRestartingRegionAmongLiarsDecryptsNoSecondInputSet(t *testing.T) {
 		w.runFor(3 * releaseDelay)
 		w.expect(len(w.checker.getRound(1).decidedValues) == 2, "the round has not forked")
 		w.checkHalted(second)
+		w.checkOneInputSetReleased(1)
+	}
+}
+
+// No process lives for the wait of the release rule. The links between the two sides carry a message
+// in one direction during a process's life, but no round trip. Some seeds also lose every decision and header.
+func TestForkWithShortLivedProcessesDecryptsNoSecondInputSet(t *testing.T) {
+	t.Parallel()
+	forkCount := 0
+	for offset := range max(*seedCount, 8) {
+		w := startScenario(t, *firstSeed+offset, setLongBatchTimeout)
+		w.skipTo(w.getCutoff(1) - 2*releaseDelay)
+		first := w.drawOperators(allOperators&^firstLeaders, 2)
+		second := allOperators &^ firstLeaders &^ first
+		w.offerTwoValues(first, second)
+		lifetime := 8*delta + w.drawDuration(releaseDelay)
+		delay := lifetime/2 + w.drawDuration(lifetime/2-3*delta)
+		w.updateLinks(first, second, func(l *link) { l.delay = delay })
+		w.updateLinks(second, first, func(l *link) { l.delay = delay })
+		losesDecisions := w.drawBool(50)
+		w.filterMessage = func(message machine.Message) bool {
+			switch message.(type) {
+			case agreement.Decided, publish.Headers:
+				return !losesDecisions
+			}
+			return true
+		}
+		w.runUntil(w.getCutoff(1)+delta, nil)
+		w.applyToNodes(first|second, func(n *node) {
+			n.schedule(w.drawDuration(delta), func() { n.scheduleRestarts(func() time.Duration { return lifetime + w.drawDuration(delta) }) })
+		})
+		w.runUntil(w.getCutoff(1)+2*time.Minute, nil)
+		w.checkOneInputSetReleased(1)
+		forkCount += len(w.checker.getRound(1).decidedValues) / 2
+	}
+	if t.Logf("%d forks", forkCount); forkCount == 0 {
+		t.Error("no seed forked")
 	}
 }
