@@ -7,6 +7,7 @@
 //	rounds/N/         the transcript files of round N
 //	rounds/N/.record  the header and the hash of each file that the round holds
 //	rounds/.network   the ID of the network, as in the entry network
+//	rounds/.first-retained  the first round that pruning has not given up
 //	rounds/.incoming/ downloads that are not verified yet
 //	evidence/         proofs of misbehaviour and the files that they name
 //
@@ -117,7 +118,7 @@ type Archive struct {
 	missingRounds  map[uint64]bool
 	unscannedRound uint64
 	contents       *Contents // Nil after a change of what it derives from.
-	// firstRetainedRound starts at what the retention allows. The first scan lowers it to the oldest stored transcript.
+	// firstRetainedRound starts at loadFirstRetainedRound. The first scan lowers it to the oldest stored transcript.
 	firstRetainedRound uint64
 	prunableBytes      map[uint64]int64 // By round. Empty without a retention.
 	isPruningBlocked   bool
@@ -137,7 +138,7 @@ func Open(config Config) (*Archive, error) {
 		unscannedRound: config.PublishedRound,
 		prunableBytes:  make(map[uint64]int64),
 	}
-	a.firstRetainedRound = a.latestRound - min(a.latestRound, a.countRetainedRounds()) + 1
+	a.firstRetainedRound = a.loadFirstRetainedRound()
 	close(a.lastJobDone)
 	if err := os.RemoveAll(a.getPath(incomingName)); err != nil {
 		return nil, err
@@ -155,6 +156,7 @@ func Open(config Config) (*Archive, error) {
 		return nil, err
 	}
 	a.ctx, a.cancel = context.WithCancel(context.Background())
+	a.logFailure("cannot store the first retained round", a.firstRetainedRound, a.storeWatermark())
 	return a, nil
 }
 

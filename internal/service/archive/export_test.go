@@ -4,6 +4,7 @@ import "petrel.example/petrel/protocol"
 
 const (
 	RecordName         = recordName
+	WatermarkName      = watermarkName
 	ScrubInterval      = scrubInterval
 	MaxEvidencePerKind = maxEvidencePerKind
 )

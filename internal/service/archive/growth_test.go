@@ -21,7 +21,7 @@ func TestEstimateCountsWhatPruningWillFree(t *testing.T) {
 		"at the present net growth":           {1001, 1800, 5000, 5000},
 		"empty rounds are pruned later":       {1201, 1800, 300, 500},
 	} {
-		a := cryptotest.Must(Open(Config{Directory: t.TempDir(), Network: network, PublishedRound: latestRound, Retention: retainedCount * network.RoundDuration}))
+		a := cryptotest.Must(Open(Config{Directory: t.TempDir(), Network: network, PublishedRound: latestRound, Retention: retainedCount * network.RoundDuration, ShouldPruneLastCopy: true}))
 		for round := uint64(latestRound); round > latestRound-retainedCount; round-- {
 			stored := newRecord(protocol.Header{Round: round})
 			if round < test.firstEmptyRound || round > test.lastEmptyRound {

@@ -71,6 +71,8 @@ func (a *Archive) runPruning() {
 		isPruned, err := a.pruneRound(round)
 		if delay = pruneInterval; isPruned {
 			delay = 0
+		} else {
+			_ = a.storeWatermark() // The next pass repeats it. One that lags only makes a start check more rounds.
 		}
 		if err == nil {
 			succeededAt = time.Now()

@@ -3,7 +3,10 @@ package archive_test
 import (
 	"context"
 	"io/fs"
+	"net/http"
 	"os"
+	"path/filepath"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -77,4 +80,48 @@ func TestPruningFollowsTheMirror(t *testing.T) {
 		f.VerifyAfterRepairs(3)
 		f.RequireOpenError(2, protocol.ManifestFile, archive.ErrPruned)
 	})
+}
+
+func TestRestartGivesUpNoTranscriptWithoutAPermanentCopy(t *testing.T) {
+	archivetest.RunInBubble(t, func(t *testing.T) {
+		peer := archivetest.NewCompleteFixture(t)
+		peer.ReopenArchive(setShortRetention)
+		var isPeerServing atomic.Bool
+		f := archivetest.NewCompleteFixture(t, http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+			if name := request.PathValue("name"); isPeerServing.Load() || name != protocol.ManifestFile {
+				peer.ServeHTTP(response, request)
+			} else {
+				http.Error(response, "", http.StatusServiceUnavailable)
+			}
+		}))
+		f.ReopenArchive(func(config *archivetest.Config) {
+			setShortRetention(config)
+			f.RequireError(os.RemoveAll(filepath.Join(config.Directory, archive.RoundsName)), nil)
+		})
+		// The restart finds the lists of all rounds and no transcript, as after pruning.
+		f.VerifyAfterRepairs()
+		f.ReadFile(f.OpenList(1, protocol.OutputsFile))
+		f.ReopenArchive(setShortRetention)
+		isPeerServing.Store(true)
+		f.VerifyAfterRepairs(1, 2, 3)
+	})
+}
+
+func TestPrunedTranscriptsAreNotFetchedAgain(t *testing.T) {
+	for _, isOfEarlierRelease := range []bool{false, true} {
+		archivetest.RunInBubble(t, func(t *testing.T) {
+			peer := archivetest.NewCompleteFixture(t)
+			f := archivetest.NewCompleteFixture(t, peer)
+			f.ReopenArchive(setShortRetention)
+			f.VerifyAfterRepairs(3)
+			peer.ReopenArchive(setShortRetention) // It then reports no permanent copy, like a peer of release 0.3.0.
+			f.ReopenArchive(func(config *archivetest.Config) {
+				if isOfEarlierRelease {
+					f.RequireError(os.Remove(filepath.Join(config.Directory, archive.WatermarkName)), nil)
+				}
+			})
+			f.VerifyAfterRepairs(3)
+			f.RequireOpenError(1, protocol.ManifestFile, archive.ErrPruned)
+		})
+	}
 }
