@@ -236,6 +236,9 @@ func (n *node) runHousekeeping(ctx context.Context) error {
 		if n.store.IsReadableAgain() {
 			n.logger.Info("the data directory is readable again")
 			return ErrNeedsRestart
+		} else if n.store.IsReplaced() {
+			n.logger.Warn("another data directory has taken the place of the open one")
+			return ErrNeedsRestart
 		}
 		status := n.status.Load()
 		for _, peer := range cmp.Or(status.HighestConfiguration, status.Configuration).Settings(n.network.OpenRound(n.options.GetTime())).Operators {

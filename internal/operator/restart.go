@@ -41,8 +41,10 @@ func (o *Operator) RunProcess(ctx context.Context) error {
 	if err := o.Run(ctx); !errors.Is(err, ErrNeedsRestart) || ctx.Err() != nil {
 		return err
 	}
-	// The store has recorded the rollback that --restored declares.
-	arguments := slices.DeleteFunc(slices.Clone(os.Args), func(argument string) bool { return strings.HasPrefix(argument, "--restored") })
+	arguments := slices.Clone(os.Args)
+	if !o.node.Load().store.IsReplaced() { // The directory has recorded the rollback that --restored declares.
+		arguments = slices.DeleteFunc(arguments, func(argument string) bool { return strings.HasPrefix(argument, "--restored") })
+	}
 	executable, err := os.Executable()
 	keysEntry, keysErr := o.writeRestartKeys()
 	if err = errors.Join(err, keysErr); err == nil {

@@ -128,3 +128,16 @@ func checkFixtureOpensWhole(t *testing.T, archivePath, name string, version byte
 	commitRecord(t, directory, options, 0)
 	checkOpen(t, directory, options, LossNone, fixtureRecordCount+1)
 }
+
+func TestRecoveryDoesNotMarkADirectoryThatWasMountedMeanwhile(t *testing.T) {
+	directory := createDirectory(t)
+	runScript(t, directory, "cp -a data unmounted; rm -r data")
+	store, err := Open(directory, Options{})
+	requireNoError(t, err)
+	runScript(t, directory, "mv data hidden; mv unmounted data")
+	if err := store.MarkRecovered(); !store.IsReplaced() || !errors.Is(err, errReplaced) {
+		t.Errorf("MarkRecovered: %v, expected errReplaced", err)
+	}
+	requireNoError(t, store.Close())
+	checkOpen(t, directory, Options{}, LossCopied, recordCount)
+}

@@ -65,6 +65,8 @@ var (
 	ErrLocked = errors.New("data directory is locked by another process")
 	// ErrFormatVersion means that the data directory has another format version.
 	ErrFormatVersion = errors.New("unsupported data format version")
+
+	errReplaced = errors.New("the data directory has been replaced while it was open")
 )
 
 // Options are the administrator's statements about the data directory.
@@ -87,7 +89,9 @@ type Store struct {
 	lock        *flock.Flock
 	loss        Loss
 	isRecovered atomic.Bool
-	filesystem  vfs.FS // Of the database.
+	// openedDirectories describes the data directory and that of the database, by path, as Open found them.
+	openedDirectories map[string]fs.FileInfo
+	filesystem        vfs.FS // Of the database.
 }
 
 // Create initializes directory for an operator that has signed nothing yet. It
@@ -126,7 +130,8 @@ func openStore(filesystem vfs.FS, directory string, options Options) (*Store, er
 	if err != nil {
 		return nil, err
 	}
-	store := &Store{directory: directory, lastUsed: lastUsedFile{path: options.LastUsedPath, openFile: os.OpenFile}, lock: lock, filesystem: filesystem}
+	store := &Store{directory: directory, lastUsed: lastUsedFile{path: options.LastUsedPath, openFile: os.OpenFile}, lock: lock, filesystem: filesystem,
+		openedDirectories: map[string]fs.FileInfo{}}
 	if err := store.openData(options); err != nil {
 		lock.Close()
 		return nil, fmt.Errorf("open data directory %s: %w", directory, err)
@@ -150,6 +155,9 @@ func OpenReadOnly(directory string) (*Store, error) {
 func (s *Store) getPath(name string) string { return filepath.Join(s.directory, name) }
 
 func (s *Store) openData(options Options) error {
+	if err := s.rememberDirectory(s.directory); err != nil {
+		return err
+	}
 	loss, version, err := s.readLoss()
 	if isUnreadable(err) {
 		loss = LossUnreadable
@@ -176,10 +184,29 @@ func (s *Store) openData(options Options) error {
 	if s.database, err = openDatabase(s.filesystem, s.getPath(databaseName), s.loss != LossNone); err != nil {
 		return err
 	}
-	if err := s.openCommitTag(loss == LossCopied || version < FormatVersion); err != nil {
+	if err = s.rememberDirectory(s.getPath(databaseName)); err == nil {
+		err = s.openCommitTag(loss == LossCopied || version < FormatVersion)
+	}
+	if err != nil {
 		return errors.Join(err, s.close())
 	}
 	return nil
+}
+
+func (s *Store) rememberDirectory(path string) (err error) {
+	s.openedDirectories[path], err = os.Stat(path)
+	return err
+}
+
+// IsReplaced reports whether the path of the data now leads to another directory than the open
+// database is in, as after a late mount. The store must then be opened again.
+func (s *Store) IsReplaced() bool {
+	for path, opened := range s.openedDirectories {
+		if current, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) || err == nil && !os.SameFile(current, opened) {
+			return true
+		}
+	}
+	return false
 }
 
 // readLoss returns the loss that the files other than the database show, and the format version.
@@ -287,7 +314,13 @@ func (s *Store) openCommitTag(needsIdentity bool) error {
 func (s *Store) markCurrent() error {
 	s.commitMutex.Lock()
 	defer s.commitMutex.Unlock()
-	if err := renewIdentity(s.directory, s.commitCount); err != nil {
+	if s.IsReplaced() {
+		return errReplaced
+	}
+	if err := renewIdentity(s.directory, s.commitCount); s.IsReplaced() {
+		// The other directory may have got an identity that it does not deserve.
+		return errors.Join(errReplaced, durable.WriteFile(s.getPath(lossName), []byte(LossRestored), 0o600))
+	} else if err != nil {
 		return err
 	}
 	return s.attachCommitTag(s.commitCount)
@@ -324,7 +357,9 @@ func (s *Store) MarkRecovered() error {
 	if s.loss == LossNone {
 		return nil
 	}
-	s.isRecovered.Store(true)
+	if s.isRecovered.Store(true); s.IsReplaced() {
+		return errReplaced
+	}
 	if err := s.renameEntry(unreadableName, formatDamagedName()); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}

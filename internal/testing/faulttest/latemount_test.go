@@ -1,0 +1,39 @@
+package faulttest
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"testing"
+
+	"petrel.example/petrel/internal/store"
+	"petrel.example/petrel/internal/testing/clustertest"
+)
+
+// Two renames stand for the mount: the path of the data leads to another directory than the open files.
+func TestDiskThatIsMountedDuringTheWaitForPeersIsUsed(t *testing.T) {
+	for _, flags := range [][]string{nil, {"--restored"}} {
+		t.Run(fmt.Sprint(flags), func(t *testing.T) {
+			c := newSmallCluster(t)
+			c.StartOperators(1, 2, 3)
+			round := c.WaitForRound(1, c.obtainReceipt(1).Label()).Round
+			c.WaitForRound(1, round+1)
+			c.KillOperators(1, 2, 3)
+			path := c.getDataPath(1)
+			c.RequireSuccess(os.Rename(path, path+".unmounted"))
+			c.RequireSuccess(c.StartCommand(1, c.NewCommand(1, flags...)))
+			c.WaitForLog(`msg="state changed"`+" state=recovering published_round=0 reason=data_lost", 1)
+			c.RequireSuccess(c.GetProcess(1).Pause())
+			c.RequireSuccess(os.Rename(path, path+".hidden"))
+			c.RequireSuccess(os.Rename(path+".unmounted", path))
+			c.RequireSuccess(c.GetProcess(1).Resume())
+
+			c.WaitForRound(1, round) // No peer runs, so only the disk has it.
+			c.StartOperators(2, 3)
+			c.WaitForReadiness(1)
+			if log := c.ReadLog(1); bytes.Count(log, []byte(clustertest.LossMessage)) != 1+len(flags) || len(flags) > 0 && !bytes.Contains(log, []byte("reason="+store.LossRestored)) {
+				t.Errorf("expected a loss of the mounted disk only with --restored:\n%s", log)
+			}
+		})
+	}
+}
