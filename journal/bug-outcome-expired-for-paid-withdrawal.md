@@ -11,6 +11,6 @@ A store gave the same answer for an uncharged input that it had paid itself.
 that round gives `ErrBeforeStart`. For a checkpoint of 0.3.0 that round is inferred, as the rounds for which the store has no commit. If such a store has also
 abandoned a network, the count applies to each network that it started, which errs toward `ErrBeforeStart`.
 
-**Cost.** With `AllowUnchargedInputs`, the store grows by one row for each uncharged input. Uncharged inputs that 0.3.0 paid were never recorded, and still read as `expired`.
+**Cost.** With `AllowUnchargedInputs`, the store grows by one row for each uncharged input. Uncharged inputs that 0.3.0 paid needed [a second fix](bug-unrecorded-input-expires.md).
 
 **Tests.** `payout.TestRoundExceptions` and `payout-outcomes.test.js`. Both also open the dump of a store that 0.3.0 wrote.

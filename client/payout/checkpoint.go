@@ -34,6 +34,8 @@ type Checkpoint struct {
 	Exceptions []Exception `json:"exceptions,omitempty"`
 	// NoHandover is a period in which the consumed rounds rule out a submission to a successor of NetworkID.
 	NoHandover Period `json:"no_handover,omitzero"`
+	// Recorded holds, for each network, the consumed rounds whose paid inputs the store knows.
+	Recorded map[protocol.Hash]RecordedRounds `json:"recorded,omitempty"`
 }
 
 // Period is a half-open interval, in milliseconds since the Unix epoch.
@@ -106,6 +108,11 @@ func (c Checkpoint) getLastRound(networkID protocol.Hash) uint64 {
 	return c.Header.Round
 }
 
+// getLastConsumedRound is getLastRound for a network that can be closed.
+func (c Checkpoint) getLastConsumedRound(networkID protocol.Hash) uint64 {
+	return max(c.getLastRound(networkID), c.Closed[networkID].LastRound)
+}
+
 func (c Checkpoint) checkVersion() error {
 	if c.Version > checkpointVersion {
 		return fmt.Errorf("%w: the checkpoint has version %d, expected at most %d", protocol.ErrUnsupportedVersion, c.Version, checkpointVersion)
@@ -117,7 +124,7 @@ func (c Checkpoint) checkVersion() error {
 func (c Checkpoint) createNext() Checkpoint {
 	closed := map[protocol.Hash]Closure{}
 	maps.Copy(closed, c.Closed)
-	return Checkpoint{checkpointVersion, c.Sequence + 1, c.NetworkID, c.Header, closed, c.StartedAfter, c.Exceptions, c.NoHandover}
+	return Checkpoint{checkpointVersion, c.Sequence + 1, c.NetworkID, c.Header, closed, c.StartedAfter, c.Exceptions, c.NoHandover, c.Recorded}
 }
 
 func (c *Checkpoint) closeNetwork(networkID protocol.Hash, closure Closure) {
@@ -152,6 +159,7 @@ func (c Checkpoint) appendRound(header protocol.SignedHeader, known *protocol.Co
 			return c, err
 		}
 	}
+	c.recordRound(header.Header)
 	return c.advanceTo(header, known)
 }
 

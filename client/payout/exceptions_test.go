@@ -1,6 +1,7 @@
 package payout_test
 
 import (
+	"errors"
 	"os"
 	"slices"
 	"testing"
@@ -18,12 +19,13 @@ import (
 func TestRoundExceptions(t *testing.T) {
 	t.Parallel()
 	runOnEachDatabase(t, map[string]func(*testing.T, *testLedger){
-		"UnchargedRounds":     testUnchargedRounds,
-		"PrunedRounds":        testPrunedRounds,
-		"UnchargedOutcome":    testUnchargedInputIsPublished,
-		"ImportedCharges":     testImportedCharges,
-		"AfterTheLastRound":   testAfterTheLastRound,
-		"StoreOfRelease0_3_0": testStoreOfRelease030,
+		"UnchargedRounds":        testUnchargedRounds,
+		"PrunedRounds":           testPrunedRounds,
+		"UnchargedOutcome":       testUnchargedInputIsPublished,
+		"ImportedCharges":        testImportedCharges,
+		"AfterTheLastRound":      testAfterTheLastRound,
+		"GoStoreOf0_3_0":         func(t *testing.T, l *testLedger) { testStoreOfRelease030(t, l, "store-0.3.0.sql") },
+		"TypeScriptStoreOf0_3_0": func(t *testing.T, l *testLedger) { testStoreOfRelease030(t, l, "store-0.3.0-typescript.sql") },
 	})
 }
 
@@ -32,13 +34,6 @@ func (l *testLedger) expectExceptions(expected ...payout.Exception) {
 	if actual := cryptotest.Must(l.LoadCheckpoint(l.t.Context())).Exceptions; !slices.Equal(actual, expected) {
 		l.t.Errorf("exceptions %v, expected %v", actual, expected)
 	}
-}
-
-func (l *testLedger) expectBeforeStart(charge payout.Charge) {
-	l.t.Helper()
-	_, err := l.GetOutcome(l.t.Context(), charge.NetworkID, charge.SubmissionID)
-	expectError(l.t, err, sqlstore.ErrBeforeStart)
-	expectError(l.t, l.debitAccount(charge), sqlstore.ErrBeforeStart)
 }
 
 // Round 2 is a trial, and round 3 has one input with a charge and one without.
@@ -109,7 +104,7 @@ func testImportedCharges(t *testing.T, l *testLedger) {
 	l.expectOutcome(newCharge(c, old[0]), sqlstore.Outcome{Status: wire.StatusPublished, Round: 2})
 	l.expectOutcome(newCharge(c, recent[0]), sqlstore.Outcome{Status: wire.StatusPublished, Round: 3})
 	l.expectOutcome(newCharge(c, c.GenerateSubmissions(4, 1)[0]), sqlstore.Outcome{Status: wire.StatusExpired})
-	l.expectBeforeStart(newCharge(c, notImported[0]))
+	l.expectUnknownRound(newCharge(c, notImported[0]), sqlstore.ErrBeforeStart)
 }
 
 func testAfterTheLastRound(t *testing.T, l *testLedger) {
@@ -124,21 +119,22 @@ func testAfterTheLastRound(t *testing.T, l *testLedger) {
 	l.expectEntries(2, 1, 1)
 }
 
-func testStoreOfRelease030(t *testing.T, l *testLedger) {
-	cryptotest.Must(l.db.Exec("DROP TABLE petrel_checkpoint; DROP TABLE petrel_charges; DROP TABLE petrel_withdrawals;" + string(cryptotest.Must(os.ReadFile("testdata/store-0.3.0.sql")))))
+func testStoreOfRelease030(t *testing.T, l *testLedger, dumpName string) {
+	cryptotest.Must(l.db.Exec("DROP TABLE petrel_checkpoint; DROP TABLE petrel_charges; DROP TABLE petrel_withdrawals;" + string(cryptotest.Must(os.ReadFile("testdata/"+dumpName)))))
 	l.Store = l.openStore(recordSettlement)
 	networkID := cryptotest.Must(l.LoadCheckpoint(t.Context())).NetworkID
 	for _, expected := range []sqlstore.Outcome{{Status: wire.StatusPublished, Round: 3}, {Status: wire.StatusExpired}, {Status: wire.StatusPending}} {
-		var id []byte
-		charge := payout.Charge{NetworkID: networkID}
-		expectError(t, l.db.QueryRow("SELECT submission_id FROM petrel_charges WHERE status = $1", string(expected.Status)).Scan(&id), nil)
-		expectError(t, charge.SubmissionID.UnmarshalText(id), nil)
+		var id, chargeNetworkID []byte
+		var charge payout.Charge
+		expectError(t, l.db.QueryRow("SELECT submission_id, network_id FROM petrel_charges WHERE status = $1", string(expected.Status)).Scan(&id, &chargeNetworkID), nil)
+		expectError(t, errors.Join(charge.SubmissionID.UnmarshalText(id), charge.NetworkID.UnmarshalText(chargeNetworkID)), nil)
 		l.expectOutcome(charge, expected)
 	}
 	for range 2 {
-		l.expectBeforeStart(payout.Charge{NetworkID: networkID, SubmissionID: protocol.SubmissionID{Label: 2}, WithdrawalKey: "key"})
-		l.expectOutcome(payout.Charge{NetworkID: networkID, SubmissionID: protocol.SubmissionID{Label: 3}}, sqlstore.Outcome{Status: wire.StatusExpired})
+		l.expectUnknownRound(payout.Charge{NetworkID: networkID, SubmissionID: protocol.SubmissionID{Label: 2}, WithdrawalKey: "key"}, sqlstore.ErrBeforeStart)
+		l.expectUnknownRound(payout.Charge{NetworkID: networkID, SubmissionID: protocol.SubmissionID{Label: 3}}, sqlstore.ErrUnrecordedRound)
 		expectError(t, payout.Abandon(t.Context(), l, networkID), nil)
 	}
+	l.expectOutcome(payout.Charge{NetworkID: networkID, SubmissionID: protocol.SubmissionID{Label: 5}}, sqlstore.Outcome{Status: wire.StatusExpired})
 	l.expectEntries(0, 0, 1)
 }

@@ -21,7 +21,8 @@ type roundContent struct {
 	header    protocol.SignedHeader
 	inputIDs  []protocol.SubmissionID
 	outputs   []client.Output
-	prunedErr error // If it is not nil, only the header's signatures vouch for outputs.
+	backfill  []Publication // The result of backfillRounds.
+	prunedErr error         // If it is not nil, only the header's signatures vouch for outputs.
 }
 
 // isListed reports whether rounds, which is a list in Options, names the round of header.
@@ -67,6 +68,7 @@ func (r *roundContent) fetchLists(ctx context.Context, source *client.Client, ge
 func (w *worker) settleRound(round roundContent, next Checkpoint, pending []Charge) (*Settlement, error) {
 	header := round.header
 	settlement := &Settlement{Header: &header, Outputs: round.outputs, ClosesNetwork: next.isClosed(header.NetworkID), Checkpoint: next}
+	settlement.OtherPublications = slices.Clone(round.backfill)
 	unchargedIDs := settlement.classifyCharges(pending, round.inputIDs)
 	if len(unchargedIDs) > 0 && len(settlement.Published) == 0 && w.isListed(w.options.SkipRounds, header) {
 		settlement.Outputs = nil

@@ -183,6 +183,7 @@ func (w *worker) consumeRound(ctx context.Context, source *client.Client, header
 	if err != nil {
 		return err
 	}
+	round.backfill = w.backfillRounds(ctx, source, &next)
 	return w.commitSettlement(ctx, source, func(pending []Charge) (*Settlement, error) { return w.settleRound(round, next, pending) })
 }
 

@@ -29,7 +29,7 @@ var ErrStoreBusy = errors.New("another transaction holds the store's lock")
 // A store also needs a way to add a charge. That transaction must do nothing for a
 // charge that exists, and must refuse a new one for which Checkpoint.IsDecided is true
 // or Checkpoint.CheckReachable fails. It must not report an expiry of a submission without
-// a charge if Checkpoint.IsBeforeStart is true.
+// a charge if Checkpoint.IsBeforeStart or Checkpoint.IsUnrecorded is true.
 type Store interface {
 	// LoadCheckpoint returns the checkpoint of the last commit, or else the zero value.
 	LoadCheckpoint(ctx context.Context) (Checkpoint, error)
@@ -68,8 +68,9 @@ type Settlement struct {
 	Published []Charge
 	// Expired lists the charges to refund. No settlement ever pays their submissions.
 	Expired []Charge
-	// OtherPublications lists the paid inputs that have no charge, and the charges that a round up
-	// to Options.After published. The store records each as published. The wallet does nothing.
+	// OtherPublications lists the paid inputs that have no charge, the charges that a round up to
+	// Options.After published, and the inputs of earlier rounds that release 0.3.0 has paid. The store
+	// records each as published, unless its outcome is already final. The wallet does nothing.
 	OtherPublications []Publication
 	// ClosesNetwork says that the network has ended or is abandoned.
 	ClosesNetwork bool

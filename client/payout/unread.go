@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 
 	"petrel.example/petrel/client"
@@ -36,7 +37,7 @@ func (c Checkpoint) getUnreadRoundCount(networkID protocol.Hash) uint64 {
 	for _, round := range c.StartedAfter {
 		knownCount += round
 	}
-	return min(stepCount-min(stepCount, knownCount), max(c.getLastRound(networkID), c.Closed[networkID].LastRound))
+	return min(stepCount-min(stepCount, knownCount), c.getLastConsumedRound(networkID))
 }
 
 // uncheckedChargesError lists the charges that cannot expire before searchUnreadRounds has looked for them.
@@ -46,15 +47,22 @@ func (e uncheckedChargesError) Error() string {
 	return fmt.Sprintf("%d charges can be inputs of unread rounds", len(e))
 }
 
-// excludeEarlierInputs keeps a charge in settlement.Expired only if no unread round has published it.
+// excludeEarlierInputs keeps a charge in settlement.Expired only if no unread or unrecorded round has published it.
 func (w *worker) excludeEarlierInputs(settlement *Settlement) error {
 	var unchecked uncheckedChargesError
 	var earlier []Publication
+	found := map[Publication]bool{}
+	canBeEarlier := func(networkID protocol.Hash, label uint64) bool {
+		return networkID == w.checkpoint.NetworkID && (w.checkpoint.IsBeforeStart(networkID, label) || w.checkpoint.IsUnrecorded(networkID, label))
+	}
 	settlement.Expired = slices.DeleteFunc(settlement.Expired, func(charge Charge) bool {
 		round, isChecked := w.earlierRounds[charge.SubmissionID]
-		if round != 0 {
-			earlier = append(earlier, Publication{charge.NetworkID, charge.SubmissionID, round})
-		} else if !isChecked && w.checkpoint.IsBeforeStart(charge.NetworkID, charge.SubmissionID.Label) {
+		if publication := (Publication{charge.NetworkID, charge.SubmissionID, round}); round != 0 {
+			found[publication] = true
+			if w.checkpoint.IsBeforeStart(charge.NetworkID, round) { // This store has paid every later round.
+				earlier = append(earlier, publication)
+			}
+		} else if !isChecked && canBeEarlier(charge.NetworkID, charge.SubmissionID.Label) {
 			unchecked = append(unchecked, charge.SubmissionID)
 		}
 		return round != 0
@@ -66,7 +74,10 @@ func (w *worker) excludeEarlierInputs(settlement *Settlement) error {
 			"if the earlier program has paid those rounds, set Options.AllowEarlierInputs, and otherwise lower Options.After",
 			ErrEarlierInput, len(earlier), earlier[0].SubmissionID, earlier[0].Round)
 	}
-	settlement.OtherPublications = append(settlement.OtherPublications, earlier...)
+	for _, publication := range settlement.OtherPublications {
+		delete(found, publication)
+	}
+	settlement.OtherPublications = slices.AppendSeq(settlement.OtherPublications, maps.Keys(found))
 	return nil
 }
 

@@ -139,7 +139,11 @@ func createOutputsState(ctx context.Context, source *client.Client, last client.
 }
 
 func (p *outputsPrinter) LoadCheckpoint(context.Context) (payout.Checkpoint, error) {
-	return p.state.Checkpoint, nil
+	checkpoint := p.state.Checkpoint
+	if checkpoint.Header != nil { // Without charges, no earlier round has inputs to record.
+		checkpoint.Recorded = map[protocol.Hash]payout.RecordedRounds{checkpoint.NetworkID: {First: 1, Last: checkpoint.Header.Round}}
+	}
+	return checkpoint, nil
 }
 
 // Commit cannot print and save atomically. It saves the header first, so that a run

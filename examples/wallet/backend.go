@@ -140,6 +140,9 @@ func (b *backend) getOutcome(ctx context.Context, login string, request attempt)
 		if _, outcome, err = b.readToken(ctx, tx, formatTokenKey(login, request.TokenRequest)); err == nil && outcome.Status == wire.StatusExpired {
 			outcome, err = b.db.GetOutcomeTx(ctx, tx.Tx, request.NetworkID, submission.ID(request.NetworkID))
 		}
+		if errors.Is(err, sqlstore.ErrUnrecordedRound) { // Only this back end signs for its devices, and it has charged for each signature.
+			outcome, err = sqlstore.Outcome{Status: wire.StatusExpired}, nil
+		}
 		if err == nil && outcome.Status == wire.StatusExpired && request.WithdrawalKey != "" {
 			err = checkWithdrawalUncharged(ctx, tx, formatAccountKey(login), request.WithdrawalKey)
 		}

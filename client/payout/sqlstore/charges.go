@@ -30,6 +30,10 @@ var (
 // charge, and a round up to payout.Options.After can have published it.
 var ErrBeforeStart = errors.New("the submission is older than the store's first round, so only the earlier program knows its outcome")
 
+// ErrUnrecordedRound means that the store does not know the outcome of a submission yet: it has no charge, and a round that
+// release 0.3.0 consumed can have published it. Each settlement of a later round in that network records some of those rounds.
+var ErrUnrecordedRound = errors.New("the store has not yet recorded the inputs of the submission's rounds, which an earlier release has paid")
+
 // updateBatchSize is the number of charges in one statement.
 const updateBatchSize = 1000
 
@@ -80,10 +84,8 @@ func (s *Store) AddChargeTx(ctx context.Context, tx *sql.Tx, charge payout.Charg
 		return false, err
 	case otherID != "":
 		err = fmt.Errorf("%w: %s is %s", ErrRepeatedWithdrawal, otherID, otherStatus)
-	case isDecided && checkpoint.IsBeforeStart(charge.NetworkID, charge.SubmissionID.Label):
-		err = ErrBeforeStart
 	case isDecided:
-		err = ErrExpired
+		err = cmp.Or(checkRoundsKnown(checkpoint, charge.NetworkID, charge.SubmissionID.Label), ErrExpired)
 	default:
 		err = checkpoint.CheckReachable(charge.NetworkID, time.Now())
 	}
@@ -91,6 +93,16 @@ func (s *Store) AddChargeTx(ctx context.Context, tx *sql.Tx, charge payout.Charg
 		return false, cmp.Or(deleteCharge(ctx, tx, charge.SubmissionID), err)
 	}
 	return true, nil
+}
+
+// checkRoundsKnown returns nil if petrel_charges has a row for every paid submission with label.
+func checkRoundsKnown(checkpoint payout.Checkpoint, networkID protocol.Hash, label uint64) error {
+	if checkpoint.IsBeforeStart(networkID, label) {
+		return ErrBeforeStart
+	} else if checkpoint.IsUnrecorded(networkID, label) {
+		return ErrUnrecordedRound
+	}
+	return nil
 }
 
 // insertCharge waits for any other transaction that has inserted the same submission.
@@ -146,7 +158,7 @@ func claimWithdrawalKey(ctx context.Context, tx *sql.Tx, charge payout.Charge) (
 }
 
 // GetOutcome returns the state of a submission. A device may encrypt its payload
-// again once the status is wire.StatusExpired. It fails with ErrBeforeStart if the store cannot know.
+// again once the status is wire.StatusExpired. It fails with ErrBeforeStart or ErrUnrecordedRound if the store cannot know.
 func (s *Store) GetOutcome(ctx context.Context, networkID protocol.Hash, id protocol.SubmissionID) (outcome Outcome, err error) {
 	err = s.runLocked(ctx, "", func(tx *sql.Tx) error {
 		outcome, err = s.GetOutcomeTx(ctx, tx, networkID, id)
@@ -164,8 +176,8 @@ func (s *Store) GetOutcomeTx(ctx context.Context, tx *sql.Tx, networkID protocol
 	}
 	outcome, err = readOutcome(ctx, tx, id)
 	if err == nil && outcome.Status == wire.StatusUnknown && checkpoint.IsDecided(networkID, id.Label) {
-		if checkpoint.IsBeforeStart(networkID, id.Label) {
-			return Outcome{}, ErrBeforeStart
+		if err := checkRoundsKnown(checkpoint, networkID, id.Label); err != nil {
+			return Outcome{}, err
 		}
 		outcome, err = s.confirmUnchargedExpiry(ctx, tx, networkID, id)
 	}
@@ -239,7 +251,7 @@ func writePublications(ctx context.Context, tx *sql.Tx, publications []payout.Pu
 			arguments = append(arguments, publication.SubmissionID.String(), publication.NetworkID.String(), publication.Round)
 			rows = append(rows, fmt.Sprintf("($%d, $%d, '', 'published', $%d)", 3*index+1, 3*index+2, 3*index+3))
 		}
-		statement := "INSERT INTO petrel_charges VALUES " + strings.Join(rows, ", ") + " ON CONFLICT (submission_id) DO UPDATE SET status = excluded.status, round = excluded.round"
+		statement := "INSERT INTO petrel_charges VALUES " + strings.Join(rows, ", ") + " ON CONFLICT (submission_id) DO UPDATE SET status = excluded.status, round = excluded.round WHERE petrel_charges.status = 'pending'"
 		if _, err := tx.ExecContext(ctx, statement, arguments...); err != nil {
 			return err
 		}

@@ -4,9 +4,23 @@ import pg from "pg";
 import { abandonNetwork, SqlStore, wrapPostgres } from "../dist/payout/index.js";
 import { AuditError } from "../dist/verify/audit-error.js";
 import { recordSettlement, testOnEachDatabase } from "./support/ledger.js";
-import { advanceClock, startNetwork } from "./support/network.js";
+import { advanceClock, limitToPaths, startNetwork } from "./support/network.js";
 
 const listExceptions = async (store) => (await store.loadCheckpoint()).exceptions.map(({ round, kind }) => `${round} ${kind}`);
+
+const createDumpTest = (dumpName) => async ({ database }, driver) => {
+  const dump = readFileSync(new URL(`../../../client/payout/testdata/${dumpName}`, import.meta.url), "utf8");
+  await (driver.exec ?? driver.query).call(driver, `DROP TABLE petrel_checkpoint; DROP TABLE petrel_charges; DROP TABLE petrel_withdrawals; ${dump}`);
+  const store = await SqlStore.open(database, recordSettlement);
+  const networkId = (await store.loadCheckpoint()).network_id;
+  const rows = await database.runTransaction((query) => query("SELECT submission_id, network_id FROM petrel_charges ORDER BY status"));
+  const references = [...rows.map((row) => ({ networkId: row.network_id, id: row.submission_id })), ...[5, 3, 2].map((label) => ({ networkId, id: `${label}-${"11".repeat(32)}` }))];
+  for (const [charged, uncharged] of [["pending", "unknown"], ["expired", "expired"]]) {
+    const statuses = await Promise.all(references.map((reference) => store.getOutcome(reference).then(({ status }) => status, ({ code }) => code)));
+    assert.deepEqual(statuses, ["expired", charged, "published", uncharged, "unrecorded_round", "before_start"]);
+    await abandonNetwork(store, networkId);
+  }
+};
 
 const ledgerTests = {
   async "a named round is skipped or paid, and recorded"({ net, store, ...ledger }) {
@@ -87,18 +101,33 @@ const ledgerTests = {
     await ledger.expectEntries([], [], ["a\u{1f600}"]);
   },
 
-  async "a store of release 0.3.0 opens whole"({ database }, driver) {
-    const dump = readFileSync(new URL("../../../client/payout/testdata/store-0.3.0.sql", import.meta.url), "utf8");
-    await (driver.exec ?? driver.query).call(driver, `DROP TABLE petrel_checkpoint; DROP TABLE petrel_charges; DROP TABLE petrel_withdrawals; ${dump}`);
-    const store = await SqlStore.open(database, recordSettlement);
-    const networkId = (await store.loadCheckpoint()).network_id;
-    const rows = await database.runTransaction((query) => query("SELECT submission_id FROM petrel_charges ORDER BY status"));
-    const ids = [...rows.map((row) => row.submission_id), `3-${"11".repeat(32)}`, `2-${"11".repeat(32)}`];
-    for (const lastStatus of ["pending", "expired"]) {
-      const statuses = await Promise.all(ids.map((id) => store.getOutcome({ networkId, id }).then(({ status }) => status, ({ code }) => code)));
-      assert.deepEqual(statuses, ["expired", lastStatus, "published", "expired", "before_start"]);
-      await abandonNetwork(store, networkId);
-    }
+  "a Go store of release 0.3.0 opens whole": createDumpTest("store-0.3.0.sql"),
+  "a TypeScript store of release 0.3.0 opens whole": createDumpTest("store-0.3.0-typescript.sql"),
+
+  async "an uncharged input that release 0.3.0 has paid neither expires nor is refunded"({ net, store, database, ...ledger }) {
+    const [paid, unsent, chargedLater] = [ledger.createCharge("paid", 1), ledger.createCharge("unsent", 1), ledger.createCharge("charged later", 2)];
+    await paid.submit();
+    const first = await net.publishRound();
+    await chargedLater.submit();
+    const header = await net.publishRound();
+    const checkpoint = { version: 1, sequence: 2, network_id: header.network_id, header };
+    await database.runTransaction((query) => query("INSERT INTO petrel_checkpoint VALUES (1, $1)", [JSON.stringify(checkpoint)]));
+    await assert.rejects(store.getOutcome(paid), { code: "unrecorded_round" });
+    await assert.rejects(ledger.debitAccount(paid), { code: "unrecorded_round" });
+    await ledger.debitAccount(chargedLater);
+
+    const [forked, reported] = [await net.signHeader({ ...first, output_root: "11".repeat(32) }), []];
+    await net.publishRound();
+    net.setFault(limitToPaths(/rounds\/1(\?|$)/, () => Response.json(forked)));
+    await ledger.runWorker(3, { client: net.createClient({ onRetry: ({ message }) => reported.push(message) }) });
+    assert.match(reported.join(), /cannot record the inputs of round 1/);
+    await assert.rejects(store.getOutcome(paid), { code: "unrecorded_round" });
+    net.setFault(undefined);
+    await net.publishRound();
+    await ledger.runWorker(4);
+    const outcomes = await Promise.all([paid, unsent, chargedLater].map((charge) => store.getOutcome(charge)));
+    assert.deepEqual(outcomes, [{ status: "published", round: 1 }, { status: "expired", round: 0 }, { status: "published", round: 2 }]);
+    await ledger.expectEntries([], [], ["charged later"]);
   },
 };
 

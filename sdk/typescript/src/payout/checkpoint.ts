@@ -22,6 +22,16 @@ export interface Checkpoint {
   exceptions?: Exception[];
   /** A half-open interval, in milliseconds since the Unix epoch, in which the consumed rounds rule out a submission to a successor of `network_id`. */
   no_handover?: { start: number; end: number };
+  /** The consumed rounds of each network whose paid inputs the store knows. */
+  recorded?: Record<Hex, RecordedRounds | undefined>;
+}
+
+/** A closed interval of rounds of which every paid input was in a settlement's `published` or `otherPublications`. */
+export interface RecordedRounds {
+  first: number;
+  last: number;
+  /** The hash of the header before `first`. */
+  previous_hash: Hex;
 }
 
 /** Records how a round was consumed that would otherwise have stopped the loop. */
@@ -49,6 +59,11 @@ export function getLastRound(checkpoint: Checkpoint, networkId: Hex): number {
   return checkpoint.header?.network_id === networkId ? checkpoint.header.round : 0;
 }
 
+/** Like getLastRound, for a network that can be closed. */
+export function getLastConsumedRound(checkpoint: Checkpoint, networkId: Hex): number {
+  return checkpoint.closed?.[networkId]?.last_round ?? getLastRound(checkpoint, networkId);
+}
+
 /** Reports whether no later settlement can publish a submission with `label`. Only the rounds `label` and `label + 1` can. */
 export function isLabelDecided(checkpoint: Checkpoint | undefined, networkId: Hex, label: number): boolean {
   return checkpoint !== undefined && (checkpoint.closed?.[networkId] !== undefined || label < getLastRound(checkpoint, networkId));
@@ -70,6 +85,13 @@ export function addException(checkpoint: Checkpoint, { network_id, round }: Head
   return { ...checkpoint, exceptions: [...(checkpoint.exceptions ?? []), { network_id, round, kind }] };
 }
 
+/** Starts a new interval if a worker of release 0.3.0 has consumed the round before `header`. */
+function recordRound(checkpoint: Checkpoint, { network_id, round, previous_header_hash }: Header): Checkpoint {
+  const stored = checkpoint.recorded?.[network_id];
+  const rounds = stored?.last === round - 1 ? stored : { first: round, previous_hash: previous_header_hash };
+  return { ...checkpoint, recorded: { ...checkpoint.recorded, [network_id]: { ...rounds, last: round } } };
+}
+
 /** Reports whether `round` is the empty one that follows the network's final round. */
 export function isLastRound(configuration: Configuration, round: number): boolean {
   const { final_round } = configuration.getSettings(round);
@@ -89,6 +111,7 @@ export function appendRound(checkpoint: Checkpoint, header: Header, { network, c
   if (configuration.computeHash(round) !== header.configuration_hash) {
     throw new PayoutError("conflicting_amendments", "fork: a quorum signed amendments that are not those of the consumed rounds");
   }
+  checkpoint = recordRound(checkpoint, header);
   const { successor } = configuration.getSettings(round + AMENDMENT_DELAY);
   if (!isLastRound(configuration, round)) {
     // A later amendment has a final round after this period, and a label is signed at most one round early.

@@ -6,7 +6,7 @@ export class PayoutError extends Error {
     /** The first row stops the loop, the second concerns one submission, and the loop retries after `store_busy`. See docs/integration.md. */
     readonly code:
       | "abandoned" | "wrong_network" | "untrusted_issuer" | "uncharged_input" | "earlier_input" | "conflicting_amendments"
-      | "expired" | "other_account" | "repeated_withdrawal" | "before_start"
+      | "expired" | "other_account" | "repeated_withdrawal" | "before_start" | "unrecorded_round"
       | "store_busy",
     message: string,
   ) {

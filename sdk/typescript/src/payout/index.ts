@@ -1,5 +1,5 @@
 // "petrel-sdk/payout": the payout loop and its SQL store.
-export { type Checkpoint, type Closure, describeUnreachableNetwork, type Exception, isLabelDecided } from "./checkpoint.js";
+export { type Checkpoint, type Closure, describeUnreachableNetwork, type Exception, isLabelDecided, type RecordedRounds } from "./checkpoint.js";
 export { PayoutError } from "./errors.js";
 export { abandonNetwork, runPayoutLoop } from "./loop.js";
 export type { PayoutOptions } from "./options.js";
@@ -7,4 +7,4 @@ export type { Outcome } from "./sql-charges.js";
 export { type SqlDatabase, type SqlQuery, wrapPostgres, wrapSqlite } from "./sql-database.js";
 export { type ApplySettlement, SqlStore } from "./sql-store.js";
 export type { Charge, PayoutStore, Publication, Settle, Settlement } from "./store.js";
-export { isLabelBeforeStart } from "./unread.js";
+export { isLabelBeforeStart, isLabelUnrecorded } from "./unread.js";

@@ -11,6 +11,7 @@ import type { PayoutOptions } from "./options.js";
 import { fetchRound, settleRound } from "./round.js";
 import { type Charge, classifyCharges, type PayoutStore, type Settle, type Settlement } from "./store.js";
 import { type EarlierRounds, excludeEarlierInputs, searchUnreadRounds, UncheckedCharges } from "./unread.js";
+import { backfillRounds } from "./unrecorded.js";
 
 /** Aborts a commit whose work another process has done. */
 class CommitConflict extends Error {}
@@ -105,7 +106,8 @@ async function followNetwork(source: Client, store: PayoutStore, start: Checkpoi
     const refusal = trustedKeys && header.input_count > 0 && describeUntrustedIssuer(network, source.configuration, header.round, trustedKeys);
     if (refusal) throw new PayoutError("untrusted_issuer", refusal);
     const round = await fetchRound(source, header, options);
-    if (!(await commitSettlement((pending) => settleRound(round, checkpoint, pending, options)))) return;
+    const backfill = await backfillRounds(source, checkpoint, options);
+    if (!(await commitSettlement((pending) => settleRound({ ...round, backfill: backfill.publications }, backfill.checkpoint, pending, options)))) return;
   }
 }
 

@@ -5,7 +5,7 @@ import { AuditError } from "../verify/audit-error.js";
 import { addException, type Checkpoint } from "./checkpoint.js";
 import { PayoutError } from "./errors.js";
 import type { PayoutOptions } from "./options.js";
-import { type Charge, classifyCharges, type Settlement } from "./store.js";
+import { type Charge, classifyCharges, type Publication, type Settlement } from "./store.js";
 
 /** What a worker has downloaded of one round. */
 interface RoundContent {
@@ -14,6 +14,8 @@ interface RoundContent {
   outputs: Output[];
   /** If it is set, only the header's signatures vouch for `outputs`. */
   prunedError?: AuditError;
+  /** The inputs of earlier rounds that backfillRounds has read. */
+  backfill?: Publication[];
 }
 
 export async function fetchRound(source: Client, header: Header, { verifyRound, signal, skipRounds, payPrunedRounds }: PayoutOptions): Promise<RoundContent> {
@@ -31,14 +33,14 @@ export async function fetchRound(source: Client, header: Header, { verifyRound, 
 }
 
 /** Returns the settlement of a round, or throws the reason why `options` do not allow one. */
-export function settleRound({ header, inputIds, outputs, prunedError }: RoundContent, checkpoint: Checkpoint, pending: Charge[], options: PayoutOptions): Settlement {
+export function settleRound({ header, inputIds, outputs, prunedError, backfill = [] }: RoundContent, checkpoint: Checkpoint, pending: Charge[], options: PayoutOptions): Settlement {
   const { network_id: networkId, round } = header;
   const unchargedIds = new Set(inputIds);
   const { published, expired } = classifyCharges(pending, checkpoint, unchargedIds);
   for (const { id } of published) unchargedIds.delete(id);
   const settlement = { header, published, expired, closesNetwork: checkpoint.network_id !== networkId };
   if (unchargedIds.size > 0 && published.length === 0 && options.skipRounds?.includes(round)) {
-    return { ...settlement, outputs: [], otherPublications: [], checkpoint: addException(checkpoint, header, "skipped") };
+    return { ...settlement, outputs: [], otherPublications: backfill, checkpoint: addException(checkpoint, header, "skipped") };
   }
   if (prunedError) {
     if (!options.payPrunedRounds?.includes(round)) throw prunedError;
@@ -52,5 +54,5 @@ export function settleRound({ header, inputIds, outputs, prunedError }: RoundCon
     }
     checkpoint = addException(checkpoint, header, "paid_uncharged");
   }
-  return { ...settlement, outputs, otherPublications: Array.from(unchargedIds, (id) => ({ networkId, id, round })), checkpoint };
+  return { ...settlement, outputs, otherPublications: backfill.concat(Array.from(unchargedIds, (id) => ({ networkId, id, round }))), checkpoint };
 }

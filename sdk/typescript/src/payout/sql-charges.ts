@@ -60,7 +60,7 @@ export async function writePublications(query: SqlQuery, publications: Publicati
     const batch = publications.slice(start, start + UPDATE_BATCH_SIZE);
     const rows = batch.map((_, index) => `($${3 * index + 1}, $${3 * index + 2}, '', 'published', $${3 * index + 3})`);
     await query(
-      `INSERT INTO petrel_charges VALUES ${rows.join()} ON CONFLICT (submission_id) DO UPDATE SET status = excluded.status, round = excluded.round`,
+      `INSERT INTO petrel_charges VALUES ${rows.join()} ON CONFLICT (submission_id) DO UPDATE SET status = excluded.status, round = excluded.round WHERE petrel_charges.status = 'pending'`,
       batch.flatMap(({ id, networkId, round }) => [id, networkId, round]),
     );
   }

@@ -7,7 +7,7 @@ import { claimWithdrawalKey, deleteCharge, insertCharge, listPendingCharges, typ
 import type { SqlDatabase, SqlQuery } from "./sql-database.js";
 import { createSchema } from "./sql-schema.js";
 import type { Charge, PayoutStore, Settle, Settlement } from "./store.js";
-import { isLabelBeforeStart } from "./unread.js";
+import { isLabelBeforeStart, isLabelUnrecorded } from "./unread.js";
 
 /** The SQLSTATE of an expired lock_timeout. */
 const LOCK_NOT_AVAILABLE = "55P03";
@@ -74,7 +74,7 @@ export class SqlStore implements PayoutStore {
   /**
    * Records `charge` and calls `debit` in one transaction. For a charge that is pending or published it does neither, so a device can
    * repeat its request. Release the submission's signature only after this has resolved.
-   * Throws a PayoutError: `expired`, `other_account`, `repeated_withdrawal`, `before_start` or `wrong_network`.
+   * Throws a PayoutError: `expired`, `other_account`, `repeated_withdrawal`, `before_start`, `unrecorded_round` or `wrong_network`.
    */
   async addCharge(charge: Charge, debit: (query: SqlQuery) => Promise<unknown>): Promise<void> {
     charge = { ...parseReference(charge), account: parseText(charge.account, "account"), withdrawalKey: parseText(charge.withdrawalKey ?? "", "withdrawalKey") };
@@ -89,7 +89,7 @@ export class SqlStore implements PayoutStore {
     if (refusal) throw refusal;
   }
 
-  /** A device may encrypt its payload again once the status is `expired`. Throws the PayoutError `before_start` if the store cannot know. */
+  /** A device may encrypt its payload again once the status is `expired`. Throws the PayoutError `before_start` or `unrecorded_round` if the store cannot know. */
   async getOutcome(reference: SubmissionReference): Promise<Outcome> {
     reference = parseReference(reference);
     return this.database.runTransaction(async (query) => {
@@ -164,8 +164,11 @@ function createExpiryError(): PayoutError {
 /** Returns the reason why the label of a submission takes no new charge. */
 function findLabelRefusal(checkpoint: Checkpoint | undefined, { networkId, id }: SubmissionReference): PayoutError | undefined {
   if (!isLabelDecided(checkpoint, networkId, getLabel(id))) return undefined;
-  if (!isLabelBeforeStart(checkpoint, networkId, getLabel(id))) return createExpiryError();
-  return new PayoutError("before_start", "the submission is older than the store's first round, so only the earlier program knows its outcome");
+  if (isLabelBeforeStart(checkpoint, networkId, getLabel(id))) {
+    return new PayoutError("before_start", "the submission is older than the store's first round, so only the earlier program knows its outcome");
+  }
+  if (!isLabelUnrecorded(checkpoint, networkId, getLabel(id))) return createExpiryError();
+  return new PayoutError("unrecorded_round", "the store has not yet recorded the inputs of the submission's rounds, which an earlier release has paid");
 }
 
 async function findNewChargeRefusal(query: SqlQuery, charge: Charge): Promise<PayoutError | undefined> {

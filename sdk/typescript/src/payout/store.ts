@@ -29,7 +29,10 @@ export interface Settlement {
   published: Charge[];
   /** The charges to refund. No settlement ever pays their submissions. */
   expired: Charge[];
-  /** The paid inputs that have no charge, and the charges that a round up to `after` published. The store records each as published. The wallet does nothing. */
+  /**
+   * The paid inputs that have no charge, the charges that a round up to `after` published, and the inputs of earlier rounds that
+   * release 0.3.0 has paid. The store records each as published, unless its outcome is already final. The wallet does nothing.
+   */
   otherPublications: Publication[];
   /** The network has ended or is abandoned. */
   closesNetwork: boolean;
@@ -43,7 +46,7 @@ export type Settle = (stored: Checkpoint | undefined, pending: Charge[]) => Sett
 /**
  * Holds the checkpoint and the charges, in the database of the wallet's balances. A store also needs a way to add a charge.
  * That transaction must do nothing for a charge that exists, and must refuse a new one for which isLabelDecided is true or
- * describeUnreachableNetwork returns a text. It must not report an expiry of a submission without a charge if isLabelBeforeStart is true.
+ * describeUnreachableNetwork returns a text. It must not report an expiry of a submission without a charge if isLabelBeforeStart or isLabelUnrecorded is true.
  */
 export interface PayoutStore {
   /** Returns the checkpoint of the last commit. */

@@ -3,7 +3,7 @@ import type { RequestOptions } from "../client/abort.js";
 import type { Client } from "../client/client.js";
 import { checkHeaderLink } from "../client/follow.js";
 import { getLabel, type Header, type Hex, type SubmissionId } from "../protocol/index.js";
-import { type Checkpoint, getLastRound } from "./checkpoint.js";
+import { type Checkpoint, getLastConsumedRound } from "./checkpoint.js";
 import { PayoutError } from "./errors.js";
 import type { Settlement } from "./store.js";
 
@@ -12,7 +12,23 @@ export type EarlierRounds = Map<SubmissionId, number>;
 
 /** Reports whether a round up to `after` can have published a submission with `label`. Without a charge, its outcome is then not known. */
 export function isLabelBeforeStart(checkpoint: Checkpoint | undefined, networkId: Hex, label: number): boolean {
-  return checkpoint !== undefined && Math.max(label, 1) <= (checkpoint.started_after?.[networkId] ?? inferUnreadRoundCount(checkpoint, networkId));
+  return checkpoint !== undefined && Math.max(label, 1) <= getUnreadRoundCount(checkpoint, networkId);
+}
+
+/**
+ * Reports whether a consumed round that is not in `recorded` can have published a submission with `label`.
+ * Without a charge, its outcome is then not known until a worker has read that round again.
+ */
+export function isLabelUnrecorded(checkpoint: Checkpoint | undefined, networkId: Hex, label: number): boolean {
+  const { first, last } = checkpoint?.recorded?.[networkId] ?? { first: 0, last: 0 };
+  return checkpoint !== undefined && [label, label + 1].some(
+    (round) => (round < first || round > last) && round > getUnreadRoundCount(checkpoint, networkId) && round <= getLastConsumedRound(checkpoint, networkId),
+  );
+}
+
+/** Returns the round after which the store started in a network. */
+export function getUnreadRoundCount(checkpoint: Checkpoint, networkId: Hex): number {
+  return checkpoint.started_after?.[networkId] ?? Math.max(0, inferUnreadRoundCount(checkpoint, networkId));
 }
 
 /** Release 0.3.0 did not store `started_after`. Each of its commits consumed a round or abandoned a network, so the other rounds are unread. */
@@ -23,7 +39,7 @@ function inferUnreadRoundCount(checkpoint: Checkpoint, networkId: Hex): number {
     count += (closure?.last_round ?? 0) + (closure?.is_abandoned ? 1 : 0);
   }
   for (const round of Object.values(checkpoint.started_after ?? {})) count -= round ?? 0;
-  return Math.min(count, checkpoint.closed?.[networkId]?.last_round ?? getLastRound(checkpoint, networkId));
+  return Math.min(count, getLastConsumedRound(checkpoint, networkId));
 }
 
 /** Aborts a commit with charges that cannot expire before searchUnreadRounds has looked for them. */
@@ -33,16 +49,20 @@ export class UncheckedCharges extends Error {
   }
 }
 
-/** Keeps a charge in `expired` only if no unread round of the checkpoint `previous` has published it. */
+/** Keeps a charge in `expired` only if no unread or unrecorded round of the checkpoint `previous` has published it. */
 export function excludeEarlierInputs(settlement: Settlement, previous: Checkpoint, earlierRounds: EarlierRounds, allowEarlierInputs = false): Settlement {
-  const unchecked = settlement.expired.filter(({ networkId, id }) => !earlierRounds.has(id) && isLabelBeforeStart(previous, networkId, getLabel(id)));
+  const canBeEarlier = (networkId: Hex, label: number): boolean =>
+    networkId === previous.network_id && (isLabelBeforeStart(previous, networkId, label) || isLabelUnrecorded(previous, networkId, label));
+  const unchecked = settlement.expired.filter(({ networkId, id }) => !earlierRounds.has(id) && canBeEarlier(networkId, getLabel(id)));
   if (unchecked.length > 0) throw new UncheckedCharges(unchecked.map(({ id }) => id));
-  const earlier = settlement.expired.map(({ networkId, id }) => ({ networkId, id, round: earlierRounds.get(id) ?? 0 })).filter(({ round }) => round > 0);
+  const found = settlement.expired.map(({ networkId, id }) => ({ networkId, id, round: earlierRounds.get(id) ?? 0 })).filter(({ round }) => round > 0);
+  const earlier = found.filter(({ networkId, round }) => isLabelBeforeStart(previous, networkId, round)); // This store has paid every later round.
   if (earlier.length > 0 && !allowEarlierInputs) {
     const finding = `${earlier.length} pending charges were published before the store's first round, such as ${earlier[0].id} in round ${earlier[0].round}`;
     throw new PayoutError("earlier_input", `${finding}; if the earlier program has paid those rounds, set allowEarlierInputs, and otherwise lower after`);
   }
-  return { ...settlement, expired: settlement.expired.filter(({ id }) => !earlierRounds.get(id)), otherPublications: [...settlement.otherPublications, ...earlier] };
+  const otherPublications = [...new Map([...settlement.otherPublications, ...found].map((publication) => [publication.id, publication])).values()];
+  return { ...settlement, expired: settlement.expired.filter(({ id }) => !earlierRounds.get(id)), otherPublications };
 }
 
 /** Adds `ids` to `earlierRounds`. It follows the chain of headers backward from `header`. */
