@@ -5,10 +5,14 @@ Status: open
 **Found by** a model that read the manual for warnings that stand in place of a fix. The store that abandons a network never pays it again. But the network can still publish the refunded payloads,
 so a second store can pay them, and anybody can read them.
 
-**Why it cannot be fixed.** A signed submission cannot be recalled, and a receipt obliges the operators to publish it. Two stores share nothing. `Abandon` is promised to need no operator.
-Asking them anyway would prove nothing, because an outage looks like a dead network until the network returns. Leaving a healthy network is also the documented answer to a stolen or
-unknown issuer key, so it must stay possible. No change was tried.
+**Fixed part.** `AbandonNetwork`, and `abandonNetwork` with a client, first ask the operators for up to 15 s. They refuse if there is no fork, and the network has an unconsumed round or no overdue one.
+Only an answer can refuse, so they still need no operator. The guide and all examples use them; `-force` is for a stolen issuer key. `Abandon` has no network file, so it stays unconditional.
 
-**What a wallet can do.** Pay a network from one store only. A second store stops at these inputs unless it allows uncharged ones.
+**Rejected.** Running the worker first: a wallet that leaves because of a stolen key must not pay more. Refusing offline while the checkpoint is recent: that delays the exit from a fork by three rounds.
 
-**Test.** `payout.TestOpenBugs/AbandonedHealthyNetwork` is expected to fail.
+**What remains, and why.** A wallet that reaches no operator sees the same whether the network is dead or only cut off from it. Abandonment must succeed in the first case, so it succeeds in the second.
+A signed submission cannot be recalled then, and its receipt obliges the operators to publish it. A second store shares nothing with the first. It stops at these inputs unless it allows uncharged ones.
+
+**Cost.** Up to 15 s. The examples' `abandon` needs `-force` on a working network.
+
+**Tests.** `payout.TestAbandonNetwork` and `payout-recovery.test.js`. `payout.TestOpenBugs/AbandonedHealthyNetwork`, now with an outage, is expected to fail.

@@ -4,10 +4,13 @@ Status: open
 
 **Found by** a model that read the manual for warnings that stand in place of a fix. Any user can encrypt bytes that a wallet's parser refuses. If the callback returns that error, every restart meets it again. No money is lost.
 
-**Why it is open.** The store sees one error for a whole settlement. It could find the output by calling the callback on subsets, but it cannot tell a malformed payload from a passing failure,
-such as a locked row. Setting that output aside would report a valid withdrawal as `published` and never pay it, which is worse than stopping. So that was not built.
+**Fixed part.** For a round in `SetAsideRounds`, both SQL stores bisect the outputs inside savepoints, pay the accepted ones, and keep each refused one in `petrel_refused_outputs`. A failure without any output,
+a lock timeout and a deadlock set nothing aside. In TypeScript each probe has its own `query`, because a task of a failed `Promise.all` would otherwise write after the rollback.
 
-**What a wallet can do.** Credit such a payload to an account for unclaimed coins, as the examples do. If a statement may fail on it, use a savepoint, which both stores now support
-in the same way. After a correction of the callback, the worker continues.
+**Why it is not the default.** The store sees only an error for one output. A callback that always refuses that output gives the same errors as one whose remote check is down for a while, for any finite number of tries.
+A default that goes on in the first case leaves a valid withdrawal `published` and unpaid in the second. Offering the output again later does not mend that: a callback that skips a round it has seen would
+accept it without paying. A stop loses nothing, and listing the round is a person's statement that the error is permanent.
 
-**Test.** `payout.TestOpenBugs/RefusedPayload` is expected to fail.
+**Cost.** In a listed round, up to 32 more calls for each refused output among 60,000. One more table.
+
+**Tests.** `payout.TestSetAsideRounds` and `payout-recovery.test.js`. `payout.TestOpenBugs/RefusedPayload`, with the default options, is expected to fail.

@@ -12,7 +12,9 @@ alone. The example went on after its first error, and the store did not protect 
 and the transaction fails even if the callback ignores the error. PostgreSQL needs no proxy. There, an error that the driver raises without reaching the server
 leaves the transaction open and atomic.
 
-**Cost.** On SQLite, `tx.Stmt` refuses a statement that was prepared on the `*sql.DB`, and a callback needs a savepoint to survive a constraint error. The time is not measured.
+A driver with a commit hook [no longer needs the proxy](bug-sqlite-guard-breaks-callbacks.md).
+
+**Cost.** With the proxy, `tx.Stmt` refuses a statement that was prepared on the `*sql.DB`, and a callback needs a savepoint to survive a constraint error. The time is not measured.
 
 **Tests.** `payout.TestTransactionEndsAtFirstError` and `wallet.TestFailedStatementChangesNoRecord` fail each statement in turn.
 `payout.TestFullSQLiteDatabaseStoresNothing` fills a database. The ledger test rolls a settlement back at each table.

@@ -3,9 +3,16 @@
 Status: open
 
 **Found by** an independent model tester of the payout fixes. Two of nine styles of debit failed with an error: `ROLLBACK TO` after a comment, and `tx.Stmt` with a statement of the wallet's `*sql.DB`.
+A model review added a query whose context is cancelled while its rows are open.
 
-**Fixed part.** The pattern for `ROLLBACK TO` allowed only white space before it. Both SDKs now skip leading comments, which their savepoint tests check.
+**Cause.** The callback's transaction belonged to a proxy `*sql.DB`, so `database/sql` refused statements of the real one.
 
-**Open part.** The callback's transaction belongs to a proxy `*sql.DB`, so `database/sql` refuses statements of the real one. Nothing is stored, and `tx.Prepare` works. No fix was tried: SQLite's commit and rollback hooks could replace the proxy, but they differ by driver, and the store imports none.
+**Fixed part.** If the driver has `RegisterCommitHook`, as `modernc.org/sqlite` does, the callback gets the real transaction. The hook refuses every commit until the store has released its own savepoint,
+which proves that SQLite has not rolled back. So [nothing is committed on its own](bug-full-disk-pays-twice.md), and a handled constraint error works as in 0.3.0. The proxy now allows comments and a cancelled query.
 
-**Test.** `TestSQLiteCallbackUsesPreparedStatement` is an expected failure.
+**Cost.** With the hook, the store cannot see a failure that leaves the transaction open, so a callback must return it, as in 0.3.0. A wallet's own commit hook is removed. `github.com/mattn/go-sqlite3` needs cgo and was not run.
+
+**Open part.** A driver without the hook keeps the proxy, because paying twice is worse than a refused statement. Three replacements in plain SQL were rejected on paper: an unfinished write statement blocks commits but also
+`SAVEPOINT`, `query_only` is not undone by a rollback, and triggers miss virtual tables.
+
+**Tests.** `payout.TestSQLite`, whose case `PreparedStatementWithoutHook` is expected to fail.

@@ -10,6 +10,7 @@ import (
 	"petrel.example/petrel/client/payout"
 	"petrel.example/petrel/client/payout/sqlstore"
 	"petrel.example/petrel/internal/crypto/cryptotest"
+	"petrel.example/petrel/internal/operator/api/apitest"
 	"petrel.example/petrel/internal/testing/knownbug"
 )
 
@@ -22,6 +23,7 @@ func TestOpenBugs(t *testing.T) {
 	})
 }
 
+// The worker restarts on the backup, and has no copy of the checkpoint outside it.
 func testRestoredStoreRefundsOnce(t *testing.T, l *testLedger) {
 	l.chargeSubmissions(l.cluster, 1, 1)
 	backup, refundCount := *l, 0
@@ -47,7 +49,9 @@ func testRestoredStoreRefundsOnce(t *testing.T, l *testLedger) {
 
 func testAbandonedChargeIsPaidByNoStore(t *testing.T, l *testLedger) {
 	l.cluster.AddSubmissions(l.chargeSubmissions(l.cluster, 1, 1))
-	expectError(t, payout.Abandon(t.Context(), l, l.cluster.ID), nil)
+	l.cluster.SetFaults(apitest.Faults{Intercept: apitest.DropConnection}) // Only the wallet is cut off.
+	expectError(t, l.abandonNetwork(l.cluster, false), nil)
+	l.cluster.SetFaults(apitest.Faults{})
 	l.cluster.PublishRound()
 	l.expectEntries(1, 0, 1)
 	db := cryptotest.Must(sql.Open("sqlite", l.dataSource+"-second"))

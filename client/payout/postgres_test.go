@@ -4,6 +4,7 @@ import (
 	"context"
 	"database/sql"
 	"errors"
+	"sync"
 	"testing"
 	"time"
 
@@ -22,6 +23,7 @@ func TestPostgreSQL(t *testing.T) {
 		"NewSchema":           testNewSchemaHidesNothing,
 		"OpenDuringCharge":    testOpenDuringCharge,
 		"OutcomeDuringCharge": testOutcomeDuringCharge,
+		"Deadlock":            testDeadlockIsRetried,
 		"PausedWorker":        testPausedWorker,
 		"OpenRepeatedCharge":  testOpenRepeatedChargeBlocksNoWorker,
 	})
@@ -137,6 +139,30 @@ func testPausedWorker(t *testing.T, l *testLedger) {
 	if l.catchUp(paused, payout.Options{}) == nil {
 		t.Error("the paused worker committed its settlement")
 	}
+	expectError(t, reported, payout.ErrStoreBusy)
+	l.expectEntries(1, 1, 0)
+}
+
+// The settlement and a transaction of the wallet lock two tables in opposite orders. Only the worker detects that.
+func testDeadlockIsRetried(t *testing.T, l *testLedger) {
+	l.cluster.AddSubmissions(l.chargeSubmissions(l.cluster, 1, 1))
+	l.cluster.PublishRound()
+	other, results := cryptotest.Must(l.db.Begin()), make(chan error, 1)
+	cryptotest.Must(other.Exec("SET LOCAL deadlock_timeout = '1h'; LOCK TABLE entries"))
+	var once sync.Once
+	var reported error
+	store := l.openStore(func(ctx context.Context, tx *sql.Tx, settlement *payout.Settlement) error {
+		once.Do(func() {
+			go func() {
+				_, err := other.Exec("LOCK TABLE petrel_checkpoint /* deadlock */")
+				results <- errors.Join(err, other.Commit())
+			}()
+			l.waitForSession("wait_event_type = 'Lock' AND query LIKE '%deadlock%'", results)
+		})
+		return recordSettlement(ctx, tx, settlement)
+	})
+	expectError(t, l.catchUp(store, payout.Options{SetAsideRounds: []uint64{1}, Client: client.Options{OnRetry: func(err error) { reported = err }}}), nil)
+	expectError(t, <-results, nil)
 	expectError(t, reported, payout.ErrStoreBusy)
 	l.expectEntries(1, 1, 0)
 }

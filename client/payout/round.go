@@ -75,6 +75,7 @@ func (w *worker) settleRound(round roundContent, next Checkpoint, pending []Char
 		settlement.Checkpoint.addException(header.Header, ExceptionSkipped)
 		return settlement, nil
 	}
+	settlement.AllowsSetAside = w.isListed(w.options.SetAsideRounds, header)
 	if round.prunedErr != nil {
 		if !w.isListed(w.options.PayPrunedRounds, header) {
 			return nil, round.prunedErr

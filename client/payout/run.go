@@ -22,9 +22,13 @@ var (
 	errOtherAmendments  = fmt.Errorf("fork: a quorum signed amendments that are not those of the consumed rounds: %w", protocol.ErrConfigurationMismatch)
 )
 
+// busyRetryDelay follows ErrStoreBusy, which can come without any wait.
+const busyRetryDelay = 100 * time.Millisecond
+
 // Options tunes Run. The zero value is the strictest.
 type Options struct {
 	// Client configures the requests. Its TrustedIssuers default to the issuers in the network file.
+	// Its SignaturesOnly applies only with AllowAnyIssuer, because the issuers are proved by the transcript.
 	Client client.Options
 	// AllowAnyIssuer removes that default. Set it only if each payload proves its own value, as a token does.
 	AllowAnyIssuer bool
@@ -38,14 +42,17 @@ type Options struct {
 	// every round up to After, so those charges become published without a payment or a refund.
 	AllowEarlierInputs bool
 	// SkipRounds lists rounds of which nothing is paid, such as a trial. It applies only to a round
-	// in which no input has a charge. This list and the next two hold round numbers of the network
-	// that is passed to Run, and Checkpoint.Exceptions records each use.
+	// in which no input has a charge. This list and the next three hold round numbers of the network
+	// that is passed to Run, and the store records each use.
 	SkipRounds []uint64
 	// PayUnchargedRounds lists rounds that are paid in full even if inputs have no charge.
 	PayUnchargedRounds []uint64
 	// PayPrunedRounds lists rounds that are paid without their proofs if their transcripts are
 	// pruned. A quorum of stolen identity keys can then replace their outputs.
 	PayPrunedRounds []uint64
+	// SetAsideRounds lists rounds with a payload that the wallet's function refuses. Package sqlstore pays the other
+	// outputs, and keeps each refused one in the table petrel_refused_outputs. No settlement ever pays or refunds it.
+	SetAsideRounds []uint64
 	// StopAtLatest makes Run return once it has consumed the latest published round.
 	// An outage at the start is then an error, and so is an answer of too few operators to rule out a later round.
 	StopAtLatest bool
@@ -57,7 +64,7 @@ type Options struct {
 //
 // It returns nil after the last round of a network without a successor. These errors
 // need a person: a *client.ForkError, protocol.ErrConfigurationMismatch,
-// client.ErrUntrustedIssuer, ErrUnchargedInput, ErrEarlierInput, ErrAbandoned and wire.CodePruned.
+// client.ErrUntrustedIssuer, ErrUnchargedInput, ErrEarlierInput, ErrAbandoned, ErrRolledBack and wire.CodePruned.
 // Calling Run again is safe after any error, even if the store could not tell whether it has committed.
 func Run(ctx context.Context, network *protocol.Network, store Store, options Options) error {
 	if !options.AllowAnyIssuer && len(options.Client.TrustedIssuers) == 0 {
@@ -67,7 +74,7 @@ func Run(ctx context.Context, network *protocol.Network, store Store, options Op
 		options.Client.TrustedIssuers = network.Issuers
 	}
 	options.Client.AllowAnyIssuer = options.AllowAnyIssuer
-	w := &worker{root: client.New(network, options.Client), store: store, options: options, earlierRounds: map[protocol.SubmissionID]uint64{}}
+	w := &worker{root: client.New(network, options.Client), store: GuardAgainstRollback(store, ""), options: options, earlierRounds: map[protocol.SubmissionID]uint64{}}
 	defer w.root.Close()
 	for {
 		if err := w.followNetwork(ctx); errors.Is(err, errCaughtUp) {
@@ -149,11 +156,16 @@ func (w *worker) compareCheckpoint(ctx context.Context, source *client.Client) e
 	} else if err := source.RefreshConfiguration(ctx); err != nil { // Operators may have moved.
 		return err
 	}
-	served, _, err := source.CompareRound(ctx, w.checkpoint.Header.Round)
+	return compareHeader(ctx, source, *w.checkpoint.Header)
+}
+
+// compareHeader returns a *client.ForkError if an operator serves another header than that of a checkpoint.
+func compareHeader(ctx context.Context, source *client.Client, header protocol.SignedHeader) error {
+	served, _, err := source.CompareRound(ctx, header.Round)
 	if err != nil {
-		return fmt.Errorf("compare round %d with the checkpoint: %w", w.checkpoint.Header.Round, err)
+		return fmt.Errorf("compare round %d with the checkpoint: %w", header.Round, err)
 	}
-	return client.CheckHeadersEqual(*w.checkpoint.Header, served.SignedHeader)
+	return client.CheckHeadersEqual(header, served.SignedHeader)
 }
 
 // closeEndedNetwork commits the end of the network if Options.After is its last round.
@@ -207,6 +219,7 @@ func (w *worker) commitSettlement(ctx context.Context, source *client.Client, se
 			}
 		case errors.Is(err, ErrStoreBusy):
 			w.reportProblem(err)
+			time.Sleep(busyRetryDelay)
 		case err != nil:
 			return err
 		case settlement.ClosesNetwork:

@@ -20,8 +20,8 @@ import (
 	"petrel.example/petrel/protocol"
 )
 
-// ErrStoreBusy is an error of Store.Commit: it has stored nothing, because its wait for
-// another transaction timed out. Run passes it to Options.Client.OnRetry and tries again.
+// ErrStoreBusy is an error of Store.Commit: it has stored nothing, because its wait for another
+// transaction timed out or was a deadlock. Run passes it to Options.Client.OnRetry and tries again.
 var ErrStoreBusy = errors.New("another transaction holds the store's lock")
 
 // Store holds the checkpoint and the charges, in the database of the wallet's balances.
@@ -72,6 +72,8 @@ type Settlement struct {
 	// Options.After published, and the inputs of earlier rounds that release 0.3.0 has paid. The store
 	// records each as published, unless its outcome is already final. The wallet does nothing.
 	OtherPublications []Publication
+	// AllowsSetAside says that Options.SetAsideRounds lists the round. A store may ignore it.
+	AllowsSetAside bool
 	// ClosesNetwork says that the network has ended or is abandoned.
 	ClosesNetwork bool
 	// Checkpoint replaces the stored one.

@@ -3,6 +3,7 @@ package payout_test
 import (
 	"context"
 	"database/sql"
+	"fmt"
 	"strings"
 	"sync"
 	"testing"
@@ -11,7 +12,6 @@ import (
 	"petrel.example/petrel/client/payout/sqlstore"
 	"petrel.example/petrel/client/wire"
 	"petrel.example/petrel/internal/crypto/cryptotest"
-	"petrel.example/petrel/internal/testing/knownbug"
 	"petrel.example/petrel/internal/testing/sqlfault"
 )
 
@@ -61,8 +61,9 @@ func testEachStatementFails(t *testing.T, l *testLedger, replacement string) {
 	l.expectEntries(5, 3, 2)
 }
 
+// On SQLite, the statements pass through the proxy, because the injector has no commit hook.
 func testSavepointResumesTransaction(t *testing.T, l *testLedger) {
-	expectError(t, l.RunTransaction(t.Context(), func(tx *sql.Tx) error {
+	expectError(t, l.hideCommitHook().RunTransaction(t.Context(), func(tx *sql.Tx) error {
 		insert := cryptotest.Must(tx.Prepare("INSERT INTO entries VALUES ($1, 'subject') RETURNING kind"))
 		cryptotest.Must(insert.Exec("debit"))
 		cryptotest.Must(tx.Exec("SAVEPOINT output"))
@@ -83,25 +84,15 @@ func testSavepointResumesTransaction(t *testing.T, l *testLedger) {
 	l.expectEntries(1, 1, 0)
 }
 
-func TestSQLiteCallbackUsesPreparedStatement(t *testing.T) {
-	t.Parallel()
-	l := &testLedger{t: t, dialect: sqlstore.SQLite, db: cryptotest.Must(sql.Open("sqlite", t.TempDir()+"/wallet.db"))}
-	defer l.db.Close()
-	prepared := cryptotest.Must(l.db.Prepare("SELECT 1"))
-	defer prepared.Close()
-	knownbug.ExpectFailure(t, "sqlite-guard-breaks-callbacks", l.openStore(nil).RunTransaction(t.Context(), func(tx *sql.Tx) error {
-		_, err := tx.Stmt(prepared).Exec()
-		return err
-	}))
-}
-
 func TestFullSQLiteDatabaseStoresNothing(t *testing.T) {
 	t.Parallel()
 	l := &testLedger{t: t, dialect: sqlstore.SQLite, db: cryptotest.Must(sql.Open("sqlite", t.TempDir()+"/full.db?_pragma=max_page_count(20)"))}
 	defer l.db.Close()
 	cryptotest.Must(l.db.Exec("CREATE TABLE entries (kind TEXT, subject TEXT)"))
 	err := l.openStore(nil).RunTransaction(t.Context(), func(tx *sql.Tx) error {
-		addEntry(tx, "payment", strings.Repeat("x", 1<<20))
+		if err := addEntry(tx, "payment", strings.Repeat("x", 1<<20)); !strings.Contains(fmt.Sprint(err), "disk is full") {
+			t.Errorf("error %v of the first statement, expected a full disk", err)
+		}
 		return addEntry(tx, "payment", "small")
 	})
 	if err == nil || !strings.Contains(err.Error(), "disk is full") {

@@ -1,5 +1,5 @@
 // Ledger is the smallest complete back end and payout worker. Each withdrawal is one
-// coin. It uses network.json, issuer.key and ledger.db in the working directory.
+// coin. It uses network.json, issuer.key, ledger.db and checkpoint.json in the working directory.
 //
 //	ledger charge    reads lines of "ACCOUNT NETWORK_ID HEX_SUBMISSION", and prints each submission signed
 //	ledger pay       pays the outputs of each round, and refunds the expired charges
@@ -30,15 +30,17 @@ func main() {
 	store := requireValue(sqlstore.Open(ctx, db, sqlstore.SQLite, applySettlement))
 	options := payout.Options{Client: client.Options{OnRetry: func(err error) { log.Print(err) }}, SkipRounds: []uint64{0}}
 	flag.Uint64Var(&options.SkipRounds[0], "skip-round", 0, "the round of the network's trial, of which nothing is paid")
+	isForced := flag.Bool("force", false, "abandon a network that still publishes")
+	guarded := payout.GuardAgainstRollback(store, "checkpoint.json")
 	switch flag.Parse(); flag.Arg(0) {
 	case "charge":
 		chargeSubmissions(ctx, client.New(network, client.Options{}), store)
 	case "pay":
-		requireSuccess(payout.Run(ctx, network, store, options))
+		requireSuccess(payout.Run(ctx, network, guarded, options))
 	case "abandon":
-		requireSuccess(payout.Abandon(ctx, store, network.ID))
+		requireSuccess(payout.AbandonNetwork(ctx, guarded, client.New(network, client.Options{}), payout.AbandonOptions{Force: *isForced}))
 	default:
-		log.Fatal("usage: ledger [-skip-round NUMBER] charge|pay|abandon")
+		log.Fatal("usage: ledger [-skip-round NUMBER] [-force] charge|pay|abandon")
 	}
 }
 

@@ -46,9 +46,13 @@ type withdrawal struct {
 	attempt
 	Instruction  instruction `json:"instruction"`
 	AttemptCount int         `json:"attempt_count"`
+	// KeySuffix separates a recovered withdrawal from one with the same -id and -to, but another amount.
+	KeySuffix string `json:"key_suffix,omitempty"`
 }
 
-func (w withdrawal) formatKey() string { return fmt.Sprintf("withdrawal/%x", w.Instruction.Serial) }
+func (w withdrawal) formatKey() string {
+	return fmt.Sprintf("withdrawal/%x%s", w.Instruction.Serial, w.KeySuffix)
+}
 
 type device struct {
 	petrel          *client.Client
@@ -60,6 +64,7 @@ type device struct {
 	progress        io.Writer
 	// withdrawalKey lets the back end recognize a withdrawal without a token that this device has forgotten.
 	withdrawalKey string
+	isRecovering  bool
 }
 
 func openDevice(petrel *client.Client, db *database) (d device, err error) {
@@ -135,7 +140,11 @@ func (d device) prepareOnce(ctx context.Context, payment instruction) (withdrawa
 	saved := withdrawal{Instruction: payment}
 	err := d.db.updateRecords(ctx, func(tx *transaction) error {
 		if tx.readValue(saved.formatKey(), &saved) && saved.Instruction.Amount != payment.Amount {
-			return fmt.Errorf("amount %d, but this withdrawal was started with %d", payment.Amount, saved.Instruction.Amount)
+			if !d.isRecovering {
+				return fmt.Errorf("amount %d, but this withdrawal was started with %d", payment.Amount, saved.Instruction.Amount)
+			}
+			saved = withdrawal{Instruction: payment, KeySuffix: fmt.Sprint("/", payment.Amount)} // Its token is paid for.
+			tx.readValue(saved.formatKey(), &saved)
 		}
 		tx.writeValue(saved.formatKey(), saved)
 		return nil

@@ -123,7 +123,7 @@ func (w *testWallet) startServers(t *testing.T, flags string, deposits map[strin
 
 // newDevice returns a device in this process, and writes its seed to the file "seed".
 func (w *testWallet) newDevice(t *testing.T, backend service, pinnedKeys tokenKeys) device {
-	d := device{client.New(w.network, client.Options{Transport: backend.transport}), openTestDatabase(t, t.TempDir()), backend, pinnedKeys, seed{}, 1, io.Discard, ""}
+	d := device{client.New(w.network, client.Options{Transport: backend.transport}), openTestDatabase(t, t.TempDir()), backend, pinnedKeys, seed{}, 1, io.Discard, "", false}
 	rand.Read(d.seed[:])
 	w.writeFile("seed", fmt.Appendf(nil, "\ufeff%X\r\n", d.seed))
 	return d

@@ -44,6 +44,9 @@ var (
 
 	issuerKeyPath = flag.String("issuer-key", "", "backend: issuer key `file` (default $PETREL_ISSUER_KEY)")
 	depositsPath  = flag.String("deposits", "", "backend: JSON `file` with the coins deposited for each login token")
+
+	checkpointPath = flag.String("checkpoint", "", "payout, abandon: `file` for a copy of the checkpoint, best on a disk that is not restored with -data (default checkpoint.json in -data)")
+	isForced       = flag.Bool("force", false, "abandon: give up the network even if it still publishes")
 )
 
 var commands = map[string]func(context.Context, *client.Client, *database) error{

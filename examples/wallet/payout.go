@@ -1,11 +1,13 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"database/sql"
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"runtime"
 	"slices"
 	"strings"
@@ -43,7 +45,7 @@ func runPayout(ctx context.Context, petrel *client.Client, db *database) error {
 		options.Client.TrustedIssuers = append(addedIssuers, petrel.Network().Issuers...)
 	}
 	fmt.Println("following network", petrel.Network().ID)
-	if err := payout.Run(ctx, petrel.Network(), worker, options); err != nil {
+	if err := payout.Run(ctx, petrel.Network(), worker.guardStore(), options); err != nil {
 		return errors.New(optionToFlagReplacer.Replace(err.Error()))
 	}
 	return nil
@@ -57,7 +59,16 @@ func runAbandonment(ctx context.Context, petrel *client.Client, db *database) er
 	if err != nil {
 		return err
 	}
-	return payout.Abandon(ctx, worker, petrel.Network().ID)
+	err = payout.AbandonNetwork(ctx, worker.guardStore(), petrel, payout.AbandonOptions{Force: *isForced})
+	if errors.Is(err, payout.ErrStillPublishing) {
+		return fmt.Errorf("%w; to leave it anyway, pass -force", err)
+	}
+	return err
+}
+
+// guardStore stops the worker if wallet.db has gone back to an earlier state.
+func (w *payoutWorker) guardStore() payout.Store {
+	return payout.GuardAgainstRollback(w, cmp.Or(*checkpointPath, filepath.Join(*dataDirectory, "checkpoint.json")))
 }
 
 func (w *payoutWorker) Commit(ctx context.Context, settle payout.SettleFunc) error {

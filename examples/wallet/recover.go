@@ -15,6 +15,7 @@ func runRecovery(ctx context.Context, petrel *client.Client, db *database) error
 	if err != nil {
 		return err
 	}
+	d.isRecovering = true
 	var backups [][]byte
 	if err := d.backend.postJSON(ctx, "/backups", nil, &backups); err != nil {
 		return err

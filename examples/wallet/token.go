@@ -40,29 +40,50 @@ const (
 	publicKeyKind  = "public"
 )
 
-// generateTokenKeys never replaces a file, because issued tokens would become worthless.
+// generateTokenKeys never replaces a file, because issued tokens would become worthless. It completes an interrupted run.
 func generateTokenKeys(directory string) error {
-	keysByKind := map[string]tokenKeys{privateKeyKind: {}, publicKeyKind: {}}
+	privatePath, publicPath := filepath.Join(directory, "private.json"), filepath.Join(directory, "public.json")
+	if _, err := os.Stat(publicPath); err == nil {
+		return fmt.Errorf("%s: %w", publicPath, os.ErrExist)
+	}
+	privateKeys, publicKeys := tokenKeys{}, tokenKeys{}
 	for _, denomination := range denominations {
 		key, err := oprf.GenerateKey(tokenSuite, rand.Reader)
 		if err != nil {
 			return err
 		}
-		keysByKind[privateKeyKind][denomination], keysByKind[publicKeyKind][denomination] = encodeBinary(key), encodeBinary(key.Public())
+		privateKeys[denomination] = encodeBinary(key)
 	}
-	if err := os.MkdirAll(directory, 0o700); err != nil {
+	var stored map[string]tokenKeys
+	if err := createKeyFile(privatePath, privateKeyKind, privateKeys); err != nil && !errors.Is(err, os.ErrExist) {
+		return err
+	} else if err := readJSONFile(privatePath, privatePath, &stored); err != nil {
 		return err
 	}
-	for _, kind := range []string{privateKeyKind, publicKeyKind} {
-		file, err := os.OpenFile(filepath.Join(directory, kind+".json"), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
-		if err != nil {
-			return err
+	for _, denomination := range denominations {
+		key := &oprf.PrivateKey{}
+		if err := key.UnmarshalBinary(tokenSuite, stored[privateKeyKind][denomination]); err != nil {
+			return fmt.Errorf("%s: denomination %d: %w", privatePath, denomination, err)
 		}
-		if err := errors.Join(json.NewEncoder(file).Encode(map[string]tokenKeys{kind: keysByKind[kind]}), file.Sync(), file.Close()); err != nil {
-			return err
-		}
+		publicKeys[denomination] = encodeBinary(key.Public())
 	}
-	return nil
+	return createKeyFile(publicPath, publicKeyKind, publicKeys)
+}
+
+// createKeyFile gives the file its name only once it is complete.
+func createKeyFile(path, kind string, keys tokenKeys) error {
+	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+		return err
+	}
+	file, err := os.CreateTemp(filepath.Dir(path), ".keygen-*")
+	if err != nil {
+		return err
+	}
+	defer os.Remove(file.Name())
+	if err := errors.Join(json.NewEncoder(file).Encode(map[string]tokenKeys{kind: keys}), file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	return os.Link(file.Name(), path)
 }
 
 // loadTokenKeys reads the file of the flag -token-keys.

@@ -31,6 +31,9 @@ func TestWallet(t *testing.T) {
 		"no unpayable token is sold":                        testNoUnpayableTokenIsSold,
 		"a device without its storage is not debited again": testDeviceWithoutStorageIsNotDebitedAgain,
 		"a trial round is skipped":                          testTrialRoundIsSkipped,
+		"RecoveryOfTwoAmounts":                              testRecoveryOfTwoAmounts,
+		"InterruptedKeygen":                                 testInterruptedKeygenIsCompleted,
+		"RestoredLedger":                                    testRestoredLedgerStopsTheWorker,
 		"tokens balance under faults":                       func(t *testing.T, executable string) { testBalanceUnderFaults(t, executable, true) },
 		"single coins balance under faults":                 func(t *testing.T, executable string) { testBalanceUnderFaults(t, executable, false) },
 	} {
@@ -70,7 +73,8 @@ func testResubmissionWaitsForThePayoutLoop(t *testing.T, executable string) {
 	if waiting.Kill(); strings.Contains(waiting.ReadLog(), "submitting again") {
 		t.Errorf("the device did not wait for the payout loop:\n%s", waiting.ReadLog())
 	}
-	w.startProcess(t, "abandon -data ledger").WaitForOutput("network abandoned: 1 expired; coins: 1 charged = 0 paid + 1 refunded")
+	w.startProcess(t, "abandon -data ledger").WaitForOutput("the network still publishes")
+	w.startProcess(t, "abandon -data ledger -force").WaitForOutput("network abandoned: 1 expired; coins: 1 charged = 0 paid + 1 refunded")
 
 	replacement := apitest.Start(t, 3)
 	w.writeFile(w.networkPath, replacement.Encode())

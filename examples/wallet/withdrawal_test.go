@@ -4,6 +4,9 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
+	"reflect"
 	"testing"
 
 	"petrel.example/petrel/client/payout/sqlstore"
@@ -83,4 +86,46 @@ func testTrialRoundIsSkipped(t *testing.T, executable string) {
 	w.startProcess(t, "payout -data ledger -skip-rounds 1-2")
 	withdrawal.WaitForExit(0)
 	w.expectCounters(t, "balance/", map[string]int{"balance/carol": 1})
+}
+
+// Two lost devices have bought tokens with the same -id and -to.
+func testRecoveryOfTwoAmounts(t *testing.T, executable string) {
+	cluster, w := startMockNetwork(t, executable)
+	pinnedKeys := w.generateKeys(t, "keys")
+	_, backend := w.startServers(t, "-token-keys keys/private.json", map[string]int{"alice": 110})
+	lost := w.newDevice(t, service{url: backend.url, login: "alice"}, pinnedKeys)
+	for _, amount := range []int{10, 100} {
+		lost.db = openTestDatabase(t, t.TempDir())
+		requireValue(buyToken(t, lost, "1", "carol", amount))
+	}
+	recovery := w.startProcess(t, "recover -seed seed -data new-phone -token-keys keys/public.json -token alice -backend "+backend.url)
+	recovery.WaitForMatch(`(?s)receipt for.*receipt for`)
+	cluster.PublishRound()
+	recovery.WaitForExit(0)
+	w.expectCounters(t, "balance/", map[string]int{"balance/carol": 110})
+}
+
+func testInterruptedKeygenIsCompleted(t *testing.T, executable string) {
+	w := &testWallet{executable: executable, directory: t.TempDir()}
+	expected := w.generateKeys(t, "keys")
+	w.startProcess(t, "keygen -data keys").WaitForExit(1)
+	requireSuccess(os.Remove(filepath.Join(w.directory, "keys", "public.json")))
+	if actual := w.generateKeys(t, "keys"); !reflect.DeepEqual(actual, expected) {
+		t.Errorf("public keys %v, expected %v", actual, expected)
+	}
+}
+
+func testRestoredLedgerStopsTheWorker(t *testing.T, executable string) {
+	cluster, w := startMockNetwork(t, executable)
+	worker := w.startServer(t, "payout -data ledger")
+	cluster.PublishRound()
+	cluster.PublishRound()
+	worker.WaitForOutput("round 2:")
+	worker.killProgram()
+	requireValue(openTestDatabase(t, filepath.Join(w.directory, "ledger")).connections.Exec("DELETE FROM petrel_checkpoint"))
+	restarted := w.startProcess(t, "payout -data ledger")
+	restarted.WaitForOutput("lost committed settlements")
+	restarted.WaitForExit(1)
+	requireSuccess(os.Remove(filepath.Join(w.directory, "ledger", "checkpoint.json")))
+	w.startProcess(t, "payout -data ledger").WaitForOutput("round 2:")
 }

@@ -14,9 +14,7 @@ var savepointRollbackPattern = regexp.MustCompile(`(?i)^(\s|--[^\n]*\n|/\*[^*]*\
 
 // runGuarded calls update with a proxy of tx that runs no statement after a failed one,
 // and returns that failure even if update ignores it.
-//
-// SQLite rolls a transaction back by itself after errors such as a full disk. database/sql
-// does not notice, so each later statement on tx would be committed on its own.
+// It replaces commitVeto for a driver without a commit hook, such as a tracing wrapper.
 func runGuarded(ctx context.Context, tx *sql.Tx, update func(*sql.Tx) error) error {
 	guard := &transactionGuard{tx: tx}
 	db := sql.OpenDB(guard)
@@ -76,7 +74,9 @@ func (s *guardedStatement) ExecContext(ctx context.Context, values []driver.Name
 }
 
 func (s *guardedStatement) QueryContext(ctx context.Context, values []driver.NamedValue) (driver.Rows, error) {
-	return s.guard.openRows(s.query, func() (*sql.Rows, error) { return s.prepared.QueryContext(ctx, convertArguments(values)...) })
+	return s.guard.openRows(ctx, s.query, func(ctx context.Context) (*sql.Rows, error) {
+		return s.prepared.QueryContext(ctx, convertArguments(values)...)
+	})
 }
 
 // ExecContext and QueryContext bypass Prepare, because g.tx retains each prepared statement until it ends.
@@ -85,7 +85,9 @@ func (g *transactionGuard) ExecContext(ctx context.Context, query string, values
 }
 
 func (g *transactionGuard) QueryContext(ctx context.Context, query string, values []driver.NamedValue) (driver.Rows, error) {
-	return g.openRows(query, func() (*sql.Rows, error) { return g.tx.QueryContext(ctx, query, convertArguments(values)...) })
+	return g.openRows(ctx, query, func(ctx context.Context) (*sql.Rows, error) {
+		return g.tx.QueryContext(ctx, query, convertArguments(values)...)
+	})
 }
 
 // runStatement allows only ROLLBACK TO after a failure, as PostgreSQL does. Its success
@@ -108,8 +110,11 @@ func convertArguments(values []driver.NamedValue) []any {
 	return arguments
 }
 
-func (g *transactionGuard) openRows(query string, execute func() (*sql.Rows, error)) (driver.Rows, error) {
-	rows, err := runStatement(g, query, execute)
+// openRows lets ctx interrupt only the start of the query. Later, database/sql closes the rows, which is no failure.
+func (g *transactionGuard) openRows(ctx context.Context, query string, execute func(context.Context) (*sql.Rows, error)) (driver.Rows, error) {
+	queryContext, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	defer context.AfterFunc(ctx, cancel)()
+	rows, err := runStatement(g, query, func() (*sql.Rows, error) { return execute(queryContext) })
 	if err != nil {
 		return nil, err
 	}

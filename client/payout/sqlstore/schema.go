@@ -5,31 +5,39 @@ import (
 	"database/sql"
 )
 
-var schema = []struct{ kind, name, definition string }{
+type relation struct{ kind, name, definition string }
+
+var schema = []relation{
 	{"TABLE", "petrel_checkpoint", "(id INTEGER PRIMARY KEY, checkpoint TEXT NOT NULL)"},
 	{"TABLE", "petrel_charges", "(submission_id TEXT PRIMARY KEY, network_id TEXT NOT NULL, account TEXT NOT NULL, status TEXT NOT NULL, round BIGINT NOT NULL)"},
 	{"INDEX", "petrel_pending_charges", "ON petrel_charges (status) WHERE status = 'pending'"},
 	{"TABLE", "petrel_withdrawals", "(account TEXT NOT NULL, withdrawal_key TEXT NOT NULL, submission_id TEXT NOT NULL, PRIMARY KEY (account, withdrawal_key))"},
+	{"TABLE", "petrel_refused_outputs", "(network_id TEXT NOT NULL, round BIGINT NOT NULL, output_index BIGINT NOT NULL, payload TEXT NOT NULL, error TEXT NOT NULL, PRIMARY KEY (network_id, round, output_index))"},
 }
 
-// createSchema creates the missing relations beside the existing ones. IF NOT EXISTS is not enough in
-// PostgreSQL: it searches only the first schema of search_path, and locks the table of an existing index.
-func (s *Store) createSchema(ctx context.Context, tx *sql.Tx) error {
-	if err := executeUnlessEmpty(ctx, tx, s.dialect.selectSchema); err != nil {
-		return err
-	}
+// createSchema uses one transaction for each relation. In SQLite, one that has found an existing
+// relation has read the file, and would fail at once if it then had to wait for the write lock.
+func (s *Store) createSchema(ctx context.Context) error {
 	for _, relation := range schema {
-		var exists bool
-		var err error
-		if s.dialect.findRelation != "" {
-			err = tx.QueryRowContext(ctx, s.dialect.findRelation, relation.name).Scan(&exists)
-		}
-		if err == nil && !exists {
-			_, err = tx.ExecContext(ctx, "CREATE "+relation.kind+" IF NOT EXISTS "+relation.name+" "+relation.definition)
-		}
-		if err != nil {
+		if err := s.runLocked(ctx, s.dialect.lockSchema, func(tx *sql.Tx) error { return s.createRelation(ctx, tx, relation) }); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// createRelation creates a missing relation beside the existing ones. IF NOT EXISTS is not enough in
+// PostgreSQL: it searches only the first schema of search_path, and locks the table of an existing index.
+func (s *Store) createRelation(ctx context.Context, tx *sql.Tx, relation relation) error {
+	if err := executeUnlessEmpty(ctx, tx, s.dialect.selectSchema); err != nil {
+		return err
+	}
+	if s.dialect.findRelation != "" {
+		var exists bool
+		if err := tx.QueryRowContext(ctx, s.dialect.findRelation, relation.name).Scan(&exists); err != nil || exists {
+			return err
+		}
+	}
+	_, err := tx.ExecContext(ctx, "CREATE "+relation.kind+" IF NOT EXISTS "+relation.name+" "+relation.definition)
+	return err
 }

@@ -17,8 +17,8 @@ import (
 )
 
 // ApplyFunc pays the Outputs of a settlement and refunds its Expired charges. It must
-// act only through tx, because the transaction can still fail after it returns. A failed
-// statement fails the whole transaction, unless ROLLBACK TO returns to an earlier savepoint.
+// act only through tx, because the transaction can still fail after it returns. It must return
+// the error of a failed statement, unless ROLLBACK TO returns to an earlier savepoint.
 type ApplyFunc func(ctx context.Context, tx *sql.Tx, settlement *payout.Settlement) error
 
 // Store is safe for concurrent use, also by several processes on one database.
@@ -27,20 +27,34 @@ type Store struct {
 	dialect    Dialect
 	apply      ApplyFunc
 	writerSlot *semaphore.Weighted
+	guarded    payout.Store // Remembers the checkpoint across calls of payout.Run.
 }
 
-// Open creates the tables petrel_checkpoint, petrel_charges and petrel_withdrawals unless they exist.
+// unguardedStore is a Store without its check for a rollback of the database.
+type unguardedStore struct{ *Store }
+
+// Open creates the tables petrel_checkpoint, petrel_charges, petrel_withdrawals and petrel_refused_outputs unless they exist.
 // apply may be nil in a process that only adds charges.
 func Open(ctx context.Context, db *sql.DB, dialect Dialect, apply ApplyFunc) (*Store, error) {
 	if dialect == (Dialect{}) {
 		return nil, errors.New("dialect is the zero value, expected sqlstore.SQLite or sqlstore.PostgreSQL")
 	}
-	s := &Store{db, dialect, apply, semaphore.NewWeighted(1)}
-	return s, s.runLocked(ctx, dialect.lockSchema, func(tx *sql.Tx) error { return s.createSchema(ctx, tx) })
+	s := &Store{db: db, dialect: dialect, apply: apply, writerSlot: semaphore.NewWeighted(1)}
+	s.guarded = payout.GuardAgainstRollback(unguardedStore{s}, "")
+	return s, s.createSchema(ctx)
 }
 
 // LoadCheckpoint implements payout.Store.
-func (s *Store) LoadCheckpoint(ctx context.Context) (checkpoint payout.Checkpoint, err error) {
+func (s *Store) LoadCheckpoint(ctx context.Context) (payout.Checkpoint, error) {
+	return s.guarded.LoadCheckpoint(ctx)
+}
+
+// Commit implements payout.Store. In PostgreSQL, new charges wait for it only if it closes a network.
+func (s *Store) Commit(ctx context.Context, settle payout.SettleFunc) error {
+	return s.guarded.Commit(ctx, settle)
+}
+
+func (s unguardedStore) LoadCheckpoint(ctx context.Context) (checkpoint payout.Checkpoint, err error) {
 	err = s.runLocked(ctx, "", func(tx *sql.Tx) error {
 		checkpoint, err = readCheckpoint(ctx, tx)
 		return err
@@ -48,8 +62,7 @@ func (s *Store) LoadCheckpoint(ctx context.Context) (checkpoint payout.Checkpoin
 	return checkpoint, err
 }
 
-// Commit implements payout.Store. In PostgreSQL, new charges wait for it only if it closes a network.
-func (s *Store) Commit(ctx context.Context, settle payout.SettleFunc) error {
+func (s unguardedStore) Commit(ctx context.Context, settle payout.SettleFunc) error {
 	if s.apply == nil {
 		return errors.New("the store was opened with a nil apply function, so it can neither pay nor refund")
 	}
@@ -69,7 +82,7 @@ func (s *Store) Commit(ctx context.Context, settle payout.SettleFunc) error {
 		}
 		if err = computeSettlement(); err == nil && refusal == nil && settlement.ClosesNetwork && s.dialect.lockCharges != "" {
 			// No later round would refund a charge that is being added now, so wait for those.
-			if err = acquireLock(ctx, tx, s.dialect.lockCharges); err == nil {
+			if err = executeUnlessEmpty(ctx, tx, s.dialect.lockCharges); err == nil {
 				err = computeSettlement()
 			}
 		}
@@ -79,12 +92,18 @@ func (s *Store) Commit(ctx context.Context, settle payout.SettleFunc) error {
 			return executeUnlessEmpty(ctx, tx, cmp.Or(s.dialect.rewriteCheckpoint, s.dialect.forceSync))
 		} else if err := executeUnlessEmpty(ctx, tx, s.dialect.extendIdleTimeout, len(settlement.Outputs)+len(settlement.Expired)); err != nil {
 			return err
-		} else if err := s.apply(ctx, tx, settlement); err != nil {
+		}
+		if settlement.AllowsSetAside && len(settlement.Outputs) > 0 {
+			if err := s.setAsideRefusedOutputs(ctx, tx, settlement); err != nil {
+				return err
+			}
+		}
+		if err := s.apply(ctx, tx, settlement); err != nil {
 			return err
 		}
 		return writeSettlement(ctx, tx, settlement)
 	})
-	return cmp.Or(err, refusal)
+	return cmp.Or(markBusy(err), refusal)
 }
 
 func readCheckpoint(ctx context.Context, tx *sql.Tx) (checkpoint payout.Checkpoint, err error) {

@@ -5,6 +5,7 @@ import (
 	"database/sql"
 	"errors"
 	"fmt"
+	"slices"
 
 	"petrel.example/petrel/client/payout"
 )
@@ -45,8 +46,8 @@ const preparePostgreSQLTransaction = `SELECT set_config(name, value, true) FROM 
 	('tcp_keepalives_idle', '30', ''), ('tcp_keepalives_interval', '10', ''), ('tcp_keepalives_count', '3', ''), ('tcp_user_timeout', '1min', '')
 	) AS settings (name, value, replaced_pattern) WHERE current_setting(name, true) ~ replaced_pattern`
 
-// lockNotAvailableState is the SQLSTATE of an expired lock_timeout.
-const lockNotAvailableState = "55P03"
+// lockConflictStates are the SQLSTATEs of an expired lock_timeout and of a deadlock.
+var lockConflictStates = []string{"55P03", "40P01"}
 
 // The supported database systems.
 var (
@@ -75,7 +76,7 @@ var (
 	}
 )
 
-// RunTransaction commits the writes of update unless it or one of its statements fails.
+// RunTransaction commits the writes of update unless it fails or the database has ended the transaction.
 // No network is closed meanwhile, so update can call AddChargeTx.
 func (s *Store) RunTransaction(ctx context.Context, update func(*sql.Tx) error) error {
 	return s.runLocked(ctx, s.dialect.lockChargesShared, update)
@@ -98,6 +99,14 @@ func (s *Store) runLocked(ctx context.Context, lockStatement string, update func
 			return err
 		}
 	}
+	var veto *commitVeto
+	if s.dialect.continuesAfterError {
+		if veto, err = installCommitVeto(connection); err != nil {
+			return err
+		} else if veto != nil {
+			defer removeCommitHook(connection)
+		}
+	}
 	tx, err := connection.BeginTx(ctx, &sql.TxOptions{Isolation: s.dialect.isolation})
 	if err != nil {
 		return err
@@ -105,10 +114,12 @@ func (s *Store) runLocked(ctx context.Context, lockStatement string, update func
 	defer tx.Rollback()
 	if err := executeUnlessEmpty(ctx, tx, s.dialect.prepareTransaction); err != nil {
 		return err
-	} else if err := acquireLock(ctx, tx, lockStatement); err != nil {
-		return err
+	} else if err := executeUnlessEmpty(ctx, tx, lockStatement); err != nil {
+		return markBusy(err)
 	}
-	if s.dialect.continuesAfterError {
+	if veto != nil {
+		err = veto.runVetoed(ctx, tx, update)
+	} else if s.dialect.continuesAfterError {
 		err = runGuarded(ctx, tx, update)
 	} else {
 		err = update(tx)
@@ -132,9 +143,14 @@ type stateError interface {
 	SQLState() string
 }
 
-func acquireLock(ctx context.Context, tx *sql.Tx, lockStatement string) error {
-	err := executeUnlessEmpty(ctx, tx, lockStatement)
-	if failure, hasState := errors.AsType[stateError](err); hasState && failure.SQLState() == lockNotAvailableState {
+func isLockConflict(err error) bool {
+	failure, hasState := errors.AsType[stateError](err)
+	return hasState && slices.Contains(lockConflictStates, failure.SQLState())
+}
+
+// markBusy adds payout.ErrStoreBusy to the error of a lock conflict.
+func markBusy(err error) error {
+	if isLockConflict(err) && !errors.Is(err, payout.ErrStoreBusy) {
 		return fmt.Errorf("%w: %w", payout.ErrStoreBusy, err)
 	}
 	return err

@@ -1,5 +1,5 @@
 // The smallest complete back end and payout worker. Each withdrawal is one coin. It needs
-// Node.js 24, and uses network.json, issuer.key and ledger.db in the working directory.
+// Node.js 24, and uses network.json, issuer.key, ledger.db and checkpoint.json in the working directory.
 //
 //   node ledger.js charge    reads lines of "ACCOUNT NETWORK_ID HEX_SUBMISSION", and prints each submission signed
 //   node ledger.js pay       pays the outputs of each round, and refunds the expired charges
@@ -9,8 +9,8 @@ import { createInterface } from "node:readline";
 import { DatabaseSync } from "node:sqlite";
 import { parseArgs } from "node:util";
 import { Client, parseIssuerKey, parseNetwork } from "petrel-sdk";
-import { ThreadedIssuer } from "petrel-sdk/node";
-import { abandonNetwork, runPayoutLoop, SqlStore, wrapSqlite } from "petrel-sdk/payout";
+import { CheckpointFile, ThreadedIssuer } from "petrel-sdk/node";
+import { abandonNetwork, guardAgainstRollback, runPayoutLoop, SqlStore, wrapSqlite } from "petrel-sdk/payout";
 import { createRoundVerifier } from "petrel-sdk/verify";
 
 const client = new Client(parseNetwork(readFileSync("network.json", "utf8")), { onRetry: (error) => console.error(error.message) });
@@ -36,9 +36,10 @@ async function chargeSubmissions() {
   }
 }
 
-// --skip-round names the round of the network's trial, of which nothing is paid.
-const { positionals: [command], values } = parseArgs({ allowPositionals: true, options: { "skip-round": { type: "string", multiple: true } } });
+// --skip-round names the round of the network's trial, of which nothing is paid. --force abandons a network that still publishes.
+const { positionals: [command], values } = parseArgs({ allowPositionals: true, options: { "skip-round": { type: "string", multiple: true }, force: { type: "boolean" } } });
+const guarded = guardAgainstRollback(store, new CheckpointFile("checkpoint.json"));
 if (command === "charge") await chargeSubmissions();
-else if (command === "pay") await runPayoutLoop(client, store, { verifyRound: createRoundVerifier(), skipRounds: values["skip-round"]?.map(Number) });
-else if (command === "abandon") await abandonNetwork(store, client.network.network_id);
-else throw new Error("usage: node ledger.js [--skip-round NUMBER] charge|pay|abandon");
+else if (command === "pay") await runPayoutLoop(client, guarded, { verifyRound: createRoundVerifier(), skipRounds: values["skip-round"]?.map(Number) });
+else if (command === "abandon") await abandonNetwork(guarded, client, { force: values.force });
+else throw new Error("usage: node ledger.js [--skip-round NUMBER] [--force] charge|pay|abandon");

@@ -37,7 +37,7 @@ test("the package works in an empty project", async (t) => {
 
   async function startProjectNetwork(t) {
     const net = await startNetwork(t, 3);
-    await runCommand("rm", "-rf", "state", "wallet.db");
+    await runCommand("rm", "-rf", "state", "wallet.db", "checkpoint.json");
     await writeFile(join(cwd, "network.json"), JSON.stringify(net.network));
     await writeFile(join(cwd, "issuer.key"), net.issuerKeyText);
     return net;

@@ -48,13 +48,13 @@ export class FileStore implements SubmissionStore {
   }
 }
 
-function ignoreErrorCode(code: string): (error: unknown) => undefined {
+export function ignoreErrorCode(code: string): (error: unknown) => undefined {
   return (error) => {
     if ((error as NodeJS.ErrnoException).code !== code) throw error;
   };
 }
 
-async function syncDirectory(path: string): Promise<void> {
+export async function syncDirectory(path: string): Promise<void> {
   if (process.platform === "win32") return; // Windows refuses to sync a directory handle.
   const directory = await open(path);
   await directory.sync().finally(() => directory.close());

@@ -1,3 +1,4 @@
 // "petrel-sdk/node": the parts of the client that need Node.js.
+export { CheckpointFile } from "./checkpoint-file.js";
 export { FileStore } from "./filestore.js";
 export { ThreadedIssuer } from "./threaded-issuer.js";

@@ -1,31 +1,20 @@
 // Pays each published withdrawal once, and refunds each other one once. Both follow from one chain of headers, whose end is stored with them.
-import type { RequestOptions } from "../client/abort.js";
+import { type RequestOptions, waitForTimeout } from "../client/abort.js";
 import type { Client } from "../client/client.js";
 import { ForkError, SuccessorError } from "../client/errors.js";
 import { describeUntrustedIssuer, parseTrustedIssuers } from "../client/trusted-issuers.js";
 import { check, type Header, headerSchema, type Hex } from "../protocol/index.js";
-import { hex32 } from "../protocol/json.js";
-import { appendRound, type Checkpoint, closeNetwork, describeUnreachableNetwork, getLastRound, isLastRound, restoreCheckpoint, selectNetwork, startNetwork } from "./checkpoint.js";
+import { appendRound, type Checkpoint, describeUnreachableNetwork, getLastRound, isLastRound, restoreCheckpoint, selectNetwork, startNetwork } from "./checkpoint.js";
 import { PayoutError } from "./errors.js";
 import type { PayoutOptions } from "./options.js";
+import { guardAgainstRollback } from "./rollback.js";
 import { fetchRound, settleRound } from "./round.js";
-import { type Charge, classifyCharges, type PayoutStore, type Settle, type Settlement } from "./store.js";
+import { type Charge, CommitConflict, createClosingSettlement, type PayoutStore, type Settlement, tryCommit } from "./store.js";
 import { type EarlierRounds, excludeEarlierInputs, searchUnreadRounds, UncheckedCharges } from "./unread.js";
 import { backfillRounds } from "./unrecorded.js";
 
-/** Aborts a commit whose work another process has done. */
-class CommitConflict extends Error {}
-
-/** Reports whether the store has committed. */
-async function tryCommit(store: PayoutStore, settle: Settle): Promise<boolean> {
-  try {
-    await store.commit(settle);
-    return true;
-  } catch (error) {
-    if (error instanceof CommitConflict) return false;
-    throw error;
-  }
-}
+/** The wait after `store_busy`, which can come without any wait. */
+const BUSY_RETRY_DELAY_MS = 100;
 
 /**
  * Commits a settlement to `store` for each round after its checkpoint. It waits out operator failures, continues on successor networks,
@@ -41,6 +30,7 @@ export async function runPayoutLoop(client: Client, store: PayoutStore, options:
   const after = options.after && headerSchema.parse(options.after, "after");
   const trustedIssuers = options.trustedIssuers ?? (options.allowAnyIssuer ? undefined : client.network.issuers);
   const trustedKeys = trustedIssuers && parseTrustedIssuers(trustedIssuers);
+  store = guardAgainstRollback(store);
   for (;;) {
     let checkpoint = restoreCheckpoint(await store.loadCheckpoint());
     if (after && !checkpoint.network_id && !checkpoint.closed?.[after.network_id]) checkpoint = startNetwork(checkpoint, after.network_id, after);
@@ -49,7 +39,7 @@ export async function runPayoutLoop(client: Client, store: PayoutStore, options:
     if (!checkpoint.network_id) checkpoint = startNetwork(checkpoint, networkId);
     const source = await client.retryDuringOutage(() => findRecordedNetwork(client, networkId, options), options);
     const isSuccessor = networkId !== client.network.network_id;
-    await followNetwork(source, store, checkpoint, trustedKeys, isSuccessor ? { ...options, skipRounds: [], payUnchargedRounds: [], payPrunedRounds: [] } : options);
+    await followNetwork(source, store, checkpoint, trustedKeys, isSuccessor ? { ...options, skipRounds: [], payUnchargedRounds: [], payPrunedRounds: [], setAsideRounds: [] } : options);
   }
 }
 
@@ -90,8 +80,10 @@ async function followNetwork(source: Client, store: PayoutStore, start: Checkpoi
         return true;
       } catch (error) {
         if (error instanceof UncheckedCharges && previous.header) await searchUnreadRounds(source, previous.header, error.ids, earlierRounds, options);
-        else if (error instanceof PayoutError && error.code === "store_busy") source.reportRetry(error);
-        else throw error;
+        else if (error instanceof PayoutError && error.code === "store_busy") {
+          source.reportRetry(error);
+          await waitForTimeout(BUSY_RETRY_DELAY_MS, options.signal);
+        } else throw error;
       }
     }
   }
@@ -116,27 +108,4 @@ function reportUnreachableCharge(source: Client, checkpoint: Checkpoint, pending
   const charge = pending.find(({ networkId }) => networkId !== checkpoint.network_id);
   const finding = charge && describeUnreachableNetwork(checkpoint, charge.networkId, Date.now());
   if (finding) source.reportRetry(new PayoutError("wrong_network", `the charge of ${charge.id} stays pending until its network is abandoned: ${finding}`));
-}
-
-function createClosingSettlement(pending: Charge[], checkpoint: Checkpoint): Settlement {
-  return { outputs: [], ...classifyCharges(pending, checkpoint), otherPublications: [], closesNetwork: true, checkpoint };
-}
-
-/**
- * Gives up a network after the last round that `store` has consumed. In one transaction, all pending charges of that network expire.
- * From then on no worker pays a round of it and the store refuses its charges, even if the network returns. It contacts no operator,
- * and cannot be undone. Repeating it changes nothing. It refuses a network in which the store has neither its checkpoint nor a pending charge.
- */
-export async function abandonNetwork(store: PayoutStore, networkId: Hex): Promise<void> {
-  networkId = hex32.parse(networkId, "networkId");
-  await tryCommit(store, (stored, pending) => {
-    const previous = restoreCheckpoint(stored);
-    if (previous.closed?.[networkId]?.is_abandoned) throw new CommitConflict();
-    const checkpoint = closeNetwork(previous, networkId, { last_round: getLastRound(previous, networkId), is_abandoned: true });
-    const settlement = createClosingSettlement(pending, checkpoint);
-    if (networkId !== previous.network_id && !settlement.expired.some((charge) => charge.networkId === networkId)) {
-      throw new PayoutError("wrong_network", `network ${networkId} has no pending charge, and the checkpoint is in network ${previous.network_id ?? "(none)"}`);
-    }
-    return settlement;
-  });
 }

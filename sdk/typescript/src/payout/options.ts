@@ -20,11 +20,16 @@ export interface PayoutOptions extends RequestOptions {
   allowEarlierInputs?: boolean;
   /**
    * Rounds of which nothing is paid, such as a trial. It applies only to a round in which no input has a charge.
-   * This list and the next two hold round numbers of the client's own network, and the checkpoint's `exceptions` record each use.
+   * This list and the next three hold round numbers of the client's own network, and the store records each use.
    */
   skipRounds?: readonly number[];
   /** Rounds that are paid in full even if inputs have no charge. */
   payUnchargedRounds?: readonly number[];
   /** Rounds that are paid without their proofs if their transcripts are pruned. A quorum of stolen identity keys can then replace their outputs. */
   payPrunedRounds?: readonly number[];
+  /**
+   * Rounds with a payload that the wallet's function refuses. SqlStore pays the other outputs, and keeps
+   * each refused one in the table petrel_refused_outputs. No settlement ever pays or refunds it.
+   */
+  setAsideRounds?: readonly number[];
 }

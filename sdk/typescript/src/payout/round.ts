@@ -38,7 +38,7 @@ export function settleRound({ header, inputIds, outputs, prunedError, backfill =
   const unchargedIds = new Set(inputIds);
   const { published, expired } = classifyCharges(pending, checkpoint, unchargedIds);
   for (const { id } of published) unchargedIds.delete(id);
-  const settlement = { header, published, expired, closesNetwork: checkpoint.network_id !== networkId };
+  const settlement = { header, published, expired, allowsSetAside: options.setAsideRounds?.includes(round), closesNetwork: checkpoint.network_id !== networkId };
   if (unchargedIds.size > 0 && published.length === 0 && options.skipRounds?.includes(round)) {
     return { ...settlement, outputs: [], otherPublications: backfill, checkpoint: addException(checkpoint, header, "skipped") };
   }

@@ -15,6 +15,9 @@ export interface SqlDatabase {
 }
 
 const SAVEPOINT_ROLLBACK_PATTERN = /^(\s|--[^\n]*\n|\/\*[^*]*\*+([^/*][^*]*\*+)*\/)*ROLLBACK\s+((TRANSACTION|WORK)\s+)?TO\s/i;
+/** The SQLSTATEs of an expired lock_timeout and of a deadlock. */
+const LOCK_CONFLICT_STATES = ["55P03", "40P01"];
+const KEEPALIVE_DELAY_MS = 30_000;
 const SQLITE_BUSY = 5;
 const SQLITE_LOCK_TIMEOUT_MS = 60_000;
 const SQLITE_POLL_INTERVAL_MS = 5;
@@ -24,7 +27,7 @@ const SQLITE_POLL_INTERVAL_MS = 5;
  * could be committed on its own, because the transaction may be over: SQLite rolls it back by itself after errors such as a full disk.
  * Settles once no statement is running, and throws the first failure even if `update` ignores it.
  */
-async function runGuarded<T>(execute: SqlQuery, update: (query: SqlQuery) => Promise<T>): Promise<T> {
+export async function runGuarded<T>(execute: SqlQuery, update: (query: SqlQuery) => Promise<T>): Promise<T> {
   let failure: { error: unknown } | undefined;
   let lateStatementError: Error | undefined;
   let hasEnded = false;
@@ -56,6 +59,11 @@ async function runGuarded<T>(execute: SqlQuery, update: (query: SqlQuery) => Pro
   if (failure) throw failure.error;
   if (lateStatementError) throw lateStatementError;
   return result;
+}
+
+/** Reports whether `error`, or its cause, is a conflict with another transaction in PostgreSQL. */
+export function isLockConflict(error: unknown): error is Error {
+  return error instanceof Error && (LOCK_CONFLICT_STATES.includes((error as { code?: string }).code ?? "") || isLockConflict(error.cause));
 }
 
 interface SqliteConnection {
@@ -110,13 +118,19 @@ export function wrapSqlite(connection: SqliteConnection): SqlDatabase {
   };
 }
 
+interface KeepAliveSocket {
+  setKeepAlive?(isEnabled: boolean, delayMs: number): unknown;
+}
+
 interface PostgresPool {
+  options?: { keepAlive?: boolean };
   on(event: "error", listener: () => void): unknown;
   connect(): Promise<{
     query(statement: string, values?: SqlValue[]): Promise<{ rows: SqlRow[]; command: string }>;
     on(event: "error", listener: () => void): unknown;
     off(event: "error", listener: () => void): unknown;
     release(shouldDestroy: boolean): void;
+    connection?: { stream?: object };
   }>;
 }
 
@@ -142,6 +156,8 @@ export function wrapPostgres(pool: PostgresPool): SqlDatabase {
     async runTransaction(update) {
       const connection = await pool.connect();
       connection.on("error", ignoreError); // A lost connection also fails the next query.
+      // Without probes, a query waits for ever for a host that has failed.
+      if (!pool.options?.keepAlive) (connection.connection?.stream as KeepAliveSocket | undefined)?.setKeepAlive?.(true, KEEPALIVE_DELAY_MS);
       let isBroken = false;
       try {
         await connection.query(BEGIN_POSTGRES_TRANSACTION);

@@ -5,6 +5,10 @@ const SCHEMA = [
   ["TABLE", "petrel_charges", "(submission_id TEXT PRIMARY KEY, network_id TEXT NOT NULL, account TEXT NOT NULL, status TEXT NOT NULL, round BIGINT NOT NULL)"],
   ["INDEX", "petrel_pending_charges", "ON petrel_charges (status) WHERE status = 'pending'"],
   ["TABLE", "petrel_withdrawals", "(account TEXT NOT NULL, withdrawal_key TEXT NOT NULL, submission_id TEXT NOT NULL, PRIMARY KEY (account, withdrawal_key))"],
+  [
+    "TABLE", "petrel_refused_outputs",
+    "(network_id TEXT NOT NULL, round BIGINT NOT NULL, output_index BIGINT NOT NULL, payload TEXT NOT NULL, error TEXT NOT NULL, PRIMARY KEY (network_id, round, output_index))",
+  ],
 ];
 
 /**

@@ -3,14 +3,14 @@ import { check, getLabel, parseSubmissionId } from "../protocol/index.js";
 import { hex32 } from "../protocol/json.js";
 import { type Checkpoint, describeUnreachableNetwork, isLabelDecided } from "./checkpoint.js";
 import { PayoutError } from "./errors.js";
+import { guardAgainstRollback } from "./rollback.js";
 import { claimWithdrawalKey, deleteCharge, insertCharge, listPendingCharges, type Outcome, readCharge, writeOutcome, writePublications } from "./sql-charges.js";
-import type { SqlDatabase, SqlQuery } from "./sql-database.js";
+import { isLockConflict, type SqlDatabase, type SqlQuery } from "./sql-database.js";
 import { createSchema } from "./sql-schema.js";
+import { setAsideRefusedOutputs } from "./sql-set-aside.js";
 import type { Charge, PayoutStore, Settle, Settlement } from "./store.js";
 import { isLabelBeforeStart, isLabelUnrecorded } from "./unread.js";
 
-/** The SQLSTATE of an expired lock_timeout. */
-const LOCK_NOT_AVAILABLE = "55P03";
 /** Gives an ApplySettlement time for $1 payments and refunds. */
 const EXTEND_IDLE_TIMEOUT = `SELECT set_config('idle_in_transaction_session_timeout', (60000 + 5 * $1::bigint)::text, true)
   WHERE current_setting('idle_in_transaction_session_timeout') = '1min'`;
@@ -19,10 +19,16 @@ const EXTEND_IDLE_TIMEOUT = `SELECT set_config('idle_in_transaction_session_time
 export type ApplySettlement = (query: SqlQuery, settlement: Settlement) => Promise<unknown>;
 
 /**
- * A PayoutStore in the wallet's own database, which several processes can share. It creates the tables petrel_checkpoint, petrel_charges and
- * petrel_withdrawals. The Go package uses the same ones, so the back end and the payout worker can be in different languages.
+ * A PayoutStore in the wallet's own database, which several processes can share. It creates the tables petrel_checkpoint, petrel_charges,
+ * petrel_withdrawals and petrel_refused_outputs. The Go package uses the same ones, so the back end and the payout worker can be in different languages.
  */
 export class SqlStore implements PayoutStore {
+  /** Remembers the checkpoint across calls of runPayoutLoop. */
+  private readonly guarded = guardAgainstRollback({
+    loadCheckpoint: () => this.database.runTransaction(readCheckpoint),
+    commit: (settle) => this.commitUnguarded(settle).catch(throwAsBusy),
+  });
+
   private constructor(
     private readonly database: SqlDatabase,
     private readonly applySettlement: ApplySettlement | undefined,
@@ -35,21 +41,25 @@ export class SqlStore implements PayoutStore {
   }
 
   loadCheckpoint(): Promise<Checkpoint | undefined> {
-    return this.database.runTransaction(readCheckpoint);
+    return this.guarded.loadCheckpoint();
   }
 
   /** In PostgreSQL, new charges wait for this transaction only if it closes a network. */
-  async commit(settle: Settle): Promise<void> {
+  commit(settle: Settle): Promise<void> {
+    return this.guarded.commit(settle);
+  }
+
+  private async commitUnguarded(settle: Settle): Promise<void> {
     const { database: { lockStatements }, applySettlement } = this;
     check(applySettlement !== undefined, "the store was opened without applySettlement, so it can neither pay nor refund");
     const refusal = await this.database.runTransaction(async (query) => {
-      if (lockStatements) await acquireLock(query, lockStatements.checkpoint);
+      if (lockStatements) await query(lockStatements.checkpoint);
       const stored = await readCheckpoint(query);
       const computeSettlement = async (): Promise<PromiseSettledResult<Settlement>> =>
         (await Promise.allSettled([listPendingCharges(query).then((pending) => settle(stored, pending))]))[0];
       let result = await computeSettlement();
       if (result.status === "fulfilled" && result.value.closesNetwork && lockStatements) {
-        await acquireLock(query, lockStatements.charges); // No later round would refund a charge that is being added now, so wait for those.
+        await query(lockStatements.charges); // No later round would refund a charge that is being added now, so wait for those.
         result = await computeSettlement();
       }
       if (result.status === "rejected") {
@@ -60,8 +70,9 @@ export class SqlStore implements PayoutStore {
       const settlement = result.value;
       const { header, outputs, published, expired, otherPublications, checkpoint } = settlement;
       if (lockStatements) await query(EXTEND_IDLE_TIMEOUT, [outputs.length + expired.length]);
+      const accepted = settlement.allowsSetAside && outputs.length > 0 ? await setAsideRefusedOutputs(query, settlement, applySettlement) : settlement;
       // The charges' rows are locked last, because a repeated addCharge waits for them.
-      await applySettlement(query, { ...settlement, published: [...published], expired: [...expired] });
+      await applySettlement(query, { ...accepted, published: [...published], expired: [...expired] });
       await writeOutcome(query, published, { status: "published", round: header?.round ?? 0 });
       await writeOutcome(query, expired, { status: "expired", round: 0 });
       await writePublications(query, otherPublications);
@@ -79,7 +90,7 @@ export class SqlStore implements PayoutStore {
   async addCharge(charge: Charge, debit: (query: SqlQuery) => Promise<unknown>): Promise<void> {
     charge = { ...parseReference(charge), account: parseText(charge.account, "account"), withdrawalKey: parseText(charge.withdrawalKey ?? "", "withdrawalKey") };
     const refusal = await this.database.runTransaction(async (query) => {
-      if (this.database.lockStatements) await acquireLock(query, this.database.lockStatements.chargesShared);
+      if (this.database.lockStatements) await query(this.database.lockStatements.chargesShared).catch(throwAsBusy);
       // The row precedes the read of the checkpoint, so that getOutcome waits for this transaction.
       if (!(await insertCharge(query, charge))) return this.findRepeatedChargeRefusal(query, charge);
       const error = await findNewChargeRefusal(query, charge);
@@ -145,10 +156,8 @@ function parseText(text: string, name: string): string {
   return text;
 }
 
-async function acquireLock(query: SqlQuery, lockStatement: string): Promise<void> {
-  await query(lockStatement).catch((error: Error & { code?: string }) => {
-    throw error.code === LOCK_NOT_AVAILABLE ? new PayoutError("store_busy", `another transaction holds the store's lock: ${error.message}`) : error;
-  });
+function throwAsBusy(error: unknown): never {
+  throw isLockConflict(error) ? new PayoutError("store_busy", `another transaction holds the store's lock: ${error.message}`) : error;
 }
 
 /** Changes a page but no data. A killed process can leave a commit that is visible but not synced, and a call that repeats it syncs the file only if it writes. */

@@ -34,6 +34,8 @@ export interface Settlement {
    * release 0.3.0 has paid. The store records each as published, unless its outcome is already final. The wallet does nothing.
    */
   otherPublications: Publication[];
+  /** The option `setAsideRounds` lists the round. A store may ignore it. */
+  allowsSetAside?: boolean;
   /** The network has ended or is abandoned. */
   closesNetwork: boolean;
   /** Replaces the stored one. */
@@ -64,4 +66,22 @@ export function classifyCharges(pending: Charge[], checkpoint: Checkpoint, input
     published: pending.filter(({ id }) => inputIds.has(id)), // The hash in an ID covers the network.
     expired: pending.filter(({ networkId, id }) => !inputIds.has(id) && isLabelDecided(checkpoint, networkId, getLabel(id))),
   };
+}
+
+export function createClosingSettlement(pending: Charge[], checkpoint: Checkpoint): Settlement {
+  return { outputs: [], ...classifyCharges(pending, checkpoint), otherPublications: [], closesNetwork: true, checkpoint };
+}
+
+/** Aborts a commit whose work another process has done. */
+export class CommitConflict extends Error {}
+
+/** Reports whether the store has committed. */
+export async function tryCommit(store: PayoutStore, settle: Settle): Promise<boolean> {
+  try {
+    await store.commit(settle);
+    return true;
+  } catch (error) {
+    if (error instanceof CommitConflict) return false;
+    throw error;
+  }
 }

@@ -1,0 +1,74 @@
+package payout_test
+
+import (
+	"testing"
+
+	"petrel.example/petrel/client"
+	"petrel.example/petrel/client/payout"
+	"petrel.example/petrel/client/payout/sqlstore"
+	"petrel.example/petrel/client/wire"
+	"petrel.example/petrel/internal/operator/api/apitest"
+	"petrel.example/petrel/protocol"
+)
+
+func TestAbandonNetwork(t *testing.T) {
+	t.Parallel()
+	runOnSQLite(t, map[string]func(*testing.T, *testLedger){
+		"Publishing":      testPublishingNetworkNeedsForce,
+		"Stalled":         testStalledNetworkIsAbandoned,
+		"Forked":          testForkedNetworkIsAbandoned,
+		"UnusedSuccessor": testUnusedSuccessorIsAbandoned,
+	})
+}
+
+func (l *testLedger) abandonNetwork(cluster *apitest.Cluster, isForced bool) error {
+	source := client.New(cluster.Network.Network, client.Options{})
+	defer source.Close()
+	return payout.AbandonNetwork(l.t.Context(), l, source, payout.AbandonOptions{Force: isForced})
+}
+
+func testPublishingNetworkNeedsForce(t *testing.T, l *testLedger) {
+	l.chargeSubmissions(l.cluster, 1, 1)
+	expectError(t, l.abandonNetwork(l.cluster, false), payout.ErrStillPublishing)
+	l.cluster.PublishRound()
+	expectError(t, l.catchUp(l, payout.Options{}), nil)
+	expectError(t, l.abandonNetwork(l.cluster, false), payout.ErrStillPublishing)
+	l.expectEntries(1, 0, 0)
+	expectError(t, l.abandonNetwork(l.cluster, true), nil)
+	expectError(t, l.abandonNetwork(l.cluster, false), nil)
+	l.expectEntries(1, 0, 1)
+}
+
+// The network has published a withdrawal before it stalled.
+func testStalledNetworkIsAbandoned(t *testing.T, l *testLedger) {
+	l.cluster = apitest.Start(t, 3, apitest.WithOpenRound(4))
+	l.cluster.AddSubmissions(l.chargeSubmissions(l.cluster, 1, 2)[:1])
+	l.cluster.PublishRound()
+	expectError(t, l.abandonNetwork(l.cluster, false), payout.ErrStillPublishing)
+	expectError(t, l.catchUp(l, payout.Options{}), nil)
+	expectError(t, l.abandonNetwork(l.cluster, false), nil)
+	l.expectEntries(2, 1, 1)
+}
+
+func testForkedNetworkIsAbandoned(t *testing.T, l *testLedger) {
+	l.cluster.AddSubmissions(l.chargeSubmissions(l.cluster, 1, 2)[:1])
+	l.cluster.PublishRound()
+	expectError(t, l.catchUp(l, payout.Options{}), nil)
+	fork := l.cluster.Fork(1, 2, 3)
+	fork.PublishRound()
+	fork.PublishRound()
+	expectError(t, l.abandonNetwork(l.cluster, false), nil)
+	l.expectEntries(2, 1, 1)
+}
+
+// A device has encrypted for the successor, but the back end has charged nobody for it.
+func testUnusedSuccessorIsAbandoned(t *testing.T, l *testLedger) {
+	l.chargeSubmissions(l.cluster, 1, 1)
+	successor := l.cluster.StartSuccessor(t)
+	expectError(t, l.abandonNetwork(successor, true), protocol.ErrWrongNetwork)
+	l.cluster.SetFaults(apitest.Faults{Intercept: apitest.DropConnection})
+	expectError(t, l.abandonNetwork(l.cluster, false), nil)
+	expectError(t, l.abandonNetwork(apitest.Start(t, 3), true), protocol.ErrWrongNetwork)
+	expectError(t, l.abandonNetwork(successor, true), nil)
+	l.expectOutcome(newCharge(successor, successor.GenerateSubmissions(1, 1)[0]), sqlstore.Outcome{Status: wire.StatusExpired})
+}

@@ -1,0 +1,89 @@
+package payout_test
+
+import (
+	"context"
+	"path/filepath"
+	"testing"
+
+	"petrel.example/petrel/client/payout"
+	"petrel.example/petrel/internal/crypto/cryptotest"
+)
+
+func TestRolledBackStore(t *testing.T) {
+	t.Parallel()
+	runOnEachDatabase(t, map[string]func(*testing.T, *testLedger){
+		"DuringRun":       testRollbackDuringRun,
+		"BetweenRuns":     testRollbackBetweenRuns,
+		"LostAbandonment": testLostAbandonment,
+	})
+}
+
+// createBackup returns a function that takes the database back to its present state.
+func (l *testLedger) createBackup() (restoreBackup func()) {
+	tables := []string{"entries", "petrel_charges", "petrel_checkpoint"}
+	for _, table := range tables {
+		cryptotest.Must(l.db.Exec("CREATE TABLE backup_" + table + " AS SELECT * FROM " + table))
+	}
+	return func() {
+		for _, table := range tables {
+			cryptotest.Must(l.db.Exec("DELETE FROM " + table + "; INSERT INTO " + table + " SELECT * FROM backup_" + table))
+		}
+	}
+}
+
+// statelessStore is a payout.Store without a check of its own.
+type statelessStore struct{ ledger *testLedger }
+
+func (s statelessStore) LoadCheckpoint(ctx context.Context) (payout.Checkpoint, error) {
+	return s.ledger.openStore(nil).LoadCheckpoint(ctx)
+}
+
+func (s statelessStore) Commit(ctx context.Context, settle payout.SettleFunc) error {
+	return s.ledger.openStore(recordSettlement).Commit(ctx, settle)
+}
+
+func testRollbackDuringRun(t *testing.T, l *testLedger) {
+	l.cluster.AddSubmissions(l.chargeSubmissions(l.cluster, 1, 1))
+	restoreBackup, commitCount := l.createBackup(), 0
+	l.cluster.PublishRound()
+	l.cluster.PublishRound()
+	expectError(t, l.catchUp(interceptedStore{statelessStore{l}, func(commit func() error) error {
+		if commitCount++; commitCount == 2 {
+			restoreBackup()
+		}
+		return commit()
+	}}, payout.Options{}), payout.ErrRolledBack)
+	l.expectEntries(1, 0, 0)
+}
+
+func testRollbackBetweenRuns(t *testing.T, l *testLedger) {
+	path := filepath.Join(t.TempDir(), "checkpoint.json")
+	l.chargeSubmissions(l.cluster, 1, 1)
+	l.cluster.PublishRound()
+	expectError(t, l.catchUp(payout.GuardAgainstRollback(l, path), payout.Options{}), nil)
+	restoreBackup := l.createBackup()
+	l.cluster.PublishRound()
+	expectError(t, l.catchUp(payout.GuardAgainstRollback(l, path), payout.Options{}), nil)
+	restoreBackup()
+	for _, store := range []payout.Store{l, payout.GuardAgainstRollback(statelessStore{l}, path)} {
+		expectError(t, l.catchUp(store, payout.Options{}), payout.ErrRolledBack)
+		expectError(t, payout.Abandon(t.Context(), store, l.cluster.ID), payout.ErrRolledBack)
+	}
+	l.expectEntries(1, 0, 0)
+	expectError(t, l.catchUp(payout.GuardAgainstRollback(statelessStore{l}, path+".new"), payout.Options{}), nil)
+	expectError(t, l.catchUp(payout.GuardAgainstRollback(l, path), payout.Options{}), nil)
+	l.expectEntries(1, 0, 1)
+}
+
+// The process that abandons the network ends before it saves the file, and repeats its call.
+func testLostAbandonment(t *testing.T, l *testLedger) {
+	path := filepath.Join(t.TempDir(), "checkpoint.json")
+	l.cluster.AddSubmissions(l.chargeSubmissions(l.cluster, 1, 1))
+	restoreBackup := l.createBackup()
+	expectError(t, payout.Abandon(t.Context(), l, l.cluster.ID), nil)
+	expectError(t, payout.Abandon(t.Context(), payout.GuardAgainstRollback(l, path), l.cluster.ID), nil)
+	restoreBackup()
+	l.cluster.PublishRound()
+	expectError(t, l.catchUp(payout.GuardAgainstRollback(statelessStore{l}, path), payout.Options{}), payout.ErrRolledBack)
+	l.expectEntries(1, 0, 0)
+}

@@ -1,0 +1,76 @@
+package payout_test
+
+import (
+	"context"
+	"database/sql"
+	"errors"
+	"fmt"
+	"testing"
+
+	"petrel.example/petrel/client/payout"
+	"petrel.example/petrel/internal/crypto/cryptotest"
+)
+
+func TestSetAsideRounds(t *testing.T) {
+	t.Parallel()
+	runOnEachDatabase(t, map[string]func(*testing.T, *testLedger){
+		"RefusedOutputs": testRefusedOutputsAreSetAside,
+		"Outage":         testFailureWithoutAnOutputSetsNothingAside,
+	})
+}
+
+func (l *testLedger) listRefusedOutputs() (descriptions []string) {
+	rows := cryptotest.Must(l.db.Query("SELECT round, output_index, length(payload), substr(error, 1, 9) FROM petrel_refused_outputs WHERE network_id = $1 ORDER BY output_index", l.cluster.ID.String()))
+	defer rows.Close()
+	for rows.Next() {
+		var round, index, length int
+		var text string
+		expectError(l.t, rows.Scan(&round, &index, &length, &text), nil)
+		descriptions = append(descriptions, fmt.Sprintf("%d:%d %d %s", round, index, length, text))
+	}
+	return descriptions
+}
+
+// The function refuses output 1 with an error that quotes its bytes, and output 4 with a failed statement.
+func testRefusedOutputsAreSetAside(t *testing.T, l *testLedger) {
+	l.chargeSubmissions(l.cluster, 1, 1)
+	l.cluster.PublishRound()
+	l.cluster.AddSubmissions(l.chargeSubmissions(l.cluster, 2, 7))
+	l.cluster.PublishRound()
+	errMalformed := errors.New("malformed \x00\xff")
+	store := l.openStore(func(ctx context.Context, tx *sql.Tx, settlement *payout.Settlement) error {
+		expectError(t, recordSettlement(ctx, tx, settlement), nil)
+		for _, output := range settlement.Outputs {
+			if output.Index == 1 {
+				return errMalformed
+			} else if output.Index == 4 {
+				_, err := tx.Exec("INSERT INTO missing_table VALUES (1)")
+				return fmt.Errorf("statement: %w", err)
+			}
+		}
+		return nil
+	})
+	expectError(t, l.catchUp(store, payout.Options{SetAsideRounds: []uint64{1, 3}}), errMalformed)
+	l.expectEntries(8, 0, 0)
+	expectError(t, l.catchUp(store, payout.Options{SetAsideRounds: []uint64{2}}), nil)
+	l.expectEntries(8, 5, 1)
+	if actual, expected := fmt.Sprint(l.listRefusedOutputs()), "[2:1 512 malformed 2:4 512 statement]"; actual != expected {
+		t.Errorf("refused outputs %s, expected %s", actual, expected)
+	}
+}
+
+func testFailureWithoutAnOutputSetsNothingAside(t *testing.T, l *testLedger) {
+	l.cluster.AddSubmissions(l.chargeSubmissions(l.cluster, 1, 2))
+	l.cluster.PublishRound()
+	callCount := 0
+	store := l.openStore(func(context.Context, *sql.Tx, *payout.Settlement) error {
+		if callCount++; callCount > 3 { // The outage ends once a bisection would have blamed both outputs.
+			return nil
+		}
+		return errConnectionLost
+	})
+	expectError(t, l.catchUp(store, payout.Options{SetAsideRounds: []uint64{1}}), errConnectionLost)
+	if refused := l.listRefusedOutputs(); refused != nil {
+		t.Errorf("refused outputs %v, expected none", refused)
+	}
+}

@@ -1,0 +1,130 @@
+package payout_test
+
+import (
+	"context"
+	"database/sql"
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"petrel.example/petrel/client/payout"
+	"petrel.example/petrel/client/payout/sqlstore"
+	"petrel.example/petrel/internal/crypto/cryptotest"
+	"petrel.example/petrel/internal/testing/clustertest"
+	"petrel.example/petrel/internal/testing/knownbug"
+	"petrel.example/petrel/internal/testing/sqlfault"
+)
+
+func TestSQLite(t *testing.T) {
+	t.Parallel()
+	runOnSQLite(t, map[string]func(*testing.T, *testLedger){
+		"PreparedStatement": func(t *testing.T, l *testLedger) {
+			expectError(t, l.debitWithPreparedStatement(), nil)
+			l.expectEntries(1, 0, 0)
+		},
+		"PreparedStatementWithoutHook": func(t *testing.T, l *testLedger) {
+			knownbug.ExpectFailure(t, "sqlite-guard-breaks-callbacks", l.hideCommitHook().debitWithPreparedStatement())
+		},
+		"HandledConstraintError":    testHandledConstraintError,
+		"RollbackAtEachStatement":   testRollbackAtEachStatement,
+		"CancelledQuery":            testCancelledQuery,
+		"CancelledQueryWithoutHook": func(t *testing.T, l *testLedger) { testCancelledQuery(t, l.hideCommitHook()) },
+		"OpenDuringWrite":           testOpenWaitsForAWriter,
+	})
+}
+
+// hideCommitHook returns the ledger on a wrapper of its driver, as a tracing library would make one.
+func (l *testLedger) hideCommitHook() *testLedger {
+	wrapped := *l
+	wrapped.db = sqlfault.Open(l.t, l.db.Driver(), l.dataSource, "").DB
+	wrapped.Store = wrapped.openStore(recordSettlement)
+	return &wrapped
+}
+
+func (l *testLedger) debitWithPreparedStatement() error {
+	prepared := cryptotest.Must(l.db.Prepare("INSERT INTO entries VALUES ('debit', 'subject')"))
+	defer prepared.Close()
+	return l.RunTransaction(l.t.Context(), func(tx *sql.Tx) error {
+		_, err := tx.Stmt(prepared).Exec()
+		return err
+	})
+}
+
+// A callback of release 0.3.0 can find a spent token by the failure of its insertion.
+func testHandledConstraintError(t *testing.T, l *testLedger) {
+	cryptotest.Must(l.db.Exec("CREATE UNIQUE INDEX subjects ON entries (subject)"))
+	expectError(t, l.RunTransaction(t.Context(), func(tx *sql.Tx) error {
+		if err := addEntry(tx, "payment", "first"); err != nil || addEntry(tx, "payment", "first") == nil {
+			return errors.New("expected only the second insertion to fail")
+		}
+		return addEntry(tx, "payment", "second")
+	}), nil)
+	l.expectEntries(0, 2, 0)
+}
+
+// The callback ignores a rollback of the whole transaction, and goes on with plain statements and savepoints.
+func testRollbackAtEachStatement(t *testing.T, l *testLedger) {
+	l.db.SetMaxOpenConns(1)
+	cryptotest.Must(l.db.Exec("CREATE TABLE injected_faults (value INTEGER NOT NULL)"))
+	l.cluster.AddSubmissions(l.chargeSubmissions(l.cluster, 1, 4))
+	l.cluster.PublishRound()
+	for faultIndex := range 5 {
+		err := l.catchUp(l.openStore(func(_ context.Context, tx *sql.Tx, settlement *payout.Settlement) error {
+			for index, output := range settlement.Outputs {
+				if index == faultIndex {
+					tx.Exec(sqlfault.FailTransaction)
+				}
+				tx.Exec([]string{"SELECT 1", "SAVEPOINT first", "RELEASE first", "SAVEPOINT second"}[index])
+				addEntry(tx, "payment", output.Payload)
+			}
+			return nil
+		}), payout.Options{})
+		if hasFault := faultIndex < 4; hasFault != (err != nil) {
+			t.Fatalf("fault before output %d: error %v", faultIndex, err)
+		} else if hasFault {
+			l.expectEntries(4, 0, 0)
+		}
+		cryptotest.Must(l.db.Exec("INSERT INTO entries VALUES ('other', '')")) // The connection commits again.
+	}
+	l.expectEntries(4, 4, 0)
+}
+
+func testCancelledQuery(t *testing.T, l *testLedger) {
+	l.chargeSubmissions(l.cluster, 1, 2)
+	for index := range 20 {
+		expectError(t, l.RunTransaction(t.Context(), func(tx *sql.Tx) error {
+			ctx, cancel := context.WithCancel(t.Context())
+			rows := cryptotest.Must(tx.QueryContext(ctx, "SELECT kind FROM entries"))
+			rows.Next()
+			cancel()
+			clustertest.WaitUntil(t, time.Millisecond, func() error {
+				if _, err := rows.Columns(); err == nil {
+					return errors.New("the rows are open")
+				}
+				return nil
+			})
+			return addEntry(tx, "payment", index)
+		}), nil)
+	}
+	l.expectEntries(2, 20, 0)
+}
+
+// The store lacks a table, like one of release 0.3.0, and another process holds the write lock.
+func testOpenWaitsForAWriter(t *testing.T, l *testLedger) {
+	cryptotest.Must(l.db.Exec("PRAGMA journal_mode = WAL; DROP TABLE petrel_withdrawals"))
+	results := make(chan error, 1)
+	expectError(t, l.RunTransaction(t.Context(), func(tx *sql.Tx) error {
+		go func() {
+			_, err := sqlstore.Open(t.Context(), l.db, l.dialect, nil)
+			results <- err
+		}()
+		select {
+		case err := <-results:
+			return fmt.Errorf("the store opened without the lock, with the error %v", err)
+		case <-time.After(500 * time.Millisecond):
+			return addEntry(tx, "debit", "")
+		}
+	}), nil)
+	expectError(t, <-results, nil)
+}

@@ -1,0 +1,37 @@
+// Finds the outputs that the wallet's function refuses, in the rounds of the option `setAsideRounds`.
+import { bytesToHex } from "@noble/hashes/utils.js";
+import type { Output } from "../client/follow.js";
+import { isLockConflict, runGuarded, type SqlQuery } from "./sql-database.js";
+import type { Settlement } from "./store.js";
+
+/** Returns `settlement` without the outputs that `apply` refuses, and adds those to petrel_refused_outputs. */
+export async function setAsideRefusedOutputs(query: SqlQuery, settlement: Settlement, apply: (query: SqlQuery, settlement: Settlement) => Promise<unknown>): Promise<Settlement> {
+  /** Calls `apply` with `outputs` and no charges, undoes its writes, and returns its error. It throws a failure that no payload has caused. */
+  async function probeOutputs(outputs: Output[]): Promise<{ error: unknown } | undefined> {
+    let refusal: { error: unknown } | undefined;
+    await query("SAVEPOINT petrel_probe");
+    try {
+      // The probe has its own query, so that a concurrent task of a failed `apply` cannot write after the rollback.
+      await runGuarded(query, (probeQuery) => apply(probeQuery, { ...settlement, outputs: [...outputs], published: [], expired: [], otherPublications: [] }));
+    } catch (error) {
+      if (isLockConflict(error)) throw error;
+      refusal = { error };
+    }
+    await query("ROLLBACK TO petrel_probe");
+    await query("RELEASE petrel_probe");
+    return refusal;
+  }
+  async function selectAcceptedOutputs(outputs: Output[]): Promise<Output[]> {
+    const refusal = await probeOutputs(outputs);
+    if (!refusal) return outputs;
+    const middle = Math.floor(outputs.length / 2);
+    if (middle > 0) return (await selectAcceptedOutputs(outputs.slice(0, middle))).concat(await selectAcceptedOutputs(outputs.slice(middle)));
+    const [{ id, round, index, payload }] = outputs;
+    const text = String(refusal.error).replaceAll("\0", "\ufffd"); // It can quote the payload.
+    await query("INSERT INTO petrel_refused_outputs VALUES ($1, $2, $3, $4, $5)", [id.split(":")[0], round, index, bytesToHex(payload), text]);
+    return [];
+  }
+  const refusal = await probeOutputs([]);
+  if (refusal) throw refusal.error; // It depends on no output.
+  return { ...settlement, outputs: await selectAcceptedOutputs(settlement.outputs) };
+}

@@ -1,0 +1,136 @@
+import assert from "node:assert/strict";
+import { Socket } from "node:net";
+import { join } from "node:path";
+import { setImmediate } from "node:timers/promises";
+import { CheckpointFile } from "../dist/node/index.js";
+import { abandonNetwork, guardAgainstRollback, SqlStore } from "../dist/payout/index.js";
+import { recordSettlement, testOnEachDatabase } from "./support/ledger.js";
+import { advanceClock, createTemporaryDirectory, decodePayload, dropConnection, limitToPaths } from "./support/network.js";
+
+/** Returns a function that takes the database back to its present state. */
+async function createBackup(database) {
+  const runOnEachTable = (formatStatements) => database.runTransaction(async (query) => {
+    for (const statement of ["entries", "petrel_charges", "petrel_checkpoint"].flatMap(formatStatements)) await query(statement);
+  });
+  await runOnEachTable((table) => [`CREATE TABLE backup_${table} AS SELECT * FROM ${table}`]);
+  return () => runOnEachTable((table) => [`DELETE FROM ${table}`, `INSERT INTO ${table} SELECT * FROM backup_${table}`]);
+}
+
+/** Returns a PayoutStore without a check of its own. */
+function createStatelessStore(database) {
+  const openStore = () => SqlStore.open(database, recordSettlement);
+  return { loadCheckpoint: async () => (await openStore()).loadCheckpoint(), commit: async (settle) => (await openStore()).commit(settle) };
+}
+
+const ledgerTests = {
+  async "a running worker stops at a database that went back"({ net, database, ...ledger }) {
+    await ledger.sendWithdrawal("a", 1);
+    const restoreBackup = await createBackup(database);
+    await net.publishRound();
+    await net.publishRound();
+    let commitCount = 0;
+    const intercept = (commit) => (++commitCount === 2 ? restoreBackup().then(commit) : commit());
+    await assert.rejects(ledger.runWorker(2, { target: createStatelessStore(database), intercept }), { code: "rolled_back" });
+    await ledger.expectEntries([], [], ["a"]);
+  },
+
+  async "a store and a file remember a lost round and a lost abandonment"({ t, net, database, store, ...ledger }) {
+    const directory = await createTemporaryDirectory(t);
+    const guardStore = (inner, name) => guardAgainstRollback(inner, new CheckpointFile(join(directory, name)));
+    const stateless = createStatelessStore(database);
+    await ledger.sendWithdrawal("a", 1);
+    await net.publishRound();
+    const restoreBackup = await createBackup(database);
+    await ledger.runWorker(1, { target: guardStore(store, "round") });
+    await restoreBackup();
+    for (const target of [store, guardStore(stateless, "round")]) await assert.rejects(ledger.runWorker(1, { target }), { code: "rolled_back" });
+    for (const target of [stateless, guardStore(stateless, "abandonment")]) await abandonNetwork(target, net.network.network_id);
+    await restoreBackup();
+    await assert.rejects(ledger.runWorker(1, { target: guardStore(stateless, "abandonment") }), { code: "rolled_back" });
+    await ledger.expectEntries([], [], ["a"]);
+  },
+
+  async "a network is abandoned once it has stalled and its rounds are consumed"({ t, net, store, ...ledger }) {
+    await Promise.all([ledger.sendWithdrawal("a", 1), ledger.chargeWithdrawal("b", 1)]);
+    const abandon = () => abandonNetwork(store, net.createClient());
+    await assert.rejects(abandon(), /still_publishing.*round 1 is not overdue/);
+    await net.publishRound();
+    advanceClock(t, net, 3);
+    await assert.rejects(abandon(), /still_publishing.*run the worker first/);
+    await ledger.runWorker(1);
+    await abandon();
+    await ledger.expectEntries(["a"], ["b"]);
+  },
+
+  async "a forked network is abandoned"({ net, store, ...ledger }) {
+    await ledger.chargeWithdrawal("a", 1);
+    const forked = await net.signHeader({ ...(await net.publishRound()), output_root: "11".repeat(32) });
+    await ledger.runWorker(1);
+    await net.publishRound();
+    net.setFault(limitToPaths(/rounds\/1(\?|$)/, () => Response.json(forked)));
+    await abandonNetwork(store, net.createClient());
+    await ledger.expectEntries([], ["a"]);
+  },
+
+  async "an unreachable network is abandoned, and then its unused successor"({ net, store, ...ledger }) {
+    await ledger.chargeWithdrawal("a", 1);
+    const successor = await net.startSuccessor();
+    const abandonSuccessor = () => abandonNetwork(store, successor.createClient(), { force: true });
+    await assert.rejects(abandonSuccessor(), { code: "wrong_network" });
+    net.setFault(dropConnection);
+    await abandonNetwork(store, net.createClient());
+    await abandonSuccessor();
+    assert.equal((await store.getOutcome(ledger.createCharge("b", 1, successor))).status, "expired");
+    await ledger.expectEntries([], ["a"]);
+  },
+
+  async "refused outputs of a named round are set aside"({ net, database, ...ledger }) {
+    const names = ["a", "b", "c", "malformed", "statement", "z"];
+    await Promise.all(names.map((name) => ledger.sendWithdrawal(name, 1)));
+    await net.publishRound();
+    // The tasks of the other outputs outlive the first failure.
+    const target = await SqlStore.open(database, (query, { outputs }) => Promise.all(outputs.map(async (output) => {
+      if (decodePayload(output) === "malformed") throw new Error("malformed \0");
+      await query(decodePayload(output) === "statement" ? "INSERT INTO missing_table VALUES (1)" : "SELECT 1");
+      await setImmediate();
+      await recordSettlement(query, { outputs: [output], expired: [] });
+    })));
+    await assert.rejects(ledger.runWorker(1, { target, setAsideRounds: [2] }), /malformed/);
+    let callCount = 0;
+    const unavailable = await SqlStore.open(database, async () => assert.ok(++callCount > 11, "outage"));
+    await assert.rejects(ledger.runWorker(1, { target: unavailable, setAsideRounds: [1] }), /outage/);
+    await ledger.runWorker(1, { target, setAsideRounds: [1] });
+    await ledger.expectEntries(["a", "b", "c", "z"], [], ["malformed", "statement"]);
+    const rows = await database.runTransaction((query) => query("SELECT * FROM petrel_refused_outputs WHERE network_id = $1 ORDER BY output_index", [net.network.network_id]));
+    assert.deepEqual(rows.map(({ round, output_index, payload }) => `${round}:${output_index} ${decodePayload({ payload: Buffer.from(payload, "hex") })}`), ["1:3 malformed", "1:4 statement"]);
+  },
+};
+
+const postgresTests = {
+  async "a settlement is repeated after a deadlock"({ net, database, ...ledger }, pool) {
+    await ledger.sendWithdrawal("a", 1);
+    await net.publishRound();
+    const [other, reported] = [await pool.connect(), []];
+    await other.query("BEGIN; SET LOCAL deadlock_timeout = '1h'; LOCK TABLE entries");
+    let otherCommit;
+    const target = await SqlStore.open(database, async (query, settlement) => {
+      if (!otherCommit) {
+        otherCommit = other.query("LOCK TABLE petrel_checkpoint; COMMIT").finally(() => other.release());
+        while ((await query("SELECT 1 FROM pg_locks WHERE NOT granted")).length === 0);
+      }
+      await recordSettlement(query, settlement);
+    });
+    await ledger.runWorker(1, { target, setAsideRounds: [1], client: net.createClient({ onRetry: ({ code }) => reported.push(code) }) });
+    await otherCommit;
+    assert.deepEqual(reported, ["store_busy"]);
+    await ledger.expectEntries(["a"], []);
+  },
+
+  async "a connection probes the database's host"({ t, store }, pool) {
+    const { mock } = t.mock.method(Socket.prototype, "setKeepAlive");
+    await store.loadCheckpoint();
+    assert.ok(!pool.options.keepAlive && mock.calls.some((call) => call.arguments.join() === "true,30000"));
+  },
+};
+
+testOnEachDatabase("recovery", ledgerTests, postgresTests);
