@@ -14,19 +14,19 @@ signatures, so it signs again, and a receipt expires or a round forks.
 | The commit tag and the inodes | [Restores of files, and earlier directories](bug-restore-in-place.md) |
 | `.last-store-*` beside `data/` gets the commit count every second and at a stop. It is not synced, so it can lag but never lead. | A snapshot of a volume that holds only `data/`, with or without a reboot or peers |
 | Every 2 s, an operator stores a sequence number and sends it to its peers, with a MAC that only it can check. They store it within 0.5 s. | A snapshot from before the outage of the four: they show a later number than the disk has, and cannot forge one. |
+| A recovery replaces the key of that MAC. So each number comes with the round of the latest recovery, under a key that derives from the identity key. | A snapshot from before a recovery, unless it follows another recovery in the same round |
 | It also stores the boot ID, and the peers with which it last formed a quorum. After a reboot, four answers are enough only if one is from those peers. | A snapshot from during that outage, which then waits |
 
-**Failed attempts.** With only the last two rules, a run with nine processes still lost three receipts. The signers had stopped a second after the snapshot, so those that
+**Failed attempts.** With only the sequence numbers and the stored peers, a run with nine processes still lost three receipts. The signers had stopped a second after the snapshot, so those that
 returned first had no proof against it. After a reboot, an operator now also fetches the batches of the answering peers, for up to 3 s, before it seals.
 At first it stored the new boot ID before that fetch, so a restart within those seconds skipped it. Peers at first stored a number only with their own next one, up to 2 s later.
 
 ## What remains
 
-A snapshot of the whole directory passes in three cases, if the operator then reaches only the four that missed its later signatures:
+A snapshot of the whole directory passes in two cases, if the operator then reaches only the four that missed its later signatures:
 
 - It is from around the start of their outage. A simulated scan in steps of 0.5 s, with eight phases each, found such snapshots from 2 s before until 3 s after, and none outside.
 - It is from during their outage, and the boot ID is the same, as with a container's volume or a snapshot with memory.
-- The operator has recovered from another loss since, which replaced the key of the MAC.
 
 ## Why no complete fix exists
 
@@ -54,7 +54,7 @@ end the wait after 2Δ, whatever the stored peers are, and the fetch adds at mos
 
 ## Tests
 
-These pass, and the first four fail without their part of the fix: `store.TestSnapshotOfTheDataVolumeIsALoss`, `recovery.TestCheckpointOfAPeerIsStoredSoonAndAtALimitedRate`,
+These pass, and the first five fail without their part of the fix: `simulation.TestSnapshotFromBeforeARecoveryIsExposed`, `store.TestSnapshotOfTheDataVolumeIsALoss`, `recovery.TestCheckpointOfAPeerIsStoredSoonAndAtALimitedRate`,
 `recovery.TestRestartAfterARebootStillFetchesTheTips`, `simulation.TestOnlySnapshotsWithinSecondsOfAnOutagePass`, `simulation.TestBootedSnapshotWaitsForTheInformedOperators`,
 `simulation.TestBootedSnapshotFetchesTheBatchesThatItHadAcked`, `simulation.TestRebootsOfFourOperatorsDelayNoRoundAndShowNoLoss` and `simulation.TestRebootsAtABareQuorumWaitForNoAbsentPeer`.
 `simulation.TestSnapshotFromTheMomentOfAnOutageForksNoRound` is expected to fail.

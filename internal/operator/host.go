@@ -3,7 +3,9 @@ package operator
 import (
 	"cmp"
 	"crypto/rand"
+	"crypto/sha256"
 	"os"
+	"slices"
 
 	"petrel.example/petrel/internal/machine/recovery"
 )
@@ -13,5 +15,6 @@ func (o *Operator) describeHost() recovery.Host {
 	bootID, _ := os.ReadFile("/proc/sys/kernel/random/boot_id")
 	host := recovery.Host{BootID: cmp.Or(string(bootID), "unknown"), IsDataTrusted: o.options.Store.IsTrusted, IsLossAccepted: o.options.IsLossAccepted}
 	rand.Read(host.Secret[:])
+	host.LastingSecret = sha256.Sum256(slices.Concat([]byte("petrel/v1/checkpoint-secret"), o.network.ID[:], o.options.Directory.IdentityKey.Seed()))
 	return host
 }

@@ -22,6 +22,9 @@ const (
 	commitCountKey = "\x00"
 	// commitSumKey holds the number of commits too, as the sum of one merge operand from each.
 	commitSumKey = "\x00sum"
+	// tagOriginsKey holds the result of readTagOrigins. It is written outside of any commit, so
+	// that release 0.3.0 can go on after an upgrade that was interrupted before the new identity.
+	tagOriginsKey = "\x00tag"
 	// firstRecordKey is the lower bound of the record keys.
 	firstRecordKey = "\x01"
 	// counterName is the file that repeats the commit count outside Pebble's log.

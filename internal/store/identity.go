@@ -11,6 +11,8 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/cockroachdb/pebble/v2"
+
 	"petrel.example/petrel/internal/platform/durable"
 )
 
@@ -64,12 +66,30 @@ func appendOrigin(data []byte, inode uint64, nanoseconds int64) []byte {
 	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(data, inode), uint64(nanoseconds))
 }
 
-// renewIdentity declares that directory is current, and that its database has commitCount commits.
-func renewIdentity(directory string, commitCount uint64) error {
-	if err := replaceCommitTags(directory, commitCount); err != nil {
+// renewIdentity declares that directory is current, with the present state of its database d.
+func renewIdentity(directory string, d *database) error {
+	if err := replaceCommitTags(directory, d.commitCount); err != nil {
+		return err
+	}
+	origins, err := readTagOrigins(directory)
+	if err != nil {
+		return err
+	}
+	if err := d.runIfUsable(func() error { return d.pebble.Set([]byte(tagOriginsKey), origins, pebble.Sync) }); err != nil {
 		return err
 	}
 	return writeIdentity(directory)
+}
+
+// isTaggedDatabase reports whether d has had the latest renewIdentity of directory. The
+// commit count of another database says nothing, because a recovery lowers the tag's.
+func isTaggedDatabase(directory string, d *database) (bool, error) {
+	recorded, err := d.Get(tagOriginsKey)
+	if err != nil && !errors.Is(err, ErrNotFound) {
+		return false, err
+	}
+	origins, err := readTagOrigins(directory)
+	return bytes.Equal(recorded, origins), err
 }
 
 // writeIdentity atomically replaces the identity file. The file is created before

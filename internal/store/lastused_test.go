@@ -71,7 +71,9 @@ func TestInterruptedMarkRecoveredIsRepeated(t *testing.T) {
 	options := Options{LastUsedPath: directory + ".last"}
 	checkOpen(t, directory, options, LossNone, recordCount)
 	runScript(t, directory, "mv data original; cp -a original data")
-	requireNoError(t, renewIdentity(directory, recordCount))
+	store, err := Open(directory, options)
+	requireNoError(t, err)
+	requireNoError(t, errors.Join(renewIdentity(directory, store.database), store.Close()))
 	checkOpen(t, directory, options, LossCopied, recordCount)
 	commitRecord(t, directory, options, recordCount)
 	checkOpen(t, directory, options, LossNone, recordCount+1)

@@ -141,3 +141,18 @@ func TestRecoveryDoesNotMarkADirectoryThatWasMountedMeanwhile(t *testing.T) {
 	requireNoError(t, store.Close())
 	checkOpen(t, directory, Options{}, LossCopied, recordCount)
 }
+
+// Each backup has more commits than the database that the recovery has left.
+func TestDatabaseFromBeforeARecoveryIsALoss(t *testing.T) {
+	for _, lossScript := range []string{"rm -r data", "rm -r data; mv first data"} {
+		directory := createDirectory(t)
+		runScript(t, directory, "cp -a data first")
+		for index := range 2 {
+			commitRecord(t, directory, Options{}, recordCount+index)
+		}
+		runScript(t, directory, "cp -a data backup; "+lossScript)
+		commitRecord(t, directory, Options{}, 0)
+		runScript(t, directory, "rm -r data/state; cp -a backup/state data")
+		checkOpen(t, directory, Options{}, LossRestored, recordCount+2)
+	}
+}

@@ -112,10 +112,7 @@ func Create(directory string) error {
 	if err != nil {
 		return err
 	}
-	if err := created.close(); err != nil {
-		return err
-	}
-	return renewIdentity(directory, created.commitCount)
+	return errors.Join(renewIdentity(directory, created), created.close())
 }
 
 // Open locks directory, verifies the checksum of every record and opens the
@@ -307,6 +304,11 @@ func (s *Store) openCommitTag(needsIdentity bool) error {
 	} else if needsIdentity {
 		return s.markCurrent()
 	}
+	if isTagged, err := isTaggedDatabase(s.directory, s.database); err != nil {
+		return err
+	} else if !isTagged {
+		return s.recordLoss(LossRestored)
+	}
 	return s.attachCommitTag(taggedCount)
 }
 
@@ -317,7 +319,7 @@ func (s *Store) markCurrent() error {
 	if s.IsReplaced() {
 		return errReplaced
 	}
-	if err := renewIdentity(s.directory, s.commitCount); s.IsReplaced() {
+	if err := renewIdentity(s.directory, s.database); s.IsReplaced() {
 		// The other directory may have got an identity that it does not deserve.
 		return errors.Join(errReplaced, durable.WriteFile(s.getPath(lossName), []byte(LossRestored), 0o600))
 	} else if err != nil {

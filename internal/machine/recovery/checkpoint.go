@@ -24,6 +24,8 @@ type Host struct {
 	BootID string
 	// Secret is a random key that is drawn for each process.
 	Secret protocol.Hash
+	// LastingSecret is a key that every process of this operator has, also after a loss of data.
+	LastingSecret protocol.Hash
 	// IsDataTrusted is the administrator's statement that the data is no snapshot.
 	IsDataTrusted bool
 	// IsLossAccepted is the administrator's decision to resume without a quorum of intact peers.
@@ -42,10 +44,17 @@ type checkpointRecord struct {
 	Received []Checkpoint
 }
 
-func (r *checkpointRecord) newCheckpoint(nonce, sequence uint64) Checkpoint {
-	mac := hmac.New(sha256.New, r.Secret[:])
-	mac.Write(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, nonce), sequence))
-	return Checkpoint{nonce, sequence, protocol.Hash(mac.Sum(nil))}
+func computeMAC(secret protocol.Hash, values ...uint64) protocol.Hash {
+	mac := hmac.New(sha256.New, secret[:])
+	for _, value := range values {
+		mac.Write(binary.BigEndian.AppendUint64(nil, value))
+	}
+	return protocol.Hash(mac.Sum(nil))
+}
+
+func (m *Machine) newCheckpoint() Checkpoint {
+	sequence, touchedRound := m.checkpoints.Sequence, m.state.TouchedRound
+	return Checkpoint{m.nonce, sequence, computeMAC(m.checkpoints.Secret, m.nonce, sequence), touchedRound, computeMAC(m.host.LastingSecret, touchedRound)}
 }
 
 func (m *Machine) restoreCheckpoint(value []byte) error {
@@ -66,7 +75,7 @@ func (m *Machine) issueCheckpoint() {
 	for operator := 1; operator < len(m.peers); operator++ {
 		if operator != m.env.Self && m.answered.Contains(operator) && !m.isSuspected(operator) {
 			reachable.Add(operator)
-			m.env.Send(operator, record.newCheckpoint(m.nonce, record.Sequence))
+			m.env.Send(operator, m.newCheckpoint())
 		}
 	}
 	if reachable.Len() >= m.env.Quorum()-1 {
@@ -84,10 +93,17 @@ func (m *Machine) storeCheckpoints() {
 	m.hasUnstoredCheckpoint, m.nextStoreAt = false, m.env.Uptime+checkpointStoreInterval
 }
 
-// isCheckpointMissing reports whether an earlier process issued checkpoint after the last one on this disk.
-func (m *Machine) isCheckpointMissing(checkpoint Checkpoint) bool {
-	return checkpoint.Nonce != m.nonce && checkpoint.Sequence > m.restoredSequence && m.host.BootID != "" &&
-		checkpoint == m.checkpoints.newCheckpoint(checkpoint.Nonce, checkpoint.Sequence)
+// adoptCheckpoint declares a loss if an earlier process issued checkpoint after the last one
+// on this disk, or after a recovery that this disk has not seen.
+func (m *Machine) adoptCheckpoint(checkpoint Checkpoint) {
+	switch {
+	case checkpoint.Nonce == m.nonce || m.host.BootID == "":
+	case checkpoint.TouchedRound > m.state.TouchedRound && checkpoint.TouchedRoundMAC == computeMAC(m.host.LastingSecret, checkpoint.TouchedRound):
+		m.state.TouchedRound = checkpoint.TouchedRound
+		m.declareLoss()
+	case checkpoint.Sequence > m.restoredSequence && checkpoint.MAC == computeMAC(m.checkpoints.Secret, checkpoint.Nonce, checkpoint.Sequence):
+		m.declareLoss()
+	}
 }
 
 // GetAwaitedPeers returns the peers of which one must answer before this operator may

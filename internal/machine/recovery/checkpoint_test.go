@@ -43,3 +43,24 @@ func TestRestartAfterARebootStillFetchesTheTips(t *testing.T) {
 		t.Error("a start after the timeout waits for the batch again")
 	}
 }
+
+func TestOnlyAnAuthenticLaterRecoveryProvesALoss(t *testing.T) {
+	for _, isForged := range []bool{false, true} {
+		reply := newReply()
+		reply.Checkpoint = Checkpoint{TouchedRound: 50, TouchedRoundMAC: computeMAC(Host{}.LastingSecret, 50)}
+		if isForged {
+			reply.Checkpoint.TouchedRound++
+		}
+		f := startFixtureOnHost(t, machinetest.Store{}, "first", newReply())
+		f = startFixtureWithConfig(t, f.disk, Config{Host: f.host, IsSuspected: f.isSuspected})
+		if f.deliverReplies(reply, 2); f.IsDataLost() == isForged {
+			t.Errorf("forged: %t; the data is lost: %t", isForged, f.IsDataLost())
+		}
+		f.deliverReplies(reply, 3, 4, 5, 6, 7, 8, 9)
+		f.advanceTime(0)
+		f = startFixtureWithConfig(t, f.disk, Config{Host: f.host, IsSuspected: f.isSuspected})
+		if f.deliverReplies(reply, 2); f.IsDataLost() {
+			t.Errorf("forged: %t; the same checkpoint proves a loss after the recovery", isForged)
+		}
+	}
+}

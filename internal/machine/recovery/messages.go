@@ -34,6 +34,9 @@ type Checkpoint struct {
 	Nonce    uint64 // As in Query.
 	Sequence uint64
 	MAC      protocol.Hash
+	// TouchedRound dates the sender's latest recovery from a loss, which has replaced the key of MAC.
+	TouchedRound    uint64
+	TouchedRoundMAC protocol.Hash // Under Host.LastingSecret.
 }
 
 // MessageKind implements machine.Message.

@@ -239,9 +239,7 @@ func (m *Machine) adoptReply(sender int, reply Reply) {
 	for _, signed := range reply.Signatures {
 		m.adoptSignature(signed)
 	}
-	if m.isCheckpointMissing(reply.Checkpoint) {
-		m.declareLoss()
-	}
+	m.adoptCheckpoint(reply.Checkpoint)
 	peer := &m.peers[sender]
 	peer.isReportComplete = m.agreement.AdoptReport(sender, reply.Agreement)
 	peer.isFinal = reply.IsIntact && reply.QuerySentAt >= settleDelay

@@ -66,6 +66,25 @@ func TestOnlySnapshotsWithinSecondsOfAnOutagePass(t *testing.T) {
 	}
 }
 
+func TestSnapshotFromBeforeARecoveryIsExposed(t *testing.T) {
+	w := startScenarioOnHosts(t, 1)
+	victim := w.getNode(victimIndex)
+	snapshot := victim.disk.clone()
+	victim.crash()
+	victim.wipeDisk()
+	victim.boot()
+	w.waitUntilReady(victim)
+	w.runFor(3 * time.Second)
+	w.applyToNodes(allOperators, (*node).crash)
+	w.expect(w.getOpenRound() == 1, "the peers have seen signatures of the victim")
+	victim.replaceDisk(snapshot, false)
+	w.applyToNodes(uninformed|newSet(victimIndex), (*node).boot)
+	w.runFor(time.Minute)
+	w.expect(victim.getStatus().IsDataLost, "the victim takes the snapshot for current")
+	w.applyToNodes(informed, (*node).boot)
+	w.waitForPublication(allOperators, w.getOpenRound())
+}
+
 // The other signers stop before they have stored any sign of the victim's ack.
 func TestBootedSnapshotFetchesTheBatchesThatItHadAcked(t *testing.T) {
 	for seed := range uint64(5) {
