@@ -139,6 +139,9 @@ func (c *cluster) applyEffects(n *node, effects machine.Effects) {
 	}
 	for _, job := range effects.Jobs {
 		switch job := job.(type) {
+		case AuditLabel:
+			n.HandleResult(LabelAudited{job.Label})
+			c.applyEffects(n, n.env.TakeEffects())
 		case IssueReceipts:
 			n.receipts[job.Tip] = job.Acks
 		case roundrecord.Evidence:

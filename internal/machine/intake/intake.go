@@ -27,7 +27,10 @@ type Machine struct {
 	collections    map[roundrecord.Tip]*ackCollection
 	reportedWindow Window
 	unstoredAudits []*batch
-	isAbstaining   bool
+	// audits has the unfinished audits by label. interruptedAudits has the jobs of those that this process must still start.
+	audits            map[uint64]auditRecord
+	interruptedAudits map[uint64]AuditLabel
+	isAbstaining      bool
 
 	sealedRound uint64 // The last round that this process has sealed.
 	// inputRound is the last round whose input set is decided, and inputRoot its root.
@@ -49,7 +52,8 @@ type Machine struct {
 
 // New returns a machine without batches.
 func New(env *machine.Env) *Machine {
-	return &Machine{env: env, labels: map[uint64]*labelState{}, collections: map[roundrecord.Tip]*ackCollection{}}
+	return &Machine{env: env, labels: map[uint64]*labelState{}, collections: map[roundrecord.Tip]*ackCollection{},
+		audits: map[uint64]auditRecord{}, interruptedAudits: map[uint64]AuditLabel{}}
 }
 
 // HandleMessage implements machine.Machine.
@@ -73,6 +77,8 @@ func (m *Machine) HandleResult(result machine.Result) {
 		m.storeBatch(result)
 	case InputSetSubtracted:
 		m.handleSubtraction(result)
+	case LabelAudited:
+		m.finishAudit(result.Label)
 	case DuplicatesReceived:
 		m.congestionEndTime = m.env.Uptime + m.getCongestionInterval()
 	case ReceiptRequested:
@@ -83,6 +89,7 @@ func (m *Machine) HandleResult(result machine.Result) {
 
 // Tick implements machine.Machine.
 func (m *Machine) Tick() {
+	m.repeatInterruptedAudits()
 	m.reportWindow()
 	if decidedRound := m.env.GetDecidedRound(); decidedRound != m.decidedRound || decidedRound >= m.progress.ClosedRound {
 		m.decidedRound, m.agreementStartTime = decidedRound, m.env.Uptime
@@ -239,9 +246,7 @@ func (m *Machine) Forget(round uint64) {
 		}
 		if label < getFirstRetainedLabel(round) || label < round && m.labels[label].hasExcess {
 			delete(m.labels, label)
-			for _, prefix := range []string{headerPrefix, idsPrefix, bodyPrefix, lanePrefix} {
-				m.env.DeletePrefix(machine.FormatRoundKey(prefix, label))
-			}
+			m.deleteLabelRecords(label)
 		}
 	}
 }

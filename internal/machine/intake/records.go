@@ -16,6 +16,8 @@ const (
 	headerPrefix = "intake/header/"
 	idsPrefix    = "intake/ids/"
 	bodyPrefix   = "intake/body/"
+	// auditPrefix sorts before the other prefixes, so its records are restored first.
+	auditPrefix = "intake/audit/"
 	// lanePrefix holds, for each label, the last header of the lane that a later process continues.
 	lanePrefix = "intake/lane/"
 )
@@ -51,6 +53,9 @@ func (m *Machine) Restore(key string, value []byte) error {
 	if key == progressKey {
 		return machine.Decode(value, &m.progress)
 	}
+	if strings.HasPrefix(key, auditPrefix) {
+		return m.restoreAudit(value)
+	}
 	if strings.HasPrefix(key, idsPrefix) {
 		return m.restoreIDs(key, value)
 	}
@@ -62,6 +67,11 @@ func (m *Machine) Restore(key string, value []byte) error {
 		return err
 	}
 	tip := roundrecord.NewTip(record.Batch.Header)
+	if job, isInterrupted := m.interruptedAudits[tip.Label]; isInterrupted {
+		if job.addBatch(tip.Hash, record); m.audits[tip.Label].IsLabelDeleted {
+			return nil
+		}
+	}
 	label := m.getOrCreateLabel(tip.Label)
 	for _, held := range label.insertBatch(&batch{headerRecord: record, tip: tip}) {
 		if held.Endorser != 0 {
@@ -78,7 +88,7 @@ func (m *Machine) restoreIDs(key string, value []byte) error {
 	hash, err := parseKeyHash(key)
 	if ids := stripHead(value, protocol.SubmissionIDSize); err == nil && len(ids) > 0 {
 		// Header keys sort first, so the batch is restored already.
-		if label := m.getOrCreateLabel(binary.BigEndian.Uint64(ids)); label.batches[hash] != nil && !label.batches[hash].isExcess() {
+		if label := m.labels[binary.BigEndian.Uint64(ids)]; label != nil && label.batches[hash] != nil && !label.batches[hash].isExcess() {
 			label.batches[hash].encodedIDs = bytes.Clone(ids)
 		}
 	}

@@ -49,6 +49,7 @@ func (s *Service) startAudit(job intake.AuditLabel) {
 				return
 			}
 		}
+		s.config.Deliver(intake.LabelAudited{Label: job.Label})
 	})
 }
 

@@ -57,6 +57,8 @@ type cluster struct {
 	elapsed     atomic.Int64
 	// skippedUptime is added to the monotonic clock of every machine.
 	skippedUptime atomic.Int64
+	// areRoundsReadable makes every round an empty one that is in the archive.
+	areRoundsReadable atomic.Bool
 }
 
 func newCluster(t testing.TB, operatorCount int, options ...func(*protocol.NetworkProposal)) *cluster {
@@ -74,6 +76,13 @@ func (c *cluster) getNode(operator int) *node { return c.nodes[operator].Load() 
 
 func (c *cluster) getTime() time.Time {
 	return c.network.GenesisTime.Add(time.Duration(c.elapsed.Load()))
+}
+
+func (c *cluster) readRound(uint64) (PublishedRound, error) {
+	if !c.areRoundsReadable.Load() {
+		return PublishedRound{}, fs.ErrNotExist
+	}
+	return PublishedRound{}, nil
 }
 
 func (c *cluster) requireNoError(err error) {
@@ -108,7 +117,7 @@ func (c *cluster) startNode(self int) {
 		GetHealth:      func() Health { return *n.health.Load() },
 		GetClientKey:   func(context.Context) string { return "" },
 		Logger:         slog.New(slog.DiscardHandler),
-		ReadRound:      func(uint64) (PublishedRound, error) { return PublishedRound{}, fs.ErrNotExist },
+		ReadRound:      c.readRound,
 		ReportEvidence: func(evidence roundrecord.Evidence, _ []byte) { n.evidence <- evidence },
 	})
 	c.requireNoError(err)
