@@ -14,6 +14,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"petrel.example/petrel/internal/operator/ceremony"
+	"petrel.example/petrel/internal/operator/operatordir"
 	"petrel.example/petrel/protocol"
 )
 
@@ -111,7 +112,9 @@ func parseAddressChanges(apiURLs, peerAddresses []string) ([]protocol.AddressCha
 		}
 		change := changes[index]
 		if change.Operator = index; position < len(apiURLs) {
-			change.APIURL, err = address, protocol.ValidateAPIURL(address)
+			if change.APIURL, err = address, protocol.ValidateAPIURL(address); err == nil {
+				err = operatordir.CheckAPIPort(address)
+			}
 		} else {
 			change.PeerAddress, err = address, protocol.ValidatePeerAddress(address)
 		}

@@ -33,6 +33,7 @@ func TestSetupCommandsRefuseBadUsage(t *testing.T) {
 		"network propose --issuer abc PATH":           `invalid argument "abc" for "--issuer"`,
 		"network amend --final-round 9":               "pass --network FILE or set PETREL_NETWORK",
 		"operator dkg --dir PATH --expect 00 PATH":    `create an operator directory with "petrel operator init"`,
+		"operator init --dir PATH --name a --api-url http://a.example:6000 --peer-address a:1":  "refuse port 6000",
 		"operator init --dir PATH --name a --api-url a.example --peer-address a.example:1":      `api_url "a.example": expected http://`,
 		"operator init --dir PATH --name a --api-url http://a.example --peer-address a.example": `peer_address "a.example": expected HOST:PORT`,
 	} {
@@ -94,6 +95,7 @@ func TestDraftAmendmentsAndSuccessor(t *testing.T) {
 		"the amendment is marker 3":                 {"--expiry-round", "9007199254740988"},
 		"[marker max-round-size] were all set":      {"--marker", "2", "--max-round-size", "500"},
 		"final round 2 is too early":                {"--final-round", "2"},
+		"refuse port 10080":                         {"--api-url", "1=https://a.example:10080"},
 		"operator 4, expected 1 to 3":               {"--api-url", "4=http://d.example"},
 		"anyone could sign for it":                  {"--add-issuer", protocol.PublicKey{1}.String()},
 		"which nobody can dial":                     {"--peer-address", "2=0.0.0.0:7200"},

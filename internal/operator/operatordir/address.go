@@ -88,6 +88,9 @@ func CheckAddresses(operator protocol.Operator) error {
 	if err := api.checkDialable(); err != nil {
 		return fmt.Errorf("api_url %q: %w", operator.APIURL, err)
 	}
+	if err := CheckAPIPort(operator.APIURL); err != nil {
+		return err
+	}
 	if err := peer.checkDialable(); err != nil {
 		return fmt.Errorf("peer_address %q: %w", operator.PeerAddress, err)
 	}

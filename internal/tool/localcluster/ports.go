@@ -20,8 +20,8 @@ const (
 	adminPortOffset = 2 * MaxOperatorCount
 
 	// ReservePorts stays below the ephemeral ports, which start at 16384 in some
-	// sandboxes, so that no outgoing connection takes an idle operator's port.
-	firstReservedPort = 10000
+	// sandboxes, so that no outgoing connection takes an idle operator's port. It stays above 10080, which fetch refuses.
+	firstReservedPort = 10100
 	endReservedPort   = 16300
 )
 
