@@ -202,9 +202,10 @@ func (g *attemptGroup[T]) countFailures() (count int) {
 }
 
 // isExhausted reports whether the request cannot succeed: a quorum, and thus an
-// honest operator, refused it permanently, or all failed and none sent a retry hint.
+// honest operator, gave the same permanent refusal, or all failed and none sent a retry hint.
+// In a quorum of different refusals, the most frequent one could be false.
 func (g *attemptGroup[T]) isExhausted(plan failoverPlan, quorum int) bool {
-	refusalCount, canSucceed := 0, false
+	refusalCount, countsByCode, canSucceed := 0, map[wire.Code]int{}, false
 	for _, state := range g.states {
 		if state.isFatal() {
 			return true
@@ -212,7 +213,8 @@ func (g *attemptGroup[T]) isExhausted(plan failoverPlan, quorum int) bool {
 		code := GetProblemCode(state.err)
 		canSucceed = canSucceed || state.err == nil || code.IsRetryable()
 		if state.isFinal() && !isOperatorFault(state.err) && code != wire.CodeInternal {
-			refusalCount++
+			countsByCode[code]++
+			refusalCount = max(refusalCount, countsByCode[code])
 		}
 	}
 	return (refusalCount >= quorum && !plan.isExhaustive) || !canSucceed

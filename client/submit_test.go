@@ -204,7 +204,7 @@ func TestSubmitAllKeepsOrderAndResendsOnlyRefusedSubmissions(t *testing.T) {
 	var resultCount atomic.Int64
 	cluster.SetFaults(apitest.Faults{Intercept: rewriteDocument("/v1/submissions/batch", func(response *wire.BatchResponse) {
 		if resultCount.Add(int64(len(response.Results))); len(response.Results) > 100 {
-			response.Results[0] = wire.SubmitResult{Problem: wire.NewProblem(wire.CodeInvalidSubmission, "false detail")}
+			response.Results[0] = wire.SubmitResult{Problem: wire.NewProblem(wire.CodeUnauthorized, "false detail")}
 		}
 	})})
 	for i, result := range c.SubmitAll(t.Context(), submissions) {
