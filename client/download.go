@@ -35,7 +35,7 @@ type downloadFile struct {
 	storage    *os.File
 	entry      protocol.ManifestEntry
 	isVerified bool
-	// temporaryPath is the name under which storage was created, or "" for a file of an earlier download.
+	// temporaryPath is the name under which storage was created, or "" for an unnamed file or one of an earlier download.
 	temporaryPath string
 	// waitForRange, if set, blocks until a range has been written. No range is written twice.
 	waitForRange func(offset int64, size int) error
@@ -56,6 +56,8 @@ func (s *downloadSet) createFile(entry protocol.ManifestEntry) (*downloadFile, e
 	parent := os.TempDir()
 	if s.directory != "" {
 		parent = filepath.Join(s.directory, partialDirectory)
+	} else if storage, err := createUnnamedFile(parent); err == nil {
+		return &downloadFile{storage: storage, entry: entry}, nil
 	}
 	// Windows renames or removes an open file only if it was opened with FILE_SHARE_DELETE,
 	// which os.Root sets and os.OpenFile does not.
@@ -169,7 +171,7 @@ func (s *downloadSet) saveFile(entry protocol.ManifestEntry, writeContent func(i
 		return err
 	}
 	err = writeContent(file.storage)
-	if pathError, isPathError := errors.AsType[*fs.PathError](err); isPathError && pathError.Path == file.temporaryPath {
+	if pathError, isPathError := errors.AsType[*fs.PathError](err); isPathError && pathError.Path == file.storage.Name() {
 		err = s.markLocalFailure(err)
 	} else if err == nil {
 		err = s.finishFile(file)

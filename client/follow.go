@@ -106,7 +106,7 @@ func (c *Client) RetryDuringOutage(ctx context.Context, request func() error) er
 	for {
 		err := request()
 		code := GetProblemCode(err)
-		isOutage := isOperatorFault(err) || errors.Is(err, ErrSuccessorUnavailable) || (code != "" && !c.isPruned(err))
+		isOutage := isOperatorFault(err) || errors.Is(err, ErrSuccessorUnavailable) || (code != "" && !c.IsPruned(err))
 		if !isOutage || ctx.Err() != nil {
 			return err
 		}
@@ -118,9 +118,9 @@ func (c *Client) RetryDuringOutage(ctx context.Context, request func() error) er
 	}
 }
 
-// isPruned reports whether err is a refusal with wire.CodePruned that a retry cannot change. One
+// IsPruned reports whether err is a refusal with wire.CodePruned that a retry cannot change. One
 // from fewer operators than a quorum can be false, and the others that failed may hold the data.
-func (c *Client) isPruned(err error) bool { return c.isRefusedByQuorum(err, wire.CodePruned) }
+func (c *Client) IsPruned(err error) bool { return c.isRefusedByQuorum(err, wire.CodePruned) }
 
 // isRefusedByQuorum also holds for the refusal of a single operator that the caller has selected.
 func (c *Client) isRefusedByQuorum(err error, code wire.Code) bool {

@@ -16,32 +16,38 @@ import (
 const maxMirrorDepth = 64
 
 // FindMirror returns the part of the mirror at root that holds the client's network. If the
-// mirror began with a predecessor, that is a successor directory below root. It returns root,
-// and false, if no network file in the mirror matches.
-func (c *Client) FindMirror(ctx context.Context, root string) (location string, isFound bool) {
+// mirror began with a predecessor, that is a successor directory below root. If no network file in
+// the mirror matches, it returns root and an error, which wraps ErrUnreachable during an outage of the mirror.
+func (c *Client) FindMirror(ctx context.Context, root string) (location string, err error) {
 	root = strings.TrimRight(root, "/")
 	if c.network.Predecessor.IsZero() {
-		return root, true
+		return root, nil
 	}
 	for location, depth := root, 0; depth < maxMirrorDepth; location, depth = location+"/"+wire.MirrorSuccessorDirectory, depth+1 {
-		if _, err := fetchNetwork(ctx, c.httpClient, location+"/"+wire.MirrorNetworkFile, c.network.ID); err == nil {
-			return location, true
+		if _, err = fetchNetwork(ctx, c.httpClient, location+"/"+wire.MirrorNetworkFile, c.network.ID); err == nil {
+			return location, nil
 		} else if !errors.Is(err, protocol.ErrWrongNetwork) {
 			break
 		}
 	}
-	return root, false
+	return root, fmt.Errorf("%s of the mirror: %w", wire.MirrorNetworkFile, err)
 }
 
-// locateMirror is FindMirror for Options.Mirror. It remembers a match.
-func (c *Client) locateMirror(ctx context.Context) string {
+// findOwnMirror is FindMirror for Options.Mirror. It remembers a match.
+func (c *Client) findOwnMirror(ctx context.Context) (string, error) {
 	if known := c.mirrorLocation.Load(); known != nil {
-		return *known
+		return *known, nil
 	}
-	location, isFound := c.FindMirror(ctx, c.options.Mirror)
-	if isFound {
+	location, err := c.FindMirror(ctx, c.options.Mirror)
+	if err == nil {
 		c.mirrorLocation.Store(&location)
 	}
+	return location, err
+}
+
+// locateMirror is findOwnMirror for a caller that treats all failures of the mirror alike.
+func (c *Client) locateMirror(ctx context.Context) string {
+	location, _ := c.findOwnMirror(ctx)
 	return location
 }
 

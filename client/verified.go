@@ -69,7 +69,11 @@ func (c *Client) fetchVerifiedOutputs(ctx context.Context, header protocol.Heade
 		return askOperators(ctx)
 	}
 	readMirror := func(ctx context.Context) (verifiedOutputs, error) {
-		verified, err := extractOutputs(c.verifyLocation(ctx, wire.FormatRoundLocation(c.locateMirror(ctx), header.Round), &header, ExportOptions{}))
+		var verified verifiedOutputs
+		location, err := c.findOwnMirror(ctx)
+		if !errors.Is(err, ErrUnreachable) { // The top directory can hold another network's round of that number.
+			verified, err = extractOutputs(c.verifyLocation(ctx, wire.FormatRoundLocation(location, header.Round), &header, ExportOptions{}))
+		}
 		if err != nil && !IsLocalFailure(err) && ctx.Err() == nil {
 			c.reportRetry(fmt.Errorf("the mirror has no valid transcript of round %d, so the operators are asked: %w", header.Round, err))
 		}

@@ -90,7 +90,7 @@ func executeCommand(ctx context.Context, root *cobra.Command, arguments []string
 	}
 	root.PrintErrln("petrel:", err)
 	if _, hasExitCode := errors.AsType[*exitError](err); !isUsageValid && !hasExitCode {
-		if !command.HasSubCommands() {
+		if printFlagFailure(command, arguments, err); !command.HasSubCommands() {
 			root.PrintErrln("Usage:", command.UseLine())
 		}
 		root.PrintErrf("Run \"%s --help\" for usage.\n", command.CommandPath())

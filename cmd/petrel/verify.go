@@ -76,7 +76,10 @@ copied to $TMPDIR, and removed afterwards.`,
 		}
 		defer progress.clearLine()
 		if selection.mirror != "" {
-			selection.mirror, _ = source.FindMirror(command.Context(), selection.mirror) // Verification names a wrong network.
+			// After any other error, verification names a wrong network.
+			if selection.mirror, err = source.FindMirror(command.Context(), selection.mirror); errors.Is(err, client.ErrUnreachable) {
+				return err
+			}
 		}
 		return reportFork(command, selection.verifyRounds(command, &audit.Auditor{Client: source, Export: options, Mirror: selection.mirror}))
 	}

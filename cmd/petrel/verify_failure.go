@@ -3,6 +3,7 @@ package main
 import (
 	"errors"
 	"os"
+	"slices"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
@@ -28,9 +29,17 @@ var classesByError = map[error]verify.Class{
 	audit.ErrWrongRound:       "wrong_round",
 	audit.ErrBadHeaderFile:    verify.ClassHeader,
 	audit.ErrStaleMirror:      "stale_mirror",
+	audit.ErrPruned:           "pruned",
 	errInvalidReceipt:         "invalid_receipt",
 	audit.ErrReceiptBroken:    "receipt_broken",
 	audit.ErrReceiptUndecided: "receipt_undecided",
+}
+
+// printFlagFailure gives "verify --json" its last line after an error in the flags, which can precede --json.
+func printFlagFailure(command *cobra.Command, arguments []string, err error) {
+	if command.CommandPath() == "petrel verify" && slices.Contains(arguments, "--json") {
+		printJSON(command, failureLine{Class: "usage", Message: err.Error()}) // The exit code reports a failure anyway.
+	}
 }
 
 func describeFailure(command *cobra.Command, err error) failureLine {

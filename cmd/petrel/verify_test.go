@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"petrel.example/petrel/client"
+	"petrel.example/petrel/internal/crypto/cryptotest"
 	"petrel.example/petrel/internal/operator/api/apitest"
 	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/internal/testing/testnet"
@@ -172,6 +173,37 @@ func TestFollowerRetriesTheMirrorForAPrunedRound(t *testing.T) {
 	})
 	s.runCommand("", "outputs --round 1 --follow --mirror", url).expectExit(0, `"round":1`)
 	s.runCommand("", "outputs --round 1 --follow --mirror", t.TempDir()).expectExit(exitFailure, "pruned")
+}
+
+func TestFollowerRetriesTheNetworkFileAboveItsPartOfTheMirror(t *testing.T) {
+	t.Parallel()
+	cluster, oldFile := startMockNetwork(t)
+	successor, directory := cluster.StartSuccessor(t), t.TempDir()
+	successor.AddSubmissions(successor.GenerateSubmissions(1, 1))
+	successor.PublishRound(protocol.Amendment{FinalRound: 4})
+	publishEmptyRounds(successor, 4)
+	oldFile.runCommand("", "mirror --out", directory).expectExit(0)
+	pruneRoundsBefore(successor, 2)
+	var hasOperatorRefused atomic.Bool
+	url := serveDirectory(t, directory, func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
+		if request.URL.Path == "/network.json" && !hasOperatorRefused.Load() {
+			writer.WriteHeader(http.StatusServiceUnavailable)
+		} else {
+			honest.ServeHTTP(writer, request)
+		}
+	})
+	network := cryptotest.Must(protocol.ParseNetwork(successor.Encode()))
+	source := client.New(network, client.Options{Mirror: url, OnRetry: func(err error) {
+		if strings.Contains(err.Error(), "pruned") {
+			hasOperatorRefused.Store(true)
+		}
+	}})
+	defer source.Close()
+	outputCount := 0
+	err := source.FollowOutputs(t.Context(), client.OutputID{NetworkID: network.ID}, func(outputs []client.Output) error { outputCount += len(outputs); return nil })
+	if err != nil || outputCount != 1 {
+		t.Errorf("%d outputs and error %v, expected 1 output", outputCount, err)
+	}
 }
 
 func TestOneAnswerBreaksNeitherStatusNorTrace(t *testing.T) {

@@ -25,6 +25,9 @@ var ErrWrongRound = errors.New("wrong round")
 // ErrStaleMirror marks a mirror that lacks rounds which should be published by now.
 var ErrStaleMirror = errors.New("the mirror is stale")
 
+// ErrPruned marks a transcript that a quorum of the operators has pruned.
+var ErrPruned = errors.New("the operators have pruned the transcript, so read it from a mirror")
+
 // maxMirrorDelay allows for publishing a round after its cutoff, and for verifying and copying it.
 const maxMirrorDelay = 5 * time.Minute
 
@@ -164,6 +167,9 @@ func (a *Auditor) verifyPublishedRound(ctx context.Context, source *client.Clien
 	options, start := a.Export, time.Now()
 	options.OnRejection = cancel
 	transcript, err := source.VerifyRound(ctx, round.Header, options)
+	if source.IsPruned(err) {
+		err = fmt.Errorf("round %d: %w: %w", number, ErrPruned, err)
+	}
 	if err != nil {
 		return cmp.Or(context.Cause(ctx), err)
 	}

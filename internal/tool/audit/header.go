@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"mime"
 	"net/http"
 	"os"
 	"strings"
@@ -45,8 +46,14 @@ func fetchLatestHeader(ctx context.Context, network *protocol.Network, root stri
 		return protocol.SignedHeader{}, fmt.Errorf("%s: %w: HTTP status %d", location, client.ErrUnreachable, response.StatusCode)
 	} else if response.StatusCode != http.StatusOK {
 		return protocol.SignedHeader{}, fmt.Errorf("%s: HTTP status %d", location, response.StatusCode)
+	} else if mediaType, _, _ := mime.ParseMediaType(response.Header.Get("Content-Type")); mediaType == "text/html" {
+		return protocol.SignedHeader{}, fmt.Errorf("%s: HTTP 200 with an HTML page, probably from a proxy", location)
 	}
-	return decodeHeader(network, location, response.Body)
+	header, err := decodeHeader(network, location, response.Body)
+	if err != nil && !errors.Is(err, ErrBadHeaderFile) {
+		err = fmt.Errorf("%w: %w", client.ErrUnreachable, err)
+	}
+	return header, err
 }
 
 // ReadHeader returns the verified header in the file at path.
