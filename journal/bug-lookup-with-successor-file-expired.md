@@ -12,3 +12,5 @@ If one cannot be searched, the call fails and names it. A caller that knows the 
 **Cost.** Once a predecessor's operators are gone, an expiry needs `--mirror` or `--single-network`.
 
 **Tests.** `TestLookupSearchesEveryNetworkOfTheChain` and `TestLookupFindsALateLabelOfThePredecessor`.
+
+The TypeScript `lookup` takes the network's ID with the submission's, like `LookupInNetwork`, so it needs no search and has none of these false expiries. `sdk/typescript/test/client-chain.test.js` checks that with each file of a chain of three networks, and with reused URLs.

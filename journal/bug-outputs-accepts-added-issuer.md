@@ -11,3 +11,5 @@ An independent model tester of the documented limits had five operators add an i
 **Cost.** A wallet that has added an issuer key must now list its keys.
 
 **Test.** `TestOutputsStopAtAnAddedIssuerByDefault`.
+
+The TypeScript `followOutputs` and `followRounds` had the same default. They now throw an `UntrustedIssuerError`, with or without `verifyRound`, and take `trustedIssuers` and `allowAnyIssuer`. A list that was given to `createRoundVerifier` replaces the default. The test is in `sdk/typescript/test/client-chain.test.js`.

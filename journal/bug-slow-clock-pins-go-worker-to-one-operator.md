@@ -11,3 +11,5 @@ An independent model tester of clients set a worker's clock back by an hour, and
 **Cost.** One request to every operator when a client waits for a round that is not open yet.
 
 **Test.** `TestSlowClockKeepsNoFollowerAtAStaleOperator`.
+
+The TypeScript client waited at the stale operator for up to one round each time. It now fetches the round from any operator once its refresh of the amendments, which runs every minute, shows a header of that round. The test is in `sdk/typescript/test/client-chain.test.js`.

@@ -12,4 +12,4 @@ Cost: the pieces of an operator that freezes during a download move to another o
 
 In one run of the tester's reproduction, a transcript of 22 MB took 24 MB and 32 s at 6 Mbit/s. The tester had measured 79 and 134 MB, in 109 and 182 s.
 
-The TypeScript verifier still hedges by time alone. It was not measured on a slow link.
+The TypeScript SDK hedged its lists and transcripts by time alone. It downloads from one source at a time, so it now measures the link when a hedge is due: for 2 s it reads one large file from every operator. If a quorum sends throughout, the total rate is the link's capacity, and no hedge starts while the process receives at half of it. That ends after about twice the expected size, so a padded transcript gains little. Cost: the probe, which also delays the hedge for a slow operator by up to 7 s. Tests: `sdk/typescript/test/client-link.test.js`, in virtual time. A list of 2.05 MB took 2.13 MB at 240 kbit/s.

@@ -3,7 +3,9 @@ export type { RequestOptions } from "./client/abort.js";
 export { parseIssuerKey } from "./client/authorize.js";
 export { Client, type ClientOptions, type EncryptOptions, type Lookup, type SubmissionReference } from "./client/client.js";
 export { fetchNetwork } from "./client/endpoints.js";
-export { ClockError, type ErrorCode, type Failure, ForkError, LocalError, OperatorError, type ProblemCode, RequestError, SuccessorError } from "./client/errors.js";
+export {
+  ClockError, type ErrorCode, type Failure, ForkError, LocalError, OperatorError, type ProblemCode, RequestError, SuccessorError, UntrustedIssuerError,
+} from "./client/errors.js";
 export type { FollowOptions, Output, PublishedRound, RoundVerifier } from "./client/follow.js";
 export { Issuer, type IssuerSigner } from "./client/issuer.js";
 export type { LatestRound } from "./client/latest.js";

@@ -193,8 +193,8 @@ test("following and submitting continue on a successor network", async (t) => {
   const { submission_id: id } = await successor.createClient().submit(successor.createSubmission("new 1"));
   await successor.publishRound(["new 2"]);
   for (const method of ["lookup", "waitForPublication"]) assert.equal((await net.createClient()[method]({ networkId: successorId, id })).status, "published");
-  assert.deepEqual(await readOutputs(net.createClient().followOutputs(), 3), ["1:0 old", "1:0 new 1", "1:1 new 2"]);
-  assert.deepEqual(await readOutputs(net.createClient().followOutputs({ after: `${successorId}:1:0` }), 1), ["1:1 new 2"]);
+  assert.deepEqual(await readOutputs(net.createClient().followOutputs({ allowAnyIssuer: true }), 3), ["1:0 old", "1:0 new 1", "1:1 new 2"]);
+  assert.deepEqual(await readOutputs(net.createClient().followOutputs({ allowAnyIssuer: true, after: `${successorId}:1:0` }), 1), ["1:1 new 2"]);
 
   advanceClock(t, net, 5);
   assert.equal(await getNetworkId("before"), net.network.network_id);

@@ -1,25 +1,41 @@
 import assert from "node:assert/strict";
 import { spawnSync } from "node:child_process";
-import { mkdtempSync, readdirSync, rmSync } from "node:fs";
+import { readdirSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { test } from "node:test";
 import { Failover } from "../dist/client/failover.js";
-import { downloadTranscript } from "../dist/verify/download.js";
-import { expectFailure } from "./support/known-bug.js";
+import { TranscriptCopy } from "../dist/verify/scratch.js";
+import { runVerifier, transcriptVectors, writeFiles, writeTranscript } from "./support/transcripts.js";
 
-test("the next run removes the temporary directory of a killed process", async (context) => {
-  const directory = mkdtempSync(join(tmpdir(), "petrel-test-"));
-  context.after(() => rmSync(directory, { recursive: true }));
-  for (const [action, expectedCount] of [['process.kill(process.pid, "SIGKILL")', 1], ["0", 0]]) {
-    const program = `import { useTemporaryDirectory } from "${new URL("../dist/verify/scratch.js", import.meta.url)}"; await useTemporaryDirectory(async () => ${action});`;
-    spawnSync(process.execPath, ["--input-type=module", "--eval", program], { env: { TMPDIR: directory } });
-    assert.equal(readdirSync(directory).length, expectedCount);
-    if (expectedCount > 0) await expectFailure("small-wrong-reports", () => assert.deepEqual(readdirSync(directory), []));
-  }
+const validCase = transcriptVectors.cases.find(({ expected }) => !expected.class);
+
+test("a verifier that is killed leaves nothing in TMPDIR", (context) => {
+  const directory = writeFiles(context, {});
+  const program = `
+    import { parseNetwork } from "${new URL("../dist/index.js", import.meta.url)}";
+    import { verifyLocation } from "${new URL("../dist/verify/round-verifier.js", import.meta.url)}";
+    const onDownloaded = () => process.kill(process.pid, "SIGKILL");
+    await verifyLocation(parseNetwork(process.argv[1]), process.argv[2], { onDownloaded }, new AbortController().signal);`;
+  const programArguments = [JSON.stringify(transcriptVectors.network), writeTranscript(context, validCase.name)];
+  const { signal, stderr } = spawnSync(process.execPath, ["--input-type=module", "--eval", program, ...programArguments], { env: { TMPDIR: directory } });
+  assert.equal(signal, "SIGKILL", String(stderr));
+  assert.deepEqual(readdirSync(directory), []);
 });
 
-test("a download that cannot be stored blames no operator", async () => {
-  const request = new Failover(3, 2, [], 1000).askAny({ hedgeDelayMs: 1000 }, (_, signal) => downloadTranscript({}, "", 1, join(tmpdir(), "petrel-absent"), signal));
+test("a download that cannot be stored is neither bad usage nor an invalid transcript", async (context) => {
+  const directory = writeFiles(context, {});
+  writeFileSync(join(directory, "network.json"), JSON.stringify(transcriptVectors.network));
+  const flags = ["--json", "--network", join(directory, "network.json"), "--transcript", writeTranscript(context, validCase.name)];
+  const { exitCode, stdout } = await runVerifier(flags, { TMPDIR: join(directory, "absent") });
+  assert.deepEqual([exitCode, JSON.parse(stdout).class], [1, "unavailable"]);
+  assert.match(stdout, /TMPDIR selects: .*ENOENT/);
+});
+
+test("a download that cannot be stored blames no operator", async (context) => {
+  const original = tmpdir();
+  process.env.TMPDIR = join(writeFiles(context, {}), "absent");
+  context.after(() => (process.env.TMPDIR = original));
+  const request = new Failover(3, 2, [], 1000).askAny({ hedgeDelayMs: 1000 }, async () => new TranscriptCopy());
   await assert.rejects(request, { name: "LocalError", message: /TMPDIR selects: .*ENOENT/ });
 });

@@ -78,7 +78,7 @@ test("the audit of a mirror covers its successor", async (t) => {
   assert.deepEqual(await runAudit(mirror, flags, NEXT_DAY), [1, "stale_mirror"]);
   await writeFile(join(part, "latest.json"), Buffer.of(0xfb));
   assert.deepEqual(await runAudit(mirror, flags), [1, "header"]);
-  await writeFile(join(part, "latest.json"), JSON.stringify(await successor.signHeader({ ...header, output_root: "ab".repeat(32) })));
+  await writeFile(join(part, "latest.json"), `${JSON.stringify(await successor.signHeader({ ...header, output_root: "ab".repeat(32) }))}\n`);
   assert.deepEqual(await runAudit(mirror, flags), [1, "fork"]);
   await appendFile(join(part, "rounds/1/outputs.bin"), "x");
   assert.deepEqual(await runAudit(mirror, flags), [1, "file_content"]);

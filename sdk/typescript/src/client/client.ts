@@ -22,9 +22,11 @@ import { HeaderLog } from "./header-log.js";
 import { joinLocation } from "./http.js";
 import { proveFromInputs } from "./input-lookup.js";
 import { fetchLatestRound, type LatestRound } from "./latest.js";
+import type { LinkMeter } from "./link-meter.js";
 import { type Destination, encryptOnce, type SavedSubmission } from "./saved.js";
 import { SharedTasks } from "./shared-tasks.js";
 import type { SubmissionStore } from "./store.js";
+import { UploadWindow } from "./upload-window.js";
 
 const OUTAGE_RETRY_DELAY_MS = 1000;
 const DEFAULT_RETRY_TIMEOUT_MS = 60_000;
@@ -69,6 +71,7 @@ export class Client {
   readonly #handover: Handover;
   /** `#batchers[i]` sends to operator i + 1. */
   readonly #batchers: Batcher[];
+  readonly #uploadWindow = new UploadWindow();
   readonly #hedgeDelayMs: number;
   /** An exponential moving average of successful attempts. */
   #submitLatencyMs = 0;
@@ -174,19 +177,21 @@ export class Client {
 
   /**
    * Sends a signed submission until an operator returns a valid receipt. After an error it can still
-   * be published. Concurrent calls share batch requests, and each gets its own receipt or error.
+   * be published. Concurrent calls share batch requests, wait for room on the link, and each gets its own receipt or error.
    */
   async submit(submission: Uint8Array, { signal }: RequestOptions = {}): Promise<Receipt> {
     const signed = { id: this.getSubmissionId(submission), bytes: new Uint8Array(submission) };
-    // Well above the usual latency, so that hedging does not double the load on a network that is slow everywhere.
-    const hedgeDelayMs = Math.max(this.#hedgeDelayMs, 3 * this.#submitLatencyMs);
-    const sendSubmission: SendAttempt<Receipt> = async (operator, signal) => {
-      const start = performance.now();
-      const receipt = await this.#batchers[operator - 1].sendSubmission(signed, signal);
-      this.#submitLatencyMs += (performance.now() - start - this.#submitLatencyMs) / 8;
-      return receipt;
-    };
-    return this.#followMoves(signal, () => this.#askAny({ hedgeDelayMs, signal }, sendSubmission));
+    return this.#uploadWindow.useSlot(signal, ({ acquireSlot, measureAttempt }) => {
+      // Well above the usual latency, so that hedging does not double the load on a network that is slow everywhere.
+      const hedgeDelayMs = Math.max(this.#hedgeDelayMs, 3 * this.#submitLatencyMs);
+      const sendSubmission: SendAttempt<Receipt> = (operator, signal) => measureAttempt(signal, async () => {
+        const start = performance.now();
+        const receipt = await this.#batchers[operator - 1].sendSubmission(signed, signal);
+        this.#submitLatencyMs += (performance.now() - start - this.#submitLatencyMs) / 8;
+        return receipt;
+      });
+      return this.#followMoves(signal, () => this.#askAny({ hedgeDelayMs, signal, acquireSlot }, sendSubmission));
+    });
   }
 
   /** Checks offline that a quorum signed for the `submission_id` of `receipt`, a result of JSON.parse. */
@@ -309,6 +314,9 @@ export class Client {
       for (;;) {
         await waitForTimeout(pollIntervalMs, signal);
         await this.#refreshSources(signal);
+        // With a slow device clock, the long poll may still be waiting at one stale operator.
+        const header = round <= this.#endpoints.configurationRound && (await this.getRound(round, { signal }).catch(ignoreRequestError));
+        if (header) return header;
       }
     };
     const header = await this.#fetchFromAnySource(
@@ -343,14 +351,17 @@ export class Client {
 
   async #fetchList(list: RoundList, signal: AbortSignal | undefined): Promise<Uint8Array[]> {
     const hedgeDelayMs = this.#hedgeDelayMs + (list.count * list.rowSize) / 2000; // The download time at 2 MB/s.
+    const endpoints = this.#endpoints;
     const askOperators = (signal: AbortSignal): Promise<Uint8Array[]> =>
-      this.#askAny({ signal, hedgeDelayMs, isExhaustive: true }, (operator, signal) => this.#endpoints.fetchList(operator, signal, list));
-    return this.#fetchFromAnySource(hedgeDelayMs, signal, (signal) => this.#handover.fetchMirroredList(list, signal), askOperators);
+      this.#askAny({ signal, hedgeDelayMs, isExhaustive: true, linkMeter: endpoints.createLinkMeter(list) }, (operator, signal) => endpoints.fetchList(operator, signal, list));
+    return this.#fetchFromAnySource(hedgeDelayMs, signal, (signal) => this.#handover.fetchMirroredList(list, signal), askOperators, endpoints.createLinkMeter(list));
   }
 
   /** `downloadTimeMs` extends the time for which only the mirror is asked. */
-  #fetchFromAnySource<T>(downloadTimeMs: number, signal: AbortSignal | undefined, readMirror: ReadMirror<T>, askOperators: (signal: AbortSignal) => Promise<T>): Promise<T> {
-    return this.#followMoves(signal, () => fetchWithFallback(FIRST_ANSWER_GRACE_PERIOD_MS + downloadTimeMs, signal, readMirror, askOperators));
+  #fetchFromAnySource<T>(
+    downloadTimeMs: number, signal: AbortSignal | undefined, readMirror: ReadMirror<T>, askOperators: (signal: AbortSignal) => Promise<T>, linkMeter?: LinkMeter,
+  ): Promise<T> {
+    return this.#followMoves(signal, () => fetchWithFallback(FIRST_ANSWER_GRACE_PERIOD_MS + downloadTimeMs, signal, readMirror, askOperators, linkMeter));
   }
 
   /** Repeats a failed request if the operators turn out to have moved, or the network to have ended. */
@@ -382,17 +393,23 @@ export class Client {
 
   /**
    * Yields outputs in order as they are published. It waits out operator failures, follows
-   * amendments and successor networks, and throws a ForkError on a fork. It ends after the last round
+   * amendments and successor networks, and throws a ForkError on a fork and an UntrustedIssuerError
+   * at a round that admits an issuer outside `trustedIssuers`. It ends after the last round
    * of a network without a successor. It checks the proofs only if `verifyRound` is set. Do not pay from it: use
    * runPayoutLoop of "petrel-sdk/payout". Unless `after` ends in `:HEADER_HASH`, a fork between two calls can go unnoticed and repeat a payload.
    */
   followOutputs(options: FollowOptions = {}): AsyncGenerator<Output, void> {
-    return followOutputs(this, options);
+    return followOutputs(this, this.#addDefaultIssuers(options));
   }
 
   /** Like followOutputs, but yields whole rounds, the empty ones too, each with its header. It checks the chain from `after` on. */
   followRounds(options: FollowOptions<Header> = {}): AsyncGenerator<PublishedRound, void> {
-    return followRounds(this, options);
+    return followRounds(this, this.#addDefaultIssuers(options));
+  }
+
+  #addDefaultIssuers<Cursor>(options: FollowOptions<Cursor>): FollowOptions<Cursor> {
+    if (options.trustedIssuers || options.allowAnyIssuer || options.verifyRound?.checksIssuers || this.network.open_admission) return options;
+    return { ...options, trustedIssuers: [this.network, ...(this.#options.successors ?? [])].flatMap(({ issuers }) => issuers) };
   }
 
   /** Repeats `sendRequest` for as long as it fails because of the operators. */

@@ -23,6 +23,7 @@ import { hex32, parseText, redactKeys } from "../protocol/json.js";
 import { waitForTimeout } from "./abort.js";
 import { OperatorError, parseProblem } from "./errors.js";
 import { fetchBody, fetchText, type HttpRequest, joinLocation } from "./http.js";
+import { LinkMeter } from "./link-meter.js";
 
 const LONG_POLL_SECONDS = 30;
 const MIN_POLL_INTERVAL_MS = 1000;
@@ -66,6 +67,10 @@ export interface RoundList {
   count: number;
   rowSize: number;
   root: Hex;
+}
+
+function formatListPath({ round, name }: RoundList): string {
+  return `rounds/${round}/${name === "outputs" ? "outputs?encoding=binary" : name}`;
 }
 
 export class Endpoints {
@@ -195,7 +200,12 @@ export class Endpoints {
 
   /** Downloads a list of `count` rows of `rowSize` bytes whose Merkle root is `root`. */
   async fetchList(operator: number, signal: AbortSignal, list: RoundList): Promise<Uint8Array[]> {
-    return this.fetchListAt(this.formatUrl(operator, `rounds/${list.round}/${list.name === "outputs" ? "outputs?encoding=binary" : list.name}`), signal, list);
+    return this.fetchListAt(this.formatUrl(operator, formatListPath(list)), signal, list);
+  }
+
+  /** Returns the meter for a download of `list` that starts now. */
+  createLinkMeter(list: RoundList): LinkMeter {
+    return new LinkMeter(this.#listUrls(formatListPath(list)), this.network.threshold, 2 * list.count * list.rowSize);
   }
 
   async fetchListAt(url: string, signal: AbortSignal, { name, count, rowSize, root }: RoundList): Promise<Uint8Array[]> {

@@ -160,6 +160,11 @@ export class ForkError extends Error {
   }
 }
 
+/** A round admits submissions that none of `trustedIssuers` has authorized. */
+export class UntrustedIssuerError extends Error {
+  override name = "UntrustedIssuerError";
+}
+
 /** The network that a request needs cannot be reached through the chain of successors. */
 export class SuccessorError extends Error {
   override name = "SuccessorError";

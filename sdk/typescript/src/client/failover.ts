@@ -2,6 +2,7 @@
 import { type Attempt, AttemptGroup, type SendAttempt } from "./attempts.js";
 import { OperatorError } from "./errors.js";
 import { OperatorHealth, orderByHealth } from "./health.js";
+import { LINK_RECHECK_INTERVAL_MS, type LinkMeter } from "./link-meter.js";
 
 /** Keeps one operator that trickles from holding askAll while the others are down. */
 const FIRST_ANSWER_TIMEOUT_MS = 60_000;
@@ -25,6 +26,10 @@ export interface FailoverPlan {
   longPollUntil?: number;
   /** Asks every operator even after a quorum has refused, for data that few operators may hold yet. */
   isExhaustive?: boolean;
+  /** Postpones the hedges of a download while the link is saturated. */
+  linkMeter?: LinkMeter;
+  /** Is awaited before each attempt that is no hedge. */
+  acquireSlot?: () => Promise<void>;
   signal?: AbortSignal;
 }
 
@@ -63,6 +68,7 @@ export class Failover {
     const group = new AttemptGroup(orderByHealth(this.#operators), sendAttempt, plan.signal);
     const isLongPoll = plan.longPollUntil !== undefined;
     const retryDeadline = isLongPoll ? Infinity : performance.now() + this.retryTimeoutMs;
+    let meterController: AbortController | undefined;
     try {
       for (let newest: Attempt | undefined, budgetRetryTime = 0; ; ) {
         const runningCount = group.listRunning().length;
@@ -85,7 +91,10 @@ export class Failover {
         }
         if (result && this.#isExhausted(group.attempts, plan)) throw group.createError(false);
         if (result || !next) continue;
-        if (!newest?.controller || isLongPoll || this.#claimHedge(group)) {
+        if (newest?.controller && plan.linkMeter?.isSaturated((meterController ??= new AbortController()).signal)) {
+          budgetRetryTime = performance.now() + LINK_RECHECK_INTERVAL_MS;
+        } else if (!newest?.controller || isLongPoll || this.#claimHedge(group)) {
+          if (plan.acquireSlot && runningCount === 0) await plan.acquireSlot();
           group.startAttempt(next);
           newest = next;
         } else {
@@ -94,6 +103,7 @@ export class Failover {
       }
     } finally {
       this.#hedgedRequests.delete(group);
+      meterController?.abort();
       group.abortAttempts();
     }
   }
@@ -106,10 +116,14 @@ export class Failover {
     return this.#hedgedRequests.has(group);
   }
 
-  /** A quorum, and thus an honest operator, refused the request permanently, or all failed without a retry hint. */
+  /**
+   * A quorum, and thus an honest operator, gave the same permanent refusal, or all failed without a retry hint.
+   * In a quorum of different refusals, the most frequent one could be false.
+   */
   #isExhausted(attempts: readonly Attempt[], plan: FailoverPlan): boolean {
-    const refusalCount = attempts.filter(({ error }) => error?.isRefusal).length;
-    return (refusalCount >= this.quorum && !plan.isExhaustive) || attempts.every(({ error }) => error && !error.isRetryable);
+    const codes = attempts.flatMap(({ error }) => (error?.isRefusal ? [error.code] : []));
+    const hasQuorumRefused = codes.some((code) => codes.filter((other) => other === code).length >= this.quorum);
+    return (hasQuorumRefused && !plan.isExhaustive) || attempts.every(({ error }) => error && !error.isRetryable);
   }
 
   /**

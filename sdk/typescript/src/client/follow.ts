@@ -2,7 +2,8 @@
 import { check, type Configuration, type Header, headerSchema, type Hex, type Network, verifyHeader, ZERO_HASH } from "../protocol/index.js";
 import { int, quoteText } from "../protocol/json.js";
 import type { RequestOptions } from "./abort.js";
-import { ForkError } from "./errors.js";
+import { ForkError, UntrustedIssuerError } from "./errors.js";
+import { describeUntrustedIssuer, parseTrustedIssuers } from "./trusted-issuers.js";
 
 /** One published payload. Equal payloads are separate outputs. */
 export interface Output {
@@ -34,7 +35,11 @@ export interface RoundSource {
 }
 
 /** Resolves once the transcript of `header` is verified. After a RequestError it is called again. Any other error ends the iteration. */
-export type RoundVerifier = (source: Pick<RoundSource, "network" | "configuration" | "mirror">, header: Header, options: RequestOptions) => Promise<unknown>;
+export interface RoundVerifier {
+  (source: Pick<RoundSource, "network" | "configuration" | "mirror">, header: Header, options: RequestOptions): Promise<unknown>;
+  /** The verifier has its own list of trusted issuers, which replaces the default of `trustedIssuers`. */
+  readonly checksIssuers?: boolean;
+}
 
 export interface FollowOptions<Cursor = string> extends RequestOptions {
   /**
@@ -50,6 +55,13 @@ export interface FollowOptions<Cursor = string> extends RequestOptions {
    * Without it only the header's signatures vouch for the outputs, so a quorum of stolen identity keys can invent some.
    */
   verifyRound?: RoundVerifier;
+  /**
+   * A round that admits any other issuer ends the iteration with an UntrustedIssuerError: a quorum of operators can add an issuer, or name a successor
+   * that has its own. The default is the issuers of the client's network file and `successors`, unless that file has open admission.
+   */
+  trustedIssuers?: readonly Hex[];
+  /** Removes that default. Set it only if no money moves, or each payload proves its own value, as a token does. */
+  allowAnyIssuer?: boolean;
 }
 
 interface FollowPlan extends FollowOptions<unknown> {
@@ -94,7 +106,9 @@ async function* followNetworks(source: RoundSource, cursor: Position | undefined
   } while (start.networkId !== ZERO_HASH);
 }
 
-async function* followNetwork(source: RoundSource, start: Position, { verifyRound, signal, extraRoundCount }: FollowPlan): AsyncGenerator<PublishedRound, void> {
+async function* followNetwork(source: RoundSource, start: Position, plan: FollowPlan): AsyncGenerator<PublishedRound, void> {
+  const { verifyRound, trustedIssuers, signal, extraRoundCount } = plan;
+  const trustedKeys = trustedIssuers && parseTrustedIssuers(trustedIssuers);
   const retryRequest = <T>(sendRequest: () => Promise<T>): Promise<T> => source.retryDuringOutage(sendRequest, { signal });
   // The network may have ended before start.round, which would then never be published.
   await retryRequest(() => source.refreshConfiguration({ signal }));
@@ -105,6 +119,8 @@ async function* followNetwork(source: RoundSource, start: Position, { verifyRoun
     const startIndex = round === start.round ? start.index : 0;
     if (startIndex > 0) checkCursor(start, header);
     const hasOutputs = startIndex < header.input_count;
+    const refusal = trustedKeys && hasOutputs && describeUntrustedIssuer(source.network, source.configuration, round, trustedKeys);
+    if (refusal) throw new UntrustedIssuerError(refusal);
     if (verifyRound && (hasOutputs || startIndex === 0)) await retryRequest(() => verifyRound(source, header, { signal }));
     yield { header, outputs: hasOutputs ? (await retryRequest(() => source.getOutputs(header, { signal }))).slice(startIndex) : [] };
     previous = header;

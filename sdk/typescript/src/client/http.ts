@@ -7,11 +7,18 @@ import { checkProxyIsUsed } from "./proxy.js";
 /** A request that receives no byte for this long fails. */
 const STALL_TIMEOUT_MS = 20_000;
 /** A response that falls STALL_TIMEOUT_MS behind this rate fails. */
-const MIN_BYTES_PER_SECOND = 4 << 10;
+export const MIN_BYTES_PER_SECOND = 4 << 10;
 const MAX_DOCUMENT_SIZE = 16 << 20;
 /** Bounds the objects that parsing a document creates. Honest documents of a size near their limit consist of hashes and signatures. */
 const MIN_BYTES_PER_VALUE = 32;
 const MAX_PROBLEM_SIZE = 16 << 10;
+
+let receivedSize = 0;
+
+/** Returns the number of bytes in all response bodies that this process has received. */
+export function getReceivedSize(): number {
+  return receivedSize;
+}
 
 export interface HttpRequest {
   signal: AbortSignal;
@@ -62,12 +69,17 @@ export async function fetchBody(url: string, request: HttpRequest): Promise<Uint
   } catch (error) {
     throwIfAborted(request.signal);
     if (error instanceof OperatorError || error instanceof LocalError) throw error;
-    throw new OperatorError("unreachable", controller.signal.aborted ? "the response stalled" : "the connection failed", { cause: error });
+    throw new OperatorError("unreachable", controller.signal.aborted ? "the response stalled" : describeFetchFailure(error), { cause: error });
   } finally {
     clearTimeout(stallTimer);
     request.signal.removeEventListener("abort", abortRequest);
     abortRequest(); // Releases the connection of an unread body.
   }
+}
+
+/** Only the fetch of Node.js tells a port that the Fetch standard blocks from a failed connection. */
+function describeFetchFailure(error: unknown): string {
+  return (error as { cause?: Error } | undefined)?.cause?.message === "bad port" ? "fetch refuses the port of this URL" : "the connection failed";
 }
 
 /** Like fetchBody, for a JSON document. */
@@ -90,6 +102,7 @@ async function readBody(
   let size = 0;
   const addChunk = (chunk: Uint8Array): void => {
     size += chunk.length;
+    receivedSize += chunk.length;
     if (size > maxSize) throw new OversizeError("invalid_response", `the body exceeds ${maxSize} bytes`);
     if (writeChunk) writeChunk(chunk);
     else chunks.push(chunk);
@@ -114,7 +127,7 @@ async function readProblem(response: Response, resetStallTimer: (extraMs: number
 
 function classifyStatus({ status, type }: Response): OperatorError {
   if (status >= 500 || status === 429) return new OperatorError("unreachable", `HTTP ${status}`);
-  if (status === 404 || status === 410) return new MissingFileError("invalid_response", `HTTP ${status}`);
+  if (status === 404) return new MissingFileError("invalid_response", `HTTP ${status}`);
   if (type === "opaqueredirect" || (status >= 300 && status < 400)) return new OperatorError("invalid_response", "redirects are not followed");
   return new OperatorError("invalid_response", status === 200 ? "HTTP 200 with an HTML page, probably from a proxy" : `HTTP ${status}`);
 }

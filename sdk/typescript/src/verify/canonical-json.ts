@@ -9,13 +9,17 @@ export function readCanonicalJson<T extends { version: number }>(
   file: TranscriptFile, schema: json.Schema<T>, maxSize: number, latestVersion: number,
 ): T {
   checkRange(`the size of ${file.name}`, file.size, 0, maxSize);
-  const bytes = readBytes(file, 0, file.size);
+  return parseCanonicalJson(file.name, readBytes(file, 0, file.size), schema, latestVersion);
+}
+
+/** Like readCanonicalJson, for the content of the file `name`. */
+export function parseCanonicalJson<T extends { version: number }>(name: string, bytes: Buffer, schema: json.Schema<T>, latestVersion: number): T {
   // Without this limit, JSON.parse could allocate an object for every byte.
-  checkRange(`the number of values in ${file.name}`, countValues(bytes), 0, 4096 + Math.floor(file.size / 16));
-  const value = schema.parse(json.parseText(bytes.toString(), file.name), file.name.replace(".json", ""));
+  checkRange(`the number of values in ${name}`, countValues(bytes), 0, 4096 + Math.floor(bytes.length / 16));
+  const value = schema.parse(json.parseText(bytes.toString(), name), name.replace(".json", ""));
   const canonicalBytes = Buffer.from(`${JSON.stringify(schema.serialize(value))}\n`);
-  check(canonicalBytes.equals(bytes) && !bytes.includes("\\"), `${file.name} is not in canonical form`);
-  checkRange(`the version of ${file.name}`, value.version, 1, latestVersion);
+  check(canonicalBytes.equals(bytes) && !bytes.includes("\\"), `${name} is not in canonical form`);
+  checkRange(`the version of ${name}`, value.version, 1, latestVersion);
   return value;
 }
 

@@ -81,7 +81,7 @@ async function runAudit(flags: Flags): Promise<void> {
   printReport(reportReceipts(receipts.receiptCount));
 }
 
-// An orderly exit removes the downloads.
+// Process 1 of a container has no default action for these signals.
 for (const name of ["SIGINT", "SIGTERM"] as const) process.once(name, () => process.exit(128 + constants.signals[name]));
 
 try {

@@ -1,18 +1,18 @@
 // Reads documents and transcripts from a URL or a path. A download is only limited in size here; verifyTranscript checks its content.
 
-import { appendFileSync, createReadStream, mkdirSync, mkdtempSync, rmSync, truncateSync, writeFileSync } from "node:fs";
+import { createReadStream } from "node:fs";
 import { stat } from "node:fs/promises";
-import { join } from "node:path";
 import { buffer } from "node:stream/consumers";
 import { throwIfAborted, waitForPromise } from "../client/abort.js";
 import { LocalError, MissingFileError, OperatorError, OversizeError } from "../client/errors.js";
 import { fetchBody, joinLocation } from "../client/http.js";
 import { findMirrorPart } from "../client/mirror.js";
-import { check, checkRange, type Header, type Network, VerificationError, verifyHeader } from "../protocol/index.js";
-import { parseText } from "../protocol/json.js";
+import { check, checkRange, type Header, headerSchema, type Network, VerificationError, verifyHeader } from "../protocol/index.js";
+import { parseCanonicalJson, readCanonicalJson } from "./canonical-json.js";
 import { runCheck } from "./failure.js";
+import { findFile } from "./files.js";
 import { type Manifest, readManifest } from "./manifest.js";
-import { accessScratchFiles } from "./scratch.js";
+import type { TranscriptCopy } from "./scratch.js";
 
 const MAX_DOCUMENT_SIZE = 65_536;
 export const MAX_NETWORK_FILE_SIZE = 16 << 20;
@@ -56,8 +56,12 @@ export async function readText(location: string, maxSize: number, signal: AbortS
   }
 }
 
-export async function readHeader(network: Network, location: string, signal: AbortSignal): Promise<Header> {
-  return verifyHeader(network, parseText(await readText(location, MAX_DOCUMENT_SIZE, signal), "the header"));
+/** Returns the verified latest.json of `mirror`. */
+export async function readLatestHeader(network: Network, mirror: string, signal: AbortSignal): Promise<Header> {
+  const bytes = await readContent(joinLocation(mirror, "latest.json"), MAX_DOCUMENT_SIZE, signal).catch((error: unknown) => {
+    throw error instanceof OversizeError ? new VerificationError(`latest.json exceeds ${MAX_DOCUMENT_SIZE} bytes`) : error;
+  });
+  return verifyHeader(network, parseCanonicalJson("latest.json", Buffer.from(bytes), headerSchema, 1));
 }
 
 /** Returns the part of `mirror` that holds `network`, or else `mirror`. */
@@ -71,64 +75,73 @@ export async function locateNetworkInMirror(network: Network, mirror: string, si
   return part ?? mirror;
 }
 
-class IrregularFileError extends OperatorError {}
-
 async function streamLocalFile(path: string, maxSize: number, writeChunk: (chunk: Uint8Array) => void, signal: AbortSignal): Promise<void> {
   const stats = await stat(path);
-  if (!stats.isFile()) throw new IrregularFileError("invalid_response", `${path} is not a regular file`);
+  if (!stats.isFile()) throw new MissingFileError("not_found", `${path} is not a regular file`);
   if (stats.size > maxSize) throw new OversizeError("invalid_response", `${path} exceeds ${maxSize} bytes`);
   for await (const chunk of createReadStream(path, { end: maxSize, signal })) writeChunk(chunk);
 }
 
-/** The copy of a file above `maxSize` is one byte too long, and that of a special file is a directory, so that the verifier gives it the verdict of the original. */
-async function copyFile(location: string, path: string, maxSize: number, signal: AbortSignal): Promise<void> {
-  const writeChunk = (chunk: Uint8Array): void => accessScratchFiles(() => appendFileSync(path, chunk));
-  accessScratchFiles(() => writeFileSync(path, ""));
-  try {
-    await (isUrl(location) ? fetchBody(location, { signal, maxSize, writeChunk }) : waitForRead(streamLocalFile(location, maxSize, writeChunk, signal), signal));
-  } catch (error) {
-    if (error instanceof OversizeError) return accessScratchFiles(() => truncateSync(path, maxSize + 1));
-    rmSync(path, { force: true });
-    if (error instanceof IrregularFileError) return accessScratchFiles(() => mkdirSync(path));
-    throw error;
-  }
+/** Passes the bytes at a URL or a path to `writeChunk`. */
+async function streamContent(location: string, maxSize: number, writeChunk: (chunk: Uint8Array) => void, signal: AbortSignal): Promise<void> {
+  await (isUrl(location) ? fetchBody(location, { signal, maxSize, writeChunk }) : waitForRead(streamLocalFile(location, maxSize, writeChunk, signal), signal));
+}
+
+/** The copy of a file above `maxSize` is one byte too long, so that the verifier gives it the verdict of the original. */
+function copyFile(location: string, name: string, copy: TranscriptCopy, maxSize: number, signal: AbortSignal): Promise<void> {
+  return copy.addFile(name, (writeChunk) => streamContent(joinLocation(location, name), maxSize, writeChunk, signal).then(() => undefined, (error: unknown) => {
+    if (!(error instanceof OversizeError)) throw error;
+    return maxSize + 1;
+  }));
 }
 
 function getMaxTranscriptSize(network: Network, inputCount: number): number {
   return inputCount * (network.operators.length + 1) * MAX_ROW_SIZE + MAX_OVERHEAD_SIZE;
 }
 
-/** Copies an operator's transcript into a new subdirectory of `parentDirectory`, and returns that subdirectory. `checkOffer` can refuse the manifest. */
+/** Adds an operator's transcript to `copy`. `checkOffer` can refuse the manifest. */
 export async function downloadTranscript(
-  network: Network, url: string, inputCount: number, parentDirectory: string, signal: AbortSignal, checkOffer?: (manifest: Manifest) => void,
-): Promise<string> {
-  const directory = accessScratchFiles(() => mkdtempSync(join(parentDirectory, "transcript-")));
-  await copyFile(joinLocation(url, "manifest.json"), join(directory, "manifest.json"), MAX_DOCUMENT_SIZE, signal);
-  const manifest = await readManifest(network, directory); // It refuses a file name that could leave the directory.
+  network: Network, url: string, inputCount: number, copy: TranscriptCopy, signal: AbortSignal, checkOffer?: (manifest: Manifest) => void,
+): Promise<void> {
+  await copyFile(url, "manifest.json", copy, MAX_DOCUMENT_SIZE, signal);
+  const manifest = await readManifest(network, copy.files); // It refuses a file name that could leave the directory.
   const totalSize = manifest.files.reduce((sum, { size }) => sum + size, 0);
   await runCheck({ class: "manifest" }, () => checkRange("the size of the transcript", totalSize, 0, getMaxTranscriptSize(network, inputCount)));
   checkOffer?.(manifest);
-  for (const { name, size } of manifest.files) await copyFile(joinLocation(url, name), join(directory, name), size, signal);
-  return directory;
+  for (const { name, size } of manifest.files) await copyFile(url, name, copy, size, signal);
 }
 
-/** Copies the transcript in a directory or under a URL into `directory`, where nobody else changes it. The verifier reports a file that is missing, or too large to download. */
-export async function copyTranscript(network: Network, location: string, directory: string, signal: AbortSignal): Promise<void> {
+/** Returns undefined unless `copy` has a valid header. */
+function findCopiedHeader(network: Network, { files }: TranscriptCopy): Header | undefined {
+  try {
+    return verifyHeader(network, readCanonicalJson(findFile(files, "header.json"), headerSchema, MAX_DOCUMENT_SIZE, 1));
+  } catch (error) {
+    if (!(error instanceof VerificationError)) throw error;
+    return undefined;
+  }
+}
+
+/** Adds the transcript in a directory or under a URL to `copy`, where nobody else changes it. The verifier reports a file that is missing, or too large to download. */
+export async function copyTranscript(network: Network, location: string, copy: TranscriptCopy, signal: AbortSignal): Promise<void> {
   const copyIfPresent = (name: string, maxSize: number): Promise<boolean> =>
-    copyFile(joinLocation(location, name), join(directory, name), maxSize, signal).then(() => true, (error: unknown) => {
-      if (!isMissingFile(error)) throw error;
+    copyFile(location, name, copy, maxSize, signal).then(() => true, (error: unknown) => {
+      if (!(error instanceof MissingFileError)) throw error;
       return false;
     });
   const [hasManifest, hasHeader] = [await copyIfPresent("manifest.json", MAX_DOCUMENT_SIZE), await copyIfPresent("header.json", MAX_DOCUMENT_SIZE)];
   if (!hasManifest && !hasHeader && (isUrl(location) || !(await waitForRead(stat(location), signal)).isDirectory())) {
     throw new MissingFileError("not_found", "the location has no transcript");
   }
-  const manifest = await readManifest(network, directory);
-  const header = await readHeader(network, join(directory, "header.json"), signal).catch(() => undefined);
+  const manifest = await readManifest(network, copy.files);
+  // The first copy has the limit of a header, which a false manifest can exceed.
+  const listedHeaderSize = manifest.files.find(({ name }) => name === "header.json")?.size ?? 0;
+  const header = findCopiedHeader(network, copy);
   let remainingSize = isUrl(location) ? getMaxTranscriptSize(network, header?.input_count ?? 0) : Infinity;
   // The verifier refuses an invalid header before it reads any file but records.json.
-  for (const { name, size } of manifest.files.filter(({ name }) => (header ? name !== "header.json" : name === "records.json")).sort((a, b) => a.size - b.size)) {
+  const isNeeded = (name: string): boolean => (name === "header.json" ? listedHeaderSize > MAX_DOCUMENT_SIZE : header !== undefined || name === "records.json");
+  for (const { name, size } of manifest.files.filter(({ name }) => isNeeded(name)).sort((a, b) => a.size - b.size)) {
     remainingSize -= size;
     if (remainingSize >= 0) await copyIfPresent(name, size);
+    else copy.files.delete(name);
   }
 }

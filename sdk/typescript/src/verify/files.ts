@@ -8,13 +8,15 @@ import { check, checkEqual, type Hex, splitBytes, u64 } from "../protocol/index.
 
 const CHUNK_SIZE = 184_320;
 
-/** A regular file in the state in which it was first seen. */
 export interface TranscriptFile {
   name: string;
-  path: string;
   size: number;
-  revision: string;
+  /** A regular file in the state in which it was first seen, or a part of a private copy. Threads share descriptors. */
+  location: { path: string; revision: string } | { descriptor: number; offset: number };
 }
+
+/** The path of a directory, or the files of a private copy by name. */
+export type FileSource = string | ReadonlyMap<string, TranscriptFile>;
 
 /** The indexes from `start` up to but excluding `end`. */
 export interface Range {
@@ -30,12 +32,17 @@ function getRevision({ ino, size, ctimeMs }: Stats): string {
   return `${ino} ${size} ${ctimeMs}`;
 }
 
-export function findFile(directory: string, name: string): TranscriptFile {
+export function findFile(directory: FileSource, name: string): TranscriptFile {
+  if (typeof directory !== "string") {
+    const file = directory.get(name);
+    check(file !== undefined, `${name} is missing, or is not a regular file`);
+    return file;
+  }
   const path = join(directory, name);
   const stats = statSync(path, { throwIfNoEntry: false });
   check(stats !== undefined, `${name} is missing`);
   check(stats.isFile(), `${name} is not a regular file`);
-  return { name, path, size: stats.size, revision: getRevision(stats) };
+  return { name, size: stats.size, location: { path, revision: getRevision(stats) } };
 }
 
 export function checkFileSize(file: TranscriptFile, expectedSize: number): void {
@@ -46,11 +53,16 @@ export function checkFileSize(file: TranscriptFile, expectedSize: number): void 
 export function readBytes(file: TranscriptFile, offset: number, size: number): Buffer {
   check(offset + size <= file.size, `${file.name} has ${file.size} bytes, expected at least ${offset + size}`);
   const bytes = Buffer.alloc(size);
-  const descriptor = openSync(file.path, "r");
+  const { location } = file;
+  if ("descriptor" in location) {
+    if (readSync(location.descriptor, bytes, 0, size, location.offset + offset) !== size) throw new Error(`the copy of ${file.name} is truncated`);
+    return bytes;
+  }
+  const descriptor = openSync(location.path, "r");
   try {
     const readSize = readSync(descriptor, bytes, 0, size, offset);
     // Not a VerificationError, because it is no operator's fault.
-    if (readSize !== size || getRevision(fstatSync(descriptor)) !== file.revision) throw new Error(`${file.path} changed during verification`);
+    if (readSize !== size || getRevision(fstatSync(descriptor)) !== location.revision) throw new Error(`${location.path} changed during verification`);
     return bytes;
   } finally {
     closeSync(descriptor);

@@ -8,7 +8,7 @@ import {
 import * as json from "../protocol/json.js";
 import { readCanonicalJson } from "./canonical-json.js";
 import { type Failure, runCheck } from "./failure.js";
-import { checkFileSize, findFile, hashFile, type TranscriptFile } from "./files.js";
+import { checkFileSize, type FileSource, findFile, hashFile, type TranscriptFile } from "./files.js";
 
 const manifestSchema = json.object({
   version: json.int,
@@ -27,7 +27,7 @@ export type ListedFiles = Record<string, ListedFile>;
 export type FileAuthors = Map<string, Omit<Failure, "class">>;
 
 /** Checks 1 to 3. */
-export async function readManifest(network: Network, directory: string): Promise<Manifest> {
+export async function readManifest(network: Network, directory: FileSource): Promise<Manifest> {
   const manifest = await runCheck({ class: "manifest" }, () => parseManifest(directory));
   await runCheck({ class: "wrong_network" }, () => checkEqual("the transcript's network_id", manifest.network_id, network.network_id));
   const digest = computeManifestDigest(manifest);
@@ -46,7 +46,7 @@ export function computeManifestDigest({ version, files }: Manifest): Hex {
   return hashRecord(version, "manifest", list(files.map(({ name, size, hash }) => [str(name), u64(size), hash])));
 }
 
-function parseManifest(directory: string): Manifest {
+function parseManifest(directory: FileSource): Manifest {
   const manifest = readCanonicalJson(findFile(directory, "manifest.json"), manifestSchema, 65_536, 2);
   checkRange("the manifest's round", manifest.round, 1, MAX_INTEGER);
   for (const { name, size } of manifest.files) {
@@ -63,7 +63,7 @@ function findEntry(manifest: Manifest, name: string): Manifest["files"][number] 
   return entry;
 }
 
-function verifyContent(directory: string, { name, size, hash }: Manifest["files"][number]): ListedFile {
+function verifyContent(directory: FileSource, { name, size, hash }: Manifest["files"][number]): ListedFile {
   const file = findFile(directory, name);
   checkFileSize(file, size);
   checkEqual(`the content hash of ${name}`, hashFile(file), hash);
@@ -72,7 +72,7 @@ function verifyContent(directory: string, { name, size, hash }: Manifest["files"
 
 /** Check 4, for one file. */
 export async function readListedJson<T extends { version: number }>(
-  directory: string, manifest: Manifest, name: string, schema: json.Schema<T>, maxSize: number,
+  directory: FileSource, manifest: Manifest, name: string, schema: json.Schema<T>, maxSize: number,
 ): Promise<T> {
   const { operator } = manifest.signature;
   const entry = await runCheck({ class: "file_set", operator }, () => findEntry(manifest, name));
@@ -86,7 +86,7 @@ export async function readListedJson<T extends { version: number }>(
 }
 
 /** Checks 9 and 10. */
-export async function verifyFiles(directory: string, manifest: Manifest, authors: FileAuthors): Promise<ListedFiles> {
+export async function verifyFiles(directory: FileSource, manifest: Manifest, authors: FileAuthors): Promise<ListedFiles> {
   await runCheck({ class: "file_set", operator: manifest.signature.operator }, () => {
     for (const name of authors.keys()) findEntry(manifest, name);
     for (const { name } of manifest.files) check(authors.has(name), `the manifest lists the unexpected file ${name}`);

@@ -1,6 +1,6 @@
 // What petrel-verify prints.
 
-import { ForkError, OperatorError, RequestError, SuccessorError } from "../client/errors.js";
+import { ForkError, LocalError, OperatorError, RequestError, SuccessorError } from "../client/errors.js";
 import { ZERO_HASH } from "../protocol/index.js";
 import { redactKeys } from "../protocol/json.js";
 import { AuditError } from "./audit-error.js";
@@ -31,12 +31,12 @@ export function reportReceipts(count: number): Report {
   return { result: { valid: true, honoured_receipt_count: count }, text: `receipts honoured: ${count} of ${count}` };
 }
 
-/** Returns the class of a failure and whom it names, or undefined if `error` is bad usage or a local error. */
+/** Returns the class of a failure and whom it names, or undefined if `error` is bad usage. */
 function classifyFailure(error: Error): object | undefined {
   if (error instanceof TranscriptError) return error.failure;
   if (error instanceof AuditError) return { class: error.failureClass };
   if (error instanceof ForkError) return { class: "fork" };
-  return error instanceof RequestError || error instanceof OperatorError || error instanceof SuccessorError ? { class: "unavailable" } : undefined;
+  return [RequestError, OperatorError, SuccessorError, LocalError].some((type) => error instanceof type) ? { class: "unavailable" } : undefined;
 }
 
 /** `round` is the round that was being verified, if it is known. */

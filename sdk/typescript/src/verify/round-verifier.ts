@@ -7,12 +7,14 @@ import { Failover } from "../client/failover.js";
 import { fetchWithFallback, type ReadMirror } from "../client/fallback.js";
 import type { RoundVerifier } from "../client/follow.js";
 import { joinLocation } from "../client/http.js";
+import { LinkMeter } from "../client/link-meter.js";
 import { describeUntrustedIssuer, parseTrustedIssuers } from "../client/trusted-issuers.js";
 import type { Header, Hex, Network } from "../protocol/index.js";
 import { AuditError } from "./audit-error.js";
 import { copyTranscript, downloadTranscript, locateNetworkInMirror } from "./download.js";
+import type { FileSource } from "./files.js";
 import type { Manifest } from "./manifest.js";
-import { useTemporaryDirectory } from "./scratch.js";
+import { TranscriptCopy } from "./scratch.js";
 import { TranscriptError, UnknownMarkerError } from "./failure.js";
 import { type VerifiedRound, type VerifyOptions, verifyTranscript } from "./transcript.js";
 
@@ -23,13 +25,15 @@ const RETRY_TIMEOUT_MS = 60_000;
 /** A file is unusually large above this size plus USUAL_SIZE_PER_INPUT for each input. Only a round with many unpublished submissions needs more. */
 const USUAL_FILE_SIZE = 8 << 20;
 const USUAL_SIZE_PER_INPUT = 1024;
+/** About twice the size of a transcript. A saturated link postpones hedges only for this many bytes. */
+const METERED_SIZE_PER_INPUT = 4096;
 
 export interface RoundVerifierOptions extends VerifyOptions {
   /** The URL or directory of a mirror to try first, by default the client's. If it has no valid transcript of a round, the operators are asked. */
   mirror?: string;
   /**
-   * The public keys of your issuers. A round that admits any other fails with an AuditError. Set it wherever an output is paid without
-   * a token: a quorum of stolen identity keys can add an issuer, or name a successor that has its own.
+   * The public keys of your issuers. A round that admits any other fails with an AuditError.
+   * It replaces the default of Client.followOutputs and Client.followRounds.
    */
   trustedIssuers?: readonly Hex[];
 }
@@ -53,7 +57,7 @@ export function createRoundVerifier({ mirror, trustedIssuers, ...options }: Roun
         return void options.onProgress?.(`the mirror has no valid transcript of round ${header.round}, so the operators are asked: ${String(error)}`);
       }
     };
-    const verified = await fetchWithFallback(getHedgeDelayMs(header), signal, readMirror, askOperators).catch((error: unknown) => {
+    const verified = await fetchWithFallback(getHedgeDelayMs(header), signal, readMirror, askOperators, createLinkMeter(source, header)).catch((error: unknown) => {
       throwIfUpgradeNeeded(error, header);
       if (!mirrorOutage || !(error instanceof AuditError || error instanceof TranscriptError)) throw error;
       // The operators' verdict is final only once the mirror has answered. Index 0 stands for the mirror.
@@ -62,16 +66,22 @@ export function createRoundVerifier({ mirror, trustedIssuers, ...options }: Roun
     });
     return checkSameHeader(header, verified);
   }
-  return async (source, header, { signal = new AbortController().signal }) => {
+  const verifyTrustedRound: RoundVerifier = async (source, header, { signal = new AbortController().signal }) => {
     const verified = await verifyRound(source, header, signal);
     const refusal = trustedKeys && header.input_count > 0 && describeUntrustedIssuer(source.network, verified.configuration, header.round, trustedKeys);
     if (refusal) throw new AuditError("untrusted_issuer", refusal);
     return verified;
   };
+  return Object.assign(verifyTrustedRound, { checksIssuers: trustedKeys !== undefined });
 }
 
 function getHedgeDelayMs({ input_count }: Header): number {
   return HEDGE_DELAY_MS + HEDGE_DELAY_PER_INPUT_MS * input_count;
+}
+
+function createLinkMeter(source: Parameters<RoundVerifier>[0], { round, input_count }: Header): LinkMeter {
+  const probeUrls = source.network.operators.map(({ index }) => formatApiUrl(source, index, `rounds/${round}/transcript/submissions.bin`));
+  return new LinkMeter(probeUrls, source.network.threshold, USUAL_FILE_SIZE + METERED_SIZE_PER_INPUT * input_count);
 }
 
 /** No other source can help with an unknown marker. One in the transcript of a later round says nothing about this round. */
@@ -92,15 +102,24 @@ function checkRound(round: number, verified: VerifiedRound): VerifiedRound {
 interface LocationOptions extends VerifyOptions {
   /** Is called once all files are on this machine. */
   onDownloaded?: () => void;
+  /** Receives the private copy of a valid transcript, which is deleted afterwards. */
+  onVerified?: (files: FileSource) => void;
 }
 
 /** Verifies the transcript in a directory or under a URL. It contacts no operator. */
-export async function verifyLocation(network: Network, location: string, { onDownloaded, ...options }: LocationOptions, signal: AbortSignal): Promise<VerifiedRound> {
-  return useTemporaryDirectory(async (directory) => {
-    await copyTranscript(network, location, directory, signal);
+export async function verifyLocation(
+  network: Network, location: string, { onDownloaded, onVerified, ...options }: LocationOptions, signal: AbortSignal,
+): Promise<VerifiedRound> {
+  const copy = new TranscriptCopy();
+  try {
+    await copyTranscript(network, location, copy, signal);
     onDownloaded?.();
-    return verifyTranscript(network, directory, { ...options, signal });
-  });
+    const verified = await verifyTranscript(network, copy.files, { ...options, signal });
+    onVerified?.(copy.files);
+    return verified;
+  } finally {
+    copy.close();
+  }
 }
 
 export async function verifyMirroredRound(network: Network, mirror: string, round: number, options: LocationOptions, signal: AbortSignal): Promise<VerifiedRound> {
@@ -116,7 +135,7 @@ export async function verifyPublishedRound(
 ): Promise<VerifiedRound> {
   const { network } = source;
   const failover = new Failover(network.operators.length, network.threshold, [], RETRY_TIMEOUT_MS);
-  const plan = { signal, hedgeDelayMs: getHedgeDelayMs(header), isExhaustive: true };
+  const copies: TranscriptCopy[] = [];
   const rejections = new Map<number, Error>();
   /** The operators whose transcripts are unusually large. */
   const largeOffers = new Set<number>();
@@ -126,7 +145,8 @@ export async function verifyPublishedRound(
     options.onProgress?.(`operator ${operator} served an invalid transcript of round ${header.round}: ${error.message}`);
   }
 
-  function downloadAny(parentDirectory: string, allowsLargeOffers: boolean): Promise<{ operator: number; directory: string }> {
+  function downloadAny(allowsLargeOffers: boolean): Promise<{ operator: number; copy: TranscriptCopy }> {
+    const plan = { signal, hedgeDelayMs: getHedgeDelayMs(header), isExhaustive: true, linkMeter: createLinkMeter(source, header) };
     const download = failover.askAny(plan, async (operator, signal) => {
       if (rejections.has(operator)) throw rejections.get(operator);
       const url = formatApiUrl(source, operator, `rounds/${header.round}/transcript`);
@@ -135,9 +155,13 @@ export async function verifyPublishedRound(
         largeOffers.add(operator);
         throw new OperatorError("invalid_response", `the transcript is unusually large for ${header.input_count} inputs`);
       };
+      const copy = new TranscriptCopy();
+      copies.push(copy);
       try {
-        return { operator, directory: await downloadTranscript(network, url, header.input_count, parentDirectory, signal, checkOffer) };
+        await downloadTranscript(network, url, header.input_count, copy, signal, checkOffer);
+        return { operator, copy };
       } catch (error) {
+        copy.close();
         if (error instanceof TranscriptError && !signal.aborted) rejectOperator(operator, error);
         throw error;
       }
@@ -148,16 +172,16 @@ export async function verifyPublishedRound(
     });
   }
 
-  async function verifyNextTranscript(parentDirectory: string): Promise<VerifiedRound | undefined> {
+  async function verifyNextTranscript(): Promise<VerifiedRound | undefined> {
     // One operator can pad its transcript, so a large one is the last resort, and a disk that it fills is no reason to stop.
-    const { operator, directory } = await downloadAny(parentDirectory, false).catch((outage: unknown) => {
+    const { operator, copy } = await downloadAny(false).catch((outage: unknown) => {
       if (largeOffers.size === 0 || !(outage instanceof RequestError)) throw outage;
-      return downloadAny(parentDirectory, true).catch((error: unknown) => {
+      return downloadAny(true).catch((error: unknown) => {
         throw error instanceof LocalError && largeOffers.size < network.threshold ? outage : error;
       });
     });
     try {
-      return checkRound(header.round, await verifyTranscript(network, directory, { ...options, signal }));
+      return checkRound(header.round, await verifyTranscript(network, copy.files, { ...options, signal }));
     } catch (error) {
       throwIfUpgradeNeeded(error, header);
       if (!(error instanceof TranscriptError || error instanceof AuditError) || rejections.size + 1 >= network.threshold) throw error;
@@ -167,7 +191,7 @@ export async function verifyPublishedRound(
   }
 
   for (;;) {
-    const verified = await useTemporaryDirectory(verifyNextTranscript);
+    const verified = await verifyNextTranscript().finally(() => copies.splice(0).forEach((copy) => copy.close()));
     if (verified) return checkSameHeader(header, verified);
   }
 }

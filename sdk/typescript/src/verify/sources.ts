@@ -6,12 +6,13 @@ import { ForkError, OperatorError, RequestError } from "../client/errors.js";
 import { checkHeaderLink } from "../client/follow.js";
 import { joinLocation } from "../client/http.js";
 import {
-  checkEqual, computeMerkleRoot, decodeSubmissionId, getCutoffTime, type Header, type Hex, type Network, parseNetwork, splitBytes, SUBMISSION_ID_SIZE,
+  checkEqual, decodeSubmissionId, getCutoffTime, type Header, type Hex, type Network, parseNetwork, splitBytes, SUBMISSION_ID_SIZE,
   type SubmissionId, ZERO_HASH,
 } from "../protocol/index.js";
 import { AuditError } from "./audit-error.js";
-import { isMissingFile, locateNetworkInMirror, MAX_NETWORK_FILE_SIZE, readContent, readHeader, readText } from "./download.js";
+import { isMissingFile, locateNetworkInMirror, MAX_NETWORK_FILE_SIZE, readLatestHeader, readText } from "./download.js";
 import { runCheck } from "./failure.js";
+import { type FileSource, findFile, readBytes } from "./files.js";
 import { verifyLocation, verifyMirroredRound, verifyPublishedRound } from "./round-verifier.js";
 import type { VerifiedRound, VerifyOptions } from "./transcript.js";
 
@@ -27,18 +28,18 @@ export interface RoundRange {
 
 const { signal } = new AbortController();
 
-function addInputReader(location: string, verified: VerifiedRound): AuditedRound {
-  const { input_count, input_root } = verified.header;
-  const readInputIds = async (): Promise<SubmissionId[]> => {
-    const encodings = splitBytes(await readContent(joinLocation(location, "inputs.bin"), input_count * SUBMISSION_ID_SIZE, signal), SUBMISSION_ID_SIZE);
-    checkEqual("the root of inputs.bin", computeMerkleRoot(encodings), input_root);
-    return encodings.map((encoding) => decodeSubmissionId(bytesToHex(encoding)));
-  };
-  return { ...verified, readInputIds: () => runCheck({ class: "input_set" }, readInputIds) };
+/** Keeps the input IDs of the verified copy, because the location can change afterwards. */
+async function auditLocation(verifyRound: (onVerified: (files: FileSource) => void) => Promise<VerifiedRound>): Promise<AuditedRound> {
+  let inputs: Uint8Array;
+  const verified = await verifyRound((files) => {
+    const file = findFile(files, "inputs.bin");
+    inputs = readBytes(file, 0, file.size);
+  });
+  return { ...verified, readInputIds: async () => splitBytes(inputs, SUBMISSION_ID_SIZE).map((encoding) => decodeSubmissionId(bytesToHex(encoding))) };
 }
 
 export async function* auditTranscript(network: Network, location: string, options: VerifyOptions): AsyncGenerator<AuditedRound> {
-  yield addInputReader(location, await verifyLocation(network, location, options, signal));
+  yield auditLocation((onVerified) => verifyLocation(network, location, { ...options, onVerified }, signal));
 }
 
 /** A mirror is stale if it lacks a round that closed this long ago: one round, plus the time to publish and copy it. */
@@ -48,11 +49,11 @@ function getMaxMirrorLagMs({ round_duration_seconds, release_delay_seconds }: Ne
 
 /** Without `last`, it continues into the successor networks, and requires the newest one to be current. */
 export async function* auditMirror(network: Network, mirror: string, { first, last }: RoundRange, options: VerifyOptions): AsyncGenerator<AuditedRound> {
-  mirror = await locateNetworkInMirror(network, mirror, signal);
+  if (network.predecessor !== ZERO_HASH) mirror = await locateNetworkInMirror(network, mirror, signal);
   if (last !== undefined) return void (yield* auditMirrorRange(network, mirror, first, last, options));
   for (let isSuccessor = false; ; isSuccessor = true, first = 1) {
     const readTime = Date.now();
-    const latest = await runCheck({ class: "header" }, () => readHeader(network, joinLocation(mirror, "latest.json"), signal)).catch((error: unknown): undefined => {
+    const latest = await runCheck({ class: "header" }, () => readLatestHeader(network, mirror, signal)).catch((error: unknown): undefined => {
       if (!isSuccessor || !isMissingFile(error)) throw error;
     });
     if (!latest) return checkFreshness(network, 0, readTime);
@@ -71,9 +72,9 @@ export async function* auditMirror(network: Network, mirror: string, { first, la
 async function* auditMirrorRange(network: Network, mirror: string, first: number, last: number, options: VerifyOptions): AsyncGenerator<AuditedRound, VerifiedRound | undefined> {
   let previous: VerifiedRound | undefined;
   for (let round = first; round <= last; round++) {
-    const verified = await verifyMirroredRound(network, mirror, round, options, signal);
+    const verified = await auditLocation((onVerified) => verifyMirroredRound(network, mirror, round, { ...options, onVerified }, signal));
     checkHeaderLink(previous?.header, verified.header);
-    yield addInputReader(joinLocation(mirror, `rounds/${round}`), verified);
+    yield verified;
     previous = verified;
   }
   return previous;
@@ -118,6 +119,7 @@ export async function* followOperators(client: Client, first: number | undefined
   const verifiedRounds: VerifiedRound[] = [];
   const rounds = client.followRounds({
     firstRound,
+    allowAnyIssuer: true,
     verifyRound: async (source, header) => verifiedRounds.push(await verifyPublishedRound(source, header, options, signal)),
   });
   for await (const { header } of rounds) {

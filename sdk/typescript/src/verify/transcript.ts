@@ -9,7 +9,7 @@ import {
 import * as json from "../protocol/json.js";
 import { decisionSchema, extendConfiguration, verifyDecision } from "./decision.js";
 import { type Failure, runCheck, UnknownMarkerError } from "./failure.js";
-import { checkFileSize, splitRange } from "./files.js";
+import { checkFileSize, type FileSource, splitRange } from "./files.js";
 import { shareSchema, shuffleSchema } from "./format-1/cascade.js";
 import { openCascade } from "./format-1/mix.js";
 import { openMix } from "./format-2/mix.js";
@@ -59,7 +59,7 @@ export interface VerifiedRound {
 }
 
 /** Verifies the transcript in `directory`. Rejects with a TranscriptError if it is invalid. */
-export async function verifyTranscript(network: Network, directory: string, options: VerifyOptions = {}): Promise<VerifiedRound> {
+export async function verifyTranscript(network: Network, directory: FileSource, options: VerifyOptions = {}): Promise<VerifiedRound> {
   const { threadCount = availableParallelism(), rowsPerTask, onProgress, signal } = options;
   for (const [name, value] of Object.entries({ threadCount, rowsPerTask })) {
     if (value === undefined || (Number.isInteger(value) && value >= 1)) continue;

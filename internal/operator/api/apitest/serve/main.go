@@ -59,7 +59,11 @@ func main() {
 		case "startNetwork":
 			response = addCluster(apitest.Start(scope, r.OperatorCount, r.setOperatorNames))
 		case "startSuccessor":
-			response = addCluster(cluster.StartSuccessor(scope))
+			successor := cluster.StartSuccessor(scope)
+			for earlier := clusters[cluster.Predecessor]; earlier != nil; earlier = clusters[earlier.Predecessor] {
+				earlier.SendHandover(scope, successor)
+			}
+			response = addCluster(successor)
 		case "publishRound":
 			response = cluster.PublishRound(r.Amendments...).Header
 		case "signHeader":
