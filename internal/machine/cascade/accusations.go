@@ -35,7 +35,7 @@ func (r *round) accuseFailedOperators() {
 		if hasQuorum && r.isKnownSlow(operator) &&
 			(r.exclusions.excluded|r.unreachable|selectOperators(r.env, r.hasAccused)|newOperatorSet(operator)).Len() <= r.timing.maxFaultCount {
 			if r.exclusions.epoch == 0 && !r.hasAccused(operator) && !r.delayers.Contains(operator) {
-				r.history.observations[0].predicted.Add(operator)
+				r.history.observations[0].Predicted.Add(operator)
 			}
 			r.accuseOperator(operator)
 		}

@@ -60,10 +60,11 @@ type host struct {
 	diagnoser  diagnoser
 	// invalidSharers have sent an invalid share in any round. Their shares are verified before use.
 	invalidSharers machine.OperatorSet
+	storedHistory  historyRecord
 }
 
 // Cascade schedules the shuffles and the decryption of every unpublished round.
-// It stores nothing: after a restart it learns the round from its peers.
+// It stores only its historyRecord: after a restart it learns the round from its peers.
 type Cascade struct {
 	host
 	rounds         []*round        // In ascending order.
@@ -156,9 +157,6 @@ func (c *Cascade) IsStraggler(operator int) bool {
 	return c.env.Wall.Sub(c.env.Network.Cutoff(next)) < c.peers.GetTimeout() && c.stragglers.contains(operator, next, rowCount) ||
 		c.diagnoser.getElapsed() < c.peers.GetTimeout() && operator != c.env.Self && c.diagnoser.findBottlenecks(next, rowCount).Contains(operator)
 }
-
-// Restore implements machine.Machine. The cascade has no records.
-func (c *Cascade) Restore(string, []byte) error { return nil }
 
 // HandleMessage implements machine.Machine.
 func (c *Cascade) HandleMessage(sender int, message machine.Message) {

@@ -37,7 +37,7 @@ func (r *round) updateUnreachable() {
 	observed, slow := &r.history.observations[0], r.diagnoser.findBottlenecks(r.number, r.input.RowCount)&selectPeers(r.env)
 	late := r.exclusions.excluded & selectOperators(r.env, func(operator int) bool { return observed.getLateness(r.exclusions, 0, operator) > predictionScore })
 	if (late | r.unreachable | slow).Len() <= r.timing.maxFaultCount {
-		observed.diagnosed |= slow &^ r.unreachable &^ observed.interrupted
+		observed.Diagnosed |= slow &^ r.unreachable &^ observed.Interrupted
 		r.unreachable |= slow
 	}
 }

@@ -17,31 +17,36 @@ const (
 	latenessScore = 4
 	// A measurement says less than a spent budget, and one from before the cutoff may be outdated.
 	diagnosisScore, predictionScore = 3, 2
+	// An outlier has been charged outlierFactor times as much as a quorum, and as one turn.
+	outlierFactor = 2
+	// The judgment can be wrong, so outliers take part in the second epoch and then in one of every outlierPeriod.
+	outlierPeriod = 6
 	// The outage allowance is minOutageAllowance times the epoch, up to maxOutageAllowance.
 	minOutageAllowance, maxOutageAllowance = 5 * time.Second, 30 * time.Second
 	// maxSchedulingDelay is the longest silence that slow or shared processors explain.
 	maxSchedulingDelay = 6 * time.Second
 )
 
-// epochObservations is what the signed records of an epoch do not show. A restart loses it.
+// epochObservations is what the signed records of an epoch do not show.
 type epochObservations struct {
-	interrupted machine.OperatorSet // They were unreachable before this operator had accused them.
-	charged     machine.OperatorSet // They have spent half of their budgets.
-	repeated    machine.OperatorSet // They were epochHistory.latePeers.
-	diagnosed   machine.OperatorSet // The round's diagnosis found them slow.
-	predicted   machine.OperatorSet // They were accused as stragglers.
+	Interrupted machine.OperatorSet // They were unreachable before this operator had accused them.
+	Charged     machine.OperatorSet // They have spent half of their budgets.
+	Repeated    machine.OperatorSet // They were epochHistory.latePeers.
+	Diagnosed   machine.OperatorSet // The round's diagnosis found them slow.
+	Predicted   machine.OperatorSet // They were accused as stragglers.
+	Charges     []time.Duration     // A copy of budgets.charges, which is never modified.
 }
 
 // getLateness returns the score of operator for its lateness in epoch.
 func (o epochObservations) getLateness(e *exclusions, epoch uint64, operator int) int {
 	accusers := e.accusers[exclusionKey{epoch, operator}]
-	isBlamed := accusers.Contains(e.env.Self) || o.charged.Contains(operator) && !accusers.Contains(operator) && e.isExcludedBy(operator, accusers)
+	isBlamed := accusers.Contains(e.env.Self) || o.Charged.Contains(operator) && !accusers.Contains(operator) && e.isExcludedBy(operator, accusers)
 	switch {
-	case o.diagnosed.Contains(operator):
+	case o.Diagnosed.Contains(operator):
 		return diagnosisScore
-	case !isBlamed || operator == e.env.Self || o.interrupted.Contains(operator):
+	case !isBlamed || operator == e.env.Self || o.Interrupted.Contains(operator):
 		return 0
-	case o.predicted.Contains(operator):
+	case o.Predicted.Contains(operator):
 		return predictionScore
 	}
 	return latenessScore
@@ -50,7 +55,9 @@ func (o epochObservations) getLateness(e *exclusions, epoch uint64, operator int
 // epochHistory is what this operator has learned of its peers in the epochs of a round.
 type epochHistory struct {
 	observations []epochObservations // By epoch.
-	outageTimes  []time.Duration     // By roster index: how long the peer has been unreachable in this epoch.
+	epoch        uint64              // The one to which latePeers and growth apply.
+	nextStoreAt  time.Duration
+	outageTimes  []time.Duration // By roster index: how long the peer has been unreachable in this epoch.
 	// latePeers have been later in the ended epochs than a quorum has failed in any way.
 	latePeers machine.OperatorSet
 	// growth multiplies all waits. It rises once more operators have been late than can be faulty.
@@ -68,10 +75,13 @@ func newEpochHistory(operatorCount int) epochHistory {
 // updateHistory follows the exclusions into a new epoch, and records this operator's observations.
 func (r *round) updateHistory() {
 	h := &r.history
-	if uint64(len(h.observations)) <= r.exclusions.epoch {
-		for uint64(len(h.observations)) <= r.exclusions.epoch {
+	if h.epoch < r.exclusions.epoch {
+		for h.epoch < r.exclusions.epoch {
+			h.epoch++
 			h.scoreEndedEpochs(r.exclusions)
-			h.observations = append(h.observations, epochObservations{repeated: h.latePeers})
+			if h.addOutliers(r.exclusions, r.timing.getTurn()/h.growth); h.epoch == uint64(len(h.observations)) {
+				h.observations = append(h.observations, epochObservations{Repeated: h.latePeers})
+			}
 		}
 		h.falselyAccused = 0
 		r.updateTiming()
@@ -79,10 +89,16 @@ func (r *round) updateHistory() {
 			h.outageTimes[peer] = 0
 		}
 	}
-	current := &h.observations[r.exclusions.epoch]
-	current.interrupted |= r.unreachable &^ selectOperators(r.env, r.hasAccused)
-	current.charged |= selectOperators(r.env, func(operator int) bool { return r.budgets.hasSpent(operator, r.timing.getBudget()/2) })
-	for peer := range (selectOperators(r.env, r.exclusions.lacksOneAccuser) & selectPeers(r.env) &^ current.interrupted &^ r.unreachable).All() {
+	if h.epoch < r.budgets.epoch {
+		return // An earlier process has reached a later epoch.
+	}
+	current := &h.observations[h.epoch]
+	if !slices.Equal(current.Charges, r.budgets.charges) {
+		current.Charges = slices.Clone(r.budgets.charges)
+	}
+	current.Interrupted |= r.unreachable &^ selectOperators(r.env, r.hasAccused)
+	current.Charged |= selectOperators(r.env, func(operator int) bool { return r.budgets.hasSpent(operator, r.timing.getBudget()/2) })
+	for peer := range (selectOperators(r.env, r.exclusions.lacksOneAccuser) & selectPeers(r.env) &^ current.Interrupted &^ r.unreachable).All() {
 		key := exclusionKey{r.exclusions.epoch, peer}
 		// The accusers of a real failure can be ahead of this operator, but not by half the timeout.
 		if h.accusedAt[key] = cmp.Or(h.accusedAt[key], r.env.Uptime); r.env.Uptime-h.accusedAt[key] > r.peers.GetTimeout()/2 && !r.exclusions.excluded.Contains(peer) {
@@ -91,12 +107,12 @@ func (r *round) updateHistory() {
 	}
 }
 
-// scoreEndedEpochs sets latePeers and growth from all of h.observations.
+// scoreEndedEpochs sets latePeers and growth from the observations before h.epoch.
 func (h *epochHistory) scoreEndedEpochs(e *exclusions) {
 	lateness, scores := make([]int, e.env.OperatorCount()+1), make([]int, e.env.OperatorCount()+1)
-	for epoch, observed := range h.observations {
+	for epoch, observed := range h.observations[:h.epoch] {
 		for operator := 1; operator < len(scores); operator++ {
-			if observed.repeated.Contains(operator) {
+			if observed.Repeated.Contains(operator) {
 				continue
 			}
 			score := observed.getLateness(e, uint64(epoch), operator)
@@ -109,6 +125,24 @@ func (h *epochHistory) scoreEndedEpochs(e *exclusions) {
 	quorumScore := slices.Sorted(slices.Values(scores[1:]))[e.env.Quorum()-1]
 	h.latePeers = selectOperators(e.env, func(operator int) bool { return lateness[operator] > quorumScore })
 	h.growth = time.Duration(1 + quorumScore/latenessScore)
+}
+
+// addOutliers adds to latePeers those that have been charged far more than a quorum, over all epochs in which they kept running.
+// Restarts of other operators can end every epoch before such a peer has spent one budget, and they raise the quorum's score.
+func (h *epochHistory) addOutliers(e *exclusions, minCharge time.Duration) {
+	if h.epoch%outlierPeriod == 1 {
+		return
+	}
+	totals := make([]time.Duration, e.env.OperatorCount()+1)
+	for epoch, observed := range h.observations[:h.epoch] {
+		for operator, charge := range observed.Charges {
+			if !observed.Interrupted.Contains(operator) && !e.accusers[exclusionKey{uint64(epoch), operator}].Contains(operator) {
+				totals[operator] += charge
+			}
+		}
+	}
+	quorumTotal := slices.Sorted(slices.Values(totals[1:]))[e.env.Quorum()-1]
+	h.latePeers |= selectOperators(e.env, func(operator int) bool { return totals[operator] > outlierFactor*max(quorumTotal, minCharge) })
 }
 
 // listAwaitedPeers returns the unreachable peers that are neither accused nor charged yet. Excluding at once is

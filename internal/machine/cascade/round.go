@@ -51,6 +51,7 @@ func newRound(h *host, number uint64) *round {
 	r := &round{exclusions: newExclusions(h.env, number), history: newEpochHistory(h.env.OperatorCount()), runs: map[*chain]*chainRun{}}
 	r.components = components{host: h, number: number, log: newRecordLog(h.env, number, r.exclusions, events), statuses: statuses,
 		work: work, downloads: newDownloader(work, statuses), budgets: newBudgets(h.env.OperatorCount()), timeline: events}
+	r.restoreHistory()
 	return r
 }
 
@@ -85,6 +86,7 @@ func (r *round) advanceTime(elapsed time.Duration, hasGraceEnded bool) {
 	for peer := range r.unreachable.All() {
 		r.history.outageTimes[peer] += elapsed
 	}
+	r.storeHistory()
 	r.work.observeJobDurations()
 	if r.input.RowCount >= minProbedRowCount && hasQuorum {
 		r.stragglers.probes.measureDuringRound(r.input.RowCount, r.budgets.getLargestCharge() > r.timing.stall)

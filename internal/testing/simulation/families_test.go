@@ -81,8 +81,15 @@ var families = []family{
 		}
 		p.varyHosts()
 	}},
-	{name: "moving-faults", maxFromCutoff: publicationDeadline, fixesFaults: true, draw: func(p *planner) { p.addMovingFaults("freeze", "cut") }},
-	{name: "moving-restarts", maxFromCutoff: publicationDeadline, fixesFaults: true, isExpensive: true, draw: func(p *planner) { p.addMovingFaults("crash") }},
+	{name: "moving-faults", maxFromCutoff: publicationDeadline, fixesFaults: true, draw: func(p *planner) {
+		p.addMovingFaults(newBlockedUploads, p.random.IntN(maxFaultCount), "freeze", "cut")
+	}},
+	{name: "moving-restarts", maxFromCutoff: publicationDeadline, fixesFaults: true, draw: func(p *planner) {
+		p.addMovingFaults(newBlockedUploads, p.random.IntN(maxFaultCount), "crash")
+	}},
+	{name: "moving-beside-outage", maxFromCutoff: publicationDeadline, fixesFaults: true, draw: func(p *planner) {
+		p.addMovingFaults(newOutage, 1+p.random.IntN(maxFaultCount-1), "crash", "crash", "freeze", "cut")
+	}},
 	{name: "mixing-liars", maxFromDecision: maxLiarDelay, drawExtraFault: (*planner).drawMixingTactic, draw: func(p *planner) {
 		p.RoundCount = drawItem[uint64](p.world, 1, 1, 1, 3)
 		p.addLiars((*planner).drawMixingTactic)

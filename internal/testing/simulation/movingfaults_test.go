@@ -13,11 +13,11 @@ import (
 
 // This file has faults that move from operator to operator, with at most four at a time.
 
-// addMovingFaults gives some operators a lasting fault. The other ones fail in turn, in the remaining fault slots.
-func (p *planner) addMovingFaults(kinds ...string) {
-	lasting := p.drawOperators(allOperators, p.random.IntN(maxFaultCount))
+// addMovingFaults gives lastingCount operators a lasting fault. The other ones fail in turn, in the remaining fault slots.
+func (p *planner) addMovingFaults(newLastingFault func(actors operatorDigits) fault, lastingCount int, kinds ...string) {
+	lasting := p.drawOperators(allOperators, lastingCount)
 	if lasting != 0 {
-		p.addFault(newBlockedUploads(operatorDigits{lasting}))
+		p.addFault(newLastingFault(operatorDigits{lasting}))
 	}
 	var victims []int
 	for _, offset := range p.random.Perm(operatorCount) {
@@ -34,6 +34,11 @@ func (p *planner) addMovingFaults(kinds ...string) {
 // newBlockedUploads returns the fault of operators whose messages arrive, and whose files do not.
 func newBlockedUploads(actors operatorDigits) fault {
 	return fault{Kind: "delayUploads", Actors: actors, Peers: operatorDigits{allOperators}, Subjects: uploadSubjects, Amount: maxDelaySeconds, Round: 1}
+}
+
+// newOutage returns the fault of operators that are down from before the cutoff.
+func newOutage(actors operatorDigits) fault {
+	return fault{Kind: "crash", Actors: actors, Round: 1, Start: -15}
 }
 
 // listFaultsInTurn starts a fault of the next of victims after each interval, from the cutoff to the deadline.
@@ -146,4 +151,16 @@ func TestRestartsInTurnMeetTheDeadline(t *testing.T) {
 		violation = fmt.Errorf("round 1 is unpublished %v after its cutoff", publicationDeadline)
 	}
 	knownbug.ExpectFailure(t, "restarts-in-turn-block-round", violation)
+}
+
+// No process of the restarting operators lasts until it has charged a blocked one its budget, and the fifth accuser is one of them.
+func TestRestartingOperatorsExcludeBlockedOnes(t *testing.T) {
+	t.Parallel()
+	expectPlanWithin(t, referenceRowsPerID, time.Minute, append(listFaultsInTurn("crash", []int{1, 3, 5, 7}, 0.3, 0.7), newBlockedUploads(operatorDigits{newSet(2)}))...)
+}
+
+// The restarts end each epoch before all three blocked operators have spent their budgets.
+func TestRestartsDoNotReadmitBlockedOperators(t *testing.T) {
+	t.Parallel()
+	expectPlanWithin(t, referenceRowsPerID, time.Minute, append(listFaultsInTurn("crash", []int{7, 3, 4, 8, 6, 5}, 2.3, 2.8), newBlockedUploads(operatorDigits{newSet(1, 2, 9)}))...)
 }
