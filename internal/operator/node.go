@@ -120,6 +120,7 @@ func (n *node) restoreReplica() error {
 		Nonce:        rand.Uint64(),
 		Host:         n.describeHost(),
 		Cascade:      n.options.Cascade,
+		MaxRowCount:  mixer.GetMaxRowCount(),
 	})
 	if err := n.store.Load(n.replica.Restore); err != nil {
 		return err

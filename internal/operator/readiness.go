@@ -137,6 +137,9 @@ func (n *node) getHealth() admission.Health {
 	if current := n.getReadiness(); current.state != wire.StateNoQuorum {
 		health.UnreadyReason = current.reason
 	}
+	if isRunning {
+		health.MaxRowCount = status.MaxRowCount
+	}
 	scheduler := n.transport.GetScheduler()
 	health.IsLinkCongested, health.MayLoseReplies = scheduler.IsCongested(), scheduler.NeedsHeadroom()
 	return health

@@ -42,6 +42,8 @@ type Heartbeat struct {
 	Idle machine.OperatorSet `cbor:",omitempty"`
 	// HighestRound is the highest round that the sender knows to be certified. Release 0.3.0 omits it.
 	HighestRound uint64 `cbor:",omitempty"`
+	// MaxRowCount is the size of the largest round that fits the sender's memory. Release 0.3.0 omits it.
+	MaxRowCount int `cbor:",omitempty"`
 }
 
 // MessageKind implements machine.Message.
@@ -75,6 +77,7 @@ type peer struct {
 	cause        Cause
 	clock        time.Time
 	highestRound uint64
+	maxRowCount  int
 
 	clockOffset time.Duration // From the latest heartbeat that was not stale.
 }
@@ -82,7 +85,7 @@ type peer struct {
 // Detector is the failure detector of one operator.
 type Detector struct {
 	env         *machine.Env
-	peers       []peer // Indexed by roster index. Entries 0 and env.Self are unused.
+	peers       []peer // Indexed by roster index. Entry 0 is unused, and that of env.Self has only maxRowCount.
 	timeout     time.Duration
 	medianGap   time.Duration // Of the peers' peak gaps.
 	cause       Cause
@@ -126,6 +129,7 @@ func (d *Detector) Tick() {
 		IsFrequent:      d.isFrequent,
 		Idle:            d.selectPeers(d.isIdle),
 		HighestRound:    d.highestRound,
+		MaxRowCount:     d.peers[d.env.Self].maxRowCount,
 	})
 }
 
@@ -148,7 +152,7 @@ func (d *Detector) HandleHeartbeat(sender int, heartbeat Heartbeat) {
 	state.missing, state.marker = heartbeat.Missing, heartbeat.Marker
 	state.isFrequent, state.idle = heartbeat.IsFrequent, heartbeat.Idle
 	state.clock = time.Unix(0, heartbeat.UnixNanoseconds)
-	state.highestRound = heartbeat.HighestRound
+	state.highestRound, state.maxRowCount = heartbeat.HighestRound, heartbeat.MaxRowCount
 	if !d.isStale(sender) {
 		state.clockOffset = state.clock.Sub(d.env.Wall)
 	}

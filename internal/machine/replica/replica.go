@@ -37,6 +37,8 @@ type Config struct {
 	Nonce   uint64
 	Host    recovery.Host
 	Cascade cascade.Options
+	// MaxRowCount is the size of the largest round that fits the memory of this process. 0 means unlimited.
+	MaxRowCount int
 }
 
 // Replica is the protocol state of one operator. It implements machine.Machine and
@@ -77,6 +79,7 @@ func New(config Config) *Replica {
 	env.Keys = r.witness
 	r.detector = liveness.New(env)
 	r.detector.SetCause(liveness.CauseRecovering)
+	r.detector.SetMaxRowCount(config.MaxRowCount)
 	r.intake = intake.New(env)
 	r.agreement = agreement.New(env, agreementHost{r.detector, r.intake, r})
 	r.release = release.New(env)

@@ -31,6 +31,8 @@ type Status struct {
 	Cause liveness.Cause
 	// HasQuorum is set while a quorum of operators can vote, mix and sign.
 	HasQuorum bool
+	// MaxRowCount is the result of liveness.Detector.GetMaxRowCount.
+	MaxRowCount int
 	// IsHalted is set permanently once a fork has been seen.
 	IsHalted bool
 	// AbstainThroughRound is the last round in which the operator does not vote, or 0.
@@ -74,6 +76,7 @@ func (r *Replica) GetStatus() Status {
 		AwaitedPeers:        r.recovery.GetAwaitedPeers(),
 		Cause:               r.getCause(),
 		HasQuorum:           r.detector.HasQuorum(),
+		MaxRowCount:         r.detector.GetMaxRowCount(),
 		IsHalted:            r.isHalted,
 		AbstainThroughRound: r.recovery.GetAbstentionRound(),
 		ClosedRound:         r.detector.GetClosedRound(),

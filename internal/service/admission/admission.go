@@ -38,6 +38,8 @@ type Health struct {
 	IsLinkCongested bool
 	// MayLoseReplies says that the link is congested, or has just been.
 	MayLoseReplies bool
+	// MaxRowCount is the size of the largest round that fits the operators' memory. 0 means unlimited.
+	MaxRowCount int
 }
 
 // Config connects a Service to its operator. Every field is required, and every

@@ -8,6 +8,7 @@ import (
 	"petrel.example/petrel/internal/platform/blockpool"
 	"petrel.example/petrel/internal/platform/memorylimit"
 	"petrel.example/petrel/internal/platform/parallel"
+	"petrel.example/petrel/protocol"
 )
 
 // This file decides how much memory a round spends to save time.
@@ -26,9 +27,18 @@ const (
 // maxIdleReserveSize limits the blocks that are kept between rounds. It suffices for 72,000 rows.
 const maxIdleReserveSize = 160 << 20
 
+// baseSize is the memory that an operator needs beside the rows of a large round.
+const baseSize = 400 << 20
+
+// GetMaxRowCount returns the size of the largest round that fits the memory limit.
+// A small round needs less than baseSize, so a quarter of any limit counts as available.
+func GetMaxRowCount() int {
+	limit := memorylimit.GetLimit()
+	return int(min(max(limit-baseSize, limit/4)/requiredRowSize, protocol.MaxRoundSizeLimit))
+}
+
 // fitsMemoryLimit reports whether rowCount rows may each take rowSize more bytes than they require.
 func fitsMemoryLimit(rowCount, rowSize int) bool {
-	const baseSize = 400 << 20
 	return baseSize+int64(rowCount)*int64(requiredRowSize+rowSize) <= memorylimit.GetLimit()
 }
 

@@ -26,3 +26,13 @@ func TestCachesFollowTheMemoryLimit(t *testing.T) {
 		}
 	}
 }
+
+func TestMaxRowCountFollowsTheMemoryLimit(t *testing.T) {
+	defer debug.SetMemoryLimit(debug.SetMemoryLimit(-1))
+	for limitMiB, expected := range map[int64]int{240: 26_214, 640: 104_857, 7372: 3_046_113, 1 << 40: 1 << 24} {
+		debug.SetMemoryLimit(limitMiB << 20)
+		if actual := GetMaxRowCount(); actual != expected {
+			t.Errorf("limit of %d MiB: %d rows, expected %d", limitMiB, actual, expected)
+		}
+	}
+}
