@@ -16,6 +16,8 @@ const (
 	// completed none for maxDialSilence. They do not fail at once, because a stall of this process looks the same.
 	maxSilentDialCount = 16
 	maxDialSilence     = time.Second
+	// socksTimeout equals the timeout of net/http for CONNECT. It has none for SOCKS.
+	socksTimeout = time.Minute
 )
 
 var errHostSilent = errors.New("the host answers no connection attempt")
@@ -52,6 +54,10 @@ func (l *dialLimiter) dialContext(ctx context.Context, network, address string) 
 		return nil, err
 	}
 	connection, err := l.dial(ctx, network, address)
+	if host, _, _ := net.SplitHostPort(address); err == nil && host != target.Hostname() {
+		connection.SetDeadline(time.Now().Add(socksTimeout))
+		connection = &proxiedConn{Conn: connection}
+	}
 	if err != nil || target.Scheme != "https" {
 		endDial(!os.IsTimeout(err))
 		return connection, err
@@ -112,4 +118,18 @@ func (c *handshakingConn) Read(buffer []byte) (int, error) {
 func (c *handshakingConn) Close() error {
 	c.once.Do(func() { c.endDial(false) })
 	return c.Conn.Close()
+}
+
+// proxiedConn keeps its deadline until the first write that is no part of a SOCKS handshake.
+type proxiedConn struct {
+	net.Conn
+	once sync.Once
+}
+
+func (c *proxiedConn) Write(data []byte) (int, error) {
+	const socksVersion, passwordVersion = 5, 1 // Neither HTTP nor TLS starts with these bytes.
+	if len(data) > 0 && data[0] != socksVersion && data[0] != passwordVersion {
+		c.once.Do(func() { c.SetDeadline(time.Time{}) })
+	}
+	return c.Conn.Write(data)
 }

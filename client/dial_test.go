@@ -1,10 +1,13 @@
 package client
 
 import (
+	"bytes"
 	"context"
 	"errors"
+	"io"
 	"net"
 	"net/http"
+	"net/url"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -62,6 +65,38 @@ func TestDialsSucceedAfterAShortStall(t *testing.T) {
 		time.AfterFunc(time.Second, func() { endDial(true) })
 		if _, err := limiter.startDial("host"); err != nil {
 			t.Error(err)
+		}
+	})
+}
+
+// The proxy holds the handshake for one host, and a response from the other for longer than socksTimeout.
+func TestOnlyASOCKSHandshakeTimesOut(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		transport, limiter := newTransport(), newDialLimiter()
+		defer transport.CloseIdleConnections()
+		transport.Proxy, transport.DialContext = http.ProxyURL(&url.URL{Scheme: "socks5", Host: "proxy.test:1080"}), limiter.dialContext
+		limiter.dial = func(context.Context, string, string) (net.Conn, error) {
+			local, remote := net.Pipe()
+			go func() {
+				defer remote.Close()
+				buffer := make([]byte, 1024)
+				remote.Read(buffer)
+				remote.Write([]byte{5, 0})
+				if remote.Read(buffer); bytes.Contains(buffer, []byte("slow.test")) {
+					remote.Write([]byte{5, 0, 0, 1, 0, 0, 0, 0, 0, 0})
+					remote.Read(buffer)
+					time.Sleep(2 * socksTimeout)
+					remote.Write([]byte("HTTP/1.1 204 No Content\r\n\r\n"))
+				}
+				io.Copy(io.Discard, remote) // If the client never closes the connection, synctest reports a deadlock.
+			}()
+			return local, nil
+		}
+		for host, expectsError := range map[string]bool{"stalled.test": true, "slow.test": false} {
+			request := cryptotest.Must(http.NewRequest(http.MethodGet, "http://"+host, nil))
+			if _, err := transport.RoundTrip(request.WithContext(context.WithValue(t.Context(), requestURLKey{}, request.URL))); (err != nil) != expectsError {
+				t.Errorf("%s: error %v, expected one: %t", host, err, expectsError)
+			}
 		}
 	})
 }
