@@ -298,8 +298,10 @@ func (c *Client) fetchSuccessor(ctx context.Context, successorID protocol.Hash) 
 func (c *Client) fetchAgreedSuccessor(ctx context.Context, successorID protocol.Hash) (*protocol.Network, error) {
 	network, err := c.fetchAgreedNetwork(ctx, func(ctx context.Context, endpoint *Endpoint) (*protocol.Network, error) {
 		network, err := fetchNetwork(ctx, c.httpClient, endpoint.formatURL("/v1/successor"), successorID)
-		if err != nil && !errors.Is(err, ErrUnreachable) { // An operator of the successor may have taken over the URL.
+		if err != nil && !errors.Is(err, ErrUnreachable) { // An operator of the successor, or of a later network, may have taken over the URL.
 			if network, err := fetchNetwork(ctx, c.httpClient, endpoint.formatURL("/v1/network"), successorID); err == nil {
+				return network, nil
+			} else if network, err := endpoint.fetchPredecessor(ctx, successorID); err == nil {
 				return network, nil
 			}
 		}

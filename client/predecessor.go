@@ -4,8 +4,10 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"petrel.example/petrel/client/wire"
 	"petrel.example/petrel/protocol"
@@ -20,6 +22,34 @@ func (e *Endpoint) fetchPredecessor(ctx context.Context, networkID protocol.Hash
 	return parseExpectedNetwork(document.Network, networkID)
 }
 
+// fetchEarlierFile returns the file of an earlier network. It calls askOperators for the latest known network
+// first, because the operators of an ended one may have shut down. Options.Mirror is the last source.
+func (c *Client) fetchEarlierFile(ctx context.Context, networkID protocol.Hash, askOperators func(source *Client, fetchFile attemptFunc[*protocol.Network]) (*protocol.Network, error)) (*protocol.Network, error) {
+	sources := []*Client{c}
+	for last := c; last.hasEnded() && last.hasSuccessor(); {
+		if last, _ = last.openSuccessor(ctx); last == nil {
+			break
+		}
+		sources = append(sources, last)
+	}
+	var firstErr error
+	for _, source := range slices.Backward(sources) {
+		network, err := askOperators(source, func(ctx context.Context, endpoint *Endpoint) (*protocol.Network, error) {
+			return endpoint.fetchPredecessor(ctx, networkID)
+		})
+		if err == nil {
+			return network, nil
+		}
+		firstErr = cmp.Or(firstErr, err)
+	}
+	if c.options.Mirror != "" {
+		if _, network, err := c.findMirrorPart(ctx, c.options.Mirror, networkID); err == nil {
+			return network, nil
+		}
+	}
+	return nil, firstErr
+}
+
 // fetchPredecessorIDs returns the IDs of the earlier networks, latest first. After an error it returns those that it has found.
 func (c *Client) fetchPredecessorIDs(ctx context.Context) (ids []protocol.Hash, err error) {
 	if known := c.predecessorIDs.Load(); known != nil {
@@ -27,8 +57,8 @@ func (c *Client) fetchPredecessorIDs(ctx context.Context) (ids []protocol.Hash, 
 	}
 	for id := c.network.Predecessor; !id.IsZero(); {
 		ids = append(ids, id)
-		network, err := askAny(ctx, c, c.planQuery(), func(ctx context.Context, endpoint *Endpoint) (*protocol.Network, error) {
-			return endpoint.fetchPredecessor(ctx, id)
+		network, err := c.fetchEarlierFile(ctx, id, func(source *Client, fetchFile attemptFunc[*protocol.Network]) (*protocol.Network, error) {
+			return askAny(ctx, source, source.planQuery(), fetchFile) // The ID covers all that is needed.
 		})
 		if err != nil {
 			return ids, fmt.Errorf("fetch the file of predecessor network %s: %w", id, err)
@@ -43,11 +73,15 @@ func (c *Client) fetchPredecessorIDs(ctx context.Context) (ids []protocol.Hash, 
 func (c *Client) openPredecessor(ctx context.Context, networkID protocol.Hash) (*Client, error) {
 	stored, isOpen := c.predecessors.Load(networkID)
 	if !isOpen {
-		network, err := c.fetchAgreedNetwork(ctx, func(ctx context.Context, endpoint *Endpoint) (*protocol.Network, error) {
-			return endpoint.fetchPredecessor(ctx, networkID)
+		network, err := c.fetchEarlierFile(ctx, networkID, func(source *Client, fetchFile attemptFunc[*protocol.Network]) (*protocol.Network, error) {
+			network, err := source.fetchAgreedNetwork(ctx, fetchFile)
+			if network == nil {
+				err = cmp.Or(err, fmt.Errorf("%w: fewer than %d operators serve the same file for it", ErrUnreachable, source.network.Quorum()))
+			}
+			return network, err
 		})
-		if network == nil {
-			return nil, cmp.Or(err, fmt.Errorf("%w: fewer than %d operators serve the same file for it", ErrUnreachable, c.network.Quorum()))
+		if err != nil {
+			return nil, err
 		}
 		options := c.options
 		options.Successors = append(slices.Clip(options.Successors), c.network) // Its operators prove the handover.
@@ -55,4 +89,16 @@ func (c *Client) openPredecessor(ctx context.Context, networkID protocol.Hash) (
 	}
 	predecessor := stored.(*Client)
 	return predecessor, predecessor.RefreshConfiguration(ctx)
+}
+
+// findMirrorPart returns the directory of the mirror at root that holds a network, and that network's file.
+func (c *Client) findMirrorPart(ctx context.Context, root string, networkID protocol.Hash) (location string, network *protocol.Network, err error) {
+	location = strings.TrimRight(root, "/")
+	for range maxMirrorDepth {
+		if network, err = fetchNetwork(ctx, c.httpClient, location+"/"+wire.MirrorNetworkFile, networkID); !errors.Is(err, protocol.ErrWrongNetwork) {
+			break
+		}
+		location += "/" + wire.MirrorSuccessorDirectory
+	}
+	return location, network, err
 }

@@ -41,6 +41,20 @@ test("a successor that has taken over the old addresses needs no option", async 
   await findSuccessor();
 });
 
+test("a client finds each network of two handovers through the operators of the last", async (t) => {
+  const { net, successor, proof } = await startEndedNetwork(t);
+  const third = await successor.startSuccessor();
+  await third.publishRound();
+  const firstHandover = limitToPaths(new RegExp(`predecessors/${net.network.network_id}`), () => Response.json({ ...proof, network: net.network }));
+  third.setFault(firstHandover);
+  net.setFault((request) => firstHandover({ ...request, forward: () => fetch(third.directUrls[0] + request.path) }));
+  await net.createClient().findNetwork(successor.network.network_id);
+  successor.setFault(dropConnection);
+  net.setFault(undefined);
+  const reference = { networkId: net.network.network_id, id: `1-${"11".repeat(32)}` };
+  assert.equal((await successor.createClient({ successors: [third.network] }).lookup(reference)).status, "expired");
+});
+
 /** Serves the layout of a mirror from the real API. `intercept(url, response)` returns true for a request that it handles. */
 function startMirror(t, { net, successor }, intercept = () => false) {
   return startServer(t, async ({ url }, response) => {

@@ -6,7 +6,7 @@ import {
   splitSubmission, SUBMISSION_ID_SIZE, type SubmissionId, verifyReceipt, ZERO_HASH,
 } from "../protocol/index.js";
 import { hex32, int } from "../protocol/json.js";
-import { raceTasks, type RequestOptions, waitForPromise, waitForTimeout } from "./abort.js";
+import { raceTasks, type RequestOptions, throwIfAborted, waitForPromise, waitForTimeout } from "./abort.js";
 import type { SendAttempt } from "./attempts.js";
 import { checkIssuer, checkLabel, prepareMessage, setAuthorization } from "./authorize.js";
 import { Batcher } from "./batcher.js";
@@ -396,7 +396,7 @@ export class Client {
    * amendments and successor networks, and throws a ForkError on a fork and an UntrustedIssuerError
    * at a round that admits an issuer outside `trustedIssuers`. It ends after the last round
    * of a network without a successor. It checks the proofs only if `verifyRound` is set. Do not pay from it: use
-   * runPayoutLoop of "petrel-sdk/payout". Unless `after` ends in `:HEADER_HASH`, a fork between two calls can go unnoticed and repeat a payload.
+   * runPayoutLoop of "petrel-sdk/payout". `after` must end in `:HEADER_HASH`, by which it finds a fork between two calls.
    */
   followOutputs(options: FollowOptions = {}): AsyncGenerator<Output, void> {
     return followOutputs(this, this.#addDefaultIssuers(options));
@@ -519,7 +519,16 @@ export class Client {
   /** This network's operators supply the file, because those of `later` may be gone. */
   async #openPredecessor(later: Client, { signal }: RequestOptions): Promise<Client> {
     const options = { ...this.#options, successors: [this.network, ...(this.#options.successors ?? [])] };
-    return (later.#predecessor ??= new Client(await this.#handover.fetchPredecessor(later.network.predecessor, signal), options));
+    return (later.#predecessor ??= new Client(await this.#fetchEarlierFile(later.network.predecessor, signal), options));
+  }
+
+  /** A successor's operators also hold the file, and outlast those of this network. */
+  #fetchEarlierFile(networkId: Hex, signal: AbortSignal | undefined): Promise<Network> {
+    return this.#handover.fetchPredecessor(networkId, signal).catch(async (error: unknown) => {
+      const successor = await this.refreshConfiguration({ signal }).then(() => this.#openSuccessor({ signal })).catch(() => throwIfAborted(signal));
+      if (!successor) throw error;
+      return successor.#fetchEarlierFile(networkId, signal);
+    });
   }
 
   async #openSuccessor({ signal }: RequestOptions): Promise<Client> {

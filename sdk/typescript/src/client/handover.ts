@@ -112,7 +112,8 @@ export class Handover {
   fetchAgreedSuccessor(networkId: Hex, signal: AbortSignal | undefined): Promise<Network> {
     return this.#fetchAgreedNetwork(networkId, signal, (operator, signal) => {
       const fetchPath = (path: string): Promise<Network> => fetchNetwork(this.endpoints.formatUrl(operator, path), networkId, { signal });
-      return fetchPath("successor").catch(() => fetchPath("network")); // An operator of the successor can take over the address.
+      // An operator of the successor, or of a later network, can take over the address.
+      return fetchPath("successor").catch(() => fetchPath("network")).catch(() => this.endpoints.fetchPredecessor(operator, signal, networkId));
     });
   }
 
