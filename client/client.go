@@ -58,6 +58,9 @@ type Options struct {
 	// AllowAnyIssuer removes that default, as do SignaturesOnly and a network file with open
 	// admission. Set it only if no money moves, or each payload proves its own value, as a token does.
 	AllowAnyIssuer bool
+	// AllowMissingHeaderHash turns off ErrMissingHeaderHash. A fork between two
+	// calls of FollowOutputs can then go unnoticed, and deliver a payload twice.
+	AllowMissingHeaderHash bool
 	// OnRetry receives each error after which following tries again, and each
 	// awaiting_submissions refusal. It can be called concurrently.
 	OnRetry func(error)

@@ -58,17 +58,18 @@ func ExampleClient_SubmitOnce() {
 	// 2 saved receipts; first error: <nil>
 }
 
-func ExampleClient_FollowOutputs() {
+func ExampleClient_FollowOutputsAfter() {
 	demo := startExampleNetwork()
 	defer demo.stopServers()
 	demo.publishRound("pay 5 to alice", "pay 7 to bob")
 	c := client.New(demo.network, client.Options{})
 
 	// This suits a dashboard. A program that pays uses package payout instead.
-	lastShown := client.OutputID{NetworkID: demo.network.ID, Round: 1, Index: 0}
 	ctx, stop := context.WithCancel(context.Background())
 	defer stop()
-	c.FollowOutputs(ctx, lastShown.Next(), func(outputs []client.Output) error {
+	round, _ := c.GetRound(ctx, 1)
+	lastShown := client.Output{OutputID: client.OutputID{NetworkID: demo.network.ID, Round: 1, Index: 0}, HeaderHash: round.HeaderHash}
+	c.FollowOutputsAfter(ctx, lastShown, func(outputs []client.Output) error {
 		for _, output := range outputs {
 			fmt.Printf("%d:%d %s\n", output.Round, output.Index, bytes.TrimRight(output.Payload, "\x00"))
 		}

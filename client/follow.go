@@ -137,7 +137,7 @@ type OutputID struct {
 	Index     int           `json:"index"` // From 0.
 }
 
-// Next returns the start from which FollowOutputs resumes after id.
+// Next returns the start from which FollowOutputs resumes after id, if Options.AllowMissingHeaderHash is set.
 func (id OutputID) Next() OutputID { return OutputID{id.NetworkID, id.Round, id.Index + 1} }
 
 // Output is one published payload.
@@ -152,8 +152,8 @@ type Output struct {
 // with the outputs of each round, from start on, skipping rounds that have none.
 // Round numbers restart in a successor network, so start.NetworkID is required.
 //
-// Do not pay from it: use package payout. An ID names no header, so a fork between two
-// calls can go unnoticed and repeat a payload. FollowOutputsAfter resumes safely.
+// Do not pay from it: use package payout. To resume, use FollowOutputsAfter: a
+// start.Index above 0 fails with ErrMissingHeaderHash, because an ID names no header.
 func (c *Client) FollowOutputs(ctx context.Context, start OutputID, handleOutputs func([]Output) error) error {
 	start.Index = max(start.Index, 0) - 1
 	return c.FollowOutputsAfter(ctx, Output{OutputID: start}, handleOutputs)
@@ -162,6 +162,9 @@ func (c *Client) FollowOutputs(ctx context.Context, start OutputID, handleOutput
 // ErrUnknownOutput means that a round does not have the output after which a caller resumes.
 // Unless the caller's record is wrong, the network has forked since it received that output.
 var ErrUnknownOutput = errors.New("the output to resume after is not in the published round, so its ID is wrong or the network has forked")
+
+// ErrMissingHeaderHash means that a caller resumes after an output without naming the header of its round.
+var ErrMissingHeaderHash = errors.New("without the header hash of the last output, a fork since then could deliver a payload twice")
 
 // CheckHeader returns ErrUnknownOutput unless o can be from header, the verified header of its round.
 // Without o.HeaderHash it can check only the index.
@@ -177,6 +180,10 @@ func (o Output) CheckHeader(header protocol.SignedHeader) error {
 // FollowOutputsAfter is FollowOutputs from the output after last, whose payload it ignores.
 // It returns ErrUnknownOutput if the network no longer serves the header of last.
 func (c *Client) FollowOutputsAfter(ctx context.Context, last Output, handleOutputs func([]Output) error) error {
+	isChecked := last.Index < 0 || last.Round == 0
+	if !isChecked && last.HeaderHash.IsZero() && !c.options.AllowMissingHeaderHash {
+		return fmt.Errorf("%w: pass the whole Output to FollowOutputsAfter, or set Options.AllowMissingHeaderHash", ErrMissingHeaderHash)
+	}
 	var first *Client
 	err := c.RetryDuringOutage(ctx, func() (err error) {
 		first, err = c.FindNetwork(ctx, last.NetworkID)
@@ -185,7 +192,6 @@ func (c *Client) FollowOutputsAfter(ctx context.Context, last Output, handleOutp
 	if err != nil {
 		return err
 	}
-	isChecked := last.Index < 0 || last.Round == 0
 	return first.FollowVerifiedRounds(ctx, last.Round, func(source *Client, round *wire.Round, getOutputs func() ([]Output, error)) error {
 		firstIndex := 0
 		if !isChecked {

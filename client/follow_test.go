@@ -13,7 +13,6 @@ import (
 	"petrel.example/petrel/client"
 	"petrel.example/petrel/client/wire"
 	"petrel.example/petrel/internal/operator/api/apitest"
-	"petrel.example/petrel/internal/testing/knownbug"
 	"petrel.example/petrel/protocol"
 )
 
@@ -71,7 +70,7 @@ func TestResumedFollowerFindsAFork(t *testing.T) {
 	submissions := cluster.GenerateSubmissions(1, 1)
 	cluster.AddSubmissions(submissions)
 	last := requireValue(newClient(t, cluster, client.Options{}).GetVerifiedOutputs(t.Context(), cluster.PublishRound().Header.Header))[0]
-	resumeAfterFork := func(last client.Output, hasOtherOutput bool) error {
+	resumeAfterFork := func(last client.Output, hasOtherOutput bool, options client.Options) error {
 		fork := cluster.Fork(1, 2, 3)
 		if hasOtherOutput {
 			addSubmission(fork, 1)
@@ -79,17 +78,13 @@ func TestResumedFollowerFindsAFork(t *testing.T) {
 		fork.PublishRound()
 		fork.AddSubmissions(submissions)
 		fork.PublishRound()
-		return newClient(t, cluster, client.Options{}).FollowOutputsAfter(t.Context(), last, func([]client.Output) error { return errStopFollowing })
+		return newClient(t, cluster, options).FollowOutputsAfter(t.Context(), last, func([]client.Output) error { return errStopFollowing })
 	}
-	expectError(t, resumeAfterFork(last, true), client.ErrUnknownOutput, last.HeaderHash.String())
+	expectError(t, resumeAfterFork(last, true, client.Options{}), client.ErrUnknownOutput, last.HeaderHash.String())
 	withoutHash := client.Output{OutputID: last.OutputID}
-	expectError(t, resumeAfterFork(withoutHash, false), client.ErrUnknownOutput, "0 outputs")
-
-	var violation error
-	if resumeAfterFork(withoutHash, true) == errStopFollowing {
-		violation = errors.New("a cursor without a header hash delivered the payload a second time")
-	}
-	knownbug.ExpectFailure(t, "outputs-after-repeats-across-fork", violation)
+	expectError(t, resumeAfterFork(withoutHash, false, client.Options{AllowMissingHeaderHash: true}), client.ErrUnknownOutput, "0 outputs")
+	expectError(t, resumeAfterFork(withoutHash, true, client.Options{}), client.ErrMissingHeaderHash, "FollowOutputsAfter")
+	expectError(t, followToFirstOutput(t, newClient(t, cluster, client.Options{}), last.Next()), client.ErrMissingHeaderHash, "")
 }
 
 func TestSlowClockKeepsNoFollowerAtAStaleOperator(t *testing.T) {
@@ -128,4 +123,20 @@ func writeProblem(writer http.ResponseWriter, code wire.Code) {
 	writer.Header().Set("Content-Type", wire.ProblemContentType)
 	writer.WriteHeader(problem.Status)
 	json.NewEncoder(writer).Encode(problem)
+}
+
+func TestDamagedFilesAtEveryOperatorEndNoFollower(t *testing.T) {
+	t.Parallel()
+	cluster := apitest.Start(t, 3)
+	publishSubmissions(cluster, 1, 1)
+	cluster.SetFaults(apitest.Faults{Intercept: apitest.RewriteBody("/v1/rounds/1/transcript/"+protocol.OutputsFile, func(body []byte) []byte { return make([]byte, len(body)) })})
+	hasRetried := false
+	c := newClient(t, cluster, client.Options{OnRetry: func(err error) {
+		if hasRetried = errors.Is(err, client.ErrInvalidResponse); hasRetried {
+			cluster.SetFaults(apitest.Faults{})
+		}
+	}})
+	if err := followToFirstOutput(t, c, newOutputID(cluster, 1, 0)); err != nil || !hasRetried {
+		t.Errorf("error %v after a retry: %t, expected the output after a retry", err, hasRetried)
+	}
 }

@@ -226,7 +226,7 @@ func TestFollowResumesInOrderAcrossOutage(t *testing.T) {
 		publishSubmissions(cluster, 3, 2)
 	}))
 	var retryCause error
-	c := newClient(t, cluster, client.Options{HedgeDelay: 10 * time.Millisecond, OnRetry: func(err error) {
+	c := newClient(t, cluster, client.Options{HedgeDelay: 10 * time.Millisecond, AllowMissingHeaderHash: true, OnRetry: func(err error) {
 		retryCause = err
 		cluster.SetFaults(apitest.Faults{Intercept: apitest.HoldRequest}, 1)
 		cluster.SetFaults(apitest.Faults{}, 3, 4, 5)
@@ -266,7 +266,7 @@ func TestFollowContinuesOnTheSuccessor(t *testing.T) {
 	}
 	expected := []client.OutputID{newOutputID(cluster, 1, 0), newOutputID(successor, 1, 0), newOutputID(successor, 1, 1)}
 	for i, start := range expected {
-		if ids, err := collectOutputIDs(t, newClient(t, cluster, client.Options{TrustedIssuers: slices.Concat(cluster.Issuers, successor.Issuers)}), start, 9); err != nil || !slices.Equal(ids, expected[i:]) {
+		if ids, err := collectOutputIDs(t, newClient(t, cluster, client.Options{TrustedIssuers: slices.Concat(cluster.Issuers, successor.Issuers), AllowMissingHeaderHash: true}), start, 9); err != nil || !slices.Equal(ids, expected[i:]) {
 			t.Errorf("outputs %v and error %v, expected %v", ids, err, expected[i:])
 		}
 	}

@@ -59,7 +59,8 @@ func extractOutputs(transcript *Transcript, err error) (verifiedOutputs, error) 
 // fetchVerifiedOutputs prefers Options.Mirror to the operators.
 func (c *Client) fetchVerifiedOutputs(ctx context.Context, header protocol.Header) (verifiedOutputs, error) {
 	askOperators := func(ctx context.Context) (verifiedOutputs, error) {
-		verified, err := extractOutputs(c.VerifyRound(ctx, header, ExportOptions{OnRejection: c.reportRetry}))
+		// Unlike in VerifyRound, files that miss their signed hashes stay an outage: a proxy on the path can cause that at every operator.
+		verified, err := extractOutputs(c.verifyDownload(ExportOptions{OnRejection: c.reportRetry}, func(e *export) error { return e.saveAnyOffer(ctx, header) }))
 		if err != nil && !IsLocalFailure(err) {
 			err = fmt.Errorf("no valid transcript: %w", err)
 		}

@@ -164,7 +164,7 @@ func TestEncryptAuthorizeSubmitAndCheckReceipts(t *testing.T) {
 	s.runCommand(id, "lookup --json").expectExit(0, `"status":"published","round":1`)
 	s.runCommand("", "lookup", id, protocol.SubmissionID{Label: 1}.String()).expectExit(0, id+" published in round 1\n", "0 expired\n")
 	expected := fmt.Sprintf(`{"network_id":"%s","round":1,"index":1,"payload":"%s","header_hash":"%s"}`+"\n", cluster.ID, strings.TrimSpace(payload), header.HeaderHash)
-	if outputs := s.runCommand("", "outputs --round 1 --after 1:0").expectExit(0); outputs != expected {
+	if outputs := s.runCommand("", "outputs --round 1 --after 1:0:"+header.HeaderHash.String()).expectExit(0); outputs != expected {
 		t.Errorf("outputs %s, expected %s", outputs, expected)
 	}
 }
@@ -215,7 +215,7 @@ func TestOutputsResumeUnambiguouslyAfterSuccession(t *testing.T) {
 	successor.PublishRound()
 	s.runCommand("", "outputs --follow --after 1:0").expectExit(exitUsage, "ambiguous")
 	s.runCommand("", "status").expectExit(0, "The successor is network "+successor.ID.String())
-	outputs := decodeJSONLines[client.Output](t, s.runCommand("", "outputs --trusted-issuer "+successor.Issuers[0].String()+" --after", successor.ID.String()+":1:0").expectExit(0))
+	outputs := decodeJSONLines[client.Output](t, s.runCommand("", "outputs --allow-missing-header-hash --trusted-issuer "+successor.Issuers[0].String()+" --after", successor.ID.String()+":1:0").expectExit(0))
 	if len(outputs) != 1 || outputs[0].OutputID != (client.OutputID{NetworkID: successor.ID, Round: 1, Index: 1}) {
 		t.Errorf("unexpected outputs %v", outputs)
 	}

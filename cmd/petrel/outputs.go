@@ -25,8 +25,8 @@ It stops at a round that admits an issuer that is not trusted.
 
 --state prints the rounds after the header that it saved in DIR, up to the latest
 one, and exits with 1 if the network has forked since. Its first run starts at
-round 1, or where --round or --after says. Without the header hash, --after
-can miss a fork between two runs, and then print a payload twice.
+round 1, or where --round or --after says. --after needs the header_hash of its
+output, by which it finds a fork between two runs.
 
 --follow continues in order across operator failures and into a successor
 network, and stops on a fork.`,
@@ -45,10 +45,11 @@ network, and stops on a fork.`,
 	shouldFollow := command.Flags().Bool("follow", false, "continue with each later round as it is published")
 	command.Flags().Bool("json", false, "no effect: the output is always JSON Lines")
 	var after client.Output
-	command.Flags().Func("after", "start after the output `[NETWORK_ID:]ROUND:INDEX[:HEADER_HASH]`", func(text string) (err error) {
+	command.Flags().Func("after", "start after the output `[NETWORK_ID:]ROUND:INDEX:HEADER_HASH`", func(text string) (err error) {
 		after, err = parseOutputID(text)
 		return err
 	})
+	command.Flags().BoolVar(&options.AllowMissingHeaderHash, "allow-missing-header-hash", false, "accept --after without :HEADER_HASH; a fork since that output could then print a payload twice")
 	stateDirectory := command.Flags().String("state", "", "resume after the header saved in `DIR`, and save each printed round's header there")
 	command.MarkFlagsOneRequired("round", "after", "state")
 	command.RunE = func(command *cobra.Command, _ []string) error {
@@ -68,7 +69,7 @@ network, and stops on a fork.`,
 				return err
 			}
 			if settings := source.Configuration().LatestSettings(); !settings.Successor.IsZero() && settings.IsAfterFinalRound(source.GetOpenRound()) {
-				return newUsageError("--after is ambiguous, because this network has a successor: pass NETWORK_ID:ROUND:INDEX")
+				return newUsageError("--after is ambiguous, because this network has a successor: pass NETWORK_ID:ROUND:INDEX:HEADER_HASH")
 			}
 		}
 		last := client.Output{OutputID: start}
@@ -77,8 +78,8 @@ network, and stops on a fork.`,
 		} else if !after.HeaderHash.IsZero() {
 			return newUsageError("--round %d is after the round of --after, whose header would not be checked", *round)
 		}
-		if after.Round != 0 && after.HeaderHash.IsZero() && !hasOutputsState(*stateDirectory) {
-			command.PrintErrln("Without the output's header hash, --after can miss a fork between two runs, and then print a payload twice. Append :HEADER_HASH.")
+		if after.Round != 0 && after.HeaderHash.IsZero() && !options.AllowMissingHeaderHash && !hasOutputsState(*stateDirectory) {
+			return newUsageError("--after: %w: append :HEADER_HASH, or pass --allow-missing-header-hash", client.ErrMissingHeaderHash)
 		}
 		if *stateDirectory != "" {
 			err := printOutputsAfterState(command, source, *stateDirectory, last, payout.Options{Client: options, StopAtLatest: !*shouldFollow})

@@ -58,7 +58,7 @@ func TestOutputsStateResumesAndFindsAFork(t *testing.T) {
 		"--round 3":   {"1:0", "1:1"},
 		"--after " + successor.ID.String() + ":1:0": {"1:1"},
 	} {
-		commandLine := "outputs " + flags + issuerFlags + " --state " + t.TempDir()
+		commandLine := "outputs --allow-missing-header-hash " + flags + issuerFlags + " --state " + t.TempDir()
 		expectOutputIDs(t, s.runCommand("", commandLine).expectExit(0), expected...)
 		expectOutputIDs(t, s.runCommand("", commandLine).expectExit(0))
 	}

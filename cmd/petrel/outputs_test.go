@@ -27,7 +27,8 @@ func TestOutputsAfterFindsAFork(t *testing.T) {
 	fork.PublishRound()
 	for _, flags := range []string{"", " --follow", " --state " + t.TempDir()} {
 		expectOutputIDs(t, s.runCommand("", commandLine+flags).expectExit(exitFailure, "the network has forked"))
-		expectOutputIDs(t, s.runCommand("", "outputs --after 1:2"+flags).expectExit(exitFailure, "none with index 2"))
+		expectOutputIDs(t, s.runCommand("", "outputs --allow-missing-header-hash --after 1:2"+flags).expectExit(exitFailure, "none with index 2"))
+		expectOutputIDs(t, s.runCommand("", "outputs --after 1:0"+flags).expectExit(exitUsage, ":HEADER_HASH"))
 	}
 }
 
@@ -50,7 +51,7 @@ func TestOutputsStateStartsAfterAHandover(t *testing.T) {
 	cluster, s := startMockNetwork(t, apitest.WithOpenRound(7))
 	successor, mirror := cluster.StartSuccessor(t), t.TempDir()
 	successor.AddSubmissions(successor.GenerateSubmissions(1, 2))
-	successor.PublishRound()
+	cursor := fmt.Sprintf("%s:1:0:%s", successor.ID, successor.PublishRound().Header.HeaderHash)
 	successorFlag := " --successor " + s.writeFile(string(successor.Encode()))
 	expectOutputs := func(flags string, expected ...string) {
 		t.Helper()
@@ -59,10 +60,10 @@ func TestOutputsStateStartsAfterAHandover(t *testing.T) {
 	const lastRound = protocol.AmendmentDelay + 2
 	expectOutputs(fmt.Sprint(" --round ", lastRound+1), "1:0", "1:1")
 	expectOutputs(fmt.Sprint(" --round ", lastRound+9), "1:0", "1:1")
-	expectOutputs(" --after "+successor.ID.String()+":1:0"+successorFlag, "1:1")
+	expectOutputs(" --after "+cursor+successorFlag, "1:1")
 	s.runCommand("", fmt.Sprint("mirror --to ", lastRound, " --out"), mirror).expectExit(0)
 	cluster.SetFaults(apitest.Faults{Intercept: apitest.DropConnection})
-	expectOutputs(" --after "+successor.ID.String()+":1:0"+successorFlag, "1:1")
+	expectOutputs(" --after "+cursor+successorFlag, "1:1")
 	expectOutputs(" --mirror "+mirror+successorFlag, "1:0", "1:1")
 }
 

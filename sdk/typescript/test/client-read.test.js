@@ -129,7 +129,7 @@ test("followOutputs waits out an outage and resumes after any output", async (t)
   assert.equal(value.id, `${net.network.network_id}:3:0`);
   assert.equal(onRetry.mock.calls[0].arguments[0].code, "unreachable");
 
-  const followAfter = (after) => net.createClient().followOutputs({ after });
+  const followAfter = (after) => net.createClient().followOutputs({ after, allowMissingHeaderHash: true });
   for (const index of [0, 1, 2]) {
     assert.deepEqual(await readOutputs(followAfter(`${net.network.network_id}:1:${index}`), 3 - index), expected.slice(index + 1));
   }
@@ -194,7 +194,7 @@ test("following and submitting continue on a successor network", async (t) => {
   await successor.publishRound(["new 2"]);
   for (const method of ["lookup", "waitForPublication"]) assert.equal((await net.createClient()[method]({ networkId: successorId, id })).status, "published");
   assert.deepEqual(await readOutputs(net.createClient().followOutputs({ allowAnyIssuer: true }), 3), ["1:0 old", "1:0 new 1", "1:1 new 2"]);
-  assert.deepEqual(await readOutputs(net.createClient().followOutputs({ allowAnyIssuer: true, after: `${successorId}:1:0` }), 1), ["1:1 new 2"]);
+  assert.deepEqual(await readOutputs(net.createClient().followOutputs({ allowAnyIssuer: true, allowMissingHeaderHash: true, after: `${successorId}:1:0` }), 1), ["1:1 new 2"]);
 
   advanceClock(t, net, 5);
   assert.equal(await getNetworkId("before"), net.network.network_id);

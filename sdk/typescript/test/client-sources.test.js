@@ -83,9 +83,10 @@ test("followOutputs refuses a cursor of another branch", async (t) => {
   const net = await startNetwork(t, 3);
   await net.publishRound(["a", "b"]);
   await net.publishRound(["c"]);
-  const readNext = async (after) => (await net.createClient().followOutputs({ after }).next()).value;
+  const readNext = async (after, options) => (await net.createClient().followOutputs({ after, ...options }).next()).value;
   const { id, headerHash } = await readNext();
-  await assert.rejects(readNext(id.replace(/0$/, "2")), /names output 2 of round 1, which has 2 outputs/);
+  await assert.rejects(readNext(id), /without the header hash/);
+  await assert.rejects(readNext(id.replace(/0$/, "2"), { allowMissingHeaderHash: true }), /names output 2 of round 1, which has 2 outputs/);
   assert.equal((await readNext(`${id}:${headerHash}`)).index, 1);
   await assert.rejects(readNext(`${id}:${"ab".repeat(32)}`), /names header/);
 });

@@ -48,6 +48,8 @@ export interface FollowOptions<Cursor = string> extends RequestOptions {
    * output's `headerHash` to its `id`, so that a fork since the last call is found.
    */
   after?: Cursor;
+  /** Accepts an output's `id` alone in `after`. A fork between two calls can then go unnoticed, and yield a payload twice. */
+  allowMissingHeaderHash?: boolean;
   /** The round to start with if `after` is undefined. Default 1. */
   firstRound?: number;
   /**
@@ -81,6 +83,10 @@ interface Position {
 
 export async function* followOutputs(source: RoundSource, options: FollowOptions): AsyncGenerator<Output, void> {
   const start = options.after === undefined ? undefined : parseCursor(options.after);
+  check(
+    start === undefined || start.headerHash !== undefined || options.allowMissingHeaderHash === true,
+    "without the header hash of the last output, a fork since then could yield a payload twice: append a colon and its headerHash to after, or set allowMissingHeaderHash",
+  );
   for await (const { outputs } of followNetworks(source, start, { ...options, extraRoundCount: 0 })) yield* outputs;
 }
 
