@@ -23,14 +23,22 @@ func (c *Client) FindMirror(ctx context.Context, root string) (location string, 
 	if c.network.Predecessor.IsZero() {
 		return root, nil
 	}
-	for location, depth := root, 0; depth < maxMirrorDepth; location, depth = location+"/"+wire.MirrorSuccessorDirectory, depth+1 {
-		if _, err = fetchNetwork(ctx, c.httpClient, location+"/"+wire.MirrorNetworkFile, c.network.ID); err == nil {
-			return location, nil
-		} else if !errors.Is(err, protocol.ErrWrongNetwork) {
+	if location, _, err = c.findMirrorPart(ctx, root, c.network.ID); err != nil {
+		return root, fmt.Errorf("%s of the mirror: %w", wire.MirrorNetworkFile, err)
+	}
+	return location, nil
+}
+
+// findMirrorPart returns the directory of the mirror at root that holds a network, and that network's file.
+func (c *Client) findMirrorPart(ctx context.Context, root string, networkID protocol.Hash) (location string, network *protocol.Network, err error) {
+	location = strings.TrimRight(root, "/")
+	for range maxMirrorDepth {
+		if network, err = fetchNetwork(ctx, c.httpClient, location+"/"+wire.MirrorNetworkFile, networkID); !errors.Is(err, protocol.ErrWrongNetwork) {
 			break
 		}
+		location += "/" + wire.MirrorSuccessorDirectory
 	}
-	return root, fmt.Errorf("%s of the mirror: %w", wire.MirrorNetworkFile, err)
+	return location, network, err
 }
 
 // findOwnMirror is FindMirror for Options.Mirror. It remembers a match.

@@ -4,10 +4,8 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"slices"
-	"strings"
 
 	"petrel.example/petrel/client/wire"
 	"petrel.example/petrel/protocol"
@@ -89,16 +87,4 @@ func (c *Client) openPredecessor(ctx context.Context, networkID protocol.Hash) (
 	}
 	predecessor := stored.(*Client)
 	return predecessor, predecessor.RefreshConfiguration(ctx)
-}
-
-// findMirrorPart returns the directory of the mirror at root that holds a network, and that network's file.
-func (c *Client) findMirrorPart(ctx context.Context, root string, networkID protocol.Hash) (location string, network *protocol.Network, err error) {
-	location = strings.TrimRight(root, "/")
-	for range maxMirrorDepth {
-		if network, err = fetchNetwork(ctx, c.httpClient, location+"/"+wire.MirrorNetworkFile, networkID); !errors.Is(err, protocol.ErrWrongNetwork) {
-			break
-		}
-		location += "/" + wire.MirrorSuccessorDirectory
-	}
-	return location, network, err
 }
