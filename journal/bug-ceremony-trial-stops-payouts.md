@@ -10,6 +10,6 @@ Status: fixed
 withdrawals. The checkpoint records each use. Step 7 and the error say what to do, and every example has a flag. The loop does not skip by itself, because an
 emptied database looks the same as a trial.
 
-**Cost.** One more option to set after a trial. The reproduction was run with `-skip-rounds 1-30` as the flags of its worker.
+**Cost.** One more option to set after a trial. The reproduction was run with the `published_round` of the trial's receipts in its worker's `-skip-rounds`.
 
 **Tests.** `payout.TestRoundExceptions`, `wallet.TestWallet` and `payout-outcomes.test.js`.

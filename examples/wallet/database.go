@@ -57,7 +57,7 @@ func (d *database) updateRecords(ctx context.Context, update func(*transaction) 
 }
 
 // transaction keeps the first error of its methods, and must then be rolled back.
-// Package sqlstore lets no statement take effect after a failed one.
+// Package sqlstore lets no statement be committed on its own after a failed one.
 type transaction struct {
 	*sql.Tx
 	err error

@@ -1,7 +1,6 @@
 // The rounds that release 0.3.0 consumed. It recorded no input without a charge, although it could pay one.
 import type { RequestOptions } from "../client/abort.js";
 import type { Client } from "../client/client.js";
-import type { Hex } from "../protocol/index.js";
 import type { Checkpoint, RecordedRounds } from "./checkpoint.js";
 import type { Publication } from "./store.js";
 import { getUnreadRoundCount } from "./unread.js";
@@ -12,13 +11,16 @@ const MAX_BACKFILL_INPUT_COUNT = 50_000;
 
 /** Extends the `recorded` rounds of `next` backward, and returns the inputs of the added rounds. It only reports an error, because no payment depends on them. */
 export async function backfillRounds(source: Client, next: Checkpoint, options: RequestOptions): Promise<{ checkpoint: Checkpoint; publications: Publication[] }> {
-  const networkId: Hex = source.network.network_id;
+  const networkId = source.network.network_id;
   const start = next.recorded?.[networkId] as RecordedRounds;
-  const signal = AbortSignal.any([AbortSignal.timeout(BACKFILL_TIMEOUT_MS), ...(options.signal ? [options.signal] : [])]);
+  const firstConsumedRound = getUnreadRoundCount(next, networkId) + 1;
   const publications: Publication[] = [];
+  if (start.first <= firstConsumedRound) return { checkpoint: next, publications };
+  const timeout = AbortSignal.timeout(BACKFILL_TIMEOUT_MS);
+  const signal = options.signal ? AbortSignal.any([timeout, options.signal]) : timeout;
   let rounds = start;
   try {
-    while (rounds.first > getUnreadRoundCount(next, networkId) + 1 && publications.length < MAX_BACKFILL_INPUT_COUNT) {
+    while (rounds.first > firstConsumedRound && publications.length < MAX_BACKFILL_INPUT_COUNT) {
       const round = rounds.first - 1;
       const header = await source.waitForRound(round, { signal });
       if (header.header_hash !== rounds.previous_hash) throw new Error("the served header is not in the chain of the checkpoint");
@@ -28,7 +30,7 @@ export async function backfillRounds(source: Client, next: Checkpoint, options: 
     }
   } catch (cause) {
     options.signal?.throwIfAborted();
-    if (!signal.aborted || rounds === start) source.reportRetry(new Error(`cannot record the inputs of round ${rounds.first - 1}, which an earlier release has paid: ${cause}`, { cause }));
+    if (!timeout.aborted || rounds === start) source.reportRetry(new Error(`cannot record the inputs of round ${rounds.first - 1}, which an earlier release has paid: ${cause}`, { cause }));
   }
   return { checkpoint: { ...next, recorded: { ...next.recorded, [networkId]: rounds } }, publications };
 }
