@@ -169,3 +169,27 @@ func TestLowerFirstRoundMakesTheMonitorVerifySkippedRounds(t *testing.T) {
 		expectEvents(t, s.runCommand("", monitorOnce+"--from 2").expectExit(0), "")
 	}
 }
+
+func TestMonitorFindsAForkAmongHeadersThatItCannotSave(t *testing.T) {
+	t.Parallel()
+	cluster, directory := apitest.Start(t, 3), t.TempDir()
+	cluster.AddSubmissions(cluster.GenerateSubmissions(1, 1))
+	cluster.PublishRound()
+	errForkReported := errors.New("the fork is reported")
+	rewriteRound := sync.OnceFunc(func() { publishEmptyRounds(cluster.Fork(1, 2, 3), 2) })
+	ctx, cancel := context.WithTimeoutCause(t.Context(), 50*time.Second, errors.New("no fork is reported"))
+	defer cancel()
+	auditor := cryptotest.Must(monitor.Open(cluster.Network.Network, monitor.Options{
+		StateDirectory: directory, OverdueAfter: time.Hour, PollInterval: 50 * time.Millisecond, HandleRetry: func(error) { rewriteRound() },
+		HandleEvent: func(event monitor.Event) error {
+			if event.Kind == monitor.EventFork {
+				return errForkReported
+			}
+			return nil
+		}}))
+	defer auditor.Close()
+	os.RemoveAll(filepath.Join(directory, cluster.ID.String())) // Each write of a header fails, as on a full disk.
+	if err := auditor.Run(ctx); !errors.Is(err, errForkReported) {
+		t.Errorf("error %v, expected the report of a fork", err)
+	}
+}

@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -26,6 +27,9 @@ const (
 	lockFile               = ".lock"
 	rejectionTimeFile      = ".last-rejection"
 )
+
+// publicDirectoryMode lets a web server that runs as another user reach the files.
+const publicDirectoryMode = 0o755
 
 // ErrMirrorLocked means that another process is writing the mirror.
 var ErrMirrorLocked = errors.New("another process is writing this mirror")
@@ -62,7 +66,7 @@ func listMirroredPredecessors(root string, network *protocol.Network) (predecess
 
 // openMirrorDirectory creates or checks the mirror of network. The caller closes its lock.
 func openMirrorDirectory(network *protocol.Network, path string) (*mirrorDirectory, error) {
-	if err := durable.MakeDirectory(filepath.Join(path, wire.MirrorRoundsDirectory), 0o755); err != nil {
+	if err := cmp.Or(makePublicDirectory(path), makePublicDirectory(filepath.Join(path, wire.MirrorRoundsDirectory))); err != nil {
 		return nil, err
 	}
 	d := &mirrorDirectory{path: path, network: network, lock: flock.New(filepath.Join(path, lockFile))}
@@ -76,6 +80,25 @@ func openMirrorDirectory(network *protocol.Network, path string) (*mirrorDirecto
 		return nil, err
 	}
 	return d, nil
+}
+
+// makePublicDirectory creates path with publicDirectoryMode whatever the umask. An existing directory keeps its mode.
+func makePublicDirectory(path string) error {
+	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	} else if err := durable.MakeDirectory(path, publicDirectoryMode); err != nil {
+		return err
+	}
+	return addPublicPermissions(path)
+}
+
+// addPublicPermissions keeps the other bits of the mode, such as an inherited set-group-ID bit.
+func addPublicPermissions(directory string) error {
+	info, err := os.Stat(directory)
+	if err != nil || info.Mode()&publicDirectoryMode == publicDirectoryMode {
+		return err
+	}
+	return os.Chmod(directory, info.Mode()|publicDirectoryMode)
 }
 
 // prepareFiles sets initialLatestRound. It changes no file of another network.
@@ -173,6 +196,8 @@ func (d *mirrorDirectory) installRound(round uint64, staging string) error {
 	destination := d.getFilePath(round, "")
 	if err := d.checkRound(round, false); errors.Is(err, protocol.ErrWrongNetwork) || errors.Is(err, ErrWrongRound) {
 		return fmt.Errorf("move %s away: %w", destination, err) // It can be the only copy of that transcript.
+	} else if err := addPublicPermissions(staging); err != nil {
+		return err
 	} else if err := os.RemoveAll(destination); err != nil {
 		return err
 	}

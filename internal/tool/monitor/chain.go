@@ -41,9 +41,9 @@ func isFork(err error) bool {
 func compareRounds(a, b protocol.SignedHeader) int { return cmp.Compare(a.Round, b.Round) }
 
 // compareHeaders returns a *client.ForkError for the earliest of headers that differs from the saved one,
-// or from another of headers. It also uses header files that the state does not cover, as after the loss of stateFile.
+// or from another of headers or n.unsavedHeaders. It also uses header files that the state does not cover, as after the loss of stateFile.
 func (m *Monitor) compareHeaders(n *followedNetwork, headers []protocol.SignedHeader) (readErr error) {
-	headers = slices.SortedFunc(slices.Values(headers), compareRounds)
+	headers = slices.SortedStableFunc(slices.Values(slices.Concat(n.unsavedHeaders, headers)), compareRounds)
 	headers = slices.CompactFunc(headers, func(a, b protocol.SignedHeader) bool { return a.HeaderHash == b.HeaderHash })
 	for i, header := range headers {
 		if saved, err := m.directory.readHeader(n.client.Network(), header.Round); err == nil && saved.HeaderHash != header.HeaderHash {
@@ -55,6 +55,14 @@ func (m *Monitor) compareHeaders(n *followedNetwork, headers []protocol.SignedHe
 		}
 	}
 	return readErr
+}
+
+// keepUnsavedHeaders adds the served headers, which are compared, to n.unsavedHeaders, and drops those that are saved now.
+func (n *followedNetwork) keepUnsavedHeaders(served []protocol.SignedHeader) {
+	headers := slices.SortedFunc(slices.Values(slices.Concat(n.unsavedHeaders, served)), compareRounds)
+	headers = slices.CompactFunc(headers, func(a, b protocol.SignedHeader) bool { return a.Round == b.Round })
+	headers = slices.DeleteFunc(headers, func(header protocol.SignedHeader) bool { return header.Round < n.NextHeader })
+	n.unsavedHeaders = headers[max(len(headers)-maxHeaderBatchSize, 0):]
 }
 
 // extendChain saves the next headers up to n.latestRound, if each names the one before as its predecessor.

@@ -89,6 +89,8 @@ type followedNetwork struct {
 	reachableCount     int
 	hasBeenPolled      bool
 	isSuccessorMissing bool
+	// unsavedHeaders are the highest served headers that no file holds, as on a full disk. Only the first loop uses them.
+	unsavedHeaders []protocol.SignedHeader
 	// recentAttempts have verified their rounds, whose other transcripts are still unchecked.
 	recentAttempts []*attempt
 }

@@ -85,6 +85,7 @@ func (m *Monitor) pollNetwork(ctx context.Context, n *followedNetwork) (hasMore 
 	if err = errors.Join(err, m.compareHeaders(n, headers)); isFork(err) {
 		return false, err
 	}
+	n.keepUnsavedHeaders(headers)
 	err = errors.Join(err, m.updateAmendments(ctx, n))
 	// A successor's operators need not run before its genesis, or a predecessor's after its end.
 	if reachableCount == 0 && !n.hasAllHeaders() && (n == m.state.Networks[0] || start.After(network.GenesisTime)) {
