@@ -11,3 +11,5 @@ Each start now checks the manifest and the file sizes of every round from the lo
 Cost: one signature check for each round and one `stat` for each file at every start, in the background (not measured). The layout is unchanged.
 
 Tests: `TestMirrorFillsGapsAndReplacesDamagedRounds` and `TestMirrorAndMonitorStateOfRelease030OpenWhole` in `cmd/petrel`.
+
+An independent model tester of the clients then found that `--from` compared the hashes of only the first network, so a damaged file of the right size stayed in a successor's part. It now covers every successor from round 1. Test: `TestMirrorWithFirstRoundComparesTheHashesOfTheSuccessor`.

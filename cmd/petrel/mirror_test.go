@@ -2,6 +2,7 @@ package main
 
 import (
 	"archive/zip"
+	"bytes"
 	"fmt"
 	"io/fs"
 	"net/http"
@@ -161,4 +162,17 @@ func TestMirrorAndMonitorStateOfRelease030OpenWhole(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestMirrorWithFirstRoundComparesTheHashesOfTheSuccessor(t *testing.T) {
+	t.Parallel()
+	cluster, s := startMockNetwork(t)
+	successor, directory := cluster.StartSuccessor(t), t.TempDir()
+	successor.AddSubmissions(successor.GenerateSubmissions(1, 1))
+	successor.PublishRound(protocol.Amendment{FinalRound: 4})
+	publishEmptyRounds(successor, 4)
+	s.runCommand("", "mirror --out", directory).expectExit(0)
+	os.WriteFile(directory+"/successor/rounds/1/outputs.bin", bytes.Repeat([]byte{0xff}, protocol.PayloadSize), 0o644)
+	s.runCommand("", "mirror --from 1 --out", directory).expectExit(0, "Mirrored round 1: 1 inputs")
+	s.runCommand("", "verify --from 1 --mirror", directory).expectExit(0, "Round 5 of successor")
 }

@@ -134,8 +134,9 @@ func (r *mirrorRun) openNextDirectory(network *protocol.Network) (*mirrorDirecto
 // that network's directory and returns its client.
 func (r *mirrorRun) followNetwork(ctx context.Context, source *client.Client, directory *mirrorDirectory) (successor *client.Client, err error) {
 	first, last, latest := r.FirstRound, r.LastRound, directory.initialLatestRound
+	firstRepaired := first
 	if directory.network.ID != r.Network.ID {
-		first = 0
+		first, firstRepaired = 0, min(first, 1) // Every round of a successor comes after r.FirstRound.
 	}
 	if directory.network.ID == r.Network.Predecessor {
 		last = 0
@@ -143,7 +144,9 @@ func (r *mirrorRun) followNetwork(ctx context.Context, source *client.Client, di
 	if latest != 0 && first > latest+1 {
 		r.reportGap(directory.newGapError(roundGap{latest + 1, first - 1}, errors.New("--from skips them, and a run without it fetches those that are not pruned")))
 	}
-	r.repairs.Go(func() error { return r.repairRounds(ctx, source, directory, first, min(latest, cmp.Or(last, latest))) })
+	r.repairs.Go(func() error {
+		return r.repairRounds(ctx, source, directory, firstRepaired, min(latest, cmp.Or(last, latest)))
+	})
 	// Reading the latest round again links the new rounds to the mirrored ones.
 	err = source.FollowRounds(ctx, cmp.Or(first, latest), func(current *client.Client, round *wire.Round) (err error) {
 		if current != source { // The network has ended before first.
