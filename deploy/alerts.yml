@@ -11,7 +11,7 @@ groups:
 
       - alert: PetrelOperatorRestarting
         # An hour also covers a crash at each cutoff.
-        expr: changes(process_start_time_seconds{job="petrel"}[1h]) >= 4
+        expr: changes(petrel_start_time_seconds[1h]) >= 4
         labels: {severity: critical}
         annotations:
           summary: The operator at {{ $labels.instance }} has restarted {{ $value }} times in an hour.

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-**Found by** independent model testers of disks, alerts and the cascade, as leads, and by a model's review of the fixes. Each test fails without its fix.
+**Found by** independent model testers of disks, alerts, the cascade and operating procedures, mostly as leads, and by a model's review of the fixes. Each test fails without its fix.
 
 | Symptom and cause | Fix and cost | Test |
 |---|---|---|
@@ -12,5 +12,6 @@ Status: fixed
 | Catch-up stayed with a slow peer after one failed request to a fast one. | Failed peers get a second try before the slow passes. A malicious peer can use that for one more pass at the minimum rate. | `replication.TestOneFailedRequestDoesNotLeaveTheFileToASlowPeer` |
 | Absent peers had a clock offset of 0, which halved the median of `PetrelClockOffset`. | The metric exists only for peers that are heard. | `faulttest.TestAbsentPeerHasNoClockOffsetMetric` |
 | A crash at every cutoff met no alert rule. | `PetrelOperatorRestarting` counts four restarts in an hour, and so also lasts longer. | `opstest.TestPromtoolAcceptsTheRules` |
+| Restarts after storage failures raised no alert, because a process that executes itself again keeps its start time. | That rule reads the new `petrel_start_time_seconds`. | `faulttest.TestDiskThatIsMountedDuringTheWaitForPeersIsUsed` |
 | A rerun of `operator init` ignored a new listen address or TLS file. | It fails and names the key, as it did for a new name. | `operatordir.TestInitRefusesSettingsThatItWouldIgnore` |
 | A passphrase from a pipe served only the first key. | A pipe is read once. | `keyfile.TestPassphraseFromAPipeServesSeveralKeys` |

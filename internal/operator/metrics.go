@@ -74,6 +74,9 @@ func newMetrics(operator *Operator) *metrics {
 		m.malformedMessages.WithLabelValues(member.Name)
 	}
 	m.submissions.WithLabelValues(receiptResult)
+	factory.NewGauge(prometheus.GaugeOpts{
+		Name: "petrel_start_time_seconds", Help: "When the operator last started. Unlike process_start_time_seconds, it changes when the process restarts itself.",
+	}).SetToCurrentTime()
 	registry.MustRegister(m, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	return m
 }

@@ -23,6 +23,7 @@ func TestDiskThatIsMountedDuringTheWaitForPeersIsUsed(t *testing.T) {
 			c.RequireSuccess(os.Rename(path, path+".unmounted"))
 			c.RequireSuccess(c.StartCommand(1, c.NewCommand(1, flags...)))
 			c.WaitForLog(`msg="state changed"`+" state=recovering published_round=0 reason=data_lost", 1)
+			startTime := c.readMetrics(1)["petrel_start_time_seconds"]
 			c.RequireSuccess(c.GetProcess(1).Pause())
 			c.RequireSuccess(os.Rename(path, path+".hidden"))
 			c.RequireSuccess(os.Rename(path+".unmounted", path))
@@ -31,6 +32,9 @@ func TestDiskThatIsMountedDuringTheWaitForPeersIsUsed(t *testing.T) {
 			c.WaitForRound(1, round) // No peer runs, so only the disk has it.
 			c.StartOperators(2, 3)
 			c.WaitForReadiness(1)
+			if restartTime := c.readMetrics(1)["petrel_start_time_seconds"]; restartTime <= startTime {
+				t.Errorf("petrel_start_time_seconds is %v after the restart, expected more than %v", restartTime, startTime)
+			}
 			if log := c.ReadLog(1); bytes.Count(log, []byte(clustertest.LossMessage)) != 1+len(flags) || len(flags) > 0 && !bytes.Contains(log, []byte("reason="+store.LossRestored)) {
 				t.Errorf("expected a loss of the mounted disk only with --restored:\n%s", log)
 			}

@@ -34,8 +34,8 @@ tests:
   # One operator crashes at each cutoff, and misses no scrape. The other restarts three times.
   - interval: 5m
     input_series:
-      - {series: 'process_start_time_seconds{job="petrel", instance="faulty"}', values: 0 0 600 600 1200 1200 1800 1800 2400 2400}
-      - {series: 'process_start_time_seconds{job="petrel", instance="healthy"}', values: 0 0 600 600 1200 1200 1800 1800 1800 1800}
+      - {series: 'petrel_start_time_seconds{instance="faulty"}', values: 0 0 600 600 1200 1200 1800 1800 2400 2400}
+      - {series: 'petrel_start_time_seconds{instance="healthy"}', values: 0 0 600 600 1200 1200 1800 1800 1800 1800}
     promql_expr_test:
       - {expr: *firing, eval_time: 45m, exp_samples: [{labels: '{instance="faulty"}', value: 1}]}
 
