@@ -48,7 +48,7 @@ with intact disks, which is the more common fault.
 One synced write and eight small messages every 2 s, and up to two more synced writes a second; the effect on speed was not measured. Peers of 0.3.0 ignore the new message.
 A malicious peer can make a rebooted operator use all of those 3 s.
 
-If five operators were down, and a rebooted one finds exactly the four peers that it had lacked, rounds wait for a fifth peer or for `--trust-data`.
+If five operators were down, and a rebooted one finds exactly the four peers that it had lacked, [rounds wait](bug-reboot-blocks-bare-quorum.md) for a fifth peer or for `--trust-data`.
 That cannot happen while at most four are down at any time, where a starting operator counts as down until it is ready. At least five of its peers are then up. Five answers
 end the wait after 2Δ, whatever the stored peers are, and the fetch adds at most 3 s.
 

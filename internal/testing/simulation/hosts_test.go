@@ -132,6 +132,25 @@ func TestRebootsOfFourOperatorsDelayNoRoundAndShowNoLoss(t *testing.T) {
 	}
 }
 
+func TestRebootedOperatorFormsAQuorumWithThePeersThatItHadLacked(t *testing.T) {
+	w := startScenarioOnHosts(t, 1)
+	w.applyToNodes(uninformed, (*node).crash)
+	w.waitForPublication(informed|newSet(victimIndex), 1)
+	w.applyToNodes(informed|newSet(victimIndex), (*node).crash)
+	w.applyToNodes(uninformed|newSet(victimIndex), (*node).boot)
+	round := w.getOpenRound()
+	w.runFor(roundDuration + publicationDeadline)
+	var violation error
+	if w.getNode(victimIndex).getPublishedRound() < round {
+		violation = fmt.Errorf("round %d is not published although five operators run with intact disks", round)
+	}
+	w.getNode(victimIndex).crash()
+	w.getNode(victimIndex).host.IsDataTrusted = true
+	w.getNode(victimIndex).start()
+	w.waitForPublication(uninformed|newSet(victimIndex), w.getOpenRound())
+	knownbug.ExpectFailure(t, "reboot-blocks-bare-quorum", violation)
+}
+
 // Four operators are down at all times: one crashes at the moment at which another is ready again.
 func TestRebootsAtABareQuorumWaitForNoAbsentPeer(t *testing.T) {
 	const maxStartTime = 15 * time.Second
