@@ -242,6 +242,11 @@ func (n *node) readPublishedRound(round uint64) (admission.PublishedRound, error
 
 // close stops the services and releases the data directory. The event loop must not be running.
 func (n *node) close() error {
+	n.closeServices()
+	return n.store.Close()
+}
+
+func (n *node) closeServices() {
 	n.cancel()
 	for _, closeService := range slices.Backward(n.closers) {
 		closeService()
@@ -249,7 +254,6 @@ func (n *node) close() error {
 	if n.transport != nil {
 		n.transport.Close()
 	}
-	return n.store.Close()
 }
 
 // getSettings returns the settings of the round that is open by the local clock.

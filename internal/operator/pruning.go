@@ -39,8 +39,37 @@ func (n *node) newMirrorCheck() func(context.Context, uint64) error {
 	}
 }
 
-// pruneFullDisk runs only the archive, until the store has room to open or pruning stops. It signs no
-// statement of a round, and connects to the peers only to learn which transcripts they hold.
+// startPruning runs only the archive. It signs no statement of a round, and connects to the
+// peers only to learn which transcripts they hold.
+func (n *node) startPruning() error {
+	if err := n.listenForFrames(func(int, transport.Stream, []byte) {}); err != nil {
+		return err
+	}
+	var peers []int
+	for _, peer := range n.network.Operators {
+		if peer.Index != n.keys.Operator() {
+			peers = append(peers, peer.Index)
+		}
+	}
+	if err := n.startArchive(func() []int { return peers }); err != nil {
+		return err
+	}
+	n.transport.Start()
+	return nil
+}
+
+// resumePruning prunes in place of the stopped node n until stop is called, since nothing else may free its disk.
+func (n *node) resumePruning() (stop func()) {
+	status, pruner := *n.status.Load(), n.newNode()
+	status.PublishedRound, status.Rounds = n.archive.GetLatestRound(), nil
+	pruner.status.Store(&status)
+	if err := pruner.startPruning(); err != nil {
+		n.logger.Warn("cannot prune until the restart", "error", err)
+	}
+	return pruner.closeServices
+}
+
+// pruneFullDisk prunes until the store has room to open, or pruning stops.
 func (o *Operator) pruneFullDisk(ctx context.Context) (err error) {
 	o.logger.Warn("the disk is too full to open the database: pruning first")
 	n := o.newNode()
@@ -51,19 +80,9 @@ func (o *Operator) pruneFullDisk(ctx context.Context) (err error) {
 	if err := n.restoreReplica(); err != nil {
 		return err
 	}
-	if err := n.listenForFrames(func(int, transport.Stream, []byte) {}); err != nil {
+	if err := n.startPruning(); err != nil {
 		return err
 	}
-	var peers []int
-	for _, peer := range o.network.Operators {
-		if peer.Index != o.keys.Operator() {
-			peers = append(peers, peer.Index)
-		}
-	}
-	if err := n.startArchive(func() []int { return peers }); err != nil {
-		return err
-	}
-	n.transport.Start()
 
 	contents, progressTime := n.archive.GetContents(), time.Now()
 	for time.Since(progressTime) < fullDiskPruneTimeout {

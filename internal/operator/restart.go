@@ -23,6 +23,9 @@ var ErrNeedsRestart = errors.New("the operator must restart after a storage fail
 // waitForFreeSpace returns ErrNeedsRestart once minFreeBytes are free and a write can
 // be synced. Meanwhile the archive of the stopped node goes on serving published rounds.
 func (n *node) waitForFreeSpace(ctx context.Context) error {
+	if n.options.Directory.Config.Retention.Duration > 0 {
+		defer n.resumePruning()()
+	}
 	for {
 		select {
 		case <-ctx.Done():

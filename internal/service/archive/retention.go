@@ -65,6 +65,7 @@ func (a *Archive) hasTranscriptFiles(round uint64) (bool, error) {
 
 // runPruning prunes rounds in ascending order until the archive is closed. All rounds must have been scanned.
 func (a *Archive) runPruning() {
+	defer a.storeWatermark()
 	var warnedAt time.Time
 	for succeededAt, delay := time.Now(), time.Duration(0); a.sleep(delay); {
 		round := a.getFirstRetainedRound()

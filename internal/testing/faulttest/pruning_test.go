@@ -44,3 +44,23 @@ func TestStartOnAFullDiskPrunesWhatHasACopy(t *testing.T) {
 	c.VerifyTranscript(withMirror, 2)
 	c.checkNoLoss(1, 2, 3)
 }
+
+func TestPruningContinuesAfterTheStoreHasFailedOnAFullDisk(t *testing.T) {
+	requireNamespaces(t)
+	c, mirror := newSmallCluster(t), t.TempDir()
+	c.EditConfig(c.GetOperatorDirectory(1), func(config *operatordir.Config) { config.Retention.Duration, config.Mirror = time.Millisecond, mirror })
+	c.RequireSuccess(c.StartCommand(1, wrapWithSmallDisk(c.getDataPath(1), c.NewCommand(1, "--trust-data"))))
+	c.StartOperators(2, 3)
+	c.VerifyTranscript(2, 1)
+	c.VerifyTranscript(1, 1)
+	c.WaitForRound(1, c.Client.GetOpenRound()+1)
+
+	// The filler stands for a transcript that takes up the rest of the disk.
+	dataPath := filepath.Dir(c.fillDisk(1))
+	c.RequireSuccess(os.Rename(filepath.Join(dataPath, "filler"), filepath.Join(dataPath, "rounds", "1", "filler")))
+	c.failNextCommit(dataPath)
+	c.WaitForLog("storage failed", 1)
+	c.RequireSuccess(os.CopyFS(filepath.Join(mirror, "rounds", "1"), os.DirFS(c.getDataPath(2, "rounds", "1"))))
+	c.waitForState(wire.StateReady, 1)
+	c.checkRefusal(c.getPath(1, "/v1/rounds/1/transcript/%s", protocol.ManifestFile), http.StatusGone, wire.CodePruned)
+}

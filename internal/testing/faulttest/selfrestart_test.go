@@ -12,6 +12,18 @@ import (
 	"petrel.example/petrel/internal/testing/clustertest"
 )
 
+// failNextCommit moves the commit tag in dataPath away. A commit may rename the tag meanwhile.
+func (c *Cluster) failNextCommit(dataPath string) {
+	c.WaitUntil(func() error {
+		for _, path := range cryptotest.Must(filepath.Glob(filepath.Join(dataPath, "commit-*"))) {
+			if os.Rename(path, filepath.Join(dataPath, "moved")) == nil {
+				return nil
+			}
+		}
+		return os.ErrNotExist
+	})
+}
+
 func TestSelfRestartNeedsNoPassphrase(t *testing.T) {
 	c := newSmallCluster(t)
 	c.StartOperators(1, 2, 3)
@@ -21,15 +33,7 @@ func TestSelfRestartNeedsNoPassphrase(t *testing.T) {
 	command.Dir, command.Env = c.GetOperatorDirectory(1), append(os.Environ(), keyfile.PassphraseVariable+"="+passphrasePath)
 	c.RequireSuccess(command.Run())
 
-	// Without its commit tag, the next commit fails. A commit may rename the tag meanwhile.
-	c.WaitUntil(func() error {
-		for _, path := range cryptotest.Must(filepath.Glob(c.getDataPath(1, "commit-*"))) {
-			if os.Rename(path, c.getDataPath(1, "moved")) == nil {
-				return nil
-			}
-		}
-		return os.ErrNotExist
-	})
+	c.failNextCommit(c.getDataPath(1))
 	c.waitForLoss(1, store.LossCopied)
 	c.WaitForReadiness(1)
 	c.KillOperators(2) // Operator 1 must now sign and decrypt.
