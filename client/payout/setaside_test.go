@@ -14,8 +14,9 @@ import (
 func TestSetAsideRounds(t *testing.T) {
 	t.Parallel()
 	runOnEachDatabase(t, map[string]func(*testing.T, *testLedger){
-		"RefusedOutputs": testRefusedOutputsAreSetAside,
-		"Outage":         testFailureWithoutAnOutputSetsNothingAside,
+		"RefusedOutputs":     testRefusedOutputsAreSetAside,
+		"ConflictingOutputs": testConflictingOutputsAreSetAside,
+		"Outage":             testFailureWithoutAnOutputSetsNothingAside,
 	})
 }
 
@@ -55,6 +56,26 @@ func testRefusedOutputsAreSetAside(t *testing.T, l *testLedger) {
 	expectError(t, l.catchUp(store, payout.Options{SetAsideRounds: []uint64{2}}), nil)
 	l.expectEntries(8, 5, 1)
 	if actual, expected := fmt.Sprint(l.listRefusedOutputs()), "[2:1 512 malformed 2:4 512 statement]"; actual != expected {
+		t.Errorf("refused outputs %s, expected %s", actual, expected)
+	}
+}
+
+// Outputs 0, 1 and 6 pay one recipient, and so do 3 and 4. The function also writes one row for the round.
+func testConflictingOutputsAreSetAside(t *testing.T, l *testLedger) {
+	l.cluster.AddSubmissions(l.chargeSubmissions(l.cluster, 1, 8))
+	l.cluster.PublishRound()
+	cryptotest.Must(l.db.Exec("CREATE UNIQUE INDEX subjects ON entries (kind, subject)"))
+	store := l.openStore(func(_ context.Context, tx *sql.Tx, settlement *payout.Settlement) error {
+		for _, output := range settlement.Outputs {
+			if err := addEntry(tx, "payment", "aabccdae"[output.Index]); err != nil {
+				return fmt.Errorf("duplicate: %w", err)
+			}
+		}
+		return addEntry(tx, "round", settlement.Header.Round)
+	})
+	expectError(t, l.catchUp(store, payout.Options{SetAsideRounds: []uint64{1}}), nil)
+	l.expectEntries(8, 5, 0)
+	if actual, expected := fmt.Sprint(l.listRefusedOutputs()), "[1:1 512 duplicate 1:4 512 duplicate 1:6 512 duplicate]"; actual != expected {
 		t.Errorf("refused outputs %s, expected %s", actual, expected)
 	}
 }

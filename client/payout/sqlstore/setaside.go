@@ -1,9 +1,10 @@
 package sqlstore
 
 import (
+	"cmp"
 	"context"
 	"database/sql"
-	"fmt"
+	"encoding/hex"
 	"slices"
 	"strings"
 
@@ -11,61 +12,59 @@ import (
 	"petrel.example/petrel/client/payout"
 )
 
-// outputRefusal is the error that an ApplyFunc returns for one output alone.
-type outputRefusal struct {
-	output client.Output
-	err    error
+// outputFilter finds the outputs of one settlement that an ApplyFunc refuses.
+type outputFilter struct {
+	apply      ApplyFunc
+	tx         *sql.Tx
+	settlement payout.Settlement
 }
 
 // setAsideRefusedOutputs moves the outputs that s.apply refuses from settlement to petrel_refused_outputs.
 func (s *Store) setAsideRefusedOutputs(ctx context.Context, tx *sql.Tx, settlement *payout.Settlement) error {
-	if refusal, err := s.probeOutputs(ctx, tx, *settlement, nil); err != nil {
-		return err
-	} else if refusal != nil {
-		return refusal // It depends on no output.
+	filter := outputFilter{s.apply, tx, *settlement}
+	refusal, err := filter.probeOutputs(ctx, nil)
+	if err := cmp.Or(err, refusal); err != nil {
+		return err // It depends on no output.
 	}
-	refusals, err := s.findRefusedOutputs(ctx, tx, *settlement, settlement.Outputs)
-	if err != nil {
-		return err
-	}
-	isRefused := map[int]bool{}
-	for _, refusal := range refusals {
-		output := refusal.output
-		isRefused[output.Index] = true
-		text := strings.ReplaceAll(strings.ToValidUTF8(refusal.err.Error(), "\ufffd"), "\x00", "\ufffd") // It can quote the payload.
-		_, err := tx.ExecContext(ctx, "INSERT INTO petrel_refused_outputs VALUES ($1, $2, $3, $4, $5)",
-			output.NetworkID.String(), output.Round, output.Index, fmt.Sprintf("%x", []byte(output.Payload)), text)
-		if err != nil {
-			return err
-		}
-	}
-	settlement.Outputs = slices.DeleteFunc(slices.Clone(settlement.Outputs), func(output client.Output) bool { return isRefused[output.Index] })
-	return nil
+	settlement.Outputs, err = filter.selectAccepted(ctx, nil, settlement.Outputs)
+	return err
 }
 
-// findRefusedOutputs bisects outputs, which must not be empty.
-func (s *Store) findRefusedOutputs(ctx context.Context, tx *sql.Tx, settlement payout.Settlement, outputs []client.Output) (refusals []outputRefusal, err error) {
-	if refusal, err := s.probeOutputs(ctx, tx, settlement, outputs); err != nil || refusal == nil {
-		return nil, err
-	} else if len(outputs) == 1 {
-		return []outputRefusal{{outputs[0], refusal}}, nil
+// selectAccepted returns the candidates that f.apply accepts after the outputs of accepted, and records the others.
+// Without accepted, it filters each half alone before it joins them, so that most probes are small.
+func (f outputFilter) selectAccepted(ctx context.Context, accepted, candidates []client.Output) ([]client.Output, error) {
+	if len(candidates) == 0 {
+		return nil, nil
+	} else if refusal, err := f.probeOutputs(ctx, slices.Concat(accepted, candidates)); err != nil || refusal == nil {
+		return candidates, err
+	} else if len(candidates) == 1 {
+		return nil, f.recordRefusal(ctx, candidates[0], refusal)
 	}
-	for half := range slices.Chunk(outputs, (len(outputs)+1)/2) {
-		found, err := s.findRefusedOutputs(ctx, tx, settlement, half)
-		if err != nil {
-			return nil, err
-		}
-		refusals = append(refusals, found...)
+	first, err := f.selectAccepted(ctx, accepted, candidates[:len(candidates)/2])
+	second := candidates[len(candidates)/2:]
+	if err == nil && len(accepted) == 0 && len(first) > 0 {
+		second, err = f.selectAccepted(ctx, nil, second)
 	}
-	return refusals, nil
+	if err == nil { // Two outputs can conflict only with each other, as equal payloads do under a unique key.
+		second, err = f.selectAccepted(ctx, slices.Concat(accepted, first), second)
+	}
+	return slices.Concat(first, second), err
 }
 
-// probeOutputs calls s.apply with outputs and no charges, and undoes its writes. err is a failure that no payload has caused.
-func (s *Store) probeOutputs(ctx context.Context, tx *sql.Tx, settlement payout.Settlement, outputs []client.Output) (refusal, err error) {
-	settlement.Outputs, settlement.Published, settlement.Expired, settlement.OtherPublications = slices.Clone(outputs), nil, nil, nil
+func (f outputFilter) recordRefusal(ctx context.Context, output client.Output, refusal error) error {
+	text := strings.ReplaceAll(strings.ToValidUTF8(refusal.Error(), "\ufffd"), "\x00", "\ufffd") // It can quote the payload.
+	_, err := f.tx.ExecContext(ctx, "INSERT INTO petrel_refused_outputs VALUES ($1, $2, $3, $4, $5)",
+		output.NetworkID.String(), output.Round, output.Index, hex.EncodeToString(output.Payload), text)
+	return err
+}
+
+// probeOutputs calls f.apply with outputs and no charges, and undoes its writes. err is a failure that no payload has caused.
+func (f outputFilter) probeOutputs(ctx context.Context, outputs []client.Output) (refusal, err error) {
+	tx, settlement := f.tx, f.settlement
+	settlement.Outputs, settlement.Published, settlement.Expired, settlement.OtherPublications = outputs, nil, nil, nil
 	if _, err := tx.ExecContext(ctx, "SAVEPOINT petrel_probe"); err != nil {
 		return nil, err
-	} else if refusal = s.apply(ctx, tx, &settlement); isLockConflict(refusal) {
+	} else if refusal = f.apply(ctx, tx, &settlement); isLockConflict(refusal) {
 		return nil, refusal
 	} else if _, err := tx.ExecContext(ctx, "ROLLBACK TO petrel_probe"); err != nil {
 		return nil, err

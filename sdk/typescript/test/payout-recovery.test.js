@@ -104,6 +104,19 @@ const ledgerTests = {
     const rows = await database.runTransaction((query) => query("SELECT * FROM petrel_refused_outputs WHERE network_id = $1 ORDER BY output_index", [net.network.network_id]));
     assert.deepEqual(rows.map(({ round, output_index, payload }) => `${round}:${output_index} ${decodePayload({ payload: Buffer.from(payload, "hex") })}`), ["1:3 malformed", "1:4 statement"]);
   },
+
+  async "the later of two conflicting outputs is set aside"({ net, database, ...ledger }) {
+    const names = ["1a", "2a", "3b", "4c", "5c", "6d", "7a", "8e"];
+    await Promise.all(names.map((name) => ledger.sendWithdrawal(name, 1)));
+    await net.publishRound();
+    await database.runTransaction((query) => query("CREATE TABLE keys (key TEXT PRIMARY KEY)"));
+    const target = await SqlStore.open(database, async (query, settlement) => {
+      for (const key of [...settlement.outputs.map((output) => decodePayload(output)[1]), "round"]) await query("INSERT INTO keys VALUES ($1)", [key]);
+      await recordSettlement(query, settlement);
+    });
+    await ledger.runWorker(1, { target, setAsideRounds: [1] });
+    await ledger.expectEntries(["1a", "3b", "4c", "6d", "8e"], [], ["2a", "5c", "7a"]);
+  },
 };
 
 const postgresTests = {

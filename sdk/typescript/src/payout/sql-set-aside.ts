@@ -12,7 +12,7 @@ export async function setAsideRefusedOutputs(query: SqlQuery, settlement: Settle
     await query("SAVEPOINT petrel_probe");
     try {
       // The probe has its own query, so that a concurrent task of a failed `apply` cannot write after the rollback.
-      await runGuarded(query, (probeQuery) => apply(probeQuery, { ...settlement, outputs: [...outputs], published: [], expired: [], otherPublications: [] }));
+      await runGuarded(query, (probeQuery) => apply(probeQuery, { ...settlement, outputs, published: [], expired: [], otherPublications: [] }));
     } catch (error) {
       if (isLockConflict(error)) throw error;
       refusal = { error };
@@ -21,17 +21,23 @@ export async function setAsideRefusedOutputs(query: SqlQuery, settlement: Settle
     await query("RELEASE petrel_probe");
     return refusal;
   }
-  async function selectAcceptedOutputs(outputs: Output[]): Promise<Output[]> {
-    const refusal = await probeOutputs(outputs);
-    if (!refusal) return outputs;
-    const middle = Math.floor(outputs.length / 2);
-    if (middle > 0) return (await selectAcceptedOutputs(outputs.slice(0, middle))).concat(await selectAcceptedOutputs(outputs.slice(middle)));
-    const [{ id, round, index, payload }] = outputs;
+  /** Returns the candidates that `apply` accepts after `accepted`, and records the others. Without `accepted`, it filters each half alone before it joins them, so that most probes are small. */
+  async function selectAccepted(accepted: Output[], candidates: Output[]): Promise<Output[]> {
+    const refusal = candidates.length > 0 && (await probeOutputs(accepted.concat(candidates)));
+    if (!refusal) return candidates;
+    const middle = Math.floor(candidates.length / 2);
+    if (middle > 0) {
+      const first = await selectAccepted(accepted, candidates.slice(0, middle));
+      const second = accepted.length === 0 && first.length > 0 ? await selectAccepted([], candidates.slice(middle)) : candidates.slice(middle);
+      // Two outputs can conflict only with each other, as equal payloads do under a unique key.
+      return first.concat(await selectAccepted(accepted.concat(first), second));
+    }
+    const [{ id, round, index, payload }] = candidates;
     const text = String(refusal.error).replaceAll("\0", "\ufffd"); // It can quote the payload.
     await query("INSERT INTO petrel_refused_outputs VALUES ($1, $2, $3, $4, $5)", [id.split(":")[0], round, index, bytesToHex(payload), text]);
     return [];
   }
   const refusal = await probeOutputs([]);
   if (refusal) throw refusal.error; // It depends on no output.
-  return { ...settlement, outputs: await selectAcceptedOutputs(settlement.outputs) };
+  return { ...settlement, outputs: await selectAccepted([], settlement.outputs) };
 }
