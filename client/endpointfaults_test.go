@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"io/fs"
+	"log"
 	"net/http"
 	"net/http/httputil"
 	"net/url"
@@ -40,11 +41,7 @@ func alterAnswer(writer http.ResponseWriter, request *http.Request, honest http.
 }
 
 func answerWithProblem(code wire.Code) apitest.Interceptor {
-	return func(writer http.ResponseWriter, _ *http.Request, _ http.Handler) {
-		writer.Header().Set("Content-Type", wire.ProblemContentType)
-		writer.WriteHeader(wire.NewProblem(code, "").Status)
-		io.WriteString(writer, `{"code":"`+string(code)+`"}`)
-	}
+	return func(writer http.ResponseWriter, _ *http.Request, _ http.Handler) { writeProblem(writer, code) }
 }
 
 func trickleAnswer(writer http.ResponseWriter, request *http.Request, _ http.Handler) {
@@ -58,8 +55,10 @@ func TestEveryRequestWithstandsEveryFaultOfAMinority(t *testing.T) {
 	foreign := apitest.Start(t, 5)
 	publishSubmissions(foreign, 1, 2)
 	foreign.PublishRound()
+	proxy := httputil.NewSingleHostReverseProxy(requireValue(url.Parse(foreign.Servers[0].URL)))
+	proxy.ErrorLog = log.New(io.Discard, "", 0) // It would log each cancelled request.
 	forwardToForeign := func(writer http.ResponseWriter, request *http.Request, _ http.Handler) {
-		httputil.NewSingleHostReverseProxy(requireValue(url.Parse(foreign.Servers[0].URL))).ServeHTTP(writer, request)
+		proxy.ServeHTTP(writer, request)
 	}
 	oversizedBody := bytes.Repeat([]byte(" "), 17<<20)
 	answerWithBody := func(body []byte) apitest.Interceptor {

@@ -82,7 +82,11 @@ func (e *export) fetchOffers(ctx context.Context, header protocol.Header, enough
 		return manifest, err
 	}
 	if operator == 0 {
-		return askSome(ctx, c, enoughCount, fetchOffer)
+		offers, err := askSome(ctx, c, enoughCount, fetchOffer)
+		if c.IsPruned(err) {
+			return c.retryBusyOperators(ctx, err, fetchOffer)
+		}
+		return offers, err
 	}
 	endpoint := c.GetOperator(operator)
 	if endpoint == nil {
@@ -93,6 +97,29 @@ func (e *export) fetchOffers(ctx context.Context, header protocol.Header, enough
 		err = fmt.Errorf("operator %d: %w", operator, problem) // As a *RequestError, it would need a quorum to be final.
 	}
 	return []offer{{endpoint, manifest}}, err
+}
+
+// retryBusyOperators asks the operators again that sent a retry hint while a quorum answered with prunedErr,
+// a *RequestError. One of them can hold the last copy. It returns prunedErr if none makes an offer.
+func (c *Client) retryBusyOperators(ctx context.Context, prunedErr error, fetchOffer attemptFunc[protocol.Manifest]) ([]offer, error) {
+	failed, _ := errors.AsType[*RequestError](prunedErr)
+	var endpoints []*Endpoint
+	for _, failure := range failed.Failures {
+		if GetProblemCode(failure.Err).IsRetryable() {
+			endpoints = append(endpoints, c.GetOperator(failure.Operator))
+		}
+	}
+	if len(endpoints) == 0 {
+		return nil, prunedErr
+	}
+	first, err := askAny(ctx, c, c.planDownload(endpoints, 0), func(ctx context.Context, endpoint *Endpoint) (offer, error) {
+		manifest, err := fetchOffer(ctx, endpoint)
+		return offer{endpoint, manifest}, err
+	})
+	if err != nil {
+		return nil, cmp.Or(ctx.Err(), prunedErr)
+	}
+	return []offer{first}, nil
 }
 
 // saveFromOperators is saveAnyOffer, but returns the verifier's verdict if the selected

@@ -5,7 +5,7 @@ Model testers of release 0.3.0 left these leads unproven. "Ran" means that a tes
 | Lead | Outcome | Basis |
 |---|---|---|
 | Without `monitor.json`, the monitor overwrites its headers; `--from` far ahead is saved | [Fixed](bug-monitor-overwrites-saved-headers.md) | Ran |
-| Five `pruned` answers end `mirror`, although a holder answers 429 | Kept: a quorum decides that a round is pruned. A rerun fetches it from the holder, and the monitor retries by itself. | Read |
+| Five `pruned` answers end `mirror`, although a holder answers 429 | [Fixed](bug-one-pruned-claim-ends-worker.md) | Ran |
 | With a full state directory, the monitor misses a fork | [Fixed](bug-monitor-misses-fork-on-full-disk.md) | Ran |
 | `verify --mirror` ignores `latest.json` | Fixed: both verifiers compare it with the round's header | Ran |
 | `verify --mirror` never reads `amendments.json` | No wrong answer: each reader checks that file against a signed header, and `mirror` rewrites it at each start | Read |

@@ -1,0 +1,38 @@
+package client_test
+
+import (
+	"net/http"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"petrel.example/petrel/client"
+	"petrel.example/petrel/client/wire"
+	"petrel.example/petrel/internal/operator/api/apitest"
+)
+
+func TestBusyHolderOfAPrunedRoundIsAskedAgain(t *testing.T) {
+	t.Parallel()
+	cluster := apitest.Start(t, 3)
+	header := publishSubmissions(cluster, 1, 1).Header.Header
+	var remainingRefusalCount atomic.Int64
+	cluster.SetFaults(apitest.Faults{Intercept: answerWithProblem(wire.CodePruned)}, 1, 2)
+	cluster.SetFaults(apitest.Faults{Intercept: func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
+		if strings.HasSuffix(request.URL.Path, "/manifest.json") && remainingRefusalCount.Add(-1) >= 0 {
+			writeProblem(writer, wire.CodeOverloaded)
+		} else {
+			honest.ServeHTTP(writer, request)
+		}
+	}}, 3)
+	remainingRefusalCount.Store(2)
+	if outputs, err := newClient(t, cluster, client.Options{}).GetVerifiedOutputs(t.Context(), header); len(outputs) != 1 {
+		t.Errorf("%d outputs and error %v, expected 1 output", len(outputs), err)
+	}
+
+	remainingRefusalCount.Store(1 << 30)
+	c := newClient(t, cluster, client.Options{RetryTimeout: time.Millisecond})
+	if err := getError(c.GetVerifiedOutputs(t.Context(), header)); !c.IsPruned(err) {
+		t.Errorf("error %v after the retry timeout, expected the quorum's refusal", err)
+	}
+}
