@@ -3,16 +3,19 @@ package opstest
 import (
 	"bufio"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"net"
 	"net/http"
+	"os"
+	"os/exec"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
 	"petrel.example/petrel/internal/operator/api/apitest"
-	"petrel.example/petrel/internal/testing/knownbug"
 )
 
 // startHoldingProxy runs the shipped proxy, with replacements, in front of an operator that answers
@@ -58,17 +61,69 @@ func TestProxyLimitsAnIPv6PrefixAndAllLongPolls(t *testing.T) {
 	waitForHeld(257)
 }
 
-// The longer timeout stands in for a client that replaces each connection after 5 s.
-func TestUnfinishedHeadersLeaveTheProxyConnections(t *testing.T) {
+func TestLongPollsLeaveRoomWithDebiansDefaultConnections(t *testing.T) {
 	t.Parallel()
-	sendText, _ := startHoldingProxy(t, "client_header_timeout 5s", "client_header_timeout 10m")
-	var violation error
-	for count := 0; count < 2000 && violation == nil; count++ {
-		if sendText("GET /healthz HTTP/1.1\r\n") == nil {
-			if violation = fmt.Errorf("the proxy accepts no connection after %d unfinished requests", count); count < 700 {
-				t.Fatal(violation)
-			}
+	sendText, waitForHeld := startHoldingProxy(t)
+	for index := range 800 {
+		connection := sendText(fmt.Sprintf("GET /v1/rounds/1?wait=50s HTTP/1.0\r\nX-Real-IP: 2001:db8:1:%x::1\r\n\r\n", index))
+		if index == 191 {
+			waitForHeld(192)
+		}
+		if index < 192 {
+			continue
+		}
+		if response, err := http.ReadResponse(bufio.NewReader(connection), nil); err != nil || response.StatusCode != http.StatusTooManyRequests {
+			t.Fatalf("long poll %d: response %v and error %v, expected status 429", index, response, err)
 		}
 	}
-	knownbug.ExpectFailure(t, "nginx-connection-gaps", violation)
+	sendText("GET /healthz HTTP/1.0\r\n\r\n")
+	waitForHeld(193)
+}
+
+// The test runs itself again in a network namespace, where it can load the rules and use any address.
+func TestFirewallLimitsTheConnectionsOfEachClient(t *testing.T) {
+	t.Parallel()
+	requirePrograms(t, "nft", "ip")
+	const namespaceVariable, limit = "PETREL_TEST_IN_NAMESPACE", 256
+	if os.Getenv(namespaceVariable) == "" {
+		if exec.Command("unshare", "--net", "nft", "add table inet probe; add chain inet probe input; add rule inet probe input ct count over 1").Run() != nil {
+			t.Skip("needs the privilege to create a network namespace, and a kernel that counts connections")
+		}
+		script := `ip link set lo up; ip route add local 2001:db8::/32 dev lo; echo 1 >/proc/sys/net/ipv6/ip_nonlocal_bind
+			nft -f ../../../deploy/nftables-api.conf; nft -f ../../../deploy/nftables-api.conf; exec "$@"`
+		command := exec.Command("unshare", "--net", "sh", "-ec", script, "sh", os.Args[0], "-test.run=^"+t.Name()+"$")
+		command.Env = append(os.Environ(), namespaceVariable+"=1")
+		if output, err := command.CombinedOutput(); err != nil {
+			t.Fatalf("%v: %s", err, output)
+		}
+		return
+	}
+	listener, err := net.Listen("tcp", ":443")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer listener.Close()
+	for _, test := range []struct {
+		server, otherClient string
+		formatClient        func(index int) string
+	}{
+		{"127.0.0.1:443", "127.0.0.3", func(int) string { return "127.0.0.2" }},
+		{"[::1]:443", "2001:db8:0:1::1", func(index int) string { return fmt.Sprintf("2001:db8::%x", index+1) }},
+	} {
+		connect := func(client string) error {
+			connection, err := (&net.Dialer{LocalAddr: &net.TCPAddr{IP: net.ParseIP(client)}, Timeout: time.Minute}).Dial("tcp", test.server)
+			if err == nil {
+				t.Cleanup(func() { connection.Close() })
+			}
+			return err
+		}
+		for index := range limit + 1 {
+			if err := connect(test.formatClient(index)); index < limit && err != nil || index == limit && !errors.Is(err, syscall.ECONNREFUSED) {
+				t.Fatalf("connection %d to %s: error %v, expected a refusal after %d", index, test.server, err, limit)
+			}
+		}
+		if err := connect(test.otherClient); err != nil {
+			t.Errorf("another client of %s: %v", test.server, err)
+		}
+	}
 }
