@@ -83,21 +83,38 @@ func (unackedBackend) Submit(ctx context.Context, _ [][]byte) []wire.SubmitResul
 	return []wire.SubmitResult{{Problem: wire.NewProblem(wire.CodeOverloaded, "no acks")}}
 }
 
-func TestClientOnASlowLinkIsAnsweredWithinThreeSeconds(t *testing.T) {
+// measureReplyTime returns when the reply to a submission comes whose body arrives after uploadTime.
+func measureReplyTime(t *testing.T, uploadTime time.Duration) (elapsed time.Duration) {
 	cluster, _ := startOperator(t)
 	submission := cluster.GenerateSubmissions(1, 1)[0]
 	synctest.Test(t, func(t *testing.T) {
 		body, upload := io.Pipe()
 		start, server := time.Now(), api.New(api.Config{Network: cluster.Network.Network, Backend: unackedBackend{}})
-		time.AfterFunc(time.Second, func() { io.Copy(upload, bytes.NewReader(submission[:])); upload.Close() })
+		time.AfterFunc(uploadTime, func() { io.Copy(upload, bytes.NewReader(submission[:])); upload.Close() })
 		server.ServeHTTP(httptest.NewRecorder(), httptest.NewRequest(http.MethodPost, "/v1/submissions", body))
-		expectElapsed(t, start.Add(time.Second), 0, 3*time.Second)
-		var violation error
-		if elapsed := time.Since(start); elapsed > 3*time.Second {
-			violation = fmt.Errorf("the reply came %v after the start of the request", elapsed)
-		}
-		knownbug.ExpectFailure(t, "replies-over-three-seconds", violation)
+		elapsed = time.Since(start)
 	})
+	return elapsed
+}
+
+func TestClientOnASlowLinkIsAnsweredWithinThreeSeconds(t *testing.T) {
+	for _, uploadTime := range []time.Duration{0, time.Second, 1900 * time.Millisecond, 10 * time.Second} {
+		limit := 3 * time.Second
+		if uploadTime > limit {
+			limit += uploadTime
+		}
+		if elapsed := measureReplyTime(t, uploadTime); elapsed > limit || elapsed < uploadTime+time.Second {
+			t.Errorf("reply after %v for a body after %v, expected a wait of 1 s for acks and a reply within %v", elapsed, uploadTime, limit)
+		}
+	}
+}
+
+func TestClientOnAStalledLinkIsAnsweredWithinThreeSeconds(t *testing.T) {
+	var violation error
+	if elapsed := measureReplyTime(t, 3*time.Second); elapsed > 3*time.Second {
+		violation = fmt.Errorf("the reply came %v after the start of the request", elapsed)
+	}
+	knownbug.ExpectFailure(t, "replies-over-three-seconds", violation)
 }
 
 func TestSuffixRangeOfNoBytes(t *testing.T) {

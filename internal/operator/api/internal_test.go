@@ -10,6 +10,7 @@ import (
 	"net/http/httptest"
 	"net/netip"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"testing/iotest"
@@ -147,4 +148,24 @@ func FuzzParseBatch(f *testing.F) {
 			t.Fatalf("accepted %d submissions", len(submissions))
 		}
 	})
+}
+
+func TestNULByteSpoilsOnlyItsLine(t *testing.T) {
+	// Each text has lines of 3 bytes, or spoilt ones of 0. UTF-16 without a byte order mark is refused.
+	for text, expected := range map[string]string{
+		"AAAA\nAB\x00C\nAQID\n\x00\x00\x00":      "3030",
+		"\x00\x00\x00\x00\x00\x00\x00\x00\nAAAA": "03",
+		"\xff\xfeA\x00A\x00A\x00A\x00":           "3",
+		"\xfe\xff\x00A\x00A\x00A\x00A\x00\n":     "3",
+		"A\x00A\x00A\x00A\x00":                   "",
+	} {
+		submissions, err := parseBatch([]byte(text))
+		sizes := ""
+		for _, submission := range submissions {
+			sizes += strconv.Itoa(len(submission))
+		}
+		if sizes != expected || (err != nil) != (expected == "") {
+			t.Errorf("%q: sizes %q and error %v, expected %q", text, sizes, err, expected)
+		}
+	}
 }

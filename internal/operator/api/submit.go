@@ -8,6 +8,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"regexp"
 	"time"
 
 	"github.com/klauspost/compress/gzhttp"
@@ -26,6 +27,11 @@ const minChargedLineSize = protocol.SubmissionSize * 4 / 3
 // maxReplyDelay is just above the backend's own timeout for a submission.
 const maxReplyDelay = 2200 * time.Millisecond
 
+const promisedReplyTime = 3 * time.Second
+
+// utf16Pattern matches the start of base64 in UTF-16, with or without the two bytes of a byte order mark.
+var utf16Pattern = regexp.MustCompile(`(?s)^.{0,3}([^\x00]\x00){4}`)
+
 var errNotBase64 = wire.NewProblem(wire.CodeInvalidSubmission, "the line is not base64; expected one base64 submission a line")
 
 // compressResponse applies gzip if the client accepts it. The receipts of one request share
@@ -33,11 +39,12 @@ var errNotBase64 = wire.NewProblem(wire.CodeInvalidSubmission, "the line is not 
 var compressResponse, _ = gzhttp.NewWrapper(gzhttp.CompressionLevel(gzip.BestSpeed), gzhttp.EnableZstd(false))
 
 func (s *Server) serveSubmission(writer http.ResponseWriter, request *http.Request) error {
+	startTime := time.Now()
 	body, err := receiveBody(writer, request, request.Body, wire.MaxSubmissionBodySize)
 	if err != nil {
 		return err
 	}
-	ctx, cancel := limitReplyTime(request.Context())
+	ctx, cancel := limitReplyTime(request.Context(), time.Since(startTime))
 	defer cancel()
 	result := s.submitAll(ctx, [][]byte{body})[0]
 	if result.Problem != nil {
@@ -48,13 +55,14 @@ func (s *Server) serveSubmission(writer http.ResponseWriter, request *http.Reque
 }
 
 func (s *Server) serveBatch(writer http.ResponseWriter, request *http.Request) error {
+	startTime := time.Now()
 	source := &budgetReader{source: request.Body, budget: s.uploadBudget, clientKey: GetClientKey(request.Context())}
 	defer source.releaseBudget()
 	body, err := receiveBody(writer, request, source, wire.MaxBatchBodySize)
 	if err != nil {
 		return err
 	}
-	ctx, cancel := limitReplyTime(request.Context())
+	ctx, cancel := limitReplyTime(request.Context(), time.Since(startTime))
 	defer cancel()
 	submissions, err := runLocked(ctx, s.batchLocks, func() ([][]byte, error) { return parseBatch(body) })
 	if err != nil {
@@ -85,10 +93,15 @@ type bufferedWriter struct {
 func (w *bufferedWriter) Header() http.Header { return w.header }
 func (w *bufferedWriter) WriteHeader(int)     {}
 
-// limitReplyTime starts the wait for receipts when a request has arrived, so that it includes every queue.
-func limitReplyTime(ctx context.Context) (context.Context, context.CancelFunc) {
+// limitReplyTime starts the wait for receipts when a request has arrived, so that it includes every queue. The
+// uploadTime of its body counts too, unless that leaves no lateReplyTimeout within the promised time.
+func limitReplyTime(ctx context.Context, uploadTime time.Duration) (context.Context, context.CancelFunc) {
+	timeout := maxReplyDelay
+	if uploadTime+lateReplyTimeout < promisedReplyTime {
+		timeout = max(maxReplyDelay-uploadTime, lateReplyTimeout)
+	}
 	ctx, cancelLate := withReplyTimeout(ctx)
-	ctx, cancel := context.WithTimeout(ctx, maxReplyDelay)
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	return ctx, func() { cancel(); cancelLate() }
 }
 
@@ -123,6 +136,10 @@ func (s *Server) submitAll(ctx context.Context, submissions [][]byte) []wire.Sub
 // parseBatch decodes one base64 submission a line, and returns nil for any other line. Its errors are problems.
 func parseBatch(body []byte) ([][]byte, error) {
 	var submissions [][]byte
+	// A NUL byte spoils only its line, unless it is part of UTF-16, which ReadLines decodes or explains.
+	if bytes.IndexByte(body, 0) >= 0 && !utf16Pattern.Match(body) {
+		body = bytes.ReplaceAll(body, []byte{0}, []byte("!"))
+	}
 	err := textfile.ReadLines(bytes.NewReader(body), wire.MaxBatchBodySize, func(lineNumber int, line []byte) error {
 		if len(submissions) == wire.MaxBatchCount {
 			return wire.NewProblem(wire.CodeTooLarge, "the batch has more than %d submissions", wire.MaxBatchCount)
