@@ -512,7 +512,8 @@ components:
         state: {type: string, enum: [ready, recovering, no_quorum, halted]}
         reason: {type: string, description: "Why the state is not ready: catching_up, data_lost, abstaining, no_quorum, forked, disk_full, storage_failed, job_failed, round_stalled or wrong_clock. Later releases may add values."}
         detail: {type: string, description: "The reason as a sentence for people."}
-        failure_margin: {type: integer, description: "The ready operators that this one knows of, minus the quorum. In the state no_quorum, a peer that is heard and has no fault of its own counts as ready."}
+        failure_margin: {type: integer, description: "The ready operators that this one knows of, minus the quorum. In the state no_quorum, a peer that is heard and has no fault of its own counts as ready. Slow operators lower it, but not below 0."}
+        observed_slow: {type: array, items: {$ref: "#/components/schemas/OperatorIndex"}, description: "The peers whose links to this operator are slow or lossy, and this operator if its own machine is slow. Absent if empty."}
         time: {$ref: "#/components/schemas/Time"}
         open_round: {$ref: "#/components/schemas/RoundNumber"}
         open_round_size: {type: integer}

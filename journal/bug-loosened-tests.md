@@ -24,7 +24,7 @@ The table describes dc92257. Times are simulated. "Read" means that the test's s
 | Evidence is expected only against cheaters whose proof was read | Read: still so, with at least one accused. | Open |
 | The fork test allows one decrypted input set | Read: it requires seven confirmations, and refuses a second set. | Follows the release rule |
 | The P1 checker ignores acks that no entry used | Read: `fifthFault` and `ignoresUnusedAcks` remain. | Open |
-| The margin check first ends faults that status cannot see | Read: `keepDetectableFaults` still precedes it. | Open |
+| The margin check first ends faults that status cannot see | Run: the check keeps loss and slowness, which [status now reports](bug-margin-too-high.md). | Restored |
 | `submitPayload` retried when `submit --wait` printed nothing | Read: that now fails the test. It still retries a proven expiry, and a publication without a receipt. | Partly restored |
 | `waitForIntake` waits out a `recovering` refusal | Read: one test still calls it. | Open |
 | `TestBadTransferKeysAreReplaced` holds publication back | Read: it still does, and now requires an altered key from every malicious operator. | Stricter than in 0.3.0 |

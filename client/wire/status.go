@@ -48,8 +48,11 @@ type Status struct {
 	Reason UnreadyReason `json:"reason,omitempty"`
 	Detail string        `json:"detail,omitempty"`
 	// FailureMargin is the number of ready operators that this one knows of, itself
-	// included, minus the quorum: how many more may fail.
+	// included, minus the quorum: how many more may fail. Slow operators lower it, but not below 0.
 	FailureMargin int `json:"failure_margin"`
+	// ObservedSlow lists the peers whose links to this operator are slow or lossy, and
+	// this operator if its own machine is slow.
+	ObservedSlow []int `json:"observed_slow,omitempty"`
 	// Time is the operator's clock when it answered.
 	Time time.Time `json:"time"`
 

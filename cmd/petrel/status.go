@@ -14,6 +14,7 @@ import (
 
 	"petrel.example/petrel/client"
 	"petrel.example/petrel/client/wire"
+	"petrel.example/petrel/internal/machine"
 	"petrel.example/petrel/protocol"
 )
 
@@ -27,10 +28,13 @@ type networkStatus struct {
 	Quorum     int           `json:"quorum"`
 	ReadyCount int           `json:"ready_count"`
 	// FailureMargin is how many more operators may fail. It is negative without a quorum.
-	FailureMargin   int                         `json:"failure_margin"`
+	FailureMargin int `json:"failure_margin"`
+	// SlowOperators are ready and connected, but do not count toward FailureMargin.
+	SlowOperators   []int                       `json:"slow_operators,omitempty"`
 	DiskReplacement diskReplacement             `json:"disk_replacement"`
 	Operators       []operatorStatus            `json:"operators"`
 	Amendments      []protocol.AdoptedAmendment `json:"amendments,omitempty"`
+	connectedCount  int
 }
 
 type operatorStatus struct {
@@ -93,11 +97,13 @@ func summarizeStatus(source *client.Client, answers []client.OperatorStatus) (ne
 		}
 		status.Operators = append(status.Operators, operator)
 	}
-	connectedCount := countConnected(status.Operators)
+	connected := findConnected(status.Operators)
+	connectedCount := connected.Len()
 	if status.ReadyCount == 0 {
 		connectedCount = min(connectedCount, status.Quorum-1)
 	}
-	status.FailureMargin = connectedCount - status.Quorum
+	status.connectedCount, status.SlowOperators = connectedCount, listSlow(status.Operators, connected)
+	status.FailureMargin = machine.GetFailureMargin(connectedCount, len(status.SlowOperators), status.Quorum)
 	status.DiskReplacement = assessDiskReplacement(status.Operators, status.FailureMargin)
 	if answerCount == 0 {
 		return status, fmt.Errorf("all operators are %w", client.ErrUnreachable)
@@ -124,8 +130,14 @@ func (s networkStatus) printTable(output io.Writer, network *protocol.Network) e
 		margin = fmt.Sprintf("%d more must be ready", -s.FailureMargin)
 	}
 	fmt.Fprintf(table, "\n%d of %d operators are ready, and a quorum is %d: %s.\n", s.ReadyCount, len(s.Operators), s.Quorum, margin)
-	if connectedCount := s.Quorum + s.FailureMargin; connectedCount < s.ReadyCount {
-		fmt.Fprintf(table, "The margin counts only %d of them, because some suspect each other.\n", connectedCount)
+	if s.connectedCount < s.ReadyCount {
+		fmt.Fprintf(table, "The margin counts only %d of them, because some suspect each other.\n", s.connectedCount)
+	}
+	if len(s.SlowOperators) > 0 {
+		fmt.Fprintf(table, "The margin omits operators %v, whose machines or links are slow.\n", s.SlowOperators)
+		if s.connectedCount-len(s.SlowOperators) < s.Quorum {
+			fmt.Fprintln(table, "The others are no quorum, so rounds may be late.")
+		}
 	}
 	s.DiskReplacement.printAdvice(table)
 	if s.FinalRound == 0 || s.OpenRound <= s.FinalRound {
@@ -153,6 +165,9 @@ func formatNotes(status *wire.Status) string {
 	}
 	if suspected := listSuspected(status); len(suspected) > 0 {
 		notes = append(notes, fmt.Sprintf("suspects %v", suspected))
+	}
+	if len(status.ObservedSlow) > 0 {
+		notes = append(notes, fmt.Sprintf("finds %v slow", status.ObservedSlow))
 	}
 	if len(status.Rounds) > 0 {
 		notes = append(notes, fmt.Sprintf("round %d %s", status.Rounds[0].Round, status.Rounds[0].Phase))

@@ -11,10 +11,10 @@ import (
 	"petrel.example/petrel/internal/machine"
 )
 
-// countConnected returns the size of a largest set of ready operators in which none suspects
+// findConnected returns a largest set of ready operators in which none suspects
 // another. Any quorum within that set publishes, so it bounds the margin from below.
 // While none is ready, one that lacks only a quorum counts, so that a negative margin is the number that must return.
-func countConnected(operators []operatorStatus) int {
+func findConnected(operators []operatorStatus) machine.OperatorSet {
 	hasReadyOperator := slices.ContainsFunc(operators, func(operator operatorStatus) bool { return operator.State == wire.StateReady })
 	var ready machine.OperatorSet
 	suspected := map[int][]int{}
@@ -24,7 +24,17 @@ func countConnected(operators []operatorStatus) int {
 			suspected[operator.Index] = listSuspected(operator.Status)
 		}
 	}
-	return machine.FindLargestClique(ready, func(operator, peer int) bool { return !slices.Contains(suspected[operator], peer) }).Len()
+	return machine.FindLargestClique(ready, func(operator, peer int) bool { return !slices.Contains(suspected[operator], peer) })
+}
+
+// listSlow returns the fewest of connected without which none of them reports slowness.
+func listSlow(operators []operatorStatus, connected machine.OperatorSet) []int {
+	return slices.Collect(machine.FindSlowOperators(connected, func(operator int) (report machine.OperatorSet) {
+		for _, index := range operators[operator-1].Status.ObservedSlow {
+			report.Add(index)
+		}
+		return report
+	}).All())
 }
 
 func listSuspected(status *wire.Status) (suspected []int) {

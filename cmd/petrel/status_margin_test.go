@@ -25,7 +25,7 @@ func TestBrokenLinksReduceTheMargin(t *testing.T) {
 			status := operators[link[0]-1].Status
 			status.Peers = append(status.Peers, wire.PeerStatus{Operator: link[1], IsSuspected: true})
 		}
-		if count := countConnected(operators); count != expected {
+		if count := findConnected(operators).Len(); count != expected {
 			t.Errorf("%d operators are connected without links %v, expected %d", count, links, expected)
 		}
 	}
@@ -83,7 +83,7 @@ func TestOperatorsThatLackOnlyAQuorumAreCounted(t *testing.T) {
 	for i := range operators {
 		operators[i].State = wire.StateNoQuorum
 	}
-	if count := countConnected(operators); count != 4 {
+	if count := findConnected(operators).Len(); count != 4 {
 		t.Errorf("%d operators are counted, expected 4", count)
 	}
 }

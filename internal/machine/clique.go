@@ -52,3 +52,21 @@ func (s *cliqueSearch) visitSubsets(candidates OperatorSet) {
 		s.visitSubsets(candidates &^ s.brokenLinks[worst])
 	}
 }
+
+// FindSlowOperators returns a smallest subset of candidates without which no candidate
+// reports itself or another one as slow.
+func FindSlowOperators(candidates OperatorSet, getReport func(operator int) OperatorSet) OperatorSet {
+	fast := candidates
+	for operator := range candidates.All() {
+		if getReport(operator).Contains(operator) {
+			fast.Remove(operator)
+		}
+	}
+	return candidates &^ FindLargestClique(fast, func(operator, peer int) bool { return !getReport(operator).Contains(peer) })
+}
+
+// GetFailureMargin returns how many of readyCount connected operators may fail, if slowCount of
+// them are slow. It is negative only without a quorum, because slow operators may still finish a round.
+func GetFailureMargin(readyCount, slowCount, quorum int) int {
+	return min(readyCount-quorum, max(readyCount-slowCount-quorum, 0))
+}

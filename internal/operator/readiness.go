@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"petrel.example/petrel/client/wire"
+	"petrel.example/petrel/internal/machine"
 	"petrel.example/petrel/internal/machine/liveness"
 	"petrel.example/petrel/internal/machine/replica"
 	"petrel.example/petrel/internal/platform/bootclock"
@@ -22,7 +23,7 @@ const maxStatusAge = 1500 * time.Millisecond
 type readiness struct {
 	state wire.State
 	fault
-	// failureMargin is the number of ready operators, this one included, minus the quorum.
+	// failureMargin is how many of the ready operators, this one included, may fail.
 	failureMargin int
 }
 
@@ -106,6 +107,7 @@ func assessReadiness(status *replica.Status, local fault, quorum int) readiness 
 		result.state = wire.StateReady
 		result.failureMargin++
 	}
+	result.failureMargin = machine.GetFailureMargin(quorum+result.failureMargin, status.SlowOperators.Len(), quorum)
 	return result
 }
 

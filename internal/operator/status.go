@@ -76,6 +76,7 @@ func (n *node) getPublicStatus() wire.Status {
 		Reason:        readiness.reason,
 		Detail:        readiness.detail,
 		FailureMargin: readiness.failureMargin,
+		ObservedSlow:  slices.Collect(status.ObservedSlow.All()),
 		OpenRoundSize: n.admission.CountSubmissions(n.network.OpenRound(n.options.GetTime())),
 		LatestRound:   n.archive.GetLatestRound(),
 		Rounds:        []wire.RoundProgress{},

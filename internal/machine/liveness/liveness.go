@@ -44,6 +44,8 @@ type Heartbeat struct {
 	HighestRound uint64 `cbor:",omitempty"`
 	// MaxRowCount is the size of the largest round that fits the sender's memory. Release 0.3.0 omits it.
 	MaxRowCount int `cbor:",omitempty"`
+	// Slow is the sender's Detector.GetObservedSlow. Release 0.3.0 omits it.
+	Slow machine.OperatorSet `cbor:",omitempty"`
 }
 
 // MessageKind implements machine.Message.
@@ -66,6 +68,7 @@ type peer struct {
 
 	wasHealthy bool // At any time since the start.
 	healthyAt  time.Duration
+	delays     delayHistory
 
 	// From the latest heartbeat.
 	isHealthy    bool
@@ -73,6 +76,7 @@ type peer struct {
 	idle         machine.OperatorSet
 	heard        machine.OperatorSet
 	missing      machine.OperatorSet
+	slow         machine.OperatorSet
 	marker       protocol.Marker
 	cause        Cause
 	clock        time.Time
@@ -85,7 +89,7 @@ type peer struct {
 // Detector is the failure detector of one operator.
 type Detector struct {
 	env         *machine.Env
-	peers       []peer // Indexed by roster index. Entry 0 is unused, and that of env.Self has only maxRowCount.
+	peers       []peer // Indexed by roster index. Entry 0 is unused, and that of env.Self has only maxRowCount and delays.
 	timeout     time.Duration
 	medianGap   time.Duration // Of the peers' peak gaps.
 	cause       Cause
@@ -99,6 +103,7 @@ type Detector struct {
 	publishedRound, highestRound uint64 // The arguments of SetRounds.
 	// mayHaveMissedRounds is set from a long pause or a lost quorum until isUpToDate.
 	mayHaveMissedRounds bool
+	measuredSlow        machine.OperatorSet // The argument of SetMeasuredSlow.
 }
 
 // New returns a detector that suspects no peer yet.
@@ -130,6 +135,7 @@ func (d *Detector) Tick() {
 		Idle:            d.selectPeers(d.isIdle),
 		HighestRound:    d.highestRound,
 		MaxRowCount:     d.peers[d.env.Self].maxRowCount,
+		Slow:            d.GetObservedSlow(),
 	})
 }
 
@@ -147,12 +153,16 @@ func (d *Detector) HandleHeartbeat(sender int, heartbeat Heartbeat) {
 	if gap := now - state.reportedAt; state.hasReported && gap < maxTimeout {
 		state.peakGap = max(state.peakGap, gap-interval+heartbeatInterval)
 	}
+	if state.hasReported && now-state.reportedAt > maxHeartbeatGap {
+		state.delays.addDelay(now)
+	}
 	state.hasReported, state.reportedAt = true, now
 	state.heard, state.cause = heartbeat.Heard, heartbeat.Cause.sanitize()
 	state.missing, state.marker = heartbeat.Missing, heartbeat.Marker
 	state.isFrequent, state.idle = heartbeat.IsFrequent, heartbeat.Idle
 	state.clock = time.Unix(0, heartbeat.UnixNanoseconds)
 	state.highestRound, state.maxRowCount = heartbeat.HighestRound, heartbeat.MaxRowCount
+	state.slow = heartbeat.Slow
 	if !d.isStale(sender) {
 		state.clockOffset = state.clock.Sub(d.env.Wall)
 	}

@@ -24,7 +24,10 @@ func (r *Replica) SetImpairment(cause liveness.Cause) {
 func (r *Replica) ObserveActivity(sender int) { r.detector.ObserveActivity(sender) }
 
 // ObserveUsage supplies the counters from which the cascade tells a slow operator from a busy one. It precedes each Tick.
-func (r *Replica) ObserveUsage(usage cascade.Usage) { r.cascade.ObserveUsage(usage) }
+func (r *Replica) ObserveUsage(usage cascade.Usage) {
+	r.slowness.syncTime = usage.SyncTime
+	r.cascade.ObserveUsage(usage)
+}
 
 func (r *Replica) reportCause() {
 	// The next round needs the input set and the decision of the highest one, and its

@@ -63,6 +63,7 @@ type Replica struct {
 	isRunning       bool
 	deferredResults []machine.Result
 
+	slowness   slownessState
 	impairment liveness.Cause
 	upToDateAt time.Duration // When this operator last kept up with the certified rounds.
 }
@@ -195,6 +196,9 @@ func (r *Replica) HandleResult(result machine.Result) {
 }
 
 func (r *Replica) dispatchResult(result machine.Result) {
+	if r.endSelfTest(result) {
+		return
+	}
 	batch, isBatch := result.(intake.BatchVerified)
 	if isBatch {
 		r.detector.ObserveMessage(batch.Sender)
@@ -244,6 +248,7 @@ func (r *Replica) Tick() {
 		r.repeatWaitingDecisions()
 		r.cascade.Tick()
 		r.prepareCascade()
+		r.checkSlowness()
 	}
 }
 

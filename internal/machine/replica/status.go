@@ -33,6 +33,8 @@ type Status struct {
 	HasQuorum bool
 	// MaxRowCount is the result of liveness.Detector.GetMaxRowCount.
 	MaxRowCount int
+	// ObservedSlow is the result of Detector.GetObservedSlow, and SlowOperators that of Detector.FindSlowOperators.
+	ObservedSlow, SlowOperators machine.OperatorSet
 	// IsHalted is set permanently once a fork has been seen.
 	IsHalted bool
 	// AbstainThroughRound is the last round in which the operator does not vote, or 0.
@@ -77,6 +79,8 @@ func (r *Replica) GetStatus() Status {
 		Cause:               r.getCause(),
 		HasQuorum:           r.detector.HasQuorum(),
 		MaxRowCount:         r.detector.GetMaxRowCount(),
+		ObservedSlow:        r.detector.GetObservedSlow(),
+		SlowOperators:       r.detector.FindSlowOperators(),
 		IsHalted:            r.isHalted,
 		AbstainThroughRound: r.recovery.GetAbstentionRound(),
 		ClosedRound:         r.detector.GetClosedRound(),

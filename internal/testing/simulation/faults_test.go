@@ -23,8 +23,6 @@ type faultInjector struct {
 
 	snapshots [operatorCount + 1]*disk
 	repairs   []func()
-	// degradationRepairs end packet loss and slowness, which status does not report.
-	degradationRepairs []func()
 }
 
 // blockLinks drops all traffic from senders to recipients, and returns the repair.
@@ -106,7 +104,7 @@ func (f *faultInjector) injectFault(victims machine.OperatorSet) {
 	case 3:
 		f.scheduleRepair(f.blockLinks(f.drawSubset(others), victims))
 	case 4:
-		f.scheduleRepair(f.addDegradation(f.degradeLinks(victims, drawItem(f.world, 0, 1, 20, 60), drawItem(f.world, 0, delta, 6*delta))))
+		f.scheduleRepair(f.degradeLinks(victims, drawItem(f.world, 0, 1, 20, 60), drawItem(f.world, 0, delta, 6*delta)))
 	default:
 		inject := drawItem(f.world, f.crashNode, f.crashNode, f.crashNode, f.pauseNode, f.shiftClock, f.slowDownNode, f.stallCatchUp)
 		for _, n := range f.listNodes(victims) {
@@ -120,20 +118,6 @@ func (f *faultInjector) scheduleRepair(repair func()) {
 	f.repairs = append(f.repairs, repair)
 	if !f.drawBool(f.permanentPercent) {
 		f.schedule(f.drawDuration(drawItem(f.world, delta, 6*delta, 2*roundDuration)), repair)
-	}
-}
-
-func (f *faultInjector) addDegradation(repair func()) func() {
-	repair = sync.OnceFunc(repair)
-	f.degradationRepairs = append(f.degradationRepairs, repair)
-	return repair
-}
-
-// keepDetectableFaults injects no more faults, and repairs only those that status does not report.
-func (f *faultInjector) keepDetectableFaults() {
-	f.targets = 0
-	for _, repair := range f.degradationRepairs {
-		repair()
 	}
 }
 
@@ -180,7 +164,7 @@ func (f *faultInjector) shiftClock(n *node) (repair func()) {
 func (f *faultInjector) slowDownNode(n *node) (repair func()) {
 	n.slowdown, n.extraSyncDelay = drawItem[time.Duration](f.world, 1, 10, 100), drawItem(f.world, 0, delta, 4*delta)
 	f.logf("operator %d is %d times slower and syncs in up to %v", n.index, n.slowdown, n.extraSyncDelay)
-	return f.addDegradation(func() { n.slowdown, n.extraSyncDelay = 1, 0 })
+	return func() { n.slowdown, n.extraSyncDelay = 1, 0 }
 }
 
 // stallCatchUp crashes n, and delays its downloads of the rounds that it then misses.

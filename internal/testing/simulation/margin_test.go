@@ -21,7 +21,7 @@ func (w *world) submitFullLabel(entries machine.OperatorSet) {
 	drawItem(w, w.listNodes(entries)...).submit(w.newSubmissionIDs(w.getOpenRound(), 2*w.network.MinRoundSize)...)
 }
 
-// getAvailable returns the operators that the status of n counts in its margin.
+// getAvailable returns the operators that are ready and connected by the status of n.
 func (n *node) getAvailable() (available machine.OperatorSet) {
 	status := n.getStatus()
 	if status.Cause == "" {
@@ -40,7 +40,7 @@ func (n *node) getAvailable() (available machine.OperatorSet) {
 func (w *world) checkMargin() {
 	var reports []machine.OperatorSet
 	for _, n := range w.nodes {
-		if available := n.getAvailable(); n.isResponsive() && available.Len() >= quorum {
+		if available := n.getAvailable() &^ n.getStatus().SlowOperators; n.isResponsive() && available.Len() >= quorum {
 			reports = append(reports, available)
 		}
 	}
@@ -133,5 +133,66 @@ func TestMarginOmitsOperatorThatCannotFinishRound(t *testing.T) {
 			w.expect(available == allOperators&^newSet(2, 9) && cause == expected, "%09b are available, and operator 2 has cause %q", available, cause)
 			w.checkMargin()
 		})
+	}
+}
+
+func TestMarginOmitsSlowOperatorUntilItRecovers(t *testing.T) {
+	for name, injectFault := range map[string]func(*node) (repair func()){
+		"processor": func(n *node) func() {
+			n.slowdown = 1000
+			return func() { n.slowdown = 1 }
+		},
+		"disk": func(n *node) func() {
+			n.extraSyncDelay = 5 * time.Second
+			return func() { n.extraSyncDelay = 0 }
+		},
+		"loss":   func(n *node) func() { return n.degradeLinks(newSet(n.index), 30, 0) },
+		"jitter": func(n *node) func() { return n.degradeLinks(newSet(n.index), 0, 6*delta) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := startScenario(t, 1, setLongRounds)
+			w.getNode(9).crash()
+			expectSlow := func(expected machine.OperatorSet) {
+				status := w.getNode(1).getStatus()
+				w.expect(status.SlowOperators == expected && w.getNode(1).getAvailable().Contains(5), "%09b are slow, expected %09b and a ready operator 5", status.SlowOperators, expected)
+			}
+			repair := injectFault(w.getNode(5))
+			for range liveness.DelayWindow / time.Second {
+				w.submitFullLabel(newSet(1))
+				w.runFor(time.Second)
+			}
+			expectSlow(newSet(5))
+			w.checkMargin()
+			repair()
+			w.runFor(3 * liveness.DelayWindow)
+			expectSlow(0)
+		})
+	}
+}
+
+func TestOperatorThatIsTooSlowForABareQuorumIsReported(t *testing.T) {
+	w := startScenario(t, 1, setLongBatchTimeout)
+	w.applyToNodes(newSet(6, 7, 8, 9), (*node).crash)
+	w.getNode(5).slowdown = 100_000
+	w.runFor(statusSettleTime)
+	w.expect(w.getNode(1).getStatus().SlowOperators == newSet(5), "%09b are slow, expected operator 5", w.getNode(1).getStatus().SlowOperators)
+}
+
+// Operator 9 misses the probes of round 2, which must not make it slow once it is back.
+func TestMarginOmitsOnlyTheSlowLinkOfALoadedNetwork(t *testing.T) {
+	for megabits, expected := range map[float64]machine.OperatorSet{referenceMegabits: 0, 10: newSet(5)} {
+		w := startReferenceScenario(t, 1)
+		w.getNode(5).setLinkRate(megabits)
+		for round := uint64(1); round <= 3; round++ {
+			w.scheduleBurst(round, referenceRowCount, newSet(1, 2, 3))
+		}
+		w.schedule(w.getCutoff(2)-5*time.Second-w.now, w.getNode(9).crash)
+		w.schedule(w.getCutoff(2)+10*time.Second-w.now, w.getNode(9).start)
+		for w.now < w.getCutoff(3)+20*time.Second && w.err == nil {
+			w.runFor(time.Second)
+			status := w.getNode(1).getStatus()
+			isOmitted := expected&w.getNode(1).getAvailable()&^status.SlowOperators == 0 || w.now < w.getCutoff(1)
+			w.expect(status.SlowOperators&^expected == 0 && isOmitted, "at %v Mbit/s, %09b are slow, expected %09b", megabits, status.SlowOperators, expected)
+		}
 	}
 }

@@ -221,7 +221,7 @@ func (p *process) runCascadeJob(job machine.Job) {
 				p.replica.HandleResult(cascade.SpeedMeasured{RowDecodeTime: (p.now - startedAt) / time.Duration(job.RowCount), DiagnosedRound: job.DiagnosedRound})
 			})
 		} else {
-			p.scheduleResult(0, cascade.SpeedMeasured{DiagnosedRound: job.DiagnosedRound})
+			p.scheduleResult((p.slowdown-1)*maxJobDuration/2, cascade.SpeedMeasured{DiagnosedRound: job.DiagnosedRound})
 		}
 	case cascade.CheckFiles:
 		p.runTask(job, func() machine.Result { return newDone(job.Task) })

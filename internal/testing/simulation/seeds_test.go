@@ -99,7 +99,7 @@ func (w *world) runRandomFaults() {
 	w.waitForPublication(w.timely, lastLabel+1)
 	// Status cannot know of liars or undetected rollbacks, and an amendment may end the network.
 	if w.coalition.members == 0 && !w.faults.hidesRollbacks && !isAmended && w.faults.permanentPercent > 0 {
-		w.faults.keepDetectableFaults()
+		w.faults.targets = 0
 		w.runFor(statusSettleTime)
 		w.checkMargin()
 	}

@@ -38,7 +38,8 @@ function createOperatorLink({ network, status, configuration }: Snapshot, index:
 
 function renderOperators(snapshot: Snapshot): void {
   const operators = snapshot.network.operators.map(({ index }) => ({ index, ...getOperatorState(snapshot, index) }));
-  const readyCount = snapshot.status.failure_margin + snapshot.network.threshold;
+  // Slow operators are ready, although the margin omits them.
+  const readyCount = Math.max(snapshot.status.failure_margin + snapshot.network.threshold, operators.filter(({ tone }) => tone === "good").length);
   const headline = createElement("span", { class: "headline" }, snapshot.isStale ? "State unknown" : `${readyCount} of ${operators.length} ready`);
   const items = operators.map(({ index, tone, text }) =>
     createElement("li", { class: tone }, createOperatorLink(snapshot, index), createElement("span", { class: "state" }, text)),

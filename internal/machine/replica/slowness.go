@@ -1,0 +1,66 @@
+package replica
+
+import (
+	"math"
+	"time"
+
+	"petrel.example/petrel/internal/machine"
+	"petrel.example/petrel/internal/machine/cascade"
+	"petrel.example/petrel/protocol"
+)
+
+const (
+	// The self-test is a small job on the threads that mix. The cascade measures only before large rounds.
+	selfTestInterval = 5 * time.Second
+	selfTestRowCount = 256
+	// selfTestRound is the DiagnosedRound of a self-test. No diagnosis has it.
+	selfTestRound = math.MaxUint64
+
+	// Each maxLocalDelay of a self-test or of one sync counts as a delay of this operator.
+	maxLocalDelay = time.Second
+)
+
+// slownessState finds the slow operators that heartbeats do not show. Durations are values of Env.Uptime.
+type slownessState struct {
+	isSelfTestRunning bool
+	selfTestStartTime time.Duration
+	nextDelayTime     time.Duration
+	syncTime          time.Duration // How long the running sync has taken.
+	// reprobeTimes holds, for each peer that was down, the cutoff by which it has been probed again.
+	reprobeTimes [protocol.MaxOperatorCount + 1]time.Time
+}
+
+func (r *Replica) checkSlowness() {
+	s, now := &r.slowness, r.env.Uptime
+	// A round's own jobs would delay the self-test.
+	isMixing := r.inputSets[r.publishedRound+1].Count > 0
+	if !s.isSelfTestRunning && !isMixing && now >= s.selfTestStartTime+selfTestInterval {
+		s.isSelfTestRunning, s.selfTestStartTime = true, now
+		r.env.Start(cascade.MeasureSpeed{RowCount: selfTestRowCount, DiagnosedRound: selfTestRound})
+	}
+	if isLate := s.syncTime >= maxLocalDelay || s.isSelfTestRunning && now >= s.selfTestStartTime+maxLocalDelay; isLate && now >= s.nextDelayTime {
+		s.nextDelayTime = now + maxLocalDelay
+		r.detector.ObserveOwnDelay()
+	}
+	// A peer that was down has failed its probe too, which says nothing about its speed.
+	slow := r.cascade.GetSlowOperators()
+	for peer := 1; peer <= r.env.OperatorCount(); peer++ {
+		if r.detector.IsSuspected(peer) {
+			s.reprobeTimes[peer] = r.cascade.GetNextProbedCutoff()
+		}
+		if r.env.Wall.Before(s.reprobeTimes[peer]) {
+			slow.Remove(peer)
+		}
+	}
+	r.detector.SetMeasuredSlow(slow)
+}
+
+// endSelfTest reports whether result is that of a self-test.
+func (r *Replica) endSelfTest(result machine.Result) bool {
+	measured, isMeasurement := result.(cascade.SpeedMeasured)
+	if !isMeasurement || measured.DiagnosedRound != selfTestRound {
+		return false
+	}
+	r.slowness.isSelfTestRunning = false
+	return true
+}
