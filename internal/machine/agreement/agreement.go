@@ -80,6 +80,8 @@ type Host interface {
 	ListAmendments() []protocol.Amendment
 	// AreHeld reports whether every batch under tips is verified and stored.
 	AreHeld(tips []roundrecord.Tip) bool
+	// GetFloodingSources returns the sources that have exceeded their quota for a label of round.
+	GetFloodingSources(round uint64) machine.OperatorSet
 	// Fetch requests the missing batches under tips from the peer holder.
 	Fetch(holder int, tips []roundrecord.Tip)
 	// FetchCertified requests from any peer the missing batches under tips, which a quorum holds.

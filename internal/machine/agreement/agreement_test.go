@@ -22,6 +22,7 @@ var signers = machinetest.NewOperatorSet(4, 5, 6, 7, 8)
 
 // fixture is one operator with scripted peers. It implements Host.
 type fixture struct {
+	flooding machine.OperatorSet
 	*Machine
 	t                *testing.T
 	disk             machinetest.Store
@@ -33,9 +34,11 @@ type fixture struct {
 	missingTip       roundrecord.Tip
 }
 
-func (f *fixture) IsSuspected(operator int) bool    { return f.suspected.Contains(operator) }
-func (f *fixture) MaySign(uint64) bool              { return !f.isAbstaining }
-func (f *fixture) Fetch(int, []roundrecord.Tip)     {}
+func (f *fixture) IsSuspected(operator int) bool                 { return f.suspected.Contains(operator) }
+func (f *fixture) MaySign(uint64) bool                           { return !f.isAbstaining }
+func (f *fixture) Fetch(int, []roundrecord.Tip)                  {}
+func (f *fixture) GetFloodingSources(uint64) machine.OperatorSet { return f.flooding }
+
 func (f *fixture) FetchCertified([]roundrecord.Tip) {}
 
 func (f *fixture) AreHeld(tips []roundrecord.Tip) bool { return !slices.Contains(tips, f.missingTip) }

@@ -114,8 +114,15 @@ func (i *instance) isLeaderAccountable() bool {
 	return i.isForwarded && i.viewEnteredAt+2*i.delta >= lastSealAt+getFetchTime(i.delta)
 }
 
+// isLeaderDistrusted reports whether the leader loses its view at once. A flood delays the closing tips
+// of honest operators too, so the flooding sources then lose their views instead. Every quorum
+// must include another leader.
 func (i *instance) isLeaderDistrusted() bool {
-	return i.distrustedLeaders.Contains(i.getLeader(i.View)) && i.isLeaderAccountable()
+	leader := i.getLeader(i.View)
+	if flooding := i.host.GetFloodingSources(i.Round); flooding != 0 && flooding.Len() < i.env.Quorum() {
+		return flooding.Contains(leader)
+	}
+	return i.distrustedLeaders.Contains(leader) && i.isLeaderAccountable()
 }
 
 // checkLeaderOfFailedView runs before this operator leaves a view.

@@ -126,3 +126,26 @@ func TestClosingTipsAfterTimeoutNameTheirSigner(t *testing.T) {
 		f.expectDelayers(name, test.expected...)
 	}
 }
+
+// Operator 3 leads views 1 and 10, and its closing tips are late.
+func TestFloodingSourcesLoseTheirViewsInsteadOfLatePeers(t *testing.T) {
+	for name, test := range map[string]struct {
+		flooding []int
+		expected [2]bool
+	}{
+		"leader floods":  {[]int{3}, [2]bool{true, true}},
+		"another floods": {[]int{9}, [2]bool{false, false}},
+		"quorum floods":  {[]int{3, 6, 7, 8, 9}, [2]bool{true, false}},
+	} {
+		f := newFixture(t, 1)
+		f.flooding = machinetest.NewOperatorSet(test.flooding...)
+		f.deliver(3, newClose(3, newTip(1)))
+		f.advanceTime(2 * batchTimeout)
+		for index, view := range []uint64{1, 10} {
+			f.deliver(3, newProposalUpdate(view, valueA, nil))
+			if hasRequested := f.sent.Request.View > view; hasRequested != test.expected[index] {
+				t.Errorf("%s, view %d: requested the next view: %t", name, view, hasRequested)
+			}
+		}
+	}
+}

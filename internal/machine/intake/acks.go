@@ -113,10 +113,14 @@ func (m *Machine) chooseTarget(held *batch) (target uint64, isAllowed bool) {
 	return window.GetTarget(label), true
 }
 
-// sendAck acks held to recipient if the quota, the window and the cover allow it. This operator
-// as recipient gets only the ack that completes a receipt. No other function signs an ack.
+// sendAck acks held to recipient if the quota, the window, the cover and the holders allow it. This
+// operator as recipient gets only the ack that completes a receipt. No other function signs an ack.
 func (m *Machine) sendAck(recipient int, held *batch, nonce uint64) {
 	target, isAllowed := m.chooseTarget(held)
+	if isAllowed && !m.isReplicated(held) {
+		m.deferAck(recipient, held, nonce)
+		return
+	}
 	if !isAllowed || recipient == m.env.Self && !m.lacksOneAck(held.tip, target) {
 		return
 	}

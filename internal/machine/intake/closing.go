@@ -16,7 +16,7 @@ func (l *labelState) addClosing(held *batch) {
 	if held.isClosing {
 		return
 	}
-	l.closingTips[held.tip] = struct{}{}
+	l.closingTips[held.tip], l.hasNewClosingTips = struct{}{}, true
 	for ancestor := held; ancestor != nil; ancestor = ancestor.parent {
 		if ancestor.isClosing {
 			delete(l.closingTips, ancestor.tip)
@@ -32,6 +32,9 @@ func (m *Machine) StopAcks(round uint64) {
 	if round > m.progress.ClosedRound {
 		m.progress.ClosedRound = round
 		m.env.Put(progressKey, m.progress)
+		if label := m.labels[round]; label != nil {
+			label.coveredPeers = 0
+		}
 	}
 }
 

@@ -1,6 +1,11 @@
 package intake
 
-import "time"
+import (
+	"slices"
+	"time"
+
+	"petrel.example/petrel/internal/roundrecord"
+)
 
 // Duplicate batches show that requests are timing out behind each other's replies. Each peer then
 // gets one request in each congestion interval. Malicious operators can cause duplicates at will,
@@ -64,4 +69,19 @@ func (m *Machine) creditReply(pending *fetch, supplier, replyWeight int) {
 			limit.credit = max(limit.credit, 1)
 		}
 	}
+}
+
+// mustYieldUplink reports whether the request of peer for tip is dropped, because peer and the source of
+// tip are flooding, and other peers are fetching such batches. A flooding peer would otherwise take its
+// share of the link over which its own flood must reach them. It is served again once they are done.
+func (m *Machine) mustYieldUplink(peer int, tip roundrecord.Tip) bool {
+	held := m.findHeld(tip)
+	if held == nil || !m.isFlooding(tip.Label, held.Batch.Header.Source) {
+		return false
+	}
+	if !slices.ContainsFunc(m.listLabels(), func(label uint64) bool { return m.isFlooding(label, peer) }) {
+		m.floodReplyTime = m.env.Uptime + m.getCongestionInterval()
+		return false
+	}
+	return m.env.Uptime < m.floodReplyTime
 }

@@ -44,7 +44,7 @@ func TestAcksWaitForDistinctIDs(t *testing.T) {
 	c.checkReceipt(1, first, false)
 
 	last := c.pushIDs(NewLane(1, 3, 1), 3, 3)
-	c.runFor(3 * stepDuration) // The batch, the acks, and the job.
+	c.runFor(4 * stepDuration) // The batch, its announcements, the acks, and the job.
 	c.checkReceipt(1, first, true)
 	c.checkReceipt(2, copies, true)
 	c.checkReceipt(3, last, true)
@@ -68,7 +68,7 @@ func TestIDsThatOnlyPeerEndorsesDoNotCount(t *testing.T) {
 	for laneID := range uint64(maxTipsPerSource) {
 		tip = c.pushIDs(NewLane(1, 1, laneID), 2, 1)
 	}
-	c.nodes[2].HandleMessage(1, TipGossip{[]roundrecord.Tip{c.pushIDs(NewLane(1, 1, maxTipsPerSource), 2, 2, 3)}})
+	c.nodes[2].HandleMessage(1, TipGossip{Tips: []roundrecord.Tip{c.pushIDs(NewLane(1, 1, maxTipsPerSource), 2, 2, 3)}})
 	c.nodes[3].HandleResult(ReceiptRequested{Tip: tip})
 	c.runFor(2 * time.Second)
 	if c.nodes[2].findHeld(tip).ack != nil || c.nodes[3].GetSubmissionCount(1) != maxTipsPerSource {
@@ -81,6 +81,7 @@ func TestReceiptNeedsFiveAcksWithOneTarget(t *testing.T) {
 	c.isolateNodes(1)
 	tip := c.submitBatch(NewLane(1, 1, 1), 1)
 	c.nodes[1].StopAcks(1)
+	c.runFor(maxReplicationTimeout + stepDuration)
 	deliverAck := func(signer int, target uint64) {
 		c.nodes[1].HandleMessage(signer, Ack{tip, c.network.GetKeys(signer).Sign(tip.AckStatement()), firstNonce, target})
 		c.runFor(stepDuration)

@@ -17,7 +17,7 @@ const (
 
 	// A tip travels on the control stream and often overtakes its batch. So a fetch
 	// starts after fetchDelay, and while sources are still pushing batches of the
-	// label it is deferred, for at most maxFetchDeferral, or maxClosingDeferral if a seal waits for it.
+	// label it is deferred, for at most maxFetchDeferral, or maxClosingDeferral if a seal or an ack waits for it.
 	maxClosingDeferral = 200 * time.Millisecond
 	fetchDelay         = 100 * time.Millisecond
 	maxFetchDeferral   = time.Second
@@ -290,7 +290,7 @@ func (m *Machine) sendFetchRequest(pending *fetch, request FetchRequest) {
 }
 
 func (m *Machine) handleFetchRequest(sender int, request FetchRequest) {
-	if len(request.Stored) > maxStoredHashes {
+	if len(request.Stored) > maxStoredHashes || m.mustYieldUplink(sender, request.Tip) {
 		return
 	}
 	var hashes []protocol.Hash
@@ -317,7 +317,7 @@ func (m *Machine) gossipTips() {
 		}
 	}
 	if len(tips) > 0 {
-		m.env.Broadcast(TipGossip{tips})
+		m.env.Broadcast(TipGossip{Tips: tips})
 	}
 }
 
@@ -328,8 +328,8 @@ func (m *Machine) handleTipGossip(sender int, gossip TipGossip) {
 	for _, tip := range gossip.Tips {
 		if held := m.findHeld(tip); held != nil {
 			m.endorseChain(m.labels[tip.Label], held, sender)
-		} else {
-			m.fetchTip(getGossipAccount(sender), tip, fetchDelay)
+		} else if pending := m.fetchTip(getGossipAccount(sender), tip, fetchDelay); pending != nil && gossip.IsUrgent {
+			pending.deferralDeadline = min(pending.deferralDeadline, m.env.Uptime+maxClosingDeferral)
 		}
 	}
 }

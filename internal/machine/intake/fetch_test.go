@@ -1,6 +1,7 @@
 package intake
 
 import (
+	"slices"
 	"testing"
 
 	"petrel.example/petrel/internal/machine"
@@ -21,7 +22,7 @@ func TestFetchesOfOneLaneDoNotOverlap(t *testing.T) {
 		signed := lane.Append(network.GetKeys(2), 1, protocol.Hash{}, protocol.Hash{})
 		holder.HandleResult(BatchVerified{Sender: 2, Batch: signed})
 		if index%5 == 4 {
-			lagging.HandleMessage(2, TipGossip{[]roundrecord.Tip{roundrecord.NewTip(signed.Header)}})
+			lagging.HandleMessage(2, TipGossip{Tips: []roundrecord.Tip{roundrecord.NewTip(signed.Header)}})
 		}
 	}
 	holder.env.TakeEffects()
@@ -50,7 +51,8 @@ func TestDuplicatesLimitRequestsToEachPeer(t *testing.T) {
 			lagging.HandleResult(DuplicatesReceived{})
 		}
 		lagging.Tick()
-		if count := len(lagging.env.TakeEffects().Messages); count != expectedCount {
+		requests := slices.DeleteFunc(lagging.env.TakeEffects().Messages, func(e machine.Envelope) bool { return e.Recipient != 2 })
+		if count := len(requests); count != expectedCount {
 			t.Errorf("step %d: %d requests, expected %d", step, count, expectedCount)
 		}
 	}

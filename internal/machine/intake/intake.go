@@ -43,11 +43,15 @@ type Machine struct {
 	agreementStartTime time.Duration
 	decidedRound       uint64
 
+	holderState
+
 	nextGossipTime     time.Duration
 	nextAckRequestTime time.Duration
 	nextFetchTime      time.Duration
 	congestionEndTime  time.Duration
-	requestLimits      [fetchPriorityCount][protocol.MaxOperatorCount + 1]requestLimit
+	// floodReplyTime is the uptime until which the batches of a flood are being sent to peers that do not flood.
+	floodReplyTime time.Duration
+	requestLimits  [fetchPriorityCount][protocol.MaxOperatorCount + 1]requestLimit
 }
 
 // New returns a machine without batches.
@@ -65,6 +69,8 @@ func (m *Machine) HandleMessage(sender int, message machine.Message) {
 		m.handleAckRequest(sender, message)
 	case TipGossip:
 		m.handleTipGossip(sender, message)
+	case HeldTips:
+		m.handleHeldTips(sender, message)
 	case FetchRequest:
 		m.handleFetchRequest(sender, message)
 	}
@@ -75,6 +81,7 @@ func (m *Machine) HandleResult(result machine.Result) {
 	switch result := result.(type) {
 	case BatchVerified:
 		m.storeBatch(result)
+		m.sendHeldTips(false)
 	case InputSetSubtracted:
 		m.handleSubtraction(result)
 	case LabelAudited:
@@ -95,6 +102,8 @@ func (m *Machine) Tick() {
 		m.decidedRound, m.agreementStartTime = decidedRound, m.env.Uptime
 	}
 	m.startSubtraction()
+	m.checkHolderWaits()
+	m.sendHeldTips(m.env.Uptime >= m.nextGossipTime)
 	if m.env.Uptime >= m.nextGossipTime {
 		m.gossipTips()
 		m.storeAuditRecords()
@@ -141,6 +150,7 @@ func (m *Machine) storeBatch(verified BatchVerified) {
 		stored.encodedIDs = verified.IDs
 	}
 	for _, held := range label.insertBatch(stored) {
+		m.applyEarlyHolders(label, held)
 		isParentAckable := held.parent == nil || held.parent.Endorser == m.env.Self
 		if !isParentAckable || m.isFlooding(tip.Label, header.Source) || !m.endorseBatch(label, held, m.env.Self) {
 			continue

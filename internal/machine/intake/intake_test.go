@@ -11,13 +11,13 @@ import (
 	"petrel.example/petrel/protocol"
 )
 
-func TestReceiptTakesOneRoundTripAndNoFetch(t *testing.T) {
+func TestReceiptTakesThreeMessageDelaysAndNoFetch(t *testing.T) {
 	c := newCluster(t)
 	lane := NewLane(1, 3, 1)
 	var tip roundrecord.Tip
 	for range 100 {
 		tip = c.submitBatch(lane, 10)
-		c.runFor(3 * stepDuration) // The batch, the acks, and the job.
+		c.runFor(4 * stepDuration) // The batch, its announcements, the acks, and the job.
 		c.checkReceipt(3, tip, true)
 	}
 	c.checkTips(9, 1, tip)
@@ -147,7 +147,7 @@ func TestLostBatchIsFetchedWithoutGossip(t *testing.T) {
 	c.runFor(stepDuration)
 	c.healNetwork()
 	tip := c.submitBatch(lane, 1)
-	c.runFor(5 * stepDuration)
+	c.runFor(6 * stepDuration)
 	c.checkReceipt(1, tip, true)
 }
 
@@ -370,7 +370,7 @@ func TestEveryQuorumOfSealsCoversEveryReceipt(t *testing.T) {
 func FuzzHandleMessage(f *testing.F) {
 	signed := newCluster(f).signBatch(NewLane(1, 2, 1), 1)
 	tips := []roundrecord.Tip{roundrecord.NewTip(signed.Header), {}, {Label: 2}, {Label: 1<<64 - 1}}
-	f.Add(machine.Encode(TipGossip{tips}))
+	f.Add(machine.Encode(TipGossip{Tips: tips}))
 	f.Add(machine.Encode(AckRequest{[]CollectionID{{tips[0], 1}}}))
 	f.Add(machine.Encode(Ack{tips[0], protocol.Signature{Operator: 3}, 1, 1}))
 	f.Add(machine.Encode(FetchRequest{tips[0], []protocol.Hash{{1}}}))
@@ -381,6 +381,7 @@ func FuzzHandleMessage(f *testing.F) {
 		handleEncoded[Ack](c.nodes[1], encoded)
 		handleEncoded[AckRequest](c.nodes[1], encoded)
 		handleEncoded[TipGossip](c.nodes[1], encoded)
+		handleEncoded[HeldTips](c.nodes[1], encoded)
 		handleEncoded[FetchRequest](c.nodes[1], encoded)
 		c.runFor(2 * fetchDelay)
 		c.checkTips(1, 1, tips[0])

@@ -32,6 +32,13 @@ type batch struct {
 	descendantEndorsers machine.OperatorSet
 	// searchFrom is the ancestor at which findMissing continues. The batches between are stored.
 	searchFrom protocol.Hash
+
+	// holders are the peers whose HeldTips cover the batch.
+	holders machine.OperatorSet
+	// wait is set while acks wait for more holders.
+	wait         *holderWait
+	hasWaitEnded bool
+	isAnnounced  bool // It has been in this operator's HeldTips.
 }
 
 // laneSlot is a position in a lane. An honest source signs one batch for each.
@@ -65,6 +72,13 @@ type labelState struct {
 	ackableTips  tipSet
 	closingTips  tipSet
 
+	hasNewClosingTips bool // Since the last HeldTips with this label.
+	// coveredPeers have announced a batch of this label for its current target.
+	coveredPeers machine.OperatorSet
+	// earlyHolders holds the announcements of batches that are not held, and earlyTipCounts their number for each peer.
+	earlyHolders   map[protocol.Hash]machine.OperatorSet
+	earlyTipCounts [protocol.MaxOperatorCount + 1]int
+
 	cover coverState // Of the round with this label as a target.
 	// unacked lists the ackable batches whose first ack waits for cover.
 	unacked []*batch
@@ -97,6 +111,7 @@ func newLabelState() *labelState {
 		endorsedTips:   tipSet{},
 		ackableTips:    tipSet{},
 		closingTips:    tipSet{},
+		earlyHolders:   map[protocol.Hash]machine.OperatorSet{},
 		cover:          coverState{distinctIDs: map[[protocol.SubmissionIDSize]byte]struct{}{}},
 		storedUsage:    map[quotaKey]usage{},
 		sourceUsage:    map[int]usage{},

@@ -36,6 +36,14 @@ type AckRequest struct {
 // TipGossip lists the tips of the batches that the sender is willing to ack.
 type TipGossip struct {
 	Tips []roundrecord.Tip
+	// IsUrgent says that the sender's acks wait for more holders of Tips.
+	IsUrgent bool `cbor:",omitempty"`
+}
+
+// HeldTips lists closing tips of the sender for whose labels it has cover. It causes
+// no fetch. Release 0.3.0 neither sends nor reads it.
+type HeldTips struct {
+	Tips []roundrecord.Tip
 }
 
 // FetchRequest asks for the batch Tip and its ancestors, newest first. The reply
@@ -55,9 +63,12 @@ func (AckRequest) MessageKind() string { return "intake/ack_request" }
 func (TipGossip) MessageKind() string { return "intake/tip_gossip" }
 
 // MessageKind implements machine.Message.
+func (HeldTips) MessageKind() string { return "intake/held_tips" }
+
+// MessageKind implements machine.Message.
 func (FetchRequest) MessageKind() string { return "intake/fetch_request" }
 
 // Messages returns the zero value of each message type.
 func Messages() []machine.Message {
-	return []machine.Message{Ack{}, AckRequest{}, TipGossip{}, FetchRequest{}}
+	return []machine.Message{Ack{}, AckRequest{}, TipGossip{}, HeldTips{}, FetchRequest{}}
 }

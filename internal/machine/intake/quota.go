@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"petrel.example/petrel/internal/machine"
 	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/protocol"
 )
@@ -72,6 +73,20 @@ func (m *Machine) fitsQuotas(label uint64, used usage, quotaCount int) bool {
 
 func (m *Machine) isFlooding(label uint64, source int) bool {
 	return !m.fitsQuotas(label, m.labels[label].sourceUsage[source], 1)
+}
+
+// GetFloodingSources returns the sources of which more than one quota is stored for a label of round.
+func (m *Machine) GetFloodingSources(round uint64) (sources machine.OperatorSet) {
+	for _, number := range []uint64{round - 1, round} {
+		if label := m.labels[number]; label != nil && label.hasExcess {
+			for source := range label.sourceUsage {
+				if m.isFlooding(number, source) {
+					sources.Add(source)
+				}
+			}
+		}
+	}
+	return sources
 }
 
 // getMaxTipCount returns the tip quota of one endorser, source and label. All

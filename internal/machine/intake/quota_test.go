@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 	"testing"
+	"time"
 
 	"petrel.example/petrel/internal/machine/machinetest"
 	"petrel.example/petrel/internal/roundrecord"
@@ -38,7 +39,7 @@ func TestSiblingsDoNotExhaustTipQuotaOfHonestPeer(t *testing.T) {
 	for range 3 * maxTipsPerSource {
 		c.setClock(stepDuration) // The label stays open.
 		sibling := c.pushBatch(c.signBatch(new(*lane), 1), 3)
-		c.nodes[3].HandleMessage(1, TipGossip{[]roundrecord.Tip{sibling}})
+		c.nodes[3].HandleMessage(1, TipGossip{Tips: []roundrecord.Tip{sibling}})
 		tip := c.pushBatch(c.signBatch(lane, 1), 2)
 		c.runFor(3 * maxGossipInterval)
 		c.restartNode(3)
@@ -82,7 +83,7 @@ func TestFloodOfFourOperatorsIsBounded(t *testing.T) {
 				if tips := []roundrecord.Tip{roundrecord.NewTip(signed.Header)}; index%2 == 0 {
 					victim.Fetch(peer, tips)
 				} else {
-					victim.HandleMessage(peer, TipGossip{tips})
+					victim.HandleMessage(peer, TipGossip{Tips: tips})
 				}
 				c.pushBatch(signed, 9)
 			}
@@ -138,9 +139,9 @@ func TestGossipedBatchWaitsForSealOfItsLastRound(t *testing.T) {
 	c.pushLane(1)
 	signed := c.signBatch(NewLane(1, 1, math.MaxUint64), 1)
 	tip := roundrecord.NewTip(signed.Header)
-	n.HandleMessage(2, TipGossip{[]roundrecord.Tip{tip}})
+	n.HandleMessage(2, TipGossip{Tips: []roundrecord.Tip{tip}})
 	c.pushBatch(signed, 3)
-	if n.HandleMessage(2, TipGossip{[]roundrecord.Tip{tip}}); slices.Contains(n.SealWithoutClose(1), tip) || !slices.Contains(n.SealWithoutClose(2), tip) {
+	if n.HandleMessage(2, TipGossip{Tips: []roundrecord.Tip{tip}}); slices.Contains(n.SealWithoutClose(1), tip) || !slices.Contains(n.SealWithoutClose(2), tip) {
 		t.Errorf("seals %v and %v, expected %v only in the second", n.SealWithoutClose(1), n.SealWithoutClose(2), tip)
 	}
 }
@@ -167,7 +168,7 @@ func TestUnknownTipsCostBoundedState(t *testing.T) {
 	n := newCluster(t).nodes[1]
 	for _, label := range []uint64{1, n.env.ConfiguredLabel + 1, math.MaxUint64} {
 		n.Fetch(2, newUnknownTips(label, roundrecord.MaxSealTips))
-		n.HandleMessage(2, TipGossip{newUnknownTips(label, roundrecord.MaxSealTips)})
+		n.HandleMessage(2, TipGossip{Tips: newUnknownTips(label, roundrecord.MaxSealTips)})
 	}
 	if len(n.labels) != 1 || len(n.labels[1].fetches) > 2*MaxFetchesPerAccount {
 		t.Errorf("%d labels and %d fetches, expected 1 and at most %d", len(n.labels), len(n.labels[1].fetches), 2*MaxFetchesPerAccount)
@@ -199,7 +200,7 @@ func TestFloodsAreNotFetchedWhileSealWaits(t *testing.T) {
 	n := c.nodes[3]
 	n.env.ConfiguredLabel = protocol.AmendmentDelay
 	n.getOrCreateLabel(2).hasExcess = true
-	n.HandleMessage(2, TipGossip{newUnknownTips(2, 1)})
+	n.HandleMessage(2, TipGossip{Tips: newUnknownTips(2, 1)})
 	n.Close(1)
 	for _, isSealed := range []bool{false, true} {
 		if c.runFor(maxFetchDeferral); (c.fetchRequestCount > 0) != isSealed {
@@ -216,5 +217,27 @@ func TestDecisionsFarAheadOfPublicationOpenNoLabel(t *testing.T) {
 	window := Window{Configuration: protocol.NewConfiguration(getTestNetwork().Network), ConfiguredLabel: 150, ClosedRound: 147, PublishedRound: 3}
 	if lastLabel := window.PublishedRound + maxUnpublishedLabels; !window.CanStore(lastLabel) || window.CanStore(lastLabel+1) {
 		t.Errorf("expected label %d to be the last that is stored", lastLabel)
+	}
+}
+
+func TestFloodingPeerIsServedOnceOthersHaveItsFlood(t *testing.T) {
+	c := newCluster(t)
+	n := c.nodes[9]
+	flood := c.pushBatch(c.signBatch(NewLane(1, 1, 1), testMaxRoundSize), 9)
+	honest, excess := c.pushBatch(c.signBatch(NewLane(1, 2, 1), 1), 9), c.signBatch(NewLane(1, 1, 2), 1)
+	n.FetchCertified([]roundrecord.Tip{roundrecord.NewTip(excess.Header)})
+	c.pushBatch(excess, 9)
+	for step, test := range []struct {
+		delay    time.Duration
+		peer     int
+		tip      roundrecord.Tip
+		isServed bool
+	}{{0, 1, flood, true}, {0, 3, flood, true}, {0, 1, flood, false}, {0, 1, honest, true}, {maxCongestionInterval, 1, flood, true}} {
+		n.env.Uptime += test.delay
+		n.env.TakeEffects()
+		n.HandleMessage(test.peer, FetchRequest{Tip: test.tip})
+		if isServed := len(n.env.TakeEffects().Jobs) > 0; isServed != test.isServed {
+			t.Errorf("step %d: served %t, expected %t", step, isServed, test.isServed)
+		}
 	}
 }

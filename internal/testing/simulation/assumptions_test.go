@@ -4,7 +4,9 @@ import (
 	"testing"
 	"time"
 
+	"petrel.example/petrel/internal/machine"
 	"petrel.example/petrel/internal/machine/intake"
+	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/internal/testing/knownbug"
 	"petrel.example/petrel/protocol"
 )
@@ -21,25 +23,43 @@ func TestIsolatedOperatorAmongLiarsDecryptsNoSecondInputSet(t *testing.T) {
 	knownbug.ExpectFailure(t, "fork-decrypts-two-sets", w.takeViolation("second input set"))
 }
 
-// runAbsentSigner crashes the only honest signer of a receipt, until lastMissedRound is published.
-func runAbsentSigner(t *testing.T, lastMissedRound uint64) *world {
+// runAbsentSigner crashes the first honest signer of a receipt, until lastMissedRound is published.
+// If isCutOff is set, that signer reaches only the liars while it has the batch.
+func runAbsentSigner(t *testing.T, lastMissedRound uint64, isCutOff bool) *world {
 	w := startScenario(t, 1)
-	w.runUntil(w.getCutoff(1)-delta, nil)
+	w.runUntil(w.getCutoff(1)-4*delta, nil)
 	w.coalition.members = firstLeaders
-	private := w.coalition.deliverBatch(w.getNode(9), w.newSubmissionIDs(1, 1))
-	w.waitUntil("an ack", delta, func() bool { return private.hasReceipts })
-	clear(w.checker.isOnTime) // Either round honours the receipt.
+	if isCutOff {
+		w.filterLink = func(sender, recipient int, _ machine.Message) bool {
+			return sender != 9 || firstLeaders.Contains(recipient) || w.now > w.getCutoff(1)
+		}
+	}
+	w.filterBatch = func(sender, recipient int, _ *batch) bool { return sender != 9 || !firstLeaders.Contains(recipient) }
+	source := w.coalition.drawMember().index
+	private := w.appendBatch(intake.NewLane(1, source, 1), source, w.newSubmissionIDs(1, 1))
+	w.getNode(9).process.scheduleResult(0, private.newResult(source))
+	for liar := range firstLeaders.All() {
+		w.coalition.deliver(w.getNode(liar), newSet(9), 0, intake.HeldTips{Tips: []roundrecord.Tip{roundrecord.NewTip(private.Header)}})
+	}
+	w.waitUntil("an ack", 2*delta, func() bool { return private.hasReceipts })
 	w.getNode(9).crash()
+	if isCutOff {
+		clear(w.checker.isOnTime) // Either round honours the receipt.
+	}
 	w.waitForPublication(newSet(1), lastMissedRound)
 	w.getNode(9).start()
 	w.waitForPublication(newSet(1), 2)
 	return w
 }
 
-func TestReceiptIsHonouredIfOnlyHonestSignerMissesOneClose(t *testing.T) { runAbsentSigner(t, 1) }
+func TestReceiptIsHonouredIfOnlyHonestSignerMissesOneClose(t *testing.T) { runAbsentSigner(t, 1, true) }
 
 func TestReceiptIsHonouredIfOnlyHonestSignerMissesBothCloses(t *testing.T) {
-	knownbug.ExpectFailure(t, "receipt-with-one-honest-ack", runAbsentSigner(t, 2).takeViolation("P1: "))
+	runAbsentSigner(t, 2, false)
+}
+
+func TestReceiptIsHonouredIfOnlyHonestSignerIsCutOffAndMissesBothCloses(t *testing.T) {
+	knownbug.ExpectFailure(t, "receipt-with-one-honest-ack", runAbsentSigner(t, 2, true).takeViolation("P1: "))
 }
 
 func TestLiarsCannotEnlargeRoundBeyondTwiceMaximum(t *testing.T) {
@@ -64,13 +84,4 @@ func TestWrongClockAtStartClosesNoRoundEarly(t *testing.T) {
 	w.getNode(9).restartProcess()
 	w.runFor(roundDuration / 2)
 	knownbug.ExpectFailure(t, "wrong-clock-at-start", w.takeViolation("before its cutoff"))
-}
-
-func TestMarginOmitsOperatorThatIsTooSlow(t *testing.T) {
-	w := startScenario(t, 1, setLongBatchTimeout)
-	w.applyToNodes(newSet(6, 7, 8, 9), (*node).crash)
-	w.getNode(5).slowdown = 100_000
-	w.runFor(statusSettleTime)
-	w.checkMargin()
-	knownbug.ExpectFailure(t, "margin-too-high", w.takeViolation("no progress"))
 }

@@ -51,8 +51,20 @@ func (c *coalition) completeCloses(sender *node, sent agreement.Close) {
 func (c *coalition) deliverBatch(recipient *node, ids []protocol.SubmissionID) *batch {
 	source := c.drawMember().index
 	sent := c.appendBatch(intake.NewLane(ids[0].Label, source, c.random.Uint64()), source, ids)
+	recipient.skipHolderWait(sent)
 	recipient.process.scheduleResult(0, sent.newResult(source))
 	return sent
+}
+
+// skipHolderWait makes n ack sent at once, as among peers of release 0.3.0. The closing
+// tips must protect a receipt even then.
+func (n *node) skipHolderWait(sent *batch) {
+	p, message := n.process, intake.HeldTips{Tips: []roundrecord.Tip{roundrecord.NewTip(sent.Header)}}
+	p.scheduleStep(0, func() {
+		for peer := range (allOperators &^ newSet(n.index)).All() {
+			p.replica.HandleMessage(peer, message)
+		}
+	})
 }
 
 // requestAcks asks every honest operator for its acks of the batches of label that lack receipts.

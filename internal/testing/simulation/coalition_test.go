@@ -146,7 +146,9 @@ func (c *coalition) observeMessage(sender *node, message machine.Message) {
 func (c *coalition) submitPrivately(recipient *node, label uint64) {
 	source := c.drawMember()
 	lane := intake.NewLane(label, source.index, c.random.Uint64())
-	source.process.sendBatch(recipient, c.appendBatch(lane, source.index, []protocol.SubmissionID{c.newSubmissionID(label)}))
+	sent := c.appendBatch(lane, source.index, []protocol.SubmissionID{c.newSubmissionID(label)})
+	recipient.skipHolderWait(sent)
+	source.process.sendBatch(recipient, sent)
 }
 
 // submitForkedLane creates two batches with one parent, and shows each to some operators.
