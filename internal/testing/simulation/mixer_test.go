@@ -32,10 +32,11 @@ type content struct {
 
 // mixerState is the part of a process that runs cascade jobs.
 type mixerState struct {
-	tasks        map[cascade.Task]*task
-	files        map[cascade.File]*workFile
-	shuffledList protocol.Hash // The output of the shuffle whose secrets are held.
-	provedList   protocol.Hash // The output of the latest proved shuffle that has a projection.
+	partialDownloads map[cascade.File]partialDownload
+	tasks            map[cascade.Task]*task
+	files            map[cascade.File]*workFile
+	shuffledList     protocol.Hash // The output of the shuffle whose secrets are held.
+	provedList       protocol.Hash // The output of the latest proved shuffle that has a projection.
 	preparedWork
 
 	// What an all-knowing coalition reads of the process's attempt.
@@ -44,7 +45,8 @@ type mixerState struct {
 }
 
 func newMixerState() mixerState {
-	return mixerState{tasks: map[cascade.Task]*task{}, files: map[cascade.File]*workFile{}, excluded: map[uint64]machine.OperatorSet{},
+	return mixerState{
+		partialDownloads: map[cascade.File]partialDownload{}, tasks: map[cascade.Task]*task{}, files: map[cascade.File]*workFile{}, excluded: map[uint64]machine.OperatorSet{},
 		preparedWork: preparedWork{preparations: map[preparationKey]*flow{}}}
 }
 
@@ -309,9 +311,25 @@ func (p *process) checkTranscriptFiles(job cascade.SetMix) {
 	}
 }
 
+// partialDownload is the progress that a download keeps when its source is replaced, as in package bulk.
+type partialDownload struct {
+	fraction float64 // At startTime.
+	// duration is how long the current source needs for the whole file, or 0 before it answers.
+	startTime, duration time.Duration
+}
+
+func (d partialDownload) getFraction(now time.Duration) float64 {
+	if d.duration == 0 {
+		return d.fraction
+	}
+	return min(1, d.fraction+float64(now-d.startTime)/float64(d.duration))
+}
+
 func (p *process) downloadFile(job cascade.Fetch) {
 	peer := p.getNode(job.Source)
 	source, isAnswered := peer.process, false
+	heldFraction := p.partialDownloads[job.File].getFraction(p.now)
+	p.partialDownloads[job.File] = partialDownload{fraction: heldFraction}
 	if !p.canDownloadFrom(peer) {
 		p.continueTask(job.Task, downloadRetryInterval, func() { p.downloadFile(job) })
 		return
@@ -323,7 +341,10 @@ func (p *process) downloadFile(job cascade.Fetch) {
 		if source.drawCheat(serveOtherBytes) {
 			hash = p.alterContent(job.File, hash)
 		}
-		p.continueTask(job.Task, p.links[job.Source][p.index].delay+peer.drawJobDuration()/2, func() {
+		duration := peer.drawJobDuration() / 2
+		p.partialDownloads[job.File] = partialDownload{heldFraction, p.now, duration}
+		p.continueTask(job.Task, p.links[job.Source][p.index].delay+time.Duration((1-heldFraction)*float64(duration)), func() {
+			delete(p.partialDownloads, job.File)
 			if peer.process == source && p.canDownloadFrom(peer) {
 				p.endTask(job.Task, newDone(job.Task, p.writeFile(job.File, hash)))
 			} else {
