@@ -10,7 +10,7 @@ That test fails outright if one of them breaks a promise, leaves out a healthy o
 Two earlier attempts to speed up the partial cut were reverted: one lost evidence against an invalid chain (1ab648d), and one slowed four failures in turn to 11.6 s (d6883f2).
 No further fix was tried.
 
-The table describes dc92257. Times are simulated. "Read" means that the test's source was read, and its old form was not run.
+Times are simulated. "Read" means that the test's source was read, and its old form was not run.
 
 | Case | What was verified | State |
 |---|---|---|
@@ -19,18 +19,22 @@ The table describes dc92257. Times are simulated. "Read" means that the test's s
 | Five plans that 39893c3 replaced | Run: all meet their limits. | Back in `plans.jsonl` |
 | `disputing-liars` allows 80 s in place of 45 s | Read: still so, and skipped by default. `liars-and-failures` has no limit of 45 s either. | Open |
 | Heap limits of `TestSustainedOverload` and `TestResourcesStayLevel` | Read: both add `roundBufferSize` under load, and apply 4 MiB and 1 MiB when idle. The second has three operators, and limits the retained heap to 1 MiB under load. | Open |
-| Test load pauses at four unfinished rounds | Read: still so (`maxRunningGenerators`). | Open |
+| Test load pauses at four unfinished rounds | Read: still so (`maxRunningGenerators`), because operators limit a backlog only at 180 s or two full rounds. Run: `faulttest.TestOperatorsLimitTheirOwnBacklog` fills every round, and requires that refusal and the recovery. | Covered by a new test |
 | One malicious cluster for three cores | Read: still so (`clusterSlots`). | Open |
 | Evidence is expected only against cheaters whose proof was read | Read: still so, with at least one accused. | Open |
 | The fork test allows one decrypted input set | Read: it requires seven confirmations, and refuses a second set. | Follows the release rule |
 | The P1 checker ignores acks that no entry used | Read: `fifthFault` and `ignoresUnusedAcks` remain. | Open |
 | The margin check first ends faults that status cannot see | Run: the check keeps loss and slowness, which [status now reports](bug-margin-too-high.md). | Restored |
 | `submitPayload` retried when `submit --wait` printed nothing | Read: that now fails the test. It still retries a proven expiry, and a publication without a receipt. | Partly restored |
-| `waitForIntake` waits out a `recovering` refusal | Read: one test still calls it. | Open |
+| `waitForIntake` waits out a `recovering` refusal | Run: it is gone. The state `no_quorum` now also waits until admission knows the open labels. | Restored |
+| `TestRetention` lost its time bound | Run: pruning must follow within 10 s of the first round after the retention. The old bound counted from the cutoff, and so required an early deletion. | Restored |
 | `TestBadTransferKeysAreReplaced` holds publication back | Read: it still does, and now requires an altered key from every malicious operator. | Stricter than in 0.3.0 |
 | `TestBusyClientLeavesAFaultyEntry` uses one thread | Read: still so. | Open |
 | Public vectors are skipped without `PETREL_VECTORS_DIR` | Read: still so. `.ci/run` can set the variable. | Open |
-| Reply-time tests run alone, and packages in turn | Not yet examined | Open |
-| Unreproduced failures of `TestCatchUpAfterManyRounds` and `TestRestoreFromBackupUnderLoad`; the copy test's retries | Not yet examined | Open |
-| The forced order of the unsigned-list test; the later injection of `FuzzPeerMessage` | Not yet examined | Open |
-| Stale runs of 100,000 seeds and of the whole race suite; rules with only a unit test; Windows; the stolen-key procedure | Not yet examined | Open |
+| Reply-time tests run alone, and packages in turn | Read: their limits of 3 s and 1 s are unchanged. They measure wall time, which the manual promises only on cores that nothing else uses. | As strict |
+| The copy test repeats an attempt whose label has expired | Read: that could hide a fault that shows in only some attempts. Run: `faulttest.TestExactCopiesGiveOneOutputInTheFirstAttempt` takes the same steps with stepped clocks and three operators, and repeats none. | Covered by a new test |
+| Unreproduced failures of `TestCatchUpAfterManyRounds` and `TestRestoreFromBackupUnderLoad` | Read: neither test's limit changed. The suspected cause of the first, backfill at a low priority, [is gone and has a test](bug-backfill-freezes-process.md). The second is the row on `submitPayload`. | Not reproduced |
+| The forced order of the unsigned-list test | Read: it forces the redo that its assertions are about. In the other order there is no second list to compare. | As strict |
+| The later injection of `FuzzPeerMessage` | Read: no frame arrives before the proposal, and no header before the decision. The model's signatures can be forged, so an earlier frame could certify anything. | Open |
+| Stale runs of 100,000 seeds and of the whole race suite; rules with only a unit test; Windows | Not repeated for this release | Open |
+| The stolen-key procedure | Read: `opstest` runs a handover that replaces one identity key, and the replacement of an issuer, in separate tests. | Open as a whole |

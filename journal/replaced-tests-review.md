@@ -7,7 +7,7 @@ No test file or stored plan was deleted. One test lost a time bound, which a det
 
 | Test | Change | Verdict |
 |---|---|---|
-| `faulttest.TestRetention` | It expects the 410 after waiting for the deletion, and no longer two rounds later or straight after a restart. | Looser in timing. Retention now counts from publication, so the old bound asserted early deletion. `archive.TestRetentionCountsFromPublication` checks the time with a simulated clock. |
+| `faulttest.TestRetention` | It expects the 410 after waiting for the deletion, and no longer two rounds later or straight after a restart. | Looser in timing. Retention now counts from publication, so the old bound asserted early deletion. `archive.TestRetentionCountsFromPublication` checks the time with a simulated clock. The test has since got [a new bound](bug-loosened-tests.md). |
 | `byzantinetest.TestBadTransferKeysAreReplaced` | Gates stay closed until each malicious operator has an encrypted share. Each must alter a key, where one sufficed. | Stricter, in one forced order. The final assertions are unchanged. |
 | `byzantinetest.TestUndecidedSetGetsNoShare`, `faulttest.TestFailedJobCountsUntilItsCauseIsGone`, the transcript vectors, `payout.test.js` | Helpers were extracted. | As strict |
 | `tools/promisecheck` | Only the schedule of injected faults excuses a late round. The case of unready operators without a fault now expects a P4 violation. | Stricter. The earlier check remains. |
