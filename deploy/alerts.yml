@@ -33,6 +33,13 @@ groups:
           summary: The operator has not caught up with its peers, or may not vote yet.
           reason: *reason
 
+      - alert: PetrelHandoverMissing
+        expr: petrel_awaiting_handover == 1
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: The successor network has opened, and refuses all submissions without the proof of its handover.
+
       - alert: PetrelRoundLate
         expr: petrel_unpublished_round_age_seconds > 180
         labels: {severity: critical}

@@ -12,7 +12,7 @@ Status: fixed
 serves the transcript, counts its copies, fetches it after a disk replacement, and warns. `prune_last_copy = true` gives the old behaviour. For rounds that are already
 gone, a worker can be told to pay named rounds on their signed outputs.
 
-**Limits.** A malicious peer can claim a copy that it lacks, so a mirror is the stronger choice. The check reads the mirror's signed header of the round, not all of its files.
+**Limits.** A malicious peer can claim a copy that it lacks, so a mirror is the stronger choice. The check [compares the sizes](bug-partial-mirror-allows-pruning.md) of the mirror's files, and not their hashes.
 
 **Cost.** A network in which all operators prune must add `mirror` when it upgrades, or its disks keep growing. A peer of 0.3.0 does not say that it has no retention, so it counts only once it has upgraded.
 

@@ -13,5 +13,7 @@ Status: fixed
 | Absent peers had a clock offset of 0, which halved the median of `PetrelClockOffset`. | The metric exists only for peers that are heard. | `faulttest.TestAbsentPeerHasNoClockOffsetMetric` |
 | A crash at every cutoff met no alert rule. | `PetrelOperatorRestarting` counts four restarts in an hour, and so also lasts longer. | `opstest.TestPromtoolAcceptsTheRules` |
 | Restarts after storage failures raised no alert, because a process that executes itself again keeps its start time. | That rule reads the new `petrel_start_time_seconds`. | `faulttest.TestDiskThatIsMountedDuringTheWaitForPeersIsUsed` |
+| A successor without the proof of its handover was ready, refused every submission and raised no alert. | `PetrelHandoverMissing` fires. It stays ready, since it must vote, and the old operators wait for that before they approve. | `opstest.TestSuccessorWithoutAHandoverGivesNoReceipt` |
+| After a disk replacement during an outage of the mirror, an operator fetched a peer's whole history. | It fetches no round past retention that a peer keeps for good. A peer that lies about that can cost this copy, but deletes none. | `archive.TestMirrorOutageFetchesNoHistoryThatAPeerKeeps` |
 | A rerun of `operator init` ignored a new listen address or TLS file. | It fails and names the key, as it did for a new name. | `operatordir.TestInitRefusesSettingsThatItWouldIgnore` |
 | A passphrase from a pipe served only the first key. | A pipe is read once. | `keyfile.TestPassphraseFromAPipeServesSeveralKeys` |

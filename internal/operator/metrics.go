@@ -171,6 +171,7 @@ func (m *metrics) Collect(samples chan<- prometheus.Metric) {
 	if status.DiskDaysLeft != nil {
 		w.writeGauge("petrel_disk_remaining_seconds", *status.DiskDaysLeft*24*3600, "Time until rounds of the recent mean size fill the disk.")
 	}
+	w.writeFlag("petrel_awaiting_handover", m.operator.isAwaitingHandover.Load(), "1 while a successor that has opened refuses submissions for lack of the proof of its handover.")
 	w.writeFlag("petrel_abstaining", internal.AbstainThroughRound > 0, "1 while this operator casts no votes after a loss of data.")
 	if n.tls != nil {
 		certificate, _ := n.tls.getCertificate(nil)

@@ -73,6 +73,8 @@ type Operator struct {
 	metrics     *metrics
 	turnSeconds *prometheus.CounterVec
 	node        atomic.Pointer[node]
+	// isAwaitingHandover is set while a successor is past its genesis time, and lacks the proof of the handover.
+	isAwaitingHandover atomic.Bool
 }
 
 // New reads and checks the files of the operator's directory, except for its data.

@@ -74,6 +74,7 @@ func (b *successorBackend) followPredecessors(ctx context.Context) {
 	for delay := successorPollInterval; ; delay = min(2*delay, maxDelay) {
 		successors := b.listUnprovenSuccessors()
 		if len(successors) == 0 {
+			b.operator.isAwaitingHandover.Store(false)
 			return
 		}
 		for ; !b.isHandedOver() && scannedRound < b.GetLatestRound(); scannedRound++ {
@@ -84,7 +85,8 @@ func (b *successorBackend) followPredecessors(ctx context.Context) {
 			b.hasPublishedInputs.Store(round.InputCount > 0)
 		}
 		b.copyHandovers(ctx, successors)
-		if !b.isHandedOver() && b.operator.options.GetTime().After(b.operator.network.GenesisTime) {
+		isAwaiting := !b.isHandedOver() && b.operator.options.GetTime().After(b.operator.network.GenesisTime)
+		if b.operator.isAwaitingHandover.Store(isAwaiting); isAwaiting {
 			b.operator.logger.Warn("submissions are refused until the predecessor has published a closing amendment that names this network", "predecessor", b.operator.network.Predecessor)
 		}
 		select {

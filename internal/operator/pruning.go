@@ -32,7 +32,7 @@ func (n *node) newMirrorCheck() func(context.Context, uint64) error {
 	return func(ctx context.Context, round uint64) error {
 		ctx, cancel := context.WithTimeout(ctx, mirrorTimeout)
 		defer cancel()
-		if _, err := mirror.GetMirroredRound(ctx, round); err != nil {
+		if err := mirror.CheckMirroredRound(ctx, round); err != nil {
 			return fmt.Errorf("the mirror does not show the transcript: %w", err)
 		}
 		return nil

@@ -107,7 +107,8 @@ func (a *Archive) pruneRound(round uint64) (isPruned bool, err error) {
 		}
 	}
 	// A transcript that only pruning peers have is fetched, or their disk replacements would lose it.
-	if isStored || a.repairer.MayPeersHold(round) {
+	// One that a peer keeps for good is not, even if the mirror lacks it: that could be the whole history.
+	if isStored || a.repairer.MayPeersHold(round) && !a.repairer.HasPermanentHolder(round) {
 		if err := a.checkPermanentCopy(round); err != nil {
 			return false, err
 		}

@@ -125,3 +125,17 @@ func TestPrunedTranscriptsAreNotFetchedAgain(t *testing.T) {
 		})
 	}
 }
+
+func TestMirrorOutageFetchesNoHistoryThatAPeerKeeps(t *testing.T) {
+	archivetest.RunInBubble(t, func(t *testing.T) {
+		f, idleTime := archivetest.NewFixture(t, archivetest.NewCompleteFixture(t)), time.Now().Add(5*time.Second)
+		f.ReopenArchive(func(config *archivetest.Config) {
+			setShortRetention(config)
+			config.CheckMirror = func(context.Context, uint64) error { return fs.ErrNotExist }
+			config.Replication.IsBusy = func() bool { return time.Now().Before(idleTime) } // The operator catches up first.
+		})
+		f.RequireError(f.RunPublishJob(archivetest.GetRounds()...), nil)
+		f.VerifyAfterRepairs(3)
+		f.RequireOpenError(1, protocol.ManifestFile, archive.ErrPruned)
+	})
+}

@@ -80,6 +80,7 @@ func TestSuccessorWithoutAHandoverGivesNoReceipt(t *testing.T) {
 	next.startOperators()
 	next.waitForCutoff(0)
 	next.waitForRefusal("no proof that its predecessor has handed over")
+	next.waitForMetric(1, "petrel_awaiting_handover 1\n")
 }
 
 func TestOperatorCopiesTheProofOfAHandoverThatItMissed(t *testing.T) {

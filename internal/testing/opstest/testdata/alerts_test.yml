@@ -39,6 +39,13 @@ tests:
     promql_expr_test:
       - {expr: *firing, eval_time: 45m, exp_samples: [{labels: '{instance="faulty"}', value: 1}]}
 
+  - interval: 5m
+    input_series:
+      - {series: 'petrel_awaiting_handover{instance="faulty"}', values: 1x2}
+      - {series: 'petrel_awaiting_handover{instance="healthy"}', values: 1 0 0}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 5m, exp_samples: [{labels: '{instance="faulty"}', value: 1}]}
+
   # Evidence fires at once, resolves after a day, and fires again with a second item.
   - interval: 5m
     input_series:
