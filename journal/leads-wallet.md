@@ -11,6 +11,7 @@ Model testers left these suspicions about release 0.3.0. "Ran" means that a test
 | A SOCKS handshake has no timeout | [Fixed](bug-socks-handshake-never-ends.md) | Ran, with a mock proxy |
 | `pg` has no keepalive | [Fixed](bug-deadlock-ends-worker.md) | Ran, without a failed host |
 | `Commit` does not retry a deadlock | [Fixed](bug-deadlock-ends-worker.md) | Ran |
+| In Go on PostgreSQL, an ignored encoding error does not fail the transaction | True, as in 0.3.0: the statement never reaches the server, and `*sql.Tx` offers no way to see it. The transaction stays atomic, and the guide now says so. | Read |
 | The payout loop ignores `SignaturesOnly` | Intended: the issuers are proved by the transcript, so it checks more, never less. `payout.Options` now says so. | Ran |
 | `encrypt` signs with a revoked key that the network file lists | Intended and documented: the command is offline. The operators refuse the submission, and `issuer authorize` and `submit` ask for amendments. | Read |
 | `outputs --trusted-issuer` passes an empty round that accepts another issuer | Harmless: it prints nothing, and fails at the first round with outputs. | Read |
