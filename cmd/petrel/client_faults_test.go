@@ -161,7 +161,7 @@ func TestClientRefusesWhatAProxyAlters(t *testing.T) {
 		{submit, "for another submission", apitest.RewriteBody("/v1/submissions/batch", func([]byte) []byte {
 			return fmt.Appendf(nil, `{"results":[{"receipt":%s}]}`, receipt)
 		})},
-		{outputs, "missing or damaged file: outputs.bin has content hash", apitest.RewriteBody("/v1/rounds/*/transcript/"+protocol.OutputsFile, func(body []byte) []byte {
+		{outputs, "does not match its hash in the manifest", apitest.RewriteBody("/v1/rounds/*/transcript/"+protocol.OutputsFile, func(body []byte) []byte {
 			return bytes.Repeat([]byte{1}, len(body))
 		})},
 		{outputs + " --signatures-only", "does not match the Merkle root", apitest.RewriteBody("/v1/rounds/*/outputs", func(body []byte) []byte {
