@@ -24,6 +24,7 @@ func TestPostgreSQL(t *testing.T) {
 		"OpenDuringCharge":    testOpenDuringCharge,
 		"OutcomeDuringCharge": testOutcomeDuringCharge,
 		"Deadlock":            testDeadlockIsRetried,
+		"StatementTimeout":    testStatementTimeoutSetsNothingAside,
 		"PausedWorker":        testPausedWorker,
 		"OpenRepeatedCharge":  testOpenRepeatedChargeBlocksNoWorker,
 	})
@@ -165,6 +166,20 @@ func testDeadlockIsRetried(t *testing.T, l *testLedger) {
 	expectError(t, <-results, nil)
 	expectError(t, reported, payout.ErrStoreBusy)
 	l.expectEntries(1, 1, 0)
+}
+
+func testStatementTimeoutSetsNothingAside(t *testing.T, l *testLedger) {
+	l.cluster.AddSubmissions(l.chargeSubmissions(l.cluster, 1, 1))
+	l.cluster.PublishRound()
+	err := l.catchUp(l.openStore(func(_ context.Context, tx *sql.Tx, settlement *payout.Settlement) (err error) {
+		if len(settlement.Outputs) > 0 {
+			_, err = tx.Exec("DO $$ BEGIN RAISE query_canceled; END $$")
+		}
+		return err
+	}), payout.Options{SetAsideRounds: []uint64{1}})
+	if refused := l.listRefusedOutputs(); err == nil || refused != nil {
+		t.Errorf("refused outputs %v and error %v, expected only an error", refused, err)
+	}
 }
 
 // No standby is connected, so each commit that waits for one waits until it is cancelled.

@@ -5,12 +5,22 @@ import (
 	"context"
 	"database/sql"
 	"encoding/hex"
+	"errors"
+	"regexp"
 	"slices"
 	"strings"
 
 	"petrel.example/petrel/client"
 	"petrel.example/petrel/client/payout"
 )
+
+// serverFaultPattern matches the SQLSTATE classes of lost connections, conflicts, exhausted resources, locks, cancellations and I/O errors.
+var serverFaultPattern = regexp.MustCompile(`^(08|40|53|55|57|58)`)
+
+func isServerFault(err error) bool {
+	failure, hasState := errors.AsType[stateError](err)
+	return hasState && serverFaultPattern.MatchString(failure.SQLState())
+}
 
 // outputFilter finds the outputs of one settlement that an ApplyFunc refuses.
 type outputFilter struct {
@@ -64,7 +74,7 @@ func (f outputFilter) probeOutputs(ctx context.Context, outputs []client.Output)
 	settlement.Outputs, settlement.Published, settlement.Expired, settlement.OtherPublications = outputs, nil, nil, nil
 	if _, err := tx.ExecContext(ctx, "SAVEPOINT petrel_probe"); err != nil {
 		return nil, err
-	} else if refusal = f.apply(ctx, tx, &settlement); isLockConflict(refusal) {
+	} else if refusal = f.apply(ctx, tx, &settlement); isServerFault(refusal) {
 		return nil, refusal
 	} else if _, err := tx.ExecContext(ctx, "ROLLBACK TO petrel_probe"); err != nil {
 		return nil, err

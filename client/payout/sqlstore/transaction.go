@@ -143,14 +143,10 @@ type stateError interface {
 	SQLState() string
 }
 
-func isLockConflict(err error) bool {
-	failure, hasState := errors.AsType[stateError](err)
-	return hasState && slices.Contains(lockConflictStates, failure.SQLState())
-}
-
 // markBusy adds payout.ErrStoreBusy to the error of a lock conflict.
 func markBusy(err error) error {
-	if isLockConflict(err) && !errors.Is(err, payout.ErrStoreBusy) {
+	failure, hasState := errors.AsType[stateError](err)
+	if hasState && slices.Contains(lockConflictStates, failure.SQLState()) && !errors.Is(err, payout.ErrStoreBusy) {
 		return fmt.Errorf("%w: %w", payout.ErrStoreBusy, err)
 	}
 	return err

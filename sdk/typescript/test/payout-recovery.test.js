@@ -139,6 +139,13 @@ const postgresTests = {
     await ledger.expectEntries(["a"], []);
   },
 
+  async "a statement timeout sets nothing aside"({ net, database, ...ledger }) {
+    await ledger.sendWithdrawal("a", 1);
+    await net.publishRound();
+    const target = await SqlStore.open(database, async (query, { outputs }) => outputs.length > 0 && query("DO $$ BEGIN RAISE query_canceled; END $$"));
+    await assert.rejects(ledger.runWorker(1, { target, setAsideRounds: [1] }), { code: "57014" });
+  },
+
   async "a connection probes the database's host"({ t, store }, pool) {
     const { mock } = t.mock.method(Socket.prototype, "setKeepAlive");
     await store.loadCheckpoint();

@@ -15,8 +15,6 @@ export interface SqlDatabase {
 }
 
 const SAVEPOINT_ROLLBACK_PATTERN = /^(\s|--[^\n]*\n|\/\*[^*]*\*+([^/*][^*]*\*+)*\/)*ROLLBACK\s+((TRANSACTION|WORK)\s+)?TO\s/i;
-/** The SQLSTATEs of an expired lock_timeout and of a deadlock. */
-const LOCK_CONFLICT_STATES = ["55P03", "40P01"];
 const KEEPALIVE_DELAY_MS = 30_000;
 const SQLITE_BUSY = 5;
 const SQLITE_LOCK_TIMEOUT_MS = 60_000;
@@ -61,9 +59,9 @@ export async function runGuarded<T>(execute: SqlQuery, update: (query: SqlQuery)
   return result;
 }
 
-/** Reports whether `error`, or its cause, is a conflict with another transaction in PostgreSQL. */
-export function isLockConflict(error: unknown): error is Error {
-  return error instanceof Error && (LOCK_CONFLICT_STATES.includes((error as { code?: string }).code ?? "") || isLockConflict(error.cause));
+/** Reports whether `error`, or its cause, has a SQLSTATE of PostgreSQL that matches `pattern`. */
+export function hasSqlState(error: unknown, pattern: RegExp): error is Error {
+  return error instanceof Error && (pattern.test(String((error as { code?: unknown }).code)) || hasSqlState(error.cause, pattern));
 }
 
 interface SqliteConnection {

@@ -1,8 +1,11 @@
 // Finds the outputs that the wallet's function refuses, in the rounds of the option `setAsideRounds`.
 import { bytesToHex } from "@noble/hashes/utils.js";
 import type { Output } from "../client/follow.js";
-import { isLockConflict, runGuarded, type SqlQuery } from "./sql-database.js";
+import { hasSqlState, runGuarded, type SqlQuery } from "./sql-database.js";
 import type { Settlement } from "./store.js";
+
+/** The SQLSTATE classes of lost connections, conflicts, exhausted resources, locks, cancellations and I/O errors. */
+const SERVER_FAULT_PATTERN = /^(08|40|53|55|57|58)\w{3}$/;
 
 /** Returns `settlement` without the outputs that `apply` refuses, and adds those to petrel_refused_outputs. */
 export async function setAsideRefusedOutputs(query: SqlQuery, settlement: Settlement, apply: (query: SqlQuery, settlement: Settlement) => Promise<unknown>): Promise<Settlement> {
@@ -14,7 +17,7 @@ export async function setAsideRefusedOutputs(query: SqlQuery, settlement: Settle
       // The probe has its own query, so that a concurrent task of a failed `apply` cannot write after the rollback.
       await runGuarded(query, (probeQuery) => apply(probeQuery, { ...settlement, outputs, published: [], expired: [], otherPublications: [] }));
     } catch (error) {
-      if (isLockConflict(error)) throw error;
+      if (hasSqlState(error, SERVER_FAULT_PATTERN)) throw error;
       refusal = { error };
     }
     await query("ROLLBACK TO petrel_probe");

@@ -5,12 +5,14 @@ import { type Checkpoint, describeUnreachableNetwork, isLabelDecided } from "./c
 import { PayoutError } from "./errors.js";
 import { guardAgainstRollback } from "./rollback.js";
 import { claimWithdrawalKey, deleteCharge, insertCharge, listPendingCharges, type Outcome, readCharge, writeOutcome, writePublications } from "./sql-charges.js";
-import { isLockConflict, type SqlDatabase, type SqlQuery } from "./sql-database.js";
+import { hasSqlState, type SqlDatabase, type SqlQuery } from "./sql-database.js";
 import { createSchema } from "./sql-schema.js";
 import { setAsideRefusedOutputs } from "./sql-set-aside.js";
 import type { Charge, PayoutStore, Settle, Settlement } from "./store.js";
 import { isLabelBeforeStart, isLabelUnrecorded } from "./unread.js";
 
+/** The SQLSTATEs of an expired lock_timeout and of a deadlock. */
+const LOCK_CONFLICT_PATTERN = /^(55P03|40P01)$/;
 /** Gives an ApplySettlement time for $1 payments and refunds. */
 const EXTEND_IDLE_TIMEOUT = `SELECT set_config('idle_in_transaction_session_timeout', (60000 + 5 * $1::bigint)::text, true)
   WHERE current_setting('idle_in_transaction_session_timeout') = '1min'`;
@@ -157,7 +159,7 @@ function parseText(text: string, name: string): string {
 }
 
 function throwAsBusy(error: unknown): never {
-  throw isLockConflict(error) ? new PayoutError("store_busy", `another transaction holds the store's lock: ${error.message}`) : error;
+  throw hasSqlState(error, LOCK_CONFLICT_PATTERN) ? new PayoutError("store_busy", `another transaction holds the store's lock: ${error.message}`) : error;
 }
 
 /** Changes a page but no data. A killed process can leave a commit that is visible but not synced, and a call that repeats it syncs the file only if it writes. */
