@@ -9,6 +9,7 @@ import (
 	"os/exec"
 	"os/signal"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -38,6 +39,7 @@ func runSkewedOperator(path string) {
 		return time.Now().Add(cryptotest.Must(time.ParseDuration(string(text)))).Round(0)
 	}
 	options := operator.Options{Directory: cryptotest.Must(operatordir.Open(path)), Logger: slog.Default(), GetTime: getTime}
+	options.PeerOverrides = cryptotest.Must(options.Directory.GetPeerOverrides(nil))
 	options.Store.IsTrusted = true // An unpacked fixture is a copy.
 	if err := cryptotest.Must(operator.New(options)).Run(ctx); err != nil {
 		panic(err)
@@ -51,6 +53,13 @@ func (c *Cluster) setClockOffset(operator int, offset time.Duration) {
 // newSkewedCommand is NewCommand for an operator with an adjustable clock.
 func (c *Cluster) newSkewedCommand(operator int, offset time.Duration) *exec.Cmd {
 	c.setClockOffset(operator, offset)
+	c.EditConfig(c.GetOperatorDirectory(operator), func(config *operatordir.Config) {
+		for _, flag := range c.Flags[operator] {
+			if entry, isPeer := strings.CutPrefix(flag, "--peer="); isPeer {
+				config.Peers = append(config.Peers, entry) // The test binary takes no flags of the operator.
+			}
+		}
+	})
 	command := exec.Command(cryptotest.Must(os.Executable()))
 	command.Env = append(c.NewCommand(operator).Env, skewedDirectoryVariable+"="+c.GetOperatorDirectory(operator))
 	return command
