@@ -15,6 +15,7 @@ A model developer found these with a table that runs `petrel verify` and `petrel
 | `inputs.bin` changes after its first read, with `--receipts` | TypeScript read it again, and reported `input_set` | The verdict on the private copy |
 | A quorum has pruned the round | Go reported `unavailable` | `pruned` |
 | An unusable `TMPDIR` | TypeScript exited with 2 and `usage` | 1 and `unavailable` |
+| A `--receipts` file that is empty, truncated or other text, as an independent model tester of the clients noticed | TypeScript exited with 1 and `invalid_receipt` | 2 and `usage` |
 | Bad flags with `--json` | Go printed no last line | `usage` |
 
 Two differences remain by design. An outage has exit code 3 in Go and 1 in TypeScript, as both manuals say. Among operators, Go reports the first invalid transcript that it meets, while TypeScript prints it as progress and takes another operator's.

@@ -57,6 +57,16 @@ test("a slow clock keeps no follower at a stale operator", async (t) => {
   assert.equal((await net.createClient({ retryTimeoutMs: 1000 }).waitForRound(1, { signal: AbortSignal.timeout(19_000) })).round, 1);
 });
 
+test("the operators' clocks, not the device's, decide whether a successor is ruled out", async (t) => {
+  const net = await startNetwork(t, 3);
+  const findNetwork = () => net.createClient().findNetwork("ab".repeat(32));
+  shiftDeviceClock(t, 86_400_000);
+  await assert.rejects(findNetwork(), { code: "no_successor" });
+  shiftDeviceClock(t, 0);
+  net.setClockOffset(86_400_000);
+  await assert.rejects(findNetwork(), { code: "successor_unavailable" });
+});
+
 test("a port that fetch blocks is named as the cause", async (t) => {
   const { network, createClient } = await startNetwork(t, 3);
   for (const operator of network.operators) operator.api_url = "http://127.0.0.1:6000";

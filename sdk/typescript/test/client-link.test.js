@@ -40,16 +40,21 @@ test("the upload window opens on a fast link, also beside frozen operators", asy
   assert.deepEqual((await submitBurst(t, { bytesPerSecond: 1e8, count: 6000, timeoutMs: 10_000, answerBatch })).errorCodes, new Set());
 });
 
-test("submissions that await the minimum round size do not block the others", async (t) => {
+async function submitToSmallRound(t, frozenOperator, timeoutMs) {
   const storedSubmissions = new Set();
-  async function answerBatch(_, batch) {
+  async function answerBatch(operator, batch) {
+    if (operator === frozenOperator) await waitForDelay(2 * REQUEST_TIMEOUT_MS);
     for (const submission of batch) storedSubmissions.add(submission);
     await waitForDelay(storedSubmissions.size < 1000 ? 2000 : 200);
     const shortfall = { submissionCount: storedSubmissions.size, minRoundSize: 1000 };
     return storedSubmissions.size < 1000 ? batch.map(() => new OperatorError("overloaded", "awaiting_submissions", { shortfall })) : batch;
   }
-  assert.deepEqual((await submitBurst(t, { bytesPerSecond: 1e8, count: 1000, timeoutMs: 10_000, answerBatch })).errorCodes, new Set());
-});
+  assert.deepEqual((await submitBurst(t, { bytesPerSecond: 1e8, count: 1000, timeoutMs, answerBatch })).errorCodes, new Set());
+}
+
+test("submissions that await the minimum round size do not block the others", (t) => submitToSmallRound(t, undefined, 10_000));
+
+test("a frozen operator does not keep a round below its minimum size", (t) => submitToSmallRound(t, 1, 15_000));
 
 for (const [code, answerBatch] of Object.entries({
   unreachable: () => new Promise(() => {}),

@@ -88,7 +88,7 @@ test("petrel-verify audits operators and mirrors", async (t) => {
     await assertAudit(`--round 2 ${receipts}`, [2, 1, "1 honoured"]);
     await assertAudit(`--from 1 --mirror ${mirrorUrl}/ ${receipts}`, [1, 2, "1 honoured"]);
     await assertAudit(`--transcript ${mirrorUrl}/rounds/2/manifest.json ${receipts}`, [2, "receipt_undecided"]);
-    await assertAudit(`--round 2 ${await writeReceipts(JSON.stringify(honoured).slice(0, 99))}`, ["invalid_receipt"]);
+    await assertAudit(`--round 2 ${await writeReceipts(JSON.stringify({ ...honoured, index: 1 }))}`, ["invalid_receipt"]);
     const broken = await writeReceipts(JSON.stringify(await net.signReceipt(net.createSubmission("omitted"))));
     await assertAudit(`--from 1 --mirror ${mirror} ${broken}`, [1, 2, "receipt_broken"]);
     await assertAudit(`--round 2 ${broken}`, [2, "receipt_broken"]);

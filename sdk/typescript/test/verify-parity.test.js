@@ -112,6 +112,25 @@ test("both verifiers give the same verdict", async (t) => {
     });
   }
 
+  const line = JSON.stringify(receipt);
+  for (const [name, expected, text] of [
+    ["no text", "usage", ""],
+    ["prose", "usage", "Dear support,\n"],
+    ["a truncated receipt", "usage", `${line}\n${line.slice(0, 99)}`],
+    ["another document", "usage", JSON.stringify(successorHeader)],
+    ["an empty array", "usage", "[]"],
+    ["a refusal", "usage", JSON.stringify({ code: "overloaded", status: 429 })],
+    ["a batch response with a refusal", "invalid_receipt", JSON.stringify({ results: [{ receipt }, { problem: { code: "overloaded", status: 429 } }] })],
+    ["a publication without a receipt", "invalid_receipt", JSON.stringify({ submission_id: receipt.submission_id, published_round: 1 })],
+    ["an ID", "usage", receipt.submission_id],
+    ["a receipt that lacks a member", "invalid_receipt", JSON.stringify({ ...receipt, signatures: undefined })],
+    ["a receipt with two IDs", "invalid_receipt", `{"submission_id":"${brokenReceipt.submission_id}",${line.slice(1)}`],
+    ["a receipt with a malformed member", "usage", JSON.stringify({ ...receipt, signatures: "none" })],
+  ]) {
+    await writeFile(join(inputs, "text"), text);
+    await t.test(`a receipts file with ${name}`, () => assertVerdict(formatFlags(`${TRANSCRIPT} --receipts text`, original), expected));
+  }
+
   const answerWith = (status, headers, body = "<p>") => (_, response) => void response.writeHead(status, headers).end(body);
   const answerWithProblem = (status, code) => answerWith(status, { "Content-Type": "application/problem+json" }, JSON.stringify({ code }));
   const dropRequest = (_, response) => void response.destroy();

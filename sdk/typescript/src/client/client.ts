@@ -491,12 +491,21 @@ export class Client {
       await this.refreshConfiguration(options);
       const { finalRound, configurationRound } = this.#endpoints;
       // An amendment after a recent header cannot have closed the network yet.
-      if (finalRound === 0 && configurationRound + AMENDMENT_DELAY < this.getOpenRound()) {
-        const finding = `the latest round that is served is ${configurationRound}, but round ${this.getOpenRound()} is open`;
+      const openRound = finalRound === 0 ? await this.#estimateOpenRound(options) : 0;
+      if (configurationRound + AMENDMENT_DELAY < openRound) {
+        const finding = `the latest round that is served is ${configurationRound}, but round ${openRound} is open`;
         throw new SuccessorError("successor_unavailable", `a successor of network ${this.network.network_id} cannot be ruled out: ${finding}`);
       }
     }
     return (await this.#openSuccessor(options)).#resolveNetwork(networkId, options);
+  }
+
+  /** Like fetchOpenRound, but falls back on the device's clock. */
+  #estimateOpenRound(options: RequestOptions): Promise<number> {
+    return this.fetchOpenRound(options).catch((error: unknown) => {
+      if (!(error instanceof ClockError || error instanceof RequestError)) throw error;
+      return this.getOpenRound();
+    });
   }
 
   /** Like #resolveNetwork, but also finds an earlier network, for a submission from before the network file was replaced. */

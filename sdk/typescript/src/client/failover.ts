@@ -89,6 +89,8 @@ export class Failover {
           if (!isLongPoll) group.markSlowOperators(result.attempt.startedAt);
           return result.value;
         }
+        // The submissions that the round lacks may be those that wait at a frozen operator.
+        if (result?.error?.shortfall) group.markSlowOperators(result.attempt.startedAt);
         if (result && this.#isExhausted(group.attempts, plan)) throw group.createError(false);
         if (result || !next) continue;
         if (newest?.controller && plan.linkMeter?.isSaturated((meterController ??= new AbortController()).signal)) {

@@ -104,5 +104,6 @@ export class UploadWindow {
     const delayMs = latencyMs - this.#minLatencyMs;
     if (delayMs > 2 * MAX_ANSWER_DELAY_MS) this.#size = Math.min(this.#size, Math.max((usedCount * MAX_ANSWER_DELAY_MS) / delayMs, MIN_SIZE));
     else if (delayMs < MAX_ANSWER_DELAY_MS && this.#waitingSlots.size > 0) this.#size = Math.max(this.#size, Math.min(this.#size + increment, (1 + increment) * usedCount));
+    this.#grantSlots();
   }
 }

@@ -4,10 +4,14 @@ import { hexToBytes } from "@noble/hashes/utils.js";
 import { findIds, type IdItem, type IdMatch } from "./id-text.js";
 
 /** One item of the text, unverified. A `problem` is an operator's refusal, and an `inconsistent` receipt has two values for one member. */
-export type TextItem =
+export type TextItem = (
   | { kind: "receipt" | "problem"; value: Record<string, unknown> }
   | IdItem
-  | { kind: "incomplete" | "inconsistent" | "unrecognized" };
+  | { kind: "incomplete" | "inconsistent" | "unrecognized" }
+) & {
+  /** The item is a result without a receipt, in a batch response or in the output of `petrel submit`. */
+  isMissingReceipt?: boolean;
+};
 
 /** The number of characters around an index that decide whether an item starts there. It bounds the work for each index. */
 const CONTEXT_LENGTH = 128;
@@ -186,8 +190,8 @@ function classifyElement(element: unknown): TextItem[] {
     const shownIds = [wrapper.submission_id ?? value.submission_id, value.submission_id].map((id) => JSON.stringify(id)?.toLowerCase());
     return [shownIds[0] === shownIds[1] ? { kind: "receipt", value } : { kind: "inconsistent" }];
   }
-  if ("code" in value) return [{ kind: "problem", value }];
-  return parseIds(typeof value.submission_id === "string" ? value.submission_id : "");
+  if ("code" in value) return [{ kind: "problem", value, isMissingReceipt: "problem" in wrapper }];
+  return parseIds(typeof value.submission_id === "string" ? value.submission_id : "").map((item) => ({ ...item, isMissingReceipt: "published_round" in value }));
 }
 
 /** Returns the submission IDs in a line, such as "receipt for ID" in a log. */

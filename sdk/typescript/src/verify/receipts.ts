@@ -1,28 +1,36 @@
 // Checks that receipts were honoured. That no submission is published twice is a check of every transcript.
 
 import type { Client } from "../client/client.js";
-import { check, getLabel, type Network, type SubmissionId, VerificationError, verifyReceipt } from "../protocol/index.js";
-import { splitReceiptText } from "../protocol/receipt-text.js";
+import { check, getLabel, type Network, receiptSchema, type SubmissionId, VerificationError, verifyReceipt } from "../protocol/index.js";
+import { splitReceiptText, type TextItem } from "../protocol/receipt-text.js";
 import { AuditError } from "./audit-error.js";
 
+const RECEIPT_MEMBERS = ["version", "round", "batch", "index", "path", "signatures"];
+
 export class ReceiptSet {
-  readonly receiptCount: number = 0;
+  readonly receiptCount: number;
   readonly #unpublishedIds = new Set<SubmissionId>();
   readonly #checkedRounds = new Set<number>();
 
-  /** Verifies the receipts in `text`. Throws an AuditError unless there are some, and all are valid. */
+  /** Verifies the receipts in `text`. Throws an AuditError for an invalid one, and a plain Error if `text` is not a list of receipts. */
   constructor(network: Network, text: string) {
-    try {
-      for (const item of splitReceiptText(text)) {
-        check(item.kind !== "inconsistent", "it has two values for one member, such as submission_id");
-        check(item.kind === "receipt", item.kind === "incomplete" ? "it is truncated or not JSON" : "it is not a receipt");
+    let itemCount = 0;
+    let firstFailure: AuditError | undefined;
+    for (const item of splitReceiptText(text)) {
+      const itemName = `item ${++itemCount} of --receipts`;
+      const syntaxError = describeSyntaxError(item);
+      if (syntaxError) throw new Error(`${itemName}: ${syntaxError}`);
+      try {
+        check(item.kind === "receipt", item.kind === "inconsistent" ? "it has two values for one member, such as submission_id" : "it is a result without a receipt");
         this.#unpublishedIds.add(verifyReceipt(network, item.value).submission_id);
-        this.receiptCount++;
+      } catch (error) {
+        if (!(error instanceof VerificationError)) throw error;
+        firstFailure ??= new AuditError("invalid_receipt", `${itemName}: ${error.message}`);
       }
-      check(this.receiptCount > 0, "the file has no receipt");
-    } catch (error) {
-      throw error instanceof VerificationError ? new AuditError("invalid_receipt", `item ${this.receiptCount + 1} of --receipts: ${error.message}`) : error;
     }
+    if (itemCount === 0) throw new Error("the file of --receipts has no receipt");
+    if (firstFailure) throw firstFailure;
+    this.receiptCount = itemCount;
   }
 
   /** Takes the verified input IDs of `round`, and throws if a receipt's two rounds have now both omitted it. */
@@ -48,6 +56,17 @@ export class ReceiptSet {
     for (const id of this.#unpublishedIds) {
       throw new AuditError("receipt_undecided", `submission ${id} needs rounds ${getLabel(id)} and ${getLabel(id) + 1}, which are not both published and checked`);
     }
+  }
+}
+
+/** Returns undefined for an item that gets a verdict. A receipt that only lacks a member is invalid, as in `petrel verify`. */
+function describeSyntaxError(item: TextItem): string | undefined {
+  if (item.kind === "inconsistent" || item.isMissingReceipt) return undefined;
+  if (item.kind !== "receipt") return item.kind === "incomplete" ? "it is truncated or not JSON" : "it is not a receipt";
+  try {
+    return void receiptSchema.parse(item.value, "receipt");
+  } catch (error) {
+    return RECEIPT_MEMBERS.every((name) => name in item.value) ? (error as Error).message : undefined;
   }
 }
 
