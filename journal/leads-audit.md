@@ -21,6 +21,7 @@ Model testers of release 0.3.0 left these leads unproven. "Ran" means that a tes
 | A slow device clock keeps old addresses | Fixed: `sdk/typescript/test/client-sources.test.js` | Ran |
 | The TypeScript SDK after two handovers | Correct: `sdk/typescript/test/client-chain.test.js` | Ran |
 | Operators that are switched off exhaust a TypeScript client's sockets, as [in Go](bug-dead-operators-exhaust-client-descriptors.md) | Not measured. The upload window and the hedge budget limit the attempts. | Read |
+| A proxy that damages every download ends a TypeScript worker, while a Go one retries | Kept: the manual says that `createRoundVerifier` throws if a quorum serves invalid transcripts. Nothing is paid, and a restart is safe. | Read |
 | React Native has no response streams, so a download there has 20 s in all | Not tried. A device downloads a list only to look up an ID of a network that has ended. | Read |
 
 The tests that release 0.4.0 added for these tools were run against the code without their fixes, and failed there. The exceptions guard a fix against its own side effects, such as a window that must open on a fast link.

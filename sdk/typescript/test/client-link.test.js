@@ -40,6 +40,11 @@ test("the upload window opens on a fast link, also beside frozen operators", asy
   assert.deepEqual((await submitBurst(t, { bytesPerSecond: 1e8, count: 6000, timeoutMs: 10_000, answerBatch })).errorCodes, new Set());
 });
 
+test("an operator that slows down gradually does not close the upload window", async (t) => {
+  const answerBatch = (operator, batch) => waitForDelay(operator === 1 ? Math.min(200 + performance.now(), 15_000) : 200).then(() => batch);
+  assert.deepEqual((await submitBurst(t, { bytesPerSecond: 1e8, count: 4000, timeoutMs: 20_000, answerBatch })).errorCodes, new Set());
+});
+
 async function submitToSmallRound(t, frozenOperator, timeoutMs) {
   const storedSubmissions = new Set();
   async function answerBatch(operator, batch) {

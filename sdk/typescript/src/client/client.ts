@@ -190,7 +190,9 @@ export class Client {
         this.#submitLatencyMs += (performance.now() - start - this.#submitLatencyMs) / 8;
         return receipt;
       });
-      return this.#followMoves(signal, () => this.#askAny({ hedgeDelayMs, signal, acquireSlot }, sendSubmission));
+      // The window cannot tell a slow link from a slow operator, so the next submissions try another one.
+      const plan = { hedgeDelayMs, signal, acquireSlot, maxLatencyMs: this.#uploadWindow.maxLatencyMs };
+      return this.#followMoves(signal, () => this.#askAny(plan, sendSubmission));
     });
   }
 

@@ -28,6 +28,8 @@ export interface FailoverPlan {
   isExhaustive?: boolean;
   /** Postpones the hedges of a download while the link is saturated. */
   linkMeter?: LinkMeter;
+  /** An operator that succeeds later than this is asked last by the next requests. */
+  maxLatencyMs?: number;
   /** Is awaited before each attempt that is no hedge. */
   acquireSlot?: () => Promise<void>;
   signal?: AbortSignal;
@@ -87,6 +89,7 @@ export class Failover {
         if (!result && performance.now() >= endTime) throw group.createError(true);
         if (result && !result.error) {
           if (!isLongPoll) group.markSlowOperators(result.attempt.startedAt);
+          if (performance.now() - result.attempt.startedAt > (plan.maxLatencyMs ?? Infinity)) result.attempt.health.isHealthy = false;
           return result.value;
         }
         // The submissions that the round lacks may be those that wait at a frozen operator.

@@ -70,6 +70,11 @@ export class UploadWindow {
     }
   }
 
+  /** The latency above which an answer keeps the window from growing. */
+  get maxLatencyMs(): number {
+    return this.#minLatencyMs + MAX_ANSWER_DELAY_MS;
+  }
+
   #requestSlot(): Slot {
     const slot = {} as Slot;
     slot.granted = new Promise((grant, fail) => Object.assign(slot, { grant, fail }));
