@@ -17,13 +17,13 @@ Times are simulated. "Read" means that the test's source was read, and its old f
 | `one-failure`, seed 53, removed twice from `plans.jsonl` | Run: 5.135 s, and 5.055 s for its variation, against 5 s | Open, expected failure |
 | `four-in-turn`, 10.6 s against 10 s | That plan was not found. A search of 12 × 10 steps from the stored plans found one of 10.025 s. | Open, expected failure |
 | Five plans that 39893c3 replaced | Run: all meet their limits. | Back in `plans.jsonl` |
-| `disputing-liars` allows 80 s in place of 45 s | Read: still so, and skipped by default. `liars-and-failures` has no limit of 45 s either. | Open |
+| `disputing-liars` allows 80 s in place of 45 s | Read in the history: neither it nor `liars-and-failures` ever had a limit of 45 s. 559576d added the 80 s to a family that had only the bound. The [goal of 45 s](dispute-order.md) is missed. | Never loosened |
 | Heap limits of `TestSustainedOverload` and `TestResourcesStayLevel` | Read: both add `roundBufferSize` under load, and apply 4 MiB and 1 MiB when idle. The second has three operators, and limits the retained heap to 1 MiB under load. | Open |
 | Test load pauses at four unfinished rounds | Read: still so (`maxRunningGenerators`), because operators limit a backlog only at 180 s or two full rounds. Run: `faulttest.TestOperatorsLimitTheirOwnBacklog` fills every round, and requires that refusal and the recovery. | Covered by a new test |
-| One malicious cluster for three cores | Read: still so (`clusterSlots`). | Open |
-| Evidence is expected only against cheaters whose proof was read | Read: still so, with at least one accused. | Open |
+| One malicious cluster for three cores | Read: still so (`clusterSlots`). With more, operators pause for seconds, which is [an open bug](bug-honest-shuffler-excluded.md). | Open |
+| Evidence is expected only against cheaters whose proof was read | Read: a cheater that times out is excluded, and its proof is then never fetched, so no evidence can exist. At least one must still be accused. | The old test was wrong |
 | The fork test allows one decrypted input set | Read: it requires seven confirmations, and refuses a second set. | Follows the release rule |
-| The P1 checker ignores acks that no entry used | Read: `fifthFault` and `ignoresUnusedAcks` remain. | Open |
+| The P1 checker ignores acks that no entry used | Run: it now drops only acks older than `AckTimeout`, which no honest entry uses, and the 499 default seeds with lost disks pass. `fifthFault` remains for [an open bug](bug-receipt-with-one-honest-ack.md). | Restored, except for that bug |
 | The margin check first ends faults that status cannot see | Run: the check keeps loss and slowness, which [status now reports](bug-margin-too-high.md). | Restored |
 | `submitPayload` retried when `submit --wait` printed nothing | Read: that now fails the test. It still retries a proven expiry, and a publication without a receipt. | Partly restored |
 | `waitForIntake` waits out a `recovering` refusal | Run: it is gone. The state `no_quorum` now also waits until admission knows the open labels. | Restored |

@@ -99,16 +99,22 @@ func (c *Cascade) ObserveUsage(usage Usage) {
 func (c *Cascade) diagnoseLateRound() {
 	c.diagnoser.completeReport()
 	if r := c.findActiveRound(); r != nil {
-		if r.isStalled() && isProbedSize(r.input.RowCount) {
+		if r.isStalled() && c.canDiagnose(r.input.RowCount) {
 			c.startDiagnosis(r.number)
 		}
 		return
 	}
 	next, rowCount := c.forgottenRound+1, c.preparation.rowCount
 	allowance := c.peers.GetTimeout()/stallDivisor + c.stragglers.probes.getListTime(rowCount)
-	if delay := c.env.Wall.Sub(c.env.Network.Cutoff(next)) - allowance; delay > 0 && delay < c.peers.GetTimeout() && isProbedSize(rowCount) {
+	if delay := c.env.Wall.Sub(c.env.Network.Cutoff(next)) - allowance; delay > 0 && delay < c.peers.GetTimeout() && c.canDiagnose(rowCount) {
 		c.startDiagnosis(next)
 	}
+}
+
+// canDiagnose is false if the quorum's processors are slow. Operators that share their cores and disk look idle and stalled in
+// every round, and starve each other for longer than diagnosisTimeout. The wait budgets still exclude a bottleneck there.
+func (c *Cascade) canDiagnose(rowCount int) bool {
+	return isProbedSize(rowCount) && c.stragglers.getQuorumShuffleTime(rowCount) <= maxStepTime
 }
 
 // progressMark is the state of a round when it last advanced, or had a known reason not to.

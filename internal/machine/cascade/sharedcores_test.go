@@ -39,3 +39,10 @@ func TestSharedCoresExplainAShortSilence(t *testing.T) {
 		t.Error("operator 3 was not accused after maxSchedulingDelay")
 	}
 }
+
+func TestSharedCoresStartNoDiagnosis(t *testing.T) {
+	r := newRoundOnSharedCores()
+	if r.runFor(time.Minute); r.diagnoser.getOwnReport().Round != 0 {
+		t.Error("a round that is as slow as the quorum's processors was diagnosed")
+	}
+}
