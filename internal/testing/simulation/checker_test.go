@@ -26,8 +26,8 @@ type checker struct {
 	isForkAllowed bool
 	// isSecondHeaderAllowed is set if the two sides of a fork stay apart for longer than the release rule waits.
 	isSecondHeaderAllowed bool
-	// ignoresUnusedAcks counts a receipt only once an entry issues it. That suits runs with lost
-	// disks and no timely quorum, whose safety relies on entries discarding old acks.
+	// ignoresUnusedAcks forgets each ack after intake.AckTimeout, as every honest entry does. That suits
+	// runs with lost disks and no liar, whose safety relies on that timeout.
 	ignoresUnusedAcks bool
 	// fifthFault is an honest operator that leaves beside four liars. P1 does not cover a batch
 	// that only it has acked, so its acks also count only once an entry issues a receipt.
@@ -112,7 +112,7 @@ func (c *checker) observeMessage(sender *node, message machine.Message) {
 		if message.Tip.Label < c.closedRounds[sender.index] && !c.rolledBack.Contains(sender.index) {
 			c.failf("operator %d acked label %d after closing round %d", sender.index, message.Tip.Label, c.closedRounds[sender.index])
 		}
-		if !c.ignoresUnusedAcks && !c.fifthFault.Contains(sender.index) {
+		if !c.fifthFault.Contains(sender.index) {
 			c.observeAck(sender.index, message)
 		}
 	case release.Confirmations:

@@ -31,6 +31,12 @@ func (c *checker) observeAck(signer int, ack intake.Ack) {
 	for offset := range acked.ackers {
 		if c.coalition.members != 0 || ack.Target == intake.AnyTarget || ack.Target == ack.Tip.Label+uint64(offset) {
 			acked.ackers[offset].Add(signer)
+			acked.ackedAt[offset][signer] = c.now
+		}
+		for acker := range acked.ackers[offset].All() {
+			if c.ignoresUnusedAcks && c.now-acked.ackedAt[offset][acker] >= intake.AckTimeout {
+				acked.ackers[offset].Remove(acker)
+			}
 		}
 		if (acked.ackers[offset] | c.coalition.members).Len() >= quorum {
 			c.addReceipts(acked)
