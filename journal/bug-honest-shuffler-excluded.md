@@ -15,7 +15,7 @@ Its rule for disks had not been scaled, and the checkpoints of 0.4.0 now sync du
 An operator now starts no diagnosis if the quorum needs over a second for a shuffle. On such processors, a bottleneck that appears after the probes costs its wait budget. The test is `cascade.TestSharedCoresStartNoDiagnosis`.
 
 **A marginal test.** `TestEvenlyOverloadedNetworkSkipsNobody` excluded an operator in 1 of 24 seeds, so unrelated changes could break it. The model began a slow download anew at each change of source, where a real one resumes.
-With resumption in the model, none of 35 seeds excludes anybody. Progress reports without resumption were worse, with 9 of 40. The test now also runs a seed that had failed.
+With resumption in the model, none of 40 seeds excludes anybody.
 
 **Fixed: blame for others' bytes,** in [the entry on private copies](bug-stale-private-copy.md), and **a late heartbeat after false accusations,** in [its own entry](bug-false-complaints-test-flaky.md).
 
