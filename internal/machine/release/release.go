@@ -63,6 +63,7 @@ type round struct {
 	forwardedAt time.Duration // A value of Env.Uptime.
 
 	intervalStartedAt time.Duration // The start of the waitInterval that CountWaits counts next.
+	pendingWait       time.Duration // The counted intervals that the stored total lacks.
 }
 
 // Machine applies the release rule to every unpublished round, so the waits of overdue

@@ -16,11 +16,16 @@ import (
 // The other side of a fork must then have been out of reach in both directions. Each counted interval ends with
 // a broadcast of the decision, which halts that side or makes it adopt the decision. And one agreement.Summary from
 // that side ends the counting for good. A summary is unsigned, so it halts nobody and the wait of one process remains.
+//
+// A message may need the release delay to arrive, with the set-up of its connection, and a restart loses it.
+// So a process adds its intervals only once it has run for that long, and for summaryTimeout.
 
 const (
 	waitPrefix = "release/wait/"
 	// waitInterval is the unit of the total. The last, partial interval of a process is not counted.
 	waitInterval = time.Second
+	// summaryTimeout exceeds the time between two summaries of a peer.
+	summaryTimeout = agreement.SummaryPeriod * 3 / 2
 	// minTotalWait is a third of the time from the cutoff to the promised publication.
 	minTotalWait = time.Minute
 )
@@ -50,7 +55,7 @@ func (m *Machine) MarkDisputed(number uint64) {
 	}
 }
 
-// CountWaits must be called at each Tick. It adds an elapsed interval to the total of each of the oldest waiting rounds,
+// CountWaits must be called at each Tick. It counts an elapsed interval for each of the oldest waiting rounds,
 // if this operator hearsQuorum. It returns those rounds, whose decisions the caller must broadcast in the same step.
 func (m *Machine) CountWaits(hearsQuorum bool) (rounds []uint64) {
 	for number := m.forgottenRound + 1; number <= m.forgottenRound+agreement.TrackedRoundCount; number++ {
@@ -60,9 +65,11 @@ func (m *Machine) CountWaits(hearsQuorum bool) (rounds []uint64) {
 		case !hearsQuorum || record.IsDisputed || m.isConfirmed(number) || m.isTotalWaitComplete(number):
 			r.intervalStartedAt = m.env.Uptime
 		case m.env.Uptime-r.intervalStartedAt >= waitInterval:
-			r.intervalStartedAt += waitInterval
-			m.storeWait(waitRecord{Round: number, Total: record.Total + waitInterval})
+			r.intervalStartedAt, r.pendingWait = r.intervalStartedAt+waitInterval, r.pendingWait+waitInterval
 			rounds = append(rounds, number)
+		case r.pendingWait > 0 && m.env.Uptime >= m.env.Network.ReleaseDelay+summaryTimeout:
+			m.storeWait(waitRecord{Round: number, Total: record.Total + r.pendingWait})
+			r.pendingWait = 0
 		}
 	}
 	return rounds

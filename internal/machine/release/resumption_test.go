@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"petrel.example/petrel/internal/machine/agreement"
 	"petrel.example/petrel/internal/machine/machinetest"
 )
 
@@ -33,9 +34,9 @@ func runProcess(m *Machine, disk machinetest.Store, lifetime time.Duration, hear
 
 func TestShortProcessesReleaseAfterSixtyBroadcasts(t *testing.T) {
 	disk := machinetest.Store{}
-	for processCount := 1; processCount <= 12; processCount++ {
+	for processCount := 1; processCount <= 5; processCount++ {
 		m := startProcess(t, disk)
-		if broadcastCount := runProcess(m, disk, 5500*time.Millisecond, true); broadcastCount != 5 || m.IsReleased(1) != (processCount == 12) {
+		if broadcastCount := runProcess(m, disk, 12500*time.Millisecond, true); broadcastCount != 12 || m.IsReleased(1) != (processCount == 5) {
 			t.Errorf("process %d: %d broadcasts, released %t", processCount, broadcastCount, m.IsReleased(1))
 		}
 	}
@@ -43,6 +44,16 @@ func TestShortProcessesReleaseAfterSixtyBroadcasts(t *testing.T) {
 	m.Forget(1)
 	if disk.Apply(m.env.TakeEffects().Writes); len(startProcess(t, disk).waits) > 0 {
 		t.Error("the wait of a published round is still stored")
+	}
+}
+
+func TestProcessesWithinReleaseDelayAddNothing(t *testing.T) {
+	disk := machinetest.Store{}
+	for processCount := 1; processCount <= 30; processCount++ {
+		m := startProcess(t, disk)
+		if runProcess(m, disk, m.env.Network.ReleaseDelay+agreement.SummaryPeriod, true); m.IsReleased(1) {
+			t.Fatalf("process %d has released", processCount)
+		}
 	}
 }
 

@@ -31,6 +31,8 @@ const (
 	// fromTheStart is a fault.Start that precedes the run.
 	fromTheStart seconds = -1000
 	maxLiarDelay         = 45 * time.Second
+	// minReleasingLifetime exceeds the release delay. TestRestartsWithinReleaseDelayDoNotBlockRelease has shorter ones.
+	minReleasingLifetime seconds = 12
 	// maxDisputeDelay makes the one family that exceeds maxLiarDelay maximize the time from the decision.
 	maxDisputeDelay = 80 * time.Second
 )
@@ -82,13 +84,13 @@ var families = []family{
 		p.varyHosts()
 	}},
 	{name: "moving-faults", maxFromCutoff: publicationDeadline, fixesFaults: true, draw: func(p *planner) {
-		p.addMovingFaults(newBlockedUploads, p.random.IntN(maxFaultCount), "freeze", "cut")
+		p.addMovingFaults(newBlockedUploads, p.random.IntN(maxFaultCount), 0, "freeze", "cut")
 	}},
 	{name: "moving-restarts", maxFromCutoff: publicationDeadline, fixesFaults: true, draw: func(p *planner) {
-		p.addMovingFaults(newBlockedUploads, p.random.IntN(maxFaultCount), "crash")
+		p.addMovingFaults(newBlockedUploads, p.random.IntN(maxFaultCount), 0, "crash")
 	}},
 	{name: "moving-beside-outage", maxFromCutoff: publicationDeadline, fixesFaults: true, draw: func(p *planner) {
-		p.addMovingFaults(newOutage, 1+p.random.IntN(maxFaultCount-1), "crash", "crash", "freeze", "cut")
+		p.addMovingFaults(newOutage, 1+p.random.IntN(maxFaultCount-1), minReleasingLifetime, "crash", "crash", "freeze", "cut")
 	}},
 	{name: "mixing-liars", maxFromDecision: maxLiarDelay, drawExtraFault: (*planner).drawMixingTactic, draw: func(p *planner) {
 		p.RoundCount = drawItem[uint64](p.world, 1, 1, 1, 3)

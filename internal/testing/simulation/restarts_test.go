@@ -8,6 +8,7 @@ import (
 	"petrel.example/petrel/internal/machine"
 	"petrel.example/petrel/internal/machine/agreement"
 	"petrel.example/petrel/internal/machine/publish"
+	"petrel.example/petrel/internal/testing/knownbug"
 	"petrel.example/petrel/protocol"
 )
 
@@ -24,14 +25,20 @@ func (n *node) scheduleRestarts(getLifetime func() time.Duration) {
 	})
 }
 
-func TestRestartsWithinReleaseDelayDoNotBlockRelease(t *testing.T) {
+func TestAlternatingRestartsDoNotBlockRelease(t *testing.T) {
 	t.Parallel()
-	for _, lifetime := range []time.Duration{6 * time.Second, 10 * time.Second, 17 * time.Second} {
-		runAlternatingRestarts(t, lifetime)
+	for _, lifetime := range []time.Duration{12 * time.Second, 17 * time.Second} {
+		w := runAlternatingRestarts(t, lifetime)
+		t.Logf("lifetime %v: published %v after the cutoff", lifetime, w.now-w.getCutoff(1))
 	}
 }
 
-func runAlternatingRestarts(t *testing.T, lifetime time.Duration) {
+func TestRestartsWithinReleaseDelayDoNotBlockRelease(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "alternating-restarts-block-release", runAlternatingRestarts(t, 10*time.Second).takeViolation("no progress"))
+}
+
+func runAlternatingRestarts(t *testing.T, lifetime time.Duration) *world {
 	w := startScenario(t, 1, setDefaultTimeouts)
 	w.submitForReceipt(1)
 	w.skipTo(w.getCutoff(1) - 5*time.Second)
@@ -41,7 +48,7 @@ func runAlternatingRestarts(t *testing.T, lifetime time.Duration) {
 		w.runFor(lifetime / 2)
 	}
 	w.expectPublicationWithin(newSet(1, 2, 3, 4), 1, publicationDeadline)
-	t.Logf("lifetime %v: published %v after the cutoff", lifetime, w.now-w.getCutoff(1))
+	return w
 }
 
 // takeViolation returns and clears the run's violation if its text contains expected. Any other one still fails the test.
@@ -152,6 +159,7 @@ func TestRestartingRegionAmongLiarsDecryptsNoSecondInputSet(t *testing.T) {
 
 // No process lives for the wait of the release rule. The links between the two sides carry a message
 // in one direction during a process's life, but no round trip. Some seeds also lose every decision and header.
+// In odd seeds, no process lives for one message delay, which is still below the release delay.
 func TestForkWithShortLivedProcessesDecryptsNoSecondInputSet(t *testing.T) {
 	t.Parallel()
 	forkCount := 0
@@ -163,6 +171,9 @@ func TestForkWithShortLivedProcessesDecryptsNoSecondInputSet(t *testing.T) {
 		w.offerTwoValues(first, second)
 		lifetime := 8*delta + w.drawDuration(releaseDelay)
 		delay := lifetime/2 + w.drawDuration(lifetime/2-3*delta)
+		if offset%2 == 1 {
+			lifetime, delay = releaseDelay-2*delta, releaseDelay-delta
+		}
 		w.updateLinks(first, second, func(l *link) { l.delay = delay })
 		w.updateLinks(second, first, func(l *link) { l.delay = delay })
 		losesDecisions := w.drawBool(50)
@@ -177,7 +188,7 @@ func TestForkWithShortLivedProcessesDecryptsNoSecondInputSet(t *testing.T) {
 		w.applyToNodes(first|second, func(n *node) {
 			n.schedule(w.drawDuration(delta), func() { n.scheduleRestarts(func() time.Duration { return lifetime + w.drawDuration(delta) }) })
 		})
-		w.runUntil(w.getCutoff(1)+2*time.Minute, nil)
+		w.runUntil(w.getCutoff(1)+publicationDeadline, nil)
 		w.checkOneInputSetReleased(1)
 		forkCount += len(w.checker.getRound(1).decidedValues) / 2
 	}
