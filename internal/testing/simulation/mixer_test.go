@@ -137,6 +137,7 @@ func (p *process) dropFile(name cascade.File) {
 	file := p.openFile(name)
 	*file = workFile{waiters: file.waiters, dropCount: file.dropCount + 1}
 	delete(p.preparations, preparationKey{file: name})
+	delete(p.partialDownloads, name)
 	p.renewOffers(name)
 }
 
