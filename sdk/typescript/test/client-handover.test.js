@@ -165,7 +165,8 @@ test("the old operators correct a successor's addresses that came from a mirror"
   await expectPayments(handover, ["old", "new"], net.createClient({ mirror, onRetry: () => net.setFault(undefined) }));
 });
 
-test("no single server holds a worker", { concurrency: true }, (t) => Promise.all(Object.entries({
+// The cases run one at a time, so that the CPU time of one does not count against the timeout of another.
+test("no single server holds a worker", { concurrency: 1 }, (t) => Promise.all(Object.entries({
   async "a mirror that stalls a transcript or a list"(t, { net }) {
     const client = net.createClient({ mirror: await startServer(t, () => {}), hedgeDelayMs: 40 });
     const options = { signal: AbortSignal.timeout(19_000) };
