@@ -12,7 +12,7 @@ Outside it, an uncharged submission gives `ErrUnrecordedRound`, and a charge exp
 
 **Rejected.** A permanent error would strand every device whose request met the back end's restart. Separate commits for the old rounds would call wallets' functions without a header, which they take for an abandonment.
 
-**Cost.** Up to 5 s and about one full round's rows for each settlement, until the first round is reached. At 60,000 inputs a round, that takes as long as the store ran on 0.3.0, newest rounds first.
+**Cost.** Up to 5 s and about one full round's rows for each settlement, until the first round is reached. Writing 60,000 such rows held SQLite's lock for 1.0 to 1.6 s (two runs on one busy core). At 60,000 inputs a round, that takes as long as the store ran on 0.3.0, newest rounds first.
 A closed network keeps the error, because its checkpoint has no header. `Abandon` reads no round, so before the first new settlement it still refunds such a late charge; that only undoes its debit.
 
 **Tests.** `payout.TestRoundsOfRelease030` and `payout-outcomes.test.js`. Both SDKs also open the dumps of a Go and a TypeScript store of 0.3.0, on both databases.
