@@ -17,7 +17,6 @@ time. A database with fewer commits than `N` counts as restored. A file beside `
 returns with its inodes. The operator now also clears a loss before its first signature leaves, and not at a later tick.
 
 **Cost.** The data format is version 4, so there is no downgrade. Each commit has one more unsynced rename; its time was not measured. Without birth
-times, `chown -R` or `chmod -R` makes the directory count as a copy, which `--trust-data` overrides. So can an old backup of the rest of the operator's
-directory that is unpacked beside a newer `data/`.
+times, `chown -R` or `chmod -R` makes the directory count as a copy, which `--trust-data` overrides.
 
 **Tests.** `store.TestRestoreInPlaceIsALoss`, `store.TestEarlierDataDirectoryIsALoss`, `store.TestCurrentDataIsNoLoss` and `store.TestDirectoryOfRelease030OpensWhole`.

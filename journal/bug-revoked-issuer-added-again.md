@@ -6,7 +6,7 @@ Status: fixed
 
 **Symptom.** A draft that adds a key has four approvals when its revocation is approved. If its fifth approval comes before that operator has seen the revocation's
 quorum, one round adopts both, and in half of all cases the key stays valid. A malicious operator can also give the fifth approval later, and seal the draft itself.
-This was shown on the state machine, and not with processes.
+The race was shown on the state machine.
 
 **Cause.** The earlier fix controls only what honest operators approve and seal. The rule of adoption accepts any amendment with five approvals.
 
@@ -19,4 +19,5 @@ does not stop a malicious fifth approval. A new rule of adoption needs a marker 
 **Cost.** The key is valid until the second revocation applies, which normally is for one label. It stays if it has become the only issuer. A key that 0.3.0 added again on purpose
 is revoked if five operators upgrade within 32 rounds of that addition.
 
-**Test.** `replica.TestRevivedIssuerIsRevokedAgain`, which fails without the fix.
+**Test.** `replica.TestRevivedIssuerIsRevokedAgain`, which fails without the fix. With nine processes of 0.3.0 that had added a revoked key, five upgrades
+led to its revocation, and the verifier of 0.3.0 accepted all rounds.

@@ -44,14 +44,27 @@ func (o *Operator) RunProcess(ctx context.Context) error {
 	if err := o.Run(ctx); !errors.Is(err, ErrNeedsRestart) || ctx.Err() != nil {
 		return err
 	}
-	arguments := slices.Clone(os.Args)
-	if !o.node.Load().store.IsReplaced() { // The directory has recorded the rollback that --restored declares.
-		arguments = slices.DeleteFunc(arguments, func(argument string) bool { return strings.HasPrefix(argument, "--restored") })
-	}
+	spentFlags := listSpentFlags(o.node.Load().store)
+	arguments := slices.DeleteFunc(slices.Clone(os.Args), func(argument string) bool {
+		name, _, _ := strings.Cut(argument, "=")
+		return slices.Contains(spentFlags, name)
+	})
 	executable, err := os.Executable()
 	keysEntry, keysErr := o.writeRestartKeys()
 	if err = errors.Join(err, keysErr); err == nil {
 		err = syscall.Exec(executable, arguments, append(os.Environ(), keysEntry))
 	}
 	return fmt.Errorf("%w: %w", ErrNeedsRestart, err)
+}
+
+// listSpentFlags returns the flags that must not apply to whatever the next start finds in place of opened.
+func listSpentFlags(opened *store.Store) []string {
+	switch {
+	case opened.IsReplaced():
+		// The administrator has not vouched for the other directory, and that has not recorded a declared rollback.
+		return []string{"--trust-data", "--accept-data-loss"}
+	case opened.IsReadableAgain():
+		return []string{"--restored"} // Only the next start can apply --trust-data.
+	}
+	return []string{"--restored", "--trust-data"}
 }

@@ -15,8 +15,9 @@ import (
 
 // lastUsedFile is the file at Options.LastUsedPath:
 //
-//	u64be(commit count) || readTagOrigins || SHA-256 of both
+//	its own inode and birth time || u64be(commit count) || readTagOrigins || SHA-256 of all that
 //
+// A copy, as from a backup of the operator's directory, may be outdated and proves nothing.
 // It is overwritten in place, which needs no free space, and synced only for new origins.
 // So its count can lag behind the database, and power loss can tear it. It then proves nothing.
 type lastUsedFile struct {
@@ -33,7 +34,12 @@ type lastUsedFile struct {
 func (f *lastUsedFile) compareDirectory(directory string) (_ Loss, minCommitCount uint64, err error) {
 	recorded, err := readOptionalFile(f.path)
 	content, ok := stripChecksum(recorded)
-	if err != nil || !ok || len(content) < 8 {
+	if err != nil || !ok {
+		return LossNone, 0, err
+	}
+	ownOrigin, err := f.readOwnOrigin()
+	content, isOriginal := bytes.CutPrefix(content, ownOrigin)
+	if err != nil || !isOriginal || len(content) < 8 {
 		return LossNone, 0, err
 	}
 	origins, err := readTagOrigins(directory)
@@ -81,12 +87,21 @@ func (f *lastUsedFile) writeContent(commitCount uint64) error {
 	if err != nil {
 		return err
 	}
-	content := appendChecksum(append(binary.BigEndian.AppendUint64(nil, commitCount), f.origins...))
+	ownOrigin, err := f.readOwnOrigin()
+	if err != nil {
+		return errors.Join(err, file.Close())
+	}
+	content := appendChecksum(append(binary.BigEndian.AppendUint64(ownOrigin, commitCount), f.origins...))
 	if _, err = file.Write(content); err == nil && !f.isSynced {
 		err = errors.Join(file.Truncate(int64(len(content))), file.Sync(), durable.SyncDirectory(filepath.Dir(f.path)))
 		f.isSynced = err == nil
 	}
 	return errors.Join(err, file.Close())
+}
+
+func (f *lastUsedFile) readOwnOrigin() ([]byte, error) {
+	file, err := statOrigin(f.path)
+	return appendOrigin(nil, file.inode, file.birthNanoseconds), err
 }
 
 // readOptionalFile returns nil for a file that does not exist.

@@ -78,3 +78,13 @@ func TestInterruptedMarkRecoveredIsRepeated(t *testing.T) {
 	commitRecord(t, directory, options, recordCount)
 	checkOpen(t, directory, options, LossNone, recordCount+1)
 }
+
+func TestLastUsedFileFromABackupIsNoLoss(t *testing.T) {
+	directory := createDirectory(t)
+	options := Options{LastUsedPath: directory + ".last"}
+	checkOpen(t, directory, options, LossNone, recordCount)
+	runScript(t, directory, "cp -a data.last backup; rm -r data")
+	commitRecord(t, directory, options, 0)
+	runScript(t, directory, "mv backup data.last")
+	checkOpen(t, directory, options, LossNone, 1)
+}

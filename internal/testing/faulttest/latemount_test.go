@@ -10,7 +10,16 @@ import (
 	"petrel.example/petrel/internal/testing/clustertest"
 )
 
-// Two renames stand for the mount: the path of the data leads to another directory than the open files.
+// mountDirectory puts data.unmounted in place of the running operator's data. As after a mount,
+// the path then leads to another directory than the open files are in.
+func (c *Cluster) mountDirectory(operator int) {
+	path := c.getDataPath(operator)
+	c.RequireSuccess(c.GetProcess(operator).Pause())
+	c.RequireSuccess(os.Rename(path, path+".hidden"))
+	c.RequireSuccess(os.Rename(path+".unmounted", path))
+	c.RequireSuccess(c.GetProcess(operator).Resume())
+}
+
 func TestDiskThatIsMountedDuringTheWaitForPeersIsUsed(t *testing.T) {
 	for _, flags := range [][]string{nil, {"--restored"}} {
 		t.Run(fmt.Sprint(flags), func(t *testing.T) {
@@ -24,10 +33,7 @@ func TestDiskThatIsMountedDuringTheWaitForPeersIsUsed(t *testing.T) {
 			c.RequireSuccess(c.StartCommand(1, c.NewCommand(1, flags...)))
 			c.WaitForLog(`msg="state changed"`+" state=recovering published_round=0 reason=data_lost", 1)
 			startTime := c.readMetrics(1)["petrel_start_time_seconds"]
-			c.RequireSuccess(c.GetProcess(1).Pause())
-			c.RequireSuccess(os.Rename(path, path+".hidden"))
-			c.RequireSuccess(os.Rename(path+".unmounted", path))
-			c.RequireSuccess(c.GetProcess(1).Resume())
+			c.mountDirectory(1)
 
 			c.WaitForRound(1, round) // No peer runs, so only the disk has it.
 			c.StartOperators(2, 3)
@@ -40,4 +46,18 @@ func TestDiskThatIsMountedDuringTheWaitForPeersIsUsed(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestTrustDoesNotPassToADirectoryThatIsMountedLater(t *testing.T) {
+	c := newSmallCluster(t)
+	c.StartOperators(1, 2, 3)
+	c.KillOperators(1)
+	path := c.getDataPath(1)
+	c.RequireSuccess(os.Rename(path, path+".unmounted"))
+	c.replaceDirectory(path, c.copyDirectory(path+".unmounted"))
+	c.RequireSuccess(c.StartCommand(1, c.NewCommand(1, "--trust-data")))
+	c.obtainReceipt(1)
+	c.checkNoLoss(1)
+	c.mountDirectory(1)
+	c.waitForLoss(1, store.LossCopied)
 }
