@@ -107,8 +107,6 @@ Each `bug-NAME.md` records one bug: its finder, symptom, cause, fix, cost and te
 | [test-reliability](test-reliability.md) | Which tests depend on luck or on an idle machine? |
 | [limit-decisions](limit-decisions.md) | Which accepted limits of release 0.3.0 break a promise? |
 | Leads in [storage](leads-storage.md), [mixing](leads-mixing.md), [wallets](leads-wallet.md) and [audit tools](leads-audit.md) | Which suspected bugs of release 0.3.0 were real? |
-| [replaced-tests-review](replaced-tests-review.md) | Is every test that changed after 0.3.0 as strict as it was? |
-| [fix-costs](fix-costs.md) | What do the fixes of 0.4.0 cost in time? |
 
 ## Replaced designs
 
