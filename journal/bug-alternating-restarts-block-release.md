@@ -1,26 +1,22 @@
-# Restarts within every `release_delay` block the release
+# Alternating restarts block the release
 
 Status: open
 
 An independent model tester of stalls restarted two operators in turn, with three others down. No process lived for the 20 s of the release wait, so the round was never decrypted.
-That case is fixed for processes that last for `release_delay` + 1.5 s, and the tester's script now publishes.
 
-**First attempt.** Commit 41fa92d stored the time listened, and let a restarted process release after `release_delay` + 1.5 s more. An independent model reviewer
-described a schedule with two restarts and one lost decision in which both sides of a fork might then decrypt, and we undid it.
+Three fixes let the wait outlast a restart. Independent model reviewers broke each one, and we undid it, because a delay is better than a leak. The rule is again that of 0.3.0.
 
-**Fix.** The wait of one process is unchanged. Beside it, an operator stores a total of the whole seconds in which it has waited and heard four peers, and releases at 60 s.
-It broadcasts its decision with each counted second, so no single lost message matters. One summary of another decision voids the total, also for later processes.
-A process adds its seconds only once it has run for that long, which is one message delay and the time between two summaries.
+| Attempt | Rule | How it leaked, with four liars |
+|---|---|---|
+| 41fa92d | Store the time listened, and release after `release_delay` + 1.5 s more. | Two restarts and one lost decision. This was argued, not run. |
+| 2c62d6e | Add up 60 s in which four peers are heard, repeat the decision each second, and void the total at any report of another decision. | On real processes, with lifetimes of 4.6 s and links of 0.98 s: a new connection needs five message delays, so no report arrived. |
+| 1edcc6d | The same, but count only processes that last for `release_delay` + 1.5 s. | In the simulation, both sides restart every 15 s, half a period apart, behind links of 9 s. All five seeds decrypted two sets, and none did with 0.3.0. |
 
-**Second attempt.** Commit 2c62d6e lacked that last condition, so that any lifetime would do. An independent model reviewer then got two sets decrypted on real processes, with four liars,
-lifetimes of 4.6 s and links of 0.98 s. A new connection needs five message delays, so no summary arrived. The simulation has no connection set-up, and had missed it.
+The third also leaked if the liars delayed a restarted operator's recovery. Counting from the forwarding of the decision closed that case, but not the one in the table.
 
-**What remains.** A process that ends within `release_delay` cannot tell three crashed peers from three slow ones that hold another decision. It can wait or it can leak, and it waits.
-A malicious operator can also void the total with a false summary, so that only processes of 20 s release.
+**Why no shorter wait is safe.** A message needs its sender and its recipient to run for the whole delay, which may be `release_delay`. Two processes that each last for less than twice that can be out of
+phase so that they never do. Each then sees what it would see if the other side had crashed, however often it restarts. So if such processes ever release, both sides of a fork do.
+A fix would have to assume faster links after a restart than the release rule does otherwise, which weakens the privacy promise.
 
-**Cost.** While a round waits, each operator syncs one small record and sends eight copies of the decision every second. Rounds with seven timely confirmations do neither.
-Processes of 11.5 to 20 s now need a fork's messages within their lifetime, where they used to wait for ever.
-
-**Tests.** `simulation.TestAlternatingRestartsDoNotBlockRelease` has lifetimes of 12 and 17 s. `TestRestartsWithinReleaseDelayDoNotBlockRelease`, with 10 s, is expected to fail.
-The fork tests with restarts had little power, because the simulated liars completed no chain for an operator that had withdrawn. They now fail as soon as two input sets are released.
-`TestForkWithShortLivedProcessesDecryptsNoSecondInputSet` fails if summaries void nothing, or if young processes count.
+**Tests,** in `internal/testing/simulation`. `TestRestartsWithinReleaseDelayDoNotBlockRelease`, with lifetimes of 10 and 17 s, is expected to fail. `TestAlternatingRestartsDoNotBlockRelease` passes with 25 s.
+`TestSidesThatRestartInTurnDecryptNoSecondInputSet` fails with the third attempt. The fork tests with restarts now fail as soon as two input sets are released, even if the simulated liars complete no chain for one.

@@ -16,4 +16,7 @@ It needs both the liars and the isolation, which is one fault more than the limi
 **What it does not show.** It needs an isolation of about 180 s, and the release rule resists only `release_delay`. That gap is a setting: up to 42 s are accepted with the default Δ.
 Each further second adds two to every round with three operators down, and no value removes the bug, so the default is unchanged. Always requiring seven confirmations would prevent the leak, and stop all rounds with three down.
 
-Expected failure: `TestIsolatedOperatorAmongLiarsDecryptsNoSecondInputSet` in `internal/testing/simulation`, which isolates the operator for the whole 180 s.
+**Restarts can isolate too.** An independent model reviewer of the release rule found this in the simulation, also for 0.3.0. Three honest operators get seven confirmations with the liars' help, and release at once.
+They then keep restarting behind links of 9 s, so that their decision never arrives, and the other two release after their wait. Real links that slow do not connect, so it would take lossy ones.
+
+Expected failures, in `internal/testing/simulation`: `TestIsolatedOperatorAmongLiarsDecryptsNoSecondInputSet`, which isolates the operator for the whole 180 s, and `TestRestartAfterSevenConfirmationsDecryptsNoSecondInputSet`.

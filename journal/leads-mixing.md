@@ -4,7 +4,7 @@ Independent model testers of 0.3.0 left these leads unproven. "Read" means that 
 
 | Lead | Result |
 |---|---|
-| A restart repeats the release wait | Ran. [Fixed](bug-alternating-restarts-block-release.md) for processes that last for `release_delay` + 1.5 s. |
+| A restart repeats the release wait | Ran: true, and [open](bug-alternating-restarts-block-release.md). |
 | With four operators down, each restart costs 30 s and a new release wait | Read: true. It is a fifth fault, so the deadline does not apply. |
 | A stopped operator is not accused for one turn of a new epoch | Read: true while an earlier chain's files are held. It costs one step and one stall timeout for each. The turns of 25 s came from [wrong link rates](bug-failed-probe-inflates-budgets.md). |
 | Survivors of a long outage have a step of 20 s | Read: the same fix keeps the previous rate after such probes. |

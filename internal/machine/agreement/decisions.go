@@ -163,22 +163,6 @@ func (m *Machine) broadcastSummary() {
 	m.env.Broadcast(summary)
 }
 
-func (s Summary) findDecision(round uint64) (int, bool) {
-	return slices.BinarySearchFunc(s.Decisions, round, func(d DecidedDigest, round uint64) int { return cmp.Compare(d.Round, round) })
-}
-
-// ListDisputedRounds returns the decided, unfinished rounds for which the sender of summary may hold another decision.
-func (m *Machine) ListDisputedRounds(summary Summary) (rounds []uint64) {
-	first, _ := m.findDecision(m.finishedRound + 1)
-	for _, decision := range m.decisions[first:] {
-		index, isListed := summary.findDecision(decision.Round)
-		if summary.IsForked || isListed && summary.Decisions[index].Digest != decision.digest || !isListed && decision.Round <= summary.FinishedRound {
-			rounds = append(rounds, decision.Round)
-		}
-	}
-	return rounds
-}
-
 func (m *Machine) answerSummary(sender int, summary Summary) {
 	if summary.IsForked || !m.summaryReplies.AllowReply(sender, m.env.Uptime, summaryInterval) {
 		return
@@ -189,7 +173,7 @@ func (m *Machine) answerSummary(sender int, summary Summary) {
 	}
 	missingCount := 0
 	for _, decision := range m.decisions {
-		index, isListed := summary.findDecision(decision.Round)
+		index, isListed := slices.BinarySearchFunc(summary.Decisions, decision.Round, func(d DecidedDigest, round uint64) int { return cmp.Compare(d.Round, round) })
 		isMissing := !isListed && decision.Round >= max(summary.FinishedRound, m.finishedRound) && missingCount <= TrackedRoundCount
 		isDifferent := isListed && summary.Decisions[index].Digest != decision.digest
 		if isMissing {

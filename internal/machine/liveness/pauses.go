@@ -5,7 +5,7 @@ import "time"
 // ObserveTime must be called whenever Env.Uptime has advanced. pause is the monotonic time
 // since the previous call that Env.Uptime does not count.
 func (d *Detector) ObserveTime(pause time.Duration) {
-	isIsolated := d.IsIsolated()
+	isIsolated := d.selectPeers(d.isHeard).Len() < d.env.Quorum()-1
 	if pause > 0 || isIsolated {
 		d.listeningSince = d.env.Uptime
 	}
@@ -20,9 +20,6 @@ func (d *Detector) ObserveTime(pause time.Duration) {
 		state.resumeClock = state.resumeClock.Add(pause)
 	}
 }
-
-// IsIsolated reports whether this operator hears too few peers for a quorum.
-func (d *Detector) IsIsolated() bool { return d.selectPeers(d.isHeard).Len() < d.env.Quorum()-1 }
 
 // markInterruption makes those heartbeats stale that were sent more than tolerance before uptime.
 func (p *peer) markInterruption(uptime, tolerance time.Duration) {

@@ -13,8 +13,6 @@
 //   - This process has forwarded its decision and then listened for twice the release
 //     delay. That is a round trip to the other side of a fork, which may have released
 //     at once. Its decision or header then arrives and halts this operator.
-//
-// resumption.go adds a longer form of that wait, which survives restarts.
 package release
 
 import (
@@ -61,26 +59,20 @@ type round struct {
 	inputRoot   protocol.Hash
 	isForwarded bool
 	forwardedAt time.Duration // A value of Env.Uptime.
-
-	intervalStartedAt time.Duration // The start of the waitInterval that CountWaits counts next.
-	pendingWait       time.Duration // The counted intervals that the stored total lacks.
 }
 
 // Machine applies the release rule to every unpublished round, so the waits of overdue
-// rounds run concurrently.
+// rounds run concurrently. It stores only signing records: a restart repeats the wait.
 type Machine struct {
 	env            *machine.Env
 	rounds         map[uint64]*round
-	waits          map[uint64]waitRecord // By round.
 	forgottenRound uint64
 	isForked       bool
 	nextResendAt   time.Duration
 }
 
 // New returns a machine with no rounds.
-func New(env *machine.Env) *Machine {
-	return &Machine{env: env, rounds: map[uint64]*round{}, waits: map[uint64]waitRecord{}}
-}
+func New(env *machine.Env) *Machine { return &Machine{env: env, rounds: map[uint64]*round{}} }
 
 // Decide confirms inputRoot for the round with number and starts its wait. The caller
 // has queued the round's decision for all peers. Repeated calls have no effect.
@@ -109,16 +101,11 @@ func (m *Machine) IsReleased(number uint64) bool {
 	if r == nil || !r.isDecided {
 		return false
 	}
-	return m.isConfirmed(number) || r.isForwarded && (m.env.Uptime-r.forwardedAt >= 2*m.env.Network.ReleaseDelay || m.isTotalWaitComplete(number))
-}
-
-// isConfirmed reports whether the decided round with number has enough confirmations to need no wait.
-func (m *Machine) isConfirmed(number uint64) bool {
-	r := m.rounds[number]
 	operatorCount, confirmationCount := m.env.OperatorCount(), len(r.signatures[r.inputRoot])
 	maxFaultCount := (operatorCount - 1) / 2
 	isNearCutoff := m.env.Wall.Before(m.env.Network.Cutoff(number).Add(m.env.Network.ReleaseDelay))
-	return confirmationCount == operatorCount || isNearCutoff && 2*confirmationCount > operatorCount+maxFaultCount
+	return confirmationCount == operatorCount || isNearCutoff && 2*confirmationCount > operatorCount+maxFaultCount ||
+		r.isForwarded && m.env.Uptime-r.forwardedAt >= 2*m.env.Network.ReleaseDelay
 }
 
 // IsForked reports whether Decide was given another root than the one that this
@@ -129,7 +116,6 @@ func (m *Machine) IsForked() bool { return m.isForked }
 func (m *Machine) Forget(lastRound uint64) {
 	m.forgottenRound = lastRound
 	maps.DeleteFunc(m.rounds, func(number uint64, _ *round) bool { return number <= lastRound })
-	m.deleteForgottenWaits()
 }
 
 // HandleMessage processes a message from a peer, and ignores those of other machines.
@@ -143,7 +129,7 @@ func (m *Machine) HandleMessage(_ int, message machine.Message) {
 func (m *Machine) HandleResult(result machine.Result) {
 	if barrier, ok := result.(Barrier); ok {
 		if r := m.rounds[barrier.Round]; r != nil {
-			r.isForwarded, r.forwardedAt, r.intervalStartedAt = true, m.env.Uptime, m.env.Uptime
+			r.isForwarded, r.forwardedAt = true, m.env.Uptime
 		}
 	}
 }

@@ -130,7 +130,6 @@ func (r *Replica) Restore(key string, value []byte) error {
 		r.recovery.Restore(key, value),
 		r.intake.Restore(key, value),
 		r.agreement.Restore(key, value),
-		r.release.Restore(key, value),
 		r.cascade.Restore(key, value),
 		r.publisher.Restore(key, value),
 		r.amendments.restore(key, value),
@@ -170,10 +169,6 @@ func (r *Replica) HandleMessage(sender int, message machine.Message) {
 	case recovery.Query:
 		// The header precedes the reply, so the sender has it before it resumes.
 		r.publisher.SendLatestHeader(sender)
-	case agreement.Summary:
-		for _, round := range r.agreement.ListDisputedRounds(message) {
-			r.release.MarkDisputed(round)
-		}
 	case Approvals:
 		r.amendments.receive(message.Amendment)
 	}
@@ -245,7 +240,6 @@ func (r *Replica) Tick() {
 	if r.isRunning {
 		r.intake.Tick()
 		r.release.Tick()
-		r.repeatWaitingDecisions()
 		r.cascade.Tick()
 		r.prepareCascade()
 		r.checkSlowness()

@@ -262,15 +262,6 @@ func (r *Replica) releaseRounds() {
 	}
 }
 
-// repeatWaitingDecisions broadcasts a decision for each interval that the release rule adds to its total wait.
-func (r *Replica) repeatWaitingDecisions() {
-	for _, round := range r.release.CountWaits(!r.detector.IsIsolated() && !r.isHalted) {
-		if decision, _ := r.agreement.GetDecision(round); decision != nil {
-			r.env.Broadcast(agreement.Decided{Decision: *decision})
-		}
-	}
-}
-
 // mayRelease reports whether the decided input set of round may be decrypted. That of a
 // certified round is public already: a header with another root has halted this operator.
 func (r *Replica) mayRelease(round uint64) bool {

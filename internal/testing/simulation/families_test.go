@@ -31,8 +31,8 @@ const (
 	// fromTheStart is a fault.Start that precedes the run.
 	fromTheStart seconds = -1000
 	maxLiarDelay         = 45 * time.Second
-	// minReleasingLifetime exceeds the release delay. TestRestartsWithinReleaseDelayDoNotBlockRelease has shorter ones.
-	minReleasingLifetime seconds = 12
+	// minReleasingLifetime exceeds the release wait. TestRestartsWithinReleaseDelayDoNotBlockRelease has shorter ones.
+	minReleasingLifetime seconds = 25
 	// maxDisputeDelay makes the one family that exceeds maxLiarDelay maximize the time from the decision.
 	maxDisputeDelay = 80 * time.Second
 )

@@ -27,15 +27,14 @@ func (n *node) scheduleRestarts(getLifetime func() time.Duration) {
 
 func TestAlternatingRestartsDoNotBlockRelease(t *testing.T) {
 	t.Parallel()
-	for _, lifetime := range []time.Duration{12 * time.Second, 17 * time.Second} {
-		w := runAlternatingRestarts(t, lifetime)
-		t.Logf("lifetime %v: published %v after the cutoff", lifetime, w.now-w.getCutoff(1))
-	}
+	runAlternatingRestarts(t, 25*time.Second)
 }
 
 func TestRestartsWithinReleaseDelayDoNotBlockRelease(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "alternating-restarts-block-release", runAlternatingRestarts(t, 10*time.Second).takeViolation("no progress"))
+	for _, lifetime := range []time.Duration{10 * time.Second, 17 * time.Second} {
+		knownbug.ExpectFailure(t, "alternating-restarts-block-release", runAlternatingRestarts(t, lifetime).takeViolation("no progress"))
+	}
 }
 
 func runAlternatingRestarts(t *testing.T, lifetime time.Duration) *world {
@@ -195,4 +194,42 @@ func TestForkWithShortLivedProcessesDecryptsNoSecondInputSet(t *testing.T) {
 	if t.Logf("%d forks", forkCount); forkCount == 0 {
 		t.Error("no seed forked")
 	}
+}
+
+// runForkWithRestarts forks round 1 with the default timeouts, between sides that are linkDelay apart.
+// Side i restarts firstRestarts[i] after the cutoff and then after each lifetime, unless that offset is 0.
+func runForkWithRestarts(t *testing.T, sides [2]machine.OperatorSet, firstRestarts [2]time.Duration, lifetime, linkDelay time.Duration) *world {
+	w := startScenario(t, 1, setDefaultTimeouts)
+	w.skipTo(w.getCutoff(1) - 2*w.network.ReleaseDelay)
+	w.offerTwoValues(sides[0], sides[1])
+	for index, side := range sides {
+		w.updateLinks(side, sides[1-index], func(l *link) { l.delay = linkDelay })
+		if firstRestarts[index] > 0 {
+			w.schedule(w.getCutoff(1)+firstRestarts[index]-w.now, func() {
+				w.applyToNodes(side, func(n *node) {
+					n.restartProcess()
+					n.scheduleRestarts(func() time.Duration { return lifetime })
+				})
+			})
+		}
+	}
+	w.runUntil(w.getCutoff(1)+publicationDeadline, nil)
+	if w.err == nil && len(w.checker.getRound(1).decidedValues) != 2 {
+		t.Fatal("the round has not forked")
+	}
+	w.checkOneInputSetReleased(1)
+	return w
+}
+
+// Each process outlives a message delay, but two processes of different sides never do so together.
+// A release wait that adds up over restarts fails this test.
+func TestSidesThatRestartInTurnDecryptNoSecondInputSet(t *testing.T) {
+	t.Parallel()
+	runForkWithRestarts(t, [2]machine.OperatorSet{newSet(1, 9), newSet(6, 7, 8)}, [2]time.Duration{6500 * time.Millisecond, 14 * time.Second}, 15*time.Second, 9*time.Second)
+}
+
+func TestRestartAfterSevenConfirmationsDecryptsNoSecondInputSet(t *testing.T) {
+	t.Parallel()
+	w := runForkWithRestarts(t, [2]machine.OperatorSet{newSet(6, 7, 8), newSet(1, 9)}, [2]time.Duration{8 * time.Second}, 8*time.Second, 9*time.Second)
+	knownbug.ExpectFailure(t, "fork-decrypts-two-sets", w.takeViolation("input set"))
 }
