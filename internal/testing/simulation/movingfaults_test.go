@@ -14,7 +14,7 @@ import (
 // This file has faults that move from operator to operator, with at most four at a time.
 
 // addMovingFaults gives lastingCount operators a lasting fault. The other ones fail in turn, in the remaining
-// fault slots, and each then works for at least minLifetime.
+// fault slots. A restarted process lasts for at least minLifetime.
 func (p *planner) addMovingFaults(newLastingFault func(actors operatorDigits) fault, lastingCount int, minLifetime seconds, kinds ...string) {
 	lasting := p.drawOperators(allOperators, lastingCount)
 	if lasting != 0 {
@@ -28,7 +28,9 @@ func (p *planner) addMovingFaults(newLastingFault func(actors operatorDigits) fa
 	}
 	kind, duration := drawItem(p.world, kinds...), seconds(p.drawLogarithmic(1, 30))
 	interval := (duration + 0.5) / seconds(drawItem(p.world, maxFaultCount-lasting.Len(), 1+p.random.IntN(maxFaultCount-lasting.Len())))
-	interval = max(interval, (duration+minLifetime)/seconds(len(victims)))
+	if kind == "crash" {
+		interval = max(interval, (duration+minLifetime)/seconds(len(victims)))
+	}
 	p.RowCount = drawItem(p.world, referenceRowsPerID, referenceRowCount, referenceRowCount)
 	p.Faults = append(p.Faults, listFaultsInTurn(kind, victims, duration, seconds(roundToThousandths(float64(interval))))...)
 }
