@@ -58,7 +58,7 @@ func (r *jobRun) checkEarlierRuns(ctx context.Context, root *Client) error {
 			return fmt.Errorf("%s: %w: this input was submitted with the file of network %s, and only that file resumes it", path, ErrInvalidState, networkID)
 		}
 	}
-	return r.indexPayloads(func(inputDigest protocol.Hash) (jobRelation, error) {
+	return r.Client.commitAfterOutputs(ctx, r.newIndexUpdate(func(inputDigest protocol.Hash) (jobRelation, error) {
 		path := r.job.formatStatePath(inputDigest)
 		// A job is in the index before its state file exists, and holds the lock meanwhile.
 		isRunning, err := isStateLocked(path)
@@ -70,19 +70,22 @@ func (r *jobRun) checkEarlierRuns(ctx context.Context, root *Client) error {
 			relation = jobConflicting
 		}
 		return relation, err
-	})
+	}))
 }
 
 // indexResumedRun adds a run to the index in case that lacks it, and removes no other.
 // A resumed run encrypts nothing, so a failure does not stop it.
 func (r *jobRun) indexResumedRun() {
 	if r.job.usesPayloadIndex() {
-		r.indexPayloads(func(protocol.Hash) (jobRelation, error) { return jobUnrelated, nil })
+		r.newIndexUpdate(keepOtherJobs).commitUpdate()
 	}
 }
 
-func (r *jobRun) indexPayloads(getRelation func(inputDigest protocol.Hash) (jobRelation, error)) error {
-	return (&indexUpdate{job: r.job, inputDigest: r.inputDigest, getRelation: getRelation}).commitUpdate()
+// keepOtherJobs is the getRelation of an update that no job can refuse.
+func keepOtherJobs(protocol.Hash) (jobRelation, error) { return jobUnrelated, nil }
+
+func (r *jobRun) newIndexUpdate(getRelation func(inputDigest protocol.Hash) (jobRelation, error)) *indexUpdate {
+	return &indexUpdate{job: r.job, inputDigest: r.inputDigest, getRelation: getRelation}
 }
 
 // usesPayloadIndex is false for a job that its caller identifies by StatePath, and for one that encrypts nothing.

@@ -60,6 +60,10 @@ type indexUpdate struct {
 	job         Job
 	inputDigest protocol.Hash
 	getRelation func(inputDigest protocol.Hash) (jobRelation, error)
+	// latestHeader, if set, is that of the open network. The update needs each unreadRound up to it.
+	latestHeader protocol.Header
+	// outputRound, if set, says that job holds the outputs of that round instead of the run's own payloads.
+	outputRound uint64
 
 	entries []indexEntry
 	err     error
@@ -203,8 +207,10 @@ func (u *indexUpdate) applyTo(bucket *bbolt.Bucket) error {
 		u.err = conflict
 		return nil
 	}
-	var unindexedRuns []byte
+	var unindexedRuns, unreadRounds []byte
 	if unindexedRuns, u.err = u.checkUnindexedRuns(bucket); u.err != nil {
+		return nil
+	} else if unreadRounds, u.err = u.checkUnreadRounds(bucket); u.err != nil {
 		return nil
 	}
 	for i := range u.entries {
@@ -212,5 +218,5 @@ func (u *indexUpdate) applyTo(bucket *bbolt.Bucket) error {
 			return err
 		}
 	}
-	return bucket.Put([]byte(unindexedRunsKey), unindexedRuns)
+	return errors.Join(bucket.Put([]byte(unindexedRunsKey), unindexedRuns), bucket.Put([]byte(unreadRoundsKey), unreadRounds))
 }

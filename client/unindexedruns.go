@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -23,19 +24,24 @@ const (
 	maxUnindexedRunAge = 7 * 24 * time.Hour
 )
 
-// recordUnindexedRuns lists the state files of directory that await a retry in a new index.
+// recordUnindexedRuns lists the state files of directory that await a retry, and the rounds of the latest ones, in a new index.
 func recordUnindexedRuns(transaction *bbolt.Tx, directory string) error {
 	entries, err := os.ReadDir(directory)
 	if err != nil {
 		return err
 	}
 	var digests []byte
+	writeTimes := map[string]time.Time{}
 	for _, entry := range entries {
 		var digest protocol.Hash
 		if name, isState := strings.CutSuffix(entry.Name(), ".state"); !isState || digest.UnmarshalText([]byte(name)) != nil {
 			continue
 		}
-		if isAwaiting, err := isAwaitingRetry(filepath.Join(directory, entry.Name())); err != nil {
+		path := filepath.Join(directory, entry.Name())
+		if info, err := os.Stat(path); err == nil {
+			writeTimes[path] = info.ModTime()
+		}
+		if isAwaiting, err := isAwaitingRetry(path); err != nil {
 			return err
 		} else if isAwaiting {
 			digests = append(digests, digest[:]...)
@@ -45,7 +51,8 @@ func recordUnindexedRuns(transaction *bbolt.Tx, directory string) error {
 	if err != nil {
 		return err
 	}
-	return bucket.Put([]byte(unindexedRunsKey), digests)
+	paths := slices.SortedFunc(maps.Keys(writeTimes), func(a, b string) int { return writeTimes[b].Compare(writeTimes[a]) })
+	return errors.Join(bucket.Put([]byte(unindexedRunsKey), digests), recordUnreadRounds(bucket, paths))
 }
 
 // isAwaitingRetry reports whether the state file at path holds a recent run that encrypted payloads and lacks a receipt.
@@ -62,8 +69,12 @@ func isAwaitingRetry(path string) (bool, error) {
 	case err != nil:
 		return false, err
 	}
-	return len(state.receipts) < len(state.submissions) && !state.isConcluded &&
-		state.InputDigest != Job{Submissions: state.submissions}.computeDigest(state.NetworkID), nil
+	return len(state.receipts) < len(state.submissions) && !state.isConcluded && state.hasEncryptedPayloads(), nil
+}
+
+// hasEncryptedPayloads reports whether the run's job had Payloads, as opposed to Submissions.
+func (s *savedState) hasEncryptedPayloads() bool {
+	return len(s.submissions) > 0 && s.InputDigest != Job{Submissions: s.submissions}.computeDigest(s.NetworkID)
 }
 
 // checkUnindexedRuns refuses the job if it can be an edited retry of an unindexed run.
@@ -71,7 +82,7 @@ func isAwaitingRetry(path string) (bool, error) {
 func (u *indexUpdate) checkUnindexedRuns(bucket *bbolt.Bucket) (remaining []byte, err error) {
 	for encoded := range slices.Chunk(bucket.Get([]byte(unindexedRunsKey)), len(u.inputDigest)) {
 		digest := protocol.Hash(encoded)
-		if digest == u.inputDigest {
+		if digest == u.inputDigest && u.outputRound == 0 {
 			continue
 		}
 		relation, err := u.getRelation(digest)

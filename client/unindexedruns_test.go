@@ -12,6 +12,7 @@ import (
 	"petrel.example/petrel/internal/operator/api/apitest"
 	"petrel.example/petrel/internal/testing/knownbug"
 	"petrel.example/petrel/internal/testing/testnet"
+	"petrel.example/petrel/protocol"
 )
 
 func TestUnfinishedRunOfRelease030BlocksEditedInputs(t *testing.T) {
@@ -77,15 +78,51 @@ func TestFailedEncryptedRunBlocksNoPayloads(t *testing.T) {
 	expectOutputCount(t, cluster, 3)
 }
 
+// finishUnindexedRun leaves what release 0.3.0 does after a successful run of job: the state file, but no index.
+func finishUnindexedRun(t *testing.T, cluster *apitest.Cluster, job client.Job) {
+	requireValue(runJob(t, cluster, job))
+	if err := os.Remove(filepath.Join(job.StateDirectory, "payloads.index")); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestEditedInputOfAPublishedRunOfRelease030IsRefused(t *testing.T) {
+	t.Parallel()
+	cluster := apitest.Start(t, 3)
+	job := newDirectoryJob(t, cluster)
+	finishUnindexedRun(t, cluster, job)
+	original := job.Payloads
+	runPayloads := func(payloads []protocol.Payload) error {
+		job.Payloads = payloads
+		_, err := runJob(t, cluster, job)
+		return err
+	}
+	requireValue(0, runPayloads(testnet.GeneratePayloads(1))) // An unpublished round blocks nothing.
+	cluster.PublishRound()
+
+	corrected := slices.Concat(testnet.GeneratePayloads(1), original[1:])
+	cluster.SetFaults(apitest.Faults{Intercept: apitest.RewriteBody("/v1/rounds/*/outputs", func([]byte) []byte { return nil })})
+	expectError(t, runPayloads(corrected), client.ErrInvalidResponse, "outputs of round 1")
+	cluster.SetFaults(apitest.Faults{})
+	for _, edited := range [][]protocol.Payload{corrected, original[:2], slices.Concat(original, corrected[:1])} {
+		expectError(t, runPayloads(edited), client.ErrInvalidState, "already submitted")
+		cluster.SetFaults(apitest.Faults{Intercept: apitest.RewriteBody("/v1/rounds/*/outputs", func(body []byte) []byte {
+			t.Error("the outputs were downloaded again")
+			return body
+		})})
+	}
+	requireValue(0, runPayloads(original))
+	requireValue(0, runPayloads(corrected[:1]))
+	cluster.SetFaults(apitest.Faults{})
+	expectOutputCount(t, cluster, 1)
+}
+
+// The run's round is not published yet.
 func TestEditedInputOfAFinishedRunOfRelease030IsRefused(t *testing.T) {
 	t.Parallel()
 	cluster := apitest.Start(t, 3)
 	job := newDirectoryJob(t, cluster)
-	requireValue(runJob(t, cluster, job))
-	// Release 0.3.0 leaves the same state file, but no index.
-	if err := os.Remove(filepath.Join(job.StateDirectory, "payloads.index")); err != nil {
-		t.Fatal(err)
-	}
+	finishUnindexedRun(t, cluster, job)
 	job.Payloads = append(job.Payloads, testnet.GeneratePayloads(1)...)
 	var violation error
 	if report, err := runJob(t, cluster, job); err != nil {

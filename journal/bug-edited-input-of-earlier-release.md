@@ -11,12 +11,17 @@ so no program can tell an edited input from an unrelated one by reading them.
 **Fixed part.** A new index lists the state files beside it whose run lacks a receipt and is under seven days old. Each of them blocks every other input for its chain of networks,
 until it is resumed, deleted or seven days old, or the user passes `--again`. The same holds after the index is deleted.
 
-**What remains.** An edit of an input whose run succeeded, or failed earlier than that. Three ways to cover it were designed and rejected, and none was built:
+Once such a run is published, its payloads are among the outputs of its label's round and the next. So the index also takes in those rounds for the four newest state files, as soon as they are published,
+and an input that shares a line with them is refused. That finds added, removed, corrected and reordered lines, whether the run succeeded or not, and at any age.
 
-- Blocking on every old state file stops each upgraded program that submits regularly.
-- Hashing prefixes and suffixes of the new input finds added lines, but no corrected or removed one.
-- Indexing the outputs of each old run's two rounds is exact, but downloads 30 MB for each such label, and fails once an old network is gone.
+**What remains, and why.**
 
-**Cost.** The first call after the upgrade reads the last seven days' state files once. A user with a failed run of 0.3.0 must act before submitting other inputs.
+- A run that succeeded and is not published yet. Until then, an edit and an unrelated input look the same to anybody who cannot decrypt. Refusing both would stop every upgraded program that submits regularly.
+  Hashing the new input's prefixes would find appended lines only, and was not built.
+- Older runs, runs of a network that has ended, and rounds with over 250,000 outputs. Each round of 60,000 is a download of 15 MB, so a year of state files would take 800 GB before the first submission.
 
-**Tests.** `TestUnfinishedRunOfRelease030BlocksEditedInputs` and `TestUnindexedRunStopsBlockingNewInputs` fail without the fix. `TestEditedInputOfAFinishedRunOfRelease030IsRefused` is the expected failure.
+**Cost.** The first call after the upgrade reads the last seven days' state files, and downloads the outputs of up to eight rounds. It fails, with nothing sent, while it cannot get them. Outputs show no sender,
+so another user's equal payload in those rounds is refused too, until `--again`. A user with a failed run of 0.3.0 must act before submitting other inputs.
+
+**Tests.** `TestUnfinishedRunOfRelease030BlocksEditedInputs`, `TestUnindexedRunStopsBlockingNewInputs` and `TestEditedInputOfAPublishedRunOfRelease030IsRefused` fail without the fixes.
+`TestEditedInputOfAFinishedRunOfRelease030IsRefused`, whose round is not published, is the expected failure.
