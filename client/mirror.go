@@ -12,13 +12,19 @@ import (
 	"petrel.example/petrel/protocol"
 )
 
-// maxMirrorDepth limits the successor directories that FindMirror enters.
+// maxMirrorDepth limits the successor directories that ResolveMirror enters.
 const maxMirrorDepth = 64
 
-// FindMirror returns the part of the mirror at root that holds the client's network. If the
+// FindMirror is ResolveMirror without the cause of a failure.
+func (c *Client) FindMirror(ctx context.Context, root string) (location string, isFound bool) {
+	location, err := c.ResolveMirror(ctx, root)
+	return location, err == nil
+}
+
+// ResolveMirror returns the part of the mirror at root that holds the client's network. If the
 // mirror began with a predecessor, that is a successor directory below root. If no network file in
 // the mirror matches, it returns root and an error, which wraps ErrUnreachable during an outage of the mirror.
-func (c *Client) FindMirror(ctx context.Context, root string) (location string, err error) {
+func (c *Client) ResolveMirror(ctx context.Context, root string) (location string, err error) {
 	root = strings.TrimRight(root, "/")
 	if c.network.Predecessor.IsZero() {
 		return root, nil
@@ -41,12 +47,12 @@ func (c *Client) findMirrorPart(ctx context.Context, root string, networkID prot
 	return location, network, err
 }
 
-// findOwnMirror is FindMirror for Options.Mirror. It remembers a match.
+// findOwnMirror is ResolveMirror for Options.Mirror. It remembers a match.
 func (c *Client) findOwnMirror(ctx context.Context) (string, error) {
 	if known := c.mirrorLocation.Load(); known != nil {
 		return *known, nil
 	}
-	location, err := c.FindMirror(ctx, c.options.Mirror)
+	location, err := c.ResolveMirror(ctx, c.options.Mirror)
 	if err == nil {
 		c.mirrorLocation.Store(&location)
 	}

@@ -77,7 +77,7 @@ copied to $TMPDIR, and removed afterwards.`,
 		defer progress.clearLine()
 		if selection.mirror != "" {
 			// After any other error, verification names a wrong network.
-			if selection.mirror, err = source.FindMirror(command.Context(), selection.mirror); errors.Is(err, client.ErrUnreachable) {
+			if selection.mirror, err = source.ResolveMirror(command.Context(), selection.mirror); errors.Is(err, client.ErrUnreachable) {
 				return err
 			}
 		}

@@ -204,7 +204,7 @@ func verifyAtOperators(ctx context.Context, source *client.Client, header protoc
 func (m *Monitor) verifyAtMirror(ctx context.Context, source *client.Client, header protocol.SignedHeader, timeout time.Duration) (*verify.Report, error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	mirror, err := source.FindMirror(ctx, m.options.Client.Mirror)
+	mirror, err := source.ResolveMirror(ctx, m.options.Client.Mirror)
 	if errors.Is(err, client.ErrUnreachable) {
 		return nil, err
 	}
