@@ -21,7 +21,7 @@ var ErrNetworkNotSearched = errors.New("cannot rule out publication")
 func (c *Client) lookUpAcrossNetworks(ctx context.Context, ids []protocol.SubmissionID, shouldWait bool) ([]LookupResult, error) {
 	results, isEarly, err := c.lookUpDueLabels(ctx, ids, shouldWait, true)
 	if err != nil {
-		return nil, err
+		return c.lookUpFromSuccessor(ctx, ids, shouldWait, err)
 	}
 	var absent []*LookupResult // Those that another network can hold.
 	var earlyIDs []protocol.SubmissionID
@@ -54,6 +54,26 @@ func (c *Client) lookUpAcrossNetworks(ctx context.Context, ids []protocol.Submis
 		return nil, err
 	}
 	return c.lookUpAcrossNetworks(ctx, ids, true)
+}
+
+// lookUpFromSuccessor continues after the lookup in c has failed with cause. The operators of a network
+// that has ended may be gone, and its successor's search needs them only for the IDs that it does not find.
+func (c *Client) lookUpFromSuccessor(ctx context.Context, ids []protocol.SubmissionID, shouldWait bool, cause error) ([]LookupResult, error) {
+	if _, isFork := errors.AsType[*ForkError](cause); isFork || !c.hasEnded() {
+		return nil, cause
+	}
+	successor, err := c.openSuccessor(ctx)
+	if err != nil {
+		return nil, cause
+	}
+	results, err := successor.lookUpAcrossNetworks(ctx, ids, shouldWait)
+	for i, result := range results {
+		if result.Status == wire.StatusPending && !c.Configuration().LatestSettings().IsAfterFinalRound(result.SubmissionID.Label) {
+			return nil, fmt.Errorf("%w by network %s: %w", ErrNetworkNotSearched, c.network.ID, cause)
+		}
+		results[i].IsPredecessor = result.IsPredecessor && result.NetworkID != c.network.ID
+	}
+	return results, err
 }
 
 func isExpired(result *LookupResult) bool     { return result.Status == wire.StatusExpired }
@@ -108,17 +128,21 @@ func listResultIDs(results []*LookupResult) []protocol.SubmissionID {
 }
 
 // searchSuccessors updates the unpublished results from every successor that may have taken submissions.
-func (c *Client) searchSuccessors(ctx context.Context, results []*LookupResult, shouldWait bool) (err error) {
+func (c *Client) searchSuccessors(ctx context.Context, results []*LookupResult, shouldWait bool) (searchErr error) {
 	for slices.ContainsFunc(results, isUnpublished) {
+		var err error
 		if c, err = c.findActiveSuccessor(ctx); errors.Is(err, ErrNoSuccessor) {
-			return nil
+			break
 		} else if err != nil {
-			return fmt.Errorf("%w by a successor network: %w", ErrNetworkNotSearched, err)
+			return errors.Join(searchErr, fmt.Errorf("%w by a successor network: %w", ErrNetworkNotSearched, err))
 		} else if err := c.updateResults(ctx, results, shouldWait, true); err != nil {
-			return fmt.Errorf("%w by successor network %s: %w", ErrNetworkNotSearched, c.network.ID, err)
+			searchErr = errors.Join(searchErr, fmt.Errorf("%w by successor network %s: %w", ErrNetworkNotSearched, c.network.ID, err))
+			if !c.hasEnded() {
+				break
+			}
 		}
 	}
-	return nil
+	return searchErr
 }
 
 // searchPredecessors updates the unpublished results from every earlier network.

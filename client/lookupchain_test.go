@@ -118,3 +118,38 @@ func TestNothingIsPendingInANetworkWhoseURLsAreReused(t *testing.T) {
 	_, err := newClient(t, cluster, client.Options{}).Lookup(t.Context(), id)
 	expectError(t, err, client.ErrUnreachable, "has ended")
 }
+
+func TestLookupFindsALaterNetworkWithoutTheOldOperators(t *testing.T) {
+	t.Parallel()
+	first := apitest.Start(t, 3, apitest.WithOpenRound(13))
+	oldID := addSubmission(first, 1)
+	second := first.StartSuccessor(t, apitest.WithOpenRound(8))
+	third := second.StartSuccessor(t, apitest.WithOpenRound(3))
+	first.SendHandover(t, third)
+	newID := addSubmission(third, 1)
+	third.PublishRound()
+	third.PublishRound()
+	listed := client.Options{Successors: []*protocol.Network{second.Network.Network, third.Network.Network}}
+	second.SetFaults(apitest.Faults{Intercept: apitest.DropConnection})
+	expectLookup(t, newClient(t, first, listed), newID, wire.StatusPublished, third.ID)
+
+	reusedURL := api.New(third.Servers[0].Config)
+	for _, test := range []struct {
+		intercept apitest.Interceptor
+		options   client.Options
+	}{
+		{apitest.DropConnection, listed},
+		{func(writer http.ResponseWriter, request *http.Request, _ http.Handler) {
+			reusedURL.ServeHTTP(writer, request)
+		}, client.Options{}},
+	} {
+		first.SetFaults(apitest.Faults{Intercept: test.intercept})
+		second.SetFaults(apitest.Faults{Intercept: test.intercept})
+		c := newClient(t, first, test.options)
+		expectLookup(t, c, newID, wire.StatusPublished, third.ID)
+		for _, id := range []protocol.SubmissionID{oldID, {Label: 3}} { // The third network calls the second ID pending.
+			_, err := c.Lookup(t.Context(), id)
+			expectError(t, err, client.ErrNetworkNotSearched, "")
+		}
+	}
+}

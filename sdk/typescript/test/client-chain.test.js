@@ -2,7 +2,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { createRoundVerifier } from "../dist/verify/index.js";
-import { decodePayload, limitToPaths, refuseWith, shiftDeviceClock, startNetwork } from "./support/network.js";
+import { decodePayload, dropConnection, limitToPaths, refuseWith, shiftDeviceClock, startNetwork } from "./support/network.js";
 
 test("a lookup gives the outcome in the named network, with the file of any network of the chain", async (t) => {
   const networks = [await startNetwork(t, 3)];
@@ -71,4 +71,14 @@ test("a port that fetch blocks is named as the cause", async (t) => {
   const { network, createClient } = await startNetwork(t, 3);
   for (const operator of network.operators) operator.api_url = "http://127.0.0.1:6000";
   await assert.rejects(createClient().getRound(1), { code: "unreachable", message: /fetch refuses the port/ });
+});
+
+test("an earlier network is found after the operators have moved", async (t) => {
+  const net = await startNetwork(t, 3);
+  const { submission_id: id } = await net.createClient().submit(net.createSubmission("a"));
+  const successor = await net.startSuccessor();
+  await successor.publishRound([], [{ addresses: [1, 2].map((operator) => ({ operator, api_url: successor.directUrls[operator - 1] })) }]);
+  for (let round = 2; round <= 4; round++) await successor.publishRound();
+  successor.setFault(dropConnection, [1, 2]);
+  assert.equal((await successor.createClient().lookup({ networkId: net.network.network_id, id })).status, "published");
 });

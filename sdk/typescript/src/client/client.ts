@@ -372,7 +372,7 @@ export class Client {
     try {
       return await sendRequest();
     } catch (error) {
-      if (!(error instanceof ClockError || (error instanceof RequestError && this.#suggestsMove(error)))) throw error;
+      if (!(error instanceof ClockError || error instanceof SuccessorError || (error instanceof RequestError && this.#suggestsMove(error)))) throw error;
       await this.#refreshSources(signal);
       if (!haveSourcesChanged()) throw error;
       return sendRequest();
@@ -535,7 +535,7 @@ export class Client {
 
   /** A successor's operators also hold the file, and outlast those of this network. */
   #fetchEarlierFile(networkId: Hex, signal: AbortSignal | undefined): Promise<Network> {
-    return this.#handover.fetchPredecessor(networkId, signal).catch(async (error: unknown) => {
+    return this.#followMoves(signal, () => this.#handover.fetchPredecessor(networkId, signal)).catch(async (error: unknown) => {
       const successor = await this.refreshConfiguration({ signal }).then(() => this.#openSuccessor({ signal })).catch(() => throwIfAborted(signal));
       if (!successor) throw error;
       return successor.#fetchEarlierFile(networkId, signal);
