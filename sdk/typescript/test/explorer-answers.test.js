@@ -40,6 +40,7 @@ testExplorer("each pasted item gets one verdict, and no ID is guessed", async (n
     [`${line.slice(150)}\n${first}`, incomplete, published],
     [`{"submission_id":"${first}",${line.slice(1)}`, "Damaged receipt."],
     [JSON.stringify({ submission_id: first, receipt }), "Damaged receipt."],
+    [first.slice(0, -1) + (first.endsWith("0") ? 1 : 0), "Not in rounds 11 and 12."],
     [first.slice(1), "Not in rounds 1 and 2."],
   ];
   const results = [];
@@ -66,6 +67,27 @@ testExplorer("an operator that was paused shows no times and raises no alarm", a
   assert.match(await page.textContent("#alerts"), /^Transcripts are being copied\. This operator is fetching 1\./);
   await waitForText("#round", "Published in");
   assert.match(await page.textContent("#round"), /Published inNot recorded.*took part in the round/s);
+});
+
+testExplorer("the first status after a pause makes no published round overdue", async (net, { page, openPage, waitForText, submitReceipt }) => {
+  const receipt = await net.createClient().submit(net.createSubmission("a"));
+  await net.publishRound();
+  await openPage();
+  await waitForText("#round", "Published in");
+  const alarms = await page.evaluateHandle(() => {
+    const { document: { body }, MutationObserver } = globalThis;
+    const found = [];
+    new MutationObserver(() => found.push(...(body.textContent.match(/No quorum|Overdue|Delayed/g) ?? []))).observe(body, { childList: true, characterData: true, subtree: true });
+    return found;
+  });
+  const status = await (await fetch(`${net.directUrls[0]}/v1/status`)).json();
+  const time = new Date(Date.parse(status.time) + 2000 * net.network.round_duration_seconds);
+  await page.route("**/v1/status", (route) => route.fulfill({ json: { ...status, state: "no_quorum", latest_round: 0, open_round: 3, time } }), { times: 1 });
+  await page.waitForResponse(async (response) => response.url().endsWith("/v1/status") && (await response.json()).state === "no_quorum");
+  await submitReceipt(JSON.stringify(receipt));
+  await waitForText("#receipt-result", "Published.");
+  await page.waitForResponse("**/v1/status");
+  assert.deepEqual(await alarms.jsonValue(), []);
 });
 
 testExplorer("the default view has the newest round with inputs, of the network that serves it now", async (net, { openPage, waitForText }) => {
