@@ -5,7 +5,7 @@ Status: open
 **Found by** a model that read the manual for warnings that stand in place of a fix. Any user can encrypt bytes that a wallet's parser refuses. If the callback returns that error, every restart meets it again. No money is lost.
 
 **Fixed part.** For a round in `SetAsideRounds`, both SQL stores bisect the outputs inside savepoints, pay the accepted ones, and keep each refused one in `petrel_refused_outputs`. A failure without any output,
-and PostgreSQL's errors for locks, timeouts and resources, set nothing aside. In TypeScript each probe has its own `query`, because a task of a failed `Promise.all` would otherwise write after the rollback.
+and the errors of PostgreSQL and [SQLite](bug-full-sqlite-sets-output-aside.md) for locks, timeouts and resources, set nothing aside. In TypeScript each probe has its own `query`, because a task of a failed `Promise.all` would otherwise write after the rollback.
 
 An independent model tester found that the first version missed two outputs that conflict only with each other, since both halves passed. The halves are now joined and probed again.
 Keeping the writes of accepted probes would be cheaper, but a function that writes one row for each round would then refuse all later outputs.

@@ -83,6 +83,21 @@ func (c Checkpoint) CheckReachable(networkID protocol.Hash, now time.Time) error
 	return fmt.Errorf("%w: the store follows network %s, which has not handed over to %s", protocol.ErrWrongNetwork, c.NetworkID, networkID)
 }
 
+func (c Checkpoint) clone() Checkpoint {
+	c.Header, c.Exceptions = cloneHeader(c.Header), slices.Clone(c.Exceptions)
+	c.Closed, c.StartedAfter, c.Recorded = maps.Clone(c.Closed), maps.Clone(c.StartedAfter), maps.Clone(c.Recorded)
+	return c
+}
+
+func cloneHeader(header *protocol.SignedHeader) *protocol.SignedHeader {
+	if header == nil {
+		return nil
+	}
+	clone := *header
+	clone.Signatures = slices.Clone(header.Signatures)
+	return &clone
+}
+
 func (c *Checkpoint) addException(header protocol.Header, kind ExceptionKind) {
 	c.Exceptions = append(slices.Clip(c.Exceptions), Exception{header.NetworkID, header.Round, kind})
 }

@@ -210,7 +210,8 @@ func (w *worker) commitSettlement(ctx context.Context, source *client.Client, se
 			} else if settlement, err = settle(pending); err != nil {
 				return nil, err
 			}
-			return settlement, w.excludeEarlierInputs(settlement)
+			err = w.excludeEarlierInputs(settlement)
+			return settlement.Clone(), err // The wallet may change it, and a retry needs the same outputs.
 		})
 		switch unchecked, isUnchecked := errors.AsType[uncheckedChargesError](err); {
 		case isUnchecked:

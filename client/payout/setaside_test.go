@@ -5,6 +5,7 @@ import (
 	"database/sql"
 	"errors"
 	"fmt"
+	"strings"
 	"testing"
 
 	"petrel.example/petrel/client/payout"
@@ -18,6 +19,7 @@ func TestSetAsideRounds(t *testing.T) {
 		"ConflictingOutputs": testConflictingOutputsAreSetAside,
 		"Outage":             testFailureWithoutAnOutputSetsNothingAside,
 	})
+	runOnSQLite(t, map[string]func(*testing.T, *testLedger){"FullDatabase": testFullDatabaseSetsNothingAside})
 }
 
 func (l *testLedger) listRefusedOutputs() (descriptions []string) {
@@ -93,5 +95,24 @@ func testFailureWithoutAnOutputSetsNothingAside(t *testing.T, l *testLedger) {
 	expectError(t, l.catchUp(store, payout.Options{SetAsideRounds: []uint64{1}}), errConnectionLost)
 	if refused := l.listRefusedOutputs(); refused != nil {
 		t.Errorf("refused outputs %v, expected none", refused)
+	}
+}
+
+// Two of the three payments fit. SQLite undoes only the statement, because it can write several rows and has a constraint.
+func testFullDatabaseSetsNothingAside(t *testing.T, l *testLedger) {
+	l.db.SetMaxOpenConns(1)
+	l.cluster.AddSubmissions(l.chargeSubmissions(l.cluster, 1, 3))
+	l.cluster.PublishRound()
+	cryptotest.Must(l.db.Exec("CREATE TABLE documents (content BLOB NOT NULL); PRAGMA max_page_count = 270"))
+	err := l.catchUp(l.openStore(func(_ context.Context, tx *sql.Tx, settlement *payout.Settlement) error {
+		for range settlement.Outputs {
+			if _, err := tx.Exec("INSERT INTO documents VALUES (zeroblob(200000)), (zeroblob(200000))"); err != nil {
+				return err
+			}
+		}
+		return nil
+	}), payout.Options{SetAsideRounds: []uint64{1}})
+	if refused := l.listRefusedOutputs(); refused != nil || !strings.Contains(fmt.Sprint(err), "disk is full") {
+		t.Errorf("refused outputs %v and error %v, expected none and a full disk", refused, err)
 	}
 }

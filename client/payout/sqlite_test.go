@@ -30,6 +30,7 @@ func TestSQLite(t *testing.T) {
 		"RollbackAtEachStatement":   testRollbackAtEachStatement,
 		"CancelledQuery":            testCancelledQuery,
 		"CancelledQueryWithoutHook": func(t *testing.T, l *testLedger) { testCancelledQuery(t, l.hideCommitHook()) },
+		"UnreadReturningRow":        testUnreadRowIsCommitted,
 		"OpenDuringWrite":           testOpenWaitsForAWriter,
 	})
 }
@@ -61,6 +62,14 @@ func testHandledConstraintError(t *testing.T, l *testLedger) {
 		return addEntry(tx, "payment", "second")
 	}), nil)
 	l.expectEntries(0, 2, 0)
+}
+
+// The rows stay open until the commit. No savepoint can be released meanwhile.
+func testUnreadRowIsCommitted(t *testing.T, l *testLedger) {
+	expectError(t, l.RunTransaction(t.Context(), func(tx *sql.Tx) error {
+		return tx.QueryRow("INSERT INTO entries VALUES ('debit', 'subject') RETURNING kind").Err()
+	}), nil)
+	l.expectEntries(1, 0, 0)
 }
 
 // The callback ignores a rollback of the whole transaction, and goes on with plain statements and savepoints.

@@ -80,6 +80,18 @@ type Settlement struct {
 	Checkpoint Checkpoint
 }
 
+// Clone returns a copy that shares no memory with s. A store passes one to the wallet's function, which may change it.
+func (s *Settlement) Clone() *Settlement {
+	clone := *s
+	clone.Header, clone.Checkpoint = cloneHeader(s.Header), s.Checkpoint.clone()
+	clone.Published, clone.Expired, clone.OtherPublications = slices.Clone(s.Published), slices.Clone(s.Expired), slices.Clone(s.OtherPublications)
+	clone.Outputs = slices.Clone(s.Outputs)
+	for index, output := range s.Outputs {
+		clone.Outputs[index].Payload = slices.Clone(output.Payload)
+	}
+	return &clone
+}
+
 // Publication says which round had a submission among its inputs.
 type Publication struct {
 	NetworkID    protocol.Hash

@@ -60,9 +60,10 @@ func TestEachWithdrawalIsPaidOrRefundedOnce(t *testing.T) {
 	shareIssuer := func(proposal *protocol.NetworkProposal) { proposal.Issuers = first.Issuers }
 	s.writeFile("issuer.key", fmt.Appendf(nil, "petrel-issuer-key-v1:%x", first.IssuerKey.Seed()))
 	s.writeFile("network.json", first.Encode())
+	s.failCharge(first)
 	s.sendWithdrawals(first, 1, true)
 	first.PublishRound()
-	s.failEachTable()
+	s.failEachTable("pay")
 	s.payUnderKills(first, 1)
 
 	// A handover.
@@ -83,6 +84,7 @@ func TestEachWithdrawalIsPaidOrRefundedOnce(t *testing.T) {
 	s.expectFailure("pay", "fork: header")
 
 	// The wallet abandons the network, which then returns and publishes the refunded submissions.
+	s.failEachTable("abandon")
 	for range 2 {
 		s.startProgram("abandon").WaitForExit(0)
 	}
@@ -145,12 +147,41 @@ func (s *scenario) killDuringCommit() {
 }
 
 // failEachTable makes SQLite roll a settlement back at a write to each table, as a full disk would.
-func (s *scenario) failEachTable() {
-	for _, event := range []string{"INSERT ON entries WHEN (SELECT count(*) FROM entries WHERE coins > 0) = 3", "UPDATE ON petrel_charges", "INSERT ON petrel_checkpoint"} {
-		cryptotest.Must(s.db.Exec("CREATE TRIGGER fault AFTER " + event + " BEGIN SELECT RAISE(ROLLBACK, 'injected fault'); END"))
-		s.expectFailure("pay", "injected fault")
-		cryptotest.Must(s.db.Exec("DROP TRIGGER fault"))
+func (s *scenario) failEachTable(name string) {
+	thirdEntry := fmt.Sprint("INSERT ON entries WHEN (SELECT count(*) FROM entries) = ", s.countRows("entries")+3)
+	checkpointWrite := []string{"INSERT", "UPDATE"}[s.countRows("petrel_checkpoint")] + " ON petrel_checkpoint"
+	for _, event := range []string{thirdEntry, "UPDATE ON petrel_charges", checkpointWrite} {
+		s.injectRollback(event, func() { s.expectFailure(name, "injected fault") })
 	}
+}
+
+// failCharge is failEachTable for the back end, which must print no signature.
+func (s *scenario) failCharge(cluster *apitest.Cluster) {
+	cryptotest.Must(s.newCommand("charge").Output()) // It creates the table of entries.
+	request := fmt.Sprintf("refused-user %s %x\n", cluster.ID, cluster.Encryptor.Encrypt(1, testnet.GeneratePayloads(1))[0][:])
+	for _, event := range []string{"INSERT ON petrel_charges", "INSERT ON entries"} {
+		s.injectRollback(event, func() {
+			var log strings.Builder
+			command := s.newCommand("charge")
+			command.Stdin, command.Stderr = strings.NewReader(request), &log
+			if output, err := command.Output(); err == nil || len(output) > 0 || !strings.Contains(log.String(), "injected fault") || s.countRows("petrel_charges") > 0 {
+				s.Fatalf("fault at %s: output %.20q and error %v, expected a failure and no charge\n%s", event, output, err, &log)
+			}
+		})
+	}
+}
+
+func (s *scenario) injectRollback(event string, runProgram func()) {
+	cryptotest.Must(s.db.Exec("CREATE TRIGGER fault AFTER " + event + " BEGIN SELECT RAISE(ROLLBACK, 'injected fault'); END"))
+	runProgram()
+	cryptotest.Must(s.db.Exec("DROP TRIGGER fault"))
+}
+
+func (s *scenario) countRows(table string) (rowCount int) {
+	if err := s.db.QueryRow("SELECT count(*) FROM " + table).Scan(&rowCount); err != nil {
+		s.Fatal(err)
+	}
+	return rowCount
 }
 
 // payUnderKills runs two workers at a time, and kills them ever later, until they have consumed a round.

@@ -1,7 +1,6 @@
 package sqlstore
 
 import (
-	"context"
 	"database/sql"
 	"errors"
 	"fmt"
@@ -16,60 +15,67 @@ var errEndedEarlier = errors.New("an earlier statement has ended the transaction
 // SQLite rolls a transaction back by itself after errors such as a full disk. database/sql
 // does not notice, so each later statement on the *sql.Tx would be committed on its own.
 type commitVeto struct {
-	isLifted, hasRefused atomic.Bool
+	isLifted, hasRefused, hasRolledBack atomic.Bool
 }
 
-// installCommitVeto returns nil if the driver of connection has no commit hook. Otherwise the caller must call removeCommitHook.
+// installCommitVeto returns nil if the driver of connection lacks the hooks. Otherwise the caller must call removeHooks.
 func installCommitVeto(connection *sql.Conn) (veto *commitVeto, err error) {
 	err = connection.Raw(func(driverConnection any) error {
-		if register := findHookMethod(driverConnection); register.IsValid() {
-			veto = &commitVeto{}
-			hookType := register.Type().In(0)
-			register.Call([]reflect.Value{reflect.MakeFunc(hookType, func([]reflect.Value) []reflect.Value {
-				result := reflect.New(hookType.Out(0)).Elem()
-				if !veto.isLifted.Load() {
-					veto.hasRefused.Store(true)
-					result.SetInt(1)
-				}
-				return []reflect.Value{result}
-			})})
+		registerCommit, registerRollback := findHookMethods(driverConnection)
+		if !registerCommit.IsValid() || !registerRollback.IsValid() {
+			return nil
 		}
+		veto = &commitVeto{}
+		hookType := registerCommit.Type().In(0)
+		registerCommit.Call([]reflect.Value{reflect.MakeFunc(hookType, func([]reflect.Value) []reflect.Value {
+			result := reflect.New(hookType.Out(0)).Elem()
+			if !veto.isLifted.Load() || veto.hasRolledBack.Load() {
+				veto.hasRefused.Store(true)
+				result.SetInt(1)
+			}
+			return []reflect.Value{result}
+		})})
+		registerRollback.Call([]reflect.Value{reflect.ValueOf(func() { veto.hasRolledBack.Store(true) })})
 		return nil
 	})
 	return veto, err
 }
 
-// removeCommitHook fails only for a connection that database/sql has discarded.
-func removeCommitHook(connection *sql.Conn) {
+// removeHooks fails only for a connection that database/sql has discarded.
+func removeHooks(connection *sql.Conn) {
 	connection.Raw(func(driverConnection any) error {
-		register := findHookMethod(driverConnection)
-		register.Call([]reflect.Value{reflect.Zero(register.Type().In(0))})
+		registerCommit, registerRollback := findHookMethods(driverConnection)
+		for _, register := range []reflect.Value{registerCommit, registerRollback} {
+			register.Call([]reflect.Value{reflect.Zero(register.Type().In(0))})
+		}
 		return nil
 	})
 }
 
-// findHookMethod needs reflection, because this package imports no driver, and the hook's type
+// findHookMethods needs reflection, because this package imports no driver, and the commit hook's type
 // differs: a named func() int32 in modernc.org/sqlite, and func() int in github.com/mattn/go-sqlite3.
-func findHookMethod(driverConnection any) reflect.Value {
-	method := reflect.ValueOf(driverConnection).MethodByName("RegisterCommitHook")
-	if method.IsValid() && method.Type().NumIn() == 1 {
-		if hookType := method.Type().In(0); hookType.ConvertibleTo(reflect.TypeFor[func() int32]()) || hookType.ConvertibleTo(reflect.TypeFor[func() int]()) {
-			return method
+func findHookMethods(driverConnection any) (registerCommit, registerRollback reflect.Value) {
+	findMethod := func(name string, hookTypes ...reflect.Type) reflect.Value {
+		method := reflect.ValueOf(driverConnection).MethodByName(name)
+		for _, hookType := range hookTypes {
+			if method.IsValid() && method.Type().NumIn() == 1 && hookType.AssignableTo(method.Type().In(0)) && method.Type().In(0).Kind() == reflect.Func {
+				return method
+			}
 		}
+		return reflect.Value{}
 	}
-	return reflect.Value{}
+	return findMethod("RegisterCommitHook", reflect.TypeFor[func() int32](), reflect.TypeFor[func() int]()), findMethod("RegisterRollbackHook", reflect.TypeFor[func()]())
 }
 
-// runVetoed calls update, and lifts the veto if tx is still the transaction that it was before.
-func (v *commitVeto) runVetoed(ctx context.Context, tx *sql.Tx, update func(*sql.Tx) error) error {
-	if _, err := tx.ExecContext(ctx, "SAVEPOINT petrel_transaction"); err != nil {
-		return err
-	} else if err := update(tx); err != nil && v.hasRefused.Load() {
+// runVetoed calls update, and lifts the veto if tx is still the transaction that it was before. A savepoint could
+// show that too, but SQLite would copy each changed page to a temporary file, and refuse its release while rows are open.
+func (v *commitVeto) runVetoed(tx *sql.Tx, update func(*sql.Tx) error) error {
+	if err := update(tx); err != nil && v.hasRefused.Load() {
 		return fmt.Errorf("%w: %w", errEndedEarlier, err)
 	} else if err != nil {
 		return err
-	} else if _, err := tx.ExecContext(ctx, "RELEASE petrel_transaction"); err != nil { // A full rollback deletes all savepoints.
-		return fmt.Errorf("%w: %w", errEndedEarlier, err)
+	} else if v.hasRolledBack.Load() {
+		return errEndedEarlier
 	}
 	v.isLifted.Store(true)
 	return nil

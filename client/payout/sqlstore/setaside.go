@@ -17,7 +17,19 @@ import (
 // serverFaultPattern matches the SQLSTATE classes of lost connections, conflicts, exhausted resources, locks, cancellations and I/O errors.
 var serverFaultPattern = regexp.MustCompile(`^(08|40|53|55|57|58)`)
 
+// sqliteFaultCodes are SQLITE_BUSY, LOCKED, NOMEM, READONLY, INTERRUPT, IOERR, CORRUPT, FULL and CANTOPEN. Some leave the transaction open.
+var sqliteFaultCodes = []int{5, 6, 7, 8, 9, 10, 11, 13, 14}
+
+// codeError is the error type of modernc.org/sqlite. The low byte of its code is the primary result code.
+type codeError interface {
+	error
+	Code() int
+}
+
 func isServerFault(err error) bool {
+	if failure, hasCode := errors.AsType[codeError](err); hasCode && slices.Contains(sqliteFaultCodes, failure.Code()&0xff) {
+		return true
+	}
 	failure, hasState := errors.AsType[stateError](err)
 	return hasState && serverFaultPattern.MatchString(failure.SQLState())
 }
@@ -74,7 +86,7 @@ func (f outputFilter) probeOutputs(ctx context.Context, outputs []client.Output)
 	settlement.Outputs, settlement.Published, settlement.Expired, settlement.OtherPublications = outputs, nil, nil, nil
 	if _, err := tx.ExecContext(ctx, "SAVEPOINT petrel_probe"); err != nil {
 		return nil, err
-	} else if refusal = f.apply(ctx, tx, &settlement); isServerFault(refusal) {
+	} else if refusal = f.apply(ctx, tx, settlement.Clone()); isServerFault(refusal) {
 		return nil, refusal
 	} else if _, err := tx.ExecContext(ctx, "ROLLBACK TO petrel_probe"); err != nil {
 		return nil, err

@@ -18,7 +18,7 @@ import (
 
 // ApplyFunc pays the Outputs of a settlement and refunds its Expired charges. It must
 // act only through tx, because the transaction can still fail after it returns. It must return
-// the error of a failed statement, unless ROLLBACK TO returns to an earlier savepoint.
+// the error of a failed statement, unless ROLLBACK TO returns to an earlier savepoint. It has its own copy of the settlement.
 type ApplyFunc func(ctx context.Context, tx *sql.Tx, settlement *payout.Settlement) error
 
 // Store is safe for concurrent use, also by several processes on one database.
@@ -98,7 +98,7 @@ func (s unguardedStore) Commit(ctx context.Context, settle payout.SettleFunc) er
 				return err
 			}
 		}
-		if err := s.apply(ctx, tx, settlement); err != nil {
+		if err := s.apply(ctx, tx, settlement.Clone()); err != nil {
 			return err
 		}
 		return writeSettlement(ctx, tx, settlement)

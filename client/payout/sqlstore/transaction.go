@@ -104,7 +104,7 @@ func (s *Store) runLocked(ctx context.Context, lockStatement string, update func
 		if veto, err = installCommitVeto(connection); err != nil {
 			return err
 		} else if veto != nil {
-			defer removeCommitHook(connection)
+			defer removeHooks(connection)
 		}
 	}
 	tx, err := connection.BeginTx(ctx, &sql.TxOptions{Isolation: s.dialect.isolation})
@@ -118,7 +118,7 @@ func (s *Store) runLocked(ctx context.Context, lockStatement string, update func
 		return markBusy(err)
 	}
 	if veto != nil {
-		err = veto.runVetoed(ctx, tx, update)
+		err = veto.runVetoed(tx, update)
 	} else if s.dialect.continuesAfterError {
 		err = runGuarded(ctx, tx, update)
 	} else {

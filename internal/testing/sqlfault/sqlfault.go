@@ -7,6 +7,8 @@ import (
 	"database/sql/driver"
 	"sync/atomic"
 	"testing"
+
+	"modernc.org/sqlite"
 )
 
 // The statements that an Injector can run in place of another.
@@ -23,6 +25,7 @@ type Injector struct {
 	driver                  driver.Driver
 	dataSource, replacement string
 	remainingCount          atomic.Int64 // The statement that takes it to 0 is replaced.
+	forwardsCommitHook      bool
 }
 
 // Open returns an injector that has no fault scheduled. replacement is one of the constants.
@@ -34,6 +37,13 @@ func Open(t *testing.T, base driver.Driver, dataSource, replacement string) *Inj
 		t.Fatal(err)
 	}
 	return injector
+}
+
+// ForwardCommitHook makes later connections offer SQLite's commit hook, as those of the plain driver do.
+func (i *Injector) ForwardCommitHook() {
+	i.forwardsCommitHook = true
+	i.DB.SetMaxIdleConns(0) // This closes the connection of Open.
+	i.DB.SetMaxIdleConns(2)
 }
 
 // FailEachStatement runs operation with a failure in its first statement, then in its second, and
@@ -63,7 +73,16 @@ func (i *Injector) Connect(context.Context) (driver.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return connection{base.(baseConnection), i}, nil
+	wrapped := connection{base.(baseConnection), i}
+	if hooks, hasHooks := base.(sqlite.HookRegisterer); hasHooks && i.forwardsCommitHook {
+		return hookedConnection{wrapped, hooks}, nil
+	}
+	return wrapped, nil
+}
+
+type hookedConnection struct {
+	connection
+	sqlite.HookRegisterer
 }
 
 type baseConnection interface {

@@ -3,7 +3,7 @@ import { Socket } from "node:net";
 import { join } from "node:path";
 import { setImmediate } from "node:timers/promises";
 import { CheckpointFile } from "../dist/node/index.js";
-import { abandonNetwork, guardAgainstRollback, SqlStore } from "../dist/payout/index.js";
+import { abandonNetwork, guardAgainstRollback, PayoutError, SqlStore } from "../dist/payout/index.js";
 import { recordSettlement, testOnEachDatabase } from "./support/ledger.js";
 import { advanceClock, createTemporaryDirectory, decodePayload, dropConnection, limitToPaths } from "./support/network.js";
 
@@ -105,6 +105,25 @@ const ledgerTests = {
     assert.deepEqual(rows.map(({ round, output_index, payload }) => `${round}:${output_index} ${decodePayload({ payload: Buffer.from(payload, "hex") })}`), ["1:3 malformed", "1:4 statement"]);
   },
 
+  async "a wallet that changes its settlement changes no retry, probe or outcome"({ net, database, ...ledger }) {
+    await Promise.all([ledger.sendWithdrawal("a", 1), ledger.sendWithdrawal("b", 1), ledger.chargeWithdrawal("c", 1)]);
+    for (let round = 1; round <= 3; round++) await net.publishRound();
+    function eraseSettlement({ outputs, expired, checkpoint }) {
+      for (const { payload } of outputs.splice(0)) payload.fill(0);
+      for (const charge of expired.splice(0)) charge.id = "";
+      checkpoint.header.header_hash = "";
+    }
+    const store = await SqlStore.open(database, (query, settlement) => recordSettlement(query, settlement).then(() => eraseSettlement(settlement)));
+    let commitCount = 0;
+    const commit = (settle) => store.commit((stored, pending) => {
+      if (++commitCount > 1) return settle(stored, pending);
+      eraseSettlement(settle(stored, pending));
+      throw new PayoutError("store_busy", "deadlock");
+    });
+    await ledger.runWorker(3, { target: { loadCheckpoint: () => store.loadCheckpoint(), commit }, setAsideRounds: [1] });
+    await ledger.expectEntries(["a", "b"], ["c"]);
+  },
+
   async "the later of two conflicting outputs is set aside"({ net, database, ...ledger }) {
     const names = ["1a", "2a", "3b", "4c", "5c", "6d", "7a", "8e"];
     await Promise.all(names.map((name) => ledger.sendWithdrawal(name, 1)));
@@ -153,4 +172,15 @@ const postgresTests = {
   },
 };
 
-testOnEachDatabase("recovery", ledgerTests, postgresTests);
+const sqliteTests = {
+  // Two of the three payments fit. SQLite undoes only the statement, because it can write several rows and has a constraint.
+  async "a full database sets nothing aside"({ net, database, ...ledger }, connection) {
+    await Promise.all(["a", "b", "c"].map((name) => ledger.sendWithdrawal(name, 1)));
+    await net.publishRound();
+    connection.exec("CREATE TABLE documents (content BLOB NOT NULL); PRAGMA max_page_count = 270");
+    const target = await SqlStore.open(database, (query, { outputs }) => Promise.all(outputs.map(() => query("INSERT INTO documents VALUES (zeroblob(200000)), (zeroblob(200000))"))));
+    await assert.rejects(ledger.runWorker(1, { target, setAsideRounds: [1] }), /disk is full/);
+  },
+};
+
+testOnEachDatabase("recovery", ledgerTests, postgresTests, sqliteTests);

@@ -46,6 +46,42 @@ const createFailureTest = (replacement, applySettlement) => async ({ net, ...led
   await ledger.expectEntries(["a", "b"], ["c", "d"]);
 };
 
+/** Like createFailureTest, for the other calls and the other kinds of charge and settlement. */
+const createOtherCallsTest = (replacement) => async ({ net, database, ...ledger }, driver) => {
+  await database.runTransaction((query) => query("CREATE TABLE faults (value INTEGER NOT NULL)"));
+  const dumpTables = () => database.runTransaction((query) => query(`SELECT entry FROM entries UNION ALL SELECT checkpoint FROM petrel_checkpoint UNION ALL
+    SELECT submission_id || status FROM petrel_charges UNION ALL SELECT withdrawal_key || submission_id FROM petrel_withdrawals ORDER BY 1`));
+  let remainingCount = 0;
+  const intercepted = interceptStatements(driver, (...original) => (--remainingCount === 0 ? [replacement] : original));
+  async function failEachStatement(operation) {
+    const expected = await dumpTables();
+    for (let number = 1; ; number++) {
+      remainingCount = number;
+      const [{ status, reason, value }] = await Promise.allSettled([operation()]);
+      assert.equal(status, remainingCount > 0 ? "fulfilled" : "rejected", `statement ${number}: ${reason}`);
+      if (remainingCount > 0) return value;
+      assert.deepEqual(await dumpTables(), expected);
+    }
+  }
+  const store = await failEachStatement(() => SqlStore.open(intercepted, recordIgnoringErrors));
+  async function chargeOrder(account, label) {
+    const charge = { ...ledger.createCharge(account, label), account, withdrawalKey: "order" };
+    for (let count = 0; count < 2; count++) await failEachStatement(() => store.addCharge(charge, (query) => addEntry(query, `debit ${account}`)));
+    return charge;
+  }
+  const target = { loadCheckpoint: () => ledger.store.loadCheckpoint(), commit: (settle) => failEachStatement(() => store.commit(settle)) };
+  const expired = await chargeOrder("a", 1);
+  await net.publishRound(["uncharged"]);
+  await net.publishRound();
+  await ledger.runWorker(2, { target, allowUnchargedInputs: true });
+  for (const charge of [expired, ledger.createCharge("unknown", 1)]) assert.equal((await failEachStatement(() => store.getOutcome(charge))).status, "expired");
+  await chargeOrder("a", 9); // It takes over the key, and only the end of the network refunds it.
+  await net.startSuccessor();
+  await ledger.runWorker(7, { target });
+  const entries = await database.runTransaction((query) => query("SELECT entry FROM entries ORDER BY 1"));
+  assert.deepEqual(entries.map(({ entry }) => entry), ["debit a", "debit a", "pay uncharged", "refund a", "refund a"]);
+};
+
 const recordIgnoringErrors = (query, settlement) => recordSettlement((...parameters) => query(...parameters).catch(() => {}), settlement);
 const recordConcurrently = (query, { outputs, expired }) => Promise.all([
   ...outputs.map((output) => recordSettlement(query, { outputs: [output], expired: [] })),
@@ -57,6 +93,8 @@ testOnEachDatabase("transactions", {
   // OR ROLLBACK makes SQLite end the transaction, as a full disk does. In PostgreSQL it is a syntax error.
   "an ignored rollback at any statement stores nothing": createFailureTest("INSERT OR ROLLBACK INTO faults VALUES (NULL)", recordIgnoringErrors),
   "a rollback among concurrent statements stores nothing": createFailureTest("INSERT OR ROLLBACK INTO faults VALUES (NULL)", recordConcurrently),
+  "a failure in any other call stores nothing": createOtherCallsTest("INSERT INTO faults VALUES (NULL)"),
+  "a rollback in any other call stores nothing": createOtherCallsTest("INSERT OR ROLLBACK INTO faults VALUES (NULL)"),
 
   async "a statement after the end of its callback is refused"({ database, ...ledger }) {
     await assert.rejects(addEntry(await database.runTransaction(async (query) => query), "pay late"), /await every statement/);

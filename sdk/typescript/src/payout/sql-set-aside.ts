@@ -2,10 +2,16 @@
 import { bytesToHex } from "@noble/hashes/utils.js";
 import type { Output } from "../client/follow.js";
 import { hasSqlState, runGuarded, type SqlQuery } from "./sql-database.js";
-import type { Settlement } from "./store.js";
+import { cloneSettlement, type Settlement } from "./store.js";
 
 /** The SQLSTATE classes of lost connections, conflicts, exhausted resources, locks, cancellations and I/O errors. */
 const SERVER_FAULT_PATTERN = /^(08|40|53|55|57|58)\w{3}$/;
+/** SQLITE_BUSY, LOCKED, NOMEM, READONLY, INTERRUPT, IOERR, CORRUPT, FULL and CANTOPEN. Some leave the transaction open. */
+const SQLITE_FAULT_CODES = [5, 6, 7, 8, 9, 10, 11, 13, 14];
+
+function isSqliteFault(error: unknown): boolean {
+  return error instanceof Error && (SQLITE_FAULT_CODES.includes(((error as { errcode?: number }).errcode ?? 0) & 0xff) || isSqliteFault(error.cause));
+}
 
 /** Returns `settlement` without the outputs that `apply` refuses, and adds those to petrel_refused_outputs. */
 export async function setAsideRefusedOutputs(query: SqlQuery, settlement: Settlement, apply: (query: SqlQuery, settlement: Settlement) => Promise<unknown>): Promise<Settlement> {
@@ -15,9 +21,9 @@ export async function setAsideRefusedOutputs(query: SqlQuery, settlement: Settle
     await query("SAVEPOINT petrel_probe");
     try {
       // The probe has its own query, so that a concurrent task of a failed `apply` cannot write after the rollback.
-      await runGuarded(query, (probeQuery) => apply(probeQuery, { ...settlement, outputs, published: [], expired: [], otherPublications: [] }));
+      await runGuarded(query, (probeQuery) => apply(probeQuery, cloneSettlement({ ...settlement, outputs, published: [], expired: [], otherPublications: [] })));
     } catch (error) {
-      if (hasSqlState(error, SERVER_FAULT_PATTERN)) throw error;
+      if (hasSqlState(error, SERVER_FAULT_PATTERN) || isSqliteFault(error)) throw error;
       refusal = { error };
     }
     await query("ROLLBACK TO petrel_probe");

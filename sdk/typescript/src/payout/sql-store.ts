@@ -8,7 +8,7 @@ import { claimWithdrawalKey, deleteCharge, insertCharge, listPendingCharges, typ
 import { hasSqlState, type SqlDatabase, type SqlQuery } from "./sql-database.js";
 import { createSchema } from "./sql-schema.js";
 import { setAsideRefusedOutputs } from "./sql-set-aside.js";
-import type { Charge, PayoutStore, Settle, Settlement } from "./store.js";
+import { type Charge, cloneSettlement, type PayoutStore, type Settle, type Settlement } from "./store.js";
 import { isLabelBeforeStart, isLabelUnrecorded } from "./unread.js";
 
 /** The SQLSTATEs of an expired lock_timeout and of a deadlock. */
@@ -74,7 +74,7 @@ export class SqlStore implements PayoutStore {
       if (lockStatements) await query(EXTEND_IDLE_TIMEOUT, [outputs.length + expired.length]);
       const accepted = settlement.allowsSetAside && outputs.length > 0 ? await setAsideRefusedOutputs(query, settlement, applySettlement) : settlement;
       // The charges' rows are locked last, because a repeated addCharge waits for them.
-      await applySettlement(query, { ...accepted, published: [...published], expired: [...expired] });
+      await applySettlement(query, cloneSettlement(accepted));
       await writeOutcome(query, published, { status: "published", round: header?.round ?? 0 });
       await writeOutcome(query, expired, { status: "expired", round: 0 });
       await writePublications(query, otherPublications);

@@ -72,13 +72,18 @@ export function createClosingSettlement(pending: Charge[], checkpoint: Checkpoin
   return { outputs: [], ...classifyCharges(pending, checkpoint), otherPublications: [], closesNetwork: true, checkpoint };
 }
 
+/** Returns a copy for code of the wallet, which may change it. A payload is a view of the whole round, which structuredClone would copy. */
+export function cloneSettlement({ outputs, ...rest }: Settlement): Settlement {
+  return { ...structuredClone(rest), outputs: outputs.map((output) => ({ ...output, payload: new Uint8Array(output.payload) })) };
+}
+
 /** Aborts a commit whose work another process has done. */
 export class CommitConflict extends Error {}
 
 /** Reports whether the store has committed. */
 export async function tryCommit(store: PayoutStore, settle: Settle): Promise<boolean> {
   try {
-    await store.commit(settle);
+    await store.commit((stored, pending) => cloneSettlement(settle(stored, pending)));
     return true;
   } catch (error) {
     if (error instanceof CommitConflict) return false;

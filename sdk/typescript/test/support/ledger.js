@@ -52,9 +52,9 @@ async function openLedger(t, database) {
 }
 
 /** Runs each test with the ledger of an empty database, and with its SQLite connection or PostgreSQL pool. */
-export function testOnEachDatabase(title, ledgerTests, postgresTests = {}) {
+export function testOnEachDatabase(title, ledgerTests, postgresTests = {}, sqliteTests = {}) {
   test(`${title} on SQLite`, { skip: sqliteSkipReason }, async (t) => {
-    for (const [name, runTest] of Object.entries(ledgerTests)) {
+    for (const [name, runTest] of Object.entries({ ...ledgerTests, ...sqliteTests })) {
       const connection = new sqlite.DatabaseSync(":memory:");
       await t.test(name, async (t) => runTest(await openLedger(t, wrapSqlite(connection)), connection));
     }
