@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io/fs"
 	"path/filepath"
+	"slices"
 
 	"petrel.example/petrel/client/wire"
 	"petrel.example/petrel/internal/platform/parallel"
@@ -256,14 +257,37 @@ func (r *jobRun) sendRemainder(ctx context.Context, log *receiptLog) {
 			r.payloadKeys = append(r.payloadKeys, computePayloadKey(&r.job.Payloads[index]))
 		}
 	}
+	var unverified []*protocol.Submission
+	if len(r.job.Submissions) > 0 {
+		unverified = slices.Clone(remainder) // submitBatches clears its argument.
+	}
 	r.submissions, r.job.Submissions, r.job.Payloads = nil, nil, nil // The receipts can reuse their memory.
 	results := r.Client.submitBatches(ctx, remainder, func(batch []Result) {
 		if log.appendReceipts(batch); r.job.OnProgress != nil {
 			r.job.OnProgress(len(batch))
 		}
 	})
+	r.Client.rejectForeignSubmissions(unverified, results)
 	for i, result := range results {
 		r.Results[indexes[i]] = result
+	}
+}
+
+// rejectForeignSubmissions replaces wire.CodeExpired in the result of each submission whose proof fails. Operators check
+// the label first, and the ID of another network's submission has an expiry proof here, even if that network has published it.
+func (c *Client) rejectForeignSubmissions(submissions []*protocol.Submission, results []Result) {
+	var indexes []int
+	var expired []*protocol.Submission
+	for index, submission := range submissions {
+		if GetProblemCode(results[index].Err) == wire.CodeExpired {
+			indexes, expired = append(indexes, index), append(expired, submission)
+		}
+	}
+	for i, err := range protocol.VerifySubmissionProofs(c.network.ID, expired) {
+		if err != nil {
+			results[indexes[i]].Err = wire.NewProblem(wire.CodeInvalidSubmission,
+				"the submission is damaged or is not for network %s; if it is for another, only that network's file shows its ID and its outcome", c.network.ID)
+		}
 	}
 }
 

@@ -289,3 +289,21 @@ func TestEncryptedJobGoesToItsOwnNetwork(t *testing.T) {
 	requireValue(runJob(t, cluster, client.Job{Submissions: third.GenerateSubmissions(1, 2), StateDirectory: t.TempDir()}))
 	expectOutputCount(t, third, 2)
 }
+
+// Operators check the label before the proof, so they call these submissions expired.
+func TestSubmissionOfAnotherNetworkHasNoExpiry(t *testing.T) {
+	t.Parallel()
+	cluster := apitest.Start(t, 3)
+	published := cluster.GenerateSubmissions(1, 1)
+	cluster.AddSubmissions(published)
+	successor := cluster.StartSuccessor(t)
+	successor.PublishRound()
+	successor.PublishRound()
+	successor.SetFaults(apitest.Faults{Refusal: wire.NewProblem(wire.CodeExpired, "label 1 is closed")})
+	job := client.Job{Submissions: append(successor.GenerateSubmissions(1, 1), published...), StateDirectory: t.TempDir()}
+	for index, expected := range []wire.Code{wire.CodeExpired, wire.CodeInvalidSubmission} { // The second run is resumed.
+		if err := requireValue(runJob(t, successor, job)).Results[index].Err; client.GetProblemCode(err) != expected {
+			t.Errorf("submission %d: error %v, expected %s", index, err, expected)
+		}
+	}
+}

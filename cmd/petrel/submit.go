@@ -203,7 +203,11 @@ func printSubmitReport(command *cobra.Command, report *client.Report, lineNumber
 		default:
 			isUndecided = true
 			if failures = append(failures, result.Err); len(failures) <= maxFailureLineCount && len(report.Results) > 1 {
-				command.PrintErrf("line %d: %s: %v\n", lineNumbers[i], result.ID, result.Err)
+				subject := fmt.Sprintf("line %d: %s", lineNumbers[i], result.ID)
+				if client.GetProblemCode(result.Err) == wire.CodeInvalidSubmission { // Another network would give it another ID.
+					subject = fmt.Sprint("line ", lineNumbers[i])
+				}
+				command.PrintErrf("%s: %v\n", subject, result.Err)
 			}
 		}
 	}
