@@ -20,7 +20,7 @@ const checkpointVersion = 1
 // same form in the TypeScript package.
 type Checkpoint struct {
 	Version int `json:"version"`
-	// Sequence counts the commits.
+	// Sequence counts the commits, except those that only change StartedAfter.
 	Sequence uint64 `json:"sequence"`
 	// NetworkID is the network of the next round. It is zero if no network is chosen yet.
 	NetworkID protocol.Hash `json:"network_id,omitzero"`
@@ -105,8 +105,9 @@ func (c *Checkpoint) addException(header protocol.Header, kind ExceptionKind) {
 // startNetwork chooses the network of a checkpoint that has none. after may be nil.
 func (c *Checkpoint) startNetwork(networkID protocol.Hash, after *protocol.SignedHeader) {
 	c.NetworkID, c.Header = networkID, after
-	startedAfter := map[protocol.Hash]uint64{networkID: c.getLastRound(networkID)}
+	startedAfter := map[protocol.Hash]uint64{}
 	maps.Copy(startedAfter, c.StartedAfter)
+	startedAfter[networkID] = c.getLastRound(networkID)
 	c.StartedAfter = startedAfter
 }
 

@@ -1,6 +1,8 @@
 package payout_test
 
 import (
+	"context"
+	"database/sql"
 	"errors"
 	"os"
 	"slices"
@@ -23,6 +25,7 @@ func TestRoundExceptions(t *testing.T) {
 		"PrunedRounds":           testPrunedRounds,
 		"UnchargedOutcome":       testUnchargedInputIsPublished,
 		"ImportedCharges":        testImportedCharges,
+		"BeforeTheFirstRound":    testStartIsKnownBeforeTheFirstRound,
 		"AfterTheLastRound":      testAfterTheLastRound,
 		"GoStoreOf0_3_0":         func(t *testing.T, l *testLedger) { testStoreOfRelease030(t, l, "store-0.3.0.sql") },
 		"TypeScriptStoreOf0_3_0": func(t *testing.T, l *testLedger) { testStoreOfRelease030(t, l, "store-0.3.0-typescript.sql") },
@@ -105,6 +108,32 @@ func testImportedCharges(t *testing.T, l *testLedger) {
 	l.expectOutcome(newCharge(c, recent[0]), sqlstore.Outcome{Status: wire.StatusPublished, Round: 3})
 	l.expectOutcome(newCharge(c, c.GenerateSubmissions(4, 1)[0]), sqlstore.Outcome{Status: wire.StatusExpired})
 	l.expectUnknownRound(newCharge(c, notImported[0]), sqlstore.ErrBeforeStart)
+}
+
+// The earlier program has paid round 2. The first worker has a wrong Options.After.
+func testStartIsKnownBeforeTheFirstRound(t *testing.T, l *testLedger) {
+	c := l.cluster
+	c.PublishRound()
+	paid := c.GenerateSubmissions(2, 1)
+	c.AddSubmissions(paid)
+	imported := l.chargeSubmissions(c, 2, 1)
+	after := c.PublishRound().Header
+	late := after
+	late.Round = 3
+	c.SetFaults(apitest.Faults{Intercept: apitest.DropConnection})
+	for _, header := range []*protocol.SignedHeader{&late, &after} {
+		store := l.openStore(func(context.Context, *sql.Tx, *payout.Settlement) error { return errors.New("no round is consumed") })
+		expectError(t, l.catchUp(store, payout.Options{After: header}), client.ErrUnreachable)
+		_, err := l.GetOutcome(t.Context(), c.ID, paid[0].ID(c.ID))
+		expectError(t, err, sqlstore.ErrBeforeStart)
+		expectError(t, l.debitAccount(newCharge(c, paid[0])), sqlstore.ErrBeforeStart)
+		expectError(t, l.debitAccount(newCharge(c, imported[0])), nil)
+	}
+	c.SetFaults(apitest.Faults{})
+	c.AddSubmissions(l.chargeSubmissions(c, 3, 1))
+	c.PublishRound()
+	expectError(t, l.catchUp(l, payout.Options{After: &after}), nil)
+	l.expectEntries(2, 1, 1)
 }
 
 func testAfterTheLastRound(t *testing.T, l *testLedger) {

@@ -97,7 +97,8 @@ type worker struct {
 
 // followNetwork loads the checkpoint and consumes the later rounds of its network.
 func (w *worker) followNetwork(ctx context.Context) error {
-	if err := w.loadCheckpoint(ctx); err != nil {
+	stored, err := w.loadCheckpoint(ctx)
+	if err != nil {
 		return err
 	}
 	networkID, err := w.checkpoint.selectNetwork(w.root.Network().ID)
@@ -105,6 +106,9 @@ func (w *worker) followNetwork(ctx context.Context) error {
 		return err
 	} else if w.checkpoint.NetworkID.IsZero() {
 		w.checkpoint.startNetwork(networkID, nil)
+	}
+	if err := w.recordStart(ctx, stored); err != nil {
+		return err
 	}
 	var source *client.Client
 	connect := func() (err error) {
@@ -139,14 +143,29 @@ func (w *worker) followNetwork(ctx context.Context) error {
 	return cmp.Or(err, errOtherAmendments)
 }
 
-func (w *worker) loadCheckpoint(ctx context.Context) (err error) {
-	if w.checkpoint, err = w.store.LoadCheckpoint(ctx); err != nil {
-		return err
+// loadCheckpoint returns the stored checkpoint, and sets w.checkpoint to that with Options.After.
+func (w *worker) loadCheckpoint(ctx context.Context) (stored Checkpoint, err error) {
+	if stored, err = w.store.LoadCheckpoint(ctx); err != nil {
+		return stored, err
 	}
+	w.checkpoint = stored
 	if after := w.options.After; after != nil && w.checkpoint.NetworkID.IsZero() && !w.checkpoint.isClosed(after.NetworkID) {
 		w.checkpoint.startNetwork(after.NetworkID, after)
 	}
-	return w.checkpoint.checkVersion()
+	return stored, stored.checkVersion()
+}
+
+// recordStart tells the back end of Options.After before the first round is consumed.
+// It stores only StartedAfter, so that a restart can still correct the option.
+func (w *worker) recordStart(ctx context.Context, stored Checkpoint) error {
+	start := w.checkpoint
+	if stored.StartedAfter[start.NetworkID] == start.StartedAfter[start.NetworkID] {
+		return nil
+	}
+	stored.Version, stored.StartedAfter = checkpointVersion, start.StartedAfter
+	err := w.commitSettlement(ctx, nil, func([]Charge) (*Settlement, error) { return &Settlement{Checkpoint: stored}, nil })
+	w.checkpoint = start
+	return err
 }
 
 // compareCheckpoint finds a fork during the worker's downtime without waiting for another round.

@@ -27,9 +27,9 @@ var ErrStoreBusy = errors.New("another transaction holds the store's lock")
 // Store holds the checkpoint and the charges, in the database of the wallet's balances.
 //
 // A store also needs a way to add a charge. That transaction must do nothing for a
-// charge that exists, and must refuse a new one for which Checkpoint.IsDecided is true
-// or Checkpoint.CheckReachable fails. It must not report an expiry of a submission without
-// a charge if Checkpoint.IsBeforeStart or Checkpoint.IsUnrecorded is true.
+// charge that exists, and must refuse a new one for which Checkpoint.IsDecided or
+// Checkpoint.IsBeforeStart is true, or Checkpoint.CheckReachable fails. For a submission without a charge, it must
+// report no outcome if Checkpoint.IsBeforeStart is true, and no expiry if Checkpoint.IsUnrecorded is.
 type Store interface {
 	// LoadCheckpoint returns the checkpoint of the last commit, or else the zero value.
 	LoadCheckpoint(ctx context.Context) (Checkpoint, error)
@@ -60,7 +60,7 @@ type Charge struct {
 // Settlement is the content of one transaction.
 type Settlement struct {
 	// Header is that of the consumed round. It is nil if Abandon made the settlement, or if
-	// the settlement only closes a network whose last round is Options.After.
+	// the settlement only records Options.After, or closes a network whose last round that is.
 	Header *protocol.SignedHeader
 	// Outputs are the payloads to pay. Equal payloads are separate withdrawals.
 	Outputs []client.Output

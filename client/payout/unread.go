@@ -34,8 +34,8 @@ func (c Checkpoint) getUnreadRoundCount(networkID protocol.Hash) uint64 {
 			stepCount++
 		}
 	}
-	for _, round := range c.StartedAfter {
-		knownCount += round
+	for startedID, round := range c.StartedAfter {
+		knownCount += min(round, c.getLastConsumedRound(startedID))
 	}
 	return min(stepCount-min(stepCount, knownCount), c.getLastConsumedRound(networkID))
 }

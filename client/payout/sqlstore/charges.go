@@ -79,12 +79,12 @@ func (s *Store) AddChargeTx(ctx context.Context, tx *sql.Tx, charge payout.Charg
 		return false, err
 	}
 	otherID, otherStatus, err := claimWithdrawalKey(ctx, tx, charge)
-	switch isDecided := checkpoint.IsDecided(charge.NetworkID, charge.SubmissionID.Label); {
+	switch {
 	case err != nil:
 		return false, err
 	case otherID != "":
 		err = fmt.Errorf("%w: %s is %s", ErrRepeatedWithdrawal, otherID, otherStatus)
-	case isDecided:
+	case isLabelClosed(checkpoint, charge.NetworkID, charge.SubmissionID.Label):
 		err = cmp.Or(checkRoundsKnown(checkpoint, charge.NetworkID, charge.SubmissionID.Label), ErrExpired)
 	default:
 		err = checkpoint.CheckReachable(charge.NetworkID, time.Now())
@@ -93,6 +93,11 @@ func (s *Store) AddChargeTx(ctx context.Context, tx *sql.Tx, charge payout.Charg
 		return false, cmp.Or(deleteCharge(ctx, tx, charge.SubmissionID), err)
 	}
 	return true, nil
+}
+
+// isLabelClosed reports whether label takes no new charge. That of the round payout.Options.After is not decided, but that round can have published it.
+func isLabelClosed(checkpoint payout.Checkpoint, networkID protocol.Hash, label uint64) bool {
+	return checkpoint.IsDecided(networkID, label) || checkpoint.IsBeforeStart(networkID, label)
 }
 
 // checkRoundsKnown returns nil if petrel_charges has a row for every paid submission with label.
@@ -175,7 +180,7 @@ func (s *Store) GetOutcomeTx(ctx context.Context, tx *sql.Tx, networkID protocol
 		return outcome, err
 	}
 	outcome, err = readOutcome(ctx, tx, id)
-	if err == nil && outcome.Status == wire.StatusUnknown && checkpoint.IsDecided(networkID, id.Label) {
+	if err == nil && outcome.Status == wire.StatusUnknown && isLabelClosed(checkpoint, networkID, id.Label) {
 		if err := checkRoundsKnown(checkpoint, networkID, id.Label); err != nil {
 			return Outcome{}, err
 		}

@@ -93,7 +93,9 @@ func (s unguardedStore) Commit(ctx context.Context, settle payout.SettleFunc) er
 		} else if err := executeUnlessEmpty(ctx, tx, s.dialect.extendIdleTimeout, len(settlement.Outputs)+len(settlement.Expired)); err != nil {
 			return err
 		}
-		if settlement.AllowsSetAside && len(settlement.Outputs) > 0 {
+		if settlement.Header == nil && !settlement.ClosesNetwork { // It only records the start, and s.apply would take it for an abandonment.
+			return writeSettlement(ctx, tx, settlement)
+		} else if settlement.AllowsSetAside && len(settlement.Outputs) > 0 {
 			if err := s.setAsideRefusedOutputs(ctx, tx, settlement); err != nil {
 				return err
 			}

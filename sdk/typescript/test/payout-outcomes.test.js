@@ -4,7 +4,7 @@ import pg from "pg";
 import { abandonNetwork, SqlStore, wrapPostgres } from "../dist/payout/index.js";
 import { AuditError } from "../dist/verify/audit-error.js";
 import { recordSettlement, testOnEachDatabase } from "./support/ledger.js";
-import { advanceClock, limitToPaths, startNetwork } from "./support/network.js";
+import { advanceClock, dropConnection, limitToPaths, startNetwork } from "./support/network.js";
 
 const listExceptions = async (store) => (await store.loadCheckpoint()).exceptions.map(({ round, kind }) => `${round} ${kind}`);
 
@@ -61,6 +61,26 @@ const ledgerTests = {
     assert.deepEqual(await store.getOutcome(paid), { status: "published", round: 1 });
     await assert.rejects(store.getOutcome(notImported), { code: "before_start" });
     await assert.rejects(ledger.debitAccount(notImported), { code: "before_start" });
+  },
+
+  async "`after` applies before the first round is consumed, and can be corrected until then"({ net, store, ...ledger }) {
+    await net.publishRound();
+    const [paid, imported] = [ledger.createCharge("paid", 2), await ledger.chargeWithdrawal("imported", 2)];
+    await paid.submit();
+    const after = await net.publishRound();
+    net.setFault(dropConnection);
+    for (const header of [{ ...after, round: 3 }, after]) {
+      const client = net.createClient({ onRetry: () => assert.fail("outage") });
+      await assert.rejects(ledger.runWorker(1, { after: header, client }), /outage/);
+      await assert.rejects(store.getOutcome(paid), { code: "before_start" });
+      await assert.rejects(ledger.debitAccount(paid), { code: "before_start" });
+      await ledger.debitAccount(imported);
+    }
+    net.setFault(undefined);
+    await ledger.sendWithdrawal("new", 3);
+    await net.publishRound();
+    await ledger.runWorker(1, { after });
+    await ledger.expectEntries(["new"], ["imported"]);
   },
 
   async "`after` can be a network's last round"({ net, ...ledger }) {

@@ -8,7 +8,7 @@ const CHECKPOINT_VERSION = 1;
 /** Says which rounds a store has consumed. Store it as JSON, which has the same form in the Go package. */
 export interface Checkpoint {
   version: number;
-  /** Counts the commits. */
+  /** Counts the commits, except those that only change `started_after`. */
   sequence: number;
   /** The network of the next round, once one is chosen. */
   network_id?: Hex;

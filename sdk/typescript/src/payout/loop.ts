@@ -32,15 +32,36 @@ export async function runPayoutLoop(client: Client, store: PayoutStore, options:
   const trustedKeys = trustedIssuers && parseTrustedIssuers(trustedIssuers);
   store = guardAgainstRollback(store);
   for (;;) {
-    let checkpoint = restoreCheckpoint(await store.loadCheckpoint());
+    const stored = restoreCheckpoint(await store.loadCheckpoint());
+    let checkpoint = stored;
     if (after && !checkpoint.network_id && !checkpoint.closed?.[after.network_id]) checkpoint = startNetwork(checkpoint, after.network_id, after);
     const networkId = selectNetwork(checkpoint, client.network.network_id);
     if (networkId === undefined) return;
     if (!checkpoint.network_id) checkpoint = startNetwork(checkpoint, networkId);
+    if (!(await recordStart(client, store, stored, checkpoint, options))) continue;
     const source = await client.retryDuringOutage(() => findRecordedNetwork(client, networkId, options), options);
     const isSuccessor = networkId !== client.network.network_id;
     await followNetwork(source, store, checkpoint, trustedKeys, isSuccessor ? { ...options, skipRounds: [], payUnchargedRounds: [], payPrunedRounds: [], setAsideRounds: [] } : options);
   }
+}
+
+/**
+ * Tells the back end of the option `after` before the first round is consumed. It stores only `started_after`,
+ * so that a restart can still correct the option. Reports whether `stored` was still the store's checkpoint.
+ */
+async function recordStart(client: Client, store: PayoutStore, stored: Checkpoint, { network_id = "", started_after }: Checkpoint, { signal }: RequestOptions): Promise<boolean> {
+  if ((stored.started_after?.[network_id] ?? 0) === (started_after?.[network_id] ?? 0)) return true;
+  return tryCommit(store, (current) => {
+    if (restoreCheckpoint(current).sequence !== stored.sequence) throw new CommitConflict();
+    return { outputs: [], published: [], expired: [], otherPublications: [], closesNetwork: false, checkpoint: { ...stored, started_after } };
+  }).catch((error: unknown) => waitIfBusy(client, error, signal).then(() => false));
+}
+
+/** Rethrows any error but `store_busy`. */
+async function waitIfBusy(client: Client, error: unknown, signal: AbortSignal | undefined): Promise<void> {
+  if (!(error instanceof PayoutError && error.code === "store_busy")) throw error;
+  client.reportRetry(error);
+  await waitForTimeout(BUSY_RETRY_DELAY_MS, signal);
 }
 
 /** The checkpoint shows that the network exists, so operators that deny its handover are only an outage. */
@@ -80,10 +101,7 @@ async function followNetwork(source: Client, store: PayoutStore, start: Checkpoi
         return true;
       } catch (error) {
         if (error instanceof UncheckedCharges && previous.header) await searchUnreadRounds(source, previous.header, error.ids, earlierRounds, options);
-        else if (error instanceof PayoutError && error.code === "store_busy") {
-          source.reportRetry(error);
-          await waitForTimeout(BUSY_RETRY_DELAY_MS, options.signal);
-        } else throw error;
+        else await waitIfBusy(source, error, options.signal);
       }
     }
   }

@@ -73,8 +73,8 @@ export class SqlStore implements PayoutStore {
       const { header, outputs, published, expired, otherPublications, checkpoint } = settlement;
       if (lockStatements) await query(EXTEND_IDLE_TIMEOUT, [outputs.length + expired.length]);
       const accepted = settlement.allowsSetAside && outputs.length > 0 ? await setAsideRefusedOutputs(query, settlement, applySettlement) : settlement;
-      // The charges' rows are locked last, because a repeated addCharge waits for them.
-      await applySettlement(query, cloneSettlement(accepted));
+      // The function would take a settlement that only records the start for an abandonment. The charges' rows are locked last, because a repeated addCharge waits for them.
+      if (header || settlement.closesNetwork) await applySettlement(query, cloneSettlement(accepted));
       await writeOutcome(query, published, { status: "published", round: header?.round ?? 0 });
       await writeOutcome(query, expired, { status: "expired", round: 0 });
       await writePublications(query, otherPublications);
@@ -174,10 +174,10 @@ function createExpiryError(): PayoutError {
 
 /** Returns the reason why the label of a submission takes no new charge. */
 function findLabelRefusal(checkpoint: Checkpoint | undefined, { networkId, id }: SubmissionReference): PayoutError | undefined {
-  if (!isLabelDecided(checkpoint, networkId, getLabel(id))) return undefined;
   if (isLabelBeforeStart(checkpoint, networkId, getLabel(id))) {
     return new PayoutError("before_start", "the submission is older than the store's first round, so only the earlier program knows its outcome");
   }
+  if (!isLabelDecided(checkpoint, networkId, getLabel(id))) return undefined;
   if (!isLabelUnrecorded(checkpoint, networkId, getLabel(id))) return createExpiryError();
   return new PayoutError("unrecorded_round", "the store has not yet recorded the inputs of the submission's rounds, which an earlier release has paid");
 }

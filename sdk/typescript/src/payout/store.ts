@@ -21,7 +21,7 @@ export interface Publication extends SubmissionReference {
 
 /** The content of one transaction. */
 export interface Settlement {
-  /** The header of the consumed round. It is absent if abandonNetwork made the settlement, or if it only closes a network whose last round is the option `after`. */
+  /** The header of the consumed round. It is absent if abandonNetwork made the settlement, or if it only records the option `after`, or closes a network whose last round that is. */
   header?: Header;
   /** The payloads to pay. Equal payloads are separate withdrawals. */
   outputs: Output[];
@@ -47,8 +47,8 @@ export type Settle = (stored: Checkpoint | undefined, pending: Charge[]) => Sett
 
 /**
  * Holds the checkpoint and the charges, in the database of the wallet's balances. A store also needs a way to add a charge.
- * That transaction must do nothing for a charge that exists, and must refuse a new one for which isLabelDecided is true or
- * describeUnreachableNetwork returns a text. It must not report an expiry of a submission without a charge if isLabelBeforeStart or isLabelUnrecorded is true.
+ * That transaction must do nothing for a charge that exists, and must refuse a new one for which isLabelDecided or isLabelBeforeStart is true, or describeUnreachableNetwork
+ * returns a text. For a submission without a charge, it must report no outcome if isLabelBeforeStart is true, and no expiry if isLabelUnrecorded is.
  */
 export interface PayoutStore {
   /** Returns the checkpoint of the last commit. */

@@ -38,7 +38,7 @@ function inferUnreadRoundCount(checkpoint: Checkpoint, networkId: Hex): number {
     if (closure?.successor === networkId) return 0;
     count += (closure?.last_round ?? 0) + (closure?.is_abandoned ? 1 : 0);
   }
-  for (const round of Object.values(checkpoint.started_after ?? {})) count -= round ?? 0;
+  for (const [startedId, round] of Object.entries(checkpoint.started_after ?? {})) count -= Math.min(round ?? 0, getLastConsumedRound(checkpoint, startedId));
   return Math.min(count, getLastConsumedRound(checkpoint, networkId));
 }
 
