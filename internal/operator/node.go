@@ -218,6 +218,7 @@ func (n *node) startServices() (err error) {
 		Deliver:        n.results.addResult,
 		WaitForSync:    n.waitForSync,
 		SendFrame:      n.sender.SendFrame,
+		WouldDropReply: func(recipient int, hash protocol.Hash) bool { return n.transport.WouldDropReply(recipient, hash) },
 		GetHealth:      n.getHealth,
 		GetClientKey:   api.GetClientKey,
 		GetTime:        n.options.GetTime,
@@ -288,7 +289,7 @@ func (s transportSender) SendMessage(envelope machine.Envelope) {
 
 func (s transportSender) SendFrame(recipient int, frame []byte, isReply bool) {
 	if isReply {
-		s.transport.SendReply(recipient, frame)
+		s.transport.SendReply(recipient, admission.GetBatchHash(frame), frame)
 	} else {
 		s.transport.Send(recipient, transport.Data, frame)
 	}

@@ -7,6 +7,7 @@ import (
 
 	"petrel.example/petrel/client/wire"
 	"petrel.example/petrel/internal/crypto/group"
+	"petrel.example/petrel/internal/machine"
 	"petrel.example/petrel/internal/machine/cascade"
 	"petrel.example/petrel/internal/machine/liveness"
 	"petrel.example/petrel/internal/machine/replica"
@@ -19,6 +20,13 @@ import (
 // goroutines, and logs changes of state.
 func (n *node) updateStatus() *replica.Status {
 	n.replica.SetImpairment(liveness.Cause(n.getLocalFault().reason))
+	var undialable machine.OperatorSet
+	for _, peer := range n.transport.GetPeerStatuses() {
+		if peer.HasFailedDial {
+			undialable.Add(peer.Index)
+		}
+	}
+	n.replica.SetUndialablePeers(undialable)
 	status := new(n.replica.GetStatus())
 	previous := n.status.Swap(status)
 	n.refuseOutdatedPeers(status.Configuration)

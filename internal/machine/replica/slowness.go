@@ -26,9 +26,13 @@ type slownessState struct {
 	selfTestStartTime time.Duration
 	nextDelayTime     time.Duration
 	syncTime          time.Duration // How long the running sync has taken.
+	undialable        machine.OperatorSet
 	// reprobeTimes holds, for each peer that was down, the cutoff by which it has been probed again.
 	reprobeTimes [protocol.MaxOperatorCount + 1]time.Time
 }
+
+// SetUndialablePeers reports the peers that send heartbeats, but accept no connection for batches or files.
+func (r *Replica) SetUndialablePeers(peers machine.OperatorSet) { r.slowness.undialable = peers }
 
 func (r *Replica) checkSlowness() {
 	s, now := &r.slowness, r.env.Uptime
@@ -52,7 +56,7 @@ func (r *Replica) checkSlowness() {
 			slow.Remove(peer)
 		}
 	}
-	r.detector.SetMeasuredSlow(slow)
+	r.detector.SetMeasuredSlow(slow | s.undialable)
 }
 
 // endSelfTest reports whether result is that of a self-test.

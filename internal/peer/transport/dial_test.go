@@ -54,3 +54,14 @@ func TestChangedDNSRecordIsFollowed(t *testing.T) {
 		}
 	})
 }
+
+func TestFailedBulkDialIsReportedWhileTheControlStreamIsOpen(t *testing.T) {
+	t.Parallel()
+	nodes := startNodes(t, newConfigs(2))
+	nodes[0].waitForStatus(t, 2, func(status PeerStatus) bool { return status.IsConnected && !status.HasFailedDial })
+	nodes[1].listener.Close()
+	if _, err := nodes[0].Get(t.Context(), 2, 0, clockPath); err == nil {
+		t.Fatal("a new connection succeeded without a listener")
+	}
+	nodes[0].waitForStatus(t, 2, func(status PeerStatus) bool { return status.IsConnected && status.HasFailedDial })
+}

@@ -18,6 +18,9 @@ import (
 // An honest peer needs about half of them, and more while those from before a partition time out.
 const maxPeerConnections = 4 * BulkConnectionCount
 
+// dialFailureLifetime outlasts the next attempt, which can take a dial and a handshake.
+const dialFailureLifetime = 2 * (dialTimeout + handshakeTimeout)
+
 // ErrDuplicateInstance means that two processes use one identity key.
 var ErrDuplicateInstance = errors.New("another process with the same identity key is running")
 
@@ -27,7 +30,9 @@ type PeerStatus struct {
 	Address string // The address that is dialled.
 	// IsConnected says whether the control stream to the peer is open.
 	IsConnected bool
-	// Error is why it is not. It is nil before the first attempt ends.
+	// HasFailedDial says that a data or bulk connection has recently failed to open, although the control stream was open.
+	HasFailedDial bool
+	// Error is why IsConnected is false. It is nil before the first attempt ends.
 	Error error
 	// ProtocolVersion is the version that the last control stream negotiated, or 0.
 	ProtocolVersion int
@@ -39,6 +44,8 @@ type PeerStatus struct {
 	DuplicateRefusals uint64
 
 	refusedAsDuplicateSince time.Time
+	// connectTime is when the control stream opened. dialFailureTime ignores the dials that began before.
+	connectTime, dialFailureTime time.Time
 }
 
 // peer is the state kept for one other operator.
@@ -144,6 +151,7 @@ func (p *peer) getStatus() PeerStatus {
 	defer p.mutex.Unlock()
 	status := p.status
 	status.BytesSent, status.BytesReceived = p.bytesSent.Load(), p.bytesReceived.Load()
+	status.HasFailedDial = status.IsConnected && status.dialFailureTime.After(status.connectTime) && time.Since(status.dialFailureTime) < dialFailureLifetime
 	status.DroppedFrames = p.droppedFrames.Load()
 	return status
 }

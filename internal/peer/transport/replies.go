@@ -2,34 +2,49 @@ package transport
 
 import (
 	"context"
-	"hash/maphash"
 	"io"
 	"sync"
 
 	"petrel.example/petrel/internal/peer/link"
 )
 
-var replySeed = maphash.MakeSeed()
-
 // replyQueue holds the frames that one peer has asked for. They wait here for spare capacity, so
 // that requests can displace neither new batches nor the round.
 type replyQueue struct {
 	frames *frameQueue
-	// pendingHashes has a key for each frame that is not yet sent. A peer that waits asks again.
-	pendingHashes sync.Map
+	// pendingKeys has the key of each frame that is not yet sent. A peer that waits asks again.
+	pendingKeys sync.Map
+	// keyByFrame maps the address of the first byte of such a frame to its key.
+	keyByFrame sync.Map
 }
 
-// SendReply is Send on the Data stream, for a frame that recipient has asked for. It drops a
-// frame that is still waiting from an earlier call. Frames of Send may overtake it.
-func (t *Transport) SendReply(recipient int, frame []byte) bool {
+// SendReply is Send on the Data stream, for a frame that recipient has asked for. It drops the
+// frame if one with key is still waiting from an earlier call. Frames of Send may overtake it.
+func (t *Transport) SendReply(recipient int, key [32]byte, frame []byte) bool {
 	return t.queueFrame(recipient, frame, func(p *peer) bool {
-		hash := maphash.Bytes(replySeed, frame)
-		if _, isPending := p.replies.pendingHashes.LoadOrStore(hash, true); isPending || p.replies.frames.push(frame) {
+		if _, isPending := p.replies.pendingKeys.LoadOrStore(key, true); isPending {
 			return true
 		}
-		p.replies.pendingHashes.Delete(hash)
-		return false
+		p.replies.keyByFrame.Store(&frame[0], key)
+		isQueued := p.replies.frames.push(frame)
+		if !isQueued {
+			p.replies.forgetFrame(frame)
+		}
+		return isQueued
 	})
+}
+
+// WouldDropReply reports whether a reply to recipient with key is still waiting, or its queue is
+// nearly full. The caller can then save the cost of building the frame.
+func (t *Transport) WouldDropReply(recipient int, key [32]byte) bool {
+	replies := &t.peers[recipient].replies
+	_, isPending := replies.pendingKeys.Load(key)
+	return isPending || replies.frames.getSize() > replies.frames.limit-MaxFrameSize
+}
+
+func (q *replyQueue) forgetFrame(frame []byte) {
+	key, _ := q.keyByFrame.LoadAndDelete(&frame[0])
+	q.pendingKeys.Delete(key)
 }
 
 // admitFrames sends each frame to admitted once flow has been charged for it, until ctx is done.
@@ -46,13 +61,16 @@ func (q *replyQueue) admitFrames(ctx context.Context, flow link.Flow, admitted c
 			case admitted <- frame:
 			case <-ctx.Done():
 			}
-			q.pendingHashes.Delete(maphash.Bytes(replySeed, frame))
+			q.forgetFrame(frame)
 		}
 	}
 }
 
 // dropFrames empties the queue while admitFrames is not running, and returns the number of frames.
 func (q *replyQueue) dropFrames() int {
-	defer q.pendingHashes.Clear()
-	return len(q.frames.popAll())
+	frames := q.frames.popAll()
+	for _, frame := range frames {
+		q.forgetFrame(frame)
+	}
+	return len(frames)
 }

@@ -111,7 +111,7 @@ func (t *Transport) sendStream(p *peer, stream Stream, connection *tls.Conn) err
 	if stream == Control {
 		p.updateStatus(func(status *PeerStatus) {
 			status.IsConnected, status.Error, status.refusedAsDuplicateSince = true, nil, time.Time{}
-			status.ProtocolVersion = version
+			status.ProtocolVersion, status.connectTime = version, time.Now()
 		})
 		p.loggedError = nil
 		t.config.Logger.Info("peer is connected", "peer", p.index, "version", reply.Release, "protocol_version", version)

@@ -166,7 +166,10 @@ func TestWaitingReplyIsNotQueuedAgain(t *testing.T) {
 	configs := newConfigs(2)
 	sender, recipient := listenNode(t, configs[0]), listenNode(t, configs[1])
 	for _, text := range []string{"first", "first", "second", "third"} {
-		sender.SendReply(2, []byte(text))
+		sender.SendReply(2, [32]byte{text[0]}, []byte(text))
+	}
+	if !sender.WouldDropReply(2, [32]byte{'f'}) || sender.WouldDropReply(2, [32]byte{'x'}) {
+		t.Error("WouldDropReply is not true for exactly the waiting key")
 	}
 	recipient.start(sender)
 	sender.start(recipient)
@@ -175,7 +178,7 @@ func TestWaitingReplyIsNotQueuedAgain(t *testing.T) {
 			t.Fatalf("frame %q on stream %d, expected %q on the data stream", received.frame, received.stream, expected)
 		}
 		if expected == "second" {
-			sender.SendReply(2, []byte("first"))
+			sender.SendReply(2, [32]byte{'f'}, []byte("first"))
 		}
 	}
 }

@@ -72,6 +72,12 @@ func (t *Transport) newTLSConfig(protocols ...string) *tls.Config {
 
 // dialPeer opens an authenticated connection to p for one ALPN protocol.
 func (t *Transport) dialPeer(ctx context.Context, p *peer, protocol string) (_ *tls.Conn, err error) {
+	startTime := time.Now()
+	defer p.updateStatus(func(status *PeerStatus) {
+		if err != nil && status.connectTime.Before(startTime) {
+			status.dialFailureTime = time.Now()
+		}
+	})
 	tcp, err := t.dialer.dialAddress(ctx, p.getStatus().Address)
 	if err != nil {
 		return nil, err

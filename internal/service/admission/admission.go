@@ -56,6 +56,8 @@ type Config struct {
 	// SendFrame queues frame for the ReceiveFrame of the peer recipient, without blocking.
 	// isReply says that recipient has asked for the frame.
 	SendFrame func(recipient int, frame []byte, isReply bool)
+	// WouldDropReply reports whether SendFrame would drop a reply with the batch hash, mainly because it is queued already.
+	WouldDropReply func(recipient int, hash protocol.Hash) bool
 	// GetHealth is called for each request and must not block.
 	GetHealth func() Health
 	// GetClientKey identifies the client of a Submit call, for fair queuing.

@@ -113,6 +113,7 @@ func (c *cluster) startNode(self int) {
 				peer.ReceiveFrame(self, frame)
 			}
 		},
+		WouldDropReply: func(int, protocol.Hash) bool { return false },
 		WaitForSync:    func() { n.runStep(func(*intake.Machine) {}) },
 		GetHealth:      func() Health { return *n.health.Load() },
 		GetClientKey:   func(context.Context) string { return "" },

@@ -31,6 +31,13 @@ type batchFrame struct {
 	Body  []byte
 }
 
+// GetBatchHash returns the hash of the batch in a frame that was passed to Config.SendFrame.
+func GetBatchHash(encoded []byte) protocol.Hash {
+	var frame struct{ Batch roundrecord.SignedBatchHeader }
+	machine.Decode(encoded, &frame) // This package encoded it.
+	return frame.Batch.Header.Hash()
+}
+
 // receivedBatch is a batch whose signature and content hash have been checked.
 type receivedBatch struct {
 	verified intake.BatchVerified
@@ -66,6 +73,10 @@ func (s *Service) sendBatches(job intake.SendBatches) error {
 		return nil
 	}
 	for _, hash := range job.Hashes {
+		// A peer repeats its request while the reply is slow. Reading the range again would slow it further.
+		if job.Recipient != machine.AllPeers && s.config.WouldDropReply(job.Recipient, hash) {
+			continue
+		}
 		tip := roundrecord.Tip{Label: job.Label, Hash: hash}
 		header, headerErr := intake.ReadHeader(s.config.Store, tip)
 		body, bodyErr := intake.ReadBody(s.config.Store, tip)

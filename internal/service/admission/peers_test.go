@@ -48,3 +48,22 @@ func TestBurstOfFetchRequestsIsAnswered(t *testing.T) {
 	close(isQueued)
 	c.waitUntil("a reply to each request", func() bool { return sentCount.Load() == intake.MaxFetchesPerAccount })
 }
+
+func TestQueuedReplyIsNotReadAgain(t *testing.T) {
+	c := newCluster(t, 3)
+	holder, submissions := c.getNode(1), c.network.GenerateSubmissions(1, 2)
+	job := intake.SendBatches{Recipient: 2, Label: 1}
+	for index := range submissions {
+		job.Hashes = append(job.Hashes, holder.Submit(t.Context(), encodeAll(submissions[index:][:1]))[0].Receipt.Batch.Hash())
+	}
+	var sent []protocol.Hash
+	service := &Service{config: holder.config}
+	service.config.WouldDropReply = func(_ int, hash protocol.Hash) bool { return slices.Contains(sent, hash) }
+	service.config.SendFrame = func(_ int, frame []byte, _ bool) { sent = append(sent, GetBatchHash(frame)) }
+	for range 2 {
+		c.requireNoError(service.sendBatches(job))
+	}
+	if !slices.Equal(sent, job.Hashes) {
+		t.Errorf("sent %v, expected each of %v once", sent, job.Hashes)
+	}
+}
