@@ -203,7 +203,7 @@ func (n *node) startJob(job machine.Job) {
 	case intake.IndexBatch:
 		n.admission.Start(job)
 		n.inputSets.Start(job)
-	case intake.SetWindow, intake.IndexExcessBatch, intake.AuditLabel, intake.IssueReceipts, intake.SendBatches:
+	case intake.SetWindow, intake.IndexExcessBatch, intake.MarkDelivered, intake.AuditLabel, intake.IssueReceipts, intake.SendBatches:
 		n.admission.Start(job)
 	case intake.BuildInputSet, intake.SubtractInputSet:
 		n.inputSets.Start(job)

@@ -31,9 +31,10 @@ var getTestNetwork = sync.OnceValue(func() *testnet.Network {
 // node is one machine with a model of its shell.
 type node struct {
 	*Machine
-	disk     map[string][]byte
-	receipts map[roundrecord.Tip][]protocol.Signature
-	evidence []roundrecord.Evidence
+	disk      map[string][]byte
+	receipts  map[roundrecord.Tip][]protocol.Signature
+	evidence  []roundrecord.Evidence
+	delivered []roundrecord.Tip
 }
 
 // cluster connects nine machines. A message or batch takes one step to arrive.
@@ -144,6 +145,8 @@ func (c *cluster) applyEffects(n *node, effects machine.Effects) {
 			c.applyEffects(n, n.env.TakeEffects())
 		case IssueReceipts:
 			n.receipts[job.Tip] = job.Acks
+		case MarkDelivered:
+			n.delivered = append(n.delivered, job.Tip)
 		case roundrecord.Evidence:
 			n.evidence = append(n.evidence, job)
 		case SendBatches:

@@ -184,6 +184,18 @@ func (m *Machine) applyEarlyHolders(label *labelState, held *batch) {
 func (m *Machine) addHolder(held *batch, peer int) {
 	for ; held != nil && !held.holders.Contains(peer); held = held.parent {
 		held.holders.Add(peer)
+		m.reportDelivery(held)
 		m.endWait(held, false)
+	}
+}
+
+// reportDelivery starts MarkDelivered once a quorum holds held.
+func (m *Machine) reportDelivery(held *batch) {
+	holders := held.holders
+	holders.Add(m.env.Self)
+	holders.Add(held.Batch.Header.Source)
+	if !held.isDelivered && holders.Len() >= m.env.Quorum() {
+		held.isDelivered = true
+		m.env.Start(MarkDelivered{held.tip})
 	}
 }

@@ -70,3 +70,17 @@ func TestAnnouncementsThatPrecedeTheirBatchesCountAndAreBounded(t *testing.T) {
 		t.Errorf("IsAcked %t with %d early tips, expected true with %d", n.findHeld(tip).IsAcked, len(n.labels[1].earlyHolders), maxEarlyTipCount)
 	}
 }
+
+func TestBatchIsDeliveredOnceAQuorumHoldsIt(t *testing.T) {
+	for holderCount := 4; holderCount <= 6; holderCount++ {
+		c := newCluster(t)
+		c.isDropped = func(_, recipient int, _ any) bool { return recipient > holderCount }
+		c.submitBatch(NewLane(1, 1, 1), 1)
+		c.runFor(5 * stepDuration)
+		for _, n := range c.nodes[1:3] {
+			if expected := min(holderCount-4, 1); len(n.delivered) != expected {
+				t.Errorf("%d holders: operator %d reports %d deliveries, expected %d", holderCount, n.env.Self, len(n.delivered), expected)
+			}
+		}
+	}
+}

@@ -60,6 +60,12 @@ type IndexExcessBatch struct {
 	Tip roundrecord.Tip
 }
 
+// MarkDelivered is the job that reports that a quorum holds a batch, whose acks may still
+// wait for more holders. That wait is no backlog. It has no result.
+type MarkDelivered struct {
+	Tip roundrecord.Tip
+}
+
 // IssueReceipts is the job that delivers a quorum of verified acks. It has no result.
 type IssueReceipts struct {
 	Tip  roundrecord.Tip

@@ -37,6 +37,7 @@ type batch struct {
 	holders machine.OperatorSet
 	// wait is set while acks wait for more holders.
 	wait         *holderWait
+	isDelivered  bool // MarkDelivered has been started.
 	hasWaitEnded bool
 	isAnnounced  bool // It has been in this operator's HeldTips.
 }

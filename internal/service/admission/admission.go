@@ -170,6 +170,10 @@ func (s *Service) Start(job machine.Job) {
 		s.index.addExcessBatch(job.Tip)
 	case intake.AuditLabel:
 		s.startAudit(job)
+	case intake.MarkDelivered:
+		if batch := s.index.findBatch(job.Tip); batch != nil {
+			batch.hasHolderQuorum.Store(true)
+		}
 	case intake.IssueReceipts:
 		s.index.setAcks(job.Tip, job.Acks)
 	case intake.SendBatches:

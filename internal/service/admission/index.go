@@ -22,8 +22,9 @@ type indexedBatch struct {
 	// before this process started.
 	digests []protocol.Hash
 	// hasAcks is closed once acks holds a quorum.
-	hasAcks chan struct{}
-	acks    []protocol.Signature
+	hasAcks         chan struct{}
+	acks            []protocol.Signature
+	hasHolderQuorum atomic.Bool // Set by intake.MarkDelivered.
 	// ackRequestTime is when the machine last began to collect acks.
 	ackRequestTime atomic.Pointer[time.Time]
 
@@ -65,6 +66,9 @@ func (b *indexedBatch) isAcked() bool {
 		return false
 	}
 }
+
+// isDelivered reports whether a quorum holds b, by its acks or its announcements.
+func (b *indexedBatch) isDelivered() bool { return b.hasHolderQuorum.Load() || b.isAcked() }
 
 // claimAckRequest reports whether the caller should request the acks of b.
 // It does so at most once for each interval, however many copies arrive.

@@ -50,7 +50,7 @@ func (l *ownLane) countInTransit(now time.Time) (count int) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	for _, batch := range l.unacked {
-		if now.Before(batch.transitEndTime) && !batch.isAcked() {
+		if now.Before(batch.transitEndTime) && !batch.isDelivered() {
 			count += batch.header.Count
 		}
 	}
@@ -80,10 +80,10 @@ func (l *ownLane) assessBacklog(now time.Time, isAckDue bool, maxDelay time.Dura
 }
 
 // removeAcked removes the batches that a quorum holds, which include the ancestors of each
-// acked one. It returns the number of submissions removed during the last interval.
+// delivered one. It returns the number of submissions removed during the last interval.
 func (l *ownLane) removeAcked(now time.Time, interval time.Duration) (count int) {
 	for index, batch := range slices.Backward(l.unacked) {
-		if batch.isAcked() {
+		if batch.isDelivered() {
 			l.recentAcks = append(l.recentAcks, ackSample{now, countSubmissions(l.unacked[:index+1])})
 			l.unacked = slices.Delete(l.unacked, 0, index+1)
 			break

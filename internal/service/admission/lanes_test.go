@@ -102,3 +102,20 @@ func TestCongestedLinkRefusesNewAndWaitingSubmissions(t *testing.T) {
 	c.startNode(2)
 	c.waitUntil("the refused submissions have receipts", func() bool { return n.Submit(t.Context(), encodeAll(submissions))[2].Problem == nil })
 }
+
+func TestBatchThatAQuorumHoldsIsNoBacklog(t *testing.T) {
+	for _, isDelivered := range []bool{false, true} {
+		service, sendTime := &Service{index: newIndex(1)}, time.Now()
+		lane, batch := new(ownLane), newIndexedBatch(protocol.BatchHeader{Label: 1}, nil, nil)
+		service.index.addBatch(batch)
+		batch.header.Count = 2 * maxBatchSize
+		lane.addBatch(sentBatch{batch, nil, sendTime, sendTime.Add(time.Hour)})
+		if isDelivered {
+			service.Start(intake.MarkDelivered{Tip: batch.tip})
+		}
+		now := sendTime.Add(750 * time.Millisecond)
+		if count := lane.countInTransit(now); (count == 0) != isDelivered || (lane.assessBacklog(now, true, 2*time.Second) == nil) != isDelivered {
+			t.Errorf("delivered %t: %d submissions in transit, backed up %t", isDelivered, count, lane.isBackedUp.Load())
+		}
+	}
+}

@@ -148,7 +148,7 @@ func (s *Service) waitForAcks(ctx context.Context, waiting []*candidate) {
 			if time.Since(startTime) >= congestedReplyTimeout && s.config.GetHealth().MayLoseReplies {
 				s.refuseUnacked(waiting, problemCongested)
 			} else {
-				s.retryOverdue(ctx, waiting)
+				s.retryOverdue(ctx, waiting, time.Since(startTime))
 			}
 		case <-ctx.Done():
 			s.refuseUnacked(waiting, problemTimeout)
@@ -167,15 +167,16 @@ func (s *Service) requestAcks(batch *indexedBatch) (isRequested bool) {
 }
 
 // retryOverdue refuses the unacked candidates whose label has closed
-// meanwhile, and rebatches those that depend on another source.
-func (s *Service) retryOverdue(ctx context.Context, waiting []*candidate) {
+// meanwhile, and rebatches those that depend on another source. A batch that a quorum
+// holds gets twice rebatchDelay, because its acks may be waiting for more holders.
+func (s *Service) retryOverdue(ctx context.Context, waiting []*candidate, waitTime time.Duration) {
 	current := s.getConditions()
 	var copies []*candidate
 	for _, c := range waiting {
 		if c.entry.batch.isAcked() {
 			continue
 		}
-		if c.problem = current.checkLabel(c.id.Label); c.problem != nil {
+		if c.problem = current.checkLabel(c.id.Label); c.problem != nil || c.entry.batch.isDelivered() && waitTime < 2*rebatchDelay {
 			continue
 		}
 		count, minCount := current.window.GetCover(c.id.Label)

@@ -84,7 +84,7 @@ func (p *process) sendBatch(recipient *node, sent *batch) {
 // runJob models the shell's services.
 func (p *process) runJob(job machine.Job) {
 	switch job := job.(type) {
-	case intake.IndexBatch, intake.IndexExcessBatch, publish.PrepareTranscript:
+	case intake.IndexBatch, intake.IndexExcessBatch, intake.MarkDelivered, publish.PrepareTranscript:
 	case intake.AuditLabel:
 		p.scheduleResult(0, intake.LabelAudited{Label: job.Label})
 	case intake.SetWindow:
