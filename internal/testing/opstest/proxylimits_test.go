@@ -61,6 +61,21 @@ func TestProxyLimitsAnIPv6PrefixAndAllLongPolls(t *testing.T) {
 	waitForHeld(257)
 }
 
+func TestProxyCountsEverySpellingOfALongPoll(t *testing.T) {
+	t.Parallel()
+	sendText, waitForHeld := startHoldingProxy(t, "petrel_long_polls 12288", "petrel_long_polls 1")
+	sendText("GET /v1/rounds/1?wait=50s HTTP/1.0\r\n\r\n")
+	waitForHeld(1)
+	for _, query := range []string{"%77ait=50s", "w%61%69%74=50s", "WAIT=&wait=50s", "wait=;&wait=50s"} {
+		connection := sendText("GET /v1/rounds/1?" + query + " HTTP/1.0\r\n\r\n")
+		if response, err := http.ReadResponse(bufio.NewReader(connection), nil); err != nil || response.StatusCode != http.StatusTooManyRequests {
+			t.Fatalf("%s: response %v and error %v, expected status 429", query, response, err)
+		}
+	}
+	sendText("GET /v1/rounds/1?await=50s&wait= HTTP/1.0\r\n\r\n")
+	waitForHeld(2)
+}
+
 func TestLongPollsLeaveRoomWithDebiansDefaultConnections(t *testing.T) {
 	t.Parallel()
 	sendText, waitForHeld := startHoldingProxy(t)
