@@ -44,6 +44,8 @@ type connectionTable struct {
 type connectionEntry struct {
 	clientKey atomic.Pointer[string] // Changed only under the mutex.
 	isIdle    atomic.Bool
+	// isAbandoned says that the client's input has ended during a long poll.
+	isAbandoned atomic.Bool
 	// ctx is done once the server has closed or evicted the connection.
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -86,16 +88,20 @@ func (t *connectionTable) assignClient(ctx context.Context) {
 	}
 }
 
-// detachContext returns a context for the request with ctx that outlasts the end of the client's input.
-// net/http cancels ctx then, although a client that has closed only its sending side still reads.
+// detachContext returns a context for request that outlasts the end of the client's input.
+// net/http cancels its own then, although a client that has closed only its sending side still reads.
 // Such a connection counts as idle, since its client may as well be gone. The caller must call stop.
-func (t *connectionTable) detachContext(ctx context.Context) (detached context.Context, stop func() bool) {
+func (t *connectionTable) detachContext(request *http.Request) (detached context.Context, stop func() bool) {
+	ctx := request.Context()
 	connection, _ := ctx.Value(connectionContextKey{}).(net.Conn)
 	entry := t.findEntry(connection)
 	if entry == nil {
 		return ctx, func() bool { return false }
 	}
-	return entry.ctx, context.AfterFunc(ctx, func() { entry.isIdle.Store(true) })
+	return entry.ctx, context.AfterFunc(ctx, func() {
+		entry.isIdle.Store(true)
+		entry.isAbandoned.Store(request.URL.Query().Has("wait"))
+	})
 }
 
 // cancelRequests cancels every context that detachContext has returned.
@@ -137,11 +143,14 @@ func (t *connectionTable) updateState(connection net.Conn, state http.ConnState)
 	t.addEntry(connection, fairness.IdentifyConnection(connection))
 }
 
-// selectEviction returns, from a random sample, a connection of the client that
-// has the most, and an idle one if possible.
+// selectEviction returns, from a random sample, an abandoned long poll. Otherwise it returns
+// a connection of the client that has the most, and an idle one if possible.
 func (t *connectionTable) selectEviction() (selected net.Conn) {
 	highestScore, sampleCount := 0, 0
 	for connection, entry := range t.entries {
+		if entry.isAbandoned.Load() {
+			return connection
+		}
 		score := 2 * t.clientCounts[*entry.clientKey.Load()]
 		if entry.isIdle.Load() {
 			score++

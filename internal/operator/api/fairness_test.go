@@ -1,6 +1,8 @@
 package api_test
 
 import (
+	"bufio"
+	"fmt"
 	"io"
 	"net/http"
 	"net/netip"
@@ -59,6 +61,25 @@ func TestManyDownloadsLeaveAnotherClientHalfOfTheRate(t *testing.T) {
 		server.clientHost++
 		defer expectElapsed(t, time.Now(), 1900*time.Millisecond, 2100*time.Millisecond)
 		io.Copy(io.Discard, server.startRequest(t, largeFilePath, http.StatusOK).Body)
+	})
+}
+
+func TestAbandonedLongPollsAreEvictedBeforeRequestsInProgress(t *testing.T) {
+	config := api.Config{MaxConnections: 8, TrustedProxies: []netip.Prefix{netip.MustParsePrefix("192.0.2.0/24")}}
+	runInVirtualTime(t, config, false, func(t *testing.T, server *pipeServer) {
+		waiting := formatRequest("/v1/rounds/2?wait=3s", "X-Forwarded-For: 198.51.100.1")
+		responses := []*bufio.Reader{server.sendText(waiting), server.sendText(waiting)}
+		for host := range 100 {
+			synctest.Wait()
+			connection := server.openConnection()
+			io.WriteString(connection, formatRequest("/v1/rounds/2?wait=50s", fmt.Sprint("X-Forwarded-For: 203.0.113.", host)))
+			connection.Close()
+		}
+		for _, response := range responses {
+			if _, err := http.ReadResponse(response, nil); err != nil {
+				t.Errorf("a request in progress was evicted: %v", err)
+			}
+		}
 	})
 }
 

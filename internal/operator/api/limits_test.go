@@ -54,10 +54,15 @@ func (s *pipeServer) Accept() (net.Conn, error) {
 func (s *pipeServer) Close() error   { s.markClosed(); return nil }
 func (s *pipeServer) Addr() net.Addr { return &net.TCPAddr{} }
 
-// sendText opens a connection, sends text and returns the incoming side.
-func (s *pipeServer) sendText(text string) *bufio.Reader {
+func (s *pipeServer) openConnection() net.Conn {
 	local, remote := net.Pipe()
 	s.connections <- addressedConnection{remote, &net.TCPAddr{IP: net.IPv4(192, 0, 2, s.clientHost)}}
+	return local
+}
+
+// sendText opens a connection, sends text and returns the incoming side.
+func (s *pipeServer) sendText(text string) *bufio.Reader {
+	local := s.openConnection()
 	go io.WriteString(local, text)
 	return bufio.NewReader(local)
 }

@@ -200,7 +200,7 @@ func (s *Server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	if request.ContentLength != 0 {
 		header.Set("Connection", "close") // See receiveBody.
 	}
-	ctx, stop := s.connections.detachContext(request.Context())
+	ctx, stop := s.connections.detachContext(request)
 	defer stop()
 	ctx = withClientKey(ctx, identifyClient(request, s.config.TrustedProxies))
 	s.connections.assignClient(ctx)
