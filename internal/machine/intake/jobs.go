@@ -155,8 +155,16 @@ func ResumeLane(records Records, label uint64, source int, laneID uint64) *Lane 
 	if value, err := records.Get(machine.FormatRoundKey(lanePrefix, label)); err != nil || machine.Decode(value, &last) != nil {
 		return NewLane(label, source, laneID)
 	}
-	return &Lane{protocol.BatchHeader{Label: label, Source: source, Lane: last.Lane, Sequence: last.Sequence + 1, Parent: last.Hash()}}
+	return ContinueLane(last)
 }
+
+// ContinueLane returns the lane whose next batch is the child of last.
+func ContinueLane(last protocol.BatchHeader) *Lane {
+	return &Lane{protocol.BatchHeader{Label: last.Label, Source: last.Source, Lane: last.Lane, Sequence: last.Sequence + 1, Parent: last.Hash()}}
+}
+
+// GetID returns the lane ID of each batch of l.
+func (l *Lane) GetID() uint64 { return l.next.Lane }
 
 // Append signs the lane's next batch. The caller passes it to the machine in a
 // BatchVerified and sends it nowhere else, so that it is on disk before it is sent.

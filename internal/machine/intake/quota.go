@@ -89,10 +89,11 @@ func (m *Machine) GetFloodingSources(round uint64) (sources machine.OperatorSet)
 	return sources
 }
 
-// getMaxTipCount returns the tip quota of one endorser, source and label. All
+func (m *Machine) getMaxTipCount() int { return GetMaxTipCount(m.env.OperatorCount()) }
+
+// GetMaxTipCount returns the tip quota of one endorser, source and label. All
 // quotas of a round's two labels together fit into one seal.
-func (m *Machine) getMaxTipCount() int {
-	operatorCount := m.env.OperatorCount()
+func GetMaxTipCount(operatorCount int) int {
 	return min(maxTipsPerSource, roundrecord.MaxSealTips/(2*operatorCount*operatorCount))
 }
 

@@ -91,6 +91,8 @@ type Service struct {
 	ackRequests         *fairQueue[requestClass, ackRequest]
 	// lanes maps a label to its *ownLane. Only the batcher changes it.
 	lanes sync.Map
+	// laneID is random, so that it is new also after the loss of the disk.
+	laneID uint64
 
 	received *fairQueue[int, receivedBatch]
 	// receiveBudgets[peer] bounds the submissions from peer that await verification.
@@ -105,6 +107,7 @@ func New(config Config) (*Service, error) {
 	s := &Service{
 		config:      config,
 		index:       newIndex(config.Self),
+		laneID:      rand.Uint64(),
 		requests:    newFairQueue[requestClass, *request](),
 		ackRequests: newFairQueue[requestClass, ackRequest](),
 		received:    newFairQueue[int, receivedBatch](),

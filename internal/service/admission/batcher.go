@@ -1,7 +1,6 @@
 package admission
 
 import (
-	"math/rand/v2"
 	"time"
 	"weak"
 
@@ -24,12 +23,10 @@ const (
 // Because it alone checks for an ID and inserts it, concurrent copies cannot race.
 type batcher struct {
 	*Service
-	// laneID is random, so that it is new also after the loss of the disk.
-	laneID uint64
 }
 
 func (s *Service) runBatcher() {
-	b := batcher{s, rand.Uint64()}
+	b := batcher{s}
 	for {
 		requests := s.requests.waitForItems(s.ctx, s.passes.waitForBatcherShare(s.ctx))
 		if requests == nil {
@@ -93,6 +90,7 @@ func (b *batcher) processRequests(requests []*request) {
 		}
 	}
 	for label, candidates := range byLabel {
+		b.replaceExcessLane(label)
 		accepted := b.applyCapacity(current, label, candidates)
 		for len(accepted) > 0 && b.getTransitCapacity(current, label) > 0 {
 			count := min(len(accepted), maxBatchSize, b.getTransitCapacity(current, label))

@@ -3,6 +3,7 @@ package admission
 import (
 	"hash/maphash"
 	"maps"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -103,6 +104,8 @@ type labelIndex struct {
 	excessBatches map[uint64]bool
 	// ownCount and ownBatchCount are the submissions and batches in this operator's lanes.
 	ownCount, ownBatchCount int
+	// ownLaneHeads holds the last known header of each of those lanes, in the order of their discovery.
+	ownLaneHeads []protocol.BatchHeader
 	// sealedCount is the number of entries at the cutoff of the label's round.
 	sealedCount int
 }
@@ -166,6 +169,11 @@ func (x *index) addBatch(batch *indexedBatch) {
 	if isOwn {
 		label.ownCount += batch.header.Count
 		label.ownBatchCount++
+		if i := slices.IndexFunc(label.ownLaneHeads, func(head protocol.BatchHeader) bool { return head.Lane == batch.header.Lane }); i < 0 {
+			label.ownLaneHeads = append(label.ownLaneHeads, batch.header)
+		} else if batch.header.Sequence > label.ownLaneHeads[i].Sequence {
+			label.ownLaneHeads[i] = batch.header
+		}
 	}
 	for i := range batch.header.Count {
 		key := maphash.Comparable(x.seed, batch.getIDHash(i))
@@ -242,6 +250,13 @@ func (x *index) countOwn(label uint64) (submissionCount, batchCount int) {
 	x.mutex.RLock()
 	defer x.mutex.RUnlock()
 	return x.getLabel(label).ownCount, x.getLabel(label).ownBatchCount
+}
+
+// listOtherLaneHeads returns the last known header of each of this operator's lanes of label except laneID.
+func (x *index) listOtherLaneHeads(label, laneID uint64) []protocol.BatchHeader {
+	x.mutex.RLock()
+	defer x.mutex.RUnlock()
+	return slices.DeleteFunc(slices.Clone(x.getLabel(label).ownLaneHeads), func(head protocol.BatchHeader) bool { return head.Lane == laneID })
 }
 
 // countIDs returns the number of distinct IDs with a label from firstLabel to lastLabel.

@@ -16,7 +16,8 @@ const deliveryTime = 200 * time.Millisecond
 
 // ownLane is this process's lane of one label, with the batches that wait for acks.
 type ownLane struct {
-	*intake.Lane // Used only by the batcher.
+	*intake.Lane      // Used only by the batcher.
+	isNew        bool // This process has opened it.
 	// isBackedUp makes the entry refuse new submissions of the label.
 	isBackedUp atomic.Bool
 
@@ -114,6 +115,24 @@ func (s *Service) isBackedUp(label uint64) bool {
 	return lane != nil && lane.isBackedUp.Load()
 }
 
+// findReplacementLane returns an earlier lane if lane is a new one beyond the tip quota, which no peer acks. That takes
+// many losses of data in one label. A batch that is still missing then forks the lane, so nothing else justifies it.
+func (s *Service) findReplacementLane(label uint64, lane *ownLane) *intake.Lane {
+	if lane.isNew {
+		if heads := s.index.listOtherLaneHeads(label, s.laneID); len(heads) >= intake.GetMaxTipCount(s.config.Network.OperatorCount()) {
+			return intake.ContinueLane(heads[0])
+		}
+	}
+	return nil
+}
+
+// replaceExcessLane can act after the first batches, because peers return the earlier lanes while the entry is ready.
+func (b *batcher) replaceExcessLane(label uint64) {
+	if replacement := b.findReplacementLane(label, b.openLane(label)); replacement != nil {
+		b.lanes.Store(label, &ownLane{Lane: replacement})
+	}
+}
+
 // hasBacklog reports whether a new batch of label would wait too long, for the link or for acks.
 func (s *Service) hasBacklog(current conditions, label uint64) bool {
 	return current.health.IsLinkCongested || s.isBackedUp(label)
@@ -126,7 +145,7 @@ func (s *Service) assessBacklogs() {
 	maxDelay := min(max(2*s.config.Network.MaxMessageDelay, time.Second), 2*time.Second)
 	for key, lane := range s.lanes.Range {
 		label, window := key.(uint64), s.window.Load()
-		isAckDue := s.hasCover(window, label) && !window.IsExpired(label, s.config.GetTime())
+		isAckDue := s.hasCover(window, label) && !window.IsExpired(label, s.config.GetTime()) && s.findReplacementLane(label, lane.(*ownLane)) == nil
 		if newest := lane.(*ownLane).assessBacklog(time.Now(), isAckDue, maxDelay); newest != nil {
 			s.requestAcks(newest) // The machine gives up after intake.AckTimeout.
 		}
@@ -155,7 +174,8 @@ func (b *batcher) getTransitCapacity(current conditions, label uint64) int {
 
 func (b *batcher) openLane(label uint64) *ownLane {
 	if b.findLane(label) == nil {
-		b.lanes.Store(label, &ownLane{Lane: intake.ResumeLane(b.config.Store, label, b.config.Self, b.laneID)})
+		lane := intake.ResumeLane(b.config.Store, label, b.config.Self, b.laneID)
+		b.lanes.Store(label, &ownLane{Lane: lane, isNew: lane.GetID() == b.laneID})
 	}
 	return b.findLane(label)
 }

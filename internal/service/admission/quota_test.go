@@ -43,6 +43,17 @@ func TestEntryGivesReceiptsAfterMoreRestartsThanItsTipQuota(t *testing.T) {
 	}
 }
 
+func TestEntryGivesReceiptsAfterMoreLossesOfDataThanItsTipQuota(t *testing.T) {
+	c := newCluster(t, 3)
+	for range intake.GetMaxTipCount(3) {
+		frame := encodeFrame(c.network.NewBatch(1, c.network.GenerateSubmissions(1, 1)))
+		c.getNode(2).ReceiveFrame(1, frame)
+		c.getNode(3).ReceiveFrame(1, frame)
+	}
+	c.waitUntil("the peers hold those lanes", func() bool { return min(c.countBatched(2, 1), c.countBatched(3, 1)) == intake.GetMaxTipCount(3) })
+	c.waitUntil("a receipt", func() bool { return c.submitNew().Problem == nil })
+}
+
 func TestIdleEntryGivesReceiptsThroughoutALongRound(t *testing.T) {
 	c := newCluster(t, 3, func(proposal *protocol.NetworkProposal) { proposal.RoundDuration = 12 * time.Hour })
 	n := c.getNode(1)
