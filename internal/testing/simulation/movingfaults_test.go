@@ -118,6 +118,19 @@ func TestFalselyAccusedOperatorSurvivesAShortPause(t *testing.T) {
 	w.expect(!w.getNode(victim).process.excluded[1].Contains(victim), "operator %d was excluded", victim)
 }
 
+// Its silence causes no accusation, so only its wait budget excludes the victim. The crashes cover the whole mix.
+func TestFalselyAccusedOperatorIsExcludedAfterItCrashes(t *testing.T) {
+	t.Parallel()
+	const victim = 6
+	for crashTime := time.Duration(0); crashTime <= time.Second; crashTime += 250 * time.Millisecond {
+		w := startScenario(t, 1)
+		w.submitForReceipt(1)
+		w.coalition.members, w.coalition.strategy = alternateShufflers, newMixStrategy()
+		w.schedule(w.getCutoff(1)+crashTime-w.now, w.getNode(victim).crash)
+		w.expectPublicationWithin(w.getHonest()&^newSet(victim), 1, 10*time.Second)
+	}
+}
+
 func TestShortPauseExcludesNoShuffler(t *testing.T) {
 	t.Parallel()
 	w := startScenario(t, 1)
