@@ -81,7 +81,7 @@ func TestReceiptNeedsFiveAcksWithOneTarget(t *testing.T) {
 	c.isolateNodes(1)
 	tip := c.submitBatch(NewLane(1, 1, 1), 1)
 	c.nodes[1].StopAcks(1)
-	c.runFor(maxReplicationTimeout + stepDuration)
+	c.runFor(MaxReplicationTimeout + stepDuration)
 	deliverAck := func(signer int, target uint64) {
 		c.nodes[1].HandleMessage(signer, Ack{tip, c.network.GetKeys(signer).Sign(tip.AckStatement()), firstNonce, target})
 		c.runFor(stepDuration)

@@ -20,7 +20,8 @@ import (
 // The timeout is needed because the peers that do not answer may be the malicious ones.
 
 const (
-	maxReplicationTimeout = 750 * time.Millisecond
+	// MaxReplicationTimeout is the longest time by which an ack follows the announcement of its batch.
+	MaxReplicationTimeout = 750 * time.Millisecond
 	// urgentGossipDivisor gives the part of the replication timeout after which gossip is urgent.
 	urgentGossipDivisor = 5
 	// minHeldTipsInterval combines the batches of a busy network into one message.
@@ -32,7 +33,7 @@ const (
 )
 
 func (m *Machine) getReplicationTimeout() time.Duration {
-	return min(maxReplicationTimeout, m.env.Network.RoundDuration/8)
+	return min(MaxReplicationTimeout, m.env.Network.RoundDuration/8)
 }
 
 // holderWait is the acks of one batch that wait for its replication.

@@ -28,7 +28,7 @@ func TestAckFollowsASecondHonestHolder(t *testing.T) {
 		c.pushBatch(c.signBatch(otherLane, 1), 5, 6, 7, 8)
 		c.runFor(stepDuration)
 	}
-	if tips := c.nodes[5].Close(1); !slices.Contains(tips, tip) || c.elapsed-start >= maxReplicationTimeout {
+	if tips := c.nodes[5].Close(1); !slices.Contains(tips, tip) || c.elapsed-start >= MaxReplicationTimeout {
 		t.Errorf("after %v, operator 5 has the closing tips %v, expected %v before the timeout", c.elapsed-start, tips, tip)
 	}
 }
@@ -41,7 +41,7 @@ func TestReceiptWaitsOnlyForPeersThatSendHeldTips(t *testing.T) {
 		"four are down":          {func(sender, recipient int, _ any) bool { return max(sender, recipient) > 5 }, 0},
 		"four run release 0.3.0": {func(sender, _ int, content any) bool { return sender > 5 && isHeldTips(content) }, 0},
 		"three get no batch":     {func(_, recipient int, _ any) bool { return recipient > 6 }, 0},
-		"four get no batch":      {func(_, recipient int, _ any) bool { return recipient > 5 }, maxReplicationTimeout},
+		"four get no batch":      {func(_, recipient int, _ any) bool { return recipient > 5 }, MaxReplicationTimeout},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c, lane := newCluster(t), NewLane(1, 1, 1)

@@ -175,7 +175,7 @@ func (s *Service) Start(job machine.Job) {
 		s.startAudit(job)
 	case intake.MarkDelivered:
 		if batch := s.index.findBatch(job.Tip); batch != nil {
-			batch.hasHolderQuorum.Store(true)
+			batch.deliveryTime.Store(new(time.Now()))
 		}
 	case intake.IssueReceipts:
 		s.index.setAcks(job.Tip, job.Acks)

@@ -57,6 +57,8 @@ type cluster struct {
 	elapsed     atomic.Int64
 	// skippedUptime is added to the monotonic clock of every machine.
 	skippedUptime atomic.Int64
+	// linkDelay is the time that a message or a frame takes.
+	linkDelay atomic.Int64
 	// areRoundsReadable makes every round an empty one that is in the archive.
 	areRoundsReadable atomic.Bool
 }
@@ -110,7 +112,7 @@ func (c *cluster) startNode(self int) {
 		Deliver: func(result machine.Result) { n.steps <- func(m *intake.Machine) { m.HandleResult(result) } },
 		SendFrame: func(recipient int, frame []byte, _ bool) {
 			if peer := c.getNode(recipient); peer != nil {
-				peer.ReceiveFrame(self, frame)
+				c.runAfterLinkDelay(func() { peer.ReceiveFrame(self, frame) })
 			}
 		},
 		WouldDropReply: func(int, protocol.Hash) bool { return false },
@@ -131,6 +133,14 @@ func (c *cluster) startNode(self int) {
 	c.t.Cleanup(n.stop)
 	n.runStep((*intake.Machine).Tick)
 	c.nodes[self].Store(n)
+}
+
+func (c *cluster) runAfterLinkDelay(deliver func()) {
+	if delay := time.Duration(c.linkDelay.Load()); delay > 0 {
+		time.AfterFunc(delay, deliver)
+	} else {
+		deliver()
+	}
 }
 
 func (c *cluster) runMachine(n *node, env *machine.Env, m *intake.Machine) {
@@ -157,7 +167,7 @@ func (c *cluster) runMachine(n *node, env *machine.Env, m *intake.Machine) {
 		for _, envelope := range effects.Messages {
 			for index := range c.nodes {
 				if peer := c.getNode(index); peer != nil && peer != n && (envelope.Recipient == index || envelope.Recipient == machine.AllPeers) {
-					peer.steps <- func(m *intake.Machine) { m.HandleMessage(env.Self, envelope.Message) }
+					c.runAfterLinkDelay(func() { peer.steps <- func(m *intake.Machine) { m.HandleMessage(env.Self, envelope.Message) } })
 				}
 			}
 		}

@@ -23,9 +23,10 @@ type indexedBatch struct {
 	// before this process started.
 	digests []protocol.Hash
 	// hasAcks is closed once acks holds a quorum.
-	hasAcks         chan struct{}
-	acks            []protocol.Signature
-	hasHolderQuorum atomic.Bool // Set by intake.MarkDelivered.
+	hasAcks chan struct{}
+	acks    []protocol.Signature
+	// deliveryTime is when intake.MarkDelivered named the batch.
+	deliveryTime atomic.Pointer[time.Time]
 	// ackRequestTime is when the machine last began to collect acks.
 	ackRequestTime atomic.Pointer[time.Time]
 
@@ -69,7 +70,7 @@ func (b *indexedBatch) isAcked() bool {
 }
 
 // isDelivered reports whether a quorum holds b, by its acks or its announcements.
-func (b *indexedBatch) isDelivered() bool { return b.hasHolderQuorum.Load() || b.isAcked() }
+func (b *indexedBatch) isDelivered() bool { return b.deliveryTime.Load() != nil || b.isAcked() }
 
 // claimAckRequest reports whether the caller should request the acks of b.
 // It does so at most once for each interval, however many copies arrive.

@@ -2,6 +2,7 @@ package admission
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"petrel.example/petrel/client/wire"
@@ -117,5 +118,21 @@ func TestBatchThatAQuorumHoldsIsNoBacklog(t *testing.T) {
 		if count := lane.countInTransit(now); (count == 0) != isDelivered || (lane.assessBacklog(now, true, 2*time.Second) == nil) != isDelivered {
 			t.Errorf("delivered %t: %d submissions in transit, backed up %t", isDelivered, count, lane.isBackedUp.Load())
 		}
+	}
+}
+
+func TestFirstRequestGetsAReceiptOnLinksWithinMaxMessageDelay(t *testing.T) {
+	for delay, expected := range map[time.Duration]wire.Code{700 * time.Millisecond: codeReceipt, 950 * time.Millisecond: codeReceipt, 1040 * time.Millisecond: wire.CodeOverloaded} {
+		synctest.Test(t, func(t *testing.T) {
+			c := newCluster(t, 3, func(proposal *protocol.NetworkProposal) { proposal.MaxMessageDelay = time.Second })
+			c.checkSubmit(1, codeReceipt, c.network.GenerateSubmissions(1, 1)...)
+			c.linkDelay.Store(int64(delay))
+			time.Sleep(5 * time.Second)
+			start := time.Now()
+			c.checkSubmit(1, expected, c.network.GenerateSubmissions(1, 1)...)
+			if elapsed := time.Since(start); elapsed > 2800*time.Millisecond {
+				t.Errorf("link delay %v: reply after %v, expected at most 2.8 s", delay, elapsed)
+			}
+		})
 	}
 }

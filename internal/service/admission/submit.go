@@ -2,6 +2,7 @@ package admission
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -15,6 +16,10 @@ import (
 const (
 	// replyTimeout is just above the delay limit. It leaves the rest of the promised 3 s for connecting, scheduling and sending the reply.
 	replyTimeout = 2100 * time.Millisecond
+	// maxReplyExtension follows replyTimeout while acks are due from peers that have waited for more holders.
+	maxReplyExtension = 700 * time.Millisecond
+	// deferredAckTimeout is how long after the delivery of a batch those acks are due.
+	deferredAckTimeout = intake.MaxReplicationTimeout + 100*time.Millisecond
 	// congestedReplyTimeout applies on a congested link, where the handshake and the reply may need several retransmissions.
 	congestedReplyTimeout = 2 * rebatchDelay
 	// maxQueuedCount is the number of unverified submissions that all clients share.
@@ -26,6 +31,9 @@ const (
 	// minAckRequestInterval limits the ack requests that copies cause for one batch.
 	minAckRequestInterval = time.Second
 )
+
+// errReplyTimeout tells replyTimeout from an earlier deadline of the caller, which is never extended.
+var errReplyTimeout = errors.New("the reply timeout has passed")
 
 // requestClass is the unit of fair queuing. Single submissions have their own
 // class, so that batch requests through a shared proxy cannot delay them.
@@ -52,7 +60,7 @@ type request struct {
 // It keeps no reference to submissions. When ctx is done, it refuses the rest with
 // a retryable code.
 func (s *Service) Submit(ctx context.Context, submissions [][]byte) []wire.SubmitResult {
-	ctx, cancel := context.WithTimeout(ctx, replyTimeout)
+	ctx, cancel := context.WithTimeoutCause(ctx, replyTimeout, errReplyTimeout)
 	defer cancel()
 	s.runningRequestCount.Add(1)
 	defer s.runningRequestCount.Add(-1)
@@ -151,9 +159,27 @@ func (s *Service) waitForAcks(ctx context.Context, waiting []*candidate) {
 				s.retryOverdue(ctx, waiting, time.Since(startTime))
 			}
 		case <-ctx.Done():
+			if context.Cause(ctx) == errReplyTimeout {
+				s.waitForDeferredAcks(waiting)
+			}
 			s.refuseUnacked(waiting, problemTimeout)
 		case <-s.getStopSignal():
 			refuseAll(waiting, problemStopping)
+		}
+	}
+}
+
+// waitForDeferredAcks waits for the batches that a quorum has only just announced. replyTimeout
+// covers one round trip, and on slow links the peers' wait for more holders comes on top.
+func (s *Service) waitForDeferredAcks(waiting []*candidate) {
+	deadline := time.Now().Add(maxReplyExtension)
+	for _, c := range waiting {
+		if deliveryTime := c.entry.batch.deliveryTime.Load(); deliveryTime != nil {
+			select {
+			case <-c.entry.batch.hasAcks:
+			case <-time.After(min(time.Until(deadline), deferredAckTimeout-time.Since(*deliveryTime))):
+			case <-s.getStopSignal():
+			}
 		}
 	}
 }
