@@ -58,8 +58,9 @@ type diskReplacement struct {
 	UnderReplicated     []wire.RoundCopies `json:"under_replicated,omitempty"`
 }
 
+// hasAllTranscripts is false for an operator that is not ready, which may lack the latest rounds.
 func hasAllTranscripts(operator operatorStatus) bool {
-	return operator.Status != nil && operator.Status.Transcripts != nil && operator.Status.Transcripts.FirstRetainedRound == 1 && operator.Status.Transcripts.MissingCount == 0
+	return operator.State == wire.StateReady && operator.Status != nil && operator.Status.Transcripts != nil && operator.Status.Transcripts.FirstRetainedRound == 1 && operator.Status.Transcripts.MissingCount == 0
 }
 
 // isReportedRecovering reports whether one of operators hears that the operator with index is recovering.
@@ -93,7 +94,8 @@ func assessDiskReplacement(operators []operatorStatus, failureMargin int) (resul
 		if transcripts.BackfillCount > 0 || operator.State == wire.StateRecovering {
 			incomplete = append(incomplete, operator.Index)
 		}
-		if transcripts.SoleCopyCount > 0 || transcripts.SoleEvidenceCount > 0 {
+		// An operator that has stopped or is cut off sees no other copy.
+		if transcripts.SoleCopyCount > 0 && (operator.State == wire.StateReady || !isArchiveComplete) || transcripts.SoleEvidenceCount > 0 {
 			result.SoleHolders = append(result.SoleHolders, operator.Index)
 		}
 		// An operator that is gone for good must not block every replacement.

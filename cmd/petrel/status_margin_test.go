@@ -1,6 +1,7 @@
 package main
 
 import (
+	"slices"
 	"strings"
 	"testing"
 
@@ -74,6 +75,18 @@ func TestDiskReplacementAdviceWithAnUnreachableOperator(t *testing.T) {
 		var advice strings.Builder
 		if assessDiskReplacement(operators, 3).printAdvice(&advice); !strings.Contains(advice.String(), test.expected) {
 			t.Errorf("advice %q, expected %q", advice.String(), test.expected)
+		}
+	}
+}
+
+func TestDiskReplacementAdviceWithAHaltedOperator(t *testing.T) {
+	for firstRetainedRound, expected := range map[uint64][]int{1: nil, 2: {2, 3}} {
+		operators := newReadyOperators()
+		operators[0].Status.Transcripts = &wire.TranscriptStatus{FirstRetainedRound: firstRetainedRound}
+		operators[1].State, operators[1].Status.Transcripts = wire.StateHalted, &wire.TranscriptStatus{FirstRetainedRound: 1, SoleCopyCount: 1}
+		operators[2].Status = nil
+		if advice := assessDiskReplacement(operators, 2); !slices.Equal(append(advice.SoleHolders, advice.PossibleSoleHolders...), expected) {
+			t.Errorf("a ready operator retains from round %d: advice %+v, expected the exceptions %v", firstRetainedRound, advice, expected)
 		}
 	}
 }

@@ -71,6 +71,16 @@ func TestRoundThatPeersHavePrunedIsGone(t *testing.T) {
 	})
 }
 
+func TestClosedServiceCountsNoCopyOfAPeer(t *testing.T) {
+	archivetest.RunInBubble(t, func(t *testing.T) {
+		f := archivetest.NewCompleteFixture(t, archivetest.NewCompleteFixture(t).Service)
+		time.Sleep(3 * replication.SurveyInterval)
+		checkStatus(f, wire.TranscriptStatus{})
+		f.Service.Close()
+		checkStatus(f, wire.TranscriptStatus{SoleCopyCount: 3})
+	})
+}
+
 func TestDeletedFilesStopCountingAsCopies(t *testing.T) {
 	archivetest.RunInBubble(t, func(t *testing.T) {
 		peer := archivetest.NewCompleteFixture(t)

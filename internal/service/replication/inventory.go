@@ -89,6 +89,10 @@ func (s *Service) runSurveys() {
 		case <-time.After(surveyInterval):
 		}
 	}
+	// The status is still served after a storage failure, while the peers' copies can vanish.
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.survey, s.replicas = survey{}, nil
 }
 
 // estimateAbsentRetention updates retainedCounts, the number of rounds that each peer retained at
