@@ -23,6 +23,11 @@ Seconds from the cutoff to publication, one run each, at the default `max_round_
 
 The cost: an operator that knows of a flood no longer ends the view of another peer that withheld its closing tips. An honest source that exceeds its quota after a loss of data leads no view in that label's rounds.
 
+## Replies that were read again
+
+A peer repeats its request while a reply is slow. The holder then read the whole range from its disk again, and the transport dropped it as queued already. The holder now asks the transport before it reads a batch.
+The simulation has no such cost. Test: `admission.TestQueuedReplyIsNotReadAgain`.
+
 ## What remains
 
 With 20 quotas, each honest operator needs 1.7 GB, which takes 199 s at 100 Mbit/s in the model. Two labels and the liars' seals allow 144 quotas, so the largest flood misses the deadline at 1 Gbit/s too, by calculation. Only fewer quotas would help. These ways were worked through, and not built:

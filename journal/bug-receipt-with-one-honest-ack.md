@@ -19,7 +19,7 @@ The cost is one more message delay for each receipt. Nine processes on one share
 
 CPU time did not rise measurably. Four peers that stay connected and announce no batch add 750 ms to every receipt. Nothing was measured across regions.
 
-An independent model tester found that the entry took this wait for a backlog: with three operators down and one slow, it refused a third of a burst. A batch now leaves the backlog once a quorum has announced it. Not waiting for a peer that has been late would also end the delay, but a malicious source can make every honest peer late.
+An independent model tester found that the entry took this wait for a backlog: with three operators down and one slow, it refused a third of a burst. A batch now leaves the backlog once a quorum has announced it, and [the reply waits for its acks](bug-holder-wait-refuses-slow-links.md). Not waiting for a peer that has been late would also end the delay, but a malicious source can make every honest peer late.
 
 ## The part that no protocol can fix
 

@@ -10,6 +10,6 @@ Status: fixed
 
 **Fix.** It now reports every transcript for which it sees no other copy.
 
-**Cost.** An operator that is cut off is named as an exception even if others have its transcripts.
+**Cost.** An operator that is cut off is named as an exception even if others have its transcripts, unless a ready one has them all.
 
 **Test.** `replication.TestOperatorWithoutPeersReportsSoleCopies`.

@@ -15,6 +15,7 @@ These came from model testers of release 0.3.0, and from a model's review of the
 | Replacing all disks in turn as soon as `/readyz` answers 200 | Ran | With 107 small rounds nothing was lost, but each operator was ready with at most one transcript. A larger archive would lose rounds. Readiness means that an operator can vote, which must not wait for days of backfill, so `petrel status` remains the check. |
 | A start that reaches only four peers waits 30 s | Ran, read | Kept, since a fifth peer may expose a snapshot, and now in the manual. It needs five operators down at once: `simulation.TestRebootsAtABareQuorumWaitForNoAbsentPeer`. |
 | A wiped operator's old seal names a batch that nobody has | Read | The round must stay undecided through the whole recovery. Eight connected peers decide it first, so this takes more than four faults. |
+| Requests in progress at SIGTERM | Ran | Refuted. In 16 stops, all 1,600 waiting submissions got their replies, and the operator exited with 0 within 3.9 s. Beside them were long polls, silent connections, stalled uploads and stalled readers. One body that arrived 1.8 s after the signal got no reply, since the grace period ends at 3 s. |
 | A directory in place of a round's file is not repaired | Read | Left. No fault of a disk causes it, the round answers 503, and its count of missing transcripts shows it. |
 | File systems without birth times; leftover copies of keys; a self-restart that needs a passphrase; the leads on handovers and the genesis time | Ran | Fixed earlier, each with its own entry |
 
