@@ -8,6 +8,9 @@ Status: fixed
 
 **Fix.** It stops at a refusal for another account, and asks for another `-id`.
 
-**Cost.** None.
+Another independent model tester showed that this missed a withdrawal that was two rounds old: the back end then refuses the label before it looks at the account.
+It now also refuses to give the outcome of a submission that another account has paid for.
+
+**Cost.** One more query for each outcome.
 
 **Test.** `wallet.TestWallet`, "a device without its storage is not debited again".

@@ -145,10 +145,22 @@ func (b *backend) getOutcome(ctx context.Context, login string, request attempt)
 		}
 		if err == nil && outcome.Status == wire.StatusExpired && request.WithdrawalKey != "" {
 			err = checkWithdrawalUncharged(ctx, tx, formatAccountKey(login), request.WithdrawalKey)
+		} else if err == nil && outcome.Status != wire.StatusExpired {
+			err = checkAccount(ctx, tx, formatAccountKey(login), submission.ID(request.NetworkID))
 		}
 		return err
 	})
 	return outcome, err
+}
+
+// checkAccount returns sqlstore.ErrOtherAccount if another account has paid for id. An input without a charge has an empty account.
+func checkAccount(ctx context.Context, tx *transaction, account string, id protocol.SubmissionID) error {
+	var isOther bool
+	err := tx.QueryRowContext(ctx, "SELECT EXISTS (SELECT 1 FROM petrel_charges WHERE submission_id = $1 AND account NOT IN ($2, ''))", id.String(), account).Scan(&isOther)
+	if isOther {
+		return sqlstore.ErrOtherAccount
+	}
+	return err
 }
 
 // checkWithdrawalUncharged returns sqlstore.ErrRepeatedWithdrawal if a pending or published

@@ -71,6 +71,15 @@ func testDeviceWithoutStorageIsNotDebitedAgain(t *testing.T, executable string) 
 	if err := alice.postJSON(t.Context(), "/outcome", refused, &outcome); !errors.Is(err, sqlstore.ErrRepeatedWithdrawal) {
 		t.Errorf("outcome %v and error %v for a paid withdrawal, expected ErrRepeatedWithdrawal", outcome, err)
 	}
+	// Once the label is too old for a signature, only the request for the outcome can name the other account.
+	var paid withdrawal
+	requireSuccess(openTestDatabase(t, filepath.Join(w.directory, "lost")).updateRecords(t.Context(), func(tx *transaction) error {
+		tx.readValue(tx.listKeys("withdrawal/")[0], &paid)
+		return nil
+	}))
+	if err := (service{url: backend.url, login: "savings"}).postJSON(t.Context(), "/outcome", paid.attempt, &outcome); !errors.Is(err, sqlstore.ErrOtherAccount) {
+		t.Errorf("outcome %v and error %v for another account's withdrawal, expected ErrOtherAccount", outcome, err)
+	}
 	w.expectCounters(t, "spent/", map[string]int{formatAccountKey("alice"): 1})
 }
 
