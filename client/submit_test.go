@@ -197,6 +197,12 @@ func TestQuorumOfRefusalsEndsSubmit(t *testing.T) {
 
 func TestSubmitAllKeepsOrderAndResendsOnlyRefusedSubmissions(t *testing.T) {
 	t.Parallel()
+	testResendsAfterFalseRefusal(t, wire.CodeUnauthorized, 520+3)
+	// The first two operators then give different codes, so the third gets the two invalid submissions too.
+	testResendsAfterFalseRefusal(t, wire.CodeInvalidSubmission, 520+3+2)
+}
+
+func testResendsAfterFalseRefusal(t *testing.T, falseCode wire.Code, expectedCount int64) {
 	cluster := apitest.Start(t, 3)
 	c, submissions := newClient(t, cluster, client.Options{HedgeDelay: time.Hour}), cluster.GenerateSubmissions(1, 520)
 	submissions[7][protocol.SubmissionSize-40] ^= 1
@@ -204,7 +210,7 @@ func TestSubmitAllKeepsOrderAndResendsOnlyRefusedSubmissions(t *testing.T) {
 	var resultCount atomic.Int64
 	cluster.SetFaults(apitest.Faults{Intercept: rewriteDocument("/v1/submissions/batch", func(response *wire.BatchResponse) {
 		if resultCount.Add(int64(len(response.Results))); len(response.Results) > 100 {
-			response.Results[0] = wire.SubmitResult{Problem: wire.NewProblem(wire.CodeUnauthorized, "false detail")}
+			response.Results[0] = wire.SubmitResult{Problem: wire.NewProblem(falseCode, "false detail")}
 		}
 	})})
 	for i, result := range c.SubmitAll(t.Context(), submissions) {
@@ -213,8 +219,8 @@ func TestSubmitAllKeepsOrderAndResendsOnlyRefusedSubmissions(t *testing.T) {
 			t.Fatalf("result %d is for another submission", i)
 		}
 	}
-	if resultCount.Load() != 523 {
-		t.Errorf("sent %d submissions, expected 520 and the 3 refused ones", resultCount.Load())
+	if resultCount.Load() != expectedCount {
+		t.Errorf("false code %s: sent %d submissions, expected %d", falseCode, resultCount.Load(), expectedCount)
 	}
 }
 

@@ -9,5 +9,6 @@ A model developer found it with a table that runs every request against every ki
 **Fix.** A request ends early only when a quorum gives the same refusal. Otherwise the remaining operators are asked, and the honest ones are the majority.
 
 **Cost.** If honest operators refuse for different reasons, the request goes to all of them, and waits for the slow ones.
+The fault of `TestSubmitAllKeepsOrderAndResendsOnlyRefusedSubmissions` therefore causes two more resends. The fix had changed that fault instead, and the test now has both.
 
 **Tests.** `TestEveryRequestWithstandsEveryFaultOfAMinority` in `client`, and `sdk/typescript/test/client-faults.test.js`.
