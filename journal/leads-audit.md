@@ -19,8 +19,9 @@ Model testers of release 0.3.0 left these leads unproven. "Ran" means that a tes
 | Long polls delay a browser's withdrawals | [Fixed](bug-browser-long-polls-block-withdrawals.md) | Ran |
 | `signal` does not end a verification; one failed request to the mirror ends the loop; `--successor` fails before the closing amendment | Fixed: `sdk/typescript/test/verify-sources.test.js` | Ran |
 | A slow device clock keeps old addresses | Fixed: `sdk/typescript/test/client-sources.test.js` | Ran |
-| The TypeScript SDK after two handovers | Correct: `sdk/typescript/test/client-chain.test.js` | Ran |
-| Operators that are switched off exhaust a TypeScript client's sockets, as [in Go](bug-dead-operators-exhaust-client-descriptors.md) | Not measured. The upload window and the hedge budget limit the attempts. | Read |
+| The TypeScript SDK after two handovers | Correct, [except after a move](bug-predecessor-lost-after-move.md): `sdk/typescript/test/client-chain.test.js` | Ran |
+| The explorer's Overdue state and content policy were not tested | The browser tests cover both | Read |
+| Operators that are switched off exhaust a TypeScript client's sockets, as [in Go](bug-dead-operators-exhaust-client-descriptors.md) | Refuted, with four of nine addresses dropping packets and 40 calls a second for 40 s: no call failed. `submit` held at most 47 descriptors. Calls that ask every operator twice, as `encryptOnce` does, levelled off at about 3,600. | Ran once, on Node.js 24 |
 | A proxy that damages every download ends a TypeScript worker, while a Go one retries | Kept: the manual says that `createRoundVerifier` throws if a quorum serves invalid transcripts. Nothing is paid, and a restart is safe. | Read |
 | React Native has no response streams, so a download there has 20 s in all | Not tried. A device downloads a list only to look up an ID of a network that has ended. | Read |
 

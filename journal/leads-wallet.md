@@ -25,3 +25,21 @@ Model testers left these suspicions about release 0.3.0. "Ran" means that a test
 | A lone surrogate in an account | [Fixed earlier](bug-refund-names-another-account.md) | Ran |
 | A client never returns to the URLs of its file | [Fixed earlier](bug-client-never-retries-file-urls.md) | Read |
 | `lookup` with the old file calls an ID of a never-approved successor expired | True for that network: nothing links the two, and `--successor` finds the ID. A successor of 0.4.0 takes no submission without the handover. | Ran, with operators of 0.3.0 |
+| A resumed `submit` does not fetch amendments | Fixed earlier: it does before it sends | Read |
+| A receipt with two IDs; `NO_PROXY` suffixes that match an address | Fixed earlier: [receipts](bug-receipt-with-two-ids.md), [proxies](bug-no-proxy-suffix-matches-address.md) | Read |
+| `--state` as a symbolic link, `--again` over another file, and `--encrypted` with the old network file | Fixed earlier: [links](bug-state-symlink-publishes-twice.md), [other files](bug-again-overwrites-other-file.md), [successors](bug-encrypted-submit-ignores-successor.md) | Read |
+| A bad line refuses a whole batch | Fixed earlier: [base64](bug-http-limit-deviations.md), [NUL bytes](bug-nul-line-refuses-batch.md) | Read |
+
+## Moves and handovers
+
+The commands that use a network, `petrel-verify`, and the calls and payout loops of both SDKs ran against 21 chains of one to three networks, with each network's file. The operators were the real HTTP server over test rounds.
+In eleven chains, two of each network's three operators had moved. The old operators were running, gone, or replaced by successor files, a mirror or reused URLs.
+That found two bugs, in [Go](bug-lookup-needs-old-operators.md) and in [TypeScript](bug-predecessor-lost-after-move.md). After the fixes, all 1,902 cases passed. `TestCommandsFollowMovesAndHandovers` keeps the hardest chain for the commands.
+
+A new store whose `After` is in a successor needs that successor's file, and says so. The example wallet has no flag for a mirror or a successor, so it needs the new file once the old operators are gone.
+
+## Failed statements
+
+The tests of the stores failed each statement of one charge, one round and one abandonment, and on SQLite in Go only without the commit hook. They now also cover that hook, opening a store, withdrawal keys, repeated charges,
+outcomes, uncharged inputs and a network's end, in both SDKs and on both databases. In Go a commit fails too, and both ledger examples get faults in `charge` and `abandon`.
+None of those stored anything. A [full SQLite database in a round of `SetAsideRounds`](bug-full-sqlite-sets-output-aside.md) did.
