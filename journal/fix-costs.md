@@ -15,3 +15,14 @@ Commit e10a30c ran against 0.3.0 in the same way, with both demos at once on sep
 |---|---|---|
 | 60,000 on 16 cores with AVX2 | 17.5 (7), 13.5 (8), 20.2 (9), 22.9 (7) | 14.4 (9), 27.0 (9), 19.7 (9), 16.3 (9) |
 | 63,419 on 8 cores | 30.0 (9), 28.5 (9), 34.9 (8), 38.8 (9) | 27.5 (9), 47.3 (9), 37.3 (9), 30.2 (9) |
+
+Commit 6df19c1 includes [the wait for a batch's holders](bug-receipt-with-one-honest-ack.md). It ran against 0.3.0 on all 32 cores, with `petrel cluster up` and
+`petrel loadgen --burst-rate 3000 --burst-duration 20s`. Each run gave 60,000 receipts, and no violation.
+
+| Case | 0.3.0 | 6df19c1 |
+|---|---|---|
+| Median time to a receipt in ms | 15, 13, 13 | 22, 22, 22 |
+| Receipt p99 in ms | 216, 168, 163 | 221, 205, 244 |
+| Seconds from cutoff to publication (shuffles) | 10.0 (7), 9.5 (8), 8.0 (9) | 7.7 (9), 7.7 (9), 7.5 (9) |
+
+These operators share a machine. Between regions, each receipt also takes one more message delay.
