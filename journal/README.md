@@ -86,6 +86,7 @@ Each `bug-NAME.md` records one bug: its finder, symptom, cause, fix, cost and te
 | [fault-suite-load](fault-suite-load.md) | How many clusters the fault tests run at once |
 | [fix-costs](fix-costs.md) | What the fixes of 0.4.0 cost |
 | [replaced-tests-review](replaced-tests-review.md) | Whether the changed tests are as strict as before |
+| [tests-of-fixes](tests-of-fixes.md) | What independent testers ran against 0.4.0, and their open leads |
 | [promise-check](promise-check.md) | Checking the promises with independent code |
 
 ## Reviews

@@ -12,3 +12,5 @@ The [earlier fix](bug-http-limit-deviations.md) for lines that are not base64 ca
 **Cost.** One more pass over the body, and a copy of a body that has a NUL byte.
 
 **Test.** `api.TestNULByteSpoilsOnlyItsLine`.
+
+The first form of the fix refused UTF-16 whose text began with a space outside Latin-1, as an independent model tester of fixes found. A byte order mark now always counts.

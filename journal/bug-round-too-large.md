@@ -8,6 +8,7 @@ A model's review of the manual and journal listed it. It has three parts, and tw
 Each operator now reports in its heartbeats how many rows fit its memory limit. An entry answers 429 beyond its own figure and beyond that of a quorum, so four liars cannot lower it.
 The count includes the late submissions of the previous label. Peers of 0.3.0 report nothing, and count as unlimited. Submissions in transit from other entries can still exceed the figure:
 three real operators with room for 10,922 rows gave 12,458 receipts for a burst of 14,000, and published them.
+The figure is cautious. With `GOMEMLIMIT=460MiB`, three operators took 50,244 of 60,000 rows and the rest in the next round, where 0.3.0 published all at once.
 
 **Fixed: time.** `max_round_size` could be 16,777,216, although 5,000,000 rows miss the deadline after one failure. The largest round that has met it with four failures has 2,000,000 rows.
 Proposals, key generation, drafts and approvals now refuse more, and entries keep a round's two labels together within that size. An existing network keeps its larger value.

@@ -27,3 +27,17 @@ No test file or stored plan was deleted. One test lost a time bound, which a det
 | The simulation | It gains three tactics, two families and a check of the transcript's files. | Stricter, with unchanged limits. Seeds with liars now draw other tactics, so a seed quoted in an earlier entry may replay another run. `moving-restarts` is skipped by default. |
 
 Other files in scope only gained lines, or follow a changed signature, field or comment. Their new tests were not reviewed.
+
+## Clients, and later changes
+
+Two other models read the changed tests of `client/`, `examples/`, `cmd/petrel` and the TypeScript SDK, and those of the operators up to f233277. They found them as strict as before, except for these.
+
+| Test | Change | Result |
+|---|---|---|
+| `client.TestSubmitAllKeepsOrderAndResendsOnlyRefusedSubmissions` | Its injected fault had changed, so that its count still held. | The original fault is back, as a second case. |
+| `intake.TestDuplicatesLimitRequestsToEachPeer` | It ignored all messages to other peers. | It counts every request again. |
+| The search's family `moving-beside-outage` | Each process lasts 25 s, since [the release wait starts anew](bug-alternating-restarts-block-release.md). | Shorter lives are an expected failure. Pauses and cuts have no such minimum. |
+| Tests of `intake` | They allow one more message delay. | That is the cost of [the wait for holders](bug-receipt-with-one-honest-ack.md). |
+| The simulated download | It resumes after a change of source. | The real one does too. |
+| TypeScript's "no single server holds a worker" | Its cases run in turn, after failures on a busy machine. | Its faults and time limits are unchanged. |
+| TypeScript's "blames no operator" | It no longer enters the download code. | Slightly weaker. Other tests cover that class for directories and URLs, but not through operators. |

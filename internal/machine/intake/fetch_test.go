@@ -51,7 +51,10 @@ func TestDuplicatesLimitRequestsToEachPeer(t *testing.T) {
 			lagging.HandleResult(DuplicatesReceived{})
 		}
 		lagging.Tick()
-		requests := slices.DeleteFunc(lagging.env.TakeEffects().Messages, func(e machine.Envelope) bool { return e.Recipient != 2 })
+		requests := slices.DeleteFunc(lagging.env.TakeEffects().Messages, func(e machine.Envelope) bool {
+			_, isRequest := e.Message.(FetchRequest)
+			return !isRequest
+		})
 		if count := len(requests); count != expectedCount {
 			t.Errorf("step %d: %d requests, expected %d", step, count, expectedCount)
 		}

@@ -157,6 +157,7 @@ func TestNULByteSpoilsOnlyItsLine(t *testing.T) {
 		"\x00\x00\x00\x00\x00\x00\x00\x00\nAAAA": "03",
 		"\xff\xfeA\x00A\x00A\x00A\x00":           "3",
 		"\xfe\xff\x00A\x00A\x00A\x00A\x00\n":     "3",
+		"\xff\xfe\x03\x20A\x00A\x00A\x00A\x00":   "3",
 		"A\x00A\x00A\x00A\x00":                   "",
 	} {
 		submissions, err := parseBatch([]byte(text))

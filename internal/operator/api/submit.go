@@ -137,7 +137,8 @@ func (s *Server) submitAll(ctx context.Context, submissions [][]byte) []wire.Sub
 func parseBatch(body []byte) ([][]byte, error) {
 	var submissions [][]byte
 	// A NUL byte spoils only its line, unless it is part of UTF-16, which ReadLines decodes or explains.
-	if bytes.IndexByte(body, 0) >= 0 && !utf16Pattern.Match(body) {
+	hasByteOrderMark := bytes.HasPrefix(body, []byte{0xff, 0xfe}) || bytes.HasPrefix(body, []byte{0xfe, 0xff})
+	if bytes.IndexByte(body, 0) >= 0 && !hasByteOrderMark && !utf16Pattern.Match(body) {
 		body = bytes.ReplaceAll(body, []byte{0}, []byte("!"))
 	}
 	err := textfile.ReadLines(bytes.NewReader(body), wire.MaxBatchBodySize, func(lineNumber int, line []byte) error {
