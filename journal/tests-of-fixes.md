@@ -20,9 +20,15 @@ These runs had no malicious operator, wrong clock or full-size round.
 | Operators that had been restarting served a round's header, and answered 503 for its outputs 15 s later. | Seen once |
 | Long polls get 404 just after a full disk. | Seen |
 | After a storage failure, transcripts that reach their retention later are not pruned. | Read |
-| `operator dkg` on a backup of the keys creates an empty store that counts as intact. | Read |
-| With five paused operators, `submit --timeout 2s` took 20 s, and `AbandonNetwork` used 13 s of the 15 s after which it proceeds. | Seen |
+| With five paused operators, `AbandonNetwork` used 13 s of the 15 s after which it proceeds. | Seen |
 | `outputs --round N --follow` keeps waiting after the network has ended before round N. | Seen once |
 | `ErrUnrecordedRound` lasts if one input list takes over 5 s to download. | Read |
 | `SetAsideRounds` may take a timeout on the client's side for a refused payload. | Read |
 | A Go worker of 0.3.0 drops a checkpoint's `exceptions`, so a skipped round's inputs could later be recorded as published. | Read |
+
+## Refuted leads
+
+| Lead | Result |
+|---|---|
+| `operator dkg` on a backup of the keys creates an empty store that counts as intact. | Ran: it refuses a directory that has not signed the network, and creates no `data/` beside a `network.json`. |
+| `submit --timeout 2s` ignores its timeout while a quorum is paused. | Ran: it fails after 20 s, which is the limit of one request. The flag bounds only the retries, as the manual says. |
