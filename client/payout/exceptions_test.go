@@ -130,6 +130,7 @@ func testStartIsKnownBeforeTheFirstRound(t *testing.T, l *testLedger) {
 		expectError(t, l.debitAccount(newCharge(c, imported[0])), nil)
 	}
 	c.SetFaults(apitest.Faults{})
+	expectError(t, l.catchUp(l, payout.Options{AllowUnchargedInputs: true}), payout.ErrEarlierInput)
 	c.AddSubmissions(l.chargeSubmissions(c, 3, 1))
 	c.PublishRound()
 	expectError(t, l.catchUp(l, payout.Options{After: &after}), nil)

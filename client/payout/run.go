@@ -161,6 +161,8 @@ func (w *worker) recordStart(ctx context.Context, stored Checkpoint) error {
 	start := w.checkpoint
 	if stored.StartedAfter[start.NetworkID] == start.StartedAfter[start.NetworkID] {
 		return nil
+	} else if start.Header == nil {
+		return fmt.Errorf("%w: the store starts after round %d and has consumed no round yet, so set Options.After", ErrEarlierInput, stored.StartedAfter[start.NetworkID])
 	}
 	stored.Version, stored.StartedAfter = checkpointVersion, start.StartedAfter
 	err := w.commitSettlement(ctx, nil, func([]Charge) (*Settlement, error) { return &Settlement{Checkpoint: stored}, nil })

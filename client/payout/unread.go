@@ -11,7 +11,8 @@ import (
 	"petrel.example/petrel/protocol"
 )
 
-// ErrEarlierInput means that a pending charge was published in a round up to Options.After.
+// ErrEarlierInput means that a pending charge was published in a round up to Options.After,
+// or that a worker lacks that option although the store has recorded it and has consumed no round since.
 var ErrEarlierInput = errors.New("earlier input")
 
 // IsBeforeStart reports whether a round up to Options.After, which the store has not consumed,

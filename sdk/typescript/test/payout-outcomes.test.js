@@ -77,6 +77,7 @@ const ledgerTests = {
       await ledger.debitAccount(imported);
     }
     net.setFault(undefined);
+    await assert.rejects(ledger.runWorker(1, { allowUnchargedInputs: true }), { code: "earlier_input" });
     await ledger.sendWithdrawal("new", 3);
     await net.publishRound();
     await ledger.runWorker(1, { after });

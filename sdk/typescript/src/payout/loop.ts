@@ -49,8 +49,9 @@ export async function runPayoutLoop(client: Client, store: PayoutStore, options:
  * Tells the back end of the option `after` before the first round is consumed. It stores only `started_after`,
  * so that a restart can still correct the option. Reports whether `stored` was still the store's checkpoint.
  */
-async function recordStart(client: Client, store: PayoutStore, stored: Checkpoint, { network_id = "", started_after }: Checkpoint, { signal }: RequestOptions): Promise<boolean> {
+async function recordStart(client: Client, store: PayoutStore, stored: Checkpoint, { network_id = "", header, started_after }: Checkpoint, { signal }: RequestOptions): Promise<boolean> {
   if ((stored.started_after?.[network_id] ?? 0) === (started_after?.[network_id] ?? 0)) return true;
+  if (!header) throw new PayoutError("earlier_input", `the store starts after round ${stored.started_after?.[network_id]} and has consumed no round yet, so set the option after`);
   return tryCommit(store, (current) => {
     if (restoreCheckpoint(current).sequence !== stored.sequence) throw new CommitConflict();
     return { outputs: [], published: [], expired: [], otherPublications: [], closesNetwork: false, checkpoint: { ...stored, started_after } };
