@@ -66,12 +66,15 @@ func (c *Client) lookUpFromSuccessor(ctx context.Context, ids []protocol.Submiss
 	if err != nil {
 		return nil, cause
 	}
-	results, err := successor.lookUpAcrossNetworks(ctx, ids, shouldWait)
+	results, err := successor.lookUpAcrossNetworks(ctx, ids, false) // An ID of c can have a label that the successor reaches only in a year.
 	for i, result := range results {
 		if result.Status == wire.StatusPending && !c.Configuration().LatestSettings().IsAfterFinalRound(result.SubmissionID.Label) {
 			return nil, fmt.Errorf("%w by network %s: %w", ErrNetworkNotSearched, c.network.ID, cause)
 		}
 		results[i].IsPredecessor = result.IsPredecessor && result.NetworkID != c.network.ID
+	}
+	if shouldWait && slices.ContainsFunc(results, func(result LookupResult) bool { return result.Status == wire.StatusPending }) {
+		return successor.lookUpAcrossNetworks(ctx, ids, true)
 	}
 	return results, err
 }

@@ -150,6 +150,12 @@ func TestLookupFindsALaterNetworkWithoutTheOldOperators(t *testing.T) {
 		for _, id := range []protocol.SubmissionID{oldID, {Label: 3}} { // The third network calls the second ID pending.
 			_, err := c.Lookup(t.Context(), id)
 			expectError(t, err, client.ErrNetworkNotSearched, "")
+			ctx := newTimeoutContext(t)
+			_, err = c.WaitForPublication(ctx, []protocol.SubmissionID{id})
+			expectError(t, err, client.ErrNetworkNotSearched, "")
+			if ctx.Err() != nil {
+				t.Fatal("the call waited for the rounds of a later network")
+			}
 		}
 	}
 }

@@ -9,6 +9,8 @@ although `--successor` or the reused URLs led `submit` to that network. A stoppe
 
 **Fix.** If a network that has ended does not answer, the search goes on in its successor. An ID that is published nowhere, and that the silent network can hold, still gives an error that names it.
 
-**Cost.** `WaitForPublication` can now wait for the successor's two rounds before it returns that error.
+An independent model tester showed that the first version made `WaitForPublication` wait in the successor for an old label, after a short outage of the old operators. It now waits there only for labels after the old network's end.
+
+**Cost.** One search of the successors before that error.
 
 **Test.** `client.TestLookupFindsALaterNetworkWithoutTheOldOperators`.
