@@ -136,3 +136,15 @@ func TestFirstRequestGetsAReceiptOnLinksWithinMaxMessageDelay(t *testing.T) {
 		})
 	}
 }
+
+func TestEntryThatLacksCPUTimeDoesNotExtendAReply(t *testing.T) {
+	for lag, expected := range map[time.Duration]time.Duration{maxTimeoutLag: maxReplyExtension - maxTimeoutLag, 2 * maxTimeoutLag: 0} {
+		synctest.Test(t, func(t *testing.T) {
+			start, batch := time.Now(), newIndexedBatch(protocol.BatchHeader{}, nil, nil)
+			batch.deliveryTime.Store(&start)
+			if new(Service).waitForDeferredAcks([]*candidate{{entry: entry{batch: batch}}}, start.Add(-lag)); time.Since(start) != expected {
+				t.Errorf("lag %v: waited for %v, expected %v", lag, time.Since(start), expected)
+			}
+		})
+	}
+}

@@ -18,6 +18,7 @@ const (
 	replyTimeout = 2100 * time.Millisecond
 	// maxReplyExtension follows replyTimeout while acks are due from peers that have waited for more holders.
 	maxReplyExtension = 700 * time.Millisecond
+	maxTimeoutLag     = 50 * time.Millisecond
 	// deferredAckTimeout is how long after the delivery of a batch those acks are due.
 	deferredAckTimeout = intake.MaxReplicationTimeout + 100*time.Millisecond
 	// congestedReplyTimeout applies on a congested link, where the handshake and the reply may need several retransmissions.
@@ -159,8 +160,8 @@ func (s *Service) waitForAcks(ctx context.Context, waiting []*candidate) {
 				s.retryOverdue(ctx, waiting, time.Since(startTime))
 			}
 		case <-ctx.Done():
-			if context.Cause(ctx) == errReplyTimeout {
-				s.waitForDeferredAcks(waiting)
+			if timeoutTime, _ := ctx.Deadline(); context.Cause(ctx) == errReplyTimeout {
+				s.waitForDeferredAcks(waiting, timeoutTime)
 			}
 			s.refuseUnacked(waiting, problemTimeout)
 		case <-s.getStopSignal():
@@ -171,8 +172,12 @@ func (s *Service) waitForAcks(ctx context.Context, waiting []*candidate) {
 
 // waitForDeferredAcks waits for the batches that a quorum has only just announced. replyTimeout
 // covers one round trip, and on slow links the peers' wait for more holders comes on top.
-func (s *Service) waitForDeferredAcks(waiting []*candidate) {
-	deadline := time.Now().Add(maxReplyExtension)
+// An entry that notices timeoutTime late lacks CPU time, and needs the rest of the 3 s to reply.
+func (s *Service) waitForDeferredAcks(waiting []*candidate, timeoutTime time.Time) {
+	if time.Since(timeoutTime) > maxTimeoutLag {
+		return
+	}
+	deadline := timeoutTime.Add(maxReplyExtension)
 	for _, c := range waiting {
 		if deliveryTime := c.entry.batch.deliveryTime.Load(); deliveryTime != nil {
 			select {
