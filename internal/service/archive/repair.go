@@ -143,6 +143,9 @@ func (a *Archive) RepairTranscript(ctx context.Context, round uint64, adopt func
 		return err
 	}
 	if err = a.restoreFiles(ctx, stored); isDamage(err) {
+		if a.isLeftToPruning(round) {
+			return errPastRetention
+		}
 		err = adopt(stored.Round.Header)
 	}
 	if err != nil {

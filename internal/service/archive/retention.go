@@ -22,6 +22,8 @@ const (
 
 var errLastCopy = errors.New("no peer without retention has the transcript; set mirror or prune_last_copy in config.toml")
 
+var errPastRetention = errors.New("the transcript is past retention, and a peer without retention has it")
+
 // countRetainedRounds converts the retention to rounds. Expiry follows the
 // published rounds and not the clock, so that a clock jump deletes nothing.
 func (a *Archive) countRetainedRounds() uint64 {
@@ -89,6 +91,16 @@ func (a *Archive) runPruning() {
 			a.logFailure("pruning has stopped at a transcript that is past retention", round, err)
 		}
 	}
+}
+
+// isLeftToPruning reports whether pruneRound will give up the missing transcript of round. Once
+// fetched, it would stop pruning while the mirror lacks it, and every later one would be fetched too.
+func (a *Archive) isLeftToPruning(round uint64) bool {
+	if a.config.CheckMirror == nil || a.GetLatestRound()-round < a.countRetainedRounds() || !a.repairer.HasPermanentHolder(round) {
+		return false
+	}
+	isStored, err := a.hasTranscriptFiles(a.getFirstRetainedRound())
+	return !isStored && err == nil
 }
 
 // pruneRound gives up the first retained round if it is past retention and has a copy elsewhere.

@@ -139,3 +139,17 @@ func TestMirrorOutageFetchesNoHistoryThatAPeerKeeps(t *testing.T) {
 		f.RequireOpenError(1, protocol.ManifestFile, archive.ErrPruned)
 	})
 }
+
+func TestBackfillDoesNotOvertakePruningDuringAMirrorOutage(t *testing.T) {
+	archivetest.RunInBubble(t, func(t *testing.T) {
+		f := archivetest.NewFixture(t, archivetest.NewCompleteFixture(t))
+		f.ReopenArchive(func(config *archivetest.Config) {
+			setShortRetention(config)
+			config.CheckMirror = func(context.Context, uint64) error { return fs.ErrNotExist }
+		})
+		time.Sleep(1500 * time.Millisecond) // Between two passes of pruning.
+		f.RequireError(f.RunPublishJob(archivetest.GetRounds()...), nil)
+		f.VerifyAfterRepairs(3)
+		f.RequireOpenError(1, protocol.ManifestFile, archive.ErrPruned)
+	})
+}
