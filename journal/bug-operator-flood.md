@@ -39,5 +39,7 @@ With 20 quotas, each honest operator needs 1.7 GB, which takes 199 s at 100 Mbit
 | Refuse a source's second copy of an ID, or lower the quota | Release 0.3.0 acks such batches, so its receipts could be lost. Without a new marker, a liar can always claim that release. |
 | Send IDs in place of known submissions | It saves bytes, but a flood of small batches is limited by their number. |
 
+The times above come from the simulation. No flood on nine processes has recorded figures.
+
 Tests: `simulation.TestFloodingOperatorsTakeNoShareOfHonestUplinks`, `intake.TestFloodingPeerIsServedOnceOthersHaveItsFlood` and `agreement.TestFloodingSourcesLoseTheirViewsInsteadOfLatePeers`.
 The expected failure is `simulation.TestFloodOfBatchesMeetsDeadline`. Its flags `-flood-megabits` and `-flood-gossips` give the rows above.

@@ -16,7 +16,7 @@ The three plans of 500 rows among the five take 30 to 45 s. The default search i
 
 **Open: too little time for a chain.** 6 of 150 drawn plans still miss the limit. Each has 60,000 rows and six to nine operators that restart, one every 0.5 to 1.7 s, without end.
 A chain needs five processes that last from their shuffles to their proofs, about 1.3 s in the model, and a restart loses the permutation.
-Choosing the five youngest processes might finish the slowest of these rotations. It was not tried.
+Choosing the five youngest processes might finish the slowest of these rotations. It was not tried: it helps only if the oldest process restarts next, and a liar could claim any age.
 
 No protocol can fix every such schedule: one that restarts an operator whenever it begins a shuffle has one fault at a time, and allows no shuffle.
 `TestRestartsInTurnMeetTheDeadline` does that to the proofs, and is expected to fail.

@@ -23,6 +23,6 @@ These came from model testers of release 0.3.0, and from a model's review of the
 
 For 40 parts of the fixes to the store, the archive, replication, recovery, amendments, keys, the ceremony and handovers, we removed that part alone and ran the test that its
 entry names. 39 failed. `store.TestRestoreInPlaceIsALoss` passed, because [a later check](bug-state-restored-after-recovery.md) finds the same restores; it fails once the checks of the database are removed.
-The fixes of the backfill's priority, the renewed certificate, the retest of failed jobs and the alert for lost transcripts were not checked in this way.
+The tests of the backfill's priority, the renewed certificate and the alert for lost transcripts were checked later, and failed too. That of the retest of failed jobs was not checked.
 
 600 seeds of `simulation.TestSeeds` also passed with checkpoints, and a reboot at half of the starts. The suite's own seeds run without them.

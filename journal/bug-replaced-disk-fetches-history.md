@@ -1,0 +1,13 @@
+# A replaced disk could still fetch a peer's whole history
+
+Status: fixed
+
+An independent model tester of the operator's tools found a race in [an earlier fix](bug-small-operator-faults.md). During a mirror's outage, an operator with `retention` fetched all 23 transcripts that it had pruned, in 2 of 4 disk replacements.
+
+Pruning gives up a missing round that a peer keeps for good, but backfill could store it first. Pruning then waited for the mirror at that round, so every later one was fetched.
+
+Backfill now leaves such a round to pruning, unless pruning already waits at a stored one. The tester's script then fetched none in 6 replacements. The rule needs the peers' inventories, so a fetch that precedes the first answer of a permanent holder is not covered.
+
+The cost is a logged warning for each round that backfill reaches first.
+
+Test: `archive.TestBackfillDoesNotOvertakePruningDuringAMirrorOutage`.
