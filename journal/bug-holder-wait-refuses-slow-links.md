@@ -11,5 +11,6 @@ Shortening the peers' wait by their round trip was rejected: an honest peer near
 
 The tester's script now gets 40 of 40 receipts at 0.7 s, and 38 of 40 at 0.9 s, in one run each on a shared core. The two refusals were for a backlog, whose limit of 2 s is close to that round trip.
 The cost is that such a reply can take 2.8 s, which leaves a client's link less of the 3 s. [More replies may be late](bug-replies-over-three-seconds.md#packet-captures) at an entry that lacks CPU time.
+A cost of the wait for holders remains: an upload of over 0.1 s gets no extension. On links of 0.7 s, all 45 such requests got 429 and had to be repeated, where 0.3.0 gave 15 receipts for 15.
 
 Tests: `admission.TestFirstRequestGetsAReceiptOnLinksWithinMaxMessageDelay`, `admission.TestBatchThatAQuorumHoldsIsNoBacklog` and `intake.TestBatchIsDeliveredOnceAQuorumHoldsIt`.

@@ -25,6 +25,10 @@ These runs had no malicious operator, wrong clock or full-size round.
 | `ErrUnrecordedRound` lasts if one input list takes over 5 s to download. | Read |
 | `SetAsideRounds` may take a timeout on the client's side for a refused payload. | Read |
 | A Go worker of 0.3.0 drops a checkpoint's `exceptions`, so a skipped round's inputs could later be recorded as published. | Read |
+| `Abandon` before a store's first round refunds imported charges that the earlier program has paid. | Read |
+| A 33rd lane that is resumed after a restart is never replaced. | Read |
+| At 2 Mbit/s, an operator with a new disk was ready after 52 s, and then refused all 33 submissions. | Seen once, behind a proxy |
+| `TestFloodedOperatorServesValidSubmissions` gets a 429 for the other client. Sparing short queues made another test hang, and was dropped. | Seen once, on an overloaded core |
 
 ## Refuted leads
 
@@ -32,3 +36,20 @@ These runs had no malicious operator, wrong clock or full-size round.
 |---|---|
 | `operator dkg` on a backup of the keys creates an empty store that counts as intact. | Ran: it refuses a directory that has not signed the network, and creates no `data/` beside a `network.json`. |
 | `submit --timeout 2s` ignores its timeout while a quorum is paused. | Ran: it fails after 20 s, which is the limit of one request. The flag bounds only the retries, as the manual says. |
+
+## The reproductions of the bugs of 0.3.0
+
+The testers of 0.3.0 left 158 cases, each a script with its flags. They ran against f233277 on shared cores, without their controls.
+
+| Kind of bug | Cases | Hold | Hold once adapted | Other | Not run |
+|---|---|---|---|---|---|
+| Losses and double payments | 45 | 36 | 8 | 1 | 0 |
+| Stopped rounds and revoked keys | 42 | 28 | 0 | 1 | 13 |
+| Wrong answers | 31 | 16 | 4 | 7 | 4 |
+| Clients and auditors | 40 | 17 | 2 | 1 | 20 |
+
+Sixteen cases held only at a rerun, most with less load. No adapted script was shown to fail with 0.3.0. [Alternating restarts](bug-alternating-restarts-block-release.md) held, with a fix that is now undone.
+Of the ten other cases, eight failed in their set-up, among them that of `evidence-not-recovered`, whose rollback is now detected. These two remain:
+
+- With an unapproved successor on release 0.3.0, `lookup` with only the old file says `expired` for a submission that this successor has published. A successor on 0.4.0 refuses the submission.
+- On a stale mirror, `petrel-verify --mirror DIR --from 1` had not ended after 120 s on busy cores.

@@ -74,7 +74,7 @@ func TestRoundThatPeersHavePrunedIsGone(t *testing.T) {
 func TestClosedServiceCountsNoCopyOfAPeer(t *testing.T) {
 	archivetest.RunInBubble(t, func(t *testing.T) {
 		f := archivetest.NewCompleteFixture(t, archivetest.NewCompleteFixture(t).Service)
-		time.Sleep(3 * replication.SurveyInterval)
+		time.Sleep(7 * replication.SurveyInterval / 2) // Between two surveys, so that Close interrupts none.
 		checkStatus(f, wire.TranscriptStatus{})
 		f.Service.Close()
 		checkStatus(f, wire.TranscriptStatus{SoleCopyCount: 3})
