@@ -211,20 +211,21 @@ func (n *node) startServices() (err error) {
 	}
 
 	n.admission, err = admission.New(admission.Config{
-		Self:           n.keys.Operator(),
-		Network:        n.network,
-		Signer:         n.keys,
-		Store:          admissionStore{n.store, n},
-		Deliver:        n.results.addResult,
-		WaitForSync:    n.waitForSync,
-		SendFrame:      n.sender.SendFrame,
-		WouldDropReply: func(recipient int, hash protocol.Hash) bool { return n.transport.WouldDropReply(recipient, hash) },
-		GetHealth:      n.getHealth,
-		GetClientKey:   api.GetClientKey,
-		GetTime:        n.options.GetTime,
-		ReportEvidence: n.archive.SaveBatchEvidence,
-		ReadRound:      n.readPublishedRound,
-		Logger:         n.logger,
+		Self:              n.keys.Operator(),
+		Network:           n.network,
+		Signer:            n.keys,
+		Store:             admissionStore{n.store, n},
+		Deliver:           n.results.addResult,
+		WaitForSync:       n.waitForSync,
+		SendFrame:         n.sender.SendFrame,
+		WouldDropReply:    func(recipient int, hash protocol.Hash) bool { return n.transport.WouldDropReply(recipient, hash) },
+		GetHealth:         n.getHealth,
+		GetClientKey:      api.GetClientKey,
+		GetReplyExtension: api.GetReplyExtension,
+		GetTime:           n.options.GetTime,
+		ReportEvidence:    n.archive.SaveBatchEvidence,
+		ReadRound:         n.readPublishedRound,
+		Logger:            n.logger,
 	})
 	if err == nil {
 		n.closers = append(n.closers, n.admission.Close)

@@ -27,6 +27,9 @@ const minChargedLineSize = protocol.SubmissionSize * 4 / 3
 // maxReplyDelay is just above the backend's own timeout for a submission.
 const maxReplyDelay = 2200 * time.Millisecond
 
+// maxExtendedReplyDelay is the same limit for a submission whose acks are known to be due.
+const maxExtendedReplyDelay = 2800 * time.Millisecond
+
 const promisedReplyTime = 3 * time.Second
 
 // utf16Pattern matches the start of base64 in UTF-16, with or without the two bytes of a byte order mark.
@@ -96,13 +99,24 @@ func (w *bufferedWriter) WriteHeader(int)     {}
 // limitReplyTime starts the wait for receipts when a request has arrived, so that it includes every queue. The
 // uploadTime of its body counts too, unless that leaves no lateReplyTimeout within the promised time.
 func limitReplyTime(ctx context.Context, uploadTime time.Duration) (context.Context, context.CancelFunc) {
-	timeout := maxReplyDelay
-	if uploadTime+lateReplyTimeout < promisedReplyTime {
-		timeout = max(maxReplyDelay-uploadTime, lateReplyTimeout)
+	if uploadTime+lateReplyTimeout >= promisedReplyTime {
+		uploadTime = 0
 	}
+	timeout := max(maxReplyDelay-uploadTime, lateReplyTimeout)
 	ctx, cancelLate := withReplyTimeout(ctx)
-	ctx, cancel := context.WithTimeout(ctx, timeout)
+	ctx, cancel := context.WithTimeoutCause(ctx, timeout, replyTimeoutError{max(0, maxExtendedReplyDelay-uploadTime-timeout)})
 	return ctx, func() { cancel(); cancelLate() }
+}
+
+// replyTimeoutError is the cause of the timeout that limitReplyTime sets.
+type replyTimeoutError struct{ maxExtension time.Duration }
+
+func (replyTimeoutError) Error() string { return "the wait for receipts has timed out" }
+
+// GetReplyExtension returns how long a Backend.Submit call may still wait for acks that are due, once its ctx is done.
+func GetReplyExtension(ctx context.Context) time.Duration {
+	cause, _ := errors.AsType[replyTimeoutError](context.Cause(ctx))
+	return cause.maxExtension
 }
 
 // submitAll returns a result for each submission. Only those that parse reach the backend.

@@ -62,6 +62,8 @@ type Config struct {
 	GetHealth func() Health
 	// GetClientKey identifies the client of a Submit call, for fair queuing.
 	GetClientKey func(ctx context.Context) string
+	// GetReplyExtension returns how long a Submit call may still wait for deferred acks, once its ctx is done.
+	GetReplyExtension func(ctx context.Context) time.Duration
 	// GetTime returns the wall clock time.
 	GetTime func() time.Time
 	// ReportEvidence receives evidence and the file that it names, if any, at most once

@@ -13,6 +13,7 @@ import (
 	"petrel.example/petrel/client/wire"
 	"petrel.example/petrel/internal/machine"
 	"petrel.example/petrel/internal/machine/intake"
+	"petrel.example/petrel/internal/operator/api"
 	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/internal/store"
 	"petrel.example/petrel/internal/testing/testnet"
@@ -115,13 +116,14 @@ func (c *cluster) startNode(self int) {
 				c.runAfterLinkDelay(func() { peer.ReceiveFrame(self, frame) })
 			}
 		},
-		WouldDropReply: func(int, protocol.Hash) bool { return false },
-		WaitForSync:    func() { n.runStep(func(*intake.Machine) {}) },
-		GetHealth:      func() Health { return *n.health.Load() },
-		GetClientKey:   func(context.Context) string { return "" },
-		Logger:         slog.New(slog.DiscardHandler),
-		ReadRound:      c.readRound,
-		ReportEvidence: func(evidence roundrecord.Evidence, _ []byte) { n.evidence <- evidence },
+		WouldDropReply:    func(int, protocol.Hash) bool { return false },
+		WaitForSync:       func() { n.runStep(func(*intake.Machine) {}) },
+		GetHealth:         func() Health { return *n.health.Load() },
+		GetClientKey:      func(context.Context) string { return "" },
+		GetReplyExtension: api.GetReplyExtension,
+		Logger:            slog.New(slog.DiscardHandler),
+		ReadRound:         c.readRound,
+		ReportEvidence:    func(evidence roundrecord.Evidence, _ []byte) { n.evidence <- evidence },
 	})
 	c.requireNoError(err)
 	n.workers.Go(func() { c.runMachine(n, env, m) })

@@ -1,12 +1,17 @@
 package admission
 
 import (
+	"context"
+	"io"
+	"net/http"
+	"net/http/httptest"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"petrel.example/petrel/client/wire"
 	"petrel.example/petrel/internal/machine/intake"
+	"petrel.example/petrel/internal/operator/api"
 	"petrel.example/petrel/protocol"
 )
 
@@ -137,12 +142,51 @@ func TestFirstRequestGetsAReceiptOnLinksWithinMaxMessageDelay(t *testing.T) {
 	}
 }
 
+// submitBackend serves only submissions.
+type submitBackend struct {
+	api.Backend
+	service *Service
+}
+
+func (b submitBackend) Submit(ctx context.Context, submissions [][]byte) []wire.SubmitResult {
+	return b.service.Submit(ctx, submissions)
+}
+
+func TestSlowUploadGetsAReceiptThatFitsTheReplyTime(t *testing.T) {
+	for _, test := range []struct {
+		uploadTime, linkDelay time.Duration
+		expectedStatus        int
+	}{
+		{150 * time.Millisecond, 700 * time.Millisecond, http.StatusOK},
+		{700 * time.Millisecond, 500 * time.Millisecond, http.StatusOK},
+		{1400 * time.Millisecond, 400 * time.Millisecond, http.StatusOK},
+		{700 * time.Millisecond, 740 * time.Millisecond, http.StatusTooManyRequests},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			c := newCluster(t, 3, func(proposal *protocol.NetworkProposal) { proposal.MaxMessageDelay = time.Second })
+			submissions := c.network.GenerateSubmissions(1, 2)
+			c.checkSubmit(1, codeReceipt, submissions[0])
+			c.linkDelay.Store(int64(test.linkDelay))
+			time.Sleep(5 * time.Second)
+
+			body, upload := io.Pipe()
+			time.AfterFunc(test.uploadTime, func() { upload.Write(submissions[1][:]); upload.Close() })
+			start, response := time.Now(), httptest.NewRecorder()
+			server := api.New(api.Config{Network: c.network.Network, Backend: submitBackend{service: c.getNode(1).Service}})
+			server.ServeHTTP(response, httptest.NewRequest(http.MethodPost, "/v1/submissions", body))
+			if elapsed := time.Since(start); response.Code != test.expectedStatus || elapsed > 2800*time.Millisecond {
+				t.Errorf("upload of %v, link delay %v: status %d after %v, expected %d within 2.8 s", test.uploadTime, test.linkDelay, response.Code, elapsed, test.expectedStatus)
+			}
+		})
+	}
+}
+
 func TestEntryThatLacksCPUTimeDoesNotExtendAReply(t *testing.T) {
 	for lag, expected := range map[time.Duration]time.Duration{maxTimeoutLag: maxReplyExtension - maxTimeoutLag, 2 * maxTimeoutLag: 0} {
 		synctest.Test(t, func(t *testing.T) {
 			start, batch := time.Now(), newIndexedBatch(protocol.BatchHeader{}, nil, nil)
 			batch.deliveryTime.Store(&start)
-			if new(Service).waitForDeferredAcks([]*candidate{{entry: entry{batch: batch}}}, start.Add(-lag)); time.Since(start) != expected {
+			if new(Service).waitForDeferredAcks([]*candidate{{entry: entry{batch: batch}}}, start.Add(-lag), maxReplyExtension); time.Since(start) != expected {
 				t.Errorf("lag %v: waited for %v, expected %v", lag, time.Since(start), expected)
 			}
 		})

@@ -33,7 +33,7 @@ const (
 	minAckRequestInterval = time.Second
 )
 
-// errReplyTimeout tells replyTimeout from an earlier deadline of the caller, which is never extended.
+// errReplyTimeout tells replyTimeout from an earlier deadline of the caller, who decides on its extension.
 var errReplyTimeout = errors.New("the reply timeout has passed")
 
 // requestClass is the unit of fair queuing. Single submissions have their own
@@ -161,7 +161,9 @@ func (s *Service) waitForAcks(ctx context.Context, waiting []*candidate) {
 			}
 		case <-ctx.Done():
 			if timeoutTime, _ := ctx.Deadline(); context.Cause(ctx) == errReplyTimeout {
-				s.waitForDeferredAcks(waiting, timeoutTime)
+				s.waitForDeferredAcks(waiting, timeoutTime, maxReplyExtension)
+			} else if extension := s.config.GetReplyExtension(ctx); extension > 0 {
+				s.waitForDeferredAcks(waiting, timeoutTime, extension)
 			}
 			s.refuseUnacked(waiting, problemTimeout)
 		case <-s.getStopSignal():
@@ -173,11 +175,11 @@ func (s *Service) waitForAcks(ctx context.Context, waiting []*candidate) {
 // waitForDeferredAcks waits for the batches that a quorum has only just announced. replyTimeout
 // covers one round trip, and on slow links the peers' wait for more holders comes on top.
 // An entry that notices timeoutTime late lacks CPU time, and needs the rest of the 3 s to reply.
-func (s *Service) waitForDeferredAcks(waiting []*candidate, timeoutTime time.Time) {
+func (s *Service) waitForDeferredAcks(waiting []*candidate, timeoutTime time.Time, maxExtension time.Duration) {
 	if time.Since(timeoutTime) > maxTimeoutLag {
 		return
 	}
-	deadline := timeoutTime.Add(maxReplyExtension)
+	deadline := timeoutTime.Add(maxExtension)
 	for _, c := range waiting {
 		if deliveryTime := c.entry.batch.deliveryTime.Load(); deliveryTime != nil {
 			select {
