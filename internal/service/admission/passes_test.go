@@ -2,6 +2,7 @@ package admission
 
 import (
 	"slices"
+	"strconv"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -50,10 +51,30 @@ func TestOverdueRequestIsRefusedOnlyFromALongQueue(t *testing.T) {
 		t.Error("the only queued request was refused")
 	}
 	recent := &request{startTime: time.Now().Add(time.Hour)}
-	s.requests.pushItem(requestClass{clientKey: "second"}, recent, passSize, maxQueuedCount)
+	s.requests.pushItem(requestClass{clientKey: "first"}, recent, passSize, maxQueuedCount)
 	s.refuseOverdueRequests()
 	<-overdue.isDone
 	if problem, queued := overdue.candidates[0].problem, s.requests.popItems(maxQueuedCount); problem != problemQueueFull || !slices.Equal(queued, []*request{recent}) {
 		t.Errorf("refusal %v and queue %v, expected %v and the recent request", problem, queued, problemQueueFull)
+	}
+}
+
+func TestOverdueRequestWithinItsShareSurvivesAFlood(t *testing.T) {
+	// Beside the flood, each client has one overdue submission.
+	for clientCount, expectedCount := range map[int]int{1: 1, shortQueueSize - 1: shortQueueSize - 1, shortQueueSize: 0} {
+		s := &Service{requests: newFairQueue[requestClass, *request]()}
+		pushOverdue := func(clientKey string, size int) *candidate {
+			overdue := &request{candidates: []*candidate{{}}, startTime: time.Now().Add(-2 * maxQueueDelay), isDone: make(chan struct{})}
+			s.requests.pushItem(requestClass{clientKey: clientKey}, overdue, size, maxQueuedCount)
+			return overdue.candidates[0]
+		}
+		flood := pushOverdue("flooder", passSize)
+		for client := range clientCount {
+			pushOverdue(strconv.Itoa(client), 1)
+		}
+		s.refuseOverdueRequests()
+		if count := len(s.requests.popItems(maxQueuedCount)); flood.problem != problemQueueFull || count != expectedCount {
+			t.Errorf("%d clients: the flood got %v and %d requests remain, expected %v and %d", clientCount, flood.problem, count, problemQueueFull, expectedCount)
+		}
 	}
 }

@@ -65,9 +65,11 @@ func (q *fairQueue[Key, Item]) countKeys() int {
 }
 
 // removeExcess removes and returns the items that isRemoved selects, if all items together weigh more than maxWeight.
+// It leaves the items of each key that is within an equal share of maxWeight.
 func (q *fairQueue[Key, Item]) removeExcess(maxWeight int, isRemoved func(Item) bool) (removed []Item) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
+	share := maxWeight / max(1, len(q.queues))
 	for _, queue := range q.queues {
 		maxWeight -= queue.totalWeight
 	}
@@ -75,6 +77,9 @@ func (q *fairQueue[Key, Item]) removeExcess(maxWeight int, isRemoved func(Item) 
 		return nil
 	}
 	for key, queue := range q.queues {
+		if queue.totalWeight <= share {
+			continue
+		}
 		queue.items = slices.DeleteFunc(queue.items, func(queued weightedItem[Item]) bool {
 			if !isRemoved(queued.item) {
 				return false
