@@ -81,6 +81,7 @@ func (b *backend) issueToken(ctx context.Context, login string, order tokenOrder
 			return errors.New("another account has bought the token of this seed, -id and -to; pass another -id")
 		}
 		tx.writeValue(key, issuedToken{Backup: order.Backup})
+		b.tokens.recordIssuingKeys(tx)
 		return b.debitAccount(tx, login, order.Amount)
 	})
 }

@@ -171,12 +171,26 @@ func loadTokenAuthority(ctx context.Context, db *database) (tokenAuthority, erro
 		authority[denomination] = oprf.NewVerifiableServer(tokenSuite, key)
 	}
 	return authority, db.updateRecords(ctx, func(tx *transaction) error {
-		if stored := (tokenKeys{}); tx.readValue("token-keys", &stored) && !reflect.DeepEqual(stored, publicKeys) {
+		if issuing := (tokenKeys{}); tx.readValue(issuingKeysKey, &issuing) && !reflect.DeepEqual(issuing, publicKeys) {
+			return errors.New("-token-keys: the -data directory has issued tokens under other token keys, which cannot change; see \"Amounts\" in docs/integration.md")
+		} else if stored := (tokenKeys{}); tx.readValue("token-keys", &stored) && !reflect.DeepEqual(stored, publicKeys) {
 			return errors.New("-token-keys: the -data directory was first used with other token keys; see \"Amounts\" in docs/integration.md")
 		}
 		tx.writeValue("token-keys", publicKeys)
 		return nil
 	})
+}
+
+// issuingKeysKey is the database key of the public keys of the issued tokens. Under other keys, an unspent
+// token would be a forgery, and the repeated request of a spent one would give a new token without a debit.
+const issuingKeysKey = "issuing-token-keys"
+
+func (a tokenAuthority) recordIssuingKeys(tx *transaction) {
+	publicKeys := tokenKeys{}
+	for denomination, server := range a {
+		publicKeys[denomination] = encodeBinary(server.PublicKey())
+	}
+	tx.writeValue(issuingKeysKey, publicKeys)
 }
 
 func (a tokenAuthority) evaluateRequest(request tokenRequest) (tokenResponse, error) {

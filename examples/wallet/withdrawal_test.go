@@ -47,6 +47,10 @@ func testNoUnpayableTokenIsSold(t *testing.T, executable string) {
 	expectErrorText(t, err, "pass another -id")
 	requireValue(buyToken(t, d, "2", "carol", 1))
 	w.expectCounters(t, "spent/", map[string]int{formatAccountKey("alice"): 10, formatAccountKey("savings"): 1})
+	w.readLedger(t, func(tx *transaction) { requireValue(tx.Exec("DELETE FROM records WHERE key = 'token-keys'")) })
+	if text := w.startProcess(t, "payout -data ledger -token-keys staging/private.json").WaitForMatch("has issued tokens|following"); text == "following" {
+		t.Error("the worker started with other keys than those of the issued tokens")
+	}
 }
 
 func testDeviceWithoutStorageIsNotDebitedAgain(t *testing.T, executable string) {
