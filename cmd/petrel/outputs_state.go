@@ -180,7 +180,9 @@ func (p *outputsPrinter) Commit(_ context.Context, settle payout.SettleFunc) err
 }
 
 func (p *outputsPrinter) saveState() error {
-	text, err := json.Marshal(p.state)
+	state := p.state
+	state.Checkpoint.NoHandover, state.Checkpoint.Recorded = payout.Period{}, nil // They concern only charges, and release 0.3.0 refuses them.
+	text, err := json.Marshal(state)
 	if err != nil {
 		return err
 	}

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"encoding/json"
 	"fmt"
 	"io"
 	"os"
@@ -9,7 +10,9 @@ import (
 	"testing"
 
 	"petrel.example/petrel/client"
+	"petrel.example/petrel/internal/crypto/cryptotest"
 	"petrel.example/petrel/internal/operator/api/apitest"
+	"petrel.example/petrel/internal/platform/textfile"
 )
 
 func expectOutputIDs(t *testing.T, output string, expected ...string) {
@@ -91,4 +94,23 @@ func TestOutputsStateRepeatsAnInterruptedRoundOnlyWithItsHeader(t *testing.T) {
 	expectOutputIDs(t, s.runCommand("", "outputs --state", directory).expectExit(exitFailure, "fork: header"))
 	cluster.SetFaults(apitest.Faults{})
 	expectOutputIDs(t, s.runCommand("", "outputs --state", directory).expectExit(0, "follows again"), "1:0")
+}
+
+func TestOutputsStateHasOnlyTheMembersOfRelease030(t *testing.T) {
+	cluster, s := startMockNetwork(t)
+	cluster.PublishRound()
+	directory := t.TempDir()
+	s.runCommand("", "outputs --state", directory).expectExit(0)
+	var state struct {
+		Start      json.RawMessage `json:"start"`
+		Checkpoint struct {
+			Version   json.RawMessage `json:"version"`
+			Sequence  json.RawMessage `json:"sequence"`
+			NetworkID json.RawMessage `json:"network_id"`
+			Header    json.RawMessage `json:"header"`
+		} `json:"checkpoint"`
+	}
+	if err := textfile.DecodeJSON(cryptotest.Must(os.ReadFile(filepath.Join(directory, outputsStateFile))), &state); err != nil {
+		t.Error(err)
+	}
 }
