@@ -44,14 +44,17 @@ func (c *Client) followRounds(ctx context.Context, first uint64, prefetch *outpu
 		return err
 	}
 	var previous *wire.Round
-	// The round after the final one is published empty, so that expiry proofs exist.
-	for number := max(first, 1); !c.Configuration().LatestSettings().IsAfterFinalRound(number - 1); number++ {
+	for number := max(first, 1); !c.isAfterLastRound(number); number++ {
 		var round *wire.Round
 		err := c.RetryDuringOutage(ctx, func() (err error) {
-			round, err = c.receiveRound(ctx, number, prefetch)
+			if round = nil; !c.isAfterLastRound(number) { // The closing amendment can come during the wait.
+				round, err = c.receiveRound(ctx, number, prefetch)
+			}
 			return err
 		})
-		if err == nil && previous != nil {
+		if err == nil && round == nil {
+			break
+		} else if err == nil && previous != nil {
 			err = CheckHeaderLink(previous.SignedHeader, round.SignedHeader)
 		}
 		if err := cmp.Or(err, c.headers.getFork()); err != nil {

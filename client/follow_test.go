@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -138,5 +139,45 @@ func TestDamagedFilesAtEveryOperatorEndNoFollower(t *testing.T) {
 	}})
 	if err := followToFirstOutput(t, c, newOutputID(cluster, 1, 0)); err != nil || !hasRetried {
 		t.Errorf("error %v after a retry: %t, expected the output after a retry", err, hasRetried)
+	}
+}
+
+func TestWaitForARoundAfterTheNetworksEnd(t *testing.T) {
+	t.Parallel()
+	const round = 2*protocol.AmendmentDelay + 3
+	for name, waitForRound := range map[string]func(*testing.T, *client.Client){
+		"FollowRounds": func(t *testing.T, c *client.Client) {
+			if err := c.FollowRounds(newTimeoutContext(t), round, func(*client.Client, *wire.Round) error { return errStopFollowing }); err != nil {
+				t.Error(err)
+			}
+		},
+		"LookupInNetwork": func(t *testing.T, c *client.Client) {
+			if results, err := c.LookupInNetwork(newTimeoutContext(t), []protocol.SubmissionID{{Label: round}}, true); err != nil || results[0].Status != wire.StatusExpired {
+				t.Errorf("results %v and error %v, expected an expiry", results, err)
+			}
+		},
+		"WaitForRound": func(t *testing.T, c *client.Client) {
+			if _, err := c.WaitForRound(newTimeoutContext(t), round); client.GetProblemCode(err) != wire.CodeNotFound {
+				t.Errorf("error %v, expected %s", err, wire.CodeNotFound)
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cluster := apitest.Start(t, 3)
+			endNetwork := sync.OnceFunc(func() {
+				cluster.PublishRound(protocol.Amendment{FinalRound: 1 + protocol.AmendmentDelay})
+				for range protocol.AmendmentDelay + 1 {
+					cluster.PublishRound()
+				}
+			})
+			cluster.SetFaults(apitest.Faults{Intercept: func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
+				if request.URL.Query().Has("wait") {
+					endNetwork()
+				}
+				honest.ServeHTTP(writer, request)
+			}})
+			waitForRound(t, newClient(t, cluster, client.Options{RetryTimeout: time.Second}))
+		})
 	}
 }

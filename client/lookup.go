@@ -182,8 +182,8 @@ func (c *Client) resolveLabel(ctx context.Context, label uint64, pending []*wire
 				round, err = c.fetchPublishedRound(ctx, number)
 			} else if !shouldWait {
 				return nil
-			} else {
-				round, err = c.WaitForRound(ctx, number)
+			} else if round, err = c.WaitForRound(ctx, number); err == errRoundAfterEnd {
+				break
 			}
 		}
 		if err == nil && previous != nil {

@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"errors"
 	"net/http"
 	"os"
 	"testing"
@@ -9,6 +10,7 @@ import (
 	"petrel.example/petrel/client/wire"
 	"petrel.example/petrel/internal/operator/api"
 	"petrel.example/petrel/internal/operator/api/apitest"
+	"petrel.example/petrel/internal/testing/knownbug"
 	"petrel.example/petrel/protocol"
 )
 
@@ -100,6 +102,23 @@ func TestStalledNetworkCannotRuleOutASuccessor(t *testing.T) {
 	_, err := newClient(t, cluster, client.Options{}).Lookup(t.Context(), id)
 	expectError(t, err, client.ErrNetworkNotSearched, "successor")
 	expectLookup(t, newClient(t, cluster, client.Options{Successors: []*protocol.Network{successor.Network.Network}}), id, wire.StatusPublished, successor.ID)
+}
+
+// The second network takes submissions without a handover, as operators of release 0.3.0 do.
+func TestLookupFindsASuccessorThatNoAmendmentNames(t *testing.T) {
+	t.Parallel()
+	cluster := apitest.Start(t, 3, apitest.WithOpenRound(3))
+	cluster.PublishRound()
+	cluster.PublishRound()
+	successor := apitest.Start(t, 3, func(proposal *protocol.NetworkProposal) { proposal.Predecessor = cluster.ID })
+	id := addSubmission(successor, 1)
+	successor.PublishRound()
+	expectLookup(t, newClient(t, cluster, client.Options{Successors: []*protocol.Network{successor.Network.Network}}), id, wire.StatusPublished, successor.ID)
+	var violation error
+	if requireValue(newClient(t, cluster, client.Options{}).Lookup(t.Context(), id)).Status == wire.StatusExpired {
+		violation = errors.New("a published submission is reported as expired")
+	}
+	knownbug.ExpectFailure(t, "lookup-misses-unapproved-successor", violation)
 }
 
 func TestNothingIsPendingInANetworkWhoseURLsAreReused(t *testing.T) {

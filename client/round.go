@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"petrel.example/petrel/client/wire"
@@ -43,7 +44,8 @@ func (c *Client) fetchPublishedRound(ctx context.Context, number uint64) (*wire.
 }
 
 // WaitForRound is like GetRound, but waits until the round is published. It
-// fails if ctx is done or all operators have failed.
+// fails if ctx is done or all operators have failed, and with wire.CodeNotFound
+// if the network turns out to end before the round.
 func (c *Client) WaitForRound(ctx context.Context, number uint64) (*wire.Round, error) {
 	for {
 		if c.canMirrorReplaceOperators() {
@@ -52,7 +54,7 @@ func (c *Client) WaitForRound(ctx context.Context, number uint64) (*wire.Round, 
 			}
 		}
 		round, err := c.pollOperators(ctx, number)
-		if c.shouldAskMirror(ctx, err) && err != errRoundOverdue {
+		if c.shouldAskMirror(ctx, err) && err != errRoundOverdue && err != errRoundAfterEnd {
 			return c.GetRound(ctx, number)
 		} else if err != errRoundOverdue {
 			return round, err
@@ -60,7 +62,31 @@ func (c *Client) WaitForRound(ctx context.Context, number uint64) (*wire.Round, 
 	}
 }
 
-var errRoundOverdue = newUnreachableError(errors.New("the round is overdue"))
+var (
+	errRoundOverdue        = newUnreachableError(errors.New("the round is overdue"))
+	errRoundAfterEnd error = wire.NewProblem(wire.CodeNotFound, "the network ends before this round")
+)
+
+// isAfterLastRound allows for the round after the final one, which is published empty so that expiry proofs exist.
+func (c *Client) isAfterLastRound(number uint64) bool {
+	return number > 0 && c.Configuration().LatestSettings().IsAfterFinalRound(number-1)
+}
+
+// waitForEarlierEnd returns errRoundAfterEnd once an amendment ends the network before round number, or else the error of ctx.
+func (c *Client) waitForEarlierEnd(ctx context.Context, number uint64) error {
+	for {
+		if err := sleepContext(ctx, max(min(c.options.RetryTimeout, c.network.RoundDuration), followRetryDelay)); err != nil {
+			return err
+		}
+		// An amendment after the latest header cannot rule out the next rounds, so a follower sends no request here.
+		if latest := c.headers.getLatestHeader(); number > latest.Round+protocol.AmendmentDelay || (latest.Round > 0 && c.Configuration().Hash(latest.Round) != latest.Configuration) {
+			c.refreshAddresses(ctx)
+		}
+		if c.isAfterLastRound(number) {
+			return errRoundAfterEnd
+		}
+	}
+}
 
 // pollOperators returns errRoundOverdue once every operator has had Options.RetryTimeout after the
 // cutoff. Otherwise one that denies the round could hold the call for ever after the others have failed once.
@@ -71,11 +97,16 @@ func (c *Client) pollOperators(ctx context.Context, number uint64) (*wire.Round,
 	deadline := slices.MaxFunc([]time.Time{time.Now(), plan.longPollUntil}, time.Time.Compare).Add(timeout)
 	ctx, cancel := context.WithDeadlineCause(ctx, deadline, errRoundOverdue)
 	defer cancel()
+	var watcher sync.WaitGroup
+	defer watcher.Wait()
+	ctx, cancelPoll := context.WithCancelCause(ctx)
+	defer cancelPoll(nil)
+	watcher.Go(func() { cancelPoll(c.waitForEarlierEnd(ctx, number)) })
 	round, err := askAny(ctx, c, plan, func(ctx context.Context, endpoint *Endpoint) (*wire.Round, error) {
 		return endpoint.WaitForRound(ctx, number)
 	})
-	if err != nil && context.Cause(ctx) == errRoundOverdue {
-		return nil, errRoundOverdue
+	if cause := context.Cause(ctx); err != nil && (cause == errRoundOverdue || cause == errRoundAfterEnd) {
+		return nil, cause
 	}
 	return round, err
 }

@@ -221,3 +221,24 @@ test("a comparison ends after a minute without a valid answer", async (t) => {
   net.setFault(() => dropConnection(t.mock.method(performance, "now", () => getTime() + 60_000)), [1]);
   await assert.rejects(net.createClient().getLatestRound({ signal: AbortSignal.timeout(19_000) }), { code: "unreachable" });
 });
+
+test("a wait for a later round ends if the network ends before it", async (t) => {
+  const net = await startNetwork(t, 3);
+  const [networkId, signal] = [net.network.network_id, AbortSignal.timeout(30_000)];
+  const createClient = () => net.createClient({ retryTimeoutMs: 1000 });
+  const output = createClient().followOutputs({ firstRound: 9, allowAnyIssuer: true, signal }).next();
+  const lookup = createClient().waitForPublication({ networkId, id: `9-${"11".repeat(32)}` }, { signal });
+  let pollCount = 0;
+  await new Promise((resolve) => net.setFault(limitToPaths(/rounds\/9\?wait/, () => {
+    if (++pollCount === 2) resolve();
+    return holdRequest();
+  })));
+  await (await net.startSuccessor()).publishRound(["new"]);
+  assert.deepEqual(await Promise.all([output.then(({ value }) => decodePayload(value)), lookup.then(({ status }) => status)]), ["new", "expired"]);
+});
+
+test("a cursor after the network's last round is refused", async (t) => {
+  const { net } = await startEndedNetwork(t);
+  const outputs = net.createClient().followOutputs({ after: `${net.network.network_id}:9:0:${"11".repeat(32)}`, allowAnyIssuer: true });
+  await assert.rejects(outputs.next(), /round 9, but the network ended before it/);
+});

@@ -260,8 +260,11 @@ export class Client {
       // Just after a round is published, only one operator may have the proof.
       const lookup = await source.#retryRequest(() => source.#fetchLookup(id, { signal, isExhaustive: round > label }), signal, isFinal);
       if (lookup.status !== "pending") return lookup;
+      const ignoreEnd = (error: unknown): void => {
+        if (!(error instanceof RequestError && source.#isAfterEnd(round))) throw error;
+      };
       if (round > label + 1) await waitForTimeout(OUTAGE_RETRY_DELAY_MS, signal);
-      else await source.#retryRequest(() => source.waitForRound(round, { signal }), signal, isFinal);
+      else await source.#retryRequest(() => source.waitForRound(round, { signal }).catch(ignoreEnd), signal, isFinal);
     }
   }
 
@@ -297,11 +300,15 @@ export class Client {
 
   /**
    * Like getRound, but waits until `round` is published. It also adopts the round's
-   * amendments, and throws a ForkError if operators serve different headers.
+   * amendments, and throws a ForkError if operators serve different headers. If the network turns out to end before `round`, the error's code is `not_found`.
    */
   async waitForRound(round: number, { signal }: RequestOptions = {}): Promise<Header> {
     checkRound(round);
     return this.#roundWaits.joinTask(round, signal, (signal) => this.#pollRound(round, signal));
+  }
+
+  #isAfterEnd(round: number): boolean {
+    return round > (this.#endpoints.finalRound || Infinity) + 1;
   }
 
   async #pollRound(round: number, signal: AbortSignal): Promise<Header> {
@@ -316,6 +323,10 @@ export class Client {
       for (;;) {
         await waitForTimeout(pollIntervalMs, signal);
         await this.#refreshSources(signal);
+        if (this.#isAfterEnd(round)) {
+          const error = new OperatorError("not_found", `the network ends before round ${round}`);
+          throw Object.assign(new RequestError([{ operator: 0, error }], false), { message: error.message });
+        }
         // With a slow device clock, the long poll may still be waiting at one stale operator.
         const header = round <= this.#endpoints.configurationRound && (await this.getRound(round, { signal }).catch(ignoreRequestError));
         if (header) return header;

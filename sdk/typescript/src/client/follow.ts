@@ -5,6 +5,8 @@ import type { RequestOptions } from "./abort.js";
 import { ForkError, UntrustedIssuerError } from "./errors.js";
 import { describeUntrustedIssuer, parseTrustedIssuers } from "./trusted-issuers.js";
 
+const CURSOR_ADVICE = "the cursor is damaged, or the network has forked";
+
 /** One published payload. Equal payloads are separate outputs. */
 export interface Output {
   /** The stable identity `NETWORK_ID:ROUND:INDEX`. */
@@ -119,8 +121,13 @@ async function* followNetwork(source: RoundSource, start: Position, plan: Follow
   // The network may have ended before start.round, which would then never be published.
   await retryRequest(() => source.refreshConfiguration({ signal }));
   let previous = start.previous && verifyHeader(source.network, start.previous);
-  for (let round = start.round; round <= (source.configuration.getSettings(Infinity).final_round || Infinity) + extraRoundCount; round++) {
-    const header = await retryRequest(() => source.waitForRound(round, { signal }));
+  const getLastRound = (): number => (source.configuration.getSettings(Infinity).final_round || Infinity) + extraRoundCount;
+  for (let round = start.round; ; round++) {
+    const header = await retryRequest(async () => round <= getLastRound() && source.waitForRound(round, { signal })); // The closing amendment can come during the wait.
+    if (!header) {
+      check(round > start.round || start.index === 0, `after names an output of round ${round}, but the network ended before it: ${CURSOR_ADVICE}`);
+      return;
+    }
     checkHeaderLink(previous, header);
     const startIndex = round === start.round ? start.index : 0;
     if (startIndex > 0) checkCursor(start, header);
@@ -134,9 +141,8 @@ async function* followNetwork(source: RoundSource, start: Position, plan: Follow
 }
 
 function checkCursor({ index, headerHash }: Position, { round, input_count, header_hash }: Header): void {
-  const advice = "the cursor is damaged, or the network has forked";
-  check(index <= input_count, `after names output ${index - 1} of round ${round}, which has ${input_count} outputs: ${advice}`);
-  check((headerHash ?? header_hash) === header_hash, `after names header ${headerHash} of round ${round}, but the operators serve ${header_hash}: ${advice}`);
+  check(index <= input_count, `after names output ${index - 1} of round ${round}, which has ${input_count} outputs: ${CURSOR_ADVICE}`);
+  check((headerHash ?? header_hash) === header_hash, `after names header ${headerHash} of round ${round}, but the operators serve ${header_hash}: ${CURSOR_ADVICE}`);
 }
 
 /** Throws a ForkError unless `header` continues the chain of `previous`, the header of the round before. */
