@@ -1,11 +1,10 @@
 import assert from "node:assert/strict";
-import { spawnSync } from "node:child_process";
+import { execFile, spawnSync } from "node:child_process";
 import { readdirSync, writeFileSync } from "node:fs";
-import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { test } from "node:test";
-import { Failover } from "../dist/client/failover.js";
-import { TranscriptCopy } from "../dist/verify/scratch.js";
+import { promisify } from "node:util";
+import { startNetwork } from "./support/network.js";
 import { runVerifier, transcriptVectors, writeFiles, writeTranscript } from "./support/transcripts.js";
 
 const validCase = transcriptVectors.cases.find(({ expected }) => !expected.class);
@@ -33,9 +32,18 @@ test("a download that cannot be stored is neither bad usage nor an invalid trans
 });
 
 test("a download that cannot be stored blames no operator", async (context) => {
-  const original = tmpdir();
-  process.env.TMPDIR = join(writeFiles(context, {}), "absent");
-  context.after(() => (process.env.TMPDIR = original));
-  const request = new Failover(3, 2, [], 1000).askAny({ hedgeDelayMs: 1000 }, async () => new TranscriptCopy());
-  await assert.rejects(request, { name: "LocalError", message: /TMPDIR selects: .*ENOENT/ });
+  const net = await startNetwork(context, 3);
+  await net.publishRound(["a"]);
+  const program = `
+    import { Client, parseNetwork } from "${new URL("../dist/index.js", import.meta.url)}";
+    import { verifyPublishedRound } from "${new URL("../dist/verify/round-verifier.js", import.meta.url)}";
+    const client = new Client(parseNetwork(process.argv[1]));
+    await verifyPublishedRound(client, await client.getRound(1), { onProgress: console.log }, new AbortController().signal).catch((error) => console.log(String(error)));`;
+  const directory = writeFiles(context, {});
+  // The first case cannot create the file, and the second cannot write the first chunk of a response.
+  for (const [TMPDIR, command, code] of [[join(directory, "absent"), "true", "ENOENT"], [directory, "ulimit -f 0", "EFBIG"]]) {
+    const commandLine = [process.execPath, "--input-type=module", "--eval", program, JSON.stringify(net.network)];
+    const { stdout } = await promisify(execFile)("/bin/sh", ["-c", `${command} && exec "$0" "$@"`, ...commandLine], { env: { TMPDIR } });
+    assert.match(stdout, new RegExp(`^LocalError: .*TMPDIR selects: .*${code}`));
+  }
 });
