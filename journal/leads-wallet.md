@@ -24,7 +24,7 @@ Model testers left these suspicions about release 0.3.0. "Ran" means that a test
 | A charge for a listed successor that no amendment names | [Fixed earlier](bug-unnamed-successor-charge-never-settles.md) | Ran |
 | A lone surrogate in an account | [Fixed earlier](bug-refund-names-another-account.md) | Ran |
 | A client never returns to the URLs of its file | [Fixed earlier](bug-client-never-retries-file-urls.md) | Read |
-| `lookup` with the old file calls an ID of a never-approved successor expired | True for that network: nothing links the two, and `--successor` finds the ID. A successor of 0.4.0 takes no submission without the handover. | Ran, with operators of 0.3.0 |
+| `lookup` with the old file calls an ID of a never-approved successor expired | [Open](bug-lookup-misses-unapproved-successor.md): nothing links the two, and `--successor` finds the ID. A successor of 0.4.0 takes no submission without the handover. | Ran, with operators of 0.3.0 |
 | A resumed `submit` does not fetch amendments | Fixed earlier: it does before it sends | Read |
 | A receipt with two IDs; `NO_PROXY` suffixes that match an address | Fixed earlier: [receipts](bug-receipt-with-two-ids.md), [proxies](bug-no-proxy-suffix-matches-address.md) | Read |
 | `--state` as a symbolic link, `--again` over another file, and `--encrypted` with the old network file | Fixed earlier: [links](bug-state-symlink-publishes-twice.md), [other files](bug-again-overwrites-other-file.md), [successors](bug-encrypted-submit-ignores-successor.md) | Read |

@@ -20,12 +20,7 @@ These runs had no malicious operator, wrong clock or full-size round.
 | Operators that had been restarting served a round's header, and answered 503 for its outputs 15 s later. | Seen once |
 | Long polls get 404 just after a full disk. | Seen |
 | After a storage failure, transcripts that reach their retention later are not pruned. | Read |
-| With five paused operators, `AbandonNetwork` used 13 s of the 15 s after which it proceeds. | Seen |
-| `outputs --round N --follow` keeps waiting after the network has ended before round N. | Seen once |
-| `ErrUnrecordedRound` lasts if one input list takes over 5 s to download. | Read |
-| `SetAsideRounds` may take a timeout on the client's side for a refused payload. | Read |
-| A Go worker of 0.3.0 drops a checkpoint's `exceptions`, so a skipped round's inputs could later be recorded as published. | Read |
-| `Abandon` before a store's first round refunds imported charges that the earlier program has paid. | Read |
+| An abandonment refunds a charge that was added after a worker of 0.3.0 had paid its submission as an uncharged input, if no later round was consumed. | Read |
 | A 33rd lane that is resumed after a restart is never replaced. | Read |
 | At 2 Mbit/s, an operator with a new disk was ready after 52 s, and then refused all 33 submissions. | Seen once, behind a proxy |
 | `TestFloodedOperatorServesValidSubmissions` gets a 429 for the other client. Sparing short queues made another test hang, and was dropped. | Seen once, on an overloaded core |
@@ -51,5 +46,5 @@ The testers of 0.3.0 left 158 cases, each a script with its flags. They ran agai
 Sixteen cases held only at a rerun, most with less load. No adapted script was shown to fail with 0.3.0. [Alternating restarts](bug-alternating-restarts-block-release.md) held, with a fix that is now undone.
 Of the ten other cases, eight failed in their set-up, among them that of `evidence-not-recovered`, whose rollback is now detected. These two remain:
 
-- With an unapproved successor on release 0.3.0, `lookup` with only the old file says `expired` for a submission that this successor has published. A successor on 0.4.0 refuses the submission.
+- With an unapproved successor on release 0.3.0, `lookup` with only the old file says `expired` for a submission that this successor has published. That is [an open bug](bug-lookup-misses-unapproved-successor.md).
 - On a stale mirror, `petrel-verify --mirror DIR --from 1` had not ended after 120 s on busy cores.

@@ -1,6 +1,7 @@
 package payout
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -19,13 +20,16 @@ var errAlreadyAbandoned = errors.New("the network is already abandoned")
 const (
 	// publicationDeadline is the time after its cutoff within which a working network publishes a round.
 	publicationDeadline = 180 * time.Second
-	livenessTimeout     = 15 * time.Second
+	// livenessTimeout applies to each of the three steps of checkStopped.
+	livenessTimeout = 15 * time.Second
 )
 
 // AbandonOptions tunes AbandonNetwork.
 type AbandonOptions struct {
 	// Force turns off ErrStillPublishing, for a network that you no longer trust. No operator is then contacted.
 	Force bool
+	// RefundImportedCharges turns off ErrEarlierInput. It confirms that the earlier program has paid no pending charge.
+	RefundImportedCharges bool
 }
 
 // AbandonNetwork is Abandon for the network of source, but first asks its operators. It fails with ErrStillPublishing if
@@ -42,28 +46,45 @@ func AbandonNetwork(ctx context.Context, store Store, source *client.Client, opt
 			return err
 		}
 	}
-	return commitAbandonment(ctx, store, network.ID, network.Predecessor)
+	return commitAbandonment(ctx, store, network.ID, network.Predecessor, options)
 }
 
-// checkStopped returns ErrStillPublishing only on an answer of the operators. Any failed request allows the abandonment.
+// checkStopped returns ErrStillPublishing only if an operator reports its latest round. After that answer, a failed request allows no abandonment.
 func checkStopped(ctx context.Context, source *client.Client, checkpoint Checkpoint) error {
-	requestContext, cancel := context.WithTimeout(ctx, livenessTimeout)
-	defer cancel()
-	network := source.Network()
-	consumedRound := checkpoint.getLastRound(network.ID)
-	latest, err := source.FetchLatestRound(requestContext)
-	if err == nil && consumedRound > 0 {
-		err = compareHeader(requestContext, source, *checkpoint.Header)
+	runStep := func(request func(context.Context) error) error {
+		ctx, cancel := context.WithTimeout(ctx, livenessTimeout)
+		defer cancel()
+		return request(ctx)
 	}
-	if err == nil && latest.Number > consumedRound {
-		if _, _, err = source.CompareRound(requestContext, latest.Number); err == nil {
-			return fmt.Errorf("%w: it serves round %d, and the store has consumed only round %d, so run the worker first", ErrStillPublishing, latest.Number, consumedRound)
-		}
+	findFork := func(request func(context.Context) error) bool {
+		_, isFork := errors.AsType[*client.ForkError](runStep(request))
+		return isFork
 	}
-	if deadline := network.Cutoff(latest.Number + 1).Add(publicationDeadline); err == nil && time.Now().Before(deadline) {
-		return fmt.Errorf("%w: round %d is not overdue before %s", ErrStillPublishing, latest.Number+1, deadline.UTC().Format(time.RFC3339))
+	var latest client.LatestRound
+	fetchLatest := func(ctx context.Context) (err error) {
+		latest, err = source.FetchLatestRound(ctx)
+		return err
 	}
-	return ctx.Err()
+	compareConsumed := func(ctx context.Context) error { return compareHeader(ctx, source, *checkpoint.Header) }
+	compareLatest := func(ctx context.Context) error {
+		_, _, err := source.CompareRound(ctx, latest.Number)
+		return err
+	}
+	if runStep(fetchLatest) != nil {
+		return ctx.Err()
+	}
+	consumedRound := checkpoint.getLastRound(source.Network().ID)
+	deadline := source.Network().Cutoff(latest.Number + 1).Add(publicationDeadline)
+	var refusal error
+	if latest.Number > consumedRound {
+		refusal = fmt.Errorf("%w: it serves round %d, and the store has consumed only round %d, so run the worker first", ErrStillPublishing, latest.Number, consumedRound)
+	} else if time.Now().Before(deadline) {
+		refusal = fmt.Errorf("%w: round %d is not overdue before %s", ErrStillPublishing, latest.Number+1, deadline.UTC().Format(time.RFC3339))
+	}
+	if refusal == nil || (consumedRound > 0 && findFork(compareConsumed)) || (latest.Number > consumedRound && findFork(compareLatest)) {
+		return ctx.Err()
+	}
+	return cmp.Or(ctx.Err(), refusal)
 }
 
 // Abandon gives up a network after the last round that store has consumed. In one
@@ -72,11 +93,12 @@ func checkStopped(ctx context.Context, source *client.Client, checkpoint Checkpo
 //
 // Abandon contacts no operator, and cannot be undone, so prefer AbandonNetwork. Repeating it changes
 // nothing. It refuses a network in which the store has neither its checkpoint nor a pending charge.
+// Before the store's first round, it fails with ErrEarlierInput if a round up to Options.After can have published a pending charge.
 func Abandon(ctx context.Context, store Store, networkID protocol.Hash) error {
-	return commitAbandonment(ctx, store, networkID, protocol.Hash{})
+	return commitAbandonment(ctx, store, networkID, protocol.Hash{}, AbandonOptions{})
 }
 
-func commitAbandonment(ctx context.Context, store Store, networkID, predecessorID protocol.Hash) error {
+func commitAbandonment(ctx context.Context, store Store, networkID, predecessorID protocol.Hash, options AbandonOptions) error {
 	err := store.Commit(ctx, func(stored Checkpoint, pending []Charge) (*Settlement, error) {
 		if stored.Closed[networkID].IsAbandoned {
 			return nil, errAlreadyAbandoned
@@ -88,6 +110,14 @@ func commitAbandonment(ctx context.Context, store Store, networkID, predecessorI
 		isUnusedSuccessor := stored.Closed[predecessorID].IsAbandoned && !stored.isClosed(networkID)
 		if networkID.IsZero() || (networkID != stored.NetworkID && !hasCharge && !isUnusedSuccessor) {
 			return nil, fmt.Errorf("%w: network %s has no pending charge, and the checkpoint is in network %s", protocol.ErrWrongNetwork, networkID, stored.NetworkID)
+		}
+		if stored.getLastConsumedRound(networkID) == 0 && !options.RefundImportedCharges { // The first round's settlement decides all such charges.
+			for _, charge := range settlement.Expired {
+				if charge.NetworkID == networkID && stored.IsBeforeStart(networkID, charge.SubmissionID.Label) {
+					return nil, fmt.Errorf("%w: the rounds up to %d can have published pending charges, such as %s; delete those that the earlier program has paid, "+
+						"and call AbandonNetwork with AbandonOptions.RefundImportedCharges", ErrEarlierInput, stored.StartedAfter[networkID], charge.SubmissionID)
+				}
+			}
 		}
 		return settlement, stored.checkVersion()
 	})

@@ -1,12 +1,14 @@
 package payout_test
 
 import (
+	"net/http"
 	"testing"
 
 	"petrel.example/petrel/client"
 	"petrel.example/petrel/client/payout"
 	"petrel.example/petrel/client/payout/sqlstore"
 	"petrel.example/petrel/client/wire"
+	"petrel.example/petrel/internal/crypto/cryptotest"
 	"petrel.example/petrel/internal/operator/api/apitest"
 	"petrel.example/petrel/protocol"
 )
@@ -14,10 +16,12 @@ import (
 func TestAbandonNetwork(t *testing.T) {
 	t.Parallel()
 	runOnSQLite(t, map[string]func(*testing.T, *testLedger){
-		"Publishing":      testPublishingNetworkNeedsForce,
-		"Stalled":         testStalledNetworkIsAbandoned,
-		"Forked":          testForkedNetworkIsAbandoned,
-		"UnusedSuccessor": testUnusedSuccessorIsAbandoned,
+		"Publishing":       testPublishingNetworkNeedsForce,
+		"Stalled":          testStalledNetworkIsAbandoned,
+		"Forked":           testForkedNetworkIsAbandoned,
+		"ImportedCharges":  testImportedChargesNeedAConfirmation,
+		"FailedComparison": testFailedComparisonAllowsNoAbandonment,
+		"UnusedSuccessor":  testUnusedSuccessorIsAbandoned,
 	})
 }
 
@@ -71,4 +75,35 @@ func testUnusedSuccessorIsAbandoned(t *testing.T, l *testLedger) {
 	expectError(t, l.abandonNetwork(apitest.Start(t, 3), true), protocol.ErrWrongNetwork)
 	expectError(t, l.abandonNetwork(successor, true), nil)
 	l.expectOutcome(newCharge(successor, successor.GenerateSubmissions(1, 1)[0]), sqlstore.Outcome{Status: wire.StatusExpired})
+}
+
+// The earlier program has paid round 1, and the network dies before round 2.
+func testImportedChargesNeedAConfirmation(t *testing.T, l *testLedger) {
+	imported := l.chargeSubmissions(l.cluster, 1, 2)
+	paid := newCharge(l.cluster, imported[0])
+	l.cluster.AddSubmissions(imported[:1])
+	after := l.cluster.PublishRound().Header
+	l.cluster.SetFaults(apitest.Faults{Intercept: apitest.DropConnection})
+	expectError(t, l.catchUp(l, payout.Options{After: &after}), client.ErrUnreachable)
+	expectError(t, payout.Abandon(t.Context(), l, l.cluster.ID), payout.ErrEarlierInput)
+	expectError(t, l.abandonNetwork(l.cluster, true), payout.ErrEarlierInput)
+	l.expectEntries(2, 0, 0)
+	cryptotest.Must(l.db.Exec("DELETE FROM petrel_charges WHERE submission_id = $1", paid.SubmissionID.String()))
+	source := client.New(l.cluster.Network.Network, client.Options{})
+	defer source.Close()
+	expectError(t, payout.AbandonNetwork(t.Context(), l, source, payout.AbandonOptions{RefundImportedCharges: true}), nil)
+	l.expectEntries(2, 0, 1)
+	l.expectUnknownRound(paid, sqlstore.ErrBeforeStart)
+}
+
+// The operators report their latest round, and every later request for a header fails.
+func testFailedComparisonAllowsNoAbandonment(t *testing.T, l *testLedger) {
+	l.chargeSubmissions(l.cluster, 2, 1)
+	l.cluster.PublishRound()
+	expectError(t, l.catchUp(l, payout.Options{}), nil)
+	l.cluster.SetFaults(apitest.Faults{Intercept: apitest.RewriteBody("/v1/rounds/[12]", func([]byte) []byte { panic(http.ErrAbortHandler) })})
+	expectError(t, l.abandonNetwork(l.cluster, false), payout.ErrStillPublishing)
+	l.cluster.PublishRound()
+	expectError(t, l.abandonNetwork(l.cluster, false), payout.ErrStillPublishing)
+	l.expectEntries(1, 0, 0)
 }

@@ -71,7 +71,7 @@ func (w *worker) settleRound(round roundContent, next Checkpoint, pending []Char
 	settlement.OtherPublications = slices.Clone(round.backfill)
 	unchargedIDs := settlement.classifyCharges(pending, round.inputIDs)
 	if len(unchargedIDs) > 0 && len(settlement.Published) == 0 && w.isListed(w.options.SkipRounds, header) {
-		settlement.Outputs = nil
+		settlement.Outputs, settlement.SkippedInputs = nil, unchargedIDs
 		settlement.Checkpoint.addException(header.Header, ExceptionSkipped)
 		return settlement, nil
 	}

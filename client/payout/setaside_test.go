@@ -5,11 +5,16 @@ import (
 	"database/sql"
 	"errors"
 	"fmt"
+	"net"
+	"net/http"
 	"strings"
+	"syscall"
 	"testing"
+	"time"
 
 	"petrel.example/petrel/client/payout"
 	"petrel.example/petrel/internal/crypto/cryptotest"
+	"petrel.example/petrel/internal/operator/api/apitest"
 )
 
 func TestSetAsideRounds(t *testing.T) {
@@ -17,6 +22,7 @@ func TestSetAsideRounds(t *testing.T) {
 	runOnEachDatabase(t, map[string]func(*testing.T, *testLedger){
 		"RefusedOutputs":     testRefusedOutputsAreSetAside,
 		"ConflictingOutputs": testConflictingOutputsAreSetAside,
+		"Interruption":       testInterruptionSetsNothingAside,
 		"Outage":             testFailureWithoutAnOutputSetsNothingAside,
 	})
 	runOnSQLite(t, map[string]func(*testing.T, *testLedger){"FullDatabase": testFullDatabaseSetsNothingAside})
@@ -114,5 +120,37 @@ func testFullDatabaseSetsNothingAside(t *testing.T, l *testLedger) {
 	}), payout.Options{SetAsideRounds: []uint64{1}})
 	if refused := l.listRefusedOutputs(); refused != nil || !strings.Contains(fmt.Sprint(err), "disk is full") {
 		t.Errorf("refused outputs %v and error %v, expected none and a full disk", refused, err)
+	}
+}
+
+func testInterruptionSetsNothingAside(t *testing.T, l *testLedger) {
+	l.cluster.AddSubmissions(l.chargeSubmissions(l.cluster, 1, 1))
+	l.cluster.PublishRound()
+	service := apitest.Start(t, 1)
+	service.SetFaults(apitest.Faults{Intercept: apitest.HoldRequest})
+	expired, cancel := context.WithTimeout(t.Context(), 0)
+	defer cancel()
+	for name, payOutputs := range map[string]func(*sql.Tx) error{
+		"statement deadline": func(tx *sql.Tx) error {
+			_, err := tx.ExecContext(expired, "SELECT 1")
+			return err
+		},
+		"request timeout": func(*sql.Tx) error {
+			_, err := (&http.Client{Timeout: time.Millisecond}).Get(service.Servers[0].URL)
+			return err
+		},
+		"refused connection": func(*sql.Tx) error { return &net.OpError{Op: "dial", Err: syscall.ECONNREFUSED} },
+	} {
+		var failure error
+		err := l.catchUp(l.openStore(func(_ context.Context, tx *sql.Tx, settlement *payout.Settlement) error {
+			if len(settlement.Outputs) == 0 {
+				return nil
+			}
+			failure = payOutputs(tx)
+			return fmt.Errorf("pay: %w", failure)
+		}), payout.Options{SetAsideRounds: []uint64{1}})
+		if refused := l.listRefusedOutputs(); refused != nil || failure == nil || !errors.Is(err, failure) {
+			t.Fatalf("%s: refused outputs %v and error %v, expected none and %v", name, refused, err, failure)
+		}
 	}
 }

@@ -72,6 +72,9 @@ type Settlement struct {
 	// Options.After published, and the inputs of earlier rounds that release 0.3.0 has paid. The store
 	// records each as published, unless its outcome is already final. The wallet does nothing.
 	OtherPublications []Publication
+	// SkippedInputs lists the inputs of a round of Options.SkipRounds. The store records each as expired, unless it has
+	// a charge. A worker of release 0.3.0 drops Checkpoint.Exceptions, and they can then appear in OtherPublications.
+	SkippedInputs []protocol.SubmissionID
 	// AllowsSetAside says that Options.SetAsideRounds lists the round. A store may ignore it.
 	AllowsSetAside bool
 	// ClosesNetwork says that the network has ended or is abandoned.
@@ -85,7 +88,7 @@ func (s *Settlement) Clone() *Settlement {
 	clone := *s
 	clone.Header, clone.Checkpoint = cloneHeader(s.Header), s.Checkpoint.clone()
 	clone.Published, clone.Expired, clone.OtherPublications = slices.Clone(s.Published), slices.Clone(s.Expired), slices.Clone(s.OtherPublications)
-	clone.Outputs = slices.Clone(s.Outputs)
+	clone.Outputs, clone.SkippedInputs = slices.Clone(s.Outputs), slices.Clone(s.SkippedInputs)
 	for index, output := range s.Outputs {
 		clone.Outputs[index].Payload = slices.Clone(output.Payload)
 	}

@@ -13,6 +13,7 @@ import (
 
 // ErrEarlierInput means that a pending charge was published in a round up to Options.After,
 // or that a worker lacks that option although the store has recorded it and has consumed no round since.
+// An abandonment returns it for a pending charge that such a round can have published.
 var ErrEarlierInput = errors.New("earlier input")
 
 // IsBeforeStart reports whether a round up to Options.After, which the store has not consumed,

@@ -18,6 +18,9 @@ const (
 	maxBackfillInputCount = 50_000
 )
 
+// A download that outlasts backfillTimeout is cancelled at maxBackfillDuration or at the next round's cutoff.
+const maxBackfillDuration = time.Minute
+
 // RecordedRounds is a closed interval of rounds of which every paid input was in Published or
 // OtherPublications. Release 0.3.0 recorded no input without a charge, although it could pay one.
 type RecordedRounds struct {
@@ -56,11 +59,12 @@ func (c *Checkpoint) recordRound(header protocol.Header) {
 // backfillRounds extends next.Recorded backward, and returns the inputs of the added rounds.
 // It only reports an error, because no payment depends on these rounds.
 func (w *worker) backfillRounds(ctx context.Context, source *client.Client, next *Checkpoint) (publications []Publication) {
-	ctx, cancel := context.WithTimeout(ctx, backfillTimeout)
-	defer cancel()
-	networkID := source.Network().ID
+	networkID, start := source.Network().ID, time.Now()
 	rounds := next.Recorded[networkID]
-	for rounds.First > w.checkpoint.getUnreadRoundCount(networkID)+1 && len(publications) < maxBackfillInputCount {
+	timeToCutoff := source.Network().Cutoff(rounds.Last + 1).Sub(start)
+	ctx, cancel := context.WithTimeout(ctx, max(backfillTimeout, min(timeToCutoff, maxBackfillDuration)))
+	defer cancel()
+	for rounds.First > w.checkpoint.getUnreadRoundCount(networkID)+1 && len(publications) < maxBackfillInputCount && time.Since(start) < backfillTimeout {
 		header, inputIDs, err := fetchPreviousInputs(ctx, source, rounds)
 		if err != nil {
 			if ctx.Err() == nil || rounds == next.Recorded[networkID] {

@@ -3,6 +3,7 @@ package payout_test
 import (
 	"encoding/json"
 	"testing"
+	"time"
 
 	"petrel.example/petrel/client"
 	"petrel.example/petrel/client/payout"
@@ -15,11 +16,13 @@ import (
 func TestRoundsOfRelease030(t *testing.T) {
 	t.Parallel()
 	runOnEachDatabase(t, map[string]func(*testing.T, *testLedger){
-		"UnchargedInput": testUnrecordedInputDoesNotExpire,
-		"LateCharge":     testUnrecordedInputIsNotRefunded,
-		"FailedBackfill": testFailedBackfillStopsNoPayment,
-		"EarlierWorker":  testRoundBetweenRecordedRounds,
+		"UnchargedInput":    testUnrecordedInputDoesNotExpire,
+		"LateCharge":        testUnrecordedInputIsNotRefunded,
+		"FailedBackfill":    testFailedBackfillStopsNoPayment,
+		"DroppedExceptions": testSkippedInputStaysExpired,
+		"EarlierWorker":     testRoundBetweenRecordedRounds,
 	})
+	runOnSQLite(t, map[string]func(*testing.T, *testLedger){"SlowDownload": testSlowInputListIsRecorded})
 }
 
 // consumeAsRelease030 pays the published rounds, and leaves only what release 0.3.0 stores of them.
@@ -107,4 +110,35 @@ func testRoundBetweenRecordedRounds(t *testing.T, l *testLedger) {
 	expectError(t, l.catchUp(l, payout.Options{}), nil)
 	l.expectOutcome(newCharge(c, submissions[0]), sqlstore.Outcome{Status: wire.StatusExpired})
 	l.expectOutcome(newCharge(c, submissions[1]), sqlstore.Outcome{Status: wire.StatusPublished, Round: 2})
+}
+
+func testSlowInputListIsRecorded(t *testing.T, l *testLedger) {
+	c, submissions := l.cluster, l.cluster.GenerateSubmissions(1, 1)
+	c.AddSubmissions(submissions)
+	c.PublishRound()
+	l.consumeAsRelease030()
+	c.PublishRound()
+	c.SetFaults(apitest.Faults{Intercept: apitest.RewriteBody("/v1/rounds/1/inputs*", func(body []byte) []byte {
+		time.Sleep(5200 * time.Millisecond)
+		return body
+	})})
+	expectError(t, l.catchUp(l, payout.Options{Client: client.Options{HedgeDelay: time.Minute}}), nil)
+	l.expectOutcome(newCharge(c, submissions[0]), sqlstore.Outcome{Status: wire.StatusPublished, Round: 1})
+}
+
+// Round 1 is a skipped trial. A Go worker of release 0.3.0 consumes round 2, and stores only the members that it knows.
+func testSkippedInputStaysExpired(t *testing.T, l *testLedger) {
+	c, submissions := l.cluster, l.cluster.GenerateSubmissions(1, 2)
+	c.AddSubmissions(submissions)
+	c.PublishRound()
+	expectError(t, l.catchUp(l, payout.Options{SkipRounds: []uint64{1}}), nil)
+	checkpoint := payout.Checkpoint{Version: 1, Sequence: 2, NetworkID: c.ID, Header: &c.PublishRound().Header}
+	cryptotest.Must(l.db.Exec("UPDATE petrel_checkpoint SET checkpoint = $1", string(cryptotest.Must(json.Marshal(checkpoint)))))
+	c.PublishRound()
+	expectError(t, l.catchUp(l, payout.Options{}), nil)
+	for _, submission := range submissions {
+		l.expectOutcome(newCharge(c, submission), sqlstore.Outcome{Status: wire.StatusExpired})
+		expectError(t, l.debitAccount(newCharge(c, submission)), sqlstore.ErrExpired)
+	}
+	l.expectEntries(0, 0, 0)
 }

@@ -263,3 +263,19 @@ func writePublications(ctx context.Context, tx *sql.Tx, publications []payout.Pu
 	}
 	return nil
 }
+
+// writeSkippedInputs leaves a charge that was added meanwhile pending, so that a later settlement refunds it.
+func writeSkippedInputs(ctx context.Context, tx *sql.Tx, networkID protocol.Hash, ids []protocol.SubmissionID) error {
+	for batch := range slices.Chunk(ids, updateBatchSize/2) {
+		var arguments []any
+		var rows []string
+		for _, id := range batch {
+			arguments = append(arguments, id.String(), networkID.String())
+			rows = append(rows, fmt.Sprintf("($%d, $%d, '', 'expired', 0)", len(arguments)-1, len(arguments)))
+		}
+		if _, err := tx.ExecContext(ctx, "INSERT INTO petrel_charges VALUES "+strings.Join(rows, ", ")+" ON CONFLICT DO NOTHING", arguments...); err != nil {
+			return err
+		}
+	}
+	return nil
+}

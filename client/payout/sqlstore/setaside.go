@@ -4,8 +4,10 @@ import (
 	"cmp"
 	"context"
 	"database/sql"
+	"database/sql/driver"
 	"encoding/hex"
 	"errors"
+	"net"
 	"regexp"
 	"slices"
 	"strings"
@@ -32,6 +34,15 @@ func isServerFault(err error) bool {
 	}
 	failure, hasState := errors.AsType[stateError](err)
 	return hasState && serverFaultPattern.MatchString(failure.SQLState())
+}
+
+// isInterruption reports whether err is a timeout, a cancellation or a failed connection on the wallet's side.
+func isInterruption(err error) bool {
+	if failure, isNetworkError := errors.AsType[net.Error](err); isNetworkError && failure.Timeout() {
+		return true
+	}
+	_, isConnectionError := errors.AsType[*net.OpError](err)
+	return isConnectionError || errors.Is(err, context.DeadlineExceeded) || errors.Is(err, context.Canceled) || errors.Is(err, driver.ErrBadConn)
 }
 
 // outputFilter finds the outputs of one settlement that an ApplyFunc refuses.
@@ -86,7 +97,7 @@ func (f outputFilter) probeOutputs(ctx context.Context, outputs []client.Output)
 	settlement.Outputs, settlement.Published, settlement.Expired, settlement.OtherPublications = outputs, nil, nil, nil
 	if _, err := tx.ExecContext(ctx, "SAVEPOINT petrel_probe"); err != nil {
 		return nil, err
-	} else if refusal = f.apply(ctx, tx, settlement.Clone()); isServerFault(refusal) {
+	} else if refusal = f.apply(ctx, tx, settlement.Clone()); isServerFault(refusal) || isInterruption(refusal) {
 		return nil, refusal
 	} else if _, err := tx.ExecContext(ctx, "ROLLBACK TO petrel_probe"); err != nil {
 		return nil, err

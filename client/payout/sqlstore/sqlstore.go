@@ -122,6 +122,8 @@ func writeSettlement(ctx context.Context, tx *sql.Tx, settlement *payout.Settlem
 	if settlement.Header != nil {
 		if err := writeOutcome(ctx, tx, settlement.Published, Outcome{wire.StatusPublished, settlement.Header.Round}); err != nil {
 			return err
+		} else if err := writeSkippedInputs(ctx, tx, settlement.Header.NetworkID, settlement.SkippedInputs); err != nil {
+			return err
 		}
 	}
 	if err := writeOutcome(ctx, tx, settlement.Expired, Outcome{Status: wire.StatusExpired}); err != nil {

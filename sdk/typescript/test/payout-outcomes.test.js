@@ -1,5 +1,6 @@
 import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
+import { setTimeout } from "node:timers/promises";
 import pg from "pg";
 import { abandonNetwork, SqlStore, wrapPostgres } from "../dist/payout/index.js";
 import { AuditError } from "../dist/verify/audit-error.js";
@@ -124,6 +125,29 @@ const ledgerTests = {
 
   "a Go store of release 0.3.0 opens whole": createDumpTest("store-0.3.0.sql"),
   "a TypeScript store of release 0.3.0 opens whole": createDumpTest("store-0.3.0-typescript.sql"),
+
+  async "a skipped input stays expired after a Go worker of release 0.3.0 has dropped the exceptions"({ net, store, database, ...ledger }) {
+    const trial = ledger.createCharge("trial", 1);
+    await trial.submit();
+    await net.publishRound();
+    await ledger.runWorker(1, { skipRounds: [1] });
+    const checkpoint = { version: 1, sequence: 2, network_id: trial.networkId, header: await net.publishRound() };
+    await database.runTransaction((query) => query("UPDATE petrel_checkpoint SET checkpoint = $1", [JSON.stringify(checkpoint)]));
+    await net.publishRound();
+    await ledger.runWorker(3);
+    assert.deepEqual(await store.getOutcome(trial), { status: "expired", round: 0 });
+  },
+
+  async "a slow input list of a round of release 0.3.0 is recorded"({ net, store, database, ...ledger }) {
+    const paid = ledger.createCharge("paid", 1);
+    await paid.submit();
+    const checkpoint = { version: 1, sequence: 1, network_id: paid.networkId, header: await net.publishRound() };
+    await database.runTransaction((query) => query("INSERT INTO petrel_checkpoint VALUES (1, $1)", [JSON.stringify(checkpoint)]));
+    await net.publishRound();
+    net.setFault(limitToPaths(/rounds\/1\/inputs/, ({ forward }) => setTimeout(5200).then(() => forward())));
+    await ledger.runWorker(2);
+    assert.deepEqual(await store.getOutcome(paid), { status: "published", round: 1 });
+  },
 
   async "an uncharged input that release 0.3.0 has paid neither expires nor is refunded"({ net, store, database, ...ledger }) {
     const [paid, unsent, chargedLater] = [ledger.createCharge("paid", 1), ledger.createCharge("unsent", 1), ledger.createCharge("charged later", 2)];

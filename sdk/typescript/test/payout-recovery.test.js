@@ -2,10 +2,11 @@ import assert from "node:assert/strict";
 import { Socket } from "node:net";
 import { join } from "node:path";
 import { setImmediate } from "node:timers/promises";
+import pg from "pg";
 import { CheckpointFile } from "../dist/node/index.js";
-import { abandonNetwork, guardAgainstRollback, PayoutError, SqlStore } from "../dist/payout/index.js";
+import { abandonNetwork, guardAgainstRollback, PayoutError, SqlStore, wrapPostgres } from "../dist/payout/index.js";
 import { recordSettlement, testOnEachDatabase } from "./support/ledger.js";
-import { advanceClock, createTemporaryDirectory, decodePayload, dropConnection, limitToPaths } from "./support/network.js";
+import { advanceClock, createTemporaryDirectory, decodePayload, dropConnection, limitToPaths, startServer } from "./support/network.js";
 
 /** Returns a function that takes the database back to its present state. */
 async function createBackup(database) {
@@ -82,6 +83,40 @@ const ledgerTests = {
     await abandonSuccessor();
     assert.equal((await store.getOutcome(ledger.createCharge("b", 1, successor))).status, "expired");
     await ledger.expectEntries([], ["a"]);
+  },
+
+  async "a failed comparison of headers allows no abandonment"({ net, store, ...ledger }) {
+    await ledger.chargeWithdrawal("a", 2);
+    await net.publishRound();
+    await ledger.runWorker(1);
+    net.setFault(limitToPaths(/rounds\/\d/, dropConnection));
+    await assert.rejects(abandonNetwork(store, net.createClient()), /still_publishing.*round 2 is not overdue/);
+    await net.publishRound();
+    await assert.rejects(abandonNetwork(store, net.createClient()), /still_publishing.*run the worker first/);
+    await ledger.expectEntries([], [], ["a"]);
+  },
+
+  async "an abandonment before the first round refunds imported charges only after a confirmation"({ net, store, database, ...ledger }) {
+    const [paid] = await Promise.all([ledger.chargeWithdrawal("paid earlier", 1), ledger.chargeWithdrawal("unsent", 1)]);
+    await paid.submit();
+    const after = await net.publishRound();
+    net.setFault(dropConnection);
+    await assert.rejects(ledger.runWorker(1, { after, client: net.createClient({ onRetry: () => assert.fail("outage") }) }), /outage/);
+    for (const source of [paid.networkId, net.createClient()]) await assert.rejects(abandonNetwork(store, source, { force: true }), { code: "earlier_input" });
+    await database.runTransaction((query) => query("DELETE FROM petrel_charges WHERE submission_id = $1", [paid.id]));
+    await abandonNetwork(store, paid.networkId, { refundImportedCharges: true });
+    await ledger.expectEntries([], ["unsent"], ["paid earlier"]);
+    await assert.rejects(store.getOutcome(paid), { code: "before_start" });
+  },
+
+  async "a timeout or a failed connection of the wallet sets nothing aside"({ t, net, database, ...ledger }) {
+    await ledger.sendWithdrawal("a", 1);
+    await net.publishRound();
+    const [stalledUrl, failingUrl] = [await startServer(t, () => {}), await startServer(t, (request) => request.destroy())];
+    for (const [sendRequest, expected] of [[() => fetch(stalledUrl, { signal: AbortSignal.timeout(1) }), /TimeoutError/], [() => fetch(failingUrl), /fetch failed/]]) {
+      const target = await SqlStore.open(database, async (_, { outputs }) => outputs.length > 0 && sendRequest());
+      await assert.rejects(ledger.runWorker(1, { target, setAsideRounds: [1] }), expected);
+    }
   },
 
   async "refused outputs of a named round are set aside"({ net, database, ...ledger }) {
@@ -163,6 +198,19 @@ const postgresTests = {
     await net.publishRound();
     const target = await SqlStore.open(database, async (query, { outputs }) => outputs.length > 0 && query("DO $$ BEGIN RAISE query_canceled; END $$"));
     await assert.rejects(ledger.runWorker(1, { target, setAsideRounds: [1] }), { code: "57014" });
+  },
+
+  async "the driver's query timeout sets nothing aside"({ t, net, ...ledger }, pool) {
+    await ledger.sendWithdrawal("a", 1);
+    await net.publishRound();
+    const statement = "SELECT pg_sleep(0.2)";
+    const { query: runQuery } = pg.Client.prototype;
+    // Only this statement has a timeout, so that a busy machine fails no other.
+    t.mock.method(pg.Client.prototype, "query", function (text, ...rest) {
+      return runQuery.call(this, text === statement ? { text, query_timeout: 1 } : text, ...rest);
+    });
+    const target = await SqlStore.open(wrapPostgres(pool), async (query, { outputs }) => outputs.length > 0 && query(statement));
+    await assert.rejects(ledger.runWorker(1, { target, setAsideRounds: [1] }), /Query read timeout/);
   },
 
   async "a connection probes the database's host"({ t, store }, pool) {

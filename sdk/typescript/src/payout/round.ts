@@ -40,7 +40,8 @@ export function settleRound({ header, inputIds, outputs, prunedError, backfill =
   for (const { id } of published) unchargedIds.delete(id);
   const settlement = { header, published, expired, allowsSetAside: options.setAsideRounds?.includes(round), closesNetwork: checkpoint.network_id !== networkId };
   if (unchargedIds.size > 0 && published.length === 0 && options.skipRounds?.includes(round)) {
-    return { ...settlement, outputs: [], otherPublications: backfill, checkpoint: addException(checkpoint, header, "skipped") };
+    const skippedInputs = Array.from(unchargedIds, (id) => ({ networkId, id }));
+    return { ...settlement, outputs: [], otherPublications: backfill, skippedInputs, checkpoint: addException(checkpoint, header, "skipped") };
   }
   if (prunedError) {
     if (!options.payPrunedRounds?.includes(round)) throw prunedError;

@@ -65,3 +65,12 @@ export async function writePublications(query: SqlQuery, publications: Publicati
     );
   }
 }
+
+/** Leaves a charge that was added meanwhile pending, so that a later settlement refunds it. */
+export async function writeSkippedInputs(query: SqlQuery, inputs: SubmissionReference[]): Promise<void> {
+  for (let start = 0; start < inputs.length; start += UPDATE_BATCH_SIZE) {
+    const batch = inputs.slice(start, start + UPDATE_BATCH_SIZE);
+    const rows = batch.map((_, index) => `($${2 * index + 1}, $${2 * index + 2}, '', 'expired', 0)`);
+    await query(`INSERT INTO petrel_charges VALUES ${rows.join()} ON CONFLICT DO NOTHING`, batch.flatMap(({ id, networkId }) => [id, networkId]));
+  }
+}

@@ -8,6 +8,16 @@ import { cloneSettlement, type Settlement } from "./store.js";
 const SERVER_FAULT_PATTERN = /^(08|40|53|55|57|58)\w{3}$/;
 /** SQLITE_BUSY, LOCKED, NOMEM, READONLY, INTERRUPT, IOERR, CORRUPT, FULL and CANTOPEN. Some leave the transaction open. */
 const SQLITE_FAULT_CODES = [5, 6, 7, 8, 9, 10, 11, 13, 14];
+/** The codes with which Node.js and its fetch report a timeout or a failed connection. */
+const CONNECTION_FAULT_PATTERN = /^(ECONN\w+|ETIMEDOUT|EPIPE|E(HOST|NET)(UNREACH|DOWN)|ENOTFOUND|EAI_AGAIN|UND_ERR_(SOCKET|\w+_TIMEOUT))$/;
+
+/** Reports whether `error`, or its cause, is a timeout, a cancellation or a failed connection on the wallet's side. */
+function isInterruption(error: unknown): boolean {
+  if (!(error instanceof Error)) return false;
+  const isQueryTimeout = error.message === "Query read timeout"; // The error of query_timeout in the package "pg" has no code.
+  const hasFaultCode = CONNECTION_FAULT_PATTERN.test(String((error as { code?: unknown }).code));
+  return isQueryTimeout || hasFaultCode || ["TimeoutError", "AbortError"].includes(error.name) || isInterruption(error.cause);
+}
 
 function isSqliteFault(error: unknown): boolean {
   return error instanceof Error && (SQLITE_FAULT_CODES.includes(((error as { errcode?: number }).errcode ?? 0) & 0xff) || isSqliteFault(error.cause));
@@ -23,7 +33,7 @@ export async function setAsideRefusedOutputs(query: SqlQuery, settlement: Settle
       // The probe has its own query, so that a concurrent task of a failed `apply` cannot write after the rollback.
       await runGuarded(query, (probeQuery) => apply(probeQuery, cloneSettlement({ ...settlement, outputs, published: [], expired: [], otherPublications: [] })));
     } catch (error) {
-      if (hasSqlState(error, SERVER_FAULT_PATTERN) || isSqliteFault(error)) throw error;
+      if (hasSqlState(error, SERVER_FAULT_PATTERN) || isSqliteFault(error) || isInterruption(error)) throw error;
       refusal = { error };
     }
     await query("ROLLBACK TO petrel_probe");

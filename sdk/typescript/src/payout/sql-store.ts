@@ -4,7 +4,7 @@ import { hex32 } from "../protocol/json.js";
 import { type Checkpoint, describeUnreachableNetwork, isLabelDecided } from "./checkpoint.js";
 import { PayoutError } from "./errors.js";
 import { guardAgainstRollback } from "./rollback.js";
-import { claimWithdrawalKey, deleteCharge, insertCharge, listPendingCharges, type Outcome, readCharge, writeOutcome, writePublications } from "./sql-charges.js";
+import { claimWithdrawalKey, deleteCharge, insertCharge, listPendingCharges, type Outcome, readCharge, writeOutcome, writePublications, writeSkippedInputs } from "./sql-charges.js";
 import { hasSqlState, type SqlDatabase, type SqlQuery } from "./sql-database.js";
 import { createSchema } from "./sql-schema.js";
 import { setAsideRefusedOutputs } from "./sql-set-aside.js";
@@ -77,6 +77,7 @@ export class SqlStore implements PayoutStore {
       if (header || settlement.closesNetwork) await applySettlement(query, cloneSettlement(accepted));
       await writeOutcome(query, published, { status: "published", round: header?.round ?? 0 });
       await writeOutcome(query, expired, { status: "expired", round: 0 });
+      await writeSkippedInputs(query, settlement.skippedInputs ?? []);
       await writePublications(query, otherPublications);
       await query("INSERT INTO petrel_checkpoint VALUES (1, $1) ON CONFLICT (id) DO UPDATE SET checkpoint = excluded.checkpoint", [JSON.stringify(checkpoint)]);
       return undefined;

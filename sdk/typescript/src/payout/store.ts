@@ -34,6 +34,11 @@ export interface Settlement {
    * release 0.3.0 has paid. The store records each as published, unless its outcome is already final. The wallet does nothing.
    */
   otherPublications: Publication[];
+  /**
+   * The inputs of a round of the option `skipRounds`. The store records each as expired, unless it has a charge.
+   * A Go worker of release 0.3.0 drops the checkpoint's `exceptions`, and they can then appear in `otherPublications`.
+   */
+  skippedInputs?: SubmissionReference[];
   /** The option `setAsideRounds` lists the round. A store may ignore it. */
   allowsSetAside?: boolean;
   /** The network has ended or is abandoned. */
