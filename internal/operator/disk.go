@@ -98,6 +98,13 @@ func (o *Operator) getBackfillBytes() (uint64, error) {
 	return max(freeBytes, minFreeBytes) - minFreeBytes, err
 }
 
+// getEvidenceBytes is getBackfillBytes for a peer's evidence, which is downloaded beside the transcripts and stored in the data directory.
+func (o *Operator) getEvidenceBytes() (uint64, error) {
+	backfillBytes, backfillErr := o.getBackfillBytes()
+	freeBytes, err := store.GetFreeBytes(o.getDataPath())
+	return min(backfillBytes, max(freeBytes, minFreeBytes)-minFreeBytes), cmp.Or(backfillErr, err)
+}
+
 // admissionStore reports the free space of the fullest file system to admission.
 type admissionStore struct {
 	*store.Store

@@ -188,14 +188,15 @@ func (n *node) startArchive(listPeers func() []int) (err error) {
 		return err
 	}
 	n.replication = replication.Start(replication.Config{
-		Archive:       n.archive,
-		Network:       n.network,
-		ListPeers:     listPeers,
-		Client:        n.transport,
-		IsBusy:        func() bool { return len(n.status.Load().Rounds) > 0 && n.status.Load().HasQuorum },
-		GetFreeBytes:  n.getBackfillBytes,
-		GetQueueDelay: n.transport.GetScheduler().GetIncomingDelay,
-		Logger:        n.logger,
+		Archive:              n.archive,
+		Network:              n.network,
+		ListPeers:            listPeers,
+		Client:               n.transport,
+		IsBusy:               func() bool { return len(n.status.Load().Rounds) > 0 && n.status.Load().HasQuorum },
+		GetFreeBytes:         n.getBackfillBytes,
+		GetFreeEvidenceBytes: n.getEvidenceBytes,
+		GetQueueDelay:        n.transport.GetScheduler().GetIncomingDelay,
+		Logger:               n.logger,
 	})
 	n.closers = append(n.closers, n.archive.Close, n.replication.Close)
 	n.transport.Handle(replication.PeerPattern, n.replication)

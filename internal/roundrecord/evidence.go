@@ -102,7 +102,12 @@ func (e Evidence) Files() []protocol.Hash {
 // GetMaxFileSize returns a bound on the size in bytes of each of Files that is worth
 // downloading. e must have passed VerifyRecords.
 func (e Evidence) GetMaxFileSize() int64 {
-	rowCount := 0
+	return int64(protocol.MaxBatchSize+e.GetRowCount()) * protocol.MaxTranscriptRowSize
+}
+
+// GetRowCount returns the number of rows that the accused has signed for the lists in
+// Files, or 0 without lists. e must have passed VerifyRecords.
+func (e Evidence) GetRowCount() (rowCount int) {
 	switch e.Kind {
 	case protocol.EvidenceBadShuffle:
 		rowCount = e.Shuffle.Stage.RowCount
@@ -113,7 +118,7 @@ func (e Evidence) GetMaxFileSize() int64 {
 	case protocol.EvidenceBadShuffleProof, protocol.EvidenceBadInputProjection, protocol.EvidenceBadOutputProjection, protocol.EvidenceBadSliceShare, protocol.EvidenceBadCheckShare:
 		rowCount = e.Stages[0].RowCount
 	}
-	return int64(protocol.MaxBatchSize+rowCount) * protocol.MaxTranscriptRowSize
+	return rowCount
 }
 
 // VerifyRecords checks everything that needs no file. For evidence without

@@ -62,6 +62,17 @@ func (a *Archive) ListEvidenceKeys() (keys []EvidenceKey) {
 // GetEvidence returns the stored evidence. The result must not be modified.
 func (a *Archive) GetEvidence() []roundrecord.Evidence { return *a.evidence.items.Load() }
 
+// MeasureEvidence returns the size of all stored evidence in bytes.
+func (a *Archive) MeasureEvidence() (size int64, err error) {
+	entries, err := os.ReadDir(a.getPath(evidenceName))
+	for _, entry := range entries {
+		if info, err := entry.Info(); err == nil { // A temporary file may be gone.
+			size += info.Size()
+		}
+	}
+	return size, err
+}
+
 func (a *Archive) loadEvidence() error {
 	entries, err := os.ReadDir(a.getPath(evidenceName))
 	var items []roundrecord.Evidence

@@ -27,6 +27,10 @@ const (
 	maxEvidenceSize = 128 << 10
 	// minEvidenceRate, in bytes a second, sets the timeout for a file of evidence.
 	minEvidenceRate = 1 << 20
+	// A malicious operator can sign any amount of evidence against itself, and none is pruned. So files are
+	// copied only while all evidence fits maxTotalEvidenceSize, and evidenceReserveFactor times into the free space.
+	maxTotalEvidenceSize  = 1 << 30
+	evidenceReserveFactor = 16
 )
 
 // countSoleEvidence returns the number of ownKeys that no peer has reported.
@@ -102,6 +106,15 @@ func (s *Service) adoptEvidence(peer int, key archive.EvidenceKey) error {
 	if err != nil {
 		return err
 	}
+	// Any failure leaves the limit of an unpublished round.
+	header, _ := s.config.Archive.ReadStoredHeader(evidence.Round)
+	if maxRowCount := max(header.InputCount, s.config.Network.MaxRoundSize); evidence.GetRowCount() > maxRowCount {
+		return fmt.Errorf("the item's lists have %d rows, expected at most %d", evidence.GetRowCount(), maxRowCount)
+	}
+	remainingBytes, err := s.getEvidenceBudget()
+	if err != nil {
+		return err
+	}
 	directory, err := s.config.Archive.CreateIncomingDirectory()
 	if err != nil {
 		return err
@@ -109,9 +122,11 @@ func (s *Service) adoptEvidence(peer int, key archive.EvidenceKey) error {
 	defer os.RemoveAll(directory)
 	for _, hash := range evidence.Files() {
 		s.waitUntilIdle()
-		if err := s.downloadEvidenceFile(peer, hash, evidence.GetMaxFileSize(), directory); err != nil {
+		size, err := s.downloadEvidenceFile(peer, hash, min(evidence.GetMaxFileSize(), remainingBytes), directory)
+		if err != nil {
 			return err
 		}
+		remainingBytes -= size
 	}
 	s.backfill.verifyMutex.Lock()
 	defer s.backfill.verifyMutex.Unlock()
@@ -138,18 +153,28 @@ func (s *Service) fetchEvidenceRecords(peer int, key archive.EvidenceKey) (evide
 	return evidence, evidence.VerifyRecords(s.config.Network)
 }
 
-func (s *Service) downloadEvidenceFile(peer int, hash protocol.Hash, maxSize int64, directory string) error {
-	freeBytes, err := s.config.GetFreeBytes()
+// getEvidenceBudget returns how many bytes the files of one more item may have.
+func (s *Service) getEvidenceBudget() (int64, error) {
+	freeBytes, err := s.config.GetFreeEvidenceBytes()
 	if err != nil {
-		return err
+		return 0, err
 	}
-	maxSize = min(maxSize, int64(freeBytes/backfillReserveFactor)) // A file that is cut off fails its hash.
+	storedBytes, err := s.config.Archive.MeasureEvidence()
+	return max(0, int64(min(maxTotalEvidenceSize, freeBytes/evidenceReserveFactor))-storedBytes), err
+}
+
+func (s *Service) downloadEvidenceFile(peer int, hash protocol.Hash, maxSize int64, directory string) (size int64, err error) {
 	ctx, cancel := context.WithTimeout(s.ctx, longRequestTimeout+time.Duration(maxSize/minEvidenceRate)*time.Second)
 	defer cancel()
 	response, err := bulk.OpenPath(ctx, s.config.Client, peer, bulk.CatchUpConnections.First, evidencePath+hash.String())
 	if err != nil {
-		return err
+		return 0, err
 	}
 	defer response.Body.Close()
-	return durable.WriteStream(filepath.Join(directory, hash.String()), io.LimitReader(response.Body, maxSize), 0o644)
+	body := &io.LimitedReader{R: response.Body, N: maxSize + 1}
+	err = durable.WriteStream(filepath.Join(directory, hash.String()), body, 0o644)
+	if body.N == 0 {
+		return 0, fmt.Errorf("a file of the item exceeds the %d bytes that it may use", maxSize)
+	}
+	return maxSize + 1 - body.N, err
 }

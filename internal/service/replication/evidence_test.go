@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"petrel.example/petrel/internal/crypto/contenthash"
 	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/internal/service/archive/archivetest"
 	"petrel.example/petrel/protocol"
@@ -31,4 +32,30 @@ func TestValidEvidenceIsCopiedFromPeers(t *testing.T) {
 			t.Error("the copied file differs from the batch's body")
 		}
 	})
+}
+
+func TestEvidenceThatAPeerSignsAgainstItselfHasALimit(t *testing.T) {
+	const budget = archivetest.FreeEvidenceBytes / 16
+	for name, test := range map[string]struct{ rowCount, fileSize, expectedCount int }{
+		"small files":            {2, 1000, 4},
+		"files that add up":      {2, budget * 2 / 5, 2},
+		"files above the budget": {2, budget + 1, 0},
+		"more rows than a round": {protocol.MaxRowCount, 1000, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			archivetest.RunInBubble(t, func(t *testing.T) {
+				keys, peer := archivetest.GetRounds()[0].Network.GetKeys(3), archivetest.NewFixture(t)
+				for round := range uint64(4) {
+					list := bytes.Repeat([]byte{byte(round)}, test.fileSize)
+					stage := roundrecord.Stage{Round: round + 1, RowCount: test.rowCount, Position: 1, Operator: 3, OutputList: contenthash.Sum(list)}
+					peer.SaveBatchEvidence(roundrecord.NewBadListEvidence(roundrecord.SignedStage{Stage: stage, Signature: keys.Sign(stage.Statement())}), list)
+				}
+				f := archivetest.NewFixture(t, peer)
+				time.Sleep(time.Minute)
+				if count := len(f.GetEvidence()); count != test.expectedCount {
+					t.Errorf("%d items are copied, expected %d", count, test.expectedCount)
+				}
+			})
+		})
+	}
 }

@@ -32,7 +32,9 @@ type Config struct {
 	GetQueueDelay func() time.Duration
 	// GetFreeBytes returns the space on the archive's file system that backfill may use.
 	GetFreeBytes func() (uint64, error)
-	Logger       *slog.Logger
+	// GetFreeEvidenceBytes is the same for the fuller of that file system and the one of the evidence.
+	GetFreeEvidenceBytes func() (uint64, error)
+	Logger               *slog.Logger
 }
 
 // Service is the archive.Repairer of one operator. Its methods are safe for concurrent use.

@@ -43,6 +43,9 @@ var GetRounds = sync.OnceValue(func() []*testnet.Transcript {
 
 var inputFiles = []string{protocol.BatchesFile, protocol.InputsFile, protocol.PreviousInputsFile, protocol.SubmissionsFile}
 
+// FreeEvidenceBytes is the free space that a Fixture reports for evidence.
+const FreeEvidenceBytes = 16 << 20
+
 // Config holds the configurations of a Fixture.
 type Config struct {
 	archive.Config
@@ -85,10 +88,11 @@ func NewFixture(t *testing.T, peers ...http.Handler) *Fixture {
 		Client: ClientFunc(func(ctx context.Context, peer, connection int, path string) (*http.Response, error) {
 			return RequestPath(ctx, peers[peer-1], path), ctx.Err()
 		}),
-		IsBusy:        func() bool { return false },
-		GetFreeBytes:  func() (uint64, error) { return 1 << 30, nil },
-		GetQueueDelay: func() time.Duration { return 0 },
-		Logger:        logger,
+		IsBusy:               func() bool { return false },
+		GetFreeBytes:         func() (uint64, error) { return 1 << 30, nil },
+		GetFreeEvidenceBytes: func() (uint64, error) { return FreeEvidenceBytes, nil },
+		GetQueueDelay:        func() time.Duration { return 0 },
+		Logger:               logger,
 	}
 	f.startServices()
 	t.Cleanup(f.Close)
