@@ -16,8 +16,11 @@ const deliveryTime = 200 * time.Millisecond
 
 // ownLane is this process's lane of one label, with the batches that wait for acks.
 type ownLane struct {
-	*intake.Lane      // Used only by the batcher.
+	*intake.Lane // Used only by the batcher.
+	id           uint64
 	isNew        bool // This process has opened it.
+	// isNeverAcked is set if the lane has been backed up, and no batch of this process has reached a quorum.
+	isNeverAcked atomic.Bool
 	// isBackedUp makes the entry refuse new submissions of the label.
 	isBackedUp atomic.Bool
 
@@ -26,6 +29,7 @@ type ownLane struct {
 	// lastQuietTime is when the label last lacked cover. No peer owed an ack until then.
 	lastQuietTime time.Time
 	recentAcks    []ackSample // Oldest first.
+	hasAckedBatch bool
 }
 
 type sentBatch struct {
@@ -77,6 +81,7 @@ func (l *ownLane) assessBacklog(now time.Time, isAckDue bool, maxDelay time.Dura
 		}
 	}
 	l.isBackedUp.Store(newest != nil)
+	l.isNeverAcked.Store(!l.hasAckedBatch && (newest != nil || l.isNeverAcked.Load()))
 	return newest
 }
 
@@ -86,7 +91,7 @@ func (l *ownLane) removeAcked(now time.Time, interval time.Duration) (count int)
 	for index, batch := range slices.Backward(l.unacked) {
 		if batch.isDelivered() {
 			l.recentAcks = append(l.recentAcks, ackSample{now, countSubmissions(l.unacked[:index+1])})
-			l.unacked = slices.Delete(l.unacked, 0, index+1)
+			l.unacked, l.hasAckedBatch = slices.Delete(l.unacked, 0, index+1), true
 			break
 		}
 	}
@@ -115,11 +120,11 @@ func (s *Service) isBackedUp(label uint64) bool {
 	return lane != nil && lane.isBackedUp.Load()
 }
 
-// findReplacementLane returns an earlier lane if lane is a new one beyond the tip quota, which no peer acks. That takes
+// findReplacementLane returns an earlier lane if lane may be beyond the tip quota, which no peer acks. That takes
 // many losses of data in one label. A batch that is still missing then forks the lane, so nothing else justifies it.
 func (s *Service) findReplacementLane(label uint64, lane *ownLane) *intake.Lane {
-	if lane.isNew {
-		if heads := s.index.listOtherLaneHeads(label, s.laneID); len(heads) >= intake.GetMaxTipCount(s.config.Network.OperatorCount()) {
+	if lane.isNew || lane.isNeverAcked.Load() {
+		if heads := s.index.listOtherLaneHeads(label, lane.id); len(heads) >= intake.GetMaxTipCount(s.config.Network.OperatorCount()) {
 			return intake.ContinueLane(heads[0])
 		}
 	}
@@ -129,7 +134,7 @@ func (s *Service) findReplacementLane(label uint64, lane *ownLane) *intake.Lane 
 // replaceExcessLane can act after the first batches, because peers return the earlier lanes while the entry is ready.
 func (b *batcher) replaceExcessLane(label uint64) {
 	if replacement := b.findReplacementLane(label, b.openLane(label)); replacement != nil {
-		b.lanes.Store(label, &ownLane{Lane: replacement})
+		b.lanes.Store(label, &ownLane{Lane: replacement, id: replacement.GetID()})
 	}
 }
 
@@ -175,7 +180,7 @@ func (b *batcher) getTransitCapacity(current conditions, label uint64) int {
 func (b *batcher) openLane(label uint64) *ownLane {
 	if b.findLane(label) == nil {
 		lane := intake.ResumeLane(b.config.Store, label, b.config.Self, b.laneID)
-		b.lanes.Store(label, &ownLane{Lane: lane, isNew: lane.GetID() == b.laneID})
+		b.lanes.Store(label, &ownLane{Lane: lane, id: lane.GetID(), isNew: lane.GetID() == b.laneID})
 	}
 	return b.findLane(label)
 }
