@@ -113,6 +113,9 @@ func assessDiskReplacement(operators []operatorStatus, failureMargin int) (resul
 		result.Obstacle = fmt.Sprintf("%d transcripts have too few copies", repairableCount)
 	case failureMargin < 1:
 		result.Obstacle = "no quorum would be left to restore it from"
+		if slow := listSlow(operators, findConnected(operators)); len(slow) > 0 {
+			result.Obstacle = fmt.Sprintf("no quorum would be left without operators %v, which are slow", slow)
+		}
 	}
 	result.IsSafe = result.Obstacle == ""
 	return result

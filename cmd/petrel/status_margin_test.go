@@ -100,3 +100,11 @@ func TestOperatorsThatLackOnlyAQuorumAreCounted(t *testing.T) {
 		t.Errorf("%d operators are counted, expected 4", count)
 	}
 }
+
+func TestDiskReplacementAdviceNamesSlowOperators(t *testing.T) {
+	operators := newReadyOperators()
+	operators[2].Status.ObservedSlow = []int{3}
+	if obstacle := assessDiskReplacement(operators, 0).Obstacle; !strings.Contains(obstacle, "operators [3], which are slow") {
+		t.Errorf("obstacle %q, expected it to name operator 3 as slow", obstacle)
+	}
+}
