@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"petrel.example/petrel/internal/machine/liveness"
 	"petrel.example/petrel/internal/machine/machinetest"
 	"petrel.example/petrel/internal/machine/recovery"
 	"petrel.example/petrel/protocol"
@@ -38,6 +39,20 @@ func TestPauseDoesNotCountAsUptime(t *testing.T) {
 	r.Tick()
 	if peer := r.GetStatus().Peers[0]; r.env.Uptime != maxTimeStep || peer.IsSuspected {
 		t.Errorf("after a pause: uptime %v, expected %v; peer %+v", r.env.Uptime, maxTimeStep, peer)
+	}
+}
+
+func TestReprobeTimeFollowsACorrectedClock(t *testing.T) {
+	r := newRunningReplica()
+	for !r.detector.IsSuspected(2) {
+		r.SetTime(r.env.Network.GenesisTime.Add(24*time.Hour), r.env.Monotonic+maxTimeStep)
+		r.Tick()
+	}
+	r.SetTime(r.env.Network.GenesisTime, r.env.Monotonic)
+	r.HandleMessage(2, liveness.Heartbeat{UnixNanoseconds: r.env.Wall.UnixNano(), Heard: machinetest.NewOperatorSet(1, 3, 4, 5)})
+	r.Tick()
+	if actual, expected := r.slowness.reprobeTimes[2], r.cascade.GetNextProbedCutoff(); !actual.Equal(expected) {
+		t.Errorf("the slowness of operator 2 is ignored until %v, expected %v", actual, expected)
 	}
 }
 

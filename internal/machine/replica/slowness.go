@@ -47,10 +47,11 @@ func (r *Replica) checkSlowness() {
 		r.detector.ObserveOwnDelay()
 	}
 	// A peer that was down has failed its probe too, which says nothing about its speed.
-	slow := r.cascade.GetSlowOperators()
+	slow, nextCutoff := r.cascade.GetSlowOperators(), r.cascade.GetNextProbedCutoff()
 	for peer := 1; peer <= r.env.OperatorCount(); peer++ {
-		if r.detector.IsSuspected(peer) {
-			s.reprobeTimes[peer] = r.cascade.GetNextProbedCutoff()
+		// A time after nextCutoff is from a clock that was ahead.
+		if r.detector.IsSuspected(peer) || s.reprobeTimes[peer].After(nextCutoff) {
+			s.reprobeTimes[peer] = nextCutoff
 		}
 		if r.env.Wall.Before(s.reprobeTimes[peer]) {
 			slow.Remove(peer)

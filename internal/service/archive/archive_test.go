@@ -102,6 +102,18 @@ func TestPublicationTimesStayInOrderAfterInterruptedCatchUp(t *testing.T) {
 	})
 }
 
+func TestPublicationTimesFollowACorrectedClock(t *testing.T) {
+	archivetest.RunInBubble(t, func(t *testing.T) {
+		f, round := archivetest.NewFixture(t), archivetest.GetRounds()[0]
+		archive.SetLastPublicationTime(f.Archive, time.Now().Add(24*time.Hour))
+		f.RequireError(f.RunWriteJob(round), nil)
+		f.RequireError(f.RunPublishJob(round), nil)
+		if publishedAt := cryptotest.Must(f.GetRound(1)).PublishedAt; time.Since(publishedAt).Abs() > time.Minute {
+			t.Errorf("publication time %v, expected about %v", publishedAt, time.Now())
+		}
+	})
+}
+
 func TestRetentionKeepsListsAndCanBeUndone(t *testing.T) {
 	archivetest.RunInBubble(t, func(t *testing.T) {
 		f := archivetest.NewCompleteFixture(t, archivetest.NewCompleteFixture(t))

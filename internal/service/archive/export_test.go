@@ -1,6 +1,10 @@
 package archive
 
-import "petrel.example/petrel/protocol"
+import (
+	"time"
+
+	"petrel.example/petrel/protocol"
+)
 
 const (
 	RecordName         = recordName
@@ -27,3 +31,6 @@ func OpenEntry(a *Archive, round uint64, entry protocol.ManifestEntry) error {
 	}
 	return file.Close()
 }
+
+// SetLastPublicationTime acts as a publication by a clock that showed publishedAt.
+func SetLastPublicationTime(a *Archive, publishedAt time.Time) { a.lastPublishedAt = publishedAt }

@@ -83,11 +83,12 @@ func (a *Archive) addMissingLists(stored *record) error {
 
 // setPublicationTime keeps a time from before a restart unless it is out of round order.
 func (a *Archive) setPublicationTime(stored *record) {
-	publishedAt := stored.Round.PublishedAt
+	publishedAt, now := stored.Round.PublishedAt, time.Now().UTC()
 	if publishedAt.IsZero() {
-		publishedAt = time.Now().UTC()
+		publishedAt = now
 	}
-	if publishedAt.After(a.lastPublishedAt) {
+	// A lastPublishedAt after now is from a clock that was ahead.
+	if publishedAt.After(a.lastPublishedAt) || a.lastPublishedAt.After(now) {
 		a.lastPublishedAt = publishedAt
 	}
 	stored.Round.PublishedAt = a.lastPublishedAt
