@@ -31,7 +31,11 @@ func (b backend) GetStatus() wire.Status { return b.getNode().getPublicStatus() 
 func (b backend) GetLatestRound() uint64 { return b.getNode().archive.GetLatestRound() }
 
 func (b backend) WaitForRound(ctx context.Context, round uint64) error {
-	return convertError(b.getNode().archive.WaitForRound(ctx, round))
+	err := b.getNode().archive.WaitForRound(ctx, round)
+	if errors.Is(err, archive.ErrUnavailable) {
+		return wire.NewProblem(wire.CodeRecovering, "the operator publishes no further round until it has restarted")
+	}
+	return err
 }
 
 func (b backend) GetRound(round uint64) (*wire.Round, error) {

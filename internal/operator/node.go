@@ -159,7 +159,7 @@ func (n *node) listenForFrames(receiveFrame func(int, transport.Stream, []byte))
 }
 
 // startArchive starts the archive with the services that write its files.
-func (n *node) startArchive(listPeers func() []int) (err error) {
+func (n *node) startArchive(listPeers func() []int, isPruningOnly bool) (err error) {
 	n.inputSets = inputset.New(inputset.Config{
 		CreateFile:   func(path string, size int64) (*os.File, error) { return n.mixer.Files.CreateFile(path, size) },
 		Records:      n.store,
@@ -173,6 +173,7 @@ func (n *node) startArchive(listPeers func() []int) (err error) {
 		Network:             n.network,
 		Signer:              n.keys,
 		PublishedRound:      n.status.Load().PublishedRound,
+		IsPruningOnly:       isPruningOnly,
 		Retention:           n.options.Directory.Config.Retention.Duration,
 		CheckMirror:         n.newMirrorCheck(),
 		ShouldPruneLastCopy: n.options.Directory.Config.ShouldPruneLastCopy,
@@ -204,7 +205,7 @@ func (n *node) startArchive(listPeers func() []int) (err error) {
 }
 
 func (n *node) startServices() (err error) {
-	if err := n.startArchive(n.listPeers); err != nil {
+	if err := n.startArchive(n.listPeers, false); err != nil {
 		return err
 	}
 	if err := n.startMixer(n.getDataPath(workName)); err != nil {

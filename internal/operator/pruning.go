@@ -51,7 +51,7 @@ func (n *node) startPruning() error {
 			peers = append(peers, peer.Index)
 		}
 	}
-	if err := n.startArchive(func() []int { return peers }); err != nil {
+	if err := n.startArchive(func() []int { return peers }, true); err != nil {
 		return err
 	}
 	n.transport.Start()

@@ -51,7 +51,8 @@ func (n *node) getLocalFault() fault {
 func (n *node) getReadiness() readiness {
 	status, local := n.status.Load(), n.getLocalFault()
 	if n.isStopped() {
-		status = &replica.Status{} // The snapshot is stale, and no peer is heard.
+		// No peer is heard. An unfinished recovery still makes the API withhold stale answers.
+		status = &replica.Status{IsRecovering: status.IsRecovering}
 	} else if n.isStale(status) {
 		status = new(*status)
 		status.Peers = nil

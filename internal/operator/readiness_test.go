@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"context"
 	"errors"
 	"io/fs"
 	"net"
@@ -89,6 +90,18 @@ func TestEachConditionHasItsReasonAndLeavesTheMargin(t *testing.T) {
 		actual := n.getReadiness()
 		if actual.state != test.state || actual.reason != test.reason || actual.failureMargin != test.margin || strings.Contains(actual.detail, "private") {
 			t.Errorf("readiness %+v, expected %s with reason %q, margin %d and no path", actual, test.state, test.reason, test.margin)
+		}
+	}
+}
+
+func TestStorageFailureDoesNotEndARecovery(t *testing.T) {
+	for isRecovering, expected := range map[bool]wire.State{false: wire.StateHalted, true: wire.StateRecovering} {
+		n, status := newReadyNode(t, &Operator{network: testnet.New(3).Network})
+		status.IsRecovering = isRecovering
+		n.ctx, n.cancel = context.WithCancel(n.ctx)
+		n.cancel()
+		if actual := n.getReadiness(); actual.state != expected || actual.reason != wire.UnreadyStorageFailed {
+			t.Errorf("readiness %+v, expected %s with reason storage_failed", actual, expected)
 		}
 	}
 }

@@ -47,7 +47,8 @@ type Backend interface {
 
 	// GetLatestRound returns the last published round, or 0.
 	GetLatestRound() uint64
-	// WaitForRound returns nil once round is published, or the error of ctx.
+	// WaitForRound returns nil once round is published, or the error of ctx. Any other
+	// error means that the operator has stopped publishing.
 	WaitForRound(ctx context.Context, round uint64) error
 	// GetRound returns a published round. The server fills in Cutoff and Skipped.
 	GetRound(round uint64) (*wire.Round, error)

@@ -80,9 +80,12 @@ func (s *Server) waitForRound(request *http.Request, number uint64) error {
 		defer cancel()
 		defer context.AfterFunc(s.shutdownContext, cancel)()
 		err = s.backend.WaitForRound(ctx, number)
+		hasBackendFailed := err != nil && ctx.Err() == nil
 		// One publication ends thousands of long polls.
 		if yieldErr := s.runQueue.YieldProcessor(request.Context(), GetClientKey(ctx)); err == nil || yieldErr != nil {
 			return yieldErr
+		} else if hasBackendFailed {
+			return err
 		}
 	}
 	if number <= s.backend.GetLatestRound() {

@@ -64,6 +64,8 @@ type Config struct {
 	Signer    roundrecord.Signer
 	// PublishedRound is the last round that the publish machine has recorded as published.
 	PublishedRound uint64
+	// IsPruningOnly means that the archive gets no jobs, and so stays at PublishedRound while the network continues.
+	IsPruningOnly bool
 	// Retention is how long transcripts are kept. Zero keeps them all.
 	Retention time.Duration
 	// CheckMirror is optional, and returns nil if a mirror has the transcript of round. Pruning waits

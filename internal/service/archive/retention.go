@@ -105,8 +105,7 @@ func (a *Archive) isLeftToPruning(round uint64) bool {
 
 // pruneRound gives up the first retained round if it is past retention and has a copy elsewhere.
 func (a *Archive) pruneRound(round uint64) (isPruned bool, err error) {
-	latestRound := a.GetLatestRound()
-	if round > latestRound || latestRound-round < a.countRetainedRounds() {
+	if round >= a.GetLatestRound() || !a.hasNetworkPublished(round+a.countRetainedRounds()) {
 		return false, nil
 	}
 	isStored, err := a.hasTranscriptFiles(round)
@@ -114,7 +113,7 @@ func (a *Archive) pruneRound(round uint64) (isPruned bool, err error) {
 		return false, err
 	}
 	if isStored {
-		if stored, err := a.readPublishedRecord(round); err != nil || latestRound < a.getExpiryRound(stored) {
+		if stored, err := a.readPublishedRecord(round); err != nil || !a.hasNetworkPublished(a.getExpiryRound(stored)) {
 			return false, err
 		}
 	}
@@ -132,6 +131,17 @@ func (a *Archive) pruneRound(round uint64) (isPruned bool, err error) {
 	}
 	err = a.pruneTranscript(round)
 	return err == nil, err
+}
+
+// hasNetworkPublished reports whether round is published here, or with IsPruningOnly whether a peer supplies its certified header.
+func (a *Archive) hasNetworkPublished(round uint64) bool {
+	if round <= a.GetLatestRound() {
+		return true
+	} else if !a.config.IsPruningOnly || time.Now().Before(a.config.Network.Cutoff(round)) {
+		return false
+	}
+	_, err := a.repairer.FetchHeader(round)
+	return err == nil
 }
 
 // getExpiryRound returns the first round whose cutoff is a whole retention after the publication of

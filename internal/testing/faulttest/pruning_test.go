@@ -1,6 +1,7 @@
 package faulttest
 
 import (
+	"fmt"
 	"net/http"
 	"os"
 	"os/exec"
@@ -49,6 +50,13 @@ func TestPruningContinuesAfterTheStoreHasFailedOnAFullDisk(t *testing.T) {
 	requireNamespaces(t)
 	c, mirror := newSmallCluster(t), t.TempDir()
 	c.EditConfig(c.GetOperatorDirectory(1), func(config *operatordir.Config) { config.Retention.Duration, config.Mirror = time.Millisecond, mirror })
+	c.failStoreOnFullDisk()
+	c.checkPruningFreesTheDisk(mirror)
+	c.checkRefusal(c.getPath(1, "/v1/rounds/1/transcript/%s", protocol.ManifestFile), http.StatusGone, wire.CodePruned)
+}
+
+// failStoreOnFullDisk starts three operators, and stops operator 1 with a disk that only the pruning of round 1 frees.
+func (c *Cluster) failStoreOnFullDisk() {
 	c.RequireSuccess(c.StartCommand(1, wrapWithSmallDisk(c.getDataPath(1), c.NewCommand(1, "--trust-data"))))
 	c.StartOperators(2, 3)
 	c.VerifyTranscript(2, 1)
@@ -60,7 +68,29 @@ func TestPruningContinuesAfterTheStoreHasFailedOnAFullDisk(t *testing.T) {
 	c.RequireSuccess(os.Rename(filepath.Join(dataPath, "filler"), filepath.Join(dataPath, "rounds", "1", "filler")))
 	c.failNextCommit(dataPath)
 	c.WaitForLog("storage failed", 1)
+}
+
+// checkPruningFreesTheDisk copies round 1 to mirror, and expects operator 1 to prune it and become ready.
+func (c *Cluster) checkPruningFreesTheDisk(mirror string) {
 	c.RequireSuccess(os.CopyFS(filepath.Join(mirror, "rounds", "1"), os.DirFS(c.getDataPath(2, "rounds", "1"))))
 	c.waitForState(wire.StateReady, 1)
-	c.checkRefusal(c.getPath(1, "/v1/rounds/1/transcript/%s", protocol.ManifestFile), http.StatusGone, wire.CodePruned)
+}
+
+func TestStoppedOperatorPrunesWhatReachesItsRetentionLater(t *testing.T) {
+	const retainedRoundCount = 8
+	requireNamespaces(t)
+	c, mirror := newSmallCluster(t), t.TempDir()
+	c.EditConfig(c.GetOperatorDirectory(1), func(config *operatordir.Config) {
+		config.Retention.Duration, config.Mirror = retainedRoundCount*c.Network.RoundDuration, mirror
+	})
+	c.failStoreOnFullDisk()
+	c.checkRefusal(c.getPath(1, "/v1/rounds/%d?wait=1s", c.Client.GetOpenRound()), http.StatusServiceUnavailable, wire.CodeRecovering)
+	c.checkPruningFreesTheDisk(mirror)
+	// The restart precedes the catch-up, so round 1 is within retention until the next pass of pruning.
+	c.WaitUntil(func() error {
+		if actual := c.getPath(1, "/v1/rounds/1/transcript/%s", protocol.ManifestFile); actual.code != wire.CodePruned {
+			return fmt.Errorf("status %d for the transcript of round 1, expected code pruned", actual.StatusCode)
+		}
+		return nil
+	})
 }
