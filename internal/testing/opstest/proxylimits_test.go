@@ -66,7 +66,7 @@ func TestProxyCountsEverySpellingOfALongPoll(t *testing.T) {
 	sendText, waitForHeld := startHoldingProxy(t, "petrel_long_polls 12288", "petrel_long_polls 1")
 	sendText("GET /v1/rounds/1?wait=50s HTTP/1.0\r\n\r\n")
 	waitForHeld(1)
-	for _, query := range []string{"%77ait=50s", "w%61%69%74=50s", "WAIT=&wait=50s", "wait=;&wait=50s", "a#&wait=50s"} {
+	for _, query := range []string{"%77ait=50s", "w%61%69%74=50s", "WAIT=&wait=50s", "wait=;&wait=50s", "a#&wait=50s", "wait=1s50s", "wait=50s&wait=1s", "wait=50s&?wait=1s"} {
 		connection := sendText("GET /v1/rounds/1?" + query + " HTTP/1.0\r\n\r\n")
 		if response, err := http.ReadResponse(bufio.NewReader(connection), nil); err != nil || response.StatusCode != http.StatusTooManyRequests {
 			t.Fatalf("%s: response %v and error %v, expected status 429", query, response, err)
@@ -74,6 +74,15 @@ func TestProxyCountsEverySpellingOfALongPoll(t *testing.T) {
 	}
 	sendText("GET /v1/rounds/1?await=50s&wait= HTTP/1.0\r\n\r\n")
 	waitForHeld(2)
+}
+
+func TestTranscriptDownloadsPassTheLimitOfLongPolls(t *testing.T) {
+	t.Parallel()
+	sendText, waitForHeld := startHoldingProxy(t, "petrel_long_polls 12288", "petrel_long_polls 1")
+	for index, path := range []string{"2?wait=50s", "1/transcript/manifest.json?wait=1s", "1/transcript/outputs.bin?wait=200ms"} {
+		sendText("GET /v1/rounds/" + path + " HTTP/1.0\r\n\r\n")
+		waitForHeld(index + 1)
+	}
 }
 
 func TestLongPollsLeaveRoomWithDebiansDefaultConnections(t *testing.T) {
