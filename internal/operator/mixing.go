@@ -37,11 +37,12 @@ func (n *node) startMixer(workPath string) error {
 	n.transport.Handle(bulk.Pattern, bulk.RefusePadding(fileServer, func() bool { return n.getReadiness().state == wire.StateRecovering }))
 	n.transport.Handle(bulk.PaddingPattern, http.HandlerFunc(bulk.DiscardPadding))
 	n.mixer = mixer.New(mixer.Config{
-		NetworkID: n.network.ID,
-		Committee: committee,
-		KeyShare:  n.shareKey.keyShare,
-		Files:     files,
-		Client:    n.transport,
+		CountDistinctRows: n.countDistinctRows,
+		NetworkID:         n.network.ID,
+		Committee:         committee,
+		KeyShare:          n.shareKey.keyShare,
+		Files:             files,
+		Client:            n.transport,
 		OpenInputList: func(round uint64, root protocol.Hash) (mixer.InputList, error) {
 			return n.inputSets.OpenList(round, root)
 		},
@@ -83,4 +84,10 @@ func (n *node) newTrafficReporter() func(peer int) {
 	return func(peer int) {
 		limiters[peer].Do(func() { n.queueInput(func() { n.replica.ObserveActivity(peer) }) })
 	}
+}
+
+// countDistinctRows covers two labels, because a round is prepared while the previous one is being published.
+func (n *node) countDistinctRows() int {
+	label := n.status.Load().PublishedRound + 1
+	return max(n.admission.CountSubmissions(label), n.admission.CountSubmissions(label+1))
 }

@@ -50,12 +50,21 @@ func hasLastListCache(rowCount int) bool {
 	return rowCount <= elgamal.MaxLargeCacheRowCount && fitsMemoryLimit(rowCount, lastListRowSize)
 }
 
-// startPrecompute prepares pads and memory for the open round. Most of its submissions
-// may arrive in its last seconds, so it expects at least as many as the last small round had.
-func (m *Mixer) startPrecompute(rowCount int) {
+// estimateRowCount returns the size to prepare for. rowCount counts a submission once for each entry that has batched it.
+// Most submissions may arrive in a round's last seconds, so it expects at least as many as the last small round had.
+func (m *Mixer) estimateRowCount(rowCount int) int {
+	if m.CountDistinctRows != nil {
+		rowCount = min(rowCount, m.CountDistinctRows()*5/4) // The largest margin of cascade.Prepare.
+	}
 	if m.hasFullCache(m.lastRowCount) {
 		rowCount = max(rowCount, m.lastRowCount)
 	}
+	return rowCount
+}
+
+// startPrecompute prepares pads and memory for the open round.
+func (m *Mixer) startPrecompute(rowCount int) {
+	rowCount = m.estimateRowCount(rowCount)
 	m.cancelPrecompute()
 	ctx, cancel := context.WithCancel(parallel.WithNiceness(m.ctx, backgroundNiceness))
 	m.cancelPrecompute = cancel

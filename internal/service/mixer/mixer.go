@@ -35,7 +35,7 @@ const (
 	backgroundNiceness = parallel.BackgroundNiceness
 )
 
-// Config holds the dependencies of a Mixer. All fields but WrapOutput and MaxCachedRowCount are required.
+// Config holds the dependencies of a Mixer. All fields but CountDistinctRows, WrapOutput and MaxCachedRowCount are required.
 type Config struct {
 	NetworkID protocol.Hash
 	Committee *decrypt.Committee
@@ -53,6 +53,8 @@ type Config struct {
 	ReportFailure func(error)
 	// ReportTraffic is called while a peer's bytes arrive.
 	ReportTraffic func(peer int)
+	// CountDistinctRows, if set, returns the size of the next round so far, with each submission counted once.
+	CountDistinctRows func() int
 	// WrapOutput, if set, intercepts what a job writes to one of its output files.
 	WrapOutput func(cascade.File, io.Writer) io.Writer
 	// MaxCachedRowCount is the size of the largest round whose lists and columns are all kept
