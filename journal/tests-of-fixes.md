@@ -17,11 +17,7 @@ These runs had no malicious operator, wrong clock or full-size round.
 | Lead | Basis |
 |---|---|
 | Healthy operators report `no_quorum`, or a margin of 0, or are ready while 20 rounds behind. | Seen on a saturated core, with rounds of 1 s |
-| Operators that had been restarting served a round's header, and answered 503 for its outputs 15 s later. | Seen once |
-| Long polls get 404 just after a full disk. | Seen |
-| After a storage failure, transcripts that reach their retention later are not pruned. | Read |
 | An abandonment refunds a charge that was added after a worker of 0.3.0 had paid its submission as an uncharged input, if no later round was consumed. | Read |
-| A 33rd lane that is resumed after a restart is never replaced. | Read |
 | At 2 Mbit/s, an operator with a new disk was ready after 52 s, and then refused all 33 submissions. | Seen once, behind a proxy |
 | `TestFloodedOperatorServesValidSubmissions` gets a 429 for the other client. Sparing short queues made another test hang, and was dropped. | Seen once, on an overloaded core |
 
@@ -30,6 +26,7 @@ These runs had no malicious operator, wrong clock or full-size round.
 | Lead | Result |
 |---|---|
 | `operator dkg` on a backup of the keys creates an empty store that counts as intact. | Ran: it refuses a directory that has not signed the network, and creates no `data/` beside a `network.json`. |
+| Operators that had been restarting serve a round's header, but answer 503 for its outputs. | Ran: for up to 7 s, with nine on one core. One that catches up over several rounds fetches the earlier lists in the background, and the 503 has a retry hint. |
 | `submit --timeout 2s` ignores its timeout while a quorum is paused. | Ran: it fails after 20 s, which is the limit of one request. The flag bounds only the retries, as the manual says. |
 
 ## The reproductions of the bugs of 0.3.0

@@ -1,0 +1,11 @@
+# One clock jump gave every later round a false time
+
+Status: fixed
+
+An independent model tester of the core protocol set an operator's clock a day ahead for one round. The later rounds had that round's `published_at`, also in the log and the metrics.
+
+The archive keeps publication times in round order, and never lowered the last one. It now ignores one that lies in the future. The round that was published under the wrong clock keeps its time, so the order has that exception.
+
+The time until which a returning peer's failed probe is ignored had the same mistake, which kept a slow peer in the failure margin.
+
+Tests: `archive.TestPublicationTimesFollowACorrectedClock` and `replica.TestReprobeTimeFollowsACorrectedClock`.
