@@ -36,3 +36,53 @@ func TestBusyHolderOfAPrunedRoundIsAskedAgain(t *testing.T) {
 		t.Errorf("error %v after the retry timeout, expected the quorum's refusal", err)
 	}
 }
+
+// The proxy of a stopped operator answers with wire.CodeRecovering.
+func TestStoppedOperatorDelaysOnlyTheFirstPrunedRound(t *testing.T) {
+	t.Parallel()
+	cluster := apitest.Start(t, 3)
+	header := publishSubmissions(cluster, 1, 1).Header.Header
+	var requestCount, remainingRefusalCount atomic.Int64
+	cluster.SetFaults(apitest.Faults{Intercept: answerWithProblem(wire.CodePruned)}, 1, 2)
+	cluster.SetFaults(apitest.Faults{Intercept: func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
+		if strings.HasSuffix(request.URL.Path, "/manifest.json") && remainingRefusalCount.Add(-1) >= 0 {
+			requestCount.Add(1)
+			writeProblem(writer, wire.CodeRecovering)
+		} else {
+			honest.ServeHTTP(writer, request)
+		}
+	}}, 3)
+	remainingRefusalCount.Store(1 << 30)
+	c := newClient(t, cluster, client.Options{RetryTimeout: time.Hour})
+	for range 2 {
+		requestCount.Store(0)
+		if err := getError(c.GetVerifiedOutputs(newTimeoutContext(t), header)); !c.IsPruned(err) {
+			t.Fatalf("error %v, expected the quorum's refusal", err)
+		}
+	}
+	if count := requestCount.Load(); count > 1 {
+		t.Errorf("%d requests for the manifest in the second call, expected no retry", count)
+	}
+	remainingRefusalCount.Store(0)
+	requireValue(c.VerifyRound(t.Context(), header, client.ExportOptions{Operator: 3})).Close()
+	remainingRefusalCount.Store(1)
+	if err := getError(c.GetVerifiedOutputs(t.Context(), header)); err != nil {
+		t.Errorf("error %v, expected a retry once the operator has served a manifest", err)
+	}
+}
+
+func TestFollowerNeedsNoLongPoll(t *testing.T) {
+	t.Parallel()
+	cluster := apitest.Start(t, 3)
+	publishSubmissions(cluster, 1, 1)
+	cluster.SetFaults(apitest.Faults{Intercept: func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
+		if request.URL.Query().Has("wait") {
+			writeProblem(writer, wire.CodeOverloaded)
+		} else {
+			honest.ServeHTTP(writer, request)
+		}
+	}})
+	if err := followToFirstOutput(t, newClient(t, cluster, client.Options{}), newOutputID(cluster, 1, 0)); err != nil {
+		t.Error(err)
+	}
+}

@@ -7,6 +7,7 @@ import (
 	"encoding/base64"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"petrel.example/petrel/client/wire"
@@ -23,6 +24,8 @@ type Endpoint struct {
 	health *health
 
 	receiptLatency latencyHistory
+	// hasExhaustedRetries is set from the failure of retryBusyOperators until the operator serves a manifest or reports one as pruned.
+	hasExhaustedRetries atomic.Bool
 }
 
 // formatURL returns the URL of a path at the operator's current address.
@@ -110,14 +113,18 @@ func (e *Endpoint) GetRound(ctx context.Context, number uint64) (*wire.Round, er
 
 // WaitForRound is like GetRound, but waits until the operator publishes the round.
 func (e *Endpoint) WaitForRound(ctx context.Context, number uint64) (*wire.Round, error) {
-	const wait, minPollInterval = 30 * time.Second, time.Second
+	const wait, minPollInterval, refusedPollInterval = 30 * time.Second, time.Second, 5 * time.Second
 	for {
-		start := time.Now()
+		start, interval := time.Now(), minPollInterval
 		round, err := e.pollRound(ctx, number, wait)
+		if GetProblemCode(err) == wire.CodeOverloaded { // A proxy with too many long polls also refuses one for a published round.
+			round, err = e.pollRound(ctx, number, 0)
+			interval = refusedPollInterval
+		}
 		if GetProblemCode(err) != wire.CodeNotFound {
 			return round, err
 		}
-		if err := sleepContext(ctx, minPollInterval-time.Since(start)); err != nil {
+		if err := sleepContext(ctx, interval-time.Since(start)); err != nil {
 			return nil, err
 		}
 	}

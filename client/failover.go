@@ -43,6 +43,8 @@ type failoverPlan struct {
 	// isExhaustive asks every operator even after a quorum has refused, for data
 	// that is known to exist but that few operators may hold yet.
 	isExhaustive bool
+	// retryTimeout, if set, replaces Options.RetryTimeout.
+	retryTimeout time.Duration
 }
 
 // attemptState is the progress of one request at one operator.
@@ -228,7 +230,7 @@ func askAny[T any](ctx context.Context, c *Client, plan failoverPlan, attempt at
 	if plan.getEntryDelay != nil {
 		plan.hedgeDelay = cmp.Or(plan.getEntryDelay(g.states[0].endpoint), plan.hedgeDelay)
 	}
-	retryDeadline := time.Now().Add(c.options.RetryTimeout)
+	retryDeadline := time.Now().Add(cmp.Or(plan.retryTimeout, c.options.RetryTimeout))
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	// An answer that trickles can outlast any deadline, so it is not awaited for long once a quorum has failed.

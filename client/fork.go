@@ -4,11 +4,14 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"petrel.example/petrel/client/wire"
 	"petrel.example/petrel/protocol"
 )
 
@@ -113,23 +116,50 @@ func (c *Client) verifyHeader(header protocol.SignedHeader) error {
 // false header are a quorum and can be the fastest, so unlike askAll it waits for
 // each operator, also for one that has failed before.
 func (c *Client) checkForFork(ctx context.Context, rounds []uint64) error {
+	holders, laggingRounds := c.logHeaders(ctx, c.endpoints, rounds)
+	c.logHeaders(ctx, holders, laggingRounds) // The log compares only equal and adjacent rounds.
+	return cmp.Or(c.headers.getFork(), ctx.Err())
+}
+
+// logHeaders adds the headers of rounds at endpoints to the log. It returns the
+// endpoints that served one, and the latest rounds of those that lacked one.
+func (c *Client) logHeaders(ctx context.Context, endpoints []*Endpoint, rounds []uint64) (holders []*Endpoint, laggingRounds []uint64) {
+	rounds = slices.Compact(slices.Sorted(slices.Values(rounds)))
 	var operators sync.WaitGroup
-	for _, endpoint := range c.endpoints {
+	var mutex sync.Mutex
+	for _, endpoint := range endpoints {
 		operators.Go(func() {
 			// An operator's first timeout ends its requests, so that timeouts do not add up.
 			group, ctx := errgroup.WithContext(ctx)
 			group.SetLimit(maxConcurrentLookups)
+			var isHolder, isLagging atomic.Bool
+			var latest *wire.Round
 			for _, round := range rounds {
 				group.Go(func() error {
 					ctx, cancel := context.WithTimeout(ctx, forkCheckTimeout)
 					defer cancel()
-					endpoint.GetRound(ctx, round) // It logs a valid header, and any other answer proves nothing.
+					// Both calls log a valid header, and any other answer proves nothing.
+					if _, err := endpoint.GetRound(ctx, round); err == nil {
+						isHolder.Store(true)
+					} else if GetProblemCode(err) == wire.CodeNotFound && !isLagging.Swap(true) {
+						if served, err := endpoint.GetLatestRound(ctx); err == nil {
+							latest = served
+						}
+					}
 					return ctx.Err()
 				})
 			}
 			group.Wait()
+			mutex.Lock()
+			defer mutex.Unlock()
+			if isHolder.Load() {
+				holders = append(holders, endpoint)
+			}
+			if latest != nil {
+				laggingRounds = append(laggingRounds, latest.Round)
+			}
 		})
 	}
 	operators.Wait()
-	return cmp.Or(c.headers.getFork(), ctx.Err())
+	return holders, laggingRounds
 }

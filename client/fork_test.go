@@ -103,3 +103,14 @@ func TestFrozenOperatorDelaysExpiriesOnce(t *testing.T) {
 		t.Errorf("status %s after %d timeouts, expected expired after one group of concurrent timeouts", lookups[99].Status, count)
 	}
 }
+
+func TestForkIsFoundInABranchThatIsSeveralRoundsBehind(t *testing.T) {
+	t.Parallel()
+	cluster := apitest.Start(t, 3, apitest.WithOpenRound(5))
+	publishSubmissions(cluster.Fork(3), 1, 1)
+	for range 4 {
+		cluster.PublishRound()
+	}
+	expectFork(t, cluster, getError(newClient(t, cluster, client.Options{}).Lookup(t.Context(), protocol.SubmissionID{Label: 3})))
+	expectFork(t, cluster, newClient(t, cluster, client.Options{}).FollowRounds(t.Context(), 3, func(*client.Client, *wire.Round) error { return errStopFollowing }))
+}

@@ -14,6 +14,7 @@ import (
 	"net/http"
 	"net/url"
 	"strconv"
+	"strings"
 	"syscall"
 	"time"
 
@@ -71,6 +72,16 @@ type httpRequest struct {
 // sendRequest copies the body of a successful response to destination. Apart from destination's errors,
 // it returns a *wire.Problem, a *localError, ErrUnreachable, ErrInvalidResponse or errOtherFile.
 func sendRequest(ctx context.Context, httpClient *http.Client, request httpRequest, destination io.Writer) error {
+	err := sendRequestOnce(ctx, httpClient, request, destination)
+	// A proxy can count the short wait of a download toward its limit on long polls.
+	if plainURL, _, hasWait := strings.Cut(request.url, "?wait="); hasWait && request.wait == 0 && GetProblemCode(err) == wire.CodeOverloaded {
+		request.url = plainURL
+		return sendRequestOnce(ctx, httpClient, request, destination)
+	}
+	return err
+}
+
+func sendRequestOnce(ctx context.Context, httpClient *http.Client, request httpRequest, destination io.Writer) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	watchdog := time.AfterFunc(request.wait+stallTimeout, func() { cancel(errStalled) })

@@ -72,6 +72,9 @@ func (e *export) fetchOffers(ctx context.Context, header protocol.Header, enough
 			cancel(errStalled)
 		})()
 		manifest, transcriptHeader, err := c.fetchManifest(ctx, endpoint.formatTranscriptURL(header.Round), publicationWaitQuery)
+		if err == nil || GetProblemCode(err) == wire.CodePruned {
+			endpoint.hasExhaustedRetries.Store(false)
+		}
 		if err == nil && transcriptHeader != header {
 			err = errOtherHeader
 		} else if GetProblemCode(err) == wire.CodePruned && prunedCount.Add(1) == int64(c.network.Quorum()) {
@@ -103,19 +106,30 @@ func (e *export) fetchOffers(ctx context.Context, header protocol.Header, enough
 // a *RequestError. One of them can hold the last copy. It returns prunedErr if none makes an offer.
 func (c *Client) retryBusyOperators(ctx context.Context, prunedErr error, fetchOffer attemptFunc[protocol.Manifest]) ([]offer, error) {
 	failed, _ := errors.AsType[*RequestError](prunedErr)
-	var endpoints []*Endpoint
+	plan := c.planDownload(nil, 0)
+	plan.retryTimeout = min(firstAnswerGracePeriod, c.options.RetryTimeout)
 	for _, failure := range failed.Failures {
-		if GetProblemCode(failure.Err).IsRetryable() {
-			endpoints = append(endpoints, c.GetOperator(failure.Operator))
+		if code, endpoint := GetProblemCode(failure.Err), c.GetOperator(failure.Operator); code.IsRetryable() && !endpoint.hasExhaustedRetries.Load() {
+			plan.endpoints = append(plan.endpoints, endpoint)
+			if code != wire.CodeRecovering { // The proxy of a stopped operator sends that code.
+				plan.retryTimeout = c.options.RetryTimeout
+			}
 		}
 	}
-	if len(endpoints) == 0 {
+	if len(plan.endpoints) == 0 {
 		return nil, prunedErr
 	}
-	first, err := askAny(ctx, c, c.planDownload(endpoints, 0), func(ctx context.Context, endpoint *Endpoint) (offer, error) {
+	start := time.Now()
+	first, err := askAny(ctx, c, plan, func(ctx context.Context, endpoint *Endpoint) (offer, error) {
 		manifest, err := fetchOffer(ctx, endpoint)
 		return offer{endpoint, manifest}, err
 	})
+	// The deadline of ctx can be just below plan.retryTimeout, as that of the monitor is.
+	if failed, isRequestError := errors.AsType[*RequestError](err); isRequestError && time.Since(start) > plan.retryTimeout/2 {
+		for _, failure := range failed.Failures {
+			c.GetOperator(failure.Operator).hasExhaustedRetries.Store(GetProblemCode(failure.Err) != wire.CodePruned)
+		}
+	}
 	if err != nil {
 		return nil, cmp.Or(ctx.Err(), prunedErr)
 	}

@@ -144,11 +144,15 @@ func (c *Client) CompareRound(ctx context.Context, number uint64) (round *wire.R
 }
 
 func (c *Client) compareOperatorRounds(ctx context.Context, number uint64) (round *wire.Round, operators []int, err error) {
+	laggingRounds := make([]uint64, len(c.endpoints))
 	// The other branch of a fork can be at the operators that are slow, have failed before, or publish later.
 	answers, err := collectAnswers(ctx, c, len(c.endpoints), true, func(ctx context.Context, endpoint *Endpoint) (*wire.Round, error) {
 		round, err := endpoint.GetRound(ctx, number)
 		if GetProblemCode(err) == wire.CodeNotFound {
-			endpoint.GetLatestRound(ctx) // It logs a valid header, and any other answer proves nothing.
+			// It logs a valid header, but the log compares only equal and adjacent rounds.
+			if latest, err := endpoint.GetLatestRound(ctx); err == nil && latest.Round+1 < number {
+				laggingRounds[endpoint.index-1] = latest.Round
+			}
 		}
 		return round, err
 	})
@@ -156,12 +160,14 @@ func (c *Client) compareOperatorRounds(ctx context.Context, number uint64) (roun
 		return nil, nil, err
 	}
 	round = answers[0].value
+	var holders []*Endpoint
 	for _, answer := range answers {
 		if err := CheckHeadersEqual(round.SignedHeader, answer.value.SignedHeader); err != nil {
 			return nil, nil, err
 		}
-		operators = append(operators, answer.endpoint.index)
+		operators, holders = append(operators, answer.endpoint.index), append(holders, answer.endpoint)
 	}
+	c.logHeaders(ctx, holders, slices.DeleteFunc(laggingRounds, func(round uint64) bool { return round == 0 }))
 	slices.Sort(operators)
 	return round, operators, nil
 }

@@ -8,4 +8,7 @@ The Go client adds `wait=1s` or `wait=200ms` to each request for a transcript's 
 
 Such a request holds its connection for less time than a submission can, and the limit for each client still applies.
 
-Test: `opstest.TestTranscriptDownloadsPassTheLimitOfLongPolls`.
+The payout loop stalled too, because both SDKs use a long poll for a header that may already be published. After a 429 they now repeat a request without `wait`, and ask again after 5 s if the round is not published.
+So such a client can hear of a round 5 s late. A follower of 0.3.0 still needs a free long poll, for which an operator with many devices raises the limit.
+
+Tests: `opstest.TestTranscriptDownloadsPassTheLimitOfLongPolls`, `client.TestFollowerNeedsNoLongPoll` and `client-read.test.js`.

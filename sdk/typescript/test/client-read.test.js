@@ -3,7 +3,7 @@ import { test } from "node:test";
 import { setTimeout as waitForDelay } from "node:timers/promises";
 import { FileStore } from "../dist/node/index.js";
 import { computeMerkleRoot } from "../dist/protocol/index.js";
-import { advanceClock, createTemporaryDirectory, decodePayload, dropConnection, encodePayload, holdRequest, limitToPaths, startNetwork } from "./support/network.js";
+import { advanceClock, createTemporaryDirectory, decodePayload, dropConnection, encodePayload, holdRequest, limitToPaths, refuseWith, startNetwork } from "./support/network.js";
 
 /** Returns the next `count` outputs as "ROUND:INDEX TEXT". */
 async function readOutputs(outputs, count) {
@@ -206,4 +206,11 @@ test("following and submitting continue on a successor network", async (t) => {
   net.setFault(dropConnection, [2]);
   await assert.rejects(getNetworkId("after"), { code: "successor_unavailable" });
   assert.equal(await getNetworkId("after", { successors: [successor.network] }), successorId);
+});
+
+test("a published round is found if every long poll is refused", async (t) => {
+  const net = await startNetwork(t, 3);
+  const header = await net.publishRound();
+  net.setFault(limitToPaths(/\?wait=/, refuseWith(429, "overloaded")));
+  assert.equal((await net.createClient().waitForRound(1, { signal: AbortSignal.timeout(15_000) })).header_hash, header.header_hash);
 });

@@ -230,20 +230,38 @@ export class Client {
 
   /** Throws a ForkError if an operator serves a quorum-signed header that conflicts with `header` or with a recent one. */
   async #compareHeader(header: Header, signal: AbortSignal | undefined, plan: BroadcastPlan<unknown> = { includesFailedOperators: true }): Promise<void> {
+    const holders: number[] = [];
+    const laggingRounds = new Set<number>();
     const compareAnswer: SendAttempt<unknown> = async (operator, signal) => {
       const other = await this.#endpoints.fetchHeader(operator, signal, header.round, 0, header).catch(async (error: unknown) => {
         // The operator may be on a branch that publishes each round later.
-        if (error instanceof OperatorError && error.code === "not_found") this.#headers.addHeader(await this.#endpoints.fetchLatestHeader(operator, signal));
+        if (error instanceof OperatorError && error.code === "not_found") {
+          const latest = await this.#endpoints.fetchLatestHeader(operator, signal);
+          this.#headers.addHeader(latest);
+          if (latest.round + 1 < header.round) laggingRounds.add(latest.round); // The log compares only equal and adjacent rounds.
+        }
         throw error;
       });
       if (other.header_hash !== header.header_hash) this.#headers.recordFork(header, other);
+      holders.push(operator);
     };
     const askOperators = (signal: AbortSignal | undefined): Promise<unknown> => this.#failover.askAll(signal, compareAnswer, plan);
     if (!this.#endpoints.hasEnded) await askOperators(signal);
     // The operators may be gone, so they get only a grace period to show a fork.
     else await raceTasks(signal, (signal) => [askOperators(signal).catch(ignoreRequestError), waitForTimeout(FIRST_ANSWER_GRACE_PERIOD_MS, signal)]);
+    if (laggingRounds.size > 0) await this.#logHeaders(holders, [...laggingRounds], signal);
     this.#headers.addHeader(header);
     this.#headers.throwIfForked();
+  }
+
+  /** Adds the headers of `rounds` that `operators` serve within a grace period to the log. */
+  async #logHeaders(operators: number[], rounds: number[], signal: AbortSignal | undefined): Promise<void> {
+    const logHeader = (operator: number, round: number, signal: AbortSignal): Promise<void> =>
+      this.#endpoints.fetchHeader(operator, signal, round).then((header) => this.#headers.addHeader(header), () => undefined);
+    await raceTasks<unknown>(signal, (signal) => [
+      Promise.all(operators.flatMap((operator) => rounds.map((round) => logHeader(operator, round, signal)))),
+      waitForTimeout(FIRST_ANSWER_GRACE_PERIOD_MS, signal),
+    ]);
   }
 
   /**

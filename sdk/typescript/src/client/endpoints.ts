@@ -27,6 +27,7 @@ import { LinkMeter } from "./link-meter.js";
 
 const LONG_POLL_SECONDS = 30;
 const MIN_POLL_INTERVAL_MS = 1000;
+const REFUSED_POLL_INTERVAL_MS = 5000;
 const MAX_RECEIPT_SIZE = 64 << 10;
 /** The limit for a round, a lookup or a status. */
 const MAX_DOCUMENT_SIZE = 1 << 20;
@@ -188,9 +189,13 @@ export class Endpoints {
 
   async waitForHeader(operator: number, signal: AbortSignal, round: number): Promise<Header> {
     for (;;) {
-      const nextPollAt = performance.now() + MIN_POLL_INTERVAL_MS;
+      let nextPollAt = performance.now() + MIN_POLL_INTERVAL_MS;
       try {
-        return await this.fetchHeader(operator, signal, round, LONG_POLL_SECONDS);
+        return await this.fetchHeader(operator, signal, round, LONG_POLL_SECONDS).catch((error: unknown) => {
+          if (!(error instanceof OperatorError && error.code === "overloaded")) throw error;
+          nextPollAt = performance.now() + REFUSED_POLL_INTERVAL_MS;
+          return this.fetchHeader(operator, signal, round); // A proxy with too many long polls also refuses one for a published round.
+        });
       } catch (error) {
         if (!(error instanceof OperatorError && error.code === "not_found")) throw error;
       }
