@@ -86,3 +86,20 @@ func TestFollowerNeedsNoLongPoll(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestSlowHolderOfAPrunedRoundIsAwaited(t *testing.T) {
+	t.Parallel()
+	cluster := apitest.Start(t, 3)
+	header := publishSubmissions(cluster, 1, 1).Header.Header
+	c := newClient(t, cluster, client.Options{})
+	cluster.SetFaults(apitest.Faults{Intercept: apitest.HoldRequest}, 3)
+	c.RefreshConfiguration(t.Context()) // The client now counts operator 3 as failed.
+	cluster.SetFaults(apitest.Faults{Intercept: answerWithProblem(wire.CodePruned)}, 1, 2)
+	cluster.SetFaults(apitest.Faults{Intercept: apitest.RewriteBody("/v1/rounds/1/transcript/manifest.json", func(body []byte) []byte {
+		time.Sleep(700 * time.Millisecond)
+		return body
+	})}, 3)
+	if outputs, err := c.GetVerifiedOutputs(t.Context(), header); len(outputs) != 1 {
+		t.Errorf("%d outputs and error %v, expected 1 output", len(outputs), err)
+	}
+}

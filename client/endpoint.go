@@ -24,7 +24,7 @@ type Endpoint struct {
 	health *health
 
 	receiptLatency latencyHistory
-	// hasExhaustedRetries is set from the failure of retryBusyOperators until the operator serves a manifest or reports one as pruned.
+	// hasExhaustedRetries is set from a failed wait for a pruned round's last copy until the operator serves a manifest or reports one as pruned.
 	hasExhaustedRetries atomic.Bool
 }
 

@@ -65,10 +65,12 @@ func (e *export) fetchOffers(ctx context.Context, header protocol.Header, enough
 		defer cancel(nil)
 		defer context.AfterFunc(pruned, func() {
 			gracePeriod := quorumGracePeriod
-			if endpoint.health.isHealthy() {
+			if endpoint.health.isHealthy() || !endpoint.hasExhaustedRetries.Load() { // A distant operator is unhealthy after any request to all.
 				gracePeriod = firstAnswerGracePeriod
 			}
-			sleepContext(ctx, gracePeriod)
+			if sleepContext(ctx, gracePeriod) == nil {
+				endpoint.hasExhaustedRetries.Store(true)
+			}
 			cancel(errStalled)
 		})()
 		manifest, transcriptHeader, err := c.fetchManifest(ctx, endpoint.formatTranscriptURL(header.Round), publicationWaitQuery)

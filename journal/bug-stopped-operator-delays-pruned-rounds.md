@@ -9,6 +9,9 @@ Status: fixed
 **Fix.** `recovering` is retried for 3 s. An operator whose retries have run out is asked only once for each later round, until it serves a manifest or reports one as pruned. That also bounds the delay by a lying operator.
 The TypeScript verifier stops at the first pruned round unless `payPrunedRounds` lists it, and is unchanged.
 
+The same tester saw `mirror` end with `pruned` although the last holder answered after 0.7 s. That latency had made it count as failed, which cut its grace period to 0.5 s.
+It now has 3 s until it has missed that limit once (`TestSlowHolderOfAPrunedRoundIsAwaited`).
+
 **Cost.** A last holder that recovers for over 3 s counts as unreachable, as it does without a proxy while it is stopped.
 
 **Test.** `client.TestStoppedOperatorDelaysOnlyTheFirstPrunedRound`.

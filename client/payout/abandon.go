@@ -70,7 +70,9 @@ func checkStopped(ctx context.Context, source *client.Client, checkpoint Checkpo
 		_, _, err := source.CompareRound(ctx, latest.Number)
 		return err
 	}
-	if runStep(fetchLatest) != nil {
+	if err := runStep(fetchLatest); client.IsLocalFailure(err) {
+		return fmt.Errorf("cannot ask the operators whether the network still publishes: %w", err)
+	} else if err != nil {
 		return ctx.Err()
 	}
 	consumedRound := checkpoint.getLastRound(source.Network().ID)

@@ -1,7 +1,10 @@
 package payout_test
 
 import (
+	"context"
+	"net"
 	"net/http"
+	"syscall"
 	"testing"
 
 	"petrel.example/petrel/client"
@@ -21,6 +24,7 @@ func TestAbandonNetwork(t *testing.T) {
 		"Forked":           testForkedNetworkIsAbandoned,
 		"ImportedCharges":  testImportedChargesNeedAConfirmation,
 		"FailedComparison": testFailedComparisonAllowsNoAbandonment,
+		"LocalFailure":     testLocalFailureAllowsNoAbandonment,
 		"UnusedSuccessor":  testUnusedSuccessorIsAbandoned,
 	})
 }
@@ -105,5 +109,13 @@ func testFailedComparisonAllowsNoAbandonment(t *testing.T, l *testLedger) {
 	expectError(t, l.abandonNetwork(l.cluster, false), payout.ErrStillPublishing)
 	l.cluster.PublishRound()
 	expectError(t, l.abandonNetwork(l.cluster, false), payout.ErrStillPublishing)
+	l.expectEntries(1, 0, 0)
+}
+
+func testLocalFailureAllowsNoAbandonment(t *testing.T, l *testLedger) {
+	l.chargeSubmissions(l.cluster, 1, 1)
+	transport := &http.Transport{DialContext: func(context.Context, string, string) (net.Conn, error) { return nil, syscall.EMFILE }}
+	source := client.New(l.cluster.Network.Network, client.Options{Transport: transport})
+	expectError(t, payout.AbandonNetwork(t.Context(), l, source, payout.AbandonOptions{}), syscall.EMFILE)
 	l.expectEntries(1, 0, 0)
 }

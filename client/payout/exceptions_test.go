@@ -6,6 +6,7 @@ import (
 	"errors"
 	"os"
 	"slices"
+	"sync"
 	"testing"
 
 	"petrel.example/petrel/client"
@@ -26,6 +27,7 @@ func TestRoundExceptions(t *testing.T) {
 		"UnchargedOutcome":       testUnchargedInputIsPublished,
 		"ImportedCharges":        testImportedCharges,
 		"BeforeTheFirstRound":    testStartIsKnownBeforeTheFirstRound,
+		"RunningWorker":          testRunningWorkerRespectsARecordedStart,
 		"AfterTheLastRound":      testAfterTheLastRound,
 		"GoStoreOf0_3_0":         func(t *testing.T, l *testLedger) { testStoreOfRelease030(t, l, "store-0.3.0.sql") },
 		"TypeScriptStoreOf0_3_0": func(t *testing.T, l *testLedger) { testStoreOfRelease030(t, l, "store-0.3.0-typescript.sql") },
@@ -135,6 +137,20 @@ func testStartIsKnownBeforeTheFirstRound(t *testing.T, l *testLedger) {
 	c.PublishRound()
 	expectError(t, l.catchUp(l, payout.Options{After: &after}), nil)
 	l.expectEntries(2, 1, 1)
+}
+
+// A worker without Options.After waits out an outage while another one records that option.
+func testRunningWorkerRespectsARecordedStart(t *testing.T, l *testLedger) {
+	c := l.cluster
+	c.AddSubmissions(l.chargeSubmissions(c, 1, 1))
+	after := c.PublishRound().Header
+	c.SetFaults(apitest.Faults{Intercept: apitest.DropConnection})
+	recordStart := sync.OnceFunc(func() {
+		expectError(t, l.catchUp(l, payout.Options{After: &after}), client.ErrUnreachable)
+		c.SetFaults(apitest.Faults{})
+	})
+	store := l.openStore(func(context.Context, *sql.Tx, *payout.Settlement) error { return errors.New("round 1 is paid again") })
+	expectError(t, payout.Run(t.Context(), c.Network.Network, store, payout.Options{Client: client.Options{OnRetry: func(error) { recordStart() }}}), payout.ErrEarlierInput)
 }
 
 func testAfterTheLastRound(t *testing.T, l *testLedger) {

@@ -226,7 +226,9 @@ func (w *worker) commitSettlement(ctx context.Context, source *client.Client, se
 		var settlement *Settlement
 		var charges []Charge
 		err := w.store.Commit(ctx, func(stored Checkpoint, pending []Charge) (_ *Settlement, err error) {
-			if charges = pending; stored.Sequence != w.checkpoint.Sequence {
+			networkID := w.checkpoint.NetworkID
+			hasOtherStart := w.checkpoint.Header == nil && stored.StartedAfter[networkID] != w.checkpoint.StartedAfter[networkID] // recordStart keeps the sequence.
+			if charges = pending; stored.Sequence != w.checkpoint.Sequence || hasOtherStart {
 				return nil, errReloadCheckpoint
 			} else if settlement, err = settle(pending); err != nil {
 				return nil, err

@@ -79,6 +79,16 @@ test("a follower finds a branch that publishes each round later", async (t) => {
   await assert.rejects(client.waitForRound(2), { name: "ForkError", first, second });
 });
 
+test("a fork is found in a branch that is several rounds behind", async (t) => {
+  const net = await startNetwork(t, 3);
+  const forked = await net.signHeader({ ...(await net.publishRound()), output_root: "ab".repeat(32) });
+  for (let round = 2; round <= 4; round++) await net.publishRound();
+  net.setFault(({ path }) => (/rounds\/(latest|1)$/.test(path) ? Response.json(forked) : refuseWith(404, "not_found")()), [3]);
+  await assert.rejects(net.createClient().lookup({ networkId: forked.network_id, id: `3-${"11".repeat(32)}` }), { name: "ForkError" });
+  net.setFault(dropConnection, [2]); // Without a quorum, the comparison has its longer grace period.
+  await assert.rejects(net.createClient().waitForRound(3), { name: "ForkError" });
+});
+
 test("followOutputs refuses a cursor of another branch", async (t) => {
   const net = await startNetwork(t, 3);
   await net.publishRound(["a", "b"]);

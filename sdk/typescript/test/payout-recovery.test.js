@@ -3,6 +3,7 @@ import { Socket } from "node:net";
 import { join } from "node:path";
 import { setImmediate } from "node:timers/promises";
 import pg from "pg";
+import { Client } from "../dist/index.js";
 import { CheckpointFile } from "../dist/node/index.js";
 import { abandonNetwork, guardAgainstRollback, PayoutError, SqlStore, wrapPostgres } from "../dist/payout/index.js";
 import { recordSettlement, testOnEachDatabase } from "./support/ledger.js";
@@ -94,6 +95,27 @@ const ledgerTests = {
     await net.publishRound();
     await assert.rejects(abandonNetwork(store, net.createClient()), /still_publishing.*run the worker first/);
     await ledger.expectEntries([], [], ["a"]);
+  },
+
+  async "an unusable proxy allows no abandonment"({ t, net, store, ...ledger }) {
+    await ledger.chargeWithdrawal("a", 1);
+    const operators = net.network.operators.map((operator) => ({ ...operator, api_url: `http://operator-${operator.index}.test` }));
+    const { env } = process;
+    t.mock.method(globalThis, "fetch", dropConnection);
+    process.env = { ALL_PROXY: "socks5h://proxy.test:1" };
+    await assert.rejects(abandonNetwork(store, new Client({ ...net.network, operators })).finally(() => (process.env = env)), { name: "LocalError" });
+    await ledger.expectEntries([], [], ["a"]);
+  },
+
+  async "a running worker without `after` stops once another has recorded that option"({ net, ...ledger }) {
+    await ledger.sendWithdrawal("paid earlier", 1);
+    const after = await net.publishRound();
+    const intercept = async (commit) => {
+      await assert.rejects(ledger.runWorker(1, { after, intercept: (commit) => commit().then(() => assert.fail("killed")) }), /killed/);
+      return commit();
+    };
+    await assert.rejects(ledger.runWorker(1, { intercept }), { code: "earlier_input" });
+    await ledger.expectEntries([], [], ["paid earlier"]);
   },
 
   async "an abandonment before the first round refunds imported charges only after a confirmation"({ net, store, database, ...ledger }) {

@@ -1,6 +1,6 @@
 // Gives up a network that has stopped or forked.
 import type { Client } from "../client/client.js";
-import { ForkError, RequestError } from "../client/errors.js";
+import { ForkError, LocalError, RequestError } from "../client/errors.js";
 import { getCutoffTime, getLabel, type Hex } from "../protocol/index.js";
 import { hex32 } from "../protocol/json.js";
 import { type Checkpoint, closeNetwork, getLastConsumedRound, getLastRound, restoreCheckpoint } from "./checkpoint.js";
@@ -34,7 +34,7 @@ export async function abandonNetwork(store: PayoutStore, source: Client | Hex, {
   const networkId = hex32.parse(client?.network.network_id ?? source, "networkId");
   if (client && !force) {
     const checkpoint = restoreCheckpoint(await store.loadCheckpoint());
-    const finding = !checkpoint.closed?.[networkId] && (await describeLiveness(client, checkpoint).catch(() => undefined));
+    const finding = !checkpoint.closed?.[networkId] && (await describeLiveness(client, checkpoint).catch(throwLocalError));
     if (finding) throw new PayoutError("still_publishing", `the network still publishes: ${finding}`);
   }
   await tryCommit(store, (stored, pending) => {
@@ -53,6 +53,11 @@ export async function abandonNetwork(store: PayoutStore, source: Client | Hex, {
     }
     return settlement;
   });
+}
+
+/** A request that this machine could not send says nothing about the network. */
+function throwLocalError(error: unknown): undefined {
+  if (error instanceof LocalError) throw error;
 }
 
 /** Returns a text if the operators show that the network works. It throws if none reports its latest round. */

@@ -92,7 +92,9 @@ async function followNetwork(source: Client, store: PayoutStore, start: Checkpoi
       options.signal?.throwIfAborted();
       try {
         const isCommitted = await tryCommit(store, (stored, pending) => {
-          if (restoreCheckpoint(stored).sequence !== previous.sequence) throw new CommitConflict();
+          const getStart = (checkpoint?: Checkpoint): number => checkpoint?.started_after?.[network.network_id] ?? 0;
+          const hasOtherStart = !previous.header && getStart(stored) !== getStart(previous); // recordStart keeps the sequence.
+          if (restoreCheckpoint(stored).sequence !== previous.sequence || hasOtherStart) throw new CommitConflict();
           charges = pending;
           return (settlement = excludeEarlierInputs(settle(pending), previous, earlierRounds, options.allowEarlierInputs));
         });

@@ -1,0 +1,13 @@
+# A running worker without `After` paid the earlier program's rounds
+
+Status: fixed
+
+**Found by** an independent model tester of fixes. A worker without `After` waited out an outage on a new store, while a second one recorded that option. The first then erased the record, and in Go paid a round again.
+
+**Cause.** A worker looked for the record only at its start. The commit that stores it keeps the checkpoint's sequence, so the first worker saw no conflict.
+
+**Fix.** In both SDKs, the commit of a network's round 1 also compares the recorded start. The worker then stops with `ErrEarlierInput`.
+
+**Cost.** None.
+
+**Tests.** `payout.TestRoundExceptions/*/RunningWorker` and `payout-recovery.test.js`.
