@@ -21,6 +21,8 @@ type Repairer interface {
 	IsQueued(round uint64) bool
 	// IsUnobtainable reports whether no peer can be expected to supply the transcript of round.
 	IsUnobtainable(round uint64) bool
+	// IsSurveyed reports whether a quorum has listed its transcripts since round was published here.
+	IsSurveyed(round uint64) bool
 	// HasPermanentHolder reports whether a peer without a retention has the transcript of round.
 	HasPermanentHolder(round uint64) bool
 	// MayPeersHold reports false only if a quorum has answered, and none of it has the transcript of round.

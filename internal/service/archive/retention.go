@@ -22,7 +22,7 @@ const (
 
 var errLastCopy = errors.New("no peer without retention has the transcript; set mirror or prune_last_copy in config.toml")
 
-var errPastRetention = errors.New("the transcript is past retention, and a peer without retention has it")
+var errPastRetention = errors.New("the transcript is past retention, and a peer without retention may have it")
 
 // countRetainedRounds converts the retention to rounds. Expiry follows the
 // published rounds and not the clock, so that a clock jump deletes nothing.
@@ -93,10 +93,17 @@ func (a *Archive) runPruning() {
 	}
 }
 
-// isLeftToPruning reports whether pruneRound will give up the missing transcript of round. Once
+// isLeftToPruning reports whether pruneRound may give up the missing transcript of round. Once
 // fetched, it would stop pruning while the mirror lacks it, and every later one would be fetched too.
 func (a *Archive) isLeftToPruning(round uint64) bool {
-	if a.config.CheckMirror == nil || a.GetLatestRound()-round < a.countRetainedRounds() || !a.repairer.HasPermanentHolder(round) {
+	if a.config.CheckMirror == nil || a.config.Retention == 0 {
+		return false
+	}
+	mayHavePermanentHolder := func(held uint64) bool { return !a.repairer.IsSurveyed(round) || a.repairer.HasPermanentHolder(held) }
+	// During a catch-up, only the peers have expiryRound. The clock bounds what they can claim.
+	expiryRound := round + a.countRetainedRounds()
+	isPastRetention := expiryRound <= a.GetLatestRound() || expiryRound < a.config.Network.OpenRound(time.Now()) && mayHavePermanentHolder(expiryRound)
+	if !isPastRetention || !mayHavePermanentHolder(round) {
 		return false
 	}
 	isStored, err := a.hasTranscriptFiles(a.getFirstRetainedRound())

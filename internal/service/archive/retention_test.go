@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -138,6 +139,40 @@ func TestMirrorOutageFetchesNoHistoryThatAPeerKeeps(t *testing.T) {
 		f.VerifyAfterRepairs(3)
 		f.RequireOpenError(1, protocol.ManifestFile, archive.ErrPruned)
 	})
+}
+
+func TestCatchUpFetchesNoHistoryDuringAMirrorOutage(t *testing.T) {
+	for name, test := range map[string]struct {
+		inventoryDelay  time.Duration
+		firstRoundCount int
+	}{"late inventory": {3 * time.Second, 3}, "headers in two parts": {0, 1}} {
+		t.Run(name, func(t *testing.T) {
+			archivetest.RunInBubble(t, func(t *testing.T) {
+				rounds := archivetest.GetRounds()
+				time.Sleep(time.Until(rounds[0].Network.Cutoff(3)))
+				peer := archivetest.NewCompleteFixture(t)
+				f := archivetest.NewFixture(t, http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+					if strings.Contains(request.URL.Path, "inventory") {
+						select {
+						case <-time.After(test.inventoryDelay):
+						case <-request.Context().Done():
+						}
+					}
+					peer.ServeHTTP(response, request)
+				}))
+				f.ReopenArchive(func(config *archivetest.Config) {
+					setShortRetention(config)
+					config.CheckMirror = func(context.Context, uint64) error { return fs.ErrNotExist }
+				})
+				f.RequireError(f.RunPublishJob(rounds[:test.firstRoundCount]...), nil)
+				if time.Sleep(5 * time.Second); test.firstRoundCount < len(rounds) {
+					f.RequireError(f.RunPublishJob(rounds[test.firstRoundCount:]...), nil)
+				}
+				f.VerifyAfterRepairs(3)
+				f.RequireOpenError(1, protocol.ManifestFile, archive.ErrPruned)
+			})
+		})
+	}
 }
 
 func TestBackfillDoesNotOvertakePruningDuringAMirrorOutage(t *testing.T) {

@@ -100,6 +100,9 @@ func (s *Service) IsUnobtainable(round uint64) bool {
 	return s.transcriptQueue.hasFailed(round) && s.getReplicaCounts().isUnobtainable(round, s.config.Network.OperatorCount())
 }
 
+// IsSurveyed implements archive.Repairer.
+func (s *Service) IsSurveyed(round uint64) bool { return round <= s.getSurvey().lastRound }
+
 // HasPermanentHolder implements archive.Repairer.
 func (s *Service) HasPermanentHolder(round uint64) bool {
 	return s.getSurvey().hasInventory(func(report inventory) bool { return report.IsPermanent && report.hasRound(round) })
