@@ -19,6 +19,8 @@ and an input that shares a line with them is refused. That finds added, removed,
 - A run that succeeded and is not published yet. Until then, an edit and an unrelated input look the same to anybody who cannot decrypt. Refusing both would stop every upgraded program that submits regularly.
   Hashing the new input's prefixes would find appended lines only, and was not built.
 - Older runs, runs of a network that has ended, and rounds with over 250,000 outputs. Each round of 60,000 is a download of 15 MB, so a year of state files would take 800 GB before the first submission.
+- A run of 0.3.0 after the index was created, as an independent model tester of fixes showed once. Only a new index lists the directory. Finding later runs needs a listing at every call,
+  and a record of the indexed state files, which changes the index's format. That was not tried.
 
 **Cost.** The first call after the upgrade reads the last seven days' state files, and downloads the outputs of up to eight rounds. It fails, with nothing sent, while it cannot get them. Outputs show no sender,
 so another user's equal payload in those rounds is refused too, until `--again`. A user with a failed run of 0.3.0 must act before submitting other inputs.

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"petrel.example/petrel/client/payout"
+	"petrel.example/petrel/client/payout/sqlstore"
 	"petrel.example/petrel/internal/crypto/cryptotest"
 	"petrel.example/petrel/internal/operator/api/apitest"
 )
@@ -23,6 +24,7 @@ func TestSetAsideRounds(t *testing.T) {
 		"RefusedOutputs":     testRefusedOutputsAreSetAside,
 		"ConflictingOutputs": testConflictingOutputsAreSetAside,
 		"Interruption":       testInterruptionSetsNothingAside,
+		"DeferredConstraint": testDeferredViolationIsSetAside,
 		"Outage":             testFailureWithoutAnOutputSetsNothingAside,
 	})
 	runOnSQLite(t, map[string]func(*testing.T, *testLedger){"FullDatabase": testFullDatabaseSetsNothingAside})
@@ -152,5 +154,27 @@ func testInterruptionSetsNothingAside(t *testing.T, l *testLedger) {
 		if refused := l.listRefusedOutputs(); refused != nil || failure == nil || !errors.Is(err, failure) {
 			t.Fatalf("%s: refused outputs %v and error %v, expected none and %v", name, refused, err, failure)
 		}
+	}
+}
+
+// The function creates each account after its payment, except that of output 1.
+func testDeferredViolationIsSetAside(t *testing.T, l *testLedger) {
+	if l.db.SetMaxOpenConns(1); l.dialect == sqlstore.SQLite {
+		cryptotest.Must(l.db.Exec("PRAGMA foreign_keys = ON"))
+	}
+	l.cluster.AddSubmissions(l.chargeSubmissions(l.cluster, 1, 3))
+	l.cluster.PublishRound()
+	cryptotest.Must(l.db.Exec("CREATE TABLE accounts (id INTEGER PRIMARY KEY); CREATE TABLE payments (account INTEGER REFERENCES accounts DEFERRABLE INITIALLY DEFERRED)"))
+	expectError(t, l.catchUp(l.openStore(func(ctx context.Context, tx *sql.Tx, settlement *payout.Settlement) error {
+		for _, output := range settlement.Outputs {
+			if cryptotest.Must(tx.Exec("INSERT INTO payments VALUES ($1)", output.Index)); output.Index != 1 {
+				cryptotest.Must(tx.Exec("INSERT INTO accounts VALUES ($1)", output.Index))
+			}
+		}
+		return recordSettlement(ctx, tx, settlement)
+	}), payout.Options{SetAsideRounds: []uint64{1}}), nil)
+	l.expectEntries(3, 2, 0)
+	if refused := l.listRefusedOutputs(); len(refused) != 1 || !strings.HasPrefix(refused[0], "1:1 ") {
+		t.Errorf("refused outputs %v, expected output 1", refused)
 	}
 }

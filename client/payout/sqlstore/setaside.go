@@ -54,13 +54,41 @@ type outputFilter struct {
 
 // setAsideRefusedOutputs moves the outputs that s.apply refuses from settlement to petrel_refused_outputs.
 func (s *Store) setAsideRefusedOutputs(ctx context.Context, tx *sql.Tx, settlement *payout.Settlement) error {
-	filter := outputFilter{s.apply, tx, *settlement}
+	earlierCount := 0
+	if s.dialect == SQLite { // Rows from a time without enforcement do not fail a commit.
+		var err error
+		if earlierCount, err = s.countDeferredViolations(ctx, tx); err != nil {
+			return err
+		}
+	}
+	applyAndCheck := func(ctx context.Context, tx *sql.Tx, settlement *payout.Settlement) error {
+		if err := s.apply(ctx, tx, settlement); err != nil {
+			return err
+		} else if count, err := s.countDeferredViolations(ctx, tx); err != nil || count <= earlierCount {
+			return err
+		}
+		return errors.New("a deferred FOREIGN KEY constraint failed")
+	}
+	filter := outputFilter{applyAndCheck, tx, *settlement}
 	refusal, err := filter.probeOutputs(ctx, nil)
 	if err := cmp.Or(err, refusal); err != nil {
 		return err // It depends on no output.
 	}
 	settlement.Outputs, err = filter.selectAccepted(ctx, nil, settlement.Outputs)
 	return err
+}
+
+// countDeferredViolations runs the checks that would otherwise fail only the commit.
+func (s *Store) countDeferredViolations(ctx context.Context, tx *sql.Tx) (count int, err error) {
+	rows, err := tx.QueryContext(ctx, s.dialect.checkDeferred)
+	if err != nil {
+		return 0, err
+	}
+	defer rows.Close()
+	for rows.Next() {
+		count++
+	}
+	return count, rows.Err()
 }
 
 // selectAccepted returns the candidates that f.apply accepts after the outputs of accepted, and records the others.

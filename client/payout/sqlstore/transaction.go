@@ -27,6 +27,7 @@ type Dialect struct {
 	extendIdleTimeout  string // Gives an ApplyFunc time for $1 payments and refunds.
 	selectSchema       string // Limits the transaction to the schema of an existing store.
 	findRelation       string // Returns whether the table or index $1 exists.
+	checkDeferred      string // Fails, or returns a row, for each violation of a deferred constraint.
 	// forceSync changes a page but no data. A killed process can leave a commit that is visible but
 	// not synced, and a call that repeats it syncs the file only if it writes.
 	forceSync string
@@ -38,6 +39,10 @@ type Dialect struct {
 
 // acquireSQLiteWriteLock changes nothing. A transaction that reads first cannot wait for the lock.
 const acquireSQLiteWriteLock = "DELETE FROM petrel_checkpoint WHERE id = 0"
+
+// listSQLiteDeferredViolations reads only the tables with a deferred foreign key.
+const listSQLiteDeferredViolations = `SELECT tables.name FROM sqlite_master AS tables CROSS JOIN pragma_foreign_key_check(tables.name)
+	WHERE tables.type = 'table' AND tables.sql LIKE '%INITIALLY%DEFERRED%' AND (SELECT foreign_keys FROM pragma_foreign_keys)`
 
 // preparePostgreSQLTransaction makes the commit durable and bounds each wait. It keeps the timeouts that
 // the wallet has set. The TCP settings release the locks of a host that has failed after a minute.
@@ -54,6 +59,7 @@ var (
 	SQLite = Dialect{
 		forceSync:           "INSERT INTO petrel_checkpoint VALUES (0, ''); " + acquireSQLiteWriteLock,
 		hasSingleWriter:     true,
+		checkDeferred:       listSQLiteDeferredViolations,
 		continuesAfterError: true,
 		prepareConnection:   "PRAGMA busy_timeout = 60000; PRAGMA synchronous = EXTRA",
 		lockCheckpoint:      acquireSQLiteWriteLock,
@@ -65,6 +71,7 @@ var (
 		lockCheckpoint:     "LOCK TABLE petrel_checkpoint IN EXCLUSIVE MODE",
 		lockChargesShared:  "LOCK TABLE petrel_charges IN ROW EXCLUSIVE MODE",
 		lockCharges:        "LOCK TABLE petrel_charges IN EXCLUSIVE MODE",
+		checkDeferred:      "SET CONSTRAINTS ALL IMMEDIATE", // ROLLBACK TO undoes it.
 		prepareTransaction: preparePostgreSQLTransaction,
 		extendIdleTimeout: `SELECT set_config('idle_in_transaction_session_timeout', (60000 + 5 * $1::bigint)::text, true)
 			WHERE current_setting('idle_in_transaction_session_timeout') = '1min'`,

@@ -181,6 +181,23 @@ const ledgerTests = {
     await ledger.expectEntries(["a", "b"], ["c"]);
   },
 
+  async "an output that violates a deferred constraint is set aside"({ net, database, ...ledger }) {
+    await Promise.all(["a", "b", "c"].map((name) => ledger.sendWithdrawal(name, 1)));
+    await net.publishRound();
+    for (const definition of ["accounts (id TEXT PRIMARY KEY)", "payments (account TEXT REFERENCES accounts DEFERRABLE INITIALLY DEFERRED)"]) {
+      await database.runTransaction((query) => query(`CREATE TABLE ${definition}`));
+    }
+    const target = await SqlStore.open(database, async (query, settlement) => {
+      for (const name of settlement.outputs.map(decodePayload)) {
+        await query("INSERT INTO payments VALUES ($1)", [name]);
+        if (name !== "b") await query("INSERT INTO accounts VALUES ($1)", [name]);
+      }
+      await recordSettlement(query, settlement);
+    });
+    await ledger.runWorker(1, { target, setAsideRounds: [1] });
+    await ledger.expectEntries(["a", "c"], [], ["b"]);
+  },
+
   async "the later of two conflicting outputs is set aside"({ net, database, ...ledger }) {
     const names = ["1a", "2a", "3b", "4c", "5c", "6d", "7a", "8e"];
     await Promise.all(names.map((name) => ledger.sendWithdrawal(name, 1)));

@@ -9,7 +9,7 @@ import { createRoundVerifier } from "../dist/verify/index.js";
 import { readDecidedIds } from "../dist/verify/inputs.js";
 import { verifyLocation } from "../dist/verify/round-verifier.js";
 import { createMirror, serveDirectory } from "./support/mirror.js";
-import { createTemporaryDirectory, dropConnection, limitToPaths, refuseWith, startNetwork } from "./support/network.js";
+import { createTemporaryDirectory, dropConnection, limitToPaths, refuseWith, startNetwork, startServer } from "./support/network.js";
 import { runVerifier, transcriptVectors, writeTranscript } from "./support/transcripts.js";
 
 const NEXT_DAY = { NODE_OPTIONS: "--import=data:text/javascript,Date.now=()=>+new%20Date()+864e5" };
@@ -94,4 +94,18 @@ test("an audit up to the latest round needs a quorum, and reads receipts in UTF-
   assert.equal((await runAudit(directory, flags, NEXT_DAY))[0], 0);
   net.setFault(dropConnection, [2, 3]);
   assert.deepEqual(await runAudit(directory, flags, NEXT_DAY), [1, "unavailable"]);
+});
+
+test("a mirror's URL can have a password", async (t) => {
+  const net = await startNetwork(t, 3);
+  const header = await net.publishRound(["a"]);
+  const fileUrl = await serveDirectory(t, await createMirror(t, net, 1));
+  const url = await startServer(t, async (request, response) => {
+    if (request.headers.authorization !== `Basic ${Buffer.from("user:p@ss\u00e9").toString("base64")}`) return void response.writeHead(401).end();
+    const answer = await fetch(fileUrl + request.url);
+    response.writeHead(answer.status).end(Buffer.from(await answer.arrayBuffer()));
+  });
+  net.setFault(limitToPaths(/transcript/, refuseWith(410, "pruned")));
+  const verified = await createRoundVerifier({ mirror: url.replace("//", "//user:p%40ss\u00e9@") })(net.createClient(), header, {});
+  assert.equal(verified.header.header_hash, header.header_hash);
 });

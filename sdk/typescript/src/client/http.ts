@@ -37,6 +37,13 @@ export function joinLocation(location: string, path: string): string {
   return `${location.replace(/\/+$/, "")}/${path}`;
 }
 
+const USER_INFO_PATTERN = /^(https?:\/\/)([^/\\?#]*)@/i;
+
+function formatBasicAuthorization(userInfo: string): string {
+  const bytes = userInfo.replace(/[^ -~]+/g, encodeURIComponent).replace(/%([\da-f]{2})/gi, (_, hex: string) => String.fromCharCode(parseInt(hex, 16)));
+  return `Basic ${btoa(userInfo.includes(":") ? bytes : `${bytes}:`)}`;
+}
+
 /** Returns the body of a 200 response. Throws an OperatorError. */
 export async function fetchBody(url: string, request: HttpRequest): Promise<Uint8Array> {
   const controller = new AbortController();
@@ -53,7 +60,9 @@ export async function fetchBody(url: string, request: HttpRequest): Promise<Uint
   request.signal.addEventListener("abort", abortRequest);
   resetStallTimer(request.waitMs ?? 0);
   try {
-    const response = await fetch(url, {
+    const userInfo = USER_INFO_PATTERN.exec(url)?.[2]; // fetch refuses a URL that has it.
+    const response = await fetch(url.replace(USER_INFO_PATTERN, "$1"), {
+      ...(userInfo && { headers: { Authorization: formatBasicAuthorization(userInfo) } }),
       // Without a Content-Type header a browser needs no CORS preflight, which saves a round trip.
       ...(request.body && { method: "POST", body: new Uint8Array(request.body) }),
       signal: controller.signal,

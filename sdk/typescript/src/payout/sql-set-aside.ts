@@ -1,7 +1,7 @@
 // Finds the outputs that the wallet's function refuses, in the rounds of the option `setAsideRounds`.
 import { bytesToHex } from "@noble/hashes/utils.js";
 import type { Output } from "../client/follow.js";
-import { hasSqlState, runGuarded, type SqlQuery } from "./sql-database.js";
+import { hasSqlState, runGuarded, type SqlDatabase, type SqlQuery } from "./sql-database.js";
 import { cloneSettlement, type Settlement } from "./store.js";
 
 /** The SQLSTATE classes of lost connections, conflicts, exhausted resources, locks, cancellations and I/O errors. */
@@ -10,6 +10,9 @@ const SERVER_FAULT_PATTERN = /^(08|40|53|55|57|58)\w{3}$/;
 const SQLITE_FAULT_CODES = [5, 6, 7, 8, 9, 10, 11, 13, 14];
 /** The codes with which Node.js and its fetch report a timeout or a failed connection. */
 const CONNECTION_FAULT_PATTERN = /^(ECONN\w+|ETIMEDOUT|EPIPE|E(HOST|NET)(UNREACH|DOWN)|ENOTFOUND|EAI_AGAIN|UND_ERR_(SOCKET|\w+_TIMEOUT))$/;
+/** Reads only the tables with a deferred foreign key. */
+const LIST_SQLITE_DEFERRED_VIOLATIONS = `SELECT tables.name FROM sqlite_master AS tables CROSS JOIN pragma_foreign_key_check(tables.name)
+  WHERE tables.type = 'table' AND tables.sql LIKE '%INITIALLY%DEFERRED%' AND (SELECT foreign_keys FROM pragma_foreign_keys)`;
 
 /** Reports whether `error`, or its cause, is a timeout, a cancellation or a failed connection on the wallet's side. */
 function isInterruption(error: unknown): boolean {
@@ -24,7 +27,12 @@ function isSqliteFault(error: unknown): boolean {
 }
 
 /** Returns `settlement` without the outputs that `apply` refuses, and adds those to petrel_refused_outputs. */
-export async function setAsideRefusedOutputs(query: SqlQuery, settlement: Settlement, apply: (query: SqlQuery, settlement: Settlement) => Promise<unknown>): Promise<Settlement> {
+export async function setAsideRefusedOutputs(
+  { lockStatements }: SqlDatabase, query: SqlQuery, settlement: Settlement, apply: (query: SqlQuery, settlement: Settlement) => Promise<unknown>,
+): Promise<Settlement> {
+  // These checks would otherwise fail only the commit. In SQLite, rows from a time without enforcement do not.
+  const countDeferredViolations = async (): Promise<number> => (await query(lockStatements ? "SET CONSTRAINTS ALL IMMEDIATE" : LIST_SQLITE_DEFERRED_VIOLATIONS)).length;
+  const earlierCount = lockStatements ? 0 : await countDeferredViolations();
   /** Calls `apply` with `outputs` and no charges, undoes its writes, and returns its error. It throws a failure that no payload has caused. */
   async function probeOutputs(outputs: Output[]): Promise<{ error: unknown } | undefined> {
     let refusal: { error: unknown } | undefined;
@@ -32,6 +40,7 @@ export async function setAsideRefusedOutputs(query: SqlQuery, settlement: Settle
     try {
       // The probe has its own query, so that a concurrent task of a failed `apply` cannot write after the rollback.
       await runGuarded(query, (probeQuery) => apply(probeQuery, cloneSettlement({ ...settlement, outputs, published: [], expired: [], otherPublications: [] })));
+      if ((await countDeferredViolations()) > earlierCount) throw new Error("a deferred FOREIGN KEY constraint failed");
     } catch (error) {
       if (hasSqlState(error, SERVER_FAULT_PATTERN) || isSqliteFault(error) || isInterruption(error)) throw error;
       refusal = { error };

@@ -72,7 +72,7 @@ export class SqlStore implements PayoutStore {
       const settlement = result.value;
       const { header, outputs, published, expired, otherPublications, checkpoint } = settlement;
       if (lockStatements) await query(EXTEND_IDLE_TIMEOUT, [outputs.length + expired.length]);
-      const accepted = settlement.allowsSetAside && outputs.length > 0 ? await setAsideRefusedOutputs(query, settlement, applySettlement) : settlement;
+      const accepted = settlement.allowsSetAside && outputs.length > 0 ? await setAsideRefusedOutputs(this.database, query, settlement, applySettlement) : settlement;
       // The function would take a settlement that only records the start for an abandonment. The charges' rows are locked last, because a repeated addCharge waits for them.
       if (header || settlement.closesNetwork) await applySettlement(query, cloneSettlement(accepted));
       await writeOutcome(query, published, { status: "published", round: header?.round ?? 0 });
