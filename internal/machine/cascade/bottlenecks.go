@@ -67,6 +67,8 @@ func (d *diagnoser) hasSlowLink(operator int, report Diagnosis, rowCount int) bo
 		isLow := func(rate uint64) bool {
 			return rate < other.ProbeRate/minDiagnosedSlowdown && getTransferTime(rowCount, float64(max(rate, 1))) > d.stragglers.getMaxStepTime(rowCount)
 		}
-		return other.Unanswered.Contains(operator) && isLow(report.SendRate) || report.Unanswered.Contains(witness) && isLow(report.ReceiveRate)
+		// Downloads by malicious operators can fill the witness's uplink, and so delay its padding.
+		isFlooded := other.SendRate > 2*other.ProbeRate
+		return other.Unanswered.Contains(operator) && isLow(report.SendRate) || report.Unanswered.Contains(witness) && isLow(report.ReceiveRate) && !isFlooded
 	})
 }
