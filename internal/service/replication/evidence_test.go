@@ -44,16 +44,27 @@ func TestEvidenceThatAPeerSignsAgainstItselfHasALimit(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			archivetest.RunInBubble(t, func(t *testing.T) {
-				keys, peer := archivetest.GetRounds()[0].Network.GetKeys(3), archivetest.NewFixture(t)
+				network, peer := archivetest.GetRounds()[0].Network, archivetest.NewFixture(t)
 				for round := range uint64(4) {
 					list := bytes.Repeat([]byte{byte(round)}, test.fileSize)
 					stage := roundrecord.Stage{Round: round + 1, RowCount: test.rowCount, Position: 1, Operator: 3, OutputList: contenthash.Sum(list)}
-					peer.SaveBatchEvidence(roundrecord.NewBadListEvidence(roundrecord.SignedStage{Stage: stage, Signature: keys.Sign(stage.Statement())}), list)
+					peer.SaveBatchEvidence(roundrecord.NewBadListEvidence(roundrecord.SignedStage{Stage: stage, Signature: network.GetKeys(3).Sign(stage.Statement())}), list)
 				}
 				f := archivetest.NewFixture(t, peer)
-				time.Sleep(time.Minute)
+				time.Sleep(10 * time.Minute)
 				if count := len(f.GetEvidence()); count != test.expectedCount {
 					t.Errorf("%d items are copied, expected %d", count, test.expectedCount)
+				}
+
+				var decisions [2]roundrecord.Certificate
+				for index := range decisions {
+					statement := protocol.Statement{Type: protocol.TypeCommit, Round: 9, Digest: protocol.Hash{byte(index)}}
+					decisions[index] = roundrecord.Certificate{Statement: statement, Signatures: network.SignQuorum(statement)}
+				}
+				peer.SaveBatchEvidence(roundrecord.NewTwoDecisionsEvidence(decisions[0], decisions[1]), nil)
+				time.Sleep(time.Minute)
+				if count := len(f.GetEvidence()); count != test.expectedCount+1 {
+					t.Errorf("%d items a minute after a fork, expected %d", count, test.expectedCount+1)
 				}
 			})
 		})
