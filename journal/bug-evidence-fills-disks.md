@@ -10,6 +10,6 @@ Status: fixed
 
 **Fix.** An operator copies files only while all its evidence fits 1 GiB, and a sixteenth of the free space of the fuller disk. It refuses, before any download, an item with more rows than both its round and the network file's `max_round_size`.
 
-**Cost.** A malicious operator can use up that budget, though only by proving its own guilt. Later evidence with files then stays with its finders, whom `status` names as sole holders. Evidence of a fork or a lost receipt has no files, and is always copied. It has its own backoff: in the first form of this fix, each refused item could delay it by 30 minutes.
+**Cost.** A malicious operator can use up that budget, though only by proving its own guilt. Later evidence with files then stays with its finders, whom `status` names as sole holders. Evidence of a fork or a lost receipt has no files, and is always copied. It has its own worker. Testers of two earlier forms of this fix read that a refused item, or a stalled file, could delay it by many minutes.
 
 **Test.** `replication.TestEvidenceThatAPeerSignsAgainstItselfHasALimit`. The tester's script passes with one disk and with two. With a row count of `max_round_size`, the tester's runs kept their free space too.

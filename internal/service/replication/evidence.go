@@ -72,45 +72,33 @@ type evidenceBackoff struct {
 	nextIndex int // The item after the failed one, so that a damaged item blocks no other.
 }
 
-// evidenceSource separates forks and lost receipts, which accuse nobody, from the items that may exceed the budget.
-type evidenceSource struct {
-	peer       int
-	hasAccused bool
-}
-
 // runEvidenceDownloads copies the evidence that peers list and the archive lacks, until Close.
-// The backoff is by peer, so that a malicious one cannot keep it busy.
-func (s *Service) runEvidenceDownloads() {
-	backoffs := map[evidenceSource]evidenceBackoff{}
+// The backoff is by peer, so that a malicious one cannot keep it busy. Forks and lost
+// receipts accuse nobody, and have their own call, so that they wait for no file.
+func (s *Service) runEvidenceDownloads(hasAccused bool) {
+	backoffs := map[int]evidenceBackoff{}
 	for {
 		select {
 		case <-s.ctx.Done():
 			return
 		case <-time.After(surveyInterval):
 		}
-		for _, hasAccused := range []bool{false, true} {
-			for peer, report := range s.getSurvey().inventories {
-				source := evidenceSource{peer, hasAccused}
-				backoffs[source] = s.copyEvidence(source, report.Evidence, backoffs[source])
+		for peer, report := range s.getSurvey().inventories {
+			backoff := backoffs[peer]
+			for offset := range report.Evidence {
+				index := (backoff.nextIndex + offset) % len(report.Evidence)
+				key := report.Evidence[index]
+				if (key.Operator != 0) != hasAccused || time.Since(backoff.failedAt) < backoff.delay || key.IsCoveredBy(s.config.Archive.ListEvidenceKeys()) {
+					continue
+				}
+				if err := s.adoptEvidence(peer, key); err != nil && s.ctx.Err() == nil {
+					s.config.Logger.Warn("cannot copy a peer's evidence yet", "peer", peer, "round", key.Round, "error", err)
+					backoffs[peer] = evidenceBackoff{time.Now(), min(max(2*backoff.delay, minRetryDelay), maxRetryDelay), index + 1}
+					break
+				}
 			}
 		}
 	}
-}
-
-// copyEvidence adopts the items of source among keys, up to the first failure, and returns the new backoff.
-func (s *Service) copyEvidence(source evidenceSource, keys []archive.EvidenceKey, backoff evidenceBackoff) evidenceBackoff {
-	for offset := range keys {
-		index := (backoff.nextIndex + offset) % len(keys)
-		key := keys[index]
-		if (key.Operator != 0) != source.hasAccused || time.Since(backoff.failedAt) < backoff.delay || key.IsCoveredBy(s.config.Archive.ListEvidenceKeys()) {
-			continue
-		}
-		if err := s.adoptEvidence(source.peer, key); err != nil && s.ctx.Err() == nil {
-			s.config.Logger.Warn("cannot copy a peer's evidence yet", "peer", source.peer, "round", key.Round, "error", err)
-			return evidenceBackoff{time.Now(), min(max(2*backoff.delay, minRetryDelay), maxRetryDelay), index + 1}
-		}
-	}
-	return backoff
 }
 
 // adoptEvidence downloads, verifies and stores one item of peer.

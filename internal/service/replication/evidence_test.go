@@ -2,6 +2,8 @@ package replication_test
 
 import (
 	"bytes"
+	"net/http"
+	"strings"
 	"testing"
 	"time"
 
@@ -44,24 +46,16 @@ func TestEvidenceThatAPeerSignsAgainstItselfHasALimit(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			archivetest.RunInBubble(t, func(t *testing.T) {
-				network, peer := archivetest.GetRounds()[0].Network, archivetest.NewFixture(t)
+				peer := archivetest.NewFixture(t)
 				for round := range uint64(4) {
-					list := bytes.Repeat([]byte{byte(round)}, test.fileSize)
-					stage := roundrecord.Stage{Round: round + 1, RowCount: test.rowCount, Position: 1, Operator: 3, OutputList: contenthash.Sum(list)}
-					peer.SaveBatchEvidence(roundrecord.NewBadListEvidence(roundrecord.SignedStage{Stage: stage, Signature: network.GetKeys(3).Sign(stage.Statement())}), list)
+					saveBadList(peer, round+1, test.rowCount, test.fileSize)
 				}
 				f := archivetest.NewFixture(t, peer)
 				time.Sleep(10 * time.Minute)
 				if count := len(f.GetEvidence()); count != test.expectedCount {
 					t.Errorf("%d items are copied, expected %d", count, test.expectedCount)
 				}
-
-				var decisions [2]roundrecord.Certificate
-				for index := range decisions {
-					statement := protocol.Statement{Type: protocol.TypeCommit, Round: 9, Digest: protocol.Hash{byte(index)}}
-					decisions[index] = roundrecord.Certificate{Statement: statement, Signatures: network.SignQuorum(statement)}
-				}
-				peer.SaveBatchEvidence(roundrecord.NewTwoDecisionsEvidence(decisions[0], decisions[1]), nil)
+				saveFork(peer)
 				time.Sleep(time.Minute)
 				if count := len(f.GetEvidence()); count != test.expectedCount+1 {
 					t.Errorf("%d items a minute after a fork, expected %d", count, test.expectedCount+1)
@@ -69,4 +63,41 @@ func TestEvidenceThatAPeerSignsAgainstItselfHasALimit(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestStalledEvidenceFileDelaysNoFork(t *testing.T) {
+	archivetest.RunInBubble(t, func(t *testing.T) {
+		peer := archivetest.NewFixture(t)
+		hash := saveBadList(peer, 1, 2, 1000)
+		f := archivetest.NewFixture(t, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			if strings.HasSuffix(request.URL.Path, hash.String()) {
+				saveFork(peer)
+				<-request.Context().Done()
+			} else {
+				peer.ServeHTTP(writer, request)
+			}
+		}))
+		time.Sleep(19 * time.Second)
+		if items := f.GetEvidence(); len(items) != 1 || items[0].Kind != protocol.EvidenceTwoDecisions {
+			t.Errorf("evidence %+v before the download's timeout, expected the fork", items)
+		}
+	})
+}
+
+// saveBadList gives holder evidence of a list with a wrong size, and returns the list's hash.
+func saveBadList(holder *archivetest.Fixture, round uint64, rowCount, fileSize int) protocol.Hash {
+	list := bytes.Repeat([]byte{byte(round)}, fileSize)
+	stage := roundrecord.Stage{Round: round, RowCount: rowCount, Position: 1, Operator: 3, OutputList: contenthash.Sum(list)}
+	signature := archivetest.GetRounds()[0].Network.GetKeys(3).Sign(stage.Statement())
+	holder.SaveBatchEvidence(roundrecord.NewBadListEvidence(roundrecord.SignedStage{Stage: stage, Signature: signature}), list)
+	return stage.OutputList
+}
+
+func saveFork(holder *archivetest.Fixture) {
+	var decisions [2]roundrecord.Certificate
+	for index := range decisions {
+		statement := protocol.Statement{Type: protocol.TypeCommit, Round: 9, Digest: protocol.Hash{byte(index)}}
+		decisions[index] = roundrecord.Certificate{Statement: statement, Signatures: archivetest.GetRounds()[0].Network.SignQuorum(statement)}
+	}
+	holder.SaveBatchEvidence(roundrecord.NewTwoDecisionsEvidence(decisions[0], decisions[1]), nil)
 }

@@ -77,7 +77,8 @@ func Start(config Config) *Service {
 	s.workers.Go(func() { s.runRepairs(s.listQueue, s.repairLists) })
 	s.workers.Go(func() { s.runRepairs(s.transcriptQueue, s.repairTranscript) })
 	s.workers.Go(s.runSurveys)
-	s.workers.Go(s.runEvidenceDownloads)
+	s.workers.Go(func() { s.runEvidenceDownloads(true) })
+	s.workers.Go(func() { s.runEvidenceDownloads(false) })
 	return s
 }
 
