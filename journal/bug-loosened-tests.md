@@ -37,4 +37,4 @@ Times are simulated. "Read" means that the test's source was read, and its old f
 | The forced order of the unsigned-list test | Read: it forces the redo that its assertions are about. In the other order there is no second list to compare. | As strict |
 | The later injection of `FuzzPeerMessage` | Read: no frame arrives before the proposal, and no header before the decision. The model's signatures can be forged, so an earlier frame could certify anything. | Open |
 | Stale runs of 100,000 seeds and of the whole race suite; rules with only a unit test; Windows | Not repeated for this release | Open |
-| The stolen-key procedure | Read: `opstest` runs a handover that replaces one identity key, and the replacement of an issuer, in separate tests. | Open as a whole |
+| The stolen-key procedure | Read: `opstest` runs a handover that replaces one identity key, and the replacement of an issuer, in separate tests. Run: an independent model tester did both together once, without a thief, alerts or a payout worker. | Open as a whole |
