@@ -17,6 +17,7 @@ Independent model testers of 0.3.0 left these leads unproven. "Read" means that 
 | Honest holders count as sources of wrong bytes | Read: [fixed earlier](bug-stale-private-copy.md), by the file names in status messages. |
 | Two liars get a file of the transcript deleted | Read: [that fix](bug-transcript-file-dropped.md) does not depend on their number. |
 | Blocked uploads hold memory | Read: true, and bounded at 256 MiB for each malicious peer. With the largest flood and a round of the default size, that fits 8 GiB. Not changed. |
+| Replays of a whole round to all nine delay it; a rounds disk that is full for over 16 rounds; retransmissions on a round trip of over 1 s | Not run. The first two have the causes of [one](bug-replays-make-operator-unready.md) and [another](bug-decided-batches-never-fetched.md) fixed bug. |
 | A falsely accused operator that then crashes is never excluded | Refuted: its wait budget excludes it. In 160 simulated rounds with crashes from the cutoff on, the slowest took 5.5 s. `simulation.TestFalselyAccusedOperatorIsExcludedAfterItCrashes` |
 | The plan at the end of [the entry on disputes](dispute-order.md) | Ran: it is in `plans.jsonl`, and passes. |
 | The bound of 175 s | Ran: `TestDocumentedBoundFollowsFromConstants` computes each row of its table from the code. Stored charges and outliers apply only after a restart or from the third epoch, which the bound excludes. |

@@ -17,6 +17,10 @@ These came from model testers of release 0.3.0, and from a model's review of the
 | A wiped operator's old seal names a batch that nobody has | Read | The round must stay undecided through the whole recovery. Eight connected peers decide it first, so this takes more than four faults. |
 | Requests in progress at SIGTERM | Ran | Refuted. In 16 stops, all 1,600 waiting submissions got their replies, and the operator exited with 0 within 3.9 s. Beside them were long polls, silent connections, stalled uploads and stalled readers. One body that arrived 1.8 s after the signal got no reply, since the grace period ends at 3 s. |
 | A directory in place of a round's file is not repaired | Read | Left. No fault of a disk causes it, the round answers 503, and its count of missing transcripts shows it. |
+| Another site of the same nginx logs a lookup | Read | True for a request with `http://` or without the host name, which a client of an `https://` URL does not send. The shipped file leaves other sites' logs alone, and the manual now says so. |
+| `Range: bytes=-1` on an empty list; "publication is behind" is undocumented | Read | Both were corrected earlier. |
+| One peer claims for ever that it is scanning its archive | Read | True: a lost transcript then gets 503 in place of 410. Claiming to hold it has the same effect. |
+| A recovery reply may list any number of tips | Read | The decoder admits 131,072, and an operator scans them for 3 s of running time after a reboot. Not changed. |
 | File systems without birth times; leftover copies of keys; a self-restart that needs a passphrase; the leads on handovers and the genesis time | Ran | Fixed earlier, each with its own entry |
 
 ## Do the tests fail without their fixes?
