@@ -9,6 +9,7 @@ import (
 
 	"petrel.example/petrel/client/wire"
 	"petrel.example/petrel/internal/machine"
+	"petrel.example/petrel/protocol"
 )
 
 // findConnected returns a largest set of ready operators in which none suspects
@@ -113,8 +114,8 @@ func assessDiskReplacement(operators []operatorStatus, failureMargin int) (resul
 		result.Obstacle = fmt.Sprintf("%d transcripts have too few copies", repairableCount)
 	case failureMargin < 1:
 		result.Obstacle = "no quorum would be left to restore it from"
-		if slow := listSlow(operators, findConnected(operators)); len(slow) > 0 {
-			result.Obstacle = fmt.Sprintf("no quorum would be left without operators %v, which are slow", slow)
+		if connected := findConnected(operators); connected.Len() > protocol.ComputeQuorum(len(operators)) && len(listSlow(operators, connected)) > 0 {
+			result.Obstacle = fmt.Sprintf("no quorum would be left without operators %v, which are slow", listSlow(operators, connected))
 		}
 	}
 	result.IsSafe = result.Obstacle == ""

@@ -107,4 +107,10 @@ func TestDiskReplacementAdviceNamesSlowOperators(t *testing.T) {
 	if obstacle := assessDiskReplacement(operators, 0).Obstacle; !strings.Contains(obstacle, "operators [3], which are slow") {
 		t.Errorf("obstacle %q, expected it to name operator 3 as slow", obstacle)
 	}
+	for offset := 5; offset < len(operators); offset++ {
+		operators[offset].State = wire.StateHalted
+	}
+	if obstacle := assessDiskReplacement(operators, 0).Obstacle; strings.Contains(obstacle, "slow") {
+		t.Errorf("obstacle %q with five ready operators, expected no slow one in it", obstacle)
+	}
 }

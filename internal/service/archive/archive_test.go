@@ -103,15 +103,27 @@ func TestPublicationTimesStayInOrderAfterInterruptedCatchUp(t *testing.T) {
 }
 
 func TestPublicationTimesFollowACorrectedClock(t *testing.T) {
-	archivetest.RunInBubble(t, func(t *testing.T) {
-		f, round := archivetest.NewFixture(t), archivetest.GetRounds()[0]
-		archive.SetLastPublicationTime(f.Archive, time.Now().Add(24*time.Hour))
-		f.RequireError(f.RunWriteJob(round), nil)
-		f.RequireError(f.RunPublishJob(round), nil)
-		if publishedAt := cryptotest.Must(f.GetRound(1)).PublishedAt; time.Since(publishedAt).Abs() > time.Minute {
-			t.Errorf("publication time %v, expected about %v", publishedAt, time.Now())
-		}
-	})
+	// The times are relative to the cutoff of round 1.
+	for name, test := range map[string]struct{ previous, now, expected time.Duration }{
+		"was ahead":  {24 * time.Hour, time.Second, time.Second},
+		"is behind":  {-time.Minute, -5 * time.Minute, -time.Minute},
+		"small step": {10 * time.Second, time.Second, 10 * time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			archivetest.RunInBubble(t, func(t *testing.T) {
+				round := archivetest.GetRounds()[0]
+				cutoff := round.Network.Cutoff(1)
+				time.Sleep(time.Until(cutoff.Add(test.now)))
+				f := archivetest.NewFixture(t)
+				archive.SetLastPublicationTime(f.Archive, cutoff.Add(test.previous))
+				f.RequireError(f.RunWriteJob(round), nil)
+				f.RequireError(f.RunPublishJob(round), nil)
+				if actual := cryptotest.Must(f.GetRound(1)).PublishedAt.Sub(cutoff); actual != test.expected {
+					t.Errorf("publication time %v after the cutoff, expected %v", actual, test.expected)
+				}
+			})
+		})
+	}
 }
 
 func TestRetentionKeepsListsAndCanBeUndone(t *testing.T) {

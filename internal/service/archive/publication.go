@@ -12,6 +12,9 @@ import (
 // maxConcurrentRecords is the number of headers that are synced at once during catch-up.
 const maxConcurrentRecords = 32
 
+// maxHiddenClockStep is the largest step back of the clock that always leaves publication times in order.
+const maxHiddenClockStep = time.Minute
+
 // publishRounds stores headers and starts to serve them. Only the last round's
 // lists are needed to take part in the next round, so the lists of earlier
 // rounds, and all missing transcripts, are left to the background.
@@ -87,8 +90,11 @@ func (a *Archive) setPublicationTime(stored *record) {
 	if publishedAt.IsZero() {
 		publishedAt = now
 	}
-	// A lastPublishedAt after now is from a clock that was ahead.
-	if publishedAt.After(a.lastPublishedAt) || a.lastPublishedAt.After(now) {
+	// The clock was ahead, or is now behind. In both cases the round is published after its cutoff.
+	if cutoff := a.config.Network.Cutoff(stored.Round.Round); a.lastPublishedAt.Sub(now) > maxHiddenClockStep && a.lastPublishedAt.After(cutoff) {
+		a.lastPublishedAt = cutoff.UTC()
+	}
+	if publishedAt.After(a.lastPublishedAt) {
 		a.lastPublishedAt = publishedAt
 	}
 	stored.Round.PublishedAt = a.lastPublishedAt
