@@ -18,7 +18,7 @@ These runs had no malicious operator, wrong clock or full-size round.
 |---|---|
 | Healthy operators report `no_quorum`, or are ready while 20 rounds behind. | Seen on a saturated core. In two reruns with overdue rounds of 1 s (3,847 statuses), none lacked a quorum after the start, and none was ready over two rounds behind. By the code, an event loop that is 1.5 s late counts as paused, and a lag is tolerated for 2 s of running time, however many rounds pass. |
 | An abandonment refunds a charge that was added after a worker of 0.3.0 had paid its submission as an uncharged input, if no later round was consumed. | Read |
-| At 2 Mbit/s, an operator with a new disk was ready after 52 s, and then refused all 33 submissions. | Seen once, behind a proxy |
+| At 2 Mbit/s, an operator with a new disk was ready after 52 s, and then refused all 33 submissions. | Seen once, behind a proxy. In three reruns with 1, 24 and 32 earlier lanes, it was ready after 12 to 21 s, and gave receipts at once. |
 | `TestFloodedOperatorServesValidSubmissions` gets a 429 for the other client. Sparing short queues made another test hang, and was dropped. | Seen once, on an overloaded core |
 
 ## Refuted leads
