@@ -4,10 +4,12 @@ import (
 	"testing"
 
 	"petrel.example/petrel/internal/machine/intake"
+	"petrel.example/petrel/internal/testing/knownbug"
 )
 
 func TestResumedLaneBeyondTheTipQuotaIsReplaced(t *testing.T) {
 	c, laneCount := newCluster(t, 3), intake.GetMaxTipCount(3)
+	excessSubmissions := encodeAll(c.network.GenerateSubmissions(1, 1))
 	var frames [][]byte
 	for range laneCount {
 		frames = append(frames, encodeFrame(c.network.NewBatch(1, c.network.GenerateSubmissions(1, 1))))
@@ -23,7 +25,9 @@ func TestResumedLaneBeyondTheTipQuotaIsReplaced(t *testing.T) {
 		}
 		c.waitUntil("the operator holds its lanes", func() bool { return c.countBatched(operator, 1) == heldCount })
 		if operator == 1 {
-			c.waitUntil("a new lane", func() bool { return c.submitNew().Problem != nil && c.countBatched(1, 1) > heldCount })
+			c.waitUntil("a new lane", func() bool {
+				return c.getNode(1).Submit(t.Context(), excessSubmissions)[0].Problem != nil && c.countBatched(1, 1) > heldCount
+			})
 		}
 		c.getNode(operator).stop()
 	}
@@ -31,4 +35,10 @@ func TestResumedLaneBeyondTheTipQuotaIsReplaced(t *testing.T) {
 		c.startNode(operator)
 	}
 	c.waitUntil("a receipt", func() bool { return c.submitNew().Problem == nil })
+
+	var violation error
+	if problem := c.getNode(1).Submit(t.Context(), excessSubmissions)[0].Problem; problem != nil {
+		violation = problem
+	}
+	knownbug.ExpectFailure(t, "excess-lane-resend-times-out", violation)
 }
