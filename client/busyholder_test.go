@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"net/http"
+	"os"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -101,5 +102,30 @@ func TestSlowHolderOfAPrunedRoundIsAwaited(t *testing.T) {
 	})}, 3)
 	if outputs, err := c.GetVerifiedOutputs(t.Context(), header); len(outputs) != 1 {
 		t.Errorf("%d outputs and error %v, expected 1 output", len(outputs), err)
+	}
+}
+
+func TestRequestTimeoutOfAMirrorEndsNoFollower(t *testing.T) {
+	t.Parallel()
+	cluster, directory := apitest.Start(t, 3), t.TempDir()
+	os.CopyFS(wire.FormatRoundLocation(directory, 1), publishSubmissions(cluster, 1, 1).Publish())
+	cluster.SetFaults(apitest.Faults{Intercept: func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
+		if strings.Contains(request.URL.Path, "/transcript/") {
+			writeProblem(writer, wire.CodePruned)
+		} else {
+			honest.ServeHTTP(writer, request)
+		}
+	}})
+	var hasRetried atomic.Bool
+	mirror := startServer(t, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if hasRetried.Load() {
+			http.FileServer(http.Dir(directory)).ServeHTTP(writer, request)
+		} else {
+			writer.WriteHeader(http.StatusRequestTimeout)
+		}
+	}))
+	c := newClient(t, cluster, client.Options{Mirror: mirror, OnRetry: func(error) { hasRetried.Store(true) }})
+	if err := followToFirstOutput(t, c, newOutputID(cluster, 1, 0)); err != nil {
+		t.Error(err)
 	}
 }

@@ -112,5 +112,7 @@ func TestForkIsFoundInABranchThatIsSeveralRoundsBehind(t *testing.T) {
 		cluster.PublishRound()
 	}
 	expectFork(t, cluster, getError(newClient(t, cluster, client.Options{}).Lookup(t.Context(), protocol.SubmissionID{Label: 3})))
+	_, _, err := newClient(t, cluster, client.Options{}).CompareRound(t.Context(), 4)
+	expectFork(t, cluster, err)
 	expectFork(t, cluster, newClient(t, cluster, client.Options{}).FollowRounds(t.Context(), 3, func(*client.Client, *wire.Round) error { return errStopFollowing }))
 }

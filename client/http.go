@@ -173,7 +173,7 @@ func parseErrorResponse(response *http.Response) error {
 		}
 	}
 	switch status := response.StatusCode; {
-	case status >= 500 || status == http.StatusTooManyRequests:
+	case status >= 500 || status == http.StatusTooManyRequests || status == http.StatusRequestTimeout:
 		return fmt.Errorf("%w: HTTP %d", ErrUnreachable, status)
 	case status >= 300 && status < 400:
 		return newInvalidResponseError("HTTP %d: redirects are not followed", status)

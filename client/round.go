@@ -167,7 +167,11 @@ func (c *Client) compareOperatorRounds(ctx context.Context, number uint64) (roun
 		}
 		operators, holders = append(operators, answer.endpoint.index), append(holders, answer.endpoint)
 	}
-	c.logHeaders(ctx, holders, slices.DeleteFunc(laggingRounds, func(round uint64) bool { return round == 0 }))
+	if laggingRounds = slices.DeleteFunc(laggingRounds, func(round uint64) bool { return round == 0 }); len(laggingRounds) > 0 {
+		if c.logHeaders(ctx, holders, laggingRounds); c.headers.getFork() != nil {
+			return nil, nil, c.headers.getFork()
+		}
+	}
 	slices.Sort(operators)
 	return round, operators, nil
 }

@@ -6,7 +6,7 @@ Status: fixed
 
 **Cause.** A worker looked for the record only at its start. The commit that stores it keeps the checkpoint's sequence, so the first worker saw no conflict.
 
-**Fix.** In both SDKs, the commit of a network's round 1 also compares the recorded start. The worker then stops with `ErrEarlierInput`.
+**Fix.** In both SDKs, each round's commit also compares the recorded start. The worker then stops with `ErrEarlierInput`. A second tester found that the first version missed a running worker with another `After`.
 
 **Cost.** None.
 

@@ -17,8 +17,9 @@ These runs had no malicious operator, wrong clock or full-size round.
 | Lead | Basis |
 |---|---|
 | Healthy operators report `no_quorum`, or are ready while 20 rounds behind. | Seen on a saturated core. In two reruns with overdue rounds of 1 s (3,847 statuses), none lacked a quorum after the start, and none was ready over two rounds behind. By the code, an event loop that is 1.5 s late counts as paused, and a lag is tolerated for 2 s of running time, however many rounds pass. |
-| An abandonment refunds a charge that was added after a worker of 0.3.0 had paid its submission as an uncharged input, if no later round was consumed. | Read |
 | At 2 Mbit/s, an operator with a new disk was ready after 52 s, and then refused all 33 submissions. | Seen once, behind a proxy. In three reruns with 1, 24 and 32 earlier lanes, it was ready after 12 to 21 s, and gave receipts at once. |
+| The Go examples ignore the flags after a positional argument. | Read |
+| A follower ends with `pruned` while the only holder of the round restarts. | Read |
 | `TestFloodedOperatorServesValidSubmissions` gets a 429 for the other client. Sparing short queues made another test hang, and was dropped. | Seen once, on an overloaded core |
 
 ## Refuted leads
@@ -28,6 +29,7 @@ These runs had no malicious operator, wrong clock or full-size round.
 | `operator dkg` on a backup of the keys creates an empty store that counts as intact. | Ran: it refuses a directory that has not signed the network, and creates no `data/` beside a `network.json`. |
 | Nine ready operators have a margin of 0. | Ran: on a saturated core, where the network published under one round of 1 s each second. The margin omits slow operators, as the manual says. |
 | Operators that had been restarting serve a round's header, but answer 503 for its outputs. | Ran: for up to 7 s, with nine on one core. One that catches up over several rounds fetches the earlier lists in the background, and the 503 has a retry hint. |
+| With one old operator left, `mirror --to` keeps retrying at the network's last round. | Read: that round is complete only with the successor's file, which needs five old operators or `--successor`. |
 | `submit --timeout 2s` ignores its timeout while a quorum is paused. | Ran: it fails after 20 s, which is the limit of one request. The flag bounds only the retries, as the manual says. |
 
 ## The reproductions of the bugs of 0.3.0
@@ -45,4 +47,4 @@ Sixteen cases held only at a rerun, most with less load. No adapted script was s
 Of the ten other cases, eight failed in their set-up, among them that of `evidence-not-recovered`, whose rollback is now detected. These two remain:
 
 - With an unapproved successor on release 0.3.0, `lookup` with only the old file says `expired` for a submission that this successor has published. That is [an open bug](bug-lookup-misses-unapproved-successor.md).
-- On a stale mirror, `petrel-verify --mirror DIR --from 1` had not ended after 120 s on busy cores.
+- On a stale mirror, `petrel-verify --mirror DIR --from 1` had not ended after 120 s on busy cores. The unchanged script passed at a rerun.

@@ -22,12 +22,15 @@ import (
 func TestRoundExceptions(t *testing.T) {
 	t.Parallel()
 	runOnEachDatabase(t, map[string]func(*testing.T, *testLedger){
-		"UnchargedRounds":        testUnchargedRounds,
-		"PrunedRounds":           testPrunedRounds,
-		"UnchargedOutcome":       testUnchargedInputIsPublished,
-		"ImportedCharges":        testImportedCharges,
-		"BeforeTheFirstRound":    testStartIsKnownBeforeTheFirstRound,
-		"RunningWorker":          testRunningWorkerRespectsARecordedStart,
+		"UnchargedRounds":     testUnchargedRounds,
+		"PrunedRounds":        testPrunedRounds,
+		"UnchargedOutcome":    testUnchargedInputIsPublished,
+		"ImportedCharges":     testImportedCharges,
+		"BeforeTheFirstRound": testStartIsKnownBeforeTheFirstRound,
+		"RunningWorker":       func(t *testing.T, l *testLedger) { testRunningWorkerRespectsARecordedStart(t, l, nil) },
+		"RunningWorkerWithAfter": func(t *testing.T, l *testLedger) {
+			testRunningWorkerRespectsARecordedStart(t, l, &l.cluster.PublishRound().Header)
+		},
 		"AfterTheLastRound":      testAfterTheLastRound,
 		"GoStoreOf0_3_0":         func(t *testing.T, l *testLedger) { testStoreOfRelease030(t, l, "store-0.3.0.sql") },
 		"TypeScriptStoreOf0_3_0": func(t *testing.T, l *testLedger) { testStoreOfRelease030(t, l, "store-0.3.0-typescript.sql") },
@@ -139,8 +142,8 @@ func testStartIsKnownBeforeTheFirstRound(t *testing.T, l *testLedger) {
 	l.expectEntries(2, 1, 1)
 }
 
-// A worker without Options.After waits out an outage while another one records that option.
-func testRunningWorkerRespectsARecordedStart(t *testing.T, l *testLedger) {
+// A worker with wrongAfter waits out an outage while another one records the right Options.After.
+func testRunningWorkerRespectsARecordedStart(t *testing.T, l *testLedger, wrongAfter *protocol.SignedHeader) {
 	c := l.cluster
 	c.AddSubmissions(l.chargeSubmissions(c, 1, 1))
 	after := c.PublishRound().Header
@@ -149,8 +152,8 @@ func testRunningWorkerRespectsARecordedStart(t *testing.T, l *testLedger) {
 		expectError(t, l.catchUp(l, payout.Options{After: &after}), client.ErrUnreachable)
 		c.SetFaults(apitest.Faults{})
 	})
-	store := l.openStore(func(context.Context, *sql.Tx, *payout.Settlement) error { return errors.New("round 1 is paid again") })
-	expectError(t, payout.Run(t.Context(), c.Network.Network, store, payout.Options{Client: client.Options{OnRetry: func(error) { recordStart() }}}), payout.ErrEarlierInput)
+	store := l.openStore(func(context.Context, *sql.Tx, *payout.Settlement) error { return errors.New("a round is paid again") })
+	expectError(t, payout.Run(t.Context(), c.Network.Network, store, payout.Options{After: wrongAfter, Client: client.Options{OnRetry: func(error) { recordStart() }}}), payout.ErrEarlierInput)
 }
 
 func testAfterTheLastRound(t *testing.T, l *testLedger) {

@@ -9,6 +9,7 @@ import (
 
 	"petrel.example/petrel/client/payout"
 	"petrel.example/petrel/client/payout/sqlstore"
+	"petrel.example/petrel/client/wire"
 	"petrel.example/petrel/internal/crypto/cryptotest"
 	"petrel.example/petrel/internal/operator/api/apitest"
 	"petrel.example/petrel/internal/testing/knownbug"
@@ -19,6 +20,7 @@ func TestOpenBugs(t *testing.T) {
 	runOnSQLite(t, map[string]func(*testing.T, *testLedger){
 		"RestoredStore":           testRestoredStoreRefundsOnce,
 		"AbandonedHealthyNetwork": testAbandonedChargeIsPaidByNoStore,
+		"AbandonedLateCharge":     testAbandonmentRefundsNoUnrecordedInput,
 		"RefusedPayload":          testRefusedPayloadStopsNoOtherPayment,
 	})
 }
@@ -81,4 +83,20 @@ func testRefusedPayloadStopsNoOtherPayment(t *testing.T, l *testLedger) {
 		expectError(t, err, errMalformedPayload)
 	}
 	knownbug.ExpectFailure(t, "bad-payload-stops-payouts", err)
+}
+
+// The back end charges for a submission that the last round of release 0.3.0 has paid, and the network then dies.
+func testAbandonmentRefundsNoUnrecordedInput(t *testing.T, l *testLedger) {
+	submissions := l.cluster.GenerateSubmissions(1, 1)
+	charge := newCharge(l.cluster, submissions[0])
+	l.cluster.AddSubmissions(submissions)
+	l.cluster.PublishRound()
+	l.consumeAsRelease030()
+	expectError(t, l.debitAccount(charge), nil)
+	expectError(t, payout.Abandon(t.Context(), l, l.cluster.ID), nil)
+	var violation error
+	if cryptotest.Must(l.GetOutcome(t.Context(), charge.NetworkID, charge.SubmissionID)).Status == wire.StatusExpired {
+		violation = errors.New("a paid submission was refunded")
+	}
+	knownbug.ExpectFailure(t, "abandon-refunds-unrecorded-input", violation)
 }

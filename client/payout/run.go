@@ -226,10 +226,12 @@ func (w *worker) commitSettlement(ctx context.Context, source *client.Client, se
 		var settlement *Settlement
 		var charges []Charge
 		err := w.store.Commit(ctx, func(stored Checkpoint, pending []Charge) (_ *Settlement, err error) {
-			networkID := w.checkpoint.NetworkID
-			hasOtherStart := w.checkpoint.Header == nil && stored.StartedAfter[networkID] != w.checkpoint.StartedAfter[networkID] // recordStart keeps the sequence.
-			if charges = pending; stored.Sequence != w.checkpoint.Sequence || hasOtherStart {
+			// recordStart keeps the sequence. It passes no source, and may correct the start.
+			recordedStart := stored.StartedAfter[w.checkpoint.NetworkID]
+			if charges = pending; stored.Sequence != w.checkpoint.Sequence {
 				return nil, errReloadCheckpoint
+			} else if source != nil && recordedStart != 0 && recordedStart != w.checkpoint.StartedAfter[w.checkpoint.NetworkID] {
+				return nil, fmt.Errorf("%w: another worker has since recorded round %d as Options.After", ErrEarlierInput, recordedStart)
 			} else if settlement, err = settle(pending); err != nil {
 				return nil, err
 			}

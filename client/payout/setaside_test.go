@@ -5,8 +5,10 @@ import (
 	"database/sql"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"net/http"
+	"net/url"
 	"strings"
 	"syscall"
 	"testing"
@@ -25,6 +27,7 @@ func TestSetAsideRounds(t *testing.T) {
 		"ConflictingOutputs": testConflictingOutputsAreSetAside,
 		"Interruption":       testInterruptionSetsNothingAside,
 		"DeferredConstraint": testDeferredViolationIsSetAside,
+		"DeferredOnCharges":  testDeferredConstraintOnChargesSetsNothingAside,
 		"Outage":             testFailureWithoutAnOutputSetsNothingAside,
 	})
 	runOnSQLite(t, map[string]func(*testing.T, *testLedger){"FullDatabase": testFullDatabaseSetsNothingAside})
@@ -141,6 +144,7 @@ func testInterruptionSetsNothingAside(t *testing.T, l *testLedger) {
 			_, err := (&http.Client{Timeout: time.Millisecond}).Get(service.Servers[0].URL)
 			return err
 		},
+		"dropped connection": func(*sql.Tx) error { return &url.Error{Op: "Get", Err: io.EOF} },
 		"refused connection": func(*sql.Tx) error { return &net.OpError{Op: "dial", Err: syscall.ECONNREFUSED} },
 	} {
 		var failure error
@@ -177,4 +181,24 @@ func testDeferredViolationIsSetAside(t *testing.T, l *testLedger) {
 	if refused := l.listRefusedOutputs(); len(refused) != 1 || !strings.HasPrefix(refused[0], "1:1 ") {
 		t.Errorf("refused outputs %v, expected output 1", refused)
 	}
+}
+
+// Each payment needs a row that the function writes only for the published charges, which a probe lacks.
+func testDeferredConstraintOnChargesSetsNothingAside(t *testing.T, l *testLedger) {
+	if l.db.SetMaxOpenConns(1); l.dialect == sqlstore.SQLite {
+		cryptotest.Must(l.db.Exec("PRAGMA foreign_keys = ON"))
+	}
+	l.cluster.AddSubmissions(l.chargeSubmissions(l.cluster, 1, 2))
+	l.cluster.PublishRound()
+	cryptotest.Must(l.db.Exec("CREATE TABLE escrows (id INTEGER PRIMARY KEY); CREATE TABLE payments (escrow INTEGER REFERENCES escrows DEFERRABLE INITIALLY DEFERRED)"))
+	expectError(t, l.catchUp(l.openStore(func(ctx context.Context, tx *sql.Tx, settlement *payout.Settlement) error {
+		for range settlement.Outputs {
+			cryptotest.Must(tx.Exec("INSERT INTO payments VALUES (1)"))
+		}
+		if len(settlement.Published) > 0 {
+			cryptotest.Must(tx.Exec("INSERT INTO escrows VALUES (1)"))
+		}
+		return recordSettlement(ctx, tx, settlement)
+	}), payout.Options{SetAsideRounds: []uint64{1}}), nil)
+	l.expectEntries(2, 2, 0)
 }

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"crypto"
@@ -72,6 +73,8 @@ func (b *backend) issueToken(ctx context.Context, login string, order tokenOrder
 	response, err := b.tokens.evaluateRequest(order.tokenRequest)
 	if err != nil {
 		return tokenResponse{}, err
+	} else if order.PinnedKey != nil && !bytes.Equal(order.PinnedKey, encodeBinary(b.tokens[order.Amount].PublicKey())) {
+		return tokenResponse{}, fmt.Errorf("the back end and the device have different keys for denomination %d, so nothing was debited", order.Amount)
 	}
 	return response, b.db.updateRecords(ctx, func(tx *transaction) error {
 		key := formatTokenKey(login, order.tokenRequest)

@@ -153,7 +153,7 @@ func (d device) prepareOnce(ctx context.Context, payment instruction) (withdrawa
 		return saved, err
 	}
 	token, err := d.pinnedKeys.obtainToken(int(payment.Amount), payment.encodeTokenInput(), d.seed.deriveBlind(payment), func(request tokenRequest) (response tokenResponse, err error) {
-		saved.TokenRequest, err = request, d.backend.postJSON(ctx, "/token", tokenOrder{request, d.seed.encryptBackup(payment)}, &response)
+		saved.TokenRequest, err = request, d.backend.postJSON(ctx, "/token", tokenOrder{request, d.seed.encryptBackup(payment), d.pinnedKeys[request.Amount]}, &response)
 		return response, err
 	})
 	copy(saved.Instruction.Token[:], token)

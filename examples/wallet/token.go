@@ -116,6 +116,8 @@ type tokenRequest struct {
 type tokenOrder struct {
 	tokenRequest
 	Backup []byte `json:"backup"` // A result of seed.encryptBackup.
+	// PinnedKey, if set, is the public key under which the device accepts the token. It is the same for all users.
+	PinnedKey []byte `json:"pinned_key,omitempty"`
 }
 
 type tokenResponse struct {

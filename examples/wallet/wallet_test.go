@@ -253,7 +253,14 @@ func testInvalidTokensAreNotPaid(t *testing.T, executable string) {
 
 	_, err := buyToken(t, d, "overdraft", "erin", 10)
 	expectErrorText(t, err, "insufficient funds")
-	_, err = buyToken(t, w.newDevice(t, service{url: backend.url, login: "bob"}, w.generateKeys(t, "other")), "tagged", "erin", 1)
+	other := w.newDevice(t, service{url: backend.url, login: "bob"}, w.generateKeys(t, "other"))
+	_, err = buyToken(t, other, "tagged", "erin", 1)
+	expectErrorText(t, err, "nothing was debited")
+	// Without PinnedKey, the back end answers under its own key, as a malicious one would.
+	_, err = other.pinnedKeys.obtainToken(1, []byte("tagged"), other.seed.deriveBlind(instruction{}), func(request tokenRequest) (response tokenResponse, err error) {
+		err = other.backend.postJSON(t.Context(), "/token", tokenOrder{tokenRequest: request}, &response)
+		return response, err
+	})
 	expectErrorText(t, err, "did not use the pinned key")
 }
 

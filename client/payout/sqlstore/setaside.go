@@ -8,6 +8,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"net"
+	"net/url"
 	"regexp"
 	"slices"
 	"strings"
@@ -40,6 +41,8 @@ func isServerFault(err error) bool {
 func isInterruption(err error) bool {
 	if failure, isNetworkError := errors.AsType[net.Error](err); isNetworkError && failure.Timeout() {
 		return true
+	} else if failure, isURLError := errors.AsType[*url.Error](err); isURLError && failure.Op != "parse" { // A request got no response.
+		return true
 	}
 	_, isConnectionError := errors.AsType[*net.OpError](err)
 	return isConnectionError || errors.Is(err, context.DeadlineExceeded) || errors.Is(err, context.Canceled) || errors.Is(err, driver.ErrBadConn)
@@ -69,12 +72,24 @@ func (s *Store) setAsideRefusedOutputs(ctx context.Context, tx *sql.Tx, settleme
 		}
 		return errors.New("a deferred FOREIGN KEY constraint failed")
 	}
-	filter := outputFilter{applyAndCheck, tx, *settlement}
+	filter := outputFilter{s.apply, tx, *settlement}
 	refusal, err := filter.probeOutputs(ctx, nil)
 	if err := cmp.Or(err, refusal); err != nil {
 		return err // It depends on no output.
 	}
-	settlement.Outputs, err = filter.selectAccepted(ctx, nil, settlement.Outputs)
+	if settlement.Outputs, err = filter.selectAccepted(ctx, nil, settlement.Outputs); err != nil {
+		return err
+	}
+	// A deferred constraint can depend on the charges, which probeOutputs omits, so it counts only if the whole settlement violates it.
+	filter.apply = applyAndCheck
+	if refusal, err = filter.probeSettlement(ctx, settlement); err != nil || refusal == nil {
+		return err
+	}
+	accepted, err := filter.selectAccepted(ctx, nil, settlement.Outputs)
+	if len(accepted) == 0 && len(settlement.Outputs) > 1 {
+		return cmp.Or(err, refusal)
+	}
+	settlement.Outputs = accepted
 	return err
 }
 
@@ -121,8 +136,13 @@ func (f outputFilter) recordRefusal(ctx context.Context, output client.Output, r
 
 // probeOutputs calls f.apply with outputs and no charges, and undoes its writes. err is a failure that no payload has caused.
 func (f outputFilter) probeOutputs(ctx context.Context, outputs []client.Output) (refusal, err error) {
-	tx, settlement := f.tx, f.settlement
+	settlement := f.settlement
 	settlement.Outputs, settlement.Published, settlement.Expired, settlement.OtherPublications = outputs, nil, nil, nil
+	return f.probeSettlement(ctx, &settlement)
+}
+
+func (f outputFilter) probeSettlement(ctx context.Context, settlement *payout.Settlement) (refusal, err error) {
+	tx := f.tx
 	if _, err := tx.ExecContext(ctx, "SAVEPOINT petrel_probe"); err != nil {
 		return nil, err
 	} else if refusal = f.apply(ctx, tx, settlement.Clone()); isServerFault(refusal) || isInterruption(refusal) {

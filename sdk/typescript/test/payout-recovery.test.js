@@ -1,5 +1,6 @@
 import assert from "node:assert/strict";
-import { Socket } from "node:net";
+import { once } from "node:events";
+import { createServer, Socket } from "node:net";
 import { join } from "node:path";
 import { setImmediate } from "node:timers/promises";
 import pg from "pg";
@@ -118,6 +119,15 @@ const ledgerTests = {
     await ledger.expectEntries([], [], ["paid earlier"]);
   },
 
+  async "a running worker stops once another has corrected `after`"({ net, ...ledger }) {
+    const first = await net.publishRound();
+    await ledger.sendWithdrawal("paid earlier", 2);
+    const after = await net.publishRound();
+    const intercept = (commit) => commit().then(() => ledger.runWorker(1, { after, intercept: (commit) => commit().then(() => assert.fail("killed")) }).catch(() => {}));
+    await assert.rejects(ledger.runWorker(1, { after: first, intercept }), { code: "earlier_input" });
+    await ledger.expectEntries([], [], ["paid earlier"]);
+  },
+
   async "an abandonment before the first round refunds imported charges only after a confirmation"({ net, store, database, ...ledger }) {
     const [paid] = await Promise.all([ledger.chargeWithdrawal("paid earlier", 1), ledger.chargeWithdrawal("unsent", 1)]);
     await paid.submit();
@@ -135,7 +145,14 @@ const ledgerTests = {
     await ledger.sendWithdrawal("a", 1);
     await net.publishRound();
     const [stalledUrl, failingUrl] = [await startServer(t, () => {}), await startServer(t, (request) => request.destroy())];
-    for (const [sendRequest, expected] of [[() => fetch(stalledUrl, { signal: AbortSignal.timeout(1) }), /TimeoutError/], [() => fetch(failingUrl), /fetch failed/]]) {
+    const closingServer = createServer((socket) => socket.resume().end()).listen(0, "127.0.0.1");
+    t.after(() => closingServer.close());
+    await once(closingServer, "listening");
+    for (const [sendRequest, expected] of [
+      [() => fetch(stalledUrl, { signal: AbortSignal.timeout(1) }), /TimeoutError/],
+      [() => fetch(failingUrl), /fetch failed/],
+      [() => new pg.Client({ host: "127.0.0.1", port: closingServer.address().port, user: "wallet" }).connect(), /Connection terminated/],
+    ]) {
       const target = await SqlStore.open(database, async (_, { outputs }) => outputs.length > 0 && sendRequest());
       await assert.rejects(ledger.runWorker(1, { target, setAsideRounds: [1] }), expected);
     }
@@ -196,6 +213,21 @@ const ledgerTests = {
     });
     await ledger.runWorker(1, { target, setAsideRounds: [1] });
     await ledger.expectEntries(["a", "c"], [], ["b"]);
+  },
+
+  async "a deferred constraint that needs the published charges sets nothing aside"({ net, database, ...ledger }) {
+    await Promise.all(["a", "b"].map((name) => ledger.sendWithdrawal(name, 1)));
+    await net.publishRound();
+    for (const definition of ["escrows (id INTEGER PRIMARY KEY)", "payments (escrow INTEGER REFERENCES escrows DEFERRABLE INITIALLY DEFERRED)"]) {
+      await database.runTransaction((query) => query(`CREATE TABLE ${definition}`));
+    }
+    const target = await SqlStore.open(database, async (query, settlement) => {
+      if (settlement.outputs.length > 0) await query("INSERT INTO payments VALUES (1)");
+      if (settlement.published.length > 0) await query("INSERT INTO escrows VALUES (1)");
+      await recordSettlement(query, settlement);
+    });
+    await ledger.runWorker(1, { target, setAsideRounds: [1] });
+    await ledger.expectEntries(["a", "b"], []);
   },
 
   async "the later of two conflicting outputs is set aside"({ net, database, ...ledger }) {

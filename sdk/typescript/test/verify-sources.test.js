@@ -109,3 +109,11 @@ test("a mirror's URL can have a password", async (t) => {
   const verified = await createRoundVerifier({ mirror: url.replace("//", "//user:p%40ss\u00e9@") })(net.createClient(), header, {});
   assert.equal(verified.header.header_hash, header.header_hash);
 });
+
+test("a mirror's status 408 is an outage, and no verdict on a pruned round", async (t) => {
+  const net = await startNetwork(t, 3);
+  const header = await net.publishRound(["a"]);
+  const mirror = await startServer(t, (_, response) => response.writeHead(408).end());
+  net.setFault(limitToPaths(/transcript/, refuseWith(410, "pruned")));
+  await assert.rejects(createRoundVerifier({ mirror })(net.createClient(), header, {}), { name: "RequestError", code: "unreachable" });
+});

@@ -135,7 +135,7 @@ async function readProblem(response: Response, resetStallTimer: (extraMs: number
 }
 
 function classifyStatus({ status, type }: Response): OperatorError {
-  if (status >= 500 || status === 429) return new OperatorError("unreachable", `HTTP ${status}`);
+  if (status >= 500 || status === 429 || status === 408) return new OperatorError("unreachable", `HTTP ${status}`);
   if (status === 404) return new MissingFileError("invalid_response", `HTTP ${status}`);
   if (type === "opaqueredirect" || (status >= 300 && status < 400)) return new OperatorError("invalid_response", "redirects are not followed");
   return new OperatorError("invalid_response", status === 200 ? "HTTP 200 with an HTML page, probably from a proxy" : `HTTP ${status}`);

@@ -92,9 +92,11 @@ async function followNetwork(source: Client, store: PayoutStore, start: Checkpoi
       options.signal?.throwIfAborted();
       try {
         const isCommitted = await tryCommit(store, (stored, pending) => {
-          const getStart = (checkpoint?: Checkpoint): number => checkpoint?.started_after?.[network.network_id] ?? 0;
-          const hasOtherStart = !previous.header && getStart(stored) !== getStart(previous); // recordStart keeps the sequence.
-          if (restoreCheckpoint(stored).sequence !== previous.sequence || hasOtherStart) throw new CommitConflict();
+          if (restoreCheckpoint(stored).sequence !== previous.sequence) throw new CommitConflict();
+          const recordedStart = stored?.started_after?.[network.network_id]; // recordStart keeps the sequence.
+          if (recordedStart && recordedStart !== previous.started_after?.[network.network_id]) {
+            throw new PayoutError("earlier_input", `another worker has since recorded round ${recordedStart} as the option after`);
+          }
           charges = pending;
           return (settlement = excludeEarlierInputs(settle(pending), previous, earlierRounds, options.allowEarlierInputs));
         });

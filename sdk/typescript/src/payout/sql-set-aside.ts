@@ -10,6 +10,8 @@ const SERVER_FAULT_PATTERN = /^(08|40|53|55|57|58)\w{3}$/;
 const SQLITE_FAULT_CODES = [5, 6, 7, 8, 9, 10, 11, 13, 14];
 /** The codes with which Node.js and its fetch report a timeout or a failed connection. */
 const CONNECTION_FAULT_PATTERN = /^(ECONN\w+|ETIMEDOUT|EPIPE|E(HOST|NET)(UNREACH|DOWN)|ENOTFOUND|EAI_AGAIN|UND_ERR_(SOCKET|\w+_TIMEOUT))$/;
+/** The package "pg" reports its timeouts and lost connections without a code. */
+const PG_FAULT_PATTERN = /^(Query read timeout|Connection terminated|timeout exceeded when trying to connect|timeout expired|Client .* is not queryable)/;
 /** Reads only the tables with a deferred foreign key. */
 const LIST_SQLITE_DEFERRED_VIOLATIONS = `SELECT tables.name FROM sqlite_master AS tables CROSS JOIN pragma_foreign_key_check(tables.name)
   WHERE tables.type = 'table' AND tables.sql LIKE '%INITIALLY%DEFERRED%' AND (SELECT foreign_keys FROM pragma_foreign_keys)`;
@@ -17,9 +19,8 @@ const LIST_SQLITE_DEFERRED_VIOLATIONS = `SELECT tables.name FROM sqlite_master A
 /** Reports whether `error`, or its cause, is a timeout, a cancellation or a failed connection on the wallet's side. */
 function isInterruption(error: unknown): boolean {
   if (!(error instanceof Error)) return false;
-  const isQueryTimeout = error.message === "Query read timeout"; // The error of query_timeout in the package "pg" has no code.
   const hasFaultCode = CONNECTION_FAULT_PATTERN.test(String((error as { code?: unknown }).code));
-  return isQueryTimeout || hasFaultCode || ["TimeoutError", "AbortError"].includes(error.name) || isInterruption(error.cause);
+  return PG_FAULT_PATTERN.test(error.message) || hasFaultCode || ["TimeoutError", "AbortError"].includes(error.name) || isInterruption(error.cause);
 }
 
 function isSqliteFault(error: unknown): boolean {
@@ -33,14 +34,16 @@ export async function setAsideRefusedOutputs(
   // These checks would otherwise fail only the commit. In SQLite, rows from a time without enforcement do not.
   const countDeferredViolations = async (): Promise<number> => (await query(lockStatements ? "SET CONSTRAINTS ALL IMMEDIATE" : LIST_SQLITE_DEFERRED_VIOLATIONS)).length;
   const earlierCount = lockStatements ? 0 : await countDeferredViolations();
-  /** Calls `apply` with `outputs` and no charges, undoes its writes, and returns its error. It throws a failure that no payload has caused. */
-  async function probeOutputs(outputs: Output[]): Promise<{ error: unknown } | undefined> {
+  let shouldCheckDeferred = false;
+  const probeOutputs = (outputs: Output[]): ReturnType<typeof probeSettlement> => probeSettlement({ ...settlement, outputs, published: [], expired: [], otherPublications: [] });
+  /** Calls `apply` with `probed`, undoes its writes, and returns its error. It throws a failure that no payload has caused. */
+  async function probeSettlement(probed: Settlement): Promise<{ error: unknown } | undefined> {
     let refusal: { error: unknown } | undefined;
     await query("SAVEPOINT petrel_probe");
     try {
       // The probe has its own query, so that a concurrent task of a failed `apply` cannot write after the rollback.
-      await runGuarded(query, (probeQuery) => apply(probeQuery, cloneSettlement({ ...settlement, outputs, published: [], expired: [], otherPublications: [] })));
-      if ((await countDeferredViolations()) > earlierCount) throw new Error("a deferred FOREIGN KEY constraint failed");
+      await runGuarded(query, (probeQuery) => apply(probeQuery, cloneSettlement(probed)));
+      if (shouldCheckDeferred && (await countDeferredViolations()) > earlierCount) throw new Error("a deferred FOREIGN KEY constraint failed");
     } catch (error) {
       if (hasSqlState(error, SERVER_FAULT_PATTERN) || isSqliteFault(error) || isInterruption(error)) throw error;
       refusal = { error };
@@ -67,5 +70,12 @@ export async function setAsideRefusedOutputs(
   }
   const refusal = await probeOutputs([]);
   if (refusal) throw refusal.error; // It depends on no output.
-  return { ...settlement, outputs: await selectAccepted([], settlement.outputs) };
+  const filtered = { ...settlement, outputs: await selectAccepted([], settlement.outputs) };
+  // A deferred constraint can depend on the charges, which probeOutputs omits, so it counts only if the whole settlement violates it.
+  shouldCheckDeferred = true;
+  const violation = await probeSettlement(filtered);
+  if (!violation) return filtered;
+  const outputs = await selectAccepted([], filtered.outputs);
+  if (outputs.length === 0 && filtered.outputs.length > 1) throw violation.error;
+  return { ...settlement, outputs };
 }
