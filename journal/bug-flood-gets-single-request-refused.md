@@ -9,6 +9,6 @@ While the queue was long, the entry refused every request that had waited for 0.
 A client whose queued submissions are within an equal share of 256 is now exempt. With the same pauses, the test passed in three of three runs.
 The cost is that up to 256 submissions wait for their turn or the reply timeout, instead of 0.5 s.
 
-The fix was dropped once, because `TestOverdueRequestIsRefusedOnlyFromALongQueue` required this very refusal. Its long queue now belongs to the refused client.
+The fix was dropped once, because `TestOverdueRequestIsRefusedOnlyFromALongQueue` required this very refusal. Its refused request now exceeds its share. A reviewer rejected a first replacement, which no longer tested that a short queue is spared.
 
 Test: `admission.TestOverdueRequestWithinItsShareSurvivesAFlood`.

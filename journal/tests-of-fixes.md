@@ -10,7 +10,14 @@ Independent model testers ran commit f233277 as separate processes, each on one 
 | Workers of 0.3.0 beside new ones | 144 submissions, both SDKs, both databases | No wrong balance or outcome |
 | Verifiers | 259 altered transcripts with a new signature | Both refused 258. The other one only lacked a spare approval. |
 
-These runs had no malicious operator, wrong clock or full-size round.
+These runs had no malicious operator, wrong clock or full-size round. Other testers then ran e1d27a7 in the same way:
+
+| Part | Load and faults | Result |
+|---|---|---|
+| Operators | 20,756 requests, with wrong clocks, cuts, power losses, snapshots and damaged files | Each of 2,997 submissions with a receipt was published once. |
+| Example wallet, three operators | Kills, wiped devices, operator faults and a handover | Each of 105 token withdrawals was paid once. |
+| Explorer in Chromium | 669 sampled verdicts | All matched the input lists. |
+| Upgrades from 0.1.0 and 0.2.0 | Power cuts, a move, a disk replacement and a handover | 240 receipts, and no violation |
 
 ## Leads that nobody has reproduced with a control
 
@@ -20,7 +27,8 @@ These runs had no malicious operator, wrong clock or full-size round.
 | At 2 Mbit/s, an operator with a new disk was ready after 52 s, and then refused all 33 submissions. | Seen once, behind a proxy. In three reruns with 1, 24 and 32 earlier lanes, it was ready after 12 to 21 s, and gave receipts at once. |
 | The Go examples ignore the flags after a positional argument. | Read |
 | A follower ends with `pruned` while the only holder of the round restarts. | Read |
-| `TestFloodedOperatorServesValidSubmissions` gets a 429 for the other client. Sparing short queues made another test hang, and was dropped. | Seen once, on an overloaded core |
+| A round of 9,000 rows took 188 s, with four operators on faulty links. | Seen once, with all nine on one saturated core |
+| An operator that a full disk has stopped answers 503 for rounds that it has just pruned, and fetches them again after its restart. | Seen once |
 
 ## Refuted leads
 

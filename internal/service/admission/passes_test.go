@@ -46,16 +46,17 @@ func TestLaggingOperatorGivesItsClientsOnePeersShare(t *testing.T) {
 func TestOverdueRequestIsRefusedOnlyFromALongQueue(t *testing.T) {
 	s := &Service{requests: newFairQueue[requestClass, *request]()}
 	overdue := &request{candidates: []*candidate{{}}, startTime: time.Now().Add(-2 * maxQueueDelay), isDone: make(chan struct{})}
-	s.requests.pushItem(requestClass{clientKey: "first"}, overdue, 1, maxQueuedCount)
-	if s.refuseOverdueRequests(); overdue.candidates[0].problem != nil {
-		t.Error("the only queued request was refused")
-	}
 	recent := &request{startTime: time.Now().Add(time.Hour)}
-	s.requests.pushItem(requestClass{clientKey: "first"}, recent, passSize, maxQueuedCount)
+	s.requests.pushItem(requestClass{clientKey: "first"}, overdue, shortQueueSize-1, maxQueuedCount) // This exceeds its share.
+	s.requests.pushItem(requestClass{clientKey: "second"}, recent, 1, maxQueuedCount)
+	if s.refuseOverdueRequests(); overdue.candidates[0].problem != nil {
+		t.Error("the request was refused from a short queue")
+	}
+	s.requests.pushItem(requestClass{clientKey: "second"}, recent, passSize, maxQueuedCount)
 	s.refuseOverdueRequests()
 	<-overdue.isDone
-	if problem, queued := overdue.candidates[0].problem, s.requests.popItems(maxQueuedCount); problem != problemQueueFull || !slices.Equal(queued, []*request{recent}) {
-		t.Errorf("refusal %v and queue %v, expected %v and the recent request", problem, queued, problemQueueFull)
+	if problem, queued := overdue.candidates[0].problem, s.requests.popItems(maxQueuedCount); problem != problemQueueFull || !slices.Equal(queued, []*request{recent, recent}) {
+		t.Errorf("refusal %v and queue %v, expected %v and the recent requests", problem, queued, problemQueueFull)
 	}
 }
 
