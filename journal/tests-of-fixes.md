@@ -27,6 +27,8 @@ These runs had no malicious operator, wrong clock or full-size round. Other test
 | At 2 Mbit/s, an operator with a new disk was ready after 52 s, and then refused all 33 submissions. | Seen once, behind a proxy. In three reruns with 1, 24 and 32 earlier lanes, it was ready after 12 to 21 s, and gave receipts at once. |
 | The Go examples ignore the flags after a positional argument. | Read |
 | A follower ends with `pruned` while the only holder of the round restarts. | Read |
+| Abandoning a predecessor refunds its paid imports if `After` is in the successor. Deleting a paid import frees its `WithdrawalKey`. | Read |
+| A last holder that answers after over 0.5 s, and once took over 3 s, is never awaited again by that client. | Read |
 | A round of 9,000 rows took 188 s, with four operators on faulty links. | Seen once, with all nine on one saturated core |
 | An operator that a full disk has stopped answers 503 for rounds that it has just pruned, and fetches them again after its restart. | Seen once |
 
@@ -51,8 +53,12 @@ The testers of 0.3.0 left 158 cases, each a script with its flags. They ran agai
 | Wrong answers | 31 | 16 | 4 | 7 | 4 |
 | Clients and auditors | 40 | 17 | 2 | 1 | 20 |
 
-Sixteen cases held only at a rerun, most with less load. No adapted script was shown to fail with 0.3.0. [Alternating restarts](bug-alternating-restarts-block-release.md) held, with a fix that is now undone.
-Of the ten other cases, eight failed in their set-up, among them that of `evidence-not-recovered`, whose rollback is now detected. These two remain:
+Sixteen cases held only at a rerun, most with less load. [Alternating restarts](bug-alternating-restarts-block-release.md) held, with a fix that is now undone. Eight of the ten other cases failed in their set-up.
 
-- With an unapproved successor on release 0.3.0, `lookup` with only the old file says `expired` for a submission that this successor has published. That is [an open bug](bug-lookup-misses-unapproved-successor.md).
-- On a stale mirror, `petrel-verify --mirror DIR --from 1` had not ended after 120 s on busy cores. The unchanged script passed at a rerun.
+Of the 47 cases in the last two columns, 40 then held on e1d27a7 or 9210cd3, ten of them once adapted. Five did not run, and two failed:
+
+- `idle-entry-refuses-in-long-rounds` is [an open bug](bug-idle-entry-refuses-in-long-rounds.md).
+- `short-pauses-repeat-epochs --full-round` and its control were unpublished after 185 s, in one run each. Nine operators shared three cores, and each firewalled one took 59 to 73 s to exclude.
+
+The case of an unapproved successor holds only if that successor runs 0.4.0; the rest is [an open bug](bug-lookup-misses-unapproved-successor.md).
+Of the other controls, 27 ran and held. Nineteen adapted scripts ran against 0.3.0, and each showed its bug there, although two further flags of one failed in their set-up.
