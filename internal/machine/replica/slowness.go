@@ -15,6 +15,8 @@ const (
 	selfTestRowCount = 256
 	// selfTestRound is the DiagnosedRound of a self-test. No diagnosis has it.
 	selfTestRound = math.MaxUint64
+	// A round is in a backlog once the next one has been waiting for minBacklogTime.
+	minBacklogTime = 10 * time.Second
 
 	// Each maxLocalDelay of a self-test or of one sync counts as a delay of this operator.
 	maxLocalDelay = time.Second
@@ -36,9 +38,10 @@ func (r *Replica) SetUndialablePeers(peers machine.OperatorSet) { r.slowness.und
 
 func (r *Replica) checkSlowness() {
 	s, now := &r.slowness, r.env.Uptime
-	// A round's own jobs would delay the self-test.
+	// A round's own jobs would delay the self-test. In a backlog, some round is always being mixed.
 	isMixing := r.inputSets[r.publishedRound+1].Count > 0
-	if !s.isSelfTestRunning && !isMixing && now >= s.selfTestStartTime+selfTestInterval {
+	hasBacklog := r.env.Wall.Sub(r.env.Network.Cutoff(r.publishedRound+2)) >= minBacklogTime
+	if !s.isSelfTestRunning && (!isMixing || hasBacklog) && now >= s.selfTestStartTime+selfTestInterval {
 		s.isSelfTestRunning, s.selfTestStartTime = true, now
 		r.env.Start(cascade.MeasureSpeed{RowCount: selfTestRowCount, DiagnosedRound: selfTestRound})
 	}

@@ -170,6 +170,19 @@ func TestMarginOmitsSlowOperatorUntilItRecovers(t *testing.T) {
 	}
 }
 
+func TestOperatorThatSlowsDownDuringABacklogIsReported(t *testing.T) {
+	w := startScenario(t, 1)
+	w.applyToNodes(newSet(6, 7, 8, 9), (*node).crash) // Each round now waits for longer than roundDuration.
+	for second := range 6 * roundDuration / time.Second {
+		if second == 2*roundDuration/time.Second {
+			w.getNode(5).slowdown = 1000
+		}
+		w.submitFullLabel(newSet(1))
+		w.runFor(time.Second)
+	}
+	w.expect(w.getNode(1).getStatus().SlowOperators == newSet(5), "%09b are slow, expected operator 5", w.getNode(1).getStatus().SlowOperators)
+}
+
 func TestOperatorThatIsTooSlowForABareQuorumIsReported(t *testing.T) {
 	w := startScenario(t, 1, setLongBatchTimeout)
 	w.applyToNodes(newSet(6, 7, 8, 9), (*node).crash)
