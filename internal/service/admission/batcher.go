@@ -83,7 +83,7 @@ func (b *batcher) processRequests(requests []*request) {
 			known := c.entry.batch
 			if firstByID[c.id] != nil {
 				repeated = append(repeated, c)
-			} else if known == nil || queued.isRebatch && known.header.Source != b.config.Self && !known.isAcked() {
+			} else if known == nil || queued.isRebatch && !known.isAcked() && b.canRebatch(known.header) {
 				firstByID[c.id] = c
 				byLabel[c.id.Label] = append(byLabel[c.id.Label], c)
 			}

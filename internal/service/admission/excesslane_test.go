@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"petrel.example/petrel/internal/machine/intake"
-	"petrel.example/petrel/internal/testing/knownbug"
 )
 
 func TestResumedLaneBeyondTheTipQuotaIsReplaced(t *testing.T) {
@@ -36,9 +35,7 @@ func TestResumedLaneBeyondTheTipQuotaIsReplaced(t *testing.T) {
 	}
 	c.waitUntil("a receipt", func() bool { return c.submitNew().Problem == nil })
 
-	var violation error
 	if problem := c.getNode(1).Submit(t.Context(), excessSubmissions)[0].Problem; problem != nil {
-		violation = problem
+		t.Errorf("the submission in the excess lane got %v, expected a receipt", problem)
 	}
-	knownbug.ExpectFailure(t, "excess-lane-resend-times-out", violation)
 }

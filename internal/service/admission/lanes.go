@@ -8,6 +8,7 @@ import (
 
 	"petrel.example/petrel/internal/machine/intake"
 	"petrel.example/petrel/internal/roundrecord"
+	"petrel.example/petrel/protocol"
 )
 
 // deliveryTime is how long a batch counts as in transit while its label lacks cover,
@@ -129,6 +130,16 @@ func (s *Service) findReplacementLane(label uint64, lane *ownLane) *intake.Lane 
 		}
 	}
 	return nil
+}
+
+// canRebatch reports whether this process's lane may get the acks that batch lacks.
+func (s *Service) canRebatch(batch protocol.BatchHeader) bool {
+	if batch.Source != s.config.Self {
+		return true
+	} else if lane := s.findLane(batch.Label); lane != nil && lane.id == batch.Lane {
+		return s.findReplacementLane(batch.Label, lane) != nil
+	}
+	return len(s.index.listOtherLaneHeads(batch.Label, batch.Lane)) >= intake.GetMaxTipCount(s.config.Network.OperatorCount())
 }
 
 // replaceExcessLane can act after the first batches, because peers return the earlier lanes while the entry is ready.

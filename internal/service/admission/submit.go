@@ -200,7 +200,7 @@ func (s *Service) requestAcks(batch *indexedBatch) (isRequested bool) {
 }
 
 // retryOverdue refuses the unacked candidates whose label has closed
-// meanwhile, and rebatches those that depend on another source. A batch that a quorum
+// meanwhile, and rebatches those that depend on another source or an excess lane. A batch that a quorum
 // holds gets twice rebatchDelay, because its acks may be waiting for more holders.
 func (s *Service) retryOverdue(ctx context.Context, waiting []*candidate, waitTime time.Duration) {
 	current := s.getConditions()
@@ -213,7 +213,7 @@ func (s *Service) retryOverdue(ctx context.Context, waiting []*candidate, waitTi
 			continue
 		}
 		count, minCount := current.window.GetCover(c.id.Label)
-		if max(count, s.CountSubmissions(current.window.GetTarget(c.id.Label))) >= minCount && c.entry.batch.header.Source != s.config.Self {
+		if max(count, s.CountSubmissions(current.window.GetTarget(c.id.Label))) >= minCount && s.canRebatch(c.entry.batch.header) {
 			// The batches of a source beyond its quota are cover only once they are rebatched.
 			copies = append(copies, c)
 		}
