@@ -9,7 +9,8 @@ The abandonment then refunded every imported charge, also those that a round up 
 
 **Fix.** Both SDKs refuse with `ErrEarlierInput` while such a charge is pending, also with `Force`. The wallet deletes the paid ones by its earlier records, and confirms that with `RefundImportedCharges`.
 A refusal alone would have kept the unpaid charges pending for ever. The store knows of the earlier program only once a worker has started with `After`, which needs no operator.
+A second tester read that this missed the charges of a predecessor, if `After` is in the successor. The refusal now covers any network of which the store has followed neither it nor its predecessor.
 
-**Cost.** One option.
+**Cost.** One option. A store that has started with `After` also needs it to abandon an unrelated network with charges.
 
-**Tests.** `payout.TestAbandonNetwork/ImportedCharges` and `payout-recovery.test.js`.
+**Tests.** `ImportedCharges` and `EarlierNetwork` of `payout.TestAbandonNetwork`, and `payout-recovery.test.js`.

@@ -114,10 +114,11 @@ func commitAbandonment(ctx context.Context, store Store, networkID, predecessorI
 			return nil, fmt.Errorf("%w: network %s has no pending charge, and the checkpoint is in network %s", protocol.ErrWrongNetwork, networkID, stored.NetworkID)
 		}
 		if stored.getLastConsumedRound(networkID) == 0 && !options.RefundImportedCharges { // The first round's settlement decides all such charges.
+			mayBeEarlier := stored.mayPrecedeStart(networkID, predecessorID)
 			for _, charge := range settlement.Expired {
-				if charge.NetworkID == networkID && stored.IsBeforeStart(networkID, charge.SubmissionID.Label) {
-					return nil, fmt.Errorf("%w: the rounds up to %d can have published pending charges, such as %s; delete those that the earlier program has paid, "+
-						"and call AbandonNetwork with AbandonOptions.RefundImportedCharges", ErrEarlierInput, stored.StartedAfter[networkID], charge.SubmissionID)
+				if charge.NetworkID == networkID && (mayBeEarlier || stored.IsBeforeStart(networkID, charge.SubmissionID.Label)) {
+					return nil, fmt.Errorf("%w: the rounds up to Options.After can have published pending charges, such as %s; delete those that the earlier program has paid, "+
+						"and call AbandonNetwork with AbandonOptions.RefundImportedCharges", ErrEarlierInput, charge.SubmissionID)
 				}
 			}
 		}

@@ -23,6 +23,7 @@ func TestAbandonNetwork(t *testing.T) {
 		"Stalled":          testStalledNetworkIsAbandoned,
 		"Forked":           testForkedNetworkIsAbandoned,
 		"ImportedCharges":  testImportedChargesNeedAConfirmation,
+		"EarlierNetwork":   testChargesOfAnEarlierNetworkNeedAConfirmation,
 		"FailedComparison": testFailedComparisonAllowsNoAbandonment,
 		"LocalFailure":     testLocalFailureAllowsNoAbandonment,
 		"UnusedSuccessor":  testUnusedSuccessorIsAbandoned,
@@ -98,6 +99,21 @@ func testImportedChargesNeedAConfirmation(t *testing.T, l *testLedger) {
 	expectError(t, payout.AbandonNetwork(t.Context(), l, source, payout.AbandonOptions{RefundImportedCharges: true}), nil)
 	l.expectEntries(2, 0, 1)
 	l.expectUnknownRound(paid, sqlstore.ErrBeforeStart)
+}
+
+// The earlier program has paid the predecessor's rounds, and the store starts in the successor.
+func testChargesOfAnEarlierNetworkNeedAConfirmation(t *testing.T, l *testLedger) {
+	successor := l.cluster.StartSuccessor(t)
+	later := successor.StartSuccessor(t)
+	l.chargeSubmissions(l.cluster, 1, 1)
+	l.chargeSubmissions(later, 1, 1)
+	after := successor.PublishRound().Header
+	successor.SetFaults(apitest.Faults{Intercept: apitest.DropConnection})
+	expectError(t, payout.Run(t.Context(), successor.Network.Network, l, payout.Options{After: &after, StopAtLatest: true}), client.ErrUnreachable)
+	expectError(t, payout.Abandon(t.Context(), l, l.cluster.ID), payout.ErrEarlierInput)
+	expectError(t, l.abandonNetwork(l.cluster, true), payout.ErrEarlierInput)
+	expectError(t, l.abandonNetwork(later, true), nil)
+	l.expectEntries(2, 0, 1)
 }
 
 // The operators report their latest round, and every later request for a header fails.

@@ -22,6 +22,16 @@ func (c Checkpoint) IsBeforeStart(networkID protocol.Hash, label uint64) bool {
 	return max(label, 1) <= c.getUnreadRoundCount(networkID)
 }
 
+// mayPrecedeStart reports whether the store has started with Options.After, and has followed neither a network nor its predecessor.
+func (c Checkpoint) mayPrecedeStart(networkID, predecessorID protocol.Hash) bool {
+	isFollowed := func(id protocol.Hash) bool {
+		_, isStarted := c.StartedAfter[id]
+		return isStarted || !id.IsZero() && id == c.NetworkID || c.getLastConsumedRound(id) > 0
+	}
+	hasAfter := slices.ContainsFunc(slices.Collect(maps.Values(c.StartedAfter)), func(round uint64) bool { return round > 0 })
+	return hasAfter && !isFollowed(networkID) && !isFollowed(predecessorID)
+}
+
 // getUnreadRoundCount returns the round after which the store started in a network. Release 0.3.0 did not
 // store StartedAfter. Each of its commits consumed a round or abandoned a network, so the other rounds are unread.
 func (c Checkpoint) getUnreadRoundCount(networkID protocol.Hash) uint64 {

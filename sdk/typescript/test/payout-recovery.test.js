@@ -141,6 +141,16 @@ const ledgerTests = {
     await assert.rejects(store.getOutcome(paid), { code: "before_start" });
   },
 
+  async "the charges of a network before that of `after` need a confirmation too"({ net, store, ...ledger }) {
+    await ledger.chargeWithdrawal("paid earlier", 1);
+    const successor = await net.startSuccessor();
+    const after = await successor.publishRound();
+    successor.setFault(dropConnection);
+    await assert.rejects(ledger.runWorker(1, { after, client: successor.createClient({ onRetry: () => assert.fail("outage") }) }), /outage/);
+    await assert.rejects(abandonNetwork(store, net.createClient(), { force: true }), { code: "earlier_input" });
+    await ledger.expectEntries([], [], ["paid earlier"]);
+  },
+
   async "a timeout or a failed connection of the wallet sets nothing aside"({ t, net, database, ...ledger }) {
     await ledger.sendWithdrawal("a", 1);
     await net.publishRound();

@@ -6,7 +6,7 @@ import { hex32 } from "../protocol/json.js";
 import { type Checkpoint, closeNetwork, getLastConsumedRound, getLastRound, restoreCheckpoint } from "./checkpoint.js";
 import { PayoutError } from "./errors.js";
 import { CommitConflict, createClosingSettlement, type PayoutStore, tryCommit } from "./store.js";
-import { isLabelBeforeStart } from "./unread.js";
+import { isLabelBeforeStart, mayPrecedeStart } from "./unread.js";
 
 /** The time after its cutoff within which a working network publishes a round. */
 const PUBLICATION_DEADLINE_MS = 180_000;
@@ -46,9 +46,10 @@ export async function abandonNetwork(store: PayoutStore, source: Client | Hex, {
     if (networkId !== previous.network_id && !settlement.expired.some((charge) => charge.networkId === networkId) && !isUnusedSuccessor) {
       throw new PayoutError("wrong_network", `network ${networkId} has no pending charge, and the checkpoint is in network ${previous.network_id ?? "(none)"}`);
     }
-    const imported = settlement.expired.find((charge) => charge.networkId === networkId && isLabelBeforeStart(previous, networkId, getLabel(charge.id)));
+    const mayBeEarlier = mayPrecedeStart(previous, networkId, client?.network.predecessor);
+    const imported = settlement.expired.find((charge) => charge.networkId === networkId && (mayBeEarlier || isLabelBeforeStart(previous, networkId, getLabel(charge.id))));
     if (imported && getLastConsumedRound(previous, networkId) === 0 && !refundImportedCharges) { // The first round's settlement decides all such charges.
-      const finding = `the rounds up to ${previous.started_after?.[networkId]} can have published pending charges, such as ${imported.id}`;
+      const finding = `the rounds up to the option after can have published pending charges, such as ${imported.id}`;
       throw new PayoutError("earlier_input", `${finding}; delete those that the earlier program has paid, and set refundImportedCharges`);
     }
     return settlement;

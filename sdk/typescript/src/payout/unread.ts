@@ -15,6 +15,13 @@ export function isLabelBeforeStart(checkpoint: Checkpoint | undefined, networkId
   return checkpoint !== undefined && Math.max(label, 1) <= getUnreadRoundCount(checkpoint, networkId);
 }
 
+/** Reports whether the store has started with `after`, and has followed neither a network nor its predecessor. */
+export function mayPrecedeStart(checkpoint: Checkpoint, networkId: Hex, predecessorId: Hex = networkId): boolean {
+  const starts = checkpoint.started_after ?? {};
+  const isFollowed = (id: Hex): boolean => id in starts || id === checkpoint.network_id || getLastConsumedRound(checkpoint, id) > 0;
+  return Object.values(starts).some(Boolean) && !isFollowed(networkId) && !isFollowed(predecessorId);
+}
+
 /**
  * Reports whether a consumed round that is not in `recorded` can have published a submission with `label`.
  * Without a charge, its outcome is then not known until a worker has read that round again.
