@@ -39,6 +39,7 @@ func (c steppedCluster) closeRound(round uint64, expectedCount int) {
 		}
 	}
 	c.VerifyTranscript(1, round)
+	c.WaitForReadiness(1, 2, 3) // The clocks step in turn, so the last operator can be catching up.
 }
 
 func (c steppedCluster) encryptBatch(label uint64, count int) []*protocol.Submission {
