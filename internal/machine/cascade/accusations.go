@@ -47,7 +47,8 @@ func (r *round) isKnownSlow(operator int) bool {
 	if r.attempt.epoch > 0 {
 		return r.history.latePeers.Contains(operator)
 	}
-	return r.stragglers.contains(operator, r.number, r.input.RowCount) && !r.holdsProofOf(operator) || r.timing.isLate && r.delayers.Contains(operator)
+	isPredicted := r.stragglers.contains(operator, r.number, r.input.RowCount) || r.blocked.Contains(operator)
+	return isPredicted && !r.holdsProofOf(operator) || r.timing.isLate && r.delayers.Contains(operator)
 }
 
 func (r *round) isBudgetSpent(operator int) bool {

@@ -61,6 +61,7 @@ type host struct {
 	// invalidSharers have sent an invalid share in any round. Their shares are verified before use.
 	invalidSharers machine.OperatorSet
 	storedHistory  historyRecord
+	undialable     machine.OperatorSet // See SetUndialablePeers.
 }
 
 // Cascade schedules the shuffles and the decryption of every unpublished round.

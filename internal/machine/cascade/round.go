@@ -35,6 +35,7 @@ type round struct {
 	history    epochHistory
 	attempt    attempt
 	delayers   machine.OperatorSet // See ReportDelayers.
+	blocked    machine.OperatorSet // The result of listBlockedPeers when the input was set.
 	disputants machine.OperatorSet // See detectDispute.
 	runs       map[*chain]*chainRun
 
@@ -65,6 +66,7 @@ func (r *round) setInput(root protocol.Hash, rowCount int) {
 		}
 	}
 	r.roundTrip = min(r.topology.getQuorumRoundTrip(), 2*r.env.Network.MaxMessageDelay)
+	r.blocked = r.listBlockedPeers(rowCount)
 	r.defaultSharers = newSharerChoice(r.env, r.stragglers.speeds)
 	r.work.cancelUnplannedTasks()
 	r.work.dropFilesExcept(nil)

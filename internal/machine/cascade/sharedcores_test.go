@@ -3,6 +3,8 @@ package cascade
 import (
 	"testing"
 	"time"
+
+	"petrel.example/petrel/internal/machine"
 )
 
 // newRoundOnSharedCores returns a round in which every operator needs about 10 s for a shuffle.
@@ -44,5 +46,26 @@ func TestSharedCoresStartNoDiagnosis(t *testing.T) {
 	r := newRoundOnSharedCores()
 	if r.runFor(time.Minute); r.diagnoser.getOwnReport().Round != 0 {
 		t.Error("a round that is as slow as the quorum's processors was diagnosed")
+	}
+}
+
+func TestUndialablePeersAreAccusedWhenALargeRoundStarts(t *testing.T) {
+	minority := newOperatorSet(3, 5, 7)
+	for name, test := range map[string]struct {
+		rowCount                          int
+		beforeStart, afterStart, expected machine.OperatorSet
+	}{
+		"minority":         {probedRowCount, minority, minority, minority},
+		"quorum":           {probedRowCount, newOperatorSet(2, 3, 4, 5, 6), 0, 0},
+		"during the round": {probedRowCount, 0, minority, 0},
+		"small round":      {minProbedRowCount - 1, minority, minority, 0},
+	} {
+		f := newFixture()
+		f.SetUndialablePeers(test.beforeStart)
+		r := f.decideRound(test.rowCount)
+		f.SetUndialablePeers(test.afterStart)
+		if r.runFor(time.Second); selectOperators(r.env, r.hasAccused) != test.expected {
+			t.Errorf("%s: accused %09b, expected %09b", name, selectOperators(r.env, r.hasAccused), test.expected)
+		}
 	}
 }

@@ -34,7 +34,10 @@ type slownessState struct {
 }
 
 // SetUndialablePeers reports the peers that send heartbeats, but accept no connection for batches or files.
-func (r *Replica) SetUndialablePeers(peers machine.OperatorSet) { r.slowness.undialable = peers }
+func (r *Replica) SetUndialablePeers(peers machine.OperatorSet) {
+	r.slowness.undialable = peers
+	r.cascade.SetUndialablePeers(peers)
+}
 
 func (r *Replica) checkSlowness() {
 	s, now := &r.slowness, r.env.Uptime
