@@ -193,16 +193,35 @@ func (c *Client) GetOutputs(ctx context.Context, header protocol.Header) ([][]by
 
 // GetInputIDs is GetOutputs for the round's sorted input IDs.
 func (c *Client) GetInputIDs(ctx context.Context, header protocol.Header) ([]protocol.SubmissionID, error) {
-	size := int64(header.InputCount) * protocol.SubmissionIDSize
-	return askOperatorsOrMirror(ctx, c, size, func(ctx context.Context) ([]protocol.SubmissionID, error) {
+	size, askOperators, readMirror := c.getInputSources(header)
+	return askOperatorsOrMirror(ctx, c, size, askOperators, readMirror)
+}
+
+// GetInputIDsFromAnySource is GetInputIDs, but also falls back to Options.Mirror for a network that has not ended.
+func (c *Client) GetInputIDsFromAnySource(ctx context.Context, header protocol.Header) ([]protocol.SubmissionID, error) {
+	c.refreshIfStale(ctx) // Operators may have moved.
+	size, askOperators, readMirror := c.getInputSources(header)
+	if c.options.Mirror == "" {
+		return askOperators(ctx)
+	}
+	inputIDs, err, mirrorErr := fetchWithFallback(ctx, firstAnswerGracePeriod+c.planDownload(nil, size).hedgeDelay, askOperators, readMirror)
+	return inputIDs, combineSourceErrors(err, mirrorErr)
+}
+
+// getInputSources returns the size in bytes of the input list of header, and its two sources.
+func (c *Client) getInputSources(header protocol.Header) (size int64, askOperators, readMirror fetchFunc[[]protocol.SubmissionID]) {
+	size = int64(header.InputCount) * protocol.SubmissionIDSize
+	askOperators = func(ctx context.Context) ([]protocol.SubmissionID, error) {
 		return askAny(ctx, c, c.planDownload(c.rankedEndpoints, size), func(ctx context.Context, endpoint *Endpoint) ([]protocol.SubmissionID, error) {
 			return endpoint.GetInputIDs(ctx, header)
 		})
-	}, func(ctx context.Context) ([]protocol.SubmissionID, error) {
+	}
+	readMirror = func(ctx context.Context) ([]protocol.SubmissionID, error) {
 		records, err := c.readMirroredRecords(ctx, header, protocol.InputsFile, protocol.SubmissionIDSize, header.InputRoot)
 		if err != nil {
 			return nil, err
 		}
 		return roundrecord.DecodeInputIDs(records)
-	})
+	}
+	return size, askOperators, readMirror
 }

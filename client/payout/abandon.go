@@ -22,11 +22,13 @@ const (
 	publicationDeadline = 180 * time.Second
 	// livenessTimeout applies to each of the three steps of checkStopped.
 	livenessTimeout = 15 * time.Second
+	// inputListTimeout applies to the download of an unrecorded round's inputs.
+	inputListTimeout = time.Minute
 )
 
 // AbandonOptions tunes AbandonNetwork.
 type AbandonOptions struct {
-	// Force turns off ErrStillPublishing, for a network that you no longer trust. No operator is then contacted.
+	// Force turns off ErrStillPublishing, for a network that you no longer trust.
 	Force bool
 	// RefundImportedCharges turns off ErrEarlierInput. It confirms that the earlier program has paid no pending charge.
 	RefundImportedCharges bool
@@ -35,6 +37,9 @@ type AbandonOptions struct {
 // AbandonNetwork is Abandon for the network of source, but first asks its operators. It fails with ErrStillPublishing if
 // they show no fork, and either serve a round that store has not consumed or have no overdue round. It needs no answer.
 // It also accepts the successor of an abandoned network, whose devices would otherwise never hear of an expiry.
+//
+// If release 0.3.0 has consumed the last round, a pending charge can be a paid input of it. Such a charge
+// becomes published instead of expired, provided that an operator or the mirror serves the round's inputs.
 func AbandonNetwork(ctx context.Context, store Store, source *client.Client, options AbandonOptions) error {
 	network := source.Network()
 	checkpoint, err := store.LoadCheckpoint(ctx)
@@ -46,7 +51,53 @@ func AbandonNetwork(ctx context.Context, store Store, source *client.Client, opt
 			return err
 		}
 	}
-	return commitAbandonment(ctx, store, network.ID, network.Predecessor, options)
+	inputsByRound := map[uint64][]protocol.SubmissionID{}
+	for {
+		err := commitAbandonment(ctx, store, network.ID, network.Predecessor, options, inputsByRound)
+		missing, isMissing := errors.AsType[missingInputsError](err)
+		if !isMissing {
+			return err
+		}
+		downloadCtx, cancel := context.WithTimeout(ctx, inputListTimeout)
+		inputIDs, err := source.GetInputIDsFromAnySource(downloadCtx, missing.header)
+		if cancel(); ctx.Err() != nil {
+			return ctx.Err()
+		} else if client.IsLocalFailure(err) && !options.Force {
+			return fmt.Errorf("%w: %w", missing, err)
+		}
+		inputsByRound[missing.header.Round] = inputIDs // Empty after an error, because an abandonment needs no operator.
+	}
+}
+
+// missingInputsError aborts an abandonment that first needs the inputs of a round.
+type missingInputsError struct{ header protocol.Header }
+
+func (e missingInputsError) Error() string {
+	return fmt.Sprintf("pending charges can be inputs of round %d, which an earlier release has paid", e.header.Round)
+}
+
+// excludeUnrecordedInputs moves the inputs of the last round of stored from s.Expired to s.OtherPublications, if that round is unrecorded.
+func (s *Settlement) excludeUnrecordedInputs(stored Checkpoint, networkID protocol.Hash, inputsByRound map[uint64][]protocol.SubmissionID) error {
+	round := stored.getLastRound(networkID)
+	canBeInput := func(charge Charge) bool { return charge.NetworkID == networkID && charge.SubmissionID.Label <= round }
+	if round == 0 || !stored.IsUnrecorded(networkID, round) || stored.Header.InputCount == 0 || !slices.ContainsFunc(s.Expired, canBeInput) {
+		return nil
+	}
+	inputIDs, isRequested := inputsByRound[round]
+	if !isRequested {
+		return missingInputsError{stored.Header.Header}
+	}
+	isInput := make(map[protocol.SubmissionID]bool, len(inputIDs))
+	for _, id := range inputIDs {
+		isInput[id] = true
+	}
+	s.Expired = slices.DeleteFunc(s.Expired, func(charge Charge) bool {
+		if isInput[charge.SubmissionID] {
+			s.OtherPublications = append(s.OtherPublications, Publication{networkID, charge.SubmissionID, round})
+		}
+		return isInput[charge.SubmissionID]
+	})
+	return nil
 }
 
 // checkStopped returns ErrStillPublishing only if an operator reports its latest round. After that answer, a failed request allows no abandonment.
@@ -97,10 +148,11 @@ func checkStopped(ctx context.Context, source *client.Client, checkpoint Checkpo
 // nothing. It refuses a network in which the store has neither its checkpoint nor a pending charge.
 // Before the store's first round, it fails with ErrEarlierInput if a round up to Options.After can have published a pending charge.
 func Abandon(ctx context.Context, store Store, networkID protocol.Hash) error {
-	return commitAbandonment(ctx, store, networkID, protocol.Hash{}, AbandonOptions{})
+	return commitAbandonment(ctx, store, networkID, protocol.Hash{}, AbandonOptions{}, nil)
 }
 
-func commitAbandonment(ctx context.Context, store Store, networkID, predecessorID protocol.Hash, options AbandonOptions) error {
+// commitAbandonment returns a missingInputsError for a round that inputsByRound lacks, unless that map is nil.
+func commitAbandonment(ctx context.Context, store Store, networkID, predecessorID protocol.Hash, options AbandonOptions, inputsByRound map[uint64][]protocol.SubmissionID) error {
 	err := store.Commit(ctx, func(stored Checkpoint, pending []Charge) (*Settlement, error) {
 		if stored.Closed[networkID].IsAbandoned {
 			return nil, errAlreadyAbandoned
@@ -120,6 +172,11 @@ func commitAbandonment(ctx context.Context, store Store, networkID, predecessorI
 					return nil, fmt.Errorf("%w: the rounds up to Options.After can have published pending charges, such as %s; delete those that the earlier program has paid, "+
 						"and call AbandonNetwork with AbandonOptions.RefundImportedCharges", ErrEarlierInput, charge.SubmissionID)
 				}
+			}
+		}
+		if inputsByRound != nil {
+			if err := settlement.excludeUnrecordedInputs(stored, networkID, inputsByRound); err != nil {
+				return nil, err
 			}
 		}
 		return settlement, stored.checkVersion()

@@ -4,6 +4,7 @@ import (
 	"context"
 	"net"
 	"net/http"
+	"os"
 	"syscall"
 	"testing"
 
@@ -28,6 +29,59 @@ func TestAbandonNetwork(t *testing.T) {
 		"LocalFailure":     testLocalFailureAllowsNoAbandonment,
 		"UnusedSuccessor":  testUnusedSuccessorIsAbandoned,
 	})
+}
+
+// Release 0.3.0 has paid a submission of round 1. The back end then charges for it, and for one that is never sent.
+func TestAbandonNetworkReadsAnUnrecordedRound(t *testing.T) {
+	t.Parallel()
+	testsByName := map[string]func(*testing.T, *testLedger){}
+	for name, scenario := range map[string]struct {
+		downOperators       []int
+		hasMirror, isForced bool
+	}{
+		"Operators":   {},
+		"OneOperator": {downOperators: []int{1, 2}},
+		"Forced":      {isForced: true},
+		"Mirror":      {downOperators: []int{1, 2, 3}, hasMirror: true},
+	} {
+		testsByName[name] = func(t *testing.T, l *testLedger) {
+			l.cluster = apitest.Start(t, 3, apitest.WithOpenRound(4))
+			submissions := l.cluster.GenerateSubmissions(1, 1)
+			paid := newCharge(l.cluster, submissions[0])
+			l.cluster.AddSubmissions(submissions)
+			round := l.cluster.PublishRound()
+			l.consumeAsRelease030()
+			expectError(t, l.debitAccount(paid), nil)
+			unsent := newCharge(l.cluster, l.chargeSubmissions(l.cluster, 1, 1)[0])
+			var options client.Options
+			if scenario.hasMirror {
+				options.Mirror = t.TempDir()
+				expectError(t, os.CopyFS(wire.FormatRoundLocation(options.Mirror, 1), round.Publish()), nil)
+			}
+			for _, operator := range scenario.downOperators {
+				l.cluster.SetFaults(apitest.Faults{Intercept: apitest.DropConnection}, operator)
+			}
+			source := client.New(l.cluster.Network.Network, options)
+			defer source.Close()
+			for range 2 {
+				expectError(t, payout.AbandonNetwork(t.Context(), l, source, payout.AbandonOptions{Force: scenario.isForced}), nil)
+			}
+			l.expectOutcome(paid, sqlstore.Outcome{Status: wire.StatusPublished, Round: 1})
+			l.expectOutcome(unsent, sqlstore.Outcome{Status: wire.StatusExpired})
+			l.expectEntries(2, 1, 1)
+		}
+	}
+	testsByName["NoSource"] = testUnrecordedRoundNeedsNoSource
+	runOnEachDatabase(t, testsByName)
+}
+
+func testUnrecordedRoundNeedsNoSource(t *testing.T, l *testLedger) {
+	l.cluster.AddSubmissions(l.chargeSubmissions(l.cluster, 1, 2)[:1])
+	l.cluster.PublishRound()
+	l.consumeAsRelease030()
+	l.cluster.SetFaults(apitest.Faults{Intercept: apitest.DropConnection})
+	expectError(t, l.abandonNetwork(l.cluster, false), nil)
+	l.expectEntries(2, 1, 1)
 }
 
 func (l *testLedger) abandonNetwork(cluster *apitest.Cluster, isForced bool) error {

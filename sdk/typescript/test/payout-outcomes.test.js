@@ -5,9 +5,25 @@ import pg from "pg";
 import { abandonNetwork, SqlStore, wrapPostgres } from "../dist/payout/index.js";
 import { AuditError } from "../dist/verify/audit-error.js";
 import { recordSettlement, testOnEachDatabase } from "./support/ledger.js";
+import { createMirror, serveDirectory } from "./support/mirror.js";
 import { advanceClock, dropConnection, limitToPaths, startNetwork } from "./support/network.js";
 
 const listExceptions = async (store) => (await store.loadCheckpoint()).exceptions.map(({ round, kind }) => `${round} ${kind}`);
+
+/** Release 0.3.0 has paid a submission of round 1. The back end then charges for it, and for one that is never sent. */
+const createUnrecordedRoundTest = (source) => async ({ t, net, store, database, ...ledger }) => {
+  const paid = ledger.createCharge("paid earlier", 1);
+  await paid.submit();
+  const checkpoint = { version: 1, sequence: 1, network_id: paid.networkId, header: await net.publishRound() };
+  await database.runTransaction((query) => query("INSERT INTO petrel_checkpoint VALUES (1, $1)", [JSON.stringify(checkpoint)]));
+  await ledger.chargeWithdrawal("unsent", 1);
+  if (source !== "none") await ledger.debitAccount(paid);
+  const mirror = source === "mirror" ? await serveDirectory(t, await createMirror(t, net, 1)) : undefined;
+  net.setFault(dropConnection, source === "operator" ? [1, 2] : [1, 2, 3]);
+  for (let count = 0; count < 2; count++) await abandonNetwork(store, net.createClient({ mirror }), { force: source === "operator" });
+  await ledger.expectEntries([], ["unsent"], source === "none" ? [] : ["paid earlier"]);
+  if (source !== "none") assert.deepEqual(await store.getOutcome(paid), { status: "published", round: 1 });
+};
 
 const createDumpTest = (dumpName) => async ({ database }, driver) => {
   const dump = readFileSync(new URL(`../../../client/payout/testdata/${dumpName}`, import.meta.url), "utf8");
@@ -125,6 +141,10 @@ const ledgerTests = {
 
   "a Go store of release 0.3.0 opens whole": createDumpTest("store-0.3.0.sql"),
   "a TypeScript store of release 0.3.0 opens whole": createDumpTest("store-0.3.0-typescript.sql"),
+
+  "an abandonment reads an unrecorded round from one operator": createUnrecordedRoundTest("operator"),
+  "an abandonment reads an unrecorded round from the mirror": createUnrecordedRoundTest("mirror"),
+  "an abandonment needs no source of an unrecorded round": createUnrecordedRoundTest("none"),
 
   async "a skipped input stays expired after a Go worker of release 0.3.0 has dropped the exceptions"({ net, store, database, ...ledger }) {
     const trial = ledger.createCharge("trial", 1);

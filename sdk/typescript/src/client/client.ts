@@ -375,17 +375,26 @@ export class Client {
   }
 
   /** Like getOutputs, for the sorted IDs of the round's submissions. */
-  async getInputIds({ round, input_count, input_root }: Header, { signal }: RequestOptions = {}): Promise<SubmissionId[]> {
-    const encodings = await this.#fetchList({ round, name: "inputs", count: input_count, rowSize: SUBMISSION_ID_SIZE, root: input_root }, signal);
+  getInputIds(header: Header, { signal }: RequestOptions = {}): Promise<SubmissionId[]> {
+    return this.#fetchInputIds(header, signal, false);
+  }
+
+  /** Like getInputIds, but also asks the mirror of a network that has not ended. */
+  getInputIdsFromAnySource(header: Header, { signal }: RequestOptions = {}): Promise<SubmissionId[]> {
+    return this.#fetchInputIds(header, signal, true);
+  }
+
+  async #fetchInputIds({ round, input_count, input_root }: Header, signal: AbortSignal | undefined, allowsAnySource: boolean): Promise<SubmissionId[]> {
+    const encodings = await this.#fetchList({ round, name: "inputs", count: input_count, rowSize: SUBMISSION_ID_SIZE, root: input_root }, signal, allowsAnySource);
     return encodings.map((encoding) => decodeSubmissionId(bytesToHex(encoding)));
   }
 
-  async #fetchList(list: RoundList, signal: AbortSignal | undefined): Promise<Uint8Array[]> {
+  async #fetchList(list: RoundList, signal: AbortSignal | undefined, allowsAnySource = false): Promise<Uint8Array[]> {
     const hedgeDelayMs = this.#hedgeDelayMs + (list.count * list.rowSize) / 2000; // The download time at 2 MB/s.
     const endpoints = this.#endpoints;
     const askOperators = (signal: AbortSignal): Promise<Uint8Array[]> =>
       this.#askAny({ signal, hedgeDelayMs, isExhaustive: true, linkMeter: endpoints.createLinkMeter(list) }, (operator, signal) => endpoints.fetchList(operator, signal, list));
-    return this.#fetchFromAnySource(hedgeDelayMs, signal, (signal) => this.#handover.fetchMirroredList(list, signal), askOperators, endpoints.createLinkMeter(list));
+    return this.#fetchFromAnySource(hedgeDelayMs, signal, (signal) => this.#handover.fetchMirroredList(list, signal, allowsAnySource), askOperators, endpoints.createLinkMeter(list));
   }
 
   /** `downloadTimeMs` extends the time for which only the mirror is asked. */

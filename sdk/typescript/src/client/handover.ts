@@ -147,9 +147,9 @@ export class Handover {
     return this.#askMirror(`rounds/${round}/header.json`, signal, (url, signal) => this.endpoints.fetchHeaderAt(url, { signal }, round));
   }
 
-  /** Like fetchMirroredHeader, for the round's inputs or outputs. */
-  async fetchMirroredList(list: RoundList, signal: AbortSignal | undefined): Promise<Uint8Array[] | undefined> {
-    if (!this.endpoints.hasEnded) return undefined;
+  /** Like fetchMirroredHeader, for the round's inputs or outputs. With `allowsAnySource`, the network need not have ended. */
+  async fetchMirroredList(list: RoundList, signal: AbortSignal | undefined, allowsAnySource: boolean): Promise<Uint8Array[] | undefined> {
+    if (!this.endpoints.hasEnded && !allowsAnySource) return undefined;
     return this.#askMirror(`rounds/${list.round}/${list.name}.bin`, signal, (url, signal) => this.endpoints.fetchListAt(url, signal, list));
   }
 

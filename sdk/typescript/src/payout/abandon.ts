@@ -1,20 +1,22 @@
 // Gives up a network that has stopped or forked.
 import type { Client } from "../client/client.js";
 import { ForkError, LocalError, RequestError } from "../client/errors.js";
-import { getCutoffTime, getLabel, type Hex } from "../protocol/index.js";
+import { getCutoffTime, getLabel, type Header, type Hex, type SubmissionId } from "../protocol/index.js";
 import { hex32 } from "../protocol/json.js";
 import { type Checkpoint, closeNetwork, getLastConsumedRound, getLastRound, restoreCheckpoint } from "./checkpoint.js";
 import { PayoutError } from "./errors.js";
-import { CommitConflict, createClosingSettlement, type PayoutStore, tryCommit } from "./store.js";
-import { isLabelBeforeStart, mayPrecedeStart } from "./unread.js";
+import { CommitConflict, createClosingSettlement, type PayoutStore, type Settle, type Settlement, tryCommit } from "./store.js";
+import { isLabelBeforeStart, isLabelUnrecorded, mayPrecedeStart } from "./unread.js";
 
 /** The time after its cutoff within which a working network publishes a round. */
 const PUBLICATION_DEADLINE_MS = 180_000;
 /** Applies to each of the three steps of describeLiveness. */
 const LIVENESS_TIMEOUT_MS = 15_000;
+/** Applies to the download of an unrecorded round's inputs. */
+const INPUT_LIST_TIMEOUT_MS = 60_000;
 
 export interface AbandonOptions {
-  /** Turns off the error `still_publishing`, for a network that you no longer trust. No operator is then contacted. */
+  /** Turns off the error `still_publishing`, for a network that you no longer trust. */
   force?: boolean;
   /** Turns off the error `earlier_input`. It confirms that the earlier program has paid no pending charge. */
   refundImportedCharges?: boolean;
@@ -28,6 +30,8 @@ export interface AbandonOptions {
  *
  * With a network ID it contacts no operator. With a client it first asks them, and throws `still_publishing` if they show no fork, and either serve
  * a round that `store` has not consumed or have no overdue round. It needs no answer, and also accepts the successor of an abandoned network.
+ * If release 0.3.0 has consumed the last round, a pending charge can be a paid input of it. With a client, such a charge
+ * becomes published instead of expired, provided that an operator or the mirror serves the round's inputs.
  */
 export async function abandonNetwork(store: PayoutStore, source: Client | Hex, { force, refundImportedCharges }: AbandonOptions = {}): Promise<void> {
   const client = typeof source === "object" ? source : undefined;
@@ -37,7 +41,8 @@ export async function abandonNetwork(store: PayoutStore, source: Client | Hex, {
     const finding = !checkpoint.closed?.[networkId] && (await describeLiveness(client, checkpoint).catch(throwLocalError));
     if (finding) throw new PayoutError("still_publishing", `the network still publishes: ${finding}`);
   }
-  await tryCommit(store, (stored, pending) => {
+  const inputsByRound = new Map<number, Set<SubmissionId>>();
+  const settle: Settle = (stored, pending) => {
     const previous = restoreCheckpoint(stored);
     if (previous.closed?.[networkId]?.is_abandoned) throw new CommitConflict();
     const checkpoint = closeNetwork(previous, networkId, { last_round: getLastRound(previous, networkId), is_abandoned: true });
@@ -52,8 +57,36 @@ export async function abandonNetwork(store: PayoutStore, source: Client | Hex, {
       const finding = `the rounds up to the option after can have published pending charges, such as ${imported.id}`;
       throw new PayoutError("earlier_input", `${finding}; delete those that the earlier program has paid, and set refundImportedCharges`);
     }
-    return settlement;
-  });
+    return client ? excludeUnrecordedInputs(settlement, previous, networkId, inputsByRound) : settlement;
+  };
+  for (;;) {
+    try {
+      return void (await tryCommit(store, settle));
+    } catch (error) {
+      if (!(client && error instanceof MissingInputs)) throw error;
+      const download = client.getInputIdsFromAnySource(error.header, { signal: AbortSignal.timeout(INPUT_LIST_TIMEOUT_MS) });
+      // The set is empty after an error, because an abandonment needs no operator.
+      inputsByRound.set(error.header.round, new Set(await download.catch(force ? () => undefined : throwLocalError)));
+    }
+  }
+}
+
+/** Aborts an abandonment that first needs the inputs of a round. */
+class MissingInputs extends Error {
+  constructor(readonly header: Header) {
+    super(`pending charges can be inputs of round ${header.round}, which an earlier release has paid`);
+  }
+}
+
+/** Moves the inputs of the last round of `previous` from `expired` to `otherPublications`, if that round is unrecorded. */
+function excludeUnrecordedInputs(settlement: Settlement, previous: Checkpoint, networkId: Hex, inputsByRound: Map<number, Set<SubmissionId>>): Settlement {
+  const round = getLastRound(previous, networkId);
+  const hasCandidate = settlement.expired.some((charge) => charge.networkId === networkId && getLabel(charge.id) <= round);
+  if (round === 0 || !isLabelUnrecorded(previous, networkId, round) || !previous.header?.input_count || !hasCandidate) return settlement;
+  const inputIds = inputsByRound.get(round);
+  if (!inputIds) throw new MissingInputs(previous.header);
+  const otherPublications = settlement.expired.filter(({ id }) => inputIds.has(id)).map(({ id }) => ({ networkId, id, round }));
+  return { ...settlement, expired: settlement.expired.filter(({ id }) => !inputIds.has(id)), otherPublications };
 }
 
 /** A request that this machine could not send says nothing about the network. */
