@@ -7,7 +7,7 @@ The abandonment then refunded every imported charge, also those that a round up 
 
 **Cause.** Only a round's settlement searches the earlier rounds. An abandonment must work without operators, so it reads none.
 
-**Fix.** Both SDKs refuse with `ErrEarlierInput` while such a charge is pending, also with `Force`. The wallet deletes the paid ones by its earlier records, and confirms that with `RefundImportedCharges`.
+**Fix.** Both SDKs refuse with `ErrEarlierInput` while such a charge is pending, also with `Force`. The wallet [marks the paid ones](bug-deleted-import-frees-withdrawal-key.md) by its earlier records, and confirms that with `RefundImportedCharges`.
 A refusal alone would have kept the unpaid charges pending for ever. The store knows of the earlier program only once a worker has started with `After`, which needs no operator.
 A second tester read that this missed the charges of a predecessor, if `After` is in the successor. The refusal now covers any network of which the store has followed neither it nor its predecessor.
 

@@ -145,7 +145,7 @@ func checkStopped(ctx context.Context, source *client.Client, checkpoint Checkpo
 // pays a round of it and the store refuses its charges, even if the network returns.
 //
 // Abandon contacts no operator, and cannot be undone, so prefer AbandonNetwork. Repeating it changes
-// nothing. It refuses a network in which the store has neither its checkpoint nor a pending charge.
+// nothing. It refuses a network in which the store has no checkpoint, Options.After or pending charge.
 // Before the store's first round, it fails with ErrEarlierInput if a round up to Options.After can have published a pending charge.
 func Abandon(ctx context.Context, store Store, networkID protocol.Hash) error {
 	return commitAbandonment(ctx, store, networkID, protocol.Hash{}, AbandonOptions{}, nil)
@@ -161,15 +161,16 @@ func commitAbandonment(ctx context.Context, store Store, networkID, predecessorI
 		settlement.Checkpoint.closeNetwork(networkID, Closure{IsAbandoned: true})
 		settlement.classifyCharges(pending, nil)
 		hasCharge := slices.ContainsFunc(pending, func(charge Charge) bool { return charge.NetworkID == networkID })
+		isStart := stored.StartedAfter[networkID] > 0 && !stored.isClosed(networkID)
 		isUnusedSuccessor := stored.Closed[predecessorID].IsAbandoned && !stored.isClosed(networkID)
-		if networkID.IsZero() || (networkID != stored.NetworkID && !hasCharge && !isUnusedSuccessor) {
+		if networkID.IsZero() || (networkID != stored.NetworkID && !isStart && !hasCharge && !isUnusedSuccessor) {
 			return nil, fmt.Errorf("%w: network %s has no pending charge, and the checkpoint is in network %s", protocol.ErrWrongNetwork, networkID, stored.NetworkID)
 		}
 		if stored.getLastConsumedRound(networkID) == 0 && !options.RefundImportedCharges { // The first round's settlement decides all such charges.
 			mayBeEarlier := stored.mayPrecedeStart(networkID, predecessorID)
 			for _, charge := range settlement.Expired {
 				if charge.NetworkID == networkID && (mayBeEarlier || stored.IsBeforeStart(networkID, charge.SubmissionID.Label)) {
-					return nil, fmt.Errorf("%w: the rounds up to Options.After can have published pending charges, such as %s; delete those that the earlier program has paid, "+
+					return nil, fmt.Errorf("%w: the rounds up to Options.After can have published pending charges, such as %s; mark those that the earlier program has paid as published, "+
 						"and call AbandonNetwork with AbandonOptions.RefundImportedCharges", ErrEarlierInput, charge.SubmissionID)
 				}
 			}

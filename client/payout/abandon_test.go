@@ -5,6 +5,8 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"regexp"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -24,6 +26,7 @@ func TestAbandonNetwork(t *testing.T) {
 		"Stalled":          testStalledNetworkIsAbandoned,
 		"Forked":           testForkedNetworkIsAbandoned,
 		"ImportedCharges":  testImportedChargesNeedAConfirmation,
+		"ImportedKey":      testPaidImportKeepsItsWithdrawalKey,
 		"EarlierNetwork":   testChargesOfAnEarlierNetworkNeedAConfirmation,
 		"FailedComparison": testFailedComparisonAllowsNoAbandonment,
 		"LocalFailure":     testLocalFailureAllowsNoAbandonment,
@@ -153,6 +156,29 @@ func testImportedChargesNeedAConfirmation(t *testing.T, l *testLedger) {
 	expectError(t, payout.AbandonNetwork(t.Context(), l, source, payout.AbandonOptions{RefundImportedCharges: true}), nil)
 	l.expectEntries(2, 0, 1)
 	l.expectUnknownRound(paid, sqlstore.ErrBeforeStart)
+}
+
+// The wallet runs the guide's statement for a paid charge, and the device then repeats its withdrawal in a new network.
+func testPaidImportKeepsItsWithdrawalKey(t *testing.T, l *testLedger) {
+	submissions, replacement := l.cluster.GenerateSubmissions(1, 1), apitest.Start(t, 3)
+	paid, repeated := newCharge(l.cluster, submissions[0]), newCharge(replacement, replacement.GenerateSubmissions(1, 1)[0])
+	paid.WithdrawalKey, repeated.WithdrawalKey = "order-1", "order-1"
+	expectError(t, l.debitAccount(paid), nil)
+	l.cluster.AddSubmissions(submissions)
+	after := l.cluster.PublishRound().Header
+	l.cluster.SetFaults(apitest.Faults{Intercept: apitest.DropConnection})
+	expectError(t, l.catchUp(l, payout.Options{After: &after}), client.ErrUnreachable)
+	statement := regexp.MustCompile("`([^`]* petrel_charges [^`]*submission_id = 'ID')`").FindSubmatch(cryptotest.Must(os.ReadFile("../../docs/integration.md")))
+	if statement == nil {
+		t.Fatal("the guide has no statement for a paid charge")
+	}
+	cryptotest.Must(l.db.Exec(strings.NewReplacer("ROUND", "1", "'ID'", "$1").Replace(string(statement[1])), paid.SubmissionID.String()))
+	source := client.New(l.cluster.Network.Network, client.Options{})
+	defer source.Close()
+	expectError(t, payout.AbandonNetwork(t.Context(), l, source, payout.AbandonOptions{RefundImportedCharges: true}), nil)
+	expectError(t, l.debitAccount(repeated), sqlstore.ErrRepeatedWithdrawal)
+	l.expectOutcome(paid, sqlstore.Outcome{Status: wire.StatusPublished, Round: 1})
+	l.expectEntries(1, 0, 0)
 }
 
 // The earlier program has paid the predecessor's rounds, and the store starts in the successor.

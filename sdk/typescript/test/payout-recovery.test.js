@@ -8,7 +8,7 @@ import { Client } from "../dist/index.js";
 import { CheckpointFile } from "../dist/node/index.js";
 import { abandonNetwork, guardAgainstRollback, PayoutError, SqlStore, wrapPostgres } from "../dist/payout/index.js";
 import { recordSettlement, testOnEachDatabase } from "./support/ledger.js";
-import { advanceClock, createTemporaryDirectory, decodePayload, dropConnection, limitToPaths, startServer } from "./support/network.js";
+import { advanceClock, createTemporaryDirectory, decodePayload, dropConnection, limitToPaths, startNetwork, startServer } from "./support/network.js";
 
 /** Returns a function that takes the database back to its present state. */
 async function createBackup(database) {
@@ -139,6 +139,18 @@ const ledgerTests = {
     await abandonNetwork(store, paid.networkId, { refundImportedCharges: true });
     await ledger.expectEntries([], ["unsent"], ["paid earlier"]);
     await assert.rejects(store.getOutcome(paid), { code: "before_start" });
+  },
+
+  async "a paid import keeps its withdrawal key after an abandonment"({ t, net, store, database, ...ledger }) {
+    const paid = await ledger.debitAccount({ ...ledger.createCharge("paid earlier", 1), withdrawalKey: "order-1" });
+    await paid.submit();
+    const after = await net.publishRound();
+    net.setFault(dropConnection);
+    await assert.rejects(ledger.runWorker(1, { after, client: net.createClient({ onRetry: () => assert.fail("outage") }) }), /outage/);
+    await database.runTransaction((query) => query("UPDATE petrel_charges SET status = 'published', round = 1 WHERE submission_id = $1", [paid.id]));
+    await abandonNetwork(store, paid.networkId, { refundImportedCharges: true });
+    const repeated = { ...ledger.createCharge("paid earlier", 1, await startNetwork(t, 3)), withdrawalKey: "order-1" };
+    await assert.rejects(ledger.debitAccount(repeated), { code: "repeated_withdrawal" });
   },
 
   async "the charges of a network before that of `after` need a confirmation too"({ net, store, ...ledger }) {

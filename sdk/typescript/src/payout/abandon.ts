@@ -25,7 +25,7 @@ export interface AbandonOptions {
 /**
  * Gives up a network after the last round that `store` has consumed. In one transaction, all pending charges of that network expire.
  * From then on no worker pays a round of it and the store refuses its charges, even if the network returns. It cannot be undone.
- * Repeating it changes nothing. It refuses a network in which the store has neither its checkpoint nor a pending charge.
+ * Repeating it changes nothing. It refuses a network in which the store has no checkpoint, option `after` or pending charge.
  * Before the store's first round, it throws `earlier_input` if a round up to `after` can have published a pending charge.
  *
  * With a network ID it contacts no operator. With a client it first asks them, and throws `still_publishing` if they show no fork, and either serve
@@ -47,15 +47,16 @@ export async function abandonNetwork(store: PayoutStore, source: Client | Hex, {
     if (previous.closed?.[networkId]?.is_abandoned) throw new CommitConflict();
     const checkpoint = closeNetwork(previous, networkId, { last_round: getLastRound(previous, networkId), is_abandoned: true });
     const settlement = createClosingSettlement(pending, checkpoint);
+    const isStart = previous.started_after?.[networkId] && !previous.closed?.[networkId];
     const isUnusedSuccessor = client && previous.closed?.[client.network.predecessor]?.is_abandoned && !previous.closed[networkId];
-    if (networkId !== previous.network_id && !settlement.expired.some((charge) => charge.networkId === networkId) && !isUnusedSuccessor) {
+    if (networkId !== previous.network_id && !isStart && !settlement.expired.some((charge) => charge.networkId === networkId) && !isUnusedSuccessor) {
       throw new PayoutError("wrong_network", `network ${networkId} has no pending charge, and the checkpoint is in network ${previous.network_id ?? "(none)"}`);
     }
     const mayBeEarlier = mayPrecedeStart(previous, networkId, client?.network.predecessor);
     const imported = settlement.expired.find((charge) => charge.networkId === networkId && (mayBeEarlier || isLabelBeforeStart(previous, networkId, getLabel(charge.id))));
     if (imported && getLastConsumedRound(previous, networkId) === 0 && !refundImportedCharges) { // The first round's settlement decides all such charges.
       const finding = `the rounds up to the option after can have published pending charges, such as ${imported.id}`;
-      throw new PayoutError("earlier_input", `${finding}; delete those that the earlier program has paid, and set refundImportedCharges`);
+      throw new PayoutError("earlier_input", `${finding}; mark those that the earlier program has paid as published, and set refundImportedCharges`);
     }
     return client ? excludeUnrecordedInputs(settlement, previous, networkId, inputsByRound) : settlement;
   };
