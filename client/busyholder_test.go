@@ -105,6 +105,60 @@ func TestSlowHolderOfAPrunedRoundIsAwaited(t *testing.T) {
 	}
 }
 
+func TestSlowHolderIsAwaitedAgainAfterATimeout(t *testing.T) {
+	t.Parallel()
+	cluster := apitest.Start(t, 3)
+	header := publishSubmissions(cluster, 1, 1).Header.Header
+	c := newClient(t, cluster, client.Options{RetryTimeout: time.Nanosecond})
+	cluster.SetFaults(apitest.Faults{Intercept: answerWithProblem(wire.CodePruned)}, 1, 2)
+	cluster.SetFaults(apitest.Faults{Intercept: apitest.HoldRequest}, 3)
+	if err := getError(c.GetVerifiedOutputs(t.Context(), header)); !c.IsPruned(err) {
+		t.Fatalf("error %v, expected the quorum's refusal", err)
+	}
+	cluster.SetFaults(apitest.Faults{Intercept: apitest.RewriteBody("/v1/rounds/1/transcript/manifest.json", func(body []byte) []byte {
+		time.Sleep(700 * time.Millisecond)
+		return body
+	})}, 3)
+	if outputs, err := c.GetVerifiedOutputs(t.Context(), header); len(outputs) != 1 {
+		t.Errorf("%d outputs and error %v, expected 1 output", len(outputs), err)
+	}
+}
+
+func TestFollowerWaitsForARestartingHolder(t *testing.T) {
+	t.Parallel()
+	for name, faults := range map[string]apitest.Faults{
+		"direct":  {Intercept: apitest.DropConnection},
+		"proxied": {Intercept: answerWithProblem(wire.CodeRecovering)},
+		"silent":  {Intercept: apitest.HoldRequest},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cluster := apitest.Start(t, 3)
+			publishSubmissions(cluster, 1, 1)
+			cluster.SetFaults(apitest.Faults{TranscriptError: wire.NewProblem(wire.CodePruned, "pruned")}, 1, 2)
+			cluster.SetFaults(faults, 3)
+			c := newClient(t, cluster, client.Options{OnRetry: func(error) { cluster.SetFaults(apitest.Faults{}, 3) }})
+			if err := followToFirstOutput(t, c, newOutputID(cluster, 1, 0)); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+}
+
+func TestFollowerWaitsOnceForAStoppedHolder(t *testing.T) {
+	t.Parallel()
+	cluster, retryCount := apitest.Start(t, 3), 0
+	pruned := wire.NewProblem(wire.CodePruned, "pruned")
+	refusal := &client.RequestError{Failures: []client.Failure{{Operator: 1, Err: pruned}, {Operator: 2, Err: pruned}, {Operator: 3, Err: client.ErrUnreachable}}}
+	c := newClient(t, cluster, client.Options{RetryTimeout: 6 * time.Second, OnRetry: func(error) { retryCount++ }})
+	for _, expectsRetry := range []bool{true, false} {
+		retryCount = 0
+		if err := c.RetryDuringOutage(t.Context(), func() error { return refusal }); !c.IsPruned(err) || (retryCount > 0) != expectsRetry {
+			t.Errorf("error %v after %d retries, expected the quorum's refusal, with retries: %t", err, retryCount, expectsRetry)
+		}
+	}
+}
+
 func TestRequestTimeoutOfAMirrorEndsNoFollower(t *testing.T) {
 	t.Parallel()
 	cluster, directory := apitest.Start(t, 3), t.TempDir()

@@ -88,6 +88,9 @@ type Client struct {
 	headers        headerLog
 	clockOffset    atomic.Int64 // A time.Duration.
 
+	// skipHolderWaitUntil follows the last pruned round for which an absent operator did not return.
+	skipHolderWaitUntil atomic.Pointer[time.Time]
+
 	// confirmingClient is the predecessor's client if the network file is from a mirror, which can
 	// give false addresses. confirmedFile is the one that a quorum of its operators has served since.
 	confirmingClient atomic.Pointer[Client]

@@ -26,6 +26,8 @@ type Endpoint struct {
 	receiptLatency latencyHistory
 	// hasExhaustedRetries is set from a failed wait for a pruned round's last copy until the operator serves a manifest or reports one as pruned.
 	hasExhaustedRetries atomic.Bool
+	// shortGraceUntil ends the period after such a wait in which the operator has only quorumGracePeriod.
+	shortGraceUntil atomic.Pointer[time.Time]
 }
 
 // formatURL returns the URL of a path at the operator's current address.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"petrel.example/petrel/client/wire"
@@ -104,12 +105,23 @@ func (c *Client) receiveRound(ctx context.Context, number uint64, prefetch *outp
 
 // RetryDuringOutage repeats request, which uses this package, for as long as it
 // fails because of the operators, and looks for changed addresses in between. It returns
-// at once on a local error, a fork or a transcript that a quorum has pruned.
+// at once on a local error, a fork or a transcript that a quorum has pruned. While another operator is down and
+// may hold that transcript, it first retries for half of Options.RetryTimeout, once for a series of such rounds.
 func (c *Client) RetryDuringOutage(ctx context.Context, request func() error) error {
+	var holderDeadline time.Time
 	for {
 		err := request()
 		code := GetProblemCode(err)
 		isOutage := isOperatorFault(err) || errors.Is(err, ErrSuccessorUnavailable) || (code != "" && !c.IsPruned(err))
+		if !isOutage && c.IsPruned(err) && hasAbsentOperator(err) {
+			now := time.Now()
+			if holderDeadline.IsZero() {
+				holderDeadline = now.Add(c.options.RetryTimeout / 2)
+			}
+			if isOutage = now.Before(holderDeadline) && !isInFuture(c.skipHolderWaitUntil.Load()); !isOutage {
+				c.skipHolderWaitUntil.Store(new(now.Add(c.options.RetryTimeout)))
+			}
+		}
 		if !isOutage || ctx.Err() != nil {
 			return err
 		}
@@ -120,6 +132,17 @@ func (c *Client) RetryDuringOutage(ctx context.Context, request func() error) er
 		c.refreshAddresses(ctx)
 	}
 }
+
+// hasAbsentOperator reports whether err is a *RequestError with an operator that is stopped or starting.
+func hasAbsentOperator(err error) bool {
+	failed, isRequestError := errors.AsType[*RequestError](err)
+	return isRequestError && slices.ContainsFunc(failed.Failures, func(failure Failure) bool {
+		return errors.Is(failure.Err, ErrUnreachable) || GetProblemCode(failure.Err) == wire.CodeRecovering
+	})
+}
+
+// isInFuture is false for nil.
+func isInFuture(instant *time.Time) bool { return instant != nil && time.Now().Before(*instant) }
 
 // IsPruned reports whether err is a refusal with wire.CodePruned that a retry cannot change. One
 // from fewer operators than a quorum can be false, and the others that failed may hold the data.

@@ -25,6 +25,9 @@ const (
 // publicationWaitQuery lets an operator that publishes a moment after the first one make an offer.
 const publicationWaitQuery = "?wait=1s"
 
+// maxShortGraceDuration is the time after which a silent operator has firstAnswerGracePeriod again for a pruned round.
+const maxShortGraceDuration = 20 * time.Second
+
 // maxToleratedUnsharedSize covers the JSON files, in which honest operators often differ.
 const maxToleratedUnsharedSize = 256 << 10
 
@@ -65,11 +68,14 @@ func (e *export) fetchOffers(ctx context.Context, header protocol.Header, enough
 		defer cancel(nil)
 		defer context.AfterFunc(pruned, func() {
 			gracePeriod := quorumGracePeriod
-			if endpoint.health.isHealthy() || !endpoint.hasExhaustedRetries.Load() { // A distant operator is unhealthy after any request to all.
+			// A distant operator is unhealthy after any request to all.
+			if endpoint.health.isHealthy() || !endpoint.hasExhaustedRetries.Load() || !isInFuture(endpoint.shortGraceUntil.Load()) {
 				gracePeriod = firstAnswerGracePeriod
 			}
 			if sleepContext(ctx, gracePeriod) == nil {
-				endpoint.hasExhaustedRetries.Store(true)
+				if endpoint.hasExhaustedRetries.Store(true); gracePeriod == firstAnswerGracePeriod {
+					endpoint.shortGraceUntil.Store(new(time.Now().Add(min(maxShortGraceDuration, c.options.RetryTimeout))))
+				}
 			}
 			cancel(errStalled)
 		})()

@@ -10,7 +10,7 @@ Status: fixed
 The TypeScript verifier stops at the first pruned round unless `payPrunedRounds` lists it, and is unchanged.
 
 The same tester saw `mirror` end with `pruned` although the last holder answered after 0.7 s. That latency had made it count as failed, which cut its grace period to 0.5 s.
-It now has 3 s until it has missed that limit once (`TestSlowHolderOfAPrunedRoundIsAwaited`).
+It now has 3 s, [except just after it has missed that limit](bug-slow-holder-never-awaited-again.md) (`TestSlowHolderOfAPrunedRoundIsAwaited`).
 
 **Cost.** A last holder that recovers for over 3 s counts as unreachable, as it does without a proxy while it is stopped.
 

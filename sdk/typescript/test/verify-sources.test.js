@@ -37,6 +37,21 @@ test("a quorum decides that a round is pruned or invalid, once the mirror has an
   await assert.rejects(verifyRound({ mirror: `${mirror}/absent` }), { failureClass: "pruned" });
 });
 
+test("a follower waits for a last holder that restarts, and only once for one that has stopped", async (t) => {
+  const net = await startNetwork(t, 3);
+  await net.publishRound(["a"]);
+  const readFirstOutput = (client) => client.followOutputs({ verifyRound: createRoundVerifier({ threadCount: 1 }) }).next();
+  net.setFault(limitToPaths(/transcript/, refuseWith(410, "pruned")), [1, 2]);
+  net.setFault(dropConnection, [3]);
+  const reported = [];
+  const client = net.createClient({ retryTimeoutMs: 6000, onRetry: (error) => reported.push(error) });
+  await assert.rejects(readFirstOutput(client), { failureClass: "pruned" });
+  const [refusal] = reported.splice(0);
+  await assert.rejects(client.retryDuringOutage(() => Promise.reject(refusal)), { failureClass: "pruned" });
+  assert.deepEqual(reported, []);
+  assert.equal((await readFirstOutput(net.createClient({ onRetry: () => net.setFault(undefined, [3]) }))).value.round, 1);
+});
+
 test("an aborted signal ends a verification", async (t) => {
   const net = await startNetwork(t, 3);
   const [header, controller] = [await net.publishRound(["a"]), new AbortController()];

@@ -84,6 +84,8 @@ export class Client {
   readonly #roundWaits = new SharedTasks<number, Header>();
   readonly #sourceRefreshes = new SharedTasks<undefined, unknown>();
   #sourceRefreshTime = -Infinity;
+  /** Follows the last pruned round for which an absent operator did not return. It is a time of performance.now. */
+  #skipHolderWaitUntil = -Infinity;
   /** The latest request for amendments, which callers share during `round` and until `expiryTime`, a time of performance.now. */
   #refresh = { result: Promise.resolve(), round: 0, expiryTime: 0 };
 
@@ -452,17 +454,28 @@ export class Client {
     return { ...options, trustedIssuers: [this.network, ...(this.#options.successors ?? [])].flatMap(({ issuers }) => issuers) };
   }
 
-  /** Repeats `sendRequest` for as long as it fails because of the operators. */
+  /**
+   * Repeats `sendRequest` for as long as it fails because of the operators. If a quorum has pruned a transcript while
+   * another operator is down and may hold it, it retries for half of `retryTimeoutMs`, once for a series of such rounds.
+   */
   retryDuringOutage<T>(sendRequest: () => Promise<T>, { signal }: RequestOptions = {}): Promise<T> {
     return this.#retryRequest(sendRequest, signal, () => false);
   }
 
   async #retryRequest<T>(sendRequest: () => Promise<T>, signal: AbortSignal | undefined, isFinal: () => boolean): Promise<T> {
+    let holderDeadline: number | undefined;
     for (;;) {
       try {
         return await sendRequest();
       } catch (error) {
-        if (!(error instanceof RequestError || (error instanceof SuccessorError && error.code === "successor_unavailable"))) throw error;
+        if (error instanceof Error && mayHaveAbsentHolder(error.cause)) {
+          const [now, retryTimeoutMs] = [performance.now(), this.#options.retryTimeoutMs ?? DEFAULT_RETRY_TIMEOUT_MS];
+          holderDeadline ??= now + retryTimeoutMs / 2;
+          if (now >= holderDeadline || now < this.#skipHolderWaitUntil) {
+            this.#skipHolderWaitUntil = now + retryTimeoutMs;
+            throw error;
+          }
+        } else if (!(error instanceof RequestError || (error instanceof SuccessorError && error.code === "successor_unavailable"))) throw error;
         if (isFinal()) throw Object.assign(error, { message: `network ${this.network.network_id} has ended, so set the option mirror: ${error.message}` });
         this.reportRetry(error);
       }
@@ -593,6 +606,11 @@ export class Client {
   #askAny<T>(plan: Partial<FailoverPlan>, sendAttempt: SendAttempt<T>): Promise<T> {
     return this.#failover.askAny({ hedgeDelayMs: this.#hedgeDelayMs, ...plan }, sendAttempt);
   }
+}
+
+/** Reports whether `cause` is the refusal of a pruned transcript while an operator is unreachable. After a timeout, that one was already retried. */
+function mayHaveAbsentHolder(cause: unknown): boolean {
+  return cause instanceof RequestError && cause.code === "pruned" && !cause.isTimeout && cause.failures.some(({ error }) => error.code === "unreachable");
 }
 
 function checkRound(round: number): void {

@@ -5,7 +5,8 @@ export class AuditError extends Error {
   constructor(
     readonly failureClass: "wrong_round" | "stale_mirror" | "pruned" | "untrusted_issuer" | "invalid_receipt" | "receipt_broken" | "receipt_undecided",
     message: string,
+    options?: ErrorOptions,
   ) {
-    super(message);
+    super(message, options);
   }
 }

@@ -205,7 +205,7 @@ function hasUsualSize({ operators }: Network, { files }: Manifest, { input_count
 function findPermanentCause({ threshold }: Network, { round }: Header, error: RequestError): unknown {
   const errors = error.failures.map((failure) => failure.error);
   if (errors.filter(({ code }) => code === "pruned").length >= threshold) {
-    return new AuditError("pruned", `the operators have pruned the transcript of round ${round}: read it from a mirror`);
+    return new AuditError("pruned", `the operators have pruned the transcript of round ${round}: read it from a mirror`, { cause: error });
   }
   // An error of the local disk, such as ENOSPC, is no operator's fault.
   return errors.find(({ cause }) => cause instanceof Error && "syscall" in cause)?.cause ?? error;
