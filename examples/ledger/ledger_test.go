@@ -60,6 +60,7 @@ func TestEachWithdrawalIsPaidOrRefundedOnce(t *testing.T) {
 	shareIssuer := func(proposal *protocol.NetworkProposal) { proposal.Issuers = first.Issuers }
 	s.writeFile("issuer.key", fmt.Appendf(nil, "petrel-issuer-key-v1:%x", first.IssuerKey.Seed()))
 	s.writeFile("network.json", first.Encode())
+	s.expectFailure("pay unexpected --skip-round 1", "usage: ")
 	s.failCharge(first)
 	s.sendWithdrawals(first, 1, true)
 	first.PublishRound()
@@ -107,8 +108,8 @@ func (s *scenario) writeFile(name string, content []byte) {
 	}
 }
 
-func (s *scenario) newCommand(name string) *exec.Cmd {
-	command := exec.Command(s.program[0], append(s.program[1:], name)...)
+func (s *scenario) newCommand(arguments string) *exec.Cmd {
+	command := exec.Command(s.program[0], append(s.program[1:], strings.Fields(arguments)...)...)
 	command.Dir, command.Env = s.directory, append(os.Environ(), "TMPDIR="+s.directory)
 	return command
 }

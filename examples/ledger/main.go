@@ -14,6 +14,7 @@ import (
 	"fmt"
 	"log"
 	"os"
+	"strings"
 
 	_ "modernc.org/sqlite"
 
@@ -32,7 +33,7 @@ func main() {
 	flag.Uint64Var(&options.SkipRounds[0], "skip-round", 0, "the round of the network's trial, of which nothing is paid")
 	isForced := flag.Bool("force", false, "abandon a network that still publishes")
 	guarded := payout.GuardAgainstRollback(store, "checkpoint.json")
-	switch flag.Parse(); flag.Arg(0) {
+	switch flag.Parse(); strings.Join(flag.Args(), " ") { // flag.Parse stops at the command, so nothing may follow it.
 	case "charge":
 		chargeSubmissions(ctx, client.New(network, client.Options{}), store)
 	case "pay":

@@ -92,7 +92,7 @@ func main() {
 		return addedIssuers[len(addedIssuers)-1].UnmarshalText([]byte(text))
 	})
 	flag.CommandLine.Parse(os.Args[min(2, len(os.Args)):])
-	if *dataDirectory == "" || (commands[os.Args[1]] == nil && os.Args[1] != "keygen") {
+	if *dataDirectory == "" || flag.NArg() > 0 || (commands[os.Args[1]] == nil && os.Args[1] != "keygen") {
 		log.Print("usage: wallet keygen|withdraw|recover|backend|payout|abandon -data DIRECTORY [flags]")
 		flag.PrintDefaults()
 		os.Exit(2)

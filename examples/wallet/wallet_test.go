@@ -33,6 +33,7 @@ func TestWallet(t *testing.T) {
 		"a trial round is skipped":                          testTrialRoundIsSkipped,
 		"RecoveryOfTwoAmounts":                              testRecoveryOfTwoAmounts,
 		"InterruptedKeygen":                                 testInterruptedKeygenIsCompleted,
+		"PositionalArgument":                                testPositionalArgumentIsRefused,
 		"RestoredLedger":                                    testRestoredLedgerStopsTheWorker,
 		"tokens balance under faults":                       func(t *testing.T, executable string) { testBalanceUnderFaults(t, executable, true) },
 		"single coins balance under faults":                 func(t *testing.T, executable string) { testBalanceUnderFaults(t, executable, false) },
@@ -42,6 +43,14 @@ func TestWallet(t *testing.T) {
 			runTest(t, executable)
 		})
 	}
+}
+
+// Package flag stops at a positional argument, so the amount would be the default.
+func testPositionalArgumentIsRefused(t *testing.T, executable string) {
+	w := &testWallet{executable: executable, directory: t.TempDir()}
+	process := w.startProcess(t, "withdraw -data alice -token alice -id 1 -to carol smith -amount 10")
+	process.WaitForOutput("usage: wallet")
+	process.WaitForExit(2)
 }
 
 func encryptAttempt(cluster *apitest.Cluster, payment instruction, request tokenRequest) attempt {

@@ -37,7 +37,8 @@ async function chargeSubmissions() {
 }
 
 // --skip-round names the round of the network's trial, of which nothing is paid. --force abandons a network that still publishes.
-const { positionals: [command], values } = parseArgs({ allowPositionals: true, options: { "skip-round": { type: "string", multiple: true }, force: { type: "boolean" } } });
+const { positionals, values } = parseArgs({ allowPositionals: true, options: { "skip-round": { type: "string", multiple: true }, force: { type: "boolean" } } });
+const command = positionals.join(" ");
 const guarded = guardAgainstRollback(store, new CheckpointFile("checkpoint.json"));
 if (command === "charge") await chargeSubmissions();
 else if (command === "pay") await runPayoutLoop(client, guarded, { verifyRound: createRoundVerifier(), skipRounds: values["skip-round"]?.map(Number) });
