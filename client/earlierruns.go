@@ -58,7 +58,7 @@ func (r *jobRun) checkEarlierRuns(ctx context.Context, root *Client) error {
 			return fmt.Errorf("%s: %w: this input was submitted with the file of network %s, and only that file resumes it", path, ErrInvalidState, networkID)
 		}
 	}
-	return r.Client.commitAfterOutputs(ctx, r.newIndexUpdate(func(inputDigest protocol.Hash) (jobRelation, error) {
+	update := r.newIndexUpdate(func(inputDigest protocol.Hash) (jobRelation, error) {
 		path := r.job.formatStatePath(inputDigest)
 		// A job is in the index before its state file exists, and holds the lock meanwhile.
 		isRunning, err := isStateLocked(path)
@@ -70,7 +70,9 @@ func (r *jobRun) checkEarlierRuns(ctx context.Context, root *Client) error {
 			relation = jobConflicting
 		}
 		return relation, err
-	}))
+	})
+	update.chainIDs = chain.ids
+	return r.Client.commitAfterOutputs(ctx, update)
 }
 
 // indexResumedRun adds a run to the index in case that lacks it, and removes no other.

@@ -62,6 +62,8 @@ type indexUpdate struct {
 	getRelation func(inputDigest protocol.Hash) (jobRelation, error)
 	// latestHeader, if set, is that of the open network. The update needs each unreadRound up to it.
 	latestHeader protocol.Header
+	// chainIDs, if set, lists the networks whose files an unindexed run can have used.
+	chainIDs []protocol.Hash
 	// outputRound, if set, says that job holds the outputs of that round instead of the run's own payloads.
 	outputRound uint64
 

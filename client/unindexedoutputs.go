@@ -76,7 +76,46 @@ func (u *indexUpdate) checkUnreadRounds(bucket *bbolt.Bucket) (remaining []byte,
 			return nil, round
 		}
 	}
+	for index, round := range rounds {
+		if index == 0 || round.InputDigest != rounds[index-1].InputDigest {
+			if err := u.checkExtendedInput(round.InputDigest); err != nil {
+				return nil, err
+			}
+		}
+	}
 	return cbor.Marshal(rounds)
+}
+
+// checkExtendedInput refuses a job that starts or ends with the whole input of the unindexed run with inputDigest. It needs no outputs.
+func (u *indexUpdate) checkExtendedInput(inputDigest protocol.Hash) error {
+	if len(u.chainIDs) == 0 {
+		return nil
+	}
+	path := u.job.formatStatePath(inputDigest)
+	state, err := loadState(path, func(stateHeader) bool { return false })
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, ErrInvalidState) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	count := max(state.SubmissionCount, len(state.Submissions)/protocol.SubmissionSize)
+	if count >= len(u.job.Payloads) {
+		return nil
+	}
+	for _, start := range []int{0, len(u.job.Payloads) - count} {
+		part := Job{Payloads: u.job.Payloads[start : start+count]}
+		if !slices.ContainsFunc(u.chainIDs, func(networkID protocol.Hash) bool { return part.computeDigest(networkID) == inputDigest }) {
+			continue
+		} else if relation, err := u.getRelation(inputDigest); err != nil || relation != jobConflicting {
+			return err
+		}
+		conflict := &RepeatedPayloadsError{StatePath: path}
+		for offset := range count {
+			conflict.Indexes = append(conflict.Indexes, start+offset)
+		}
+		return conflict
+	}
+	return nil
 }
 
 // commitAfterOutputs is update.commitUpdate, but first indexes the published rounds that it needs.

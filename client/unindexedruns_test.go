@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -117,13 +118,34 @@ func TestEditedInputOfAPublishedRunOfRelease030IsRefused(t *testing.T) {
 	expectOutputCount(t, cluster, 1)
 }
 
+func TestExtendedInputOfAnUnpublishedRunOfRelease030IsRefused(t *testing.T) {
+	t.Parallel()
+	cluster := apitest.Start(t, 3)
+	job, added := newDirectoryJob(t, cluster), testnet.GeneratePayloads(2)
+	finishUnindexedRun(t, cluster, job)
+	original := job.Payloads
+	for start, payloads := range map[int][]protocol.Payload{0: slices.Concat(original, added), 2: slices.Concat(added, original)} {
+		job.Payloads = payloads
+		_, err := runJob(t, cluster, job)
+		expected := []int{start, start + 1, start + 2}
+		if repeated, isRepeated := errors.AsType[*client.RepeatedPayloadsError](err); !isRepeated || !slices.Equal(repeated.Indexes, expected) {
+			t.Fatalf("error %v, expected a refusal of the payloads %v", err, expected)
+		}
+	}
+	job.Payloads = slices.Concat(added, testnet.GeneratePayloads(2))
+	requireValue(runJob(t, cluster, job))
+	job.Payloads, job.EncryptAgain = slices.Concat(original, added), true
+	requireValue(runJob(t, cluster, job))
+	expectOutputCount(t, cluster, 3+4+5)
+}
+
 // The run's round is not published yet.
 func TestEditedInputOfAFinishedRunOfRelease030IsRefused(t *testing.T) {
 	t.Parallel()
 	cluster := apitest.Start(t, 3)
 	job := newDirectoryJob(t, cluster)
 	finishUnindexedRun(t, cluster, job)
-	job.Payloads = append(job.Payloads, testnet.GeneratePayloads(1)...)
+	job.Payloads = slices.Concat(job.Payloads[1:], testnet.GeneratePayloads(1))
 	var violation error
 	if report, err := runJob(t, cluster, job); err != nil {
 		expectError(t, err, client.ErrInvalidState, "")
