@@ -10,6 +10,11 @@ const PROGRAM = `
   import { fetchText } from ${JSON.stringify(new URL("../dist/client/http.js", import.meta.url))};
   const response = new Response("sent");
   if (process.env.HAS_RETRY_DISPATCHER) globalThis[Symbol.for("undici.globalDispatcher.1")] = new (class RetryAgent {})();
+  if (process.env.UNDICI_8_DISPATCHER) {
+    globalThis[Symbol.for("undici.globalDispatcher.1")] = new (class Dispatcher1Wrapper {})();
+    globalThis[Symbol.for("undici.globalDispatcher.2")] = { constructor: { name: process.env.UNDICI_8_DISPATCHER } };
+  }
+  if (process.env.LATE_HTTP_PROXY) process.env.HTTP_PROXY = process.env.LATE_HTTP_PROXY;
   globalThis.fetch = async () => response;
   console.log(await fetchText(process.argv[1], { signal: new AbortController().signal }).catch((error) => error.message));`;
 const PROXY = "http://user:hunter@proxy.test:1";
@@ -26,6 +31,9 @@ test("a request fails if Node.js would bypass the proxy", () => {
     ["http://a.operator.test", { ALL_PROXY: PROXY, NO_PROXY: "other.test, operator.test" }, true],
     ["https://operator.test", { HTTPS_PROXY: PROXY, https_proxy: "", NODE_USE_ENV_PROXY: "1" }, false],
     ["http://operator.test", { HTTP_PROXY: PROXY, HAS_RETRY_DISPATCHER: "1" }, false],
+    ["http://operator.test", { HTTP_PROXY: PROXY, UNDICI_8_DISPATCHER: "ProxyAgent" }, true],
+    ["http://operator.test", { HTTP_PROXY: PROXY, UNDICI_8_DISPATCHER: "Agent" }, false],
+    ["http://operator.test", { HTTPS_PROXY: PROXY, LATE_HTTP_PROXY: PROXY, NODE_USE_ENV_PROXY: "1" }, false],
     ["http://192.0.2.9", { HTTP_PROXY: PROXY, NO_PROXY: "2.9" }, false],
     ["http://192.0.2.9", { HTTP_PROXY: PROXY, NO_PROXY: ".2.9", NODE_USE_ENV_PROXY: "1" }, false],
     ["http://192.0.2.9:81", { HTTP_PROXY: PROXY, NO_PROXY: "192.0.2.9" }, true],
