@@ -1,8 +1,34 @@
 package mixer
 
-import "testing"
+import (
+	"reflect"
+	"testing"
+
+	"petrel.example/petrel/internal/crypto/cryptotest"
+	"petrel.example/petrel/internal/crypto/group"
+	"petrel.example/petrel/internal/machine/cascade"
+	"petrel.example/petrel/internal/peer/bulk"
+)
 
 func TestCopiesGetNoPrecomputedPads(t *testing.T) {
+	const distinctCount = group.BlockPointCount / 4 // With its margin and the spare pads, this fits one chunk.
+	countChunks := func(rowCount int) int {
+		m := New(Config{
+			Committee:         cryptotest.DealKeys(3).Committee,
+			Files:             cryptotest.Must(bulk.NewStore(t.TempDir())),
+			CountDistinctRows: func() int { return distinctCount },
+		})
+		defer m.Close()
+		m.Start(cascade.Precompute{RowCount: rowCount})
+		m.workers.Wait()
+		return reflect.ValueOf(m.pool).Elem().FieldByName("chunks").Len()
+	}
+	if actual, expected := countChunks(9*distinctCount), countChunks(distinctCount); actual != expected || expected == 0 {
+		t.Errorf("%d chunks of pads with nine copies and %d with one, expected the same positive count", actual, expected)
+	}
+}
+
+func TestRowCountEstimateIsBoundedByDistinctRows(t *testing.T) {
 	m := &Mixer{Config: Config{CountDistinctRows: func() int { return 60_000 }}}
 	for rowCount, expected := range map[int]int{66_000: 66_000, 9 * 60_000: 75_000} {
 		if actual := m.estimateRowCount(rowCount); actual != expected {
