@@ -8,4 +8,4 @@ Each entry batches its own copy, and the pads and reserves of the next shuffle w
 
 The decision on link probes before a cutoff still counts copies. It takes no memory, and was left unchanged.
 
-Test: `mixer.TestCopiesGetNoPrecomputedPads`. It covers the estimate, and only the tester's script covers the memory.
+Test: `mixer.TestCopiesGetNoPrecomputedPads`. It counts the mixer's pads, and only the tester's script covers the memory of a process.

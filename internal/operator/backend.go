@@ -54,7 +54,7 @@ func (b backend) OpenOutputs(round uint64) (api.File, error) {
 }
 
 func (b backend) OpenTranscriptFile(round uint64, name string) (api.File, error) {
-	return convertFile(b.getNode().archive.OpenTranscriptFile(round, name))
+	return convertFile(b.getNode().getTranscriptArchive().OpenTranscriptFile(round, name))
 }
 
 func (b backend) GetAmendments() []protocol.AdoptedAmendment {

@@ -44,6 +44,8 @@ type node struct {
 	archive     *archive.Archive
 	replication *replication.Service
 	closers     []func() // In order of creation.
+	// pruningArchive is nil until the node has stopped, and resumePruning has opened the same directory.
+	pruningArchive atomic.Pointer[archive.Archive]
 
 	startTime  time.Time   // By bootclock.
 	inputs     chan func() // Peer messages and admin requests, for the event loop.

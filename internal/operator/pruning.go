@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,6 +11,7 @@ import (
 	"petrel.example/petrel/client"
 	"petrel.example/petrel/client/wire"
 	"petrel.example/petrel/internal/peer/transport"
+	"petrel.example/petrel/internal/service/archive"
 	"petrel.example/petrel/internal/store"
 )
 
@@ -65,8 +67,15 @@ func (n *node) resumePruning() (stop func()) {
 	pruner.status.Store(&status)
 	if err := pruner.startPruning(); err != nil {
 		n.logger.Warn("cannot prune until the restart", "error", err)
+	} else {
+		n.pruningArchive.Store(pruner.archive)
 	}
 	return pruner.closeServices
+}
+
+// getTranscriptArchive returns the archive that has the current first retained round.
+func (n *node) getTranscriptArchive() *archive.Archive {
+	return cmp.Or(n.pruningArchive.Load(), n.archive)
 }
 
 // pruneFullDisk prunes until the store has room to open, or pruning stops.

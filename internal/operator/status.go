@@ -94,6 +94,7 @@ func (n *node) getPublicStatus() wire.Status {
 		DiskDaysLeft:  disk.daysLeft,
 		Transcripts:   new(n.replication.GetTranscriptStatus()),
 	}
+	public.Transcripts.FirstRetainedRound = max(public.Transcripts.FirstRetainedRound, n.getTranscriptArchive().GetContents().FirstRetainedRound)
 	for _, round := range status.Rounds {
 		if round.Round > public.LatestRound {
 			timeline := n.traces.GetEvents(round.Round)

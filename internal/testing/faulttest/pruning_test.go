@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strconv"
 	"testing"
 	"time"
 
@@ -50,22 +51,24 @@ func TestPruningContinuesAfterTheStoreHasFailedOnAFullDisk(t *testing.T) {
 	requireNamespaces(t)
 	c, mirror := newSmallCluster(t), t.TempDir()
 	c.EditConfig(c.GetOperatorDirectory(1), func(config *operatordir.Config) { config.Retention.Duration, config.Mirror = time.Millisecond, mirror })
-	c.failStoreOnFullDisk()
+	c.failStoreOnFullDisk(1)
 	c.checkPruningFreesTheDisk(mirror)
 	c.checkRefusal(c.getPath(1, "/v1/rounds/1/transcript/%s", protocol.ManifestFile), http.StatusGone, wire.CodePruned)
 }
 
-// failStoreOnFullDisk starts three operators, and stops operator 1 with a disk that only the pruning of round 1 frees.
-func (c *Cluster) failStoreOnFullDisk() {
+// failStoreOnFullDisk starts three operators, and stops operator 1 with a disk that only the pruning of fillerRound frees.
+func (c *Cluster) failStoreOnFullDisk(fillerRound uint64) {
 	c.RequireSuccess(c.StartCommand(1, wrapWithSmallDisk(c.getDataPath(1), c.NewCommand(1, "--trust-data"))))
 	c.StartOperators(2, 3)
 	c.VerifyTranscript(2, 1)
-	c.VerifyTranscript(1, 1)
+	for round := uint64(1); round <= fillerRound; round++ {
+		c.VerifyTranscript(1, round)
+	}
 	c.WaitForRound(1, c.Client.GetOpenRound()+1)
 
 	// The filler stands for a transcript that takes up the rest of the disk.
 	dataPath := filepath.Dir(c.fillDisk(1))
-	c.RequireSuccess(os.Rename(filepath.Join(dataPath, "filler"), filepath.Join(dataPath, "rounds", "1", "filler")))
+	c.RequireSuccess(os.Rename(filepath.Join(dataPath, "filler"), filepath.Join(dataPath, "rounds", strconv.FormatUint(fillerRound, 10), "filler")))
 	c.failNextCommit(dataPath)
 	c.WaitForLog("storage failed", 1)
 }
@@ -76,6 +79,19 @@ func (c *Cluster) checkPruningFreesTheDisk(mirror string) {
 	c.waitForState(wire.StateReady, 1)
 }
 
+func TestStoppedOperatorReportsWhatItHasPruned(t *testing.T) {
+	requireNamespaces(t)
+	c, mirror := newSmallCluster(t), t.TempDir()
+	c.EditConfig(c.GetOperatorDirectory(1), func(config *operatordir.Config) { config.Retention.Duration, config.Mirror = time.Millisecond, mirror })
+	c.failStoreOnFullDisk(2) // The mirror never gets round 2, so the disk stays full.
+	c.RequireSuccess(os.CopyFS(filepath.Join(mirror, "rounds", "1"), os.DirFS(c.getDataPath(2, "rounds", "1"))))
+	c.waitForFirstRoundPruning()
+	c.VerifyTranscript(1, 2)
+	if status := c.GetStatus(1); status.State != wire.StateHalted || status.Transcripts.FirstRetainedRound != 2 {
+		t.Errorf("state %s and first retained round %d, expected halted and 2", status.State, status.Transcripts.FirstRetainedRound)
+	}
+}
+
 func TestStoppedOperatorPrunesWhatReachesItsRetentionLater(t *testing.T) {
 	const retainedRoundCount = 8
 	requireNamespaces(t)
@@ -83,10 +99,16 @@ func TestStoppedOperatorPrunesWhatReachesItsRetentionLater(t *testing.T) {
 	c.EditConfig(c.GetOperatorDirectory(1), func(config *operatordir.Config) {
 		config.Retention.Duration, config.Mirror = retainedRoundCount*c.Network.RoundDuration, mirror
 	})
-	c.failStoreOnFullDisk()
+	c.failStoreOnFullDisk(1)
 	c.checkRefusal(c.getPath(1, "/v1/rounds/%d?wait=1s", c.Client.GetOpenRound()), http.StatusServiceUnavailable, wire.CodeRecovering)
 	c.checkPruningFreesTheDisk(mirror)
 	// The restart precedes the catch-up, so round 1 is within retention until the next pass of pruning.
+	c.waitForFirstRoundPruning()
+}
+
+// waitForFirstRoundPruning waits until operator 1 reports the transcript of round 1 as pruned.
+func (c *Cluster) waitForFirstRoundPruning() {
+	c.T.Helper()
 	c.WaitUntil(func() error {
 		if actual := c.getPath(1, "/v1/rounds/1/transcript/%s", protocol.ManifestFile); actual.code != wire.CodePruned {
 			return fmt.Errorf("status %d for the transcript of round 1, expected code pruned", actual.StatusCode)
