@@ -158,18 +158,26 @@ func readState(source io.Reader) (*savedState, error) {
 		return nil, fmt.Errorf("%w: checksum mismatch", errDamagedState)
 	}
 	state.intactSize = int64(decoder.NumBytesRead())
-	for state.readRecords(decoder) {
+	for hasMore := true; hasMore; {
+		if hasMore, err = state.readRecords(decoder); err != nil {
+			return nil, err
+		}
 	}
 	return state, nil
 }
 
-// readRecords decodes the next arrays of savedReceipt on all cores. It returns false after the last intact one.
-func (s *savedState) readRecords(decoder *cbor.Decoder) (hasMore bool) {
+// readRecords decodes the next arrays of savedReceipt on all cores. It returns false after the last intact one, and an error only for a failed read.
+func (s *savedState) readRecords(decoder *cbor.Decoder) (hasMore bool, err error) {
 	const maxRecordCount = 64
 	var encoded [maxRecordCount]cbor.RawMessage
 	count := 0
-	for count < maxRecordCount && decoder.Decode(&encoded[count]) == nil {
-		count++
+	for count < maxRecordCount && err == nil {
+		if err = decoder.Decode(&encoded[count]); err == nil {
+			count++
+		}
+	}
+	if _, isReadError := errors.AsType[*fs.PathError](err); isReadError {
+		return false, err
 	}
 	var records [maxRecordCount][]*protocol.Receipt
 	parallel.For(context.Background(), count, func(_, index int) (err error) {
@@ -180,11 +188,11 @@ func (s *savedState) readRecords(decoder *cbor.Decoder) (hasMore bool) {
 		if receipts != nil {
 			s.receipts, s.isConcluded = append(s.receipts, receipts...), s.isConcluded || len(receipts) == 0
 		} else if cbor.Unmarshal(encoded[index], &s.partialExpiry) != nil {
-			return false
+			return false, nil
 		}
 		s.intactSize += int64(len(encoded[index]))
 	}
-	return true
+	return true, nil
 }
 
 // decodeReceipts decodes an array of savedReceipt. The result is nil only after an error.

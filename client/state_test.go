@@ -4,11 +4,14 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"reflect"
 	"syscall"
 	"testing"
+	"testing/iotest"
 
 	"petrel.example/petrel/internal/crypto/cryptotest"
 	"petrel.example/petrel/protocol"
@@ -74,6 +77,21 @@ func TestRepeatIsConcludedOnlyIfItsSyncsSucceed(t *testing.T) {
 		state := cryptotest.Must(loadState(path, func(stateHeader) bool { return true }))
 		if isExpected := failingSync == 3; state.isConcluded != isExpected || (err == nil) != isExpected {
 			t.Errorf("failure of sync %d: isConcluded is %t after error %v", failingSync, state.isConcluded, err)
+		}
+	}
+}
+
+func TestReadErrorIsNotATornRecord(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "state")
+	log := cryptotest.Must(openReceiptLog(path, cryptotest.Must(writeState(path, stateHeader{IsRepeat: true}, nil))))
+	log.appendRecord([]savedReceipt{{}})
+	if err := log.closeWithMark([]savedReceipt{}); err != nil {
+		t.Fatal(err)
+	}
+	content, readErr := cryptotest.Must(os.ReadFile(path)), &fs.PathError{Op: "read", Path: path, Err: syscall.EIO}
+	for size := range content {
+		if _, err := readState(io.MultiReader(bytes.NewReader(content[:size]), iotest.ErrReader(readErr))); !errors.Is(err, readErr) {
+			t.Fatalf("error %v for a failed read after %d of %d bytes, expected %v", err, size, len(content), readErr)
 		}
 	}
 }
