@@ -14,6 +14,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/jackc/pgx/v5/pgconn"
+
 	"petrel.example/petrel/client/payout"
 	"petrel.example/petrel/client/payout/sqlstore"
 	"petrel.example/petrel/internal/crypto/cryptotest"
@@ -28,6 +30,7 @@ func TestSetAsideRounds(t *testing.T) {
 		"Interruption":       testInterruptionSetsNothingAside,
 		"DeferredConstraint": testDeferredViolationIsSetAside,
 		"DeferredOnCharges":  testDeferredConstraintOnChargesSetsNothingAside,
+		"ClearingAccount":    testProbesIncludeTheCharges,
 		"Outage":             testFailureWithoutAnOutputSetsNothingAside,
 	})
 	runOnSQLite(t, map[string]func(*testing.T, *testLedger){"FullDatabase": testFullDatabaseSetsNothingAside})
@@ -145,6 +148,7 @@ func testInterruptionSetsNothingAside(t *testing.T, l *testLedger) {
 			return err
 		},
 		"dropped connection": func(*sql.Tx) error { return &url.Error{Op: "Get", Err: io.EOF} },
+		"damaged page":       func(*sql.Tx) error { return &pgconn.PgError{Code: "XX001"} },
 		"refused connection": func(*sql.Tx) error { return &net.OpError{Op: "dial", Err: syscall.ECONNREFUSED} },
 	} {
 		var failure error
@@ -183,7 +187,7 @@ func testDeferredViolationIsSetAside(t *testing.T, l *testLedger) {
 	}
 }
 
-// Each payment needs a row that the function writes only for the published charges, which a probe lacks.
+// Each payment needs a row that the function writes only for the published charges.
 func testDeferredConstraintOnChargesSetsNothingAside(t *testing.T, l *testLedger) {
 	if l.db.SetMaxOpenConns(1); l.dialect == sqlstore.SQLite {
 		cryptotest.Must(l.db.Exec("PRAGMA foreign_keys = ON"))
@@ -201,4 +205,26 @@ func testDeferredConstraintOnChargesSetsNothingAside(t *testing.T, l *testLedger
 		return recordSettlement(ctx, tx, settlement)
 	}), payout.Options{SetAsideRounds: []uint64{1}}), nil)
 	l.expectEntries(2, 2, 0)
+}
+
+// Each published charge credits a clearing account that starts with one coin, and each payment debits it.
+func testProbesIncludeTheCharges(t *testing.T, l *testLedger) {
+	l.cluster.AddSubmissions(l.chargeSubmissions(l.cluster, 1, 5))
+	l.cluster.PublishRound()
+	cryptotest.Must(l.db.Exec("CREATE TABLE clearing (coins INTEGER CHECK (coins >= 0)); INSERT INTO clearing VALUES (1)"))
+	expectError(t, l.catchUp(l.openStore(func(ctx context.Context, tx *sql.Tx, settlement *payout.Settlement) error {
+		if _, err := tx.Exec("UPDATE clearing SET coins = coins + $1", len(settlement.Published)-len(settlement.Outputs)); err != nil {
+			return err
+		}
+		for _, output := range settlement.Outputs {
+			if output.Index == 1 {
+				return errors.New("malformed")
+			}
+		}
+		return recordSettlement(ctx, tx, settlement)
+	}), payout.Options{SetAsideRounds: []uint64{1}}), nil)
+	l.expectEntries(5, 4, 0)
+	if actual, expected := fmt.Sprint(l.listRefusedOutputs()), "[1:1 512 malformed]"; actual != expected {
+		t.Errorf("refused outputs %s, expected %s", actual, expected)
+	}
 }

@@ -17,8 +17,8 @@ import (
 	"petrel.example/petrel/client/payout"
 )
 
-// serverFaultPattern matches the SQLSTATE classes of lost connections, conflicts, exhausted resources, locks, cancellations and I/O errors.
-var serverFaultPattern = regexp.MustCompile(`^(08|40|53|55|57|58)`)
+// serverFaultPattern matches the SQLSTATE classes of lost connections, conflicts, exhausted resources, locks, cancellations, I/O errors and damaged data.
+var serverFaultPattern = regexp.MustCompile(`^(08|40|53|55|57|58|XX)`)
 
 // sqliteFaultCodes are SQLITE_BUSY, LOCKED, NOMEM, READONLY, INTERRUPT, IOERR, CORRUPT, FULL and CANTOPEN. Some leave the transaction open.
 var sqliteFaultCodes = []int{5, 6, 7, 8, 9, 10, 11, 13, 14}
@@ -80,7 +80,7 @@ func (s *Store) setAsideRefusedOutputs(ctx context.Context, tx *sql.Tx, settleme
 	if settlement.Outputs, err = filter.selectAccepted(ctx, nil, settlement.Outputs); err != nil {
 		return err
 	}
-	// A deferred constraint can depend on the charges, which probeOutputs omits, so it counts only if the whole settlement violates it.
+	// A deferred constraint can depend on outputs that a probe omits, so it counts only if the whole settlement violates it.
 	filter.apply = applyAndCheck
 	if refusal, err = filter.probeSettlement(ctx, settlement); err != nil || refusal == nil {
 		return err
@@ -134,10 +134,10 @@ func (f outputFilter) recordRefusal(ctx context.Context, output client.Output, r
 	return err
 }
 
-// probeOutputs calls f.apply with outputs and no charges, and undoes its writes. err is a failure that no payload has caused.
+// probeOutputs calls f.apply with outputs and all charges, on which a payment can depend, and undoes its writes. err is a failure that no payload has caused.
 func (f outputFilter) probeOutputs(ctx context.Context, outputs []client.Output) (refusal, err error) {
 	settlement := f.settlement
-	settlement.Outputs, settlement.Published, settlement.Expired, settlement.OtherPublications = outputs, nil, nil, nil
+	settlement.Outputs = outputs
 	return f.probeSettlement(ctx, &settlement)
 }
 

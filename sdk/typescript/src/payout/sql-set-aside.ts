@@ -4,8 +4,8 @@ import type { Output } from "../client/follow.js";
 import { hasSqlState, runGuarded, type SqlDatabase, type SqlQuery } from "./sql-database.js";
 import { cloneSettlement, type Settlement } from "./store.js";
 
-/** The SQLSTATE classes of lost connections, conflicts, exhausted resources, locks, cancellations and I/O errors. */
-const SERVER_FAULT_PATTERN = /^(08|40|53|55|57|58)\w{3}$/;
+/** The SQLSTATE classes of lost connections, conflicts, exhausted resources, locks, cancellations, I/O errors and damaged data. */
+const SERVER_FAULT_PATTERN = /^(08|40|53|55|57|58|XX)\w{3}$/;
 /** SQLITE_BUSY, LOCKED, NOMEM, READONLY, INTERRUPT, IOERR, CORRUPT, FULL and CANTOPEN. Some leave the transaction open. */
 const SQLITE_FAULT_CODES = [5, 6, 7, 8, 9, 10, 11, 13, 14];
 /** The codes with which Node.js and its fetch report a timeout or a failed connection. */
@@ -35,7 +35,7 @@ export async function setAsideRefusedOutputs(
   const countDeferredViolations = async (): Promise<number> => (await query(lockStatements ? "SET CONSTRAINTS ALL IMMEDIATE" : LIST_SQLITE_DEFERRED_VIOLATIONS)).length;
   const earlierCount = lockStatements ? 0 : await countDeferredViolations();
   let shouldCheckDeferred = false;
-  const probeOutputs = (outputs: Output[]): ReturnType<typeof probeSettlement> => probeSettlement({ ...settlement, outputs, published: [], expired: [], otherPublications: [] });
+  const probeOutputs = (outputs: Output[]): ReturnType<typeof probeSettlement> => probeSettlement({ ...settlement, outputs }); // A payment can depend on the charges.
   /** Calls `apply` with `probed`, undoes its writes, and returns its error. It throws a failure that no payload has caused. */
   async function probeSettlement(probed: Settlement): Promise<{ error: unknown } | undefined> {
     let refusal: { error: unknown } | undefined;
@@ -71,7 +71,7 @@ export async function setAsideRefusedOutputs(
   const refusal = await probeOutputs([]);
   if (refusal) throw refusal.error; // It depends on no output.
   const filtered = { ...settlement, outputs: await selectAccepted([], settlement.outputs) };
-  // A deferred constraint can depend on the charges, which probeOutputs omits, so it counts only if the whole settlement violates it.
+  // A deferred constraint can depend on outputs that a probe omits, so it counts only if the whole settlement violates it.
   shouldCheckDeferred = true;
   const violation = await probeSettlement(filtered);
   if (!violation) return filtered;

@@ -78,8 +78,10 @@ export function createClosingSettlement(pending: Charge[], checkpoint: Checkpoin
 }
 
 /** Returns a copy for code of the wallet, which may change it. A payload is a view of the whole round, which structuredClone would copy. */
-export function cloneSettlement({ outputs, ...rest }: Settlement): Settlement {
-  return { ...structuredClone(rest), outputs: outputs.map((output) => ({ ...output, payload: new Uint8Array(output.payload) })) };
+export function cloneSettlement({ outputs, published, expired, otherPublications, ...rest }: Settlement): Settlement {
+  const cloneItems = <T>(items: T[]): T[] => items.map((item) => ({ ...item })); // structuredClone is too slow for each probe of a round.
+  const lists = { published: cloneItems(published), expired: cloneItems(expired), otherPublications: cloneItems(otherPublications) };
+  return { ...structuredClone(rest), ...lists, outputs: outputs.map((output) => ({ ...output, payload: new Uint8Array(output.payload) })) };
 }
 
 /** Aborts a commit whose work another process has done. */
