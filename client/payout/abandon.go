@@ -166,8 +166,11 @@ func commitAbandonment(ctx context.Context, store Store, networkID, predecessorI
 		if networkID.IsZero() || (networkID != stored.NetworkID && !isStart && !hasCharge && !isUnusedSuccessor) {
 			return nil, fmt.Errorf("%w: network %s has no pending charge, and the checkpoint is in network %s", protocol.ErrWrongNetwork, networkID, stored.NetworkID)
 		}
+		mayBeEarlier := stored.mayPrecedeStart(networkID, predecessorID)
+		if mayBeEarlier {
+			settlement.Checkpoint.setStartedAfter(networkID, allRoundsUnread)
+		}
 		if stored.getLastConsumedRound(networkID) == 0 && !options.RefundImportedCharges { // The first round's settlement decides all such charges.
-			mayBeEarlier := stored.mayPrecedeStart(networkID, predecessorID)
 			for _, charge := range settlement.Expired {
 				if charge.NetworkID == networkID && (mayBeEarlier || stored.IsBeforeStart(networkID, charge.SubmissionID.Label)) {
 					return nil, fmt.Errorf("%w: the rounds up to Options.After can have published pending charges, such as %s; mark those that the earlier program has paid as published, "+

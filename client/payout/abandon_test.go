@@ -28,6 +28,7 @@ func TestAbandonNetwork(t *testing.T) {
 		"ImportedCharges":  testImportedChargesNeedAConfirmation,
 		"ImportedKey":      testPaidImportKeepsItsWithdrawalKey,
 		"EarlierNetwork":   testChargesOfAnEarlierNetworkNeedAConfirmation,
+		"EarlierOutcomes":  testEarlierNetworkReportsNoUnchargedExpiry,
 		"FailedComparison": testFailedComparisonAllowsNoAbandonment,
 		"LocalFailure":     testLocalFailureAllowsNoAbandonment,
 		"UnusedSuccessor":  testUnusedSuccessorIsAbandoned,
@@ -194,6 +195,25 @@ func testChargesOfAnEarlierNetworkNeedAConfirmation(t *testing.T, l *testLedger)
 	expectError(t, l.abandonNetwork(l.cluster, true), payout.ErrEarlierInput)
 	expectError(t, l.abandonNetwork(later, true), nil)
 	l.expectEntries(2, 0, 1)
+}
+
+// The earlier program has paid the first two networks of a chain, and the store starts in the third.
+func testEarlierNetworkReportsNoUnchargedExpiry(t *testing.T, l *testLedger) {
+	second := l.cluster.StartSuccessor(t)
+	third := second.StartSuccessor(t)
+	unsent := newCharge(l.cluster, l.chargeSubmissions(l.cluster, 1, 1)[0])
+	options := payout.Options{After: &third.PublishRound().Header, StopAtLatest: true}
+	expectError(t, payout.Run(t.Context(), third.Network.Network, l, options), nil)
+	for _, cluster := range []*apitest.Cluster{l.cluster, second} {
+		source := client.New(cluster.Network.Network, client.Options{})
+		expectError(t, payout.AbandonNetwork(t.Context(), l, source, payout.AbandonOptions{Force: true, RefundImportedCharges: true}), nil)
+		l.expectUnknownRound(newCharge(cluster, cluster.GenerateSubmissions(2, 1)[0]), sqlstore.ErrBeforeStart)
+	}
+	l.expectOutcome(unsent, sqlstore.Outcome{Status: wire.StatusExpired})
+	third.AddSubmissions(l.chargeSubmissions(third, 2, 1))
+	third.PublishRound()
+	expectError(t, payout.Run(t.Context(), third.Network.Network, l, options), nil)
+	l.expectEntries(2, 1, 1)
 }
 
 // The operators report their latest round, and every later request for a header fails.

@@ -29,6 +29,7 @@ type Checkpoint struct {
 	// Closed holds the networks of which no further round is ever consumed.
 	Closed map[protocol.Hash]Closure `json:"closed,omitempty"`
 	// StartedAfter holds the round of Options.After, or 0, for each network that no handover led to.
+	// It is 2^53-1 for an abandoned network that can precede the one of Options.After.
 	StartedAfter map[protocol.Hash]uint64 `json:"started_after,omitempty"`
 	// Exceptions lists the rounds that were consumed only because Options named them.
 	Exceptions []Exception `json:"exceptions,omitempty"`
@@ -105,9 +106,13 @@ func (c *Checkpoint) addException(header protocol.Header, kind ExceptionKind) {
 // startNetwork chooses the network of a checkpoint that has none. after may be nil.
 func (c *Checkpoint) startNetwork(networkID protocol.Hash, after *protocol.SignedHeader) {
 	c.NetworkID, c.Header = networkID, after
+	c.setStartedAfter(networkID, c.getLastRound(networkID))
+}
+
+func (c *Checkpoint) setStartedAfter(networkID protocol.Hash, round uint64) {
 	startedAfter := map[protocol.Hash]uint64{}
 	maps.Copy(startedAfter, c.StartedAfter)
-	startedAfter[networkID] = c.getLastRound(networkID)
+	startedAfter[networkID] = round
 	c.StartedAfter = startedAfter
 }
 

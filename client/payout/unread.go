@@ -16,6 +16,9 @@ import (
 // An abandonment returns it for a pending charge that such a round can have published.
 var ErrEarlierInput = errors.New("earlier input")
 
+// allRoundsUnread is the Checkpoint.StartedAfter of an abandoned network that can precede the one of Options.After.
+const allRoundsUnread = 1<<53 - 1
+
 // IsBeforeStart reports whether a round up to Options.After, which the store has not consumed,
 // can have published a submission with label. Without a charge, its outcome is then not known.
 func (c Checkpoint) IsBeforeStart(networkID protocol.Hash, label uint64) bool {
@@ -25,8 +28,8 @@ func (c Checkpoint) IsBeforeStart(networkID protocol.Hash, label uint64) bool {
 // mayPrecedeStart reports whether the store has started with Options.After, and has followed neither a network nor its predecessor.
 func (c Checkpoint) mayPrecedeStart(networkID, predecessorID protocol.Hash) bool {
 	isFollowed := func(id protocol.Hash) bool {
-		_, isStarted := c.StartedAfter[id]
-		return isStarted || !id.IsZero() && id == c.NetworkID || c.getLastConsumedRound(id) > 0
+		round, isStarted := c.StartedAfter[id]
+		return isStarted && round != allRoundsUnread || !id.IsZero() && id == c.NetworkID || c.getLastConsumedRound(id) > 0
 	}
 	hasAfter := slices.ContainsFunc(slices.Collect(maps.Values(c.StartedAfter)), func(round uint64) bool { return round > 0 })
 	return hasAfter && !isFollowed(networkID) && !isFollowed(predecessorID)

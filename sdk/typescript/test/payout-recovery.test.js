@@ -161,6 +161,8 @@ const ledgerTests = {
     await assert.rejects(ledger.runWorker(1, { after, client: successor.createClient({ onRetry: () => assert.fail("outage") }) }), /outage/);
     await assert.rejects(abandonNetwork(store, net.createClient(), { force: true }), { code: "earlier_input" });
     await ledger.expectEntries([], [], ["paid earlier"]);
+    await abandonNetwork(store, net.createClient(), { force: true, refundImportedCharges: true });
+    await assert.rejects(store.getOutcome(ledger.createCharge("not imported", 1)), { code: "before_start" });
   },
 
   async "a timeout or a failed connection of the wallet sets nothing aside"({ t, net, database, ...ledger }) {
@@ -250,6 +252,21 @@ const ledgerTests = {
     });
     await ledger.runWorker(1, { target, setAsideRounds: [1] });
     await ledger.expectEntries(["a", "b"], []);
+  },
+
+  async "a probe has the charges, and a damaged page sets nothing aside"({ net, database, ...ledger }) {
+    await Promise.all(["a", "b", "c"].map((name) => ledger.sendWithdrawal(name, 1)));
+    await net.publishRound();
+    let refusal = Object.assign(new Error("invalid page"), { code: "XX001" });
+    const target = await SqlStore.open(database, async (query, settlement) => {
+      if (settlement.outputs.length > settlement.published.length) throw new Error("more payments than charges");
+      if (settlement.outputs.map(decodePayload).includes("b")) throw refusal;
+      await recordSettlement(query, settlement);
+    });
+    await assert.rejects(ledger.runWorker(1, { target, setAsideRounds: [1] }), /invalid page/);
+    refusal = new Error("malformed");
+    await ledger.runWorker(1, { target, setAsideRounds: [1] });
+    await ledger.expectEntries(["a", "c"], [], ["b"]);
   },
 
   async "the later of two conflicting outputs is set aside"({ net, database, ...ledger }) {

@@ -6,7 +6,7 @@ import { hex32 } from "../protocol/json.js";
 import { type Checkpoint, closeNetwork, getLastConsumedRound, getLastRound, restoreCheckpoint } from "./checkpoint.js";
 import { PayoutError } from "./errors.js";
 import { CommitConflict, createClosingSettlement, type PayoutStore, type Settle, type Settlement, tryCommit } from "./store.js";
-import { isLabelBeforeStart, isLabelUnrecorded, mayPrecedeStart } from "./unread.js";
+import { ALL_ROUNDS_UNREAD, isLabelBeforeStart, isLabelUnrecorded, mayPrecedeStart } from "./unread.js";
 
 /** The time after its cutoff within which a working network publishes a round. */
 const PUBLICATION_DEADLINE_MS = 180_000;
@@ -53,6 +53,7 @@ export async function abandonNetwork(store: PayoutStore, source: Client | Hex, {
       throw new PayoutError("wrong_network", `network ${networkId} has no pending charge, and the checkpoint is in network ${previous.network_id ?? "(none)"}`);
     }
     const mayBeEarlier = mayPrecedeStart(previous, networkId, client?.network.predecessor);
+    if (mayBeEarlier) settlement.checkpoint = { ...checkpoint, started_after: { ...checkpoint.started_after, [networkId]: ALL_ROUNDS_UNREAD } };
     const imported = settlement.expired.find((charge) => charge.networkId === networkId && (mayBeEarlier || isLabelBeforeStart(previous, networkId, getLabel(charge.id))));
     if (imported && getLastConsumedRound(previous, networkId) === 0 && !refundImportedCharges) { // The first round's settlement decides all such charges.
       const finding = `the rounds up to the option after can have published pending charges, such as ${imported.id}`;

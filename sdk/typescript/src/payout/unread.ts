@@ -7,6 +7,9 @@ import { type Checkpoint, getLastConsumedRound } from "./checkpoint.js";
 import { PayoutError } from "./errors.js";
 import type { Settlement } from "./store.js";
 
+/** The `started_after` of an abandoned network that can precede the one of `after`. */
+export const ALL_ROUNDS_UNREAD = Number.MAX_SAFE_INTEGER;
+
 /** Holds the unread round that published a submission, or 0 if none did. */
 export type EarlierRounds = Map<SubmissionId, number>;
 
@@ -18,7 +21,7 @@ export function isLabelBeforeStart(checkpoint: Checkpoint | undefined, networkId
 /** Reports whether the store has started with `after`, and has followed neither a network nor its predecessor. */
 export function mayPrecedeStart(checkpoint: Checkpoint, networkId: Hex, predecessorId: Hex = networkId): boolean {
   const starts = checkpoint.started_after ?? {};
-  const isFollowed = (id: Hex): boolean => id in starts || id === checkpoint.network_id || getLastConsumedRound(checkpoint, id) > 0;
+  const isFollowed = (id: Hex): boolean => (id in starts && starts[id] !== ALL_ROUNDS_UNREAD) || id === checkpoint.network_id || getLastConsumedRound(checkpoint, id) > 0;
   return Object.values(starts).some(Boolean) && !isFollowed(networkId) && !isFollowed(predecessorId);
 }
 
