@@ -103,10 +103,21 @@ func (c *Checkpoint) addException(header protocol.Header, kind ExceptionKind) {
 	c.Exceptions = append(slices.Clip(c.Exceptions), Exception{header.NetworkID, header.Round, kind})
 }
 
-// startNetwork chooses the network of a checkpoint that has none. after may be nil.
+// startNetwork chooses the network of a checkpoint that has none, and drops any other pending start. after may be nil.
 func (c *Checkpoint) startNetwork(networkID protocol.Hash, after *protocol.SignedHeader) {
 	c.NetworkID, c.Header = networkID, after
 	c.setStartedAfter(networkID, c.getLastRound(networkID))
+	maps.DeleteFunc(c.StartedAfter, func(id protocol.Hash, _ uint64) bool { return id != networkID && !c.isClosed(id) })
+}
+
+// getPendingStart returns the recorded Options.After if the store has consumed no round since. Otherwise round is 0.
+func (c Checkpoint) getPendingStart() (networkID protocol.Hash, round uint64) {
+	for id, round := range c.StartedAfter {
+		if c.NetworkID.IsZero() && round > 0 && !c.isClosed(id) {
+			return id, round
+		}
+	}
+	return protocol.Hash{}, 0
 }
 
 func (c *Checkpoint) setStartedAfter(networkID protocol.Hash, round uint64) {

@@ -159,10 +159,10 @@ func (w *worker) loadCheckpoint(ctx context.Context) (stored Checkpoint, err err
 // It stores only StartedAfter, so that a restart can still correct the option.
 func (w *worker) recordStart(ctx context.Context, stored Checkpoint) error {
 	start := w.checkpoint
-	if stored.StartedAfter[start.NetworkID] == start.StartedAfter[start.NetworkID] {
+	if networkID, round := stored.getPendingStart(); round > 0 && start.Header == nil {
+		return fmt.Errorf("%w: the store starts after round %d of network %s and has consumed no round yet, so set Options.After", ErrEarlierInput, round, networkID)
+	} else if stored.StartedAfter[start.NetworkID] == start.StartedAfter[start.NetworkID] {
 		return nil
-	} else if start.Header == nil {
-		return fmt.Errorf("%w: the store starts after round %d and has consumed no round yet, so set Options.After", ErrEarlierInput, stored.StartedAfter[start.NetworkID])
 	}
 	stored.Version, stored.StartedAfter = checkpointVersion, start.StartedAfter
 	err := w.commitSettlement(ctx, nil, func([]Charge) (*Settlement, error) { return &Settlement{Checkpoint: stored}, nil })
@@ -227,10 +227,10 @@ func (w *worker) commitSettlement(ctx context.Context, source *client.Client, se
 		var charges []Charge
 		err := w.store.Commit(ctx, func(stored Checkpoint, pending []Charge) (_ *Settlement, err error) {
 			// recordStart keeps the sequence. It passes no source, and may correct the start.
-			recordedStart := stored.StartedAfter[w.checkpoint.NetworkID]
+			startID, recordedStart := stored.getPendingStart()
 			if charges = pending; stored.Sequence != w.checkpoint.Sequence {
 				return nil, errReloadCheckpoint
-			} else if source != nil && recordedStart != 0 && recordedStart != w.checkpoint.StartedAfter[w.checkpoint.NetworkID] {
+			} else if source != nil && recordedStart != 0 && recordedStart != w.checkpoint.StartedAfter[startID] {
 				return nil, fmt.Errorf("%w: another worker has since recorded round %d as Options.After", ErrEarlierInput, recordedStart)
 			} else if settlement, err = settle(pending); err != nil {
 				return nil, err

@@ -141,6 +141,20 @@ const ledgerTests = {
     await assert.rejects(store.getOutcome(paid), { code: "before_start" });
   },
 
+  async "a worker with the predecessor's file obeys `after` in the successor, or corrects it"({ net, store, ...ledger }) {
+    await ledger.createCharge("paid earlier", 1).submit();
+    const first = await net.publishRound();
+    const successor = await net.startSuccessor();
+    const after = await successor.publishRound();
+    const recordStart = (after, client) => assert.rejects(ledger.runWorker(1, { after, client, intercept: (commit) => commit().then(() => assert.fail("killed")) }), /killed/);
+    for (const intercept of [(commit) => recordStart(after, successor.createClient()).then(commit), undefined]) {
+      await assert.rejects(ledger.runWorker(1, { allowUnchargedInputs: true, intercept }), { code: "earlier_input" });
+    }
+    await ledger.expectEntries([], []);
+    await recordStart(first);
+    assert.deepEqual((await store.loadCheckpoint()).started_after, { [first.network_id]: 1 });
+  },
+
   async "a paid import keeps its withdrawal key after an abandonment"({ t, net, store, database, ...ledger }) {
     const paid = await ledger.debitAccount({ ...ledger.createCharge("paid earlier", 1), withdrawalKey: "order-1" });
     await paid.submit();

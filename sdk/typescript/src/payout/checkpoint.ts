@@ -76,9 +76,16 @@ export function describeUnreachableNetwork(checkpoint: Checkpoint | undefined, n
   return `the store follows network ${checkpoint.network_id}, which has not handed over to ${networkId}`;
 }
 
-/** Chooses the network of a checkpoint that has none. */
+/** Chooses the network of a checkpoint that has none, and drops any other pending start. */
 export function startNetwork(checkpoint: Checkpoint, networkId: Hex, after?: Header): Checkpoint {
-  return { ...checkpoint, network_id: networkId, header: after, started_after: { ...checkpoint.started_after, [networkId]: after?.round ?? 0 } };
+  const closedStarts = Object.entries(checkpoint.started_after ?? {}).filter(([id]) => checkpoint.closed?.[id]);
+  return { ...checkpoint, network_id: networkId, header: after, started_after: { ...Object.fromEntries(closedStarts), [networkId]: after?.round ?? 0 } };
+}
+
+/** Returns the recorded option `after` if the store has consumed no round since. */
+export function getPendingStart({ network_id, started_after = {}, closed }: Checkpoint): { networkId: Hex; round: number } | undefined {
+  const starts = Object.entries(started_after).map(([networkId, round = 0]) => ({ networkId, round }));
+  return starts.find(({ networkId, round }) => !network_id && round > 0 && !closed?.[networkId]);
 }
 
 export function addException(checkpoint: Checkpoint, { network_id, round }: Header, kind: Exception["kind"]): Checkpoint {

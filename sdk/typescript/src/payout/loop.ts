@@ -4,7 +4,7 @@ import type { Client } from "../client/client.js";
 import { ForkError, SuccessorError } from "../client/errors.js";
 import { describeUntrustedIssuer, parseTrustedIssuers } from "../client/trusted-issuers.js";
 import { check, type Header, headerSchema, type Hex } from "../protocol/index.js";
-import { appendRound, type Checkpoint, describeUnreachableNetwork, getLastRound, isLastRound, restoreCheckpoint, selectNetwork, startNetwork } from "./checkpoint.js";
+import { appendRound, type Checkpoint, describeUnreachableNetwork, getLastRound, getPendingStart, isLastRound, restoreCheckpoint, selectNetwork, startNetwork } from "./checkpoint.js";
 import { PayoutError } from "./errors.js";
 import type { PayoutOptions } from "./options.js";
 import { guardAgainstRollback } from "./rollback.js";
@@ -50,8 +50,9 @@ export async function runPayoutLoop(client: Client, store: PayoutStore, options:
  * so that a restart can still correct the option. Reports whether `stored` was still the store's checkpoint.
  */
 async function recordStart(client: Client, store: PayoutStore, stored: Checkpoint, { network_id = "", header, started_after }: Checkpoint, { signal }: RequestOptions): Promise<boolean> {
+  const start = getPendingStart(stored);
+  if (start && !header) throw new PayoutError("earlier_input", `the store starts after round ${start.round} of network ${start.networkId} and has consumed no round yet, so set the option after`);
   if ((stored.started_after?.[network_id] ?? 0) === (started_after?.[network_id] ?? 0)) return true;
-  if (!header) throw new PayoutError("earlier_input", `the store starts after round ${stored.started_after?.[network_id]} and has consumed no round yet, so set the option after`);
   return tryCommit(store, (current) => {
     if (restoreCheckpoint(current).sequence !== stored.sequence) throw new CommitConflict();
     return { outputs: [], published: [], expired: [], otherPublications: [], closesNetwork: false, checkpoint: { ...stored, started_after } };
@@ -93,9 +94,9 @@ async function followNetwork(source: Client, store: PayoutStore, start: Checkpoi
       try {
         const isCommitted = await tryCommit(store, (stored, pending) => {
           if (restoreCheckpoint(stored).sequence !== previous.sequence) throw new CommitConflict();
-          const recordedStart = stored?.started_after?.[network.network_id]; // recordStart keeps the sequence.
-          if (recordedStart && recordedStart !== previous.started_after?.[network.network_id]) {
-            throw new PayoutError("earlier_input", `another worker has since recorded round ${recordedStart} as the option after`);
+          const recordedStart = getPendingStart(restoreCheckpoint(stored)); // recordStart keeps the sequence.
+          if (recordedStart && recordedStart.round !== previous.started_after?.[recordedStart.networkId]) {
+            throw new PayoutError("earlier_input", `another worker has since recorded round ${recordedStart.round} as the option after`);
           }
           charges = pending;
           return (settlement = excludeEarlierInputs(settle(pending), previous, earlierRounds, options.allowEarlierInputs));
