@@ -140,11 +140,15 @@ func (a *Archive) pruneRound(round uint64) (isPruned bool, err error) {
 	return err == nil, err
 }
 
-// hasNetworkPublished reports whether round is published here, or with IsPruningOnly whether a peer supplies its certified header.
+// hasNetworkPublished reports whether round is published here. An archive that has stopped
+// publishing, as on a full disk, also accepts a certified header from a peer.
 func (a *Archive) hasNetworkPublished(round uint64) bool {
-	if round <= a.GetLatestRound() {
+	latestRound, now := a.GetLatestRound(), time.Now()
+	if round <= latestRound {
 		return true
-	} else if !a.config.IsPruningOnly || time.Now().Before(a.config.Network.Cutoff(round)) {
+	}
+	hasStopped := a.config.IsPruningOnly || now.After(a.config.Network.Cutoff(latestRound+2))
+	if !hasStopped || now.Before(a.config.Network.Cutoff(round)) {
 		return false
 	}
 	_, err := a.repairer.FetchHeader(round)

@@ -13,6 +13,7 @@ import (
 
 	"petrel.example/petrel/internal/service/archive"
 	"petrel.example/petrel/internal/service/archive/archivetest"
+	"petrel.example/petrel/internal/testing/testnet"
 	"petrel.example/petrel/protocol"
 )
 
@@ -187,4 +188,32 @@ func TestBackfillDoesNotOvertakePruningDuringAMirrorOutage(t *testing.T) {
 		f.VerifyAfterRepairs(3)
 		f.RequireOpenError(1, protocol.ManifestFile, archive.ErrPruned)
 	})
+}
+
+func TestArchiveThatStopsPublishingPrunesByThePeersRounds(t *testing.T) {
+	for _, hasPeerPublished := range []bool{false, true} {
+		archivetest.RunInBubble(t, func(t *testing.T) {
+			rounds := archivetest.GetRounds()
+			time.Sleep(time.Until(rounds[0].Network.Cutoff(1)) - time.Second)
+			peer := archivetest.NewFixture(t)
+			f := archivetest.NewFixture(t, peer)
+			f.ReopenArchive(func(config *archivetest.Config) { config.Retention = 2 * config.Network.RoundDuration })
+			publishRounds := func(target *archivetest.Fixture, rounds ...*testnet.Transcript) {
+				for _, round := range rounds {
+					f.RequireError(target.RunWriteJob(round), nil)
+					f.RequireError(target.RunPublishJob(round), nil)
+				}
+			}
+			publishRounds(f, rounds[:2]...)
+			if publishRounds(peer, rounds[:2]...); hasPeerPublished {
+				publishRounds(peer, rounds[2])
+			}
+			time.Sleep(time.Until(f.Config.Network.Cutoff(4)))
+			if f.VerifyAfterRepairs(2); hasPeerPublished {
+				f.RequireOpenError(1, protocol.ManifestFile, archive.ErrPruned)
+			} else {
+				f.VerifyAfterRepairs(1) // The clock alone expires nothing.
+			}
+		})
+	}
 }
