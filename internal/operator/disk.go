@@ -33,6 +33,8 @@ type diskStatus struct {
 	freeBytes uint64   // On the fullest file system.
 	daysLeft  *float64 // On the file system of the transcripts. Nil without an estimate.
 	fault     fault
+	// hasRoundsProbeFailed excepts a full disk, which loses no transcript.
+	hasRoundsProbeFailed bool
 	// unpublishedBytes is the result of measureUnpublishedFiles.
 	unpublishedBytes map[string]uint64
 }
@@ -59,7 +61,11 @@ func (n *node) measureDisk() uint64 {
 			disk.fault = cmp.Or(disk.fault, newFault(wire.UnreadyDiskFull,
 				"the disk of %s has %d MiB free, expected at least %d MiB", publicPath, freeBytes>>20, requiredBytes>>20))
 		}
-		disk.fault = cmp.Or(disk.fault, convertToFault(wire.UnreadyStorageFailed, "write to "+publicPath, cmp.Or(probeErr, err)))
+		probeFault := convertToFault(wire.UnreadyStorageFailed, "write to "+publicPath, cmp.Or(probeErr, err))
+		disk.fault = cmp.Or(disk.fault, probeFault)
+		if name == archive.RoundsName {
+			disk.hasRoundsProbeFailed = probeFault.reason == wire.UnreadyStorageFailed
+		}
 		disk.freeBytes = min(disk.freeBytes, freeBytes)
 		if days, isKnown := n.archive.EstimateDaysLeft(freeBytes); isKnown && name == archive.RoundsName {
 			disk.daysLeft = &days
@@ -75,6 +81,15 @@ func (n *node) measureDisk() uint64 {
 		n.retestFailedJobs()
 	}
 	return disk.freeBytes
+}
+
+func (n *node) isDiskHung() bool {
+	return n.hasExceeded(&n.syncStart, maxSyncTime) || n.hasExceeded(&n.probeStart, maxProbeTime)
+}
+
+// hasTranscriptDiskFailed does not rely on the archive's scan, which can hang or succeed from the page cache.
+func (n *node) hasTranscriptDiskFailed() bool {
+	return n.disk.Load().hasRoundsProbeFailed || n.isDiskHung()
 }
 
 // estimateMinBytes returns the size of five lists of the submissions of label. No transcript is smaller.

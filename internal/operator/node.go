@@ -196,6 +196,7 @@ func (n *node) startArchive(listPeers func() []int, isPruningOnly bool) (err err
 		ListPeers:            listPeers,
 		Client:               n.transport,
 		IsBusy:               func() bool { return len(n.status.Load().Rounds) > 0 && n.status.Load().HasQuorum },
+		HasDiskFailed:        n.hasTranscriptDiskFailed,
 		GetFreeBytes:         n.getBackfillBytes,
 		GetFreeEvidenceBytes: n.getEvidenceBytes,
 		GetQueueDelay:        n.transport.GetScheduler().GetIncomingDelay,

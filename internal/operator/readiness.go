@@ -42,7 +42,7 @@ func (n *node) getLocalFault() fault {
 		return diskFault
 	case n.isStopped():
 		return newFault(wire.UnreadyStorageFailed, "signing has stopped after a failure of the database")
-	case n.hasExceeded(&n.syncStart, maxSyncTime) || n.hasExceeded(&n.probeStart, maxProbeTime):
+	case n.isDiskHung():
 		return newFault(wire.UnreadyStorageFailed, "a write to the disk does not return")
 	}
 	return n.jobFaults.getFault()

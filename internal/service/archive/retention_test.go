@@ -63,6 +63,22 @@ func TestLastCopiesAreNotPruned(t *testing.T) {
 	})
 }
 
+func TestHolderWithAFailedDiskAllowsNoPruning(t *testing.T) {
+	archivetest.RunInBubble(t, func(t *testing.T) {
+		var hasDiskFailed atomic.Bool
+		hasDiskFailed.Store(true)
+		holder := archivetest.NewCompleteFixture(t)
+		holder.ReopenArchive(func(config *archivetest.Config) { config.Replication.HasDiskFailed = hasDiskFailed.Load })
+		f := archivetest.NewCompleteFixture(t, holder)
+		f.ReopenArchive(setShortRetention)
+		f.VerifyAfterRepairs(1, 2, 3)
+
+		hasDiskFailed.Store(false)
+		f.VerifyAfterRepairs(3)
+		f.RequireOpenError(1, protocol.ManifestFile, archive.ErrPruned)
+	})
+}
+
 func TestPruningFollowsTheMirror(t *testing.T) {
 	archivetest.RunInBubble(t, func(t *testing.T) {
 		// The peer keeps everything, but its claim does not replace the mirror.

@@ -28,6 +28,8 @@ type Config struct {
 	ListPeers func() []int
 	// IsBusy reports whether a round is in progress. Backfill waits while it is.
 	IsBusy func() bool
+	// HasDiskFailed reports whether the files that Archive lists may be lost.
+	HasDiskFailed func() bool
 	// GetQueueDelay returns how long packets wait on this operator's link. Downloads keep it low.
 	GetQueueDelay func() time.Duration
 	// GetFreeBytes returns the space on the archive's file system that backfill may use.

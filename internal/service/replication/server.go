@@ -19,7 +19,11 @@ const PeerPattern = "GET /archive/{round}/{name}"
 // operator has published the round: it may be the only signer of the header that is still running.
 func (s *Service) ServeHTTP(response http.ResponseWriter, request *http.Request) {
 	if request.URL.Path == inventoryPath {
-		s.writeInventory(response)
+		if s.config.HasDiskFailed() { // Peers prune their own copies on the strength of an inventory.
+			http.Error(response, "the disk of the transcripts has failed", http.StatusServiceUnavailable)
+		} else {
+			s.writeInventory(response)
+		}
 		return
 	}
 	switch err := s.serveFile(response, request); {

@@ -116,3 +116,28 @@ func (c *Cluster) waitForFirstRoundPruning() {
 		return nil
 	})
 }
+
+func TestCopiesOnAFailedDiskDoNotCount(t *testing.T) {
+	c := newSmallCluster(t)
+	c.StartOperators(1, 2, 3)
+	c.VerifyTranscript(1, 1)
+	c.VerifyTranscript(2, 1)
+	c.KillOperators(3)
+	waitForSoleCopies := func(isExpected bool) {
+		c.WaitUntil(func() error {
+			if status := c.GetStatus(2); (status.Transcripts.SoleCopyCount == status.LatestRound) != isExpected {
+				return fmt.Errorf("operator 2 has the only copy of %d of %d rounds", status.Transcripts.SoleCopyCount, status.LatestRound)
+			}
+			return nil
+		})
+	}
+	waitForSoleCopies(false)
+
+	// Writes fail while the transcripts stay readable, as they do from the page cache.
+	obstacle := c.getDataPath(1, "rounds", ".probe")
+	c.WaitUntil(func() error { return os.MkdirAll(filepath.Join(obstacle, "child"), 0o700) })
+	c.waitForReason(1, wire.UnreadyStorageFailed)
+	waitForSoleCopies(true)
+	c.WaitUntil(func() error { return os.RemoveAll(obstacle) })
+	waitForSoleCopies(false)
+}

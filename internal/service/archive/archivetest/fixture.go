@@ -89,6 +89,7 @@ func NewFixture(t *testing.T, peers ...http.Handler) *Fixture {
 			return RequestPath(ctx, peers[peer-1], path), ctx.Err()
 		}),
 		IsBusy:               func() bool { return false },
+		HasDiskFailed:        func() bool { return false },
 		GetFreeBytes:         func() (uint64, error) { return 1 << 30, nil },
 		GetFreeEvidenceBytes: func() (uint64, error) { return FreeEvidenceBytes, nil },
 		GetQueueDelay:        func() time.Duration { return 0 },
