@@ -89,6 +89,30 @@ func TestMonitorReportsTheInvalidTranscriptOfOneOperator(t *testing.T) {
 	}
 }
 
+func TestMonitorChecksOtherTranscriptsAfterARestart(t *testing.T) {
+	t.Parallel()
+	cluster, s := startMockNetwork(t)
+	cluster.AddSubmissions(cluster.GenerateSubmissions(1, 2))
+	forged := cluster.ForgeShuffle(cluster.PublishRound())
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	auditor := cryptotest.Must(monitor.Open(cluster.Network.Network, monitor.Options{
+		StateDirectory: s.statePath, OverdueAfter: time.Hour, PollInterval: time.Second, StopAtLatest: true, HandleRetry: func(error) {},
+		HandleEvent: func(event monitor.Event) error {
+			if event.Kind == monitor.EventVerified {
+				cancel()
+			}
+			return nil
+		}}))
+	err := auditor.Run(ctx)
+	if auditor.Close(); !errors.Is(err, context.Canceled) {
+		t.Fatalf("error %v, expected %v", err, context.Canceled)
+	}
+	cluster.SetFaults(apitest.Faults{Transcript: forged}, 3)
+	s.runCommand("", monitorOnce).expectExit(exitFailure, `"class":"shuffle_proof"`)
+	expectEvents(t, s.runCommand("", monitorOnce).expectExit(0), "")
+}
+
 // exhaustedTransport fails as a process without free file descriptors does.
 type exhaustedTransport struct{}
 

@@ -1,0 +1,15 @@
+# A restart of the monitor skipped the other operators' transcripts
+
+Status: fixed
+
+**Found by** an independent model tester of the operator's tools.
+
+**Symptom.** A monitor that was stopped just after `verified` never reported the invalid transcript that one operator served for that round.
+
+**Cause.** The state saved the round as verified, while [the check of its other transcripts](bug-small-wrong-reports.md) waited only in memory.
+
+**Fix.** Until that check ends, the state lists the round among the unverified ones. The format is unchanged.
+
+**Cost.** After a stop in that interval, the next run verifies up to 16 rounds again and repeats their `verified` events. If the operators have pruned them or shut down by then, those rounds too need `--mirror` or `--from`.
+
+**Test.** `TestMonitorChecksOtherTranscriptsAfterARestart` in `cmd/petrel`.
