@@ -115,9 +115,11 @@ func (n *node) approveAmendment(amendment protocol.Amendment, successor *protoco
 	var err error
 	synced := make(chan struct{})
 	n.queueInput(func() {
-		configuration := n.replica.GetStatus().Configuration
+		status = n.replica.GetStatus()
+		configuration, settings := status.Configuration, status.Configuration.LatestSettings()
 		if !errors.Is(configuration.CheckAmendment(amendment.ExpiryRound, amendment), protocol.ErrAmendmentAdopted) {
-			err = cmp.Or(ceremony.CheckAmendedSettings(configuration.LatestSettings(), amendment), checkSuccessorIssuers(configuration, successor))
+			err = cmp.Or(ceremony.CheckAmendedSettings(settings, amendment), checkSuccessorIssuers(configuration, successor),
+				ceremony.CheckPendingAddresses(settings, amendment, status.PendingAmendments, n.network.Quorum()))
 		}
 		if err == nil {
 			err = n.replica.ApproveAmendment(amendment)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"petrel.example/petrel/protocol"
@@ -64,6 +65,19 @@ func CheckAmendedSettings(settings protocol.Settings, amendment protocol.Amendme
 		return err
 	}
 	return checkAddressChanges(settings.Operators, amendment.Addresses)
+}
+
+// CheckPendingAddresses refuses an address of amendment that a pending one with quorum approvals gives to another operator.
+func CheckPendingAddresses(settings protocol.Settings, amendment protocol.Amendment, pending []protocol.Amendment, quorum int) error {
+	for _, other := range pending {
+		if len(amendment.Addresses) == 0 || len(other.Approvals) < quorum {
+			continue
+		}
+		if err := checkAddressChanges(settings.Operators, slices.Concat(other.Addresses, amendment.Addresses)); err != nil {
+			return fmt.Errorf("together with another amendment that has a quorum: %w", err)
+		}
+	}
+	return nil
 }
 
 // checkMarker refuses a marker whose adoption would stop this release.
