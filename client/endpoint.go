@@ -26,7 +26,7 @@ type Endpoint struct {
 	receiptLatency latencyHistory
 	// hasExhaustedRetries is set from a failed wait for a pruned round's last copy until the operator serves a manifest or reports one as pruned.
 	hasExhaustedRetries atomic.Bool
-	// shortGraceUntil ends the period after such a wait in which the operator has only quorumGracePeriod.
+	// shortGraceUntil ends the period after a timeout of its manifest in which the operator has only quorumGracePeriod.
 	shortGraceUntil atomic.Pointer[time.Time]
 }
 

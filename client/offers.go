@@ -25,7 +25,7 @@ const (
 // publicationWaitQuery lets an operator that publishes a moment after the first one make an offer.
 const publicationWaitQuery = "?wait=1s"
 
-// maxShortGraceDuration is the time after which a silent operator has firstAnswerGracePeriod again for a pruned round.
+// maxShortGraceDuration is the time after which a silent operator has firstAnswerGracePeriod again for a manifest.
 const maxShortGraceDuration = 20 * time.Second
 
 // maxToleratedUnsharedSize covers the JSON files, in which honest operators often differ.
