@@ -241,12 +241,20 @@ func (n *node) runHousekeeping(ctx context.Context) error {
 			return ErrNeedsRestart
 		}
 		status := n.status.Load()
-		for _, peer := range cmp.Or(status.HighestConfiguration, status.Configuration).Settings(n.network.OpenRound(n.options.GetTime())).Operators {
-			n.transport.SetAddress(peer.Index, peer.PeerAddress)
-		}
+		n.updatePeerAddresses(status)
 		if hasNetworkEnded(status) {
 			n.shareKey.destroyFile(n.logger)
 		}
+	}
+}
+
+// updatePeerAddresses sets the addresses of the open round. Those of the first unpublished round
+// are the fallback: an administrator cannot see that an overdue round has adopted a move.
+func (n *node) updatePeerAddresses(status *replica.Status) {
+	configuration, openRound := cmp.Or(status.HighestConfiguration, status.Configuration), n.network.OpenRound(n.options.GetTime())
+	fallbacks := configuration.Settings(min(status.PublishedRound+1, openRound)).Operators
+	for offset, peer := range configuration.Settings(openRound).Operators {
+		n.transport.SetAddresses(peer.Index, peer.PeerAddress, fallbacks[offset].PeerAddress)
 	}
 }
 

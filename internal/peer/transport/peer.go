@@ -43,6 +43,7 @@ type PeerStatus struct {
 	// DuplicateRefusals counts refused connections from a second process with the peer's key.
 	DuplicateRefusals uint64
 
+	fallbackAddress         string
 	refusedAsDuplicateSince time.Time
 	// connectTime is when the control stream opened. dialFailureTime ignores the dials that began before.
 	connectTime, dialFailureTime time.Time

@@ -78,7 +78,18 @@ func (t *Transport) dialPeer(ctx context.Context, p *peer, protocol string) (_ *
 			status.dialFailureTime = time.Now()
 		}
 	})
-	tcp, err := t.dialer.dialAddress(ctx, p.getStatus().Address)
+	status := p.getStatus()
+	connection, err := t.dialPeerAddress(ctx, p, protocol, status.Address)
+	if err != nil && status.fallbackAddress != status.Address {
+		if fallback, fallbackErr := t.dialPeerAddress(ctx, p, protocol, status.fallbackAddress); fallbackErr == nil {
+			return fallback, nil
+		}
+	}
+	return connection, err
+}
+
+func (t *Transport) dialPeerAddress(ctx context.Context, p *peer, protocol, address string) (_ *tls.Conn, err error) {
+	tcp, err := t.dialer.dialAddress(ctx, address)
 	if err != nil {
 		return nil, err
 	}

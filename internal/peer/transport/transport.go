@@ -213,12 +213,15 @@ func (t *Transport) Broadcast(stream Stream, frame []byte) {
 
 // SetAddress changes the roster address of the peer index for later
 // connections. An entry in Config.Overrides takes precedence.
-func (t *Transport) SetAddress(index int, address string) {
+func (t *Transport) SetAddress(index int, address string) { t.SetAddresses(index, address, address) }
+
+// SetAddresses is SetAddress with a fallbackAddress, which is dialled after each failure of address.
+func (t *Transport) SetAddresses(index int, address, fallbackAddress string) {
 	if override, ok := t.config.Overrides[index]; ok {
-		address = override
+		address, fallbackAddress = override, override
 	}
 	if p := t.peers[index]; p != nil {
-		p.updateStatus(func(status *PeerStatus) { status.Address = address })
+		p.updateStatus(func(status *PeerStatus) { status.Address, status.fallbackAddress = address, fallbackAddress })
 	}
 }
 
