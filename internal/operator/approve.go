@@ -119,7 +119,7 @@ func (n *node) approveAmendment(amendment protocol.Amendment, successor *protoco
 		configuration, settings := status.Configuration, status.Configuration.LatestSettings()
 		if !errors.Is(configuration.CheckAmendment(amendment.ExpiryRound, amendment), protocol.ErrAmendmentAdopted) {
 			err = cmp.Or(ceremony.CheckAmendedSettings(settings, amendment), checkSuccessorIssuers(configuration, successor),
-				ceremony.CheckPendingAddresses(settings, amendment, status.PendingAmendments, n.network.Quorum()))
+				ceremony.CheckPendingAddresses(settings, amendment, status.PendingAmendments, n.network.Quorum()), n.checkExpiry(status, amendment))
 		}
 		if err == nil {
 			err = n.replica.ApproveAmendment(amendment)
@@ -133,6 +133,16 @@ func (n *node) approveAmendment(amendment protocol.Amendment, successor *protoco
 	case <-n.ctx.Done():
 		return replica.Status{}, errors.New("the operator has stopped signing")
 	}
+}
+
+// checkExpiry refuses a new approval after the cutoff of amendment.ExpiryRound. The replica
+// counts decided rounds, which lag the clock during an outage.
+func (n *node) checkExpiry(status replica.Status, amendment protocol.Amendment) error {
+	openRound := n.network.OpenRound(n.options.GetTime())
+	if openRound <= amendment.ExpiryRound || slices.Contains(describeApproval(status, amendment.Digest()).Approvers, n.keys.Operator()) {
+		return nil
+	}
+	return fmt.Errorf("%w: round %d is after expiry_round %d", protocol.ErrAmendmentExpired, openRound, amendment.ExpiryRound)
 }
 
 func describeApproval(status replica.Status, digest protocol.Hash) Approval {
