@@ -218,11 +218,12 @@ func (c *Client) FollowOutputsAfter(ctx context.Context, last Output, handleOutp
 	if err != nil {
 		return err
 	}
-	return first.FollowVerifiedRounds(ctx, last.Round, func(source *Client, round *wire.Round, getOutputs func() ([]Output, error)) error {
+	endedErr := fmt.Errorf("%w: network %s ended before round %d", ErrUnknownOutput, last.NetworkID, last.Round)
+	err = first.FollowVerifiedRounds(ctx, last.Round, func(source *Client, round *wire.Round, getOutputs func() ([]Output, error)) error {
 		firstIndex := 0
 		if !isChecked {
 			if source != first {
-				return fmt.Errorf("%w: network %s ended before round %d", ErrUnknownOutput, last.NetworkID, last.Round)
+				return endedErr
 			} else if err := last.CheckHeader(round.SignedHeader); err != nil {
 				return err
 			}
@@ -241,6 +242,10 @@ func (c *Client) FollowOutputsAfter(ctx context.Context, last Output, handleOutp
 		}
 		return handleOutputs(outputs[firstIndex:])
 	})
+	if err == nil && !isChecked {
+		return endedErr
+	}
+	return err
 }
 
 // NewOutputs gives their IDs to payloads, the result of GetOutputs for header.

@@ -181,3 +181,15 @@ func TestWaitForARoundAfterTheNetworksEnd(t *testing.T) {
 		})
 	}
 }
+
+func TestCursorAfterTheEndOfTheNetworkIsRefused(t *testing.T) {
+	t.Parallel()
+	cluster := apitest.Start(t, 3)
+	cluster.PublishRound(protocol.Amendment{FinalRound: 1 + protocol.AmendmentDelay})
+	for range protocol.AmendmentDelay + 1 {
+		cluster.PublishRound()
+	}
+	last := client.Output{OutputID: newOutputID(cluster, 100, 0), HeaderHash: protocol.Hash{1}}
+	err := newClient(t, cluster, client.Options{}).FollowOutputsAfter(t.Context(), last, func([]client.Output) error { return errStopFollowing })
+	expectError(t, err, client.ErrUnknownOutput, "ended before round 100")
+}
