@@ -152,7 +152,13 @@ type jobRun struct {
 // openState resumes the run in the state file, or creates that file, or refuses the job.
 func (r *jobRun) openState(ctx context.Context) error {
 	state, err := loadState(r.StatePath, func(stateHeader) bool { return true })
-	if errors.Is(err, fs.ErrNotExist) || (r.job.EncryptAgain && errors.Is(err, errDamagedState)) {
+	if errors.Is(err, fs.ErrNotExist) {
+		return r.createState(ctx, nil)
+	} else if r.job.EncryptAgain && errors.Is(err, errDamagedState) {
+		// This job can be the retry of a damaged repeat.
+		if damaged, headerErr := loadState(r.StatePath, func(stateHeader) bool { return false }); headerErr != nil || damaged.IsRepeat {
+			return cmp.Or(headerErr, err)
+		}
 		return r.createState(ctx, nil)
 	} else if err != nil {
 		return err

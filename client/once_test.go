@@ -192,3 +192,17 @@ func TestVersion1StateIsResumed(t *testing.T) {
 	}
 	expectOutputCount(t, cluster, 3)
 }
+
+func TestDamagedRepeatIsNotEncryptedAnew(t *testing.T) {
+	t.Parallel()
+	cluster := apitest.Start(t, 3)
+	job := newJob(t, cluster)
+	job.EncryptAgain, job.OnReport = true, func(*client.Report) error { return os.ErrClosed }
+	_, err := runJob(t, cluster, job)
+	expectError(t, err, os.ErrClosed, "")
+	requireValue(0, os.Truncate(job.StatePath, protocol.SubmissionSize))
+	job.OnReport = nil
+	_, err = runJob(t, cluster, job)
+	expectError(t, err, client.ErrInvalidState, "damaged")
+	expectOutputCount(t, cluster, 3)
+}
