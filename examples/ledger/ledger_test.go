@@ -235,7 +235,7 @@ func (s *scenario) sendWithdrawals(cluster *apitest.Cluster, label uint64, expec
 func (s *scenario) chargeUntilKill(requests []string, answerCount int) (signed []*protocol.Submission) {
 	var log strings.Builder
 	command := s.newCommand("charge")
-	command.Stdin, command.Stderr = strings.NewReader(strings.Join(requests, "")), &log
+	command.Stdin, command.Stderr = strings.NewReader("\ufeff"+strings.Join(requests, "\n ")), &log
 	answers := bufio.NewScanner(cryptotest.Must(command.StdoutPipe()))
 	if err := command.Start(); err != nil {
 		s.Fatal(err)

@@ -48,9 +48,13 @@ func main() {
 func chargeSubmissions(ctx context.Context, petrel *client.Client, store *sqlstore.Store) {
 	issuerKey, lines := requireValue(client.LoadIssuerKey("issuer.key")), bufio.NewScanner(os.Stdin)
 	for lines.Scan() {
+		line := strings.TrimSpace(strings.TrimPrefix(lines.Text(), "\ufeff")) // A file can start with a byte order mark.
+		if line == "" {
+			continue
+		}
 		var account, networkText, encoded = "", []byte{}, []byte{}
 		var networkID protocol.Hash
-		requireValue(fmt.Sscanf(lines.Text(), "%s %s %x", &account, &networkText, &encoded))
+		requireValue(fmt.Sscanf(line, "%s %s %x", &account, &networkText, &encoded))
 		requireSuccess(networkID.UnmarshalText(networkText))
 		source, submission := requireValue(petrel.FindNetwork(ctx, networkID)), requireValue(protocol.ParseSubmission(encoded))
 		requireSuccess(source.Authorize(source.GetOpenRound(), []*protocol.Submission{submission}, issuerKey))

@@ -28,7 +28,8 @@ const store = await SqlStore.open(wrapSqlite(connection), async (query, { output
 async function chargeSubmissions() {
   const issuer = new ThreadedIssuer(client, parseIssuerKey(readFileSync("issuer.key", "utf8")), { threadCount: 1 });
   for await (const line of createInterface({ input: process.stdin })) {
-    const [account, networkId, submission] = line.split(" ");
+    const [account, networkId, submission] = line.trim().split(/\s+/); // trim also removes a byte order mark.
+    if (account === "") continue;
     const signed = await issuer.authorize(Buffer.from(submission, "hex"), networkId);
     const id = (await client.findNetwork(networkId)).getSubmissionId(signed);
     await store.addCharge({ networkId, id, account }, (query) => addEntry(query, account, -1));
