@@ -35,6 +35,9 @@ These runs had no malicious operator, wrong clock or full-size round. Other test
 | Nine ready operators have a margin of 0. | Ran: on a saturated core, where the network published under one round of 1 s each second. The margin omits slow operators, as the manual says. |
 | Operators that had been restarting serve a round's header, but answer 503 for its outputs. | Ran: for up to 7 s, with nine on one core. One that catches up over several rounds fetches the earlier lists in the background, and the 503 has a retry hint. |
 | With one old operator left, `mirror --to` keeps retrying at the network's last round. | Read: that round is complete only with the successor's file, which needs five old operators or `--successor`. |
+| `submit >&-` exits with 0. | Read: that [is intended](bug-closed-stdout-skips-outputs.md), because the state file keeps the receipts. The manual now says so. |
+| A partly expired `--again` input stays blocked, and repeats its advice to resubmit. | Read: the same command line is a retry, which [must not encrypt anew](bug-partly-expired-repeat-publishes-twice.md). The advice defers to the payout loop, and a new `--state FILE` starts a new run. |
+| An abandonment asks for no confirmation of a predecessor's charges if 0.3.0 started the store with `After`. | Read: true, but the guide of 0.3.0 imports only undecided charges, and a network before that of `After` has none. |
 | `submit --timeout 2s` ignores its timeout while a quorum is paused. | Ran: it fails after 20 s, which is the limit of one request. The flag bounds only the retries, as the manual says. |
 
 ## The reproductions of the bugs of 0.3.0
