@@ -39,3 +39,17 @@ func TestResumedLaneBeyondTheTipQuotaIsReplaced(t *testing.T) {
 		t.Errorf("the submission in the excess lane got %v, expected a receipt", problem)
 	}
 }
+
+// Peers can disagree on which lane exceeds the quota, so an earlier receipt does not show that the next quorum acks the lane.
+func TestBackedUpLaneBeyondTheTipQuotaIsReplacedAfterAReceipt(t *testing.T) {
+	c, laneCount := newCluster(t, 3), intake.GetMaxTipCount(3)
+	c.waitUntil("a receipt", func() bool { return c.submitNew().Problem == nil })
+	for range laneCount {
+		c.getNode(1).ReceiveFrame(2, encodeFrame(c.network.NewBatch(1, c.network.GenerateSubmissions(1, 1))))
+	}
+	c.waitUntil("a receipt in a resumed lane", func() bool { return c.submitNew().Problem == nil && !c.getNode(1).findLane(1).isNew })
+	laneID := c.getNode(1).findLane(1).id
+	c.getNode(2).stop()
+	c.getNode(3).stop()
+	c.waitUntil("another lane", func() bool { return c.submitNew().Problem != nil && c.getNode(1).findLane(1).id != laneID })
+}

@@ -20,8 +20,8 @@ type ownLane struct {
 	*intake.Lane // Used only by the batcher.
 	id           uint64
 	isNew        bool // This process has opened it.
-	// isNeverAcked is set if the lane has been backed up, and no batch of this process has reached a quorum.
-	isNeverAcked atomic.Bool
+	// wasBackedUp stays set once isBackedUp has been. Peers can disagree on which lane is beyond the tip quota, so acks do not clear it.
+	wasBackedUp atomic.Bool
 	// isBackedUp makes the entry refuse new submissions of the label.
 	isBackedUp atomic.Bool
 
@@ -30,7 +30,6 @@ type ownLane struct {
 	// lastQuietTime is when the label last lacked cover. No peer owed an ack until then.
 	lastQuietTime time.Time
 	recentAcks    []ackSample // Oldest first.
-	hasAckedBatch bool
 }
 
 type sentBatch struct {
@@ -82,7 +81,7 @@ func (l *ownLane) assessBacklog(now time.Time, isAckDue bool, maxDelay time.Dura
 		}
 	}
 	l.isBackedUp.Store(newest != nil)
-	l.isNeverAcked.Store(!l.hasAckedBatch && (newest != nil || l.isNeverAcked.Load()))
+	l.wasBackedUp.Store(newest != nil || l.wasBackedUp.Load())
 	return newest
 }
 
@@ -92,7 +91,7 @@ func (l *ownLane) removeAcked(now time.Time, interval time.Duration) (count int)
 	for index, batch := range slices.Backward(l.unacked) {
 		if batch.isDelivered() {
 			l.recentAcks = append(l.recentAcks, ackSample{now, countSubmissions(l.unacked[:index+1])})
-			l.unacked, l.hasAckedBatch = slices.Delete(l.unacked, 0, index+1), true
+			l.unacked = slices.Delete(l.unacked, 0, index+1)
 			break
 		}
 	}
@@ -124,7 +123,7 @@ func (s *Service) isBackedUp(label uint64) bool {
 // findReplacementLane returns an earlier lane if lane may be beyond the tip quota, which no peer acks. That takes
 // many losses of data in one label. A batch that is still missing then forks the lane, so nothing else justifies it.
 func (s *Service) findReplacementLane(label uint64, lane *ownLane) *intake.Lane {
-	if lane.isNew || lane.isNeverAcked.Load() {
+	if lane.isNew || lane.wasBackedUp.Load() {
 		if heads := s.index.listOtherLaneHeads(label, lane.id); len(heads) >= intake.GetMaxTipCount(s.config.Network.OperatorCount()) {
 			return intake.ContinueLane(heads[0])
 		}
