@@ -31,6 +31,7 @@ func TestSetAsideRounds(t *testing.T) {
 		"DeferredConstraint": testDeferredViolationIsSetAside,
 		"DeferredOnCharges":  testDeferredConstraintOnChargesSetsNothingAside,
 		"ClearingAccount":    testProbesIncludeTheCharges,
+		"ProbeCount":         testFewProbesIncludeTheCharges,
 		"Outage":             testFailureWithoutAnOutputSetsNothingAside,
 	})
 	runOnSQLite(t, map[string]func(*testing.T, *testLedger){"FullDatabase": testFullDatabaseSetsNothingAside})
@@ -226,5 +227,25 @@ func testProbesIncludeTheCharges(t *testing.T, l *testLedger) {
 	l.expectEntries(5, 4, 0)
 	if actual, expected := fmt.Sprint(l.listRefusedOutputs()), "[1:1 512 malformed]"; actual != expected {
 		t.Errorf("refused outputs %s, expected %s", actual, expected)
+	}
+}
+
+func testFewProbesIncludeTheCharges(t *testing.T, l *testLedger) {
+	l.cluster.AddSubmissions(l.chargeSubmissions(l.cluster, 1, 16))
+	l.cluster.PublishRound()
+	callCount := 0
+	expectError(t, l.catchUp(l.openStore(func(ctx context.Context, tx *sql.Tx, settlement *payout.Settlement) error {
+		if len(settlement.Published) > 0 {
+			callCount++
+		}
+		for _, output := range settlement.Outputs {
+			if output.Index%8 == 1 {
+				return errors.New("malformed")
+			}
+		}
+		return recordSettlement(ctx, tx, settlement)
+	}), payout.Options{SetAsideRounds: []uint64{1}}), nil)
+	if l.expectEntries(16, 14, 0); callCount > 6 {
+		t.Errorf("%d calls with the charges, expected at most 4 and one for each of the 2 refused outputs", callCount)
 	}
 }

@@ -53,7 +53,12 @@ type outputFilter struct {
 	apply      ApplyFunc
 	tx         *sql.Tx
 	settlement payout.Settlement
+	// omitsCharges keeps the probes small. Only the confirmation of a refusal then has the charges.
+	omitsCharges bool
 }
+
+// errNeedsCharges ends a search without the charges.
+var errNeedsCharges = errors.New("the function's result depends on the charges")
 
 // setAsideRefusedOutputs moves the outputs that s.apply refuses from settlement to petrel_refused_outputs.
 func (s *Store) setAsideRefusedOutputs(ctx context.Context, tx *sql.Tx, settlement *payout.Settlement) error {
@@ -72,12 +77,12 @@ func (s *Store) setAsideRefusedOutputs(ctx context.Context, tx *sql.Tx, settleme
 		}
 		return errors.New("a deferred FOREIGN KEY constraint failed")
 	}
-	filter := outputFilter{s.apply, tx, *settlement}
+	filter := outputFilter{apply: s.apply, tx: tx, settlement: *settlement}
 	refusal, err := filter.probeOutputs(ctx, nil)
 	if err := cmp.Or(err, refusal); err != nil {
 		return err // It depends on no output.
 	}
-	if settlement.Outputs, err = filter.selectAccepted(ctx, nil, settlement.Outputs); err != nil {
+	if settlement.Outputs, err = filter.filterOutputs(ctx, settlement.Outputs); err != nil {
 		return err
 	}
 	// A deferred constraint can depend on outputs that a probe omits, so it counts only if the whole settlement violates it.
@@ -85,7 +90,7 @@ func (s *Store) setAsideRefusedOutputs(ctx context.Context, tx *sql.Tx, settleme
 	if refusal, err = filter.probeSettlement(ctx, settlement); err != nil || refusal == nil {
 		return err
 	}
-	accepted, err := filter.selectAccepted(ctx, nil, settlement.Outputs)
+	accepted, err := filter.filterOutputs(ctx, settlement.Outputs)
 	if len(accepted) == 0 && len(settlement.Outputs) > 1 {
 		return cmp.Or(err, refusal)
 	}
@@ -106,6 +111,29 @@ func (s *Store) countDeferredViolations(ctx context.Context, tx *sql.Tx) (count 
 	return count, rows.Err()
 }
 
+// filterOutputs is selectAccepted without the charges. If a probe with the charges contradicts that search, it undoes it and repeats it with them.
+func (f outputFilter) filterOutputs(ctx context.Context, candidates []client.Output) ([]client.Output, error) {
+	if _, err := f.tx.ExecContext(ctx, "SAVEPOINT petrel_filter"); err != nil {
+		return nil, err
+	}
+	f.omitsCharges = true
+	accepted, err := f.selectAccepted(ctx, nil, candidates)
+	f.omitsCharges = false
+	var refusal error
+	if err == nil {
+		refusal, err = f.probeOutputs(ctx, accepted)
+	}
+	if refusal != nil || err == errNeedsCharges {
+		if _, err = f.tx.ExecContext(ctx, "ROLLBACK TO petrel_filter"); err == nil {
+			accepted, err = f.selectAccepted(ctx, nil, candidates)
+		}
+	}
+	if err == nil {
+		_, err = f.tx.ExecContext(ctx, "RELEASE petrel_filter")
+	}
+	return accepted, err
+}
+
 // selectAccepted returns the candidates that f.apply accepts after the outputs of accepted, and records the others.
 // Without accepted, it filters each half alone before it joins them, so that most probes are small.
 func (f outputFilter) selectAccepted(ctx context.Context, accepted, candidates []client.Output) ([]client.Output, error) {
@@ -114,6 +142,12 @@ func (f outputFilter) selectAccepted(ctx context.Context, accepted, candidates [
 	} else if refusal, err := f.probeOutputs(ctx, slices.Concat(accepted, candidates)); err != nil || refusal == nil {
 		return candidates, err
 	} else if len(candidates) == 1 {
+		if f.omitsCharges {
+			f.omitsCharges = false // f is a copy.
+			if refusal, err = f.probeOutputs(ctx, slices.Concat(accepted, candidates)); refusal == nil || err != nil {
+				return nil, cmp.Or(err, errNeedsCharges)
+			}
+		}
 		return nil, f.recordRefusal(ctx, candidates[0], refusal)
 	}
 	first, err := f.selectAccepted(ctx, accepted, candidates[:len(candidates)/2])
@@ -134,10 +168,12 @@ func (f outputFilter) recordRefusal(ctx context.Context, output client.Output, r
 	return err
 }
 
-// probeOutputs calls f.apply with outputs and all charges, on which a payment can depend, and undoes its writes. err is a failure that no payload has caused.
+// probeOutputs calls f.apply with outputs, and undoes its writes. err is a failure that no payload has caused.
 func (f outputFilter) probeOutputs(ctx context.Context, outputs []client.Output) (refusal, err error) {
 	settlement := f.settlement
-	settlement.Outputs = outputs
+	if settlement.Outputs = outputs; f.omitsCharges {
+		settlement.Published, settlement.Expired, settlement.OtherPublications = nil, nil, nil
+	}
 	return f.probeSettlement(ctx, &settlement)
 }
 

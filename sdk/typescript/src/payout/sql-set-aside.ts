@@ -27,6 +27,9 @@ function isSqliteFault(error: unknown): boolean {
   return error instanceof Error && (SQLITE_FAULT_CODES.includes(((error as { errcode?: number }).errcode ?? 0) & 0xff) || isSqliteFault(error.cause));
 }
 
+/** Ends a search without the charges, because the result of the wallet's function depends on them. */
+class ChargesNeeded extends Error {}
+
 /** Returns `settlement` without the outputs that `apply` refuses, and adds those to petrel_refused_outputs. */
 export async function setAsideRefusedOutputs(
   { lockStatements }: SqlDatabase, query: SqlQuery, settlement: Settlement, apply: (query: SqlQuery, settlement: Settlement) => Promise<unknown>,
@@ -35,7 +38,8 @@ export async function setAsideRefusedOutputs(
   const countDeferredViolations = async (): Promise<number> => (await query(lockStatements ? "SET CONSTRAINTS ALL IMMEDIATE" : LIST_SQLITE_DEFERRED_VIOLATIONS)).length;
   const earlierCount = lockStatements ? 0 : await countDeferredViolations();
   let shouldCheckDeferred = false;
-  const probeOutputs = (outputs: Output[]): ReturnType<typeof probeSettlement> => probeSettlement({ ...settlement, outputs }); // A payment can depend on the charges.
+  const probeOutputs = (outputs: Output[], omitsCharges = false): ReturnType<typeof probeSettlement> =>
+    probeSettlement({ ...settlement, outputs, ...(omitsCharges && { published: [], expired: [], otherPublications: [] }) });
   /** Calls `apply` with `probed`, undoes its writes, and returns its error. It throws a failure that no payload has caused. */
   async function probeSettlement(probed: Settlement): Promise<{ error: unknown } | undefined> {
     let refusal: { error: unknown } | undefined;
@@ -53,29 +57,44 @@ export async function setAsideRefusedOutputs(
     return refusal;
   }
   /** Returns the candidates that `apply` accepts after `accepted`, and records the others. Without `accepted`, it filters each half alone before it joins them, so that most probes are small. */
-  async function selectAccepted(accepted: Output[], candidates: Output[]): Promise<Output[]> {
-    const refusal = candidates.length > 0 && (await probeOutputs(accepted.concat(candidates)));
+  async function selectAccepted(accepted: Output[], candidates: Output[], omitsCharges: boolean): Promise<Output[]> {
+    const refusal = candidates.length > 0 && (await probeOutputs(accepted.concat(candidates), omitsCharges));
     if (!refusal) return candidates;
     const middle = Math.floor(candidates.length / 2);
     if (middle > 0) {
-      const first = await selectAccepted(accepted, candidates.slice(0, middle));
-      const second = accepted.length === 0 && first.length > 0 ? await selectAccepted([], candidates.slice(middle)) : candidates.slice(middle);
+      const first = await selectAccepted(accepted, candidates.slice(0, middle), omitsCharges);
+      const second = accepted.length === 0 && first.length > 0 ? await selectAccepted([], candidates.slice(middle), omitsCharges) : candidates.slice(middle);
       // Two outputs can conflict only with each other, as equal payloads do under a unique key.
-      return first.concat(await selectAccepted(accepted.concat(first), second));
+      return first.concat(await selectAccepted(accepted.concat(first), second, omitsCharges));
     }
+    const confirmed = omitsCharges ? await probeOutputs(accepted.concat(candidates)) : refusal;
+    if (!confirmed) throw new ChargesNeeded();
     const [{ id, round, index, payload }] = candidates;
-    const text = String(refusal.error).replaceAll("\0", "\ufffd"); // It can quote the payload.
+    const text = String(confirmed.error).replaceAll("\0", "\ufffd"); // It can quote the payload.
     await query("INSERT INTO petrel_refused_outputs VALUES ($1, $2, $3, $4, $5)", [id.split(":")[0], round, index, bytesToHex(payload), text]);
     return [];
   }
+  /** Searches without the charges, which keeps the probes small. If a probe with the charges contradicts that search, it undoes it and repeats it with them. */
+  async function filterOutputs(candidates: Output[]): Promise<Output[]> {
+    await query("SAVEPOINT petrel_filter");
+    let accepted = await selectAccepted([], candidates, true).catch((error: unknown): undefined => {
+      if (!(error instanceof ChargesNeeded)) throw error;
+    });
+    if (!accepted || (await probeOutputs(accepted))) {
+      await query("ROLLBACK TO petrel_filter");
+      accepted = await selectAccepted([], candidates, false);
+    }
+    await query("RELEASE petrel_filter");
+    return accepted;
+  }
   const refusal = await probeOutputs([]);
   if (refusal) throw refusal.error; // It depends on no output.
-  const filtered = { ...settlement, outputs: await selectAccepted([], settlement.outputs) };
+  const filtered = { ...settlement, outputs: await filterOutputs(settlement.outputs) };
   // A deferred constraint can depend on outputs that a probe omits, so it counts only if the whole settlement violates it.
   shouldCheckDeferred = true;
   const violation = await probeSettlement(filtered);
   if (!violation) return filtered;
-  const outputs = await selectAccepted([], filtered.outputs);
+  const outputs = await filterOutputs(filtered.outputs);
   if (outputs.length === 0 && filtered.outputs.length > 1) throw violation.error;
   return { ...settlement, outputs };
 }
