@@ -53,7 +53,7 @@ func AbandonNetwork(ctx context.Context, store Store, source *client.Client, opt
 	}
 	inputsByRound := map[uint64][]protocol.SubmissionID{}
 	for {
-		err := commitAbandonment(ctx, store, network.ID, network.Predecessor, options, inputsByRound)
+		err := commitAbandonment(ctx, store, network.ID, network, options, inputsByRound)
 		missing, isMissing := errors.AsType[missingInputsError](err)
 		if !isMissing {
 			return err
@@ -148,11 +148,16 @@ func checkStopped(ctx context.Context, source *client.Client, checkpoint Checkpo
 // nothing. It refuses a network in which the store has no checkpoint, Options.After or pending charge.
 // Before the store's first round, it fails with ErrEarlierInput if a round up to Options.After can have published a pending charge.
 func Abandon(ctx context.Context, store Store, networkID protocol.Hash) error {
-	return commitAbandonment(ctx, store, networkID, protocol.Hash{}, AbandonOptions{}, nil)
+	return commitAbandonment(ctx, store, networkID, nil, AbandonOptions{}, nil)
 }
 
-// commitAbandonment returns a missingInputsError for a round that inputsByRound lacks, unless that map is nil.
-func commitAbandonment(ctx context.Context, store Store, networkID, predecessorID protocol.Hash, options AbandonOptions, inputsByRound map[uint64][]protocol.SubmissionID) error {
+// commitAbandonment returns a missingInputsError for a round that inputsByRound lacks, unless that map is nil. network may be nil too.
+func commitAbandonment(ctx context.Context, store Store, networkID protocol.Hash, network *protocol.Network, options AbandonOptions, inputsByRound map[uint64][]protocol.SubmissionID) error {
+	var predecessorID protocol.Hash
+	var genesis time.Time
+	if network != nil {
+		predecessorID, genesis = network.Predecessor, network.Cutoff(0)
+	}
 	err := store.Commit(ctx, func(stored Checkpoint, pending []Charge) (*Settlement, error) {
 		if stored.Closed[networkID].IsAbandoned {
 			return nil, errAlreadyAbandoned
@@ -166,7 +171,7 @@ func commitAbandonment(ctx context.Context, store Store, networkID, predecessorI
 		if networkID.IsZero() || (networkID != stored.NetworkID && !isStart && !hasCharge && !isUnusedSuccessor) {
 			return nil, fmt.Errorf("%w: network %s has no pending charge, and the checkpoint is in network %s", protocol.ErrWrongNetwork, networkID, stored.NetworkID)
 		}
-		mayBeEarlier := stored.mayPrecedeStart(networkID, predecessorID)
+		mayBeEarlier := stored.mayPrecedeStart(networkID, predecessorID, genesis)
 		if mayBeEarlier {
 			settlement.Checkpoint.setStartedAfter(networkID, allRoundsUnread)
 		}

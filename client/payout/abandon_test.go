@@ -29,6 +29,7 @@ func TestAbandonNetwork(t *testing.T) {
 		"ImportedKey":      testPaidImportKeepsItsWithdrawalKey,
 		"EarlierNetwork":   testChargesOfAnEarlierNetworkNeedAConfirmation,
 		"EarlierOutcomes":  testEarlierNetworkReportsNoUnchargedExpiry,
+		"LaterNetwork":     testLaterNetworkNeedsNoConfirmation,
 		"FailedComparison": testFailedComparisonAllowsNoAbandonment,
 		"LocalFailure":     testLocalFailureAllowsNoAbandonment,
 		"UnusedSuccessor":  testUnusedSuccessorIsAbandoned,
@@ -214,6 +215,20 @@ func testEarlierNetworkReportsNoUnchargedExpiry(t *testing.T, l *testLedger) {
 	third.PublishRound()
 	expectError(t, payout.Run(t.Context(), third.Network.Network, l, options), nil)
 	l.expectEntries(2, 1, 1)
+}
+
+// The replacement's genesis is after the cutoff of the store's last round.
+func testLaterNetworkNeedsNoConfirmation(t *testing.T, l *testLedger) {
+	l.cluster = apitest.Start(t, 3, apitest.WithOpenRound(5))
+	options := payout.Options{After: &l.cluster.PublishRound().Header}
+	l.cluster.PublishRound()
+	expectError(t, l.catchUp(l, options), nil)
+	expectError(t, l.abandonNetwork(l.cluster, true), nil)
+	replacement := apitest.Start(t, 3)
+	l.chargeSubmissions(replacement, 1, 1)
+	expectError(t, l.abandonNetwork(replacement, true), nil)
+	l.expectOutcome(newCharge(replacement, replacement.GenerateSubmissions(1, 1)[0]), sqlstore.Outcome{Status: wire.StatusExpired})
+	l.expectEntries(1, 0, 1)
 }
 
 // The operators report their latest round, and every later request for a header fails.

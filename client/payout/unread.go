@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"petrel.example/petrel/client"
 	"petrel.example/petrel/protocol"
@@ -26,7 +27,11 @@ func (c Checkpoint) IsBeforeStart(networkID protocol.Hash, label uint64) bool {
 }
 
 // mayPrecedeStart reports whether the store has started with Options.After, and has followed neither a network nor its predecessor.
-func (c Checkpoint) mayPrecedeStart(networkID, predecessorID protocol.Hash) bool {
+// It is false for a network whose genesis is after the cutoff of a consumed round.
+func (c Checkpoint) mayPrecedeStart(networkID, predecessorID protocol.Hash, genesis time.Time) bool {
+	if cutoff := c.NoHandover.Start; cutoff != 0 && genesis.UnixMilli() > cutoff {
+		return false
+	}
 	isFollowed := func(id protocol.Hash) bool {
 		round, isStarted := c.StartedAfter[id]
 		return isStarted && round != allRoundsUnread || !id.IsZero() && id == c.NetworkID || c.getLastConsumedRound(id) > 0

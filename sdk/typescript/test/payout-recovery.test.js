@@ -283,6 +283,31 @@ const ledgerTests = {
     await ledger.expectEntries(["a", "c"], [], ["b"]);
   },
 
+  async "few probes have the charges"({ net, database, ...ledger }) {
+    const names = [..."abcdefgh"];
+    await Promise.all(names.map((name) => ledger.sendWithdrawal(name, 1)));
+    await net.publishRound();
+    let callCount = 0;
+    const target = await SqlStore.open(database, async (query, settlement) => {
+      if (settlement.published.length > 0) callCount++;
+      if (settlement.outputs.map(decodePayload).includes("a")) throw new Error("malformed");
+      await recordSettlement(query, settlement);
+    });
+    await ledger.runWorker(1, { target, setAsideRounds: [1] });
+    await ledger.expectEntries(names.slice(1), [], ["a"]);
+    assert.equal(callCount, 5);
+  },
+
+  async "a network that began after the last consumed round is abandoned without a confirmation"({ net, store, database, ...ledger }) {
+    const [earlierId, cutoff] = ["11".repeat(32), Date.parse(net.network.genesis_time) - 60_000];
+    const closed = { [earlierId]: { last_round: 2, is_abandoned: true } };
+    const checkpoint = { version: 1, sequence: 2, closed, started_after: { [earlierId]: 1 }, no_handover: { start: cutoff, end: cutoff + 1 } };
+    await database.runTransaction((query) => query("INSERT INTO petrel_checkpoint VALUES (1, $1)", [JSON.stringify(checkpoint)]));
+    await ledger.chargeWithdrawal("a", 1);
+    await abandonNetwork(store, net.createClient(), { force: true });
+    assert.equal((await store.getOutcome(ledger.createCharge("uncharged", 1))).status, "expired");
+  },
+
   async "the later of two conflicting outputs is set aside"({ net, database, ...ledger }) {
     const names = ["1a", "2a", "3b", "4c", "5c", "6d", "7a", "8e"];
     await Promise.all(names.map((name) => ledger.sendWithdrawal(name, 1)));

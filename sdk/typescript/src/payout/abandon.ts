@@ -52,7 +52,7 @@ export async function abandonNetwork(store: PayoutStore, source: Client | Hex, {
     if (networkId !== previous.network_id && !isStart && !settlement.expired.some((charge) => charge.networkId === networkId) && !isUnusedSuccessor) {
       throw new PayoutError("wrong_network", `network ${networkId} has no pending charge, and the checkpoint is in network ${previous.network_id ?? "(none)"}`);
     }
-    const mayBeEarlier = mayPrecedeStart(previous, networkId, client?.network.predecessor);
+    const mayBeEarlier = mayPrecedeStart(previous, networkId, client?.network.predecessor, client && getCutoffTime(client.network, 0));
     if (mayBeEarlier) settlement.checkpoint = { ...checkpoint, started_after: { ...checkpoint.started_after, [networkId]: ALL_ROUNDS_UNREAD } };
     const imported = settlement.expired.find((charge) => charge.networkId === networkId && (mayBeEarlier || isLabelBeforeStart(previous, networkId, getLabel(charge.id))));
     if (imported && getLastConsumedRound(previous, networkId) === 0 && !refundImportedCharges) { // The first round's settlement decides all such charges.

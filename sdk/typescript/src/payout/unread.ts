@@ -19,7 +19,8 @@ export function isLabelBeforeStart(checkpoint: Checkpoint | undefined, networkId
 }
 
 /** Reports whether the store has started with `after`, and has followed neither a network nor its predecessor. */
-export function mayPrecedeStart(checkpoint: Checkpoint, networkId: Hex, predecessorId: Hex = networkId): boolean {
+export function mayPrecedeStart(checkpoint: Checkpoint, networkId: Hex, predecessorId: Hex = networkId, genesisTime = -Infinity): boolean {
+  if (genesisTime > (checkpoint.no_handover?.start ?? Infinity)) return false; // That is the cutoff of a consumed round.
   const starts = checkpoint.started_after ?? {};
   const isFollowed = (id: Hex): boolean => (id in starts && starts[id] !== ALL_ROUNDS_UNREAD) || id === checkpoint.network_id || getLastConsumedRound(checkpoint, id) > 0;
   return Object.values(starts).some(Boolean) && !isFollowed(networkId) && !isFollowed(predecessorId);
