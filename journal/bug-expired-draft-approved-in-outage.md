@@ -8,6 +8,6 @@ Status: fixed
 
 **Cause.** Expiry was compared only with the last decided round.
 
-**Fix.** An operator also refuses an administrator's new approval if its clock is past the cutoff of `expiry_round`. Automatic approvals and the rule of adoption are unchanged. There is no cost.
+**Fix.** An operator also refuses an administrator's new approval if its clock is past the cutoff of `expiry_round`. A first version also called a draft expired that had a quorum, and was then adopted, as a tester found. Automatic approvals and the rule of adoption are unchanged. There is no cost.
 
-**Test.** `faulttest.TestDraftExpiresDuringAnOutage`.
+**Tests.** `faulttest.TestDraftExpiresDuringAnOutage` and `operator.TestDraftWithAQuorumIsNotReportedAsExpired`.

@@ -135,14 +135,19 @@ func (n *node) approveAmendment(amendment protocol.Amendment, successor *protoco
 	}
 }
 
-// checkExpiry refuses a new approval after the cutoff of amendment.ExpiryRound. The replica
-// counts decided rounds, which lag the clock during an outage.
+// checkExpiry refuses a new approval after the cutoff of amendment.ExpiryRound, unless a quorum
+// has approved already. The replica counts decided rounds, which lag the clock during an outage.
 func (n *node) checkExpiry(status replica.Status, amendment protocol.Amendment) error {
 	openRound := n.network.OpenRound(n.options.GetTime())
-	if openRound <= amendment.ExpiryRound || slices.Contains(describeApproval(status, amendment.Digest()).Approvers, n.keys.Operator()) {
+	known := describeApproval(status, amendment.Digest())
+	if openRound <= amendment.ExpiryRound || len(known.Approvers) >= known.Quorum || slices.Contains(known.Approvers, n.keys.Operator()) {
 		return nil
 	}
-	return fmt.Errorf("%w: round %d is after expiry_round %d", protocol.ErrAmendmentExpired, openRound, amendment.ExpiryRound)
+	err := fmt.Errorf("%w: round %d is after expiry_round %d", protocol.ErrAmendmentExpired, openRound, amendment.ExpiryRound)
+	if status.PublishedRound < amendment.ExpiryRound {
+		return fmt.Errorf("%w; an overdue round can still adopt it if a quorum has approved it in time", err)
+	}
+	return err
 }
 
 func describeApproval(status replica.Status, digest protocol.Hash) Approval {
