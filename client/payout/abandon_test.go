@@ -217,11 +217,13 @@ func testEarlierNetworkReportsNoUnchargedExpiry(t *testing.T, l *testLedger) {
 	l.expectEntries(2, 1, 1)
 }
 
-// The replacement's genesis is after the cutoff of the store's last round.
+// The replacement's genesis is between the cutoffs of Options.After and of the store's last round.
 func testLaterNetworkNeedsNoConfirmation(t *testing.T, l *testLedger) {
 	l.cluster = apitest.Start(t, 3, apitest.WithOpenRound(5))
 	options := payout.Options{After: &l.cluster.PublishRound().Header}
-	l.cluster.PublishRound()
+	for range 5 {
+		l.cluster.PublishRound()
+	}
 	expectError(t, l.catchUp(l, options), nil)
 	expectError(t, l.abandonNetwork(l.cluster, true), nil)
 	replacement := apitest.Start(t, 3)

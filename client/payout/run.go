@@ -116,6 +116,8 @@ func (w *worker) followNetwork(ctx context.Context) error {
 			return fmt.Errorf("%w: no source proves the handover to %s that the checkpoint records", client.ErrSuccessorUnavailable, networkID)
 		} else if err != nil {
 			return err
+		} else if stored.NetworkID.IsZero() && w.checkpoint.Header == nil {
+			return checkNotBeforeStart(ctx, source, stored)
 		}
 		return w.compareCheckpoint(ctx, source)
 	}

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"petrel.example/petrel/client/payout"
+	"petrel.example/petrel/internal/operator/api/apitest"
 )
 
 func TestStartInASuccessor(t *testing.T) {
@@ -12,6 +13,7 @@ func TestStartInASuccessor(t *testing.T) {
 	runOnSQLite(t, map[string]func(*testing.T, *testLedger){
 		"NewWorker":     func(t *testing.T, l *testLedger) { testPredecessorWorkerNeedsAfter(t, l, false) },
 		"RunningWorker": func(t *testing.T, l *testLedger) { testPredecessorWorkerNeedsAfter(t, l, true) },
+		"Abandoned":     testAbandonedStartStopsAnEarlierNetwork,
 		"Correction":    testCorrectedStartReplacesAnotherNetwork,
 	})
 }
@@ -48,5 +50,21 @@ func testCorrectedStartReplacesAnotherNetwork(t *testing.T, l *testLedger) {
 	successor.AddSubmissions(l.chargeSubmissions(successor, 1, 1))
 	successor.PublishRound()
 	expectError(t, l.catchUp(l, corrected), nil)
+	l.expectEntries(1, 1, 0)
+}
+
+func testAbandonedStartStopsAnEarlierNetwork(t *testing.T, l *testLedger) {
+	l.cluster.AddSubmissions(l.cluster.GenerateSubmissions(1, 1))
+	second := l.cluster.StartSuccessor(t)
+	third := second.StartSuccessor(t)
+	expectError(t, payout.Run(t.Context(), third.Network.Network, l, payout.Options{After: &third.PublishRound().Header, StopAtLatest: true}), nil)
+	expectError(t, payout.Abandon(t.Context(), l, third.ID), nil)
+	for _, l.cluster = range []*apitest.Cluster{l.cluster, second} {
+		expectError(t, l.catchUp(l, payout.Options{AllowUnchargedInputs: true}), payout.ErrEarlierInput)
+	}
+	l.cluster = apitest.Start(t, 3)
+	l.cluster.AddSubmissions(l.chargeSubmissions(l.cluster, 1, 1))
+	l.cluster.PublishRound()
+	expectError(t, l.catchUp(l, payout.Options{}), nil)
 	l.expectEntries(1, 1, 0)
 }

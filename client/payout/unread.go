@@ -27,9 +27,9 @@ func (c Checkpoint) IsBeforeStart(networkID protocol.Hash, label uint64) bool {
 }
 
 // mayPrecedeStart reports whether the store has started with Options.After, and has followed neither a network nor its predecessor.
-// It is false for a network whose genesis is after the cutoff of a consumed round.
+// It is false for a network whose genesis is known to be after the cutoff of Options.After.
 func (c Checkpoint) mayPrecedeStart(networkID, predecessorID protocol.Hash, genesis time.Time) bool {
-	if cutoff := c.NoHandover.Start; cutoff != 0 && genesis.UnixMilli() > cutoff {
+	if cutoff := c.getStartCutoffBound(); cutoff != 0 && genesis.UnixMilli() > cutoff {
 		return false
 	}
 	isFollowed := func(id protocol.Hash) bool {
@@ -38,6 +38,39 @@ func (c Checkpoint) mayPrecedeStart(networkID, predecessorID protocol.Hash, gene
 	}
 	hasAfter := slices.ContainsFunc(slices.Collect(maps.Values(c.StartedAfter)), func(round uint64) bool { return round > 0 })
 	return hasAfter && !isFollowed(networkID) && !isFollowed(predecessorID)
+}
+
+// getStartCutoffBound returns a time in milliseconds that is not before the cutoff of Options.After, or 0.
+// NoHandover starts at the last consumed cutoff, so the result is exact if only one network has consumed rounds.
+func (c Checkpoint) getStartCutoffBound() int64 {
+	period := c.NoHandover
+	networkIDs := slices.DeleteFunc(append(slices.Collect(maps.Keys(c.Closed)), c.NetworkID), func(id protocol.Hash) bool { return c.getLastConsumedRound(id) == 0 })
+	if len(networkIDs) != 1 || len(c.StartedAfter) != 1 || c.StartedAfter[networkIDs[0]] == 0 {
+		return period.Start
+	}
+	roundCount := int64(c.getLastConsumedRound(networkIDs[0]) - c.StartedAfter[networkIDs[0]])
+	return period.Start - roundCount*((period.End-period.Start)/protocol.AmendmentDelay)
+}
+
+// checkNotBeforeStart returns ErrEarlierInput if the network of source, which the store has not followed, leads to that of a recorded Options.After.
+func checkNotBeforeStart(ctx context.Context, source *client.Client, stored Checkpoint) error {
+	for startID, round := range stored.StartedAfter {
+		if round == 0 || round == allRoundsUnread {
+			continue
+		} else if err := source.RefreshConfiguration(ctx); err != nil {
+			return err
+		}
+		successorID := source.Configuration().LatestSettings().Successor
+		isEarlier := successorID == startID
+		if !isEarlier && !successorID.IsZero() {
+			_, err := source.FindNetwork(ctx, startID) // The outage of a later network must not stop the payments of this one.
+			isEarlier = err == nil
+		}
+		if isEarlier {
+			return fmt.Errorf("%w: network %s precedes network %s, in which the store started with Options.After", ErrEarlierInput, source.Network().ID, startID)
+		}
+	}
+	return nil
 }
 
 // getUnreadRoundCount returns the round after which the store started in a network. Release 0.3.0 did not

@@ -155,6 +155,20 @@ const ledgerTests = {
     assert.deepEqual((await store.loadCheckpoint()).started_after, { [first.network_id]: 1 });
   },
 
+  async "the abandonment of the network of `after` starts no worker on its predecessor"({ t, net, store, ...ledger }) {
+    await ledger.createCharge("paid earlier", 1).submit();
+    const successor = await net.startSuccessor();
+    const options = { after: await successor.publishRound(), client: successor.createClient() };
+    await assert.rejects(ledger.runWorker(1, { ...options, intercept: (commit) => commit().then(() => assert.fail("killed")) }), /killed/);
+    await abandonNetwork(store, successor.network.network_id);
+    await assert.rejects(ledger.runWorker(2, { allowUnchargedInputs: true }), { code: "earlier_input" });
+    const replacement = await startNetwork(t, 3);
+    await ledger.sendWithdrawal("a", 1, replacement);
+    await replacement.publishRound();
+    await ledger.runWorker(2, { client: replacement.createClient() });
+    await ledger.expectEntries(["a"], []);
+  },
+
   async "a paid import keeps its withdrawal key after an abandonment"({ t, net, store, database, ...ledger }) {
     const paid = await ledger.debitAccount({ ...ledger.createCharge("paid earlier", 1), withdrawalKey: "order-1" });
     await paid.submit();
@@ -298,10 +312,10 @@ const ledgerTests = {
     assert.equal(callCount, 5);
   },
 
-  async "a network that began after the last consumed round is abandoned without a confirmation"({ net, store, database, ...ledger }) {
-    const [earlierId, cutoff] = ["11".repeat(32), Date.parse(net.network.genesis_time) - 60_000];
+  async "a network that began after the round of `after` is abandoned without a confirmation"({ net, store, database, ...ledger }) {
+    const [earlierId, cutoff] = ["11".repeat(32), Date.parse(net.network.genesis_time) + 1];
     const closed = { [earlierId]: { last_round: 2, is_abandoned: true } };
-    const checkpoint = { version: 1, sequence: 2, closed, started_after: { [earlierId]: 1 }, no_handover: { start: cutoff, end: cutoff + 1 } };
+    const checkpoint = { version: 1, sequence: 2, closed, started_after: { [earlierId]: 1 }, no_handover: { start: cutoff, end: cutoff + 60_000 } };
     await database.runTransaction((query) => query("INSERT INTO petrel_checkpoint VALUES (1, $1)", [JSON.stringify(checkpoint)]));
     await ledger.chargeWithdrawal("a", 1);
     await abandonNetwork(store, net.createClient(), { force: true });

@@ -10,7 +10,7 @@ import type { PayoutOptions } from "./options.js";
 import { guardAgainstRollback } from "./rollback.js";
 import { fetchRound, settleRound } from "./round.js";
 import { type Charge, CommitConflict, createClosingSettlement, type PayoutStore, type Settlement, tryCommit } from "./store.js";
-import { type EarlierRounds, excludeEarlierInputs, searchUnreadRounds, UncheckedCharges } from "./unread.js";
+import { checkNotBeforeStart, type EarlierRounds, excludeEarlierInputs, searchUnreadRounds, UncheckedCharges } from "./unread.js";
 import { backfillRounds } from "./unrecorded.js";
 
 /** The wait after `store_busy`, which can come without any wait. */
@@ -40,6 +40,7 @@ export async function runPayoutLoop(client: Client, store: PayoutStore, options:
     if (!checkpoint.network_id) checkpoint = startNetwork(checkpoint, networkId);
     if (!(await recordStart(client, store, stored, checkpoint, options))) continue;
     const source = await client.retryDuringOutage(() => findRecordedNetwork(client, networkId, options), options);
+    if (!stored.network_id && !checkpoint.header) await source.retryDuringOutage(() => checkNotBeforeStart(source, stored, options), options);
     const isSuccessor = networkId !== client.network.network_id;
     await followNetwork(source, store, checkpoint, trustedKeys, isSuccessor ? { ...options, skipRounds: [], payUnchargedRounds: [], payPrunedRounds: [], setAsideRounds: [] } : options);
   }

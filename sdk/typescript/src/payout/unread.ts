@@ -2,7 +2,7 @@
 import type { RequestOptions } from "../client/abort.js";
 import type { Client } from "../client/client.js";
 import { checkHeaderLink } from "../client/follow.js";
-import { getLabel, type Header, type Hex, type SubmissionId } from "../protocol/index.js";
+import { AMENDMENT_DELAY, getLabel, type Header, type Hex, type SubmissionId, ZERO_HASH } from "../protocol/index.js";
 import { type Checkpoint, getLastConsumedRound } from "./checkpoint.js";
 import { PayoutError } from "./errors.js";
 import type { Settlement } from "./store.js";
@@ -20,10 +20,33 @@ export function isLabelBeforeStart(checkpoint: Checkpoint | undefined, networkId
 
 /** Reports whether the store has started with `after`, and has followed neither a network nor its predecessor. */
 export function mayPrecedeStart(checkpoint: Checkpoint, networkId: Hex, predecessorId: Hex = networkId, genesisTime = -Infinity): boolean {
-  if (genesisTime > (checkpoint.no_handover?.start ?? Infinity)) return false; // That is the cutoff of a consumed round.
+  if (genesisTime > getStartCutoffBound(checkpoint)) return false;
   const starts = checkpoint.started_after ?? {};
   const isFollowed = (id: Hex): boolean => (id in starts && starts[id] !== ALL_ROUNDS_UNREAD) || id === checkpoint.network_id || getLastConsumedRound(checkpoint, id) > 0;
   return Object.values(starts).some(Boolean) && !isFollowed(networkId) && !isFollowed(predecessorId);
+}
+
+/** Returns a time that is not before the cutoff of `after`. `no_handover` starts at the last consumed cutoff, so the result is exact if only one network has consumed rounds. */
+function getStartCutoffBound(checkpoint: Checkpoint): number {
+  const { no_handover: period, closed = {}, network_id = "", started_after: starts = {} } = checkpoint;
+  if (!period) return Infinity;
+  const networkIds = [...Object.keys(closed), network_id].filter((id) => getLastConsumedRound(checkpoint, id) > 0);
+  const startRound = networkIds.length === 1 && Object.keys(starts).length === 1 && starts[networkIds[0]];
+  const roundCount = startRound ? getLastConsumedRound(checkpoint, networkIds[0]) - startRound : 0;
+  return period.start - roundCount * ((period.end - period.start) / AMENDMENT_DELAY);
+}
+
+/** Throws `earlier_input` if the network of `source`, which the store has not followed, leads to that of a recorded `after`. */
+export async function checkNotBeforeStart(source: Client, stored: Checkpoint, { signal }: RequestOptions): Promise<void> {
+  for (const [startId, round] of Object.entries(stored.started_after ?? {})) {
+    if (!round || round === ALL_ROUNDS_UNREAD) continue;
+    await source.refreshConfiguration({ signal });
+    const { successor } = source.configuration.getSettings(Infinity);
+    // The outage of a later network must not stop the payments of this one.
+    if (successor === startId || (successor !== ZERO_HASH && (await source.findNetwork(startId, { signal }).catch(() => undefined)))) {
+      throw new PayoutError("earlier_input", `network ${source.network.network_id} precedes network ${startId}, in which the store started with the option after`);
+    }
+  }
 }
 
 /**
