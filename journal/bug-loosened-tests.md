@@ -5,7 +5,7 @@ Status: open
 A model's review of the journal, the manual and the history of 0.3.0 found tests whose limit, load or checker had changed after a failure, and failing
 simulation plans that the suite no longer ran. A passing suite therefore showed less than the manual's limits suggest.
 
-The removed plans run again. Four plans still miss their family's limit, by at most 0.18 s, and are the expected failure `simulation.TestSlowPlansMeetTheirLimits`. One search also found a `one-failure` plan of 5.21 s, which we did not keep.
+The removed plans run again. Four plans near their family's limit are the expected failure `simulation.TestSlowPlansMeetTheirLimits`. Their times move with unrelated changes: two of `one-failure` now miss the limit, by 0.18 and 0.52 s. One search also found a `one-failure` plan of 5.21 s, which we did not keep.
 That test fails outright if one of them breaks a promise, leaves out a healthy operator, or exceeds its limit by over 20%. The eight plans add about nine core-seconds.
 Two earlier attempts to speed up the partial cut were reverted: one lost evidence against an invalid chain (1ab648d), and one slowed four failures in turn to 11.6 s (d6883f2).
 No further fix was tried.
