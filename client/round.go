@@ -198,14 +198,21 @@ func (c *Client) GetInputIDs(ctx context.Context, header protocol.Header) ([]pro
 }
 
 // GetInputIDsFromAnySource is GetInputIDs, but also falls back to Options.Mirror for a network that has not ended.
-func (c *Client) GetInputIDsFromAnySource(ctx context.Context, header protocol.Header) ([]protocol.SubmissionID, error) {
+// It also passes a failure to Options.OnRetry, because an abandonment continues without the list.
+func (c *Client) GetInputIDsFromAnySource(ctx context.Context, header protocol.Header) (inputIDs []protocol.SubmissionID, err error) {
 	c.refreshIfStale(ctx) // Operators may have moved.
 	size, askOperators, readMirror := c.getInputSources(header)
 	if c.options.Mirror == "" {
-		return askOperators(ctx)
+		inputIDs, err = askOperators(ctx)
+	} else {
+		var mirrorErr error
+		inputIDs, err, mirrorErr = fetchWithFallback(ctx, firstAnswerGracePeriod+c.planDownload(nil, size).hedgeDelay, askOperators, readMirror)
+		err = combineSourceErrors(err, mirrorErr)
 	}
-	inputIDs, err, mirrorErr := fetchWithFallback(ctx, firstAnswerGracePeriod+c.planDownload(nil, size).hedgeDelay, askOperators, readMirror)
-	return inputIDs, combineSourceErrors(err, mirrorErr)
+	if err != nil {
+		c.reportRetry(fmt.Errorf("no operator or mirror served the inputs of round %d: %w", header.Round, err))
+	}
+	return inputIDs, err
 }
 
 // getInputSources returns the size in bytes of the input list of header, and its two sources.

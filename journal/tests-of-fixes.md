@@ -25,6 +25,8 @@ These runs had no malicious operator, wrong clock or full-size round. Other test
 |---|---|
 | Healthy operators report `no_quorum`, or are ready while 20 rounds behind. | Seen on a saturated core. In two reruns with overdue rounds of 1 s (3,847 statuses), none lacked a quorum after the start, and none was ready over two rounds behind. By the code, an event loop that is 1.5 s late counts as paused, and a lag is tolerated for 2 s of running time, however many rounds pass. |
 | At 2 Mbit/s, an operator with a new disk was ready after 52 s, and then refused all 33 submissions. | Seen once, behind a proxy. In three reruns with 1, 24 and 32 earlier lanes, it was ready after 12 to 21 s, and gave receipts at once. |
+| With an operator that answers 503 or is paused, TypeScript's `payPrunedRounds` paid at most one of five rounds in 110 s. | Seen, without a baseline. By the code, its verifier [retries that operator for each round](bug-stopped-operator-delays-pruned-rounds.md), for up to 60 s. |
+| `petrel-verify --follow` from a round after the network's end ended after 124 s instead of 60 s. Both verifiers then exit with 0. | Seen once |
 | A round of 9,000 rows took 188 s, with four operators on faulty links. | Seen once, with all nine on one saturated core |
 
 ## Refuted leads

@@ -85,7 +85,11 @@ func testUnrecordedRoundNeedsNoSource(t *testing.T, l *testLedger) {
 	l.cluster.PublishRound()
 	l.consumeAsRelease030()
 	l.cluster.SetFaults(apitest.Faults{Intercept: apitest.DropConnection})
-	expectError(t, l.abandonNetwork(l.cluster, false), nil)
+	var reported error
+	source := client.New(l.cluster.Network.Network, client.Options{Mirror: t.TempDir(), OnRetry: func(err error) { reported = err }})
+	defer source.Close()
+	expectError(t, payout.AbandonNetwork(t.Context(), l, source, payout.AbandonOptions{}), nil)
+	expectError(t, reported, client.ErrUnreachable)
 	l.expectEntries(2, 1, 1)
 }
 

@@ -39,7 +39,7 @@ func main() {
 	case "pay":
 		requireSuccess(payout.Run(ctx, network, guarded, options))
 	case "abandon":
-		requireSuccess(payout.AbandonNetwork(ctx, guarded, client.New(network, client.Options{}), payout.AbandonOptions{Force: *isForced}))
+		requireSuccess(payout.AbandonNetwork(ctx, guarded, client.New(network, options.Client), payout.AbandonOptions{Force: *isForced}))
 	default:
 		log.Fatal("usage: ledger [-skip-round NUMBER] [-force] charge|pay|abandon")
 	}

@@ -20,7 +20,10 @@ const createUnrecordedRoundTest = (source) => async ({ t, net, store, database, 
   if (source !== "none") await ledger.debitAccount(paid);
   const mirror = source === "mirror" ? await serveDirectory(t, await createMirror(t, net, 1)) : undefined;
   net.setFault(dropConnection, source === "operator" ? [1, 2] : [1, 2, 3]);
-  for (let count = 0; count < 2; count++) await abandonNetwork(store, net.createClient({ mirror }), { force: source === "operator" });
+  const reported = [];
+  const client = net.createClient({ mirror, onRetry: ({ message }) => reported.push(message) });
+  for (let count = 0; count < 2; count++) await abandonNetwork(store, client, { force: source === "operator" });
+  assert.equal(/served the inputs of round 1/.test(reported.join()), source === "none");
   await ledger.expectEntries([], ["unsent"], source === "none" ? [] : ["paid earlier"]);
   if (source !== "none") assert.deepEqual(await store.getOutcome(paid), { status: "published", round: 1 });
 };

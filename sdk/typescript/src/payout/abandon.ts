@@ -67,8 +67,12 @@ export async function abandonNetwork(store: PayoutStore, source: Client | Hex, {
     } catch (error) {
       if (!(client && error instanceof MissingInputs)) throw error;
       const download = client.getInputIdsFromAnySource(error.header, { signal: AbortSignal.timeout(INPUT_LIST_TIMEOUT_MS) });
-      // The set is empty after an error, because an abandonment needs no operator.
-      inputsByRound.set(error.header.round, new Set(await download.catch(force ? () => undefined : throwLocalError)));
+      const inputIds = await download.catch((cause: unknown) => {
+        client.reportRetry(new Error(`no operator or mirror served the inputs of round ${error.header.round}: ${cause}`, { cause }));
+        if (!force) throwLocalError(cause);
+        return []; // An abandonment needs no operator.
+      });
+      inputsByRound.set(error.header.round, new Set(inputIds));
     }
   }
 }
