@@ -176,6 +176,7 @@ func (n *node) startArchive(listPeers func() []int, isPruningOnly bool) (err err
 		Signer:              n.keys,
 		PublishedRound:      n.status.Load().PublishedRound,
 		IsPruningOnly:       isPruningOnly,
+		IsForked:            func() bool { return n.status.Load().IsHalted },
 		Retention:           n.options.Directory.Config.Retention.Duration,
 		CheckMirror:         n.newMirrorCheck(),
 		ShouldPruneLastCopy: n.options.Directory.Config.ShouldPruneLastCopy,

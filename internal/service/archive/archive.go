@@ -66,6 +66,8 @@ type Config struct {
 	PublishedRound uint64
 	// IsPruningOnly means that the archive gets no jobs, and so stays at PublishedRound while the network continues.
 	IsPruningOnly bool
+	// IsForked reports whether the operator has seen a fork. Pruning then stops, because a copy elsewhere may be of the other branch.
+	IsForked func() bool
 	// Retention is how long transcripts are kept. Zero keeps them all.
 	Retention time.Duration
 	// CheckMirror is optional, and returns nil if a mirror has the transcript of round. Pruning waits

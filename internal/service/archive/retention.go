@@ -112,7 +112,7 @@ func (a *Archive) isLeftToPruning(round uint64) bool {
 
 // pruneRound gives up the first retained round if it is past retention and has a copy elsewhere.
 func (a *Archive) pruneRound(round uint64) (isPruned bool, err error) {
-	if round >= a.GetLatestRound() || !a.hasNetworkPublished(round+a.countRetainedRounds()) {
+	if round >= a.GetLatestRound() || a.config.IsForked() || !a.hasNetworkPublished(round+a.countRetainedRounds()) {
 		return false, nil
 	}
 	isStored, err := a.hasTranscriptFiles(round)

@@ -233,3 +233,14 @@ func TestArchiveThatStopsPublishingPrunesByThePeersRounds(t *testing.T) {
 		})
 	}
 }
+
+func TestForkedOperatorPrunesNothing(t *testing.T) {
+	archivetest.RunInBubble(t, func(t *testing.T) {
+		f := archivetest.NewCompleteFixture(t, archivetest.NewCompleteFixture(t))
+		f.ReopenArchive(func(config *archivetest.Config) {
+			setShortRetention(config)
+			config.IsForked = func() bool { return true }
+		})
+		f.VerifyAfterRepairs(1, 2, 3)
+	})
+}

@@ -77,6 +77,7 @@ func NewFixture(t *testing.T, peers ...http.Handler) *Fixture {
 			return mixer.Transcript{Mix: records.Mix, Files: files}, err
 		},
 		DescribeRound: func(uint64) ([]wire.Event, *wire.Usage) { return nil, nil },
+		IsForked:      func() bool { return false },
 		ReportRound:   func(*wire.Round) {},
 		ReportResult:  func(string, error) {},
 		Deliver:       func(result machine.Result) { f.results <- result },
