@@ -30,7 +30,7 @@ Times are simulated. "Read" means that the test's source was read, and its old f
 | `TestRetention` lost its time bound | Run: pruning must follow within 10 s of the first round after the retention. The old bound counted from the cutoff, and so required an early deletion. | Restored |
 | `TestBadTransferKeysAreReplaced` holds publication back | Read: it still does, and now requires an altered key from every malicious operator. | Stricter than in 0.3.0 |
 | `TestBusyClientLeavesAFaultyEntry` uses one thread | Read by an independent model: the test measures virtual time, and more threads crashed the Go runtime under the race detector. | As strict |
-| Public vectors are skipped without `PETREL_VECTORS_DIR` | Read: still so. `.ci/run` can set the variable. | Open |
+| Public vectors are skipped without `PETREL_VECTORS_DIR` | Read: still so. `.ci/run` sets the variable if it finds the files, which the repository lacks. | Open |
 | Reply-time tests run alone, and packages in turn | Read: their limits of 3 s and 1 s are unchanged. They measure wall time, which the manual promises only on cores that nothing else uses. | As strict |
 | The copy test repeats an attempt whose label has expired | Read: that could hide a fault that shows in only some attempts. Run: `faulttest.TestExactCopiesGiveOneOutputInTheFirstAttempt` takes the same steps with stepped clocks and three operators, and repeats none. | Covered by a new test |
 | Unreproduced failures of `TestCatchUpAfterManyRounds` and `TestRestoreFromBackupUnderLoad` | Read: neither test's limit changed. The suspected cause of the first, backfill at a low priority, [is gone and has a test](bug-backfill-freezes-process.md). The second is the row on `submitPayload`. | Not reproduced |

@@ -10,6 +10,6 @@ Status: fixed
 
 **Fix.** Until that check ends, the state lists the round among the unverified ones. The format is unchanged.
 
-**Cost.** After a stop in that interval, the next run verifies up to 16 rounds again and repeats their `verified` events. If the operators have pruned them or shut down by then, those rounds too need `--mirror` or `--from`.
+**Cost.** After a stop in that interval, the next run verifies up to 16 rounds again and repeats their `verified` events. If the operators have pruned them or shut down by then, those rounds too need `--mirror` or `--from`, which is [an open bug](bug-monitor-repeats-pruned-round.md).
 
 **Test.** `TestMonitorChecksOtherTranscriptsAfterARestart` in `cmd/petrel`.

@@ -23,11 +23,15 @@ These runs had no malicious operator, wrong clock or full-size round. Other test
 
 | Lead | Basis |
 |---|---|
-| Healthy operators report `no_quorum`, or are ready while 20 rounds behind. | Seen on a saturated core. In two reruns with overdue rounds of 1 s (3,847 statuses), none lacked a quorum after the start, and none was ready over two rounds behind. By the code, an event loop that is 1.5 s late counts as paused, and a lag is tolerated for 2 s of running time, however many rounds pass. |
+| A starved operator is ready while far behind. | Seen in one run with rounds of 1 s. An operator that ran for 3 ms in every 0.3 s was ready up to 11 rounds behind, and then `catching_up`. Without pauses, none was ready over one round behind. The intended tolerance is 2 s; the cause of the rest is unknown. |
 | At 2 Mbit/s, an operator with a new disk was ready after 52 s, and then refused all 33 submissions. | Seen once, behind a proxy. In three reruns with 1, 24 and 32 earlier lanes, it was ready after 12 to 21 s, and gave receipts at once. |
 | With an operator that answers 503 or is paused, TypeScript's `payPrunedRounds` paid at most one of five rounds in 110 s. | Seen, without a baseline. By the code, its verifier [retries that operator for each round](bug-stopped-operator-delays-pruned-rounds.md), for up to 60 s. |
 | `petrel-verify --follow` from a round after the network's end ended after 124 s instead of 60 s. Both verifiers then exit with 0. | Seen once |
 | A round of 9,000 rows took 188 s, with four operators on faulty links. | Seen once, with all nine on one saturated core |
+| An operator that has not seen a fork would prune a round whose copy elsewhere is of the other branch. | Read |
+| After a restart, the lane that replaces an excess one can itself be beyond the quota. | Read; it is replaced in turn once it is backed up |
+| A new `max_round_size` below the old minimum leaves one label without receipts before its cutoff. | Read; a round needs the greater minimum of its two labels |
+| Rounds wait if five peer addresses change at once, until enough operators have moved. | Read |
 
 ## Refuted leads
 
@@ -41,6 +45,9 @@ These runs had no malicious operator, wrong clock or full-size round. Other test
 | A partly expired `--again` input stays blocked, and repeats its advice to resubmit. | Read: the same command line is a retry, which [must not encrypt anew](bug-partly-expired-repeat-publishes-twice.md). The advice defers to the payout loop, and a new `--state FILE` starts a new run. |
 | An abandonment asks for no confirmation of a predecessor's charges if 0.3.0 started the store with `After`. | Read: true, but the guide of 0.3.0 imports only undecided charges, and a network before that of `After` has none. |
 | `submit --timeout 2s` ignores its timeout while a quorum is paused. | Ran: it fails after 20 s, which is the limit of one request. The flag bounds only the retries, as the manual says. |
+| Healthy operators report `no_quorum`. | Ran with three operators, one of them paused for up to 99% of the time: none of 2,440 statuses said so. By the code, it takes an event loop that is 1.5 s late, which counts as a pause. |
+| The copy of evidence ignores an amended `max_round_size`. | Read: only until the round is published, whose header then gives the limit. |
+| An operator starts with an unusable `mirror`. | Read: a value that is no URL is a directory, which may be mounted later. Nothing is pruned, and the log says so. |
 
 ## The reproductions of the bugs of 0.3.0
 

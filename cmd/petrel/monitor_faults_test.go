@@ -14,8 +14,10 @@ import (
 	"time"
 
 	"petrel.example/petrel/client"
+	"petrel.example/petrel/client/wire"
 	"petrel.example/petrel/internal/crypto/cryptotest"
 	"petrel.example/petrel/internal/operator/api/apitest"
+	"petrel.example/petrel/internal/testing/knownbug"
 	"petrel.example/petrel/internal/testing/testnet"
 	"petrel.example/petrel/internal/tool/monitor"
 	"petrel.example/petrel/protocol"
@@ -89,15 +91,12 @@ func TestMonitorReportsTheInvalidTranscriptOfOneOperator(t *testing.T) {
 	}
 }
 
-func TestMonitorChecksOtherTranscriptsAfterARestart(t *testing.T) {
-	t.Parallel()
-	cluster, s := startMockNetwork(t)
-	cluster.AddSubmissions(cluster.GenerateSubmissions(1, 2))
-	forged := cluster.ForgeShuffle(cluster.PublishRound())
+// stopMonitorAtFirstVerdict runs a monitor, and interrupts it before it checks other transcripts.
+func stopMonitorAtFirstVerdict(t *testing.T, cluster *apitest.Cluster, statePath string) {
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
 	auditor := cryptotest.Must(monitor.Open(cluster.Network.Network, monitor.Options{
-		StateDirectory: s.statePath, OverdueAfter: time.Hour, PollInterval: time.Second, StopAtLatest: true, HandleRetry: func(error) {},
+		StateDirectory: statePath, OverdueAfter: time.Hour, PollInterval: time.Second, StopAtLatest: true, HandleRetry: func(error) {},
 		HandleEvent: func(event monitor.Event) error {
 			if event.Kind == monitor.EventVerified {
 				cancel()
@@ -108,6 +107,31 @@ func TestMonitorChecksOtherTranscriptsAfterARestart(t *testing.T) {
 	if auditor.Close(); !errors.Is(err, context.Canceled) {
 		t.Fatalf("error %v, expected %v", err, context.Canceled)
 	}
+}
+
+func TestVerifiedRoundStaysVerifiedAfterAStopAndPruning(t *testing.T) {
+	t.Parallel()
+	cluster, s := startMockNetwork(t)
+	cluster.PublishRound()
+	stopMonitorAtFirstVerdict(t, cluster, s.statePath)
+	cluster.SetFaults(apitest.Faults{Intercept: refuseTranscriptsAsPruned})
+	auditor := cryptotest.Must(monitor.Open(cluster.Network.Network, monitor.Options{
+		StateDirectory: s.statePath, OverdueAfter: time.Hour, PollInterval: time.Second, StopAtLatest: true,
+		HandleRetry: func(error) {}, HandleEvent: func(monitor.Event) error { return nil }}))
+	defer auditor.Close()
+	err := auditor.Run(t.Context())
+	if err != nil && client.GetProblemCode(err) != wire.CodePruned {
+		t.Fatalf("error %v, expected none or code pruned", err)
+	}
+	knownbug.ExpectFailure(t, "monitor-repeats-pruned-round", err)
+}
+
+func TestMonitorChecksOtherTranscriptsAfterARestart(t *testing.T) {
+	t.Parallel()
+	cluster, s := startMockNetwork(t)
+	cluster.AddSubmissions(cluster.GenerateSubmissions(1, 2))
+	forged := cluster.ForgeShuffle(cluster.PublishRound())
+	stopMonitorAtFirstVerdict(t, cluster, s.statePath)
 	cluster.SetFaults(apitest.Faults{Transcript: forged}, 3)
 	s.runCommand("", monitorOnce).expectExit(exitFailure, `"class":"shuffle_proof"`)
 	expectEvents(t, s.runCommand("", monitorOnce).expectExit(0), "")
