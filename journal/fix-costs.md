@@ -25,4 +25,12 @@ Commit 6df19c1 includes [the wait for a batch's holders](bug-receipt-with-one-ho
 | Receipt p99 in ms | 216, 168, 163 | 221, 205, 244 |
 | Seconds from cutoff to publication (shuffles) | 10.0 (7), 9.5 (8), 8.0 (9) | 7.7 (9), 7.7 (9), 7.5 (9) |
 
+Commit 77a5f2c, after the last change to intake and mixing, ran in the same way, again with 60,000 receipts and no violation in each run. Other tenants slowed the host in the first three of the six runs.
+
+| Case | 0.3.0 | 77a5f2c |
+|---|---|---|
+| Median time to a receipt in ms | 26, 24, 15 | 29, 25, 24 |
+| Receipt p99 in ms | 405, 353, 179 | 205, 264, 197 |
+| Seconds from cutoff to publication, all with nine shuffles | 10.4, 9.9, 9.3 | 9.6, 8.7, 8.9 |
+
 These operators share a machine. Between regions, each receipt also takes one more message delay.

@@ -19,6 +19,15 @@ These runs had no malicious operator, wrong clock or full-size round. Other test
 | Explorer in Chromium | 669 sampled verdicts | All matched the input lists. |
 | Upgrades from 0.1.0 and 0.2.0 | Power cuts, a move, a disk replacement and a handover | 240 receipts, and no violation |
 
+A third group ran 026ea5e, mostly with three operators, and found 15 bugs. Testers of those fixes found five more, of which four were regressions.
+
+| Part | Load and faults | Result |
+|---|---|---|
+| Operators | 113,222 requests in 586 rounds, with 243 amendments, 594 kills, pauses, cuts and 84 lost, damaged or old disks | None of 9,639 submissions with a receipt was lost or repeated. |
+| Operator tools | 512 rounds with restores, disk faults, upgrades, moves and a handover; 14 interrupted ceremonies | 1,974 receipts, and no violation |
+| Payouts on PostgreSQL | Go and Node.js 20 workers, with 24 restarts, 158 dropped commits, kills and a handover | 471 debits gave 172 payments and 297 refunds. Two were pending when the load ended. |
+| `submit --again` | 665 runs with kills and disk errors | 270 successes gave 275 publications, as [an open bug](bug-again-killed-at-exit.md) predicts. |
+
 ## Leads that nobody has reproduced with a control
 
 | Lead | Basis |

@@ -10,9 +10,7 @@ import (
 
 // slowPlans exceed the maxFromCutoff of their family. One that meets it belongs in testdata/plans.jsonl.
 var slowPlans = []string{
-	`{"Family":"one-failure","Seed":53,"RoundCount":1,"Faults":[{"Kind":"cut","Actors":"3","Peers":"1245679","Subjects":["inbound"],"Round":1,"Phase":"input_opened","Start":0.754}]}`,
 	`{"Family":"one-failure","Seed":53,"RoundCount":1,"Faults":[{"Kind":"cut","Actors":"3","Peers":"1245679","Subjects":["inbound"],"Round":1,"Phase":"input_opened","Start":0.909}]}`,
-	`{"Family":"four-in-turn","Seed":202,"RoundCount":1,"Faults":[{"Kind":"cut","Actors":"4","Peers":"1235678","Subjects":["outbound","inbound"],"Round":1,"Phase":"released","Start":0.009},{"Kind":"cut","Actors":"5","Peers":"1246789","Subjects":["inbound"],"Round":1,"Phase":"skipped","ExclusionCount":1,"Start":0.514},{"Kind":"crash","Actors":"1","Round":1,"Phase":"skipped","ExclusionCount":2},{"Kind":"freeze","Actors":"2","Peers":"13456789","Round":1,"Phase":"skipped","ExclusionCount":3,"Start":0.595}]}`,
 	`{"Family":"one-failure","Seed":16,"RoundCount":1,"Faults":[{"Kind":"cut","Actors":"1","Peers":"2345678","Subjects":["inbound"],"Round":1,"Phase":"locked","Start":0.821}]}`,
 }
 
