@@ -1,13 +1,15 @@
-# A stopped monitor can call a verified round unverified
+# A stopped monitor called a verified round unverified
 
-Status: open
+Status: fixed
 
-**Found by** an independent model tester of the operator's tools, as a cost of [an earlier fix](bug-monitor-restart-skips-other-transcripts.md).
+**Found by** an independent model tester of the operator's tools, as a regression from [an earlier fix](bug-monitor-restart-skips-other-transcripts.md).
 
-**Symptom.** The monitor reports a round as `verified`, and stops before it has checked that round's other transcripts. The operators prune the round before the next run, which then exits with 4 until it gets `--from` or `--mirror`.
+**Symptom.** The monitor reported a round as `verified`, and stopped before it had checked that round's other transcripts. The operators pruned the round, and each later run exited with 4.
 
-**Cause.** The state saves such a round like an unverified one.
+**Cause.** The state saved such a round like an unverified one.
 
-**Why it is open.** A mark in the state would separate the two, but changes its format, and was not tried. The earlier fix stays, because its bug lost a finding silently after any restart, while this one needs a stop about as long as `retention`, or one across a network's end.
+**Fix.** Its entry has the optional member `is_verified`. The next run tries it once an operator answers, drops it after a failure, and never counts it as unverified.
 
-**Expected failure.** `TestVerifiedRoundStaysVerifiedAfterAStopAndPruning` in `cmd/petrel`.
+**Cost.** Release 0.3.0 cannot read `monitor.json` while it has such an entry.
+
+**Test.** `TestVerifiedRoundStaysVerifiedAfterAStopAndPruning` in `cmd/petrel`.

@@ -8,8 +8,8 @@ Status: fixed
 
 **Cause.** The state saved the round as verified, while [the check of its other transcripts](bug-small-wrong-reports.md) waited only in memory.
 
-**Fix.** Until that check ends, the state lists the round among the unverified ones. The format is unchanged.
+**Fix.** Until that check ends, the state lists the round among those to retry.
 
-**Cost.** After a stop in that interval, the next run verifies up to 16 rounds again and repeats their `verified` events. If the operators have pruned them or shut down by then, those rounds too need `--mirror` or `--from`, which is [an open bug](bug-monitor-repeats-pruned-round.md).
+**Cost.** After a stop in that interval, the next run verifies up to 16 rounds again and repeats their `verified` events. The first version of this fix [had a bug](bug-monitor-repeats-pruned-round.md).
 
 **Test.** `TestMonitorChecksOtherTranscriptsAfterARestart` in `cmd/petrel`.

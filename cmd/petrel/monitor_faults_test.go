@@ -14,10 +14,8 @@ import (
 	"time"
 
 	"petrel.example/petrel/client"
-	"petrel.example/petrel/client/wire"
 	"petrel.example/petrel/internal/crypto/cryptotest"
 	"petrel.example/petrel/internal/operator/api/apitest"
-	"petrel.example/petrel/internal/testing/knownbug"
 	"petrel.example/petrel/internal/testing/testnet"
 	"petrel.example/petrel/internal/tool/monitor"
 	"petrel.example/petrel/protocol"
@@ -115,15 +113,7 @@ func TestVerifiedRoundStaysVerifiedAfterAStopAndPruning(t *testing.T) {
 	cluster.PublishRound()
 	stopMonitorAtFirstVerdict(t, cluster, s.statePath)
 	cluster.SetFaults(apitest.Faults{Intercept: refuseTranscriptsAsPruned})
-	auditor := cryptotest.Must(monitor.Open(cluster.Network.Network, monitor.Options{
-		StateDirectory: s.statePath, OverdueAfter: time.Hour, PollInterval: time.Second, StopAtLatest: true,
-		HandleRetry: func(error) {}, HandleEvent: func(monitor.Event) error { return nil }}))
-	defer auditor.Close()
-	err := auditor.Run(t.Context())
-	if err != nil && client.GetProblemCode(err) != wire.CodePruned {
-		t.Fatalf("error %v, expected none or code pruned", err)
-	}
-	knownbug.ExpectFailure(t, "monitor-repeats-pruned-round", err)
+	expectEvents(t, s.runCommand("", monitorOnce).expectExit(0), "")
 }
 
 func TestMonitorChecksOtherTranscriptsAfterARestart(t *testing.T) {

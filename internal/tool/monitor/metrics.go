@@ -31,9 +31,13 @@ func (m *Monitor) getStatus(now time.Time) status {
 		s.isOverdue = s.isOverdue || n.isOverdue
 		s.needsUpgrade = s.needsUpgrade || n.client.Configuration().CheckMarkers(protocol.MaxRound) != nil
 		s.unpublishedAge = max(s.unpublishedAge, n.getUnpublishedAge(now))
-		s.unverifiedCount += uint64(len(n.FailedRounds)) + max(n.latestRound+1, n.NextRound) - n.NextRound
+		s.unverifiedCount += max(n.latestRound+1, n.NextRound) - n.NextRound
 		oldestRound := n.NextRound
 		for round, failure := range n.FailedRounds {
+			if failure.IsVerified {
+				continue
+			}
+			s.unverifiedCount++
 			oldestRound, s.hasLocalFailure = min(oldestRound, round), s.hasLocalFailure || errors.Is(failure.err, ErrLocalFailure)
 		}
 		if oldestRound <= n.latestRound {

@@ -23,7 +23,7 @@ func (n *followedNetwork) MarshalJSON() ([]byte, error) {
 	failedRounds := maps.Clone(n.FailedRounds)
 	if n.reachableCount > 0 {
 		for _, a := range n.recentAttempts {
-			failedRounds[a.round] = roundFailure{}
+			failedRounds[a.round] = roundFailure{IsVerified: true}
 		}
 	}
 	type savedFields followedNetwork // Without this method.

@@ -48,6 +48,9 @@ var errDeferred = errors.New("the attempt is deferred")
 
 // roundFailure describes the failed attempts of this process to verify one round.
 type roundFailure struct {
+	// IsVerified means that an earlier run has verified the round, and only its other transcripts are unchecked.
+	IsVerified bool `json:"is_verified,omitempty"`
+
 	queue        roundQueue
 	err          error // Nil before the first attempt in queue.
 	retryAt      time.Time
@@ -111,7 +114,8 @@ func (m *Monitor) planAttempts(n *followedNetwork, queue roundQueue) (attempts [
 	}
 	dueRounds := slices.DeleteFunc(slices.Collect(maps.Keys(n.FailedRounds)), func(round uint64) bool {
 		failure := n.FailedRounds[round]
-		return failure.queue != queue || (failure.err != nil && (m.options.StopAtLatest || time.Now().Before(failure.retryAt)))
+		return failure.queue != queue || (failure.IsVerified && n.reachableCount == 0) ||
+			(failure.err != nil && (m.options.StopAtLatest || time.Now().Before(failure.retryAt)))
 	})
 	slices.SortFunc(dueRounds, func(a, b uint64) int {
 		return cmp.Or(n.FailedRounds[a].retryAt.Compare(n.FailedRounds[b].retryAt), cmp.Compare(a, b))
@@ -234,7 +238,10 @@ func (m *Monitor) recordAttempt(n *followedNetwork, a *attempt) error {
 	if err := m.reportRejections(n, a); err != nil {
 		return err
 	}
-	if failure := a.failure; errors.Is(a.err, errDeferred) {
+	if failure := a.failure; failure.IsVerified && a.err != nil {
+		delete(n.FailedRounds, a.round) // Other transcripts get one try, and may be pruned by now.
+		return nil
+	} else if errors.Is(a.err, errDeferred) {
 		if failure.err, failure.retryAt = nil, (time.Time{}); a.queue == failedQueue {
 			failure.queue = prunedQueue
 		}
