@@ -8,8 +8,8 @@ Status: fixed
 
 **Cause.** The state saved such a round like an unverified one.
 
-**Fix.** Its entry has the optional member `is_verified`. The next run tries it once an operator answers, drops it after a failure, and never counts it as unverified.
+**Fix.** Its entry has the optional member `is_verified`. The next run tries it once an operator answers, and drops it if they do not deliver it. A tester found that a first version also dropped it after `invalid` or a local failure; both now keep it for a retry.
 
 **Cost.** Release 0.3.0 cannot read `monitor.json` while it has such an entry.
 
-**Test.** `TestVerifiedRoundStaysVerifiedAfterAStopAndPruning` in `cmd/petrel`.
+**Tests.** `TestVerifiedRoundStaysVerifiedAfterAStopAndPruning` and `TestInvalidEventOfARepeatedRoundIsFollowedByVerified` in `cmd/petrel`. Only the tester's script covers the local failure.

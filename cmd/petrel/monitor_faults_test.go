@@ -116,6 +116,18 @@ func TestVerifiedRoundStaysVerifiedAfterAStopAndPruning(t *testing.T) {
 	expectEvents(t, s.runCommand("", monitorOnce).expectExit(0), "")
 }
 
+func TestInvalidEventOfARepeatedRoundIsFollowedByVerified(t *testing.T) {
+	t.Parallel()
+	cluster, s := startMockNetwork(t)
+	cluster.AddSubmissions(cluster.GenerateSubmissions(1, 2))
+	forged := cluster.ForgeShuffle(cluster.PublishRound())
+	stopMonitorAtFirstVerdict(t, cluster, s.statePath)
+	cluster.SetFaults(apitest.Faults{Transcript: forged})
+	s.runCommand("", monitorOnce).expectExit(exitFailure, `"class":"shuffle_proof"`)
+	cluster.SetFaults(apitest.Faults{})
+	expectEvents(t, s.runCommand("", monitorOnce).expectExit(0), "verified 1")
+}
+
 func TestMonitorChecksOtherTranscriptsAfterARestart(t *testing.T) {
 	t.Parallel()
 	cluster, s := startMockNetwork(t)

@@ -238,7 +238,10 @@ func (m *Monitor) recordAttempt(n *followedNetwork, a *attempt) error {
 	if err := m.reportRejections(n, a); err != nil {
 		return err
 	}
-	if failure := a.failure; failure.IsVerified && a.err != nil {
+	if len(a.failure.reportedEvents) > 0 {
+		a.failure.IsVerified = false // Only a later EventVerified says that the round is correct.
+	}
+	if failure := a.failure; failure.IsVerified && a.err != nil && !errors.Is(a.err, ErrLocalFailure) {
 		delete(n.FailedRounds, a.round) // Other transcripts get one try, and may be pruned by now.
 		return nil
 	} else if errors.Is(a.err, errDeferred) {
