@@ -284,3 +284,21 @@ Times are seconds since genesis. The first run had the faults before 1,400 s.
 - A throttled operator falls behind under this load, and does not catch up. Operators 8, 5 and 4 were ready 13 to 25 s after their links were restored.
 - When it resumes from a pause, an operator can log a false `halted` at level `ERROR`, with the reason `storage_failed` or `wrong_clock`. The one that we timed lasted 7 ms.
 - After the pause of 70 s in the first run, operator 3 was ready for 2 s while it lacked the two newest rounds. It had served neither before, so the tool has no report for that.
+
+## Release 0.4.0 on one machine
+
+**The run fails, on reply times. No other check failed.** On 229ef0f, after the last change to the operator, nine operators in network namespaces shared six cores with the tool.
+Three labels had 60,300 submissions at 500 a second, and one had two, in rounds of 135 s. Of 180,902 submissions, 179,589 got a receipt, and each of those was published once.
+
+| Round | Faults, with the operators | Outputs | Seconds from the cutoff |
+|---|---|---|---|
+| 1 | 2 killed during intake; 4 and 9 killed during the mix | 59,484 | 25.1 |
+| 2 | 5 paused for 15 s; 1, 3, 6 and 7 cut off for 35 s across the cutoff | 60,147 | 26.7 |
+| 3 | All killed during intake; 2 and 6 paused for 8 s across the cutoff | 58,750 | 53.4 |
+| 4 | 8 restarted with an empty disk; five others killed for 15 s across the cutoff | 1,674 | 27.6 |
+
+All four transcripts were verified, no operator exited by itself, and all nine served every round at the end.
+
+The tool reported 10,724 replies after over 3 s, and three timeouts at one unready operator. After all nine had restarted, the retries raised the load to about 3,000 requests a second, and
+replies were late until the backlog had drained, 90 s later. We count both kinds as [the lack of CPU time](bug-replies-over-three-seconds.md), but did not measure that.
+Two earlier runs, at 3,000 and 1,500 a second on eight cores, stalled the tool itself and gave no verdict. Release 0.3.0 saturated those cores at 1,500 too.

@@ -19,7 +19,7 @@ These runs had no malicious operator, wrong clock or full-size round. Other test
 | Explorer in Chromium | 669 sampled verdicts | All matched the input lists. |
 | Upgrades from 0.1.0 and 0.2.0 | Power cuts, a move, a disk replacement and a handover | 240 receipts, and no violation |
 
-A third group ran 026ea5e, mostly with three operators, and found 15 bugs. Testers of those fixes found five more, of which four were regressions.
+A third group ran 026ea5e, mostly with three operators, and found 15 bugs. Testers of those fixes found six more, of which five were regressions.
 
 | Part | Load and faults | Result |
 |---|---|---|
@@ -41,6 +41,10 @@ A third group ran 026ea5e, mostly with three operators, and found 15 bugs. Teste
 | After a restart, the lane that replaces an excess one can itself be beyond the quota. | Read; it is replaced in turn once it is backed up |
 | A new `max_round_size` below the old minimum leaves one label without receipts before its cutoff. | Read; a round needs the greater minimum of its two labels |
 | Rounds wait if five peer addresses change at once, until enough operators have moved. | Read |
+| After the network of `After` is abandoned, a worker with `AllowUnchargedInputs` and an earlier network's file starts, and pays again, if only a lagging operator answers. | Read |
+| An abandoned network's stale denial of a handover skips the confirmation of refunds. | Read |
+| An `is_verified` entry stays in `monitor.json` for good if its operators are gone. | Read |
+| After a restart, a transcript that was just pruned gets 503 until the operator has caught up. | Reported by the author of the fix for stopped operators |
 
 ## Refuted leads
 
@@ -74,7 +78,19 @@ Sixteen cases held only at a rerun, most with less load. [Alternating restarts](
 Of the 47 cases in the last two columns, 40 then held on e1d27a7 or 9210cd3, ten of them once adapted. Five did not run, and two failed:
 
 - `idle-entry-refuses-in-long-rounds` is [an open bug](bug-idle-entry-refuses-in-long-rounds.md).
-- `short-pauses-repeat-epochs --full-round` and its control were unpublished after 185 s, in one run each. Nine operators shared three cores, and each firewalled one took 59 to 73 s to exclude.
+- `short-pauses-repeat-epochs --full-round` and its control were unpublished after 185 s, in one run each. That is [now fixed](bug-blocked-peers-on-slow-processors.md).
 
 The case of an unapproved successor holds only if that successor runs 0.4.0; the rest is [an open bug](bug-lookup-misses-unapproved-successor.md).
 Of the other controls, 27 ran and held. Nineteen adapted scripts ran against 0.3.0, and each showed its bug there, although two further flags of one failed in their set-up.
+
+Another tester listed 151 cases, without five scripts that need more cores, and ran them against 026ea5e. Only one control ran, and it held.
+
+| Kind of bug | Cases | Hold | Hold at a rerun | Hold once adapted | Set-up failed | Not completed |
+|---|---|---|---|---|---|---|
+| Losses and double payments | 45 | 33 | 5 | 7 | 0 | 0 |
+| Stopped rounds and revoked keys | 35 | 25 | 1 | 0 | 1 | 8 |
+| Wrong answers | 31 | 25 | 1 | 4 | 0 | 1 |
+| Clients and auditors | 40 | 27 | 0 | 4 | 1 | 8 |
+
+The seven reruns had first failed on a saturated core. On 792138f, five of the incomplete cases and eight that touch the later fixes held, three of them with an adapted set-up, and `device-hangs-after-handover` failed in its set-up.
+The adapted `transcript-heap-exhaustion` failed on two shared cores: after its 240 s, the worker used 154 MiB and was still verifying an honest transcript.
