@@ -3,7 +3,7 @@
 Each entry records one design decision: the problem, the options that were tried with their figures, and what failed. An entry describes the
 code of its time, so the [manual](../README.md#documentation) takes precedence. Language models wrote all entries and made all reviews.
 
-Each `bug-NAME.md` records one bug: its finder, symptom, cause, fix, cost and test, and whether it is fixed or [open](../README.md#known-issues).
+Each file in [bugs/](bugs) records one bug: its finder, symptom, cause, fix, cost and test, and whether it is fixed or [open](../README.md#known-issues).
 
 ## Intake, agreement and recovery
 
@@ -85,7 +85,7 @@ Each `bug-NAME.md` records one bug: its finder, symptom, cause, fix, cost and te
 | [removal-experiment](removal-experiment.md) | Whether a test fails when each safety rule is removed |
 | [fault-suite-load](fault-suite-load.md) | How many clusters the fault tests run at once |
 | [fix-costs](fix-costs.md) | What the fixes of 0.4.0 cost |
-| [replaced-tests-review](replaced-tests-review.md) | Whether the changed tests are as strict as before |
+| [replaced-tests-review](reviews/replaced-tests-review.md) | Whether the changed tests are as strict as before |
 | [tests-of-fixes](tests-of-fixes.md) | What independent testers ran against 0.4.0, and their open leads |
 | [promise-check](promise-check.md) | Checking the promises with independent code |
 
@@ -93,21 +93,21 @@ Each `bug-NAME.md` records one bug: its finder, symptom, cause, fix, cost and te
 
 | Entry | Question |
 |---|---|
-| [cryptography-review](cryptography-review.md) | Does the cryptographic code match the specification? |
-| [mix-argument-review](mix-argument-review.md) | Does the security argument for the mix hold? |
-| [integrity-review](integrity-review.md) | Can a wrong output pass a verifier? |
-| [privacy-review](privacy-review.md) | Can four operators trace a row? |
-| [savings-review](savings-review.md) | Do the optimizations of release 0.3.0 weaken the gate? |
-| [stall-review](stall-review.md) | Can a round stall, exceed its bound or exclude an honest operator? |
-| [on-time-review](on-time-review.md) | Can a submission with a receipt before the cutoff miss its round? |
-| [assumptions-review](assumptions-review.md) | Do the state machines' assumptions hold? |
-| [operations-review](operations-review.md) | Can a procedure of the manual halt a network or lose data? |
-| [wallet-review](wallet-review.md), [payout-review](payout-review.md) | Can a wallet pay twice, or both pay and refund? |
-| [structure-review](structure-review.md) | Do the code, the commands and the manual agree? |
-| [test-review](test-review.md) | Is every changed test as strict as it was? |
-| [test-reliability](test-reliability.md) | Which tests depend on luck or on an idle machine? |
-| [limit-decisions](limit-decisions.md) | Which accepted limits of release 0.3.0 break a promise? |
-| Leads in [storage](leads-storage.md), [mixing](leads-mixing.md), [wallets](leads-wallet.md) and [audit tools](leads-audit.md) | Which suspected bugs of release 0.3.0 were real? |
+| [cryptography-review](reviews/cryptography-review.md) | Does the cryptographic code match the specification? |
+| [mix-argument-review](reviews/mix-argument-review.md) | Does the security argument for the mix hold? |
+| [integrity-review](reviews/integrity-review.md) | Can a wrong output pass a verifier? |
+| [privacy-review](reviews/privacy-review.md) | Can four operators trace a row? |
+| [savings-review](reviews/savings-review.md) | Do the optimizations of release 0.3.0 weaken the gate? |
+| [stall-review](reviews/stall-review.md) | Can a round stall, exceed its bound or exclude an honest operator? |
+| [on-time-review](reviews/on-time-review.md) | Can a submission with a receipt before the cutoff miss its round? |
+| [assumptions-review](reviews/assumptions-review.md) | Do the state machines' assumptions hold? |
+| [operations-review](reviews/operations-review.md) | Can a procedure of the manual halt a network or lose data? |
+| [wallet-review](reviews/wallet-review.md), [payout-review](reviews/payout-review.md) | Can a wallet pay twice, or both pay and refund? |
+| [structure-review](reviews/structure-review.md) | Do the code, the commands and the manual agree? |
+| [test-review](reviews/test-review.md) | Is every changed test as strict as it was? |
+| [test-reliability](reviews/test-reliability.md) | Which tests depend on luck or on an idle machine? |
+| [limit-decisions](reviews/limit-decisions.md) | Which accepted limits of release 0.3.0 break a promise? |
+| Leads in [storage](reviews/leads-storage.md), [mixing](reviews/leads-mixing.md), [wallets](reviews/leads-wallet.md) and [audit tools](reviews/leads-audit.md) | Which suspected bugs of release 0.3.0 were real? |
 
 ## Replaced designs
 

@@ -68,4 +68,4 @@ which the bound's assumptions exclude. The fifth exclusion starts a new epoch, w
 
     {"Family":"liars-and-failures","Seed":1,"RoundCount":1,"Liars":"1478","Faults":[{"Kind":"crash","Actors":"6","Round":1,"Phase":"shuffled","Duration":1},{"Kind":"delayLastByte","Actors":"1478","Peers":"23569","Subjects":["list","archive","proof","honestFiles","columnA","hint","columnB","padding","share","plaintexts"],"Amount":200,"Round":1},{"Kind":"nameMissingBatch","Actors":"78","Peers":"23569","Round":1,"Start":-1000},{"Kind":"completeCloses","Actors":"7","Peers":"5","Round":1,"Start":-1000}]}
 
-That plan [now passes](bug-liars-and-one-restart.md).
+That plan [now passes](bugs/liars-and-one-restart.md).

@@ -22,7 +22,7 @@ A malicious shuffler can clear its flag, which costs the round this saving and n
 changes to the plain form at most once for each sharer.
 
 One thing is new before the gate: the proof's sum over column `A` runs in variable time, with weights that are hashed from the still secret share. We judged that harmless, because the
-time can only test a guess of a whole segment, and is seen once. It was not measured. [The review](savings-review.md) showed that such guesses exist, and removed the dependence.
+time can only test a guess of a whole segment, and is seen once. It was not measured. [The review](reviews/savings-review.md) showed that such guesses exist, and removed the dependence.
 
 ## Results
 

@@ -7,7 +7,7 @@ Release 0.3.0 and commit dc92257 ran alternately, with all nine operators on one
 | `petrel demo --submissions 60000` on 16 cores with AVX2: seconds from cutoff to publication (shuffles) | 16.9 (9), 16.5 (8), 13.6 (9) | 14.1 (9), 17.6 (6), 14.2 (9) |
 | `petrel loadgen` at 3,000 a second: receipt p99 in ms | 411, 237, 163 | 228, 147, 173 |
 
-The differences are within the spread. The run with six shuffles had no fault, and is [unexplained](bug-honest-shuffler-excluded.md).
+The differences are within the spread. The run with six shuffles had no fault, and is [unexplained](bugs/honest-shuffler-excluded.md).
 
 Commit e10a30c ran against 0.3.0 in the same way, with both demos at once on separate cores. Other tenants slowed the host in some runs.
 
@@ -16,7 +16,7 @@ Commit e10a30c ran against 0.3.0 in the same way, with both demos at once on sep
 | 60,000 on 16 cores with AVX2 | 17.5 (7), 13.5 (8), 20.2 (9), 22.9 (7) | 14.4 (9), 27.0 (9), 19.7 (9), 16.3 (9) |
 | 63,419 on 8 cores | 30.0 (9), 28.5 (9), 34.9 (8), 38.8 (9) | 27.5 (9), 47.3 (9), 37.3 (9), 30.2 (9) |
 
-Commit 6df19c1 includes [the wait for a batch's holders](bug-receipt-with-one-honest-ack.md). It ran against 0.3.0 on all 32 cores, with `petrel cluster up` and
+Commit 6df19c1 includes [the wait for a batch's holders](bugs/receipt-with-one-honest-ack.md). It ran against 0.3.0 on all 32 cores, with `petrel cluster up` and
 `petrel loadgen --burst-rate 3000 --burst-duration 20s`. Each run gave 60,000 receipts, and no violation.
 
 | Case | 0.3.0 | 6df19c1 |

@@ -193,7 +193,7 @@ Times are seconds since genesis, so cutoffs are at multiples of 30. The first ru
   fall in the 1.5 s of loss that a sender needs to notice a slow link.
 - On that link, neither operator caught up under this load, which is twenty times the average of the design. They were ready 12 and 20 s after the link was restored.
   Before the limit for slow links, operator 4 took 9 s.
-- After the pause of 70 s, operator 9 reported `job_failed` for 4 s, because its first download found no connected peer. That is [now fixed](test-reliability.md#faults-of-the-system).
+- After the pause of 70 s, operator 9 reported `job_failed` for 4 s, because its first download found no connected peer. That is [now fixed](reviews/test-reliability.md#faults-of-the-system).
 - One operator with a slow disk stays ready, and rounds took 10 to 15 s meanwhile, against the usual 3 to 5 s under this load. That is within P4.
 
 ## Release 0.3.0 on nine machines
@@ -300,5 +300,5 @@ Three labels had 60,300 submissions at 500 a second, and one had two, in rounds 
 All four transcripts were verified, no operator exited by itself, and all nine served every round at the end.
 
 The tool reported 10,724 replies after over 3 s, and three timeouts at one unready operator. After all nine had restarted, the retries raised the load to about 3,000 requests a second, and
-replies were late until the backlog had drained, 90 s later. We count both kinds as [the lack of CPU time](bug-replies-over-three-seconds.md), but did not measure that.
+replies were late until the backlog had drained, 90 s later. We count both kinds as [the lack of CPU time](bugs/replies-over-three-seconds.md), but did not measure that.
 Two earlier runs, at 3,000 and 1,500 a second on eight cores, stalled the tool itself and gave no verdict. Release 0.3.0 saturated those cores at 1,500 too.

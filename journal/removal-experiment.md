@@ -168,7 +168,7 @@ fetch scenario a second case. Thirteen rules fail only a unit test, which checks
 
 ### The transition and the verifier
 
-The [test review](test-review.md) found these rules missing above. They were removed just before commit 3670656, and only the tests that concern each were run.
+The [test review](reviews/test-review.md) found these rules missing above. They were removed just before commit 3670656, and only the tests that concern each were run.
 
 | Removed | Failing test |
 |---|---|

@@ -80,7 +80,7 @@ vectors by their row count.
 ## Format 2
 
 Another model added format 2, again from the specification and vectors alone. The 236 transcript, 10 activation, 2 upgrade and 72 evidence
-vectors agreed on their first run, as did fresh nine-operator rounds. [The review of the security argument](mix-argument-review.md) found
+vectors agreed on their first run, as did fresh nine-operator rounds. [The review of the security argument](reviews/mix-argument-review.md) found
 more than the implementation did. The goal was 15 ms of CPU a row.
 
 | Operation, in µs of CPU (Node.js 24, then 20) | noble, on `BigInt` | libsodium, in WebAssembly |

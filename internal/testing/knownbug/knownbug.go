@@ -4,7 +4,7 @@ package knownbug
 import "testing"
 
 // ExpectFailure takes the result of a test's check of the promised behaviour. It fails the test
-// if violation is nil, because the bug in journal/bug-NAME.md then no longer shows.
+// if violation is nil, because the bug in journal/bugs/NAME.md then no longer shows.
 //
 // A test reports a failed set-up through t as usual, and never through violation.
 func ExpectFailure(t testing.TB, name string, violation error) {

@@ -12,7 +12,7 @@ import (
 
 var (
 	markerPattern = regexp.MustCompile(`(?:knownbug\.ExpectFailure\([\w.]+,|await expectFailure\()\s*"([a-z0-9-]+)"`)
-	linkPattern   = regexp.MustCompile(`\(journal/bug-([a-z0-9-]+)\.md\)`)
+	linkPattern   = regexp.MustCompile(`\(journal/bugs/([a-z0-9-]+)\.md\)`)
 )
 
 func findNames(pattern *regexp.Regexp, text string) (names []string) {
@@ -33,7 +33,7 @@ func TestEveryOpenBugHasATestAndAKnownIssue(t *testing.T) {
 		}
 		content, err := fs.ReadFile(repository, name)
 		text := string(content)
-		switch bug, isBug := strings.CutPrefix(strings.TrimSuffix(name, ".md"), "journal/bug-"); {
+		switch bug, isBug := strings.CutPrefix(strings.TrimSuffix(name, ".md"), "journal/bugs/"); {
 		case isBug && strings.Contains(text, "\nStatus: open\n"):
 			open = append(open, bug)
 		case isBug && !strings.Contains(text, "\nStatus: fixed\n"):

@@ -3,7 +3,7 @@ export class PayoutError extends Error {
   override name = "PayoutError";
 
   constructor(
-    /** The first row stops the loop or an abandonment, the second concerns one submission, and the loop retries after `store_busy`. See docs/integration.md. */
+    /** The first row stops the loop or an abandonment, the second concerns one submission, and the loop retries after `store_busy`. See docs/errors.md. */
     readonly code:
       | "abandoned" | "wrong_network" | "untrusted_issuer" | "uncharged_input" | "earlier_input" | "conflicting_amendments" | "rolled_back" | "still_publishing"
       | "expired" | "other_account" | "repeated_withdrawal" | "before_start" | "unrecorded_round"

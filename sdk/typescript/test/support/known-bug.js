@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 
 /**
- * Runs `assertPromise`, which asserts the behaviour that the bug in journal/bug-NAME.md breaks.
+ * Runs `assertPromise`, which asserts the behaviour that the bug in journal/bugs/NAME.md breaks.
  * The test fails if no assertion fails, or on any other error. Its set-up belongs before this call.
  */
 export async function expectFailure(name, assertPromise) {

@@ -1,0 +1,40 @@
+# Tests were loosened after they failed
+
+Status: open
+
+A model's review of the journal, the manual and the history of 0.3.0 found tests whose limit, load or checker had changed after a failure, and failing
+simulation plans that the suite no longer ran. A passing suite therefore showed less than the manual's limits suggest.
+
+The removed plans run again. Two plans of `one-failure` miss its limit, by 0.18 and 0.52 s, and are the expected failure `simulation.TestSlowPlansMeetTheirLimits`. One search also found a `one-failure` plan of 5.21 s, which we did not keep.
+That test fails outright if one of them breaks a promise, leaves out a healthy operator, or exceeds its limit by over 20%. The eight plans add about nine core-seconds.
+Two earlier attempts to speed up the partial cut were reverted: one lost evidence against an invalid chain (1ab648d), and one slowed four failures in turn to 11.6 s (d6883f2).
+No further fix was tried.
+
+Times are simulated. "Read" means that the test's source was read, and its old form was not run.
+
+| Case | What was verified | State |
+|---|---|---|
+| `one-failure`, seed 53, removed twice from `plans.jsonl` | Run: 5.135 s, and 5.055 s for its variation, against 5 s. After later fixes, one meets the limit and the other takes 5.515 s. | Open, expected failure |
+| `four-in-turn`, 10.6 s against 10 s | That plan was not found. A search of 12 × 10 steps from the stored plans found one of 10.025 s, which meets the limit after later fixes. | Back in `plans.jsonl` |
+| Five plans that 39893c3 replaced | Run: all meet their limits. | Back in `plans.jsonl` |
+| `disputing-liars` allows 80 s in place of 45 s | Read in the history: neither it nor `liars-and-failures` ever had a limit of 45 s. 559576d added the 80 s to a family that had only the bound. The [goal of 45 s](../dispute-order.md) is missed. | Never loosened |
+| Heap limits of `TestSustainedOverload` and `TestResourcesStayLevel` | Read: both add `roundBufferSize` under load, and apply 4 MiB and 1 MiB when idle. The second has three operators, and limits the retained heap to 1 MiB under load. | Open |
+| Test load pauses at four unfinished rounds | Read: still so (`maxRunningGenerators`), because operators limit a backlog only at 180 s or two full rounds. Run: `faulttest.TestOperatorsLimitTheirOwnBacklog` fills every round, and requires that refusal and the recovery. | Covered by a new test |
+| One malicious cluster for three cores | Read: still so (`clusterSlots`). With more, operators pause for seconds, which is [an open bug](honest-shuffler-excluded.md). | Open |
+| Evidence is expected only against cheaters whose proof was read | Read: a cheater that times out is excluded, and its proof is then never fetched, so no evidence can exist. At least one must still be accused. | The old test was wrong |
+| The fork test allows one decrypted input set | Read: it requires seven confirmations, and refuses a second set. | Follows the release rule |
+| The P1 checker ignores acks that no entry used | Run: it now drops only acks older than `AckTimeout`, which no honest entry uses, and the 499 default seeds with lost disks pass. `fifthFault` remains for [an open bug](receipt-with-one-honest-ack.md). | Restored, except for that bug |
+| The margin check first ends faults that status cannot see | Run: the check keeps loss and slowness, which [status now reports](margin-too-high.md). | Restored |
+| `submitPayload` retried when `submit --wait` printed nothing | Read: that now fails the test. It still retries a proven expiry, and a publication without a receipt. | Partly restored |
+| `waitForIntake` waits out a `recovering` refusal | Run: it is gone. The state `no_quorum` now also waits until admission knows the open labels. | Restored |
+| `TestRetention` lost its time bound | Run: pruning must follow within 10 s of the first round after the retention. The old bound counted from the cutoff, and so required an early deletion. | Restored |
+| `TestBadTransferKeysAreReplaced` holds publication back | Read: it still does, and now requires an altered key from every malicious operator. | Stricter than in 0.3.0 |
+| `TestBusyClientLeavesAFaultyEntry` uses one thread | Read by an independent model: the test measures virtual time, and more threads crashed the Go runtime under the race detector. | As strict |
+| Public vectors are skipped without `PETREL_VECTORS_DIR` | Read: still so. `.ci/run` sets the variable if it finds the files, which the repository lacks. | Open |
+| Reply-time tests run alone, and packages in turn | Read: their limits of 3 s and 1 s are unchanged. They measure wall time, which the manual promises only on cores that nothing else uses. | As strict |
+| The copy test repeats an attempt whose label has expired | Read: that could hide a fault that shows in only some attempts. Run: `faulttest.TestExactCopiesGiveOneOutputInTheFirstAttempt` takes the same steps with stepped clocks and three operators, and repeats none. | Covered by a new test |
+| Unreproduced failures of `TestCatchUpAfterManyRounds` and `TestRestoreFromBackupUnderLoad` | Read: neither test's limit changed. The suspected cause of the first, backfill at a low priority, [is gone and has a test](backfill-freezes-process.md). The second is the row on `submitPayload`. | Not reproduced |
+| The forced order of the unsigned-list test | Read: it forces the redo that its assertions are about. In the other order there is no second list to compare. | As strict |
+| The later injection of `FuzzPeerMessage` | Read: no frame arrives before the proposal, and no header before the decision. The model's signatures can be forged, so an earlier frame could certify anything. | Open |
+| Stale runs of 100,000 seeds and of the whole race suite; rules with only a unit test; Windows | Not repeated for this release | Open |
+| The stolen-key procedure | Read: `opstest` runs a handover that replaces one identity key, and the replacement of an issuer, in separate tests. Run: an independent model tester did both together once, without a thief, alerts or a payout worker. | Open as a whole |

@@ -1,0 +1,22 @@
+# Restarts every second or two hold a round for as long as they go on
+
+Status: open
+
+The search's family `moving-restarts` found it in the simulation. In 5 of 48 drawn plans, the round was unpublished at 180 s, with at most four operators faulty at a time.
+
+**Fixed: restarts hid the operators that serve no files.** There were two causes.
+
+- A restart lost the charges against the peers, so five accusers rarely came together. It also lost which accusations had been for crashes, and the new process scored them all as lateness.
+  An operator now stores its observations from 20 s after the cutoff. The cost is up to four small synced writes a second, in such rounds only.
+- Five restarts ended an epoch before the blocked operators had spent their budgets, and raised the score that those had to exceed. Charges now add up over the epochs, and an outlier is accused at once.
+  Doubling or tripling the [scores](short-pauses-repeat-epochs.md) had been tried before, and left 5 and 4 misses.
+
+`TestRestartingOperatorsExcludeBlockedOnes` is unpublished at 180 s without the first change, and `TestRestartsDoNotReadmitBlockedOperators` without either one. They now take 27 and 38 s.
+The three plans of 500 rows among the five take 30 to 45 s. The default search includes the family, and a new one with operators that stay down.
+
+**Open: too little time for a chain.** 6 of 150 drawn plans still miss the limit. Each has 60,000 rows and six to nine operators that restart, one every 0.5 to 1.7 s, without end.
+A chain needs five processes that last from their shuffles to their proofs, about 1.3 s in the model, and a restart loses the permutation.
+Choosing the five youngest processes might finish the slowest of these rotations. It was not tried: it helps only if the oldest process restarts next, and a liar could claim any age.
+
+No protocol can fix every such schedule: one that restarts an operator whenever it begins a shuffle has one fault at a time, and allows no shuffle.
+`TestRestartsInTurnMeetTheDeadline` does that to the proofs, and is expected to fail.
