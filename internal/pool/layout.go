@@ -1,0 +1,93 @@
+package pool
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+
+	"golang.org/x/sync/errgroup"
+
+	"petrel.example/petrel/internal/crypto/partition"
+)
+
+// MaxWorkerCount limits the workers of a pool, and so the endpoints that a peer dials.
+const MaxWorkerCount = 64
+
+// ErrLayoutEnded is the cause, or is wrapped by the cause, with which the context of a layout ends.
+var ErrLayoutEnded = errors.New("the pool's layout has ended")
+
+// LayoutID is random, so that no message or file of an earlier layout matches it.
+type LayoutID [16]byte
+
+// NewLayoutID returns a fresh ID.
+func NewLayoutID() (id LayoutID) {
+	rand.Read(id[:])
+	return id
+}
+
+// Endpoint is a worker as other operators see it.
+type Endpoint struct {
+	// Address is HOST:PORT. It is empty for the coordinator's own process, which serves at its peer address.
+	Address string
+	// Weight is the worker's share of the rows, from 1 to partition.MaxWeight.
+	Weight int
+}
+
+// Announcement is the public description of a layout.
+type Announcement struct {
+	ID        LayoutID
+	Endpoints []Endpoint // In the order of their ranges.
+}
+
+// GetPartition returns the ranges of a round of rowCount rows. A small round leaves the last workers without one.
+func (a Announcement) GetPartition(rowCount int) partition.Partition {
+	weights := make([]int, len(a.Endpoints))
+	for index, endpoint := range a.Endpoints {
+		weights[index] = endpoint.Weight
+	}
+	return partition.New(rowCount, weights)
+}
+
+// Layout is an ordered list of at least one worker, as one member sees it. Any change of the workers,
+// any broken connection between two members, and any restart of one, ends it.
+type Layout struct {
+	Announcement
+	// Context is done once the layout has ended.
+	Context context.Context
+	// Mux holds this member's handlers. Calls arrive only once every member has registered its own.
+	Mux         *Mux
+	Coordinator Member
+	Workers     []Member // Parallel to Endpoints.
+	// Index is this worker's position in Workers. The coordinator does not use it.
+	Index int
+}
+
+// NewLocalLayouts returns the views of a coordinator and its workers that all run in this process.
+// The layout ends with ctx.
+func NewLocalLayouts(ctx context.Context, endpoints ...Endpoint) (coordinator *Layout, workers []*Layout) {
+	coordinator = &Layout{Announcement: Announcement{NewLayoutID(), endpoints}, Context: ctx, Mux: NewMux(ctx), Workers: make([]Member, len(endpoints))}
+	coordinator.Coordinator = coordinator.Mux
+	for index := range endpoints {
+		worker := *coordinator
+		worker.Mux, worker.Index = NewMux(ctx), index
+		coordinator.Workers[index], workers = worker.Mux, append(workers, &worker)
+	}
+	return coordinator, workers
+}
+
+// RunTasks calls run concurrently for each index below count, and returns exactly one result for each.
+// The first error cancels the other calls, and is returned once they have ended. No task is repeated.
+func RunTasks[Result any](ctx context.Context, count int, run func(ctx context.Context, index int) (Result, error)) ([]Result, error) {
+	results := make([]Result, count)
+	tasks, ctx := errgroup.WithContext(ctx)
+	for index := range count {
+		tasks.Go(func() (err error) {
+			results[index], err = run(ctx, index)
+			return err
+		})
+	}
+	if err := tasks.Wait(); err != nil {
+		return nil, err
+	}
+	return results, nil
+}
