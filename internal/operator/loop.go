@@ -11,7 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"petrel.example/petrel/internal/machine"
-	"petrel.example/petrel/internal/machine/cascade"
+	"petrel.example/petrel/internal/machine/cascade/job"
 	"petrel.example/petrel/internal/machine/intake"
 	"petrel.example/petrel/internal/machine/liveness"
 	"petrel.example/petrel/internal/machine/publish"
@@ -183,8 +183,8 @@ func (n *node) releaseStep(synced step) {
 		n.sender.SendMessage(envelope)
 		n.peerLimits.markSent(envelope.Recipient)
 	}
-	for _, job := range synced.Jobs {
-		n.startJob(job)
+	for _, spec := range synced.Jobs {
+		n.startJob(spec)
 	}
 	if status := synced.status; status != nil {
 		n.isCatchUpSynced.Store(!status.IsRecovering && status.Cause != liveness.CauseCatchingUp)
@@ -195,28 +195,28 @@ func (n *node) releaseStep(synced step) {
 }
 
 // startJob routes each job to the service that runs it.
-func (n *node) startJob(job machine.Job) {
-	n.traceJob(job)
-	switch job := job.(type) {
+func (n *node) startJob(spec machine.Job) {
+	n.traceJob(spec)
+	switch spec := spec.(type) {
 	case release.Barrier:
-		n.results.addResult(job)
+		n.results.addResult(spec)
 	case intake.IndexBatch:
-		n.admission.Start(job)
-		n.inputSets.Start(job)
+		n.admission.Start(spec)
+		n.inputSets.Start(spec)
 	case intake.SetWindow, intake.IndexExcessBatch, intake.MarkDelivered, intake.AuditLabel, intake.IssueReceipts, intake.SendBatches:
-		n.admission.Start(job)
+		n.admission.Start(spec)
 	case intake.BuildInputSet, intake.SubtractInputSet:
-		n.inputSets.Start(job)
-	case cascade.PrepareShare, cascade.EncryptShare, cascade.CreateShare, cascade.CreateCheckShare:
+		n.inputSets.Start(spec)
+	case job.PrepareShare, job.EncryptShare, job.CreateShare, job.CreateCheckShare:
 		if !n.shareKey.isDestroyed.Load() {
-			n.mixer.Start(job.(cascade.Job))
+			n.mixer.Start(spec.(job.Job))
 		}
-	case cascade.Job:
-		n.mixer.Start(job)
+	case job.Job:
+		n.mixer.Start(spec)
 	case publish.PrepareTranscript, publish.WriteTranscript, publish.PublishRounds, publish.ReadHeaders, roundrecord.Evidence:
-		n.archive.Start(job)
+		n.archive.Start(spec)
 	default:
-		panic(fmt.Sprintf("operator: no service runs jobs of type %T", job))
+		panic(fmt.Sprintf("operator: no service runs jobs of type %T", spec))
 	}
 }
 

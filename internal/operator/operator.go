@@ -20,6 +20,7 @@ import (
 	"petrel.example/petrel/internal/crypto/field"
 	"petrel.example/petrel/internal/machine"
 	"petrel.example/petrel/internal/machine/cascade"
+	"petrel.example/petrel/internal/machine/cascade/job"
 	"petrel.example/petrel/internal/operator/operatordir"
 	"petrel.example/petrel/internal/peer/bulk"
 	"petrel.example/petrel/internal/platform/buildinfo"
@@ -45,7 +46,7 @@ type Options struct {
 	// WrapSender, if set, intercepts everything that goes to peers on the frame streams.
 	WrapSender func(Sender) Sender
 	// WrapOutput, if set, intercepts what the mixer writes to its files.
-	WrapOutput func(cascade.File, io.Writer) io.Writer
+	WrapOutput func(job.File, io.Writer) io.Writer
 	// MaxCachedRowCount, if set, replaces the default of mixer.Config.
 	MaxCachedRowCount int
 	Cascade           cascade.Options

@@ -5,7 +5,7 @@ import (
 
 	"petrel.example/petrel/client/wire"
 	"petrel.example/petrel/internal/machine"
-	"petrel.example/petrel/internal/machine/cascade"
+	"petrel.example/petrel/internal/machine/cascade/job"
 	"petrel.example/petrel/internal/service/mixer"
 )
 
@@ -21,27 +21,27 @@ func (n *node) sampleUsage() {
 }
 
 // traceJob records the start or the cancellation of one of the mixer's jobs.
-func (n *node) traceJob(job machine.Job) {
-	switch job := job.(type) {
-	case cascade.Cancel:
-		n.traces.EndSpan(job.Round, job.ID, n.options.GetTime(), wire.SpanCancelled)
-	case interface{ GetTask() cascade.Task }:
-		span := wire.Span{Name: reflect.TypeOf(job).Name(), Start: n.options.GetTime().UTC()}
-		if fetch, isFetch := job.(cascade.Fetch); isFetch {
+func (n *node) traceJob(spec machine.Job) {
+	switch spec := spec.(type) {
+	case job.Cancel:
+		n.traces.EndSpan(spec.Round, spec.ID, n.options.GetTime(), wire.SpanCancelled)
+	case interface{ GetTask() job.Task }:
+		span := wire.Span{Name: reflect.TypeOf(spec).Name(), Start: n.options.GetTime().UTC()}
+		if fetch, isFetch := spec.(job.Fetch); isFetch {
 			span.Name, span.Source = mixer.DescribeFile(fetch.File), fetch.Source
 		}
-		n.traces.StartSpan(job.GetTask().Round, job.GetTask().ID, span)
+		n.traces.StartSpan(spec.GetTask().Round, spec.GetTask().ID, span)
 	}
 }
 
 // deliverMixerResult records the end of a job, and queues its result for the event loop.
 func (n *node) deliverMixerResult(result machine.Result) {
 	switch result := result.(type) {
-	case cascade.Done:
+	case job.Done:
 		n.traces.EndSpan(result.Round, result.ID, n.options.GetTime(), wire.SpanDone)
-	case cascade.Rejected:
+	case job.Rejected:
 		n.traces.EndSpan(result.Round, result.ID, n.options.GetTime(), wire.SpanRejected)
-	case cascade.Failed:
+	case job.Failed:
 		n.traces.EndSpan(result.Round, result.ID, n.options.GetTime(), wire.SpanFailed)
 	}
 	n.results.addResult(result)

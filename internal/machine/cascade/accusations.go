@@ -3,6 +3,7 @@ package cascade
 import (
 	"slices"
 
+	"petrel.example/petrel/internal/machine/cascade/job"
 	"petrel.example/petrel/internal/roundrecord"
 )
 
@@ -78,7 +79,7 @@ func (r *round) settleDebts() {
 func (r *round) planProofEvidence(c *chain) {
 	for index, s := range c.lineage {
 		if r.openRun(c).isRejected && c.isLinked(index) {
-			r.work.planEvidence(c.getChainFile(ProofFile, s.Operator), s.Operator, c.listVerifierInputs(index, r.getInputFile()), func() roundrecord.Evidence {
+			r.work.planEvidence(c.getChainFile(job.ProofFile, s.Operator), s.Operator, c.listVerifierInputs(index, r.getInputFile()), func() roundrecord.Evidence {
 				return roundrecord.NewBadShuffleProofEvidence(c.listStages(), *c.proofs[index])
 			})
 		}

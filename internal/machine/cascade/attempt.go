@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"petrel.example/petrel/internal/machine"
+	"petrel.example/petrel/internal/machine/cascade/job"
 	"petrel.example/petrel/internal/machine/cascade/sources"
 	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/protocol"
@@ -14,8 +15,8 @@ type attempt struct {
 	ringID
 	excluded     machine.OperatorSet
 	order        []int
-	predecessors []int  // All peers, also the excluded ones, going backward on the ring.
-	lists        []File // lists[k] is L_k, from the input list to the last one.
+	predecessors []int      // All peers, also the excluded ones, going backward on the ring.
+	lists        []job.File // lists[k] is L_k, from the input list to the last one.
 
 	last           *stage    // The last signed stage of order, or nil.
 	disputedStage  *stage    // The latest one whose list everybody has had to fetch.
@@ -100,14 +101,14 @@ func (r *round) planOwnStage() {
 		return
 	}
 	input, output, columnA := a.lists[index], a.lists[index+1], a.lists[index+1]
-	columnA.Kind = ColumnAFile
+	columnA.Kind = job.ColumnAFile
 	successor := a.order[(index+1)%len(a.order)]
-	r.work.offerFile(output, UrgencyCascade, successor)
-	r.work.offerFile(a.lists[len(a.order)], UrgencyLastList, successor)
+	r.work.offerFile(output, job.UrgencyCascade, successor)
+	r.work.offerFile(a.lists[len(a.order)], job.UrgencyLastList, successor)
 	if r.input.RowCount >= minLongListRowCount { // Its column A gives the idle cores of all later shufflers their shares to prepare.
-		r.work.offerFile(a.lists[len(a.order)], UrgencyCascade, successor)
+		r.work.offerFile(a.lists[len(a.order)], job.UrgencyCascade, successor)
 	}
-	r.work.offerFile(columnA, UrgencyColumn, a.predecessors...)
+	r.work.offerFile(columnA, job.UrgencyColumn, a.predecessors...)
 
 	key := taskKey{kind: shuffleTask, file: output}
 	if index < len(stages) {
@@ -131,16 +132,16 @@ func (r *round) planOwnStage() {
 	}
 	// If the input turns out to differ from the signed list, dropping it removes this
 	// task. So a finished task has consumed exactly the bytes that are held.
-	shuffled := r.work.planTask(key, func(t *task) Job {
+	shuffled := r.work.planTask(key, func(t *task) job.Job {
 		if last := r.work.fileByKey[a.lists[len(a.order)]]; last != nil && last.supply.hasBytes {
 			r.work.dropFile(last.File) // Those bytes derive from the output that this job replaces.
 		}
-		t.inputs, t.outputs = []File{input}, []File{output, columnA}
+		t.inputs, t.outputs = []job.File{input}, []job.File{output, columnA}
 		r.timeline.record(EventShuffleStarted, r.env.Self, output.Scope)
 		if r.isReceivingLongList() { // Intake has left no time for it before the cutoff.
-			r.env.Start(WarmUp{[]int{input.Operator}})
+			r.env.Start(job.WarmUp{Peers: []int{input.Operator}})
 		}
-		return Shuffle{t.Task, input, output, columnA}
+		return job.Shuffle{Task: t.Task, Input: input, Output: output, ColumnA: columnA}
 	})
 	if isInputSigned && shuffled.isDone() {
 		own := r.getNextSlot(parent, r.env.Self)
@@ -153,7 +154,7 @@ func (r *round) planOwnStage() {
 
 // planOwnInput fetches the list that this operator shuffles, and reports whether it
 // is the one that parent signed. parent is nil until then.
-func (r *round) planOwnInput(input File, parent *stage) bool {
+func (r *round) planOwnInput(input job.File, parent *stage) bool {
 	d, failed := download{file: input, origin: input.Operator, isPrivate: true}, r.downloads.selector.GetFailedPeers()
 	if parent != nil {
 		if d.hash = parent.OutputList; r.work.getHash(input) != d.hash && failed.Contains(d.origin) {
@@ -183,13 +184,13 @@ func (r *round) planPrefetch() {
 	last := a.lists[len(a.order)]
 	r.downloads.request(download{file: last, origin: last.Operator, relay: r.findRelay(last.Operator, 0), isFirstColumnOnly: r.isReceivingLongList()})
 	r.planBypasses()
-	files := []File{a.lists[0], last}
+	files := []job.File{a.lists[0], last}
 	// A shuffler's link is free for its column A once its successor has signed.
 	for _, s := range stages[:max(len(stages)-1, 0)] {
 		if !r.isReceivingLongList() {
-			r.downloads.requestFromProducer(s.getFile(ColumnAFile))
+			r.downloads.requestFromProducer(s.getFile(job.ColumnAFile))
 		}
-		files = append(files, s.getFile(ColumnAFile))
+		files = append(files, s.getFile(job.ColumnAFile))
 	}
 	if r.isProving() {
 		return
@@ -202,9 +203,9 @@ func (r *round) planPrefetch() {
 	}
 	for index, rows := range ListSlices(last.RowCount, len(a.order)) {
 		if r.defaultSharers.listSharers(a.order, index).Contains(r.env.Self) {
-			r.work.planTask(taskKey{kind: prepareShareTask, file: File{Scope: last.Scope, Slice: index}}, func(t *task) Job {
-				t.inputs = []File{last}
-				return PrepareShare{t.Task, last, rows}
+			r.work.planTask(taskKey{kind: prepareShareTask, file: job.File{Scope: last.Scope, Slice: index}}, func(t *task) job.Job {
+				t.inputs = []job.File{last}
+				return job.PrepareShare{Task: t.Task, List: last, Slice: rows}
 			})
 		}
 	}

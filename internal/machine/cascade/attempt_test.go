@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"petrel.example/petrel/internal/machine"
+	"petrel.example/petrel/internal/machine/cascade/job"
 	"petrel.example/petrel/internal/machine/machinetest"
 	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/protocol"
@@ -34,7 +35,7 @@ func relayRecords(rounds ...*testRun) {
 // Such a chain would verify and never pass the gate, and none of its shufflers would be late.
 func TestStageWithZeroInputListIsNotFollowed(t *testing.T) {
 	r := newDecidedRound(3)
-	r.receiveRecords(signStage(r.input.FirstStage(0, 2), getTestHash(ListFile, 2)))
+	r.receiveRecords(signStage(r.input.FirstStage(0, 2), getTestHash(job.ListFile, 2)))
 	r.finishInput()
 	r.finishShuffle()
 	if r.runFor(2 * r.timing.getBudget()); r.attempt.last != nil || !r.hasAccused(2) {
@@ -51,15 +52,15 @@ func TestLateRingOrderRevivesNoStage(t *testing.T) {
 		if r.finishShuffle(); isFirstChainProved {
 			r.receiveRecords(records[:len(rosterOrder)]...)
 			own := records[len(rosterOrder)+1].Proof
-			r.fixture.HandleResult(Done{Task: r.work.taskByKey[taskKey{kind: proveTask, file: r.attempt.getChain().getChainFile(ProofFile, 3)}].Task,
+			r.fixture.HandleResult(job.Done{Task: r.work.taskByKey[taskKey{kind: proveTask, file: r.attempt.getChain().getChainFile(job.ProofFile, 3)}].Task,
 				Hashes: []protocol.Hash{own.Proof, own.Output.B}, Input: own.Input, Output: own.Output})
 			r.receiveRecords(records...)
 		}
 		r.receiveRecords(signRing(2, 1, 3, 4, 5, 6, 7, 8, 9))
 		r.receiveRecords(signAccusation(1, 1))
-		var latest Shuffle
-		for _, job := range r.env.TakeEffects().Jobs {
-			if shuffle, ok := job.(Shuffle); ok {
+		var latest job.Shuffle
+		for _, spec := range r.env.TakeEffects().Jobs {
+			if shuffle, ok := spec.(job.Shuffle); ok {
 				latest = shuffle
 			}
 		}
@@ -122,7 +123,7 @@ func TestRecordsMayArriveBeforeTheirStages(t *testing.T) {
 func TestStageWaitsForTheHashOfItsInput(t *testing.T) {
 	r := newOpenedRound(3)
 	r.receiveRecords(newChainRecords(decidedInput, 2).Records...)
-	if r.finishTask(shuffleTask, r.attempt.lists[2], getTestHash(ListFile, 3), getTestHash(ColumnAFile, 3)); r.log.recordCounts[3] != 0 {
+	if r.finishTask(shuffleTask, r.attempt.lists[2], getTestHash(job.ListFile, 3), getTestHash(job.ColumnAFile, 3)); r.log.recordCounts[3] != 0 {
 		t.Error("the stage was signed before its input was hashed")
 	}
 }
@@ -131,14 +132,14 @@ func TestStageIsSignedOnlyForTheSignedInput(t *testing.T) {
 	f := newFixtureAt(3)
 	f.Decide(testRound, decidedInput.InputRoot, testRowCount, 1)
 	f.runJobs()
-	shuffle := f.jobs[slices.IndexFunc(f.jobs, func(job machine.Job) bool { _, ok := job.(Shuffle); return ok })].(Shuffle)
-	f.HandleResult(Done{Task: shuffle.Task, Hashes: []protocol.Hash{{20}, {21}}})
+	shuffle := f.jobs[slices.IndexFunc(f.jobs, func(spec machine.Job) bool { _, ok := spec.(job.Shuffle); return ok })].(job.Shuffle)
+	f.HandleResult(job.Done{Task: shuffle.Task, Hashes: []protocol.Hash{{20}, {21}}})
 	stage := decidedInput.FirstStage(0, 2)
 	stage.OutputList = protocol.Hash{99}
 	f.HandleMessage(2, Records{testRound, []Record{{Stage: &roundrecord.SignedStage{Stage: stage, Signature: machinetest.Sign(2, stage.Statement())}}}})
 	f.jobs = f.env.TakeEffects().Jobs
-	if count := f.rounds[0].log.recordCounts[3]; count != 0 || countJobs[Shuffle](f) != 1 {
-		t.Errorf("%d own records and %d new shuffles, expected 0 and 1", count, countJobs[Shuffle](f))
+	if count := f.rounds[0].log.recordCounts[3]; count != 0 || countJobs[job.Shuffle](f) != 1 {
+		t.Errorf("%d own records and %d new shuffles, expected 0 and 1", count, countJobs[job.Shuffle](f))
 	}
 }
 
@@ -147,8 +148,8 @@ func TestOnlyOldestRoundRuns(t *testing.T) {
 	for number := range uint64(50) {
 		f.Decide(number+1, decidedInput.InputRoot, testRowCount, 1)
 	}
-	if f.runJobs(); countJobs[OpenInput](f) != 1 {
-		t.Errorf("%d of 50 overdue rounds were opened, expected 1", countJobs[OpenInput](f))
+	if f.runJobs(); countJobs[job.OpenInput](f) != 1 {
+		t.Errorf("%d of 50 overdue rounds were opened, expected 1", countJobs[job.OpenInput](f))
 	}
 }
 
@@ -175,7 +176,7 @@ func TestProofAfterAnExclusionRevivesNoChain(t *testing.T) {
 	r.receiveRecords(append(slices.Clone(records[:len(records)-1]), signAccusation(1, 1))...)
 	abandoned := r.attempt.getChain()
 	r.receiveRecords(signAccusation(9, 9))
-	if r.receiveRecords(records...); r.getSource(abandoned.getChainFile(ProofFile, 2)) != 0 {
+	if r.receiveRecords(records...); r.getSource(abandoned.getChainFile(job.ProofFile, 2)) != 0 {
 		t.Error("a deleted file of the abandoned chain is fetched again")
 	}
 }
@@ -184,8 +185,8 @@ func TestBrokenUnsignedListIsShuffledAgainFromItsStart(t *testing.T) {
 	r := newOpenedRound(3)
 	fetch, key := r.work.openFile(r.attempt.lists[1]).writer, taskKey{kind: shuffleTask, file: r.attempt.lists[2]}
 	first := r.work.taskByKey[key]
-	r.fixture.HandleResult(Progress{fetch.Task, 9, 10})
-	r.fixture.HandleResult(Rejected{Task: fetch.Task})
+	r.fixture.HandleResult(job.Progress{Task: fetch.Task, HeldSize: 9, Size: 10})
+	r.fixture.HandleResult(job.Rejected{Task: fetch.Task})
 	if r.runFor(statusInterval); r.work.taskByKey[key] == first || r.getSource(r.attempt.lists[1]) != 2 {
 		t.Error("the shuffle and the download of the partial list were not started again")
 	}
@@ -199,7 +200,7 @@ func TestOtherDownloadsWaitOnlyForALongInputList(t *testing.T) {
 		r.receiveRecords(newChainRecords(input, 2, 3).Records[:2]...)
 		checkDownloads := func(expected bool) {
 			t.Helper()
-			hasColumnA := r.work.taskByKey[taskKey{kind: fetchTask, file: r.attempt.last.getLineage()[0].getFile(ColumnAFile)}] != nil
+			hasColumnA := r.work.taskByKey[taskKey{kind: fetchTask, file: r.attempt.last.getLineage()[0].getFile(job.ColumnAFile)}] != nil
 			hasLastList := !r.work.taskByKey[taskKey{kind: fetchTask, file: r.attempt.lists[9]}].isFirstColumnOnly
 			if hasColumnA != expected || hasLastList != expected {
 				t.Errorf("rowCount %d: fetching column A is %t and the whole last list %t, expected %t", rowCount, hasColumnA, hasLastList, expected)
@@ -214,7 +215,7 @@ func TestOtherDownloadsWaitOnlyForALongInputList(t *testing.T) {
 func TestRepeatedShuffleDropsThePartialLastList(t *testing.T) {
 	r := newOpenedRound(4)
 	last := r.attempt.lists[len(rosterOrder)]
-	r.fixture.HandleResult(Progress{Task: r.work.taskByKey[taskKey{kind: fetchTask, file: last}].Task, HeldSize: 1, Size: 2})
+	r.fixture.HandleResult(job.Progress{Task: r.work.taskByKey[taskKey{kind: fetchTask, file: last}].Task, HeldSize: 1, Size: 2})
 	r.work.dropFile(r.attempt.lists[2])
 	if r.runFor(planInterval); r.work.fileByKey[last].supply.hasBytes || r.getSource(last) == 0 {
 		t.Error("the download of the last list did not start again")

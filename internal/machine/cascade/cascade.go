@@ -16,6 +16,7 @@ import (
 
 	"petrel.example/petrel/internal/machine"
 	"petrel.example/petrel/internal/machine/cascade/gate"
+	"petrel.example/petrel/internal/machine/cascade/job"
 	"petrel.example/petrel/protocol"
 )
 
@@ -184,19 +185,19 @@ func (c *Cascade) HandleMessage(sender int, message machine.Message) {
 // HandleResult implements machine.Machine.
 func (c *Cascade) HandleResult(result machine.Result) {
 	switch result := result.(type) {
-	case ProbeEnded:
+	case job.ProbeEnded:
 		if result.DiagnosedRound != 0 {
 			c.diagnoser.handleProbe(result)
 		} else if receiveTime := c.stragglers.probes.handleResult(result); receiveTime > 0 {
 			c.stragglers.reportSpeed(Speed{ReceiveTime: receiveTime})
 		}
-	case SpeedMeasured:
+	case job.SpeedMeasured:
 		if result.DiagnosedRound != 0 {
 			c.diagnoser.handleSpeed(result)
 		} else {
 			c.stragglers.endMeasurement(result)
 		}
-	case Progress:
+	case job.Progress:
 		if r := c.findRound(result.Task.Round); r != nil {
 			r.downloads.observeProgress(result)
 		}

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"petrel.example/petrel/internal/machine/cascade/job"
 	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/protocol"
 )
@@ -39,8 +40,8 @@ func (s *stage) getLineage() []*stage {
 	return s.lineage
 }
 
-func (s *stage) getFile(kind FileKind) File {
-	return File{Kind: kind, RowCount: s.RowCount, Scope: s.path, Operator: s.Operator}
+func (s *stage) getFile(kind job.FileKind) job.File {
+	return job.File{Kind: kind, RowCount: s.RowCount, Scope: s.path, Operator: s.Operator}
 }
 
 // A path is a hash of an input root, an epoch and the shufflers so far. It names
@@ -54,11 +55,11 @@ func extendPath(path protocol.Hash, operator int) protocol.Hash {
 }
 
 // NameLists returns the input list, followed by the output list of each shuffler in order.
-func NameLists(input File, epoch uint64, order []int) []File {
-	lists, path := []File{input}, startPath(input.Scope, epoch)
+func NameLists(input job.File, epoch uint64, order []int) []job.File {
+	lists, path := []job.File{input}, startPath(input.Scope, epoch)
 	for _, operator := range order {
 		path = extendPath(path, operator)
-		lists = append(lists, File{Kind: ListFile, RowCount: input.RowCount, Scope: path, Operator: operator})
+		lists = append(lists, job.File{Kind: job.ListFile, RowCount: input.RowCount, Scope: path, Operator: operator})
 	}
 	return lists
 }
@@ -82,11 +83,11 @@ func newChain(last *stage) *chain {
 	return c
 }
 
-func (c *chain) getChainFile(kind FileKind, operator int) File {
-	return File{Kind: kind, RowCount: c.RowCount, Scope: c.id, Operator: operator}
+func (c *chain) getChainFile(kind job.FileKind, operator int) job.File {
+	return job.File{Kind: kind, RowCount: c.RowCount, Scope: c.id, Operator: operator}
 }
 
-func (c *chain) getHintFile() File { return c.getChainFile(HintFile, c.order[0]) }
+func (c *chain) getHintFile() job.File { return c.getChainFile(job.HintFile, c.order[0]) }
 
 func (c *chain) findSlice(rows roundrecord.Slice) *slice {
 	if index := slices.IndexFunc(c.slices, func(s *slice) bool { return s.Slice == rows }); index >= 0 {
@@ -127,9 +128,9 @@ func (c *chain) listProofFiles(index int) []download {
 		proof = new(roundrecord.ShuffleProof)
 	}
 	files := []download{
-		{file: c.getChainFile(ProofFile, s.Operator), hash: proof.Proof, origin: s.Operator},
-		{file: c.getChainFile(ColumnBFile, s.Operator), hash: proof.Output.B, origin: s.Operator},
-		{file: s.getFile(ColumnAFile), hash: proof.Output.A, origin: s.Operator},
+		{file: c.getChainFile(job.ProofFile, s.Operator), hash: proof.Proof, origin: s.Operator},
+		{file: c.getChainFile(job.ColumnBFile, s.Operator), hash: proof.Output.B, origin: s.Operator},
+		{file: s.getFile(job.ColumnAFile), hash: proof.Output.A, origin: s.Operator},
 	}
 	if s == c.stage {
 		return files[:1]
@@ -138,27 +139,27 @@ func (c *chain) listProofFiles(index int) []download {
 }
 
 // listProjectionFiles returns the columns A and B of the output projection at index, which is not the last.
-func (c *chain) listProjectionFiles(index int) []File {
-	return []File{c.lineage[index].getFile(ColumnAFile), c.getChainFile(ColumnBFile, c.order[index])}
+func (c *chain) listProjectionFiles(index int) []job.File {
+	return []job.File{c.lineage[index].getFile(job.ColumnAFile), c.getChainFile(job.ColumnBFile, c.order[index])}
 }
 
 // listVerifierInputs returns the input, the output and the proof of the stage at index. firstList is the input of c.
-func (c *chain) listVerifierInputs(index int, firstList File) []File {
-	input, output := []File{firstList}, []File{c.getFile(ListFile)}
+func (c *chain) listVerifierInputs(index int, firstList job.File) []job.File {
+	input, output := []job.File{firstList}, []job.File{c.getFile(job.ListFile)}
 	if index > 0 {
 		input = c.listProjectionFiles(index - 1)
 	}
 	if index+1 < c.Position {
 		output = c.listProjectionFiles(index)
 	}
-	return slices.Concat(input, output, []File{c.getChainFile(ProofFile, c.order[index])})
+	return slices.Concat(input, output, []job.File{c.getChainFile(job.ProofFile, c.order[index])})
 }
 
 // listTranscriptFiles returns the files of c and then plaintexts, in the order of roundrecord.Mix.ListFiles.
-func (c *chain) listTranscriptFiles(plaintexts []File) []File {
-	files := []File{c.getFile(ListFile)}
+func (c *chain) listTranscriptFiles(plaintexts []job.File) []job.File {
+	files := []job.File{c.getFile(job.ListFile)}
 	for index, operator := range c.order {
-		if files = append(files, c.getChainFile(ProofFile, operator)); index+1 < c.Position {
+		if files = append(files, c.getChainFile(job.ProofFile, operator)); index+1 < c.Position {
 			files = append(files, c.listProjectionFiles(index)...)
 		}
 	}
@@ -194,6 +195,6 @@ func ListSlices(rowCount, shufflerCount int) []roundrecord.Slice {
 
 func (s *slice) getCombiner() int { return s.chain.order[s.index] }
 
-func (s *slice) getFile(kind FileKind, operator int) File {
-	return File{Kind: kind, RowCount: s.End - s.Start, Scope: s.chain.id, Operator: operator, Slice: s.index}
+func (s *slice) getFile(kind job.FileKind, operator int) job.File {
+	return job.File{Kind: kind, RowCount: s.End - s.Start, Scope: s.chain.id, Operator: operator, Slice: s.index}
 }

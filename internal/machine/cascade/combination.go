@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"petrel.example/petrel/internal/machine"
+	"petrel.example/petrel/internal/machine/cascade/job"
 	"petrel.example/petrel/internal/roundrecord"
 )
 
@@ -24,7 +25,7 @@ type combination struct {
 }
 
 // planCombination combines s into the file output, from the first shares that are announced.
-func (d *decryption) planCombination(s *sliceRun, output File) {
+func (d *decryption) planCombination(s *sliceRun, output job.File) {
 	d.planShareEvidence(s)
 	if d.work.isHeld(output) {
 		return
@@ -34,7 +35,7 @@ func (d *decryption) planCombination(s *sliceRun, output File) {
 	if d.reviewCombination(s, d.work.taskByKey[key]); s.sharers == 0 {
 		s.sharers = d.selectSharers(s)
 	}
-	var shares []File
+	var shares []job.File
 	defaultCount := 0
 	for operator := 1; operator <= d.env.OperatorCount(); operator++ {
 		isWithdrawn := s.plainSharers.Contains(operator) && !s.isShareAnnounced(operator)
@@ -55,14 +56,14 @@ func (d *decryption) planCombination(s *sliceRun, output File) {
 		d.requestAllShares(s)
 	}
 	if s.sharers != 0 {
-		d.work.planTask(key, func(t *task) Job {
-			list := d.chain.getFile(ListFile)
-			t.inputs, t.outputs = append(slices.Clone(shares), list), []File{output}
+		d.work.planTask(key, func(t *task) job.Job {
+			list := d.chain.getFile(job.ListFile)
+			t.inputs, t.outputs = append(slices.Clone(shares), list), []job.File{output}
 			if s.getCombiner() == d.env.Self {
-				d.work.offerFile(output, UrgencyPlaintext, listRosterRing(d.env, d.number)...)
+				d.work.offerFile(output, job.UrgencyPlaintext, listRosterRing(d.env, d.number)...)
 			}
 			s.hasSkippedProofs = s.getCombiner() == d.env.Self && !s.isInDoubt && s.sharers&d.invalidSharers == 0
-			return CombineSlice{Task: t.Task, Last: d.chain.Stage, List: list, Slice: s.Slice, Shares: shares, Keys: maps.Clone(s.keys),
+			return job.CombineSlice{Task: t.Task, Last: d.chain.Stage, List: list, Slice: s.Slice, Shares: shares, Keys: maps.Clone(s.keys),
 				Output: output, SkipsProofs: s.hasSkippedProofs}
 		})
 	}
@@ -108,7 +109,7 @@ func (d *decryption) reviewCombination(s *sliceRun, combining *task) {
 	s.isRacing = s.isRacing || hasTooFewSources || elapsed > d.timing.getQueueTime()+d.timing.getTurn()
 	if elapsed > 2*d.timing.getBudget() && s.sharers == 0 {
 		for operator := range s.rejectedSharers.All() {
-			d.work.dropFile(s.getFile(ShareFile, operator))
+			d.work.dropFile(s.getFile(job.ShareFile, operator))
 		}
 		s.rejectedSharers, s.sinceStart = 0, stopwatch{}
 	}
@@ -132,16 +133,16 @@ func (d *decryption) planShareEvidence(s *sliceRun) {
 	for operator := range s.rejectedSharers.All() {
 		// One slice suffices. Checking each would occupy the cores for longer than a wait budget.
 		if slices.ContainsFunc(d.work.tasks, func(t *task) bool {
-			isShareEvidence := t.key.kind == evidenceTask && t.key.file.Kind == ShareFile && t.key.file.Operator == operator
-			return isShareEvidence && t.key.file != s.getFile(ShareFile, operator) && !t.isDone()
+			isShareEvidence := t.key.kind == evidenceTask && t.key.file.Kind == job.ShareFile && t.key.file.Operator == operator
+			return isShareEvidence && t.key.file != s.getFile(job.ShareFile, operator) && !t.isDone()
 		}) {
 			continue
 		}
-		file := s.getFile(ShareFile, operator)
+		file := s.getFile(job.ShareFile, operator)
 		d.downloads.requestFromProducer(file)
 		share := d.findShareRecord(s, operator)
 		newEvidence := func() roundrecord.Evidence { return roundrecord.NewBadSliceShareEvidence(d.chain.listStages(), *share) }
-		if share != nil && d.work.planEvidence(file, operator, []File{d.chain.getFile(ListFile), file}, newEvidence) && !s.readmittedSharers.Contains(operator) {
+		if share != nil && d.work.planEvidence(file, operator, []job.File{d.chain.getFile(job.ListFile), file}, newEvidence) && !s.readmittedSharers.Contains(operator) {
 			s.readmittedSharers.Add(operator)
 			s.rejectedSharers &^= newOperatorSet(operator)
 		}

@@ -1,6 +1,9 @@
 package cascade
 
-import "petrel.example/petrel/internal/machine/cascade/sources"
+import (
+	"petrel.example/petrel/internal/machine/cascade/job"
+	"petrel.example/petrel/internal/machine/cascade/sources"
+)
 
 // Wrong content shows only at a file's last byte, so each malicious holder could waste the time of a
 // whole broadcast. A late round therefore downloads an overdue file from all its holders at once.
@@ -11,9 +14,9 @@ func (l *downloader) planCopies(d download, request sources.Request) (hasSignedC
 	for _, state := range l.work.files {
 		if state.Holder != 0 && state.GetOriginal() == d.file && state.hash == d.hash && !d.hash.IsZero() {
 			l.work.removeTask(l.work.taskByKey[taskKey{kind: fetchTask, file: d.file}])
-			l.work.planTask(taskKey{kind: copyTask, file: d.file}, func(t *task) Job {
-				t.inputs, t.outputs = []File{state.File}, []File{d.file}
-				return CopyFile{t.Task, state.File, d.file}
+			l.work.planTask(taskKey{kind: copyTask, file: d.file}, func(t *task) job.Job {
+				t.inputs, t.outputs = []job.File{state.File}, []job.File{d.file}
+				return job.CopyFile{Task: t.Task, Input: state.File, Output: d.file}
 			})
 			return true
 		}
@@ -33,9 +36,9 @@ func (l *downloader) planCopies(d download, request sources.Request) (hasSignedC
 		if l.work.env.Uptime < state.retryAt {
 			continue
 		}
-		l.work.planTask(key, func(t *task) Job {
-			t.outputs, t.source = []File{key.file}, holder
-			return Fetch{Task: t.Task, File: key.file, Source: holder}
+		l.work.planTask(key, func(t *task) job.Job {
+			t.outputs, t.source = []job.File{key.file}, holder
+			return job.Fetch{Task: t.Task, File: key.file, Source: holder}
 		})
 	}
 	return false

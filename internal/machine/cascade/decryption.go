@@ -7,6 +7,7 @@ import (
 
 	"petrel.example/petrel/internal/crypto/decrypt"
 	"petrel.example/petrel/internal/machine"
+	"petrel.example/petrel/internal/machine/cascade/job"
 	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/protocol"
 )
@@ -17,7 +18,7 @@ import (
 type decryption struct {
 	*components
 	chain  *chain
-	list   GatedList // Set by plan.
+	list   job.GatedList // Set by plan.
 	slices []*sliceRun
 	// gatedOperators are the announcers of all slices.
 	gatedOperators machine.OperatorSet
@@ -54,11 +55,11 @@ func (d *decryption) planBeforeGate() {
 	d.updateAnnouncers()
 	for _, s := range d.slices {
 		if s.getCombiner() != d.env.Self {
-			d.downloads.requestFromProducer(s.getFile(PlaintextFile, s.getCombiner()))
+			d.downloads.requestFromProducer(s.getFile(job.PlaintextFile, s.getCombiner()))
 			continue
 		}
 		if d.updateShareForms(s); d.selectSharers(s) != 0 {
-			d.planCombination(s, s.getFile(PlaintextFile, d.env.Self))
+			d.planCombination(s, s.getFile(job.PlaintextFile, d.env.Self))
 			continue
 		}
 		if d.areSharersLate() {
@@ -73,12 +74,12 @@ func (d *decryption) planBeforeGate() {
 }
 
 // plan decrypts all slices of list. If needsOutput is set, it returns the round's transcript once they have passed their checks.
-func (d *decryption) plan(list GatedList, needsOutput bool) *SetMix {
+func (d *decryption) plan(list job.GatedList, needsOutput bool) *job.SetMix {
 	d.list = list
 	d.updateAnnouncers()
 	d.planExtraShare()
 	d.timeline.record(EventGateOpened, 0, d.chain.id)
-	var files []File
+	var files []job.File
 	var hashes []byte
 	var decrypted []roundrecord.DecryptedSlice
 	for _, s := range d.slices {
@@ -96,9 +97,9 @@ func (d *decryption) plan(list GatedList, needsOutput bool) *SetMix {
 		return nil
 	}
 	// Sorting overlaps the checks. The key ties its result to the plaintexts that it read.
-	sorted := d.work.planTask(taskKey{kind: sortTask, content: sha256.Sum256(hashes)}, func(t *task) Job {
+	sorted := d.work.planTask(taskKey{kind: sortTask, content: sha256.Sum256(hashes)}, func(t *task) job.Job {
 		t.inputs = files
-		return SortOutputs{t.Task, files}
+		return job.SortOutputs{Task: t.Task, Plaintexts: files}
 	})
 	if len(decrypted) < len(d.slices) {
 		return nil
@@ -110,35 +111,35 @@ func (d *decryption) plan(list GatedList, needsOutput bool) *SetMix {
 }
 
 // newTranscript returns nil if a file of the transcript is missing.
-func (d *decryption) newTranscript(decrypted []roundrecord.DecryptedSlice, plaintexts []File, outputRoot protocol.Hash) *SetMix {
+func (d *decryption) newTranscript(decrypted []roundrecord.DecryptedSlice, plaintexts []job.File, outputRoot protocol.Hash) *job.SetMix {
 	mix := roundrecord.Mix{Stages: d.chain.listSignedStages(), Proofs: d.chain.listProofs(), Slices: decrypted}
 	var hashes []protocol.Hash
 	for _, entry := range mix.ListFiles() {
 		hashes = append(hashes, entry.Hash)
 	}
 	if files := d.chain.listTranscriptFiles(plaintexts); d.work.holdsFiles(files, hashes) {
-		return &SetMix{d.number, mix, files, outputRoot}
+		return &job.SetMix{Round: d.number, Mix: mix, Files: files, OutputRoot: outputRoot}
 	}
 	return nil
 }
 
 // planSlice returns the most promising plaintext file of s, and the shares of its
 // check row once it has passed the check.
-func (d *decryption) planSlice(s *sliceRun) (File, []roundrecord.CheckShare) {
+func (d *decryption) planSlice(s *sliceRun) (job.File, []roundrecord.CheckShare) {
 	d.planRequestedShare(s, d.planOwnKey(s), d.listKeyReaders())
 	for _, share := range s.invalidCheckShares {
-		d.work.planEvidence(s.getFile(ShareFile, 0), share.Operator, []File{d.list.file}, func() roundrecord.Evidence {
+		d.work.planEvidence(s.getFile(job.ShareFile, 0), share.Operator, []job.File{d.list.GetFile()}, func() roundrecord.Evidence {
 			return roundrecord.NewBadCheckShareEvidence(d.chain.listStages(), share)
 		})
 	}
-	combiner, own := s.getCombiner(), s.getFile(PlaintextFile, d.env.Self)
+	combiner, own := s.getCombiner(), s.getFile(job.PlaintextFile, d.env.Self)
 	if combiner != d.env.Self && !d.work.isHeld(own) {
-		received := s.getFile(PlaintextFile, combiner)
+		received := s.getFile(job.PlaintextFile, combiner)
 		d.downloads.requestFromProducer(received)
 		// A check share needs only the hash of the plaintexts, which the combiner's own one announces.
 		// Only its first hash counts, so that it cannot make this operator reach the record limit.
 		if index := findCheckShare(s.checkShares, combiner); index >= 0 {
-			announced := Plaintexts{d.list, s.Slice, received, s.checkShares[index].Plaintexts}
+			announced := job.Plaintexts{List: d.list, Slice: s.Slice, File: received, Hash: s.checkShares[index].Plaintexts}
 			if d.planCheckShare(s, announced); !d.work.isHeld(received) {
 				d.planCheckRow(announced)
 			}
@@ -173,14 +174,14 @@ func (d *decryption) isCombiningForPeers() bool {
 	if index < 0 {
 		return false
 	}
-	t := d.work.taskByKey[taskKey{kind: combineTask, file: d.slices[index].getFile(PlaintextFile, d.env.Self)}]
-	return t != nil && t.state == taskRunning && !slices.ContainsFunc(t.inputs, func(file File) bool { return !d.work.isHeld(file) })
+	t := d.work.taskByKey[taskKey{kind: combineTask, file: d.slices[index].getFile(job.PlaintextFile, d.env.Self)}]
+	return t != nil && t.state == taskRunning && !slices.ContainsFunc(t.inputs, func(file job.File) bool { return !d.work.isHeld(file) })
 }
 
 // planCheck answers the check row of a held plaintext file, and verifies a quorum of
 // answers. It returns those if the plaintexts are right.
-func (d *decryption) planCheck(s *sliceRun, file File) (shares []roundrecord.CheckShare, isWrong bool) {
-	plaintexts := Plaintexts{d.list, s.Slice, file, d.work.getHash(file)}
+func (d *decryption) planCheck(s *sliceRun, file job.File) (shares []roundrecord.CheckShare, isWrong bool) {
+	plaintexts := job.Plaintexts{List: d.list, Slice: s.Slice, File: file, Hash: d.work.getHash(file)}
 	if plaintexts.Hash.IsZero() {
 		return nil, false
 	}
@@ -207,30 +208,30 @@ func (d *decryption) planCheck(s *sliceRun, file File) (shares []roundrecord.Che
 
 // planCheckRow sums the check row while the plaintexts arrive. The task's key has their claimed
 // hash, so planCheck finds the result only if the complete file has that hash.
-func (d *decryption) planCheckRow(plaintexts Plaintexts) *task {
+func (d *decryption) planCheckRow(plaintexts job.Plaintexts) *task {
 	if d.work.taskByKey[taskKey{kind: checkSliceTask, file: plaintexts.File, content: plaintexts.Hash}] == nil && d.isCombiningForPeers() {
 		return nil // Only this operator waits for its checks.
 	}
 	return d.planCheckSlice(plaintexts, 0, nil)
 }
 
-func (d *decryption) planCheckSlice(plaintexts Plaintexts, checkers machine.OperatorSet, shares []roundrecord.CheckShare) *task {
-	return d.work.planTask(taskKey{kind: checkSliceTask, file: plaintexts.File, content: plaintexts.Hash, operators: checkers}, func(t *task) Job {
-		t.inputs = []File{d.list.file, plaintexts.File}
-		return CheckSlice{t.Task, plaintexts, shares}
+func (d *decryption) planCheckSlice(plaintexts job.Plaintexts, checkers machine.OperatorSet, shares []roundrecord.CheckShare) *task {
+	return d.work.planTask(taskKey{kind: checkSliceTask, file: plaintexts.File, content: plaintexts.Hash, operators: checkers}, func(t *task) job.Job {
+		t.inputs = []job.File{d.list.GetFile(), plaintexts.File}
+		return job.CheckSlice{Task: t.Task, Plaintexts: plaintexts, Shares: shares}
 	})
 }
 
 // planCheckShare signs this operator's share of the check row of plaintexts, once.
-func (d *decryption) planCheckShare(s *sliceRun, plaintexts Plaintexts) {
+func (d *decryption) planCheckShare(s *sliceRun, plaintexts job.Plaintexts) {
 	if slices.ContainsFunc(s.checkShares, func(share roundrecord.CheckShare) bool {
 		return share.Operator == d.env.Self && share.Plaintexts == plaintexts.Hash
 	}) {
 		return
 	}
-	answered := d.work.planTask(taskKey{kind: checkShareTask, file: s.getFile(PlaintextFile, 0), content: plaintexts.Hash}, func(t *task) Job {
-		t.inputs = []File{d.list.file}
-		return CreateCheckShare{t.Task, plaintexts}
+	answered := d.work.planTask(taskKey{kind: checkShareTask, file: s.getFile(job.PlaintextFile, 0), content: plaintexts.Hash}, func(t *task) job.Job {
+		t.inputs = []job.File{d.list.GetFile()}
+		return job.CreateCheckShare{Task: t.Task, Plaintexts: plaintexts}
 	})
 	if answered.isDone() {
 		share := roundrecord.CheckShare{Round: d.number, Chain: d.chain.id, Slice: s.Slice, Plaintexts: plaintexts.Hash, Operator: d.env.Self, Data: answered.CheckShare}

@@ -9,6 +9,7 @@ import (
 	"petrel.example/petrel/internal/crypto/decrypt"
 	"petrel.example/petrel/internal/machine"
 	"petrel.example/petrel/internal/machine/cascade/gate"
+	"petrel.example/petrel/internal/machine/cascade/job"
 	"petrel.example/petrel/internal/machine/machinetest"
 	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/protocol"
@@ -44,7 +45,7 @@ func TestPeersCannotRequestDecryption(t *testing.T) {
 		chainID := test.records.Records[len(test.records.Records)-1].Proof.Chain
 		f.HandleMessage(2, Status{Round: testRound, Requests: []ShareRequest{{chainID, 0}}})
 		f.runJobs()
-		if shareCount, checkCount := countJobs[CreateShare](f), countJobs[CreateCheckShare](f); (shareCount > 0) != test.isGated || (checkCount > 0) != test.isGated {
+		if shareCount, checkCount := countJobs[job.CreateShare](f), countJobs[job.CreateCheckShare](f); (shareCount > 0) != test.isGated || (checkCount > 0) != test.isGated {
 			t.Errorf("%s: %d shares and %d check shares, expected some: %t", name, shareCount, checkCount, test.isGated)
 		}
 	}
@@ -57,9 +58,9 @@ func TestHaltWithholdsSharesInProgress(t *testing.T) {
 	f.HandleMessage(2, newChainRecords(decidedInput, 2, 3, 4, 5, 6))
 	f.runJobs()
 	f.Halt()
-	job := f.jobs[slices.IndexFunc(f.jobs, func(job machine.Job) bool { _, ok := job.(CreateCheckShare); return ok })].(CreateCheckShare)
-	f.HandleResult(Done{Task: job.Task, CheckShare: make([]byte, decrypt.CheckShareSize)})
-	if effects := f.env.TakeEffects(); len(effects.Messages) > 0 || !slices.Contains(effects.Jobs, machine.Job(Cancel{job.Task})) {
+	spec := f.jobs[slices.IndexFunc(f.jobs, func(spec machine.Job) bool { _, ok := spec.(job.CreateCheckShare); return ok })].(job.CreateCheckShare)
+	f.HandleResult(job.Done{Task: spec.Task, CheckShare: make([]byte, decrypt.CheckShareSize)})
+	if effects := f.env.TakeEffects(); len(effects.Messages) > 0 || !slices.Contains(effects.Jobs, machine.Job(job.Cancel{Task: spec.Task})) {
 		t.Errorf("effects %+v, expected a cancellation and no message", effects)
 	}
 }
@@ -81,7 +82,7 @@ func (r *testRun) passChecks() {
 		return t.state == taskRunning && slices.Contains([]taskKind{checkShareTask, checkSliceTask, sortTask}, t.key.kind)
 	}
 	for slices.ContainsFunc(r.work.tasks, isRunningCheck) {
-		r.fixture.HandleResult(Done{Task: r.work.tasks[slices.IndexFunc(r.work.tasks, isRunningCheck)].Task, CheckShare: make([]byte, decrypt.CheckShareSize)})
+		r.fixture.HandleResult(job.Done{Task: r.work.tasks[slices.IndexFunc(r.work.tasks, isRunningCheck)].Task, CheckShare: make([]byte, decrypt.CheckShareSize)})
 	}
 }
 
@@ -91,7 +92,7 @@ func (r *testRun) receiveCheckShares(targets []*slice, plaintexts protocol.Hash)
 	for _, s := range targets {
 		share := roundrecord.CheckShare{Round: testRound, Chain: s.chain.id, Slice: s.Slice, Plaintexts: plaintexts, Data: make([]byte, decrypt.CheckShareSize)}
 		if plaintexts.IsZero() {
-			share.Plaintexts = getTestHash(PlaintextFile, s.getCombiner())
+			share.Plaintexts = getTestHash(job.PlaintextFile, s.getCombiner())
 		}
 		for _, share.Operator = range []int{2, 3, 4, 5} {
 			share.Signature = machinetest.Sign(share.Operator, share.Statement())
@@ -117,7 +118,7 @@ func TestReplacedPlaintextsAreAnsweredAgain(t *testing.T) {
 	r := newGatedRound()
 	r.passChecks()
 	s, replacement := r.log.chains[0].slices[0], protocol.Hash{99}
-	r.work.openFile(s.getFile(PlaintextFile, r.env.Self)).hash = replacement
+	r.work.openFile(s.getFile(job.PlaintextFile, r.env.Self)).hash = replacement
 	r.planRound()
 	if r.passChecks(); len(s.checkShares) != 2 || s.checkShares[1].Plaintexts != replacement {
 		t.Errorf("%d check shares, expected one for each plaintext file", len(s.checkShares))
@@ -129,8 +130,8 @@ func TestVerdictOnOtherFilesOpensNoGate(t *testing.T) {
 	r.fixture.Release(testRound)
 	r.receiveRecords(newChainRecords(decidedInput, 2, 3, 4, 5, 6).Records...)
 	c := r.log.chains[0]
-	r.finishTask(fetchTask, c.getFile(ListFile), c.OutputList)
-	r.finishTask(verifyTask, c.getChainFile(ProofFile, 0))
+	r.finishTask(fetchTask, c.getFile(job.ListFile), c.OutputList)
+	r.finishTask(verifyTask, c.getChainFile(job.ProofFile, 0))
 	if _, err := r.openGate(c); !errors.Is(err, gate.ErrUnverified) {
 		t.Errorf("error %v, expected %v", err, gate.ErrUnverified)
 	}
@@ -139,7 +140,7 @@ func TestVerdictOnOtherFilesOpensNoGate(t *testing.T) {
 // receiveShares delivers the share records of sharers for s.
 func (r *testRun) receiveShares(s *slice, sharers ...int) {
 	for _, operator := range sharers {
-		share := roundrecord.Share{Round: testRound, Chain: s.chain.id, Slice: s.Slice, Operator: operator, File: getTestHash(ShareFile, operator)}
+		share := roundrecord.Share{Round: testRound, Chain: s.chain.id, Slice: s.Slice, Operator: operator, File: getTestHash(job.ShareFile, operator)}
 		share.Signature = machinetest.Sign(operator, share.Statement())
 		r.receiveRecords(Record{Share: &share})
 	}
@@ -151,19 +152,19 @@ func newCombinerRound() (*testRun, *slice) {
 	r := newDecidedRound(1)
 	r.receiveRecords(newChainRecords(decidedInput, 2, 3, 4, 5, 6, 1).Records...)
 	c := r.log.chains[1]
-	r.work.openFile(c.getFile(ListFile)).hash = c.OutputList
-	r.work.openFile(c.getChainFile(ProofFile, 1)).hash = getTestHash(ProofFile, 1)
+	r.work.openFile(c.getFile(job.ListFile)).hash = c.OutputList
+	r.work.openFile(c.getChainFile(job.ProofFile, 1)).hash = getTestHash(job.ProofFile, 1)
 	r.fixture.runJobs()
 	return r, c.slices[5]
 }
 
 func TestCombinerBehindAClosedGateUsesOnlyItsPeersShares(t *testing.T) {
 	r, own := newCombinerRound()
-	if r.receiveShares(own, 2, 3, 4, 5); countJobs[CombineSlice](r.fixture) != 0 {
+	if r.receiveShares(own, 2, 3, 4, 5); countJobs[job.CombineSlice](r.fixture) != 0 {
 		t.Error("the shares of four operators were combined")
 	}
 	r.receiveShares(own, 6)
-	combinationCount, shareCount := countJobs[CombineSlice](r.fixture), countJobs[CreateShare](r.fixture)+countJobs[CreateCheckShare](r.fixture)
+	combinationCount, shareCount := countJobs[job.CombineSlice](r.fixture), countJobs[job.CreateShare](r.fixture)+countJobs[job.CreateCheckShare](r.fixture)
 	if combinationCount != 1 || shareCount != 0 {
 		t.Errorf("%d combinations and %d own shares, expected 1 and 0", combinationCount, shareCount)
 	}
@@ -172,15 +173,15 @@ func TestCombinerBehindAClosedGateUsesOnlyItsPeersShares(t *testing.T) {
 func TestSharesAreVerifiedOnceTheirPlaintextsAreInDoubt(t *testing.T) {
 	for name, raiseDoubt := range map[string]func(*testRun, *slice){
 		"failed check row": func(r *testRun, own *slice) {
-			key := taskKey{kind: checkSliceTask, file: own.getFile(PlaintextFile, 1), content: getTestHash(PlaintextFile, 1)}
-			r.fixture.HandleResult(Rejected{Task: r.work.taskByKey[key].Task})
+			key := taskKey{kind: checkSliceTask, file: own.getFile(job.PlaintextFile, 1), content: getTestHash(job.PlaintextFile, 1)}
+			r.fixture.HandleResult(job.Rejected{Task: r.work.taskByKey[key].Task})
 		},
 		"answers for other plaintexts": func(r *testRun, own *slice) { r.receiveCheckShares([]*slice{own}, protocol.Hash{99}) },
 	} {
 		r, own := newCombinerRound()
 		r.fixture.Release(testRound)
 		r.receiveShares(own, 2, 3, 4, 5, 6)
-		r.finishTask(combineTask, own.getFile(PlaintextFile, 1), getTestHash(PlaintextFile, 1))
+		r.finishTask(combineTask, own.getFile(job.PlaintextFile, 1), getTestHash(job.PlaintextFile, 1))
 		raiseDoubt(r, own)
 		r.fixture.runJobs()
 		if skipsProofs := r.listSkipsProofs(); !slices.Equal(skipsProofs, []bool{true, false}) {
@@ -215,16 +216,16 @@ func TestVerifiedChainGetsNoShareOfAReplacedList(t *testing.T) {
 	r.receiveRecords(newChainRecords(decidedInput, 2, 3, 4, 5, 6).Records...)
 	r.fixture.HandleMessage(2, Status{Round: testRound, Requests: []ShareRequest{{r.log.chains[0].id, 0}}})
 	r.fixture.runJobs()
-	list := r.log.chains[0].getFile(ListFile)
+	list := r.log.chains[0].getFile(job.ListFile)
 	r.work.dropFile(list)
 	r.fixture.Release(testRound)
 	r.finishTask(fetchTask, list, decidedInput.List)
 	r.fixture.jobs = r.env.TakeEffects().Jobs
-	if count := countJobs[CreateShare](r.fixture) + countJobs[CreateCheckShare](r.fixture); count != 0 {
+	if count := countJobs[job.CreateShare](r.fixture) + countJobs[job.CreateCheckShare](r.fixture); count != 0 {
 		t.Fatalf("%d shares of a list that is incomplete or has another hash, expected 0", count)
 	}
 	r.runFor(time.Second)
-	if r.fixture.runJobs(); countJobs[CreateShare](r.fixture) == 0 {
+	if r.fixture.runJobs(); countJobs[job.CreateShare](r.fixture) == 0 {
 		t.Error("no share after the signed list was fetched again")
 	}
 }
@@ -232,7 +233,7 @@ func TestVerifiedChainGetsNoShareOfAReplacedList(t *testing.T) {
 func TestSharesOfAnEarlierCheaterAreVerifiedFirst(t *testing.T) {
 	earlier, own := newCombinerRound()
 	earlier.receiveShares(own, 2, 3, 4, 5, 6)
-	earlier.fixture.HandleResult(Rejected{Task: earlier.work.taskByKey[taskKey{kind: combineTask, file: own.getFile(PlaintextFile, 1)}].Task, Operator: 3})
+	earlier.fixture.HandleResult(job.Rejected{Task: earlier.work.taskByKey[taskKey{kind: combineTask, file: own.getFile(job.PlaintextFile, 1)}].Task, Operator: 3})
 	r, own := newCombinerRound()
 	r.invalidSharers = earlier.invalidSharers
 	r.receiveShares(own, 2, 3, 4, 5, 6)
@@ -243,8 +244,8 @@ func TestSharesOfAnEarlierCheaterAreVerifiedFirst(t *testing.T) {
 
 // listSkipsProofs returns that field of each CombineSlice so far.
 func (r *testRun) listSkipsProofs() (skipsProofs []bool) {
-	for _, job := range r.fixture.jobs {
-		if combination, ok := job.(CombineSlice); ok {
+	for _, spec := range r.fixture.jobs {
+		if combination, ok := spec.(job.CombineSlice); ok {
 			skipsProofs = append(skipsProofs, combination.SkipsProofs)
 		}
 	}
@@ -258,7 +259,7 @@ func TestPublishedRoundServesSharesOnlyThroughTheGateAndWhileAsked(t *testing.T)
 	}{
 		"at once":       {func(*testRun) {}, 1},
 		"after a fork":  {func(r *testRun) { r.fixture.Halt() }, 0},
-		"replaced list": {func(r *testRun) { r.work.openFile(r.log.chains[0].getFile(ListFile)).hash[0]++ }, 0},
+		"replaced list": {func(r *testRun) { r.work.openFile(r.log.chains[0].getFile(job.ListFile)).hash[0]++ }, 0},
 		"while a peer works": {func(r *testRun) {
 			for range 10 {
 				r.runFor(statusInterval)
@@ -271,8 +272,8 @@ func TestPublishedRoundServesSharesOnlyThroughTheGateAndWhileAsked(t *testing.T)
 		r.fixture.Forget(testRound)
 		test.prepare(r)
 		r.fixture.HandleMessage(7, Status{Round: testRound, Requests: []ShareRequest{{r.log.chains[0].id, 0}}})
-		if r.fixture.runJobs(); countJobs[CreateShare](r.fixture) != test.expected {
-			t.Errorf("%s: %d shares, expected %d", name, countJobs[CreateShare](r.fixture), test.expected)
+		if r.fixture.runJobs(); countJobs[job.CreateShare](r.fixture) != test.expected {
+			t.Errorf("%s: %d shares, expected %d", name, countJobs[job.CreateShare](r.fixture), test.expected)
 		}
 	}
 }
@@ -297,7 +298,7 @@ func TestCheckRowOfAnAnnouncedHashServesOnlyThatFile(t *testing.T) {
 	for received, expected := range map[protocol.Hash][]protocol.Hash{announced: {announced}, other: {announced, other}} {
 		r, own := newCombinerRound()
 		s := own.chain.slices[0]
-		file := s.getFile(PlaintextFile, s.getCombiner())
+		file := s.getFile(job.PlaintextFile, s.getCombiner())
 		r.work.dropFile(file)
 		r.fixture.Release(testRound)
 		share := roundrecord.CheckShare{Round: testRound, Chain: s.chain.id, Slice: s.Slice, Plaintexts: announced, Operator: file.Operator, Data: make([]byte, decrypt.CheckShareSize)}
@@ -306,8 +307,8 @@ func TestCheckRowOfAnAnnouncedHashServesOnlyThatFile(t *testing.T) {
 		r.passChecks()
 		r.finishTask(fetchTask, file, received)
 		var summed []protocol.Hash
-		for _, job := range r.env.TakeEffects().Jobs {
-			if check, ok := job.(CheckSlice); ok && check.File == file {
+		for _, spec := range r.env.TakeEffects().Jobs {
+			if check, ok := spec.(job.CheckSlice); ok && check.File == file {
 				summed = append(summed, check.Hash)
 			}
 		}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"petrel.example/petrel/internal/machine"
+	"petrel.example/petrel/internal/machine/cascade/job"
 )
 
 // The probes before the cutoff miss an operator that slows down after them. So once a round
@@ -164,9 +165,9 @@ func (c *Cascade) startDiagnosis(round uint64) {
 	*d.getOwnReport() = Diagnosis{Round: round, SyncDelay: max(d.syncDelay, 1)}
 	d.sendReport()
 	c.env.RecordEvent(round, EventDiagnosisStarted, 0)
-	c.env.Start(MeasureSpeed{RowCount: measuredRowCount, DiagnosedRound: round})
+	c.env.Start(job.MeasureSpeed{RowCount: measuredRowCount, DiagnosedRound: round})
 	for peer := range d.probes.pending.All() {
-		c.env.Start(Probe{Peer: peer, Size: d.probes.size, Timeout: diagnosisTimeout, DiagnosedRound: round})
+		c.env.Start(job.Probe{Peer: peer, Size: d.probes.size, Timeout: diagnosisTimeout, DiagnosedRound: round})
 	}
 }
 
@@ -174,13 +175,13 @@ func (r *round) isOwnStageNext() bool {
 	return slices.Index(r.attempt.order, r.env.Self) == len(r.attempt.last.getLineage())
 }
 
-func (d *diagnoser) handleProbe(result ProbeEnded) {
+func (d *diagnoser) handleProbe(result job.ProbeEnded) {
 	if own := d.getOwnReport(); result.DiagnosedRound == own.Round && !own.IsComplete && result.IsComplete {
 		d.probes.addResult(result, d.getElapsed(), d.env.Quorum()-1)
 	}
 }
 
-func (d *diagnoser) handleSpeed(result SpeedMeasured) {
+func (d *diagnoser) handleSpeed(result job.SpeedMeasured) {
 	if result.DiagnosedRound == d.getOwnReport().Round {
 		d.isMeasuring = false
 		d.setDecodeTime(result.RowDecodeTime)

@@ -3,6 +3,8 @@ package cascade
 import (
 	"testing"
 	"time"
+
+	"petrel.example/petrel/internal/machine/cascade/job"
 )
 
 var healthyReport = Diagnosis{Round: testRound, DecodeTime: time.Microsecond, BusyPercent: 90, SyncDelay: time.Millisecond,
@@ -55,7 +57,7 @@ func TestStalledRoundIsDiagnosedOnce(t *testing.T) {
 	r := newClosedRound()
 	countMeasurements := func() int {
 		r.fixture.jobs = append(r.fixture.jobs, r.env.TakeEffects().Jobs...)
-		return countJobs[MeasureSpeed](r.fixture)
+		return countJobs[job.MeasureSpeed](r.fixture)
 	}
 	if r.runFor(r.timing.stall - planInterval); countMeasurements() != 0 {
 		t.Error("a diagnosis started before the stall timeout")
@@ -89,8 +91,8 @@ func TestAwaitedShufflerDownloadsPaddingOnlyIfLittleArrives(t *testing.T) {
 		r.env.Monotonic += time.Second
 		r.fixture.ObserveUsage(Usage{ReceivedSize: receivedSize})
 		r.fixture.HandleMessage(2, healthyReport)
-		if r.fixture.jobs = r.env.TakeEffects().Jobs; countJobs[Probe](r.fixture) != expected {
-			t.Errorf("%d probes after %d bytes in a second, expected %d", countJobs[Probe](r.fixture), receivedSize, expected)
+		if r.fixture.jobs = r.env.TakeEffects().Jobs; countJobs[job.Probe](r.fixture) != expected {
+			t.Errorf("%d probes after %d bytes in a second, expected %d", countJobs[job.Probe](r.fixture), receivedSize, expected)
 		}
 	}
 }

@@ -3,6 +3,7 @@ package cascade
 import (
 	"slices"
 
+	"petrel.example/petrel/internal/machine/cascade/job"
 	"petrel.example/petrel/internal/machine/cascade/sources"
 )
 
@@ -11,7 +12,7 @@ import (
 // long for both the input and the output of one shuffler, and a malicious one must satisfy some witness with both.
 
 // maxWitnessRank keeps the urgencies within the link's classes. All later witnesses share it.
-const maxWitnessRank = int(UrgencyLateCopy - UrgencyWitness - 1)
+const maxWitnessRank = int(job.UrgencyLateCopy - job.UrgencyWitness - 1)
 
 // One faulty operator can be in dispute with both of its neighbors.
 const maxSingleFaultDisputantCount = 3
@@ -50,7 +51,7 @@ func (r *round) listWitnesses(s *stage) []int {
 // offerToWitnesses does not wait for a complaint, which a malicious receiver could hide from this operator.
 func (r *round) offerToWitnesses(own *stage) {
 	for rank, witness := range r.listWitnesses(own) {
-		r.work.offerFile(own.getFile(ListFile), UrgencyWitness+Urgency(min(rank, maxWitnessRank)), witness)
+		r.work.offerFile(own.getFile(job.ListFile), job.UrgencyWitness+job.Urgency(min(rank, maxWitnessRank)), witness)
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"petrel.example/petrel/internal/machine/cascade/job"
 	"petrel.example/petrel/protocol"
 )
 
@@ -14,12 +15,12 @@ func TestEachWitnessExpectsItsRankInTheSendersOffers(t *testing.T) {
 		sender.finishShuffle()
 		witnessCount := 0
 		for offer := range sender.work.offers {
-			if offer.File != sender.attempt.lists[position] || offer.Urgency < UrgencyWitness {
+			if offer.File != sender.attempt.lists[position] || offer.Urgency < job.UrgencyWitness {
 				continue
 			}
 			for peer := range offer.Peers.All() {
 				witnessCount++
-				if count, expected := newOpenedRound(peer).countEarlierCopies(sender.attempt.last), int(offer.Urgency-UrgencyWitness)+1; count != expected {
+				if count, expected := newOpenedRound(peer).countEarlierCopies(sender.attempt.last), int(offer.Urgency-job.UrgencyWitness)+1; count != expected {
 					t.Errorf("position %d: operator %d counts %d earlier copies, expected %d", position, peer, count, expected)
 				}
 			}

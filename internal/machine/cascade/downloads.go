@@ -4,13 +4,14 @@ import (
 	"slices"
 
 	"petrel.example/petrel/internal/machine"
+	"petrel.example/petrel/internal/machine/cascade/job"
 	"petrel.example/petrel/internal/machine/cascade/sources"
 	"petrel.example/petrel/protocol"
 )
 
 // download says where a file can be had.
 type download struct {
-	file File
+	file job.File
 	hash protocol.Hash // Zero until a signed record gives it.
 	// origin is the operator that must serve the file. relay, if not 0, is asked
 	// first, and may still be receiving the file itself.
@@ -47,12 +48,12 @@ func (s supply) classify(signedHash protocol.Hash) sources.Supply {
 type downloader struct {
 	work     *workspace
 	statuses *statusExchange
-	selector *sources.Selector[File]
+	selector *sources.Selector[job.File]
 	requests []download // Of the current pass, one for each file.
 }
 
 func newDownloader(work *workspace, statuses *statusExchange) *downloader {
-	return &downloader{work: work, statuses: statuses, selector: sources.New[File](work.env.OperatorCount())}
+	return &downloader{work: work, statuses: statuses, selector: sources.New[job.File](work.env.OperatorCount())}
 }
 
 // request has a file downloaded, unless it is held or being produced here.
@@ -70,7 +71,7 @@ func (l *downloader) request(d download) sources.State {
 }
 
 // requestFromProducer requests a file that is checked by its content, and not by a signed hash.
-func (l *downloader) requestFromProducer(file File) {
+func (l *downloader) requestFromProducer(file job.File) {
 	if file.Operator != l.work.env.Self {
 		l.request(download{file: file, origin: file.Operator})
 	}
@@ -86,7 +87,7 @@ func (l *downloader) planFetches(peers []int) (hasDroppedFile bool) {
 			continue
 		}
 		request := sources.Request{Hash: d.hash, Origin: d.origin, Relay: d.relay, Holders: l.statuses.listHolders(d.file, d.hash, peers),
-			IsBroadcast: !d.isPrivate, IsList: d.file.Kind == ListFile, IsOptional: d.isOptional, EarlierCopyCount: d.earlierCopyCount}
+			IsBroadcast: !d.isPrivate, IsList: d.file.Kind == job.ListFile, IsOptional: d.isOptional, EarlierCopyCount: d.earlierCopyCount}
 		if hasHashMismatch {
 			l.selector.ObserveMismatch(d.file, request, state.supply.classify(d.hash))
 			l.work.dropFile(d.file)
@@ -126,18 +127,18 @@ func (l *downloader) planFetch(state *fileState, request sources.Request, isFirs
 		l.work.dropFile(state.File)
 		l.selector.ObserveRestart(state.File)
 	}
-	l.work.planTask(key, func(t *task) Job {
+	l.work.planTask(key, func(t *task) job.Job {
 		if state.supply.sources == 0 {
 			state.supply.hash, state.supply.isRelayed = request.Hash, source != request.Origin && !slices.Contains(request.Holders, source)
 		}
 		state.supply.sources.Add(source)
-		t.outputs, t.source, t.isFirstColumnOnly = []File{state.File}, source, isFirstColumnOnly
-		return Fetch{Task: t.Task, File: state.File, Source: source, IsFirstColumnOnly: isFirstColumnOnly}
+		t.outputs, t.source, t.isFirstColumnOnly = []job.File{state.File}, source, isFirstColumnOnly
+		return job.Fetch{Task: t.Task, File: state.File, Source: source, IsFirstColumnOnly: isFirstColumnOnly}
 	})
 	return hasDroppedFile
 }
 
-func (l *downloader) observeProgress(progress Progress) {
+func (l *downloader) observeProgress(progress job.Progress) {
 	if t := l.work.findTask(progress.Task); t != nil {
 		l.work.openFile(t.key.file).supply.hasBytes = true
 		l.selector.ObserveProgress(t.key.file, float64(progress.HeldSize)/float64(progress.Size))

@@ -5,6 +5,7 @@ import (
 
 	"petrel.example/petrel/internal/crypto/decrypt"
 	"petrel.example/petrel/internal/machine"
+	"petrel.example/petrel/internal/machine/cascade/job"
 	"petrel.example/petrel/protocol"
 )
 
@@ -36,11 +37,11 @@ func (f *shareForms) hasKey(operator int) bool {
 }
 
 // getShareFile returns the file from which a combination would now read the share of operator.
-func (s *sliceRun) getShareFile(operator int) File {
+func (s *sliceRun) getShareFile(operator int) job.File {
 	if s.hasKey(operator) {
-		return s.getFile(EncryptedShareFile, operator)
+		return s.getFile(job.EncryptedShareFile, operator)
 	}
-	return s.getFile(ShareFile, operator)
+	return s.getFile(job.ShareFile, operator)
 }
 
 func (d *decryption) areSharesEncrypted() bool {
@@ -59,7 +60,7 @@ func (d *decryption) listKeyReaders() machine.OperatorSet {
 func (d *decryption) requestShare(s *sliceRun, operator int) {
 	file := s.getShareFile(operator)
 	if !s.isShareAnnounced(operator) && !s.plainSharers.Contains(operator) && d.isShareExpected(s, operator) && d.areSharesEncrypted() {
-		file.Kind = EncryptedShareFile
+		file.Kind = job.EncryptedShareFile
 	}
 	d.downloads.requestFromProducer(file)
 }
@@ -74,15 +75,15 @@ func (d *decryption) planEncryptedShares() {
 }
 
 func (d *decryption) findEncryption(s *sliceRun) *task {
-	return d.work.taskByKey[taskKey{kind: shareTask, file: s.getFile(EncryptedShareFile, d.env.Self)}]
+	return d.work.taskByKey[taskKey{kind: shareTask, file: s.getFile(job.EncryptedShareFile, d.env.Self)}]
 }
 
 func (d *decryption) planEncryption(s *sliceRun) {
-	list, file := d.chain.getFile(ListFile), s.getFile(EncryptedShareFile, d.env.Self)
-	d.work.planTask(taskKey{kind: shareTask, file: file}, func(t *task) Job {
-		t.inputs, t.outputs = []File{list}, []File{file}
-		d.work.offerFile(file, UrgencyShare, s.getCombiner())
-		return EncryptShare{Task: t.Task, Last: d.chain.Stage, List: list, Slice: s.Slice, Output: file, IsUrgent: d.list != GatedList{}}
+	list, file := d.chain.getFile(job.ListFile), s.getFile(job.EncryptedShareFile, d.env.Self)
+	d.work.planTask(taskKey{kind: shareTask, file: file}, func(t *task) job.Job {
+		t.inputs, t.outputs = []job.File{list}, []job.File{file}
+		d.work.offerFile(file, job.UrgencyShare, s.getCombiner())
+		return job.EncryptShare{Task: t.Task, Last: d.chain.Stage, List: list, Slice: s.Slice, Output: file, IsUrgent: d.list != job.GatedList{}}
 	})
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"petrel.example/petrel/internal/crypto/decrypt"
 	"petrel.example/petrel/internal/machine/cascade/gate"
+	"petrel.example/petrel/internal/machine/cascade/job"
 	"petrel.example/petrel/protocol"
 )
 
@@ -23,13 +24,13 @@ func newEncryptingRoundOfSize(rowCount int, upgradedPeers []int) *testRun {
 	records := newChainRecords(r.input, rosterOrder...).Records
 	r.receiveRecords(records[:8]...)
 	r.finishShuffle()
-	proving := r.work.taskByKey[taskKey{kind: proveTask, file: r.attempt.getChain().getChainFile(ProofFile, 1)}]
-	r.fixture.HandleResult(Done{Task: proving.Task, Hashes: []protocol.Hash{records[17].Proof.Proof}, Input: records[17].Proof.Input})
+	proving := r.work.taskByKey[taskKey{kind: proveTask, file: r.attempt.getChain().getChainFile(job.ProofFile, 1)}]
+	r.fixture.HandleResult(job.Done{Task: proving.Task, Hashes: []protocol.Hash{records[17].Proof.Proof}, Input: records[17].Proof.Input})
 	r.receiveRecords(records[9:17]...)
 	r.fixture.runJobs()
-	for _, job := range r.fixture.jobs {
-		if job, ok := job.(EncryptShare); ok {
-			r.fixture.HandleResult(Done{Task: job.Task, Hashes: []protocol.Hash{{9}}, LockedKey: gate.LockKey(decrypt.TransferKey{7}, job.Last, job.Last.OutputList)})
+	for _, spec := range r.fixture.jobs {
+		if spec, ok := spec.(job.EncryptShare); ok {
+			r.fixture.HandleResult(job.Done{Task: spec.Task, Hashes: []protocol.Hash{{9}}, LockedKey: gate.LockKey(decrypt.TransferKey{7}, spec.Last, spec.Last.OutputList)})
 		}
 	}
 	return r
@@ -60,7 +61,7 @@ func TestKeysLeaveOnlyThroughTheGate(t *testing.T) {
 		r := newEncryptingRound(test.upgradedPeers...)
 		test.proceed(r)
 		r.fixture.jobs = append(r.fixture.jobs, r.env.TakeEffects().Jobs...)
-		if actual := [3]int{countJobs[EncryptShare](r.fixture), len(r.statuses.byPeer[1].ShareKeys), countJobs[CreateShare](r.fixture)}; actual != test.expected {
+		if actual := [3]int{countJobs[job.EncryptShare](r.fixture), len(r.statuses.byPeer[1].ShareKeys), countJobs[job.CreateShare](r.fixture)}; actual != test.expected {
 			t.Errorf("%s: %v encrypted shares, keys and plain shares, expected %v", name, actual, test.expected)
 		}
 	}
@@ -78,7 +79,7 @@ func TestChangingKeyRestartsACombinationAtMostOnce(t *testing.T) {
 		announceKey(2, key%2)
 		r.fixture.runJobs()
 	}
-	if count := countJobs[CombineSlice](r.fixture); count != 2 || r.runs[own.chain].decryption.slices[own.index].sharers.Len() != r.env.Quorum() {
+	if count := countJobs[job.CombineSlice](r.fixture); count != 2 || r.runs[own.chain].decryption.slices[own.index].sharers.Len() != r.env.Quorum() {
 		t.Errorf("%d combinations, expected one with the encrypted share of operator 2, and a running one with its plain share", count)
 	}
 }
@@ -105,9 +106,9 @@ func TestExtraShareIsMadeOnlyWhileASliceLacksAQuorum(t *testing.T) {
 		r.fixture.Release(testRound)
 		openGates(test.laterPeers)
 		var startedCount, runningCount int
-		for _, job := range r.env.TakeEffects().Jobs {
-			if job, ok := job.(EncryptShare); ok {
-				if startedCount++; r.work.findTask(job.Task) != nil {
+		for _, spec := range r.env.TakeEffects().Jobs {
+			if spec, ok := spec.(job.EncryptShare); ok {
+				if startedCount++; r.work.findTask(spec.Task) != nil {
 					runningCount++
 				}
 			}
@@ -125,14 +126,14 @@ func TestValidPlainShareReplacesAStaleEncryptedOneAtOnce(t *testing.T) {
 		r.fixture.Release(testRound)
 		r.receiveShares(own, 3, 4, 5, 6)
 		r.fixture.HandleMessage(2, Status{Round: testRound, ShareKeys: []ShareKey{{Chain: own.chain.id, Slice: own.index}}})
-		combination := taskKey{kind: combineTask, file: own.getFile(PlaintextFile, 1)}
-		r.fixture.HandleResult(Rejected{Task: r.work.taskByKey[combination].Task, Operator: 2})
+		combination := taskKey{kind: combineTask, file: own.getFile(job.PlaintextFile, 1)}
+		r.fixture.HandleResult(job.Rejected{Task: r.work.taskByKey[combination].Task, Operator: 2})
 		r.receiveShares(own, 2)
-		evidence := r.work.taskByKey[taskKey{kind: evidenceTask, file: own.getFile(ShareFile, 2), operators: newOperatorSet(2)}].Task
+		evidence := r.work.taskByKey[taskKey{kind: evidenceTask, file: own.getFile(job.ShareFile, 2), operators: newOperatorSet(2)}].Task
 		if isValid {
-			r.fixture.HandleResult(Done{Task: evidence})
+			r.fixture.HandleResult(job.Done{Task: evidence})
 		} else {
-			r.fixture.HandleResult(Rejected{Task: evidence, Operator: 2})
+			r.fixture.HandleResult(job.Rejected{Task: evidence, Operator: 2})
 		}
 		if isCombining := r.work.taskByKey[combination] != nil; isCombining != isValid {
 			t.Errorf("isCombining is %t, expected %t", isCombining, isValid)
@@ -155,20 +156,20 @@ func TestOnlyAKeyForTheOwnSliceAndChainCompletesAQuorum(t *testing.T) {
 		{"valid key", []ShareKey{valid}, 1},
 	} {
 		r.fixture.HandleMessage(2, Status{Round: testRound, ShareKeys: test.keys})
-		if r.fixture.runJobs(); countJobs[CombineSlice](r.fixture) != test.expected {
-			t.Errorf("%s: %d combinations, expected %d", test.name, countJobs[CombineSlice](r.fixture), test.expected)
+		if r.fixture.runJobs(); countJobs[job.CombineSlice](r.fixture) != test.expected {
+			t.Errorf("%s: %d combinations, expected %d", test.name, countJobs[job.CombineSlice](r.fixture), test.expected)
 		}
 	}
 }
 
 func TestListThatIsFetchedAgainGetsNewEncryptedShares(t *testing.T) {
 	r := newEncryptingRound(rosterOrder[:8]...)
-	firstCount := countJobs[EncryptShare](r.fixture)
-	list := r.attempt.getChain().getFile(ListFile)
+	firstCount := countJobs[job.EncryptShare](r.fixture)
+	list := r.attempt.getChain().getFile(job.ListFile)
 	r.work.dropFile(list)
 	r.work.openFile(list).hash = r.attempt.getChain().OutputList
 	r.openRun(r.attempt.getChain()).decryption.planEncryptedShares()
-	if r.fixture.runJobs(); countJobs[EncryptShare](r.fixture) != 2*firstCount {
-		t.Errorf("%d encrypted shares, expected %d", countJobs[EncryptShare](r.fixture), 2*firstCount)
+	if r.fixture.runJobs(); countJobs[job.EncryptShare](r.fixture) != 2*firstCount {
+		t.Errorf("%d encrypted shares, expected %d", countJobs[job.EncryptShare](r.fixture), 2*firstCount)
 	}
 }

@@ -6,12 +6,13 @@ import (
 	"slices"
 	"time"
 
+	"petrel.example/petrel/internal/machine/cascade/job"
 	"petrel.example/petrel/protocol"
 )
 
 // fileState is what this operator has of a file.
 type fileState struct {
-	File
+	job.File
 	nameID protocol.Hash
 	hash   protocol.Hash // Zero until the file is complete.
 	writer *task         // The running job that produces or downloads it.
@@ -21,36 +22,36 @@ type fileState struct {
 }
 
 // getNameID returns the value that stands for f in Status.FileNames.
-func (f File) getNameID() protocol.Hash {
+func getNameID(f job.File) protocol.Hash {
 	return sha256.Sum256(binary.BigEndian.AppendUint64(append(f.Scope[:], byte(f.Kind), byte(f.Operator), byte(f.Slice)), uint64(f.RowCount)))
 }
 
-func (w *workspace) openFile(file File) *fileState {
+func (w *workspace) openFile(file job.File) *fileState {
 	state := w.fileByKey[file]
 	if state == nil {
-		state = &fileState{File: file, nameID: file.getNameID()}
+		state = &fileState{File: file, nameID: getNameID(file)}
 		w.files, w.fileByKey[file] = append(w.files, state), state
 	}
 	return state
 }
 
 // getHash returns the hash of a complete file, and otherwise zero.
-func (w *workspace) getHash(file File) protocol.Hash {
+func (w *workspace) getHash(file job.File) protocol.Hash {
 	if state := w.fileByKey[file]; state != nil {
 		return state.hash
 	}
 	return protocol.Hash{}
 }
 
-func (w *workspace) isHeld(file File) bool { return !w.getHash(file).IsZero() }
+func (w *workspace) isHeld(file job.File) bool { return !w.getHash(file).IsZero() }
 
 // holdsFiles reports whether each of files is complete, and has the hash at its index in hashes.
-func (w *workspace) holdsFiles(files []File, hashes []protocol.Hash) bool {
-	return slices.EqualFunc(files, hashes, func(file File, hash protocol.Hash) bool { return !hash.IsZero() && w.getHash(file) == hash })
+func (w *workspace) holdsFiles(files []job.File, hashes []protocol.Hash) bool {
+	return slices.EqualFunc(files, hashes, func(file job.File, hash protocol.Hash) bool { return !hash.IsZero() && w.getHash(file) == hash })
 }
 
 // dropFile deletes the content of a file, and removes the tasks that read or write it.
-func (w *workspace) dropFile(file File) {
+func (w *workspace) dropFile(file job.File) {
 	state := w.fileByKey[file]
 	if state == nil {
 		return
@@ -61,7 +62,7 @@ func (w *workspace) dropFile(file File) {
 			w.removeTask(t)
 		}
 	}
-	w.env.Start(DropFile{w.round, file})
+	w.env.Start(job.DropFile{Round: w.round, File: file})
 }
 
 // dropFilesExcept forgets all files outside scopes, unless evidence is being checked against them.
@@ -80,8 +81,8 @@ func (w *workspace) dropFilesExcept(scopes []protocol.Hash) {
 }
 
 // offerFile starts an Offer, unless the round has started the same one.
-func (w *workspace) offerFile(file File, urgency Urgency, peers ...int) {
-	if offer := (Offer{w.round, file, newOperatorSet(peers...), urgency}); !w.offers[offer] {
+func (w *workspace) offerFile(file job.File, urgency job.Urgency, peers ...int) {
+	if offer := (job.Offer{Round: w.round, File: file, Peers: newOperatorSet(peers...), Urgency: urgency}); !w.offers[offer] {
 		w.offers[offer] = true
 		w.env.Start(offer)
 	}
@@ -97,10 +98,10 @@ func (w *workspace) listServedFiles() (nameIDs, hashes []protocol.Hash) {
 	return nameIDs, hashes
 }
 
-func (w *workspace) planPreload(file File) {
-	w.planTask(taskKey{kind: preloadTask, file: file}, func(t *task) Job {
-		t.inputs = []File{file}
-		return Preload{t.Task, file}
+func (w *workspace) planPreload(file job.File) {
+	w.planTask(taskKey{kind: preloadTask, file: file}, func(t *task) job.Job {
+		t.inputs = []job.File{file}
+		return job.Preload{Task: t.Task, File: file}
 	})
 }
 
@@ -110,7 +111,7 @@ func (w *workspace) planFileCheck(now progressTime, interval time.Duration) {
 	if now.since(w.filesCheckedAt) <= interval {
 		return
 	}
-	if t := w.planTask(taskKey{kind: fileCheckTask}, func(t *task) Job { return CheckFiles{t.Task} }); t.isDone() {
+	if t := w.planTask(taskKey{kind: fileCheckTask}, func(t *task) job.Job { return job.CheckFiles{Task: t.Task} }); t.isDone() {
 		w.filesCheckedAt = now
 		w.removeTask(t)
 	}

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"petrel.example/petrel/internal/machine/cascade/job"
 	"petrel.example/petrel/internal/machine/machinetest"
 	"petrel.example/petrel/protocol"
 )
@@ -13,19 +14,19 @@ func TestTranscriptTakesEachFileByItsName(t *testing.T) {
 	r := newGatedRound()
 	c := r.log.chains[1]
 	for _, s := range c.slices {
-		hint := File{Kind: HintFile, Scope: c.id, Operator: s.getCombiner()}
-		r.work.openFile(hint).hash = getTestHash(PlaintextFile, s.getCombiner())
+		hint := job.File{Kind: job.HintFile, Scope: c.id, Operator: s.getCombiner()}
+		r.work.openFile(hint).hash = getTestHash(job.PlaintextFile, s.getCombiner())
 	}
 	slices.Reverse(r.work.files)
 	r.receiveCheckShares(c.slices, protocol.Hash{})
-	var files []File
-	for _, job := range r.env.TakeEffects().Jobs {
-		if output, ok := job.(SetMix); ok {
+	var files []job.File
+	for _, spec := range r.env.TakeEffects().Jobs {
+		if output, ok := spec.(job.SetMix); ok {
 			files = output.Files
 		}
 	}
 	for _, s := range c.slices {
-		if !slices.Contains(files, s.getFile(PlaintextFile, s.getCombiner())) {
+		if !slices.Contains(files, s.getFile(job.PlaintextFile, s.getCombiner())) {
 			t.Errorf("SetMix.Files lacks the plaintexts of slice %d", s.index)
 		}
 	}
@@ -52,12 +53,12 @@ func TestSecondHashOfColumnADeletesNoFile(t *testing.T) {
 	r.receiveRecords(signAccusation(1, 1))
 	r.receiveRecords(newChainRecords(decidedInput, rosterOrder[:8]...).Records...)
 	f.runJobs()
-	column := r.attempt.last.lineage[0].getFile(ColumnAFile)
+	column := r.attempt.last.lineage[0].getFile(job.ColumnAFile)
 	proof := newChainRecords(decidedInput, rosterOrder[:7]...).Records[7].Proof
 	proof.Output.A[0]++
 	proof.Signature = machinetest.Sign(2, proof.Statement())
 	r.receiveRecords(Record{Proof: proof}, signAccusation(9, 9))
-	if r.work.getHash(column) != getTestHash(ColumnAFile, 2) || !r.hasAccused(2) {
+	if r.work.getHash(column) != getTestHash(job.ColumnAFile, 2) || !r.hasAccused(2) {
 		t.Errorf("the verified column has the hash %v, and its signer is accused: %t", r.work.getHash(column), r.hasAccused(2))
 	}
 }
@@ -74,7 +75,7 @@ func TestRelayIsNotBlamedForUncheckedBytes(t *testing.T) {
 	if sources := r.listSources(list); !slices.Equal(sources, []int{4}) {
 		t.Fatalf("sources %v, expected the relay 4", sources)
 	}
-	r.receiveClaims(getTestHash(ListFile, list.Operator), 4)
+	r.receiveClaims(getTestHash(job.ListFile, list.Operator), 4)
 	r.finishTask(fetchTask, list, protocol.Hash{9})
 	if failed := r.downloads.selector.GetFailedPeers(); failed.Contains(4) {
 		t.Errorf("the failed sources %09b include the relay 4", failed)

@@ -6,6 +6,7 @@ import (
 
 	"petrel.example/petrel/internal/machine"
 	"petrel.example/petrel/internal/machine/cascade/gate"
+	"petrel.example/petrel/internal/machine/cascade/job"
 	"petrel.example/petrel/internal/machine/machinetest"
 	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/protocol"
@@ -45,7 +46,7 @@ func newFixtureAt(self int) *fixture {
 	return f
 }
 
-func getTestHash(kind FileKind, operator int) protocol.Hash {
+func getTestHash(kind job.FileKind, operator int) protocol.Hash {
 	return protocol.Hash{10, byte(kind), byte(operator)}
 }
 
@@ -53,16 +54,16 @@ func getTestHash(kind FileKind, operator int) protocol.Hash {
 func (f *fixture) runJobs() {
 	for jobs := f.env.TakeEffects().Jobs; len(jobs) > 0; jobs = f.env.TakeEffects().Jobs {
 		f.jobs = append(f.jobs, jobs...)
-		for _, job := range jobs {
-			switch job := job.(type) {
-			case OpenInput:
-				f.HandleResult(Done{Task: job.Task, Hashes: []protocol.Hash{decidedInput.List}})
-			case Fetch:
-				f.HandleResult(Done{Task: job.Task, Hashes: []protocol.Hash{getTestHash(job.File.Kind, job.File.Operator)}})
-			case AddProof:
-				c := f.rounds[0].log.findChain(job.Record.Chain)
-				if f.rounds[0].work.findTask(job.Task).addedProvers.Len() == c.Position {
-					f.HandleResult(Done{Task: job.Task, Verdict: gate.Verdict{Chain: c.id, FirstList: decidedInput.List, LastList: c.OutputList, Proofs: c.listProofs()}})
+		for _, spec := range jobs {
+			switch spec := spec.(type) {
+			case job.OpenInput:
+				f.HandleResult(job.Done{Task: spec.Task, Hashes: []protocol.Hash{decidedInput.List}})
+			case job.Fetch:
+				f.HandleResult(job.Done{Task: spec.Task, Hashes: []protocol.Hash{getTestHash(spec.File.Kind, spec.File.Operator)}})
+			case job.AddProof:
+				c := f.rounds[0].log.findChain(spec.Record.Chain)
+				if f.rounds[0].work.findTask(spec.Task).addedProvers.Len() == c.Position {
+					f.HandleResult(job.Done{Task: spec.Task, Verdict: gate.Verdict{Chain: c.id, FirstList: decidedInput.List, LastList: c.OutputList, Proofs: c.listProofs()}})
 				}
 			}
 		}
@@ -70,8 +71,8 @@ func (f *fixture) runJobs() {
 }
 
 func countJobs[Job any](f *fixture) (count int) {
-	for _, job := range f.jobs {
-		if _, ok := job.(Job); ok {
+	for _, spec := range f.jobs {
+		if _, ok := spec.(Job); ok {
 			count++
 		}
 	}
@@ -86,14 +87,14 @@ func newChainRecords(input roundrecord.ChainInput, shufflers ...int) Records {
 		if stage = stage.NextStage(operator); i == 0 {
 			stage = input.FirstStage(0, operator)
 		}
-		stage.OutputList = getTestHash(ListFile, operator)
+		stage.OutputList = getTestHash(job.ListFile, operator)
 		records.Records = append(records.Records, Record{Stage: &roundrecord.SignedStage{Stage: stage, Signature: machinetest.Sign(operator, stage.Statement())}})
 	}
 	var previous roundrecord.Projection
 	for i, operator := range shufflers {
-		proof := roundrecord.ShuffleProof{Round: input.Round, Chain: stage.ID(), Position: i + 1, Operator: operator, Input: previous, Proof: getTestHash(ProofFile, operator)}
+		proof := roundrecord.ShuffleProof{Round: input.Round, Chain: stage.ID(), Position: i + 1, Operator: operator, Input: previous, Proof: getTestHash(job.ProofFile, operator)}
 		if proof.Position < len(shufflers) {
-			proof.Output = roundrecord.Projection{A: getTestHash(ColumnAFile, operator), B: getTestHash(ColumnBFile, operator)}
+			proof.Output = roundrecord.Projection{A: getTestHash(job.ColumnAFile, operator), B: getTestHash(job.ColumnBFile, operator)}
 		}
 		proof.Signature, previous = machinetest.Sign(operator, proof.Statement()), proof.Output
 		records.Records = append(records.Records, Record{Proof: &proof})
@@ -125,8 +126,8 @@ func newOpenedRound(self int) *testRun {
 	return r
 }
 
-func (r *testRun) finishTask(kind taskKind, file File, hashes ...protocol.Hash) {
-	r.fixture.HandleResult(Done{Task: r.work.taskByKey[taskKey{kind: kind, file: file}].Task, Hashes: hashes})
+func (r *testRun) finishTask(kind taskKind, file job.File, hashes ...protocol.Hash) {
+	r.fixture.HandleResult(job.Done{Task: r.work.taskByKey[taskKey{kind: kind, file: file}].Task, Hashes: hashes})
 }
 
 // finishInput also ends the input's Preload, whose duration would extend the budgets.
@@ -138,8 +139,8 @@ func (r *testRun) finishInput() {
 // finishShuffle supplies the predecessor's list, and completes the operator's own shuffle.
 func (r *testRun) finishShuffle() {
 	index := slices.Index(r.attempt.order, r.env.Self)
-	r.finishTask(fetchTask, r.attempt.lists[index], getTestHash(ListFile, r.attempt.order[index-1]))
-	r.finishTask(shuffleTask, r.attempt.lists[index+1], getTestHash(ListFile, r.env.Self), getTestHash(ColumnAFile, r.env.Self))
+	r.finishTask(fetchTask, r.attempt.lists[index], getTestHash(job.ListFile, r.attempt.order[index-1]))
+	r.finishTask(shuffleTask, r.attempt.lists[index+1], getTestHash(job.ListFile, r.env.Self), getTestHash(job.ColumnAFile, r.env.Self))
 }
 
 func (r *testRun) receiveRecords(records ...Record) {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"petrel.example/petrel/internal/machine"
+	"petrel.example/petrel/internal/machine/cascade/job"
 )
 
 // Relays and resumed downloads make the usual round fast, but malicious operators can use them to cause
@@ -37,9 +38,9 @@ func (c *Cascade) ReportDelayers(number uint64, delayers machine.OperatorSet) {
 }
 
 // offerLateFile puts the shufflers' copies of file before those of excluded operators.
-func (r *round) offerLateFile(file File) {
+func (r *round) offerLateFile(file job.File) {
 	if r.timing.isLate {
-		r.work.offerFile(file, UrgencyLateCopy, r.attempt.order...)
+		r.work.offerFile(file, job.UrgencyLateCopy, r.attempt.order...)
 	}
 }
 

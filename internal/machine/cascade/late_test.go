@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"petrel.example/petrel/internal/machine/cascade/job"
 	"petrel.example/petrel/protocol"
 )
 
@@ -13,7 +14,7 @@ func (r *testRun) makeLate() {
 }
 
 // listSources returns the peers from which file or a copy of it is downloading.
-func (r *testRun) listSources(file File) (peers []int) {
+func (r *testRun) listSources(file job.File) (peers []int) {
 	for _, t := range r.work.tasks {
 		if t.key.kind == fetchTask && t.state == taskRunning && t.key.file.GetOriginal() == file {
 			peers = append(peers, t.source)
@@ -45,7 +46,7 @@ func TestDelayerIsAccusedOnlyInLateRound(t *testing.T) {
 }
 
 func TestLateRoundDownloadsOverdueListFromAllHolders(t *testing.T) {
-	r, signedHash := newOpenedRound(1), getTestHash(ListFile, 2)
+	r, signedHash := newOpenedRound(1), getTestHash(job.ListFile, 2)
 	r.makeLate()
 	r.receiveRecords(newChainRecords(decidedInput, rosterOrder...).Records[0], signAccusation(7, 7))
 	r.receiveClaims(signedHash, 4, 5, 6, 7)
@@ -77,7 +78,7 @@ func TestLateShufflerTakesItsWholeInputFromOneSource(t *testing.T) {
 	r := newOpenedRound(3)
 	r.makeLate()
 	r.receiveRecords(newChainRecords(decidedInput, rosterOrder...).Records[0])
-	r.receiveClaims(getTestHash(ListFile, 2), 5)
+	r.receiveClaims(getTestHash(job.ListFile, 2), 5)
 	r.runFor(r.timing.getTurn())
 	if sources := r.work.openFile(r.attempt.lists[1]).supply.sources; sources != newOperatorSet(5) {
 		t.Errorf("the input has bytes from %09b, expected only from operator 5", sources)

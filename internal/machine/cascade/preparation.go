@@ -3,6 +3,8 @@ package cascade
 import (
 	"slices"
 	"time"
+
+	"petrel.example/petrel/internal/machine/cascade/job"
 )
 
 const (
@@ -52,7 +54,7 @@ func (c *Cascade) Prepare(rowCount int) {
 		p.precomputedRowCount = 0
 	} else if growth := rowCount - p.precomputedRowCount; growth != 0 {
 		// The margin covers the submissions that arrive before the next call.
-		c.env.Start(Precompute{RowCount: rowCount + min(2*max(growth, 0), rowCount/4)})
+		c.env.Start(job.Precompute{RowCount: rowCount + min(2*max(growth, 0), rowCount/4)})
 		p.precomputedRowCount = rowCount
 	}
 }
@@ -107,6 +109,6 @@ func (c *Cascade) warmUpPredecessors(round uint64) {
 		}
 	}
 	if c.stragglers.probes.linkRate > defaultLinkRate {
-		c.env.Start(WarmUp{peers})
+		c.env.Start(job.WarmUp{Peers: peers})
 	}
 }

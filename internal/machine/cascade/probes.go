@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"petrel.example/petrel/internal/machine"
+	"petrel.example/petrel/internal/machine/cascade/job"
 	"petrel.example/petrel/protocol"
 )
 
@@ -79,11 +80,11 @@ func (p *linkProbes) start(rowCount int, isConclusive bool) {
 	p.running = probeRun{startedAt: p.env.Uptime, size: size, previousLinkRate: p.linkRate,
 		measuresRate: isLarge, isConclusive: isLarge && isConclusive, batchSizes: map[int]int64{}, pending: selectPeers(p.env)}
 	for peer := range p.running.pending.All() {
-		job := Probe{Peer: peer, Size: size, Timeout: probeTimeout, LinkShare: 1 / float64(p.env.OperatorCount()-1)}
+		spec := job.Probe{Peer: peer, Size: size, Timeout: probeTimeout, LinkShare: 1 / float64(p.env.OperatorCount()-1)}
 		if p.slowPeers.Contains(peer) {
-			job.UploadSize = size
+			spec.UploadSize = size
 		}
-		p.env.Start(job)
+		p.env.Start(spec)
 	}
 }
 
@@ -98,7 +99,7 @@ func (p *linkProbes) measureDuringRound(rowCount int, isDelayed bool) {
 }
 
 // handleResult returns Speed.ReceiveTime at the end of a run before a large round, and otherwise 0.
-func (p *linkProbes) handleResult(result ProbeEnded) time.Duration {
+func (p *linkProbes) handleResult(result job.ProbeEnded) time.Duration {
 	run := &p.running
 	run.addResult(result, max(p.env.Uptime-run.startedAt, time.Millisecond), p.env.Quorum()-1)
 	if run.hasPassed(result.Peer) {
@@ -128,7 +129,7 @@ func (p *linkProbes) updateLinkRate() {
 
 // addResult updates the rate once peerCount peers have completed their probes. If that many have
 // sent only a part, the bytes give the rate. If fewer have sent anything, the run has measured nothing.
-func (r *probeRun) addResult(result ProbeEnded, elapsed time.Duration, peerCount int) {
+func (r *probeRun) addResult(result job.ProbeEnded, elapsed time.Duration, peerCount int) {
 	if r.pending.Remove(result.Peer); result.IsComplete {
 		r.completed.Add(result.Peer)
 	}

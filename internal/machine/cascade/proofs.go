@@ -5,6 +5,7 @@ import (
 
 	"petrel.example/petrel/internal/machine"
 	"petrel.example/petrel/internal/machine/cascade/gate"
+	"petrel.example/petrel/internal/machine/cascade/job"
 	"petrel.example/petrel/internal/machine/cascade/sources"
 	"petrel.example/petrel/internal/roundrecord"
 )
@@ -41,7 +42,7 @@ func (r *round) isViable(c *chain) bool {
 func (r *round) listHeldProvers(c *chain) (provers machine.OperatorSet) {
 	isMissing := func(d download) bool { return d.hash.IsZero() || r.work.getHash(d.file) != d.hash }
 	for index, s := range c.lineage {
-		if !slices.ContainsFunc(c.listProofFiles(index), isMissing) && (s != c.stage || r.work.getHash(c.getFile(ListFile)) == c.OutputList) {
+		if !slices.ContainsFunc(c.listProofFiles(index), isMissing) && (s != c.stage || r.work.getHash(c.getFile(job.ListFile)) == c.OutputList) {
 			provers.Add(s.Operator)
 		}
 	}
@@ -49,7 +50,7 @@ func (r *round) listHeldProvers(c *chain) (provers machine.OperatorSet) {
 }
 
 func (r *round) getLastListDownload(c *chain) download {
-	return download{file: c.getFile(ListFile), hash: c.OutputList, origin: c.Operator, relay: r.findRelay(c.Operator, 0)}
+	return download{file: c.getFile(job.ListFile), hash: c.OutputList, origin: c.Operator, relay: r.findRelay(c.Operator, 0)}
 }
 
 // planOwnProof proves the stage own, whose secrets the mixer holds, for the chain c.
@@ -62,21 +63,21 @@ func (r *round) planOwnProof(c *chain, own *stage) {
 		}
 		return
 	}
-	proved := r.work.planTask(key, func(t *task) Job {
-		job := Prove{Task: t.Task, Stages: c.listStages(), Position: own.Position, Proof: key.file}
-		t.inputs, t.outputs = []File{own.getFile(ListFile)}, []File{job.Proof}
+	proved := r.work.planTask(key, func(t *task) job.Job {
+		spec := job.Prove{Task: t.Task, Stages: c.listStages(), Position: own.Position, Proof: key.file}
+		t.inputs, t.outputs = []job.File{own.getFile(job.ListFile)}, []job.File{spec.Proof}
 		if own != c.stage {
-			job.ColumnB = files[1].file
-			t.outputs = append(t.outputs, job.ColumnB)
+			spec.ColumnB = files[1].file
+			t.outputs = append(t.outputs, spec.ColumnB)
 		}
 		if own.Position == 1 {
-			job.Hint = c.getHintFile()
-			t.outputs = append(t.outputs, job.Hint)
+			spec.Hint = c.getHintFile()
+			t.outputs = append(t.outputs, spec.Hint)
 		}
 		for _, file := range t.outputs {
-			r.work.offerFile(file, UrgencyProof, r.attempt.predecessors...)
+			r.work.offerFile(file, job.UrgencyProof, r.attempt.predecessors...)
 		}
-		return job
+		return spec
 	})
 	if proved.isDone() {
 		proof := roundrecord.ShuffleProof{Round: r.number, Chain: c.id, Position: own.Position, Operator: r.env.Self,
@@ -96,14 +97,14 @@ func (r *round) isProving() bool {
 func (r *round) planChain(c *chain) {
 	requestFile := func(d download) sources.State {
 		// The last shuffler sends its proof after its list, of which it may have to send every copy.
-		isBehindList := d.origin == c.Operator && d.file.Kind == ProofFile && r.work.getHash(c.getFile(ListFile)) != c.OutputList
+		isBehindList := d.origin == c.Operator && d.file.Kind == job.ProofFile && r.work.getHash(c.getFile(job.ListFile)) != c.OutputList
 		d.isOptional = c != r.attempt.getChain() || isBehindList
 		return r.downloads.request(d)
 	}
 	isListHeld, heldProvers := requestFile(r.getLastListDownload(c)) == sources.Held, r.listHeldProvers(c)
 	for index, s := range c.lineage {
 		for _, d := range c.listProofFiles(index) {
-			if requestFile(d); d.file.Kind == ColumnBFile && !r.isProving() {
+			if requestFile(d); d.file.Kind == job.ColumnBFile && !r.isProving() {
 				r.work.planPreload(d.file)
 			}
 		}
@@ -135,24 +136,24 @@ func (r *round) planChain(c *chain) {
 	}
 }
 
-func (r *round) openGate(c *chain) (GatedList, error) {
+func (r *round) openGate(c *chain) (job.GatedList, error) {
 	input, err := r.decisions.GetReleasedInput(r.input)
 	if err != nil {
-		return GatedList{}, err
+		return job.GatedList{}, err
 	}
 	verified := r.openRun(c).verified
-	if verified == nil || r.work.getHash(c.getFile(ListFile)) != c.OutputList {
-		return GatedList{}, gate.ErrUnverified
+	if verified == nil || r.work.getHash(c.getFile(job.ListFile)) != c.OutputList {
+		return job.GatedList{}, gate.ErrUnverified
 	}
 	list, err := gate.Open(input, *verified)
-	return GatedList{list, c.getFile(ListFile)}, err
+	return job.NewGatedList(list, c.getFile(job.ListFile)), err
 }
 
 // planVerification gives the verifier each linked proof whose files are held.
 func (r *round) planVerification(c *chain, heldProvers machine.OperatorSet) {
-	t := r.work.planTask(taskKey{kind: verifyTask, file: c.getChainFile(ProofFile, 0)}, func(t *task) Job {
-		t.inputs = []File{r.getInputFile(), c.getFile(ListFile)}
-		return VerifyChain{Task: t.Task, Last: c.Stage, FirstList: t.inputs[0], LastList: t.inputs[1], Hint: c.getHintFile()}
+	t := r.work.planTask(taskKey{kind: verifyTask, file: c.getChainFile(job.ProofFile, 0)}, func(t *task) job.Job {
+		t.inputs = []job.File{r.getInputFile(), c.getFile(job.ListFile)}
+		return job.VerifyChain{Task: t.Task, Last: c.Stage, FirstList: t.inputs[0], LastList: t.inputs[1], Hint: c.getHintFile()}
 	})
 	if r.openRun(c).isRejected = t.isRejected(); t.isDone() {
 		r.acceptVerdict(c, t)
@@ -162,12 +163,12 @@ func (r *round) planVerification(c *chain, heldProvers machine.OperatorSet) {
 			continue
 		}
 		t.addedProvers.Add(s.Operator)
-		job := AddProof{Task: t.Task, Record: *c.proofs[index]}
+		spec := job.AddProof{Task: t.Task, Record: *c.proofs[index]}
 		for i, d := range c.listProofFiles(index) {
-			*[]*File{&job.Proof, &job.ColumnB, &job.ColumnA}[i] = d.file
+			*[]*job.File{&spec.Proof, &spec.ColumnB, &spec.ColumnA}[i] = d.file
 			t.inputs = append(t.inputs, d.file)
 		}
-		r.env.Start(job)
+		r.env.Start(spec)
 	}
 }
 

@@ -1,6 +1,10 @@
 package cascade
 
-import "time"
+import (
+	"time"
+
+	"petrel.example/petrel/internal/machine/cascade/job"
+)
 
 // maxAssistanceBudgets bounds, in budgets, how long a published round is kept for peers.
 const maxAssistanceBudgets = 3
@@ -42,5 +46,5 @@ func (c *Cascade) planPublishedRound() {
 func (c *Cascade) discardPublishedRounds() {
 	c.published = nil
 	c.decisions.Forget(c.forgottenRound)
-	c.env.Start(Discard{c.forgottenRound})
+	c.env.Start(job.Discard{LastRound: c.forgottenRound})
 }

@@ -1,6 +1,10 @@
 package cascade
 
-import "slices"
+import (
+	"slices"
+
+	"petrel.example/petrel/internal/machine/cascade/job"
+)
 
 func (r *round) usesRelays() bool {
 	return r.input.RowCount >= r.options.MinRelayedRowCount && !r.timing.isLate
@@ -46,9 +50,9 @@ func (r *round) planBypasses() {
 		bypass := r.findBypass(list.Operator, receiver)
 		if bypass == r.env.Self {
 			r.downloads.requestFromProducer(list)
-			r.work.offerFile(list, UrgencyCascade, receiver)
+			r.work.offerFile(list, job.UrgencyCascade, receiver)
 		} else if bypass != 0 && list.Operator == r.env.Self {
-			r.work.offerFile(list, UrgencyCascade, bypass)
+			r.work.offerFile(list, job.UrgencyCascade, bypass)
 		}
 	}
 }

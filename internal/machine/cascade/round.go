@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"petrel.example/petrel/internal/machine"
+	"petrel.example/petrel/internal/machine/cascade/job"
 	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/protocol"
 )
@@ -73,8 +74,8 @@ func (r *round) setInput(root protocol.Hash, rowCount int) {
 	r.input, r.attempt = roundrecord.ChainInput{Round: r.number, InputRoot: root, RowCount: rowCount}, attempt{}
 }
 
-func (r *round) getInputFile() File {
-	return File{Kind: ListFile, RowCount: r.input.RowCount, Scope: r.input.InputRoot}
+func (r *round) getInputFile() job.File {
+	return job.File{Kind: job.ListFile, RowCount: r.input.RowCount, Scope: r.input.InputRoot}
 }
 
 // advanceTime charges the waits of the last pass. Budgets are charged only while peers can be
@@ -141,9 +142,9 @@ func (r *round) planTasks() {
 // planInput reports whether the input list is held.
 func (r *round) planInput() bool {
 	file := r.getInputFile()
-	opened := r.work.planTask(taskKey{kind: openTask, file: file}, func(t *task) Job {
-		t.outputs = []File{file}
-		return OpenInput{t.Task, file}
+	opened := r.work.planTask(taskKey{kind: openTask, file: file}, func(t *task) job.Job {
+		t.outputs = []job.File{file}
+		return job.OpenInput{Task: t.Task, Output: file}
 	})
 	if opened.isDone() {
 		r.input.List = opened.Hashes[0]

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"petrel.example/petrel/internal/machine"
+	"petrel.example/petrel/internal/machine/cascade/job"
 	"petrel.example/petrel/protocol"
 )
 
@@ -42,9 +43,9 @@ func (s Status) hasSameNeeds(other Status) bool {
 }
 
 // hasFile compares the name too, because a malicious operator can put one content under several names.
-func (s *Status) hasFile(file File, hash protocol.Hash) bool {
+func (s *Status) hasFile(file job.File, hash protocol.Hash) bool {
 	for index := range s.Files {
-		if s.Files[index] == hash && (index >= len(s.FileNames) || s.FileNames[index] == file.getNameID()) {
+		if s.Files[index] == hash && (index >= len(s.FileNames) || s.FileNames[index] == getNameID(file)) {
 			return true
 		}
 	}
@@ -115,7 +116,7 @@ func (e *statusExchange) sendMissingRecords(log *recordLog, peers []int) {
 }
 
 // listHolders returns those of peers that say they have file, with the content hash.
-func (e *statusExchange) listHolders(file File, hash protocol.Hash, peers []int) (holders []int) {
+func (e *statusExchange) listHolders(file job.File, hash protocol.Hash, peers []int) (holders []int) {
 	for _, peer := range peers {
 		if !hash.IsZero() && e.byPeer[peer].hasFile(file, hash) {
 			holders = append(holders, peer)

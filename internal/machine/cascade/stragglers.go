@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"petrel.example/petrel/internal/machine"
+	"petrel.example/petrel/internal/machine/cascade/job"
 )
 
 const (
@@ -90,7 +91,7 @@ func (s *stragglers) reportSpeed(measured Speed) {
 func (s *stragglers) startMeasurement() {
 	if !s.isMeasuring {
 		s.isMeasuring, s.measurementStartedAt, s.nextReportAt = true, s.env.Uptime, s.env.Uptime+statusInterval
-		s.env.Start(MeasureSpeed{RowCount: measuredRowCount})
+		s.env.Start(job.MeasureSpeed{RowCount: measuredRowCount})
 	}
 }
 
@@ -102,7 +103,7 @@ func (s *stragglers) reportRunningMeasurement() {
 	}
 }
 
-func (s *stragglers) endMeasurement(result SpeedMeasured) {
+func (s *stragglers) endMeasurement(result job.SpeedMeasured) {
 	s.isMeasuring = false
 	s.reportSpeed(Speed{DecodeTime: result.RowDecodeTime})
 }

@@ -5,28 +5,29 @@ import (
 	"testing"
 	"time"
 
+	"petrel.example/petrel/internal/machine/cascade/job"
 	"petrel.example/petrel/protocol"
 )
 
 const probedRowCount = 60_000
 
 // runProbes starts the probes before the cutoff of round. Those of slowPeers time out, and the others end after duration.
-func (f *fixture) runProbes(round uint64, duration time.Duration, slowPeers ...int) (probes []Probe) {
+func (f *fixture) runProbes(round uint64, duration time.Duration, slowPeers ...int) (probes []job.Probe) {
 	f.Prepare(probedRowCount)
 	f.env.Wall = f.env.Network.Cutoff(round).Add(-probeLead)
 	f.env.Uptime += planInterval
 	f.Tick()
 	f.env.Uptime += duration
-	for _, job := range f.env.TakeEffects().Jobs {
-		if probe, ok := job.(Probe); ok {
+	for _, spec := range f.env.TakeEffects().Jobs {
+		if probe, ok := spec.(job.Probe); ok {
 			if probes = append(probes, probe); !slices.Contains(slowPeers, probe.Peer) {
-				f.HandleResult(ProbeEnded{Peer: probe.Peer, IsComplete: true})
+				f.HandleResult(job.ProbeEnded{Peer: probe.Peer, IsComplete: true})
 			}
 		}
 	}
 	f.env.Uptime += probeTimeout - duration
 	for _, peer := range slowPeers {
-		f.HandleResult(ProbeEnded{Peer: peer})
+		f.HandleResult(job.ProbeEnded{Peer: peer})
 	}
 	return probes
 }
@@ -103,7 +104,7 @@ func TestBusyEntryPassesItsProbe(t *testing.T) {
 	f.stragglers.probes.start(probedRowCount, true)
 	f.ObserveBatch(3, maxProbeSize/protocol.SubmissionSize)
 	for peer := 2; peer <= 9; peer++ {
-		f.HandleResult(ProbeEnded{Peer: peer, IsComplete: peer > 3})
+		f.HandleResult(job.ProbeEnded{Peer: peer, IsComplete: peer > 3})
 	}
 	if actual := selectOperators(f.env, f.IsStraggler); actual != newOperatorSet(2) {
 		t.Errorf("stragglers %09b, expected only operator 2", actual)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"petrel.example/petrel/internal/machine"
+	"petrel.example/petrel/internal/machine/cascade/job"
 	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/protocol"
 )
@@ -39,7 +40,7 @@ const (
 // taskKey says what a job is for. At most one job exists for a key.
 type taskKey struct {
 	kind    taskKind
-	file    File
+	file    job.File
 	content protocol.Hash // Of the plaintexts that the job is for.
 	// operators are those whose shares a check uses, or whom evidence accuses.
 	operators machine.OperatorSet
@@ -56,10 +57,10 @@ const (
 // task is a job. A running task is cancelled by the first pass that does not plan
 // it. A finished one keeps its result until one of its files is dropped.
 type task struct {
-	Done            // Only its Task is set while the job runs.
+	job.Done        // Only its Task is set while the job runs.
 	key             taskKey
 	state           taskState
-	inputs, outputs []File
+	inputs, outputs []job.File
 	startedAt       time.Duration
 	isPlanned       bool
 	// rejectedOperator is Rejected.Operator.
@@ -74,7 +75,7 @@ func (t *task) isDone() bool     { return t != nil && t.state == taskDone }
 func (t *task) isRejected() bool { return t != nil && t.state == taskRejected }
 
 // taskResult is a result that belongs to the cascade.
-type taskResult interface{ GetTask() Task }
+type taskResult interface{ GetTask() job.Task }
 
 // workspace holds the jobs of a round, and the files that they read and write.
 type workspace struct {
@@ -86,8 +87,8 @@ type workspace struct {
 	retryAt    time.Duration
 
 	files          []*fileState
-	fileByKey      map[File]*fileState
-	offers         map[Offer]bool
+	fileByKey      map[job.File]*fileState
+	offers         map[job.Offer]bool
 	filesCheckedAt progressTime
 
 	// shuffleTime and proofTime are this machine's times for that work. Work that peers cause can lengthen them.
@@ -100,7 +101,7 @@ type workspace struct {
 }
 
 func newWorkspace(env *machine.Env, round uint64) *workspace {
-	return &workspace{env: env, round: round, taskByKey: map[taskKey]*task{}, fileByKey: map[File]*fileState{}, offers: map[Offer]bool{}}
+	return &workspace{env: env, round: round, taskByKey: map[taskKey]*task{}, fileByKey: map[job.File]*fileState{}, offers: map[job.Offer]bool{}}
 }
 
 // delayJobs starts no job for retryDelay.
@@ -110,21 +111,21 @@ func (w *workspace) areJobsDelayed() bool { return w.env.Uptime < w.retryAt }
 
 // planTask keeps the task for key, or starts it with the job of newJob, which also
 // sets the task's files. It returns nil if a recent failure delays the start.
-func (w *workspace) planTask(key taskKey, newJob func(*task) Job) *task {
+func (w *workspace) planTask(key taskKey, newJob func(*task) job.Job) *task {
 	t := w.taskByKey[key]
 	if t == nil {
 		if w.areJobsDelayed() {
 			return nil
 		}
 		w.lastTaskID++
-		t = &task{Done: Done{Task: Task{w.round, w.lastTaskID}}, key: key, startedAt: w.env.Uptime}
-		job := newJob(t)
+		t = &task{Done: job.Done{Task: job.Task{Round: w.round, ID: w.lastTaskID}}, key: key, startedAt: w.env.Uptime}
+		spec := newJob(t)
 		w.dropOutputs(t)
 		w.tasks, w.taskByKey[key] = append(w.tasks, t), t
 		for _, file := range t.outputs {
 			w.openFile(file).writer = t
 		}
-		w.env.Start(job)
+		w.env.Start(spec)
 	}
 	t.isPlanned = true
 	return t
@@ -138,7 +139,7 @@ func (w *workspace) removeTask(t *task) {
 	delete(w.taskByKey, t.key)
 	w.tasks = slices.DeleteFunc(slices.Clone(w.tasks), func(other *task) bool { return other == t }) // Callers iterate over the old slice.
 	if t.state == taskRunning {
-		w.env.Start(Cancel{t.Task})
+		w.env.Start(job.Cancel{Task: t.Task})
 		w.releaseOutputs(t)
 		w.dropOutputs(t)
 	}
@@ -172,7 +173,7 @@ func (w *workspace) cancelUnplannedTasks() {
 }
 
 // findTask returns nil if the task has been removed.
-func (w *workspace) findTask(id Task) *task {
+func (w *workspace) findTask(id job.Task) *task {
 	if index := slices.IndexFunc(w.tasks, func(t *task) bool { return t.Task == id }); index >= 0 {
 		return w.tasks[index]
 	}
@@ -186,7 +187,7 @@ func (w *workspace) handleResult(result taskResult) (hasDamagedFiles bool) {
 		return false
 	}
 	switch result := result.(type) {
-	case Done:
+	case job.Done:
 		w.shuffleTime = max(w.shuffleTime, decodesPerStep*result.DecodeTime)
 		w.hasProved = w.hasProved || t.key.kind == proveTask
 		t.state, t.Done = taskDone, result
@@ -194,16 +195,16 @@ func (w *workspace) handleResult(result taskResult) (hasDamagedFiles bool) {
 		for i, file := range t.outputs {
 			w.openFile(file).hash = result.Hashes[i]
 		}
-	case Rejected:
+	case job.Rejected:
 		t.state, t.rejectedOperator = taskRejected, result.Operator
-		if t.key.kind == evidenceTask && t.key.file.Kind != ShareFile { // An invalid share does not spoil the chain.
+		if t.key.kind == evidenceTask && t.key.file.Kind != job.ShareFile { // An invalid share does not spoil the chain.
 			w.cheaters |= t.key.operators
 		}
 		w.releaseOutputs(t)
 		partial := *t
 		t.outputs = nil
 		w.dropOutputs(&partial)
-	case Failed:
+	case job.Failed:
 		w.delayJobs()
 		w.removeTask(t)
 		for _, file := range result.DamagedFiles {
@@ -223,7 +224,7 @@ func (w *workspace) observeJobDurations() {
 			w.proofTime = max(w.proofTime, elapsed)
 		case t.key.kind == shuffleTask && !w.isHeld(t.inputs[0]):
 			t.startedAt = w.env.Uptime // Until then, its pace is the sender's.
-		case t.key.kind == shuffleTask, t.key.kind == preloadTask && t.key.file.Operator == 0, t.key.kind == evidenceTask && t.key.file.Kind == ListFile:
+		case t.key.kind == shuffleTask, t.key.kind == preloadTask && t.key.file.Operator == 0, t.key.kind == evidenceTask && t.key.file.Kind == job.ListFile:
 			w.shuffleTime = max(w.shuffleTime, elapsed)
 		}
 	}
@@ -237,17 +238,17 @@ func (w *workspace) getStep() time.Duration { return max(w.shuffleTime, w.proofT
 
 // planEvidence checks evidence once inputs, which are parallel to its Files, are held, and reports
 // whether it has been refuted. file tells the evidence apart from other evidence against operator.
-func (w *workspace) planEvidence(file File, operator int, inputs []File, newEvidence func() roundrecord.Evidence) bool {
+func (w *workspace) planEvidence(file job.File, operator int, inputs []job.File, newEvidence func() roundrecord.Evidence) bool {
 	key := taskKey{kind: evidenceTask, file: file, operators: newOperatorSet(operator)}
-	job := CheckEvidence{Files: inputs}
+	spec := job.CheckEvidence{Files: inputs}
 	if w.taskByKey[key] == nil {
-		if job.Evidence = newEvidence(); !w.holdsFiles(inputs, job.Evidence.Files()) {
+		if spec.Evidence = newEvidence(); !w.holdsFiles(inputs, spec.Evidence.Files()) {
 			return false
 		}
 	}
-	return w.planTask(key, func(t *task) Job {
-		t.inputs, job.Task = job.Files, t.Task
-		return job
+	return w.planTask(key, func(t *task) job.Job {
+		t.inputs, spec.Task = spec.Files, t.Task
+		return spec
 	}).isDone()
 }
 

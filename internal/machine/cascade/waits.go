@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"petrel.example/petrel/internal/machine/cascade/job"
 	"petrel.example/petrel/internal/machine/cascade/sources"
 	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/protocol"
@@ -39,16 +40,16 @@ func (r *round) awaitComputation(peer int, scope protocol.Hash, allowance time.D
 
 // planPublication reports whether the list of sender is held, and decodes.
 func (r *round) planPublication(sender *stage, receiver int) bool {
-	list := sender.getFile(ListFile)
+	list := sender.getFile(job.ListFile)
 	return r.awaitList(sender, sender.Operator, receiver) &&
-		r.work.planEvidence(list, sender.Operator, []File{list}, func() roundrecord.Evidence { return roundrecord.NewBadListEvidence(sender.record) })
+		r.work.planEvidence(list, sender.Operator, []job.File{list}, func() roundrecord.Evidence { return roundrecord.NewBadListEvidence(sender.record) })
 }
 
 // awaitList reports whether the list of s is held. Its origin is in dispute with opponent.
 func (r *round) awaitList(s *stage, origin, opponent int) bool {
 	// The other operators share what all offers leave. Malicious operators could accumulate offers to them, and starve honest transfers later.
-	r.work.offerFile(s.getFile(ListFile), UrgencyProof, opponent)
-	d := download{file: s.getFile(ListFile), hash: s.OutputList, origin: origin, relay: r.findRelay(origin, opponent)}
+	r.work.offerFile(s.getFile(job.ListFile), job.UrgencyProof, opponent)
+	d := download{file: s.getFile(job.ListFile), hash: s.OutputList, origin: origin, relay: r.findRelay(origin, opponent)}
 	if origin == s.Operator {
 		d.earlierCopyCount = r.countEarlierCopies(s)
 	}
@@ -117,7 +118,7 @@ func (r *round) resolveDispute(c *chain, index int) {
 	if !r.awaitList(sender, receiver, sender.Operator) {
 		return
 	}
-	projection, inputs := c.getChainFile(ColumnBFile, sender.Operator), []File{sender.getFile(ListFile)}
+	projection, inputs := c.getChainFile(job.ColumnBFile, sender.Operator), []job.File{sender.getFile(job.ListFile)}
 	r.work.planEvidence(projection, sender.Operator, inputs, func() roundrecord.Evidence {
 		return roundrecord.NewBadOutputProjectionEvidence(c.listStages(), *c.proofs[index-1])
 	})

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"petrel.example/petrel/internal/machine/cascade/job"
 	"petrel.example/petrel/protocol"
 )
 
@@ -15,7 +16,7 @@ func (r *testRun) announceFile(hash protocol.Hash, holders ...int) {
 }
 
 // getSource returns the peer from which file is being fetched, or 0.
-func (r *testRun) getSource(file File) int {
+func (r *testRun) getSource(file job.File) int {
 	if t := r.work.taskByKey[taskKey{kind: fetchTask, file: file}]; t != nil {
 		return t.source
 	}
@@ -26,12 +27,12 @@ func (r *testRun) getSource(file File) int {
 func TestSlowWrongListsDoNotOutlastTheReceiversBudget(t *testing.T) {
 	r := newOpenedRound(6)
 	r.receiveRecords(newChainRecords(decidedInput, 2, 3, 4, 5).Records...)
-	r.announceFile(getTestHash(ListFile, 5), 1, 2, 3, 4)
+	r.announceFile(getTestHash(job.ListFile, 5), 1, 2, 3, 4)
 	for list := r.attempt.lists[4]; r.getSource(list) != 1; r.runFor(planInterval) {
 		if fetch := r.work.openFile(list).writer; fetch != nil {
-			r.fixture.HandleResult(Progress{fetch.Task, 99, 100})
+			r.fixture.HandleResult(job.Progress{Task: fetch.Task, HeldSize: 99, Size: 100})
 			r.runFor(r.timing.step)
-			r.fixture.HandleResult(Done{Task: fetch.Task, Hashes: []protocol.Hash{{99}}})
+			r.fixture.HandleResult(job.Done{Task: fetch.Task, Hashes: []protocol.Hash{{99}}})
 		}
 		if r.statuses.complaint.IsZero() && r.env.Uptime > r.timing.getTurn() {
 			t.Fatalf("no complaint after %v, expected one within %v", r.env.Uptime, r.timing.getTurn())
@@ -51,7 +52,7 @@ func newWitnessRound() *testRun {
 // The receiver complains, and no source serves the list of operator 6.
 func TestOriginIsAccusedOnlyAfterItWasAsked(t *testing.T) {
 	r := newWitnessRound()
-	r.announceFile(getTestHash(ListFile, 6), 2, 6, 8, 9)
+	r.announceFile(getTestHash(job.ListFile, 6), 2, 6, 8, 9)
 	r.fixture.HandleMessage(7, Status{Round: testRound, Complaint: r.attempt.last.id})
 	if source := r.getSource(r.attempt.lists[5]); source != 6 {
 		t.Fatalf("the first request went to operator %d, expected 6", source)
@@ -70,8 +71,8 @@ func TestNothingRefillsABudget(t *testing.T) {
 	// The receiver complains, and then an exclusion after it starts a new attempt.
 	r.fixture.HandleMessage(7, Status{Round: testRound, Complaint: r.attempt.last.id})
 	list := r.attempt.lists[5]
-	r.finishTask(fetchTask, list, getTestHash(ListFile, 6))
-	r.fixture.HandleResult(Done{Task: r.work.taskByKey[taskKey{kind: evidenceTask, file: list, operators: newOperatorSet(6)}].Task})
+	r.finishTask(fetchTask, list, getTestHash(job.ListFile, 6))
+	r.fixture.HandleResult(job.Done{Task: r.work.taskByKey[taskKey{kind: evidenceTask, file: list, operators: newOperatorSet(6)}].Task})
 	r.runFor(r.timing.getBudget() * 2 / 5)
 	r.receiveRecords(signAccusation(9, 9))
 	if r.runFor(r.timing.getBudget() / 5); r.hasAccused(7) {

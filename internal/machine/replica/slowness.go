@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"petrel.example/petrel/internal/machine"
-	"petrel.example/petrel/internal/machine/cascade"
+	"petrel.example/petrel/internal/machine/cascade/job"
 	"petrel.example/petrel/protocol"
 )
 
@@ -46,7 +46,7 @@ func (r *Replica) checkSlowness() {
 	hasBacklog := r.env.Wall.Sub(r.env.Network.Cutoff(r.publishedRound+2)) >= minBacklogTime
 	if !s.isSelfTestRunning && (!isMixing || hasBacklog) && now >= s.selfTestStartTime+selfTestInterval {
 		s.isSelfTestRunning, s.selfTestStartTime = true, now
-		r.env.Start(cascade.MeasureSpeed{RowCount: selfTestRowCount, DiagnosedRound: selfTestRound})
+		r.env.Start(job.MeasureSpeed{RowCount: selfTestRowCount, DiagnosedRound: selfTestRound})
 	}
 	if isLate := s.syncTime >= maxLocalDelay || s.isSelfTestRunning && now >= s.selfTestStartTime+maxLocalDelay; isLate && now >= s.nextDelayTime {
 		s.nextDelayTime = now + maxLocalDelay
@@ -68,7 +68,7 @@ func (r *Replica) checkSlowness() {
 
 // endSelfTest reports whether result is that of a self-test.
 func (r *Replica) endSelfTest(result machine.Result) bool {
-	measured, isMeasurement := result.(cascade.SpeedMeasured)
+	measured, isMeasurement := result.(job.SpeedMeasured)
 	if !isMeasurement || measured.DiagnosedRound != selfTestRound {
 		return false
 	}

@@ -6,7 +6,7 @@ import (
 
 	"petrel.example/petrel/internal/crypto/cryptotest"
 	"petrel.example/petrel/internal/crypto/group"
-	"petrel.example/petrel/internal/machine/cascade"
+	"petrel.example/petrel/internal/machine/cascade/job"
 	"petrel.example/petrel/internal/peer/bulk"
 )
 
@@ -19,7 +19,7 @@ func TestCopiesGetNoPrecomputedPads(t *testing.T) {
 			CountDistinctRows: func() int { return distinctCount },
 		})
 		defer m.Close()
-		m.Start(cascade.Precompute{RowCount: rowCount})
+		m.Start(job.Precompute{RowCount: rowCount})
 		m.workers.Wait()
 		return reflect.ValueOf(m.pool).Elem().FieldByName("chunks").Len()
 	}

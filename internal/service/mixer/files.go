@@ -14,7 +14,7 @@ import (
 	"petrel.example/petrel/internal/crypto/elgamal"
 	"petrel.example/petrel/internal/crypto/group"
 	"petrel.example/petrel/internal/crypto/shuffle"
-	"petrel.example/petrel/internal/machine/cascade"
+	"petrel.example/petrel/internal/machine/cascade/job"
 	"petrel.example/petrel/internal/peer/bulk"
 	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/protocol"
@@ -40,26 +40,26 @@ func getColumnsSize(columnCount int) func(int) int64 {
 	return func(rowCount int) int64 { return int64(rowCount) * int64(columnCount) * group.PointSize }
 }
 
-var fileKinds = map[cascade.FileKind]struct {
+var fileKinds = map[job.FileKind]struct {
 	name        string
 	getSize     func(rowCount int) int64
 	columnCount int // Positive for the files that elgamal.Columns reads.
 	// isPublished is set if files of this kind normally enter the transcript.
 	isPublished bool
 }{
-	cascade.ListFile:      {"list", getColumnsSize(elgamal.ColumnCount), elgamal.ColumnCount, false},
-	cascade.ColumnAFile:   {"column-a", getColumnsSize(1), 1, true},
-	cascade.ColumnBFile:   {"column-b", getColumnsSize(1), 1, true},
-	cascade.HintFile:      {"hint", getColumnsSize(1), 1, false},
-	cascade.ProofFile:     {"proof", shuffle.GetProofSize, 0, true},
-	cascade.ShareFile:     {"share", decrypt.GetShareSize, 0, false},
-	cascade.PlaintextFile: {"plaintexts", getColumnsSize(elgamal.KeyCount), 0, true},
+	job.ListFile:      {"list", getColumnsSize(elgamal.ColumnCount), elgamal.ColumnCount, false},
+	job.ColumnAFile:   {"column-a", getColumnsSize(1), 1, true},
+	job.ColumnBFile:   {"column-b", getColumnsSize(1), 1, true},
+	job.HintFile:      {"hint", getColumnsSize(1), 1, false},
+	job.ProofFile:     {"proof", shuffle.GetProofSize, 0, true},
+	job.ShareFile:     {"share", decrypt.GetShareSize, 0, false},
+	job.PlaintextFile: {"plaintexts", getColumnsSize(elgamal.KeyCount), 0, true},
 
-	cascade.EncryptedShareFile: {"encrypted-share", decrypt.GetShareSize, 0, false},
+	job.EncryptedShareFile: {"encrypted-share", decrypt.GetShareSize, 0, false},
 }
 
 // GetFileName returns the name of a file of round in every operator's store.
-func GetFileName(round uint64, file cascade.File) bulk.Name {
+func GetFileName(round uint64, file job.File) bulk.Name {
 	key := fmt.Sprintf("%s-%d-%d-%s", fileKinds[file.Kind].name, file.Operator, file.Slice, file.Scope)
 	if file.Holder != 0 {
 		key += fmt.Sprintf("-from-%d", file.Holder)
@@ -68,8 +68,8 @@ func GetFileName(round uint64, file cascade.File) bulk.Name {
 }
 
 // openFile returns nil for the zero name. The caller holds Mixer.mutex.
-func (r *round) openFile(name cascade.File) *workFile {
-	if name == (cascade.File{}) || r.files[name] != nil {
+func (r *round) openFile(name job.File) *workFile {
+	if name == (job.File{}) || r.files[name] != nil {
 		return r.files[name]
 	}
 	kind, open := fileKinds[name.Kind], r.Files.Open
@@ -88,18 +88,18 @@ func (r *round) openFile(name cascade.File) *workFile {
 }
 
 // openColumns returns a decoder of the list or column f, whose reads end with ctx.
-func (f *workFile) openColumns(ctx context.Context, name cascade.File) *elgamal.Columns {
+func (f *workFile) openColumns(ctx context.Context, name job.File) *elgamal.Columns {
 	return elgamal.NewColumns(f.NewColumnReader(ctx, getColumnsSize(1)(name.RowCount)), name.RowCount, fileKinds[name.Kind].columnCount)
 }
 
-func (r *round) openFiles(names []cascade.File) (files []*workFile) {
+func (r *round) openFiles(names []job.File) (files []*workFile) {
 	for _, name := range names {
 		files = append(files, r.openFile(name))
 	}
 	return files
 }
 
-func (r *round) dropFile(name cascade.File) {
+func (r *round) dropFile(name job.File) {
 	file := r.files[name]
 	if file == nil {
 		return
@@ -119,11 +119,11 @@ func (r *round) dropFile(name cascade.File) {
 	})
 }
 
-func (r *round) copyFile(job cascade.CopyFile) work {
-	input, output := r.openFile(job.Input), r.openFile(job.Output)
-	return func(ctx context.Context) (cascade.Done, error) {
+func (r *round) copyFile(spec job.CopyFile) work {
+	input, output := r.openFile(spec.Input), r.openFile(spec.Output)
+	return func(ctx context.Context) (job.Done, error) {
 		if _, err := io.Copy(output.File, io.NewSectionReader(input.NewReader(ctx), 0, input.Size)); err != nil {
-			return cascade.Done{}, err
+			return job.Done{}, err
 		}
 		return r.finishFiles(ctx, output)
 	}
@@ -149,7 +149,7 @@ func (f *workFile) getHash(ctx context.Context) (protocol.Hash, error) {
 }
 
 // finishFiles hashes a job's complete output files, skipping nil ones.
-func (r *round) finishFiles(ctx context.Context, files ...*workFile) (done cascade.Done, err error) {
+func (r *round) finishFiles(ctx context.Context, files ...*workFile) (done job.Done, err error) {
 	for _, file := range files {
 		if file == nil {
 			continue
@@ -169,13 +169,13 @@ func (r *round) finishFiles(ctx context.Context, files ...*workFile) (done casca
 // startSync takes the sync of a complete file off the path to publication, which reads its result.
 func (r *round) startSync(file *workFile) { r.workers.Go(func() { file.Sync() }) }
 
-func (r *round) listFiles() map[cascade.File]*workFile {
+func (r *round) listFiles() map[job.File]*workFile {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	return maps.Clone(r.files)
 }
 
-func (r *round) listDamagedFiles() (damaged []cascade.File) {
+func (r *round) listDamagedFiles() (damaged []job.File) {
 	files := r.listFiles()
 	for name, file := range files {
 		if !file.isIntact(r.ctx) {
@@ -201,11 +201,11 @@ func (f *workFile) isIntact(ctx context.Context) bool {
 	return actual == *expected || errors.Is(err, bulk.ErrRemoved)
 }
 
-func (r *round) checkFiles(cascade.CheckFiles) work {
-	return func(context.Context) (cascade.Done, error) {
+func (r *round) checkFiles(job.CheckFiles) work {
+	return func(context.Context) (job.Done, error) {
 		if len(r.listDamagedFiles()) > 0 {
-			return cascade.Done{}, errDamagedFiles
+			return job.Done{}, errDamagedFiles
 		}
-		return cascade.Done{}, nil
+		return job.Done{}, nil
 	}
 }

@@ -9,7 +9,7 @@ import (
 	"petrel.example/petrel/internal/crypto/elgamal"
 	"petrel.example/petrel/internal/crypto/group"
 	"petrel.example/petrel/internal/crypto/shuffle"
-	"petrel.example/petrel/internal/machine/cascade"
+	"petrel.example/petrel/internal/machine/cascade/job"
 	"petrel.example/petrel/internal/peer/bulk"
 	"petrel.example/petrel/internal/platform/parallel"
 )
@@ -27,18 +27,18 @@ type InputList interface {
 	TakeSum(context.Context) (*shuffle.InputSum, error)
 }
 
-func (r *round) openInput(job cascade.OpenInput) work {
-	output := r.openFile(job.Output)
-	return func(ctx context.Context) (done cascade.Done, err error) {
+func (r *round) openInput(spec job.OpenInput) work {
+	output := r.openFile(spec.Output)
+	return func(ctx context.Context) (done job.Done, err error) {
 		niceness := 0
-		if !r.hasFullCache(job.Output.RowCount) { // The cascade's first column then arrives during this job.
+		if !r.hasFullCache(spec.Output.RowCount) { // The cascade's first column then arrives during this job.
 			niceness = backgroundNiceness
 		}
-		list, err := r.OpenInputList(r.number, job.Output.Scope)
+		list, err := r.OpenInputList(r.number, spec.Output.Scope)
 		if err == nil {
 			err = list.WriteColumns(parallel.WithNiceness(ctx, niceness), output)
 		}
-		sample := make([]byte, min(job.Output.RowCount, calibrationPointCount)*group.PointSize)
+		sample := make([]byte, min(spec.Output.RowCount, calibrationPointCount)*group.PointSize)
 		if err == nil {
 			_, err = output.NewReader(ctx).ReadAt(sample, 0)
 		}
@@ -50,7 +50,7 @@ func (r *round) openInput(job cascade.OpenInput) work {
 				output.inputSum.Store(sum)
 			}
 		})
-		decodeTime := elgamal.ColumnCount * estimateDecodeTime(sample, job.Output.RowCount)
+		decodeTime := elgamal.ColumnCount * estimateDecodeTime(sample, spec.Output.RowCount)
 		done, err = r.finishFiles(ctx, output)
 		done.DecodeTime = decodeTime
 		return done, err

@@ -4,7 +4,7 @@ import (
 	"context"
 
 	"petrel.example/petrel/internal/crypto/elgamal"
-	"petrel.example/petrel/internal/machine/cascade"
+	"petrel.example/petrel/internal/machine/cascade/job"
 	"petrel.example/petrel/internal/platform/blockpool"
 	"petrel.example/petrel/internal/platform/memorylimit"
 	"petrel.example/petrel/internal/platform/parallel"
@@ -95,48 +95,48 @@ func (m *Mixer) startAtLowPriority(ctx context.Context, task func()) {
 }
 
 // isKeptInMemory reports whether a file stays off the disk. No such file enters a transcript.
-func (m *Mixer) isKeptInMemory(file cascade.File) bool {
-	isInputList := file.Kind == cascade.ListFile && file.Operator == 0
-	return (isInputList || file.Kind == cascade.HintFile || file.Kind == cascade.ShareFile || file.Kind == cascade.EncryptedShareFile) && m.hasFullCache(file.RowCount)
+func (m *Mixer) isKeptInMemory(file job.File) bool {
+	isInputList := file.Kind == job.ListFile && file.Operator == 0
+	return (isInputList || file.Kind == job.HintFile || file.Kind == job.ShareFile || file.Kind == job.EncryptedShareFile) && m.hasFullCache(file.RowCount)
 }
 
 // preloadFile reports no decoding error: the job that uses the file finds it again, and names its author.
-func (r *round) preloadFile(job cascade.Preload) work {
-	file := r.openFile(job.File)
-	isLastList := job.File.Kind == cascade.ListFile && job.File.Operator != 0
+func (r *round) preloadFile(spec job.Preload) work {
+	file := r.openFile(spec.File)
+	isLastList := spec.File.Kind == job.ListFile && spec.File.Operator != 0
 	if isLastList {
 		file.DisableEviction()
 	}
-	if isLastList && hasLastListCache(job.File.RowCount) {
+	if isLastList && hasLastListCache(spec.File.RowCount) {
 		file.columns.EnableLargeCache()
 		context.AfterFunc(r.ctx, file.releaseColumns) // The round may have released its files already.
-	} else if !r.hasFullCache(job.File.RowCount) {
-		return func(context.Context) (cascade.Done, error) { return cascade.Done{}, nil }
+	} else if !r.hasFullCache(spec.File.RowCount) {
+		return func(context.Context) (job.Done, error) { return job.Done{}, nil }
 	}
 	preload := func(ctx context.Context) {
-		if !r.isSkippedByVerifier(job.File) {
+		if !r.isSkippedByVerifier(spec.File) {
 			file.columns.Preload(ctx)
 		}
 	}
-	return func(ctx context.Context) (cascade.Done, error) {
-		if job.File.Kind != cascade.ListFile {
-			return cascade.Done{}, r.runInBackground(ctx, file, file.Size, preload)
+	return func(ctx context.Context) (job.Done, error) {
+		if spec.File.Kind != job.ListFile {
+			return job.Done{}, r.runInBackground(ctx, file, file.Size, preload)
 		}
 		// A list is decoded while it arrives.
 		err := file.WaitForSize(ctx, 1)
 		if err == nil {
 			preload(parallel.WithNiceness(ctx, backgroundNiceness))
 		}
-		return cascade.Done{}, err
+		return job.Done{}, err
 	}
 }
 
 // isSkippedByVerifier reports whether the verifier will probably not read a file, because a
 // hint replaces it, or it holds the input or the output of this operator's own shuffle.
-func (r *round) isSkippedByVerifier(file cascade.File) bool {
+func (r *round) isSkippedByVerifier(file job.File) bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if file.Kind == cascade.ListFile {
+	if file.Kind == job.ListFile {
 		return file.Operator == 0 && (file == r.shuffledFile || !r.wasHintMissing.Load())
 	}
 	return file.Operator == r.KeyShare.GetOperator() || file.Operator == r.shuffledFile.Operator
@@ -145,7 +145,7 @@ func (r *round) isSkippedByVerifier(file cascade.File) bool {
 // releaseVerifiedColumns recycles the decoded points that only a chain's verifier reads.
 func (r *round) releaseVerifiedColumns() {
 	for name, file := range r.listFiles() {
-		if name.Kind != cascade.ListFile || name.Operator == 0 {
+		if name.Kind != job.ListFile || name.Operator == 0 {
 			file.releaseColumns()
 		}
 	}

@@ -16,7 +16,7 @@ import (
 	"petrel.example/petrel/internal/crypto/elgamal"
 	"petrel.example/petrel/internal/crypto/shuffle"
 	"petrel.example/petrel/internal/machine"
-	"petrel.example/petrel/internal/machine/cascade"
+	"petrel.example/petrel/internal/machine/cascade/job"
 	"petrel.example/petrel/internal/peer/bulk"
 	"petrel.example/petrel/internal/platform/parallel"
 	"petrel.example/petrel/internal/roundrecord"
@@ -56,7 +56,7 @@ type Config struct {
 	// CountDistinctRows, if set, returns the size of the next round so far, with each submission counted once.
 	CountDistinctRows func() int
 	// WrapOutput, if set, intercepts what a job writes to one of its output files.
-	WrapOutput func(cascade.File, io.Writer) io.Writer
+	WrapOutput func(job.File, io.Writer) io.Writer
 	// MaxCachedRowCount is the size of the largest round whose lists and columns are all kept
 	// decoded. The default is elgamal.MaxCachedRowCount.
 	MaxCachedRowCount int
@@ -107,66 +107,66 @@ func (m *Mixer) Close() {
 }
 
 // Start begins job without blocking.
-func (m *Mixer) Start(job cascade.Job) {
+func (m *Mixer) Start(spec job.Job) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	switch job := job.(type) {
-	case cascade.OpenInput:
+	switch spec := spec.(type) {
+	case job.OpenInput:
 		m.cancelPrecompute()
-		m.lastRowCount = job.Output.RowCount
-		startTask(m, job, (*round).openInput)
-	case cascade.CopyFile:
-		startTask(m, job, (*round).copyFile)
-	case cascade.Fetch:
-		startTask(m, job, (*round).fetchFile)
-	case cascade.Preload:
-		startTask(m, job, (*round).preloadFile)
-	case cascade.Shuffle:
-		startTask(m, job, (*round).shuffleList)
-	case cascade.Prove:
-		startTask(m, job, (*round).proveShuffle)
-	case cascade.VerifyChain:
-		startTask(m, job, (*round).verifyChain)
-	case cascade.AddProof:
-		m.openRound(job.Round).addProof(job)
-	case cascade.CheckEvidence:
-		startTask(m, job, (*round).checkEvidence)
-	case cascade.CheckFiles:
-		startTask(m, job, (*round).checkFiles)
-	case cascade.PrepareShare:
-		startTask(m, job, (*round).prepareShare)
-	case cascade.EncryptShare:
-		startTask(m, job, (*round).encryptShare)
-	case cascade.CreateShare:
-		startTask(m, job, (*round).createShare)
-	case cascade.CombineSlice:
-		startTask(m, job, (*round).combineSlice)
-	case cascade.CreateCheckShare:
-		startTask(m, job, (*round).createCheckShare)
-	case cascade.CheckSlice:
-		startTask(m, job, (*round).checkSlice)
-	case cascade.SortOutputs:
-		startTask(m, job, (*round).sortOutputs)
-	case cascade.SetMix:
-		m.openRound(job.Round).setMix(job)
-	case cascade.Cancel:
-		m.openRound(job.Round).removeTask(job.Task)
-	case cascade.DropFile:
-		m.openRound(job.Round).dropFile(job.File)
-	case cascade.Precompute:
-		m.startPrecompute(job.RowCount)
-	case cascade.Offer:
-		m.offerFile(job)
-	case cascade.WarmUp:
-		m.startWarmUp(job.Peers)
-	case cascade.MeasureSpeed:
-		m.startSpeedMeasurement(job)
-	case cascade.Probe:
-		m.startProbe(job)
-	case cascade.Discard:
-		m.discardRounds(job.LastRound)
+		m.lastRowCount = spec.Output.RowCount
+		startTask(m, spec, (*round).openInput)
+	case job.CopyFile:
+		startTask(m, spec, (*round).copyFile)
+	case job.Fetch:
+		startTask(m, spec, (*round).fetchFile)
+	case job.Preload:
+		startTask(m, spec, (*round).preloadFile)
+	case job.Shuffle:
+		startTask(m, spec, (*round).shuffleList)
+	case job.Prove:
+		startTask(m, spec, (*round).proveShuffle)
+	case job.VerifyChain:
+		startTask(m, spec, (*round).verifyChain)
+	case job.AddProof:
+		m.openRound(spec.Round).addProof(spec)
+	case job.CheckEvidence:
+		startTask(m, spec, (*round).checkEvidence)
+	case job.CheckFiles:
+		startTask(m, spec, (*round).checkFiles)
+	case job.PrepareShare:
+		startTask(m, spec, (*round).prepareShare)
+	case job.EncryptShare:
+		startTask(m, spec, (*round).encryptShare)
+	case job.CreateShare:
+		startTask(m, spec, (*round).createShare)
+	case job.CombineSlice:
+		startTask(m, spec, (*round).combineSlice)
+	case job.CreateCheckShare:
+		startTask(m, spec, (*round).createCheckShare)
+	case job.CheckSlice:
+		startTask(m, spec, (*round).checkSlice)
+	case job.SortOutputs:
+		startTask(m, spec, (*round).sortOutputs)
+	case job.SetMix:
+		m.openRound(spec.Round).setMix(spec)
+	case job.Cancel:
+		m.openRound(spec.Round).removeTask(spec.Task)
+	case job.DropFile:
+		m.openRound(spec.Round).dropFile(spec.File)
+	case job.Precompute:
+		m.startPrecompute(spec.RowCount)
+	case job.Offer:
+		m.offerFile(spec)
+	case job.WarmUp:
+		m.startWarmUp(spec.Peers)
+	case job.MeasureSpeed:
+		m.startSpeedMeasurement(spec)
+	case job.Probe:
+		m.startProbe(spec)
+	case job.Discard:
+		m.discardRounds(spec.LastRound)
 	default:
-		panic(fmt.Sprintf("mixer: unknown job type %T", job))
+		panic(fmt.Sprintf("mixer: unknown job type %T", spec))
 	}
 }
 

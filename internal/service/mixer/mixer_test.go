@@ -14,7 +14,7 @@ import (
 	"petrel.example/petrel/internal/crypto/elgamal"
 	"petrel.example/petrel/internal/crypto/prooftest"
 	"petrel.example/petrel/internal/machine"
-	"petrel.example/petrel/internal/machine/cascade"
+	"petrel.example/petrel/internal/machine/cascade/job"
 	"petrel.example/petrel/internal/peer/bulk"
 	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/internal/service/mixer"
@@ -35,18 +35,18 @@ type fixture struct {
 	store     *bulk.Store
 	directory string // Of store.
 	results   chan machine.Result
-	written   map[cascade.File]*bytes.Buffer // What peers can fetch of each job's outputs.
+	written   map[job.File]*bytes.Buffer // What peers can fetch of each job's outputs.
 	lastID    uint64
 }
 
 func newFixture(t *testing.T) *fixture {
 	directory := t.TempDir()
-	f := &fixture{T: t, directory: directory, store: cryptotest.Must(bulk.NewStore(directory)), results: make(chan machine.Result, 1), written: map[cascade.File]*bytes.Buffer{}}
+	f := &fixture{T: t, directory: directory, store: cryptotest.Must(bulk.NewStore(directory)), results: make(chan machine.Result, 1), written: map[job.File]*bytes.Buffer{}}
 	f.mixer = mixer.New(mixer.Config{
 		Committee: keys.Committee, KeyShare: keys.Shares[self-1], Files: f.store,
 		Deliver:       func(result machine.Result) { f.results <- result },
 		ReportFailure: func(error) {},
-		WrapOutput: func(file cascade.File, stored io.Writer) io.Writer {
+		WrapOutput: func(file job.File, stored io.Writer) io.Writer {
 			f.written[file] = new(bytes.Buffer)
 			return io.MultiWriter(f.written[file], stored)
 		},
@@ -56,28 +56,28 @@ func newFixture(t *testing.T) *fixture {
 	return f
 }
 
-func (f *fixture) newTask() cascade.Task {
+func (f *fixture) newTask() job.Task {
 	f.lastID++
-	return cascade.Task{Round: 1, ID: f.lastID}
+	return job.Task{Round: 1, ID: f.lastID}
 }
 
-func (f *fixture) newFile(kind cascade.FileKind, operator int) cascade.File {
+func (f *fixture) newFile(kind job.FileKind, operator int) job.File {
 	f.lastID++
-	return cascade.File{Kind: kind, RowCount: rowCount, Scope: protocol.Hash{byte(f.lastID)}, Operator: operator}
+	return job.File{Kind: kind, RowCount: rowCount, Scope: protocol.Hash{byte(f.lastID)}, Operator: operator}
 }
 
 // putFile stores content as if operator had sent it.
-func (f *fixture) putFile(kind cascade.FileKind, operator int, content []byte) cascade.File {
+func (f *fixture) putFile(kind job.FileKind, operator int, content []byte) job.File {
 	file := f.newFile(kind, operator)
 	cryptotest.Must(f.store.Open(mixer.GetFileName(1, file), int64(len(content))).Write(content))
 	return file
 }
 
 // expectResult starts jobs, and requires the next result to be a Result.
-func expectResult[Result any](f *fixture, jobs ...cascade.Job) Result {
+func expectResult[Result any](f *fixture, jobs ...job.Job) Result {
 	f.Helper()
-	for _, job := range jobs {
-		f.mixer.Start(job)
+	for _, spec := range jobs {
+		f.mixer.Start(spec)
 	}
 	received := <-f.results
 	result, ok := received.(Result)
@@ -87,15 +87,15 @@ func expectResult[Result any](f *fixture, jobs ...cascade.Job) Result {
 	return result
 }
 
-func (f *fixture) newShuffleJob(input []byte) cascade.Shuffle {
-	return cascade.Shuffle{Task: f.newTask(), Input: f.putFile(cascade.ListFile, 1, input),
-		Output: f.newFile(cascade.ListFile, self), ColumnA: f.newFile(cascade.ColumnAFile, self)}
+func (f *fixture) newShuffleJob(input []byte) job.Shuffle {
+	return job.Shuffle{Task: f.newTask(), Input: f.putFile(job.ListFile, 1, input),
+		Output: f.newFile(job.ListFile, self), ColumnA: f.newFile(job.ColumnAFile, self)}
 }
 
 func (f *fixture) shuffleList(input []byte) []byte {
-	job := f.newShuffleJob(input)
-	expectResult[cascade.Done](f, job)
-	return f.written[job.Output].Bytes()
+	spec := f.newShuffleJob(input)
+	expectResult[job.Done](f, spec)
+	return f.written[spec.Output].Bytes()
 }
 
 // linkStages returns the chain in which operator k turns lists[k-1] into lists[k].
@@ -109,26 +109,26 @@ func linkStages(lists ...[]byte) (stages []roundrecord.Stage) {
 	return stages
 }
 
-func (f *fixture) newProveJob(stages []roundrecord.Stage) cascade.Prove {
-	job := cascade.Prove{Task: f.newTask(), Stages: stages, Position: self, Proof: f.newFile(cascade.ProofFile, self)}
+func (f *fixture) newProveJob(stages []roundrecord.Stage) job.Prove {
+	spec := job.Prove{Task: f.newTask(), Stages: stages, Position: self, Proof: f.newFile(job.ProofFile, self)}
 	if len(stages) > self {
-		job.ColumnB = f.newFile(cascade.ColumnBFile, self)
+		spec.ColumnB = f.newFile(job.ColumnBFile, self)
 	}
-	return job
+	return spec
 }
 
 // proveShuffle proves the shuffle that gave output, as position self of stages.
 func (f *fixture) proveShuffle(stages []roundrecord.Stage, output []byte) prooftest.ProvedStage {
-	job := f.newProveJob(stages)
-	done := expectResult[cascade.Done](f, job)
-	stage := prooftest.ProvedStage{Position: self, Operator: self, ColumnA: output[:columnSize], ColumnB: f.written[job.ColumnB].Bytes(), Proof: f.written[job.Proof].Bytes()}
+	spec := f.newProveJob(stages)
+	done := expectResult[job.Done](f, spec)
+	stage := prooftest.ProvedStage{Position: self, Operator: self, ColumnA: output[:columnSize], ColumnB: f.written[spec.ColumnB].Bytes(), Proof: f.written[spec.Proof].Bytes()}
 	stage.Input.A, stage.Input.B, stage.Output.A, stage.Output.B = done.Input.A, done.Input.B, done.Output.A, done.Output.B
 	return stage
 }
 
 // runChain runs operator 1, the mixer and operator 3, and returns the jobs that verify
 // their chain. The cheater's output has a tagged point; if it is self, its proof has.
-func (f *fixture) runChain(cheater int) []cascade.Job {
+func (f *fixture) runChain(cheater int) []job.Job {
 	provers := map[int]prooftest.StageProver{1: {Key: keys.Committee.GetPublicKey()}, 3: {Key: keys.Committee.GetPublicKey()}}
 	provers[cheater] = prooftest.StageProver{Key: keys.Committee.GetPublicKey(), AlterOutput: tagPoint}
 	first := provers[1].Shuffle(encryptList())
@@ -143,15 +143,15 @@ func (f *fixture) runChain(cheater int) []cascade.Job {
 	}
 
 	task := f.newTask()
-	jobs := []cascade.Job{cascade.VerifyChain{Task: task, Last: last, FirstList: f.putFile(cascade.ListFile, 0, first.Input), LastList: f.putFile(cascade.ListFile, 3, third.Output)}}
+	jobs := []job.Job{job.VerifyChain{Task: task, Last: last, FirstList: f.putFile(job.ListFile, 0, first.Input), LastList: f.putFile(job.ListFile, 3, third.Output)}}
 	for _, s := range stages {
-		job := cascade.AddProof{Task: task, Proof: f.putFile(cascade.ProofFile, s.Operator, s.Proof)}
-		job.Record = roundrecord.ShuffleProof{Round: 1, Chain: last.ID(), Position: s.Position, Operator: s.Operator, Proof: contenthash.Sum(s.Proof),
+		spec := job.AddProof{Task: task, Proof: f.putFile(job.ProofFile, s.Operator, s.Proof)}
+		spec.Record = roundrecord.ShuffleProof{Round: 1, Chain: last.ID(), Position: s.Position, Operator: s.Operator, Proof: contenthash.Sum(s.Proof),
 			Input: roundrecord.Projection{A: s.Input.A, B: s.Input.B}, Output: roundrecord.Projection{A: s.Output.A, B: s.Output.B}}
 		if s.Position < last.Position {
-			job.ColumnA, job.ColumnB = f.putFile(cascade.ColumnAFile, s.Operator, s.ColumnA), f.putFile(cascade.ColumnBFile, s.Operator, s.ColumnB)
+			spec.ColumnA, spec.ColumnB = f.putFile(job.ColumnAFile, s.Operator, s.ColumnA), f.putFile(job.ColumnBFile, s.Operator, s.ColumnB)
 		}
-		jobs = append(jobs, job)
+		jobs = append(jobs, spec)
 	}
 	return jobs
 }
@@ -196,7 +196,7 @@ func TestRedoUsesFreshSecrets(t *testing.T) {
 		}
 		checkUnique("permutation", permutation, rowCount)
 	}
-	f.mixer.Start(cascade.Precompute{RowCount: 2000})
+	f.mixer.Start(job.Precompute{RowCount: 2000})
 	input := encryptList()
 	redoShuffle(input)
 	redoShuffle(encryptList())
@@ -206,7 +206,7 @@ func TestRedoUsesFreshSecrets(t *testing.T) {
 	invalid := slices.Clone(input)
 	cryptotest.SetHighBit(invalid[9*columnSize:])
 	aborted := f.newShuffleJob(invalid)
-	expectResult[cascade.Rejected](f, aborted)
+	expectResult[job.Rejected](f, aborted)
 	checkUnique("point", f.written[aborted.Output].Bytes(), elgamal.PointSize)
 	redoShuffle(input)
 }
@@ -214,19 +214,19 @@ func TestRedoUsesFreshSecrets(t *testing.T) {
 func TestUndecodableColumnReleasesNoByteOfItsOutput(t *testing.T) {
 	f, input := newFixture(t), encryptList()
 	cryptotest.SetHighBit(prooftest.GetPoint(input, rowCount-1, 4))
-	job := f.newShuffleJob(input)
-	if rejected := expectResult[cascade.Rejected](f, job); rejected.Operator != 1 || f.written[job.Output].Len() != 4*columnSize {
-		t.Errorf("operator %d was rejected after %d output bytes, expected operator 1 after four columns", rejected.Operator, f.written[job.Output].Len())
+	spec := f.newShuffleJob(input)
+	if rejected := expectResult[job.Rejected](f, spec); rejected.Operator != 1 || f.written[spec.Output].Len() != 4*columnSize {
+		t.Errorf("operator %d was rejected after %d output bytes, expected operator 1 after four columns", rejected.Operator, f.written[spec.Output].Len())
 	}
-	expectResult[cascade.Failed](f, f.newProveJob(linkStages(nil, input, nil)))
+	expectResult[job.Failed](f, f.newProveJob(linkStages(nil, input, nil)))
 }
 
 // The mixer skips its own proof, but not its neighbors' claims on that stage's projections.
 func TestOwnStageHidesNoInvalidNeighbor(t *testing.T) {
 	f := newFixture(t)
-	expectResult[cascade.Done](f, f.runChain(0)...)
+	expectResult[job.Done](f, f.runChain(0)...)
 	for _, cheater := range []int{1, 3} {
-		if rejected := expectResult[cascade.Rejected](f, f.runChain(cheater)...); rejected.Operator != cheater {
+		if rejected := expectResult[job.Rejected](f, f.runChain(cheater)...); rejected.Operator != cheater {
 			t.Errorf("operator %d was rejected, expected operator %d", rejected.Operator, cheater)
 		}
 	}
@@ -234,8 +234,8 @@ func TestOwnStageHidesNoInvalidNeighbor(t *testing.T) {
 
 func TestOwnNameOnAnotherProofIsNotTrusted(t *testing.T) {
 	f := newFixture(t)
-	expectResult[cascade.Done](f, f.runChain(0)...)
-	expectResult[cascade.Rejected](f, f.runChain(self)...)
+	expectResult[job.Done](f, f.runChain(0)...)
+	expectResult[job.Rejected](f, f.runChain(self)...)
 }
 
 // The mixer skips its own proof, so one made with another stage's secrets would hide a tagged list.
@@ -253,12 +253,12 @@ func TestSecretsProveOnlyTheirOwnStage(t *testing.T) {
 		linkStages(input, output),
 		unlinked,
 	} {
-		job := f.newProveJob(stages)
-		if expectResult[cascade.Failed](f, job); f.written[job.Proof].Len() > 0 {
+		spec := f.newProveJob(stages)
+		if expectResult[job.Failed](f, spec); f.written[spec.Proof].Len() > 0 {
 			t.Errorf("a proof was written for the stages %+v", stages)
 		}
 	}
-	expectResult[cascade.Done](f, f.newProveJob(linkStages(nil, input, output)))
+	expectResult[job.Done](f, f.newProveJob(linkStages(nil, input, output)))
 }
 
 // At the last position, no other proof makes a claim on the last list.
@@ -267,31 +267,31 @@ func TestOwnProofIsSkippedOnlyForItsLastList(t *testing.T) {
 	first := prooftest.StageProver{Key: keys.Committee.GetPublicKey()}.Shuffle(encryptList())
 	output := f.shuffleList(first.Output)
 	prove := f.newProveJob(linkStages(first.Input, first.Output, output))
-	own, last := expectResult[cascade.Done](f, prove), prove.Stages[1]
+	own, last := expectResult[job.Done](f, prove), prove.Stages[1]
 	proved := first.Prove(last.GetChain(protocol.Hash{}), 1, 1)
-	listJobs := func(lastList []byte) []cascade.Job {
+	listJobs := func(lastList []byte) []job.Job {
 		task := f.newTask()
-		return []cascade.Job{
-			cascade.VerifyChain{Task: task, Last: last, FirstList: f.putFile(cascade.ListFile, 0, first.Input), LastList: f.putFile(cascade.ListFile, self, lastList)},
-			cascade.AddProof{Task: task, Record: roundrecord.ShuffleProof{Position: 1, Operator: 1, Output: own.Input}, Proof: f.putFile(cascade.ProofFile, 1, proved.Proof),
-				ColumnA: f.putFile(cascade.ColumnAFile, 1, proved.ColumnA), ColumnB: f.putFile(cascade.ColumnBFile, 1, proved.ColumnB)},
+		return []job.Job{
+			job.VerifyChain{Task: task, Last: last, FirstList: f.putFile(job.ListFile, 0, first.Input), LastList: f.putFile(job.ListFile, self, lastList)},
+			job.AddProof{Task: task, Record: roundrecord.ShuffleProof{Position: 1, Operator: 1, Output: own.Input}, Proof: f.putFile(job.ProofFile, 1, proved.Proof),
+				ColumnA: f.putFile(job.ColumnAFile, 1, proved.ColumnA), ColumnB: f.putFile(job.ColumnBFile, 1, proved.ColumnB)},
 			// An empty proof file passes only if it is skipped.
-			cascade.AddProof{Task: task, Proof: f.putFile(cascade.ProofFile, self, make([]byte, len(proved.Proof))),
+			job.AddProof{Task: task, Proof: f.putFile(job.ProofFile, self, make([]byte, len(proved.Proof))),
 				Record: roundrecord.ShuffleProof{Round: 1, Chain: last.ID(), Position: self, Operator: self, Input: own.Input, Proof: own.Hashes[0]}},
 		}
 	}
-	expectResult[cascade.Done](f, listJobs(output)...)
+	expectResult[job.Done](f, listJobs(output)...)
 	tagged := slices.Clone(output)
 	tagPoint(tagged[columnSize:])
-	expectResult[cascade.Rejected](f, listJobs(tagged)...)
+	expectResult[job.Rejected](f, listJobs(tagged)...)
 }
 
 // The zero value is the only GatedList that code outside the gate can make.
 func TestUngatedListGetsNoShare(t *testing.T) {
 	f, slice := newFixture(t), roundrecord.Slice{End: rowCount}
-	expectResult[cascade.Done](f, cascade.PrepareShare{Task: f.newTask(), List: f.putFile(cascade.ListFile, 3, encryptList()), Slice: slice})
-	expectResult[cascade.Failed](f, cascade.CreateShare{Task: f.newTask(), Slice: slice, Output: f.newFile(cascade.ShareFile, self)})
-	expectResult[cascade.Failed](f, cascade.CreateCheckShare{Task: f.newTask(), Plaintexts: cascade.Plaintexts{Slice: slice}})
+	expectResult[job.Done](f, job.PrepareShare{Task: f.newTask(), List: f.putFile(job.ListFile, 3, encryptList()), Slice: slice})
+	expectResult[job.Failed](f, job.CreateShare{Task: f.newTask(), Slice: slice, Output: f.newFile(job.ShareFile, self)})
+	expectResult[job.Failed](f, job.CreateCheckShare{Task: f.newTask(), Plaintexts: job.Plaintexts{Slice: slice}})
 	for file, content := range f.written {
 		if content.Len() > 0 {
 			t.Errorf("%d bytes were written to %+v", content.Len(), file)
@@ -301,10 +301,10 @@ func TestUngatedListGetsNoShare(t *testing.T) {
 
 func TestCopyFromHolderBecomesTheFile(t *testing.T) {
 	f, content := newFixture(t), encryptList()
-	holderCopy := f.newFile(cascade.ListFile, 1)
+	holderCopy := f.newFile(job.ListFile, 1)
 	holderCopy.Holder = 3
 	cryptotest.Must(f.store.Open(mixer.GetFileName(1, holderCopy), int64(len(content))).Write(content))
-	done := expectResult[cascade.Done](f, cascade.CopyFile{Task: f.newTask(), Input: holderCopy, Output: holderCopy.GetOriginal()})
+	done := expectResult[job.Done](f, job.CopyFile{Task: f.newTask(), Input: holderCopy, Output: holderCopy.GetOriginal()})
 	if expected := protocol.Hash(contenthash.Sum(content)); done.Hashes[0] != expected {
 		t.Errorf("hash %v, expected %v", done.Hashes[0], expected)
 	}

@@ -8,7 +8,7 @@ import (
 
 	"petrel.example/petrel/internal/crypto/decrypt"
 	"petrel.example/petrel/internal/crypto/elgamal"
-	"petrel.example/petrel/internal/machine/cascade"
+	"petrel.example/petrel/internal/machine/cascade/job"
 	"petrel.example/petrel/internal/peer/bulk"
 	"petrel.example/petrel/internal/platform/blockpool"
 	"petrel.example/petrel/internal/roundrecord"
@@ -48,13 +48,13 @@ func (r *round) takeOutputsFile(rowCount int) outputsFile {
 	return taken
 }
 
-func (r *round) sortOutputs(job cascade.SortOutputs) work {
-	files, rowCount := r.openFiles(job.Plaintexts), 0
-	for _, name := range job.Plaintexts {
+func (r *round) sortOutputs(spec job.SortOutputs) work {
+	files, rowCount := r.openFiles(spec.Plaintexts), 0
+	for _, name := range spec.Plaintexts {
 		rowCount += name.RowCount
 	}
 	prepared := r.takeOutputsFile(rowCount)
-	return func(ctx context.Context) (_ cascade.Done, err error) {
+	return func(ctx context.Context) (_ job.Done, err error) {
 		defer func() { // Each retry takes a new file, which would keep a full disk full.
 			if err != nil && r.Files.Detach(prepared.name) {
 				err = errors.Join(err, prepared.take().Remove())
@@ -63,10 +63,10 @@ func (r *round) sortOutputs(job cascade.SortOutputs) work {
 		payloads, firstRow := blockpool.NewArray[elgamal.Payload](rowCount), 0
 		defer r.workers.Go(payloads.Discard)
 		// The checks read the same bytes, because a read of a file that has changed on disk fails.
-		for i, name := range job.Plaintexts {
+		for i, name := range spec.Plaintexts {
 			getTarget := func(row int) *elgamal.Payload { return payloads.At(firstRow + row) }
 			if err := decrypt.ExtractPayloads(ctx, files[i].NewReader(ctx), name.RowCount, getTarget); err != nil {
-				return cascade.Done{}, err
+				return job.Done{}, err
 			}
 			firstRow += name.RowCount
 		}
@@ -76,11 +76,11 @@ func (r *round) sortOutputs(job cascade.SortOutputs) work {
 			_, err = r.finishFiles(ctx, output)
 		}
 		if err != nil {
-			return cascade.Done{}, err
+			return job.Done{}, err
 		}
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
 		r.outputs[root] = output
-		return cascade.Done{OutputRoot: root}, nil
+		return job.Done{OutputRoot: root}, nil
 	}
 }

@@ -6,7 +6,7 @@ import (
 	"fmt"
 
 	"petrel.example/petrel/internal/crypto/shuffle"
-	"petrel.example/petrel/internal/machine/cascade"
+	"petrel.example/petrel/internal/machine/cascade/job"
 	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/protocol"
 )
@@ -70,20 +70,20 @@ func newPublisher(file *workFile) func([]byte) error {
 	}
 }
 
-func (r *round) proveShuffle(job cascade.Prove) work {
-	proofFile, columnB, hint := r.openFile(job.Proof), r.openFile(job.ColumnB), r.openFile(job.Hint)
-	return func(ctx context.Context) (done cascade.Done, err error) {
+func (r *round) proveShuffle(spec job.Prove) work {
+	proofFile, columnB, hint := r.openFile(spec.Proof), r.openFile(spec.ColumnB), r.openFile(spec.Hint)
+	return func(ctx context.Context) (done job.Done, err error) {
 		r.secretsMutex.Lock()
 		defer r.secretsMutex.Unlock()
 		if r.secrets == nil || ctx.Err() != nil {
 			return done, errNoShuffle
 		}
-		if err := r.secrets.checkChain(job.Stages, job.Position); err != nil {
+		if err := r.secrets.checkChain(spec.Stages, spec.Position); err != nil {
 			return done, err
 		}
-		last := job.Stages[len(job.Stages)-1]
+		last := spec.Stages[len(spec.Stages)-1]
 		proof, err := r.secrets.shuffler.Prove(ctx, shuffle.ProofRequest{
-			Chain: last.GetChain(r.NetworkID), Position: job.Position, Operator: job.Proof.Operator,
+			Chain: last.GetChain(r.NetworkID), Position: spec.Position, Operator: spec.Proof.Operator,
 			PublishB: newPublisher(columnB), PublishHint: newPublisher(hint),
 		})
 		if err == nil {
@@ -97,12 +97,12 @@ func (r *round) proveShuffle(job cascade.Prove) work {
 		}
 		done.Input = roundrecord.Projection{A: proof.Input.A, B: proof.Input.B}
 		done.Output = roundrecord.Projection{A: proof.Output.A, B: proof.Output.B}
-		record := roundrecord.ShuffleProof{Round: r.number, Chain: last.ID(), Position: job.Position, Operator: job.Proof.Operator,
+		record := roundrecord.ShuffleProof{Round: r.number, Chain: last.ID(), Position: spec.Position, Operator: spec.Proof.Operator,
 			Input: done.Input, Output: done.Output, Proof: done.Hashes[0]}
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
 		proof.Data = nil
-		r.ownProofID, r.ownProof = proofID{record, job.Stages[0].InputList, last.OutputList}, proof
+		r.ownProofID, r.ownProof = proofID{record, spec.Stages[0].InputList, last.OutputList}, proof
 		return done, nil
 	}
 }

@@ -4,7 +4,7 @@ import (
 	"context"
 	"slices"
 
-	"petrel.example/petrel/internal/machine/cascade"
+	"petrel.example/petrel/internal/machine/cascade/job"
 	"petrel.example/petrel/internal/peer/bulk"
 	"petrel.example/petrel/protocol"
 )
@@ -13,24 +13,24 @@ import (
 func (m *Mixer) reserveFiles(ctx context.Context, rowCount int) {
 	operatorCount := m.Committee.CountOperators()
 	sliceRowCount := rowCount/operatorCount + 1
-	listFiles := func(kind cascade.FileKind, rowCount, count int) []cascade.File {
-		return slices.Repeat([]cascade.File{{Kind: kind, RowCount: rowCount, Operator: 1}}, count)
+	listFiles := func(kind job.FileKind, rowCount, count int) []job.File {
+		return slices.Repeat([]job.File{{Kind: kind, RowCount: rowCount, Operator: 1}}, count)
 	}
 	// A file that is evicted while it is written reuses its own pages.
 	listCount := 3 // The predecessor's list, this operator's, and the last one.
-	if fileKinds[cascade.ListFile].getSize(rowCount) >= bulk.MinEvictedSize {
+	if fileKinds[job.ListFile].getSize(rowCount) >= bulk.MinEvictedSize {
 		listCount = 1
 	}
 	var diskSizes []int64
 	var memorySize int64
 	for _, file := range slices.Concat(
-		[]cascade.File{{Kind: cascade.ListFile, RowCount: rowCount}},
-		listFiles(cascade.ListFile, rowCount, listCount),
-		listFiles(cascade.ColumnAFile, rowCount, operatorCount-1),
-		listFiles(cascade.ColumnBFile, rowCount, operatorCount-1),
-		listFiles(cascade.ProofFile, rowCount, operatorCount),
-		listFiles(cascade.ShareFile, sliceRowCount, operatorCount), // A quorum made here, and one fewer fetched.
-		listFiles(cascade.PlaintextFile, sliceRowCount, operatorCount),
+		[]job.File{{Kind: job.ListFile, RowCount: rowCount}},
+		listFiles(job.ListFile, rowCount, listCount),
+		listFiles(job.ColumnAFile, rowCount, operatorCount-1),
+		listFiles(job.ColumnBFile, rowCount, operatorCount-1),
+		listFiles(job.ProofFile, rowCount, operatorCount),
+		listFiles(job.ShareFile, sliceRowCount, operatorCount), // A quorum made here, and one fewer fetched.
+		listFiles(job.PlaintextFile, sliceRowCount, operatorCount),
 	) {
 		if size := fileKinds[file.Kind].getSize(file.RowCount); m.isKeptInMemory(file) {
 			memorySize += size

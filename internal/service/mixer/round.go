@@ -7,7 +7,7 @@ import (
 
 	"petrel.example/petrel/internal/crypto/shuffle"
 	"petrel.example/petrel/internal/machine"
-	"petrel.example/petrel/internal/machine/cascade"
+	"petrel.example/petrel/internal/machine/cascade/job"
 	"petrel.example/petrel/internal/peer/bulk"
 	"petrel.example/petrel/internal/platform/blockpool"
 	"petrel.example/petrel/internal/platform/parallel"
@@ -22,15 +22,15 @@ type round struct {
 	cancel context.CancelFunc
 
 	// Mixer.mutex guards these.
-	cancelByTask map[cascade.Task]context.CancelFunc
-	proofQueues  map[cascade.Task]chan queuedProof // For each VerifyChain.
+	cancelByTask map[job.Task]context.CancelFunc
+	proofQueues  map[job.Task]chan queuedProof // For each VerifyChain.
 	ownProofID   proofID
 	ownProof     *shuffle.Proof
-	files        map[cascade.File]*workFile
+	files        map[job.File]*workFile
 	outputs      map[protocol.Hash]*workFile // By output root.
 	outputsFile  outputsFile
 	transcript   *transcript
-	shuffledFile cascade.File // The input of the latest Shuffle.
+	shuffledFile job.File // The input of the latest Shuffle.
 
 	// secretsMutex is held by the one job that uses the shuffle secrets.
 	secretsMutex sync.Mutex
@@ -41,9 +41,9 @@ func newRound(m *Mixer, number uint64) *round {
 	r := &round{
 		Mixer:        m,
 		number:       number,
-		cancelByTask: map[cascade.Task]context.CancelFunc{},
-		proofQueues:  map[cascade.Task]chan queuedProof{},
-		files:        map[cascade.File]*workFile{},
+		cancelByTask: map[job.Task]context.CancelFunc{},
+		proofQueues:  map[job.Task]chan queuedProof{},
+		files:        map[job.File]*workFile{},
 		outputs:      map[protocol.Hash]*workFile{},
 	}
 	r.ctx, r.cancel = context.WithCancel(m.ctx)
@@ -67,7 +67,7 @@ func (r *round) releaseMemory() {
 // work is the part of a job that runs on its own goroutine. The function that
 // returns it runs inside Mixer.Start and opens the job's files, so that they are
 // those of that moment in the order of jobs.
-type work func(ctx context.Context) (cascade.Done, error)
+type work func(ctx context.Context) (job.Done, error)
 
 // rejection is the error of a job that found a peer's data invalid. operator is 0 if the job cannot tell its author.
 type rejection struct {
@@ -75,12 +75,12 @@ type rejection struct {
 	operator int
 }
 
-func startTask[Job interface{ GetTask() cascade.Task }](m *Mixer, job Job, begin func(*round, Job) work) {
-	task := job.GetTask()
+func startTask[Job interface{ GetTask() job.Task }](m *Mixer, spec Job, begin func(*round, Job) work) {
+	task := spec.GetTask()
 	r := m.openRound(task.Round)
 	ctx, cancel := context.WithCancel(r.ctx)
 	r.cancelByTask[task] = cancel
-	run := begin(r, job)
+	run := begin(r, spec)
 	m.workers.Go(func() {
 		done, err := run(ctx)
 		if done.Task = task; ctx.Err() == nil {
@@ -92,7 +92,7 @@ func startTask[Job interface{ GetTask() cascade.Task }](m *Mixer, job Job, begin
 	})
 }
 
-func (r *round) buildResult(done cascade.Done, err error) machine.Result {
+func (r *round) buildResult(done job.Done, err error) machine.Result {
 	if err == nil {
 		if len(done.Hashes) > 0 {
 			r.ReportFailure(nil)
@@ -101,20 +101,20 @@ func (r *round) buildResult(done cascade.Done, err error) machine.Result {
 	}
 	if errors.Is(err, bulk.ErrSourceFailed) {
 		r.Logger.Debug("download failed", "round", r.number, "error", err)
-		return cascade.Rejected{Task: done.Task}
+		return job.Rejected{Task: done.Task}
 	}
 	// No peer is blamed for what the local disk has changed.
 	damagedFiles := r.listDamagedFiles()
 	if rejected, ok := errors.AsType[rejection](err); ok && len(damagedFiles) == 0 {
 		r.Logger.Warn("invalid data from a peer", "round", r.number, "error", err)
-		return cascade.Rejected{Task: done.Task, Operator: rejected.operator}
+		return job.Rejected{Task: done.Task, Operator: rejected.operator}
 	}
 	r.Logger.Error("cascade job failed", "round", r.number, "damaged_file_count", len(damagedFiles), "error", err)
 	r.ReportFailure(err)
-	return cascade.Failed{Task: done.Task, DamagedFiles: damagedFiles}
+	return job.Failed{Task: done.Task, DamagedFiles: damagedFiles}
 }
 
-func (r *round) removeTask(task cascade.Task) {
+func (r *round) removeTask(task job.Task) {
 	if cancel, ok := r.cancelByTask[task]; ok {
 		cancel()
 	}

@@ -7,8 +7,8 @@ import (
 
 	"petrel.example/petrel/internal/crypto/decrypt"
 	"petrel.example/petrel/internal/crypto/elgamal"
-	"petrel.example/petrel/internal/machine/cascade"
 	"petrel.example/petrel/internal/machine/cascade/gate"
+	"petrel.example/petrel/internal/machine/cascade/job"
 	"petrel.example/petrel/internal/platform/parallel"
 	"petrel.example/petrel/internal/roundrecord"
 )
@@ -40,76 +40,76 @@ func (f *workFile) openPreparedShare(slice roundrecord.Slice) *preparedShare {
 	return f.preparedShares[slice]
 }
 
-func (r *round) prepareShare(job cascade.PrepareShare) work {
-	list := r.openFile(job.List)
-	prepared := list.openPreparedShare(job.Slice)
-	return func(ctx context.Context) (cascade.Done, error) {
-		return cascade.Done{}, r.runInBackground(ctx, list, list.Size/elgamal.ColumnCount, func(ctx context.Context) {
+func (r *round) prepareShare(spec job.PrepareShare) work {
+	list := r.openFile(spec.List)
+	prepared := list.openPreparedShare(spec.Slice)
+	return func(ctx context.Context) (job.Done, error) {
+		return job.Done{}, r.runInBackground(ctx, list, list.Size/elgamal.ColumnCount, func(ctx context.Context) {
 			prepared.mutex.Lock()
 			defer prepared.mutex.Unlock()
 			if !prepared.isTaken {
 				// After an error, createShare does the work.
-				prepared.share, _ = r.KeyShare.PrepareShare(ctx, list.columns, job.Slice.Start, job.Slice.End)
+				prepared.share, _ = r.KeyShare.PrepareShare(ctx, list.columns, spec.Slice.Start, spec.Slice.End)
 			}
 		})
 	}
 }
 
-func (r *round) encryptShare(job cascade.EncryptShare) work {
-	list, output := r.openFile(job.List), r.openFile(job.Output)
-	prepared := list.openPreparedShare(job.Slice)
-	return func(ctx context.Context) (cascade.Done, error) {
-		if job.IsUrgent {
+func (r *round) encryptShare(spec job.EncryptShare) work {
+	list, output := r.openFile(spec.List), r.openFile(spec.Output)
+	prepared := list.openPreparedShare(spec.Slice)
+	return func(ctx context.Context) (job.Done, error) {
+		if spec.IsUrgent {
 			ctx = parallel.WithNiceness(ctx, combinerNiceness)
 		}
 		listHash, err := list.getHash(ctx)
 		if err != nil {
-			return cascade.Done{}, err
+			return job.Done{}, err
 		}
 		share := prepared.take()
 		defer r.workers.Go(share.Discard)
 		r.shareMutex.Lock()
 		defer r.shareMutex.Unlock()
-		key, err := r.KeyShare.WriteEncryptedShare(ctx, job.Last.GetSlice(r.NetworkID, job.Slice), list.columns, share, output.writer)
+		key, err := r.KeyShare.WriteEncryptedShare(ctx, spec.Last.GetSlice(r.NetworkID, spec.Slice), list.columns, share, output.writer)
 		if err != nil {
-			return cascade.Done{}, rejectInvalidList(err, job.List)
+			return job.Done{}, rejectInvalidList(err, spec.List)
 		}
 		done, err := r.finishFiles(ctx, output)
-		done.LockedKey = gate.LockKey(key, job.Last, listHash)
+		done.LockedKey = gate.LockKey(key, spec.Last, listHash)
 		return done, err
 	}
 }
 
 // refuseUngatedList is the work for the zero GatedList, which names no file.
-func refuseUngatedList(context.Context) (cascade.Done, error) {
-	return cascade.Done{}, errors.New("the list has not passed the decryption gate")
+func refuseUngatedList(context.Context) (job.Done, error) {
+	return job.Done{}, errors.New("the list has not passed the decryption gate")
 }
 
-func (r *round) createShare(job cascade.CreateShare) work {
-	list, output := r.openFile(job.List.GetFile()), r.openFile(job.Output)
+func (r *round) createShare(spec job.CreateShare) work {
+	list, output := r.openFile(spec.List.GetFile()), r.openFile(spec.Output)
 	if list == nil {
 		return refuseUngatedList
 	}
-	prepared, slice := list.openPreparedShare(job.Slice), job.List.GetStage().GetSlice(r.NetworkID, job.Slice)
-	return func(ctx context.Context) (cascade.Done, error) {
+	prepared, slice := list.openPreparedShare(spec.Slice), spec.List.GetStage().GetSlice(r.NetworkID, spec.Slice)
+	return func(ctx context.Context) (job.Done, error) {
 		share := prepared.take()
 		defer r.workers.Go(share.Discard)
 		r.shareMutex.Lock()
 		defer r.shareMutex.Unlock()
 		if err := r.KeyShare.WriteShare(parallel.WithNiceness(ctx, combinerNiceness), slice, list.columns, share, output.writer); err != nil {
-			return cascade.Done{}, err
+			return job.Done{}, err
 		}
 		return r.finishFiles(ctx, output)
 	}
 }
 
-func (r *round) createCheckShare(job cascade.CreateCheckShare) work {
-	list, slice := r.openFile(job.List.GetFile()), job.List.GetStage().GetSlice(r.NetworkID, job.Slice)
+func (r *round) createCheckShare(spec job.CreateCheckShare) work {
+	list, slice := r.openFile(spec.List.GetFile()), spec.List.GetStage().GetSlice(r.NetworkID, spec.Slice)
 	if list == nil {
 		return refuseUngatedList
 	}
-	return func(ctx context.Context) (cascade.Done, error) {
-		share, err := r.KeyShare.CreateCheckShare(ctx, slice, list.columns, job.Hash)
-		return cascade.Done{CheckShare: share}, err
+	return func(ctx context.Context) (job.Done, error) {
+		share, err := r.KeyShare.CreateCheckShare(ctx, slice, list.columns, spec.Hash)
+		return job.Done{CheckShare: share}, err
 	}
 }

@@ -9,8 +9,8 @@ import (
 	"petrel.example/petrel/internal/crypto/contenthash"
 	"petrel.example/petrel/internal/crypto/cryptotest"
 	"petrel.example/petrel/internal/crypto/decrypt"
-	"petrel.example/petrel/internal/machine/cascade"
 	"petrel.example/petrel/internal/machine/cascade/gate"
+	"petrel.example/petrel/internal/machine/cascade/job"
 	"petrel.example/petrel/internal/machine/machinetest"
 	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/protocol"
@@ -43,8 +43,8 @@ func TestKeyIsLockedToTheBytesThatWereShared(t *testing.T) {
 	f, lastList := newFixture(t), encryptList()
 	gated := openGate(lastList)
 	for expected, served := range map[bool][]byte{true: lastList, false: encryptList()} {
-		done := expectResult[cascade.Done](f, cascade.EncryptShare{Task: f.newTask(), Last: gated.GetStage(),
-			List: f.putFile(cascade.ListFile, 3, served), Slice: wholeList, Output: f.newFile(cascade.EncryptedShareFile, self)})
+		done := expectResult[job.Done](f, job.EncryptShare{Task: f.newTask(), Last: gated.GetStage(),
+			List: f.putFile(job.ListFile, 3, served), Slice: wholeList, Output: f.newFile(job.EncryptedShareFile, self)})
 		if _, isUnlocked := gated.UnlockKey(done.LockedKey); isUnlocked != expected {
 			t.Errorf("isUnlocked is %t, expected %t", isUnlocked, expected)
 		}
@@ -55,8 +55,8 @@ func TestKeyIsLockedToTheBytesThatWereShared(t *testing.T) {
 func TestCheckRowIsKeptOnlyForItsAnnouncedHash(t *testing.T) {
 	f, lastList, plaintexts := newFixture(t), encryptList(), make([]byte, rowCount*decrypt.PlaintextRowSize)
 	for announced, expected := range map[protocol.Hash]error{contenthash.Sum(plaintexts): nil, {1}: decrypt.ErrWrongPlaintexts} {
-		claimed := cascade.Plaintexts{List: cascade.GatedList{List: openGate(lastList)}, Slice: wholeList, File: f.putFile(cascade.PlaintextFile, 3, plaintexts), Hash: announced}
-		if isKept, err := f.mixer.ComputeCheckRow(claimed, f.putFile(cascade.ListFile, 3, lastList)); !errors.Is(err, expected) || isKept != (expected == nil) {
+		claimed := job.Plaintexts{List: job.GatedList{List: openGate(lastList)}, Slice: wholeList, File: f.putFile(job.PlaintextFile, 3, plaintexts), Hash: announced}
+		if isKept, err := f.mixer.ComputeCheckRow(claimed, f.putFile(job.ListFile, 3, lastList)); !errors.Is(err, expected) || isKept != (expected == nil) {
 			t.Errorf("error %v with isKept %t, expected %v", err, isKept, expected)
 		}
 	}
@@ -67,8 +67,8 @@ func TestUncheckedOutputsHaveARandomName(t *testing.T) {
 	var names [2]string
 	for i := range names {
 		f := newFixture(t)
-		plaintexts := f.putFile(cascade.PlaintextFile, 3, make([]byte, rowCount*decrypt.PlaintextRowSize))
-		expectResult[cascade.Done](f, cascade.SortOutputs{Task: f.newTask(), Plaintexts: []cascade.File{plaintexts}})
+		plaintexts := f.putFile(job.PlaintextFile, 3, make([]byte, rowCount*decrypt.PlaintextRowSize))
+		expectResult[job.Done](f, job.SortOutputs{Task: f.newTask(), Plaintexts: []job.File{plaintexts}})
 		onDisk := cryptotest.Must(os.ReadDir(f.directory))[0].Name()
 		names[i] = onDisk[:strings.LastIndex(onDisk, "-")] // The store adds a suffix of its own.
 	}

@@ -11,7 +11,7 @@ import (
 
 	"petrel.example/petrel/internal/crypto/elgamal"
 	"petrel.example/petrel/internal/crypto/shuffle"
-	"petrel.example/petrel/internal/machine/cascade"
+	"petrel.example/petrel/internal/machine/cascade/job"
 	"petrel.example/petrel/internal/peer/bulk"
 	"petrel.example/petrel/internal/platform/parallel"
 	"petrel.example/petrel/protocol"
@@ -25,14 +25,14 @@ func (r *round) discardSecrets() {
 	}
 }
 
-func (r *round) shuffleList(job cascade.Shuffle) work {
-	input, output, columnA := r.openFile(job.Input), r.openFile(job.Output), r.openFile(job.ColumnA)
-	r.shuffledFile = job.Input
-	if job.Input.Operator != 0 {
+func (r *round) shuffleList(spec job.Shuffle) work {
+	input, output, columnA := r.openFile(spec.Input), r.openFile(spec.Output), r.openFile(spec.ColumnA)
+	r.shuffledFile = spec.Input
+	if spec.Input.Operator != 0 {
 		input.EnableEviction(bulk.ContentReader)
 	}
 	output.EnableEviction(bulk.ContentReader)
-	return func(ctx context.Context) (done cascade.Done, err error) {
+	return func(ctx context.Context) (done job.Done, err error) {
 		r.secretsMutex.Lock()
 		defer r.secretsMutex.Unlock()
 		if ctx.Err() != nil { // A later Shuffle may own the secrets already.
@@ -40,16 +40,16 @@ func (r *round) shuffleList(job cascade.Shuffle) work {
 		}
 		// Each job takes fresh secrets, so no pad or permutation serves two inputs.
 		r.discardSecrets()
-		shuffler, err := r.pool.NewShuffler(job.Input.RowCount)
+		shuffler, err := r.pool.NewShuffler(spec.Input.RowCount)
 		if err != nil {
 			return done, err
 		}
 		columns := input.columns
-		if job.Input.Operator != 0 {
+		if spec.Input.Operator != 0 {
 			// No other job decodes a predecessor's list, and its reads must end with this one.
-			columns = input.openColumns(ctx, job.Input)
+			columns = input.openColumns(ctx, spec.Input)
 		}
-		r.workers.Go(func() { r.precomputeSecrets(shuffler, job.Input) })
+		r.workers.Go(func() { r.precomputeSecrets(shuffler, spec.Input) })
 		var inputList protocol.Hash
 		if err = shuffleColumns(ctx, shuffler, columns, output.writer, columnA.writer); err == nil {
 			done, err = r.finishFiles(ctx, output, columnA)
@@ -59,7 +59,7 @@ func (r *round) shuffleList(job cascade.Shuffle) work {
 		}
 		if err != nil {
 			shuffler.Discard()
-			return done, rejectInvalidList(err, job.Input)
+			return done, rejectInvalidList(err, spec.Input)
 		}
 		r.secrets = &stageSecrets{shuffler, inputList, done.Hashes[0]}
 		return done, nil
@@ -67,7 +67,7 @@ func (r *round) shuffleList(job cascade.Shuffle) work {
 }
 
 // rejectInvalidList blames a row that does not decode on the shuffler that made list.
-func rejectInvalidList(err error, list cascade.File) error {
+func rejectInvalidList(err error, list job.File) error {
 	if invalid, ok := errors.AsType[*elgamal.InvalidRowError](err); ok && list.Operator != 0 {
 		return rejection{fmt.Errorf("list from operator %d: %w", list.Operator, invalid), list.Operator}
 	}
@@ -76,7 +76,7 @@ func rejectInvalidList(err error, list cascade.File) error {
 
 // precomputeSecrets is optional work. All operators wait for the first shuffler's columns, so it
 // yields to those. In a large round, the proof's part is still running when the first column arrives.
-func (r *round) precomputeSecrets(shuffler *shuffle.Shuffler, input cascade.File) {
+func (r *round) precomputeSecrets(shuffler *shuffle.Shuffler, input job.File) {
 	ctx := r.ctx
 	if input.Operator != 0 {
 		shuffler.PrecomputePads(ctx)

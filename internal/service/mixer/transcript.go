@@ -6,7 +6,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"petrel.example/petrel/internal/machine/cascade"
+	"petrel.example/petrel/internal/machine/cascade/job"
 	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/protocol"
 )
@@ -21,14 +21,14 @@ type transcript struct {
 	Transcript
 	files []*workFile // Parallel to Files. The outputs come last.
 	// plaintexts is one of the files from which the outputs were sorted.
-	plaintexts cascade.File
+	plaintexts job.File
 }
 
-func (r *round) setMix(job cascade.SetMix) {
-	outputs := r.outputs[job.OutputRoot]
-	entries := append(job.Mix.ListFiles(), protocol.ManifestEntry{Name: protocol.OutputsFile, Size: outputs.Size, Hash: *outputs.hash.Load()})
-	plaintexts := job.Files[len(job.Files)-1]
-	r.transcript = &transcript{Transcript{job.Mix, entries}, append(r.openFiles(job.Files), outputs), plaintexts}
+func (r *round) setMix(spec job.SetMix) {
+	outputs := r.outputs[spec.OutputRoot]
+	entries := append(spec.Mix.ListFiles(), protocol.ManifestEntry{Name: protocol.OutputsFile, Size: outputs.Size, Hash: *outputs.hash.Load()})
+	plaintexts := spec.Files[len(spec.Files)-1]
+	r.transcript = &transcript{Transcript{spec.Mix, entries}, append(r.openFiles(spec.Files), outputs), plaintexts}
 }
 
 // LinkFiles puts synced copies of the mix files and the outputs of a decrypted,

@@ -8,18 +8,18 @@ import (
 
 	"petrel.example/petrel/internal/crypto/cryptotest"
 	"petrel.example/petrel/internal/crypto/decrypt"
-	"petrel.example/petrel/internal/machine/cascade"
+	"petrel.example/petrel/internal/machine/cascade/job"
 	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/internal/service/mixer"
 )
 
 func TestTranscriptKeepsDroppedFile(t *testing.T) {
 	f, content, directory := newFixture(t), encryptList(), t.TempDir()
-	list, plaintexts := f.putFile(cascade.ListFile, 1, content), f.putFile(cascade.PlaintextFile, 1, make([]byte, rowCount*decrypt.PlaintextRowSize))
-	sorted := expectResult[cascade.Done](f, cascade.SortOutputs{Task: f.newTask(), Plaintexts: []cascade.File{plaintexts}})
+	list, plaintexts := f.putFile(job.ListFile, 1, content), f.putFile(job.PlaintextFile, 1, make([]byte, rowCount*decrypt.PlaintextRowSize))
+	sorted := expectResult[job.Done](f, job.SortOutputs{Task: f.newTask(), Plaintexts: []job.File{plaintexts}})
 	mix := roundrecord.Mix{Stages: []roundrecord.SignedStage{{Stage: linkStages(nil, content)[0]}}, Slices: []roundrecord.DecryptedSlice{{Slice: roundrecord.Slice{End: rowCount}}}}
-	f.mixer.Start(cascade.SetMix{Round: 1, Mix: mix, Files: []cascade.File{list, plaintexts}, OutputRoot: sorted.OutputRoot})
-	f.mixer.Start(cascade.DropFile{Round: 1, File: list})
+	f.mixer.Start(job.SetMix{Round: 1, Mix: mix, Files: []job.File{list, plaintexts}, OutputRoot: sorted.OutputRoot})
+	f.mixer.Start(job.DropFile{Round: 1, File: list})
 	f.mixer.Close() // It waits for the deletion.
 	if _, err := f.mixer.LinkFiles(1, directory); err != nil {
 		t.Fatal(err)
@@ -35,13 +35,13 @@ func TestTranscriptKeepsDroppedFile(t *testing.T) {
 func TestFailedSortLeavesNoFile(t *testing.T) {
 	f := newFixture(t)
 	content := make([]byte, rowCount*decrypt.PlaintextRowSize)
-	plaintexts := f.putFile(cascade.PlaintextFile, 1, content)
+	plaintexts := f.putFile(job.PlaintextFile, 1, content)
 	cryptotest.Must(f.store.Open(mixer.GetFileName(1, plaintexts), 0).ComputeHash(t.Context()))
 	if err := os.Truncate(cryptotest.Must(filepath.Glob(filepath.Join(f.directory, "*plaintexts*")))[0], 0); err != nil {
 		t.Fatal(err)
 	}
 	for range 20 {
-		expectResult[cascade.Failed](f, cascade.SortOutputs{Task: f.newTask(), Plaintexts: []cascade.File{plaintexts}})
+		expectResult[job.Failed](f, job.SortOutputs{Task: f.newTask(), Plaintexts: []job.File{plaintexts}})
 	}
 	if paths := cryptotest.Must(filepath.Glob(filepath.Join(f.directory, "*outputs*"))); len(paths) > 0 {
 		t.Errorf("%d files of outputs remain, expected none", len(paths))

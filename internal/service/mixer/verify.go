@@ -11,8 +11,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"petrel.example/petrel/internal/crypto/shuffle"
-	"petrel.example/petrel/internal/machine/cascade"
 	"petrel.example/petrel/internal/machine/cascade/gate"
+	"petrel.example/petrel/internal/machine/cascade/job"
 	"petrel.example/petrel/internal/platform/parallel"
 	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/protocol"
@@ -37,26 +37,26 @@ func (p queuedProof) hashFiles(ctx context.Context) (record roundrecord.ShuffleP
 	return record, err
 }
 
-func (r *round) verifyChain(job cascade.VerifyChain) work {
-	first, last, hint := r.openFile(job.FirstList), r.openFile(job.LastList), r.openFile(job.Hint)
-	queue := make(chan queuedProof, job.Last.Position)
-	r.proofQueues[job.Task] = queue
+func (r *round) verifyChain(spec job.VerifyChain) work {
+	first, last, hint := r.openFile(spec.FirstList), r.openFile(spec.LastList), r.openFile(spec.Hint)
+	queue := make(chan queuedProof, spec.Last.Position)
+	r.proofQueues[spec.Task] = queue
 	r.startSync(last)
-	r.prepareOutputsFile(job.Last.RowCount)
-	return func(ctx context.Context) (cascade.Done, error) {
+	r.prepareOutputsFile(spec.Last.RowCount)
+	return func(ctx context.Context) (job.Done, error) {
 		ctx = parallel.WithNiceness(ctx, verifierNiceness)
 		firstList, firstErr := first.getHash(ctx)
 		lastList, lastErr := last.getHash(ctx)
 		if err := cmp.Or(firstErr, lastErr); err != nil {
-			return cascade.Done{}, err
+			return job.Done{}, err
 		}
-		verdict := gate.Verdict{Chain: job.Last.ID(), FirstList: firstList, LastList: lastList, Proofs: make([]roundrecord.ShuffleProof, job.Last.Position)}
-		verifier := shuffle.NewVerifier(r.Committee.GetPublicKey(), job.Last.GetChain(r.NetworkID), first.columns, last.columns)
+		verdict := gate.Verdict{Chain: spec.Last.ID(), FirstList: firstList, LastList: lastList, Proofs: make([]roundrecord.ShuffleProof, spec.Last.Position)}
+		verifier := shuffle.NewVerifier(r.Committee.GetPublicKey(), spec.Last.GetChain(r.NetworkID), first.columns, last.columns)
 		if r.wasHintMissing.Store(hint == nil); hint != nil {
 			verifier.GetHint = func() *shuffle.Hint { return r.findHint(first, hint) }
 		}
 		stages, stagesCtx := errgroup.WithContext(ctx)
-		for range job.Last.Position {
+		for range spec.Last.Position {
 			stages.Go(func() error {
 				select {
 				case proof := <-queue:
@@ -84,28 +84,28 @@ func (r *round) verifyChain(job cascade.VerifyChain) work {
 		if invalid, ok := errors.AsType[*shuffle.InvalidStageError](err); ok {
 			err = rejection{err, invalid.Operator}
 		}
-		return cascade.Done{Verdict: verdict}, err
+		return job.Done{Verdict: verdict}, err
 	}
 }
 
-func (r *round) addProof(job cascade.AddProof) {
-	queue := r.proofQueues[job.Task]
+func (r *round) addProof(spec job.AddProof) {
+	queue := r.proofQueues[spec.Task]
 	if queue == nil {
 		return // The verification has failed already.
 	}
-	queued := queuedProof{record: job.Record, proof: r.openFile(job.Proof), columnA: r.openFile(job.ColumnA), columnB: r.openFile(job.ColumnB)}
-	if queued.stage = job.Record.NewStage(queued.proof.NewReader(r.ctx), nil, nil); queued.columnA != nil {
+	queued := queuedProof{record: spec.Record, proof: r.openFile(spec.Proof), columnA: r.openFile(spec.ColumnA), columnB: r.openFile(spec.ColumnB)}
+	if queued.stage = spec.Record.NewStage(queued.proof.NewReader(r.ctx), nil, nil); queued.columnA != nil {
 		queued.stage.A, queued.stage.B = queued.columnA.columns, queued.columnB.columns
 	}
 	queue <- queued
 }
 
-func (r *round) checkEvidence(job cascade.CheckEvidence) work {
+func (r *round) checkEvidence(spec job.CheckEvidence) work {
 	files := map[protocol.Hash]*workFile{}
-	for i, hash := range job.Evidence.Files() {
-		files[hash] = r.openFile(job.Files[i])
+	for i, hash := range spec.Evidence.Files() {
+		files[hash] = r.openFile(spec.Files[i])
 	}
-	return func(ctx context.Context) (done cascade.Done, err error) {
+	return func(ctx context.Context) (done job.Done, err error) {
 		directory, err := r.Files.CreateTemporaryDirectory()
 		if err != nil {
 			return done, err
@@ -120,11 +120,11 @@ func (r *round) checkEvidence(job cascade.CheckEvidence) work {
 				return done, err
 			}
 		}
-		holds, err := r.CheckEvidence(ctx, job.Evidence, directory)
+		holds, err := r.CheckEvidence(ctx, spec.Evidence, directory)
 		if holds {
 			// The round goes on without the operator, even if the evidence could not be stored.
-			operator := job.Evidence.Operator
-			err = rejection{errors.Join(fmt.Errorf("evidence of kind %s against operator %d", job.Evidence.Kind, operator), err), operator}
+			operator := spec.Evidence.Operator
+			err = rejection{errors.Join(fmt.Errorf("evidence of kind %s against operator %d", spec.Evidence.Kind, operator), err), operator}
 		}
 		return done, err
 	}

@@ -5,7 +5,7 @@ import (
 
 	"petrel.example/petrel/internal/crypto/contenthash"
 	"petrel.example/petrel/internal/crypto/prooftest"
-	"petrel.example/petrel/internal/machine/cascade"
+	"petrel.example/petrel/internal/machine/cascade/job"
 	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/protocol"
 )
@@ -16,19 +16,19 @@ func TestOwnProofIsSkippedOnlyForItsChainAndFirstList(t *testing.T) {
 	output := f.shuffleList(input)
 	prove := f.newProveJob(linkStages(input, output))
 	prove.Position = 1
-	own, stage := expectResult[cascade.Done](f, prove), prove.Stages[0]
-	listJobs := func(last roundrecord.Stage, firstList []byte) []cascade.Job {
+	own, stage := expectResult[job.Done](f, prove), prove.Stages[0]
+	listJobs := func(last roundrecord.Stage, firstList []byte) []job.Job {
 		task := f.newTask()
-		return []cascade.Job{
-			cascade.VerifyChain{Task: task, Last: last, FirstList: f.putFile(cascade.ListFile, 0, firstList), LastList: f.putFile(cascade.ListFile, self, output)},
-			cascade.AddProof{Task: task, Proof: prove.Proof, Record: roundrecord.ShuffleProof{Round: 1, Chain: stage.ID(), Position: 1, Operator: self, Proof: own.Hashes[0]}},
+		return []job.Job{
+			job.VerifyChain{Task: task, Last: last, FirstList: f.putFile(job.ListFile, 0, firstList), LastList: f.putFile(job.ListFile, self, output)},
+			job.AddProof{Task: task, Proof: prove.Proof, Record: roundrecord.ShuffleProof{Round: 1, Chain: stage.ID(), Position: 1, Operator: self, Proof: own.Hashes[0]}},
 		}
 	}
-	expectResult[cascade.Done](f, listJobs(stage, input)...)
-	expectResult[cascade.Rejected](f, listJobs(stage, encryptList())...)
+	expectResult[job.Done](f, listJobs(stage, input)...)
+	expectResult[job.Rejected](f, listJobs(stage, encryptList())...)
 	otherStage := stage
 	otherStage.Epoch++
-	expectResult[cascade.Rejected](f, listJobs(otherStage, input)...)
+	expectResult[job.Rejected](f, listJobs(otherStage, input)...)
 }
 
 // The gate compares these hashes with the signed ones.
@@ -37,9 +37,9 @@ func TestVerdictNamesTheFilesThatWereRead(t *testing.T) {
 	shuffled := prooftest.StageProver{Key: keys.Committee.GetPublicKey()}.Shuffle(input)
 	last, task := linkStages([]byte("claimed input"), []byte("claimed output"))[0], f.newTask()
 	proof := shuffled.Prove(last.GetChain(protocol.Hash{}), 1, 1).Proof
-	verdict := expectResult[cascade.Done](f,
-		cascade.VerifyChain{Task: task, Last: last, FirstList: f.putFile(cascade.ListFile, 0, input), LastList: f.putFile(cascade.ListFile, 1, shuffled.Output)},
-		cascade.AddProof{Task: task, Proof: f.putFile(cascade.ProofFile, 1, proof), Record: roundrecord.ShuffleProof{Position: 1, Operator: 1}},
+	verdict := expectResult[job.Done](f,
+		job.VerifyChain{Task: task, Last: last, FirstList: f.putFile(job.ListFile, 0, input), LastList: f.putFile(job.ListFile, 1, shuffled.Output)},
+		job.AddProof{Task: task, Proof: f.putFile(job.ProofFile, 1, proof), Record: roundrecord.ShuffleProof{Position: 1, Operator: 1}},
 	).Verdict
 	if verdict.FirstList != contenthash.Sum(input) || verdict.LastList != contenthash.Sum(shuffled.Output) || verdict.Proofs[0].Proof != contenthash.Sum(proof) {
 		t.Errorf("verdict %+v, expected the hashes of the files", verdict)
@@ -49,11 +49,11 @@ func TestVerdictNamesTheFilesThatWereRead(t *testing.T) {
 // The verifier reads the own proof's points after a later Shuffle has recycled the blocks of its secrets.
 func TestOwnProjectionsOutliveTheirSecrets(t *testing.T) {
 	f := newFixture(t)
-	listJobs := func(cheater int) []cascade.Job {
+	listJobs := func(cheater int) []job.Job {
 		defer f.shuffleList(encryptList())
 		return f.runChain(cheater)
 	}
-	expectResult[cascade.Done](f, listJobs(0)...)
-	expectResult[cascade.Rejected](f, listJobs(1)...)
-	expectResult[cascade.Rejected](f, listJobs(3)...)
+	expectResult[job.Done](f, listJobs(0)...)
+	expectResult[job.Rejected](f, listJobs(1)...)
+	expectResult[job.Rejected](f, listJobs(3)...)
 }

@@ -12,6 +12,7 @@ import (
 	"petrel.example/petrel/internal/crypto/elgamal"
 	"petrel.example/petrel/internal/machine"
 	"petrel.example/petrel/internal/machine/cascade"
+	"petrel.example/petrel/internal/machine/cascade/job"
 	"petrel.example/petrel/internal/testing/testnet"
 	"petrel.example/petrel/protocol"
 )
@@ -49,16 +50,16 @@ func ignoreProofsAndComplaints(message machine.Message) machine.Message {
 }
 
 // alterFiles has the malicious operators alter each write to a file of kind.
-func (c *cluster) alterFiles(kind cascade.FileKind, alter func(offset int, data []byte)) {
+func (c *cluster) alterFiles(kind job.FileKind, alter func(offset int, data []byte)) {
 	c.setMaliciousBehaviour(func(int) behaviour {
-		cheater := behaviour{alterFile: func(fileKind cascade.FileKind, offset int, data []byte) {
+		cheater := behaviour{alterFile: func(fileKind job.FileKind, offset int, data []byte) {
 			if fileKind == kind {
 				alter(offset, data)
-			} else if kind == cascade.ShareFile && fileKind == cascade.EncryptedShareFile {
+			} else if kind == job.ShareFile && fileKind == job.EncryptedShareFile {
 				data[0] ^= 1 // No point has an odd encoding, so the combiner asks for the plain share.
 			}
 		}}
-		if kind != cascade.ShareFile {
+		if kind != job.ShareFile {
 			cheater.filterInbound = ignoreProofsAndComplaints
 		}
 		return cheater
@@ -124,15 +125,15 @@ func TestBadShufflesAreLeftOut(t *testing.T) {
 	wrongList := []protocol.EvidenceKind{protocol.EvidenceBadOutputProjection, protocol.EvidenceBadShuffleProof}
 	wrongProof := wrongList[1:]
 	for name, test := range map[string]struct {
-		kind     cascade.FileKind
+		kind     job.FileKind
 		alter    func(offset int, data []byte)
 		evidence []protocol.EvidenceKind
 	}{
-		"tagged column":       {cascade.ListFile, alterAt(5*columnSize, tagPoint), wrongList},
-		"repeated row":        {cascade.ListFile, func(_ int, column []byte) { copy(column[:elgamal.PointSize], column[elgamal.PointSize:]) }, wrongList},
-		"non-canonical list":  {cascade.ListFile, alterAt(9*columnSize, cryptotest.SetHighBit), []protocol.EvidenceKind{protocol.EvidenceBadList, protocol.EvidenceBadShuffleProof}},
-		"altered proof":       {cascade.ProofFile, alterAt(0, tagPoint), wrongProof},
-		"non-canonical proof": {cascade.ProofFile, alterAt(0, cryptotest.SetHighBit), wrongProof},
+		"tagged column":       {job.ListFile, alterAt(5*columnSize, tagPoint), wrongList},
+		"repeated row":        {job.ListFile, func(_ int, column []byte) { copy(column[:elgamal.PointSize], column[elgamal.PointSize:]) }, wrongList},
+		"non-canonical list":  {job.ListFile, alterAt(9*columnSize, cryptotest.SetHighBit), []protocol.EvidenceKind{protocol.EvidenceBadList, protocol.EvidenceBadShuffleProof}},
+		"altered proof":       {job.ProofFile, alterAt(0, tagPoint), wrongProof},
+		"non-canonical proof": {job.ProofFile, alterAt(0, cryptotest.SetHighBit), wrongProof},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := startAlternatingCluster(t)
@@ -152,8 +153,8 @@ func TestFalseProjectionsAreLeftOut(t *testing.T) {
 			c.setMaliciousBehaviour(func(index int) behaviour {
 				return behaviour{
 					filterInbound: ignoreProofsAndComplaints,
-					serveFile: func(file cascade.File, _ int, content []byte) bool {
-						if file.Kind == cascade.ColumnBFile && file.Operator == index && kind == protocol.EvidenceBadOutputProjection {
+					serveFile: func(file job.File, _ int, content []byte) bool {
+						if file.Kind == job.ColumnBFile && file.Operator == index && kind == protocol.EvidenceBadOutputProjection {
 							tagPoint(content)
 						}
 						return true
@@ -167,7 +168,7 @@ func TestFalseProjectionsAreLeftOut(t *testing.T) {
 							proof.Input.B = proof.Input.A
 						} else {
 							column := c.nodes[index].findFile(func(f *observedFile) bool {
-								return f.Kind == cascade.ColumnBFile && f.Scope == proof.Chain && len(f.written) > 0
+								return f.Kind == job.ColumnBFile && f.Scope == proof.Chain && len(f.written) > 0
 							})
 							tagged := slices.Clone(column.written)
 							tagPoint(tagged)
@@ -189,7 +190,7 @@ func TestFalseProjectionsAreLeftOut(t *testing.T) {
 // Operator 3 sends a tagged list to everybody, and the others only to their successors. All sign the true one.
 func TestUnsignedListCausesRedoWithFreshSecrets(t *testing.T) {
 	c := startAlternatingCluster(t)
-	isWrittenList := func(file *observedFile) bool { return file.Kind == cascade.ListFile && len(file.written) > 0 }
+	isWrittenList := func(file *observedFile) bool { return file.Kind == job.ListFile && len(file.written) > 0 }
 	c.setMaliciousBehaviour(func(index int) behaviour {
 		// With the signed hash of operator 5, operator 6 could reject the tagged list before shuffling any of it.
 		delayStage := newRecordRewriter(func(record cascade.Record) cascade.Record {
@@ -198,8 +199,8 @@ func TestUnsignedListCausesRedoWithFreshSecrets(t *testing.T) {
 			}
 			return record
 		})
-		return behaviour{rewriteMessage: delayStage, serveFile: func(file cascade.File, requester int, content []byte) bool {
-			if file.Kind == cascade.ListFile && file.Operator == index && (requester == 0 || index == 3) {
+		return behaviour{rewriteMessage: delayStage, serveFile: func(file job.File, requester int, content []byte) bool {
+			if file.Kind == job.ListFile && file.Operator == index && (requester == 0 || index == 3) {
 				tagPoint(content[9*columnSize:])
 			}
 			return true
@@ -275,10 +276,10 @@ func (c *cluster) countHolders(hash protocol.Hash) (count int) {
 // Operator 1 withholds its proof record, and each of the others one file that its record names.
 func TestWithheldProofsSkipNoHonestOperator(t *testing.T) {
 	c := startAlternatingCluster(t)
-	withheldKinds := map[int]cascade.FileKind{3: cascade.ProofFile, 5: cascade.ColumnAFile, 7: cascade.ColumnBFile}
+	withheldKinds := map[int]job.FileKind{3: job.ProofFile, 5: job.ColumnAFile, 7: job.ColumnBFile}
 	c.setMaliciousBehaviour(func(int) behaviour {
 		return behaviour{
-			serveFile: func(file cascade.File, _ int, _ []byte) bool { return file.Kind != withheldKinds[file.Operator] },
+			serveFile: func(file job.File, _ int, _ []byte) bool { return file.Kind != withheldKinds[file.Operator] },
 			rewriteMessage: newRecordRewriter(func(record cascade.Record) cascade.Record {
 				if record.Proof != nil && record.Proof.Operator == 1 {
 					return cascade.Record{}
@@ -294,8 +295,8 @@ func TestWithheldProofsSkipNoHonestOperator(t *testing.T) {
 
 func TestLateRoundTakesWithheldProofFromItsHolders(t *testing.T) {
 	c := startClusterWith(t, []int{3})
-	c.nodes[3].setBehaviour(behaviour{serveFile: func(file cascade.File, requester int, _ []byte) bool {
-		return file.Kind != cascade.ProofFile || requester == 0
+	c.nodes[3].setBehaviour(behaviour{serveFile: func(file job.File, requester int, _ []byte) bool {
+		return file.Kind != job.ProofFile || requester == 0
 	}})
 	c.clockOffset.Store(int64(time.Until(c.network.Cutoff(1)) + cascade.LateRoundAge))
 	c.expectShufflers(testnet.ListOperators(operatorCount))
@@ -314,7 +315,7 @@ func TestLargeRoundLeavesOutATaggingShuffler(t *testing.T) {
 	payloads := testnet.GeneratePayloads(largeRowCount - rowCount)
 	c.submitPayloads(payloads)
 	c.payloads = append(c.payloads, payloads...)
-	c.alterFiles(cascade.ListFile, alterAt(5*largeRowCount*elgamal.PointSize, tagPoint))
+	c.alterFiles(job.ListFile, alterAt(5*largeRowCount*elgamal.PointSize, tagPoint))
 	c.closeRound(1)
 	c.expectShufflers(c.honest)
 	c.expectEvidence(protocol.EvidenceBadOutputProjection, 9)

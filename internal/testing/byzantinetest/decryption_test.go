@@ -13,6 +13,7 @@ import (
 	"petrel.example/petrel/internal/crypto/prooftest"
 	"petrel.example/petrel/internal/machine"
 	"petrel.example/petrel/internal/machine/cascade"
+	"petrel.example/petrel/internal/machine/cascade/job"
 	"petrel.example/petrel/internal/testing/testnet"
 	"petrel.example/petrel/protocol"
 )
@@ -44,7 +45,7 @@ func TestBadSharesAreReplaced(t *testing.T) {
 	for name, alter := range map[string]func([]byte){"altered point": tagPoint, "non-canonical point": cryptotest.SetHighBit, "encrypted share": tagPoint} {
 		t.Run(name, func(t *testing.T) {
 			c := startAlternatingCluster(t)
-			c.alterFiles(cascade.ShareFile, alterAt(0, alter))
+			c.alterFiles(job.ShareFile, alterAt(0, alter))
 			selectForm := newRewriter(func(status cascade.Status) machine.Message {
 				status.ReadsEncryptedShares = name == "encrypted share"
 				return status
@@ -82,9 +83,9 @@ func TestDifferentPlaintextsForDifferentPeersBlameNobody(t *testing.T) {
 	c := startAlternatingCluster(t)
 	var falseFileCount atomic.Int64
 	c.setMaliciousBehaviour(func(int) behaviour {
-		return behaviour{serveFile: func(file cascade.File, requester int, content []byte) bool {
+		return behaviour{serveFile: func(file job.File, requester int, content []byte) bool {
 			switch {
-			case file.Kind != cascade.PlaintextFile || requester == 0:
+			case file.Kind != job.PlaintextFile || requester == 0:
 			case requester == 1:
 				return false
 			case requester == 2:
@@ -108,8 +109,8 @@ func TestDifferentPlaintextsForDifferentPeersBlameNobody(t *testing.T) {
 func TestEqualFalsePlaintextsAreNotPublished(t *testing.T) {
 	c := startAlternatingCluster(t)
 	c.setMaliciousBehaviour(func(int) behaviour {
-		return behaviour{serveFile: func(file cascade.File, _ int, content []byte) bool {
-			if file.Kind == cascade.PlaintextFile {
+		return behaviour{serveFile: func(file job.File, _ int, content []byte) bool {
+			if file.Kind == job.PlaintextFile {
 				tagPoint(content)
 			}
 			return true
@@ -126,8 +127,8 @@ func TestAnswersToAnAnnouncedHashAcceptNoOtherPlaintexts(t *testing.T) {
 	c := startAlternatingCluster(t)
 	var falseFileCount atomic.Int64
 	c.setMaliciousBehaviour(func(int) behaviour {
-		return behaviour{serveFile: func(file cascade.File, _ int, content []byte) bool {
-			if file.Kind != cascade.PlaintextFile || file.RowCount < 2 {
+		return behaviour{serveFile: func(file job.File, _ int, content []byte) bool {
+			if file.Kind != job.PlaintextFile || file.RowCount < 2 {
 				return true
 			}
 			records := c.listRecords()

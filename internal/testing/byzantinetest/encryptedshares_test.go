@@ -10,6 +10,7 @@ import (
 	"petrel.example/petrel/internal/crypto/group"
 	"petrel.example/petrel/internal/machine"
 	"petrel.example/petrel/internal/machine/cascade"
+	"petrel.example/petrel/internal/machine/cascade/job"
 	"petrel.example/petrel/internal/testing/testnet"
 	"petrel.example/petrel/protocol"
 )
@@ -22,7 +23,7 @@ func (c *cluster) expectUnreadableShares(chain protocol.Hash) {
 		var file *observedFile
 		c.waitUntil("an encrypted share", func() bool {
 			file = c.nodes[index].findFile(func(file *observedFile) bool {
-				return file.Kind == cascade.EncryptedShareFile && file.Scope == chain && int64(len(file.written)) == file.stored.Size
+				return file.Kind == job.EncryptedShareFile && file.Scope == chain && int64(len(file.written)) == file.stored.Size
 			})
 			return file != nil
 		})
@@ -55,7 +56,7 @@ func TestBadTransferKeysAreReplaced(t *testing.T) {
 			c.setRewriter(testnet.ListOperators(operatorCount), dropCommits)
 			c.closeRound(1)
 			c.waitForEach(c.malicious, "an encrypted share and a verified chain", func(index int) bool {
-				return c.hasVerifiedChain(index) && c.nodes[index].findFile(func(file *observedFile) bool { return file.Kind == cascade.EncryptedShareFile }) != nil
+				return c.hasVerifiedChain(index) && c.nodes[index].findFile(func(file *observedFile) bool { return file.Kind == job.EncryptedShareFile }) != nil
 			})
 			// Without honest signatures on the header, the malicious operators stay in the round until their gates open.
 			c.setRewriter(c.honest, func(message machine.Message) machine.Message { return dropPublicationMessages(dropCommits(message)) })
@@ -87,7 +88,7 @@ func TestBadTransferKeysAreReplaced(t *testing.T) {
 // Without the last shuffler's proof, no verifier reads its list, so only the encrypted shares find the invalid point.
 func TestUndecodableLastListFailsNoHonestJob(t *testing.T) {
 	c := startClusterWith(t, []int{1})
-	c.alterFiles(cascade.ListFile, alterAt(0, cryptotest.SetHighBit))
+	c.alterFiles(job.ListFile, alterAt(0, cryptotest.SetHighBit))
 	cheater := c.nodes[1].getBehaviour()
 	cheater.rewriteMessage = ignoreProofsAndComplaints
 	c.nodes[1].setBehaviour(cheater)

@@ -10,7 +10,7 @@ import (
 	"slices"
 
 	"petrel.example/petrel/internal/crypto/contenthash"
-	"petrel.example/petrel/internal/machine/cascade"
+	"petrel.example/petrel/internal/machine/cascade/job"
 	"petrel.example/petrel/internal/peer/bulk"
 	"petrel.example/petrel/internal/service/mixer"
 	"petrel.example/petrel/protocol"
@@ -18,7 +18,7 @@ import (
 
 // observedFile is a work file that a node has opened, to write it or to download it.
 type observedFile struct {
-	cascade.File
+	job.File
 	node   *node
 	stored *bulk.File
 
@@ -32,7 +32,7 @@ type shareWrite struct{ chain protocol.Hash }
 
 func (shareWrite) MessageKind() string { return "test/share-write" }
 
-func (n *node) wrapOutput(file cascade.File, stored io.Writer) io.Writer {
+func (n *node) wrapOutput(file job.File, stored io.Writer) io.Writer {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	observed := &observedFile{File: file, node: n, stored: stored.(*bulk.File)}
@@ -46,7 +46,7 @@ func (f *observedFile) Write(data []byte) (int, error) {
 		data = bytes.Clone(data)
 		alter(f.Kind, len(f.written), data)
 	}
-	if f.written = append(f.written, data...); f.Kind == cascade.ShareFile {
+	if f.written = append(f.written, data...); f.Kind == job.ShareFile {
 		f.node.messages = append(f.node.messages, shareWrite{f.Scope})
 	}
 	f.node.mutex.Unlock()

@@ -9,6 +9,7 @@ import (
 	"petrel.example/petrel/internal/machine"
 	"petrel.example/petrel/internal/machine/agreement"
 	"petrel.example/petrel/internal/machine/cascade"
+	"petrel.example/petrel/internal/machine/cascade/job"
 	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/internal/service/mixer"
 	"petrel.example/petrel/internal/testing/testnet"
@@ -22,15 +23,15 @@ const injectedEpoch = 1
 func (c *cluster) injectChain(chain *testnet.Transcript) {
 	mix := chain.Records.Mix
 	last, _ := chain.GetLastStage()
-	lists := cascade.NameLists(cascade.File{RowCount: last.RowCount, Scope: last.InputRoot}, injectedEpoch, chain.Records.ListShufflers())
+	lists := cascade.NameLists(job.File{RowCount: last.RowCount, Scope: last.InputRoot}, injectedEpoch, chain.Records.ListShufflers())
 	for i := range mix.Stages {
 		c.injectedRecords = append(c.injectedRecords, cascade.Record{Stage: &mix.Stages[i]})
 	}
 	isWritten := map[string]bool{}
 	for i, proof := range mix.Proofs {
 		c.injectedRecords = append(c.injectedRecords, cascade.Record{Proof: &proof})
-		putFile := func(kind cascade.FileKind, scope, hash protocol.Hash) {
-			name, content := mixer.GetFileName(1, cascade.File{Kind: kind, Scope: scope, Operator: proof.Operator}), chain.GetFile(hash)
+		putFile := func(kind job.FileKind, scope, hash protocol.Hash) {
+			name, content := mixer.GetFileName(1, job.File{Kind: kind, Scope: scope, Operator: proof.Operator}), chain.GetFile(hash)
 			if !isWritten[name.Key] { // The two proofs of a repeated shuffler have one name.
 				isWritten[name.Key] = true
 				_, err := c.nodes[proof.Operator].store.Open(name, int64(len(content))).Write(content)
@@ -38,10 +39,10 @@ func (c *cluster) injectChain(chain *testnet.Transcript) {
 			}
 			c.injectedFiles = append(c.injectedFiles, content)
 		}
-		putFile(cascade.ListFile, lists[i+1].Scope, mix.Stages[i].Stage.OutputList)
-		putFile(cascade.ColumnAFile, lists[i+1].Scope, proof.Output.A)
-		putFile(cascade.ColumnBFile, proof.Chain, proof.Output.B)
-		putFile(cascade.ProofFile, proof.Chain, proof.Proof)
+		putFile(job.ListFile, lists[i+1].Scope, mix.Stages[i].Stage.OutputList)
+		putFile(job.ColumnAFile, lists[i+1].Scope, proof.Output.A)
+		putFile(job.ColumnBFile, proof.Chain, proof.Output.B)
+		putFile(job.ProofFile, proof.Chain, proof.Proof)
 	}
 	for _, slice := range cascade.ListSlices(last.RowCount, len(mix.Stages)) {
 		for _, share := range chain.CheckPlaintexts(slice, nil, c.malicious).Shares {
@@ -75,7 +76,7 @@ func (c *cluster) startShareDownloads(chain protocol.Hash) *atomic.Int64 {
 	byteCount := new(atomic.Int64)
 	for _, index := range c.honest {
 		for slice := range operatorCount {
-			name := mixer.GetFileName(1, cascade.File{Kind: cascade.ShareFile, Scope: chain, Operator: index, Slice: slice})
+			name := mixer.GetFileName(1, job.File{Kind: job.ShareFile, Scope: chain, Operator: index, Slice: slice})
 			go func() { byteCount.Add(int64(len(c.nodes[index].fetchFirstBytes(c.Context(), name.FormatPath())))) }()
 		}
 	}

@@ -4,7 +4,7 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"petrel.example/petrel/internal/machine/cascade"
+	"petrel.example/petrel/internal/machine/cascade/job"
 	"petrel.example/petrel/internal/testing/testnet"
 )
 
@@ -12,8 +12,8 @@ func TestWrongHintCostsNoShuffle(t *testing.T) {
 	c := startClusterWith(t, []int{1, 2, 3, 4})
 	var isAltered atomic.Bool
 	c.setMaliciousBehaviour(func(int) behaviour {
-		return behaviour{alterFile: func(kind cascade.FileKind, _ int, data []byte) {
-			if kind == cascade.HintFile {
+		return behaviour{alterFile: func(kind job.FileKind, _ int, data []byte) {
+			if kind == job.HintFile {
 				tagPoint(data)
 				isAltered.Store(true)
 			}

@@ -5,6 +5,7 @@ import (
 
 	"petrel.example/petrel/internal/machine"
 	"petrel.example/petrel/internal/machine/cascade"
+	"petrel.example/petrel/internal/machine/cascade/job"
 	"petrel.example/petrel/internal/operator"
 	"petrel.example/petrel/internal/peer/bulk"
 )
@@ -33,10 +34,10 @@ type behaviour struct {
 	// filterInbound is rewriteMessage for what the operator receives.
 	filterInbound func(machine.Message) machine.Message
 	// alterFile modifies one write of a job, before the file is hashed and signed.
-	alterFile func(kind cascade.FileKind, offset int, data []byte)
+	alterFile func(kind job.FileKind, offset int, data []byte)
 	// serveFile modifies the copy of a complete file that goes to one peer, or returns false
 	// to withhold it. Peers are numbered from 0 in the order of their first request for the file.
-	serveFile    func(file cascade.File, requester int, content []byte) bool
+	serveFile    func(file job.File, requester int, content []byte) bool
 	dropsBatches bool
 }
 

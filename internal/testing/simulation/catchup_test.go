@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"petrel.example/petrel/internal/machine/cascade"
+	"petrel.example/petrel/internal/machine/cascade/job"
 	"petrel.example/petrel/internal/machine/publish"
 	"petrel.example/petrel/protocol"
 )
@@ -16,7 +16,7 @@ import (
 
 const (
 	// archivedFile stands for the outputs in an uploadFault.
-	archivedFile cascade.FileKind = math.MaxUint8
+	archivedFile job.FileKind = math.MaxUint8
 
 	catchUpPartSize    = 1 << 20
 	catchUpPartTimeout = 2 * time.Second
@@ -43,11 +43,11 @@ func (p *process) fetchOutputs(headers []protocol.SignedHeader, sources []*node,
 	var hasEnded bool
 	var fraction, checkedFraction float64
 	source, size := sources[0], int64(last.InputCount)*protocol.PayloadSize
-	p.receive(transfer{source: source.process, size: size, priority: backgroundPriority, offeredFile: cascade.File{Kind: archivedFile},
+	p.receive(transfer{source: source.process, size: size, priority: backgroundPriority, offeredFile: job.File{Kind: archivedFile},
 		isCancelled: func() bool { return hasEnded },
 		onArrival:   func(arrived float64) { fraction = arrived },
 		onDone: func() {
-			if hasEnded = true; p.getUploadFault != nil && p.getUploadFault(source.index, p.index, cascade.File{Kind: archivedFile}).altersBytes {
+			if hasEnded = true; p.getUploadFault != nil && p.getUploadFault(source.index, p.index, job.File{Kind: archivedFile}).altersBytes {
 				p.fetchOutputs(headers, sources[1:], minRate)
 			} else {
 				p.publishRounds(headers)

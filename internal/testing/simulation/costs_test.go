@@ -6,7 +6,7 @@ import (
 
 	"petrel.example/petrel/internal/crypto/elgamal"
 	"petrel.example/petrel/internal/crypto/group"
-	"petrel.example/petrel/internal/machine/cascade"
+	"petrel.example/petrel/internal/machine/cascade/job"
 	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/protocol"
 )
@@ -43,7 +43,7 @@ const (
 )
 
 // taskJob is a cascade job that has a result.
-type taskJob interface{ GetTask() cascade.Task }
+type taskJob interface{ GetTask() job.Task }
 
 // computation describes the CPU time of a job, and the files that it reads and writes meanwhile.
 type computation struct {
@@ -65,7 +65,7 @@ type streamedFile struct {
 
 // preparationKey names the decoding of a file or, with a slice, the arithmetic of a share.
 type preparationKey struct {
-	file  cascade.File
+	file  job.File
 	slice roundrecord.Slice
 }
 
@@ -88,7 +88,7 @@ func getSliceCost(costPerRow time.Duration, slice roundrecord.Slice) time.Durati
 	return getRowsCost(costPerRow, slice.End-slice.Start)
 }
 
-func getDecodeCost(file cascade.File) time.Duration {
+func getDecodeCost(file job.File) time.Duration {
 	return pointDecodeCost * time.Duration(getFileSize(file)/group.PointSize)
 }
 
@@ -104,48 +104,48 @@ func newThreshold(threshold float64) func(float64) float64 {
 }
 
 // planComputation returns the computation of job. A job that is not listed costs nothing.
-func (p *process) planComputation(job taskJob) (c computation) {
+func (p *process) planComputation(spec taskJob) (c computation) {
 	firstColumn := newThreshold(1.0 / elgamal.ColumnCount)
-	switch job := job.(type) {
-	case cascade.OpenInput:
-		c.cost = getRowsCost(openInputCost, job.Output.RowCount)
-	case cascade.Preload:
-		c.cost, c.preparation = getDecodeCost(job.File), preparationKey{file: job.File}
-		c.inputs = []streamedFile{{p.openFile(job.File), keepFraction}}
-	case cascade.Shuffle:
-		c.cost = getRowsCost(shuffleCost, job.Input.RowCount)
-		c.inputs = []streamedFile{{p.takePads(job), keepFraction}}
-		c.outputs = []streamedFile{{p.openFile(job.Output), truncateToColumns}, {p.openFile(job.ColumnA), firstColumn}}
-	case cascade.Prove:
-		c.cost = getRowsCost(projectionCost+proofCost, job.Proof.RowCount)
-		if job.ColumnB != (cascade.File{}) {
-			c.outputs = []streamedFile{{p.openFile(job.ColumnB), newThreshold(float64(projectionCost) / float64(projectionCost+proofCost))}}
+	switch spec := spec.(type) {
+	case job.OpenInput:
+		c.cost = getRowsCost(openInputCost, spec.Output.RowCount)
+	case job.Preload:
+		c.cost, c.preparation = getDecodeCost(spec.File), preparationKey{file: spec.File}
+		c.inputs = []streamedFile{{p.openFile(spec.File), keepFraction}}
+	case job.Shuffle:
+		c.cost = getRowsCost(shuffleCost, spec.Input.RowCount)
+		c.inputs = []streamedFile{{p.takePads(spec), keepFraction}}
+		c.outputs = []streamedFile{{p.openFile(spec.Output), truncateToColumns}, {p.openFile(spec.ColumnA), firstColumn}}
+	case job.Prove:
+		c.cost = getRowsCost(projectionCost+proofCost, spec.Proof.RowCount)
+		if spec.ColumnB != (job.File{}) {
+			c.outputs = []streamedFile{{p.openFile(spec.ColumnB), newThreshold(float64(projectionCost) / float64(projectionCost+proofCost))}}
 		}
-	case cascade.VerifyChain:
-		c.cost = getRowsCost(endListsCost, job.Last.RowCount) + p.takeDecoding(job.FirstList) + p.takeDecoding(job.LastList)
-	case cascade.AddProof:
-		c.cost = getRowsCost(addProofCost, job.Proof.RowCount) + p.takeDecoding(job.ColumnA) + p.takeDecoding(job.ColumnB)
-	case cascade.CheckEvidence:
-		if len(job.Files) > 0 {
-			c.cost = getRowsCost(evidenceCost, job.Files[0].RowCount)
+	case job.VerifyChain:
+		c.cost = getRowsCost(endListsCost, spec.Last.RowCount) + p.takeDecoding(spec.FirstList) + p.takeDecoding(spec.LastList)
+	case job.AddProof:
+		c.cost = getRowsCost(addProofCost, spec.Proof.RowCount) + p.takeDecoding(spec.ColumnA) + p.takeDecoding(spec.ColumnB)
+	case job.CheckEvidence:
+		if len(spec.Files) > 0 {
+			c.cost = getRowsCost(evidenceCost, spec.Files[0].RowCount)
 		}
-	case cascade.PrepareShare:
-		c.cost, c.preparation = getSliceCost(prepareShareCost, job.Slice), preparationKey{job.List, job.Slice}
-		c.inputs = []streamedFile{{p.openFile(job.List), firstColumn}}
-	case cascade.CreateShare:
-		c.cost = p.takeShareCost(job.List.GetFile(), job.Slice)
-	case cascade.EncryptShare:
-		c.cost = p.takeShareCost(job.List, job.Slice)
-	case cascade.CombineSlice:
-		c.cost = getSliceCost(combineCost, job.Slice)
-	case cascade.CreateCheckShare:
-		c.cost = getSliceCost(checkShareCost, job.Slice)
-	case cascade.CheckSlice:
-		if len(job.Shares) == 0 {
-			c.cost = getSliceCost(checkRowCost, job.Slice)
+	case job.PrepareShare:
+		c.cost, c.preparation = getSliceCost(prepareShareCost, spec.Slice), preparationKey{spec.List, spec.Slice}
+		c.inputs = []streamedFile{{p.openFile(spec.List), firstColumn}}
+	case job.CreateShare:
+		c.cost = p.takeShareCost(spec.List.GetFile(), spec.Slice)
+	case job.EncryptShare:
+		c.cost = p.takeShareCost(spec.List, spec.Slice)
+	case job.CombineSlice:
+		c.cost = getSliceCost(combineCost, spec.Slice)
+	case job.CreateCheckShare:
+		c.cost = getSliceCost(checkShareCost, spec.Slice)
+	case job.CheckSlice:
+		if len(spec.Shares) == 0 {
+			c.cost = getSliceCost(checkRowCost, spec.Slice)
 		}
-	case cascade.SortOutputs:
-		for _, file := range job.Plaintexts {
+	case job.SortOutputs:
+		for _, file := range spec.Plaintexts {
 			c.cost += getRowsCost(sortCost, file.RowCount)
 		}
 	}
@@ -163,11 +163,11 @@ func (p *process) takePreparation(key preparationKey, cost time.Duration) time.D
 	return scaleCost(cost, 1-prepared.fraction)
 }
 
-func (p *process) takeShareCost(list cascade.File, slice roundrecord.Slice) time.Duration {
+func (p *process) takeShareCost(list job.File, slice roundrecord.Slice) time.Duration {
 	return getSliceCost(finishShareCost, slice) + p.takePreparation(preparationKey{list, slice}, getSliceCost(prepareShareCost, slice))
 }
 
-func (p *process) takeDecoding(file cascade.File) time.Duration {
+func (p *process) takeDecoding(file job.File) time.Duration {
 	return p.takePreparation(preparationKey{file: file}, getDecodeCost(file))
 }
 
@@ -184,11 +184,11 @@ func (p *process) precomputePads(rowCount int) {
 }
 
 // takePads computes the pads of job that the pool lacks. The result holds their progress.
-func (p *process) takePads(job cascade.Shuffle) *workFile {
-	pads, rowCount := new(workFile), float64(job.Input.RowCount)
+func (p *process) takePads(spec job.Shuffle) *workFile {
+	pads, rowCount := new(workFile), float64(spec.Input.RowCount)
 	f := p.compute(scaleCost(padCost, max(rowCount-p.padCount, 0)), nil)
 	p.padCount, p.padFlow = max(p.padCount-rowCount, 0), nil
-	f.isCancelled = func() bool { return p.hasCrashed || p.tasks[job.Task] == nil }
+	f.isCancelled = func() bool { return p.hasCrashed || p.tasks[spec.Task] == nil }
 	f.onProgress = func(fraction float64) { pads.available = fraction }
 	return pads
 }
@@ -209,13 +209,13 @@ func (p *process) compute(cost time.Duration, onDone func()) *flow {
 
 // computeJob runs onDone after the duration of job, unless its task has ended by then.
 // In the resource model, it also waits until inputs are complete.
-func (p *process) computeJob(job taskJob, onDone func(), inputs ...cascade.File) {
-	id := job.GetTask()
+func (p *process) computeJob(spec taskJob, onDone func(), inputs ...job.File) {
+	id := spec.GetTask()
 	if !p.hasResourceModel {
 		p.continueTask(id, p.drawJobDuration()/2, onDone)
 		return
 	}
-	c := p.planComputation(job)
+	c := p.planComputation(spec)
 	for _, input := range inputs {
 		c.inputs = append(c.inputs, streamedFile{p.openFile(input), keepFraction})
 	}
@@ -230,7 +230,7 @@ func (p *process) computeJob(job taskJob, onDone func(), inputs ...cascade.File)
 	// A delay counts from the moment at which the job has its inputs.
 	var delay time.Duration
 	if p.getJobDelay != nil {
-		delay = p.getJobDelay(p.node, job)
+		delay = p.getJobDelay(p.node, spec)
 	}
 	getLimit := f.getLimit
 	f.getLimit = func() float64 {

@@ -9,6 +9,7 @@ import (
 	"petrel.example/petrel/internal/machine"
 	"petrel.example/petrel/internal/machine/cascade"
 	"petrel.example/petrel/internal/machine/cascade/gate"
+	"petrel.example/petrel/internal/machine/cascade/job"
 	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/protocol"
 )
@@ -32,21 +33,21 @@ type content struct {
 
 // mixerState is the part of a process that runs cascade jobs.
 type mixerState struct {
-	partialDownloads map[cascade.File]partialDownload
-	tasks            map[cascade.Task]*task
-	files            map[cascade.File]*workFile
+	partialDownloads map[job.File]partialDownload
+	tasks            map[job.Task]*task
+	files            map[job.File]*workFile
 	shuffledList     protocol.Hash // The output of the shuffle whose secrets are held.
 	provedList       protocol.Hash // The output of the latest proved shuffle that has a projection.
 	preparedWork
 
 	// What an all-knowing coalition reads of the process's attempt.
-	inputList cascade.File
+	inputList job.File
 	excluded  map[uint64]machine.OperatorSet // By round.
 }
 
 func newMixerState() mixerState {
 	return mixerState{
-		partialDownloads: map[cascade.File]partialDownload{}, tasks: map[cascade.Task]*task{}, files: map[cascade.File]*workFile{}, excluded: map[uint64]machine.OperatorSet{},
+		partialDownloads: map[job.File]partialDownload{}, tasks: map[job.Task]*task{}, files: map[job.File]*workFile{}, excluded: map[uint64]machine.OperatorSet{},
 		preparedWork: preparedWork{preparations: map[preparationKey]*flow{}}}
 }
 
@@ -116,14 +117,14 @@ func (p *process) drawCheat(tactic mixTactic) bool {
 	return p.isMalicious() && (p.cheatCounts[tactic] > 0 || p.drawBool(p.coalition.mixPercents[tactic]))
 }
 
-func (p *process) openFile(name cascade.File) *workFile {
+func (p *process) openFile(name job.File) *workFile {
 	if p.files[name] == nil {
 		p.files[name] = new(workFile)
 	}
 	return p.files[name]
 }
 
-func (p *process) writeFile(name cascade.File, hash protocol.Hash) protocol.Hash {
+func (p *process) writeFile(name job.File, hash protocol.Hash) protocol.Hash {
 	file := p.openFile(name)
 	waiters := file.waiters
 	file.hash, file.waiters, file.available = hash, nil, 1
@@ -133,7 +134,7 @@ func (p *process) writeFile(name cascade.File, hash protocol.Hash) protocol.Hash
 	return hash
 }
 
-func (p *process) dropFile(name cascade.File) {
+func (p *process) dropFile(name job.File) {
 	file := p.openFile(name)
 	*file = workFile{waiters: file.waiters, dropCount: file.dropCount + 1}
 	delete(p.preparations, preparationKey{file: name})
@@ -142,13 +143,13 @@ func (p *process) dropFile(name cascade.File) {
 }
 
 // alterContent returns the hash of other bytes than those with hash.
-func (w *world) alterContent(name cascade.File, hash protocol.Hash) protocol.Hash {
+func (w *world) alterContent(name job.File, hash protocol.Hash) protocol.Hash {
 	altered := w.contents[hash]
-	altered.plaintexts, altered.isInvalid = w.newHash(), name.Kind != cascade.ListFile
+	altered.plaintexts, altered.isInvalid = w.newHash(), name.Kind != job.ListFile
 	return w.createContent(altered)
 }
 
-func (p *process) waitForFiles(names []cascade.File, resume func()) {
+func (p *process) waitForFiles(names []job.File, resume func()) {
 	for _, name := range names {
 		if file := p.openFile(name); file.hash.IsZero() {
 			file.waiters = append(file.waiters, func() { p.waitForFiles(names, resume) })
@@ -159,7 +160,7 @@ func (p *process) waitForFiles(names []cascade.File, resume func()) {
 }
 
 // continueTask runs step after delay unless the task has been cancelled.
-func (p *process) continueTask(id cascade.Task, delay time.Duration, step func()) {
+func (p *process) continueTask(id job.Task, delay time.Duration, step func()) {
 	if p.tasks[id] != nil {
 		p.scheduleStep(delay, func() {
 			if p.tasks[id] != nil {
@@ -169,144 +170,146 @@ func (p *process) continueTask(id cascade.Task, delay time.Duration, step func()
 	}
 }
 
-func (p *process) endTask(id cascade.Task, result machine.Result) {
+func (p *process) endTask(id job.Task, result machine.Result) {
 	delete(p.tasks, id)
 	p.replica.HandleResult(result)
 }
 
 // runTask delivers the result of compute once inputs are complete and job has had its duration.
-func (p *process) runTask(job taskJob, compute func() machine.Result, inputs ...cascade.File) {
-	id := job.GetTask()
+func (p *process) runTask(spec taskJob, compute func() machine.Result, inputs ...job.File) {
+	id := spec.GetTask()
 	p.tasks[id] = new(task)
 	finish := func() { p.endTask(id, compute()) }
 	if p.hasResourceModel { // The computation follows its inputs while they arrive.
-		p.computeJob(job, finish, inputs...)
+		p.computeJob(spec, finish, inputs...)
 	} else {
-		p.waitForFiles(inputs, func() { p.computeJob(job, finish) })
+		p.waitForFiles(inputs, func() { p.computeJob(spec, finish) })
 	}
 }
 
-func newDone(id cascade.Task, hashes ...protocol.Hash) cascade.Done {
-	return cascade.Done{Task: id, Hashes: hashes}
+func newDone(id job.Task, hashes ...protocol.Hash) job.Done {
+	return job.Done{Task: id, Hashes: hashes}
 }
 
-func (p *process) runCascadeJob(job machine.Job) {
+func (p *process) runCascadeJob(spec machine.Job) {
 	if p.isMalicious() && p.coalition.assistsDecryption {
 		return
 	}
-	switch job := job.(type) {
-	case cascade.WarmUp:
-	case cascade.SetMix:
-		p.checkTranscriptFiles(job)
-	case cascade.Offer:
-		p.offerFile(job)
-	case cascade.Precompute:
-		p.precomputePads(job.RowCount)
-	case cascade.PrepareShare:
+	switch spec := spec.(type) {
+	case job.WarmUp:
+	case job.SetMix:
+		p.checkTranscriptFiles(spec)
+	case job.Offer:
+		p.offerFile(spec)
+	case job.Precompute:
+		p.precomputePads(spec.RowCount)
+	case job.PrepareShare:
 		if p.hasResourceModel {
-			p.runTask(job, func() machine.Result { return newDone(job.Task) })
+			p.runTask(spec, func() machine.Result { return newDone(spec.Task) })
 		}
-	case cascade.Preload:
-		if job.File.Operator == 0 || p.hasResourceModel {
-			p.runTask(job, func() machine.Result { return newDone(job.Task) })
+	case job.Preload:
+		if spec.File.Operator == 0 || p.hasResourceModel {
+			p.runTask(spec, func() machine.Result { return newDone(spec.Task) })
 		}
-	case cascade.Probe:
+	case job.Probe:
 		if p.hasResourceModel {
-			p.exchangePadding(job, func(result cascade.ProbeEnded) { p.replica.HandleResult(result) })
+			p.exchangePadding(spec, func(result job.ProbeEnded) { p.replica.HandleResult(result) })
 			return
 		}
-		peer := p.getNode(job.Peer)
+		peer := p.getNode(spec.Peer)
 		duration := peer.drawJobDuration()
-		p.scheduleResult(min(duration, job.Timeout), cascade.ProbeEnded{DiagnosedRound: job.DiagnosedRound, Peer: job.Peer, IsComplete: duration < job.Timeout && p.canDownloadFrom(peer)})
-	case cascade.MeasureSpeed:
+		p.scheduleResult(min(duration, spec.Timeout), job.ProbeEnded{DiagnosedRound: spec.DiagnosedRound, Peer: spec.Peer, IsComplete: duration < spec.Timeout && p.canDownloadFrom(peer)})
+	case job.MeasureSpeed:
 		if startedAt := p.now; p.hasResourceModel {
-			p.compute(getDecodeCost(cascade.File{Kind: cascade.ListFile, RowCount: job.RowCount}), func() {
-				p.replica.HandleResult(cascade.SpeedMeasured{RowDecodeTime: (p.now - startedAt) / time.Duration(job.RowCount), DiagnosedRound: job.DiagnosedRound})
+			p.compute(getDecodeCost(job.File{Kind: job.ListFile, RowCount: spec.RowCount}), func() {
+				p.replica.HandleResult(job.SpeedMeasured{RowDecodeTime: (p.now - startedAt) / time.Duration(spec.RowCount), DiagnosedRound: spec.DiagnosedRound})
 			})
 		} else {
-			p.scheduleResult((p.slowdown-1)*maxJobDuration/2, cascade.SpeedMeasured{DiagnosedRound: job.DiagnosedRound})
+			p.scheduleResult((p.slowdown-1)*maxJobDuration/2, job.SpeedMeasured{DiagnosedRound: spec.DiagnosedRound})
 		}
-	case cascade.CheckFiles:
-		p.runTask(job, func() machine.Result { return newDone(job.Task) })
-	case cascade.Discard:
-		maps.DeleteFunc(p.tasks, func(id cascade.Task, _ *task) bool { return id.Round <= job.LastRound })
-	case cascade.Cancel:
-		delete(p.tasks, job.Task)
-	case cascade.DropFile:
-		p.dropFile(job.File)
-	case cascade.OpenInput:
-		root := job.Output.Scope
-		p.inputList = job.Output
+	case job.CheckFiles:
+		p.runTask(spec, func() machine.Result { return newDone(spec.Task) })
+	case job.Discard:
+		maps.DeleteFunc(p.tasks, func(id job.Task, _ *task) bool { return id.Round <= spec.LastRound })
+	case job.Cancel:
+		delete(p.tasks, spec.Task)
+	case job.DropFile:
+		p.dropFile(spec.File)
+	case job.OpenInput:
+		root := spec.Output.Scope
+		p.inputList = spec.Output
 		p.contents[root] = content{plaintexts: root}
-		p.runTask(job, func() machine.Result {
-			done := newDone(job.Task, p.writeFile(job.Output, root))
+		p.runTask(spec, func() machine.Result {
+			done := newDone(spec.Task, p.writeFile(spec.Output, root))
 			if p.hasResourceModel {
-				done.DecodeTime = scaleCost(getDecodeCost(job.Output), 1/p.cpu.rate)
+				done.DecodeTime = scaleCost(getDecodeCost(spec.Output), 1/p.cpu.rate)
 			}
 			return done
 		})
-	case cascade.CopyFile:
-		p.runTask(job, func() machine.Result { return newDone(job.Task, p.writeFile(job.Output, p.openFile(job.Input).hash)) })
-	case cascade.Fetch:
-		if p.tasks[job.Task] = new(task); p.hasResourceModel {
-			p.streamFile(job)
+	case job.CopyFile:
+		p.runTask(spec, func() machine.Result {
+			return newDone(spec.Task, p.writeFile(spec.Output, p.openFile(spec.Input).hash))
+		})
+	case job.Fetch:
+		if p.tasks[spec.Task] = new(task); p.hasResourceModel {
+			p.streamFile(spec)
 		} else {
-			p.downloadFile(job)
+			p.downloadFile(spec)
 		}
-	case cascade.Shuffle:
+	case job.Shuffle:
 		p.shuffledList = protocol.Hash{}
 		if !p.drawCheat(withholdStage) {
-			p.runTask(job, func() machine.Result { return p.shuffleInput(job) }, job.Input)
+			p.runTask(spec, func() machine.Result { return p.shuffleInput(spec) }, spec.Input)
 		}
-	case cascade.Prove:
+	case job.Prove:
 		if !p.drawCheat(withholdProof) {
-			p.runTask(job, func() machine.Result { return p.proveShuffle(job) })
+			p.runTask(spec, func() machine.Result { return p.proveShuffle(spec) })
 		}
-	case cascade.VerifyChain:
-		p.tasks[job.Task] = &task{pendingCount: job.Last.Position, verdict: gate.Verdict{Chain: job.Last.ID(),
-			FirstList: p.openFile(job.FirstList).hash, LastList: p.openFile(job.LastList).hash, Proofs: make([]roundrecord.ShuffleProof, job.Last.Position)}}
+	case job.VerifyChain:
+		p.tasks[spec.Task] = &task{pendingCount: spec.Last.Position, verdict: gate.Verdict{Chain: spec.Last.ID(),
+			FirstList: p.openFile(spec.FirstList).hash, LastList: p.openFile(spec.LastList).hash, Proofs: make([]roundrecord.ShuffleProof, spec.Last.Position)}}
 		if p.hasResourceModel {
-			p.tasks[job.Task].pendingCount++
-			p.computeJob(job, func() { p.advanceVerification(job.Task) })
+			p.tasks[spec.Task].pendingCount++
+			p.computeJob(spec, func() { p.advanceVerification(spec.Task) })
 		}
-		p.expectFile(job.LastList, job.Last.OutputList)
-	case cascade.AddProof:
-		p.computeJob(job, func() { p.verifyProof(job) })
-	case cascade.CheckEvidence:
-		p.runTask(job, func() machine.Result { return p.checkEvidence(job) })
-	case cascade.CreateShare:
-		p.checker.observeShare(p.node, job.List.GetStage())
-		p.runTask(job, func() machine.Result {
-			return newDone(job.Task, p.writeFile(job.Output, p.createContent(content{isInvalid: p.drawCheat(sendInvalidShare)})))
+		p.expectFile(spec.LastList, spec.Last.OutputList)
+	case job.AddProof:
+		p.computeJob(spec, func() { p.verifyProof(spec) })
+	case job.CheckEvidence:
+		p.runTask(spec, func() machine.Result { return p.checkEvidence(spec) })
+	case job.CreateShare:
+		p.checker.observeShare(p.node, spec.List.GetStage())
+		p.runTask(spec, func() machine.Result {
+			return newDone(spec.Task, p.writeFile(spec.Output, p.createContent(content{isInvalid: p.drawCheat(sendInvalidShare)})))
 		})
-	case cascade.EncryptShare:
-		p.runTask(job, func() machine.Result { return p.encryptShare(job) })
-	case cascade.CombineSlice:
-		p.runTask(job, func() machine.Result { return p.combineSlice(job) }, job.Shares...)
-	case cascade.CreateCheckShare:
-		p.checker.observeShare(p.node, job.List.GetStage())
-		p.runTask(job, func() machine.Result {
-			return cascade.Done{Task: job.Task, CheckShare: p.createCheckShare(p.drawCheat(sendInvalidShare))}
+	case job.EncryptShare:
+		p.runTask(spec, func() machine.Result { return p.encryptShare(spec) })
+	case job.CombineSlice:
+		p.runTask(spec, func() machine.Result { return p.combineSlice(spec) }, spec.Shares...)
+	case job.CreateCheckShare:
+		p.checker.observeShare(p.node, spec.List.GetStage())
+		p.runTask(spec, func() machine.Result {
+			return job.Done{Task: spec.Task, CheckShare: p.createCheckShare(p.drawCheat(sendInvalidShare))}
 		})
-	case cascade.CheckSlice:
-		p.runTask(job, func() machine.Result { return p.checkSlice(job) }, job.File)
-	case cascade.SortOutputs:
-		p.runTask(job, func() machine.Result { return p.sortOutputs(job) })
+	case job.CheckSlice:
+		p.runTask(spec, func() machine.Result { return p.checkSlice(spec) }, spec.File)
+	case job.SortOutputs:
+		p.runTask(spec, func() machine.Result { return p.sortOutputs(spec) })
 	default:
-		p.failf("operator %d started a job of type %T, which has no model", p.index, job)
+		p.failf("operator %d started a job of type %T, which has no model", p.index, spec)
 	}
 }
 
-func (p *process) expectFile(name cascade.File, hash protocol.Hash) {
+func (p *process) expectFile(name job.File, hash protocol.Hash) {
 	if p.openFile(name).hash != hash {
 		p.failf("operator %d uses %+v without the signed hash", p.index, name)
 	}
 }
 
-func (p *process) checkTranscriptFiles(job cascade.SetMix) {
-	for index, entry := range job.Mix.ListFiles() {
-		file, isSlice := job.Files[index], index >= len(job.Files)-len(job.Mix.Slices)
-		if p.expectFile(file, entry.Hash); file.Holder != 0 || file.Kind == cascade.HintFile || (file.Kind == cascade.PlaintextFile) != isSlice {
+func (p *process) checkTranscriptFiles(spec job.SetMix) {
+	for index, entry := range spec.Mix.ListFiles() {
+		file, isSlice := spec.Files[index], index >= len(spec.Files)-len(spec.Mix.Slices)
+		if p.expectFile(file, entry.Hash); file.Holder != 0 || file.Kind == job.HintFile || (file.Kind == job.PlaintextFile) != isSlice {
 			p.failf("operator %d uses %+v as %s", p.index, file, entry.Name)
 		}
 	}
@@ -326,70 +329,70 @@ func (d partialDownload) getFraction(now time.Duration) float64 {
 	return min(1, d.fraction+float64(now-d.startTime)/float64(d.duration))
 }
 
-func (p *process) downloadFile(job cascade.Fetch) {
-	peer := p.getNode(job.Source)
+func (p *process) downloadFile(spec job.Fetch) {
+	peer := p.getNode(spec.Source)
 	source, isAnswered := peer.process, false
-	heldFraction := p.partialDownloads[job.File].getFraction(p.now)
-	p.partialDownloads[job.File] = partialDownload{fraction: heldFraction}
+	heldFraction := p.partialDownloads[spec.File].getFraction(p.now)
+	p.partialDownloads[spec.File] = partialDownload{fraction: heldFraction}
 	if !p.canDownloadFrom(peer) {
-		p.continueTask(job.Task, downloadRetryInterval, func() { p.downloadFile(job) })
+		p.continueTask(spec.Task, downloadRetryInterval, func() { p.downloadFile(spec) })
 		return
 	}
-	served := source.chooseServedFile(job.File.GetOriginal())
-	source.waitForFiles([]cascade.File{served}, func() {
+	served := source.chooseServedFile(spec.File.GetOriginal())
+	source.waitForFiles([]job.File{served}, func() {
 		isAnswered = true
 		hash := source.files[served].hash
 		if source.drawCheat(serveOtherBytes) {
-			hash = p.alterContent(job.File, hash)
+			hash = p.alterContent(spec.File, hash)
 		}
 		duration := peer.drawJobDuration() / 2
-		p.partialDownloads[job.File] = partialDownload{heldFraction, p.now, duration}
-		p.continueTask(job.Task, p.links[job.Source][p.index].delay+time.Duration((1-heldFraction)*float64(duration)), func() {
-			delete(p.partialDownloads, job.File)
+		p.partialDownloads[spec.File] = partialDownload{heldFraction, p.now, duration}
+		p.continueTask(spec.Task, p.links[spec.Source][p.index].delay+time.Duration((1-heldFraction)*float64(duration)), func() {
+			delete(p.partialDownloads, spec.File)
 			if peer.process == source && p.canDownloadFrom(peer) {
-				p.endTask(job.Task, newDone(job.Task, p.writeFile(job.File, hash)))
+				p.endTask(spec.Task, newDone(spec.Task, p.writeFile(spec.File, hash)))
 			} else {
-				p.downloadFile(job)
+				p.downloadFile(spec)
 			}
 		})
 	})
 	var watchConnection func()
 	watchConnection = func() {
 		if !isAnswered && source.hasCrashed {
-			p.endTask(job.Task, cascade.Rejected{Task: job.Task})
+			p.endTask(spec.Task, job.Rejected{Task: spec.Task})
 		} else if !isAnswered {
-			p.continueTask(job.Task, time.Second, watchConnection)
+			p.continueTask(spec.Task, time.Second, watchConnection)
 		}
 	}
 	watchConnection()
 }
 
-func (p *process) shuffleInput(job cascade.Shuffle) machine.Result {
-	input := p.files[job.Input].hash
+func (p *process) shuffleInput(spec job.Shuffle) machine.Result {
+	input := p.files[spec.Input].hash
 	if p.contents[input].isInvalid {
-		return cascade.Rejected{Task: job.Task}
+		return job.Rejected{Task: spec.Task}
 	}
 	p.shuffledList = p.shuffleList(input, p.index, p.drawCheat(tagColumn), p.drawCheat(signUndecodableList))
 	if p.drawCheat(signInputAsOutput) {
 		p.shuffledList = input
 	}
-	return newDone(job.Task, p.writeFile(job.Output, p.shuffledList), p.writeFile(job.ColumnA, projectList(p.shuffledList, roundrecord.Stage{}).A))
+	return newDone(spec.Task, p.writeFile(spec.Output, p.shuffledList), p.writeFile(spec.ColumnA, projectList(p.shuffledList, roundrecord.Stage{}).A))
 }
 
-func (p *process) proveShuffle(job cascade.Prove) machine.Result {
-	list, done := p.contents[p.shuffledList], newDone(job.Task)
-	own, last := job.Stages[job.Position-1], job.Stages[len(job.Stages)-1]
+func (p *process) proveShuffle(spec job.Prove) machine.Result {
+	list, done := p.contents[p.shuffledList], newDone(spec.Task)
+	own, last := spec.Stages[spec.Position-1], spec.Stages[len(spec.Stages)-1]
 	if own.InputList != list.parent || own.OutputList != p.shuffledList {
-		return cascade.Failed{Task: job.Task}
+		return job.Failed{Task: spec.Task}
 	}
 	isInvalid := list.plaintexts != p.contents[list.parent].plaintexts || list.isInvalid
 	// A proof about a false projection can hold although rows were altered.
-	if job.Position > 1 {
+	if spec.Position > 1 {
 		if done.Input = projectList(list.parent, last); !list.isInvalid && p.drawCheat(claimFalseInput) {
 			done.Input.B, isInvalid = p.newHash(), false
 		}
 	}
-	if job.Position < last.Position {
+	if spec.Position < last.Position {
 		if done.Output = projectList(p.shuffledList, last); p.drawCheat(claimFalseOutput) {
 			done.Output.B, isInvalid = p.newHash(), false
 		}
@@ -397,39 +400,39 @@ func (p *process) proveShuffle(job cascade.Prove) machine.Result {
 			done.Output.A = p.newHash()
 		}
 		p.provedList = p.shuffledList
-		p.writeFile(job.ColumnB, done.Output.B)
+		p.writeFile(spec.ColumnB, done.Output.B)
 	}
-	done.Hashes = []protocol.Hash{p.writeFile(job.Proof, p.createContent(content{isInvalid: isInvalid, prover: p})), done.Output.B}
-	if job.Position == 1 {
-		done.Hashes = append(done.Hashes, p.writeFile(job.Hint, p.newHash()))
+	done.Hashes = []protocol.Hash{p.writeFile(spec.Proof, p.createContent(content{isInvalid: isInvalid, prover: p})), done.Output.B}
+	if spec.Position == 1 {
+		done.Hashes = append(done.Hashes, p.writeFile(spec.Hint, p.newHash()))
 	}
 	return done
 }
 
-func (p *process) verifyProof(job cascade.AddProof) {
-	p.expectFile(job.Proof, job.Record.Proof)
-	p.expectFile(job.ColumnA, job.Record.Output.A)
-	p.expectFile(job.ColumnB, job.Record.Output.B)
-	if p.contents[job.Record.Proof].isInvalid && p.contents[job.Record.Proof].prover != p {
-		p.endTask(job.Task, cascade.Rejected{Task: job.Task, Operator: job.Record.Operator})
+func (p *process) verifyProof(spec job.AddProof) {
+	p.expectFile(spec.Proof, spec.Record.Proof)
+	p.expectFile(spec.ColumnA, spec.Record.Output.A)
+	p.expectFile(spec.ColumnB, spec.Record.Output.B)
+	if p.contents[spec.Record.Proof].isInvalid && p.contents[spec.Record.Proof].prover != p {
+		p.endTask(spec.Task, job.Rejected{Task: spec.Task, Operator: spec.Record.Operator})
 	} else {
-		p.tasks[job.Task].verdict.Proofs[job.Record.Position-1] = job.Record
-		p.advanceVerification(job.Task)
+		p.tasks[spec.Task].verdict.Proofs[spec.Record.Position-1] = spec.Record
+		p.advanceVerification(spec.Task)
 	}
 }
 
-func (p *process) advanceVerification(id cascade.Task) {
+func (p *process) advanceVerification(id job.Task) {
 	t := p.tasks[id]
 	if t.pendingCount--; t.pendingCount == 0 {
 		verified := p.contents[t.verdict.LastList]
 		verified.verifiers.Add(p.index)
 		p.contents[t.verdict.LastList] = verified
-		p.endTask(id, cascade.Done{Task: id, Verdict: t.verdict})
+		p.endTask(id, job.Done{Task: id, Verdict: t.verdict})
 	}
 }
 
-func (p *process) checkEvidence(job cascade.CheckEvidence) machine.Result {
-	e, hashes := job.Evidence, job.Evidence.Files()
+func (p *process) checkEvidence(spec job.CheckEvidence) machine.Result {
+	e, hashes := spec.Evidence, spec.Evidence.Files()
 	holds := p.contents[hashes[len(hashes)-1]].isInvalid
 	switch e.Kind {
 	case protocol.EvidenceBadInputProjection:
@@ -440,39 +443,39 @@ func (p *process) checkEvidence(job cascade.CheckEvidence) machine.Result {
 		holds = p.contents[protocol.Hash(e.CheckShare.Data)].isInvalid
 	}
 	if !holds {
-		return newDone(job.Task)
+		return newDone(spec.Task)
 	}
 	p.checker.observeEvidence(p.node, e)
-	return cascade.Rejected{Task: job.Task, Operator: e.Operator}
+	return job.Rejected{Task: spec.Task, Operator: e.Operator}
 }
 
 // encryptShare takes the file's hash as its key.
-func (p *process) encryptShare(job cascade.EncryptShare) machine.Result {
-	if p.contents[p.openFile(job.List).hash].isInvalid {
-		return cascade.Rejected{Task: job.Task, Operator: job.List.Operator}
+func (p *process) encryptShare(spec job.EncryptShare) machine.Result {
+	if p.contents[p.openFile(spec.List).hash].isInvalid {
+		return job.Rejected{Task: spec.Task, Operator: spec.List.Operator}
 	}
-	hash := p.createContent(content{isInvalid: p.drawCheat(sendInvalidShare), sharedStage: &job.Last})
-	done := newDone(job.Task, p.writeFile(job.Output, hash))
-	done.LockedKey = gate.LockKey(decrypt.TransferKey(hash), job.Last, p.openFile(job.List).hash)
+	hash := p.createContent(content{isInvalid: p.drawCheat(sendInvalidShare), sharedStage: &spec.Last})
+	done := newDone(spec.Task, p.writeFile(spec.Output, hash))
+	done.LockedKey = gate.LockKey(decrypt.TransferKey(hash), spec.Last, p.openFile(spec.List).hash)
 	return done
 }
 
-func (p *process) combineSlice(job cascade.CombineSlice) machine.Result {
-	hash := p.decryptSlice(job.Last.OutputList, job.Slice)
-	for _, share := range job.Shares {
-		if share.Kind == cascade.EncryptedShareFile && protocol.Hash(job.Keys[share.Operator]) != p.files[share].hash {
-			return cascade.Rejected{Task: job.Task, Operator: share.Operator} // It does not decode.
+func (p *process) combineSlice(spec job.CombineSlice) machine.Result {
+	hash := p.decryptSlice(spec.Last.OutputList, spec.Slice)
+	for _, share := range spec.Shares {
+		if share.Kind == job.EncryptedShareFile && protocol.Hash(spec.Keys[share.Operator]) != p.files[share].hash {
+			return job.Rejected{Task: spec.Task, Operator: share.Operator} // It does not decode.
 		} else if !p.contents[p.files[share].hash].isInvalid || share.Operator == p.index {
 			continue
-		} else if !job.SkipsProofs {
-			return cascade.Rejected{Task: job.Task, Operator: share.Operator}
+		} else if !spec.SkipsProofs {
+			return job.Rejected{Task: spec.Task, Operator: share.Operator}
 		}
 		hash = p.newHash()
 	}
 	if p.drawCheat(sendWrongPlaintexts) {
 		hash = p.newHash()
 	}
-	return newDone(job.Task, p.writeFile(job.Output, hash))
+	return newDone(spec.Task, p.writeFile(spec.Output, hash))
 }
 
 func (w *world) createCheckShare(isInvalid bool) []byte {
@@ -480,25 +483,25 @@ func (w *world) createCheckShare(isInvalid bool) []byte {
 	return append(hash[:], make([]byte, decrypt.CheckShareSize-len(hash))...)
 }
 
-func (p *process) checkSlice(job cascade.CheckSlice) machine.Result {
-	for _, share := range job.Shares {
-		if p.contents[protocol.Hash(share.Data)].isInvalid || share.Plaintexts != job.Hash {
-			return cascade.Rejected{Task: job.Task, Operator: share.Operator}
+func (p *process) checkSlice(spec job.CheckSlice) machine.Result {
+	for _, share := range spec.Shares {
+		if p.contents[protocol.Hash(share.Data)].isInvalid || share.Plaintexts != spec.Hash {
+			return job.Rejected{Task: spec.Task, Operator: share.Operator}
 		}
 	}
-	if len(job.Shares) > 0 && p.files[job.File].hash != p.decryptSlice(job.List.GetStage().OutputList, job.Slice) {
-		return cascade.Rejected{Task: job.Task}
+	if len(spec.Shares) > 0 && p.files[spec.File].hash != p.decryptSlice(spec.List.GetStage().OutputList, spec.Slice) {
+		return job.Rejected{Task: spec.Task}
 	}
-	return newDone(job.Task)
+	return newDone(spec.Task)
 }
 
 // sortOutputs gives the right root only for right slices of one list.
-func (p *process) sortOutputs(job cascade.SortOutputs) machine.Result {
-	first := p.contents[p.files[job.Plaintexts[0]].hash]
-	for _, name := range job.Plaintexts {
+func (p *process) sortOutputs(spec job.SortOutputs) machine.Result {
+	first := p.contents[p.files[spec.Plaintexts[0]].hash]
+	for _, name := range spec.Plaintexts {
 		if p.contents[p.files[name].hash] != first {
-			return cascade.Done{Task: job.Task, OutputRoot: p.newHash()}
+			return job.Done{Task: spec.Task, OutputRoot: p.newHash()}
 		}
 	}
-	return cascade.Done{Task: job.Task, OutputRoot: first.plaintexts}
+	return job.Done{Task: spec.Task, OutputRoot: first.plaintexts}
 }

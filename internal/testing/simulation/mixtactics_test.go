@@ -8,6 +8,7 @@ import (
 	"petrel.example/petrel/internal/machine"
 	"petrel.example/petrel/internal/machine/agreement"
 	"petrel.example/petrel/internal/machine/cascade"
+	"petrel.example/petrel/internal/machine/cascade/job"
 	"petrel.example/petrel/internal/machine/machinetest"
 	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/protocol"
@@ -68,17 +69,17 @@ func signProof(proof roundrecord.ShuffleProof) cascade.Record {
 }
 
 // chooseServedFile returns the file whose content p sends for a request of requested.
-func (p *process) chooseServedFile(requested cascade.File) cascade.File {
+func (p *process) chooseServedFile(requested job.File) job.File {
 	if !p.drawCheat(serveOtherFile) {
 		return requested
 	}
-	candidates := []cascade.File{requested}
+	candidates := []job.File{requested}
 	for name, file := range p.files {
 		if name != requested && !file.hash.IsZero() && name.RowCount > 0 && getFileSize(name) == getFileSize(requested) {
 			candidates = append(candidates, name)
 		}
 	}
-	slices.SortFunc(candidates, func(a, b cascade.File) int {
+	slices.SortFunc(candidates, func(a, b job.File) int {
 		return cmp.Or(bytes.Compare(a.Scope[:], b.Scope[:]), cmp.Compare(a.Kind, b.Kind), a.Operator-b.Operator, a.Slice-b.Slice, a.Holder-b.Holder)
 	})
 	return drawItem(p.world, candidates...)
@@ -192,7 +193,7 @@ func (c *coalition) assistDecryption(victim *node, round uint64) {
 }
 
 // finishChain creates the members' proofs, shares and plaintexts for a signed chain.
-func (c *coalition) finishChain(stages []roundrecord.Stage, lists []cascade.File) (records []cascade.Record) {
+func (c *coalition) finishChain(stages []roundrecord.Stage, lists []job.File) (records []cascade.Record) {
 	last := stages[len(stages)-1]
 	for _, stage := range stages {
 		if !c.members.Contains(stage.Operator) {
@@ -200,26 +201,26 @@ func (c *coalition) finishChain(stages []roundrecord.Stage, lists []cascade.File
 		}
 		member := c.getNode(stage.Operator).process
 		member.writeFile(lists[last.Position], last.OutputList)
-		writeFile := func(kind cascade.FileKind, rowCount, slice int, hash protocol.Hash) protocol.Hash {
-			return member.writeFile(cascade.File{Kind: kind, RowCount: rowCount, Scope: last.ID(), Operator: member.index, Slice: slice}, hash)
+		writeFile := func(kind job.FileKind, rowCount, slice int, hash protocol.Hash) protocol.Hash {
+			return member.writeFile(job.File{Kind: kind, RowCount: rowCount, Scope: last.ID(), Operator: member.index, Slice: slice}, hash)
 		}
 		proof := roundrecord.ShuffleProof{Round: last.Round, Chain: last.ID(), Position: stage.Position, Operator: member.index}
-		proof.Proof = writeFile(cascade.ProofFile, last.RowCount, 0, c.newHash())
+		proof.Proof = writeFile(job.ProofFile, last.RowCount, 0, c.newHash())
 		if stage.Position > 1 {
 			proof.Input = projectList(stage.InputList, last)
 		}
 		if columnA := lists[stage.Position]; stage != last {
-			proof.Output, columnA.Kind = projectList(stage.OutputList, last), cascade.ColumnAFile
+			proof.Output, columnA.Kind = projectList(stage.OutputList, last), job.ColumnAFile
 			member.writeFile(columnA, proof.Output.A)
-			writeFile(cascade.ColumnBFile, last.RowCount, 0, proof.Output.B)
+			writeFile(job.ColumnBFile, last.RowCount, 0, proof.Output.B)
 		}
 		records = append(records, signProof(proof))
 		for index, rows := range cascade.ListSlices(last.RowCount, last.Position) {
 			share := roundrecord.CheckShare{Round: last.Round, Chain: last.ID(), Slice: rows, Operator: member.index, Data: c.createCheckShare(false)}
 			sliceShare := roundrecord.Share{Round: last.Round, Chain: last.ID(), Slice: rows, Operator: member.index}
-			sliceShare.File = writeFile(cascade.ShareFile, rows.End-rows.Start, index, c.newHash())
+			sliceShare.File = writeFile(job.ShareFile, rows.End-rows.Start, index, c.newHash())
 			sliceShare.Signature = machinetest.Sign(member.index, sliceShare.Statement())
-			share.Plaintexts = writeFile(cascade.PlaintextFile, rows.End-rows.Start, index, c.decryptSlice(last.OutputList, rows))
+			share.Plaintexts = writeFile(job.PlaintextFile, rows.End-rows.Start, index, c.decryptSlice(last.OutputList, rows))
 			share.Signature = machinetest.Sign(member.index, share.Statement())
 			records = append(records, cascade.Record{Share: &sliceShare}, cascade.Record{CheckShare: &share})
 		}

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"petrel.example/petrel/internal/machine"
-	"petrel.example/petrel/internal/machine/cascade"
+	"petrel.example/petrel/internal/machine/cascade/job"
 	"petrel.example/petrel/internal/testing/knownbug"
 )
 
@@ -150,8 +150,8 @@ func TestRestartsInTurnMeetTheDeadline(t *testing.T) {
 	t.Parallel()
 	w, isOneDown := startScenario(t, 1), false
 	w.submitForReceipt(1)
-	w.observeJob = func(n *node, job machine.Job) {
-		if _, isProof := job.(cascade.Prove); !isProof || isOneDown {
+	w.observeJob = func(n *node, spec machine.Job) {
+		if _, isProof := spec.(job.Prove); !isProof || isOneDown {
 			return
 		}
 		unready := slices.DeleteFunc(slices.Clone(w.nodes), func(other *node) bool { return other.getStatus().Cause == "" })

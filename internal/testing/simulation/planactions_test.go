@@ -8,6 +8,7 @@ import (
 	"petrel.example/petrel/internal/machine"
 	"petrel.example/petrel/internal/machine/agreement"
 	"petrel.example/petrel/internal/machine/cascade"
+	"petrel.example/petrel/internal/machine/cascade/job"
 	"petrel.example/petrel/internal/machine/machinetest"
 )
 
@@ -95,7 +96,7 @@ func (l *liarTactics) floodRecords(f fault, actor *node) {
 // floodDownloads keeps the links of the Peers busy with requests for which they have no Offer.
 func (l *liarTactics) floodDownloads(f fault, actor *node) {
 	for _, peer := range l.listNodes(f.Peers.OperatorSet &^ l.members) {
-		actor.process.exchangePadding(cascade.Probe{Peer: peer.index, Size: 1 << 30, Timeout: f.getDelay()}, func(cascade.ProbeEnded) {})
+		actor.process.exchangePadding(job.Probe{Peer: peer.index, Size: 1 << 30, Timeout: f.getDelay()}, func(job.ProbeEnded) {})
 	}
 }
 

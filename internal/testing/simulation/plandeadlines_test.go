@@ -4,7 +4,7 @@ import (
 	"reflect"
 	"time"
 
-	"petrel.example/petrel/internal/machine/cascade"
+	"petrel.example/petrel/internal/machine/cascade/job"
 	"petrel.example/petrel/internal/machine/cascade/sources"
 )
 
@@ -72,7 +72,7 @@ func makeWritable(field reflect.Value) reflect.Value {
 
 // getDueFraction returns the part of file that its source must send now to stay on the schedule
 // of recipient. It tries fractions on the recipient's download, and then restores that.
-func getDueFraction(recipient *node, file cascade.File) float64 {
+func getDueFraction(recipient *node, file job.File) float64 {
 	field, isFound := readActiveRound(recipient, "downloads", "selector")
 	if !isFound {
 		return 1
@@ -81,7 +81,7 @@ func getDueFraction(recipient *node, file cascade.File) float64 {
 	if !download.IsValid() {
 		return 0
 	}
-	selector, download := makeWritable(field).Interface().(*sources.Selector[cascade.File]), makeWritable(download.Elem())
+	selector, download := makeWritable(field).Interface().(*sources.Selector[job.File]), makeWritable(download.Elem())
 	defer download.Set(reflect.ValueOf(download.Interface()))
 	request, startedAt := readField(download, "Request").Addr().Interface().(*sources.Request), makeWritable(readField(download, "assigned", "time"))
 	startedAt.SetInt(startedAt.Int() - int64(scheduleMargin))

@@ -10,6 +10,7 @@ import (
 	"petrel.example/petrel/internal/machine"
 	"petrel.example/petrel/internal/machine/agreement"
 	"petrel.example/petrel/internal/machine/cascade"
+	"petrel.example/petrel/internal/machine/cascade/job"
 	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/protocol"
 )
@@ -190,24 +191,24 @@ func (l *liarTactics) findDelay(kind string, actor, peer int, subject string) ti
 	return 0
 }
 
-func (l *liarTactics) findJobDelay(n *node, job machine.Job) time.Duration {
-	if _, isTask := job.(taskJob); !isTask || len(l.active[n.index]) == 0 {
+func (l *liarTactics) findJobDelay(n *node, spec machine.Job) time.Duration {
+	if _, isTask := spec.(taskJob); !isTask || len(l.active[n.index]) == 0 {
 		return 0
 	}
-	if _, isShare := job.(cascade.EncryptShare); isShare {
-		job = cascade.CreateShare{}
+	if _, isShare := spec.(job.EncryptShare); isShare {
+		spec = job.CreateShare{}
 	}
-	return l.findDelay("delayJobs", n.index, n.index, strings.TrimPrefix(fmt.Sprintf("%T", job), "cascade."))
+	return l.findDelay("delayJobs", n.index, n.index, strings.TrimPrefix(fmt.Sprintf("%T", spec), "cascade."))
 }
 
-func getUploadSubject(kind cascade.FileKind) string {
-	if kind == cascade.EncryptedShareFile {
-		kind = cascade.ShareFile
+func getUploadSubject(kind job.FileKind) string {
+	if kind == job.EncryptedShareFile {
+		kind = job.ShareFile
 	}
 	return uploadSubjects[min(int(kind), len(uploadSubjects)-1)]
 }
 
-func (l *liarTactics) findUploadFault(source, recipient int, file cascade.File) uploadFault {
+func (l *liarTactics) findUploadFault(source, recipient int, file job.File) uploadFault {
 	if len(l.active[source]) == 0 {
 		return uploadFault{}
 	}

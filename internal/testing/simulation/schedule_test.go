@@ -7,6 +7,7 @@ import (
 
 	"petrel.example/petrel/internal/machine"
 	"petrel.example/petrel/internal/machine/cascade"
+	"petrel.example/petrel/internal/machine/cascade/job"
 )
 
 // This file bounds the work and the time that a round of the cascade takes.
@@ -34,9 +35,9 @@ func TestHealthyRoundRepeatsNoWork(t *testing.T) {
 		name     string
 	}
 	jobCounts := map[operatorJob]int{}
-	w.observeJob = func(n *node, job machine.Job) {
-		key := operatorJob{n.index, fmt.Sprintf("%T", job)}
-		if fetch, ok := job.(cascade.Fetch); ok {
+	w.observeJob = func(n *node, spec machine.Job) {
+		key := operatorJob{n.index, fmt.Sprintf("%T", spec)}
+		if fetch, ok := spec.(job.Fetch); ok {
 			key.name = fmt.Sprintf("%+v", fetch.File)
 			w.expect(jobCounts[key] == 0, "operator %d fetches %s twice", n.index, key.name)
 		}
@@ -71,8 +72,8 @@ func TestFourShufflersCrashOneAfterAnother(t *testing.T) {
 
 func TestCrashSpoilsEachOfFourCompleteChains(t *testing.T) {
 	w, victims := startRound(t, operatorCount), firstLeaders
-	w.observeJob = func(n *node, job machine.Job) {
-		if prove, ok := job.(cascade.Prove); ok && prove.Position == 1 && victims.Contains(n.index) {
+	w.observeJob = func(n *node, spec machine.Job) {
+		if prove, ok := spec.(job.Prove); ok && prove.Position == 1 && victims.Contains(n.index) {
 			w.schedule(0, n.crash)
 		}
 	}

@@ -9,7 +9,7 @@ import (
 	"petrel.example/petrel/internal/crypto/elgamal"
 	"petrel.example/petrel/internal/crypto/group"
 	"petrel.example/petrel/internal/crypto/shuffle"
-	"petrel.example/petrel/internal/machine/cascade"
+	"petrel.example/petrel/internal/machine/cascade/job"
 	"petrel.example/petrel/protocol"
 )
 
@@ -36,7 +36,7 @@ const (
 
 // offerKey names the copy of a file that an Offer grants to a peer.
 type offerKey struct {
-	file cascade.File
+	file job.File
 	peer int
 }
 
@@ -51,10 +51,10 @@ func newLinkState() linkState {
 	return linkState{frameState: newFrameState(), offers: map[offerKey]priority{}, sentCopies: map[offerKey]float64{}}
 }
 
-func (p *process) offerFile(job cascade.Offer) {
+func (p *process) offerFile(spec job.Offer) {
 	for peer := 1; peer <= operatorCount && p.hasResourceModel; peer++ {
-		key, offered := offerKey{job.File, peer}, offerPriority+priority(job.Urgency)
-		if previous := p.offers[key]; job.Peers.Contains(peer) {
+		key, offered := offerKey{spec.File, peer}, offerPriority+priority(spec.Urgency)
+		if previous := p.offers[key]; spec.Peers.Contains(peer) {
 			p.offers[key] = min(cmp.Or(previous, offered), offered)
 		}
 	}
@@ -68,22 +68,22 @@ func (l *linkState) getOfferedPriority(key offerKey) priority {
 	return cmp.Or(l.offers[key], backgroundPriority)
 }
 
-func (l *linkState) renewOffers(file cascade.File) {
+func (l *linkState) renewOffers(file job.File) {
 	for peer := 1; peer <= operatorCount && len(l.sentCopies) > 0; peer++ {
 		delete(l.sentCopies, offerKey{file, peer})
 	}
 }
 
-func getFileSize(file cascade.File) int64 {
+func getFileSize(file job.File) int64 {
 	columnSize := int64(file.RowCount) * group.PointSize
 	switch file.Kind {
-	case cascade.ListFile:
+	case job.ListFile:
 		return elgamal.ColumnCount * columnSize
-	case cascade.ProofFile:
+	case job.ProofFile:
 		return shuffle.GetProofSize(file.RowCount)
-	case cascade.ShareFile, cascade.EncryptedShareFile:
+	case job.ShareFile, job.EncryptedShareFile:
 		return decrypt.GetShareSize(file.RowCount)
-	case cascade.PlaintextFile:
+	case job.PlaintextFile:
 		return elgamal.KeyCount * columnSize
 	}
 	return columnSize
@@ -95,7 +95,7 @@ type transfer struct {
 	size     int64
 	priority priority
 	// offeredFile, if set, gives the transfer the priority of the source's Offer once there is one.
-	offeredFile cascade.File
+	offeredFile job.File
 	// isPushed is set if the source sends without a request.
 	isPushed bool
 	// getAvailable, if set, returns the fraction of the bytes that the source has.
@@ -198,35 +198,35 @@ func (p *process) receive(t transfer) {
 }
 
 // exchangePadding runs a Probe, and calls onEnd by its timeout.
-func (p *process) exchangePadding(job cascade.Probe, onEnd func(cascade.ProbeEnded)) {
+func (p *process) exchangePadding(spec job.Probe, onEnd func(job.ProbeEnded)) {
 	var receivedSize int64
-	peer, pendingCount := p.getNode(job.Peer).process, 2
+	peer, pendingCount := p.getNode(spec.Peer).process, 2
 	isCancelled := func() bool { return pendingCount <= 0 }
 	end := func(count int, isComplete bool) {
 		if pendingCount > 0 {
 			if pendingCount -= count; pendingCount <= 0 {
-				onEnd(cascade.ProbeEnded{DiagnosedRound: job.DiagnosedRound, Peer: job.Peer, IsComplete: isComplete, ReceivedSize: receivedSize})
+				onEnd(job.ProbeEnded{DiagnosedRound: spec.DiagnosedRound, Peer: spec.Peer, IsComplete: isComplete, ReceivedSize: receivedSize})
 			}
 		}
 	}
 	onDone := func() { p.scheduleStep(0, func() { end(1, true) }) }
-	p.scheduleStep(job.Timeout, func() { end(pendingCount, false) })
+	p.scheduleStep(spec.Timeout, func() { end(pendingCount, false) })
 	if !peer.deniesDownloadsTo(p.node) {
-		p.receive(transfer{source: peer, size: job.Size, priority: backgroundPriority, isCancelled: isCancelled, onDone: onDone,
-			onArrival: func(fraction float64) { receivedSize = int64(fraction * float64(job.Size)) }})
-		peer.receive(transfer{source: p, size: job.UploadSize, priority: backgroundPriority, isPushed: true, isCancelled: isCancelled, onDone: onDone})
+		p.receive(transfer{source: peer, size: spec.Size, priority: backgroundPriority, isCancelled: isCancelled, onDone: onDone,
+			onArrival: func(fraction float64) { receivedSize = int64(fraction * float64(spec.Size)) }})
+		peer.receive(transfer{source: p, size: spec.UploadSize, priority: backgroundPriority, isPushed: true, isCancelled: isCancelled, onDone: onDone})
 	}
 }
 
 // streamFile downloads the rest of a file while its source is still writing or receiving it.
-func (p *process) streamFile(job cascade.Fetch) {
-	source := p.getNode(job.Source).process
-	local, remote := p.openFile(job.File), source.openFile(source.chooseServedFile(job.File.GetOriginal()))
+func (p *process) streamFile(spec job.Fetch) {
+	source := p.getNode(spec.Source).process
+	local, remote := p.openFile(spec.File), source.openFile(source.chooseServedFile(spec.File.GetOriginal()))
 	offset, dropCount, isAltered := min(local.available, maxIncompleteFraction), remote.dropCount, source.drawCheat(serveOtherBytes)
-	isAltered = isAltered || p.getUploadFault != nil && p.getUploadFault(source.index, p.index, job.File).altersBytes
-	size := getFileSize(job.File)
-	t := transfer{source: source, size: int64((1 - offset) * float64(size)), priority: backgroundPriority, offeredFile: job.File.GetOriginal()}
-	t.isCancelled = func() bool { return p.tasks[job.Task] == nil || remote.dropCount != dropCount }
+	isAltered = isAltered || p.getUploadFault != nil && p.getUploadFault(source.index, p.index, spec.File).altersBytes
+	size := getFileSize(spec.File)
+	t := transfer{source: source, size: int64((1 - offset) * float64(size)), priority: backgroundPriority, offeredFile: spec.File.GetOriginal()}
+	t.isCancelled = func() bool { return p.tasks[spec.Task] == nil || remote.dropCount != dropCount }
 	t.getAvailable = func() float64 {
 		if remote.available <= offset || source.deniesDownloadsTo(p.node) {
 			return 0
@@ -237,9 +237,9 @@ func (p *process) streamFile(job cascade.Fetch) {
 	t.onArrival = func(fraction float64) {
 		local.available = min(offset+fraction*(1-offset), maxIncompleteFraction)
 		if p.now >= nextProgressAt {
-			nextProgressAt = p.now + cascade.ProgressInterval
-			progress := cascade.Progress{Task: job.Task, HeldSize: int64(local.available * float64(size)), Size: size}
-			p.continueTask(job.Task, 0, func() { p.replica.HandleResult(progress) })
+			nextProgressAt = p.now + job.ProgressInterval
+			progress := job.Progress{Task: spec.Task, HeldSize: int64(local.available * float64(size)), Size: size}
+			p.continueTask(spec.Task, 0, func() { p.replica.HandleResult(progress) })
 		}
 		local.isAltered = local.isAltered || isAltered || remote.isAltered
 		for _, version := range remote.versions {
@@ -249,24 +249,24 @@ func (p *process) streamFile(job cascade.Fetch) {
 		}
 	}
 	logFetch := func(verb string) {
-		p.logf("operator %d %s fetch of %s %d/%d %.2x from %d at %.2f", p.index, verb, getUploadSubject(job.File.Kind), job.File.Operator, job.File.Slice,
-			job.File.Scope[:], job.Source, offset)
+		p.logf("operator %d %s fetch of %s %d/%d %.2x from %d at %.2f", p.index, verb, getUploadSubject(spec.File.Kind), spec.File.Operator, spec.File.Slice,
+			spec.File.Scope[:], spec.Source, offset)
 	}
 	logFetch("starts")
 	t.onDone = func() {
 		logFetch("ends")
 		hash := remote.hash
 		if local.isAltered || slices.ContainsFunc(local.versions, func(version *protocol.Hash) bool { return *version != hash }) {
-			hash = p.alterContent(job.File, hash)
+			hash = p.alterContent(spec.File, hash)
 		}
-		p.endTask(job.Task, newDone(job.Task, p.writeFile(job.File, hash)))
+		p.endTask(spec.Task, newDone(spec.Task, p.writeFile(spec.File, hash)))
 	}
 	p.receive(t)
 	var watchConnection func()
 	watchConnection = func() {
-		p.continueTask(job.Task, 2*downloadRetryInterval, func() {
+		p.continueTask(spec.Task, 2*downloadRetryInterval, func() {
 			if source.hasCrashed || remote.dropCount != dropCount {
-				p.endTask(job.Task, cascade.Rejected{Task: job.Task})
+				p.endTask(spec.Task, job.Rejected{Task: spec.Task})
 			} else {
 				watchConnection()
 			}

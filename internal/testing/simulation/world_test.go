@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"petrel.example/petrel/internal/machine"
-	"petrel.example/petrel/internal/machine/cascade"
+	"petrel.example/petrel/internal/machine/cascade/job"
 	"petrel.example/petrel/internal/machine/machinetest"
 	"petrel.example/petrel/protocol"
 )
@@ -77,7 +77,7 @@ type world struct {
 	observeJob func(*node, machine.Job)
 	// getJobDelay and getUploadFault, if set, slow down an operator in the resource model.
 	getJobDelay    func(*node, machine.Job) time.Duration
-	getUploadFault func(source, recipient int, file cascade.File) uploadFault
+	getUploadFault func(source, recipient int, file job.File) uploadFault
 	// usesCodec passes every message through the wire encoding.
 	usesCodec    bool
 	printsEvents bool

@@ -1,4 +1,6 @@
-package cascade
+// Package job defines the jobs that package cascade starts and package mixer runs, the files
+// that they read and write, and their results.
+package job
 
 import (
 	"time"
@@ -22,40 +24,6 @@ type Task struct {
 
 // GetTask returns the task of the job or result that embeds t.
 func (t Task) GetTask() Task { return t }
-
-// FileKind determines the size of a file from its row count.
-type FileKind uint8
-
-// The kinds of files that operators exchange.
-const (
-	ListFile           FileKind = iota + 1 // Ten columns: L_k.
-	ColumnAFile                            // The first column of L_k, and so of its projection.
-	ColumnBFile                            // The second column of the projection of L_k.
-	ProofFile                              // A proof of shuffle.
-	ShareFile                              // A decryption share of one slice.
-	PlaintextFile                          // The plaintext points of one slice.
-	HintFile                               // The second column of the projection of L_0. It is optional and unsigned.
-	EncryptedShareFile                     // A ShareFile under a decrypt.TransferKey. It is unsigned.
-)
-
-// File names a file before its content is known, so that a request for it can be
-// waiting at its producer. Its hash is checked once a signed record gives it.
-type File struct {
-	Kind     FileKind
-	RowCount int
-	// Scope is the shufflers' path for a list or its column A, and otherwise the chain ID.
-	Scope    protocol.Hash
-	Operator int // The producer, or 0 for the input list.
-	Slice    int // The index of the slice.
-	// Holder, if not 0, makes this a private copy of the file, with only the bytes of that peer.
-	Holder int
-}
-
-// GetOriginal returns the name under which peers serve f.
-func (f File) GetOriginal() File {
-	f.Holder = 0
-	return f
-}
 
 // OpenInput writes the ciphertexts of the input set with root Output.Scope.
 type OpenInput struct {
@@ -152,6 +120,15 @@ type EncryptShare struct {
 type GatedList struct {
 	gate.List
 	file File
+}
+
+// NewGatedList gives list the name of its file. For the zero list, which has not passed
+// the gate, it returns the zero GatedList, which names no file.
+func NewGatedList(list gate.List, file File) GatedList {
+	if list == (gate.List{}) {
+		return GatedList{}
+	}
+	return GatedList{list, file}
 }
 
 // GetFile returns the name of the list.
@@ -304,23 +281,3 @@ type Failed struct {
 	Task
 	DamagedFiles []File // They no longer have the hash that was reported.
 }
-
-// Names of the timeline events. Each concerns the operator that made the file.
-const (
-	EventInputOpened    = "input_opened"
-	EventShuffleStarted = "shuffle_started"
-	EventShuffled       = "shuffled"
-	EventListReceived   = "list_received"
-	EventProved         = "proved"
-	EventProofReceived  = "proof_received"
-	EventChainVerified  = "chain_verified"
-	EventSkipped        = "skipped"
-	EventGateOpened     = "gate_opened"
-	EventShared         = "shared"
-	EventSliceCombined  = "slice_combined"
-	EventSliceReceived  = "slice_received"
-	EventSlicesChecked  = "slices_checked"
-	EventDecrypted      = "decrypted"
-
-	EventDiagnosisStarted = "diagnosis_started"
-)
