@@ -67,6 +67,7 @@ Each file in [bugs/](bugs) records one bug: its finder, symptom, cause, fix, cos
 | [typescript-backend](typescript-backend.md) | 3,000 submissions a second from Node.js |
 | [expiry-and-refunds](expiry-and-refunds.md) | When a refund is safe, and how amounts are proved |
 | [payout-loop](payout-loop.md) | Paying or refunding each withdrawal once |
+| [payout-outbox](payout-outbox.md) | Staged settlements, the outbox, grouped charges and purging |
 | [verified-outputs](verified-outputs.md) | Checking proofs before printing outputs |
 | [streamed-verification](streamed-verification.md) | Verifying a transcript while it downloads |
 | [monitor](monitor.md) | An auditor that keeps state between runs |
