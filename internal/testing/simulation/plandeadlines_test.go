@@ -15,7 +15,7 @@ import (
 
 const (
 	useAllowances = "useAllowances"
-	// scheduleMargin covers the message delay and cascade.ProgressInterval.
+	// scheduleMargin covers the message delay and job.ProgressInterval.
 	scheduleMargin = 150 * time.Millisecond
 )
 

@@ -26,7 +26,7 @@ const honestFiles = "honestFiles"
 
 var (
 	recordSubjects = []string{"ring", "stage", "proof", "share", "checkShare"}
-	// uploadSubjects is indexed by cascade.FileKind. Padding has no kind, and the last one is archivedFile.
+	// uploadSubjects is indexed by job.FileKind. Padding has no kind, and the last one is archivedFile.
 	uploadSubjects  = []string{"padding", "list", "columnA", "columnB", "proof", "share", "plaintexts", "hint", honestFiles, "archive"}
 	jobSubjects     = []string{"Shuffle", "Prove", "CreateShare", "CombineSlice", "CreateCheckShare"}
 	messageSubjects = []string{"cascade/status", "cascade/records", "release/confirmations", "publish/endorsement", "liveness/heartbeat"}
@@ -198,7 +198,7 @@ func (l *liarTactics) findJobDelay(n *node, spec machine.Job) time.Duration {
 	if _, isShare := spec.(job.EncryptShare); isShare {
 		spec = job.CreateShare{}
 	}
-	return l.findDelay("delayJobs", n.index, n.index, strings.TrimPrefix(fmt.Sprintf("%T", spec), "cascade."))
+	return l.findDelay("delayJobs", n.index, n.index, strings.TrimPrefix(fmt.Sprintf("%T", spec), "job."))
 }
 
 func getUploadSubject(kind job.FileKind) string {

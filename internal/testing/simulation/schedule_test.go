@@ -48,7 +48,7 @@ func TestHealthyRoundRepeatsNoWork(t *testing.T) {
 		// Each slice has one spare share.
 		for name, expected := range map[string]int{"OpenInput": 1, "Shuffle": 1, "Prove": 1, "VerifyChain": 1, "AddProof": operatorCount,
 			"EncryptShare": quorum + 1, "CreateShare": 0, "CombineSlice": 1, "SortOutputs": 1} {
-			actual := jobCounts[operatorJob{n.index, "cascade." + name}]
+			actual := jobCounts[operatorJob{n.index, "job." + name}]
 			w.expect(actual == expected, "operator %d started %d %s jobs, expected %d", n.index, actual, name, expected)
 		}
 	}

@@ -28,7 +28,7 @@ type priority int
 
 const (
 	batchPriority priority = 0
-	// offerPriority is that of cascade.Urgency 0. The other urgencies follow it.
+	// offerPriority is that of job.Urgency 0. The other urgencies follow it.
 	offerPriority      priority = 1
 	backgroundPriority priority = 100
 	computePriority    priority = 101
