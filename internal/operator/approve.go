@@ -19,7 +19,6 @@ import (
 )
 
 const (
-	// approvalsPath is unknown to releases before 0.4.0, which would sign without this release's checks.
 	approvalsPath = "/v2/approvals"
 	// MaxAmendmentFileSize is the size in bytes of the largest amendment in JSON.
 	MaxAmendmentFileSize = 1 << 20
@@ -97,7 +96,7 @@ func (o *Operator) handleApproval(response http.ResponseWriter, request *http.Re
 			return
 		}
 	}
-	status, err := o.node.Load().approveAmendment(amendment, successor)
+	status, err := o.approveAmendment(amendment, successor)
 	if err != nil && !errors.Is(err, protocol.ErrAmendmentAdopted) {
 		http.Error(response, err.Error(), http.StatusConflict)
 		return
@@ -110,37 +109,33 @@ func (o *Operator) handleApproval(response http.ResponseWriter, request *http.Re
 
 // approveAmendment returns the replica's status once the approval is synced. successor is
 // the network that amendment names, or nil.
-func (n *node) approveAmendment(amendment protocol.Amendment, successor *protocol.Network) (replica.Status, error) {
+func (o *Operator) approveAmendment(amendment protocol.Amendment, successor *protocol.Network) (replica.Status, error) {
 	var status replica.Status
 	var err error
-	synced := make(chan struct{})
-	n.queueInput(func() {
-		status = n.replica.GetStatus()
+	stopErr := o.node.Load().loop.CallAndSync(func(r *replica.Replica) {
+		status = r.GetStatus()
 		configuration, settings := status.Configuration, status.Configuration.LatestSettings()
 		if !errors.Is(configuration.CheckAmendment(amendment.ExpiryRound, amendment), protocol.ErrAmendmentAdopted) {
 			err = cmp.Or(ceremony.CheckAmendedSettings(settings, amendment), checkSuccessorIssuers(configuration, successor),
-				ceremony.CheckPendingAddresses(settings, amendment, status.PendingAmendments, n.network.Quorum()), n.checkExpiry(status, amendment))
+				ceremony.CheckPendingAddresses(settings, amendment, status.PendingAmendments, o.network.Quorum()), o.checkExpiry(status, amendment))
 		}
 		if err == nil {
-			err = n.replica.ApproveAmendment(amendment)
+			err = r.ApproveAmendment(amendment)
 		}
-		status = n.replica.GetStatus()
-		n.syncWaiters = append(n.syncWaiters, synced)
+		status = r.GetStatus()
 	})
-	select {
-	case <-synced:
-		return status, err
-	case <-n.ctx.Done():
-		return replica.Status{}, errors.New("the operator has stopped signing")
+	if stopErr != nil {
+		return replica.Status{}, stopErr
 	}
+	return status, err
 }
 
 // checkExpiry refuses a new approval after the cutoff of amendment.ExpiryRound, unless a quorum
 // has approved already. The replica counts decided rounds, which lag the clock during an outage.
-func (n *node) checkExpiry(status replica.Status, amendment protocol.Amendment) error {
-	openRound := n.network.OpenRound(n.options.GetTime())
+func (o *Operator) checkExpiry(status replica.Status, amendment protocol.Amendment) error {
+	openRound := o.network.OpenRound(o.options.GetTime())
 	known := describeApproval(status, amendment.Digest())
-	if openRound <= amendment.ExpiryRound || len(known.Approvers) >= known.Quorum || slices.Contains(known.Approvers, n.keys.Operator()) {
+	if openRound <= amendment.ExpiryRound || len(known.Approvers) >= known.Quorum || slices.Contains(known.Approvers, o.keys.Operator()) {
 		return nil
 	}
 	err := fmt.Errorf("%w: round %d is after expiry_round %d", protocol.ErrAmendmentExpired, openRound, amendment.ExpiryRound)
@@ -166,10 +161,9 @@ func describeApproval(status replica.Status, digest protocol.Hash) Approval {
 	return approval
 }
 
-// logDroppedAmendments must be called by the event loop.
-func (n *node) logDroppedAmendments() {
-	for _, dropped := range n.replica.TakeDroppedAmendments() {
-		draft := ceremony.Draft{NetworkID: n.network.ID, Amendment: dropped.Amendment}
-		n.logger.Warn("an approved amendment is dropped, because no round can adopt it", "digest", draft.Digest(), "error", dropped.Cause)
+func (o *Operator) logDroppedAmendments(r *replica.Replica) {
+	for _, dropped := range r.TakeDroppedAmendments() {
+		draft := ceremony.Draft{NetworkID: o.network.ID, Amendment: dropped.Amendment}
+		o.logger.Warn("an approved amendment is dropped, because no round can adopt it", "digest", draft.Digest(), "error", dropped.Cause)
 	}
 }

@@ -26,7 +26,7 @@ func (b backend) Submit(ctx context.Context, submissions [][]byte) []wire.Submit
 
 func (b backend) IsPending(id protocol.SubmissionID) bool { return b.getNode().admission.IsPending(id) }
 
-func (b backend) GetStatus() wire.Status { return b.getNode().getPublicStatus() }
+func (b backend) GetStatus() wire.Status { return b.operator.getPublicStatus(b.getNode()) }
 
 func (b backend) GetLatestRound() uint64 { return b.getNode().archive.GetLatestRound() }
 
@@ -43,7 +43,9 @@ func (b backend) GetRound(round uint64) (*wire.Round, error) {
 	return published, convertError(err)
 }
 
-func (b backend) GetTrace(round uint64) *wire.Trace { return b.getNode().traces.GetTrace(round) }
+func (b backend) GetTrace(round uint64) *wire.Trace {
+	return b.getNode().reporter.traces.GetTrace(round)
+}
 
 func (b backend) OpenInputIDs(round uint64) (api.File, error) {
 	return convertFile(b.getNode().archive.OpenList(round, protocol.InputsFile))
@@ -58,7 +60,7 @@ func (b backend) OpenTranscriptFile(round uint64, name string) (api.File, error)
 }
 
 func (b backend) GetAmendments() []protocol.AdoptedAmendment {
-	return b.getNode().status.Load().Configuration.Amendments(protocol.MaxRound)
+	return b.getNode().loop.GetStatus().Configuration.Amendments(protocol.MaxRound)
 }
 
 func (b backend) GetEvidence() []roundrecord.Evidence { return b.getNode().archive.GetEvidence() }

@@ -81,6 +81,8 @@ func newMetrics(operator *Operator) *metrics {
 	return m
 }
 
+func (m *metrics) observeSync(duration time.Duration) { m.syncSeconds.Observe(duration.Seconds()) }
+
 func (m *metrics) observeSubmissions(results []wire.SubmitResult, duration time.Duration) {
 	m.submitSeconds.Observe(duration.Seconds())
 	for _, result := range results {
@@ -139,9 +141,9 @@ func (m *metrics) Describe(chan<- *prometheus.Desc) {}
 
 // Collect implements prometheus.Collector.
 func (m *metrics) Collect(samples chan<- prometheus.Metric) {
-	n := m.operator.node.Load()
-	status, internal := n.getPublicStatus(), n.status.Load()
-	sampleWriter{samples, prometheus.Labels{"name": n.getOperatorName(status.Operator), "version": status.Version, "kernel": status.Kernel}}.
+	o, n := m.operator, m.operator.node.Load()
+	status, internal := o.getPublicStatus(n), n.loop.GetStatus()
+	sampleWriter{samples, prometheus.Labels{"name": o.getOperatorName(status.Operator), "version": status.Version, "kernel": status.Kernel}}.
 		writeGauge("petrel_info", 1, "This operator's name, release and arithmetic kernel.")
 	for _, state := range []wire.State{wire.StateReady, wire.StateRecovering, wire.StateNoQuorum, wire.StateHalted} {
 		sampleWriter{samples, prometheus.Labels{"state": string(state)}}.
@@ -152,14 +154,14 @@ func (m *metrics) Collect(samples chan<- prometheus.Metric) {
 
 	var overdueTime time.Duration
 	if !hasNetworkEnded(internal) {
-		overdueTime = max(0, n.options.GetTime().Sub(n.network.Cutoff(status.LatestRound+1)))
+		overdueTime = max(0, o.options.GetTime().Sub(o.network.Cutoff(status.LatestRound+1)))
 	}
 	w := sampleWriter{samples, nil}
 	w.writeGauge("petrel_published_round", float64(status.LatestRound), "The last round that this operator serves.")
 	w.writeGauge("petrel_unpublished_round_age_seconds", overdueTime.Seconds(), "Time since the cutoff of the oldest unpublished round, or 0.")
 	w.writeGauge("petrel_open_round_submissions", float64(status.OpenRoundSize), "Distinct submissions with the open round's label.")
-	w.writeGauge("petrel_operators", float64(n.network.OperatorCount()), "Size of the roster.")
-	w.writeGauge("petrel_quorum", float64(n.network.Quorum()), "Operators needed for a receipt or a round, and the minimum of shuffles.")
+	w.writeGauge("petrel_operators", float64(o.network.OperatorCount()), "Size of the roster.")
+	w.writeGauge("petrel_quorum", float64(o.network.Quorum()), "Operators needed for a receipt or a round, and the minimum of shuffles.")
 	w.writeGauge("petrel_quorum_margin", float64(status.FailureMargin), "How many more operators may fail. It is negative without a quorum.")
 	w.writeGauge("petrel_evidence", float64(status.EvidenceCount), "Stored proofs of misbehaviour.")
 	w.writeGauge("petrel_pending_amendments", float64(len(internal.PendingAmendments)), "Amendments with an approval that no round has adopted.")
@@ -173,16 +175,16 @@ func (m *metrics) Collect(samples chan<- prometheus.Metric) {
 	}
 	w.writeFlag("petrel_awaiting_handover", m.operator.isAwaitingHandover.Load(), "1 while a successor that has opened refuses submissions for lack of the proof of its handover.")
 	w.writeFlag("petrel_abstaining", internal.AbstainThroughRound > 0, "1 while this operator casts no votes after a loss of data.")
-	if n.tls != nil {
-		certificate, _ := n.tls.getCertificate(nil)
+	if o.tls != nil {
+		certificate, _ := o.tls.getCertificate(nil)
 		w.writeGauge("petrel_tls_certificate_expiry_timestamp_seconds", float64(certificate.Leaf.NotAfter.Unix()), "When the HTTPS certificate expires.")
 	}
-	collectPeers(n, status.Peers, samples)
+	o.collectPeers(n, status.Peers, samples)
 }
 
-func collectPeers(n *node, peers []wire.PeerStatus, samples chan<- prometheus.Metric) {
+func (o *Operator) collectPeers(n *node, peers []wire.PeerStatus, samples chan<- prometheus.Metric) {
 	for _, peer := range peers {
-		w := sampleWriter{samples, prometheus.Labels{"peer": n.getOperatorName(peer.Operator)}}
+		w := sampleWriter{samples, prometheus.Labels{"peer": o.getOperatorName(peer.Operator)}}
 		w.writeFlag("petrel_peer_suspected", peer.IsSuspected, "1 if the peer is silent, recovering or poorly connected.")
 		w.writeFlag("petrel_peer_ready", peer.IsReady, "1 if the peer counts toward the margin.")
 		if peer.IsHeard {
@@ -190,7 +192,7 @@ func collectPeers(n *node, peers []wire.PeerStatus, samples chan<- prometheus.Me
 		}
 	}
 	for _, peer := range n.transport.GetPeerStatuses() {
-		w := sampleWriter{samples, prometheus.Labels{"peer": n.getOperatorName(peer.Index)}}
+		w := sampleWriter{samples, prometheus.Labels{"peer": o.getOperatorName(peer.Index)}}
 		w.writeFlag("petrel_peer_connected", peer.IsConnected, "1 if the control stream to the peer is open.")
 		w.writeCounter("petrel_peer_sent_bytes_total", peer.BytesSent, "Bytes sent to the peer.")
 		w.writeCounter("petrel_peer_received_bytes_total", peer.BytesReceived, "Bytes received from the peer.")

@@ -10,6 +10,10 @@ import (
 	"golang.org/x/time/rate"
 
 	"petrel.example/petrel/client/wire"
+	"petrel.example/petrel/internal/machine"
+	"petrel.example/petrel/internal/machine/replica"
+	"petrel.example/petrel/internal/operator/eventloop"
+	"petrel.example/petrel/internal/operator/health"
 	"petrel.example/petrel/internal/peer/bulk"
 	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/internal/service/mixer"
@@ -20,27 +24,28 @@ import (
 // trafficReportInterval limits how often a peer's bulk bytes reach the failure detector.
 const trafficReportInterval = 100 * time.Millisecond
 
-func (n *node) startMixer(workPath string) error {
-	committee, err := roundrecord.DeriveCommittee(n.network)
+func (n *node) startMixer() error {
+	o := n.operator
+	committee, err := roundrecord.DeriveCommittee(o.network)
 	if err != nil {
 		return err
 	}
-	files, err := bulk.NewStore(workPath)
+	files, err := bulk.NewStore(o.getDataPath(health.WorkName))
 	if err != nil {
 		return err
 	}
 	var fileServer http.Handler = files
-	if n.options.WrapFileServer != nil {
-		fileServer = n.options.WrapFileServer(files)
+	if o.options.WrapFileServer != nil {
+		fileServer = o.options.WrapFileServer(files)
 	}
 	// A recovering operator takes no part in the round, and the peers' probes could overflow its link.
-	n.transport.Handle(bulk.Pattern, bulk.RefusePadding(fileServer, func() bool { return n.getReadiness().state == wire.StateRecovering }))
+	n.transport.Handle(bulk.Pattern, bulk.RefusePadding(fileServer, func() bool { return n.health.GetReadiness().State == wire.StateRecovering }))
 	n.transport.Handle(bulk.PaddingPattern, http.HandlerFunc(bulk.DiscardPadding))
 	n.mixer = mixer.New(mixer.Config{
 		CountDistinctRows: n.countDistinctRows,
-		NetworkID:         n.network.ID,
+		NetworkID:         o.network.ID,
 		Committee:         committee,
-		KeyShare:          n.shareKey.keyShare,
+		KeyShare:          o.shareKey.keyShare,
 		Files:             files,
 		Client:            n.transport,
 		OpenInputList: func(round uint64, root protocol.Hash) (mixer.InputList, error) {
@@ -48,25 +53,30 @@ func (n *node) startMixer(workPath string) error {
 		},
 		CheckEvidence:     n.checkEvidence,
 		Deliver:           n.deliverMixerResult,
-		ReportFailure:     func(err error) { n.jobFaults.reportResult("mix a round", err) },
-		ReportTraffic:     n.newTrafficReporter(),
-		MaxCachedRowCount: n.options.MaxCachedRowCount,
-		WrapOutput:        n.options.WrapOutput,
-		Logger:            n.logger,
+		ReportFailure:     func(err error) { n.health.ReportJobResult("mix a round", err) },
+		ReportTraffic:     newTrafficReporter(n.loop, o.network.OperatorCount()),
+		MaxCachedRowCount: o.options.MaxCachedRowCount,
+		WrapOutput:        o.options.WrapOutput,
+		Logger:            o.logger,
 	})
-	n.closers = append(n.closers, func() {
+	n.closers.add(func() {
 		n.mixer.Close()
 		// These files can be recomputed, and they may be what has filled the disk.
 		if err := files.Close(); err != nil {
-			n.logger.Warn("cannot remove the files of unpublished rounds", "error", err)
+			o.logger.Warn("cannot remove the files of unpublished rounds", "error", err)
 		}
 	})
 	return nil
 }
 
+func (n *node) deliverMixerResult(result machine.Result) {
+	n.reporter.recordResult(result)
+	n.loop.AddResult(result)
+}
+
 // checkEvidence runs the auditors' check on evidence, and stores it if it holds.
 func (n *node) checkEvidence(ctx context.Context, evidence roundrecord.Evidence, directory string) (bool, error) {
-	err := verify.Evidence(ctx, n.network, evidence.Encode(), os.DirFS(directory))
+	err := verify.Evidence(ctx, n.operator.network, evidence.Encode(), os.DirFS(directory))
 	if err == nil {
 		return true, n.archive.SaveEvidence(evidence, directory)
 	} else if _, isRefuted := errors.AsType[*verify.Failure](err); isRefuted {
@@ -76,18 +86,18 @@ func (n *node) checkEvidence(ctx context.Context, evidence roundrecord.Evidence,
 }
 
 // newTrafficReporter counts bulk bytes as a sign of life, because on a full link they delay the heartbeats.
-func (n *node) newTrafficReporter() func(peer int) {
-	limiters := make([]rate.Sometimes, n.network.OperatorCount()+1)
+func newTrafficReporter(loop *eventloop.Loop, operatorCount int) func(peer int) {
+	limiters := make([]rate.Sometimes, operatorCount+1)
 	for peer := range limiters {
 		limiters[peer].Interval = trafficReportInterval
 	}
 	return func(peer int) {
-		limiters[peer].Do(func() { n.queueInput(func() { n.replica.ObserveActivity(peer) }) })
+		limiters[peer].Do(func() { loop.QueueCall(func(r *replica.Replica) { r.ObserveActivity(peer) }) })
 	}
 }
 
 // countDistinctRows covers two labels, because a round is prepared while the previous one is being published.
 func (n *node) countDistinctRows() int {
-	label := n.status.Load().PublishedRound + 1
+	label := n.loop.GetStatus().PublishedRound + 1
 	return max(n.admission.CountSubmissions(label), n.admission.CountSubmissions(label+1))
 }

@@ -8,14 +8,15 @@ import (
 	"os"
 	"slices"
 	"sync/atomic"
-	"time"
 
-	"petrel.example/petrel/internal/machine"
+	"golang.org/x/sync/errgroup"
+
 	"petrel.example/petrel/internal/machine/replica"
 	"petrel.example/petrel/internal/operator/api"
-	"petrel.example/petrel/internal/operator/roundtrace"
+	"petrel.example/petrel/internal/operator/eventloop"
+	"petrel.example/petrel/internal/operator/health"
 	"petrel.example/petrel/internal/peer/transport"
-	"petrel.example/petrel/internal/platform/bootclock"
+	"petrel.example/petrel/internal/platform/runclock"
 	"petrel.example/petrel/internal/service/admission"
 	"petrel.example/petrel/internal/service/archive"
 	"petrel.example/petrel/internal/service/inputset"
@@ -25,17 +26,18 @@ import (
 	"petrel.example/petrel/protocol"
 )
 
-// workName is the entry of the data directory for the files of unpublished rounds.
-const workName = "work"
-
 // lastStorePrefix and the start of the network ID name store.Options.LastUsedPath in the operator's directory.
 const lastStorePrefix = ".last-store-"
 
-// node is the replica, its open store, its peer connections and its services.
+// node constructs and connects the parts that depend on the open store. Each part owns its state.
 type node struct {
-	*Operator
+	operator    *Operator
 	store       *store.Store
-	replica     *replica.Replica // Used only by the event loop.
+	clock       *runclock.Clock
+	loop        *eventloop.Loop
+	disks       *health.Disks
+	health      *health.Monitor
+	reporter    *roundReporter
 	transport   *transport.Transport
 	sender      Sender
 	admission   *admission.Service
@@ -43,198 +45,154 @@ type node struct {
 	mixer       *mixer.Mixer
 	archive     *archive.Archive
 	replication *replication.Service
-	closers     []func() // In order of creation.
+	closers     closers
 	// pruningArchive is nil until the node has stopped, and resumePruning has opened the same directory.
 	pruningArchive atomic.Pointer[archive.Archive]
-
-	startTime  time.Time   // By bootclock.
-	inputs     chan func() // Peer messages and admin requests, for the event loop.
-	results    *resultQueue
-	steps      chan step
-	peerLimits peerLimits
-	ctx        context.Context // Done once the event loop takes no more inputs.
-	cancel     context.CancelFunc
-	// syncWaiters belongs to the event loop, which moves it into the current step.
-	syncWaiters []chan struct{}
-
-	traces roundtrace.Recorder
-	// sampledOpenRound belongs to the event loop. It follows the local clock, and is 0 before the first tick.
-	sampledOpenRound uint64
-
-	status     atomic.Pointer[replica.Status]
-	disk       atomic.Pointer[diskStatus]
-	syncStart  atomic.Pointer[time.Time] // Nil unless a write is being synced.
-	probeStart atomic.Pointer[time.Time] // Nil unless measureDisk is running.
-	// pauseCheckTime is the time of the latest deductPause.
-	pauseCheckTime atomic.Pointer[time.Time]
-	// isCatchUpSynced is true if the replica was caught up at the last tick whose jobs have started.
-	isCatchUpSynced atomic.Bool
-	// progressTime is the last time at which a round was published or none could be.
-	progressTime     atomic.Pointer[time.Time]
-	jobFaults        jobFaults
-	latestInputCount atomic.Int64 // Of the latest non-empty round that this process has worked on.
-	requestLoad      requestLoad
-	loggedReadiness  readiness // Used only by the event loop.
 }
 
-func (o *Operator) newNode() *node {
-	n := &node{
-		Operator:   o,
-		startTime:  bootclock.Now(),
-		inputs:     make(chan func(), maxQueuedInputs),
-		results:    newResultQueue(),
-		steps:      make(chan step, maxQueuedSteps),
-		peerLimits: newPeerLimits(o.network.OperatorCount()),
+// closers stops services in the reverse order of their creation.
+type closers []func()
+
+func (c *closers) add(closeService func()) { *c = append(*c, closeService) }
+
+func (c *closers) closeAll() {
+	for _, closeService := range slices.Backward(*c) {
+		closeService()
 	}
-	n.disk.Store(&diskStatus{})
-	n.ctx, n.cancel = context.WithCancel(context.Background())
-	return n
 }
 
 // openNode opens the data directory and makes the result the current node.
 func (o *Operator) openNode(options store.Options) (_ *node, err error) {
-	n := o.newNode()
+	n := &node{operator: o, clock: runclock.New()}
 	options.LastUsedPath = o.options.Directory.GetPath(fmt.Sprintf("%s%.16s", lastStorePrefix, o.network.ID.String()))
 	if n.store, err = store.Open(o.getDataPath(), options); err != nil {
 		return nil, err
 	}
-	for _, open := range []func() error{n.restoreReplica, n.listenForPeers, n.startServices} {
-		if err := open(); err != nil {
+	if n.loop, err = o.restoreLoop(n.store, n.clock); err != nil {
+		return nil, errors.Join(err, n.store.Close())
+	}
+	n.disks = health.NewDisks(o.getDataPath(), o.network.ID, n.clock)
+	n.health = health.NewMonitor(health.Config{
+		Loop: n.loop, Disks: n.disks, Quorum: o.network.Quorum(), Clock: n.clock, Logger: o.logger,
+	})
+	for _, start := range []func() error{n.startTransport, n.startArchive, n.startMixer, n.startAdmission} {
+		if err := start(); err != nil {
 			return nil, errors.Join(err, n.close())
 		}
 	}
-	n.measureDisk()
+	n.checkDisks()
 	o.node.Store(n)
 	return n, nil
 }
 
-func (n *node) restoreReplica() error {
-	loss := n.store.GetLoss()
+// restoreLoop returns an event loop with the replica that records hold.
+func (o *Operator) restoreLoop(records *store.Store, clock *runclock.Clock) (*eventloop.Loop, error) {
+	loss := records.GetLoss()
 	if loss != store.LossNone {
-		n.logLoss(loss)
+		o.logLoss(loss)
 	}
-	n.replica = replica.New(replica.Config{
-		Self:         n.keys.Operator(),
-		Network:      n.network,
-		Keys:         n.keys,
+	restored := replica.New(replica.Config{
+		Self:         o.keys.Operator(),
+		Network:      o.network,
+		Keys:         o.keys,
 		IsDataLost:   loss != store.LossNone,
 		IsDataCopied: loss == store.LossCopied || loss == store.LossUnreadable,
 		Nonce:        rand.Uint64(),
-		Host:         n.describeHost(),
-		Cascade:      n.options.Cascade,
+		Host:         o.describeHost(),
+		Cascade:      o.options.Cascade,
 		MaxRowCount:  mixer.GetMaxRowCount(),
 	})
-	if err := n.store.Load(n.replica.Restore); err != nil {
+	if err := records.Load(restored.Restore); err != nil {
+		return nil, err
+	}
+	loop := eventloop.New(eventloop.Config{
+		Replica: restored, Store: records, OperatorCount: o.network.OperatorCount(),
+		GetTime: o.options.GetTime, Clock: clock,
+	})
+	return loop, restored.CheckMarkers()
+}
+
+func (o *Operator) logLoss(reason store.Loss) {
+	o.logger.Warn("the data directory counts as lost: waiting for a quorum of peers with intact data", "reason", reason)
+}
+
+func (n *node) startTransport() (err error) {
+	if n.transport, err = n.operator.listenForPeers(n.loop.GetStatus(), n.receiveFrame); err != nil {
 		return err
 	}
-	n.setReplicaTime()
-	n.status.Store(new(n.replica.GetStatus()))
-	return n.replica.CheckMarkers()
-}
-
-func (n *node) logLoss(reason store.Loss) {
-	n.logger.Warn("the data directory counts as lost: waiting for a quorum of peers with intact data", "reason", reason)
-}
-
-func (n *node) listenForPeers() error { return n.listenForFrames(n.receiveFrame) }
-
-func (n *node) listenForFrames(receiveFrame func(int, transport.Stream, []byte)) (err error) {
-	n.transport, err = transport.Listen(transport.Config{
-		Self:          n.keys.Operator(),
-		PrivateKey:    n.options.Directory.IdentityKey,
-		Roster:        transport.NewRoster(n.getSettings().Operators),
-		Scope:         n.network.ID,
-		ListenAddress: n.options.Directory.Config.PeerListen,
-		Overrides:     n.options.PeerOverrides,
-		Receive:       receiveFrame,
-		Logger:        n.logger,
-	})
-	if err != nil {
-		return fmt.Errorf("peer_listen: %w", err)
-	}
-	n.refuseOutdatedPeers(n.status.Load().Configuration)
+	n.closers.add(n.transport.Close)
+	n.reporter = &roundReporter{operator: n.operator, transport: n.transport}
 	n.sender = transportSender{n.transport}
-	if n.options.WrapSender != nil {
-		n.sender = n.options.WrapSender(n.sender)
+	if wrapSender := n.operator.options.WrapSender; wrapSender != nil {
+		n.sender = wrapSender(n.sender)
 	}
 	return nil
 }
 
 // startArchive starts the archive with the services that write its files.
-func (n *node) startArchive(listPeers func() []int, isPruningOnly bool) (err error) {
+func (n *node) startArchive() (err error) {
 	n.inputSets = inputset.New(inputset.Config{
 		CreateFile:   func(path string, size int64) (*os.File, error) { return n.mixer.Files.CreateFile(path, size) },
 		Records:      n.store,
 		ReadInputIDs: func(round uint64) ([]protocol.SubmissionID, error) { return n.archive.ReadInputIDs(round) },
-		Deliver:      n.results.addResult,
+		Deliver:      n.loop.AddResult,
 	})
-	n.closers = append(n.closers, n.inputSets.Close)
+	n.closers.add(n.inputSets.Close)
 
-	n.archive, err = archive.Open(archive.Config{
-		Directory:           n.getDataPath(),
-		Network:             n.network,
-		Signer:              n.keys,
-		PublishedRound:      n.status.Load().PublishedRound,
-		IsPruningOnly:       isPruningOnly,
-		IsForked:            func() bool { return n.status.Load().IsHalted },
-		Retention:           n.options.Directory.Config.Retention.Duration,
-		CheckMirror:         n.newMirrorCheck(),
-		ShouldPruneLastCopy: n.options.Directory.Config.ShouldPruneLastCopy,
-		WriteInputFiles:     n.inputSets.WriteFiles,
-		LinkCascadeFiles:    func(round uint64, path string) (mixer.Transcript, error) { return n.mixer.LinkFiles(round, path) },
-		DescribeRound:       n.describeRound,
-		ReportRound:         n.reportRound,
-		ReportResult:        n.jobFaults.reportResult,
-		Deliver:             n.results.addResult,
-		Logger:              n.logger,
+	n.archive, err = n.operator.openArchive(n.loop.GetStatus, &n.closers, archive.Config{
+		WriteInputFiles:  n.inputSets.WriteFiles,
+		LinkCascadeFiles: func(round uint64, path string) (mixer.Transcript, error) { return n.mixer.LinkFiles(round, path) },
+		DescribeRound:    n.reporter.describeRound,
+		ReportRound:      n.reporter.reportRound,
+		ReportResult:     n.health.ReportJobResult,
+		Deliver:          n.loop.AddResult,
 	})
 	if err != nil {
 		return err
 	}
-	n.replication = replication.Start(replication.Config{
-		Archive:              n.archive,
-		Network:              n.network,
-		ListPeers:            listPeers,
-		Client:               n.transport,
-		IsBusy:               func() bool { return len(n.status.Load().Rounds) > 0 && n.status.Load().HasQuorum },
-		HasDiskFailed:        n.hasTranscriptDiskFailed,
-		GetFreeBytes:         n.getBackfillBytes,
-		GetFreeEvidenceBytes: n.getEvidenceBytes,
-		GetQueueDelay:        n.transport.GetScheduler().GetIncomingDelay,
-		Logger:               n.logger,
+	n.replication = n.operator.startReplication(n.loop.GetStatus, n.transport, n.disks, &n.closers, replication.Config{
+		Archive:       n.archive,
+		ListPeers:     func() []int { return listPeers(n.loop.GetStatus()) },
+		HasDiskFailed: n.health.HasTranscriptDiskFailed,
 	})
-	n.closers = append(n.closers, n.archive.Close, n.replication.Close)
-	n.transport.Handle(replication.PeerPattern, n.replication)
 	return nil
 }
 
-func (n *node) startServices() (err error) {
-	if err := n.startArchive(n.listPeers, false); err != nil {
-		return err
-	}
-	if err := n.startMixer(n.getDataPath(workName)); err != nil {
-		return err
-	}
+// admissionStore reports the free space of the fullest file system to admission.
+type admissionStore struct {
+	*store.Store
+	disks *health.Disks
+}
 
+func (s admissionStore) GetFreeBytes(reservedBytes uint64) (uint64, error) {
+	return s.disks.GetFreeBytes(reservedBytes)
+}
+
+func (n *node) startAdmission() (err error) {
+	o := n.operator
 	n.admission, err = admission.New(admission.Config{
-		Self:              n.keys.Operator(),
-		Network:           n.network,
-		Signer:            n.keys,
-		Store:             admissionStore{n.store, n},
-		Deliver:           n.results.addResult,
-		WaitForSync:       n.waitForSync,
-		SendFrame:         n.sender.SendFrame,
-		WouldDropReply:    func(recipient int, hash protocol.Hash) bool { return n.transport.WouldDropReply(recipient, hash) },
-		GetHealth:         n.getHealth,
+		Self:           o.keys.Operator(),
+		Network:        o.network,
+		Signer:         o.keys,
+		Store:          admissionStore{n.store, n.disks},
+		Deliver:        n.loop.AddResult,
+		WaitForSync:    n.loop.WaitForSync,
+		SendFrame:      n.sender.SendFrame,
+		WouldDropReply: func(recipient int, hash protocol.Hash) bool { return n.transport.WouldDropReply(recipient, hash) },
+		GetHealth: func() admission.Health {
+			current, scheduler := n.health.GetAdmissionHealth(), n.transport.GetScheduler()
+			current.IsLinkCongested, current.MayLoseReplies = scheduler.IsCongested(), scheduler.NeedsHeadroom()
+			return current
+		},
 		GetClientKey:      api.GetClientKey,
 		GetReplyExtension: api.GetReplyExtension,
-		GetTime:           n.options.GetTime,
+		GetTime:           o.options.GetTime,
 		ReportEvidence:    n.archive.SaveBatchEvidence,
 		ReadRound:         n.readPublishedRound,
-		Logger:            n.logger,
+		Logger:            o.logger,
 	})
 	if err == nil {
-		n.closers = append(n.closers, n.admission.Close)
+		n.closers.add(n.admission.Close)
 	}
 	return err
 }
@@ -248,56 +206,35 @@ func (n *node) readPublishedRound(round uint64) (admission.PublishedRound, error
 	return admission.PublishedRound{Header: published.SignedHeader, IDs: ids}, err
 }
 
+// run drives the replica until ctx is done or the node fails. It then closes the node.
+func (n *node) run(ctx context.Context) error {
+	n.transport.Start()
+	ticks := &tickHandler{node: n}
+	loops, ctx := errgroup.WithContext(ctx)
+	loops.Go(func() error {
+		return n.loop.Run(ctx, eventloop.Handlers{
+			BeforeTick:     ticks.reportUsage,
+			AfterTick:      ticks.reportFaults,
+			StatusTaken:    ticks.observeStatus,
+			RecordEvents:   n.reporter.recordEvents,
+			SendMessage:    n.sender.SendMessage,
+			StartJob:       n.startJob,
+			RoundPublished: n.inputSets.Forget,
+			ObserveSync:    n.operator.metrics.observeSync,
+		})
+	})
+	loops.Go(func() error { return n.runHousekeeping(ctx) })
+	loops.Go(func() error { return n.clock.Run(ctx) })
+	err := loops.Wait()
+	if closeErr := n.close(); closeErr != nil && !errors.Is(err, store.ErrFailed) {
+		n.operator.logger.Warn("cannot close the store", "error", closeErr)
+	}
+	return err
+}
+
 // close stops the services and releases the data directory. The event loop must not be running.
 func (n *node) close() error {
-	n.closeServices()
+	n.loop.Stop()
+	n.closers.closeAll()
 	return n.store.Close()
-}
-
-func (n *node) closeServices() {
-	n.cancel()
-	for _, closeService := range slices.Backward(n.closers) {
-		closeService()
-	}
-	if n.transport != nil {
-		n.transport.Close()
-	}
-}
-
-// getSettings returns the settings of the round that is open by the local clock.
-func (n *node) getSettings() protocol.Settings {
-	return n.status.Load().Configuration.Settings(n.network.OpenRound(n.options.GetTime()))
-}
-
-// listPeers returns the peers that are heard, in random order with suspected ones last.
-func (n *node) listPeers() []int {
-	var responsive, suspected []int
-	peers := n.status.Load().Peers
-	for _, i := range rand.Perm(len(peers)) {
-		if peer := peers[i]; peer.IsHeard && peer.IsSuspected {
-			suspected = append(suspected, peer.Operator)
-		} else if peer.IsHeard {
-			responsive = append(responsive, peer.Operator)
-		}
-	}
-	return append(responsive, suspected...)
-}
-
-// transportSender implements Sender.
-type transportSender struct{ transport *transport.Transport }
-
-func (s transportSender) SendMessage(envelope machine.Envelope) {
-	if frame := replica.EncodeMessage(envelope.Message); envelope.Recipient == machine.AllPeers {
-		s.transport.Broadcast(transport.Control, frame)
-	} else {
-		s.transport.Send(envelope.Recipient, transport.Control, frame)
-	}
-}
-
-func (s transportSender) SendFrame(recipient int, frame []byte, isReply bool) {
-	if isReply {
-		s.transport.SendReply(recipient, admission.GetBatchHash(frame), frame)
-	} else {
-		s.transport.Send(recipient, transport.Data, frame)
-	}
 }

@@ -1,6 +1,7 @@
 // Package operator is one operator process. It connects the replica to its
 // store, its peers and the services that run its jobs, and serves the public API
-// and the admin listener.
+// and the admin listener. Package eventloop drives the replica, and package health
+// decides whether the operator is ready.
 package operator
 
 import (
@@ -10,6 +11,7 @@ import (
 	"io"
 	"log/slog"
 	"net/http"
+	"path/filepath"
 	"runtime"
 	"runtime/debug"
 	"sync/atomic"
@@ -21,6 +23,8 @@ import (
 	"petrel.example/petrel/internal/machine"
 	"petrel.example/petrel/internal/machine/cascade"
 	"petrel.example/petrel/internal/machine/cascade/job"
+	"petrel.example/petrel/internal/machine/replica"
+	"petrel.example/petrel/internal/operator/health"
 	"petrel.example/petrel/internal/operator/operatordir"
 	"petrel.example/petrel/internal/peer/bulk"
 	"petrel.example/petrel/internal/platform/buildinfo"
@@ -144,8 +148,8 @@ func (o *Operator) Run(ctx context.Context) error {
 
 	err = current.run(nodeContext)
 	if errors.Is(err, store.ErrFailed) {
-		o.logger.Error("storage failed: signing has stopped until the disk works and has space for a restart", "required_free_bytes", minFreeBytes, "error", err)
-		err = current.waitForFreeSpace(nodeContext)
+		o.logger.Error("storage failed: signing has stopped until the disk works and has space for a restart", "required_free_bytes", health.MinFreeBytes, "error", err)
+		err = o.waitForFreeSpace(nodeContext, current)
 	}
 	if errors.Is(err, context.Canceled) {
 		return nil
@@ -170,4 +174,18 @@ func (o *Operator) logStart() {
 	if warning := field.GetKernelWarning(); warning != "" {
 		o.logger.Warn(warning)
 	}
+}
+
+func (o *Operator) getDataPath(names ...string) string {
+	return filepath.Join(o.options.Directory.GetPath(operatordir.DataName), filepath.Join(names...))
+}
+
+func (o *Operator) getOperatorName(index int) string { return o.network.Operators[index-1].Name }
+
+// getOpenRound follows the local clock.
+func (o *Operator) getOpenRound() uint64 { return o.network.OpenRound(o.options.GetTime()) }
+
+// getSettings returns the settings of the open round.
+func (o *Operator) getSettings(status *replica.Status) protocol.Settings {
+	return status.Configuration.Settings(o.getOpenRound())
 }

@@ -116,7 +116,7 @@ func (b *successorBackend) copyHandovers(ctx context.Context, successors []*prot
 	ctx, cancel := context.WithTimeout(ctx, handoverTimeout)
 	defer cancel()
 	var requests sync.WaitGroup
-	for _, peer := range b.operator.node.Load().getSettings().Operators {
+	for _, peer := range b.operator.getSettings(b.getNode().loop.GetStatus()).Operators {
 		for _, successor := range successors {
 			if peer.Index != b.operator.keys.Operator() {
 				requests.Go(func() {

@@ -4,73 +4,65 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
-	"strings"
 	"time"
 
-	"petrel.example/petrel/client"
-	"petrel.example/petrel/client/wire"
+	"petrel.example/petrel/internal/machine"
+	"petrel.example/petrel/internal/machine/replica"
+	"petrel.example/petrel/internal/operator/health"
 	"petrel.example/petrel/internal/peer/transport"
+	"petrel.example/petrel/internal/platform/runclock"
 	"petrel.example/petrel/internal/service/archive"
+	"petrel.example/petrel/internal/service/replication"
 	"petrel.example/petrel/internal/store"
 )
 
-const (
-	mirrorTimeout = 20 * time.Second
-	// fullDiskPruneTimeout is how long a start on a full disk waits for pruning to make progress.
-	fullDiskPruneTimeout = 40 * time.Second
-)
+// fullDiskPruneTimeout is how long a start on a full disk waits for pruning to make progress.
+const fullDiskPruneTimeout = 40 * time.Second
 
-// newMirrorCheck returns archive.Config.CheckMirror.
-func (n *node) newMirrorCheck() func(context.Context, uint64) error {
-	location := strings.TrimSpace(n.options.Directory.Config.Mirror)
-	if location == "" {
-		return nil
-	} else if !wire.IsURL(location) {
-		location = n.options.Directory.GetPath(location)
+// startPruning runs only the archive, until the closers run. It signs no statement of a round, and
+// connects to the peers only to learn which transcripts they hold.
+func (o *Operator) startPruning(status *replica.Status, closers *closers) (*archive.Archive, error) {
+	peers, err := o.listenForPeers(status, func(int, transport.Stream, []byte) {})
+	if err != nil {
+		return nil, err
 	}
-	mirror := client.New(n.network, client.Options{Mirror: location})
-	n.closers = append(n.closers, mirror.Close)
-	return func(ctx context.Context, round uint64) error {
-		ctx, cancel := context.WithTimeout(ctx, mirrorTimeout)
-		defer cancel()
-		if err := mirror.CheckMirroredRound(ctx, round); err != nil {
-			return fmt.Errorf("the mirror does not show the transcript: %w", err)
-		}
-		return nil
-	}
-}
-
-// startPruning runs only the archive. It signs no statement of a round, and connects to the
-// peers only to learn which transcripts they hold.
-func (n *node) startPruning() error {
-	if err := n.listenForFrames(func(int, transport.Stream, []byte) {}); err != nil {
-		return err
-	}
-	var peers []int
-	for _, peer := range n.network.Operators {
-		if peer.Index != n.keys.Operator() {
-			peers = append(peers, peer.Index)
+	closers.add(peers.Close)
+	var peerIndexes []int
+	for _, peer := range o.network.Operators {
+		if peer.Index != o.keys.Operator() {
+			peerIndexes = append(peerIndexes, peer.Index)
 		}
 	}
-	if err := n.startArchive(func() []int { return peers }, true); err != nil {
-		return err
+	getStatus := func() *replica.Status { return status }
+	opened, err := o.openArchive(getStatus, closers, archive.Config{
+		IsPruningOnly: true,
+		ReportResult:  func(string, error) {},
+		Deliver:       func(machine.Result) {},
+	})
+	if err != nil {
+		return nil, err
 	}
-	n.transport.Start()
-	return nil
+	o.startReplication(getStatus, peers, health.NewDisks(o.getDataPath(), o.network.ID, runclock.New()), closers,
+		replication.Config{
+			Archive:       opened,
+			ListPeers:     func() []int { return peerIndexes },
+			HasDiskFailed: func() bool { return false },
+		})
+	peers.Start()
+	return opened, nil
 }
 
-// resumePruning prunes in place of the stopped node n until stop is called, since nothing else may free its disk.
-func (n *node) resumePruning() (stop func()) {
-	status, pruner := *n.status.Load(), n.newNode()
-	status.PublishedRound, status.Rounds = n.archive.GetLatestRound(), nil
-	pruner.status.Store(&status)
-	if err := pruner.startPruning(); err != nil {
-		n.logger.Warn("cannot prune until the restart", "error", err)
+// resumePruning prunes in place of a stopped node until stop is called, since nothing else may free its disk.
+func (o *Operator) resumePruning(stopped *node) (stop func()) {
+	var closers closers
+	status := *stopped.loop.GetStatus()
+	status.PublishedRound, status.Rounds = stopped.archive.GetLatestRound(), nil
+	if opened, err := o.startPruning(&status, &closers); err != nil {
+		o.logger.Warn("cannot prune until the restart", "error", err)
 	} else {
-		n.pruningArchive.Store(pruner.archive)
+		stopped.pruningArchive.Store(opened)
 	}
-	return pruner.closeServices
+	return closers.closeAll
 }
 
 // getTranscriptArchive returns the archive that has the current first retained round.
@@ -81,19 +73,23 @@ func (n *node) getTranscriptArchive() *archive.Archive {
 // pruneFullDisk prunes until the store has room to open, or pruning stops.
 func (o *Operator) pruneFullDisk(ctx context.Context) (err error) {
 	o.logger.Warn("the disk is too full to open the database: pruning first")
-	n := o.newNode()
-	if n.store, err = store.OpenReadOnly(o.getDataPath()); err != nil {
+	records, err := store.OpenReadOnly(o.getDataPath())
+	if err != nil {
 		return err
 	}
-	defer func() { err = errors.Join(err, n.close()) }()
-	if err := n.restoreReplica(); err != nil {
+	defer func() { err = errors.Join(err, records.Close()) }()
+	loop, err := o.restoreLoop(records, runclock.New())
+	if err != nil {
 		return err
 	}
-	if err := n.startPruning(); err != nil {
+	var closers closers
+	defer closers.closeAll()
+	opened, err := o.startPruning(loop.GetStatus(), &closers)
+	if err != nil {
 		return err
 	}
 
-	contents, progressTime := n.archive.GetContents(), time.Now()
+	contents, progressTime := opened.GetContents(), time.Now()
 	for time.Since(progressTime) < fullDiskPruneTimeout {
 		select {
 		case <-ctx.Done():
@@ -103,7 +99,7 @@ func (o *Operator) pruneFullDisk(ctx context.Context) (err error) {
 		if store.CheckFreeSpace(o.getDataPath()) == nil {
 			break
 		}
-		if current := n.archive.GetContents(); current.UnscannedRound != contents.UnscannedRound || current.FirstRetainedRound != contents.FirstRetainedRound {
+		if current := opened.GetContents(); current.UnscannedRound != contents.UnscannedRound || current.FirstRetainedRound != contents.FirstRetainedRound {
 			contents, progressTime = current, time.Now()
 		}
 	}

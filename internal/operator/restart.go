@@ -10,21 +10,19 @@ import (
 	"syscall"
 	"time"
 
+	"petrel.example/petrel/internal/operator/health"
 	"petrel.example/petrel/internal/store"
 )
-
-// minFreeBytes is enough for the store to flush the longest log that it can replay.
-const minFreeBytes = 160 << 20
 
 // ErrNeedsRestart means that the store has failed and the disk has space again.
 // A failed database cannot be closed, so only a new process may open it.
 var ErrNeedsRestart = errors.New("the operator must restart after a storage failure")
 
-// waitForFreeSpace returns ErrNeedsRestart once minFreeBytes are free and a write can
+// waitForFreeSpace returns ErrNeedsRestart once health.MinFreeBytes are free and a write can
 // be synced. Meanwhile the archive of the stopped node goes on serving published rounds.
-func (n *node) waitForFreeSpace(ctx context.Context) error {
-	if n.options.Directory.Config.Retention.Duration > 0 {
-		defer n.resumePruning()()
+func (o *Operator) waitForFreeSpace(ctx context.Context, stopped *node) error {
+	if o.options.Directory.Config.Retention.Duration > 0 {
+		defer o.resumePruning(stopped)()
 	}
 	for {
 		select {
@@ -32,7 +30,8 @@ func (n *node) waitForFreeSpace(ctx context.Context) error {
 			return context.Cause(ctx)
 		case <-time.After(housekeepingInterval):
 		}
-		if n.measureDisk() >= minFreeBytes && store.ProbeSync(n.getDataPath(probeName)) == nil {
+		disk := stopped.checkDisks()
+		if disk.FreeBytes >= health.MinFreeBytes && stopped.disks.ProbeSync() == nil {
 			return ErrNeedsRestart
 		}
 	}

@@ -75,7 +75,7 @@ func (o *Operator) pollHandoverStep(ctx context.Context, failureMessage string, 
 		case <-retry:
 			attemptedRound = 0
 		}
-		latestRound, configuration := backend{o}.GetLatestRound(), o.node.Load().status.Load().Configuration
+		latestRound, configuration := backend{o}.GetLatestRound(), o.node.Load().loop.GetStatus().Configuration
 		if configuration.LatestSettings().Successor.IsZero() || latestRound == attemptedRound {
 			continue
 		}

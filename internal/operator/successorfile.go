@@ -44,7 +44,7 @@ func (o *Operator) fetchSuccessorCopies(ctx context.Context, id protocol.Hash) [
 	defer cancel()
 	copies := make([]*protocol.Network, o.network.OperatorCount())
 	var requests sync.WaitGroup
-	for offset, peer := range o.node.Load().getSettings().Operators {
+	for offset, peer := range o.getSettings(o.node.Load().loop.GetStatus()).Operators {
 		requests.Go(func() {
 			copies[offset], _ = client.FetchNetwork(ctx, strings.TrimRight(peer.APIURL, "/")+"/v1/successor", id)
 		})

@@ -1,4 +1,4 @@
-package operator
+package health
 
 import (
 	"errors"
@@ -16,23 +16,23 @@ import (
 	"petrel.example/petrel/internal/service/archive"
 )
 
-// fault is a reason why the operator is not ready. The zero value is no fault.
-type fault struct {
-	reason wire.UnreadyReason
-	detail string
+// Fault is a reason why the operator is not ready. The zero value is no fault.
+type Fault struct {
+	Reason wire.UnreadyReason
+	Detail string
 }
 
-func newFault(reason wire.UnreadyReason, format string, arguments ...any) fault {
-	return fault{reason, fmt.Sprintf(format, arguments...)}
+func newFault(reason wire.UnreadyReason, format string, arguments ...any) Fault {
+	return Fault{reason, fmt.Sprintf(format, arguments...)}
 }
 
 // convertToFault describes the failure of action. The detail is public, so it has
 // only the system's error text and no path.
-func convertToFault(reason wire.UnreadyReason, action string, err error) fault {
+func convertToFault(reason wire.UnreadyReason, action string, err error) Fault {
 	errno, hasErrno := errors.AsType[syscall.Errno](err)
 	switch {
 	case err == nil:
-		return fault{}
+		return Fault{}
 	case errors.Is(err, archive.ErrNoSource) && !isFileError(err):
 		return newFault(wire.UnreadyCatchingUp, "cannot %s until a peer supplies its files", action)
 	case !hasErrno:
@@ -51,7 +51,7 @@ func isFileError(err error) bool {
 // jobFaults holds the kinds of job whose last run has failed. It is safe for concurrent use.
 type jobFaults struct {
 	mutex      sync.Mutex
-	faultByJob map[string]fault
+	faultByJob map[string]Fault
 	// failureTime is that of the latest failed job or storage test.
 	failureTime atomic.Pointer[time.Time]
 }
@@ -66,7 +66,7 @@ func (j *jobFaults) reportResult(job string, err error) {
 	}
 	j.failureTime.Store(new(time.Now()))
 	if j.faultByJob == nil {
-		j.faultByJob = make(map[string]fault)
+		j.faultByJob = make(map[string]Fault)
 	}
 	j.faultByJob[job] = convertToFault(wire.UnreadyJobFailed, job, err)
 }
@@ -78,11 +78,11 @@ func (j *jobFaults) clearFaults() {
 }
 
 // getFault returns one of the faults. It prefers a local failure to a wait for peers.
-func (j *jobFaults) getFault() (result fault) {
+func (j *jobFaults) getFault() (result Fault) {
 	j.mutex.Lock()
 	defer j.mutex.Unlock()
 	for _, job := range slices.Sorted(maps.Keys(j.faultByJob)) {
-		if result = j.faultByJob[job]; result.reason != wire.UnreadyCatchingUp {
+		if result = j.faultByJob[job]; result.Reason != wire.UnreadyCatchingUp {
 			break
 		}
 	}

@@ -1,4 +1,4 @@
-package operator
+package health
 
 import (
 	"bytes"
@@ -15,7 +15,7 @@ func TestUnpublishedFilesCountOnce(t *testing.T) {
 		os.CopyFS(path, fstest.MapFS{"work/2/list": file, "rounds/2/submissions.bin": file, "rounds/1/outputs.bin": file}),
 		os.Link(filepath.Join(path, "work/2/list"), filepath.Join(path, "rounds/2/list")),
 	)
-	if size := measureUnpublishedFiles(path, 2)[workName]; err != nil || size != 1000 {
+	if size := measureUnpublishedFiles(path, 2)[WorkName]; err != nil || size != 1000 {
 		t.Errorf("%d bytes and error %v, expected 1000", size, err)
 	}
 }

@@ -1,4 +1,4 @@
-package operator
+package health
 
 import (
 	"crypto/rand"
@@ -21,38 +21,38 @@ const retestDelay = 10 * time.Second
 
 // isRetestDue reports whether a test should take the place of the failed jobs. Those count until one of their kind
 // succeeds, but an empty round runs none. A network that needs this operator for its quorum does not wait for retestDelay.
-func (n *node) isRetestDue() bool {
-	status, failureTime := n.status.Load(), n.jobFaults.failureTime.Load()
+func (m *Monitor) isRetestDue() bool {
+	status, failureTime := m.loop.GetStatus(), m.jobFaults.failureTime.Load()
 	if failureTime == nil || len(status.Rounds) > 0 && status.Rounds[0].InputCount > 0 {
 		return false
 	}
-	return time.Since(*failureTime) >= retestDelay || len(status.Rounds) == 0 && countReadyPeers(status) < n.network.Quorum()
+	return time.Since(*failureTime) >= retestDelay || len(status.Rounds) == 0 && countReadyPeers(status) < m.quorum
 }
 
 // retestFailedJobs forgets the failed jobs if the storage operations of a round succeed now.
-func (n *node) retestFailedJobs() {
-	if n.jobFaults.getFault() == (fault{}) {
+func (m *Monitor) retestFailedJobs(workload Workload) {
+	if m.jobFaults.getFault() == (Fault{}) {
 		return
 	}
-	if err := n.testStorage(); err != nil {
-		n.logger.Warn("storage test failed", "error", err)
-		n.jobFaults.failureTime.Store(new(time.Now()))
+	if err := m.disks.testStorage(workload, m.latestInputCount.Load()); err != nil {
+		m.logger.Warn("storage test failed", "error", err)
+		m.jobFaults.failureTime.Store(new(time.Now()))
 		return
 	}
-	n.jobFaults.clearFaults()
+	m.jobFaults.clearFaults()
 }
 
-// testStorage writes and syncs a work file as large as a list of the latest non-empty
-// round, and puts it into the directory of the next round.
-func (n *node) testStorage() error {
-	directory := n.getDataPath(archive.RoundsName, strconv.FormatUint(n.archive.GetLatestRound()+1, 10))
-	source, target := n.getDataPath(workName, storageTestName), filepath.Join(directory, storageTestName)
+// testStorage writes and syncs a work file as large as a list of inputCount rows,
+// and puts it into the directory of the next round.
+func (d *Disks) testStorage(workload Workload, inputCount int64) error {
+	directory := d.getPath(archive.RoundsName, strconv.FormatUint(workload.NextRound, 10))
+	source, target := d.getPath(WorkName, storageTestName), filepath.Join(directory, storageTestName)
 	if err := errors.Join(durable.MakeDirectory(directory, 0o755), os.RemoveAll(target)); err != nil {
 		return err
 	}
 	defer os.Remove(source)
-	size := max(1, n.latestInputCount.Load()) * protocol.CiphertextSize
-	file, err := n.mixer.Files.CreateFile(source, size)
+	size := max(1, inputCount) * protocol.CiphertextSize
+	file, err := workload.CreateWorkFile(source, size)
 	if err != nil {
 		return err
 	}

@@ -1,4 +1,4 @@
-package operator
+package health
 
 import (
 	"io/fs"
@@ -15,7 +15,7 @@ import (
 func measureUnpublishedFiles(dataPath string, round uint64) map[string]uint64 {
 	const blockSize = 512 // The unit of Stat_t.Blocks.
 	sizesByDevice, isCounted := map[uint64]uint64{}, map[[2]uint64]bool{}
-	for _, name := range []string{workName, filepath.Join(archive.RoundsName, strconv.FormatUint(round, 10))} {
+	for _, name := range []string{WorkName, filepath.Join(archive.RoundsName, strconv.FormatUint(round, 10))} {
 		// A file that cannot be read counts as unwritten, which only reserves more space.
 		_ = fs.WalkDir(os.DirFS(filepath.Join(dataPath, name)), ".", func(path string, _ fs.DirEntry, _ error) error {
 			var stat syscall.Stat_t

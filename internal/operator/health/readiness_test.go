@@ -1,4 +1,4 @@
-package operator
+package health
 
 import (
 	"context"
@@ -9,41 +9,65 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"petrel.example/petrel/client/wire"
 	"petrel.example/petrel/internal/machine/liveness"
 	"petrel.example/petrel/internal/machine/replica"
+	"petrel.example/petrel/internal/platform/runclock"
 	"petrel.example/petrel/internal/service/archive"
-	"petrel.example/petrel/internal/testing/testnet"
+	"petrel.example/petrel/protocol"
 )
 
-func newReadyNode(t *testing.T, operator *Operator) (*node, *replica.Status) {
-	peer := liveness.PeerStatus{IsHeard: true, IsAvailable: true}
-	n, status := &node{Operator: operator, ctx: t.Context(), startTime: time.Now()}, &replica.Status{HasQuorum: true, Peers: []liveness.PeerStatus{peer, peer}}
-	n.status.Store(status)
-	n.disk.Store(&diskStatus{})
-	n.releaseStep(step{status: status})
-	return n, status
+// stubLoop implements Loop with fixed values.
+type stubLoop struct {
+	status                                            *replica.Status
+	isStopped, isStale, isCatchUpUnsynced, isSyncHung bool
 }
 
-// The step that ends a catch-up has the job that opens admission.
-func TestReadinessWaitsForTheSyncThatEndsACatchUp(t *testing.T) {
-	n, current := newReadyNode(t, &Operator{network: testnet.New(3).Network})
-	for _, previous := range []*replica.Status{{IsRecovering: true}, {Cause: liveness.CauseCatchingUp}} {
-		n.releaseStep(step{status: previous})
-		if actual := n.getReadiness(); actual.state != wire.StateRecovering || actual.reason != wire.UnreadyCatchingUp || actual.failureMargin != 0 {
-			t.Errorf("readiness %+v before the sync, expected catching_up and margin 0", actual)
+func (l *stubLoop) GetStatus() *replica.Status   { return l.status }
+func (l *stubLoop) IsStopped() bool              { return l.isStopped }
+func (l *stubLoop) IsStale(*replica.Status) bool { return l.isStopped || l.isStale }
+func (l *stubLoop) IsCatchUpSynced() bool        { return !l.isCatchUpUnsynced }
+func (l *stubLoop) IsSyncHung() bool             { return l.isSyncHung }
+
+// node is a ready operator of three, whose clock advances only in runFor.
+type node struct {
+	*Monitor
+	*stubLoop
+	clock *runclock.Clock
+}
+
+func newReadyNode() (*node, *replica.Status) {
+	peer := liveness.PeerStatus{IsHeard: true, IsAvailable: true}
+	loop := &stubLoop{status: &replica.Status{HasQuorum: true, Peers: []liveness.PeerStatus{peer, peer}}}
+	clock := runclock.New()
+	monitor := NewMonitor(Config{Loop: loop, Disks: NewDisks("", protocol.Hash{}, clock), Quorum: 2, Clock: clock})
+	return &node{monitor, loop, clock}, loop.status
+}
+
+// runFor restarts stopwatch, and runs the clock for duration.
+func (n *node) runFor(stopwatch *runclock.Stopwatch, duration time.Duration) {
+	stopwatch.Restart()
+	ctx, cancel := context.WithTimeout(context.Background(), duration)
+	defer cancel()
+	n.clock.Run(ctx)
+}
+
+func TestPauseOfTheProcessIsNoFault(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n, _ := newReadyNode()
+		n.runFor(n.stallTime, time.Second)
+		n.runFor(n.disks.probeTime, time.Second)
+		time.Sleep(time.Hour)
+		if actual := n.GetReadiness(); actual.State != wire.StateReady {
+			t.Errorf("readiness %+v after the pause, expected ready", actual)
 		}
-		n.releaseStep(step{status: current})
-		if actual := n.getReadiness(); actual.state != wire.StateReady {
-			t.Errorf("readiness %+v after the sync, expected ready", actual)
-		}
-	}
+	})
 }
 
 func TestEachConditionHasItsReasonAndLeavesTheMargin(t *testing.T) {
-	operator, anHourAgo := &Operator{network: testnet.New(3).Network}, time.Now().Add(-time.Hour)
 	noSpace := &fs.PathError{Op: "write", Path: "/private/path", Err: syscall.ENOSPC}
 	failDownload := func(cause error) func(*node, *replica.Status) {
 		return func(n *node, _ *replica.Status) {
@@ -59,8 +83,10 @@ func TestEachConditionHasItsReasonAndLeavesTheMargin(t *testing.T) {
 		{wire.StateReady, "", 1, func(*node, *replica.Status) {}},
 		{wire.StateReady, "", 0, func(_ *node, s *replica.Status) { s.Peers[0].IsAvailable = false }},
 		{wire.StateNoQuorum, wire.UnreadyNoQuorum, -1, func(_ *node, s *replica.Status) { s.Peers, s.HasQuorum = nil, false }},
-		{wire.StateNoQuorum, wire.UnreadyNoQuorum, -1, func(n *node, _ *replica.Status) { n.startTime = anHourAgo }}, // A snapshot from before a pause.
+		{wire.StateNoQuorum, wire.UnreadyNoQuorum, -1, func(n *node, _ *replica.Status) { n.isStale = true }}, // A snapshot from before a pause.
 		{wire.StateRecovering, wire.UnreadyCatchingUp, 0, func(_ *node, s *replica.Status) { s.Cause = liveness.CauseCatchingUp }},
+		// The step that ends a catch-up has the job that opens admission.
+		{wire.StateRecovering, wire.UnreadyCatchingUp, 0, func(n *node, _ *replica.Status) { n.isCatchUpUnsynced = true }},
 		{wire.StateRecovering, wire.UnreadyAbstaining, 0, func(_ *node, s *replica.Status) { s.Cause = liveness.CauseAbstaining }},
 		{wire.StateRecovering, wire.UnreadyDataLost, 0, func(_ *node, s *replica.Status) { s.IsRecovering, s.IsDataLost = true, true }},
 		{wire.StateRecovering, wire.UnreadyDiskFull, 0, func(n *node, s *replica.Status) {
@@ -69,9 +95,9 @@ func TestEachConditionHasItsReasonAndLeavesTheMargin(t *testing.T) {
 		}},
 		{wire.StateHalted, wire.UnreadyWrongClock, 0, func(_ *node, s *replica.Status) { s.Cause = liveness.CauseWrongClock }},
 		{wire.StateHalted, wire.UnreadyForked, 0, func(_ *node, s *replica.Status) { s.IsHalted = true }},
-		{wire.StateHalted, wire.UnreadyStorageFailed, 0, func(n *node, _ *replica.Status) { n.syncStart.Store(&anHourAgo) }},
-		{wire.StateHalted, wire.UnreadyStorageFailed, 0, func(n *node, _ *replica.Status) { n.probeStart.Store(&anHourAgo) }},
-		{wire.StateHalted, wire.UnreadyRoundStalled, -1, func(n *node, _ *replica.Status) { n.progressTime.Store(&anHourAgo) }},
+		{wire.StateHalted, wire.UnreadyStorageFailed, 0, func(n *node, _ *replica.Status) { n.isSyncHung = true }},
+		{wire.StateHalted, wire.UnreadyStorageFailed, 0, func(n *node, _ *replica.Status) { n.runFor(n.disks.probeTime, maxProbeTime+1) }},
+		{wire.StateHalted, wire.UnreadyRoundStalled, -1, func(n *node, _ *replica.Status) { n.runFor(n.stallTime, maxRoundTime+1) }},
 		{wire.StateHalted, wire.UnreadyJobFailed, 0, func(n *node, _ *replica.Status) {
 			n.jobFaults.reportResult("mix a round", errors.New("/private/path"))
 			n.jobFaults.reportResult("publish a round", nil)
@@ -85,10 +111,13 @@ func TestEachConditionHasItsReasonAndLeavesTheMargin(t *testing.T) {
 			n.jobFaults.reportResult("store a transcript", noSpace)
 		}},
 	} {
-		n, status := newReadyNode(t, operator)
-		test.apply(n, status)
-		actual := n.getReadiness()
-		if actual.state != test.state || actual.reason != test.reason || actual.failureMargin != test.margin || strings.Contains(actual.detail, "private") {
+		var actual Readiness
+		synctest.Test(t, func(*testing.T) {
+			n, status := newReadyNode()
+			test.apply(n, status)
+			actual = n.GetReadiness()
+		})
+		if actual.State != test.state || actual.Reason != test.reason || actual.FailureMargin != test.margin || strings.Contains(actual.Detail, "private") {
 			t.Errorf("readiness %+v, expected %s with reason %q, margin %d and no path", actual, test.state, test.reason, test.margin)
 		}
 	}
@@ -96,11 +125,10 @@ func TestEachConditionHasItsReasonAndLeavesTheMargin(t *testing.T) {
 
 func TestStorageFailureDoesNotEndARecovery(t *testing.T) {
 	for isRecovering, expected := range map[bool]wire.State{false: wire.StateHalted, true: wire.StateRecovering} {
-		n, status := newReadyNode(t, &Operator{network: testnet.New(3).Network})
+		n, status := newReadyNode()
 		status.IsRecovering = isRecovering
-		n.ctx, n.cancel = context.WithCancel(n.ctx)
-		n.cancel()
-		if actual := n.getReadiness(); actual.state != expected || actual.reason != wire.UnreadyStorageFailed {
+		n.isStopped = true
+		if actual := n.GetReadiness(); actual.State != expected || actual.Reason != wire.UnreadyStorageFailed {
 			t.Errorf("readiness %+v, expected %s with reason storage_failed", actual, expected)
 		}
 	}
@@ -112,7 +140,7 @@ func TestMarginWithoutAQuorumCountsTheOperatorsThatMustReturn(t *testing.T) {
 		for index := range status.Peers {
 			status.Peers[index] = liveness.PeerStatus{IsHeard: index < heardCount, IsSuspected: true}
 		}
-		if actual := assessReadiness(status, fault{}, 5).failureMargin; actual != expected {
+		if actual := assessReadiness(status, Fault{}, 5).FailureMargin; actual != expected {
 			t.Errorf("margin %d with %d peers heard, expected %d", actual, heardCount, expected)
 		}
 	}

@@ -3,7 +3,6 @@ package operator
 import (
 	"crypto/ed25519"
 	"testing"
-	"time"
 
 	"petrel.example/petrel/internal/crypto/cryptotest"
 	"petrel.example/petrel/internal/machine/replica"
@@ -36,12 +35,11 @@ func TestOldPeerAddressIsDialledWhileItsRoundsAreUnpublished(t *testing.T) {
 		network.Operators[1].PeerAddress = transports[1].GetListenAddress()
 		// Operator 2 does not listen at its new address.
 		move := network.ApproveAmendment(protocol.Amendment{Addresses: []protocol.AddressChange{{Operator: 2, PeerAddress: transports[0].GetListenAddress()}}})
-		n := &node{transport: transports[0], Operator: &Operator{network: network.Network, options: Options{GetTime: func() time.Time { return network.Cutoff(10) }}}}
-		n.updatePeerAddresses(&replica.Status{
+		updatePeerAddresses(transports[0], 11, &replica.Status{
 			Configuration:  protocol.NewConfiguration(network.Network).AdoptAmendments(1, []protocol.Amendment{move}),
 			PublishedRound: publishedRound,
 		})
-		response, err := n.transport.Get(t.Context(), 2, 1, "/")
+		response, err := transports[0].Get(t.Context(), 2, 1, "/")
 		if err == nil {
 			response.Body.Close()
 		}

@@ -1,15 +1,16 @@
-package operator
+package eventloop
 
 import (
 	"slices"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"petrel.example/petrel/internal/machine"
 	"petrel.example/petrel/internal/machine/intake"
 	"petrel.example/petrel/internal/machine/machinetest"
 	"petrel.example/petrel/internal/machine/replica"
-	"petrel.example/petrel/internal/peer/transport"
+	"petrel.example/petrel/internal/platform/runclock"
 	"petrel.example/petrel/internal/roundrecord"
 )
 
@@ -17,23 +18,24 @@ func TestFloodingPeerGetsBoundedShareOfInputQueue(t *testing.T) {
 	for tipCount, expectedCount := range map[int]int{1: maxPeerInputCount, roundrecord.MaxSealTips: 1} {
 		synctest.Test(t, func(t *testing.T) {
 			env := machinetest.NewEnv(1, 9)
-			n := &node{
-				ctx: t.Context(), inputs: make(chan func(), maxQueuedInputs), peerLimits: newPeerLimits(9),
-				replica: replica.New(replica.Config{Self: 1, Network: env.Network, Keys: env.Keys}),
-			}
+			loop := New(Config{
+				Replica:       replica.New(replica.Config{Self: 1, Network: env.Network, Keys: env.Keys}),
+				OperatorCount: 9, GetTime: time.Now, Clock: runclock.New(),
+			})
+			defer loop.Stop()
 			frame := replica.EncodeMessage(intake.TipGossip{Tips: make([]roundrecord.Tip, tipCount)})
 			go func() {
-				for !n.isStopped() {
-					n.receiveFrame(2, transport.Control, frame)
+				for !loop.IsStopped() {
+					loop.ReceiveMessage(2, frame)
 				}
 			}()
 			for range 3 {
-				if synctest.Wait(); len(n.inputs) != expectedCount {
-					t.Fatalf("%d queued frames of %d bytes, expected %d", len(n.inputs), len(frame), expectedCount)
+				if synctest.Wait(); len(loop.inputs) != expectedCount {
+					t.Fatalf("%d queued frames of %d bytes, expected %d", len(loop.inputs), len(frame), expectedCount)
 				}
-				(<-n.inputs)()
+				(<-loop.inputs)()
 			}
-			n.receiveFrame(3, transport.Control, frame) // Blocking here is a deadlock, which fails the test.
+			loop.ReceiveMessage(3, frame) // Blocking here is a deadlock, which fails the test.
 		})
 	}
 }

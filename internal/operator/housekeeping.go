@@ -1,0 +1,50 @@
+package operator
+
+import (
+	"context"
+	"time"
+
+	"petrel.example/petrel/internal/operator/health"
+)
+
+const housekeepingInterval = time.Second
+
+// runHousekeeping watches the disk, applies adopted amendments to the process,
+// and returns transport.ErrDuplicateInstance if peers refuse it.
+func (n *node) runHousekeeping(ctx context.Context) error {
+	o := n.operator
+	for {
+		select {
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		case err := <-n.transport.GetFailure():
+			return err
+		case <-time.After(housekeepingInterval):
+		}
+		n.checkDisks()
+		n.store.UpdateLastUsed()
+		if n.store.IsReadableAgain() {
+			o.logger.Info("the data directory is readable again")
+			return ErrNeedsRestart
+		} else if n.store.IsReplaced() {
+			o.logger.Warn("another data directory has taken the place of the open one")
+			return ErrNeedsRestart
+		}
+		status := n.loop.GetStatus()
+		updatePeerAddresses(n.transport, o.getOpenRound(), status)
+		if hasNetworkEnded(status) {
+			o.shareKey.destroyFile(o.logger)
+		}
+	}
+}
+
+func (n *node) checkDisks() *health.DiskStatus {
+	nextRound := n.archive.GetLatestRound() + 1
+	return n.health.CheckDisks(health.Workload{
+		NextRound:        nextRound,
+		NextCount:        n.admission.CountSubmissions(nextRound),
+		OpenCount:        n.admission.CountSubmissions(n.operator.getOpenRound()),
+		EstimateDaysLeft: n.archive.EstimateDaysLeft,
+		CreateWorkFile:   n.mixer.Files.CreateFile,
+	})
+}

@@ -1,0 +1,67 @@
+package operator
+
+import (
+	"math"
+	"time"
+
+	"petrel.example/petrel/internal/machine"
+	"petrel.example/petrel/internal/machine/cascade"
+	"petrel.example/petrel/internal/machine/liveness"
+	"petrel.example/petrel/internal/machine/replica"
+	"petrel.example/petrel/internal/platform/parallel"
+	"petrel.example/petrel/internal/store"
+)
+
+// lossRollback is the loss that a peer proves with a signature that the disk lacks.
+const lossRollback store.Loss = "rollback"
+
+// tickHandler passes measurements to the replica at each tick, and its status back. Only the event loop calls it.
+type tickHandler struct {
+	node        *node
+	requestLoad requestLoad
+}
+
+// reportUsage gives the replica the counters that a diagnosis needs.
+func (h *tickHandler) reportUsage(r *replica.Replica) {
+	totals := measureUsage(h.node.transport)
+	cpuTime := time.Duration(totals.CPUSeconds * float64(time.Second))
+	r.ObserveUsage(cascade.Usage{
+		SentSize:     totals.BytesSent,
+		ReceivedSize: totals.BytesReceived,
+		BusyTime:     cpuTime / time.Duration(parallel.CountWorkers(math.MaxInt)),
+		SyncTime:     h.node.loop.GetSyncTime(),
+	})
+}
+
+// reportFaults tells the replica of a local fault and of the peers that cannot be dialled.
+func (h *tickHandler) reportFaults(r *replica.Replica) {
+	r.SetImpairment(liveness.Cause(h.node.health.GetLocalFault().Reason))
+	var undialable machine.OperatorSet
+	for _, peer := range h.node.transport.GetPeerStatuses() {
+		if peer.HasFailedDial {
+			undialable.Add(peer.Index)
+		}
+	}
+	r.SetUndialablePeers(undialable)
+	h.node.operator.logDroppedAmendments(r)
+}
+
+// observeStatus logs changes of state, and passes the status to the parts that follow it.
+func (h *tickHandler) observeStatus(previous, status *replica.Status) {
+	n, o := h.node, h.node.operator
+	n.health.ObserveStatus(previous, status)
+	if hasLoss(status) && !hasLoss(previous) {
+		o.logLoss(lossRollback)
+	}
+	for i, peer := range status.Peers {
+		if peer.IsSuspected != previous.Peers[i].IsSuspected && !status.IsRecovering {
+			o.logger.Info("peer state changed", "peer", o.getOperatorName(peer.Operator),
+				"is_suspected", peer.IsSuspected, "is_heard", peer.IsHeard)
+		}
+	}
+	n.reporter.sampleUsage()
+	isRoundRunning := len(status.Rounds) > 0
+	parallel.SetServingMode(h.requestLoad.shouldPreferRequests(time.Now(), n.admission.CountRequests(), isRoundRunning))
+}
+
+func hasLoss(status *replica.Status) bool { return status.IsDataLost || status.AbstainThroughRound > 0 }
