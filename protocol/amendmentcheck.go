@@ -15,9 +15,9 @@ func (s Settings) CheckNewAmendment(amendment Amendment) error {
 		return err
 	}
 	// The earlier input-set rules apply the lesser minimum of two labels, so any change can expose a
-	// submission in a list of one. Stored rounds and operators of release 0.2.0 depend on those rules.
+	// submission in a list of one. Stored rounds depend on those rules.
 	if amendment.MinRoundSize != 0 && !s.IsOnTimeEnforced {
-		return fmt.Errorf("%w: min_round_size can change only after the network has adopted marker %d, which follows the upgrade of all operators to release 0.3.0",
+		return fmt.Errorf("%w: min_round_size can change only after the network has adopted marker %d, which the operators approve by themselves",
 			ErrAmendmentInapplicable, OnTimeMarker)
 	}
 	for _, change := range amendment.Addresses {

@@ -16,8 +16,8 @@ func describeChanges(amendment protocol.Amendment) string {
 		}
 	}
 	marker := amendment.Marker()
-	addLine(marker == protocol.MinSizeMarker, "never decrypt fewer than min_round_size inputs (upgrade from release 0.1.0)")
-	addLine(marker == protocol.OnTimeMarker, "publish every on-time submission in its own round (upgrade from release 0.2.0)")
+	addLine(marker == protocol.MinSizeMarker, "never decrypt fewer than min_round_size inputs")
+	addLine(marker == protocol.OnTimeMarker, "publish every on-time submission in its own round")
 	addLine(marker > protocol.OnTimeMarker, "start the rules of marker %d, which this release does not know", marker)
 	for _, issuer := range amendment.AddIssuers {
 		addLine(true, "add issuer %s", issuer)

@@ -10,7 +10,7 @@ import (
 	"petrel.example/petrel/internal/testing/clustertest"
 )
 
-// startPreviousRelease starts a command of release 0.2.0.
+// startPreviousRelease starts a command of release 0.4.0.
 func startPreviousRelease(t *testing.T, arguments ...string) *clustertest.Process {
 	executable := os.Getenv("PETREL_PREVIOUS_EXECUTABLE")
 	if executable == "" {
@@ -22,7 +22,7 @@ func startPreviousRelease(t *testing.T, arguments ...string) *clustertest.Proces
 func TestKeyGenerationNamesAnOutdatedRelease(t *testing.T) {
 	t.Parallel()
 	c := prepareCeremony(t, nil)
-	// Release 0.2.0 refuses the later keys of config.toml.
+	// The previous release would refuse any later key of config.toml.
 	config := fmt.Sprintf("version = 1\napi_listen = 'localhost:%d'\npeer_listen = 'localhost:%d'\nadmin_listen = 'localhost:%d'\n", c.basePort+13, c.basePort+3, c.basePort+23)
 	if err := os.WriteFile(c.getPath(3, "config.toml"), []byte(config), 0o644); err != nil {
 		t.Fatal(err)
@@ -32,16 +32,4 @@ func TestKeyGenerationNamesAnOutdatedRelease(t *testing.T) {
 	first.WaitForOutput("protocol version")
 	outdated.Kill()
 	c.finishCeremony(first, second)
-}
-
-func TestOutdatedOperatorApprovesNoMarker(t *testing.T) {
-	t.Parallel()
-	root := t.TempDir()
-	startPreviousRelease(t, "cluster", "init", "--dir", root, "--operators", "3", "--base-port", fmt.Sprint(clustertest.ReservePorts(t))).WaitForExit(0)
-	directory := filepath.Join(root, "operator-1")
-	startPreviousRelease(t, "operator", "run", "--dir", directory).WaitForOutput("listening")
-	draft, _ := runProcess(t, 0, "network", "amend", "--network", filepath.Join(root, "network.json"), "--marker", "2")
-	approve := []string{"operator", "approve", "--dir", directory, saveProposalInput(t, []byte(draft))}
-	expectProcessFailure(t, exitFailure, "restart its service", approve...)
-	startPreviousRelease(t, approve...).WaitForExit(exitUsage)
 }

@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
-	"github.com/spf13/pflag"
 
 	"petrel.example/petrel/internal/operator/ceremony"
 	"petrel.example/petrel/internal/operator/operatordir"
@@ -26,8 +25,7 @@ func newNetworkAmendCommand() *cobra.Command {
 of the operators has run "petrel operator approve" on the same draft.`,
 		Example: `  petrel network amend --network network.json --revoke-issuer PUBLIC_KEY > amendment.json
   petrel network amend --network network.json --peer-address 3=mix.example.org:7200 > amendment.json
-  petrel network amend --network network.json --successor next/network.json > amendment.json
-  petrel network amend --network network.json --marker 2 > amendment.json`,
+  petrel network amend --network network.json --successor next/network.json > amendment.json`,
 		Args: cobra.NoArgs,
 	}
 	loadNetwork := addNetworkFlag(command)
@@ -42,12 +40,6 @@ of the operators has run "petrel operator approve" on the same draft.`,
 	finalRound := addRoundFlag(command, "final-round", "end the network after `ROUND`, without a successor")
 	successorPath := flags.String("successor", "", "end the network when the one in network `FILE` opens")
 	expiryRound := addRoundFlag(command, "expiry-round", "last `ROUND` that may adopt the amendment (default in seven days)")
-	marker := flags.Int("marker", 0, "start the rules of marker `NUMBER` although an operator has not upgraded; 2 for those of release 0.3.0")
-	flags.VisitAll(func(flag *pflag.Flag) {
-		if flag.Name != "marker" && flag.Name != "network" {
-			command.MarkFlagsMutuallyExclusive("marker", flag.Name)
-		}
-	})
 
 	command.RunE = func(*cobra.Command, []string) error {
 		network, err := loadNetwork()
@@ -55,12 +47,6 @@ of the operators has run "petrel operator approve" on the same draft.`,
 			return err
 		}
 		changes.FinalRound, changes.ExpiryRound = *finalRound, *expiryRound
-		if flags.Changed("marker") {
-			if *marker < 1 || *marker > int(protocol.LastKnownMarker) {
-				return newUsageError("--marker %d: expected 1 to %d", *marker, protocol.LastKnownMarker)
-			}
-			changes = protocol.Marker(*marker).Amendment()
-		}
 		for name, value := range map[string]int{"min-round-size": changes.MinRoundSize, "max-round-size": changes.MaxRoundSize} {
 			if flags.Changed(name) && value == 0 { // In an amendment, 0 means unchanged.
 				return newUsageError("--%s 0: expected at least 1", name)
@@ -87,12 +73,10 @@ of the operators has run "petrel operator approve" on the same draft.`,
 			command.PrintErrf("Warning: unless an earlier amendment has changed the network file's settings, the operators will refuse this one: %v.\n", err)
 		}
 		draft := ceremony.NewDraft(network.ID, amendment)
-		var deadline string
-		if amendment.Marker() == 0 {
-			deadline = fmt.Sprintf(" before round %d closes at %s", amendment.ExpiryRound, network.Cutoff(amendment.ExpiryRound).Format(time.RFC3339))
-		}
-		command.PrintErrf("Amendment %s needs \"petrel operator approve\" by %d operators of network %s%s:\n%s",
-			draft.Digest(), network.Quorum(), network.ID, deadline, describeChanges(amendment))
+		deadline := network.Cutoff(amendment.ExpiryRound).Format(time.RFC3339)
+		command.PrintErrf("Amendment %s needs \"petrel operator approve\" by %d operators of network %s "+
+			"before round %d closes at %s:\n%s",
+			draft.Digest(), network.Quorum(), network.ID, amendment.ExpiryRound, deadline, describeChanges(amendment))
 		encoder := json.NewEncoder(command.OutOrStdout())
 		encoder.SetIndent("", "  ")
 		return encoder.Encode(draft)

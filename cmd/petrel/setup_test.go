@@ -78,9 +78,6 @@ func TestDraftAmendmentsAndSuccessor(t *testing.T) {
 	if closing := draftAmendment("--successor", second.getPath(1, "network.json")); closing.FinalRound != 50 || closing.Successor != successor.ID {
 		t.Errorf("closing amendment %+v", closing)
 	}
-	if marker := draftAmendment("--marker", "2"); marker.Marker() != protocol.OnTimeMarker {
-		t.Errorf("amendment %+v, expected marker 2", marker)
-	}
 	change := draftAmendment("--add-issuer", second.issuer, "--revoke-issuer", "0x"+strings.ToUpper(first.issuer), "--max-round-size", "500",
 		"--peer-address", "3=[2001:db8::1]:7200", "--peer-address", "2=b.example:1", "--api-url", "3=https://c.example")
 	addresses := []protocol.AddressChange{{Operator: 2, PeerAddress: "b.example:1"}, {Operator: 3, APIURL: "https://c.example", PeerAddress: "[2001:db8::1]:7200"}}
@@ -91,9 +88,7 @@ func TestDraftAmendmentsAndSuccessor(t *testing.T) {
 
 	for expected, flags := range map[string][]string{
 		"the amendment changes nothing":             nil,
-		"--marker 3: expected 1 to 2":               {"--marker", "3"},
 		"the amendment is marker 3":                 {"--expiry-round", "9007199254740988"},
-		"[marker max-round-size] were all set":      {"--marker", "2", "--max-round-size", "500"},
 		"final round 2 is too early":                {"--final-round", "2"},
 		"refuse port 10080":                         {"--api-url", "1=https://a.example:10080"},
 		"operator 4, expected 1 to 3":               {"--api-url", "4=http://d.example"},

@@ -66,9 +66,6 @@ func Approve(ctx context.Context, directory *operatordir.Directory, network *pro
 	if body, err = io.ReadAll(io.LimitReader(response.Body, MaxAmendmentFileSize)); err != nil {
 		return approval, err
 	}
-	if response.StatusCode == http.StatusNotFound {
-		return approval, errors.New("the running operator is of another release than this command, and has approved nothing: restart its service, and approve again")
-	}
 	if response.StatusCode != http.StatusOK {
 		return approval, fmt.Errorf("the operator refused the approval: %.400q", bytes.TrimSpace(body))
 	}

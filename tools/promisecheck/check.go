@@ -98,7 +98,7 @@ func (r *record) checkContent(number int) {
 func (r *record) checkOnTimeReceipts(number int) {
 	round := &r.rounds[number]
 	for _, s := range round.submissions {
-		if s.isOnTime && r.hasOnTimeRules(number) && !containsID(round.content.inputs, s.id) {
+		if s.isOnTime && !containsID(round.content.inputs, s.id) {
 			r.addViolation("P6", "%v (index %d) had its receipt before the cutoff, and is not in round %d", s.id, s.index, number)
 		}
 	}
@@ -106,18 +106,12 @@ func (r *record) checkOnTimeReceipts(number int) {
 
 // countCover returns the most submissions that a round could have published with one of label when a was answered.
 func (r *record) countCover(label int, a attempt) int {
-	previousCount, nextCount := 0, 0
-	if r.hasOnTimeRules(label) {
-		previousCount = a.sentCounts[0]
-		if c := r.rounds[label-1].content; c != nil { // What its own round published is no cover.
-			first, _ := slices.BinarySearchFunc(c.inputs, label-1, func(id submissionID, label int) int { return id.getLabel() - label })
-			previousCount -= len(c.inputs) - first
-		}
+	previousCount := a.sentCounts[0]
+	if c := r.rounds[label-1].content; c != nil { // What its own round published is no cover.
+		first, _ := slices.BinarySearchFunc(c.inputs, label-1, func(id submissionID, label int) int { return id.getLabel() - label })
+		previousCount -= len(c.inputs) - first
 	}
-	if r.hasOnTimeRules(label + 1) {
-		nextCount = a.sentCounts[2]
-	}
-	return a.sentCounts[1] + max(previousCount, nextCount)
+	return a.sentCounts[1] + max(previousCount, a.sentCounts[2])
 }
 
 // checkMinimum requires a label to get awaiting_submissions, and no receipt, until one of its rounds can reach min_round_size.
@@ -237,8 +231,7 @@ func (r *record) checkAttempts(label int) {
 		switch a.status {
 		case statusConnectionError:
 		case http.StatusOK:
-			// Release 0.2.0 accepts submissions while it recovers, and can be in the network until the on-time rules start.
-			if r.hasOnTimeRules(label) && r.isRecoveringThroughout(a) {
+			if r.isRecoveringThroughout(a) {
 				r.addViolation("unready", "operator %d gave a receipt for label %d while /readyz answered recovering", a.operator, label)
 			}
 		case statusTimeout:

@@ -74,7 +74,7 @@ func newValidRecord() *record {
 	}
 	var h header
 	for index, id := range []submissionID{firstID, carriedID, expiredID} {
-		h = header{Round: index + 1, Previous: h.Hash, Configuration: n.hashConfiguration(0)}
+		h = header{Round: index + 1, Previous: h.Hash, Configuration: n.hashConfiguration()}
 		r.rounds[h.Round].content = &content{isSorted: true}
 		if s := r.addSubmission(id, hashLeaf(derivePayload(id))); id != expiredID {
 			s.hasReceipt, h.InputCount, h.InputRoot, h.OutputRoot = true, 1, hashLeaf(id[:]), s.payloadHash
@@ -107,7 +107,6 @@ func TestBrokenRecordNamesItsPromise(t *testing.T) {
 	addAwaiting := func(r *record, p problem) {
 		r.rounds[1].attempts = []attempt{{status: http.StatusTooManyRequests, hasRetryAfter: true, sentCounts: [3]int{1: 1}, awaiting: &p}}
 	}
-	setOnTimeRules := func(r *record) { copy(r.network.CeremonyID[:], onTimePrefix) }
 	addReceipt := func(r *record, sentCounts [3]int) {
 		r.rounds[2].attempts = []attempt{{status: http.StatusOK, sentCounts: sentCounts}}
 	}
@@ -117,7 +116,6 @@ func TestBrokenRecordNamesItsPromise(t *testing.T) {
 		r.probes[1] = append(r.probes[1], probe{start: cutoff, end: cutoff.Add(probeDuration), status: http.StatusOK}, probe{start: end, end: end, status: http.StatusOK})
 	}
 	addReceiptBetweenProbes := func(r *record, codeBefore, codeAfter string) {
-		setOnTimeRules(r)
 		before, after := cutoff.Add(-pollInterval), cutoff.Add(pollInterval)
 		r.rounds[1].attempts = []attempt{{operator: 1, status: http.StatusOK, start: cutoff, end: cutoff, sentCounts: [3]int{1: 1}}}
 		r.probes[1] = []probe{{start: before, end: before, code: codeBefore}, {start: after, end: after, code: codeAfter}}
@@ -166,20 +164,22 @@ func TestBrokenRecordNamesItsPromise(t *testing.T) {
 		}},
 		{"unsorted outputs", "P6", func(r *record) { r.rounds[1].content.isSorted = false }},
 		{"small round", "P6", func(r *record) { r.network.MinRoundSize = 2 }},
-		{"on-time receipt in a reserve", "", func(r *record) { r.submissions[carriedID].isOnTime = true }},
-		{"on-time receipt in its round", "", func(r *record) { setOnTimeRules(r); r.submissions[firstID].isOnTime = true }},
-		{"on-time receipt in the next round", "P6", func(r *record) { setOnTimeRules(r); r.submissions[carriedID].isOnTime = true }},
-		{"cover from the previous label", "", func(r *record) { setOnTimeRules(r); addReceipt(r, [3]int{0: 2}) }},
-		{"cover from the next label", "", func(r *record) { setOnTimeRules(r); addReceipt(r, [3]int{2: 1}) }},
-		{"cover that is already published", "minimum", func(r *record) { setOnTimeRules(r); addReceipt(r, [3]int{0: 1}) }},
-		{"cover from other labels by the old rules", "minimum", func(r *record) { addReceipt(r, [3]int{2, 0, 1}) }},
+		{"on-time receipt in its round", "", func(r *record) { r.submissions[firstID].isOnTime = true }},
+		{"on-time receipt in the next round", "P6", func(r *record) { r.submissions[carriedID].isOnTime = true }},
+		{"cover from the previous label", "", func(r *record) { addReceipt(r, [3]int{0: 2}) }},
+		{"cover from the next label", "", func(r *record) { addReceipt(r, [3]int{2: 1}) }},
+		{"cover that is already published", "minimum", func(r *record) { addReceipt(r, [3]int{0: 1}) }},
 		{"reply at the limit", "", func(r *record) { addSlowReply(r, replyLimit, 0) }},
 		{"slow reply", "reply", func(r *record) { addSlowReply(r, replyLimit+time.Millisecond, pollInterval) }},
 		{"slow reply of a paused operator", "", func(r *record) { addSlowReply(r, 4*time.Second, 2*time.Second) }},
 		{"receipt during recovery", "unready", func(r *record) { addReceiptBetweenProbes(r, "recovering", "recovering") }},
 		{"receipt before recovery", "", func(r *record) { addReceiptBetweenProbes(r, "ok", "recovering") }},
 		{"receipt after recovery", "", func(r *record) { addReceiptBetweenProbes(r, "recovering", "ok") }},
-		{"unknown amendment", "configuration", func(r *record) { r.learnMarker(header{Round: 3}) }},
+		{"unknown amendment", "configuration", func(r *record) {
+			h := *r.rounds[3].header
+			h.Configuration, r.rounds[3].header = hash{}, nil
+			r.addHeader(1, signHeader(r.network, h), r.network.getCutoff(3).Add(time.Second))
+		}},
 		{"receipt below the minimum", "minimum", func(r *record) { r.rounds[1].attempts = []attempt{{status: http.StatusOK}} }},
 		{"awaiting submissions", "", func(r *record) { addAwaiting(r, problem{Code: "overloaded", MinRoundSize: 1}) }},
 		{"awaiting another minimum", "awaiting", func(r *record) { addAwaiting(r, problem{Code: "overloaded", MinRoundSize: 2}) }},
@@ -286,27 +286,9 @@ func TestPointThatSurvivesAShuffleIsCounted(t *testing.T) {
 	}
 }
 
-func TestInputSetKeepsTheReserveAndTheMinimum(t *testing.T) {
-	n, ids := &network{MinRoundSize: 2}, []submissionID{firstID, carriedID, expiredID, {7: 1, 8: 4}}
-	if inputs := n.computeInputSet(1, false, ids[:3], nil); len(inputs) != 0 {
-		t.Errorf("three candidates give the inputs %v, expected none", inputs)
-	}
-	first := n.computeInputSet(1, false, ids, nil)
-	second := n.computeInputSet(2, false, ids, first)
-	if all := slices.SortedFunc(slices.Values(slices.Concat(first, second)), compareIDs); len(first) != 2 || !slices.Equal(all, ids) {
-		t.Errorf("four candidates give the inputs %v and %v, expected two in each round", first, second)
-	}
-}
-
-func TestOnTimeRulesStartThreeLabelsAfterTheMarker(t *testing.T) {
-	r := newValidRecord()
-	r.learnMarker(header{Round: 9, Configuration: r.network.hashConfiguration(5)})
-	r.learnMarker(header{Round: 4, Configuration: r.network.hashConfiguration(0)})
-	if r.hasOnTimeRules(7) || !r.hasOnTimeRules(8) || len(r.violations) > 0 {
-		t.Errorf("marker in round %d with violations %v, expected round 5 and none", r.markerRound, r.violations)
-	}
+func TestInputSetIsWholeOrEmpty(t *testing.T) {
 	n, ids := &network{MinRoundSize: 2}, []submissionID{firstID, carriedID}
-	if whole, small := n.computeInputSet(1, true, ids, nil), n.computeInputSet(2, true, ids, ids[:1]); !slices.Equal(whole, ids) || len(small) > 0 {
+	if whole, small := n.computeInputSet(ids, nil), n.computeInputSet(ids, ids[:1]); !slices.Equal(whole, ids) || len(small) > 0 {
 		t.Errorf("two candidates give %v and one gives %v, expected both and none", whole, small)
 	}
 }

@@ -3,7 +3,6 @@ package main
 // This file implements the decisions and the input set of docs/spec.md, for a network whose min_round_size is constant.
 
 import (
-	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -28,9 +27,8 @@ type decision struct {
 }
 
 type seal struct {
-	Tips       []tip
-	Amendments []marker
-	Signature  signature
+	Tips      []tip
+	Signature signature
 }
 
 type tip struct {
@@ -42,11 +40,7 @@ type tip struct {
 func (n *network) verifyDecision(d decision, round int) (digest hash, err error) {
 	fields, previousOperator := []any{len(d.Value.Seals)}, 0
 	for _, s := range d.Value.Seals {
-		sealFields := []any{round, len(s.Tips), s.Tips, len(s.Amendments)}
-		for _, amendment := range s.Amendments {
-			sealFields = append(sealFields, amendment.computeDigest())
-		}
-		sealDigest := hashMessage("seal", sealFields...)
+		sealDigest := hashMessage("seal", round, len(s.Tips), s.Tips, 0) // The network has no amendments.
 		if s.Signature.Operator <= previousOperator {
 			return digest, errors.New("the seals do not ascend by operator")
 		}
@@ -94,31 +88,11 @@ func listDecidedIDs(records transcriptRecords, round int, batchFile []byte) (ids
 	return ids, nil
 }
 
-// computeInputSet removes the previous round's inputs from decided, and applies min_round_size. A round without the
-// on-time rules also holds back a reserve.
-func (n *network) computeInputSet(round int, hasOnTimeRules bool, decided, previousInputs []submissionID) []submissionID {
+// computeInputSet removes the previous round's inputs from decided, and applies min_round_size.
+func (n *network) computeInputSet(decided, previousInputs []submissionID) []submissionID {
 	candidates := slices.DeleteFunc(slices.Compact(slices.SortedFunc(slices.Values(decided), compareIDs)), func(id submissionID) bool {
 		return containsID(previousInputs, id)
 	})
-	if !hasOnTimeRules && n.MinRoundSize > 1 {
-		var leafHashes []hash
-		for _, id := range candidates {
-			leafHashes = append(leafHashes, hashLeaf(id[:]))
-		}
-		root := computeRoot(leafHashes)
-		var rankedIDs [][]byte // Each is a rank, followed by its ID.
-		for _, id := range candidates {
-			if rank := hashMessage("reserve", root[:], id[:]); id.getLabel() == round {
-				rankedIDs = append(rankedIDs, append(rank[:], id[:]...))
-			}
-		}
-		slices.SortFunc(rankedIDs, bytes.Compare)
-		isReserved := map[submissionID]bool{}
-		for _, rankedID := range rankedIDs[:min(n.MinRoundSize, len(rankedIDs))] {
-			isReserved[submissionID(rankedID[len(hash{}):])] = true
-		}
-		candidates = slices.DeleteFunc(candidates, func(id submissionID) bool { return isReserved[id] })
-	}
 	if len(candidates) < n.MinRoundSize {
 		return nil
 	}

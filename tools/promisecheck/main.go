@@ -91,8 +91,8 @@ func runCheck(o options) (exitCode int, err error) {
 	if err := json.Unmarshal(networkText, n); err != nil || n.getRoundDuration() <= 0 {
 		return 0, errors.Join(fmt.Errorf("%s is not a network file", o.networkPath), err)
 	}
-	if !bytes.HasPrefix(n.CeremonyID[:], []byte(minSizePrefix)) {
-		return 0, fmt.Errorf("%s was made before release 0.2.0, so it does not enforce min_round_size from its first label", o.networkPath)
+	if !bytes.HasPrefix(n.CeremonyID[:], []byte("petrel/2/marker\x02")) {
+		return 0, fmt.Errorf("%s lacks the rules of marker 2 from its first label: create a new network", o.networkPath)
 	}
 	logFile, err := os.Create(o.logPath)
 	if err != nil {

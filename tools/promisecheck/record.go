@@ -19,7 +19,6 @@ type record struct {
 	rounds      []roundRecord // Indexed by round number or label; element 0 is unused.
 	submissions map[submissionID]*submission
 	lookups     []lookup
-	markerRound int             // The round that adopted marker 2, or 0.
 	probes      map[int][]probe // By operator, in time order.
 	faults      []fault
 	violations  map[string]map[string]bool // The distinct messages for each promise.
@@ -142,7 +141,9 @@ func (r *record) addHeader(operator int, h header, now time.Time) bool {
 	round := &r.rounds[h.Round]
 	if round.header == nil {
 		round.header = &h
-		r.learnMarker(h)
+		if h.Configuration != r.network.hashConfiguration() {
+			r.addViolation("configuration", "round %d has amendments, expected none", h.Round)
+		}
 	}
 	if round.header.Hash != h.Hash {
 		r.addViolation("P3", "fork in round %d: operator %d served header %x after %x", h.Round, operator, h.Hash, round.header.Hash)
@@ -185,3 +186,6 @@ func parseContent(h header, inputs, outputs []byte) (*content, error) {
 	}
 	return parsed, nil
 }
+
+// hashConfiguration returns the configuration hash of a network without amendments.
+func (n *network) hashConfiguration() hash { return hashMessage("configuration", n.ID, 0) }

@@ -68,9 +68,9 @@ func (r *record) writeOutcomes(log io.Writer) {
 func (r *record) printIntakeSummary() {
 	var onTimeCount, slowCount int
 	var maxDuration time.Duration
-	for label, round := range r.rounds {
+	for _, round := range r.rounds {
 		for _, s := range round.submissions {
-			if s.isOnTime && r.hasOnTimeRules(label) {
+			if s.isOnTime {
 				onTimeCount++
 			}
 		}
@@ -80,10 +80,7 @@ func (r *record) printIntakeSummary() {
 			}
 		}
 	}
-	if r.markerRound > 0 {
-		fmt.Fprintf(r.output, "round %d adopted marker 2, so the on-time rules start at label %d\n", r.markerRound, r.markerRound+amendmentDelay)
-	}
-	fmt.Fprintf(r.output, "%d receipts came before their cutoff under the on-time rules\n", onTimeCount)
+	fmt.Fprintf(r.output, "%d receipts came before their cutoff\n", onTimeCount)
 	fmt.Fprintf(r.output, "the slowest submit request took %.2f s, and %d took over %v, paused and unreachable operators included\n", maxDuration.Seconds(), slowCount, replyLimit)
 }
 

@@ -76,9 +76,8 @@ func (r *recorder) downloadTranscript(e *endpoint, number int, directory string)
 // checkTranscript recomputes the input set and the outputs of a round from the files that operator served.
 func (r *recorder) checkTranscript(operator, number int, files transcriptFiles) {
 	var round, previous roundRecord
-	var hasOnTimeRules bool
 	r.runLocked(func() {
-		round, previous, hasOnTimeRules = r.rounds[number], r.rounds[number-1], r.hasOnTimeRules(number)
+		round, previous = r.rounds[number], r.rounds[number-1]
 	})
 	var records transcriptRecords
 	if err := json.Unmarshal(files["records.json"], &records); err != nil {
@@ -95,7 +94,7 @@ func (r *recorder) checkTranscript(operator, number int, files transcriptFiles) 
 		return
 	}
 	decided, err := listDecidedIDs(records, number, files["batches.bin"])
-	if expected := r.network.computeInputSet(number, hasOnTimeRules, decided, previous.content.inputs); err != nil || !slices.Equal(round.content.inputs, expected) {
+	if expected := r.network.computeInputSet(decided, previous.content.inputs); err != nil || !slices.Equal(round.content.inputs, expected) {
 		r.reportViolation("input-set", "the %d inputs of round %d are not the %d that its decisions give: %v", len(round.content.inputs), number, len(expected), err)
 	}
 }

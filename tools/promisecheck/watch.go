@@ -147,11 +147,7 @@ func (r *recorder) fetchCascade(e *endpoint, h header) {
 	if r.getJSON(e, getTranscriptPath(h.Round, "records.json"), &records) != nil {
 		return
 	}
-	r.runLocked(func() {
-		if r.addDecision(e.operator, h.Round, records.Decision); h.Round > 1 && !r.hasOnTimeRules(h.Round-1) {
-			r.addDecision(e.operator, h.Round-1, records.PreviousDecision)
-		}
-	})
+	r.runLocked(func() { r.addDecision(e.operator, h.Round, records.Decision) })
 	if h.InputCount == 0 {
 		return
 	}

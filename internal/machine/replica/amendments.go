@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -50,7 +49,7 @@ func (r *Replica) ApproveAmendment(amendment protocol.Amendment) error {
 		return ErrTooManyApprovals
 	}
 	if index < 0 || !isApprovedBy(pool.pending[index], r.env.Self) {
-		if err := cmp.Or(r.checkMarkerSupport(amendment.Marker()), pool.checkOrder(amendment)); err != nil {
+		if err := pool.checkOrder(amendment); err != nil {
 			return err
 		}
 	}

@@ -7,7 +7,6 @@ import (
 	"testing"
 
 	"petrel.example/petrel/internal/machine"
-	"petrel.example/petrel/internal/machine/liveness"
 	"petrel.example/petrel/internal/machine/machinetest"
 	"petrel.example/petrel/internal/machine/recovery"
 	"petrel.example/petrel/internal/testing/testnet"
@@ -54,16 +53,12 @@ func (r *Replica) decideAmendments(amendments ...protocol.Amendment) {
 	r.amendments.tick()
 }
 
-func TestMarkerIsApprovedOnlyOnceAQuorumHasUpgraded(t *testing.T) {
+func TestMissingMarkerIsApprovedWithoutAnAdministrator(t *testing.T) {
 	r := newUpgradedReplica()
-	for peer := 2; peer <= 5; peer++ {
-		if err := r.ApproveAmendment(protocol.OnTimeMarker.Amendment()); !errors.Is(err, ErrMarkerUnsupported) || len(r.amendments.pending) > 0 {
-			t.Fatalf("with %d upgraded operators: error %v, expected ErrMarkerUnsupported and no approval", peer-1, err)
-		}
-		r.HandleMessage(peer, liveness.Heartbeat{Marker: protocol.OnTimeMarker})
-	}
-	if err := r.ApproveAmendment(protocol.OnTimeMarker.Amendment()); err != nil {
-		t.Error(err)
+	r.Tick()
+	pending := r.GetStatus().PendingAmendments
+	if len(pending) != 1 || pending[0].Marker() != protocol.OnTimeMarker || !isApprovedBy(pending[0], 1) {
+		t.Errorf("pending amendments %+v, expected marker 2 with this operator's approval", pending)
 	}
 }
 

@@ -93,8 +93,6 @@ func Run(ctx context.Context, config Config) (*protocol.Network, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	// An earlier release derives another ceremony ID, so its signatures would look forged.
-	r.transport.RequireVersion(transport.ProtocolVersion)
 	r.transport.Start()
 	defer func() {
 		cancel() // Unblocks postEvent, for which Close waits.

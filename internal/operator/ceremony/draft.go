@@ -22,15 +22,8 @@ type Draft struct {
 	Amendment protocol.Amendment `json:"amendment"`
 }
 
-// markerDraftVersion makes release 0.2.0 refuse the draft of a marker. It would take that for
-// an amendment without changes, approve it, and then ignore its rules.
-const markerDraftVersion = 2
-
 // NewDraft returns the draft of amendment for the network with networkID.
 func NewDraft(networkID protocol.Hash, amendment protocol.Amendment) Draft {
-	if amendment.Marker() != 0 {
-		return Draft{markerDraftVersion, networkID, amendment}
-	}
 	return Draft{protocol.FormatVersion, networkID, amendment}
 }
 
@@ -52,7 +45,7 @@ func ParseDraft(text []byte) (draft Draft, err error) {
 	switch err := textfile.DecodeJSON(text, target); {
 	case err != nil:
 		return draft, err
-	case draft.Version != protocol.FormatVersion && draft.Version != NewDraft(draft.NetworkID, draft.Amendment).Version:
+	case draft.Version != protocol.FormatVersion:
 		return draft, fmt.Errorf("%w %d", protocol.ErrUnsupportedVersion, draft.Version)
 	}
 	mostPermissive := protocol.Settings{Operators: make([]protocol.Operator, protocol.MaxOperatorCount), OpenAdmission: true, IsOnTimeEnforced: true}

@@ -119,7 +119,7 @@ func dialScriptedPeer(t *testing.T, reply any) *node {
 			if err != nil {
 				return
 			}
-			readHello(connection, MinProtocolVersion)
+			readHello(connection)
 			writeFrame(bufio.NewWriter(connection), frame)
 			connection.Close()
 		}
@@ -128,31 +128,16 @@ func dialScriptedPeer(t *testing.T, reply any) *node {
 	return dialler
 }
 
-func TestProtocolVersionIsNegotiated(t *testing.T) {
+func TestOnlyTheSameProtocolVersionConnects(t *testing.T) {
 	t.Parallel()
-	dialScriptedPeer(t, hello{ProtocolVersion: 1, Release: "0.1.0"}).
-		waitForStatus(t, 2, hasError(`release "0.1.0" with protocol versions 1 to 1, expected one from 2 to 3: the peer must upgrade`))
-	dialScriptedPeer(t, hello{MinProtocolVersion: 4, ProtocolVersion: 5, Release: "9.0.0"}).
-		waitForStatus(t, 2, hasError("versions 4 to 5, expected one from 2 to 3: this operator must upgrade"))
-	// A later release speaks versions 2 to 4, and has a field that this one does not know.
-	dialScriptedPeer(t, map[int]any{1: 4, 2: "0.4.0", 5: 2, 99: strings.Repeat("x", 1000)}).
-		waitForStatus(t, 2, func(status PeerStatus) bool { return status.ProtocolVersion == 3 })
-}
-
-func TestRequiredVersionRefusesEarlierRelease(t *testing.T) {
-	t.Parallel()
-	n := dialScriptedPeer(t, hello{MinProtocolVersion: 2, ProtocolVersion: 2, Release: "0.2.0"})
-	n.waitForStatus(t, 2, func(status PeerStatus) bool { return status.ProtocolVersion == 2 })
-	n.RequireVersion(3)
-	n.waitForStatus(t, 2, hasError(`release "0.2.0" with protocol versions 2 to 2, expected one from 3 to 3: the peer must upgrade`))
-}
-
-func TestRequiredVersionClosesOpenStreams(t *testing.T) {
-	t.Parallel()
-	nodes := startNodes(t, newConfigs(2))
-	nodes[1].waitForStatus(t, 1, isConnected)
-	nodes[0].RequireVersion(ProtocolVersion + 1)
-	nodes[1].waitForStatus(t, 1, hasError("this operator must upgrade"))
+	// Release 0.4.0 also sends its lowest version, in field 5.
+	dialScriptedPeer(t, map[int]any{1: 3, 2: "0.4.0", 5: 2}).
+		waitForStatus(t, 2, hasError(`release "0.4.0" with protocol version 3, expected 4: the peer must upgrade`))
+	dialScriptedPeer(t, hello{ProtocolVersion: 5, Release: "9.0.0"}).
+		waitForStatus(t, 2, hasError("version 5, expected 4: this operator must upgrade"))
+	// A later release with the same version has a field that this one does not know.
+	dialScriptedPeer(t, map[int]any{1: ProtocolVersion, 2: "0.5.1", 99: strings.Repeat("x", 1000)}).
+		waitForStatus(t, 2, func(status PeerStatus) bool { return !status.connectTime.IsZero() })
 }
 
 func TestDuplicateInstanceIsRefusedAndToldToExit(t *testing.T) {

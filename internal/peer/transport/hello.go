@@ -2,7 +2,6 @@ package transport
 
 import (
 	"bufio"
-	"cmp"
 	"fmt"
 	"io"
 
@@ -11,73 +10,52 @@ import (
 	"petrel.example/petrel/internal/platform/buildinfo"
 )
 
-// This release speaks the peer protocol versions from MinProtocolVersion to
-// ProtocolVersion, and uses with each peer the highest that both speak.
+// ProtocolVersion is the only peer protocol that this release speaks.
 //
-// A new message kind or field needs no new version, because receivers ignore what
-// they do not know. For any other change, a release raises ProtocolVersion, keeps
-// MinProtocolVersion, and sends each peer what PeerStatus.ProtocolVersion allows.
-// Operators can then upgrade one at a time.
-//
-// Version 3 says that the sender implements protocol.OnTimeMarker.
-const (
-	MinProtocolVersion = 2
-	ProtocolVersion    = 3
-)
-
-// RequireVersion refuses the streams of peers whose highest protocol version is below
-// minVersion. A stream that is already open delivers no more frames.
-func (t *Transport) RequireVersion(minVersion int) { t.requiredVersion.Store(int64(minVersion)) }
-
-func (t *Transport) getMinVersion() int {
-	return max(MinProtocolVersion, int(t.requiredVersion.Load()))
-}
+// A new message kind or field needs no new version, because receivers ignore what they do
+// not know. Any other change raises it, and all operators then upgrade together: two
+// groups that cannot hear each other and one liar could decrypt a round twice.
+const ProtocolVersion = 4
 
 // maxHelloSize is the largest hello frame in bytes. It leaves space for later fields.
 const maxHelloSize = 4096
 
 // hello is the first frame in each direction of a stream.
 type hello struct {
-	// ProtocolVersion is the sender's highest version. Version 1 refuses any other value.
 	ProtocolVersion int    `cbor:"1,keyasint"`
 	Release         string `cbor:"2,keyasint"`
 	// IsDuplicateRefusal, in a reply, refuses the dialler as a second process with its key.
 	IsDuplicateRefusal bool `cbor:"4,keyasint,omitempty"`
-	// MinProtocolVersion is absent in version 1.
-	MinProtocolVersion int `cbor:"5,keyasint,omitempty"`
 }
 
-// negotiateVersion returns the highest version from minVersion on that this release and the sender of h both speak.
-func (h hello) negotiateVersion(minVersion int) (int, error) {
-	version, peerMinVersion := min(h.ProtocolVersion, ProtocolVersion), cmp.Or(h.MinProtocolVersion, h.ProtocolVersion)
-	if version >= max(peerMinVersion, minVersion) {
-		return version, nil
+func (h hello) checkVersion() error {
+	if h.ProtocolVersion == ProtocolVersion {
+		return nil
 	}
 	outdated := "this operator"
-	if h.ProtocolVersion < minVersion {
+	if h.ProtocolVersion < ProtocolVersion {
 		outdated = "the peer"
 	}
-	return 0, fmt.Errorf("peer runs release %.64q with protocol versions %d to %d, expected one from %d to %d: %s must upgrade",
-		h.Release, peerMinVersion, h.ProtocolVersion, minVersion, ProtocolVersion, outdated)
+	return fmt.Errorf("peer runs release %.64q with protocol version %d, expected %d: %s must upgrade, "+
+		"since all operators switch together (see docs/upgrading.md)", h.Release, h.ProtocolVersion, ProtocolVersion, outdated)
 }
 
-func writeHello(writer io.Writer, isDuplicateRefusal bool, minVersion int) error {
-	frame, err := cbor.Marshal(hello{ProtocolVersion, buildinfo.GetVersion(), isDuplicateRefusal, minVersion})
+func writeHello(writer io.Writer, isDuplicateRefusal bool) error {
+	frame, err := cbor.Marshal(hello{ProtocolVersion, buildinfo.GetVersion(), isDuplicateRefusal})
 	if err != nil {
 		return err
 	}
 	return writeFrame(bufio.NewWriter(writer), frame)
 }
 
-// readHello returns the peer's hello and the negotiated protocol version.
-func readHello(reader io.Reader, minVersion int) (greeting hello, version int, err error) {
+// readHello returns the peer's hello, and an error if that has another protocol version.
+func readHello(reader io.Reader) (greeting hello, err error) {
 	frame, err := readFrame(reader, maxHelloSize)
 	if err == nil {
 		err = cbor.Unmarshal(frame, &greeting)
 	}
 	if err != nil {
-		return hello{}, 0, fmt.Errorf("read hello: %w", err)
+		return hello{}, fmt.Errorf("read hello: %w", err)
 	}
-	version, err = greeting.negotiateVersion(minVersion)
-	return greeting, version, err
+	return greeting, greeting.checkVersion()
 }

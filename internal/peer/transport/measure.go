@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// clockPath answers with the time since Start, in nanoseconds, and a link.Report, all big-endian. Release 0.2.0 lacks it.
+	// clockPath answers with the time since Start, in nanoseconds, and a link.Report, all big-endian.
 	clockPath = "/clock"
 	// clockConnection carries nothing else, so that a reading waits only in the network.
 	clockConnection   = BulkConnectionCount - 1

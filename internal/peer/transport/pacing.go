@@ -6,7 +6,7 @@ import (
 	"strconv"
 )
 
-// maxRateHeader asks for a response at no more than this many bytes a second. Release 0.2.0 ignores it.
+// maxRateHeader asks for a response at no more than this many bytes a second.
 const maxRateHeader = "Petrel-Max-Rate"
 
 type linkShareKey struct{}

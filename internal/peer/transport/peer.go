@@ -34,8 +34,6 @@ type PeerStatus struct {
 	HasFailedDial bool
 	// Error is why IsConnected is false. It is nil before the first attempt ends.
 	Error error
-	// ProtocolVersion is the version that the last control stream negotiated, or 0.
-	ProtocolVersion int
 	// BytesSent and BytesReceived count TLS records on all three protocols.
 	BytesSent     uint64
 	BytesReceived uint64

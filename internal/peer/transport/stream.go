@@ -5,7 +5,6 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
-	"fmt"
 	"math/bits"
 	"net"
 	"time"
@@ -98,10 +97,10 @@ func (t *Transport) recordDisconnect(p *peer, cause error) {
 // sendStream exchanges hello frames on a dialled connection and then writes
 // queued frames until the connection fails.
 func (t *Transport) sendStream(p *peer, stream Stream, connection *tls.Conn) error {
-	if err := writeHello(connection, false, t.getMinVersion()); err != nil {
+	if err := writeHello(connection, false); err != nil {
 		return err
 	}
-	reply, version, err := readHello(connection, t.getMinVersion())
+	reply, err := readHello(connection)
 	if err != nil {
 		return err
 	}
@@ -111,10 +110,10 @@ func (t *Transport) sendStream(p *peer, stream Stream, connection *tls.Conn) err
 	if stream == Control {
 		p.updateStatus(func(status *PeerStatus) {
 			status.IsConnected, status.Error, status.refusedAsDuplicateSince = true, nil, time.Time{}
-			status.ProtocolVersion, status.connectTime = version, time.Now()
+			status.connectTime = time.Now()
 		})
 		p.loggedError = nil
-		t.config.Logger.Info("peer is connected", "peer", p.index, "version", reply.Release, "protocol_version", version)
+		t.config.Logger.Info("peer is connected", "peer", p.index, "version", reply.Release)
 		if t.config.OnConnect != nil {
 			t.config.OnConnect(p.index)
 		}
@@ -123,7 +122,7 @@ func (t *Transport) sendStream(p *peer, stream Stream, connection *tls.Conn) err
 		s.limitUnsentBytes()
 		s.carriesBatches.Store(true)
 	}
-	return t.exchangeFrames(p, connection, version, p.queues[stream], 0, nil)
+	return t.exchangeFrames(p, connection, p.queues[stream], 0, nil)
 }
 
 // receiveStream answers the hello on an accepted connection and then delivers
@@ -140,8 +139,8 @@ func (t *Transport) receiveStream(p *peer, instance instanceID, stream Stream, c
 			"peer", p.index, "address", s.RemoteAddr(), "refusal_count", count)
 	}
 	// The reply goes out even after an error, so that the dialler can name the cause.
-	_, version, helloErr := readHello(connection, t.getMinVersion())
-	if err := errors.Join(admissionErr, helloErr, writeHello(connection, isDuplicate, t.getMinVersion())); err != nil {
+	_, helloErr := readHello(connection)
+	if err := errors.Join(admissionErr, helloErr, writeHello(connection, isDuplicate)); err != nil {
 		return err
 	}
 	if previous := p.inbound[stream].Swap(s); previous != nil {
@@ -157,7 +156,7 @@ func (t *Transport) receiveStream(p *peer, instance instanceID, stream Stream, c
 	case <-time.After(idleTimeout):
 		return errors.New("the replaced stream is still delivering a frame")
 	}
-	return t.exchangeFrames(p, connection, version, newFrameQueue(0), MaxFrameSize, func(frame []byte) {
+	return t.exchangeFrames(p, connection, newFrameQueue(0), MaxFrameSize, func(frame []byte) {
 		if stream == Data {
 			t.receivedBatchSize.Add(int64(len(frame)))
 		}
@@ -167,7 +166,7 @@ func (t *Transport) receiveStream(p *peer, instance instanceID, stream Stream, c
 
 // exchangeFrames writes the frames of queue and keepalives, and passes incoming
 // frames of up to readLimit bytes to deliver. It returns the first error.
-func (t *Transport) exchangeFrames(p *peer, connection *tls.Conn, version int, queue *frameQueue, readLimit uint32, deliver func([]byte)) error {
+func (t *Transport) exchangeFrames(p *peer, connection *tls.Conn, queue *frameQueue, readLimit uint32, deliver func([]byte)) error {
 	connection.SetDeadline(time.Time{})
 	tasks, ctx := errgroup.WithContext(t.context)
 	tasks.Go(func() error {
@@ -176,9 +175,6 @@ func (t *Transport) exchangeFrames(p *peer, connection *tls.Conn, version int, q
 			frame, err := readFrame(reader, readLimit)
 			if err != nil {
 				return err
-			}
-			if minVersion := t.getMinVersion(); version < minVersion {
-				return fmt.Errorf("the stream has protocol version %d, and the network now requires %d", version, minVersion)
 			}
 			if len(frame) > 0 {
 				deliver(frame)

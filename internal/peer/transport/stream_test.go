@@ -123,7 +123,7 @@ func TestOversizedFrameClosesTheConnection(t *testing.T) {
 		t.Fatal(err)
 	}
 	connection.SetDeadline(time.Now().Add(testTimeout))
-	writeHello(connection, false, MinProtocolVersion)
+	writeHello(connection, false)
 	writeFrame(bufio.NewWriter(connection), make([]byte, MaxFrameSize+1))
 	if _, err := io.Copy(io.Discard, connection); errors.Is(err, os.ErrDeadlineExceeded) || len(recipient.deliveries) > 0 {
 		t.Errorf("read error %v with %d deliveries, expected a closed connection and none", err, len(recipient.deliveries))
@@ -132,13 +132,13 @@ func TestOversizedFrameClosesTheConnection(t *testing.T) {
 
 func FuzzReadFrame(f *testing.F) {
 	var greeting bytes.Buffer
-	writeHello(&greeting, true, MinProtocolVersion)
+	writeHello(&greeting, true)
 	for _, seed := range [][]byte{greeting.Bytes(), {0, 0, 0, 0}, {0, 0, 0, 2, 1}, {255, 255, 255, 255}} {
 		f.Add(seed)
 	}
 	f.Fuzz(func(t *testing.T, input []byte) {
-		if _, version, err := readHello(bytes.NewReader(input), MinProtocolVersion); err == nil && (version < MinProtocolVersion || version > ProtocolVersion) {
-			t.Errorf("accepted protocol version %d", version)
+		if greeting, err := readHello(bytes.NewReader(input)); err == nil && greeting.ProtocolVersion != ProtocolVersion {
+			t.Errorf("accepted protocol version %d", greeting.ProtocolVersion)
 		}
 		frame, err := readFrame(bytes.NewReader(input), maxHelloSize)
 		if err != nil {

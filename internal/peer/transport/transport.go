@@ -96,7 +96,6 @@ type Transport struct {
 	meter       linkMeter
 	startTime   time.Time
 
-	requiredVersion   atomic.Int64
 	receivedBatchSize atomic.Int64 // Since the last measureLink.
 
 	context context.Context

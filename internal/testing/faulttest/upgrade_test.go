@@ -14,7 +14,40 @@ import (
 	"petrel.example/petrel/internal/crypto/cryptotest"
 	"petrel.example/petrel/internal/testing/clustertest"
 	"petrel.example/petrel/internal/tool/localcluster"
+	"petrel.example/petrel/protocol"
 )
+
+// runCommand returns the standard output of executable.
+func (c *Cluster) runCommand(executable string, arguments ...string) ([]byte, error) {
+	var stderr bytes.Buffer
+	command := exec.Command(executable, arguments...)
+	command.Stderr, command.Env = &stderr, append(os.Environ(), "XDG_STATE_HOME="+c.T.TempDir())
+	output, err := command.Output()
+	if err != nil {
+		err = fmt.Errorf("%v: %w\n%s", arguments, err, &stderr)
+	}
+	return output, err
+}
+
+// findOnTimeRound returns the first round with IsOnTimeEnforced, or 0 if the marker is not adopted.
+func (c *Cluster) findOnTimeRound() uint64 {
+	c.WaitUntil(func() error { return c.Client.RefreshConfiguration(c.T.Context()) })
+	configuration := c.Client.Configuration()
+	if adopted := configuration.Amendments(protocol.MaxRound); configuration.LatestSettings().IsOnTimeEnforced {
+		return adopted[len(adopted)-1].Round + protocol.AmendmentDelay
+	}
+	return 0
+}
+
+func (c *Cluster) waitForOnTimeMarker() (onTimeRound uint64) {
+	c.WaitUntil(func() error {
+		if onTimeRound = c.findOnTimeRound(); onTimeRound == 0 {
+			return fmt.Errorf("marker %d is not adopted", protocol.OnTimeMarker)
+		}
+		return nil
+	})
+	return onTimeRound
+}
 
 // openOldCluster unpacks testdata/cluster-0.1.0.tar.gz and moves it to free ports. Release 0.1.0 made it with
 //
@@ -64,10 +97,6 @@ func TestUpgradeWithOneOperatorGoneHonoursPendingReceipts(t *testing.T) {
 		}
 		return nil
 	})
-	if c.findOnTimeRound() != 0 {
-		t.Fatal("marker 2 is adopted without operator 5 and without approvals")
-	}
-	c.approveOnTimeMarker(1, 2, 3)
 	enforcedRound = c.waitForOnTimeMarker()
 	for round := uint64(1); round <= enforcedRound; round++ {
 		c.VerifyTranscript(int(round)%4+1, round)

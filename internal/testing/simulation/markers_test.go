@@ -13,24 +13,16 @@ import (
 	"petrel.example/petrel/protocol"
 )
 
-func TestMarkerWaitsForAllOperatorsOrFiveApprovals(t *testing.T) {
-	for name, completeUpgrade := range map[string]func(*world){
-		"ninth operator": func(w *world) { w.getNode(9).start() },
-		"command":        func(w *world) { w.approveAmendment(newSet(1, 2, 3, 4, 5), protocol.OnTimeMarker.Amendment()) },
-	} {
-		t.Run(name, func(t *testing.T) {
-			w := newScenario(t, 1, setMinRoundSize, setGenesisMarker(protocol.MinSizeMarker))
-			w.getNode(9).crash()
-			w.waitForPublication(newSet(1), 1)
-			completeUpgrade(w)
-			// Round 2 adopts the marker, so label 4 is the last with a reserve.
-			w.submitAt(4, -time.Second, 20)
-			w.submitAt(4, 2*time.Second, 1)
-			w.submitAt(5, -time.Second, 20)
-			w.expectInputCounts(newSet(1), 0, 0, 0, 20-testMinRoundSize, testMinRoundSize+1+20, 0)
-			w.expectReceiptCount(41)
-		})
-	}
+func TestMarkerIsAdoptedWithoutTheNinthOperator(t *testing.T) {
+	w := newScenario(t, 1, setMinRoundSize, setGenesisMarker(protocol.MinSizeMarker))
+	w.getNode(9).crash()
+	w.waitForPublication(newSet(1), 1)
+	// Round 1 adopts the marker, so label 3 is the last with a reserve.
+	w.submitAt(3, -time.Second, 20)
+	w.submitAt(3, 2*time.Second, 1)
+	w.submitAt(4, -time.Second, 20)
+	w.expectInputCounts(newSet(1), 0, 0, 20-testMinRoundSize, testMinRoundSize+1+20, 0)
+	w.expectReceiptCount(41)
 }
 
 func TestOperatorsStopAtAdoptedUnknownMarker(t *testing.T) {

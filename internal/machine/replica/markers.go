@@ -1,23 +1,6 @@
 package replica
 
-import (
-	"errors"
-	"fmt"
-
-	"petrel.example/petrel/protocol"
-)
-
-// ErrMarkerUnsupported is an error of ApproveAmendment that ends once enough operators have upgraded.
-var ErrMarkerUnsupported = errors.New("too few operators run a release that knows the marker")
-
-// checkMarkerSupport refuses marker while the operators that would ignore it could form a quorum.
-// Every release that can connect implements protocol.MinSizeMarker.
-func (r *Replica) checkMarkerSupport(marker protocol.Marker) error {
-	if count := r.detector.CountAnnouncers(marker); marker > protocol.MinSizeMarker && count < r.env.Quorum() {
-		return fmt.Errorf("%w: %d have announced marker %d, expected %d", ErrMarkerUnsupported, count, marker, r.env.Quorum())
-	}
-	return nil
-}
+import "petrel.example/petrel/protocol"
 
 // approveMarkers approves each marker of this release until a round has adopted it. If the
 // format of the seals started the new rules instead, one operator could postpone them for ever.
@@ -26,9 +9,7 @@ func (r *Replica) approveMarkers() {
 	if !settings.IsMinSizeEnforced {
 		r.approveOnce(protocol.MinSizeMarker.Amendment())
 	}
-	// Release 0.2.0 would ignore this marker and compute other input sets. If an operator is
-	// gone for good, a quorum approves the marker by command.
-	if !settings.IsOnTimeEnforced && r.detector.IsAnnouncedByAll(protocol.OnTimeMarker) {
+	if !settings.IsOnTimeEnforced {
 		r.approveOnce(protocol.OnTimeMarker.Amendment())
 	}
 }
