@@ -26,7 +26,10 @@ var plaintextMatrices = sync.Pool{New: func() any { return new(group.Matrix) }}
 // CheckRow is the row Σ r_i (A_i, B_i1 - M_i1, ..., B_i9 - M_i9) of a slice and its
 // claimed plaintexts M. The weights r_i are hashed from both, so it decrypts to
 // nine identities only if M is right, except with probability 2^-128.
-type CheckRow struct{ layout *layout }
+type CheckRow struct {
+	claim claim
+	sums  []*group.Point
+}
 
 // CheckShare is one operator's share of a check row.
 type CheckShare struct {
@@ -59,7 +62,7 @@ func (k *KeyShare) CreateCheckShare(ctx context.Context, slice Slice, list *elga
 		return nil, err
 	}
 	var share bytes.Buffer
-	err = k.writeSegments(ctx, row, nil, &share)
+	err = k.writeSegments(ctx, row.newLayout(), nil, nil, &share)
 	return share.Bytes(), err
 }
 
@@ -69,7 +72,7 @@ func ComputeCheckRow(ctx context.Context, slice Slice, list *elgamal.Columns, pl
 	if err := slice.checkList(list); err != nil {
 		return nil, err
 	}
-	row, err := claim{slice, plaintextHash}.sumRows(ctx, elgamal.ColumnCount, func(rows *group.Matrix, buffer *batch.Buffer, start, end int) error {
+	return claim{slice, plaintextHash}.sumRows(ctx, elgamal.ColumnCount, func(rows *group.Matrix, buffer *batch.Buffer, start, end int) error {
 		encodings, err := readPlaintexts(buffer, plaintexts, start-slice.Start, end-slice.Start)
 		if err != nil {
 			return err
@@ -86,10 +89,18 @@ func ComputeCheckRow(ctx context.Context, slice Slice, list *elgamal.Columns, pl
 		rows.SubtractFromColumns(1, points)
 		return nil
 	})
-	if err != nil {
-		return nil, err
+}
+
+// Encode returns the points of r, for DecodeCheckRow on another machine of the same operator.
+func (r *CheckRow) Encode() []byte { return batch.EncodePoints(r.sums...) }
+
+// DecodeCheckRow returns the result of ComputeCheckRow for slice and plaintextHash, given its encoding.
+func DecodeCheckRow(slice Slice, plaintextHash [32]byte, encoding []byte) (*CheckRow, error) {
+	if len(encoding) != elgamal.RowSize {
+		return nil, fmt.Errorf("decrypt: the check row has %d bytes, expected %d", len(encoding), elgamal.RowSize)
 	}
-	return &CheckRow{row}, nil
+	sums, err := batch.DecodePoints(encoding)
+	return &CheckRow{claim{slice, plaintextHash}, sums}, err
 }
 
 // VerifyCheckRow verifies exactly threshold shares of row by distinct operators,
@@ -105,7 +116,7 @@ func (c *Committee) VerifyCheckRow(row *CheckRow, shares []CheckShare) error {
 		segments = append(segments, segment)
 	}
 	var plaintext bytes.Buffer
-	if err := c.combineSegments(context.Background(), row.layout, segments, &plaintext); err != nil {
+	if err := c.combineSegments(context.Background(), row.newLayout(), segments, &plaintext); err != nil {
 		return err
 	}
 	// (D3) Σ r_i (B_ij - M_ij) - Σ_k a_k D_kj = 0 for each j. The identity's encoding is zero.
@@ -129,7 +140,7 @@ func (c *Committee) VerifyCheckShare(ctx context.Context, slice Slice, list *elg
 	if err != nil {
 		return err
 	}
-	return c.verifySegments(ctx, row, segments)
+	return c.verifySegments(ctx, row.newLayout(), segments)
 }
 
 func (s CheckShare) openData() (Share, error) {
@@ -140,33 +151,49 @@ func (s CheckShare) openData() (Share, error) {
 }
 
 // sumFirstColumn is sumRows for Σ r_i A_i alone.
-func (c claim) sumFirstColumn(ctx context.Context, list *elgamal.Columns) (*layout, error) {
+func (c claim) sumFirstColumn(ctx context.Context, list *elgamal.Columns) (*CheckRow, error) {
 	return c.sumRows(ctx, 1, func(rows *group.Matrix, buffer *batch.Buffer, start, end int) error {
 		return list.ReadRows(rows, buffer, start, end, 0, 1)
 	})
 }
 
-// sumRows returns the one-row list Σ r_i row_i. readBlock sets columnCount
+// sumRows returns Σ r_i row_i, in every range. readBlock sets columnCount
 // columns, and takes the row indices of the whole list.
-func (c claim) sumRows(ctx context.Context, columnCount int, readBlock msm.ColumnReader) (*layout, error) {
-	rowCount, seed := c.slice.End-c.slice.Start, c.newState("petrel/v2/check-row").DeriveSeed("rows")
-	readRows := func(rows *group.Matrix, buffer *batch.Buffer, start, end int) error {
-		return readBlock(rows, buffer, c.slice.Start+start, c.slice.Start+end)
+func (c claim) sumRows(ctx context.Context, columnCount int, readBlock msm.ColumnReader) (*CheckRow, error) {
+	seed, sums := c.newState("petrel/v2/check-row").DeriveSeed("rows"), make([]*group.Point, columnCount)
+	for column := range sums {
+		sums[column] = batch.AddPoints()
 	}
-	sums, err := msm.VarTimeSumRows(ctx, readRows, rowCount, columnCount, group.ShortScalarBits, func(weights []group.Scalar, start int) {
-		for i := range weights {
-			weights[i] = seed.DeriveWeight(start + i)
+	for _, interval := range c.slice.newLayout(nil).locateRows() {
+		firstRow := int(interval.Start)
+		readRows := func(rows *group.Matrix, buffer *batch.Buffer, start, end int) error {
+			return readBlock(rows, buffer, firstRow+start, firstRow+end)
 		}
-	})
-	if err != nil {
+		getWeights := func(weights []group.Scalar, start int) {
+			for i := range weights {
+				weights[i] = seed.DeriveWeight(firstRow - c.slice.Start + start + i)
+			}
+		}
+		partialSums, err := msm.VarTimeSumRows(ctx, readRows, int(interval.GetSize()), columnCount, group.ShortScalarBits, getWeights)
+		if err != nil {
+			return nil, err
+		}
+		addRow(sums, partialSums)
+	}
+	if err := c.slice.addOtherRanges(ctx, sums); err != nil {
 		return nil, err
 	}
+	return &CheckRow{c, sums}, nil
+}
+
+// newLayout returns r as a list of one row.
+func (r *CheckRow) newLayout() *layout {
 	return &layout{
 		end: 1, segmentRowCount: 1,
-		newState: func(_, _ int) *fiatshamir.State { return c.newState("petrel/v2/proof/check-share") },
+		newState: func(_, _ int) *fiatshamir.State { return r.claim.newState("petrel/v2/proof/check-share") },
 		readRows: func(rows *group.Matrix, _ *batch.Buffer, _, _, columnCount int) error {
-			rows.SetPoints(sums[:columnCount], columnCount)
+			rows.SetPoints(r.sums[:columnCount], columnCount)
 			return nil
 		},
-	}, nil
+	}
 }

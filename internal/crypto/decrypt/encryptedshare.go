@@ -15,15 +15,20 @@ import (
 // needs no authentication: a wrong key or ciphertext gives a wrong share, which its author could also send in the clear.
 type TransferKey [32]byte
 
-// WriteEncryptedShare is WriteShare under a fresh key, which it returns. Whoever
-// releases that key must have verified the chain that ends in list.
-func (k *KeyShare) WriteEncryptedShare(ctx context.Context, slice Slice, list *elgamal.Columns, prepared *PreparedShare, output io.Writer) (TransferKey, error) {
-	var key TransferKey
+// NewTransferKey returns a fresh key.
+func NewTransferKey() (key TransferKey) {
 	rand.Read(key[:])
-	if err := k.WriteShare(ctx, slice, list, prepared, inPlaceEncrypter{key.newStream(0), output}); err != nil {
-		return TransferKey{}, err
+	return key
+}
+
+// WriteEncryptedShare is WriteShare under key, which serves one call in each range of the slice. A peer
+// can supply a point whose share it knows, so a repeated key stream would reveal another share.
+// Whoever releases the key must have verified the chain that ends in list.
+func (k *KeyShare) WriteEncryptedShare(ctx context.Context, slice Slice, list *elgamal.Columns, prepared *PreparedShare, key TransferKey, output io.Writer) error {
+	if err := slice.checkList(list); err != nil {
+		return err
 	}
-	return key, nil
+	return k.writeSegments(ctx, slice.newLayout(list), prepared, &key, output)
 }
 
 // NewReader returns the share that key has encrypted to ciphertext.
@@ -39,17 +44,6 @@ func (key TransferKey) newStream(offset int64) cipher.Stream {
 	stream := cipher.NewCTR(block, counter[:])
 	stream.XORKeyStream(skipped[:], skipped[:offset%aes.BlockSize])
 	return stream
-}
-
-// inPlaceEncrypter overwrites the segment buffers that it is given, which saves a copy.
-type inPlaceEncrypter struct {
-	stream cipher.Stream
-	output io.Writer
-}
-
-func (e inPlaceEncrypter) Write(segment []byte) (int, error) {
-	e.stream.XORKeyStream(segment, segment)
-	return e.output.Write(segment)
 }
 
 type decrypter struct {

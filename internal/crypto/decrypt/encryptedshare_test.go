@@ -9,13 +9,17 @@ import (
 	"testing/iotest"
 
 	"petrel.example/petrel/internal/crypto/cryptotest"
+	"petrel.example/petrel/internal/crypto/decrypt"
 )
 
 func TestEncryptedShareNeedsItsOwnKey(t *testing.T) {
 	f := newFixture(3, 200)
 	var ciphertext bytes.Buffer
-	key := cryptotest.Must(f.Shares[0].WriteEncryptedShare(t.Context(), f.slice, cryptotest.OpenColumns(f.list), nil, &ciphertext))
-	if key == cryptotest.Must(f.Shares[0].WriteEncryptedShare(t.Context(), f.slice, cryptotest.OpenColumns(f.list), nil, io.Discard)) {
+	key := decrypt.NewTransferKey()
+	if err := f.Shares[0].WriteEncryptedShare(t.Context(), f.slice, cryptotest.OpenColumns(f.list), nil, key, &ciphertext); err != nil {
+		t.Fatal(err)
+	}
+	if key == decrypt.NewTransferKey() {
 		t.Error("two shares have the same key")
 	}
 	// One key stream must cover all segments and their proofs.

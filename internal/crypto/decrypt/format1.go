@@ -31,7 +31,7 @@ func (s Statement) newLayout(list *elgamal.List) (*layout, error) {
 	return &layout{
 		end: s.RowCount, segmentRowCount: maxSegmentRowCount,
 		newState: func(start, end int) *fiatshamir.State {
-			return Slice{s.NetworkID, s.Round, s.InputRoot, s.RowCount, s.ListHash, start, end}.newState("petrel/v1/proof/decryption")
+			return Slice{s.NetworkID, s.Round, s.InputRoot, s.RowCount, s.ListHash, start, end, nil}.newState("petrel/v1/proof/decryption")
 		},
 		readRows: func(rows *group.Matrix, buffer *batch.Buffer, start, end, columnCount int) error {
 			if columnCount == 1 {

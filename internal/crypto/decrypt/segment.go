@@ -11,6 +11,7 @@ import (
 	"petrel.example/petrel/internal/crypto/elgamal"
 	"petrel.example/petrel/internal/crypto/fiatshamir"
 	"petrel.example/petrel/internal/crypto/group"
+	"petrel.example/petrel/internal/crypto/partition"
 	"petrel.example/petrel/internal/platform/parallel"
 )
 
@@ -34,6 +35,7 @@ func computeShareSize(rowCount, segmentRowCount int) int64 {
 // layout divides the rows [start, end) of a list into the segments of a share.
 type layout struct {
 	start, end, segmentRowCount int
+	part                        *partition.Part // As in Slice.
 	// newState returns the Fiat-Shamir state that identifies the segment [start, end).
 	newState func(start, end int) *fiatshamir.State
 	// readRows reads the first columnCount columns, which is 1 or all, of the rows [start, end).
@@ -44,6 +46,8 @@ type layout struct {
 type segment struct {
 	layout            *layout
 	index, start, end int
+	// position is the index among the segments of the layout's part.
+	position int
 
 	buffer, output batch.Buffer
 	firstColumn    group.Matrix    // A_i
@@ -56,10 +60,12 @@ var segmentPool = sync.Pool{New: func() any { return new(segment) }}
 
 // forEachSegment calls run for each segment on all cores, in ascending order of start.
 func (l *layout) forEachSegment(ctx context.Context, run func(*segment) error) error {
-	return parallel.ForBlocks(ctx, l.end-l.start, l.segmentRowCount, func(_, start, end int) error {
+	segments := l.listSegments()
+	return parallel.For(ctx, len(segments), func(_, position int) error {
 		s := segmentPool.Get().(*segment)
 		defer func() { s.layout = nil; segmentPool.Put(s) }()
-		s.layout, s.index, s.start, s.end = l, start/l.segmentRowCount, l.start+start, l.start+end
+		s.layout, s.position, s.start, s.end = l, position, segments[position].Start, segments[position].End
+		s.index = (s.start - l.start) / l.segmentRowCount
 		return run(s)
 	})
 }
@@ -71,14 +77,14 @@ var errEarlierSegment = errors.New("decrypt: an earlier segment failed")
 // results to output in order. It writes nothing from the first failure on.
 func (l *layout) writeSegments(ctx context.Context, output io.Writer, encode func(*segment) ([]byte, error)) error {
 	// canWrite[i] receives whether all segments before i have been written.
-	canWrite := make([]chan bool, parallel.CountBlocks(l.end-l.start, l.segmentRowCount)+1)
+	canWrite := make([]chan bool, len(l.listSegments())+1)
 	for i := range canWrite {
 		canWrite[i] = make(chan bool, 1)
 	}
 	canWrite[0] <- true
 	// A segment that cancellation skipped would never signal its successor.
 	return l.forEachSegment(context.WithoutCancel(ctx), func(s *segment) (err error) {
-		defer func() { canWrite[s.index+1] <- err == nil }()
+		defer func() { canWrite[s.position+1] <- err == nil }()
 		if err := ctx.Err(); err != nil {
 			return err
 		}
@@ -86,7 +92,7 @@ func (l *layout) writeSegments(ctx context.Context, output io.Writer, encode fun
 		if err != nil {
 			return err
 		}
-		if !<-canWrite[s.index] {
+		if !<-canWrite[s.position] {
 			return errEarlierSegment
 		}
 		if _, err := output.Write(data); err != nil {

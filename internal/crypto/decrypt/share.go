@@ -10,6 +10,7 @@ import (
 	"petrel.example/petrel/internal/crypto/elgamal"
 	"petrel.example/petrel/internal/crypto/group"
 	"petrel.example/petrel/internal/platform/blockpool"
+	"petrel.example/petrel/internal/platform/extent"
 )
 
 // WriteShare writes the decryption share of slice to output, in order. The caller
@@ -19,10 +20,11 @@ func (k *KeyShare) WriteShare(ctx context.Context, slice Slice, list *elgamal.Co
 	if err := slice.checkList(list); err != nil {
 		return err
 	}
-	return k.writeSegments(ctx, slice.newLayout(list), prepared, output)
+	return k.writeSegments(ctx, slice.newLayout(list), prepared, nil, output)
 }
 
-func (k *KeyShare) writeSegments(ctx context.Context, rows *layout, prepared *PreparedShare, output io.Writer) error {
+// writeSegments encrypts the share under key, unless that is nil.
+func (k *KeyShare) writeSegments(ctx context.Context, rows *layout, prepared *PreparedShare, key *TransferKey, output io.Writer) error {
 	return rows.writeSegments(ctx, output, func(segment *segment) ([]byte, error) {
 		if err := segment.readFirstColumn(); err != nil {
 			return nil, err
@@ -30,11 +32,14 @@ func (k *KeyShare) writeSegments(ctx context.Context, rows *layout, prepared *Pr
 		data := segment.buffer.Resize(segment.getElementsSize() + proofSize)
 		elements, proof := data[:segment.getElementsSize()], data[segment.getElementsSize():]
 		if prepared.hasElements(k, segment) {
-			prepared.elements.Read(elements, (segment.start-prepared.start)*shareRowSize)
+			prepared.elements.Read(elements, prepared.getIndex(segment)*shareRowSize)
 		} else {
 			k.encodeElements(segment, elements)
 		}
 		k.proveSegment(segment, elements, proof)
+		if key != nil {
+			key.newStream(segment.getOffset()).XORKeyStream(data, data)
+		}
 		return data, nil
 	})
 }
@@ -81,25 +86,31 @@ func (k *KeyShare) proveSegment(segment *segment, elements, proof []byte) {
 type PreparedShare struct {
 	keyShare    *KeyShare
 	start, end  int
+	rows        extent.Set // Those between start and end that the arrays hold.
 	firstColumn *blockpool.Array[group.CompactPoint]
 	elements    *blockpool.Array[byte]
 }
 
-// PrepareShare does most of the work of WriteShare for the rows [start, end). It
-// reads only the first column of list, which may be its only one.
-func (k *KeyShare) PrepareShare(ctx context.Context, list *elgamal.Columns, start, end int) (*PreparedShare, error) {
+// PrepareShare does most of the work of WriteShare for slice, of which it needs only the rows and
+// the part. It reads only the first column of list, which may be its only one.
+func (k *KeyShare) PrepareShare(ctx context.Context, slice Slice, list *elgamal.Columns) (*PreparedShare, error) {
+	start, end := slice.Start, slice.End
 	if start < 0 || end <= start {
 		return nil, fmt.Errorf("decrypt: slice [%d, %d) is not a non-empty range", start, end)
 	}
-	prepared := &PreparedShare{k, start, end, blockpool.NewArray[group.CompactPoint](end - start), blockpool.NewArray[byte]((end - start) * shareRowSize)}
-	err := Slice{Start: start, End: end}.newLayout(list).forEachSegment(ctx, func(segment *segment) error {
+	segments := slice.newLayout(list)
+	prepared := &PreparedShare{keyShare: k, start: start, end: end, rows: segments.locateRows()}
+	rowCount := int(prepared.rows.GetSize())
+	prepared.firstColumn = blockpool.NewArray[group.CompactPoint](rowCount)
+	prepared.elements = blockpool.NewArray[byte](rowCount * shareRowSize)
+	err := segments.forEachSegment(ctx, func(segment *segment) error {
 		if err := segment.readFirstColumn(); err != nil {
 			return err
 		}
-		prepared.firstColumn.Write(segment.storeFirstColumn(), segment.start-start)
+		prepared.firstColumn.Write(segment.storeFirstColumn(), prepared.getIndex(segment))
 		elements := segment.output.Resize(segment.getElementsSize())
 		k.encodeElements(segment, elements)
-		prepared.elements.Write(elements, (segment.start-start)*shareRowSize)
+		prepared.elements.Write(elements, prepared.getIndex(segment)*shareRowSize)
 		clear(elements)
 		return nil
 	})
@@ -124,13 +135,18 @@ func (p *PreparedShare) Discard() {
 	}
 }
 
+// getIndex returns the index of the first row of segment among the rows of p.
+func (p *PreparedShare) getIndex(segment *segment) int {
+	return int(p.rows.Intersect(extent.NewSet(0, int64(segment.start))).GetSize())
+}
+
 // hasElements reports whether p was computed by keyShare from exactly segment.firstColumn.
 func (p *PreparedShare) hasElements(keyShare *KeyShare, segment *segment) bool {
-	if p == nil || p.keyShare != keyShare || segment.start < p.start || segment.end > p.end {
+	if p == nil || p.keyShare != keyShare || !p.rows.Contains(extent.Extent{Start: int64(segment.start), End: int64(segment.end)}) {
 		return false
 	}
 	firstColumn := make([]group.CompactPoint, segment.end-segment.start)
-	p.firstColumn.Read(firstColumn, segment.start-p.start)
+	p.firstColumn.Read(firstColumn, p.getIndex(segment))
 	return slices.Equal(firstColumn, segment.storeFirstColumn())
 }
 

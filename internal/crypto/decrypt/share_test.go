@@ -21,7 +21,7 @@ func TestPreparedShareIsUsedOnlyForItsOwnPointsAndKey(t *testing.T) {
 	prepareShare := func(operator int, list []byte, start, end int) *decrypt.PreparedShare {
 		firstColumn := elgamal.NewColumns(bytes.NewReader(list[:200*elgamal.PointSize]), 200, 1)
 		firstColumn.EnableCache()
-		return cryptotest.Must(f.Shares[operator-1].PrepareShare(t.Context(), firstColumn, start, end))
+		return cryptotest.Must(f.Shares[operator-1].PrepareShare(t.Context(), decrypt.Slice{Start: start, End: end}, firstColumn))
 	}
 	for name, prepared := range map[string]*decrypt.PreparedShare{
 		"the same rows":   prepareShare(1, f.list, 10, 190),
@@ -48,7 +48,7 @@ func BenchmarkSlice(b *testing.B) {
 	f := newFixture(9, 6667)
 	ctx, list, keyShare := b.Context(), cryptotest.OpenColumns(f.list), f.Shares[0]
 	list.EnableCache()
-	prepared := cryptotest.Must(keyShare.PrepareShare(ctx, list, 0, f.slice.End))
+	prepared := cryptotest.Must(keyShare.PrepareShare(ctx, f.slice, list))
 	quorum := []int{1, 3, 4, 7, 9}
 	shares, plaintexts := f.createShares(quorum...), f.decryptSlice(quorum...)
 	shares[0].SkipsProofs = true
@@ -64,7 +64,7 @@ func BenchmarkSlice(b *testing.B) {
 			}
 		})
 	}
-	runStep("PrepareShare", func() (any, error) { return keyShare.PrepareShare(ctx, list, 0, f.slice.End) })
+	runStep("PrepareShare", func() (any, error) { return keyShare.PrepareShare(ctx, f.slice, list) })
 	runStep("WriteShare", func() (any, error) { return nil, keyShare.WriteShare(ctx, f.slice, list, prepared, io.Discard) })
 	runStep("CombineSlice", func() (any, error) { return nil, f.Committee.CombineSlice(ctx, f.slice, list, shares, io.Discard) })
 	runStep("CreateCheckShare", func() (any, error) { return keyShare.CreateCheckShare(ctx, f.slice, list, hash) })

@@ -7,6 +7,7 @@ import (
 	"petrel.example/petrel/internal/crypto/elgamal"
 	"petrel.example/petrel/internal/crypto/fiatshamir"
 	"petrel.example/petrel/internal/crypto/group"
+	"petrel.example/petrel/internal/crypto/partition"
 	"petrel.example/petrel/internal/platform/parallel"
 )
 
@@ -18,6 +19,9 @@ type Slice struct {
 	RowCount   int      // Of the whole list.
 	ListHash   [32]byte // Content hash of the list, checked by the caller.
 	Start, End int
+	// Part, unless it is nil, limits the work to the segments whose first row is in its range. Writers then
+	// get only the bytes of those segments, and readers are still indexed by the offsets of whole files.
+	Part *partition.Part
 }
 
 // GetShareSize returns the exact size of the share of a slice of rowCount rows.
@@ -35,7 +39,7 @@ func GetSegmentRowCount(rowCount int) int {
 	return max(minSegmentRowCount, laneCount*parallel.CountBlocks(rowCount, passCount*coreCount*laneCount))
 }
 
-// newState returns a Fiat-Shamir state that binds every field of s.
+// newState returns a Fiat-Shamir state that binds every field of s but Part.
 func (s Slice) newState(domain string) *fiatshamir.State {
 	state := fiatshamir.New(domain)
 	state.AppendBytes(s.NetworkID[:])
@@ -59,7 +63,7 @@ func (s Slice) checkList(list *elgamal.Columns) error {
 // newLayout returns the layout of a share of s.
 func (s Slice) newLayout(list *elgamal.Columns) *layout {
 	return &layout{
-		start: s.Start, end: s.End, segmentRowCount: GetSegmentRowCount(s.End - s.Start),
+		start: s.Start, end: s.End, segmentRowCount: GetSegmentRowCount(s.End - s.Start), part: s.Part,
 		newState: func(start, end int) *fiatshamir.State {
 			rows := s
 			rows.Start, rows.End = start, end

@@ -196,5 +196,5 @@ func ListSlices(rowCount, shufflerCount int) []roundrecord.Slice {
 func (s *slice) getCombiner() int { return s.chain.order[s.index] }
 
 func (s *slice) getFile(kind job.FileKind, operator int) job.File {
-	return job.File{Kind: kind, RowCount: s.End - s.Start, Scope: s.chain.id, Operator: operator, Slice: s.index}
+	return s.chain.getChainFile(kind, operator).SelectSlice(s.index, s.Slice)
 }

@@ -49,7 +49,7 @@ func (r *round) prepareShare(spec job.PrepareShare) work {
 			defer prepared.mutex.Unlock()
 			if !prepared.isTaken {
 				// After an error, createShare does the work.
-				prepared.share, _ = r.KeyShare.PrepareShare(ctx, list.columns, spec.Slice.Start, spec.Slice.End)
+				prepared.share, _ = r.KeyShare.PrepareShare(ctx, decrypt.Slice{Start: spec.Slice.Start, End: spec.Slice.End}, list.columns)
 			}
 		})
 	}
@@ -70,7 +70,8 @@ func (r *round) encryptShare(spec job.EncryptShare) work {
 		defer r.workers.Go(share.Discard)
 		r.shareMutex.Lock()
 		defer r.shareMutex.Unlock()
-		key, err := r.KeyShare.WriteEncryptedShare(ctx, spec.Last.GetSlice(r.NetworkID, spec.Slice), list.columns, share, output.writer)
+		key := decrypt.NewTransferKey()
+		err = r.KeyShare.WriteEncryptedShare(ctx, spec.Last.GetSlice(r.NetworkID, spec.Slice), list.columns, share, key, output.writer)
 		if err != nil {
 			return job.Done{}, rejectInvalidList(err, spec.List)
 		}

@@ -201,26 +201,26 @@ func (c *coalition) finishChain(stages []roundrecord.Stage, lists []job.File) (r
 		}
 		member := c.getNode(stage.Operator).process
 		member.writeFile(lists[last.Position], last.OutputList)
-		writeFile := func(kind job.FileKind, rowCount, slice int, hash protocol.Hash) protocol.Hash {
-			return member.writeFile(job.File{Kind: kind, RowCount: rowCount, Scope: last.ID(), Operator: member.index, Slice: slice}, hash)
+		nameFile := func(kind job.FileKind) job.File {
+			return job.File{Kind: kind, RowCount: last.RowCount, Scope: last.ID(), Operator: member.index}
 		}
 		proof := roundrecord.ShuffleProof{Round: last.Round, Chain: last.ID(), Position: stage.Position, Operator: member.index}
-		proof.Proof = writeFile(job.ProofFile, last.RowCount, 0, c.newHash())
+		proof.Proof = member.writeFile(nameFile(job.ProofFile), c.newHash())
 		if stage.Position > 1 {
 			proof.Input = projectList(stage.InputList, last)
 		}
 		if columnA := lists[stage.Position]; stage != last {
 			proof.Output, columnA.Kind = projectList(stage.OutputList, last), job.ColumnAFile
 			member.writeFile(columnA, proof.Output.A)
-			writeFile(job.ColumnBFile, last.RowCount, 0, proof.Output.B)
+			member.writeFile(nameFile(job.ColumnBFile), proof.Output.B)
 		}
 		records = append(records, signProof(proof))
 		for index, rows := range cascade.ListSlices(last.RowCount, last.Position) {
 			share := roundrecord.CheckShare{Round: last.Round, Chain: last.ID(), Slice: rows, Operator: member.index, Data: c.createCheckShare(false)}
 			sliceShare := roundrecord.Share{Round: last.Round, Chain: last.ID(), Slice: rows, Operator: member.index}
-			sliceShare.File = writeFile(job.ShareFile, rows.End-rows.Start, index, c.newHash())
+			sliceShare.File = member.writeFile(nameFile(job.ShareFile).SelectSlice(index, rows), c.newHash())
 			sliceShare.Signature = machinetest.Sign(member.index, sliceShare.Statement())
-			share.Plaintexts = writeFile(job.PlaintextFile, rows.End-rows.Start, index, c.decryptSlice(last.OutputList, rows))
+			share.Plaintexts = member.writeFile(nameFile(job.PlaintextFile).SelectSlice(index, rows), c.decryptSlice(last.OutputList, rows))
 			share.Signature = machinetest.Sign(member.index, share.Statement())
 			records = append(records, cascade.Record{Share: &sliceShare}, cascade.Record{CheckShare: &share})
 		}
