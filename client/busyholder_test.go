@@ -65,7 +65,7 @@ func TestStoppedOperatorDelaysOnlyTheFirstPrunedRound(t *testing.T) {
 		t.Errorf("%d requests for the manifest in the second call, expected no retry", count)
 	}
 	remainingRefusalCount.Store(0)
-	requireValue(c.VerifyRound(t.Context(), header, client.ExportOptions{Operator: 3})).Close()
+	requireValue(c.Transcripts().VerifyRound(t.Context(), header, client.ExportOptions{Operator: 3})).Close()
 	remainingRefusalCount.Store(1)
 	if err := getError(c.GetVerifiedOutputs(t.Context(), header)); err != nil {
 		t.Errorf("error %v, expected a retry once the operator has served a manifest", err)

@@ -2,15 +2,19 @@ package client
 
 import (
 	"cmp"
-	"math/rand/v2"
 	"net/http"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
+	"petrel.example/petrel/client/internal/published"
+	"petrel.example/petrel/client/internal/search"
+	"petrel.example/petrel/client/transcript"
+	"petrel.example/petrel/internal/failover"
+	"petrel.example/petrel/internal/fetch"
+	"petrel.example/petrel/internal/handover"
+	"petrel.example/petrel/internal/netview"
 	"petrel.example/petrel/protocol"
 )
 
@@ -69,39 +73,22 @@ type Options struct {
 // Client talks to the operators of one network. It is safe for concurrent use.
 // Share one, so that requests reuse connections and avoid failed operators.
 type Client struct {
-	network    *protocol.Network
-	verifier   protocol.Verifier
-	options    Options
-	httpClient *http.Client
+	network *protocol.Network
+	options Options
 
-	endpoints       []*Endpoint // In roster order.
-	rankedEndpoints []*Endpoint // In order of preference.
-	preferredCount  int         // The number of rankedEndpoints that share bulk submissions.
+	tracker     *handover.Tracker
+	view        *netview.View
+	roster      *failover.Roster
+	reader      *published.Reader
+	searcher    *search.Searcher
+	transcripts *transcript.Fetcher
+	submitter   *submitter
 
-	configuration  atomic.Pointer[protocol.Configuration]
-	lastRefresh    atomic.Pointer[refreshResult]
-	refreshMutex   sync.Mutex
-	successors     sync.Map // From network ID to *Client.
-	predecessors   sync.Map // From network ID to *Client.
-	predecessorIDs atomic.Pointer[[]protocol.Hash]
-	mirrorLocation atomic.Pointer[string]
-	headers        headerLog
-	clockOffset    atomic.Int64 // A time.Duration.
-
+	getEncryptor func() (*protocol.Encryptor, error)
+	// clients maps each *handover.Tracker of the chain of networks to its *Client. They all share it.
+	clients *sync.Map
 	// skipHolderWaitUntil follows the last pruned round for which an absent operator did not return.
 	skipHolderWaitUntil atomic.Pointer[time.Time]
-
-	// confirmingClient is the predecessor's client if the network file is from a mirror, which can
-	// give false addresses. confirmedFile is the one that a quorum of its operators has served since.
-	confirmingClient atomic.Pointer[Client]
-	confirmedFile    atomic.Pointer[protocol.Network]
-
-	hedgeSlots                  *semaphore.Weighted
-	hedgeCredit                 hedgeCredit
-	getEncryptor                func() (*protocol.Encryptor, error)
-	singleLatency, batchLatency latencyAverage
-	// batchMutexes is indexed by the first byte of a batch's root.
-	batchMutexes [256]sync.Mutex
 }
 
 // New returns a client of network, which comes from protocol.LoadNetwork,
@@ -110,7 +97,7 @@ func New(network *protocol.Network, options Options) *Client {
 	options.HedgeDelay = cmp.Or(options.HedgeDelay, DefaultHedgeDelay)
 	options.RetryTimeout = cmp.Or(options.RetryTimeout, DefaultRetryTimeout)
 	if options.Transport == nil {
-		options.Transport = newTransport()
+		options.Transport = fetch.NewTransport()
 	}
 	options.AllowAnyIssuer = options.AllowAnyIssuer || options.SignaturesOnly || network.OpenAdmission
 	if len(options.TrustedIssuers) == 0 && !options.AllowAnyIssuer {
@@ -119,32 +106,45 @@ func New(network *protocol.Network, options Options) *Client {
 			options.TrustedIssuers = slices.Concat(options.TrustedIssuers, successor.Issuers)
 		}
 	}
-	c := &Client{
+	tracker := handover.New(network, handover.Options{
+		Options: failover.Options{
+			PreferredEntries: options.PreferredEntries,
+			HedgeDelay:       options.HedgeDelay,
+			RetryTimeout:     options.RetryTimeout,
+			OnRetry:          options.OnRetry,
+		},
+		HTTPClient: fetch.NewHTTPClient(options.Transport),
+		Successors: options.Successors,
+		Mirror:     options.Mirror,
+	})
+	return addClient(new(sync.Map), tracker, options)
+}
+
+// addClient returns the client of tracker in clients, and creates it if there is none.
+func addClient(clients *sync.Map, tracker *handover.Tracker, options Options) *Client {
+	network := tracker.View.Network()
+	stored, _ := clients.LoadOrStore(tracker, &Client{
 		network:      network,
-		verifier:     protocol.NewCachingVerifier(network),
 		options:      options,
-		headers:      headerLog{headers: map[uint64]protocol.SignedHeader{}},
-		hedgeSlots:   semaphore.NewWeighted(maxHedgingRequests),
-		httpClient:   newHTTPClient(options.Transport),
+		tracker:      tracker,
+		view:         tracker.View,
+		roster:       tracker.Roster,
+		reader:       published.NewReader(tracker),
+		searcher:     search.New(tracker),
+		transcripts:  transcript.NewFetcher(tracker),
+		submitter:    newSubmitter(tracker.View, tracker.Roster),
 		getEncryptor: sync.OnceValues(func() (*protocol.Encryptor, error) { return protocol.NewEncryptor(network) }),
+		clients:      clients,
+	})
+	return stored.(*Client)
+}
+
+// wrapTracker takes the results of a search for another network, and returns that network's client.
+func (c *Client) wrapTracker(tracker *handover.Tracker, err error) (*Client, error) {
+	if err != nil {
+		return nil, err
 	}
-	c.configuration.Store(protocol.NewConfiguration(network))
-	for _, operator := range network.Operators {
-		c.endpoints = append(c.endpoints, &Endpoint{client: c, index: operator.Index, health: newHealth()})
-	}
-	appendRanked := func(index int) {
-		if endpoint := c.GetOperator(index); endpoint != nil && !slices.Contains(c.rankedEndpoints, endpoint) {
-			c.rankedEndpoints = append(c.rankedEndpoints, endpoint)
-		}
-	}
-	for _, index := range options.PreferredEntries {
-		appendRanked(index)
-	}
-	c.preferredCount = cmp.Or(len(c.rankedEndpoints), len(c.endpoints))
-	for _, offset := range rand.Perm(len(c.endpoints)) {
-		appendRanked(offset + 1)
-	}
-	return c
+	return addClient(c.clients, tracker, c.options), nil
 }
 
 // Network returns the network file.
@@ -153,20 +153,5 @@ func (c *Client) Network() *protocol.Network { return c.network }
 // TrustedIssuers returns Options.TrustedIssuers or its default. It is empty if any issuer is allowed.
 func (c *Client) TrustedIssuers() []protocol.PublicKey { return slices.Clone(c.options.TrustedIssuers) }
 
-// GetOperator returns the endpoint of the operator with the roster index, or nil
-// if there is none.
-func (c *Client) GetOperator(index int) *Endpoint {
-	if index < 1 || index > len(c.endpoints) {
-		return nil
-	}
-	return c.endpoints[index-1]
-}
-
-func (c *Client) reportRetry(err error) {
-	if c.options.OnRetry != nil {
-		c.options.OnRetry(err)
-	}
-}
-
 // Close closes the idle connections. The client stays usable.
-func (c *Client) Close() { c.httpClient.CloseIdleConnections() }
+func (c *Client) Close() { c.tracker.HTTPClient.CloseIdleConnections() }

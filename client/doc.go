@@ -23,7 +23,7 @@
 // signs the result with [Client.Authorize], without seeing the payload. Either
 // one calls [Client.Submit]. A payout worker calls
 // [petrel.example/petrel/client/payout.Run]. An auditor calls [Client.Export] and
-// passes the directory to package verify.
+// passes the directory to package verify, or verifies during the download with [Client.Transcripts].
 //
 // # Changes to the network
 //

@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"petrel.example/petrel/client"
+	"petrel.example/petrel/client/transcript"
 	"petrel.example/petrel/internal/operator/api/apitest"
 	"petrel.example/petrel/protocol"
 	"petrel.example/petrel/verify"
@@ -27,7 +28,7 @@ func TestTranscriptIsVerifiedFromPieces(t *testing.T) {
 	t.Parallel()
 	cluster := apitest.Start(t, 3)
 	published := publishSubmissions(cluster, 1, 1500) // Its four largest files have several pieces.
-	checkTranscript := func(transcript *client.Transcript, err error) {
+	checkTranscript := func(transcript *transcript.Transcript, err error) {
 		t.Helper()
 		if err != nil {
 			t.Fatal(err)
@@ -65,7 +66,7 @@ func TestTranscriptIsVerifiedFromPieces(t *testing.T) {
 			honest.ServeHTTP(writer, request)
 		}})
 		options := client.ExportOptions{OnRejection: func(err error) { t.Errorf("%s: a valid transcript was rejected: %v", name, err) }}
-		checkTranscript(client.New(cluster.Network.Network, client.Options{}).VerifyRound(t.Context(), published.Header.Header, options))
+		checkTranscript(client.New(cluster.Network.Network, client.Options{}).Transcripts().VerifyRound(t.Context(), published.Header.Header, options))
 		if hasWholeFile.Load() != test.needsWholeFiles {
 			t.Errorf("%s: whole files requested: %t, expected %t", name, hasWholeFile.Load(), test.needsWholeFiles)
 		}
@@ -74,7 +75,7 @@ func TestTranscriptIsVerifiedFromPieces(t *testing.T) {
 		files := http.FileServerFS(published.Publish())
 		mirror := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) { intercept(writer, request, files) }))
 		defer mirror.Close()
-		checkTranscript(newClient(t, cluster, client.Options{}).VerifyLocation(t.Context(), mirror.URL, client.ExportOptions{}))
+		checkTranscript(newClient(t, cluster, client.Options{}).Transcripts().VerifyLocation(t.Context(), mirror.URL, client.ExportOptions{}))
 	}
 }
 
@@ -89,7 +90,7 @@ func TestVerificationStartsBeforeTheDownloadEnds(t *testing.T) {
 		}
 		honest.ServeHTTP(writer, request)
 	}})
-	_, err := client.New(cluster.Network.Network, client.Options{}).VerifyRound(t.Context(), invalid.Header.Header, client.ExportOptions{})
+	_, err := client.New(cluster.Network.Network, client.Options{}).Transcripts().VerifyRound(t.Context(), invalid.Header.Header, client.ExportOptions{})
 	if failure, isFailure := errors.AsType[*verify.Failure](err); !isFailure || failure.Class != verify.ClassDecision {
 		t.Errorf("error %v, expected the verdict on the decision while the outputs are withheld", err)
 	}
@@ -100,7 +101,7 @@ func TestScratchFilesHaveNoNameAndTheirFailuresBlameNoOperator(t *testing.T) {
 	header := publishSubmissions(cluster, 1, 2).Header.Header
 	t.Setenv("TMPDIR", directory)
 	c := newClient(t, cluster, client.Options{})
-	transcript := requireValue(c.VerifyRound(t.Context(), header, client.ExportOptions{}))
+	transcript := requireValue(c.Transcripts().VerifyRound(t.Context(), header, client.ExportOptions{}))
 	defer transcript.Close()
 	if entries := requireValue(os.ReadDir(directory)); len(entries) > 0 {
 		t.Errorf("a crash would leave %v in TMPDIR", entries)
@@ -151,7 +152,7 @@ func TestFastestOperatorDoesNotChooseTheTranscript(t *testing.T) {
 	cluster.SetFaults(apitest.Faults{Transcript: invalid.Publish()}, 1)
 	c, directory := newClient(t, cluster, client.Options{}), t.TempDir()
 	options := client.ExportOptions{OnRejection: func(err error) { t.Errorf("one operator would stop an auditor: %v", err) }}
-	requireValue(c.VerifyRound(t.Context(), invalid.Header.Header, options)).Close()
+	requireValue(c.Transcripts().VerifyRound(t.Context(), invalid.Header.Header, options)).Close()
 	requireValue(c.Export(t.Context(), 1, directory, options))
 	requireValue(verify.Transcript(t.Context(), c.Network(), os.DirFS(directory)))
 }

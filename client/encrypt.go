@@ -35,7 +35,9 @@ func (e *SubmissionError) Unwrap() error { return e.Err }
 //
 // With a nil issuerKey they are unsigned. Any other key must be an issuer at label.
 // Encrypt is offline, except that it asks for amendments before it refuses a key.
-func (c *Client) Encrypt(label uint64, payloads []protocol.Payload, issuerKey crypto.Signer) ([]*protocol.Submission, error) {
+func (c *Client) Encrypt(
+	label uint64, payloads []protocol.Payload, issuerKey crypto.Signer,
+) ([]*protocol.Submission, error) {
 	if label < 1 || label > protocol.MaxRound {
 		return nil, fmt.Errorf("%w: %d, expected 1 to %d", ErrWrongLabel, label, uint64(protocol.MaxRound))
 	}
@@ -82,7 +84,8 @@ func (c *Client) Authorize(round uint64, submissions []*protocol.Submission, iss
 			labels = append(labels, label)
 		}
 	}
-	c.refreshIfOlder(c.network.RoundDuration) // An amendment applies protocol.AmendmentDelay rounds after its adoption.
+	// An amendment applies protocol.AmendmentDelay rounds after its adoption.
+	c.tracker.RefreshIfOlder(c.network.RoundDuration)
 	for _, label := range labels {
 		if err := c.checkIssuer(label, issuerKey); err != nil {
 			return err
@@ -92,14 +95,4 @@ func (c *Client) Authorize(round uint64, submissions []*protocol.Submission, iss
 		return nil
 	}
 	return protocol.AuthorizeSubmissions(c.network.ID, submissions, issuerKey)
-}
-
-// VerifyReceipt checks offline that a quorum signed for receipt.SubmissionID.
-// Receipts of one batch share their signature checks.
-func (c *Client) VerifyReceipt(receipt *protocol.Receipt) error {
-	// The receipts of a batch arrive together, and would all miss the signature cache.
-	mutex := &c.batchMutexes[receipt.Batch.Root[0]]
-	mutex.Lock()
-	defer mutex.Unlock()
-	return receipt.Verify(c.verifier)
 }

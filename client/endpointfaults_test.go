@@ -165,7 +165,7 @@ func prepareAllRequests(t *testing.T) (sendAll func() map[string]requestResult, 
 				return []any{open.Network().Fingerprint(), open.GetOpenRound()}, nil
 			},
 			"VerifyRound": func(ctx context.Context, c *client.Client) (any, error) {
-				transcript, err := c.VerifyRound(ctx, header, client.ExportOptions{})
+				transcript, err := c.Transcripts().VerifyRound(ctx, header, client.ExportOptions{})
 				if err != nil {
 					return nil, err
 				}

@@ -1,46 +1,17 @@
 package client
 
 import (
-	"cmp"
 	"context"
-	"errors"
-	"fmt"
-	"io/fs"
-	"os"
-	"path/filepath"
-	"slices"
-	"sync"
 
-	"golang.org/x/sync/errgroup"
-
-	"petrel.example/petrel/internal/roundrecord"
+	"petrel.example/petrel/client/transcript"
 	"petrel.example/petrel/protocol"
-	"petrel.example/petrel/verify"
 )
 
-const (
-	maxConcurrentDownloads = 12
-	// pendingManifestFile is the name of the manifest until all of its files are saved.
-	pendingManifestFile = ".petrel-manifest"
-)
+// ExportOptions tunes the download of a transcript.
+type ExportOptions = transcript.ExportOptions
 
-// ExportOptions tunes the download of a transcript. The zero value is ready to use.
-type ExportOptions struct {
-	// Operator selects the transcript of one operator by roster index; 0 takes any.
-	// Transcripts of a round can differ between operators, but its header cannot.
-	Operator int
-	// OnProgress, if set, is called concurrently with the size of each finished
-	// file and the size of the whole transcript.
-	OnProgress func(fileSize, totalSize int64)
-	// OnRejection, if set, receives the failure of each transcript that ExportVerified
-	// or VerifyRound rejects.
-	OnRejection func(error)
-	// OnPruned, if set, is called when a quorum has refused the round as pruned, possibly from another
-	// goroutine. The download goes on, but depends on operators that can all be faulty.
-	OnPruned func()
-	// IsTemporary skips syncing the files, for a directory that need not survive power loss.
-	IsTemporary bool
-}
+// Transcripts returns the part of the client that downloads and verifies transcripts and evidence.
+func (c *Client) Transcripts() *transcript.Fetcher { return c.transcripts }
 
 // Export downloads the transcript of a published round into directory, taking
 // pieces in parallel from all operators that hold them. Every file is checked
@@ -50,193 +21,14 @@ type ExportOptions struct {
 // The manifest is written last, and a repeated call keeps the files that are intact.
 // The error is fs.ErrExist if directory has another round's manifest, or if the call
 // would replace a file that no export has written.
-func (c *Client) Export(ctx context.Context, number uint64, directory string, options ExportOptions) (protocol.Manifest, error) {
-	c.RefreshConfiguration(ctx) // Operators can have moved. The next request reports an outage.
-	round, _, err := c.CompareRound(ctx, number)
-	if err != nil {
-		return protocol.Manifest{}, err
-	}
-	e := c.newExport(directory, options)
-	defer e.files.closeFiles()
-	err = e.saveFromOperators(ctx, round.Header)
-	return e.manifest, err
+func (c *Client) Export(
+	ctx context.Context, number uint64, directory string, options ExportOptions,
+) (protocol.Manifest, error) {
+	return c.transcripts.Export(ctx, number, directory, options)
 }
 
-// ExportURL is like Export for the transcript whose files are under url, such as
-// a round's directory on a mirror. It contacts no operator.
-func (c *Client) ExportURL(ctx context.Context, url, directory string, options ExportOptions) (protocol.Manifest, error) {
-	e := c.newExport(directory, options)
-	defer e.files.closeFiles()
-	err := e.saveFromURL(ctx, url)
-	return e.manifest, err
-}
-
-// ExportVerified is VerifyRound, but saves the transcript in directory as Export does.
-func (c *Client) ExportVerified(ctx context.Context, header protocol.Header, directory string, options ExportOptions) (*verify.Report, error) {
-	e := c.newExport(directory, options)
-	defer e.files.closeFiles()
-	e.shouldVerify = true
-	err := e.saveFromOperators(ctx, header)
-	return e.report, cmp.Or(c.headers.getFork(), err)
-}
-
-// export is the download of one round's transcript. It can try several manifests, and
-// keeps the verified files that they share.
-type export struct {
-	client  *Client
-	files   *downloadSet
-	options ExportOptions
-	// shouldVerify runs verify.Transcript during the download.
-	shouldVerify bool
-	// isOfferUnconfirmed does the same without shouldVerify, for an offer that possibly no honest operator holds.
-	isOfferUnconfirmed bool
-	// expectedHeader, if set, is the header that a verified transcript must have.
-	expectedHeader *protocol.Header
-	meter          *linkMeter // Set for a download from the operators.
-
-	manifest protocol.Manifest // Of the saved transcript.
-	report   *verify.Report    // Set if it was verified.
-}
-
-func (c *Client) newExport(directory string, options ExportOptions) *export {
-	return &export{client: c, files: &downloadSet{directory: filepath.Clean(directory)}, options: options}
-}
-
-// transfer says how to get the files of a manifest: in pieces if sources is set, and otherwise whole.
-type transfer struct {
-	sources       []pieceSource
-	saveWholeFile func(ctx context.Context, index int, entry protocol.ManifestEntry) error
-	// timeout, if set, ends the download with errOfferTimeout. It does not limit verification.
-	timeout *offerTimeout
-}
-
-// saveTranscript gets each file of manifest that e lacks, and then writes the manifest.
-func (e *export) saveTranscript(ctx context.Context, manifest protocol.Manifest, method transfer) error {
-	if e.files.directory != "" {
-		if err := checkFileNames(manifest); err != nil {
-			return err
-		}
-		defer os.RemoveAll(filepath.Join(e.files.directory, partialDirectory))
-		if err := e.prepareDirectory(manifest); err != nil {
-			return &localError{err}
-		}
-	}
-	// The first error is the cause, and the other task fails only because it is cancelled.
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	var verification errgroup.Group
-	startVerification := func() {
-		if e.shouldVerify || e.isOfferUnconfirmed {
-			verification.Go(func() error { return cancelOnError(cancel, e.verifyFiles(ctx, manifest)) })
-		}
-	}
-	err := e.downloadFiles(ctx, manifest, method, startVerification)
-	if err != nil && ctx.Err() != nil {
-		err = context.Cause(ctx)
-	} else if err == nil {
-		err = e.syncFiles(manifest)
-	}
-	if err := cmp.Or(cancelOnError(cancel, err), verification.Wait()); err != nil {
-		return err
-	}
-	e.manifest = manifest
-	return e.files.markLocalFailure(e.publishManifest())
-}
-
-// checkFileNames returns the verdict against a manifest whose names no valid transcript has.
-func checkFileNames(manifest protocol.Manifest) error {
-	return newManifestFailure(manifest, verify.ClassFileSet, roundrecord.CheckFileNames(manifest))
-}
-
-// newManifestFailure attributes err, which can be nil, to the signer of manifest.
-func newManifestFailure(manifest protocol.Manifest, class verify.Class, err error) error {
-	if err == nil {
-		return nil
-	}
-	return &verify.Failure{Class: class, Err: err, Location: verify.Location{Round: manifest.Round, Stage: verify.StagePublication, Operator: manifest.Signature.Operator}}
-}
-
-// cancelOnError returns err.
-func cancelOnError(cancel context.CancelCauseFunc, err error) error {
-	if err != nil {
-		cancel(err)
-	}
-	return err
-}
-
-// downloadFiles calls startReading as soon as every file of manifest can be opened.
-func (e *export) downloadFiles(ctx context.Context, manifest protocol.Manifest, method transfer, startReading func()) error {
-	if method.timeout != nil {
-		var timer sync.WaitGroup
-		defer timer.Wait()
-		var cancel context.CancelCauseFunc
-		ctx, cancel = context.WithCancelCause(ctx)
-		defer cancel(nil)
-		timer.Go(func() { cancel(e.meter.waitForTimeout(ctx, *method.timeout)) })
-	}
-	reportFile := func(entry protocol.ManifestEntry) {
-		if e.options.OnProgress != nil {
-			e.options.OnProgress(entry.Size, manifest.SumFileSizes())
-		}
-	}
-	e.files.retainFiles(manifest.Files)
-	var missing []protocol.ManifestEntry
-	for _, entry := range manifest.Files {
-		if e.files.resumeFile(entry) {
-			reportFile(entry)
-		} else {
-			missing = append(missing, entry)
-		}
-	}
-	if method.sources != nil {
-		waitForPieces, err := e.files.startPieces(ctx, missing, method.sources, reportFile)
-		if err != nil {
-			return err
-		}
-		startReading()
-		return waitForPieces()
-	}
-	group, groupContext := errgroup.WithContext(ctx)
-	group.SetLimit(maxConcurrentDownloads)
-	for _, entry := range missing {
-		group.Go(func() error {
-			if err := method.saveWholeFile(groupContext, slices.Index(manifest.Files, entry), entry); err != nil {
-				return fmt.Errorf("%s: %w", entry.Name, err)
-			}
-			reportFile(entry)
-			return nil
-		})
-	}
-	if err := group.Wait(); err != nil {
-		return cmp.Or(context.Cause(ctx), err)
-	}
-	startReading()
-	return nil
-}
-
-// verifyFiles sets e.report if e.files and manifest are a valid transcript with e.expectedHeader.
-func (e *export) verifyFiles(ctx context.Context, manifest protocol.Manifest) error {
-	file, err := e.files.createFile(protocol.ManifestEntry{Name: protocol.ManifestFile})
-	if err != nil {
-		return err
-	}
-	e.files.addFile(file)
-	if _, err := file.storage.Write(manifest.Encode()); err != nil {
-		return e.files.markLocalFailure(err)
-	}
-	return e.runVerifier(ctx, e.files)
-}
-
-func (e *export) runVerifier(ctx context.Context, files fs.FS) error {
-	report, err := verify.Transcript(ctx, e.client.network, files)
-	if errors.Is(err, protocol.ErrUnknownMarker) && !e.shouldVerify {
-		return nil // A later release can verify the saved files.
-	} else if err != nil {
-		return err
-	}
-	if e.client.headers.addHeader(report.Header); e.expectedHeader != nil && report.Header.Header != *e.expectedHeader {
-		return errOtherHeader
-	}
-	e.report = report
-	return nil
+// CheckMirroredRound returns nil if Options.Mirror has the signed header and manifest of round number, and
+// each file of that manifest at its full size. It asks no operator, and does not hash those files.
+func (c *Client) CheckMirroredRound(ctx context.Context, number uint64) error {
+	return c.transcripts.CheckMirroredRound(ctx, number)
 }

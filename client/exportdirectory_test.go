@@ -45,7 +45,7 @@ func TestOneOperatorDoesNotChooseTheExportedFiles(t *testing.T) {
 			if _, err := verify.Transcript(t.Context(), cluster.Network.Network, os.DirFS(directory)); err != nil {
 				t.Error(err)
 			}
-			newClient(t, cluster, client.Options{}).ExportURL(t.Context(), cluster.Servers[0].URL+"/v1/rounds/1/transcript", directory, client.ExportOptions{})
+			newClient(t, cluster, client.Options{}).Transcripts().ExportURL(t.Context(), cluster.Servers[0].URL+"/v1/rounds/1/transcript", directory, client.ExportOptions{})
 			if key, err := os.ReadFile(keyPath); string(key) != "key" {
 				t.Errorf("issuer.key holds %q, with error %v", key, err)
 			}
@@ -83,7 +83,7 @@ func TestExportFailsAndKeepsNoFileAfterAFailedSync(t *testing.T) {
 		os.Remove(pendingManifest)
 		os.Symlink("absent", pendingManifest)
 	})
-	_, err := newClient(t, cluster, client.Options{}).ExportVerified(t.Context(), header, directory, client.ExportOptions{OnProgress: func(int64, int64) { failFirstSync() }})
+	_, err := newClient(t, cluster, client.Options{}).Transcripts().ExportVerified(t.Context(), header, directory, client.ExportOptions{OnProgress: func(int64, int64) { failFirstSync() }})
 	if entries := requireValue(os.ReadDir(directory)); !client.IsLocalFailure(err) || len(entries) > 0 {
 		t.Errorf("error %v and files %v, expected a local failure and no file", err, entries)
 	}

@@ -8,6 +8,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"petrel.example/petrel/internal/fetch"
 	"petrel.example/petrel/internal/testing/testnet"
 )
 
@@ -17,8 +18,8 @@ type tricklingTransport struct{}
 func (tricklingTransport) RoundTrip(request *http.Request) (*http.Response, error) {
 	body, writer := io.Pipe()
 	go func() {
-		for sleepContext(request.Context(), time.Second) == nil {
-			writer.Write(make([]byte, 2*minBytesPerSecond))
+		for fetch.Sleep(request.Context(), time.Second) == nil {
+			writer.Write(make([]byte, 2*fetch.MinBytesPerSecond))
 		}
 		writer.CloseWithError(request.Context().Err())
 	}()

@@ -5,10 +5,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"petrel.example/petrel/client/wire"
+	"petrel.example/petrel/internal/failover"
+	"petrel.example/petrel/internal/fetch"
 	"petrel.example/petrel/protocol"
 )
 
@@ -22,33 +23,42 @@ const followRetryDelay = time.Second
 //
 // It returns the error of handleRound or ctx, a *ForkError, or nil after the last
 // round of a network without a successor.
-func (c *Client) FollowRounds(ctx context.Context, first uint64, handleRound func(source *Client, round *wire.Round) error) error {
+func (c *Client) FollowRounds(
+	ctx context.Context, first uint64, handleRound func(source *Client, round *wire.Round) error,
+) error {
 	return c.followRounds(ctx, first, nil, handleRound)
 }
 
 // FollowVerifiedRounds is FollowRounds for a caller that needs the outputs. getOutputs is
 // GetVerifiedOutputs for round, but returns sooner, because its download has begun while the
 // header was compared across operators. It is valid only in the goroutine and the call of handleRound.
-func (c *Client) FollowVerifiedRounds(ctx context.Context, first uint64, handleRound func(source *Client, round *wire.Round, getOutputs func() ([]Output, error)) error) error {
+func (c *Client) FollowVerifiedRounds(
+	ctx context.Context, first uint64, handleRound func(source *Client, round *wire.Round,
+		getOutputs func() ([]Output, error)) error,
+) error {
 	prefetch := new(outputPrefetch)
 	defer prefetch.discardOutputs()
 	return c.followRounds(ctx, first, prefetch, func(source *Client, round *wire.Round) error {
 		defer prefetch.discardOutputs()
-		return handleRound(source, round, func() ([]Output, error) { return prefetch.takeOutputs(ctx, source, round.Header) })
+		return handleRound(source, round, func() ([]Output, error) {
+			return prefetch.takeOutputs(ctx, source, round.Header)
+		})
 	})
 }
 
 // followRounds starts prefetch, unless it is nil, for each round.
-func (c *Client) followRounds(ctx context.Context, first uint64, prefetch *outputPrefetch, handleRound func(*Client, *wire.Round) error) error {
+func (c *Client) followRounds(
+	ctx context.Context, first uint64, prefetch *outputPrefetch, handleRound func(*Client, *wire.Round) error,
+) error {
 	// The network may have ended before first, which would then never be published.
 	if err := c.RetryDuringOutage(ctx, func() error { return c.RefreshConfiguration(ctx) }); err != nil {
 		return err
 	}
 	var previous *wire.Round
-	for number := max(first, 1); !c.isAfterLastRound(number); number++ {
+	for number := max(first, 1); !c.view.IsAfterLastRound(number); number++ {
 		var round *wire.Round
 		err := c.RetryDuringOutage(ctx, func() (err error) {
-			if round = nil; !c.isAfterLastRound(number) { // The closing amendment can come during the wait.
+			if round = nil; !c.view.IsAfterLastRound(number) { // The closing amendment can come during the wait.
 				round, err = c.receiveRound(ctx, number, prefetch)
 			}
 			return err
@@ -58,7 +68,7 @@ func (c *Client) followRounds(ctx context.Context, first uint64, prefetch *outpu
 		} else if err == nil && previous != nil {
 			err = CheckHeaderLink(previous.SignedHeader, round.SignedHeader)
 		}
-		if err := cmp.Or(err, c.headers.getFork()); err != nil {
+		if err := cmp.Or(err, c.view.Headers.GetFork()); err != nil {
 			return err
 		}
 		if err := handleRound(c, round); err != nil {
@@ -68,7 +78,7 @@ func (c *Client) followRounds(ctx context.Context, first uint64, prefetch *outpu
 	}
 	var successor *Client
 	err := c.RetryDuringOutage(ctx, func() (err error) {
-		successor, err = c.openSuccessor(ctx)
+		successor, err = c.wrapTracker(c.tracker.OpenSuccessor(ctx))
 		return err
 	})
 	if errors.Is(err, ErrNoSuccessor) {
@@ -96,8 +106,8 @@ func (c *Client) receiveRound(ctx context.Context, number uint64, prefetch *outp
 		return nil, err
 	}
 	if c.Configuration().Hash(number) != round.Configuration {
-		_, err = askAny(ctx, c, c.planQuery(), func(ctx context.Context, endpoint *Endpoint) (uint64, error) {
-			return endpoint.fetchConfiguration(ctx, &round.Header)
+		_, err = failover.AskAny(ctx, c.roster, c.roster.PlanQuery(), func(ctx context.Context, endpoint *Endpoint) (uint64, error) {
+			return endpoint.FetchConfiguration(ctx, &round.Header)
 		})
 	}
 	return round, err
@@ -112,48 +122,26 @@ func (c *Client) RetryDuringOutage(ctx context.Context, request func() error) er
 	for {
 		err := request()
 		code := GetProblemCode(err)
-		isOutage := isOperatorFault(err) || errors.Is(err, ErrSuccessorUnavailable) || (code != "" && !c.IsPruned(err))
-		if !isOutage && c.IsPruned(err) && hasAbsentOperator(err) {
+		isOutage := fetch.IsOperatorFault(err) || errors.Is(err, ErrSuccessorUnavailable) ||
+			(code != "" && !c.IsPruned(err))
+		if !isOutage && c.IsPruned(err) && failover.HasAbsentOperator(err) {
 			now := time.Now()
 			if holderDeadline.IsZero() {
 				holderDeadline = now.Add(c.options.RetryTimeout / 2)
 			}
-			if isOutage = now.Before(holderDeadline) && !isInFuture(c.skipHolderWaitUntil.Load()); !isOutage {
+			if isOutage = now.Before(holderDeadline) && !fetch.IsInFuture(c.skipHolderWaitUntil.Load()); !isOutage {
 				c.skipHolderWaitUntil.Store(new(now.Add(c.options.RetryTimeout)))
 			}
 		}
 		if !isOutage || ctx.Err() != nil {
 			return err
 		}
-		c.reportRetry(err)
-		if err := sleepContext(ctx, followRetryDelay); err != nil {
+		c.roster.ReportRetry(err)
+		if err := fetch.Sleep(ctx, followRetryDelay); err != nil {
 			return err
 		}
-		c.refreshAddresses(ctx)
+		c.tracker.RefreshAddresses(ctx)
 	}
-}
-
-// hasAbsentOperator reports whether err is a *RequestError with an operator that is stopped or starting.
-func hasAbsentOperator(err error) bool {
-	failed, isRequestError := errors.AsType[*RequestError](err)
-	return isRequestError && slices.ContainsFunc(failed.Failures, func(failure Failure) bool {
-		return errors.Is(failure.Err, ErrUnreachable) || GetProblemCode(failure.Err) == wire.CodeRecovering
-	})
-}
-
-// isInFuture is false for nil.
-func isInFuture(instant *time.Time) bool { return instant != nil && time.Now().Before(*instant) }
-
-// IsPruned reports whether err is a refusal with wire.CodePruned that a retry cannot change. One
-// from fewer operators than a quorum can be false, and the others that failed may hold the data.
-func (c *Client) IsPruned(err error) bool { return c.isRefusedByQuorum(err, wire.CodePruned) }
-
-// isRefusedByQuorum also holds for the refusal of a single operator that the caller has selected.
-func (c *Client) isRefusedByQuorum(err error, code wire.Code) bool {
-	if failed, isRequestError := errors.AsType[*RequestError](err); isRequestError && GetProblemCode(err) == code {
-		return len(failed.groupOperators()[string(code)]) >= c.network.Quorum()
-	}
-	return GetProblemCode(err) == code
 }
 
 // OutputID is the stable identity of an output. Equal payloads have different IDs.
@@ -196,9 +184,11 @@ var ErrMissingHeaderHash = errors.New("without the header hash of the last outpu
 // Without o.HeaderHash it can check only the index.
 func (o Output) CheckHeader(header protocol.SignedHeader) error {
 	if !o.HeaderHash.IsZero() && o.HeaderHash != header.HeaderHash {
-		return fmt.Errorf("%w: round %d has the header %s, expected %s", ErrUnknownOutput, header.Round, header.HeaderHash, o.HeaderHash)
+		return fmt.Errorf("%w: round %d has the header %s, expected %s", ErrUnknownOutput, header.Round,
+			header.HeaderHash, o.HeaderHash)
 	} else if o.Index >= header.InputCount {
-		return fmt.Errorf("%w: round %d has %d outputs, and none with index %d", ErrUnknownOutput, header.Round, header.InputCount, o.Index)
+		return fmt.Errorf("%w: round %d has %d outputs, and none with index %d", ErrUnknownOutput, header.Round,
+			header.InputCount, o.Index)
 	}
 	return nil
 }
@@ -208,7 +198,8 @@ func (o Output) CheckHeader(header protocol.SignedHeader) error {
 func (c *Client) FollowOutputsAfter(ctx context.Context, last Output, handleOutputs func([]Output) error) error {
 	isChecked := last.Index < 0 || last.Round == 0
 	if !isChecked && last.HeaderHash.IsZero() && !c.options.AllowMissingHeaderHash {
-		return fmt.Errorf("%w: pass the whole Output to FollowOutputsAfter, or set Options.AllowMissingHeaderHash", ErrMissingHeaderHash)
+		return fmt.Errorf("%w: pass the whole Output to FollowOutputsAfter, or set Options.AllowMissingHeaderHash",
+			ErrMissingHeaderHash)
 	}
 	var first *Client
 	err := c.RetryDuringOutage(ctx, func() (err error) {

@@ -1,7 +1,6 @@
 package client
 
 import (
-	"context"
 	"crypto"
 	"crypto/ed25519"
 	"fmt"
@@ -13,12 +12,8 @@ import (
 	"petrel.example/petrel/protocol"
 )
 
-const (
-	// issuerRefreshTimeout bounds the request for amendments that precedes signing.
-	issuerRefreshTimeout = 3 * time.Second
-	// minIssuerRefreshInterval bounds the rate of those requests while the key is unknown.
-	minIssuerRefreshInterval = time.Second
-)
+// minIssuerRefreshInterval bounds the rate of the requests for amendments while the issuer key is unknown.
+const minIssuerRefreshInterval = time.Second
 
 // LoadIssuerKey reads the file that "petrel issuer keygen" wrote to path.
 func LoadIssuerKey(path string) (ed25519.PrivateKey, error) {
@@ -36,11 +31,13 @@ func getIssuerPublicKey(issuerKey crypto.Signer) (protocol.PublicKey, error) {
 	if isKeyAbsent(issuerKey) {
 		return protocol.PublicKey{}, protocol.ErrUnsigned
 	} else if key, isInMemory := issuerKey.(ed25519.PrivateKey); isInMemory && len(key) != ed25519.PrivateKeySize {
-		return protocol.PublicKey{}, fmt.Errorf("the issuer key has %d bytes, expected %d", len(key), ed25519.PrivateKeySize)
+		return protocol.PublicKey{}, fmt.Errorf("the issuer key has %d bytes, expected %d", len(key),
+			ed25519.PrivateKeySize)
 	}
 	publicKey, _ := issuerKey.Public().(ed25519.PublicKey)
 	if len(publicKey) != ed25519.PublicKeySize {
-		return protocol.PublicKey{}, fmt.Errorf("%w: its public key is a %T, expected Ed25519", protocol.ErrUnknownIssuer, issuerKey.Public())
+		return protocol.PublicKey{}, fmt.Errorf("%w: its public key is a %T, expected Ed25519",
+			protocol.ErrUnknownIssuer, issuerKey.Public())
 	}
 	return protocol.PublicKey(publicKey), nil
 }
@@ -54,35 +51,18 @@ func (c *Client) checkIssuer(label uint64, issuerKey crypto.Signer) error {
 	}
 	var refreshErr error
 	if !slices.Contains(c.Configuration().Settings(label).Issuers, publicKey) {
-		refreshErr = c.refreshIfOlder(minIssuerRefreshInterval)
+		refreshErr = c.tracker.RefreshIfOlder(minIssuerRefreshInterval)
 	}
 	switch configuration := c.Configuration(); {
 	case configuration.LatestSettings().IsAfterFinalRound(label):
-		return fmt.Errorf("%w: %d, but the network closes with round %d", ErrWrongLabel, label, configuration.LatestSettings().FinalRound)
+		return fmt.Errorf("%w: %d, but the network closes with round %d", ErrWrongLabel, label,
+			configuration.LatestSettings().FinalRound)
 	case slices.Contains(configuration.Settings(label).Issuers, publicKey):
 		return nil
 	case refreshErr != nil:
 		return fmt.Errorf("%w: public key %s is not a known issuer at label %d, and no operator could be asked for amendments (%v)",
 			protocol.ErrUnknownIssuer, publicKey, label, refreshErr)
 	}
-	return fmt.Errorf("%w: public key %s is not an issuer of network %s at label %d", protocol.ErrUnknownIssuer, publicKey, c.network.ID, label)
-}
-
-// refreshResult is the outcome of the last attempt to learn the amendments.
-type refreshResult struct {
-	time time.Time
-	err  error
-}
-
-// refreshIfOlder refreshes the configuration unless that was attempted within
-// maxAge, and returns the error of the last attempt. Concurrent calls share one request.
-func (c *Client) refreshIfOlder(maxAge time.Duration) error {
-	c.refreshMutex.Lock()
-	defer c.refreshMutex.Unlock()
-	if last := c.lastRefresh.Load(); last != nil && time.Since(last.time) < maxAge {
-		return last.err
-	}
-	ctx, cancel := context.WithTimeout(context.Background(), issuerRefreshTimeout)
-	defer cancel()
-	return c.RefreshConfiguration(ctx)
+	return fmt.Errorf("%w: public key %s is not an issuer of network %s at label %d", protocol.ErrUnknownIssuer,
+		publicKey, c.network.ID, label)
 }

@@ -34,13 +34,12 @@ func TestPartlyCopiedRoundIsNotMirrored(t *testing.T) {
 	}
 }
 
-// Programs of release 0.3.0 use the second result as a condition.
-func TestFindMirrorReportsWhetherItFoundTheNetwork(t *testing.T) {
+func TestResolveMirrorFailsUnlessItFindsTheNetwork(t *testing.T) {
 	t.Parallel()
 	cluster := apitest.Start(t, 3)
 	for network, expected := range map[*apitest.Cluster]bool{cluster: true, cluster.StartSuccessor(t): false} {
-		if _, isFound := newClient(t, network, client.Options{}).FindMirror(t.Context(), t.TempDir()); isFound != expected {
-			t.Errorf("found: %t, expected %t", isFound, expected)
+		if _, err := newClient(t, network, client.Options{}).ResolveMirror(t.Context(), t.TempDir()); (err == nil) != expected {
+			t.Errorf("error %v, expected success: %t", err, expected)
 		}
 	}
 }

@@ -2,127 +2,87 @@ package client
 
 import (
 	"context"
-	"net/http"
-	"time"
 
 	"petrel.example/petrel/client/wire"
+	"petrel.example/petrel/internal/apiclient"
+	"petrel.example/petrel/internal/fetch"
 	"petrel.example/petrel/protocol"
 )
+
+// Endpoint is the API of one operator. Its methods verify as those of Client do, but make one attempt
+// without failover, for monitors and load generators. A refusal is returned as a *wire.Problem.
+type Endpoint = apiclient.Endpoint
+
+// GetOperator returns the endpoint of the operator with the roster index, or nil
+// if there is none.
+func (c *Client) GetOperator(index int) *Endpoint {
+	return c.roster.GetEndpoint(index)
+}
+
+// GetOpenRound returns the label for a submission that is encrypted now. It sends
+// nothing: it reads the local clock, corrected by the last FetchOpenRound.
+func (c *Client) GetOpenRound() uint64 {
+	return c.view.GetOpenRound()
+}
+
+// FetchOpenRound returns the open round by the clocks of a quorum of operators
+// that agree, of which at least one is honest. The local clock has no influence.
+// Without such a quorum the error is ErrUnreachable or a *RequestError.
+func (c *Client) FetchOpenRound(ctx context.Context) (uint64, error) {
+	return c.tracker.FetchOpenRound(ctx)
+}
+
+// VerifyReceipt checks offline that a quorum signed for receipt.SubmissionID.
+// Receipts of one batch share their signature checks.
+func (c *Client) VerifyReceipt(receipt *protocol.Receipt) error {
+	return c.view.VerifyReceipt(receipt)
+}
+
+// FindOpenNetwork returns the client of the network that takes submissions now: c,
+// or after its final cutoff a successor's. It calls RefreshConfiguration and
+// FetchOpenRound, so GetOpenRound of the result does not depend on the local clock.
+func (c *Client) FindOpenNetwork(ctx context.Context) (*Client, error) {
+	return c.wrapTracker(c.tracker.FindOpenNetwork(ctx))
+}
+
+// FindNetwork returns the client of the network with the ID networkID, which is
+// the network of c or one in its chain of successors. It sends nothing if
+// Options.Successors holds that chain.
+func (c *Client) FindNetwork(ctx context.Context, networkID protocol.Hash) (*Client, error) {
+	return c.wrapTracker(c.tracker.FindNetwork(ctx, networkID))
+}
+
+// ResolveMirror returns the part of the mirror at root that holds the client's network. If the
+// mirror began with a predecessor, that is a successor directory below root. If no network file in
+// the mirror matches, it returns root and an error, which wraps ErrUnreachable during an outage of the mirror.
+func (c *Client) ResolveMirror(ctx context.Context, root string) (location string, err error) {
+	return c.tracker.Mirror.Resolve(ctx, root)
+}
 
 // FetchNetwork reads the network file at location, a path or a URL such as an operator's
 // /v1/network, and accepts it only if its ID is expectedID. Anyone can make a
 // well-formed network file, so expectedID must come from a trusted source. The
 // ID does not cover addresses: a false address can deny service, but forge nothing.
 func FetchNetwork(ctx context.Context, location string, expectedID protocol.Hash) (*protocol.Network, error) {
-	httpClient := newHTTPClient(newTransport())
+	httpClient := fetch.NewHTTPClient(fetch.NewTransport())
 	defer httpClient.CloseIdleConnections()
-	return fetchNetwork(ctx, httpClient, location, expectedID)
-}
-
-func fetchNetwork(ctx context.Context, httpClient *http.Client, location string, expectedID protocol.Hash) (*protocol.Network, error) {
-	text, err := readLocation(ctx, httpClient, location, protocol.MaxNetworkFileSize)
-	if err != nil {
-		return nil, err
-	}
-	return parseExpectedNetwork(text, expectedID)
-}
-
-func parseExpectedNetwork(text []byte, expectedID protocol.Hash) (*protocol.Network, error) {
-	if err := checkValueCount(text, maxAmendmentsSize); err != nil {
-		return nil, err
-	}
-	network, err := protocol.ParseNetwork(text)
-	if err != nil {
-		return nil, newInvalidResponseError("network file: %w", err)
-	}
-	if network.ID != expectedID {
-		return nil, newInvalidResponseError("%w: %s, expected %s", protocol.ErrWrongNetwork, network.ID, expectedID)
-	}
-	return network, nil
-}
-
-// fetchAgreedNetwork returns the network file that a quorum of the operators serves, or else nil and
-// the error of ctx. The ID does not cover addresses, so they must agree on the fingerprint, which does.
-func (c *Client) fetchAgreedNetwork(ctx context.Context, fetchFile attemptFunc[*protocol.Network]) (*protocol.Network, error) {
-	g := startAllAttempts(ctx, c, fetchFile)
-	defer g.stopAttempts()
-	countsByFingerprint, timeout := map[protocol.Hash]int{}, time.After(stallTimeout)
-	for range g.states {
-		select {
-		case <-ctx.Done():
-			return nil, ctx.Err()
-		case <-timeout:
-			return nil, nil
-		case result := <-g.results:
-			if g.recordResult(result); result.err != nil {
-				continue
-			}
-			fingerprint := result.value.Fingerprint()
-			if countsByFingerprint[fingerprint]++; countsByFingerprint[fingerprint] == c.network.Quorum() {
-				return result.value, nil
-			}
-		}
-	}
-	return nil, nil
+	return apiclient.FetchNetwork(ctx, httpClient, location, expectedID)
 }
 
 // Configuration returns the network file with the amendments that the client has verified so far.
-func (c *Client) Configuration() *protocol.Configuration { return c.configuration.Load() }
+func (c *Client) Configuration() *protocol.Configuration {
+	return c.view.Configuration()
+}
 
 // RefreshConfiguration adopts the latest amendments that any responsive operator
 // can prove. Later requests use the amended addresses. For a network that has ended,
 // the proof can also come from Options.Mirror or the operators of Options.Successors.
 func (c *Client) RefreshConfiguration(ctx context.Context) error {
-	_, err := c.fetchConfigurations(ctx, c.hasEnded)
-	c.lastRefresh.Store(&refreshResult{time.Now(), err})
-	return err
+	return c.tracker.RefreshConfiguration(ctx)
 }
 
 // AdoptAmendments is RefreshConfiguration for a machine without a connection:
 // document is a saved copy of an operator's /v1/amendments, which it verifies.
 func (c *Client) AdoptAmendments(document *wire.Amendments) error {
-	_, err := c.adoptAmendments(document, nil)
-	if err == nil {
-		c.lastRefresh.Store(&refreshResult{time: time.Now()})
-	}
-	return err
-}
-
-// fetchConfiguration verifies the operator's amendments against a verified
-// header, or if that is nil against the operator's latest, and adopts them. It
-// returns the round of that header, or 0 before the first.
-func (e *Endpoint) fetchConfiguration(ctx context.Context, header *protocol.Header) (round uint64, err error) {
-	document, err := fetchJSON[wire.Amendments](ctx, e, httpRequest{url: e.formatURL("/v1/amendments"), maxSize: maxAmendmentsSize})
-	if err != nil {
-		return 0, err
-	}
-	if round, err = e.client.adoptAmendments(document, header); err != nil {
-		return 0, newInvalidResponseError("%w", err)
-	}
-	return round, nil
-}
-
-func (c *Client) adoptAmendments(document *wire.Amendments, header *protocol.Header) (round uint64, err error) {
-	if header == nil {
-		if document.Header == nil {
-			return 0, nil
-		}
-		if err := c.verifyHeader(*document.Header); err != nil {
-			return 0, err
-		}
-		header = &document.Header.Header
-	}
-	configuration, err := protocol.VerifyConfiguration(c.network, document.Amendments, *header)
-	if err != nil {
-		return 0, err
-	} else if err := configuration.VerifyApprovals(c.verifier); err != nil { // A mirror publishes them.
-		return 0, err
-	}
-	for {
-		current := c.Configuration()
-		isNewer := len(configuration.Amendments(protocol.MaxRound)) > len(current.Amendments(protocol.MaxRound))
-		if !isNewer || c.configuration.CompareAndSwap(current, configuration) {
-			return header.Round, nil
-		}
-	}
+	return c.tracker.AdoptAmendments(document)
 }

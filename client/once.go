@@ -4,17 +4,25 @@ import (
 	"cmp"
 	"context"
 	"crypto"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io/fs"
-	"path/filepath"
 	"slices"
 
+	"petrel.example/petrel/client/internal/search"
+	"petrel.example/petrel/client/submitstate"
 	"petrel.example/petrel/client/wire"
 	"petrel.example/petrel/internal/platform/parallel"
 	"petrel.example/petrel/protocol"
 )
+
+// ErrInvalidState marks a state file that is damaged or belongs to other
+// payloads. It is never replaced implicitly, because its submissions may be published.
+var ErrInvalidState = submitstate.ErrInvalidState
+
+// RepeatedPayloadsError refuses a job whose payloads at Indexes, from 0, are also in the earlier job with
+// the state file StatePath. It wraps ErrInvalidState. Nothing was encrypted or sent.
+type RepeatedPayloadsError = submitstate.RepeatedPayloadsError
 
 // Job is the input of SubmitOnce.
 type Job struct {
@@ -46,6 +54,16 @@ type Job struct {
 	OnReport func(*Report) error
 }
 
+func (j Job) getStateJob() submitstate.Job {
+	return submitstate.Job{
+		Payloads:       j.Payloads,
+		Submissions:    j.Submissions,
+		StatePath:      j.StatePath,
+		StateDirectory: j.StateDirectory,
+		EncryptAgain:   j.EncryptAgain,
+	}
+}
+
 // Report is the outcome of SubmitOnce.
 type Report struct {
 	// Client is the client of the network that the submissions are for: the
@@ -75,12 +93,12 @@ func (c *Client) SubmitOnce(ctx context.Context, job Job) (*Report, error) {
 	} else if job.StatePath == "" && job.StateDirectory == "" {
 		return nil, errors.New("expected Job.StatePath or Job.StateDirectory")
 	}
-	run := &jobRun{job: job, inputDigest: job.computeDigest(c.network.ID), Report: Report{Client: c}}
-	statePath, err := resolveStatePath(job.formatStatePath(run.inputDigest))
+	run := &jobRun{job: job, inputDigest: job.getStateJob().ComputeDigest(c.network.ID), Report: Report{Client: c}}
+	statePath, err := submitstate.ResolvePath(job.getStateJob().FormatStatePath(run.inputDigest))
 	if err != nil {
 		return nil, err
 	}
-	lock, err := lockState(ctx, statePath)
+	lock, err := submitstate.Lock(ctx, statePath)
 	if err != nil {
 		return nil, err
 	}
@@ -90,7 +108,7 @@ func (c *Client) SubmitOnce(ctx context.Context, job Job) (*Report, error) {
 	if err := run.openState(ctx); err != nil {
 		return nil, err
 	}
-	log, err := openReceiptLog(statePath, run.stateSize)
+	log, err := submitstate.OpenReceiptLog(statePath, run.stateSize)
 	if err != nil {
 		return nil, err
 	}
@@ -105,7 +123,7 @@ func (c *Client) SubmitOnce(ctx context.Context, job Job) (*Report, error) {
 }
 
 // concludeRepeat delivers the report, records whether Job.EncryptAgain may replace the run, and closes log.
-func (r *jobRun) concludeRepeat(ctx context.Context, log *receiptLog, outcome runOutcome) error {
+func (r *jobRun) concludeRepeat(ctx context.Context, log *submitstate.ReceiptLog, outcome runOutcome) error {
 	err := r.deliverReport()
 	if !outcome.isFinished && r.job.OnReport != nil { // OnReport can have waited for the outcome.
 		var lookupErr error
@@ -113,28 +131,13 @@ func (r *jobRun) concludeRepeat(ctx context.Context, log *receiptLog, outcome ru
 		r.IsFinished, err = outcome.isFinished, cmp.Or(err, lookupErr)
 	}
 	switch {
-	case len(outcome.expiredIndexes) == len(r.Results) || (outcome.isFinished && len(outcome.expiredIndexes) == 0 && err == nil):
-		return errors.Join(err, log.closeWithMark([]savedReceipt{}))
+	case len(outcome.expiredIndexes) == len(r.Results) ||
+		(outcome.isFinished && len(outcome.expiredIndexes) == 0 && err == nil):
+		return errors.Join(err, log.CloseWithMark([]submitstate.SavedReceipt{}))
 	case len(outcome.expiredIndexes) > 0:
-		return errors.Join(err, log.closeWithMark(newPartialExpiry(outcome.expiredIndexes, r.payloadKeys)))
+		return errors.Join(err, log.CloseWithMark(submitstate.NewPartialExpiry(outcome.expiredIndexes, r.payloadKeys)))
 	}
 	return errors.Join(err, log.Close())
-}
-
-func (j Job) formatStatePath(inputDigest protocol.Hash) string {
-	return cmp.Or(j.StatePath, filepath.Join(j.StateDirectory, inputDigest.String()+".state"))
-}
-
-func (j Job) computeDigest(networkID protocol.Hash) protocol.Hash {
-	digest := sha256.New()
-	fmt.Fprintf(digest, "petrel/v1/submit-state %s %d %d\n", networkID, len(j.Payloads), len(j.Submissions))
-	for i := range j.Payloads {
-		digest.Write(j.Payloads[i][:])
-	}
-	for _, submission := range j.Submissions {
-		digest.Write(submission[:])
-	}
-	return protocol.Hash(digest.Sum(nil))
 }
 
 // jobRun is one call of SubmitOnce.
@@ -143,7 +146,7 @@ type jobRun struct {
 	job         Job
 	inputDigest protocol.Hash
 	submissions []*protocol.Submission
-	payloadKeys []payloadKey // Those of Job.Payloads, if the run is a repeat.
+	payloadKeys []submitstate.PayloadKey // Those of Job.Payloads, if the run is a repeat.
 	stateSize   int64
 	isRepeat    bool // Job.EncryptAgain started the run.
 	isConcluded bool // Job.EncryptAgain may replace this repeat.
@@ -151,12 +154,14 @@ type jobRun struct {
 
 // openState resumes the run in the state file, or creates that file, or refuses the job.
 func (r *jobRun) openState(ctx context.Context) error {
-	state, err := loadState(r.StatePath, func(stateHeader) bool { return true })
+	state, err := submitstate.Load(r.StatePath, func(submitstate.Header) bool { return true })
 	if errors.Is(err, fs.ErrNotExist) {
 		return r.createState(ctx, nil)
-	} else if r.job.EncryptAgain && errors.Is(err, errDamagedState) {
+	} else if r.job.EncryptAgain && errors.Is(err, submitstate.ErrDamagedState) {
 		// This job can be the retry of a damaged repeat.
-		if damaged, headerErr := loadState(r.StatePath, func(stateHeader) bool { return false }); headerErr != nil || damaged.IsRepeat {
+		if damaged, headerErr := submitstate.Load(r.StatePath, func(submitstate.Header) bool {
+			return false
+		}); headerErr != nil || damaged.IsRepeat {
 			return cmp.Or(headerErr, err)
 		}
 		return r.createState(ctx, nil)
@@ -164,11 +169,11 @@ func (r *jobRun) openState(ctx context.Context) error {
 		return err
 	}
 	isSameInput := state.InputDigest == r.inputDigest
-	if isSameInput && !(r.job.EncryptAgain && state.allowsRepeat(r.job)) {
+	if isSameInput && !(r.job.EncryptAgain && state.AllowsRepeat(r.job.getStateJob())) {
 		if err := r.restoreState(ctx, state); err != nil {
 			return err
 		}
-		r.indexResumedRun()
+		r.job.getStateJob().IndexResumedRun(r.inputDigest)
 		return r.signRemainder()
 	} else if !r.job.EncryptAgain {
 		return fmt.Errorf("%s: %w: it belongs to other payloads or another network file", r.StatePath, ErrInvalidState)
@@ -177,19 +182,20 @@ func (r *jobRun) openState(ctx context.Context) error {
 }
 
 // createState writes the state file. replaced is its earlier content, or nil.
-func (r *jobRun) createState(ctx context.Context, replaced *savedState) (err error) {
+func (r *jobRun) createState(ctx context.Context, replaced *submitstate.State) (err error) {
 	root := r.Client
 	if len(r.job.Payloads) == 0 {
-		r.Client, err = root.findSubmissionNetwork(ctx, r.job.Submissions[0])
+		r.Client, err = root.wrapTracker(root.tracker.FindSubmissionNetwork(ctx, r.job.Submissions[0]))
 	} else {
 		r.Client, err = root.FindOpenNetwork(ctx)
 	}
 	inputCount := len(r.job.Payloads) + len(r.job.Submissions)
 	if err != nil {
 		return err
-	} else if replaced != nil && !replaced.allowsRepeat(r.job) {
-		return fmt.Errorf("%s: %w: it holds an unfinished repeat, which only its own payloads and network file resume", r.StatePath, ErrInvalidState)
-	} else if err := r.checkEarlierRuns(ctx, root); err != nil {
+	} else if replaced != nil && !replaced.AllowsRepeat(r.job.getStateJob()) {
+		return fmt.Errorf("%s: %w: it holds an unfinished repeat, which only its own payloads and network file resume",
+			r.StatePath, ErrInvalidState)
+	} else if err := r.job.getStateJob().CheckEarlierRuns(ctx, r.inputDigest, root.tracker, r.Client.tracker); err != nil {
 		return err
 	}
 	r.submissions, r.isRepeat = r.job.Submissions, r.job.EncryptAgain
@@ -206,22 +212,23 @@ func (r *jobRun) createState(ctx context.Context, replaced *savedState) (err err
 		}
 	}
 	r.Results = make([]Result, inputCount)
-	header := stateHeader{InputDigest: r.inputDigest, NetworkID: r.Client.network.ID, Predecessor: r.Client.network.Predecessor,
-		IsRepeat: r.job.EncryptAgain, SubmissionCount: len(r.Results)}
-	r.stateSize, err = writeState(r.StatePath, header, getRange)
+	header := submitstate.Header{InputDigest: r.inputDigest, NetworkID: r.Client.network.ID,
+		Predecessor: r.Client.network.Predecessor,
+		IsRepeat:    r.job.EncryptAgain, SubmissionCount: len(r.Results)}
+	r.stateSize, err = submitstate.Write(r.StatePath, header, getRange)
 	return err
 }
 
 // restoreState continues the run in state.
-func (r *jobRun) restoreState(ctx context.Context, state *savedState) (err error) {
+func (r *jobRun) restoreState(ctx context.Context, state *submitstate.State) (err error) {
 	if r.Client, err = r.Client.FindNetwork(ctx, state.NetworkID); err != nil {
 		return err
 	}
-	receiptsByID := make(map[protocol.SubmissionID]*protocol.Receipt, len(state.receipts))
-	for _, receipt := range state.receipts {
+	receiptsByID := make(map[protocol.SubmissionID]*protocol.Receipt, len(state.Receipts))
+	for _, receipt := range state.Receipts {
 		receiptsByID[receipt.SubmissionID] = receipt
 	}
-	r.submissions, r.stateSize, r.Results = state.submissions, state.intactSize, make([]Result, len(state.submissions))
+	r.submissions, r.stateSize, r.Results = state.Submissions, state.IntactSize, make([]Result, len(state.Submissions))
 	// Adjacent receipts share a batch, and so a mutex in VerifyReceipt.
 	err = parallel.ForBlocks(ctx, len(r.submissions), batchSize, func(_, start, end int) error {
 		for index := start; index < end; index++ {
@@ -233,9 +240,10 @@ func (r *jobRun) restoreState(ctx context.Context, state *savedState) (err error
 		return nil
 	})
 	_, remainder := listRemainder(r.submissions, r.Results)
-	r.IsResumed, r.isRepeat, r.isConcluded, r.SavedReceiptCount = true, state.IsRepeat, state.isConcluded, len(r.submissions)-len(remainder)
+	r.IsResumed, r.isRepeat, r.isConcluded, r.SavedReceiptCount = true, state.IsRepeat, state.IsConcluded, len(r.submissions)-len(remainder)
 	if len(remainder) > 0 {
-		r.Client.RefreshConfiguration(ctx) // It finds moved operators and an amended min_round_size. Sending reports an outage.
+		// It finds moved operators and an amended min_round_size. Sending reports an outage.
+		r.Client.RefreshConfiguration(ctx)
 	}
 	return err
 }
@@ -256,11 +264,11 @@ func (r *jobRun) signRemainder() error {
 	return protocol.AuthorizeSubmissions(r.Client.network.ID, remainder, r.job.IssuerKey)
 }
 
-func (r *jobRun) sendRemainder(ctx context.Context, log *receiptLog) {
+func (r *jobRun) sendRemainder(ctx context.Context, log *submitstate.ReceiptLog) {
 	indexes, remainder := listRemainder(r.submissions, r.Results)
 	if r.isRepeat {
 		for index := range r.job.Payloads {
-			r.payloadKeys = append(r.payloadKeys, computePayloadKey(&r.job.Payloads[index]))
+			r.payloadKeys = append(r.payloadKeys, submitstate.ComputePayloadKey(&r.job.Payloads[index]))
 		}
 	}
 	var unverified []*protocol.Submission
@@ -268,8 +276,13 @@ func (r *jobRun) sendRemainder(ctx context.Context, log *receiptLog) {
 		unverified = slices.Clone(remainder) // submitBatches clears its argument.
 	}
 	r.submissions, r.job.Submissions, r.job.Payloads = nil, nil, nil // The receipts can reuse their memory.
-	results := r.Client.submitBatches(ctx, remainder, func(batch []Result) {
-		if log.appendReceipts(batch); r.job.OnProgress != nil {
+	results := r.Client.submitter.submitBatches(ctx, remainder, func(batch []Result) {
+		receipts := make([]*protocol.Receipt, len(batch))
+		for i, result := range batch {
+			receipts[i] = result.Receipt
+		}
+		log.AppendReceipts(receipts)
+		if r.job.OnProgress != nil {
 			r.job.OnProgress(len(batch))
 		}
 	})
@@ -279,8 +292,9 @@ func (r *jobRun) sendRemainder(ctx context.Context, log *receiptLog) {
 	}
 }
 
-// rejectForeignSubmissions replaces wire.CodeExpired in the result of each submission whose proof fails. Operators check
-// the label first, and the ID of another network's submission has an expiry proof here, even if that network has published it.
+// rejectForeignSubmissions replaces wire.CodeExpired in the result of each submission whose proof fails. Operators
+// check the label first, and the ID of another network's submission has an expiry proof here, even if that network
+// has published it.
 func (c *Client) rejectForeignSubmissions(submissions []*protocol.Submission, results []Result) {
 	var indexes []int
 	var expired []*protocol.Submission
@@ -315,13 +329,13 @@ func (r *jobRun) lookUpOutcome(ctx context.Context, isAfterReport bool) (runOutc
 			return runOutcome{}, nil
 		}
 	}
-	outcome, minListCount := runOutcome{isFinished: true}, minListLookupCount
+	outcome, minListCount := runOutcome{isFinished: true}, search.MinListLookupCount
 	if len(ids) == 0 {
 		return outcome, nil
 	} else if isAfterReport {
 		minListCount = 1
 	}
-	lookups, err := r.Client.lookUpWithForkCheck(ctx, ids, minListCount, false)
+	lookups, err := r.Client.searcher.LookUpWithForkCheck(ctx, ids, minListCount, false)
 	if err != nil {
 		return runOutcome{}, err
 	}

@@ -11,6 +11,8 @@ import (
 	"sync"
 	"testing"
 
+	"petrel.example/petrel/internal/apiclient"
+	"petrel.example/petrel/internal/fetch"
 	"petrel.example/petrel/internal/testing/testnet"
 	"petrel.example/petrel/protocol"
 )
@@ -116,7 +118,7 @@ func TestSOCKSProxyResolvesTheOperatorsName(t *testing.T) {
 	server.Start()
 	defer server.Close()
 	setProxyVariables(t, "ALL_PROXY=socks5h://"+listener.Addr().String())
-	transport := newTransport()
+	transport := fetch.NewTransport()
 	defer transport.CloseIdleConnections()
 	transport.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
 		if address != listener.Addr().String() {
@@ -124,7 +126,7 @@ func TestSOCKSProxyResolvesTheOperatorsName(t *testing.T) {
 		}
 		return new(net.Dialer).DialContext(ctx, network, address)
 	}
-	if _, err := fetchNetwork(t.Context(), newHTTPClient(transport), "http://operator.test/v1/network", network.ID); err != nil {
+	if _, err := apiclient.FetchNetwork(t.Context(), fetch.NewHTTPClient(transport), "http://operator.test/v1/network", network.ID); err != nil {
 		t.Fatal(err)
 	}
 	if hostName := <-listener.hostNames; hostName != "operator.test" {

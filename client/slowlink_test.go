@@ -47,7 +47,7 @@ func TestSlowDownlinkCarriesATranscriptOnce(t *testing.T) {
 	// The download takes about 7 s, and the timeout of an offer is 3.5 s.
 	link := &slowDownlink{limiter: rate.NewLimiter(256<<10, 1<<10)}
 	c := newClient(t, cluster, client.Options{Transport: link, HedgeDelay: 100 * time.Millisecond})
-	transcript := requireValue(c.VerifyRound(t.Context(), header, client.ExportOptions{}))
+	transcript := requireValue(c.Transcripts().VerifyRound(t.Context(), header, client.ExportOptions{}))
 	defer transcript.Close()
 	if size := link.receivedSize.Load(); size > transcript.ByteCount*3/2 {
 		t.Errorf("received %d bytes for a transcript of %d", size, transcript.ByteCount)

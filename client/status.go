@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"petrel.example/petrel/client/wire"
+	"petrel.example/petrel/internal/fetch"
 	"petrel.example/petrel/protocol"
 )
 
@@ -27,15 +28,15 @@ type OperatorStatus struct {
 func (c *Client) GetStatus(ctx context.Context) []OperatorStatus {
 	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()
-	statuses := make([]OperatorStatus, len(c.endpoints))
+	statuses := make([]OperatorStatus, len(c.roster.Endpoints))
 	var group sync.WaitGroup
 	for i, operator := range c.Configuration().Settings(c.GetOpenRound()).Operators {
 		group.Go(func() {
 			start := time.Now()
-			status, err := c.endpoints[i].GetStatus(ctx)
+			status, err := c.roster.Endpoints[i].GetStatus(ctx)
 			// Package time parses some values that it refuses to print.
 			if _, encodingErr := json.Marshal(status); encodingErr != nil {
-				status, err = nil, newInvalidResponseError("%w", encodingErr)
+				status, err = nil, fetch.NewInvalidResponseError("%w", encodingErr)
 			}
 			statuses[i] = OperatorStatus{Operator: operator, Status: status, Err: err, RoundTrip: time.Since(start)}
 			if err == nil {

@@ -22,7 +22,7 @@ func TestScratchFilesNeverHaveAName(t *testing.T) {
 	events := requireValue(unix.InotifyInit1(unix.IN_NONBLOCK))
 	defer unix.Close(events)
 	requireValue(unix.InotifyAddWatch(events, directory, unix.IN_CREATE))
-	requireValue(newClient(t, cluster, client.Options{}).VerifyRound(t.Context(), header, client.ExportOptions{})).Close()
+	requireValue(newClient(t, cluster, client.Options{}).Transcripts().VerifyRound(t.Context(), header, client.ExportOptions{})).Close()
 	if _, err := unix.Read(events, make([]byte, 4096)); !errors.Is(err, unix.EAGAIN) {
 		t.Errorf("a file got a name in TMPDIR, which a kill would leave there: reading the events returned %v", err)
 	}

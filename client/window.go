@@ -3,6 +3,8 @@ package client
 import (
 	"sync"
 	"time"
+
+	"petrel.example/petrel/internal/fetch"
 )
 
 const (
@@ -32,7 +34,8 @@ type batchWindow struct {
 // before its label has minRoundSize submissions.
 func newBatchWindow(minRoundSize, maxSize int) *batchWindow {
 	minSize := 1 + minRoundSize/batchSize
-	w := &batchWindow{size: minSize + 1, minSize: minSize, maxSize: max(maxSize, minWindowSize+2*minRoundSize/batchSize), requestSize: batchSize}
+	w := &batchWindow{size: minSize + 1, minSize: minSize,
+		maxSize: max(maxSize, minWindowSize+2*minRoundSize/batchSize), requestSize: batchSize}
 	w.hasChanged.L = &w.mutex
 	return w
 }
@@ -68,12 +71,14 @@ func (w *batchWindow) recordRequest(submissionCount int, latency time.Duration, 
 	switch {
 	case latency > congestedLatency:
 		w.size, w.isFast = max(w.size/2, w.minSize), false
-		w.requestSize = min(w.requestSize, max(int(time.Duration(submissionCount)*maxAnswerLatency/latency), minRequestSize))
+		w.requestSize = min(w.requestSize,
+			max(int(time.Duration(submissionCount)*maxAnswerLatency/latency), minRequestSize))
 	case isAccepted && latency < maxAnswerLatency && w.requestSize < batchSize:
 		w.requestSize = min(w.requestSize+submissionCount/2, batchSize)
-	case isAccepted && (err != nil || latency < targetBatchLatency || (latency < maxAnswerLatency && w.size < minWindowSize)):
+	case isAccepted && (err != nil || latency < targetBatchLatency ||
+		(latency < maxAnswerLatency && w.size < minWindowSize)):
 		w.size, w.isFast = min(w.size+1, w.maxSize), latency < targetBatchLatency && submissionCount == batchSize
-	case w.size > max(minWindowSize, w.minSize) && !isOperatorFault(err):
+	case w.size > max(minWindowSize, w.minSize) && !fetch.IsOperatorFault(err):
 		w.size--
 	}
 }

@@ -39,7 +39,7 @@ func compareLocationVerdicts(t *testing.T, network *protocol.Network, files fste
 	}
 	_, expected := verify.Transcript(t.Context(), network, files)
 	for _, location := range []string{directory, server.URL} {
-		transcript, err := client.New(network, client.Options{}).VerifyLocation(t.Context(), location, client.ExportOptions{})
+		transcript, err := client.New(network, client.Options{}).Transcripts().VerifyLocation(t.Context(), location, client.ExportOptions{})
 		if err == nil {
 			transcript.Close()
 		}

@@ -39,7 +39,7 @@ func (c *Cluster) VerifyTranscript(operator int, round uint64) {
 	c.WaitForRound(operator, round)
 	ctx, directory := c.NewContext(), c.T.TempDir()
 	c.WaitUntil(func() error {
-		_, err := c.Client.ExportURL(ctx, c.FormatURL(operator, "/v1/rounds/%d/transcript", round), directory, client.ExportOptions{})
+		_, err := c.Client.Transcripts().ExportURL(ctx, c.FormatURL(operator, "/v1/rounds/%d/transcript", round), directory, client.ExportOptions{})
 		return err
 	})
 	_, err := verify.Transcript(ctx, c.Network, os.DirFS(directory))

@@ -61,7 +61,7 @@ func TestLostReceiptBecomesEvidenceAndHaltsNothing(t *testing.T) {
 		}
 		return nil
 	})
-	items, err := c.Client.ExportEvidence(c.NewContext(), c.FormatURL(1, "/v1/evidence"), t.TempDir())
+	items, err := c.Client.Transcripts().ExportEvidence(c.NewContext(), c.FormatURL(1, "/v1/evidence"), t.TempDir())
 	c.RequireSuccess(err)
 	c.RequireSuccess(verify.Evidence(t.Context(), c.Network, items[0], nil))
 	evidence, err := roundrecord.DecodeEvidence(items[0])

@@ -166,7 +166,7 @@ func (a *Auditor) verifyPublishedRound(ctx context.Context, source *client.Clien
 	defer cancel(nil)
 	options, start := a.Export, time.Now()
 	options.OnRejection = cancel
-	transcript, err := source.VerifyRound(ctx, round.Header, options)
+	transcript, err := source.Transcripts().VerifyRound(ctx, round.Header, options)
 	if source.IsPruned(err) {
 		err = fmt.Errorf("round %d: %w: %w", number, ErrPruned, err)
 	}
@@ -180,7 +180,7 @@ func (a *Auditor) verifyPublishedRound(ctx context.Context, source *client.Clien
 // verifyLocation expects source's transcript of round number, or of any round if that is 0.
 func (a *Auditor) verifyLocation(ctx context.Context, source *client.Client, location string, number uint64) error {
 	start := time.Now()
-	transcript, err := source.VerifyLocation(ctx, location, a.Export)
+	transcript, err := source.Transcripts().VerifyLocation(ctx, location, a.Export)
 	if err != nil {
 		return fmt.Errorf("%s: %w", location, checkMarkerRound(err, number))
 	}

@@ -31,7 +31,7 @@ func VerifyEvidence(ctx context.Context, source *client.Client, location string,
 		})
 	}
 	if wire.IsURL(location) {
-		return source.ReadEvidence(ctx, location, verifyItems)
+		return source.Transcripts().ReadEvidence(ctx, location, verifyItems)
 	}
 	text, err := textfile.ReadFile(location, maxEvidenceFileSize)
 	if err != nil {
@@ -48,7 +48,7 @@ func VerifyEvidence(ctx context.Context, source *client.Client, location string,
 		return fmt.Errorf("%w: %s holds neither a fork report nor an operator's evidence: %w", ErrEvidenceFile, location, err)
 	}
 	return verifyEach(items, handleEvidence, func(evidence protocol.Evidence) (protocol.Evidence, error) {
-		return evidence, source.VerifySavedEvidence(ctx, evidence, filepath.Dir(location))
+		return evidence, source.Transcripts().VerifySavedEvidence(ctx, evidence, filepath.Dir(location))
 	})
 }
 

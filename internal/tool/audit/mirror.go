@@ -198,7 +198,7 @@ func (r *mirrorRun) openSuccessor(ctx context.Context, source *client.Client) (s
 // copyRound downloads the round of header into the subdirectory stagingName, and then adds it with one rename.
 func (r *mirrorRun) copyRound(ctx context.Context, source *client.Client, header protocol.Header, directory *mirrorDirectory, stagingName string) error {
 	staging := filepath.Join(directory.path, stagingName)
-	report, err := source.ExportVerified(ctx, header, staging, client.ExportOptions{OnRejection: r.recordRejection})
+	report, err := source.Transcripts().ExportVerified(ctx, header, staging, client.ExportOptions{OnRejection: r.recordRejection})
 	if err == nil {
 		defer os.RemoveAll(staging)
 		err = directory.installRound(header.Round, staging)

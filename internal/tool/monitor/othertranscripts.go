@@ -47,7 +47,7 @@ func (m *Monitor) verifyOtherTranscripts(ctx context.Context, n *followedNetwork
 	}
 	attemptContext, cancel := context.WithTimeout(ctx, getAttemptTimeout(a.report.Header)*time.Duration(n.client.Network().OperatorCount()))
 	defer cancel()
-	a.rejections, err = n.client.VerifyOtherTranscripts(attemptContext, a.report)
+	a.rejections, err = n.client.Transcripts().VerifyOtherTranscripts(attemptContext, a.report)
 	if m.stopAtFork(err); errors.Is(err, context.DeadlineExceeded) {
 		err = nil // The round itself is verified.
 	}

@@ -193,7 +193,7 @@ func verifyAtOperators(ctx context.Context, source *client.Client, header protoc
 	if a.queue != prunedQueue {
 		options.OnPruned = func() { deferAttempt(errDeferred) }
 	}
-	transcript, err := source.VerifyRound(ctx, header.Header, options)
+	transcript, err := source.Transcripts().VerifyRound(ctx, header.Header, options)
 	if err == nil {
 		transcript.Close()
 		return transcript.Report, nil
@@ -212,7 +212,7 @@ func (m *Monitor) verifyAtMirror(ctx context.Context, source *client.Client, hea
 	if errors.Is(err, client.ErrUnreachable) {
 		return nil, err
 	}
-	transcript, err := source.VerifyLocation(ctx, wire.FormatRoundLocation(mirror, header.Round), client.ExportOptions{})
+	transcript, err := source.Transcripts().VerifyLocation(ctx, wire.FormatRoundLocation(mirror, header.Round), client.ExportOptions{})
 	if err != nil {
 		return nil, err
 	}

@@ -1,0 +1,10 @@
+//go:build !linux
+
+package download
+
+import (
+	"errors"
+	"os"
+)
+
+func createUnnamedFile(string) (*os.File, error) { return nil, errors.ErrUnsupported }

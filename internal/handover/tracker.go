@@ -1,0 +1,60 @@
+// Package handover keeps a client's view of a network current, and follows the chain of networks in both
+// directions. It accepts an amendment, a successor or a predecessor only with a proof.
+package handover
+
+import (
+	"net/http"
+	"sync"
+	"sync/atomic"
+
+	"petrel.example/petrel/internal/failover"
+	"petrel.example/petrel/internal/netview"
+	"petrel.example/petrel/protocol"
+)
+
+// Options has the meaning of the fields of client.Options.
+type Options struct {
+	failover.Options
+	HTTPClient *http.Client
+	Successors []*protocol.Network
+	Mirror     string
+}
+
+// Tracker follows the amendments of one network, and opens the trackers of its successor and
+// predecessors. It is safe for concurrent use.
+type Tracker struct {
+	View       *netview.View
+	Roster     *failover.Roster
+	Clock      *Clock
+	Mirror     *Mirror
+	HTTPClient *http.Client
+
+	network *protocol.Network
+	options Options
+
+	lastRefresh    atomic.Pointer[refreshResult]
+	refreshMutex   sync.Mutex
+	successors     sync.Map // From network ID to *Tracker.
+	predecessors   sync.Map // From network ID to *Tracker.
+	predecessorIDs atomic.Pointer[[]protocol.Hash]
+	// confirmingTracker is that of the predecessor if the network file is from a mirror.
+	confirmingTracker atomic.Pointer[Tracker]
+}
+
+// New returns a tracker of network. It sends nothing.
+func New(network *protocol.Network, options Options) *Tracker {
+	view := netview.New(network)
+	roster := failover.NewRoster(view, options.HTTPClient, options.Options)
+	return &Tracker{
+		View:       view,
+		Roster:     roster,
+		Clock:      &Clock{network, view, roster},
+		Mirror:     &Mirror{Root: options.Mirror, network: network, httpClient: options.HTTPClient},
+		HTTPClient: options.HTTPClient,
+		network:    network,
+		options:    options,
+	}
+}
+
+// HasRefreshed reports whether the tracker has tried to learn the amendments.
+func (t *Tracker) HasRefreshed() bool { return t.lastRefresh.Load() != nil }

@@ -1,0 +1,93 @@
+package netview
+
+import (
+	"fmt"
+	"sync"
+
+	"petrel.example/petrel/protocol"
+)
+
+const (
+	// maxLoggedRounds bounds a HeaderLog to about 40 MB, or 15 months of ten-minute rounds.
+	maxLoggedRounds = 1 << 16
+)
+
+// ForkError holds two quorum-signed headers that cannot be in one chain: they
+// differ for one round, or Second does not name First as its predecessor. The
+// network has left its fault model. Stop paying out, and keep both as evidence.
+type ForkError struct {
+	First, Second protocol.SignedHeader
+}
+
+// Error names both headers.
+func (e *ForkError) Error() string {
+	return fmt.Sprintf("fork: header %s of round %d conflicts with header %s of round %d, and a quorum signed each",
+		e.Second.HeaderHash, e.Second.Round, e.First.HeaderHash, e.First.Round)
+}
+
+// CheckHeaderLink returns a *ForkError unless next, the verified header of the
+// round after previous, names previous as its predecessor.
+func CheckHeaderLink(previous, next protocol.SignedHeader) error {
+	if next.Previous != previous.HeaderHash {
+		return &ForkError{previous, next}
+	}
+	return nil
+}
+
+// CheckHeadersEqual returns a *ForkError if two verified headers of one round differ.
+func CheckHeadersEqual(first, second protocol.SignedHeader) error {
+	if first.HeaderHash != second.HeaderHash {
+		return &ForkError{first, second}
+	}
+	return nil
+}
+
+// HeaderLog holds the verified headers that a client has seen, from any response,
+// so that it never acts on two histories. It is safe for concurrent use.
+type HeaderLog struct {
+	mutex   sync.Mutex
+	headers map[uint64]protocol.SignedHeader // By round modulo maxLoggedRounds.
+	latest  protocol.Header
+	fork    error // The first *ForkError. It is never cleared.
+}
+
+func (l *HeaderLog) AddHeader(header protocol.SignedHeader) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for _, round := range []uint64{header.Round, header.Round - 1, header.Round + 1} {
+		switch known, isKnown := l.headers[round%maxLoggedRounds]; {
+		case l.fork != nil || !isKnown || known.Round != round:
+		case round < header.Round:
+			l.fork = CheckHeaderLink(known, header)
+		case round > header.Round:
+			l.fork = CheckHeaderLink(header, known)
+		default:
+			l.fork = CheckHeadersEqual(known, header)
+		}
+	}
+	if l.headers[header.Round%maxLoggedRounds] = header; header.Round > l.latest.Round {
+		l.latest = header.Header
+	}
+}
+
+func (l *HeaderLog) GetHeader(round uint64) (header protocol.SignedHeader, isLogged bool) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	header, isLogged = l.headers[round%maxLoggedRounds]
+	return header, isLogged && header.Round == round
+}
+
+func (l *HeaderLog) GetFork() error {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.fork
+}
+
+// GetLatestHeader returns the zero header if the log is empty.
+func (l *HeaderLog) GetLatestHeader() protocol.Header {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.latest
+}
+
+func (l *HeaderLog) GetLatestRound() uint64 { return l.GetLatestHeader().Round }
