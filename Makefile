@@ -10,7 +10,7 @@ NODE_MODULES := $(SDK)/node_modules/.package-lock.json
 CLUSTER_PACKAGES := ./cmd/petrel ./examples/... ./internal/testing/byzantinetest ./internal/testing/opstest ./internal/testing/faulttest
 # No test of these packages depends on real time, so they may run at any priority. The slowest come first.
 SIMULATION_PACKAGE := ./internal/testing/simulation
-COMPUTE_PACKAGES := ./verify ./internal/crypto/... ./internal/machine/... ./internal/roundrecord ./protocol
+COMPUTE_PACKAGES := ./verify ./internal/crypto/... ./internal/format1/... ./internal/machine/... ./internal/roundrecord ./protocol
 SERVICE_PACKAGES = $(filter-out $(shell go list $(CLUSTER_PACKAGES) $(SIMULATION_PACKAGE) $(COMPUTE_PACKAGES)),$(shell go list ./...))
 # Tests with timeouts get about three cores for each running package.
 SERVICE_PARALLELISM := $(shell echo $$(( ($$(nproc 2>/dev/null || echo 1) + 2) / 3 )))
@@ -52,7 +52,7 @@ test-services: compile-tests
 # The second command tests the build that has only the portable kernel.
 test-compute:
 	$(VECTOR_ENV) go test $(TEST_FLAGS) $(COMPUTE_PACKAGES)
-	CGO_ENABLED=0 GOEXPERIMENT= go test $(TEST_FLAGS) ./verify ./internal/crypto/... ./internal/roundrecord ./protocol
+	CGO_ENABLED=0 GOEXPERIMENT= go test $(TEST_FLAGS) ./verify ./internal/crypto/... ./internal/format1/... ./internal/roundrecord ./protocol
 
 # The live heap of the simulation is small, so the default GOGC would collect constantly.
 test-simulation:

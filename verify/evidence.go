@@ -7,6 +7,7 @@ import (
 	"io"
 	"io/fs"
 
+	"petrel.example/petrel/internal/format1"
 	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/protocol"
 )
@@ -53,9 +54,9 @@ func checkEvidence(ctx context.Context, network *protocol.Network, encoded proto
 	case protocol.EvidenceInvalidBatch:
 		return confirmInvalidBatch(network, evidence.Batches[0].Header, files[0])
 	case protocol.EvidenceBadShuffle:
-		return confirmBadShuffleV1(ctx, network, evidence.Shuffle.Stage, files[0], files[1], files[2])
+		return format1.ConfirmBadShuffle(ctx, network, evidence.Shuffle.Stage, files[0], files[1], files[2])
 	case protocol.EvidenceBadShare:
-		return confirmBadShareV1(ctx, network, *evidence.Share, files[0], files[1])
+		return format1.ConfirmBadShare(ctx, network, *evidence.Share, files[0], files[1])
 	}
 	return nil
 }

@@ -1,12 +1,11 @@
 package roundrecord
 
 // The records in this file are those of transcript format 1, which is only verified.
+// Package format1 checks them.
 
 import (
 	"fmt"
 
-	"petrel.example/petrel/internal/crypto/decrypt"
-	"petrel.example/petrel/internal/crypto/wikstrom"
 	"petrel.example/petrel/internal/platform/canonical"
 	"petrel.example/petrel/protocol"
 )
@@ -134,19 +133,3 @@ func FormatProofFileV1(position int) string { return fmt.Sprintf("shuffle-%d-pro
 
 // FormatShareFileV1 returns the name of the decryption share of operator.
 func FormatShareFileV1(operator int) string { return fmt.Sprintf("share-%d.bin", operator) }
-
-// ProofStatement returns what the stage's shuffle proof binds.
-func (s StageV1) ProofStatement(networkID protocol.Hash) wikstrom.Statement {
-	return wikstrom.Statement{NetworkID: networkID, Round: s.Round, InputRoot: s.InputRoot, RowCount: s.RowCount,
-		Position: s.Position, Prover: s.Operator, InputHash: s.InputList, OutputHash: s.OutputList}
-}
-
-// DecryptionStatement returns what the proofs in a share of the stage's output bind.
-func (s StageV1) DecryptionStatement(networkID protocol.Hash) decrypt.Statement {
-	return NewShareV1(s, 0, protocol.Hash{}).ProofStatement(networkID)
-}
-
-// ProofStatement returns what the proofs in the share file bind.
-func (s ShareV1) ProofStatement(networkID protocol.Hash) decrypt.Statement {
-	return decrypt.Statement{NetworkID: networkID, Round: s.Round, InputRoot: s.InputRoot, RowCount: s.RowCount, ListHash: s.List}
-}

@@ -14,7 +14,7 @@ import (
 	"petrel.example/petrel/internal/crypto/elgamal"
 	"petrel.example/petrel/internal/crypto/fiatshamir"
 	"petrel.example/petrel/internal/crypto/group"
-	"petrel.example/petrel/internal/crypto/wikstrom"
+	"petrel.example/petrel/internal/format1/wikstrom"
 )
 
 // ShuffleResult is a complete shuffle of format 1.

@@ -8,7 +8,7 @@ import (
 	"petrel.example/petrel/internal/crypto/cryptotest"
 	"petrel.example/petrel/internal/crypto/elgamal"
 	"petrel.example/petrel/internal/crypto/group"
-	"petrel.example/petrel/internal/crypto/wikstrom"
+	"petrel.example/petrel/internal/format1/wikstrom"
 )
 
 // ShuffleCheat is a cheating prover and the verdicts on it.

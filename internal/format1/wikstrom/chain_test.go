@@ -14,7 +14,7 @@ import (
 	"petrel.example/petrel/internal/crypto/elgamal"
 	"petrel.example/petrel/internal/crypto/group"
 	"petrel.example/petrel/internal/crypto/prooftest"
-	"petrel.example/petrel/internal/crypto/wikstrom"
+	"petrel.example/petrel/internal/format1/wikstrom"
 )
 
 // runCascade shuffles input stageCount times, with cheats at their positions.

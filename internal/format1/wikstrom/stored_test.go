@@ -10,7 +10,7 @@ import (
 	"petrel.example/petrel/internal/crypto/cryptotest"
 	"petrel.example/petrel/internal/crypto/elgamal"
 	"petrel.example/petrel/internal/crypto/group"
-	"petrel.example/petrel/internal/crypto/wikstrom"
+	"petrel.example/petrel/internal/format1/wikstrom"
 )
 
 // The prover of Petrel 0.1.0 made the stored shuffle, which is one row longer than a chunk.
