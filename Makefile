@@ -9,7 +9,7 @@ NODE_MODULES := $(SDK)/node_modules/.package-lock.json
 # These packages start whole clusters, which starve each other, so they run one at a time.
 CLUSTER_PACKAGES := ./cmd/petrel ./examples/... ./internal/testing/byzantinetest ./internal/testing/opstest ./internal/testing/faulttest
 # No test of these packages depends on real time, so they may run at any priority. The slowest come first.
-SIMULATION_PACKAGE := ./internal/testing/simulation
+SIMULATION_PACKAGE := ./internal/testing/simulation ./internal/testing/simulator
 COMPUTE_PACKAGES := ./verify ./internal/crypto/... ./internal/format1/... ./internal/machine/... ./internal/roundrecord ./protocol
 SERVICE_PACKAGES = $(filter-out $(shell go list $(CLUSTER_PACKAGES) $(SIMULATION_PACKAGE) $(COMPUTE_PACKAGES)),$(shell go list ./...))
 # Tests with timeouts get about three cores for each running package.

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"petrel.example/petrel/internal/testing/knownbug"
+	"petrel.example/petrel/internal/testing/simulator"
 )
 
 // slowPlans exceed the maxFromCutoff of their family. One that meets it belongs in testdata/plans.jsonl.
@@ -20,11 +21,11 @@ func TestSlowPlansMeetTheirLimits(t *testing.T) {
 	const maxKnownScore = 1.2
 	var violations []error
 	for index, text := range slowPlans {
-		f := evaluatePlan(parsePlan(t, text))
-		if f.getScore() > maxKnownScore {
-			t.Errorf("slowPlans[%d] has score %.2f, expected at most %v: %v", index, f.getScore(), maxKnownScore, f.outcome)
-		} else if f.getScore() > 1 {
-			violations = append(violations, fmt.Errorf("slowPlans[%d] took %v, expected at most %v", index, f.fromCutoff, findFamily(f.Family).maxFromCutoff))
+		f := simulator.EvaluatePlan(parseJSON[simulator.Plan](t, text))
+		if f.GetScore() > maxKnownScore {
+			t.Errorf("slowPlans[%d] has score %.2f, expected at most %v: %v", index, f.GetScore(), maxKnownScore, f.Outcome)
+		} else if f.GetScore() > 1 {
+			violations = append(violations, fmt.Errorf("slowPlans[%d] took %v, expected at most %v", index, f.FromCutoff, simulator.FindFamily(f.Family).MaxFromCutoff))
 		}
 	}
 	knownbug.ExpectFailure(t, "loosened-tests", errors.Join(violations...))

@@ -1,0 +1,94 @@
+package simulation
+
+import (
+	"encoding/json"
+	"flag"
+	"fmt"
+	"os"
+	"strings"
+	"testing"
+
+	"petrel.example/petrel/internal/testing/simulator"
+)
+
+const (
+	foundPlansPath = "testdata/plans.jsonl"
+	// With -short, one of every shortPlanStride found plans runs.
+	shortPlanStride = 4
+)
+
+var replayedPlan = flag.String("plan", "",
+	"JSON text of the plan that TestReplayPlan runs, and from which TestSearch starts in its family")
+
+func parseJSON[Value any](t *testing.T, text string) (value Value) {
+	decoder := json.NewDecoder(strings.NewReader(text))
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(&value); err != nil {
+		t.Fatal(err)
+	}
+	return value
+}
+
+func readJSONLines[Value any](t *testing.T, path string) (values []Value) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for line := range strings.Lines(string(text)) {
+		values = append(values, parseJSON[Value](t, line))
+	}
+	return values
+}
+
+func expectPlanMeetsGoals(t *testing.T, plan simulator.Plan) {
+	t.Helper()
+	found := simulator.EvaluatePlan(plan)
+	t.Log(found.Outcome)
+	if found.GetScore() > 1 {
+		t.Errorf("the plan misses a goal of family %s", plan.Family)
+	}
+}
+
+func TestFoundPlans(t *testing.T) {
+	for index, plan := range readJSONLines[simulator.Plan](t, foundPlansPath) {
+		if testing.Short() && index%shortPlanStride != 0 {
+			continue
+		}
+		t.Run(fmt.Sprint("line ", index+1), func(t *testing.T) {
+			t.Parallel()
+			expectPlanMeetsGoals(t, plan)
+		})
+	}
+}
+
+func TestReplayPlan(t *testing.T) {
+	if *replayedPlan == "" {
+		t.Skip("needs -plan")
+	}
+	expectPlanMeetsGoals(t, parseJSON[simulator.Plan](t, *replayedPlan))
+}
+
+// scenario is a plan with a name. It has the goals of its family or, without one, the limit MaxFromCutoff.
+type scenario struct {
+	Name, Description string
+	MaxFromCutoff     simulator.Seconds
+	Plan              simulator.Plan
+}
+
+func TestScenarios(t *testing.T) {
+	for _, s := range readJSONLines[scenario](t, "testdata/scenarios.jsonl") {
+		t.Run(s.Name, func(t *testing.T) {
+			t.Parallel()
+			t.Log(s.Description)
+			if s.Plan.Family != "" {
+				expectPlanMeetsGoals(t, s.Plan)
+				return
+			}
+			outcome, limit := simulator.RunPlan(s.Plan), s.MaxFromCutoff.ToDuration()
+			t.Log(outcome)
+			if outcome.Err != nil || outcome.FromCutoff > limit || outcome.LeftOut != 0 {
+				t.Errorf("expected a round with every healthy operator within %v", limit)
+			}
+		})
+	}
+}

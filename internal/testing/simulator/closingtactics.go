@@ -1,0 +1,92 @@
+package simulator
+
+import (
+	"slices"
+
+	"petrel.example/petrel/internal/machine"
+	"petrel.example/petrel/internal/machine/agreement"
+	"petrel.example/petrel/internal/machine/intake"
+	"petrel.example/petrel/internal/machine/machinetest"
+	"petrel.example/petrel/internal/roundrecord"
+	"petrel.example/petrel/protocol"
+)
+
+// closingTactics is the part of a strategy that concerns closes. Each field is a set of victims.
+type closingTactics struct {
+	// withholdsClosesFrom get no close from the members' replicas.
+	withholdsClosesFrom machine.OperatorSet
+	// namesMissingBatchTo get closing tips that no operator can supply.
+	namesMissingBatchTo machine.OperatorSet
+	// completesClosesOf get all members' closes as soon as they send their own.
+	completesClosesOf machine.OperatorSet
+	// truthfulClosers are members, not victims: those that name no missing batch.
+	truthfulClosers machine.OperatorSet
+}
+
+func (c *coalition) drawClosingTactics() closingTactics {
+	drawVictims := func() machine.OperatorSet { return drawItem(c.world, 0, 0, allOperators, c.drawSubset(allOperators)) }
+	return closingTactics{drawVictims(), drawVictims(), drawVictims(), 0}
+}
+
+func (c *coalition) falsifyClosingTips(sender int, recipient *node, message agreement.Close) agreement.Close {
+	if c.namesMissingBatchTo.Contains(recipient.index) && !c.truthfulClosers.Contains(sender) {
+		message.Tips = []roundrecord.Tip{{Label: message.Round, Hash: protocol.Hash{1}}}
+	}
+	message.TipsSignature, message.RelayedTips = machinetest.Sign(sender, agreement.SignedTips{Tips: message.Tips}.Statement(message.Round)), nil
+	return message
+}
+
+// completeCloses answers the close of the honest sender with those of all members.
+func (c *coalition) completeCloses(sender *node, sent agreement.Close) {
+	if !(c.completesClosesOf | c.rewritesHistoryFor).Contains(sender.index) || len(sent.Signatures) == quorum {
+		return
+	}
+	message := agreement.Close{Round: sent.Round, Signatures: machinetest.SignAll(c.members, sent.Statement())}
+	for _, member := range c.listNodes(c.members) {
+		c.deliver(member, newSet(sender.index), 0, c.falsifyClosingTips(member.index, sender, message))
+	}
+}
+
+// deliverBatch gives only recipient a member's new batch of ids, without delay.
+func (c *coalition) deliverBatch(recipient *node, ids []protocol.SubmissionID) *batch {
+	source := c.drawMember().index
+	sent := c.appendBatch(intake.NewLane(ids[0].Label, source, c.random.Uint64()), source, ids)
+	recipient.skipHolderWait(sent)
+	recipient.process.scheduleResult(0, sent.newResult(source))
+	return sent
+}
+
+// skipHolderWait makes n ack sent at once, as among peers of release 0.3.0. The closing
+// tips must protect a receipt even then.
+func (n *node) skipHolderWait(sent *batch) {
+	p, message := n.process, intake.HeldTips{Tips: []roundrecord.Tip{roundrecord.NewTip(sent.Header)}}
+	p.scheduleStep(0, func() {
+		for peer := range (allOperators &^ newSet(n.index)).All() {
+			p.replica.HandleMessage(peer, message)
+		}
+	})
+}
+
+// requestAcks asks every honest operator for its acks of the batches of label that lack receipts.
+func (c *coalition) requestAcks(label uint64) {
+	var collections []intake.CollectionID
+	for _, known := range c.batches {
+		if known.Header.Label == label && !known.hasReceipts {
+			collections = append(collections, intake.CollectionID{Tip: roundrecord.NewTip(known.Header)})
+		}
+	}
+	slices.SortFunc(collections, func(a, b intake.CollectionID) int { return a.Tip.Compare(b.Tip) })
+	c.deliver(c.drawMember(), c.getHonest(), 0, intake.AckRequest{Collections: collections})
+}
+
+// schedulePrivateBatches collects single honest acks at the edges of each label's window.
+func (c *coalition) schedulePrivateBatches() {
+	for range c.random.IntN(2 * lastLabel) {
+		label := 1 + c.random.Uint64N(lastLabel)
+		delay, count := c.drawSubmissionTime(label), drawItem(c.world, 1, c.network.MinRoundSize)
+		c.schedule(delay, func() {
+			c.deliverBatch(drawItem(c.world, c.listNodes(c.getHonest())...), c.newSubmissionIDs(label, count))
+		})
+		c.schedule(delay+c.drawDuration(4*delta), func() { c.requestAcks(label) })
+	}
+}

@@ -1,0 +1,194 @@
+package simulator
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"petrel.example/petrel/internal/machine"
+	"petrel.example/petrel/internal/machine/cascade"
+	"petrel.example/petrel/internal/machine/liveness"
+	"petrel.example/petrel/internal/machine/machinetest"
+)
+
+// This file delays and alters the messages of the liars' replicas.
+
+const claimInterval = 150 * time.Millisecond
+
+// interceptMessage is a world.filterLink that replaces each message of a liar.
+func (l *liarTactics) interceptMessage(sender, recipient int, message machine.Message) (isDelivered bool) {
+	records, isRecords := message.(cascade.Records)
+	if isRecords {
+		l.learnRecords(records)
+	} else if status, isStatus := message.(cascade.Status); isStatus && status.FailedSources != l.failedSources[sender] {
+		l.failedSources[sender] = status.FailedSources
+		l.logf("operator %d has failed sources %09b", sender, status.FailedSources)
+	}
+	if l.findTactic("ignoreMessages", recipient, recipient, message.MessageKind()) != nil {
+		return false
+	} else if !l.members.Contains(sender) {
+		return true
+	}
+	kind, p := message.MessageKind(), l.getNode(sender).process
+	send := func(delay time.Duration, message machine.Message) {
+		transmit := func() { p.transmit(l.getNode(recipient), event{message: message}) }
+		if delay += l.findDelay("delayMessages", sender, recipient, kind) + l.findDelay("delayAgreement", sender, recipient, kind); delay > 0 {
+			l.schedule(delay, transmit)
+		} else {
+			transmit()
+		}
+	}
+	if status, isStatus := message.(cascade.Status); isStatus && status.Round > 0 {
+		l.statuses[sender] = status
+	}
+	if !isRecords {
+		send(0, l.falsifyMessage(sender, recipient, message))
+		return false
+	}
+	recordsByDelay := map[time.Duration][]cascade.Record{}
+	for _, record := range records.Records {
+		// A liar's tactics also apply where another liar relays its record.
+		if signer, subject := describeRecord(record); subject != "" || !l.members.Contains(record.Accusation.Accused) || !l.members.Contains(signer) {
+			if l.findTactic("equivocate", signer, recipient, subject) != nil {
+				record = signSecondRecord(record)
+			}
+			delay := l.findDelay("delayRecords", signer, recipient, subject)
+			if witness := l.findWitness(signer, subject); witness != nil && !l.members.Contains(recipient) && !l.isReleased[record.Stage.Stage] {
+				l.sendOnceCharged(signer, witness, func() {
+					l.isReleased[record.Stage.Stage] = true
+					send(delay, cascade.Records{Round: records.Round, Records: []cascade.Record{record}})
+				})
+				continue
+			}
+			recordsByDelay[delay] = append(recordsByDelay[delay], record)
+		}
+	}
+	for _, delay := range slices.Sorted(maps.Keys(recordsByDelay)) {
+		send(delay, cascade.Records{Round: records.Round, Records: recordsByDelay[delay]})
+	}
+	return false
+}
+
+// describeRecord returns an empty subject for an accusation.
+func describeRecord(record cascade.Record) (signer int, subject string) {
+	switch {
+	case record.Ring != nil:
+		return record.Ring.Signature.Operator, "ring"
+	case record.Stage != nil:
+		return record.Stage.Stage.Operator, "stage"
+	case record.Proof != nil:
+		return record.Proof.Operator, "proof"
+	case record.Share != nil:
+		return record.Share.Operator, "share"
+	case record.CheckShare != nil:
+		return record.CheckShare.Operator, "checkShare"
+	}
+	return record.Accusation.Signature.Operator, ""
+}
+
+// signSecondRecord returns a record for the same slot with another hash.
+func signSecondRecord(record cascade.Record) cascade.Record {
+	switch {
+	case record.Stage != nil:
+		stage := record.Stage.Stage
+		stage.OutputList[0]++
+		return signStage(stage)
+	case record.Proof != nil:
+		proof := *record.Proof
+		proof.Proof[0]++
+		return signProof(proof)
+	case record.Share != nil:
+		share := *record.Share
+		share.File[0]++
+		share.Signature = machinetest.Sign(share.Operator, share.Statement())
+		return cascade.Record{Share: &share}
+	}
+	share := *record.CheckShare
+	share.Plaintexts[0]++
+	share.Signature = machinetest.Sign(share.Operator, share.Statement())
+	return cascade.Record{CheckShare: &share}
+}
+
+func (l *liarTactics) learnRecords(message cascade.Records) {
+	if message.Round > l.round {
+		l.round, l.isKnown, l.records, l.stages, l.fileHashes = message.Round, map[cascade.Record]bool{}, nil, nil, nil
+	}
+	for _, record := range message.Records {
+		if message.Round < l.round || l.isKnown[record] {
+			continue
+		}
+		l.isKnown[record], l.records = true, append(l.records, record)
+		if accusation := record.Accusation; accusation != nil && !l.members.Contains(accusation.Signature.Operator) {
+			l.logf("operator %d accuses %d in epoch %d", accusation.Signature.Operator, accusation.Accused, accusation.Epoch)
+		} else if record.Stage != nil && !slices.Contains(l.stages, record.Stage.Stage) {
+			l.stages, l.fileHashes = append(l.stages, record.Stage.Stage), append(l.fileHashes, record.Stage.Stage.OutputList)
+		} else if proof := record.Proof; proof != nil && !slices.Contains(l.fileHashes, proof.Proof) {
+			l.fileHashes = append(l.fileHashes, proof.Proof, proof.Output.A, proof.Output.B)
+		}
+	}
+}
+
+// falsifyMessage changes the unsigned claims in a message of sender.
+func (l *liarTactics) falsifyMessage(sender, recipient int, message machine.Message) machine.Message {
+	claims := func(subject string) bool { return l.findTactic("falsifyStatus", sender, recipient, subject) != nil }
+	switch sent := message.(type) {
+	case cascade.Status:
+		return l.falsifyStatus(sender, sent, claims)
+	case cascade.ClockOffsets:
+		if claims("nearby") { // The leader then puts the liars next to each other on the ring.
+			return cascade.ClockOffsets{Offsets: slices.Repeat([]time.Duration{time.Second}, operatorCount)}
+		}
+	case liveness.Heartbeat:
+		if claims("hearsNobody") {
+			sent.Heard = 0
+		} else if claims("notHeard") {
+			sent.Heard.Remove(recipient)
+		}
+		return sent
+	}
+	return message
+}
+
+func (l *liarTactics) falsifyStatus(sender int, status cascade.Status, claims func(subject string) bool) cascade.Status {
+	if claims("slowProcessor") {
+		status.Speed = cascade.Speed{DecodeTime: time.Second, ReceiveTime: time.Second}
+	} else if claims("fastProcessor") {
+		status.Speed = cascade.Speed{DecodeTime: 1, ReceiveTime: 1}
+	}
+	if claims("failedSources") {
+		status.FailedSources = l.drawSubset(allOperators)
+	}
+	if status.Round != l.round || len(l.stages) == 0 {
+		return status
+	}
+	latest := l.stages[len(l.stages)-1]
+	if claims("complaint") && latest.Operator != sender {
+		status.Complaint = latest.ID()
+	}
+	// With alternatingFiles, each liar withdraws its claim before a download from it can fall behind.
+	isClaimant := int(l.now/claimInterval)%l.members.Len() == slices.Index(slices.Collect(l.members.All()), sender)
+	if claims("allFiles") || claims("alternatingFiles") && isClaimant {
+		status.Files, status.FileNames = slices.Clip(l.fileHashes), nil
+	} else if claims("noFiles") || claims("alternatingFiles") {
+		status.Files = nil
+	}
+	if claims("noRecords") {
+		status.RecordIDs = nil
+	}
+	status.ReadsEncryptedShares = !claims("plainShares")
+	if claims("noKeys") {
+		status.ShareKeys = nil
+	} else if claims("wrongKeys") {
+		status.ShareKeys = slices.Clone(status.ShareKeys)
+		for i := range status.ShareKeys {
+			status.ShareKeys[i].Key = [32]byte(l.newHash())
+		}
+	}
+	if claims("allShares") {
+		status.Requests = nil
+		for index := range latest.Position {
+			status.Requests = append(status.Requests, cascade.ShareRequest{Chain: latest.ID(), Slice: index})
+		}
+	}
+	return status
+}

@@ -1,0 +1,236 @@
+package simulator
+
+import (
+	"fmt"
+	"runtime/debug"
+	"time"
+
+	"petrel.example/petrel/internal/machine"
+	"petrel.example/petrel/protocol"
+)
+
+// lastLabel is the last label that clients use, and the last round with faults.
+const lastLabel = 4
+
+// faultModel is the class of faults in one seed.
+type faultModel string
+
+const (
+	// crashFaults is any number of crashes, pauses, partitions and clock jumps.
+	crashFaults faultModel = "crash faults"
+	// lostDisks adds up to four operators that come back with old or empty disks.
+	lostDisks faultModel = "lost disks"
+	// faultyMinority is any fault, undeclared rollbacks included, at four operators.
+	// The other five must publish before the faults end.
+	faultyMinority faultModel = "faulty minority"
+	// maliciousMinority makes some or all of those four malicious.
+	maliciousMinority faultModel = "malicious minority"
+	// maliciousWithDelays is beyond the fault model: four malicious operators, and honest
+	// messages that take several times Δ. A fork must end in a halt, not in a leak.
+	maliciousWithDelays faultModel = "malicious minority with delays"
+	// longAbsence brings operators back after 1 to 1,000 rounds, with slow or hostile catch-up.
+	longAbsence faultModel = "long absence"
+	// successiveLosses removes operators for good, and then replaces disks one at a time.
+	successiveLosses faultModel = "successive losses"
+)
+
+var faultModels = []faultModel{
+	crashFaults, maliciousMinority, lostDisks, maliciousMinority, crashFaults,
+	maliciousMinority, faultyMinority, maliciousMinority, lostDisks, maliciousWithDelays,
+	longAbsence, successiveLosses,
+}
+
+func getFaultModel(seed uint64) faultModel { return faultModels[seed%uint64(len(faultModels))] }
+
+// FaultModelCount consecutive seeds cover all classes of faults.
+var FaultModelCount = len(faultModels)
+
+// SeedResult is the outcome of RunSeed.
+type SeedResult struct {
+	Err      error  // The first violation.
+	Checksum uint32 // Of all writes and their times.
+	Duration time.Duration
+	Coverage Coverage
+}
+
+// RunSeed runs the whole simulation of seed.
+func RunSeed(seed uint64) SeedResult {
+	w := newWorld(seed)
+	w.runFaultModel(getFaultModel(seed))
+	result := SeedResult{Checksum: w.checksum, Duration: w.now, Coverage: w.measureCoverage()}
+	if w.err != nil {
+		result.Err = fmt.Errorf("seed %d (%s): %w", seed, getFaultModel(seed), w.err)
+	}
+	return result
+}
+
+func (w *world) runFaultModel(model faultModel) {
+	defer func() {
+		if cause := recover(); cause != nil {
+			w.failf("panic: %v\n%s", cause, debug.Stack())
+		}
+	}()
+	w.drawMinRoundSize()
+	w.configureFaults(model)
+	w.logf("malicious %09b, timely %09b, %+v", w.coalition.members, w.timely, w.coalition.strategy)
+	w.startNodes()
+	w.scheduleSubmissions(1 + w.random.IntN(28))
+	switch model {
+	case longAbsence:
+		w.runLongAbsence(w.drawAbsence())
+	case successiveLosses:
+		w.runSuccessiveLosses()
+	default:
+		w.runRandomFaults()
+	}
+}
+
+func (w *world) runRandomFaults() {
+	if w.timely != 0 && w.coalition.members != 0 && w.drawBool(30) {
+		w.scheduleClockStep()
+	}
+	if w.timely != 0 && w.drawBool(15) {
+		// Every timely operator is then needed for each step.
+		w.faults.repairs = append(w.faults.repairs, w.partition(w.faults.targets))
+	}
+	if w.coalition.members != 0 {
+		w.coalition.schedulePrivateBatches()
+	}
+	isAmended := w.drawBool(30)
+	if isAmended {
+		w.scheduleApprovals(drawItem(w, protocol.Amendment{FinalRound: lastLabel}, protocol.Amendment{MinRoundSize: drawItem(w, 1, 3, 8)}))
+	}
+	w.faults.scheduleFaults(w.random.IntN(12), lastLabel)
+	w.runUntil(w.getCutoff(lastLabel)+roundDuration/2, nil)
+	w.waitForPublication(w.timely, lastLabel+1)
+	// Status cannot know of liars or undetected rollbacks, and an amendment may end the network.
+	if w.coalition.members == 0 && !w.faults.hidesRollbacks && !isAmended && w.faults.permanentPercent > 0 {
+		w.faults.targets = 0
+		w.runFor(statusSettleTime)
+		w.checkMargin()
+	}
+	w.faults.stop()
+	w.waitForPublication(w.getHonest(), lastLabel+1)
+	if w.checker.hasForkEvidence {
+		w.runUntil(w.now+3*releaseDelay, nil)
+		w.checkHalted(w.getHonest())
+	}
+}
+
+func (w *world) checkHalted(operators machine.OperatorSet) {
+	for _, n := range w.listNodes(operators) {
+		if !n.getStatus().IsHalted {
+			w.failf("operator %d has not halted after a fork", n.index)
+		}
+	}
+}
+
+func (w *world) configureFaults(model faultModel) {
+	maxDelay := drawItem(w, 10*time.Millisecond, 50*time.Millisecond, maxTimelyDelay)
+	minority := w.drawOperators(allOperators, maxFaultCount)
+	if w.drawBool(50) {
+		// Consecutive operators lead consecutive views.
+		minority = (1<<maxFaultCount - 1) << w.random.IntN(quorum+1)
+	}
+	w.faults.stepPercent = drawItem(w, 0, 2, 10)
+	switch model {
+	case crashFaults:
+		w.faults.targets = allOperators
+		w.faults.permanentPercent = drawItem(w, 0, 0, 30)
+	case lostDisks:
+		w.faults.targets, w.faults.diskTargets = allOperators, minority
+		w.faults.permanentPercent, w.checker.ignoresUnusedAcks = drawItem(w, 0, 0, 30), true
+	case longAbsence:
+		w.coalition.members = drawItem(w, 0, minority, minority)
+	case successiveLosses:
+		w.network.RoundDuration, w.checker.ignoresUnusedAcks = drawItem(w, roundDuration, roundDuration, 4*roundDuration), true
+	case maliciousMinority:
+		w.coalition.members = drawItem(w, minority, w.drawSubset(minority))
+		w.coalition.drawStrategy()
+		fallthrough
+	case faultyMinority:
+		w.timely = allOperators &^ minority
+		w.faults.targets = minority &^ w.coalition.members
+		w.faults.diskTargets, w.faults.hidesRollbacks = w.faults.targets, w.drawBool(70)
+		w.faults.permanentPercent = drawItem(w, 0, 30)
+	case maliciousWithDelays:
+		w.coalition.members, w.checker.isForkAllowed = minority, true
+		w.coalition.strategy = strategy{leaderTactics: []leaderTactic{proposeTwoValues}, revealPercent: 100, assistsDecryption: true}
+		maxDelay = drawItem(w, 2*delta, 4*delta)
+	}
+	minDelay := drawItem(w, 0, maxDelay*3/4)
+	w.updateLinks(allOperators, allOperators, func(l *link) { l.delay = minDelay + w.drawDuration(maxDelay-minDelay) })
+	maxSkew := drawItem(w, 0, delta/5, delta)
+	for _, n := range w.nodes {
+		n.clockOffset = w.drawDuration(maxSkew) - maxSkew/2
+	}
+}
+
+// scheduleSubmissions sends count batches, many of them at the edges of their
+// label's window, and some of them twice. Some labels get few or none.
+func (w *world) scheduleSubmissions(count int) {
+	labels := make([]uint64, 2*lastLabel)
+	for index := range labels {
+		labels[index] = 1 + w.random.Uint64N(lastLabel)
+	}
+	for range count {
+		label := drawItem(w, labels...)
+		if w.coalition.members != 0 && w.drawBool(25) {
+			w.schedule(w.drawSubmissionTime(label), func() { w.coalition.submitForkedLane(label) })
+			continue
+		}
+		id := w.newSubmissionID(label)
+		for range drawItem(w, 1, 1, 2) {
+			w.schedule(w.drawSubmissionTime(label), func() { drawItem(w, w.nodes...).submit(id, w.newSubmissionID(label)) })
+		}
+	}
+}
+
+func (w *world) drawSubmissionTime(label uint64) time.Duration {
+	edge := drawItem(w, -w.drawDuration(roundDuration), 0, 0, roundDuration/2, roundDuration)
+	return w.getCutoff(label) + edge - delta + w.drawDuration(3*delta/2)
+}
+
+// scheduleApprovals has seven operators approve amendment in the first half of round 1.
+func (w *world) scheduleApprovals(amendment protocol.Amendment) {
+	amendment.Version, amendment.ExpiryRound = protocol.FormatVersion, lastLabel
+	for _, n := range w.listNodes(w.drawOperators(allOperators, 7)) {
+		p := n.process
+		p.scheduleStep(w.drawDuration(roundDuration/2), func() {
+			w.logf("operator %d approves an amendment: error %v", n.index, p.replica.ApproveAmendment(amendment))
+		})
+	}
+}
+
+// Coverage counts by name what a seed has exercised, so that a change which makes the seeds vacuous is noticed.
+type Coverage map[string]int
+
+func (w *world) measureCoverage() Coverage {
+	c := Coverage{"receipts": len(w.checker.receipts), "late receipts": 0, "rounds": len(w.checker.headers),
+		"view changes": 0, "accusations": w.checker.accused.Len(), "forks": 0,
+		"lost disks": w.checker.rolledBack.Len(), "margin checks": w.checker.marginCheckCount}
+	for _, id := range w.checker.receipts {
+		if w.checker.publishedIn[id] > id.Label {
+			c["late receipts"]++
+		}
+	}
+	for _, history := range w.checker.rounds {
+		c["view changes"] += int(min(history.lastView, 1))
+		c["forks"] += max(len(history.decidedValues)-1, 0)
+	}
+	return c
+}
+
+// drawMinRoundSize draws minimums around the size of a label. Some networks are from
+// release 0.1.0 or 0.2.0, and adopt the missing markers during the run.
+func (w *world) drawMinRoundSize() {
+	w.network.MinRoundSize = drawItem(w, 1, 1, 2, 3, 8)
+	if w.drawBool(20) {
+		w.network.CeremonyID = protocol.NewCeremonyID(protocol.Hash{}, drawItem(w, 0, protocol.MinSizeMarker))
+	}
+}
+
+// setGenesisMarker returns the option for a network that an earlier release has created.
+func setGenesisMarker(marker protocol.Marker) func(*protocol.Network) {
+	return func(network *protocol.Network) { network.CeremonyID = protocol.NewCeremonyID(protocol.Hash{}, marker) }
+}
