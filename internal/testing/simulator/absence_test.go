@@ -10,13 +10,14 @@ import (
 )
 
 func TestReturningOperatorNeitherDecryptsNorSignsRewrittenRounds(t *testing.T) {
+	t.Parallel()
 	for name, a := range map[string]absence{
 		"restart with a stalled download": {catchUpDelay: 3 * roundDuration},
 		"liars reach it first":            {isCutOff: true, headStart: 2 * releaseDelay, catchUpDelay: 3 * roundDuration},
 	} {
 		t.Run(name, func(t *testing.T) {
 			a.operators, a.roundCount = newSet(9), lastLabel+agreement.RetainedRoundCount
-			for seed := range uint64(4) {
+			for seed := range countSeeds(4) {
 				w := startScenario(t, seed)
 				w.coalition.members = firstLeaders
 				w.schedule(roundDuration-2*time.Second, func() { w.submitFullLabel(newSet(1)) })
@@ -31,6 +32,7 @@ func TestReturningOperatorNeitherDecryptsNorSignsRewrittenRounds(t *testing.T) {
 
 // The returning operator's own requests for headers are lost, so only its agreement messages reach honest peers.
 func TestMessageAboutForgottenRoundIsAnsweredWithHeader(t *testing.T) {
+	t.Parallel()
 	w := startScenario(t, 1)
 	repair := w.partition(newSet(9))
 	w.skipRounds(allOperators&^newSet(9), 2*agreement.RetainedRoundCount)

@@ -14,6 +14,7 @@ import (
 // Each of these tests breaks one assumption of the fault model, and asserts the promise regardless.
 
 func TestIsolatedOperatorAmongLiarsDecryptsNoSecondInputSet(t *testing.T) {
+	t.Parallel()
 	w, first, second := startScenario(t, 1, setLongBatchTimeout), newSet(9), newSet(1, 6, 7, 8)
 	w.offerTwoValues(first, second)
 	w.checker.isSecondHeaderAllowed = true
@@ -55,14 +56,17 @@ func runAbsentSigner(t *testing.T, lastMissedRound uint64, isCutOff bool) *world
 func TestReceiptIsHonouredIfOnlyHonestSignerMissesOneClose(t *testing.T) { runAbsentSigner(t, 1, true) }
 
 func TestReceiptIsHonouredIfOnlyHonestSignerMissesBothCloses(t *testing.T) {
+	t.Parallel()
 	runAbsentSigner(t, 2, false)
 }
 
 func TestReceiptIsHonouredIfOnlyHonestSignerIsCutOffAndMissesBothCloses(t *testing.T) {
+	t.Parallel()
 	knownbug.ExpectFailure(t, "receipt-with-one-honest-ack", runAbsentSigner(t, 2, true).takeViolation("P1: "))
 }
 
 func TestLiarsCannotEnlargeRoundBeyondTwiceMaximum(t *testing.T) {
+	t.Parallel()
 	const maxRoundSize = 100
 	w := startScenario(t, 1, func(network *protocol.Network) { network.MaxRoundSize = maxRoundSize })
 	w.coalition.members = firstLeaders
@@ -78,6 +82,7 @@ func TestLiarsCannotEnlargeRoundBeyondTwiceMaximum(t *testing.T) {
 }
 
 func TestWrongClockAtStartClosesNoRoundEarly(t *testing.T) {
+	t.Parallel()
 	w := startScenario(t, 1)
 	w.coalition.members, w.timely = firstLeaders, allOperators&^firstLeaders
 	w.stepClock(w.getNode(9), time.Hour, roundDuration, newSet(9))

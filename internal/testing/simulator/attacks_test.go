@@ -19,6 +19,7 @@ func startAttack(t *testing.T, seed uint64, attack strategy, minDelay, maxDelay 
 }
 
 func TestRoundFinishesAgainstFourMaliciousLeaders(t *testing.T) {
+	t.Parallel()
 	for name, tactics := range map[string][]leaderTactic{
 		"no proposal":                         {proposeNothing},
 		"two values":                          {proposeTwoValues},
@@ -31,7 +32,7 @@ func TestRoundFinishesAgainstFourMaliciousLeaders(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			for seed := range uint64(16) {
+			for seed := range countSeeds(16) {
 				w := startAttack(t, seed, strategy{leaderTactics: tactics}, time.Duration(seed%4)*maxTimelyDelay/3, maxTimelyDelay)
 				// One more input reaches only operator 1, so that the closing tips differ.
 				w.coalition.submitPrivately(w.getNode(1), 1)
@@ -45,15 +46,17 @@ func TestRoundFinishesAgainstFourMaliciousLeaders(t *testing.T) {
 }
 
 func TestEquivocationBecomesEvidence(t *testing.T) {
+	t.Parallel()
 	w := startAttack(t, 1, strategy{leaderTactics: []leaderTactic{proposeTwoValues}}, delta/2, delta/2)
 	w.waitForPublication(w.getHonest(), 1)
 	w.expect(w.checker.accused == firstLeaders, "operators %09b are accused, expected %09b", w.checker.accused, firstLeaders)
 }
 
 func TestForkWithSlowMessagesHaltsBeforeSecondDecryption(t *testing.T) {
+	t.Parallel()
 	attack := strategy{leaderTactics: []leaderTactic{proposeTwoValues}, revealPercent: 100, assistsDecryption: true, isSilent: true}
 	forkCount := 0
-	for seed := range uint64(16) {
+	for seed := range countSeeds(16) {
 		w := startAttack(t, seed, attack, 4*delta, 4*delta)
 		w.checker.isForkAllowed = true
 		w.runUntil(w.getCutoff(1)+6*releaseDelay, nil)

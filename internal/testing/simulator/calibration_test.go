@@ -17,6 +17,7 @@ var printPredictions = flag.Bool("print-predictions", false, "run TestPrediction
 
 // TestPredictions prints the model's times for cases that have been measured on real machines.
 func TestPredictions(t *testing.T) {
+	t.Parallel()
 	if !*printPredictions {
 		t.Skip("needs -print-predictions")
 	}

@@ -19,6 +19,7 @@ func newMixStrategy(tactics ...mixTactic) (attack strategy) {
 
 // The checker also fails a run with evidence against an honest operator.
 func TestFourLiarsGetNoHonestOperatorSkipped(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct {
 		attack      strategy
 		hasEvidence bool
@@ -61,6 +62,7 @@ func TestFourLiarsGetNoHonestOperatorSkipped(t *testing.T) {
 
 // TestFailureAtEachPhaseAndPosition logs the worst time of each kind of failure.
 func TestFailureAtEachPhaseAndPosition(t *testing.T) {
+	t.Parallel()
 	for name, injectFault := range map[string]func(*node){
 		"kill":                     (*node).crash,
 		"freeze":                   (*node).pause,
@@ -99,6 +101,7 @@ func TestFailureAtEachPhaseAndPosition(t *testing.T) {
 }
 
 func TestEvenlyOverloadedNetworkSkipsNobody(t *testing.T) {
+	t.Parallel()
 	w := startScenario(t, 1)
 	w.submitForReceipt(1)
 	w.applyToNodes(allOperators, func(n *node) { n.slowdown = 200 })
@@ -107,6 +110,7 @@ func TestEvenlyOverloadedNetworkSkipsNobody(t *testing.T) {
 }
 
 func TestExcludedOperatorReturnsWhenTheQuorumNeedsIt(t *testing.T) {
+	t.Parallel()
 	w := startScenario(t, 1)
 	w.submitForReceipt(1)
 	w.runUntil(w.getCutoff(1), nil)
@@ -124,6 +128,7 @@ func TestExcludedOperatorReturnsWhenTheQuorumNeedsIt(t *testing.T) {
 }
 
 func TestStragglerCostsOneWaitAndReturnsByItself(t *testing.T) {
+	t.Parallel()
 	w := startScenario(t, 1)
 	slow, others := w.getNode(6), allOperators&^newSet(6)
 	slow.slowdown = 150
@@ -142,6 +147,7 @@ func TestStragglerCostsOneWaitAndReturnsByItself(t *testing.T) {
 }
 
 func TestRingEntersEachRegionOnce(t *testing.T) {
+	t.Parallel()
 	w := startScenario(t, 1)
 	w.updateLinks(allOperators, allOperators, func(l *link) { l.delay = 100 * time.Millisecond })
 	for first := 1; first <= 3; first++ {

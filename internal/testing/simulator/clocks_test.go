@@ -8,6 +8,7 @@ import (
 )
 
 func TestClockStepConfirmedByFourLiarsClosesNoRound(t *testing.T) {
+	t.Parallel()
 	for _, audience := range []machine.OperatorSet{newSet(9), allOperators} {
 		for _, uptime := range []time.Duration{time.Second, 4 * time.Second} {
 			w := startScenario(t, 1)
@@ -23,6 +24,7 @@ func TestClockStepConfirmedByFourLiarsClosesNoRound(t *testing.T) {
 }
 
 func TestFourClocksBehindDelayNoRoundAfterRestartOrPause(t *testing.T) {
+	t.Parallel()
 	w := startScenario(t, 1)
 	w.coalition.members, w.coalition.clockShift = firstLeaders, -time.Hour
 	w.getNode(9).crash()
@@ -35,6 +37,7 @@ func TestFourClocksBehindDelayNoRoundAfterRestartOrPause(t *testing.T) {
 }
 
 func TestStepOfAllClocksIsFollowed(t *testing.T) {
+	t.Parallel()
 	for _, down := range []machine.OperatorSet{0, firstLeaders} {
 		w := startScenario(t, 1)
 		w.applyToNodes(down, (*node).crash)

@@ -48,6 +48,7 @@ func (w *world) measureDecision(operator int, round uint64) time.Duration {
 }
 
 func TestReceiptWithOneHonestAckIsInItsOwnRound(t *testing.T) {
+	t.Parallel()
 	for _, transferTime := range []time.Duration{0, 6 * time.Second} {
 		for _, isRestarted := range []bool{false, true} {
 			w := startScenario(t, 1, setLongBatchTimeout, setMinRoundSize)
@@ -68,6 +69,7 @@ func TestReceiptWithOneHonestAckIsInItsOwnRound(t *testing.T) {
 
 // Operator 9 never acks its own batch, which is the only cover of the batch that it does ack.
 func TestCountedBatchIsInEveryHonestSeal(t *testing.T) {
+	t.Parallel()
 	w := startScenario(t, 1, setLongBatchTimeout, setMinRoundSize)
 	w.runUntil(w.getCutoff(1)-delta, nil)
 	w.omitSeals(1, newSet(9))
@@ -81,6 +83,7 @@ func TestCountedBatchIsInEveryHonestSeal(t *testing.T) {
 // The clock of operator 1 is ahead, and the liars confirm it only to that operator. Its
 // seal must not precede the last ack of operator 9, whether or not it gets the liars' closes.
 func TestOperatorThatClosesEarlyDoesNotSealEarly(t *testing.T) {
+	t.Parallel()
 	for _, recipients := range []machine.OperatorSet{0, newSet(1)} {
 		w := startScenario(t, 1, setLongBatchTimeout)
 		w.getNode(1).crash()
@@ -111,6 +114,7 @@ func (w *world) watchAckTarget(signer int) *uint64 {
 }
 
 func TestOperatorGivesNoAckWhileItAbstains(t *testing.T) {
+	t.Parallel()
 	w := startScenario(t, 1)
 	w.applyToNodes(newSet(8, 9), (*node).crash)
 	w.getNode(9).wipeDisk()
@@ -124,6 +128,7 @@ func TestOperatorGivesNoAckWhileItAbstains(t *testing.T) {
 
 // Operator 9 gets no message about round 1 but its decision.
 func TestDecisionClosesRound(t *testing.T) {
+	t.Parallel()
 	w := startScenario(t, 1)
 	w.filterLink = func(_, recipient int, message machine.Message) bool {
 		_, isDecided := message.(agreement.Decided)
@@ -140,6 +145,7 @@ func TestDecisionClosesRound(t *testing.T) {
 // The liars claim to hold a long lane that ends in a receipt, and answer no request for it.
 // They also push every other batch of it, and may send duplicates, which suggest congestion.
 func TestLiarsDoNotStallFetchBeyondBatchTimeout(t *testing.T) {
+	t.Parallel()
 	runStalledFetch(t, false)
 	runStalledFetch(t, true)
 }
@@ -173,6 +179,7 @@ func runStalledFetch(t *testing.T, sendsDuplicates bool) {
 
 // Only operator 9 holds a batch that it has acked, and it fails as soon as it has sent its close.
 func TestNoCrashOrCutCostsBatchTimeout(t *testing.T) {
+	t.Parallel()
 	for name, injectFault := range map[string]func(*node){
 		"crash":          (*node).crash,
 		"pause":          (*node).pause,
@@ -201,6 +208,7 @@ func TestNoCrashOrCutCostsBatchTimeout(t *testing.T) {
 }
 
 func TestQueueOfSlowEntryDelaysNoSeal(t *testing.T) {
+	t.Parallel()
 	for _, entry := range []int{agreement.GetLeader(1, 0, operatorCount), 9} {
 		w := startScenario(t, 1, setMinRoundSize)
 		w.submitAt(1, -2*time.Second, testMinRoundSize)
@@ -213,6 +221,7 @@ func TestQueueOfSlowEntryDelaysNoSeal(t *testing.T) {
 }
 
 func TestLiarsThatNameMissingBatchAreReportedAndMeetDeadline(t *testing.T) {
+	t.Parallel()
 	const maxReleaseTime = 120 * time.Second
 	for tactic := range leaderTacticCount {
 		w := startScenario(t, uint64(tactic), setDefaultTimeouts)
@@ -246,6 +255,7 @@ func (w *world) skipTo(deadline time.Duration) {
 // Operator 9 is recovering when it answers the queries of its restarted peers, and a liar has
 // made it track round 2. The update that it sends on resuming is lost, long before that round opens.
 func TestEarlierAbstentionDoesNotEndWaitForClosingTips(t *testing.T) {
+	t.Parallel()
 	w, peers := startScenario(t, 1, setLongBatchTimeout), newSet(1, 2, 7, 8)
 	w.filterLink = func(_, recipient int, message machine.Message) bool {
 		_, isReply := message.(recovery.Reply)
@@ -271,6 +281,7 @@ func TestEarlierAbstentionDoesNotEndWaitForClosingTips(t *testing.T) {
 }
 
 func TestLongestMaliciousViewsMeetDecisionBound(t *testing.T) {
+	t.Parallel()
 	w := startScenario(t, 1, setDefaultTimeouts)
 	w.skipTo(w.getCutoff(1) - 5*time.Second)
 	w.coalition.members, w.timely = firstLeaders, allOperators&^firstLeaders

@@ -24,6 +24,7 @@ func (c *coalition) confirmViews(sender, recipient int, message machine.Message)
 
 // The liars shuffle honestly, so only their part in the decision can exclude them.
 func TestDelayersOfDecisionDoNotShuffle(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct {
 		victims         machine.OperatorSet // Of a missing batch that operator 5 names.
 		minDelayerCount int
@@ -76,6 +77,7 @@ func (c *coalition) sendClosingTip(member int, recipients machine.OperatorSet, d
 // Operator 1 gets the named batch just before it looks for delayers. The other honest operators then get new
 // closing tips, and seal a minute later. The liars follow each view request of operator 1, and accuse everybody.
 func TestReplacedClosingTipsExcludeNoHonestLeader(t *testing.T) {
+	t.Parallel()
 	const tipsTimeout = 6 * time.Second
 	liars := newSet(6, 7, 8, 9)
 	w, excluded := startDelayedRound(t, liars, func(*node, machine.Event) {})
@@ -102,6 +104,7 @@ func TestReplacedClosingTipsExcludeNoHonestLeader(t *testing.T) {
 
 // Views 0 and 1 fail before leaders are named. The leader of view 2 lets it decide as late as it can.
 func TestSlowestDecidingViewMeetsDecisionBound(t *testing.T) {
+	t.Parallel()
 	w, excluded := startDelayedRound(t, firstLeaders, func(n *node, event machine.Event) {
 		if event.Name == "sealed" && !n.isMalicious() {
 			n.coalition.leaderTactics = []leaderTactic{conflictBeforeCommit}

@@ -29,6 +29,7 @@ func (w *world) decideWithoutUninformed() (victim *node, snapshot disk) {
 }
 
 func TestDeclaredLossGivesNoSecondDecision(t *testing.T) {
+	t.Parallel()
 	for name, replaceDisk := range map[string]func(*node, disk){
 		"wiped":              func(n *node, _ disk) { n.wipeDisk() },
 		"copied or restored": func(n *node, snapshot disk) { n.replaceDisk(snapshot, true) },
@@ -53,6 +54,7 @@ func TestDeclaredLossGivesNoSecondDecision(t *testing.T) {
 }
 
 func TestInformedPeerRevealsUndeclaredRollback(t *testing.T) {
+	t.Parallel()
 	w := startScenario(t, 1)
 	victim, snapshot := w.decideWithoutUninformed()
 	// The only reachable witness has restarted, so it answers from its disk.
@@ -66,6 +68,7 @@ func TestInformedPeerRevealsUndeclaredRollback(t *testing.T) {
 }
 
 func TestUndetectedRollbackEndsInEvidenceAndHalt(t *testing.T) {
+	t.Parallel()
 	w := startScenario(t, 1)
 	w.checker.isForkAllowed, w.checker.isSecondHeaderAllowed = true, true
 	victim, snapshot := w.decideWithoutUninformed()
@@ -85,6 +88,7 @@ func TestUndetectedRollbackEndsInEvidenceAndHalt(t *testing.T) {
 }
 
 func TestAbstentionSurvivesRestartAndEndsWithLastPeer(t *testing.T) {
+	t.Parallel()
 	w := startScenario(t, 1)
 	victim, absent := w.getNode(victimIndex), w.getNode(9)
 	absent.crash()
@@ -106,6 +110,7 @@ func TestAbstentionSurvivesRestartAndEndsWithLastPeer(t *testing.T) {
 }
 
 func TestWipedOperatorSealsOnlyWithBatchesThatItHadAcked(t *testing.T) {
+	t.Parallel()
 	w := startScenario(t, 1)
 	victim := w.getNode(victimIndex)
 	repair := w.partition(uninformed)
@@ -132,6 +137,7 @@ func TestWipedOperatorSealsOnlyWithBatchesThatItHadAcked(t *testing.T) {
 // The entry holds its own ack and the victim's, and is paused until the victim votes again.
 // Three more acks would then complete a receipt that no seal of the other side covers.
 func TestForgottenAckCompletesNoReceipt(t *testing.T) {
+	t.Parallel()
 	w := startScenario(t, 1, setLongRounds)
 	w.checker.ignoresUnusedAcks = true
 	entry := w.getNode(1)
@@ -151,6 +157,7 @@ func TestForgottenAckCompletesNoReceipt(t *testing.T) {
 // The victim and the informed operators commit in round 1, and their commits are delayed.
 // The victim then hears five intact peers, which show their seals and no decision.
 func TestWipedOperatorCastsNoVoteInSealedRound(t *testing.T) {
+	t.Parallel()
 	w := startScenario(t, 1, setLongRounds)
 	w.runUntil(w.getCutoff(1)-4*time.Second, nil)
 	repair := w.partition(uninformed)

@@ -44,6 +44,7 @@ func (c *coalition) deliverLanes(recipient *node, laneCount int) (tips []roundre
 const maxAckedLaneCount = 32
 
 func TestReceiptsOfManySmallLanesAreInTheirOwnRound(t *testing.T) {
+	t.Parallel()
 	w := startFetchScenario(t)
 	w.updateLinks(allOperators, allOperators, func(l *link) { l.delay = 300 * time.Millisecond })
 	w.coalition.repeatDuplicates()
@@ -56,6 +57,7 @@ func TestReceiptsOfManySmallLanesAreInTheirOwnRound(t *testing.T) {
 // The liars put batches into the seal of operator 9 that are under no honest closing tip. They
 // sign no seal themselves, so every value needs that one.
 func TestLiarsDoNotStallFetchOfHonestSeal(t *testing.T) {
+	t.Parallel()
 	for name, deliverBatches := range map[string]func(*world) []roundrecord.Tip{
 		"small lanes and duplicates": func(w *world) []roundrecord.Tip {
 			w.coalition.repeatDuplicates()
@@ -87,6 +89,7 @@ func TestLiarsDoNotStallFetchOfHonestSeal(t *testing.T) {
 
 // The first leader is honest, and alone holds the thousands of lanes of one malicious seal.
 func TestSealWithThousandsOfTipsCostsNoView(t *testing.T) {
+	t.Parallel()
 	w := startFetchScenario(t)
 	w.coalition.members, w.coalition.strategy, w.timely, w.filterBatch = newSet(9), strategy{}, newSet(1, 2, 3, 4, 5), nil
 	w.updateLinks(allOperators, allOperators, func(l *link) { l.delay = 100 * time.Millisecond })

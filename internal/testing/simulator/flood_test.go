@@ -65,6 +65,7 @@ func runFlood(w *world, megabits float64, usesGossip bool) time.Duration {
 }
 
 func TestFloodOfBatchesMeetsDeadline(t *testing.T) {
+	skipIfShort(t)
 	t.Parallel()
 	w := startReferenceScenario(t, *firstSeed+1, setDefaultTimeouts)
 	t.Logf("the wait for publication ended %v after cutoff", runFlood(w, *floodMegabits, *floodGossips))

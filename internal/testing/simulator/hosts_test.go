@@ -45,6 +45,7 @@ func (w *world) bootUndeclaredSnapshot(snapshotOffset time.Duration) {
 }
 
 func TestBootedSnapshotWaitsForTheInformedOperators(t *testing.T) {
+	t.Parallel()
 	for _, snapshotOffset := range []time.Duration{-5 * time.Second, 10 * time.Second} {
 		w := startScenarioOnHosts(t, 1)
 		w.bootUndeclaredSnapshot(snapshotOffset)
@@ -56,8 +57,9 @@ func TestBootedSnapshotWaitsForTheInformedOperators(t *testing.T) {
 
 // Each seed starts the outage in another phase of the checkpoint interval.
 func TestOnlySnapshotsWithinSecondsOfAnOutagePass(t *testing.T) {
+	t.Parallel()
 	for _, snapshotOffset := range []time.Duration{-2500 * time.Millisecond, 3500 * time.Millisecond} {
-		for seed := range uint64(8) {
+		for seed := range countSeeds(8) {
 			w := startScenarioOnHosts(t, seed)
 			w.runFor(time.Duration(seed) * 250 * time.Millisecond)
 			w.bootUndeclaredSnapshot(snapshotOffset)
@@ -67,6 +69,7 @@ func TestOnlySnapshotsWithinSecondsOfAnOutagePass(t *testing.T) {
 }
 
 func TestSnapshotFromBeforeARecoveryIsExposed(t *testing.T) {
+	t.Parallel()
 	w := startScenarioOnHosts(t, 1)
 	victim := w.getNode(victimIndex)
 	snapshot := victim.disk.clone()
@@ -87,7 +90,8 @@ func TestSnapshotFromBeforeARecoveryIsExposed(t *testing.T) {
 
 // The other signers stop before they have stored any sign of the victim's ack.
 func TestBootedSnapshotFetchesTheBatchesThatItHadAcked(t *testing.T) {
-	for seed := range uint64(5) {
+	t.Parallel()
+	for seed := range countSeeds(5) {
 		w := startScenarioOnHosts(t, seed)
 		w.applyToNodes(uninformed, (*node).crash)
 		w.runFor(10 * time.Second)
@@ -105,6 +109,7 @@ func TestBootedSnapshotFetchesTheBatchesThatItHadAcked(t *testing.T) {
 }
 
 func TestSnapshotFromTheMomentOfAnOutageForksNoRound(t *testing.T) {
+	t.Parallel()
 	w := startScenarioOnHosts(t, 1)
 	w.checker.isForkAllowed, w.checker.isSecondHeaderAllowed = true, true
 	w.bootUndeclaredSnapshot(0)
@@ -116,7 +121,8 @@ func TestSnapshotFromTheMomentOfAnOutageForksNoRound(t *testing.T) {
 }
 
 func TestRebootsOfFourOperatorsDelayNoRoundAndShowNoLoss(t *testing.T) {
-	for seed := range uint64(20) {
+	t.Parallel()
+	for seed := range countSeeds(20) {
 		w := startScenarioOnHosts(t, seed)
 		for range 4 {
 			stopped := w.drawOperators(allOperators, 4)
@@ -133,6 +139,7 @@ func TestRebootsOfFourOperatorsDelayNoRoundAndShowNoLoss(t *testing.T) {
 }
 
 func TestRebootedOperatorFormsAQuorumWithThePeersThatItHadLacked(t *testing.T) {
+	t.Parallel()
 	w := startScenarioOnHosts(t, 1)
 	w.applyToNodes(uninformed, (*node).crash)
 	w.waitForPublication(informed|newSet(victimIndex), 1)
@@ -153,8 +160,9 @@ func TestRebootedOperatorFormsAQuorumWithThePeersThatItHadLacked(t *testing.T) {
 
 // Four operators are down at all times: one crashes at the moment at which another is ready again.
 func TestRebootsAtABareQuorumWaitForNoAbsentPeer(t *testing.T) {
+	t.Parallel()
 	const maxStartTime = 15 * time.Second
-	for seed := range uint64(20) {
+	for seed := range countSeeds(20) {
 		w := startScenarioOnHosts(t, seed)
 		stopped := w.drawOperators(allOperators, 4)
 		w.applyToNodes(stopped, (*node).crash)
@@ -190,6 +198,7 @@ func (w *world) loseDisks(absentCount int) {
 }
 
 func TestAcceptedLossResumesTheNetwork(t *testing.T) {
+	t.Parallel()
 	for absentCount := range 4 {
 		w := startScenarioOnHosts(t, 1)
 		w.loseDisks(absentCount)
@@ -204,6 +213,7 @@ func TestAcceptedLossResumesTheNetwork(t *testing.T) {
 }
 
 func TestRoundsContinueAfterFiveLostDisks(t *testing.T) {
+	t.Parallel()
 	w := startScenarioOnHosts(t, 1)
 	w.loseDisks(0)
 	var violation error

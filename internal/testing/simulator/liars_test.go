@@ -150,6 +150,7 @@ func (l *slowLiars) observeStage(stage roundrecord.Stage) {
 }
 
 func TestStressSlowLiars(t *testing.T) {
+	t.Parallel()
 	// A released stage travels in the answer to the next Status.
 	const recordRelayTime = 700 * time.Millisecond
 	// These are the cascade's step and budget on the modelled cluster, rounded down.

@@ -12,6 +12,7 @@ import (
 func setLongRounds(network *protocol.Network) { network.RoundDuration = 10 * roundDuration }
 
 func TestRestoresWithOneOperatorGoneKeepNetworkPublishing(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct{ restored, crashed machine.OperatorSet }{
 		"four restores in turn":         {restored: newSet(1, 2, 3, 4)},
 		"one restore and three crashes": {restored: newSet(1), crashed: newSet(6, 7, 8)},
@@ -29,6 +30,7 @@ func TestRestoresWithOneOperatorGoneKeepNetworkPublishing(t *testing.T) {
 }
 
 func TestMarginOmitsOperatorThatCannotFinishRound(t *testing.T) {
+	t.Parallel()
 	for expected, injectFault := range map[liveness.Cause]func(*node){
 		"disk_full":                   func(n *node) { n.process.replica.SetImpairment("disk_full") },
 		liveness.CauseWrongClock:      func(n *node) { n.clockOffset = -time.Hour },
@@ -58,6 +60,7 @@ func TestMarginOmitsOperatorThatCannotFinishRound(t *testing.T) {
 }
 
 func TestMarginOmitsSlowOperatorUntilItRecovers(t *testing.T) {
+	t.Parallel()
 	for name, injectFault := range map[string]func(*node) (repair func()){
 		"processor": func(n *node) func() {
 			n.slowdown = 1000
@@ -92,6 +95,7 @@ func TestMarginOmitsSlowOperatorUntilItRecovers(t *testing.T) {
 }
 
 func TestOperatorThatSlowsDownDuringABacklogIsReported(t *testing.T) {
+	t.Parallel()
 	w := startScenario(t, 1)
 	w.applyToNodes(newSet(6, 7, 8, 9), (*node).crash) // Each round now waits for longer than roundDuration.
 	for second := range 6 * roundDuration / time.Second {
@@ -105,6 +109,7 @@ func TestOperatorThatSlowsDownDuringABacklogIsReported(t *testing.T) {
 }
 
 func TestOperatorThatIsTooSlowForABareQuorumIsReported(t *testing.T) {
+	t.Parallel()
 	w := startScenario(t, 1, setLongBatchTimeout)
 	w.applyToNodes(newSet(6, 7, 8, 9), (*node).crash)
 	w.getNode(5).slowdown = 100_000
@@ -114,6 +119,7 @@ func TestOperatorThatIsTooSlowForABareQuorumIsReported(t *testing.T) {
 
 // Operator 9 misses the probes of round 2, which must not make it slow once it is back.
 func TestMarginOmitsOnlyTheSlowLinkOfALoadedNetwork(t *testing.T) {
+	t.Parallel()
 	for megabits, expected := range map[float64]machine.OperatorSet{referenceMegabits: 0, 10: newSet(5)} {
 		w := startReferenceScenario(t, 1)
 		w.getNode(5).setLinkRate(megabits)

@@ -14,6 +14,7 @@ import (
 )
 
 func TestMarkerIsAdoptedWithoutTheNinthOperator(t *testing.T) {
+	t.Parallel()
 	w := newScenario(t, 1, setMinRoundSize, setGenesisMarker(protocol.MinSizeMarker))
 	w.getNode(9).crash()
 	w.waitForPublication(newSet(1), 1)
@@ -26,6 +27,7 @@ func TestMarkerIsAdoptedWithoutTheNinthOperator(t *testing.T) {
 }
 
 func TestOperatorsStopAtAdoptedUnknownMarker(t *testing.T) {
+	t.Parallel()
 	w := startScenario(t, 1)
 	amendment := (protocol.LastKnownMarker + 1).Amendment()
 	amendment.Approvals = machinetest.SignAll(newSet(6, 7, 8, 9), amendment.Statement())

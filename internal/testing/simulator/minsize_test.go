@@ -33,6 +33,7 @@ func (w *world) expectReceiptCount(expected int) {
 }
 
 func TestReserveHidesLateSubmissions(t *testing.T) {
+	t.Parallel()
 	w := startScenario(t, 1, setMinRoundSize, setGenesisMarker(protocol.MinSizeMarker))
 	w.submitAt(1, -time.Second, 20)
 	w.submitAt(1, 2*time.Second, 2)
@@ -41,6 +42,7 @@ func TestReserveHidesLateSubmissions(t *testing.T) {
 }
 
 func TestSmallLabelHasNoReceiptsAndExpiresOrJoinsNeighbour(t *testing.T) {
+	t.Parallel()
 	w := startScenario(t, 1, setMinRoundSize)
 	w.submitAt(1, -time.Second, 1)
 	w.submitAt(2, -time.Second, testMinRoundSize-2)
@@ -51,6 +53,7 @@ func TestSmallLabelHasNoReceiptsAndExpiresOrJoinsNeighbour(t *testing.T) {
 
 // The four that return lack the previous decision and its batches, and each is needed for the quorum.
 func TestOperatorsThatCaughtUpByHeadersPublishReserve(t *testing.T) {
+	t.Parallel()
 	w := startScenario(t, 1, setMinRoundSize, setGenesisMarker(protocol.MinSizeMarker))
 	w.usesCodec = true
 	returning := newSet(6, 7, 8, 9)
@@ -65,6 +68,7 @@ func TestOperatorsThatCaughtUpByHeadersPublishReserve(t *testing.T) {
 
 // One honest operator acks each label just before its window closes, and malicious leaders omit what they can.
 func TestSingleHonestAckIsHonouredAtMinimum(t *testing.T) {
+	t.Parallel()
 	const finalRound = 4
 	for seed := range uint64(9) {
 		w := startScenario(t, seed, setMinRoundSize)
@@ -80,6 +84,7 @@ func TestSingleHonestAckIsHonouredAtMinimum(t *testing.T) {
 }
 
 func TestUpgradeStartsThreeLabelsAfterAdoption(t *testing.T) {
+	t.Parallel()
 	w := startScenario(t, 1, setMinRoundSize, setGenesisMarker(0))
 	w.coalition.members, w.coalition.leaderTactics = firstLeaders, []leaderTactic{proposeFewestBatches}
 	w.submitAt(3, -time.Second, 1)
@@ -93,6 +98,7 @@ func TestUpgradeStartsThreeLabelsAfterAdoption(t *testing.T) {
 }
 
 func TestLateSubmissionWaitsForCover(t *testing.T) {
+	t.Parallel()
 	for _, nextCount := range []int{0, testMinRoundSize - 2, testMinRoundSize - 1} {
 		w := startScenario(t, 1, setMinRoundSize)
 		w.submitAt(1, -time.Second, 20)
@@ -112,6 +118,7 @@ func TestLateSubmissionWaitsForCover(t *testing.T) {
 }
 
 func TestLateCopiesGetReceiptsAndAreNoCover(t *testing.T) {
+	t.Parallel()
 	w := startScenario(t, 1, setMinRoundSize)
 	ids := w.newSubmissionIDs(1, testMinRoundSize)
 	w.getNode(1).submit(ids...)
@@ -124,6 +131,7 @@ func TestLateCopiesGetReceiptsAndAreNoCover(t *testing.T) {
 
 // The checker fails the run if a list is below the minimum of one of its labels, or a receipt is lost.
 func TestListReachesMinimumOfItsLabelAcrossChange(t *testing.T) {
+	t.Parallel()
 	const changedLabel, highMinimum = 1 + protocol.AmendmentDelay, 100
 	for _, minimums := range [][2]int{{1, highMinimum}, {highMinimum, 1}} {
 		// The counts are on time and late for the label before the change, and on time for the next.

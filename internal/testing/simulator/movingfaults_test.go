@@ -63,6 +63,7 @@ func TestShortPauseExcludesNoShuffler(t *testing.T) {
 
 // Each operator restarts when it begins its proof, unless another one is down or four are not ready.
 func TestRestartsInTurnMeetTheDeadline(t *testing.T) {
+	skipIfShort(t)
 	t.Parallel()
 	w, isOneDown := startScenario(t, 1), false
 	w.submitForReceipt(1)

@@ -9,6 +9,7 @@ import (
 )
 
 func TestOverdueRoundsShareOneReleaseWait(t *testing.T) {
+	t.Parallel()
 	const roundCount = 144
 	// Five operators recover for 30 s and wait 20 s. The empty rounds then publish one after another.
 	const maxCatchUpTime = 80 * time.Second
@@ -24,6 +25,7 @@ func TestOverdueRoundsShareOneReleaseWait(t *testing.T) {
 }
 
 func TestRestartWithManyUnpublishedDecisions(t *testing.T) {
+	t.Parallel()
 	const roundCount = 2 * agreement.TrackedRoundCount
 	w, returning := startScenario(t, 1), newSet(1, 2, 3, 4, 5, 6)
 	w.applyToNodes(allOperators, (*node).crash)
@@ -39,6 +41,7 @@ func TestRestartWithManyUnpublishedDecisions(t *testing.T) {
 // Two honest operators and the liars publish round 1 after the wait. The other three then
 // return, hear only the liars, and get seven confirmations of another input set.
 func TestRegionThatReturnsAmongLiarsDecryptsNoSecondInputSet(t *testing.T) {
+	t.Parallel()
 	first, second := newSet(1, 9), newSet(6, 7, 8)
 	w := startScenario(t, 1, setLongBatchTimeout)
 	w.applyToNodes(second, (*node).crash)

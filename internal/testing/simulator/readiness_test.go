@@ -10,6 +10,7 @@ import (
 )
 
 func TestOperatorIsNotReadyWhileItLacksMissedRounds(t *testing.T) {
+	t.Parallel()
 	for name, interrupt := range map[string]func(*node) (repair func()){
 		"pause": func(n *node) func() {
 			n.pause()
@@ -33,6 +34,7 @@ func TestOperatorIsNotReadyWhileItLacksMissedRounds(t *testing.T) {
 }
 
 func TestOnlyFullyConnectedQuorumIsReady(t *testing.T) {
+	t.Parallel()
 	w, connected := startScenario(t, 1), newSet(1, 2, 3, 6, 8)
 	for _, ends := range [][]int{{1, 4}, {2, 7}, {3, 4}, {3, 7}, {3, 9}, {5, 8}, {6, 9}} {
 		w.blockLinks(newSet(ends[0]), newSet(ends[1]))
@@ -46,6 +48,7 @@ func TestOnlyFullyConnectedQuorumIsReady(t *testing.T) {
 
 // Operator 6 gets the decision of lastRound while it has published nothing, so it cannot store that label yet.
 func TestDecidedBatchesAreFetchedAfterCatchUp(t *testing.T) {
+	t.Parallel()
 	const lastRound = 18
 	w, isLagging := startScenario(t, 1), true
 	w.applyToNodes(newSet(7, 8, 9), (*node).crash)

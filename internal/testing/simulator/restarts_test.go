@@ -31,6 +31,7 @@ func TestAlternatingRestartsDoNotBlockRelease(t *testing.T) {
 }
 
 func TestRestartsWithinReleaseDelayDoNotBlockRelease(t *testing.T) {
+	skipIfShort(t)
 	t.Parallel()
 	for _, lifetime := range []time.Duration{10 * time.Second, 17 * time.Second} {
 		knownbug.ExpectFailure(t, "alternating-restarts-block-release", runAlternatingRestarts(t, lifetime).takeViolation("no progress"))
@@ -89,7 +90,7 @@ func (w *world) checkOneInputSetReleased(round uint64) {
 func TestForkWithRestartsDecryptsNoSecondInputSet(t *testing.T) {
 	t.Parallel()
 	forkCount := 0
-	for offset := range max(*seedCount, 40) {
+	for offset := range countSeeds(40) {
 		w := startScenario(t, *firstSeed+offset, setLongBatchTimeout)
 		w.skipTo(w.getCutoff(1) - 2*releaseDelay)
 		first := w.drawOperators(allOperators&^firstLeaders, 1+w.random.IntN(2))
@@ -123,7 +124,7 @@ func TestForkWithRestartsDecryptsNoSecondInputSet(t *testing.T) {
 func TestEquivocatingLeaderWithRestartsDecryptsNoSecondInputSet(t *testing.T) {
 	t.Parallel()
 	attack := strategy{leaderTactics: []leaderTactic{proposeTwoValues}, revealPercent: 100, assistsDecryption: true, isSilent: true}
-	for offset := range max(*seedCount, 16) {
+	for offset := range countSeeds(16) {
 		w := startAttack(t, *firstSeed+offset, attack, 4*delta, 4*delta)
 		w.checker.isForkAllowed = true
 		w.applyToNodes(w.drawSubset(w.getHonest()), func(n *node) {
@@ -137,7 +138,7 @@ func TestEquivocatingLeaderWithRestartsDecryptsNoSecondInputSet(t *testing.T) {
 // The second side is down until the first has decrypted. Each of its processes then hears the liars first.
 func TestRestartingRegionAmongLiarsDecryptsNoSecondInputSet(t *testing.T) {
 	t.Parallel()
-	for offset := range max(*seedCount, 8) {
+	for offset := range countSeeds(8) {
 		w, first, second := startScenario(t, *firstSeed+offset, setLongBatchTimeout), newSet(1, 9), newSet(6, 7, 8)
 		w.skipTo(w.getCutoff(1) - releaseDelay)
 		w.applyToNodes(second, (*node).crash)
@@ -162,7 +163,7 @@ func TestRestartingRegionAmongLiarsDecryptsNoSecondInputSet(t *testing.T) {
 func TestForkWithShortLivedProcessesDecryptsNoSecondInputSet(t *testing.T) {
 	t.Parallel()
 	forkCount := 0
-	for offset := range max(*seedCount, 8) {
+	for offset := range countSeeds(8) {
 		w := startScenario(t, *firstSeed+offset, setLongBatchTimeout)
 		w.skipTo(w.getCutoff(1) - 2*releaseDelay)
 		first := w.drawOperators(allOperators&^firstLeaders, 2)

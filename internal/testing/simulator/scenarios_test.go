@@ -47,6 +47,7 @@ func (w *world) expectPublicationWithin(operators machine.OperatorSet, round uin
 }
 
 func TestHealthyRoundsUseOneViewAndNineShuffles(t *testing.T) {
+	t.Parallel()
 	w := startScenario(t, 1)
 	w.usesCodec = true
 	for round := uint64(1); round <= 3; round++ {
@@ -59,6 +60,7 @@ func TestHealthyRoundsUseOneViewAndNineShuffles(t *testing.T) {
 }
 
 func TestReleaseLatencyWithOperatorsDown(t *testing.T) {
+	t.Parallel()
 	// One step of the protocol takes a sync and a message.
 	const linkDelay = 40 * time.Millisecond
 	const step = linkDelay + maxJitter + maxSyncDuration
@@ -83,6 +85,7 @@ func TestReleaseLatencyWithOperatorsDown(t *testing.T) {
 }
 
 func TestFourDeadLeadersCostNoViewTimeout(t *testing.T) {
+	t.Parallel()
 	w := startScenario(t, 1)
 	w.submitForReceipt(2)
 	w.applyToNodes(firstLeaders, (*node).crash)
@@ -91,6 +94,7 @@ func TestFourDeadLeadersCostNoViewTimeout(t *testing.T) {
 }
 
 func TestRoundWaitsForFifthOperator(t *testing.T) {
+	t.Parallel()
 	w := startScenario(t, 1)
 	id := w.submitForReceipt(1)
 	w.applyToNodes(newSet(1, 2, 3, 4, 5), (*node).crash)
@@ -103,6 +107,7 @@ func TestRoundWaitsForFifthOperator(t *testing.T) {
 }
 
 func TestBacklogDrainsWithBoundedState(t *testing.T) {
+	t.Parallel()
 	const roundCount = agreement.TrackedRoundCount + 2*agreement.RetainedRoundCount
 	w := startScenario(t, 1)
 	w.submitForReceipt(1)
@@ -126,6 +131,7 @@ func TestBacklogDrainsWithBoundedState(t *testing.T) {
 }
 
 func TestPowerLossAtEachStepOfRound(t *testing.T) {
+	t.Parallel()
 	for name, victims := range map[string]machine.OperatorSet{"leader": newSet(2), "all": allOperators} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -151,6 +157,7 @@ func TestPowerLossAtEachStepOfRound(t *testing.T) {
 
 // A restarted operator can fetch its own share from a peer before it has verified the chain again.
 func TestRestartDuringDecryption(t *testing.T) {
+	t.Parallel()
 	for delay := time.Duration(0); delay < 5*maxJobDuration; delay += 4 * timeStep {
 		w := startScenario(t, 1)
 		w.submitForReceipt(1)
@@ -164,6 +171,7 @@ func TestRestartDuringDecryption(t *testing.T) {
 }
 
 func TestCopiesAcrossCutoffWithSkewArePublishedOnce(t *testing.T) {
+	t.Parallel()
 	w := startScenario(t, 1)
 	for _, n := range w.nodes {
 		n.clockOffset = time.Duration(n.index-quorum) * 400 * time.Millisecond
@@ -179,6 +187,7 @@ func TestCopiesAcrossCutoffWithSkewArePublishedOnce(t *testing.T) {
 }
 
 func TestClocksThatJumpAheadInTurnCloseNoRound(t *testing.T) {
+	t.Parallel()
 	w := startScenario(t, 1)
 	for _, n := range w.nodes {
 		n.clockOffset = 24 * time.Hour
@@ -192,6 +201,7 @@ func TestClocksThatJumpAheadInTurnCloseNoRound(t *testing.T) {
 }
 
 func TestClocksThatJumpBackReopenNoSealedLabel(t *testing.T) {
+	t.Parallel()
 	w := startScenario(t, 1)
 	w.runUntil(w.getCutoff(2)+delta, nil)
 	w.applyToNodes(allOperators, func(n *node) { n.clockOffset = -roundDuration })
@@ -201,6 +211,7 @@ func TestClocksThatJumpBackReopenNoSealedLabel(t *testing.T) {
 }
 
 func TestPartialConnectivity(t *testing.T) {
+	t.Parallel()
 	others := allOperators &^ firstLeaders
 	for name, injectFault := range map[string]func(*world){
 		"four cannot send":    func(w *world) { w.blockLinks(firstLeaders, allOperators) },
@@ -224,6 +235,7 @@ func TestPartialConnectivity(t *testing.T) {
 }
 
 func TestThreeWaySplitDecidesNothingUntilHealed(t *testing.T) {
+	t.Parallel()
 	w := startScenario(t, 1)
 	w.submitForReceipt(1)
 	w.runUntil(w.getCutoff(1)+delta/5, nil)
@@ -250,6 +262,7 @@ func (w *world) approveAmendment(approvers machine.OperatorSet, amendment protoc
 }
 
 func TestAmendmentNeedsFiveApprovalsAndReachesAbsentOperator(t *testing.T) {
+	t.Parallel()
 	w := startScenario(t, 1)
 	w.usesCodec = true
 	amendment := protocol.Amendment{Version: protocol.FormatVersion, ExpiryRound: 10, MinRoundSize: 7}
@@ -273,6 +286,7 @@ func TestAmendmentNeedsFiveApprovalsAndReachesAbsentOperator(t *testing.T) {
 }
 
 func TestFinalRoundHonoursLastReceiptsAndEndsNetwork(t *testing.T) {
+	t.Parallel()
 	const finalRound = 4
 	w := startScenario(t, 1)
 	w.approveAmendment(allOperators, protocol.Amendment{Version: protocol.FormatVersion, ExpiryRound: 1, FinalRound: finalRound})

@@ -29,6 +29,7 @@ func startRound(t *testing.T, rowCount int) *world {
 }
 
 func TestHealthyRoundRepeatsNoWork(t *testing.T) {
+	t.Parallel()
 	w := startRound(t, operatorCount)
 	type operatorJob struct {
 		operator int
@@ -55,6 +56,7 @@ func TestHealthyRoundRepeatsNoWork(t *testing.T) {
 }
 
 func TestFourShufflersCrashOneAfterAnother(t *testing.T) {
+	t.Parallel()
 	// A victim crashes once it knows the stage that is this many positions before its own.
 	for name, distance := range map[string]int{"before the list": 1, "before the proof": 0} {
 		t.Run(name, func(t *testing.T) {
@@ -71,6 +73,7 @@ func TestFourShufflersCrashOneAfterAnother(t *testing.T) {
 }
 
 func TestCrashSpoilsEachOfFourCompleteChains(t *testing.T) {
+	t.Parallel()
 	w, victims := startRound(t, operatorCount), firstLeaders
 	w.observeJob = func(n *node, spec machine.Job) {
 		if prove, ok := spec.(job.Prove); ok && prove.Position == 1 && victims.Contains(n.index) {
@@ -82,6 +85,7 @@ func TestCrashSpoilsEachOfFourCompleteChains(t *testing.T) {
 }
 
 func TestResponsiveFaultyOperatorsCostBoundedTime(t *testing.T) {
+	t.Parallel()
 	useTactic := func(tactic mixTactic) (attack strategy) {
 		attack.mixPercents[tactic] = 100
 		return attack

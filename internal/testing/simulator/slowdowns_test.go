@@ -11,6 +11,7 @@ var sweepsSlowdowns = flag.Bool("sweep-slowdowns", false, "run the tests of the 
 
 // TestLateSlowdown slows one operator down after the probes that precede the cutoff.
 func TestLateSlowdown(t *testing.T) {
+	t.Parallel()
 	const maxFromCutoff = 6 * time.Second
 	for name, slowdown := range map[string]Fault{
 		"uplink":    {Kind: "slowLink", Subjects: []string{"outbound"}, Amount: 50},
@@ -41,6 +42,7 @@ func TestLateSlowdown(t *testing.T) {
 
 // The liars choose the moment of the diagnosis, and keep the honest operators' links busy meanwhile.
 func TestForgedDiagnosisLeavesNoHonestOperatorOut(t *testing.T) {
+	t.Parallel()
 	liars, honest := Operators{newSet(3, 5, 7, 9)}, Operators{newSet(1, 2, 4, 6, 8)}
 	starts := []Seconds{2.1, 2.5}
 	if *sweepsSlowdowns {
