@@ -21,6 +21,7 @@ import (
 	"pgregory.net/rapid"
 
 	"petrel.example/petrel/internal/crypto/cryptotest"
+	"petrel.example/petrel/internal/platform/extent"
 )
 
 var testName = Name{1, "list"}
@@ -29,6 +30,18 @@ func newStore(t *testing.T) *Store {
 	store := cryptotest.Must(NewStore(filepath.Join(t.TempDir(), "work")))
 	t.Cleanup(func() { store.Close() })
 	return store
+}
+
+func (s *Store) openWhole(name Name, size int64) *File {
+	return s.Open(name, size, extent.NewSet(0, size))
+}
+
+func (s *Store) openWholeInMemory(name Name, size int64) *File {
+	return s.OpenInMemory(name, size, extent.NewSet(0, size))
+}
+
+func (f *File) downloadAll(ctx context.Context, source Source) error {
+	return f.Download(ctx, source, f.Extents)
 }
 
 func newSource(t *testing.T, handler http.Handler, connectionCount int) Source {
@@ -65,13 +78,13 @@ func TestDownloadResumesAtAnyOffset(t *testing.T) {
 		for _, connectionCount := range []int{1, 2, 6} {
 			for _, prefixSize := range []int{0, size / 3, size} {
 				data, origin := drawBytes(size), newStore(t)
-				origin.Open(testName, int64(size)).Write(data)
-				file := newStore(t).Open(testName, int64(size))
+				origin.openWhole(testName, int64(size)).Write(data)
+				file := newStore(t).openWhole(testName, int64(size))
 				file.Write(data[:prefixSize])
 				var receivedSize atomic.Int64
 				source := newSource(t, origin, connectionCount)
 				source.ReportProgress = func(size int64) { receivedSize.Add(size) }
-				if err := file.Download(t.Context(), source); err != nil || receivedSize.Load() != int64(size-prefixSize) {
+				if err := file.downloadAll(t.Context(), source); err != nil || receivedSize.Load() != int64(size-prefixSize) {
 					t.Fatalf("received %d bytes with error %v, expected %d", receivedSize.Load(), err, size-prefixSize)
 				}
 				expectPrefix(t, file, data)
@@ -83,14 +96,14 @@ func TestDownloadResumesAtAnyOffset(t *testing.T) {
 func TestPrefixIsRelayedBeforeTheRestExists(t *testing.T) {
 	data, origin, relay := drawBytes(10*pieceSize), newStore(t), newStore(t)
 	fromOrigin, fromRelay := newSource(t, origin, 3), newSource(t, relay, 2)
-	file := newStore(t).Open(testName, 10*pieceSize)
+	file := newStore(t).openWhole(testName, 10*pieceSize)
 	var downloads errgroup.Group
-	downloads.Go(func() error { return file.Download(t.Context(), fromRelay) })
-	downloads.Go(func() error { return relay.Open(testName, file.Size).Download(t.Context(), fromOrigin) })
+	downloads.Go(func() error { return file.downloadAll(t.Context(), fromRelay) })
+	downloads.Go(func() error { return relay.openWhole(testName, file.Size).downloadAll(t.Context(), fromOrigin) })
 	// A column rarely ends with a piece.
 	size := 0
 	for column := range slices.Chunk(data, 2*pieceSize+32) {
-		origin.Open(testName, file.Size).Write(column)
+		origin.openWhole(testName, file.Size).Write(column)
 		size += len(column)
 		expectPrefix(t, file, data[:size])
 	}
@@ -100,15 +113,15 @@ func TestPrefixIsRelayedBeforeTheRestExists(t *testing.T) {
 }
 
 func TestRemovedFileFailsItsReadersAndDownloads(t *testing.T) {
-	origin, file := newStore(t), newStore(t).Open(testName, 100)
-	served := origin.Open(testName, 100)
+	origin, file := newStore(t), newStore(t).openWhole(testName, 100)
+	served := origin.openWhole(testName, 100)
 	served.Write([]byte{1})
 	var download errgroup.Group
 	source := newSource(t, origin, 2)
-	download.Go(func() error { return file.Download(t.Context(), source) })
+	download.Go(func() error { return file.downloadAll(t.Context(), source) })
 	expectPrefix(t, file, []byte{1})
 	origin.RemoveThrough(1)
-	for _, err := range []error{download.Wait(), file.Download(t.Context(), source)} {
+	for _, err := range []error{download.Wait(), file.downloadAll(t.Context(), source)} {
 		if !errors.Is(err, ErrSourceFailed) || !strings.Contains(err.Error(), "operator 7") {
 			t.Errorf("error %v, expected ErrSourceFailed with the source", err)
 		}
@@ -120,7 +133,7 @@ func TestRemovedFileFailsItsReadersAndDownloads(t *testing.T) {
 
 // The mixer takes any other error for damage, and its operator then stops being ready.
 func TestRemovalDuringAReadOrWriteGivesErrRemoved(t *testing.T) {
-	file := newStore(t).Open(testName, 2)
+	file := newStore(t).openWhole(testName, 2)
 	file.Write([]byte{1})
 	storage := file.storage // A read or write holds this without a lock.
 	storage.remove()
@@ -133,8 +146,8 @@ func TestRemovalDuringAReadOrWriteGivesErrRemoved(t *testing.T) {
 func TestSourceCannotRewriteOrExceedTheFile(t *testing.T) {
 	data := drawBytes(pieceSize)
 	for _, index := range []uint32{0, 2, math.MaxUint32} {
-		file := newStore(t).Open(testName, 2*pieceSize)
-		err := file.Download(t.Context(), newSource(t, http.HandlerFunc(func(response http.ResponseWriter, _ *http.Request) {
+		file := newStore(t).openWhole(testName, 2*pieceSize)
+		err := file.downloadAll(t.Context(), newSource(t, http.HandlerFunc(func(response http.ResponseWriter, _ *http.Request) {
 			response.Write(slices.Concat(make([]byte, 4), data, binary.BigEndian.AppendUint32(nil, index), zeroPiece[:]))
 		}), 1))
 		if expected := fmt.Sprintf("operator 7: piece index %d is repeated, or not below 2", index); !strings.Contains(fmt.Sprint(err), expected) {
@@ -144,8 +157,13 @@ func TestSourceCannotRewriteOrExceedTheFile(t *testing.T) {
 	}
 }
 
+// invalidQueries ask for bytes of a file of 100.
+var invalidQueries = []string{
+	"", "extents=", "extents=-1-5", "extents=0-101", "extents=5-5", "extents=2-1", "extents=5-9,0-3", "extents=0-5,5-9",
+}
+
 func TestMalformedRequestsAreRefused(t *testing.T) {
-	for _, query := range []string{"", fmt.Sprintf(queryFormat, -1, "a"), fmt.Sprintf(queryFormat, 101, "a")} {
+	for _, query := range invalidQueries {
 		response := httptest.NewRecorder()
 		new(Uploader).ServeContent(response, httptest.NewRequest(http.MethodGet, "/?"+query, nil), bytes.NewReader(drawBytes(100)), 100)
 		if response.Code != http.StatusBadRequest {
@@ -154,29 +172,30 @@ func TestMalformedRequestsAreRefused(t *testing.T) {
 	}
 }
 
-func FuzzParseRange(f *testing.F) {
-	const size = 100
-	for _, bounds := range [][2]int{{0, size}, {-1, size}, {0, size + 1}, {2, 1}} {
-		f.Add(fmt.Sprintf(queryFormat+"&%s=%d", bounds[0], "a", endParameter, bounds[1]))
+func FuzzParseExtents(f *testing.F) {
+	owned := extent.Set{{Start: 0, End: 40}, {Start: 60, End: 100}}
+	for _, query := range append(invalidQueries, formatQuery(owned), "extents=30-70") {
+		f.Add(query)
 	}
 	f.Fuzz(func(t *testing.T, query string) {
 		request := httptest.NewRequest(http.MethodGet, "/", nil)
 		request.URL.RawQuery = query
-		if part, isValid := parseRange(request, size); isValid && (part.Start < 0 || part.Start > part.End || part.End > size) {
-			t.Errorf("query %q gives the range %+v, expected one inside %d bytes", query, part, size)
+		extents := parseExtents(request, owned)
+		if !slices.Equal(extents, extents.Subtract(nil)) || len(extents.Subtract(owned)) > 0 {
+			t.Errorf("query %q gives %v, expected a valid subset of %v", query, extents, owned)
 		}
 	})
 }
 
 func TestDeletedFileIsStillExported(t *testing.T) {
 	store, data, path := newStore(t), drawBytes(100), filepath.Join(t.TempDir(), "copy")
-	file := store.Open(testName, 100)
+	file := store.openWhole(testName, 100)
 	file.Write(data)
 	os.RemoveAll(store.directory)
 	if err := file.Export(path); err != nil || !bytes.Equal(cryptotest.Must(os.ReadFile(path)), data) {
 		t.Errorf("the export differs, or failed: %v", err)
 	}
-	if _, err := store.Open(Name{1, "other"}, 1).Write([]byte{1}); err != nil {
+	if _, err := store.openWhole(Name{1, "other"}, 1).Write([]byte{1}); err != nil {
 		t.Errorf("write after the directory was deleted: %v", err)
 	}
 }
@@ -185,7 +204,7 @@ func TestReadsReturnWrittenBytesOrErrDamaged(t *testing.T) {
 	store := newStore(t)
 	rapid.Check(t, func(t *rapid.T) {
 		data := bytes.ReplaceAll(drawBytes(rapid.IntRange(1, 4*blockSize).Draw(t, "size")), []byte{0}, []byte{1})
-		file := store.Open(Name{1, rand.Text()}, int64(len(data)))
+		file := store.openWhole(Name{1, rand.Text()}, int64(len(data)))
 		// The fault comes between two writes, so a truncation leaves a hole of zeros.
 		prefixSize := rapid.IntRange(1, len(data)).Draw(t, "prefix size")
 		faultOffset := rapid.IntRange(0, prefixSize-1).Draw(t, "fault offset")

@@ -4,69 +4,67 @@ import (
 	"context"
 	"slices"
 	"sync"
+
+	"petrel.example/petrel/internal/platform/extent"
 )
 
-// coverage tracks which bytes of a file are held. Each piece fills from its start.
+// coverage tracks which bytes of a file are held.
 type coverage struct {
 	removed chan struct{}
 
-	mutex      sync.Mutex
-	heldSizes  []int32 // By piece.
-	prefixSize int64   // All bytes before this offset are held.
-	waiters    []waiter
+	mutex   sync.Mutex
+	held    extent.Set
+	waiters []waiter
 }
 
-// waiter's signal is closed once its range is held.
+// waiter's signal is closed once its extent is held.
 type waiter struct {
-	Range
+	extent.Extent
 	signal chan struct{}
 }
 
-// findMissingOffset returns the first offset of r that is not held, or r.End. The caller holds the mutex.
-func (c *coverage) findMissingOffset(r Range) int64 {
-	offset := max(r.Start, c.prefixSize)
-	for offset < r.End {
-		heldSize := int64(c.heldSizes[offset/pieceSize])
-		if offset = max(offset, offset/pieceSize*pieceSize+heldSize); heldSize < pieceSize {
-			break
+// GetHeldSize returns how many bytes have been written or downloaded.
+func (c *coverage) GetHeldSize() int64 {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.held.GetSize()
+}
+
+func (c *coverage) isHeld(e extent.Extent) bool { return c.findMissingOffset(e) == e.End }
+
+// findMissingOffset returns the first offset of e that is not held, or e.End.
+func (c *coverage) findMissingOffset(e extent.Extent) int64 {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if index := c.held.Find(e.Start); index < len(c.held) && c.held[index].Start <= e.Start {
+		return min(c.held[index].End, e.End)
+	}
+	return min(e.Start, e.End)
+}
+
+func (c *coverage) listMissingExtents(extents extent.Set) extent.Set {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return extents.Subtract(c.held)
+}
+
+// listMissingSpans returns, for each of extents that lacks bytes, the span from the first of those to the last.
+func (c *coverage) listMissingSpans(extents extent.Set) (spans extent.Set) {
+	for _, e := range extents {
+		if missing := c.listMissingExtents(extent.Set{e}); len(missing) > 0 {
+			spans = append(spans, extent.Extent{Start: missing[0].Start, End: missing[len(missing)-1].End})
 		}
 	}
-	return min(offset, r.End)
+	return spans
 }
 
-// getMissingRange returns r without the held bytes at its start and the held pieces at its end.
-func (c *coverage) getMissingRange(r Range) Range {
+func (c *coverage) addExtent(added extent.Extent) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	for r.Start = c.findMissingOffset(r); r.Start < r.End; {
-		start, end := r.locatePiece(r.countPieces() - 1)
-		if c.findMissingOffset(Range{start, end}) < end {
-			break
-		}
-		r.End = start
-	}
-	return r
-}
-
-// CountHeldBytes returns how many bytes of r have been written or downloaded.
-func (c *coverage) CountHeldBytes(r Range) (count int64) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	for index := range r.countPieces() {
-		start, end := r.locatePiece(index)
-		count += c.findMissingOffset(Range{start, end}) - start
-	}
-	return count
-}
-
-// addBytes records that the piece at offset has grown by size bytes.
-func (c *coverage) addBytes(offset int64, size int) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.heldSizes[offset/pieceSize] += int32(size)
-	c.prefixSize = c.findMissingOffset(Range{End: int64(len(c.heldSizes)) * pieceSize})
+	c.held = c.held.Add(added)
+	merged := c.held[c.held.Find(added.Start)]
 	c.waiters = slices.DeleteFunc(c.waiters, func(w waiter) bool {
-		isHeld := c.findMissingOffset(w.Range) == w.End
+		isHeld := merged.Start <= w.Start && w.End <= merged.End
 		if isHeld {
 			close(w.signal)
 		}
@@ -74,14 +72,18 @@ func (c *coverage) addBytes(offset int64, size int) {
 	})
 }
 
-// waitForRange blocks until every byte of r is held.
-func (c *coverage) waitForRange(ctx context.Context, r Range) error {
+func (c *coverage) waitForFirstByte(ctx context.Context, e extent.Extent) error {
+	return c.waitForExtent(ctx, extent.Extent{Start: e.Start, End: e.Start + 1})
+}
+
+// waitForExtent blocks until every byte of e is held.
+func (c *coverage) waitForExtent(ctx context.Context, e extent.Extent) error {
 	c.mutex.Lock()
-	if c.findMissingOffset(r) == r.End {
+	if c.held.Contains(e) {
 		c.mutex.Unlock()
 		return nil
 	}
-	own := waiter{r, make(chan struct{})}
+	own := waiter{e, make(chan struct{})}
 	c.waiters = append(c.waiters, own)
 	c.mutex.Unlock()
 	select {

@@ -4,18 +4,19 @@ import (
 	"bufio"
 	"cmp"
 	"context"
-	"crypto/rand"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"sync"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
 	"petrel.example/petrel/internal/platform/durable"
+	"petrel.example/petrel/internal/platform/extent"
 )
 
 // ErrSourceFailed marks the errors of a download that another source may avoid.
@@ -39,18 +40,15 @@ type Source struct {
 	ReportProgress func(size int64)
 }
 
-// errComplete ends the requests of a download whose range is held.
+// errComplete ends the requests of a download whose bytes are held.
 var errComplete = errors.New("the download is complete")
 
-// errPastEnd reports a piece after the range, from a source that ignores endParameter.
-var errPastEnd = errors.New("the piece follows the range")
-
-// download is what the requests for one range share.
+// download is what the requests for one list of pieces share.
 type download struct {
 	Source
-	Range
+	pieceList
 	file *File
-	// isClaimed says, for each piece up to the end of the file, whether its index has arrived.
+	// isClaimed says, for each piece, whether its index has arrived.
 	isClaimed    []atomic.Bool
 	startHedging func()
 
@@ -58,26 +56,26 @@ type download struct {
 	latest arrival
 }
 
-// Download completes the file from source. It does not check the content.
-func (f *File) Download(ctx context.Context, source Source) error {
-	return f.DownloadPart(ctx, source, 0, 1)
+// Download completes extents, which both f and source must own, in ascending order. It does not check the content.
+// Downloads of one file may run concurrently and overlap: each byte comes from the first that receives it.
+func (f *File) Download(ctx context.Context, source Source, extents extent.Set) error {
+	for _, e := range extents {
+		if err := f.checkOwnership(e); err != nil {
+			return err
+		}
+	}
+	for spans := range slices.Chunk(f.listMissingSpans(extents), maxExtentCount) {
+		if err := f.downloadSpans(ctx, source, spans); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
-// DownloadPart completes the range that LocatePart gives for index and partCount. Downloads
-// of one file may run concurrently and overlap: each byte comes from the first that receives it.
-func (f *File) DownloadPart(ctx context.Context, source Source, index, partCount int) error {
-	return f.downloadRange(ctx, source, f.getMissingRange(LocatePart(f.Size, index, partCount)))
-}
-
-// DownloadPrefix completes the pieces that hold the first size bytes. Release 0.2.0 sends only whole ones.
-func (f *File) DownloadPrefix(ctx context.Context, source Source, size int64) error {
-	end := min(int64(Range{End: size}.countPieces())*pieceSize, f.Size)
-	return f.downloadRange(ctx, source, f.getMissingRange(Range{End: end}))
-}
-
-func (f *File) downloadRange(ctx context.Context, source Source, missing Range) error {
-	d := &download{Source: source, Range: missing, file: f, isClaimed: make([]atomic.Bool, Range{missing.Start, f.Size}.countPieces())}
-	path := fmt.Sprintf("%s?"+queryFormat+"&%s=%d", source.Path, d.Start, rand.Text(), endParameter, d.End)
+func (f *File) downloadSpans(ctx context.Context, source Source, spans extent.Set) error {
+	d := &download{Source: source, pieceList: newPieceList(spans), file: f}
+	d.isClaimed = make([]atomic.Bool, d.countPieces())
+	path := source.Path + "?" + formatQuery(spans)
 	requests, ctx := errgroup.WithContext(ctx)
 	d.startHedging = sync.OnceFunc(func() {
 		requests.Go(func() error {
@@ -85,11 +83,11 @@ func (f *File) downloadRange(ctx context.Context, source Source, missing Range) 
 			return nil
 		})
 	})
-	requests.Go(func() error { return cmp.Or(f.waitForRange(ctx, missing), errComplete) })
+	requests.Go(func() error { return cmp.Or(f.WaitForExtents(ctx, spans), errComplete) })
 	for i := range min(source.Connections.Count, d.countPieces()) {
 		requests.Go(func() error { return d.receivePieces(ctx, source.Connections.First+i, path) })
 	}
-	if err := requests.Wait(); f.getMissingRange(missing).countPieces() > 0 {
+	if err := requests.Wait(); len(f.listMissingExtents(spans)) > 0 {
 		return err
 	}
 	return nil
@@ -124,7 +122,7 @@ func (d *download) receivePieces(ctx context.Context, connection int, path strin
 		return err
 	}
 	defer response.Body.Close()
-	if d.Connections.Count > 1 && response.Header.Get(endHeader) != "" {
+	if d.Connections.Count > 1 {
 		d.startHedging()
 	}
 	body := io.Reader(response.Body)
@@ -133,11 +131,6 @@ func (d *download) receivePieces(ctx context.Context, connection int, path strin
 	}
 	for err == nil {
 		err = d.receivePiece(body, connection)
-	}
-	if err == errPastEnd {
-		// The request stays open, so that the source does not start again for a later one.
-		<-ctx.Done()
-		return ctx.Err()
 	}
 	return err
 }
@@ -151,21 +144,20 @@ func (d *download) receivePiece(body io.Reader, connection int) error {
 	index := int(binary.BigEndian.Uint32(buffer[:]))
 	if index >= len(d.isClaimed) || d.isClaimed[index].Swap(true) {
 		return blameSource(d.Peer, fmt.Errorf("piece index %d is repeated, or not below %d", index, len(d.isClaimed)))
-	} else if index >= d.countPieces() {
-		return errPastEnd
 	}
-	for offset, end := d.locatePiece(index); offset < end; {
+	for piece := d.locatePiece(index); piece.Start < piece.End; {
 		// The rest of the piece may not exist yet, so whatever has arrived is stored.
-		size, err := io.ReadAtLeast(body, buffer[:end-offset], 1)
+		size, err := io.ReadAtLeast(body, buffer[:piece.GetSize()], 1)
 		if err != nil {
 			return blameSource(d.Peer, err)
 		}
-		newSize, err := d.file.storeBytes(buffer[:size], offset)
+		newSize, err := d.file.storeBytes(buffer[:size], piece.Start)
 		if err != nil {
 			return err
 		}
-		if offset += int64(size); d.ReportProgress != nil {
-			d.ReportProgress(int64(newSize))
+		piece.Start += int64(size)
+		if d.ReportProgress != nil {
+			d.ReportProgress(newSize)
 		}
 	}
 	d.recordArrival(index, connection)

@@ -6,7 +6,7 @@ import "sync/atomic"
 // just freed. So a large file that is read once frees the pages that its reader has passed.
 
 const (
-	// MinEvictedSize is the size of the smallest file that EnableEviction affects.
+	// MinEvictedSize is the owned size of the smallest file that EnableEviction affects.
 	MinEvictedSize = 128 << 20
 	// evictionStep is the distance between two evictions, and from each to the reader.
 	evictionStep = 8 << 20
@@ -41,8 +41,11 @@ func (e *eviction) DisableEviction() { e.lastReader.Store(int32(noReader)) }
 
 // observeRead records that reader has reached offset.
 func (f *File) observeRead(reader ReaderKind, offset int64) {
-	previous, stepCount := f.stepCount.Load(), offset/evictionStep-1
-	if f.Size < MinEvictedSize || ReaderKind(f.lastReader.Load()) != reader || stepCount <= previous || !f.stepCount.CompareAndSwap(previous, stepCount) {
+	if f.packing.GetSize() < MinEvictedSize || ReaderKind(f.lastReader.Load()) != reader {
+		return
+	}
+	previous, stepCount := f.stepCount.Load(), f.packing.GetPosition(offset)/evictionStep-1
+	if stepCount <= previous || !f.stepCount.CompareAndSwap(previous, stepCount) {
 		return
 	}
 	if storage, err := f.getStorage(); err == nil {

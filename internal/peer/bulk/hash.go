@@ -3,9 +3,11 @@ package bulk
 import (
 	"context"
 	"crypto/sha256"
+	"fmt"
 	"sync"
 
 	"petrel.example/petrel/internal/crypto/contenthash"
+	"petrel.example/petrel/internal/platform/extent"
 )
 
 var chunkBuffers = sync.Pool{New: func() any { return new([contenthash.ChunkSize]byte) }}
@@ -17,47 +19,53 @@ type chunk struct {
 	hash     [sha256.Size]byte
 }
 
+func (f *File) locateChunk(index int) extent.Extent {
+	offset, length := contenthash.LocateChunk(f.Size, index)
+	return extent.Extent{Start: offset, End: offset + int64(length)}
+}
+
 // startHashing hashes the chunks that a write has completed, while they are in the processor's cache.
-func (f *File) startHashing(written Range) {
+func (f *File) startHashing(written extent.Extent) {
 	for index := int(written.Start / contenthash.ChunkSize); index < contenthash.CountChunks(written.End); index++ {
-		offset, length := contenthash.LocateChunk(f.Size, index)
-		if f.CountHeldBytes(Range{offset, offset + int64(length)}) == int64(length) {
-			go f.hashChunk(index) // ComputeHash tries again after an error.
+		if f.isHeld(f.locateChunk(index)) {
+			go f.HashChunk(index) // A later call tries again after an error.
 		}
 	}
 }
 
-// hashChunk sets the hash of a chunk that is held, unless it is set.
-func (f *File) hashChunk(index int) error {
-	c := &f.chunks[index]
+// HashChunk returns the hash of the chunk at index of the content hash. All its bytes must be held.
+// Each chunk is hashed once, when it becomes complete, so later damage does not show.
+func (f *File) HashChunk(index int) (hash [sha256.Size]byte, err error) {
+	c, bytes := &f.chunks[index], f.locateChunk(index)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.isHashed {
-		return nil
+		return c.hash, nil
+	} else if !f.isHeld(bytes) {
+		return hash, fmt.Errorf("bulk: chunk %d is not held", index)
 	}
 	buffer := chunkBuffers.Get().(*[contenthash.ChunkSize]byte)
 	defer chunkBuffers.Put(buffer)
-	offset, length := contenthash.LocateChunk(f.Size, index)
-	if _, err := (heldReader{f}).ReadAt(buffer[:length], offset); err != nil {
-		return err
+	if _, err := (heldReader{f}).ReadAt(buffer[:bytes.GetSize()], bytes.Start); err != nil {
+		return hash, err
 	}
-	c.hash, c.isHashed = sha256.Sum256(buffer[:length]), true
-	f.observeRead(HashReader, offset)
-	return nil
+	c.hash, c.isHashed = sha256.Sum256(buffer[:bytes.GetSize()]), true
+	f.observeRead(HashReader, bytes.Start)
+	return c.hash, nil
 }
 
-// ComputeHash waits until the file is complete, and returns the content hash of the bytes that
-// were written. Each chunk is hashed once, when it becomes complete, so later damage does not show.
+// ComputeHash waits until a file that owns all its bytes is complete, and returns its content hash.
 func (f *File) ComputeHash(ctx context.Context) (hash [sha256.Size]byte, err error) {
-	if err := f.WaitForSize(ctx, f.Size); err != nil {
+	if err := f.WaitForExtents(ctx, extent.NewSet(0, f.Size)); err != nil {
 		return hash, err
 	}
 	chunkHashes := make([]byte, 0, len(f.chunks)*sha256.Size)
 	for index := range f.chunks {
-		if err := f.hashChunk(index); err != nil {
+		chunkHash, err := f.HashChunk(index)
+		if err != nil {
 			return hash, err
 		}
-		chunkHashes = append(chunkHashes, f.chunks[index].hash[:]...)
+		chunkHashes = append(chunkHashes, chunkHash[:]...)
 	}
 	return contenthash.CombineChunks(f.Size, chunkHashes), nil
 }

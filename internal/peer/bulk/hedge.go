@@ -4,6 +4,8 @@ import (
 	"context"
 	"sync"
 	"time"
+
+	"petrel.example/petrel/internal/platform/extent"
 )
 
 // After packet loss, TCP can pace one connection at a hundredth of the others. Its pieces
@@ -38,15 +40,18 @@ func (d *download) hedgeLatePieces(ctx context.Context) {
 				lateEnd = d.countPieces()
 			}
 		}
-		for index := d.findPiece(d.file.getMissingRange(d.Range).Start); index < lateEnd; index++ {
-			start, end := d.locatePiece(index)
-			missing := d.file.getMissingRange(Range{start, end})
-			if missing.countPieces() == 0 || isHedged[index] || len(isHedged) >= minHedgeCount*runLength+latest.endIndex/hedgeDivisor {
+		missing := d.file.listMissingExtents(d.extents)
+		if len(missing) == 0 {
+			return
+		}
+		for index := d.findPiece(missing[0].Start); index < lateEnd; index++ {
+			piece := d.locatePiece(index)
+			if d.file.isHeld(piece) || isHedged[index] || len(isHedged) >= minHedgeCount*runLength+latest.endIndex/hedgeDivisor {
 				continue
 			}
 			source := d.Source
 			source.Connections, isHedged[index] = ConnectionRange{latest.connection, 1}, true
-			requests.Go(func() { d.file.downloadRange(ctx, source, missing) }) // After a failure, the first request goes on.
+			requests.Go(func() { d.file.Download(ctx, source, extent.Set{piece}) }) // After a failure, the first request goes on.
 		}
 	}
 }

@@ -8,18 +8,20 @@ import (
 	"testing/synctest"
 
 	"golang.org/x/sync/errgroup"
+
+	"petrel.example/petrel/internal/platform/extent"
 )
 
 func TestRunsResumeAndEndInsidePieces(t *testing.T) {
 	const columnSize, columnCount = maxRunLength*minRunCount*pieceSize/4 + 32, 5
-	data, origin, file := drawBytes(columnCount*columnSize), newStore(t), newStore(t).Open(testName, columnCount*columnSize)
+	data, origin, file := drawBytes(columnCount*columnSize), newStore(t), newStore(t).openWhole(testName, columnCount*columnSize)
 	file.Write(data[:pieceSize+1])
 	var download errgroup.Group
 	source := newSource(t, origin, 6)
-	download.Go(func() error { return file.Download(t.Context(), source) })
+	download.Go(func() error { return file.downloadAll(t.Context(), source) })
 	for offset := 0; offset < len(data); offset += columnSize {
 		expected, actual := data[offset:][:columnSize], make([]byte, columnSize)
-		origin.Open(testName, file.Size).Write(expected)
+		origin.openWhole(testName, file.Size).Write(expected)
 		if _, err := file.NewColumnReader(t.Context(), columnSize).ReadAt(actual, int64(offset)); err != nil || !bytes.Equal(actual, expected) {
 			t.Fatalf("the column at offset %d differs, or cannot be read: %v", offset, err)
 		}
@@ -33,7 +35,7 @@ func TestColumnReaderNeverWaitsForTheNextColumn(t *testing.T) {
 	const columnSize = 96
 	for offset := int64(0); offset < 2*columnSize; offset += 32 {
 		synctest.Test(t, func(t *testing.T) {
-			file := newStore(t).OpenInMemory(testName, 3*columnSize)
+			file := newStore(t).openWholeInMemory(testName, 3*columnSize)
 			go func() {
 				synctest.Wait()
 				file.Write(make([]byte, (offset/columnSize+1)*columnSize))
@@ -69,7 +71,7 @@ func TestEvictionFollowsOnlyTheLastReader(t *testing.T) {
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			recorder := new(evictionRecorder)
-			file := newFile(test.size, func(bool) (storage, error) { return recorder, nil })
+			file := newFile(test.size, extent.NewSet(0, test.size), func(bool) (storage, error) { return recorder, nil })
 			if test.isDisabled {
 				file.DisableEviction()
 			}

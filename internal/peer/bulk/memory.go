@@ -11,7 +11,7 @@ import (
 	"petrel.example/petrel/internal/platform/memorylimit"
 )
 
-// segmentSize is the unit in which files take memory. It is a multiple of pieceSize.
+// segmentSize is the unit in which files take memory.
 const segmentSize = 4 * pieceSize
 
 // segmentPool keeps the memory of removed files resident for later ones, because the first
@@ -105,18 +105,26 @@ func (m *memoryStorage) allocateSegment(index int64) error {
 	return err
 }
 
-// WriteAt implements io.WriterAt for a range inside one segment.
-func (m *memoryStorage) WriteAt(data []byte, offset int64) (int, error) {
-	m.mutex.RLock()
-	if segment := m.segments[offset/segmentSize]; segment != nil {
-		defer m.mutex.RUnlock()
-		return copy(segment[offset%segmentSize:], data), nil
+// WriteAt implements io.WriterAt.
+func (m *memoryStorage) WriteAt(data []byte, position int64) (count int, err error) {
+	for count < len(data) && err == nil {
+		start := position + int64(count)
+		m.mutex.RLock()
+		segment := m.segments[start/segmentSize]
+		if segment != nil {
+			count += copy(segment[start%segmentSize:], data[count:])
+		}
+		m.mutex.RUnlock()
+		if segment == nil {
+			err = m.allocateSegment(start / segmentSize)
+		}
 	}
-	m.mutex.RUnlock()
-	if err := m.allocateSegment(offset / segmentSize); err != nil {
-		return 0, err
-	}
-	return m.WriteAt(data, offset)
+	return count, err
+}
+
+func (m *memoryStorage) preallocate(position, size int64) error {
+	_, err := m.WriteAt(zeroPiece[:size], position)
+	return err
 }
 
 // ReadAt implements io.ReaderAt for bytes that have been written.

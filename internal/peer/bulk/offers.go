@@ -26,13 +26,13 @@ func (s *Store) Offer(name Name, peer int, class link.Class) {
 	s.offers[key].class = min(s.offers[key].class, class)
 }
 
-// chargeOffer returns the class of the next size bytes of a file of fileSize bytes. An offer
-// covers a quarter more than the file, for the bytes in flight when a download is restarted.
-func (s *Store) chargeOffer(key offerKey, size, fileSize int64) link.Class {
+// chargeOffer returns the class of the next size bytes of a file that owns ownedSize bytes. An offer covers a
+// quarter more than that for all the peer's workers together, for the bytes in flight when a download is restarted.
+func (s *Store) chargeOffer(key offerKey, size, ownedSize int64) link.Class {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	offer := s.offers[key]
-	if offer == nil || offer.sentSize >= fileSize+fileSize/4 {
+	if offer == nil || offer.sentSize >= ownedSize+ownedSize/4 {
 		return link.Spare
 	}
 	offer.sentSize += size

@@ -77,7 +77,6 @@ func (c *PaddingClient) WarmUp(ctx context.Context, peers []int) {
 
 // Probe downloads downloadSize bytes from peer, with the fraction linkShare of the available rate, or at any rate if
 // that is 0. Only then does it upload uploadSize bytes, which would overflow the link of a peer that is still slow.
-// Release 0.2.0 answers an upload without reading it, so only its download is measured.
 func (c *PaddingClient) Probe(ctx context.Context, peer int, downloadSize, uploadSize int64, linkShare float64) (receivedSize int64, err error) {
 	connections := MultiSourceConnections
 	if receivedSize, err = c.receivePadding(ctx, peer, connections, downloadSize/int64(connections.Count), linkShare); err != nil {

@@ -9,7 +9,6 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -19,6 +18,7 @@ import (
 	"petrel.example/petrel/internal/crypto/contenthash"
 	"petrel.example/petrel/internal/crypto/cryptotest"
 	"petrel.example/petrel/internal/peer/link"
+	"petrel.example/petrel/internal/platform/extent"
 )
 
 func expectContent(t *testing.T, file *File, expected []byte) {
@@ -29,62 +29,54 @@ func expectContent(t *testing.T, file *File, expected []byte) {
 	}
 }
 
-// ignoreEndParameter answers as release 0.2.0 does.
-func ignoreEndParameter(handler http.Handler) http.HandlerFunc {
-	return func(response http.ResponseWriter, request *http.Request) {
-		request.URL.RawQuery, _, _ = strings.Cut(request.URL.RawQuery, "&"+endParameter)
-		handler.ServeHTTP(response, request)
-	}
-}
-
 func TestPartsAreRelayedAndJoined(t *testing.T) {
 	const partCount = 4
 	for _, size := range []int64{1, 2 * pieceSize, 13*pieceSize + 5} {
-		data, origin := drawBytes(int(size)), newStore(t)
-		origin.Open(testName, size).Write(data)
-		for _, handler := range []http.Handler{origin, ignoreEndParameter(origin)} {
-			file := newStore(t).OpenInMemory(testName, size)
-			for _, index := range []int{2, 0, 3, 1} {
-				relay, part := newStore(t), LocatePart(size, index, partCount)
-				relayed := relay.Open(testName, size)
-				err := errors.Join(relayed.DownloadPart(t.Context(), newSource(t, handler, 3), index, partCount), file.DownloadPart(t.Context(), newSource(t, relay, 2), index, partCount))
-				if heldSize := relayed.CountHeldBytes(Range{End: size}); err != nil || heldSize != part.End-part.Start {
-					t.Fatalf("the relay holds %d bytes with error %v, expected range %v", heldSize, err, part)
-				}
+		data, origin, file := drawBytes(int(size)), newStore(t), newStore(t).openWholeInMemory(testName, size)
+		origin.openWhole(testName, size).Write(data)
+		for _, index := range []int{2, 0, 3, 1} {
+			relay, part := newStore(t), extent.Set(nil).Add(LocatePart(size, index, partCount))
+			relayed := relay.openWhole(testName, size)
+			err := errors.Join(
+				relayed.Download(t.Context(), newSource(t, origin, 3), part),
+				file.Download(t.Context(), newSource(t, relay, 2), part),
+			)
+			if heldSize := relayed.GetHeldSize(); err != nil || heldSize != part.GetSize() {
+				t.Fatalf("the relay holds %d bytes with error %v, expected %v", heldSize, err, part)
 			}
-			expectContent(t, file, data)
-		}
-	}
-}
-
-func TestPrefixDownloadStopsAndResumes(t *testing.T) {
-	data, origin := drawBytes(9*pieceSize), newStore(t)
-	origin.Open(testName, 9*pieceSize).Write(data)
-	for _, handler := range []http.Handler{origin, ignoreEndParameter(origin)} {
-		file, source := newStore(t).Open(testName, 9*pieceSize), newSource(t, handler, 2)
-		if err := file.DownloadPrefix(t.Context(), source, 2*pieceSize+32); err != nil || file.CountHeldBytes(Range{End: file.Size}) != 3*pieceSize {
-			t.Fatalf("%d bytes are held with error %v, expected three pieces", file.CountHeldBytes(Range{End: file.Size}), err)
-		}
-		if err := file.Download(t.Context(), source); err != nil {
-			t.Fatal(err)
 		}
 		expectContent(t, file, data)
 	}
 }
 
+func TestPrefixDownloadStopsAndResumes(t *testing.T) {
+	const prefixSize = 2*pieceSize + 32
+	data, origin := drawBytes(9*pieceSize), newStore(t)
+	origin.openWhole(testName, 9*pieceSize).Write(data)
+	file, source := newStore(t).openWhole(testName, 9*pieceSize), newSource(t, origin, 2)
+	err := file.Download(t.Context(), source, extent.NewSet(0, prefixSize))
+	if err != nil || file.GetHeldSize() != prefixSize {
+		t.Fatalf("%d bytes are held with error %v, expected %d", file.GetHeldSize(), err, prefixSize)
+	}
+	if err := file.downloadAll(t.Context(), source); err != nil {
+		t.Fatal(err)
+	}
+	expectContent(t, file, data)
+}
+
 func TestOverlappingDownloadsWriteNoByteTwice(t *testing.T) {
 	const size = 40 * pieceSize
-	file := newStore(t).Open(testName, size)
+	file := newStore(t).openWhole(testName, size)
 	var downloads errgroup.Group
 	for range 3 {
 		origin := newStore(t)
-		origin.Open(testName, size).Write(drawBytes(size))
+		origin.openWhole(testName, size).Write(drawBytes(size))
 		source := newSource(t, origin, 3)
-		downloads.Go(func() error { return file.Download(t.Context(), source) })
+		downloads.Go(func() error { return file.downloadAll(t.Context(), source) })
 	}
 	// This source never sends a byte, and its download ends with the others.
 	silent := newSource(t, newStore(t), 1)
-	downloads.Go(func() error { return file.Download(t.Context(), silent) })
+	downloads.Go(func() error { return file.downloadAll(t.Context(), silent) })
 	consumed := make([]byte, size)
 	for offset := 0; offset < size; offset += 1024 {
 		file.NewReader(t.Context()).ReadAt(consumed[offset:][:1024], int64(offset))
@@ -98,13 +90,13 @@ func TestOverlappingDownloadsWriteNoByteTwice(t *testing.T) {
 func TestMemoryIsReusedWithoutShowingOldBytes(t *testing.T) {
 	const size = 3*segmentSize - 1
 	store := newStore(t)
-	first := store.OpenInMemory(testName, size)
+	first := store.openWholeInMemory(testName, size)
 	first.Write(drawBytes(size))
 	store.RemoveThrough(1)
 	if _, err := first.NewReader(t.Context()).ReadAt(make([]byte, 1), 0); !errors.Is(err, ErrRemoved) || len(store.memory.free) != 3 {
 		t.Fatalf("error %v and %d free segments, expected ErrRemoved and 3", err, len(store.memory.free))
 	}
-	second, data := store.OpenInMemory(Name{2, "list"}, size), drawBytes(size)
+	second, data := store.openWholeInMemory(Name{2, "list"}, size), drawBytes(size)
 	second.Write(data[:10])
 	cancelled, cancel := context.WithCancel(t.Context())
 	cancel()
@@ -136,7 +128,7 @@ func TestOfferCoversOneCopyForOnePeer(t *testing.T) {
 	origin := newStore(t)
 	origin.Offer(testName, 2, link.Round+1)
 	origin.Offer(testName, 2, link.Round)
-	origin.Open(testName, size).Write(drawBytes(size))
+	origin.openWhole(testName, size).Write(drawBytes(size))
 	countUrgentPieces := func(peer int) (count int) {
 		var mutex sync.Mutex
 		source := newSource(t, http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
@@ -149,7 +141,7 @@ func TestOfferCoversOneCopyForOnePeer(t *testing.T) {
 				}
 			}}, request.WithContext(link.WithFlow(request.Context(), flow)))
 		}), 1)
-		if err := newStore(t).Open(testName, size).Download(t.Context(), source); err != nil {
+		if err := newStore(t).openWhole(testName, size).downloadAll(t.Context(), source); err != nil {
 			t.Fatal(err)
 		}
 		origin.Offer(testName, 2, link.Round) // A repeated offer refills nothing.
@@ -163,17 +155,6 @@ func TestOfferCoversOneCopyForOnePeer(t *testing.T) {
 	}
 }
 
-func TestReadWaitsForAllEarlierBytes(t *testing.T) {
-	origin, file := newStore(t), newStore(t).Open(testName, 2*pieceSize)
-	origin.Open(testName, file.Size).Write(drawBytes(2 * pieceSize))
-	ctx, cancel := context.WithCancel(t.Context())
-	err := file.DownloadPart(ctx, newSource(t, origin, 1), 1, 2)
-	cancel()
-	if _, readErr := file.NewReader(ctx).ReadAt(make([]byte, 1), pieceSize); err != nil || !errors.Is(readErr, context.Canceled) {
-		t.Errorf("the download has error %v and the read %v, expected the read to wait for piece 0", err, readErr)
-	}
-}
-
 func TestReservedFilesAreTakenAndCutToSize(t *testing.T) {
 	store := newStore(t)
 	for _, size := range []int64{minReservedSize, 3 * minReservedSize} {
@@ -183,7 +164,7 @@ func TestReservedFilesAreTakenAndCutToSize(t *testing.T) {
 	}
 	for _, size := range []int{2*minReservedSize + 1, 4 * minReservedSize} {
 		data, path := drawBytes(size), filepath.Join(t.TempDir(), "copy")
-		file := store.Open(Name{1, strconv.Itoa(size)}, int64(size))
+		file := store.openWhole(Name{1, strconv.Itoa(size)}, int64(size))
 		file.Write(data)
 		if err := file.Export(path); err != nil || !bytes.Equal(cryptotest.Must(os.ReadFile(path)), data) {
 			t.Errorf("the export of %d bytes differs, or failed: %v", size, err)
@@ -209,11 +190,11 @@ func (r stalledResponse) Write([]byte) (int, error) {
 
 func TestPieceOfAStalledConnectionIsRequestedAgain(t *testing.T) {
 	for _, size := range []int{3 * pieceSize, 50 * pieceSize} {
-		data, origin, file := drawBytes(size), newStore(t), newStore(t).Open(testName, int64(size))
-		origin.Open(testName, file.Size).Write(data)
+		data, origin, file := drawBytes(size), newStore(t), newStore(t).openWhole(testName, int64(size))
+		origin.openWhole(testName, file.Size).Write(data)
 		var requestCount atomic.Int64
 		isStalled := make(chan struct{})
-		err := file.Download(t.Context(), newSource(t, http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		err := file.downloadAll(t.Context(), newSource(t, http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
 			if requestCount.Add(1) == 1 {
 				response = stalledResponse{response, request.Context(), isStalled}
 			} else {

@@ -1,6 +1,11 @@
 package bulk
 
-import "sync"
+import (
+	"sort"
+	"sync"
+
+	"petrel.example/petrel/internal/platform/extent"
+)
 
 // A download is one request on each of several connections, because one TCP connection
 // is too slow over a long round trip. Each response is a sequence of pieces of the
@@ -9,16 +14,6 @@ import "sync"
 const pieceSize = 64 << 10
 
 const pieceHeaderSize = 4
-
-const (
-	// queryFormat has the offset of piece 0, and the secret ID that a download's requests share.
-	queryFormat = "offset=%d&download=%s"
-	// endParameter may follow it, with the offset at which the download ends. Release 0.2.0
-	// reads it as part of the ID, and sends the rest of the file.
-	endParameter = "end"
-	// endHeader, in a response, repeats that offset. It shows that the server honours it.
-	endHeader = "Petrel-End"
-)
 
 // pieceBuffer holds a piece and its header.
 type pieceBuffer [pieceHeaderSize + pieceSize]byte
@@ -37,31 +32,48 @@ const (
 
 var runBuffers = sync.Pool{New: func() any { return new([maxRunSize]byte) }}
 
-// Range is the bytes of a file from offset Start up to End.
-type Range struct{ Start, End int64 }
-
-// LocatePart returns one of partCount ranges of whole pieces that tile size bytes. It may be empty.
-func LocatePart(size int64, index, partCount int) Range {
-	pieceCount := Range{End: size}.countPieces()
-	getStart := func(index int) int64 { return min(int64(pieceCount*index/partCount)*pieceSize, size) }
-	return Range{getStart(index), getStart(index + 1)}
+// LocatePart returns one of partCount extents of whole pieces that tile size bytes. It may be empty.
+func LocatePart(size int64, index, partCount int) extent.Extent {
+	pieceCount := (size + pieceSize - 1) / pieceSize
+	getStart := func(index int) int64 { return min(pieceCount*int64(index)/int64(partCount)*pieceSize, size) }
+	return extent.Extent{Start: getStart(index), End: getStart(index + 1)}
 }
 
-func (r Range) countPieces() int {
-	if r.Start >= r.End {
-		return 0
+// pieceList numbers the pieces of extents, which it splits at the multiples of pieceSize.
+type pieceList struct {
+	extents extent.Set
+	// firstIndexes has the index of each extent's first piece, and then the number of pieces.
+	firstIndexes []int
+}
+
+func newPieceList(extents extent.Set) pieceList {
+	l := pieceList{extents, make([]int, len(extents)+1)}
+	for k, e := range extents {
+		l.firstIndexes[k+1] = l.firstIndexes[k] + int((e.End-1)/pieceSize-e.Start/pieceSize) + 1
 	}
-	return int((r.End-1)/pieceSize-r.Start/pieceSize) + 1
+	return l
 }
 
-// getRunLength returns the number of pieces in each run of a download of r.
-func (r Range) getRunLength() int { return min(max(r.countPieces()/minRunCount, 1), maxRunLength) }
+func (l pieceList) countPieces() int { return l.firstIndexes[len(l.extents)] }
+
+// getRunLength returns the number of pieces in each run of a download of l.
+func (l pieceList) getRunLength() int { return min(max(l.countPieces()/minRunCount, 1), maxRunLength) }
 
 // findPiece returns the index of the piece that contains offset.
-func (r Range) findPiece(offset int64) int { return int(offset/pieceSize - r.Start/pieceSize) }
+func (l pieceList) findPiece(offset int64) int {
+	k := l.extents.Find(offset)
+	return l.firstIndexes[k] + int(offset/pieceSize-l.extents[k].Start/pieceSize)
+}
 
-// locatePiece splits the file at multiples of pieceSize, also after a resumption, so that no two pieces share a checksum.
-func (r Range) locatePiece(index int) (start, end int64) {
-	start = (r.Start/pieceSize + int64(index)) * pieceSize
-	return max(start, r.Start), min(start+pieceSize, r.End)
+func (l pieceList) locatePiece(index int) extent.Extent {
+	k := sort.SearchInts(l.firstIndexes, index+1) - 1
+	e := l.extents[k]
+	start := (e.Start/pieceSize + int64(index-l.firstIndexes[k])) * pieceSize
+	return extent.Extent{Start: max(start, e.Start), End: min(start+pieceSize, e.End)}
+}
+
+// locateRun returns the bytes of the run that starts with the piece at index.
+func (l pieceList) locateRun(index int) extent.Set {
+	lastIndex := min(index+l.getRunLength(), l.countPieces()) - 1
+	return l.extents.Intersect(extent.NewSet(l.locatePiece(index).Start, l.locatePiece(lastIndex).End))
 }

@@ -9,6 +9,8 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+
+	"petrel.example/petrel/internal/platform/extent"
 )
 
 // minReservedSize is the size from which a file's page faults cost more than a spare file does.
@@ -28,8 +30,8 @@ type spareFile struct {
 	size, cachedSize int64
 }
 
-// Reserve takes in advance the page faults of files of about diskSizes on disk, and of
-// memorySize bytes of files in memory. Those cost up to twenty times more than the writes.
+// Reserve takes in advance the page faults of files that own about diskSizes on disk, and
+// memorySize bytes in memory. Those cost up to twenty times more than the writes.
 // It continues the work of earlier calls, and ends when ctx is done.
 func (s *Store) Reserve(ctx context.Context, diskSizes []int64, memorySize int64) error {
 	s.spares.reserveMutex.Lock()
@@ -52,7 +54,7 @@ func (s *spareFiles) extendFile(directory string, index int, size int64) (bool, 
 	if spare.path == "" {
 		spare.path = filepath.Join(directory, "spare-"+rand.Text())
 	}
-	step := Range{spare.cachedSize, min(spare.cachedSize+stepSize, size)}
+	step := extent.Extent{Start: spare.cachedSize, End: min(spare.cachedSize+stepSize, size)}
 	if spare.size = size; step.Start >= step.End {
 		s.mutex.Unlock()
 		return true, nil

@@ -7,6 +7,7 @@ import (
 	"strconv"
 
 	"petrel.example/petrel/internal/peer/link"
+	"petrel.example/petrel/internal/platform/extent"
 )
 
 // Pattern is the http.ServeMux pattern of a Store on the peer listener.
@@ -31,17 +32,19 @@ func (s *Store) ServeHTTP(response http.ResponseWriter, request *http.Request) {
 			return
 		}
 		// A file that is replaced before its first byte has cost the peer nothing.
-		part, isValid := parseRange(request, file.Size)
-		if isValid && errors.Is(file.waitForRange(ctx, Range{part.Start, min(part.Start+1, part.End)}), ErrRemoved) {
-			continue
+		if extents := parseExtents(request, file.Extents); extents != nil {
+			if err := file.waitForFirstByte(ctx, extents[0]); errors.Is(err, ErrRemoved) {
+				continue
+			}
 		}
-		file.uploader.servePieces(response, request, content{heldReader{file}, file.Size, func(r Range) (int64, error) {
-			err := file.waitForRange(ctx, Range{r.Start, r.Start + 1})
-			size, flow := file.getMissingRange(r).Start-r.Start, link.GetFlow(ctx)
-			flow.Class = s.chargeOffer(offerKey{name, flow.Peer}, size, file.Size)
-			file.observeRead(ContentReader, r.Start)
+		waitForBytes := func(e extent.Extent) (int64, error) {
+			err := file.waitForFirstByte(ctx, e)
+			size, flow := file.findMissingOffset(e)-e.Start, link.GetFlow(ctx)
+			flow.Class = s.chargeOffer(offerKey{name, flow.Peer}, size, file.packing.GetSize())
+			file.observeRead(ContentReader, e.Start)
 			return size, err
-		}})
+		}
+		file.uploader.servePieces(response, request, content{heldReader{file}, file.Extents, waitForBytes})
 		return
 	}
 }

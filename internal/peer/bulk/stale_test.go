@@ -7,6 +7,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"petrel.example/petrel/internal/platform/extent"
 )
 
 // longRunFileSize gives a download runs of maxRunLength pieces.
@@ -18,7 +20,7 @@ func countServedBytes(t *testing.T, store *Store) int {
 	defer cancel()
 	mux, response := http.NewServeMux(), httptest.NewRecorder()
 	mux.Handle(Pattern, store)
-	mux.ServeHTTP(response, httptest.NewRequestWithContext(ctx, http.MethodGet, testName.FormatPath()+"?offset=0&download=test", nil))
+	mux.ServeHTTP(response, httptest.NewRequestWithContext(ctx, http.MethodGet, testName.FormatPath()+"?"+formatQuery(extent.NewSet(0, longRunFileSize)), nil))
 	return response.Body.Len()
 }
 
@@ -27,7 +29,7 @@ func TestRunEndsAtTheFirstMissingByte(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		store := newStore(t)
 		for _, offset := range []int64{0, 2 * pieceSize} {
-			store.OpenInMemory(testName, longRunFileSize).storeBytes([]byte{1}, offset)
+			store.openWholeInMemory(testName, longRunFileSize).storeBytes([]byte{1}, offset)
 		}
 		if size := countServedBytes(t, store); size != pieceHeaderSize+1 {
 			t.Errorf("%d bytes were served, expected a piece header and one byte", size)
@@ -39,7 +41,7 @@ func TestRunEndsAtTheFirstMissingByte(t *testing.T) {
 func TestUnreadableRunIsNotSent(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		store := newStore(t)
-		file := store.Open(testName, longRunFileSize)
+		file := store.openWhole(testName, longRunFileSize)
 		file.Write([]byte{1})
 		intactSize := countServedBytes(t, store)
 		file.storage.(*diskStorage).Truncate(0)

@@ -15,6 +15,8 @@ import (
 	"path/filepath"
 	"sync"
 	"syscall"
+
+	"petrel.example/petrel/internal/platform/extent"
 )
 
 // Name identifies a file.
@@ -62,30 +64,32 @@ func (s *Store) signalChange() {
 	s.changed = make(chan struct{})
 }
 
-// Open returns the named file, adding an empty one on disk for size bytes if needed. It does no I/O.
-func (s *Store) Open(name Name, size int64) *File {
-	return s.openFile(name, size, func(isEvicted bool) (storage, error) {
+// Open returns the named file. If needed, it adds an empty one on disk, which owns extents of size bytes.
+// It does no I/O.
+func (s *Store) Open(name Name, size int64, extents extent.Set) *File {
+	return s.openFile(name, size, extents, func(isEvicted bool) (storage, error) {
 		createFile := s.spares.createFile
 		if isEvicted {
 			createFile = s.CreateFile
 		}
-		file, err := createFile(filepath.Join(s.directory, fmt.Sprintf("%d-%s-%.8s", name.Round, name.Key, rand.Text())), size)
-		return newDiskStorage(file, size), err
+		path := filepath.Join(s.directory, fmt.Sprintf("%d-%s-%.8s", name.Round, name.Key, rand.Text()))
+		file, err := createFile(path, extents.GetSize())
+		return newDiskStorage(file, extents.GetSize()), err
 	})
 }
 
 // OpenInMemory is like Open, but a file that it adds stays in memory.
-func (s *Store) OpenInMemory(name Name, size int64) *File {
-	return s.openFile(name, size, func(bool) (storage, error) {
+func (s *Store) OpenInMemory(name Name, size int64, extents extent.Set) *File {
+	return s.openFile(name, size, extents, func(bool) (storage, error) {
 		return &memoryStorage{pool: &s.memory, segments: map[int64][]byte{}}, nil
 	})
 }
 
-func (s *Store) openFile(name Name, size int64, createStorage func(isEvicted bool) (storage, error)) *File {
+func (s *Store) openFile(name Name, size int64, extents extent.Set, createStorage storageCreator) *File {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.files[name] == nil {
-		s.files[name] = newFile(size, createStorage)
+		s.files[name] = newFile(size, extents, createStorage)
 		s.signalChange()
 	}
 	return s.files[name]

@@ -3,12 +3,12 @@ package bulk
 import (
 	"cmp"
 	"encoding/binary"
-	"fmt"
 	"io"
 	"net/http"
-	"strconv"
 	"sync"
 	"sync/atomic"
+
+	"petrel.example/petrel/internal/platform/extent"
 )
 
 // Uploader answers the requests of peers' downloads. The zero value is ready for use.
@@ -26,14 +26,15 @@ type upload struct {
 // content is a file whose bytes may still be arriving.
 type content struct {
 	io.ReaderAt
-	size int64
-	// waitForBytes returns how many bytes at the start of a range can be sent, once there are any.
-	waitForBytes func(Range) (int64, error)
+	owned extent.Set
+	// waitForBytes returns how many bytes at the start of an extent can be sent, once there are any.
+	waitForBytes func(extent.Extent) (int64, error)
 }
 
 // ServeContent answers a request of a download of the size bytes of reader.
 func (u *Uploader) ServeContent(response http.ResponseWriter, request *http.Request, reader io.ReaderAt, size int64) {
-	u.servePieces(response, request, content{reader, size, func(r Range) (int64, error) { return r.End - r.Start, nil }})
+	getSize := func(e extent.Extent) (int64, error) { return e.GetSize(), nil }
+	u.servePieces(response, request, content{reader, extent.NewSet(0, size), getSize})
 }
 
 func (u *Uploader) joinUpload(key string) (shared *upload, leave func()) {
@@ -54,70 +55,59 @@ func (u *Uploader) joinUpload(key string) (shared *upload, leave func()) {
 	}
 }
 
-// parseRange returns the range that request asks for, and whether it lies inside size bytes.
-func parseRange(request *http.Request, size int64) (part Range, isValid bool) {
-	var id string
-	_, err := fmt.Sscanf(request.URL.RawQuery, queryFormat, &part.Start, &id)
-	if part.End = size; err == nil && request.URL.Query().Has(endParameter) {
-		part.End, err = strconv.ParseInt(request.URL.Query().Get(endParameter), 10, 64)
-	}
-	return part, err == nil && 0 <= part.Start && part.Start <= part.End && part.End <= size
-}
-
 // servePieces ends its response only after an error. The peer cancels its requests
 // once it has every piece, so that a late request finds the upload finished.
 func (u *Uploader) servePieces(response http.ResponseWriter, request *http.Request, file content) {
-	part, isValid := parseRange(request, file.size)
-	if !isValid {
+	pieces := newPieceList(parseExtents(request, file.owned))
+	if pieces.countPieces() == 0 {
 		response.WriteHeader(http.StatusBadRequest)
 		return
 	}
 	shared, leave := u.joinUpload(request.URL.RequestURI())
 	defer leave()
 	response.Header().Set("Content-Type", "application/octet-stream")
-	response.Header().Set(endHeader, strconv.FormatInt(part.End, 10))
-	for runLength := part.getRunLength(); ; {
+	for runLength := pieces.getRunLength(); ; {
 		index := int(shared.nextPiece.Add(int64(runLength))) - runLength
-		if index >= part.countPieces() {
+		if index >= pieces.countPieces() {
 			<-request.Context().Done()
 			return
 		}
-		start, _ := part.locatePiece(index)
-		_, end := part.locatePiece(index + runLength - 1)
-		if file.sendRun(response, part, Range{start, end}) != nil {
-			return
+		for _, e := range pieces.locateRun(index) {
+			if file.sendExtent(response, pieces, e) != nil {
+				return
+			}
 		}
 	}
 }
 
-// sendRun sends each byte of run once it is available, since a column can end inside a piece.
-func (c content) sendRun(response http.ResponseWriter, part, run Range) error {
-	for run.Start < run.End {
-		size, err := c.waitForBytes(run)
+// sendExtent sends each byte of e once it is available, since a column can end inside a piece.
+func (c content) sendExtent(response http.ResponseWriter, pieces pieceList, e extent.Extent) error {
+	for e.Start < e.End {
+		size, err := c.waitForBytes(e)
 		if err == nil {
-			err = c.sendBytes(response, part, Range{run.Start, run.Start + size})
+			err = c.sendBytes(response, pieces, extent.Extent{Start: e.Start, End: e.Start + size})
 		}
 		if err != nil {
 			return err
 		}
-		run.Start += size
+		e.Start += size
 	}
 	return nil
 }
 
-// sendBytes sends held, with the header of each piece of part that starts in it.
-func (c content) sendBytes(response http.ResponseWriter, part, held Range) (err error) {
+// sendBytes sends held, with the header of each piece that starts in it.
+func (c content) sendBytes(response http.ResponseWriter, pieces pieceList, held extent.Extent) (err error) {
 	buffer := runBuffers.Get().(*[maxRunSize]byte)
 	defer runBuffers.Put(buffer)
 	data := buffer[:0]
-	for index := 0; index < held.countPieces() && err == nil; index++ {
-		start, end := held.locatePiece(index)
-		if start == part.Start || start%pieceSize == 0 {
-			data = binary.BigEndian.AppendUint32(data, uint32(part.findPiece(start)))
+	for index := pieces.findPiece(held.Start); held.Start < held.End && err == nil; index++ {
+		piece := pieces.locatePiece(index)
+		if held.Start == piece.Start {
+			data = binary.BigEndian.AppendUint32(data, uint32(index))
 		}
-		payload := buffer[len(data):][:end-start]
-		_, err = io.ReadFull(io.NewSectionReader(c, start, end-start), payload)
-		data = buffer[:len(data)+len(payload)]
+		size := min(piece.End, held.End) - held.Start
+		_, err = io.ReadFull(io.NewSectionReader(c, held.Start, size), buffer[len(data):][:size])
+		data, held.Start = buffer[:len(data)+int(size)], held.Start+size
 	}
 	if err == nil {
 		// One write passes the response's buffer without a copy.

@@ -39,10 +39,13 @@ func (s Set) GetSize() (size int64) {
 	return size
 }
 
-// skipTo returns s without the extents that end at or before offset.
-func (s Set) skipTo(offset int64) Set {
-	return s[sort.Search(len(s), func(i int) bool { return s[i].End > offset }):]
+// Find returns the index of the first extent that ends after offset, or len(s).
+func (s Set) Find(offset int64) int {
+	return sort.Search(len(s), func(i int) bool { return s[i].End > offset })
 }
+
+// skipTo returns s without the extents that end at or before offset.
+func (s Set) skipTo(offset int64) Set { return s[s.Find(offset):] }
 
 // Contains reports whether every byte of e is in s.
 func (s Set) Contains(e Extent) bool {

@@ -71,7 +71,7 @@ func writeFile(ctx context.Context, create fileCreator, name string, size int, w
 	if err := errors.Join(writeContent(file), file.Sync()); err != nil {
 		return entry, err
 	}
-	if writtenSize := file.CountHeldBytes(bulk.Range{End: file.Size}); writtenSize != file.Size {
+	if writtenSize := file.GetHeldSize(); writtenSize != file.Size {
 		return entry, fmt.Errorf("%s has %d bytes, expected %d", name, writtenSize, size)
 	}
 	hash, err := file.ComputeHash(ctx)

@@ -9,6 +9,7 @@ import (
 	"petrel.example/petrel/internal/machine/cascade/job"
 	"petrel.example/petrel/internal/peer/bulk"
 	"petrel.example/petrel/internal/peer/link"
+	"petrel.example/petrel/internal/platform/extent"
 )
 
 func (r *round) fetchFile(spec job.Fetch) work {
@@ -39,9 +40,9 @@ func (r *round) fetchFile(spec job.Fetch) work {
 
 func downloadFile(ctx context.Context, spec job.Fetch, file *workFile, source bulk.Source) error {
 	if !spec.IsFirstColumnOnly {
-		return file.Download(ctx, source)
+		return file.Download(ctx, source, file.Extents)
 	}
-	if err := file.DownloadPrefix(ctx, source, getColumnsSize(1)(spec.File.RowCount)); err != nil {
+	if err := file.Download(ctx, source, extent.NewSet(0, getColumnsSize(1)(spec.File.RowCount))); err != nil {
 		return err
 	}
 	<-ctx.Done()
@@ -60,7 +61,7 @@ func (r *round) startProgressReports(task job.Task, file *workFile, hasProgress 
 			case <-ticks:
 			}
 			if hasProgress.Swap(false) {
-				r.Deliver(job.Progress{Task: task, HeldSize: file.CountHeldBytes(bulk.Range{End: file.Size}), Size: file.Size})
+				r.Deliver(job.Progress{Task: task, HeldSize: file.GetHeldSize(), Size: file.Size})
 			}
 		}
 	})

@@ -16,6 +16,7 @@ import (
 	"petrel.example/petrel/internal/crypto/shuffle"
 	"petrel.example/petrel/internal/machine/cascade/job"
 	"petrel.example/petrel/internal/peer/bulk"
+	"petrel.example/petrel/internal/platform/extent"
 	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/protocol"
 )
@@ -76,7 +77,8 @@ func (r *round) openFile(name job.File) *workFile {
 	if r.isKeptInMemory(name) {
 		open = r.Files.OpenInMemory
 	}
-	file := &workFile{File: open(GetFileName(r.number, name), kind.getSize(name.RowCount)), isPublished: kind.isPublished, preparedShares: map[roundrecord.Slice]*preparedShare{}}
+	size := kind.getSize(name.RowCount)
+	file := &workFile{File: open(GetFileName(r.number, name), size, extent.NewSet(0, size)), isPublished: kind.isPublished, preparedShares: map[roundrecord.Slice]*preparedShare{}}
 	if file.writer = file.File; r.WrapOutput != nil {
 		file.writer = r.WrapOutput(name, file.File)
 	}

@@ -10,7 +10,6 @@ import (
 	"petrel.example/petrel/internal/crypto/group"
 	"petrel.example/petrel/internal/crypto/shuffle"
 	"petrel.example/petrel/internal/machine/cascade/job"
-	"petrel.example/petrel/internal/peer/bulk"
 	"petrel.example/petrel/internal/platform/parallel"
 )
 
@@ -59,7 +58,7 @@ func (r *round) openInput(spec job.OpenInput) work {
 
 // findHint returns nil unless hint is complete and the sum of the input list first is ready.
 func (r *round) findHint(first, hint *workFile) *shuffle.Hint {
-	sum, isComplete := first.inputSum.Load(), hint.CountHeldBytes(bulk.Range{End: hint.Size}) == hint.Size
+	sum, isComplete := first.inputSum.Load(), hint.GetHeldSize() == hint.Size
 	if r.wasHintMissing.Store(!isComplete); sum == nil || !isComplete {
 		return nil
 	}

@@ -16,6 +16,7 @@ import (
 	"petrel.example/petrel/internal/machine"
 	"petrel.example/petrel/internal/machine/cascade/job"
 	"petrel.example/petrel/internal/peer/bulk"
+	"petrel.example/petrel/internal/platform/extent"
 	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/internal/service/mixer"
 	"petrel.example/petrel/protocol"
@@ -69,7 +70,7 @@ func (f *fixture) newFile(kind job.FileKind, operator int) job.File {
 // putFile stores content as if operator had sent it.
 func (f *fixture) putFile(kind job.FileKind, operator int, content []byte) job.File {
 	file := f.newFile(kind, operator)
-	cryptotest.Must(f.store.Open(mixer.GetFileName(1, file), int64(len(content))).Write(content))
+	cryptotest.Must(f.store.Open(mixer.GetFileName(1, file), int64(len(content)), extent.NewSet(0, int64(len(content)))).Write(content))
 	return file
 }
 
@@ -303,7 +304,7 @@ func TestCopyFromHolderBecomesTheFile(t *testing.T) {
 	f, content := newFixture(t), encryptList()
 	holderCopy := f.newFile(job.ListFile, 1)
 	holderCopy.Holder = 3
-	cryptotest.Must(f.store.Open(mixer.GetFileName(1, holderCopy), int64(len(content))).Write(content))
+	cryptotest.Must(f.store.Open(mixer.GetFileName(1, holderCopy), int64(len(content)), extent.NewSet(0, int64(len(content)))).Write(content))
 	done := expectResult[job.Done](f, job.CopyFile{Task: f.newTask(), Input: holderCopy, Output: holderCopy.GetOriginal()})
 	if expected := protocol.Hash(contenthash.Sum(content)); done.Hashes[0] != expected {
 		t.Errorf("hash %v, expected %v", done.Hashes[0], expected)

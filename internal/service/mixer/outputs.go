@@ -11,6 +11,7 @@ import (
 	"petrel.example/petrel/internal/machine/cascade/job"
 	"petrel.example/petrel/internal/peer/bulk"
 	"petrel.example/petrel/internal/platform/blockpool"
+	"petrel.example/petrel/internal/platform/extent"
 	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/protocol"
 )
@@ -30,7 +31,8 @@ func (r *round) prepareOutputsFile(rowCount int) {
 	}
 	// No peer can guess the name, since the plaintexts may still fail their checks.
 	name := bulk.Name{Round: r.number, Key: "outputs-" + rand.Text()}
-	file := &workFile{File: r.Files.Open(name, int64(rowCount)*protocol.PayloadSize), isPublished: true}
+	size := int64(rowCount) * protocol.PayloadSize
+	file := &workFile{File: r.Files.Open(name, size, extent.NewSet(0, size)), isPublished: true}
 	ctx, cancel := context.WithCancel(r.ctx)
 	var preallocation sync.WaitGroup
 	preallocation.Go(func() { file.Preallocate(ctx) })

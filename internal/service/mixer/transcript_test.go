@@ -36,7 +36,7 @@ func TestFailedSortLeavesNoFile(t *testing.T) {
 	f := newFixture(t)
 	content := make([]byte, rowCount*decrypt.PlaintextRowSize)
 	plaintexts := f.putFile(job.PlaintextFile, 1, content)
-	cryptotest.Must(f.store.Open(mixer.GetFileName(1, plaintexts), 0).ComputeHash(t.Context()))
+	cryptotest.Must(f.store.Open(mixer.GetFileName(1, plaintexts), 0, nil).ComputeHash(t.Context()))
 	if err := os.Truncate(cryptotest.Must(filepath.Glob(filepath.Join(f.directory, "*plaintexts*")))[0], 0); err != nil {
 		t.Fatal(err)
 	}

@@ -13,6 +13,7 @@ import (
 	"petrel.example/petrel/internal/peer/bulk"
 	"petrel.example/petrel/internal/peer/link"
 	"petrel.example/petrel/internal/platform/durable"
+	"petrel.example/petrel/internal/platform/extent"
 )
 
 // partSize is the most that one request covers, and so the most that its failure loses.
@@ -71,7 +72,7 @@ func (d download) downloadParts(ctx context.Context, file *stagedFile) error {
 		d.waitForTurn()
 		part := bulk.LocatePart(file.Size, index, partCount)
 		var release func(isComplete bool)
-		if release, err = d.window.Acquire(ctx, part.End-part.Start); err != nil {
+		if release, err = d.window.Acquire(ctx, part.GetSize()); err != nil {
 			break
 		}
 		// On a slow local link, no other source would be faster.
@@ -83,7 +84,8 @@ func (d download) downloadParts(ctx context.Context, file *stagedFile) error {
 		connection := bulk.ConnectionRange{First: bulk.CatchUpConnections.First + rand.N(bulk.CatchUpConnections.Count), Count: 1}
 		requests.Go(func() error {
 			err := d.runRequest(ctx, func(ctx context.Context) error {
-				return target.DownloadPart(ctx, bulk.Source{Client: d.config.Client, Peer: d.peer, Path: d.formatPath(file.Name), Connections: connection}, index, partCount)
+				source := bulk.Source{Client: d.config.Client, Peer: d.peer, Path: d.formatPath(file.Name), Connections: connection}
+				return target.Download(ctx, source, extent.NewSet(part.Start, part.End))
 			})
 			file.isPartHeld[index] = err == nil
 			release(err == nil)

@@ -108,7 +108,7 @@ func (n *node) ServeHTTP(response http.ResponseWriter, request *http.Request) {
 func (n *node) fetchFirstBytes(ctx context.Context, path string) []byte {
 	mux, response := http.NewServeMux(), singleWriteRecorder{httptest.NewRecorder()}
 	mux.Handle(bulk.Pattern, n.store)
-	mux.ServeHTTP(response, httptest.NewRequestWithContext(ctx, http.MethodGet, path+"?offset=0&download="+rand.Text(), nil))
+	mux.ServeHTTP(response, httptest.NewRequestWithContext(ctx, http.MethodGet, path+"?extents=0-1&download="+rand.Text(), nil))
 	return response.Body.Bytes()
 }
 

@@ -10,6 +10,7 @@ import (
 	"petrel.example/petrel/internal/machine/agreement"
 	"petrel.example/petrel/internal/machine/cascade"
 	"petrel.example/petrel/internal/machine/cascade/job"
+	"petrel.example/petrel/internal/platform/extent"
 	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/internal/service/mixer"
 	"petrel.example/petrel/internal/testing/testnet"
@@ -34,7 +35,7 @@ func (c *cluster) injectChain(chain *testnet.Transcript) {
 			name, content := mixer.GetFileName(1, job.File{Kind: kind, Scope: scope, Operator: proof.Operator}), chain.GetFile(hash)
 			if !isWritten[name.Key] { // The two proofs of a repeated shuffler have one name.
 				isWritten[name.Key] = true
-				_, err := c.nodes[proof.Operator].store.Open(name, int64(len(content))).Write(content)
+				_, err := c.nodes[proof.Operator].store.Open(name, int64(len(content)), extent.NewSet(0, int64(len(content)))).Write(content)
 				c.requireNoError(err)
 			}
 			c.injectedFiles = append(c.injectedFiles, content)
