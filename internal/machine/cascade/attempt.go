@@ -198,7 +198,7 @@ func (r *round) planPrefetch() {
 	for _, file := range files {
 		r.work.planPreload(file)
 	}
-	if c := a.getChain(); c != nil && r.work.isHeld(last) && r.openRun(c).decryption.areSharesEncrypted() {
+	if a.getChain() != nil && r.work.isHeld(last) {
 		return // EncryptShare would wait for a preparation at its low priority.
 	}
 	for index, rows := range ListSlices(last.RowCount, len(a.order)) {

@@ -58,9 +58,8 @@ func (d *diagnoser) hasSlowDisk(report Diagnosis) bool {
 }
 
 // hasSlowLink counts a missing report as one of no traffic, because a slow link also delays its report.
-// That excepts release 0.2.0, which reports no speed either.
 func (d *diagnoser) hasSlowLink(operator int, report Diagnosis, rowCount int) bool {
-	if !report.IsComplete && d.getElapsed() < diagnosisTimeout+reportTimeout || report.Round == 0 && d.stragglers.speeds[operator] == (Speed{}) {
+	if !report.IsComplete && d.getElapsed() < diagnosisTimeout+reportTimeout {
 		return false
 	}
 	return d.isConfirmed(func(witness int, other Diagnosis) bool {

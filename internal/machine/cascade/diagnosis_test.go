@@ -97,11 +97,10 @@ func TestAwaitedShufflerDownloadsPaddingOnlyIfLittleArrives(t *testing.T) {
 	}
 }
 
-// Release 0.2.0 reports neither its speed nor a diagnosis, and may just be busy.
-func TestMissingReportCountsOnlyAfterSpeedReport(t *testing.T) {
+func TestMissingReportCountsAsNoTraffic(t *testing.T) {
 	r, witnessReport := newClosedRound(), healthyReport
 	witnessReport.Unanswered = newOperatorSet(2, 3)
-	r.fixture.HandleMessage(3, Status{Speed: Speed{DecodeTime: time.Microsecond}})
+	r.fixture.HandleMessage(2, healthyReport)
 	for witness := 4; witness <= 8; witness++ {
 		r.fixture.HandleMessage(witness, witnessReport)
 	}

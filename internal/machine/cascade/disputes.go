@@ -35,10 +35,10 @@ func (r *round) expectsDisputes() bool {
 }
 
 // listWitnesses returns the witnesses of the list of s in the order in which they are served.
-// There is no order for the last list, or while an operator can have release 0.2.0.
+// There is no order for the last list.
 func (r *round) listWitnesses(s *stage) []int {
 	order := r.attempt.order
-	if s.Position == len(order) || !r.env.Configuration.Settings(r.number).IsOnTimeEnforced {
+	if s.Position == len(order) {
 		return nil
 	}
 	witnesses := slices.Concat(order[:s.Position-1], order[s.Position+1:])

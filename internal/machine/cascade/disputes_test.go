@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"petrel.example/petrel/internal/machine/cascade/job"
-	"petrel.example/petrel/protocol"
 )
 
 func TestEachWitnessExpectsItsRankInTheSendersOffers(t *testing.T) {
@@ -71,15 +70,5 @@ func TestListsOfDisputantsNeedNoComplaintAfterTwoFaults(t *testing.T) {
 		if actualSources != test.expectedSources {
 			t.Errorf("%+v: sources %v", test, actualSources)
 		}
-	}
-}
-
-// Release 0.2.0 sends all copies at once, and would miss the schedule of an early witness.
-func TestWitnessesHaveNoOrderBeforeOnTimeMarker(t *testing.T) {
-	r := newWitnessRound()
-	r.env.Network.CeremonyID = protocol.NewCeremonyID(protocol.Hash{}, protocol.MinSizeMarker)
-	r.env.Configuration = protocol.NewConfiguration(r.env.Network)
-	if witnesses := r.listWitnesses(r.attempt.last); witnesses != nil {
-		t.Errorf("witnesses %v, expected none", witnesses)
 	}
 }

@@ -10,7 +10,7 @@ import (
 )
 
 // A default sharer sends its share encrypted while the chain is being verified, so that only the key
-// has to travel once the gate opens. Plain shares serve release 0.2.0, the other sharers, and evidence.
+// has to travel once the gate opens. Plain shares serve the other sharers, and evidence.
 
 // ShareKey decrypts the sender's EncryptedShareFile of a slice.
 type ShareKey struct {
@@ -44,22 +44,17 @@ func (s *sliceRun) getShareFile(operator int) job.File {
 	return s.getFile(job.ShareFile, operator)
 }
 
-func (d *decryption) areSharesEncrypted() bool {
-	return !slices.ContainsFunc(d.chain.order, func(operator int) bool { return !d.statuses.byPeer[operator].ReadsEncryptedShares })
-}
-
 // listKeyReaders returns the operators that can use this operator's encrypted shares.
 func (d *decryption) listKeyReaders() machine.OperatorSet {
 	return selectOperators(d.env, func(operator int) bool {
-		status := &d.statuses.byPeer[operator]
-		return status.ReadsEncryptedShares && !status.PlainSharers.Contains(d.env.Self)
+		return !d.statuses.byPeer[operator].PlainSharers.Contains(d.env.Self)
 	})
 }
 
 // requestShare downloads the share of operator, in the form that it has announced or is expected to announce.
 func (d *decryption) requestShare(s *sliceRun, operator int) {
 	file := s.getShareFile(operator)
-	if !s.isShareAnnounced(operator) && !s.plainSharers.Contains(operator) && d.isShareExpected(s, operator) && d.areSharesEncrypted() {
+	if !s.isShareAnnounced(operator) && !s.plainSharers.Contains(operator) && d.isShareExpected(s, operator) {
 		file.Kind = job.EncryptedShareFile
 	}
 	d.downloads.requestFromProducer(file)
@@ -68,7 +63,7 @@ func (d *decryption) requestShare(s *sliceRun, operator int) {
 // planEncryptedShares requires that the chain's last list is held.
 func (d *decryption) planEncryptedShares() {
 	for _, s := range d.slices {
-		if d.findEncryption(s) != nil || d.isDefaultSharer(s, d.env.Self) && d.areSharesEncrypted() {
+		if d.findEncryption(s) != nil || d.isDefaultSharer(s, d.env.Self) {
 			d.planEncryption(s)
 		}
 	}

@@ -11,16 +11,9 @@ import (
 )
 
 // newEncryptingRound returns an unreleased round whose own chain is verified, and whose encrypted shares are written.
-func newEncryptingRound(upgradedPeers ...int) *testRun {
-	return newEncryptingRoundOfSize(testRowCount, upgradedPeers)
-}
-
-func newEncryptingRoundOfSize(rowCount int, upgradedPeers []int) *testRun {
+func newEncryptingRound(rowCount int) *testRun {
 	r := newFixture().decideRound(rowCount)
 	r.finishInput()
-	for _, peer := range upgradedPeers {
-		r.fixture.HandleMessage(peer, Status{Round: testRound, ReadsEncryptedShares: true})
-	}
 	records := newChainRecords(r.input, rosterOrder...).Records
 	r.receiveRecords(records[:8]...)
 	r.finishShuffle()
@@ -41,24 +34,22 @@ func TestKeysLeaveOnlyThroughTheGate(t *testing.T) {
 	requestShare := func(plainSharers ...int) func(*testRun) {
 		return func(r *testRun) {
 			release(r)
-			r.fixture.HandleMessage(2, Status{Round: testRound, ReadsEncryptedShares: true, PlainSharers: newOperatorSet(plainSharers...),
+			r.fixture.HandleMessage(2, Status{Round: testRound, PlainSharers: newOperatorSet(plainSharers...),
 				Requests: []ShareRequest{{r.attempt.getChain().id, 0}}})
 		}
 	}
 	for name, test := range map[string]struct {
-		upgradedPeers []int
-		proceed       func(*testRun)
-		expected      [3]int // Encrypted shares, keys and plain shares.
+		proceed  func(*testRun)
+		expected [3]int // Encrypted shares, keys and plain shares.
 	}{
-		"released":      {rosterOrder[:8], release, [3]int{6, 6, 0}},
-		"unreleased":    {rosterOrder[:8], func(r *testRun) { r.runFor(statusInterval) }, [3]int{6, 0, 0}},
-		"after a fork":  {rosterOrder[:8], func(r *testRun) { r.fixture.Halt(); release(r) }, [3]int{6, 0, 0}},
-		"replaced list": {rosterOrder[:8], func(r *testRun) { r.work.openFile(r.attempt.lists[9]).hash[0]++; release(r) }, [3]int{6, 0, 0}},
-		"request":       {rosterOrder[:8], requestShare(3), [3]int{6, 6, 0}},
-		"plain request": {rosterOrder[:8], requestShare(1), [3]int{6, 6, 1}},
-		"release 0.2.0": {rosterOrder[:7], release, [3]int{0, 0, 6}},
+		"released":      {release, [3]int{6, 6, 0}},
+		"unreleased":    {func(r *testRun) { r.runFor(statusInterval) }, [3]int{6, 0, 0}},
+		"after a fork":  {func(r *testRun) { r.fixture.Halt(); release(r) }, [3]int{6, 0, 0}},
+		"replaced list": {func(r *testRun) { r.work.openFile(r.attempt.lists[9]).hash[0]++; release(r) }, [3]int{6, 0, 0}},
+		"request":       {requestShare(3), [3]int{6, 6, 0}},
+		"plain request": {requestShare(1), [3]int{6, 6, 1}},
 	} {
-		r := newEncryptingRound(test.upgradedPeers...)
+		r := newEncryptingRound(testRowCount)
 		test.proceed(r)
 		r.fixture.jobs = append(r.fixture.jobs, r.env.TakeEffects().Jobs...)
 		if actual := [3]int{countJobs[job.EncryptShare](r.fixture), len(r.statuses.byPeer[1].ShareKeys), countJobs[job.CreateShare](r.fixture)}; actual != test.expected {
@@ -73,6 +64,7 @@ func TestChangingKeyRestartsACombinationAtMostOnce(t *testing.T) {
 		r.fixture.HandleMessage(sharer, Status{Round: testRound, ShareKeys: []ShareKey{{own.chain.id, own.index, decrypt.TransferKey{key}}}})
 	}
 	r.receiveShares(own, 2, 3, 4, 5)
+	r.work.dropFile(own.getFile(job.EncryptedShareFile, 2)) // A complete file would outlast its key.
 	announceKey(2, 1)
 	announceKey(6, 1)
 	for key := range byte(10) {
@@ -96,10 +88,10 @@ func TestExtraShareIsMadeOnlyWhileASliceLacksAQuorum(t *testing.T) {
 		"overtaken":   {minProbedRowCount, nil, rosterOrder[:8], true, 0},
 		"small round": {minProbedRowCount - 1, nil, nil, false, 0},
 	} {
-		r := newEncryptingRoundOfSize(test.rowCount, rosterOrder[:8])
+		r := newEncryptingRound(test.rowCount)
 		openGates := func(peers []int) {
 			for _, peer := range peers {
-				r.fixture.HandleMessage(peer, Status{Round: testRound, ReadsEncryptedShares: true, ShareKeys: []ShareKey{{Chain: r.attempt.getChain().id}}})
+				r.fixture.HandleMessage(peer, Status{Round: testRound, ShareKeys: []ShareKey{{Chain: r.attempt.getChain().id}}})
 			}
 		}
 		openGates(test.earlierPeers)
@@ -163,7 +155,7 @@ func TestOnlyAKeyForTheOwnSliceAndChainCompletesAQuorum(t *testing.T) {
 }
 
 func TestListThatIsFetchedAgainGetsNewEncryptedShares(t *testing.T) {
-	r := newEncryptingRound(rosterOrder[:8]...)
+	r := newEncryptingRound(testRowCount)
 	firstCount := countJobs[job.EncryptShare](r.fixture)
 	list := r.attempt.getChain().getFile(job.ListFile)
 	r.work.dropFile(list)

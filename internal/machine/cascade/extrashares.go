@@ -10,7 +10,7 @@ import (
 // whose gate is open makes extra shares, without a request, for the slices that still lack a quorum.
 
 func (d *decryption) hasExtraShares() bool {
-	return d.chain.RowCount >= minProbedRowCount && d.areSharesEncrypted()
+	return d.chain.RowCount >= minProbedRowCount
 }
 
 // isShareExpected reports whether operator may make a share of s without a request.

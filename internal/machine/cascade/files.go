@@ -89,13 +89,13 @@ func (w *workspace) offerFile(file job.File, urgency job.Urgency, peers ...int) 
 }
 
 // listServedFiles returns the name IDs and the hashes of the complete files that peers can request.
-func (w *workspace) listServedFiles() (nameIDs, hashes []protocol.Hash) {
+func (w *workspace) listServedFiles() (held []HeldFile) {
 	for _, state := range w.files {
 		if !state.hash.IsZero() && state.Holder == 0 {
-			nameIDs, hashes = append(nameIDs, state.nameID), append(hashes, state.hash)
+			held = append(held, HeldFile{NameID: state.nameID, Hash: state.hash})
 		}
 	}
-	return nameIDs, hashes
+	return held
 }
 
 func (w *workspace) planPreload(file job.File) {

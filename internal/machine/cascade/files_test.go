@@ -75,7 +75,7 @@ func TestRelayIsNotBlamedForUncheckedBytes(t *testing.T) {
 	if sources := r.listSources(list); !slices.Equal(sources, []int{4}) {
 		t.Fatalf("sources %v, expected the relay 4", sources)
 	}
-	r.receiveClaims(getTestHash(job.ListFile, list.Operator), 4)
+	r.announceList(list.Operator, 4)
 	r.finishTask(fetchTask, list, protocol.Hash{9})
 	if failed := r.downloads.selector.GetFailedPeers(); failed.Contains(4) {
 		t.Errorf("the failed sources %09b include the relay 4", failed)

@@ -23,12 +23,6 @@ func (r *testRun) listSources(file job.File) (peers []int) {
 	return slices.Sorted(slices.Values(peers))
 }
 
-func (r *testRun) receiveClaims(hash protocol.Hash, holders ...int) {
-	for _, holder := range holders {
-		r.fixture.HandleMessage(holder, Status{Round: testRound, Files: []protocol.Hash{hash}})
-	}
-}
-
 func TestDelayerIsAccusedOnlyInLateRound(t *testing.T) {
 	r := newOpenedRound(1)
 	r.fixture.ReportDelayers(testRound, newOperatorSet(5))
@@ -49,7 +43,7 @@ func TestLateRoundDownloadsOverdueListFromAllHolders(t *testing.T) {
 	r, signedHash := newOpenedRound(1), getTestHash(job.ListFile, 2)
 	r.makeLate()
 	r.receiveRecords(newChainRecords(decidedInput, rosterOrder...).Records[0], signAccusation(7, 7))
-	r.receiveClaims(signedHash, 4, 5, 6, 7)
+	r.announceList(2, 4, 5, 6, 7)
 	list := r.attempt.lists[1]
 	// Operator 3 does not complain, but misses its allowance.
 	if r.runFor(2 * r.timing.step); !slices.Equal(r.listSources(list), []int{2}) {
@@ -78,7 +72,7 @@ func TestLateShufflerTakesItsWholeInputFromOneSource(t *testing.T) {
 	r := newOpenedRound(3)
 	r.makeLate()
 	r.receiveRecords(newChainRecords(decidedInput, rosterOrder...).Records[0])
-	r.receiveClaims(getTestHash(job.ListFile, 2), 5)
+	r.announceList(2, 5)
 	r.runFor(r.timing.getTurn())
 	if sources := r.work.openFile(r.attempt.lists[1]).supply.sources; sources != newOperatorSet(5) {
 		t.Errorf("the input has bytes from %09b, expected only from operator 5", sources)

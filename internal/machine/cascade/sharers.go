@@ -18,14 +18,15 @@ const (
 // sharerChoice says who makes the shares of each slice without being asked. Operators derive it from
 // the speeds that they have reported. If their views differ, a combiner asks everybody after a wait.
 type sharerChoice struct {
-	quorum            int
-	reporters, exempt machine.OperatorSet
+	quorum int
+	exempt machine.OperatorSet
 }
 
 // newSharerChoice exempts at most a third of the operators.
 func newSharerChoice(env *machine.Env, speeds []Speed) sharerChoice {
-	choice := sharerChoice{quorum: env.Quorum(), reporters: selectOperators(env, func(operator int) bool { return speeds[operator].DecodeTime > 0 })}
-	ranking := slices.SortedStableFunc(choice.reporters.All(), func(a, b int) int { return cmp.Compare(speeds[b].DecodeTime, speeds[a].DecodeTime) })
+	choice := sharerChoice{quorum: env.Quorum()}
+	reporters := selectOperators(env, func(operator int) bool { return speeds[operator].DecodeTime > 0 })
+	ranking := slices.SortedStableFunc(reporters.All(), func(a, b int) int { return cmp.Compare(speeds[b].DecodeTime, speeds[a].DecodeTime) })
 	for _, operator := range ranking[:len(ranking)/3] {
 		if median := speeds[ranking[len(ranking)/2]].DecodeTime; speeds[operator].DecodeTime > time.Duration(exemptSlowdown*float64(median)) {
 			choice.exempt.Add(operator)
@@ -38,8 +39,7 @@ func newSharerChoice(env *machine.Env, speeds []Speed) sharerChoice {
 func (c sharerChoice) listSharers(order []int, index int) (sharers machine.OperatorSet) {
 	shufflers := newOperatorSet(order...)
 	eligible, count := shufflers&^c.exempt, c.quorum
-	// Release 0.2.0 reports no speed, and exempts nobody.
-	if eligible == shufflers || eligible.Len() < count || shufflers&^c.reporters != 0 {
+	if eligible == shufflers || eligible.Len() < count {
 		eligible, count = shufflers, c.quorum+spareSharerCount
 	}
 	for distance := 0; distance < len(order) && sharers.Len() < count; distance++ {

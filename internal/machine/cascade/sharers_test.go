@@ -16,7 +16,7 @@ func TestOnlyTheSlowestThirdIsExemptFromShares(t *testing.T) {
 		"equal speeds":        {[9]time.Duration{9, 9, 9, 9, 9, 9, 9, 10, 11}, all, []int{4, 5, 6, 7, 8, 9}},
 		"one slow":            {[9]time.Duration{9, 9, 9, 9, 9, 9, 9, 9, 20}, all, []int{4, 5, 6, 7, 8}},
 		"four claim slowness": {[9]time.Duration{9, 9, 9, 9, 9, 20, 30, 40, 20}, all, []int{2, 3, 4, 5, 9}},
-		"a missing report":    {[9]time.Duration{0, 9, 9, 9, 9, 9, 9, 9, 20}, all, []int{4, 5, 6, 7, 8, 9}},
+		"a missing report":    {[9]time.Duration{0, 9, 9, 9, 9, 9, 9, 9, 20}, all, []int{4, 5, 6, 7, 8}},
 		"five shufflers":      {[9]time.Duration{9, 9, 9, 9, 9, 9, 9, 9, 20}, all[4:], all[4:]},
 	} {
 		speeds := []Speed{{}}

@@ -17,17 +17,13 @@ const statusInterval = 500 * time.Millisecond
 type Status struct {
 	Round     uint64
 	RecordIDs []byte
-	Files     []protocol.Hash // Of the complete files.
-	// FileNames is parallel to Files. Releases before 0.4.0 omit it, and their hashes count for every name.
-	FileNames []protocol.Hash `cbor:",omitempty"`
+	Files     []HeldFile
 	// Complaint is the ID of the stage whose list the sender must shuffle and cannot get.
 	Complaint protocol.Hash
 	Requests  []ShareRequest
 	// FailedSources are the peers from which the sender cannot download.
 	FailedSources machine.OperatorSet `cbor:",omitempty"`
-	// ReadsEncryptedShares is false in release 0.2.0.
-	ReadsEncryptedShares bool       `cbor:",omitempty"`
-	ShareKeys            []ShareKey `cbor:",omitempty"` // They have passed the sender's gate.
+	ShareKeys     []ShareKey          `cbor:",omitempty"` // They have passed the sender's gate.
 	// PlainSharers must answer Requests with plain shares, even if they have encrypted ones.
 	PlainSharers machine.OperatorSet `cbor:",omitempty"`
 	// Speed is all that a Status for round 0 carries.
@@ -42,14 +38,14 @@ func (s Status) hasSameNeeds(other Status) bool {
 		slices.Equal(s.ShareKeys, other.ShareKeys) && s.PlainSharers == other.PlainSharers
 }
 
-// hasFile compares the name too, because a malicious operator can put one content under several names.
-func (s *Status) hasFile(file job.File, hash protocol.Hash) bool {
-	for index := range s.Files {
-		if s.Files[index] == hash && (index >= len(s.FileNames) || s.FileNames[index] == getNameID(file)) {
-			return true
-		}
-	}
-	return false
+// HeldFile announces a complete file. It has the name too, because a malicious operator can put one content under several names.
+type HeldFile struct {
+	NameID, Hash protocol.Hash
+}
+
+// NewHeldFile returns the announcement of file with the content hash.
+func NewHeldFile(file job.File, hash protocol.Hash) HeldFile {
+	return HeldFile{NameID: getNameID(file), Hash: hash}
 }
 
 // ShareRequest asks all peers for their shares of a slice. It opens no gate.
@@ -80,9 +76,9 @@ func newStatusExchange(env *machine.Env) *statusExchange {
 func (r *round) sendStatus() {
 	e, shufflers := r.statuses, newOperatorSet(r.attempt.order...)
 	status := Status{Round: r.number, RecordIDs: slices.Clip(r.log.recordIDs), Complaint: e.complaint, Requests: e.requests,
-		ReadsEncryptedShares: true, ShareKeys: e.shareKeys, PlainSharers: e.plainSharers,
+		ShareKeys: e.shareKeys, PlainSharers: e.plainSharers,
 		FailedSources: r.downloads.selector.GetFailedPeers() &^ newOperatorSet(r.env.Self), Speed: r.stragglers.speeds[r.env.Self]}
-	status.FileNames, status.Files = r.work.listServedFiles()
+	status.Files = r.work.listServedFiles()
 	sent, interval := e.byPeer[r.env.Self], r.timing.getStatusInterval()
 	if len(status.Files) > len(sent.Files) && slices.ContainsFunc(r.attempt.order, func(peer int) bool { return e.byPeer[peer].FailedSources&shufflers != 0 }) {
 		interval = planInterval
@@ -95,7 +91,7 @@ func (r *round) sendStatus() {
 
 // handleStatus answers a Status from log, and reports whether the sender's needs have changed.
 func (e *statusExchange) handleStatus(sender int, status Status, log *recordLog, replyInterval time.Duration) bool {
-	if max(len(status.Files), len(status.FileNames), len(status.Requests), len(status.ShareKeys)) > log.getRecordLimit()*e.env.OperatorCount() {
+	if max(len(status.Files), len(status.Requests), len(status.ShareKeys)) > log.getRecordLimit()*e.env.OperatorCount() {
 		return false
 	}
 	if missing := log.listMissingRecords(status.RecordIDs); len(missing) > 0 && e.replies.AllowReply(sender, e.env.Uptime, replyInterval) {
@@ -117,8 +113,9 @@ func (e *statusExchange) sendMissingRecords(log *recordLog, peers []int) {
 
 // listHolders returns those of peers that say they have file, with the content hash.
 func (e *statusExchange) listHolders(file job.File, hash protocol.Hash, peers []int) (holders []int) {
+	held := NewHeldFile(file, hash)
 	for _, peer := range peers {
-		if !hash.IsZero() && e.byPeer[peer].hasFile(file, hash) {
+		if !hash.IsZero() && slices.Contains(e.byPeer[peer].Files, held) {
 			holders = append(holders, peer)
 		}
 	}

@@ -33,8 +33,8 @@ func (t timing) getStatusInterval() time.Duration {
 	return statusInterval
 }
 
-// getImplicitComplaintCharge returns the charge above which a shuffler counts as complaining. One of
-// release 0.2.0 complains late, and a malicious one may complain to only some operators.
+// getImplicitComplaintCharge returns the charge above which a shuffler counts as complaining. A malicious
+// one may complain to only some operators.
 func (t timing) getImplicitComplaintCharge() time.Duration {
 	if t.isLate {
 		return 0

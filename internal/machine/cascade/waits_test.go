@@ -1,6 +1,7 @@
 package cascade
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -8,10 +9,12 @@ import (
 	"petrel.example/petrel/protocol"
 )
 
-// announceFile has each of holders report the file with hash.
-func (r *testRun) announceFile(hash protocol.Hash, holders ...int) {
+// announceList has each of holders report the list of origin in the current attempt.
+func (r *testRun) announceList(origin int, holders ...int) {
+	list := r.attempt.lists[slices.Index(r.attempt.order, origin)+1]
+	held := []HeldFile{NewHeldFile(list, getTestHash(job.ListFile, origin))}
 	for _, holder := range holders {
-		r.fixture.HandleMessage(holder, Status{Round: testRound, Files: []protocol.Hash{hash}})
+		r.fixture.HandleMessage(holder, Status{Round: testRound, Files: held})
 	}
 }
 
@@ -27,7 +30,7 @@ func (r *testRun) getSource(file job.File) int {
 func TestSlowWrongListsDoNotOutlastTheReceiversBudget(t *testing.T) {
 	r := newOpenedRound(6)
 	r.receiveRecords(newChainRecords(decidedInput, 2, 3, 4, 5).Records...)
-	r.announceFile(getTestHash(job.ListFile, 5), 1, 2, 3, 4)
+	r.announceList(5, 1, 2, 3, 4)
 	for list := r.attempt.lists[4]; r.getSource(list) != 1; r.runFor(planInterval) {
 		if fetch := r.work.openFile(list).writer; fetch != nil {
 			r.fixture.HandleResult(job.Progress{Task: fetch.Task, HeldSize: 99, Size: 100})
@@ -52,7 +55,7 @@ func newWitnessRound() *testRun {
 // The receiver complains, and no source serves the list of operator 6.
 func TestOriginIsAccusedOnlyAfterItWasAsked(t *testing.T) {
 	r := newWitnessRound()
-	r.announceFile(getTestHash(job.ListFile, 6), 2, 6, 8, 9)
+	r.announceList(6, 2, 6, 8, 9)
 	r.fixture.HandleMessage(7, Status{Round: testRound, Complaint: r.attempt.last.id})
 	if source := r.getSource(r.attempt.lists[5]); source != 6 {
 		t.Fatalf("the first request went to operator %d, expected 6", source)

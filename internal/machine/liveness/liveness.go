@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"petrel.example/petrel/internal/machine"
-	"petrel.example/petrel/protocol"
 )
 
 const (
@@ -34,17 +33,15 @@ type Heartbeat struct {
 	Cause           Cause               // Why the sender cannot finish a round, or empty.
 	// Missing holds the peers from which the sender has received nothing for the silence timeout.
 	Missing machine.OperatorSet
-	// Marker is the last marker whose rules the sender's release implements. Release 0.2.0 omits it.
-	Marker protocol.Marker
 	// IsFrequent says that the next heartbeat follows after frequentHeartbeatInterval.
 	IsFrequent bool `cbor:",omitempty"`
 	// Idle holds the peers from which the sender has received nothing for minIdleTime.
 	Idle machine.OperatorSet `cbor:",omitempty"`
-	// HighestRound is the highest round that the sender knows to be certified. Release 0.3.0 omits it.
+	// HighestRound is the highest round that the sender knows to be certified.
 	HighestRound uint64 `cbor:",omitempty"`
-	// MaxRowCount is the size of the largest round that fits the sender's memory. Release 0.3.0 omits it.
+	// MaxRowCount is the size of the largest round that fits the sender's memory.
 	MaxRowCount int `cbor:",omitempty"`
-	// Slow is the sender's Detector.GetObservedSlow. Release 0.3.0 omits it.
+	// Slow is the sender's Detector.GetObservedSlow.
 	Slow machine.OperatorSet `cbor:",omitempty"`
 }
 
@@ -77,7 +74,6 @@ type peer struct {
 	heard        machine.OperatorSet
 	missing      machine.OperatorSet
 	slow         machine.OperatorSet
-	marker       protocol.Marker
 	cause        Cause
 	clock        time.Time
 	highestRound uint64
@@ -130,7 +126,6 @@ func (d *Detector) Tick() {
 		Heard:           d.selectPeers(d.isHeard),
 		Cause:           d.cause,
 		Missing:         d.selectPeers(d.isMissing),
-		Marker:          protocol.LastKnownMarker,
 		IsFrequent:      d.isFrequent,
 		Idle:            d.selectPeers(d.isIdle),
 		HighestRound:    d.highestRound,
@@ -158,7 +153,7 @@ func (d *Detector) HandleHeartbeat(sender int, heartbeat Heartbeat) {
 	}
 	state.hasReported, state.reportedAt = true, now
 	state.heard, state.cause = heartbeat.Heard, heartbeat.Cause.sanitize()
-	state.missing, state.marker = heartbeat.Missing, heartbeat.Marker
+	state.missing = heartbeat.Missing
 	state.isFrequent, state.idle = heartbeat.IsFrequent, heartbeat.Idle
 	state.clock = time.Unix(0, heartbeat.UnixNanoseconds)
 	state.highestRound, state.maxRowCount = heartbeat.HighestRound, heartbeat.MaxRowCount
@@ -187,19 +182,6 @@ func (d *Detector) ObserveActivity(sender int) {
 // recovering, has not heard this operator, or has heard too few peers for a quorum.
 func (d *Detector) IsSuspected(operator int) bool {
 	return operator != d.env.Self && d.env.Uptime-d.peers[operator].healthyAt > d.timeout
-}
-
-// IsAnnouncedByAll reports whether every peer, once recovered, has announced a release that implements marker.
-func (d *Detector) IsAnnouncedByAll(marker protocol.Marker) bool {
-	return d.CountAnnouncers(marker) == d.env.OperatorCount()
-}
-
-// CountAnnouncers counts this operator, and the recovered peers that have announced a release that implements marker.
-func (d *Detector) CountAnnouncers(marker protocol.Marker) int {
-	hasAnnounced := func(operator int) bool {
-		return d.peers[operator].marker >= marker && d.peers[operator].cause != CauseRecovering
-	}
-	return d.selectPeers(hasAnnounced).Len() + 1
 }
 
 func (d *Detector) isHeard(operator int) bool {

@@ -3,8 +3,6 @@ package liveness
 import (
 	"testing"
 	"time"
-
-	"petrel.example/petrel/protocol"
 )
 
 func TestSilenceNeedsUninterruptedListening(t *testing.T) {
@@ -50,23 +48,6 @@ func TestHeartbeatsQueuedDuringPauseShowNoPeerAsUp(t *testing.T) {
 	for _, peer := range f.GetPeers() {
 		if isUp := peer.Operator != 2; peer.IsAvailable != isUp || peer.IsHeard != isUp {
 			t.Errorf("status %+v, expected only operator 2 to be down", peer)
-		}
-	}
-}
-
-func TestMarkerIsAnnouncedOnlyByEveryRecoveredPeer(t *testing.T) {
-	for ninth, expected := range map[Heartbeat]bool{
-		{Marker: protocol.OnTimeMarker}:                         true,
-		{Marker: protocol.OnTimeMarker + 1}:                     true,
-		{Marker: protocol.OnTimeMarker, Cause: CauseRecovering}: false,
-		{}: false,
-	} {
-		f := newFixture()
-		for peer := 2; peer <= 8; peer++ {
-			f.HandleHeartbeat(peer, Heartbeat{Marker: protocol.OnTimeMarker})
-		}
-		if f.HandleHeartbeat(9, ninth); f.IsAnnouncedByAll(protocol.OnTimeMarker) != expected {
-			t.Errorf("ninth heartbeat %+v: announced %t", ninth, !expected)
 		}
 	}
 }

@@ -10,10 +10,10 @@ func TestPeerHasStoppedOnlyIfNoOperatorHearsIt(t *testing.T) {
 		infrequentPeer, hearingPeer int
 		expected                    bool
 	}{
-		"idle everywhere":           {0, 0, true},
-		"heard by one peer":         {0, 9, false},
-		"without frequent messages": {2, 0, false},
-		"observer of release 0.2.0": {9, 9, true},
+		"idle everywhere":             {0, 0, true},
+		"heard by one peer":           {0, 9, false},
+		"without frequent messages":   {2, 0, false},
+		"observer that is not mixing": {9, 9, true},
 	} {
 		f, isFrozen := newFixture(), false
 		f.getGap = func(peer int) time.Duration { return getHeartbeatInterval(peer != test.infrequentPeer) }

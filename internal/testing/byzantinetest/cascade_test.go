@@ -266,7 +266,9 @@ func TestFalseComplaintsSkipNoHonestOperator(t *testing.T) {
 // countHolders returns the number of honest operators that have announced the file with hash.
 func (c *cluster) countHolders(hash protocol.Hash) (count int) {
 	for _, index := range c.honest {
-		if slices.ContainsFunc(listMessages[cascade.Status](c.nodes[index]), func(status cascade.Status) bool { return slices.Contains(status.Files, hash) }) {
+		if slices.ContainsFunc(listMessages[cascade.Status](c.nodes[index]), func(status cascade.Status) bool {
+			return slices.ContainsFunc(status.Files, func(held cascade.HeldFile) bool { return held.Hash == hash })
+		}) {
 			count++
 		}
 	}

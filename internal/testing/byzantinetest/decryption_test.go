@@ -14,6 +14,7 @@ import (
 	"petrel.example/petrel/internal/machine"
 	"petrel.example/petrel/internal/machine/cascade"
 	"petrel.example/petrel/internal/machine/cascade/job"
+	"petrel.example/petrel/internal/machine/machinetest"
 	"petrel.example/petrel/internal/testing/testnet"
 	"petrel.example/petrel/protocol"
 )
@@ -47,7 +48,9 @@ func TestBadSharesAreReplaced(t *testing.T) {
 			c := startAlternatingCluster(t)
 			c.alterFiles(job.ShareFile, alterAt(0, alter))
 			selectForm := newRewriter(func(status cascade.Status) machine.Message {
-				status.ReadsEncryptedShares = name == "encrypted share"
+				if name != "encrypted share" {
+					status.PlainSharers = machinetest.NewOperatorSet(c.malicious...)
+				}
 				return status
 			})
 			// A combiner finds a bad share once its own plaintexts have failed their check row.

@@ -100,7 +100,8 @@ func (l *slowLiars) filterLink(sender, recipient int, message machine.Message) b
 	isLiar := l.coalition.members.Contains(sender)
 	switch sent := message.(type) {
 	case cascade.Status:
-		for _, hash := range sent.Files {
+		for _, held := range sent.Files {
+			hash := held.Hash
 			if l.holders[hash] |= newSet(sender); l.getHonest()&^l.holders[hash] == 0 && l.heldAt[hash] == 0 {
 				l.heldAt[hash] = l.now
 			}

@@ -7,8 +7,11 @@ import (
 
 	"petrel.example/petrel/internal/machine"
 	"petrel.example/petrel/internal/machine/cascade"
+	"petrel.example/petrel/internal/machine/cascade/job"
 	"petrel.example/petrel/internal/machine/liveness"
 	"petrel.example/petrel/internal/machine/machinetest"
+	"petrel.example/petrel/internal/roundrecord"
+	"petrel.example/petrel/protocol"
 )
 
 // This file delays and alters the messages of the liars' replicas.
@@ -111,7 +114,7 @@ func signSecondRecord(record cascade.Record) cascade.Record {
 
 func (l *liarTactics) learnRecords(message cascade.Records) {
 	if message.Round > l.round {
-		l.round, l.isKnown, l.records, l.stages, l.fileHashes = message.Round, map[cascade.Record]bool{}, nil, nil, nil
+		l.round, l.isKnown, l.records, l.stages, l.signedFiles = message.Round, map[cascade.Record]bool{}, nil, nil, nil
 	}
 	for _, record := range message.Records {
 		if message.Round < l.round || l.isKnown[record] {
@@ -121,10 +124,43 @@ func (l *liarTactics) learnRecords(message cascade.Records) {
 		if accusation := record.Accusation; accusation != nil && !l.members.Contains(accusation.Signature.Operator) {
 			l.logf("operator %d accuses %d in epoch %d", accusation.Signature.Operator, accusation.Accused, accusation.Epoch)
 		} else if record.Stage != nil && !slices.Contains(l.stages, record.Stage.Stage) {
-			l.stages, l.fileHashes = append(l.stages, record.Stage.Stage), append(l.fileHashes, record.Stage.Stage.OutputList)
-		} else if proof := record.Proof; proof != nil && !slices.Contains(l.fileHashes, proof.Proof) {
-			l.fileHashes = append(l.fileHashes, proof.Proof, proof.Output.A, proof.Output.B)
+			l.stages = append(l.stages, record.Stage.Stage)
+			l.learnFile(l.nameLists(record.Stage.Stage.ID())[record.Stage.Stage.Operator], record.Stage.Stage.OutputList)
+		} else if record.Proof != nil {
+			l.learnProofFiles(*record.Proof)
 		}
+	}
+}
+
+// nameLists returns, by shuffler, the output lists of the stage with id and of its ancestors.
+func (l *liarTactics) nameLists(id protocol.Hash) map[int]job.File {
+	var first roundrecord.Stage
+	var order []int
+	for _, stage := range slices.Backward(l.stages) { // A parent is sent before its children.
+		if stage.ID() == id {
+			first, id, order = stage, stage.Parent, slices.Insert(order, 0, stage.Operator)
+		}
+	}
+	lists, input := map[int]job.File{}, job.File{RowCount: first.RowCount, Scope: first.InputRoot}
+	for _, list := range cascade.NameLists(input, first.Epoch, order)[1:] {
+		lists[list.Operator] = list
+	}
+	return lists
+}
+
+func (l *liarTactics) learnProofFiles(proof roundrecord.ShuffleProof) {
+	file := l.nameLists(proof.Chain)[proof.Operator]
+	file.Kind = job.ColumnAFile
+	l.learnFile(file, proof.Output.A)
+	file.Kind, file.Scope = job.ColumnBFile, proof.Chain
+	l.learnFile(file, proof.Output.B)
+	file.Kind = job.ProofFile
+	l.learnFile(file, proof.Proof)
+}
+
+func (l *liarTactics) learnFile(file job.File, hash protocol.Hash) {
+	if held := cascade.NewHeldFile(file, hash); !slices.Contains(l.signedFiles, held) {
+		l.signedFiles = append(l.signedFiles, held)
 	}
 }
 
@@ -168,14 +204,16 @@ func (l *liarTactics) falsifyStatus(sender int, status cascade.Status, claims fu
 	// With alternatingFiles, each liar withdraws its claim before a download from it can fall behind.
 	isClaimant := int(l.now/claimInterval)%l.members.Len() == slices.Index(slices.Collect(l.members.All()), sender)
 	if claims("allFiles") || claims("alternatingFiles") && isClaimant {
-		status.Files, status.FileNames = slices.Clip(l.fileHashes), nil
+		status.Files = slices.Clip(l.signedFiles)
 	} else if claims("noFiles") || claims("alternatingFiles") {
 		status.Files = nil
 	}
 	if claims("noRecords") {
 		status.RecordIDs = nil
 	}
-	status.ReadsEncryptedShares = !claims("plainShares")
+	if claims("plainShares") {
+		status.PlainSharers = allOperators
+	}
 	if claims("noKeys") {
 		status.ShareKeys = nil
 	} else if claims("wrongKeys") {

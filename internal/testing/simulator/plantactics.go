@@ -12,7 +12,6 @@ import (
 	"petrel.example/petrel/internal/machine/cascade"
 	"petrel.example/petrel/internal/machine/cascade/job"
 	"petrel.example/petrel/internal/roundrecord"
-	"petrel.example/petrel/protocol"
 )
 
 // This file has the tactics with which the liars of a plan try to delay a round, or to
@@ -57,11 +56,11 @@ type liarTactics struct {
 	isReleased    map[roundrecord.Stage]bool // By useAllowances.
 
 	// The liars know every record as soon as it is sent.
-	isKnown    map[cascade.Record]bool
-	records    []cascade.Record
-	stages     []roundrecord.Stage
-	fileHashes []protocol.Hash
-	round      uint64
+	isKnown     map[cascade.Record]bool
+	records     []cascade.Record
+	stages      []roundrecord.Stage
+	signedFiles []cascade.HeldFile
+	round       uint64
 }
 
 func installLiarTactics(w *world) *liarTactics {
