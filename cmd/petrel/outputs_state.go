@@ -180,9 +180,7 @@ func (p *outputsPrinter) Commit(_ context.Context, settle payout.SettleFunc) err
 }
 
 func (p *outputsPrinter) saveState() error {
-	state := p.state
-	state.Checkpoint.NoHandover, state.Checkpoint.Recorded = payout.Period{}, nil // They concern only charges.
-	text, err := json.Marshal(state)
+	text, err := json.Marshal(p.state)
 	if err != nil {
 		return err
 	}

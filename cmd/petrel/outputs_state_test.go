@@ -12,7 +12,6 @@ import (
 	"petrel.example/petrel/client"
 	"petrel.example/petrel/internal/crypto/cryptotest"
 	"petrel.example/petrel/internal/operator/api/apitest"
-	"petrel.example/petrel/internal/platform/textfile"
 )
 
 func expectOutputIDs(t *testing.T, output string, expected ...string) {
@@ -96,11 +95,13 @@ func TestOutputsStateRepeatsAnInterruptedRoundOnlyWithItsHeader(t *testing.T) {
 	expectOutputIDs(t, s.runCommand("", "outputs --state", directory).expectExit(0, "follows again"), "1:0")
 }
 
-func TestOutputsStateHasOnlyTheMembersOfRelease030(t *testing.T) {
+// Releases 0.3.0 and 0.4.0 stored only these members.
+func TestStoredOutputsStateResumes(t *testing.T) {
 	cluster, s := startMockNetwork(t)
+	cluster.AddSubmissions(cluster.GenerateSubmissions(1, 1))
 	cluster.PublishRound()
 	directory := t.TempDir()
-	s.runCommand("", "outputs --state", directory).expectExit(0)
+	expectOutputIDs(t, s.runCommand("", "outputs --state", directory).expectExit(0), "1:0")
 	var state struct {
 		Start      json.RawMessage `json:"start"`
 		Checkpoint struct {
@@ -110,7 +111,13 @@ func TestOutputsStateHasOnlyTheMembersOfRelease030(t *testing.T) {
 			Header    json.RawMessage `json:"header"`
 		} `json:"checkpoint"`
 	}
-	if err := textfile.DecodeJSON(cryptotest.Must(os.ReadFile(filepath.Join(directory, outputsStateFile))), &state); err != nil {
-		t.Error(err)
+	path := filepath.Join(directory, outputsStateFile)
+	if err := json.Unmarshal(cryptotest.Must(os.ReadFile(path)), &state); err != nil {
+		t.Fatal(err)
+	} else if err := os.WriteFile(path, cryptotest.Must(json.Marshal(state)), 0o600); err != nil {
+		t.Fatal(err)
 	}
+	cluster.AddSubmissions(cluster.GenerateSubmissions(2, 1))
+	cluster.PublishRound()
+	expectOutputIDs(t, s.runCommand("", "outputs --state", directory).expectExit(0), "2:0")
 }
