@@ -10,6 +10,7 @@ import (
 	"petrel.example/petrel/client/wire"
 	"petrel.example/petrel/internal/failover"
 	"petrel.example/petrel/internal/fetch"
+	"petrel.example/petrel/internal/platform/retry"
 	"petrel.example/petrel/protocol"
 )
 
@@ -119,29 +120,31 @@ func (c *Client) receiveRound(ctx context.Context, number uint64, prefetch *outp
 // may hold that transcript, it first retries for half of Options.RetryTimeout, once for a series of such rounds.
 func (c *Client) RetryDuringOutage(ctx context.Context, request func() error) error {
 	var holderDeadline time.Time
-	for {
+	hasFailed := false
+	return retry.RunUntilSuccess(ctx, followRetryDelay, followRetryDelay, func() error {
+		if hasFailed {
+			c.tracker.RefreshAddresses(ctx)
+		}
 		err := request()
-		code := GetProblemCode(err)
 		isOutage := fetch.IsOperatorFault(err) || errors.Is(err, ErrSuccessorUnavailable) ||
-			(code != "" && !c.IsPruned(err))
+			(GetProblemCode(err) != "" && !c.IsPruned(err))
 		if !isOutage && c.IsPruned(err) && failover.HasAbsentOperator(err) {
 			now := time.Now()
 			if holderDeadline.IsZero() {
 				holderDeadline = now.Add(c.options.RetryTimeout / 2)
 			}
-			if isOutage = now.Before(holderDeadline) && !fetch.IsInFuture(c.skipHolderWaitUntil.Load()); !isOutage {
+			isOutage = now.Before(holderDeadline) && !fetch.IsInFuture(c.skipHolderWaitUntil.Load())
+			if !isOutage {
 				c.skipHolderWaitUntil.Store(new(now.Add(c.options.RetryTimeout)))
 			}
 		}
 		if !isOutage || ctx.Err() != nil {
-			return err
+			return retry.MarkPermanent(err)
 		}
+		hasFailed = true
 		c.roster.ReportRetry(err)
-		if err := fetch.Sleep(ctx, followRetryDelay); err != nil {
-			return err
-		}
-		c.tracker.RefreshAddresses(ctx)
-	}
+		return err
+	})
 }
 
 // OutputID is the stable identity of an output. Equal payloads have different IDs.

@@ -42,6 +42,22 @@ func CheckHeadersEqual(first, second protocol.SignedHeader) error {
 	return nil
 }
 
+// CheckHeaderPair returns a *ForkError if two verified headers conflict. Only equal and adjacent rounds of one
+// network can.
+func CheckHeaderPair(known, header protocol.SignedHeader) error {
+	switch {
+	case known.NetworkID != header.NetworkID:
+		return nil
+	case known.Round == header.Round:
+		return CheckHeadersEqual(known, header)
+	case known.Round+1 == header.Round:
+		return CheckHeaderLink(known, header)
+	case known.Round == header.Round+1:
+		return CheckHeaderLink(header, known)
+	}
+	return nil
+}
+
 // HeaderLog holds the verified headers that a client has seen, from any response,
 // so that it never acts on two histories. It is safe for concurrent use.
 type HeaderLog struct {
@@ -55,14 +71,8 @@ func (l *HeaderLog) AddHeader(header protocol.SignedHeader) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	for _, round := range []uint64{header.Round, header.Round - 1, header.Round + 1} {
-		switch known, isKnown := l.headers[round%maxLoggedRounds]; {
-		case l.fork != nil || !isKnown || known.Round != round:
-		case round < header.Round:
-			l.fork = CheckHeaderLink(known, header)
-		case round > header.Round:
-			l.fork = CheckHeaderLink(header, known)
-		default:
-			l.fork = CheckHeadersEqual(known, header)
+		if known, isKnown := l.headers[round%maxLoggedRounds]; isKnown && l.fork == nil {
+			l.fork = CheckHeaderPair(known, header)
 		}
 	}
 	if l.headers[header.Round%maxLoggedRounds] = header; header.Round > l.latest.Round {

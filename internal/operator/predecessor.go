@@ -2,13 +2,14 @@ package operator
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"petrel.example/petrel/client/wire"
 	"petrel.example/petrel/internal/operator/api"
+	"petrel.example/petrel/internal/platform/retry"
 	"petrel.example/petrel/protocol"
 )
 
@@ -71,11 +72,11 @@ func (b *successorBackend) listInheritedRevocations() (revoked []protocol.Public
 func (b *successorBackend) followPredecessors(ctx context.Context) {
 	var scannedRound uint64
 	maxDelay := min(maxHandoverRetryDelay, b.operator.network.RoundDuration)
-	for delay := successorPollInterval; ; delay = min(2*delay, maxDelay) {
+	retry.RunUntilSuccess(ctx, successorPollInterval, maxDelay, func() error {
 		successors := b.listUnprovenSuccessors()
 		if len(successors) == 0 {
 			b.operator.isAwaitingHandover.Store(false)
-			return
+			return nil
 		}
 		for ; !b.isHandedOver() && scannedRound < b.GetLatestRound(); scannedRound++ {
 			round, err := b.GetRound(scannedRound + 1)
@@ -89,12 +90,8 @@ func (b *successorBackend) followPredecessors(ctx context.Context) {
 		if b.operator.isAwaitingHandover.Store(isAwaiting); isAwaiting {
 			b.operator.logger.Warn("submissions are refused until the predecessor has published a closing amendment that names this network", "predecessor", b.operator.network.Predecessor)
 		}
-		select {
-		case <-ctx.Done():
-			return
-		case <-time.After(delay):
-		}
-	}
+		return errors.New("a final proof of a handover is missing")
+	})
 }
 
 // listUnprovenSuccessors returns those of this network and its known predecessors that lack a final proof of the handover to them.

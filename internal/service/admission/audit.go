@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"petrel.example/petrel/internal/machine/intake"
+	"petrel.example/petrel/internal/platform/retry"
 	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/protocol"
 )
@@ -42,14 +43,10 @@ func (s *Service) startAudit(job intake.AuditLabel) {
 		}
 	}
 	s.workers.Go(func() {
-		for s.auditBatches(job, batches) != nil {
-			select {
-			case <-time.After(auditRetryDelay):
-			case <-s.ctx.Done():
-				return
-			}
+		runAudit := func() error { return s.auditBatches(job, batches) }
+		if retry.RunUntilSuccess(s.ctx, auditRetryDelay, auditRetryDelay, runAudit) == nil {
+			s.config.Deliver(intake.LabelAudited{Label: job.Label})
 		}
-		s.config.Deliver(intake.LabelAudited{Label: job.Label})
 	})
 }
 

@@ -16,6 +16,7 @@ import (
 
 	"petrel.example/petrel/internal/machine"
 	"petrel.example/petrel/internal/machine/intake"
+	"petrel.example/petrel/internal/platform/retry"
 	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/protocol"
 )
@@ -124,19 +125,18 @@ func (s *Service) dropFloodedProposals(job intake.BuildInputSet) {
 // startJob repeats run until it succeeds or round is published, and delivers its result.
 func (s *Service) startJob(round uint64, run func() (machine.Result, error)) {
 	s.workers.Go(func() {
-		for delay := minRetryDelay; !s.isPublished(round); delay = min(2*delay, maxRetryDelay) {
+		retry.RunUntilSuccess(s.ctx, minRetryDelay, maxRetryDelay, func() error {
+			if s.isPublished(round) {
+				return nil
+			}
 			result, err := run()
 			if err == nil {
 				s.config.Deliver(result)
-				return
-			}
-			select {
-			case <-time.After(delay):
+			} else if s.ctx.Err() == nil {
 				slog.Warn("input set job failed", "round", round, "error", err)
-			case <-s.ctx.Done():
-				return
 			}
-		}
+			return err
+		})
 	})
 }
 

@@ -14,6 +14,7 @@ import (
 
 	"petrel.example/petrel/client"
 	"petrel.example/petrel/client/wire"
+	"petrel.example/petrel/internal/netview"
 	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/protocol"
 	"petrel.example/petrel/verify"
@@ -232,20 +233,5 @@ func (a *Auditor) reportRound(source *client.Client, files fs.FS, start time.Tim
 func (a *Auditor) addHeader(header protocol.SignedHeader) error {
 	previous := a.lastHeader
 	a.lastHeader = header
-	return checkHeaderPair(previous, header)
-}
-
-// checkHeaderPair returns a *client.ForkError if two verified headers conflict.
-func checkHeaderPair(known, header protocol.SignedHeader) error {
-	switch {
-	case known.NetworkID != header.NetworkID:
-		return nil
-	case known.Round == header.Round:
-		return client.CheckHeadersEqual(known, header)
-	case known.Round+1 == header.Round:
-		return client.CheckHeaderLink(known, header)
-	case known.Round == header.Round+1:
-		return client.CheckHeaderLink(header, known)
-	}
-	return nil
+	return netview.CheckHeaderPair(previous, header)
 }

@@ -16,6 +16,7 @@ import (
 	"petrel.example/petrel/client"
 	"petrel.example/petrel/client/wire"
 	"petrel.example/petrel/internal/crypto/contenthash"
+	"petrel.example/petrel/internal/netview"
 	"petrel.example/petrel/internal/platform/durable"
 	"petrel.example/petrel/protocol"
 )
@@ -144,7 +145,7 @@ func (d *mirrorDirectory) checkHeader(header protocol.SignedHeader) error {
 	for _, round := range []uint64{header.Round, header.Round - 1, header.Round + 1} {
 		if mirrored, err := ReadHeader(d.network, d.getFilePath(round, protocol.HeaderFile)); err != nil {
 			continue
-		} else if err := checkHeaderPair(mirrored, header); err != nil {
+		} else if err := netview.CheckHeaderPair(mirrored, header); err != nil {
 			return err
 		}
 	}

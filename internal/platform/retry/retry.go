@@ -1,0 +1,21 @@
+// Package retry repeats an operation with exponential backoff.
+package retry
+
+import (
+	"context"
+	"time"
+
+	"github.com/cenkalti/backoff/v5"
+)
+
+// RunUntilSuccess calls operation until it returns nil or a result of MarkPermanent, or ctx is done.
+// The delay between two calls doubles from minDelay to maxDelay. There is no limit on the total time.
+func RunUntilSuccess(ctx context.Context, minDelay, maxDelay time.Duration, operation func() error) error {
+	delays := &backoff.ExponentialBackOff{InitialInterval: minDelay, Multiplier: 2, MaxInterval: maxDelay}
+	_, err := backoff.Retry(ctx, func() (struct{}, error) { return struct{}{}, operation() },
+		backoff.WithBackOff(delays), backoff.WithMaxElapsedTime(0))
+	return err
+}
+
+// MarkPermanent makes RunUntilSuccess return err, which can be nil.
+func MarkPermanent(err error) error { return backoff.Permanent(err) }
