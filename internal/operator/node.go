@@ -180,8 +180,8 @@ func (n *node) startAdmission() (err error) {
 		SendFrame:      n.sender.SendFrame,
 		WouldDropReply: func(recipient int, hash protocol.Hash) bool { return n.transport.WouldDropReply(recipient, hash) },
 		GetHealth: func() admission.Health {
-			current, scheduler := n.health.GetAdmissionHealth(), n.transport.GetScheduler()
-			current.IsLinkCongested, current.MayLoseReplies = scheduler.IsCongested(), scheduler.NeedsHeadroom()
+			current, rates := n.health.GetAdmissionHealth(), n.transport.GetScheduler().GetRates()
+			current.IsLinkCongested, current.MayLoseReplies = rates.IsCongested, rates.NeedsHeadroom
 			return current
 		},
 		GetClientKey:      api.GetClientKey,

@@ -10,11 +10,12 @@ import (
 	"golang.org/x/sys/unix"
 
 	"petrel.example/petrel/internal/crypto/cryptotest"
+	"petrel.example/petrel/internal/peer/congestion"
 	"petrel.example/petrel/internal/peer/link"
 )
 
 func TestRepliesCountAgainstTheLinkAndAreResentWithoutBackoff(t *testing.T) {
-	scheduler := link.NewScheduler(link.Config{Self: 1, OperatorCount: 3, Measure: func() link.Measurement { return link.Measurement{} }})
+	scheduler := link.NewScheduler(link.Config{Self: 1, OperatorCount: 3, Measure: func() congestion.Measurement { return congestion.Measurement{} }})
 	go scheduler.MeasureCapacity(t.Context())
 	listener := meteredListener{cryptotest.Must(net.Listen("tcp", "127.0.0.1:0")), scheduler}
 	defer listener.Close()
@@ -33,7 +34,7 @@ func TestRepliesCountAgainstTheLinkAndAreResentWithoutBackoff(t *testing.T) {
 		t.Error("a handshake without loss counts as retransmitted")
 	}
 	connection.SetDeadline(time.Now().Add(10 * time.Second))
-	for idleRate := scheduler.GetAvailableRate(); scheduler.GetAvailableRate() == idleRate; {
+	for idleRate := scheduler.GetRates().Available; scheduler.GetRates().Available == idleRate; {
 		if _, err := connection.Write(make([]byte, 1024)); err != nil {
 			t.Fatalf("the available rate stays %g, expected less: %v", idleRate, err)
 		}

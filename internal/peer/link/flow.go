@@ -1,8 +1,8 @@
 // Package link schedules everything that an operator sends over its network link.
 //
 // TCP shares a link equally among connections, and the queue in which a priority could act is
-// in a router. So the Scheduler admits writes at the measured capacity of the link. The queue
-// then forms here, where the most urgent write goes first. A write that waits for its own
+// in a router. So the Scheduler admits writes at the rates that package congestion estimates. The
+// queue then forms here, where the most urgent write goes first. A write that waits for its own
 // connection has already left the queue, so a slow receiver delays no other.
 package link
 
@@ -12,6 +12,8 @@ import (
 	"io"
 	"slices"
 	"time"
+
+	"petrel.example/petrel/internal/peer/congestion"
 )
 
 // Class is the priority of a write. A lower value goes first.
@@ -61,7 +63,7 @@ func (f *Flow) Write(ctx context.Context, writer io.Writer, data []byte) (count 
 	if f.Scheduler == nil {
 		return writer.Write(data)
 	}
-	for chunk := range slices.Chunk(data, min(f.Scheduler.getWriteSize(f.Peer), getWriteSize(cmp.Or(f.MaxRate, initialCapacity)))) {
+	for chunk := range slices.Chunk(data, min(f.Scheduler.getWriteSize(f.Peer), getWriteSize(cmp.Or(f.MaxRate, congestion.InitialCapacity)))) {
 		if err := f.waitForAdmission(ctx, len(chunk)); err != nil {
 			return count, err
 		}
@@ -76,7 +78,7 @@ func (f *Flow) Write(ctx context.Context, writer io.Writer, data []byte) (count 
 func (f *Flow) waitForAdmission(ctx context.Context, size int) error {
 	if f.MaxRate > 0 {
 		delay := max(time.Until(f.nextWriteTime), -burstDuration)
-		f.nextWriteTime = time.Now().Add(delay + getTransferTime(float64(size), f.MaxRate))
+		f.nextWriteTime = time.Now().Add(delay + congestion.GetTransferTime(float64(size), f.MaxRate))
 		select {
 		case <-time.After(delay):
 		case <-ctx.Done():
@@ -84,10 +86,6 @@ func (f *Flow) waitForAdmission(ctx context.Context, size int) error {
 		}
 	}
 	return f.Scheduler.admitWrite(ctx, f.Class, f.Peer, size)
-}
-
-func getTransferTime(size, rate float64) time.Duration {
-	return time.Duration(size / rate * float64(time.Second))
 }
 
 // NewWriter returns a writer that calls Write with ctx and writer.

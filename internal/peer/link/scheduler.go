@@ -6,6 +6,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"petrel.example/petrel/internal/peer/congestion"
 )
 
 const (
@@ -29,36 +31,25 @@ type Config struct {
 	Self          int // This operator's roster index, from 1.
 	OperatorCount int
 	// Measure is called by one goroutine.
-	Measure func() Measurement
+	Measure func() congestion.Measurement
 }
 
 // Scheduler orders the writes to one link. It is safe for concurrent use.
 type Scheduler struct {
-	config                     Config
-	isCongested, needsHeadroom atomic.Bool
-	replySize                  atomic.Int64 // Sent to clients without admission, since the last sample.
+	config     Config
+	controller *congestion.Controller // Used only by MeasureCapacity.
+	rates      atomic.Pointer[congestion.Rates]
+	publicSize atomic.Int64 // Sent to clients since the last sample.
 
-	mutex     sync.Mutex
-	rate      float64 // In bytes a second.
-	isLimited bool    // A write has waited for tokens since the last sample.
-	// mayHaveRecovered lets Spare raise the capacity also during intake, until the link is next busy. An operator
-	// that was left out for its slow link sends little else, and would otherwise fail every later probe.
-	mayHaveRecovered               bool
-	incomingDelay                  time.Duration
-	replyRate                      float64
-	receivedBatchRate              float64
-	receivedRate, peakReceivedRate float64
-	estimator                      *capacityEstimator
-	congestedAt                    time.Time
+	mutex  sync.Mutex
+	demand congestion.Demand // Since the last sample.
 	// A write is admitted while tokens is positive, and a Spare one needs spareTokens too.
 	// spareCredit is the guaranteed share of Spare. All three count bytes.
 	tokens, spareTokens, spareCredit float64
 	refilledAt                       time.Time
 	timer                            *time.Timer
-	peerLimits                       []peerLimit // By peer.
-	lossMeters                       []lossMeter // By peer.
+	peerBuckets                      []peerBucket // By peer.
 	queues                           [Spare + 1]classQueue
-	deliveredSize                    int64 // Acknowledged by peers, or admitted for Public.
 }
 
 // pendingWrite's admitted is closed when it may proceed.
@@ -83,20 +74,24 @@ func (s *Scheduler) findNextPeer(class Class) (int, bool) {
 		if len(q.writes[peer]) == 0 {
 			continue
 		}
-		limit := &s.peerLimits[peer]
-		if !limit.appliesTo(class) || !limit.isExhausted() {
+		bucket := &s.peerBuckets[peer]
+		if !bucket.appliesTo(class) || !bucket.isExhausted() {
 			return peer, true
 		}
-		limit.hasDelayedWrite = true
+		bucket.demand.HasDelayedWrite = true
 		s.timer.Reset(burstDuration / 4)
 	}
 	return 0, false
 }
 
-// NewScheduler returns a scheduler that assumes initialCapacity until MeasureCapacity runs.
+// NewScheduler returns a scheduler that assumes congestion.InitialCapacity until MeasureCapacity runs.
 func NewScheduler(config Config) *Scheduler {
-	s := &Scheduler{config: config, peerLimits: make([]peerLimit, config.OperatorCount+1), rate: initialCapacity, estimator: newCapacityEstimator()}
-	s.lossMeters = make([]lossMeter, config.OperatorCount+1)
+	s := &Scheduler{
+		config:      config,
+		controller:  congestion.NewController(config.OperatorCount),
+		peerBuckets: make([]peerBucket, config.OperatorCount+1),
+	}
+	s.rates.Store(new(s.controller.GetRates()))
 	for class := range s.queues {
 		s.queues[class] = classQueue{writes: make([][]pendingWrite, config.OperatorCount+1), lastPeer: config.Self}
 	}
@@ -127,13 +122,13 @@ func (s *Scheduler) admitWrite(ctx context.Context, class Class, peer, size int)
 	}
 }
 
-func (s *Scheduler) getBurstSize() float64 { return s.rate * burstDuration.Seconds() }
+func (s *Scheduler) getBurstSize() float64 { return s.GetRates().Total * burstDuration.Seconds() }
 
 // getWriteSize returns the most that one admission to peer may cover.
 func (s *Scheduler) getWriteSize(peer int) int {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.peerLimits[peer].getWriteSize(s.rate)
+	return s.peerBuckets[peer].getWriteSize(s.GetRates().Total)
 }
 
 // getBalance returns the tokens for a write of class, which waits unless they are positive.
@@ -142,7 +137,7 @@ func (s *Scheduler) getBalance(class Class) float64 {
 	case class == Control:
 		return 1
 	case class == Batches:
-		return s.tokens + float64(getWriteSize(s.rate)) + s.getBurstSize()
+		return s.tokens + float64(getWriteSize(s.GetRates().Total)) + s.getBurstSize()
 	case class == Spare && s.spareCredit <= 0:
 		return min(s.tokens, s.spareTokens)
 	case class < Spare && slices.ContainsFunc(s.queues[Round:class], func(q classQueue) bool { return s.refilledAt.Sub(q.admittedAt) < burstDuration }):
@@ -171,27 +166,26 @@ func (s *Scheduler) findNextWrite() (Class, int, bool) {
 // The caller holds the mutex.
 func (s *Scheduler) admitPendingWrites() {
 	now := time.Now()
-	for peer := range s.peerLimits {
-		s.peerLimits[peer].refillTokens(now.Sub(s.refilledAt), s.rate)
+	for peer := range s.peerBuckets {
+		s.peerBuckets[peer].refillTokens(now.Sub(s.refilledAt), s.GetRates().Total)
 	}
-	refill := s.rate * now.Sub(s.refilledAt).Seconds()
+	refill := s.GetRates().Total * now.Sub(s.refilledAt).Seconds()
 	s.tokens, s.spareTokens, s.refilledAt = min(s.tokens+refill, s.getBurstSize()), min(s.spareTokens+refill, s.getBurstSize()), now
 	for class, peer, isFound := s.findNextWrite(); isFound; class, peer, isFound = s.findNextWrite() {
 		if balance := s.getBalance(class); balance <= 0 {
-			s.isLimited = s.isLimited || class != Spare || s.tokens <= maxWriteSize || s.mayHaveRecovered
-			s.timer.Reset(max(getTransferTime(-balance, s.rate), time.Millisecond))
+			s.demand.IsLimited = s.demand.IsLimited || class != Spare || s.tokens <= maxWriteSize || s.GetRates().MayHaveRecovered
+			s.timer.Reset(max(congestion.GetTransferTime(-balance, s.GetRates().Total), time.Millisecond))
 			return
 		}
 		queue := &s.queues[class]
 		write := queue.writes[peer][0]
 		queue.writes[peer], queue.lastPeer, queue.admittedAt = queue.writes[peer][1:], peer, now
 		s.chargeWrite(class, float64(write.size))
-		if limit := &s.peerLimits[peer]; limit.appliesTo(class) {
-			limit.chargeWrite(float64(write.size))
+		if bucket := &s.peerBuckets[peer]; bucket.appliesTo(class) {
+			bucket.chargeWrite(write.size)
 		}
 		if peer == Public {
-			s.deliveredSize += int64(write.size)
-			s.replySize.Add(-int64(write.size))
+			s.demand.PublicSize += int64(write.size)
 		}
 		close(write.admitted)
 	}

@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
+
+	"petrel.example/petrel/internal/peer/congestion"
 )
 
 const (
@@ -33,11 +35,11 @@ type testLink struct {
 func runOnLink(t *testing.T, capacity float64, test func(*testLink)) {
 	synctest.Test(t, func(t *testing.T) {
 		l := &testLink{t: t, capacity: capacity}
-		l.Scheduler = NewScheduler(Config{Self: 1, OperatorCount: 9, Measure: func() Measurement {
+		l.Scheduler = NewScheduler(Config{Self: 1, OperatorCount: 9, Measure: func() congestion.Measurement {
 			own := l.measureDelay()
-			longer := Delay{Outgoing: own.Outgoing + time.Duration(l.receiverDelay.Load())}
-			return Measurement{AcknowledgedSize: l.acknowledgedSize.Swap(0), Delays: map[int]Delay{2: own, 3: own, 6: own, 7: own, 4: longer, 5: longer, 8: longer, 9: longer},
-				Deliveries: map[int]Delivery{2: {}, 3: {}, 4: {}, 5: {}, 6: {}, 7: {}, 8: {}, 9: {}}}
+			longer := congestion.Delay{Outgoing: own.Outgoing + time.Duration(l.receiverDelay.Load())}
+			return congestion.Measurement{AcknowledgedSize: l.acknowledgedSize.Swap(0), Delays: map[int]congestion.Delay{2: own, 3: own, 6: own, 7: own, 4: longer, 5: longer, 8: longer, 9: longer},
+				Deliveries: map[int]congestion.Delivery{2: {}, 3: {}, 4: {}, 5: {}, 6: {}, 7: {}, 8: {}, 9: {}}}
 		}})
 		go l.MeasureCapacity(t.Context())
 		test(l)
@@ -45,10 +47,10 @@ func runOnLink(t *testing.T, capacity float64, test func(*testLink)) {
 }
 
 // measureDelay sends a request for a peer's clock, and returns the result of the latest reply.
-func (l *testLink) measureDelay() Delay {
+func (l *testLink) measureDelay() congestion.Delay {
 	delay := l.queueBytes(0)
 	time.AfterFunc(delay+testRoundTrip, func() { l.reportedDelay.Store(int64(delay)) })
-	return Delay{Outgoing: time.Duration(l.reportedDelay.Load())}
+	return congestion.Delay{Outgoing: time.Duration(l.reportedDelay.Load())}
 }
 
 func (l *testLink) setCapacity(capacity float64) {
@@ -154,7 +156,7 @@ func TestRateFollowsTheCapacityAndKeepsTheRouterQueueShort(t *testing.T) {
 			l.setCapacity(capacity)
 			l.expectShare(transfers, 6*time.Second, 0.95)
 			// A control message waits only in the router.
-			if delay := l.queueBytes(0); delay > 3*maxQueueDelay {
+			if delay := l.queueBytes(0); delay > 3*congestion.MaxQueueDelay {
 				l.t.Errorf("the router's queue takes %v at %g bytes a second", delay, capacity)
 			}
 		}
@@ -163,9 +165,9 @@ func TestRateFollowsTheCapacityAndKeepsTheRouterQueueShort(t *testing.T) {
 
 func TestOnlyListsGoAtFullRateToACongestedReceiver(t *testing.T) {
 	runOnLink(t, gigabit, func(l *testLink) {
-		l.receiverDelay.Store(int64(2 * maxPeerDelay))
+		l.receiverDelay.Store(int64(50 * time.Millisecond))
 		columns := l.startTransfers(firstLimitedClass, 3, gigabit, 4)
-		l.expectShare(columns, 0, 0.5/maxPeerDivisor)
+		l.expectShare(columns, 0, 0.5/32)
 		if size := columns.Load(); size > gigabit/2 {
 			l.t.Errorf("the receiver got %d bytes in 3 s, expected under a sixth of the capacity", size)
 		}
@@ -182,10 +184,18 @@ func TestMinorityCannotLowerTheRateByItsDelays(t *testing.T) {
 
 func TestProbesDuringIntakeRaiseTheCapacityOfARecoveredLink(t *testing.T) {
 	runOnLink(t, gigabit, func(l *testLink) {
-		l.mutex.Lock()
-		l.estimator.capacity, l.estimator.busyRates = gigabit/20, []float64{gigabit / 20}
-		l.mutex.Unlock()
-		l.addMeasurement(Measurement{ReceivedSize: int64(gigabit * SampleInterval.Seconds())})
+		// The link was busy at a twentieth of its capacity.
+		busy := congestion.Measurement{AcknowledgedSize: gigabit / 20 / 20, Delays: map[int]congestion.Delay{}}
+		for peer := 2; peer <= 9; peer++ {
+			busy.Delays[peer] = congestion.Delay{Outgoing: testQueueLimit}
+		}
+		for age := 10 * time.Second; age > 2*time.Second; age -= congestion.SampleInterval {
+			l.controller.AddSample(time.Now().Add(-age), busy, congestion.Demand{})
+		}
+		l.addMeasurement(congestion.Measurement{ReceivedSize: int64(gigabit * congestion.SampleInterval.Seconds())})
+		if capacity := l.GetRates().Report.Capacity; capacity != gigabit/20 {
+			t.Fatalf("capacity %d before the probes, expected %v", capacity, gigabit/20)
+		}
 		l.startTransfers(Batches, 1, 0, 2)
 		l.expectShare(l.startTransfers(Spare, 3, gigabit, 2, 3, 4, 5), 5*time.Second, 0.6)
 	})

@@ -4,6 +4,8 @@ import (
 	"context"
 	"sync"
 	"time"
+
+	"petrel.example/petrel/internal/peer/congestion"
 )
 
 // PacedStreamWindow is the most that a peer can have in flight for one request of a Window.
@@ -18,37 +20,28 @@ const (
 	BackgroundWindowSize = 8 * PacedStreamWindow
 )
 
-const (
-	// The window shrinks above maxQueueDelay, and grows below half of it.
-	maxQueueDelay = 50 * time.Millisecond
-	// minRequestSize is what a smaller request counts as.
-	minRequestSize = 4 << 10
-	// A request that takes longer than maxRequestTime signals congestion that TCP does not show, as behind a proxy.
-	maxRequestTime = 1500 * time.Millisecond
-	// decreaseInterval lets one halving of the window take effect before the next.
-	decreaseInterval = 500 * time.Millisecond
-	// After the first congestion, a completed request adds only this fraction of its size to the window.
-	slowGrowthDivisor = 8
-)
+// minRequestSize is what a smaller request counts as.
+const minRequestSize = 4 << 10
 
 // Window paces background downloads, whose queue forms where no sender's Scheduler sees it. It
 // bounds their bytes in flight, and halves that bound when the link's queue delay rises.
 // It is safe for concurrent use.
 type Window struct {
-	maxSize       int64
 	getQueueDelay func() time.Duration
 	turn          chan struct{} // Held by the first waiter.
 	released      chan struct{}
 
-	mutex          sync.Mutex
-	size, usedSize int64
-	decreasedAt    time.Time
-	hasFilledLink  bool
+	mutex    sync.Mutex
+	limit    congestion.Window
+	usedSize int64
 }
 
 // NewWindow returns a window for two requests, which can grow to maxSize bytes.
 func NewWindow(maxSize int64, getQueueDelay func() time.Duration) *Window {
-	return &Window{maxSize: maxSize, getQueueDelay: getQueueDelay, turn: make(chan struct{}, 1), released: make(chan struct{}, 1), size: 2 * PacedStreamWindow}
+	return &Window{
+		getQueueDelay: getQueueDelay, turn: make(chan struct{}, 1), released: make(chan struct{}, 1),
+		limit: congestion.Window{Size: 2 * PacedStreamWindow, MinSize: PacedStreamWindow, MaxSize: maxSize},
+	}
 }
 
 // Acquire waits, in the order of the calls, until a request for size bytes fits the window.
@@ -81,14 +74,14 @@ func (w *Window) Acquire(ctx context.Context, size int64) (release func(isComple
 func (w *Window) HasFilledLink() bool {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	return w.hasFilledLink
+	return w.limit.HasFilledLink
 }
 
 // tryAcquire returns nil unless size bytes fit the window plus extraSize.
 func (w *Window) tryAcquire(size, extraSize int64) (release func(isComplete bool)) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if w.usedSize+size > w.size+extraSize {
+	if w.usedSize+size > w.limit.Size+extraSize {
 		return nil
 	}
 	w.usedSize += size
@@ -100,16 +93,9 @@ func (w *Window) releaseRequest(size int64, duration time.Duration, isComplete b
 	queueDelay := w.getQueueDelay()
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	w.hasFilledLink = w.hasFilledLink || queueDelay > maxQueueDelay/2
-	switch isCongested := queueDelay > maxQueueDelay || duration > maxRequestTime; {
-	case isCongested && time.Since(w.decreasedAt) > decreaseInterval:
-		w.size, w.decreasedAt = max(w.size/2, PacedStreamWindow), time.Now()
-	case isCongested || !isComplete || queueDelay > maxQueueDelay/2 || 2*w.usedSize < w.size:
-	case w.decreasedAt.IsZero():
-		w.size = min(w.size+size, w.maxSize)
-	default:
-		w.size = min(w.size+size/slowGrowthDivisor, w.maxSize)
-	}
+	w.limit.AddRequest(time.Now(), congestion.Request{
+		Size: size, UsedSize: w.usedSize, Duration: duration, QueueDelay: queueDelay, IsComplete: isComplete,
+	})
 	w.usedSize -= size
 	select {
 	case w.released <- struct{}{}:

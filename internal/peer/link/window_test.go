@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
+
+	"petrel.example/petrel/internal/peer/congestion"
 )
 
 func TestWindowUsesMostOfTheLinkWithoutALongQueue(t *testing.T) {
@@ -30,7 +32,7 @@ func TestWindowUsesMostOfTheLinkWithoutALongQueue(t *testing.T) {
 			}()
 			l.expectShare(deliveredSize, 5*time.Second, 0.6)
 			for range 100 {
-				if time.Sleep(100 * time.Millisecond); l.queueBytes(0) > 3*maxQueueDelay {
+				if time.Sleep(100 * time.Millisecond); l.queueBytes(0) > 3*congestion.MaxQueueDelay {
 					l.t.Fatalf("the router's queue takes %v at %g bytes a second", l.queueBytes(0), capacity)
 				}
 			}
@@ -50,7 +52,7 @@ func TestBackgroundWindowDrainsQuicklyOnAThrottledLink(t *testing.T) {
 		}
 		requestCount = len(releases)
 	}
-	if drainTime := getTransferTime(float64(requestCount*PacedStreamWindow), 0.03*gigabit); requestCount <= 2 || drainTime > 600*time.Millisecond {
+	if drainTime := congestion.GetTransferTime(float64(requestCount*PacedStreamWindow), 0.03*gigabit); requestCount <= 2 || drainTime > 600*time.Millisecond {
 		t.Errorf("%d requests in flight take %v at 30 Mbit/s, expected more than 2 and at most 600ms", requestCount, drainTime)
 	}
 }

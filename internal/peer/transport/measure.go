@@ -6,16 +6,17 @@ import (
 	"net/http"
 	"time"
 
+	"petrel.example/petrel/internal/peer/congestion"
 	"petrel.example/petrel/internal/peer/link"
 )
 
 const (
-	// clockPath answers with the time since Start, in nanoseconds, and a link.Report, all big-endian.
+	// clockPath answers with the time since Start, in nanoseconds, and a congestion.Report, all big-endian.
 	clockPath = "/clock"
 	// clockConnection carries nothing else, so that a reading waits only in the network.
 	clockConnection   = BulkConnectionCount - 1
 	clockTimeout      = 3 * time.Second
-	clockStallTimeout = 3 * link.SampleInterval
+	clockStallTimeout = 3 * congestion.SampleInterval
 	// The peers' clocks are read at each measurement that follows minActiveSize bytes of traffic
 	// within activeDuration, and otherwise every idleClockInterval, which only finds the lowest round-trip time.
 	minActiveSize     = 64 << 10
@@ -25,7 +26,7 @@ const (
 
 type clockReply struct {
 	Time   time.Duration
-	Report link.Report
+	Report congestion.Report
 }
 
 // linkMeter belongs to the goroutine that calls measureLink.
@@ -34,13 +35,13 @@ type linkMeter struct {
 	activeAt, clocksReadAt    time.Time
 }
 
-func (t *Transport) measureLink() (measurement link.Measurement) {
-	measurement.Delays, measurement.Deliveries = map[int]link.Delay{}, map[int]link.Delivery{}
+func (t *Transport) measureLink() (measurement congestion.Measurement) {
+	measurement.Delays, measurement.Deliveries = map[int]congestion.Delay{}, map[int]congestion.Delivery{}
 	measurement.ReceivedBatchSize = t.receivedBatchSize.Swap(0)
-	measurement.Reports = map[int]link.Report{}
+	measurement.Reports = map[int]congestion.Report{}
 	var trafficSize, receivedSize uint64
 	for _, p := range t.peers {
-		delivery, pacingRate := link.Delivery{BatchBacklogSize: int64(p.queues[Data].getSize())}, t.scheduler.GetPacingRate(p.index)
+		delivery, pacingRate := congestion.Delivery{BatchBacklogSize: int64(p.queues[Data].getSize())}, t.scheduler.GetRates().Peers[p.index].Pacing
 		p.mutex.Lock()
 		for s := range p.sockets {
 			if s.collectDelivery(&delivery); s.carriesBatches.Load() {
@@ -105,5 +106,5 @@ func (t *Transport) readClock(p *peer) {
 
 func (t *Transport) serveClock(response http.ResponseWriter, request *http.Request) {
 	link.GetFlow(request.Context()).Class = link.Control
-	binary.Write(response, binary.BigEndian, clockReply{time.Since(t.startTime), t.scheduler.GetReport()}) // After an error, the peer has gone.
+	binary.Write(response, binary.BigEndian, clockReply{time.Since(t.startTime), t.scheduler.GetRates().Report}) // After an error, the peer has gone.
 }

@@ -12,14 +12,14 @@ const maxRateHeader = "Petrel-Max-Rate"
 type linkShareKey struct{}
 
 // WithLinkShare returns the context for bulk requests whose responses should build no queue in front of this
-// operator's link. Each asks for the fraction share of link.Scheduler.GetAvailableRate.
+// operator's link. Each asks for the fraction share of congestion.Rates.Available.
 func WithLinkShare(ctx context.Context, share float64) context.Context {
 	return context.WithValue(ctx, linkShareKey{}, share)
 }
 
 func (t *Transport) setMaxRate(request *http.Request) {
 	if share, _ := request.Context().Value(linkShareKey{}).(float64); share > 0 {
-		request.Header.Set(maxRateHeader, strconv.Itoa(int(share*t.scheduler.GetAvailableRate())))
+		request.Header.Set(maxRateHeader, strconv.Itoa(int(share*t.scheduler.GetRates().Available)))
 	}
 }
 

@@ -12,7 +12,7 @@ func TestResponseKeepsToTheRequestedShareOfTheLink(t *testing.T) {
 	const size, share = 256 << 10, 0.005
 	nodes := startNodes(t, newConfigs(2))
 	nodes[0].Handle("GET /zeros", http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) { writer.Write(make([]byte, size)) }))
-	startTime, expectedSeconds := time.Now(), size/(share*nodes[1].scheduler.GetAvailableRate())
+	startTime, expectedSeconds := time.Now(), size/(share*nodes[1].scheduler.GetRates().Available)
 	response, err := nodes[1].Get(WithLinkShare(t.Context(), share), 1, 0, "/zeros")
 	if err != nil {
 		t.Fatal(err)
@@ -27,7 +27,7 @@ func TestPeersLearnEachOthersReport(t *testing.T) {
 	t.Parallel()
 	nodes := startNodes(t, newConfigs(2))
 	nodes[0].readClock(nodes[0].peers[2])
-	if report := nodes[0].peers[2].report.Load(); report == nil || report.Capacity != nodes[1].scheduler.GetReport().Capacity || report.ReceivedRate == 0 {
-		t.Errorf("the report is %+v, expected about %+v", report, nodes[1].scheduler.GetReport())
+	if report := nodes[0].peers[2].report.Load(); report == nil || report.Capacity != nodes[1].scheduler.GetRates().Report.Capacity || report.ReceivedRate == 0 {
+		t.Errorf("the report is %+v, expected about %+v", report, nodes[1].scheduler.GetRates().Report)
 	}
 }

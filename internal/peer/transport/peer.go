@@ -11,6 +11,7 @@ import (
 	"syscall"
 	"time"
 
+	"petrel.example/petrel/internal/peer/congestion"
 	"petrel.example/petrel/internal/peer/link"
 )
 
@@ -58,9 +59,9 @@ type peer struct {
 	// receiveLocks keep a stream from being read before its predecessor has ended.
 	receiveLocks [streamCount]chan struct{}
 	inbound      [streamCount]atomic.Pointer[socket]
-	report       atomic.Pointer[link.Report]
+	report       atomic.Pointer[congestion.Report]
 	hasRestarted atomic.Bool
-	delayMeter   link.DelayMeter
+	delayMeter   congestion.DelayMeter
 
 	// loggedError belongs to the goroutine of the outgoing control stream.
 	loggedError error

@@ -7,7 +7,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"petrel.example/petrel/internal/peer/link"
+	"petrel.example/petrel/internal/peer/congestion"
 )
 
 // socket is a TCP connection that, once admitted, counts its bytes for a peer.
@@ -45,7 +45,7 @@ type sendState struct {
 }
 
 // collectDelivery adds to delivery the backlog of s, and its counts since the last call.
-func (s *socket) collectDelivery(delivery *link.Delivery) {
+func (s *socket) collectDelivery(delivery *congestion.Delivery) {
 	previousBacklogSize := s.getBacklogSize()
 	if previousBacklogSize == 0 {
 		return
@@ -69,7 +69,7 @@ func (s *socket) getBacklogSize() int64 { return s.writtenSize.Load() - s.acknow
 // peerBacklogSize is the backlog of all connections to the peer. A peerRate of 0 means no limit.
 func (s *socket) paceBacklog(peerRate float64, peerBacklogSize int64) {
 	rate := 0
-	if size := s.getBacklogSize(); size >= link.MinBacklogSize {
+	if size := s.getBacklogSize(); size >= congestion.MinBacklogSize {
 		rate = int(peerRate * float64(size) / float64(max(peerBacklogSize, size)))
 	}
 	if rate != s.pacingRate {

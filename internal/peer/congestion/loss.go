@@ -1,4 +1,4 @@
-package link
+package congestion
 
 import "time"
 
@@ -13,20 +13,6 @@ const (
 	minLossySampleCount = 3
 )
 
-// Delivery describes all connections to one peer. Sizes are in bytes.
-type Delivery struct {
-	// Both count since the last measurement.
-	AcknowledgedSize, RetransmittedSize int64
-	// BacklogSize has been written to TCP, and is not yet acknowledged.
-	BacklogSize int64
-	// BatchBacklogSize counts the unacknowledged batches, written or not.
-	BatchBacklogSize int64
-	// HasRestarted says that a new process of the peer has connected since the last measurement.
-	HasRestarted bool
-	// IsClockStalled says that the readings of the peer's clock are overdue.
-	IsClockStalled bool
-}
-
 // lossMeter holds the last lossSampleCount deliveries to one peer. Unlike delay, loss is not caused by busy cores.
 type lossMeter []Delivery
 
@@ -38,6 +24,7 @@ type pathState struct {
 	lossFraction   float64 // Of the bytes sent. It is 0 unless the path is lossy.
 	hasNewLoss     bool    // Of minLossSize, in the latest sample.
 	isClockStalled bool
+	hasRestarted   bool
 	backlogSize    int64
 }
 
@@ -52,7 +39,11 @@ func (m *lossMeter) addSample(next Delivery, delay time.Duration) pathState {
 			lossySampleCount++
 		}
 	}
-	path := pathState{delay: delay, deliveredRate: acknowledgedSize / float64(len(*m)) / SampleInterval.Seconds(), hasNewLoss: next.RetransmittedSize >= minLossSize, backlogSize: next.BacklogSize, isClockStalled: next.IsClockStalled}
+	path := pathState{
+		delay: delay, deliveredRate: acknowledgedSize / float64(len(*m)) / SampleInterval.Seconds(),
+		hasNewLoss: next.RetransmittedSize >= minLossSize, backlogSize: next.BacklogSize,
+		isClockStalled: next.IsClockStalled, hasRestarted: next.HasRestarted,
+	}
 	sentSize := acknowledgedSize + retransmittedSize
 	if path.deliveredRate >= minPeerRate/2 && lossySampleCount >= minLossySampleCount && retransmittedSize >= max(minLossSize, minLossFraction*sentSize) {
 		path.lossFraction = retransmittedSize / sentSize

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
+
+	"petrel.example/petrel/internal/peer/congestion"
 )
 
 const testSubmissionSize, testReceiptSize, testRefusalSize = 530, 1800, 650
@@ -15,8 +17,8 @@ const testSubmissionSize, testReceiptSize, testRefusalSize = 530, 1800, 650
 func (l *testLink) startEntry() (scheduler *Scheduler, broadcastSubmission func()) {
 	var connections [8]lossyConnection
 	var queuedSizes [8]atomic.Int64
-	scheduler = NewScheduler(Config{Self: 9, OperatorCount: 9, Measure: func() Measurement {
-		measurement, delay := Measurement{Delays: map[int]Delay{}, Deliveries: map[int]Delivery{}}, l.measureDelay()
+	scheduler = NewScheduler(Config{Self: 9, OperatorCount: 9, Measure: func() congestion.Measurement {
+		measurement, delay := congestion.Measurement{Delays: map[int]congestion.Delay{}, Deliveries: map[int]congestion.Delivery{}}, l.measureDelay()
 		for index := range connections {
 			delivery := connections[index].collectDelivery()
 			delivery.BatchBacklogSize = delivery.BacklogSize + queuedSizes[index].Load()
@@ -70,7 +72,7 @@ func TestThrottledEntryLeavesRoomForReplies(t *testing.T) {
 			requestCount, acceptedCount, droppedCount := float64(phase.duration/requestInterval), 0.0, 0.0
 			for range int(requestCount) {
 				replySize := testRefusalSize
-				if time.Sleep(requestInterval); !scheduler.IsCongested() {
+				if time.Sleep(requestInterval); !scheduler.GetRates().IsCongested {
 					broadcastSubmission()
 					acceptedCount, replySize = acceptedCount+1, testReceiptSize
 				}
@@ -85,44 +87,4 @@ func TestThrottledEntryLeavesRoomForReplies(t *testing.T) {
 			}
 		}
 	})
-}
-
-func TestMinorityCannotMakeTheLinkCongested(t *testing.T) {
-	for stalledCount, expected := range map[int]bool{4: false, 5: true} {
-		scheduler, measurement := NewScheduler(Config{Self: 9, OperatorCount: 9}), Measurement{Deliveries: map[int]Delivery{}}
-		for peer := 1; peer <= 8; peer++ {
-			if measurement.Deliveries[peer] = (Delivery{}); peer <= stalledCount {
-				measurement.Deliveries[peer] = Delivery{BatchBacklogSize: 64 << 20}
-			}
-		}
-		if scheduler.addMeasurement(measurement); scheduler.IsCongested() != expected {
-			t.Errorf("%d peers take no batches: IsCongested is %t, expected %t", stalledCount, !expected, expected)
-		}
-	}
-}
-
-func TestBacklogFromBeforeAThrottleIsPacedAndCongestsOnlyAnOutlier(t *testing.T) {
-	const capacity = 0.03 * gigabit
-	for peerCapacity, isCongestionExpected := range map[float64]bool{gigabit: true, capacity: false} {
-		synctest.Test(t, func(t *testing.T) {
-			scheduler := NewScheduler(Config{Self: 1, OperatorCount: 9})
-			repeatSample := func(delivery Delivery, delay time.Duration) {
-				measurement := Measurement{AcknowledgedSize: 8 * delivery.AcknowledgedSize, Deliveries: map[int]Delivery{}, Delays: map[int]Delay{}, Reports: newReports(peerCapacity, peerCapacity)}
-				for peer := 2; peer <= 9; peer++ {
-					measurement.Deliveries[peer], measurement.Delays[peer] = delivery, Delay{Outgoing: delay}
-				}
-				for range lossSampleCount {
-					time.Sleep(SampleInterval)
-					scheduler.addMeasurement(measurement)
-				}
-			}
-			repeatSample(lossyDelivery, testQueueLimit)
-			if rate := scheduler.GetPacingRate(2); rate == 0 || 8*rate > capacity || scheduler.IsCongested() != isCongestionExpected {
-				t.Errorf("peers of capacity %g: pacing rate %g and IsCongested %t, expected a share of %g and %t", peerCapacity, rate, scheduler.IsCongested(), capacity, isCongestionExpected)
-			}
-			if repeatSample(Delivery{}, 0); scheduler.GetPacingRate(2) != 0 || scheduler.IsCongested() {
-				t.Errorf("peers of capacity %g: the link is paced or congested without a backlog", peerCapacity)
-			}
-		})
-	}
 }

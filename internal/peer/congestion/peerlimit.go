@@ -1,4 +1,4 @@
-package link
+package congestion
 
 import "time"
 
@@ -29,31 +29,29 @@ const (
 // MinBacklogSize is more than the small messages to one peer have in flight.
 const MinBacklogSize = 64 << 10
 
-// peerLimit is the token bucket for the writes to one peer. Several senders can fill that peer's
+// peerLimit is the rate of the writes to one peer. Several senders can fill that peer's
 // incoming link together, and BBR does not yield to loss. The lost packets would stall their
 // connections for seconds, and those of the peer's clients too.
 type peerLimit struct {
-	rate, tokens float64 // No limit applies while rate is 0.
-	isSlow       bool
+	rate   float64 // No limit applies while rate is 0.
+	isSlow bool
+	isNew  bool // rate has started in this sample.
 	// overflowDuration is how long the path has had loss and a queue, since the last reaction to that.
 	overflowDuration time.Duration
 
-	// admittedRate is a moving average, and admittedSize counts the bytes since the last sample.
-	admittedRate, admittedSize float64
-	hasDelayedWrite            bool // Since the last sample.
-	growthCount                int  // Since the last decrease of rate.
-	sinceQueue                 time.Duration
-	resendDuration             time.Duration // What remains of partitionResendDuration.
-}
-
-// appliesTo exempts batches and lists unless the peer is slow. The other classes then make room for them.
-func (l *peerLimit) appliesTo(class Class) bool {
-	return class >= firstLimitedClass || class != Control && l.isSlow
+	admittedRate   float64 // A moving average.
+	growthCount    int     // Since the last decrease of rate.
+	sinceQueue     time.Duration
+	resendDuration time.Duration // What remains of partitionResendDuration.
 }
 
 // addSample adapts the rate. own is the part of path that is due to this operator's link.
-func (l *peerLimit) addSample(path, own pathState, linkRate, quorumCapacity float64) {
-	l.admittedRate, l.admittedSize = updateAverageRate(l.admittedRate, l.admittedSize), 0
+func (l *peerLimit) addSample(path, own pathState, demand PeerDemand, linkRate, quorumCapacity float64) PeerRate {
+	l.isNew = path.hasRestarted
+	if path.hasRestarted { // It asks all peers at once for what it has missed.
+		l.rate = minPeerRate
+	}
+	l.admittedRate = updateAverageRate(l.admittedRate, float64(demand.AdmittedSize))
 	hasQueue := path.delay-own.delay > maxPeerDelay
 	hasLowTotalRate := path.totalRate > 0 && path.totalRate < quorumCapacity/slowPeerDivisor
 	// Loss stalls the readings of the delay. Without either sign of a queue, a fast path has dropped the end of a burst.
@@ -77,11 +75,11 @@ func (l *peerLimit) addSample(path, own pathState, linkRate, quorumCapacity floa
 		if l.rate *= maxPeerGrowth; l.rate > linkRate {
 			l.rate = 0
 		}
-	case (l.hasDelayedWrite || isBacklog(path.backlogSize, l.rate)) && l.rate < 2*max(path.deliveredRate, minPeerRate): // A stalled connection tests no rate.
+	case (demand.HasDelayedWrite || isBacklog(path.backlogSize, l.rate)) && l.rate < 2*max(path.deliveredRate, minPeerRate): // A stalled connection tests no rate.
 		l.growthCount++
 		l.rate *= min(1+slowGrowthStep*float64(l.growthCount), maxPeerGrowth)
 	}
-	l.hasDelayedWrite = false
+	return PeerRate{Limit: l.rate, IsSlow: l.isSlow, IsNew: l.isNew, NeedsSmallWrites: l.isSlow || l.isBelowFloor(linkRate)}
 }
 
 func (l *peerLimit) detectOverflow(path, own pathState, hasQueue bool) bool {
@@ -125,51 +123,9 @@ func (l *peerLimit) decreaseRate(rate, linkRate float64) {
 		rate = max(rate, linkRate/maxPeerDivisor)
 	}
 	if l.rate == 0 {
-		l.tokens = 0
+		l.isNew = true
 	} else {
 		rate = min(rate, l.rate)
 	}
 	l.rate, l.growthCount = max(rate, minPeerRate), 0
-}
-
-// getWriteSize returns the most that one admission may cover on a link of linkRate.
-func (l *peerLimit) getWriteSize(linkRate float64) int {
-	if l.isSlow || l.isBelowFloor(linkRate) {
-		linkRate = min(linkRate, l.rate)
-	}
-	return getWriteSize(linkRate)
-}
-
-func (l *peerLimit) refillTokens(elapsed time.Duration, linkRate float64) {
-	l.tokens = min(l.tokens+l.rate*elapsed.Seconds(), max(l.rate*burstDuration.Seconds(), float64(l.getWriteSize(linkRate))))
-}
-
-func (l *peerLimit) chargeWrite(size float64) {
-	l.tokens, l.admittedSize = l.tokens-size, l.admittedSize+size
-}
-
-func (l *peerLimit) isExhausted() bool { return l.rate > 0 && l.tokens <= 0 }
-
-// HasSlowPeer reports whether some peer is slow, which needs its delay in every Measurement.
-func (s *Scheduler) HasSlowPeer() bool {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	for peer := range s.peerLimits {
-		if s.peerLimits[peer].isSlow {
-			return true
-		}
-	}
-	return false
-}
-
-// GetPacingRate returns the rate at which TCP may send the bytes that were admitted for peer, or 0 for any rate.
-func (s *Scheduler) GetPacingRate(peer int) float64 {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if limit := &s.peerLimits[peer]; limit.isSlow {
-		return limit.rate
-	} else if s.estimator.isDraining {
-		return headroomGain * s.rate / float64(s.config.OperatorCount-1)
-	}
-	return 0
 }

@@ -1,4 +1,4 @@
-package link
+package congestion
 
 import (
 	"slices"
@@ -7,7 +7,8 @@ import (
 
 // Capacities are in bytes a second. journal/link-scheduler.md has the reasons for these values.
 const (
-	initialCapacity = 125e6
+	// InitialCapacity is assumed until the link has been busy.
+	InitialCapacity = 125e6
 	minCapacity     = 1e6
 
 	// SampleInterval is the time between two measurements of a link that is in use.
@@ -68,7 +69,7 @@ type capacityEstimator struct {
 
 func newCapacityEstimator() *capacityEstimator {
 	// The first three rates cannot outweigh the initial one.
-	return &capacityEstimator{busyRates: []float64{initialCapacity}, capacity: initialCapacity, gain: 1}
+	return &capacityEstimator{busyRates: []float64{InitialCapacity}, capacity: InitialCapacity, gain: 1}
 }
 
 // addSample returns the rate of admission until the next sample.
