@@ -42,7 +42,7 @@ func (l *testLink) startEntry() (scheduler *Scheduler, broadcastSubmission func(
 			}
 		}()
 	}
-	go scheduler.MeasureCapacity(l.t.Context())
+	l.startMeasuring(scheduler)
 	return scheduler, func() {
 		for index := range queuedSizes {
 			queuedSizes[index].Add(testSubmissionSize)

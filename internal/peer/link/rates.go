@@ -13,15 +13,15 @@ func (s *Scheduler) MeasureCapacity(ctx context.Context) {
 	for ticks := time.Tick(congestion.SampleInterval); ; {
 		select {
 		case <-ticks:
-			s.addMeasurement(s.config.Measure())
+			s.addSample(s.config.Measure(), s.takeDemand())
 		case <-ctx.Done():
 			return
 		}
 	}
 }
 
-func (s *Scheduler) addMeasurement(measurement congestion.Measurement) {
-	s.controller.AddSample(time.Now(), measurement, s.takeDemand())
+func (s *Scheduler) addSample(measurement congestion.Measurement, demand congestion.Demand) {
+	s.controller.AddSample(time.Now(), measurement, demand)
 	rates := s.controller.GetRates()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

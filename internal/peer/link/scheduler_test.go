@@ -27,6 +27,8 @@ type testLink struct {
 	reportedDelay    atomic.Int64
 	receiverDelay    atomic.Int64 // What peers 4, 5, 8 and 9 add to reportedDelay.
 
+	isRecording bool
+
 	routerMutex sync.Mutex
 	capacity    float64
 	idleAt      time.Time // When the router has sent its queue.
@@ -41,7 +43,7 @@ func runOnLink(t *testing.T, capacity float64, test func(*testLink)) {
 			return congestion.Measurement{AcknowledgedSize: l.acknowledgedSize.Swap(0), Delays: map[int]congestion.Delay{2: own, 3: own, 6: own, 7: own, 4: longer, 5: longer, 8: longer, 9: longer},
 				Deliveries: map[int]congestion.Delivery{2: {}, 3: {}, 4: {}, 5: {}, 6: {}, 7: {}, 8: {}, 9: {}}}
 		}})
-		go l.MeasureCapacity(t.Context())
+		l.startMeasuring(l.Scheduler)
 		test(l)
 	})
 }
@@ -192,7 +194,7 @@ func TestProbesDuringIntakeRaiseTheCapacityOfARecoveredLink(t *testing.T) {
 		for age := 10 * time.Second; age > 2*time.Second; age -= congestion.SampleInterval {
 			l.controller.AddSample(time.Now().Add(-age), busy, congestion.Demand{})
 		}
-		l.addMeasurement(congestion.Measurement{ReceivedSize: int64(gigabit * congestion.SampleInterval.Seconds())})
+		l.addSample(congestion.Measurement{ReceivedSize: int64(gigabit * congestion.SampleInterval.Seconds())}, congestion.Demand{})
 		if capacity := l.GetRates().Report.Capacity; capacity != gigabit/20 {
 			t.Fatalf("capacity %d before the probes, expected %v", capacity, gigabit/20)
 		}

@@ -80,7 +80,7 @@ func (l *testLink) startSenders(class Class) *atomic.Int64 {
 				Reports:    newReports(gigabit, float64(receiver.GetRates().Report.ReceivedRate)),
 			}
 		}})
-		go scheduler.MeasureCapacity(l.t.Context())
+		l.startMeasuring(scheduler)
 		go func() {
 			for flow := (Flow{Scheduler: scheduler, Peer: slowPeer, Class: class}); l.t.Context().Err() == nil; {
 				flow.Write(l.t.Context(), connection, data)
