@@ -20,6 +20,7 @@ Each file in [bugs/](bugs) records one bug: its finder, symptom, cause, fix, cos
 | [release-rule](release-rule.md) | When it is safe to decrypt |
 | [recovery](recovery.md) | Returning with an old or empty disk |
 | [readiness](readiness.md) | When an operator counts as ready |
+| [operator-structure](operator-structure.md) | Splitting the operator and the link, and peer protocol 4 |
 | [amendments](amendments.md) | Changing settings, and successor networks |
 | [handover-proof](handover-proof.md) | Finding a successor after the old operators have stopped |
 
