@@ -510,7 +510,7 @@ components:
         version: {type: string}
         kernel: {type: string}
         state: {type: string, enum: [ready, recovering, no_quorum, halted]}
-        reason: {type: string, description: "Why the state is not ready: catching_up, data_lost, abstaining, no_quorum, forked, disk_full, storage_failed, job_failed, round_stalled or wrong_clock. Later releases may add values."}
+        reason: {type: string, description: "Why the state is not ready: catching_up, data_lost, abstaining, no_quorum, forked, disk_full, storage_failed, job_failed, no_workers, round_stalled or wrong_clock. Later releases may add values."}
         detail: {type: string, description: "The reason as a sentence for people."}
         failure_margin: {type: integer, description: "The ready operators that this one knows of, minus the quorum. In the state no_quorum, a peer that is heard and has no fault of its own counts as ready. Slow operators lower it, but not below 0."}
         observed_slow: {type: array, items: {$ref: "#/components/schemas/OperatorIndex"}, description: "The peers whose links to this operator are slow or lossy, and this operator if its own machine is slow. Absent if empty."}
@@ -525,6 +525,20 @@ components:
         disk_free_bytes: {type: integer}
         disk_days_left: {type: number}
         transcripts: {$ref: "#/components/schemas/TranscriptStatus"}
+        workers: {type: array, items: {$ref: "#/components/schemas/WorkerStatus"}, description: "Absent unless the operator is a pool of machines."}
+    WorkerStatus:
+      type: object
+      description: One machine of an operator's pool. The numbers are 0 unless it is connected. The peak and the LAN bytes cover the life of its process.
+      required: [name, state, core_count, memory_limit_bytes, disk_free_bytes, peak_rss_bytes, lan_bytes_sent, lan_bytes_received]
+      properties:
+        name: {type: string}
+        state: {type: string, description: "invited, disconnected, excluded, waiting or active. Later releases may add values."}
+        core_count: {type: integer}
+        memory_limit_bytes: {type: integer}
+        disk_free_bytes: {type: integer}
+        peak_rss_bytes: {type: integer}
+        lan_bytes_sent: {type: integer}
+        lan_bytes_received: {type: integer}
     TranscriptStatus:
       type: object
       description: Copies, here and at reachable peers, of the transcripts within this operator's retention.

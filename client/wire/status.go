@@ -33,6 +33,7 @@ const (
 	UnreadyJobFailed     UnreadyReason = "job_failed"     // Its last attempt to mix or to store a transcript failed.
 	UnreadyRoundStalled  UnreadyReason = "round_stalled"  // A round has missed its deadline in spite of a quorum.
 	UnreadyWrongClock    UnreadyReason = "wrong_clock"    // Its clock is over a minute from those of most peers.
+	UnreadyNoWorkers     UnreadyReason = "no_workers"     // It has a pool, and none of its workers can work.
 	// UnreadyPartlyConnected occurs only in a PeerStatus: that peer lacks a link to another ready operator.
 	UnreadyPartlyConnected UnreadyReason = "partly_connected"
 )
@@ -72,6 +73,8 @@ type Status struct {
 	DiskDaysLeft *float64 `json:"disk_days_left,omitempty"`
 	// Transcripts is nil if the operator's release does not count copies.
 	Transcripts *TranscriptStatus `json:"transcripts,omitempty"`
+	// Workers is empty unless the operator is a pool of machines.
+	Workers []WorkerStatus `json:"workers,omitempty"`
 }
 
 // TranscriptStatus describes the copies of the transcripts within an operator's

@@ -3,6 +3,7 @@ package pool
 import (
 	"context"
 	"crypto/rand"
+	"encoding/hex"
 	"errors"
 
 	"golang.org/x/sync/errgroup"
@@ -24,6 +25,13 @@ func NewLayoutID() (id LayoutID) {
 	rand.Read(id[:])
 	return id
 }
+
+// String returns id in hexadecimal.
+func (id LayoutID) String() string { return hex.EncodeToString(id[:]) }
+
+// WorkerID identifies a worker across layouts and restarts. It is the worker's public key, or zero for the
+// coordinator's own process.
+type WorkerID [32]byte
 
 // Endpoint is a worker as other operators see it.
 type Endpoint struct {
@@ -57,7 +65,8 @@ type Layout struct {
 	// Mux holds this member's handlers. Calls arrive only once every member has registered its own.
 	Mux         *Mux
 	Coordinator Member
-	Workers     []Member // Parallel to Endpoints.
+	Workers     []Member   // Parallel to Endpoints.
+	WorkerIDs   []WorkerID // Parallel to Endpoints.
 	// Index is this worker's position in Workers. The coordinator does not use it.
 	Index int
 }
@@ -66,8 +75,9 @@ type Layout struct {
 // The layout ends with ctx.
 func NewLocalLayouts(ctx context.Context, endpoints ...Endpoint) (coordinator *Layout, workers []*Layout) {
 	coordinator = &Layout{Announcement: Announcement{NewLayoutID(), endpoints}, Context: ctx, Mux: NewMux(ctx), Workers: make([]Member, len(endpoints))}
-	coordinator.Coordinator = coordinator.Mux
+	coordinator.Coordinator, coordinator.WorkerIDs = coordinator.Mux, make([]WorkerID, len(endpoints))
 	for index := range endpoints {
+		coordinator.WorkerIDs[index][0] = byte(index)
 		worker := *coordinator
 		worker.Mux, worker.Index = NewMux(ctx), index
 		coordinator.Workers[index], workers = worker.Mux, append(workers, &worker)

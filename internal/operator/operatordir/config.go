@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net"
 	"net/netip"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -26,6 +27,7 @@ type Config struct {
 	APIListen           string         `toml:"api_listen" comment:"HOST:PORT on which to serve the public API. An empty HOST means every interface."`
 	PeerListen          string         `toml:"peer_listen" comment:"HOST:PORT on which to accept the other operators."`
 	AdminListen         string         `toml:"admin_listen" comment:"HOST:PORT for metrics and pprof. It has no authentication: keep it private."`
+	PoolListen          string         `toml:"pool_listen,omitempty" comment:"HOST:PORT on which to accept this operator's own workers. See docs/pools.md."`
 	TLSCertificate      string         `toml:"tls_certificate" comment:"PEM files for serving the public API over HTTPS, relative to this directory.\nLeave both empty for plain HTTP, such as behind a reverse proxy."`
 	TLSKey              string         `toml:"tls_key"`
 	TrustedProxies      []AddressRange `toml:"trusted_proxies" comment:"Reverse proxies on other hosts whose X-Forwarded-For names the client, such as ['10.0.0.0/24'].\nOne on loopback is always trusted."`
@@ -75,10 +77,18 @@ func NewDefaultConfig() Config {
 // parseConfig parses and validates config.toml. An unknown key is an error.
 func parseConfig(text []byte) (Config, error) {
 	config := NewDefaultConfig()
-	err := toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(&config)
+	if err := decodeTOML(text, &config); err != nil {
+		return Config{}, err
+	}
+	return config, config.validate()
+}
+
+// decodeTOML stores text through the pointer config. Its errors name the line.
+func decodeTOML(text []byte, config any) error {
+	err := toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(config)
 	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
 		line, _ := unknown.Errors[0].Position()
-		return Config{}, fmt.Errorf("line %d: unknown key %q", line, strings.Join(unknown.Errors[0].Key(), "."))
+		return fmt.Errorf("line %d: unknown key %q", line, strings.Join(unknown.Errors[0].Key(), "."))
 	}
 	if invalid, ok := errors.AsType[*toml.DecodeError](err); ok {
 		if key := invalid.Key(); len(key) > 0 {
@@ -91,12 +101,9 @@ func parseConfig(text []byte) (Config, error) {
 				err = fmt.Errorf("unexpected character %#U", character)
 			}
 		}
-		return Config{}, fmt.Errorf("line %d: %w", line, err)
+		return fmt.Errorf("line %d: %w", line, err)
 	}
-	if err != nil {
-		return Config{}, err
-	}
-	return config, config.validate()
+	return err
 }
 
 func (c Config) validate() error {
@@ -109,16 +116,30 @@ func (c Config) validate() error {
 	if c.ShouldPruneLastCopy && c.Mirror != "" {
 		return errors.New("mirror and prune_last_copy exclude each other; set only one")
 	}
-	if format := strings.ToLower(c.LogFormat); format != "" && format != "text" && format != "json" {
-		return fmt.Errorf("log_format %q: expected 'text' or 'json'", c.LogFormat)
-	}
 	_, peersErr := ParsePeerOverrides(c.Peers)
-	return errors.Join(c.validateListeners(), peersErr)
+	return errors.Join(validateLogFormat(c.LogFormat), peersErr, validateListeners(
+		listenerSetting{"api_listen", c.APIListen, true}, listenerSetting{"peer_listen", c.PeerListen, true},
+		listenerSetting{"admin_listen", c.AdminListen, true}, listenerSetting{"pool_listen", c.PoolListen, false},
+	))
 }
 
-func (c Config) validateListeners() error {
-	listeners := []struct{ key, address string }{{"api_listen", c.APIListen}, {"peer_listen", c.PeerListen}, {"admin_listen", c.AdminListen}}
+func validateLogFormat(format string) error {
+	if !slices.Contains([]string{"", "text", "json"}, strings.ToLower(format)) {
+		return fmt.Errorf("log_format %q: expected 'text' or 'json'", format)
+	}
+	return nil
+}
+
+type listenerSetting struct {
+	key, address string
+	isRequired   bool
+}
+
+func validateListeners(listeners ...listenerSetting) error {
 	for i, listener := range listeners {
+		if listener.address == "" && !listener.isRequired {
+			continue
+		}
 		if err := validateListenAddress(listener.key, listener.address); err != nil {
 			return err
 		}
@@ -133,8 +154,12 @@ func (c Config) validateListeners() error {
 
 // NewLogger returns a logger with the configured level and format.
 func (c Config) NewLogger(output io.Writer) *slog.Logger {
-	options := &slog.HandlerOptions{Level: c.LogLevel}
-	if strings.EqualFold(c.LogFormat, "json") {
+	return newLogger(output, c.LogLevel, c.LogFormat)
+}
+
+func newLogger(output io.Writer, level slog.Level, format string) *slog.Logger {
+	options := &slog.HandlerOptions{Level: level}
+	if strings.EqualFold(format, "json") {
 		return slog.New(slog.NewJSONHandler(output, options))
 	}
 	return slog.New(slog.NewTextHandler(output, options))

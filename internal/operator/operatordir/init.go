@@ -121,6 +121,7 @@ func checkSameSettings(d *Directory, requested Config) error {
 		{"api_listen", d.Config.APIListen, requested.APIListen},
 		{"peer_listen", d.Config.PeerListen, requested.PeerListen},
 		{"admin_listen", d.Config.AdminListen, requested.AdminListen},
+		{"pool_listen", d.Config.PoolListen, requested.PoolListen},
 		{"tls_certificate", d.Config.TLSCertificate, requested.TLSCertificate},
 		{"tls_key", d.Config.TLSKey, requested.TLSKey},
 	} {

@@ -1,5 +1,5 @@
 // Package operatordir creates and reads an operator's directory: its two keys,
-// config.toml and the public operator.json.
+// config.toml and the public operator.json. It does the same for a worker's directory.
 package operatordir
 
 import (
@@ -28,6 +28,7 @@ const (
 	NetworkName      = "network.json"
 	SuccessorName    = "successor.json"
 	PredecessorsName = "predecessors"
+	WorkersName      = "workers.json"
 	DataName         = "data"
 )
 

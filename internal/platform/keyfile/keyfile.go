@@ -30,6 +30,7 @@ type Kind string
 const (
 	Identity Kind = "identity" // An operator's Ed25519 signing key.
 	Share    Kind = "share"    // An operator's X25519 key, which decrypts its key share.
+	Worker   Kind = "worker"   // A worker's Ed25519 key, which authenticates it in its pool.
 	Issuer   Kind = "issuer"   // A wallet back end's Ed25519 signing key.
 )
 

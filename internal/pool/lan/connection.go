@@ -37,7 +37,7 @@ var ErrRefused = errors.New("refused")
 var ErrWrongKey = errors.New("the process at this address has another key")
 
 // Traffic counts the bytes of connections, with their TLS overhead.
-type Traffic struct{ SentBytes, ReceivedBytes atomic.Int64 }
+type Traffic struct{ SentBytes, ReceivedBytes atomic.Uint64 }
 
 // Host is the key of one process, with which it dials and accepts.
 type Host struct {
@@ -71,6 +71,9 @@ type Connection struct {
 	tls       *tls.Conn
 	socket    *socket
 }
+
+// GetLocalAddress returns the HOST:PORT of this end.
+func (c *Connection) GetLocalAddress() string { return c.socket.LocalAddr().String() }
 
 // Close closes the socket at once.
 func (c *Connection) Close() { c.socket.Close() }
@@ -218,12 +221,12 @@ func (s *socket) Read(buffer []byte) (int, error) {
 	s.isReading.Store(true)
 	size, err := s.reader.Read(buffer)
 	s.isReading.Store(false)
-	s.traffic.ReceivedBytes.Add(int64(size))
+	s.traffic.ReceivedBytes.Add(uint64(size))
 	return size, err
 }
 
 func (s *socket) Write(data []byte) (int, error) {
-	s.traffic.SentBytes.Add(int64(len(data)))
+	s.traffic.SentBytes.Add(uint64(len(data)))
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.writer == nil {

@@ -137,8 +137,9 @@ func (l *Link) serveRequest(ctx context.Context, id messageID, request *message)
 	}
 	var response *message
 	value, err := l.mux.ServeEncoded(ctx, request.Method, func(pointer any) error {
-		// A handler that runs for long must not keep the encoded request alive.
+		// The encoding may hold a secret, and a handler that runs for long must not keep it alive.
 		defer clear(request.segments)
+		defer clear(request.segments[0])
 		return request.decode(pointer)
 	})
 	if l.lifetime.Err() != nil {

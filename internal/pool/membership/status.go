@@ -1,0 +1,76 @@
+package membership
+
+import (
+	"slices"
+
+	"petrel.example/petrel/client/wire"
+	"petrel.example/petrel/protocol"
+)
+
+// Capacity is what the current layout can do. It is zero without one.
+type Capacity struct {
+	CoreCount int
+	// MaxRowCount is the size of the largest round of which every worker's range fits its memory.
+	MaxRowCount int
+}
+
+// HasLayout reports whether the pool can run jobs.
+func (c *Coordinator) HasLayout() bool { return c.getFormedLayout() != nil }
+
+// GetCapacity returns the capacity of the current layout.
+func (c *Coordinator) GetCapacity() (capacity Capacity) {
+	current := c.getFormedLayout()
+	if current == nil {
+		return Capacity{}
+	} else if len(current.workers) == 0 {
+		return c.config.LocalCapacity
+	}
+	totalWeight := 0
+	for _, endpoint := range current.Endpoints {
+		totalWeight += endpoint.Weight
+	}
+	capacity.MaxRowCount = protocol.MaxRoundSizeLimit
+	for index, s := range current.workers {
+		report := s.report.Load()
+		capacity.CoreCount += report.CoreCount
+		capacity.MaxRowCount = min(capacity.MaxRowCount, report.MaxRowCount*totalWeight/current.Endpoints[index].Weight)
+	}
+	return capacity
+}
+
+// WorkerStatus is a member, with its latest report if it is connected.
+type WorkerStatus struct {
+	Member
+	State wire.WorkerState
+	Report
+}
+
+// ListWorkers returns the status of each entry of the member list.
+func (c *Coordinator) ListWorkers() (workers []WorkerStatus) {
+	current := c.getFormedLayout()
+	c.mutex.Lock()
+	members := c.members
+	c.mutex.Unlock()
+	for _, member := range members {
+		status, s := WorkerStatus{Member: member}, c.getSession(member.Key)
+		switch {
+		case !member.HasJoined():
+			status.State = wire.WorkerInvited
+		case s == nil || s.report.Load() == nil:
+			status.State = wire.WorkerDisconnected
+		case current != nil && slices.Contains(current.workers, s):
+			status.State, status.Report = wire.WorkerActive, *s.report.Load()
+		case s.isExcluded():
+			status.State, status.Report = wire.WorkerExcluded, *s.report.Load()
+		default:
+			status.State, status.Report = wire.WorkerWaiting, *s.report.Load()
+		}
+		workers = append(workers, status)
+	}
+	return workers
+}
+
+// GetLANBytes returns the coordinator's own traffic with its workers.
+func (c *Coordinator) GetLANBytes() (sentBytes, receivedBytes uint64) {
+	return c.host.Traffic.SentBytes.Load(), c.host.Traffic.ReceivedBytes.Load()
+}
