@@ -3,7 +3,7 @@
 Each entry records one design decision: the problem, the options that were tried with their figures, and what failed. An entry describes the
 code of its time, so the [manual](../README.md#documentation) takes precedence. Language models wrote all entries and made all reviews.
 
-Each file in [bugs/](bugs) records one bug: its finder, symptom, cause, fix, cost and test, and whether it is fixed or [open](../README.md#known-issues).
+Each file in [bugs/](bugs) records one bug: its finder, symptom, cause, fix, cost and test, and whether it is fixed or [open](../docs/known-issues.md).
 
 ## Intake, agreement and recovery
 

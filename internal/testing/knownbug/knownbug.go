@@ -10,7 +10,7 @@ import "testing"
 func ExpectFailure(t testing.TB, name string, violation error) {
 	t.Helper()
 	if violation == nil {
-		t.Fatalf("known bug %s did not show: make this a regular test, and update its journal file and the README's known issues", name)
+		t.Fatalf("known bug %s did not show: make this a regular test, and update its journal file and docs/known-issues.md", name)
 	}
 	t.Logf("expected failure, known bug %s: %v", name, violation)
 }

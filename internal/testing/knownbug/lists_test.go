@@ -12,7 +12,7 @@ import (
 
 var (
 	markerPattern = regexp.MustCompile(`(?:knownbug\.ExpectFailure\([\w.]+,|await expectFailure\()\s*"([a-z0-9-]+)"`)
-	linkPattern   = regexp.MustCompile(`\(journal/bugs/([a-z0-9-]+)\.md\)`)
+	linkPattern   = regexp.MustCompile(`\(\.\./journal/bugs/([a-z0-9-]+)\.md\)`)
 )
 
 func findNames(pattern *regexp.Regexp, text string) (names []string) {
@@ -38,10 +38,8 @@ func TestEveryOpenBugHasATestAndAKnownIssue(t *testing.T) {
 			open = append(open, bug)
 		case isBug && !strings.Contains(text, "\nStatus: fixed\n"):
 			t.Errorf(`%s: expected a line "Status: fixed" or "Status: open"`, name)
-		case name == "README.md":
-			_, section, _ := strings.Cut(text, "\n## Known issues\n")
-			section, _, _ = strings.Cut(section, "\n## ")
-			listed = findNames(linkPattern, section)
+		case name == "docs/known-issues.md":
+			listed = findNames(linkPattern, text)
 		case path.Ext(name) != ".md":
 			tested = append(tested, findNames(markerPattern, text)...)
 		}
@@ -53,7 +51,7 @@ func TestEveryOpenBugHasATestAndAKnownIssue(t *testing.T) {
 	for _, name := range slices.Compact(slices.Sorted(slices.Values(slices.Concat(tested, open, listed)))) {
 		isTested, isOpen, isListed := slices.Contains(tested, name), slices.Contains(open, name), slices.Contains(listed, name)
 		if !isTested || !isOpen || !isListed {
-			t.Errorf("%s: has an expected failure: %t; is open in the journal: %t; is in the README's known issues: %t", name, isTested, isOpen, isListed)
+			t.Errorf("%s: has an expected failure: %t; is open in the journal: %t; is in docs/known-issues.md: %t", name, isTested, isOpen, isListed)
 		}
 	}
 }

@@ -8,6 +8,6 @@ export async function expectFailure(name, assertPromise) {
   await assert.rejects(
     async () => assertPromise(),
     assert.AssertionError,
-    `known bug ${name} did not show: make this a regular test, and update its journal file and the README's known issues`,
+    `known bug ${name} did not show: make this a regular test, and update its journal file and docs/known-issues.md`,
   );
 }
