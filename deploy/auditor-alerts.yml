@@ -1,5 +1,5 @@
 # Prometheus alert rules for "petrel monitor" and "petrel mirror".
-# The "Alerts" section of docs/auditing.md says what to do for each.
+# The "Alerts" section of docs/auditing-reference.md says what to do for each.
 # One failed scrape would restart the delay of a rule, so those with "for" use last_over_time.
 groups:
   - name: petrel-monitor

@@ -5,7 +5,7 @@
 Release 0.2.0 held back `min_round_size` submissions of each label, to hide the label's late ones in the next round. Those users waited a
 whole round, and hid among only 100 if traffic paused. One operator could also choose them: among 101 honest users, and with 105 submissions of its
 own, it left a victim as the only honest row of a list. Without the reserve, a late submission must wait for cover before it gets a receipt, and a
-timely receipt must be in its own round even if a malicious leader picks the seals. [docs/security.md](../docs/security.md#why-a-receipt-is-honoured)
+timely receipt must be in its own round even if a malicious leader picks the seals. [docs/security.md](../docs/design/receipts.md#why-a-receipt-is-honoured)
 has the rules, and [markers.md](markers.md) how a network switches to them.
 
 The design had already rejected four cheaper rules. A shorter wait before a well-filled round lets a malicious entry move a victim into a round of its
