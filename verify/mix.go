@@ -6,6 +6,7 @@ import (
 
 	"petrel.example/petrel/internal/crypto/decrypt"
 	"petrel.example/petrel/internal/crypto/elgamal"
+	"petrel.example/petrel/internal/crypto/partition"
 	"petrel.example/petrel/internal/crypto/shuffle"
 	"petrel.example/petrel/internal/platform/parallel"
 	"petrel.example/petrel/internal/roundrecord"
@@ -29,7 +30,9 @@ func (c *transcriptCheck) checkMix(ctx context.Context) error {
 	first := elgamal.NewColumns(ciphertexts, rowCount, elgamal.ColumnCount)
 	last := elgamal.NewColumns(c.files.opened[roundrecord.ListFile], rowCount, elgamal.ColumnCount)
 	// The last proof and the check rows both read the last list.
-	last.EnableCache()
+	if rowCount <= elgamal.MaxCachedRowCount {
+		last.EnableCache([]partition.Interval{{End: rowCount}})
+	}
 	defer last.Release()
 	return runConcurrently(ctx,
 		func(ctx context.Context) error { return c.checkShuffleProofs(ctx, first, last) },
@@ -39,7 +42,8 @@ func (c *transcriptCheck) checkMix(ctx context.Context) error {
 
 func (c *transcriptCheck) checkShuffleProofs(ctx context.Context, first, last *elgamal.Columns) error {
 	proofs := c.records.Mix.Proofs
-	verifier := shuffle.NewVerifier(c.committee.GetPublicKey(), c.getLastStage().GetChain(c.network.ID), first, last)
+	chain := c.getLastStage().GetChain(c.network.ID)
+	verifier := shuffle.NewVerifier(c.committee.GetPublicKey(), chain, partition.NewWhole(chain.RowCount), first, last)
 	openColumn := func(name string) *elgamal.Columns {
 		return elgamal.NewColumns(c.files.opened[name], c.header.InputCount, 1)
 	}

@@ -8,6 +8,7 @@ import (
 	"petrel.example/petrel/internal/crypto/batch"
 	"petrel.example/petrel/internal/crypto/decrypt"
 	"petrel.example/petrel/internal/crypto/elgamal"
+	"petrel.example/petrel/internal/crypto/partition"
 	"petrel.example/petrel/internal/crypto/shuffle"
 	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/protocol"
@@ -106,7 +107,7 @@ func (c *mixEvidenceCheck) checkShuffleProof(ctx context.Context) error {
 	if err := errors.Join(inputErr, outputErr, proofErr); err != nil {
 		return err
 	}
-	verifier := shuffle.NewVerifier(c.committee.GetPublicKey(), c.last.GetChain(c.networkID), first, last)
+	verifier := shuffle.NewVerifier(c.committee.GetPublicKey(), c.last.GetChain(c.networkID), partition.NewWhole(c.last.RowCount), first, last)
 	return verifier.VerifyStage(ctx, c.Proof.NewStage(proof, outputA, outputB), inputA, inputB)
 }
 

@@ -9,20 +9,21 @@
 // Both lists are padded with identity rows to m·n rows, where m is 8. Row n·i + j
 // is entry j of vector i. Com(v; r) is r·H + Σ v_j·H_j. docs/spec-shuffle.md defines the
 // proof, in the notation that the comments here use.
+//
+// The prover and the verifier run on the ranges of package partition. A range holds only
+// its own entries of each vector, and numbers them from 0.
 package bayergroth
 
 import (
 	"petrel.example/petrel/internal/crypto/fiatshamir"
 	"petrel.example/petrel/internal/crypto/group"
-	"petrel.example/petrel/internal/platform/parallel"
+	"petrel.example/petrel/internal/crypto/partition"
+	"petrel.example/petrel/internal/platform/extent"
 )
 
 const (
 	// m is the number of vectors into which a list is split.
-	m = 8
-	// minVectorLength is the least n. With n = 2, the single value product argument
-	// would have no random δ_j.
-	minVectorLength = 3
+	m = partition.VectorCount
 	// ColumnCount is the number of points in a ciphertext.
 	ColumnCount = 2
 )
@@ -37,14 +38,26 @@ type Statement struct {
 	Transcript *fiatshamir.State
 	// Key is Y.
 	Key *group.Point
-	// RowCount is the length of each list without padding, at least 1.
-	RowCount int
+	// Part is the caller's range. Its RowCount is the length of each list without padding, at least 1.
+	Part partition.Part
+	// Step is the prefix of the steps of all exchanges.
+	Step string
 }
 
-// getVectorLength returns n.
-func getVectorLength(rowCount int) int {
-	return max(minVectorLength, parallel.CountBlocks(rowCount, m))
+// span is the entries that one range has of each vector.
+type span struct {
+	partition.Interval
+	n      int
+	length int // The number of entries.
 }
+
+func newSpan(part partition.Part) span {
+	entries := part.GetEntries(part.Index)
+	return span{Interval: entries, n: partition.GetVectorLength(part.RowCount), length: entries.GetLength()}
+}
+
+func (s span) isFirst() bool { return s.Start == 0 }
+func (s span) isLast() bool  { return s.End == s.n }
 
 // A proof is a sequence of points, then of scalars, then of vectors of n scalars.
 // These are the indices of its points.
@@ -105,7 +118,22 @@ func locateEntry(vector, n, j int) int64 {
 }
 
 // GetProofSize returns the exact size in bytes of a proof for rowCount rows.
-func GetProofSize(rowCount int) int64 { return locateEntry(vectorCount, getVectorLength(rowCount), 0) }
+func GetProofSize(rowCount int) int64 {
+	return locateEntry(vectorCount, partition.GetVectorLength(rowCount), 0)
+}
+
+// LocateProof returns the bytes of a proof that belong to the range at index: its entries of
+// each vector and, in range 0, the points and scalars.
+func LocateProof(ranges partition.Partition, index int) (extents extent.Set) {
+	if index == 0 {
+		extents = extent.NewSet(0, vectorsOffset)
+	}
+	s := newSpan(partition.Part{Partition: ranges, Index: index})
+	for vector := range vectorCount {
+		extents = extents.Add(extent.Extent{Start: locateEntry(vector, s.n, s.Start), End: locateEntry(vector, s.n, s.End)})
+	}
+	return extents
+}
 
 // challenges derives each challenge from the statement and all earlier messages.
 // The messages are hashed in the order of their numbers.
@@ -119,14 +147,16 @@ type challenges struct {
 }
 
 func newChallenges(statement Statement, proof []byte) *challenges {
-	statement.Transcript.AppendUint64(uint64(statement.RowCount))
+	statement.Transcript.AppendUint64(uint64(statement.Part.RowCount))
 	statement.Transcript.AppendBytes(statement.Key.Bytes())
 	return &challenges{transcript: statement.Transcript, proof: proof}
 }
 
 // getPoint returns a point of the proof, which is known to be canonically encoded.
-func (c *challenges) getPoint(index int) *group.Point {
-	point, err := new(group.Point).SetCanonicalBytes(c.proof[index*group.PointSize:][:group.PointSize])
+func (c *challenges) getPoint(index int) *group.Point { return decodePoint(c.proof, index) }
+
+func decodePoint(encodings []byte, index int) *group.Point {
+	point, err := new(group.Point).SetCanonicalBytes(encodings[index*group.PointSize:][:group.PointSize])
 	if err != nil {
 		panic(err)
 	}

@@ -8,18 +8,19 @@ import (
 	"petrel.example/petrel/internal/crypto/generators"
 	"petrel.example/petrel/internal/crypto/group"
 	"petrel.example/petrel/internal/crypto/msm"
+	"petrel.example/petrel/internal/crypto/partition"
 )
 
 // opening is the content of the commitment Com(values; blind) at a point index of the proof.
 type opening struct {
 	point  int
-	values []group.Scalar // Of length n.
+	values []group.Scalar // The entries of the range.
 	blind  *group.Scalar
 }
 
 // commitToVectors writes the commitments of openings, whose values are below 2^valueBits.
 func (p *Prover) commitToVectors(ctx context.Context, valueBits int, openings []opening) error {
-	sums, err := msm.VarTimeAccumulate(ctx, len(openings), p.n, []msm.Shape{{ColumnCount: 1, ScalarBits: valueBits}},
+	sums, err := msm.VarTimeAccumulate(ctx, len(openings), p.length, []msm.Shape{{ColumnCount: 1, ScalarBits: valueBits}},
 		func(space *batch.Workspace, accumulators []*group.Accumulator, job, start, end int) error {
 			space.Points.Load(p.generators[start:end], 1)
 			accumulators[0].VarTimeAdd(&space.Points, openings[job].values[start:end])
@@ -49,7 +50,7 @@ func (p *Prover) commitToScalars(firstPoint int, values, blinds []group.Scalar) 
 	commitments.VarTimeMultiplyBases(getCommitmentTable().Slice(0, 1), blinds)
 	valueTerms.VarTimeMultiplyBases(getCommitmentTable().Slice(1, 2), values)
 	commitments.Add(&commitments, &valueTerms)
-	commitments.Encode(p.proof[firstPoint*group.PointSize:][:len(values)*group.PointSize])
+	commitments.Encode(p.partialPoints[firstPoint*group.PointSize:][:len(values)*group.PointSize])
 }
 
 // getCommitmentTable returns the table of H and H_0.
@@ -62,12 +63,13 @@ var getCommitmentTable = sync.OnceValue(func() *group.BaseTable {
 	return group.NewBaseTable([]*group.Point{generators.H, first.GetPoints()[0]}, expectedUseCount)
 })
 
-// PrecomputeConstants derives the generators for rowCount rows and the prover's
-// tables ahead of time, and reserves the memory of its sums. It is optional. Finished work survives cancellation.
-func PrecomputeConstants(ctx context.Context, rowCount int) error {
+// PrecomputeConstants derives the generators of part and the prover's tables ahead of time,
+// and reserves the memory of its sums. It is optional. Finished work survives cancellation.
+func PrecomputeConstants(ctx context.Context, part partition.Part) error {
 	getCommitmentTable()
 	getInterpolationMatrix()
-	msm.Reserve(ctx, getVectorLength(rowCount), ColumnCount)
-	_, err := generators.GetVector(ctx, getVectorLength(rowCount))
+	s := newSpan(part)
+	msm.Reserve(ctx, s.length, ColumnCount)
+	_, err := generators.GetVector(ctx, s.End)
 	return err
 }

@@ -19,8 +19,8 @@ import (
 // Toom-Cook method: it evaluates D at 2m nodes, with one such sum each, and
 // interpolates. The nodes are ±2^e for small e, so that rows(X) takes few doublings.
 
-// pointGetter returns a point of the padded output list.
-type pointGetter func(row, column int) *group.CompactPoint
+// pointGetter returns a point of the padded output list, by its position in the range.
+type pointGetter func(position, column int) *group.CompactPoint
 
 // nodePair is the two nodes ±2^numeratorLog / 2^denominatorLog.
 type nodePair struct{ numeratorLog, denominatorLog int }
@@ -42,16 +42,16 @@ func (pair nodePair) getNode() *group.Scalar {
 
 // evaluateRows sets positive and negative to entries [start, end) of rows(t) and
 // rows(-t), both multiplied by denominator^(m-1) to make the coefficients integers.
-func (pair nodePair) evaluateRows(space *batch.Workspace, getOutput pointGetter, n, start, end int) (positive, negative *group.Matrix) {
+func (pair nodePair) evaluateRows(space *batch.Workspace, getOutput pointGetter, length, start, end int) (positive, negative *group.Matrix) {
 	terms, even, odd := space.GetMatrices(m/2), &space.Points, &space.Operand
 	coefficients := make([]*big.Int, m/2)
 	for parity, part := range []*group.Matrix{even, odd} {
 		for k, term := range terms {
 			degree := 2*k + parity
 			coefficients[k] = new(big.Int).Lsh(big.NewInt(1), uint(pair.numeratorLog*degree+pair.denominatorLog*(m-1-degree)))
-			firstRow := (m-1-degree)*n + start
+			first := (m-1-degree)*length + start
 			term.LoadEach(end-start, ColumnCount, func(index int) *group.CompactPoint {
-				return getOutput(firstRow+index/ColumnCount, index%ColumnCount)
+				return getOutput(first+index/ColumnCount, index%ColumnCount)
 			})
 		}
 		part.VarTimeCombine(coefficients, terms)
@@ -65,14 +65,14 @@ func (pair nodePair) evaluateRows(space *batch.Workspace, getOutput pointGetter,
 // evaluateDiagonalPolynomial returns denominator^(m-1)·D(node) for each node, in one row each.
 func (p *Prover) evaluateDiagonalPolynomial(ctx context.Context, getOutput pointGetter) (*group.Matrix, error) {
 	shape := msm.Shape{ColumnCount: ColumnCount, ScalarBits: group.FullScalarBits}
-	sums, err := msm.VarTimeAccumulate(ctx, m, p.n, []msm.Shape{shape, shape},
+	sums, err := msm.VarTimeAccumulate(ctx, m, p.length, []msm.Shape{shape, shape},
 		func(space *batch.Workspace, accumulators []*group.Accumulator, job, start, end int) error {
 			pair := getNodePair(job)
 			var positiveExponents, negativeExponents [group.BlockPointCount]group.Scalar
 			defer clear(positiveExponents[:])
 			defer clear(negativeExponents[:])
 			p.evaluateExponents(positiveExponents[:end-start], negativeExponents[:end-start], pair.getNode(), start)
-			positiveRows, negativeRows := pair.evaluateRows(space, getOutput, p.n, start, end)
+			positiveRows, negativeRows := pair.evaluateRows(space, getOutput, p.length, start, end)
 			accumulators[0].VarTimeAdd(positiveRows, positiveExponents[:end-start])
 			accumulators[1].VarTimeAdd(negativeRows, negativeExponents[:end-start])
 			return nil

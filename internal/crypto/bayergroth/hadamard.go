@@ -17,14 +17,14 @@ type hadamardSecrets struct {
 	// partialProducts[i] is h_i, the entrywise product of f_0 to f_i.
 	partialProducts [m][]group.Scalar
 	blinds          [m]group.Scalar // Of cH_i.
-	// generatorSum is U = Com(1, ..., 1; 0). It is public.
+	// generatorSum is this range's term of U = Com(1, ..., 1; 0). It is public.
 	generatorSum *group.Point
 }
 
 // sumGenerators computes U.
 func (p *Prover) sumGenerators(ctx context.Context) error {
 	ones := slices.Repeat([]group.Scalar{*one}, group.BlockPointCount)
-	sums, err := msm.VarTimeAccumulate(ctx, 1, p.n, []msm.Shape{{ColumnCount: 1, ScalarBits: 1, IsPublic: true}},
+	sums, err := msm.VarTimeAccumulate(ctx, 1, p.length, []msm.Shape{{ColumnCount: 1, ScalarBits: 1, IsPublic: true}},
 		func(space *batch.Workspace, accumulators []*group.Accumulator, _, start, end int) error {
 			space.Points.Load(p.generators[start:end], 1)
 			accumulators[0].VarTimeAdd(&space.Points, ones[:end-start])
@@ -44,7 +44,7 @@ func (p *Prover) getFactorBlind(i int) group.Scalar {
 // commitToProducts writes cP, every cH_i, and cΔ.
 func (p *Prover) commitToProducts(ctx context.Context) error {
 	h := &p.hadamard
-	err := forEachRange(ctx, p.n, func(start, end int) {
+	err := forEachBlock(ctx, p.length, func(start, end int) {
 		for j := start; j < end; j++ {
 			product := one
 			for i := range m {
@@ -70,7 +70,7 @@ func (p *Prover) commitToProducts(ctx context.Context) error {
 	h.blinds[0] = p.getFactorBlind(0)
 	p.writePoints(pointPartialProducts, new(group.Point).VarTimeMultiScalarMult(
 		[]*group.Scalar{p.y, one, negate(p.z)},
-		[]*group.Point{p.getPoint(pointPermutation), p.getPoint(pointPowers), h.generatorSum}))
-	p.writePoints(pointProduct, p.getPoint(pointPartialProducts+m-1))
+		[]*group.Point{p.getPartialPoint(pointPermutation), p.getPartialPoint(pointPowers), h.generatorSum}))
+	p.writePoints(pointProduct, p.getPartialPoint(pointPartialProducts+m-1))
 	return nil
 }

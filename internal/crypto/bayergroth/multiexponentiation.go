@@ -44,26 +44,30 @@ func (p *Prover) getExponentCoefficients(j int) (coefficients [m + 1]group.Scala
 	return coefficients
 }
 
-// encryptDiagonals writes E_k = D_k + (τ_k·G, β_k·G + τ_k·Y), where τ_m = -Σ ρ_row·x^π(row).
-func (p *Prover) encryptDiagonals(ctx context.Context, key *group.Point, witness Witness) error {
-	s := &p.multiExponentiation
-	sum, err := sumRanges(ctx, len(p.permutation), func(start, end int) (sum group.Scalar) {
-		var term group.Scalar
-		for row := start; row < end; row++ {
-			sum.Add(&sum, term.Multiply(new(witness.GetRandomizer(row)), &p.exponents[row/p.n][row%p.n]))
+// encryptDiagonals writes E_k = D_k + (τ_k·G, β_k·G + τ_k·Y), where τ_m = -Σ ρ_row·x^row over the input rows.
+func (p *Prover) encryptDiagonals(ctx context.Context, witness Witness) error {
+	s, vectorFactor := &p.multiExponentiation, computePower(p.x, p.n)
+	sum, err := sumBlocks(ctx, p.length, func(start, end int) (sum group.Scalar) {
+		// Horner's rule in x^n for the vectors, and in x for the entries.
+		for i := m - 1; i >= 0; i-- {
+			var entrySum group.Scalar
+			for position := min(p.length*i+end, p.rows.Count) - 1; position >= p.length*i+start; position-- {
+				entrySum.Multiply(&entrySum, p.x).Add(&entrySum, new(witness.GetRandomizer(position)))
+			}
+			sum.Multiply(&sum, vectorFactor).Add(&sum, &entrySum)
 		}
-		return sum
+		return *multiply(&sum, computePower(p.x, p.Start+start))
 	})
 	if err != nil {
 		return err
 	}
 	s.randomizers[m].Negate(&sum)
 
-	values, err := p.evaluateDiagonalPolynomial(ctx, func(row, column int) *group.CompactPoint {
-		if row >= len(p.permutation) {
+	values, err := p.evaluateDiagonalPolynomial(ctx, func(position, column int) *group.CompactPoint {
+		if position >= p.rows.Count {
 			return group.CompactIdentity
 		}
-		return witness.GetOutput(row, column)
+		return witness.GetOutput(position, column)
 	})
 	if err != nil {
 		return err
@@ -73,7 +77,7 @@ func (p *Prover) encryptDiagonals(ctx context.Context, key *group.Point, witness
 		diagonal := values.VarTimeSumRows(getInterpolationMatrix()[k][:])
 		p.writePoints(pointDiagonals+k*ColumnCount,
 			batch.AddPoints(diagonal[0], batch.MultiplyGenerator(&s.randomizers[k])),
-			batch.AddPoints(diagonal[1], batch.MultiplyGenerator(&s.masks[k]), batch.MultiplyPoint(&s.randomizers[k], key)))
+			batch.AddPoints(diagonal[1], batch.MultiplyGenerator(&s.masks[k]), batch.MultiplyPoint(&s.randomizers[k], p.statement.Key)))
 		return nil
 	})
 }

@@ -13,18 +13,23 @@ import (
 type productSecrets struct {
 	prefixes                 []group.Scalar // q
 	factorNonce, prefixNonce []group.Scalar // d and δ
-	// terms holds the values of cδ, and later those of cΔ. Its last entry is zero.
+	// terms holds the values of cδ, and later those of cΔ. Entry n-1 is zero.
 	terms                                  []group.Scalar
 	nonceBlind, constantBlind, linearBlind group.Scalar // Of cd, cδ and cΔ.
 }
 
 // openProductNonces returns the openings of cd = Com(d) and cδ = Com(-δ_j·d_(j+1)).
+// The last entry of cδ needs the next range, and stays zero until openLinearTerms.
 func (p *Prover) openProductNonces(ctx context.Context) ([]opening, error) {
 	s := &p.product
 	s.nonceBlind, s.constantBlind = batch.DrawScalar(), batch.DrawScalar()
-	s.prefixNonce[0] = s.factorNonce[0]
-	s.prefixNonce[p.n-1].Zero()
-	err := forEachRange(ctx, p.n-1, func(start, end int) {
+	if p.isFirst() {
+		s.prefixNonce[0] = s.factorNonce[0]
+	}
+	if p.isLast() {
+		s.prefixNonce[p.length-1].Zero()
+	}
+	err := forEachBlock(ctx, p.length-1, func(start, end int) {
 		for j := start; j < end; j++ {
 			s.terms[j].Negate(s.terms[j].Multiply(&s.prefixNonce[j], &s.factorNonce[j+1]))
 		}
@@ -32,43 +37,77 @@ func (p *Prover) openProductNonces(ctx context.Context) ([]opening, error) {
 	return []opening{{pointFactorNonce, s.factorNonce, &s.nonceBlind}, {pointConstantTerms, s.terms, &s.constantBlind}}, err
 }
 
-// openLinearTerms returns the opening of cΔ = Com(δ_(j+1) - g_(j+1)·δ_j - q_j·d_(j+1)).
+// productEntry is d_j, δ_j and g_j.
+type productEntry struct{ factorNonce, prefixNonce, factor *group.Scalar }
+
+func (p *Prover) getProductEntry(j int) productEntry {
+	return productEntry{&p.product.factorNonce[j], &p.product.prefixNonce[j], &p.hadamard.partialProducts[m-1][j]}
+}
+
+// openLinearTerms returns the opening of cΔ = Com(δ_(j+1) - g_(j+1)·δ_j - q_j·d_(j+1)), and completes cδ.
 func (p *Prover) openLinearTerms(ctx context.Context) (opening, error) {
 	s, factors := &p.product, p.hadamard.partialProducts[m-1]
-	if err := fillPrefixProducts(ctx, s.prefixes, factors); err != nil {
+	fillBlock := func(product *group.Scalar, start, end int) group.Scalar {
+		for j := start; j < end; j++ {
+			product = s.prefixes[j].Multiply(product, &factors[j])
+		}
+		return *product
+	}
+	products, err := mapBlocks(ctx, p.length, func(start, end int) group.Scalar { return fillBlock(one, start, end) })
+	defer clear(products)
+	if err != nil {
 		return opening{}, err
 	}
-	err := forEachRange(ctx, p.n-1, func(start, end int) {
+	earlier, next, err := p.exchangeProducts(ctx, multiplyAll(products))
+	if err != nil {
+		return opening{}, err
+	}
+	// Replace the product of each block by that of all earlier entries.
+	for i := range products {
+		products[i], earlier = earlier, *multiply(&earlier, &products[i])
+	}
+	writeTerm := func(j int, next productEntry) {
 		var product group.Scalar
-		for j := start; j < end; j++ {
-			s.terms[j].Subtract(&s.prefixNonce[j+1], product.Multiply(&factors[j+1], &s.prefixNonce[j]))
-			s.terms[j].Subtract(&s.terms[j], product.Multiply(&s.prefixes[j], &s.factorNonce[j+1]))
+		s.terms[j].Subtract(next.prefixNonce, product.Multiply(next.factor, &s.prefixNonce[j]))
+		s.terms[j].Subtract(&s.terms[j], product.Multiply(&s.prefixes[j], next.factorNonce))
+	}
+	err = forEachBlock(ctx, p.length, func(start, end int) {
+		fillBlock(&products[start/blockLength], start, end)
+		for j := start; j < min(end, p.length-1); j++ {
+			writeTerm(j, p.getProductEntry(j+1))
 		}
 	})
+	if last := p.length - 1; !p.isLast() {
+		writeTerm(last, next)
+		var generator group.Matrix
+		generator.Load(p.generators[last:], 1)
+		term := batch.MultiplyPoint(multiply(&s.prefixNonce[last], next.factorNonce), generator.GetPoints()[0])
+		p.writePoints(pointConstantTerms, batch.SubtractPoints(p.getPartialPoint(pointConstantTerms), term))
+	}
 	s.linearBlind = batch.DrawScalar()
 	return opening{pointLinearTerms, s.terms, &s.linearBlind}, err
 }
 
-// fillPrefixProducts sets prefixes[j] to the product of factors[:j+1], on all cores.
-func fillPrefixProducts(ctx context.Context, prefixes, factors []group.Scalar) error {
-	fillRange := func(product *group.Scalar, start, end int) group.Scalar {
-		for j := start; j < end; j++ {
-			product = prefixes[j].Multiply(product, &factors[j])
-		}
-		return *product
-	}
-	products, err := mapRanges(ctx, len(factors), func(start, end int) group.Scalar { return fillRange(one, start, end) })
-	defer clear(products)
+// exchangeProducts takes the product of this range's entries of g. It returns that of all earlier
+// ranges, and the first entry of the next range, if there is one.
+func (p *Prover) exchangeProducts(ctx context.Context, product group.Scalar) (earlier group.Scalar, next productEntry, err error) {
+	part, first := p.statement.Part, p.getProductEntry(0)
+	own := []group.Scalar{product, *first.factorNonce, *first.prefixNonce, *first.factor}
+	defer clear(own)
+	gathered, err := part.GatherScalars(ctx, p.statement.Step+"/products", own...)
 	if err != nil {
-		return err
+		return earlier, next, err
 	}
-	// Replace the product of each range by that of all earlier ranges.
-	earlier := *one
-	for i := range products {
-		next := multiply(&earlier, &products[i])
-		products[i], earlier = earlier, *next
+	p.gathered = gathered
+	earlier = *one
+	for _, scalars := range gathered[:part.Index] {
+		earlier.Multiply(&earlier, &scalars[0])
 	}
-	return forEachRange(ctx, len(factors), func(start, end int) { fillRange(&products[start/rangeLength], start, end) })
+	if !p.isLast() {
+		scalars := gathered[part.Index+1]
+		next = productEntry{&scalars[1], &scalars[2], &scalars[3]}
+	}
+	return earlier, next, nil
 }
 
 // writeProductEntries writes entry j of vF = d + xV·g and vQ = δ + xV·q.

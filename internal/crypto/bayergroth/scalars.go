@@ -10,8 +10,8 @@ import (
 	"petrel.example/petrel/internal/platform/parallel"
 )
 
-// rangeLength is the number of vector entries in one task of scalar arithmetic.
-const rangeLength = 128
+// blockLength is the number of vector entries in one task of scalar arithmetic.
+const blockLength = 128
 
 var (
 	one      = batch.NewScalar(1)
@@ -49,6 +49,15 @@ func listPowers(base *group.Scalar, count int) []group.Scalar {
 	return powers
 }
 
+// multiplyAll returns the product of factors.
+func multiplyAll(factors []group.Scalar) group.Scalar {
+	product := *one
+	for i := range factors {
+		product.Multiply(&product, &factors[i])
+	}
+	return product
+}
+
 // evaluatePolynomial returns Σ x^i·coefficients[i].
 func evaluatePolynomial(coefficients []group.Scalar, x *group.Scalar) group.Scalar {
 	value := coefficients[len(coefficients)-1]
@@ -58,23 +67,23 @@ func evaluatePolynomial(coefficients []group.Scalar, x *group.Scalar) group.Scal
 	return value
 }
 
-// forEachRange calls run on all cores, for ranges that tile [0, count).
-func forEachRange(ctx context.Context, count int, run func(start, end int)) error {
-	return parallel.ForBlocks(ctx, count, rangeLength, func(_, start, end int) error {
+// forEachBlock calls run on all cores, for blocks that tile [0, count).
+func forEachBlock(ctx context.Context, count int, run func(start, end int)) error {
+	return parallel.ForBlocks(ctx, count, blockLength, func(_, start, end int) error {
 		run(start, end)
 		return nil
 	})
 }
 
-// mapRanges is forEachRange that returns the results of run, in order.
-func mapRanges[Result any](ctx context.Context, count int, run func(start, end int) Result) ([]Result, error) {
-	results := make([]Result, parallel.CountBlocks(count, rangeLength))
-	return results, forEachRange(ctx, count, func(start, end int) { results[start/rangeLength] = run(start, end) })
+// mapBlocks is forEachBlock that returns the results of run, in order.
+func mapBlocks[Result any](ctx context.Context, count int, run func(start, end int) Result) ([]Result, error) {
+	results := make([]Result, parallel.CountBlocks(count, blockLength))
+	return results, forEachBlock(ctx, count, func(start, end int) { results[start/blockLength] = run(start, end) })
 }
 
-// sumRanges returns the sum of the results of mapRanges.
-func sumRanges(ctx context.Context, count int, run func(start, end int) group.Scalar) (sum group.Scalar, err error) {
-	terms, err := mapRanges(ctx, count, run)
+// sumBlocks returns the sum of the results of mapBlocks.
+func sumBlocks(ctx context.Context, count int, run func(start, end int) group.Scalar) (sum group.Scalar, err error) {
+	terms, err := mapBlocks(ctx, count, run)
 	for i := range terms {
 		sum.Add(&sum, &terms[i])
 	}

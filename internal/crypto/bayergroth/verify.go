@@ -23,8 +23,10 @@ const (
 
 // verifier holds a decoded proof and its challenges.
 type verifier struct {
+	Statement
 	*decodedProof
 	*challenges
+	totals *totals
 }
 
 // Verify checks every equation that involves neither list (algorithm 8.12), and
@@ -33,19 +35,25 @@ type verifier struct {
 //
 // An invalid proof gives an EquationError or batch.ErrInvalidEncoding. Any other
 // error comes from ctx or source. The caller checks the size of source.
+//
+// Every range gets the same EquationError. Beside its own bytes, a range reads the points and
+// scalars, and two entries of the next range.
 func Verify(ctx context.Context, statement Statement, source io.ReaderAt) (input, output *Claim, err error) {
-	if statement.RowCount < 1 {
-		return nil, nil, fmt.Errorf("bayergroth: RowCount is %d, expected at least 1", statement.RowCount)
+	if statement.Part.RowCount < 1 {
+		return nil, nil, fmt.Errorf("bayergroth: RowCount is %d, expected at least 1", statement.Part.RowCount)
 	}
-	proof, err := decodeProof(ctx, source, getVectorLength(statement.RowCount))
+	proof, err := decodeProof(ctx, source, newSpan(statement.Part))
 	if err != nil {
 		return nil, nil, err
 	}
-	v := verifier{proof, newChallenges(statement, proof.pointEncodings)}
+	v := verifier{Statement: statement, decodedProof: proof, challenges: newChallenges(statement, proof.pointEncodings)}
 	v.hashMessage1()
 	v.hashMessage2()
 	v.hashMessage3()
 	v.hashMessage4()
+	if v.totals, err = v.gatherTotals(ctx); err != nil {
+		return nil, nil, err
+	}
 
 	var equations []commitmentEquation
 	for _, check := range []func(context.Context) ([]commitmentEquation, error){
@@ -57,13 +65,13 @@ func Verify(ctx context.Context, statement Statement, source io.ReaderAt) (input
 		}
 		equations = append(equations, deferred...)
 	}
-	if err := proof.checkEquations(ctx, equations); err != nil {
+	if err := v.checkEquations(ctx, equations); err != nil {
 		return nil, nil, err
 	}
 	if input, err = v.getInputClaim(ctx); err != nil {
 		return nil, nil, err
 	}
-	return input, v.getOutputClaim(statement.Key), nil
+	return input, v.getOutputClaim(), nil
 }
 
 // addFactorCommitment adds coefficient·cF_i to the left side of e, where cF_i = y·cA_i + cB_i - z·U.
@@ -71,6 +79,14 @@ func (v verifier) addFactorCommitment(e *commitmentEquation, i int, coefficient 
 	e.addPoints(pointPermutation+i, *multiply(coefficient, v.y))
 	e.addPoints(pointPowers+i, *coefficient)
 	e.subtractGeneratorSum(multiply(coefficient, v.z))
+}
+
+// selectFirstEntry returns this range's values of Com(value), where value is entry 0.
+func (v verifier) selectFirstEntry(value group.Scalar) []group.Scalar {
+	if !v.isFirst() {
+		return nil
+	}
+	return []group.Scalar{value}
 }
 
 // Each of the next four methods checks the cheap equations of one argument, and
@@ -91,7 +107,7 @@ func (v verifier) checkHadamardArgument(context.Context) ([]commitmentEquation, 
 }
 
 // checkZeroArgument is algorithm 8.23, on the statement of algorithm 8.21.
-func (v verifier) checkZeroArgument(ctx context.Context) ([]commitmentEquation, error) {
+func (v verifier) checkZeroArgument(context.Context) ([]commitmentEquation, error) {
 	powers, hadamardPowers := listPowers(v.zeroX, 2*m+1), listPowers(v.hadamardX, m)
 	leftValues, rightValues := v.vectors[vectorZeroLeft], v.vectors[vectorZeroRight]
 
@@ -117,16 +133,10 @@ func (v verifier) checkZeroArgument(ctx context.Context) ([]commitmentEquation, 
 	}
 
 	// (Z4) Σ xZ^k·cZ_k = Com(Σ yH^(j+1)·vL_j·vR_j; rZ)
-	starProduct, err := sumRanges(ctx, v.n, func(start, end int) (sum group.Scalar) {
-		var term group.Scalar
-		for j := end - 1; j >= start; j-- {
-			sum.Add(&sum, term.Multiply(&leftValues[j], &rightValues[j])).Multiply(&sum, v.hadamardY)
-		}
-		return *multiply(&sum, computePower(v.hadamardY, start))
-	})
-	diagonals := commitmentEquation{name: "Z4", values: []group.Scalar{starProduct}, blind: v.scalars[scalarZeroDiagonalBlind]}
+	diagonals := commitmentEquation{name: "Z4", blind: v.scalars[scalarZeroDiagonalBlind]}
+	diagonals.values = v.selectFirstEntry(v.totals.starProduct)
 	diagonals.addPoints(pointZeroDiagonals, powers...)
-	return []commitmentEquation{left, right, diagonals}, err
+	return []commitmentEquation{left, right, diagonals}, nil
 }
 
 // checkProductArgument is algorithm 8.26.
@@ -139,10 +149,10 @@ func (v verifier) checkProductArgument(ctx context.Context) ([]commitmentEquatio
 	opening.addPoints(pointProduct, *v.productX)
 
 	// (V2) cδ + xV·cΔ = Com(xV·vQ_(j+1) - vQ_j·vF_(j+1) for j in [0, n-1); rQ)
-	steps := commitmentEquation{name: "V2", values: make([]group.Scalar, v.n-1), blind: v.scalars[scalarPrefixBlind]}
+	steps := commitmentEquation{name: "V2", values: make([]group.Scalar, len(factors)-1), blind: v.scalars[scalarPrefixBlind]}
 	steps.addPoints(pointConstantTerms, *one)
 	steps.addPoints(pointLinearTerms, *v.productX)
-	err := forEachRange(ctx, v.n-1, func(start, end int) {
+	err := forEachBlock(ctx, len(steps.values), func(start, end int) {
 		var next, product group.Scalar
 		for j := start; j < end; j++ {
 			steps.values[j].Subtract(next.Multiply(v.productX, &prefixes[j+1]), product.Multiply(&prefixes[j], &factors[j+1]))
@@ -153,39 +163,15 @@ func (v verifier) checkProductArgument(ctx context.Context) ([]commitmentEquatio
 	}
 
 	// (V3) vQ_0 = vF_0
-	if prefixes[0].Equal(&factors[0]) != 1 {
+	if v.totals.firstPrefix.Equal(&v.totals.firstFactor) != 1 {
 		return nil, EquationError("V3")
 	}
 
 	// (V4) vQ_(n-1) = xV·Π (y·row + x^row - z), for row in [0, m·n)
-	product, err := v.computeExpectedProduct(ctx)
-	if err != nil {
-		return nil, err
-	}
-	if prefixes[v.n-1].Equal(multiply(v.productX, product)) != 1 {
+	if v.totals.lastPrefix.Equal(multiply(v.productX, &v.totals.expectedProduct)) != 1 {
 		return nil, EquationError("V4")
 	}
 	return []commitmentEquation{opening, steps}, nil
-}
-
-// computeExpectedProduct returns Π (y·row + x^row - z), for row in [0, m·n).
-func (v verifier) computeExpectedProduct(ctx context.Context) (*group.Scalar, error) {
-	products, err := mapRanges(ctx, v.n, func(start, end int) group.Scalar {
-		var linearTerm, factor group.Scalar
-		product, power := *one, computePower(v.x, m*start)
-		linearTerm.Subtract(multiply(v.y, batch.NewScalar(uint64(m*start))), v.z)
-		for range m * (end - start) {
-			product.Multiply(&product, factor.Add(&linearTerm, power))
-			linearTerm.Add(&linearTerm, v.y)
-			power.Multiply(power, v.x)
-		}
-		return product
-	})
-	product := *one
-	for i := range products {
-		product.Multiply(&product, &products[i])
-	}
-	return &product, err
 }
 
 // checkMultiExponentiationArgument is algorithm 8.16, without the two claims.
@@ -203,22 +189,24 @@ func (v verifier) checkMultiExponentiationArgument(context.Context) ([]commitmen
 	exponents.addPoints(pointPowers, powers[1:m+1]...)
 
 	// (M4) Σ xE^k·cM_k = Com(β; rM)
-	masks := commitmentEquation{name: "M4", values: []group.Scalar{v.scalars[scalarMask]}, blind: v.scalars[scalarMaskBlind]}
+	masks := commitmentEquation{name: "M4", values: v.selectFirstEntry(v.scalars[scalarMask]), blind: v.scalars[scalarMaskBlind]}
 	masks.addPoints(pointMasks, powers...)
 	return []commitmentEquation{exponents, masks}, nil
 }
 
 // getInputClaim returns (M2) Σ x^row·C_row = E_m.
 func (v verifier) getInputClaim(ctx context.Context) (*Claim, error) {
-	weights := outerProduct{entryFactors: make([]group.Scalar, v.n)}
+	weights := outerProduct{entryFactors: make([]group.Scalar, v.length)}
 	fillPowers(weights.vectorFactors[:], computePower(v.x, v.n), 0)
-	err := forEachRange(ctx, v.n, func(start, end int) { fillPowers(weights.entryFactors[start:end], v.x, start) })
+	err := forEachBlock(ctx, v.length, func(start, end int) {
+		fillPowers(weights.entryFactors[start:end], v.x, v.Start+start)
+	})
 	const diagonal = pointDiagonals + m*ColumnCount
-	return &Claim{terms: []outerProduct{weights}, sum: Ciphertext{v.getPoint(diagonal), v.getPoint(diagonal + 1)}}, err
+	return &Claim{span: v.span, terms: []outerProduct{weights}, sum: Ciphertext{v.getPoint(diagonal), v.getPoint(diagonal + 1)}}, err
 }
 
 // getOutputClaim returns (M5) Σ xE^(m-1-i)·vE_j·C'_(n·i+j) = Σ xE^k·E_k - (τ·G, β·G + τ·Y).
-func (v verifier) getOutputClaim(key *group.Point) *Claim {
+func (v verifier) getOutputClaim() *Claim {
 	powers := listPowers(v.exponentX, 2*m)
 	weights := outerProduct{vectorFactors: [m]group.Scalar(powers), entryFactors: v.vectors[vectorExponents]}
 	slices.Reverse(weights.vectorFactors[:])
@@ -226,8 +214,8 @@ func (v verifier) getOutputClaim(key *group.Point) *Claim {
 	var diagonals group.Matrix
 	diagonals.Load(v.points[pointDiagonals:], ColumnCount)
 	sum, randomizer := diagonals.VarTimeSumRows(powers), &v.scalars[scalarRandomizer]
-	return &Claim{terms: []outerProduct{weights}, sum: Ciphertext{
+	return &Claim{span: v.span, terms: []outerProduct{weights}, sum: Ciphertext{
 		batch.SubtractPoints(sum[0], batch.MultiplyGenerator(randomizer)),
-		batch.SubtractPoints(sum[1], new(group.Point).VarTimeDoubleScalarBaseMult(randomizer, key, &v.scalars[scalarMask])),
+		batch.SubtractPoints(sum[1], new(group.Point).VarTimeDoubleScalarBaseMult(randomizer, v.Key, &v.scalars[scalarMask])),
 	}}
 }

@@ -56,9 +56,9 @@ func (p *Prover) getZeroCoefficients(j int) (left, right [m + 1]group.Scalar) {
 // in left(X) ⋆ right(X) (algorithm 8.24).
 func (p *Prover) commitToZeroDiagonals(ctx context.Context) error {
 	p.zero.hadamardPowers = listPowers(p.hadamardX, m)
-	partialSums, err := mapRanges(ctx, p.n, func(start, end int) (sums [2*m + 1]group.Scalar) {
+	partialSums, err := mapBlocks(ctx, p.length, func(start, end int) (sums [2*m + 1]group.Scalar) {
 		var term group.Scalar
-		weight := computePower(p.hadamardY, start)
+		weight := computePower(p.hadamardY, p.Start+start)
 		for j := start; j < end; j++ {
 			weight.Multiply(weight, p.hadamardY)
 			left, right := p.getZeroCoefficients(j)

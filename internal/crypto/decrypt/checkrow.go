@@ -13,6 +13,7 @@ import (
 	"petrel.example/petrel/internal/crypto/fiatshamir"
 	"petrel.example/petrel/internal/crypto/group"
 	"petrel.example/petrel/internal/crypto/msm"
+	"petrel.example/petrel/internal/crypto/partition"
 )
 
 // CheckShareSize is the size in bytes of the share of a check row: a segment of one row.
@@ -160,25 +161,18 @@ func (c claim) sumFirstColumn(ctx context.Context, list *elgamal.Columns) (*Chec
 // sumRows returns Σ r_i row_i, in every range. readBlock sets columnCount
 // columns, and takes the row indices of the whole list.
 func (c claim) sumRows(ctx context.Context, columnCount int, readBlock msm.ColumnReader) (*CheckRow, error) {
-	seed, sums := c.newState("petrel/v2/check-row").DeriveSeed("rows"), make([]*group.Point, columnCount)
-	for column := range sums {
-		sums[column] = batch.AddPoints()
-	}
+	seed := c.newState("petrel/v2/check-row").DeriveSeed("rows")
+	var rows []partition.Interval
 	for _, interval := range c.slice.newLayout(nil).locateRows() {
-		firstRow := int(interval.Start)
-		readRows := func(rows *group.Matrix, buffer *batch.Buffer, start, end int) error {
-			return readBlock(rows, buffer, firstRow+start, firstRow+end)
+		rows = append(rows, partition.Interval{Start: int(interval.Start), End: int(interval.End)})
+	}
+	sums, err := msm.VarTimeSumRows(ctx, readBlock, rows, columnCount, group.ShortScalarBits, func(weights []group.Scalar, start int) {
+		for i := range weights {
+			weights[i] = seed.DeriveWeight(start - c.slice.Start + i)
 		}
-		getWeights := func(weights []group.Scalar, start int) {
-			for i := range weights {
-				weights[i] = seed.DeriveWeight(firstRow - c.slice.Start + start + i)
-			}
-		}
-		partialSums, err := msm.VarTimeSumRows(ctx, readRows, int(interval.GetSize()), columnCount, group.ShortScalarBits, getWeights)
-		if err != nil {
-			return nil, err
-		}
-		addRow(sums, partialSums)
+	})
+	if err != nil {
+		return nil, err
 	}
 	if err := c.slice.addOtherRanges(ctx, sums); err != nil {
 		return nil, err

@@ -11,6 +11,7 @@ import (
 	"petrel.example/petrel/internal/crypto/cryptotest"
 	"petrel.example/petrel/internal/crypto/decrypt"
 	"petrel.example/petrel/internal/crypto/elgamal"
+	"petrel.example/petrel/internal/crypto/partition"
 )
 
 func TestPreparedShareIsUsedOnlyForItsOwnPointsAndKey(t *testing.T) {
@@ -20,7 +21,7 @@ func TestPreparedShareIsUsedOnlyForItsOwnPointsAndKey(t *testing.T) {
 	cryptotest.AddToPoint(unverified[100*elgamal.PointSize:], f.Commitments[0][0])
 	prepareShare := func(operator int, list []byte, start, end int) *decrypt.PreparedShare {
 		firstColumn := elgamal.NewColumns(bytes.NewReader(list[:200*elgamal.PointSize]), 200, 1)
-		firstColumn.EnableCache()
+		firstColumn.EnableCache([]partition.Interval{{End: 200}})
 		return cryptotest.Must(f.Shares[operator-1].PrepareShare(t.Context(), decrypt.Slice{Start: start, End: end}, firstColumn))
 	}
 	for name, prepared := range map[string]*decrypt.PreparedShare{
@@ -47,7 +48,7 @@ func TestPreparedShareIsUsedOnlyForItsOwnPointsAndKey(t *testing.T) {
 func BenchmarkSlice(b *testing.B) {
 	f := newFixture(9, 6667)
 	ctx, list, keyShare := b.Context(), cryptotest.OpenColumns(f.list), f.Shares[0]
-	list.EnableCache()
+	list.EnableCache([]partition.Interval{{End: 6667}})
 	prepared := cryptotest.Must(keyShare.PrepareShare(ctx, f.slice, list))
 	quorum := []int{1, 3, 4, 7, 9}
 	shares, plaintexts := f.createShares(quorum...), f.decryptSlice(quorum...)

@@ -11,10 +11,13 @@ import (
 	"petrel.example/petrel/internal/crypto/cryptotest"
 	"petrel.example/petrel/internal/crypto/elgamal"
 	"petrel.example/petrel/internal/crypto/group"
+	"petrel.example/petrel/internal/crypto/partition"
 	"petrel.example/petrel/internal/crypto/prooftest"
 )
 
 const columnRowCount = 2*group.BlockPointCount + 3
+
+var allRows = []partition.Interval{{End: columnRowCount}}
 
 func drawColumnList() []byte {
 	return cryptotest.ConvertToColumns(keys.EncryptList(cryptotest.DrawPayloads(columnRowCount)))
@@ -46,12 +49,12 @@ func TestColumnsReadAlikeWithAnyCacheState(t *testing.T) {
 		}
 	}
 	preload := func() {
-		if err := columns.Preload(t.Context()); err != nil {
+		if err := columns.Preload(t.Context(), allRows); err != nil {
 			t.Error(err)
 		}
 	}
 	checkReads()
-	columns.EnableCache()
+	columns.EnableCache(allRows)
 	var calls sync.WaitGroup
 	for _, call := range []func(){checkReads, preload, checkReads, columns.Release, checkReads} {
 		calls.Go(call)
@@ -64,6 +67,28 @@ func TestColumnsReadAlikeWithAnyCacheState(t *testing.T) {
 	columns.Release()
 	if err := columns.ReadRows(new(group.Matrix), new(batch.Buffer), 0, 1, 0, 1); !errors.Is(err, io.EOF) {
 		t.Errorf("a read after Release returned %v, expected the source's io.EOF", err)
+	}
+}
+
+func TestPreloadReadsAndKeepsOnlyItsRows(t *testing.T) {
+	list, rows := drawColumnList(), []partition.Interval{{Start: 3, End: 9}, {Start: 20, End: 300}, {Start: 511, End: 514}}
+	damaged := bytes.Clone(list)
+	for _, row := range []int{2, 9, 19, 300, 510, 514} {
+		cryptotest.SetHighBit(prooftest.GetPoint(damaged, row, 1))
+	}
+	source := bytes.NewReader(damaged)
+	columns := elgamal.NewColumns(source, columnRowCount, elgamal.ColumnCount)
+	if err := columns.Preload(t.Context(), rows); err != nil {
+		t.Fatal(err)
+	}
+	source.Reset(nil)
+	for _, interval := range rows {
+		checkRead(t, columns, list, interval.Start, interval.End, 0, elgamal.ColumnCount)
+		checkRead(t, columns, list, interval.Start+1, interval.End-1, 1, 2)
+	}
+	source.Reset(list)
+	for _, r := range [][2]int{{2, 5}, {8, 21}, {250, 301}, {299, 512}, {513, 515}} {
+		checkRead(t, columns, list, r[0], r[1], 0, 2)
 	}
 }
 
@@ -87,7 +112,7 @@ func TestStalledPreloadBlocksNeitherReadsNorRelease(t *testing.T) {
 	list, stalled := drawColumnList(), make(chan struct{})
 	source := stalledReader{bytes.NewReader(list), columnRowCount * elgamal.PointSize, sync.OnceFunc(func() { close(stalled) }), make(chan struct{})}
 	columns, result := elgamal.NewColumns(source, columnRowCount, elgamal.ColumnCount), make(chan error)
-	go func() { result <- columns.Preload(t.Context()) }()
+	go func() { result <- columns.Preload(t.Context(), allRows) }()
 	<-stalled
 	checkRead(t, columns, list, 0, columnRowCount, 0, 1)
 	columns.Release()
@@ -104,7 +129,7 @@ func TestColumnsRefuseInvalidPointsAndRanges(t *testing.T) {
 	readRows := func(r [4]int) error {
 		return columns.ReadRows(new(group.Matrix), new(batch.Buffer), r[0], r[1], r[2], r[3])
 	}
-	for _, err := range []error{readRows([4]int{290, 310, 2, 6}), columns.Preload(t.Context()), readRows([4]int{290, 310, 2, 6})} {
+	for _, err := range []error{readRows([4]int{290, 310, 2, 6}), columns.Preload(t.Context(), allRows), readRows([4]int{290, 310, 2, 6})} {
 		if invalid, ok := errors.AsType[*elgamal.InvalidRowError](err); !ok || invalid.Row != 300 {
 			t.Errorf("error is %v, expected an invalid row 300", err)
 		}
@@ -114,18 +139,19 @@ func TestColumnsRefuseInvalidPointsAndRanges(t *testing.T) {
 			t.Errorf("ReadRows accepted the range %v", r)
 		}
 	}
-	if large := elgamal.NewColumns(nil, elgamal.MaxCachedRowCount+1, 1); large.EnableCache() || large.Preload(t.Context()) != nil {
-		t.Error("a list above MaxCachedRowCount is cached")
-	}
 }
 
 func TestOneLargeListIsCachedAtATime(t *testing.T) {
 	rowCount := elgamal.MaxCachedRowCount + 1
 	source := bytes.NewReader(make([]byte, rowCount*elgamal.PointSize))
-	first, second, huge := elgamal.NewColumns(source, rowCount, 1), elgamal.NewColumns(nil, rowCount, 1), elgamal.NewColumns(nil, elgamal.MaxLargeCacheRowCount+1, 1)
+	first, second, third := elgamal.NewColumns(source, rowCount, 1), elgamal.NewColumns(nil, rowCount, 1), elgamal.NewColumns(nil, rowCount, 1)
+	rows := []partition.Interval{{End: rowCount}}
 	defer second.Release()
-	if huge.EnableLargeCache() || !first.EnableLargeCache() || second.EnableLargeCache() {
-		t.Error("the first list within the limit is not the only cached one")
+	if !first.EnableLargeCache(rows) || second.EnableLargeCache(rows) {
+		t.Error("the first list is not the only cached one")
+	}
+	if !third.EnableLargeCache([]partition.Interval{{Start: 1, End: rowCount}}) {
+		t.Error("a cache of MaxCachedRowCount rows of a longer list counts as large")
 	}
 	for range 2 {
 		if err := first.ReadRows(new(group.Matrix), new(batch.Buffer), rowCount-2, rowCount, 0, 1); err != nil {
@@ -133,7 +159,7 @@ func TestOneLargeListIsCachedAtATime(t *testing.T) {
 		}
 		source.Reset(nil)
 	}
-	if first.Release(); !second.EnableLargeCache() {
+	if first.Release(); !second.EnableLargeCache(rows) {
 		t.Error("the second list is not cached after the first was released")
 	}
 }

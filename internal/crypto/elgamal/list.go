@@ -12,8 +12,8 @@ import (
 	"petrel.example/petrel/internal/platform/parallel"
 )
 
-// MaxCachedRowCount is the size of the largest list that is kept decoded, at
-// 640 bytes a row. A larger list is decoded again for each use.
+// MaxCachedRowCount is the number of rows that any machine can keep decoded, at 640 bytes
+// a row. Callers cache more only if they know that the memory suffices.
 const MaxCachedRowCount = 1 << 18
 
 // InvalidRowError reports a list row with a non-canonical point.

@@ -8,6 +8,7 @@ import (
 	"petrel.example/petrel/internal/crypto/batch"
 	"petrel.example/petrel/internal/crypto/field/fieldtest"
 	"petrel.example/petrel/internal/crypto/group"
+	"petrel.example/petrel/internal/crypto/partition"
 )
 
 // BenchmarkSums reports the CPU time for each term, while all cores are busy.
@@ -18,7 +19,7 @@ func BenchmarkSums(b *testing.B) {
 		column, _ := drawColumn(scalars)
 		columns := slices.Repeat([]ColumnReader{column}, columnCount)
 		fieldtest.MeasureCPU(b, fmt.Sprintf("public_%dx%d", rowCount, columnCount), rowCount*columnCount, func() {
-			VarTimeSumColumns(b.Context(), columns, rowCount, group.FullScalarBits, func(target []group.Scalar, start int) { copy(target, scalars[start:]) })
+			VarTimeSumColumns(b.Context(), columns, []partition.Interval{{End: rowCount}}, group.FullScalarBits, func(target []group.Scalar, start int) { copy(target, scalars[start:]) })
 		})
 	}
 	for _, rowCount := range []int{7500, 1 << 17} {

@@ -12,6 +12,7 @@ import (
 	"petrel.example/petrel/internal/crypto/field"
 	"petrel.example/petrel/internal/crypto/field/fieldtest"
 	"petrel.example/petrel/internal/crypto/group"
+	"petrel.example/petrel/internal/crypto/partition"
 )
 
 func TestSlowerKernels(t *testing.T) { fieldtest.RerunWithSlowerKernels(t, field.ListKernelNames()) }
@@ -42,7 +43,7 @@ func checkSums(t *testing.T, scalars []group.Scalar, scalarBits int) {
 	for j := range columns {
 		columns[j], expected[j] = drawColumn(scalars)
 	}
-	sums, err := VarTimeSumColumns(t.Context(), columns, len(scalars), scalarBits, func(target []group.Scalar, start int) { copy(target, scalars[start:]) })
+	sums, err := VarTimeSumColumns(t.Context(), columns, []partition.Interval{{End: len(scalars)}}, scalarBits, func(target []group.Scalar, start int) { copy(target, scalars[start:]) })
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -71,6 +72,31 @@ func TestSumsMatchTheLogarithms(t *testing.T) {
 				checkSums(t, batch.DrawScalars(rowCount), group.FullScalarBits)
 			}
 		})
+	}
+}
+
+func TestSumsReadOnlyTheirIntervals(t *testing.T) {
+	for _, rows := range [][]partition.Interval{
+		nil, {{Start: 5, End: 6}}, {{Start: 3, End: 4}, {Start: 9, End: 300}, {Start: 301, End: 303}, {Start: 600, End: 999}},
+	} {
+		scalars := make([]group.Scalar, 1000)
+		for _, interval := range rows {
+			batch.FillRandom(scalars[interval.Start:interval.End])
+		}
+		column, expected := drawColumn(scalars)
+		readRows := func(points *group.Matrix, buffer *batch.Buffer, start, end int) error {
+			if !slices.ContainsFunc(rows, func(i partition.Interval) bool { return i.Start <= start && end <= i.End }) {
+				return fmt.Errorf("rows [%d, %d) are outside %v", start, end, rows)
+			}
+			var single group.Matrix
+			err := column(&single, buffer, start, end)
+			points.JoinColumns(&single, &single)
+			return err
+		}
+		sums, err := VarTimeSumRows(t.Context(), readRows, rows, 2, group.FullScalarBits, func(target []group.Scalar, start int) { copy(target, scalars[start:]) })
+		if err != nil || len(sums) != 2 || sums[0].Equal(expected) != 1 || sums[1].Equal(expected) != 1 {
+			t.Errorf("the sums over %v are wrong, or failed with %v", rows, err)
+		}
 	}
 }
 
@@ -107,7 +133,7 @@ func TestStalledColumnsDelayNoOtherSum(t *testing.T) {
 			return ctx.Err()
 		}
 		sums.Go(func() {
-			if _, err := VarTimeSumColumns(ctx, []ColumnReader{readRows}, 10, group.FullScalarBits, func(scalars []group.Scalar, _ int) { clear(scalars) }); err != context.Canceled {
+			if _, err := VarTimeSumColumns(ctx, []ColumnReader{readRows}, []partition.Interval{{End: 10}}, group.FullScalarBits, func(scalars []group.Scalar, _ int) { clear(scalars) }); err != context.Canceled {
 				t.Errorf("a stalled sum returned %v, expected context.Canceled", err)
 			}
 		})

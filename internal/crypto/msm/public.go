@@ -5,6 +5,7 @@ import (
 
 	"petrel.example/petrel/internal/crypto/batch"
 	"petrel.example/petrel/internal/crypto/group"
+	"petrel.example/petrel/internal/crypto/partition"
 	"petrel.example/petrel/internal/platform/parallel"
 )
 
@@ -59,6 +60,7 @@ func Reserve(ctx context.Context, spanRowCount, columnCount int) {
 
 // publicSum is one call of VarTimeSumColumns or VarTimeSumRows.
 type publicSum struct {
+	rows             []partition.Interval // The other fields and all methods count positions in these.
 	readers          []ColumnReader
 	columnsPerReader int
 	getScalars       func(scalars []group.Scalar, start int)
@@ -67,19 +69,63 @@ type publicSum struct {
 	windowSums       []*group.WindowSums // By column.
 }
 
-// VarTimeSumColumns returns Σ scalar_i·column_i for each of columns, which have at least
-// one row. The scalars are public and below 2^scalarBits. getScalars sets those of the
-// rows from start on, and is called concurrently.
-func VarTimeSumColumns(ctx context.Context, columns []ColumnReader, rowCount, scalarBits int, getScalars func(scalars []group.Scalar, start int)) ([]*group.Point, error) {
-	return (&publicSum{readers: columns, columnsPerReader: 1, getScalars: getScalars, scalarBits: scalarBits}).computeSums(ctx, rowCount)
+// VarTimeSumColumns returns Σ scalar_i·column_i over the ascending intervals rows, for each of columns.
+// The scalars are public and below 2^scalarBits. getScalars sets those of consecutive rows
+// from start on, and is called concurrently.
+func VarTimeSumColumns(ctx context.Context, columns []ColumnReader, rows []partition.Interval, scalarBits int,
+	getScalars func(scalars []group.Scalar, start int),
+) ([]*group.Point, error) {
+	sum := publicSum{rows: rows, readers: columns, columnsPerReader: 1, getScalars: getScalars, scalarBits: scalarBits}
+	return sum.computeSums(ctx)
 }
 
 // VarTimeSumRows is VarTimeSumColumns with one reader that sets all columnCount columns.
-func VarTimeSumRows(ctx context.Context, readRows ColumnReader, rowCount, columnCount, scalarBits int, getScalars func(scalars []group.Scalar, start int)) ([]*group.Point, error) {
-	return (&publicSum{readers: []ColumnReader{readRows}, columnsPerReader: columnCount, getScalars: getScalars, scalarBits: scalarBits}).computeSums(ctx, rowCount)
+func VarTimeSumRows(ctx context.Context, readRows ColumnReader, rows []partition.Interval, columnCount, scalarBits int,
+	getScalars func(scalars []group.Scalar, start int),
+) ([]*group.Point, error) {
+	sum := publicSum{
+		rows: rows, readers: []ColumnReader{readRows}, columnsPerReader: columnCount,
+		getScalars: getScalars, scalarBits: scalarBits,
+	}
+	return sum.computeSums(ctx)
 }
 
-func (s *publicSum) computeSums(ctx context.Context, rowCount int) ([]*group.Point, error) {
+// readPoints calls a reader for the positions [start, end). Blocks span the gaps between intervals,
+// because a sum's cost for each row falls with the length of its segments.
+func (s *publicSum) readPoints(reader int, points *group.Matrix, buffer *batch.Buffer, start, end int) error {
+	intervals := partition.SelectRows(s.rows, start, end)
+	if len(intervals) == 1 {
+		return s.readers[reader](points, buffer, intervals[0].Start, intervals[0].End)
+	}
+	joined := make([]group.CompactPoint, (end-start)*s.columnsPerReader)
+	rest := joined
+	for _, rows := range intervals {
+		if err := s.readers[reader](points, buffer, rows.Start, rows.End); err != nil {
+			return err
+		}
+		count := rows.GetLength() * s.columnsPerReader
+		points.Store(rest[:count])
+		rest = rest[count:]
+	}
+	points.Load(joined, s.columnsPerReader)
+	return nil
+}
+
+// readScalars sets scalars to those of the positions from start on.
+func (s *publicSum) readScalars(scalars []group.Scalar, start int) {
+	for _, rows := range partition.SelectRows(s.rows, start, start+len(scalars)) {
+		s.getScalars(scalars[:rows.GetLength()], rows.Start)
+		scalars = scalars[rows.GetLength():]
+	}
+}
+
+func (s *publicSum) computeSums(ctx context.Context) ([]*group.Point, error) {
+	rowCount := partition.SumLengths(s.rows)
+	if rowCount == 0 {
+		var identities group.Matrix
+		identities.Reset(1, len(s.readers)*s.columnsPerReader)
+		return identities.GetPoints(), nil
+	}
 	s.segmentRowCount = parallel.CountBlocks(rowCount, parallel.CountBlocks(rowCount, maxSegmentPointCount/s.columnsPerReader))
 	for firstRow := 0; firstRow < rowCount; firstRow += s.segmentRowCount {
 		if err := s.addSegment(ctx, firstRow, min(s.segmentRowCount, rowCount-firstRow)); err != nil {
@@ -98,8 +144,8 @@ func (s *publicSum) computeSums(ctx context.Context, rowCount int) ([]*group.Poi
 func (s *publicSum) addSegment(ctx context.Context, firstRow, rowCount int) error {
 	var lastPoint group.Matrix
 	var encodings batch.Buffer
-	for _, readRows := range s.readers {
-		if err := readRows(&lastPoint, &encodings, firstRow+rowCount-1, firstRow+rowCount); err != nil {
+	for reader := range s.readers {
+		if err := s.readPoints(reader, &lastPoint, &encodings, firstRow+rowCount-1, firstRow+rowCount); err != nil {
 			return err
 		}
 	}
@@ -116,7 +162,7 @@ func (s *publicSum) addSegment(ctx context.Context, firstRow, rowCount int) erro
 		s.windowSums = append(s.windowSums, group.NewWindowSums(&buffer.digits))
 	}
 	err := batch.ForEachBlock(ctx, rowCount, func(space *batch.Workspace, start, end int) error {
-		s.getScalars(space.Scalars[:end-start], firstRow+start)
+		s.readScalars(space.Scalars[:end-start], firstRow+start)
 		buffer.digits.SetRows(start, space.Scalars[:end-start])
 		return nil
 	})
@@ -135,7 +181,7 @@ func (s *publicSum) addColumns(ctx context.Context, buffer *segmentBuffer, first
 	err := batch.ForEachTask(ctx, readerCount*blockCount, func(space *batch.Workspace, task int) error {
 		reader, start := task/blockCount, task%blockCount*group.BlockPointCount
 		end := min(start+group.BlockPointCount, rowCount)
-		if err := s.readers[firstReader+reader](&space.Points, &space.Buffer, firstRow+start, firstRow+end); err != nil {
+		if err := s.readPoints(firstReader+reader, &space.Points, &space.Buffer, firstRow+start, firstRow+end); err != nil {
 			return err
 		}
 		for column := range s.columnsPerReader {

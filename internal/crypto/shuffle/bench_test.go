@@ -8,6 +8,7 @@ import (
 	"petrel.example/petrel/internal/crypto/cryptotest"
 	"petrel.example/petrel/internal/crypto/elgamal"
 	"petrel.example/petrel/internal/crypto/field/fieldtest"
+	"petrel.example/petrel/internal/crypto/partition"
 	"petrel.example/petrel/internal/crypto/shuffle"
 )
 
@@ -37,7 +38,7 @@ func BenchmarkCascade(b *testing.B) {
 	}
 	for b.Loop() {
 		pool := shuffle.NewPool(publicKey)
-		measure("1-grow", func() error { return pool.Grow(b.Context(), rowCount) })
+		measure("1-grow", func() error { return pool.Grow(b.Context(), partition.NewWhole(rowCount)) })
 		shuffler := newShuffler(b, pool, rowCount)
 		measure("2-hop", func() error { shuffleList(shuffler, c.lists[0]); return nil })
 		shuffler.Discard()
@@ -55,14 +56,15 @@ func BenchmarkCascade(b *testing.B) {
 		}
 		measure("5-preload", func() error {
 			for _, file := range files {
-				if err := file.Preload(b.Context()); err != nil {
+				if err := file.Preload(b.Context(), []partition.Interval{{End: rowCount}}); err != nil {
 					return err
 				}
 			}
 			return nil
 		})
-		measure("6-verify-all", func() error { return verifyStages(shuffle.NewVerifier(publicKey, chain, files[0], files[1]), stages) })
-		verifier := shuffle.NewVerifier(publicKey, chain, files[0], files[1])
+		whole := verifier{chain: chain, first: files[0], last: files[1], partitions: []partition.Partition{splitRows(rowCount, 1)}}
+		measure("6-verify-all", func() error { return verifyStages(whole, stages) })
+		verifier := whole.openWhole()
 		measure("7-verify-end", func() error {
 			return verifier.VerifyStage(b.Context(), stages[length-1], stages[length-2].A, stages[length-2].B)
 		})

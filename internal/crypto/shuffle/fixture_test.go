@@ -2,17 +2,23 @@ package shuffle_test
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"crypto/sha256"
+	"errors"
+	"fmt"
 	"slices"
-	"sync"
+	"sync/atomic"
 	"testing"
 
+	"golang.org/x/sync/errgroup"
+
+	"petrel.example/petrel/internal/crypto/bayergroth"
 	"petrel.example/petrel/internal/crypto/contenthash"
 	"petrel.example/petrel/internal/crypto/cryptotest"
 	"petrel.example/petrel/internal/crypto/elgamal"
+	"petrel.example/petrel/internal/crypto/partition"
 	"petrel.example/petrel/internal/crypto/shuffle"
+	"petrel.example/petrel/internal/pool/pooltest"
 )
 
 var (
@@ -39,17 +45,27 @@ func openColumn(column []byte) *elgamal.Columns {
 }
 
 func newShuffler(t testing.TB, pool *shuffle.Pool, rowCount int) *shuffle.Shuffler {
-	shuffler := cryptotest.Must(pool.NewShuffler(rowCount))
+	shuffler := cryptotest.Must(pool.NewShuffler(t.Context(), partition.NewWhole(rowCount)))
 	t.Cleanup(shuffler.Discard)
 	return shuffler
 }
 
+// shuffleColumns returns the columns that shuffler wrote.
+func shuffleColumns(ctx context.Context, shuffler *shuffle.Shuffler, input *elgamal.Columns) (output []byte, err error) {
+	err = shuffler.ShuffleColumns(ctx, input, func(_ int, rows []byte) error {
+		output = append(slices.Grow(output, elgamal.ColumnCount*len(rows)-len(output)), rows...)
+		return nil
+	})
+	return output, err
+}
+
 func shuffleList(shuffler *shuffle.Shuffler, list []byte) []byte {
-	output := make([]byte, 0, len(list))
-	for column := range elgamal.ColumnCount {
-		output = append(output, cryptotest.Must(shuffler.ShuffleColumn(context.Background(), column, cryptotest.OpenColumns(list)))...)
-	}
-	return output
+	return cryptotest.Must(shuffleColumns(context.Background(), shuffler, cryptotest.OpenColumns(list)))
+}
+
+// proveWhole is Prove for a shuffler with one range.
+func proveWhole(ctx context.Context, shuffler *shuffle.Shuffler, request shuffle.ProofRequest) (*shuffle.Proof, error) {
+	return shuffler.Prove(ctx, partition.NewWhole(request.Chain.RowCount), request)
 }
 
 // newChain returns a chain whose ID binds lists.
@@ -84,7 +100,7 @@ func proveOwnStage(shuffler *shuffle.Shuffler, output []byte, chain shuffle.Chai
 		stage.A, stage.B = openColumn(getColumn(output, 0)), openColumn(column)
 		return nil
 	}
-	proof := cryptotest.Must(shuffler.Prove(context.Background(), shuffle.ProofRequest{Chain: chain, Position: position, Operator: stage.Operator, PublishB: publishB}))
+	proof := cryptotest.Must(shuffler.Prove(context.Background(), partition.NewWhole(chain.RowCount), shuffle.ProofRequest{Chain: chain, Position: position, Operator: stage.Operator, PublishB: publishB}))
 	stage.Input, stage.Output, stage.Proof = proof.Input, proof.Output, bytes.NewReader(proof.Data)
 	stage.InputPoints, stage.OutputPoints = proof.InputPoints, proof.OutputPoints
 	return stage
@@ -104,23 +120,87 @@ func (c *cascade) proveStages() (stages []shuffle.Stage) {
 	return stages
 }
 
-func newVerifier(lists [][]byte) *shuffle.Verifier {
-	return shuffle.NewVerifier(publicKey, newChain(lists), cryptotest.OpenColumns(lists[0]), cryptotest.OpenColumns(lists[len(lists)-1]))
+// splitRows returns ranges in proportion to weights, however short the list is, and omits those without entries.
+func splitRows(rowCount int, weights ...int) partition.Partition {
+	total, sum, bounds := 0, 0, []int{0}
+	for _, weight := range weights {
+		total += weight
+	}
+	for _, weight := range weights {
+		sum += weight
+		bounds = append(bounds, partition.GetVectorLength(rowCount)*sum/total)
+	}
+	return partition.Partition{RowCount: rowCount, Bounds: slices.Compact(bounds)}
 }
 
-// verifyStages adds all stages concurrently, and returns the verdict.
-func verifyStages(verifier *shuffle.Verifier, stages []shuffle.Stage) error {
-	failures := make([]error, len(stages))
-	var calls sync.WaitGroup
-	for i, stage := range stages {
-		calls.Go(func() { failures[i] = verifier.AddStage(context.Background(), stage) })
+// verifier makes the same checks on each of several partitions.
+type verifier struct {
+	chain       shuffle.Chain
+	first, last *elgamal.Columns
+	partitions  []partition.Partition
+	// prepare, if set, is called for each range before its first stage.
+	prepare func(*shuffle.Verifier, partition.Part)
+}
+
+// newChainVerifier returns a verifier on one range and on three.
+func newChainVerifier(chain shuffle.Chain, first, last *elgamal.Columns) verifier {
+	partitions := []partition.Partition{splitRows(chain.RowCount, 1), splitRows(chain.RowCount, 3, 3, 2)}
+	return verifier{chain: chain, first: first, last: last, partitions: partitions}
+}
+
+func newVerifier(lists [][]byte) verifier {
+	return newChainVerifier(newChain(lists), cryptotest.OpenColumns(lists[0]), cryptotest.OpenColumns(lists[len(lists)-1]))
+}
+
+func (v verifier) openWhole() *shuffle.Verifier {
+	return shuffle.NewVerifier(publicKey, v.chain, partition.NewWhole(v.chain.RowCount), v.first, v.last)
+}
+
+// describeVerdict returns what all partitions must agree on.
+func describeVerdict(err error) string {
+	if invalid, ok := errors.AsType[*shuffle.InvalidStageError](err); ok {
+		equation, _ := errors.AsType[bayergroth.EquationError](err)
+		return fmt.Sprint("invalid stage ", invalid.Position, " ", string(equation))
 	}
-	calls.Wait()
-	verdict := verifier.Finish(context.Background())
-	if verdict == nil && cmp.Or(failures...) != nil {
-		panic("Finish succeeded after AddStage failed")
+	return fmt.Sprint("valid ", err == nil, ", broken link ", errors.Is(err, shuffle.ErrBrokenLink))
+}
+
+// runChecks returns the verdict of check. It panics if partitions disagree, or if only some ranges accept.
+func (v verifier) runChecks(check func(context.Context, *shuffle.Verifier, partition.Part) error) error {
+	var verdicts []error
+	for _, ranges := range v.partitions {
+		var isAccepted atomic.Bool
+		_, err := pooltest.RunParts(context.Background(), ranges, func(ctx context.Context, part partition.Part) (struct{}, error) {
+			verifier := shuffle.NewVerifier(publicKey, v.chain, part, v.first, v.last)
+			if v.prepare != nil {
+				v.prepare(verifier, part)
+			}
+			err := check(ctx, verifier, part)
+			isAccepted.CompareAndSwap(false, err == nil)
+			return struct{}{}, err
+		})
+		verdicts = append(verdicts, err)
+		if describeVerdict(err) != describeVerdict(verdicts[0]) || isAccepted.Load() != (err == nil) {
+			panic(fmt.Sprintf("the verdicts for %v are %v, and isAccepted is %t", v.partitions, verdicts, isAccepted.Load()))
+		}
 	}
-	return verdict
+	return verdicts[len(verdicts)-1]
+}
+
+// verifyStages adds all stages concurrently, starting with another one in each range, and returns the verdict.
+func verifyStages(v verifier, stages []shuffle.Stage) error {
+	return v.runChecks(func(ctx context.Context, verifier *shuffle.Verifier, part partition.Part) error {
+		calls, callContext := errgroup.WithContext(ctx)
+		for i := range stages {
+			calls.Go(func() error { return verifier.AddStage(callContext, stages[(i+part.Index)%len(stages)]) })
+		}
+		failure := calls.Wait()
+		verdict := verifier.Finish(ctx)
+		if verdict == nil && failure != nil {
+			panic("Finish succeeded after AddStage failed")
+		}
+		return verdict
+	})
 }
 
 func decryptSorted(list []byte) []elgamal.Payload {

@@ -2,6 +2,7 @@ package shuffle
 
 import (
 	"context"
+	"fmt"
 	"sync/atomic"
 
 	"petrel.example/petrel/internal/crypto/batch"
@@ -42,8 +43,11 @@ type InputSummer struct {
 }
 
 // NewInputSummer returns an empty sum with fresh weights.
-func NewInputSummer() *InputSummer {
-	return &InputSummer{seed: new(fiatshamir.NewRandomSeed()), sums: newIdentityRow()}
+func NewInputSummer() *InputSummer { return NewInputSummerFromSeed(fiatshamir.NewRandomSeed()) }
+
+// NewInputSummerFromSeed returns an empty partial sum. seed must be secret, uniform, and for one first list only.
+func NewInputSummerFromSeed(seed [32]byte) *InputSummer {
+	return &InputSummer{seed: new(fiatshamir.Seed(seed)), sums: newIdentityRow()}
 }
 
 func newIdentityRow() (row []*group.Point) {
@@ -98,14 +102,35 @@ func (s *InputSummer) sumTerms(space *batch.Workspace, terms []InputTerm) ([]*gr
 	return sums, nil
 }
 
-// Finish consumes s. getKey returns the key of each row of the first list, and is called
-// concurrently. The keys must be distinct, and each must be a hash that binds its row.
-func (s *InputSummer) Finish(getKey func(row int) [32]byte) *InputSum {
-	defer func() { *s = InputSummer{} }()
-	return &InputSum{seed: s.seed, sums: s.sums, getKey: getKey}
+// InputSumData is a partial sum on its way to a range. It is secret.
+type InputSumData struct {
+	Seed [32]byte
+	Sums []byte // The encoding of a row, or nil for the identity.
 }
 
-// InputSum is W with its weights. It checks one hint only, because that check branches on the weights.
+// Export consumes s.
+func (s *InputSummer) Export() InputSumData {
+	data := InputSumData{Seed: *s.seed, Sums: batch.EncodePoints(s.sums...)}
+	clear(s.seed[:])
+	*s = InputSummer{}
+	return data
+}
+
+// NewInputSum restores one range's term of W. All ranges have the same seed, and each must restore it at most
+// once. getKey returns the key of each of the range's rows of the first list, and is called
+// concurrently. The keys must be distinct, and each must be a hash that binds its row.
+func NewInputSum(data InputSumData, getKey func(row int) [32]byte) (*InputSum, error) {
+	sums, err := newIdentityRow(), error(nil)
+	if len(data.Sums) > 0 {
+		sums, err = batch.DecodePoints(data.Sums)
+	}
+	if err != nil || len(sums) != elgamal.ColumnCount {
+		return nil, fmt.Errorf("shuffle: Sums has %d bytes that are not the encoding of a row", len(data.Sums))
+	}
+	return &InputSum{seed: new(fiatshamir.Seed(data.Seed)), sums: sums, getKey: getKey}, nil
+}
+
+// InputSum is one range's term of W, with the weights. It checks one hint only, because that check branches on the weights.
 type InputSum struct {
 	seed   *fiatshamir.Seed
 	sums   []*group.Point
@@ -115,17 +140,22 @@ type InputSum struct {
 
 // Hint is an untrusted column B of the projection of the first list, with the sum that checks it.
 type Hint struct {
-	// Column must be complete, so that no byte of it can depend on the timing of the check.
+	// Column must have all of the range's rows, so that no byte of it can depend on the timing of the check.
 	Column *elgamal.Columns
 	Sum    *InputSum
 }
 
 // isProvedByHint reports whether (W1) holds for the input claim on first. If not, the claim may still be true.
-func (c *projectedChain) isProvedByHint(ctx context.Context, first *elgamal.Columns, claim *bayergroth.Claim, hint *Hint) bool {
-	if hint == nil || hint.Column.CheckShape(c.RowCount, 1) != nil || first.CheckShape(c.RowCount, elgamal.ColumnCount) != nil || hint.Sum.isUsed.Swap(true) {
-		return false
+// Every range must hold its hint and its bytes of the proof. All get the same result.
+func (c *projectedChain) isProvedByHint(ctx context.Context, first *elgamal.Columns, claim *bayergroth.Claim, hint *Hint) (bool, error) {
+	isUsable := hint.Column.CheckShape(c.RowCount, 1) == nil && first.CheckShape(c.RowCount, elgamal.ColumnCount) == nil
+	isFirstUse := hint.Sum.isUsed.CompareAndSwap(false, true)
+	if isFirstUse {
+		defer clear(hint.Sum.seed[:])
 	}
-	defer clear(hint.Sum.seed[:])
+	if isUsable, err := c.part.IsTrueInAll(ctx, "hint/usable", isUsable && isFirstUse); !isUsable {
+		return false, err
+	}
 	getWeights := func(weights []group.Scalar, start int) {
 		claim.GetWeights(weights, start)
 		for i := range weights {
@@ -134,11 +164,14 @@ func (c *projectedChain) isProvedByHint(ctx context.Context, first *elgamal.Colu
 		}
 	}
 	columns := []msm.ColumnReader{newColumnReader(first, 0), newColumnReader(hint.Column, 0)}
-	sums, err := msm.VarTimeSumColumns(ctx, columns, c.RowCount, group.FullScalarBits, getWeights)
-	if err != nil {
-		return false
+	sums, err := msm.VarTimeSumColumns(ctx, columns, c.part.ListRows(c.part.Index), group.FullScalarBits, getWeights)
+	if isDecoded, err := c.part.IsTrueInAll(ctx, "hint/decoded", err == nil); !isDecoded {
+		return false, err
 	}
 	// (W1) Σ (x_i + w_i)·(A_i, H_i) - proj(W) = E
-	projected := c.weights.projectRow(hint.Sum.sums)
-	return claim.IsSatisfiedBy(bayergroth.Ciphertext{batch.SubtractPoints(sums[0], projected[0]), batch.SubtractPoints(sums[1], projected[1])})
+	for column, projected := range c.weights.projectRow(hint.Sum.sums) {
+		sums[column].Subtract(sums[column], projected)
+	}
+	sums, err = c.part.SumPoints(ctx, "hint/sums", sums)
+	return err == nil && claim.IsSatisfiedBy(bayergroth.Ciphertext(sums)), err
 }

@@ -10,7 +10,9 @@ import (
 	"petrel.example/petrel/internal/crypto/bayergroth"
 	"petrel.example/petrel/internal/crypto/cryptotest"
 	"petrel.example/petrel/internal/crypto/elgamal"
+	"petrel.example/petrel/internal/crypto/fiatshamir"
 	"petrel.example/petrel/internal/crypto/group"
+	"petrel.example/petrel/internal/crypto/partition"
 	"petrel.example/petrel/internal/crypto/prooftest"
 	"petrel.example/petrel/internal/crypto/shuffle"
 )
@@ -22,15 +24,31 @@ func listTerms(list []byte, isSubtracted bool) (terms []shuffle.InputTerm) {
 	return terms
 }
 
-// sumList also adds and subtracts rows that are not in list.
-func sumList(t *testing.T, list []byte) *shuffle.InputSum {
-	summer, terms, excluded := shuffle.NewInputSummer(), listTerms(list, false), drawList(3)
-	for _, part := range [][]shuffle.InputTerm{listTerms(excluded, false), slices.Concat(terms[1:], listTerms(excluded, true), terms[:1]), nil} {
-		if err := summer.AddTerms(t.Context(), part); err != nil {
-			t.Fatal(err)
+// listSums has the sum of a list for each range of each partition, by the number of ranges.
+type listSums map[int][]*shuffle.InputSum
+
+// sumList also adds and subtracts rows that are not in list. The first two ranges have a term of the sum each.
+func sumList(t *testing.T, list []byte) listSums {
+	seed, terms, excluded := fiatshamir.NewRandomSeed(), listTerms(list, false), drawList(3)
+	sums := listSums{}
+	for _, rangeCount := range []int{1, 3} {
+		summers := []*shuffle.InputSummer{shuffle.NewInputSummerFromSeed(seed), shuffle.NewInputSummerFromSeed(seed)}
+		for i, part := range [][]shuffle.InputTerm{listTerms(excluded, false), slices.Concat(terms[1:], listTerms(excluded, true), terms[:1]), nil} {
+			if err := summers[i%min(2, rangeCount)].AddTerms(t.Context(), part); err != nil {
+				t.Fatal(err)
+			}
+		}
+		for _, data := range []shuffle.InputSumData{summers[0].Export(), summers[1].Export(), {Seed: seed}}[:rangeCount] {
+			sums[rangeCount] = append(sums[rangeCount], cryptotest.Must(shuffle.NewInputSum(data, func(row int) [32]byte { return terms[row].Key })))
 		}
 	}
-	return summer.Finish(func(row int) [32]byte { return terms[row].Key })
+	return sums
+}
+
+// testHint is a Hint for all ranges.
+type testHint struct {
+	Column *elgamal.Columns
+	Sum    listSums
 }
 
 // proveWithHint shuffles consumed, and proves that as the only stage of a chain that starts at first.
@@ -41,19 +59,22 @@ func proveWithHint(t *testing.T, first, consumed []byte) (lists [][]byte, stage 
 		hint = bytes.Clone(column)
 		return nil
 	}}
-	proof := cryptotest.Must(c.shufflers[0].Prove(t.Context(), request))
+	proof := cryptotest.Must(proveWhole(t.Context(), c.shufflers[0], request))
 	return lists, shuffle.Stage{Position: 1, Operator: request.Operator, Proof: bytes.NewReader(proof.Data)}, hint
 }
 
-// verifyWithHint lets hint arrive after missCount calls of GetHint.
-func verifyWithHint(verifier *shuffle.Verifier, stage shuffle.Stage, hint *shuffle.Hint, missCount int) error {
-	verifier.GetHint = func() *shuffle.Hint {
-		if missCount--; missCount >= 0 {
-			return nil
+// verifyWithHint lets hint arrive in the last range after missCount calls of GetHint, and in the others at once.
+func verifyWithHint(v verifier, stage shuffle.Stage, hint *testHint, missCount int) error {
+	v.prepare = func(verifier *shuffle.Verifier, part partition.Part) {
+		callCount := 0
+		verifier.GetHint = func() *shuffle.Hint {
+			if callCount++; hint == nil || callCount <= missCount && part.Index == part.CountRanges()-1 {
+				return nil
+			}
+			return &shuffle.Hint{Column: hint.Column, Sum: hint.Sum[part.CountRanges()][part.Index]}
 		}
-		return hint
 	}
-	return verifyStages(verifier, []shuffle.Stage{stage})
+	return verifyStages(v, []shuffle.Stage{stage})
 }
 
 func TestHintReplacesNineColumnsOnce(t *testing.T) {
@@ -62,9 +83,9 @@ func TestHintReplacesNineColumnsOnce(t *testing.T) {
 	lists, stage, column := proveWithHint(t, first, first)
 	onlyColumnA := elgamal.NewColumns(bytes.NewReader(getColumn(first, 0)), rowCount, elgamal.ColumnCount)
 	for missCount := range 2 {
-		hint := &shuffle.Hint{Column: openColumn(column), Sum: sumList(t, first)}
+		hint := &testHint{Column: openColumn(column), Sum: sumList(t, first)}
 		for _, isFirstUse := range []bool{true, false} {
-			verifier := shuffle.NewVerifier(publicKey, newChain(lists), onlyColumnA, cryptotest.OpenColumns(lists[1]))
+			verifier := newChainVerifier(newChain(lists), onlyColumnA, cryptotest.OpenColumns(lists[1]))
 			if err := verifyWithHint(verifier, stage, hint, missCount); (err == nil) != isFirstUse {
 				t.Errorf("missCount %d, isFirstUse %t: error %v", missCount, isFirstUse, err)
 			}
@@ -77,7 +98,7 @@ func TestWrongOrMissingHintRejectsNoValidStage(t *testing.T) {
 	lists, stage, column := proveWithHint(t, first, first)
 	undecodable := bytes.Clone(column)
 	cryptotest.SetHighBit(undecodable)
-	for name, hint := range map[string]*shuffle.Hint{
+	for name, hint := range map[string]*testHint{
 		"missing":     nil,
 		"wrong":       {Column: openColumn(getColumn(first, 1)), Sum: sumList(t, first)},
 		"undecodable": {Column: openColumn(undecodable), Sum: sumList(t, first)},
@@ -100,7 +121,7 @@ func TestHintHidesNoTag(t *testing.T) {
 		cryptotest.AddToPoint(prooftest.GetPoint(tagged, 8, taggedColumn), new(group.Point).Negate(tag))
 		lists, stage, column := proveWithHint(t, first, tagged)
 		for missCount := range 3 {
-			err := verifyWithHint(newVerifier(lists), stage, &shuffle.Hint{Column: openColumn(column), Sum: sumList(t, first)}, missCount)
+			err := verifyWithHint(newVerifier(lists), stage, &testHint{Column: openColumn(column), Sum: sumList(t, first)}, missCount)
 			requireBlame(t, err, 1, bayergroth.ErrInputClaim)
 		}
 	}
@@ -109,20 +130,20 @@ func TestHintHidesNoTag(t *testing.T) {
 // The cheater has learned the weights of one sum, and chooses two tags that cancel under them.
 func TestLeakedWeightsPassNoOtherCheck(t *testing.T) {
 	first := drawList(9)
-	verifyTags := func(leaked, checking *shuffle.InputSum) error {
+	verifyTags := func(leaked, checking listSums) error {
 		tagged := bytes.Clone(first)
-		cryptotest.AddCancellingErrors(prooftest.GetPoint(tagged, 2, 1), leaked.GetWeight(2), prooftest.GetPoint(tagged, 8, 1), leaked.GetWeight(8))
+		cryptotest.AddCancellingErrors(prooftest.GetPoint(tagged, 2, 1), leaked[1][0].GetWeight(2), prooftest.GetPoint(tagged, 8, 1), leaked[1][0].GetWeight(8))
 		lists, stage, column := proveWithHint(t, first, tagged)
-		return verifyWithHint(newVerifier(lists), stage, &shuffle.Hint{Column: openColumn(column), Sum: checking}, 0)
+		return verifyWithHint(newVerifier(lists), stage, &testHint{Column: openColumn(column), Sum: checking}, 0)
 	}
 	leaked := sumList(t, first)
-	weight := leaked.GetWeight(2)
+	weight := leaked[1][0].GetWeight(2)
 	requireBlame(t, verifyTags(leaked, sumList(t, first)), 1, bayergroth.ErrInputClaim)
 	if err := verifyTags(leaked, leaked); err != nil {
 		t.Fatalf("error %v, expected the tags to cancel under the leaked weights", err)
 	}
 	requireBlame(t, verifyTags(leaked, leaked), 1, bayergroth.ErrInputClaim)
-	if weight.Equal(leaked.GetWeight(2)) == 1 {
+	if weight.Equal(leaked[1][0].GetWeight(2)) == 1 {
 		t.Error("the seed was not wiped after its check")
 	}
 }

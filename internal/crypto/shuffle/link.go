@@ -43,9 +43,10 @@ func newColumnReader(file *elgamal.Columns, column int) msm.ColumnReader {
 
 // link is one list with the stages that make claims on it. Either stage may be nil.
 type link struct {
+	step               string // The prefix of its exchanges, which names the list.
 	files              listFiles
 	producer, consumer *openedStage
-	hint               *Hint // Only for the first list.
+	hint               *Hint // Only for the first list, and then in all ranges or in none.
 }
 
 // listColumns returns a reader for each column of the list.
@@ -59,16 +60,24 @@ func (l link) listColumns(rowCount int) ([]msm.ColumnReader, error) {
 	return l.files.listColumns(rowCount)
 }
 
-// checkLinks checks links concurrently, because one may be waiting for its bytes.
-// It returns the error of the first that fails.
+// checkLinks checks links concurrently, because one may be waiting for its bytes. It returns the error of the
+// first that fails, and cancels the later ones: those may wait for a range in which they have failed.
 func (c *projectedChain) checkLinks(ctx context.Context, links []link) error {
-	failures := make([]error, len(links))
 	var checks sync.WaitGroup
+	defer checks.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	results := make([]chan error, len(links))
 	for i, link := range links {
-		checks.Go(func() { failures[i] = c.checkLink(ctx, link) })
+		results[i] = make(chan error, 1)
+		checks.Go(func() { results[i] <- c.checkLink(ctx, link) })
 	}
-	checks.Wait()
-	return cmp.Or(failures...)
+	for _, result := range results {
+		if err := <-result; err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // checkLink checks the producer's output claim and the consumer's input claim, with
@@ -76,18 +85,27 @@ func (c *projectedChain) checkLinks(ctx context.Context, links []link) error {
 func (c *projectedChain) checkLink(ctx context.Context, l link) error {
 	hasOutputClaim, hasInputClaim := l.producer != nil && !l.producer.IsTrusted, l.consumer != nil && !l.consumer.IsTrusted
 	if hasOutputClaim && hasInputClaim {
-		isValid, err := c.evaluateClaim(ctx, l, bayergroth.MergeClaims(l.producer.outputClaim, l.consumer.inputClaim))
+		seed, err := c.part.DrawSeed(ctx, l.step+"/weight")
+		if err != nil {
+			return err
+		}
+		isValid, err := c.evaluateClaim(ctx, l, "merged", bayergroth.MergeClaims(l.producer.outputClaim, l.consumer.inputClaim, seed))
 		if err != nil || isValid {
 			return err
 		}
 	}
 	if hasOutputClaim {
-		if isValid, err := c.evaluateClaim(ctx, l, l.producer.outputClaim); !isValid {
+		if isValid, err := c.evaluateClaim(ctx, l, "output", l.producer.outputClaim); !isValid {
 			return cmp.Or(err, l.producer.blame(bayergroth.ErrOutputClaim))
 		}
 	}
-	if hasInputClaim && !c.isProvedByHint(ctx, l.files[0], l.consumer.inputClaim, l.hint) {
-		if isValid, err := c.evaluateClaim(ctx, l, l.consumer.inputClaim); !isValid {
+	if hasInputClaim && l.hint != nil {
+		if isValid, err := c.isProvedByHint(ctx, l.files[0], l.consumer.inputClaim, l.hint); err != nil || isValid {
+			return err
+		}
+	}
+	if hasInputClaim {
+		if isValid, err := c.evaluateClaim(ctx, l, "input", l.consumer.inputClaim); !isValid {
 			return cmp.Or(err, l.consumer.blame(bayergroth.ErrInputClaim))
 		}
 	}
@@ -96,14 +114,17 @@ func (c *projectedChain) checkLink(ctx context.Context, l link) error {
 
 // evaluateClaim reports whether claim holds on the projection of the list of l. The
 // projection is linear, so for a whole list it projects the sums of the ten columns.
-func (c *projectedChain) evaluateClaim(ctx context.Context, l link, claim *bayergroth.Claim) (bool, error) {
+func (c *projectedChain) evaluateClaim(ctx context.Context, l link, name string, claim *bayergroth.Claim) (bool, error) {
 	columns, err := l.listColumns(c.RowCount)
 	if err != nil {
 		return false, err
 	}
-	sums, err := msm.VarTimeSumColumns(ctx, columns, c.RowCount, group.FullScalarBits, claim.GetWeights)
+	sums, err := msm.VarTimeSumColumns(ctx, columns, c.part.ListRows(c.part.Index), group.FullScalarBits, claim.GetWeights)
 	if err != nil {
 		return false, l.attributeError(err)
+	}
+	if sums, err = c.part.SumPoints(ctx, l.step+"/"+name, sums); err != nil {
+		return false, err
 	}
 	if l.files.isProjected() {
 		return claim.IsSatisfiedBy(bayergroth.Ciphertext(sums)), nil

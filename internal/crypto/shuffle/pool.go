@@ -9,6 +9,7 @@ import (
 	"petrel.example/petrel/internal/crypto/bayergroth"
 	"petrel.example/petrel/internal/crypto/elgamal"
 	"petrel.example/petrel/internal/crypto/group"
+	"petrel.example/petrel/internal/crypto/partition"
 	"petrel.example/petrel/internal/platform/blockpool"
 	"petrel.example/petrel/internal/platform/parallel"
 )
@@ -77,11 +78,12 @@ type Pool struct {
 // NewPool returns an empty pool.
 func NewPool(key *elgamal.PublicKey) *Pool { return &Pool{key: key} }
 
-// Grow precomputes the pads that the pool lacks for rowCount rows and the generators of a
-// proof. Finished work survives cancellation.
-func (p *Pool) Grow(ctx context.Context, rowCount int) error {
+// Grow precomputes the pads that the pool lacks for the rows of part and the generators of its
+// proof. It makes no exchange. Finished work survives cancellation.
+func (p *Pool) Grow(ctx context.Context, part partition.Part) error {
+	rowCount := part.CountRows(part.Index)
 	p.mutex.Lock()
-	count := max(0, parallel.CountBlocks(rowCount, chunkRowCount))
+	count := parallel.CountBlocks(rowCount, chunkRowCount)
 	for len(p.chunks) < count {
 		p.chunks = append(p.chunks, &padChunk{rowCount: chunkRowCount})
 	}
@@ -90,7 +92,7 @@ func (p *Pool) Grow(ctx context.Context, rowCount int) error {
 	if err := fillChunks(ctx, p.key.GetBaseTable(rowCount), chunks); err != nil {
 		return err
 	}
-	return bayergroth.PrecomputeConstants(ctx, rowCount)
+	return bayergroth.PrecomputeConstants(ctx, part)
 }
 
 // takeChunks removes the chunks for rowCount rows from the pool, and adds empty ones if it has too few.
@@ -108,9 +110,9 @@ func (p *Pool) takeChunks(rowCount int) []*padChunk {
 
 // returnChunks undoes takeChunks. No pad of chunks may have been used.
 func (p *Pool) returnChunks(chunks []*padChunk) {
-	if last := chunks[len(chunks)-1]; last.rowCount < chunkRowCount {
-		last.wipe()
-		chunks = chunks[:len(chunks)-1]
+	if last := len(chunks) - 1; last >= 0 && chunks[last].rowCount < chunkRowCount {
+		chunks[last].wipe()
+		chunks = chunks[:last]
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()

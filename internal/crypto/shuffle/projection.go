@@ -11,6 +11,7 @@ import (
 	"petrel.example/petrel/internal/crypto/elgamal"
 	"petrel.example/petrel/internal/crypto/group"
 	"petrel.example/petrel/internal/crypto/msm"
+	"petrel.example/petrel/internal/crypto/partition"
 	"petrel.example/petrel/internal/platform/blockpool"
 )
 
@@ -82,11 +83,14 @@ func (c encodedColumn) getRows(start, end int) []byte {
 	return c[start*group.PointSize : end*group.PointSize]
 }
 
+func (c encodedColumn) getRow(index int) *[group.PointSize]byte {
+	return (*[group.PointSize]byte)(c[index*group.PointSize:])
+}
+
 // scatterRows copies row i of source to row destinations[i] of c.
 func (c encodedColumn) scatterRows(source encodedColumn, destinations []uint32) {
-	type encoding = [group.PointSize]byte
 	for i, destination := range destinations {
-		*(*encoding)(c[int(destination)*group.PointSize:]) = encoding(source[i*group.PointSize:])
+		*c.getRow(int(destination)) = *source.getRow(i)
 	}
 }
 
@@ -104,19 +108,21 @@ func scatterPoints(target *pointColumn, source []group.CompactPoint, destination
 	}
 }
 
-// DecodedProjection holds the points of a projection. It is immutable and public.
+// DecodedProjection holds one range's points of a projection. It is immutable and public.
 type DecodedProjection struct {
+	rows    partition.Rows
 	columns [bayergroth.ColumnCount]*pointColumn
 }
 
-func (p *DecodedProjection) getPoint(row, column int) *group.CompactPoint {
-	return p.columns[column].At(row)
+func (p *DecodedProjection) getPoint(position, column int) *group.CompactPoint {
+	return p.columns[column].At(position)
 }
 
 func (p *DecodedProjection) listColumns() (readers []msm.ColumnReader) {
 	for _, column := range p.columns {
 		readers = append(readers, func(points *group.Matrix, _ *batch.Buffer, start, end int) error {
-			points.LoadEach(end-start, 1, func(index int) *group.CompactPoint { return column.At(start + index) })
+			first, _ := p.rows.FindPosition(start)
+			points.LoadEach(end-start, 1, func(index int) *group.CompactPoint { return column.At(first + index) })
 			return nil
 		})
 	}

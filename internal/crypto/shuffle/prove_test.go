@@ -36,7 +36,7 @@ func TestTagForKnownWeightsFailsOnceTheChainBindsTheLastList(t *testing.T) {
 	if slices.Equal(decryptSorted(c.lists[0]), decryptSorted(c.lists[2])) {
 		t.Fatal("the tag did not change a payload")
 	}
-	unbound := shuffle.NewVerifier(publicKey, earlyChain, cryptotest.OpenColumns(c.lists[0]), cryptotest.OpenColumns(c.lists[2]))
+	unbound := newChainVerifier(earlyChain, cryptotest.OpenColumns(c.lists[0]), cryptotest.OpenColumns(c.lists[2]))
 	if err := verifyStages(unbound, earlyStages); err != nil {
 		t.Fatalf("the attack fails even with weights fixed before the last list: %v", err)
 	}
@@ -145,11 +145,11 @@ func TestEveryProofHasFreshRandomness(t *testing.T) {
 
 	errPublish := errors.New("injected publication error")
 	ctx, cancel := context.WithCancel(t.Context())
-	if _, err := c.shufflers[0].Prove(ctx, shuffle.ProofRequest{Chain: chain, Position: 1, PublishB: func([]byte) error { return errPublish }}); !errors.Is(err, errPublish) {
+	if _, err := proveWhole(ctx, c.shufflers[0], shuffle.ProofRequest{Chain: chain, Position: 1, PublishB: func([]byte) error { return errPublish }}); !errors.Is(err, errPublish) {
 		t.Errorf("Prove returned %v, expected the error of publishB", err)
 	}
 	cancel()
-	if _, err := c.shufflers[0].Prove(ctx, shuffle.ProofRequest{Chain: chain, Position: 1}); !errors.Is(err, context.Canceled) {
+	if _, err := proveWhole(ctx, c.shufflers[0], shuffle.ProofRequest{Chain: chain, Position: 1}); !errors.Is(err, context.Canceled) {
 		t.Errorf("Prove returned %v, expected context.Canceled", err)
 	}
 

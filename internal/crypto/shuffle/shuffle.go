@@ -11,6 +11,9 @@
 // and each shuffler proves with package bayergroth that P_k is a shuffle of P_(k-1).
 // A verifier needs the first and last list and the projections between them.
 //
+// Shuffling, proving and verifying run on the ranges of package partition: every range makes the same calls
+// with its own Part. Readers take offsets in whole files, and results have only the caller's bytes, in file order.
+//
 // docs/spec-shuffle.md defines the hashes and argues integrity and privacy.
 package shuffle
 
@@ -22,6 +25,8 @@ import (
 	"petrel.example/petrel/internal/crypto/elgamal"
 	"petrel.example/petrel/internal/crypto/fiatshamir"
 	"petrel.example/petrel/internal/crypto/group"
+	"petrel.example/petrel/internal/crypto/partition"
+	"petrel.example/petrel/internal/platform/extent"
 )
 
 // Chain identifies a complete chain of shuffles.
@@ -42,6 +47,11 @@ type Projection struct{ A, B [32]byte }
 
 // GetProofSize returns the exact size of a proof. Callers refuse a file of any other size.
 func GetProofSize(rowCount int) int64 { return bayergroth.GetProofSize(rowCount) }
+
+// LocateProof returns the bytes of a proof that belong to the range at index.
+func LocateProof(ranges partition.Partition, index int) extent.Set {
+	return bayergroth.LocateProof(ranges, index)
+}
 
 // checkPosition returns an error unless c has rows and a stage at position.
 func (c Chain) checkPosition(position int) error {
@@ -65,20 +75,22 @@ func (c Chain) startHash(domain string) *fiatshamir.State {
 // projectedChain is a chain with the values that all of its proofs share.
 type projectedChain struct {
 	Chain
+	part         partition.Part
 	key          *elgamal.PublicKey
 	weights      *weights
 	projectedKey *group.Point // Y_c
 }
 
-func newProjectedChain(key *elgamal.PublicKey, chain Chain) *projectedChain {
+func newProjectedChain(key *elgamal.PublicKey, chain Chain, part partition.Part) *projectedChain {
 	weights := deriveWeights(chain)
-	return &projectedChain{Chain: chain, key: key, weights: weights, projectedKey: weights.projectRow(key.GetBases())[1]}
+	projectedKey := weights.projectRow(key.GetBases())[1]
+	return &projectedChain{Chain: chain, part: part, key: key, weights: weights, projectedKey: projectedKey}
 }
 
 // newStatement returns the statement of the proof at position.
-func (c *projectedChain) newStatement(position, operator int, input, output Projection) bayergroth.Statement {
+func (c *projectedChain) newStatement(step string, position, operator int, input, output Projection) bayergroth.Statement {
 	state := c.startHash("petrel/v2/proof/shuffle")
 	state.AppendUint64(uint64(position), uint64(operator))
 	state.AppendBytes(batch.EncodePoints(c.key.GetBases()[1:]...), input.A[:], input.B[:], output.A[:], output.B[:])
-	return bayergroth.Statement{Transcript: state, Key: c.projectedKey, RowCount: c.RowCount}
+	return bayergroth.Statement{Transcript: state, Key: c.projectedKey, Part: c.part, Step: step}
 }

@@ -8,25 +8,30 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"golang.org/x/sync/errgroup"
+
 	"petrel.example/petrel/internal/crypto/batch"
-	"petrel.example/petrel/internal/crypto/contenthash"
+	"petrel.example/petrel/internal/crypto/bayergroth"
 	"petrel.example/petrel/internal/crypto/elgamal"
 	"petrel.example/petrel/internal/crypto/group"
+	"petrel.example/petrel/internal/crypto/partition"
 	"petrel.example/petrel/internal/platform/parallel"
 )
 
 // Errors for a Shuffler that is used out of order.
 var (
 	ErrConsumed    = errors.New("shuffle: the shuffler's secrets are already consumed")
-	ErrColumnOrder = errors.New("shuffle: each column must be shuffled exactly once, in ascending order, before the proof")
+	ErrNotShuffled = errors.New("shuffle: a proof needs a finished shuffle")
 )
 
-// Shuffler shuffles one list once: ShuffleColumn for each column, then Prove for
+// Shuffler shuffles one range of one list once: ShuffleColumns, then Prove for
 // each chain that contains the result, then Discard. Its secrets exist only in
 // memory, where it holds about 1 kB a row. It is safe for concurrent use.
 type Shuffler struct {
-	pool     *Pool
-	rowCount int
+	pool    *Pool
+	part    partition.Part // Of the shuffle's job.
+	rows    partition.Rows
+	buffers bufferPool
 
 	// lifetime ends with Discard, which stops the running calls.
 	lifetime    context.Context
@@ -34,47 +39,49 @@ type Shuffler struct {
 
 	// secretsMutex is held for reading by every call, and for writing by Discard.
 	secretsMutex sync.RWMutex
-	destinations []uint32    // The output index of each input row.
+	routes       *routes
 	chunks       []*padChunk // In input order. Nil after Discard.
 	hasUsedPad   atomic.Bool
 
-	columnMutex   sync.Mutex // Held by ShuffleColumn.
-	hasFailed     atomic.Bool
-	shuffledCount atomic.Int32 // The number of finished columns.
-	// These are column A of both lists. They are fixed once shuffledCount is 1.
+	isStarted, isShuffled atomic.Bool
+	// These are column A of both lists. ShuffleColumns owns them until it sets isShuffled.
 	inputA, outputA         *pointColumn
 	inputHashA, outputHashA [32]byte
-	// These return the memory for the encodings of one column of each list. Between column A
-	// and the proof, the input buffer holds every second output column.
-	getInputBuffer, getColumnBuffer func() encodedColumn
+	encodedOutputA          encodedColumn // With several ranges, until prepareProof decodes it to outputA.
 
-	proofMutex sync.Mutex // Held while proofState is in use.
-	proofState proofState
+	proofMutex sync.Mutex         // Held while a proof is prepared, and never during an exchange.
+	prover     *bayergroth.Prover // For the next proof, or nil.
 }
 
-// NewShuffler takes up to rowCount rows of pads out of the pool and draws a uniform
-// permutation. It does no group arithmetic.
-func (p *Pool) NewShuffler(rowCount int) (*Shuffler, error) {
-	if rowCount < 1 || rowCount > math.MaxInt32 {
-		return nil, fmt.Errorf("shuffle: rowCount is %d, expected 1 to %d", rowCount, math.MaxInt32)
+// NewShuffler agrees with the other ranges on a fresh, uniform permutation, and takes the pads for the
+// rows of part out of the pool, as far as it has them. It does no group arithmetic.
+func (p *Pool) NewShuffler(ctx context.Context, part partition.Part) (*Shuffler, error) {
+	if part.RowCount < 1 || part.RowCount > math.MaxInt32 {
+		return nil, fmt.Errorf("shuffle: RowCount is %d, expected 1 to %d", part.RowCount, math.MaxInt32)
 	}
-	s := &Shuffler{pool: p, rowCount: rowCount, destinations: drawPermutation(rowCount), chunks: p.takeChunks(rowCount)}
+	seed, err := part.DrawSeed(ctx, "shuffle/seed")
+	defer clear(seed[:])
+	if err != nil {
+		return nil, err
+	}
+	permutation, err := derivePermutation(ctx, &seed, part.RowCount, permutationBlockRowCount)
+	defer clear(permutation)
+	if err != nil {
+		return nil, err
+	}
+	routes, err := newRoutes(ctx, part, permutation)
+	if err != nil {
+		return nil, err
+	}
+	s := &Shuffler{pool: p, part: part, rows: part.GetRows(part.Index), routes: routes}
+	s.chunks, s.buffers.size = p.takeChunks(s.rows.Count), routes.countSlots()*group.PointSize
 	s.lifetime, s.endLifetime = context.WithCancel(context.Background())
-	allocateColumn := func() encodedColumn { return allocateResident[byte](rowCount * group.PointSize) }
-	s.getInputBuffer, s.getColumnBuffer = sync.OnceValue(allocateColumn), sync.OnceValue(allocateColumn)
 	return s, nil
 }
 
-// allocateResident returns a new slice after writing to it on all cores, which takes its page faults.
-func allocateResident[T any](length int) []T {
-	buffer := make([]T, length)
-	// Neither the context nor the callback can fail.
-	_ = parallel.ForBlocks(context.Background(), length, 1<<13, func(_, start, end int) error {
-		clear(buffer[start:end])
-		return nil
-	})
-	return buffer
-}
+// isWhole reports whether the only range is that of s. Its slots are then output rows, so
+// it can permute decoded points, which must not leave the process.
+func (s *Shuffler) isWhole() bool { return s.part.CountRanges() == 1 }
 
 // useSecrets calls run with a context that Discard cancels, and delays the wiping until it returns.
 func (s *Shuffler) useSecrets(ctx context.Context, run func(ctx context.Context) error) error {
@@ -90,15 +97,17 @@ func (s *Shuffler) useSecrets(ctx context.Context, run func(ctx context.Context)
 }
 
 // PrecomputePads computes the pads that the pool lacked, in column order. It is optional,
-// and may run concurrently with ShuffleColumn.
+// and may run concurrently with ShuffleColumns. It makes no exchange.
 func (s *Shuffler) PrecomputePads(ctx context.Context) error {
 	return s.useSecrets(ctx, func(ctx context.Context) error {
-		s.getColumnBuffer()
-		return fillChunks(ctx, s.pool.key.GetBaseTable(s.rowCount), s.chunks)
+		// A column's arithmetic, its predecessor's delivery and input column A take a buffer each, and unpacking another.
+		s.buffers.reserve(min(2+s.part.CountRanges(), 4))
+		return fillChunks(ctx, s.pool.key.GetBaseTable(s.rows.Count), s.chunks)
 	})
 }
 
 // Precompute is PrecomputePads, followed by the part of the next proof that does not depend on the chain.
+// With several ranges, a call after ShuffleColumns can do more of that.
 func (s *Shuffler) Precompute(ctx context.Context) error {
 	if err := s.PrecomputePads(ctx); err != nil {
 		return err
@@ -110,89 +119,140 @@ func (s *Shuffler) Precompute(ctx context.Context) error {
 	})
 }
 
-// ShuffleColumn re-encrypts and permutes one column of input, on all cores and as
-// its points arrive. The result stays valid during the next ShuffleColumn, but no longer.
+// ShuffleColumns re-encrypts and permutes input, column by column, on all cores and as its points arrive. It
+// reads only the rows of its range. It passes its output rows of each column to write, which must not keep them.
+// The exchange and the write of a column overlap the arithmetic of the next.
 //
-// It returns only whole columns, since the order in which rows become ready is the
-// permutation. It accepts each column once, since two outputs with the same pads
-// reveal the permutation too. So any error after the first use of a pad consumes the
-// shuffler. A non-canonical point gives an *elgamal.InvalidRowError.
-func (s *Shuffler) ShuffleColumn(ctx context.Context, column int, input *elgamal.Columns) ([]byte, error) {
-	err := s.useSecrets(ctx, func(ctx context.Context) error {
-		s.columnMutex.Lock()
-		defer s.columnMutex.Unlock()
-		if s.hasFailed.Load() {
+// It sends and writes only whole columns, since the order in which rows become ready is the
+// permutation. It accepts one call, since two outputs with the same pads reveal the
+// permutation too. A non-canonical point gives an *elgamal.InvalidRowError.
+func (s *Shuffler) ShuffleColumns(ctx context.Context, input *elgamal.Columns, write func(column int, rows []byte) error) error {
+	return s.useSecrets(ctx, func(ctx context.Context) error {
+		if s.isStarted.Swap(true) {
 			return ErrConsumed
 		}
-		err := s.addPads(ctx, column, input)
-		s.hasFailed.Store(err != nil && s.hasUsedPad.Load())
-		return err
-	})
-	if err != nil {
-		return nil, err
-	}
-	return s.getOutputBuffer(column), nil
-}
-
-// getOutputBuffer alternates between two buffers, so that a column can be stored while the next one is computed.
-func (s *Shuffler) getOutputBuffer(column int) encodedColumn {
-	if column%2 == 0 {
-		return s.getColumnBuffer()
-	}
-	return s.getInputBuffer()
-}
-
-// addPads replaces the pads of one column by their sums with the input, and writes
-// those to its output buffer in output order.
-func (s *Shuffler) addPads(ctx context.Context, column int, input *elgamal.Columns) error {
-	if count := int(s.shuffledCount.Load()); column != count || column == elgamal.ColumnCount {
-		return fmt.Errorf("%w: column is %d after %d columns", ErrColumnOrder, column, count)
-	}
-	if err := input.CheckShape(s.rowCount, elgamal.ColumnCount); err != nil {
-		return err
-	}
-	table, output := s.pool.key.GetBaseTable(s.rowCount), s.getOutputBuffer(column)
-	if column == 0 {
-		s.inputA, s.outputA = newPointColumn(s.rowCount), newPointColumn(s.rowCount)
-	}
-	consumed := s.getInputBuffer()
-	err := batch.ForEachBlock(ctx, s.rowCount, func(space *batch.Workspace, start, end int) error {
-		s.chunks[start/chunkRowCount].fillColumn(&space.Points, table, column)
-		points, encodings := s.getPoints(column, start, end), space.Buffer.Resize((end-start)*group.PointSize)
-		if err := input.DecodeColumn(&space.Operand, encodings, column, start); err != nil {
+		if err := input.CheckShape(s.part.RowCount, elgamal.ColumnCount); err != nil {
 			return err
 		}
-		if column == 0 {
-			// The proof names the hash of column A, which must be that of exactly the consumed bytes.
-			copy(consumed.getRows(start, end), encodings)
+		tasks, ctx := errgroup.WithContext(ctx)
+		finished := make(chan paddedColumn)
+		tasks.Go(func() error {
+			for column := range finished {
+				if err := s.deliverColumn(ctx, column, write); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+		tasks.Go(func() error {
+			defer close(finished)
+			return s.padColumns(ctx, input, finished)
+		})
+		err := tasks.Wait()
+		s.isShuffled.Store(err == nil)
+		return err
+	})
+}
+
+// paddedColumn is one range's input rows of a column, plus their pads.
+type paddedColumn struct {
+	index  int
+	packed encodedColumn
+	// consumed is the input of column A. The proof names its hash, which must be that of exactly the consumed bytes.
+	consumed encodedColumn
+}
+
+// padColumns sends each column to finished. The buffer of an undelivered column returns to
+// s.buffers, which Discard wipes: a partial column shows where the first input rows went.
+func (s *Shuffler) padColumns(ctx context.Context, input *elgamal.Columns, finished chan<- paddedColumn) error {
+	for index := range elgamal.ColumnCount {
+		column := paddedColumn{index: index, packed: s.buffers.acquire()}
+		if index == 0 {
+			column.consumed, s.inputA = s.buffers.acquire(), newPointColumn(s.rows.Count)
+			if s.isWhole() {
+				s.outputA = newPointColumn(s.rows.Count)
+			}
+		}
+		err := s.addPads(ctx, column, input)
+		if err == nil {
+			select {
+			case finished <- column:
+				continue
+			case <-ctx.Done():
+				err = ctx.Err()
+			}
+		}
+		s.buffers.release(column.packed)
+		if index == 0 {
+			s.buffers.release(column.consumed)
+		}
+		return err
+	}
+	return nil
+}
+
+// addPads replaces the pads of one column by their sums with the input, and fills column.
+func (s *Shuffler) addPads(ctx context.Context, column paddedColumn, input *elgamal.Columns) error {
+	table, rows := s.pool.key.GetBaseTable(s.rows.Count), s.part.ListRows(s.part.Index)
+	return batch.ForEachBlock(ctx, s.rows.Count, func(space *batch.Workspace, start, end int) error {
+		s.chunks[start/chunkRowCount].fillColumn(&space.Points, table, column.index)
+		points, encodings := s.getPoints(column.index, start, end), space.Buffer.Resize((end-start)*group.PointSize)
+		err := input.DecodeColumn(&space.Operand, encodings, column.index, partition.SelectRows(rows, start, end))
+		if err != nil {
+			return err
+		}
+		if column.index == 0 {
+			copy(column.consumed.getRows(start, end), encodings)
 		}
 		s.hasUsedPad.Store(true)
 		space.Points.Load(points, 1)
 		space.Points.AddDoubledAndEncode(encodings, &space.Operand, encodings, &space.Points)
 		space.Points.Store(points)
-		output.scatterRows(encodings, s.destinations[start:end])
-		if column == 0 {
+		column.packed.scatterRows(encodings, s.routes.slots[start:end])
+		if column.index == 0 {
 			space.Operand.Store(s.inputA.Slice(start, end))
-			scatterPoints(s.outputA, points, s.destinations[start:end])
+			if s.isWhole() {
+				scatterPoints(s.outputA, points, s.routes.slots[start:end])
+			}
 		}
 		return nil
 	})
+}
+
+// deliverColumn exchanges and writes column, and keeps what the proof needs of column A.
+func (s *Shuffler) deliverColumn(ctx context.Context, column paddedColumn, write func(int, []byte) error) error {
+	output, err := s.exchangeColumn(ctx, s.part, fmt.Sprint("shuffle/column/", column.index), column.packed)
 	if err != nil {
 		return err
 	}
-	if column == 0 {
-		s.inputHashA, s.outputHashA = contenthash.Sum(s.getInputBuffer()), contenthash.Sum(output)
+	err = write(column.index, output)
+	if column.index == 0 && err == nil {
+		err = s.hashColumnsA(ctx, column.consumed, output)
 	}
-	s.shuffledCount.Add(1)
-	return nil
+	if column.index == 0 && !s.isWhole() {
+		s.encodedOutputA = output
+	} else {
+		s.buffers.release(output)
+	}
+	return err
 }
 
-// getPoints returns the halved pads or output points of input rows [start, end), which lie in one chunk.
+// hashColumnsA consumes input.
+func (s *Shuffler) hashColumnsA(ctx context.Context, input, output encodedColumn) (err error) {
+	defer s.buffers.release(input)
+	if s.inputHashA, err = hashColumn(ctx, s.part, "shuffle/input-hash", input); err != nil {
+		return err
+	}
+	s.outputHashA, err = hashColumn(ctx, s.part, "shuffle/output-hash", output)
+	return err
+}
+
+// getPoints returns the halved pads or output points at the input positions [start, end), which lie in one chunk.
 func (s *Shuffler) getPoints(column, start, end int) []group.CompactPoint {
 	return s.chunks[start/chunkRowCount].columns[column][start%chunkRowCount:][:end-start]
 }
 
-// getHalfRandomizers returns s_i/2 for input rows [start, end), which lie in one chunk.
+// getHalfRandomizers returns s_i/2 for the input positions [start, end), which lie in one chunk.
 func (s *Shuffler) getHalfRandomizers(start, end int) []group.Scalar {
 	return s.chunks[start/chunkRowCount].halfRandomizers[start%chunkRowCount:][:end-start]
 }
@@ -216,13 +276,13 @@ func (s *Shuffler) Discard() {
 	} else {
 		s.pool.returnChunks(s.chunks)
 	}
-	if s.hasFailed.Load() {
-		clear(s.getOutputBuffer(int(s.shuffledCount.Load()))) // A partial column shows where the first input rows went.
-		if s.shuffledCount.Load() == 0 {
-			s.outputA.Discard()
-		}
+	if !s.isShuffled.Load() {
+		s.outputA.Discard()
 	}
-	clear(s.destinations)
-	s.proofState.wipe()
-	s.destinations, s.chunks = nil, nil
+	if s.prover != nil {
+		s.prover.Discard()
+	}
+	s.buffers.wipe()
+	s.routes.wipe()
+	s.routes, s.chunks, s.prover = nil, nil, nil
 }

@@ -14,6 +14,7 @@ import (
 	"petrel.example/petrel/internal/crypto/cryptotest"
 	"petrel.example/petrel/internal/crypto/elgamal"
 	"petrel.example/petrel/internal/crypto/group"
+	"petrel.example/petrel/internal/crypto/partition"
 	"petrel.example/petrel/internal/crypto/prooftest"
 	"petrel.example/petrel/internal/crypto/shuffle"
 )
@@ -34,7 +35,7 @@ func countSharedElements(first, second []byte) (count int) {
 
 func newFullPool(t *testing.T, rowCount int) *shuffle.Pool {
 	pool := shuffle.NewPool(publicKey)
-	if err := pool.Grow(t.Context(), rowCount); err != nil {
+	if err := pool.Grow(t.Context(), partition.NewWhole(rowCount)); err != nil {
 		t.Fatal(err)
 	}
 	return pool
@@ -79,7 +80,7 @@ func TestOutputFollowsAUniformPermutation(t *testing.T) {
 	const trialCount, permutationCount = 6000, 6
 	pool, counts := shuffle.NewPool(publicKey), map[[3]uint32]float64{}
 	for range trialCount {
-		shuffler := cryptotest.Must(pool.NewShuffler(3))
+		shuffler := cryptotest.Must(pool.NewShuffler(t.Context(), partition.NewWhole(3)))
 		counts[[3]uint32(shuffler.GetDestinations())]++
 		shuffler.Discard()
 	}
@@ -112,38 +113,34 @@ func TestPermutationCrossesChunks(t *testing.T) {
 	}
 }
 
-func TestNoColumnIsShuffledTwiceOrOutOfOrder(t *testing.T) {
+func TestNoColumnIsShuffledTwice(t *testing.T) {
 	const rowCount = 300
 	list := drawList(rowCount)
 	invalidList := bytes.Clone(list)
 	cryptotest.SetHighBit(prooftest.GetPoint(invalidList, rowCount-1, 0))
 	unreadable := elgamal.NewColumns(cryptotest.FailingReader{Source: bytes.NewReader(list), Offset: 32*rowCount - 1}, rowCount, elgamal.ColumnCount)
 	for name, test := range map[string]struct {
-		shuffledCount, column int
-		input                 *elgamal.Columns
-		isExpected            func(error) bool
+		input      *elgamal.Columns
+		isExpected func(error) bool
 	}{
-		"repeated column": {1, 0, cryptotest.OpenColumns(list), func(err error) bool { return errors.Is(err, shuffle.ErrColumnOrder) }},
-		"skipped column":  {1, 2, cryptotest.OpenColumns(list), func(err error) bool { return errors.Is(err, shuffle.ErrColumnOrder) }},
-		"eleventh column": {10, 10, cryptotest.OpenColumns(list), func(err error) bool { return errors.Is(err, shuffle.ErrColumnOrder) }},
-		"withheld point":  {0, 0, unreadable, func(err error) bool { return errors.Is(err, cryptotest.ErrRead) }},
-		"invalid point": {0, 0, cryptotest.OpenColumns(invalidList), func(err error) bool {
+		"valid list":     {cryptotest.OpenColumns(list), func(err error) bool { return err == nil }},
+		"withheld point": {unreadable, func(err error) bool { return errors.Is(err, cryptotest.ErrRead) }},
+		"invalid point": {cryptotest.OpenColumns(invalidList), func(err error) bool {
 			invalid, ok := errors.AsType[*elgamal.InvalidRowError](err)
 			return ok && invalid.Row == rowCount-1
 		}},
 	} {
 		shuffler := newShuffler(t, shuffle.NewPool(publicKey), rowCount)
-		for column := range test.shuffledCount {
-			cryptotest.Must(shuffler.ShuffleColumn(t.Context(), column, cryptotest.OpenColumns(list)))
+		output, firstErr := shuffleColumns(t.Context(), shuffler, test.input)
+		if (output == nil) != (firstErr != nil) || !test.isExpected(firstErr) {
+			t.Errorf("%s: got %d bytes and error %v", name, len(output), firstErr)
 		}
-		if output, err := shuffler.ShuffleColumn(t.Context(), test.column, test.input); output != nil || !test.isExpected(err) {
-			t.Errorf("%s: got %d bytes and error %v", name, len(output), err)
-		}
-		if output, err := shuffler.ShuffleColumn(t.Context(), test.shuffledCount, cryptotest.OpenColumns(list)); output != nil || !errors.Is(err, shuffle.ErrConsumed) {
+		if output, err := shuffleColumns(t.Context(), shuffler, cryptotest.OpenColumns(list)); output != nil || !errors.Is(err, shuffle.ErrConsumed) {
 			t.Errorf("%s: the next call got %d bytes and error %v, expected ErrConsumed", name, len(output), err)
 		}
-		if _, err := shuffler.Prove(t.Context(), shuffle.ProofRequest{Chain: newChain([][]byte{list, list}), Position: 1}); !errors.Is(err, shuffle.ErrConsumed) {
-			t.Errorf("%s: Prove returned %v, expected ErrConsumed", name, err)
+		_, err := proveWhole(t.Context(), shuffler, shuffle.ProofRequest{Chain: newChain([][]byte{list, list}), Position: 1})
+		if errors.Is(err, shuffle.ErrNotShuffled) != (firstErr != nil) {
+			t.Errorf("%s: Prove returned %v, expected ErrNotShuffled exactly after a failed shuffle", name, err)
 		}
 	}
 }
@@ -154,7 +151,11 @@ func TestRedoUsesNewPadsAndANewPermutation(t *testing.T) {
 	pool, identities := newFullPool(t, 2*rowCount), make([]byte, rowCount*elgamal.RowSize)
 	first := newShuffler(t, pool, rowCount)
 	firstPermutation := slices.Clone(first.GetDestinations())
-	firstColumn := bytes.Clone(cryptotest.Must(first.ShuffleColumn(t.Context(), 0, cryptotest.OpenColumns(identities))))
+	onlyColumnA := elgamal.NewColumns(bytes.NewReader(getColumn(identities, 0)), rowCount, elgamal.ColumnCount)
+	firstColumn, err := shuffleColumns(t.Context(), first, onlyColumnA)
+	if err == nil || len(firstColumn) != rowCount*elgamal.PointSize {
+		t.Fatalf("got %d bytes and error %v, expected column A and a read error", len(firstColumn), err)
+	}
 	first.Discard()
 	second, third := newShuffler(t, pool, rowCount), newShuffler(t, pool, rowCount)
 	pads := slices.Collect(slices.Chunk(slices.Concat(firstColumn, shuffleList(second, identities), shuffleList(third, identities)), 32))
@@ -171,8 +172,8 @@ func TestUnusedPadsReturnToThePoolOnce(t *testing.T) {
 	pool := newFullPool(t, 1)
 	first := newShuffler(t, pool, 5)
 	randomizer := *first.GetFirstRandomizer()
-	if _, err := first.ShuffleColumn(t.Context(), 0, elgamal.NewColumns(bytes.NewReader(nil), 5, elgamal.ColumnCount)); err == nil {
-		t.Fatal("ShuffleColumn accepted an empty source")
+	if _, err := shuffleColumns(t.Context(), first, elgamal.NewColumns(bytes.NewReader(nil), 5, elgamal.ColumnCount)); err == nil {
+		t.Fatal("ShuffleColumns accepted an empty source")
 	}
 	first.Discard()
 	first.Discard()
@@ -189,11 +190,11 @@ func TestPrecomputationMayBePartialAndConcurrent(t *testing.T) {
 	pool := newFullPool(t, 1)
 	var background sync.WaitGroup
 	ctx, cancel := context.WithCancel(t.Context())
-	background.Go(func() { _ = pool.Grow(ctx, 2*rowCount) }) // It may be cancelled.
+	background.Go(func() { _ = pool.Grow(ctx, partition.NewWhole(2*rowCount)) }) // It may be cancelled.
 	newShuffler(t, pool, rowCount).Discard()
 	cancel()
 	shuffler := newShuffler(t, pool, rowCount)
-	for _, run := range []func(context.Context) error{shuffler.Precompute, func(ctx context.Context) error { return pool.Grow(ctx, rowCount) }} {
+	for _, run := range []func(context.Context) error{shuffler.Precompute, func(ctx context.Context) error { return pool.Grow(ctx, partition.NewWhole(rowCount)) }} {
 		background.Go(func() {
 			if err := run(t.Context()); err != nil {
 				t.Error(err)
@@ -217,8 +218,8 @@ func TestDiscardWipesTheSecrets(t *testing.T) {
 	if slices.Max(slices.Concat(destinations, sources)) != 0 || randomizer.Equal(new(group.Scalar)) != 1 || *point != (group.CompactPoint{}) {
 		t.Error("a secret survives Discard")
 	}
-	_, columnErr := shuffler.ShuffleColumn(t.Context(), 0, cryptotest.OpenColumns(c.lists[0]))
-	_, proofErr := shuffler.Prove(t.Context(), shuffle.ProofRequest{Chain: newChain(c.lists), Position: 1})
+	_, columnErr := shuffleColumns(t.Context(), shuffler, cryptotest.OpenColumns(c.lists[0]))
+	_, proofErr := proveWhole(t.Context(), shuffler, shuffle.ProofRequest{Chain: newChain(c.lists), Position: 1})
 	for _, err := range []error{columnErr, proofErr, shuffler.Precompute(t.Context())} {
 		if !errors.Is(err, shuffle.ErrConsumed) {
 			t.Errorf("a call after Discard returned %v, expected ErrConsumed", err)
@@ -232,12 +233,10 @@ func TestDiscardWipesAPartialColumn(t *testing.T) {
 	for failedColumn := range 3 {
 		shuffler, list := newShuffler(t, shuffle.NewPool(publicKey), rowCount), make([]byte, rowCount*elgamal.RowSize)
 		cryptotest.SetHighBit(list[((failedColumn+1)*rowCount-1)*elgamal.PointSize:])
-		for column := range failedColumn + 1 {
-			shuffler.ShuffleColumn(t.Context(), column, cryptotest.OpenColumns(list))
-		}
-		partial := shuffler.GetOutputBuffer(failedColumn)
-		wasWritten := slices.Max(partial) != 0
-		if shuffler.Discard(); !wasWritten || slices.Max(partial) != 0 {
+		shuffleColumns(t.Context(), shuffler, cryptotest.OpenColumns(list))
+		buffers, totalCount := shuffler.ListIdleBuffers()
+		wasWritten := len(buffers) == totalCount && slices.Max(slices.Concat(buffers...)) != 0
+		if shuffler.Discard(); !wasWritten || slices.Max(slices.Concat(buffers...)) != 0 {
 			t.Errorf("column %d: wasWritten is %t, expected a partial column that Discard wipes", failedColumn, wasWritten)
 		}
 	}
@@ -246,38 +245,55 @@ func TestDiscardWipesAPartialColumn(t *testing.T) {
 func TestWrongRowCountsAndPositionsAreRefused(t *testing.T) {
 	pool := shuffle.NewPool(publicKey)
 	for _, rowCount := range []int{-1, 0, math.MaxInt} {
-		if _, err := pool.NewShuffler(rowCount); err == nil {
+		if _, err := pool.NewShuffler(t.Context(), partition.Part{Partition: partition.Partition{RowCount: rowCount}}); err == nil {
 			t.Errorf("NewShuffler accepted %d rows", rowCount)
 		}
 	}
 	c := runCascade(t, drawList(3), 1)
 	for _, list := range [][]byte{drawList(2), drawList(4)} {
-		_, columnErr := newShuffler(t, pool, 3).ShuffleColumn(t.Context(), 0, cryptotest.OpenColumns(list))
-		_, proofErr := c.shufflers[0].Prove(t.Context(), shuffle.ProofRequest{Chain: newChain([][]byte{list, list}), Position: 1})
+		_, columnErr := shuffleColumns(t.Context(), newShuffler(t, pool, 3), cryptotest.OpenColumns(list))
+		_, proofErr := proveWhole(t.Context(), c.shufflers[0], shuffle.ProofRequest{Chain: newChain([][]byte{list, list}), Position: 1})
 		_, projectionErr := shuffle.Project(t.Context(), newChain(c.lists), cryptotest.OpenColumns(list))
 		if columnErr == nil || proofErr == nil || projectionErr == nil {
 			t.Errorf("errors for a list of %d bytes are %v, %v and %v", len(list), columnErr, proofErr, projectionErr)
 		}
 	}
 	for _, position := range []int{0, 2} {
-		if _, err := c.shufflers[0].Prove(t.Context(), shuffle.ProofRequest{Chain: newChain(c.lists), Position: position}); err == nil {
+		if _, err := proveWhole(t.Context(), c.shufflers[0], shuffle.ProofRequest{Chain: newChain(c.lists), Position: position}); err == nil {
 			t.Errorf("Prove accepted position %d", position)
 		}
 	}
-	if _, err := newShuffler(t, pool, 3).Prove(t.Context(), shuffle.ProofRequest{Chain: newChain(c.lists), Position: 1}); !errors.Is(err, shuffle.ErrColumnOrder) {
-		t.Errorf("Prove before the shuffle returned %v, expected ErrColumnOrder", err)
+	if _, err := proveWhole(t.Context(), newShuffler(t, pool, 3), shuffle.ProofRequest{Chain: newChain(c.lists), Position: 1}); !errors.Is(err, shuffle.ErrNotShuffled) {
+		t.Errorf("Prove before the shuffle returned %v, expected ErrNotShuffled", err)
 	}
 }
 
 func TestColumnStaysValidDuringTheNextOne(t *testing.T) {
 	const rowCount = 5
-	shuffler, input := newShuffler(t, newFullPool(t, rowCount), rowCount), cryptotest.OpenColumns(make([]byte, rowCount*elgamal.RowSize))
-	var previous, expected []byte
-	for index := range elgamal.ColumnCount {
-		column := cryptotest.Must(shuffler.ShuffleColumn(t.Context(), index, input))
-		if !bytes.Equal(previous, expected) {
-			t.Errorf("column %d has overwritten column %d", index, index-1)
+	reached := make(chan struct{})
+	source := readerFunc(func(data []byte, offset int64) (int, error) {
+		if clear(data); offset == 2*rowCount*elgamal.PointSize {
+			close(reached)
 		}
-		previous, expected = column, bytes.Clone(column)
+		return len(data), nil
+	})
+	shuffler, errStop := newShuffler(t, newFullPool(t, rowCount), rowCount), errors.New("injected write error")
+	err := shuffler.ShuffleColumns(t.Context(), elgamal.NewColumns(source, rowCount, elgamal.ColumnCount), func(column int, rows []byte) error {
+		if column == 0 {
+			return nil
+		}
+		expected := bytes.Clone(rows)
+		<-reached
+		if !bytes.Equal(rows, expected) {
+			t.Error("column 2 has overwritten column 1")
+		}
+		return errStop
+	})
+	if !errors.Is(err, errStop) {
+		t.Errorf("ShuffleColumns returned %v, expected the error of write", err)
 	}
 }
+
+type readerFunc func(data []byte, offset int64) (int, error)
+
+func (f readerFunc) ReadAt(data []byte, offset int64) (int, error) { return f(data, offset) }

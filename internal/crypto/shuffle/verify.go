@@ -10,6 +10,7 @@ import (
 	"petrel.example/petrel/internal/crypto/batch"
 	"petrel.example/petrel/internal/crypto/bayergroth"
 	"petrel.example/petrel/internal/crypto/elgamal"
+	"petrel.example/petrel/internal/crypto/partition"
 )
 
 var (
@@ -45,7 +46,7 @@ type Stage struct {
 	A, B  *elgamal.Columns
 	Proof io.ReaderAt
 	// IsTrusted skips the proof, but not the links. Set it only if this process made
-	// the stage, for this chain.
+	// the stage, for this chain. It is ignored unless all ranges set it.
 	IsTrusted bool
 	// InputPoints and OutputPoints, if set, are those of the Proof of a trusted stage.
 	// They replace the columns with the same hashes, which saves decoding them.
@@ -64,9 +65,13 @@ type openedStage struct {
 
 // Verifier verifies the stages of one chain. It is safe for concurrent use. An error
 // that is not an *InvalidStageError blames nobody.
+//
+// Every range adds the same stages, and then calls Finish. A call waits for the other ranges' calls
+// for that stage, so calls must be concurrent unless they have the same order in all ranges. A range that finds
+// an invalid point returns alone, and the caller must then cancel all calls of all ranges.
 type Verifier struct {
 	// GetHint, if set before the first AddStage, returns the chain's Hint, or nil so far. It must not block.
-	// If it has none when the first stage is added, Finish asks again and checks the first list.
+	// If any range has none when the first stage is added, Finish asks again and checks the first list.
 	GetHint func() *Hint
 
 	chain       *projectedChain
@@ -83,8 +88,8 @@ type Verifier struct {
 
 // NewVerifier returns a verifier for chain. first and last must be the lists whose
 // content hashes chain.ID binds.
-func NewVerifier(key *elgamal.PublicKey, chain Chain, first, last *elgamal.Columns) *Verifier {
-	return &Verifier{chain: newProjectedChain(key, chain), first: first, last: last, stages: map[int]*openedStage{}}
+func NewVerifier(key *elgamal.PublicKey, chain Chain, part partition.Part, first, last *elgamal.Columns) *Verifier {
+	return &Verifier{chain: newProjectedChain(key, chain, part), first: first, last: last, stages: map[int]*openedStage{}}
 }
 
 // AddStage verifies as much as stage makes possible. Calls may be concurrent and in
@@ -108,7 +113,7 @@ func (v *Verifier) recordResult(checkedCount int, err error) error {
 
 // checkStage returns the number of lists that it checked.
 func (v *Verifier) checkStage(ctx context.Context, stage Stage) (int, error) {
-	opened, err := v.openStage(ctx, stage)
+	opened, err := v.openStage(ctx, fmt.Sprint("stage/", stage.Position), stage)
 	if err != nil {
 		return 0, err
 	}
@@ -116,14 +121,50 @@ func (v *Verifier) checkStage(ctx context.Context, stage Stage) (int, error) {
 	if err != nil {
 		return 0, err
 	}
+	if stage.Position == 1 {
+		state, err := v.findHint(ctx, "hint/early", &links[0])
+		if err != nil {
+			return 0, err
+		}
+		if state == hintIsPending {
+			v.mutex.Lock()
+			v.deferredLink, links = &links[0], links[1:]
+			v.mutex.Unlock()
+		}
+	}
 	return len(links), v.chain.checkLinks(ctx, links)
+}
+
+// The states of a hint. That of the job is the least of its ranges'.
+const (
+	hintIsAbsent = iota
+	hintIsPending
+	hintIsHeld
+)
+
+// findHint returns the state of the hint, and sets first.hint if all ranges hold theirs.
+func (v *Verifier) findHint(ctx context.Context, step string, first *link) (state byte, err error) {
+	var hint *Hint
+	if v.GetHint != nil {
+		state, hint = hintIsPending, v.GetHint()
+	}
+	if hint != nil {
+		state = hintIsHeld
+	}
+	if state, err = v.chain.part.GatherMinimum(ctx, step, state); state == hintIsHeld && err == nil {
+		first.hint = hint
+	}
+	return state, err
 }
 
 // Finish returns nil if every stage of the chain was added and is valid.
 func (v *Verifier) Finish(ctx context.Context) error {
 	if first := v.takeDeferredLink(); first != nil {
-		first.hint = v.GetHint()
-		v.recordResult(1, v.chain.checkLink(ctx, *first))
+		_, err := v.findHint(ctx, "hint/late", first)
+		if err == nil {
+			err = v.chain.checkLink(ctx, *first)
+		}
+		v.recordResult(1, err)
 	}
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
@@ -136,7 +177,9 @@ func (v *Verifier) Finish(ctx context.Context) error {
 func (v *Verifier) takeDeferredLink() (first *link) {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	first, v.deferredLink = v.deferredLink, nil
+	if v.failure == nil {
+		first, v.deferredLink = v.deferredLink, nil
+	}
 	return first
 }
 
@@ -145,28 +188,38 @@ func (v *Verifier) takeDeferredLink() (first *link) {
 // at position 1. The verifier needs its first list only at that position, and its last
 // list only at the last.
 func (v *Verifier) VerifyStage(ctx context.Context, stage Stage, inputA, inputB *elgamal.Columns) error {
-	opened, err := v.openStage(ctx, stage)
+	step := fmt.Sprint("evidence/", stage.Position)
+	opened, err := v.openStage(ctx, step, stage)
 	if err != nil {
 		return err
 	}
 	return v.chain.checkLinks(ctx, []link{
-		{files: v.selectFiles(stage.Position-1, inputA, inputB), consumer: opened},
-		{files: v.selectFiles(stage.Position, stage.A, stage.B), producer: opened},
+		{step: step + "/input", files: v.selectFiles(stage.Position-1, inputA, inputB), consumer: opened},
+		{step: step + "/output", files: v.selectFiles(stage.Position, stage.A, stage.B), producer: opened},
 	})
 }
 
 // openStage checks all of a stage that involves neither of its lists.
-func (v *Verifier) openStage(ctx context.Context, stage Stage) (*openedStage, error) {
+func (v *Verifier) openStage(ctx context.Context, step string, stage Stage) (*openedStage, error) {
 	if err := v.chain.checkPosition(stage.Position); err != nil {
 		return nil, err
 	}
 	if (stage.Position == 1 && stage.Input != Projection{}) || (stage.Position == v.chain.Length && stage.Output != Projection{}) {
 		return nil, stage.blame(ErrEndProjection)
 	}
-	if stage.IsTrusted {
+	if part := v.chain.part; part.RowCount != v.chain.RowCount {
+		return nil, fmt.Errorf("shuffle: part has %d rows, expected the chain's %d", part.RowCount, v.chain.RowCount)
+	}
+	isTrusted, err := v.chain.part.IsTrueInAll(ctx, step+"/trusted", stage.IsTrusted)
+	if err != nil {
+		return nil, err
+	}
+	if isTrusted {
 		return &openedStage{Stage: stage}, nil
 	}
-	input, output, err := bayergroth.Verify(ctx, v.chain.newStatement(stage.Position, stage.Operator, stage.Input, stage.Output), stage.Proof)
+	stage.IsTrusted, stage.InputPoints, stage.OutputPoints = false, nil, nil
+	statement := v.chain.newStatement(step, stage.Position, stage.Operator, stage.Input, stage.Output)
+	input, output, err := bayergroth.Verify(ctx, statement, stage.Proof)
 	if _, isFalse := errors.AsType[bayergroth.EquationError](err); isFalse || errors.Is(err, batch.ErrInvalidEncoding) {
 		return nil, stage.blame(err)
 	}
@@ -176,7 +229,7 @@ func (v *Verifier) openStage(ctx context.Context, stage Stage) (*openedStage, er
 	return &openedStage{Stage: stage, inputClaim: input, outputClaim: output}, nil
 }
 
-// registerStage records stage, and returns the links that it completes.
+// registerStage records stage, and returns the links that it completes, in the order of their lists.
 func (v *Verifier) registerStage(stage *openedStage) (links []link, err error) {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
@@ -185,21 +238,18 @@ func (v *Verifier) registerStage(stage *openedStage) (links []link, err error) {
 	}
 	v.stages[stage.Position] = stage
 	for _, index := range []int{stage.Position - 1, stage.Position} {
-		switch producer, consumer := v.stages[index], v.stages[index+1]; {
-		case index == 0 && v.GetHint != nil:
-			if first := (link{files: listFiles{v.first}, consumer: consumer, hint: v.GetHint()}); first.hint != nil {
-				links = append(links, first)
-			} else {
-				v.deferredLink = &first
-			}
+		l := link{step: fmt.Sprint("list/", index), producer: v.stages[index], consumer: v.stages[index+1]}
+		switch {
 		case index == 0 || index == v.chain.Length:
-			links = append(links, link{files: v.selectFiles(index, nil, nil), producer: producer, consumer: consumer})
-		case producer == nil || consumer == nil:
-		case producer.Output != consumer.Input:
+			l.files = v.selectFiles(index, nil, nil)
+		case l.producer == nil || l.consumer == nil:
+			continue
+		case l.producer.Output != l.consumer.Input:
 			return nil, fmt.Errorf("%w: positions %d and %d", ErrBrokenLink, index, index+1)
 		default:
-			links = append(links, link{files: v.selectFiles(index, producer.A, producer.B), producer: producer, consumer: consumer})
+			l.files = v.selectFiles(index, l.producer.A, l.producer.B)
 		}
+		links = append(links, l)
 	}
 	return links, nil
 }

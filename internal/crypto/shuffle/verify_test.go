@@ -16,6 +16,7 @@ import (
 	"petrel.example/petrel/internal/crypto/cryptotest"
 	"petrel.example/petrel/internal/crypto/elgamal"
 	"petrel.example/petrel/internal/crypto/group"
+	"petrel.example/petrel/internal/crypto/partition"
 	"petrel.example/petrel/internal/crypto/prooftest"
 	"petrel.example/petrel/internal/crypto/shuffle"
 )
@@ -58,12 +59,14 @@ func (c plainCascade) openStages() (stages []shuffle.Stage) {
 
 func (c plainCascade) verifyChain() error { return verifyStages(newVerifier(c.lists), c.openStages()) }
 
-func verifyAlone(verifier *shuffle.Verifier, stages []shuffle.Stage, position int) error {
+func verifyAlone(v verifier, stages []shuffle.Stage, position int) error {
 	var predecessor shuffle.Stage
 	if position > 1 {
 		predecessor = stages[position-2]
 	}
-	return verifier.VerifyStage(context.Background(), stages[position-1], predecessor.A, predecessor.B)
+	return v.runChecks(func(ctx context.Context, verifier *shuffle.Verifier, _ partition.Part) error {
+		return verifier.VerifyStage(ctx, stages[position-1], predecessor.A, predecessor.B)
+	})
 }
 
 // requireBlame checks that err names the stage at position and, unless cause is nil, that cause.
@@ -147,7 +150,7 @@ func TestStagesMayComeInAnyOrderWithAnyOneTrusted(t *testing.T) {
 	proved := c.proveStages()
 	for _, order := range [][]int{{0, 1, 2}, {0, 2, 1}, {1, 0, 2}, {1, 2, 0}, {2, 0, 1}, {2, 1, 0}} {
 		for trusted := range 4 {
-			verifier := newVerifier(c.lists)
+			verifier := newVerifier(c.lists).openWhole()
 			for _, k := range order {
 				requireNoBlame(t, verifier.Finish(t.Context()), shuffle.ErrIncomplete)
 				stage := proved[k]
@@ -184,7 +187,7 @@ func TestRepeatedAndOutOfRangePositionsAreRefused(t *testing.T) {
 		requireNoBlame(t, verifyStages(newVerifier(c.lists), []shuffle.Stage{stages[0], extra}), nil)
 	}
 	for _, length := range []int{-1, 0} {
-		requireNoBlame(t, shuffle.NewVerifier(publicKey, shuffle.Chain{Length: length}, nil, nil).Finish(t.Context()), shuffle.ErrIncomplete)
+		requireNoBlame(t, shuffle.NewVerifier(publicKey, shuffle.Chain{Length: length}, partition.NewWhole(0), nil, nil).Finish(t.Context()), shuffle.ErrIncomplete)
 	}
 }
 
@@ -233,7 +236,7 @@ func TestProofBindsEveryField(t *testing.T) {
 	}
 	// Without its neighbours, a middle stage is checked against no list, so only the hash can reject it.
 	requireRejection := func(name string, key *elgamal.PublicKey, chain shuffle.Chain, stage shuffle.Stage) {
-		err := shuffle.NewVerifier(key, chain, nil, nil).AddStage(t.Context(), stage)
+		err := shuffle.NewVerifier(key, chain, partition.NewWhole(chain.RowCount), nil, nil).AddStage(t.Context(), stage)
 		if _, ok := errors.AsType[bayergroth.EquationError](err); !ok {
 			t.Errorf("with another %s, the error is %v, expected a failed equation", name, err)
 		}
@@ -351,9 +354,14 @@ func TestLocalErrorsBlameNobody(t *testing.T) {
 	}
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
-	verifier := newVerifier(c.lists)
+	verifier := newVerifier(c.lists).openWhole()
 	requireNoBlame(t, verifier.AddStage(ctx, c.openStages()[0]), context.Canceled)
-	requireNoBlame(t, verifyStages(verifier, c.openStages()), context.Canceled)
+	for _, stage := range c.openStages() {
+		if err := verifier.AddStage(t.Context(), stage); err != nil {
+			t.Error(err)
+		}
+	}
+	requireNoBlame(t, verifier.Finish(t.Context()), context.Canceled)
 }
 
 // countingReader adds the length of each read to a total.
@@ -373,8 +381,13 @@ func TestVerifierReadsAProjectionOnce(t *testing.T) {
 	var total atomic.Int64
 	stages := c.openStages()
 	stages[0].B = elgamal.NewColumns(countingReader{bytes.NewReader(c.proved[0].ColumnB), &total}, rowCount, 1)
-	if err := verifyStages(newVerifier(c.lists), stages); err != nil || total.Load()/(32*rowCount) != 1 {
-		t.Errorf("verification returned %v after reading %d bytes of a column of %d", err, total.Load(), 32*rowCount)
+	verifier := newVerifier(c.lists)
+	for _, ranges := range verifier.partitions {
+		total.Store(0)
+		verifier.partitions = []partition.Partition{ranges}
+		if err := verifyStages(verifier, stages); err != nil || total.Load()/(32*rowCount) != 1 {
+			t.Errorf("verification returned %v after reading %d bytes of a column of %d", err, total.Load(), 32*rowCount)
+		}
 	}
 }
 

@@ -145,7 +145,7 @@ func (l *List) TakeSum(ctx context.Context) (*shuffle.InputSum, error) {
 	if err := sum.summer.AddTerms(ctx, corrections); err != nil {
 		return nil, err
 	}
-	return sum.summer.Finish(func(row int) [32]byte { return set.ids[row].Hash }), nil
+	return shuffle.NewInputSum(sum.summer.Export(), func(row int) [32]byte { return set.ids[row].Hash })
 }
 
 // listCorrections returns the terms that turn the sum of the batches summed into that of l.

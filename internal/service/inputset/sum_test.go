@@ -7,6 +7,7 @@ import (
 
 	"petrel.example/petrel/internal/crypto/cryptotest"
 	"petrel.example/petrel/internal/crypto/elgamal"
+	"petrel.example/petrel/internal/crypto/partition"
 	"petrel.example/petrel/internal/crypto/shuffle"
 	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/internal/testing/testnet"
@@ -16,18 +17,20 @@ import (
 // checkSum requires that sum verifies a shuffle of list from its column A and a hint alone.
 func checkSum(t *testing.T, key *elgamal.PublicKey, list []byte, sum *shuffle.InputSum) {
 	rowCount := len(list) / elgamal.RowSize
-	shuffler, chain := cryptotest.Must(shuffle.NewPool(key).NewShuffler(rowCount)), shuffle.Chain{RowCount: rowCount, Length: 1}
+	part := partition.NewWhole(rowCount)
+	shuffler, chain := cryptotest.Must(shuffle.NewPool(key).NewShuffler(t.Context(), part)), shuffle.Chain{RowCount: rowCount, Length: 1}
 	var output []byte
-	for column := range elgamal.ColumnCount {
-		output = append(output, cryptotest.Must(shuffler.ShuffleColumn(t.Context(), column, cryptotest.OpenColumns(list)))...)
-	}
+	requireNoError(t, shuffler.ShuffleColumns(t.Context(), cryptotest.OpenColumns(list), func(_ int, rows []byte) error {
+		output = append(output, rows...)
+		return nil
+	}))
 	hint := &shuffle.Hint{Sum: sum}
-	proof := cryptotest.Must(shuffler.Prove(t.Context(), shuffle.ProofRequest{Chain: chain, Position: 1, PublishHint: func(column []byte) error {
+	proof := cryptotest.Must(shuffler.Prove(t.Context(), part, shuffle.ProofRequest{Chain: chain, Position: 1, PublishHint: func(column []byte) error {
 		hint.Column = elgamal.NewColumns(bytes.NewReader(bytes.Clone(column)), rowCount, 1)
 		return nil
 	}}))
 	onlyColumnA := elgamal.NewColumns(bytes.NewReader(list[:rowCount*pointSize]), rowCount, elgamal.ColumnCount)
-	verifier := shuffle.NewVerifier(key, chain, onlyColumnA, cryptotest.OpenColumns(output))
+	verifier := shuffle.NewVerifier(key, chain, part, onlyColumnA, cryptotest.OpenColumns(output))
 	verifier.GetHint = func() *shuffle.Hint { return hint }
 	requireNoError(t, errors.Join(verifier.AddStage(t.Context(), shuffle.Stage{Position: 1, Proof: bytes.NewReader(proof.Data)}), verifier.Finish(t.Context())))
 }

@@ -3,7 +3,7 @@ package mixer
 import (
 	"context"
 
-	"petrel.example/petrel/internal/crypto/elgamal"
+	"petrel.example/petrel/internal/crypto/partition"
 	"petrel.example/petrel/internal/machine/cascade/job"
 	"petrel.example/petrel/internal/platform/blockpool"
 	"petrel.example/petrel/internal/platform/memorylimit"
@@ -47,7 +47,7 @@ func (m *Mixer) hasFullCache(rowCount int) bool {
 }
 
 func hasLastListCache(rowCount int) bool {
-	return rowCount <= elgamal.MaxLargeCacheRowCount && fitsMemoryLimit(rowCount, lastListRowSize)
+	return fitsMemoryLimit(rowCount, lastListRowSize)
 }
 
 // estimateRowCount returns the size to prepare for. rowCount counts a submission once for each entry that has batched it.
@@ -70,14 +70,14 @@ func (m *Mixer) startPrecompute(rowCount int) {
 	m.cancelPrecompute = cancel
 	// These calls fail only when cancelled, and the round then does what is left.
 	m.startAtLowPriority(ctx, func() {
-		m.pool.Grow(ctx, rowCount)
+		m.pool.Grow(ctx, partition.NewWhole(rowCount))
 		m.reserveFiles(ctx, rowCount)
 		switch {
 		case ctx.Err() != nil:
 		case m.hasFullCache(rowCount):
 			blockpool.Reserve(ctx, rowCount*fullCacheReserveRowSize)
 			// Spare pads serve a second attempt at once, or else the next round.
-			m.pool.Grow(ctx, 2*rowCount)
+			m.pool.Grow(ctx, partition.NewWhole(2*rowCount))
 		case hasLastListCache(rowCount):
 			blockpool.Reserve(ctx, rowCount*lastListReserveRowSize)
 		}
@@ -107,15 +107,15 @@ func (r *round) preloadFile(spec job.Preload) work {
 	if isLastList {
 		file.DisableEviction()
 	}
-	if isLastList && hasLastListCache(spec.File.RowCount) {
-		file.columns.EnableLargeCache()
+	rows := []partition.Interval{{End: spec.File.RowCount}}
+	if isLastList && hasLastListCache(spec.File.RowCount) && file.columns.EnableLargeCache(rows) {
 		context.AfterFunc(r.ctx, file.releaseColumns) // The round may have released its files already.
 	} else if !r.hasFullCache(spec.File.RowCount) {
 		return func(context.Context) (job.Done, error) { return job.Done{}, nil }
 	}
 	preload := func(ctx context.Context) {
 		if !r.isSkippedByVerifier(spec.File) {
-			file.columns.Preload(ctx)
+			file.columns.Preload(ctx, rows)
 		}
 	}
 	return func(ctx context.Context) (job.Done, error) {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 
+	"petrel.example/petrel/internal/crypto/partition"
 	"petrel.example/petrel/internal/crypto/shuffle"
 	"petrel.example/petrel/internal/machine/cascade/job"
 	"petrel.example/petrel/internal/roundrecord"
@@ -82,7 +83,7 @@ func (r *round) proveShuffle(spec job.Prove) work {
 			return done, err
 		}
 		last := spec.Stages[len(spec.Stages)-1]
-		proof, err := r.secrets.shuffler.Prove(ctx, shuffle.ProofRequest{
+		proof, err := r.secrets.shuffler.Prove(ctx, partition.NewWhole(last.RowCount), shuffle.ProofRequest{
 			Chain: last.GetChain(r.NetworkID), Position: spec.Position, Operator: spec.Proof.Operator,
 			PublishB: newPublisher(columnB), PublishHint: newPublisher(hint),
 		})

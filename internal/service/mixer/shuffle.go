@@ -1,15 +1,13 @@
 package mixer
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 
-	"golang.org/x/sync/errgroup"
-
 	"petrel.example/petrel/internal/crypto/elgamal"
+	"petrel.example/petrel/internal/crypto/partition"
 	"petrel.example/petrel/internal/crypto/shuffle"
 	"petrel.example/petrel/internal/machine/cascade/job"
 	"petrel.example/petrel/internal/peer/bulk"
@@ -40,7 +38,7 @@ func (r *round) shuffleList(spec job.Shuffle) work {
 		}
 		// Each job takes fresh secrets, so no pad or permutation serves two inputs.
 		r.discardSecrets()
-		shuffler, err := r.pool.NewShuffler(spec.Input.RowCount)
+		shuffler, err := r.pool.NewShuffler(ctx, partition.NewWhole(spec.Input.RowCount))
 		if err != nil {
 			return done, err
 		}
@@ -90,21 +88,12 @@ func (r *round) precomputeSecrets(shuffler *shuffle.Shuffler, input job.File) {
 // shuffleColumns writes each output column once it is complete. Any earlier, the
 // order of its bytes would show the permutation.
 func shuffleColumns(ctx context.Context, shuffler *shuffle.Shuffler, input *elgamal.Columns, output, columnA io.Writer) error {
-	var writes errgroup.Group
-	for index := range elgamal.ColumnCount {
-		column, err := shuffler.ShuffleColumn(ctx, index, input)
-		// The next column reuses the buffer of the previous one.
-		if err := cmp.Or(writes.Wait(), err); err != nil {
-			return err
-		}
+	return shuffler.ShuffleColumns(ctx, input, func(column int, rows []byte) error {
 		writer := output
-		if index == 0 {
+		if column == 0 {
 			writer = io.MultiWriter(output, columnA)
 		}
-		writes.Go(func() error {
-			_, err := writer.Write(column)
-			return err
-		})
-	}
-	return writes.Wait()
+		_, err := writer.Write(rows)
+		return err
+	})
 }

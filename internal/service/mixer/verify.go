@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"petrel.example/petrel/internal/crypto/partition"
 	"petrel.example/petrel/internal/crypto/shuffle"
 	"petrel.example/petrel/internal/machine/cascade/gate"
 	"petrel.example/petrel/internal/machine/cascade/job"
@@ -51,7 +52,8 @@ func (r *round) verifyChain(spec job.VerifyChain) work {
 			return job.Done{}, err
 		}
 		verdict := gate.Verdict{Chain: spec.Last.ID(), FirstList: firstList, LastList: lastList, Proofs: make([]roundrecord.ShuffleProof, spec.Last.Position)}
-		verifier := shuffle.NewVerifier(r.Committee.GetPublicKey(), spec.Last.GetChain(r.NetworkID), first.columns, last.columns)
+		verifier := shuffle.NewVerifier(r.Committee.GetPublicKey(), spec.Last.GetChain(r.NetworkID),
+			partition.NewWhole(spec.Last.RowCount), first.columns, last.columns)
 		if r.wasHintMissing.Store(hint == nil); hint != nil {
 			verifier.GetHint = func() *shuffle.Hint { return r.findHint(first, hint) }
 		}

@@ -6,6 +6,7 @@ import (
 	"petrel.example/petrel/internal/crypto/contenthash"
 	"petrel.example/petrel/internal/crypto/cryptotest"
 	"petrel.example/petrel/internal/crypto/elgamal"
+	"petrel.example/petrel/internal/crypto/partition"
 	"petrel.example/petrel/internal/crypto/shuffle"
 	"petrel.example/petrel/internal/machine"
 	"petrel.example/petrel/internal/machine/agreement"
@@ -98,7 +99,8 @@ func (c *cluster) checkChain(sharer int, last roundrecord.Stage, stages map[prot
 	openColumn := func(hash protocol.Hash) *elgamal.Columns {
 		return elgamal.NewColumns(bytes.NewReader(contents[hash]), last.RowCount, 1)
 	}
-	verifier := shuffle.NewVerifier(c.network.Committee.GetPublicKey(), last.GetChain(c.network.ID), cryptotest.OpenColumns(inputList), cryptotest.OpenColumns(contents[last.OutputList]))
+	verifier := shuffle.NewVerifier(c.network.Committee.GetPublicKey(), last.GetChain(c.network.ID), partition.NewWhole(last.RowCount),
+		cryptotest.OpenColumns(inputList), cryptotest.OpenColumns(contents[last.OutputList]))
 	var shufflers machine.OperatorSet
 	var firstList protocol.Hash
 	for stage, ok := last, true; ok; stage, ok = stages[stage.Parent] {

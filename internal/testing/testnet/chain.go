@@ -8,6 +8,7 @@ import (
 	"petrel.example/petrel/internal/crypto/contenthash"
 	"petrel.example/petrel/internal/crypto/cryptotest"
 	"petrel.example/petrel/internal/crypto/elgamal"
+	"petrel.example/petrel/internal/crypto/partition"
 	"petrel.example/petrel/internal/crypto/shuffle"
 	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/protocol"
@@ -28,18 +29,22 @@ type Shuffle struct {
 
 // ShuffleList returns an honest shuffle of the column-major list input.
 func (n *Network) ShuffleList(input []byte) Shuffle {
-	ctx, columns, rowCount := context.Background(), cryptotest.OpenColumns(input), len(input)/elgamal.RowSize
-	shuffler := cryptotest.Must(shuffle.NewPool(n.Committee.GetPublicKey()).NewShuffler(rowCount))
+	ctx, columns, part := context.Background(), cryptotest.OpenColumns(input), partition.NewWhole(len(input)/elgamal.RowSize)
+	shuffler := cryptotest.Must(shuffle.NewPool(n.Committee.GetPublicKey()).NewShuffler(ctx, part))
 	list := make([]byte, 0, len(input))
-	for column := range elgamal.ColumnCount {
-		list = append(list, cryptotest.Must(shuffler.ShuffleColumn(ctx, column, columns))...)
+	err := shuffler.ShuffleColumns(ctx, columns, func(_ int, rows []byte) error {
+		list = append(list, rows...)
+		return nil
+	})
+	if err != nil {
+		panic(err)
 	}
 	return Shuffle{list, func(chain shuffle.Chain, position, operator int) (result StageProof) {
 		publishB := func(column []byte) error {
 			result.A, result.B = bytes.Clone(list[:len(column)]), bytes.Clone(column)
 			return nil
 		}
-		proof := cryptotest.Must(shuffler.Prove(ctx, shuffle.ProofRequest{Chain: chain, Position: position, Operator: operator, PublishB: publishB}))
+		proof := cryptotest.Must(shuffler.Prove(ctx, part, shuffle.ProofRequest{Chain: chain, Position: position, Operator: operator, PublishB: publishB}))
 		result.Input, result.Proof = roundrecord.Projection{A: proof.Input.A, B: proof.Input.B}, proof.Data
 		return result
 	}}

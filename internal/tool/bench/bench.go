@@ -18,6 +18,7 @@ import (
 	"petrel.example/petrel/internal/crypto/decrypt"
 	"petrel.example/petrel/internal/crypto/elgamal"
 	"petrel.example/petrel/internal/crypto/group"
+	"petrel.example/petrel/internal/crypto/partition"
 	"petrel.example/petrel/internal/crypto/shuffle"
 )
 
@@ -125,27 +126,29 @@ func (r *round) hashChain() shuffle.Chain {
 
 // shuffleInput includes the generators, all precomputation, both list hashes, the projection and the proof.
 func (r *round) shuffleInput(ctx context.Context) error {
-	shuffler, err := shuffle.NewPool(r.keys.Committee.GetPublicKey()).NewShuffler(len(r.payloads))
+	part := partition.NewWhole(len(r.payloads))
+	shuffler, err := shuffle.NewPool(r.keys.Committee.GetPublicKey()).NewShuffler(ctx, part)
 	if err != nil {
 		return err
 	}
 	defer shuffler.Discard()
 	r.output = make([]byte, 0, len(r.input))
-	for column := range elgamal.ColumnCount {
-		encodings, err := shuffler.ShuffleColumn(ctx, column, cryptotest.OpenColumns(r.input))
-		if err != nil {
-			return err
-		}
-		r.output = append(r.output, encodings...)
+	err = shuffler.ShuffleColumns(ctx, cryptotest.OpenColumns(r.input), func(_ int, rows []byte) error {
+		r.output = append(r.output, rows...)
+		return nil
+	})
+	if err != nil {
+		return err
 	}
-	r.proof, err = shuffler.Prove(ctx, shuffle.ProofRequest{Chain: r.hashChain(), Position: 1, Operator: 1})
+	r.proof, err = shuffler.Prove(ctx, part, shuffle.ProofRequest{Chain: r.hashChain(), Position: 1, Operator: 1})
 	return err
 }
 
 // verifyShuffle includes hashing, decoding and summing both lists, which a chain of any
 // length needs once. It uses the cached generators, as an operator does.
 func (r *round) verifyShuffle(ctx context.Context) error {
-	verifier := shuffle.NewVerifier(r.keys.Committee.GetPublicKey(), r.hashChain(), cryptotest.OpenColumns(r.input), r.openOutput())
+	verifier := shuffle.NewVerifier(r.keys.Committee.GetPublicKey(), r.hashChain(), partition.NewWhole(len(r.payloads)),
+		cryptotest.OpenColumns(r.input), r.openOutput())
 	return cmp.Or(verifier.AddStage(ctx, shuffle.Stage{Position: 1, Operator: 1, Proof: bytes.NewReader(r.proof.Data)}), verifier.Finish(ctx))
 }
 
