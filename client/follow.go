@@ -37,19 +37,32 @@ func (c *Client) FollowVerifiedRounds(
 	ctx context.Context, first uint64, handleRound func(source *Client, round *wire.Round,
 		getOutputs func() ([]Output, error)) error,
 ) error {
-	prefetch := new(outputPrefetch)
-	defer prefetch.discardOutputs()
-	return c.followRounds(ctx, first, prefetch, func(source *Client, round *wire.Round) error {
-		defer prefetch.discardOutputs()
-		return handleRound(source, round, func() ([]Output, error) {
-			return prefetch.takeOutputs(ctx, source, round.Header)
-		})
+	return FollowPreparedRounds(ctx, c, first,
+		func(ctx context.Context, source *Client, header protocol.Header) ([]Output, error) {
+			return source.GetVerifiedOutputs(ctx, header)
+		}, handleRound)
+}
+
+// FollowPreparedRounds is c.FollowVerifiedRounds with prepare in place of GetVerifiedOutputs.
+// prepare runs only between two calls of handleRound, and in one until getResult has returned.
+func FollowPreparedRounds[T any](
+	ctx context.Context, c *Client, first uint64, prepare PrepareFunc[T],
+	handleRound func(source *Client, round *wire.Round, getResult func() (T, error)) error,
+) error {
+	prefetch := &roundPrefetch[T]{prepare: prepare}
+	defer prefetch.discardResult()
+	return c.followRounds(ctx, first, prefetch.startCall, func(source *Client, round *wire.Round) error {
+		defer prefetch.discardResult()
+		return handleRound(source, round, func() (T, error) { return prefetch.takeResult(ctx, source, round.Header) })
 	})
 }
 
+// prefetchFunc starts the work on a round whose header has not yet been compared across operators.
+type prefetchFunc func(ctx context.Context, source *Client, header protocol.Header)
+
 // followRounds starts prefetch, unless it is nil, for each round.
 func (c *Client) followRounds(
-	ctx context.Context, first uint64, prefetch *outputPrefetch, handleRound func(*Client, *wire.Round) error,
+	ctx context.Context, first uint64, prefetch prefetchFunc, handleRound func(*Client, *wire.Round) error,
 ) error {
 	// The network may have ended before first, which would then never be published.
 	if err := c.RetryDuringOutage(ctx, func() error { return c.RefreshConfiguration(ctx) }); err != nil {
@@ -91,14 +104,14 @@ func (c *Client) followRounds(
 }
 
 // receiveRound waits for a round, compares it across operators and adopts its amendments.
-func (c *Client) receiveRound(ctx context.Context, number uint64, prefetch *outputPrefetch) (*wire.Round, error) {
+func (c *Client) receiveRound(ctx context.Context, number uint64, prefetch prefetchFunc) (*wire.Round, error) {
 	round, err := c.WaitForRound(ctx, number)
 	if err != nil {
 		return nil, err
 	}
 	// An amendment that is not adopted yet can change the operators' addresses.
 	if prefetch != nil && c.Configuration().Hash(number) == round.Configuration {
-		prefetch.startDownload(ctx, c, round.Header)
+		prefetch(ctx, c, round.Header)
 	}
 	compared, _, err := c.CompareRound(ctx, number)
 	if err != nil {

@@ -7,37 +7,42 @@ import (
 	"petrel.example/petrel/protocol"
 )
 
-// outputPrefetch runs at most one GetVerifiedOutputs ahead of its caller. The zero value is idle.
-type outputPrefetch struct {
+// PrepareFunc does the slow part of a follower's work on a round. Another header can replace
+// header before the round is handled, so the call must have no effect that depends on the round's finality.
+type PrepareFunc[T any] func(ctx context.Context, source *Client, header protocol.Header) (T, error)
+
+// roundPrefetch runs at most one call of prepare ahead of its caller.
+type roundPrefetch[T any] struct {
+	prepare PrepareFunc[T]
 	header  protocol.Header
 	cancel  context.CancelFunc // Nil while idle.
 	running sync.WaitGroup
-	outputs []Output
+	result  T
 	err     error
 }
 
-func (p *outputPrefetch) startDownload(ctx context.Context, source *Client, header protocol.Header) {
-	p.discardOutputs()
+func (p *roundPrefetch[T]) startCall(ctx context.Context, source *Client, header protocol.Header) {
+	p.discardResult()
 	ctx, p.cancel = context.WithCancel(ctx)
 	p.header = header
-	p.running.Go(func() { p.outputs, p.err = source.GetVerifiedOutputs(ctx, header) })
+	p.running.Go(func() { p.result, p.err = p.prepare(ctx, source, header) })
 }
 
-// takeOutputs returns the result of the running download if that is for header, and otherwise of a new one.
-func (p *outputPrefetch) takeOutputs(ctx context.Context, source *Client, header protocol.Header) ([]Output, error) {
+// takeResult returns the result of the running call if that is for header, and otherwise of a new one.
+func (p *roundPrefetch[T]) takeResult(ctx context.Context, source *Client, header protocol.Header) (T, error) {
 	if p.cancel == nil || p.header != header {
-		p.startDownload(ctx, source, header)
+		p.startCall(ctx, source, header)
 	}
-	defer p.discardOutputs()
+	defer p.discardResult()
 	p.running.Wait()
-	return p.outputs, p.err
+	return p.result, p.err
 }
 
-// discardOutputs ends the download, if any, and waits for it.
-func (p *outputPrefetch) discardOutputs() {
+// discardResult ends the call, if any, and waits for it.
+func (p *roundPrefetch[T]) discardResult() {
 	if p.cancel != nil {
 		p.cancel()
 	}
 	p.running.Wait()
-	p.cancel, p.outputs = nil, nil
+	p.cancel, p.result = nil, *new(T)
 }

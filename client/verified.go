@@ -30,7 +30,7 @@ var ErrUntrustedIssuer = errors.New("untrusted issuer")
 func (c *Client) GetVerifiedOutputs(ctx context.Context, header protocol.Header) ([]Output, error) {
 	if header.InputCount == 0 {
 		return nil, nil
-	} else if c.options.SignaturesOnly && len(c.options.TrustedIssuers) == 0 {
+	} else if c.checksOnlySignatures() {
 		payloads, err := c.GetOutputs(ctx, header)
 		return NewOutputs(header, payloads), err
 	}
@@ -41,6 +41,11 @@ func (c *Client) GetVerifiedOutputs(ctx context.Context, header protocol.Header)
 		return nil, err
 	}
 	return NewOutputs(header, apiclient.SplitPayloads(verified.Records)), nil
+}
+
+// checksOnlySignatures is false with Options.TrustedIssuers, because only the transcript proves the issuers.
+func (c *Client) checksOnlySignatures() bool {
+	return c.options.SignaturesOnly && len(c.options.TrustedIssuers) == 0
 }
 
 // checkTrustedIssuers applies Options.TrustedIssuers to both labels that round can publish.

@@ -40,6 +40,7 @@ Lists travel as one JSON parameter, so that a statement's text does not depend o
 |---|---|---|
 | `LISTED` | `= ANY(ARRAY(SELECT json_array_elements_text($1::text::json)))` | `IN (SELECT value FROM json_each($1))` |
 | `ROWS`, with the columns `value->>0`, `value->>1` and so on | `jsonb_array_elements($1::text::jsonb)` | `json_each($1)` |
+| An account or a withdrawal key, which is hexadecimal in the list so that JSON cannot change it | `convert_from(decode(value->>2, 'hex'), 'UTF8')` | `CAST(unhex(value->>2) AS TEXT)` |
 | `SKIP` | `FOR UPDATE SKIP LOCKED` | Empty |
 
 `UNDECIDED` below is `status <> 'published' AND status <> 'expired'`. With `status = 'pending'`, a planner with stale statistics scans the whole index of pending charges for each range.
@@ -77,13 +78,13 @@ one that closes a network, the first after `After`, and the first after a round 
 A range: `DELETE FROM petrel_outbox_ranges WHERE (round, header_hash, first_index) = (SELECT round, header_hash, first_index FROM petrel_outbox_ranges WHERE is_committed = 1 ORDER BY 1, 2, 3 LIMIT 1 SKIP) RETURNING …`, then the wallet's function, then the commit.
 Single payments: the same with up to 1,000 rows of `petrel_outbox` that have `due_at <= now`, ordered by `attempt_count, due_at`.
 
-A fault of the database, a timeout or a failed connection changes nothing, and is tried again. Any other failure, of the function or of the commit, is a refusal:
+A fault that the database reports, such as a deadlock or a full disk, changes nothing and is tried again. Any other failure, of the function or of the commit, is a refusal. That includes a timeout, which one recipient can cause:
 
 | Refused | Next step, in a new transaction |
 |---|---|
 | A range | Delete it by its key, if it is still there and committed, and insert its outputs into `petrel_outbox`, due at once. |
 | Several single payments | Take each half by its IDs. |
-| One payment | Add 1 to `attempt_count`, store the error, and set `due_at` to 2^attempt_count seconds from now, but at most an hour. |
+| One payment | Add 1 to `attempt_count`, store the error, and set `due_at` to 2^attempt_count seconds from now, but at most ten minutes. |
 
 Nothing is ever dropped, so the store need not tell a bad payload from an outage. That was the obstacle in [the bug](bugs/bad-payload-stops-payouts.md).
 
@@ -92,7 +93,7 @@ Nothing is ever dropped, so the store need not tell a bad payload from an outage
 A callback for each charge costs a round trip for each charge, and a savepoint two more. So the grouped call has one debit function for the whole group, which returns a refusal for each charge that it did not debit.
 A group has at most 1,000 charges, and at most one for each account and each submission, also across the process's open groups (four in PostgreSQL, one in SQLite). So the plain bulk `UPDATE … WHERE account = ANY(…)` is a correct debit.
 
-1. Take the shared lock. Insert the charges in the order of their IDs, `ON CONFLICT DO NOTHING RETURNING submission_id`. Read the rows of the others, and make the write that waits for a standby.
+1. Take the shared lock. Insert the charges in the order of their IDs, `ON CONFLICT DO NOTHING RETURNING account`. Read the rows of the others, and make the write that waits for a standby.
 2. Read the checkpoint, after the insertion as before.
 3. Upsert the withdrawal keys in the order of their accounts, `RETURNING account, submission_id`. Read the status of the other holders, and take over the keys of expired or missing ones.
 4. Call the debit function with the new, accepted charges.
@@ -119,5 +120,5 @@ A call that finds no row for a closed label reads `petrel_purged_labels` last, a
 | `outbox.RunPayments(ctx, pay, onError)`, `outbox.PayDue(ctx, pay)` | Call `pay(ctx, tx, Payments{Outputs, Refunds})` for each batch: for ever, or until nothing is due |
 | `store.NewCharger(debit)`, `charger.AddCharge(ctx, charge)` | `debit(ctx, tx, charges)` returns a map from account to refusal |
 | `store.PurgeCharges(ctx, retention)` | |
-| `payout.NewMetrics()`, in `Options.Metrics` | `petrel_payout_rounds_behind` (rounds past their cutoff and not consumed), `petrel_payout_cutoff_to_settlement_seconds` (of the last round) |
+| A `payout.Metrics` in `Options.Metrics` | `petrel_payout_rounds_behind` (rounds past their cutoff and not consumed), `petrel_payout_cutoff_to_settlement_seconds` (of the last round) |
 | The store as a Prometheus collector | `petrel_payout_charge_duration_seconds` (a histogram); from an outbox also `petrel_payout_outbox_payments`, `petrel_payout_outbox_refused_payments` and `petrel_payout_outbox_oldest_seconds` (of those not refused) |

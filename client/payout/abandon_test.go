@@ -77,7 +77,7 @@ func TestAbandonNetworkReadsAnUnrecordedRound(t *testing.T) {
 		}
 	}
 	testsByName["NoSource"] = testUnrecordedRoundNeedsNoSource
-	runOnEachDatabase(t, testsByName)
+	runInEachMode(t, testsByName)
 }
 
 func testUnrecordedRoundNeedsNoSource(t *testing.T, l *testLedger) {

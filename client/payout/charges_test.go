@@ -14,7 +14,7 @@ import (
 
 func TestRefusedCharges(t *testing.T) {
 	t.Parallel()
-	runOnEachDatabase(t, map[string]func(*testing.T, *testLedger){
+	runInEachMode(t, map[string]func(*testing.T, *testLedger){
 		"RepeatedWithdrawal":  testRepeatedWithdrawal,
 		"UnnamedSuccessor":    testUnnamedSuccessor,
 		"NamedSuccessor":      testNamedSuccessor,

@@ -14,13 +14,15 @@ import (
 // ErrAbandoned means that Abandon has given up the network that Run was to follow.
 var ErrAbandoned = errors.New("the network is abandoned")
 
-const checkpointVersion = 1
+// A checkpoint gets stagedCheckpointVersion with its first staged round, and keeps it. Workers of release 0.4.0
+// refuse that version. They would refund the paid charges that StagingStore.RecordInputs has not reached.
+const firstCheckpointVersion, stagedCheckpointVersion = 1, 2
 
 // Checkpoint says which rounds a store has consumed. Store it as JSON, which has the
 // same form in the TypeScript package.
 type Checkpoint struct {
 	Version int `json:"version"`
-	// Sequence counts the commits, except those that only change StartedAfter.
+	// Sequence counts the commits, except those that only change StartedAfter, or only refund after a staged round.
 	Sequence uint64 `json:"sequence"`
 	// NetworkID is the network of the next round. It is zero if no network is chosen yet.
 	NetworkID protocol.Hash `json:"network_id,omitzero"`
@@ -146,8 +148,8 @@ func (c Checkpoint) getLastConsumedRound(networkID protocol.Hash) uint64 {
 }
 
 func (c Checkpoint) checkVersion() error {
-	if c.Version > checkpointVersion {
-		return fmt.Errorf("%w: the checkpoint has version %d, expected at most %d", protocol.ErrUnsupportedVersion, c.Version, checkpointVersion)
+	if c.Version > stagedCheckpointVersion {
+		return fmt.Errorf("%w: the checkpoint has version %d, expected at most %d", protocol.ErrUnsupportedVersion, c.Version, stagedCheckpointVersion)
 	}
 	return nil
 }
@@ -156,7 +158,8 @@ func (c Checkpoint) checkVersion() error {
 func (c Checkpoint) createNext() Checkpoint {
 	closed := map[protocol.Hash]Closure{}
 	maps.Copy(closed, c.Closed)
-	return Checkpoint{checkpointVersion, c.Sequence + 1, c.NetworkID, c.Header, closed, c.StartedAfter, c.Exceptions, c.NoHandover, c.Recorded}
+	c.Version, c.Sequence, c.Closed = max(c.Version, firstCheckpointVersion), c.Sequence+1, closed
+	return c
 }
 
 func (c *Checkpoint) closeNetwork(networkID protocol.Hash, closure Closure) {

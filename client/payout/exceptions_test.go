@@ -21,7 +21,7 @@ import (
 
 func TestRoundExceptions(t *testing.T) {
 	t.Parallel()
-	runOnEachDatabase(t, map[string]func(*testing.T, *testLedger){
+	runInEachMode(t, map[string]func(*testing.T, *testLedger){
 		"UnchargedRounds":     testUnchargedRounds,
 		"PrunedRounds":        testPrunedRounds,
 		"UnchargedOutcome":    testUnchargedInputIsPublished,

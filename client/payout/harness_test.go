@@ -5,6 +5,7 @@ import (
 	"database/sql"
 	"errors"
 	"fmt"
+	"maps"
 	"path/filepath"
 	"testing"
 
@@ -27,6 +28,21 @@ type testLedger struct {
 	dialect    sqlstore.Dialect
 	cluster    *apitest.Cluster
 	dataSource string
+	// outbox, if it is set, replaces the ledger itself as the store of catchUp. Every other call
+	// still uses the callback, so the tests also cover a database that both kinds of worker share.
+	outbox *sqlstore.Outbox
+}
+
+// runInEachMode is runOnEachDatabase, but runs each test a second time with an outbox.
+func runInEachMode(t *testing.T, testsByName map[string]func(*testing.T, *testLedger)) {
+	allTests := maps.Clone(testsByName)
+	for name, runTest := range testsByName {
+		allTests[name+"WithOutbox"] = func(t *testing.T, l *testLedger) {
+			l.outbox = l.openOutbox()
+			runTest(t, l)
+		}
+	}
+	runOnEachDatabase(t, allTests)
 }
 
 // runOnEachDatabase runs each test with an empty database of each dialect.
@@ -78,6 +94,14 @@ func recordSettlement(_ context.Context, tx *sql.Tx, settlement *payout.Settleme
 	return err
 }
 
+func recordPayments(ctx context.Context, tx *sql.Tx, payments sqlstore.Payments) error {
+	return recordSettlement(ctx, tx, &payout.Settlement{Outputs: payments.Outputs, Expired: payments.Refunds})
+}
+
+func (l *testLedger) openOutbox() *sqlstore.Outbox {
+	return cryptotest.Must(sqlstore.OpenOutbox(l.t.Context(), l.db, l.dialect))
+}
+
 // openStore returns a store that shares only the database with the others, like that of another process.
 func (l *testLedger) openStore(apply sqlstore.ApplyFunc) *sqlstore.Store {
 	return cryptotest.Must(sqlstore.Open(l.t.Context(), l.db, l.dialect, apply))
@@ -104,7 +128,11 @@ func (l *testLedger) chargeSubmissions(cluster *apitest.Cluster, label uint64, c
 // catchUp consumes the published rounds with the network file of l.cluster.
 func (l *testLedger) catchUp(store payout.Store, options payout.Options) error {
 	options.StopAtLatest = true
-	return payout.Run(l.t.Context(), l.cluster.Network.Network, store, options)
+	if store != payout.Store(l) || l.outbox == nil {
+		return payout.Run(l.t.Context(), l.cluster.Network.Network, store, options)
+	}
+	err := payout.Run(l.t.Context(), l.cluster.Network.Network, l.outbox, options)
+	return errors.Join(err, l.outbox.PayDue(l.t.Context(), recordPayments))
 }
 
 // expectEntries also requires that no entry is repeated.

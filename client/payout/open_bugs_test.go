@@ -21,7 +21,6 @@ func TestOpenBugs(t *testing.T) {
 		"RestoredStore":           testRestoredStoreRefundsOnce,
 		"AbandonedHealthyNetwork": testAbandonedChargeIsPaidByNoStore,
 		"AbandonedLateCharge":     testAbandonmentRefundsNoUnrecordedInput,
-		"RefusedPayload":          testRefusedPayloadStopsNoOtherPayment,
 	})
 }
 
@@ -67,22 +66,6 @@ func testAbandonedChargeIsPaidByNoStore(t *testing.T, l *testLedger) {
 	}))
 	expectError(t, l.catchUp(second, payout.Options{AllowUnchargedInputs: true}), nil)
 	knownbug.ExpectFailure(t, "abandon-healthy-network", violation)
-}
-
-func testRefusedPayloadStopsNoOtherPayment(t *testing.T, l *testLedger) {
-	errMalformedPayload := errors.New("malformed payload")
-	l.cluster.AddSubmissions(l.chargeSubmissions(l.cluster, 1, 2))
-	l.cluster.PublishRound()
-	err := l.catchUp(l.openStore(func(ctx context.Context, tx *sql.Tx, settlement *payout.Settlement) error {
-		if len(settlement.Outputs) > 0 && settlement.Outputs[0].Index == 0 {
-			return errMalformedPayload
-		}
-		return recordSettlement(ctx, tx, settlement)
-	}), payout.Options{})
-	if err != nil {
-		expectError(t, err, errMalformedPayload)
-	}
-	knownbug.ExpectFailure(t, "bad-payload-stops-payouts", err)
 }
 
 // The back end charges for a submission that the last round of release 0.3.0 has paid, and the network then dies.

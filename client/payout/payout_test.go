@@ -26,7 +26,7 @@ import (
 var errConnectionLost = errors.New("connection lost")
 
 func TestPayoutLoop(t *testing.T) {
-	runOnEachDatabase(t, map[string]func(*testing.T, *testLedger){
+	runInEachMode(t, map[string]func(*testing.T, *testLedger){
 		"ChargeLifecycle":         testChargeLifecycle,
 		"FailedCommits":           testFailedCommits,
 		"ConcurrentWorkers":       testConcurrentWorkers,
@@ -90,7 +90,7 @@ func testChargeLifecycle(t *testing.T, l *testLedger) {
 	l.expectOutcome(late, sqlstore.Outcome{Status: wire.StatusPublished, Round: 2})
 	l.expectEntries(5, 3, 2)
 
-	cryptotest.Must(l.db.Exec(`UPDATE petrel_checkpoint SET checkpoint = '{"version": 2}'`))
+	cryptotest.Must(l.db.Exec(`UPDATE petrel_checkpoint SET checkpoint = '{"version": 3}'`))
 	expectError(t, l.catchUp(l, payout.Options{}), protocol.ErrUnsupportedVersion)
 }
 

@@ -11,6 +11,7 @@ import (
 	"sync"
 
 	"petrel.example/petrel/internal/platform/durable"
+	"petrel.example/petrel/protocol"
 )
 
 // ErrRolledBack means that a store lacks a settlement that it has committed, as after a restore or a failover to an asynchronous replica.
@@ -20,8 +21,33 @@ var ErrRolledBack = errors.New("the store has lost committed settlements")
 //
 // It keeps the latest checkpoint that it has seen in the file at path, which must not be restored together with the
 // database. Processes can share the file. With an empty path it keeps it in memory, as Run and package sqlstore always do.
+// The result is a StagingStore if store is one.
 func GuardAgainstRollback(store Store, path string) Store {
-	return &rollbackGuard{store: store, path: path}
+	guard := &rollbackGuard{store: store, path: path}
+	if stagingStore, canStage := store.(StagingStore); canStage {
+		return stagingGuard{guard, stagingStore}
+	}
+	return guard
+}
+
+// stagingGuard is the rollbackGuard of a StagingStore.
+type stagingGuard struct {
+	*rollbackGuard
+	stagingStore StagingStore
+}
+
+func (g stagingGuard) StageRange(ctx context.Context, staged Range) ([]protocol.SubmissionID, error) {
+	return g.stagingStore.StageRange(ctx, staged)
+}
+
+func (g stagingGuard) RecordInputs(ctx context.Context) error {
+	return g.stagingStore.RecordInputs(ctx)
+}
+
+func (g stagingGuard) CommitBounded(ctx context.Context, maxChargeCount int, settle SettleFunc) error {
+	return g.guardCommit(ctx, settle, func(ctx context.Context, settle SettleFunc) error {
+		return g.stagingStore.CommitBounded(ctx, maxChargeCount, settle)
+	})
 }
 
 // rollbackGuard reads its checkpoint before the store's and writes it after, so it is never ahead of an intact store.
@@ -47,12 +73,16 @@ func (g *rollbackGuard) LoadCheckpoint(ctx context.Context) (Checkpoint, error) 
 }
 
 func (g *rollbackGuard) Commit(ctx context.Context, settle SettleFunc) error {
+	return g.guardCommit(ctx, settle, g.store.Commit)
+}
+
+func (g *rollbackGuard) guardCommit(ctx context.Context, settle SettleFunc, commit commitFunc) error {
 	seen, err := g.loadLatest()
 	if err != nil {
 		return err
 	}
 	var settlement *Settlement
-	err = g.store.Commit(ctx, func(stored Checkpoint, pending []Charge) (_ *Settlement, err error) {
+	err = commit(ctx, func(stored Checkpoint, pending []Charge) (_ *Settlement, err error) {
 		if err := g.checkContinuity(seen, stored); err != nil {
 			return nil, err
 		}

@@ -13,16 +13,23 @@ import (
 	"petrel.example/petrel/protocol"
 )
 
-// outputSource returns the verified outputs of one round.
-type outputSource = func() ([]client.Output, error)
+// preparedRound is the result of a round's verification.
+type preparedRound struct {
+	outputs      []client.Output         // Of a round that is not staged.
+	unchargedIDs []protocol.SubmissionID // Of a staged round: the inputs that had no pending charge.
+}
+
+// roundSource verifies one round. Each call is a new attempt.
+type roundSource = func() (preparedRound, error)
 
 // roundContent is what a worker has downloaded of one round.
 type roundContent struct {
+	preparedRound
 	header    protocol.SignedHeader
-	inputIDs  []protocol.SubmissionID
-	outputs   []client.Output
-	backfill  []Publication // The result of backfillRounds.
-	prunedErr error         // If it is not nil, only the header's signatures vouch for outputs.
+	isStaged  bool
+	inputIDs  []protocol.SubmissionID // Of a round that is not staged.
+	backfill  []Publication           // The result of backfillRounds.
+	prunedErr error                   // If it is not nil, only the header's signatures vouch for outputs.
 }
 
 // isListed reports whether rounds, which is a list in Options, names the round of header.
@@ -30,12 +37,18 @@ func (w *worker) isListed(rounds []uint64, header protocol.SignedHeader) bool {
 	return header.NetworkID == w.root.Network().ID && slices.Contains(rounds, header.Round)
 }
 
-func (w *worker) fetchRound(ctx context.Context, source *client.Client, header protocol.SignedHeader, getOutputs outputSource) (roundContent, error) {
-	round := roundContent{header: header}
-	if header.InputCount == 0 {
-		return round, nil
+// fetchRound stages no round that closes its network, because that settlement must see every pending charge.
+func (w *worker) fetchRound(ctx context.Context, source *client.Client, header protocol.SignedHeader, closesNetwork bool,
+	prepare roundSource) (round roundContent, err error) {
+	round = roundContent{header: header, isStaged: w.canStage()}
+	err = round.fetchLists(ctx, source, prepare)
+	if err == nil && round.isStaged && closesNetwork {
+		round.isStaged = false
+		err = round.fetchLists(ctx, source, func() (prepared preparedRound, err error) {
+			prepared.outputs, err = source.GetVerifiedOutputs(ctx, header.Header)
+			return prepared, err
+		})
 	}
-	err := round.fetchLists(ctx, source, getOutputs)
 	if ctx.Err() != nil || client.GetProblemCode(err) != wire.CodePruned {
 		return round, err
 	}
@@ -45,21 +58,24 @@ func (w *worker) fetchRound(ctx context.Context, source *client.Client, header p
 	} else if err := source.CheckTrustedIssuers(header.Round); err != nil {
 		return round, err
 	}
-	err = round.fetchLists(ctx, source, func() ([]client.Output, error) {
+	round.isStaged = false
+	err = round.fetchLists(ctx, source, func() (preparedRound, error) {
 		payloads, err := source.GetOutputs(ctx, header.Header)
-		return client.NewOutputs(header.Header, payloads), err
+		return preparedRound{outputs: client.NewOutputs(header.Header, payloads)}, err
 	})
 	return round, err
 }
 
-func (r *roundContent) fetchLists(ctx context.Context, source *client.Client, getOutputs outputSource) error {
+func (r *roundContent) fetchLists(ctx context.Context, source *client.Client, prepare roundSource) error {
 	return source.RetryDuringOutage(ctx, func() (err error) {
 		var inputs errgroup.Group
-		inputs.Go(func() (err error) {
-			r.inputIDs, err = source.GetInputIDs(ctx, r.header.Header)
-			return err
-		})
-		r.outputs, err = getOutputs()
+		if !r.isStaged && r.header.InputCount > 0 {
+			inputs.Go(func() (err error) {
+				r.inputIDs, err = source.GetInputIDs(ctx, r.header.Header)
+				return err
+			})
+		}
+		r.preparedRound, err = prepare()
 		return cmp.Or(err, inputs.Wait())
 	})
 }
@@ -69,9 +85,15 @@ func (w *worker) settleRound(round roundContent, next Checkpoint, pending []Char
 	header := round.header
 	settlement := &Settlement{Header: &header, Outputs: round.outputs, ClosesNetwork: next.isClosed(header.NetworkID), Checkpoint: next}
 	settlement.OtherPublications = slices.Clone(round.backfill)
-	unchargedIDs := settlement.classifyCharges(pending, round.inputIDs)
-	if len(unchargedIDs) > 0 && len(settlement.Published) == 0 && w.isListed(w.options.SkipRounds, header) {
-		settlement.Outputs, settlement.SkippedInputs = nil, unchargedIDs
+	unchargedIDs := round.unchargedIDs
+	if round.isStaged {
+		settlement.IsStaged, settlement.Checkpoint.Version = true, stagedCheckpointVersion
+	} else {
+		unchargedIDs = settlement.classifyCharges(pending, round.inputIDs)
+	}
+	hasNoCharge := len(unchargedIDs) == header.InputCount
+	if len(unchargedIDs) > 0 && hasNoCharge && w.isListed(w.options.SkipRounds, header) {
+		settlement.IsStaged, settlement.Outputs, settlement.SkippedInputs = false, nil, unchargedIDs
 		settlement.Checkpoint.addException(header.Header, ExceptionSkipped)
 		return settlement, nil
 	}
@@ -85,7 +107,7 @@ func (w *worker) settleRound(round roundContent, next Checkpoint, pending []Char
 	if len(unchargedIDs) > 0 && !w.options.AllowUnchargedInputs {
 		if !w.isListed(w.options.PayUnchargedRounds, header) {
 			advice := "to pay the whole round anyway, list it in Options.PayUnchargedRounds"
-			if len(settlement.Published) == 0 {
+			if hasNoCharge {
 				advice = "to pay none of them, as for a trial, list the round in Options.SkipRounds; " + advice
 			}
 			return nil, fmt.Errorf("%w: %d of the %d inputs of round %d have no charge in this store; %s", ErrUnchargedInput, len(unchargedIDs), header.InputCount, header.Round, advice)

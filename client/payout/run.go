@@ -5,11 +5,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
+	"runtime"
+	"sync"
 	"time"
 
 	"petrel.example/petrel/client"
 	"petrel.example/petrel/client/wire"
 	"petrel.example/petrel/protocol"
+	"petrel.example/petrel/verify"
 )
 
 // ErrUnchargedInput means that a round has an input for which the store holds no pending charge.
@@ -50,12 +54,17 @@ type Options struct {
 	// PayPrunedRounds lists rounds that are paid without their proofs if their transcripts are
 	// pruned. A quorum of stolen identity keys can then replace their outputs.
 	PayPrunedRounds []uint64
-	// SetAsideRounds lists rounds with a payload that the wallet's function refuses. Package sqlstore pays the other
+	// SetAsideRounds lists rounds with a payload that the wallet's function refuses. A store of sqlstore.Open pays the other
 	// outputs, and keeps each refused one in the table petrel_refused_outputs. No settlement ever pays or refunds it.
+	// An outbox needs no such list.
 	SetAsideRounds []uint64
 	// StopAtLatest makes Run return once it has consumed the latest published round.
 	// An outage at the start is then an error, and so is an answer of too few operators to rule out a later round.
 	StopAtLatest bool
+	// OnSettlement, if set, is called after each round that this worker has committed. It must not change the settlement.
+	OnSettlement func(*Settlement)
+	// Metrics, if set, receives the worker's progress.
+	Metrics *Metrics
 }
 
 // Run commits a settlement to store for each round after its checkpoint. It verifies
@@ -75,7 +84,9 @@ func Run(ctx context.Context, network *protocol.Network, store Store, options Op
 	}
 	options.Client.AllowAnyIssuer = options.AllowAnyIssuer
 	w := &worker{root: client.New(network, options.Client), store: GuardAgainstRollback(store, ""), options: options, earlierRounds: map[protocol.SubmissionID]uint64{}}
+	w.stagingStore, _ = w.store.(StagingStore)
 	defer w.root.Close()
+	warnOfPortableKernel()
 	for {
 		if err := w.followNetwork(ctx); errors.Is(err, errCaughtUp) {
 			return nil
@@ -85,12 +96,25 @@ func Run(ctx context.Context, network *protocol.Network, store Store, options Op
 	}
 }
 
+// warnOfPortableKernel logs that this program lacks the vector kernels, on an architecture that has them.
+var warnOfPortableKernel = sync.OnceFunc(func() {
+	if runtime.GOARCH == "amd64" && verify.GetKernelName() == "portable" {
+		slog.Warn("the payout worker verifies without the vector kernels, which takes about five times as long; " +
+			"build it with GOEXPERIMENT=simd, and run it on a processor with AVX2 or AVX-512")
+	}
+})
+
+// commitFunc is Store.Commit or a variant of it.
+type commitFunc func(context.Context, SettleFunc) error
+
 // worker is one call of Run.
 type worker struct {
-	root       *client.Client
-	store      Store
-	options    Options
-	checkpoint Checkpoint // The last one that this worker loaded or committed.
+	root         *client.Client
+	store        Store
+	stagingStore StagingStore // The same store, or nil.
+	reportMutex  sync.Mutex   // Serializes the reports of concurrent ranges.
+	options      Options
+	checkpoint   Checkpoint // The last one that this worker loaded or committed.
 	// earlierRounds holds the unread round that published a submission, or 0 if none did.
 	earlierRounds map[protocol.SubmissionID]uint64
 }
@@ -108,6 +132,12 @@ func (w *worker) followNetwork(ctx context.Context) error {
 		w.checkpoint.startNetwork(networkID, nil)
 	}
 	if err := w.recordStart(ctx, stored); err != nil {
+		return err
+	}
+	if networkID == w.root.Network().ID {
+		w.options.Metrics.setPosition(w.root.Network(), w.checkpoint.getLastRound(networkID))
+	}
+	if err := w.recordInputs(ctx); err != nil { // An earlier worker can have ended after the commit of a staged round.
 		return err
 	}
 	var source *client.Client
@@ -128,15 +158,19 @@ func (w *worker) followNetwork(ctx context.Context) error {
 		latest, err = source.FetchLatestRound(ctx)
 	}
 	if err == nil {
+		w.options.Metrics.setPosition(source.Network(), firstRound-1)
 		err = w.closeEndedNetwork(ctx, source)
+	}
+	if err == nil && stored.Header != nil {
+		err = w.expireCharges(ctx, source)
 	}
 	if err != nil || firstRound > latest.Number {
 		return cmp.Or(err, latest.UnconfirmedErr)
 	}
-	err = source.FollowVerifiedRounds(ctx, firstRound, func(publisher *client.Client, round *wire.Round, getOutputs outputSource) error {
+	err = client.FollowPreparedRounds(ctx, source, firstRound, w.prepareRound, func(publisher *client.Client, round *wire.Round, prepare roundSource) error {
 		if publisher != source {
 			return errOtherAmendments
-		} else if err := w.consumeRound(ctx, source, round.SignedHeader, getOutputs); err != nil || round.Round < latest.Number {
+		} else if err := w.consumeRound(ctx, source, round.SignedHeader, prepare); err != nil || round.Round < latest.Number {
 			return err
 		}
 		return cmp.Or(latest.UnconfirmedErr, errCaughtUp)
@@ -166,8 +200,10 @@ func (w *worker) recordStart(ctx context.Context, stored Checkpoint) error {
 	} else if stored.StartedAfter[start.NetworkID] == start.StartedAfter[start.NetworkID] {
 		return nil
 	}
-	stored.Version, stored.StartedAfter = checkpointVersion, start.StartedAfter
-	err := w.commitSettlement(ctx, nil, func([]Charge) (*Settlement, error) { return &Settlement{Checkpoint: stored}, nil })
+	stored.Version, stored.StartedAfter = max(stored.Version, firstCheckpointVersion), start.StartedAfter
+	err := w.commitSettlement(ctx, nil, w.store.Commit, func(Checkpoint, []Charge) (*Settlement, error) {
+		return &Settlement{Checkpoint: stored}, nil
+	})
 	w.checkpoint = start
 	return err
 }
@@ -201,7 +237,7 @@ func (w *worker) closeEndedNetwork(ctx context.Context, source *client.Client) e
 	if err != nil || !next.isClosed(header.NetworkID) {
 		return err
 	}
-	return w.commitSettlement(ctx, source, func(pending []Charge) (*Settlement, error) {
+	return w.commitSettlement(ctx, source, w.store.Commit, func(_ Checkpoint, pending []Charge) (*Settlement, error) {
 		settlement := &Settlement{ClosesNetwork: true, Checkpoint: next}
 		settlement.classifyCharges(pending, nil)
 		return settlement, nil
@@ -209,54 +245,75 @@ func (w *worker) closeEndedNetwork(ctx context.Context, source *client.Client) e
 }
 
 // consumeRound verifies and commits the round after the checkpoint.
-func (w *worker) consumeRound(ctx context.Context, source *client.Client, header protocol.SignedHeader, getOutputs outputSource) error {
+func (w *worker) consumeRound(ctx context.Context, source *client.Client, header protocol.SignedHeader, prepare roundSource) error {
 	next, err := w.checkpoint.appendRound(header, source.Configuration())
 	if err != nil {
 		return err
 	}
-	round, err := w.fetchRound(ctx, source, header, getOutputs)
+	round, err := w.fetchRound(ctx, source, header, next.isClosed(header.NetworkID), prepare)
 	if err != nil {
 		return err
 	}
 	round.backfill = w.backfillRounds(ctx, source, &next)
-	return w.commitSettlement(ctx, source, func(pending []Charge) (*Settlement, error) { return w.settleRound(round, next, pending) })
+	settle := func(_ Checkpoint, pending []Charge) (*Settlement, error) { return w.settleRound(round, next, pending) }
+	if !round.isStaged {
+		return w.commitSettlement(ctx, source, w.store.Commit, settle)
+	} else if err := w.commitSettlement(ctx, source, w.bindChargeLimit(0), settle); err != nil {
+		return err
+	} else if err := w.recordInputs(ctx); err != nil {
+		return err
+	}
+	return w.expireCharges(ctx, source)
 }
 
 // commitSettlement commits the result of settle, unless another process has committed since w.checkpoint.
-func (w *worker) commitSettlement(ctx context.Context, source *client.Client, settle func(pending []Charge) (*Settlement, error)) error {
+func (w *worker) commitSettlement(ctx context.Context, source *client.Client, commit commitFunc, settle SettleFunc) error {
+	var settlement *Settlement
+	var charges []Charge
+	settleIfCurrent := func(stored Checkpoint, pending []Charge) (_ *Settlement, err error) {
+		// recordStart keeps the sequence. It passes no source, and may correct the start.
+		startID, recordedStart := stored.getPendingStart()
+		if charges = pending; stored.Sequence != w.checkpoint.Sequence {
+			return nil, errReloadCheckpoint
+		} else if source != nil && recordedStart != 0 && recordedStart != w.checkpoint.StartedAfter[startID] {
+			return nil, fmt.Errorf("%w: another worker has since recorded round %d as Options.After", ErrEarlierInput, recordedStart)
+		} else if settlement, err = settle(stored, pending); err != nil {
+			return nil, err
+		}
+		err = w.excludeEarlierInputs(settlement)
+		return settlement.Clone(), err // The wallet may change it, and a retry needs the same outputs.
+	}
 	for {
-		var settlement *Settlement
-		var charges []Charge
-		err := w.store.Commit(ctx, func(stored Checkpoint, pending []Charge) (_ *Settlement, err error) {
-			// recordStart keeps the sequence. It passes no source, and may correct the start.
-			startID, recordedStart := stored.getPendingStart()
-			if charges = pending; stored.Sequence != w.checkpoint.Sequence {
-				return nil, errReloadCheckpoint
-			} else if source != nil && recordedStart != 0 && recordedStart != w.checkpoint.StartedAfter[startID] {
-				return nil, fmt.Errorf("%w: another worker has since recorded round %d as Options.After", ErrEarlierInput, recordedStart)
-			} else if settlement, err = settle(pending); err != nil {
-				return nil, err
-			}
-			err = w.excludeEarlierInputs(settlement)
-			return settlement.Clone(), err // The wallet may change it, and a retry needs the same outputs.
-		})
+		err := w.retryWhileBusy(func() error { return commit(ctx, settleIfCurrent) })
 		switch unchecked, isUnchecked := errors.AsType[uncheckedChargesError](err); {
 		case isUnchecked:
 			if err := w.searchUnreadRounds(ctx, source, unchecked); err != nil {
 				return err
 			}
-		case errors.Is(err, ErrStoreBusy):
+			continue
+		case errors.Is(err, ErrRangesLost):
 			w.reportProblem(err)
-			time.Sleep(busyRetryDelay)
+			return errReloadCheckpoint
 		case err != nil:
 			return err
-		case settlement.ClosesNetwork:
-			return errReloadCheckpoint
-		default:
-			w.checkpoint = settlement.Checkpoint
-			w.reportUnreachableCharge(charges)
-			return nil
 		}
+		w.reportSettlement(source, settlement)
+		if settlement.ClosesNetwork {
+			return errReloadCheckpoint
+		}
+		w.checkpoint = settlement.Checkpoint
+		w.reportUnreachableCharge(charges)
+		return nil
+	}
+}
+
+func (w *worker) reportSettlement(source *client.Client, settlement *Settlement) {
+	if settlement.Header == nil {
+		return
+	}
+	w.options.Metrics.recordSettlement(source.Network(), settlement.Header.Round)
+	if w.options.OnSettlement != nil {
+		w.options.OnSettlement(settlement)
 	}
 }
 
@@ -273,6 +330,8 @@ func (w *worker) reportUnreachableCharge(pending []Charge) {
 
 func (w *worker) reportProblem(err error) {
 	if w.options.Client.OnRetry != nil {
+		w.reportMutex.Lock()
+		defer w.reportMutex.Unlock()
 		w.options.Client.OnRetry(err)
 	}
 }

@@ -3,16 +3,19 @@ package payout_test
 import (
 	"context"
 	"database/sql"
+	"database/sql/driver"
 	"errors"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
+
+	"modernc.org/sqlite"
 
 	"petrel.example/petrel/client/payout"
 	"petrel.example/petrel/client/payout/sqlstore"
 	"petrel.example/petrel/internal/crypto/cryptotest"
 	"petrel.example/petrel/internal/testing/clustertest"
-	"petrel.example/petrel/internal/testing/knownbug"
 	"petrel.example/petrel/internal/testing/sqlfault"
 )
 
@@ -23,24 +26,31 @@ func TestSQLite(t *testing.T) {
 			expectError(t, l.debitWithPreparedStatement(), nil)
 			l.expectEntries(1, 0, 0)
 		},
-		"PreparedStatementWithoutHook": func(t *testing.T, l *testLedger) {
-			knownbug.ExpectFailure(t, "sqlite-guard-breaks-callbacks", l.hideCommitHook().debitWithPreparedStatement())
-		},
-		"HandledConstraintError":    testHandledConstraintError,
-		"RollbackAtEachStatement":   testRollbackAtEachStatement,
-		"CancelledQuery":            testCancelledQuery,
-		"CancelledQueryWithoutHook": func(t *testing.T, l *testLedger) { testCancelledQuery(t, l.hideCommitHook()) },
-		"UnreadReturningRow":        testUnreadRowIsCommitted,
-		"OpenDuringWrite":           testOpenWaitsForAWriter,
+		"DriverWithoutHook":       testDriverWithoutHookIsRefused,
+		"HandledConstraintError":  testHandledConstraintError,
+		"RollbackAtEachStatement": testRollbackAtEachStatement,
+		"CancelledQuery":          testCancelledQuery,
+		"UnreadReturningRow":      testUnreadRowIsCommitted,
+		"OpenDuringWrite":         testOpenWaitsForAWriter,
 	})
 }
 
-// hideCommitHook returns the ledger on a wrapper of its driver, as a tracing library would make one.
-func (l *testLedger) hideCommitHook() *testLedger {
-	wrapped := *l
-	wrapped.db = sqlfault.Open(l.t, l.db.Driver(), l.dataSource, "").DB
-	wrapped.Store = wrapped.openStore(recordSettlement)
-	return &wrapped
+// wrappedDriver hides the optional methods of its connections, as a tracing library does.
+type wrappedDriver struct{ driver.Driver }
+
+func (d wrappedDriver) Open(name string) (driver.Conn, error) {
+	connection, err := d.Driver.Open(name)
+	return struct{ driver.Conn }{connection}, err
+}
+
+func init() { sql.Register("wrapped-sqlite", wrappedDriver{&sqlite.Driver{}}) }
+
+func testDriverWithoutHookIsRefused(t *testing.T, l *testLedger) {
+	db := cryptotest.Must(sql.Open("wrapped-sqlite", l.dataSource))
+	defer db.Close()
+	if _, err := sqlstore.Open(t.Context(), db, l.dialect, nil); !strings.Contains(fmt.Sprint(err), "RegisterCommitHook") {
+		t.Errorf("error %v, expected one that names the missing hook", err)
+	}
 }
 
 func (l *testLedger) debitWithPreparedStatement() error {

@@ -14,7 +14,6 @@ import (
 	"petrel.example/petrel/internal/testing/sqlfault"
 )
 
-// On SQLite, these cases use the commit hook, and those of TestTransactionEndsAtFirstError the proxy.
 func TestFailedStatementOfAnyCallStoresNothing(t *testing.T) {
 	t.Parallel()
 	runOnEachDatabase(t, map[string]func(*testing.T, *testLedger){
@@ -40,7 +39,6 @@ func (l *testLedger) dumpTables() (lines []string) {
 
 func testEachCallFails(t *testing.T, l *testLedger, replacement string, apply sqlstore.ApplyFunc) {
 	c, ctx, injector := l.cluster, t.Context(), sqlfault.Open(t, l.db.Driver(), l.dataSource, replacement)
-	injector.ForwardCommitHook()
 	var store *sqlstore.Store
 	cryptotest.Must(l.db.Exec("DROP TABLE petrel_withdrawals"))
 	injector.FailEachStatement(t, func() (err error) {

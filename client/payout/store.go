@@ -55,13 +55,17 @@ type Charge struct {
 	// WithdrawalKey is optional. An account has at most one unexpired charge with each key, so a device that has
 	// lost its storage cannot repeat a withdrawal. It must not depend on the payload. Settlements leave it empty.
 	WithdrawalKey string
+	// Details is optional, and is not stored. It passes a value, such as a fee, to the wallet's function for grouped debits.
+	Details any
 }
 
 // Settlement is the content of one transaction.
 type Settlement struct {
 	// Header is that of the consumed round. It is nil if Abandon made the settlement, or if
-	// the settlement only records Options.After, or closes a network whose last round that is.
+	// the settlement only records Options.After, closes a network whose last round that is, or follows a staged round.
 	Header *protocol.SignedHeader
+	// IsStaged says that the ranges of Header in a StagingStore take the place of Outputs and Published.
+	IsStaged bool
 	// Outputs are the payloads to pay. Equal payloads are separate withdrawals.
 	Outputs []client.Output
 	// Published lists the charges whose submissions are the round's inputs.

@@ -18,9 +18,12 @@ import (
 func TestTransactionEndsAtFirstError(t *testing.T) {
 	t.Parallel()
 	runOnEachDatabase(t, map[string]func(*testing.T, *testLedger){
-		"FailedStatement":   func(t *testing.T, l *testLedger) { testEachStatementFails(t, l, sqlfault.FailStatement) },
 		"FailedTransaction": func(t *testing.T, l *testLedger) { testEachStatementFails(t, l, sqlfault.FailTransaction) },
-		"Savepoint":         testSavepointResumesTransaction,
+	})
+	// SQLite keeps the transaction open after a failed statement, so a function must return that error there.
+	runOnPostgreSQL(t, map[string]func(*testing.T, *testLedger){
+		"FailedStatement": func(t *testing.T, l *testLedger) { testEachStatementFails(t, l, sqlfault.FailStatement) },
+		"Savepoint":       testSavepointResumesTransaction,
 	})
 }
 
@@ -61,9 +64,8 @@ func testEachStatementFails(t *testing.T, l *testLedger, replacement string) {
 	l.expectEntries(5, 3, 2)
 }
 
-// On SQLite, the statements pass through the proxy, because the injector has no commit hook.
 func testSavepointResumesTransaction(t *testing.T, l *testLedger) {
-	expectError(t, l.hideCommitHook().RunTransaction(t.Context(), func(tx *sql.Tx) error {
+	expectError(t, l.RunTransaction(t.Context(), func(tx *sql.Tx) error {
 		insert := cryptotest.Must(tx.Prepare("INSERT INTO entries VALUES ($1, 'subject') RETURNING kind"))
 		cryptotest.Must(insert.Exec("debit"))
 		cryptotest.Must(tx.Exec("SAVEPOINT output"))
@@ -86,7 +88,7 @@ func testSavepointResumesTransaction(t *testing.T, l *testLedger) {
 
 func TestFullSQLiteDatabaseStoresNothing(t *testing.T) {
 	t.Parallel()
-	l := &testLedger{t: t, dialect: sqlstore.SQLite, db: cryptotest.Must(sql.Open("sqlite", t.TempDir()+"/full.db?_pragma=max_page_count(20)"))}
+	l := &testLedger{t: t, dialect: sqlstore.SQLite, db: cryptotest.Must(sql.Open("sqlite", t.TempDir()+"/full.db?_pragma=max_page_count(40)"))}
 	defer l.db.Close()
 	cryptotest.Must(l.db.Exec("CREATE TABLE entries (kind TEXT, subject TEXT)"))
 	err := l.openStore(nil).RunTransaction(t.Context(), func(tx *sql.Tx) error {

@@ -15,7 +15,7 @@ import (
 
 func TestRoundsOfRelease030(t *testing.T) {
 	t.Parallel()
-	runOnEachDatabase(t, map[string]func(*testing.T, *testLedger){
+	runInEachMode(t, map[string]func(*testing.T, *testLedger){
 		"UnchargedInput":    testUnrecordedInputDoesNotExpire,
 		"LateCharge":        testUnrecordedInputIsNotRefunded,
 		"FailedBackfill":    testFailedBackfillStopsNoPayment,

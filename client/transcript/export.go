@@ -43,6 +43,9 @@ type ExportOptions struct {
 	OnPruned func()
 	// IsTemporary skips syncing the files, for a directory that need not survive power loss.
 	IsTemporary bool
+
+	// scan, if set, runs beside each verification. Its failure does not affect the download.
+	scan *listScan
 }
 
 // Export downloads the transcript of a published round into directory, taking pieces in parallel from all operators
@@ -131,6 +134,12 @@ func (e *export) saveTranscript(ctx context.Context, manifest protocol.Manifest,
 	startVerification := func() {
 		if e.shouldVerify || e.isOfferUnconfirmed {
 			verification.Go(func() error { return cancelOnError(cancel, e.verifyFiles(ctx, manifest)) })
+		}
+		if e.options.scan != nil {
+			verification.Go(func() error {
+				e.options.scan.scanFiles(ctx, e.files)
+				return nil
+			})
 		}
 	}
 	err := e.downloadFiles(ctx, manifest, method, startVerification)

@@ -22,8 +22,9 @@ type verifiedOutputs struct {
 	Configuration *protocol.Configuration
 }
 
-// extractOutputs takes the results of a verification, and closes transcript.
-func extractOutputs(transcript *Transcript, err error) (verifiedOutputs, error) {
+// FetchVerifiedOutputs reads the outputs of a valid transcript into memory.
+func (f *Fetcher) FetchVerifiedOutputs(ctx context.Context, header protocol.Header) (verifiedOutputs, error) {
+	transcript, err := f.fetchValidTranscript(ctx, header, nil)
 	if err != nil {
 		return verifiedOutputs{}, err
 	}
@@ -32,37 +33,56 @@ func extractOutputs(transcript *Transcript, err error) (verifiedOutputs, error) 
 	return verifiedOutputs{records, transcript.Configuration}, err
 }
 
-// FetchVerifiedOutputs prefers Options.Mirror to the operators.
-func (f *Fetcher) FetchVerifiedOutputs(ctx context.Context, header protocol.Header) (verifiedOutputs, error) {
-	askOperators := func(ctx context.Context) (verifiedOutputs, error) {
+// ScanVerifiedRound verifies a transcript of header, and has scanLists succeed once, if possible meanwhile.
+func (f *Fetcher) ScanVerifiedRound(
+	ctx context.Context, header protocol.Header, scanLists ScanFunc,
+) (*protocol.Configuration, error) {
+	scan := &listScan{header: header, scan: scanLists}
+	transcript, err := f.fetchValidTranscript(ctx, header, scan)
+	if err != nil {
+		return nil, err
+	}
+	defer transcript.Close()
+	return transcript.Configuration, scan.finishScan(ctx, transcript)
+}
+
+// fetchValidTranscript prefers Options.Mirror to the operators. scan can be nil.
+func (f *Fetcher) fetchValidTranscript(
+	ctx context.Context, header protocol.Header, scan *listScan,
+) (transcript *Transcript, err error) {
+	var fromOperators, fromMirror *Transcript
+	askOperators := func(ctx context.Context) (_ *Transcript, err error) {
 		// Unlike in VerifyRound, files that miss their signed hashes stay an outage: a proxy on the path can cause
 		// that at every operator.
-		verified, err := extractOutputs(f.verifyDownload(ExportOptions{OnRejection: f.roster.ReportRetry}, func(e *export) error {
-			return e.saveAnyOffer(ctx, header)
-		}))
+		options := ExportOptions{OnRejection: f.roster.ReportRetry, scan: scan}
+		fromOperators, err = f.verifyDownload(options, func(e *export) error { return e.saveAnyOffer(ctx, header) })
 		if err != nil && !fetch.IsLocalFailure(err) {
 			err = fmt.Errorf("no valid transcript: %w", err)
 		}
-		return verified, err
+		return fromOperators, err
 	}
 	if f.mirror.Root == "" {
 		return askOperators(ctx)
 	}
-	readMirror := func(ctx context.Context) (verifiedOutputs, error) {
-		var verified verifiedOutputs
+	readMirror := func(ctx context.Context) (*Transcript, error) {
 		location, err := f.mirror.FindOwnPart(ctx)
 		if !errors.Is(err, fetch.ErrUnreachable) { // The top directory can hold another network's round of that number.
-			verified, err = extractOutputs(f.verifyLocation(ctx, wire.FormatRoundLocation(location, header.Round),
-				&header, ExportOptions{}))
+			location = wire.FormatRoundLocation(location, header.Round)
+			fromMirror, err = f.verifyLocation(ctx, location, &header, ExportOptions{scan: scan})
 		}
 		if err != nil && !fetch.IsLocalFailure(err) && ctx.Err() == nil {
 			f.roster.ReportRetry(fmt.Errorf("the mirror has no valid transcript of round %d, so the operators are asked: %w", header.Round, err))
 		}
-		return verified, err
+		return fromMirror, err
 	}
-	verified, mirrorErr, err := failover.FetchWithFallback(ctx, f.getTranscriptTimeout(header), readMirror,
+	transcript, mirrorErr, err := failover.FetchWithFallback(ctx, f.getTranscriptTimeout(header), readMirror,
 		askOperators)
-	return verified, published.CombineSourceErrors(err, mirrorErr)
+	for _, other := range []*Transcript{fromOperators, fromMirror} { // Both sources can succeed.
+		if other != nil && other != transcript {
+			other.Close()
+		}
+	}
+	return transcript, published.CombineSourceErrors(err, mirrorErr)
 }
 
 // Transcript is a verified transcript, and the fs.FS of its files. They take space in

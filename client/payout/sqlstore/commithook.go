@@ -8,9 +8,13 @@ import (
 	"sync/atomic"
 )
 
-var errEndedEarlier = errors.New("an earlier statement has ended the transaction, as happens if the disk is full")
+var (
+	errEndedEarlier = errors.New("an earlier statement has ended the transaction, as happens if the disk is full")
+	errMissingHooks = errors.New("the SQLite driver lacks RegisterCommitHook or RegisterRollbackHook; " +
+		"pass a *sql.DB of modernc.org/sqlite or github.com/mattn/go-sqlite3, without a wrapper")
+)
 
-// commitVeto makes SQLite turn each commit on one connection into a rollback, until runVetoed has succeeded.
+// commitVeto makes SQLite turn each commit on one connection into a rollback, until its update has succeeded.
 //
 // SQLite rolls a transaction back by itself after errors such as a full disk. database/sql
 // does not notice, so each later statement on the *sql.Tx would be committed on its own.
@@ -18,12 +22,12 @@ type commitVeto struct {
 	isLifted, hasRefused, hasRolledBack atomic.Bool
 }
 
-// installCommitVeto returns nil if the driver of connection lacks the hooks. Otherwise the caller must call removeHooks.
+// installCommitVeto sets the hooks of connection. After a success, the caller must call removeHooks.
 func installCommitVeto(connection *sql.Conn) (veto *commitVeto, err error) {
 	err = connection.Raw(func(driverConnection any) error {
 		registerCommit, registerRollback := findHookMethods(driverConnection)
 		if !registerCommit.IsValid() || !registerRollback.IsValid() {
-			return nil
+			return errMissingHooks
 		}
 		veto = &commitVeto{}
 		hookType := registerCommit.Type().In(0)
@@ -67,16 +71,19 @@ func findHookMethods(driverConnection any) (registerCommit, registerRollback ref
 	return findMethod("RegisterCommitHook", reflect.TypeFor[func() int32](), reflect.TypeFor[func() int]()), findMethod("RegisterRollbackHook", reflect.TypeFor[func()]())
 }
 
-// runVetoed calls update, and lifts the veto if tx is still the transaction that it was before. A savepoint could
-// show that too, but SQLite would copy each changed page to a temporary file, and refuse its release while rows are open.
-func (v *commitVeto) runVetoed(tx *sql.Tx, update func(*sql.Tx) error) error {
-	if err := update(tx); err != nil && v.hasRefused.Load() {
-		return fmt.Errorf("%w: %w", errEndedEarlier, err)
-	} else if err != nil {
-		return err
-	} else if v.hasRolledBack.Load() {
-		return errEndedEarlier
+// wrapUpdate returns update, followed by the lift of the veto if tx is still the transaction that it was before.
+// A savepoint could show that too, but SQLite would copy each changed page to a temporary file,
+// and refuse its release while rows are open.
+func (v *commitVeto) wrapUpdate(update func(*sql.Tx) error) func(*sql.Tx) error {
+	return func(tx *sql.Tx) error {
+		if err := update(tx); err != nil && v.hasRefused.Load() {
+			return fmt.Errorf("%w: %w", errEndedEarlier, err)
+		} else if err != nil {
+			return err
+		} else if v.hasRolledBack.Load() {
+			return errEndedEarlier
+		}
+		v.isLifted.Store(true)
+		return nil
 	}
-	v.isLifted.Store(true)
-	return nil
 }

@@ -3,16 +3,40 @@ package sqlstore
 import (
 	"context"
 	"database/sql"
+	"fmt"
 )
 
-type relation struct{ kind, name, definition string }
+// relation is a table or an index. packedColumn, if it is set, holds a whole range, and is not compressed.
+type relation struct{ kind, name, definition, packedColumn string }
 
+// rangeColumns and rangeKey are shared by the two tables of staged ranges.
+const (
+	rangeColumns = "round BIGINT NOT NULL, header_hash TEXT NOT NULL, first_index BIGINT NOT NULL, " +
+		"is_committed INTEGER NOT NULL"
+	rangeKey = "round, header_hash, first_index"
+)
+
+// schema is described in journal/payout-outbox.md.
 var schema = []relation{
-	{"TABLE", "petrel_checkpoint", "(id INTEGER PRIMARY KEY, checkpoint TEXT NOT NULL)"},
-	{"TABLE", "petrel_charges", "(submission_id TEXT PRIMARY KEY, network_id TEXT NOT NULL, account TEXT NOT NULL, status TEXT NOT NULL, round BIGINT NOT NULL)"},
-	{"INDEX", "petrel_pending_charges", "ON petrel_charges (status) WHERE status = 'pending'"},
-	{"TABLE", "petrel_withdrawals", "(account TEXT NOT NULL, withdrawal_key TEXT NOT NULL, submission_id TEXT NOT NULL, PRIMARY KEY (account, withdrawal_key))"},
-	{"TABLE", "petrel_refused_outputs", "(network_id TEXT NOT NULL, round BIGINT NOT NULL, output_index BIGINT NOT NULL, payload TEXT NOT NULL, error TEXT NOT NULL, PRIMARY KEY (network_id, round, output_index))"},
+	{"TABLE", "petrel_checkpoint", "(id INTEGER PRIMARY KEY, checkpoint TEXT NOT NULL)", ""},
+	{"TABLE", "petrel_charges", `(submission_id TEXT PRIMARY KEY, network_id TEXT NOT NULL, account TEXT NOT NULL,
+		status TEXT NOT NULL, round BIGINT NOT NULL)`, ""},
+	{"INDEX", "petrel_pending_charges", "ON petrel_charges (status) WHERE status = 'pending'", ""},
+	{"TABLE", "petrel_withdrawals", `(account TEXT NOT NULL, withdrawal_key TEXT NOT NULL, submission_id TEXT NOT NULL,
+		PRIMARY KEY (account, withdrawal_key))`, ""},
+	{"TABLE", "petrel_refused_outputs", `(network_id TEXT NOT NULL, round BIGINT NOT NULL, output_index BIGINT NOT NULL,
+		payload TEXT NOT NULL, error TEXT NOT NULL, PRIMARY KEY (network_id, round, output_index))`, ""},
+	{"TABLE", "petrel_staged_inputs", "(" + rangeColumns + ", submission_ids TEXT NOT NULL, PRIMARY KEY (" + rangeKey + "))",
+		"submission_ids"},
+	{"TABLE", "petrel_outbox_ranges", "(" + rangeColumns + `, network_id TEXT NOT NULL, output_count BIGINT NOT NULL,
+		created_at BIGINT NOT NULL, payloads BYTEA NOT NULL, PRIMARY KEY (` + rangeKey + "))", "payloads"},
+	{"TABLE", "petrel_outbox", `(id TEXT PRIMARY KEY, network_id TEXT NOT NULL, account TEXT NOT NULL,
+		round BIGINT NOT NULL, header_hash TEXT NOT NULL, output_index BIGINT NOT NULL, payload TEXT NOT NULL,
+		created_at BIGINT NOT NULL, due_at BIGINT NOT NULL, attempt_count BIGINT NOT NULL, error TEXT NOT NULL)`, ""},
+	{"INDEX", "petrel_outbox_order", "ON petrel_outbox (attempt_count, due_at)", ""},
+	{"TABLE", "petrel_decided_labels", `(network_id TEXT NOT NULL, label BIGINT NOT NULL, decided_at BIGINT NOT NULL,
+		PRIMARY KEY (network_id, label))`, ""},
+	{"TABLE", "petrel_purged_labels", "(network_id TEXT PRIMARY KEY, label BIGINT NOT NULL)", ""},
 }
 
 // createSchema uses one transaction for each relation. In SQLite, one that has found an existing
@@ -39,5 +63,8 @@ func (s *Store) createRelation(ctx context.Context, tx *sql.Tx, relation relatio
 		}
 	}
 	_, err := tx.ExecContext(ctx, "CREATE "+relation.kind+" IF NOT EXISTS "+relation.name+" "+relation.definition)
+	if err == nil && relation.packedColumn != "" && s.dialect.disableCompression != "" {
+		_, err = tx.ExecContext(ctx, fmt.Sprintf(s.dialect.disableCompression, relation.name, relation.packedColumn))
+	}
 	return err
 }

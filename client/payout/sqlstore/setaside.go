@@ -4,49 +4,13 @@ import (
 	"cmp"
 	"context"
 	"database/sql"
-	"database/sql/driver"
 	"encoding/hex"
 	"errors"
-	"net"
-	"net/url"
-	"regexp"
 	"slices"
-	"strings"
 
 	"petrel.example/petrel/client"
 	"petrel.example/petrel/client/payout"
 )
-
-// serverFaultPattern matches the SQLSTATE classes of lost connections, conflicts, exhausted resources, locks, cancellations, I/O errors and damaged data.
-var serverFaultPattern = regexp.MustCompile(`^(08|40|53|55|57|58|XX)`)
-
-// sqliteFaultCodes are SQLITE_BUSY, LOCKED, NOMEM, READONLY, INTERRUPT, IOERR, CORRUPT, FULL and CANTOPEN. Some leave the transaction open.
-var sqliteFaultCodes = []int{5, 6, 7, 8, 9, 10, 11, 13, 14}
-
-// codeError is the error type of modernc.org/sqlite. The low byte of its code is the primary result code.
-type codeError interface {
-	error
-	Code() int
-}
-
-func isServerFault(err error) bool {
-	if failure, hasCode := errors.AsType[codeError](err); hasCode && slices.Contains(sqliteFaultCodes, failure.Code()&0xff) {
-		return true
-	}
-	failure, hasState := errors.AsType[stateError](err)
-	return hasState && serverFaultPattern.MatchString(failure.SQLState())
-}
-
-// isInterruption reports whether err is a timeout, a cancellation or a failed connection on the wallet's side.
-func isInterruption(err error) bool {
-	if failure, isNetworkError := errors.AsType[net.Error](err); isNetworkError && failure.Timeout() {
-		return true
-	} else if failure, isURLError := errors.AsType[*url.Error](err); isURLError && failure.Op != "parse" { // A request got no response.
-		return true
-	}
-	_, isConnectionError := errors.AsType[*net.OpError](err)
-	return isConnectionError || errors.Is(err, context.DeadlineExceeded) || errors.Is(err, context.Canceled) || errors.Is(err, driver.ErrBadConn)
-}
 
 // outputFilter finds the outputs of one settlement that an ApplyFunc refuses.
 type outputFilter struct {
@@ -162,9 +126,8 @@ func (f outputFilter) selectAccepted(ctx context.Context, accepted, candidates [
 }
 
 func (f outputFilter) recordRefusal(ctx context.Context, output client.Output, refusal error) error {
-	text := strings.ReplaceAll(strings.ToValidUTF8(refusal.Error(), "\ufffd"), "\x00", "\ufffd") // It can quote the payload.
 	_, err := f.tx.ExecContext(ctx, "INSERT INTO petrel_refused_outputs VALUES ($1, $2, $3, $4, $5)",
-		output.NetworkID.String(), output.Round, output.Index, hex.EncodeToString(output.Payload), text)
+		output.NetworkID.String(), output.Round, output.Index, hex.EncodeToString(output.Payload), formatRefusal(refusal))
 	return err
 }
 

@@ -25,7 +25,6 @@ type Injector struct {
 	driver                  driver.Driver
 	dataSource, replacement string
 	remainingCount          atomic.Int64 // The statement that takes it to 0 is replaced.
-	forwardsCommitHook      bool
 }
 
 // Open returns an injector that has no fault scheduled. replacement is one of the constants.
@@ -37,13 +36,6 @@ func Open(t *testing.T, base driver.Driver, dataSource, replacement string) *Inj
 		t.Fatal(err)
 	}
 	return injector
-}
-
-// ForwardCommitHook makes later connections offer SQLite's commit hook, as those of the plain driver do.
-func (i *Injector) ForwardCommitHook() {
-	i.forwardsCommitHook = true
-	i.DB.SetMaxIdleConns(0) // This closes the connection of Open.
-	i.DB.SetMaxIdleConns(2)
 }
 
 // FailEachStatement runs operation with a failure in its first statement, then in its second, and
@@ -74,7 +66,7 @@ func (i *Injector) Connect(context.Context) (driver.Conn, error) {
 		return nil, err
 	}
 	wrapped := connection{base.(baseConnection), i}
-	if hooks, hasHooks := base.(sqlite.HookRegisterer); hasHooks && i.forwardsCommitHook {
+	if hooks, hasHooks := base.(sqlite.HookRegisterer); hasHooks {
 		return hookedConnection{wrapped, hooks}, nil
 	}
 	return wrapped, nil

@@ -1,0 +1,141 @@
+package payout
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"petrel.example/petrel/client"
+	"petrel.example/petrel/client/transcript"
+	"petrel.example/petrel/protocol"
+)
+
+// RangeSize is the number of rows in each Range of a round but the last. It is part of
+// the stored format, because the workers of both SDKs can stage one round at the same time.
+const RangeSize = 1000
+
+const (
+	maxConcurrentRanges = 4
+	// maxExpiryCount is the number of charges that expire in one commit after a staged round.
+	maxExpiryCount = 10_000
+)
+
+// ErrRangesLost is an error of StagingStore.CommitBounded: the database lacks
+// ranges that it had stored, as after a failover. Run reports it, and stages the round again.
+var ErrRangesLost = errors.New("the store has lost staged ranges")
+
+// Range is a part of a round's two lists, which match its header. Each list is sorted on its own.
+type Range struct {
+	Header     protocol.Header
+	FirstIndex int
+	InputIDs   []protocol.SubmissionID
+	Payloads   []byte // protocol.PayloadSize bytes for each input.
+}
+
+// StagingStore is a Store with an outbox, such as sqlstore.Outbox. Run settles a round in it with transactions of
+// bounded size: StageRange during the verification, CommitBounded, RecordInputs, and CommitBounded for the refunds.
+//
+// Each commit, also that of Store, must first do what RecordInputs has left, because no paid charge may expire.
+type StagingStore interface {
+	Store
+	// StageRange stores a range, which has no effect until a Settlement of its header with IsStaged is committed.
+	// It returns the inputs that have no pending charge. It is called concurrently, and can be repeated.
+	StageRange(ctx context.Context, staged Range) (unchargedIDs []protocol.SubmissionID, err error)
+	// CommitBounded is Commit, but passes at most maxChargeCount pending charges: those that the stored checkpoint's
+	// round has decided and, if there is room, one of another network. Its settlement closes no network.
+	CommitBounded(ctx context.Context, maxChargeCount int, settle SettleFunc) error
+	// RecordInputs marks the pending charges among the inputs of the committed ranges as published.
+	RecordInputs(ctx context.Context) error
+}
+
+// canStage reports whether the round after the checkpoint may be paid before any charge is looked at for expiry.
+// It may not if the last round has inputs that the store does not know, because those can stop the loop.
+func (w *worker) canStage() bool {
+	c := w.checkpoint
+	round := c.getLastRound(c.NetworkID)
+	return w.stagingStore != nil && !c.IsBeforeStart(c.NetworkID, round) && !c.IsUnrecorded(c.NetworkID, round)
+}
+
+// prepareRound verifies a round, and either stages it or returns its outputs.
+func (w *worker) prepareRound(ctx context.Context, source *client.Client, header protocol.Header) (round preparedRound, err error) {
+	if !w.canStage() {
+		round.outputs, err = source.GetVerifiedOutputs(ctx, header)
+		return round, err
+	}
+	err = source.ScanVerifiedRound(ctx, header, func(ctx context.Context, lists transcript.Lists) (err error) {
+		round.unchargedIDs, err = w.stageLists(ctx, header, lists)
+		return err
+	})
+	return round, err
+}
+
+func (w *worker) stageLists(ctx context.Context, header protocol.Header, lists transcript.Lists) ([]protocol.SubmissionID, error) {
+	unchargedIDs := make([][]protocol.SubmissionID, (header.InputCount+RangeSize-1)/RangeSize)
+	group, groupContext := errgroup.WithContext(ctx)
+	group.SetLimit(maxConcurrentRanges)
+	for index := range unchargedIDs {
+		group.Go(func() (err error) {
+			if err := groupContext.Err(); err != nil {
+				return err
+			}
+			staged := Range{Header: header, FirstIndex: index * RangeSize}
+			staged.InputIDs, staged.Payloads, err = lists.ReadRange(staged.FirstIndex, min(RangeSize, header.InputCount-staged.FirstIndex))
+			if err != nil {
+				return err
+			}
+			return w.retryWhileBusy(func() (err error) {
+				unchargedIDs[index], err = w.stagingStore.StageRange(groupContext, staged)
+				return err
+			})
+		})
+	}
+	err := group.Wait()
+	return slices.Concat(unchargedIDs...), err
+}
+
+// bindChargeLimit returns CommitBounded in the form of Commit.
+func (w *worker) bindChargeLimit(maxChargeCount int) commitFunc {
+	return func(ctx context.Context, settle SettleFunc) error {
+		return w.stagingStore.CommitBounded(ctx, maxChargeCount, settle)
+	}
+}
+
+// recordInputs needs no operator.
+func (w *worker) recordInputs(ctx context.Context) error {
+	if w.stagingStore == nil {
+		return nil
+	}
+	return w.retryWhileBusy(func() error { return w.stagingStore.RecordInputs(ctx) })
+}
+
+// expireCharges refunds the charges that the stored checkpoint has decided. It must follow recordInputs.
+func (w *worker) expireCharges(ctx context.Context, source *client.Client) error {
+	for chargeCount := maxExpiryCount; w.stagingStore != nil && chargeCount == maxExpiryCount; {
+		err := w.commitSettlement(ctx, source, w.bindChargeLimit(maxExpiryCount),
+			func(stored Checkpoint, pending []Charge) (*Settlement, error) {
+				chargeCount = len(pending)
+				settlement := &Settlement{Checkpoint: stored}
+				settlement.classifyCharges(pending, nil)
+				return settlement, nil
+			})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// retryWhileBusy repeats call for as long as it fails with ErrStoreBusy.
+func (w *worker) retryWhileBusy(call func() error) error {
+	for {
+		err := call()
+		if !errors.Is(err, ErrStoreBusy) {
+			return err
+		}
+		w.reportProblem(err)
+		time.Sleep(busyRetryDelay)
+	}
+}
