@@ -21,9 +21,15 @@ func addClusterFlags(command *cobra.Command) *localcluster.Options {
 	command.Flags().StringVar(&options.Directory, "dir", "", "cluster directory `DIR` (required)")
 	command.MarkFlagRequired("dir")
 	command.Flags().IntVar(&options.OperatorCount, "operators", 9, "number of operators")
-	command.Flags().IntVar(&options.BasePort, "base-port", 7100, "first of 100 loopback ports; 0 selects a free range")
+	command.Flags().IntVar(&options.BasePort, "base-port", 7100, "first of 100 loopback ports, which those of workers follow; 0 selects free ones")
+	addWorkersFlag(command, &options.WorkerCounts)
 	addParameterFlags(command, &options.Parameters)
 	return options
+}
+
+func addWorkersFlag(command *cobra.Command, counts *[]int) {
+	command.Flags().IntSliceVar(counts, "workers", nil,
+		"`N` worker processes for each operator; a list such as 1,2,4 repeats over them (default in the operator's process)")
 }
 
 func openCluster(command *cobra.Command, options localcluster.Options) (*localcluster.Cluster, error) {
@@ -55,7 +61,17 @@ func newClusterInitCommand() *cobra.Command {
 		Args:  cobra.NoArgs,
 	}
 	options := addClusterFlags(command)
-	command.RunE = func(*cobra.Command, []string) error {
+	hostsPath := command.Flags().String("hosts", "",
+		"create directories for other machines: `FILE` has a line for each operator, with its host and those of its workers")
+	command.MarkFlagsMutuallyExclusive("hosts", "workers")
+	command.MarkFlagsMutuallyExclusive("hosts", "operators")
+	command.RunE = func(*cobra.Command, []string) (err error) {
+		if command.Flags().Changed("hosts") {
+			if options.Hosts, err = localcluster.ReadHosts(*hostsPath); err != nil {
+				return markUsageError(err)
+			}
+			options.OperatorCount = len(options.Hosts)
+		}
 		if localcluster.IsInitialized(options.Directory) {
 			return fmt.Errorf("%s already holds a network; start it with \"petrel cluster up\", or use a new directory", options.Directory)
 		}
@@ -64,7 +80,11 @@ func newClusterInitCommand() *cobra.Command {
 			return err
 		}
 		fmt.Fprintln(command.OutOrStdout(), cluster.GetNetworkPath())
-		command.PrintErrf("Start the operators with: petrel cluster up --dir %s\n", quoteArgument(options.Directory))
+		if options.Hosts == nil {
+			command.PrintErrf("Start the operators with: petrel cluster up --dir %s\n", quoteArgument(options.Directory))
+		} else {
+			command.PrintErrln(`Copy each directory to its host, and start it with "petrel operator run" or "petrel worker run".`)
+		}
 		return cluster.Close()
 	}
 	return command
@@ -99,6 +119,9 @@ func serveCluster(command *cobra.Command, cluster *localcluster.Cluster) error {
 	for _, operator := range cluster.Network.Operators {
 		fmt.Fprintf(table, "%d\t%s\t%d\t%s\n", operator.Index, operator.APIURL, cluster.GetProcess(operator.Index).GetPID(), cluster.GetLogPath(operator.Index))
 	}
+	for _, id := range cluster.ListWorkers() {
+		fmt.Fprintf(table, "%d\t(worker %d)\t%d\t%s\n", id.Operator, id.Worker, cluster.FindProcess(id).GetPID(), cluster.GetProcessLogPath(id))
+	}
 	table.Flush()
 	command.PrintErrf(`
 All operators are ready, and a round closes every %[1]v. In another terminal, try:
@@ -113,11 +136,15 @@ Each API URL also serves the explorer to a browser.
 Rounds still publish after you kill up to %[5]d operators. Ctrl-C stops the cluster.
 `, cluster.Network.RoundDuration, quoteArgument(cluster.GetNetworkPath()), quoteArgument(cluster.GetIssuerKeyPath()),
 		getProgramName(), (cluster.Network.OperatorCount()-1)/2)
-	return cluster.Supervise(command.Context(), func(operator int, err error) {
+	return cluster.Supervise(command.Context(), func(id localcluster.ProcessID, err error) {
 		if err != nil {
-			command.PrintErrf("operator %d: %v\n", operator, err)
+			command.PrintErrf("%s: %v\n", id.Describe(), err)
 		}
-		command.PrintErrf("Operator %d has exited. Restart it with: %s operator run --dir %s\n",
-			operator, getProgramName(), quoteArgument(cluster.GetOperatorDirectory(operator)))
+		subject, role := fmt.Sprintf("Operator %d", id.Operator), "operator"
+		if id.Worker > 0 {
+			subject, role = fmt.Sprintf("Worker %d of operator %d", id.Worker, id.Operator), "worker"
+		}
+		command.PrintErrf("%s has exited. Restart it with: %s %s run --dir %s\n",
+			subject, getProgramName(), role, quoteArgument(cluster.GetDirectory(id)))
 	})
 }

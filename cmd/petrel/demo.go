@@ -20,6 +20,8 @@ deleted at the end.`,
 		Args: cobra.NoArgs,
 	}
 	submissionCount := command.Flags().Int("submissions", 2000, "number of submissions")
+	var workerCounts []int
+	addWorkersFlag(command, &workerCounts)
 	isKept := command.Flags().Bool("keep", false, "keep the cluster running until interrupted, and print what to try next")
 	isJSON := addJSONFlag(command)
 
@@ -40,7 +42,12 @@ deleted at the end.`,
 		if *submissionCount < 1 || *submissionCount > demo.MaxSubmissionCount {
 			return newUsageError("--submissions %d, expected 1 to %d", *submissionCount, demo.MaxSubmissionCount)
 		}
-		return demo.Run(command.Context(), demo.Options{SubmissionCount: *submissionCount, Progress: command.ErrOrStderr(), HandleResult: handleResult})
+		if err := localcluster.ValidateWorkerCounts(workerCounts); err != nil {
+			return markUsageError(err)
+		}
+		return demo.Run(command.Context(), demo.Options{
+			SubmissionCount: *submissionCount, WorkerCounts: workerCounts, Progress: command.ErrOrStderr(), HandleResult: handleResult,
+		})
 	}
 	return command
 }

@@ -30,6 +30,7 @@ If --identity-key is encrypted, both keys are encrypted with its passphrase.
 	flags.StringVar(&config.APIListen, "api-listen", "", "`HOST:PORT` to bind for the public API (default from --api-url)")
 	flags.StringVar(&config.PeerListen, "peer-listen", "", "`HOST:PORT` to bind for peers (default from --peer-address)")
 	flags.StringVar(&config.AdminListen, "admin-listen", "", "`HOST:PORT` to bind for metrics and pprof (default on loopback)")
+	flags.StringVar(&config.PoolListen, "pool-listen", "", "`HOST:PORT` to bind for this operator's workers (default none)")
 	flags.StringVar(&config.TLSCertificate, "tls-certificate", "", "PEM certificate chain `FILE` for HTTPS, absolute or relative to DIR")
 	flags.StringVar(&config.TLSKey, "tls-key", "", "PEM private key `FILE` for HTTPS, absolute or relative to DIR")
 	identityPath := flags.String("identity-key", "", "keep the identity key in `FILE`, for a successor network; share.key is always new")

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"io"
 	"log/slog"
 	"os/signal"
 	"syscall"
@@ -29,7 +30,6 @@ If data/ is missing, damaged or a copy, it recovers from them by itself.`,
 	command.Flags().BoolVar(&options.IsLossAccepted, "accept-data-loss", false, "a quorum has lost its data for good: resume with what is left, which can lose receipts or fork a round")
 	command.MarkFlagsMutuallyExclusive("trust-data", "restored")
 	command.RunE = func(*cobra.Command, []string) (err error) {
-		signal.Ignore(syscall.SIGHUP) // An operator outlives its terminal.
 		if options.RestartKeys, err = operator.ReadRestartKeys(); err != nil {
 			return err
 		}
@@ -39,12 +39,7 @@ If data/ is missing, damaged or a copy, it recovers from them by itself.`,
 		if options.PeerOverrides, err = options.Directory.GetPeerOverrides(*peers); err != nil {
 			return markUsageError(err)
 		}
-		command.Root().SetErr(operator.NewLogWriter(command.ErrOrStderr(), func(lineCount int64) {
-			slog.Warn("dropped log lines, because standard error was not read", "line_count", lineCount)
-		}))
-		options.Logger = options.Directory.Config.NewLogger(command.ErrOrStderr())
-		slog.SetDefault(options.Logger)
-		tuneRuntime(command.Context())
+		options.Logger = configureServer(command, options.Directory.Config.NewLogger)
 		process, err := operator.New(options)
 		if err != nil {
 			return markUsageError(err)
@@ -52,4 +47,15 @@ If data/ is missing, damaged or a copy, it recovers from them by itself.`,
 		return process.RunProcess(command.Context())
 	}
 	return command
+}
+
+// configureServer sets up the log, signals and runtime of an operator's or worker's process.
+func configureServer(command *cobra.Command, newLogger func(io.Writer) *slog.Logger) *slog.Logger {
+	signal.Ignore(syscall.SIGHUP) // A server outlives its terminal.
+	command.Root().SetErr(operator.NewLogWriter(command.ErrOrStderr(), func(lineCount int64) {
+		slog.Warn("dropped log lines, because standard error was not read", "line_count", lineCount)
+	}))
+	slog.SetDefault(newLogger(command.ErrOrStderr()))
+	tuneRuntime(command.Context())
+	return slog.Default()
 }

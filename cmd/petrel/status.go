@@ -125,6 +125,7 @@ func (s networkStatus) printTable(output io.Writer, network *protocol.Network) e
 				status.LatestRound, status.OpenRoundSize, formatNotes(status))
 		}
 	}
+	printWorkers(table, s.Operators)
 	margin := fmt.Sprintf("%d more may fail", s.FailureMargin)
 	if s.FailureMargin < 0 {
 		margin = fmt.Sprintf("%d more must be ready", -s.FailureMargin)

@@ -4,13 +4,13 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"net/http/pprof"
 	"os"
 	"path/filepath"
 
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"petrel.example/petrel/internal/operator/operatordir"
+	"petrel.example/petrel/internal/worker"
 )
 
 // adminAddressName is the entry of the data directory that holds the bound
@@ -35,11 +35,7 @@ func GetAdminURL(directory *operatordir.Directory) (string, error) {
 }
 
 func (o *Operator) newAdminHandler() http.Handler {
-	mux := http.NewServeMux()
-	mux.Handle("GET /metrics", promhttp.HandlerFor(o.metrics.registry, promhttp.HandlerOpts{}))
-	mux.HandleFunc("GET /debug/pprof/", pprof.Index)
-	mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
-	mux.HandleFunc("GET /debug/pprof/trace", pprof.Trace)
+	mux := worker.NewAdminMux(promhttp.HandlerFor(o.metrics.registry, promhttp.HandlerOpts{}))
 	mux.HandleFunc("POST "+approvalsPath, o.handleApproval)
 	return mux
 }

@@ -33,7 +33,11 @@ func (n *node) runHousekeeping(ctx context.Context) error {
 		status := n.loop.GetStatus()
 		updatePeerAddresses(n.transport, o.getOpenRound(), status)
 		if hasNetworkEnded(status) {
+			wasDestroyed := o.shareKey.isDestroyed.Load()
 			o.shareKey.destroyFile(o.logger)
+			if !wasDestroyed {
+				n.pool.RestartSessions(errKeyErased)
+			}
 		}
 	}
 }

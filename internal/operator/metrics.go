@@ -180,6 +180,7 @@ func (m *metrics) Collect(samples chan<- prometheus.Metric) {
 		w.writeGauge("petrel_tls_certificate_expiry_timestamp_seconds", float64(certificate.Leaf.NotAfter.Unix()), "When the HTTPS certificate expires.")
 	}
 	o.collectPeers(n, status.Peers, samples)
+	n.collectPool(samples)
 }
 
 func (o *Operator) collectPeers(n *node, peers []wire.PeerStatus, samples chan<- prometheus.Metric) {

@@ -17,6 +17,7 @@ import (
 	"petrel.example/petrel/internal/operator/health"
 	"petrel.example/petrel/internal/peer/transport"
 	"petrel.example/petrel/internal/platform/runclock"
+	"petrel.example/petrel/internal/pool/membership"
 	"petrel.example/petrel/internal/service/admission"
 	"petrel.example/petrel/internal/service/archive"
 	"petrel.example/petrel/internal/service/inputset"
@@ -45,6 +46,8 @@ type node struct {
 	mixer       *mixer.Mixer
 	archive     *archive.Archive
 	replication *replication.Service
+	pool        *membership.Coordinator
+	hasLayout   atomic.Bool
 	closers     closers
 	// pruningArchive is nil until the node has stopped, and resumePruning has opened the same directory.
 	pruningArchive atomic.Pointer[archive.Archive]
@@ -74,8 +77,9 @@ func (o *Operator) openNode(options store.Options) (_ *node, err error) {
 	n.disks = health.NewDisks(o.getDataPath(), o.network.ID, n.clock)
 	n.health = health.NewMonitor(health.Config{
 		Loop: n.loop, Disks: n.disks, Quorum: o.network.Quorum(), Clock: n.clock, Logger: o.logger,
+		HasLayout: n.hasLayout.Load,
 	})
-	for _, start := range []func() error{n.startTransport, n.startArchive, n.startMixer, n.startAdmission} {
+	for _, start := range []func() error{n.startTransport, n.startArchive, n.startMixer, n.startAdmission, n.startPool} {
 		if err := start(); err != nil {
 			return nil, errors.Join(err, n.close())
 		}

@@ -8,7 +8,9 @@ import (
 	"petrel.example/petrel/internal/machine"
 	"petrel.example/petrel/internal/machine/replica"
 	"petrel.example/petrel/internal/peer/transport"
+	"petrel.example/petrel/internal/pool/membership"
 	"petrel.example/petrel/internal/service/admission"
+	"petrel.example/petrel/internal/worker"
 )
 
 func (o *Operator) listenForPeers(
@@ -30,14 +32,21 @@ func (o *Operator) listenForPeers(
 	return peers, nil
 }
 
-// updatePeerAddresses sets the addresses of openRound. Those of the first unpublished round
+// listPeerAddresses returns the addresses of openRound. Those of the first unpublished round
 // are the fallback: an administrator cannot see that an overdue round has adopted a move.
-func updatePeerAddresses(peers *transport.Transport, openRound uint64, status *replica.Status) {
+func listPeerAddresses(openRound uint64, status *replica.Status) (peers []membership.PeerAddress) {
 	configuration := cmp.Or(status.HighestConfiguration, status.Configuration)
 	fallbacks := configuration.Settings(min(status.PublishedRound+1, openRound)).Operators
 	for offset, peer := range configuration.Settings(openRound).Operators {
-		peers.SetAddresses(peer.Index, peer.PeerAddress, fallbacks[offset].PeerAddress)
+		peers = append(peers, membership.PeerAddress{
+			Operator: peer.Index, Address: peer.PeerAddress, FallbackAddress: fallbacks[offset].PeerAddress,
+		})
 	}
+	return peers
+}
+
+func updatePeerAddresses(peers *transport.Transport, openRound uint64, status *replica.Status) {
+	worker.SetPeerAddresses(peers, listPeerAddresses(openRound, status))
 }
 
 // listPeers returns the peers that are heard, in random order with suspected ones last.

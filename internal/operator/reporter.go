@@ -11,6 +11,7 @@ import (
 	"petrel.example/petrel/internal/operator/roundtrace"
 	"petrel.example/petrel/internal/peer/transport"
 	"petrel.example/petrel/internal/service/mixer"
+	"petrel.example/petrel/internal/worker"
 )
 
 // roundReporter turns what happens in rounds into traces, metrics and log lines.
@@ -24,7 +25,9 @@ type roundReporter struct {
 
 func (r *roundReporter) getTime() time.Time { return r.operator.options.GetTime() }
 
-func (r *roundReporter) measureUsage() wire.Usage { return measureUsage(r.transport) }
+func (r *roundReporter) measureUsage() wire.Usage {
+	return worker.MeasureUsage(r.transport.GetPeerStatuses())
+}
 
 func (r *roundReporter) recordEvents(events []machine.Event) {
 	o := r.operator

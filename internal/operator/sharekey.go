@@ -68,6 +68,14 @@ func loadShareKey(directory *operatordir.Directory, network *protocol.Network, s
 	return key, err
 }
 
+// encodeKeyShare returns the key share for a worker, or nil once the key is destroyed.
+func (k *shareKey) encodeKeyShare() []byte {
+	if k.isDestroyed.Load() {
+		return nil
+	}
+	return k.keyShare.EncodeSecrets()
+}
+
 // hasNetworkEnded reports whether the empty round after the final round is published.
 func hasNetworkEnded(status *replica.Status) bool {
 	return status.Configuration.LatestSettings().IsAfterFinalRound(status.PublishedRound)

@@ -27,6 +27,7 @@ func (o *Operator) getPublicStatus(n *node) wire.Status {
 		Rounds:        []wire.RoundProgress{},
 		Peers:         make([]wire.PeerStatus, len(status.Peers)),
 		EvidenceCount: len(n.archive.GetEvidence()),
+		Workers:       n.listPublicWorkers(),
 		DiskFreeBytes: disk.FreeBytes,
 		DiskDaysLeft:  disk.DaysLeft,
 		Transcripts:   new(n.replication.GetTranscriptStatus()),

@@ -23,7 +23,7 @@ type tickHandler struct {
 
 // reportUsage gives the replica the counters that a diagnosis needs.
 func (h *tickHandler) reportUsage(r *replica.Replica) {
-	totals := measureUsage(h.node.transport)
+	totals := h.node.reporter.measureUsage()
 	cpuTime := time.Duration(totals.CPUSeconds * float64(time.Second))
 	r.ObserveUsage(cascade.Usage{
 		SentSize:     totals.BytesSent,
@@ -33,9 +33,12 @@ func (h *tickHandler) reportUsage(r *replica.Replica) {
 	})
 }
 
-// reportFaults tells the replica of a local fault and of the peers that cannot be dialled.
+// reportFaults tells the replica of a local fault, of the pool's capacity, and of the peers that cannot be dialled.
 func (h *tickHandler) reportFaults(r *replica.Replica) {
 	r.SetImpairment(liveness.Cause(h.node.health.GetLocalFault().Reason))
+	if capacity := h.node.pool.GetCapacity(); capacity.MaxRowCount > 0 {
+		r.SetMaxRowCount(capacity.MaxRowCount)
+	}
 	var undialable machine.OperatorSet
 	for _, peer := range h.node.transport.GetPeerStatuses() {
 		if peer.HasFailedDial {

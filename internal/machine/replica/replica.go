@@ -140,6 +140,9 @@ func (r *Replica) Restore(key string, value []byte) error {
 	return nil
 }
 
+// SetMaxRowCount replaces Config.MaxRowCount, after the operator's workers have changed.
+func (r *Replica) SetMaxRowCount(rowCount int) { r.detector.SetMaxRowCount(rowCount) }
+
 // SetTime supplies the time of the steps that follow. monotonic is the time since
 // the process started.
 func (r *Replica) SetTime(wall time.Time, monotonic time.Duration) {

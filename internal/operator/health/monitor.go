@@ -22,17 +22,20 @@ type Loop interface {
 
 // Config configures a Monitor. All fields are required.
 type Config struct {
-	Loop   Loop
-	Disks  *Disks
-	Quorum int
-	Clock  *runclock.Clock
-	Logger *slog.Logger
+	Loop  Loop
+	Disks *Disks
+	// HasLayout reports whether the operator's workers can run jobs.
+	HasLayout func() bool
+	Quorum    int
+	Clock     *runclock.Clock
+	Logger    *slog.Logger
 }
 
 // Monitor combines the faults of an operator into its Readiness. It is safe for concurrent use.
 type Monitor struct {
 	loop      Loop
 	disks     *Disks
+	hasLayout func() bool
 	quorum    int
 	logger    *slog.Logger
 	jobFaults jobFaults
@@ -46,7 +49,7 @@ type Monitor struct {
 func NewMonitor(config Config) *Monitor {
 	return &Monitor{
 		loop: config.Loop, disks: config.Disks, quorum: config.Quorum, logger: config.Logger,
-		stallTime: config.Clock.NewStopwatch(),
+		hasLayout: config.HasLayout, stallTime: config.Clock.NewStopwatch(),
 	}
 }
 

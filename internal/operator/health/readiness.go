@@ -32,6 +32,8 @@ func (m *Monitor) GetLocalFault() Fault {
 		return newFault(wire.UnreadyStorageFailed, "signing has stopped after a failure of the database")
 	case m.isDiskHung():
 		return newFault(wire.UnreadyStorageFailed, "a write to the disk does not return")
+	case !m.hasLayout():
+		return newFault(wire.UnreadyNoWorkers, "none of the pool's workers is active")
 	}
 	return m.jobFaults.getFault()
 }

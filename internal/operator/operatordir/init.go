@@ -75,6 +75,12 @@ func (o InitOptions) deriveConfig() Config {
 	return config
 }
 
+// DeriveListenAddress returns the address to bind so that address, a HOST:PORT, can be dialled.
+func DeriveListenAddress(address string) string {
+	host, port, _ := net.SplitHostPort(address)
+	return deriveListenAddress(host, port)
+}
+
 // deriveListenAddress keeps a loopback host. Any other host may be the address of
 // a NAT gateway, so it becomes every interface.
 func deriveListenAddress(host, port string) string {

@@ -8,7 +8,6 @@ import (
 	"io"
 	"io/fs"
 	"log/slog"
-	"net"
 	"os"
 	"path/filepath"
 
@@ -61,8 +60,7 @@ func (c *WorkerConfig) Complete() error {
 	if c.Version != configVersion {
 		return fmt.Errorf("version %d, expected %d", c.Version, configVersion)
 	}
-	host, port, _ := net.SplitHostPort(c.PeerAddress)
-	c.PeerListen = cmp.Or(c.PeerListen, deriveListenAddress(host, port))
+	c.PeerListen = cmp.Or(c.PeerListen, DeriveListenAddress(c.PeerAddress))
 	return cmp.Or(
 		CheckDialAddress("coordinator", c.Coordinator), CheckDialAddress("peer_address", c.PeerAddress),
 		validateLogFormat(c.LogFormat),

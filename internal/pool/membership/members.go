@@ -95,13 +95,15 @@ func (l MemberList) update(edit func([]Member) ([]Member, error)) error {
 	return durable.WriteFile(string(l), append(text, '\n'), 0o644)
 }
 
-// Add appends member. It replaces an entry of the same name that has not joined.
+// Add appends member. It replaces an entry of the same name that has the same key, or has not joined.
 func (l MemberList) Add(member Member) error {
 	if !namePattern.MatchString(member.Name) {
 		return fmt.Errorf("worker name %q: expected 1 to 63 letters, digits, dots, hyphens or underscores", member.Name)
 	}
 	return l.update(func(members []Member) ([]Member, error) {
-		members = slices.DeleteFunc(members, func(m Member) bool { return m.Name == member.Name && !m.HasJoined() })
+		members = slices.DeleteFunc(members, func(m Member) bool {
+			return m.Name == member.Name && (!m.HasJoined() || m.Key == member.Key)
+		})
 		if slices.ContainsFunc(members, func(m Member) bool { return m.Name == member.Name }) {
 			return nil, fmt.Errorf("worker %q has already joined; remove it first, or choose another name", member.Name)
 		}

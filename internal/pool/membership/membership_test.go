@@ -142,7 +142,7 @@ func (w *testWorker) AttachLayout(layout *pool.Layout, keyShare []byte) (func(),
 }
 
 func (w *testWorker) SetPeerAddresses([]PeerAddress) {}
-func (w *testWorker) GetReport() Report              { return Report{CoreCount: w.coreCount, MaxRowCount: 1000} }
+func (w *testWorker) GetReport() Report              { return Report{Capacity: Capacity{w.coreCount, 1000}} }
 func (w *testWorker) Close()                         {}
 
 func (p *testPool) newWorker() *testWorker {

@@ -46,9 +46,7 @@ type PeerAddress struct {
 type Report struct {
 	// EndpointAddress is the HOST:PORT at which other operators reach the worker.
 	EndpointAddress string
-	CoreCount       int
-	// MaxRowCount is the size of the largest range that fits MemoryLimitBytes.
-	MaxRowCount                    int
+	Capacity
 	MemoryLimitBytes               uint64
 	FreeDiskBytes                  uint64
 	Usage                          wire.Usage // Since the start of the process; bytes since that of the session.

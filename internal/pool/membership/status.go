@@ -7,17 +7,17 @@ import (
 	"petrel.example/petrel/protocol"
 )
 
-// Capacity is what the current layout can do. It is zero without one.
+// Capacity is what a worker or a layout can do.
 type Capacity struct {
 	CoreCount int
-	// MaxRowCount is the size of the largest round of which every worker's range fits its memory.
+	// MaxRowCount is the number of rows that fit its memory. In a layout, every worker's range must fit.
 	MaxRowCount int
 }
 
 // HasLayout reports whether the pool can run jobs.
 func (c *Coordinator) HasLayout() bool { return c.getFormedLayout() != nil }
 
-// GetCapacity returns the capacity of the current layout.
+// GetCapacity returns the capacity of the current layout, which is zero without one.
 func (c *Coordinator) GetCapacity() (capacity Capacity) {
 	current := c.getFormedLayout()
 	if current == nil {

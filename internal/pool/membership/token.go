@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"encoding/base64"
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 
@@ -47,7 +48,7 @@ func (t Token) Encode() string {
 func ParseToken(text string) (token Token, err error) {
 	encoded, hasPrefix := strings.CutPrefix(strings.Join(strings.Fields(text), ""), tokenPrefix)
 	if !hasPrefix {
-		return token, errors.New("expected a token from \"petrel operator add-worker\", which starts with " + tokenPrefix)
+		return token, fmt.Errorf("expected a token from \"petrel operator add-worker\", which starts with %q", tokenPrefix)
 	}
 	data, err := base64.RawURLEncoding.DecodeString(encoded)
 	checksum := sha256.Sum256(data[min(len(data), checksumSize):])

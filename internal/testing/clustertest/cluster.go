@@ -43,19 +43,22 @@ func NewParameters() protocol.Parameters {
 
 // NewCluster runs key generation and starts no operator. It skips the test under
 // -short. A panic or a race report in an operator's log fails the test, and
-// "go test -artifacts" keeps the logs.
-func NewCluster(t *testing.T, operatorCount int, parameters protocol.Parameters) *Cluster {
+// "go test -artifacts" keeps the logs. workerCounts is as in localcluster.Options.
+func NewCluster(t *testing.T, operatorCount int, parameters protocol.Parameters, workerCounts ...int) *Cluster {
 	t.Helper()
 	if testing.Short() {
 		t.Skip("runs operator processes")
 	}
-	return OpenCluster(t, localcluster.Options{Directory: t.TempDir(), Executable: GetExecutable(t), OperatorCount: operatorCount, Parameters: parameters})
+	return OpenCluster(t, localcluster.Options{
+		Directory: t.TempDir(), Executable: GetExecutable(t), OperatorCount: operatorCount, Parameters: parameters,
+		WorkerCounts: workerCounts,
+	})
 }
 
 // StartCluster is NewCluster with all operators ready.
-func StartCluster(t *testing.T, operatorCount int, parameters protocol.Parameters) *Cluster {
+func StartCluster(t *testing.T, operatorCount int, parameters protocol.Parameters, workerCounts ...int) *Cluster {
 	t.Helper()
-	c := NewCluster(t, operatorCount, parameters)
+	c := NewCluster(t, operatorCount, parameters, workerCounts...)
 	c.RequireSuccess(c.StartAll(c.NewContext()))
 	return c
 }
@@ -76,18 +79,18 @@ func OpenCluster(t *testing.T, options localcluster.Options) *Cluster {
 
 func (c *Cluster) stopAndCheckLogs() {
 	if c.T.Failed() {
-		for _, operator := range c.Network.Operators {
-			lines := bytes.SplitAfter(c.ReadLog(operator.Index), []byte("\n"))
-			c.T.Logf("the log of operator %d ends with:\n%s", operator.Index, bytes.Join(lines[max(0, len(lines)-5):], nil))
+		for _, id := range c.ListProcesses() {
+			lines := bytes.SplitAfter(c.ReadProcessLog(id), []byte("\n"))
+			c.T.Logf("the log of %s ends with:\n%s", id.Describe(), bytes.Join(lines[max(0, len(lines)-5):], nil))
 		}
 	}
 	c.Client.Close()
 	if err := c.Close(); err != nil {
 		c.T.Error(err)
 	}
-	for _, operator := range c.Network.Operators {
-		if report := crashPattern.Find(c.ReadLog(operator.Index)); report != nil {
-			c.T.Errorf("operator %d:\n%s", operator.Index, report)
+	for _, id := range c.ListProcesses() {
+		if report := crashPattern.Find(c.ReadProcessLog(id)); report != nil {
+			c.T.Errorf("%s:\n%s", id.Describe(), report)
 		}
 	}
 }
@@ -115,7 +118,12 @@ func (c *Cluster) WaitUntil(check func() error) {
 
 // ReadLog returns the output of all of operator's processes.
 func (c *Cluster) ReadLog(operator int) []byte {
-	log, err := os.ReadFile(c.GetLogPath(operator))
+	return c.ReadProcessLog(localcluster.ProcessID{Operator: operator})
+}
+
+// ReadProcessLog is ReadLog for an operator or a worker.
+func (c *Cluster) ReadProcessLog(id localcluster.ProcessID) []byte {
+	log, err := os.ReadFile(c.GetProcessLogPath(id))
 	if !errors.Is(err, fs.ErrNotExist) {
 		c.RequireSuccess(err)
 	}
@@ -162,6 +170,22 @@ func (c *Cluster) StartOperators(operators ...int) {
 		c.RequireSuccess(c.StartCommand(operator, c.NewCommand(operator)))
 	}
 	c.WaitForReadiness(operators...)
+}
+
+// StartWorkers starts workers on two cores each, and does not wait for them.
+func (c *Cluster) StartWorkers(workers ...localcluster.ProcessID) {
+	c.T.Helper()
+	for _, id := range workers {
+		c.RequireSuccess(c.StartWorker(id, "GOMAXPROCS=2"))
+	}
+}
+
+// WaitForWorkers waits until each of workers has been active.
+func (c *Cluster) WaitForWorkers(workers ...localcluster.ProcessID) {
+	c.T.Helper()
+	for _, id := range workers {
+		c.RequireSuccess(c.WaitUntilActive(c.NewContext(), id))
+	}
 }
 
 // WaitForReadiness waits until each of operators has been ready.

@@ -34,7 +34,8 @@ var errCutoffPassed = errors.New("round 1 closed before all submissions had rece
 
 // Options describes a demo.
 type Options struct {
-	SubmissionCount int // From 1 to MaxSubmissionCount.
+	SubmissionCount int   // From 1 to MaxSubmissionCount.
+	WorkerCounts    []int // As in localcluster.Options.
 	// Progress receives a line for each stage and event.
 	Progress io.Writer
 	// HandleResult is called after the round is verified. The cluster runs until it returns.
@@ -55,7 +56,10 @@ type Report struct {
 	VerifySeconds       float64 `json:"verify_seconds"`
 	TranscriptBytes     int64   `json:"transcript_bytes"`
 	MaxOperatorRSSBytes uint64  `json:"max_operator_rss_bytes"`
-	Kernel              string  `json:"kernel"`
+	// WorkerCount is the number of worker processes of all operators.
+	WorkerCount       int    `json:"worker_count"`
+	MaxWorkerRSSBytes uint64 `json:"max_worker_rss_bytes"`
+	Kernel            string `json:"kernel"`
 }
 
 // demo is one attempt, on its own cluster.
@@ -97,7 +101,8 @@ func (d *demo) runCluster(ctx context.Context, options Options, roundDuration ti
 	d.printHeading("\n1. Generate the key")
 	d.cluster, err = localcluster.Open(ctx, localcluster.Options{
 		Directory: directory.Path, InheritedFiles: []*os.File{directory.Lease},
-		OperatorCount: operatorCount, Parameters: newParameters(options.SubmissionCount, roundDuration),
+		OperatorCount: operatorCount, WorkerCounts: options.WorkerCounts,
+		Parameters: newParameters(options.SubmissionCount, roundDuration),
 	})
 	if err != nil {
 		return err
@@ -115,6 +120,9 @@ func (d *demo) runCluster(ctx context.Context, options Options, roundDuration ti
 		return err
 	}
 	d.printEvent("the operators are running, each with its own disk directory and ports")
+	if d.report.WorkerCount = len(d.cluster.ListWorkers()); d.report.WorkerCount > 0 {
+		d.printEvent("%d worker processes share their operators' rows", d.report.WorkerCount)
+	}
 	if err := d.runRound(ctx); err != nil {
 		return err
 	}
@@ -125,8 +133,8 @@ func (d *demo) runCluster(ctx context.Context, options Options, roundDuration ti
 func (d *demo) runRound(ctx context.Context) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	go d.cluster.Supervise(ctx, func(operator int, err error) {
-		cancel(errors.Join(fmt.Errorf("operator %d exited", operator), err))
+	go d.cluster.Supervise(ctx, func(id localcluster.ProcessID, err error) {
+		cancel(errors.Join(fmt.Errorf("%s exited", id.Describe()), err))
 	})
 	for _, runStage := range []func(context.Context) error{d.submitPayloads, d.watchRound, d.verifyTranscript, d.compareOutputs, d.collectMeasurements} {
 		if err := runStage(ctx); ctx.Err() != nil {
@@ -232,6 +240,13 @@ func (d *demo) collectMeasurements(ctx context.Context) error {
 			return fmt.Errorf("operator %d reports no resource usage for round %d", operator.Index, d.report.Round)
 		}
 		d.report.MaxOperatorRSSBytes = max(d.report.MaxOperatorRSSBytes, round.Usage.PeakRSSBytes)
+		status, err := d.client.GetOperator(operator.Index).GetStatus(ctx)
+		if err != nil {
+			return fmt.Errorf("operator %d: %w", operator.Index, err)
+		}
+		for _, worker := range status.Workers {
+			d.report.MaxWorkerRSSBytes = max(d.report.MaxWorkerRSSBytes, worker.PeakRSSBytes)
+		}
 	}
 	slices.Sort(delays)
 	d.report.CutoffToPublishSeconds = delays[d.cluster.Network.Quorum()-1].Seconds()

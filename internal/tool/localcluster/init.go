@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"net"
 	"os"
 	"path/filepath"
 	"slices"
@@ -28,7 +29,11 @@ type Options struct {
 	// Executable is the petrel binary. The default is the running one.
 	Executable    string
 	OperatorCount int
-	// BasePort starts the cluster's PortCount ports. If it is 0, free ports are
+	// WorkerCounts repeats over the operators. A count of 0, or none, selects the in-process worker.
+	WorkerCounts []int
+	// Hosts, if set, replaces WorkerCounts with the result of ReadHosts. Key generation still runs on this machine.
+	Hosts [][]string
+	// BasePort starts the operators' PortCount ports, which those of the pools follow. If it is 0, free ports are
 	// reserved until Cluster.Close.
 	BasePort int
 	// Parameters gets the current time if GenesisTime is zero, and the cluster's
@@ -43,7 +48,10 @@ func (o Options) Validate() error {
 	if o.OperatorCount < protocol.MinOperatorCount || o.OperatorCount > MaxOperatorCount {
 		return fmt.Errorf("%d operators, expected %d to %d", o.OperatorCount, protocol.MinOperatorCount, MaxOperatorCount)
 	}
-	if maxBasePort := 1<<16 - PortCount; o.BasePort < 0 || o.BasePort > maxBasePort {
+	if err := o.validateHosts(); err != nil {
+		return err
+	}
+	if maxBasePort := 1<<16 - PortCount - o.countPoolPorts(o.OperatorCount); o.BasePort < 0 || o.BasePort > maxBasePort {
 		return fmt.Errorf("base port %d, expected 0 to %d", o.BasePort, maxBasePort)
 	}
 	// The issuer key does not exist yet. Any key gives the same verdict.
@@ -71,7 +79,7 @@ func IsInitialized(directory string) bool {
 // the directory is initialized, it first creates the operators and runs or resumes
 // key generation. The caller must call Close.
 func Open(ctx context.Context, options Options) (_ *Cluster, err error) {
-	c := &Cluster{Directory: options.Directory, executable: options.Executable, inheritedFiles: options.InheritedFiles, processes: map[int]*Process{}}
+	c := &Cluster{Directory: options.Directory, executable: options.Executable, inheritedFiles: options.InheritedFiles, processes: map[ProcessID]*Process{}}
 	defer func() {
 		if err != nil {
 			c.Close()
@@ -87,13 +95,30 @@ func Open(ctx context.Context, options Options) (_ *Cluster, err error) {
 			return nil, err
 		}
 	}
-	if c.Network, err = protocol.LoadNetwork(c.GetNetworkPath()); err != nil {
+	if err := c.loadNetwork(c.GetNetworkPath()); err != nil {
 		return nil, err
 	}
 	if c.IssuerKey, err = keyfile.ReadSigningKey(c.GetIssuerKeyPath(), keyfile.Issuer); err != nil {
 		return nil, err
 	}
 	return c, nil
+}
+
+func (c *Cluster) loadNetwork(path string) (err error) {
+	if c.Network, err = protocol.LoadNetwork(path); err == nil {
+		c.workers, err = c.findWorkers()
+	}
+	return err
+}
+
+// listLocalPeerFlags returns the flags with which key generation stays on this machine, whatever the hosts in roster.
+func listLocalPeerFlags(roster []protocol.Operator) (flags []string) {
+	for _, operator := range roster {
+		if host, port, _ := net.SplitHostPort(operatordir.DeriveListenAddress(operator.PeerAddress)); host == "" {
+			flags = append(flags, fmt.Sprintf("--peer=%d=%s", operator.Index, net.JoinHostPort(loopbackHost, port)))
+		}
+	}
+	return flags
 }
 
 func (c *Cluster) initialize(ctx context.Context, options Options) error {
@@ -108,8 +133,9 @@ func (c *Cluster) initialize(ctx context.Context, options Options) error {
 	if err != nil {
 		return err
 	}
+	arguments := append(listLocalPeerFlags(proposal.Operators), "--expect", proposal.Fingerprint().String(), "--", proposalPath)
 	err = runForOperators(ctx, proposal.OperatorCount(), func(ctx context.Context, operator int) error {
-		if err := c.startSubcommand(operator, "dkg", "--expect", proposal.Fingerprint().String(), "--", proposalPath); err != nil {
+		if err := c.startSubcommand(operator, "dkg", arguments...); err != nil {
 			return err
 		}
 		if err := c.GetProcess(operator).Wait(ctx); err != nil {
@@ -118,6 +144,12 @@ func (c *Cluster) initialize(ctx context.Context, options Options) error {
 		return nil
 	})
 	if err != nil {
+		return err
+	}
+	if err := c.loadNetwork(filepath.Join(c.GetOperatorDirectory(1), operatordir.NetworkName)); err != nil {
+		return err
+	}
+	if err := c.completeWorkers(); err != nil {
 		return err
 	}
 	networkText, err := os.ReadFile(filepath.Join(c.GetOperatorDirectory(1), operatordir.NetworkName))
@@ -135,12 +167,9 @@ func (c *Cluster) createOperators(ctx context.Context, options Options) (_ *prot
 	if err := options.Validate(); err != nil {
 		return nil, err
 	}
-	if options.BasePort == 0 {
-		if options.BasePort, c.reservation, err = ReservePorts(); err != nil {
-			return nil, err
-		}
-	} else if err := checkPorts(options.BasePort, options.OperatorCount); err != nil {
-		return nil, fmt.Errorf("%w; choose another base port than %d", err, options.BasePort)
+	basePort, poolPorts, err := c.selectPorts(options)
+	if err != nil {
+		return nil, err
 	}
 	if err := durable.MakeDirectory(c.Directory, 0o755); err != nil {
 		return nil, err
@@ -154,19 +183,32 @@ func (c *Cluster) createOperators(ctx context.Context, options Options) (_ *prot
 	}
 	roster := make([]protocol.Operator, options.OperatorCount)
 	err = runForOperators(ctx, options.OperatorCount, func(_ context.Context, operator int) (err error) {
-		port := options.BasePort + operator
-		config := operatordir.NewDefaultConfig()
-		config.AdminListen = formatAddress(port + adminPortOffset)
-		roster[operator-1], err = operatordir.Init(c.GetOperatorDirectory(operator), operatordir.InitOptions{
-			Name:        formatName(operator),
-			APIURL:      "http://" + formatAddress(port+apiPortOffset),
-			PeerAddress: formatAddress(port + peerPortOffset),
-			Config:      config,
-		})
-		roster[operator-1].Index = operator
+		poolPorts := poolPorts[options.countPoolPorts(operator-1):]
+		roster[operator-1], err = c.createOperator(operator, options.listHosts(operator), basePort+operator, poolPorts)
 		return err
 	})
 	return &protocol.NetworkProposal{Parameters: options.completeParameters(issuerKey), Operators: roster}, err
+}
+
+// createOperator writes the directories of an operator on hosts[0], and of its workers on the other hosts.
+func (c *Cluster) createOperator(index int, hosts []string, port int, poolPorts []int) (protocol.Operator, error) {
+	config, poolAddress := operatordir.NewDefaultConfig(), ""
+	config.AdminListen = formatAddress(port + adminPortOffset)
+	if len(hosts) > 1 {
+		poolAddress, poolPorts = joinHostPort(hosts[0], poolPorts[0]), poolPorts[1:]
+		config.PoolListen = operatordir.DeriveListenAddress(poolAddress)
+	}
+	operator, err := operatordir.Init(c.GetOperatorDirectory(index), operatordir.InitOptions{
+		Name:        ProcessID{Operator: index}.String(),
+		APIURL:      "http://" + joinHostPort(hosts[0], port+apiPortOffset),
+		PeerAddress: joinHostPort(hosts[0], port+peerPortOffset),
+		Config:      config,
+	})
+	if err != nil {
+		return operator, err
+	}
+	operator.Index = index
+	return operator, c.createWorkers(operator, hosts[1:], poolAddress, poolPorts)
 }
 
 // runForOperators calls run concurrently for each operator index. The first error

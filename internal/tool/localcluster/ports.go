@@ -1,6 +1,7 @@
 package localcluster
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -19,13 +20,17 @@ const (
 	peerPortOffset  = MaxOperatorCount
 	adminPortOffset = 2 * MaxOperatorCount
 
+	// A pool's ports follow those PortCount: the coordinator's pool_listen, and then
+	// each worker's peer_listen, lan_listen and admin_listen.
+	workerPortCount = 3
+
 	// ReservePorts stays below the ephemeral ports, which start at 16384 in some
 	// sandboxes, so that no outgoing connection takes an idle operator's port. It stays above 10080, which fetch refuses.
 	firstReservedPort = 10100
 	endReservedPort   = 16300
 )
 
-func formatAddress(port int) string { return fmt.Sprintf("127.0.0.1:%d", port) }
+func formatAddress(port int) string { return joinHostPort(loopbackHost, port) }
 
 // ReservePorts finds PortCount free loopback ports. The reservation is a listener
 // on the base port, which no operator uses: until it is closed, no other call in
@@ -42,6 +47,34 @@ func ReservePorts() (basePort int, reservation io.Closer, err error) {
 		reservation.Close()
 	}
 	return 0, nil, fmt.Errorf("no %d consecutive free ports from %d to %d: %w", PortCount, firstReservedPort, endReservedPort, err)
+}
+
+// selectPorts returns the base port and the ports of all pools. It reserves them until Close if options has no base port.
+func (c *Cluster) selectPorts(options Options) (basePort int, poolPorts []int, err error) {
+	count := options.countPoolPorts(options.OperatorCount)
+	if basePort = options.BasePort; basePort != 0 {
+		err = checkPorts(basePort, options.OperatorCount)
+		for offset := range count {
+			poolPorts = append(poolPorts, basePort+PortCount+offset)
+			err = cmp.Or(err, checkAddressIsFree(formatAddress(poolPorts[offset])))
+		}
+		if err != nil {
+			err = fmt.Errorf("%w; choose another base port than %d", err, basePort)
+		}
+		return basePort, poolPorts, err
+	}
+	for basePort == 0 || len(poolPorts) < count {
+		block, reservation, err := ReservePorts()
+		if err != nil {
+			return 0, nil, err
+		}
+		c.reservations = append(c.reservations, reservation)
+		for offset := 1; basePort != 0 && offset < PortCount; offset++ {
+			poolPorts = append(poolPorts, block+offset)
+		}
+		basePort = cmp.Or(basePort, block)
+	}
+	return basePort, poolPorts, nil
 }
 
 // checkPorts returns an error if a port of one of operatorCount operators is in use.

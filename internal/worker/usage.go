@@ -1,4 +1,4 @@
-package operator
+package worker
 
 import (
 	"runtime"
@@ -9,8 +9,8 @@ import (
 	"petrel.example/petrel/internal/peer/transport"
 )
 
-// measureUsage returns the CPU time and peak memory of the process, and its peer traffic.
-func measureUsage(peers *transport.Transport) wire.Usage {
+// MeasureUsage returns the CPU time and peak memory of the process, and its peer traffic.
+func MeasureUsage(peers []transport.PeerStatus) wire.Usage {
 	var resources syscall.Rusage
 	syscall.Getrusage(syscall.RUSAGE_SELF, &resources) // It fails only for invalid arguments.
 	usage := wire.Usage{
@@ -20,7 +20,7 @@ func measureUsage(peers *transport.Transport) wire.Usage {
 	if runtime.GOOS == "linux" {
 		usage.PeakRSSBytes *= 1024
 	}
-	for _, peer := range peers.GetPeerStatuses() {
+	for _, peer := range peers {
 		usage.BytesReceived += peer.BytesReceived
 		usage.BytesSent += peer.BytesSent
 	}

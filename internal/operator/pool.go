@@ -1,0 +1,121 @@
+package operator
+
+import (
+	"errors"
+	"net"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"petrel.example/petrel/client/wire"
+	"petrel.example/petrel/internal/operator/operatordir"
+	"petrel.example/petrel/internal/pool"
+	"petrel.example/petrel/internal/pool/membership"
+	"petrel.example/petrel/internal/roundrecord"
+	"petrel.example/petrel/internal/worker"
+	"petrel.example/petrel/protocol"
+)
+
+// maxResizeMargin is the time before a cutoff in which a working layout is not replaced.
+const maxResizeMargin = 5 * time.Second
+
+var errKeyErased = errors.New("the operator has erased its key")
+
+// startPool runs after the coordinator's services have started, because each layout attaches to them.
+func (n *node) startPool() error {
+	o, directory := n.operator, n.operator.options.Directory
+	committee, err := roundrecord.DeriveCommittee(o.network)
+	if err != nil {
+		return err
+	}
+	localWorker := worker.Services{Network: o.network, Committee: committee, Logger: o.logger}
+	var listener net.Listener
+	if address := directory.Config.PoolListen; address != "" {
+		if listener, err = operatordir.Listen("pool_listen", address); err != nil {
+			return err
+		}
+	}
+	n.pool, err = membership.StartCoordinator(membership.CoordinatorConfig{
+		Key:               directory.IdentityKey,
+		NetworkID:         o.network.ID,
+		Listener:          listener,
+		Members:           membership.MemberList(directory.GetPath(operatordir.WorkersName)),
+		AttachCoordinator: n.attachCoordinator,
+		AttachLocalWorker: func(layout *pool.Layout) (func(), error) {
+			return localWorker.Attach(layout, o.shareKey.keyShare)
+		},
+		LocalCapacity:     worker.GetCapacity(),
+		CreateSetup:       o.createWorkerSetup,
+		ListPeerAddresses: func() []membership.PeerAddress { return listPeerAddresses(o.getOpenRound(), n.loop.GetStatus()) },
+		EncodeKeyShare:    o.shareKey.encodeKeyShare,
+		CanResize:         n.canResizePool,
+		Logger:            o.logger,
+	})
+	if err == nil {
+		n.closers.add(n.pool.Close)
+	}
+	return err
+}
+
+// attachCoordinator is the membership.Attach of the coordinator's services.
+func (n *node) attachCoordinator(layout *pool.Layout) (detach func(), err error) {
+	n.hasLayout.Store(true)
+	return func() { n.hasLayout.Store(false) }, nil
+}
+
+func (o *Operator) createWorkerSetup(workerKey protocol.PublicKey) (membership.Setup, error) {
+	return membership.Setup{Network: o.network.Encode(), Operator: o.keys.Operator(), PeerOverrides: o.options.PeerOverrides}, nil
+}
+
+// canResizePool reports whether no round runs or is about to, or this operator has no part in it.
+func (n *node) canResizePool() bool {
+	status, network := n.loop.GetStatus(), n.operator.network
+	if status.IsRecovering || !status.HasQuorum || hasNetworkEnded(status) {
+		return true
+	}
+	timeToCutoff := network.Cutoff(status.PublishedRound + 1).Sub(n.operator.options.GetTime())
+	return len(status.Rounds) == 0 && timeToCutoff > min(maxResizeMargin, network.RoundDuration/8)
+}
+
+func (n *node) listPublicWorkers() (workers []wire.WorkerStatus) {
+	for _, w := range n.pool.ListWorkers() {
+		workers = append(workers, wire.WorkerStatus{
+			Name: w.Name, State: w.State, CoreCount: w.CoreCount, MemoryLimitBytes: w.MemoryLimitBytes,
+			DiskFreeBytes: w.FreeDiskBytes, PeakRSSBytes: w.Usage.PeakRSSBytes,
+			LANBytesSent: w.LANBytesSent, LANBytesReceived: w.LANBytesReceived,
+		})
+	}
+	return workers
+}
+
+func (n *node) collectPool(samples chan<- prometheus.Metric) {
+	if n.operator.options.Directory.Config.PoolListen == "" {
+		return
+	}
+	w := sampleWriter{samples, nil}
+	sentBytes, receivedBytes := n.pool.GetLANBytes()
+	w.writeCounter("petrel_lan_sent_bytes_total", sentBytes, "Bytes that the coordinator sent to its workers.")
+	w.writeCounter("petrel_lan_received_bytes_total", receivedBytes, "Bytes that the coordinator received from them.")
+	for _, status := range n.pool.ListWorkers() {
+		if status.State == wire.WorkerInvited {
+			continue
+		}
+		w := sampleWriter{samples, prometheus.Labels{"worker": status.Name}}
+		w.writeFlag("petrel_worker_active", status.State == wire.WorkerActive, "1 if the worker takes part in rounds.")
+		if status.State != wire.WorkerDisconnected {
+			collectWorkerReport(w, status.Report)
+		}
+	}
+}
+
+func collectWorkerReport(w sampleWriter, report membership.Report) {
+	w.writeGauge("petrel_worker_cores", float64(report.CoreCount), "The worker's cores, which set its share of the rows.")
+	w.writeGauge("petrel_worker_memory_limit_bytes", float64(report.MemoryLimitBytes), "The worker's memory limit.")
+	w.writeGauge("petrel_worker_peak_rss_bytes", float64(report.Usage.PeakRSSBytes), "The worker's peak memory.")
+	w.writeGauge("petrel_worker_disk_free_bytes", float64(report.FreeDiskBytes), "Free space for the worker's data.")
+	w.writeSample(prometheus.CounterValue, "petrel_worker_cpu_seconds_total", report.Usage.CPUSeconds, "The worker's CPU time.")
+	w.writeCounter("petrel_worker_lan_sent_bytes_total", report.LANBytesSent, "Bytes sent within the pool.")
+	w.writeCounter("petrel_worker_lan_received_bytes_total", report.LANBytesReceived, "Bytes received within the pool.")
+	w.writeCounter("petrel_worker_peer_sent_bytes_total", report.Usage.BytesSent, "Bytes sent to other operators.")
+	w.writeCounter("petrel_worker_peer_received_bytes_total", report.Usage.BytesReceived, "Bytes received from them.")
+}

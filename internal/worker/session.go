@@ -1,0 +1,68 @@
+package worker
+
+import (
+	"fmt"
+	"log/slog"
+
+	"petrel.example/petrel/internal/operator/operatordir"
+	"petrel.example/petrel/internal/platform/memorylimit"
+	"petrel.example/petrel/internal/pool"
+	"petrel.example/petrel/internal/pool/membership"
+	"petrel.example/petrel/internal/roundrecord"
+	"petrel.example/petrel/internal/store"
+	"petrel.example/petrel/protocol"
+)
+
+// session is what a worker process runs while it is connected to its coordinator. It implements membership.Services.
+type session struct {
+	directory *operatordir.WorkerDirectory
+	operator  int
+	services  Services
+}
+
+func startSession(directory *operatordir.WorkerDirectory, setup membership.Setup, logger *slog.Logger) (*session, error) {
+	network, err := protocol.ParseNetwork(setup.Network)
+	if err != nil {
+		return nil, fmt.Errorf("the coordinator's network file: %w", err)
+	}
+	committee, err := roundrecord.DeriveCommittee(network)
+	if err != nil {
+		return nil, err
+	}
+	s := &session{directory: directory, operator: setup.Operator}
+	s.services = Services{Network: network, Committee: committee, Logger: logger}
+	return s, nil
+}
+
+func (s *session) AttachLayout(layout *pool.Layout, encodedKeyShare []byte) (func(), error) {
+	if len(encodedKeyShare) == 0 {
+		return s.services.Attach(layout, nil)
+	}
+	keyShare, err := s.services.Committee.DecodeKeyShare(s.operator, encodedKeyShare)
+	if err != nil {
+		return nil, err
+	}
+	detach, err := s.services.Attach(layout, keyShare)
+	if err != nil {
+		keyShare.Wipe()
+		return nil, err
+	}
+	return func() {
+		detach()
+		keyShare.Wipe()
+	}, nil
+}
+
+func (s *session) SetPeerAddresses(peers []membership.PeerAddress) {
+}
+
+func (s *session) GetReport() membership.Report {
+	freeBytes, _ := store.GetFreeBytes(s.directory.GetPath(operatordir.DataName)) // A failed disk has no space.
+	return membership.Report{
+		EndpointAddress: s.directory.Config.PeerAddress, Capacity: GetCapacity(),
+		MemoryLimitBytes: uint64(memorylimit.GetLimit()), FreeDiskBytes: freeBytes, Usage: MeasureUsage(nil),
+	}
+}
+
+func (s *session) Close() {
+}
