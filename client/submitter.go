@@ -107,7 +107,8 @@ func (s *submitter) submitBatches(
 				batch.failRemainder(requestError)
 			}
 			clear(batch.submissions)
-			if handleBatch(batch.results); hasFailed && requestError.Interruption != nil {
+			handleBatch(batch.results)
+			if hasFailed && requestError.Interruption != nil {
 				return requestError
 			}
 			return nil

@@ -62,6 +62,7 @@ Each file in [bugs/](bugs) records one bug: its finder, symptom, cause, fix, cos
 
 | Entry | Subject |
 |---|---|
+| [client-structure](client-structure.md) | Dividing the Go client, and the duplication that stays |
 | [client](client.md) | The Go client, the commands and the load generator |
 | [public-api](public-api.md) | Which Go names are public |
 | [wallet-clients](wallet-clients.md) | The TypeScript client and the example wallet |

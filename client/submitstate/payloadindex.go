@@ -72,8 +72,10 @@ type indexUpdate struct {
 	err     error
 }
 
+// PayloadKey is the truncated hash by which the index knows a payload.
 type PayloadKey [payloadKeySize]byte
 
+// ComputePayloadKey returns the key of payload in the index.
 func ComputePayloadKey(payload *protocol.Payload) PayloadKey {
 	hash := sha256.Sum256(payload[:])
 	return PayloadKey(hash[:])
@@ -210,7 +212,8 @@ func (u *indexUpdate) applyTo(bucket *bbolt.Bucket) error {
 			}
 		}
 	}
-	if slices.Sort(conflict.Indexes); len(conflict.Indexes) > 0 {
+	slices.Sort(conflict.Indexes)
+	if len(conflict.Indexes) > 0 {
 		u.err = conflict
 		return nil
 	}

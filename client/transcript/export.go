@@ -249,7 +249,8 @@ func (e *export) runVerifier(ctx context.Context, files fs.FS) error {
 	} else if err != nil {
 		return err
 	}
-	if e.fetcher.view.Headers.AddHeader(report.Header); e.expectedHeader != nil &&
+	e.fetcher.view.Headers.AddHeader(report.Header)
+	if e.expectedHeader != nil &&
 		report.Header.Header != *e.expectedHeader {
 		return published.ErrOtherHeader
 	}

@@ -93,7 +93,8 @@ func (e *export) fetchOffers(ctx context.Context, header protocol.Header, enough
 		if err == nil && transcriptHeader != header {
 			err = published.ErrOtherHeader
 		} else if fetch.GetProblemCode(err) == wire.CodePruned && prunedCount.Add(1) == int64(f.network.Quorum()) {
-			if markPruned(); e.options.OnPruned != nil {
+			markPruned()
+			if e.options.OnPruned != nil {
 				e.options.OnPruned()
 			}
 		}

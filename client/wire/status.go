@@ -80,7 +80,7 @@ type Status struct {
 // TranscriptStatus describes the copies of the transcripts within an operator's
 // retention. It counts the operator's own, and those that reachable peers report.
 type TranscriptStatus struct {
-	// FirstRetainedRound is the first round that the operator has not pruned. It is 0 before release 0.4.0.
+	// FirstRetainedRound is the first round that the operator has not pruned.
 	FirstRetainedRound uint64 `json:"first_retained_round,omitempty"`
 	// MissingCount is the number of transcripts that are missing or damaged at this operator.
 	MissingCount uint64 `json:"missing_count"`

@@ -185,6 +185,7 @@ func (e *Endpoint) GetOutputs(ctx context.Context, header protocol.Header) ([][]
 	return SplitPayloads(records), nil
 }
 
+// SplitPayloads returns slices of records, one for each payload.
 func SplitPayloads(records []byte) [][]byte {
 	return slices.AppendSeq(make([][]byte, 0, len(records)/protocol.PayloadSize),
 		slices.Chunk(records, protocol.PayloadSize))
@@ -216,6 +217,7 @@ func (e *Endpoint) fetchRecords(
 	return records.Bytes(), CheckRecords(records.Bytes(), recordSize, recordCount, expectedRoot)
 }
 
+// CheckRecords returns an invalid response unless records are the leaves of the Merkle tree with expectedRoot.
 func CheckRecords(records []byte, recordSize, recordCount int, expectedRoot protocol.Hash) error {
 	if len(records) != recordSize*recordCount || roundrecord.ComputeRoot(records, recordSize) != expectedRoot {
 		return fetch.NewInvalidResponseError("the list does not match the Merkle root in the signed header")
@@ -262,6 +264,7 @@ func (e *Endpoint) GetStatus(ctx context.Context) (*wire.Status, error) {
 	return status, err
 }
 
+// FormatTranscriptURL returns the URL under which the operator serves the files of a round.
 func (e *Endpoint) FormatTranscriptURL(round uint64) string {
 	return e.FormatURL("/v1/rounds/%d/transcript", round)
 }

@@ -10,6 +10,7 @@ import (
 	"petrel.example/petrel/protocol"
 )
 
+// FetchNetwork reads the network file at location, a URL or a path, and requires the ID expectedID.
 func FetchNetwork(
 	ctx context.Context, httpClient *http.Client, location string, expectedID protocol.Hash,
 ) (*protocol.Network, error) {

@@ -40,6 +40,7 @@ type LinkMeter struct {
 	quorumSampleCount         int
 }
 
+// NewLinkMeter returns a meter for a network with that quorum.
 func NewLinkMeter(quorum int) *LinkMeter {
 	return &LinkMeter{quorum: quorum, responseCounts: map[*apiclient.Endpoint]int{}}
 }
@@ -80,6 +81,7 @@ func sendMeteredRequest(
 	return err
 }
 
+// IsSaturated reports whether the client's own link limits the download now.
 func (m *LinkMeter) IsSaturated() bool {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()

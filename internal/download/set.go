@@ -111,10 +111,12 @@ func (s *Set) RetainFiles(entries []protocol.ManifestEntry) {
 	s.DiscardFiles(func(file *File) bool { return !file.isVerified || !slices.Contains(entries, file.Entry) })
 }
 
+// DiscardUnverifiedFiles keeps only the files whose hash has been checked.
 func (s *Set) DiscardUnverifiedFiles() {
 	s.DiscardFiles(func(file *File) bool { return !file.isVerified })
 }
 
+// DiscardFiles closes the selected files, and removes those that have no final name.
 func (s *Set) DiscardFiles(shouldDiscard func(*File) bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

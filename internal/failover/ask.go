@@ -133,7 +133,8 @@ func CollectAnswers[T any](
 			}
 			return answers, nil
 		case result := <-g.results:
-			if g.recordResult(result); result.err != nil {
+			g.recordResult(result)
+			if result.err != nil {
 				continue
 			}
 			switch answers = append(answers, Answer[T]{result.state.endpoint, result.value}); len(answers) {

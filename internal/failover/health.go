@@ -40,6 +40,7 @@ func (h *Health) recordLatency(latency time.Duration) {
 	h.minLatency = min(h.minLatency, latency)
 }
 
+// GetMinLatency returns the time of the fastest valid answer.
 func (h *Health) GetMinLatency() time.Duration {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
@@ -50,7 +51,8 @@ func (h *Health) recordFailure() { h.setHealthy(false) }
 
 // recordOvertaken notes that another operator answered a request first, although it was asked later.
 func (h *Health) recordOvertaken() {
-	if h.recordFailure(); !h.overtakenLimit.Allow() {
+	h.recordFailure()
+	if !h.overtakenLimit.Allow() {
 		h.suspendFor(suspensionDuration)
 	}
 }
@@ -79,6 +81,7 @@ func (h *Health) isSilent(duration time.Duration) bool {
 	return !h.nextProbe.IsZero() && time.Since(h.lastSuccess) > duration
 }
 
+// IsHealthy is false after a failure, and during a suspension.
 func (h *Health) IsHealthy() bool {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()

@@ -25,6 +25,7 @@ type HedgeCredit struct {
 
 const receiptsPerHedge, maxCreditedHedges = 10, 2000
 
+// AddReceipt earns a tenth of a hedge.
 func (c *HedgeCredit) AddReceipt() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

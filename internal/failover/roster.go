@@ -71,6 +71,7 @@ func (roster *Roster) GetEndpoint(index int) *apiclient.Endpoint {
 	return roster.Endpoints[index-1]
 }
 
+// ReportRetry passes err to OnRetry, if that is set.
 func (roster *Roster) ReportRetry(err error) {
 	if roster.OnRetry != nil {
 		roster.OnRetry(err)

@@ -18,6 +18,7 @@ var (
 	ErrDamagedFile = errors.New("the content does not match its hash in the manifest")
 )
 
+// NewInvalidResponseError returns an error that wraps ErrInvalidResponse.
 func NewInvalidResponseError(format string, arguments ...any) error {
 	return fmt.Errorf("%w: %w", ErrInvalidResponse, fmt.Errorf(format, arguments...))
 }

@@ -21,6 +21,7 @@ func ReadLocation(ctx context.Context, httpClient *http.Client, location string,
 
 var errOtherSize = errors.New("the size differs from that in the manifest")
 
+// CheckFileSize returns nil if the file at location, a URL or a path, has expectedSize. It reads at most two bytes.
 func CheckFileSize(ctx context.Context, httpClient *http.Client, location string, expectedSize int64) error {
 	if !wire.IsURL(location) {
 		var tail bytes.Buffer

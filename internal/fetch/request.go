@@ -40,6 +40,7 @@ var (
 	errOtherFile = errors.New("the server holds another file of that name")
 )
 
+// NewTransport returns the default transport, which uses the proxy of the environment or fails.
 func NewTransport() *http.Transport {
 	return &http.Transport{
 		Proxy:               proxy.NewSelector(),
@@ -142,6 +143,7 @@ func Body(ctx context.Context, httpClient *http.Client, request Request) ([]byte
 	return body.Bytes(), err
 }
 
+// NewUnreachableError wraps err in ErrUnreachable, without the URL.
 func NewUnreachableError(err error) error {
 	if urlError, isURLError := errors.AsType[*url.Error](err); isURLError {
 		err = urlError.Err // The URL can hold a submission ID.
@@ -229,7 +231,8 @@ type uploadReader struct {
 
 func (r *uploadReader) Read(buffer []byte) (int, error) {
 	size, err := r.source.Read(buffer)
-	if extendWatchdog(r.watchdog, r.start, r.source.Size()-int64(r.source.Len())); r.onUpload != nil {
+	extendWatchdog(r.watchdog, r.start, r.source.Size()-int64(r.source.Len()))
+	if r.onUpload != nil {
 		r.onUpload()
 	}
 	return size, err

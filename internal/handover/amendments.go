@@ -66,7 +66,8 @@ func (t *Tracker) FetchOpenRound(ctx context.Context) (uint64, error) {
 	urls := t.View.ListBaseURLs()
 	round, err := t.Clock.fetchAgreedRound(ctx)
 	if err != nil {
-		if t.RefreshIfStale(ctx); !slices.Equal(urls, t.View.ListBaseURLs()) {
+		t.RefreshIfStale(ctx)
+		if !slices.Equal(urls, t.View.ListBaseURLs()) {
 			return t.Clock.fetchAgreedRound(ctx)
 		}
 	}
@@ -100,7 +101,8 @@ func (t *Tracker) askForConfigurations(
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	adoptProof := func(location string) {
-		if t.AdoptAmendmentsAt(ctx, location); isSufficient() {
+		t.AdoptAmendmentsAt(ctx, location)
+		if isSufficient() {
 			cancel()
 		}
 	}

@@ -67,6 +67,7 @@ type HeaderLog struct {
 	fork    error // The first *ForkError. It is never cleared.
 }
 
+// AddHeader records a verified header, and any conflict with that of the same or an adjacent round.
 func (l *HeaderLog) AddHeader(header protocol.SignedHeader) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -87,6 +88,7 @@ func (l *HeaderLog) GetHeader(round uint64) (header protocol.SignedHeader, isLog
 	return header, isLogged && header.Round == round
 }
 
+// GetFork returns the first *ForkError, or nil.
 func (l *HeaderLog) GetFork() error {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()

@@ -73,6 +73,7 @@ func (v *View) HasEnded() bool {
 		configuration.Hash(latest.Round) == latest.Configuration
 }
 
+// HasSuccessor reports whether an adopted amendment names a successor.
 func (v *View) HasSuccessor() bool { return !v.Configuration().LatestSettings().Successor.IsZero() }
 
 // Configuration returns the network file with the amendments that the client has verified so far.

@@ -87,7 +87,8 @@ func (r *Reader) CompareRound(ctx context.Context, number uint64) (round *wire.R
 	}, func(ctx context.Context) (*wire.Round, error) { return r.readMirroredRound(ctx, number) })
 	if len(operators) < len(urls) && (err == nil || fetch.GetProblemCode(err) != "") && !r.tracker.HasRefreshed() {
 		// Operators may have moved, or a successor may have taken over their URLs.
-		if r.tracker.RefreshIfStale(ctx); !slices.Equal(urls, r.view.ListBaseURLs()) ||
+		r.tracker.RefreshIfStale(ctx)
+		if !slices.Equal(urls, r.view.ListBaseURLs()) ||
 			(err != nil && r.canMirrorReplaceOperators()) {
 			return r.CompareRound(ctx, number)
 		}
@@ -124,7 +125,8 @@ func (r *Reader) compareOperatorRounds(
 	if laggingRounds = slices.DeleteFunc(laggingRounds, func(round uint64) bool {
 		return round == 0
 	}); len(laggingRounds) > 0 {
-		if r.logHeaders(ctx, holders, laggingRounds); r.view.Headers.GetFork() != nil {
+		r.logHeaders(ctx, holders, laggingRounds)
+		if r.view.Headers.GetFork() != nil {
 			return nil, nil, r.view.Headers.GetFork()
 		}
 	}

@@ -20,6 +20,8 @@ const pendingSearchTimeout = 3 * time.Second
 // predecessor or a successor could not be searched for it. LookupInNetwork needs neither.
 var ErrNetworkNotSearched = errors.New("cannot rule out publication")
 
+// LookUpAcrossNetworks searches this network, and its predecessors and successors for the IDs that it lacks.
+// With shouldWait, it waits until each ID is published or expired.
 func (s *Searcher) LookUpAcrossNetworks(
 	ctx context.Context, ids []protocol.SubmissionID, shouldWait bool,
 ) ([]LookupResult, error) {

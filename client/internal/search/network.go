@@ -59,6 +59,7 @@ func (s *Searcher) LookupInNetwork(
 	return s.LookUpWithForkCheck(ctx, ids, MinListLookupCount, shouldWait)
 }
 
+// LookUpWithForkCheck is LookupInNetwork, and reads the input lists for a label that minListCount of ids have.
 func (s *Searcher) LookUpWithForkCheck(
 	ctx context.Context, ids []protocol.SubmissionID, minListCount int, shouldWait bool,
 ) ([]LookupResult, error) {

@@ -41,7 +41,7 @@ type TipGossip struct {
 }
 
 // HeldTips lists closing tips of the sender for whose labels it has cover. It causes
-// no fetch. Release 0.3.0 neither sends nor reads it.
+// no fetch.
 type HeldTips struct {
 	Tips []roundrecord.Tip
 }

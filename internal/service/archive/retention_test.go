@@ -132,7 +132,7 @@ func TestPrunedTranscriptsAreNotFetchedAgain(t *testing.T) {
 			f := archivetest.NewCompleteFixture(t, peer)
 			f.ReopenArchive(setShortRetention)
 			f.VerifyAfterRepairs(3)
-			peer.ReopenArchive(setShortRetention) // It then reports no permanent copy, like a peer of release 0.3.0.
+			peer.ReopenArchive(setShortRetention) // It then reports no permanent copy.
 			f.ReopenArchive(func(config *archivetest.Config) {
 				if isOfEarlierRelease {
 					f.RequireError(os.Remove(filepath.Join(config.Directory, archive.WatermarkName)), nil)

@@ -28,7 +28,7 @@ type inventory struct {
 	Held []roundRange `json:"held"`
 	// UnscannedRound is the last round that the operator has not looked at since its start.
 	UnscannedRound uint64 `json:"unscanned_round,omitempty"`
-	// IsPermanent means that the operator has no retention. Releases before 0.4.0 do not say so.
+	// IsPermanent means that the operator has no retention.
 	IsPermanent bool `json:"is_permanent,omitempty"`
 	// Evidence is set only in the reports of peers.
 	Evidence []archive.EvidenceKey `json:"evidence,omitempty"`

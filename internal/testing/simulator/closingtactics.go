@@ -56,7 +56,7 @@ func (c *coalition) deliverBatch(recipient *node, ids []protocol.SubmissionID) *
 	return sent
 }
 
-// skipHolderWait makes n ack sent at once, as among peers of release 0.3.0. The closing
+// skipHolderWait makes n ack sent at once. The closing
 // tips must protect a receipt even then.
 func (n *node) skipHolderWait(sent *batch) {
 	p, message := n.process, intake.HeldTips{Tips: []roundrecord.Tip{roundrecord.NewTip(sent.Header)}}
