@@ -43,7 +43,7 @@ func newReadyNode() (*node, *replica.Status) {
 	peer := liveness.PeerStatus{IsHeard: true, IsAvailable: true}
 	loop := &stubLoop{status: &replica.Status{HasQuorum: true, Peers: []liveness.PeerStatus{peer, peer}}}
 	clock := runclock.New()
-	monitor := NewMonitor(Config{Loop: loop, Disks: NewDisks("", protocol.Hash{}, clock), Quorum: 2, Clock: clock})
+	monitor := NewMonitor(Config{HasLayout: func() bool { return true }, Loop: loop, Disks: NewDisks("", protocol.Hash{}, clock), Quorum: 2, Clock: clock})
 	return &node{monitor, loop, clock}, loop.status
 }
 

@@ -371,9 +371,10 @@ func TestRefusalsNameTheCause(t *testing.T) {
 func TestUnreadableMemberListKeepsTheLayout(t *testing.T) {
 	p := startPool(t)
 	w := p.startWorker(p.joinWorker("first"))
-	p.waitForLayout(w)
+	layout := p.waitForLayout(w)
 	requireSuccess(t, os.WriteFile(string(p.config.Members), []byte("{"), 0o644))
 	requireSuccess(t, w.stop())
+	<-layout.Context.Done()
 	p.waitForLayout(p.startWorker(w))
 }
 
