@@ -15,6 +15,7 @@ import (
 	"petrel.example/petrel/internal/operator/eventloop"
 	"petrel.example/petrel/internal/operator/health"
 	"petrel.example/petrel/internal/peer/bulk"
+	"petrel.example/petrel/internal/pool"
 	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/internal/service/mixer"
 	"petrel.example/petrel/protocol"
@@ -38,8 +39,12 @@ func (n *node) startMixer() error {
 	if o.options.WrapFileServer != nil {
 		fileServer = o.options.WrapFileServer(files)
 	}
+	server := new(bulk.Server)
+	_, layouts := pool.NewLocalLayouts(context.Background(), pool.Endpoint{Weight: 1})
+	server.ServeLayout(layouts[0], fileServer)
+	server.SetAnnouncement(layouts[0].Announcement)
 	// A recovering operator takes no part in the round, and the peers' probes could overflow its link.
-	n.transport.Handle(bulk.Pattern, bulk.RefusePadding(fileServer, func() bool { return n.health.GetReadiness().State == wire.StateRecovering }))
+	n.transport.Handle(bulk.Pattern, bulk.RefusePadding(server, func() bool { return n.health.GetReadiness().State == wire.StateRecovering }))
 	n.transport.Handle(bulk.PaddingPattern, http.HandlerFunc(bulk.DiscardPadding))
 	n.mixer = mixer.New(mixer.Config{
 		CountDistinctRows: n.countDistinctRows,
@@ -48,6 +53,7 @@ func (n *node) startMixer() error {
 		KeyShare:          o.shareKey.keyShare,
 		Files:             files,
 		Client:            n.transport,
+		Downloader:        bulk.NewDownloader(n.transport, layouts[0]),
 		OpenInputList: func(round uint64, root protocol.Hash) (mixer.InputList, error) {
 			return n.inputSets.OpenList(round, root)
 		},

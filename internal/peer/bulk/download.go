@@ -38,6 +38,8 @@ type Source struct {
 	Connections ConnectionRange
 	// ReportProgress, if set, is called concurrently after each read from the peer, with the size of the new bytes.
 	ReportProgress func(size int64)
+
+	layoutID string
 }
 
 // errComplete ends the requests of a download whose bytes are held.
@@ -76,6 +78,9 @@ func (f *File) downloadSpans(ctx context.Context, source Source, spans extent.Se
 	d := &download{Source: source, pieceList: newPieceList(spans), file: f}
 	d.isClaimed = make([]atomic.Bool, d.countPieces())
 	path := source.Path + "?" + formatQuery(spans)
+	if source.layoutID != "" {
+		path += "&" + layoutParameter + "=" + source.layoutID
+	}
 	requests, ctx := errgroup.WithContext(ctx)
 	d.startHedging = sync.OnceFunc(func() {
 		requests.Go(func() error {
@@ -112,6 +117,8 @@ func OpenPath(ctx context.Context, client Client, peer, connection int, path str
 	response.Body.Close()
 	if response.StatusCode == http.StatusInternalServerError {
 		return nil, blameSource(peer, errors.New("it has a local failure"))
+	} else if response.StatusCode == staleLayoutStatus {
+		return nil, blameSource(peer, errStaleLayout)
 	}
 	return nil, blameSource(peer, fmt.Errorf("%w with status %d", ErrRefused, response.StatusCode))
 }

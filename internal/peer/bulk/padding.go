@@ -7,18 +7,10 @@ import (
 	"net/http"
 	"strconv"
 	"sync/atomic"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"petrel.example/petrel/internal/peer/transport"
-)
-
-const (
-	// warmUpSize takes a connection through TCP's slow start.
-	warmUpSize = 4 << 20
-	// warmUpTimeout ends a warm-up on a slow link, which needs none, before the cutoff.
-	warmUpTimeout = 2 * time.Second
 )
 
 // paddingName stands for as many zeros as a request asks for. They warm up or measure a connection.
@@ -60,26 +52,16 @@ type DuplexClient interface {
 	Post(ctx context.Context, peer, connection int, path string, body io.Reader) (*http.Response, error)
 }
 
-// PaddingClient exchanges zeros with peers, to warm up or to measure the connections.
+// PaddingClient exchanges zeros with the coordinators of peers, to measure the connections.
 type PaddingClient struct {
 	Client DuplexClient
-}
-
-// WarmUp prepares the SingleSourceConnections to each of peers. It gives each the link to itself,
-// because BBR paces a connection at the rate that it has last seen, and raises that only slowly.
-func (c *PaddingClient) WarmUp(ctx context.Context, peers []int) {
-	ctx, cancel := context.WithTimeout(ctx, warmUpTimeout)
-	defer cancel()
-	for _, peer := range peers {
-		c.receivePadding(ctx, peer, SingleSourceConnections, warmUpSize, 1) // After a failure, the next download starts cold.
-	}
 }
 
 // Probe downloads downloadSize bytes from peer, with the fraction linkShare of the available rate, or at any rate if
 // that is 0. Only then does it upload uploadSize bytes, which would overflow the link of a peer that is still slow.
 func (c *PaddingClient) Probe(ctx context.Context, peer int, downloadSize, uploadSize int64, linkShare float64) (receivedSize int64, err error) {
 	connections := MultiSourceConnections
-	if receivedSize, err = c.receivePadding(ctx, peer, connections, downloadSize/int64(connections.Count), linkShare); err != nil {
+	if receivedSize, err = receivePadding(ctx, c.Client, peer, connections, downloadSize, linkShare); err != nil {
 		return receivedSize, err
 	}
 	var uploads errgroup.Group
@@ -102,14 +84,17 @@ func (zeroReader) Read(buffer []byte) (int, error) {
 	return len(buffer), nil
 }
 
-// receivePadding downloads size bytes on each of connections to peer. It returns the total size, also with an error.
-func (c *PaddingClient) receivePadding(ctx context.Context, peer int, connections ConnectionRange, size int64, linkShare float64) (int64, error) {
+// receivePadding downloads totalSize bytes, in equal parts on connections to peer. It returns the received size, also with an error.
+func receivePadding(
+	ctx context.Context, client Client, peer int, connections ConnectionRange, totalSize int64, linkShare float64,
+) (int64, error) {
+	size := totalSize / int64(connections.Count)
 	ctx = transport.WithLinkShare(ctx, linkShare/float64(connections.Count))
 	var requests errgroup.Group
 	var receivedSize atomic.Int64
 	for i := range connections.Count {
 		requests.Go(func() error {
-			response, err := c.Client.Get(ctx, peer, connections.First+i, fmt.Sprintf("%s?%d", paddingName.FormatPath(), size))
+			response, err := client.Get(ctx, peer, connections.First+i, fmt.Sprintf("%s?%d", paddingName.FormatPath(), size))
 			if err != nil {
 				return err
 			}

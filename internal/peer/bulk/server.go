@@ -1,50 +1,98 @@
 package bulk
 
 import (
+	"context"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"net/http"
 	"strconv"
+	"sync/atomic"
+
+	"github.com/fxamacker/cbor/v2"
 
 	"petrel.example/petrel/internal/peer/link"
-	"petrel.example/petrel/internal/platform/extent"
+	"petrel.example/petrel/internal/pool"
 )
 
-// Pattern is the http.ServeMux pattern of a Store on the peer listener.
+// Pattern is the http.ServeMux pattern of a Server on the peer listener.
 const Pattern = "GET /work/{round}/{key}"
 
-// FormatPath returns the path at which a peer's store serves the named file.
+// FormatPath returns the path at which a peer serves the named file.
 func (n Name) FormatPath() string { return fmt.Sprintf("/work/%d/%s", n.Round, n.Key) }
 
-// ServeHTTP sends pieces of a file to a peer, each byte as soon as this store has
-// it. The request may come before the file is opened.
-func (s *Store) ServeHTTP(response http.ResponseWriter, request *http.Request) {
+func parseName(request *http.Request) Name {
 	round, _ := strconv.ParseUint(request.PathValue("round"), 10, 64) // No file has round 0.
-	name, ctx := Name{round, request.PathValue("key")}, request.Context()
-	if name == paddingName {
+	return Name{round, request.PathValue("key")}
+}
+
+const (
+	// layoutParameter has the ID of the layout whose bytes a request asks for.
+	layoutParameter   = "layout"
+	staleLayoutStatus = http.StatusConflict
+)
+
+var errStaleLayout = errors.New("the endpoint has another layout")
+
+// formatLayoutID returns the layoutParameter for the endpoints of announcement. A single process has
+// no worker that could be stale, so all its layouts share the value that downloaders assume at first.
+func formatLayoutID(announcement pool.Announcement) string {
+	if isSingleProcess(announcement) {
+		return ""
+	}
+	return hex.EncodeToString(announcement.ID[:])
+}
+
+// Server answers peers' requests for files, padding and announcements. A process has one, which
+// outlives its layouts. The zero value refuses every request for a file.
+type Server struct {
+	announcement atomic.Pointer[pool.Announcement]
+	served       atomic.Pointer[servedLayout]
+}
+
+type servedLayout struct {
+	*pool.Layout
+	files http.Handler
+}
+
+// SetAnnouncement makes a coordinator direct peers to the endpoints of announcement, which must be serving.
+func (s *Server) SetAnnouncement(announcement pool.Announcement) { s.announcement.Store(&announcement) }
+
+// ServeLayout passes the requests for the files of layout to files, which is the worker's Store
+// for that layout. It returns at once. All those requests end with the layout.
+func (s *Server) ServeLayout(layout *pool.Layout, files http.Handler) {
+	s.served.Store(&servedLayout{layout, files})
+}
+
+func (s *Server) ServeHTTP(response http.ResponseWriter, request *http.Request) {
+	switch parseName(request) {
+	case paddingName:
 		servePadding(response, request)
+	case announcementName:
+		s.serveAnnouncement(response, request)
+	default:
+		s.serveFile(response, request)
+	}
+}
+
+func (s *Server) serveAnnouncement(response http.ResponseWriter, request *http.Request) {
+	announcement := s.announcement.Load()
+	if announcement == nil {
+		response.WriteHeader(http.StatusServiceUnavailable)
 		return
 	}
-	for {
-		file, err := s.waitForFile(ctx, name)
-		if err != nil {
-			response.WriteHeader(http.StatusGone)
-			return
-		}
-		// A file that is replaced before its first byte has cost the peer nothing.
-		if extents := parseExtents(request, file.Extents); extents != nil {
-			if err := file.waitForFirstByte(ctx, extents[0]); errors.Is(err, ErrRemoved) {
-				continue
-			}
-		}
-		waitForBytes := func(e extent.Extent) (int64, error) {
-			err := file.waitForFirstByte(ctx, e)
-			size, flow := file.findMissingOffset(e)-e.Start, link.GetFlow(ctx)
-			flow.Class = s.chargeOffer(offerKey{name, flow.Peer}, size, file.packing.GetSize())
-			file.observeRead(ContentReader, e.Start)
-			return size, err
-		}
-		file.uploader.servePieces(response, request, content{heldReader{file}, file.Extents, waitForBytes})
+	link.GetFlow(request.Context()).Class = link.Control
+	cbor.NewEncoder(response).Encode(announcement) // After an error, the peer has gone.
+}
+
+func (s *Server) serveFile(response http.ResponseWriter, request *http.Request) {
+	layout, id := s.served.Load(), request.URL.Query().Get(layoutParameter)
+	if layout == nil || layout.Context.Err() != nil || id != formatLayoutID(layout.Announcement) {
+		response.WriteHeader(staleLayoutStatus)
 		return
 	}
+	ctx, cancel := context.WithCancelCause(request.Context())
+	defer cancel(nil)
+	defer context.AfterFunc(layout.Context, func() { cancel(errStaleLayout) })()
+	layout.files.ServeHTTP(response, request.WithContext(ctx))
 }

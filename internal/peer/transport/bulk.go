@@ -23,9 +23,11 @@ const (
 	// From index FirstPacedConnection on, a response has at most link.PacedStreamWindow bytes in flight.
 	FirstPacedConnection = 9
 	maxHeaderSize        = 16 << 10
-	// maxPeerRequests bounds the open requests of one peer on all its connections.
+	// maxPeerRequests bounds the open requests between two coordinators, on all their connections.
 	// An honest peer has under 100 for each chain.
 	maxPeerRequests = 1024
+	// maxWorkerRequests bounds one operator's other requests. Each of 64 honest workers has about 35.
+	maxWorkerRequests = 3072
 	// maxUnsentSize is what a bulk or data connection may buffer beyond its bytes in flight.
 	maxUnsentSize = 128 << 10
 )
@@ -63,7 +65,7 @@ func (t *Transport) GetHTTPClient(index, connection int) *http.Client {
 
 // Get sends a GET request for path on one connection to the peer index.
 func (t *Transport) Get(ctx context.Context, index, connection int, path string) (*http.Response, error) {
-	return t.sendRequest(ctx, http.MethodGet, index, connection, path, nil)
+	return t.SendToEndpoint(ctx, http.MethodGet, index, "", connection, path, nil)
 }
 
 // Post is like Get for a POST request. It sends body in link.Spare.
@@ -75,19 +77,10 @@ func (t *Transport) Post(ctx context.Context, index, connection int, path string
 		_, err := io.Copy(flow.NewWriter(ctx, writer), body)
 		writer.CloseWithError(err)
 	}()
-	return t.sendRequest(ctx, http.MethodPost, index, connection, path, reader)
+	return t.SendToEndpoint(ctx, http.MethodPost, index, "", connection, path, reader)
 }
 
-func (t *Transport) sendRequest(ctx context.Context, method string, index, connection int, path string, body io.Reader) (*http.Response, error) {
-	request, err := http.NewRequestWithContext(ctx, method, BaseURL+path, body)
-	if err != nil {
-		return nil, err
-	}
-	t.setMaxRate(request)
-	return t.GetHTTPClient(index, connection).Do(request)
-}
-
-func (t *Transport) newHTTPClient(p *peer, connection int) *http.Client {
+func newHTTPClient(connection int, dial func() (*tls.Conn, error)) *http.Client {
 	config := *bulkConfig
 	if connection >= FirstPacedConnection {
 		config.MaxReceiveBufferPerStream = link.PacedStreamWindow
@@ -97,7 +90,7 @@ func (t *Transport) newHTTPClient(p *peer, connection int) *http.Client {
 		Transport: &http.Transport{
 			DialContext: func(context.Context, string, string) (net.Conn, error) {
 				// The pool keeps a connection that outlives its request, so only Close cancels the dial.
-				connection, err := t.dialPeer(t.context, p, bulkProtocol)
+				connection, err := dial()
 				if err != nil {
 					return nil, err
 				}
@@ -124,19 +117,24 @@ func (t *Transport) serveBulk() {
 		ErrorLog:          slog.NewLogLogger(t.config.Logger.Handler(), slog.LevelWarn),
 		BaseContext:       func(net.Listener) context.Context { return t.context },
 		ConnContext: func(ctx context.Context, connection net.Conn) context.Context {
-			return context.WithValue(ctx, peerKey{}, connection.(bulkConnection).peer)
+			return context.WithValue(ctx, socketKey{}, connection.(bulkConnection).socket)
 		},
 	}
 	server.Serve(t.bulk) // Returns net.ErrClosed after Close.
 }
 
-// peerKey is the context key for the *peer that sent a bulk request.
-type peerKey struct{}
+// socketKey is the context key for the *socket of a bulk request.
+type socketKey struct{}
 
 func (t *Transport) serveBulkRequest(response http.ResponseWriter, request *http.Request) {
-	p := request.Context().Value(peerKey{}).(*peer)
-	defer p.openRequestCount.Add(-1)
-	if p.openRequestCount.Add(1) > maxPeerRequests {
+	s := request.Context().Value(socketKey{}).(*socket)
+	p := s.peer.Load()
+	openCount, maxCount := &p.openRequestCount, int64(maxPeerRequests)
+	if s.hasWorker {
+		openCount, maxCount = &p.openWorkerRequestCount, maxWorkerRequests
+	}
+	defer openCount.Add(-1)
+	if openCount.Add(1) > maxCount {
 		response.WriteHeader(http.StatusTooManyRequests)
 		return
 	}
@@ -162,7 +160,6 @@ func (r scheduledResponse) Unwrap() http.ResponseWriter { return r.ResponseWrite
 type bulkConnection struct {
 	net.Conn
 	socket *socket
-	peer   *peer
 }
 
 // maxRecordSize is the most that one TLS record holds.
@@ -185,10 +182,10 @@ type bulkListener struct {
 	done        <-chan struct{}
 }
 
-func (l *bulkListener) addConnection(p *peer, connection *tls.Conn) error {
+func (l *bulkListener) addConnection(connection *tls.Conn) error {
 	connection.SetDeadline(time.Time{})
 	select {
-	case l.connections <- bulkConnection{connection, connection.NetConn().(*socket), p}:
+	case l.connections <- bulkConnection{connection, connection.NetConn().(*socket)}:
 		return nil
 	case <-l.done:
 		return net.ErrClosed

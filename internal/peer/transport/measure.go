@@ -32,7 +32,7 @@ type clockReply struct {
 // linkMeter belongs to the goroutine that calls measureLink.
 type linkMeter struct {
 	trafficSize, receivedSize uint64
-	activeAt, clocksReadAt    time.Time
+	activeAt, idleReadingAt   time.Time
 }
 
 func (t *Transport) measureLink() (measurement congestion.Measurement) {
@@ -43,13 +43,17 @@ func (t *Transport) measureLink() (measurement congestion.Measurement) {
 	for _, p := range t.peers {
 		delivery, pacingRate := congestion.Delivery{BatchBacklogSize: int64(p.queues[Data].getSize())}, t.scheduler.GetRates().Peers[p.index].Pacing
 		p.mutex.Lock()
-		for s := range p.sockets {
+		sockets := p.listSockets()
+		for _, s := range sockets {
 			if s.collectDelivery(&delivery); s.carriesBatches.Load() {
 				delivery.BatchBacklogSize += s.getBacklogSize()
 			}
 		}
-		for s := range p.sockets {
+		for _, s := range sockets {
 			s.paceBacklog(pacingRate, delivery.BacklogSize)
+		}
+		if t.isWorker() {
+			p.status.IsConnected = p.delayMeter.HasReadingAfter(time.Since(t.startTime) - idleTimeout)
 		}
 		p.mutex.Unlock()
 		measurement.AcknowledgedSize += delivery.AcknowledgedSize
@@ -76,12 +80,16 @@ func (t *Transport) measureLink() (measurement congestion.Measurement) {
 	if trafficSize-t.meter.trafficSize+uint64(measurement.AcknowledgedSize) >= minActiveSize || t.scheduler.HasSlowPeer() {
 		t.meter.activeAt = time.Now()
 	}
-	if t.meter.trafficSize = trafficSize; time.Since(t.meter.activeAt) < activeDuration || time.Since(t.meter.clocksReadAt) >= idleClockInterval {
-		t.meter.clocksReadAt = time.Now()
-		for _, p := range t.peers {
-			if p.getStatus().IsConnected {
-				t.tasks.Go(func() { t.readClock(p) })
-			}
+	t.meter.trafficSize = trafficSize
+	isIdleReadingDue := time.Since(t.meter.idleReadingAt) >= idleClockInterval
+	if isIdleReadingDue {
+		t.meter.idleReadingAt = time.Now()
+	}
+	isReadingDue := isIdleReadingDue || time.Since(t.meter.activeAt) < activeDuration
+	for _, p := range t.peers {
+		// A worker has no stream, so only a reading shows that a peer is back.
+		if isReadingDue && p.getStatus().IsConnected || isIdleReadingDue && t.isWorker() {
+			t.tasks.Go(func() { t.readClock(p) })
 		}
 	}
 	return measurement
@@ -92,7 +100,7 @@ func (t *Transport) readClock(p *peer) {
 	ctx, cancel := context.WithTimeout(t.context, clockTimeout)
 	defer cancel()
 	sentAt := time.Since(t.startTime)
-	response, err := t.Get(ctx, p.index, clockConnection, clockPath)
+	response, err := t.SendToEndpoint(ctx, http.MethodGet, p.index, p.getStatus().mainEndpoint, clockConnection, clockPath, nil)
 	if err != nil {
 		return
 	}

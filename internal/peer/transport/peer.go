@@ -4,8 +4,10 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"fmt"
+	"maps"
 	"net"
 	"net/http"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -15,9 +17,13 @@ import (
 	"petrel.example/petrel/internal/peer/link"
 )
 
-// maxPeerConnections bounds the connections with one peer, in both directions together.
+// maxPeerConnections bounds the connections between two coordinators, in both directions together.
 // An honest peer needs about half of them, and more while those from before a partition time out.
 const maxPeerConnections = 4 * BulkConnectionCount
+
+// maxWorkerConnections bounds the other connections with one operator. A pair of workers opens connections in
+// proportion to the bytes that it exchanges, so 64 workers of an honest peer need at most 330 together.
+const maxWorkerConnections = 512
 
 // dialFailureLifetime outlasts the next attempt, which can take a dial and a handshake.
 const dialFailureLifetime = 2 * (dialTimeout + handshakeTimeout)
@@ -29,7 +35,7 @@ var ErrDuplicateInstance = errors.New("another process with the same identity ke
 type PeerStatus struct {
 	Index   int
 	Address string // The address that is dialled.
-	// IsConnected says whether the control stream to the peer is open.
+	// IsConnected says whether the control stream to the peer is open. For a worker, it says that the peer answers.
 	IsConnected bool
 	// HasFailedDial says that a data or bulk connection has recently failed to open, although the control stream was open.
 	HasFailedDial bool
@@ -42,8 +48,8 @@ type PeerStatus struct {
 	// DuplicateRefusals counts refused connections from a second process with the peer's key.
 	DuplicateRefusals uint64
 
-	fallbackAddress         string
-	refusedAsDuplicateSince time.Time
+	rosterAddress, fallbackAddress, mainEndpoint string
+	refusedAsDuplicateSince                      time.Time
 	// connectTime is when the control stream opened. dialFailureTime ignores the dials that began before.
 	connectTime, dialFailureTime time.Time
 }
@@ -66,8 +72,8 @@ type peer struct {
 	// loggedError belongs to the goroutine of the outgoing control stream.
 	loggedError error
 
-	bytesSent, bytesReceived, droppedFrames atomic.Uint64
-	openRequestCount                        atomic.Int64
+	bytesSent, bytesReceived, droppedFrames  atomic.Uint64
+	openRequestCount, openWorkerRequestCount atomic.Int64
 
 	mutex     sync.Mutex
 	status    PeerStatus
@@ -75,10 +81,14 @@ type peer struct {
 	lastHeard time.Time
 	sockets   map[*socket]struct{}
 	isClosed  bool
+	// workerSockets have a worker at one end or both. They take no part in the choice of instance.
+	workerSockets map[*socket]struct{}
+	endpoints     map[string]*endpoint // By address.
 }
 
 func newPeer(index int, publicKey ed25519.PublicKey) *peer {
 	p := &peer{index: index, publicKey: publicKey, status: PeerStatus{Index: index}, sockets: map[*socket]struct{}{}}
+	p.workerSockets, p.endpoints = map[*socket]struct{}{}, map[string]*endpoint{}
 	p.replies.frames = newFrameQueue(queueLimits[Data])
 	for stream := range streamCount {
 		p.queues[stream] = newFrameQueue(queueLimits[stream])
@@ -105,7 +115,7 @@ func (p *peer) admitSocket(s *socket, instance instanceID, isDialled bool) error
 			p.status.DuplicateRefusals++
 			return ErrDuplicateInstance
 		}
-		p.closeSockets()
+		closeSockets(p.sockets)
 		p.hasRestarted.Store(p.instance != "")
 		p.instance = instance
 	}
@@ -113,25 +123,48 @@ func (p *peer) admitSocket(s *socket, instance instanceID, isDialled bool) error
 		return fmt.Errorf("operator %d already has %d connections", p.index, len(p.sockets))
 	}
 	p.lastHeard = time.Now()
-	p.sockets[s] = struct{}{}
-	s.peer.Store(p)
-	link.LimitBackoff(s.Conn.(syscall.Conn))
+	p.addSocket(p.sockets, s)
 	return nil
 }
 
-// closeSockets closes every connection. The caller holds the mutex.
-func (p *peer) closeSockets() {
-	for s := range p.sockets {
+// admitWorkerSocket registers an authenticated connection that has a worker at either end.
+func (p *peer) admitWorkerSocket(s *socket) error {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.isClosed {
+		return net.ErrClosed
+	} else if len(p.workerSockets) >= maxWorkerConnections {
+		return fmt.Errorf("operator %d already has %d connections for workers", p.index, len(p.workerSockets))
+	}
+	s.hasWorker = true
+	p.addSocket(p.workerSockets, s)
+	return nil
+}
+
+func (p *peer) addSocket(sockets map[*socket]struct{}, s *socket) {
+	sockets[s] = struct{}{}
+	s.peer.Store(p)
+	link.LimitBackoff(s.Conn.(syscall.Conn))
+}
+
+// listSockets returns every connection. The caller holds the mutex.
+func (p *peer) listSockets() []*socket {
+	return slices.AppendSeq(slices.Collect(maps.Keys(p.sockets)), maps.Keys(p.workerSockets))
+}
+
+func closeSockets(sockets map[*socket]struct{}) {
+	for s := range sockets {
 		s.Conn.Close()
 	}
-	clear(p.sockets)
+	clear(sockets)
 }
 
 func (p *peer) close() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.isClosed = true
-	p.closeSockets()
+	closeSockets(p.sockets)
+	closeSockets(p.workerSockets)
 }
 
 func (p *peer) markHeard() {

@@ -16,6 +16,7 @@ type socket struct {
 	peer           atomic.Pointer[peer]
 	writtenSize    atomic.Int64
 	carriesBatches atomic.Bool
+	hasWorker      bool // At either end. It is set on admission.
 	// These belong to the caller of collectDelivery and paceBacklog.
 	acknowledgedSize, retransmittedSize int64
 	pacingRate                          int
@@ -99,6 +100,7 @@ func (s *socket) Close() error {
 	if p := s.peer.Load(); p != nil {
 		p.mutex.Lock()
 		delete(p.sockets, s)
+		delete(p.workerSockets, s)
 		p.mutex.Unlock()
 	}
 	return s.Conn.Close()

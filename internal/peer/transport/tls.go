@@ -2,13 +2,7 @@ package transport
 
 import (
 	"context"
-	"crypto/ed25519"
-	"crypto/rand"
 	"crypto/tls"
-	"crypto/x509"
-	"crypto/x509/pkix"
-	"encoding/hex"
-	"errors"
 	"fmt"
 	"time"
 
@@ -17,40 +11,6 @@ import (
 	"petrel.example/petrel/internal/platform/descriptors"
 	"petrel.example/petrel/internal/platform/fairness"
 )
-
-// ErrScopeMismatch means that a peer runs another network or another proposal.
-var ErrScopeMismatch = errors.New("peer uses another proposal fingerprint or network ID")
-
-// instanceID identifies one process. It is the random serial number of its certificate.
-type instanceID string
-
-// createCertificate returns a self-signed certificate for one process, with the
-// scope as its common name. Peers pin the key and ignore the validity period.
-func createCertificate(key ed25519.PrivateKey, scope [32]byte) (tls.Certificate, error) {
-	// CreateCertificate draws a random serial number when the template has none.
-	template := &x509.Certificate{Subject: pkix.Name{CommonName: hex.EncodeToString(scope[:])}}
-	encoded, err := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
-	if err != nil {
-		return tls.Certificate{}, fmt.Errorf("create peer certificate: %w", err)
-	}
-	return tls.Certificate{Certificate: [][]byte{encoded}, PrivateKey: key}, nil
-}
-
-// identifyPeer returns the roster member and process at the other end of a
-// connection. TLS itself checks that it holds the certificate's private key.
-func (t *Transport) identifyPeer(state tls.ConnectionState) (*peer, instanceID, error) {
-	certificate := state.PeerCertificates[0]
-	for _, p := range t.peers {
-		if !p.publicKey.Equal(certificate.PublicKey) {
-			continue
-		}
-		if scope := certificate.Subject.CommonName; scope != hex.EncodeToString(t.config.Scope[:]) {
-			return nil, "", fmt.Errorf("%w: %.64q, expected \"%x\"", ErrScopeMismatch, scope, t.config.Scope)
-		}
-		return p, instanceID(certificate.SerialNumber.Bytes()), nil
-	}
-	return nil, "", errors.New("peer's identity key is not that of another operator in the roster")
-}
 
 // newTLSConfig returns the configuration for either end of a connection.
 func (t *Transport) newTLSConfig(protocols ...string) *tls.Config {
@@ -70,7 +30,7 @@ func (t *Transport) newTLSConfig(protocols ...string) *tls.Config {
 	}
 }
 
-// dialPeer opens an authenticated connection to p for one ALPN protocol.
+// dialPeer opens an authenticated connection to the coordinator of p for one ALPN protocol.
 func (t *Transport) dialPeer(ctx context.Context, p *peer, protocol string) (_ *tls.Conn, err error) {
 	startTime := time.Now()
 	defer p.updateStatus(func(status *PeerStatus) {
@@ -79,17 +39,20 @@ func (t *Transport) dialPeer(ctx context.Context, p *peer, protocol string) (_ *
 		}
 	})
 	status := p.getStatus()
-	connection, err := t.dialPeerAddress(ctx, p, protocol, status.Address)
+	connection, err := t.dialProcess(ctx, t.dialer, p, protocol, status.Address, false)
 	if err != nil && status.fallbackAddress != status.Address {
-		if fallback, fallbackErr := t.dialPeerAddress(ctx, p, protocol, status.fallbackAddress); fallbackErr == nil {
+		if fallback, fallbackErr := t.dialProcess(ctx, t.dialer, p, protocol, status.fallbackAddress, false); fallbackErr == nil {
 			return fallback, nil
 		}
 	}
 	return connection, err
 }
 
-func (t *Transport) dialPeerAddress(ctx context.Context, p *peer, protocol, address string) (_ *tls.Conn, err error) {
-	tcp, err := t.dialer.dialAddress(ctx, address)
+// dialProcess opens an authenticated connection to the coordinator of p, or to a worker of p, at address.
+func (t *Transport) dialProcess(
+	ctx context.Context, dialer *hostDialer, p *peer, protocol, address string, expectsWorker bool,
+) (_ *tls.Conn, err error) {
+	tcp, err := dialer.dialAddress(ctx, address)
 	if err != nil {
 		return nil, err
 	}
@@ -106,8 +69,19 @@ func (t *Transport) dialPeerAddress(ctx context.Context, p *peer, protocol, addr
 	}
 	if responder != p {
 		return nil, fmt.Errorf("operator %d answers at the address of operator %d", responder.index, p.index)
+	} else if isWorker := instance == workerInstance; isWorker != expectsWorker {
+		roles := map[bool]string{false: "the coordinator", true: "a worker"}
+		return nil, fmt.Errorf("%s of operator %d answers at %s, expected %s", roles[isWorker], p.index, address, roles[!isWorker])
 	}
-	return connection, p.admitSocket(s, instance, true)
+	return connection, t.admitSocket(p, s, instance, true)
+}
+
+// admitSocket registers an authenticated connection with the process instance of p.
+func (t *Transport) admitSocket(p *peer, s *socket, instance instanceID, isDialled bool) error {
+	if t.isWorker() || instance == workerInstance {
+		return p.admitWorkerSocket(s)
+	}
+	return p.admitSocket(s, instance, isDialled)
 }
 
 // runHandshake authenticates connection. It leaves the handshake deadline set.
@@ -159,17 +133,21 @@ func (t *Transport) acceptConnections() {
 // serveConnection dispatches an authenticated connection by its ALPN protocol.
 // It returns nil if it has passed the connection to the bulk server.
 func (t *Transport) serveConnection(p *peer, instance instanceID, connection *tls.Conn, s *socket) error {
-	switch protocol := connection.ConnectionState().NegotiatedProtocol; protocol {
+	protocol := connection.ConnectionState().NegotiatedProtocol
+	if protocol != bulkProtocol && (t.isWorker() || instance == workerInstance) {
+		return fmt.Errorf("ALPN protocol %q is not for workers", protocol)
+	}
+	switch protocol {
 	case streamProtocols[Control]:
 		return t.receiveStream(p, instance, Control, connection, s)
 	case streamProtocols[Data]:
 		return t.receiveStream(p, instance, Data, connection, s)
 	case bulkProtocol:
-		if err := p.admitSocket(s, instance, false); err != nil {
+		if err := t.admitSocket(p, s, instance, false); err != nil {
 			return err
 		}
 		s.limitUnsentBytes()
-		return t.bulk.addConnection(p, connection)
+		return t.bulk.addConnection(connection)
 	default:
 		return fmt.Errorf("unknown ALPN protocol %q", protocol)
 	}

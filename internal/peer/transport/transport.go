@@ -5,6 +5,8 @@
 // length-prefixed frames, and HTTP/2 for bulk data. Each operator dials every
 // peer and sends only on the connections that it dialled. Delivery is best
 // effort: frames are dropped when a peer is unreachable or too slow.
+//
+// A worker of an operator's pool has a Transport of its own, which serves and sends only bulk requests.
 package transport
 
 import (
@@ -15,6 +17,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"net/netip"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -61,8 +64,11 @@ func NewRoster(operators []protocol.Operator) []Peer {
 
 // Config describes one operator's end of the transport.
 type Config struct {
-	Self       int // This operator's roster index, from 1.
+	Self int // This operator's roster index, from 1.
+	// PrivateKey is the identity key, or a worker's own key.
 	PrivateKey ed25519.PrivateKey
+	// WorkerCertificate is nil in a coordinator. A worker has it from IssueWorkerCertificate.
+	WorkerCertificate []byte
 	// Roster holds operator i, including Self, at Roster[i-1].
 	Roster []Peer
 	// Scope is the network ID or, in key generation, the proposal fingerprint.
@@ -71,6 +77,9 @@ type Config struct {
 	ListenAddress string
 	// Overrides maps a roster index to the address to dial instead of the roster's.
 	Overrides map[int]string
+	// EndpointRanges holds the IP addresses at which peers' workers are dialled. If it is empty, those are the
+	// public addresses, and the loopback, link-local or private ones if the peer's roster address is of that kind.
+	EndpointRanges []netip.Prefix
 	// Receive is called with each frame, which it may keep. Calls for one sender
 	// and stream are sequential, and blocking slows only that stream. It must
 	// return for Close to return.
@@ -107,8 +116,9 @@ type Transport struct {
 // Listen binds config.ListenAddress. No connection is made or accepted, and no
 // callback runs, before Start.
 func Listen(config Config) (*Transport, error) {
-	if config.Self < 1 || config.Self > len(config.Roster) || !config.Roster[config.Self-1].PublicKey.Equal(config.PrivateKey.Public()) {
-		return nil, fmt.Errorf("identity key is not that of operator %d in the roster", config.Self)
+	certificate, err := loadCertificate(config)
+	if err != nil {
+		return nil, err
 	}
 	for index := range config.Overrides {
 		if index < 1 || index > len(config.Roster) {
@@ -117,10 +127,6 @@ func Listen(config Config) (*Transport, error) {
 	}
 	if config.Logger == nil {
 		config.Logger = slog.New(slog.DiscardHandler)
-	}
-	certificate, err := createCertificate(config.PrivateKey, config.Scope)
-	if err != nil {
-		return nil, err
 	}
 	listener, err := net.Listen("tcp", config.ListenAddress)
 	if err != nil {
@@ -143,7 +149,9 @@ func Listen(config Config) (*Transport, error) {
 		if index := offset + 1; index != config.Self {
 			p := newPeer(index, member.PublicKey)
 			for connection := range p.clients {
-				p.clients[connection] = t.newHTTPClient(p, connection)
+				p.clients[connection] = newHTTPClient(connection, func() (*tls.Conn, error) {
+					return t.dialPeer(t.context, p, bulkProtocol)
+				})
 			}
 			t.peers[index] = p
 			t.SetAddress(index, member.Address)
@@ -152,12 +160,17 @@ func Listen(config Config) (*Transport, error) {
 	return t, nil
 }
 
+func (t *Transport) isWorker() bool { return t.config.WorkerCertificate != nil }
+
 // Start accepts connections and dials every peer, until Close.
 func (t *Transport) Start() {
 	t.startTime = time.Now()
 	t.tasks.Go(t.acceptConnections)
 	t.tasks.Go(t.serveBulk)
 	t.tasks.Go(func() { t.scheduler.MeasureCapacity(t.context) })
+	if t.isWorker() {
+		return
+	}
 	for _, p := range t.peers {
 		for stream := range streamCount {
 			t.tasks.Go(func() { t.maintainStream(p, stream) })
@@ -216,11 +229,13 @@ func (t *Transport) SetAddress(index int, address string) { t.SetAddresses(index
 
 // SetAddresses is SetAddress with a fallbackAddress, which is dialled after each failure of address.
 func (t *Transport) SetAddresses(index int, address, fallbackAddress string) {
-	if override, ok := t.config.Overrides[index]; ok {
-		address, fallbackAddress = override, override
-	}
 	if p := t.peers[index]; p != nil {
-		p.updateStatus(func(status *PeerStatus) { status.Address, status.fallbackAddress = address, fallbackAddress })
+		p.updateStatus(func(status *PeerStatus) {
+			status.rosterAddress, status.Address, status.fallbackAddress = address, address, fallbackAddress
+			if override, ok := t.config.Overrides[index]; ok {
+				status.Address, status.fallbackAddress = override, override
+			}
+		})
 	}
 }
 

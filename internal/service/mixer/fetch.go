@@ -10,15 +10,16 @@ import (
 	"petrel.example/petrel/internal/peer/bulk"
 	"petrel.example/petrel/internal/peer/link"
 	"petrel.example/petrel/internal/platform/extent"
+	"petrel.example/petrel/internal/pool"
 )
 
 func (r *round) fetchFile(spec job.Fetch) work {
 	file := r.openFile(spec.File)
 	var hasProgress atomic.Bool
-	source := bulk.Source{
-		Client:      r.Client,
+	source := bulk.Request{
+		Locate:      func(pool.Announcement) []extent.Set { return []extent.Set{file.Extents} },
 		Peer:        spec.Source,
-		Path:        GetFileName(r.number, spec.File.GetOriginal()).FormatPath(),
+		Name:        GetFileName(r.number, spec.File.GetOriginal()),
 		Connections: bulk.MultiSourceConnections,
 		ReportProgress: func(int64) {
 			hasProgress.Store(true)
@@ -30,7 +31,7 @@ func (r *round) fetchFile(spec job.Fetch) work {
 	}
 	return func(ctx context.Context) (job.Done, error) {
 		stopReports := r.startProgressReports(spec.Task, file, &hasProgress)
-		err := downloadFile(ctx, spec, file, source)
+		err := r.downloadFile(ctx, spec, file, source)
 		if stopReports(); err != nil {
 			return job.Done{}, err
 		}
@@ -38,11 +39,12 @@ func (r *round) fetchFile(spec job.Fetch) work {
 	}
 }
 
-func downloadFile(ctx context.Context, spec job.Fetch, file *workFile, source bulk.Source) error {
+func (r *round) downloadFile(ctx context.Context, spec job.Fetch, file *workFile, source bulk.Request) error {
 	if !spec.IsFirstColumnOnly {
-		return file.Download(ctx, source, file.Extents)
+		return r.Downloader.Download(ctx, file.File, source)
 	}
-	if err := file.Download(ctx, source, extent.NewSet(0, getColumnsSize(1)(spec.File.RowCount))); err != nil {
+	source.End = getColumnsSize(1)(spec.File.RowCount)
+	if err := r.Downloader.Download(ctx, file.File, source); err != nil {
 		return err
 	}
 	<-ctx.Done()
@@ -85,7 +87,7 @@ func (m *Mixer) offerFile(spec job.Offer) {
 }
 
 func (m *Mixer) startWarmUp(peers []int) {
-	m.workers.Go(func() { m.padding.WarmUp(m.ctx, peers) })
+	m.workers.Go(func() { m.Downloader.WarmUp(m.ctx, peers) })
 }
 
 func (m *Mixer) startProbe(spec job.Probe) {

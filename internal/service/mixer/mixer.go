@@ -37,11 +37,12 @@ const (
 
 // Config holds the dependencies of a Mixer. All fields but CountDistinctRows, WrapOutput and MaxCachedRowCount are required.
 type Config struct {
-	NetworkID protocol.Hash
-	Committee *decrypt.Committee
-	KeyShare  *decrypt.KeyShare
-	Files     *bulk.Store
-	Client    bulk.DuplexClient
+	NetworkID  protocol.Hash
+	Committee  *decrypt.Committee
+	KeyShare   *decrypt.KeyShare
+	Files      *bulk.Store
+	Client     bulk.DuplexClient
+	Downloader *bulk.Downloader
 	// OpenInputList returns the input set with the given root.
 	OpenInputList func(round uint64, root protocol.Hash) (InputList, error)
 	// CheckEvidence reports whether evidence holds, and then stores it. During the

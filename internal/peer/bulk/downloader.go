@@ -1,0 +1,134 @@
+package bulk
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"petrel.example/petrel/internal/platform/extent"
+	"petrel.example/petrel/internal/pool"
+)
+
+// maxLayoutChanges limits how often a download follows its source to another layout.
+const maxLayoutChanges = 3
+
+// EndpointClient reaches the coordinators and workers of peers. *transport.Transport implements it.
+type EndpointClient interface {
+	ListPeers() []int
+	// SendToEndpoint sends a request to the worker of peer at address, or to its coordinator if address is empty.
+	SendToEndpoint(
+		ctx context.Context, method string, peer int, address string, connection int, path string, body io.Reader,
+	) (*http.Response, error)
+	// SetMainEndpoint names the endpoint of peer with which this worker exchanges the most bytes.
+	SetMainEndpoint(peer int, address string)
+}
+
+// endpointClient is the Client for one address.
+type endpointClient struct {
+	client  EndpointClient
+	address string
+}
+
+func (c endpointClient) Get(ctx context.Context, peer, connection int, path string) (*http.Response, error) {
+	return c.client.SendToEndpoint(ctx, http.MethodGet, peer, c.address, connection, path, nil)
+}
+
+// Downloader fetches one worker's parts of files from the endpoints of peers. It is safe for concurrent use.
+type Downloader struct {
+	client        EndpointClient
+	layout        *pool.Layout
+	announcements sync.Map // The last pool.Announcement of each peer.
+}
+
+// NewDownloader returns the downloader of the worker that has layout.
+func NewDownloader(client EndpointClient, layout *pool.Layout) *Downloader {
+	return &Downloader{client: client, layout: layout}
+}
+
+// Request names one peer's copy of a file.
+type Request struct {
+	Peer        int
+	Name        Name
+	Connections ConnectionRange
+	// End, unless it is 0, restricts the download to the bytes before that offset.
+	End int64
+	// Locate returns the bytes that each range of a valid announcement owns. The last endpoints may have no range.
+	Locate func(pool.Announcement) []extent.Set
+	// ReportProgress is that of Source.
+	ReportProgress func(size int64)
+}
+
+// Download completes the extents of file from all the peer's endpoints that own some of them, concurrently.
+// It fails with ErrSourceFailed if any of those does, unless the peer then announces another layout.
+func (d *Downloader) Download(ctx context.Context, file *File, request Request) error {
+	announcement := d.GetAnnouncement(request.Peer)
+	for changeCount := 0; ; changeCount++ {
+		err := d.downloadFromLayout(ctx, file, request, announcement)
+		// A coordinator that serves its own files says when it has a new layout. A former worker may be gone.
+		mayBeStale := errors.Is(err, errStaleLayout) || errors.Is(err, ErrSourceFailed) && !isSingleProcess(announcement)
+		if !mayBeStale || changeCount == maxLayoutChanges || ctx.Err() != nil {
+			return err
+		}
+		current, fetchErr := d.FetchAnnouncement(ctx, request.Peer)
+		if fetchErr != nil || isSameAnnouncement(current, announcement) {
+			return errors.Join(err, fetchErr)
+		}
+		announcement = current
+	}
+}
+
+func (d *Downloader) downloadFromLayout(ctx context.Context, file *File, request Request, layout pool.Announcement) error {
+	requested, ranges := file.Extents.Intersect(extent.NewSet(0, cmp.Or(request.End, file.Size))), request.Locate(layout)
+	downloads, ctx := errgroup.WithContext(ctx)
+	for _, s := range listShares(file.Extents, layout, ranges) {
+		source := Source{
+			Client:         endpointClient{d.client, s.address},
+			Peer:           request.Peer,
+			Path:           request.Name.FormatPath(),
+			Connections:    s.scaleConnections(request.Connections),
+			ReportProgress: request.ReportProgress,
+			layoutID:       formatLayoutID(layout),
+		}
+		downloads.Go(func() error { return file.Download(ctx, source, s.extents.Intersect(requested)) })
+	}
+	if err := downloads.Wait(); err != nil {
+		return err
+	} else if missing := file.listMissingExtents(requested); len(missing) > 0 {
+		return fmt.Errorf("bulk: no range of %s has the offsets %v", request.Name.FormatPath(), missing[0])
+	}
+	return nil
+}
+
+// share is the bytes that one endpoint of a peer has in common with this worker.
+type share struct {
+	address string
+	extents extent.Set
+	// largerSize is the size of the endpoint's part or of this worker's, whichever is larger.
+	largerSize int64
+}
+
+// listShares returns the non-empty shares of own in ranges, which are those of layout.
+func listShares(own extent.Set, layout pool.Announcement, ranges []extent.Set) (shares []share) {
+	for index, owned := range ranges {
+		if common := own.Intersect(owned); len(common) > 0 {
+			shares = append(shares, share{layout.Endpoints[index].Address, common, max(own.GetSize(), owned.GetSize())})
+		}
+	}
+	return shares
+}
+
+// maxConnectionFactor is how many times its ConnectionRange a machine uses with all endpoints of a peer together,
+// in each direction and apart from rounding. One large machine then still fills the links of four small ones.
+const maxConnectionFactor = 4
+
+// scaleConnections returns the first of connections, in proportion to the size of s, and at least one.
+func (s share) scaleConnections(connections ConnectionRange) ConnectionRange {
+	count := (int64(connections.Count)*maxConnectionFactor*s.extents.GetSize()-1)/s.largerSize + 1
+	return ConnectionRange{connections.First, min(connections.Count, int(count))}
+}
