@@ -56,7 +56,7 @@ func runOnSQLite(t *testing.T, testsByName map[string]func(*testing.T, *testLedg
 }
 
 func runOnPostgreSQL(t *testing.T, testsByName map[string]func(*testing.T, *testLedger)) {
-	url := postgrestest.Start(t)
+	url := postgrestest.Start(t).FormatURL("postgres")
 	runLedgerTests(t, testsByName, sqlstore.PostgreSQL, "pgx", func(name string) string {
 		return url + "&default_transaction_isolation=serializable&search_path=" + name
 	})

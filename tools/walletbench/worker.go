@@ -1,0 +1,144 @@
+//go:build linux
+
+package main
+
+import (
+	"cmp"
+	"context"
+	"database/sql"
+	"fmt"
+	"os"
+	"os/exec"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+)
+
+const (
+	verifierName = "verifier"
+	runDatabase  = "run"
+	pollInterval = 10 * time.Millisecond
+)
+
+// runResult is one run of the verifier or of a worker. Each time counts from the start of its process.
+type runResult struct {
+	Program string `json:"program"`
+	// Seconds ends with the verification, or with the commit that makes the round payable.
+	Seconds float64 `json:"seconds"`
+	// PaySeconds ends when the wallet has made every payment, and OutcomeSeconds when every charge is published.
+	PaySeconds     float64 `json:"pay_seconds,omitempty"`
+	OutcomeSeconds float64 `json:"outcome_seconds,omitempty"`
+	PaidCount      int     `json:"paid_count,omitempty"`
+	MaxRSSBytes    int64   `json:"max_rss_bytes,omitempty"` // Of the worker's main process.
+}
+
+func (r runResult) String() string {
+	if r.Program == verifierName {
+		return fmt.Sprintf("verified in %.2f s", r.Seconds)
+	}
+	return fmt.Sprintf("%s: settled in %.2f s, %d paid in %.2f s, outcomes recorded in %.2f s, %d MiB",
+		r.Program, r.Seconds, r.PaidCount, r.PaySeconds, r.OutcomeSeconds, r.MaxRSSBytes>>20)
+}
+
+func findMedianRun(runs []runResult, program string) runResult {
+	runs = slices.DeleteFunc(slices.Clone(runs), func(run runResult) bool { return run.Program != program })
+	slices.SortFunc(runs, func(a, b runResult) int { return cmp.Compare(a.Seconds, b.Seconds) })
+	return runs[len(runs)/2]
+}
+
+func (b *bench) newCommand(ctx context.Context, name string) *exec.Cmd {
+	arguments := []string{name}
+	switch name {
+	case verifierName, "go", "callback":
+		arguments = []string{"/proc/self/exe", "--child", name}
+	case "typescript":
+		arguments = []string{"node", "sdk/typescript/bench/wallet-worker.js"}
+	}
+	command := exec.CommandContext(ctx, arguments[0], arguments[1:]...)
+	command.Env = append(os.Environ(), "PETREL_NETWORK="+b.cluster.GetNetworkPath(), "DATABASE_URL="+b.formatDelayedURL(runDatabase))
+	command.Stdout, command.Stderr = os.Stderr, os.Stderr
+	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	return command
+}
+
+// timeProgram runs the verifier, or a worker until it has paid inputCount outputs.
+func (b *bench) timeProgram(ctx context.Context, name string, inputCount int) (result runResult, err error) {
+	result.Program = name
+	if name == verifierName {
+		start := time.Now()
+		err := b.newCommand(ctx, name).Run()
+		result.Seconds = time.Since(start).Seconds()
+		return result, err
+	}
+	if err := b.createDatabase(ctx, runDatabase, chargedDatabase); err != nil {
+		return result, err
+	}
+	db, err := sql.Open("pgx", b.postgres.FormatURL(runDatabase))
+	if err != nil {
+		return result, err
+	}
+	defer db.Close()
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	command, start := b.newCommand(ctx, name), time.Now()
+	if err := command.Start(); err != nil {
+		return result, err
+	}
+	hasExited := make(chan struct{})
+	go func() {
+		cancel(fmt.Errorf("the worker has exited: %v", command.Wait()))
+		close(hasExited)
+	}()
+	if err = result.watchProgress(ctx, db, start); err == nil {
+		result.MaxRSSBytes, err = readPeakRSS(command.Process.Pid)
+	}
+	if err == nil {
+		err = result.checkBooks(ctx, db, inputCount)
+	}
+	err = cmp.Or(context.Cause(ctx), err)
+	cancel(nil)
+	<-hasExited
+	return result, err
+}
+
+// watchProgress takes the times from the database, so that they mean the same for every worker.
+func (r *runResult) watchProgress(ctx context.Context, db *sql.DB, start time.Time) error {
+	for ; r.PaySeconds == 0 || r.OutcomeSeconds == 0; time.Sleep(pollInterval) {
+		var isSettled, hasPayments, hasInputs bool
+		err := db.QueryRowContext(ctx, `SELECT EXISTS (SELECT FROM petrel_checkpoint WHERE checkpoint LIKE '%"header"%'),
+			EXISTS (SELECT FROM petrel_outbox_ranges) OR EXISTS (SELECT FROM petrel_outbox),
+			EXISTS (SELECT FROM petrel_staged_inputs)`).Scan(&isSettled, &hasPayments, &hasInputs)
+		if err != nil {
+			return err
+		}
+		for seconds, isDone := range map[*float64]bool{&r.Seconds: true, &r.PaySeconds: !hasPayments, &r.OutcomeSeconds: !hasInputs} {
+			if isSettled && isDone && *seconds == 0 {
+				*seconds = time.Since(start).Seconds()
+			}
+		}
+	}
+	return nil
+}
+
+// checkBooks sets r.PaidCount, and fails unless each recipient has one entry and each charge is published.
+func (r *runResult) checkBooks(ctx context.Context, db *sql.DB, inputCount int) error {
+	var recipientCount, publishedCount int
+	err := db.QueryRowContext(ctx, `SELECT count(*), count(DISTINCT account),
+		(SELECT count(*) FROM petrel_charges WHERE status = 'published') FROM entries`).Scan(&r.PaidCount, &recipientCount, &publishedCount)
+	if err == nil && (r.PaidCount != inputCount || recipientCount != inputCount || publishedCount != inputCount) {
+		return fmt.Errorf("%d payments to %d recipients and %d published charges, expected %d of each",
+			r.PaidCount, recipientCount, publishedCount, inputCount)
+	}
+	return err
+}
+
+// readPeakRSS does not use the child's rusage, which starts at the peak of its parent.
+func readPeakRSS(pid int) (byteCount int64, err error) {
+	status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid))
+	if err == nil {
+		_, value, _ := strings.Cut(string(status), "VmHWM:")
+		_, err = fmt.Sscan(value, &byteCount)
+	}
+	return byteCount << 10, err
+}
