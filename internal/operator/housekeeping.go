@@ -49,6 +49,6 @@ func (n *node) checkDisks() *health.DiskStatus {
 		NextCount:        n.admission.CountSubmissions(nextRound),
 		OpenCount:        n.admission.CountSubmissions(n.operator.getOpenRound()),
 		EstimateDaysLeft: n.archive.EstimateDaysLeft,
-		CreateWorkFile:   n.mixer.Files.CreateFile,
+		CreateWorkFile:   n.workFiles.CreateFile,
 	})
 }

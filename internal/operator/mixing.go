@@ -15,7 +15,6 @@ import (
 	"petrel.example/petrel/internal/operator/eventloop"
 	"petrel.example/petrel/internal/operator/health"
 	"petrel.example/petrel/internal/peer/bulk"
-	"petrel.example/petrel/internal/pool"
 	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/internal/service/mixer"
 	"petrel.example/petrel/protocol"
@@ -31,44 +30,31 @@ func (n *node) startMixer() error {
 	if err != nil {
 		return err
 	}
-	files, err := bulk.NewStore(o.getDataPath(health.WorkName))
-	if err != nil {
+	if n.workFiles, err = bulk.NewStore(o.getDataPath(health.WorkName)); err != nil {
 		return err
 	}
-	var fileServer http.Handler = files
-	if o.options.WrapFileServer != nil {
-		fileServer = o.options.WrapFileServer(files)
-	}
-	server := new(bulk.Server)
-	_, layouts := pool.NewLocalLayouts(context.Background(), pool.Endpoint{Weight: 1})
-	server.ServeLayout(layouts[0], fileServer)
-	server.SetAnnouncement(layouts[0].Announcement)
 	// A recovering operator takes no part in the round, and the peers' probes could overflow its link.
-	n.transport.Handle(bulk.Pattern, bulk.RefusePadding(server, func() bool { return n.health.GetReadiness().State == wire.StateRecovering }))
+	n.transport.Handle(bulk.Pattern, bulk.RefusePadding(&n.fileServer, func() bool { return n.health.GetReadiness().State == wire.StateRecovering }))
 	n.transport.Handle(bulk.PaddingPattern, http.HandlerFunc(bulk.DiscardPadding))
 	n.mixer = mixer.New(mixer.Config{
 		CountDistinctRows: n.countDistinctRows,
 		NetworkID:         o.network.ID,
 		Committee:         committee,
-		KeyShare:          o.shareKey.keyShare,
-		Files:             files,
 		Client:            n.transport,
-		Downloader:        bulk.NewDownloader(n.transport, layouts[0]),
 		OpenInputList: func(round uint64, root protocol.Hash) (mixer.InputList, error) {
 			return n.inputSets.OpenList(round, root)
 		},
-		CheckEvidence:     n.checkEvidence,
-		Deliver:           n.deliverMixerResult,
-		ReportFailure:     func(err error) { n.health.ReportJobResult("mix a round", err) },
-		ReportTraffic:     newTrafficReporter(n.loop, o.network.OperatorCount()),
-		MaxCachedRowCount: o.options.MaxCachedRowCount,
-		WrapOutput:        o.options.WrapOutput,
-		Logger:            o.logger,
+		CreateTemporaryDirectory: n.workFiles.CreateTemporaryDirectory,
+		CheckEvidence:            n.checkEvidence,
+		Deliver:                  n.deliverMixerResult,
+		ReportFailure:            func(err error) { n.health.ReportJobResult("mix a round", err) },
+		ReportTraffic:            newTrafficReporter(n.loop, o.network.OperatorCount()),
+		Logger:                   o.logger,
 	})
 	n.closers.add(func() {
 		n.mixer.Close()
 		// These files can be recomputed, and they may be what has filled the disk.
-		if err := files.Close(); err != nil {
+		if err := n.workFiles.Close(); err != nil {
 			o.logger.Warn("cannot remove the files of unpublished rounds", "error", err)
 		}
 	})

@@ -15,6 +15,7 @@ import (
 	"petrel.example/petrel/internal/operator/api"
 	"petrel.example/petrel/internal/operator/eventloop"
 	"petrel.example/petrel/internal/operator/health"
+	"petrel.example/petrel/internal/peer/bulk"
 	"petrel.example/petrel/internal/peer/transport"
 	"petrel.example/petrel/internal/platform/runclock"
 	"petrel.example/petrel/internal/pool/membership"
@@ -44,6 +45,8 @@ type node struct {
 	admission   *admission.Service
 	inputSets   *inputset.Service
 	mixer       *mixer.Mixer
+	workFiles   *bulk.Store
+	fileServer  bulk.Server
 	archive     *archive.Archive
 	replication *replication.Service
 	pool        *membership.Coordinator
@@ -136,7 +139,7 @@ func (n *node) startTransport() (err error) {
 // startArchive starts the archive with the services that write its files.
 func (n *node) startArchive() (err error) {
 	n.inputSets = inputset.New(inputset.Config{
-		CreateFile:   func(path string, size int64) (*os.File, error) { return n.mixer.Files.CreateFile(path, size) },
+		CreateFile:   func(path string, size int64) (*os.File, error) { return n.workFiles.CreateFile(path, size) },
 		Records:      n.store,
 		ReadInputIDs: func(round uint64) ([]protocol.SubmissionID, error) { return n.archive.ReadInputIDs(round) },
 		Deliver:      n.loop.AddResult,

@@ -51,7 +51,7 @@ type Options struct {
 	WrapSender func(Sender) Sender
 	// WrapOutput, if set, intercepts what the mixer writes to its files.
 	WrapOutput func(job.File, io.Writer) io.Writer
-	// MaxCachedRowCount, if set, replaces the default of mixer.Config.
+	// MaxCachedRowCount, if set, replaces the default of mixer.WorkerConfig.
 	MaxCachedRowCount int
 	Cascade           cascade.Options
 	// WrapFileServer, if set, intercepts the peers' requests for those files.

@@ -28,7 +28,10 @@ func (n *node) startPool() error {
 	if err != nil {
 		return err
 	}
-	localWorker := worker.Services{Network: o.network, Committee: committee, Logger: o.logger}
+	localWorker := worker.Services{
+		Network: o.network, Committee: committee, Files: n.workFiles, Server: &n.fileServer, Client: n.transport, Logger: o.logger,
+		WrapOutput: o.options.WrapOutput, WrapFileServer: o.options.WrapFileServer, MaxCachedRowCount: o.options.MaxCachedRowCount,
+	}
 	var listener net.Listener
 	if address := directory.Config.PoolListen; address != "" {
 		if listener, err = operatordir.Listen("pool_listen", address); err != nil {
@@ -59,6 +62,8 @@ func (n *node) startPool() error {
 
 // attachCoordinator is the membership.Attach of the coordinator's services.
 func (n *node) attachCoordinator(layout *pool.Layout) (detach func(), err error) {
+	n.mixer.SetLayout(layout)
+	n.fileServer.SetAnnouncement(layout.Announcement)
 	n.hasLayout.Store(true)
 	return func() { n.hasLayout.Store(false) }, nil
 }

@@ -70,11 +70,11 @@ func (x *InputIndex) readLeaf(index int) (protocol.InputLeaf, error) {
 	if err != nil {
 		return protocol.InputLeaf{}, err
 	}
-	subtree, err := x.file.buildSubtree(index / subtreeSize)
+	subtree, err := x.file.buildSubtree(index / SubtreeSize)
 	if err != nil {
 		return protocol.InputLeaf{}, err
 	}
-	path := append(subtree.Path(index%subtreeSize), x.upper.Path(index/subtreeSize)...)
+	path := append(subtree.Path(index%SubtreeSize), x.upper.Path(index/SubtreeSize)...)
 	leaf := protocol.InputLeaf{Index: index, SubmissionID: id, Path: path}
 	return leaf, leaf.VerifyPath(x.file.recordCount, x.Root())
 }

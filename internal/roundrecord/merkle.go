@@ -12,9 +12,9 @@ import (
 	"petrel.example/petrel/protocol"
 )
 
-// subtreeSize is the number of leaves in a unit of parallel hashing. As a power
+// SubtreeSize is the number of leaves in a unit of parallel hashing. As a power
 // of two, it aligns each unit with a node of the RFC 6962 tree.
-const subtreeSize = 256
+const SubtreeSize = 256
 
 // EmptyRoot returns the root of the tree without leaves.
 func EmptyRoot() protocol.Hash { return sha256.Sum256(nil) }
@@ -103,7 +103,7 @@ func (f recordFile) readRecords(start, count int) ([]byte, error) {
 }
 
 func (f recordFile) buildSubtree(subtreeIndex int) (*Tree, error) {
-	records, err := f.readRecords(subtreeIndex*subtreeSize, subtreeSize)
+	records, err := f.readRecords(subtreeIndex*SubtreeSize, SubtreeSize)
 	if err != nil {
 		return nil, err
 	}
@@ -112,7 +112,7 @@ func (f recordFile) buildSubtree(subtreeIndex int) (*Tree, error) {
 
 // buildUpperTree hashes the subtrees on all cores, and returns the tree above their roots.
 func (f recordFile) buildUpperTree() (*Tree, error) {
-	roots := make([]protocol.Hash, parallel.CountBlocks(f.recordCount, subtreeSize))
+	roots := make([]protocol.Hash, parallel.CountBlocks(f.recordCount, SubtreeSize))
 	err := parallel.For(context.Background(), len(roots), func(_, subtreeIndex int) error {
 		subtree, err := f.buildSubtree(subtreeIndex)
 		if err == nil {
@@ -131,32 +131,46 @@ func ReadRoot(source io.ReaderAt, recordSize, recordCount int) (protocol.Hash, e
 	return tree.Root(), err
 }
 
-// computeRoot returns the root over leafCount leaves. It uses all cores and keeps no subtree.
-func computeRoot(leafCount int, getLeafHash func(index int) protocol.Hash) protocol.Hash {
-	roots := make([]protocol.Hash, parallel.CountBlocks(leafCount, subtreeSize))
+// hashSubtrees returns the concatenated roots of the subtrees over leafCount leaves. It uses all cores and keeps no subtree.
+func hashSubtrees(leafCount int, getLeafHash func(index int) protocol.Hash) []byte {
+	roots := make([]byte, parallel.CountBlocks(leafCount, SubtreeSize)*sha256.Size)
 	// Neither the context nor the callback can fail.
-	_ = parallel.ForBlocks(context.Background(), leafCount, subtreeSize, func(_, start, end int) error {
-		level := make([]protocol.Hash, 0, subtreeSize)
+	_ = parallel.ForBlocks(context.Background(), leafCount, SubtreeSize, func(_, start, end int) error {
+		level := make([]protocol.Hash, 0, SubtreeSize)
 		for index := start; index < end; index++ {
 			level = append(level, getLeafHash(index))
 		}
 		for len(level) > 1 {
 			level = appendParents(level[:0], level)
 		}
-		roots[start/subtreeSize] = level[0]
+		copy(roots[start/SubtreeSize*sha256.Size:], level[0][:])
 		return nil
 	})
-	return newTree(roots).Root()
+	return roots
+}
+
+// HashSubtrees returns the concatenated subtree roots of recordCount records, of which the first starts a subtree.
+func HashSubtrees(recordCount int, getRecord func(index int) []byte) []byte {
+	return hashSubtrees(recordCount, func(index int) protocol.Hash { return hashLeaf(getRecord(index)) })
+}
+
+// CombineSubtrees returns the root of the tree whose subtrees have the concatenated roots.
+func CombineSubtrees(roots []byte) protocol.Hash {
+	level := make([]protocol.Hash, 0, len(roots)/sha256.Size)
+	for root := range slices.Chunk(roots, sha256.Size) {
+		level = append(level, protocol.Hash(root))
+	}
+	return newTree(level).Root()
 }
 
 // ComputeRoot is ReadRoot for records in memory.
 func ComputeRoot(records []byte, recordSize int) protocol.Hash {
-	return computeRoot(len(records)/recordSize, func(index int) protocol.Hash { return hashLeaf(records[index*recordSize:][:recordSize]) })
+	return CombineSubtrees(HashSubtrees(len(records)/recordSize, func(index int) []byte { return records[index*recordSize:][:recordSize] }))
 }
 
 // ComputeIDRoot returns the Merkle root of ids: an input root or a batch's root.
 func ComputeIDRoot(ids []protocol.SubmissionID) protocol.Hash {
-	return computeRoot(len(ids), func(index int) protocol.Hash {
+	return CombineSubtrees(hashSubtrees(len(ids), func(index int) protocol.Hash {
 		return hashLeaf(ids[index].AppendTo(make([]byte, 0, protocol.SubmissionIDSize)))
-	})
+	}))
 }

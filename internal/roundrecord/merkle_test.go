@@ -5,7 +5,6 @@ import (
 	"errors"
 	"io"
 	"slices"
-	"strconv"
 	"testing"
 
 	"github.com/transparency-dev/merkle/rfc6962"
@@ -13,7 +12,6 @@ import (
 
 	"petrel.example/petrel/internal/crypto/cryptotest"
 	"petrel.example/petrel/internal/roundrecord"
-	"petrel.example/petrel/internal/testing/testnet"
 	"petrel.example/petrel/protocol"
 )
 
@@ -39,36 +37,5 @@ func TestTreesMatchReferenceImplementation(t *testing.T) {
 func TestReadRootReportsShortFile(t *testing.T) {
 	if _, err := roundrecord.ReadRoot(bytes.NewReader(make([]byte, 79)), protocol.SubmissionIDSize, 2); !errors.Is(err, io.EOF) {
 		t.Errorf("error %v, expected io.EOF", err)
-	}
-}
-
-func TestSortOutputsMatchesPlainSort(t *testing.T) {
-	for _, count := range []int{0, 1, 2, 4097, 20_011} {
-		payloads := testnet.GeneratePayloads(count)
-		for i := range payloads {
-			// Zero prefixes of every length give ties in the sort keys, and equal payloads.
-			clear(payloads[i][:i%(protocol.PayloadSize+1)])
-		}
-		outputs, root := testnet.SortOutputs(payloads)
-		reference := testonly.New(rfc6962.DefaultHasher)
-		var expected []byte
-		for _, payload := range cryptotest.SortPayloads(payloads) {
-			reference.AppendData(payload[:])
-			expected = append(expected, payload[:]...)
-		}
-		if !bytes.Equal(outputs, expected) || root != protocol.Hash(reference.Hash()) {
-			t.Errorf("wrong outputs or root for %d payloads", count)
-		}
-	}
-}
-
-func BenchmarkSortOutputs(b *testing.B) {
-	for _, count := range []int{60_000, 2_000_000} {
-		b.Run(strconv.Itoa(count), func(b *testing.B) {
-			payloads := testnet.GeneratePayloads(count)
-			for b.Loop() {
-				testnet.SortOutputs(payloads)
-			}
-		})
 	}
 }

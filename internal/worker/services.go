@@ -1,10 +1,14 @@
 package worker
 
 import (
+	"io"
 	"log/slog"
 	"math"
+	"net/http"
 
 	"petrel.example/petrel/internal/crypto/decrypt"
+	"petrel.example/petrel/internal/machine/cascade/job"
+	"petrel.example/petrel/internal/peer/bulk"
 	"petrel.example/petrel/internal/peer/transport"
 	"petrel.example/petrel/internal/platform/parallel"
 	"petrel.example/petrel/internal/pool"
@@ -17,12 +21,41 @@ import (
 type Services struct {
 	Network   *protocol.Network
 	Committee *decrypt.Committee
-	Logger    *slog.Logger
+	// Files holds the work files of the current layout, which Server serves to peers.
+	Files  *bulk.Store
+	Server *bulk.Server
+	Client bulk.EndpointClient
+	Logger *slog.Logger
+
+	// These are optional, as in operator.Options.
+	WrapOutput        func(job.File, io.Writer) io.Writer
+	WrapFileServer    func(*bulk.Store) http.Handler
+	MaxCachedRowCount int
 }
 
 // Attach starts the services of one layout. It is a membership.Attach. keyShare is nil once the key is erased.
 func (s *Services) Attach(layout *pool.Layout, keyShare *decrypt.KeyShare) (detach func(), err error) {
-	return func() {}, nil
+	mixWorker := mixer.StartWorker(layout, mixer.WorkerConfig{
+		NetworkID:         s.Network.ID,
+		Committee:         s.Committee,
+		KeyShare:          keyShare,
+		Files:             s.Files,
+		Downloader:        bulk.NewDownloader(s.Client, layout),
+		WrapOutput:        s.WrapOutput,
+		MaxCachedRowCount: s.MaxCachedRowCount,
+		Logger:            s.Logger,
+	})
+	var fileServer http.Handler = s.Files
+	if s.WrapFileServer != nil {
+		fileServer = s.WrapFileServer(s.Files)
+	}
+	s.Server.ServeLayout(layout, fileServer)
+	return func() {
+		mixWorker.Close()
+		if err := s.Files.Reset(); err != nil {
+			s.Logger.Warn("cannot remove the work files of a layout", "error", err)
+		}
+	}, nil
 }
 
 // GetCapacity returns that of this process.

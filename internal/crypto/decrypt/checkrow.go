@@ -171,10 +171,10 @@ func (c claim) sumRows(ctx context.Context, columnCount int, readBlock msm.Colum
 			weights[i] = seed.DeriveWeight(start - c.slice.Start + i)
 		}
 	})
-	if err != nil {
-		return nil, err
+	if err == nil && c.slice.Part != nil {
+		sums, err = c.slice.Part.SumPoints(ctx, "check-row", sums)
 	}
-	if err := c.slice.addOtherRanges(ctx, sums); err != nil {
+	if err != nil {
 		return nil, err
 	}
 	return &CheckRow{c, sums}, nil

@@ -1,10 +1,6 @@
 package decrypt
 
 import (
-	"context"
-
-	"petrel.example/petrel/internal/crypto/batch"
-	"petrel.example/petrel/internal/crypto/group"
 	"petrel.example/petrel/internal/crypto/partition"
 	"petrel.example/petrel/internal/platform/extent"
 )
@@ -43,27 +39,4 @@ func (s Slice) LocateShare() extent.Set {
 // LocatePlaintexts returns the bytes of the plaintext file of s that belong to s.Part.
 func (s Slice) LocatePlaintexts() extent.Set {
 	return s.newLayout(nil).locateSegments(func(row int) int64 { return int64(row-s.Start) * PlaintextRowSize })
-}
-
-func addRow(sums, row []*group.Point) {
-	for column, sum := range sums {
-		sum.Add(sum, row[column])
-	}
-}
-
-// addOtherRanges adds to sums the partial sums of the other ranges of s.
-func (s Slice) addOtherRanges(ctx context.Context, sums []*group.Point) error {
-	if s.Part == nil {
-		return nil
-	}
-	messages, err := s.Part.Gather(ctx, "check-row", batch.EncodePoints(sums...))
-	for index, message := range messages {
-		partialSums, err := batch.DecodePoints(message)
-		if err != nil {
-			return err
-		} else if index != s.Part.Index {
-			addRow(sums, partialSums)
-		}
-	}
-	return err
 }

@@ -81,7 +81,14 @@ func NewPool(key *elgamal.PublicKey) *Pool { return &Pool{key: key} }
 // Grow precomputes the pads that the pool lacks for the rows of part and the generators of its
 // proof. It makes no exchange. Finished work survives cancellation.
 func (p *Pool) Grow(ctx context.Context, part partition.Part) error {
-	rowCount := part.CountRows(part.Index)
+	if err := p.GrowPads(ctx, part.CountRows(part.Index)); err != nil {
+		return err
+	}
+	return bayergroth.PrecomputeConstants(ctx, part)
+}
+
+// GrowPads is Grow for only the pads of rowCount rows.
+func (p *Pool) GrowPads(ctx context.Context, rowCount int) error {
 	p.mutex.Lock()
 	count := parallel.CountBlocks(rowCount, chunkRowCount)
 	for len(p.chunks) < count {
@@ -89,10 +96,7 @@ func (p *Pool) Grow(ctx context.Context, part partition.Part) error {
 	}
 	chunks := slices.Clone(p.chunks[:count])
 	p.mutex.Unlock()
-	if err := fillChunks(ctx, p.key.GetBaseTable(rowCount), chunks); err != nil {
-		return err
-	}
-	return bayergroth.PrecomputeConstants(ctx, part)
+	return fillChunks(ctx, p.key.GetBaseTable(rowCount), chunks)
 }
 
 // takeChunks removes the chunks for rowCount rows from the pool, and adds empty ones if it has too few.

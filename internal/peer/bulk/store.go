@@ -139,10 +139,17 @@ func (s *Store) RemoveThrough(lastRound uint64) (err error) {
 	return err
 }
 
-// Close deletes all files and releases their memory.
-func (s *Store) Close() error {
-	return errors.Join(s.RemoveThrough(math.MaxUint64), s.memory.unmapSegments(), removeEntries(s.directory))
+// Reset deletes all files and offers, and releases their memory. The store then accepts files of any round.
+func (s *Store) Reset() error {
+	err := errors.Join(s.RemoveThrough(math.MaxUint64), s.memory.unmapSegments())
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.removedRound = 0
+	return err
 }
+
+// Close also deletes the spare files and temporary directories.
+func (s *Store) Close() error { return errors.Join(s.Reset(), removeEntries(s.directory)) }
 
 // waitForFile returns the named file once it has been opened.
 func (s *Store) waitForFile(ctx context.Context, name Name) (*File, error) {

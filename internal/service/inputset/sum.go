@@ -129,24 +129,27 @@ func (s *intakeSums) takeSum(label uint64) *labelSum {
 }
 
 // TakeSum completes the sum of the round's label to that of l. It succeeds at most once for each round.
-func (l *List) TakeSum(ctx context.Context) (*shuffle.InputSum, error) {
+func (l *List) TakeSum(ctx context.Context) (data shuffle.InputSumData, err error) {
 	set := l.set
 	sum := set.sums.takeSum(set.Round)
 	if sum == nil || set.filter != nil {
-		return nil, errNoSum
+		return data, errNoSum
 	}
 	sum.mutex.Lock()
 	defer sum.mutex.Unlock()
 	corrections := l.listCorrections(sum.summed)
 	// Summing a row costs about as much as it saves the verifier.
 	if len(corrections) > max(set.Count/2, shuffle.InputSumRowCount) {
-		return nil, errNoSum
+		return data, errNoSum
 	}
 	if err := sum.summer.AddTerms(ctx, corrections); err != nil {
-		return nil, err
+		return data, err
 	}
-	return shuffle.NewInputSum(sum.summer.Export(), func(row int) [32]byte { return set.ids[row].Hash })
+	return sum.summer.Export(), nil
 }
+
+// GetKey returns the key from which the weight of row is derived.
+func (l *List) GetKey(row int) [32]byte { return l.set.ids[row].Hash }
 
 // listCorrections returns the terms that turn the sum of the batches summed into that of l.
 // No weight of a row of l occurs in both.

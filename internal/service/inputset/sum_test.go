@@ -59,7 +59,7 @@ func TestIntakeSumIsCorrectedToTheInputSet(t *testing.T) {
 	set := cryptotest.Must(service.getOrBuildSet(f.intake.NewBuildInputSet(1, protocol.Hash{}, protocol.Hash{}, tips)))
 	list, columns := cryptotest.Must(service.OpenList(1, set.Root)), new(bytes.Buffer)
 	requireNoError(t, list.WriteColumns(t.Context(), columns))
-	checkSum(t, f.network.Committee.GetPublicKey(), columns.Bytes(), cryptotest.Must(list.TakeSum(t.Context())))
+	checkSum(t, f.network.Committee.GetPublicKey(), columns.Bytes(), cryptotest.Must(shuffle.NewInputSum(cryptotest.Must(list.TakeSum(t.Context())), list.GetKey)))
 	if _, err := list.TakeSum(t.Context()); set.Count != 10 || !errors.Is(err, errNoSum) {
 		t.Errorf("%d inputs, expected 10; the second TakeSum returned %v, expected errNoSum", set.Count, err)
 	}
@@ -82,5 +82,5 @@ func TestCopiesDoNotRepeatAWeight(t *testing.T) {
 		t.Errorf("%d corrections, expected each of the %d weights to have been used exactly once", len(corrections), set.Count)
 	}
 	requireNoError(t, list.WriteColumns(t.Context(), columns))
-	checkSum(t, f.network.Committee.GetPublicKey(), columns.Bytes(), cryptotest.Must(list.TakeSum(t.Context())))
+	checkSum(t, f.network.Committee.GetPublicKey(), columns.Bytes(), cryptotest.Must(shuffle.NewInputSum(cryptotest.Must(list.TakeSum(t.Context())), list.GetKey)))
 }

@@ -2,10 +2,8 @@ package mixer
 
 import (
 	"context"
-	"sync"
-	"sync/atomic"
-	"time"
 
+	"petrel.example/petrel/internal/crypto/group"
 	"petrel.example/petrel/internal/machine/cascade/job"
 	"petrel.example/petrel/internal/peer/bulk"
 	"petrel.example/petrel/internal/peer/link"
@@ -13,85 +11,84 @@ import (
 	"petrel.example/petrel/internal/pool"
 )
 
+type fetchRequest struct {
+	File              fileVersion
+	Source            int
+	IsFirstColumnOnly bool
+}
+
+const fetchTask task[fetchRequest, pool.Empty] = "mixer.fetch"
+
+// fetchFile fails if the download of any range does.
 func (r *round) fetchFile(spec job.Fetch) work {
 	file := r.openFile(spec.File)
-	var hasProgress atomic.Bool
-	source := bulk.Request{
-		Locate:      func(pool.Announcement) []extent.Set { return []extent.Set{file.Extents} },
-		Peer:        spec.Source,
-		Name:        GetFileName(r.number, spec.File.GetOriginal()),
-		Connections: bulk.MultiSourceConnections,
-		ReportProgress: func(int64) {
-			hasProgress.Store(true)
-			r.ReportTraffic(spec.Source)
-		},
-	}
-	if spec.File.Kind == job.ListFile {
-		source.Connections = bulk.SingleSourceConnections
-	}
-	return func(ctx context.Context) (job.Done, error) {
-		stopReports := r.startProgressReports(spec.Task, file, &hasProgress)
-		err := r.downloadFile(ctx, spec, file, source)
-		if stopReports(); err != nil {
-			return job.Done{}, err
+	return func(ctx context.Context) (done job.Done, err error) {
+		id, progress := r.newJobID(), newFetchProgress(spec, file.scope.getPartition().CountRanges())
+		r.fetches.Store(id, progress)
+		_, err = pool.RunTasks(ctx, len(progress.fractions), func(ctx context.Context, index int) (pool.Empty, error) {
+			_, err := fetchTask.runOne(ctx, file.scope, index, id, fetchRequest{file.fileVersion, spec.Source, spec.IsFirstColumnOnly})
+			if err == nil {
+				progress.setFraction(index, 1)
+			}
+			return pool.Empty{}, err
+		})
+		if r.fetches.Delete(id); err == nil {
+			done.Hashes, err = r.hashFiles(ctx, file)
 		}
-		return r.finishFiles(ctx, file)
+		return done, err
 	}
 }
 
-func (r *round) downloadFile(ctx context.Context, spec job.Fetch, file *workFile, source bulk.Request) error {
-	if !spec.IsFirstColumnOnly {
-		return r.Downloader.Download(ctx, file.File, source)
+func (t rangeTask) fetchFile(ctx context.Context, request fetchRequest) (pool.Empty, error) {
+	name, fetch := request.File.Name, &runningFetch{file: t.openFile(request.File)}
+	download := bulk.Request{
+		Peer:        request.Source,
+		Name:        GetFileName(t.number, name.GetOriginal()),
+		Connections: bulk.MultiSourceConnections,
+		Locate: func(source pool.Announcement) []extent.Set {
+			return LocateFile(name, source.GetPartition(t.part.RowCount))
+		},
+		ReportProgress: func(int64) { fetch.hasProgress.Store(true) },
 	}
-	source.End = getColumnsSize(1)(spec.File.RowCount)
-	if err := r.Downloader.Download(ctx, file.File, source); err != nil {
-		return err
+	if name.Kind == job.ListFile {
+		download.Connections = bulk.SingleSourceConnections
+	}
+	if request.IsFirstColumnOnly {
+		download.End = int64(name.RowCount) * group.PointSize
+	}
+	defer t.trackFetch(t.job, fetch)()
+	if err := t.Downloader.Download(ctx, fetch.file.File, download); err != nil || !request.IsFirstColumnOnly {
+		return pool.Empty{}, err
 	}
 	<-ctx.Done()
-	return ctx.Err()
-}
-
-// startProgressReports delivers a cascade.Progress after each interval in which hasProgress was set.
-func (r *round) startProgressReports(task job.Task, file *workFile, hasProgress *atomic.Bool) (stop func()) {
-	stopped := make(chan struct{})
-	var reporter sync.WaitGroup
-	reporter.Go(func() {
-		for ticks := time.Tick(job.ProgressInterval); ; {
-			select {
-			case <-stopped:
-				return
-			case <-ticks:
-			}
-			if hasProgress.Swap(false) {
-				r.Deliver(job.Progress{Task: task, HeldSize: file.GetHeldSize(), Size: file.Size})
-			}
-		}
-	})
-	return func() {
-		close(stopped)
-		reporter.Wait()
-	}
+	return pool.Empty{}, ctx.Err()
 }
 
 // This fails to compile unless every urgency has a class before link.Spare.
 const _ = link.Spare - 1 - link.Round - link.Class(job.UrgencyLateCopy)
 
-func (m *Mixer) offerFile(spec job.Offer) {
+const offerMethod pool.Method[job.Offer, pool.Empty] = "mixer.offer"
+
+func (w *Worker) offerFile(_ context.Context, spec job.Offer) (pool.Empty, error) {
 	name := GetFileName(spec.Round, spec.File)
 	for peer := 1; spec.Peers != 0; peer++ {
 		if spec.Peers.Contains(peer) {
 			spec.Peers.Remove(peer)
-			m.Files.Offer(name, peer, link.Round+link.Class(spec.Urgency))
+			w.Files.Offer(name, peer, link.Round+link.Class(spec.Urgency))
 		}
 	}
+	return pool.Empty{}, nil
 }
 
-func (m *Mixer) startWarmUp(peers []int) {
-	m.workers.Go(func() { m.Downloader.WarmUp(m.ctx, peers) })
+const warmUpMethod pool.Method[[]int, pool.Empty] = "mixer.warm-up"
+
+func (w *Worker) warmUpConnections(ctx context.Context, peers []int) (pool.Empty, error) {
+	w.Downloader.WarmUp(ctx, peers)
+	return pool.Empty{}, nil
 }
 
 func (m *Mixer) startProbe(spec job.Probe) {
-	m.workers.Go(func() {
+	m.goroutines.Go(func() {
 		ctx, cancel := context.WithTimeout(m.ctx, spec.Timeout)
 		defer cancel()
 		receivedSize, err := m.padding.Probe(ctx, spec.Peer, spec.Size, spec.UploadSize, spec.LinkShare)

@@ -14,7 +14,7 @@ func TestHintIsCheckedOnlyWhenComplete(t *testing.T) {
 	const size = 64
 	store := cryptotest.Must(bulk.NewStore(t.TempDir()))
 	defer store.Close()
-	r, first, hint := &round{Mixer: new(Mixer)}, new(workFile), &workFile{File: store.OpenInMemory(bulk.Name{Round: 1}, size, extent.NewSet(0, size))}
+	r, first, hint := new(Worker), new(workFile), &workFile{File: store.OpenInMemory(bulk.Name{Round: 1}, size, extent.NewSet(0, size))}
 	first.inputSum.Store(new(shuffle.InputSum))
 	for heldSize := 1; heldSize <= size; heldSize++ {
 		cryptotest.Must(hint.Write([]byte{0}))

@@ -9,7 +9,7 @@ import (
 
 func TestCachesFollowTheMemoryLimit(t *testing.T) {
 	defer debug.SetMemoryLimit(debug.SetMemoryLimit(-1))
-	m := &Mixer{Config: Config{MaxCachedRowCount: elgamal.MaxCachedRowCount}}
+	m := &Worker{WorkerConfig: WorkerConfig{MaxCachedRowCount: elgamal.MaxCachedRowCount}}
 	for _, test := range []struct {
 		limitMiB, rowCount             int
 		hasFullCache, hasLastListCache bool

@@ -1,50 +1,40 @@
 // Package mixer runs the jobs of the cascade state machine: it fetches, shuffles,
 // proves, verifies and decrypts the lists of a round. It makes no decisions.
+//
+// A Mixer runs on the coordinator. It holds no bytes of a round, and turns each job into tasks, one for
+// each range. A Worker runs the tasks of one range. Each job's file has both halves: the methods of round
+// belong to the coordinator, and those of rangeTask to a worker.
 package mixer
 
 import (
-	"cmp"
 	"context"
+	"errors"
 	"fmt"
-	"io"
 	"log/slog"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"petrel.example/petrel/internal/crypto/decrypt"
-	"petrel.example/petrel/internal/crypto/elgamal"
-	"petrel.example/petrel/internal/crypto/shuffle"
 	"petrel.example/petrel/internal/machine"
 	"petrel.example/petrel/internal/machine/cascade/job"
 	"petrel.example/petrel/internal/peer/bulk"
-	"petrel.example/petrel/internal/platform/parallel"
+	"petrel.example/petrel/internal/pool"
 	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/protocol"
 )
 
-// fileRetention is how long a published round's files are still served to slower peers.
-const fileRetention = 30 * time.Second
+var errNoLayout = errors.New("no worker is connected")
 
-// Arithmetic yields to receipts and transfers. Work that is done ahead of its use
-// also yields to the work that peers are waiting for.
-const (
-	combinerNiceness   = 1 // For a slice, and a share that delays one. Every peer needs them.
-	criticalNiceness   = 3
-	verifierNiceness   = 7 // For a chain or a check row. The peers need only a quorum of those results.
-	backgroundNiceness = parallel.BackgroundNiceness
-)
-
-// Config holds the dependencies of a Mixer. All fields but CountDistinctRows, WrapOutput and MaxCachedRowCount are required.
+// Config holds the dependencies of a Mixer. All fields but CountDistinctRows are required.
 type Config struct {
-	NetworkID  protocol.Hash
-	Committee  *decrypt.Committee
-	KeyShare   *decrypt.KeyShare
-	Files      *bulk.Store
-	Client     bulk.DuplexClient
-	Downloader *bulk.Downloader
+	NetworkID protocol.Hash
+	Committee *decrypt.Committee
+	// Client sends the probes.
+	Client bulk.DuplexClient
 	// OpenInputList returns the input set with the given root.
 	OpenInputList func(round uint64, root protocol.Hash) (InputList, error)
+	// CreateTemporaryDirectory returns a new directory for the files of evidence. The caller removes it.
+	CreateTemporaryDirectory func() (string, error)
 	// CheckEvidence reports whether evidence holds, and then stores it. During the
 	// call, directory has its files under their hashes.
 	CheckEvidence func(ctx context.Context, evidence roundrecord.Evidence, directory string) (bool, error)
@@ -56,110 +46,112 @@ type Config struct {
 	ReportTraffic func(peer int)
 	// CountDistinctRows, if set, returns the size of the next round so far, with each submission counted once.
 	CountDistinctRows func() int
-	// WrapOutput, if set, intercepts what a job writes to one of its output files.
-	WrapOutput func(job.File, io.Writer) io.Writer
-	// MaxCachedRowCount is the size of the largest round whose lists and columns are all kept
-	// decoded. The default is elgamal.MaxCachedRowCount.
-	MaxCachedRowCount int
 	Logger            *slog.Logger
 }
 
 // Mixer is the shell service for cascade jobs.
 type Mixer struct {
 	Config
-	pool    *shuffle.Pool
-	ctx     context.Context
-	cancel  context.CancelFunc
-	workers sync.WaitGroup
-	// backgroundMutex runs short background jobs in turn. Together, their threads
-	// would outweigh those of a critical job.
-	backgroundMutex sync.Mutex
-	// shareMutex writes shares in turn. Together, their threads would take all of GOMAXPROCS, and stop every transfer.
-	shareMutex sync.Mutex
-	// wasHintMissing is set if the last verified chain had no hint, as when its first shuffler runs release 0.2.0.
-	wasHintMissing atomic.Bool
-	padding        bulk.PaddingClient
+	ctx        context.Context
+	cancel     context.CancelFunc
+	goroutines sync.WaitGroup
+	padding    bulk.PaddingClient
+	// lastID is the latest job ID or file version.
+	lastID  atomic.Uint64
+	fetches sync.Map // From pool.JobID to *fetchProgress.
 
 	mutex            sync.Mutex
+	layout           *pool.Layout
 	rounds           map[uint64]*round
+	precompute       precomputeRequest // RowCount is 0 during a round.
 	cancelPrecompute context.CancelFunc
-	lastRowCount     int // Of the latest round.
 }
 
-// New returns an idle mixer.
+// New returns an idle mixer, whose jobs fail until SetLayout.
 func New(config Config) *Mixer {
-	config.MaxCachedRowCount = cmp.Or(config.MaxCachedRowCount, elgamal.MaxCachedRowCount)
-	ctx, cancel := context.WithCancel(parallel.WithNiceness(context.Background(), criticalNiceness))
-	return &Mixer{
+	ended, end := context.WithCancelCause(context.Background())
+	end(errNoLayout)
+	m := &Mixer{
 		Config:           config,
-		pool:             shuffle.NewPool(config.Committee.GetPublicKey()),
 		padding:          bulk.PaddingClient{Client: config.Client},
-		ctx:              ctx,
-		cancel:           cancel,
+		layout:           &pool.Layout{Context: ended},
 		rounds:           map[uint64]*round{},
 		cancelPrecompute: func() {},
 	}
+	m.ctx, m.cancel = context.WithCancel(context.Background())
+	return m
+}
+
+// SetLayout gives all later jobs to the workers of layout, which have called StartWorker. The
+// previous layout has ended, and its files and secrets count as lost.
+func (m *Mixer) SetLayout(layout *pool.Layout) {
+	progressMethod.Handle(layout.Mux, m.receiveProgress)
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.layout = layout
+	m.startPrecompute()
 }
 
 // Close cancels all jobs and waits for them.
 func (m *Mixer) Close() {
 	m.cancel()
-	m.workers.Wait()
+	m.goroutines.Wait()
 }
 
-// Start begins job without blocking.
+// Start begins spec without blocking.
 func (m *Mixer) Start(spec job.Job) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	switch spec := spec.(type) {
 	case job.OpenInput:
 		m.cancelPrecompute()
-		m.lastRowCount = spec.Output.RowCount
-		startTask(m, spec, (*round).openInput)
+		m.precompute = precomputeRequest{LastRowCount: spec.Output.RowCount}
+		startJob(m, spec, (*round).openInput)
 	case job.CopyFile:
-		startTask(m, spec, (*round).copyFile)
+		startJob(m, spec, (*round).copyFile)
 	case job.Fetch:
-		startTask(m, spec, (*round).fetchFile)
+		startJob(m, spec, (*round).fetchFile)
 	case job.Preload:
-		startTask(m, spec, (*round).preloadFile)
+		startJob(m, spec, (*round).preloadFile)
 	case job.Shuffle:
-		startTask(m, spec, (*round).shuffleList)
+		startJob(m, spec, (*round).shuffleList)
 	case job.Prove:
-		startTask(m, spec, (*round).proveShuffle)
+		startJob(m, spec, (*round).proveShuffle)
 	case job.VerifyChain:
-		startTask(m, spec, (*round).verifyChain)
+		startJob(m, spec, (*round).verifyChain)
 	case job.AddProof:
 		m.openRound(spec.Round).addProof(spec)
 	case job.CheckEvidence:
-		startTask(m, spec, (*round).checkEvidence)
+		startJob(m, spec, (*round).checkEvidence)
 	case job.CheckFiles:
-		startTask(m, spec, (*round).checkFiles)
+		startJob(m, spec, (*round).checkFiles)
 	case job.PrepareShare:
-		startTask(m, spec, (*round).prepareShare)
+		startJob(m, spec, (*round).prepareShare)
 	case job.EncryptShare:
-		startTask(m, spec, (*round).encryptShare)
+		startJob(m, spec, (*round).encryptShare)
 	case job.CreateShare:
-		startTask(m, spec, (*round).createShare)
+		startJob(m, spec, (*round).createShare)
 	case job.CombineSlice:
-		startTask(m, spec, (*round).combineSlice)
+		startJob(m, spec, (*round).combineSlice)
 	case job.CreateCheckShare:
-		startTask(m, spec, (*round).createCheckShare)
+		startJob(m, spec, (*round).createCheckShare)
 	case job.CheckSlice:
-		startTask(m, spec, (*round).checkSlice)
+		startJob(m, spec, (*round).checkSlice)
 	case job.SortOutputs:
-		startTask(m, spec, (*round).sortOutputs)
+		startJob(m, spec, (*round).sortOutputs)
 	case job.SetMix:
 		m.openRound(spec.Round).setMix(spec)
 	case job.Cancel:
-		m.openRound(spec.Round).removeTask(spec.Task)
+		m.openRound(spec.Round).removeJob(spec.Task)
 	case job.DropFile:
 		m.openRound(spec.Round).dropFile(spec.File)
 	case job.Precompute:
-		m.startPrecompute(spec.RowCount)
+		m.precompute.RowCount = m.estimateRowCount(spec.RowCount)
+		m.startPrecompute()
 	case job.Offer:
-		m.offerFile(spec)
+		notifyWorkers(m.ctx, m, offerMethod, spec)
 	case job.WarmUp:
-		m.startWarmUp(spec.Peers)
+		notifyWorkers(m.ctx, m, warmUpMethod, spec.Peers)
 	case job.MeasureSpeed:
 		m.startSpeedMeasurement(spec)
 	case job.Probe:
@@ -185,13 +177,5 @@ func (m *Mixer) discardRounds(lastRound uint64) {
 			delete(m.rounds, number)
 		}
 	}
-	m.workers.Go(func() {
-		select {
-		case <-time.After(fileRetention):
-		case <-m.ctx.Done():
-		}
-		if err := m.Files.RemoveThrough(lastRound); err != nil {
-			m.Logger.Error("cannot remove work files", "round", lastRound, "error", err)
-		}
-	})
+	notifyWorkers(m.ctx, m, discardMethod, lastRound)
 }

@@ -2,8 +2,6 @@ package mixer_test
 
 import (
 	"bytes"
-	"io"
-	"log/slog"
 	"maps"
 	"slices"
 	"testing"
@@ -13,80 +11,12 @@ import (
 	"petrel.example/petrel/internal/crypto/cryptotest"
 	"petrel.example/petrel/internal/crypto/elgamal"
 	"petrel.example/petrel/internal/crypto/prooftest"
-	"petrel.example/petrel/internal/machine"
 	"petrel.example/petrel/internal/machine/cascade/job"
-	"petrel.example/petrel/internal/peer/bulk"
-	"petrel.example/petrel/internal/platform/extent"
 	"petrel.example/petrel/internal/roundrecord"
-	"petrel.example/petrel/internal/service/mixer"
 	"petrel.example/petrel/protocol"
 )
 
-// Two uniform permutations of rowCount rows are equal with probability 2^-79.
-const rowCount, self = 24, 2
-
 const columnSize = rowCount * elgamal.PointSize
-
-var keys = cryptotest.DealKeys(3)
-
-// fixture runs the jobs of round 1 on a real mixer and store, one at a time.
-type fixture struct {
-	*testing.T
-	mixer     *mixer.Mixer
-	store     *bulk.Store
-	directory string // Of store.
-	results   chan machine.Result
-	written   map[job.File]*bytes.Buffer // What peers can fetch of each job's outputs.
-	lastID    uint64
-}
-
-func newFixture(t *testing.T) *fixture {
-	directory := t.TempDir()
-	f := &fixture{T: t, directory: directory, store: cryptotest.Must(bulk.NewStore(directory)), results: make(chan machine.Result, 1), written: map[job.File]*bytes.Buffer{}}
-	f.mixer = mixer.New(mixer.Config{
-		Committee: keys.Committee, KeyShare: keys.Shares[self-1], Files: f.store,
-		Deliver:       func(result machine.Result) { f.results <- result },
-		ReportFailure: func(error) {},
-		WrapOutput: func(file job.File, stored io.Writer) io.Writer {
-			f.written[file] = new(bytes.Buffer)
-			return io.MultiWriter(f.written[file], stored)
-		},
-		Logger: slog.New(slog.NewTextHandler(t.Output(), nil)),
-	})
-	t.Cleanup(f.mixer.Close)
-	return f
-}
-
-func (f *fixture) newTask() job.Task {
-	f.lastID++
-	return job.Task{Round: 1, ID: f.lastID}
-}
-
-func (f *fixture) newFile(kind job.FileKind, operator int) job.File {
-	f.lastID++
-	return job.File{Kind: kind, RowCount: rowCount, Scope: protocol.Hash{byte(f.lastID)}, Operator: operator}
-}
-
-// putFile stores content as if operator had sent it.
-func (f *fixture) putFile(kind job.FileKind, operator int, content []byte) job.File {
-	file := f.newFile(kind, operator)
-	cryptotest.Must(f.store.Open(mixer.GetFileName(1, file), int64(len(content)), extent.NewSet(0, int64(len(content)))).Write(content))
-	return file
-}
-
-// expectResult starts jobs, and requires the next result to be a Result.
-func expectResult[Result any](f *fixture, jobs ...job.Job) Result {
-	f.Helper()
-	for _, spec := range jobs {
-		f.mixer.Start(spec)
-	}
-	received := <-f.results
-	result, ok := received.(Result)
-	if !ok {
-		f.Fatalf("result %#v, expected a %T", received, result)
-	}
-	return result
-}
 
 func (f *fixture) newShuffleJob(input []byte) job.Shuffle {
 	return job.Shuffle{Task: f.newTask(), Input: f.putFile(job.ListFile, 1, input),
@@ -96,12 +26,12 @@ func (f *fixture) newShuffleJob(input []byte) job.Shuffle {
 func (f *fixture) shuffleList(input []byte) []byte {
 	spec := f.newShuffleJob(input)
 	expectResult[job.Done](f, spec)
-	return f.written[spec.Output].Bytes()
+	return f.getWritten(spec.Output)
 }
 
 // linkStages returns the chain in which operator k turns lists[k-1] into lists[k].
-func linkStages(lists ...[]byte) (stages []roundrecord.Stage) {
-	stage := roundrecord.ChainInput{Round: 1, RowCount: rowCount, List: contenthash.Sum(lists[0])}.FirstStage(0, 1)
+func (f *fixture) linkStages(lists ...[]byte) (stages []roundrecord.Stage) {
+	stage := roundrecord.ChainInput{Round: 1, RowCount: f.rowCount, List: contenthash.Sum(lists[0])}.FirstStage(0, 1)
 	for _, list := range lists[1:] {
 		stage.OutputList = contenthash.Sum(list)
 		stages = append(stages, stage)
@@ -122,7 +52,7 @@ func (f *fixture) newProveJob(stages []roundrecord.Stage) job.Prove {
 func (f *fixture) proveShuffle(stages []roundrecord.Stage, output []byte) prooftest.ProvedStage {
 	spec := f.newProveJob(stages)
 	done := expectResult[job.Done](f, spec)
-	stage := prooftest.ProvedStage{Position: self, Operator: self, ColumnA: output[:columnSize], ColumnB: f.written[spec.ColumnB].Bytes(), Proof: f.written[spec.Proof].Bytes()}
+	stage := prooftest.ProvedStage{Position: self, Operator: self, ColumnA: output[:columnSize], ColumnB: f.getWritten(spec.ColumnB), Proof: f.getWritten(spec.Proof)}
 	stage.Input.A, stage.Input.B, stage.Output.A, stage.Output.B = done.Input.A, done.Input.B, done.Output.A, done.Output.B
 	return stage
 }
@@ -135,7 +65,7 @@ func (f *fixture) runChain(cheater int) []job.Job {
 	first := provers[1].Shuffle(encryptList())
 	own := f.shuffleList(first.Output)
 	third := provers[3].Shuffle(own)
-	signed := linkStages(first.Input, first.Output, own, third.Output)
+	signed := f.linkStages(first.Input, first.Output, own, third.Output)
 	last := signed[2]
 	chain := last.GetChain(protocol.Hash{})
 	stages := []prooftest.ProvedStage{first.Prove(chain, 1, 1), f.proveShuffle(signed, own), third.Prove(chain, 3, 3)}
@@ -182,7 +112,7 @@ func TestRedoUsesFreshSecrets(t *testing.T) {
 		output := f.shuffleList(input)
 		checkUnique("point", output, elgamal.PointSize)
 		for _, lastList := range []string{"one chain", "another chain"} {
-			checkUnique("proof value", f.proveShuffle(linkStages(nil, input, output, []byte(lastList)), output).Proof, elgamal.PointSize)
+			checkUnique("proof value", f.proveShuffle(f.linkStages(nil, input, output, []byte(lastList)), output).Proof, elgamal.PointSize)
 		}
 		inputPoints := cryptotest.Must(batch.DecodePoints(input[:columnSize]))
 		for _, outputPoint := range cryptotest.Must(batch.DecodePoints(output[:columnSize])) {
@@ -208,7 +138,7 @@ func TestRedoUsesFreshSecrets(t *testing.T) {
 	cryptotest.SetHighBit(invalid[9*columnSize:])
 	aborted := f.newShuffleJob(invalid)
 	expectResult[job.Rejected](f, aborted)
-	checkUnique("point", f.written[aborted.Output].Bytes(), elgamal.PointSize)
+	checkUnique("point", f.getWritten(aborted.Output), elgamal.PointSize)
 	redoShuffle(input)
 }
 
@@ -216,10 +146,10 @@ func TestUndecodableColumnReleasesNoByteOfItsOutput(t *testing.T) {
 	f, input := newFixture(t), encryptList()
 	cryptotest.SetHighBit(prooftest.GetPoint(input, rowCount-1, 4))
 	spec := f.newShuffleJob(input)
-	if rejected := expectResult[job.Rejected](f, spec); rejected.Operator != 1 || f.written[spec.Output].Len() != 4*columnSize {
-		t.Errorf("operator %d was rejected after %d output bytes, expected operator 1 after four columns", rejected.Operator, f.written[spec.Output].Len())
+	if rejected := expectResult[job.Rejected](f, spec); rejected.Operator != 1 || f.countWrittenBytes(spec.Output) != 4*columnSize {
+		t.Errorf("operator %d was rejected after %d output bytes, expected operator 1 after four columns", rejected.Operator, f.countWrittenBytes(spec.Output))
 	}
-	expectResult[job.Failed](f, f.newProveJob(linkStages(nil, input, nil)))
+	expectResult[job.Failed](f, f.newProveJob(f.linkStages(nil, input, nil)))
 }
 
 // The mixer skips its own proof, but not its neighbors' claims on that stage's projections.
@@ -246,20 +176,20 @@ func TestSecretsProveOnlyTheirOwnStage(t *testing.T) {
 	tagPoint(taggedInput[columnSize:])
 	taggedOutput := f.shuffleList(taggedInput)
 	output := f.shuffleList(input)
-	unlinked := append(linkStages(nil, input, output), linkStages(nil, taggedInput, taggedOutput, nil)[2])
+	unlinked := append(f.linkStages(nil, input, output), f.linkStages(nil, taggedInput, taggedOutput, nil)[2])
 	for _, stages := range [][]roundrecord.Stage{
-		linkStages(nil, taggedInput, taggedOutput),
-		linkStages(nil, input, taggedOutput),
-		linkStages(nil, taggedInput, output),
-		linkStages(input, output),
+		f.linkStages(nil, taggedInput, taggedOutput),
+		f.linkStages(nil, input, taggedOutput),
+		f.linkStages(nil, taggedInput, output),
+		f.linkStages(input, output),
 		unlinked,
 	} {
 		spec := f.newProveJob(stages)
-		if expectResult[job.Failed](f, spec); f.written[spec.Proof].Len() > 0 {
+		if expectResult[job.Failed](f, spec); f.countWrittenBytes(spec.Proof) > 0 {
 			t.Errorf("a proof was written for the stages %+v", stages)
 		}
 	}
-	expectResult[job.Done](f, f.newProveJob(linkStages(nil, input, output)))
+	expectResult[job.Done](f, f.newProveJob(f.linkStages(nil, input, output)))
 }
 
 // At the last position, no other proof makes a claim on the last list.
@@ -267,7 +197,7 @@ func TestOwnProofIsSkippedOnlyForItsLastList(t *testing.T) {
 	f := newFixture(t)
 	first := prooftest.StageProver{Key: keys.Committee.GetPublicKey()}.Shuffle(encryptList())
 	output := f.shuffleList(first.Output)
-	prove := f.newProveJob(linkStages(first.Input, first.Output, output))
+	prove := f.newProveJob(f.linkStages(first.Input, first.Output, output))
 	own, last := expectResult[job.Done](f, prove), prove.Stages[1]
 	proved := first.Prove(last.GetChain(protocol.Hash{}), 1, 1)
 	listJobs := func(lastList []byte) []job.Job {
@@ -293,9 +223,9 @@ func TestUngatedListGetsNoShare(t *testing.T) {
 	expectResult[job.Done](f, job.PrepareShare{Task: f.newTask(), List: f.putFile(job.ListFile, 3, encryptList()), Slice: slice})
 	expectResult[job.Failed](f, job.CreateShare{Task: f.newTask(), Slice: slice, Output: f.newFile(job.ShareFile, self)})
 	expectResult[job.Failed](f, job.CreateCheckShare{Task: f.newTask(), Plaintexts: job.Plaintexts{Slice: slice}})
-	for file, content := range f.written {
-		if content.Len() > 0 {
-			t.Errorf("%d bytes were written to %+v", content.Len(), file)
+	for file := range f.written {
+		if count := f.countWrittenBytes(file); count > 0 {
+			t.Errorf("%d bytes were written to %+v", count, file)
 		}
 	}
 }
@@ -304,7 +234,7 @@ func TestCopyFromHolderBecomesTheFile(t *testing.T) {
 	f, content := newFixture(t), encryptList()
 	holderCopy := f.newFile(job.ListFile, 1)
 	holderCopy.Holder = 3
-	cryptotest.Must(f.store.Open(mixer.GetFileName(1, holderCopy), int64(len(content)), extent.NewSet(0, int64(len(content)))).Write(content))
+	f.storeFile(holderCopy, content)
 	done := expectResult[job.Done](f, job.CopyFile{Task: f.newTask(), Input: holderCopy, Output: holderCopy.GetOriginal()})
 	if expected := protocol.Hash(contenthash.Sum(content)); done.Hashes[0] != expected {
 		t.Errorf("hash %v, expected %v", done.Hashes[0], expected)

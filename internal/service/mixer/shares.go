@@ -3,6 +3,7 @@ package mixer
 import (
 	"context"
 	"errors"
+	"fmt"
 	"sync"
 
 	"petrel.example/petrel/internal/crypto/decrypt"
@@ -10,15 +11,110 @@ import (
 	"petrel.example/petrel/internal/machine/cascade/gate"
 	"petrel.example/petrel/internal/machine/cascade/job"
 	"petrel.example/petrel/internal/platform/parallel"
+	"petrel.example/petrel/internal/pool"
 	"petrel.example/petrel/internal/roundrecord"
+	"petrel.example/petrel/protocol"
 )
 
 // This file has all the code in an operator that applies the key share. Whatever
-// can leave the process is computed only for a cascade.GatedList, or is encrypted
+// can leave the pool is computed only for a job.GatedList, or is encrypted
 // under a key that only such a list unlocks.
 
+var errUngatedList = errors.New("the list has not passed the decryption gate")
+
+// sliceRequest names rows of a last list.
+type sliceRequest struct {
+	List  fileVersion
+	Slice decrypt.Slice // Without a Part.
+}
+
+// openSlice returns the list of request, and this range's part of its slice.
+func (t rangeTask) openSlice(request sliceRequest) (*workFile, decrypt.Slice) {
+	request.Slice.Part = &t.part
+	return t.openFile(request.List), request.Slice
+}
+
+type shareRequest struct {
+	Rows   sliceRequest
+	Output fileVersion
+	// Key is nil only for a list that checkGate has accepted.
+	Key      *decrypt.TransferKey
+	IsUrgent bool
+}
+
+type checkShareRequest struct {
+	Rows          sliceRequest
+	PlaintextHash protocol.Hash
+}
+
+const (
+	prepareShareTask task[sliceRequest, pool.Empty]  = "mixer.prepare-share"
+	shareTask        task[shareRequest, pool.Empty]  = "mixer.share"
+	checkShareTask   task[checkShareRequest, []byte] = "mixer.check-share"
+)
+
+func (r *round) prepareShare(spec job.PrepareShare) work {
+	list := r.openFile(spec.List)
+	return func(ctx context.Context) (job.Done, error) {
+		_, err := prepareShareTask.run(ctx, list.scope, r.newJobID(), sliceRequest{list.fileVersion, decrypt.Slice{Start: spec.Slice.Start, End: spec.Slice.End}})
+		return job.Done{}, err
+	}
+}
+
+func (r *round) encryptShare(spec job.EncryptShare) work {
+	list, output := r.openFile(spec.List), r.openFile(spec.Output)
+	return func(ctx context.Context) (job.Done, error) {
+		listHash, err := r.getHash(ctx, list)
+		if err != nil {
+			return job.Done{}, err
+		}
+		// The key serves only this call, and no task is repeated.
+		key, rows := decrypt.NewTransferKey(), sliceRequest{list.fileVersion, spec.Last.GetSlice(r.NetworkID, spec.Slice)}
+		done, err := writeFiles(ctx, r, shareTask, shareRequest{rows, output.fileVersion, &key, spec.IsUrgent}, output)
+		done.LockedKey = gate.LockKey(key, spec.Last, listHash)
+		return done, err
+	}
+}
+
+// checkGate returns slice of list, if this version of list has the bytes that gated names. Other bytes can decrypt anything.
+func (r *round) checkGate(gated job.GatedList, list *poolFile, slice roundrecord.Slice) (sliceRequest, error) {
+	if list == nil {
+		return sliceRequest{}, errUngatedList
+	}
+	if hash, expected := list.hash.Load(), gated.GetStage().OutputList; hash == nil || *hash != expected {
+		return sliceRequest{}, fmt.Errorf("%w: its file lacks the hash %s", errUngatedList, expected)
+	}
+	return sliceRequest{list.fileVersion, gated.GetStage().GetSlice(r.NetworkID, slice)}, nil
+}
+
+func (r *round) createShare(spec job.CreateShare) work {
+	list, output := r.openFile(spec.List.GetFile()), r.openFile(spec.Output)
+	return func(ctx context.Context) (job.Done, error) {
+		rows, err := r.checkGate(spec.List, list, spec.Slice)
+		if err != nil {
+			return job.Done{}, err
+		}
+		return writeFiles(ctx, r, shareTask, shareRequest{Rows: rows, Output: output.fileVersion, IsUrgent: true}, output)
+	}
+}
+
+func (r *round) createCheckShare(spec job.CreateCheckShare) work {
+	list := r.openFile(spec.List.GetFile())
+	return func(ctx context.Context) (job.Done, error) {
+		rows, err := r.checkGate(spec.List, list, spec.Slice)
+		if err != nil {
+			return job.Done{}, err
+		}
+		shares, err := checkShareTask.run(ctx, list.scope, r.newJobID(), checkShareRequest{rows, spec.Hash})
+		if err != nil {
+			return job.Done{}, err
+		}
+		return job.Done{CheckShare: shares[0]}, nil // Each is a share of the whole row, with a nonce of its own.
+	}
+}
+
 // preparedShare is the arithmetic of one slice's share, done before the gate opens.
-// It stays in memory, and only createShare or encryptShare reads it.
+// It stays in memory, and only writeShare reads it.
 type preparedShare struct {
 	mutex   sync.Mutex
 	share   *decrypt.PreparedShare
@@ -33,84 +129,46 @@ func (p *preparedShare) take() (share *decrypt.PreparedShare) {
 	return share
 }
 
-func (f *workFile) openPreparedShare(slice roundrecord.Slice) *preparedShare {
-	if f.preparedShares[slice] == nil {
-		f.preparedShares[slice] = new(preparedShare)
+func (w *Worker) openPreparedShare(list *workFile, slice decrypt.Slice) *preparedShare {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	key := roundrecord.Slice{Start: slice.Start, End: slice.End}
+	if list.preparedShares[key] == nil {
+		list.preparedShares[key] = new(preparedShare)
 	}
-	return f.preparedShares[slice]
+	return list.preparedShares[key]
 }
 
-func (r *round) prepareShare(spec job.PrepareShare) work {
-	list := r.openFile(spec.List)
-	prepared := list.openPreparedShare(spec.Slice)
-	return func(ctx context.Context) (job.Done, error) {
-		return job.Done{}, r.runInBackground(ctx, list, list.Size/elgamal.ColumnCount, func(ctx context.Context) {
-			prepared.mutex.Lock()
-			defer prepared.mutex.Unlock()
-			if !prepared.isTaken {
-				// After an error, createShare does the work.
-				prepared.share, _ = r.KeyShare.PrepareShare(ctx, decrypt.Slice{Start: spec.Slice.Start, End: spec.Slice.End}, list.columns)
-			}
-		})
-	}
-}
-
-func (r *round) encryptShare(spec job.EncryptShare) work {
-	list, output := r.openFile(spec.List), r.openFile(spec.Output)
-	prepared := list.openPreparedShare(spec.Slice)
-	return func(ctx context.Context) (job.Done, error) {
-		if spec.IsUrgent {
-			ctx = parallel.WithNiceness(ctx, combinerNiceness)
+func (t rangeTask) prepareShare(ctx context.Context, request sliceRequest) (pool.Empty, error) {
+	list, slice := t.openSlice(request)
+	prepared, columnSize := t.openPreparedShare(list, slice), list.Size/elgamal.ColumnCount
+	return pool.Empty{}, t.runInBackground(ctx, list, columnSize, func(ctx context.Context) {
+		prepared.mutex.Lock()
+		defer prepared.mutex.Unlock()
+		if !prepared.isTaken && prepared.share == nil {
+			// After an error, writeShare does the work.
+			prepared.share, _ = t.KeyShare.PrepareShare(ctx, slice, list.columns)
 		}
-		listHash, err := list.getHash(ctx)
-		if err != nil {
-			return job.Done{}, err
-		}
-		share := prepared.take()
-		defer r.workers.Go(share.Discard)
-		r.shareMutex.Lock()
-		defer r.shareMutex.Unlock()
-		key := decrypt.NewTransferKey()
-		err = r.KeyShare.WriteEncryptedShare(ctx, spec.Last.GetSlice(r.NetworkID, spec.Slice), list.columns, share, key, output.writer)
-		if err != nil {
-			return job.Done{}, rejectInvalidList(err, spec.List)
-		}
-		done, err := r.finishFiles(ctx, output)
-		done.LockedKey = gate.LockKey(key, spec.Last, listHash)
-		return done, err
-	}
+	})
 }
 
-// refuseUngatedList is the work for the zero GatedList, which names no file.
-func refuseUngatedList(context.Context) (job.Done, error) {
-	return job.Done{}, errors.New("the list has not passed the decryption gate")
+func (t rangeTask) writeShare(ctx context.Context, request shareRequest) (pool.Empty, error) {
+	list, slice := t.openSlice(request.Rows)
+	output, share := t.openFile(request.Output).writer, t.openPreparedShare(list, slice).take()
+	defer t.goroutines.Go(share.Discard)
+	if request.IsUrgent {
+		ctx = parallel.WithNiceness(ctx, combinerNiceness)
+	}
+	t.shareMutex.Lock()
+	defer t.shareMutex.Unlock()
+	if request.Key == nil {
+		return pool.Empty{}, t.KeyShare.WriteShare(ctx, slice, list.columns, share, output)
+	}
+	err := t.KeyShare.WriteEncryptedShare(ctx, slice, list.columns, share, *request.Key, output)
+	return pool.Empty{}, rejectInvalidList(err, list.Name)
 }
 
-func (r *round) createShare(spec job.CreateShare) work {
-	list, output := r.openFile(spec.List.GetFile()), r.openFile(spec.Output)
-	if list == nil {
-		return refuseUngatedList
-	}
-	prepared, slice := list.openPreparedShare(spec.Slice), spec.List.GetStage().GetSlice(r.NetworkID, spec.Slice)
-	return func(ctx context.Context) (job.Done, error) {
-		share := prepared.take()
-		defer r.workers.Go(share.Discard)
-		r.shareMutex.Lock()
-		defer r.shareMutex.Unlock()
-		if err := r.KeyShare.WriteShare(parallel.WithNiceness(ctx, combinerNiceness), slice, list.columns, share, output.writer); err != nil {
-			return job.Done{}, err
-		}
-		return r.finishFiles(ctx, output)
-	}
-}
-
-func (r *round) createCheckShare(spec job.CreateCheckShare) work {
-	list, slice := r.openFile(spec.List.GetFile()), spec.List.GetStage().GetSlice(r.NetworkID, spec.Slice)
-	if list == nil {
-		return refuseUngatedList
-	}
-	return func(ctx context.Context) (job.Done, error) {
-		share, err := r.KeyShare.CreateCheckShare(ctx, slice, list.columns, spec.Hash)
-		return job.Done{CheckShare: share}, err
-	}
+func (t rangeTask) createCheckShare(ctx context.Context, request checkShareRequest) ([]byte, error) {
+	list, slice := t.openSlice(request.Rows)
+	return t.KeyShare.CreateCheckShare(ctx, slice, list.columns, request.PlaintextHash)
 }

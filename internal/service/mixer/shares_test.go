@@ -19,9 +19,9 @@ import (
 var wholeList = roundrecord.Slice{End: rowCount}
 
 // openGate returns the gated list of a chain that ends in lastList.
-func openGate(lastList []byte) gate.List {
-	stages := linkStages([]byte{0}, []byte{1}, lastList)
-	input := roundrecord.ChainInput{Round: 1, RowCount: rowCount, List: stages[0].InputList}
+func (f *fixture) openGate(lastList []byte) gate.List {
+	stages := f.linkStages([]byte{0}, []byte{1}, lastList)
+	input := roundrecord.ChainInput{Round: 1, RowCount: f.rowCount, List: stages[0].InputList}
 	verdict := gate.Verdict{Chain: stages[1].ID(), FirstList: input.List, LastList: stages[1].OutputList}
 	var signed []roundrecord.SignedStage
 	projections := [3]roundrecord.Projection{1: {A: protocol.Hash{1}, B: protocol.Hash{2}}}
@@ -32,7 +32,7 @@ func openGate(lastList []byte) gate.List {
 		verdict.Proofs = append(verdict.Proofs, proof)
 	}
 	var decisions gate.Decisions
-	decisions.Decide(1, input.InputRoot, rowCount, 1)
+	decisions.Decide(1, input.InputRoot, f.rowCount, 1)
 	decisions.Release(1)
 	linked := cryptotest.Must(roundrecord.LinkChain(machinetest.Keys{RosterSize: 3}, input, signed, verdict.Proofs))
 	return cryptotest.Must(gate.Open(cryptotest.Must(decisions.GetReleasedInput(input)), cryptotest.Must(gate.NewVerifiedChain(linked, verdict))))
@@ -41,7 +41,7 @@ func openGate(lastList []byte) gate.List {
 // A malicious source serves another list under the name of the last one, whose true content passes the gate later.
 func TestKeyIsLockedToTheBytesThatWereShared(t *testing.T) {
 	f, lastList := newFixture(t), encryptList()
-	gated := openGate(lastList)
+	gated := f.openGate(lastList)
 	for expected, served := range map[bool][]byte{true: lastList, false: encryptList()} {
 		done := expectResult[job.Done](f, job.EncryptShare{Task: f.newTask(), Last: gated.GetStage(),
 			List: f.putFile(job.ListFile, 3, served), Slice: wholeList, Output: f.newFile(job.EncryptedShareFile, self)})
@@ -54,9 +54,10 @@ func TestKeyIsLockedToTheBytesThatWereShared(t *testing.T) {
 // A combiner that knows the weights before it chooses its plaintexts can make their errors cancel.
 func TestCheckRowIsKeptOnlyForItsAnnouncedHash(t *testing.T) {
 	f, lastList, plaintexts := newFixture(t), encryptList(), make([]byte, rowCount*decrypt.PlaintextRowSize)
+	list := f.putGatedList(lastList, lastList)
 	for announced, expected := range map[protocol.Hash]error{contenthash.Sum(plaintexts): nil, {1}: decrypt.ErrWrongPlaintexts} {
-		claimed := job.Plaintexts{List: job.GatedList{List: openGate(lastList)}, Slice: wholeList, File: f.putFile(job.PlaintextFile, 3, plaintexts), Hash: announced}
-		if isKept, err := f.mixer.ComputeCheckRow(claimed, f.putFile(job.ListFile, 3, lastList)); !errors.Is(err, expected) || isKept != (expected == nil) {
+		claimed := job.Plaintexts{List: list, Slice: wholeList, File: f.putFile(job.PlaintextFile, 3, plaintexts), Hash: announced}
+		if isKept, err := f.mixer.ComputeCheckRow(claimed); !errors.Is(err, expected) || isKept != (expected == nil) {
 			t.Errorf("error %v with isKept %t, expected %v", err, isKept, expected)
 		}
 	}
@@ -69,7 +70,7 @@ func TestUncheckedOutputsHaveARandomName(t *testing.T) {
 		f := newFixture(t)
 		plaintexts := f.putFile(job.PlaintextFile, 3, make([]byte, rowCount*decrypt.PlaintextRowSize))
 		expectResult[job.Done](f, job.SortOutputs{Task: f.newTask(), Plaintexts: []job.File{plaintexts}})
-		onDisk := cryptotest.Must(os.ReadDir(f.directory))[0].Name()
+		onDisk := cryptotest.Must(os.ReadDir(f.directories[0]))[0].Name()
 		names[i] = onDisk[:strings.LastIndex(onDisk, "-")] // The store adds a suffix of its own.
 	}
 	if !strings.HasPrefix(names[0], "1-outputs") || names[0] == names[1] {

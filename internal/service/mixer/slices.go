@@ -6,32 +6,58 @@ import (
 	"fmt"
 
 	"petrel.example/petrel/internal/crypto/decrypt"
+	"petrel.example/petrel/internal/crypto/elgamal"
 	"petrel.example/petrel/internal/machine/cascade/job"
 	"petrel.example/petrel/internal/platform/parallel"
+	"petrel.example/petrel/internal/pool"
 	"petrel.example/petrel/internal/roundrecord"
+	"petrel.example/petrel/protocol"
 )
 
+type combineRequest struct {
+	Rows        sliceRequest
+	Shares      []fileVersion
+	Keys        map[int]decrypt.TransferKey
+	Output      fileVersion
+	SkipsProofs bool
+}
+
+const combineTask task[combineRequest, pool.Empty] = "mixer.combine"
+
 func (r *round) combineSlice(spec job.CombineSlice) work {
-	list, files, output := r.openFile(spec.List), r.openFiles(spec.Shares), r.openFile(spec.Output)
+	list, shares, output := r.openFile(spec.List), r.openFiles(spec.Shares), r.openFile(spec.Output)
 	return func(ctx context.Context) (job.Done, error) {
-		ctx = parallel.WithNiceness(ctx, combinerNiceness)
-		shares := make([]decrypt.Share, len(files))
-		for i, name := range spec.Shares {
-			shares[i] = decrypt.Share{Operator: name.Operator, Data: files[i].NewReader(ctx), SkipsProofs: spec.SkipsProofs || name.Operator == spec.Output.Operator}
-			if name.Kind == job.EncryptedShareFile {
-				shares[i].Data = spec.Keys[name.Operator].NewReader(shares[i].Data)
-			}
-		}
-		if err := r.Committee.CombineSlice(ctx, spec.Last.GetSlice(r.NetworkID, spec.Slice), list.columns, shares, output.writer); err != nil {
-			return job.Done{}, rejectInvalidShare(err)
-		}
-		return r.finishFiles(ctx, output)
+		rows := sliceRequest{list.fileVersion, spec.Last.GetSlice(r.NetworkID, spec.Slice)}
+		return writeFiles(ctx, r, combineTask, combineRequest{rows, listVersions(shares), spec.Keys, output.fileVersion, spec.SkipsProofs}, output)
 	}
 }
 
-func rejectInvalidShare(err error) error {
+func (t rangeTask) combineSlice(ctx context.Context, request combineRequest) (pool.Empty, error) {
+	ctx = parallel.WithNiceness(ctx, combinerNiceness)
+	list, slice := t.openSlice(request.Rows)
+	shares := make([]decrypt.Share, len(request.Shares))
+	for i, version := range request.Shares {
+		operator := version.Name.Operator
+		shares[i] = decrypt.Share{
+			Operator:    operator,
+			Data:        t.openFile(version).NewReader(ctx),
+			SkipsProofs: request.SkipsProofs || operator == request.Output.Name.Operator,
+		}
+		if version.Name.Kind == job.EncryptedShareFile {
+			shares[i].Data = request.Keys[operator].NewReader(shares[i].Data)
+		}
+	}
+	err := t.Committee.CombineSlice(ctx, slice, list.columns, shares, t.openFile(request.Output).writer)
+	return pool.Empty{}, rejectInvalidSlice(err, request.Output.Name)
+}
+
+// rejectInvalidSlice blames an invalid share on its author, and wrong plaintexts on nobody.
+func rejectInvalidSlice(err error, plaintexts job.File) error {
 	if invalid, ok := errors.AsType[*decrypt.InvalidShareError](err); ok {
-		return rejection{err, invalid.Operator}
+		return newRejection(err, invalid.Operator)
+	} else if errors.Is(err, decrypt.ErrWrongPlaintexts) {
+		lastRow := plaintexts.FirstRow + plaintexts.RowCount - 1
+		return newRejection(fmt.Errorf("rows %d to %d from operator %d: %w", plaintexts.FirstRow, lastRow, plaintexts.Operator, err), 0)
 	}
 	return err
 }
@@ -41,30 +67,52 @@ func (r *round) checkSlice(spec job.CheckSlice) work {
 	return func(ctx context.Context) (_ job.Done, err error) {
 		row := plaintexts.checkRow.Load()
 		if row == nil || len(spec.Shares) == 0 {
-			row, err = r.computeCheckRow(parallel.WithNiceness(ctx, verifierNiceness), spec.Plaintexts, list, plaintexts)
+			row, err = r.computeCheckRow(ctx, spec.Plaintexts, list, plaintexts)
 		}
 		if err == nil && len(spec.Shares) > 0 {
 			err = r.Committee.VerifyCheckRow(row, roundrecord.DecryptedSlice{Shares: spec.Shares}.ListShareData())
 		}
-		if errors.Is(err, decrypt.ErrWrongPlaintexts) {
-			err = rejection{error: fmt.Errorf("rows %d to %d from operator %d: %w", spec.Slice.Start, spec.Slice.End-1, spec.File.Operator, err)}
-		}
-		return job.Done{}, rejectInvalidShare(err)
+		return job.Done{}, rejectInvalidSlice(err, spec.File)
 	}
 }
 
+type checkRowRequest struct {
+	Rows          sliceRequest
+	Plaintexts    fileVersion
+	PlaintextHash protocol.Hash
+}
+
+const checkRowTask task[checkRowRequest, [elgamal.RowSize]byte] = "mixer.check-row"
+
 // computeCheckRow may start before file is complete. It keeps the row only if file then has the claimed hash.
-func (r *round) computeCheckRow(ctx context.Context, claimed job.Plaintexts, list, file *workFile) (*decrypt.CheckRow, error) {
-	row, err := decrypt.ComputeCheckRow(ctx, claimed.List.GetStage().GetSlice(r.NetworkID, claimed.Slice), list.columns, file.NewReader(ctx), claimed.Hash)
+func (r *round) computeCheckRow(ctx context.Context, claimed job.Plaintexts, list, file *poolFile) (*decrypt.CheckRow, error) {
+	rows, err := r.checkGate(claimed.List, list, claimed.Slice)
 	if err != nil {
 		return nil, err
 	}
-	hash, err := file.getHash(ctx)
+	encoding, err := runAgreeing(ctx, checkRowTask, list.scope, r.newJobID(), checkRowRequest{rows, file.fileVersion, claimed.Hash})
+	if err != nil {
+		return nil, err
+	}
+	hash, err := r.getHash(ctx, file)
 	if err != nil {
 		return nil, err
 	} else if hash != claimed.Hash {
 		return nil, fmt.Errorf("%w: their hash is %s, expected the announced %s", decrypt.ErrWrongPlaintexts, hash, claimed.Hash)
 	}
-	file.checkRow.Store(row)
-	return row, nil
+	row, err := decrypt.DecodeCheckRow(rows.Slice, claimed.Hash, encoding[:])
+	if err == nil {
+		file.checkRow.Store(row)
+	}
+	return row, err
+}
+
+func (t rangeTask) computeCheckRow(ctx context.Context, request checkRowRequest) (encoding [elgamal.RowSize]byte, err error) {
+	list, slice := t.openSlice(request.Rows)
+	plaintexts := t.openFile(request.Plaintexts)
+	row, err := decrypt.ComputeCheckRow(parallel.WithNiceness(ctx, verifierNiceness), slice, list.columns, plaintexts.NewReader(ctx), request.PlaintextHash)
+	if err != nil {
+		return encoding, rejectInvalidSlice(err, plaintexts.Name)
+	}
+	return [elgamal.RowSize]byte(row.Encode()), nil
 }

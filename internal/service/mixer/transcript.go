@@ -19,14 +19,14 @@ type Transcript struct {
 
 type transcript struct {
 	Transcript
-	files []*workFile // Parallel to Files. The outputs come last.
+	files []*poolFile // Parallel to Files. The outputs come last.
 	// plaintexts is one of the files from which the outputs were sorted.
 	plaintexts job.File
 }
 
 func (r *round) setMix(spec job.SetMix) {
 	outputs := r.outputs[spec.OutputRoot]
-	entries := append(spec.Mix.ListFiles(), protocol.ManifestEntry{Name: protocol.OutputsFile, Size: outputs.Size, Hash: *outputs.hash.Load()})
+	entries := append(spec.Mix.ListFiles(), protocol.ManifestEntry{Name: protocol.OutputsFile, Size: getFileSize(outputs.Name), Hash: *outputs.hash.Load()})
 	plaintexts := spec.Files[len(spec.Files)-1]
 	r.transcript = &transcript{Transcript{spec.Mix, entries}, append(r.openFiles(spec.Files), outputs), plaintexts}
 }
@@ -40,7 +40,7 @@ func (m *Mixer) LinkFiles(round uint64, directory string) (Transcript, error) {
 	}
 	var exports errgroup.Group
 	for i, file := range result.files {
-		exports.Go(func() error { return file.Export(filepath.Join(directory, result.Files[i].Name)) })
+		exports.Go(func() error { return file.exportCopy(m.ctx, filepath.Join(directory, result.Files[i].Name)) })
 	}
 	return result.Transcript, exports.Wait()
 }

@@ -1,20 +1,14 @@
 package mixer
 
 import (
-	"cmp"
 	"context"
 	"errors"
-	"fmt"
-	"os"
-	"path/filepath"
 
-	"golang.org/x/sync/errgroup"
-
-	"petrel.example/petrel/internal/crypto/partition"
 	"petrel.example/petrel/internal/crypto/shuffle"
 	"petrel.example/petrel/internal/machine/cascade/gate"
 	"petrel.example/petrel/internal/machine/cascade/job"
 	"petrel.example/petrel/internal/platform/parallel"
+	"petrel.example/petrel/internal/pool"
 	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/protocol"
 )
@@ -22,112 +16,131 @@ import (
 // queuedProof is a proof on its way from AddProof to its VerifyChain.
 type queuedProof struct {
 	record roundrecord.ShuffleProof
-	stage  shuffle.Stage
 	// The columns are nil at the last position.
-	proof, columnA, columnB *workFile
+	proof, columnA, columnB *poolFile
 }
 
-// hashFiles returns the record with the hashes of the files that the verifier reads, in place of the claimed ones.
-func (p queuedProof) hashFiles(ctx context.Context) (record roundrecord.ShuffleProof, err error) {
-	record = p.record
-	for hash, file := range map[*protocol.Hash]*workFile{&record.Proof: p.proof, &record.Output.A: p.columnA, &record.Output.B: p.columnB} {
-		if file != nil && err == nil {
-			*hash, err = file.getHash(ctx)
-		}
-	}
-	return record, err
+// chainRequest describes a verifier. All tasks of one VerifyChain have its job ID, and the first creates it.
+type chainRequest struct {
+	Chain                     shuffle.Chain
+	FirstList, LastList, Hint fileVersion
 }
+
+type stageRequest struct {
+	Verifier                chainRequest
+	Record                  roundrecord.ShuffleProof
+	Proof, ColumnA, ColumnB fileVersion
+	// OwnProofJob, unless it is 0, made this proof, which is then skipped.
+	OwnProofJob pool.JobID
+}
+
+const (
+	verifyStageTask    task[stageRequest, pool.Empty] = "mixer.verify-stage"
+	finishVerifierTask task[chainRequest, pool.Empty] = "mixer.finish-verifier"
+	closeVerifierTask  task[pool.Empty, pool.Empty]   = "mixer.close-verifier"
+)
 
 func (r *round) verifyChain(spec job.VerifyChain) work {
 	first, last, hint := r.openFile(spec.FirstList), r.openFile(spec.LastList), r.openFile(spec.Hint)
 	queue := make(chan queuedProof, spec.Last.Position)
 	r.proofQueues[spec.Task] = queue
-	r.startSync(last)
+	syncTask.start(r, last.scope, 0, last.fileVersion)
 	r.prepareOutputsFile(spec.Last.RowCount)
 	return func(ctx context.Context) (job.Done, error) {
-		ctx = parallel.WithNiceness(ctx, verifierNiceness)
-		firstList, firstErr := first.getHash(ctx)
-		lastList, lastErr := last.getHash(ctx)
-		if err := cmp.Or(firstErr, lastErr); err != nil {
+		lists, err := r.hashFiles(ctx, first, last)
+		if err != nil {
 			return job.Done{}, err
 		}
-		verdict := gate.Verdict{Chain: spec.Last.ID(), FirstList: firstList, LastList: lastList, Proofs: make([]roundrecord.ShuffleProof, spec.Last.Position)}
-		verifier := shuffle.NewVerifier(r.Committee.GetPublicKey(), spec.Last.GetChain(r.NetworkID),
-			partition.NewWhole(spec.Last.RowCount), first.columns, last.columns)
-		if r.wasHintMissing.Store(hint == nil); hint != nil {
-			verifier.GetHint = func() *shuffle.Hint { return r.findHint(first, hint) }
-		}
-		stages, stagesCtx := errgroup.WithContext(ctx)
-		for range spec.Last.Position {
-			stages.Go(func() error {
-				select {
-				case proof := <-queue:
-					record, err := proof.hashFiles(stagesCtx)
-					if err != nil {
-						return err
-					}
-					verdict.Proofs[record.Position-1] = record
-					if own := r.findOwnProof(proofID{proof.record, firstList, lastList}); own != nil && record.Chain == verdict.Chain {
-						proof.stage.IsTrusted, proof.stage.InputPoints, proof.stage.OutputPoints = true, own.InputPoints, own.OutputPoints
-					}
-					return verifier.AddStage(stagesCtx, proof.stage)
-				case <-stagesCtx.Done():
-					return stagesCtx.Err()
-				}
-			})
-		}
-		err := stages.Wait()
+		verdict := gate.Verdict{Chain: spec.Last.ID(), FirstList: lists[0], LastList: lists[1], Proofs: make([]roundrecord.ShuffleProof, spec.Last.Position)}
+		id, chain := r.newJobID(), chainRequest{spec.Last.GetChain(r.NetworkID), first.fileVersion, last.fileVersion, hint.getVersion()}
+		defer closeVerifierTask.start(r, last.scope, id, pool.Empty{})
+		_, err = pool.RunTasks(ctx, spec.Last.Position, func(ctx context.Context, _ int) (_ []pool.Empty, err error) {
+			var proof queuedProof
+			select {
+			case proof = <-queue:
+			case <-ctx.Done():
+				return nil, ctx.Err()
+			}
+			// The workers draw their secret weights only once the files are complete, so no prover can adapt to them.
+			if verdict.Proofs[proof.record.Position-1], err = r.hashProofFiles(ctx, proof); err != nil {
+				return nil, err
+			}
+			request := stageRequest{chain, proof.record, proof.proof.fileVersion, proof.columnA.getVersion(), proof.columnB.getVersion(), 0}
+			if proof.record.Chain == verdict.Chain {
+				request.OwnProofJob = r.findOwnProof(proofID{proof.record, lists[0], lists[1]}, last.scope.layout)
+			}
+			return verifyStageTask.run(ctx, last.scope, id, request)
+		})
 		if err == nil {
-			err = verifier.Finish(ctx)
-		}
-		if err == nil {
-			r.workers.Go(r.releaseVerifiedColumns)
-		}
-		if invalid, ok := errors.AsType[*shuffle.InvalidStageError](err); ok {
-			err = rejection{err, invalid.Operator}
+			_, err = finishVerifierTask.run(ctx, last.scope, id, chain)
 		}
 		return job.Done{Verdict: verdict}, err
 	}
 }
 
-func (r *round) addProof(spec job.AddProof) {
-	queue := r.proofQueues[spec.Task]
-	if queue == nil {
-		return // The verification has failed already.
+// hashProofFiles returns the record with the hashes of the files that the verifier reads, in place of the claimed ones.
+func (r *round) hashProofFiles(ctx context.Context, p queuedProof) (record roundrecord.ShuffleProof, err error) {
+	record = p.record
+	for hash, file := range map[*protocol.Hash]*poolFile{&record.Proof: p.proof, &record.Output.A: p.columnA, &record.Output.B: p.columnB} {
+		if file != nil && err == nil {
+			*hash, err = r.getHash(ctx, file)
+		}
 	}
-	queued := queuedProof{record: spec.Record, proof: r.openFile(spec.Proof), columnA: r.openFile(spec.ColumnA), columnB: r.openFile(spec.ColumnB)}
-	if queued.stage = spec.Record.NewStage(queued.proof.NewReader(r.ctx), nil, nil); queued.columnA != nil {
-		queued.stage.A, queued.stage.B = queued.columnA.columns, queued.columnB.columns
-	}
-	queue <- queued
+	return record, err
 }
 
-func (r *round) checkEvidence(spec job.CheckEvidence) work {
-	files := map[protocol.Hash]*workFile{}
-	for i, hash := range spec.Evidence.Files() {
-		files[hash] = r.openFile(spec.Files[i])
+func (r *round) addProof(spec job.AddProof) {
+	if queue := r.proofQueues[spec.Task]; queue != nil { // Otherwise the verification has failed already.
+		queue <- queuedProof{spec.Record, r.openFile(spec.Proof), r.openFile(spec.ColumnA), r.openFile(spec.ColumnB)}
 	}
-	return func(ctx context.Context) (done job.Done, err error) {
-		directory, err := r.Files.CreateTemporaryDirectory()
-		if err != nil {
-			return done, err
+}
+
+func (t rangeTask) openVerifier(request chainRequest) *shuffle.Verifier {
+	first, last, hint := t.openFile(request.FirstList), t.openFile(request.LastList), t.openFile(request.Hint)
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.verifiers[t.job] == nil {
+		verifier := shuffle.NewVerifier(t.Committee.GetPublicKey(), request.Chain, t.part, first.columns, last.columns)
+		if t.wasHintMissing.Store(hint == nil); hint != nil {
+			verifier.GetHint = func() *shuffle.Hint { return t.findHint(first, hint) }
 		}
-		defer os.RemoveAll(directory)
-		for hash, file := range files {
-			// A damaged file would refute the evidence.
-			if !file.isIntact(ctx) {
-				return done, errDamagedFiles
-			}
-			if err := file.Export(filepath.Join(directory, hash.String())); err != nil {
-				return done, err
-			}
-		}
-		holds, err := r.CheckEvidence(ctx, spec.Evidence, directory)
-		if holds {
-			// The round goes on without the operator, even if the evidence could not be stored.
-			operator := spec.Evidence.Operator
-			err = rejection{errors.Join(fmt.Errorf("evidence of kind %s against operator %d", spec.Evidence.Kind, operator), err), operator}
-		}
-		return done, err
+		t.verifiers[t.job] = verifier
 	}
+	return t.verifiers[t.job]
+}
+
+func (t rangeTask) closeVerifier(context.Context, pool.Empty) (pool.Empty, error) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	delete(t.verifiers, t.job)
+	return pool.Empty{}, nil
+}
+
+func (t rangeTask) verifyStage(ctx context.Context, request stageRequest) (pool.Empty, error) {
+	stage := request.Record.NewStage(t.openFile(request.Proof).openReader(t.ctx), nil, nil)
+	if columnA := t.openFile(request.ColumnA); columnA != nil {
+		stage.A, stage.B = columnA.columns, t.openFile(request.ColumnB).columns
+	}
+	t.mutex.Lock()
+	if stage.IsTrusted = request.OwnProofJob != 0; stage.IsTrusted && request.OwnProofJob == t.proofJob {
+		stage.InputPoints, stage.OutputPoints = t.proof.InputPoints, t.proof.OutputPoints
+	}
+	t.mutex.Unlock()
+	err := t.openVerifier(request.Verifier).AddStage(parallel.WithNiceness(ctx, verifierNiceness), stage)
+	return pool.Empty{}, rejectInvalidStage(err)
+}
+
+func (t rangeTask) finishVerifier(ctx context.Context, request chainRequest) (pool.Empty, error) {
+	err := t.openVerifier(request).Finish(parallel.WithNiceness(ctx, verifierNiceness))
+	if err == nil {
+		t.goroutines.Go(t.releaseVerifiedColumns)
+	}
+	return pool.Empty{}, rejectInvalidStage(err)
+}
+
+func rejectInvalidStage(err error) error {
+	if invalid, ok := errors.AsType[*shuffle.InvalidStageError](err); ok {
+		return newRejection(err, invalid.Operator)
+	}
+	return err
 }

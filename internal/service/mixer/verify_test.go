@@ -14,7 +14,7 @@ import (
 func TestOwnProofIsSkippedOnlyForItsChainAndFirstList(t *testing.T) {
 	f, input := newFixture(t), encryptList()
 	output := f.shuffleList(input)
-	prove := f.newProveJob(linkStages(input, output))
+	prove := f.newProveJob(f.linkStages(input, output))
 	prove.Position = 1
 	own, stage := expectResult[job.Done](f, prove), prove.Stages[0]
 	listJobs := func(last roundrecord.Stage, firstList []byte) []job.Job {
@@ -35,7 +35,7 @@ func TestOwnProofIsSkippedOnlyForItsChainAndFirstList(t *testing.T) {
 func TestVerdictNamesTheFilesThatWereRead(t *testing.T) {
 	f, input := newFixture(t), encryptList()
 	shuffled := prooftest.StageProver{Key: keys.Committee.GetPublicKey()}.Shuffle(input)
-	last, task := linkStages([]byte("claimed input"), []byte("claimed output"))[0], f.newTask()
+	last, task := f.linkStages([]byte("claimed input"), []byte("claimed output"))[0], f.newTask()
 	proof := shuffled.Prove(last.GetChain(protocol.Hash{}), 1, 1).Proof
 	verdict := expectResult[job.Done](f,
 		job.VerifyChain{Task: task, Last: last, FirstList: f.putFile(job.ListFile, 0, input), LastList: f.putFile(job.ListFile, 1, shuffled.Output)},

@@ -80,9 +80,10 @@ func (t *Transcript) SetSlices(decrypted []roundrecord.DecryptedSlice) {
 	t.SetOutputs(outputs)
 }
 
-// SortOutputs is roundrecord.WriteOutputs for payloads and a result in memory.
+// SortOutputs returns the outputs file of payloads, and its Merkle root.
 func SortOutputs(payloads []protocol.Payload) (outputs []byte, root protocol.Hash) {
-	file := bytes.NewBuffer(make([]byte, 0, len(payloads)*protocol.PayloadSize))
-	root, _ = roundrecord.WriteOutputs(file, len(payloads), func(index int) *protocol.Payload { return &payloads[index] }) // A Buffer returns no error.
-	return file.Bytes(), root
+	for _, payload := range cryptotest.SortPayloads(slices.Clone(payloads)) {
+		outputs = append(outputs, payload[:]...)
+	}
+	return outputs, roundrecord.ComputeRoot(outputs, protocol.PayloadSize)
 }
