@@ -7,6 +7,7 @@ import (
 
 	"petrel.example/petrel/internal/machine"
 	"petrel.example/petrel/internal/machine/replica"
+	"petrel.example/petrel/internal/operator/operatordir"
 	"petrel.example/petrel/internal/peer/transport"
 	"petrel.example/petrel/internal/pool/membership"
 	"petrel.example/petrel/internal/service/admission"
@@ -17,14 +18,15 @@ func (o *Operator) listenForPeers(
 	status *replica.Status, receiveFrame func(int, transport.Stream, []byte),
 ) (*transport.Transport, error) {
 	peers, err := transport.Listen(transport.Config{
-		Self:          o.keys.Operator(),
-		PrivateKey:    o.options.Directory.IdentityKey,
-		Roster:        transport.NewRoster(o.getSettings(status).Operators),
-		Scope:         o.network.ID,
-		ListenAddress: o.options.Directory.Config.PeerListen,
-		Overrides:     o.options.PeerOverrides,
-		Receive:       receiveFrame,
-		Logger:        o.logger,
+		Self:           o.keys.Operator(),
+		PrivateKey:     o.options.Directory.IdentityKey,
+		Roster:         transport.NewRoster(o.getSettings(status).Operators),
+		Scope:          o.network.ID,
+		ListenAddress:  o.options.Directory.Config.PeerListen,
+		Overrides:      o.options.PeerOverrides,
+		EndpointRanges: operatordir.ListPrefixes(o.options.Directory.Config.EndpointRanges),
+		Receive:        receiveFrame,
+		Logger:         o.logger,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("peer_listen: %w", err)

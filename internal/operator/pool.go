@@ -9,6 +9,7 @@ import (
 
 	"petrel.example/petrel/client/wire"
 	"petrel.example/petrel/internal/operator/operatordir"
+	"petrel.example/petrel/internal/peer/transport"
 	"petrel.example/petrel/internal/pool"
 	"petrel.example/petrel/internal/pool/membership"
 	"petrel.example/petrel/internal/roundrecord"
@@ -69,7 +70,12 @@ func (n *node) attachCoordinator(layout *pool.Layout) (detach func(), err error)
 }
 
 func (o *Operator) createWorkerSetup(workerKey protocol.PublicKey) (membership.Setup, error) {
-	return membership.Setup{Network: o.network.Encode(), Operator: o.keys.Operator(), PeerOverrides: o.options.PeerOverrides}, nil
+	directory := o.options.Directory
+	certificate, err := transport.IssueWorkerCertificate(directory.IdentityKey, o.network.ID, workerKey[:])
+	return membership.Setup{
+		Network: o.network.Encode(), Operator: o.keys.Operator(), Certificate: certificate,
+		PeerOverrides: o.options.PeerOverrides, EndpointRanges: operatordir.ListPrefixes(directory.Config.EndpointRanges),
+	}, err
 }
 
 // canResizePool reports whether no round runs or is about to, or this operator has no part in it.

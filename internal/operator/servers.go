@@ -39,9 +39,7 @@ func (o *Operator) startServers(fail func(error)) (stopServers func(), err error
 	config := api.Config{Network: o.network, Backend: backend{o}, Logger: o.logger, SuccessorPath: directory.GetPath(operatordir.SuccessorName),
 		PredecessorDirectory: directory.GetPath(operatordir.PredecessorsName)}
 	config.Scheduler = o.node.Load().transport.GetScheduler()
-	for _, proxies := range directory.Config.TrustedProxies {
-		config.TrustedProxies = append(config.TrustedProxies, proxies.Prefix)
-	}
+	config.TrustedProxies = operatordir.ListPrefixes(directory.Config.TrustedProxies)
 	if o.tls != nil {
 		config.TLS = &tls.Config{GetCertificate: o.tls.getCertificate}
 	}

@@ -3,8 +3,12 @@ package worker
 import (
 	"fmt"
 	"log/slog"
+	"path/filepath"
 
+	"petrel.example/petrel/internal/operator/health"
 	"petrel.example/petrel/internal/operator/operatordir"
+	"petrel.example/petrel/internal/peer/bulk"
+	"petrel.example/petrel/internal/peer/transport"
 	"petrel.example/petrel/internal/platform/memorylimit"
 	"petrel.example/petrel/internal/pool"
 	"petrel.example/petrel/internal/pool/membership"
@@ -17,6 +21,7 @@ import (
 type session struct {
 	directory *operatordir.WorkerDirectory
 	operator  int
+	transport *transport.Transport
 	services  Services
 }
 
@@ -29,8 +34,30 @@ func startSession(directory *operatordir.WorkerDirectory, setup membership.Setup
 	if err != nil {
 		return nil, err
 	}
-	s := &session{directory: directory, operator: setup.Operator}
-	s.services = Services{Network: network, Committee: committee, Logger: logger}
+	files, err := bulk.NewStore(filepath.Join(directory.GetPath(operatordir.DataName), health.WorkName))
+	if err != nil {
+		return nil, err
+	}
+	peers, err := transport.Listen(transport.Config{
+		Self:              setup.Operator,
+		PrivateKey:        directory.Key,
+		WorkerCertificate: setup.Certificate,
+		Roster:            transport.NewRoster(network.Operators),
+		Scope:             network.ID,
+		ListenAddress:     directory.Config.PeerListen,
+		Overrides:         setup.PeerOverrides,
+		EndpointRanges:    setup.EndpointRanges,
+		Logger:            logger,
+	})
+	if err != nil {
+		return nil, fmt.Errorf("peer_listen: %w", err)
+	}
+	s := &session{directory: directory, operator: setup.Operator, transport: peers}
+	s.services = Services{
+		Network: network, Committee: committee, Files: files, Server: new(bulk.Server), Client: peers, Logger: logger,
+	}
+	peers.Handle(bulk.Pattern, s.services.Server)
+	peers.Start()
 	return s, nil
 }
 
@@ -54,15 +81,21 @@ func (s *session) AttachLayout(layout *pool.Layout, encodedKeyShare []byte) (fun
 }
 
 func (s *session) SetPeerAddresses(peers []membership.PeerAddress) {
+	SetPeerAddresses(s.transport, peers)
 }
 
 func (s *session) GetReport() membership.Report {
 	freeBytes, _ := store.GetFreeBytes(s.directory.GetPath(operatordir.DataName)) // A failed disk has no space.
 	return membership.Report{
 		EndpointAddress: s.directory.Config.PeerAddress, Capacity: GetCapacity(),
-		MemoryLimitBytes: uint64(memorylimit.GetLimit()), FreeDiskBytes: freeBytes, Usage: MeasureUsage(nil),
+		MemoryLimitBytes: uint64(memorylimit.GetLimit()), FreeDiskBytes: freeBytes,
+		Usage: MeasureUsage(s.transport.GetPeerStatuses()),
 	}
 }
 
 func (s *session) Close() {
+	s.transport.Close()
+	if err := s.services.Files.Close(); err != nil {
+		s.services.Logger.Warn("cannot remove the work files", "error", err)
+	}
 }

@@ -31,6 +31,7 @@ type Config struct {
 	TLSCertificate      string         `toml:"tls_certificate" comment:"PEM files for serving the public API over HTTPS, relative to this directory.\nLeave both empty for plain HTTP, such as behind a reverse proxy."`
 	TLSKey              string         `toml:"tls_key"`
 	TrustedProxies      []AddressRange `toml:"trusted_proxies" comment:"Reverse proxies on other hosts whose X-Forwarded-For names the client, such as ['10.0.0.0/24'].\nOne on loopback is always trusted."`
+	EndpointRanges      []AddressRange `toml:"endpoint_ranges,omitempty" comment:"The only addresses at which other operators' workers are dialled, such as ['10.8.0.0/16']."`
 	Retention           Retention      `toml:"retention" comment:"How long to keep transcripts, such as '720h'. '0s' keeps them all.\nHeaders, input IDs and outputs are always kept."`
 	Mirror              string         `toml:"mirror,omitempty" comment:"URL or directory of a mirror. A transcript is pruned only once that has it.\nWithout a mirror, an operator that keeps all transcripts must have it."`
 	ShouldPruneLastCopy bool           `toml:"prune_last_copy,omitempty" comment:"true prunes without either check. Rounds can then become unverifiable for good."`
@@ -50,6 +51,14 @@ func (r *AddressRange) UnmarshalText(text []byte) (err error) {
 		return fmt.Errorf("%q: expected an IP address or a prefix such as '10.0.0.0/24'", text)
 	}
 	return nil
+}
+
+// ListPrefixes returns the prefix of each of ranges.
+func ListPrefixes(ranges []AddressRange) (prefixes []netip.Prefix) {
+	for _, r := range ranges {
+		prefixes = append(prefixes, r.Prefix)
+	}
+	return prefixes
 }
 
 // Retention is a time.Duration that is written as text, such as "720h".
