@@ -356,6 +356,25 @@ components:
         published_at: {$ref: "#/components/schemas/Time"}
         timeline: {type: array, items: {$ref: "#/components/schemas/Event"}}
         usage: {$ref: "#/components/schemas/Usage"}
+        delays:
+          type: array
+          description: Why the round was late, the longest first. Delays can overlap.
+          items:
+            type: object
+            required: [cause, seconds]
+            properties:
+              cause: {type: string, description: "An open set: not_running, paused, earlier_round, missing_batch, view_change, exclusion, or a reason why this operator was unready."}
+              operator: {$ref: "#/components/schemas/OperatorIndex"}
+              seconds: {type: number}
+        skips:
+          type: array
+          description: Why operators did not shuffle. It is absent if this operator did not mix the round itself.
+          items:
+            type: object
+            required: [operator, reason]
+            properties:
+              operator: {$ref: "#/components/schemas/OperatorIndex"}
+              reason: {type: string, description: "An open set: misbehaved, silent, slow, paused, accused, or a reason why that operator was unready."}
     Usage:
       type: object
       required: [cpu_seconds, bytes_received, bytes_sent, peak_rss_bytes]
@@ -380,17 +399,36 @@ components:
               end: {$ref: "#/components/schemas/Time"}
               source: {$ref: "#/components/schemas/OperatorIndex"}
               outcome: {type: string, enum: [done, rejected, failed, cancelled]}
-        samples:
+        samples: {type: array, items: {$ref: "#/components/schemas/UsageSample"}}
+        machine: {$ref: "#/components/schemas/Machine"}
+        workers:
           type: array
           items:
             type: object
-            description: What the process consumed from the cutoff until this time.
-            required: [time, cpu_seconds, bytes_received, bytes_sent]
+            description: A further machine of the operator's pool.
+            required: [index, machine, samples]
             properties:
-              time: {$ref: "#/components/schemas/Time"}
-              cpu_seconds: {type: number}
-              bytes_received: {type: integer}
-              bytes_sent: {type: integer}
+              index: {type: integer}
+              machine: {$ref: "#/components/schemas/Machine"}
+              samples: {type: array, items: {$ref: "#/components/schemas/UsageSample"}}
+    Machine:
+      type: object
+      required: [core_count, link_rate]
+      properties:
+        core_count: {type: integer}
+        link_rate: {type: integer, description: "The estimated capacity, in bytes a second."}
+    UsageSample:
+      type: object
+      description: What the process and its machine consumed from the cutoff until this time.
+      required: [time, cpu_seconds, bytes_received, bytes_sent]
+      properties:
+        time: {$ref: "#/components/schemas/Time"}
+        cpu_seconds: {type: number}
+        bytes_received: {type: integer}
+        bytes_sent: {type: integer}
+        busy_seconds: {type: number, description: "The mean time for which the cores of the process ran any program."}
+        stolen_seconds: {type: number, description: "The mean time for which the host withheld those cores."}
+        disk_seconds: {type: number, description: "The time for which the disks of the data directory were busy."}
     Event:
       type: object
       required: [name, time]

@@ -23,6 +23,10 @@ type Round struct {
 	Timeline    []Event   `json:"timeline"`
 	// Usage is nil if the operator did not run from cutoff to publication.
 	Usage *Usage `json:"usage,omitempty"`
+	// Delays say why the round was late, the longest first.
+	Delays []Delay `json:"delays,omitempty"`
+	// Skips has a reason for each of Skipped, unless the operator did not mix the round itself.
+	Skips []Skip `json:"skips,omitempty"`
 }
 
 // Usage is what an operator's process consumed from a round's cutoff to its publication.

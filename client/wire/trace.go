@@ -7,6 +7,23 @@ import "time"
 type Trace struct {
 	Spans   []Span        `json:"spans"`
 	Samples []UsageSample `json:"samples"`
+	Machine Machine       `json:"machine,omitzero"`
+	// Workers are the further machines of the operator's pool.
+	Workers []WorkerTrace `json:"workers,omitempty"`
+}
+
+// Machine gives the capacities of the machine that samples come from.
+type Machine struct {
+	CoreCount int `json:"core_count"` // That the process uses.
+	// LinkRate is the estimated capacity of the link, in bytes a second.
+	LinkRate uint64 `json:"link_rate"`
+}
+
+// WorkerTrace is what one worker consumed during a round, by its own clock.
+type WorkerTrace struct {
+	Index   int           `json:"index"`
+	Machine Machine       `json:"machine"`
+	Samples []UsageSample `json:"samples"`
 }
 
 // Span is one job, from its start to its result. A job can start before its input has
@@ -37,4 +54,23 @@ type UsageSample struct {
 	CPUSeconds    float64   `json:"cpu_seconds"`
 	BytesReceived uint64    `json:"bytes_received"`
 	BytesSent     uint64    `json:"bytes_sent"`
+	// BusySeconds and StolenSeconds are means over the cores that the process may use: how long
+	// they ran any program, and how long the host of a virtual machine withheld them.
+	BusySeconds   float64 `json:"busy_seconds,omitempty"`
+	StolenSeconds float64 `json:"stolen_seconds,omitempty"`
+	// DiskSeconds is how long the disks of the data directory had requests in progress.
+	DiskSeconds float64 `json:"disk_seconds,omitempty"`
+}
+
+// Subtract returns what was consumed between earlier and s.
+func (s UsageSample) Subtract(earlier UsageSample) UsageSample {
+	return UsageSample{
+		Time:          s.Time,
+		CPUSeconds:    s.CPUSeconds - earlier.CPUSeconds,
+		BytesReceived: s.BytesReceived - earlier.BytesReceived,
+		BytesSent:     s.BytesSent - earlier.BytesSent,
+		BusySeconds:   s.BusySeconds - earlier.BusySeconds,
+		StolenSeconds: s.StolenSeconds - earlier.StolenSeconds,
+		DiskSeconds:   s.DiskSeconds - earlier.DiskSeconds,
+	}
 }

@@ -276,9 +276,9 @@ const maxTraceEntryCount = 8192
 // has none, the refusal's code is wire.CodeNotFound.
 func (e *Endpoint) GetTrace(ctx context.Context, round uint64) (*wire.Trace, error) {
 	trace, err := fetchJSON[wire.Trace](ctx, e, fetch.Request{URL: e.FormatURL("/v1/rounds/%d/trace", round)})
-	if err == nil && len(trace.Spans)+len(trace.Samples) > maxTraceEntryCount {
-		return nil, fetch.NewInvalidResponseError("%d spans and %d samples, expected at most %d together",
-			len(trace.Spans), len(trace.Samples), maxTraceEntryCount)
+	if err == nil && len(trace.Spans)+len(trace.Samples)+len(trace.Workers) > maxTraceEntryCount {
+		return nil, fetch.NewInvalidResponseError("%d spans, %d samples and %d workers, expected at most %d together",
+			len(trace.Spans), len(trace.Samples), len(trace.Workers), maxTraceEntryCount)
 	}
 	return trace, err
 }

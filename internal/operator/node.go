@@ -128,7 +128,7 @@ func (n *node) startTransport() (err error) {
 		return err
 	}
 	n.closers.add(n.transport.Close)
-	n.reporter = &roundReporter{operator: n.operator, transport: n.transport}
+	n.reporter = &roundReporter{operator: n.operator, loop: n.loop, meter: n.operator.newMeter(n.transport)}
 	n.sender = transportSender{n.transport}
 	if wrapSender := n.operator.options.WrapSender; wrapSender != nil {
 		n.sender = wrapSender(n.sender)
@@ -231,6 +231,7 @@ func (n *node) run(ctx context.Context) error {
 		})
 	})
 	loops.Go(func() error { return n.runHousekeeping(ctx) })
+	loops.Go(func() error { return n.reporter.runSampling(ctx) })
 	loops.Go(func() error { return n.clock.Run(ctx) })
 	err := loops.Wait()
 	if closeErr := n.close(); closeErr != nil && !errors.Is(err, store.ErrFailed) {

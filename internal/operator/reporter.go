@@ -1,40 +1,48 @@
 package operator
 
 import (
+	"context"
 	"reflect"
+	"slices"
 	"time"
 
 	"petrel.example/petrel/client/wire"
 	"petrel.example/petrel/internal/machine"
 	"petrel.example/petrel/internal/machine/agreement"
+	"petrel.example/petrel/internal/machine/cascade"
 	"petrel.example/petrel/internal/machine/cascade/job"
+	"petrel.example/petrel/internal/machine/replica"
+	"petrel.example/petrel/internal/operator/eventloop"
+	"petrel.example/petrel/internal/operator/health"
 	"petrel.example/petrel/internal/operator/roundtrace"
-	"petrel.example/petrel/internal/peer/transport"
+	"petrel.example/petrel/internal/platform/machineusage"
+	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/internal/service/mixer"
-	"petrel.example/petrel/internal/worker"
 )
 
 // roundReporter turns what happens in rounds into traces, metrics and log lines.
 type roundReporter struct {
-	operator  *Operator
-	transport *transport.Transport
-	traces    roundtrace.Recorder
+	operator *Operator
+	loop     *eventloop.Loop
+	meter    machineusage.Meter
+	traces   roundtrace.Recorder
+	causes   roundtrace.Causes
 	// sampledOpenRound belongs to the event loop. It follows the local clock, and is 0 before the first tick.
 	sampledOpenRound uint64
 }
 
 func (r *roundReporter) getTime() time.Time { return r.operator.options.GetTime() }
 
-func (r *roundReporter) measureUsage() wire.Usage {
-	return worker.MeasureUsage(r.transport.GetPeerStatuses())
-}
+func (r *roundReporter) measureUsage() wire.UsageSample { return r.meter.MeasureTotals(r.getTime()) }
 
 func (r *roundReporter) recordEvents(events []machine.Event) {
 	o := r.operator
 	for _, event := range events {
 		r.traces.AddEvent(event.Round, wire.Event{Name: event.Name, Operator: event.Operator, Time: event.Time.UTC()})
 		o.logger.Debug("round event", "round", event.Round, "event", event.Name, "operator", event.Operator)
-		if event.Name == agreement.EventSealDelayed {
+		if event.Name == cascade.EventSkipped {
+			r.causes.AddSkipReason(event.Round, event.Operator, findSkipReason(r.loop.GetStatus(), event.Operator))
+		} else if event.Name == agreement.EventSealDelayed {
 			peer := o.getOperatorName(event.Operator)
 			o.metrics.delayedSeals.WithLabelValues(peer).Inc()
 			o.logger.Warn("the seal is delayed by a batch that a peer has named and not supplied",
@@ -43,20 +51,34 @@ func (r *roundReporter) recordEvents(events []machine.Event) {
 	}
 }
 
-// sampleUsage starts a round's trace when its cutoff has just passed, and extends the unfinished ones.
-func (r *roundReporter) sampleUsage() {
+// observeTick starts a round's trace when its cutoff has just passed.
+func (r *roundReporter) observeTick(reason wire.UnreadyReason) {
 	now := r.getTime()
+	r.causes.ObserveState(now, reason)
 	openRound := r.operator.network.OpenRound(now)
 	if r.sampledOpenRound != 0 && openRound == r.sampledOpenRound+1 {
-		r.traces.StartRound(r.sampledOpenRound, now, r.measureUsage())
+		r.traces.StartRound(r.sampledOpenRound, r.meter.DescribeMachine(), r.measureUsage())
 	}
 	r.sampledOpenRound = openRound
-	r.traces.SampleUsage(now, r.measureUsage)
 }
 
-// recordJob records the start or the cancellation of one of the mixer's jobs.
+// runSampling extends the unfinished traces until ctx is done. A sample takes too long for the event loop.
+func (r *roundReporter) runSampling(ctx context.Context) error {
+	for ticks := time.Tick(machineusage.MinInterval); ; {
+		select {
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		case <-ticks:
+			r.traces.SampleUsage(r.getTime(), r.measureUsage)
+		}
+	}
+}
+
+// recordJob records the start or the cancellation of one of the mixer's jobs, and whom evidence accuses.
 func (r *roundReporter) recordJob(spec machine.Job) {
 	switch spec := spec.(type) {
+	case roundrecord.Evidence:
+		r.causes.AddSkipReason(spec.Round, spec.Operator, wire.SkipMisbehaved)
 	case job.Cancel:
 		r.traces.EndSpan(spec.Round, spec.ID, r.getTime(), wire.SpanCancelled)
 	case interface{ GetTask() job.Task }:
@@ -80,13 +102,47 @@ func (r *roundReporter) recordResult(result machine.Result) {
 	}
 }
 
-func (r *roundReporter) describeRound(round uint64) ([]wire.Event, *wire.Usage) {
-	return r.traces.GetEvents(round), r.traces.AppendSample(round, r.getTime(), r.measureUsage())
+// describeRound is archive.Config.DescribeRound.
+func (r *roundReporter) describeRound(round *wire.Round) {
+	o, totals := r.operator, r.measureUsage()
+	round.Timeline = r.traces.GetEvents(round.Round)
+	if used := r.traces.AppendSample(round.Round, totals); used != nil {
+		round.Usage = &wire.Usage{CPUSeconds: used.CPUSeconds, BytesReceived: used.BytesReceived, BytesSent: used.BytesSent}
+		_, round.Usage.PeakRSSBytes = machineusage.MeasureProcess()
+	}
+	round.Delays, round.Skips = r.causes.ListDelays(o.network.Cutoff(round.Round), totals.Time, round.Timeline), nil
+	if slices.ContainsFunc(round.Delays, func(delay wire.Delay) bool { return delay.Cause == wire.DelayPaused }) {
+		r.causes.AddSkipReason(round.Round, o.keys.Operator(), wire.SkipPaused)
+	}
+	for _, member := range o.network.Operators {
+		if len(round.Shufflers) > 0 && !slices.Contains(round.Shufflers, member.Index) {
+			// A quorum may have noticed the fault before this operator did.
+			r.causes.AddSkipReason(round.Round, member.Index, findSkipReason(r.loop.GetStatus(), member.Index))
+			round.Skips = append(round.Skips, wire.Skip{Operator: member.Index, Reason: r.causes.GetSkipReason(round.Round, member.Index)})
+		}
+	}
+}
+
+// findSkipReason returns the fault that status shows of operator, or "".
+func findSkipReason(status *replica.Status, operator int) wire.SkipReason {
+	cause := status.Cause
+	for _, peer := range status.Peers {
+		if peer.Operator == operator && !peer.IsHeard {
+			return wire.SkipSilent
+		} else if peer.Operator == operator {
+			cause = peer.Cause
+		}
+	}
+	if cause == "" && (status.ObservedSlow.Contains(operator) || status.SlowOperators.Contains(operator)) {
+		return wire.SkipSlow
+	}
+	return wire.SkipReason(health.ConvertCause(cause))
 }
 
 func (r *roundReporter) reportRound(round *wire.Round) {
 	o := r.operator
 	r.traces.FinishThrough(round.Round, round.PublishedAt)
+	r.causes.FinishThrough(round.Round, round.PublishedAt)
 	delay := round.PublishedAt.Sub(o.network.Cutoff(round.Round))
 	o.metrics.observeRound(round, delay)
 	for operator, duration := range measureTurns(round) {

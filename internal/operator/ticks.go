@@ -8,6 +8,7 @@ import (
 	"petrel.example/petrel/internal/machine/cascade"
 	"petrel.example/petrel/internal/machine/liveness"
 	"petrel.example/petrel/internal/machine/replica"
+	"petrel.example/petrel/internal/platform/machineusage"
 	"petrel.example/petrel/internal/platform/parallel"
 	"petrel.example/petrel/internal/store"
 )
@@ -23,11 +24,11 @@ type tickHandler struct {
 
 // reportUsage gives the replica the counters that a diagnosis needs.
 func (h *tickHandler) reportUsage(r *replica.Replica) {
-	totals := h.node.reporter.measureUsage()
-	cpuTime := time.Duration(totals.CPUSeconds * float64(time.Second))
+	cpuTime, _ := machineusage.MeasureProcess()
+	receivedSize, sentSize := h.node.reporter.meter.GetTraffic()
 	r.ObserveUsage(cascade.Usage{
-		SentSize:     totals.BytesSent,
-		ReceivedSize: totals.BytesReceived,
+		SentSize:     sentSize,
+		ReceivedSize: receivedSize,
 		BusyTime:     cpuTime / time.Duration(parallel.CountWorkers(math.MaxInt)),
 		SyncTime:     h.node.loop.GetSyncTime(),
 	})
@@ -52,7 +53,7 @@ func (h *tickHandler) reportFaults(r *replica.Replica) {
 // observeStatus logs changes of state, and passes the status to the parts that follow it.
 func (h *tickHandler) observeStatus(previous, status *replica.Status) {
 	n, o := h.node, h.node.operator
-	n.health.ObserveStatus(previous, status)
+	readiness := n.health.ObserveStatus(previous, status)
 	if hasLoss(status) && !hasLoss(previous) {
 		o.logLoss(lossRollback)
 	}
@@ -62,7 +63,7 @@ func (h *tickHandler) observeStatus(previous, status *replica.Status) {
 				"is_suspected", peer.IsSuspected, "is_heard", peer.IsHeard)
 		}
 	}
-	n.reporter.sampleUsage()
+	n.reporter.observeTick(readiness.Reason)
 	isRoundRunning := len(status.Rounds) > 0
 	parallel.SetServingMode(h.requestLoad.shouldPreferRequests(time.Now(), n.admission.CountRequests(), isRoundRunning))
 }

@@ -1,25 +1,15 @@
 package worker
 
 import (
-	"runtime"
-	"syscall"
-	"time"
-
 	"petrel.example/petrel/client/wire"
 	"petrel.example/petrel/internal/peer/transport"
+	"petrel.example/petrel/internal/platform/machineusage"
 )
 
 // MeasureUsage returns the CPU time and peak memory of the process, and its peer traffic.
 func MeasureUsage(peers []transport.PeerStatus) wire.Usage {
-	var resources syscall.Rusage
-	syscall.Getrusage(syscall.RUSAGE_SELF, &resources) // It fails only for invalid arguments.
-	usage := wire.Usage{
-		CPUSeconds:   time.Duration(resources.Utime.Nano() + resources.Stime.Nano()).Seconds(),
-		PeakRSSBytes: uint64(resources.Maxrss),
-	}
-	if runtime.GOOS == "linux" {
-		usage.PeakRSSBytes *= 1024
-	}
+	cpuTime, peakRSSBytes := machineusage.MeasureProcess()
+	usage := wire.Usage{CPUSeconds: cpuTime.Seconds(), PeakRSSBytes: peakRSSBytes}
 	for _, peer := range peers {
 		usage.BytesReceived += peer.BytesReceived
 		usage.BytesSent += peer.BytesSent

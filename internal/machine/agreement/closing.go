@@ -102,7 +102,7 @@ func (i *instance) closeRound() {
 		if i.needsCloseOf(self) {
 			i.addClose(i.env.Keys.Sign(Close{Round: i.Round}.Statement()))
 		}
-		i.env.RecordEvent(i.Round, "closed", self)
+		i.env.RecordEvent(i.Round, EventClosed, self)
 	}
 	if !i.isForwarded && len(i.closes) == i.env.Quorum() {
 		i.isForwarded, i.forwardedAt, i.nextCloseAt = true, i.env.Uptime, 0

@@ -67,7 +67,7 @@ func (i *instance) commit() {
 	}
 	if commit := i.signCommit(i.commits); commit != nil {
 		i.Commit = commit
-		i.env.RecordEvent(i.Round, "committed", i.env.Self)
+		i.env.RecordEvent(i.Round, EventCommitted, i.env.Self)
 	}
 }
 

@@ -152,7 +152,7 @@ func (m *Machine) decide(decision *roundrecord.Decision, digest protocol.Hash) {
 	m.env.Put(machine.FormatRoundKey(decisionPrefix, decision.Round), decision)
 	m.closeInstance(decision.Round)
 	m.env.Broadcast(Decided{*decision})
-	m.env.RecordEvent(decision.Round, "decided", 0)
+	m.env.RecordEvent(decision.Round, EventDecided, 0)
 }
 
 func (m *Machine) broadcastSummary() {

@@ -85,7 +85,7 @@ func (i *instance) enterView(view uint64, proof []Request) {
 	i.inView.Add(i.env.Self)
 	i.viewStartAt, i.viewEnteredAt = i.env.Uptime, i.env.Uptime
 	i.isChanged = true
-	i.env.RecordEvent(i.Round, "view_changed", i.getLeader(view))
+	i.env.RecordEvent(i.Round, EventViewChanged, i.getLeader(view))
 }
 
 func (i *instance) isValidProposal(view uint64, proposal Proposal) bool {
@@ -146,7 +146,7 @@ func (i *instance) adoptCertificate(certificate *Certificate) {
 	if isHigher(certificate, i.Lock) {
 		i.Lock, i.lockedAt = certificate, i.env.Uptime
 		i.isChanged = true
-		i.env.RecordEvent(i.Round, "locked", 0)
+		i.env.RecordEvent(i.Round, EventLocked, 0)
 	}
 }
 

@@ -71,7 +71,7 @@ func (i *instance) seal() {
 	i.addSeal(&seal)
 	i.store("seal", instanceRecord{Seal: &seal})
 	i.outgoing.Seals = []roundrecord.Seal{seal}
-	i.env.RecordEvent(i.Round, "sealed", i.env.Self)
+	i.env.RecordEvent(i.Round, EventSealed, i.env.Self)
 }
 
 func (i *instance) propose() {
@@ -94,7 +94,7 @@ func (i *instance) propose() {
 	i.storeValue(digest)
 	i.outgoing.Value = i.values[digest].Value
 	i.isChanged = true
-	i.env.RecordEvent(i.Round, "proposed", i.env.Self)
+	i.env.RecordEvent(i.Round, EventProposed, i.env.Self)
 }
 
 // chooseValue returns the digest of the locked value or, without a lock, of the seals whose
@@ -159,7 +159,7 @@ func (i *instance) vote() {
 	i.Vote, i.votes[i.env.Self] = &signature, &signature
 	i.storeValue(digest)
 	i.isChanged = true
-	i.env.RecordEvent(i.Round, "voted", i.env.Self)
+	i.env.RecordEvent(i.Round, EventVoted, i.env.Self)
 }
 
 // isPermittedByLock reports whether digest is the value of the entry lock, or has a

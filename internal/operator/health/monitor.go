@@ -56,8 +56,9 @@ func NewMonitor(config Config) *Monitor {
 // ReportJobResult records the result of a job. job completes the phrase "cannot ...".
 func (m *Monitor) ReportJobResult(job string, err error) { m.jobFaults.reportResult(job, err) }
 
-// ObserveStatus notes the progress of rounds, and logs a change of readiness. Only one goroutine may call it.
-func (m *Monitor) ObserveStatus(previous, status *replica.Status) {
+// ObserveStatus notes the progress of rounds, and returns the readiness, whose changes it logs.
+// Only one goroutine may call it.
+func (m *Monitor) ObserveStatus(previous, status *replica.Status) Readiness {
 	hasPublished := status.PublishedRound != previous.PublishedRound
 	if hasPublished || len(status.Rounds) == 0 || status.IsRecovering || !status.HasQuorum {
 		m.stallTime.Restart()
@@ -68,7 +69,7 @@ func (m *Monitor) ObserveStatus(previous, status *replica.Status) {
 
 	current := m.GetReadiness()
 	if current.State == m.loggedReadiness.State && current.Reason == m.loggedReadiness.Reason {
-		return
+		return current
 	}
 	m.loggedReadiness = current
 	level, attributes := slog.LevelInfo, []any{"state", current.State, "published_round", status.PublishedRound}
@@ -79,6 +80,7 @@ func (m *Monitor) ObserveStatus(previous, status *replica.Status) {
 		attributes = append(attributes, "reason", current.Reason, "detail", current.Detail)
 	}
 	m.logger.Log(context.Background(), level, "state changed", attributes...)
+	return current
 }
 
 // CheckDisks measures the disks, and forgets the failed jobs once their cause is gone.

@@ -12,10 +12,10 @@ func TestPauseMarksOnlyUnfinishedRounds(t *testing.T) {
 	now := time.Unix(1000, 0)
 	advanceTime := func(interval time.Duration) {
 		now = now.Add(interval)
-		recorder.SampleUsage(now, func() wire.Usage { return wire.Usage{} })
+		recorder.SampleUsage(now, func() wire.UsageSample { return wire.UsageSample{Time: now} })
 	}
-	recorder.StartRound(1, now, wire.Usage{})
-	recorder.StartRound(2, now, wire.Usage{})
+	recorder.StartRound(1, wire.Machine{}, wire.UsageSample{Time: now})
+	recorder.StartRound(2, wire.Machine{}, wire.UsageSample{Time: now})
 	for range 60 {
 		advanceTime(time.Second)
 	}

@@ -1,4 +1,5 @@
-// Package roundtrace keeps the events, the jobs and the resource usage of an operator's recent rounds in memory.
+// Package roundtrace keeps the events, the jobs and the resource usage of an operator's recent rounds
+// in memory, and explains their delays.
 package roundtrace
 
 import (
@@ -7,15 +8,13 @@ import (
 	"time"
 
 	"petrel.example/petrel/client/wire"
+	"petrel.example/petrel/internal/platform/machineusage"
 )
 
 const (
 	maxTraceCount = 32
 	maxEventCount = 1024
 	maxSpanCount  = 2048
-	// At maxSampleCount, a round keeps every second sample and doubles its sample interval.
-	maxSampleCount    = 512
-	minSampleInterval = 25 * time.Millisecond
 	// minPauseDuration is the shortest interval between two calls of SampleUsage that counts as a pause.
 	minPauseDuration = 5 * time.Second
 )
@@ -40,10 +39,9 @@ type roundRecord struct {
 
 type roundTrace struct {
 	wire.Trace
-	runningSpans   map[uint64]int // Indexes into Spans, by job ID.
-	usageAtCutoff  wire.Usage
-	sampleInterval time.Duration
-	isFinished     bool // Trace is then immutable.
+	runningSpans map[uint64]int // Indexes into Spans, by job ID.
+	series       *machineusage.Series
+	isFinished   bool // Trace is then immutable.
 }
 
 // setRecord replaces the record of round, or deletes it if record is empty. The caller holds the mutex.
@@ -79,7 +77,7 @@ func (r *Recorder) GetEvents(round uint64) []wire.Event {
 }
 
 // StartRound begins the trace of a round at its cutoff, and deletes the oldest trace at the limit.
-func (r *Recorder) StartRound(round uint64, now time.Time, usage wire.Usage) {
+func (r *Recorder) StartRound(round uint64, machine wire.Machine, totals wire.UsageSample) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	for other, record := range r.rounds {
@@ -89,8 +87,9 @@ func (r *Recorder) StartRound(round uint64, now time.Time, usage wire.Usage) {
 		}
 	}
 	r.setRecord(round, roundRecord{events: r.rounds[round].events, trace: &roundTrace{
-		Trace:        wire.Trace{Spans: []wire.Span{}, Samples: []wire.UsageSample{{Time: now.UTC()}}},
-		runningSpans: map[uint64]int{}, usageAtCutoff: usage, sampleInterval: minSampleInterval,
+		Trace:        wire.Trace{Spans: []wire.Span{}, Machine: machine},
+		runningSpans: map[uint64]int{},
+		series:       machineusage.NewSeries(totals),
 	}})
 }
 
@@ -126,15 +125,15 @@ func (t *roundTrace) endSpan(jobID uint64, now time.Time, outcome wire.SpanOutco
 
 // SampleUsage adds a sample to each unfinished round whose sample interval has passed.
 // After a pause, it also adds EventResumed to those rounds.
-func (r *Recorder) SampleUsage(now time.Time, measureUsage func() wire.Usage) {
+func (r *Recorder) SampleUsage(now time.Time, measureUsage func() wire.UsageSample) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	measureUsage = sync.OnceValue(measureUsage)
 	wasPaused := !r.sampledAt.IsZero() && now.Sub(r.sampledAt) >= minPauseDuration
 	r.sampledAt = now
 	for round, record := range r.rounds {
-		if trace := record.trace; trace != nil && !trace.isFinished && now.Sub(trace.Samples[len(trace.Samples)-1].Time) >= trace.sampleInterval {
-			trace.addSample(now, measureUsage())
+		if trace := record.trace; trace != nil && !trace.isFinished && trace.series.IsDue(now) {
+			trace.series.AddSample(measureUsage())
 			if wasPaused && len(record.events) < maxEventCount {
 				record.events = append(record.events, wire.Event{Name: EventResumed, Time: now.UTC()})
 				r.setRecord(round, record)
@@ -143,31 +142,11 @@ func (r *Recorder) SampleUsage(now time.Time, measureUsage func() wire.Usage) {
 	}
 }
 
-func (t *roundTrace) addSample(now time.Time, total wire.Usage) wire.UsageSample {
-	if len(t.Samples) == maxSampleCount {
-		for i := range maxSampleCount / 2 {
-			t.Samples[i] = t.Samples[2*i]
-		}
-		t.Samples, t.sampleInterval = t.Samples[:maxSampleCount/2], 2*t.sampleInterval
-	}
-	sample := wire.UsageSample{
-		Time:          now.UTC(),
-		CPUSeconds:    total.CPUSeconds - t.usageAtCutoff.CPUSeconds,
-		BytesReceived: total.BytesReceived - t.usageAtCutoff.BytesReceived,
-		BytesSent:     total.BytesSent - t.usageAtCutoff.BytesSent,
-	}
-	t.Samples = append(t.Samples, sample)
-	return sample
-}
-
 // AppendSample adds a sample to the trace of round, regardless of the sample interval. It returns the
-// part of total that followed the cutoff, or nil if round has no unfinished trace.
-func (r *Recorder) AppendSample(round uint64, now time.Time, total wire.Usage) (usage *wire.Usage) {
-	r.updateTrace(round, func(trace *roundTrace) {
-		sample := trace.addSample(now, total)
-		usage = &wire.Usage{CPUSeconds: sample.CPUSeconds, BytesReceived: sample.BytesReceived, BytesSent: sample.BytesSent, PeakRSSBytes: total.PeakRSSBytes}
-	})
-	return usage
+// part of totals that followed the cutoff, or nil if round has no unfinished trace.
+func (r *Recorder) AppendSample(round uint64, totals wire.UsageSample) (sample *wire.UsageSample) {
+	r.updateTrace(round, func(trace *roundTrace) { sample = new(trace.series.AddSample(totals)) })
+	return sample
 }
 
 // FinishThrough ends the traces of all rounds up to lastRound, and deletes their events.
@@ -178,11 +157,11 @@ func (r *Recorder) FinishThrough(lastRound uint64, now time.Time) {
 		if round > lastRound {
 			continue
 		}
-		if trace := record.trace; trace != nil {
+		if trace := record.trace; trace != nil && !trace.isFinished {
 			for jobID := range trace.runningSpans {
 				trace.endSpan(jobID, now, wire.SpanCancelled)
 			}
-			trace.isFinished = true
+			trace.Samples, trace.isFinished = trace.series.Samples, true
 		}
 		r.setRecord(round, roundRecord{trace: record.trace})
 	}

@@ -6,13 +6,14 @@ import (
 	"time"
 
 	"petrel.example/petrel/client/wire"
+	"petrel.example/petrel/internal/platform/machineusage"
 )
 
 var cutoff = time.Unix(1_800_000_000, 0).UTC()
 
 func TestTraceHasEachJobAndTheUsageSinceTheCutoff(t *testing.T) {
 	var recorder Recorder
-	recorder.StartRound(7, cutoff, wire.Usage{CPUSeconds: 10, BytesSent: 100})
+	recorder.StartRound(7, wire.Machine{}, wire.UsageSample{Time: cutoff, CPUSeconds: 10, BytesSent: 100})
 	recorder.StartSpan(7, 1, wire.Span{Name: "Shuffle", Start: cutoff})
 	recorder.StartSpan(7, 2, wire.Span{Name: "Fetch", Start: cutoff, Source: 3})
 	recorder.EndSpan(7, 1, cutoff.Add(time.Second), wire.SpanDone)
@@ -20,7 +21,7 @@ func TestTraceHasEachJobAndTheUsageSinceTheCutoff(t *testing.T) {
 		t.Error("an unfinished trace is served")
 	}
 	end := cutoff.Add(2 * time.Second)
-	if usage := recorder.AppendSample(7, end, wire.Usage{CPUSeconds: 12, BytesSent: 150, PeakRSSBytes: 9}); *usage != (wire.Usage{CPUSeconds: 2, BytesSent: 50, PeakRSSBytes: 9}) {
+	if usage := recorder.AppendSample(7, wire.UsageSample{Time: end, CPUSeconds: 12, BytesSent: 150}); *usage != (wire.UsageSample{Time: end, CPUSeconds: 2, BytesSent: 50}) {
 		t.Errorf("usage %+v", usage)
 	}
 	recorder.FinishThrough(7, end)
@@ -37,17 +38,17 @@ func TestTraceHasEachJobAndTheUsageSinceTheCutoff(t *testing.T) {
 func TestMemoryIsBoundedInALongOutage(t *testing.T) {
 	var recorder Recorder
 	for round := range uint64(100) {
-		recorder.StartRound(round+1, cutoff, wire.Usage{})
+		recorder.StartRound(round+1, wire.Machine{}, wire.UsageSample{Time: cutoff})
 	}
 	var now time.Time
 	for i := range 20_000 {
 		now = cutoff.Add(time.Duration(i) * 10 * time.Millisecond)
 		recorder.StartSpan(100, uint64(i), wire.Span{})
-		recorder.SampleUsage(now, func() wire.Usage { return wire.Usage{} })
+		recorder.SampleUsage(now, func() wire.UsageSample { return wire.UsageSample{Time: now} })
 	}
 	recorder.FinishThrough(100, now)
 	trace := recorder.GetTrace(100)
-	if len(recorder.rounds) != maxTraceCount || len(trace.Spans) != maxSpanCount || len(trace.Samples) > maxSampleCount {
+	if len(recorder.rounds) != maxTraceCount || len(trace.Spans) != maxSpanCount || len(trace.Samples) > machineusage.MaxSampleCount {
 		t.Errorf("%d rounds, %d spans and %d samples", len(recorder.rounds), len(trace.Spans), len(trace.Samples))
 	}
 	if first, last := trace.Samples[0].Time, trace.Samples[len(trace.Samples)-1].Time; first != cutoff || now.Sub(last) > time.Second {
@@ -61,7 +62,7 @@ func TestEventsAreKeptUntilPublicationWithOrWithoutATrace(t *testing.T) {
 		recorder.AddEvent(1, wire.Event{Name: "sealed"})
 	}
 	for round := range uint64(2 * maxTraceCount) {
-		recorder.StartRound(round+1, cutoff, wire.Usage{})
+		recorder.StartRound(round+1, wire.Machine{}, wire.UsageSample{Time: cutoff})
 	}
 	if count := len(recorder.GetEvents(1)); count != maxEventCount {
 		t.Errorf("unpublished round 1 has %d events, expected %d", count, maxEventCount)

@@ -79,8 +79,8 @@ type Config struct {
 	WriteInputFiles func(round uint64, digest protocol.Hash, directory string) ([]protocol.ManifestEntry, error)
 	// LinkCascadeFiles adds the synced lists, proofs, shares and outputs of a non-empty round.
 	LinkCascadeFiles func(round uint64, directory string) (mixer.Transcript, error)
-	// DescribeRound returns the timeline and resource usage to store with round.
-	DescribeRound func(round uint64) ([]wire.Event, *wire.Usage)
+	// DescribeRound adds the timeline and its explanations to round, before that is stored.
+	DescribeRound func(round *wire.Round)
 	// ReportRound is called with each round that becomes available, in order.
 	ReportRound func(round *wire.Round)
 	// ReportResult is called with the kind and the error, or nil, of each job that a

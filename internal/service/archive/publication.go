@@ -108,7 +108,7 @@ func (a *Archive) addHeader(stored *record, header protocol.SignedHeader) error 
 	}
 	if !stored.isCertified() {
 		stored.Round.SignedHeader = header
-		stored.Round.Timeline, stored.Round.Usage = a.config.DescribeRound(header.Round)
+		a.config.DescribeRound(&stored.Round)
 	}
 	if !stored.hasFile(protocol.RecordsFile) {
 		return nil

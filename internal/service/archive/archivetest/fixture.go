@@ -76,7 +76,7 @@ func NewFixture(t *testing.T, peers ...http.Handler) *Fixture {
 			records := GetRounds()[round-1].Records
 			return mixer.Transcript{Mix: records.Mix, Files: files}, err
 		},
-		DescribeRound: func(uint64) ([]wire.Event, *wire.Usage) { return nil, nil },
+		DescribeRound: func(*wire.Round) {},
 		IsForked:      func() bool { return false },
 		ReportRound:   func(*wire.Round) {},
 		ReportResult:  func(string, error) {},

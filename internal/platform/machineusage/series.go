@@ -1,0 +1,58 @@
+package machineusage
+
+import (
+	"context"
+	"time"
+
+	"petrel.example/petrel/client/wire"
+)
+
+const (
+	// At MaxSampleCount, a Series keeps every second sample and doubles its interval.
+	MaxSampleCount = 512
+	// MinInterval is the time between two samples of a short Series.
+	MinInterval = 50 * time.Millisecond
+)
+
+// Series holds samples that count from its start, in bounded memory.
+type Series struct {
+	Samples  []wire.UsageSample
+	start    wire.UsageSample
+	interval time.Duration
+}
+
+// NewSeries starts a series at totals.
+func NewSeries(totals wire.UsageSample) *Series {
+	return &Series{Samples: []wire.UsageSample{{Time: totals.Time}}, start: totals, interval: MinInterval}
+}
+
+// IsDue reports whether the interval has passed since the last sample, allowing for an early timer.
+func (s *Series) IsDue(now time.Time) bool {
+	return now.Sub(s.Samples[len(s.Samples)-1].Time) >= s.interval-MinInterval/2
+}
+
+// AddSample appends and returns the part of totals that followed the start.
+func (s *Series) AddSample(totals wire.UsageSample) wire.UsageSample {
+	if len(s.Samples) == MaxSampleCount {
+		for i := range MaxSampleCount / 2 {
+			s.Samples[i] = s.Samples[2*i]
+		}
+		s.Samples, s.interval = s.Samples[:MaxSampleCount/2], 2*s.interval
+	}
+	sample := totals.Subtract(s.start)
+	s.Samples = append(s.Samples, sample)
+	return sample
+}
+
+// Record takes samples until ctx is done, for a process without a timer of its own.
+func (m Meter) Record(ctx context.Context) []wire.UsageSample {
+	series := NewSeries(m.MeasureTotals(time.Now()))
+	for ctx.Err() == nil {
+		select {
+		case <-ctx.Done():
+		case <-time.After(series.interval):
+		}
+		series.AddSample(m.MeasureTotals(time.Now()))
+	}
+	return series.Samples
+}
