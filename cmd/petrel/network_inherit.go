@@ -9,7 +9,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"petrel.example/petrel/client"
-	"petrel.example/petrel/internal/machine/intake"
 	"petrel.example/petrel/internal/operator/ceremony"
 	"petrel.example/petrel/protocol"
 )
@@ -39,9 +38,7 @@ func inheritParameters(command *cobra.Command, parameters *protocol.Parameters, 
 		parameters.MinRoundSize = settings.MinRoundSize
 	}
 	if !hasFlag("max-round-size") {
-		if parameters.MaxRoundSize = min(settings.MaxRoundSize, intake.MaxTimelyRoundSize); parameters.MaxRoundSize < settings.MaxRoundSize {
-			command.PrintErrf("Warning: --max-round-size is %d, the limit for a new network, not the predecessor's %d.\n", parameters.MaxRoundSize, settings.MaxRoundSize)
-		}
+		parameters.MaxRoundSize = settings.MaxRoundSize
 	}
 	inheritDurations(command, parameters, predecessor)
 	return nil

@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"petrel.example/petrel/client/wire"
+	"petrel.example/petrel/internal/service/admission"
 )
 
 const receiptResult = "receipt"
@@ -160,6 +161,8 @@ func (m *metrics) Collect(samples chan<- prometheus.Metric) {
 	w.writeGauge("petrel_published_round", float64(status.LatestRound), "The last round that this operator serves.")
 	w.writeGauge("petrel_unpublished_round_age_seconds", overdueTime.Seconds(), "Time since the cutoff of the oldest unpublished round, or 0.")
 	w.writeGauge("petrel_open_round_submissions", float64(status.OpenRoundSize), "Distinct submissions with the open round's label.")
+	w.writeGauge("petrel_round_capacity_submissions", float64(admission.GetRoundCapacity(internal.RowTime, internal.MaxRowCount)),
+		"The largest round that fits the operators' speed and memory, without a backlog.")
 	w.writeGauge("petrel_operators", float64(o.network.OperatorCount()), "Size of the roster.")
 	w.writeGauge("petrel_quorum", float64(o.network.Quorum()), "Operators needed for a receipt or a round, and the minimum of shuffles.")
 	w.writeGauge("petrel_quorum_margin", float64(status.FailureMargin), "How many more operators may fail. It is negative without a quorum.")

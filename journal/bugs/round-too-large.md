@@ -12,9 +12,9 @@ The figure is cautious. With `GOMEMLIMIT=460MiB`, three operators took 50,244 of
 
 **Fixed: time.** `max_round_size` could be 16,777,216, although 5,000,000 rows miss the deadline after one failure. The largest round that has met it with four failures has 2,000,000 rows.
 Proposals, key generation, drafts and approvals now refuse more, and entries keep a round's two labels together within that size. An existing network keeps its larger value.
-The limit assumes the reference cluster's speed.
+The limit assumed the reference cluster's speed. A [measured capacity](../admission-capacity.md) has since replaced it.
 
-The tests are `admission.TestRoundStaysWithinMaxRowCount`, `liveness.TestMaxRowCountFitsThisOperatorAndAQuorum` and `ceremony.TestNewMaxRoundSizeMustMeetTheDeadline`.
+The tests are `admission.TestRoundStaysWithinMaxRowCount`, `liveness.TestMaxRowCountFitsThisOperatorAndAQuorum` and `admission.TestEntryRefusesBeyondTheMixingRateUntilTheBacklogEnds`.
 
 **Open: liars.** In the simulation, four liars that fill their quota at each honest operator give a label 2,000 inputs at a `max_round_size` of 100. They need that many authorized submissions, or open admission.
 

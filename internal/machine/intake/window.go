@@ -6,9 +6,6 @@ import (
 	"petrel.example/petrel/protocol"
 )
 
-// MaxTimelyRoundSize is the largest round that has met the deadline on the reference cluster while four operators failed in turn.
-const MaxTimelyRoundSize = 2_000_000
-
 // maxEarlyAdmission is how long before its round opens a label is acked, for
 // clients whose clocks run ahead.
 const maxEarlyAdmission = 5 * time.Second

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"time"
 )
 
 // SetMaxRowCount sets the size of the largest round that fits this operator's memory. 0 means unlimited.
@@ -19,4 +20,18 @@ func (d *Detector) GetMaxRowCount() int {
 	ownCount := rowCounts[d.env.Self-1]
 	slices.Sort(rowCounts)
 	return min(ownCount, rowCounts[len(rowCounts)-d.env.Quorum()])
+}
+
+// SetRowTime sets the time that this operator's machines need for each row of a round. 0 means unknown.
+func (d *Detector) SetRowTime(rowTime time.Duration) { d.peers[d.env.Self].rowTime = rowTime }
+
+// GetRowTime returns the time for each row that a quorum achieves. An operator that has reported none counts
+// with this operator's. Whatever a minority reports, the result lies between those of two honest operators.
+func (d *Detector) GetRowTime() time.Duration {
+	var rowTimes []time.Duration
+	for _, state := range d.peers[1:] {
+		rowTimes = append(rowTimes, cmp.Or(max(state.rowTime, 0), d.peers[d.env.Self].rowTime))
+	}
+	slices.Sort(rowTimes)
+	return rowTimes[d.env.Quorum()-1]
 }

@@ -3,6 +3,7 @@ package liveness
 import (
 	"math"
 	"testing"
+	"time"
 
 	"petrel.example/petrel/internal/machine/machinetest"
 )
@@ -29,6 +30,30 @@ func TestMaxRowCountFitsThisOperatorAndAQuorum(t *testing.T) {
 		}
 		if actual := d.GetMaxRowCount(); actual != test.expected {
 			t.Errorf("%+v: %d rows", test, actual)
+		}
+	}
+}
+
+func TestRowTimeLiesBetweenThoseOfHonestOperators(t *testing.T) {
+	for _, test := range []struct {
+		peerTimes []time.Duration
+		expected  time.Duration
+	}{
+		{nil, 30},
+		{[]time.Duration{10, 20, 40, 50, 1 << 62, 1 << 62, 1 << 62, 1 << 62}, 50},
+		{[]time.Duration{10, 20, 40, 50, 1, 1, 1, 1}, 10},
+		{[]time.Duration{10, 20, 40, 50, -1, -1, 0, 0}, 30},
+	} {
+		d := New(machinetest.NewEnv(1, 9))
+		d.SetRowTime(30)
+		for index, rowTime := range test.peerTimes {
+			sender := New(machinetest.NewEnv(index+2, 9))
+			sender.SetRowTime(rowTime)
+			sender.Tick()
+			d.HandleHeartbeat(index+2, sender.env.TakeEffects().Heartbeats[0].Message.(Heartbeat))
+		}
+		if actual := d.GetRowTime(); actual != test.expected {
+			t.Errorf("%+v: %v", test, actual)
 		}
 	}
 }

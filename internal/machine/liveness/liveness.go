@@ -41,6 +41,8 @@ type Heartbeat struct {
 	HighestRound uint64 `cbor:",omitempty"`
 	// MaxRowCount is the size of the largest round that fits the sender's memory.
 	MaxRowCount int `cbor:",omitempty"`
+	// RowTime is the time that the sender's machines need for each row of a round, or 0 if it is unknown.
+	RowTime time.Duration `cbor:",omitempty"`
 	// Slow is the sender's Detector.GetObservedSlow.
 	Slow machine.OperatorSet `cbor:",omitempty"`
 }
@@ -78,6 +80,7 @@ type peer struct {
 	clock        time.Time
 	highestRound uint64
 	maxRowCount  int
+	rowTime      time.Duration
 
 	clockOffset time.Duration // From the latest heartbeat that was not stale.
 }
@@ -85,7 +88,7 @@ type peer struct {
 // Detector is the failure detector of one operator.
 type Detector struct {
 	env         *machine.Env
-	peers       []peer // Indexed by roster index. Entry 0 is unused, and that of env.Self has only maxRowCount and delays.
+	peers       []peer // Indexed by roster index. Entry 0 is unused, and that of env.Self has only maxRowCount, rowTime and delays.
 	timeout     time.Duration
 	medianGap   time.Duration // Of the peers' peak gaps.
 	cause       Cause
@@ -130,6 +133,7 @@ func (d *Detector) Tick() {
 		Idle:            d.selectPeers(d.isIdle),
 		HighestRound:    d.highestRound,
 		MaxRowCount:     d.peers[d.env.Self].maxRowCount,
+		RowTime:         d.peers[d.env.Self].rowTime,
 		Slow:            d.GetObservedSlow(),
 	})
 }
@@ -157,7 +161,7 @@ func (d *Detector) HandleHeartbeat(sender int, heartbeat Heartbeat) {
 	state.isFrequent, state.idle = heartbeat.IsFrequent, heartbeat.Idle
 	state.clock = time.Unix(0, heartbeat.UnixNanoseconds)
 	state.highestRound, state.maxRowCount = heartbeat.HighestRound, heartbeat.MaxRowCount
-	state.slow = heartbeat.Slow
+	state.slow, state.rowTime = heartbeat.Slow, heartbeat.RowTime
 	if !d.isStale(sender) {
 		state.clockOffset = state.clock.Sub(d.env.Wall)
 	}

@@ -12,7 +12,6 @@ import (
 const (
 	// The self-test is a small job on the threads that mix. The cascade measures only before large rounds.
 	selfTestInterval = 5 * time.Second
-	selfTestRowCount = 256
 	// selfTestRound is the DiagnosedRound of a self-test. No diagnosis has it.
 	selfTestRound = math.MaxUint64
 	// A round is in a backlog once the next one has been waiting for minBacklogTime.
@@ -28,6 +27,7 @@ type slownessState struct {
 	selfTestStartTime time.Duration
 	nextDelayTime     time.Duration
 	syncTime          time.Duration // How long the running sync has taken.
+	speed             speedMeter
 	undialable        machine.OperatorSet
 	// reprobeTimes holds, for each peer that was down, the cutoff by which it has been probed again.
 	reprobeTimes [protocol.MaxOperatorCount + 1]time.Time
@@ -46,7 +46,7 @@ func (r *Replica) checkSlowness() {
 	hasBacklog := r.env.Wall.Sub(r.env.Network.Cutoff(r.publishedRound+2)) >= minBacklogTime
 	if !s.isSelfTestRunning && (!isMixing || hasBacklog) && now >= s.selfTestStartTime+selfTestInterval {
 		s.isSelfTestRunning, s.selfTestStartTime = true, now
-		r.env.Start(job.MeasureSpeed{RowCount: selfTestRowCount, DiagnosedRound: selfTestRound})
+		r.env.Start(job.MeasureSpeed{RowCount: s.speed.getSelfTestRowCount(), DiagnosedRound: selfTestRound})
 	}
 	if isLate := s.syncTime >= maxLocalDelay || s.isSelfTestRunning && now >= s.selfTestStartTime+maxLocalDelay; isLate && now >= s.nextDelayTime {
 		s.nextDelayTime = now + maxLocalDelay
@@ -73,5 +73,7 @@ func (r *Replica) endSelfTest(result machine.Result) bool {
 		return false
 	}
 	r.slowness.isSelfTestRunning = false
+	r.slowness.speed.addSample(measured.RowDecodeTime, r.env.Uptime)
+	r.detector.SetRowTime(r.slowness.speed.getRowTime(r.env.OperatorCount()))
 	return true
 }

@@ -33,6 +33,8 @@ type Status struct {
 	HasQuorum bool
 	// MaxRowCount is the result of liveness.Detector.GetMaxRowCount.
 	MaxRowCount int
+	// RowTime is the result of liveness.Detector.GetRowTime.
+	RowTime time.Duration
 	// ObservedSlow is the result of Detector.GetObservedSlow, and SlowOperators that of Detector.FindSlowOperators.
 	ObservedSlow, SlowOperators machine.OperatorSet
 	// IsHalted is set permanently once a fork has been seen.
@@ -79,6 +81,7 @@ func (r *Replica) GetStatus() Status {
 		Cause:               r.getCause(),
 		HasQuorum:           r.detector.HasQuorum(),
 		MaxRowCount:         r.detector.GetMaxRowCount(),
+		RowTime:             r.detector.GetRowTime(),
 		ObservedSlow:        r.detector.GetObservedSlow(),
 		SlowOperators:       r.detector.FindSlowOperators(),
 		IsHalted:            r.isHalted,

@@ -46,7 +46,7 @@ func DraftAmendment(network *protocol.Network, changes protocol.Amendment, succe
 	if amendment.Digest() == (protocol.Amendment{Version: amendment.Version, ExpiryRound: amendment.ExpiryRound}).Digest() {
 		return amendment, errors.New("the amendment changes nothing")
 	}
-	if err := cmp.Or(amendment.Validate(network.OperatorCount()), checkMaxRoundSize(amendment.MaxRoundSize)); err != nil {
+	if err := amendment.Validate(network.OperatorCount()); err != nil {
 		return amendment, err
 	}
 	if amendment.MaxRoundSize != 0 && amendment.MinRoundSize > amendment.MaxRoundSize {
@@ -61,7 +61,7 @@ func DraftAmendment(network *protocol.Network, changes protocol.Amendment, succe
 
 // CheckAmendedSettings applies every check of a proposal to what amendment changes in settings.
 func CheckAmendedSettings(settings protocol.Settings, amendment protocol.Amendment) error {
-	if err := cmp.Or(checkMarker(amendment), checkMaxRoundSize(amendment.MaxRoundSize), settings.CheckNewAmendment(amendment)); err != nil {
+	if err := cmp.Or(checkMarker(amendment), settings.CheckNewAmendment(amendment)); err != nil {
 		return err
 	}
 	return checkAddressChanges(settings.Operators, amendment.Addresses)

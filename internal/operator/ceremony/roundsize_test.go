@@ -7,21 +7,20 @@ import (
 	"petrel.example/petrel/protocol"
 )
 
-func TestNewMaxRoundSizeMustMeetTheDeadline(t *testing.T) {
+func TestMaxRoundSizeMayReachTheLimitOfTheFormat(t *testing.T) {
 	network := machinetest.NewNetwork(9)
-	network.MaxRoundSize = protocol.MaxRoundSizeLimit
 	settings := protocol.NewConfiguration(network).LatestSettings()
-	for maxRoundSize, isAccepted := range map[int]bool{2_000_000: true, 2_000_001: false} {
+	for _, maxRoundSize := range []int{6_000_000, protocol.MaxRoundSizeLimit} {
 		parameters := protocol.NewDefaultParameters()
 		parameters.MaxRoundSize = maxRoundSize
 		amendment, draftErr := DraftAmendment(network, protocol.Amendment{MaxRoundSize: maxRoundSize}, nil, network.GenesisTime)
 		for name, err := range map[string]error{"proposal": CheckTiming(parameters), "draft": draftErr, "approval": CheckAmendedSettings(settings, amendment)} {
-			if (err == nil) != isAccepted {
+			if err != nil {
 				t.Errorf("%s with max_round_size %d: %v", name, maxRoundSize, err)
 			}
 		}
 	}
-	if err := CheckAmendedSettings(settings, protocol.Amendment{Version: protocol.FormatVersion, ExpiryRound: 9, MinRoundSize: 7}); err != nil {
-		t.Errorf("an existing max_round_size blocks another amendment: %v", err)
+	if _, err := DraftAmendment(network, protocol.Amendment{MaxRoundSize: protocol.MaxRoundSizeLimit + 1}, nil, network.GenesisTime); err == nil {
+		t.Error("a draft exceeds the limit of the format")
 	}
 }

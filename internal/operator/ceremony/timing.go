@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"petrel.example/petrel/internal/machine/agreement"
-	"petrel.example/petrel/internal/machine/intake"
 	"petrel.example/petrel/protocol"
 )
 
@@ -37,15 +36,6 @@ func CheckTiming(parameters protocol.Parameters) error {
 	if parameters.RoundDuration < parameters.MaxMessageDelay {
 		return fmt.Errorf("round_duration %v is less than max_message_delay %v, so rounds could close faster than they are published",
 			parameters.RoundDuration, parameters.MaxMessageDelay)
-	}
-	return checkMaxRoundSize(parameters.MaxRoundSize)
-}
-
-// checkMaxRoundSize refuses a new max_round_size whose rounds would miss publicationDeadline when operators fail.
-func checkMaxRoundSize(maxRoundSize int) error {
-	if maxRoundSize > intake.MaxTimelyRoundSize {
-		return fmt.Errorf("max_round_size %d, expected at most %d: a larger round could miss its deadline of %g s when operators fail",
-			maxRoundSize, intake.MaxTimelyRoundSize, publicationDeadline.Seconds())
 	}
 	return nil
 }

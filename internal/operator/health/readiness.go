@@ -132,7 +132,7 @@ func (m *Monitor) GetAdmissionHealth() admission.Health {
 		health.UnreadyReason = current.Reason
 	}
 	if isRunning {
-		health.MaxRowCount = status.MaxRowCount
+		health.MaxRowCount, health.RowTime = status.MaxRowCount, status.RowTime
 	}
 	return health
 }

@@ -4,6 +4,7 @@
 package admission
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"math/rand/v2"
@@ -40,6 +41,8 @@ type Health struct {
 	MayLoseReplies bool
 	// MaxRowCount is the size of the largest round that fits the operators' memory. 0 means unlimited.
 	MaxRowCount int
+	// RowTime is the time that a quorum needs for each row of a round, by its self-tests. 0 means unknown.
+	RowTime time.Duration
 }
 
 // Config connects a Service to its operator. Every field is required, and every
@@ -87,6 +90,8 @@ type Service struct {
 	index    *index
 	refusals refusalCache
 	passes   passSchedule
+	// publishedSample has the rounds with rows that this process has seen published.
+	publishedSample atomic.Pointer[mixingSample]
 
 	runningRequestCount atomic.Int64
 	requests            *fairQueue[requestClass, *request]
@@ -118,6 +123,7 @@ func New(config Config) (*Service, error) {
 	if err := s.index.loadBatches(config.Store); err != nil {
 		return nil, err
 	}
+	s.publishedSample.Store(&mixingSample{})
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	for i := range s.stopSignals {
 		s.stopSignals[i] = make(chan struct{})
@@ -163,11 +169,10 @@ func (s *Service) Close() {
 func (s *Service) Start(job machine.Job) {
 	switch job := job.(type) {
 	case intake.SetWindow:
-		var previousRound uint64
-		if previous := s.window.Swap(&job.Window); previous != nil {
-			previousRound = previous.ClosedRound
-		}
-		s.index.recordCutoffs(previousRound, job.Window.ClosedRound)
+		previous := *cmp.Or(s.window.Load(), &intake.Window{})
+		s.recordPublication(previous, job.Window)
+		s.index.recordCutoffs(previous.ClosedRound, job.Window.ClosedRound)
+		s.window.Store(&job.Window)
 		s.index.deleteLabelsBelow(job.Window.PublishedRound)
 	case intake.IndexBatch:
 		s.index.addStoredBatch(job)

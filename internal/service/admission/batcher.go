@@ -4,6 +4,7 @@ import (
 	"time"
 	"weak"
 
+	"petrel.example/petrel/client/wire"
 	"petrel.example/petrel/internal/crypto/contenthash"
 	"petrel.example/petrel/internal/machine"
 	"petrel.example/petrel/internal/machine/intake"
@@ -57,13 +58,17 @@ func (b *batcher) processRequests(requests []*request) {
 	b.deleteLanesBelow(current.window.ClosedRound)
 
 	var unverified []*candidate
+	fullLabels := map[uint64]*wire.Problem{}
 	for _, queued := range requests {
 		if queued.ctx.Err() != nil {
 			refuseAll(queued.candidates, problemTimeout)
 			continue
 		}
 		for _, c := range queued.candidates {
-			if c.problem = current.checkLabel(c.id.Label); c.problem == nil && !queued.isVerified {
+			if c.problem = current.checkLabel(c.id.Label); c.problem == nil {
+				c.problem = b.refuseEarly(current, c.id, fullLabels)
+			}
+			if c.problem == nil && !queued.isVerified {
 				unverified = append(unverified, c)
 			}
 		}
@@ -102,6 +107,21 @@ func (b *batcher) processRequests(requests []*request) {
 	for _, c := range repeated {
 		c.entry, c.problem = firstByID[c.id].entry, firstByID[c.id].problem
 	}
+}
+
+// refuseEarly returns the refusal for a new ID whose round is full, so that overload does not take the
+// cores from the rounds for its verification. problems caches the result for each label.
+func (b *batcher) refuseEarly(current conditions, id protocol.SubmissionID, problems map[uint64]*wire.Problem) *wire.Problem {
+	if _, isKnown := problems[id.Label]; !isKnown {
+		problems[id.Label] = nil
+		if capacity, problem := b.getMixingCapacity(current, id.Label); capacity == 0 {
+			problems[id.Label] = problem
+		}
+	}
+	if problems[id.Label] == nil || b.IsPending(id) {
+		return nil
+	}
+	return problems[id.Label]
 }
 
 // applyCapacity returns the candidates to batch, and refuses the other new ones.

@@ -290,6 +290,20 @@ func (x *index) countLateIDs(label uint64) int {
 	return len(x.getLabel(label).entries) - x.getLabel(label).sealedCount
 }
 
+// countRoundRows returns the size of round so far. It takes the IDs of its label until
+// its cutoff, and those of the previous label that arrived after theirs.
+func (x *index) countRoundRows(round, closedRound uint64) (rowCount int) {
+	x.mutex.RLock()
+	defer x.mutex.RUnlock()
+	if rowCount = len(x.getLabel(round).entries); round <= closedRound {
+		rowCount = x.getLabel(round).sealedCount
+	}
+	if previous := x.getLabel(round - 1); round-1 <= closedRound {
+		rowCount += len(previous.entries) - previous.sealedCount
+	}
+	return rowCount
+}
+
 func (x *index) setAcks(tip roundrecord.Tip, acks []protocol.Signature) {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()

@@ -178,12 +178,15 @@ func (s *Service) hasCover(window *intake.Window, label uint64) bool {
 // getTransitCapacity returns how many submissions of label may be batched now. An entry stops at
 // max_round_size of the IDs that it knows, so the label exceeds that by what the others
 // have in transit. The limit makes that half of max_round_size, which leaves the other
-// half for an entry that lags the quorum.
+// half for an entry that lags the quorum. Likewise the entries share what is left of the mixing capacity.
 func (b *batcher) getTransitCapacity(current conditions, label uint64) int {
 	if _, batchCount := b.index.countOwn(label); batchCount >= current.window.GetPacedBatchCount(label, current.now) {
 		return 0
 	}
-	limit := max(1, current.window.Configuration.Settings(label).MaxRoundSize/(2*b.config.Network.OperatorCount()))
+	entryCount := b.config.Network.OperatorCount()
+	mixingCapacity, _ := b.getMixingCapacity(current, label)
+	limit := max(1, current.window.Configuration.Settings(label).MaxRoundSize/(2*entryCount))
+	limit = min(limit, max(mixingCapacity/entryCount, maxBatchSize))
 	return max(0, limit-b.openLane(label).countInTransit(time.Now()))
 }
 

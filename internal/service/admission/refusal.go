@@ -1,8 +1,6 @@
 package admission
 
 import (
-	"cmp"
-	"math"
 	"time"
 
 	"petrel.example/petrel/client/wire"
@@ -25,18 +23,19 @@ const (
 )
 
 var (
-	problemRecovering    = wire.NewProblem(wire.CodeRecovering, "the operator is catching up with its peers")
-	problemStopping      = wire.NewProblem(wire.CodeRecovering, "the operator is shutting down")
-	problemNoQuorum      = wire.NewProblem(wire.CodeNoQuorum, "the operator is not connected to a quorum")
-	problemQueueFull     = wire.NewProblem(wire.CodeOverloaded, "the verification queue is full")
-	problemBackedUp      = wire.NewProblem(wire.CodeOverloaded, "earlier batches of this operator wait too long for acks")
-	problemPaced         = wire.NewProblem(wire.CodeOverloaded, "earlier batches of this operator are still in transit")
-	problemTimeout       = wire.NewProblem(wire.CodeOverloaded, "the request timed out before a quorum acked the submission")
-	problemCongested     = wire.NewProblem(wire.CodeOverloaded, "the operator's link is congested, and no quorum has acked the submission yet")
-	problemBatchQuota    = wire.NewProblem(wire.CodeOverloaded, "the operator has used its quota of batches for this part of the round")
-	problemBehind        = wire.NewProblem(wire.CodeOverloaded, "publication is behind").WithRetryAfter(backlogRetryDelay)
-	problemRoundTooLarge = wire.NewProblem(wire.CodeOverloaded, "a larger round would exceed the operators' memory or its deadline").WithRetryAfter(backlogRetryDelay)
-	problemDiskFull      = wire.NewProblem(wire.CodeOverloaded, "the disk has no space for a larger transcript").WithRetryAfter(backlogRetryDelay)
+	problemRecovering = wire.NewProblem(wire.CodeRecovering, "the operator is catching up with its peers")
+	problemStopping   = wire.NewProblem(wire.CodeRecovering, "the operator is shutting down")
+	problemNoQuorum   = wire.NewProblem(wire.CodeNoQuorum, "the operator is not connected to a quorum")
+	problemQueueFull  = wire.NewProblem(wire.CodeOverloaded, "the verification queue is full")
+	problemBackedUp   = wire.NewProblem(wire.CodeOverloaded, "earlier batches of this operator wait too long for acks")
+	problemPaced      = wire.NewProblem(wire.CodeOverloaded, "earlier batches of this operator are still in transit")
+	problemTimeout    = wire.NewProblem(wire.CodeOverloaded, "the request timed out before a quorum acked the submission")
+	problemCongested  = wire.NewProblem(wire.CodeOverloaded, "the operator's link is congested, and no quorum has acked the submission yet")
+	problemBatchQuota = wire.NewProblem(wire.CodeOverloaded, "the operator has used its quota of batches for this part of the round")
+	problemBehind     = wire.NewProblem(wire.CodeOverloaded, "publication is behind").WithRetryAfter(backlogRetryDelay)
+	problemTooSlow    = wire.NewProblem(wire.CodeOverloaded, "the operators cannot mix more submissions before the round's deadline").WithRetryAfter(backlogRetryDelay)
+	problemMemoryFull = wire.NewProblem(wire.CodeOverloaded, "more pending submissions would exceed the operators' memory").WithRetryAfter(backlogRetryDelay)
+	problemDiskFull   = wire.NewProblem(wire.CodeOverloaded, "the disk has no space for a larger transcript").WithRetryAfter(backlogRetryDelay)
 )
 
 func newUnreadyProblem(reason wire.UnreadyReason) *wire.Problem {
@@ -103,8 +102,7 @@ func (s *Service) getCapacity(c conditions, label uint64) (capacity int, problem
 	}
 	diskRowCount := int((int64(freeBytes) - reservedDiskBytes) / rowSize)
 	applyLimit(diskRowCount-lateCount-s.index.countIDs(firstUnpublished, protocol.MaxRound), problemDiskFull)
-	maxRowCount := min(cmp.Or(c.health.MaxRowCount, math.MaxInt), max(maxRoundSize, intake.MaxTimelyRoundSize))
-	applyLimit(maxRowCount-s.countRoundRows(c, label), problemRoundTooLarge)
+	applyLimit(s.getMixingCapacity(c, label))
 	if s.hasBacklog(c, label) {
 		applyLimit(0, problemBackedUp)
 	}
@@ -112,17 +110,6 @@ func (s *Service) getCapacity(c conditions, label uint64) (capacity int, problem
 		applyLimit(0, problemBatchQuota.WithRetryAfter(delay))
 	}
 	return max(capacity, 0), problem
-}
-
-// countRoundRows returns the size of the round that a new submission of label would join. That
-// round also takes the submissions of the previous label that arrived after their cutoff.
-func (s *Service) countRoundRows(c conditions, label uint64) int {
-	round := max(label, c.window.ClosedRound+1)
-	rowCount := s.index.countIDs(round, round)
-	if round-1 <= c.window.ClosedRound {
-		rowCount += s.index.countLateIDs(round - 1)
-	}
-	return rowCount
 }
 
 // estimateDiskBytesPerRow returns the disk space that one stored submission needs until

@@ -21,6 +21,13 @@ func getMaxCachedBodySize(maxRoundSize int) int {
 	return min(max(128<<20, maxRoundSize*protocol.SubmissionSize*5/4), int(getMemoryLimit()/4))
 }
 
+// Labels after the next round's are cached only while the bodies of all pending labels would take at most
+// this fraction of the memory limit. All those rows together then fit the memory as one round.
+const backlogCacheDivisor = 16
+
+// backlogRowSize is the memory for the indexes and the input set of a row that waits for an earlier round.
+const backlogRowSize = 300
+
 var getMemoryLimit = sync.OnceValue(memorylimit.GetLimit)
 
 // maxLookupCount is the number of uncached batches of a label above which a scan of the
@@ -36,42 +43,97 @@ type batchSource struct {
 	mutex       sync.RWMutex
 	ids, bodies map[roundrecord.Tip][]byte
 	bodySize    int
+	// pendingLabels has the labels after publishedRound.
+	pendingLabels  map[uint64]labelSize
+	publishedRound uint64
+	backlogSize    int64 // As reported to package memorylimit.
 }
+
+type labelSize struct{ rowCount, bodySize int }
 
 func newBatchSource(records intake.Records) *batchSource {
-	return &batchSource{records: records, ids: map[roundrecord.Tip][]byte{}, bodies: map[roundrecord.Tip][]byte{}}
+	return &batchSource{records: records, ids: map[roundrecord.Tip][]byte{}, bodies: map[roundrecord.Tip][]byte{}, pendingLabels: map[uint64]labelSize{}}
 }
 
-// addBatch reports whether it has cached the body.
-func (s *batchSource) addBatch(job intake.IndexBatch) (isCached bool) {
+// addBatch reports whether it has cached the body. A body of a later label than lastCachedLabel is not in the cache.
+func (s *batchSource) addBatch(job intake.IndexBatch) (isCached bool, lastCachedLabel uint64) {
 	tip := roundrecord.NewTip(job.Header)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if isCached = s.ids[tip] == nil && s.bodySize+len(job.Body) <= getMaxCachedBodySize(job.MaxRoundSize); isCached {
+	defer s.reportBacklog()
+	s.addLabelSize(tip.Label, labelSize{rowCount: job.Header.Count})
+	lastCachedLabel = s.limitBacklogCache()
+	isCached = s.ids[tip] == nil && tip.Label <= lastCachedLabel && s.bodySize+len(job.Body) <= getMaxCachedBodySize(job.MaxRoundSize)
+	if isCached {
 		s.bodies[tip] = job.Body
 		s.bodySize += len(job.Body)
+		s.addLabelSize(tip.Label, labelSize{bodySize: len(job.Body)})
 	}
 	s.ids[tip] = job.IDs
-	return isCached
+	return isCached, lastCachedLabel
 }
 
-// evictBatches drops the labels below firstLabel, and the bodies of published.
-func (s *batchSource) evictBatches(firstLabel uint64, published []roundrecord.Tip) {
+func (s *batchSource) addLabelSize(label uint64, added labelSize) {
+	if size := s.pendingLabels[label]; label > s.publishedRound {
+		s.pendingLabels[label] = labelSize{size.rowCount + added.rowCount, size.bodySize + added.bodySize}
+	}
+}
+
+// limitBacklogCache returns the last label whose bodies may be cached, and evicts those of later ones.
+func (s *batchSource) limitBacklogCache() (lastCachedLabel uint64) {
+	rowCount, laterSize := 0, 0
+	for label, size := range s.pendingLabels {
+		if rowCount += size.rowCount; label > s.publishedRound+1 {
+			laterSize += size.bodySize
+		}
+	}
+	if int64(rowCount)*protocol.SubmissionSize <= getMemoryLimit()/backlogCacheDivisor {
+		return protocol.MaxRound
+	}
+	if laterSize > 0 {
+		for tip := range s.bodies {
+			if tip.Label > s.publishedRound+1 {
+				s.evictBody(tip)
+			}
+		}
+	}
+	return s.publishedRound + 1
+}
+
+// reportBacklog takes the memory of the waiting rounds from the caches of the running one.
+func (s *batchSource) reportBacklog() {
+	var backlogSize int64
+	for label, size := range s.pendingLabels {
+		if label > s.publishedRound+1 {
+			backlogSize += int64(size.rowCount*backlogRowSize + size.bodySize)
+		}
+	}
+	memorylimit.AddBacklogSize(backlogSize - s.backlogSize)
+	s.backlogSize = backlogSize
+}
+
+func (s *batchSource) evictBody(tip roundrecord.Tip) {
+	s.bodySize -= len(s.bodies[tip])
+	s.addLabelSize(tip.Label, labelSize{bodySize: -len(s.bodies[tip])})
+	delete(s.bodies, tip)
+}
+
+// evictBatches drops the labels below publishedRound, and the bodies of published.
+func (s *batchSource) evictBatches(publishedRound uint64, published []roundrecord.Tip) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	evictBody := func(tip roundrecord.Tip) {
-		s.bodySize -= len(s.bodies[tip])
-		delete(s.bodies, tip)
-	}
+	defer s.reportBacklog()
 	for _, tip := range published {
-		evictBody(tip)
+		s.evictBody(tip)
 	}
 	maps.DeleteFunc(s.ids, func(tip roundrecord.Tip, _ []byte) bool {
-		if tip.Label < firstLabel {
-			evictBody(tip)
+		if tip.Label < publishedRound {
+			s.evictBody(tip)
 		}
-		return tip.Label < firstLabel
+		return tip.Label < publishedRound
 	})
+	s.publishedRound = max(s.publishedRound, publishedRound)
+	maps.DeleteFunc(s.pendingLabels, func(label uint64, _ labelSize) bool { return label <= publishedRound })
 }
 
 func (s *batchSource) findCached(tip roundrecord.Tip) (ids, body []byte) {

@@ -81,6 +81,7 @@ func New(config Config) *Service {
 func (s *Service) Close() {
 	s.cancel()
 	s.workers.Wait()
+	s.source.evictBatches(protocol.MaxRound, nil)
 }
 
 // Start runs job without blocking. A build is retried until it succeeds or its
@@ -88,7 +89,8 @@ func (s *Service) Close() {
 func (s *Service) Start(job machine.Job) {
 	switch job := job.(type) {
 	case intake.IndexBatch:
-		if s.source.addBatch(job) {
+		isCached, lastCachedLabel := s.source.addBatch(job)
+		if s.sums.dropSumsAfter(lastCachedLabel); isCached {
 			s.sums.addBatch(job)
 		}
 		s.buffers.addRows(job.Header.Count, job.MaxRoundSize)

@@ -115,6 +115,13 @@ func (b *summedBatch) newTerm(index int) shuffle.InputTerm {
 	return shuffle.InputTerm{Key: b.getID(index).Hash, Row: getSubmission(b.Body, index).Ciphertext()}
 }
 
+// dropSumsAfter releases the bodies that the sums of later labels than lastLabel refer to. A new sum has new weights.
+func (s *intakeSums) dropSumsAfter(lastLabel uint64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	maps.DeleteFunc(s.byLabel, func(label uint64, _ *labelSum) bool { return label > lastLabel })
+}
+
 // takeSum drops the sums of the labels up to label, and returns that of label or nil.
 func (s *intakeSums) takeSum(label uint64) *labelSum {
 	s.mutex.Lock()

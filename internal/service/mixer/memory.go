@@ -35,7 +35,7 @@ func GetMaxRowCount() int {
 
 // fitsMemoryLimit reports whether rowCount rows may each take rowSize more bytes than they require.
 func fitsMemoryLimit(rowCount, rowSize int) bool {
-	return baseSize+int64(rowCount)*int64(requiredRowSize+rowSize) <= memorylimit.GetLimit()
+	return baseSize+int64(rowCount)*int64(requiredRowSize+rowSize) <= memorylimit.GetRoundLimit()
 }
 
 func (w *Worker) hasFullCache(rowCount int) bool {
