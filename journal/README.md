@@ -11,6 +11,7 @@ Each file in [bugs/](bugs) records one bug: its finder, symptom, cause, fix, cos
 |---|---|
 | [intake](intake.md) | Accepting submissions, and building the input set |
 | [overload](overload.md) | Refusing submissions when unready or overloaded |
+| [admission-capacity](admission-capacity.md) | Admitting only what the operators can mix in time and hold in memory |
 | [receipt-latency](receipt-latency.md) | The slowest times to a receipt |
 | [busy-entry](busy-entry.md) | An entry under 13,000 single requests a second |
 | [on-time-rounds](on-time-rounds.md) | Publishing every submission with a receipt before the cutoff in that round |

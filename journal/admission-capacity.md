@@ -1,0 +1,69 @@
+# Admitting what can be mixed
+
+## Problem
+
+Release 0.4.0 refused submissions only once a round was 180 s late, or two full labels were waiting. Five healthy operators on two cores therefore gave receipts for rounds that
+took 218 s. Its memory limit covered one round, so a backlog took every operator past that limit at the same moment.
+
+## Two measurements, because neither suffices
+
+| Source of the mixing rate | Sees shared cores, slow links and disks | Liars can lower it | Known before the first large round |
+|---|---|---|---|
+| The duration of published rounds | Yes | Yes, to almost nothing: they can delay a round of 400 rows for 180 s | No |
+| A self-test that decodes points on every worker | No | No | Yes |
+| The duration of the own proof | Shared cores only | Twofold, with concurrent work | No |
+| CPU time against idle time from the kernel | Shared cores only | Through restarts and floods | No |
+
+The last two were not built. An entry uses the first two in different places:
+
+- **A round that waits for no other** may have 60 s of rows at the self-test's rate. Heartbeats carry each operator's time for a row, and the fifth-lowest counts. It lies between those of
+  two honest operators, whatever four others report. With ten-minute rounds, no round waits while the deadline holds, so liars have no effect.
+- **A round that waits** must end within 60 s of its cutoff by the observed durations. Liars that delay a round do lower this capacity, for as long as the backlog really exists.
+
+The 60 s are a third of the deadline. In 0.4.0, 2,000,000 rows took 50 s, and were the largest round that met 180 s while four operators failed in turn.
+
+A row of a round counts as `16 + 2n` decodings of a row, for `n` operators. A point takes 0.5 µs to decode with AVX-512, so that is 170 µs of CPU time for nine operators. Release 0.4.0 measured 134 to 162 µs
+of CPU time, and 200 core-µs of wall time. The share of each operator is an estimate from the cost of one more projection and proof.
+
+The self-test had 256 rows, which eight cores finish in a fraction of a millisecond. It now lasts 16 ms, and the fastest of the last 15 to 30 minutes counts. A slower one has shared the cores with a burst,
+and a capacity that falls during a burst would refuse exactly the round that it was measured for. The price is that a pool that loses workers for good overestimates itself until then.
+
+## Observed durations
+
+| Rule | Reason |
+|---|---|
+| The time beyond the prediction is scaled down to a smaller round, but never up | A round of 400 rows takes 2.5 ms a row, nearly all of it message delays. |
+| It is at most 15 times the prediction | A stalled round of a few rows is a fault, and no low rate. |
+| Earlier rounds keep half their weight | After one small round, the next large one would have no correction. |
+| An overdue running round counts with three times its delay so far | See below. |
+
+**Wrong guess.** The first version took the running round's elapsed time as its duration. That is a lower bound, and three more rounds are admitted before the first one ends. `TestOverloadMeetsTheDeadlineAndKeepsMixing`
+models 200 networks with 1.5 to 3.5 times the possible load, on machines up to eight times slower than their self-test. Its slowest round took 167 s. With the last two rules together it takes 88 s, and the operators mix for over 95% of the time.
+
+## Memory
+
+The largest pending round counts with 2,400 bytes a row, and every other with 300 for its indexes and input set. The cache of bodies used to take up to a quarter of the limit besides. It now keeps labels after the next round's only while all pending
+bodies fit a sixteenth of the limit, and evicts them otherwise. The mixer's optional caches get what the waiting rounds leave.
+
+A full round is refused before its submissions are verified, so the refused load takes few of the cores that the backlog needs. As the capacity runs out, each entry may have only its share of the rest in transit.
+
+## Measurements
+
+One run each, with five operators on two cores of a machine that other programs also loaded.
+
+| Load | | 0.4.0 | Now |
+|---|---|---|---|
+| 8,000 a second for 8 rounds of 10 s, with a limit of 667 MiB | Peak memory | 708 MiB | 612 MiB |
+| | Slowest round | 148 s | 72 s |
+| | Rows a second, from the first cutoff to the last publication with rows | 2,040 | 2,000 |
+
+## What liars can add
+
+A malicious entry ignores the capacity, and honest operators store and ack its quota of `max_round_size` submissions a label. Refusing those acks would not help, because the liars' own seals list the batches.
+`TestMaliciousEntryExceedsTheCapacityByItsQuotaAtMost` measures exactly that excess for one liar. Four that show each honest operator different batches reach 20 times `max_round_size`, which [stays open](bugs/round-too-large.md).
+Liars that report a high speed raise the capacity to that of the fastest honest operator, and no further.
+
+## Limits
+
+- A round that waits for no other is admitted by the self-test alone. On shared cores, or with less than about 125 Mbit/s for each core, only `max_round_size` protects it.
+- The fixed limit of 2,000,000 on a new `max_round_size` is gone. Multiplying it by a declared worker count was the alternative, but nothing would have checked that count.
