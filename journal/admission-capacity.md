@@ -56,6 +56,7 @@ One run each, with five operators on two cores of a machine that other programs 
 | 8,000 a second for 8 rounds of 10 s, with a limit of 667 MiB | Peak memory | 708 MiB | 612 MiB |
 | | Slowest round | 148 s | 72 s |
 | | Rows a second, from the first cutoff to the last publication with rows | 2,040 | 2,000 |
+| 4,000 a second for 16 rounds of 12 s | Slowest round | 218 s, on another day | 65 s, with tests running on the same cores |
 
 ## What liars can add
 
