@@ -6,12 +6,14 @@ COMMIT := $(shell git describe --always --dirty --abbrev=40 --exclude='*' 2>/dev
 SDK := sdk/typescript
 NODE_MODULES := $(SDK)/node_modules/.package-lock.json
 
-# These packages start whole clusters, which starve each other, so they run one at a time.
-CLUSTER_PACKAGES := ./cmd/petrel ./examples/... ./internal/testing/byzantinetest ./internal/testing/opstest ./internal/testing/faulttest
+# The tests of these packages run clusters or servers, which starve each other on shared cores.
+CLUSTER_PACKAGES = $(patsubst $(shell go list -m)/%,./%,$(shell go list -f \
+  '{{.ImportPath}} {{.TestImports}} {{.XTestImports}}' ./... | awk '/ .*testing\/(cluster|postgres)test/ { print $$1 }'))
 # No test of these packages depends on real time, so they may run at any priority. The slowest come first.
-SIMULATION_PACKAGE := ./internal/testing/simulation ./internal/testing/simulator
+SIMULATION_PACKAGES := ./internal/testing/simulation ./internal/testing/simulator
 COMPUTE_PACKAGES := ./verify ./internal/crypto/... ./internal/format1/... ./internal/machine/... ./internal/roundrecord ./protocol
-SERVICE_PACKAGES = $(filter-out $(shell go list $(CLUSTER_PACKAGES) $(SIMULATION_PACKAGE) $(COMPUTE_PACKAGES)),$(shell go list ./...))
+OTHER_PACKAGES = $(shell go list $(CLUSTER_PACKAGES) $(SIMULATION_PACKAGES) $(COMPUTE_PACKAGES))
+SERVICE_PACKAGES = $(filter-out $(OTHER_PACKAGES),$(shell go list ./...))
 # Tests with timeouts get about three cores for each running package.
 SERVICE_PARALLELISM := $(shell echo $$(( ($$(nproc 2>/dev/null || echo 1) + 2) / 3 )))
 
@@ -23,13 +25,27 @@ COMPILE_TESTS := go list -test -deps -export -f '{{""}}'
 ARITHMETIC_PACKAGES := petrel.example/petrel/internal/crypto/field filippo.io/edwards25519/... crypto/internal/fips140/edwards25519/... golang.org/x/crypto/scrypt
 RACE_ENV := $(VECTOR_ENV) CGO_ENABLED=1 GOFLAGS="$(GOFLAGS) $(ARITHMETIC_PACKAGES:%=-gcflags=%=-race=false)"
 RACE_TEST := $(RACE_ENV) go test -race $(TEST_FLAGS)
-RACE_PACKAGES := $(CLUSTER_PACKAGES)
+RACE_PACKAGES = $(CLUSTER_PACKAGES)
 RUN_AT_LOW_PRIORITY := $(if $(shell command -v chrt),chrt --idle 0,nice -n 19)
 QUICK_RACE_PACKAGES := ./client ./client/submitstate ./internal/fetch ./internal/service/archive ./internal/peer/... ./internal/operator/api ./internal/service/replication ./internal/service/mixer
 QUICK_RACE_SUBSET_PACKAGES := ./internal/crypto/shuffle ./internal/crypto/elgamal ./internal/service/admission
 
-.PHONY: build demo explorer release clean lint lint-go lint-typescript compile-tests compile-race-quick
-.PHONY: test test-go test-simulation test-compute test-services test-clusters test-toolchains test-typescript
+# SHARD=INDEX/COUNT runs a part of test-services, test-clusters, test-simulation or test-typescript.
+SHARD := 1/1
+# SAMPLE=-short runs a seeded sample of faulttest and of the simulation.
+SAMPLE :=
+# The most shards for each cluster package, with the slowest first. Any other package has one.
+CLUSTER_SHARDS := ./internal/testing/faulttest:8 ./internal/testing/opstest:2 ./cmd/petrel:2 ./internal/testing/byzantinetest:2
+SHARDED_PACKAGES := $(foreach entry,$(CLUSTER_SHARDS),$(firstword $(subst :, ,$(entry))))
+CLUSTER_SUITES = $(addprefix test-clusters$(COMMA)CLUSTER_PACKAGES=,$(CLUSTER_SHARDS) $(filter-out $(SHARDED_PACKAGES),$(CLUSTER_PACKAGES)))
+SIMULATION_SUITES = $(SIMULATION_PACKAGES:%=--idle test-simulation,SIMULATION_PACKAGES=%:4)
+COMMA := ,
+TEST_SHARD = $(VECTOR_ENV) scripts/test-shard $(SHARD) $(package) $(TEST_FLAGS)
+# tools/runsuites sets IS_PREPARED, so that suites that run side by side do not repeat the builds.
+needs = $(if $(IS_PREPARED),,$(1))
+
+.PHONY: build build-typescript demo explorer release clean lint lint-go lint-typescript compile-tests compile-race-quick
+.PHONY: test test-all test-simulation test-compute test-services test-clusters test-toolchains test-typescript
 .PHONY: test-race test-race-compute test-race-timed test-race-serial test-race-quick
 
 build:
@@ -38,15 +54,23 @@ build:
 demo: build
 	bin/petrel demo
 
-test: test-go test-typescript
+build-typescript: $(NODE_MODULES)
+	cd $(SDK) && npm run build
 
-test-go: test-services test-compute test-simulation test-clusters
+test:
+	$(MAKE) test-all SAMPLE=-short
+
+# MORE_SUITES holds further arguments of tools/runsuites.
+test-all:
+	$(MAKE) --jobs 3 compile-tests build build-typescript
+	$(VECTOR_ENV) go run ./tools/runsuites $(SIMULATION_SUITES) --idle test-compute --exclusive test-typescript:2 \
+	  $(CLUSTER_SUITES) test-services:2 $(MORE_SUITES)
 
 compile-tests:
 	$(VECTOR_ENV) $(COMPILE_TESTS) ./...
 
-test-services: compile-tests
-	$(VECTOR_ENV) go test $(TEST_FLAGS) -p $(SERVICE_PARALLELISM) $(SERVICE_PACKAGES)
+test-services: $(call needs,compile-tests)
+	$(VECTOR_ENV) go test $(TEST_FLAGS) -p $(SERVICE_PARALLELISM) $$(printf '%s\n' $(SERVICE_PACKAGES) | scripts/select-shard $(SHARD))
 
 # The tests of field and group rerun themselves with every kernel that the CPU supports.
 # The second command tests the build that has only the portable kernel.
@@ -56,11 +80,11 @@ test-compute:
 
 # The live heap of the simulation is small, so the default GOGC would collect constantly.
 test-simulation:
-	$(VECTOR_ENV) GOGC=400 go test $(TEST_FLAGS) $(SIMULATION_PACKAGE)
+	$(foreach package,$(SIMULATION_PACKAGES),GOGC=400 $(TEST_SHARD) $(SAMPLE) &&) true
 
 # The test cache does not track the sources of the programs that these tests build.
-test-clusters: compile-tests
-	$(VECTOR_ENV) go test $(TEST_FLAGS) -p 1 -count 1 $(CLUSTER_PACKAGES)
+test-clusters: $(call needs,compile-tests)
+	$(foreach package,$(CLUSTER_PACKAGES),$(TEST_SHARD) -count 1 $(if $(filter %/faulttest,$(package)),$(SAMPLE)) &&) true
 
 test-race:
 	$(RACE_ENV) $(COMPILE_TESTS) -race ./...
@@ -68,7 +92,7 @@ test-race:
 
 # A seed of the simulation runs on one goroutine.
 test-race-compute:
-	$(RUN_AT_LOW_PRIORITY) env $(RACE_TEST) -p 2 -parallel 4 -skip '^TestSeeds$$' $(SIMULATION_PACKAGE) $(COMPUTE_PACKAGES)
+	$(RUN_AT_LOW_PRIORITY) env $(RACE_TEST) -p 2 -parallel 4 -skip '^TestSeeds$$' $(SIMULATION_PACKAGES) $(COMPUTE_PACKAGES)
 
 test-race-timed: test-race-serial
 	$(RACE_TEST) -p $(SERVICE_PARALLELISM) $(SERVICE_PACKAGES)
@@ -89,8 +113,8 @@ test-race-quick: compile-race-quick
 test-toolchains:
 	for toolchain in $(KERNEL_TOOLCHAINS); do GOTOOLCHAIN=$$toolchain $(VECTOR_ENV) go test $(TEST_FLAGS) ./internal/crypto/... || exit; done
 
-test-typescript: build $(NODE_MODULES)
-	cd $(SDK) && $(VECTOR_ENV) npm test
+test-typescript: $(call needs,build build-typescript)
+	cd $(SDK) && $(VECTOR_ENV) node --test --test-shard=$(SHARD) test/*.test.js
 
 lint: lint-go lint-typescript
 

@@ -57,9 +57,6 @@ func (c *Cluster) waitForOnTimeMarker() (onTimeRound uint64) {
 //
 // and was stopped before the next cutoff. Operator 5 is omitted. The keys protect nothing.
 func openOldCluster(t *testing.T) *Cluster {
-	if testing.Short() {
-		t.Skip("runs operator processes")
-	}
 	acquireSlots(t, 4)
 	directory, basePort := t.TempDir(), clustertest.ReservePorts(t)
 	cryptotest.Must(exec.Command("tar", "-C", directory, "-xzf", "testdata/cluster-0.1.0.tar.gz").Output())
