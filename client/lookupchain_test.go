@@ -1,7 +1,6 @@
 package client_test
 
 import (
-	"errors"
 	"net/http"
 	"os"
 	"testing"
@@ -10,7 +9,6 @@ import (
 	"petrel.example/petrel/client/wire"
 	"petrel.example/petrel/internal/operator/api"
 	"petrel.example/petrel/internal/operator/api/apitest"
-	"petrel.example/petrel/internal/testing/knownbug"
 	"petrel.example/petrel/protocol"
 )
 
@@ -105,7 +103,7 @@ func TestStalledNetworkCannotRuleOutASuccessor(t *testing.T) {
 }
 
 // The second network takes submissions without a handover, as operators of release 0.3.0 do.
-func TestLookupFindsASuccessorThatNoAmendmentNames(t *testing.T) {
+func TestLookupFindsAnUnapprovedSuccessorOnlyWithItsFile(t *testing.T) {
 	t.Parallel()
 	cluster := apitest.Start(t, 3, apitest.WithOpenRound(3))
 	cluster.PublishRound()
@@ -114,11 +112,8 @@ func TestLookupFindsASuccessorThatNoAmendmentNames(t *testing.T) {
 	id := addSubmission(successor, 1)
 	successor.PublishRound()
 	expectLookup(t, newClient(t, cluster, client.Options{Successors: []*protocol.Network{successor.Network.Network}}), id, wire.StatusPublished, successor.ID)
-	var violation error
-	if requireValue(newClient(t, cluster, client.Options{}).Lookup(t.Context(), id)).Status == wire.StatusExpired {
-		violation = errors.New("a published submission is reported as expired")
-	}
-	knownbug.ExpectFailure(t, "lookup-misses-unapproved-successor", violation)
+	// This is the accepted limit of journal/bugs/lookup-misses-unapproved-successor.md.
+	expectLookup(t, newClient(t, cluster, client.Options{}), id, wire.StatusExpired, cluster.ID)
 }
 
 func TestNothingIsPendingInANetworkWhoseURLsAreReused(t *testing.T) {

@@ -152,11 +152,11 @@ func TestEditedInputOfAFinishedRunOfRelease030IsRefused(t *testing.T) {
 	} else if !report.IsResumed {
 		violation = fmt.Errorf("all %d payloads were encrypted, expected at most the added one", len(report.Results))
 	}
-	knownbug.ExpectFailure(t, "edited-input-of-earlier-release", violation)
+	knownbug.ExpectFailure(t, "edited-input-of-earlier-release", "payloads were encrypted", violation)
 }
 
 // The caller stands for a process that is killed between the return of SubmitOnce and its exit.
-func TestRepeatThatIsKilledAfterItsLastSyncIsResumed(t *testing.T) {
+func TestRepeatThatIsKilledAfterItsLastSyncCountsAsFinished(t *testing.T) {
 	t.Parallel()
 	cluster := apitest.Start(t, 3)
 	job := newJob(t, cluster)
@@ -164,9 +164,8 @@ func TestRepeatThatIsKilledAfterItsLastSyncIsResumed(t *testing.T) {
 	if !requireValue(runJob(t, cluster, job)).IsFinished {
 		t.Fatal("the first run is unfinished")
 	}
-	var violation error
-	if report := requireValue(runJob(t, cluster, job)); !report.IsResumed {
-		violation = fmt.Errorf("the retry encrypted %d payloads anew, expected none", len(report.Results))
+	// This is the accepted limit of journal/bugs/again-killed-at-exit.md.
+	if report := requireValue(runJob(t, cluster, job)); report.IsResumed || len(report.Results) != len(job.Payloads) {
+		t.Errorf("the retry has %d results and IsResumed %t, expected a new run", len(report.Results), report.IsResumed)
 	}
-	knownbug.ExpectFailure(t, "again-killed-at-exit", violation)
 }

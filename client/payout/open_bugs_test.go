@@ -45,7 +45,7 @@ func testRestoredStoreRefundsOnce(t *testing.T, l *testLedger) {
 	if refundCount != 1 {
 		violation = fmt.Errorf("%d committed refunds of one charge, expected 1", refundCount)
 	}
-	knownbug.ExpectFailure(t, "store-rolled-back", violation)
+	knownbug.ExpectFailure(t, "store-rolled-back", "2 committed refunds", violation)
 }
 
 func testAbandonedChargeIsPaidByNoStore(t *testing.T, l *testLedger) {
@@ -65,7 +65,7 @@ func testAbandonedChargeIsPaidByNoStore(t *testing.T, l *testLedger) {
 		return nil
 	}))
 	expectError(t, l.catchUp(second, payout.Options{AllowUnchargedInputs: true}), nil)
-	knownbug.ExpectFailure(t, "abandon-healthy-network", violation)
+	knownbug.ExpectFailure(t, "abandon-healthy-network", "a second store paid", violation)
 }
 
 // The back end charges for a submission that the last round of release 0.3.0 has paid, and the network then dies.
@@ -81,5 +81,5 @@ func testAbandonmentRefundsNoUnrecordedInput(t *testing.T, l *testLedger) {
 	if cryptotest.Must(l.GetOutcome(t.Context(), charge.NetworkID, charge.SubmissionID)).Status == wire.StatusExpired {
 		violation = errors.New("a paid submission was refunded")
 	}
-	knownbug.ExpectFailure(t, "abandon-refunds-unrecorded-input", violation)
+	knownbug.ExpectFailure(t, "abandon-refunds-unrecorded-input", "was refunded", violation)
 }

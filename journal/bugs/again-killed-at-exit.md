@@ -1,6 +1,6 @@
 # A `submit --again` that is killed as it exits is not resumed
 
-Status: open
+Status: accepted
 
 A model that reviewed the fixes of `submit` found it. An `--again` run prints its receipts, syncs a mark that ends it, and exits. After a kill between the last two steps,
 the caller sees a failure and retries, and the retry publishes every payload again.
@@ -11,4 +11,4 @@ Only a name from the caller separates a retry from a new payment, and `--state F
 
 **Reduced.** The window is [one sync of one byte](again-sync-failure-publishes-twice.md) and the exit. Without that sync, a power loss after a successful run would make the next `--again` send nothing.
 
-**Test.** `TestRepeatThatIsKilledAfterItsLastSyncIsResumed` is the expected failure.
+**Test.** `TestRepeatThatIsKilledAfterItsLastSyncCountsAsFinished` asserts the limit.

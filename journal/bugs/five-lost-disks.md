@@ -1,6 +1,6 @@
 # Five lost disks stop the network
 
-Status: open
+Status: accepted
 
 **Found by** model reviews of the journal and the documents.
 
@@ -27,4 +27,4 @@ The wait needs five operators that are absent or without data at the same time. 
 
 **Cost.** None without the flag.
 
-**Tests.** `simulation.TestAcceptedLossResumesTheNetwork` passes. `simulation.TestRoundsContinueAfterFiveLostDisks` is expected to fail.
+**Tests.** `simulation.TestAcceptedLossResumesTheNetwork` passes. `simulator.TestRoundsStopAfterFiveLostDisks` asserts the limit.

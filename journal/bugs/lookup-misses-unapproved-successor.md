@@ -1,6 +1,6 @@
 # `lookup` says `expired` for a submission of a successor that nobody approved
 
-Status: open
+Status: accepted
 
 **Found by** an independent model tester of network changes. Operators of release 0.3.0 open a successor on time, even if the old network never adopts the closing amendment.
 A wallet submits there with the successor's file. `lookup` with only the old file then says `expired`, with a valid proof for the old network.
@@ -12,4 +12,4 @@ An up-to-date payout store [refuses the charge](unnamed-successor-charge-never-s
 and the amendments are equal in both, and the ID is a hash that shows no network. The first must give `expired`, so the second does too. Old operators cannot report the successor either:
 they learn of it only from `operator approve`, which nobody ran, and its operators run a release that is already out.
 
-**Test.** `client.TestLookupFindsASuccessorThatNoAmendmentNames` is the expected failure.
+**Test.** `client.TestLookupFindsAnUnapprovedSuccessorOnlyWithItsFile` asserts the limit.

@@ -114,7 +114,7 @@ func TestClientOnAStalledLinkIsAnsweredWithinThreeSeconds(t *testing.T) {
 	if elapsed := measureReplyTime(t, 3*time.Second); elapsed > 3*time.Second {
 		violation = fmt.Errorf("the reply came %v after the start of the request", elapsed)
 	}
-	knownbug.ExpectFailure(t, "replies-over-three-seconds", violation)
+	knownbug.ExpectFailure(t, "replies-over-three-seconds", "the reply came", violation)
 }
 
 func TestSuffixRangeOfNoBytes(t *testing.T) {

@@ -70,7 +70,7 @@ func TestIdleEntryGivesReceiptsThroughoutALongRound(t *testing.T) {
 	}
 	c.elapsed.Add(int64(8 * time.Second))
 	c.checkSubmit(1, codeReceipt, c.network.GenerateSubmissions(1, 1)...)
-	knownbug.ExpectFailure(t, "idle-entry-refuses-in-long-rounds", violation)
+	knownbug.ExpectFailure(t, "idle-entry-refuses-in-long-rounds", problemBatchQuota.Detail, violation)
 }
 
 func TestCopiesOpenABoundedNumberOfAckCollections(t *testing.T) {

@@ -23,7 +23,7 @@ func findNames(pattern *regexp.Regexp, text string) (names []string) {
 }
 
 func TestEveryOpenBugHasATestAndAKnownIssue(t *testing.T) {
-	var tested, open, listed []string
+	var tested, open, listed, accepted, listedLimits []string
 	repository := os.DirFS("../../..")
 	err := fs.WalkDir(repository, ".", func(name string, entry fs.DirEntry, err error) error {
 		if err == nil && entry.IsDir() && (entry.Name() == "node_modules" || name == ".git") {
@@ -36,10 +36,13 @@ func TestEveryOpenBugHasATestAndAKnownIssue(t *testing.T) {
 		switch bug, isBug := strings.CutPrefix(strings.TrimSuffix(name, ".md"), "journal/bugs/"); {
 		case isBug && strings.Contains(text, "\nStatus: open\n"):
 			open = append(open, bug)
+		case isBug && strings.Contains(text, "\nStatus: accepted\n"):
+			accepted = append(accepted, bug)
 		case isBug && !strings.Contains(text, "\nStatus: fixed\n"):
-			t.Errorf(`%s: expected a line "Status: fixed" or "Status: open"`, name)
+			t.Errorf(`%s: expected a line "Status: " with fixed, open or accepted`, name)
 		case name == "docs/known-issues.md":
-			listed = findNames(linkPattern, text)
+			issues, limits, _ := strings.Cut(text, "\n## Accepted limits\n")
+			listed, listedLimits = findNames(linkPattern, issues), findNames(linkPattern, limits)
 		case path.Ext(name) != ".md":
 			tested = append(tested, findNames(markerPattern, text)...)
 		}
@@ -47,6 +50,9 @@ func TestEveryOpenBugHasATestAndAKnownIssue(t *testing.T) {
 	})
 	if err != nil {
 		t.Fatal(err)
+	}
+	if !slices.Equal(slices.Sorted(slices.Values(accepted)), slices.Sorted(slices.Values(listedLimits))) {
+		t.Errorf("the journal accepts %v, and docs/known-issues.md lists the limits %v", accepted, listedLimits)
 	}
 	for _, name := range slices.Compact(slices.Sorted(slices.Values(slices.Concat(tested, open, listed)))) {
 		isTested, isOpen, isListed := slices.Contains(tested, name), slices.Contains(open, name), slices.Contains(listed, name)

@@ -28,5 +28,5 @@ func TestSlowPlansMeetTheirLimits(t *testing.T) {
 			violations = append(violations, fmt.Errorf("slowPlans[%d] took %v, expected at most %v", index, f.FromCutoff, simulator.FindFamily(f.Family).MaxFromCutoff))
 		}
 	}
-	knownbug.ExpectFailure(t, "loosened-tests", errors.Join(violations...))
+	knownbug.ExpectFailure(t, "loosened-tests", "took", errors.Join(violations...))
 }

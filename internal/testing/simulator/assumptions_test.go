@@ -21,7 +21,7 @@ func TestIsolatedOperatorAmongLiarsDecryptsNoSecondInputSet(t *testing.T) {
 	w.blockLinks(first, second)
 	w.blockLinks(second, first)
 	w.runUntil(w.getCutoff(1)+publicationDeadline, nil)
-	knownbug.ExpectFailure(t, "fork-decrypts-two-sets", w.takeViolation("second input set"))
+	knownbug.ExpectFailure(t, "fork-decrypts-two-sets", "second input set", w.takeViolation())
 }
 
 // runAbsentSigner crashes the first honest signer of a receipt, until lastMissedRound is published.
@@ -62,7 +62,7 @@ func TestReceiptIsHonouredIfOnlyHonestSignerMissesBothCloses(t *testing.T) {
 
 func TestReceiptIsHonouredIfOnlyHonestSignerIsCutOffAndMissesBothCloses(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "receipt-with-one-honest-ack", runAbsentSigner(t, 2, true).takeViolation("P1: "))
+	knownbug.ExpectFailure(t, "receipt-with-one-honest-ack", "P1: ", runAbsentSigner(t, 2, true).takeViolation())
 }
 
 func TestLiarsCannotEnlargeRoundBeyondTwiceMaximum(t *testing.T) {
@@ -78,7 +78,7 @@ func TestLiarsCannotEnlargeRoundBeyondTwiceMaximum(t *testing.T) {
 	}
 	w.waitForPublication(w.getHonest(), 1)
 	w.expect(len(w.checker.publishedIn) <= 2*maxRoundSize, "label 1 has %d inputs, expected at most twice max_round_size", len(w.checker.publishedIn))
-	knownbug.ExpectFailure(t, "round-too-large", w.takeViolation("max_round_size"))
+	knownbug.ExpectFailure(t, "round-too-large", "max_round_size", w.takeViolation())
 }
 
 func TestWrongClockAtStartClosesNoRoundEarly(t *testing.T) {
@@ -88,5 +88,5 @@ func TestWrongClockAtStartClosesNoRoundEarly(t *testing.T) {
 	w.stepClock(w.getNode(9), time.Hour, roundDuration, newSet(9))
 	w.getNode(9).restartProcess()
 	w.runFor(roundDuration / 2)
-	knownbug.ExpectFailure(t, "wrong-clock-at-start", w.takeViolation("before its cutoff"))
+	knownbug.ExpectFailure(t, "wrong-clock-at-start", "before its cutoff", w.takeViolation())
 }

@@ -69,7 +69,7 @@ func TestFloodOfBatchesMeetsDeadline(t *testing.T) {
 	t.Parallel()
 	w := startReferenceScenario(t, *firstSeed+1, setDefaultTimeouts)
 	t.Logf("the wait for publication ended %v after cutoff", runFlood(w, *floodMegabits, *floodGossips))
-	knownbug.ExpectFailure(t, "operator-flood", w.takeViolation("publication by a quorum"))
+	knownbug.ExpectFailure(t, "operator-flood", "publication by a quorum", w.takeViolation())
 }
 
 // Each honest operator needs 1.7 GB from the others, which takes 100 s at this rate if the liars get none of it.

@@ -117,7 +117,7 @@ func TestSnapshotFromTheMomentOfAnOutageForksNoRound(t *testing.T) {
 	if headers := w.getNode(victimIndex).disk.headers; len(headers) > 0 && headers[0].Header != w.getNode(1).disk.headers[0].Header {
 		violation = errors.New("round 1 has two headers")
 	}
-	knownbug.ExpectFailure(t, "undeclared-snapshot", violation)
+	knownbug.ExpectFailure(t, "undeclared-snapshot", "two headers", violation)
 }
 
 func TestRebootsOfFourOperatorsDelayNoRoundAndShowNoLoss(t *testing.T) {
@@ -155,7 +155,7 @@ func TestRebootedOperatorFormsAQuorumWithThePeersThatItHadLacked(t *testing.T) {
 	w.getNode(victimIndex).host.IsDataTrusted = true
 	w.getNode(victimIndex).start()
 	w.waitForPublication(uninformed|newSet(victimIndex), w.getOpenRound())
-	knownbug.ExpectFailure(t, "reboot-blocks-bare-quorum", violation)
+	knownbug.ExpectFailure(t, "reboot-blocks-bare-quorum", "is not published", violation)
 }
 
 // Four operators are down at all times: one crashes at the moment at which another is ready again.
@@ -212,13 +212,11 @@ func TestAcceptedLossResumesTheNetwork(t *testing.T) {
 	}
 }
 
-func TestRoundsContinueAfterFiveLostDisks(t *testing.T) {
+func TestRoundsStopAfterFiveLostDisks(t *testing.T) {
 	t.Parallel()
 	w := startScenarioOnHosts(t, 1)
 	w.loseDisks(0)
-	var violation error
-	if w.getNode(9).getPublishedRound() < 2 {
-		violation = errors.New("round 2 is not published although all operators run")
-	}
-	knownbug.ExpectFailure(t, "five-lost-disks", violation)
+	// This is the accepted limit of journal/bugs/five-lost-disks.md.
+	published := w.getNode(9).getPublishedRound()
+	w.expect(published < 2, "round %d is published, although no administrator has accepted the loss", published)
 }

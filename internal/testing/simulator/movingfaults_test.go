@@ -58,7 +58,7 @@ func TestShortPauseExcludesNoShuffler(t *testing.T) {
 	if shufflers := w.checker.getRound(1).shufflers; shufflers != allOperators {
 		violation = fmt.Errorf("round 1 was shuffled by %09b, expected all operators", shufflers)
 	}
-	knownbug.ExpectFailure(t, "honest-shuffler-excluded", violation)
+	knownbug.ExpectFailure(t, "honest-shuffler-excluded", "was shuffled by 111011111", violation)
 }
 
 // Each operator restarts when it begins its proof, unless another one is down or four are not ready.
@@ -84,5 +84,5 @@ func TestRestartsInTurnMeetTheDeadline(t *testing.T) {
 	if !w.runUntil(w.getCutoff(1)+publicationDeadline, func() bool { return len(w.checker.headers) > 0 }) {
 		violation = fmt.Errorf("round 1 is unpublished %v after its cutoff", publicationDeadline)
 	}
-	knownbug.ExpectFailure(t, "restarts-in-turn-block-round", violation)
+	knownbug.ExpectFailure(t, "restarts-in-turn-block-round", "is unpublished", violation)
 }

@@ -1,7 +1,6 @@
 package simulator
 
 import (
-	"strings"
 	"testing"
 	"time"
 
@@ -34,7 +33,7 @@ func TestRestartsWithinReleaseDelayDoNotBlockRelease(t *testing.T) {
 	skipIfShort(t)
 	t.Parallel()
 	for _, lifetime := range []time.Duration{10 * time.Second, 17 * time.Second} {
-		knownbug.ExpectFailure(t, "alternating-restarts-block-release", runAlternatingRestarts(t, lifetime).takeViolation("no progress"))
+		knownbug.ExpectFailure(t, "alternating-restarts-block-release", "no progress", runAlternatingRestarts(t, lifetime).takeViolation())
 	}
 }
 
@@ -51,11 +50,9 @@ func runAlternatingRestarts(t *testing.T, lifetime time.Duration) *world {
 	return w
 }
 
-// takeViolation returns and clears the run's violation if its text contains expected. Any other one still fails the test.
-func (w *world) takeViolation(expected string) (violation error) {
-	if w.err != nil && strings.Contains(w.err.Error(), expected) {
-		violation, w.err = w.err, nil
-	}
+// takeViolation returns and clears the run's violation.
+func (w *world) takeViolation() (violation error) {
+	violation, w.err = w.err, nil
 	return violation
 }
 
@@ -232,5 +229,5 @@ func TestSidesThatRestartInTurnDecryptNoSecondInputSet(t *testing.T) {
 func TestRestartAfterSevenConfirmationsDecryptsNoSecondInputSet(t *testing.T) {
 	t.Parallel()
 	w := runForkWithRestarts(t, [2]machine.OperatorSet{newSet(6, 7, 8), newSet(1, 9)}, [2]time.Duration{8 * time.Second}, 8*time.Second, 9*time.Second)
-	knownbug.ExpectFailure(t, "fork-decrypts-two-sets", w.takeViolation("input set"))
+	knownbug.ExpectFailure(t, "fork-decrypts-two-sets", "input set", w.takeViolation())
 }
