@@ -29,7 +29,7 @@ The fields decided it. Each group of fields that changes together became a type,
   `InlineSubmissions`, with the old CBOR key.
 - A type-aware script moved the declarations and qualified the references, so no logic was retyped.
 
-The division adds code: the client grew from 7,500 to 8,600 lines, through package headers, constructors, 23 wrappers and wrapped lines. `golines` would have added another 700,
+The division adds code: the client grew from 7,500 to 8,600 lines, through package headers, constructors, about 20 wrappers and wrapped lines. `golines` would have added another 700,
 with one argument a line, so long lines were wrapped by a simpler rule.
 
 ## Cost
@@ -62,4 +62,4 @@ These were judged by reading the code. Only the last was tried.
 |---|---|
 | One downloader for the client and for replication | The client fills many files from all operators at once over public HTTP, lets the verifier read while they arrive, and resumes whole files. Replication takes one file from one peer over the bulk protocol, within a congestion window and a minimum rate, and resumes parts. They share only a loop over missing ranges, and every other step would be a callback. |
 | One loop for `verify --follow` and the monitor | `verify --follow`, `mirror` and `outputs` already share `Client.FollowRounds`, which stops at the first round that fails. The monitor must do the opposite: it saves headers before any verdict, and lets no round hold up a later one. Both already verify through `Fetcher.VerifyRound`. |
-| `go-json-experiment/json` for `textfile` | All 11 messages of `TestDecodeJSONNamesCause` changed. They give byte offsets in place of lines, and some print the Go type. A trailing comma is reported at the comma, and a typographic quote loses its code point. Mapping them back needs the code that the library was to replace. It also does not refuse unknown names that differ only in case, as receipts need, and does not split objects for parallel parsing. |
+| `go-json-experiment/json` for `textfile` | All 11 messages of `TestDecodeJSONNamesCause` changed. They give byte offsets in place of lines, and some print the Go type. A trailing comma is reported at the comma, and a typographic quote loses its code point. Mapping them back needs the code that the library was to replace. It also does not split objects for parallel parsing. |
