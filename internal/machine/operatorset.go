@@ -28,3 +28,29 @@ func (s OperatorSet) All() iter.Seq[int] {
 		}
 	}
 }
+
+// NewOperatorSet returns the set of operators.
+func NewOperatorSet(operators ...int) (set OperatorSet) {
+	for _, operator := range operators {
+		set.Add(operator)
+	}
+	return set
+}
+
+// SelectOperators returns the operators of the roster for which matches is true.
+func (e *Env) SelectOperators(matches func(operator int) bool) (operators OperatorSet) {
+	for operator := 1; operator <= e.OperatorCount(); operator++ {
+		if matches(operator) {
+			operators.Add(operator)
+		}
+	}
+	return operators
+}
+
+// GetPeers returns all operators except Self.
+func (e *Env) GetPeers() OperatorSet {
+	return e.SelectOperators(func(operator int) bool { return operator != e.Self })
+}
+
+// GetMaxFaultCount returns the number of operators outside a quorum.
+func (e *Env) GetMaxFaultCount() int { return e.OperatorCount() - e.Quorum() }

@@ -9,8 +9,8 @@ import (
 	"petrel.example/petrel/client/wire"
 	"petrel.example/petrel/internal/machine"
 	"petrel.example/petrel/internal/machine/agreement"
-	"petrel.example/petrel/internal/machine/cascade"
 	"petrel.example/petrel/internal/machine/cascade/job"
+	"petrel.example/petrel/internal/machine/cascade/timeline"
 	"petrel.example/petrel/internal/machine/replica"
 	"petrel.example/petrel/internal/operator/eventloop"
 	"petrel.example/petrel/internal/operator/health"
@@ -40,7 +40,7 @@ func (r *roundReporter) recordEvents(events []machine.Event) {
 	for _, event := range events {
 		r.traces.AddEvent(event.Round, wire.Event{Name: event.Name, Operator: event.Operator, Time: event.Time.UTC()})
 		o.logger.Debug("round event", "round", event.Round, "event", event.Name, "operator", event.Operator)
-		if event.Name == cascade.EventSkipped {
+		if event.Name == timeline.EventSkipped {
 			r.causes.AddSkipReason(event.Round, event.Operator, findSkipReason(r.loop.GetStatus(), event.Operator))
 		} else if event.Name == agreement.EventSealDelayed {
 			peer := o.getOperatorName(event.Operator)

@@ -5,7 +5,7 @@ import (
 
 	"petrel.example/petrel/client/wire"
 	"petrel.example/petrel/internal/crypto/group"
-	"petrel.example/petrel/internal/machine/cascade"
+	"petrel.example/petrel/internal/machine/cascade/timeline"
 	"petrel.example/petrel/internal/machine/replica"
 	"petrel.example/petrel/internal/operator/health"
 	"petrel.example/petrel/internal/platform/buildinfo"
@@ -56,16 +56,16 @@ func (o *Operator) getPublicStatus(n *node) wire.Status {
 }
 
 // getPhase returns the latest phase that has begun: shuffling starts before agreement ends.
-func getPhase(round replica.RoundStatus, timeline []wire.Event) wire.Phase {
+func getPhase(round replica.RoundStatus, events []wire.Event) wire.Phase {
 	hasEvent := func(name string) bool {
-		return slices.ContainsFunc(timeline, func(event wire.Event) bool { return event.Name == name })
+		return slices.ContainsFunc(events, func(event wire.Event) bool { return event.Name == name })
 	}
 	switch {
 	case round.Phase == replica.PhasePublishing:
 		return wire.PhaseSigning
-	case hasEvent(cascade.EventGateOpened):
+	case hasEvent(timeline.EventGateOpened):
 		return wire.PhaseDecrypting
-	case hasEvent(cascade.EventInputOpened):
+	case hasEvent(timeline.EventInputOpened):
 		return wire.PhaseShuffling
 	}
 	return wire.PhaseAgreeing

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"petrel.example/petrel/internal/machine"
-	"petrel.example/petrel/internal/machine/cascade"
+	"petrel.example/petrel/internal/machine/cascade/measurement"
 	"petrel.example/petrel/internal/machine/liveness"
 	"petrel.example/petrel/internal/machine/replica"
 	"petrel.example/petrel/internal/platform/machineusage"
@@ -26,7 +26,7 @@ type tickHandler struct {
 func (h *tickHandler) reportUsage(r *replica.Replica) {
 	cpuTime, _ := machineusage.MeasureProcess()
 	receivedSize, sentSize := h.node.reporter.meter.GetTraffic()
-	r.ObserveUsage(cascade.Usage{
+	r.ObserveUsage(measurement.Usage{
 		SentSize:     sentSize,
 		ReceivedSize: receivedSize,
 		BusyTime:     cpuTime / time.Duration(parallel.CountWorkers(math.MaxInt)),

@@ -7,7 +7,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"petrel.example/petrel/client/wire"
-	"petrel.example/petrel/internal/machine/cascade"
+	"petrel.example/petrel/internal/machine/cascade/timeline"
 )
 
 // newTurnCounter returns the metric that names slow operators, whether or not they are skipped.
@@ -23,11 +23,11 @@ func measureTurns(round *wire.Round) map[int]time.Duration {
 	durations := map[int]time.Duration{}
 	var turnStart time.Time
 	for _, event := range round.Timeline {
-		endsTurn := event.Name == cascade.EventShuffled || event.Name == cascade.EventSkipped
-		if (endsTurn || event.Name == cascade.EventProved) && !turnStart.IsZero() && event.Time.After(turnStart) {
+		endsTurn := event.Name == timeline.EventShuffled || event.Name == timeline.EventSkipped
+		if (endsTurn || event.Name == timeline.EventProved) && !turnStart.IsZero() && event.Time.After(turnStart) {
 			durations[event.Operator] += event.Time.Sub(turnStart)
 		}
-		if endsTurn || event.Name == cascade.EventInputOpened {
+		if endsTurn || event.Name == timeline.EventInputOpened {
 			turnStart = event.Time
 		}
 	}

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"petrel.example/petrel/client/wire"
-	"petrel.example/petrel/internal/machine/cascade"
+	"petrel.example/petrel/internal/machine/cascade/timeline"
 )
 
 func newEvent(name string, operator int, second int64) wire.Event {
@@ -15,9 +15,9 @@ func newEvent(name string, operator int, second int64) wire.Event {
 
 func TestTurnsChargeEachWaitToItsOperator(t *testing.T) {
 	actual := measureTurns(&wire.Round{Shufflers: []int{3, 1, 2}, Timeline: []wire.Event{
-		newEvent(cascade.EventInputOpened, 0, 100),
-		newEvent(cascade.EventShuffled, 3, 101), newEvent(cascade.EventShuffled, 1, 111), newEvent(cascade.EventShuffled, 2, 112),
-		newEvent(cascade.EventProved, 3, 113), newEvent(cascade.EventProved, 1, 113), newEvent(cascade.EventProved, 2, 132),
+		newEvent(timeline.EventInputOpened, 0, 100),
+		newEvent(timeline.EventShuffled, 3, 101), newEvent(timeline.EventShuffled, 1, 111), newEvent(timeline.EventShuffled, 2, 112),
+		newEvent(timeline.EventProved, 3, 113), newEvent(timeline.EventProved, 1, 113), newEvent(timeline.EventProved, 2, 132),
 	}})
 	if expected := map[int]time.Duration{3: 2 * time.Second, 1: 11 * time.Second, 2: 21 * time.Second}; !maps.Equal(actual, expected) {
 		t.Errorf("turns %v, expected %v", actual, expected)
@@ -26,8 +26,8 @@ func TestTurnsChargeEachWaitToItsOperator(t *testing.T) {
 
 func TestWaitForSkippedOperatorIsNotChargedToItsSuccessor(t *testing.T) {
 	actual := measureTurns(&wire.Round{Shufflers: []int{3, 2}, Timeline: []wire.Event{
-		newEvent(cascade.EventInputOpened, 0, 100), newEvent(cascade.EventShuffled, 3, 101),
-		newEvent(cascade.EventSkipped, 1, 111), newEvent(cascade.EventShuffled, 2, 112),
+		newEvent(timeline.EventInputOpened, 0, 100), newEvent(timeline.EventShuffled, 3, 101),
+		newEvent(timeline.EventSkipped, 1, 111), newEvent(timeline.EventShuffled, 2, 112),
 	}})
 	if expected := map[int]time.Duration{3: time.Second, 1: 10 * time.Second, 2: time.Second}; !maps.Equal(actual, expected) {
 		t.Errorf("turns %v, expected %v", actual, expected)

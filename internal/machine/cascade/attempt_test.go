@@ -6,6 +6,9 @@ import (
 
 	"petrel.example/petrel/internal/machine"
 	"petrel.example/petrel/internal/machine/cascade/job"
+	"petrel.example/petrel/internal/machine/cascade/recordlog"
+	"petrel.example/petrel/internal/machine/cascade/timing"
+	"petrel.example/petrel/internal/machine/cascade/workspace"
 	"petrel.example/petrel/internal/machine/machinetest"
 	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/protocol"
@@ -13,7 +16,7 @@ import (
 
 // fillRecordLimit sends valid stages of signer for other input sets, until no more are accepted.
 func (r *testRun) fillRecordLimit(signer int) {
-	for i := range r.log.getRecordLimit() {
+	for i := range r.log.GetRecordLimit() {
 		r.receiveRecords(signStage(roundrecord.ChainInput{Round: testRound, RowCount: i + 1, List: decidedInput.List}.FirstStage(0, signer), protocol.Hash{1}))
 	}
 }
@@ -23,11 +26,11 @@ func relayRecords(rounds ...*testRun) {
 	for hasChanged := true; hasChanged; {
 		hasChanged = false
 		for _, recipient := range rounds {
-			recordCount := len(recipient.log.records)
+			recordCount := len(recipient.log.ListRecords())
 			for _, sender := range rounds {
-				recipient.receiveRecords(sender.log.records...)
+				recipient.receiveRecords(sender.log.ListRecords()...)
 			}
-			hasChanged = hasChanged || len(recipient.log.records) > recordCount
+			hasChanged = hasChanged || len(recipient.log.ListRecords()) > recordCount
 		}
 	}
 }
@@ -38,8 +41,8 @@ func TestStageWithZeroInputListIsNotFollowed(t *testing.T) {
 	r.receiveRecords(signStage(r.input.FirstStage(0, 2), getTestHash(job.ListFile, 2)))
 	r.finishInput()
 	r.finishShuffle()
-	if r.runFor(2 * r.timing.getBudget()); r.attempt.last != nil || !r.hasAccused(2) {
-		t.Errorf("followed %d stages, and accused the first shuffler: %t", len(r.attempt.last.getLineage()), r.hasAccused(2))
+	if r.runFor(2 * r.timing.GetBudget()); r.attempt.Last != nil || !r.accuser.hasAccused(2) {
+		t.Errorf("followed %d stages, and accused the first shuffler: %t", len(r.attempt.Last.GetLineage()), r.accuser.hasAccused(2))
 	}
 }
 
@@ -52,7 +55,7 @@ func TestLateRingOrderRevivesNoStage(t *testing.T) {
 		if r.finishShuffle(); isFirstChainProved {
 			r.receiveRecords(records[:len(rosterOrder)]...)
 			own := records[len(rosterOrder)+1].Proof
-			r.fixture.HandleResult(job.Done{Task: r.work.taskByKey[taskKey{kind: proveTask, file: r.attempt.getChain().getChainFile(job.ProofFile, 3)}].Task,
+			r.fixture.HandleResult(job.Done{Task: r.work.FindTask(workspace.TaskKey{Kind: workspace.ProveTask, File: r.attempt.GetChain().GetChainFile(job.ProofFile, 3)}).Task,
 				Hashes: []protocol.Hash{own.Proof, own.Output.B}, Input: own.Input, Output: own.Output})
 			r.receiveRecords(records...)
 		}
@@ -64,9 +67,9 @@ func TestLateRingOrderRevivesNoStage(t *testing.T) {
 				latest = shuffle
 			}
 		}
-		if r.hasAccused(3) {
+		if r.accuser.hasAccused(3) {
 			t.Errorf("isFirstChainProved %t: operator 3 has withdrawn", isFirstChainProved)
-		} else if latest.Output != r.attempt.lists[2] {
+		} else if latest.Output != r.attempt.Lists[2] {
 			t.Errorf("isFirstChainProved %t: the mixer holds the secrets of another list than the attempt's", isFirstChainProved)
 		}
 	}
@@ -76,7 +79,7 @@ func TestLateRingOrderRevivesNoStage(t *testing.T) {
 func TestRecordLimitCannotSplitHonestOperators(t *testing.T) {
 	first := signStage(decidedInput.FirstStage(0, 2), protocol.Hash{1})
 	second := first.Stage.Stage.NextStage(3)
-	for name, records := range map[string][]Record{
+	for name, records := range map[string][]recordlog.Record{
 		"stage":                      {first},
 		"fifth accusation":           {signAccusation(2, 5), signAccusation(3, 5), signAccusation(4, 5), signAccusation(6, 5), signAccusation(7, 5)},
 		"equivocation after a stage": {first, signStage(second, protocol.Hash{2}), signStage(second, protocol.Hash{3})},
@@ -91,8 +94,8 @@ func TestRecordLimitCannotSplitHonestOperators(t *testing.T) {
 			rounds = append(rounds, r)
 		}
 		relayRecords(rounds...)
-		if a, b := rounds[0].attempt, rounds[1].attempt; !slices.Equal(a.order, b.order) || len(a.last.getLineage()) != len(b.last.getLineage()) {
-			t.Errorf("%s: orders %v and %v, with %d and %d stages", name, a.order, b.order, len(a.last.getLineage()), len(b.last.getLineage()))
+		if a, b := rounds[0].attempt, rounds[1].attempt; !slices.Equal(a.Order, b.Order) || len(a.Last.GetLineage()) != len(b.Last.GetLineage()) {
+			t.Errorf("%s: orders %v and %v, with %d and %d stages", name, a.Order, b.Order, len(a.Last.GetLineage()), len(b.Last.GetLineage()))
 		}
 	}
 }
@@ -104,8 +107,8 @@ func TestEquivocatorIsExcluded(t *testing.T) {
 		r.receiveRecords(signStage(decidedInput.FirstStage(0, 2), protocol.Hash{byte(operator)}))
 		rounds = append(rounds, r)
 	}
-	if relayRecords(rounds...); !slices.Equal(rounds[0].attempt.order, rosterOrder[1:]) {
-		t.Errorf("order %v, expected %v", rounds[0].attempt.order, rosterOrder[1:])
+	if relayRecords(rounds...); !slices.Equal(rounds[0].attempt.Order, rosterOrder[1:]) {
+		t.Errorf("order %v, expected %v", rounds[0].attempt.Order, rosterOrder[1:])
 	}
 }
 
@@ -114,8 +117,8 @@ func TestRecordsMayArriveBeforeTheirStages(t *testing.T) {
 	for _, record := range slices.Backward(newChainRecords(decidedInput, 2, 3, 4, 5, 6).Records) {
 		r.receiveRecords(record)
 	}
-	if len(r.log.chains) != 1 || !r.isViable(r.log.chains[0]) {
-		t.Errorf("%d chains and %d orphans, expected one chain with all its proofs", len(r.log.chains), len(r.log.orphans))
+	if len(r.log.ListChains()) != 1 || !r.verifier.isViable(r.log.ListChains()[0]) {
+		t.Errorf("%d chains, expected one chain with all its proofs", len(r.log.ListChains()))
 	}
 }
 
@@ -123,7 +126,7 @@ func TestRecordsMayArriveBeforeTheirStages(t *testing.T) {
 func TestStageWaitsForTheHashOfItsInput(t *testing.T) {
 	r := newOpenedRound(3)
 	r.receiveRecords(newChainRecords(decidedInput, 2).Records...)
-	if r.finishTask(shuffleTask, r.attempt.lists[2], getTestHash(job.ListFile, 3), getTestHash(job.ColumnAFile, 3)); r.log.recordCounts[3] != 0 {
+	if r.finishTask(workspace.ShuffleTask, r.attempt.Lists[2], getTestHash(job.ListFile, 3), getTestHash(job.ColumnAFile, 3)); r.log.CountRecordsOf(3) != 0 {
 		t.Error("the stage was signed before its input was hashed")
 	}
 }
@@ -136,9 +139,9 @@ func TestStageIsSignedOnlyForTheSignedInput(t *testing.T) {
 	f.HandleResult(job.Done{Task: shuffle.Task, Hashes: []protocol.Hash{{20}, {21}}})
 	stage := decidedInput.FirstStage(0, 2)
 	stage.OutputList = protocol.Hash{99}
-	f.HandleMessage(2, Records{testRound, []Record{{Stage: &roundrecord.SignedStage{Stage: stage, Signature: machinetest.Sign(2, stage.Statement())}}}})
+	f.HandleMessage(2, recordlog.Records{Round: testRound, Records: []recordlog.Record{{Stage: &roundrecord.SignedStage{Stage: stage, Signature: machinetest.Sign(2, stage.Statement())}}}})
 	f.jobs = f.env.TakeEffects().Jobs
-	if count := f.rounds[0].log.recordCounts[3]; count != 0 || countJobs[job.Shuffle](f) != 1 {
+	if count := f.rounds[0].log.CountRecordsOf(3); count != 0 || countJobs[job.Shuffle](f) != 1 {
 		t.Errorf("%d own records and %d new shuffles, expected 0 and 1", count, countJobs[job.Shuffle](f))
 	}
 }
@@ -153,20 +156,20 @@ func TestOnlyOldestRoundRuns(t *testing.T) {
 	}
 }
 
-func signRing(operators ...byte) Record {
-	ring := RingOrder{Operators: operators}
+func signRing(operators ...byte) recordlog.Record {
+	ring := recordlog.RingOrder{Operators: operators}
 	ring.Signature = machinetest.Sign(2, ring.Statement(testRound))
-	return Record{Ring: &ring}
+	return recordlog.Record{Ring: &ring}
 }
 
 func TestLeaderCanChangeTheRingOnlyByLeavingIt(t *testing.T) {
 	r := newOpenedRound(1)
 	r.receiveRecords(signRing(2, 1, 3, 4, 5, 6, 7, 8, 9), signRing(2, 3, 1, 4, 5, 6, 7, 8, 9))
-	if !slices.Equal(r.attempt.order, rosterOrder[1:]) {
-		t.Errorf("order %v after two ring orders, expected %v", r.attempt.order, rosterOrder[1:])
+	if !slices.Equal(r.attempt.Order, rosterOrder[1:]) {
+		t.Errorf("order %v after two ring orders, expected %v", r.attempt.Order, rosterOrder[1:])
 	}
 	r = newOpenedRound(1)
-	if r.receiveRecords(newChainRecords(decidedInput, 2).Records[0], signRing(2, 1, 3, 4, 5, 6, 7, 8, 9)); !r.hasAccused(2) {
+	if r.receiveRecords(newChainRecords(decidedInput, 2).Records[0], signRing(2, 1, 3, 4, 5, 6, 7, 8, 9)); !r.accuser.hasAccused(2) {
 		t.Error("a leader that started the roster's ring and then signed another was not accused")
 	}
 }
@@ -174,20 +177,20 @@ func TestLeaderCanChangeTheRingOnlyByLeavingIt(t *testing.T) {
 func TestProofAfterAnExclusionRevivesNoChain(t *testing.T) {
 	r, records := newOpenedRound(1), newChainRecords(decidedInput, rosterOrder[:8]...).Records
 	r.receiveRecords(append(slices.Clone(records[:len(records)-1]), signAccusation(1, 1))...)
-	abandoned := r.attempt.getChain()
+	abandoned := r.attempt.GetChain()
 	r.receiveRecords(signAccusation(9, 9))
-	if r.receiveRecords(records...); r.getSource(abandoned.getChainFile(job.ProofFile, 2)) != 0 {
+	if r.receiveRecords(records...); r.getSource(abandoned.GetChainFile(job.ProofFile, 2)) != 0 {
 		t.Error("a deleted file of the abandoned chain is fetched again")
 	}
 }
 
 func TestBrokenUnsignedListIsShuffledAgainFromItsStart(t *testing.T) {
 	r := newOpenedRound(3)
-	fetch, key := r.work.openFile(r.attempt.lists[1]).writer, taskKey{kind: shuffleTask, file: r.attempt.lists[2]}
-	first := r.work.taskByKey[key]
+	fetch, key := r.work.OpenFile(r.attempt.Lists[1]).Writer, workspace.TaskKey{Kind: workspace.ShuffleTask, File: r.attempt.Lists[2]}
+	first := r.work.FindTask(key)
 	r.fixture.HandleResult(job.Progress{Task: fetch.Task, HeldSize: 9, Size: 10})
 	r.fixture.HandleResult(job.Rejected{Task: fetch.Task})
-	if r.runFor(statusInterval); r.work.taskByKey[key] == first || r.getSource(r.attempt.lists[1]) != 2 {
+	if r.runFor(timing.StatusInterval); r.work.FindTask(key) == first || r.getSource(r.attempt.Lists[1]) != 2 {
 		t.Error("the shuffle and the download of the partial list were not started again")
 	}
 }
@@ -200,8 +203,8 @@ func TestOtherDownloadsWaitOnlyForALongInputList(t *testing.T) {
 		r.receiveRecords(newChainRecords(input, 2, 3).Records[:2]...)
 		checkDownloads := func(expected bool) {
 			t.Helper()
-			hasColumnA := r.work.taskByKey[taskKey{kind: fetchTask, file: r.attempt.last.getLineage()[0].getFile(job.ColumnAFile)}] != nil
-			hasLastList := !r.work.taskByKey[taskKey{kind: fetchTask, file: r.attempt.lists[9]}].isFirstColumnOnly
+			hasColumnA := r.work.FindTask(workspace.TaskKey{Kind: workspace.FetchTask, File: r.attempt.Last.GetLineage()[0].GetFile(job.ColumnAFile)}) != nil
+			hasLastList := !r.work.FindTask(workspace.TaskKey{Kind: workspace.FetchTask, File: r.attempt.Lists[9]}).IsFirstColumnOnly
 			if hasColumnA != expected || hasLastList != expected {
 				t.Errorf("rowCount %d: fetching column A is %t and the whole last list %t, expected %t", rowCount, hasColumnA, hasLastList, expected)
 			}
@@ -214,10 +217,10 @@ func TestOtherDownloadsWaitOnlyForALongInputList(t *testing.T) {
 
 func TestRepeatedShuffleDropsThePartialLastList(t *testing.T) {
 	r := newOpenedRound(4)
-	last := r.attempt.lists[len(rosterOrder)]
-	r.fixture.HandleResult(job.Progress{Task: r.work.taskByKey[taskKey{kind: fetchTask, file: last}].Task, HeldSize: 1, Size: 2})
-	r.work.dropFile(r.attempt.lists[2])
-	if r.runFor(planInterval); r.work.fileByKey[last].supply.hasBytes || r.getSource(last) == 0 {
+	last := r.attempt.Lists[len(rosterOrder)]
+	r.fixture.HandleResult(job.Progress{Task: r.work.FindTask(workspace.TaskKey{Kind: workspace.FetchTask, File: last}).Task, HeldSize: 1, Size: 2})
+	r.work.DropFile(r.attempt.Lists[2])
+	if r.runFor(timing.PlanInterval); r.work.FindFile(last).Supply.HasBytes || r.getSource(last) == 0 {
 		t.Error("the download of the last list did not start again")
 	}
 }

@@ -1,6 +1,10 @@
 package cascade
 
-import "time"
+import (
+	"time"
+
+	"petrel.example/petrel/internal/machine/cascade/timing"
+)
 
 // These are assumed times of honest work, in steps. No timer depends on them.
 const (
@@ -29,28 +33,28 @@ func (b MixBound) GetTotal() time.Duration {
 
 // GetMixBound returns the bound for a first attempt with a quorum of honest shufflers and maliciousCount malicious ones.
 func GetMixBound(assumed MixAssumptions, maliciousCount int) (bound MixBound) {
-	t := timing{step: assumed.Step, stall: assumed.Stall, maxFaultCount: assumed.Quorum - 1, isLate: true}
-	gossipTime := t.getStatusInterval() + 2*assumed.MessageDelay
-	proofTime, fileTime, verificationTime := proofStepCount*t.step, t.getQueueTime()+t.step, verificationStepCount*t.step
-	bound.Preparation = t.step // Of the input list and of the transcript.
+	t := timing.Timing{Step: assumed.Step, Stall: assumed.Stall, MaxFaultCount: assumed.Quorum - 1, IsLate: true}
+	gossipTime := t.GetStatusInterval() + 2*assumed.MessageDelay
+	proofTime, fileTime, verificationTime := timing.ProofStepCount*t.Step, t.GetQueueTime()+t.Step, verificationStepCount*t.Step
+	bound.Preparation = t.Step // Of the input list and of the transcript.
 	for count := maliciousCount; count > 0; count-- {
 		shufflerCount := assumed.Quorum + count
-		broadcastTime := max(t.getBroadcastTime(shufflerCount-1), fileTime)
-		bound.Stages += time.Duration(shufflerCount) * t.step
+		broadcastTime := max(t.GetBroadcastTime(shufflerCount-1), fileTime)
+		bound.Stages += time.Duration(shufflerCount) * t.Step
 		// A witness waits this long for a shuffler's input and output together, unless that output is the last list.
-		pairTime := t.getBroadcastTime(shufflerCount-1) + 2*t.step
-		bound.Disputes += time.Duration(count-1)*pairTime + 2*broadcastTime + time.Duration(count)*(t.step/2+2*gossipTime)
+		pairTime := t.GetBroadcastTime(shufflerCount-1) + 2*t.Step
+		bound.Disputes += time.Duration(count-1)*pairTime + 2*broadcastTime + time.Duration(count)*(t.Step/2+2*gossipTime)
 		bound.Proofs += 3*gossipTime + max(
-			proofTime+2*broadcastTime+t.step,                    // Two neighbors disagree on a projection.
+			proofTime+2*broadcastTime+t.Step,                    // Two neighbors disagree on a projection.
 			proofTime+fileTime+broadcastTime+2*verificationTime) // A proof is invalid.
-		bound.Budgets += t.getBudget() + planInterval
-		bound.Sources += time.Duration(assumed.Quorum) * (t.getTurn() + planInterval)
+		bound.Budgets += t.GetBudget() + timing.PlanInterval
+		bound.Sources += time.Duration(assumed.Quorum) * (t.GetTurn() + timing.PlanInterval)
 	}
 	// Either an attempt without malicious shufflers follows, or the last one counted above is valid.
 	// Each operator then combines the slice of its malicious shuffler again.
-	sliceTime := sliceStepCount * t.step
-	honestAttempt := time.Duration(assumed.Quorum)*t.step + max(t.getBroadcastTime(assumed.Quorum-1), fileTime) + fileTime + verificationTime
-	delayedSliceTime := sliceTime + t.getQueueTime() + t.getTurn() + time.Duration(t.maxFaultCount)*t.step/2
-	bound.Ending = 4*assumed.MessageDelay + max(honestAttempt+sliceTime, 2*delayedSliceTime+t.getTurn()-verificationTime)
+	sliceTime := sliceStepCount * t.Step
+	honestAttempt := time.Duration(assumed.Quorum)*t.Step + max(t.GetBroadcastTime(assumed.Quorum-1), fileTime) + fileTime + verificationTime
+	delayedSliceTime := sliceTime + t.GetQueueTime() + t.GetTurn() + time.Duration(t.MaxFaultCount)*t.Step/2
+	bound.Ending = 4*assumed.MessageDelay + max(honestAttempt+sliceTime, 2*delayedSliceTime+t.GetTurn()-verificationTime)
 	return bound
 }

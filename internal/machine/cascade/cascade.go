@@ -1,12 +1,9 @@
-// Package cascade is the state machine that takes a round from its input set to
-// its output: who shuffles, which files to fetch, and whom to stop waiting for. It
-// handles only hashes and signed records. Package mixer runs its jobs, package gate
-// says when a share may be released, and package sources chooses whom to download from.
+// Package cascade is the state machine that takes a round from its input set to its output: who
+// shuffles, which files to fetch, and whom to stop waiting for. It handles only hashes and signed
+// records, and package mixer runs its jobs. docs/design/schedule.md explains the schedule.
 //
-// An attempt is the ring of operators without the excluded ones. Exclusion follows
-// from signed records that every operator relays, so operators converge on one
-// attempt without running an agreement. Each planning pass lists the jobs, downloads
-// and waits that should be running, and ends the rest.
+// Each planning pass lists the jobs, downloads and waits that should be running, and ends the rest.
+// The planners here cover attempts, stages and proofs. The subpackages own the state that they use.
 package cascade
 
 import (
@@ -15,15 +12,18 @@ import (
 	"time"
 
 	"petrel.example/petrel/internal/machine"
+	"petrel.example/petrel/internal/machine/cascade/exclusion"
 	"petrel.example/petrel/internal/machine/cascade/gate"
+	"petrel.example/petrel/internal/machine/cascade/gossip"
 	"petrel.example/petrel/internal/machine/cascade/job"
+	"petrel.example/petrel/internal/machine/cascade/measurement"
+	"petrel.example/petrel/internal/machine/cascade/recordlog"
+	"petrel.example/petrel/internal/machine/cascade/timing"
+	"petrel.example/petrel/internal/machine/cascade/workspace"
 	"petrel.example/petrel/protocol"
 )
 
 const (
-	// planInterval is how often waits and suspicions are checked. Messages and
-	// results take effect at once.
-	planInterval = 50 * time.Millisecond
 	// futureRoundCount is how far past the newest local round a peer's records are kept.
 	futureRoundCount = 2
 
@@ -32,13 +32,7 @@ const (
 
 // Peers is the failure detector.
 type Peers interface {
-	IsSuspected(operator int) bool
-	// GetIdleTime returns how long ago anything arrived from operator.
-	GetIdleTime(operator int) time.Duration
-	// HasStopped reports whether operator was sending frequent heartbeats, and no operator receives them any more.
-	HasStopped(operator int) bool
-	// GetTimeout returns the idle time after which a peer is suspected. It grows with the load.
-	GetTimeout() time.Duration
+	exclusion.FailureDetector
 	// GetClockOffset returns the operator's clock minus the local one, less the message delay.
 	GetClockOffset(operator int) time.Duration
 }
@@ -52,21 +46,20 @@ type Options struct {
 
 // host is the state that outlives a round.
 type host struct {
-	env        *machine.Env
-	peers      Peers
-	options    Options
-	decisions  gate.Decisions
-	topology   topology
-	stragglers *stragglers
-	diagnoser  diagnoser
+	env       *machine.Env
+	peers     Peers
+	options   Options
+	decisions gate.Decisions
+	topology  topology
+	meter     *measurement.Meter
+	backoffs  []exclusion.Backoff // By roster index.
 	// invalidSharers have sent an invalid share in any round. Their shares are verified before use.
 	invalidSharers machine.OperatorSet
-	storedHistory  historyRecord
-	undialable     machine.OperatorSet // See SetUndialablePeers.
+	storedDelays   exclusion.DelayRecord // As of the start of the process.
 }
 
 // Cascade schedules the shuffles and the decryption of every unpublished round.
-// It stores only its historyRecord: after a restart it learns the round from its peers.
+// It stores only the delays of its peers: after a restart it learns the round from its peers.
 type Cascade struct {
 	host
 	rounds         []*round        // In ascending order.
@@ -82,8 +75,16 @@ type Cascade struct {
 // New returns a cascade with no rounds.
 func New(env *machine.Env, peers Peers, options Options) *Cascade {
 	options.MinRelayedRowCount = cmp.Or(options.MinRelayedRowCount, defaultMinRelayedRowCount)
-	stragglers := new(newStragglers(env))
-	return &Cascade{host: host{env: env, peers: peers, options: options, topology: newTopology(env, peers), stragglers: stragglers, diagnoser: newDiagnoser(env, stragglers)}}
+	return &Cascade{host: host{env: env, peers: peers, options: options, topology: newTopology(env, peers),
+		meter: measurement.New(env), backoffs: make([]exclusion.Backoff, env.OperatorCount()+1)}}
+}
+
+// Restore implements machine.Machine.
+func (c *Cascade) Restore(key string, value []byte) (err error) {
+	if key == exclusion.RecordKey {
+		c.storedDelays, err = exclusion.DecodeRecord(value, c.env.OperatorCount())
+	}
+	return err
 }
 
 // Propose starts shuffling an input set that is not decided yet. Only a round's
@@ -120,7 +121,7 @@ func (c *Cascade) GetOutput(number uint64) (protocol.Hash, bool) {
 	case r.input.RowCount == 0:
 		return r.input.InputRoot, c.decisions.IsReleased(number) // Both trees are empty.
 	}
-	return r.outputRoot, r.hasOutput
+	return r.verifier.outputRoot, r.verifier.hasOutput
 }
 
 // Forget drops all rounds up to lastRound, which have been published.
@@ -129,8 +130,9 @@ func (c *Cascade) Forget(lastRound uint64) {
 		return
 	}
 	if r := c.findActiveRound(); r != nil && r.number <= lastRound {
-		c.graceEndsAt, c.preparation.previousRowCount = c.env.Uptime+r.timing.getBudget()/r.history.growth, r.input.RowCount
-		r.settleDebts()
+		c.graceEndsAt = c.env.Uptime + r.timing.GetBudget()/r.delays.GetGrowth()
+		c.meter.SetPreviousRowCount(r.input.RowCount)
+		r.accuser.updateBackoffs()
 		c.keepPublishedRound(r)
 	}
 	c.forgottenRound, c.newestRound = lastRound, max(c.newestRound, lastRound)
@@ -145,38 +147,48 @@ func (c *Cascade) Forget(lastRound uint64) {
 func (c *Cascade) Halt() {
 	c.decisions.Halt()
 	for _, r := range c.rounds {
-		r.work.cancelUnplannedTasks()
+		r.work.CancelUnplannedTasks()
 	}
 }
 
 // IsHalted reports whether the decryption gate is closed permanently.
 func (c *Cascade) IsHalted() bool { return c.decisions.IsHalted() }
 
-// IsStraggler reports whether this operator will accuse operator at the start of the next round.
-// It is false once that round is late, so that a minority's opinion cannot replace leaders for ever.
-func (c *Cascade) IsStraggler(operator int) bool {
-	next, rowCount := c.forgottenRound+1, c.getExpectedRowCount()
-	return c.env.Wall.Sub(c.env.Network.Cutoff(next)) < c.peers.GetTimeout() && c.stragglers.contains(operator, next, rowCount) ||
-		c.diagnoser.getElapsed() < c.peers.GetTimeout() && operator != c.env.Self && c.diagnoser.findBottlenecks(next, rowCount).Contains(operator)
+// ReportDelayers names the operators that have delayed the agreement on a round. If that round
+// is late, they are accused, so that no operator can delay both its decision and its mix.
+func (c *Cascade) ReportDelayers(number uint64, delayers machine.OperatorSet) {
+	if r := c.findRound(number); r != nil {
+		r.accuser.delayers = delayers
+	}
+}
+
+// NeedsFrequentHeartbeats reports whether peers can use them to detect a crash of this operator earlier.
+func (c *Cascade) NeedsFrequentHeartbeats() bool {
+	r := c.findActiveRound()
+	if r == nil {
+		return false
+	}
+	timeout := r.pacer.getStopTimeout()
+	return timeout > 0 && timeout < c.peers.GetTimeout()
 }
 
 // HandleMessage implements machine.Machine.
 func (c *Cascade) HandleMessage(sender int, message machine.Message) {
 	switch message := message.(type) {
-	case Records:
-		if r := c.openRound(message.Round); r != nil && r.log.addRecords(message.Records) {
+	case recordlog.Records:
+		if r := c.openRound(message.Round); r != nil && r.log.AddRecords(message.Records) {
 			c.plan()
 		}
 	case ClockOffsets:
 		c.topology.setOffsets(sender, message.Offsets)
-	case Diagnosis:
-		c.handleDiagnosis(sender, message)
-	case Status:
-		c.stragglers.setSpeed(sender, message.Speed)
+	case measurement.Report:
+		c.handleReport(sender, message)
+	case gossip.Status:
+		c.meter.SetBaseline(sender, message.Baseline)
 		if c.published != nil && c.published.number == message.Round {
 			c.published.lastStatusAt = c.env.Uptime
 		}
-		if r := c.findRound(message.Round); r != nil && r.statuses.handleStatus(sender, message, r.log, r.timing.getStatusInterval()) {
+		if r := c.findRound(message.Round); r != nil && r.statuses.HandleStatus(sender, message) {
 			c.plan()
 		}
 	}
@@ -186,25 +198,18 @@ func (c *Cascade) HandleMessage(sender int, message machine.Message) {
 func (c *Cascade) HandleResult(result machine.Result) {
 	switch result := result.(type) {
 	case job.ProbeEnded:
-		if result.DiagnosedRound != 0 {
-			c.diagnoser.handleProbe(result)
-		} else if receiveTime := c.stragglers.probes.handleResult(result); receiveTime > 0 {
-			c.stragglers.reportSpeed(Speed{ReceiveTime: receiveTime})
-		}
+		c.meter.HandleProbe(result)
 	case job.SpeedMeasured:
-		if result.DiagnosedRound != 0 {
-			c.diagnoser.handleSpeed(result)
-		} else {
-			c.stragglers.endMeasurement(result)
-		}
+		c.meter.HandleSpeed(result)
 	case job.Progress:
 		if r := c.findRound(result.Task.Round); r != nil {
-			r.downloads.observeProgress(result)
+			r.downloads.ObserveProgress(result)
 		}
-	case taskResult:
+	case workspace.Result:
 		if r := c.findRound(result.GetTask().Round); r != nil {
 			// The transcript may have a damaged file, so SetMix is repeated.
-			r.hasOutput = !r.work.handleResult(result) && r.hasOutput
+			hasDamagedFiles := r.work.HandleResult(result)
+			r.verifier.hasOutput = r.verifier.hasOutput && !hasDamagedFiles
 			c.plan()
 		}
 	}
@@ -213,16 +218,18 @@ func (c *Cascade) HandleResult(result machine.Result) {
 // Tick implements machine.Machine.
 func (c *Cascade) Tick() {
 	elapsed := c.env.Uptime - c.lastTickAt
-	if elapsed < planInterval {
+	if elapsed < timing.PlanInterval {
 		return
 	}
 	c.lastTickAt = c.env.Uptime
 	if r := c.findActiveRound(); r != nil {
-		r.advanceTime(elapsed, c.env.Uptime >= c.graceEndsAt)
+		r.pacer.advanceTime(elapsed, c.env.Uptime >= c.graceEndsAt)
 	}
 	c.diagnoseLateRound()
 	c.plan()
-	c.prepareCutoff()
+	if isWarmUpDue := c.meter.PlanBaseline(c.findActiveRound() != nil); isWarmUpDue {
+		c.warmUpPredecessors(c.env.Network.OpenRound(c.env.Wall))
+	}
 }
 
 func (c *Cascade) plan() {
@@ -271,18 +278,7 @@ func (c *Cascade) openRound(number uint64) *round {
 	return c.rounds[index]
 }
 
-func getMaxFaultCount(env *machine.Env) int { return env.OperatorCount() - env.Quorum() }
-
-func selectPeers(env *machine.Env) machine.OperatorSet {
-	return selectOperators(env, func(operator int) bool { return operator != env.Self })
-}
-
-// selectOperators returns the operators of the roster for which matches is true.
-func selectOperators(env *machine.Env, matches func(operator int) bool) (operators machine.OperatorSet) {
-	for operator := 1; operator <= env.OperatorCount(); operator++ {
-		if matches(operator) {
-			operators.Add(operator)
-		}
-	}
-	return operators
+// Messages returns one value of each message type.
+func Messages() []machine.Message {
+	return []machine.Message{recordlog.Records{}, gossip.Status{}, ClockOffsets{}, measurement.Report{}}
 }

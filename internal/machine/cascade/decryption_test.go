@@ -9,7 +9,11 @@ import (
 	"petrel.example/petrel/internal/crypto/decrypt"
 	"petrel.example/petrel/internal/machine"
 	"petrel.example/petrel/internal/machine/cascade/gate"
+	"petrel.example/petrel/internal/machine/cascade/gossip"
 	"petrel.example/petrel/internal/machine/cascade/job"
+	"petrel.example/petrel/internal/machine/cascade/recordlog"
+	"petrel.example/petrel/internal/machine/cascade/timing"
+	"petrel.example/petrel/internal/machine/cascade/workspace"
 	"petrel.example/petrel/internal/machine/machinetest"
 	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/protocol"
@@ -22,7 +26,7 @@ func TestPeersCannotRequestDecryption(t *testing.T) {
 	valid, unsigned := newChainRecords(decidedInput, 2, 3, 4, 5, 6), newChainRecords(decidedInput, 2, 3, 4, 5, 6)
 	unsigned.Records[7].Proof.Signature.Bytes[0]++
 	for name, test := range map[string]struct {
-		records                        Records
+		records                        recordlog.Records
 		isUndecided, isHalted, isGated bool
 	}{
 		"valid chain":    {records: valid, isGated: true},
@@ -43,7 +47,7 @@ func TestPeersCannotRequestDecryption(t *testing.T) {
 		}
 		f.HandleMessage(2, test.records)
 		chainID := test.records.Records[len(test.records.Records)-1].Proof.Chain
-		f.HandleMessage(2, Status{Round: testRound, Requests: []ShareRequest{{chainID, 0}}})
+		f.HandleMessage(2, gossip.Status{Round: testRound, Requests: []gossip.ShareRequest{{Chain: chainID, Slice: 0}}})
 		f.runJobs()
 		if shareCount, checkCount := countJobs[job.CreateShare](f), countJobs[job.CreateCheckShare](f); (shareCount > 0) != test.isGated || (checkCount > 0) != test.isGated {
 			t.Errorf("%s: %d shares and %d check shares, expected some: %t", name, shareCount, checkCount, test.isGated)
@@ -78,25 +82,25 @@ func newGatedRound() *testRun {
 
 // passChecks lets every running job of the slice checks succeed, and the sorting too.
 func (r *testRun) passChecks() {
-	isRunningCheck := func(t *task) bool {
-		return t.state == taskRunning && slices.Contains([]taskKind{checkShareTask, checkSliceTask, sortTask}, t.key.kind)
+	isRunningCheck := func(t *workspace.Task) bool {
+		return t.IsRunning() && slices.Contains([]workspace.TaskKind{workspace.CheckShareTask, workspace.CheckSliceTask, workspace.SortTask}, t.Key.Kind)
 	}
-	for slices.ContainsFunc(r.work.tasks, isRunningCheck) {
-		r.fixture.HandleResult(job.Done{Task: r.work.tasks[slices.IndexFunc(r.work.tasks, isRunningCheck)].Task, CheckShare: make([]byte, decrypt.CheckShareSize)})
+	for slices.ContainsFunc(r.work.ListTasks(), isRunningCheck) {
+		r.fixture.HandleResult(job.Done{Task: r.work.ListTasks()[slices.IndexFunc(r.work.ListTasks(), isRunningCheck)].Task, CheckShare: make([]byte, decrypt.CheckShareSize)})
 	}
 }
 
 // receiveCheckShares delivers the check shares of four peers for each of targets. plaintexts
 // replaces the hash of the combiner's file, unless it is zero.
-func (r *testRun) receiveCheckShares(targets []*slice, plaintexts protocol.Hash) {
+func (r *testRun) receiveCheckShares(targets []*recordlog.ChainSlice, plaintexts protocol.Hash) {
 	for _, s := range targets {
-		share := roundrecord.CheckShare{Round: testRound, Chain: s.chain.id, Slice: s.Slice, Plaintexts: plaintexts, Data: make([]byte, decrypt.CheckShareSize)}
+		share := roundrecord.CheckShare{Round: testRound, Chain: s.Chain.StageID, Slice: s.Slice, Plaintexts: plaintexts, Data: make([]byte, decrypt.CheckShareSize)}
 		if plaintexts.IsZero() {
-			share.Plaintexts = getTestHash(job.PlaintextFile, s.getCombiner())
+			share.Plaintexts = getTestHash(job.PlaintextFile, s.GetCombiner())
 		}
 		for _, share.Operator = range []int{2, 3, 4, 5} {
 			share.Signature = machinetest.Sign(share.Operator, share.Statement())
-			r.receiveRecords(Record{CheckShare: new(share)})
+			r.receiveRecords(recordlog.Record{CheckShare: new(share)})
 		}
 	}
 	r.passChecks()
@@ -104,12 +108,12 @@ func (r *testRun) receiveCheckShares(targets []*slice, plaintexts protocol.Hash)
 
 func TestOutputNeedsEverySliceOfOneChainChecked(t *testing.T) {
 	r := newGatedRound()
-	first, second := r.log.chains[0].slices, r.log.chains[1].slices
+	first, second := r.log.ListChains()[0].Slices, r.log.ListChains()[1].Slices
 	r.receiveCheckShares(slices.Concat(first[:4], second[4:]), protocol.Hash{})
-	if r.receiveCheckShares(first[4:], protocol.Hash{99}); r.hasOutput {
+	if r.receiveCheckShares(first[4:], protocol.Hash{99}); r.verifier.hasOutput {
 		t.Fatal("the output was fixed without a quorum of check shares for the last slice's plaintexts")
 	}
-	if r.receiveCheckShares(first[4:], protocol.Hash{}); !r.hasOutput {
+	if r.receiveCheckShares(first[4:], protocol.Hash{}); !r.verifier.hasOutput {
 		t.Error("no output after all slices of the first chain were checked")
 	}
 }
@@ -117,11 +121,11 @@ func TestOutputNeedsEverySliceOfOneChainChecked(t *testing.T) {
 func TestReplacedPlaintextsAreAnsweredAgain(t *testing.T) {
 	r := newGatedRound()
 	r.passChecks()
-	s, replacement := r.log.chains[0].slices[0], protocol.Hash{99}
-	r.work.openFile(s.getFile(job.PlaintextFile, r.env.Self)).hash = replacement
+	s, replacement := r.log.ListChains()[0].Slices[0], protocol.Hash{99}
+	r.work.OpenFile(s.GetFile(job.PlaintextFile, r.env.Self)).Hash = replacement
 	r.planRound()
-	if r.passChecks(); len(s.checkShares) != 2 || s.checkShares[1].Plaintexts != replacement {
-		t.Errorf("%d check shares, expected one for each plaintext file", len(s.checkShares))
+	if r.passChecks(); len(s.CheckShares) != 2 || s.CheckShares[1].Plaintexts != replacement {
+		t.Errorf("%d check shares, expected one for each plaintext file", len(s.CheckShares))
 	}
 }
 
@@ -129,33 +133,33 @@ func TestVerdictOnOtherFilesOpensNoGate(t *testing.T) {
 	r := newOpenedRound(1)
 	r.fixture.Release(testRound)
 	r.receiveRecords(newChainRecords(decidedInput, 2, 3, 4, 5, 6).Records...)
-	c := r.log.chains[0]
-	r.finishTask(fetchTask, c.getFile(job.ListFile), c.OutputList)
-	r.finishTask(verifyTask, c.getChainFile(job.ProofFile, 0))
-	if _, err := r.openGate(c); !errors.Is(err, gate.ErrUnverified) {
+	c := r.log.ListChains()[0]
+	r.finishTask(workspace.FetchTask, c.GetFile(job.ListFile), c.OutputList)
+	r.finishTask(workspace.VerifyTask, c.GetChainFile(job.ProofFile, 0))
+	if _, err := r.verifier.openGate(c); !errors.Is(err, gate.ErrUnverified) {
 		t.Errorf("error %v, expected %v", err, gate.ErrUnverified)
 	}
 }
 
 // receiveShares delivers the share records of sharers for s.
-func (r *testRun) receiveShares(s *slice, sharers ...int) {
+func (r *testRun) receiveShares(s *recordlog.ChainSlice, sharers ...int) {
 	for _, operator := range sharers {
-		share := roundrecord.Share{Round: testRound, Chain: s.chain.id, Slice: s.Slice, Operator: operator, File: getTestHash(job.ShareFile, operator)}
+		share := roundrecord.Share{Round: testRound, Chain: s.Chain.StageID, Slice: s.Slice, Operator: operator, File: getTestHash(job.ShareFile, operator)}
 		share.Signature = machinetest.Sign(operator, share.Statement())
-		r.receiveRecords(Record{Share: &share})
+		r.receiveRecords(recordlog.Record{Share: &share})
 	}
 	r.fixture.runJobs()
 }
 
 // newCombinerRound returns an unreleased round with a verified chain, and the slice that operator 1 combines.
-func newCombinerRound() (*testRun, *slice) {
+func newCombinerRound() (*testRun, *recordlog.ChainSlice) {
 	r := newDecidedRound(1)
 	r.receiveRecords(newChainRecords(decidedInput, 2, 3, 4, 5, 6, 1).Records...)
-	c := r.log.chains[1]
-	r.work.openFile(c.getFile(job.ListFile)).hash = c.OutputList
-	r.work.openFile(c.getChainFile(job.ProofFile, 1)).hash = getTestHash(job.ProofFile, 1)
+	c := r.log.ListChains()[1]
+	r.work.OpenFile(c.GetFile(job.ListFile)).Hash = c.OutputList
+	r.work.OpenFile(c.GetChainFile(job.ProofFile, 1)).Hash = getTestHash(job.ProofFile, 1)
 	r.fixture.runJobs()
-	return r, c.slices[5]
+	return r, c.Slices[5]
 }
 
 func TestCombinerBehindAClosedGateUsesOnlyItsPeersShares(t *testing.T) {
@@ -171,17 +175,19 @@ func TestCombinerBehindAClosedGateUsesOnlyItsPeersShares(t *testing.T) {
 }
 
 func TestSharesAreVerifiedOnceTheirPlaintextsAreInDoubt(t *testing.T) {
-	for name, raiseDoubt := range map[string]func(*testRun, *slice){
-		"failed check row": func(r *testRun, own *slice) {
-			key := taskKey{kind: checkSliceTask, file: own.getFile(job.PlaintextFile, 1), content: getTestHash(job.PlaintextFile, 1)}
-			r.fixture.HandleResult(job.Rejected{Task: r.work.taskByKey[key].Task})
+	for name, raiseDoubt := range map[string]func(*testRun, *recordlog.ChainSlice){
+		"failed check row": func(r *testRun, own *recordlog.ChainSlice) {
+			key := workspace.TaskKey{Kind: workspace.CheckSliceTask, File: own.GetFile(job.PlaintextFile, 1), Content: getTestHash(job.PlaintextFile, 1)}
+			r.fixture.HandleResult(job.Rejected{Task: r.work.FindTask(key).Task})
 		},
-		"answers for other plaintexts": func(r *testRun, own *slice) { r.receiveCheckShares([]*slice{own}, protocol.Hash{99}) },
+		"answers for other plaintexts": func(r *testRun, own *recordlog.ChainSlice) {
+			r.receiveCheckShares([]*recordlog.ChainSlice{own}, protocol.Hash{99})
+		},
 	} {
 		r, own := newCombinerRound()
 		r.fixture.Release(testRound)
 		r.receiveShares(own, 2, 3, 4, 5, 6)
-		r.finishTask(combineTask, own.getFile(job.PlaintextFile, 1), getTestHash(job.PlaintextFile, 1))
+		r.finishTask(workspace.CombineTask, own.GetFile(job.PlaintextFile, 1), getTestHash(job.PlaintextFile, 1))
 		raiseDoubt(r, own)
 		r.fixture.runJobs()
 		if skipsProofs := r.listSkipsProofs(); !slices.Equal(skipsProofs, []bool{true, false}) {
@@ -192,14 +198,14 @@ func TestSharesAreVerifiedOnceTheirPlaintextsAreInDoubt(t *testing.T) {
 
 func TestOnlyTheFirstAnnouncedHashIsAnsweredAndOnlyThroughTheGate(t *testing.T) {
 	r, own := newCombinerRound()
-	s := own.chain.slices[0]
+	s := own.Chain.Slices[0]
 	countAnswers := func() int {
-		return len(slices.DeleteFunc(slices.Clone(s.checkShares), func(share roundrecord.CheckShare) bool {
+		return len(slices.DeleteFunc(slices.Clone(s.CheckShares), func(share roundrecord.CheckShare) bool {
 			return share.Operator != 1 || share.Plaintexts[0] != 99
 		}))
 	}
 	for i := range byte(10) {
-		r.receiveCheckShares([]*slice{s}, protocol.Hash{99, i})
+		r.receiveCheckShares([]*recordlog.ChainSlice{s}, protocol.Hash{99, i})
 	}
 	if count := countAnswers(); count != 0 {
 		t.Errorf("%d answers before the release, expected 0", count)
@@ -214,12 +220,12 @@ func TestOnlyTheFirstAnnouncedHashIsAnsweredAndOnlyThroughTheGate(t *testing.T) 
 func TestVerifiedChainGetsNoShareOfAReplacedList(t *testing.T) {
 	r := newDecidedRound(1)
 	r.receiveRecords(newChainRecords(decidedInput, 2, 3, 4, 5, 6).Records...)
-	r.fixture.HandleMessage(2, Status{Round: testRound, Requests: []ShareRequest{{r.log.chains[0].id, 0}}})
+	r.fixture.HandleMessage(2, gossip.Status{Round: testRound, Requests: []gossip.ShareRequest{{Chain: r.log.ListChains()[0].StageID, Slice: 0}}})
 	r.fixture.runJobs()
-	list := r.log.chains[0].getFile(job.ListFile)
-	r.work.dropFile(list)
+	list := r.log.ListChains()[0].GetFile(job.ListFile)
+	r.work.DropFile(list)
 	r.fixture.Release(testRound)
-	r.finishTask(fetchTask, list, decidedInput.List)
+	r.finishTask(workspace.FetchTask, list, decidedInput.List)
 	r.fixture.jobs = r.env.TakeEffects().Jobs
 	if count := countJobs[job.CreateShare](r.fixture) + countJobs[job.CreateCheckShare](r.fixture); count != 0 {
 		t.Fatalf("%d shares of a list that is incomplete or has another hash, expected 0", count)
@@ -233,7 +239,7 @@ func TestVerifiedChainGetsNoShareOfAReplacedList(t *testing.T) {
 func TestSharesOfAnEarlierCheaterAreVerifiedFirst(t *testing.T) {
 	earlier, own := newCombinerRound()
 	earlier.receiveShares(own, 2, 3, 4, 5, 6)
-	earlier.fixture.HandleResult(job.Rejected{Task: earlier.work.taskByKey[taskKey{kind: combineTask, file: own.getFile(job.PlaintextFile, 1)}].Task, Operator: 3})
+	earlier.fixture.HandleResult(job.Rejected{Task: earlier.work.FindTask(workspace.TaskKey{Kind: workspace.CombineTask, File: own.GetFile(job.PlaintextFile, 1)}).Task, Operator: 3})
 	r, own := newCombinerRound()
 	r.invalidSharers = earlier.invalidSharers
 	r.receiveShares(own, 2, 3, 4, 5, 6)
@@ -259,11 +265,11 @@ func TestPublishedRoundServesSharesOnlyThroughTheGateAndWhileAsked(t *testing.T)
 	}{
 		"at once":       {func(*testRun) {}, 1},
 		"after a fork":  {func(r *testRun) { r.fixture.Halt() }, 0},
-		"replaced list": {func(r *testRun) { r.work.openFile(r.log.chains[0].getFile(job.ListFile)).hash[0]++ }, 0},
+		"replaced list": {func(r *testRun) { r.work.OpenFile(r.log.ListChains()[0].GetFile(job.ListFile)).Hash[0]++ }, 0},
 		"while a peer works": {func(r *testRun) {
 			for range 10 {
-				r.runFor(statusInterval)
-				r.fixture.HandleMessage(7, Status{Round: testRound})
+				r.runFor(timing.StatusInterval)
+				r.fixture.HandleMessage(7, gossip.Status{Round: testRound})
 			}
 		}, 1},
 		"too late": {func(r *testRun) { r.runFor(r.fixture.GetTimeout()) }, 0},
@@ -271,7 +277,7 @@ func TestPublishedRoundServesSharesOnlyThroughTheGateAndWhileAsked(t *testing.T)
 		r := newGatedRound()
 		r.fixture.Forget(testRound)
 		test.prepare(r)
-		r.fixture.HandleMessage(7, Status{Round: testRound, Requests: []ShareRequest{{r.log.chains[0].id, 0}}})
+		r.fixture.HandleMessage(7, gossip.Status{Round: testRound, Requests: []gossip.ShareRequest{{Chain: r.log.ListChains()[0].StageID, Slice: 0}}})
 		if r.fixture.runJobs(); countJobs[job.CreateShare](r.fixture) != test.expected {
 			t.Errorf("%s: %d shares, expected %d", name, countJobs[job.CreateShare](r.fixture), test.expected)
 		}
@@ -284,11 +290,11 @@ func TestCombinerAsksEverybodyAfterOneStallTimeout(t *testing.T) {
 		if isReleased {
 			r.fixture.Release(testRound)
 		}
-		r.receiveShares(own.chain.slices[0], 2, 3, 4, 5, 6)
-		r.runFor(r.timing.stall - planInterval)
-		earlyCount := len(r.statuses.requests)
-		if r.runFor(2 * planInterval); earlyCount != 0 || len(r.statuses.requests) != 1 {
-			t.Errorf("isReleased %t: %d and then %d requests, expected 0 and 1", isReleased, earlyCount, len(r.statuses.requests))
+		r.receiveShares(own.Chain.Slices[0], 2, 3, 4, 5, 6)
+		r.runFor(r.timing.Stall - timing.PlanInterval)
+		earlyCount := len(r.statuses.GetStatus(r.env.Self).Requests)
+		if r.runFor(2 * timing.PlanInterval); earlyCount != 0 || len(r.statuses.GetStatus(r.env.Self).Requests) != 1 {
+			t.Errorf("isReleased %t: %d and then %d requests, expected 0 and 1", isReleased, earlyCount, len(r.statuses.GetStatus(r.env.Self).Requests))
 		}
 	}
 }
@@ -297,15 +303,15 @@ func TestCheckRowOfAnAnnouncedHashServesOnlyThatFile(t *testing.T) {
 	announced, other := protocol.Hash{99}, protocol.Hash{98}
 	for received, expected := range map[protocol.Hash][]protocol.Hash{announced: {announced}, other: {announced, other}} {
 		r, own := newCombinerRound()
-		s := own.chain.slices[0]
-		file := s.getFile(job.PlaintextFile, s.getCombiner())
-		r.work.dropFile(file)
+		s := own.Chain.Slices[0]
+		file := s.GetFile(job.PlaintextFile, s.GetCombiner())
+		r.work.DropFile(file)
 		r.fixture.Release(testRound)
-		share := roundrecord.CheckShare{Round: testRound, Chain: s.chain.id, Slice: s.Slice, Plaintexts: announced, Operator: file.Operator, Data: make([]byte, decrypt.CheckShareSize)}
+		share := roundrecord.CheckShare{Round: testRound, Chain: s.Chain.StageID, Slice: s.Slice, Plaintexts: announced, Operator: file.Operator, Data: make([]byte, decrypt.CheckShareSize)}
 		share.Signature = machinetest.Sign(share.Operator, share.Statement())
-		r.receiveRecords(Record{CheckShare: &share})
+		r.receiveRecords(recordlog.Record{CheckShare: &share})
 		r.passChecks()
-		r.finishTask(fetchTask, file, received)
+		r.finishTask(workspace.FetchTask, file, received)
 		var summed []protocol.Hash
 		for _, spec := range r.env.TakeEffects().Jobs {
 			if check, ok := spec.(job.CheckSlice); ok && check.File == file {

@@ -4,7 +4,9 @@ import (
 	"slices"
 	"testing"
 
+	"petrel.example/petrel/internal/machine/cascade/gossip"
 	"petrel.example/petrel/internal/machine/cascade/job"
+	"petrel.example/petrel/internal/machine/cascade/recordlog"
 )
 
 func TestEachWitnessExpectsItsRankInTheSendersOffers(t *testing.T) {
@@ -13,13 +15,14 @@ func TestEachWitnessExpectsItsRankInTheSendersOffers(t *testing.T) {
 		sender.receiveRecords(newChainRecords(decidedInput, rosterOrder...).Records[:position-1]...)
 		sender.finishShuffle()
 		witnessCount := 0
-		for offer := range sender.work.offers {
-			if offer.File != sender.attempt.lists[position] || offer.Urgency < job.UrgencyWitness {
+		for _, spec := range sender.env.TakeEffects().Jobs {
+			offer, _ := spec.(job.Offer)
+			if offer.File != sender.attempt.Lists[position] || offer.Urgency < job.UrgencyWitness {
 				continue
 			}
 			for peer := range offer.Peers.All() {
 				witnessCount++
-				if count, expected := newOpenedRound(peer).countEarlierCopies(sender.attempt.last), int(offer.Urgency-job.UrgencyWitness)+1; count != expected {
+				if count, expected := newOpenedRound(peer).disputes.CountEarlierCopies(sender.attempt.Last), int(offer.Urgency-job.UrgencyWitness)+1; count != expected {
 					t.Errorf("position %d: operator %d counts %d earlier copies, expected %d", position, peer, count, expected)
 				}
 			}
@@ -34,9 +37,9 @@ func TestEachWitnessExpectsItsRankInTheSendersOffers(t *testing.T) {
 func TestWitnessWaitsForEightCopiesOfAdjacentLists(t *testing.T) {
 	for _, self := range []int{1, 2, 3, 7, 8, 9} {
 		r := newOpenedRound(self)
-		input, output := new(stage), new(stage)
+		input, output := new(recordlog.LinkedStage), new(recordlog.LinkedStage)
 		input.Position, output.Position = 3, 4
-		if count := r.countEarlierCopies(input) + r.countEarlierCopies(output); count != 8 {
+		if count := r.disputes.CountEarlierCopies(input) + r.disputes.CountEarlierCopies(output); count != 8 {
 			t.Errorf("operator %d counts %d earlier copies, expected 8", self, count)
 		}
 	}
@@ -46,9 +49,9 @@ func TestOnlyFirstWitnessChargesSenderAfterTwoSteps(t *testing.T) {
 	for self, isCharged := range map[int]bool{4: true, 1: false} {
 		r := newOpenedRound(self)
 		r.receiveRecords(newChainRecords(decidedInput, rosterOrder...).Records[0])
-		r.fixture.HandleMessage(3, Status{Round: testRound, Complaint: r.attempt.last.id})
-		if r.runFor(2 * r.timing.step); r.budgets.hasSpent(2, 0) != isCharged {
-			t.Errorf("operator %d has charged the sender %v, expected a charge: %t", self, r.budgets.charges[2], isCharged)
+		r.fixture.HandleMessage(3, gossip.Status{Round: testRound, Complaint: r.attempt.Last.StageID})
+		if r.runFor(2 * r.timing.Step); (r.delays.GetCharge(2) > 0) != isCharged {
+			t.Errorf("operator %d has charged the sender %v, expected a charge: %t", self, r.delays.GetCharge(2), isCharged)
 		}
 	}
 }
@@ -63,9 +66,9 @@ func TestListsOfDisputantsNeedNoComplaintAfterTwoFaults(t *testing.T) {
 		for index, record := range newChainRecords(decidedInput, rosterOrder...).Records[:7] {
 			r.receiveRecords(record)
 			if receiver := rosterOrder[index+1]; slices.Contains(test.complainers, receiver) {
-				r.fixture.HandleMessage(receiver, Status{Round: testRound, Complaint: r.attempt.last.id})
+				r.fixture.HandleMessage(receiver, gossip.Status{Round: testRound, Complaint: r.attempt.Last.StageID})
 			}
-			actualSources = [2]int{actualSources[1], r.getSource(r.attempt.lists[index+1])}
+			actualSources = [2]int{actualSources[1], r.getSource(r.attempt.Lists[index+1])}
 		}
 		if actualSources != test.expectedSources {
 			t.Errorf("%+v: sources %v", test, actualSources)

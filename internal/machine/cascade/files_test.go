@@ -5,6 +5,9 @@ import (
 	"testing"
 
 	"petrel.example/petrel/internal/machine/cascade/job"
+	"petrel.example/petrel/internal/machine/cascade/recordlog"
+	"petrel.example/petrel/internal/machine/cascade/timing"
+	"petrel.example/petrel/internal/machine/cascade/workspace"
 	"petrel.example/petrel/internal/machine/machinetest"
 	"petrel.example/petrel/protocol"
 )
@@ -12,35 +15,35 @@ import (
 // Peers choose the content of a hint and of a private copy, and can make it that of any other file.
 func TestTranscriptTakesEachFileByItsName(t *testing.T) {
 	r := newGatedRound()
-	c := r.log.chains[1]
-	for _, s := range c.slices {
-		hint := job.File{Kind: job.HintFile, Scope: c.id, Operator: s.getCombiner()}
-		r.work.openFile(hint).hash = getTestHash(job.PlaintextFile, s.getCombiner())
+	c := r.log.ListChains()[1]
+	for _, s := range c.Slices {
+		hint := job.File{Kind: job.HintFile, Scope: c.StageID, Operator: s.GetCombiner()}
+		r.work.OpenFile(hint).Hash = getTestHash(job.PlaintextFile, s.GetCombiner())
 	}
-	slices.Reverse(r.work.files)
-	r.receiveCheckShares(c.slices, protocol.Hash{})
+	slices.Reverse(r.work.ListFiles())
+	r.receiveCheckShares(c.Slices, protocol.Hash{})
 	var files []job.File
 	for _, spec := range r.env.TakeEffects().Jobs {
 		if output, ok := spec.(job.SetMix); ok {
 			files = output.Files
 		}
 	}
-	for _, s := range c.slices {
-		if !slices.Contains(files, s.getFile(job.PlaintextFile, s.getCombiner())) {
-			t.Errorf("SetMix.Files lacks the plaintexts of slice %d", s.index)
+	for _, s := range c.Slices {
+		if !slices.Contains(files, s.GetFile(job.PlaintextFile, s.GetCombiner())) {
+			t.Errorf("SetMix.Files lacks the plaintexts of slice %d", s.Index)
 		}
 	}
 }
 
 func TestStatusOffersContentOnlyUnderItsName(t *testing.T) {
 	holder, r, hash := newOpenedRound(4), newOpenedRound(1), protocol.Hash{9}
-	held, copied := holder.attempt.lists[1], holder.attempt.lists[2]
+	held, copied := holder.attempt.Lists[1], holder.attempt.Lists[2]
 	copied.Holder = 7
-	holder.work.openFile(held).hash, holder.work.openFile(copied).hash = hash, hash
-	holder.runFor(statusInterval)
-	r.fixture.HandleMessage(4, holder.statuses.byPeer[4])
-	for _, list := range r.attempt.lists {
-		if holders := r.statuses.listHolders(list, hash, rosterOrder); slices.Contains(holders, 4) != (list == held) {
+	holder.work.OpenFile(held).Hash, holder.work.OpenFile(copied).Hash = hash, hash
+	holder.runFor(timing.StatusInterval)
+	r.fixture.HandleMessage(4, *holder.statuses.GetStatus(4))
+	for _, list := range r.attempt.Lists {
+		if holders := r.statuses.ListHolders(list, hash, rosterOrder); slices.Contains(holders, 4) != (list == held) {
 			t.Errorf("the list of operator %d has the holders %v", list.Operator, holders)
 		}
 	}
@@ -53,13 +56,13 @@ func TestSecondHashOfColumnADeletesNoFile(t *testing.T) {
 	r.receiveRecords(signAccusation(1, 1))
 	r.receiveRecords(newChainRecords(decidedInput, rosterOrder[:8]...).Records...)
 	f.runJobs()
-	column := r.attempt.last.lineage[0].getFile(job.ColumnAFile)
+	column := r.attempt.Last.Lineage[0].GetFile(job.ColumnAFile)
 	proof := newChainRecords(decidedInput, rosterOrder[:7]...).Records[7].Proof
 	proof.Output.A[0]++
 	proof.Signature = machinetest.Sign(2, proof.Statement())
-	r.receiveRecords(Record{Proof: proof}, signAccusation(9, 9))
-	if r.work.getHash(column) != getTestHash(job.ColumnAFile, 2) || !r.hasAccused(2) {
-		t.Errorf("the verified column has the hash %v, and its signer is accused: %t", r.work.getHash(column), r.hasAccused(2))
+	r.receiveRecords(recordlog.Record{Proof: proof}, signAccusation(9, 9))
+	if r.work.GetHash(column) != getTestHash(job.ColumnAFile, 2) || !r.accuser.hasAccused(2) {
+		t.Errorf("the verified column has the hash %v, and its signer is accused: %t", r.work.GetHash(column), r.accuser.hasAccused(2))
 	}
 }
 
@@ -69,15 +72,15 @@ func TestRelayIsNotBlamedForUncheckedBytes(t *testing.T) {
 	f.options.MinRelayedRowCount = 1
 	r := f.decideRound(testRowCount)
 	r.receiveRecords(signAccusation(5, 5))
-	r.receiveRecords(newChainRecords(decidedInput, r.attempt.order...).Records[:8]...)
+	r.receiveRecords(newChainRecords(decidedInput, r.attempt.Order...).Records[:8]...)
 	r.finishInput()
-	list := r.attempt.lists[8]
+	list := r.attempt.Lists[8]
 	if sources := r.listSources(list); !slices.Equal(sources, []int{4}) {
 		t.Fatalf("sources %v, expected the relay 4", sources)
 	}
 	r.announceList(list.Operator, 4)
-	r.finishTask(fetchTask, list, protocol.Hash{9})
-	if failed := r.downloads.selector.GetFailedPeers(); failed.Contains(4) {
+	r.finishTask(workspace.FetchTask, list, protocol.Hash{9})
+	if failed := r.downloads.GetFailedPeers(); failed.Contains(4) {
 		t.Errorf("the failed sources %09b include the relay 4", failed)
 	}
 }

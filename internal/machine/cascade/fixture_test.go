@@ -5,8 +5,12 @@ import (
 	"time"
 
 	"petrel.example/petrel/internal/machine"
+	"petrel.example/petrel/internal/machine/cascade/exclusion"
 	"petrel.example/petrel/internal/machine/cascade/gate"
 	"petrel.example/petrel/internal/machine/cascade/job"
+	"petrel.example/petrel/internal/machine/cascade/recordlog"
+	"petrel.example/petrel/internal/machine/cascade/timing"
+	"petrel.example/petrel/internal/machine/cascade/workspace"
 	"petrel.example/petrel/internal/machine/machinetest"
 	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/protocol"
@@ -61,9 +65,9 @@ func (f *fixture) runJobs() {
 			case job.Fetch:
 				f.HandleResult(job.Done{Task: spec.Task, Hashes: []protocol.Hash{getTestHash(spec.File.Kind, spec.File.Operator)}})
 			case job.AddProof:
-				c := f.rounds[0].log.findChain(spec.Record.Chain)
-				if f.rounds[0].work.findTask(spec.Task).addedProvers.Len() == c.Position {
-					f.HandleResult(job.Done{Task: spec.Task, Verdict: gate.Verdict{Chain: c.id, FirstList: decidedInput.List, LastList: c.OutputList, Proofs: c.listProofs()}})
+				c := f.rounds[0].log.FindChain(spec.Record.Chain)
+				if f.rounds[0].work.FindTaskByID(spec.Task).AddedProvers.Len() == c.Position {
+					f.HandleResult(job.Done{Task: spec.Task, Verdict: gate.Verdict{Chain: c.StageID, FirstList: decidedInput.List, LastList: c.OutputList, Proofs: c.ListProofs()}})
 				}
 			}
 		}
@@ -80,15 +84,15 @@ func countJobs[Job any](f *fixture) (count int) {
 }
 
 // newChainRecords returns the signed stages of a chain by shufflers over input, and then their proofs.
-func newChainRecords(input roundrecord.ChainInput, shufflers ...int) Records {
-	records := Records{Round: input.Round}
+func newChainRecords(input roundrecord.ChainInput, shufflers ...int) recordlog.Records {
+	records := recordlog.Records{Round: input.Round}
 	var stage roundrecord.Stage
 	for i, operator := range shufflers {
 		if stage = stage.NextStage(operator); i == 0 {
 			stage = input.FirstStage(0, operator)
 		}
 		stage.OutputList = getTestHash(job.ListFile, operator)
-		records.Records = append(records.Records, Record{Stage: &roundrecord.SignedStage{Stage: stage, Signature: machinetest.Sign(operator, stage.Statement())}})
+		records.Records = append(records.Records, recordlog.Record{Stage: &roundrecord.SignedStage{Stage: stage, Signature: machinetest.Sign(operator, stage.Statement())}})
 	}
 	var previous roundrecord.Projection
 	for i, operator := range shufflers {
@@ -97,7 +101,7 @@ func newChainRecords(input roundrecord.ChainInput, shufflers ...int) Records {
 			proof.Output = roundrecord.Projection{A: getTestHash(job.ColumnAFile, operator), B: getTestHash(job.ColumnBFile, operator)}
 		}
 		proof.Signature, previous = machinetest.Sign(operator, proof.Statement()), proof.Output
-		records.Records = append(records.Records, Record{Proof: &proof})
+		records.Records = append(records.Records, recordlog.Record{Proof: &proof})
 	}
 	return records
 }
@@ -126,38 +130,38 @@ func newOpenedRound(self int) *testRun {
 	return r
 }
 
-func (r *testRun) finishTask(kind taskKind, file job.File, hashes ...protocol.Hash) {
-	r.fixture.HandleResult(job.Done{Task: r.work.taskByKey[taskKey{kind: kind, file: file}].Task, Hashes: hashes})
+func (r *testRun) finishTask(kind workspace.TaskKind, file job.File, hashes ...protocol.Hash) {
+	r.fixture.HandleResult(job.Done{Task: r.work.FindTask(workspace.TaskKey{Kind: kind, File: file}).Task, Hashes: hashes})
 }
 
 // finishInput also ends the input's Preload, whose duration would extend the budgets.
 func (r *testRun) finishInput() {
-	r.finishTask(openTask, r.getInputFile(), decidedInput.List)
-	r.finishTask(preloadTask, r.getInputFile())
+	r.finishTask(workspace.OpenTask, r.getInputFile(), decidedInput.List)
+	r.finishTask(workspace.PreloadTask, r.getInputFile())
 }
 
 // finishShuffle supplies the predecessor's list, and completes the operator's own shuffle.
 func (r *testRun) finishShuffle() {
-	index := slices.Index(r.attempt.order, r.env.Self)
-	r.finishTask(fetchTask, r.attempt.lists[index], getTestHash(job.ListFile, r.attempt.order[index-1]))
-	r.finishTask(shuffleTask, r.attempt.lists[index+1], getTestHash(job.ListFile, r.env.Self), getTestHash(job.ColumnAFile, r.env.Self))
+	index := slices.Index(r.attempt.Order, r.env.Self)
+	r.finishTask(workspace.FetchTask, r.attempt.Lists[index], getTestHash(job.ListFile, r.attempt.Order[index-1]))
+	r.finishTask(workspace.ShuffleTask, r.attempt.Lists[index+1], getTestHash(job.ListFile, r.env.Self), getTestHash(job.ColumnAFile, r.env.Self))
 }
 
-func (r *testRun) receiveRecords(records ...Record) {
-	r.fixture.HandleMessage(2, Records{testRound, records})
+func (r *testRun) receiveRecords(records ...recordlog.Record) {
+	r.fixture.HandleMessage(2, recordlog.Records{Round: testRound, Records: records})
 }
 
 func (r *testRun) runFor(duration time.Duration) {
 	for end := r.env.Uptime + duration; r.env.Uptime < end; r.fixture.Tick() {
-		r.env.Uptime += planInterval
+		r.env.Uptime += timing.PlanInterval
 	}
 }
 
-func signStage(stage roundrecord.Stage, outputList protocol.Hash) Record {
+func signStage(stage roundrecord.Stage, outputList protocol.Hash) recordlog.Record {
 	stage.OutputList = outputList
-	return Record{Stage: &roundrecord.SignedStage{Stage: stage, Signature: machinetest.Sign(stage.Operator, stage.Statement())}}
+	return recordlog.Record{Stage: &roundrecord.SignedStage{Stage: stage, Signature: machinetest.Sign(stage.Operator, stage.Statement())}}
 }
 
-func signAccusation(accuser, accused int) Record {
-	return Record{Accusation: &Accusation{Accused: accused, Signature: machinetest.Sign(accuser, Accusation{Accused: accused}.Statement(testRound))}}
+func signAccusation(accuser, accused int) recordlog.Record {
+	return recordlog.Record{Accusation: &exclusion.Accusation{Accused: accused, Signature: machinetest.Sign(accuser, exclusion.Accusation{Accused: accused}.Statement(testRound))}}
 }

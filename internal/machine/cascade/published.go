@@ -18,19 +18,19 @@ type publishedRound struct {
 
 // keepPublishedRound ends all work on r, except for what peers ask of it.
 func (c *Cascade) keepPublishedRound(r *round) {
-	c.published = &publishedRound{r, c.env.Uptime, c.env.Uptime + maxAssistanceBudgets*r.timing.getBudget()}
-	r.statuses.sentAt = -statusInterval // The last Status names all files.
+	c.published = &publishedRound{r, c.env.Uptime, c.env.Uptime + maxAssistanceBudgets*r.timing.GetBudget()}
+	r.statuses.ExpireStatus() // The last Status names all files.
 	r.sendStatus()
 }
 
-// planRequestedShares replaces planRound after publication.
+// PlanRequestedShares replaces planRound after publication.
 func (r *round) planRequestedShares() {
-	for _, c := range r.log.chains {
-		if list, err := r.openGate(c); err == nil {
-			r.openRun(c).decryption.planRequestedShares(list)
+	for _, c := range r.log.ListChains() {
+		if list, err := r.verifier.openGate(c); err == nil {
+			r.verifier.openRun(c).decryption.PlanRequestedShares(list)
 		}
 	}
-	r.work.cancelUnplannedTasks()
+	r.work.CancelUnplannedTasks()
 }
 
 // planPublishedRound discards the published round once no peer needs it, or the next one needs its memory.

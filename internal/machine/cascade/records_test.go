@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"petrel.example/petrel/internal/machine"
+	"petrel.example/petrel/internal/machine/cascade/gossip"
+	"petrel.example/petrel/internal/machine/cascade/recordlog"
 	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/protocol"
 )
@@ -24,15 +26,16 @@ func TestRefusedRecordsCostAtMostOneVerification(t *testing.T) {
 	keys := &countingKeys{Keys: f.env.Keys}
 	f.env.Keys = keys
 	r := f.openRound(testRound)
-	r.log.recordCounts[3] = r.log.getRecordLimit()
+	(&testRun{r, f}).fillRecordLimit(3)
+	keys.verifyCount = 0
 	overLimit, forged := newChainRecords(decidedInput, 3).Records[0], newChainRecords(decidedInput, 2).Records[0]
 	forged.Stage.Signature.Bytes[0]++
-	f.HandleMessage(2, Records{testRound, slices.Repeat([]Record{overLimit, forged}, 100)})
+	f.HandleMessage(2, recordlog.Records{Round: testRound, Records: slices.Repeat([]recordlog.Record{overLimit, forged}, 100)})
 	if keys.verifyCount != 1 {
 		t.Errorf("%d verifications, expected 1", keys.verifyCount)
 	}
-	if f.HandleMessage(4, newChainRecords(decidedInput, 4)); len(r.log.stageByID) != 1 {
-		t.Errorf("%d stages, expected only that of the next message", len(r.log.stageByID))
+	if f.HandleMessage(4, newChainRecords(decidedInput, 4)); len(r.log.ListRecords()) != r.log.GetRecordLimit()+2 {
+		t.Errorf("%d further records, expected only the stage and the proof of the next message", len(r.log.ListRecords())-r.log.GetRecordLimit())
 	}
 }
 
@@ -40,7 +43,7 @@ func TestRepeatedStatusGetsOneAnswer(t *testing.T) {
 	f := newFixture()
 	f.HandleMessage(2, newChainRecords(decidedInput, 2))
 	for _, sender := range []int{3, 3, 3, 4} {
-		f.HandleMessage(sender, Status{Round: testRound})
+		f.HandleMessage(sender, gossip.Status{Round: testRound})
 	}
 	if answers := f.env.TakeEffects().Messages; len(answers) != 2 {
 		t.Errorf("%d answers, expected one for each of 2 senders", len(answers))
@@ -51,9 +54,9 @@ func TestRecordsOfOneSignerAreBounded(t *testing.T) {
 	f := newFixture()
 	for i := range 1000 {
 		f.HandleMessage(2, newChainRecords(roundrecord.ChainInput{Round: testRound, RowCount: i + 1, List: decidedInput.List}, 2))
-		f.HandleMessage(2, Records{Round: uint64(i)})
+		f.HandleMessage(2, recordlog.Records{Round: uint64(i)})
 	}
-	if r := f.rounds[0]; len(f.rounds) != futureRoundCount || len(r.log.records) != r.log.getRecordLimit() {
-		t.Errorf("kept %d rounds and %d records, expected %d and %d", len(f.rounds), len(r.log.records), futureRoundCount, r.log.getRecordLimit())
+	if r := f.rounds[0]; len(f.rounds) != futureRoundCount || len(r.log.ListRecords()) != r.log.GetRecordLimit() {
+		t.Errorf("kept %d rounds and %d records, expected %d and %d", len(f.rounds), len(r.log.ListRecords()), futureRoundCount, r.log.GetRecordLimit())
 	}
 }

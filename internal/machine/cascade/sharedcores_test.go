@@ -5,13 +5,16 @@ import (
 	"time"
 
 	"petrel.example/petrel/internal/machine"
+	"petrel.example/petrel/internal/machine/cascade/exclusion"
+	"petrel.example/petrel/internal/machine/cascade/job"
+	"petrel.example/petrel/internal/machine/cascade/measurement"
 )
 
 // newRoundOnSharedCores returns a round in which every operator needs about 10 s for a shuffle.
 func newRoundOnSharedCores() *testRun {
 	r := newClosedRound()
-	for peer := range selectPeers(r.env).All() {
-		r.fixture.HandleMessage(peer, Status{Speed: Speed{DecodeTime: 40 * time.Microsecond}})
+	for peer := range r.env.GetPeers().All() {
+		r.fixture.HandleMessage(peer, measurement.Report{DecodeTime: 40 * time.Microsecond})
 	}
 	return r
 }
@@ -19,53 +22,54 @@ func newRoundOnSharedCores() *testRun {
 func TestLinkThatOutpacesTheShufflesIsNoBottleneck(t *testing.T) {
 	for sendRate, expected := range map[uint64]bool{10e6: false, 1e6: true} {
 		r, own, witnessReport := newRoundOnSharedCores(), healthyReport, healthyReport
-		own.SendRate, witnessReport.Unanswered = sendRate, newOperatorSet(2)
+		own.SendRate, witnessReport.Unanswered = sendRate, machine.NewOperatorSet(2)
 		r.fixture.HandleMessage(2, own)
 		for witness := 3; witness <= 7; witness++ {
 			r.fixture.HandleMessage(witness, witnessReport)
 		}
-		if r.runFor(maxSchedulingDelay); r.hasAccused(2) != expected {
-			t.Errorf("%d bytes a second: accused is %t, expected %t", sendRate, r.hasAccused(2), expected)
+		if r.runFor(exclusion.MaxSchedulingDelay); r.accuser.hasAccused(2) != expected {
+			t.Errorf("%d bytes a second: accused is %t, expected %t", sendRate, r.accuser.hasAccused(2), expected)
 		}
 	}
 }
 
 func TestSharedCoresExplainAShortSilence(t *testing.T) {
 	r := newRoundOnSharedCores()
-	r.fixture.suspected = newOperatorSet(3, 4)
-	r.fixture.idleTimes = [10]time.Duration{3: 2 * time.Second, 4: maxSchedulingDelay}
-	if r.runFor(time.Second); r.hasAccused(3) || !r.hasAccused(4) {
-		t.Errorf("accused %09b, expected only operator 4", selectOperators(r.env, r.hasAccused))
+	r.fixture.suspected = machine.NewOperatorSet(3, 4)
+	r.fixture.idleTimes = [10]time.Duration{3: 2 * time.Second, 4: exclusion.MaxSchedulingDelay}
+	if r.runFor(time.Second); r.accuser.hasAccused(3) || !r.accuser.hasAccused(4) {
+		t.Errorf("accused %09b, expected only operator 4", r.env.SelectOperators(r.accuser.hasAccused))
 	}
-	if r.runFor(maxSchedulingDelay); !r.hasAccused(3) {
-		t.Error("operator 3 was not accused after maxSchedulingDelay")
+	if r.runFor(exclusion.MaxSchedulingDelay); !r.accuser.hasAccused(3) {
+		t.Error("operator 3 was not accused after exclusion.MaxSchedulingDelay")
 	}
 }
 
 func TestSharedCoresStartNoDiagnosis(t *testing.T) {
 	r := newRoundOnSharedCores()
-	if r.runFor(time.Minute); r.diagnoser.getOwnReport().Round != 0 {
+	r.runFor(time.Minute)
+	if r.fixture.jobs = r.env.TakeEffects().Jobs; countJobs[job.Probe](r.fixture) != 0 {
 		t.Error("a round that is as slow as the quorum's processors was diagnosed")
 	}
 }
 
 func TestUndialablePeersAreAccusedWhenALargeRoundStarts(t *testing.T) {
-	minority := newOperatorSet(3, 5, 7)
+	minority := machine.NewOperatorSet(3, 5, 7)
 	for name, test := range map[string]struct {
 		rowCount                          int
 		beforeStart, afterStart, expected machine.OperatorSet
 	}{
 		"minority":         {probedRowCount, minority, minority, minority},
-		"quorum":           {probedRowCount, newOperatorSet(2, 3, 4, 5, 6), 0, 0},
+		"quorum":           {probedRowCount, machine.NewOperatorSet(2, 3, 4, 5, 6), 0, 0},
 		"during the round": {probedRowCount, 0, minority, 0},
-		"small round":      {minProbedRowCount - 1, minority, minority, 0},
+		"small round":      {measurement.MinProbedRowCount - 1, minority, minority, 0},
 	} {
 		f := newFixture()
-		f.SetUndialablePeers(test.beforeStart)
+		f.meter.SetUndialablePeers(test.beforeStart)
 		r := f.decideRound(test.rowCount)
-		f.SetUndialablePeers(test.afterStart)
-		if r.runFor(time.Second); selectOperators(r.env, r.hasAccused) != test.expected {
-			t.Errorf("%s: accused %09b, expected %09b", name, selectOperators(r.env, r.hasAccused), test.expected)
+		f.meter.SetUndialablePeers(test.afterStart)
+		if r.runFor(time.Second); r.env.SelectOperators(r.accuser.hasAccused) != test.expected {
+			t.Errorf("%s: accused %09b, expected %09b", name, r.env.SelectOperators(r.accuser.hasAccused), test.expected)
 		}
 	}
 }

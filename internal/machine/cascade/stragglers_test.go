@@ -5,7 +5,10 @@ import (
 	"testing"
 	"time"
 
+	"petrel.example/petrel/internal/machine"
 	"petrel.example/petrel/internal/machine/cascade/job"
+	"petrel.example/petrel/internal/machine/cascade/measurement"
+	"petrel.example/petrel/internal/machine/cascade/timing"
 	"petrel.example/petrel/protocol"
 )
 
@@ -14,8 +17,8 @@ const probedRowCount = 60_000
 // runProbes starts the probes before the cutoff of round. Those of slowPeers time out, and the others end after duration.
 func (f *fixture) runProbes(round uint64, duration time.Duration, slowPeers ...int) (probes []job.Probe) {
 	f.Prepare(probedRowCount)
-	f.env.Wall = f.env.Network.Cutoff(round).Add(-probeLead)
-	f.env.Uptime += planInterval
+	f.env.Wall = f.env.Network.Cutoff(round).Add(-measurement.ProbeLead)
+	f.env.Uptime += timing.PlanInterval
 	f.Tick()
 	f.env.Uptime += duration
 	for _, spec := range f.env.TakeEffects().Jobs {
@@ -25,11 +28,20 @@ func (f *fixture) runProbes(round uint64, duration time.Duration, slowPeers ...i
 			}
 		}
 	}
-	f.env.Uptime += probeTimeout - duration
+	f.env.Uptime += measurement.ProbeTimeout - duration
 	for _, peer := range slowPeers {
 		f.HandleResult(job.ProbeEnded{Peer: peer})
 	}
 	return probes
+}
+
+// measureFastLink gives the link the highest rate.
+func (f *fixture) measureFastLink() {
+	f.meter.RepeatProbes(probedRowCount, true)
+	for peer := range f.env.GetPeers().All() {
+		f.HandleResult(job.ProbeEnded{Peer: peer, IsComplete: true})
+	}
+	f.env.TakeEffects()
 }
 
 func TestProbeJudgesPeersOnlyBesideAFastQuorum(t *testing.T) {
@@ -44,7 +56,7 @@ func TestProbeJudgesPeersOnlyBesideAFastQuorum(t *testing.T) {
 	} {
 		f := newFixture()
 		f.runProbes(testRound, test.quorumTime, test.slowPeers...)
-		if accused := selectOperators(f.env, f.decideRound(probedRowCount).hasAccused); accused != newOperatorSet(test.expected...) {
+		if accused := f.env.SelectOperators(f.decideRound(probedRowCount).accuser.hasAccused); accused != machine.NewOperatorSet(test.expected...) {
 			t.Errorf("%s: accused %09b, expected %v", name, accused, test.expected)
 		}
 	}
@@ -63,11 +75,11 @@ func TestStragglerReturnsAfterAProbeInBothDirections(t *testing.T) {
 	}
 }
 
-func TestDebtLeavesAQuorumOfShufflers(t *testing.T) {
+func TestStragglersLeaveAQuorumOfShufflers(t *testing.T) {
 	f := newFixture()
 	f.runProbes(testRound, time.Second, 3, 4, 5)
-	f.suspected = newOperatorSet(8, 9)
-	if accused := selectOperators(f.env, f.decideRound(probedRowCount).hasAccused); accused != newOperatorSet(3, 4, 8, 9) {
+	f.suspected = machine.NewOperatorSet(8, 9)
+	if accused := f.env.SelectOperators(f.decideRound(probedRowCount).accuser.hasAccused); accused != machine.NewOperatorSet(3, 4, 8, 9) {
 		t.Errorf("accused %09b, expected the two suspected operators and two of the stragglers", accused)
 	}
 }
@@ -80,64 +92,23 @@ func TestReportedSpeedIsComparedWithAQuorum(t *testing.T) {
 		isAccused bool
 	}{
 		"one slow":       {slices.Repeat([]time.Duration{usual}, 7), probedRowCount, true},
-		"small round":    {slices.Repeat([]time.Duration{usual}, 7), minProbedRowCount, false},
+		"small round":    {slices.Repeat([]time.Duration{usual}, 7), measurement.MinProbedRowCount, false},
 		"four fast lies": {[]time.Duration{1, 1, 1, 1, slow, slow, slow}, probedRowCount, false},
 		"few reports":    {[]time.Duration{usual, usual, usual}, probedRowCount, false},
 	} {
-		for _, newSpeed := range []func(time.Duration) Speed{
-			func(rowTime time.Duration) Speed { return Speed{DecodeTime: rowTime} },
-			func(rowTime time.Duration) Speed { return Speed{ReceiveTime: decodesPerStep * rowTime} },
+		for _, newReport := range []func(time.Duration) measurement.Report{
+			func(rowTime time.Duration) measurement.Report { return measurement.Report{DecodeTime: rowTime} },
+			func(rowTime time.Duration) measurement.Report {
+				return measurement.Report{ProbeRate: uint64(protocol.CiphertextSize * time.Second / (timing.DecodesPerStep * rowTime))}
+			},
 		} {
 			f := newFixture()
 			for i, reported := range append([]time.Duration{slow}, test.others...) {
-				f.HandleMessage(2+i, Status{Speed: newSpeed(reported)})
+				f.HandleMessage(2+i, newReport(reported))
 			}
-			if isAccused := f.decideRound(test.rowCount).hasAccused(2); isAccused != test.isAccused {
-				t.Errorf("%s, %+v: accused is %t, expected %t", name, newSpeed(slow), isAccused, test.isAccused)
+			if isAccused := f.decideRound(test.rowCount).accuser.hasAccused(2); isAccused != test.isAccused {
+				t.Errorf("%s, %+v: accused is %t, expected %t", name, newReport(slow), isAccused, test.isAccused)
 			}
 		}
-	}
-}
-
-func TestBusyEntryPassesItsProbe(t *testing.T) {
-	f := newFixture()
-	f.stragglers.probes.start(probedRowCount, true)
-	f.ObserveBatch(3, maxProbeSize/protocol.SubmissionSize)
-	for peer := 2; peer <= 9; peer++ {
-		f.HandleResult(job.ProbeEnded{Peer: peer, IsComplete: peer > 3})
-	}
-	if actual := selectOperators(f.env, f.IsStraggler); actual != newOperatorSet(2) {
-		t.Errorf("stragglers %09b, expected only operator 2", actual)
-	}
-}
-
-func TestWithheldPaddingDoesNotLowerTheLinkRate(t *testing.T) {
-	f := newFixture()
-	f.runProbes(1, 800*time.Millisecond)
-	expected := f.stragglers.probes.linkRate
-	if f.runProbes(2, 800*time.Millisecond, 2, 3, 4, 5); f.stragglers.probes.linkRate != expected {
-		t.Errorf("link rate %.0f, expected %.0f", f.stragglers.probes.linkRate, expected)
-	}
-}
-
-func TestUnfinishedMeasurementIsReported(t *testing.T) {
-	f := newFixture()
-	f.stragglers.startMeasurement()
-	f.env.Uptime += 600 * time.Millisecond
-	f.Tick()
-	messages := f.env.TakeEffects().Messages
-	if len(messages) != 1 || messages[0].Message.(Status).Speed.DecodeTime != 10*time.Microsecond {
-		t.Errorf("messages %+v, expected a Status with 10 µs a row", messages)
-	}
-}
-
-func TestLinkRateRecoversAtOnceAfterManyFailedProbes(t *testing.T) {
-	const failedRoundCount = 20
-	f := newFixture()
-	for round := range uint64(failedRoundCount) {
-		f.runProbes(round+1, time.Second, 2, 3, 4, 5, 6, 7, 8, 9)
-	}
-	if f.runProbes(failedRoundCount+1, 200*time.Millisecond); f.stragglers.probes.linkRate < maxLinkRate/maxLinkSlowdown {
-		t.Errorf("link rate %.0f, expected at least %.0f", f.stragglers.probes.linkRate, maxLinkRate/maxLinkSlowdown)
 	}
 }

@@ -5,23 +5,27 @@ import (
 	"testing"
 	"time"
 
+	"petrel.example/petrel/internal/machine"
+	"petrel.example/petrel/internal/machine/cascade/gossip"
 	"petrel.example/petrel/internal/machine/cascade/job"
+	"petrel.example/petrel/internal/machine/cascade/timing"
+	"petrel.example/petrel/internal/machine/cascade/workspace"
 	"petrel.example/petrel/protocol"
 )
 
 // announceList has each of holders report the list of origin in the current attempt.
 func (r *testRun) announceList(origin int, holders ...int) {
-	list := r.attempt.lists[slices.Index(r.attempt.order, origin)+1]
-	held := []HeldFile{NewHeldFile(list, getTestHash(job.ListFile, origin))}
+	list := r.attempt.Lists[slices.Index(r.attempt.Order, origin)+1]
+	held := []workspace.HeldFile{workspace.NewHeldFile(list, getTestHash(job.ListFile, origin))}
 	for _, holder := range holders {
-		r.fixture.HandleMessage(holder, Status{Round: testRound, Files: held})
+		r.fixture.HandleMessage(holder, gossip.Status{Round: testRound, Files: held})
 	}
 }
 
 // getSource returns the peer from which file is being fetched, or 0.
 func (r *testRun) getSource(file job.File) int {
-	if t := r.work.taskByKey[taskKey{kind: fetchTask, file: file}]; t != nil {
-		return t.source
+	if t := r.work.FindTask(workspace.TaskKey{Kind: workspace.FetchTask, File: file}); t != nil {
+		return t.Source
 	}
 	return 0
 }
@@ -31,16 +35,16 @@ func TestSlowWrongListsDoNotOutlastTheReceiversBudget(t *testing.T) {
 	r := newOpenedRound(6)
 	r.receiveRecords(newChainRecords(decidedInput, 2, 3, 4, 5).Records...)
 	r.announceList(5, 1, 2, 3, 4)
-	for list := r.attempt.lists[4]; r.getSource(list) != 1; r.runFor(planInterval) {
-		if fetch := r.work.openFile(list).writer; fetch != nil {
+	for list := r.attempt.Lists[4]; r.getSource(list) != 1; r.runFor(timing.PlanInterval) {
+		if fetch := r.work.OpenFile(list).Writer; fetch != nil {
 			r.fixture.HandleResult(job.Progress{Task: fetch.Task, HeldSize: 99, Size: 100})
-			r.runFor(r.timing.step)
+			r.runFor(r.timing.Step)
 			r.fixture.HandleResult(job.Done{Task: fetch.Task, Hashes: []protocol.Hash{{99}}})
 		}
-		if r.statuses.complaint.IsZero() && r.env.Uptime > r.timing.getTurn() {
-			t.Fatalf("no complaint after %v, expected one within %v", r.env.Uptime, r.timing.getTurn())
-		} else if r.env.Uptime > r.timing.getBudget()-r.timing.getTurn() {
-			t.Fatalf("the honest holder was not asked within %v, with a budget of %v", r.env.Uptime, r.timing.getBudget())
+		if r.statuses.GetStatus(r.env.Self).Complaint.IsZero() && r.env.Uptime > r.timing.GetTurn() {
+			t.Fatalf("no complaint after %v, expected one within %v", r.env.Uptime, r.timing.GetTurn())
+		} else if r.env.Uptime > r.timing.GetBudget()-r.timing.GetTurn() {
+			t.Fatalf("the honest holder was not asked within %v, with a budget of %v", r.env.Uptime, r.timing.GetBudget())
 		}
 	}
 }
@@ -56,33 +60,33 @@ func newWitnessRound() *testRun {
 func TestOriginIsAccusedOnlyAfterItWasAsked(t *testing.T) {
 	r := newWitnessRound()
 	r.announceList(6, 2, 6, 8, 9)
-	r.fixture.HandleMessage(7, Status{Round: testRound, Complaint: r.attempt.last.id})
-	if source := r.getSource(r.attempt.lists[5]); source != 6 {
+	r.fixture.HandleMessage(7, gossip.Status{Round: testRound, Complaint: r.attempt.Last.StageID})
+	if source := r.getSource(r.attempt.Lists[5]); source != 6 {
 		t.Fatalf("the first request went to operator %d, expected 6", source)
 	}
-	if r.runFor(r.timing.getBudget()); r.hasAccused(6) {
+	if r.runFor(r.timing.GetBudget()); r.accuser.hasAccused(6) {
 		t.Error("operator 6 was accused within its budget")
 	}
-	if r.runFor(2 * r.timing.getTurn()); !r.hasAccused(6) || r.budgets.hasSpent(7, 0) {
-		t.Errorf("operator 6 is accused: %t, and the receiver was charged %v; expected true and 0", r.hasAccused(6), r.budgets.charges[7])
+	if r.runFor(2 * r.timing.GetTurn()); !r.accuser.hasAccused(6) || (r.delays.GetCharge(7) > 0) {
+		t.Errorf("operator 6 is accused: %t, and the receiver was charged %v; expected true and 0", r.accuser.hasAccused(6), r.delays.GetCharge(7))
 	}
 }
 
 func TestNothingRefillsABudget(t *testing.T) {
 	r := newWitnessRound()
-	r.runFor(r.timing.getBudget() * 2 / 5)
+	r.runFor(r.timing.GetBudget() * 2 / 5)
 	// The receiver complains, and then an exclusion after it starts a new attempt.
-	r.fixture.HandleMessage(7, Status{Round: testRound, Complaint: r.attempt.last.id})
-	list := r.attempt.lists[5]
-	r.finishTask(fetchTask, list, getTestHash(job.ListFile, 6))
-	r.fixture.HandleResult(job.Done{Task: r.work.taskByKey[taskKey{kind: evidenceTask, file: list, operators: newOperatorSet(6)}].Task})
-	r.runFor(r.timing.getBudget() * 2 / 5)
+	r.fixture.HandleMessage(7, gossip.Status{Round: testRound, Complaint: r.attempt.Last.StageID})
+	list := r.attempt.Lists[5]
+	r.finishTask(workspace.FetchTask, list, getTestHash(job.ListFile, 6))
+	r.fixture.HandleResult(job.Done{Task: r.work.FindTask(workspace.TaskKey{Kind: workspace.EvidenceTask, File: list, Operators: machine.NewOperatorSet(6)}).Task})
+	r.runFor(r.timing.GetBudget() * 2 / 5)
 	r.receiveRecords(signAccusation(9, 9))
-	if r.runFor(r.timing.getBudget() / 5); r.hasAccused(7) {
+	if r.runFor(r.timing.GetBudget() / 5); r.accuser.hasAccused(7) {
 		t.Fatal("operator 7 was accused within its allowance and budget")
 	}
-	if r.runFor(r.timing.step + planInterval); !r.hasAccused(7) {
-		t.Errorf("operator 7 was not accused after %v, with a budget of %v", r.env.Uptime, r.timing.getBudget())
+	if r.runFor(r.timing.Step + timing.PlanInterval); !r.accuser.hasAccused(7) {
+		t.Errorf("operator 7 was not accused after %v, with a budget of %v", r.env.Uptime, r.timing.GetBudget())
 	}
 }
 
@@ -91,16 +95,16 @@ func TestHeldProofDelaysAnAccusationByOneBudget(t *testing.T) {
 	r := newDecidedRound(1)
 	r.receiveRecords(append(newChainRecords(decidedInput, rosterOrder[:8]...).Records, signAccusation(1, 1))...)
 	r.fixture.runJobs()
-	r.finishTask(preloadTask, r.getInputFile())
+	r.finishTask(workspace.PreloadTask, r.getInputFile())
 	r.fixture.suspected.Add(4)
-	if r.runFor(r.timing.getBudget() - planInterval); r.hasAccused(4) {
+	if r.runFor(r.timing.GetBudget() - timing.PlanInterval); r.accuser.hasAccused(4) {
 		t.Fatal("a complete chain was given up within one budget")
 	}
-	if r.runFor(4 * planInterval); !r.hasAccused(4) {
+	if r.runFor(4 * timing.PlanInterval); !r.accuser.hasAccused(4) {
 		t.Error("the suspected shuffler was not accused after one budget")
 	}
 	r.fixture.suspected.Add(5)
-	if r.receiveRecords(signAccusation(6, 5), signAccusation(7, 5), signAccusation(8, 5), signAccusation(9, 5)); !r.hasAccused(5) {
+	if r.receiveRecords(signAccusation(6, 5), signAccusation(7, 5), signAccusation(8, 5), signAccusation(9, 5)); !r.accuser.hasAccused(5) {
 		t.Error("the fifth accusation of a suspected shuffler was delayed")
 	}
 }
@@ -111,12 +115,12 @@ func TestOnlyLargeRoundAccusesAfterHalfTheTimeout(t *testing.T) {
 		isAccused           bool
 	}{{minCostlyRestartRowCount, 1, true}, {minCostlyRestartRowCount - 1, 1, false}, {minCostlyRestartRowCount, 5, false}} {
 		r := newFixture().decideRound(test.rowCount)
-		r.stragglers.probes.linkRate = maxLinkRate
+		r.fixture.measureFastLink()
 		for i := range test.idleCount {
 			r.fixture.idleTimes[2+i] = 800 * time.Millisecond
 		}
-		if r.runFor(planInterval); r.hasAccused(2) != test.isAccused {
-			t.Errorf("%+v: accused is %t", test, r.hasAccused(2))
+		if r.runFor(timing.PlanInterval); r.accuser.hasAccused(2) != test.isAccused {
+			t.Errorf("%+v: accused is %t", test, r.accuser.hasAccused(2))
 		}
 	}
 }
@@ -130,46 +134,21 @@ func TestFailedLinkIsBypassedBeforeItsStageIsSigned(t *testing.T) {
 			if operator == self {
 				r.fixture.suspected.Add(5)
 			} else {
-				r.fixture.HandleMessage(operator, Status{Round: testRound, FailedSources: newOperatorSet(5)})
+				r.fixture.HandleMessage(operator, gossip.Status{Round: testRound, FailedSources: machine.NewOperatorSet(5)})
 			}
 		}
-		if r.runFor(2 * planInterval); r.getSource(r.attempt.lists[4]) != expected {
-			t.Errorf("operator %d fetches the list from %d, expected %d", self, r.getSource(r.attempt.lists[4]), expected)
+		if r.runFor(2 * timing.PlanInterval); r.getSource(r.attempt.Lists[4]) != expected {
+			t.Errorf("operator %d fetches the list from %d, expected %d", self, r.getSource(r.attempt.Lists[4]), expected)
 		}
-	}
-}
-
-func TestOnlyALateMinorityIsCharged(t *testing.T) {
-	for lateCount, expected := range map[int]time.Duration{4: time.Second, 5: 0} {
-		b := newBudgets(9)
-		for peer := 1; peer <= lateCount; peer++ {
-			b.awaitOverdueWork(peer)
-		}
-		if b.advance(time.Second, 4); b.getLargestCharge() != expected {
-			t.Errorf("%d late peers were charged %v, expected %v", lateCount, b.getLargestCharge(), expected)
-		}
-	}
-}
-
-// The allowance for a proof follows this operator's own proof, one tick behind.
-func TestProofsAsSlowAsTheOwnAreNotCharged(t *testing.T) {
-	b := newBudgets(9)
-	for allowance := time.Duration(0); allowance < time.Minute; allowance += planInterval {
-		b.endWaits()
-		b.awaitWork(2, protocol.Hash{1}, allowance)
-		b.advance(planInterval, 4)
-	}
-	if b.hasSpent(2, planInterval) {
-		t.Errorf("the peer was charged %v, expected at most %v", b.charges[2], planInterval)
 	}
 }
 
 func TestStoppedPeerIsAccusedAfterOneStallTimeout(t *testing.T) {
 	r := newFixture().decideRound(probedRowCount)
-	r.stragglers.probes.linkRate = maxLinkRate
-	r.fixture.stopped = newOperatorSet(2, 3)
+	r.fixture.measureFastLink()
+	r.fixture.stopped = machine.NewOperatorSet(2, 3)
 	r.fixture.idleTimes = [10]time.Duration{2: 400 * time.Millisecond, 3: 300 * time.Millisecond, 4: 400 * time.Millisecond}
-	if r.runFor(planInterval); selectOperators(r.env, r.hasAccused) != newOperatorSet(2) {
-		t.Errorf("accused %09b, expected only operator 2", selectOperators(r.env, r.hasAccused))
+	if r.runFor(timing.PlanInterval); r.env.SelectOperators(r.accuser.hasAccused) != machine.NewOperatorSet(2) {
+		t.Errorf("accused %09b, expected only operator 2", r.env.SelectOperators(r.accuser.hasAccused))
 	}
 }

@@ -3,7 +3,7 @@ package replica
 import (
 	"time"
 
-	"petrel.example/petrel/internal/machine/cascade"
+	"petrel.example/petrel/internal/machine/cascade/measurement"
 	"petrel.example/petrel/internal/machine/liveness"
 )
 
@@ -24,9 +24,9 @@ func (r *Replica) SetImpairment(cause liveness.Cause) {
 func (r *Replica) ObserveActivity(sender int) { r.detector.ObserveActivity(sender) }
 
 // ObserveUsage supplies the counters from which the cascade tells a slow operator from a busy one. It precedes each Tick.
-func (r *Replica) ObserveUsage(usage cascade.Usage) {
+func (r *Replica) ObserveUsage(usage measurement.Usage) {
 	r.slowness.syncTime = usage.SyncTime
-	r.cascade.ObserveUsage(usage)
+	r.cascade.GetMeter().ObserveUsage(usage)
 }
 
 func (r *Replica) reportCause() {

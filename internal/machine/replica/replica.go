@@ -208,7 +208,7 @@ func (r *Replica) dispatchResult(result machine.Result) {
 		r.publisher.HandleResult(result)
 		r.handleInputSet(result)
 		if isBatch {
-			r.cascade.ObserveBatch(batch.Sender, batch.Batch.Header.Count)
+			r.cascade.GetMeter().ObserveBatch(batch.Sender, batch.Batch.Header.Count)
 			r.agreement.Advance()
 		}
 		return

@@ -36,7 +36,7 @@ type slownessState struct {
 // SetUndialablePeers reports the peers that send heartbeats, but accept no connection for batches or files.
 func (r *Replica) SetUndialablePeers(peers machine.OperatorSet) {
 	r.slowness.undialable = peers
-	r.cascade.SetUndialablePeers(peers)
+	r.cascade.GetMeter().SetUndialablePeers(peers)
 }
 
 func (r *Replica) checkSlowness() {
@@ -53,7 +53,7 @@ func (r *Replica) checkSlowness() {
 		r.detector.ObserveOwnDelay()
 	}
 	// A peer that was down has failed its probe too, which says nothing about its speed.
-	slow, nextCutoff := r.cascade.GetSlowOperators(), r.cascade.GetNextProbedCutoff()
+	slow, nextCutoff := r.cascade.GetMeter().GetSlowOperators(), r.cascade.GetNextProbedCutoff()
 	for peer := 1; peer <= r.env.OperatorCount(); peer++ {
 		// A time after nextCutoff is from a clock that was ahead.
 		if r.detector.IsSuspected(peer) || s.reprobeTimes[peer].After(nextCutoff) {

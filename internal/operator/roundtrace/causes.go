@@ -8,7 +8,7 @@ import (
 
 	"petrel.example/petrel/client/wire"
 	"petrel.example/petrel/internal/machine/agreement"
-	"petrel.example/petrel/internal/machine/cascade"
+	"petrel.example/petrel/internal/machine/cascade/timeline"
 )
 
 const (
@@ -91,7 +91,7 @@ func (c *Causes) FinishThrough(lastRound uint64, publishedAt time.Time) {
 }
 
 // ListDelays returns the delays of a round between cutoff and now, the longest first.
-func (c *Causes) ListDelays(cutoff, now time.Time, timeline []wire.Event) (delays []wire.Delay) {
+func (c *Causes) ListDelays(cutoff, now time.Time, events []wire.Event) (delays []wire.Delay) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	durations := map[wire.Delay]time.Duration{}
@@ -103,7 +103,7 @@ func (c *Causes) ListDelays(cutoff, now time.Time, timeline []wire.Event) (delay
 	for _, p := range c.periods {
 		addPeriod(p, 0)
 	}
-	for _, wait := range listWaits(cutoff, timeline) {
+	for _, wait := range listWaits(cutoff, events) {
 		// A wait is not the peer's fault while this operator was unready or paused.
 		for _, p := range c.periods {
 			if p.end.After(wait.start) && p.start.Before(wait.end) {
@@ -130,23 +130,23 @@ type wait struct {
 }
 
 // listWaits returns the waits that a timeout has ended. Each starts at the last progress before it.
-func listWaits(cutoff time.Time, timeline []wire.Event) (waits []wait) {
+func listWaits(cutoff time.Time, events []wire.Event) (waits []wait) {
 	progressTime := cutoff
-	for _, event := range timeline {
+	for _, event := range events {
 		switch event.Name {
 		case agreement.EventSealDelayed:
 			isSealed := func(later wire.Event) bool { return later.Name == agreement.EventSealed }
 			end := event.Time
-			if index := slices.IndexFunc(timeline, isSealed); index >= 0 {
-				end = timeline[index].Time
+			if index := slices.IndexFunc(events, isSealed); index >= 0 {
+				end = events[index].Time
 			}
 			waits = append(waits, wait{period{wire.DelayMissingBatch, progressTime, end}, event.Operator})
 			continue
 		case agreement.EventViewChanged:
 			waits = append(waits, wait{period{wire.DelayViewChange, progressTime, event.Time}, 0})
-		case cascade.EventSkipped:
+		case timeline.EventSkipped:
 			waits = append(waits, wait{period{wire.DelayExclusion, progressTime, event.Time}, event.Operator})
-		case agreement.EventClosed, agreement.EventSealed, cascade.EventInputOpened, cascade.EventShuffled, cascade.EventProved:
+		case agreement.EventClosed, agreement.EventSealed, timeline.EventInputOpened, timeline.EventShuffled, timeline.EventProved:
 		default:
 			continue
 		}

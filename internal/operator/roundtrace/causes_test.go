@@ -7,7 +7,7 @@ import (
 
 	"petrel.example/petrel/client/wire"
 	"petrel.example/petrel/internal/machine/agreement"
-	"petrel.example/petrel/internal/machine/cascade"
+	"petrel.example/petrel/internal/machine/cascade/timeline"
 )
 
 func getTime(second int) time.Time { return cutoff.Add(time.Duration(second) * time.Second) }
@@ -28,10 +28,10 @@ func TestEachDelayHasItsCause(t *testing.T) {
 		{Name: agreement.EventSealDelayed, Operator: 2, Time: getTime(39)},
 		{Name: agreement.EventSealed, Time: getTime(41)},
 		{Name: agreement.EventViewChanged, Operator: 5, Time: getTime(45)},
-		{Name: cascade.EventInputOpened, Time: getTime(46)},
-		{Name: cascade.EventListReceived, Operator: 1, Time: getTime(50)},
-		{Name: cascade.EventSkipped, Operator: 3, Time: getTime(52)},
-		{Name: cascade.EventSkipped, Operator: 4, Time: getTime(80)}, // This operator's pause is not charged to the peer.
+		{Name: timeline.EventInputOpened, Time: getTime(46)},
+		{Name: timeline.EventListReceived, Operator: 1, Time: getTime(50)},
+		{Name: timeline.EventSkipped, Operator: 3, Time: getTime(52)},
+		{Name: timeline.EventSkipped, Operator: 4, Time: getTime(80)}, // This operator's pause is not charged to the peer.
 	})
 	expected := []wire.Delay{
 		{Cause: wire.DelayEarlierRound, Seconds: 40}, {Cause: "no_quorum", Seconds: 35}, {Cause: wire.DelayPaused, Seconds: 20},

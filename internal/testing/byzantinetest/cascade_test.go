@@ -12,7 +12,12 @@ import (
 	"petrel.example/petrel/internal/crypto/elgamal"
 	"petrel.example/petrel/internal/machine"
 	"petrel.example/petrel/internal/machine/cascade"
+	"petrel.example/petrel/internal/machine/cascade/exclusion"
+	"petrel.example/petrel/internal/machine/cascade/gossip"
 	"petrel.example/petrel/internal/machine/cascade/job"
+	"petrel.example/petrel/internal/machine/cascade/recordlog"
+	"petrel.example/petrel/internal/machine/cascade/timeline"
+	"petrel.example/petrel/internal/machine/cascade/workspace"
 	"petrel.example/petrel/internal/testing/testnet"
 	"petrel.example/petrel/protocol"
 )
@@ -24,11 +29,11 @@ const columnSize = rowCount * elgamal.PointSize
 func startAlternatingCluster(t *testing.T) *cluster { return startClusterWith(t, []int{1, 3, 5, 7}) }
 
 // newRecordRewriter returns a rewriteMessage function for single cascade records. The zero record is not sent.
-func newRecordRewriter(rewrite func(cascade.Record) cascade.Record) func(machine.Message) machine.Message {
-	return newRewriter(func(message cascade.Records) machine.Message {
-		rewritten := cascade.Records{Round: message.Round}
+func newRecordRewriter(rewrite func(recordlog.Record) recordlog.Record) func(machine.Message) machine.Message {
+	return newRewriter(func(message recordlog.Records) machine.Message {
+		rewritten := recordlog.Records{Round: message.Round}
 		for _, record := range message.Records {
-			if record = rewrite(record); record != (cascade.Record{}) {
+			if record = rewrite(record); record != (recordlog.Record{}) {
 				rewritten.Records = append(rewritten.Records, record)
 			}
 		}
@@ -39,11 +44,11 @@ func newRecordRewriter(rewrite func(cascade.Record) cascade.Record) func(machine
 // ignoreProofsAndComplaints keeps a cheater's production code from finding its own
 // fault. It would withdraw, and the honest operators would have nothing left to detect.
 func ignoreProofsAndComplaints(message machine.Message) machine.Message {
-	if status, ok := message.(cascade.Status); ok {
+	if status, ok := message.(gossip.Status); ok {
 		status.Complaint = protocol.Hash{}
 		return status
 	}
-	return newRecordRewriter(func(record cascade.Record) cascade.Record {
+	return newRecordRewriter(func(record recordlog.Record) recordlog.Record {
 		record.Proof = nil
 		return record
 	})(message)
@@ -95,7 +100,7 @@ func (c *cluster) listEventOperators(name string) (operators machine.OperatorSet
 // was ever skipped, and that no operator but those of allowed is in the published chain.
 func (c *cluster) expectShufflers(allowed []int) *verifiedRound {
 	c.Helper()
-	round, skipped := c.expectOutputs(1, c.payloads), c.listEventOperators(cascade.EventSkipped)
+	round, skipped := c.expectOutputs(1, c.payloads), c.listEventOperators(timeline.EventSkipped)
 	for _, index := range testnet.ListOperators(operatorCount) {
 		hasShuffled := slices.Contains(round.Shufflers, index)
 		if slices.Contains(c.honest, index) && (skipped.Contains(index) || !hasShuffled) {
@@ -111,7 +116,7 @@ func (c *cluster) expectShufflers(allowed []int) *verifiedRound {
 func (c *cluster) expectEvidenceAgainstProvers(kinds ...protocol.EvidenceKind) {
 	c.Helper()
 	// On an overloaded machine a cheater can time out before any operator reads its proof.
-	accused, read := c.verifyEvidence(kinds...), c.listEventOperators(cascade.EventProofReceived)
+	accused, read := c.verifyEvidence(kinds...), c.listEventOperators(timeline.EventProofReceived)
 	for _, index := range c.malicious {
 		if !slices.Contains(accused, index) && (len(accused) == 0 || read.Contains(index)) {
 			c.Errorf("evidence against operators %v, expected also %d", accused, index)
@@ -159,7 +164,7 @@ func TestFalseProjectionsAreLeftOut(t *testing.T) {
 						}
 						return true
 					},
-					rewriteMessage: newRecordRewriter(func(record cascade.Record) cascade.Record {
+					rewriteMessage: newRecordRewriter(func(record recordlog.Record) recordlog.Record {
 						if record.Proof == nil || record.Proof.Operator != index {
 							return record
 						}
@@ -175,7 +180,7 @@ func TestFalseProjectionsAreLeftOut(t *testing.T) {
 							proof.Output.B = contenthash.Sum(tagged)
 						}
 						proof.Signature = c.network.GetKeys(index).Sign(proof.Statement())
-						return cascade.Record{Proof: &proof}
+						return recordlog.Record{Proof: &proof}
 					}),
 				}
 			})
@@ -193,9 +198,9 @@ func TestUnsignedListCausesRedoWithFreshSecrets(t *testing.T) {
 	isWrittenList := func(file *observedFile) bool { return file.Kind == job.ListFile && len(file.written) > 0 }
 	c.setMaliciousBehaviour(func(index int) behaviour {
 		// With the signed hash of operator 5, operator 6 could reject the tagged list before shuffling any of it.
-		delayStage := newRecordRewriter(func(record cascade.Record) cascade.Record {
+		delayStage := newRecordRewriter(func(record recordlog.Record) recordlog.Record {
 			if record.Stage != nil && record.Stage.Stage.Operator == 5 && c.nodes[6].findFile(isWrittenList) == nil {
-				return cascade.Record{}
+				return recordlog.Record{}
 			}
 			return record
 		})
@@ -235,17 +240,17 @@ func TestFalseComplaintsSkipNoHonestOperator(t *testing.T) {
 	c := startAlternatingCluster(t)
 	c.setMaliciousBehaviour(func(index int) behaviour {
 		var parent atomic.Value
-		withholdStage := newRecordRewriter(func(record cascade.Record) cascade.Record {
+		withholdStage := newRecordRewriter(func(record recordlog.Record) recordlog.Record {
 			if record.Stage == nil || record.Stage.Stage.Operator != index {
 				return record
 			}
 			parent.Store(record.Stage.Stage.Parent)
 			if index == 3 || c.countHolders(record.Stage.Stage.InputList) < len(c.honest) {
-				return cascade.Record{}
+				return recordlog.Record{}
 			}
 			return record
 		})
-		complain := newRewriter(func(status cascade.Status) machine.Message {
+		complain := newRewriter(func(status gossip.Status) machine.Message {
 			status.Complaint, _ = parent.Load().(protocol.Hash)
 			return status
 		})
@@ -253,9 +258,9 @@ func TestFalseComplaintsSkipNoHonestOperator(t *testing.T) {
 	})
 	for _, index := range c.malicious {
 		for _, accused := range c.honest {
-			accusation := cascade.Accusation{Accused: accused}
+			accusation := exclusion.Accusation{Accused: accused}
 			accusation.Signature = c.network.GetKeys(index).Sign(accusation.Statement(1))
-			c.nodes[index].injectMessage([]int{machine.AllPeers}, cascade.Records{Round: 1, Records: []cascade.Record{{Accusation: &accusation}}})
+			c.nodes[index].injectMessage([]int{machine.AllPeers}, recordlog.Records{Round: 1, Records: []recordlog.Record{{Accusation: &accusation}}})
 		}
 	}
 	c.closeRound(1)
@@ -266,8 +271,8 @@ func TestFalseComplaintsSkipNoHonestOperator(t *testing.T) {
 // countHolders returns the number of honest operators that have announced the file with hash.
 func (c *cluster) countHolders(hash protocol.Hash) (count int) {
 	for _, index := range c.honest {
-		if slices.ContainsFunc(listMessages[cascade.Status](c.nodes[index]), func(status cascade.Status) bool {
-			return slices.ContainsFunc(status.Files, func(held cascade.HeldFile) bool { return held.Hash == hash })
+		if slices.ContainsFunc(listMessages[gossip.Status](c.nodes[index]), func(status gossip.Status) bool {
+			return slices.ContainsFunc(status.Files, func(held workspace.HeldFile) bool { return held.Hash == hash })
 		}) {
 			count++
 		}
@@ -282,9 +287,9 @@ func TestWithheldProofsSkipNoHonestOperator(t *testing.T) {
 	c.setMaliciousBehaviour(func(int) behaviour {
 		return behaviour{
 			serveFile: func(file job.File, _ int, _ []byte) bool { return file.Kind != withheldKinds[file.Operator] },
-			rewriteMessage: newRecordRewriter(func(record cascade.Record) cascade.Record {
+			rewriteMessage: newRecordRewriter(func(record recordlog.Record) recordlog.Record {
 				if record.Proof != nil && record.Proof.Operator == 1 {
-					return cascade.Record{}
+					return recordlog.Record{}
 				}
 				return record
 			}),

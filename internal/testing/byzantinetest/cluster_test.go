@@ -17,6 +17,7 @@ import (
 	"petrel.example/petrel/client/wire"
 	"petrel.example/petrel/internal/machine"
 	"petrel.example/petrel/internal/machine/cascade"
+	"petrel.example/petrel/internal/machine/cascade/recordlog"
 	"petrel.example/petrel/internal/operator"
 	"petrel.example/petrel/internal/operator/operatordir"
 	"petrel.example/petrel/internal/platform/keyfile"
@@ -63,7 +64,7 @@ type cluster struct {
 	payloads []protocol.Payload
 
 	malicious, honest []int
-	injectedRecords   []cascade.Record
+	injectedRecords   []recordlog.Record
 	injectedFiles     [][]byte
 }
 

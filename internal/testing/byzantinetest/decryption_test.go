@@ -12,15 +12,16 @@ import (
 	"petrel.example/petrel/internal/crypto/elgamal"
 	"petrel.example/petrel/internal/crypto/prooftest"
 	"petrel.example/petrel/internal/machine"
-	"petrel.example/petrel/internal/machine/cascade"
+	"petrel.example/petrel/internal/machine/cascade/gossip"
 	"petrel.example/petrel/internal/machine/cascade/job"
+	"petrel.example/petrel/internal/machine/cascade/recordlog"
 	"petrel.example/petrel/internal/machine/machinetest"
 	"petrel.example/petrel/internal/testing/testnet"
 	"petrel.example/petrel/protocol"
 )
 
 // dropCheckShares delays a round just before its end. Peers ask again for what they lack.
-var dropCheckShares = newRecordRewriter(func(record cascade.Record) cascade.Record {
+var dropCheckShares = newRecordRewriter(func(record recordlog.Record) recordlog.Record {
 	record.CheckShare = nil
 	return record
 })
@@ -47,7 +48,7 @@ func TestBadSharesAreReplaced(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			c := startAlternatingCluster(t)
 			c.alterFiles(job.ShareFile, alterAt(0, alter))
-			selectForm := newRewriter(func(status cascade.Status) machine.Message {
+			selectForm := newRewriter(func(status gossip.Status) machine.Message {
 				if name != "encrypted share" {
 					status.PlainSharers = machinetest.NewOperatorSet(c.malicious...)
 				}
@@ -63,14 +64,14 @@ func TestBadSharesAreReplaced(t *testing.T) {
 
 func TestBadCheckSharesAreReplaced(t *testing.T) {
 	c := startAlternatingCluster(t)
-	c.setRewriter(c.malicious, newRecordRewriter(func(record cascade.Record) cascade.Record {
+	c.setRewriter(c.malicious, newRecordRewriter(func(record recordlog.Record) recordlog.Record {
 		if record.CheckShare == nil || !slices.Contains(c.malicious, record.CheckShare.Operator) {
 			return record
 		}
 		share := *record.CheckShare
 		share.Data = append(make([]byte, elgamal.PointSize), share.Data[elgamal.PointSize:]...)
 		share.Signature = c.network.GetKeys(share.Operator).Sign(share.Statement())
-		return cascade.Record{CheckShare: &share}
+		return recordlog.Record{CheckShare: &share}
 	}))
 	// The bad shares arrive first, so that every honest operator tries them.
 	c.closeRoundUntilEvidence(dropCheckShares)
@@ -135,8 +136,8 @@ func TestAnswersToAnAnnouncedHashAcceptNoOtherPlaintexts(t *testing.T) {
 				return true
 			}
 			records := c.listRecords()
-			last := records[slices.IndexFunc(records, func(r cascade.Record) bool { return r.Stage != nil && r.Stage.Stage.ID() == file.Scope })].Stage.Stage
-			slice := last.GetSlice(c.network.ID, cascade.ListSlices(last.RowCount, last.Position)[file.Slice])
+			last := records[slices.IndexFunc(records, func(r recordlog.Record) bool { return r.Stage != nil && r.Stage.Stage.ID() == file.Scope })].Stage.Stage
+			slice := last.GetSlice(c.network.ID, recordlog.ListSlices(last.RowCount, last.Position)[file.Slice])
 			weights := prooftest.DeriveCheckWeights(slice, contenthash.Sum(content))
 			cryptotest.AddCancellingErrors(content, &weights[0], content[decrypt.PlaintextRowSize:], &weights[1])
 			falseFileCount.Add(1)

@@ -9,7 +9,7 @@ import (
 	"petrel.example/petrel/internal/crypto/cryptotest"
 	"petrel.example/petrel/internal/crypto/group"
 	"petrel.example/petrel/internal/machine"
-	"petrel.example/petrel/internal/machine/cascade"
+	"petrel.example/petrel/internal/machine/cascade/gossip"
 	"petrel.example/petrel/internal/machine/cascade/job"
 	"petrel.example/petrel/internal/testing/testnet"
 	"petrel.example/petrel/protocol"
@@ -41,9 +41,9 @@ func (c *cluster) expectUnreadableShares(chain protocol.Hash) {
 
 func TestBadTransferKeysAreReplaced(t *testing.T) {
 	t.Parallel()
-	for name, alterKeys := range map[string]func([]cascade.ShareKey) []cascade.ShareKey{
-		"withheld": func([]cascade.ShareKey) []cascade.ShareKey { return nil },
-		"new in each Status": func(keys []cascade.ShareKey) []cascade.ShareKey {
+	for name, alterKeys := range map[string]func([]gossip.ShareKey) []gossip.ShareKey{
+		"withheld": func([]gossip.ShareKey) []gossip.ShareKey { return nil },
+		"new in each Status": func(keys []gossip.ShareKey) []gossip.ShareKey {
 			for i := range keys {
 				rand.Read(keys[i].Key[:])
 			}
@@ -63,7 +63,7 @@ func TestBadTransferKeysAreReplaced(t *testing.T) {
 			var hasAlteredKey [operatorCount + 1]atomic.Bool
 			var areCommitsSent atomic.Bool
 			c.setMaliciousBehaviour(func(index int) behaviour {
-				alterStatus := newRewriter(func(status cascade.Status) machine.Message {
+				alterStatus := newRewriter(func(status gossip.Status) machine.Message {
 					hasAlteredKey[index].CompareAndSwap(false, len(status.ShareKeys) > 0)
 					status.ShareKeys = alterKeys(slices.Clone(status.ShareKeys))
 					return status

@@ -8,8 +8,10 @@ import (
 	"petrel.example/petrel/client/wire"
 	"petrel.example/petrel/internal/machine"
 	"petrel.example/petrel/internal/machine/agreement"
-	"petrel.example/petrel/internal/machine/cascade"
+	"petrel.example/petrel/internal/machine/cascade/gossip"
 	"petrel.example/petrel/internal/machine/cascade/job"
+	"petrel.example/petrel/internal/machine/cascade/recordlog"
+	"petrel.example/petrel/internal/machine/cascade/timeline"
 	"petrel.example/petrel/internal/platform/extent"
 	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/internal/service/mixer"
@@ -24,13 +26,13 @@ const injectedEpoch = 1
 func (c *cluster) injectChain(chain *testnet.Transcript) {
 	mix := chain.Records.Mix
 	last, _ := chain.GetLastStage()
-	lists := cascade.NameLists(job.File{RowCount: last.RowCount, Scope: last.InputRoot}, injectedEpoch, chain.Records.ListShufflers())
+	lists := recordlog.NameLists(job.File{RowCount: last.RowCount, Scope: last.InputRoot}, injectedEpoch, chain.Records.ListShufflers())
 	for i := range mix.Stages {
-		c.injectedRecords = append(c.injectedRecords, cascade.Record{Stage: &mix.Stages[i]})
+		c.injectedRecords = append(c.injectedRecords, recordlog.Record{Stage: &mix.Stages[i]})
 	}
 	isWritten := map[string]bool{}
 	for i, proof := range mix.Proofs {
-		c.injectedRecords = append(c.injectedRecords, cascade.Record{Proof: &proof})
+		c.injectedRecords = append(c.injectedRecords, recordlog.Record{Proof: &proof})
 		putFile := func(kind job.FileKind, scope, hash protocol.Hash) {
 			name, content := mixer.GetFileName(1, job.File{Kind: kind, Scope: scope, Operator: proof.Operator}), chain.GetFile(hash)
 			if !isWritten[name.Key] { // The two proofs of a repeated shuffler have one name.
@@ -45,14 +47,14 @@ func (c *cluster) injectChain(chain *testnet.Transcript) {
 		putFile(job.ColumnBFile, proof.Chain, proof.Output.B)
 		putFile(job.ProofFile, proof.Chain, proof.Proof)
 	}
-	for _, slice := range cascade.ListSlices(last.RowCount, len(mix.Stages)) {
+	for _, slice := range recordlog.ListSlices(last.RowCount, len(mix.Stages)) {
 		for _, share := range chain.CheckPlaintexts(slice, nil, c.malicious).Shares {
 			record := chain.SignShare(share.Operator, slice, chain.CreateShare(share.Operator, slice))
-			c.injectedRecords = append(c.injectedRecords, cascade.Record{Share: &record}, cascade.Record{CheckShare: &share})
+			c.injectedRecords = append(c.injectedRecords, recordlog.Record{Share: &record}, recordlog.Record{CheckShare: &share})
 		}
 	}
 	for _, index := range c.malicious {
-		c.nodes[index].injectMessage([]int{machine.AllPeers}, cascade.Records{Round: 1, Records: c.injectedRecords})
+		c.nodes[index].injectMessage([]int{machine.AllPeers}, recordlog.Records{Round: 1, Records: c.injectedRecords})
 	}
 }
 
@@ -62,10 +64,10 @@ func (c *cluster) requestShares(chain protocol.Hash, rewrite func(machine.Messag
 	for _, index := range testnet.ListOperators(operatorCount) {
 		everybody.Add(index)
 	}
-	addRequests := newRewriter(func(status cascade.Status) machine.Message {
+	addRequests := newRewriter(func(status gossip.Status) machine.Message {
 		status.PlainSharers = everybody
 		for slice := range operatorCount {
-			status.Requests = append(slices.Clip(status.Requests), cascade.ShareRequest{Chain: chain, Slice: slice})
+			status.Requests = append(slices.Clip(status.Requests), gossip.ShareRequest{Chain: chain, Slice: slice})
 		}
 		return status
 	})
@@ -89,10 +91,10 @@ func (c *cluster) startShareDownloads(chain protocol.Hash) *atomic.Int64 {
 func (c *cluster) waitForStatuses() {
 	startCounts := map[int]int{}
 	for _, index := range c.honest {
-		startCounts[index] = len(listMessages[cascade.Status](c.nodes[index]))
+		startCounts[index] = len(listMessages[gossip.Status](c.nodes[index]))
 	}
 	c.waitForEach(c.honest, "four Status messages", func(index int) bool {
-		return len(listMessages[cascade.Status](c.nodes[index])) >= startCounts[index]+4
+		return len(listMessages[gossip.Status](c.nodes[index])) >= startCounts[index]+4
 	})
 }
 
@@ -192,7 +194,7 @@ var dropCommits = newRewriter(func(update agreement.Update) machine.Message {
 
 func (c *cluster) hasVerifiedChain(index int) bool {
 	rounds := c.getStatus(index).Rounds
-	return len(rounds) > 0 && slices.ContainsFunc(rounds[0].Timeline, func(event wire.Event) bool { return event.Name == cascade.EventChainVerified })
+	return len(rounds) > 0 && slices.ContainsFunc(rounds[0].Timeline, func(event wire.Event) bool { return event.Name == timeline.EventChainVerified })
 }
 
 func TestUndecidedSetGetsNoShare(t *testing.T) {
@@ -203,7 +205,7 @@ func TestUndecidedSetGetsNoShare(t *testing.T) {
 	c.closeRound(1)
 	c.waitForEach(c.honest, "a verified chain over the proposed input set", c.hasVerifiedChain)
 	records := c.listRecords()
-	chain := records[slices.IndexFunc(records, func(record cascade.Record) bool { return record.Proof != nil })].Proof.Chain
+	chain := records[slices.IndexFunc(records, func(record recordlog.Record) bool { return record.Proof != nil })].Proof.Chain
 	c.requestShares(chain, dropCommits)
 	byteCount := c.startShareDownloads(chain)
 	c.waitForStatuses()

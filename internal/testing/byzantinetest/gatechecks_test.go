@@ -10,7 +10,8 @@ import (
 	"petrel.example/petrel/internal/crypto/shuffle"
 	"petrel.example/petrel/internal/machine"
 	"petrel.example/petrel/internal/machine/agreement"
-	"petrel.example/petrel/internal/machine/cascade"
+	"petrel.example/petrel/internal/machine/cascade/gossip"
+	"petrel.example/petrel/internal/machine/cascade/recordlog"
 	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/protocol"
 )
@@ -21,11 +22,11 @@ func listSharedChains(message machine.Message, operator int) (chains []protocol.
 	if write, ok := message.(shareWrite); ok {
 		return []protocol.Hash{write.chain}
 	}
-	status, _ := message.(cascade.Status)
+	status, _ := message.(gossip.Status)
 	for _, key := range status.ShareKeys {
 		chains = append(chains, key.Chain)
 	}
-	records, _ := message.(cascade.Records)
+	records, _ := message.(recordlog.Records)
 	for _, record := range records.Records {
 		if record.Share != nil && record.Share.Operator == operator {
 			chains = append(chains, record.Share.Chain)
@@ -44,10 +45,10 @@ func (c *cluster) listSharedChains(index int) (chains []protocol.Hash) {
 }
 
 // listRecords returns every cascade record that an operator has produced or the test has injected.
-func (c *cluster) listRecords() []cascade.Record {
-	all := append([]cascade.Record(nil), c.injectedRecords...)
+func (c *cluster) listRecords() []recordlog.Record {
+	all := append([]recordlog.Record(nil), c.injectedRecords...)
 	for _, n := range c.nodes[1:] {
-		for _, records := range listMessages[cascade.Records](n) {
+		for _, records := range listMessages[recordlog.Records](n) {
 			all = append(all, records.Records...)
 		}
 	}

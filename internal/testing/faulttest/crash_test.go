@@ -9,7 +9,7 @@ import (
 
 	"petrel.example/petrel/client/wire"
 	"petrel.example/petrel/internal/machine/agreement"
-	"petrel.example/petrel/internal/machine/cascade"
+	"petrel.example/petrel/internal/machine/cascade/timeline"
 	"petrel.example/petrel/internal/machine/publish"
 )
 
@@ -32,7 +32,7 @@ func TestFourKilled(t *testing.T) {
 			// The third list is announced, and is lost with its only holder.
 			third := getShuffler(round, 3)
 			links.setLinks(linkBlocked, func(f flow) bool { return f.isBulk && f.sender == third && f.dialler != third })
-			c.waitForEvent(round, cascade.EventShuffled, third)
+			c.waitForEvent(round, timeline.EventShuffled, third)
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -100,7 +100,7 @@ func TestAllRestartTogether(t *testing.T) {
 	defer c.checkFailureMargin()
 	load := c.startUnderLoad()
 	var submissions []trackedSubmission
-	for _, event := range []string{"", cascade.EventInputOpened, cascade.EventGateOpened, publish.EventHeaderCertified} {
+	for _, event := range []string{"", timeline.EventInputOpened, timeline.EventGateOpened, publish.EventHeaderCertified} {
 		submission := c.obtainReceipt(1)
 		if submissions = append(submissions, submission); event != "" {
 			c.waitForEvent(submission.Label(), event, allOperators...)

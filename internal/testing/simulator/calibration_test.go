@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"petrel.example/petrel/internal/machine"
-	"petrel.example/petrel/internal/machine/cascade"
+	"petrel.example/petrel/internal/machine/cascade/timeline"
 	"petrel.example/petrel/protocol"
 )
 
@@ -49,7 +49,7 @@ func predictRounds(t *testing.T, name string, rowCount int, roundCount uint64, c
 		network.RoundDuration = time.Duration(60+rowCount/30_000) * time.Second
 	})
 	configure(w)
-	phases := []string{cascade.EventInputOpened, cascade.EventShuffled, cascade.EventProofReceived, cascade.EventChainVerified, cascade.EventSliceReceived}
+	phases := []string{timeline.EventInputOpened, timeline.EventShuffled, timeline.EventProofReceived, timeline.EventChainVerified, timeline.EventSliceReceived}
 	phaseTimes := map[string]map[int]time.Duration{}
 	for _, phase := range phases {
 		phaseTimes[phase] = map[int]time.Duration{}

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"petrel.example/petrel/internal/machine"
-	"petrel.example/petrel/internal/machine/cascade"
+	"petrel.example/petrel/internal/machine/cascade/timeline"
 )
 
 func newMixStrategy(tactics ...mixTactic) (attack strategy) {
@@ -74,8 +74,8 @@ func TestFailureAtEachPhaseAndPosition(t *testing.T) {
 			t.Parallel()
 			var worstTime time.Duration
 			var worstCase string
-			for _, phase := range []string{cascade.EventInputOpened, cascade.EventShuffled, cascade.EventProved, cascade.EventChainVerified,
-				cascade.EventShared, cascade.EventSliceCombined, cascade.EventDecrypted} {
+			for _, phase := range []string{timeline.EventInputOpened, timeline.EventShuffled, timeline.EventProved, timeline.EventChainVerified,
+				timeline.EventShared, timeline.EventSliceCombined, timeline.EventDecrypted} {
 				for victim := 1; victim <= operatorCount; victim++ {
 					w, hasFailed := startScenario(t, uint64(victim)), false
 					for range operatorCount {
@@ -116,7 +116,7 @@ func TestExcludedOperatorReturnsWhenTheQuorumNeedsIt(t *testing.T) {
 	w.runUntil(w.getCutoff(1), nil)
 	slow, survivors := w.getNode(3), newSet(1, 3, 5, 7, 9)
 	w.observeEvent = func(n *node, event machine.Event) {
-		if n == slow && event.Name == cascade.EventInputOpened {
+		if n == slow && event.Name == timeline.EventInputOpened {
 			slow.slowdown = 10_000
 		}
 	}
@@ -157,7 +157,7 @@ func TestRingEntersEachRegionOnce(t *testing.T) {
 	w.waitForPublication(allOperators, 1)
 	var regions []int
 	w.observeEvent = func(n *node, event machine.Event) {
-		if n.index == 1 && event.Name == cascade.EventShuffled {
+		if n.index == 1 && event.Name == timeline.EventShuffled {
 			regions = append(regions, event.Operator%3)
 		}
 	}

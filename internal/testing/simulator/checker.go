@@ -5,7 +5,7 @@ import (
 
 	"petrel.example/petrel/internal/machine"
 	"petrel.example/petrel/internal/machine/agreement"
-	"petrel.example/petrel/internal/machine/cascade"
+	"petrel.example/petrel/internal/machine/cascade/gossip"
 	"petrel.example/petrel/internal/machine/intake"
 	"petrel.example/petrel/internal/machine/machinetest"
 	"petrel.example/petrel/internal/machine/publish"
@@ -119,7 +119,7 @@ func (c *checker) observeMessage(sender *node, message machine.Message) {
 		for _, signature := range message.Signatures {
 			c.observeSignature(signature.Operator, message.Statement())
 		}
-	case cascade.Status:
+	case gossip.Status:
 		for _, key := range message.ShareKeys {
 			if share := c.contents[protocol.Hash(key.Key)]; share.sharedStage != nil {
 				c.observeShare(sender, *share.sharedStage)

@@ -6,7 +6,7 @@ import (
 
 	"petrel.example/petrel/internal/machine"
 	"petrel.example/petrel/internal/machine/agreement"
-	"petrel.example/petrel/internal/machine/cascade"
+	"petrel.example/petrel/internal/machine/cascade/timeline"
 	"petrel.example/petrel/internal/machine/intake"
 	"petrel.example/petrel/internal/machine/machinetest"
 	"petrel.example/petrel/internal/machine/replica"
@@ -61,7 +61,7 @@ func startDelayedRound(t *testing.T, liars machine.OperatorSet, onEvent func(*no
 	w.getNode(1).submit(w.newSubmissionID(1))
 	w.coalition.members, w.timely = liars, allOperators&^liars
 	w.observeEvent = func(n *node, event machine.Event) {
-		if onEvent(n, event); event.Name == cascade.EventSkipped && n.index == 1 {
+		if onEvent(n, event); event.Name == timeline.EventSkipped && n.index == 1 {
 			excluded.Add(event.Operator)
 		}
 	}

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"petrel.example/petrel/internal/machine"
-	"petrel.example/petrel/internal/machine/cascade"
+	"petrel.example/petrel/internal/machine/cascade/timeline"
 )
 
 // This file draws and varies the plans of the search.
@@ -38,9 +38,9 @@ const (
 )
 
 var (
-	mixingPhases = []string{"released", cascade.EventShuffled, cascade.EventProved, cascade.EventListReceived, cascade.EventChainVerified,
-		cascade.EventShared, cascade.EventSliceCombined, cascade.EventDecrypted}
-	allPhases    = append([]string{"sealed", "voted", "locked", "decided", cascade.EventInputOpened}, mixingPhases...)
+	mixingPhases = []string{"released", timeline.EventShuffled, timeline.EventProved, timeline.EventListReceived, timeline.EventChainVerified,
+		timeline.EventShared, timeline.EventSliceCombined, timeline.EventDecrypted}
+	allPhases    = append([]string{"sealed", "voted", "locked", "decided", timeline.EventInputOpened}, mixingPhases...)
 	failureKinds = []string{"crash", "freeze", "cut", "cut"}
 	benignKinds  = []string{"crash", "freeze", "cut", "stall", "slowLink", "slowCPU"}
 )
@@ -155,8 +155,8 @@ func (p *planner) drawTrigger(f Fault, phases []string) Fault {
 
 // drawInterval gives f a random beginning, and sometimes an end.
 func (p *planner) drawInterval(f Fault) Fault {
-	f = p.drawTrigger(f, append(allPhases[:len(allPhases):len(allPhases)], cascade.EventSkipped))
-	if slices.Contains(mixingPhases[1:], f.Phase) || f.Phase == cascade.EventSkipped {
+	f = p.drawTrigger(f, append(allPhases[:len(allPhases):len(allPhases)], timeline.EventSkipped))
+	if slices.Contains(mixingPhases[1:], f.Phase) || f.Phase == timeline.EventSkipped {
 		f.ExclusionCount = drawItem(p.world, 0, 0, 1, 2, 3)
 	}
 	f.Duration = Seconds(drawItem(p.world, 0, p.drawLogarithmic(0.2, 15)))
@@ -167,9 +167,9 @@ func (p *planner) addFailuresInTurn() {
 	for index, offset := range p.random.Perm(operatorCount)[:maxFaultCount] {
 		f := p.drawTrigger(p.drawFault(drawItem(p.world, failureKinds...), newSet(offset+1)), mixingPhases)
 		if f.ExclusionCount = p.random.IntN(index + 1); p.drawBool(75) { // This spoils the attempt that follows the previous failure.
-			f.Phase, f.ExclusionCount = cascade.EventSkipped, index
+			f.Phase, f.ExclusionCount = timeline.EventSkipped, index
 		}
-		if f.Phase == cascade.EventSkipped && index == 0 {
+		if f.Phase == timeline.EventSkipped && index == 0 {
 			f.Phase = "released"
 		}
 		p.addFault(f)

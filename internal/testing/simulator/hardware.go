@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"petrel.example/petrel/internal/machine"
-	"petrel.example/petrel/internal/machine/cascade"
+	"petrel.example/petrel/internal/machine/cascade/measurement"
 	"petrel.example/petrel/protocol"
 )
 
@@ -48,8 +48,8 @@ func (h *hardware) setLinkRate(megabits float64) {
 
 func (h *hardware) setCoreCount(coreCount float64) { h.cpu.rate, h.coreCount = coreCount, coreCount }
 
-func (p *process) measureUsage() cascade.Usage {
-	usage := cascade.Usage{SentSize: uint64(p.uplink.used), ReceivedSize: uint64(p.downlink.used), BusyTime: scaleCost(time.Second, p.cpu.used/max(p.coreCount, 1))}
+func (p *process) measureUsage() measurement.Usage {
+	usage := measurement.Usage{SentSize: uint64(p.uplink.used), ReceivedSize: uint64(p.downlink.used), BusyTime: scaleCost(time.Second, p.cpu.used/max(p.coreCount, 1))}
 	if p.isSyncing {
 		usage.SyncTime = p.now - p.syncStartedAt
 	}

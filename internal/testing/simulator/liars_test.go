@@ -8,6 +8,8 @@ import (
 
 	"petrel.example/petrel/internal/machine"
 	"petrel.example/petrel/internal/machine/cascade"
+	"petrel.example/petrel/internal/machine/cascade/gossip"
+	"petrel.example/petrel/internal/machine/cascade/recordlog"
 	"petrel.example/petrel/internal/machine/machinetest"
 	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/protocol"
@@ -35,8 +37,8 @@ func (w *world) expectLiarRoundLimit(t *testing.T, shufflers machine.OperatorSet
 	w.expect(actual&shufflers == shufflers, "round 1 was shuffled by %09b, expected at least %09b", actual, shufflers)
 }
 
-func (c *coalition) deliverRecord(sender int, recipients machine.OperatorSet, record cascade.Record) {
-	c.deliver(c.getNode(sender), recipients, 0, cascade.Records{Round: 1, Records: []cascade.Record{record}})
+func (c *coalition) deliverRecord(sender int, recipients machine.OperatorSet, record recordlog.Record) {
+	c.deliver(c.getNode(sender), recipients, 0, recordlog.Records{Round: 1, Records: []recordlog.Record{record}})
 }
 
 // Four honest operators get the liar's true proof record and complete the chain. Three get one
@@ -45,8 +47,8 @@ func TestStressTwoProofsAndOneCrash(t *testing.T) {
 	const liar, victim = 2, 1
 	w, hasSplit := startLiarRound(t, newSet(liar), referenceRowCount), false
 	w.filterLink = func(sender, _ int, message machine.Message) bool {
-		sent, isRecords := message.(cascade.Records)
-		index := slices.IndexFunc(sent.Records, func(record cascade.Record) bool { return record.Proof != nil && record.Proof.Operator == liar })
+		sent, isRecords := message.(recordlog.Records)
+		index := slices.IndexFunc(sent.Records, func(record recordlog.Record) bool { return record.Proof != nil && record.Proof.Operator == liar })
 		if index >= 0 && !hasSplit {
 			hasSplit = true
 			forged := *sent.Records[index].Proof
@@ -71,11 +73,11 @@ func TestStressRingOrdersResetTheTimeout(t *testing.T) {
 	w.coalition.mixPercents[withholdStage] = 100
 	for delay := interval; delay < publicationDeadline; delay += interval {
 		w.schedule(w.getCutoff(1)+delay-w.now, func() {
-			order := cascade.RingOrder{Operators: []byte{leader, 1, 3, 4, 5, 6, 7, 8, 9}}
+			order := recordlog.RingOrder{Operators: []byte{leader, 1, 3, 4, 5, 6, 7, 8, 9}}
 			followers := order.Operators[1:]
 			w.random.Shuffle(len(followers), func(i, j int) { followers[i], followers[j] = followers[j], followers[i] })
 			order.Signature = machinetest.Sign(leader, order.Statement(1))
-			w.coalition.deliverRecord(leader, w.getHonest(), cascade.Record{Ring: &order})
+			w.coalition.deliverRecord(leader, w.getHonest(), recordlog.Record{Ring: &order})
 		})
 	}
 	w.expectLiarRoundLimit(t, w.getHonest())
@@ -99,7 +101,7 @@ type slowLiars struct {
 func (l *slowLiars) filterLink(sender, recipient int, message machine.Message) bool {
 	isLiar := l.coalition.members.Contains(sender)
 	switch sent := message.(type) {
-	case cascade.Status:
+	case gossip.Status:
 		for _, held := range sent.Files {
 			hash := held.Hash
 			if l.holders[hash] |= newSet(sender); l.getHonest()&^l.holders[hash] == 0 && l.heldAt[hash] == 0 {
@@ -108,7 +110,7 @@ func (l *slowLiars) filterLink(sender, recipient int, message machine.Message) b
 		}
 		sent.Complaint = l.complaints[sender]
 		message = sent
-	case cascade.Records:
+	case recordlog.Records:
 		sent.Records = slices.DeleteFunc(slices.Clone(sent.Records), l.isWithheld)
 		message = sent
 	default:
@@ -120,7 +122,7 @@ func (l *slowLiars) filterLink(sender, recipient int, message machine.Message) b
 	return !isLiar
 }
 
-func (l *slowLiars) isWithheld(record cascade.Record) bool {
+func (l *slowLiars) isWithheld(record recordlog.Record) bool {
 	switch liars := l.coalition.members; {
 	case record.Stage != nil:
 		stage := record.Stage.Stage
@@ -145,7 +147,7 @@ func (l *slowLiars) observeStage(stage roundrecord.Stage) {
 	if l.stages[stage.ID()], l.signedAt[stage.ID()] = stage, l.now; l.coalition.members.Contains(stage.Operator) {
 		l.schedule(l.signedAt[stage.Parent]+l.allowance-l.now, func() {
 			l.complaints[stage.Operator] = stage.Parent
-			l.coalition.deliver(l.getNode(stage.Operator), allOperators&^newSet(stage.Operator), 0, cascade.Status{Round: 1, Complaint: stage.Parent})
+			l.coalition.deliver(l.getNode(stage.Operator), allOperators&^newSet(stage.Operator), 0, gossip.Status{Round: 1, Complaint: stage.Parent})
 		})
 	}
 }

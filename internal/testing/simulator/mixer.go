@@ -7,9 +7,9 @@ import (
 
 	"petrel.example/petrel/internal/crypto/decrypt"
 	"petrel.example/petrel/internal/machine"
-	"petrel.example/petrel/internal/machine/cascade"
 	"petrel.example/petrel/internal/machine/cascade/gate"
 	"petrel.example/petrel/internal/machine/cascade/job"
+	"petrel.example/petrel/internal/machine/cascade/timeline"
 	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/protocol"
 )
@@ -52,7 +52,7 @@ func newMixerState() mixerState {
 }
 
 func (p *process) observeCascadeEvent(event machine.Event) {
-	if event.Name == cascade.EventSkipped {
+	if event.Name == timeline.EventSkipped {
 		p.excluded[event.Round] |= newSet(event.Operator)
 	}
 	if p.observeEvent != nil {

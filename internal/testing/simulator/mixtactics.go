@@ -7,8 +7,10 @@ import (
 
 	"petrel.example/petrel/internal/machine"
 	"petrel.example/petrel/internal/machine/agreement"
-	"petrel.example/petrel/internal/machine/cascade"
+	"petrel.example/petrel/internal/machine/cascade/exclusion"
+	"petrel.example/petrel/internal/machine/cascade/gossip"
 	"petrel.example/petrel/internal/machine/cascade/job"
+	"petrel.example/petrel/internal/machine/cascade/recordlog"
 	"petrel.example/petrel/internal/machine/machinetest"
 	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/protocol"
@@ -49,23 +51,23 @@ func (c *coalition) drawMixPercents() (percents [mixTacticCount]int) {
 }
 
 // accuseHonestOperators returns the accusations of all members against all honest operators.
-func (c *coalition) accuseHonestOperators(round, epoch uint64) (records []cascade.Record) {
+func (c *coalition) accuseHonestOperators(round, epoch uint64) (records []recordlog.Record) {
 	for _, accused := range c.listNodes(c.getHonest()) {
-		accusation := cascade.Accusation{Epoch: epoch, Accused: accused.index}
+		accusation := exclusion.Accusation{Epoch: epoch, Accused: accused.index}
 		for _, accusation.Signature = range machinetest.SignAll(c.members, accusation.Statement(round)) {
-			records = append(records, cascade.Record{Accusation: new(accusation)})
+			records = append(records, recordlog.Record{Accusation: new(accusation)})
 		}
 	}
 	return records
 }
 
-func signStage(stage roundrecord.Stage) cascade.Record {
-	return cascade.Record{Stage: &roundrecord.SignedStage{Stage: stage, Signature: machinetest.Sign(stage.Operator, stage.Statement())}}
+func signStage(stage roundrecord.Stage) recordlog.Record {
+	return recordlog.Record{Stage: &roundrecord.SignedStage{Stage: stage, Signature: machinetest.Sign(stage.Operator, stage.Statement())}}
 }
 
-func signProof(proof roundrecord.ShuffleProof) cascade.Record {
+func signProof(proof roundrecord.ShuffleProof) recordlog.Record {
 	proof.Signature = machinetest.Sign(proof.Operator, proof.Statement())
-	return cascade.Record{Proof: &proof}
+	return recordlog.Record{Proof: &proof}
 }
 
 // chooseServedFile returns the file whose content p sends for a request of requested.
@@ -88,17 +90,17 @@ func (p *process) chooseServedFile(requested job.File) job.File {
 // rewriteCascadeMessage returns what a member sends in place of message.
 func (c *coalition) rewriteCascadeMessage(message machine.Message) machine.Message {
 	switch sent := message.(type) {
-	case cascade.Status:
+	case gossip.Status:
 		if c.drawBool(c.mixPercents[complainFalsely]) {
 			sent.Complaint = c.lastHonestStage.ID()
 			if c.accusedStage != c.lastHonestStage {
 				c.accusedStage = c.lastHonestStage
-				c.deliver(c.drawMember(), c.getHonest(), 0, cascade.Records{Round: sent.Round, Records: c.accuseHonestOperators(sent.Round, c.lastHonestStage.Epoch/2)})
+				c.deliver(c.drawMember(), c.getHonest(), 0, recordlog.Records{Round: sent.Round, Records: c.accuseHonestOperators(sent.Round, c.lastHonestStage.Epoch/2)})
 			}
 		}
 		return sent
-	case cascade.Records:
-		var other cascade.Record
+	case recordlog.Records:
+		var other recordlog.Record
 		switch last := sent.Records[len(sent.Records)-1]; {
 		case !c.drawBool(c.mixPercents[signTwoRecords]):
 			return message
@@ -111,7 +113,7 @@ func (c *coalition) rewriteCascadeMessage(message machine.Message) machine.Messa
 			proof.Proof = c.newHash()
 			other = signProof(proof)
 		}
-		c.deliver(c.drawMember(), c.drawSubset(c.getHonest()), 0, cascade.Records{Round: sent.Round, Records: []cascade.Record{other}})
+		c.deliver(c.drawMember(), c.drawSubset(c.getHonest()), 0, recordlog.Records{Round: sent.Round, Records: []recordlog.Record{other}})
 	}
 	return message
 }
@@ -120,17 +122,17 @@ func (c *coalition) rewriteCascadeMessage(message machine.Message) machine.Messa
 type assistance struct {
 	rings                         map[uint64][]byte                       // By round.
 	stageBySlot                   map[roundrecord.Stage]roundrecord.Stage // The key has no OutputList.
-	chainRecords                  map[protocol.Hash][]cascade.Record
+	chainRecords                  map[protocol.Hash][]recordlog.Record
 	lastHonestStage, accusedStage roundrecord.Stage
 }
 
 func newAssistance() assistance {
-	return assistance{rings: map[uint64][]byte{}, stageBySlot: map[roundrecord.Stage]roundrecord.Stage{}, chainRecords: map[protocol.Hash][]cascade.Record{}}
+	return assistance{rings: map[uint64][]byte{}, stageBySlot: map[roundrecord.Stage]roundrecord.Stage{}, chainRecords: map[protocol.Hash][]recordlog.Record{}}
 }
 
 func (c *coalition) observeCascadeMessage(sender *node, message machine.Message) {
 	switch sent := message.(type) {
-	case cascade.Records:
+	case recordlog.Records:
 		if ring := sent.Records[0].Ring; ring != nil {
 			c.rings[sent.Round] = ring.Operators
 		}
@@ -140,7 +142,7 @@ func (c *coalition) observeCascadeMessage(sender *node, message machine.Message)
 			c.stageBySlot[slot], c.lastHonestStage = own.Stage, own.Stage
 			c.assistDecryption(sender, sent.Round)
 		}
-	case cascade.Status:
+	case gossip.Status:
 		c.assistDecryption(sender, sent.Round)
 	}
 }
@@ -163,7 +165,7 @@ func (c *coalition) assistDecryption(victim *node, round uint64) {
 			order = append(order, operator)
 		}
 	}
-	lists := cascade.NameLists(victim.process.inputList, stageEpoch, order)
+	lists := recordlog.NameLists(victim.process.inputList, stageEpoch, order)
 	input := roundrecord.ChainInput{Round: round, InputRoot: lists[0].Scope, RowCount: lists[0].RowCount, List: lists[0].Scope}
 	records := c.accuseHonestOperators(round, 0)
 	var stages []roundrecord.Stage
@@ -189,11 +191,11 @@ func (c *coalition) assistDecryption(victim *node, round uint64) {
 		}
 		records = append(records, c.chainRecords[id]...)
 	}
-	c.deliver(c.drawMember(), newSet(victim.index), 0, cascade.Records{Round: round, Records: records})
+	c.deliver(c.drawMember(), newSet(victim.index), 0, recordlog.Records{Round: round, Records: records})
 }
 
 // finishChain creates the members' proofs, shares and plaintexts for a signed chain.
-func (c *coalition) finishChain(stages []roundrecord.Stage, lists []job.File) (records []cascade.Record) {
+func (c *coalition) finishChain(stages []roundrecord.Stage, lists []job.File) (records []recordlog.Record) {
 	last := stages[len(stages)-1]
 	for _, stage := range stages {
 		if !c.members.Contains(stage.Operator) {
@@ -215,14 +217,14 @@ func (c *coalition) finishChain(stages []roundrecord.Stage, lists []job.File) (r
 			member.writeFile(nameFile(job.ColumnBFile), proof.Output.B)
 		}
 		records = append(records, signProof(proof))
-		for index, rows := range cascade.ListSlices(last.RowCount, last.Position) {
+		for index, rows := range recordlog.ListSlices(last.RowCount, last.Position) {
 			share := roundrecord.CheckShare{Round: last.Round, Chain: last.ID(), Slice: rows, Operator: member.index, Data: c.createCheckShare(false)}
 			sliceShare := roundrecord.Share{Round: last.Round, Chain: last.ID(), Slice: rows, Operator: member.index}
 			sliceShare.File = member.writeFile(nameFile(job.ShareFile).SelectSlice(index, rows), c.newHash())
 			sliceShare.Signature = machinetest.Sign(member.index, sliceShare.Statement())
 			share.Plaintexts = member.writeFile(nameFile(job.PlaintextFile).SelectSlice(index, rows), c.decryptSlice(last.OutputList, rows))
 			share.Signature = machinetest.Sign(member.index, share.Statement())
-			records = append(records, cascade.Record{Share: &sliceShare}, cascade.Record{CheckShare: &share})
+			records = append(records, recordlog.Record{Share: &sliceShare}, recordlog.Record{CheckShare: &share})
 		}
 	}
 	return records

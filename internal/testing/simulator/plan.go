@@ -11,6 +11,7 @@ import (
 
 	"petrel.example/petrel/internal/machine"
 	"petrel.example/petrel/internal/machine/cascade"
+	"petrel.example/petrel/internal/machine/cascade/timeline"
 	"petrel.example/petrel/protocol"
 )
 
@@ -161,14 +162,14 @@ func (r *planRun) handleEvent(n *node, event machine.Event) {
 		r.decidedAt[event.Round] = r.now
 	}
 	// After its publication by a quorum, a round can leave out operators that have moved on.
-	if event.Name == cascade.EventSkipped && r.healthy.Contains(n.index) && uint64(len(r.checker.headers)) < event.Round {
+	if event.Name == timeline.EventSkipped && r.healthy.Contains(n.index) && uint64(len(r.checker.headers)) < event.Round {
 		r.LeftOut |= r.healthy & newSet(event.Operator)
 	}
-	if (event.Name == cascade.EventSkipped || event.Name == cascade.EventChainVerified) && r.healthy.Contains(n.index) {
+	if (event.Name == timeline.EventSkipped || event.Name == timeline.EventChainVerified) && r.healthy.Contains(n.index) {
 		r.readCascadeState(n)
 	}
 	for index, f := range r.Faults {
-		isOwnEvent := event.Operator == 0 || event.Operator == n.index || event.Name == cascade.EventSkipped
+		isOwnEvent := event.Operator == 0 || event.Operator == n.index || event.Name == timeline.EventSkipped
 		if f.Phase == event.Name && f.Round == event.Round && isOwnEvent && !r.isTriggered[index] &&
 			f.Actors.Contains(n.index) && n.process.excluded[f.Round].Len() >= f.ExclusionCount {
 			r.isTriggered[index] = true
@@ -179,12 +180,11 @@ func (r *planRun) handleEvent(n *node, event machine.Event) {
 
 // readCascadeState reads the cascade's private budgets and timing. An exclusion is too rare to guide the search.
 func (r *planRun) readCascadeState(n *node) {
-	rounds := reflect.ValueOf(n.process.replica).Elem().FieldByName("cascade").Elem().FieldByName("rounds")
-	for _, round := range rounds.Seq2() {
-		if r.now > r.getCutoff(round.Elem().FieldByName("number").Uint())+cascade.LateRoundAge+time.Second {
-			r.LateStep = max(r.LateStep, time.Duration(round.Elem().FieldByName("timing").FieldByName("step").Int()))
+	for _, round := range readField(reflect.ValueOf(n.process.replica), "cascade", "rounds").Seq2() {
+		if r.now > r.getCutoff(readField(round, "number").Uint())+cascade.LateRoundAge+time.Second {
+			r.LateStep = max(r.LateStep, time.Duration(readField(round, "timing", "Step").Int()))
 		}
-		charges := round.Elem().FieldByName("budgets").Elem().FieldByName("charges")
+		charges := readField(round, "delays", "record", "Charges")
 		for peer := range r.healthy.All() {
 			if peer != n.index {
 				r.HealthyCharge = max(r.HealthyCharge, time.Duration(charges.Index(peer).Int()))

@@ -7,8 +7,10 @@ import (
 
 	"petrel.example/petrel/internal/machine"
 	"petrel.example/petrel/internal/machine/agreement"
-	"petrel.example/petrel/internal/machine/cascade"
+	"petrel.example/petrel/internal/machine/cascade/exclusion"
 	"petrel.example/petrel/internal/machine/cascade/job"
+	"petrel.example/petrel/internal/machine/cascade/measurement"
+	"petrel.example/petrel/internal/machine/cascade/recordlog"
 	"petrel.example/petrel/internal/machine/machinetest"
 )
 
@@ -20,19 +22,19 @@ func (l *liarTactics) getTargetRound() uint64 {
 }
 
 // sendRecords also gives records to the liars' replicas, so that those follow the same attempt.
-func (l *liarTactics) sendRecords(actor *node, recipients machine.OperatorSet, records ...cascade.Record) {
-	l.deliver(actor, recipients|l.members, 0, cascade.Records{Round: l.getTargetRound(), Records: records})
+func (l *liarTactics) sendRecords(actor *node, recipients machine.OperatorSet, records ...recordlog.Record) {
+	l.deliver(actor, recipients|l.members, 0, recordlog.Records{Round: l.getTargetRound(), Records: records})
 }
 
-func (l *liarTactics) signAccusation(actor *node, epoch uint64, accused int) cascade.Record {
-	accusation := cascade.Accusation{Epoch: epoch, Accused: accused}
+func (l *liarTactics) signAccusation(actor *node, epoch uint64, accused int) recordlog.Record {
+	accusation := exclusion.Accusation{Epoch: epoch, Accused: accused}
 	accusation.Signature = machinetest.Sign(actor.index, accusation.Statement(l.getTargetRound()))
-	return cascade.Record{Accusation: &accusation}
+	return recordlog.Record{Accusation: &accusation}
 }
 
 // accusePeers leaves each honest operator one honest accuser away from its exclusion, if all liars use it.
 func (l *liarTactics) accusePeers(_ Fault, actor *node) {
-	var records []cascade.Record
+	var records []recordlog.Record
 	for _, accused := range l.listNodes(l.getHonest()) {
 		for epoch := range uint64(3) {
 			records = append(records, l.signAccusation(actor, epoch, accused.index))
@@ -53,19 +55,19 @@ func (l *liarTactics) accuseSelf(f Fault, actor *node) {
 // signRingOrder signs a random order, if a liar leads the round.
 func (l *liarTactics) signRingOrder(f Fault, actor *node) {
 	leader := agreement.GetLeader(l.getTargetRound(), 0, operatorCount)
-	order := cascade.RingOrder{Operators: []byte{byte(leader)}}
+	order := recordlog.RingOrder{Operators: []byte{byte(leader)}}
 	for _, offset := range l.random.Perm(operatorCount) {
 		if offset+1 != leader {
 			order.Operators = append(order.Operators, byte(offset+1))
 		}
 	}
 	if order.Signature = machinetest.Sign(leader, order.Statement(l.getTargetRound())); l.members.Contains(leader) {
-		l.sendRecords(actor, f.Peers.OperatorSet, cascade.Record{Ring: &order})
+		l.sendRecords(actor, f.Peers.OperatorSet, recordlog.Record{Ring: &order})
 	}
 }
 
 func (l *liarTactics) repeatRecords(f Fault, actor *node) {
-	records := slices.DeleteFunc(slices.Clone(l.records), func(record cascade.Record) bool {
+	records := slices.DeleteFunc(slices.Clone(l.records), func(record recordlog.Record) bool {
 		signer, _ := describeRecord(record)
 		return l.members.Contains(signer)
 	})
@@ -85,11 +87,11 @@ func (l *liarTactics) repeatStatus(f Fault, actor *node) {
 // floodRecords gives each of the Peers its own valid records of no use. Together they can reach the record limit.
 func (l *liarTactics) floodRecords(f Fault, actor *node) {
 	for _, peer := range l.listNodes(f.Peers.OperatorSet &^ l.members) {
-		records := make([]cascade.Record, 50)
+		records := make([]recordlog.Record, 50)
 		for index := range records {
 			records[index] = l.signAccusation(actor, l.random.Uint64(), peer.index)
 		}
-		l.deliver(actor, newSet(peer.index), 0, cascade.Records{Round: l.getTargetRound(), Records: records})
+		l.deliver(actor, newSet(peer.index), 0, recordlog.Records{Round: l.getTargetRound(), Records: records})
 	}
 }
 
@@ -123,6 +125,6 @@ func (l *liarTactics) claimOffers(f Fault, actor *node) {
 
 // forgeDiagnosis starts a diagnosis, and reports that the liar is fast and that no peer has answered it.
 func (l *liarTactics) forgeDiagnosis(_ Fault, actor *node) {
-	l.deliver(actor, allOperators, 0, cascade.Diagnosis{Round: l.getTargetRound(), DecodeTime: 1, BusyPercent: 1000,
+	l.deliver(actor, allOperators, 0, measurement.Report{Round: l.getTargetRound(), DecodeTime: 1, BusyPercent: 1000,
 		ProbeRate: 1 << 40, IsComplete: true, Unanswered: allOperators, SendRate: 1 << 40, ReceiveRate: 1 << 40})
 }

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"petrel.example/petrel/internal/machine/cascade/job"
-	"petrel.example/petrel/internal/machine/cascade/sources"
+	"petrel.example/petrel/internal/machine/cascade/transfer/sources"
 )
 
 // This file has the tactic useAllowances, whose liars read the private state of honest operators. So it
@@ -48,7 +48,7 @@ func readActiveRound(n *node, names ...string) (field reflect.Value, isFound boo
 
 // sendOnceCharged calls send as soon as the charge of actor at witness rises.
 func (l *liarTactics) sendOnceCharged(actor int, witness *node, send func()) {
-	charges, isFound := readActiveRound(witness, "budgets", "charges")
+	charges, isFound := readActiveRound(witness, "delays", "record", "Charges")
 	if !isFound {
 		send()
 		return

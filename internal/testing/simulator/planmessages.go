@@ -7,7 +7,11 @@ import (
 
 	"petrel.example/petrel/internal/machine"
 	"petrel.example/petrel/internal/machine/cascade"
+	"petrel.example/petrel/internal/machine/cascade/gossip"
 	"petrel.example/petrel/internal/machine/cascade/job"
+	"petrel.example/petrel/internal/machine/cascade/measurement"
+	"petrel.example/petrel/internal/machine/cascade/recordlog"
+	"petrel.example/petrel/internal/machine/cascade/workspace"
 	"petrel.example/petrel/internal/machine/liveness"
 	"petrel.example/petrel/internal/machine/machinetest"
 	"petrel.example/petrel/internal/roundrecord"
@@ -20,10 +24,10 @@ const claimInterval = 150 * time.Millisecond
 
 // interceptMessage is a world.filterLink that replaces each message of a liar.
 func (l *liarTactics) interceptMessage(sender, recipient int, message machine.Message) (isDelivered bool) {
-	records, isRecords := message.(cascade.Records)
+	records, isRecords := message.(recordlog.Records)
 	if isRecords {
 		l.learnRecords(records)
-	} else if status, isStatus := message.(cascade.Status); isStatus && status.FailedSources != l.failedSources[sender] {
+	} else if status, isStatus := message.(gossip.Status); isStatus && status.FailedSources != l.failedSources[sender] {
 		l.failedSources[sender] = status.FailedSources
 		l.logf("operator %d has failed sources %09b", sender, status.FailedSources)
 	}
@@ -33,6 +37,9 @@ func (l *liarTactics) interceptMessage(sender, recipient int, message machine.Me
 		return true
 	}
 	kind, p := message.MessageKind(), l.getNode(sender).process
+	if report, isReport := message.(measurement.Report); isReport && report.Round == 0 {
+		kind = gossip.Status{}.MessageKind() // Each Status repeats the baseline.
+	}
 	send := func(delay time.Duration, message machine.Message) {
 		transmit := func() { p.transmit(l.getNode(recipient), event{message: message}) }
 		if delay += l.findDelay("delayMessages", sender, recipient, kind) + l.findDelay("delayAgreement", sender, recipient, kind); delay > 0 {
@@ -41,14 +48,14 @@ func (l *liarTactics) interceptMessage(sender, recipient int, message machine.Me
 			transmit()
 		}
 	}
-	if status, isStatus := message.(cascade.Status); isStatus && status.Round > 0 {
+	if status, isStatus := message.(gossip.Status); isStatus {
 		l.statuses[sender] = status
 	}
 	if !isRecords {
 		send(0, l.falsifyMessage(sender, recipient, message))
 		return false
 	}
-	recordsByDelay := map[time.Duration][]cascade.Record{}
+	recordsByDelay := map[time.Duration][]recordlog.Record{}
 	for _, record := range records.Records {
 		// A liar's tactics also apply where another liar relays its record.
 		if signer, subject := describeRecord(record); subject != "" || !l.members.Contains(record.Accusation.Accused) || !l.members.Contains(signer) {
@@ -59,7 +66,7 @@ func (l *liarTactics) interceptMessage(sender, recipient int, message machine.Me
 			if witness := l.findWitness(signer, subject); witness != nil && !l.members.Contains(recipient) && !l.isReleased[record.Stage.Stage] {
 				l.sendOnceCharged(signer, witness, func() {
 					l.isReleased[record.Stage.Stage] = true
-					send(delay, cascade.Records{Round: records.Round, Records: []cascade.Record{record}})
+					send(delay, recordlog.Records{Round: records.Round, Records: []recordlog.Record{record}})
 				})
 				continue
 			}
@@ -67,13 +74,13 @@ func (l *liarTactics) interceptMessage(sender, recipient int, message machine.Me
 		}
 	}
 	for _, delay := range slices.Sorted(maps.Keys(recordsByDelay)) {
-		send(delay, cascade.Records{Round: records.Round, Records: recordsByDelay[delay]})
+		send(delay, recordlog.Records{Round: records.Round, Records: recordsByDelay[delay]})
 	}
 	return false
 }
 
 // describeRecord returns an empty subject for an accusation.
-func describeRecord(record cascade.Record) (signer int, subject string) {
+func describeRecord(record recordlog.Record) (signer int, subject string) {
 	switch {
 	case record.Ring != nil:
 		return record.Ring.Signature.Operator, "ring"
@@ -90,7 +97,7 @@ func describeRecord(record cascade.Record) (signer int, subject string) {
 }
 
 // signSecondRecord returns a record for the same slot with another hash.
-func signSecondRecord(record cascade.Record) cascade.Record {
+func signSecondRecord(record recordlog.Record) recordlog.Record {
 	switch {
 	case record.Stage != nil:
 		stage := record.Stage.Stage
@@ -104,17 +111,17 @@ func signSecondRecord(record cascade.Record) cascade.Record {
 		share := *record.Share
 		share.File[0]++
 		share.Signature = machinetest.Sign(share.Operator, share.Statement())
-		return cascade.Record{Share: &share}
+		return recordlog.Record{Share: &share}
 	}
 	share := *record.CheckShare
 	share.Plaintexts[0]++
 	share.Signature = machinetest.Sign(share.Operator, share.Statement())
-	return cascade.Record{CheckShare: &share}
+	return recordlog.Record{CheckShare: &share}
 }
 
-func (l *liarTactics) learnRecords(message cascade.Records) {
+func (l *liarTactics) learnRecords(message recordlog.Records) {
 	if message.Round > l.round {
-		l.round, l.isKnown, l.records, l.stages, l.signedFiles = message.Round, map[cascade.Record]bool{}, nil, nil, nil
+		l.round, l.isKnown, l.records, l.stages, l.signedFiles = message.Round, map[recordlog.Record]bool{}, nil, nil, nil
 	}
 	for _, record := range message.Records {
 		if message.Round < l.round || l.isKnown[record] {
@@ -142,7 +149,7 @@ func (l *liarTactics) nameLists(id protocol.Hash) map[int]job.File {
 		}
 	}
 	lists, input := map[int]job.File{}, job.File{RowCount: first.RowCount, Scope: first.InputRoot}
-	for _, list := range cascade.NameLists(input, first.Epoch, order)[1:] {
+	for _, list := range recordlog.NameLists(input, first.Epoch, order)[1:] {
 		lists[list.Operator] = list
 	}
 	return lists
@@ -159,7 +166,7 @@ func (l *liarTactics) learnProofFiles(proof roundrecord.ShuffleProof) {
 }
 
 func (l *liarTactics) learnFile(file job.File, hash protocol.Hash) {
-	if held := cascade.NewHeldFile(file, hash); !slices.Contains(l.signedFiles, held) {
+	if held := workspace.NewHeldFile(file, hash); !slices.Contains(l.signedFiles, held) {
 		l.signedFiles = append(l.signedFiles, held)
 	}
 }
@@ -168,8 +175,10 @@ func (l *liarTactics) learnFile(file job.File, hash protocol.Hash) {
 func (l *liarTactics) falsifyMessage(sender, recipient int, message machine.Message) machine.Message {
 	claims := func(subject string) bool { return l.findTactic("falsifyStatus", sender, recipient, subject) != nil }
 	switch sent := message.(type) {
-	case cascade.Status:
+	case gossip.Status:
 		return l.falsifyStatus(sender, sent, claims)
+	case measurement.Report:
+		return falsifyBaseline(sent, claims)
 	case cascade.ClockOffsets:
 		if claims("nearby") { // The leader then puts the liars next to each other on the ring.
 			return cascade.ClockOffsets{Offsets: slices.Repeat([]time.Duration{time.Second}, operatorCount)}
@@ -185,12 +194,19 @@ func (l *liarTactics) falsifyMessage(sender, recipient int, message machine.Mess
 	return message
 }
 
-func (l *liarTactics) falsifyStatus(sender int, status cascade.Status, claims func(subject string) bool) cascade.Status {
-	if claims("slowProcessor") {
-		status.Speed = cascade.Speed{DecodeTime: time.Second, ReceiveTime: time.Second}
-	} else if claims("fastProcessor") {
-		status.Speed = cascade.Speed{DecodeTime: 1, ReceiveTime: 1}
+func falsifyBaseline(report measurement.Report, claims func(subject string) bool) measurement.Report {
+	switch {
+	case report.Round != 0:
+	case claims("slowProcessor"):
+		return measurement.Report{DecodeTime: time.Second, ProbeRate: protocol.CiphertextSize}
+	case claims("fastProcessor"):
+		return measurement.Report{DecodeTime: 1, ProbeRate: 1e9 * protocol.CiphertextSize}
 	}
+	return report
+}
+
+func (l *liarTactics) falsifyStatus(sender int, status gossip.Status, claims func(subject string) bool) gossip.Status {
+	status.Baseline = falsifyBaseline(status.Baseline, claims)
 	if claims("failedSources") {
 		status.FailedSources = l.drawSubset(allOperators)
 	}
@@ -225,7 +241,7 @@ func (l *liarTactics) falsifyStatus(sender int, status cascade.Status, claims fu
 	if claims("allShares") {
 		status.Requests = nil
 		for index := range latest.Position {
-			status.Requests = append(status.Requests, cascade.ShareRequest{Chain: latest.ID(), Slice: index})
+			status.Requests = append(status.Requests, gossip.ShareRequest{Chain: latest.ID(), Slice: index})
 		}
 	}
 	return status

@@ -10,7 +10,10 @@ import (
 	"petrel.example/petrel/internal/machine"
 	"petrel.example/petrel/internal/machine/agreement"
 	"petrel.example/petrel/internal/machine/cascade"
+	"petrel.example/petrel/internal/machine/cascade/gossip"
 	"petrel.example/petrel/internal/machine/cascade/job"
+	"petrel.example/petrel/internal/machine/cascade/recordlog"
+	"petrel.example/petrel/internal/machine/cascade/workspace"
 	"petrel.example/petrel/internal/roundrecord"
 )
 
@@ -51,15 +54,15 @@ type liarTactics struct {
 	*coalition
 	active        [operatorCount + 1][]*Fault            // By actor.
 	failedSources [operatorCount + 1]machine.OperatorSet // By sender, for the log.
-	statuses      [operatorCount + 1]cascade.Status      // The latest of each liar's replica.
+	statuses      [operatorCount + 1]gossip.Status       // The latest of each liar's replica.
 	isClaiming    map[claim]bool
 	isReleased    map[roundrecord.Stage]bool // By useAllowances.
 
 	// The liars know every record as soon as it is sent.
-	isKnown     map[cascade.Record]bool
-	records     []cascade.Record
+	isKnown     map[recordlog.Record]bool
+	records     []recordlog.Record
 	stages      []roundrecord.Stage
-	signedFiles []cascade.HeldFile
+	signedFiles []workspace.HeldFile
 	round       uint64
 }
 

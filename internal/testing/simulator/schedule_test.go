@@ -8,6 +8,7 @@ import (
 	"petrel.example/petrel/internal/machine"
 	"petrel.example/petrel/internal/machine/cascade"
 	"petrel.example/petrel/internal/machine/cascade/job"
+	"petrel.example/petrel/internal/machine/cascade/timeline"
 )
 
 // This file bounds the work and the time that a round of the cascade takes.
@@ -62,7 +63,7 @@ func TestFourShufflersCrashOneAfterAnother(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			w := startRound(t, operatorCount)
 			w.observeEvent = func(n *node, event machine.Event) {
-				if alternateShufflers.Contains(n.index) && event.Name == cascade.EventShuffled && event.Operator == n.index-distance {
+				if alternateShufflers.Contains(n.index) && event.Name == timeline.EventShuffled && event.Operator == n.index-distance {
 					w.schedule(0, n.crash)
 				}
 			}

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"petrel.example/petrel/client/wire"
-	"petrel.example/petrel/internal/machine/cascade"
+	"petrel.example/petrel/internal/machine/cascade/timeline"
 )
 
 const pollInterval = 100 * time.Millisecond
@@ -83,13 +83,13 @@ func describeEvent(event wire.Event) string {
 		return "cutoff: each operator signs the list of submissions that it holds"
 	case "decided":
 		return "the operators agreed on the input set"
-	case cascade.EventProved, cascade.EventProofReceived:
+	case timeline.EventProved, timeline.EventProofReceived:
 		return fmt.Sprintf("operator %d shuffled and re-encrypted the list, with a proof", event.Operator)
-	case cascade.EventSkipped:
+	case timeline.EventSkipped:
 		return fmt.Sprintf("operator %d timed out and is skipped", event.Operator)
-	case cascade.EventGateOpened:
+	case timeline.EventGateOpened:
 		return "every shuffle is verified back to the agreed inputs, so decryption may start"
-	case cascade.EventDecrypted:
+	case timeline.EventDecrypted:
 		return "the shares of a majority decrypted the last list"
 	}
 	return ""

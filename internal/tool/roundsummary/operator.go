@@ -9,7 +9,7 @@ import (
 
 	"petrel.example/petrel/client/wire"
 	"petrel.example/petrel/internal/machine/agreement"
-	"petrel.example/petrel/internal/machine/cascade"
+	"petrel.example/petrel/internal/machine/cascade/timeline"
 	"petrel.example/petrel/internal/machine/publish"
 	"petrel.example/petrel/internal/tool/perfetto"
 )
@@ -17,10 +17,10 @@ import (
 // phases lists each phase with the event whose last occurrence ends it. The last one ends at publication.
 var phases = []struct{ name, event string }{
 	{"Agreement", agreement.EventDecided},
-	{"Cascade", cascade.EventShuffled},
-	{"Proving", cascade.EventProved},
-	{"Verifying", cascade.EventChainVerified},
-	{"Decrypting", cascade.EventDecrypted},
+	{"Cascade", timeline.EventShuffled},
+	{"Proving", timeline.EventProved},
+	{"Verifying", timeline.EventChainVerified},
+	{"Decrypting", timeline.EventDecrypted},
 	{"Publishing", ""},
 }
 
@@ -32,10 +32,10 @@ var subjectsByEvent = map[string]string{
 	agreement.EventVoted:         "seals and the proposal",
 	agreement.EventDecided:       "votes",
 	agreement.EventViewChanged:   "a failed leader",
-	cascade.EventShuffled:        "stages",
-	cascade.EventProved:          "proofs",
-	cascade.EventSkipped:         "a skipped operator",
-	cascade.EventGateOpened:      "the gate",
+	timeline.EventShuffled:       "stages",
+	timeline.EventProved:         "proofs",
+	timeline.EventSkipped:        "a skipped operator",
+	timeline.EventGateOpened:     "the gate",
 	publish.EventHeaderCertified: "signatures",
 }
 

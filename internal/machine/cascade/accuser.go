@@ -1,0 +1,100 @@
+package cascade
+
+import (
+	"slices"
+
+	"petrel.example/petrel/internal/machine"
+	"petrel.example/petrel/internal/machine/cascade/exclusion"
+	"petrel.example/petrel/internal/machine/cascade/recordlog"
+)
+
+// accuser signs this operator's accusations.
+type accuser struct {
+	*components
+	verifier *verifier
+	delayers machine.OperatorSet // See Cascade.ReportDelayers.
+	blocked  machine.OperatorSet // They were undialable when the input was set.
+}
+
+// accuse signs an accusation against a shuffler of the current attempt, once. It adds delay, in budgets, to its total.
+func (a *accuser) accuse(operator int, delay float64) {
+	isCurrent := a.attempt.Epoch == a.exclusions.GetEpoch() && !a.exclusions.GetExcluded().Contains(operator)
+	if isCurrent && !a.hasAccused(operator) {
+		a.delays.AddDelay(operator, delay)
+		accusation := exclusion.Accusation{Epoch: a.attempt.Epoch, Accused: operator}
+		accusation.Signature = a.env.Keys.Sign(accusation.Statement(a.number))
+		a.log.AnnounceRecord(recordlog.Record{Accusation: &accusation}, nil)
+	}
+}
+
+// withdraw excludes this operator.
+func (a *accuser) withdraw() { a.accuse(a.env.Self, 0) }
+
+func (a *accuser) hasAccused(operator int) bool {
+	return a.exclusions.GetAccusers(operator).Contains(a.env.Self)
+}
+
+// accuseFailedOperators has every cause for an accusation, except for wrong bytes from a file's origin.
+func (a *accuser) accuseFailedOperators() {
+	a.delays.MarkInterrupted(a.silences.GetUnreachable() &^ a.env.SelectOperators(a.hasAccused))
+	a.silences.DetectFalseAccusations(a.delays)
+	crashed := a.silences.GetCrashed()
+	for _, operator := range a.attempt.Order {
+		switch {
+		case a.work.HasCheated(operator) || a.exclusions.IsEquivocator(operator):
+			a.accuse(operator, exclusion.ProvenDelay)
+		case a.delays.HasSpentBudget(operator),
+			crashed.Contains(operator) && (a.exclusions.LacksOneAccuser(operator) || !a.holdsProofOf(operator)):
+			a.accuse(operator, 0)
+		}
+	}
+	for _, operator := range a.attempt.Order {
+		delay, isSlow := a.predictDelay(operator)
+		if isSlow && a.leavesQuorum(operator) {
+			a.accuse(operator, delay)
+		}
+	}
+}
+
+// predictDelay reports whether operator is expected to delay the current epoch, and what that adds to its total.
+func (a *accuser) predictDelay(operator int) (delay float64, isSlow bool) {
+	switch {
+	case a.attempt.Epoch > 0:
+		return 0, a.delays.IsOutlier(operator)
+	case a.timing.IsLate && a.delayers.Contains(operator):
+		return exclusion.ProvenDelay, true
+	}
+	isPredicted := a.isStraggler(operator, a.number, a.input.RowCount) || a.blocked.Contains(operator)
+	return exclusion.PredictedDelay, isPredicted && !a.holdsProofOf(operator)
+}
+
+// leavesQuorum reports whether enough shufflers would remain without operator.
+func (a *accuser) leavesQuorum(operator int) bool {
+	lost := a.exclusions.GetExcluded() | a.silences.GetUnreachable() | a.env.SelectOperators(a.hasAccused)
+	lost.Add(operator)
+	return lost.Len() <= a.timing.MaxFaultCount
+}
+
+// holdsProofOf reports whether, as far as this operator knows, no more is needed of operator to verify a chain.
+// An earlier chain may lack a quorum of sharers, so it counts only until operator has been charged one turn.
+func (a *accuser) holdsProofOf(operator int) bool {
+	if current := a.attempt.GetChain(); current != nil && a.verifier.listHeldProvers(current).Contains(operator) {
+		return true
+	}
+	return a.delays.GetCharge(operator) <= a.timing.GetTurn() && slices.ContainsFunc(a.log.ListChains(),
+		func(c *recordlog.Chain) bool {
+			return a.verifier.isViable(c) && a.verifier.listHeldProvers(c).Len() == c.Position
+		})
+}
+
+// updateBackoffs runs once the round is published.
+func (a *accuser) updateBackoffs() {
+	for _, peer := range a.attempt.Predecessors {
+		if !a.exclusions.GetExcluded().Contains(peer) {
+			a.backoffs[peer].Decrease()
+		} else if a.delays.HasSpentBudget(peer) && !a.silences.GetUnreachable().Contains(peer) {
+			a.backoffs[peer].Increase(a.number)
+			a.meter.RequireProbe(peer)
+		}
+	}
+}

@@ -1,0 +1,88 @@
+package measurement
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"petrel.example/petrel/internal/machine"
+	"petrel.example/petrel/internal/machine/cascade/job"
+	"petrel.example/petrel/internal/machine/machinetest"
+	"petrel.example/petrel/protocol"
+)
+
+const testRowCount = 60_000
+
+func newTestMeter() *Meter { return New(machinetest.NewEnv(1, 9)) }
+
+// runProbes lets the probes of slowPeers time out, and ends the others after duration.
+func (m *Meter) runProbes(duration time.Duration, slowPeers ...int) {
+	m.startBaselineProbes(testRowCount, true)
+	m.env.Uptime += duration
+	for peer := range m.env.GetPeers().All() {
+		if !slices.Contains(slowPeers, peer) {
+			m.HandleProbe(job.ProbeEnded{Peer: peer, IsComplete: true})
+		}
+	}
+	m.env.Uptime += ProbeTimeout - duration
+	for _, peer := range slowPeers {
+		m.HandleProbe(job.ProbeEnded{Peer: peer})
+	}
+}
+
+func TestBusyEntryPassesItsProbe(t *testing.T) {
+	m := newTestMeter()
+	m.startBaselineProbes(testRowCount, true)
+	m.ObserveBatch(3, maxProbeSize/protocol.SubmissionSize)
+	for peer := 2; peer <= 9; peer++ {
+		m.HandleProbe(job.ProbeEnded{Peer: peer, IsComplete: peer > 3})
+	}
+	slow := m.env.SelectOperators(func(peer int) bool { return m.IsSlow(peer, testRowCount) })
+	if slow != machine.NewOperatorSet(2) {
+		t.Errorf("slow peers %09b, expected only operator 2", slow)
+	}
+}
+
+func TestWithheldPaddingDoesNotLowerTheLinkRate(t *testing.T) {
+	m := newTestMeter()
+	m.runProbes(800 * time.Millisecond)
+	expected := m.link.rate
+	m.runProbes(800*time.Millisecond, 2, 3, 4, 5)
+	if m.link.rate != expected {
+		t.Errorf("link rate %.0f, expected %.0f", m.link.rate, expected)
+	}
+}
+
+func TestUnfinishedProcessorTestIsReported(t *testing.T) {
+	m := newTestMeter()
+	m.startBaselineProcessorTest()
+	m.env.Uptime += 600 * time.Millisecond
+	m.PlanBaseline(false)
+	messages := m.env.TakeEffects().Messages
+	if len(messages) != 1 || messages[0].Message.(Report).DecodeTime != 10*time.Microsecond {
+		t.Errorf("messages %+v, expected a Report with 10 µs a row", messages)
+	}
+}
+
+func TestLinkRateRecoversAtOnceAfterManyFailedProbes(t *testing.T) {
+	m := newTestMeter()
+	for range 20 {
+		m.runProbes(time.Second, 2, 3, 4, 5, 6, 7, 8, 9)
+	}
+	m.runProbes(200 * time.Millisecond)
+	if m.link.rate < maxLinkRate/linkSlowdown {
+		t.Errorf("link rate %.0f, expected at least %.0f", m.link.rate, maxLinkRate/linkSlowdown)
+	}
+}
+
+func TestOperatorWithoutRowsMeasuresItselfBesideAQuorum(t *testing.T) {
+	m := newTestMeter()
+	m.env.Wall = m.env.Network.Cutoff(1).Add(-processorLead)
+	for reporterCount := 1; reporterCount <= m.env.Quorum(); reporterCount++ {
+		m.HandleReport(1+reporterCount, Report{RowCount: testRowCount})
+		m.PlanBaseline(false)
+		if m.baseline.isTestingProcessor != (reporterCount == m.env.Quorum()) {
+			t.Errorf("after %d reports, isTestingProcessor is %t", reporterCount, m.baseline.isTestingProcessor)
+		}
+	}
+}

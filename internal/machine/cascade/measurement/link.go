@@ -1,0 +1,61 @@
+package measurement
+
+import (
+	"cmp"
+	"time"
+
+	"petrel.example/petrel/internal/machine/cascade/timing"
+	"petrel.example/petrel/protocol"
+)
+
+// Rates are in bytes a second.
+const (
+	defaultLinkRate = 128e6 / 8
+	maxLinkRate     = 1e9 / 8
+	// minProbeRate stops the probes from shrinking, because a tiny one cannot show that a link has recovered.
+	minProbeRate = defaultLinkRate / 2
+	// minLinkRate limits the waits that follow from probes which a cut has ended early.
+	minLinkRate = 4e6 / 8
+)
+
+// linkEstimate is the rate of this operator's link, from the probes of the baseline.
+type linkEstimate struct {
+	// rate is what this operator has received together with a quorum, or 0 if unknown.
+	rate, previousRate float64
+	// highestRate is what rate would be if the peers that sent no padding had still fetched theirs.
+	highestRate float64
+	// isBesideRound is set if the round's files go before the padding, so that the link can be faster than it seems.
+	isBesideRound bool
+	// isUnreliable is set if the probes of a quorum were incomplete, or rate has fallen by half.
+	// A fault that has ended since may be the cause.
+	isUnreliable bool
+}
+
+// update covers peers that sent their padding late or never. They may still have fetched theirs, and so have
+// used up to their share of every link. Within that range it keeps the previous rate, or takes the middle.
+func (l *linkEstimate) update(probes *probeSet) {
+	minRate, highestRate := minLinkRate, probes.rate
+	if l.isBesideRound {
+		minRate = cmp.Or(l.previousRate, minProbeRate)
+	}
+	if probes.quorumTime > 0 {
+		highestRate = float64(int64(probes.requested.Len())*probes.size) / probes.quorumTime.Seconds()
+	}
+	rate := min(max(cmp.Or(l.previousRate, (probes.rate+highestRate)/2), probes.rate), highestRate)
+	l.rate, l.highestRate = min(max(rate, minRate), maxLinkRate), min(max(highestRate, minRate), maxLinkRate)
+	l.isUnreliable = probes.quorumTime == 0 || l.rate < l.previousRate/2
+}
+
+// GetListTime returns how long a list of rowCount rows may take to cross a link.
+func (m *Meter) GetListTime(rowCount int) time.Duration {
+	return getTransferTime(rowCount, timing.MinRateFraction*cmp.Or(m.link.rate, defaultLinkRate))
+}
+
+// GetShortestListTime is GetListTime without the part that peers can have added by withholding their padding.
+func (m *Meter) GetShortestListTime(rowCount int) time.Duration {
+	return getTransferTime(rowCount, timing.MinRateFraction*cmp.Or(m.link.highestRate, defaultLinkRate))
+}
+
+func getTransferTime(rowCount int, rate float64) time.Duration {
+	return time.Duration(float64(rowCount) * protocol.CiphertextSize / rate * float64(time.Second))
+}

@@ -1,0 +1,112 @@
+package cascade
+
+import (
+	"time"
+
+	"petrel.example/petrel/internal/machine/cascade/exclusion"
+	"petrel.example/petrel/internal/machine/cascade/measurement"
+	"petrel.example/petrel/internal/machine/cascade/timing"
+)
+
+const (
+	// The stall timeout and the shortest step are these fractions of the failure detector's timeout.
+	stallDivisor   = 4
+	minStepDivisor = 6
+	// From minCostlyRestartRowCount rows on, an idle peer counts as unreachable before it is suspected.
+	minCostlyRestartRowCount = 30_000
+
+	// LateRoundAge is the time from the cutoff after which a round is late. Relays and resumed downloads make the usual
+	// round fast, but a delay that they cause is attributed to nobody. A late round disables both, so that GetMixBound holds.
+	LateRoundAge = 20 * time.Second
+	// MaxLateStep limits the step of a late round, which peers could lengthen by slowing probes and causing work.
+	MaxLateStep = 470 * time.Millisecond
+)
+
+// pacer keeps the clock and the timeouts of a round.
+type pacer struct {
+	*components
+	roundTrip time.Duration // To a quorum, as measured before the round.
+}
+
+// advanceTime charges the waits of the last pass. Peers are charged only while they can be
+// expected to make progress: before the decision, a peer may not have seen this input set.
+func (p *pacer) advanceTime(elapsed time.Duration, hasGraceEnded bool) {
+	hasQuorum := p.env.SelectOperators(p.peers.IsSuspected).Len() <= p.env.GetMaxFaultCount()
+	if hasGraceEnded && hasQuorum && p.decisions.IsDecided(p.number) && !p.input.List.IsZero() {
+		p.timing.Now += timing.ProgressTime(elapsed)
+		p.delays.ChargeWaits(elapsed, p.silences.GetAwaited())
+	}
+	p.silences.AddTime(elapsed)
+	if p.getAge() >= LateRoundAge { // A write would slow down the usual round.
+		p.delays.Store()
+	}
+	p.work.ObserveJobDurations()
+	if hasQuorum {
+		p.meter.RepeatProbes(p.input.RowCount, p.delays.GetLargestCharge() > p.timing.Stall)
+	}
+}
+
+func (p *pacer) getAge() time.Duration { return p.env.Wall.Sub(p.env.Network.Cutoff(p.number)) }
+
+// followEpoch applies the waits of a new epoch.
+func (p *pacer) followEpoch() {
+	if hasEnded := p.delays.FollowEpoch(); hasEnded {
+		p.updateTiming()
+		p.silences.StartEpoch()
+	}
+}
+
+// updateTiming uses only what a quorum has achieved, or this operator itself. So an evenly slow
+// network gets long waits, and no minority can extend them.
+func (p *pacer) updateTiming() {
+	timeout, growth := max(p.peers.GetTimeout(), p.env.Network.MaxMessageDelay, stallDivisor*p.roundTrip), p.delays.GetGrowth()
+	minStep := max(timeout/minStepDivisor, p.meter.GetQuorumShuffleTime(p.input.RowCount), p.work.GetInitialStep())
+	step, isLate := max(minStep, p.meter.GetListTime(p.input.RowCount), p.work.GetStep()), p.isLate(minStep)
+	if isLate {
+		step = min(step, MaxLateStep)
+	}
+	previous := p.timing
+	p.timing = timing.Timing{Now: previous.Now, Step: growth * step, Stall: growth * timeout / stallDivisor,
+		MaxFaultCount: p.env.GetMaxFaultCount(), IsLate: isLate}
+	if isLate && !previous.IsLate && previous.GetTurn() > p.timing.GetTurn() {
+		p.delays.ScaleCharges(float64(p.timing.GetTurn()) / float64(previous.GetTurn()))
+	}
+	p.silences.Update(exclusion.SilenceLimits{StopTimeout: p.getStopTimeout(),
+		SchedulingDelay: p.meter.GetQuorumShuffleTime(measurement.MeasuredRowCount)})
+	p.applyDiagnosis()
+	p.downloads.AdvanceTime(p.silences.GetUnreachable(), p.exclusions.GetExcluded())
+}
+
+// isLate exempts a round for which MaxLateStep is too short even at the full measured speed. Large rounds
+// and slow networks reach LateRoundAge without a fault, and need relays. Peers cannot lengthen minStep.
+func (p *pacer) isLate(minStep time.Duration) bool {
+	step := max(minStep, p.meter.GetShortestListTime(p.input.RowCount))
+	return p.delays.GetGrowth() == 1 && timing.MinRateFraction*float64(step) <= float64(MaxLateStep) && p.getAge() >= LateRoundAge
+}
+
+// getStopTimeout returns exclusion.SilenceLimits.StopTimeout. A restart repeats the round's work, so a large round does
+// not wait for the failure detector's whole timeout. Slow links and shared cores delay heartbeats for longer.
+func (p *pacer) getStopTimeout() time.Duration {
+	if p.input.RowCount < minCostlyRestartRowCount {
+		return 0
+	}
+	return max(p.timing.Stall, p.meter.GetListTime(p.input.RowCount)/2, p.meter.GetQuorumShuffleTime(p.input.RowCount))
+}
+
+// applyDiagnosis treats the slow peers as unreachable in the first epoch. Their totals of delay cover the later ones.
+// Excluding them is worth a new epoch, unless that would lack a quorum of fast operators too.
+func (p *pacer) applyDiagnosis() {
+	if p.exclusions.GetEpoch() > 0 {
+		return
+	}
+	slow := p.meter.FindDiagnosedPeers(p.number, p.input.RowCount, measurement.DiagnosisLifetime)
+	late := p.exclusions.GetExcluded() &
+		p.env.SelectOperators(func(peer int) bool { return p.delays.GetTotal(peer) > exclusion.PredictedDelay })
+	if unreachable := p.silences.GetUnreachable(); (late | unreachable | slow).Len() <= p.timing.MaxFaultCount {
+		for peer := range (slow &^ unreachable).All() {
+			p.delays.AddDelay(peer, exclusion.ProvenDelay)
+		}
+		p.delays.MarkInterrupted(slow) // So that each is added once.
+		p.silences.AddUnreachable(slow)
+	}
+}
