@@ -1,4 +1,4 @@
-# Runs the operator in the volume's directory "main". See "Containers" in docs/operations.md.
+# Runs the operator in the volume's directory "main". See "Containers" in docs/deployment.md.
 services:
   petrel:
     image: localhost/petrel:${PETREL_VERSION:-0.4.0}
