@@ -79,7 +79,7 @@ func convertFile(file *archive.File, err error) (api.File, error) {
 // convertError translates the archive's errors into those of api.Backend.
 func convertError(err error) error {
 	switch {
-	case errors.Is(err, archive.ErrUnavailable):
+	case errors.Is(err, archive.ErrUnavailable), errors.Is(err, archive.ErrUnreachable):
 		return wire.NewProblem(wire.CodeRecovering, "%v", err)
 	case errors.Is(err, archive.ErrUnobtainable):
 		return wire.NewProblem(wire.CodePruned, "%v; try a mirror", err)

@@ -44,7 +44,12 @@ func (n *node) runHousekeeping(ctx context.Context) error {
 
 func (n *node) checkDisks() *health.DiskStatus {
 	nextRound := n.archive.GetLatestRound() + 1
+	var poolFreeBytes *uint64
+	if freeBytes, isKnown := n.storage.GetFreeBytes(); isKnown {
+		poolFreeBytes = &freeBytes
+	}
 	return n.health.CheckDisks(health.Workload{
+		PoolFreeBytes:    poolFreeBytes,
 		NextRound:        nextRound,
 		NextCount:        n.admission.CountSubmissions(nextRound),
 		OpenCount:        n.admission.CountSubmissions(n.operator.getOpenRound()),

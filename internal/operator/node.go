@@ -21,6 +21,7 @@ import (
 	"petrel.example/petrel/internal/pool/membership"
 	"petrel.example/petrel/internal/service/admission"
 	"petrel.example/petrel/internal/service/archive"
+	"petrel.example/petrel/internal/service/archive/parts"
 	"petrel.example/petrel/internal/service/inputset"
 	"petrel.example/petrel/internal/service/mixer"
 	"petrel.example/petrel/internal/service/replication"
@@ -47,6 +48,7 @@ type node struct {
 	mixer       *mixer.Mixer
 	workFiles   *bulk.Store
 	fileServer  bulk.Server
+	storage     *parts.Storage
 	archive     *archive.Archive
 	replication *replication.Service
 	pool        *membership.Coordinator
@@ -69,7 +71,7 @@ func (c *closers) closeAll() {
 
 // openNode opens the data directory and makes the result the current node.
 func (o *Operator) openNode(options store.Options) (_ *node, err error) {
-	n := &node{operator: o, clock: runclock.New()}
+	n := &node{operator: o, clock: runclock.New(), storage: o.newStorage()}
 	options.LastUsedPath = o.options.Directory.GetPath(fmt.Sprintf("%s%.16s", lastStorePrefix, o.network.ID.String()))
 	if n.store, err = store.Open(o.getDataPath(), options); err != nil {
 		return nil, err
@@ -147,8 +149,9 @@ func (n *node) startArchive() (err error) {
 	n.closers.add(n.inputSets.Close)
 
 	n.archive, err = n.operator.openArchive(n.loop.GetStatus, &n.closers, archive.Config{
+		Storage:          n.storage,
 		WriteInputFiles:  n.inputSets.WriteFiles,
-		LinkCascadeFiles: func(round uint64, path string) (mixer.Transcript, error) { return n.mixer.LinkFiles(round, path) },
+		LinkCascadeFiles: func(round uint64, path string) (archive.CascadeFiles, error) { return n.mixer.LinkFiles(round, path) },
 		DescribeRound:    n.reporter.describeRound,
 		ReportRound:      n.reporter.reportRound,
 		ReportResult:     n.health.ReportJobResult,

@@ -13,6 +13,7 @@ import (
 	"petrel.example/petrel/internal/pool"
 	"petrel.example/petrel/internal/pool/membership"
 	"petrel.example/petrel/internal/roundrecord"
+	"petrel.example/petrel/internal/service/archive/parts"
 	"petrel.example/petrel/internal/worker"
 	"petrel.example/petrel/protocol"
 )
@@ -31,6 +32,7 @@ func (n *node) startPool() error {
 	}
 	localWorker := worker.Services{
 		Network: o.network, Committee: committee, Files: n.workFiles, Server: &n.fileServer, Client: n.transport, Logger: o.logger,
+		Parts:      parts.Store{DataPath: o.getDataPath()},
 		WrapOutput: o.options.WrapOutput, WrapFileServer: o.options.WrapFileServer, MaxCachedRowCount: o.options.MaxCachedRowCount,
 	}
 	var listener net.Listener
@@ -64,9 +66,23 @@ func (n *node) startPool() error {
 // attachCoordinator is the membership.Attach of the coordinator's services.
 func (n *node) attachCoordinator(layout *pool.Layout) (detach func(), err error) {
 	n.mixer.SetLayout(layout)
+	n.storage.SetLayout(layout)
 	n.fileServer.SetAnnouncement(layout.Announcement)
 	n.hasLayout.Store(true)
 	return func() { n.hasLayout.Store(false) }, nil
+}
+
+// newStorage returns the archive's storage, which reaches no worker until it is given a layout.
+func (o *Operator) newStorage() *parts.Storage {
+	return parts.NewStorage(o.getDataPath(), func() (workers []pool.WorkerID, err error) {
+		members, err := membership.MemberList(o.options.Directory.GetPath(operatordir.WorkersName)).Read()
+		for _, member := range members {
+			if member.HasJoined() {
+				workers = append(workers, pool.WorkerID(member.Key))
+			}
+		}
+		return workers, err
+	})
 }
 
 func (o *Operator) createWorkerSetup(workerKey protocol.PublicKey) (membership.Setup, error) {

@@ -35,6 +35,7 @@ func (o *Operator) startPruning(status *replica.Status, closers *closers) (*arch
 	}
 	getStatus := func() *replica.Status { return status }
 	opened, err := o.openArchive(getStatus, closers, archive.Config{
+		Storage:       o.newStorage(),
 		IsPruningOnly: true,
 		ReportResult:  func(string, error) {},
 		Deliver:       func(machine.Result) {},

@@ -47,6 +47,11 @@ type Announcement struct {
 	Endpoints []Endpoint // In the order of their ranges.
 }
 
+// IsSingleProcess reports whether the coordinator's own process is the only worker.
+func (a Announcement) IsSingleProcess() bool {
+	return len(a.Endpoints) == 1 && a.Endpoints[0].Address == ""
+}
+
 // GetPartition returns the ranges of a round of rowCount rows. A small round leaves the last workers without one.
 func (a Announcement) GetPartition(rowCount int) partition.Partition {
 	weights := make([]int, len(a.Endpoints))

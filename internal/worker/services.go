@@ -13,6 +13,7 @@ import (
 	"petrel.example/petrel/internal/platform/parallel"
 	"petrel.example/petrel/internal/pool"
 	"petrel.example/petrel/internal/pool/membership"
+	"petrel.example/petrel/internal/service/archive/parts"
 	"petrel.example/petrel/internal/service/mixer"
 	"petrel.example/petrel/protocol"
 )
@@ -25,6 +26,7 @@ type Services struct {
 	Files  *bulk.Store
 	Server *bulk.Server
 	Client bulk.EndpointClient
+	Parts  parts.Store
 	Logger *slog.Logger
 
 	// These are optional, as in operator.Options.
@@ -41,10 +43,12 @@ func (s *Services) Attach(layout *pool.Layout, keyShare *decrypt.KeyShare) (deta
 		KeyShare:          keyShare,
 		Files:             s.Files,
 		Downloader:        bulk.NewDownloader(s.Client, layout),
+		Parts:             s.Parts,
 		WrapOutput:        s.WrapOutput,
 		MaxCachedRowCount: s.MaxCachedRowCount,
 		Logger:            s.Logger,
 	})
+	s.Parts.Register(layout.Mux)
 	var fileServer http.Handler = s.Files
 	if s.WrapFileServer != nil {
 		fileServer = s.WrapFileServer(s.Files)

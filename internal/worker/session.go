@@ -13,6 +13,7 @@ import (
 	"petrel.example/petrel/internal/pool"
 	"petrel.example/petrel/internal/pool/membership"
 	"petrel.example/petrel/internal/roundrecord"
+	"petrel.example/petrel/internal/service/archive/parts"
 	"petrel.example/petrel/internal/store"
 	"petrel.example/petrel/protocol"
 )
@@ -55,6 +56,7 @@ func startSession(directory *operatordir.WorkerDirectory, setup membership.Setup
 	s := &session{directory: directory, operator: setup.Operator, transport: peers}
 	s.services = Services{
 		Network: network, Committee: committee, Files: files, Server: new(bulk.Server), Client: peers, Logger: logger,
+		Parts: parts.Store{DataPath: directory.GetPath(operatordir.DataName)},
 	}
 	peers.Handle(bulk.Pattern, s.services.Server)
 	peers.Start()

@@ -51,8 +51,10 @@ type Workload struct {
 	NextRound uint64 // The first unpublished round.
 	// NextCount and OpenCount are the submissions with the labels of NextRound and of the open round.
 	NextCount, OpenCount int
-	EstimateDaysLeft     func(freeBytes uint64) (days float64, isKnown bool)
-	CreateWorkFile       func(path string, size int64) (*os.File, error)
+	// PoolFreeBytes is what the workers can store before the disk of one is full. It is nil without worker processes.
+	PoolFreeBytes    *uint64
+	EstimateDaysLeft func(freeBytes uint64) (days float64, isKnown bool)
+	CreateWorkFile   func(path string, size int64) (*os.File, error)
 }
 
 // Disks watches the file systems of a data directory. It is safe for concurrent use.
@@ -101,6 +103,11 @@ func (d *Disks) measure(workload Workload) *DiskStatus {
 		if days, isKnown := workload.EstimateDaysLeft(freeBytes); isKnown && name == archive.RoundsName {
 			disk.DaysLeft = &days
 		}
+	}
+	// The files that the workers have written for the next round are unknown here, so only the open one counts.
+	if freeBytes := workload.PoolFreeBytes; freeBytes != nil && *freeBytes < minReadyBytes+openBytes {
+		disk.fault = cmp.Or(disk.fault, newFault(wire.UnreadyDiskFull,
+			"the disks of the workers can take %d MiB, expected at least %d MiB", *freeBytes>>20, (minReadyBytes+openBytes)>>20))
 	}
 	// A disk can be mounted at any time. The probes have reported any other error.
 	if errors.Is(archive.RecordNetwork(d.getPath(), d.networkID), protocol.ErrWrongNetwork) {

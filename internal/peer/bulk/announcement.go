@@ -25,10 +25,6 @@ var announcementName = Name{Key: "announcement"}
 // singleProcess is what a peer is assumed to announce until it has refused a request, or has been asked.
 var singleProcess = pool.Announcement{Endpoints: []pool.Endpoint{{Weight: 1}}}
 
-func isSingleProcess(announcement pool.Announcement) bool {
-	return len(announcement.Endpoints) == 1 && announcement.Endpoints[0].Address == ""
-}
-
 func isSameAnnouncement(a, b pool.Announcement) bool {
 	return a.ID == b.ID && slices.Equal(a.Endpoints, b.Endpoints)
 }
@@ -49,7 +45,7 @@ func decodeAnnouncement(reader io.Reader) (announcement pool.Announcement, err e
 			return announcement, fmt.Errorf("address %.80q, expected HOST:PORT", endpoint.Address)
 		}
 	}
-	if isSingleProcess(announcement) {
+	if announcement.IsSingleProcess() {
 		return singleProcess, nil
 	}
 	return announcement, nil

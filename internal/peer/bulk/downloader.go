@@ -71,7 +71,7 @@ func (d *Downloader) Download(ctx context.Context, file *File, request Request) 
 	for changeCount := 0; ; changeCount++ {
 		err := d.downloadFromLayout(ctx, file, request, announcement)
 		// A coordinator that serves its own files says when it has a new layout. A former worker may be gone.
-		mayBeStale := errors.Is(err, errStaleLayout) || errors.Is(err, ErrSourceFailed) && !isSingleProcess(announcement)
+		mayBeStale := errors.Is(err, errStaleLayout) || errors.Is(err, ErrSourceFailed) && !announcement.IsSingleProcess()
 		if !mayBeStale || changeCount == maxLayoutChanges || ctx.Err() != nil {
 			return err
 		}

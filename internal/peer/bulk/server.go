@@ -37,7 +37,7 @@ var errStaleLayout = errors.New("the endpoint has another layout")
 // formatLayoutID returns the layoutParameter for the endpoints of announcement. A single process has
 // no worker that could be stale, so all its layouts share the value that downloaders assume at first.
 func formatLayoutID(announcement pool.Announcement) string {
-	if isSingleProcess(announcement) {
+	if announcement.IsSingleProcess() {
 		return ""
 	}
 	return hex.EncodeToString(announcement.ID[:])

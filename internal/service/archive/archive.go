@@ -1,11 +1,12 @@
 // Package archive keeps published rounds and evidence on disk. It runs the jobs
 // of package publish, checks every byte that it serves, and reports whatever is
-// missing or damaged to its Repairer. It does no network I/O.
+// missing or damaged to its Repairer. It does no network I/O itself.
 //
 // The package owns these entries of the data directory:
 //
 //	rounds/N/         the transcript files of round N
 //	rounds/N/.record  the header and the hash of each file that the round holds
+//	rounds/N/.parts/  what the Storage keeps about the files that it holds instead
 //	rounds/.network   the ID of the network, as in the entry network
 //	rounds/.first-retained  the first round that pruning has not given up
 //	rounds/.incoming/ downloads that are not verified yet
@@ -30,7 +31,6 @@ import (
 	"petrel.example/petrel/internal/machine/publish"
 	"petrel.example/petrel/internal/platform/durable"
 	"petrel.example/petrel/internal/roundrecord"
-	"petrel.example/petrel/internal/service/mixer"
 	"petrel.example/petrel/protocol"
 )
 
@@ -62,6 +62,7 @@ type Config struct {
 	Directory string // The data directory.
 	Network   *protocol.Network
 	Signer    roundrecord.Signer
+	Storage   Storage
 	// PublishedRound is the last round that the publish machine has recorded as published.
 	PublishedRound uint64
 	// IsPruningOnly means that the archive gets no jobs, and so stays at PublishedRound while the network continues.
@@ -75,10 +76,12 @@ type Config struct {
 	CheckMirror         func(ctx context.Context, round uint64) error
 	ShouldPruneLastCopy bool
 
+	// The next two put each file into directory, or into the Storage.
+	//
 	// WriteInputFiles writes and syncs the files that follow from the decided value with digest.
 	WriteInputFiles func(round uint64, digest protocol.Hash, directory string) ([]protocol.ManifestEntry, error)
 	// LinkCascadeFiles adds the synced lists, proofs, shares and outputs of a non-empty round.
-	LinkCascadeFiles func(round uint64, directory string) (mixer.Transcript, error)
+	LinkCascadeFiles func(round uint64, directory string) (CascadeFiles, error)
 	// DescribeRound adds the timeline and its explanations to round, before that is stored.
 	DescribeRound func(round *wire.Round)
 	// ReportRound is called with each round that becomes available, in order.
@@ -89,6 +92,12 @@ type Config struct {
 
 	Deliver func(machine.Result)
 	Logger  *slog.Logger
+}
+
+// CascadeFiles is the cascade's part of a round's transcript.
+type CascadeFiles struct {
+	Mix   roundrecord.Mix
+	Files []protocol.ManifestEntry
 }
 
 // Archive is the shell service for publish jobs. Its methods are safe for concurrent use.
@@ -104,6 +113,8 @@ type Archive struct {
 	// of older files neither delay nor evict them.
 	recentChunkHashes chunkHashCache
 	recordMutexes     [2 * maxConcurrentRecords]sync.Mutex
+	// storageMutexes, by round, keep a removal from the Storage apart from a move into it.
+	storageMutexes [2 * maxConcurrentRecords]sync.Mutex
 	// readErrorTimes maps each round whose record has read errors to the time.Time of the first.
 	readErrorTimes sync.Map
 
@@ -121,7 +132,9 @@ type Archive struct {
 	// The rounds up to unscannedRound have not been looked at yet, and count as missing.
 	missingRounds  map[uint64]bool
 	unscannedRound uint64
-	contents       *Contents // Nil after a change of what it derives from.
+	// unreachableRounds count as missing too, but need no repair.
+	unreachableRounds map[uint64]bool
+	contents          *Contents // Nil after a change of what it derives from.
 	// firstRetainedRound starts at loadFirstRetainedRound. The first scan lowers it to the oldest stored transcript.
 	firstRetainedRound uint64
 	prunableBytes      map[uint64]int64 // By round. Empty without a retention.
@@ -133,14 +146,15 @@ type Archive struct {
 // Open returns the archive in config.Directory. Its first call must be StartScans.
 func Open(config Config) (*Archive, error) {
 	a := &Archive{
-		config:         config,
-		lastJobDone:    make(chan struct{}),
-		latestRound:    config.PublishedRound,
-		advanced:       make(chan struct{}),
-		loggedAt:       make(map[string]time.Time),
-		missingRounds:  make(map[uint64]bool),
-		unscannedRound: config.PublishedRound,
-		prunableBytes:  make(map[uint64]int64),
+		config:            config,
+		lastJobDone:       make(chan struct{}),
+		latestRound:       config.PublishedRound,
+		advanced:          make(chan struct{}),
+		loggedAt:          make(map[string]time.Time),
+		missingRounds:     make(map[uint64]bool),
+		unreachableRounds: make(map[uint64]bool),
+		unscannedRound:    config.PublishedRound,
+		prunableBytes:     make(map[uint64]int64),
 	}
 	a.firstRetainedRound = a.loadFirstRetainedRound()
 	close(a.lastJobDone)
@@ -253,8 +267,13 @@ func (a *Archive) getPath(names ...string) string {
 	return filepath.Join(a.config.Directory, filepath.Join(names...))
 }
 
+// GetRoundDirectory returns the directory of round in the data directory dataPath.
+func GetRoundDirectory(dataPath string, round uint64) string {
+	return filepath.Join(dataPath, RoundsName, strconv.FormatUint(round, 10))
+}
+
 func (a *Archive) getRoundDirectory(round uint64) string {
-	return a.getPath(RoundsName, strconv.FormatUint(round, 10))
+	return GetRoundDirectory(a.config.Directory, round)
 }
 
 func (a *Archive) getFilePath(round uint64, name string) string {

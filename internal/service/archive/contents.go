@@ -12,7 +12,7 @@ type Contents struct {
 	FirstRetainedRound uint64
 	// The rounds up to UnscannedRound have not been looked at yet, and count as missing.
 	UnscannedRound uint64
-	// MissingRounds lists the rounds with a missing or damaged file, in ascending order.
+	// MissingRounds lists the rounds with a missing, damaged or unreachable file, in ascending order.
 	MissingRounds []uint64
 	// IsPermanent means that the archive has no retention.
 	IsPermanent bool
@@ -23,21 +23,34 @@ func (a *Archive) GetContents() *Contents {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	if a.contents == nil {
-		a.contents = &Contents{a.latestRound, a.firstRetainedRound, a.unscannedRound, slices.Sorted(maps.Keys(a.missingRounds)), a.config.Retention == 0}
+		missingRounds := maps.Clone(a.missingRounds)
+		maps.Copy(missingRounds, a.unreachableRounds)
+		a.contents = &Contents{a.latestRound, a.firstRetainedRound, a.unscannedRound, slices.Sorted(maps.Keys(missingRounds)), a.config.Retention == 0}
 	}
 	return a.contents
 }
 
 // setMissing records whether the transcript of a published round is missing or damaged.
 func (a *Archive) setMissing(round uint64, isMissing bool) {
+	a.setFlag(a.missingRounds, round, isMissing)
+}
+
+// setFlag adds round to a set from which the contents derive, or removes it.
+func (a *Archive) setFlag(rounds map[uint64]bool, round uint64, isSet bool) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	if a.missingRounds[round] == isMissing {
+	if rounds[round] == isSet {
 		return
 	}
-	if a.contents = nil; isMissing {
-		a.missingRounds[round] = true
+	if a.contents = nil; isSet {
+		rounds[round] = true
 	} else {
-		delete(a.missingRounds, round)
+		delete(rounds, round)
 	}
+}
+
+func (a *Archive) isUnreachable(round uint64) bool {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return a.unreachableRounds[round]
 }

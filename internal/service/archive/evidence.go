@@ -137,5 +137,10 @@ func (a *Archive) OpenEvidenceFile(hash protocol.Hash) (*File, error) {
 	if err != nil {
 		return nil, err
 	}
-	return a.chunkHashes.openFile(path, protocol.ManifestEntry{Size: info.Size(), Hash: hash}, func(err error) error { return err })
+	file, err := openLocalFile(path)
+	if err != nil {
+		return nil, err
+	}
+	entry := protocol.ManifestEntry{Name: hash.String(), Size: info.Size(), Hash: hash}
+	return a.chunkHashes.checkReads(file, entry, func(err error) error { return err })
 }

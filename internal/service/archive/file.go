@@ -27,25 +27,22 @@ func (f *File) GetHash() protocol.Hash { return f.hash }
 // that verifies small reads itself.
 func (f *File) GetUncheckedReader() io.ReaderAt { return f.unchecked }
 
-// openFile opens the file at path, which must match entry. handleDamage turns
+// checkReads returns a File that takes over stored, which must match entry. handleDamage turns
 // the cause of each failure into the error for the caller.
-func (c *chunkHashCache) openFile(path string, entry protocol.ManifestEntry, handleDamage func(error) error) (*File, error) {
-	chunkHashes, err := c.loadHashes(path, entry)
+func (c *chunkHashCache) checkReads(stored StoredFile, entry protocol.ManifestEntry, handleDamage func(error) error) (*File, error) {
+	chunkHashes, err := c.loadHashes(stored, entry)
 	if err != nil {
+		stored.Close()
 		return nil, handleDamage(err)
 	}
-	file, err := os.Open(path)
-	if err != nil {
-		return nil, handleDamage(err)
-	}
-	reader := &checkedReader{file: file, size: entry.Size, chunkHashes: chunkHashes, handleDamage: handleDamage, chunkIndex: -1}
-	return &File{io.NewSectionReader(reader, 0, entry.Size), file, file, entry.Hash}, nil
+	reader := &checkedReader{file: stored, entry: entry, chunkHashes: chunkHashes, handleDamage: handleDamage, chunkIndex: -1}
+	return &File{io.NewSectionReader(reader, 0, entry.Size), stored, stored, entry.Hash}, nil
 }
 
 // checkedReader reads whole chunks and compares each with its hash.
 type checkedReader struct {
-	file         *os.File
-	size         int64
+	file         io.ReaderAt
+	entry        protocol.ManifestEntry
 	chunkHashes  []byte
 	handleDamage func(error) error
 
@@ -72,7 +69,7 @@ func (r *checkedReader) loadChunk(index int) error {
 	if index == r.chunkIndex {
 		return nil
 	}
-	offset, length := contenthash.LocateChunk(r.size, index)
+	offset, length := contenthash.LocateChunk(r.entry.Size, index)
 	if cap(r.buffer) < length {
 		r.buffer = make([]byte, length)
 	}
@@ -81,46 +78,56 @@ func (r *checkedReader) loadChunk(index int) error {
 		return err
 	}
 	if sha256.Sum256(r.buffer) != [sha256.Size]byte(r.chunkHashes[index*sha256.Size:]) {
-		return fmt.Errorf("%s at offset %d: %w", r.file.Name(), offset, errDamaged)
+		return fmt.Errorf("%s at offset %d: %w", r.entry.Name, offset, errDamaged)
 	}
 	r.chunkIndex = index
 	return nil
 }
 
-// hashFile returns the size, the content hash and the concatenated chunk hashes
-// of the file at path. It uses one core, so that it does not delay a round.
-func hashFile(path string) (size int64, hash protocol.Hash, chunkHashes []byte, err error) {
+// localFile is a StoredFile on this machine.
+type localFile struct{ *os.File }
+
+func openLocalFile(path string) (StoredFile, error) {
 	file, err := os.Open(path)
 	if err != nil {
-		return 0, hash, nil, err
+		return nil, err
 	}
-	defer file.Close()
+	return localFile{file}, nil
+}
+
+// HashChunks uses one core, so that it does not delay a round.
+func (f localFile) HashChunks() (size int64, chunkHashes []byte, err error) {
 	buffer := make([]byte, contenthash.ChunkSize)
 	for {
-		count, err := file.ReadAt(buffer, size)
+		count, err := f.ReadAt(buffer, size)
 		if count > 0 {
 			chunkHash := sha256.Sum256(buffer[:count])
 			chunkHashes, size = append(chunkHashes, chunkHash[:]...), size+int64(count)
 		}
 		if err == io.EOF {
-			return size, contenthash.CombineChunks(size, chunkHashes), chunkHashes, nil
+			return size, chunkHashes, nil
 		} else if err != nil {
-			return 0, hash, nil, err
+			return 0, nil, err
 		}
 	}
 }
 
 // CheckFile returns nil if the file at path has the size and hash of entry.
 func CheckFile(path string, entry protocol.ManifestEntry) error {
-	_, err := readChunkHashes(path, entry)
+	file, err := openLocalFile(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	_, err = readChunkHashes(file, entry)
 	return err
 }
 
-// readChunkHashes returns the chunk hashes of the file at path if it matches entry.
-func readChunkHashes(path string, entry protocol.ManifestEntry) ([]byte, error) {
-	size, hash, chunkHashes, err := hashFile(path)
-	if err == nil && (size != entry.Size || hash != entry.Hash) {
-		err = fmt.Errorf("%s: %w", path, errDamaged)
+// readChunkHashes returns the chunk hashes of file if it matches entry.
+func readChunkHashes(file StoredFile, entry protocol.ManifestEntry) ([]byte, error) {
+	size, chunkHashes, err := file.HashChunks()
+	if err == nil && (size != entry.Size || contenthash.CombineChunks(size, chunkHashes) != entry.Hash) {
+		err = fmt.Errorf("%s: %w", entry.Name, errDamaged)
 	}
 	return chunkHashes, err
 }
@@ -145,9 +152,9 @@ func (c *chunkHashCache) findHashes(hash protocol.Hash) ([]byte, bool) {
 	return chunkHashes, isFound
 }
 
-func (c *chunkHashCache) loadHashes(path string, entry protocol.ManifestEntry) ([]byte, error) {
+func (c *chunkHashCache) loadHashes(file StoredFile, entry protocol.ManifestEntry) ([]byte, error) {
 	if entry.Size <= contenthash.ChunkSize {
-		return readChunkHashes(path, entry)
+		return readChunkHashes(file, entry)
 	}
 	if chunkHashes, isFound := c.findHashes(entry.Hash); isFound {
 		return chunkHashes, nil
@@ -157,7 +164,7 @@ func (c *chunkHashCache) loadHashes(path string, entry protocol.ManifestEntry) (
 	if chunkHashes, isFound := c.findHashes(entry.Hash); isFound {
 		return chunkHashes, nil
 	}
-	chunkHashes, err := readChunkHashes(path, entry)
+	chunkHashes, err := readChunkHashes(file, entry)
 	if err != nil {
 		return nil, err
 	}

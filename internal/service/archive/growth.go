@@ -11,9 +11,11 @@ import (
 type growthEstimate [144]struct {
 	round                 uint64
 	totalBytes, listBytes int64
+	externalBytes         int64 // The part of totalBytes that the Storage holds.
 }
 
-func (a *Archive) recordGrowth(stored *record) {
+// recordGrowth adds a round of which the Storage holds externalBytes.
+func (a *Archive) recordGrowth(stored *record, externalBytes int64) {
 	const blockSize = 4096 // An estimate of what the file system adds to each file.
 	var totalBytes int64
 	for _, entry := range stored.Files {
@@ -26,30 +28,35 @@ func (a *Archive) recordGrowth(stored *record) {
 		a.prunableBytes[round] = totalBytes - listBytes
 	}
 	if sample := &a.growth[round%uint64(len(a.growth))]; sample.round <= round {
-		sample.round, sample.totalBytes, sample.listBytes = round, totalBytes, listBytes
+		sample.round, sample.totalBytes, sample.listBytes, sample.externalBytes = round, totalBytes, listBytes, externalBytes
 	}
 }
 
-// EstimateDaysLeft returns when rounds of the recent mean size use up freeBytes,
+// EstimateDaysLeft returns when rounds of the recent mean size use up freeBytes or the Storage,
 // given the retention. It returns false before the first transcript is stored.
 func (a *Archive) EstimateDaysLeft(freeBytes uint64) (days float64, isKnown bool) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	var sampleCount, totalBytes, listBytes float64
+	var sampleCount, totalBytes, listBytes, externalBytes float64
 	for _, sample := range &a.growth {
 		if sample.round != 0 {
 			sampleCount++
 			totalBytes += float64(sample.totalBytes)
 			listBytes += float64(sample.listBytes)
+			externalBytes += float64(sample.externalBytes)
 		}
 	}
 	if sampleCount == 0 {
 		return 0, false
 	}
-	roundCount := a.countRoundsUntilFull(float64(freeBytes), totalBytes/sampleCount, listBytes/sampleCount)
+	capacity := float64(freeBytes) // The size of the transcripts that still fit.
+	if storageBytes, isKnown := a.config.Storage.GetFreeBytes(); isKnown && externalBytes > 0 {
+		capacity = totalBytes * min(capacity/(totalBytes-externalBytes), float64(storageBytes)/externalBytes)
+	}
+	roundCount := a.countRoundsUntilFull(capacity, totalBytes/sampleCount, listBytes/sampleCount)
 	// While traffic grows, the present net growth is the more cautious figure.
 	if netBytes := totalBytes/sampleCount - a.getMeanPrunedBytes(); a.latestRound > a.countRetainedRounds() && netBytes > 0 {
-		roundCount = min(roundCount, float64(freeBytes)/netBytes)
+		roundCount = min(roundCount, capacity/netBytes)
 	}
 	return roundCount * float64(a.config.Network.RoundDuration) / float64(24*time.Hour), true
 }

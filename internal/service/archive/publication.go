@@ -131,7 +131,8 @@ func (a *Archive) serveRound(stored *record) {
 	a.mutex.Unlock()
 
 	if hasTranscript {
-		a.recordGrowth(stored)
+		_, externalBytes, _ := a.listExternalFiles(round, stored.Files) // The scan reports an error.
+		a.recordGrowth(stored, externalBytes)
 	} else {
 		a.repairer.QueueRound(round)
 	}

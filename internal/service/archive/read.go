@@ -53,6 +53,8 @@ func (a *Archive) requestRepair(round uint64) error {
 func (a *Archive) handleReadError(round uint64, err error) error {
 	if isDamage(err) || errors.Is(err, errUnusable) {
 		return a.requestRepair(round)
+	} else if errors.Is(err, ErrUnreachable) {
+		return fmt.Errorf("round %d: %w", round, ErrUnreachable) // The cause can name machines of the LAN.
 	}
 	return err
 }
@@ -139,7 +141,11 @@ func (a *Archive) openListedFile(stored *record, name string) (*File, error) {
 	if round+recentRoundCount > a.GetLatestRound() {
 		cache = &a.recentChunkHashes
 	}
-	return cache.openFile(a.getFilePath(round, name), entry, func(err error) error { return a.handleReadError(round, err) })
+	file, err := a.openStoredFile(round, name)
+	if err != nil {
+		return nil, a.handleReadError(round, err)
+	}
+	return cache.checkReads(file, entry, func(err error) error { return a.handleReadError(round, err) })
 }
 
 // ReadInputIDs returns the input set of a published round.

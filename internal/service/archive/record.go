@@ -35,7 +35,7 @@ var (
 // isDamage reports whether err says that stored bytes are missing or wrong. A lack of space,
 // descriptors or permissions says nothing about them, and must never start a replacement.
 func isDamage(err error) bool {
-	return err != nil && !durable.IsLocalFailure(err) && !errors.Is(err, errUnusable)
+	return err != nil && !durable.IsLocalFailure(err) && !errors.Is(err, errUnusable) && !errors.Is(err, ErrUnreachable)
 }
 
 // isReadError reports whether a device or a file system has failed to deliver a file that may exist.

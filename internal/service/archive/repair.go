@@ -2,11 +2,14 @@ package archive
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"time"
 
+	"petrel.example/petrel/internal/crypto/contenthash"
 	"petrel.example/petrel/internal/platform/durable"
 	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/protocol"
@@ -27,6 +30,8 @@ type Repairer interface {
 	HasPermanentHolder(round uint64) bool
 	// MayPeersHold reports false only if a quorum has answered, and none of it has the transcript of round.
 	MayPeersHold(round uint64) bool
+	// CheckFreeSpace returns nil if a download of a transcript of size bytes leaves room for new rounds.
+	CheckFreeSpace(size int64) error
 	// FetchHeader returns the header of round, with its certificate verified.
 	FetchHeader(round uint64) (protocol.SignedHeader, error)
 	// FetchFile calls install with the path of a synced, unchecked copy of a file, until one call
@@ -41,12 +46,16 @@ func (a *Archive) isIntact(stored *record, name string) (bool, error) {
 	if !isFound {
 		return false, nil
 	}
-	err := CheckFile(a.getFilePath(stored.Round.Round, name), entry)
+	err := a.checkStoredFile(stored.Round.Round, entry)
 	if !isDamage(err) {
 		return err == nil, err
 	}
 	a.logFailure("an archived file is damaged", stored.Round.Round, err)
 	a.setMissing(stored.Round.Round, true)
+	if errors.Is(err, ErrLost) {
+		// A lost worker had a part of every round, and this disk may be unable to take them all.
+		return false, a.repairer.CheckFreeSpace(protocol.Manifest{Files: stored.Files}.SumFileSizes())
+	}
 	return false, nil
 }
 
@@ -74,6 +83,7 @@ func (a *Archive) RepairLists(round uint64) (isRetained bool, err error) {
 		if err := a.updateRecord(round, func(r *record) error { r.setFile(entry); return nil }); err != nil {
 			return false, err
 		}
+		a.moveToStorage(round, entry)
 	}
 	if a.isExpired(round) {
 		a.setMissing(round, false)
@@ -116,24 +126,30 @@ func (a *Archive) restoreFile(round uint64, entry protocol.ManifestEntry, check 
 // restoreList returns the entry of a list that has its Merkle root in header. It replaces a stored file that has not.
 func (a *Archive) restoreList(header protocol.Header, list list) (protocol.ManifestEntry, error) {
 	entry := protocol.ManifestEntry{Name: list.name, Size: int64(header.InputCount) * int64(list.recordSize)}
-	check := func(path string) error {
-		file, err := os.Open(path)
+	check := func(file StoredFile, err error) error {
 		if err != nil {
 			return err
 		}
 		defer file.Close()
-		if root, err := roundrecord.ReadRoot(file, list.recordSize, header.InputCount); err != nil {
+		reader := io.NewSectionReader(file, 0, entry.Size)
+		if root, err := roundrecord.ReadRoot(reader, list.recordSize, header.InputCount); err != nil {
 			return err
 		} else if root != list.root {
 			return fmt.Errorf("root %s, expected %s", root, list.root)
 		}
-		_, entry.Hash, _, err = hashFile(path)
+		size, chunkHashes, err := file.HashChunks()
+		if err == nil && size != entry.Size {
+			return fmt.Errorf("%d bytes, expected %d", size, entry.Size)
+		}
+		entry.Hash = contenthash.CombineChunks(size, chunkHashes)
 		return err
 	}
-	if path := a.getFilePath(header.Round, list.name); check(path) == nil && CheckFile(path, entry) == nil {
+	if path := a.getFilePath(header.Round, list.name); check(openLocalFile(path)) == nil {
 		return entry, durable.SyncPaths(path, a.getRoundDirectory(header.Round))
+	} else if check(a.config.Storage.Open(header.Round, list.name)) == nil {
+		return entry, os.RemoveAll(path)
 	}
-	err := a.restoreFile(header.Round, entry, check)
+	err := a.restoreFile(header.Round, entry, func(path string) error { return check(openLocalFile(path)) })
 	return entry, err
 }
 
@@ -179,6 +195,9 @@ func (a *Archive) restoreFiles(ctx context.Context, stored *record) error {
 			err = a.updateRecord(stored.Round.Round, a.addManifest)
 		default:
 			err = a.restoreFile(stored.Round.Round, entry, func(path string) error { return CheckFile(path, entry) })
+			if err == nil {
+				a.moveToStorage(stored.Round.Round, entry)
+			}
 		}
 		if err != nil {
 			return err
@@ -200,7 +219,7 @@ func (a *Archive) relistTranscript(round uint64) error {
 		return fmt.Errorf("%s is of round %d, expected %d", protocol.ManifestFile, manifest.Round, round)
 	}
 	for _, entry := range manifest.Files {
-		if err := CheckFile(a.getFilePath(round, entry.Name), entry); err != nil && entry.Name != protocol.HeaderFile {
+		if err := a.checkStoredFile(round, entry); err != nil && entry.Name != protocol.HeaderFile {
 			return err // addManifest writes the header again.
 		}
 	}
@@ -248,7 +267,7 @@ func (a *Archive) InstallTranscript(ctx context.Context, round uint64, directory
 	if err != nil {
 		return err
 	}
-	return a.updateRecord(round, func(stored *record) error {
+	err = a.updateRecord(round, func(stored *record) error {
 		if err := checkSameHeader(stored, report.Header.Header); err != nil {
 			return err
 		}
@@ -263,4 +282,8 @@ func (a *Archive) InstallTranscript(ctx context.Context, round uint64, directory
 		}
 		return a.addManifest(stored)
 	})
+	if err == nil {
+		a.moveToStorage(round, report.Manifest.Files...)
+	}
+	return err
 }

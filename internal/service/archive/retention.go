@@ -189,6 +189,7 @@ func (a *Archive) advanceRetention(prunedRound uint64) {
 // pruneTranscript deletes all files of round but its lists. The record changes
 // last, so the next start repeats a pruning that was interrupted.
 func (a *Archive) pruneTranscript(round uint64) error {
+	defer a.removeUnusedStorage(round)
 	return a.updateRecord(round, func(stored *record) error {
 		if !stored.hasLists() {
 			return fmt.Errorf("the lists of round %d: %w", round, ErrUnavailable)

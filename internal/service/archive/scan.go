@@ -1,10 +1,8 @@
 package archive
 
 import (
-	"io/fs"
+	"errors"
 	"math/rand/v2"
-	"os"
-	"slices"
 	"time"
 
 	"petrel.example/petrel/internal/platform/durable"
@@ -37,10 +35,12 @@ func (a *Archive) scanRounds() {
 	}
 	for round := uint64(0); a.sleep(scanInterval); {
 		latestRound := a.GetLatestRound()
-		// A new loss does not count against scanRoundCount, so a wiped disk is found in one pass.
+		// A change does not count against scanRoundCount, so a wiped disk or a returned worker is found in one pass.
 		for budget, remaining := scanRoundCount, latestRound; budget > 0 && remaining > 0 && a.ctx.Err() == nil; remaining-- {
 			round = round%latestRound + 1
-			if a.repairer.IsQueued(round) || !isDamage(a.inspectRound(round)) {
+			wasUnreachable := a.isUnreachable(round)
+			isNewLoss := !a.repairer.IsQueued(round) && isDamage(a.inspectRound(round))
+			if !isNewLoss && a.isUnreachable(round) == wasUnreachable {
 				budget--
 			}
 		}
@@ -65,25 +65,26 @@ func (a *Archive) inspectRound(round uint64) error {
 	if err != nil {
 		return err
 	}
-	hasTranscript := stored.hasFile(protocol.ManifestFile)
-	if hasTranscript {
-		a.recordGrowth(stored)
+	externalNames, externalBytes, err := a.listExternalFiles(round, stored.Files)
+	if stored.hasFile(protocol.ManifestFile) {
+		a.recordGrowth(stored, externalBytes)
 	}
-	if hasTranscript == a.isExpired(round) || !stored.hasLists() {
+	if !a.isComplete(stored) {
 		return a.requestRepair(round)
+	} else if err != nil {
+		return a.handleReadError(round, err)
 	}
-	return a.handleReadError(round, a.checkPresence(round, stored.Files))
+	hasUnused, err := a.config.Storage.CheckPresence(round, externalNames)
+	if hasUnused {
+		a.removeUnusedStorage(round)
+	}
+	a.setFlag(a.unreachableRounds, round, errors.Is(err, ErrUnreachable))
+	return a.handleReadError(round, err)
 }
 
-// checkPresence returns nil if the directory of round has an entry for each of files.
-func (a *Archive) checkPresence(round uint64, files []protocol.ManifestEntry) error {
-	entries, err := os.ReadDir(a.getRoundDirectory(round))
-	for _, file := range files {
-		if err == nil && !slices.ContainsFunc(entries, func(entry fs.DirEntry) bool { return entry.Name() == file.Name }) {
-			err = &fs.PathError{Op: "find", Path: a.getFilePath(round, file.Name), Err: fs.ErrNotExist}
-		}
-	}
-	return err
+// isComplete reports whether stored lists the files that its age calls for.
+func (a *Archive) isComplete(stored *record) bool {
+	return stored.hasFile(protocol.ManifestFile) != a.isExpired(stored.Round.Round) && stored.hasLists()
 }
 
 func (a *Archive) removeLeftoverFiles(directory string) {

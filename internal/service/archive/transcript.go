@@ -10,7 +10,6 @@ import (
 	"petrel.example/petrel/internal/machine/publish"
 	"petrel.example/petrel/internal/platform/durable"
 	"petrel.example/petrel/internal/roundrecord"
-	"petrel.example/petrel/internal/service/mixer"
 	"petrel.example/petrel/protocol"
 )
 
@@ -81,7 +80,7 @@ func (a *Archive) writeTranscript(job publish.WriteTranscript) error {
 		return err
 	}
 	directory := a.getRoundDirectory(job.Round)
-	var mixed mixer.Transcript
+	var mixed CascadeFiles
 	var err error
 	if job.Count == 0 {
 		err = a.addFile(staged, protocol.OutputsFile, nil)
@@ -128,11 +127,11 @@ func (a *Archive) addFile(stored *record, name string, content []byte) error {
 	return durable.WriteUnsynced(path, content, fileMode)
 }
 
-// removeUnlistedFiles deletes the files of the round that stored does not list.
+// removeUnlistedFiles deletes the files in the round's directory that stored does not list.
 func (a *Archive) removeUnlistedFiles(stored *record) error {
 	entries, err := os.ReadDir(a.getRoundDirectory(stored.Round.Round))
 	for _, entry := range entries {
-		if entry.Name() != recordName && !stored.hasFile(entry.Name()) {
+		if entry.Name() != recordName && entry.Name() != StorageName && !stored.hasFile(entry.Name()) {
 			err = errors.Join(err, os.Remove(a.getFilePath(stored.Round.Round, entry.Name())))
 		}
 	}

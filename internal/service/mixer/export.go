@@ -7,27 +7,39 @@ import (
 
 	"petrel.example/petrel/internal/platform/extent"
 	"petrel.example/petrel/internal/pool"
+	"petrel.example/petrel/internal/service/archive/parts"
+	"petrel.example/petrel/protocol"
 )
 
 // exportStepSize is the size of one read from a worker.
 const exportStepSize = 2 << 20
 
 type exportRequest struct {
-	File fileVersion
-	Path string
+	File   fileVersion
+	Target parts.Target
 }
 
 const exportTask task[exportRequest, pool.Empty] = "mixer.export"
 
 func (t rangeTask) exportFile(_ context.Context, request exportRequest) (pool.Empty, error) {
-	return pool.Empty{}, t.openFile(request.File).Export(request.Path)
+	return pool.Empty{}, t.Parts.Export(request.Target, t.openFile(request.File).File)
+}
+
+func (f *poolFile) exportRange(ctx context.Context, index int, target parts.Target) error {
+	_, err := exportTask.runOne(ctx, f.scope, index, 0, exportRequest{f.fileVersion, target})
+	return err
+}
+
+// archiveParts adds the complete file f to the transcript in directory, as entry. The caller syncs directory.
+func (f *poolFile) archiveParts(ctx context.Context, directory string, entry protocol.ManifestEntry) error {
+	ranges := LocateFile(f.Name, f.scope.getPartition())
+	return parts.Collect(ctx, f.scope.layout, f.scope.round, directory, entry, ranges, f.exportRange)
 }
 
 // exportCopy puts a synced copy of the complete file f at path on the coordinator. The caller syncs the directory.
 func (f *poolFile) exportCopy(ctx context.Context, path string) error {
-	if endpoints := f.scope.layout.Endpoints; len(endpoints) == 1 && endpoints[0].Address == "" {
-		_, err := exportTask.run(ctx, f.scope, 0, exportRequest{f.fileVersion, path}) // The worker shares this disk.
-		return err
+	if f.scope.layout.IsSingleProcess() {
+		return f.exportRange(ctx, 0, parts.Target{Path: path})
 	}
 	target, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o666)
 	if err != nil {

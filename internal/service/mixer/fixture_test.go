@@ -17,6 +17,7 @@ import (
 	"petrel.example/petrel/internal/machine/cascade/job"
 	"petrel.example/petrel/internal/peer/bulk"
 	"petrel.example/petrel/internal/pool"
+	"petrel.example/petrel/internal/service/archive/parts"
 	"petrel.example/petrel/internal/service/mixer"
 	"petrel.example/petrel/protocol"
 )
@@ -76,7 +77,10 @@ func (f *fixture) startLayout(endpoints ...pool.Endpoint) {
 		}
 		f.directories = append(f.directories, f.TempDir())
 		f.stores = append(f.stores, cryptotest.Must(bulk.NewStore(f.directories[index])))
+		archived := parts.Store{DataPath: f.TempDir()}
+		archived.Register(view.Mux)
 		workers = append(workers, mixer.StartWorker(view, mixer.WorkerConfig{
+			Parts:     archived,
 			Committee: keys.Committee, KeyShare: keys.Shares[self-1], Files: f.stores[index], Logger: f.mixer.Logger,
 			WrapOutput: func(file job.File, stored io.Writer) io.Writer {
 				f.mutex.Lock()

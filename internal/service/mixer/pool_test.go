@@ -3,8 +3,7 @@ package mixer_test
 import (
 	"bytes"
 	"errors"
-	"os"
-	"path/filepath"
+	"io"
 	"slices"
 	"sync"
 	"testing"
@@ -18,6 +17,8 @@ import (
 	"petrel.example/petrel/internal/machine/cascade/job"
 	"petrel.example/petrel/internal/pool"
 	"petrel.example/petrel/internal/roundrecord"
+	"petrel.example/petrel/internal/service/archive"
+	"petrel.example/petrel/internal/service/archive/parts"
 	"petrel.example/petrel/internal/testing/testnet"
 	"petrel.example/petrel/protocol"
 )
@@ -129,8 +130,10 @@ func TestPoolDecryptsAndSortsAList(t *testing.T) {
 	root := expectResult[job.Done](f, job.SortOutputs{Task: f.newTask(), Plaintexts: files[1:]}).OutputRoot
 	expectedOutputs, expectedRoot := testnet.SortOutputs(payloads)
 	f.mixer.Start(job.SetMix{Round: 1, Mix: mix, Files: files, OutputRoot: root})
-	for _, entry := range cryptotest.Must(f.mixer.LinkFiles(1, directory)).Files {
-		stored := cryptotest.Must(os.ReadFile(filepath.Join(directory, entry.Name)))
+	storage := parts.NewStorage(directory, nil)
+	storage.SetLayout(f.layout)
+	for _, entry := range cryptotest.Must(f.mixer.LinkFiles(1, archive.GetRoundDirectory(directory, 1))).Files {
+		stored := cryptotest.Must(io.ReadAll(io.NewSectionReader(cryptotest.Must(storage.Open(1, entry.Name)), 0, entry.Size+1)))
 		if contenthash.Sum(stored) != entry.Hash || entry.Name == protocol.OutputsFile && (root != expectedRoot || !bytes.Equal(stored, expectedOutputs)) {
 			t.Errorf("%s is wrong", entry.Name)
 		}

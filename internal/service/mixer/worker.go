@@ -18,6 +18,7 @@ import (
 	"petrel.example/petrel/internal/platform/blockpool"
 	"petrel.example/petrel/internal/platform/parallel"
 	"petrel.example/petrel/internal/pool"
+	"petrel.example/petrel/internal/service/archive/parts"
 	"petrel.example/petrel/protocol"
 )
 
@@ -43,6 +44,7 @@ type WorkerConfig struct {
 	// Files is empty at the start. The caller resets it after Close.
 	Files      *bulk.Store
 	Downloader *bulk.Downloader
+	Parts      parts.Store
 	// WrapOutput, if set, intercepts what a task writes to one of its output files.
 	WrapOutput func(job.File, io.Writer) io.Writer
 	// MaxCachedRowCount is the size of the largest range whose lists and columns are all kept

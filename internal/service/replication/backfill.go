@@ -96,6 +96,21 @@ func (s *Service) adoptTranscript(header protocol.Header) error {
 	return nil
 }
 
+// CheckFreeSpace implements archive.Repairer.
+func (s *Service) CheckFreeSpace(size int64) error {
+	return s.checkSpace(size, s.backfill.pendingBytes.Load()+size)
+}
+
+// checkSpace returns nil if a transcript of size bytes may be downloaded. pendingBytes includes it.
+func (s *Service) checkSpace(size, pendingBytes int64) error {
+	requiredBytes := pendingBytes + (backfillReserveFactor-1)*size
+	freeBytes, err := s.config.GetFreeBytes()
+	if err == nil && freeBytes < uint64(requiredBytes) {
+		err = fmt.Errorf("%d bytes are free for backfill, expected %d for a transcript of %d", freeBytes, requiredBytes, size)
+	}
+	return err
+}
+
 func (s source) downloadTranscript(inputCount int, target *staging) error {
 	text, err := s.readFile(protocol.ManifestFile, protocol.MaxManifestSize)
 	if err != nil {
@@ -112,12 +127,9 @@ func (s source) downloadTranscript(inputCount int, target *staging) error {
 		return err
 	}
 	size := manifest.SumFileSizes()
-	requiredBytes := s.backfill.pendingBytes.Add(size) + (backfillReserveFactor-1)*size
 	defer s.backfill.pendingBytes.Add(-size)
-	if freeBytes, err := s.config.GetFreeBytes(); err != nil {
+	if err := s.checkSpace(size, s.backfill.pendingBytes.Add(size)); err != nil {
 		return err
-	} else if freeBytes < uint64(requiredBytes) {
-		return fmt.Errorf("%d bytes are free for backfill, expected %d for a transcript of %d", freeBytes, requiredBytes, size)
 	}
 	downloads, ctx := errgroup.WithContext(s.ctx)
 	downloads.SetLimit(maxOpenFiles)

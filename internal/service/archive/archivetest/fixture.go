@@ -23,9 +23,10 @@ import (
 	"petrel.example/petrel/internal/crypto/cryptotest"
 	"petrel.example/petrel/internal/machine"
 	"petrel.example/petrel/internal/machine/publish"
+	"petrel.example/petrel/internal/pool"
 	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/internal/service/archive"
-	"petrel.example/petrel/internal/service/mixer"
+	"petrel.example/petrel/internal/service/archive/parts"
 	"petrel.example/petrel/internal/service/replication"
 	"petrel.example/petrel/internal/testing/testnet"
 	"petrel.example/petrel/protocol"
@@ -71,10 +72,10 @@ func NewFixture(t *testing.T, peers ...http.Handler) *Fixture {
 		WriteInputFiles: func(round uint64, _ protocol.Hash, directory string) ([]protocol.ManifestEntry, error) {
 			return writeFiles(round, directory, true)
 		},
-		LinkCascadeFiles: func(round uint64, directory string) (mixer.Transcript, error) {
+		LinkCascadeFiles: func(round uint64, directory string) (archive.CascadeFiles, error) {
 			files, err := writeFiles(round, directory, false)
 			records := GetRounds()[round-1].Records
-			return mixer.Transcript{Mix: records.Mix, Files: files}, err
+			return archive.CascadeFiles{Mix: records.Mix, Files: files}, err
 		},
 		DescribeRound: func(*wire.Round) {},
 		IsForked:      func() bool { return false },
@@ -83,6 +84,7 @@ func NewFixture(t *testing.T, peers ...http.Handler) *Fixture {
 		Deliver:       func(result machine.Result) { f.results <- result },
 		Logger:        logger,
 	}
+	f.Config.Storage = parts.NewStorage(f.Config.Directory, func() ([]pool.WorkerID, error) { return nil, nil })
 	f.Config.Replication = replication.Config{
 		Network:   network.Network,
 		ListPeers: func() []int { return testnet.ListOperators(len(peers)) },

@@ -1,0 +1,231 @@
+package parts
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"os"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"petrel.example/petrel/internal/pool"
+	"petrel.example/petrel/internal/service/archive"
+)
+
+const (
+	// AbsenceTimeout is how long a layout must lack a worker before its parts count as lost. It covers a reboot.
+	AbsenceTimeout = 10 * time.Minute
+	// callTimeout ends a read from a hung disk.
+	callTimeout   = 30 * time.Second
+	spaceInterval = time.Second
+)
+
+// Storage is the coordinator's view of all parts. It is safe for concurrent use.
+type Storage struct {
+	dataPath string
+	// listMembers returns the workers that have joined, whether they are connected or not.
+	listMembers func() ([]pool.WorkerID, error)
+	local       pool.Member // The parts in the coordinator's own data directory.
+	current     atomic.Pointer[holders]
+}
+
+// holders is the members that can be asked for parts.
+type holders struct {
+	layout *pool.Layout // Nil before the first.
+	// members has the workers of layout that run in other processes, in order, and then Storage.local.
+	members   []pool.Member
+	startTime time.Time
+	freeBytes atomic.Pointer[uint64] // Nil until measured.
+}
+
+// NewStorage returns the storage of the coordinator with the data directory dataPath.
+// Until SetLayout, it reaches no worker, and reports no part as lost.
+func NewStorage(dataPath string, listMembers func() ([]pool.WorkerID, error)) *Storage {
+	local := pool.NewMux(context.Background())
+	Store{dataPath}.Register(local)
+	s := &Storage{dataPath: dataPath, listMembers: listMembers, local: local}
+	s.current.Store(&holders{members: []pool.Member{local}})
+	return s
+}
+
+// SetLayout makes s use the workers of layout, until that ends.
+func (s *Storage) SetLayout(layout *pool.Layout) {
+	h := &holders{layout: layout, members: []pool.Member{s.local}, startTime: time.Now()}
+	if !layout.IsSingleProcess() {
+		h.members = slices.Concat(layout.Workers, h.members)
+		go h.measureSpace()
+	}
+	s.current.Store(h)
+}
+
+func (h *holders) hasWorkers() bool { return len(h.members) > 1 }
+
+// measureSpace updates freeBytes until the layout ends. The worker that will be full first decides it.
+func (h *holders) measureSpace() {
+	ctx, endpoints, totalWeight := h.layout.Context, h.layout.Endpoints, uint64(0)
+	for _, endpoint := range endpoints {
+		totalWeight += uint64(endpoint.Weight)
+	}
+	for ctx.Err() == nil {
+		capacities, _ := pool.RunTasks(ctx, len(endpoints), func(ctx context.Context, index int) (uint64, error) {
+			freeBytes, _ := callMember(ctx, spaceMethod, h.members[index], pool.Empty{}) // A failed disk has no space.
+			return freeBytes / uint64(endpoints[index].Weight) * totalWeight, nil
+		})
+		h.freeBytes.Store(new(slices.Min(capacities)))
+		select {
+		case <-ctx.Done():
+		case <-time.After(spaceInterval):
+		}
+	}
+}
+
+// GetFreeBytes implements archive.Storage.
+func (s *Storage) GetFreeBytes() (freeBytes uint64, isKnown bool) {
+	h := s.current.Load()
+	if measured := h.freeBytes.Load(); measured != nil && h.layout.Context.Err() == nil {
+		return *measured, true
+	}
+	return 0, false
+}
+
+// callMember marks every failure as archive.ErrUnreachable, since it says nothing about the parts.
+func callMember[Request, Response any](
+	ctx context.Context, method pool.Method[Request, Response], member pool.Member, request Request,
+) (Response, error) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	response, err := method.Call(ctx, member, request)
+	return response, markUnreachable(err)
+}
+
+func markUnreachable(err error) error {
+	if err != nil {
+		return fmt.Errorf("%w: %w", archive.ErrUnreachable, err)
+	}
+	return nil
+}
+
+// listing is the parts of one round that holders have.
+type listing struct {
+	*holders
+	sizes []map[string]int64 // For each of members, by name.
+	err   error              // Of the members that have not answered.
+}
+
+func (s *Storage) listParts(round uint64) listing {
+	l := listing{holders: s.current.Load()}
+	failures := make([]error, len(l.members))
+	l.sizes, _ = pool.RunTasks(context.Background(), len(l.members),
+		func(ctx context.Context, index int) (sizes map[string]int64, _ error) {
+			sizes, failures[index] = callMember(ctx, listMethod, l.members[index], round)
+			return sizes, nil
+		})
+	l.err = errors.Join(failures...)
+	return l
+}
+
+// findHolder returns a member that has all bytes of p.
+func (s *Storage) findHolder(l listing, p part) (pool.Member, error) {
+	size := p.getExtents().GetSize()
+	index := slices.IndexFunc(l.sizes, func(sizes map[string]int64) bool { return sizes[p.Name] == size })
+	if index >= 0 {
+		return l.members[index], nil
+	} else if l.layout == nil || l.layout.Context.Err() != nil {
+		return nil, fmt.Errorf("part %s: %w: the pool has no layout", p.Name, archive.ErrUnreachable)
+	} else if l.err != nil {
+		return nil, l.err
+	}
+	members, err := s.listMembers()
+	isAbsent := func(member pool.WorkerID) bool { return !slices.Contains(l.layout.WorkerIDs, member) }
+	if err == nil && slices.ContainsFunc(members, isAbsent) && time.Since(l.startTime) < AbsenceTimeout {
+		err = errors.New("a worker is not connected")
+	}
+	if err != nil {
+		return nil, fmt.Errorf("part %s: %w", p.Name, markUnreachable(err))
+	}
+	return nil, fmt.Errorf("part %s: %w", p.Name, archive.ErrLost)
+}
+
+func (s *Storage) getRoundDirectory(round uint64) string {
+	return archive.GetRoundDirectory(s.dataPath, round)
+}
+
+// Open implements archive.Storage.
+func (s *Storage) Open(round uint64, name string) (archive.StoredFile, error) {
+	d, err := readDescriptor(s.getRoundDirectory(round), name)
+	if err != nil {
+		return nil, err
+	}
+	return s.openParts(round, d, s.listParts(round))
+}
+
+// survey compares what a round has with the files that it should have.
+type survey struct {
+	listing
+	descriptors []descriptor // Of those files.
+	// otherDescriptors and, for each of members, otherParts belong to none of them.
+	otherDescriptors []string
+	otherParts       [][]string
+}
+
+func (s *Storage) surveyRound(round uint64, names []string) (result survey, err error) {
+	isUsed := map[string]bool{}
+	for _, name := range names {
+		d, err := readDescriptor(s.getRoundDirectory(round), name)
+		if err != nil {
+			return result, err
+		}
+		for _, p := range d.Parts {
+			isUsed[p.Name] = true
+		}
+		result.descriptors = append(result.descriptors, d)
+	}
+	entries, err := os.ReadDir(getDescriptorPath(s.getRoundDirectory(round), ""))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return result, err
+	}
+	for _, entry := range entries {
+		if !slices.Contains(names, entry.Name()) {
+			result.otherDescriptors = append(result.otherDescriptors, entry.Name())
+		}
+	}
+	result.listing = s.listParts(round)
+	for _, sizes := range result.sizes {
+		others := slices.DeleteFunc(slices.Collect(maps.Keys(sizes)), func(name string) bool { return isUsed[name] })
+		result.otherParts = append(result.otherParts, others)
+	}
+	return result, nil
+}
+
+// CheckPresence implements archive.Storage.
+func (s *Storage) CheckPresence(round uint64, names []string) (hasOthers bool, err error) {
+	found, err := s.surveyRound(round, names)
+	if err != nil {
+		return false, err
+	}
+	for _, d := range found.descriptors {
+		if _, err := s.openParts(round, d, found.listing); err != nil {
+			return false, err
+		}
+	}
+	return len(found.otherDescriptors)+len(slices.Concat(found.otherParts...)) > 0, nil
+}
+
+// RemoveOthers implements archive.Storage.
+func (s *Storage) RemoveOthers(round uint64, names []string) error {
+	found, err := s.surveyRound(round, names)
+	if err != nil {
+		return err
+	}
+	err = errors.Join(found.err, removeEntries(getDescriptorPath(s.getRoundDirectory(round), ""), found.otherDescriptors))
+	for index, others := range found.otherParts {
+		if len(others) > 0 {
+			_, removeErr := callMember(context.Background(), removeMethod, found.members[index], removeRequest{round, others})
+			err = errors.Join(err, removeErr)
+		}
+	}
+	return err
+}

@@ -1,0 +1,193 @@
+package parts
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strconv"
+
+	"petrel.example/petrel/internal/crypto/contenthash"
+	"petrel.example/petrel/internal/platform/durable"
+	"petrel.example/petrel/internal/platform/extent"
+	"petrel.example/petrel/internal/pool"
+	"petrel.example/petrel/internal/store"
+)
+
+// DirectoryName is the entry of a data directory that holds its parts.
+const DirectoryName = "parts"
+
+// uploadSuffix marks a part that is still being written.
+const uploadSuffix = ".upload"
+
+// Store is the parts in one data directory.
+type Store struct{ DataPath string }
+
+const (
+	listMethod   pool.Method[uint64, map[string]int64]  = "parts.list"
+	readMethod   pool.Method[readRequest, readResult]   = "parts.read"
+	hashMethod   pool.Method[hashRequest, readResult]   = "parts.hash"
+	writeMethod  pool.Method[writeRequest, pool.Empty]  = "parts.write"
+	removeMethod pool.Method[removeRequest, pool.Empty] = "parts.remove"
+	spaceMethod  pool.Method[pool.Empty, uint64]        = "parts.space"
+)
+
+// Register makes s answer the coordinator's calls in mux.
+func (s Store) Register(mux *pool.Mux) {
+	listMethod.Handle(mux, s.listParts)
+	readMethod.Handle(mux, s.readBytes)
+	hashMethod.Handle(mux, s.hashChunks)
+	writeMethod.Handle(mux, s.writeBytes)
+	removeMethod.Handle(mux, s.removeParts)
+	spaceMethod.Handle(mux, func(context.Context, pool.Empty) (uint64, error) { return store.GetFreeBytes(s.DataPath) })
+}
+
+// getPath returns the directory of round if name is empty.
+func (s Store) getPath(round uint64, name string) string {
+	return filepath.Join(s.DataPath, DirectoryName, strconv.FormatUint(round, 10), name)
+}
+
+// listParts returns the size of each part of round.
+func (s Store) listParts(_ context.Context, round uint64) (map[string]int64, error) {
+	entries, err := os.ReadDir(s.getPath(round, ""))
+	if durable.IsLocalFailure(err) {
+		return nil, err
+	}
+	sizes := map[string]int64{}
+	for _, entry := range entries {
+		if info, err := entry.Info(); durable.IsLocalFailure(err) {
+			return nil, err
+		} else if err == nil {
+			sizes[entry.Name()] = info.Size()
+		}
+	}
+	return sizes, nil
+}
+
+type partKey struct {
+	Round uint64
+	Name  string
+}
+
+// readResult keeps damage apart from other errors, which lose their type on the network.
+type readResult struct {
+	Data   []byte
+	Damage string
+}
+
+func (s Store) readPart(key partKey, read func(*os.File) ([]byte, error)) (result readResult, err error) {
+	file, err := os.Open(s.getPath(key.Round, key.Name))
+	if err == nil {
+		defer file.Close()
+		result.Data, err = read(file)
+	}
+	if err == nil || durable.IsLocalFailure(err) || errors.Is(err, context.Canceled) {
+		return result, err
+	}
+	return readResult{Damage: fmt.Sprintf("part %s: %v", key.Name, err)}, nil
+}
+
+type readRequest struct {
+	Part           partKey
+	Position, Size int64
+}
+
+func (s Store) readBytes(_ context.Context, request readRequest) (readResult, error) {
+	return s.readPart(request.Part, func(file *os.File) ([]byte, error) {
+		data := make([]byte, request.Size)
+		_, err := file.ReadAt(data, request.Position)
+		return data, err
+	})
+}
+
+type hashRequest struct {
+	Part     partKey
+	FileSize int64
+	Extents  extent.Set
+}
+
+func locateChunk(fileSize int64, index int) extent.Extent {
+	offset, length := contenthash.LocateChunk(fileSize, index)
+	return extent.Extent{Start: offset, End: offset + int64(length)}
+}
+
+// listChunks returns the indexes of the chunks that lie inside the part.
+func (r hashRequest) listChunks() (indexes []int) {
+	for _, e := range r.Extents {
+		for index := contenthash.CountChunks(e.Start); index < contenthash.CountChunks(e.End); index++ {
+			if locateChunk(r.FileSize, index).End <= e.End {
+				indexes = append(indexes, index)
+			}
+		}
+	}
+	return indexes
+}
+
+// hashChunks returns the concatenated hashes of request.listChunks. It uses one core, so that it does not delay a round.
+func (s Store) hashChunks(ctx context.Context, request hashRequest) (readResult, error) {
+	return s.readPart(request.Part, func(file *os.File) (hashes []byte, err error) {
+		packing, buffer := extent.NewPacking(request.Extents), make([]byte, contenthash.ChunkSize)
+		for _, index := range request.listChunks() {
+			chunk := locateChunk(request.FileSize, index)
+			if _, err := file.ReadAt(buffer[:chunk.GetSize()], packing.GetPosition(chunk.Start)); err != nil {
+				return nil, err
+			} else if ctx.Err() != nil {
+				return nil, context.Canceled
+			}
+			hash := sha256.Sum256(buffer[:chunk.GetSize()])
+			hashes = append(hashes, hash[:]...)
+		}
+		return hashes, nil
+	})
+}
+
+// writeRequest continues an upload. One with position 0 starts it, and the last installs the part.
+type writeRequest struct {
+	Part     partKey
+	Position int64
+	Data     []byte
+	IsLast   bool
+}
+
+func (s Store) writeBytes(_ context.Context, request writeRequest) (_ pool.Empty, err error) {
+	path, flags := s.getPath(request.Part.Round, request.Part.Name), os.O_WRONLY
+	if request.Position == 0 {
+		flags |= os.O_CREATE | os.O_TRUNC
+	}
+	if err := durable.MakeDirectory(filepath.Dir(path), directoryMode); err != nil {
+		return pool.Empty{}, err
+	}
+	file, err := os.OpenFile(path+uploadSuffix, flags, fileMode)
+	if err != nil {
+		return pool.Empty{}, err
+	}
+	// Each write is synced through its own descriptor, which is certain to report a failure.
+	_, err = file.WriteAt(request.Data, request.Position)
+	if err = errors.Join(err, file.Sync(), file.Close()); err == nil && request.IsLast {
+		err = errors.Join(os.Rename(file.Name(), path), durable.SyncDirectory(filepath.Dir(path)))
+	}
+	return pool.Empty{}, err
+}
+
+type removeRequest struct {
+	Round uint64
+	Names []string
+}
+
+func (s Store) removeParts(_ context.Context, request removeRequest) (pool.Empty, error) {
+	return pool.Empty{}, removeEntries(s.getPath(request.Round, ""), request.Names)
+}
+
+// removeEntries deletes the named files of directory, and directory if it is then empty.
+func removeEntries(directory string, names []string) (err error) {
+	for _, name := range names {
+		if removeErr := os.Remove(filepath.Join(directory, name)); !errors.Is(removeErr, fs.ErrNotExist) {
+			err = errors.Join(err, removeErr)
+		}
+	}
+	os.Remove(directory) // It fails unless directory is empty.
+	return err
+}
