@@ -29,37 +29,33 @@ func (c *Cluster) runCommand(executable string, arguments ...string) ([]byte, er
 	return output, err
 }
 
-// findOnTimeRound returns the first round with IsOnTimeEnforced, or 0 if the marker is not adopted.
-func (c *Cluster) findOnTimeRound() uint64 {
-	c.WaitUntil(func() error { return c.Client.RefreshConfiguration(c.T.Context()) })
-	configuration := c.Client.Configuration()
-	if adopted := configuration.Amendments(protocol.MaxRound); configuration.LatestSettings().IsOnTimeEnforced {
-		return adopted[len(adopted)-1].Round + protocol.AmendmentDelay
-	}
-	return 0
-}
-
-func (c *Cluster) waitForOnTimeMarker() (onTimeRound uint64) {
+// waitForOnTimeMarker returns the first round with IsOnTimeEnforced.
+func (c *Cluster) waitForOnTimeMarker() uint64 {
 	c.WaitUntil(func() error {
-		if onTimeRound = c.findOnTimeRound(); onTimeRound == 0 {
-			return fmt.Errorf("marker %d is not adopted", protocol.OnTimeMarker)
+		if err := c.Client.RefreshConfiguration(c.T.Context()); err != nil || c.Client.Configuration().LatestSettings().IsOnTimeEnforced {
+			return err
 		}
-		return nil
+		return fmt.Errorf("marker %d is not adopted", protocol.OnTimeMarker)
 	})
-	return onTimeRound
+	round := uint64(1)
+	for !c.Client.Configuration().Settings(round).IsOnTimeEnforced {
+		round++
+	}
+	return round
 }
 
-// openOldCluster unpacks testdata/cluster-0.1.0.tar.gz and moves it to free ports. Release 0.1.0 made it with
+// openOldCluster unpacks the cluster of release, and moves it to free ports. Each release made its cluster with
 //
-//	petrel cluster up --operators 5 --base-port 31700 --min-round-size 5 --round-duration 4s --max-message-delay 200ms --release-delay 500ms
+//	petrel cluster up --operators 5 --base-port 31700 --min-round-size 1 --round-duration 6s --max-message-delay 200ms --release-delay 500ms
 //	petrel submit --random 6 --wait > published.jsonl
 //	petrel submit --random 2 > pending.jsonl
 //
-// and was stopped before the next cutoff. Operator 5 is omitted. The keys protect nothing.
-func openOldCluster(t *testing.T) *Cluster {
+// and was stopped before the next cutoff. Release 0.1.0 had a minimum of 5 and rounds of 4 s.
+// Operator 5 is omitted. The keys protect nothing.
+func openOldCluster(t *testing.T, release string) *Cluster {
 	acquireSlots(t, 4)
 	directory, basePort := t.TempDir(), clustertest.ReservePorts(t)
-	cryptotest.Must(exec.Command("tar", "-C", directory, "-xzf", "testdata/cluster-0.1.0.tar.gz").Output())
+	cryptotest.Must(exec.Command("tar", "-C", directory, "-xzf", "testdata/cluster-"+release+".tar.gz").Output())
 	for _, pattern := range []string{"network.json", "*/network.json", "*/config.toml"} {
 		for _, path := range cryptotest.Must(filepath.Glob(filepath.Join(directory, pattern))) {
 			text := regexp.MustCompile(`:317\d\d\b`).ReplaceAllFunc(cryptotest.Must(os.ReadFile(path)), func(port []byte) []byte {
@@ -73,10 +69,18 @@ func openOldCluster(t *testing.T) *Cluster {
 	return &Cluster{clustertest.OpenCluster(t, localcluster.Options{Directory: directory})}
 }
 
-// The pending receipts are fewer than min_round_size, and the upgrade outlasts both of their rounds.
+// The upgrade outlasts both rounds of the pending receipts. Those of release 0.1.0 are fewer than min_round_size.
 func TestUpgradeWithOneOperatorGoneHonoursPendingReceipts(t *testing.T) {
 	t.Parallel()
-	c := openOldCluster(t)
+	for _, release := range []string{"0.1.0", "0.2.0", "0.3.0", "0.4.0"} {
+		t.Run(release, func(t *testing.T) {
+			t.Parallel()
+			checkUpgrade(t, openOldCluster(t, release))
+		})
+	}
+}
+
+func checkUpgrade(t *testing.T, c *Cluster) {
 	const pendingLabel = 2
 	if _, err := os.Stat(c.getDataPath(1, "rounds", fmt.Sprint(pendingLabel))); err == nil {
 		t.Fatalf("the fixture has round %d already", pendingLabel)
@@ -86,15 +90,8 @@ func TestUpgradeWithOneOperatorGoneHonoursPendingReceipts(t *testing.T) {
 		c.RequireSuccess(c.StartCommand(operator, c.newSkewedCommand(operator, offset)))
 	}
 
-	var enforcedRound uint64
-	c.WaitUntil(func() error {
-		enforcedRound++
-		if c.WaitForRound(1, enforcedRound).Configuration == c.WaitForRound(1, 1).Configuration {
-			return fmt.Errorf("round %d has not adopted the upgrade amendment", enforcedRound)
-		}
-		return nil
-	})
-	enforcedRound = c.waitForOnTimeMarker()
+	enforcedRound := max(c.waitForOnTimeMarker(), pendingLabel+1)
+	c.WaitForRound(1, enforcedRound)
 	for round := uint64(1); round <= enforcedRound; round++ {
 		c.VerifyTranscript(int(round)%4+1, round)
 	}
