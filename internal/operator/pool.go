@@ -68,6 +68,7 @@ func (n *node) attachCoordinator(layout *pool.Layout) (detach func(), err error)
 	n.mixer.SetLayout(layout)
 	n.storage.SetLayout(layout)
 	n.fileServer.SetAnnouncement(layout.Announcement)
+	n.reporter.workers.setLayout(layout)
 	n.hasLayout.Store(true)
 	return func() { n.hasLayout.Store(false) }, nil
 }

@@ -27,6 +27,7 @@ type roundReporter struct {
 	meter    machineusage.Meter
 	traces   roundtrace.Recorder
 	causes   roundtrace.Causes
+	workers  workerTraces
 	// sampledOpenRound belongs to the event loop. It follows the local clock, and is 0 before the first tick.
 	sampledOpenRound uint64
 }
@@ -58,6 +59,7 @@ func (r *roundReporter) observeTick(reason wire.UnreadyReason) {
 	openRound := r.operator.network.OpenRound(now)
 	if r.sampledOpenRound != 0 && openRound == r.sampledOpenRound+1 {
 		r.traces.StartRound(r.sampledOpenRound, r.meter.DescribeMachine(), r.measureUsage())
+		r.workers.startRound(r.sampledOpenRound, now, r.traces.SetWorkers)
 	}
 	r.sampledOpenRound = openRound
 }
@@ -142,6 +144,7 @@ func findSkipReason(status *replica.Status, operator int) wire.SkipReason {
 func (r *roundReporter) reportRound(round *wire.Round) {
 	o := r.operator
 	r.traces.FinishThrough(round.Round, round.PublishedAt)
+	r.workers.finishThrough(round.Round)
 	r.causes.FinishThrough(round.Round, round.PublishedAt)
 	delay := round.PublishedAt.Sub(o.network.Cutoff(round.Round))
 	o.metrics.observeRound(round, delay)

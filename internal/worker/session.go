@@ -9,6 +9,7 @@ import (
 	"petrel.example/petrel/internal/operator/operatordir"
 	"petrel.example/petrel/internal/peer/bulk"
 	"petrel.example/petrel/internal/peer/transport"
+	"petrel.example/petrel/internal/platform/machineusage"
 	"petrel.example/petrel/internal/platform/memorylimit"
 	"petrel.example/petrel/internal/pool"
 	"petrel.example/petrel/internal/pool/membership"
@@ -24,6 +25,7 @@ type session struct {
 	operator  int
 	transport *transport.Transport
 	services  Services
+	meter     machineusage.Meter
 }
 
 func startSession(directory *operatordir.WorkerDirectory, setup membership.Setup, logger *slog.Logger) (*session, error) {
@@ -58,12 +60,14 @@ func startSession(directory *operatordir.WorkerDirectory, setup membership.Setup
 		Network: network, Committee: committee, Files: files, Server: new(bulk.Server), Client: peers, Logger: logger,
 		Parts: parts.Store{DataPath: directory.GetPath(operatordir.DataName)},
 	}
+	s.meter = newMeter(peers, setup.LANTraffic, directory.GetPath(operatordir.DataName))
 	peers.Handle(bulk.Pattern, s.services.Server)
 	peers.Start()
 	return s, nil
 }
 
 func (s *session) AttachLayout(layout *pool.Layout, encodedKeyShare []byte) (func(), error) {
+	serveTraces(layout, s.meter)
 	if len(encodedKeyShare) == 0 {
 		return s.services.Attach(layout, nil)
 	}

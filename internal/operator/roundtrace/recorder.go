@@ -41,7 +41,7 @@ type roundTrace struct {
 	wire.Trace
 	runningSpans map[uint64]int // Indexes into Spans, by job ID.
 	series       *machineusage.Series
-	isFinished   bool // Trace is then immutable.
+	isFinished   bool // Only Workers can change then.
 }
 
 // setRecord replaces the record of round, or deletes it if record is empty. The caller holds the mutex.
@@ -167,12 +167,21 @@ func (r *Recorder) FinishThrough(lastRound uint64, now time.Time) {
 	}
 }
 
+// SetWorkers adds the traces of the pool's workers, which end after that of round.
+func (r *Recorder) SetWorkers(round uint64, workers []wire.WorkerTrace) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if trace := r.rounds[round].trace; trace != nil {
+		trace.Workers = workers
+	}
+}
+
 // GetTrace returns the finished trace of round, or nil. The result must not be modified.
 func (r *Recorder) GetTrace(round uint64) *wire.Trace {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if trace := r.rounds[round].trace; trace != nil && trace.isFinished {
-		return &trace.Trace
+		return new(trace.Trace)
 	}
 	return nil
 }

@@ -1,37 +1,23 @@
 package machineusage
 
 import (
-	"context"
 	"runtime"
-	"sync/atomic"
 	"testing"
 	"time"
 )
 
 func TestRecordingShowsTheWorkOfTheProcess(t *testing.T) {
-	var sentSize atomic.Uint64
-	sentSize.Store(1000)
-	ctx, stop := context.WithCancel(t.Context())
 	const workTime = 300 * time.Millisecond
-	started := make(chan struct{}, 1)
-	go func() {
-		<-started
+	sentSize := uint64(1000)
+	meter := Meter{Paths: []string{t.TempDir()}, GetTraffic: func() (uint64, uint64) { return 0, sentSize }}
+	samples := meter.Record(func() bool {
 		startTime, _ := MeasureProcess()
-		for cpuTime := startTime; cpuTime < startTime+workTime; {
+		for cpuTime := startTime; cpuTime <= startTime+workTime; {
 			cpuTime, _ = MeasureProcess()
 		}
-		sentSize.Add(77)
-		stop()
-	}()
-	samples := Meter{Paths: []string{t.TempDir()}, GetTraffic: func() (uint64, uint64) {
-		defer func() {
-			select {
-			case started <- struct{}{}:
-			default:
-			}
-		}()
-		return 0, sentSize.Load()
-	}}.Record(ctx)
+		sentSize += 77
+		return true
+	})
 	last := samples[len(samples)-1]
 	elapsed := last.Time.Sub(samples[0].Time).Seconds()
 	// The kernel counts the time of cores in ticks of 10 ms.

@@ -1,7 +1,6 @@
 package machineusage
 
 import (
-	"context"
 	"time"
 
 	"petrel.example/petrel/client/wire"
@@ -44,15 +43,17 @@ func (s *Series) AddSample(totals wire.UsageSample) wire.UsageSample {
 	return sample
 }
 
-// Record takes samples until ctx is done, for a process without a timer of its own.
-func (m Meter) Record(ctx context.Context) []wire.UsageSample {
+// Record takes samples until isDone returns true after one.
+func (m Meter) Record(isDone func() bool) []wire.UsageSample {
 	series := NewSeries(m.MeasureTotals(time.Now()))
-	for ctx.Err() == nil {
-		select {
-		case <-ctx.Done():
-		case <-time.After(series.interval):
+	for now := range time.Tick(MinInterval) {
+		isLast := isDone()
+		if isLast || series.IsDue(now) {
+			series.AddSample(m.MeasureTotals(time.Now()))
 		}
-		series.AddSample(m.MeasureTotals(time.Now()))
+		if isLast {
+			break
+		}
 	}
 	return series.Samples
 }

@@ -6,6 +6,7 @@ import (
 	"petrel.example/petrel/client/wire"
 	"petrel.example/petrel/internal/platform/buildinfo"
 	"petrel.example/petrel/internal/pool"
+	"petrel.example/petrel/internal/pool/lan"
 	"petrel.example/petrel/protocol"
 )
 
@@ -34,6 +35,8 @@ type Setup struct {
 	Certificate    []byte
 	PeerOverrides  map[int]string
 	EndpointRanges []netip.Prefix
+	// LANTraffic does not travel: the worker sets it to its own counters.
+	LANTraffic *lan.Traffic `cbor:"-"`
 }
 
 // PeerAddress is where another operator is dialled.

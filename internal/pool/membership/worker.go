@@ -149,6 +149,7 @@ func (s *workerSession) setUp(_ context.Context, setup Setup) (lanAddress string
 	go lan.Serve(s.host, s.listener, func(key protocol.PublicKey, request greeting) (lan.Admission, error) {
 		return s.layout.Load().admitConnection(key, request)
 	})
+	setup.LANTraffic = &s.host.Traffic
 	services, err := s.StartServices(setup)
 	if err != nil {
 		return "", err

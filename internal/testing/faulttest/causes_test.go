@@ -1,6 +1,7 @@
 package faulttest
 
 import (
+	"fmt"
 	"regexp"
 	"slices"
 	"strconv"
@@ -9,6 +10,7 @@ import (
 
 	"petrel.example/petrel/client/wire"
 	"petrel.example/petrel/internal/testing/clustertest"
+	"petrel.example/petrel/internal/tool/localcluster"
 )
 
 func TestRoundsExplainASkipAndAnOutage(t *testing.T) {
@@ -56,4 +58,25 @@ func TestRoundsExplainASkipAndAnOutage(t *testing.T) {
 	c.RequireSuccess(c.GetProcess(1).Stop())
 	c.StartOperators(1)
 	expectSummary(overdue, `no_quorum for up to [\d.]+ s, as seen by operators 1`)
+}
+
+func TestSummaryHasARowForEachWorker(t *testing.T) {
+	t.Parallel()
+	acquireSlots(t, 5)
+	c := &Cluster{clustertest.OpenCluster(t, localcluster.Options{
+		Directory: t.TempDir(), Executable: clustertest.GetExecutable(t), OperatorCount: 3,
+		Parameters: clustertest.NewParameters(), WorkerCounts: []int{2, 0, 0},
+	})}
+	c.RequireSuccess(c.StartAll(c.NewContext()))
+	load := c.StartLoad(clustertest.NewWorkload())
+	round := strconv.FormatUint(c.waitForMixedRound(1).Round, 10)
+	pattern := regexp.MustCompile(`(?m)^\| ` + c.Network.Operators[0].Name + `, worker [12] [ |]+(\d+%.*\|){5} [\d.]+ +\|$`)
+	c.WaitUntil(func() error { // The workers' samples arrive after the publication.
+		output, err := c.runCommand(clustertest.GetExecutable(t), "trace", "--summary", "--network", c.GetNetworkPath(), "--round", round)
+		if count := len(pattern.FindAll(output, -1)); err == nil && count != 2 {
+			err = fmt.Errorf("%d rows of workers, expected 2 in:\n%s", count, output)
+		}
+		return err
+	})
+	load.Finish()
 }

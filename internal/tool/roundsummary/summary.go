@@ -70,7 +70,11 @@ func (s *summary) writeTotal() {
 	for _, o := range s.operators {
 		shuffleCounts = append(shuffleCounts, len(o.round.Shufflers))
 		var coreCount, linkRate float64
-		for _, m := range o.machines {
+		machines := o.machines
+		if len(machines) > 1 {
+			machines = machines[1:] // The workers do all of the arithmetic and the transfers.
+		}
+		for _, m := range machines {
 			coreCount, linkRate = coreCount+float64(m.CoreCount), linkRate+float64(m.LinkRate)
 		}
 		if coreCount > 0 && linkRate > 0 {
