@@ -90,7 +90,7 @@ func TestAuditorAlertsFireInPrometheus(t *testing.T) {
 	h.waitForText("PetrelMonitorFork firing", h.getDeliveries)
 	h.waitForAlerts(3, findings) // The earlier two have survived the kill.
 	h.expectOutput(0, "Valid evidence: fork in round 1", "petrel verify --evidence petrel-monitor.log")
-	h.checkMetricNames("auditor-alerts.yml", "auditing.md", fetchText("http://"+h.monitorAddress+"/metrics"), fetchText("http://"+h.mirrorAddress+"/metrics"))
+	h.checkMetricNames("auditor-alerts.yml", "auditing-reference.md", fetchText("http://"+h.monitorAddress+"/metrics"), fetchText("http://"+h.mirrorAddress+"/metrics"))
 }
 
 func TestMonitorReportsALostQuorumAndANewIssuer(t *testing.T) {
