@@ -70,7 +70,7 @@ func TestSummaryHasARowForEachWorker(t *testing.T) {
 	c.RequireSuccess(c.StartAll(c.NewContext()))
 	load := c.StartLoad(clustertest.NewWorkload())
 	round := strconv.FormatUint(c.waitForMixedRound(1).Round, 10)
-	pattern := regexp.MustCompile(`(?m)^\| ` + c.Network.Operators[0].Name + `, worker [12] [ |]+(\d+%.*\|){5} [\d.]+ +\|$`)
+	pattern := regexp.MustCompile(`(?m)^\| ` + c.Network.Operators[0].Name + `, worker [12] [ |]+( \d+%[^|]*\|){5} [\d.]+ +\|$`)
 	c.WaitUntil(func() error { // The workers' samples arrive after the publication.
 		output, err := c.runCommand(clustertest.GetExecutable(t), "trace", "--summary", "--network", c.GetNetworkPath(), "--round", round)
 		if count := len(pattern.FindAll(output, -1)); err == nil && count != 2 {
