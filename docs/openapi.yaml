@@ -570,7 +570,7 @@ components:
       required: [name, state, core_count, memory_limit_bytes, disk_free_bytes, peak_rss_bytes, lan_bytes_sent, lan_bytes_received]
       properties:
         name: {type: string}
-        state: {type: string, description: "invited, disconnected, excluded, waiting or active. Later releases may add values."}
+        state: {type: string, description: "invited, disconnected, excluded, waiting, active or leaving. Later releases may add values."}
         core_count: {type: integer}
         memory_limit_bytes: {type: integer}
         disk_free_bytes: {type: integer}

@@ -10,6 +10,7 @@ const (
 	WorkerExcluded     WorkerState = "excluded"     // It cannot reach another worker, or cannot start its services.
 	WorkerWaiting      WorkerState = "waiting"      // It becomes active between rounds.
 	WorkerActive       WorkerState = "active"
+	WorkerLeaving      WorkerState = "leaving" // It has been removed, and is handing over its data.
 )
 
 // WorkerStatus is one machine of an operator's pool. The numbers are 0 unless it is connected.

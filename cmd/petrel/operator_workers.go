@@ -57,19 +57,31 @@ func newOperatorRemoveWorkerCommand() *cobra.Command {
 		Use:   "remove-worker --dir DIR NAME",
 		Short: "Remove a worker from this operator's pool, or revoke its token",
 		Long: `Removes a worker from this operator's pool, or revokes its token. An active worker
-finishes the running round, and then exits.`,
+finishes the running round, hands its part of the archive to the remaining machines,
+and then exits.`,
 		Args: cobra.ExactArgs(1),
 	}
 	path := addRequiredFlag(command, "dir", "the operator's `DIR`")
+	isLost := command.Flags().Bool("lost", false, "skip the handover, and restore the worker's data from other operators")
 	command.RunE = func(_ *cobra.Command, arguments []string) error {
 		directory, err := operatordir.Open(*path)
 		if err != nil {
 			return markUsageError(err)
 		}
-		if err := getMemberList(directory).Remove(arguments[0]); err != nil {
-			return markUsageError(err)
+		members, name, isLeaving := getMemberList(directory), arguments[0], false
+		if *isLost {
+			err = members.Remove(name)
+		} else {
+			isLeaving, err = members.MarkLeaving(name)
 		}
-		command.PrintErrf("Removed worker %q. If it is active, it exits after the running round.\n", arguments[0])
+		if err != nil {
+			return markUsageError(err)
+		} else if isLeaving {
+			command.PrintErrf("Worker %q is leaving. Keep it running until `petrel status` no longer lists it.\n"+
+				"If it cannot run, repeat this command with --lost.\n", name)
+		} else {
+			command.PrintErrf("Removed worker %q. If it is active, it exits after the running round.\n", name)
+		}
 		return nil
 	}
 	return command

@@ -1,11 +1,13 @@
 package operator
 
 import (
+	"context"
 	"errors"
 	"net"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/time/rate"
 
 	"petrel.example/petrel/client/wire"
 	"petrel.example/petrel/internal/operator/operatordir"
@@ -54,6 +56,7 @@ func (n *node) startPool() error {
 		CreateSetup:       o.createWorkerSetup,
 		ListPeerAddresses: func() []membership.PeerAddress { return listPeerAddresses(o.getOpenRound(), n.loop.GetStatus()) },
 		EncodeKeyShare:    o.shareKey.encodeKeyShare,
+		HandOver:          n.handOverWorker,
 		CanResize:         n.canResizePool,
 		Logger:            o.logger,
 	})
@@ -71,6 +74,14 @@ func (n *node) attachCoordinator(layout *pool.Layout) (detach func(), err error)
 	n.reporter.workers.setLayout(layout)
 	n.hasLayout.Store(true)
 	return func() { n.hasLayout.Store(false) }, nil
+}
+
+// handOverWorker moves what a leaving worker stores to the remaining machines.
+func (n *node) handOverWorker(ctx context.Context, id pool.WorkerID, leaving pool.Member) error {
+	warnings := rate.Sometimes{Interval: time.Minute}
+	return n.storage.HandOver(ctx, id, leaving, func(err error) {
+		warnings.Do(func() { n.operator.logger.Warn("a leaving worker cannot hand over its parts yet", "error", err) })
+	})
 }
 
 // newStorage returns the archive's storage, which reaches no worker until it is given a layout.

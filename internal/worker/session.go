@@ -66,6 +66,8 @@ func startSession(directory *operatordir.WorkerDirectory, setup membership.Setup
 	return s, nil
 }
 
+func (s *session) AttachSession(mux *pool.Mux) { s.services.Parts.Register(mux) }
+
 func (s *session) AttachLayout(layout *pool.Layout, encodedKeyShare []byte) (func(), error) {
 	serveTraces(layout, s.meter)
 	if len(encodedKeyShare) == 0 {

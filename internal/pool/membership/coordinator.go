@@ -47,7 +47,10 @@ type CoordinatorConfig struct {
 	EncodeKeyShare func() []byte
 	// CanResize reports whether ending a working layout would interrupt no round.
 	CanResize func() bool
-	Logger    *slog.Logger
+	// HandOver returns nil once the pool no longer needs the data of a leaving worker, which is in no layout.
+	// worker reaches the handlers of Services.AttachSession. ctx ends with the session.
+	HandOver func(ctx context.Context, id pool.WorkerID, worker pool.Member) error
+	Logger   *slog.Logger
 }
 
 // Coordinator admits the workers of a pool, and keeps a layout of those that are connected.
@@ -81,6 +84,7 @@ type session struct {
 	lanAddress     string                 // Set before the first report.
 	report         atomic.Pointer[Report] // Nil until the worker is set up.
 	exclusionStart atomic.Pointer[time.Time]
+	isHandingOver  bool // It belongs to maintainLayouts.
 }
 
 // StartCoordinator takes over config.Listener. If no worker has joined, it returns with the in-process layout formed.
@@ -101,7 +105,7 @@ func StartCoordinator(config CoordinatorConfig) (_ *Coordinator, err error) {
 	if err != nil {
 		return nil, err
 	}
-	if !slices.ContainsFunc(members, Member.HasJoined) {
+	if !slices.ContainsFunc(members, Member.isStaying) {
 		err = c.formLocalLayout()
 	} else if config.Listener == nil {
 		err = fmt.Errorf("%s lists workers, but pool_listen is not set", config.Members)

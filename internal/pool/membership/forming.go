@@ -36,7 +36,8 @@ func (c *Coordinator) maintainLayouts() {
 	startTime, pendingSince, loggedCause := time.Now(), time.Time{}, ""
 	for c.lifetime.Err() == nil {
 		members, err := c.reloadMembers()
-		members = slices.DeleteFunc(slices.Clone(members), func(m Member) bool { return !m.HasJoined() })
+		c.startHandovers(members, c.getFormedLayout())
+		members = slices.DeleteFunc(slices.Clone(members), func(m Member) bool { return !m.isStaying() })
 		candidates, current, delay := c.listCandidates(members), c.getFormedLayout(), resizePollInterval
 		c.disconnectRemovedWorkers(members, current)
 		switch {

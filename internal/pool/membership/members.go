@@ -41,6 +41,8 @@ type Member struct {
 	Key         protocol.PublicKey `json:"key,omitzero"`
 	TokenHash   protocol.Hash      `json:"token_hash,omitzero"`
 	TokenExpiry time.Time          `json:"token_expiry,omitzero"`
+	// IsLeaving is set by MarkLeaving.
+	IsLeaving bool `json:"is_leaving,omitzero"`
 }
 
 // HasJoined reports whether the member's token has been used.
@@ -121,18 +123,26 @@ func (l MemberList) Invite(name string, now time.Time) (secret TokenSecret, err 
 	return secret, l.Add(Member{Name: name, TokenHash: sha256.Sum256(secret[:]), TokenExpiry: expiry})
 }
 
-// Remove deletes the member called name, and so also revokes an unused token.
+// Remove deletes the member called name with no handover, and so also revokes an unused token.
 func (l MemberList) Remove(name string) error {
 	return l.update(func(members []Member) ([]Member, error) {
-		var names []string
-		for index, member := range members {
-			if member.Name == name {
-				return slices.Delete(members, index, index+1), nil
-			}
-			names = append(names, member.Name)
+		index, err := findName(members, name)
+		if err != nil {
+			return nil, err
 		}
-		return nil, fmt.Errorf("no worker is called %q; the pool has %q", name, names)
+		return slices.Delete(members, index, index+1), nil
 	})
+}
+
+func findName(members []Member, name string) (int, error) {
+	var names []string
+	for index, member := range members {
+		if member.Name == name {
+			return index, nil
+		}
+		names = append(names, member.Name)
+	}
+	return 0, fmt.Errorf("no worker is called %q; the pool has %q", name, names)
 }
 
 // redeemToken gives the entry of secret to key, and returns its name. The same key may repeat the call.

@@ -38,6 +38,7 @@ type testPool struct {
 	target         Target
 	isRoundRunning atomic.Bool
 	resizeCount    atomic.Int64 // Calls of CanResize.
+	handovers      chan error   // Each handover waits for its result.
 	attached       atomic.Pointer[pool.Layout]
 }
 
@@ -86,7 +87,7 @@ func attachTestWorker(layout *pool.Layout) (func(), error) {
 
 func startPool(t *testing.T) *testPool {
 	t.Parallel()
-	p := &testPool{t: t}
+	p := &testPool{t: t, handovers: make(chan error)}
 	p.config = CoordinatorConfig{
 		Key: generateKey(), NetworkID: protocol.Hash{1}, Members: MemberList(filepath.Join(t.TempDir(), "workers.json")),
 		AttachCoordinator: func(layout *pool.Layout) (func(), error) {
@@ -104,6 +105,20 @@ func startPool(t *testing.T) *testPool {
 		CanResize: func() bool {
 			p.resizeCount.Add(1)
 			return !p.isRoundRunning.Load()
+		},
+		HandOver: func(ctx context.Context, id pool.WorkerID, worker pool.Member) error {
+			if layout := p.attached.Load(); layout != nil && slices.Contains(layout.WorkerIDs, id) {
+				t.Error("a handover has started while the worker is in the layout")
+			}
+			if _, err := identifyMethod.Call(ctx, worker, pool.Empty{}); err != nil {
+				return err
+			}
+			select {
+			case err := <-p.handovers:
+				return err
+			case <-ctx.Done():
+				return ctx.Err()
+			}
 		},
 		Logger: slog.New(slog.DiscardHandler),
 	}
@@ -139,6 +154,10 @@ func (w *testWorker) AttachLayout(layout *pool.Layout, keyShare []byte) (func(),
 	w.layout.Store(layout)
 	_, err := attachTestWorker(layout)
 	return func() { w.layout.Store(nil) }, err
+}
+
+func (w *testWorker) AttachSession(mux *pool.Mux) {
+	identifyMethod.Handle(mux, func(context.Context, pool.Empty) (int, error) { return w.coreCount, nil })
 }
 
 func (w *testWorker) SetPeerAddresses([]PeerAddress) {}

@@ -60,6 +60,8 @@ func (c *Coordinator) ListWorkers() (workers []WorkerStatus) {
 			status.State = wire.WorkerDisconnected
 		case current != nil && slices.Contains(current.workers, s):
 			status.State, status.Report = wire.WorkerActive, *s.report.Load()
+		case member.IsLeaving:
+			status.State, status.Report = wire.WorkerLeaving, *s.report.Load()
 		case s.isExcluded():
 			status.State, status.Report = wire.WorkerExcluded, *s.report.Load()
 		default:

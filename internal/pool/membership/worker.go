@@ -24,6 +24,8 @@ const (
 
 // Services is what a worker runs during one session.
 type Services interface {
+	// AttachSession registers the handlers that a handover calls, outside any layout.
+	AttachSession(*pool.Mux)
 	// AttachLayout is an Attach. keyShare is empty once the operator has erased its key, and is wiped after the call.
 	AttachLayout(layout *pool.Layout, keyShare []byte) (detach func(), err error)
 	SetPeerAddresses([]PeerAddress)
@@ -104,6 +106,7 @@ type workerSession struct {
 	host      *lan.Host
 	lifetime  context.Context
 	localHost string
+	mux       *pool.Mux
 
 	// The coordinator calls no other method until setUp has returned.
 	services Services
@@ -121,6 +124,7 @@ func (s *workerSession) run(ctx context.Context, connection *lan.Connection) err
 	s.lifetime = ctx
 	s.localHost, _, _ = net.SplitHostPort(connection.GetLocalAddress())
 	mux := pool.NewMux(ctx)
+	s.mux = mux
 	setUpMethod.Handle(mux, s.setUp)
 	reportMethod.Handle(mux, s.createReport)
 	probeMethod.Handle(mux, s.probeContacts)
@@ -155,6 +159,7 @@ func (s *workerSession) setUp(_ context.Context, setup Setup) (lanAddress string
 		return "", err
 	}
 	s.services = services
+	services.AttachSession(s.mux)
 	address := *s.listener.Addr().(*net.TCPAddr)
 	if address.IP.IsUnspecified() {
 		address.IP = net.ParseIP(s.localHost)

@@ -14,8 +14,8 @@ import (
 // StorageName is the entry of a round's directory that belongs to the Storage.
 const StorageName = ".parts"
 
-// storageReserveFactor is how many times a restored transcript must fit into the Storage, which leaves room for new rounds.
-const storageReserveFactor = 4
+// StorageReserveFactor is how many times a restored transcript must fit into the Storage, which leaves room for new rounds.
+const StorageReserveFactor = 4
 
 var (
 	// ErrUnreachable means that a Storage may still have a file, but cannot reach it now. No repair starts.
@@ -104,7 +104,7 @@ func (a *Archive) moveToStorage(round uint64, files ...protocol.ManifestEntry) {
 	mutex.Lock()
 	defer mutex.Unlock()
 	freeBytes, isKnown := a.config.Storage.GetFreeBytes()
-	if !isKnown || freeBytes < storageReserveFactor*uint64(protocol.Manifest{Files: files}.SumFileSizes()) {
+	if !isKnown || freeBytes < StorageReserveFactor*uint64(protocol.Manifest{Files: files}.SumFileSizes()) {
 		return
 	}
 	for _, entry := range files {

@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"testing/iotest"
 	"time"
@@ -17,6 +18,7 @@ import (
 	"petrel.example/petrel/internal/crypto/contenthash"
 	"petrel.example/petrel/internal/crypto/cryptotest"
 	"petrel.example/petrel/internal/platform/extent"
+	"petrel.example/petrel/internal/pool"
 	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/internal/service/archive"
 	"petrel.example/petrel/internal/service/archive/archivetest"
@@ -242,5 +244,40 @@ func TestPruningCoversWorkersThatReturnLater(t *testing.T) {
 		if outputs := a.ReadFile(a.OpenList(1, protocol.OutputsFile)); !bytes.Equal(outputs, archivetest.GetRounds()[0].Files[protocol.OutputsFile]) {
 			t.Error("the outputs of the pruned round differ")
 		}
+	})
+}
+
+// flakyMember fails calls while isFailing is set.
+type flakyMember struct {
+	*pool.Mux
+	isFailing atomic.Bool
+}
+
+func (m *flakyMember) Invoke(ctx context.Context, method string, request, response any) error {
+	if m.isFailing.Load() && method == "parts.rounds" {
+		return io.ErrUnexpectedEOF
+	}
+	return m.Mux.Invoke(ctx, method, request, response)
+}
+
+func TestLeavingWorkersServeAndHandOverTheirParts(t *testing.T) {
+	archivetest.RunInBubble(t, func(t *testing.T) {
+		a := newPooledArchive(t).publishRounds()
+		// The last one hands over to the coordinator.
+		for remaining := []int{0, 1, 2}; len(remaining) > 0; remaining = remaining[1:] {
+			source, result := &flakyMember{Mux: pool.NewMux(t.Context())}, make(chan error)
+			source.isFailing.Store(true)
+			a.pool.stores[remaining[0]].Register(source.Mux)
+			a.pool.startLayout(remaining[1:]...)
+			go func() {
+				result <- a.pool.storage.HandOver(t.Context(), listWorkerIDs(remaining)[0], source, func(error) {})
+			}()
+			a.expectPooled(false)
+			source.isFailing.Store(false)
+			a.RequireError(<-result, nil)
+			a.RequireError(os.RemoveAll(a.pool.stores[remaining[0]].DataPath), nil)
+			a.pool.setMembers(remaining[1:]...)
+		}
+		a.expectPooled(false)
 	})
 }

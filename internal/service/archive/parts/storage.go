@@ -8,6 +8,8 @@ import (
 	"maps"
 	"os"
 	"slices"
+	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -30,6 +32,7 @@ type Storage struct {
 	listMembers func() ([]pool.WorkerID, error)
 	local       pool.Member // The parts in the coordinator's own data directory.
 	current     atomic.Pointer[holders]
+	leaving     sync.Map // The pool.Member of each pool.WorkerID that is in HandOver.
 }
 
 // holders is the members that can be asked for parts.
@@ -70,16 +73,25 @@ func (h *holders) measureSpace() {
 		totalWeight += uint64(endpoint.Weight)
 	}
 	for ctx.Err() == nil {
-		capacities, _ := pool.RunTasks(ctx, len(endpoints), func(ctx context.Context, index int) (uint64, error) {
-			freeBytes, _ := callMember(ctx, spaceMethod, h.members[index], pool.Empty{}) // A failed disk has no space.
-			return freeBytes / uint64(endpoints[index].Weight) * totalWeight, nil
-		})
+		capacities := measureMembers(ctx, h.layout.Workers)
+		for index, endpoint := range endpoints {
+			capacities[index] = capacities[index] / uint64(endpoint.Weight) * totalWeight
+		}
 		h.freeBytes.Store(new(slices.Min(capacities)))
 		select {
 		case <-ctx.Done():
 		case <-time.After(spaceInterval):
 		}
 	}
+}
+
+// measureMembers returns the free space of each of members. A failed disk has none.
+func measureMembers(ctx context.Context, members []pool.Member) []uint64 {
+	freeSizes, _ := pool.RunTasks(ctx, len(members), func(ctx context.Context, index int) (uint64, error) {
+		freeBytes, _ := callMember(ctx, spaceMethod, members[index], pool.Empty{})
+		return freeBytes, nil
+	})
+	return freeSizes
 }
 
 // GetFreeBytes implements archive.Storage.
@@ -108,15 +120,24 @@ func markUnreachable(err error) error {
 	return nil
 }
 
-// listing is the parts of one round that holders have.
+// listing is the parts of one round that holders and the leaving workers have.
 type listing struct {
 	*holders
-	sizes []map[string]int64 // For each of members, by name.
-	err   error              // Of the members that have not answered.
+	members   []pool.Member // Those of holders come first.
+	workerIDs []pool.WorkerID
+	sizes     []map[string]int64 // For each of members, by name.
+	err       error              // Of the members that have not answered.
 }
 
 func (s *Storage) listParts(round uint64) listing {
-	l := listing{holders: s.current.Load()}
+	h := s.current.Load()
+	l := listing{holders: h, members: slices.Clip(h.members)}
+	if h.layout != nil {
+		l.workerIDs = slices.Clip(h.layout.WorkerIDs)
+	}
+	for id, member := range s.leaving.Range {
+		l.members, l.workerIDs = append(l.members, member.(pool.Member)), append(l.workerIDs, id.(pool.WorkerID))
+	}
 	failures := make([]error, len(l.members))
 	l.sizes, _ = pool.RunTasks(context.Background(), len(l.members),
 		func(ctx context.Context, index int) (sizes map[string]int64, _ error) {
@@ -139,7 +160,7 @@ func (s *Storage) findHolder(l listing, p part) (pool.Member, error) {
 		return nil, l.err
 	}
 	members, err := s.listMembers()
-	isAbsent := func(member pool.WorkerID) bool { return !slices.Contains(l.layout.WorkerIDs, member) }
+	isAbsent := func(member pool.WorkerID) bool { return !slices.Contains(l.workerIDs, member) }
 	if err == nil && slices.ContainsFunc(members, isAbsent) && time.Since(l.startTime) < AbsenceTimeout {
 		err = errors.New("a worker is not connected")
 	}
@@ -193,9 +214,9 @@ func (s *Storage) surveyRound(round uint64, names []string) (result survey, err 
 		}
 	}
 	result.listing = s.listParts(round)
+	isNeeded := func(name string) bool { return isUsed[strings.TrimSuffix(name, uploadSuffix)] } // A handover may be writing it.
 	for _, sizes := range result.sizes {
-		others := slices.DeleteFunc(slices.Collect(maps.Keys(sizes)), func(name string) bool { return isUsed[name] })
-		result.otherParts = append(result.otherParts, others)
+		result.otherParts = append(result.otherParts, slices.DeleteFunc(slices.Collect(maps.Keys(sizes)), isNeeded))
 	}
 	return result, nil
 }

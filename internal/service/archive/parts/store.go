@@ -28,6 +28,7 @@ type Store struct{ DataPath string }
 
 const (
 	listMethod   pool.Method[uint64, map[string]int64]  = "parts.list"
+	roundsMethod pool.Method[pool.Empty, []uint64]      = "parts.rounds"
 	readMethod   pool.Method[readRequest, readResult]   = "parts.read"
 	hashMethod   pool.Method[hashRequest, readResult]   = "parts.hash"
 	writeMethod  pool.Method[writeRequest, pool.Empty]  = "parts.write"
@@ -38,6 +39,7 @@ const (
 // Register makes s answer the coordinator's calls in mux.
 func (s Store) Register(mux *pool.Mux) {
 	listMethod.Handle(mux, s.listParts)
+	roundsMethod.Handle(mux, s.listRounds)
 	readMethod.Handle(mux, s.readBytes)
 	hashMethod.Handle(mux, s.hashChunks)
 	writeMethod.Handle(mux, s.writeBytes)
@@ -48,6 +50,19 @@ func (s Store) Register(mux *pool.Mux) {
 // getPath returns the directory of round if name is empty.
 func (s Store) getPath(round uint64, name string) string {
 	return filepath.Join(s.DataPath, DirectoryName, strconv.FormatUint(round, 10), name)
+}
+
+func (s Store) listRounds(context.Context, pool.Empty) (rounds []uint64, err error) {
+	entries, err := os.ReadDir(filepath.Join(s.DataPath, DirectoryName))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	for _, entry := range entries {
+		if round, err := strconv.ParseUint(entry.Name(), 10, 64); err == nil {
+			rounds = append(rounds, round)
+		}
+	}
+	return rounds, err
 }
 
 // listParts returns the size of each part of round.

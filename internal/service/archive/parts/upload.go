@@ -7,14 +7,31 @@ import (
 
 	"petrel.example/petrel/internal/crypto/contenthash"
 	"petrel.example/petrel/internal/platform/extent"
+	"petrel.example/petrel/internal/pool"
 	"petrel.example/petrel/protocol"
 )
 
 // uploadStepSize is the size of one write to a worker.
 const uploadStepSize = 8 << 20
 
+// uploadPart stores and syncs a part of partSize bytes on member. One write is in flight at a time,
+// which leaves the LAN to the rounds.
+func uploadPart(
+	ctx context.Context, member pool.Member, key partKey, partSize int64, read func(position, size int64) ([]byte, error),
+) error {
+	for position := int64(0); position < partSize; position += uploadStepSize {
+		data, err := read(position, min(uploadStepSize, partSize-position))
+		if err == nil {
+			_, err = callMember(ctx, writeMethod, member, writeRequest{key, position, data, position+uploadStepSize >= partSize})
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // Add implements archive.Storage. Each worker gets consecutive whole chunks, in proportion to its weight.
-// One write is in flight at a time, which leaves the LAN to the rounds.
 func (s *Storage) Add(round uint64, entry protocol.ManifestEntry, content io.ReaderAt) error {
 	h := s.current.Load()
 	if !h.hasWorkers() {
@@ -35,15 +52,12 @@ func (s *Storage) Add(round uint64, entry protocol.ManifestEntry, content io.Rea
 		extents := extent.NewSet(start, end)
 		p := newPart(entry, extents)
 		key := partKey{round, p.Name}
-		for offset := start; offset < end; offset += uploadStepSize {
-			data := buffer[:min(uploadStepSize, end-offset)]
-			if _, err := io.ReadFull(io.NewSectionReader(content, offset, end-offset), data); err != nil {
-				return err
-			}
-			request := writeRequest{key, offset - start, data, offset+uploadStepSize >= end}
-			if _, err := callMember(context.Background(), writeMethod, h.members[index], request); err != nil {
-				return err
-			}
+		err := uploadPart(context.Background(), h.members[index], key, end-start, func(position, size int64) ([]byte, error) {
+			_, err := io.ReadFull(io.NewSectionReader(content, start+position, size), buffer[:size])
+			return buffer[:size], err
+		})
+		if err != nil {
+			return err
 		}
 		d.Parts, start = append(d.Parts, p), end
 		file.parts = append(file.parts, locatedPart{key, h.members[index], extents, extent.NewPacking(extents)})
