@@ -17,7 +17,6 @@ import (
 	"petrel.example/petrel/internal/peer/bulk"
 	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/internal/service/mixer"
-	"petrel.example/petrel/protocol"
 	"petrel.example/petrel/verify"
 )
 
@@ -37,13 +36,11 @@ func (n *node) startMixer() error {
 	n.transport.Handle(bulk.Pattern, bulk.RefusePadding(&n.fileServer, func() bool { return n.health.GetReadiness().State == wire.StateRecovering }))
 	n.transport.Handle(bulk.PaddingPattern, http.HandlerFunc(bulk.DiscardPadding))
 	n.mixer = mixer.New(mixer.Config{
-		CountDistinctRows: n.countDistinctRows,
-		NetworkID:         o.network.ID,
-		Committee:         committee,
-		Client:            n.transport,
-		OpenInputList: func(round uint64, root protocol.Hash) (mixer.InputList, error) {
-			return n.inputSets.OpenList(round, root)
-		},
+		CountDistinctRows:        n.countDistinctRows,
+		NetworkID:                o.network.ID,
+		Committee:                committee,
+		Client:                   n.transport,
+		OpenInputList:            n.inputSets.OpenList,
 		CreateTemporaryDirectory: n.workFiles.CreateTemporaryDirectory,
 		CheckEvidence:            n.checkEvidence,
 		Deliver:                  n.deliverMixerResult,

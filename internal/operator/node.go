@@ -22,6 +22,7 @@ import (
 	"petrel.example/petrel/internal/service/admission"
 	"petrel.example/petrel/internal/service/archive"
 	"petrel.example/petrel/internal/service/archive/parts"
+	"petrel.example/petrel/internal/service/inputrows"
 	"petrel.example/petrel/internal/service/inputset"
 	"petrel.example/petrel/internal/service/mixer"
 	"petrel.example/petrel/internal/service/replication"
@@ -141,7 +142,10 @@ func (n *node) startTransport() (err error) {
 // startArchive starts the archive with the services that write its files.
 func (n *node) startArchive() (err error) {
 	n.inputSets = inputset.New(inputset.Config{
-		CreateFile:   func(path string, size int64) (*os.File, error) { return n.workFiles.CreateFile(path, size) },
+		CreateFile: func(path string, size int64) (*os.File, error) { return n.workFiles.CreateFile(path, size) },
+		ExportSubmissions: func(ctx context.Context, list inputrows.ListID, rowCount int, directory string) (protocol.ManifestEntry, error) {
+			return n.mixer.ExportSubmissions(ctx, list, rowCount, directory)
+		},
 		Records:      n.store,
 		ReadInputIDs: func(round uint64) ([]protocol.SubmissionID, error) { return n.archive.ReadInputIDs(round) },
 		Deliver:      n.loop.AddResult,

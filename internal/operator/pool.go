@@ -68,6 +68,7 @@ func (n *node) startPool() error {
 
 // attachCoordinator is the membership.Attach of the coordinator's services.
 func (n *node) attachCoordinator(layout *pool.Layout) (detach func(), err error) {
+	n.inputSets.SetLayout(layout)
 	n.mixer.SetLayout(layout)
 	n.storage.SetLayout(layout)
 	n.fileServer.SetAnnouncement(layout.Announcement)

@@ -14,6 +14,7 @@ import (
 	"petrel.example/petrel/internal/pool"
 	"petrel.example/petrel/internal/pool/membership"
 	"petrel.example/petrel/internal/service/archive/parts"
+	"petrel.example/petrel/internal/service/inputrows"
 	"petrel.example/petrel/internal/service/mixer"
 	"petrel.example/petrel/protocol"
 )
@@ -37,6 +38,7 @@ type Services struct {
 
 // Attach starts the services of one layout. It is a membership.Attach. keyShare is nil once the key is erased.
 func (s *Services) Attach(layout *pool.Layout, keyShare *decrypt.KeyShare) (detach func(), err error) {
+	rows := inputrows.StartWorker(layout)
 	mixWorker := mixer.StartWorker(layout, mixer.WorkerConfig{
 		NetworkID:         s.Network.ID,
 		Committee:         s.Committee,
@@ -44,6 +46,7 @@ func (s *Services) Attach(layout *pool.Layout, keyShare *decrypt.KeyShare) (deta
 		Files:             s.Files,
 		Downloader:        bulk.NewDownloader(s.Client, layout),
 		Parts:             s.Parts,
+		FindInputList:     rows.FindList,
 		WrapOutput:        s.WrapOutput,
 		MaxCachedRowCount: s.MaxCachedRowCount,
 		Logger:            s.Logger,
@@ -56,6 +59,7 @@ func (s *Services) Attach(layout *pool.Layout, keyShare *decrypt.KeyShare) (deta
 	s.Server.ServeLayout(layout, fileServer)
 	return func() {
 		mixWorker.Close()
+		rows.Close()
 		if err := s.Files.Reset(); err != nil {
 			s.Logger.Warn("cannot remove the work files of a layout", "error", err)
 		}

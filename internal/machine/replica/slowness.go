@@ -46,7 +46,7 @@ func (r *Replica) checkSlowness() {
 	hasBacklog := r.env.Wall.Sub(r.env.Network.Cutoff(r.publishedRound+2)) >= minBacklogTime
 	if !s.isSelfTestRunning && (!isMixing || hasBacklog) && now >= s.selfTestStartTime+selfTestInterval {
 		s.isSelfTestRunning, s.selfTestStartTime = true, now
-		r.env.Start(job.MeasureSpeed{RowCount: s.speed.getSelfTestRowCount(), DiagnosedRound: selfTestRound})
+		r.env.Start(job.MeasureSpeed{RowCount: s.speed.getSelfTestRowCount(), DiagnosedRound: selfTestRound, UsesAllWorkers: true})
 	}
 	if isLate := s.syncTime >= maxLocalDelay || s.isSelfTestRunning && now >= s.selfTestStartTime+maxLocalDelay; isLate && now >= s.nextDelayTime {
 		s.nextDelayTime = now + maxLocalDelay

@@ -8,11 +8,9 @@ import (
 	"petrel.example/petrel/internal/machine/intake"
 	"petrel.example/petrel/internal/platform/parallel"
 	"petrel.example/petrel/internal/roundrecord"
+	"petrel.example/petrel/internal/service/inputrows"
 	"petrel.example/petrel/protocol"
 )
-
-// noRow marks a submission that the input set excludes or takes from another batch.
-const noRow = -1
 
 const locationBlockSize = 4096
 
@@ -20,18 +18,18 @@ const locationBlockSize = 4096
 type inputSet struct {
 	intake.InputSetBuilt
 	source      *batchSource
-	sums        *intakeSums
 	ids         []protocol.SubmissionID
 	previousIDs []protocol.SubmissionID
 	batches     []protocol.BatchHeader
 	tips        []roundrecord.Tip // Of batches.
-	// rows[b][i] is the index in ids of submission i of batches[b], or noRow.
+	batchIDs    idTable           // Empty for a batch that the previous round has published in full.
+	// rows[b][i] is the index in ids of submission i of batches[b], or inputrows.NoRow.
 	rows [][]int32
-	// filter is nil without a flood. Otherwise rows covers only the submissions that it has selected.
+	// filter is nil without a flood. Otherwise batchIDs and rows cover only the submissions that it has selected.
 	filter *copyFilter
 	// hasRemainder[b] is set if batches[b] may have an ID for the next round.
 	hasRemainder []atomic.Bool
-	// columnsWritten is done once List.WriteColumns has returned.
+	// columnsWritten is done once a caller of OpenList has released the list.
 	columnsWritten    context.Context
 	setColumnsWritten context.CancelFunc
 
@@ -49,7 +47,7 @@ func (s *Service) buildInputSet(job intake.BuildInputSet, previous *inputSet) (*
 	}
 	rows := make([][]int32, len(tips))
 	for index, ids := range batchIDs {
-		rows[index] = slices.Repeat([]int32{noRow}, len(ids)/protocol.SubmissionIDSize)
+		rows[index] = slices.Repeat([]int32{inputrows.NoRow}, len(ids)/protocol.SubmissionIDSize)
 	}
 	candidates, locations, err := batchIDs.sortIDs(s.ctx, job.Round, s.buffers)
 	if err != nil {
@@ -85,7 +83,7 @@ func (s *Service) buildInputSet(job intake.BuildInputSet, previous *inputSet) (*
 	}
 	built := job.NewResult(ids, roundrecord.ComputeIDRoot(ids))
 	s.buffers.previousRowCount.Store(int64(len(locations)))
-	set := &inputSet{InputSetBuilt: built, source: s.source, sums: s.sums, ids: ids, previousIDs: previous.ids,
+	set := &inputSet{InputSetBuilt: built, source: s.source, batchIDs: batchIDs, ids: ids, previousIDs: previous.ids,
 		batches: job.Batches, tips: tips, rows: rows, filter: filter, hasRemainder: hasRemainder, list: new(sharedList)}
 	set.columnsWritten, set.setColumnsWritten = context.WithCancel(context.Background())
 	return set, nil

@@ -14,7 +14,6 @@ import (
 
 	"petrel.example/petrel/internal/machine/intake"
 	"petrel.example/petrel/internal/peer/bulk"
-	"petrel.example/petrel/internal/platform/parallel"
 	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/protocol"
 )
@@ -24,7 +23,7 @@ const writeBufferSize = 1 << 20
 // fileCreator creates the named file of a transcript, for size bytes.
 type fileCreator func(name string, size int64) (*os.File, error)
 
-func (s *inputSet) writeFiles(ctx context.Context, create fileCreator) ([]protocol.ManifestEntry, error) {
+func (s *inputSet) writeFiles(ctx context.Context, create fileCreator, writeSubmissions func() (protocol.ManifestEntry, error)) ([]protocol.ManifestEntry, error) {
 	batchesSize := 0
 	for _, header := range s.batches {
 		batchesSize += roundrecord.GetBatchRecordSize(header)
@@ -37,16 +36,13 @@ func (s *inputSet) writeFiles(ctx context.Context, create fileCreator) ([]protoc
 		{protocol.BatchesFile, batchesSize, func(file io.Writer) error { return s.writeBatches(ctx, file) }},
 		{protocol.InputsFile, len(s.ids) * protocol.SubmissionIDSize, func(file io.Writer) error { return writeIDs(file, s.ids) }},
 		{protocol.PreviousInputsFile, len(s.previousIDs) * protocol.SubmissionIDSize, func(file io.Writer) error { return writeIDs(file, s.previousIDs) }},
-		{protocol.SubmissionsFile, len(s.ids) * protocol.SubmissionSize, func(file io.Writer) error {
-			list, err := s.loadList(ctx)
-			if err != nil {
-				return err
-			}
-			return list.writeSubmissions(parallel.WithNiceness(ctx, parallel.BackgroundNiceness), file)
-		}},
 	}
-	entries := make([]protocol.ManifestEntry, len(files))
+	entries := make([]protocol.ManifestEntry, len(files)+1)
 	var writers errgroup.Group
+	writers.Go(func() (err error) {
+		entries[len(files)], err = writeSubmissions()
+		return err
+	})
 	for i, file := range files {
 		writers.Go(func() (err error) {
 			entries[i], err = writeFile(ctx, create, file.name, file.size, file.writeContent)

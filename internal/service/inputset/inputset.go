@@ -1,5 +1,5 @@
 // Package inputset computes the input set of a proposed or decided value from the
-// stored batches. It supplies the set's ciphertexts to the cascade and its files
+// stored batches. It gives the set's submissions to the workers, and its files
 // to the transcript.
 package inputset
 
@@ -7,17 +7,20 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"os"
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"petrel.example/petrel/internal/machine"
 	"petrel.example/petrel/internal/machine/intake"
 	"petrel.example/petrel/internal/platform/retry"
 	"petrel.example/petrel/internal/roundrecord"
+	"petrel.example/petrel/internal/service/inputrows"
 	"petrel.example/petrel/protocol"
 )
 
@@ -27,7 +30,7 @@ const (
 	maxRetryDelay = 2 * time.Second
 )
 
-// columnTimeoutPerRow limits how long WriteFiles waits for a WriteColumns that may never come.
+// columnTimeoutPerRow limits how long WriteFiles waits for an OpenList that may never come.
 const columnTimeoutPerRow = 3 * time.Microsecond
 
 var (
@@ -44,6 +47,8 @@ type Config struct {
 	ReadInputIDs func(round uint64) ([]protocol.SubmissionID, error)
 	// Deliver receives the result of each job, from any goroutine.
 	Deliver func(machine.Result)
+	// ExportSubmissions puts the synced submissions file of an open list of rowCount rows into directory.
+	ExportSubmissions func(ctx context.Context, list inputrows.ListID, rowCount int, directory string) (protocol.ManifestEntry, error)
 	// CreateFile creates or replaces a transcript file, which will have size bytes.
 	CreateFile func(path string, size int64) (*os.File, error)
 }
@@ -53,10 +58,12 @@ type Service struct {
 	config  Config
 	source  *batchSource
 	buffers *preallocation
-	sums    *intakeSums
-	ctx     context.Context
-	cancel  context.CancelFunc
-	workers sync.WaitGroup
+	// distributor is that of the latest layout, or nil.
+	distributor  atomic.Pointer[inputrows.Distributor]
+	maxRoundSize atomic.Int64 // That of the latest batch.
+	ctx          context.Context
+	cancel       context.CancelFunc
+	workers      sync.WaitGroup
 	// buildMutex serializes builds, each of which uses all cores, to bound memory.
 	buildMutex sync.Mutex
 
@@ -71,9 +78,8 @@ func New(config Config) *Service {
 		config.CreateFile = func(path string, _ int64) (*os.File, error) { return os.Create(path) }
 	}
 	ctx, cancel := context.WithCancel(context.Background())
-	s := &Service{config: config, source: newBatchSource(config.Records), buffers: newPreallocation(), sums: newIntakeSums(), ctx: ctx, cancel: cancel}
+	s := &Service{config: config, source: newBatchSource(config.Records), buffers: newPreallocation(), ctx: ctx, cancel: cancel}
 	s.workers.Go(func() { s.buffers.growBuffers(ctx) })
-	s.workers.Go(func() { s.sums.sumPending(ctx) })
 	return s
 }
 
@@ -81,7 +87,6 @@ func New(config Config) *Service {
 func (s *Service) Close() {
 	s.cancel()
 	s.workers.Wait()
-	s.source.evictBatches(protocol.MaxRound, nil)
 }
 
 // Start runs job without blocking. A build is retried until it succeeds or its
@@ -89,9 +94,12 @@ func (s *Service) Close() {
 func (s *Service) Start(job machine.Job) {
 	switch job := job.(type) {
 	case intake.IndexBatch:
-		isCached, lastCachedLabel := s.source.addBatch(job)
-		if s.sums.dropSumsAfter(lastCachedLabel); isCached {
-			s.sums.addBatch(job)
+		s.source.addIDs(roundrecord.NewTip(job.Header), job.IDs)
+		s.maxRoundSize.Store(int64(job.MaxRoundSize))
+		if distributor := s.distributor.Load(); distributor != nil {
+			distributor.AddBatch(inputrows.Batch{
+				Label: job.Header.Label, BodyHash: job.Header.Body, IDs: job.IDs, Body: job.Body, MaxRoundSize: job.MaxRoundSize,
+			})
 		}
 		s.buffers.addRows(job.Header.Count, job.MaxRoundSize)
 	case intake.BuildInputSet:
@@ -187,15 +195,6 @@ func (s *Service) getDecidedSet(round uint64, root protocol.Hash) (*inputSet, er
 	return &inputSet{ids: ids}, err
 }
 
-// OpenList returns the submissions of the built input set with round and root.
-func (s *Service) OpenList(round uint64, root protocol.Hash) (*List, error) {
-	set, err := s.findByRoot(round, root)
-	if err != nil {
-		return nil, err
-	}
-	return set.loadList(s.ctx)
-}
-
 // WriteFiles writes and syncs the batches, inputs, previous inputs and submissions
 // files of the built input set of round for the value with digest. It replaces
 // existing files. The caller syncs directory.
@@ -204,17 +203,31 @@ func (s *Service) WriteFiles(round uint64, digest protocol.Hash, directory strin
 	if err != nil {
 		return nil, err
 	}
+	var list inputrows.ListID
+	if set.Count > 0 {
+		var release func()
+		if list, release, err = s.leaseList(s.ctx, set); err != nil {
+			return nil, err
+		}
+		defer release()
+	}
 	// The cascade waits for the columns, and nothing for these files until it ends.
 	select {
 	case <-set.columnsWritten.Done():
 	case <-time.After(time.Duration(set.Count) * columnTimeoutPerRow):
 	case <-s.ctx.Done():
 	}
-	entries, err := set.writeFiles(s.ctx, func(name string, size int64) (*os.File, error) {
+	create := func(name string, size int64) (*os.File, error) {
 		return s.config.CreateFile(filepath.Join(directory, name), size)
+	}
+	entries, err := set.writeFiles(s.ctx, create, func() (protocol.ManifestEntry, error) {
+		if set.Count == 0 {
+			return writeFile(s.ctx, create, protocol.SubmissionsFile, 0, func(io.Writer) error { return nil })
+		}
+		return s.config.ExportSubmissions(s.ctx, list, set.Count, directory)
 	})
 	if err == nil && set.columnsWritten.Err() != nil {
-		s.source.evictBatches(0, set.tips) // The round's later steps reuse this memory.
+		s.evictRows(0, set) // The round's later steps reuse this memory.
 	}
 	return entries, err
 }
@@ -226,14 +239,14 @@ func (s *Service) Forget(round uint64) {
 	defer s.mutex.Unlock()
 	s.publishedRound = max(s.publishedRound, round)
 	s.sets = slices.DeleteFunc(s.sets, func(set *inputSet) bool { return set.Round < round || set.Round == round && set.filter != nil })
-	var published []roundrecord.Tip
+	var published *inputSet
 	for _, set := range s.sets {
 		if set.Round == round {
-			published = set.tips
+			published = set
 		}
 	}
-	s.source.evictBatches(round, published)
-	s.sums.takeSum(round)
+	s.source.evictLabelsBelow(round)
+	s.evictRows(round, published)
 }
 
 func (s *Service) isPublished(round uint64) bool {

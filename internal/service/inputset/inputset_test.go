@@ -2,6 +2,7 @@ package inputset
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -9,7 +10,6 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
-	"runtime"
 	"slices"
 	"strings"
 	"syscall"
@@ -17,14 +17,20 @@ import (
 	"time"
 
 	"petrel.example/petrel/internal/crypto/cryptotest"
+	"petrel.example/petrel/internal/crypto/elgamal"
+	"petrel.example/petrel/internal/crypto/partition"
 	"petrel.example/petrel/internal/machine"
 	"petrel.example/petrel/internal/machine/intake"
+	"petrel.example/petrel/internal/pool"
 	"petrel.example/petrel/internal/roundrecord"
+	"petrel.example/petrel/internal/service/inputrows"
 	"petrel.example/petrel/internal/store"
 	"petrel.example/petrel/internal/testing/testnet"
 	"petrel.example/petrel/protocol"
 	"petrel.example/petrel/verify"
 )
+
+const columnCount, pointSize = elgamal.ColumnCount, elgamal.PointSize
 
 // fixture is an intake machine with a real store.
 type fixture struct {
@@ -36,6 +42,10 @@ type fixture struct {
 	results chan machine.Result
 	// jobs are those that the machine has started and no service has received.
 	jobs []machine.Job
+	// layout and workers are those of the latest startWorkers.
+	layout    *pool.Layout
+	workers   []*inputrows.Worker
+	endLayout func()
 }
 
 func requireNoError(t testing.TB, err error) {
@@ -59,7 +69,7 @@ func newFixtureWithMarker(t testing.TB, lastMarker protocol.Marker, options ...f
 		Self: 1, Network: network.Network, Keys: network.GetKeys(1),
 		Configuration: protocol.NewConfiguration(network.Network), ConfiguredLabel: 10,
 	}
-	return &fixture{t, network, records, env, intake.New(env), make(chan machine.Result, 1), nil}
+	return &fixture{t: t, network: network, records: records, env: env, intake: intake.New(env), results: make(chan machine.Result, 1)}
 }
 
 func (f *fixture) storeBatches(batches ...testnet.Batch) (tips []roundrecord.Tip) {
@@ -76,9 +86,58 @@ func (f *fixture) storeBatches(batches ...testnet.Batch) (tips []roundrecord.Tip
 }
 
 func (f *fixture) startService(readInputIDs func(uint64) ([]protocol.SubmissionID, error)) *Service {
-	service := New(Config{Records: f.records, ReadInputIDs: readInputIDs, Deliver: func(result machine.Result) { f.results <- result }})
+	service := New(Config{
+		Records: f.records, ReadInputIDs: readInputIDs, ExportSubmissions: f.exportSubmissions,
+		Deliver: func(result machine.Result) { f.results <- result },
+	})
 	f.t.Cleanup(service.Close)
+	f.startWorkers(service, 1)
 	return service
+}
+
+// startWorkers replaces the layout of service.
+func (f *fixture) startWorkers(service *Service, weights ...int) {
+	if f.endLayout != nil {
+		f.endLayout()
+	}
+	var endpoints []pool.Endpoint
+	for _, weight := range weights {
+		endpoints = append(endpoints, pool.Endpoint{Weight: weight})
+	}
+	ctx, cancel := context.WithCancel(f.t.Context())
+	coordinator, layouts := pool.NewLocalLayouts(ctx, endpoints...)
+	f.layout, f.workers, f.endLayout = coordinator, nil, cancel
+	for _, layout := range layouts {
+		worker := inputrows.StartWorker(layout)
+		f.t.Cleanup(worker.Close)
+		f.workers = append(f.workers, worker)
+	}
+	service.SetLayout(coordinator)
+}
+
+// joinRanges returns the file of columnCount columns whose ranges write writes.
+func (f *fixture) joinRanges(id inputrows.ListID, rowCount, columnCount, elementSize int, write func(*inputrows.List, context.Context, io.Writer) error) []byte {
+	content, ranges := make([]byte, rowCount*columnCount*elementSize), f.layout.GetPartition(rowCount)
+	for index := range ranges.CountRanges() {
+		var part bytes.Buffer
+		requireNoError(f.t, write(cryptotest.Must(f.workers[index].FindList(id)), f.t.Context(), &part))
+		for _, e := range ranges.LocateColumns(index, columnCount, elementSize) {
+			cryptotest.Must(io.ReadFull(&part, content[e.Start:e.End]))
+		}
+	}
+	return content
+}
+
+func (f *fixture) exportSubmissions(_ context.Context, id inputrows.ListID, rowCount int, directory string) (protocol.ManifestEntry, error) {
+	content := f.joinRanges(id, rowCount, 1, protocol.SubmissionSize, (*inputrows.List).WriteSubmissions)
+	return roundrecord.NewManifestEntry(protocol.SubmissionsFile, content), os.WriteFile(filepath.Join(directory, protocol.SubmissionsFile), content, 0o600)
+}
+
+func (f *fixture) readColumns(service *Service, round uint64, root protocol.Hash, rowCount int) []byte {
+	id, release, err := service.OpenList(f.t.Context(), round, root)
+	requireNoError(f.t, err)
+	defer release()
+	return f.joinRanges(id, rowCount, columnCount, pointSize, (*inputrows.List).WriteColumns)
 }
 
 // checkRound builds the round of plan, and has the public verifier check a
@@ -129,16 +188,13 @@ func (f *fixture) checkRound(service *Service, plan testnet.RoundPlan, expectedC
 
 func (f *fixture) checkColumns(service *Service, round uint64, root protocol.Hash, inputs []*protocol.Submission) {
 	f.t.Helper()
-	list, err := service.OpenList(round, root)
-	requireNoError(f.t, err)
-	var actual, expected bytes.Buffer
-	requireNoError(f.t, list.WriteColumns(f.t.Context(), &actual))
+	var expected bytes.Buffer
 	for j := range columnCount {
 		for _, submission := range inputs {
 			expected.Write(submission.Ciphertext()[j*pointSize:][:pointSize])
 		}
 	}
-	if !bytes.Equal(actual.Bytes(), expected.Bytes()) {
+	if !bytes.Equal(f.readColumns(service, round, root, len(inputs)), expected.Bytes()) {
 		f.t.Fatalf("round %d has wrong columns", round)
 	}
 }
@@ -177,8 +233,7 @@ func TestLargeUncachedSetIsInIDOrder(t *testing.T) {
 	f.checkColumns(service, 1, set.Root, inputs)
 
 	requireNoError(t, f.records.Apply([]machine.Write{{Key: "intake/body/", IsPrefixDelete: true}}))
-	runtime.GC() // Frees the list.
-	if _, err := service.OpenList(1, set.Root); !strings.HasPrefix(fmt.Sprint(err), "the store has 0 of") {
+	if _, _, err := service.OpenList(t.Context(), 1, set.Root); !strings.HasPrefix(fmt.Sprint(err), "the store has 0 of") {
 		t.Errorf("a scan without bodies returned the error %v", err)
 	}
 }
@@ -200,11 +255,47 @@ func checkInputCounts(t *testing.T, lastMarker protocol.Marker, expectedCounts .
 	for index, batches := range [][]testnet.Batch{{early, overlapping}, {early, overlapping, late, f.network.NewBatch(3, second)}, {small}, {small}, nil} {
 		previous = f.checkRound(service, testnet.RoundPlan{Previous: previous, Batches: batches}, expectedCounts[index])
 	}
-	if _, err := service.OpenList(3, roundrecord.EmptyRoot()); !errors.Is(err, ErrNotBuilt) || len(service.sets) != 1 {
+	if _, _, err := service.OpenList(t.Context(), 3, roundrecord.EmptyRoot()); !errors.Is(err, ErrNotBuilt) || len(service.sets) != 1 {
 		t.Errorf("after Forget: %v, with %d sets", err, len(service.sets))
 	}
-	if source := service.source; len(source.ids)+len(source.bodies)+source.bodySize != 0 {
-		t.Errorf("after Forget, the cache has %d batches and %d bytes", len(source.ids), source.bodySize)
+	if len(service.source.ids) != 0 {
+		t.Errorf("after Forget, the cache has %d batches", len(service.source.ids))
+	}
+}
+
+// Each worker gets only the submissions that their IDs predict. The store is needed only for what a new layout has not got.
+func TestPoolArrangesItsCachedRows(t *testing.T) {
+	for _, weights := range [][]int{{1}, {1, 1}, {3, 1, 2}, {1, 1, 1, 1, 1}} {
+		f := newFixture(t)
+		service := f.startService(nil)
+		submissions := drawSubmissions(rand.NewChaCha8([32]byte{1}), 3*partition.MinRangeRowCount+5)
+		batches := []testnet.Batch{f.network.NewBatch(2, submissions[:1])}
+		for chunk := range slices.Chunk(slices.Concat(submissions, submissions[:700]), 300) {
+			batches = append(batches, f.network.NewChildBatch(batches[len(batches)-1], chunk))
+		}
+		tips := f.storeBatches(batches...)
+		// The first third precedes the layout, and the last two batches are missed.
+		jobs := slices.DeleteFunc(f.jobs, func(job machine.Job) bool { _, isBatch := job.(intake.IndexBatch); return !isBatch })
+		for index, job := range jobs[:len(jobs)-2] {
+			if service.Start(job); index == len(jobs)/3 {
+				f.startWorkers(service, weights...)
+			}
+		}
+		set := cryptotest.Must(service.getOrBuildSet(f.intake.NewBuildInputSet(1, protocol.Hash{}, protocol.Hash{}, tips)))
+		rowByID := map[protocol.SubmissionID]*protocol.Submission{}
+		for _, submission := range submissions {
+			rowByID[submission.ID(f.network.ID)] = submission
+		}
+		var inputs []*protocol.Submission
+		for _, id := range set.ids {
+			inputs = append(inputs, rowByID[id])
+		}
+		f.checkColumns(service, 1, set.Root, inputs)
+		directory := t.TempDir()
+		cryptotest.Must(service.WriteFiles(1, set.Digest, directory))
+		if content := cryptotest.Must(os.ReadFile(filepath.Join(directory, protocol.SubmissionsFile))); !bytes.Equal(content, roundrecord.JoinSubmissions(inputs)) {
+			t.Errorf("weights %v: the submissions file is wrong", weights)
+		}
 	}
 }
 
@@ -255,7 +346,7 @@ func TestMissingBodyIsAnError(t *testing.T) {
 	service, tips := f.startService(nil), f.storeBatches(f.network.NewBatch(2, f.network.GenerateSubmissions(1, 6)))
 	set, err := service.getOrBuildSet(f.intake.NewBuildInputSet(1, protocol.Hash{}, protocol.Hash{}, tips))
 	requireNoError(t, errors.Join(err, f.records.Apply([]machine.Write{{Key: "intake/body/", IsPrefixDelete: true}})))
-	if _, err := service.OpenList(1, set.Root); !errors.Is(err, store.ErrNotFound) {
+	if _, _, err := service.OpenList(t.Context(), 1, set.Root); !errors.Is(err, store.ErrNotFound) {
 		t.Errorf("unexpected error %v", err)
 	}
 }
@@ -322,7 +413,10 @@ func BenchmarkInputSet(b *testing.B) {
 				return err
 			})
 			runStage("columns", func() error {
-				return cryptotest.Must(service.OpenList(1, set.Root)).WriteColumns(b.Context(), io.Discard)
+				id, release, err := service.OpenList(b.Context(), 1, set.Root)
+				requireNoError(b, err)
+				defer release()
+				return cryptotest.Must(f.workers[0].FindList(id)).WriteColumns(b.Context(), io.Discard)
 			})
 			directory := b.TempDir()
 			runStage("files", func() error { _, err := service.WriteFiles(1, set.Digest, directory); return err })

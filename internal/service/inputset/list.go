@@ -2,147 +2,133 @@ package inputset
 
 import (
 	"context"
-	"fmt"
-	"io"
-	"slices"
+	"errors"
 	"sync"
-	"weak"
 
-	"petrel.example/petrel/internal/platform/parallel"
+	"petrel.example/petrel/internal/machine/intake"
+	"petrel.example/petrel/internal/pool"
 	"petrel.example/petrel/internal/roundrecord"
+	"petrel.example/petrel/internal/service/inputrows"
 	"petrel.example/petrel/protocol"
 )
 
-const (
-	pointSize   = len(protocol.Point{})
-	columnCount = protocol.CiphertextSize / pointSize
+// This file gives the workers the submissions of the input sets.
 
-	// gatherSize is the number of bytes that are collected, on all cores, for one write.
-	gatherSize = 2 << 20
-)
+// refillStepSize is how many stored bytes are read before the workers must have taken them.
+const refillStepSize = 4 << 20
 
-var gatherBuffers = sync.Pool{New: func() any { return new([gatherSize]byte) }}
+var errNoLayout = errors.New("no worker is connected")
 
-// List is the submissions of an input set in ID order. It refers to the bodies of
-// their batches, and so keeps those in memory.
-type List struct {
-	set       *inputSet
-	bodies    [][]byte // By index in set.batches.
-	positions []rowPosition
-}
-
-// rowPosition locates a submission in List.bodies.
-type rowPosition struct{ batch, index int32 }
-
-// sharedList gives the concurrent users of an input set one List, without keeping it in memory.
-type sharedList struct {
-	mutex   sync.Mutex
-	pointer weak.Pointer[List]
-}
-
-// loadList reads the bodies that are not cached from the store.
-func (s *inputSet) loadList(ctx context.Context) (*List, error) {
-	s.list.mutex.Lock()
-	defer s.list.mutex.Unlock()
-	if list := s.list.pointer.Value(); list != nil {
-		return list, nil
-	}
-	var tips []roundrecord.Tip
-	var batchIndexes []int
-	for index, tip := range s.tips {
-		if slices.ContainsFunc(s.rows[index], func(row int32) bool { return row != noRow }) {
-			tips, batchIndexes = append(tips, tip), append(batchIndexes, index)
-		}
-	}
-	list := &List{s, make([][]byte, len(s.tips)), make([]rowPosition, s.Count)}
-	err := s.source.visitBodies(ctx, tips, func(index int, body []byte, isCached bool) error {
-		return list.addBatch(batchIndexes[index], s.filter.selectSubmissions(tips[index], body), !isCached)
+// SetLayout sends all later batches to the workers of layout, and the pending ones that earlier workers had.
+func (s *Service) SetLayout(layout *pool.Layout) {
+	distributor := inputrows.NewDistributor(layout)
+	s.distributor.Store(distributor)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	distributor.Evict(s.publishedRound, nil)
+	tips := s.source.listCachedTips(s.publishedRound + 1)
+	ctx, cancel := context.WithCancel(layout.Context)
+	stop := context.AfterFunc(s.ctx, cancel)
+	s.workers.Go(func() { s.refillWorkers(ctx, distributor, tips) })
+	s.workers.Go(func() {
+		defer stop()
+		distributor.Run(ctx)
 	})
-	if err != nil {
-		return nil, err
-	}
-	s.list.pointer = weak.Make(list)
-	return list, nil
 }
 
-// addBatch locates the rows of one batch. With needsCopy, it keeps a copy of only those.
-func (l *List) addBatch(batch int, body []byte, needsCopy bool) error {
-	rows := l.set.rows[batch]
-	if len(body) != len(rows)*protocol.SubmissionSize {
-		return fmt.Errorf("batch %s has %d bytes for %d IDs", l.set.tips[batch].Hash, len(body), len(rows))
-	}
-	var selected [][]byte
-	for index, row := range rows {
-		if row == noRow {
+// refillWorkers is optional work, which the round would otherwise do after its cutoff.
+func (s *Service) refillWorkers(ctx context.Context, distributor *inputrows.Distributor, tips []roundrecord.Tip) {
+	queuedSize := 0
+	for _, tip := range tips {
+		header, headerErr := intake.ReadHeader(s.config.Records, tip)
+		ids, idsErr := s.source.getIDs(tip)
+		body, bodyErr := intake.ReadBody(s.config.Records, tip)
+		if ctx.Err() != nil {
+			return
+		} else if errors.Join(headerErr, idsErr, bodyErr) != nil {
 			continue
 		}
-		if needsCopy {
-			selected, index = append(selected, getSubmission(body, index)[:]), len(selected)
+		distributor.AddBatch(inputrows.Batch{
+			Label: tip.Label, BodyHash: header.Header.Body, IDs: ids, Body: body, MaxRoundSize: int(s.maxRoundSize.Load()),
+		})
+		if queuedSize += len(body); queuedSize >= refillStepSize {
+			distributor.Flush(ctx)
+			queuedSize = 0
 		}
-		l.positions[row] = rowPosition{int32(batch), int32(index)}
 	}
-	if l.bodies[batch] = body; needsCopy {
-		l.bodies[batch] = slices.Concat(selected...)
+}
+
+// evictRows lets the workers drop the labels below publishedRound, and the batches of set, which may be nil.
+func (s *Service) evictRows(publishedRound uint64, set *inputSet) {
+	var bodyHashes []protocol.Hash
+	for index := 0; set != nil && index < len(set.batches); index++ {
+		bodyHashes = append(bodyHashes, set.batches[index].Body)
 	}
-	return nil
+	if distributor := s.distributor.Load(); distributor != nil {
+		distributor.Evict(publishedRound, bodyHashes)
+	}
 }
 
-func getSubmission(body []byte, index int) *protocol.Submission {
-	return (*protocol.Submission)(body[index*protocol.SubmissionSize:])
+// sharedList gives the concurrent users of an input set one list.
+type sharedList struct {
+	mutex  sync.Mutex
+	latest *listLease
 }
 
-func (l *List) getRow(row int) *protocol.Submission {
-	return getSubmission(l.bodies[l.positions[row].batch], int(l.positions[row].index))
+type listLease struct {
+	distributor *inputrows.Distributor
+	id          inputrows.ListID
+	userCount   int
 }
 
-// WriteColumns writes the first list of the cascade. Column j holds point j of each ciphertext.
-func (l *List) WriteColumns(ctx context.Context, output io.Writer) error {
-	defer l.set.setColumnsWritten()
-	for column := range columnCount {
-		err := l.writeRows(ctx, output, pointSize, func(target []byte, rows []*protocol.Submission) {
-			for i, row := range rows {
-				*(*protocol.Point)(target[i*pointSize:]) = protocol.Point(row.Ciphertext()[column*pointSize:])
-			}
+// OpenList gives the workers their rows of the built input set with round and root. They keep them until release is called.
+func (s *Service) OpenList(ctx context.Context, round uint64, root protocol.Hash) (id inputrows.ListID, release func(), err error) {
+	set, err := s.findByRoot(round, root)
+	if err != nil {
+		return id, nil, err
+	}
+	id, releaseLease, err := s.leaseList(ctx, set)
+	return id, func() {
+		set.setColumnsWritten()
+		releaseLease()
+	}, err
+}
+
+func (s *Service) leaseList(ctx context.Context, set *inputSet) (id inputrows.ListID, release func(), err error) {
+	distributor, shared := s.distributor.Load(), set.list
+	if distributor == nil {
+		return id, nil, errNoLayout
+	}
+	shared.mutex.Lock()
+	defer shared.mutex.Unlock()
+	lease := shared.latest
+	if lease == nil || lease.userCount == 0 || lease.distributor != distributor {
+		id, err = distributor.OpenList(ctx, inputrows.InputSet{
+			Round: set.Round, RowCount: set.Count, Batches: set.batches, IDs: set.batchIDs, Rows: set.rows,
+			IsFiltered: set.filter != nil, ReadBodies: set.readBodies,
 		})
 		if err != nil {
-			return err
+			return id, nil, err
 		}
+		lease = &listLease{distributor: distributor, id: id}
 	}
-	return nil
+	lease.userCount++
+	shared.latest = lease
+	return lease.id, func() {
+		shared.mutex.Lock()
+		defer shared.mutex.Unlock()
+		if lease.userCount--; lease.userCount == 0 {
+			distributor.CloseList(lease.id)
+		}
+	}, nil
 }
 
-func (l *List) writeSubmissions(ctx context.Context, output io.Writer) error {
-	return l.writeRows(ctx, output, protocol.SubmissionSize, func(target []byte, rows []*protocol.Submission) {
-		for i, row := range rows {
-			copy(target[i*protocol.SubmissionSize:], row[:])
-		}
+func (s *inputSet) readBodies(ctx context.Context, batches []int, visit func(batch int, body []byte) error) error {
+	tips := make([]roundrecord.Tip, len(batches))
+	for index, batch := range batches {
+		tips[index] = s.tips[batch]
+	}
+	return s.source.visitBodies(ctx, tips, func(index int, body []byte) error {
+		return visit(batches[index], s.filter.selectSubmissions(tips[index], body))
 	})
-}
-
-// writeRows writes rowSize bytes for each row, which copyRows takes from some consecutive rows at a time.
-func (l *List) writeRows(ctx context.Context, output io.Writer, rowSize int, copyRows func(target []byte, rows []*protocol.Submission)) error {
-	const rowsPerTask = 512
-	rowsPerWrite := min(gatherSize/rowSize, len(l.positions))
-	buffer := gatherBuffers.Get().(*[gatherSize]byte)
-	defer gatherBuffers.Put(buffer)
-	rowsByWorker := make([][rowsPerTask]*protocol.Submission, parallel.CountWorkers(rowsPerWrite))
-	for firstRow := 0; firstRow < len(l.positions); firstRow += rowsPerWrite {
-		rowCount := min(rowsPerWrite, len(l.positions)-firstRow)
-		err := parallel.ForBlocks(ctx, rowCount, rowsPerTask, func(worker, start, end int) error {
-			// Two short loops let the cache misses of many rows overlap.
-			rows := rowsByWorker[worker][:end-start]
-			for i := range rows {
-				rows[i] = l.getRow(firstRow + start + i)
-			}
-			copyRows(buffer[start*rowSize:], rows)
-			return nil
-		})
-		if err == nil {
-			_, err = output.Write(buffer[:rowCount*rowSize])
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
 }

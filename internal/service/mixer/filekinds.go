@@ -16,8 +16,11 @@ import (
 	"petrel.example/petrel/protocol"
 )
 
-// outputsFile is the kind of a round's sorted payloads, for which the cascade has no name.
-const outputsFile job.FileKind = 255
+// The cascade has no name for a round's sorted payloads, or for the submissions of its input set.
+const (
+	outputsFile     job.FileKind = 255
+	submissionsFile job.FileKind = 254
+)
 
 type fileKind struct {
 	name    string
@@ -64,6 +67,12 @@ var fileKinds = map[job.FileKind]fileKind{
 	job.PlaintextFile: {
 		name: "plaintexts", getSize: newSizeFunction(decrypt.PlaintextRowSize), isPublished: true,
 		locate: func(name job.File, part partition.Part) extent.Set { return getSlice(name, part).LocatePlaintexts() },
+	},
+	submissionsFile: {
+		name: "submissions", getSize: newSizeFunction(protocol.SubmissionSize), isPublished: true,
+		locate: func(_ job.File, part partition.Part) extent.Set {
+			return part.LocateColumns(part.Index, 1, protocol.SubmissionSize)
+		},
 	},
 	outputsFile: {
 		name: "outputs", getSize: newSizeFunction(protocol.PayloadSize), isPublished: true,

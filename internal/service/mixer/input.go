@@ -2,51 +2,49 @@ package mixer
 
 import (
 	"context"
-	"io"
+	"os"
+	"path/filepath"
 	"slices"
-	"sort"
 	"time"
 
 	"petrel.example/petrel/internal/crypto/elgamal"
 	"petrel.example/petrel/internal/crypto/group"
 	"petrel.example/petrel/internal/crypto/shuffle"
 	"petrel.example/petrel/internal/machine/cascade/job"
+	"petrel.example/petrel/internal/peer/bulk"
 	"petrel.example/petrel/internal/platform/parallel"
 	"petrel.example/petrel/internal/pool"
+	"petrel.example/petrel/internal/service/inputrows"
+	"petrel.example/petrel/protocol"
 )
 
 const (
 	calibrationPointCount  = 320
 	calibrationSampleCount = 4
-	// rowKeySize is the size of the key from which the weight of a row of the input list is derived.
-	rowKeySize = 32
 )
 
-// InputList is the ciphertexts of an input set, in ID order.
-type InputList interface {
-	// WriteColumns writes the list column by column.
-	WriteColumns(context.Context, io.Writer) error
-	// TakeSum returns the list's sum with secret weights, if it has one.
-	TakeSum(context.Context) (shuffle.InputSumData, error)
-	// GetKey returns the key of the weight of row.
-	GetKey(row int) [rowKeySize]byte
+// listRequest has a range write its rows of an open input list to a file.
+type listRequest struct {
+	List   inputrows.ListID
+	Output fileVersion
 }
+
+const (
+	inputTask       task[listRequest, pool.Empty] = "mixer.input"
+	submissionsTask task[listRequest, pool.Empty] = "mixer.submissions"
+)
 
 func (r *round) openInput(spec job.OpenInput) work {
 	output := r.openFile(spec.Output)
 	return func(ctx context.Context) (done job.Done, err error) {
-		niceness := 0
-		if spec.Output.RowCount > elgamal.MaxCachedRowCount { // The cascade's first column then arrives during this job.
-			niceness = backgroundNiceness
-		}
-		list, err := r.OpenInputList(r.number, spec.Output.Scope)
-		if err == nil {
-			err = list.WriteColumns(parallel.WithNiceness(ctx, niceness), output.newWriter(ctx))
-		}
+		list, release, err := r.OpenInputList(ctx, r.number, spec.Output.Scope)
 		if err != nil {
 			return done, err
 		}
-		r.goroutines.Go(func() { r.sendInputSum(list, output) })
+		_, err = inputTask.run(ctx, output.scope, 0, listRequest{list, output.fileVersion})
+		if release(); err != nil {
+			return done, err
+		}
 		decodeTimes, err := calibrateTask.run(ctx, output.scope, 0, output.fileVersion)
 		if err == nil {
 			done.DecodeTime = slices.Max(decodeTimes)
@@ -56,49 +54,54 @@ func (r *round) openInput(spec job.OpenInput) work {
 	}
 }
 
-type inputSumRequest struct {
-	List fileVersion
-	Sum  shuffle.InputSumData
-	Keys []byte // Of the range's rows, in order.
-}
-
-const inputSumTask task[inputSumRequest, pool.Empty] = "mixer.input-sum"
-
-// sendInputSum is optional work. Without the sum, the verifier reads all columns of the input list.
-func (r *round) sendInputSum(list InputList, file *poolFile) {
-	sum, err := list.TakeSum(parallel.WithNiceness(r.ctx, backgroundNiceness))
-	if err != nil {
-		return
+func (t rangeTask) writeInput(ctx context.Context, request listRequest) (pool.Empty, error) {
+	niceness := 0
+	if t.part.CountRows(t.part.Index) > elgamal.MaxCachedRowCount { // The cascade's first column then arrives during this task.
+		niceness = backgroundNiceness
 	}
-	ranges := file.scope.getPartition()
-	pool.RunTasks(r.ctx, ranges.CountRanges(), func(ctx context.Context, index int) (pool.Empty, error) {
-		request := inputSumRequest{file.fileVersion, sum, make([]byte, 0, ranges.CountRows(index)*rowKeySize)}
-		if index > 0 {
-			request.Sum.Sums = nil // The check adds the sums of all ranges.
-		}
-		for _, rows := range ranges.ListRows(index) {
-			for row := rows.Start; row < rows.End; row++ {
-				key := list.GetKey(row)
-				request.Keys = append(request.Keys, key[:]...)
-			}
-		}
-		return inputSumTask.runOne(ctx, file.scope, index, 0, request)
-	})
-}
-
-func (t rangeTask) storeInputSum(_ context.Context, request inputSumRequest) (pool.Empty, error) {
-	intervals, keys := t.part.ListRows(t.part.Index), [][]byte{request.Keys}
-	for i, rows := range intervals {
-		keys = append(keys, keys[i][rows.GetLength()*rowKeySize:])
-	}
-	sum, err := shuffle.NewInputSum(request.Sum, func(row int) [rowKeySize]byte {
-		i := sort.Search(len(intervals), func(i int) bool { return row < intervals[i].End })
-		return [rowKeySize]byte(keys[i][(row-intervals[i].Start)*rowKeySize:])
-	})
+	output := t.openFile(request.Output)
+	list, err := t.FindInputList(request.List)
 	if err == nil {
-		t.openFile(request.List).inputSum.Store(sum)
+		err = list.WriteColumns(parallel.WithNiceness(ctx, niceness), output.File)
 	}
-	return pool.Empty{}, err
+	if err != nil {
+		return pool.Empty{}, err
+	}
+	// The sum is optional. Without it, the verifier reads all columns of the input list.
+	t.goroutines.Go(func() {
+		if sum, err := list.TakeSum(parallel.WithNiceness(t.ctx, backgroundNiceness)); err == nil {
+			output.inputSum.Store(sum)
+		}
+	})
+	return pool.Empty{}, nil
+}
+
+// ExportSubmissions adds the synced submissions file of an open list of rowCount rows to the transcript in directory.
+func (m *Mixer) ExportSubmissions(ctx context.Context, list inputrows.ListID, rowCount int, directory string) (protocol.ManifestEntry, error) {
+	m.mutex.Lock()
+	r := m.openRound(list.Round)
+	file := r.newFile(job.File{Kind: submissionsFile, RowCount: rowCount})
+	m.mutex.Unlock()
+	defer dropTask.run(ctx, file.scope, 0, dropRequest{File: file.fileVersion})
+	done, err := writeFiles(ctx, r, submissionsTask, listRequest{list, file.fileVersion}, file)
+	if err != nil {
+		return protocol.ManifestEntry{}, err
+	}
+	entry := protocol.ManifestEntry{Name: protocol.SubmissionsFile, Size: getFileSize(file.Name), Hash: done.Hashes[0]}
+	if err := os.RemoveAll(filepath.Join(directory, entry.Name)); err != nil { // An earlier attempt may have written it.
+		return entry, err
+	}
+	return entry, file.archiveParts(ctx, directory, entry)
+}
+
+func (t rangeTask) writeSubmissions(ctx context.Context, request listRequest) (pool.Empty, error) {
+	list, err := t.FindInputList(request.List)
+	if err != nil {
+		return pool.Empty{}, err
+	}
+	output := t.openFile(request.Output)
+	output.EnableEviction(bulk.HashReader)
+	return pool.Empty{}, list.WriteSubmissions(parallel.WithNiceness(ctx, backgroundNiceness), output.File)
 }
 
 // findHint returns nil unless this range of hint is complete, and the sum of the input list first is ready.

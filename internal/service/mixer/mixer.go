@@ -20,6 +20,7 @@ import (
 	"petrel.example/petrel/internal/peer/bulk"
 	"petrel.example/petrel/internal/pool"
 	"petrel.example/petrel/internal/roundrecord"
+	"petrel.example/petrel/internal/service/inputrows"
 	"petrel.example/petrel/protocol"
 )
 
@@ -31,8 +32,8 @@ type Config struct {
 	Committee *decrypt.Committee
 	// Client sends the probes.
 	Client bulk.DuplexClient
-	// OpenInputList returns the input set with the given root.
-	OpenInputList func(round uint64, root protocol.Hash) (InputList, error)
+	// OpenInputList gives the workers their rows of the input set with root, until release is called.
+	OpenInputList func(ctx context.Context, round uint64, root protocol.Hash) (list inputrows.ListID, release func(), err error)
 	// CreateTemporaryDirectory returns a new directory for the files of evidence. The caller removes it.
 	CreateTemporaryDirectory func() (string, error)
 	// CheckEvidence reports whether evidence holds, and then stores it. During the

@@ -5,10 +5,9 @@ import (
 	"io"
 
 	"petrel.example/petrel/internal/platform/extent"
-	"petrel.example/petrel/internal/pool"
 )
 
-// This file reads and writes bytes that another member of the pool stores.
+// This file reads bytes that another member of the pool stores.
 
 type readRequest struct {
 	File fileVersion
@@ -58,47 +57,4 @@ func (r joinedReader) readExtent(buffer []byte, index int, e extent.Extent) erro
 	data, err := readTask.runOne(r.ctx, r.file.scope, index, 0, readRequest{r.file.fileVersion, e})
 	copy(buffer, data)
 	return err
-}
-
-type writeRequest struct {
-	File   fileVersion
-	Offset int64
-	Data   []byte
-}
-
-const writeTask task[writeRequest, pool.Empty] = "mixer.write"
-
-func (t rangeTask) writeFile(_ context.Context, request writeRequest) (pool.Empty, error) {
-	_, err := t.openFile(request.File).WriteAt(request.Data, request.Offset)
-	return pool.Empty{}, err
-}
-
-// scatterWriter sends each byte of a file to the range that stores it.
-type scatterWriter struct {
-	ctx          context.Context
-	file         *poolFile
-	rangeExtents []extent.Set
-	offset       int64
-}
-
-func (f *poolFile) newWriter(ctx context.Context) io.Writer {
-	return &scatterWriter{ctx: ctx, file: f, rangeExtents: LocateFile(f.Name, f.scope.getPartition())}
-}
-
-func (w *scatterWriter) Write(data []byte) (int, error) {
-	written := extent.NewSet(w.offset, w.offset+int64(len(data)))
-	_, err := pool.RunTasks(w.ctx, len(w.rangeExtents), func(ctx context.Context, index int) (_ pool.Empty, err error) {
-		for _, e := range w.rangeExtents[index].Intersect(written) {
-			request := writeRequest{w.file.fileVersion, e.Start, data[e.Start-w.offset : e.End-w.offset]}
-			if _, err = writeTask.runOne(ctx, w.file.scope, index, 0, request); err != nil {
-				break
-			}
-		}
-		return pool.Empty{}, err
-	})
-	if err != nil {
-		return 0, err
-	}
-	w.offset += int64(len(data))
-	return len(data), nil
 }

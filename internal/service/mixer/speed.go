@@ -11,17 +11,18 @@ import (
 	"petrel.example/petrel/internal/machine/cascade/job"
 	"petrel.example/petrel/internal/platform/parallel"
 	"petrel.example/petrel/internal/pool"
+	"petrel.example/petrel/protocol"
 )
 
-// speedMethod takes the size of a round, and returns the time for a range of it.
-const speedMethod pool.Method[int, time.Duration] = "mixer.measure-speed"
+// speedMethod returns the time for a range of the rows.
+const speedMethod pool.Method[job.MeasureSpeed, time.Duration] = "mixer.measure-speed"
 
 // startSpeedMeasurement reports the speed of the slowest worker, because a round waits for every range.
 func (m *Mixer) startSpeedMeasurement(spec job.MeasureSpeed) {
 	workers := m.layout.Workers
 	m.goroutines.Go(func() {
 		durations, err := pool.RunTasks(m.ctx, len(workers), func(ctx context.Context, index int) (time.Duration, error) {
-			return speedMethod.Call(ctx, workers[index], spec.RowCount)
+			return speedMethod.Call(ctx, workers[index], spec)
 		})
 		if err == nil && len(workers) > 0 {
 			rowTime := slices.Max(durations) / time.Duration(spec.RowCount)
@@ -32,9 +33,13 @@ func (m *Mixer) startSpeedMeasurement(spec job.MeasureSpeed) {
 
 // measureSpeed decodes the identity, which takes as long as any other point.
 // A worker that would have no range in such a round takes the size of the last range.
-func (w *Worker) measureSpeed(ctx context.Context, rowCount int) (time.Duration, error) {
-	ranges := w.layout.GetPartition(rowCount)
-	rowCount = ranges.CountRows(min(w.layout.Index, ranges.CountRanges()-1))
+func (w *Worker) measureSpeed(ctx context.Context, spec job.MeasureSpeed) (time.Duration, error) {
+	roundSize := spec.RowCount
+	if spec.UsesAllWorkers {
+		roundSize = protocol.MaxRoundSizeLimit
+	}
+	ranges := w.layout.GetPartition(roundSize)
+	rowCount := spec.RowCount * ranges.CountRows(min(w.layout.Index, ranges.CountRanges()-1)) / roundSize
 	encodings, startedAt := make([]byte, group.BlockPointCount*group.PointSize), time.Now()
 	ctx = parallel.WithNiceness(ctx, criticalNiceness)
 	err := batch.ForEachBlock(ctx, rowCount*elgamal.ColumnCount, func(space *batch.Workspace, start, end int) error {

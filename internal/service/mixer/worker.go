@@ -19,6 +19,7 @@ import (
 	"petrel.example/petrel/internal/platform/parallel"
 	"petrel.example/petrel/internal/pool"
 	"petrel.example/petrel/internal/service/archive/parts"
+	"petrel.example/petrel/internal/service/inputrows"
 	"petrel.example/petrel/protocol"
 )
 
@@ -45,6 +46,8 @@ type WorkerConfig struct {
 	Files      *bulk.Store
 	Downloader *bulk.Downloader
 	Parts      parts.Store
+	// FindInputList returns this worker's rows of a list that the coordinator has opened.
+	FindInputList func(inputrows.ListID) (*inputrows.List, error)
 	// WrapOutput, if set, intercepts what a task writes to one of its output files.
 	WrapOutput func(job.File, io.Writer) io.Writer
 	// MaxCachedRowCount is the size of the largest range whose lists and columns are all kept
@@ -104,7 +107,7 @@ func StartWorker(layout *pool.Layout, config WorkerConfig) *Worker {
 	findDamageTask.handle(w, rangeTask.findDamage)
 	finishVerifierTask.handle(w, rangeTask.finishVerifier)
 	hashTask.handle(w, rangeTask.hashFile)
-	inputSumTask.handle(w, rangeTask.storeInputSum)
+	inputTask.handle(w, rangeTask.writeInput)
 	preallocateTask.handle(w, rangeTask.preallocateFile)
 	preloadTask.handle(w, rangeTask.preloadFile)
 	prepareShareTask.handle(w, rangeTask.prepareShare)
@@ -113,9 +116,9 @@ func StartWorker(layout *pool.Layout, config WorkerConfig) *Worker {
 	shareTask.handle(w, rangeTask.writeShare)
 	shuffleTask.handle(w, rangeTask.shuffleList)
 	sortTask.handle(w, rangeTask.sortOutputs)
+	submissionsTask.handle(w, rangeTask.writeSubmissions)
 	syncTask.handle(w, rangeTask.syncFile)
 	verifyStageTask.handle(w, rangeTask.verifyStage)
-	writeTask.handle(w, rangeTask.writeFile)
 	w.goroutines.Go(w.reportProgress)
 	return w
 }

@@ -91,7 +91,12 @@ func runFlood(t testing.TB, maxRoundSize, batchSize int, report func(phase strin
 		f.inputSets.Start(f.intake.NewBuildInputSet(floodedRound, digest, roundrecord.EmptyRoot(), f.roundTips))
 	})
 	built := (<-f.built).(intake.InputSetBuilt)
-	if cryptotest.Must(f.inputSets.OpenList(floodedRound, built.Root)).WriteColumns(t.Context(), io.Discard); built.Count != 2*batchSize {
+	list, release, err := f.inputSets.OpenList(t.Context(), floodedRound, built.Root)
+	if err != nil {
+		t.Fatal(err)
+	}
+	cryptotest.Must(f.rows.FindList(list)).WriteColumns(t.Context(), io.Discard)
+	if release(); built.Count != 2*batchSize {
 		t.Errorf("the round has %d rows, expected %d", built.Count, 2*batchSize)
 	}
 	report("input-set", f.quotaCount)

@@ -1,6 +1,8 @@
 package floodtest
 
 import (
+	"context"
+	"io"
 	"log/slog"
 	"sync"
 	"testing"
@@ -9,8 +11,10 @@ import (
 	"petrel.example/petrel/internal/crypto/cryptotest"
 	"petrel.example/petrel/internal/machine"
 	"petrel.example/petrel/internal/machine/intake"
+	"petrel.example/petrel/internal/pool"
 	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/internal/service/admission"
+	"petrel.example/petrel/internal/service/inputrows"
 	"petrel.example/petrel/internal/service/inputset"
 	"petrel.example/petrel/internal/store"
 	"petrel.example/petrel/internal/testing/testnet"
@@ -32,6 +36,7 @@ type operator struct {
 	intake    *intake.Machine // Used only by steps.
 	admission *admission.Service
 	inputSets *inputset.Service
+	rows      *inputrows.Worker
 	steps     chan func()
 	built     chan machine.Result
 }
@@ -51,7 +56,16 @@ func startOperator(t testing.TB, maxRoundSize int) *operator {
 	}
 	o := &operator{TB: t, network: network, intake: intake.New(env), steps: make(chan func(), 256), built: make(chan machine.Result, 1)}
 	o.store = cryptotest.Must(store.Open(t.TempDir(), store.Options{}))
-	o.inputSets = inputset.New(inputset.Config{Records: o.store, Deliver: func(result machine.Result) { o.built <- result }})
+	o.inputSets = inputset.New(inputset.Config{
+		Records: o.store, Deliver: func(result machine.Result) { o.built <- result },
+		ExportSubmissions: func(ctx context.Context, list inputrows.ListID, _ int, _ string) (protocol.ManifestEntry, error) {
+			return protocol.ManifestEntry{}, cryptotest.Must(o.rows.FindList(list)).WriteSubmissions(ctx, io.Discard)
+		},
+	})
+	coordinator, workers := pool.NewLocalLayouts(t.Context(), pool.Endpoint{Weight: 1})
+	o.rows = inputrows.StartWorker(workers[0])
+	t.Cleanup(o.rows.Close)
+	o.inputSets.SetLayout(coordinator)
 	o.admission = cryptotest.Must(admission.New(admission.Config{
 		Self: self, Network: network.Network, Signer: env.Keys, Store: unlimitedStore{o.store}, Logger: slog.Default(),
 		WaitForSync: func() {

@@ -235,6 +235,8 @@ type ProbeEnded struct {
 type MeasureSpeed struct {
 	RowCount       int
 	DiagnosedRound uint64 // As in Probe.
+	// UsesAllWorkers divides the rows as those of a large round, however few they are.
+	UsesAllWorkers bool
 }
 
 // SpeedMeasured is the result of MeasureSpeed: its duration, divided by its rows.

@@ -1,0 +1,208 @@
+package inputrows
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"petrel.example/petrel/internal/crypto/partition"
+	"petrel.example/petrel/internal/platform/parallel"
+	"petrel.example/petrel/internal/pool"
+	"petrel.example/petrel/protocol"
+)
+
+// NoRow marks a submission that the input set excludes or takes from another batch.
+const NoRow = -1
+
+// stageSize is the size of the stored submissions that one call gives to a worker.
+const stageSize = 1 << 20
+
+var lastListNumber atomic.Uint64
+
+// InputSet tells which submission is each row of a list.
+type InputSet struct {
+	Round    uint64
+	RowCount int
+	Batches  []protocol.BatchHeader
+	// IDs has the encoded IDs of each batch. Rows[b][i] is the row of ID i of batch b, or NoRow.
+	IDs  [][]byte
+	Rows [][]int32
+	// IsFiltered says that IDs, Rows and ReadBodies have only some submissions of a batch, and so do not match the cache.
+	IsFiltered bool
+	// ReadBodies calls visit concurrently with the body of each of batches, which are indexes
+	// in Batches. A body is valid only during the call.
+	ReadBodies func(ctx context.Context, batches []int, visit func(batch int, body []byte) error) error
+}
+
+// opening is a running OpenList.
+type opening struct {
+	InputSet
+	layout *pool.Layout
+	id     ListID
+	ranges partition.Partition
+	// numberings and locations are those of each range.
+	numberings []partition.Rows
+	locations  [][]byte
+}
+
+// OpenList gives each range its rows of set. Worker.FindList returns them until CloseList.
+func (d *Distributor) OpenList(ctx context.Context, set InputSet) (_ ListID, err error) {
+	o := &opening{InputSet: set, layout: d.layout, ranges: d.layout.GetPartition(set.RowCount)}
+	o.id = ListID{Round: set.Round, Number: lastListNumber.Add(1)}
+	for index := range o.ranges.CountRanges() {
+		o.numberings = append(o.numberings, o.ranges.GetRows(index))
+		o.locations = append(o.locations, make([]byte, o.numberings[index].Count*locationSize))
+	}
+	defer func() {
+		if err != nil {
+			d.CloseList(o.id)
+		}
+	}()
+	d.Flush(ctx)
+	if _, err := callWorkers(ctx, d.layout, flushMethod, pool.Empty{}); err != nil {
+		return o.id, err
+	}
+	uncached, err := o.locateCachedRows(ctx, d.predictHolders)
+	if err == nil {
+		err = o.stageBatches(ctx, uncached)
+	}
+	if err == nil {
+		_, err = pool.RunTasks(ctx, len(o.locations), func(ctx context.Context, index int) (pool.Empty, error) {
+			return orderMethod.Call(ctx, d.layout.Workers[index], orderRequest{o.id, set.RowCount, o.locations[index]})
+		})
+	}
+	return o.id, err
+}
+
+// CloseList lets the workers free the list id. A call fails only with the layout, which frees it too.
+func (d *Distributor) CloseList(id ListID) { callWorkers(d.layout.Context, d.layout, closeMethod, id) }
+
+func callWorkers[Request, Response any](ctx context.Context, layout *pool.Layout, method pool.Method[Request, Response], request Request) ([]Response, error) {
+	return pool.RunTasks(ctx, len(layout.Workers), func(ctx context.Context, index int) (Response, error) {
+		return method.Call(ctx, layout.Workers[index], request)
+	})
+}
+
+// locateCachedRows opens the list on every worker. It returns the batches with rows of which some holder lacks its chunk.
+func (o *opening) locateCachedRows(ctx context.Context, predictHolders func([]byte) []byte) (uncached []int, err error) {
+	request, isNeeded := pinRequest{o.id, make([]protocol.Hash, len(o.Batches))}, make([]bool, len(o.Batches))
+	for batch, header := range o.Batches {
+		isNeeded[batch] = slices.ContainsFunc(o.Rows[batch], func(row int32) bool { return row != NoRow })
+		if isNeeded[batch] && !o.IsFiltered {
+			request.BodyHashes[batch] = header.Body
+		}
+	}
+	missing, err := callWorkers(ctx, o.layout, pinMethod, request)
+	if err != nil {
+		return nil, err
+	}
+	lackingWorkers := make([]uint64, len(o.Batches)) // One bit for each.
+	for worker, batches := range missing {
+		for _, batch := range batches {
+			lackingWorkers[batch] |= 1 << worker
+		}
+	}
+	err = parallel.ForBlocks(ctx, len(o.Batches), 16, func(_, start, end int) error {
+		for batch := start; batch < end; batch++ {
+			if !isNeeded[batch] || o.IsFiltered {
+				continue
+			}
+			holders := predictHolders(o.IDs[batch])
+			if !slices.ContainsFunc(holders, func(holder byte) bool { return lackingWorkers[batch]>>holder&1 == 1 }) {
+				o.locateRows(batch, holders)
+				isNeeded[batch] = false
+			}
+		}
+		return nil
+	})
+	for batch := range isNeeded {
+		if isNeeded[batch] {
+			uncached = append(uncached, batch)
+		}
+	}
+	return uncached, err
+}
+
+// locateRows tells the owner of each row of batch where it is. holders has the worker of each submission.
+func (o *opening) locateRows(batch int, holders []byte) {
+	var counts [noHolder + 1]uint16
+	for index, row := range o.Rows[batch] {
+		holder := holders[index]
+		if row != NoRow {
+			owner := o.findOwner(row)
+			position, _ := o.numberings[owner].FindPosition(int(row))
+			location{uint32(batch), counts[holder], uint16(holder)}.encodeAt(o.locations[owner], position)
+		}
+		counts[holder]++
+	}
+}
+
+func (o *opening) findOwner(row int32) int {
+	if len(o.numberings) == 1 {
+		return 0
+	}
+	return o.ranges.FindOwner(int(row))
+}
+
+// stageQueue collects the stored rows of one range until they fill a call.
+type stageQueue struct {
+	mutex   sync.Mutex
+	request stageRequest
+	size    int
+}
+
+// addRows returns the request to send now, which may be empty.
+func (q *stageQueue) addRows(batch int, added rows) (due stageRequest) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.request.Batches, q.request.Rows = append(q.request.Batches, int32(batch)), append(q.request.Rows, added)
+	if q.size += len(added.Body); q.size >= stageSize {
+		due, q.request, q.size = q.request, stageRequest{}, 0
+	}
+	return due
+}
+
+// stageBatches reads batches from the store, and sends each of their rows to its owner.
+func (o *opening) stageBatches(ctx context.Context, batches []int) error {
+	queues := make([]stageQueue, len(o.locations))
+	send := func(owner int, request stageRequest) (err error) {
+		if request.List = o.id; len(request.Batches) > 0 {
+			_, err = stageMethod.Call(ctx, o.layout.Workers[owner], request)
+		}
+		return err
+	}
+	err := o.ReadBodies(ctx, batches, func(batch int, body []byte) error {
+		if len(body) != len(o.Rows[batch])*protocol.SubmissionSize {
+			return fmt.Errorf("batch %s has %d bytes for %d IDs", o.Batches[batch].Hash(), len(body), len(o.Rows[batch]))
+		}
+		owners := o.listOwners(batch)
+		o.locateRows(batch, owners)
+		for owner, part := range splitRows(rows{IDs: o.IDs[batch], Body: body}, owners, len(queues)) {
+			if part.countRows() == 0 {
+				continue
+			}
+			if err := send(owner, queues[owner].addRows(batch, part)); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	for owner := 0; err == nil && owner < len(queues); owner++ {
+		err = send(owner, queues[owner].request)
+	}
+	return err
+}
+
+// listOwners returns the owner of each submission of batch, or noHolder for one without a row.
+func (o *opening) listOwners(batch int) []byte {
+	owners := bytes.Repeat([]byte{noHolder}, len(o.Rows[batch]))
+	for index, row := range o.Rows[batch] {
+		if row != NoRow {
+			owners[index] = byte(o.findOwner(row))
+		}
+	}
+	return owners
+}
