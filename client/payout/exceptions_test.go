@@ -4,7 +4,6 @@ import (
 	"context"
 	"database/sql"
 	"errors"
-	"os"
 	"slices"
 	"sync"
 	"testing"
@@ -31,9 +30,7 @@ func TestRoundExceptions(t *testing.T) {
 		"RunningWorkerWithAfter": func(t *testing.T, l *testLedger) {
 			testRunningWorkerRespectsARecordedStart(t, l, &l.cluster.PublishRound().Header)
 		},
-		"AfterTheLastRound":      testAfterTheLastRound,
-		"GoStoreOf0_3_0":         func(t *testing.T, l *testLedger) { testStoreOfRelease030(t, l, "store-0.3.0.sql") },
-		"TypeScriptStoreOf0_3_0": func(t *testing.T, l *testLedger) { testStoreOfRelease030(t, l, "store-0.3.0-typescript.sql") },
+		"AfterTheLastRound": testAfterTheLastRound,
 	})
 }
 
@@ -166,24 +163,4 @@ func testAfterTheLastRound(t *testing.T, l *testLedger) {
 	after := cryptotest.Must(client.New(c.Network.Network, client.Options{}).GetRound(t.Context(), lastRound))
 	expectError(t, l.catchUp(l, payout.Options{After: &after.SignedHeader, AllowAnyIssuer: true}), nil)
 	l.expectEntries(2, 1, 1)
-}
-
-func testStoreOfRelease030(t *testing.T, l *testLedger, dumpName string) {
-	cryptotest.Must(l.db.Exec("DROP TABLE petrel_checkpoint; DROP TABLE petrel_charges; DROP TABLE petrel_withdrawals;" + string(cryptotest.Must(os.ReadFile("testdata/"+dumpName)))))
-	l.Store = l.openStore(recordSettlement)
-	networkID := cryptotest.Must(l.LoadCheckpoint(t.Context())).NetworkID
-	for _, expected := range []sqlstore.Outcome{{Status: wire.StatusPublished, Round: 3}, {Status: wire.StatusExpired}, {Status: wire.StatusPending}} {
-		var id, chargeNetworkID []byte
-		var charge payout.Charge
-		expectError(t, l.db.QueryRow("SELECT submission_id, network_id FROM petrel_charges WHERE status = $1", string(expected.Status)).Scan(&id, &chargeNetworkID), nil)
-		expectError(t, errors.Join(charge.SubmissionID.UnmarshalText(id), charge.NetworkID.UnmarshalText(chargeNetworkID)), nil)
-		l.expectOutcome(charge, expected)
-	}
-	for range 2 {
-		l.expectUnknownRound(payout.Charge{NetworkID: networkID, SubmissionID: protocol.SubmissionID{Label: 2}, WithdrawalKey: "key"}, sqlstore.ErrBeforeStart)
-		l.expectUnknownRound(payout.Charge{NetworkID: networkID, SubmissionID: protocol.SubmissionID{Label: 3}}, sqlstore.ErrUnrecordedRound)
-		expectError(t, payout.Abandon(t.Context(), l, networkID), nil)
-	}
-	l.expectOutcome(payout.Charge{NetworkID: networkID, SubmissionID: protocol.SubmissionID{Label: 5}}, sqlstore.Outcome{Status: wire.StatusExpired})
-	l.expectEntries(0, 0, 1)
 }

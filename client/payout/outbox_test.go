@@ -120,7 +120,8 @@ func testRefusedPayloadsStopNoOtherPayment(t *testing.T, l *testLedger) {
 		}
 		return err
 	}
-	expectError(t, outbox.PayDue(t.Context(), payOrRefuse), nil)
+	expectError(t, outbox.PayDue(t.Context(), payOrRefuse), sqlstore.ErrPaymentRefused)
+	l.expectOutcome(refusedRefund, sqlstore.Outcome{Status: wire.StatusPending})
 	l.expectEntries(12, 6, 2)
 	if backlog := cryptotest.Must(outbox.GetBacklog(t.Context())); backlog != (sqlstore.Backlog{PaymentCount: 4, RefusedCount: 4}) {
 		t.Errorf("backlog %+v, expected 4 refused payments", backlog)
@@ -142,6 +143,7 @@ func testRefusedPayloadsStopNoOtherPayment(t *testing.T, l *testLedger) {
 	cancel()
 	payers.Wait()
 	l.expectEntries(12, 9, 3)
+	l.expectOutcome(refusedRefund, sqlstore.Outcome{Status: wire.StatusExpired})
 }
 
 // Three workers and three payers race through a round with a partial last range. Each output must arrive with its own ID.
@@ -267,13 +269,12 @@ func testUnrecordedInputsAreNotRefunded(t *testing.T, l *testLedger) {
 		submissions := l.chargeSubmissions(c, label, 2)
 		c.AddSubmissions(submissions[:1])
 		c.PublishRound()
-		isCommitted := false
 		expectError(t, l.catchUp(interceptedOutbox{StagingStore: l.openOutbox(), record: func(record func() error) error {
-			if isCommitted {
+			if l.countRows("petrel_staged_inputs") > 0 {
 				return errConnectionLost
 			}
 			return record()
-		}}, payout.Options{OnSettlement: func(*payout.Settlement) { isCommitted = true }}), errConnectionLost)
+		}}, payout.Options{}), errConnectionLost)
 		l.expectOutcome(newCharge(c, submissions[0]), sqlstore.Outcome{Status: wire.StatusPending})
 		return newCharge(c, submissions[0])
 	}

@@ -61,8 +61,10 @@ type Options struct {
 	// StopAtLatest makes Run return once it has consumed the latest published round.
 	// An outage at the start is then an error, and so is an answer of too few operators to rule out a later round.
 	StopAtLatest bool
-	// OnSettlement, if set, is called after each round that this worker has committed. It must not change the settlement.
-	OnSettlement func(*Settlement)
+	// OnSettlement, if set, is called after each round that this worker has committed, once the round's payments,
+	// refunds and outcomes are all stored. It misses the round if the worker ends before that. Its error ends Run.
+	// sequence is that of the round's checkpoint.
+	OnSettlement func(header protocol.Header, sequence uint64) error
 	// Metrics, if set, receives the worker's progress.
 	Metrics *Metrics
 }
@@ -237,11 +239,12 @@ func (w *worker) closeEndedNetwork(ctx context.Context, source *client.Client) e
 	if err != nil || !next.isClosed(header.NetworkID) {
 		return err
 	}
-	return w.commitSettlement(ctx, source, w.store.Commit, func(_ Checkpoint, pending []Charge) (*Settlement, error) {
+	err = w.commitSettlement(ctx, source, w.store.Commit, func(_ Checkpoint, pending []Charge) (*Settlement, error) {
 		settlement := &Settlement{ClosesNetwork: true, Checkpoint: next}
 		settlement.classifyCharges(pending, nil)
 		return settlement, nil
 	})
+	return cmp.Or(err, errReloadCheckpoint)
 }
 
 // consumeRound verifies and commits the round after the checkpoint.
@@ -256,14 +259,28 @@ func (w *worker) consumeRound(ctx context.Context, source *client.Client, header
 	}
 	round.backfill = w.backfillRounds(ctx, source, &next)
 	settle := func(_ Checkpoint, pending []Charge) (*Settlement, error) { return w.settleRound(round, next, pending) }
-	if !round.isStaged {
-		return w.commitSettlement(ctx, source, w.store.Commit, settle)
-	} else if err := w.commitSettlement(ctx, source, w.bindChargeLimit(0), settle); err != nil {
-		return err
-	} else if err := w.recordInputs(ctx); err != nil {
+	commit := w.store.Commit
+	if round.isStaged {
+		commit = w.bindChargeLimit(0)
+	}
+	if err := w.commitSettlement(ctx, source, commit, settle); err != nil {
 		return err
 	}
-	return w.expireCharges(ctx, source)
+	w.options.Metrics.recordSettlement(source.Network(), header.Round)
+	if round.isStaged {
+		if err := w.recordInputs(ctx); err != nil {
+			return err
+		} else if err := w.expireCharges(ctx, source); err != nil {
+			return err
+		}
+	}
+	if w.options.OnSettlement != nil {
+		err = w.options.OnSettlement(header.Header, next.Sequence)
+	}
+	if err == nil && next.isClosed(header.NetworkID) {
+		return errReloadCheckpoint
+	}
+	return err
 }
 
 // commitSettlement commits the result of settle, unless another process has committed since w.checkpoint.
@@ -290,30 +307,16 @@ func (w *worker) commitSettlement(ctx context.Context, source *client.Client, co
 			if err := w.searchUnreadRounds(ctx, source, unchecked); err != nil {
 				return err
 			}
-			continue
 		case errors.Is(err, ErrRangesLost):
 			w.reportProblem(err)
 			return errReloadCheckpoint
 		case err != nil:
 			return err
+		default:
+			w.checkpoint = settlement.Checkpoint
+			w.reportUnreachableCharge(charges)
+			return nil
 		}
-		w.reportSettlement(source, settlement)
-		if settlement.ClosesNetwork {
-			return errReloadCheckpoint
-		}
-		w.checkpoint = settlement.Checkpoint
-		w.reportUnreachableCharge(charges)
-		return nil
-	}
-}
-
-func (w *worker) reportSettlement(source *client.Client, settlement *Settlement) {
-	if settlement.Header == nil {
-		return
-	}
-	w.options.Metrics.recordSettlement(source.Network(), settlement.Header.Round)
-	if w.options.OnSettlement != nil {
-		w.options.OnSettlement(settlement)
 	}
 }
 

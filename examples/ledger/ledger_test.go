@@ -52,7 +52,7 @@ func TestEachWithdrawalIsPaidOrRefundedOnce(t *testing.T) {
 	if lineCount := bytes.Count(cryptotest.Must(os.ReadFile(sourcePath)), []byte("\n")); lineCount >= 100 {
 		t.Errorf("%s has %d lines, expected fewer than 100", sourcePath, lineCount)
 	}
-	s.db = cryptotest.Must(sql.Open("sqlite", filepath.Join(s.directory, "ledger.db?_pragma=journal_mode(WAL)")))
+	s.db = cryptotest.Must(sql.Open("sqlite", filepath.Join(s.directory, "ledger.db?_pragma=busy_timeout(60000)&_pragma=journal_mode(WAL)")))
 	defer s.db.Close()
 	s.store = cryptotest.Must(sqlstore.Open(t.Context(), s.db, sqlstore.SQLite, nil))
 
@@ -147,13 +147,20 @@ func (s *scenario) killDuringCommit() {
 	cryptotest.Must(s.db.Exec("DROP TRIGGER stall"))
 }
 
-// failEachTable makes SQLite roll a settlement back at a write to each table, as a full disk would.
+// failEachTable makes SQLite roll back a write to each table, as a full disk would. A fault in the store's tables
+// ends the program. One in the wallet's table, which lasts throughout, leaves the payments in the outbox.
 func (s *scenario) failEachTable(name string) {
 	thirdEntry := fmt.Sprint("INSERT ON entries WHEN (SELECT count(*) FROM entries) = ", s.countRows("entries")+3)
 	checkpointWrite := []string{"INSERT", "UPDATE"}[s.countRows("petrel_checkpoint")] + " ON petrel_checkpoint"
-	for _, event := range []string{thirdEntry, "UPDATE ON petrel_charges", checkpointWrite} {
-		s.injectRollback(event, func() { s.expectFailure(name, "injected fault") })
-	}
+	s.injectRollback(thirdEntry, func() {
+		for _, event := range []string{checkpointWrite, "UPDATE ON petrel_charges"} {
+			s.injectRollback(event, func() { s.expectFailure(name, "injected fault") })
+		}
+		process := s.startProgram(name)
+		process.WaitForOutput("injected fault")
+		process.Kill()
+	})
+	cryptotest.Must(s.db.Exec("UPDATE petrel_outbox SET due_at = 0"))
 }
 
 // failCharge is failEachTable for the back end, which must print no signature.
@@ -173,9 +180,10 @@ func (s *scenario) failCharge(cluster *apitest.Cluster) {
 }
 
 func (s *scenario) injectRollback(event string, runProgram func()) {
-	cryptotest.Must(s.db.Exec("CREATE TRIGGER fault AFTER " + event + " BEGIN SELECT RAISE(ROLLBACK, 'injected fault'); END"))
+	name := `"` + event + `"`
+	cryptotest.Must(s.db.Exec("CREATE TRIGGER " + name + " AFTER " + event + " BEGIN SELECT RAISE(ROLLBACK, 'injected fault'); END"))
 	runProgram()
-	cryptotest.Must(s.db.Exec("DROP TRIGGER fault"))
+	cryptotest.Must(s.db.Exec("DROP TRIGGER " + name))
 }
 
 func (s *scenario) countRows(table string) (rowCount int) {
@@ -185,13 +193,19 @@ func (s *scenario) countRows(table string) (rowCount int) {
 	return rowCount
 }
 
-// payUnderKills runs two workers at a time, and kills them ever later, until they have consumed a round.
+// payUnderKills runs two workers at a time, and kills them ever later, until they have consumed and paid a round.
 func (s *scenario) payUnderKills(cluster *apitest.Cluster, round uint64) {
 	s.killDuringCommit()
 	checkProgress := func() error {
 		checkpoint, err := s.store.LoadCheckpoint(s.Context())
 		if checkpoint.NetworkID != cluster.ID || checkpoint.Header == nil || checkpoint.Header.Round < round {
 			return errors.Join(err, fmt.Errorf("round %d is not consumed", round))
+		}
+		decidedCharges := fmt.Sprintf("petrel_charges WHERE status = 'pending' AND CAST(submission_id AS INTEGER) < %d", round)
+		for _, table := range []string{"petrel_staged_inputs WHERE is_committed", decidedCharges, "petrel_outbox_ranges WHERE is_committed", "petrel_outbox"} {
+			if s.countRows(table) > 0 {
+				return fmt.Errorf("rows remain in %s", table)
+			}
 		}
 		return nil
 	}

@@ -28,24 +28,27 @@ func main() {
 	ctx, network := context.Background(), requireValue(protocol.LoadNetwork("network.json"))
 	db := requireValue(sql.Open("sqlite", "ledger.db?_pragma=busy_timeout(60000)"))
 	requireValue(db.Exec("CREATE TABLE IF NOT EXISTS entries (account TEXT, coins INTEGER)"))
-	store := requireValue(sqlstore.Open(ctx, db, sqlstore.SQLite, applySettlement))
-	options := payout.Options{Client: client.Options{OnRetry: func(err error) { log.Print(err) }}, SkipRounds: []uint64{0}}
+	store := requireValue(sqlstore.OpenOutbox(ctx, db, sqlstore.SQLite))
+	options := payout.Options{Client: client.Options{OnRetry: logError}, SkipRounds: []uint64{0}}
 	flag.Uint64Var(&options.SkipRounds[0], "skip-round", 0, "the round of the network's trial, of which nothing is paid")
 	isForced := flag.Bool("force", false, "abandon a network that still publishes")
 	guarded := payout.GuardAgainstRollback(store, "checkpoint.json")
 	switch flag.Parse(); strings.Join(flag.Args(), " ") { // flag.Parse stops at the command, so nothing may follow it.
 	case "charge":
-		chargeSubmissions(ctx, client.New(network, client.Options{}), store)
+		chargeSubmissions(ctx, client.New(network, client.Options{}), store.NewCharger(debitAccounts))
+		return
 	case "pay":
+		go store.RunPayments(ctx, makePayments, logError)
 		requireSuccess(payout.Run(ctx, network, guarded, options))
 	case "abandon":
 		requireSuccess(payout.AbandonNetwork(ctx, guarded, client.New(network, options.Client), payout.AbandonOptions{Force: *isForced}))
 	default:
 		log.Fatal("usage: ledger [-skip-round NUMBER] [-force] charge|pay|abandon")
 	}
+	requireSuccess(store.PayDue(ctx, makePayments))
 }
 
-func chargeSubmissions(ctx context.Context, petrel *client.Client, store *sqlstore.Store) {
+func chargeSubmissions(ctx context.Context, petrel *client.Client, charger *sqlstore.Charger) {
 	issuerKey, lines := requireValue(client.LoadIssuerKey("issuer.key")), bufio.NewScanner(os.Stdin)
 	for lines.Scan() {
 		line := strings.TrimSpace(strings.TrimPrefix(lines.Text(), "\ufeff")) // A file can start with a byte order mark.
@@ -59,30 +62,13 @@ func chargeSubmissions(ctx context.Context, petrel *client.Client, store *sqlsto
 		source, submission := requireValue(petrel.FindNetwork(ctx, networkID)), requireValue(protocol.ParseSubmission(encoded))
 		requireSuccess(source.Authorize(source.GetOpenRound(), []*protocol.Submission{submission}, issuerKey))
 		charge := payout.Charge{NetworkID: networkID, SubmissionID: submission.ID(networkID), Account: account}
-		requireSuccess(store.AddCharge(ctx, charge, func(tx *sql.Tx) error { return addEntry(ctx, tx, account, -1) }))
+		requireSuccess(charger.AddCharge(ctx, charge))
 		fmt.Printf("%x\n", submission[:])
 	}
 	requireSuccess(lines.Err())
 }
 
-func applySettlement(ctx context.Context, tx *sql.Tx, settlement *payout.Settlement) error {
-	for _, output := range settlement.Outputs { // The first 20 bytes of a payload are the recipient's address.
-		if err := addEntry(ctx, tx, fmt.Sprintf("%x", output.Payload[:20]), 1); err != nil {
-			return err
-		}
-	}
-	for _, charge := range settlement.Expired {
-		if err := addEntry(ctx, tx, charge.Account, 1); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func addEntry(ctx context.Context, tx *sql.Tx, account string, coins int) error {
-	_, err := tx.ExecContext(ctx, "INSERT INTO entries VALUES ($1, $2)", account, coins)
-	return err
-}
+func logError(err error) { log.Print(err) }
 
 func requireValue[T any](value T, err error) T {
 	requireSuccess(err)

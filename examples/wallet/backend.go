@@ -6,6 +6,7 @@ import (
 	"context"
 	"crypto"
 	"crypto/sha256"
+	"database/sql"
 	"errors"
 	"fmt"
 	"net/http"
@@ -21,6 +22,7 @@ import (
 type backend struct {
 	petrel    *client.Client
 	db        *database
+	charger   *sqlstore.Charger
 	issuerKey crypto.Signer // A production back end keeps it in an HSM or KMS.
 	tokens    tokenAuthority
 	deposits  map[string]int // Coins by login token. A real wallet has its own accounts.
@@ -39,6 +41,7 @@ func runBackend(ctx context.Context, petrel *client.Client, db *database) error 
 	if err := errors.Join(keyErr, tokenErr, readJSONFile("-deposits", *depositsPath, &b.deposits)); err != nil {
 		return err
 	}
+	b.charger = db.NewCharger(b.debitCharges)
 	mux := http.NewServeMux()
 	mux.Handle("POST /token", newJSONHandler(b.deposits, b.issueToken))
 	mux.Handle("POST /authorize", newJSONHandler(b.deposits, b.authorizeSubmission))
@@ -60,10 +63,14 @@ func formatTokenKey(login string, request tokenRequest) string {
 	return fmt.Sprintf("%s%d/%x", formatTokenPrefix(login), request.Amount, request.Blinded)
 }
 
+// debitAccount changes nothing if it refuses, so that the other debits of tx can be committed.
 func (b *backend) debitAccount(tx *transaction, login string, amount int) error {
-	if tx.addToCounter(formatAccountKey(login), amount) > b.deposits[login] {
+	spent := 0
+	tx.readValue(formatAccountKey(login), &spent)
+	if spent+amount > b.deposits[login] {
 		return errors.New("insufficient funds")
 	}
+	tx.writeValue(formatAccountKey(login), spent+amount)
 	tx.addToCounter(chargedCoinsKey, amount)
 	return nil
 }
@@ -98,15 +105,30 @@ func (b *backend) authorizeSubmission(ctx context.Context, login string, request
 	if err := petrel.Authorize(petrel.GetOpenRound(), []*protocol.Submission{submission}, b.issuerKey); err != nil {
 		return nil, err
 	}
-	charge := payout.Charge{NetworkID: request.NetworkID, SubmissionID: submission.ID(request.NetworkID), Account: formatAccountKey(login), WithdrawalKey: request.WithdrawalKey}
-	return submission[:], b.db.updateRecords(ctx, func(tx *transaction) error {
-		if isNew, err := b.db.AddChargeTx(ctx, tx.Tx, charge); err != nil || !isNew {
-			return err
-		} else if b.tokens != nil {
-			return b.assignToToken(ctx, tx, formatTokenKey(login, request.TokenRequest), charge)
-		}
-		return b.debitAccount(tx, login, 1)
+	return submission[:], b.charger.AddCharge(ctx, payout.Charge{
+		NetworkID: request.NetworkID, SubmissionID: submission.ID(request.NetworkID), Account: formatAccountKey(login),
+		WithdrawalKey: request.WithdrawalKey, Details: chargeDetails{login, request.TokenRequest},
 	})
+}
+
+// chargeDetails is what debitCharges needs beside the charge.
+type chargeDetails struct {
+	login string
+	token tokenRequest
+}
+
+// debitCharges runs in the transaction that the new charges of concurrent requests share.
+func (b *backend) debitCharges(ctx context.Context, sqlTx *sql.Tx, charges []payout.Charge) (map[string]error, error) {
+	tx, refusals := &transaction{Tx: sqlTx}, map[string]error{}
+	for _, charge := range charges {
+		details := charge.Details.(chargeDetails)
+		if b.tokens != nil {
+			refusals[charge.Account] = b.assignToToken(ctx, tx, formatTokenKey(details.login, details.token), charge)
+		} else {
+			refusals[charge.Account] = b.debitAccount(tx, details.login, 1)
+		}
+	}
+	return refusals, tx.err
 }
 
 // assignToToken allows a token one live submission at a time, so that nobody fills a round for free.
@@ -120,6 +142,7 @@ func (b *backend) assignToToken(ctx context.Context, tx *transaction, key string
 	case outcome.Status != wire.StatusExpired:
 		return fmt.Errorf("%w: the token's previous submission is %s, expected expired", sqlstore.ErrRepeatedWithdrawal, outcome.Status)
 	}
+	charge.Details = nil
 	tx.writeValue(key, issuedToken{token.Backup, &charge})
 	return nil
 }

@@ -19,7 +19,7 @@ import (
 // database is a SQLite file with the tables of package sqlstore, and one table of JSON
 // values that stands for a wallet's own schema. The back end and the payout worker share one.
 type database struct {
-	*sqlstore.Store
+	*sqlstore.Outbox
 	connections *sql.DB
 }
 
@@ -43,7 +43,7 @@ func openDatabase(ctx context.Context, directory string) (*database, error) {
 		"CREATE INDEX IF NOT EXISTS token_requests ON records (substr(key, 72)) WHERE key GLOB 'token/*'"); err != nil {
 		return nil, err
 	}
-	store, err := sqlstore.Open(ctx, connections, sqlstore.SQLite, nil)
+	store, err := sqlstore.OpenOutbox(ctx, connections, sqlstore.SQLite)
 	return &database{store, connections}, err
 }
 
@@ -78,6 +78,11 @@ func (t *transaction) writeValue(key string, value any) {
 	encoded, encodeErr := json.Marshal(value)
 	_, err := t.Exec("INSERT OR REPLACE INTO records VALUES ($1, $2)", key, string(encoded))
 	t.err = cmp.Or(t.err, encodeErr, err)
+}
+
+func (t *transaction) deleteValue(key string) {
+	_, err := t.Exec("DELETE FROM records WHERE key = $1", key)
+	t.err = cmp.Or(t.err, err)
 }
 
 // addToCounter returns the new value.

@@ -1,8 +1,11 @@
 package main
 
 import (
+	"context"
+	"database/sql"
 	"io"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"petrel.example/petrel/client"
@@ -10,6 +13,7 @@ import (
 	"petrel.example/petrel/client/payout/sqlstore"
 	"petrel.example/petrel/internal/operator/api/apitest"
 	"petrel.example/petrel/internal/testing/sqlfault"
+	"petrel.example/petrel/protocol"
 )
 
 func TestFailedStatementChangesNoRecord(t *testing.T) {
@@ -30,11 +34,12 @@ func TestFailedStatementChangesNoRecord(t *testing.T) {
 			}
 		})
 	}
-	worker := &payoutWorker{}
-	worker.Store = requireValue(sqlstore.Open(ctx, injector.DB, sqlstore.SQLite, worker.applySettlement))
-	petrel, db := client.New(cluster.Network.Network, client.Options{}), &database{worker.Store, injector.DB}
+	var report strings.Builder
+	db := &database{requireValue(sqlstore.OpenOutbox(ctx, injector.DB, sqlstore.SQLite)), injector.DB}
+	petrel, worker := client.New(cluster.Network.Network, client.Options{}), &payoutWorker{db: db, output: &report}
 	d := device{petrel: petrel, db: db, progress: io.Discard}
 	b := backend{petrel: petrel, db: db, issuerKey: cluster.IssuerKey, deposits: map[string]int{"alice": 3}}
+	b.charger = db.NewCharger(b.debitCharges)
 
 	for index, name := range []string{"carol", "dave", "unsent"} {
 		var saved withdrawal
@@ -55,9 +60,22 @@ func TestFailedStatementChangesNoRecord(t *testing.T) {
 		}
 	}
 	cluster.PublishRound()
-	failEachStatement(func() error { return payout.Run(ctx, petrel.Network(), worker, payout.Options{StopAtLatest: true}) })
-	failEachStatement(func() error { return payout.Abandon(ctx, worker, cluster.ID) })
-	if expected := "network abandoned: 1 expired; coins: 3 charged = 2 paid + 1 refunded + 0 outstanding\n"; string(worker.report) != expected {
-		t.Errorf("report %q, expected %q", worker.report, expected)
+	requireSuccess(payout.Run(ctx, petrel.Network(), db.Outbox, payout.Options{StopAtLatest: true}))
+	requireSuccess(payout.Abandon(ctx, db.Outbox, cluster.ID))
+	// The store would go on after a failed batch, so the test takes the batches and gives each its own transaction.
+	var batches []sqlstore.Payments
+	requireSuccess(db.PayDue(ctx, func(_ context.Context, _ *sql.Tx, payments sqlstore.Payments) error {
+		batches = append(batches, payments)
+		return nil
+	}))
+	for _, payments := range batches {
+		failEachStatement(func() error {
+			return db.RunTransaction(ctx, func(tx *sql.Tx) error { return worker.makePayments(ctx, tx, payments) })
+		})
+	}
+	failEachStatement(func() error { return worker.writeReconciliation(ctx, 2, protocol.Header{}) })
+	expected := "paid output 1:0\npaid output 1:1\nnetwork abandoned: 1 expired; coins: 3 charged = 2 paid + 1 refunded + 0 outstanding\n"
+	if report.String() != expected {
+		t.Errorf("report %q, expected %q", &report, expected)
 	}
 }

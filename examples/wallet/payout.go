@@ -6,6 +6,8 @@ import (
 	"database/sql"
 	"errors"
 	"fmt"
+	"io"
+	"log"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -16,21 +18,25 @@ import (
 	"petrel.example/petrel/client"
 	"petrel.example/petrel/client/payout"
 	"petrel.example/petrel/client/payout/sqlstore"
+	"petrel.example/petrel/protocol"
 )
 
-// payoutWorker is the SQL store, and prints each settlement once it is committed.
+// payoutWorker pays from the outbox, and reconciles each round.
 type payoutWorker struct {
-	*sqlstore.Store
+	db     *database
+	store  payout.Store // It stops the worker if wallet.db has gone back to an earlier state.
 	tokens tokenAuthority
-	report []byte
+	output io.Writer
 }
 
-func openPayoutWorker(ctx context.Context, db *database) (w *payoutWorker, err error) {
-	w = &payoutWorker{}
-	if w.tokens, err = loadTokenAuthority(ctx, db); err == nil {
-		w.Store, err = sqlstore.Open(ctx, db.connections, sqlstore.SQLite, w.applySettlement)
+func openPayoutWorker(ctx context.Context, db *database) (*payoutWorker, error) {
+	store := payout.GuardAgainstRollback(db.Outbox, cmp.Or(*checkpointPath, filepath.Join(*dataDirectory, "checkpoint.json")))
+	tokens, err := loadTokenAuthority(ctx, db)
+	if err != nil {
+		return nil, err
 	}
-	return w, err
+	w := &payoutWorker{db, store, tokens, os.Stdout}
+	return w, w.reconcileLastRound(ctx)
 }
 
 func runPayout(ctx context.Context, petrel *client.Client, db *database) error {
@@ -38,14 +44,18 @@ func runPayout(ctx context.Context, petrel *client.Client, db *database) error {
 	if err != nil {
 		return err
 	}
+	go db.RunPayments(ctx, worker.makePayments, func(err error) { log.Print(err) })
 	options := payoutOptions
+	options.OnSettlement = func(header protocol.Header, sequence uint64) error {
+		return worker.reconcileRound(ctx, sequence, header)
+	}
 	if worker.tokens != nil { // A token proves its own value, so no issuer can create coins.
 		options.AllowAnyIssuer, options.AllowUnchargedInputs = true, true
 	} else {
 		options.Client.TrustedIssuers = append(addedIssuers, petrel.Network().Issuers...)
 	}
 	fmt.Println("following network", petrel.Network().ID)
-	if err := payout.Run(ctx, petrel.Network(), worker.guardStore(), options); err != nil {
+	if err := payout.Run(ctx, petrel.Network(), worker.store, options); err != nil {
 		return errors.New(optionToFlagReplacer.Replace(err.Error()))
 	}
 	return nil
@@ -59,54 +69,73 @@ func runAbandonment(ctx context.Context, petrel *client.Client, db *database) er
 	if err != nil {
 		return err
 	}
-	err = payout.AbandonNetwork(ctx, worker.guardStore(), petrel, payout.AbandonOptions{Force: *isForced})
+	err = payout.AbandonNetwork(ctx, worker.store, petrel, payout.AbandonOptions{Force: *isForced})
 	if errors.Is(err, payout.ErrStillPublishing) {
 		return fmt.Errorf("%w; to leave it anyway, pass -force", err)
+	} else if err != nil {
+		return err
 	}
-	return err
+	checkpoint, err := worker.store.LoadCheckpoint(ctx)
+	if err != nil {
+		return err
+	}
+	return worker.reconcileRound(ctx, checkpoint.Sequence, protocol.Header{})
 }
 
-// guardStore stops the worker if wallet.db has gone back to an earlier state.
-func (w *payoutWorker) guardStore() payout.Store {
-	return payout.GuardAgainstRollback(w, cmp.Or(*checkpointPath, filepath.Join(*dataDirectory, "checkpoint.json")))
+// reconcileRound first empties the outbox, so that the record covers the whole round. A refused payment is in a later one.
+func (w *payoutWorker) reconcileRound(ctx context.Context, sequence uint64, header protocol.Header) error {
+	if err := w.db.PayDue(ctx, w.makePayments); errors.Is(err, sqlstore.ErrPaymentRefused) {
+		log.Print(err)
+	} else if err != nil {
+		return err
+	}
+	return w.writeReconciliation(ctx, sequence, header)
 }
 
-func (w *payoutWorker) Commit(ctx context.Context, settle payout.SettleFunc) error {
-	err := w.Store.Commit(ctx, settle)
-	if err == nil {
-		_, err = os.Stdout.Write(w.report)
+// reconcileLastRound writes the record that is missing if a worker has ended just after a round's commit.
+func (w *payoutWorker) reconcileLastRound(ctx context.Context) error {
+	checkpoint, err := w.store.LoadCheckpoint(ctx)
+	if err != nil || checkpoint.Header == nil {
+		return err
 	}
-	return err
+	hasRecord := false
+	err = w.db.updateRecords(ctx, func(tx *transaction) error {
+		hasRecord = tx.readValue(formatReconciliationKey(checkpoint.Sequence), &reconciliation{})
+		return nil
+	})
+	if err != nil || hasRecord {
+		return err
+	} else if err := w.db.RecordInputs(ctx); err != nil {
+		return err
+	}
+	return w.reconcileRound(ctx, checkpoint.Sequence, checkpoint.Header.Header)
 }
 
-// applySettlement runs in the transaction that also stores the checkpoint.
-func (w *payoutWorker) applySettlement(_ context.Context, sqlTx *sql.Tx, settlement *payout.Settlement) error {
-	tx, paidCoins, refundedCoins := &transaction{Tx: sqlTx}, 0, 0
-	record := reconciliation{AuthorizedCount: len(settlement.Published), ExpiredCount: len(settlement.Expired)}
-	if w.report = nil; settlement.Header != nil {
-		record.Header = settlement.Header.Header
-	}
-	for index, amount := range w.computeAmounts(settlement.Outputs) {
-		switch payment := decodePayload(settlement.Outputs[index].Payload); {
+// makePayments runs in the transaction that takes payments out of the outbox.
+func (w *payoutWorker) makePayments(_ context.Context, sqlTx *sql.Tx, payments sqlstore.Payments) error {
+	tx, paidCoins := &transaction{Tx: sqlTx}, 0
+	record := batchRecord{ExpiredCount: len(payments.Refunds)}
+	for index, amount := range w.computeAmounts(payments.Outputs) {
+		output := payments.Outputs[index]
+		switch payment := decodePayload(output.Payload); {
 		case amount == 0:
 			record.ForgedCount++
 		case w.tokens != nil && tx.addToCounter(fmt.Sprintf("spent-token/%x", payment.Token), 1) > 1:
 			record.RepeatedCount++
 		default:
 			tx.addToCounter("balance/"+payment.getRecipient(), amount)
-			record.PaidCount, paidCoins = record.PaidCount+1, paidCoins+amount
-			w.report = fmt.Appendf(w.report, "paid output %d:%d\n", record.Header.Round, index)
+			paidCoins += amount
+			record.PaidOutputs = append(record.PaidOutputs, fmt.Sprint(output.Round, ":", output.Index))
 		}
 	}
+	tx.addToCounter(paidCoinsKey, paidCoins)
 	if w.tokens == nil { // An issued token can still be spent, so it is never refunded.
-		for _, charge := range settlement.Expired {
+		for _, charge := range payments.Refunds {
 			tx.addToCounter(charge.Account, -1)
-			refundedCoins++
 		}
+		tx.addToCounter(refundedCoinsKey, len(payments.Refunds))
 	}
-	record.addToTotals(tx, paidCoins, refundedCoins)
-	tx.writeValue(formatReconciliationKey(settlement.Checkpoint.Sequence), record)
-	w.report = fmt.Appendln(w.report, record)
+	tx.writeValue(fmt.Sprintf("%s%020d", batchRecordPrefix, tx.addToCounter("total/batches", 1)), record)
 	return tx.err
 }
 

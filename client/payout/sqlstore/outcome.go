@@ -50,10 +50,16 @@ func (s *Store) GetOutcomeTx(ctx context.Context, tx *sql.Tx, networkID protocol
 	if err == nil && outcome.Status == wire.StatusUnknown && isLabelClosed(checkpoint, networkID, id.Label) {
 		outcome, err = s.confirmUnchargedExpiry(ctx, tx, checkpoint, payout.Charge{NetworkID: networkID, SubmissionID: id})
 	}
-	if err == nil && outcome.Status == wire.StatusExpired {
-		err = executeUnlessEmpty(ctx, tx, s.dialect.rewriteCharge)
+	if err != nil || outcome.Status != wire.StatusExpired {
+		return outcome, err
 	}
-	return outcome, err
+	// A device that hears of an expiry asks for a new charge, so its account must have the refund by then.
+	var isRefundQueued bool
+	err = tx.QueryRowContext(ctx, "SELECT EXISTS (SELECT 1 FROM petrel_outbox WHERE id = $1)", id.String()).Scan(&isRefundQueued)
+	if err != nil || isRefundQueued {
+		return Outcome{Status: wire.StatusPending}, err
+	}
+	return outcome, executeUnlessEmpty(ctx, tx, s.dialect.rewriteCharge)
 }
 
 func readOutcome(ctx context.Context, tx *sql.Tx, id protocol.SubmissionID) (outcome Outcome, err error) {

@@ -16,7 +16,7 @@ import (
 	"petrel.example/petrel/client/payout"
 )
 
-// ErrPaymentRefused is what RunPayments reports for a payment that stays in the outbox after a failure of its own.
+// ErrPaymentRefused is the error for a payment that stays in the outbox after a failure of its own.
 var ErrPaymentRefused = errors.New("the payment stays in the outbox")
 
 const (
@@ -69,13 +69,16 @@ func (o *Outbox) RunPayments(ctx context.Context, pay PayFunc, onError func(erro
 }
 
 // PayDue is RunPayments for a program that runs on a schedule. It returns once it has offered each payment
-// that is due and that no other process holds, or at a failure of the database. A refused payment is no error.
+// that is due and that no other process holds, or at a failure of the database.
+// If pay has refused any, it still makes the others, and then returns the first ErrPaymentRefused.
 func (o *Outbox) PayDue(ctx context.Context, pay PayFunc) error {
-	p := payer{o.Store, pay, func(error) {}}
+	var firstRefusal error
+	p := payer{o.Store, pay, func(refusal error) { firstRefusal = cmp.Or(firstRefusal, refusal) }}
 	if err := p.payRanges(ctx); err != nil {
 		return err
 	}
-	return p.paySingles(ctx)
+	err := p.paySingles(ctx)
+	return cmp.Or(err, firstRefusal)
 }
 
 func (p payer) pollOutbox(ctx context.Context, payAll func(context.Context) error) {

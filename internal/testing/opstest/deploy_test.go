@@ -36,7 +36,7 @@ func TestPromtoolAcceptsTheRules(t *testing.T) {
 	requirePrograms(t, "promtool")
 	s := &shell{T: t, directory: "."}
 	s.runCommand("promtool check config ../../../deploy/prometheus.yml")
-	s.runCommand("promtool test rules testdata/alerts_test.yml testdata/auditor_alerts_test.yml")
+	s.runCommand("promtool test rules testdata/alerts_test.yml testdata/auditor_alerts_test.yml testdata/payout_alerts_test.yml")
 }
 
 func TestQuorumAlertIsDeliveredWhenFourOperatorsStop(t *testing.T) {
