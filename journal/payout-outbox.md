@@ -70,6 +70,7 @@ one that closes a network, the first after `After`, and the first after a round 
 - **Every commit, in either mode, first finishes step 3 inside its own transaction,** waiting for the ranges that others hold. So no charge expires while a committed round that published it is unrecorded.
 - **Uncharged inputs are recorded in step 2,** not later. So a submission without a row is never wrongly called expired, even by a back end of 0.4.0.
 - **A worker of 0.4.0 refuses a checkpoint of version 2.** It would refund the charges that step 3 has not reached. A store that only ever had a callback stays at version 1.
+- **An outcome is `pending` while its refund is in the outbox.** A device that hears `expired` asks for a new charge at once, and its account must have the coins by then. The first design missed this.
 - **A payment leaves the outbox in the transaction of the wallet's function.**
 - Staged ranges that a failover has lost make the count of step 2 fail.
 
