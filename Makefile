@@ -27,7 +27,7 @@ RACE_ENV := $(VECTOR_ENV) CGO_ENABLED=1 GOFLAGS="$(GOFLAGS) $(ARITHMETIC_PACKAGE
 RACE_TEST := $(RACE_ENV) go test -race $(TEST_FLAGS)
 RACE_PACKAGES = $(CLUSTER_PACKAGES)
 RUN_AT_LOW_PRIORITY := $(if $(shell command -v chrt),chrt --idle 0,nice -n 19)
-QUICK_RACE_PACKAGES := ./client ./client/submitstate ./internal/fetch ./internal/service/archive ./internal/peer/... ./internal/operator/api ./internal/service/replication ./internal/service/mixer
+QUICK_RACE_PACKAGES := ./internal/pool/membership ./client ./client/submitstate ./internal/fetch ./internal/service/archive ./internal/peer/... ./internal/operator/api ./internal/service/replication ./internal/service/mixer
 QUICK_RACE_SUBSET_PACKAGES := ./internal/crypto/shuffle ./internal/crypto/elgamal ./internal/service/admission
 
 # SHARD=INDEX/COUNT runs a part of test-services, test-clusters, test-simulation or test-typescript.

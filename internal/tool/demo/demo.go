@@ -76,7 +76,7 @@ type demo struct {
 func Run(ctx context.Context, options Options) error {
 	log := &progressLog{options.Progress, time.Now()}
 	log.printHeading("Petrel demo: %d operators mix %d submissions on this machine (%s kernel)", operatorCount, options.SubmissionCount, group.GetKernelName())
-	roundDuration, err := chooseRoundDuration(options.SubmissionCount)
+	roundDuration, err := ChooseRoundDuration(options.SubmissionCount, operatorCount)
 	if err != nil {
 		return err
 	}

@@ -29,17 +29,17 @@ func newParameters(submissionCount int, roundDuration time.Duration) protocol.Pa
 	return parameters
 }
 
-// chooseRoundDuration returns a time in which this machine can start the network
+// ChooseRoundDuration returns a time in which this machine can start operatorCount operators
 // and take submissionCount submissions. The duration is part of the network ID, so
 // it has to be chosen before the network's key exists.
-func chooseRoundDuration(submissionCount int) (time.Duration, error) {
-	intakeTime, err := estimateIntakeTime(submissionCount)
+func ChooseRoundDuration(submissionCount, operatorCount int) (time.Duration, error) {
+	intakeTime, err := estimateIntakeTime(submissionCount, operatorCount)
 	return (startupTime + intakeMargin*intakeTime).Round(time.Second), err
 }
 
 // estimateIntakeTime extrapolates from a sample how long it takes to encrypt
 // submissionCount submissions and to verify each at every operator.
-func estimateIntakeTime(submissionCount int) (time.Duration, error) {
+func estimateIntakeTime(submissionCount, operatorCount int) (time.Duration, error) {
 	issuer, issuerKey, _ := ed25519.GenerateKey(nil)
 	// The sample is discarded, so random points serve as its encryption key.
 	dealing := protocol.Dealing{EncryptedShares: make([]protocol.HexBytes, 1)}
@@ -57,6 +57,6 @@ func estimateIntakeTime(submissionCount int) (time.Duration, error) {
 	}
 	encrypted := time.Now()
 	err = errors.Join(wallet.Configuration().VerifySubmissions(sample)...)
-	sampleTime := encrypted.Sub(start) + operatorCount*time.Since(encrypted)
+	sampleTime := encrypted.Sub(start) + time.Duration(operatorCount)*time.Since(encrypted)
 	return sampleTime / time.Duration(len(sample)) * time.Duration(submissionCount), err
 }
