@@ -23,6 +23,9 @@ import (
 // trafficReportInterval limits how often a peer's bulk bytes reach the failure detector.
 const trafficReportInterval = 100 * time.Millisecond
 
+// mixingJob names the mixer's jobs in the operator's health.
+const mixingJob = "mix a round"
+
 func (n *node) startMixer() error {
 	o := n.operator
 	committee, err := roundrecord.DeriveCommittee(o.network)
@@ -44,7 +47,7 @@ func (n *node) startMixer() error {
 		CreateTemporaryDirectory: n.workFiles.CreateTemporaryDirectory,
 		CheckEvidence:            n.checkEvidence,
 		Deliver:                  n.deliverMixerResult,
-		ReportFailure:            func(err error) { n.health.ReportJobResult("mix a round", err) },
+		ReportFailure:            func(err error) { n.health.ReportJobResult(mixingJob, err) },
 		ReportTraffic:            newTrafficReporter(n.loop, o.network.OperatorCount()),
 		Logger:                   o.logger,
 	})

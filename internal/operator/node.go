@@ -53,7 +53,7 @@ type node struct {
 	archive     *archive.Archive
 	replication *replication.Service
 	pool        *membership.Coordinator
-	hasLayout   atomic.Bool
+	layouts     layoutHistory
 	closers     closers
 	// pruningArchive is nil until the node has stopped, and resumePruning has opened the same directory.
 	pruningArchive atomic.Pointer[archive.Archive]
@@ -83,7 +83,7 @@ func (o *Operator) openNode(options store.Options) (_ *node, err error) {
 	n.disks = health.NewDisks(o.getDataPath(), o.network.ID, n.clock)
 	n.health = health.NewMonitor(health.Config{
 		Loop: n.loop, Disks: n.disks, Quorum: o.network.Quorum(), Clock: n.clock, Logger: o.logger,
-		HasLayout: n.hasLayout.Load,
+		HasLayout: n.hasLayout,
 	})
 	for _, start := range []func() error{n.startTransport, n.startArchive, n.startMixer, n.startAdmission, n.startPool} {
 		if err := start(); err != nil {

@@ -4,12 +4,14 @@ import (
 	"context"
 	"errors"
 	"net"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/time/rate"
 
 	"petrel.example/petrel/client/wire"
+	"petrel.example/petrel/internal/machine/replica"
 	"petrel.example/petrel/internal/operator/operatordir"
 	"petrel.example/petrel/internal/peer/transport"
 	"petrel.example/petrel/internal/pool"
@@ -20,8 +22,11 @@ import (
 	"petrel.example/petrel/protocol"
 )
 
-// maxResizeMargin is the time before a cutoff in which a working layout is not replaced.
-const maxResizeMargin = 5 * time.Second
+const (
+	// maxResizeMargin is the time before a cutoff in which a working layout is not replaced.
+	maxResizeMargin = 5 * time.Second
+	maxLayoutGap    = time.Second
+)
 
 var errKeyErased = errors.New("the operator has erased its key")
 
@@ -73,8 +78,36 @@ func (n *node) attachCoordinator(layout *pool.Layout) (detach func(), err error)
 	n.storage.SetLayout(layout)
 	n.fileServer.SetAnnouncement(layout.Announcement)
 	n.reporter.workers.setLayout(layout)
-	n.hasLayout.Store(true)
-	return func() { n.hasLayout.Store(false) }, nil
+	n.layouts.isAttached.Store(true)
+	return func() {
+		n.layouts.endTime.Store(new(n.operator.options.GetTime()))
+		n.layouts.isAttached.Store(false)
+	}, nil
+}
+
+// layoutHistory is what an operator's readiness needs to know of its layouts.
+type layoutHistory struct {
+	isAttached atomic.Bool
+	endTime    atomic.Pointer[time.Time] // Of the last layout that has ended, or nil.
+}
+
+// hasLayout also holds for maxLayoutGap after a layout, so that a change of workers refuses no submission.
+func (n *node) hasLayout() bool {
+	if n.layouts.isAttached.Load() {
+		return true
+	}
+	endTime := n.layouts.endTime.Load()
+	return endTime != nil && n.operator.options.GetTime().Sub(*endTime) < maxLayoutGap
+}
+
+// forgetLayoutLoss clears the failure of the jobs that the end of a layout has interrupted, once their round is
+// published. A failed job otherwise counts until another succeeds, and peers would skip the next shuffle too.
+func (n *node) forgetLayoutLoss(previous, status *replica.Status) {
+	endTime := n.layouts.endTime.Load()
+	hasPublished := status.PublishedRound > previous.PublishedRound
+	if hasPublished && endTime != nil && previous.PublishedRound < n.operator.network.OpenRound(*endTime) {
+		n.health.ReportJobResult(mixingJob, nil)
+	}
 }
 
 // handOverWorker moves what a leaving worker stores to the remaining machines.

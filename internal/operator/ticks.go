@@ -53,6 +53,7 @@ func (h *tickHandler) reportFaults(r *replica.Replica) {
 // observeStatus logs changes of state, and passes the status to the parts that follow it.
 func (h *tickHandler) observeStatus(previous, status *replica.Status) {
 	n, o := h.node, h.node.operator
+	n.forgetLayoutLoss(previous, status)
 	readiness := n.health.ObserveStatus(previous, status)
 	if hasLoss(status) && !hasLoss(previous) {
 		o.logLoss(lossRollback)

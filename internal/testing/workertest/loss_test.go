@@ -12,13 +12,16 @@ import (
 	"petrel.example/petrel/internal/tool/localcluster"
 )
 
+// heartbeatDelay is the time in which peers learn that an operator is ready again.
+const heartbeatDelay = time.Second
+
 // startCluster runs three operators. The first has workerCount workers.
 func startCluster(t *testing.T, workerCount int) *clustertest.Cluster {
 	t.Parallel()
-	c := clustertest.NewCluster(t, 3, clustertest.NewParameters(), workerCount, 0, 0)
-	c.StartWorkers(c.ListWorkers()...)
-	c.StartOperators(1, 2, 3)
-	c.WaitForWorkers(c.ListWorkers()...)
+	parameters := clustertest.NewParameters()
+	parameters.RoundDuration = 4 * time.Second
+	c := clustertest.NewCluster(t, 3, parameters, workerCount, 0, 0)
+	startProcesses(c)
 	return c
 }
 
@@ -38,17 +41,14 @@ func requireNextShuffle(c *clustertest.Cluster, firstRound uint64) {
 	}
 }
 
-// waitForMixing returns a round with inputs that operator 1 has started and not published.
-func waitForMixing(c *clustertest.Cluster) (number uint64) {
+// waitForMixing returns once operator 1 has started a round with inputs, and has not published it.
+func waitForMixing(c *clustertest.Cluster) {
 	clustertest.WaitUntil(c.T, time.Millisecond, func() error {
-		for _, round := range c.GetStatus(1).Rounds {
-			if number = round.Round; round.InputCount > 0 {
-				return nil
-			}
+		if slices.ContainsFunc(c.GetStatus(1).Rounds, func(r wire.RoundProgress) bool { return r.InputCount > 0 }) {
+			return nil
 		}
 		return errors.New("no round with inputs is running")
 	})
-	return number
 }
 
 func TestLostWorkerLosesNoReceipt(t *testing.T) {
@@ -58,15 +58,16 @@ func TestLostWorkerLosesNoReceipt(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			c := startCluster(t, 2)
 			load := c.StartLoad(clustertest.NewWorkload())
-			process, interruptedRound := c.FindProcess(victim), waitForMixing(c)
+			process := c.FindProcess(victim)
+			waitForMixing(c)
 			if isPaused {
 				c.RequireSuccess(process.Pause())
 			} else {
 				process.Kill()
 			}
 			waitForStates(c, 1, wire.WorkerDisconnected, wire.WorkerActive)
-			c.WaitForRound(1, interruptedRound)
-			requireNextShuffle(c, c.Client.GetOpenRound())
+			interrupted := c.WaitForRound(1, c.Client.GetOpenRound()-1)
+			requireNextShuffle(c, c.Network.OpenRound(interrupted.PublishedAt.Add(heartbeatDelay)))
 
 			if isPaused {
 				c.RequireSuccess(process.Resume())

@@ -61,6 +61,18 @@ func createPayloads(count int) []protocol.Payload {
 	return payloads
 }
 
+// startProcesses starts all operators and workers, and waits until they are ready.
+func startProcesses(c *clustertest.Cluster) {
+	c.T.Helper()
+	var operators []int
+	for _, operator := range c.Network.Operators {
+		operators = append(operators, operator.Index)
+	}
+	c.StartWorkers(c.ListWorkers()...)
+	c.StartOperators(operators...)
+	c.WaitForWorkers(c.ListWorkers()...)
+}
+
 // waitForStates waits until the status of operator lists workers with exactly the expected states.
 func waitForStates(c *clustertest.Cluster, operator int, expected ...wire.WorkerState) {
 	c.T.Helper()

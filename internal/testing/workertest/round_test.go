@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"os"
-	"os/exec"
 	"slices"
 	"testing"
 	"time"
@@ -17,8 +16,6 @@ import (
 	"petrel.example/petrel/protocol"
 )
 
-const typeScriptVerifier = "../../../sdk/typescript/dist/verify/cli.js"
-
 // startRound returns a running cluster whose round 1 has receipts for all of payloads. Like the
 // demo, it starts again with longer rounds if the machine has become slower since it was measured.
 func startRound(t *testing.T, payloads []protocol.Payload, workerCounts ...int) *clustertest.Cluster {
@@ -29,7 +26,8 @@ func startRound(t *testing.T, payloads []protocol.Payload, workerCounts ...int) 
 		t.Fatal(err)
 	}
 	for parameters.RoundDuration = duration; ; parameters.RoundDuration *= 3 {
-		c := clustertest.StartCluster(t, len(workerCounts), parameters, workerCounts...)
+		c := clustertest.NewCluster(t, len(workerCounts), parameters, workerCounts...)
+		startProcesses(c)
 		submissions, err := c.Client.Encrypt(1, payloads, c.IssuerKey)
 		c.RequireSuccess(err)
 		ctx, cancel := context.WithDeadline(t.Context(), c.Network.Cutoff(1))
@@ -91,24 +89,18 @@ func TestEveryVerifierAcceptsARoundOfMixedPools(t *testing.T) {
 		return err
 	})
 	c.RequireSuccess(c.Close())
-	_, missingScript := os.Stat(typeScriptVerifier)
-	_, missingNode := exec.LookPath("node")
-	previousExecutable := os.Getenv("PETREL_PREVIOUS_EXECUTABLE")
-	for _, verifier := range []struct {
-		name      string
-		command   []string
-		isMissing bool
-	}{
-		{"this release", []string{clustertest.GetExecutable(t), "verify"}, false},
-		{"previous release", []string{previousExecutable, "verify"}, previousExecutable == ""},
-		{"TypeScript", []string{"node", typeScriptVerifier}, missingScript != nil || missingNode != nil},
+	// The TypeScript verifier, sdk/typescript/dist/verify/cli.js, needs two minutes on three cores for this round.
+	for name, command := range map[string][]string{
+		"this release":               {clustertest.GetExecutable(t), "verify"},
+		"PETREL_PREVIOUS_EXECUTABLE": {os.Getenv("PETREL_PREVIOUS_EXECUTABLE"), "verify"},
+		"PETREL_TYPESCRIPT_VERIFIER": {"node", os.Getenv("PETREL_TYPESCRIPT_VERIFIER")},
 	} {
-		t.Run(verifier.name, func(t *testing.T) {
-			if verifier.isMissing {
-				t.Skip("needs PETREL_PREVIOUS_EXECUTABLE, or Node.js and the built SDK")
+		t.Run(name, func(t *testing.T) {
+			if slices.Contains(command, "") {
+				t.Skipf("needs %s", name)
 			}
-			arguments := append(verifier.command[1:], "--network", c.GetNetworkPath(), "--transcript", directory)
-			requireMatch(t, runProgram(t, 0, verifier.command[0], arguments...), fmt.Sprintf(`\b%d\b`, len(payloads)))
+			output := runProgram(t, 0, command[0], command[1], "--network", c.GetNetworkPath(), "--transcript", directory)
+			requireMatch(t, output, fmt.Sprintf(`\b%d\b`, len(payloads)))
 		})
 	}
 }
