@@ -379,10 +379,10 @@ components:
       type: object
       required: [cpu_seconds, bytes_received, bytes_sent, peak_rss_bytes]
       properties:
-        cpu_seconds: {type: number, description: "From cutoff to publication."}
+        cpu_seconds: {type: number, description: "From cutoff to publication. It and the bytes include the operator's workers."}
         bytes_received: {type: integer, description: "From peers in the same interval."}
         bytes_sent: {type: integer}
-        peak_rss_bytes: {type: integer, description: "Since the process started."}
+        peak_rss_bytes: {type: integer, description: "Of the operator's own process, since it started."}
     Trace:
       type: object
       required: [spans, samples]

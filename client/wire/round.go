@@ -29,12 +29,12 @@ type Round struct {
 	Skips []Skip `json:"skips,omitempty"`
 }
 
-// Usage is what an operator's process consumed from a round's cutoff to its publication.
+// Usage is what an operator, with its workers, consumed from a round's cutoff to its publication.
 type Usage struct {
 	CPUSeconds    float64 `json:"cpu_seconds"`
 	BytesReceived uint64  `json:"bytes_received"`
 	BytesSent     uint64  `json:"bytes_sent"`
-	// PeakRSSBytes is the peak resident set size since the process started.
+	// PeakRSSBytes is the peak resident set size of the operator's own process since it started.
 	PeakRSSBytes uint64 `json:"peak_rss_bytes"`
 }
 

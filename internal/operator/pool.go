@@ -67,6 +67,7 @@ func (n *node) startPool() error {
 	})
 	if err == nil {
 		n.closers.add(n.pool.Close)
+		n.reporter.workers.pool.Store(n.pool)
 	}
 	return err
 }

@@ -59,6 +59,7 @@ func (r *roundReporter) observeTick(reason wire.UnreadyReason) {
 	openRound := r.operator.network.OpenRound(now)
 	if r.sampledOpenRound != 0 && openRound == r.sampledOpenRound+1 {
 		r.traces.StartRound(r.sampledOpenRound, r.meter.DescribeMachine(), r.measureUsage())
+		r.workers.markCutoff(r.sampledOpenRound)
 		r.workers.startRound(r.sampledOpenRound, now, r.traces.SetWorkers)
 	}
 	r.sampledOpenRound = openRound
@@ -111,6 +112,7 @@ func (r *roundReporter) describeRound(round *wire.Round) {
 	if used := r.traces.AppendSample(round.Round, totals); used != nil {
 		round.Usage = &wire.Usage{CPUSeconds: used.CPUSeconds, BytesReceived: used.BytesReceived, BytesSent: used.BytesSent}
 		_, round.Usage.PeakRSSBytes = machineusage.MeasureProcess()
+		r.workers.addUsage(round.Round, round.Usage)
 	}
 	round.Delays, round.Skips = r.causes.ListDelays(o.network.Cutoff(round.Round), totals.Time, round.Timeline), nil
 	if slices.ContainsFunc(round.Delays, func(delay wire.Delay) bool { return delay.Cause == wire.DelayPaused }) {

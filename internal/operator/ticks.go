@@ -22,14 +22,15 @@ type tickHandler struct {
 	requestLoad requestLoad
 }
 
-// reportUsage gives the replica the counters that a diagnosis needs.
+// reportUsage gives the replica the counters that a diagnosis needs. A coordinator alone would seem idle.
 func (h *tickHandler) reportUsage(r *replica.Replica) {
 	cpuTime, _ := machineusage.MeasureProcess()
 	receivedSize, sentSize := h.node.reporter.meter.GetTraffic()
+	workers := h.node.pool.GetWorkerUsage()
 	r.ObserveUsage(measurement.Usage{
-		SentSize:     sentSize,
-		ReceivedSize: receivedSize,
-		BusyTime:     cpuTime / time.Duration(parallel.CountWorkers(math.MaxInt)),
+		SentSize:     workers.BytesSent + sentSize,
+		ReceivedSize: workers.BytesReceived + receivedSize,
+		BusyTime:     workers.BusyTime + cpuTime/time.Duration(parallel.CountWorkers(math.MaxInt)),
 		SyncTime:     h.node.loop.GetSyncTime(),
 	})
 }

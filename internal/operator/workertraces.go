@@ -1,21 +1,43 @@
 package operator
 
 import (
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"petrel.example/petrel/client/wire"
 	"petrel.example/petrel/internal/pool"
+	"petrel.example/petrel/internal/pool/membership"
 	"petrel.example/petrel/internal/worker"
 )
 
 // maxWorkerRecordings bounds the calls that stay open while no round is published.
 const maxWorkerRecordings = 4
 
+// maxMarkedCutoffs exceeds the number of unpublished rounds that can have inputs.
+const maxMarkedCutoffs = 32
+
 // workerTraces samples the worker processes during rounds. It is safe for concurrent use.
 type workerTraces struct {
 	layout         atomic.Pointer[pool.Layout] // Nil unless the workers are other processes.
 	recordingCount atomic.Int64
+	pool           atomic.Pointer[membership.Coordinator] // Set before the first tick.
+	usageAtCutoff  sync.Map                               // From a round to a membership.WorkerUsage.
+}
+
+func (w *workerTraces) markCutoff(round uint64) {
+	w.usageAtCutoff.Store(round, w.pool.Load().GetWorkerUsage())
+	w.usageAtCutoff.Delete(round - maxMarkedCutoffs)
+}
+
+// addUsage adds what the workers have used since the cutoff of round.
+func (w *workerTraces) addUsage(round uint64, usage *wire.Usage) {
+	if marked, isMarked := w.usageAtCutoff.Load(round); isMarked {
+		start, end := marked.(membership.WorkerUsage), w.pool.Load().GetWorkerUsage()
+		usage.CPUSeconds += (end.CPUTime - start.CPUTime).Seconds()
+		usage.BytesSent += end.BytesSent - start.BytesSent
+		usage.BytesReceived += end.BytesReceived - start.BytesReceived
+	}
 }
 
 func (w *workerTraces) setLayout(layout *pool.Layout) {

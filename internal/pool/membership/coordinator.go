@@ -20,8 +20,12 @@ import (
 	"petrel.example/petrel/protocol"
 )
 
-// reportInterval is how often the coordinator asks for reports, and reads the member list.
-const reportInterval = time.Second
+const (
+	// reportInterval is how often the coordinator asks for reports, and reads the member list.
+	reportInterval = time.Second
+	// roundReportInterval applies to reports while CanResize is false. A round's diagnosis measures for 0.5 s.
+	roundReportInterval = 50 * time.Millisecond
+)
 
 var errStopped = errors.New("the coordinator has stopped")
 
@@ -69,6 +73,7 @@ type Coordinator struct {
 	mutex    sync.Mutex
 	members  []Member
 	sessions map[protocol.PublicKey]*session
+	usage    WorkerUsage
 	formed   *formedLayout // Nil until the first layout is complete.
 }
 
@@ -242,10 +247,22 @@ func (c *Coordinator) collectReports(s *session) error {
 			c.config.Logger.Info("worker connected", "worker", s.name, "lan_address", s.lanAddress,
 				"peer_address", report.EndpointAddress, "core_count", report.CoreCount, "max_row_count", report.MaxRowCount)
 			c.signalChange()
+		} else {
+			c.addUsage(s, previous, &report)
 		}
+		c.waitForNextReport(s)
+	}
+}
+
+func (c *Coordinator) waitForNextReport(s *session) {
+	for range reportInterval / roundReportInterval {
 		select {
 		case <-s.lifetime.Done():
-		case <-time.After(reportInterval):
+			return
+		case <-time.After(roundReportInterval):
+		}
+		if !c.config.CanResize() {
+			return
 		}
 	}
 }

@@ -37,8 +37,7 @@ type testPool struct {
 	config         CoordinatorConfig
 	target         Target
 	isRoundRunning atomic.Bool
-	resizeCount    atomic.Int64 // Calls of CanResize.
-	handovers      chan error   // Each handover waits for its result.
+	handovers      chan error // Each handover waits for its result.
 	attached       atomic.Pointer[pool.Layout]
 }
 
@@ -102,10 +101,7 @@ func startPool(t *testing.T) *testPool {
 		CreateSetup:       func(protocol.PublicKey) (Setup, error) { return Setup{}, nil },
 		ListPeerAddresses: func() []PeerAddress { return nil },
 		EncodeKeyShare:    func() []byte { return bytes.Clone(testKeyShare) },
-		CanResize: func() bool {
-			p.resizeCount.Add(1)
-			return !p.isRoundRunning.Load()
-		},
+		CanResize:         func() bool { return !p.isRoundRunning.Load() },
 		HandOver: func(ctx context.Context, id pool.WorkerID, worker pool.Member) error {
 			if layout := p.attached.Load(); layout != nil && slices.Contains(layout.WorkerIDs, id) {
 				t.Error("a handover has started while the worker is in the layout")
@@ -138,12 +134,13 @@ func (p *testPool) startCoordinator(address string) {
 
 // testWorker implements Services.
 type testWorker struct {
-	config    WorkerConfig
-	coreCount int
-	attachErr error
-	keyShare  atomic.Pointer[[]byte] // The slice that the last layout got.
-	layout    atomic.Pointer[pool.Layout]
-	stop      func() error
+	config      WorkerConfig
+	coreCount   int
+	attachErr   error
+	usedSeconds atomic.Uint64
+	keyShare    atomic.Pointer[[]byte] // The slice that the last layout got.
+	layout      atomic.Pointer[pool.Layout]
+	stop        func() error
 }
 
 func (w *testWorker) AttachLayout(layout *pool.Layout, keyShare []byte) (func(), error) {
@@ -161,8 +158,11 @@ func (w *testWorker) AttachSession(mux *pool.Mux) {
 }
 
 func (w *testWorker) SetPeerAddresses([]PeerAddress) {}
-func (w *testWorker) GetReport() Report              { return Report{Capacity: Capacity{w.coreCount, 1000}} }
-func (w *testWorker) Close()                         {}
+func (w *testWorker) GetReport() Report {
+	used := w.usedSeconds.Load()
+	return Report{Capacity: Capacity{w.coreCount, 1000}, Usage: wire.Usage{CPUSeconds: float64(used), BytesSent: used}}
+}
+func (w *testWorker) Close() {}
 
 func (p *testPool) newWorker() *testWorker {
 	w := &testWorker{coreCount: 1}
@@ -234,11 +234,8 @@ func (p *testPool) waitForStates(expected ...wire.WorkerState) {
 	})
 }
 
-// waitForPostponement returns once the coordinator has twice declined a change during a round.
-func (p *testPool) waitForPostponement() {
-	count := p.resizeCount.Load()
-	waitUntil(p.t, "CanResize", func() bool { return p.resizeCount.Load() > count+2 })
-}
+// waitForPostponement returns once the coordinator has had time to read the member list twice.
+func (p *testPool) waitForPostponement() { time.Sleep(2 * reportInterval) }
 
 func TestWorkersJoinAndLeaveOnlyBetweenRounds(t *testing.T) {
 	p := startPool(t)
@@ -296,6 +293,27 @@ func TestLossOfAWorkerEndsTheLayoutEverywhereAtOnce(t *testing.T) {
 	p.waitForStates(wire.WorkerDisconnected, wire.WorkerDisconnected, wire.WorkerDisconnected)
 	waitUntil(t, "no layout", func() bool { return !p.HasLayout() && p.attached.Load() == nil })
 	p.waitForLayout(p.startWorker(workers[1]))
+}
+
+func TestUsageAddsUpAcrossWorkersAndTheirRestarts(t *testing.T) {
+	p := startPool(t)
+	first, second := p.joinWorker("first"), p.joinWorker("second")
+	first.coreCount = 2
+	first.usedSeconds.Store(100) // From before its session.
+	layout := p.waitForLayout(p.startWorker(first), p.startWorker(second))
+	waitForUsage := func(expected WorkerUsage) {
+		waitUntil(t, fmt.Sprintf("usage %+v", expected), func() bool { return p.GetWorkerUsage() == expected })
+	}
+	first.usedSeconds.Add(6)
+	second.usedSeconds.Add(4)
+	waitForUsage(WorkerUsage{CPUTime: 10 * time.Second, BusyTime: 3 * time.Second, BytesSent: 10})
+
+	requireSuccess(t, second.stop())
+	<-layout.Context.Done()
+	second.usedSeconds.Store(0)
+	p.waitForLayout(first, p.startWorker(second))
+	second.usedSeconds.Add(1)
+	waitForUsage(WorkerUsage{CPUTime: 11 * time.Second, BusyTime: 3 * time.Second, BytesSent: 11})
 }
 
 func TestWorkersOutliveTheirCoordinator(t *testing.T) {

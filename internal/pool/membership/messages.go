@@ -45,7 +45,7 @@ type PeerAddress struct {
 	Address, FallbackAddress string
 }
 
-// Report describes a worker's process. The coordinator asks for one every second.
+// Report describes a worker's process. The coordinator asks for one at least every second.
 type Report struct {
 	// EndpointAddress is the HOST:PORT at which other operators reach the worker.
 	EndpointAddress string

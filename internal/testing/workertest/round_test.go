@@ -68,7 +68,10 @@ func TestEveryVerifierAcceptsARoundOfMixedPools(t *testing.T) {
 	c := startRound(t, payloads, 1, 2, 4, 0)
 	round := c.WaitForRound(3, 1)
 	if len(round.Shufflers) != 4 {
-		t.Errorf("shufflers %v, expected all four operators", round.Shufflers)
+		t.Errorf("shufflers %v with skips %+v, expected all four operators", round.Shufflers, round.Skips)
+	}
+	if listSize := uint64(len(payloads) * protocol.CiphertextSize); round.Usage.BytesSent < listSize {
+		t.Errorf("the round's usage has %d bytes sent, expected the workers' list of %d", round.Usage.BytesSent, listSize)
 	}
 	requireOutputs(c, round.Header, payloads)
 
