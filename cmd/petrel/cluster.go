@@ -83,7 +83,9 @@ func newClusterInitCommand() *cobra.Command {
 		if options.Hosts == nil {
 			command.PrintErrf("Start the operators with: petrel cluster up --dir %s\n", quoteArgument(options.Directory))
 		} else {
-			command.PrintErrln(`Copy each directory to its host, and start it with "petrel operator run" or "petrel worker run".`)
+			command.PrintErrln(`Copy each directory to its host, and start it with one of:
+  petrel operator run --dir DIR --trust-data   (the flag only at the first start; a copied data/ otherwise counts as lost)
+  petrel worker run --dir DIR`)
 		}
 		return cluster.Close()
 	}

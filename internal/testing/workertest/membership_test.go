@@ -142,12 +142,15 @@ func TestClusterInitWritesDirectoriesForSeparateHosts(t *testing.T) {
 	if err := os.RemoveAll(filepath.Join(directory, "logs")); err != nil {
 		t.Fatal(err)
 	}
-	c := clustertest.OpenCluster(t, localcluster.Options{Directory: directory, Executable: clustertest.GetExecutable(t)})
+	copied := t.TempDir()
+	runProgram(t, 0, "cp", "-R", directory+"/.", copied)
+	c := clustertest.OpenCluster(t, localcluster.Options{Directory: copied, Executable: clustertest.GetExecutable(t)})
 	worker, err := operatordir.OpenWorker(filepath.Join(directory, "operator-1-worker-2"))
 	c.RequireSuccess(err)
 	requireMatch(t, fmt.Sprint(worker.Config.Coordinator, " ", worker.Config.PeerAddress, " ", c.ListWorkers()),
 		`^127.0.0.2:\d+ 127.0.0.3:\d+ \[operator-1-worker-1 operator-1-worker-2 operator-3-worker-1\]$`)
-	c.RequireSuccess(c.StartAll(c.NewContext()))
+	c.Flags = map[int][]string{1: {"--trust-data"}, 2: {"--trust-data"}, 3: {"--trust-data"}}
+	startProcesses(c)
 	load := c.StartLoad(clustertest.NewWorkload())
 	requireNextShuffle(c, c.Client.GetOpenRound())
 	load.Finish()

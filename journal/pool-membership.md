@@ -1,0 +1,78 @@
+# The calls and the membership of a pool
+
+An operator that runs on several machines needs calls between them, a list of who belongs, and one answer to "which workers are
+we now". The calls carry permutation seeds, the key share and up to 200 MB of exchanged rows. A message from an earlier layout must
+never be accepted, because a paused worker can resume at any time.
+
+Commit 8616e94 is the first on which `petrel demo --workers 1,2,4` runs a round on worker processes.
+
+## Calls
+
+The plan was gRPC with a CBOR codec. It was not built or measured: a unary call holds the whole encoded message in one buffer at each end, which is two more
+copies of a large slice, and its channels reconnect by themselves, which is what a layout must not do. The measured candidates were `net/http`
+over TLS, with bare bodies and no CBOR, and package `pool/lan`. Both ends ran in one process on three cores of a busy virtual machine, over
+loopback, alternately, three times each:
+
+| | `pool/lan` | HTTP/1.1 | HTTP/2 |
+|---|---|---|---|
+| A call of 100 bytes, µs | 78, 79, 82 | 115, 88, 108 | 147, 107, 90 |
+| The same beside calls of 200 MB, µs | 73, 75, 59 | 118, 121, 87 | 1,897, 519, 3,260 |
+| Calls of 1 MB, MB/s | 364, 589, 909 | 418, 370, 579 | 346, 425, 531 |
+| Calls of 200 MB, MB/s | 256, 207, 761 | 360, 682, 718 | 381, 543, 428 |
+| Connections for 5,000 blocked calls | 2 | 5,000 | 20, by its default limit |
+
+HTTP/2 makes small calls wait behind large ones. HTTP/1.1 does not, but needs a connection for each blocked call, and closes one for each cancellation.
+Both would need a separate heartbeat, and a rule that turns any failed request into the end of the layout. So `pool/lan` has its own
+frames, although that is more code than a client and a handler of `net/http`.
+
+**A wrong guess.** It writes 256 kB of TLS records with one system call, which was expected to make large calls clearly faster than `net/http`. On
+loopback it did not: the three are within the noise, and `pool/lan` had the two worst runs. A profile of the 200 MB call has 25% in clearing the
+receiver's fresh memory, 24% in system calls, 16% in copies and 15% in AES. The buffer was not measured on a real link.
+
+- A **link** is two connections, one for messages up to 32 kB and one for the rest, which take turns in chunks of 252 kB.
+- A byte slice of 4 kB or more is left out of the CBOR value, sent from the caller's memory, and read into its final slice. A call of 200,000,000
+  bytes allocates 200,210,000 in both ends together.
+- A cancelled call returns only once its handler has, as a call within one process does. So `RunTasks` can promise that nothing of a failed job still runs.
+- There is no flow control. A member is trusted, and its callers bound what they send.
+
+## Layouts
+
+**Connections belong to a layout.** The first design put the layout ID into every call, over long-lived connections. Naming it once in the greeting is
+stricter and needs less: a link serves one `Mux` and never reconnects, so a stale call has no connection to arrive on. Any member ends a
+layout everywhere by closing its sockets. The price is two handshakes for each pair of members. In the tests' logs, a layout of four workers took about 50 ms.
+
+A worker also keeps one **session** with the coordinator, over which a layout is formed in three steps:
+
+1. **Probe.** Each candidate dials the earlier ones. Without this step, a new worker behind a firewall would end a working layout at every attempt.
+   The worker in the most broken pairs is left out.
+2. **Prepare.** Each worker gets the plan and the key share, and registers its handlers. Then the coordinator registers its own.
+3. **Connect.** Only now do connections open, so no call can precede a handler.
+
+**The key share comes with each layout,** and is overwritten when that ends. Sending it once for each session would save 288 bytes, and add a second lifetime
+to reason about. The wipe covers the decoded share and its encodings, but not the buffers of TLS or copies on stacks, so workers must also run without swap and core dumps.
+
+**Silence** is 5 s without a byte on a connection that pings every 250 ms. It is counted in ticks, so a starved reader does not blame the other end. The failure
+detector adapts between 1.5 s and 6 s, but its suspicion is reversible, whereas an ended layout costs the operator its shuffle.
+The cost showed with a paused worker in a small round: peers waited 3.5 s for its operator before they skipped it.
+
+**The member list is a file,** which `add-worker` edits under a lock and the coordinator reads every second. The alternative was a request to the admin
+listener, which has no authentication, and works only while the operator runs.
+
+**The first worker needs one restart,** to set `pool_listen`. Opening the port by itself when the list appears would put a listener outside `config.toml`.
+
+## What the tests with real processes found
+
+- A lost worker cost its operator **two** shuffles. The interrupted jobs made it `job_failed`, which only a successful job or a storage test after 10 s cleared, and
+  peers had skipped it again by then. The publication of the interrupted round now clears that fault.
+- A coordinator reported only its own CPU time and bytes to the cascade, so a diagnosis would have seen an idle operator with no traffic. This was found by reading,
+  not by a failure. Workers now report every 50 ms during a round, and a round's `usage` includes them.
+- One of the first seven mixed rounds of 41,001 rows skipped an operator without a fault. Its 11 processes shared three cores of a machine with a load average
+  above 200, and that run kept no events, so the cause is unknown.
+- The directories of `cluster init --hosts` are copies, so every operator found its data lost. A marker that excuses one copy would also excuse a second,
+  and so the first start takes `--trust-data`.
+
+## Not built
+
+- A removed worker's endpoint certificate stays valid, as does its knowledge of the key share. Only a new network or a new key ends either.
+- Two builds without a recorded commit count as one release.
+- Weights follow cores, not measured speed, and the pool's largest round ignores the coordinator's own memory.
