@@ -38,6 +38,8 @@ Each file in [bugs/](bugs) records one bug: its finder, symptom, cause, fix, cos
 | [large-rounds](large-rounds.md) | The cascade, the transfers and the page cache at 2,000,000 rows and more |
 | [link-scheduler](link-scheduler.md) | Sending the most urgent bytes first |
 | [bulk-transfer](bulk-transfer.md) | Moving files that are still being written |
+| [pool-endpoints](pool-endpoints.md) | Files of which a worker owns some extents, and transfers between pools |
+| [pool-archive](pool-archive.md) | Keeping transcripts on the workers that mixed them |
 | [transport](transport.md) | Connections between operators |
 | [storage](storage.md) | Keeping confirmed writes, and detecting their loss |
 | [publication](publication.md) | Signing headers and storing transcripts |

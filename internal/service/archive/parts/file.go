@@ -2,11 +2,9 @@ package parts
 
 import (
 	"context"
-	"crypto/sha256"
 	"errors"
 	"io"
 
-	"petrel.example/petrel/internal/crypto/contenthash"
 	"petrel.example/petrel/internal/platform/extent"
 	"petrel.example/petrel/internal/pool"
 	"petrel.example/petrel/internal/service/archive"
@@ -38,13 +36,6 @@ func (s *Storage) openParts(round uint64, d descriptor, l listing) (archive.Stor
 	return file, nil
 }
 
-func (r readResult) getError() error {
-	if r.Damage != "" {
-		return errors.New(r.Damage)
-	}
-	return nil
-}
-
 func (f joinedFile) Close() error { return nil }
 
 func (f joinedFile) ReadAt(buffer []byte, offset int64) (count int, err error) {
@@ -61,38 +52,11 @@ func (f joinedFile) ReadAt(buffer []byte, offset int64) (count int, err error) {
 			return 0, err
 		}
 		for _, e := range pieces {
-			result.Data = result.Data[copy(buffer[e.Start-offset:e.End-offset], result.Data):]
+			result.Value = result.Value[copy(buffer[e.Start-offset:e.End-offset], result.Value):]
 		}
 	}
 	if count = int(requested.GetSize()); count < len(buffer) {
 		return count, io.EOF
 	}
 	return count, nil
-}
-
-// HashChunks has each holder hash the chunks inside its part. Only those that two parts share cross the LAN.
-func (f joinedFile) HashChunks() (size int64, hashes []byte, err error) {
-	hashes = make([]byte, contenthash.CountChunks(f.size)*sha256.Size)
-	isHashed := make([]bool, contenthash.CountChunks(f.size))
-	_, err = pool.RunTasks(context.Background(), len(f.parts), func(ctx context.Context, index int) (pool.Empty, error) {
-		request := hashRequest{f.parts[index].key, f.size, f.parts[index].extents}
-		result, err := hashMethod.Call(ctx, f.parts[index].holder, request)
-		if err = errors.Join(markUnreachable(err), result.getError()); err != nil {
-			return pool.Empty{}, err
-		}
-		for position, chunk := range request.listChunks() {
-			copy(hashes[chunk*sha256.Size:][:sha256.Size], result.Data[position*sha256.Size:])
-			isHashed[chunk] = true
-		}
-		return pool.Empty{}, nil
-	})
-	buffer := make([]byte, contenthash.ChunkSize)
-	for index := 0; index < len(isHashed) && err == nil; index++ {
-		if chunk := locateChunk(f.size, index); !isHashed[index] {
-			_, err = f.ReadAt(buffer[:chunk.GetSize()], chunk.Start)
-			hash := sha256.Sum256(buffer[:chunk.GetSize()])
-			copy(hashes[index*sha256.Size:], hash[:])
-		}
-	}
-	return f.size, hashes, err
 }

@@ -121,7 +121,7 @@ func newPooledArchive(t *testing.T) *pooledArchive {
 			mixed := cryptotest.Must(writeFiles(round, source))
 			for _, entry := range mixed.Files {
 				content := cryptotest.Must(os.ReadFile(filepath.Join(source, entry.Name)))
-				if err := a.pool.collectFile(round, directory, entry, content, 20); err != nil {
+				if err := a.pool.collectFile(round, directory, entry, content, entry.Size/7+1); err != nil {
 					return mixed, err
 				}
 			}

@@ -92,7 +92,7 @@ func (h *handover) copyRound(ctx context.Context, round uint64) error {
 		key := partKey{round, name}
 		err := uploadPart(ctx, destination, key, size, func(position, size int64) ([]byte, error) {
 			result, err := callMember(ctx, readMethod, h.source, readRequest{key, position, size})
-			return result.Data, errors.Join(err, result.getError())
+			return result.Value, errors.Join(err, result.getError())
 		})
 		// A damaged part is restored from peers once its worker has left.
 		if errors.Is(err, archive.ErrUnreachable) {

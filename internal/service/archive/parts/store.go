@@ -2,7 +2,6 @@ package parts
 
 import (
 	"context"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -10,9 +9,7 @@ import (
 	"path/filepath"
 	"strconv"
 
-	"petrel.example/petrel/internal/crypto/contenthash"
 	"petrel.example/petrel/internal/platform/durable"
-	"petrel.example/petrel/internal/platform/extent"
 	"petrel.example/petrel/internal/pool"
 	"petrel.example/petrel/internal/store"
 )
@@ -27,13 +24,12 @@ const uploadSuffix = ".upload"
 type Store struct{ DataPath string }
 
 const (
-	listMethod   pool.Method[uint64, map[string]int64]  = "parts.list"
-	roundsMethod pool.Method[pool.Empty, []uint64]      = "parts.rounds"
-	readMethod   pool.Method[readRequest, readResult]   = "parts.read"
-	hashMethod   pool.Method[hashRequest, readResult]   = "parts.hash"
-	writeMethod  pool.Method[writeRequest, pool.Empty]  = "parts.write"
-	removeMethod pool.Method[removeRequest, pool.Empty] = "parts.remove"
-	spaceMethod  pool.Method[pool.Empty, uint64]        = "parts.space"
+	listMethod   pool.Method[uint64, map[string]int64]        = "parts.list"
+	roundsMethod pool.Method[pool.Empty, []uint64]            = "parts.rounds"
+	readMethod   pool.Method[readRequest, readResult[[]byte]] = "parts.read"
+	writeMethod  pool.Method[writeRequest, pool.Empty]        = "parts.write"
+	removeMethod pool.Method[removeRequest, pool.Empty]       = "parts.remove"
+	spaceMethod  pool.Method[pool.Empty, uint64]              = "parts.space"
 )
 
 // Register makes s answer the coordinator's calls in mux.
@@ -41,7 +37,7 @@ func (s Store) Register(mux *pool.Mux) {
 	listMethod.Handle(mux, s.listParts)
 	roundsMethod.Handle(mux, s.listRounds)
 	readMethod.Handle(mux, s.readBytes)
-	hashMethod.Handle(mux, s.hashChunks)
+	hashMethod.Handle(mux, s.hashFragments)
 	writeMethod.Handle(mux, s.writeBytes)
 	removeMethod.Handle(mux, s.removeParts)
 	spaceMethod.Handle(mux, func(context.Context, pool.Empty) (uint64, error) { return store.GetFreeBytes(s.DataPath) })
@@ -88,21 +84,28 @@ type partKey struct {
 }
 
 // readResult keeps damage apart from other errors, which lose their type on the network.
-type readResult struct {
-	Data   []byte
+type readResult[Value any] struct {
+	Value  Value
 	Damage string
 }
 
-func (s Store) readPart(key partKey, read func(*os.File) ([]byte, error)) (result readResult, err error) {
+func (r readResult[Value]) getError() error {
+	if r.Damage != "" {
+		return errors.New(r.Damage)
+	}
+	return nil
+}
+
+func readPart[Value any](s Store, key partKey, read func(*os.File) (Value, error)) (result readResult[Value], err error) {
 	file, err := os.Open(s.getPath(key.Round, key.Name))
 	if err == nil {
 		defer file.Close()
-		result.Data, err = read(file)
+		result.Value, err = read(file)
 	}
 	if err == nil || durable.IsLocalFailure(err) || errors.Is(err, context.Canceled) {
 		return result, err
 	}
-	return readResult{Damage: fmt.Sprintf("part %s: %v", key.Name, err)}, nil
+	return readResult[Value]{Damage: fmt.Sprintf("part %s: %v", key.Name, err)}, nil
 }
 
 type readRequest struct {
@@ -110,52 +113,11 @@ type readRequest struct {
 	Position, Size int64
 }
 
-func (s Store) readBytes(_ context.Context, request readRequest) (readResult, error) {
-	return s.readPart(request.Part, func(file *os.File) ([]byte, error) {
+func (s Store) readBytes(_ context.Context, request readRequest) (readResult[[]byte], error) {
+	return readPart(s, request.Part, func(file *os.File) ([]byte, error) {
 		data := make([]byte, request.Size)
 		_, err := file.ReadAt(data, request.Position)
 		return data, err
-	})
-}
-
-type hashRequest struct {
-	Part     partKey
-	FileSize int64
-	Extents  extent.Set
-}
-
-func locateChunk(fileSize int64, index int) extent.Extent {
-	offset, length := contenthash.LocateChunk(fileSize, index)
-	return extent.Extent{Start: offset, End: offset + int64(length)}
-}
-
-// listChunks returns the indexes of the chunks that lie inside the part.
-func (r hashRequest) listChunks() (indexes []int) {
-	for _, e := range r.Extents {
-		for index := contenthash.CountChunks(e.Start); index < contenthash.CountChunks(e.End); index++ {
-			if locateChunk(r.FileSize, index).End <= e.End {
-				indexes = append(indexes, index)
-			}
-		}
-	}
-	return indexes
-}
-
-// hashChunks returns the concatenated hashes of request.listChunks. It uses one core, so that it does not delay a round.
-func (s Store) hashChunks(ctx context.Context, request hashRequest) (readResult, error) {
-	return s.readPart(request.Part, func(file *os.File) (hashes []byte, err error) {
-		packing, buffer := extent.NewPacking(request.Extents), make([]byte, contenthash.ChunkSize)
-		for _, index := range request.listChunks() {
-			chunk := locateChunk(request.FileSize, index)
-			if _, err := file.ReadAt(buffer[:chunk.GetSize()], packing.GetPosition(chunk.Start)); err != nil {
-				return nil, err
-			} else if ctx.Err() != nil {
-				return nil, context.Canceled
-			}
-			hash := sha256.Sum256(buffer[:chunk.GetSize()])
-			hashes = append(hashes, hash[:]...)
-		}
-		return hashes, nil
 	})
 }
 
