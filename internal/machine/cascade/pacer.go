@@ -37,7 +37,7 @@ func (p *pacer) advanceTime(elapsed time.Duration, hasGraceEnded bool) {
 		p.delays.ChargeWaits(elapsed, p.silences.GetAwaited())
 	}
 	p.silences.AddTime(elapsed)
-	if p.getAge() >= LateRoundAge { // A write would slow down the usual round.
+	if p.exclusions.GetEpoch() > 0 || p.getAge() >= LateRoundAge { // A write would slow down the usual round.
 		p.delays.Store()
 	}
 	p.work.ObserveJobDurations()
