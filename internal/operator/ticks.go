@@ -40,6 +40,7 @@ func (h *tickHandler) reportFaults(r *replica.Replica) {
 	r.SetImpairment(liveness.Cause(h.node.health.GetLocalFault().Reason))
 	if capacity := h.node.pool.GetCapacity(); capacity.MaxRowCount > 0 {
 		r.SetMaxRowCount(capacity.MaxRowCount)
+		r.SetWorkerCount(h.node.pool.CountWorkers())
 	}
 	var undialable machine.OperatorSet
 	for _, peer := range h.node.transport.GetPeerStatuses() {

@@ -2,10 +2,19 @@ package cascade
 
 import (
 	"slices"
+	"time"
 
 	"petrel.example/petrel/internal/machine"
 	"petrel.example/petrel/internal/machine/cascade/exclusion"
 	"petrel.example/petrel/internal/machine/cascade/recordlog"
+	"petrel.example/petrel/internal/roundrecord"
+)
+
+// An operator withdraws from the first epoch if it needs over maxOwnRoundTime for the round, and a quorum is
+// minQuorumSpeedup times as fast. A machine of the reference cluster needs that time for about maxRowsPerWorker rows.
+const (
+	maxOwnRoundTime  = time.Minute
+	minQuorumSpeedup = 2
 )
 
 // accuser signs this operator's accusations.
@@ -27,8 +36,16 @@ func (a *accuser) accuse(operator int, delay float64) {
 	}
 }
 
-// withdraw excludes this operator.
-func (a *accuser) withdraw() { a.accuse(a.env.Self, 0) }
+// withdraw excludes this operator, unless it counts as down and has signed its proof. Only the
+// peers that lack that proof's files then need a new attempt, and they accuse it themselves.
+func (a *accuser) withdraw() {
+	c, self := a.attempt.GetChain(), a.env.Self
+	hasProved := c != nil && slices.ContainsFunc(c.ListProofs(),
+		func(proof roundrecord.ShuffleProof) bool { return proof.Operator == self })
+	if !hasProved || !a.silences.GetUnreachable().Contains(self) {
+		a.accuse(self, 0)
+	}
+}
 
 func (a *accuser) hasAccused(operator int) bool {
 	return a.exclusions.GetAccusers(operator).Contains(a.env.Self)
@@ -45,7 +62,11 @@ func (a *accuser) accuseFailedOperators() {
 			a.accuse(operator, exclusion.ProvenDelay)
 		case a.delays.HasSpentBudget(operator),
 			crashed.Contains(operator) && (a.exclusions.LacksOneAccuser(operator) || !a.holdsProofOf(operator)):
-			a.accuse(operator, 0)
+			if operator == a.env.Self {
+				a.withdraw()
+			} else {
+				a.accuse(operator, 0)
+			}
 		}
 	}
 	for _, operator := range a.attempt.Order {
@@ -63,9 +84,18 @@ func (a *accuser) predictDelay(operator int) (delay float64, isSlow bool) {
 		return 0, a.delays.IsOutlier(operator)
 	case a.timing.IsLate && a.delayers.Contains(operator):
 		return exclusion.ProvenDelay, true
+	case operator == a.env.Self && a.isUndersized():
+		return 0, a.attempt.CountStages() == 0
 	}
 	isPredicted := a.isStraggler(operator, a.number, a.input.RowCount) || a.blocked.Contains(operator)
 	return exclusion.PredictedDelay, isPredicted && !a.holdsProofOf(operator)
+}
+
+// isUndersized reports whether every operator would wait long for this one. Malicious
+// operators cannot make that true of an operator whose capacity suffices for the round.
+func (a *accuser) isUndersized() bool {
+	rowTime := a.peers.GetOwnRowTime()
+	return time.Duration(a.input.RowCount)*rowTime > maxOwnRoundTime && rowTime >= minQuorumSpeedup*a.peers.GetRowTime()
 }
 
 // leavesQuorum reports whether enough shufflers would remain without operator.

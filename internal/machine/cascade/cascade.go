@@ -33,6 +33,11 @@ const (
 // Peers is the failure detector.
 type Peers interface {
 	exclusion.FailureDetector
+	// GetWorkerCount returns the number of workers that this operator has, and that a quorum has too.
+	GetWorkerCount() int
+	// GetRowTime and GetOwnRowTime return the time that a quorum, and this operator, need for each row of a round.
+	GetRowTime() time.Duration
+	GetOwnRowTime() time.Duration
 	// GetClockOffset returns the operator's clock minus the local one, less the message delay.
 	GetClockOffset(operator int) time.Duration
 }

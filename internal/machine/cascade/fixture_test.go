@@ -30,6 +30,9 @@ type fixture struct {
 	suspected machine.OperatorSet
 	stopped   machine.OperatorSet
 	idleTimes [10]time.Duration
+
+	workerCount         int
+	rowTime, ownRowTime time.Duration
 }
 
 func (f *fixture) IsSuspected(operator int) bool { return f.suspected.Contains(operator) }
@@ -41,6 +44,12 @@ func (f *fixture) HasStopped(operator int) bool { return f.stopped.Contains(oper
 func (*fixture) GetTimeout() time.Duration { return 1500 * time.Millisecond }
 
 func (*fixture) GetClockOffset(int) time.Duration { return 0 }
+
+func (f *fixture) GetWorkerCount() int { return f.workerCount }
+
+func (f *fixture) GetRowTime() time.Duration { return f.rowTime }
+
+func (f *fixture) GetOwnRowTime() time.Duration { return f.ownRowTime }
 
 func newFixture() *fixture { return newFixtureAt(1) }
 

@@ -15,6 +15,11 @@ const (
 	// From minCostlyRestartRowCount rows on, an idle peer counts as unreachable before it is suspected.
 	minCostlyRestartRowCount = 30_000
 
+	// maxRowsPerWorker is what one machine of the reference cluster mixes in time.
+	maxRowsPerWorker = 2_000_000
+	// A silent peer is awaited for this fraction of the work that its exclusion would discard.
+	restartCostDivisor = 4
+
 	// LateRoundAge is the time from the cutoff after which a round is late. Relays and resumed downloads make the usual
 	// round fast, but a delay that they cause is attributed to nobody. A late round disables both, so that GetMixBound holds.
 	LateRoundAge = 20 * time.Second
@@ -61,7 +66,7 @@ func (p *pacer) followEpoch() {
 func (p *pacer) updateTiming() {
 	timeout, growth := max(p.peers.GetTimeout(), p.env.Network.MaxMessageDelay, stallDivisor*p.roundTrip), p.delays.GetGrowth()
 	minStep := max(timeout/minStepDivisor, p.meter.GetQuorumShuffleTime(p.input.RowCount), p.work.GetInitialStep())
-	step, isLate := max(minStep, p.meter.GetListTime(p.input.RowCount), p.work.GetStep()), p.isLate(minStep)
+	step, isLate := max(minStep, p.meter.GetListTime(p.getRowsPerLink()), p.work.GetStep()), p.isLate(minStep)
 	if isLate {
 		step = min(step, MaxLateStep)
 	}
@@ -72,15 +77,22 @@ func (p *pacer) updateTiming() {
 		p.delays.ScaleCharges(float64(p.timing.GetTurn()) / float64(previous.GetTurn()))
 	}
 	p.silences.Update(exclusion.SilenceLimits{StopTimeout: p.getStopTimeout(),
-		SchedulingDelay: p.meter.GetQuorumShuffleTime(measurement.MeasuredRowCount)})
+		PauseAllowance: p.getPauseAllowance()})
 	p.applyDiagnosis()
 	p.downloads.AdvanceTime(p.silences.GetUnreachable(), p.exclusions.GetExcluded())
+}
+
+// getRowsPerLink returns the rows of a list that cross one worker's link. A pool counts with no more
+// workers than the round needs, so its further ones are slack.
+func (p *pacer) getRowsPerLink() int {
+	neededCount := (p.input.RowCount + maxRowsPerWorker - 1) / maxRowsPerWorker
+	return p.input.RowCount / max(min(neededCount, p.peers.GetWorkerCount()), 1)
 }
 
 // isLate exempts a round for which MaxLateStep is too short even at the full measured speed. Large rounds
 // and slow networks reach LateRoundAge without a fault, and need relays. Peers cannot lengthen minStep.
 func (p *pacer) isLate(minStep time.Duration) bool {
-	step := max(minStep, p.meter.GetShortestListTime(p.input.RowCount))
+	step := max(minStep, p.meter.GetShortestListTime(p.getRowsPerLink()))
 	return p.delays.GetGrowth() == 1 && timing.MinRateFraction*float64(step) <= float64(MaxLateStep) && p.getAge() >= LateRoundAge
 }
 
@@ -90,7 +102,17 @@ func (p *pacer) getStopTimeout() time.Duration {
 	if p.input.RowCount < minCostlyRestartRowCount {
 		return 0
 	}
-	return max(p.timing.Stall, p.meter.GetListTime(p.input.RowCount)/2, p.meter.GetQuorumShuffleTime(p.input.RowCount))
+	return max(p.timing.Stall, p.meter.GetListTime(p.getRowsPerLink())/2, p.meter.GetQuorumShuffleTime(p.input.RowCount))
+}
+
+// getPauseAllowance returns exclusion.SilenceLimits.PauseAllowance. Slow or shared processors can keep a process from
+// running. And an exclusion discards the attempt's work, so a large round waits in proportion to that work.
+func (p *pacer) getPauseAllowance() time.Duration {
+	restartCost := min(p.timing.Now.Since(p.attempt.StartedAt), p.timing.Step)
+	if p.attempt.Order == nil {
+		restartCost = 0
+	}
+	return max(p.meter.GetQuorumShuffleTime(measurement.MeasuredRowCount), restartCost/restartCostDivisor)
 }
 
 // applyDiagnosis treats the slow peers as unreachable in the first epoch. Their totals of delay cover the later ones.

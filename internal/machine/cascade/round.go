@@ -148,7 +148,7 @@ func (r *round) updateAttempt() {
 	if r.log.IsCurrent(&r.attempt) {
 		return
 	}
-	next := r.log.NewAttempt(r.getInputFile())
+	next := r.log.NewAttempt(r.getInputFile(), r.timing.Now)
 	var scopes []protocol.Hash
 	for _, list := range next.Lists {
 		scopes = append(scopes, list.Scope)

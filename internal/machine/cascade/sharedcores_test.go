@@ -27,7 +27,7 @@ func TestLinkThatOutpacesTheShufflesIsNoBottleneck(t *testing.T) {
 		for witness := 3; witness <= 7; witness++ {
 			r.fixture.HandleMessage(witness, witnessReport)
 		}
-		if r.runFor(exclusion.MaxSchedulingDelay); r.accuser.hasAccused(2) != expected {
+		if r.runFor(exclusion.MaxPauseAllowance); r.accuser.hasAccused(2) != expected {
 			t.Errorf("%d bytes a second: accused is %t, expected %t", sendRate, r.accuser.hasAccused(2), expected)
 		}
 	}
@@ -36,12 +36,12 @@ func TestLinkThatOutpacesTheShufflesIsNoBottleneck(t *testing.T) {
 func TestSharedCoresExplainAShortSilence(t *testing.T) {
 	r := newRoundOnSharedCores()
 	r.fixture.suspected = machine.NewOperatorSet(3, 4)
-	r.fixture.idleTimes = [10]time.Duration{3: 2 * time.Second, 4: exclusion.MaxSchedulingDelay}
+	r.fixture.idleTimes = [10]time.Duration{3: 2 * time.Second, 4: exclusion.MaxPauseAllowance}
 	if r.runFor(time.Second); r.accuser.hasAccused(3) || !r.accuser.hasAccused(4) {
 		t.Errorf("accused %09b, expected only operator 4", r.env.SelectOperators(r.accuser.hasAccused))
 	}
-	if r.runFor(exclusion.MaxSchedulingDelay); !r.accuser.hasAccused(3) {
-		t.Error("operator 3 was not accused after exclusion.MaxSchedulingDelay")
+	if r.runFor(exclusion.MaxPauseAllowance); !r.accuser.hasAccused(3) {
+		t.Error("operator 3 was not accused after exclusion.MaxPauseAllowance")
 	}
 }
 

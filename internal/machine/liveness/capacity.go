@@ -5,6 +5,8 @@ import (
 	"math"
 	"slices"
 	"time"
+
+	"petrel.example/petrel/protocol"
 )
 
 // SetMaxRowCount sets the size of the largest round that fits this operator's memory. 0 means unlimited.
@@ -34,4 +36,21 @@ func (d *Detector) GetRowTime() time.Duration {
 	}
 	slices.Sort(rowTimes)
 	return rowTimes[d.env.Quorum()-1]
+}
+
+// GetOwnRowTime returns the argument of SetRowTime.
+func (d *Detector) GetOwnRowTime() time.Duration { return d.peers[d.env.Self].rowTime }
+
+// SetWorkerCount sets the number of this operator's workers.
+func (d *Detector) SetWorkerCount(workerCount int) { d.peers[d.env.Self].workerCount = workerCount }
+
+// GetWorkerCount returns the number of workers that this operator has, and that a quorum has too.
+func (d *Detector) GetWorkerCount() int {
+	var buffer [protocol.MaxOperatorCount]int
+	workerCounts := buffer[:0]
+	for operator := 1; operator < len(d.peers); operator++ {
+		workerCounts = append(workerCounts, d.peers[operator].workerCount)
+	}
+	slices.Sort(workerCounts)
+	return min(d.peers[d.env.Self].workerCount, workerCounts[len(workerCounts)-d.env.Quorum()])
 }

@@ -57,3 +57,27 @@ func TestRowTimeLiesBetweenThoseOfHonestOperators(t *testing.T) {
 		}
 	}
 }
+
+func TestWorkerCountIsThatOfThisOperatorAndOfAQuorum(t *testing.T) {
+	for _, test := range []struct {
+		ownCount   int
+		peerCounts []int
+		expected   int
+	}{
+		{4, []int{99, 99, 99, 2, 2, 2, 2, 2}, 2},
+		{4, []int{0, 0, 0, -1, 4, 4, 4, 4}, 4},
+		{1, []int{4, 4, 4, 4, 4, 4, 4, 4}, 1},
+	} {
+		d := New(machinetest.NewEnv(1, 9))
+		d.SetWorkerCount(test.ownCount)
+		for index, workerCount := range test.peerCounts {
+			sender := New(machinetest.NewEnv(index+2, 9))
+			sender.SetWorkerCount(workerCount)
+			sender.Tick()
+			d.HandleHeartbeat(index+2, sender.env.TakeEffects().Heartbeats[0].Message.(Heartbeat))
+		}
+		if actual := d.GetWorkerCount(); actual != test.expected {
+			t.Errorf("%+v: %d workers", test, actual)
+		}
+	}
+}

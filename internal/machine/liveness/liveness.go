@@ -43,6 +43,8 @@ type Heartbeat struct {
 	MaxRowCount int `cbor:",omitempty"`
 	// RowTime is the time that the sender's machines need for each row of a round, or 0 if it is unknown.
 	RowTime time.Duration `cbor:",omitempty"`
+	// WorkerCount is the number of the sender's workers, or 0 if it mixes by itself.
+	WorkerCount int `cbor:",omitempty"`
 	// Slow is the sender's Detector.GetObservedSlow.
 	Slow machine.OperatorSet `cbor:",omitempty"`
 }
@@ -80,6 +82,7 @@ type peer struct {
 	clock        time.Time
 	highestRound uint64
 	maxRowCount  int
+	workerCount  int
 	rowTime      time.Duration
 
 	clockOffset time.Duration // From the latest heartbeat that was not stale.
@@ -134,6 +137,7 @@ func (d *Detector) Tick() {
 		HighestRound:    d.highestRound,
 		MaxRowCount:     d.peers[d.env.Self].maxRowCount,
 		RowTime:         d.peers[d.env.Self].rowTime,
+		WorkerCount:     d.peers[d.env.Self].workerCount,
 		Slow:            d.GetObservedSlow(),
 	})
 }
@@ -162,6 +166,7 @@ func (d *Detector) HandleHeartbeat(sender int, heartbeat Heartbeat) {
 	state.clock = time.Unix(0, heartbeat.UnixNanoseconds)
 	state.highestRound, state.maxRowCount = heartbeat.HighestRound, heartbeat.MaxRowCount
 	state.slow, state.rowTime = heartbeat.Slow, heartbeat.RowTime
+	state.workerCount = heartbeat.WorkerCount
 	if !d.isStale(sender) {
 		state.clockOffset = state.clock.Sub(d.env.Wall)
 	}

@@ -143,6 +143,9 @@ func (r *Replica) Restore(key string, value []byte) error {
 // SetMaxRowCount replaces Config.MaxRowCount, after the operator's workers have changed.
 func (r *Replica) SetMaxRowCount(rowCount int) { r.detector.SetMaxRowCount(rowCount) }
 
+// SetWorkerCount reports the number of workers, each of which has a link of its own.
+func (r *Replica) SetWorkerCount(workerCount int) { r.detector.SetWorkerCount(workerCount) }
+
 // SetTime supplies the time of the steps that follow. monotonic is the time since
 // the process started.
 func (r *Replica) SetTime(wall time.Time, monotonic time.Duration) {

@@ -17,6 +17,14 @@ type Capacity struct {
 // HasLayout reports whether the pool can run jobs.
 func (c *Coordinator) HasLayout() bool { return c.getFormedLayout() != nil }
 
+// CountWorkers returns the number of remote workers in the current layout.
+func (c *Coordinator) CountWorkers() int {
+	if current := c.getFormedLayout(); current != nil {
+		return len(current.workers)
+	}
+	return 0
+}
+
 // GetCapacity returns the capacity of the current layout, which is zero without one.
 func (c *Coordinator) GetCapacity() (capacity Capacity) {
 	current := c.getFormedLayout()

@@ -34,6 +34,7 @@ const (
 // hardware is the capacity of a node. It applies only if world.hasResourceModel.
 type hardware struct {
 	uplink, downlink, cpu resource
+	workerCount           int
 	coreCount             float64 // A fault can grant the process fewer, as cpu.rate.
 }
 

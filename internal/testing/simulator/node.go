@@ -104,6 +104,7 @@ func (n *node) start() {
 	n.logf("operator %d starts", n.index)
 	var tick func()
 	tick = func() {
+		p.replica.SetWorkerCount(p.workerCount)
 		p.replica.Tick()
 		p.scheduleStep(tickInterval, tick)
 	}

@@ -261,6 +261,15 @@ var faultKinds = map[string]faultKind{
 		actor.extraSyncDelay += f.getDelay()
 		return func() { actor.extraSyncDelay -= f.getDelay() }
 	}},
+	// Each actor has Amount workers. They share one machine's link, unless Subjects has "links".
+	"pool": {subjects: []string{"links"}, inject: func(_ *planRun, f Fault, actor *node) func() {
+		actor.workerCount = int(f.Amount)
+		actor.setCoreCount(f.Amount * referenceCoreCount)
+		if len(f.Subjects) > 0 {
+			actor.setLinkRate(f.Amount * referenceMegabits)
+		}
+		return func() {}
+	}},
 	// Amount is the number of cores.
 	"slowCPU": {minAmount: 0.2, maxAmount: 4, inject: func(_ *planRun, f Fault, actor *node) func() {
 		return scaleRate(&actor.cpu, f.Amount/referenceCoreCount)

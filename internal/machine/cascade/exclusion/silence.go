@@ -11,8 +11,8 @@ import (
 const (
 	// The outage allowance is minOutageAllowance times the epoch, up to maxOutageAllowance.
 	minOutageAllowance, maxOutageAllowance = 5 * time.Second, 30 * time.Second
-	// MaxSchedulingDelay is the longest silence that slow or shared processors explain.
-	MaxSchedulingDelay = 6 * time.Second
+	// MaxPauseAllowance limits SilenceLimits.PauseAllowance, and so the time that a crash wastes.
+	MaxPauseAllowance = 6 * time.Second
 )
 
 // FailureDetector says which peers are heard.
@@ -30,8 +30,8 @@ type FailureDetector interface {
 type SilenceLimits struct {
 	// StopTimeout, unless it is 0, is the idle time after which a peer that no operator hears is unreachable.
 	StopTimeout time.Duration
-	// SchedulingDelay is how long the quorum's processors can keep a process from running.
-	SchedulingDelay time.Duration
+	// PauseAllowance is the silence for which an unreachable peer is not yet accused.
+	PauseAllowance time.Duration
 }
 
 // Silences decides which silent peers count as crashed.
@@ -115,7 +115,7 @@ func (s *Silences) GetAwaited() (awaited machine.OperatorSet) {
 	allowance := min(epoch%2*epoch*minOutageAllowance, maxOutageAllowance)
 	for peer := range (s.unreachable & s.env.GetPeers()).All() {
 		silence := max(s.detector.GetIdleTime(peer), s.detector.GetTimeout()+s.outageTimes[peer])
-		if s.outageTimes[peer] < allowance || silence < min(s.limits.SchedulingDelay, MaxSchedulingDelay) {
+		if s.outageTimes[peer] < allowance || silence < min(s.limits.PauseAllowance, MaxPauseAllowance) {
 			awaited.Add(peer)
 		}
 	}

@@ -17,6 +17,7 @@ type Attempt struct {
 	Predecessors []int      // All peers, also the excluded ones, going backward on the ring.
 	Lists        []job.File // Lists[k] is L_k, from the input list to the last one.
 
+	StartedAt      timing.ProgressTime
 	Last           *LinkedStage // The last signed stage of Order, or nil.
 	SinceLastStage timing.Stopwatch
 }
@@ -53,9 +54,9 @@ func (l *Log) IsCurrent(a *Attempt) bool {
 	return a.Order != nil && a.RingID == l.getRingID() && a.Excluded == l.exclusions.GetExcluded()
 }
 
-// NewAttempt returns the attempt that follows from the records, for the list input.
-func (l *Log) NewAttempt(input job.File) Attempt {
-	a, ring := Attempt{RingID: l.getRingID(), Excluded: l.exclusions.GetExcluded()}, l.leaderRing
+// NewAttempt returns the attempt that follows from the records, for the list input. It starts at now.
+func (l *Log) NewAttempt(input job.File, now timing.ProgressTime) Attempt {
+	a, ring := Attempt{RingID: l.getRingID(), Excluded: l.exclusions.GetExcluded(), StartedAt: now}, l.leaderRing
 	if !a.isLeaderRing {
 		ring = ListRosterRing(l.env, l.round)
 	}

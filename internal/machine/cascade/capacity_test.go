@@ -1,0 +1,87 @@
+package cascade
+
+import (
+	"testing"
+	"time"
+
+	"petrel.example/petrel/internal/machine/cascade/exclusion"
+	"petrel.example/petrel/internal/machine/cascade/job"
+	"petrel.example/petrel/internal/machine/cascade/timing"
+	"petrel.example/petrel/internal/machine/cascade/workspace"
+	"petrel.example/petrel/protocol"
+)
+
+func TestStepCountsOnlyTheWorkersThatTheRoundNeeds(t *testing.T) {
+	oneWorkerStep := newFixture().decideRound(maxRowsPerWorker).timing.Step
+	for _, test := range []struct {
+		rowCount, workerCount int
+		expectedFactor        time.Duration
+	}{{maxRowsPerWorker, 4, 1}, {3 * maxRowsPerWorker, 4, 1}, {4 * maxRowsPerWorker, 2, 2}, {3 * maxRowsPerWorker, 0, 3}} {
+		f := newFixture()
+		f.workerCount = test.workerCount
+		if step := f.decideRound(test.rowCount).timing.Step; (step - test.expectedFactor*oneWorkerStep).Abs() > time.Microsecond {
+			t.Errorf("%+v: step %v, and %v for one worker", test, step, oneWorkerStep)
+		}
+	}
+}
+
+func TestOnlyAnUndersizedOperatorWithdraws(t *testing.T) {
+	const ownRowTime = 30 * time.Microsecond
+	for name, test := range map[string]struct {
+		rowCount      int
+		quorumRowTime time.Duration
+		expected      bool
+	}{
+		"undersized":      {6_000_000, ownRowTime / 4, true},
+		"large enough":    {2_000_000, 1, false},
+		"like the quorum": {6_000_000, ownRowTime * 2 / 3, false},
+	} {
+		f := newFixture()
+		f.ownRowTime, f.rowTime = ownRowTime, test.quorumRowTime
+		if hasWithdrawn := f.decideRound(test.rowCount).accuser.hasAccused(1); hasWithdrawn != test.expected {
+			t.Errorf("%s: hasWithdrawn is %t, expected %t", name, hasWithdrawn, test.expected)
+		}
+	}
+}
+
+// A lost worker takes the operator's files with it.
+func TestOperatorThatIsDownWithdrawsOnlyWithoutItsProof(t *testing.T) {
+	for _, hasProved := range []bool{false, true} {
+		r, records := newOpenedRound(1), newChainRecords(decidedInput, rosterOrder...).Records
+		r.receiveRecords(records[:8]...)
+		r.finishShuffle()
+		if own := records[17].Proof; hasProved {
+			key := workspace.TaskKey{Kind: workspace.ProveTask, File: r.attempt.GetChain().GetChainFile(job.ProofFile, 1)}
+			r.fixture.HandleResult(job.Done{Task: r.work.FindTask(key).Task, Hashes: []protocol.Hash{own.Proof}, Input: own.Input})
+		}
+		r.fixture.suspected.Add(1)
+		r.work.DropFile(r.attempt.GetLastList())
+		r.runFor(timing.PlanInterval)
+		if r.accuser.hasAccused(1) == hasProved {
+			t.Errorf("hasProved %t: hasWithdrawn is %t", hasProved, r.accuser.hasAccused(1))
+		}
+	}
+}
+
+func TestSilenceIsToleratedInProportionToTheAttemptsWork(t *testing.T) {
+	for _, test := range []struct {
+		rowCount          int
+		attemptAge, pause time.Duration
+		isAccused         bool
+	}{
+		{2_000_000, 12 * time.Second, 2500 * time.Millisecond, false},
+		{2_000_000, 4 * time.Second, 2500 * time.Millisecond, true},
+		{2_000_000, 40 * time.Second, exclusion.MaxPauseAllowance, true},
+		{60_000, 12 * time.Second, 2 * time.Second, true},
+	} {
+		r := newFixture().decideRound(test.rowCount)
+		r.finishInput()
+		r.runFor(test.attemptAge)
+		r.fixture.suspected.Add(5)
+		r.fixture.idleTimes[5] = test.pause
+		r.runFor(timing.PlanInterval)
+		if r.accuser.hasAccused(5) != test.isAccused {
+			t.Errorf("%+v: isAccused is %t", test, r.accuser.hasAccused(5))
+		}
+	}
+}
