@@ -5,6 +5,7 @@ import (
 
 	"petrel.example/petrel/internal/machine/cascade/job"
 	"petrel.example/petrel/internal/machine/cascade/timing"
+	"petrel.example/petrel/protocol"
 )
 
 const (
@@ -23,6 +24,10 @@ const (
 	processorLead, minProcessorLead = 5 * time.Second, time.Second
 	ProbeLead, minProbeLead         = 4 * time.Second, ProbeTimeout - 500*time.Millisecond
 	warmUpLead, minWarmUpLead       = 2 * time.Second, time.Second
+
+	// These times and maxIdleRowRate, in submissions a second, apply to planEarlyBaseline.
+	earlyLeadUnit, maxEarlyLead = 30 * time.Second, 2 * time.Minute
+	maxIdleRowRate              = 20_000
 )
 
 // baselineSchedule says when the steps of a baseline run.
@@ -30,6 +35,7 @@ type baselineSchedule struct {
 	openRowCount, previousRowCount int // Of the open round so far, and of the last published one with rows.
 	// These are the latest rounds for which each step has run.
 	testedRound, probedRound, warmedRound uint64
+	earlyTestedRound, earlyProbedRound    uint64
 	nextReportAt, repeatInterval          time.Duration
 	// Small probes say nothing about the rate, and those beside a running round nothing against an operator.
 	measuresRate, isConclusive bool
@@ -55,6 +61,10 @@ func (m *Meter) PlanBaseline(isMixing bool) (isWarmUpDue bool) {
 	isUseful := rowCount >= MinProbedRowCount && s.openRowCount <= MaxProbedRowCount && !isMixing
 	isDue := func(latestRound uint64, lead, minLead time.Duration, isRequired bool) bool {
 		return latestRound != open && remaining <= lead && (isRequired || isUseful && remaining > minLead)
+	}
+
+	if !isMixing {
+		m.planEarlyBaseline(open, remaining)
 	}
 
 	hasSlowProcessor := m.compare(&m.baseline, m.env.Self, max(rowCount, MaxProbedRowCount)).hasSlowProcessor()
@@ -87,6 +97,25 @@ func (m *Meter) PlanBaseline(isMixing bool) (isWarmUpDue bool) {
 		m.startBaselineProcessorTest()
 	}
 	return m.link.rate > defaultLinkRate // A slow link needs no warm-up.
+}
+
+// planEarlyBaseline measures a network that may get a round of over MaxProbedRowCount rows, before the burst
+// of that round. It takes the first multiple of earlyLeadUnit before the cutoff at which little arrives.
+func (m *Meter) planEarlyBaseline(open uint64, remaining time.Duration) {
+	s, lead := &m.schedule, remaining%earlyLeadUnit
+	isUseful := m.GetExpectedRowCount() > MaxProbedRowCount ||
+		m.link.rate == 0 && m.env.Configuration.Settings(open).MaxRoundSize > MaxProbedRowCount
+	isIdle := m.usage.receiveRate <= maxIdleRowRate*protocol.SubmissionSize
+	if !isUseful || !isIdle || remaining < earlyLeadUnit || remaining > maxEarlyLead+processorLead || s.earlyProbedRound == open {
+		return
+	}
+	if lead <= processorLead && lead > ProbeLead && s.earlyTestedRound != open {
+		s.earlyTestedRound = open
+		m.startBaselineProcessorTest()
+	} else if lead <= ProbeLead && lead > minProbeLead {
+		s.earlyProbedRound = open
+		m.startBaselineProbes(MaxProbedRowCount, true)
+	}
 }
 
 func (m *Meter) startBaselineProcessorTest() {

@@ -86,3 +86,34 @@ func TestOperatorWithoutRowsMeasuresItselfBesideAQuorum(t *testing.T) {
 		}
 	}
 }
+
+func TestLargeNetworkIsMeasuredOnceBeforeItsBurst(t *testing.T) {
+	for name, test := range map[string]struct {
+		maxRoundSize int
+		busyUntil    time.Duration // Before the cutoff.
+		expected     []time.Duration
+	}{
+		"default size": {MaxProbedRowCount, time.Hour, nil},
+		"idle":         {2_000_000, time.Hour, []time.Duration{maxEarlyLead + ProbeLead}},
+		"early burst":  {2_000_000, 80 * time.Second, []time.Duration{time.Minute + ProbeLead}},
+		"always busy":  {2_000_000, 0, nil},
+	} {
+		m := newTestMeter()
+		m.env.Network.RoundDuration, m.env.Network.MaxRoundSize = 10*time.Minute, test.maxRoundSize
+		m.env.Configuration = protocol.NewConfiguration(m.env.Network)
+		var leads []time.Duration
+		for lead := 5 * time.Minute; lead > 0; lead -= time.Second / 2 {
+			m.env.Wall, m.usage.receiveRate = m.env.Network.Cutoff(1).Add(-lead), 0
+			if lead > test.busyUntil {
+				m.usage.receiveRate = maxLinkRate
+			}
+			m.PlanBaseline(false)
+			if m.baseline.probes.pending != 0 {
+				leads, m.baseline.probes.pending = append(leads, lead), 0
+			}
+		}
+		if !slices.Equal(leads, test.expected) {
+			t.Errorf("%s: probes at %v before the cutoff, expected %v", name, leads, test.expected)
+		}
+	}
+}

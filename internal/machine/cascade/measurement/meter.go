@@ -18,7 +18,7 @@ import (
 
 const (
 	// Below MinProbedRowCount, no slow link or processor delays a round much. Above
-	// MaxProbedRowCount, intake is too busy before the cutoff for a fair measurement.
+	// MaxProbedRowCount, intake is too busy just before the cutoff for a fair measurement.
 	MinProbedRowCount = 8192
 	MaxProbedRowCount = 200_000
 	// MeasuredRowCount takes about 50 ms on eight cores, and so outlasts the burst that a CPU quota permits.
