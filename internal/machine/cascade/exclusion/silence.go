@@ -20,7 +20,7 @@ type FailureDetector interface {
 	IsSuspected(operator int) bool
 	// GetIdleTime returns how long ago anything arrived from operator.
 	GetIdleTime(operator int) time.Duration
-	// HasStopped reports whether operator was sending frequent heartbeats, and no operator receives them any more.
+	// HasStopped reports whether operator was sending frequent heartbeats, and hardly any operator receives them any more.
 	HasStopped(operator int) bool
 	// GetTimeout returns the idle time after which a peer is suspected. It grows with the load.
 	GetTimeout() time.Duration
@@ -28,7 +28,7 @@ type FailureDetector interface {
 
 // SilenceLimits are the silences that a round's size and hardware explain.
 type SilenceLimits struct {
-	// StopTimeout, unless it is 0, is the idle time after which a peer that no operator hears is unreachable.
+	// StopTimeout, unless it is 0, is the idle time after which a peer that has stopped is unreachable.
 	StopTimeout time.Duration
 	// PauseAllowance is the silence for which an unreachable peer is not yet accused.
 	PauseAllowance time.Duration
