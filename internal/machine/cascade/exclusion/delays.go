@@ -11,7 +11,7 @@ import (
 
 // Totals of delay are in budgets, so that they stay comparable when the waits change.
 const (
-	// An outlier has outlierFactor times the total of a quorum, and of minOutlierTotal.
+	// An outlier has outlierFactor times the total of a quorum, and of minOutlierTotal, or more whole budgets.
 	outlierFactor   = 2
 	minOutlierTotal = 0.2
 	// outlierDecay multiplies an outlier's total after each epoch that has failed without it, which ends a wrong judgment.
@@ -94,9 +94,9 @@ func (d *Delays) judgeTotals() {
 	d.outliers, d.growth = 0, 1
 	if d.record.Epoch > 0 {
 		quorumTotal := slices.Sorted(slices.Values(d.record.Totals[1:]))[d.env.Quorum()-1]
-		limit := outlierFactor * max(quorumTotal, minOutlierTotal)
-		d.outliers = d.env.SelectOperators(func(peer int) bool { return d.record.Totals[peer] >= limit })
 		d.growth += time.Duration(quorumTotal)
+		limit := min(outlierFactor*max(quorumTotal, minOutlierTotal), float64(d.growth))
+		d.outliers = d.env.SelectOperators(func(peer int) bool { return d.record.Totals[peer] >= limit })
 	}
 }
 

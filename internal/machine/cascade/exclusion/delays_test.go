@@ -133,3 +133,14 @@ func TestRecordOfRelease040IsMigrated(t *testing.T) {
 		t.Errorf("record %+v with error %v, expected %+v", record, err, expected)
 	}
 }
+
+// Malicious sources can waste four fifths of an honest shuffler's budget.
+func TestSpentBudgetMakesAnOutlierBesideAChargedQuorum(t *testing.T) {
+	d := newTestDelays(DelayRecord{})
+	d.charge(testBudget, 2, 3, 4, 5)
+	d.charge(testBudget*4/5, 6)
+	d.endEpoch()
+	if d.outliers != machine.NewOperatorSet(2, 3, 4, 5) || d.GetGrowth() != 1 {
+		t.Errorf("outliers %09b and growth %d, expected operators 2 to 5 and 1", d.outliers, d.GetGrowth())
+	}
+}
