@@ -1,7 +1,11 @@
 package shuffle_test
 
 import (
+	"context"
 	"flag"
+	"fmt"
+	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -75,5 +79,57 @@ func BenchmarkCascade(b *testing.B) {
 	}
 	for unit, total := range totals {
 		b.ReportMetric(total/float64(b.N), unit)
+	}
+}
+
+// BenchmarkRanges reports the CPU time of all ranges together, and the bytes that they exchange,
+// for the first stage of two. It computes the hint, which costs about as much as an input projection.
+func BenchmarkRanges(b *testing.B) {
+	rowCount := *benchmarkRowCount
+	first := runPooledShuffle(b, splitRows(rowCount, 1), make([]byte, rowCount*elgamal.RowSize))
+	first.discardSecrets()
+	for _, rangeCount := range []int{1, 4, 16} {
+		b.Run(fmt.Sprint(rangeCount), func(b *testing.B) {
+			ranges, totals := splitRows(rowCount, slices.Repeat([]int{1}, rangeCount)...), map[string]float64{}
+			measure := func(step string, run func(context.Context, partition.Part) error) {
+				var sentSize atomic.Int64
+				startCPU := fieldtest.GetCPUNanoseconds(b)
+				requireSuccess(b, runParts(b.Context(), ranges, func(ctx context.Context, part partition.Part) error {
+					return run(ctx, interceptMessages(part, func(_ string, sent [][]byte) {
+						for _, message := range slices.Delete(slices.Clone(sent), part.Index, part.Index+1) {
+							sentSize.Add(int64(len(message)))
+						}
+					}, nil))
+				}))
+				totals[step+"-cpu-µs/row"] += float64(fieldtest.GetCPUNanoseconds(b)-startCPU) / 1e3 / float64(rowCount)
+				if size := sentSize.Load(); size > 0 {
+					totals[step+"-B/row"] += float64(size) / float64(rowCount)
+				}
+			}
+			for b.Loop() {
+				s := newPooledShuffle(b, ranges)
+				measure("1-permute", func(ctx context.Context, part partition.Part) (err error) {
+					s.shufflers[part.Index], err = shuffle.NewPool(publicKey).NewShuffler(ctx, part)
+					return err
+				})
+				measure("2-pads", func(ctx context.Context, part partition.Part) error {
+					return s.shufflers[part.Index].PrecomputePads(ctx)
+				})
+				measure("3-hop", func(ctx context.Context, part partition.Part) error {
+					return s.writeOutput(ctx, part, cryptotest.OpenColumns(first.output))
+				})
+				measure("4-precompute", func(ctx context.Context, part partition.Part) error { return s.shufflers[part.Index].Precompute(ctx) })
+				proof := s.newProof(newChain([][]byte{first.output, s.output, s.output}), 1)
+				measure("5-prove", func(ctx context.Context, part partition.Part) error { return s.proveRange(ctx, part, proof) })
+				measure("6-verify", func(ctx context.Context, part partition.Part) error {
+					verifier := shuffle.NewVerifier(publicKey, proof.chain, part, cryptotest.OpenColumns(first.output), nil)
+					return verifier.VerifyStage(ctx, openStage(proof.ProvedStage), nil, nil)
+				})
+				s.discardSecrets()
+			}
+			for unit, total := range totals {
+				b.ReportMetric(total/float64(b.N), unit)
+			}
+		})
 	}
 }

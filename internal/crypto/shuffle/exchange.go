@@ -43,6 +43,9 @@ func (s *Shuffler) exchangeColumn(ctx context.Context, part partition.Part, step
 
 // unpackColumn copies the rows of messages to output, and clears the rest of output.
 func (s *Shuffler) unpackColumn(ctx context.Context, output encodedColumn, messages [][]byte) error {
+	if len(messages) != s.part.CountRanges() {
+		return fmt.Errorf("shuffle: a column has %d messages, expected %d", len(messages), s.part.CountRanges())
+	}
 	for k, message := range messages {
 		if expected := s.routes.countMessageRows(k) * group.PointSize; len(message) != expected {
 			return fmt.Errorf("shuffle: range %d sent a message of %d bytes, expected %d", k, len(message), expected)
