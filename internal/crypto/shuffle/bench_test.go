@@ -91,8 +91,9 @@ func BenchmarkRanges(b *testing.B) {
 	for _, rangeCount := range []int{1, 4, 16} {
 		b.Run(fmt.Sprint(rangeCount), func(b *testing.B) {
 			ranges, totals := splitRows(rowCount, slices.Repeat([]int{1}, rangeCount)...), map[string]float64{}
+			var sentSize atomic.Int64 // A shuffler keeps the part of its first step.
 			measure := func(step string, run func(context.Context, partition.Part) error) {
-				var sentSize atomic.Int64
+				sentSize.Store(0)
 				startCPU := fieldtest.GetCPUNanoseconds(b)
 				requireSuccess(b, runParts(b.Context(), ranges, func(ctx context.Context, part partition.Part) error {
 					return run(ctx, interceptMessages(part, func(_ string, sent [][]byte) {
