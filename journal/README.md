@@ -52,6 +52,7 @@ Each file in [bugs/](bugs) records one bug: its finder, symptom, cause, fix, cos
 |---|---|
 | [group-and-ciphertext](group-and-ciphertext.md) | The choice of the group and the ciphertext |
 | [projected-shuffle](projected-shuffle.md) | Proving shuffles on two columns |
+| [pool-proofs](pool-proofs.md) | Shuffling, proving and verifying on several machines |
 | [threshold-decryption](threshold-decryption.md) | Making, proving and combining decryption shares |
 | [key-generation](key-generation.md) | The ceremony |
 | [kernel](kernel.md), [kernel-avx2](kernel-avx2.md) | Arithmetic with AVX-512 and with AVX2 |

@@ -130,7 +130,8 @@ func LocateProof(ranges partition.Partition, index int) (extents extent.Set) {
 	}
 	s := newSpan(partition.Part{Partition: ranges, Index: index})
 	for vector := range vectorCount {
-		extents = extents.Add(extent.Extent{Start: locateEntry(vector, s.n, s.Start), End: locateEntry(vector, s.n, s.End)})
+		extents = extents.Add(extent.Extent{Start: locateEntry(vector, s.n, s.Start),
+			End: locateEntry(vector, s.n, s.End)})
 	}
 	return extents
 }

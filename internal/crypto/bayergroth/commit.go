@@ -20,7 +20,8 @@ type opening struct {
 
 // commitToVectors writes the commitments of openings, whose values are below 2^valueBits.
 func (p *Prover) commitToVectors(ctx context.Context, valueBits int, openings []opening) error {
-	sums, err := msm.VarTimeAccumulate(ctx, len(openings), p.length, []msm.Shape{{ColumnCount: 1, ScalarBits: valueBits}},
+	sums, err := msm.VarTimeAccumulate(ctx, len(openings), p.length,
+		[]msm.Shape{{ColumnCount: 1, ScalarBits: valueBits}},
 		func(space *batch.Workspace, accumulators []*group.Accumulator, job, start, end int) error {
 			space.Points.Load(p.generators[start:end], 1)
 			accumulators[0].VarTimeAdd(&space.Points, openings[job].values[start:end])

@@ -42,7 +42,9 @@ func (pair nodePair) getNode() *group.Scalar {
 
 // evaluateRows sets positive and negative to entries [start, end) of rows(t) and
 // rows(-t), both multiplied by denominator^(m-1) to make the coefficients integers.
-func (pair nodePair) evaluateRows(space *batch.Workspace, getOutput pointGetter, length, start, end int) (positive, negative *group.Matrix) {
+func (pair nodePair) evaluateRows(
+	space *batch.Workspace, getOutput pointGetter, length, start, end int,
+) (positive, negative *group.Matrix) {
 	terms, even, odd := space.GetMatrices(m/2), &space.Points, &space.Operand
 	coefficients := make([]*big.Int, m/2)
 	for parity, part := range []*group.Matrix{even, odd} {

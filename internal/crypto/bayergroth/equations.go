@@ -72,14 +72,15 @@ func (v verifier) evaluateCombination(ctx context.Context, name string, equation
 		return false, err
 	}
 	columns, entries := []msm.ColumnReader{msm.NewMemoryReader(vector)}, []partition.Interval{v.Interval}
-	right, err := msm.VarTimeSumColumns(ctx, columns, entries, group.FullScalarBits, func(values []group.Scalar, start int) {
-		for j := range values {
-			values[j] = combined.valueOffset
-		}
-		for i := range equations {
-			addMultiples(values, &weights[i], equations[i].values[min(start-v.Start, len(equations[i].values)):])
-		}
-	})
+	right, err := msm.VarTimeSumColumns(ctx, columns, entries, group.FullScalarBits,
+		func(values []group.Scalar, start int) {
+			for j := range values {
+				values[j] = combined.valueOffset
+			}
+			for i := range equations {
+				addMultiples(values, &weights[i], equations[i].values[min(start-v.Start, len(equations[i].values)):])
+			}
+		})
 	if err == nil {
 		right, err = v.Part.SumPoints(ctx, v.Step+"/equation/"+name, right)
 	}

@@ -77,7 +77,8 @@ func (p *Prover) encryptDiagonals(ctx context.Context, witness Witness) error {
 		diagonal := values.VarTimeSumRows(getInterpolationMatrix()[k][:])
 		p.writePoints(pointDiagonals+k*ColumnCount,
 			batch.AddPoints(diagonal[0], batch.MultiplyGenerator(&s.randomizers[k])),
-			batch.AddPoints(diagonal[1], batch.MultiplyGenerator(&s.masks[k]), batch.MultiplyPoint(&s.randomizers[k], p.statement.Key)))
+			batch.AddPoints(diagonal[1], batch.MultiplyGenerator(&s.masks[k]),
+				batch.MultiplyPoint(&s.randomizers[k], p.statement.Key)))
 		return nil
 	})
 }

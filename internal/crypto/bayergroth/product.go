@@ -90,7 +90,9 @@ func (p *Prover) openLinearTerms(ctx context.Context) (opening, error) {
 
 // exchangeProducts takes the product of this range's entries of g. It returns that of all earlier
 // ranges, and the first entry of the next range, if there is one.
-func (p *Prover) exchangeProducts(ctx context.Context, product group.Scalar) (earlier group.Scalar, next productEntry, err error) {
+func (p *Prover) exchangeProducts(
+	ctx context.Context, product group.Scalar,
+) (earlier group.Scalar, next productEntry, err error) {
 	part, first := p.statement.Part, p.getProductEntry(0)
 	own := []group.Scalar{product, *first.factorNonce, *first.prefixNonce, *first.factor}
 	defer clear(own)

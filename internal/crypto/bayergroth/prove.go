@@ -210,7 +210,8 @@ func (p *Prover) writeResponses(ctx context.Context) ([]byte, error) {
 // sumPoints writes the points [first, end) of the proof, from the terms of all ranges.
 func (p *Prover) sumPoints(ctx context.Context, first, end int) error {
 	step := fmt.Sprint(p.statement.Step, "/points/", first)
-	sums, err := p.statement.Part.SumEncodedPoints(ctx, step, p.partialPoints[first*group.PointSize:end*group.PointSize])
+	sums, err := p.statement.Part.SumEncodedPoints(ctx, step,
+		p.partialPoints[first*group.PointSize:end*group.PointSize])
 	copy(p.proof[first*group.PointSize:], sums)
 	return err
 }

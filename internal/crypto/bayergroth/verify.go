@@ -149,7 +149,8 @@ func (v verifier) checkProductArgument(ctx context.Context) ([]commitmentEquatio
 	opening.addPoints(pointProduct, *v.productX)
 
 	// (V2) cδ + xV·cΔ = Com(xV·vQ_(j+1) - vQ_j·vF_(j+1) for j in [0, n-1); rQ)
-	steps := commitmentEquation{name: "V2", values: make([]group.Scalar, len(factors)-1), blind: v.scalars[scalarPrefixBlind]}
+	steps := commitmentEquation{name: "V2", values: make([]group.Scalar, len(factors)-1),
+		blind: v.scalars[scalarPrefixBlind]}
 	steps.addPoints(pointConstantTerms, *one)
 	steps.addPoints(pointLinearTerms, *v.productX)
 	err := forEachBlock(ctx, len(steps.values), func(start, end int) {
@@ -189,7 +190,8 @@ func (v verifier) checkMultiExponentiationArgument(context.Context) ([]commitmen
 	exponents.addPoints(pointPowers, powers[1:m+1]...)
 
 	// (M4) Σ xE^k·cM_k = Com(β; rM)
-	masks := commitmentEquation{name: "M4", values: v.selectFirstEntry(v.scalars[scalarMask]), blind: v.scalars[scalarMaskBlind]}
+	masks := commitmentEquation{name: "M4", values: v.selectFirstEntry(v.scalars[scalarMask]),
+		blind: v.scalars[scalarMaskBlind]}
 	masks.addPoints(pointMasks, powers...)
 	return []commitmentEquation{exponents, masks}, nil
 }
@@ -202,7 +204,8 @@ func (v verifier) getInputClaim(ctx context.Context) (*Claim, error) {
 		fillPowers(weights.entryFactors[start:end], v.x, v.Start+start)
 	})
 	const diagonal = pointDiagonals + m*ColumnCount
-	return &Claim{span: v.span, terms: []outerProduct{weights}, sum: Ciphertext{v.getPoint(diagonal), v.getPoint(diagonal + 1)}}, err
+	return &Claim{span: v.span, terms: []outerProduct{weights},
+		sum: Ciphertext{v.getPoint(diagonal), v.getPoint(diagonal + 1)}}, err
 }
 
 // getOutputClaim returns (M5) Σ xE^(m-1-i)·vE_j·C'_(n·i+j) = Σ xE^k·E_k - (τ·G, β·G + τ·Y).
@@ -216,6 +219,7 @@ func (v verifier) getOutputClaim() *Claim {
 	sum, randomizer := diagonals.VarTimeSumRows(powers), &v.scalars[scalarRandomizer]
 	return &Claim{span: v.span, terms: []outerProduct{weights}, sum: Ciphertext{
 		batch.SubtractPoints(sum[0], batch.MultiplyGenerator(randomizer)),
-		batch.SubtractPoints(sum[1], new(group.Point).VarTimeDoubleScalarBaseMult(randomizer, v.Key, &v.scalars[scalarMask])),
+		batch.SubtractPoints(sum[1], new(group.Point).VarTimeDoubleScalarBaseMult(randomizer, v.Key,
+			&v.scalars[scalarMask])),
 	}}
 }

@@ -157,7 +157,9 @@ func (c *Columns) fillEntry(cache *pointCache, points *group.Matrix, buffer *bat
 
 // loadCachedRows is ReadRows from the entries at indices, for which fillEntry has succeeded.
 // It returns false if cache is released.
-func (c *Columns) loadCachedRows(cache *pointCache, rows *group.Matrix, indices []int, start, end, columnCount int) bool {
+func (c *Columns) loadCachedRows(
+	cache *pointCache, rows *group.Matrix, indices []int, start, end, columnCount int,
+) bool {
 	c.mutex.RLock()
 	defer c.mutex.RUnlock()
 	if c.cache != cache {

@@ -181,7 +181,8 @@ func (s *publicSum) addColumns(ctx context.Context, buffer *segmentBuffer, first
 	err := batch.ForEachTask(ctx, readerCount*blockCount, func(space *batch.Workspace, task int) error {
 		reader, start := task/blockCount, task%blockCount*group.BlockPointCount
 		end := min(start+group.BlockPointCount, rowCount)
-		if err := s.readPoints(firstReader+reader, &space.Points, &space.Buffer, firstRow+start, firstRow+end); err != nil {
+		if err := s.readPoints(firstReader+reader, &space.Points, &space.Buffer, firstRow+start,
+			firstRow+end); err != nil {
 			return err
 		}
 		for column := range s.columnsPerReader {

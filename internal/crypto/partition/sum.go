@@ -20,7 +20,8 @@ func (p Part) gatherEqualSizes(ctx context.Context, step string, message []byte)
 	}
 	for k := range messages {
 		if len(messages[k]) != len(message) {
-			return nil, fmt.Errorf("step %q: range %d sent %d bytes, expected %d", step, k, len(messages[k]), len(message))
+			return nil, fmt.Errorf("step %q: range %d sent %d bytes, expected %d", step, k, len(messages[k]),
+				len(message))
 		}
 	}
 	return messages, nil

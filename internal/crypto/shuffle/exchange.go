@@ -16,7 +16,9 @@ import (
 // exchangeColumn sends a finished packed column to the owners of its rows, and returns this range's output rows.
 // It consumes packed, and both are from s.buffers. No range returns rows before all hold theirs, so a
 // delayed or invalid input row stops all ranges alike, wherever the permutation sends it.
-func (s *Shuffler) exchangeColumn(ctx context.Context, part partition.Part, step string, packed encodedColumn) (encodedColumn, error) {
+func (s *Shuffler) exchangeColumn(
+	ctx context.Context, part partition.Part, step string, packed encodedColumn,
+) (encodedColumn, error) {
 	if part.CountRanges() == 1 {
 		return packed, nil
 	}

@@ -130,7 +130,8 @@ func NewInputSum(data InputSumData, getKey func(row int) [32]byte) (*InputSum, e
 	return &InputSum{seed: new(fiatshamir.Seed(data.Seed)), sums: sums, getKey: getKey}, nil
 }
 
-// InputSum is one range's term of W, with the weights. It checks one hint only, because that check branches on the weights.
+// InputSum is one range's term of W, with the weights. It checks one hint only, because that
+// check branches on the weights.
 type InputSum struct {
 	seed   *fiatshamir.Seed
 	sums   []*group.Point
@@ -147,7 +148,9 @@ type Hint struct {
 
 // isProvedByHint reports whether (W1) holds for the input claim on first. If not, the claim may still be true.
 // Every range must hold its hint and its bytes of the proof. All get the same result.
-func (c *projectedChain) isProvedByHint(ctx context.Context, first *elgamal.Columns, claim *bayergroth.Claim, hint *Hint) (bool, error) {
+func (c *projectedChain) isProvedByHint(
+	ctx context.Context, first *elgamal.Columns, claim *bayergroth.Claim, hint *Hint,
+) (bool, error) {
 	isUsable := hint.Column.CheckShape(c.RowCount, 1) == nil && first.CheckShape(c.RowCount, elgamal.ColumnCount) == nil
 	isFirstUse := hint.Sum.isUsed.CompareAndSwap(false, true)
 	if isFirstUse {

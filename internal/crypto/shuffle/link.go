@@ -89,7 +89,8 @@ func (c *projectedChain) checkLink(ctx context.Context, l link) error {
 		if err != nil {
 			return err
 		}
-		isValid, err := c.evaluateClaim(ctx, l, "merged", bayergroth.MergeClaims(l.producer.outputClaim, l.consumer.inputClaim, seed))
+		isValid, err := c.evaluateClaim(ctx, l, "merged",
+			bayergroth.MergeClaims(l.producer.outputClaim, l.consumer.inputClaim, seed))
 		if err != nil || isValid {
 			return err
 		}
@@ -114,12 +115,15 @@ func (c *projectedChain) checkLink(ctx context.Context, l link) error {
 
 // evaluateClaim reports whether claim holds on the projection of the list of l. The
 // projection is linear, so for a whole list it projects the sums of the ten columns.
-func (c *projectedChain) evaluateClaim(ctx context.Context, l link, name string, claim *bayergroth.Claim) (bool, error) {
+func (c *projectedChain) evaluateClaim(
+	ctx context.Context, l link, name string, claim *bayergroth.Claim,
+) (bool, error) {
 	columns, err := l.listColumns(c.RowCount)
 	if err != nil {
 		return false, err
 	}
-	sums, err := msm.VarTimeSumColumns(ctx, columns, c.part.ListRows(c.part.Index), group.FullScalarBits, claim.GetWeights)
+	sums, err := msm.VarTimeSumColumns(ctx, columns, c.part.ListRows(c.part.Index), group.FullScalarBits,
+		claim.GetWeights)
 	if err != nil {
 		return false, l.attributeError(err)
 	}

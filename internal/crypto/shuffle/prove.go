@@ -95,7 +95,8 @@ func (s *Shuffler) checkProvable(part partition.Part, request ProofRequest) erro
 	case !s.isShuffled.Load():
 		return ErrNotShuffled
 	case request.Chain.RowCount != s.part.RowCount:
-		return fmt.Errorf("shuffle: the chain has %d rows, expected the shuffler's %d", request.Chain.RowCount, s.part.RowCount)
+		return fmt.Errorf("shuffle: the chain has %d rows, expected the shuffler's %d", request.Chain.RowCount,
+			s.part.RowCount)
 	case part.RowCount != s.part.RowCount || part.Index != s.part.Index || !slices.Equal(part.Bounds, s.part.Bounds):
 		return fmt.Errorf("shuffle: part is range %d of %v, expected the shuffler's range %d of %v",
 			part.Index, part.Partition, s.part.Index, s.part.Partition)
@@ -136,7 +137,8 @@ func (j *proofJob) createProof(ctx context.Context, prover *bayergroth.Prover) (
 			j.proof.OutputPoints = output
 		}
 		statement := j.chain.newStatement("proof", j.Position, j.Operator, j.proof.Input, j.proof.Output)
-		j.proof.Data, err = prover.Prove(ctx, statement, bayergroth.Witness{GetOutput: output.getPoint, GetRandomizer: j.getRandomizer})
+		j.proof.Data, err = prover.Prove(ctx, statement,
+			bayergroth.Witness{GetOutput: output.getPoint, GetRandomizer: j.getRandomizer})
 		return err
 	})
 	if err := j.publications.Wait(); err != nil {
@@ -186,7 +188,8 @@ func (j *proofJob) projectOutput(ctx context.Context, packed encodedColumn) erro
 	})
 }
 
-// deliverOutputB exchanges, publishes and hashes column B of the output projection. With several ranges, it sets j.outputB.
+// deliverOutputB exchanges, publishes and hashes column B of the output projection. With
+// several ranges, it sets j.outputB.
 func (j *proofJob) deliverOutputB(ctx context.Context, packed encodedColumn) error {
 	column, err := j.exchangeColumn(ctx, j.chain.part, "proof/column", packed)
 	if err != nil {

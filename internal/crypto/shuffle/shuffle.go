@@ -88,7 +88,9 @@ func newProjectedChain(key *elgamal.PublicKey, chain Chain, part partition.Part)
 }
 
 // newStatement returns the statement of the proof at position.
-func (c *projectedChain) newStatement(step string, position, operator int, input, output Projection) bayergroth.Statement {
+func (c *projectedChain) newStatement(
+	step string, position, operator int, input, output Projection,
+) bayergroth.Statement {
 	state := c.startHash("petrel/v2/proof/shuffle")
 	state.AppendUint64(uint64(position), uint64(operator))
 	state.AppendBytes(batch.EncodePoints(c.key.GetBases()[1:]...), input.A[:], input.B[:], output.A[:], output.B[:])

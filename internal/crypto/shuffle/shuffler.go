@@ -100,7 +100,8 @@ func (s *Shuffler) useSecrets(ctx context.Context, run func(ctx context.Context)
 // and may run concurrently with ShuffleColumns. It makes no exchange.
 func (s *Shuffler) PrecomputePads(ctx context.Context) error {
 	return s.useSecrets(ctx, func(ctx context.Context) error {
-		// A column's arithmetic, its predecessor's delivery and input column A take a buffer each, and unpacking another.
+		// A column's arithmetic, its predecessor's delivery and input column A take a buffer each,
+		// and unpacking another.
 		s.buffers.reserve(min(2+s.part.CountRanges(), 4))
 		return fillChunks(ctx, s.pool.key.GetBaseTable(s.rows.Count), s.chunks)
 	})
@@ -126,7 +127,9 @@ func (s *Shuffler) Precompute(ctx context.Context) error {
 // It sends and writes only whole columns, since the order in which rows become ready is the
 // permutation. It accepts one call, since two outputs with the same pads reveal the
 // permutation too. A non-canonical point gives an *elgamal.InvalidRowError.
-func (s *Shuffler) ShuffleColumns(ctx context.Context, input *elgamal.Columns, write func(column int, rows []byte) error) error {
+func (s *Shuffler) ShuffleColumns(
+	ctx context.Context, input *elgamal.Columns, write func(column int, rows []byte) error,
+) error {
 	return s.useSecrets(ctx, func(ctx context.Context) error {
 		if s.isStarted.Swap(true) {
 			return ErrConsumed

@@ -89,7 +89,8 @@ type Verifier struct {
 // NewVerifier returns a verifier for chain. first and last must be the lists whose
 // content hashes chain.ID binds.
 func NewVerifier(key *elgamal.PublicKey, chain Chain, part partition.Part, first, last *elgamal.Columns) *Verifier {
-	return &Verifier{chain: newProjectedChain(key, chain, part), first: first, last: last, stages: map[int]*openedStage{}}
+	return &Verifier{chain: newProjectedChain(key, chain, part), first: first, last: last,
+		stages: map[int]*openedStage{}}
 }
 
 // AddStage verifies as much as stage makes possible. Calls may be concurrent and in
