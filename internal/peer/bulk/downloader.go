@@ -83,7 +83,9 @@ func (d *Downloader) Download(ctx context.Context, file *File, request Request) 
 	}
 }
 
-func (d *Downloader) downloadFromLayout(ctx context.Context, file *File, request Request, layout pool.Announcement) error {
+func (d *Downloader) downloadFromLayout(
+	ctx context.Context, file *File, request Request, layout pool.Announcement,
+) error {
 	requested, ranges := file.Extents.Intersect(extent.NewSet(0, cmp.Or(request.End, file.Size))), request.Locate(layout)
 	downloads, ctx := errgroup.WithContext(ctx)
 	for _, s := range listShares(file.Extents, layout, ranges) {

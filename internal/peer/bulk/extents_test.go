@@ -129,7 +129,8 @@ func TestConcurrentWritersAndReadersShareBlocks(t *testing.T) {
 func TestPartIsAppendedHashedAndExported(t *testing.T) {
 	const size = 5 * contenthash.ChunkSize
 	data, owned := drawBytes(size), newStripes(7, 2*contenthash.ChunkSize, 2*contenthash.ChunkSize+9, 2)
-	file, packed, path := newStore(t).Open(testName, size, owned), packBytes(data, owned), filepath.Join(t.TempDir(), "part")
+	file, packed := newStore(t).Open(testName, size, owned), packBytes(data, owned)
+	path := filepath.Join(t.TempDir(), "part")
 	cryptotest.Must(file.Write(packed[:100]))
 	cryptotest.Must(file.Write(packed[100:]))
 	expectExtents(t, file, data)

@@ -51,7 +51,8 @@ func (d *download) hedgeLatePieces(ctx context.Context) {
 			}
 			source := d.Source
 			source.Connections, isHedged[index] = ConnectionRange{latest.connection, 1}, true
-			requests.Go(func() { d.file.Download(ctx, source, extent.Set{piece}) }) // After a failure, the first request goes on.
+			// After a failure, the first request goes on.
+			requests.Go(func() { d.file.Download(ctx, source, extent.Set{piece}) })
 		}
 	}
 }

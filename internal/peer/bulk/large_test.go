@@ -14,7 +14,8 @@ import (
 
 func TestRunsResumeAndEndInsidePieces(t *testing.T) {
 	const columnSize, columnCount = maxRunLength*minRunCount*pieceSize/4 + 32, 5
-	data, origin, file := drawBytes(columnCount*columnSize), newStore(t), newStore(t).openWhole(testName, columnCount*columnSize)
+	data, origin := drawBytes(columnCount*columnSize), newStore(t)
+	file := newStore(t).openWhole(testName, columnCount*columnSize)
 	file.Write(data[:pieceSize+1])
 	var download errgroup.Group
 	source := newSource(t, origin, 6)

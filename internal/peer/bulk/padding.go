@@ -84,7 +84,8 @@ func (zeroReader) Read(buffer []byte) (int, error) {
 	return len(buffer), nil
 }
 
-// receivePadding downloads totalSize bytes, in equal parts on connections to peer. It returns the received size, also with an error.
+// receivePadding downloads totalSize bytes, in equal parts on connections to peer.
+// It returns the received size, also with an error.
 func receivePadding(
 	ctx context.Context, client Client, peer int, connections ConnectionRange, totalSize int64, linkShare float64,
 ) (int64, error) {

@@ -110,8 +110,8 @@ func (o *testOperator) formLayout(weights ...int) {
 	for _, weight := range weights {
 		publicKey, key, _ := ed25519.GenerateKey(nil)
 		config := o.config
-		config.WorkerCertificate = cryptotest.Must(transport.IssueWorkerCertificate(config.PrivateKey, config.Scope, publicKey))
-		config.PrivateKey = key
+		certificate := cryptotest.Must(transport.IssueWorkerCertificate(config.PrivateKey, config.Scope, publicKey))
+		config.PrivateKey, config.WorkerCertificate = key, certificate
 		p := listenProcess(o.T, config)
 		p.Start()
 		processes = append(processes, p)
@@ -228,21 +228,17 @@ func TestOnlyAnUnknownPoolCostsAnAnnouncement(t *testing.T) {
 
 func TestWarmUpReachesOnlyTheEndpointsWithCommonRows(t *testing.T) {
 	operators := startOperators(t, []int{1, 1, 1, 1}, []int{1, 1}, []int{1, 1})
-	for _, o := range operators[:2] {
-		for _, w := range o.workers {
-			w.interceptRequests(func(response http.ResponseWriter, _ *http.Request) bool {
-				response.Write(zeroPiece[:]) // A slow machine would not send all the padding within the timeout.
-				return true
-			})
-		}
+	var requestCounts [6]atomic.Int64
+	for index, w := range slices.Concat(operators[0].workers, operators[1].workers) {
+		// It sends no padding, which a slow machine would not finish within the timeout.
+		w.interceptRequests(func(http.ResponseWriter, *http.Request) bool { return requestCounts[index].Add(1) > 0 })
 	}
 	operators[2].workers[1].downloader.WarmUp(t.Context(), []int{1})
-	var isReached []bool
-	for _, w := range slices.Concat(operators[0].workers, operators[1].workers) {
-		isReached = append(isReached, w.GetPeerStatuses()[1].BytesSent > 0)
-	}
-	if expected := []bool{false, false, true, true, false, true}; !slices.Equal(isReached, expected) {
-		t.Errorf("the endpoints %v were reached, expected %v", isReached, expected)
+	listCount, otherCount := int64(SingleSourceConnections.Count), int64(MultiSourceConnections.Count)
+	for index, expected := range []int64{0, 0, listCount + otherCount, listCount + otherCount, 0, otherCount} {
+		if count := requestCounts[index].Load(); count != expected {
+			t.Errorf("endpoint %d had %d requests, expected %d", index, count, expected)
+		}
 	}
 }
 
@@ -305,17 +301,17 @@ func TestLiarsAnnouncementOnlyFailsItsSource(t *testing.T) {
 		return func() any { return pool.Announcement{ID: own.ID, Endpoints: endpoints} }
 	}
 	for expected, getAnnouncement := range map[string]func() any{
-		"cannot unmarshal":            func() any { return "text" },
-		"unexpected EOF":              announce(pool.Endpoint{Address: strings.Repeat("a", maxAnnouncementSize)}),
-		"0 endpoints":                 announce(),
-		"65 endpoints":                announce(slices.Repeat(own.Endpoints[:1], pool.MaxWorkerCount+1)...),
-		"weight 0":                    announce(own.Endpoints[0], pool.Endpoint{}),
-		"weight 256":                  announce(pool.Endpoint{Weight: 256}),
-		"expected HOST:PORT":          announce(pool.Endpoint{Address: "host", Weight: 1}),
-		"refused with status 400":     announce(own.Endpoints[1], own.Endpoints[0]),
-		"operator 2 answers":          func() any { return other },
-		"expected a worker":           announce(pool.Endpoint{Address: operators[0].coordinator.GetListenAddress(), Weight: 1}),
-		"endpoint has another layout": func() any { return pool.Announcement{ID: pool.NewLayoutID(), Endpoints: own.Endpoints} },
+		"cannot unmarshal":        func() any { return "text" },
+		"unexpected EOF":          announce(pool.Endpoint{Address: strings.Repeat("a", maxAnnouncementSize)}),
+		"0 endpoints":             announce(),
+		"65 endpoints":            announce(slices.Repeat(own.Endpoints[:1], pool.MaxWorkerCount+1)...),
+		"weight 0":                announce(own.Endpoints[0], pool.Endpoint{}),
+		"weight 256":              announce(pool.Endpoint{Weight: 256}),
+		"expected HOST:PORT":      announce(pool.Endpoint{Address: "host", Weight: 1}),
+		"refused with status 400": announce(own.Endpoints[1], own.Endpoints[0]),
+		"operator 2 answers":      func() any { return other },
+		"expected a worker":       announce(pool.Endpoint{Address: operators[0].config.Roster[0].Address, Weight: 1}),
+		"another layout":          func() any { return pool.Announcement{ID: pool.NewLayoutID(), Endpoints: own.Endpoints} },
 	} {
 		var count atomic.Int64
 		operators[0].coordinator.interceptRequests(func(response http.ResponseWriter, request *http.Request) bool {

@@ -20,7 +20,8 @@ func countServedBytes(t *testing.T, store *Store) int {
 	defer cancel()
 	mux, response := http.NewServeMux(), httptest.NewRecorder()
 	mux.Handle(Pattern, store)
-	mux.ServeHTTP(response, httptest.NewRequestWithContext(ctx, http.MethodGet, testName.FormatPath()+"?"+formatQuery(extent.NewSet(0, longRunFileSize)), nil))
+	path := testName.FormatPath() + "?" + formatQuery(extent.NewSet(0, longRunFileSize))
+	mux.ServeHTTP(response, httptest.NewRequestWithContext(ctx, http.MethodGet, path, nil))
 	return response.Body.Len()
 }
 

@@ -18,7 +18,8 @@ const (
 	largeRowCount = 1 << 24
 )
 
-// listRowShares returns the shares of this worker's rows in the ranges of layout, in a large round. There is at least one.
+// listRowShares returns the shares of this worker's rows in the ranges of layout, in a large round.
+// There is at least one.
 func (d *Downloader) listRowShares(layout pool.Announcement) []share {
 	ranges, rows := make([]extent.Set, len(layout.Endpoints)), layout.GetPartition(largeRowCount)
 	for index := range ranges {

@@ -37,7 +37,9 @@ func signCertificate(identityKey ed25519.PrivateKey, scope [32]byte, key ed25519
 
 // IssueWorkerCertificate returns the Config.WorkerCertificate of the worker that has workerKey.
 // With it, peers of scope accept that worker as this operator in bulk requests, and never on a stream.
-func IssueWorkerCertificate(identityKey ed25519.PrivateKey, scope [32]byte, workerKey ed25519.PublicKey) ([]byte, error) {
+func IssueWorkerCertificate(
+	identityKey ed25519.PrivateKey, scope [32]byte, workerKey ed25519.PublicKey,
+) ([]byte, error) {
 	if len(workerKey) != ed25519.PublicKeySize || workerKey.Equal(identityKey.Public()) {
 		return nil, errors.New("invalid worker key: expected an Ed25519 key other than the identity key")
 	}

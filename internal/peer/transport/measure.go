@@ -100,7 +100,8 @@ func (t *Transport) readClock(p *peer) {
 	ctx, cancel := context.WithTimeout(t.context, clockTimeout)
 	defer cancel()
 	sentAt := time.Since(t.startTime)
-	response, err := t.SendToEndpoint(ctx, http.MethodGet, p.index, p.getStatus().mainEndpoint, clockConnection, clockPath, nil)
+	address := p.getStatus().mainEndpoint
+	response, err := t.SendToEndpoint(ctx, http.MethodGet, p.index, address, clockConnection, clockPath, nil)
 	if err != nil {
 		return
 	}

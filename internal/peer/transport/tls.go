@@ -41,7 +41,8 @@ func (t *Transport) dialPeer(ctx context.Context, p *peer, protocol string) (_ *
 	status := p.getStatus()
 	connection, err := t.dialProcess(ctx, t.dialer, p, protocol, status.Address, false)
 	if err != nil && status.fallbackAddress != status.Address {
-		if fallback, fallbackErr := t.dialProcess(ctx, t.dialer, p, protocol, status.fallbackAddress, false); fallbackErr == nil {
+		fallback, fallbackErr := t.dialProcess(ctx, t.dialer, p, protocol, status.fallbackAddress, false)
+		if fallbackErr == nil {
 			return fallback, nil
 		}
 	}
@@ -71,7 +72,8 @@ func (t *Transport) dialProcess(
 		return nil, fmt.Errorf("operator %d answers at the address of operator %d", responder.index, p.index)
 	} else if isWorker := instance == workerInstance; isWorker != expectsWorker {
 		roles := map[bool]string{false: "the coordinator", true: "a worker"}
-		return nil, fmt.Errorf("%s of operator %d answers at %s, expected %s", roles[isWorker], p.index, address, roles[!isWorker])
+		return nil, fmt.Errorf("%s of operator %d answers at %s, expected %s",
+			roles[isWorker], p.index, address, roles[!isWorker])
 	}
 	return connection, t.admitSocket(p, s, instance, true)
 }

@@ -53,7 +53,10 @@ func TestWorkersActAsTheirOperatorInBulkRequestsOnly(t *testing.T) {
 	coordinators[0].serveRequester()
 	coordinators[0].waitForStatus(t, 2, isConnected)
 	target := startWorker(t, newWorkerConfig(configs[0]), coordinators)
-	workers := []*node{startWorker(t, newWorkerConfig(configs[1]), coordinators), startWorker(t, newWorkerConfig(configs[1]), coordinators)}
+	workers := []*node{
+		startWorker(t, newWorkerConfig(configs[1]), coordinators),
+		startWorker(t, newWorkerConfig(configs[1]), coordinators),
+	}
 	for _, sender := range append(workers, coordinators[1]) {
 		for _, address := range []string{"", target.GetListenAddress()} {
 			if requester, err := sender.fetchRequester(t.Context(), 1, address); requester != "2" {
@@ -71,7 +74,8 @@ func TestWorkersActAsTheirOperatorInBulkRequestsOnly(t *testing.T) {
 			}
 		}
 	}
-	if status := coordinators[0].peers[2].getStatus(); status.DuplicateRefusals > 0 || coordinators[0].peers[2].hasRestarted.Load() {
+	p := coordinators[0].peers[2]
+	if status := p.getStatus(); status.DuplicateRefusals > 0 || p.hasRestarted.Load() {
 		t.Errorf("status %+v, expected no second instance", status)
 	}
 	expectDelivery(t, coordinators[1], coordinators[0], "the stream is intact")
@@ -151,7 +155,8 @@ func TestEndpointRangesApplyToResolvedAddresses(t *testing.T) {
 		}
 		n := listenNode(t, config)
 		n.dialer.lookupHost = func(_ context.Context, host string) ([]string, error) {
-			return []string{map[string]string{"coordinator.test": test.rosterAddress, "worker.test": test.endpointAddress}[host]}, nil
+			addresses := map[string]string{"coordinator.test": test.rosterAddress, "worker.test": test.endpointAddress}
+			return []string{addresses[host]}, nil
 		}
 		if _, err := n.lookupEndpoint(t.Context(), n.peers[2], "worker.test"); (err == nil) != test.isAllowed {
 			t.Errorf("error %v, expected %+v", err, test)

@@ -25,7 +25,10 @@ func (a *Archive) GetContents() *Contents {
 	if a.contents == nil {
 		missingRounds := maps.Clone(a.missingRounds)
 		maps.Copy(missingRounds, a.unreachableRounds)
-		a.contents = &Contents{a.latestRound, a.firstRetainedRound, a.unscannedRound, slices.Sorted(maps.Keys(missingRounds)), a.config.Retention == 0}
+		a.contents = &Contents{
+			a.latestRound, a.firstRetainedRound, a.unscannedRound,
+			slices.Sorted(maps.Keys(missingRounds)), a.config.Retention == 0,
+		}
 	}
 	return a.contents
 }

@@ -29,13 +29,17 @@ func (f *File) GetUncheckedReader() io.ReaderAt { return f.unchecked }
 
 // checkReads returns a File that takes over stored, which must match entry. handleDamage turns
 // the cause of each failure into the error for the caller.
-func (c *chunkHashCache) checkReads(stored StoredFile, entry protocol.ManifestEntry, handleDamage func(error) error) (*File, error) {
+func (c *chunkHashCache) checkReads(
+	stored StoredFile, entry protocol.ManifestEntry, handleDamage func(error) error,
+) (*File, error) {
 	chunkHashes, err := c.loadHashes(stored, entry)
 	if err != nil {
 		stored.Close()
 		return nil, handleDamage(err)
 	}
-	reader := &checkedReader{file: stored, entry: entry, chunkHashes: chunkHashes, handleDamage: handleDamage, chunkIndex: -1}
+	reader := &checkedReader{
+		file: stored, entry: entry, chunkHashes: chunkHashes, handleDamage: handleDamage, chunkIndex: -1,
+	}
 	return &File{io.NewSectionReader(reader, 0, entry.Size), stored, stored, entry.Hash}, nil
 }
 

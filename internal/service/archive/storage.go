@@ -14,7 +14,8 @@ import (
 // StorageName is the entry of a round's directory that belongs to the Storage.
 const StorageName = ".parts"
 
-// StorageReserveFactor is how many times a restored transcript must fit into the Storage, which leaves room for new rounds.
+// StorageReserveFactor is how many times a restored transcript must fit into the Storage,
+// which leaves room for new rounds.
 const StorageReserveFactor = 4
 
 var (
@@ -74,7 +75,9 @@ func (a *Archive) checkStoredFile(round uint64, entry protocol.ManifestEntry) er
 }
 
 // listExternalFiles returns those of files that the directory of round lacks.
-func (a *Archive) listExternalFiles(round uint64, files []protocol.ManifestEntry) (names []string, size int64, err error) {
+func (a *Archive) listExternalFiles(
+	round uint64, files []protocol.ManifestEntry,
+) (names []string, size int64, err error) {
 	entries, err := os.ReadDir(a.getRoundDirectory(round))
 	for _, file := range files {
 		if !slices.ContainsFunc(entries, func(entry fs.DirEntry) bool { return entry.Name() == file.Name }) {

@@ -25,7 +25,8 @@ func TestTranscriptOutlastsEveryWorker(t *testing.T) {
 	c.VerifyTranscript(1, round)
 	load.Finish()
 	directory, workers := c.GetOperatorDirectory(1), c.ListWorkers()
-	listPath := filepath.Join(archive.GetRoundDirectory(filepath.Join(directory, operatordir.DataName), round), roundrecord.ListFile)
+	dataPath := filepath.Join(directory, operatordir.DataName)
+	listPath := filepath.Join(archive.GetRoundDirectory(dataPath, round), roundrecord.ListFile)
 	requireListOnWorkers := func() {
 		c.WaitUntil(func() error {
 			if _, err := os.Stat(listPath); !errors.Is(err, os.ErrNotExist) {

@@ -71,7 +71,9 @@ func (p *testPool) startLayout(indexes ...int) {
 }
 
 // collectFile archives content from workers that hold its stripes of stripeSize bytes in turn.
-func (p *testPool) collectFile(round uint64, directory string, entry protocol.ManifestEntry, content []byte, stripeSize int64) error {
+func (p *testPool) collectFile(
+	round uint64, directory string, entry protocol.ManifestEntry, content []byte, stripeSize int64,
+) error {
 	ranges := make([]extent.Set, len(p.indexes))
 	for start := int64(0); start < entry.Size; start += stripeSize {
 		index := start / stripeSize % int64(len(ranges))

@@ -29,7 +29,8 @@ import (
 func expectFile(t *testing.T, storage *parts.Storage, name string, expected []byte) {
 	t.Helper()
 	file := cryptotest.Must(storage.Open(1, name))
-	if actual, err := io.ReadAll(io.NewSectionReader(file, 0, int64(len(expected))+1)); err != nil || !bytes.Equal(actual, expected) {
+	actual, err := io.ReadAll(io.NewSectionReader(file, 0, int64(len(expected))+1))
+	if err != nil || !bytes.Equal(actual, expected) {
 		t.Errorf("%d bytes differ, or cannot be read: %v", len(expected), err)
 	}
 	size, hashes, err := file.HashChunks()
@@ -42,7 +43,8 @@ func TestPartsAreReadAndHashedAsOneFile(t *testing.T) {
 	dataPath := t.TempDir()
 	p := newTestPool(t, dataPath)
 	for _, test := range []struct{ size, stripeSize int64 }{
-		{0, 1}, {1, 1}, {1000, 7}, {9*contenthash.ChunkSize + 1, contenthash.ChunkSize}, {20 << 20, 2*contenthash.ChunkSize + 32},
+		{0, 1}, {1, 1}, {1000, 7},
+		{9*contenthash.ChunkSize + 1, contenthash.ChunkSize}, {20 << 20, 2*contenthash.ChunkSize + 32},
 	} {
 		content := make([]byte, test.size)
 		rand.Read(content)
@@ -113,7 +115,9 @@ func TestUnpublishedTranscriptOutlastsTheAbsenceOfItsWorkers(t *testing.T) {
 		a.RequireError(a.RunWriteJob(round), nil)
 		a.pool.endLayout()
 		a.ReopenArchive(func(config *archivetest.Config) {
-			config.LinkCascadeFiles = func(uint64, string) (archive.CascadeFiles, error) { return archive.CascadeFiles{}, fs.ErrClosed }
+			config.LinkCascadeFiles = func(uint64, string) (archive.CascadeFiles, error) {
+				return archive.CascadeFiles{}, fs.ErrClosed
+			}
 		})
 		a.RequireError(a.RunWriteJob(round), archive.ErrUnreachable)
 		a.pool.startLayout(2, 0, 1)
@@ -144,7 +148,8 @@ func TestAbsentWorkerStartsNoRepairUntilTheTimeout(t *testing.T) {
 		time.Sleep(parts.AbsenceTimeout)
 		a.expectPooled(true)
 		a.pool.startLayout(0, 1, 2)
-		if time.Sleep(5 * time.Second); len(a.pool.listPartPaths(1, 1, "*")) > 0 {
+		time.Sleep(5 * time.Second)
+		if len(a.pool.listPartPaths(1, 1, "*")) > 0 {
 			t.Error("the returned worker keeps parts that have been replaced")
 		}
 	})
@@ -198,7 +203,8 @@ func TestRestorationLeavesRoomOnTheCoordinator(t *testing.T) {
 		})
 		a.pool.setMembers()
 		a.pool.startLayout()
-		if time.Sleep(time.Minute); a.downloadCount.Load() > 0 || !slices.Equal(a.GetContents().MissingRounds, []uint64{1, 3}) {
+		time.Sleep(time.Minute)
+		if a.downloadCount.Load() > 0 || !slices.Equal(a.GetContents().MissingRounds, []uint64{1, 3}) {
 			t.Errorf("%d downloads and %+v, expected none and two missing rounds", a.downloadCount.Load(), a.GetContents())
 		}
 	})
@@ -241,7 +247,8 @@ func TestPruningCoversWorkersThatReturnLater(t *testing.T) {
 		a.pool.startLayout(0, 1, 2)
 		a.VerifyAfterRepairs(3)
 		expectOnlyOutputs(2, true)
-		if outputs := a.ReadFile(a.OpenList(1, protocol.OutputsFile)); !bytes.Equal(outputs, archivetest.GetRounds()[0].Files[protocol.OutputsFile]) {
+		outputs := a.ReadFile(a.OpenList(1, protocol.OutputsFile))
+		if !bytes.Equal(outputs, archivetest.GetRounds()[0].Files[protocol.OutputsFile]) {
 			t.Error("the outputs of the pruned round differ")
 		}
 	})

@@ -214,7 +214,8 @@ func (s *Storage) surveyRound(round uint64, names []string) (result survey, err 
 		}
 	}
 	result.listing = s.listParts(round)
-	isNeeded := func(name string) bool { return isUsed[strings.TrimSuffix(name, uploadSuffix)] } // A handover may be writing it.
+	// A handover may be uploading a used part.
+	isNeeded := func(name string) bool { return isUsed[strings.TrimSuffix(name, uploadSuffix)] }
 	for _, sizes := range result.sizes {
 		result.otherParts = append(result.otherParts, slices.DeleteFunc(slices.Collect(maps.Keys(sizes)), isNeeded))
 	}

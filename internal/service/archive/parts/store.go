@@ -96,7 +96,9 @@ func (r readResult[Value]) getError() error {
 	return nil
 }
 
-func readPart[Value any](s Store, key partKey, read func(*os.File) (Value, error)) (result readResult[Value], err error) {
+func readPart[Value any](
+	s Store, key partKey, read func(*os.File,
+	) (Value, error)) (result readResult[Value], err error) {
 	file, err := os.Open(s.getPath(key.Round, key.Name))
 	if err == nil {
 		defer file.Close()
