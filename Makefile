@@ -32,10 +32,10 @@ QUICK_RACE_SUBSET_PACKAGES := ./internal/crypto/shuffle ./internal/crypto/elgama
 
 # SHARD=INDEX/COUNT runs a part of test-services, test-clusters, test-simulation or test-typescript.
 SHARD := 1/1
-# SAMPLE=-short runs a seeded sample of faulttest and of the simulation.
+# SAMPLE=-short runs a seeded sample of the clusters in internal/testing, and of the simulation.
 SAMPLE :=
 # The most shards for each cluster package, with the slowest first. Any other package has one.
-CLUSTER_SHARDS := ./internal/testing/faulttest:8 ./internal/testing/opstest:2 ./cmd/petrel:2 ./internal/testing/byzantinetest:2
+CLUSTER_SHARDS := ./internal/testing/faulttest:8 ./internal/testing/byzantinetest:3 ./internal/testing/opstest:2 ./cmd/petrel
 SHARDED_PACKAGES := $(foreach entry,$(CLUSTER_SHARDS),$(firstword $(subst :, ,$(entry))))
 CLUSTER_SUITES = $(addprefix test-clusters$(COMMA)CLUSTER_PACKAGES=,$(CLUSTER_SHARDS) $(filter-out $(SHARDED_PACKAGES),$(CLUSTER_PACKAGES)))
 SIMULATION_SUITES = $(SIMULATION_PACKAGES:%=--idle test-simulation,SIMULATION_PACKAGES=%:4)
@@ -84,7 +84,7 @@ test-simulation:
 
 # The test cache does not track the sources of the programs that these tests build.
 test-clusters: $(call needs,compile-tests)
-	$(foreach package,$(CLUSTER_PACKAGES),$(TEST_SHARD) -count 1 $(if $(filter %/faulttest,$(package)),$(SAMPLE)) &&) true
+	$(foreach package,$(CLUSTER_PACKAGES),$(TEST_SHARD) -count 1 $(if $(filter ./internal/testing/%,$(package)),$(SAMPLE)) &&) true
 
 test-race:
 	$(RACE_ENV) $(COMPILE_TESTS) -race ./...

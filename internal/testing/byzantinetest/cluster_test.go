@@ -73,6 +73,7 @@ func startCluster(t *testing.T) *cluster { return startClusterWith(t, malicious)
 
 // startClusterWith is startCluster with other malicious operators.
 func startClusterWith(t *testing.T, malicious []int) *cluster {
+	clustertest.SkipUnlessSampled(t)
 	t.Parallel()
 	clusterSlots <- struct{}{}
 	t.Cleanup(func() { <-clusterSlots })

@@ -41,14 +41,12 @@ func NewParameters() protocol.Parameters {
 	return parameters
 }
 
-// NewCluster runs key generation and starts no operator. It skips the test under
-// -short. A panic or a race report in an operator's log fails the test, and
+// NewCluster runs key generation and starts no operator. It calls
+// SkipUnlessSampled. A panic or a race report in an operator's log fails the test, and
 // "go test -artifacts" keeps the logs. workerCounts is as in localcluster.Options.
 func NewCluster(t *testing.T, operatorCount int, parameters protocol.Parameters, workerCounts ...int) *Cluster {
 	t.Helper()
-	if testing.Short() {
-		t.Skip("runs operator processes")
-	}
+	SkipUnlessSampled(t)
 	return OpenCluster(t, localcluster.Options{
 		Directory: t.TempDir(), Executable: GetExecutable(t), OperatorCount: operatorCount, Parameters: parameters,
 		WorkerCounts: workerCounts,

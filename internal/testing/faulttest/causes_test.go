@@ -10,7 +10,6 @@ import (
 
 	"petrel.example/petrel/client/wire"
 	"petrel.example/petrel/internal/testing/clustertest"
-	"petrel.example/petrel/internal/tool/localcluster"
 )
 
 func TestRoundsExplainASkipAndAnOutage(t *testing.T) {
@@ -63,11 +62,7 @@ func TestRoundsExplainASkipAndAnOutage(t *testing.T) {
 func TestSummaryHasARowForEachWorker(t *testing.T) {
 	t.Parallel()
 	acquireSlots(t, 5)
-	c := &Cluster{clustertest.OpenCluster(t, localcluster.Options{
-		Directory: t.TempDir(), Executable: clustertest.GetExecutable(t), OperatorCount: 3,
-		Parameters: clustertest.NewParameters(), WorkerCounts: []int{2, 0, 0},
-	})}
-	c.RequireSuccess(c.StartAll(c.NewContext()))
+	c := &Cluster{clustertest.StartCluster(t, 3, clustertest.NewParameters(), 2, 0, 0)}
 	load := c.StartLoad(clustertest.NewWorkload())
 	round := strconv.FormatUint(c.waitForMixedRound(1).Round, 10)
 	pattern := regexp.MustCompile(`(?m)^\| ` + c.Network.Operators[0].Name + `, worker [12] [ |]+( \d+%[^|]*\|){5} [\d.]+ +\|$`)

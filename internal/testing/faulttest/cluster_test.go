@@ -1,17 +1,12 @@
 package faulttest
 
 import (
-	"crypto/sha256"
-	"encoding/binary"
-	"flag"
-	"fmt"
 	"runtime"
 	"testing"
 
 	"golang.org/x/sync/semaphore"
 
 	"petrel.example/petrel/internal/testing/clustertest"
-	"petrel.example/petrel/internal/tool/localcluster"
 	"petrel.example/petrel/protocol"
 )
 
@@ -25,22 +20,10 @@ const operatorsPerCore = 4
 // CPU time falls behind its cutoffs, and then has more rounds to publish.
 var operatorSlots = semaphore.NewWeighted(int64(max(OperatorCount, operatorsPerCore*runtime.GOMAXPROCS(0))))
 
-// sampleInterval is the number of tests for each one that -short runs.
-const sampleInterval = 6
-
-var sampleSeed = flag.Uint64("sample-seed", 1, "selects the tests that -short runs")
-
-func isInSample(testName string) bool {
-	hash := sha256.Sum256(fmt.Append(nil, *sampleSeed, testName))
-	return binary.BigEndian.Uint64(hash[:])%sampleInterval == 0
-}
-
 // acquireSlots waits for operatorCount slots, and holds them until t ends. Under -short,
 // it skips the tests outside the sample.
 func acquireSlots(t *testing.T, operatorCount int) {
-	if testing.Short() && !isInSample(t.Name()) {
-		t.Skip("is not in the sample of -sample-seed")
-	}
+	clustertest.SkipUnlessSampled(t)
 	if err := operatorSlots.Acquire(t.Context(), int64(operatorCount)); err != nil {
 		t.Fatal(err)
 	}
@@ -59,7 +42,5 @@ func NewCluster(t *testing.T, parameters protocol.Parameters) *Cluster {
 func newClusterOfSize(t *testing.T, operatorCount int, parameters protocol.Parameters) *Cluster {
 	t.Helper()
 	acquireSlots(t, operatorCount)
-	return &Cluster{clustertest.OpenCluster(t, localcluster.Options{
-		Directory: t.TempDir(), Executable: clustertest.GetExecutable(t), OperatorCount: operatorCount, Parameters: parameters,
-	})}
+	return &Cluster{clustertest.NewCluster(t, operatorCount, parameters)}
 }

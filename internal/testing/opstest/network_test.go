@@ -40,9 +40,7 @@ const (
 )
 
 func newNetwork(t *testing.T) *network {
-	if testing.Short() {
-		t.Skip("runs operator processes")
-	}
+	clustertest.SkipUnlessSampled(t)
 	n := &network{shell: newShell(t)}
 	n.basePort, n.issuer = clustertest.ReservePorts(t), n.runCommand("petrel issuer keygen --out issuer.key")
 	return n
