@@ -119,6 +119,13 @@ groups:
         annotations:
           summary: Peer {{ $labels.peer }} is silent, poorly connected or not ready.
 
+      - alert: PetrelWorkerInactive
+        expr: last_over_time(petrel_inactive_workers[3m]) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} workers of the pool take no part in rounds."
+
       - alert: PetrelSealDelayed
         expr: increase(petrel_delayed_seals_total[30m]) > 0
         labels: {severity: warning}

@@ -75,6 +75,18 @@ func TestTwoDemosRunAtOnce(t *testing.T) {
 	kept.expectDemoCleanup(network)
 }
 
+func TestDemoRunsPools(t *testing.T) {
+	runProcess(t, 2, "demo", "--workers", "1,65")
+	output, _ := runProcess(t, 0, "demo", "--submissions", "31", "--workers", "2,0,1", "--json")
+	var report demo.Report
+	if err := json.Unmarshal([]byte(output), &report); err != nil {
+		t.Fatal(err)
+	}
+	if report.OutputCount != 31 || report.ShuffleCount != 9 || report.WorkerCount != 9 || report.MaxWorkerRSSBytes < 1<<20 {
+		t.Errorf("report %s", output)
+	}
+}
+
 func TestInterruptedDemoLeavesNothing(t *testing.T) {
 	process := startProcess(t, "demo", "--submissions", "10")
 	process.WaitForOutput("the operators are running")

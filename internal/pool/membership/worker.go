@@ -206,7 +206,8 @@ func (s *workerSession) prepareLayout(_ context.Context, request plan) (pool.Emp
 		return s.services.AttachLayout(layout, request.KeyShare)
 	})
 	s.layout.Store(m)
-	s.Logger.Info("layout started", "layout", m.ID, "index", m.Index, "worker_count", len(m.Workers))
+	s.Logger.Info("layout started", "layout", m.ID, "index", m.Index, "worker_count", len(m.Workers),
+		"has_key_share", len(request.KeyShare) > 0)
 	context.AfterFunc(m.Context, func() { s.Logger.Info("layout ended", "layout", m.ID, "cause", context.Cause(m.Context)) })
 	return pool.Empty{}, err
 }

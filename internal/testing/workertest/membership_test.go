@@ -15,6 +15,7 @@ import (
 	"petrel.example/petrel/internal/pool/membership"
 	"petrel.example/petrel/internal/testing/clustertest"
 	"petrel.example/petrel/internal/tool/localcluster"
+	"petrel.example/petrel/protocol"
 )
 
 // site is operator 1 of a cluster, whose pool is set up by the commands of docs/pools.md.
@@ -121,6 +122,26 @@ func TestWorkerIsRefusedWithTheCause(t *testing.T) {
 	if secret := strings.TrimSpace(text); strings.Contains(string(s.ReadLog(1)), secret[len(secret)-16:]) {
 		t.Error("the operator's log has the token")
 	}
+}
+
+func TestWorkersLoseTheKeyShareWhenTheNetworkEnds(t *testing.T) {
+	c := startCluster(t, 1)
+	finalRound, draftPath := c.Client.GetOpenRound()+protocol.AmendmentDelay+2, filepath.Join(t.TempDir(), "draft.json")
+	draft := runPetrel(t, 0, "network", "amend", "--network", c.GetNetworkPath(), "--final-round", fmt.Sprint(finalRound))
+	c.RequireSuccess(os.WriteFile(draftPath, []byte(draft), 0o644))
+	for _, operator := range []int{1, 2} {
+		runPetrel(t, 0, "operator", "approve", "--dir", c.GetOperatorDirectory(operator), draftPath)
+	}
+	load := c.StartIssuerLoad(clustertest.NewWorkload(), c.IssuerKey, finalRound)
+	c.WaitUntil(func() error {
+		if log := string(c.ReadProcessLog(c.ListWorkers()[0])); !strings.HasSuffix(log, "has_key_share=false\n") {
+			return fmt.Errorf("the worker's latest layout has the key share:\n%s", log)
+		}
+		return nil
+	})
+	waitForStates(c, 1, wire.WorkerActive)
+	c.VerifyTranscript(1, finalRound)
+	load.Finish()
 }
 
 func TestClusterInitWritesDirectoriesForSeparateHosts(t *testing.T) {

@@ -17,6 +17,8 @@ tests:
       - {series: 'petrel_disk_remaining_seconds{instance="healthy"}', values: 1300000x12}
       - {series: 'petrel_disk_free_bytes{instance="faulty"}', values: 4000000000x12}
       - {series: 'petrel_disk_free_bytes{instance="healthy"}', values: 6000000000x12}
+      - {series: 'petrel_inactive_workers{instance="faulty"}', values: 2x12}
+      - {series: 'petrel_inactive_workers{instance="healthy"}', values: 1x2 0x10}
       - {series: 'petrel_peer_suspected{instance="faulty", peer="a"}', values: 1x12}
       - {series: 'petrel_peer_clock_offset_seconds{instance="faulty", peer="a"}', values: -3x12}
       - {series: 'petrel_peer_clock_offset_seconds{instance="healthy", peer="a"}', values: 60x12}
@@ -29,7 +31,7 @@ tests:
     promql_expr_test:
       - expr: &firing count by (instance) (ALERTS{alertstate="firing"})
         eval_time: 1h
-        exp_samples: [{labels: '{instance="faulty"}', value: 11}]
+        exp_samples: [{labels: '{instance="faulty"}', value: 12}]
 
   # One operator crashes at each cutoff, and misses no scrape. The other restarts three times.
   - interval: 5m
