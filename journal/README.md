@@ -30,6 +30,7 @@ Each file in [bugs/](bugs) records one bug: its finder, symptom, cause, fix, cos
 
 | Entry | Subject |
 |---|---|
+| [pool-mixer](pool-mixer.md) | Running a round on several machines |
 | [wait-budgets](wait-budgets.md) | Bounding the time that a round waits for each peer |
 | [failover](failover.md) | Leaving out a failed or slow operator sooner |
 | [round-bound](round-bound.md) | Deriving the 180 s promise against four malicious operators |
